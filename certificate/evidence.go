@@ -1,0 +1,90 @@
+package certificate
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// VerifyEvidence checks that evidence proves its accusation.
+func (v *Verifier) VerifyEvidence(evidence *record.Evidence) error {
+	var voteCount, blockCount, checkpointCount int
+	var verify func(*record.Evidence) error
+	switch evidence.Kind {
+	case record.EvidenceForgedVote:
+		voteCount, verify = 1+record.VoteQuorum, v.verifyForgedVote
+	case record.EvidenceConflictingVotes:
+		voteCount, verify = 2, v.verifyConflictingVotes
+	case record.EvidenceConflictingBlocks:
+		blockCount, verify = 2, v.verifyConflictingBlocks
+	case record.EvidenceConflictingCheckpoints:
+		checkpointCount, verify = 2, v.verifyConflictingCheckpoints
+	default:
+		return fmt.Errorf("evidence kind %d is unknown", evidence.Kind)
+	}
+	if len(evidence.Votes) != voteCount || len(evidence.Blocks) != blockCount || len(evidence.Checkpoints) != checkpointCount {
+		return fmt.Errorf("%s evidence must hold %d votes, %d blocks and %d checkpoints", evidence.Kind, voteCount, blockCount, checkpointCount)
+	}
+	return verify(evidence)
+}
+
+// verifyContradiction checks that the first vote is the accused's and contradicts the second.
+func (v *Verifier) verifyContradiction(evidence *record.Evidence) error {
+	first, second := &evidence.Votes[0].Vote, &evidence.Votes[1].Vote
+	if first.Worker.Owner != evidence.Accused {
+		return errors.New("first vote is not from the accused")
+	}
+	if first.RequestDigest != second.RequestDigest || bytes.Equal(first.Output, second.Output) {
+		return errors.New("votes must be for one request, with different outputs")
+	}
+	return v.VerifyVote(&evidence.Votes[0])
+}
+
+func (v *Verifier) verifyForgedVote(evidence *record.Evidence) error {
+	if err := v.verifyContradiction(evidence); err != nil {
+		return err
+	}
+	matching := evidence.Votes[1:]
+	return v.verifyMatchingVotes(matching, matching[0].Vote.RequestDigest, matching[0].Vote.Output)
+}
+
+func (v *Verifier) verifyConflictingVotes(evidence *record.Evidence) error {
+	if err := v.verifyContradiction(evidence); err != nil {
+		return err
+	}
+	if evidence.Votes[1].Vote.Worker.Owner != evidence.Accused {
+		return errors.New("second vote is not from the accused")
+	}
+	return v.VerifyVote(&evidence.Votes[1])
+}
+
+func (v *Verifier) verifyConflictingBlocks(evidence *record.Evidence) error {
+	first, second := &evidence.Blocks[0].Header, &evidence.Blocks[1].Header
+	if first.Round != second.Round || v.id.Hash(first) == v.id.Hash(second) {
+		return errors.New("block headers must differ and be of one round")
+	}
+	for index := range evidence.Blocks {
+		block := &evidence.Blocks[index]
+		if block.Header.Epoch != 0 || block.Header.Author != evidence.Accused || !v.manifest.VerifySeatSignature(evidence.Accused, &block.Header, block.Signature) {
+			return fmt.Errorf("block header %d is not signed by the accused in epoch 0", index)
+		}
+	}
+	return nil
+}
+
+func (v *Verifier) verifyConflictingCheckpoints(evidence *record.Evidence) error {
+	first, second := evidence.Checkpoints[0].Checkpoint, evidence.Checkpoints[1].Checkpoint
+	if first.Height != second.Height || first == second {
+		return errors.New("checkpoints must differ and be of one height")
+	}
+	for index := range evidence.Checkpoints {
+		signed := &evidence.Checkpoints[index]
+		if signed.Checkpoint.Epoch != 0 || len(signed.Signatures) != 1 || signed.Signatures[0].Seat != evidence.Accused ||
+			!v.manifest.VerifySeatSignature(evidence.Accused, &signed.Checkpoint, signed.Signatures[0].Signature) {
+			return fmt.Errorf("checkpoint %d is not signed by the accused alone in epoch 0", index)
+		}
+	}
+	return nil
+}

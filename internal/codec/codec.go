@@ -1,0 +1,94 @@
+// Package codec describes a fixed binary layout once, for both encoding and decoding.
+//
+// A type lists its fields in a Code method. Integers are big-endian. A byte string or list is
+// preceded by its length, in the narrowest of 1, 2 or 4 bytes that holds its limit. Every value
+// therefore has exactly one encoding, and Decode rejects anything else.
+//
+// Encoding never writes to the value, so concurrent encoders may share it.
+package codec
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// ErrTruncated reports input that ends inside a field.
+var ErrTruncated = errors.New("truncated input")
+
+// Value is a type with a fixed binary layout.
+type Value interface {
+	Code(c *Codec)
+}
+
+// Func adapts a function to Value.
+type Func func(c *Codec)
+
+// Code calls f.
+func (f Func) Code(c *Codec) { f(c) }
+
+// Codec is the state of one encoding or decoding pass. After the first error, decoding reads nothing.
+type Codec struct {
+	output   []byte
+	input    cryptobyte.String
+	decoding bool
+	err      error
+}
+
+var codecPool = sync.Pool{New: func() any { return new(Codec) }}
+
+func run(initial Codec, value Value) Codec {
+	c := codecPool.Get().(*Codec)
+	*c = initial
+	value.Code(c)
+	final := *c
+	*c = Codec{}
+	codecPool.Put(c)
+	return final
+}
+
+// Append appends the encoding of value to buffer. It panics if value exceeds a limit of its layout,
+// so a value that was neither decoded nor built by this program must pass Validate first.
+func Append(buffer []byte, value Value) []byte {
+	final := run(Codec{output: buffer}, value)
+	if final.err != nil {
+		panic(fmt.Sprintf("codec: encoding %T: %v", value, final.err))
+	}
+	return final.output
+}
+
+// Validate reports the first field of value that exceeds a limit of its layout.
+func Validate(value Value) error {
+	return run(Codec{}, value).err
+}
+
+// Decode fills the zero value from the whole of data. Decoded byte strings alias data.
+func Decode(data []byte, value Value) error {
+	final := run(Codec{input: data, decoding: true}, value)
+	if final.err == nil && !final.input.Empty() {
+		return fmt.Errorf("%d trailing bytes", len(final.input))
+	}
+	return final.err
+}
+
+// Decoding reports whether this pass fills the value.
+func (c *Codec) Decoding() bool { return c.decoding }
+
+// Err returns the first error of this pass.
+func (c *Codec) Err() error { return c.err }
+
+// Failf ends the pass with an error, unless it already has one.
+func (c *Codec) Failf(format string, arguments ...any) {
+	if c.err == nil {
+		c.err = fmt.Errorf(format, arguments...)
+	}
+	c.input = nil
+}
+
+func (c *Codec) checkRead(ok bool) {
+	if !ok && c.err == nil {
+		c.err, c.input = ErrTruncated, nil
+	}
+}

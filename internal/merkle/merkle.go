@@ -1,0 +1,95 @@
+// Package merkle builds RFC 9162 Merkle trees over SHA-256 and checks their inclusion paths.
+package merkle
+
+import (
+	"crypto/sha256"
+	"math/bits"
+
+	"github.com/transparency-dev/merkle/proof"
+	"github.com/transparency-dev/merkle/rfc6962"
+)
+
+const (
+	// LeafPrefix precedes the data of a leaf in its hash.
+	LeafPrefix = 0
+	nodePrefix = 1
+
+	// MaxPathLength is the longest path in a tree of fewer than 2^32 leaves.
+	MaxPathLength = 32
+)
+
+// Tree is an immutable Merkle tree. The zero value is the empty tree.
+type Tree[H ~[32]byte] struct {
+	// levels[0] holds the leaf hashes. A last node without a sibling is copied to the next level,
+	// which yields the same root as the recursive split of RFC 9162.
+	levels [][]H
+}
+
+// NewTree builds the tree over leafHashes, which it retains.
+func NewTree[H ~[32]byte](leafHashes []H) Tree[H] {
+	if len(leafHashes) == 0 {
+		return Tree[H]{}
+	}
+	depth := bits.Len(uint(len(leafHashes) - 1))
+	levels := append(make([][]H, 0, depth+1), leafHashes)
+	nodes := make([]H, 0, len(leafHashes)+depth)
+	for level := leafHashes; len(level) > 1; {
+		start := len(nodes)
+		for index := 0; index+1 < len(level); index += 2 {
+			nodes = append(nodes, hashChildren(level[index], level[index+1]))
+		}
+		if len(level)%2 == 1 {
+			nodes = append(nodes, level[len(level)-1])
+		}
+		level = nodes[start:]
+		levels = append(levels, level)
+	}
+	return Tree[H]{levels}
+}
+
+func hashChildren(left, right [32]byte) [32]byte {
+	node := [65]byte{nodePrefix}
+	copy(node[1:], left[:])
+	copy(node[33:], right[:])
+	return sha256.Sum256(node[:])
+}
+
+// Root returns the tree's root hash.
+func (t Tree[H]) Root() H {
+	if len(t.levels) == 0 {
+		return sha256.Sum256(nil)
+	}
+	return t.levels[len(t.levels)-1][0]
+}
+
+// Path returns the inclusion path of the leaf at index, from the leaf upward.
+func (t Tree[H]) Path(index int) []H {
+	if len(t.levels) == 1 {
+		return nil
+	}
+	path := make([]H, 0, len(t.levels)-1)
+	for _, level := range t.levels {
+		if sibling := index ^ 1; sibling < len(level) {
+			path = append(path, level[sibling])
+		}
+		index /= 2
+	}
+	return path
+}
+
+// hasher replaces the library's node hash with one that allocates no hash state.
+type hasher struct{ *rfc6962.Hasher }
+
+func (hasher) HashChildren(left, right []byte) []byte {
+	node := hashChildren([32]byte(left), [32]byte(right))
+	return node[:]
+}
+
+// VerifyPath reports whether path proves leafHash at index in the tree with leafCount and root.
+func VerifyPath[H ~[32]byte](root H, leafCount, index uint32, leafHash H, path []H) bool {
+	siblings := make([][]byte, len(path))
+	for level := range path {
+		siblings[level] = path[level][:]
+	}
+	return proof.VerifyInclusion(hasher{rfc6962.DefaultHasher}, uint64(index), uint64(leafCount), leafHash[:], siblings, root[:]) == nil
+}

@@ -1,0 +1,91 @@
+// Package testconsortium builds consortia with publicly derivable keys, for tests and the simulator.
+package testconsortium
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"net/netip"
+
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Consortium is a manifest with the private keys of all its seats.
+type Consortium struct {
+	Manifest    *manifest.Manifest
+	SigningKeys [record.OwnerCount]ed25519.PrivateKey
+	TLSKeys     [record.OwnerCount]ed25519.PrivateKey
+}
+
+// DeriveKey returns the key whose seed is the SHA-256 of label.
+func DeriveKey(label string) ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte(label))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// New returns the same consortium on every call, after applying edits to its definition.
+func New(edits ...func(*manifest.Definition)) *Consortium {
+	consortium := new(Consortium)
+	definition := manifest.Definition{
+		Name:               "test",
+		RulesVersion:       manifest.RulesVersion,
+		GCDepthRounds:      manifest.DefaultGCDepthRounds,
+		SnapshotIntervalMs: manifest.DefaultSnapshotIntervalMs,
+	}
+	for _, name := range []string{"damage-check", "plate-read", "cold-chain"} {
+		definition.Kernels = append(definition.Kernels, manifest.Kernel{Name: name, Version: 1, MaxCostMs: 2000, MaxInputBytes: 16 << 20})
+	}
+	for index := range definition.Owners {
+		name := fmt.Sprintf("owner%d", index)
+		consortium.SigningKeys[index] = DeriveKey(name + " signing")
+		consortium.TLSKeys[index] = DeriveKey(name + " tls")
+		definition.Owners[index] = manifest.Owner{
+			Name:            name,
+			RootKey:         record.GetPublicKey(DeriveKey(name + " root")),
+			SeatSigningKey:  record.GetPublicKey(consortium.SigningKeys[index]),
+			SeatTLSKey:      record.GetPublicKey(consortium.TLSKeys[index]),
+			SeatAddress:     fmt.Sprintf("127.0.0.1:%d", 7000+index),
+			ContractedSlots: 64,
+			MaxDevices:      100_000,
+			MaxWorkers:      256,
+			WorkerNetworks:  []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
+		}
+	}
+	for _, edit := range edits {
+		edit(&definition)
+	}
+	var err error
+	if consortium.Manifest, err = manifest.New(definition); err != nil {
+		panic(fmt.Sprintf("testconsortium: invalid definition: %v", err))
+	}
+	return consortium
+}
+
+// SignCheckpoint returns checkpoint with the signatures of the first record.Quorum seats.
+func (c *Consortium) SignCheckpoint(checkpoint record.Checkpoint) record.SignedCheckpoint {
+	signed := record.SignedCheckpoint{Checkpoint: checkpoint}
+	for seat := range record.Owner(record.Quorum) {
+		signed.Signatures = append(signed.Signatures, record.SeatSignature{Seat: seat, Signature: c.Manifest.ID().Sign(c.SigningKeys[seat], &checkpoint)})
+	}
+	return signed
+}
+
+// NewEntry returns the final ledger entry that follows previous, or the first one if previous is nil.
+func (c *Consortium) NewEntry(previous *record.LedgerEntry, records ...record.Record) *record.LedgerEntry {
+	entry := &record.LedgerEntry{Records: records}
+	checkpoint := record.Checkpoint{Height: 1, RecordCount: uint32(len(records)), RecordsRoot: entry.ComputeRoot(c.Manifest.ID())}
+	if previous != nil {
+		checkpoint.Height = previous.Checkpoint.Height + 1
+		checkpoint.PreviousDigest = c.Manifest.ID().Hash(&previous.Checkpoint)
+	}
+	checkpoint.ClockMs = 10 * checkpoint.Height
+	checkpoint.WallTimeMs = 1_800_000_000_000 + checkpoint.ClockMs
+	entry.SignedCheckpoint = c.SignCheckpoint(checkpoint)
+	return entry
+}
+
+// NewVoteBatch returns votes signed by owner.
+func (c *Consortium) NewVoteBatch(owner record.Owner, votes ...record.Vote) *record.VoteBatch {
+	return record.NewVoteBatch(c.Manifest.ID(), c.SigningKeys[owner], owner, votes)
+}

@@ -1,0 +1,110 @@
+package manifest
+
+import (
+	"net/netip"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// RulesVersion is the version of the scheduler's rules that this program implements.
+const RulesVersion = 1
+
+// Defaults for a new consortium.
+const (
+	DefaultGCDepthRounds      = 1000
+	DefaultSnapshotIntervalMs = 10_000
+)
+
+const (
+	maxKernels        = 255
+	maxWorkerNetworks = 255
+)
+
+// Definition is the content of a manifest, before validation.
+type Definition struct {
+	Name         string
+	RulesVersion uint16
+	// GCDepthRounds is how far below a committed leader a block can still be delivered.
+	GCDepthRounds uint32
+	// SnapshotIntervalMs is the log time between checkpoints that carry a state digest.
+	SnapshotIntervalMs uint32
+	Owners             [record.OwnerCount]Owner
+	Kernels            []Kernel
+}
+
+// Owner describes one member of the consortium.
+type Owner struct {
+	Name           string
+	RootKey        record.PublicKey
+	SeatSigningKey record.PublicKey
+	SeatTLSKey     record.PublicKey
+	// SeatAddress is host:port. It is not hashed, so a seat can move; SeatTLSKey authenticates it.
+	SeatAddress     string
+	ContractedSlots uint32
+	// MaxDevices caps the owner's device and reader names, revoked ones included.
+	MaxDevices uint32
+	// MaxWorkers caps the owner's worker names, revoked ones included.
+	MaxWorkers     uint16
+	WorkerNetworks []netip.Prefix
+	// Approval is RootKey's signature over the consortium ID, or zero. It is not hashed.
+	Approval record.Signature
+}
+
+// Kernel describes one version of a kernel and its cost formula.
+type Kernel struct {
+	Name          string
+	Version       uint16
+	MinCostMs     uint32
+	MaxCostMs     uint32
+	MaxInputBytes uint32
+	// InputCostMsPerMiB is the slot time that a job takes beyond its compute budget.
+	InputCostMsPerMiB uint16
+}
+
+// Tag implements record.Layout.
+func (*Definition) Tag() record.Tag { return record.TagManifest }
+
+// Code lists the hashed fields.
+func (d *Definition) Code(c *codec.Codec) {
+	record.CodeName(c, "consortium name", &d.Name)
+	c.Uint16(&d.RulesVersion)
+	c.Uint32(&d.GCDepthRounds)
+	c.Uint32(&d.SnapshotIntervalMs)
+	for index := range d.Owners {
+		d.Owners[index].code(c)
+	}
+	codec.List(c, "kernels", &d.Kernels, maxKernels, (*Kernel).code)
+}
+
+func (o *Owner) code(c *codec.Codec) {
+	record.CodeName(c, "owner name", &o.Name)
+	o.RootKey.Code(c)
+	o.SeatSigningKey.Code(c)
+	o.SeatTLSKey.Code(c)
+	c.Uint32(&o.ContractedSlots)
+	c.Uint32(&o.MaxDevices)
+	c.Uint16(&o.MaxWorkers)
+	codec.List(c, "worker networks", &o.WorkerNetworks, maxWorkerNetworks, codeNetwork)
+}
+
+// codeNetwork codes the address, of 4 or 16 bytes, and the prefix length as one byte string.
+func codeNetwork(network *netip.Prefix, c *codec.Codec) {
+	encoded, err := network.MarshalBinary()
+	c.Bytes("worker network", &encoded, 17)
+	if c.Decoding() {
+		err = network.UnmarshalBinary(encoded)
+	}
+	if err != nil || !network.IsValid() || *network != network.Masked() {
+		c.Failf("worker network %s must be a CIDR prefix without host bits", network)
+	}
+}
+
+func (k *Kernel) code(c *codec.Codec) {
+	record.CodeName(c, "kernel name", &k.Name)
+	c.Uint16(&k.Version)
+	c.Uint32(&k.MinCostMs)
+	c.Uint32(&k.MaxCostMs)
+	c.Uint32(&k.MaxInputBytes)
+	c.Uint16(&k.InputCostMsPerMiB)
+}

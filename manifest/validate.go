@@ -1,0 +1,76 @@
+package manifest
+
+import (
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	minGCDepthRounds      = 16
+	maxGCDepthRounds      = 100_000
+	minSnapshotIntervalMs = 100
+	maxContractedSlots    = 1 << 20
+	// maxCostMs leaves time within a job's deadline for a second run.
+	maxCostMs = 10_000
+)
+
+func (d *Definition) validate() error {
+	if err := codec.Validate(d); err != nil {
+		return err
+	}
+	switch {
+	case d.RulesVersion != RulesVersion:
+		return fmt.Errorf("rules version is %d, but this program implements version %d", d.RulesVersion, RulesVersion)
+	case d.GCDepthRounds < minGCDepthRounds || d.GCDepthRounds > maxGCDepthRounds:
+		return fmt.Errorf("GC depth is %d rounds, outside the range %d to %d", d.GCDepthRounds, minGCDepthRounds, maxGCDepthRounds)
+	case d.SnapshotIntervalMs < minSnapshotIntervalMs:
+		return fmt.Errorf("snapshot interval is %d ms, below the minimum of %d", d.SnapshotIntervalMs, minSnapshotIntervalMs)
+	}
+	return errors.Join(d.validateOwners(), d.validateKernels())
+}
+
+func (d *Definition) validateOwners() error {
+	names := map[string]bool{}
+	keys := map[record.PublicKey]bool{}
+	for _, owner := range d.Owners {
+		if names[owner.Name] {
+			return fmt.Errorf("owner name %s appears twice", owner.Name)
+		}
+		names[owner.Name] = true
+		for _, key := range []record.PublicKey{owner.RootKey, owner.SeatSigningKey, owner.SeatTLSKey} {
+			if keys[key] {
+				return fmt.Errorf("owner %s: key %s appears twice in the manifest", owner.Name, key)
+			}
+			keys[key] = true
+		}
+		if _, _, err := net.SplitHostPort(owner.SeatAddress); err != nil {
+			return fmt.Errorf("owner %s: seat address %q must be host:port", owner.Name, owner.SeatAddress)
+		}
+		if owner.ContractedSlots == 0 || owner.ContractedSlots > maxContractedSlots {
+			return fmt.Errorf("owner %s: contracted slots is %d, outside the range 1 to %d", owner.Name, owner.ContractedSlots, maxContractedSlots)
+		}
+		if len(owner.WorkerNetworks) == 0 {
+			return fmt.Errorf("owner %s: at least one worker network is required", owner.Name)
+		}
+	}
+	return nil
+}
+
+func (d *Definition) validateKernels() error {
+	if len(d.Kernels) == 0 {
+		return errors.New("at least one kernel is required")
+	}
+	for index, kernel := range d.Kernels {
+		if d.FindKernel(kernel.Name, kernel.Version) != &d.Kernels[index] {
+			return fmt.Errorf("kernel %s version %d appears twice", kernel.Name, kernel.Version)
+		}
+		if kernel.MinCostMs > kernel.MaxCostMs || kernel.MaxCostMs > maxCostMs {
+			return fmt.Errorf("kernel %s: cost range is %d to %d ms, but must be ascending and end at or below %d", kernel.Name, kernel.MinCostMs, kernel.MaxCostMs, maxCostMs)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package record
+
+import (
+	"sync"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/merkle"
+)
+
+// Record is one item of the log: *Assignment, *Extension, *Outcome, *VoteBatch, *Enrollment or
+// *Evidence.
+type Record interface {
+	Layout
+	isRecord()
+}
+
+func (*Assignment) isRecord() {}
+func (*Extension) isRecord()  {}
+func (*Outcome) isRecord()    {}
+func (*VoteBatch) isRecord()  {}
+func (*Enrollment) isRecord() {}
+func (*Evidence) isRecord()   {}
+
+// CodeRecord codes a record's tag and then its fields.
+func CodeRecord(item *Record, c *codec.Codec) {
+	var tag Tag
+	if !c.Decoding() {
+		tag = (*item).Tag()
+	}
+	c.Uint8((*uint8)(&tag))
+	if c.Decoding() {
+		switch tag {
+		case TagAssignment:
+			*item = new(Assignment)
+		case TagExtension:
+			*item = new(Extension)
+		case TagOutcome:
+			*item = new(Outcome)
+		case TagVoteBatch:
+			*item = new(VoteBatch)
+		case TagEnrollment:
+			*item = new(Enrollment)
+		case TagEvidence:
+			*item = new(Evidence)
+		default:
+			c.Failf("tag %d is not a record type", tag)
+			return
+		}
+	}
+	(*item).Code(c)
+}
+
+// HashRecord returns the leaf hash of item in a checkpoint's tree.
+func (id ConsortiumID) HashRecord(item Record) Digest {
+	if batch, ok := item.(*VoteBatch); ok {
+		return id.HashLeaf(&batch.Header)
+	}
+	return id.HashLeaf(item)
+}
+
+// MaxEntryRecords limits the records at one height.
+const MaxEntryRecords = 1 << 24
+
+// LedgerEntry holds the records at one height, with their checkpoint.
+type LedgerEntry struct {
+	SignedCheckpoint
+	Records []Record
+
+	treeOnce sync.Once
+	tree     merkle.Tree[Digest]
+}
+
+// Code lists the stored fields.
+func (e *LedgerEntry) Code(c *codec.Codec) {
+	e.SignedCheckpoint.Code(c)
+	codec.List(c, "records", &e.Records, MaxEntryRecords, CodeRecord)
+}
+
+func (e *LedgerEntry) getTree(id ConsortiumID) merkle.Tree[Digest] {
+	e.treeOnce.Do(func() {
+		leafHashes := make([]Digest, len(e.Records))
+		for index, item := range e.Records {
+			leafHashes[index] = id.HashRecord(item)
+		}
+		e.tree = merkle.NewTree(leafHashes)
+	})
+	return e.tree
+}
+
+// ComputeRoot returns the Merkle root of the records.
+func (e *LedgerEntry) ComputeRoot(id ConsortiumID) Digest { return e.getTree(id).Root() }
+
+// ProveRecord returns the inclusion proof of the record at index.
+func (e *LedgerEntry) ProveRecord(id ConsortiumID, index int) Inclusion {
+	return Inclusion{Checkpoint: &e.SignedCheckpoint, Index: uint32(index), Path: e.getTree(id).Path(index)}
+}
