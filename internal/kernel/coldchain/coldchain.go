@@ -1,0 +1,71 @@
+// Package coldchain implements the cold-chain kernel.
+//
+// Statistics and excursions are exact and do not depend on the cost. The rest of the budget
+// estimates the anomaly score.
+package coldchain
+
+import (
+	"context"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/kernel/templog"
+	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+)
+
+// Result is the output of cold-chain.
+type Result struct {
+	Readings        int                 `json:"readings"`
+	MissingReadings int                 `json:"missing_readings,omitempty"`
+	ClockSteps      int                 `json:"clock_steps,omitempty"`
+	Start           string              `json:"start"`
+	End             string              `json:"end"`
+	LongestGapS     int64               `json:"longest_gap_s"`
+	Lowest          templog.Temperature `json:"lowest_c"`
+	Highest         templog.Temperature `json:"highest_c"`
+	Mean            templog.Temperature `json:"mean_c"`
+	ExcursionCount  int                 `json:"excursion_count"`
+	ExcursionS      int64               `json:"excursion_s"`
+	Excursions      []Excursion         `json:"excursions"`
+	AnomalyScore    int                 `json:"anomaly_score"`
+	work.Summary
+}
+
+// CountRequiredUnits returns the least budget with which Run gives a stable result.
+func CountRequiredUnits(input []byte) int64 {
+	const scoringUnits = 10 * work.UnitsPerMs
+	return templog.CountParseUnits(input) + scoringUnits
+}
+
+// Run analyzes the temperature log in input, using the whole budget of meter.
+func Run(ctx context.Context, meter *work.Meter, options Options, input []byte) (Result, error) {
+	log, err := templog.Parse(ctx, input, options.log)
+	if err != nil {
+		return Result{}, err
+	}
+	meter.Charge(templog.CountParseUnits(input))
+	result := summarizeLog(log)
+	result.ExcursionCount, result.ExcursionS, result.Excursions = findExcursions(log.Readings, options)
+	score, roundCount, err := scoreAnomaly(ctx, meter, resampleSeries(log.Readings, result.Mean))
+	result.AnomalyScore, result.Summary = score, meter.Summarize(roundCount)
+	return result, err
+}
+
+func summarizeLog(log templog.Log) Result {
+	first, last := log.Readings[0], log.Readings[len(log.Readings)-1]
+	result := Result{
+		Readings: len(log.Readings), MissingReadings: log.MissingCount, ClockSteps: log.ClockStepCount,
+		Start: formatTime(first.UnixMs), End: formatTime(last.UnixMs), Lowest: first.Temperature, Highest: first.Temperature,
+	}
+	var sum int64
+	previous := first
+	for _, reading := range log.Readings {
+		sum += int64(reading.Temperature)
+		result.Lowest, result.Highest = min(result.Lowest, reading.Temperature), max(result.Highest, reading.Temperature)
+		result.LongestGapS = max(result.LongestGapS, (reading.UnixMs-previous.UnixMs)/1000)
+		previous = reading
+	}
+	result.Mean = templog.Temperature(sum / int64(len(log.Readings)))
+	return result
+}
+
+func formatTime(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339) }

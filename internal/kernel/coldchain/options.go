@@ -1,0 +1,60 @@
+package coldchain
+
+import (
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/kaldmark-port/tallyport/internal/kernel/templog"
+	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+)
+
+// ParameterNames lists the parameters of cold-chain.
+var ParameterNames = []string{"min_c", "max_c", "unit", "date_order", "clock_steps", "time_column", "temperature_column"}
+
+// Options are the parsed parameters of a job.
+type Options struct {
+	minimum, maximum templog.Temperature
+	log              templog.Options
+}
+
+// ParseOptions validates parameters and applies the defaults. Errors are rejections.
+func ParseOptions(parameters url.Values) (Options, error) {
+	for _, enumeration := range [][]string{{"unit", "c", "f", "k"}, {"date_order", "dmy", "mdy", "ymd"}, {"clock_steps", "reject", "splice"}} {
+		name, choices := enumeration[0], enumeration[1:]
+		if parameters.Has(name) && !slices.Contains(choices, parameters.Get(name)) {
+			return Options{}, work.Rejectf(work.CodeInvalidParameters, "parameter %s is %s; expected one of %s",
+				name, work.QuoteExcerpt(parameters.Get(name)), strings.Join(choices, ", "))
+		}
+	}
+	minimum, err := parseLimit(parameters, "min_c", 200)
+	if err != nil {
+		return Options{}, err
+	}
+	maximum, err := parseLimit(parameters, "max_c", 800)
+	if err != nil {
+		return Options{}, err
+	}
+	if minimum > maximum {
+		return Options{}, work.Rejectf(work.CodeInvalidParameters, "min_c (%s) exceeds max_c (%s)", minimum, maximum)
+	}
+	return Options{minimum: minimum, maximum: maximum, log: templog.Options{
+		Unit:              parameters.Get("unit"),
+		DateOrder:         parameters.Get("date_order"),
+		SpliceClockSteps:  parameters.Get("clock_steps") == "splice",
+		TimeColumn:        parameters.Get("time_column"),
+		TemperatureColumn: parameters.Get("temperature_column"),
+	}}, nil
+}
+
+func parseLimit(parameters url.Values, name string, defaultValue templog.Temperature) (templog.Temperature, error) {
+	if !parameters.Has(name) {
+		return defaultValue, nil
+	}
+	limit, isValid := templog.ParseTemperature(parameters.Get(name), "c")
+	if !isValid {
+		return 0, work.Rejectf(work.CodeInvalidParameters, "parameter %s is %s; expected a temperature from -200 to 200",
+			name, work.QuoteExcerpt(parameters.Get(name)))
+	}
+	return limit, nil
+}

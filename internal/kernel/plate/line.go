@@ -1,0 +1,86 @@
+package plate
+
+import (
+	"cmp"
+	"image"
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/internal/kernel/font"
+)
+
+const (
+	minGlyphCount = 4
+	maxGlyphCount = 20
+	// maxGapHeights is the widest gap within a line, in glyph heights.
+	maxGapHeights = 2
+	// maxLookahead bounds the search for a glyph's right neighbor.
+	maxLookahead = 128
+)
+
+// groupLines chains glyph-shaped components of similar height and baseline from left to right.
+func groupLines(components []component) [][]image.Rectangle {
+	var boxes []image.Rectangle
+	for _, found := range components {
+		if width, height := found.box.Dx(), found.box.Dy(); height >= font.Height && width <= 2*height && 4*width >= height {
+			boxes = append(boxes, found.box)
+		}
+	}
+	slices.SortStableFunc(boxes, func(a, b image.Rectangle) int { return cmp.Compare(a.Min.X, b.Min.X) })
+
+	var lines [][]image.Rectangle
+	isChained := make([]bool, len(boxes))
+	for first := range boxes {
+		var line []image.Rectangle
+		for index := first; index >= 0 && !isChained[index]; index = findRightNeighbor(boxes, index) {
+			isChained[index] = true
+			line = append(line, boxes[index])
+		}
+		if len(line) >= minGlyphCount {
+			lines = append(lines, line)
+		}
+	}
+	return lines
+}
+
+// findRightNeighbor returns the index of the box that continues the line after boxes[index], or -1.
+func findRightNeighbor(boxes []image.Rectangle, index int) int {
+	box := boxes[index]
+	height := box.Dy()
+	for next := index + 1; next < min(len(boxes), index+maxLookahead); next++ {
+		other := boxes[next]
+		if other.Min.X > box.Max.X+maxGapHeights*height {
+			break
+		}
+		if other.Min.X >= box.Max.X-height/8 &&
+			4*abs(other.Min.Y-box.Min.Y) <= height && 4*abs(other.Max.Y-box.Max.Y) <= height {
+			return next
+		}
+	}
+	return -1
+}
+
+// isComplete reports whether no other component could be, or hide, a glyph of line. Without this
+// check a broken or covered glyph would yield a shorter, wrong text.
+func isComplete(line []image.Rectangle, components []component) bool {
+	bounds, height := computeBounds(line), line[0].Dy()
+	band := image.Rect(bounds.Min.X-maxGapHeights*height, bounds.Min.Y, bounds.Max.X+maxGapHeights*height, bounds.Max.Y)
+	for _, other := range components {
+		isSpeckOrHyphen := 24*other.area < height*height || 4*other.box.Dy() <= height
+		// A frame or the plate's surroundings enclose the line; the frame's side is a thin bar.
+		isFrame := bounds.In(other.box) || (other.box.Dy() > bounds.Dy() && 4*other.box.Dx() < height)
+		if other.box.Overlaps(band) && !isSpeckOrHyphen && !isFrame && !slices.Contains(line, other.box) {
+			return false
+		}
+	}
+	return true
+}
+
+func computeBounds(line []image.Rectangle) image.Rectangle {
+	var bounds image.Rectangle
+	for _, box := range line {
+		bounds = bounds.Union(box)
+	}
+	return bounds
+}
+
+func abs(value int) int { return max(value, -value) }

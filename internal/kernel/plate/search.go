@@ -1,0 +1,96 @@
+package plate
+
+import (
+	"context"
+	"image"
+
+	"github.com/kaldmark-port/tallyport/internal/kernel/font"
+	"github.com/kaldmark-port/tallyport/internal/kernel/raster"
+	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+)
+
+// maxAlignedGlyphs bounds the matching work of one search, whatever the image holds.
+const maxAlignedGlyphs = 192
+
+// candidate is a line of glyphs at one level of the resolution pyramid.
+type candidate struct {
+	plane raster.Plane
+	class uint8
+	// bounds and glyphHeight are in the pixels of the finest level.
+	bounds      image.Rectangle
+	glyphHeight int
+	glyphCount  int
+	// text is empty unless every glyph was recognized. windows has one entry per character.
+	text    string
+	windows []image.Rectangle
+}
+
+// findCandidates searches every resolution for dark and for light lines. Coarse levels average
+// out noise and bring large glyphs within the reach of the local threshold. They come first, so
+// that fine texture cannot exhaust maxAlignedGlyphs before them.
+func findCandidates(ctx context.Context, meter *work.Meter, finest raster.Plane) ([]candidate, error) {
+	pyramid := []raster.Plane{finest}
+	for plane := finest; plane.Height >= 2*font.Height && plane.Width >= 2*minGlyphCount*font.Width; {
+		plane = plane.Halve()
+		pyramid = append(pyramid, plane)
+	}
+	var candidates []candidate
+	alignedCount := 0
+	for level := len(pyramid) - 1; level >= 0; level-- {
+		for class, components := range findComponents(meter, classifyPixels(meter, pyramid[level])) {
+			if err := ctx.Err(); err != nil {
+				return nil, err
+			}
+			for _, line := range groupLines(components) {
+				bounds := computeBounds(line)
+				found := candidate{
+					plane: pyramid[level], class: uint8(class), glyphCount: len(line), glyphHeight: line[0].Dy() << level,
+					bounds: image.Rectangle{Min: bounds.Min.Mul(1 << level), Max: bounds.Max.Mul(1 << level)},
+				}
+				if len(line) <= maxGlyphCount && alignedCount+len(line) <= maxAlignedGlyphs && isComplete(line, components) {
+					alignedCount += found.recognizeGlyphs(meter, line)
+				}
+				candidates = append(candidates, found)
+			}
+		}
+	}
+	return candidates, nil
+}
+
+// recognizeGlyphs sets c.text if it recognizes all of line. It returns the number of glyphs tried.
+func (c *candidate) recognizeGlyphs(meter *work.Meter, line []image.Rectangle) int {
+	text := make([]byte, len(line))
+	for index, box := range line {
+		window, best := alignGlyph(meter, c.plane, box, c.class)
+		if !best.isRecognized() {
+			return index + 1
+		}
+		text[index] = best.character
+		c.windows = append(c.windows, window)
+	}
+	c.text = string(text)
+	return len(line)
+}
+
+// selectCandidate returns the longest recognized line, or the reason why there is no reliable one.
+func selectCandidate(candidates []candidate) (best candidate, reason string) {
+	for _, found := range candidates {
+		if found.text != "" && len(found.text) >= len(best.text) {
+			best = found
+		}
+	}
+	if best.text == "" {
+		return best, "no line of 4 to 20 recognizable characters"
+	}
+	for _, other := range candidates {
+		isSameLine := other.class == best.class && other.bounds.Overlaps(best.bounds) &&
+			3*abs(other.glyphHeight-best.glyphHeight) <= best.glyphHeight
+		if isSameLine && other.glyphCount > best.glyphCount {
+			return candidate{}, "only part of the line is recognizable"
+		}
+		if len(other.text) == len(best.text) && other.text != best.text {
+			return candidate{}, "the image has more than one reading"
+		}
+	}
+	return best, ""
+}

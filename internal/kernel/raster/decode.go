@@ -1,0 +1,88 @@
+package raster
+
+import (
+	"bytes"
+	"context"
+	"image"
+	"image/jpeg"
+	"image/png"
+	"io"
+)
+
+// Decode decodes the input that h describes and averages it down by the smallest integer factor
+// that brings both sides to at most maxSide. Errors are rejections or the error of ctx.
+func (h Header) Decode(ctx context.Context, input []byte, maxSide int) (Plane, error) {
+	decode := png.Decode
+	if h.format == formatJPEG {
+		decode = jpeg.Decode
+	}
+	decoded, err := decode(&cancelableReader{ctx: ctx, source: bytes.NewReader(input)})
+	if ctx.Err() != nil {
+		return Plane{}, ctx.Err()
+	}
+	if err != nil {
+		return Plane{}, rejectCorrupt(h.format)
+	}
+	plane, err := reduceImage(ctx, decoded, h.computeReductionFactor(maxSide))
+	if err != nil {
+		return Plane{}, err
+	}
+	return applyOrientation(plane, h.orientation), nil
+}
+
+// CountPlanePixels returns the number of pixels in the Plane that Decode returns for maxSide.
+func (h Header) CountPlanePixels(maxSide int) int {
+	factor := h.computeReductionFactor(maxSide)
+	return divideRoundingUp(h.Width, factor) * divideRoundingUp(h.Height, factor)
+}
+
+func (h Header) computeReductionFactor(maxSide int) int {
+	return divideRoundingUp(max(h.Width, h.Height), maxSide)
+}
+
+// reduceImage averages the luminance of each square of factor by factor pixels.
+func reduceImage(ctx context.Context, source image.Image, factor int) (Plane, error) {
+	width, height := source.Bounds().Dx(), source.Bounds().Dy()
+	plane := NewPlane(divideRoundingUp(width, factor), divideRoundingUp(height, factor))
+	readRow := newRowReader(source)
+	columnSums := make([]uint32, width)
+	for y := range plane.Height {
+		if err := ctx.Err(); err != nil {
+			return Plane{}, err
+		}
+		if factor == 1 {
+			copy(plane.Row(y), readRow(y))
+			continue
+		}
+		clear(columnSums)
+		rowCount := min(factor, height-y*factor)
+		for rowIndex := range rowCount {
+			for x, luminance := range readRow(y*factor + rowIndex)[:len(columnSums)] {
+				columnSums[x] += uint32(luminance)
+			}
+		}
+		row := plane.Row(y)
+		for x := range row {
+			columns := columnSums[x*factor : min((x+1)*factor, width)]
+			var sum uint32
+			for _, columnSum := range columns {
+				sum += columnSum
+			}
+			row[x] = uint8(sum / uint32(rowCount*len(columns)))
+		}
+	}
+	return plane, nil
+}
+
+// cancelableReader makes a decoder stop at its next read after ctx is canceled.
+type cancelableReader struct {
+	ctx    context.Context
+	source io.Reader
+}
+
+func (r *cancelableReader) Read(buffer []byte) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.source.Read(buffer)
+}

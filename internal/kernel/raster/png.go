@@ -1,0 +1,106 @@
+package raster
+
+import "encoding/binary"
+
+const (
+	formatPNG    = "PNG"
+	pngSignature = "\x89PNG\r\n\x1a\n"
+
+	pngChunkOverheadBytes = 12
+	pngHeaderBytes        = 13
+	// minStoredBlockBytes is the size below which a stored block is charged as compressed data.
+	minStoredBlockBytes = 256
+)
+
+// Work units of PNG decoding.
+const (
+	unitsPerPNGChunk         = 80
+	unitsPerPNGKiB           = 40   // Copy and CRC of any chunk.
+	unitsPerPNGCompressedKiB = 7500 // Huffman decoding.
+	unitsPerPNGUnfilteredKiB = 1500 // Match copies, Adler-32 and row filters.
+	unitsPerPNGKibipixel     = 1800 // Unpacking and reduction to luminance.
+)
+
+// pngChannelCounts is indexed by the color type.
+var pngChannelCounts = [...]int64{0: 1, 2: 3, 3: 1, 4: 2, 6: 4}
+
+func inspectPNG(input []byte) (Header, error) {
+	chunks := input[len(pngSignature):]
+	if len(chunks) < pngChunkOverheadBytes+pngHeaderBytes {
+		return Header{}, rejectTruncated(formatPNG)
+	}
+	width, height := int64(binary.BigEndian.Uint32(chunks[8:])), int64(binary.BigEndian.Uint32(chunks[12:]))
+	bitDepth, colorType, isInterlaced := int64(chunks[16]), int(chunks[17]), chunks[20] != 0
+	if string(chunks[4:8]) != "IHDR" || colorType >= len(pngChannelCounts) || bitDepth > 16 {
+		return Header{}, rejectCorrupt(formatPNG)
+	}
+	if err := checkDimensions(width, height); err != nil {
+		return Header{}, err
+	}
+
+	var chunkCount int64
+	stream := deflateCounter{storedBytesLeft: 2} // The zlib header precedes the first block.
+	isSingleChannel := pngChannelCounts[colorType] == 1
+	for chunkType := ""; chunkType != "IEND"; chunkCount++ {
+		if len(chunks) < pngChunkOverheadBytes {
+			return Header{}, rejectTruncated(formatPNG)
+		}
+		length := int64(binary.BigEndian.Uint32(chunks))
+		if length > int64(len(chunks)-pngChunkOverheadBytes) {
+			return Header{}, rejectTruncated(formatPNG)
+		}
+		switch chunkType = string(chunks[4:8]); chunkType {
+		case "IDAT":
+			stream.countBytes(chunks[8 : 8+length])
+		case "tRNS":
+			isSingleChannel = false
+		}
+		chunks = chunks[pngChunkOverheadBytes+length:]
+	}
+
+	pixelCount := width * height
+	decodedBytes := pixelCount * max(1, bitDepth/8)
+	if !isSingleChannel {
+		decodedBytes *= 4
+	}
+	unfilteredBytes := pixelCount * pngChannelCounts[colorType] * bitDepth / 8
+	units := stream.compressedBytes*unitsPerPNGCompressedKiB + unfilteredBytes*unitsPerPNGUnfilteredKiB +
+		pixelCount*unitsPerPNGKibipixel + int64(len(input)-len(chunks))*unitsPerPNGKiB
+	if isInterlaced {
+		decodedBytes *= 2
+		units += pixelCount * unitsPerPNGKibipixel * 2
+	}
+	return Header{
+		Width: int(width), Height: int(height), format: formatPNG, decodedBytes: decodedBytes,
+		DecodeUnits: units/1024 + chunkCount*unitsPerPNGChunk,
+	}, nil
+}
+
+// deflateCounter counts the bytes of a DEFLATE stream that follow its leading stored blocks.
+// Stored blocks are only copied, which is an order of magnitude cheaper than Huffman decoding.
+type deflateCounter struct {
+	compressedBytes int64
+	storedBytesLeft int
+	blockHeader     []byte
+}
+
+func (c *deflateCounter) countBytes(data []byte) {
+	for len(data) > 0 && c.compressedBytes == 0 {
+		if c.storedBytesLeft > 0 {
+			skipped := min(c.storedBytesLeft, len(data))
+			c.storedBytesLeft -= skipped
+			data = data[skipped:]
+			continue
+		}
+		c.blockHeader, data = append(c.blockHeader, data[0]), data[1:]
+		if len(c.blockHeader) < 5 {
+			continue
+		}
+		c.storedBytesLeft = int(binary.LittleEndian.Uint16(c.blockHeader[1:]))
+		if c.blockHeader[0]&0b110 != 0 || c.storedBytesLeft < minStoredBlockBytes {
+			c.compressedBytes = int64(len(c.blockHeader))
+		}
+		c.blockHeader = c.blockHeader[:0]
+	}
+	c.compressedBytes += int64(len(data))
+}

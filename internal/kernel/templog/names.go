@@ -1,0 +1,82 @@
+package templog
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// findTemperatureColumns returns the columns whose name denotes a measured temperature.
+func findTemperatureColumns(names []string, options Options) []int {
+	if options.TemperatureColumn != "" {
+		return findNamedColumns(names, options.TemperatureColumn)
+	}
+	var byName, byUnit []int
+	for index, name := range names {
+		switch {
+		case hasWordPrefix(name, "set", "alarm", "limit", "threshold", "unit", "status", "dew"):
+		case hasWordPrefix(name, "temp"):
+			byName = append(byName, index)
+		case findUnit(name) != "" && len(splitWords(name)) > 1, hasWordPrefix(name, "celsius", "fahrenheit"):
+			byUnit = append(byUnit, index)
+		}
+	}
+	if len(byName) > 0 {
+		return byName
+	}
+	return byUnit
+}
+
+// findNamedColumns returns the columns that selector denotes, by name or by number from 1.
+func findNamedColumns(names []string, selector string) []int {
+	var columns []int
+	for index, name := range names {
+		if strings.EqualFold(name, selector) || strconv.Itoa(index+1) == selector {
+			columns = append(columns, index)
+		}
+	}
+	return columns
+}
+
+// findUnit returns the last temperature unit that label names, or "".
+func findUnit(label string) string {
+	for _, word := range slices.Backward(splitWords(label)) {
+		if unit, isUnit := unitNames[word]; isUnit {
+			return unit
+		}
+	}
+	return ""
+}
+
+func hasWordPrefix(label string, prefixes ...string) bool {
+	return slices.ContainsFunc(splitWords(label), func(word string) bool {
+		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(word, prefix) })
+	})
+}
+
+// splitWords returns the lowercase ASCII words of label. It also splits camelCase.
+func splitWords(label string) []string {
+	var words []string
+	label = unitSymbolReplacer.Replace(label)
+	for start, end := 0, 0; start < len(label); start = max(end, start+1) {
+		for end = start; end < len(label) && isLetter(label[end]); end++ {
+			if end > start && label[end] < 'a' && label[end-1] >= 'a' {
+				break
+			}
+		}
+		if end > start {
+			words = append(words, strings.ToLower(label[start:end]))
+		}
+	}
+	return words
+}
+
+var unitSymbolReplacer = strings.NewReplacer("℃", " C", "℉", " F")
+
+// getCell returns cells[index], or "" for an index that is out of range.
+func getCell(cells []string, index int) string {
+	if index < 0 || index >= len(cells) {
+		return ""
+	}
+	return cells[index]
+}

@@ -1,0 +1,84 @@
+package templog
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Temperature is in hundredths of a degree Celsius.
+type Temperature int32
+
+// maxTemperature bounds the magnitude of a reading. It excludes sensor fault codes such as -999,
+// and it means that "4,125" cannot be a number with a thousands separator.
+const maxTemperature = 200_00
+
+// String returns the temperature in degrees Celsius, without trailing zeros.
+func (t Temperature) String() string {
+	sign := ""
+	if t < 0 {
+		sign, t = "-", -t
+	}
+	return sign + strings.TrimSuffix(strings.TrimRight(fmt.Sprintf("%d.%02d", t/100, t%100), "0"), ".")
+}
+
+// MarshalJSON encodes the temperature as a decimal number, without floating-point arithmetic.
+func (t Temperature) MarshalJSON() ([]byte, error) { return []byte(t.String()), nil }
+
+// ParseTemperature parses a decimal number with a point or a comma and an optional unit suffix.
+// defaultUnit ("c", "f" or "k") applies without a suffix. The result is false for any other text
+// and for a temperature beyond 200 degrees Celsius in either direction.
+func ParseTemperature(text, defaultUnit string) (Temperature, bool) {
+	const scale = 1_000_000
+	cursor := scanner{text: strings.TrimSpace(text)}
+	isNegative := cursor.skipPrefix("-") || cursor.skipPrefix("\u2212")
+	if !isNegative {
+		cursor.skipPrefix("+")
+	}
+	whole, wholeDigits := cursor.readNumber()
+	fraction, fractionDigits := cursor.readFraction(scale)
+	if wholeDigits+fractionDigits == 0 || wholeDigits > 4 {
+		return 0, false
+	}
+	value := whole*scale + fraction
+	if isNegative {
+		value = -value
+	}
+	unit := defaultUnit
+	if cursor.text != "" {
+		unit = unitNames[strings.ToLower(strings.TrimLeft(cursor.text, " \u00a0°º\ufffd"))]
+	}
+	switch unit {
+	case "c":
+	case "f":
+		value = (value - 32*scale) * 5 / 9
+	case "k":
+		value -= 27315 * scale / 100
+	default:
+		return 0, false
+	}
+	// Round half away from zero.
+	hundredths := (max(value, -value) + scale/200) / (scale / 100)
+	if hundredths > maxTemperature {
+		return 0, false
+	}
+	if value < 0 {
+		hundredths = -hundredths
+	}
+	return Temperature(hundredths), true
+}
+
+var unitNames = map[string]string{
+	"c": "c", "℃": "c", "degc": "c", "celsius": "c", "tempc": "c",
+	"f": "f", "℉": "f", "degf": "f", "fahrenheit": "f", "tempf": "f",
+	"k": "k", "kelvin": "k",
+}
+
+// isMissingValue reports whether text is a logger's placeholder for a reading that it did not take.
+func isMissingValue(text string) bool {
+	switch strings.ToLower(strings.Trim(text, "-")) {
+	case "", "nan", "na", "n/a", "#n/a", "null":
+		return true
+	default:
+		return false
+	}
+}
