@@ -1,0 +1,172 @@
+package certificate
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// The values of a file's "format" field.
+const (
+	FormatCertificate = "tallyport-certificate"
+	FormatEvidence    = "tallyport-evidence"
+)
+
+// MaxFileBytes limits a certificate or evidence file.
+const MaxFileBytes = 1 << 20
+
+var byteOrderMark = []byte("\uFEFF")
+
+// fileHeader starts every file.
+type fileHeader struct {
+	Format       string        `json:"format"`
+	Version      uint8         `json:"version"`
+	ConsortiumID record.Digest `json:"consortium_id"`
+}
+
+func newFileHeader(m *manifest.Manifest, format string) fileHeader {
+	return fileHeader{Format: format, Version: record.Version, ConsortiumID: record.Digest(m.ID())}
+}
+
+func readFileHeader(data []byte) (header fileHeader, err error) {
+	if len(data) > MaxFileBytes {
+		return header, fmt.Errorf("file has %d bytes, above the limit of %d", len(data), MaxFileBytes)
+	}
+	if err := json.Unmarshal(bytes.TrimPrefix(data, byteOrderMark), &header); err != nil {
+		return header, fmt.Errorf("file is not a JSON certificate or evidence file: %w", err)
+	}
+	return header, nil
+}
+
+// DetectFormat returns the "format" field of a file.
+func DetectFormat(data []byte) (string, error) {
+	header, err := readFileHeader(data)
+	return header.Format, err
+}
+
+func encodeFile(file any) ([]byte, error) {
+	var buffer bytes.Buffer
+	encoder := json.NewEncoder(&buffer)
+	encoder.SetEscapeHTML(false)
+	encoder.SetIndent("", "  ")
+	err := encoder.Encode(file)
+	return buffer.Bytes(), err
+}
+
+// decodeFile fills file from data. It accepts any whitespace, key order and string escapes, but no
+// field that is missing, repeated, unknown or in another case: a person would read such a field,
+// and verification would not cover it.
+func decodeFile(m *manifest.Manifest, format string, data []byte, file any) error {
+	header, err := readFileHeader(data)
+	switch {
+	case err != nil:
+		return err
+	case header.Format != format:
+		return fmt.Errorf("format is %.80q, expected %q", header.Format, format)
+	case header.Version != record.Version:
+		return fmt.Errorf("version is %d, but this program reads version %d", header.Version, record.Version)
+	case header.ConsortiumID != record.Digest(m.ID()):
+		return fmt.Errorf("file is from consortium %s, but the manifest is of consortium %s", header.ConsortiumID, m.ID())
+	}
+	data = bytes.TrimPrefix(data, byteOrderMark)
+	if err := json.Unmarshal(data, file); err != nil {
+		return err
+	}
+	reencoded, err := json.Marshal(file)
+	if err != nil {
+		return err
+	}
+	return compareFields(data, reencoded)
+}
+
+func compareFields(actualJSON, expectedJSON []byte) error {
+	actual, actualErr := flattenJSON(actualJSON)
+	expected, expectedErr := flattenJSON(expectedJSON)
+	if err := errors.Join(actualErr, expectedErr); err != nil {
+		return err
+	}
+	for _, path := range slices.Sorted(maps.Keys(actual)) {
+		if value, known := expected[path]; !known {
+			return fmt.Errorf("field %.200s is unknown", path)
+		} else if value != actual[path] || value == nil {
+			return fmt.Errorf("field %s has an invalid value", path)
+		}
+	}
+	for _, path := range slices.Sorted(maps.Keys(expected)) {
+		if _, present := actual[path]; !present {
+			return fmt.Errorf("field %s is missing", path)
+		}
+	}
+	return nil
+}
+
+// maxFileDepth is above the nesting of any valid file.
+const maxFileDepth = 8
+
+// flattenJSON maps the path of each value in data to its first token.
+func flattenJSON(data []byte) (map[string]json.Token, error) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber()
+	fields := map[string]json.Token{}
+	var readValue func(path string, depth int) error
+	readValue = func(path string, depth int) error {
+		token, err := decoder.Token()
+		if err != nil {
+			return err
+		}
+		if _, repeated := fields[path]; repeated {
+			return fmt.Errorf("field %.200s appears twice", path)
+		}
+		fields[path] = token
+		if _, nested := token.(json.Delim); !nested {
+			return nil
+		} else if depth == maxFileDepth {
+			return fmt.Errorf("field %.200s is nested deeper than %d levels", path, maxFileDepth)
+		}
+		for index := 0; decoder.More() && err == nil; index++ {
+			child := fmt.Sprintf("%s[%d]", path, index)
+			if token == json.Delim('{') {
+				key, keyErr := decoder.Token()
+				if keyErr != nil {
+					return keyErr
+				}
+				child = fmt.Sprintf("%s.%.40q", path, key)
+			}
+			err = readValue(child, depth+1)
+		}
+		if err == nil {
+			_, err = decoder.Token()
+		}
+		return err
+	}
+	return fields, readValue("", 0)
+}
+
+// ownerResolver maps names to owners and keeps the first error.
+type ownerResolver struct {
+	manifest *manifest.Manifest
+	err      error
+}
+
+func (r *ownerResolver) resolve(name string) record.Owner {
+	owner, err := r.manifest.FindOwner(name)
+	if r.err == nil {
+		r.err = err
+	}
+	return owner
+}
+
+// convertList never returns nil, so that an empty list is written as [].
+func convertList[From, To any](list []From, convert func(From) To) []To {
+	converted := make([]To, len(list))
+	for index, element := range list {
+		converted[index] = convert(element)
+	}
+	return converted
+}

@@ -1,0 +1,97 @@
+package certificate
+
+import (
+	"errors"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+type evidenceJSON struct {
+	fileHeader
+	Kind        record.EvidenceKind `json:"kind"`
+	Accused     string              `json:"accused"`
+	Votes       []evidenceVoteJSON  `json:"votes"`
+	Blocks      []blockJSON         `json:"blocks"`
+	Checkpoints []checkpointJSON    `json:"checkpoints"`
+}
+
+type evidenceVoteJSON struct {
+	RequestDigest record.Digest `json:"request_digest"`
+	// Output is in base64, because a forged output may be any bytes.
+	Output []byte `json:"output_base64"`
+	voteProofJSON
+}
+
+type blockReferenceJSON struct {
+	Round  uint64        `json:"round"`
+	Author string        `json:"author"`
+	Digest record.Digest `json:"digest"`
+}
+
+type blockJSON struct {
+	Epoch         uint32               `json:"epoch"`
+	Round         uint64               `json:"round"`
+	Author        string               `json:"author"`
+	ClockMs       uint64               `json:"clock_ms"`
+	WallTimeMs    uint64               `json:"wall_time_ms"`
+	Parents       []blockReferenceJSON `json:"parents"`
+	PayloadDigest record.Digest        `json:"payload_digest"`
+	Signature     record.Signature     `json:"signature"`
+}
+
+func newBlockJSON(m *manifest.Manifest, signed record.SignedBlockHeader) blockJSON {
+	header := signed.Header
+	parents := convertList(header.Parents, func(parent record.BlockReference) blockReferenceJSON {
+		return blockReferenceJSON{parent.Round, m.Owners[parent.Author].Name, parent.Digest}
+	})
+	return blockJSON{header.Epoch, header.Round, m.Owners[header.Author].Name, header.ClockMs, header.WallTimeMs, parents, header.PayloadDigest, signed.Signature}
+}
+
+func (b blockJSON) convert(owners *ownerResolver) record.SignedBlockHeader {
+	parents := convertList(b.Parents, func(parent blockReferenceJSON) record.BlockReference {
+		return record.BlockReference{Round: parent.Round, Author: owners.resolve(parent.Author), Digest: parent.Digest}
+	})
+	return record.SignedBlockHeader{Signature: b.Signature, Header: record.BlockHeader{
+		Epoch: b.Epoch, Round: b.Round, Author: owners.resolve(b.Author), ClockMs: b.ClockMs, WallTimeMs: b.WallTimeMs,
+		Parents: parents, PayloadDigest: b.PayloadDigest,
+	}}
+}
+
+// MarshalEvidence returns the JSON file of verified evidence.
+func MarshalEvidence(m *manifest.Manifest, evidence *record.Evidence) ([]byte, error) {
+	return encodeFile(evidenceJSON{
+		fileHeader: newFileHeader(m, FormatEvidence),
+		Kind:       evidence.Kind,
+		Accused:    m.Owners[evidence.Accused].Name,
+		Votes: convertList(evidence.Votes, func(signed record.SignedVote) evidenceVoteJSON {
+			return evidenceVoteJSON{signed.Vote.RequestDigest, append([]byte{}, signed.Vote.Output...), newVoteProofJSON(m, signed)}
+		}),
+		Blocks:      convertList(evidence.Blocks, func(signed record.SignedBlockHeader) blockJSON { return newBlockJSON(m, signed) }),
+		Checkpoints: convertList(evidence.Checkpoints, func(signed record.SignedCheckpoint) checkpointJSON { return newCheckpointJSON(m, signed) }),
+	})
+}
+
+// UnmarshalEvidence reads an evidence file of the consortium of m. The result is unverified: pass it
+// to Verifier.VerifyEvidence.
+func UnmarshalEvidence(m *manifest.Manifest, data []byte) (*record.Evidence, error) {
+	var file evidenceJSON
+	if err := decodeFile(m, FormatEvidence, data, &file); err != nil {
+		return nil, err
+	}
+	owners := &ownerResolver{manifest: m}
+	evidence := &record.Evidence{
+		Kind:    file.Kind,
+		Accused: owners.resolve(file.Accused),
+		Votes: convertList(file.Votes, func(vote evidenceVoteJSON) record.SignedVote {
+			return vote.convert(owners, vote.RequestDigest, vote.Output)
+		}),
+		Blocks:      convertList(file.Blocks, func(block blockJSON) record.SignedBlockHeader { return block.convert(owners) }),
+		Checkpoints: convertList(file.Checkpoints, func(checkpoint checkpointJSON) record.SignedCheckpoint { return checkpoint.convert(owners) }),
+	}
+	if err := errors.Join(owners.err, codec.Validate(evidence)); err != nil {
+		return nil, err
+	}
+	return evidence, nil
+}

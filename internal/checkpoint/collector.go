@@ -1,0 +1,230 @@
+// Package checkpoint turns the checkpoints that a seat computes into final ones, with the signatures
+// of record.Quorum seats. It is a state machine without goroutines, clock or I/O.
+//
+// Invariants:
+//   - Entries become final in order of height, and only with a checkpoint that this seat computed.
+//   - A seat signs a checkpoint only if it computed it, or if a hash chain links it to a final one.
+//   - A liar may show its signature to one device alone, so a seat asks until it has a quorum for
+//     every height, whatever it has heard of later heights.
+package checkpoint
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// MaxPendingHeights bounds how far above the final height the caller may Add. Signatures for
+	// higher checkpoints are dropped, and requested later.
+	MaxPendingHeights = 8192
+
+	// requestInterval is the time that a checkpoint waits for signatures before each request.
+	requestInterval = 100 * time.Millisecond
+	// penaltyDuration is how long a peer is ignored after it sent an invalid proof.
+	penaltyDuration = time.Second
+)
+
+// Send is a message for one peer.
+type Send struct {
+	Peer    record.Owner
+	Message *Message
+}
+
+// LedgerRead asks the caller to send Peer a Message whose Signed list holds the final checkpoints
+// that its ledger has from Height upward. The caller may drop it.
+type LedgerRead struct {
+	Peer   record.Owner
+	Height uint64
+}
+
+// Output is the work that the collector leaves to its caller.
+type Output struct {
+	Broadcasts  []*Message
+	Sends       []Send
+	LedgerReads []LedgerRead
+	// Final holds entries with their signatures, in order of height.
+	Final    []*record.LedgerEntry
+	Evidence []*record.Evidence
+	// Err reports that a quorum signed another checkpoint than this seat computed. The seat must stop.
+	Err error
+}
+
+// Collector gathers the signatures of one seat's checkpoints. Each now is a monotonic time.
+type Collector struct {
+	manifest *manifest.Manifest
+	verifier *certificate.Verifier
+	self     record.Owner
+	key      ed25519.PrivateKey
+
+	signing        bool
+	finalHeight    uint64
+	computedHeight uint64
+	// tallies has the heights in (finalHeight, finalHeight+MaxPendingHeights] that have any content.
+	tallies map[uint64]*tally
+	// base is the checkpoint of the last installed snapshot, which no ledger entry holds. It may be nil.
+	base *record.SignedCheckpoint
+
+	nextRequestAt time.Duration
+	ignoredUntil  [record.OwnerCount]time.Duration
+	nextAnswerAt  [record.OwnerCount]time.Duration
+
+	output Output
+}
+
+// NewCollector returns the collector of seat self, whose ledger ends at finalHeight. It signs
+// nothing before EnableSigning.
+func NewCollector(m *manifest.Manifest, self record.Owner, key ed25519.PrivateKey, finalHeight uint64) *Collector {
+	return &Collector{
+		manifest: m, verifier: certificate.NewVerifier(m), self: self, key: key,
+		finalHeight: finalHeight, computedHeight: finalHeight, tallies: map[uint64]*tally{},
+	}
+}
+
+// TakeOutput returns the work produced since the last call.
+func (c *Collector) TakeOutput() Output {
+	output := c.output
+	c.output = Output{}
+	return output
+}
+
+// GetFinalHeight returns the height of the last final checkpoint.
+func (c *Collector) GetFinalHeight() uint64 { return c.finalHeight }
+
+// GetOldestPendingTime returns when the lowest checkpoint that is not final was added.
+func (c *Collector) GetOldestPendingTime() (addedAt time.Duration, pending bool) {
+	if c.computedHeight == c.finalHeight {
+		return 0, false
+	}
+	return c.tallies[c.finalHeight+1].addedAt, true
+}
+
+// EnableSigning ends the seat's start phase, and signs the checkpoints that are pending.
+func (c *Collector) EnableSigning() {
+	if c.signing {
+		return
+	}
+	c.signing = true
+	for height := c.finalHeight + 1; height <= c.computedHeight; height++ {
+		c.signPending(c.tallies[height])
+	}
+	c.finalize()
+}
+
+// SkipTo continues after a verified snapshot's checkpoint, and drops the entries up to it.
+func (c *Collector) SkipTo(base record.SignedCheckpoint) {
+	height := base.Checkpoint.Height
+	if height <= c.finalHeight {
+		return
+	}
+	for stale := range c.tallies {
+		if stale <= height {
+			delete(c.tallies, stale)
+		}
+	}
+	c.base, c.finalHeight, c.computedHeight = &base, height, max(height, c.computedHeight)
+	c.finalize()
+}
+
+// Add takes the next computed entry, whose deciding blocks must be durable. It ignores an entry that
+// is already final, as after a restart. The collector sets the entry's signatures.
+func (c *Collector) Add(now time.Duration, entry *record.LedgerEntry) {
+	height := entry.Checkpoint.Height
+	if height <= c.computedHeight {
+		return
+	}
+	if height != c.computedHeight+1 {
+		panic(fmt.Sprintf("checkpoint: added height %d after height %d", height, c.computedHeight))
+	}
+	c.computedHeight = height
+	current := c.getTally(height)
+	current.entry, current.addedAt = entry, now
+	if c.signing {
+		c.signPending(current)
+	}
+	c.finalize()
+}
+
+func (c *Collector) getTally(height uint64) *tally {
+	if c.tallies[height] == nil {
+		c.tallies[height] = new(tally)
+	}
+	return c.tallies[height]
+}
+
+func (c *Collector) sign(checkpoint record.Checkpoint) record.SignedCheckpoint {
+	signature := c.manifest.ID().Sign(c.key, &checkpoint)
+	return record.SignedCheckpoint{Checkpoint: checkpoint, Signatures: []record.SeatSignature{{Seat: c.self, Signature: signature}}}
+}
+
+func (c *Collector) signPending(current *tally) {
+	signed := c.sign(current.entry.Checkpoint)
+	current.signed[c.self] = &signed
+	c.output.Broadcasts = append(c.output.Broadcasts, &Message{Signed: []record.SignedCheckpoint{signed}})
+}
+
+// finalize emits the entries that have a quorum, up to the first that has none.
+func (c *Collector) finalize() {
+	for c.finalHeight < c.computedHeight {
+		current := c.tallies[c.finalHeight+1]
+		signed, found := current.findQuorum()
+		if !found {
+			return
+		}
+		if computed := &current.entry.Checkpoint; signed.Checkpoint != *computed {
+			c.output.Err = fmt.Errorf("checkpoint at height %d differs from the quorum's: this seat computed %+v, but %d seats signed %+v",
+				computed.Height, *computed, record.Quorum, signed.Checkpoint)
+			return
+		}
+		current.entry.Signatures = signed.Signatures
+		c.output.Final = append(c.output.Final, current.entry)
+		c.finalHeight++
+		delete(c.tallies, c.finalHeight)
+	}
+}
+
+// Receive handles a message from an authenticated peer.
+func (c *Collector) Receive(now time.Duration, peer record.Owner, message *Message) {
+	if now < c.ignoredUntil[peer] {
+		return
+	}
+	valid := true
+	for index := 0; valid && index < len(message.Signed); index++ {
+		valid = c.addSignatures(&message.Signed[index])
+	}
+	c.finalize()
+	if valid && message.RequestHeight != 0 && now >= c.nextAnswerAt[peer] {
+		c.nextAnswerAt[peer] = now + requestInterval/2
+		valid = c.answerRequest(peer, message)
+	}
+	if !valid {
+		c.ignoredUntil[peer] = now + penaltyDuration
+	}
+}
+
+// addSignatures stores the signatures that are of use, and reports false for an invalid one.
+func (c *Collector) addSignatures(signed *record.SignedCheckpoint) bool {
+	checkpoint := &signed.Checkpoint
+	if checkpoint.Epoch != 0 || checkpoint.Height <= c.finalHeight || checkpoint.Height > c.finalHeight+MaxPendingHeights {
+		return true
+	}
+	current := c.getTally(checkpoint.Height)
+	for index, seatSignature := range signed.Signatures {
+		seat := seatSignature.Seat
+		if !current.needsSignature(checkpoint, seat) {
+			continue
+		}
+		if !c.manifest.VerifySeatSignature(seat, checkpoint, seatSignature.Signature) {
+			return false
+		}
+		single := &record.SignedCheckpoint{Checkpoint: *checkpoint, Signatures: signed.Signatures[index : index+1]}
+		if evidence := current.addSignature(single); evidence != nil {
+			c.output.Evidence = append(c.output.Evidence, evidence)
+		}
+	}
+	return true
+}

@@ -1,0 +1,81 @@
+package checkpoint
+
+import (
+	"time"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Tick asks the peers for the signatures of an overdue checkpoint. Call it at least every 100 ms.
+func (c *Collector) Tick(now time.Duration) {
+	addedAt, pending := c.GetOldestPendingTime()
+	if !pending || now < addedAt+requestInterval || now < c.nextRequestAt {
+		return
+	}
+	c.nextRequestAt = now + requestInterval
+	request := &Message{RequestHeight: c.finalHeight + 1}
+	request.Anchor, request.Ancestors = c.findAnchor()
+	c.output.Broadcasts = append(c.output.Broadcasts, request)
+}
+
+// findAnchor returns the lowest pending checkpoint that has a quorum, and those just below it.
+func (c *Collector) findAnchor() (*record.SignedCheckpoint, []record.Checkpoint) {
+	for height := c.finalHeight + 2; height <= c.computedHeight; height++ {
+		anchor, found := c.tallies[height].findQuorum()
+		if !found {
+			continue
+		}
+		var ancestors []record.Checkpoint
+		for below := height - 1; below > c.finalHeight && len(ancestors) < MaxMessageCheckpoints; below-- {
+			ancestors = append(ancestors, c.tallies[below].entry.Checkpoint)
+		}
+		return &anchor, ancestors
+	}
+	return nil, nil
+}
+
+// answerRequest sends peer what this seat has or may sign, and reports false for an invalid anchor.
+func (c *Collector) answerRequest(peer record.Owner, request *Message) bool {
+	first := request.RequestHeight
+	if first <= c.finalHeight {
+		c.output.LedgerReads = append(c.output.LedgerReads, LedgerRead{peer, first})
+	}
+	var own []record.SignedCheckpoint
+	for height := max(first, c.finalHeight+1); height <= c.computedHeight && len(own) < MaxMessageCheckpoints; height++ {
+		if signed := c.tallies[height].signed[c.self]; signed != nil {
+			own = append(own, *signed)
+		}
+	}
+	c.sendSigned(peer, own)
+	if c.base == nil || first > c.base.Checkpoint.Height {
+		return true
+	}
+	c.sendSigned(peer, []record.SignedCheckpoint{*c.base})
+	return !c.signing || request.Anchor == nil || c.signAncestors(peer, request)
+}
+
+// signAncestors signs the checkpoints that a hash chain links to the request's anchor.
+func (c *Collector) signAncestors(peer record.Owner, request *Message) bool {
+	if c.verifier.VerifyCheckpoint(request.Anchor) != nil {
+		return false
+	}
+	var signed []record.SignedCheckpoint
+	expectedDigest := request.Anchor.Checkpoint.PreviousDigest
+	for _, ancestor := range request.Ancestors {
+		if c.manifest.ID().Hash(&ancestor) != expectedDigest {
+			return false
+		}
+		expectedDigest = ancestor.PreviousDigest
+		if ancestor.Height <= c.base.Checkpoint.Height {
+			signed = append(signed, c.sign(ancestor))
+		}
+	}
+	c.sendSigned(peer, signed)
+	return true
+}
+
+func (c *Collector) sendSigned(peer record.Owner, signed []record.SignedCheckpoint) {
+	if len(signed) > 0 {
+		c.output.Sends = append(c.output.Sends, Send{peer, &Message{Signed: signed}})
+	}
+}
