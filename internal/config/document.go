@@ -1,0 +1,172 @@
+// Package config reads and writes the manifest, the seat and worker configuration files, and key
+// files.
+//
+// Every TOML file is strict: an unknown key, a wrong type or an invalid value is an error that names
+// the file, the line and the key. A relative path is relative to the file that contains it.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const maxFileBytes = 1 << 20
+
+// Duration is a time.Duration whose text form has a unit, such as "5ms".
+type Duration struct{ time.Duration }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	if d.Duration, err = time.ParseDuration(string(text)); err != nil || d.Duration < 0 {
+		return fmt.Errorf("expected a non-negative duration with a unit, such as \"5ms\", got %.40q", text)
+	}
+	return nil
+}
+
+// NewTextReader returns source as UTF-8. It removes a byte order mark, and decodes UTF-16 if the
+// mark says so.
+func NewTextReader(source io.Reader) io.Reader {
+	return transform.NewReader(source, unicode.BOMOverride(transform.Nop))
+}
+
+func readTextFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(NewTextReader(file), maxFileBytes+1))
+	if err == nil && len(content) > maxFileBytes {
+		err = fmt.Errorf("%s is larger than the limit of %d bytes", path, maxFileBytes)
+	}
+	return content, err
+}
+
+// document is a decoded TOML file. It collects validation errors with their locations.
+type document struct {
+	path string
+	// lines maps a dotted key, such as "owners.2.name", to its line number.
+	lines    map[string]int
+	failures []error
+}
+
+func loadDocument(path string, destination any) (*document, error) {
+	content, err := readTextFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return decodeDocument(path, content, destination)
+}
+
+func decodeDocument(path string, content []byte, destination any) (*document, error) {
+	d := &document{path: path, lines: indexKeyLines(content)}
+	err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(destination)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		for _, item := range unknown.Errors {
+			line, _ := item.Position()
+			d.failures = append(d.failures, fmt.Errorf("%s:%d: unknown key %.80q; docs/configuration.md lists the keys", path, line, strings.Join(item.Key(), ".")))
+		}
+		return nil, d.getError()
+	}
+	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := invalid.Position()
+		return nil, fmt.Errorf("%s:%d: %s%s", path, line, formatKeyPrefix(invalid.Key()), strings.TrimPrefix(invalid.Error(), "toml: "))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return d, nil
+}
+
+func formatKeyPrefix(key toml.Key) string {
+	if len(key) == 0 {
+		return ""
+	}
+	return strings.Join(key, ".") + ": "
+}
+
+// indexKeyLines returns the line of each table and key, up to the first syntax error.
+func indexKeyLines(content []byte) map[string]int {
+	lines, tableCounts := map[string]int{}, map[string]int{}
+	var parser unstable.Parser
+	parser.Reset(content)
+	prefix, line, offset := "", 1, 0
+	for parser.NextExpression() {
+		expression := parser.Expression()
+		var parts []string
+		for keys := expression.Key(); keys.Next(); {
+			parts = append(parts, string(keys.Node().Data))
+			keyOffset := max(offset, int(keys.Node().Raw.Offset))
+			line += bytes.Count(content[offset:keyOffset], []byte("\n"))
+			offset = keyOffset
+		}
+		key := strings.Join(parts, ".")
+		switch expression.Kind {
+		case unstable.KeyValue:
+			key = prefix + key
+		case unstable.ArrayTable:
+			tableCounts[key]++
+			key += "." + strconv.Itoa(tableCounts[key]-1)
+			prefix = key + "."
+		default:
+			prefix = key + "."
+		}
+		lines[key] = line
+	}
+	return lines
+}
+
+// check records err against key, and reports whether err is nil.
+func (d *document) check(key string, err error) bool {
+	if err == nil {
+		return true
+	}
+	location := d.path
+	table := key[:max(0, strings.LastIndex(key, "."))]
+	if line := max(d.lines[key], d.lines[table]); line > 0 {
+		location += ":" + strconv.Itoa(line)
+	}
+	d.failures = append(d.failures, fmt.Errorf("%s: %s: %w", location, key, err))
+	return false
+}
+
+// require records an error unless value, which belongs to key, is set.
+func (d *document) require(key, value string) bool {
+	return value != "" || d.check(key, errors.New("required key is missing or empty"))
+}
+
+func (d *document) getError() error { return errors.Join(d.failures...) }
+
+// resolvePath returns path as an absolute path. A relative one starts at the document's directory.
+func (d *document) resolvePath(path string) string {
+	if !filepath.IsAbs(path) {
+		path = filepath.Join(filepath.Dir(d.path), path)
+	}
+	if absolute, err := filepath.Abs(path); err == nil {
+		return absolute
+	}
+	return path
+}
+
+func writeDocument(path string, value any) error {
+	content, err := toml.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return ReplaceFile(path, content, 0o644)
+}

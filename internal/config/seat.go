@@ -1,0 +1,141 @@
+package config
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// DefaultOperatorAddress is on loopback, because the operator endpoint has no TLS.
+	DefaultOperatorAddress = "127.0.0.1:7070"
+
+	externalPolicy    = "external"
+	defaultTimeBudget = 5 * time.Millisecond
+	maxTimeBudget     = time.Second
+	maxMinRoundTime   = 100 * time.Millisecond
+)
+
+// SeatFile is the content of a seat's configuration file.
+type SeatFile struct {
+	Manifest          string    `toml:"manifest"`
+	Owner             string    `toml:"owner"`
+	SigningKeyFile    string    `toml:"signing_key_file"`
+	TLSKeyFile        string    `toml:"tls_key_file"`
+	DataDirectory     string    `toml:"data_directory"`
+	ListenAddress     string    `toml:"listen_address,omitempty"`
+	OperatorAddress   string    `toml:"operator_address,omitempty"`
+	OperatorTokenFile string    `toml:"operator_token_file"`
+	MinRoundTime      Duration  `toml:"min_round_time,omitzero"`
+	Placement         Placement `toml:"placement,omitzero"`
+	Log               Log       `toml:"log,omitzero"`
+}
+
+// Placement is the [placement] table of a seat.
+type Placement struct {
+	// Policy names a built-in policy, or is "external". Empty selects the default policy.
+	Policy string `toml:"policy,omitempty"`
+	// ExternalAddress is the host:port of the external policy. Only "external" has one.
+	ExternalAddress string `toml:"external_address,omitempty"`
+	// TimeBudget bounds one call to the external policy.
+	TimeBudget Duration `toml:"time_budget,omitzero"`
+}
+
+// Seat is a seat's validated configuration, with its defaults applied and its files loaded.
+type Seat struct {
+	Manifest   *manifest.Manifest
+	Owner      record.Owner
+	SigningKey ed25519.PrivateKey
+	TLSKey     ed25519.PrivateKey
+	// DataDirectory is an absolute path.
+	DataDirectory   string
+	ListenAddress   string
+	OperatorAddress string
+	OperatorToken   string
+	// MinRoundTime is the minimum duration of a consensus round. Zero selects the default.
+	MinRoundTime time.Duration
+	Placement    Placement
+	Log          Log
+}
+
+// Write replaces the file at path.
+func (f *SeatFile) Write(path string) error { return writeDocument(path, f) }
+
+// LoadSeat reads a seat's configuration file and the files that it names.
+func LoadSeat(path string) (*Seat, error) {
+	var file SeatFile
+	d, err := loadDocument(path, &file)
+	if err != nil {
+		return nil, err
+	}
+	m, owner, err := d.loadMembership(file.Manifest, file.Owner)
+	if err != nil {
+		return nil, err
+	}
+	member := &m.Owners[owner]
+	seat := &Seat{
+		Manifest:        m,
+		Owner:           owner,
+		SigningKey:      file.loadSeatKey(d, "signing_key_file", file.SigningKeyFile, member.SeatSigningKey),
+		TLSKey:          file.loadSeatKey(d, "tls_key_file", file.TLSKeyFile, member.SeatTLSKey),
+		DataDirectory:   d.resolvePath(file.DataDirectory),
+		ListenAddress:   cmp.Or(file.ListenAddress, member.SeatAddress),
+		OperatorAddress: cmp.Or(file.OperatorAddress, DefaultOperatorAddress),
+		MinRoundTime:    file.MinRoundTime.Duration,
+		Placement:       file.Placement,
+		Log:             file.Log,
+	}
+	d.require("data_directory", file.DataDirectory)
+	d.check("listen_address", ValidateAddress(seat.ListenAddress))
+	d.check("operator_address", ValidateAddress(seat.OperatorAddress))
+	if d.require("operator_token_file", file.OperatorTokenFile) {
+		seat.OperatorToken, err = loadToken(d.resolvePath(file.OperatorTokenFile))
+		d.check("operator_token_file", err)
+	}
+	d.check("min_round_time", requireAtMost(seat.MinRoundTime, maxMinRoundTime))
+	seat.Placement.TimeBudget.Duration = cmp.Or(seat.Placement.TimeBudget.Duration, defaultTimeBudget)
+	seat.Placement.validate(d)
+	seat.Log.validate(d)
+	if err := d.getError(); err != nil {
+		return nil, err
+	}
+	return seat, nil
+}
+
+// loadSeatKey requires the key at path to match the manifest and to outlive the data directory.
+func (f *SeatFile) loadSeatKey(d *document, key, path string, expected record.PublicKey) ed25519.PrivateKey {
+	privateKey := d.loadKey(key, path)
+	if privateKey == nil {
+		return nil
+	}
+	if actual := record.GetPublicKey(privateKey); actual != expected {
+		d.check(key, fmt.Errorf("public key is %s, but the manifest lists %s for owner %s", actual, expected, f.Owner))
+	}
+	relative, err := filepath.Rel(d.resolvePath(f.DataDirectory), d.resolvePath(path))
+	if f.DataDirectory != "" && err == nil && filepath.IsLocal(relative) {
+		d.check(key, errors.New("key file must be outside data_directory, so that it survives the loss of that directory"))
+	}
+	return privateKey
+}
+
+func (p *Placement) validate(d *document) {
+	d.check("placement.time_budget", requireAtMost(p.TimeBudget.Duration, maxTimeBudget))
+	if p.Policy == externalPolicy {
+		d.check("placement.external_address", ValidateAddress(p.ExternalAddress))
+	} else if p.ExternalAddress != "" {
+		d.check("placement.external_address", fmt.Errorf("requires policy = %q", externalPolicy))
+	}
+}
+
+func requireAtMost[T cmp.Ordered](value, limit T) error {
+	if value > limit {
+		return fmt.Errorf("value %v is above the limit of %v", value, limit)
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package config
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"regexp"
+	"strconv"
+
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Log is the [log] table of a seat or worker. The zero value logs text at level info.
+type Log struct {
+	Level slog.Level `toml:"level,omitzero"`
+	// Format is "text" or "json".
+	Format string `toml:"format,omitempty"`
+}
+
+// NewLogger returns a logger that writes to output.
+func (l Log) NewLogger(output io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: l.Level}
+	if l.Format == "json" {
+		return slog.New(slog.NewJSONHandler(output, options))
+	}
+	return slog.New(slog.NewTextHandler(output, options))
+}
+
+func (l Log) validate(d *document) {
+	if format := cmp.Or(l.Format, "text"); format != "text" && format != "json" {
+		d.check("log.format", fmt.Errorf("expected \"text\" or \"json\", got %.40q", format))
+	}
+}
+
+var hostPattern = regexp.MustCompile(`^[A-Za-z0-9.:%_-]*$`)
+
+// ValidateAddress requires host:port with a numeric port. An empty host means every interface.
+func ValidateAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if number, _ := strconv.ParseUint(port, 10, 32); err != nil || number == 0 || number > 65535 || !hostPattern.MatchString(host) {
+		return fmt.Errorf("expected host:port with a port from 1 to 65535, got %.80q", address)
+	}
+	return nil
+}
+
+// loadMembership returns the values of the keys manifest and owner.
+func (d *document) loadMembership(manifestPath, ownerName string) (*manifest.Manifest, record.Owner, error) {
+	hasManifest, hasOwner := d.require("manifest", manifestPath), d.require("owner", ownerName)
+	if !hasManifest || !hasOwner {
+		return nil, 0, d.getError()
+	}
+	m, err := LoadManifest(d.resolvePath(manifestPath))
+	if !d.check("manifest", err) {
+		return nil, 0, d.getError()
+	}
+	owner, err := m.FindOwner(ownerName)
+	d.check("owner", err)
+	return m, owner, d.getError()
+}
+
+// loadKey returns the private key at path, which is the value of key, or nil after an error.
+func (d *document) loadKey(key, path string) ed25519.PrivateKey {
+	if !d.require(key, path) {
+		return nil
+	}
+	privateKey, err := LoadKey(d.resolvePath(path))
+	d.check(key, err)
+	return privateKey
+}

@@ -1,0 +1,106 @@
+package config
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"fmt"
+	"math"
+	"runtime"
+
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	defaultInputMemoryMiB = 1024
+	maxInputMemoryMiB     = 1 << 20
+	maxSlots              = math.MaxUint16
+)
+
+// WorkerFile is the content of a worker's configuration file.
+type WorkerFile struct {
+	Manifest          string `toml:"manifest"`
+	Owner             string `toml:"owner"`
+	Name              string `toml:"name"`
+	KeyFile           string `toml:"key_file"`
+	AdvertisedAddress string `toml:"advertised_address"`
+	ListenAddress     string `toml:"listen_address,omitempty"`
+	SeatAddress       string `toml:"seat_address,omitempty"`
+	Slots             uint32 `toml:"slots,omitempty"`
+	InputMemoryMiB    uint32 `toml:"input_memory_mib,omitempty"`
+	MetricsAddress    string `toml:"metrics_address,omitempty"`
+	Log               Log    `toml:"log,omitzero"`
+}
+
+// Worker is a worker's validated configuration, with its defaults applied and its files loaded.
+type Worker struct {
+	Manifest *manifest.Manifest
+	Owner    record.Owner
+	Name     string
+	// Key is the worker's TLS key, which its owner enrolled under Name.
+	Key ed25519.PrivateKey
+	// AdvertisedAddress is the IP address and port that devices and other workers dial.
+	AdvertisedAddress string
+	ListenAddress     string
+	// SeatAddress is where the worker dials its owner's seat.
+	SeatAddress      string
+	Slots            int
+	InputMemoryBytes int64
+	// MetricsAddress is empty if the worker serves no metrics.
+	MetricsAddress string
+	Log            Log
+}
+
+// Write replaces the file at path.
+func (f *WorkerFile) Write(path string) error { return writeDocument(path, f) }
+
+// LoadWorker reads a worker's configuration file and the files that it names.
+func LoadWorker(path string) (*Worker, error) {
+	var file WorkerFile
+	d, err := loadDocument(path, &file)
+	if err != nil {
+		return nil, err
+	}
+	m, owner, err := d.loadMembership(file.Manifest, file.Owner)
+	if err != nil {
+		return nil, err
+	}
+	worker := &Worker{
+		Manifest:          m,
+		Owner:             owner,
+		Name:              file.Name,
+		Key:               d.loadKey("key_file", file.KeyFile),
+		AdvertisedAddress: file.AdvertisedAddress,
+		ListenAddress:     cmp.Or(file.ListenAddress, file.AdvertisedAddress),
+		SeatAddress:       cmp.Or(file.SeatAddress, m.Owners[owner].SeatAddress),
+		Slots:             cmp.Or(int(file.Slots), runtime.GOMAXPROCS(0)),
+		InputMemoryBytes:  int64(cmp.Or(file.InputMemoryMiB, defaultInputMemoryMiB)) << 20,
+		MetricsAddress:    file.MetricsAddress,
+		Log:               file.Log,
+	}
+	d.check("name", record.ValidateName(file.Name))
+	if d.check("advertised_address", m.Owners[owner].ValidateWorkerAddress(file.AdvertisedAddress)) {
+		d.check("listen_address", ValidateAddress(worker.ListenAddress))
+	}
+	d.check("seat_address", ValidateAddress(worker.SeatAddress))
+	d.check("slots", requireAtMost(file.Slots, maxSlots))
+	d.check("input_memory_mib", requireAtMost(file.InputMemoryMiB, maxInputMemoryMiB))
+	d.check("input_memory_mib", worker.validateInputMemory())
+	if file.MetricsAddress != "" {
+		d.check("metrics_address", ValidateAddress(file.MetricsAddress))
+	}
+	worker.Log.validate(d)
+	if err := d.getError(); err != nil {
+		return nil, err
+	}
+	return worker, nil
+}
+
+func (w *Worker) validateInputMemory() error {
+	for _, kernel := range w.Manifest.Kernels {
+		if int64(kernel.MaxInputBytes) > w.InputMemoryBytes {
+			return fmt.Errorf("%d bytes cannot hold an input of kernel %s, which may have %d bytes", w.InputMemoryBytes, kernel.Name, kernel.MaxInputBytes)
+		}
+	}
+	return nil
+}
