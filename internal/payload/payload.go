@@ -1,0 +1,167 @@
+// Package payload defines the entries of a block, which consensus orders and the scheduler applies.
+//
+// An empty byte string is the empty payload. Any other has this layout:
+//
+//	+---------+-------------+----------+-------+----------+-------+-------------+----------+
+//	| version | enrollments | statuses | votes | declines | holds | submissions | evidence |
+//	+---------+-------------+----------+-------+----------+-------+-------------+----------+
+//
+// Every check in this package depends on the payload, its author and the manifest alone, never on
+// the log's state, so it may run on any goroutine ahead of the commit.
+package payload
+
+import (
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/placement"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const version = 1
+
+// Limits on the entries of one payload. Votes are limited by record.MaxBatchVotes.
+const (
+	MaxEnrollments    = 4096
+	MaxWorkerStatuses = 1024
+	MaxDeclines       = 16384
+	MaxHolds          = 16384
+	MaxSubmissions    = 8192
+	MaxEvidence       = 4
+)
+
+// MaxHoldMs limits Hold.DurationMs. The scheduler treats a longer duration as this one.
+const MaxHoldMs = 2000
+
+// Submission is a device's request, as its entry seat orders it.
+type Submission struct {
+	record.SignedRequest
+	// DeviceKey makes the signature check stateless. The scheduler compares it with the enrolled key.
+	DeviceKey record.PublicKey
+	Proposal  placement.Proposal
+}
+
+// Code lists the fields.
+func (s *Submission) Code(c *codec.Codec) {
+	s.SignedRequest.Code(c)
+	s.DeviceKey.Code(c)
+	s.Proposal.Code(c)
+}
+
+// Decline says that one of the author's workers will not run a job that it was assigned.
+type Decline struct {
+	RequestDigest record.Digest
+	Worker        record.WorkerID
+}
+
+// Code lists the fields.
+func (d *Decline) Code(c *codec.Codec) {
+	d.RequestDigest.Code(c)
+	d.Worker.Code(c)
+}
+
+// Hold says that the upload for a job of one of the author's devices is still under way. The job's
+// hedge timer restarts as if its input reached the replicas DurationMs from now. A later hold
+// replaces an earlier one, so DurationMs 0 reports the end of the upload. No hold moves the deadline.
+type Hold struct {
+	RequestDigest record.Digest
+	DurationMs    uint16
+}
+
+// Code lists the fields.
+func (h *Hold) Code(c *codec.Codec) {
+	h.RequestDigest.Code(c)
+	c.Uint16(&h.DurationMs)
+}
+
+// WorkerState says whether a worker takes work.
+type WorkerState uint8
+
+// The worker states. A newly enrolled worker is down.
+const (
+	// WorkerDown takes no work, and its unfinished runs move to other workers.
+	WorkerDown WorkerState = iota
+	// WorkerUp takes work.
+	WorkerUp
+	// WorkerDraining finishes its runs and takes no new ones.
+	WorkerDraining
+)
+
+// String returns "down", "up" or "draining".
+func (s WorkerState) String() string {
+	switch s {
+	case WorkerUp:
+		return "up"
+	case WorkerDraining:
+		return "draining"
+	default:
+		return "down"
+	}
+}
+
+// WorkerStatus is the author's report on one of its workers. With WorkerDown, the scheduler ignores
+// Address and Slots.
+type WorkerStatus struct {
+	Worker  record.WorkerID
+	Address string
+	Slots   uint16
+	State   WorkerState
+}
+
+// Code lists the fields.
+func (w *WorkerStatus) Code(c *codec.Codec) {
+	w.Worker.Code(c)
+	c.Text("worker address", &w.Address, record.MaxAddressBytes)
+	c.Uint16(&w.Slots)
+	codec.Enum(c, "worker state", &w.State, WorkerDown, WorkerDraining)
+}
+
+// Payload holds the entries of one block.
+type Payload struct {
+	// Enrollments are of the author's own principals.
+	Enrollments    []record.Enrollment
+	WorkerStatuses []WorkerStatus
+	// Votes is nil, or a batch that the author signed.
+	Votes       *record.VoteBatch
+	Declines    []Decline
+	Holds       []Hold
+	Submissions []Submission
+	Evidence    []record.Evidence
+}
+
+// Code lists the fields.
+func (p *Payload) Code(c *codec.Codec) {
+	layoutVersion := uint8(version)
+	codec.Enum(c, "payload version", &layoutVersion, version, version)
+	codec.List(c, "enrollments", &p.Enrollments, MaxEnrollments, (*record.Enrollment).Code)
+	codec.List(c, "worker statuses", &p.WorkerStatuses, MaxWorkerStatuses, (*WorkerStatus).Code)
+	codec.Optional(c, "votes", &p.Votes, (*record.VoteBatch).Code)
+	codec.List(c, "declines", &p.Declines, MaxDeclines, (*Decline).Code)
+	codec.List(c, "holds", &p.Holds, MaxHolds, (*Hold).Code)
+	codec.List(c, "submissions", &p.Submissions, MaxSubmissions, (*Submission).Code)
+	codec.List(c, "evidence", &p.Evidence, MaxEvidence, (*record.Evidence).Code)
+}
+
+// IsEmpty reports whether the payload has no entry.
+func (p *Payload) IsEmpty() bool {
+	return p.Votes == nil && len(p.Enrollments)+len(p.WorkerStatuses)+len(p.Declines)+len(p.Holds)+len(p.Submissions)+len(p.Evidence) == 0
+}
+
+// Append appends the payload's encoding to buffer, which is nothing for an empty payload. It panics
+// if an entry exceeds a limit of its layout.
+func (p *Payload) Append(buffer []byte) []byte {
+	if p.IsEmpty() {
+		return buffer
+	}
+	return codec.Append(buffer, p)
+}
+
+// Decode is the inverse of Payload.Append. Vote outputs alias data.
+func Decode(data []byte) (*Payload, error) {
+	decoded := new(Payload)
+	if len(data) == 0 {
+		return decoded, nil
+	}
+	if err := codec.Decode(data, decoded); err != nil {
+		return nil, err
+	}
+	return decoded, nil
+}

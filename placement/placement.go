@@ -1,0 +1,79 @@
+// Package placement defines how an entry seat proposes workers for jobs, and has the built-in
+// policies.
+//
+// A policy only proposes. The scheduler checks each proposal against the log's current state and
+// repairs what fails, so a policy may be random, stale, external or wrong without harming a job, and
+// seats with different policies still agree. All arguments and results are plain data.
+package placement
+
+import (
+	"context"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Policy proposes workers for batches of jobs. A seat calls it from one goroutine at a time.
+type Policy interface {
+	// Propose returns one proposal for each job, in order. It may modify view, and must not retain
+	// view or jobs. The built-in policies never return an error.
+	Propose(ctx context.Context, view *View, jobs []Job) ([]Proposal, error)
+}
+
+// Job is what a policy learns about a request.
+type Job struct {
+	DeviceOwner record.Owner `json:"device_owner"`
+	Kernel      string       `json:"kernel"`
+	// CostMs is the slot time of one run.
+	CostMs     uint32 `json:"cost_ms"`
+	InputBytes uint32 `json:"input_bytes"`
+}
+
+// NewJob describes request to a policy.
+func NewJob(request *record.Request) Job {
+	return Job{DeviceOwner: request.JobID.Device.Owner, Kernel: request.Kernel, CostMs: request.CostMs, InputBytes: request.InputBytes}
+}
+
+// Proposal names the workers for one job. The zero value leaves the choice to the scheduler.
+type Proposal struct {
+	// RelayIndex is a worker of the device's owner. It is ignored if that owner has a replica, which
+	// then is the relay.
+	RelayIndex uint16 `json:"relay_index"`
+	// Replicas are record.VoteQuorum workers of distinct owners. Further ones are extra replicas,
+	// which the scheduler grants only from the hedge budget of the device's owner.
+	Replicas []record.WorkerID `json:"replicas"`
+}
+
+// Code lists the fields.
+func (p *Proposal) Code(c *codec.Codec) {
+	c.Uint16(&p.RelayIndex)
+	codec.List(c, "proposed replicas", &p.Replicas, record.OwnerCount, (*record.WorkerID).Code)
+}
+
+// View is a copy of the fleet's state as of one commit.
+type View struct {
+	// Seat is the entry seat that asks.
+	Seat   record.Owner                 `json:"seat"`
+	Owners [record.OwnerCount]OwnerView `json:"owners"`
+}
+
+// OwnerView is one owner's part of a View.
+type OwnerView struct {
+	// Slots is the owner's share: the slots of its workers that are up, at most its contract. It is 0
+	// while the owner's seat is silent.
+	Slots uint32 `json:"slots"`
+	// RunCount is the number of assigned, unfinished runs on the owner's workers.
+	RunCount uint32 `json:"run_count"`
+	// Suspects marks the worker owners that this owner's jobs should avoid.
+	Suspects [record.OwnerCount]bool `json:"suspects"`
+	// Workers is indexed by record.WorkerID.Index.
+	Workers []WorkerView `json:"workers"`
+}
+
+// WorkerView is one worker's part of a View.
+type WorkerView struct {
+	// Slots is 0 unless the worker accepts new runs.
+	Slots uint32 `json:"slots"`
+	// RunCount is the number of assigned, unfinished runs. Those beyond Slots are queued.
+	RunCount uint32 `json:"run_count"`
+}
