@@ -66,7 +66,7 @@ type Collector struct {
 	computedHeight uint64
 	// tallies has the heights in (finalHeight, finalHeight+MaxPendingHeights] that have any content.
 	tallies map[uint64]*tally
-	// base is the checkpoint of the last installed snapshot, which no ledger entry holds. It may be nil.
+	// base is the checkpoint of the snapshot that the seat continued from. It may be nil.
 	base *record.SignedCheckpoint
 
 	nextRequestAt time.Duration
@@ -117,6 +117,7 @@ func (c *Collector) EnableSigning() {
 
 // SkipTo continues after a verified snapshot's checkpoint, and drops the entries up to it.
 func (c *Collector) SkipTo(base record.SignedCheckpoint) {
+	c.base = &base
 	height := base.Checkpoint.Height
 	if height <= c.finalHeight {
 		return
@@ -126,7 +127,7 @@ func (c *Collector) SkipTo(base record.SignedCheckpoint) {
 			delete(c.tallies, stale)
 		}
 	}
-	c.base, c.finalHeight, c.computedHeight = &base, height, max(height, c.computedHeight)
+	c.finalHeight, c.computedHeight = height, max(height, c.computedHeight)
 	c.finalize()
 }
 

@@ -5,8 +5,12 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// MaxMessageCheckpoints limits each list in a Message.
-const MaxMessageCheckpoints = 255
+const (
+	// MaxMessageCheckpoints limits Message.Signed.
+	MaxMessageCheckpoints = 255
+	// maxAncestors limits the signing that one message can cause.
+	maxAncestors = 32
+)
 
 // Message is what seats tell each other about checkpoints. Each part is optional.
 type Message struct {
@@ -25,5 +29,5 @@ func (m *Message) Code(c *codec.Codec) {
 	codec.List(c, "signed checkpoints", &m.Signed, MaxMessageCheckpoints, (*record.SignedCheckpoint).Code)
 	c.SafeInteger("request height", &m.RequestHeight)
 	codec.Optional(c, "anchor", &m.Anchor, (*record.SignedCheckpoint).Code)
-	codec.List(c, "ancestors", &m.Ancestors, MaxMessageCheckpoints, (*record.Checkpoint).Code)
+	codec.List(c, "ancestors", &m.Ancestors, maxAncestors, (*record.Checkpoint).Code)
 }

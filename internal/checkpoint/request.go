@@ -26,7 +26,7 @@ func (c *Collector) findAnchor() (*record.SignedCheckpoint, []record.Checkpoint)
 			continue
 		}
 		var ancestors []record.Checkpoint
-		for below := height - 1; below > c.finalHeight && len(ancestors) < MaxMessageCheckpoints; below-- {
+		for below := height - 1; below > c.finalHeight && len(ancestors) < maxAncestors; below-- {
 			ancestors = append(ancestors, c.tallies[below].entry.Checkpoint)
 		}
 		return &anchor, ancestors
