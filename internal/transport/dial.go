@@ -1,0 +1,108 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// connectInterval separates parallel connection attempts. The kernel repeats a lost SYN only
+	// after a second or more, which would delay the recovery from a silent partition.
+	connectInterval = 150 * time.Millisecond
+	// connectTimeout bounds the attempts of one Dial, and so their number.
+	connectTimeout   = 3 * time.Second
+	handshakeTimeout = 10 * time.Second
+
+	minRedialDelay = 10 * time.Millisecond
+	maxRedialDelay = 160 * time.Millisecond
+	// stableConnectionAge is how long a connection must last to reset the redial delay.
+	stableConnectionAge = time.Second
+)
+
+// Dial connects to the Server at address that holds peerKey, and selects the handler of protocol.
+// With a nil ownKey the client is anonymous. ctx bounds only the call, not the Conn.
+func Dial(ctx context.Context, network Network, address, protocol string, ownKey ed25519.PrivateKey, peerKey record.PublicKey) (*Conn, error) {
+	socket, err := Connect(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	config := NewClientTLSConfig(ownKey, peerKey)
+	config.NextProtos = []string{protocol}
+	stream := tls.Client(socket, config)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err = stream.HandshakeContext(ctx); err == nil && stream.ConnectionState().NegotiatedProtocol != protocol {
+		err = fmt.Errorf("server does not offer protocol %q", protocol)
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
+	}
+	return newSecureConn(stream), nil
+}
+
+// Connect is network.Dial with a further parallel attempt every 150 ms while none has an answer, for
+// at most 3 s. It returns the first answer. It also suits http.Transport.DialContext.
+func Connect(ctx context.Context, network Network, address string) (net.Conn, error) {
+	type result struct {
+		socket net.Conn
+		err    error
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	ticker := time.NewTicker(connectInterval)
+	defer ticker.Stop()
+	results := make(chan result)
+	for {
+		go func() {
+			socket, err := network.Dial(ctx, address)
+			select {
+			case results <- result{socket, err}:
+			case <-ctx.Done():
+				if err == nil {
+					_ = socket.Close()
+				}
+			}
+		}()
+		select {
+		case first := <-results:
+			return first.socket, first.err
+		case <-ctx.Done():
+			return nil, fmt.Errorf("connecting to %s: %w", address, ctx.Err())
+		case <-ticker.C:
+		}
+	}
+}
+
+// MaintainConnection calls dial and then serve, over and over, until ctx ends. It closes the Conn
+// when serve returns or ctx ends. Between attempts it waits 10 to 160 ms, with backoff and jitter.
+// Enable the keepalive in serve to detect a silent partition.
+func MaintainConnection(ctx context.Context, dial func(context.Context) (*Conn, error), serve func(*Conn)) {
+	for delay := minRedialDelay; ctx.Err() == nil; delay = min(2*delay, maxRedialDelay) {
+		if conn, err := dial(ctx); err == nil {
+			start := time.Now()
+			serveConn(ctx, conn, serve)
+			if time.Since(start) >= stableConnectionAge {
+				delay = minRedialDelay
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay/2 + rand.N(delay/2)):
+		}
+	}
+}
+
+// serveConn calls serve, and closes conn when serve returns or ctx ends.
+func serveConn(ctx context.Context, conn *Conn, serve func(*Conn)) {
+	defer conn.closeOnCancel(ctx)()
+	defer conn.Close()
+	serve(conn)
+}
