@@ -33,8 +33,8 @@ const (
 	minDamageScore = 30
 	maxRegionCount = 5
 
-	unitsPerEdgeMap = 500_000
-	unitsPerRound   = 450_000
+	unitsPerEdgeMap = 700_000
+	unitsPerRound   = 615_000
 )
 
 // Result is the output of damage-check.

@@ -10,6 +10,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -68,10 +69,16 @@ func CountParseUnits(input []byte) int64 {
 	return units / unitsPerStep * unitsPerStep
 }
 
+// textBuffers holds decoded text between runs. A Log keeps no reference to it.
+var textBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // Parse reads a log in UTF-8, or in UTF-16 with a byte-order mark. Errors are rejections or the
 // error of ctx.
 func Parse(ctx context.Context, input []byte, options Options) (Log, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), input)
+	buffer := textBuffers.Get().(*[]byte)
+	defer textBuffers.Put(buffer)
+	text, _, err := transform.Append(unicode.BOMOverride(unicode.UTF8.NewDecoder()), (*buffer)[:0], input)
+	*buffer = text
 	if err != nil {
 		return Log{}, work.Rejectf(work.CodeInvalidInput, "input is not UTF-8 or UTF-16 text")
 	}
@@ -81,6 +88,10 @@ func Parse(ctx context.Context, input []byte, options Options) (Log, error) {
 		return Log{}, err
 	}
 	parser := rowParser{table: found, dateOrder: options.DateOrder}
+	const minRowBytes = len("1772323200,4\n")
+	maxRowCount := min(bytes.Count(found.body, []byte("\n")), len(found.body)/minRowBytes) + 1
+	parser.readings = make([]Reading, 0, maxRowCount)
+	parser.dates.monthFirstMs = make([]int64, 0, maxRowCount)
 	if err := parser.parseRows(ctx); err != nil {
 		return Log{}, err
 	}

@@ -14,6 +14,11 @@ func (s *scanner) skipPrefix(prefix string) (wasPresent bool) {
 	return wasPresent
 }
 
+// skipSign consumes a plus sign, a hyphen or a Unicode minus sign, if present.
+func (s *scanner) skipSign() (isNegative bool) {
+	return !s.skipPrefix("+") && (s.skipPrefix("-") || s.skipPrefix("\u2212"))
+}
+
 // skipSeparators consumes any spaces and bytes of separators.
 func (s *scanner) skipSeparators(separators string) {
 	for s.text != "" {

@@ -30,16 +30,16 @@ func (t Temperature) MarshalJSON() ([]byte, error) { return []byte(t.String()), 
 func ParseTemperature(text, defaultUnit string) (Temperature, bool) {
 	const scale = 1_000_000
 	cursor := scanner{text: strings.TrimSpace(text)}
-	isNegative := cursor.skipPrefix("-") || cursor.skipPrefix("\u2212")
-	if !isNegative {
-		cursor.skipPrefix("+")
-	}
+	isNegative := cursor.skipSign()
 	whole, wholeDigits := cursor.readNumber()
 	fraction, fractionDigits := cursor.readFraction(scale)
 	if wholeDigits+fractionDigits == 0 || wholeDigits > 4 {
 		return 0, false
 	}
-	value := whole*scale + fraction
+	value, isValid := applyExponent(&cursor, whole*scale+fraction)
+	if !isValid {
+		return 0, false
+	}
 	if isNegative {
 		value = -value
 	}
@@ -65,6 +65,26 @@ func ParseTemperature(text, defaultUnit string) (Temperature, bool) {
 		hundredths = -hundredths
 	}
 	return Temperature(hundredths), true
+}
+
+// applyExponent consumes an exponent such as "E+01", if present, and scales value by it.
+func applyExponent(cursor *scanner, value int64) (int64, bool) {
+	if !cursor.skipPrefix("E") && !cursor.skipPrefix("e") {
+		return value, true
+	}
+	isNegative := cursor.skipSign()
+	exponent, digitCount := cursor.readNumber()
+	if digitCount == 0 || digitCount > 3 || (!isNegative && exponent > 3) {
+		return 0, false
+	}
+	for ; exponent > 0 && value > 0; exponent-- {
+		if isNegative {
+			value /= 10
+		} else {
+			value *= 10
+		}
+	}
+	return value, true
 }
 
 var unitNames = map[string]string{
