@@ -1,0 +1,228 @@
+package localcluster
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/provision"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// DefaultWorkerCount gives each owner two workers.
+	DefaultWorkerCount = 2 * record.OwnerCount
+	// MaxWorkerCount keeps a cluster within the automatic port range.
+	MaxWorkerCount = 10_000
+
+	dataDirectoryName = provision.DataDirectoryName
+	// maxParallelWrites overlaps the syncs of many small files.
+	maxParallelWrites = 32
+)
+
+// Spec describes a new consortium. The zero value is a small cluster on free loopback ports.
+type Spec struct {
+	// WorkerCount is the number of workers of all owners. Worker j belongs to owner j mod 7.
+	WorkerCount int
+	// Slots is the number of slots of each worker. The default divides the cores among the workers.
+	Slots int
+	// BasePort starts consecutive loopback ports: seats, operator endpoints, and then workers.
+	BasePort int
+	// Addresses replaces the loopback addresses, in the same order: host:port for 7 seats, 7 operator
+	// endpoints and WorkerCount workers. Workers need IP addresses.
+	Addresses []string
+
+	// The edit functions change a file before it is written. They may be nil, and must be safe for
+	// concurrent use.
+	EditManifest func(*manifest.Definition)
+	EditSeat     func(Node, *config.SeatFile)
+	EditWorker   func(Node, *config.WorkerFile)
+}
+
+// Create writes a new consortium into directory and initializes the seats' data directories. Ports
+// that it chooses stay reserved until the Cluster that Start returns is stopped.
+func Create(directory string, spec Spec) (*Layout, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	spec.WorkerCount = cmp.Or(spec.WorkerCount, DefaultWorkerCount)
+	spec.Slots = cmp.Or(spec.Slots, max(2, runtime.GOMAXPROCS(0)/spec.WorkerCount))
+	if spec.WorkerCount < record.VoteQuorum || spec.WorkerCount > MaxWorkerCount || spec.Slots < 1 || spec.Slots > math.MaxUint16 {
+		return nil, fmt.Errorf("worker count %d must be from %d to %d, and slots %d from 1 to %d", spec.WorkerCount, record.VoteQuorum, MaxWorkerCount, spec.Slots, math.MaxUint16)
+	}
+	layout := &Layout{FormatVersion: layoutFormatVersion, Slots: spec.Slots, Directory: directory}
+	if err = layout.assignAddresses(&spec); err == nil {
+		err = layout.writeFiles(&spec)
+	}
+	if err != nil {
+		layout.releasePorts()
+		return nil, err
+	}
+	return layout, nil
+}
+
+func (l *Layout) assignAddresses(spec *Spec) (err error) {
+	addresses, count := spec.Addresses, 2*record.OwnerCount+spec.WorkerCount
+	switch {
+	case addresses != nil:
+		if len(addresses) != count {
+			return fmt.Errorf("spec has %d addresses, expected %d", len(addresses), count)
+		}
+	case spec.BasePort != 0:
+		if spec.BasePort < 1 || spec.BasePort > math.MaxUint16+1-count {
+			return fmt.Errorf("base port %d must be from 1 to %d, because the cluster needs %d ports", spec.BasePort, math.MaxUint16+1-count, count)
+		}
+		for offset := range count {
+			addresses = append(addresses, formatLoopbackAddress(spec.BasePort+offset))
+		}
+	default:
+		if l.reservation, err = ReservePorts(count); err != nil {
+			return err
+		}
+		addresses = l.reservation.Addresses
+	}
+	for owner := range record.Owner(record.OwnerCount) {
+		l.Nodes = append(l.Nodes, Node{Role: RoleSeat, Owner: owner, Address: addresses[owner]})
+	}
+	copy(l.OperatorAddresses[:], addresses[record.OwnerCount:])
+	for index, address := range addresses[2*record.OwnerCount:] {
+		l.Nodes = append(l.Nodes, Node{Role: RoleWorker, Owner: record.Owner(index % record.OwnerCount), Index: index / record.OwnerCount, Address: address})
+	}
+	return nil
+}
+
+func (l *Layout) writeFiles(spec *Spec) error {
+	for _, path := range []string{l.GetManifestPath(), l.getOwnerDirectory(0), l.GetCredentialDirectory(record.RoleDevice)} {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			return cmp.Or(err, fmt.Errorf("%s exists, but %s is not a complete cluster directory; delete it or choose another", path, l.Directory))
+		}
+	}
+	if err := os.MkdirAll(l.Directory, 0o755); err != nil {
+		return err
+	}
+	if err := l.writeManifest(spec); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(maxParallelWrites)
+	for _, node := range l.Nodes {
+		group.Go(func() error {
+			if node.Role == RoleSeat {
+				return l.writeSeat(node, spec)
+			}
+			return l.writeWorker(node, spec)
+		})
+	}
+	group.Go(l.writeCredentials)
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return writeJSONFile(filepath.Join(l.Directory, layoutFileName), l)
+}
+
+func (l *Layout) writeManifest(spec *Spec) (err error) {
+	var owners [record.OwnerCount]manifest.Owner
+	var rootKeys [record.OwnerCount]ed25519.PrivateKey
+	for owner := range record.Owner(record.OwnerCount) {
+		if owners[owner], err = l.describeOwner(owner); err != nil {
+			return err
+		}
+		if rootKeys[owner], err = provision.CreateOwnerKeys(l.getOwnerDirectory(owner), &owners[owner]); err != nil {
+			return err
+		}
+	}
+	definition := provision.NewDefinition("dev", owners)
+	if spec.EditManifest != nil {
+		spec.EditManifest(&definition)
+	}
+	if l.Manifest, err = manifest.New(definition); err != nil {
+		return err
+	}
+	for _, rootKey := range rootKeys {
+		if l.Manifest, _, err = provision.ApproveManifest(l.Manifest, rootKey); err != nil {
+			return err
+		}
+	}
+	return config.WriteManifest(l.GetManifestPath(), l.Manifest)
+}
+
+// describeOwner returns owner's part of the manifest, without keys.
+func (l *Layout) describeOwner(owner record.Owner) (manifest.Owner, error) {
+	workers := l.listOwnWorkers(owner)
+	description := manifest.Owner{
+		Name:            fmt.Sprintf("owner%d", owner),
+		SeatAddress:     l.Nodes[owner].Address,
+		ContractedSlots: uint32(max(1, len(workers)*l.Slots)),
+		MaxDevices:      provision.DefaultMaxDevices,
+		MaxWorkers:      uint16(max(provision.DefaultMaxWorkers, len(workers))),
+		WorkerNetworks:  []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
+	}
+	for _, worker := range workers {
+		address, err := netip.ParseAddrPort(worker.Address)
+		if err != nil {
+			return description, fmt.Errorf("address of %s: %w", worker.GetName(), err)
+		}
+		if !slices.ContainsFunc(description.WorkerNetworks, func(network netip.Prefix) bool { return network.Contains(address.Addr()) }) {
+			description.WorkerNetworks = append(description.WorkerNetworks, netip.PrefixFrom(address.Addr(), address.Addr().BitLen()))
+		}
+	}
+	return description, nil
+}
+
+func (l *Layout) listOwnWorkers(owner record.Owner) []Node {
+	return slices.DeleteFunc(slices.Clone(l.ListWorkers()), func(node Node) bool { return node.Owner != owner })
+}
+
+// relativeManifestPath leads from an owner's directory to the manifest.
+const relativeManifestPath = "../../consortium.toml"
+
+func (l *Layout) writeSeat(node Node, spec *Spec) error {
+	file := provision.NewSeatFile(relativeManifestPath, l.Manifest.Owners[node.Owner].Name)
+	file.OperatorAddress = l.OperatorAddresses[node.Owner]
+	if spec.EditSeat != nil {
+		spec.EditSeat(node, &file)
+	}
+	if err := file.Write(l.GetConfigPath(node)); err != nil {
+		return err
+	}
+	seatConfig, err := config.LoadSeat(l.GetConfigPath(node))
+	if err != nil {
+		return err
+	}
+	return initSeat(seatConfig)
+}
+
+func (l *Layout) getWorkerKeyPath(node Node) string {
+	return filepath.Join(l.getOwnerDirectory(node.Owner), node.getWorkerName()+".key")
+}
+
+func (l *Layout) writeWorker(node Node, spec *Spec) error {
+	if _, err := config.CreateKey(l.getWorkerKeyPath(node)); err != nil {
+		return err
+	}
+	file := config.WorkerFile{
+		Manifest:          relativeManifestPath,
+		Owner:             l.Manifest.Owners[node.Owner].Name,
+		Name:              node.getWorkerName(),
+		KeyFile:           filepath.Base(l.getWorkerKeyPath(node)),
+		AdvertisedAddress: node.Address,
+		Slots:             uint32(l.Slots),
+	}
+	if spec.EditWorker != nil {
+		spec.EditWorker(node, &file)
+	}
+	return file.Write(l.GetConfigPath(node))
+}

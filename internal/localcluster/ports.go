@@ -1,0 +1,89 @@
+package localcluster
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+)
+
+// Automatic ports lie below the ephemeral range of Linux, macOS and Windows, so that no outgoing
+// connection takes the port of a node that is restarting.
+const (
+	minAutomaticPort = 10_000
+	maxAutomaticPort = 32_767
+)
+
+// PortReservation keeps other reservations, in any process, away from some loopback TCP ports. It
+// holds the UDP ports of the same numbers, so it also lasts while a node is down.
+type PortReservation struct {
+	// Addresses holds host:port for each port.
+	Addresses []string
+	sockets   []io.Closer
+}
+
+// ReservePorts returns count free loopback ports.
+func ReservePorts(count int) (*PortReservation, error) {
+	const rangeSize = maxAutomaticPort - minAutomaticPort + 1
+	reservation := new(PortReservation)
+	start := rand.N(rangeSize)
+	for offset := 0; offset < rangeSize && len(reservation.Addresses) < count; offset++ {
+		reservation.addIfFree(formatLoopbackAddress(minAutomaticPort + (start+offset)%rangeSize))
+	}
+	if found := len(reservation.Addresses); found < count {
+		reservation.Release()
+		return nil, fmt.Errorf("found %d of %d free ports from %d to %d; check the limit on open files", found, count, minAutomaticPort, maxAutomaticPort)
+	}
+	return reservation, nil
+}
+
+func formatLoopbackAddress(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+
+func (r *PortReservation) addIfFree(address string) {
+	if parsed, err := netip.ParseAddrPort(address); err != nil || !parsed.Addr().IsLoopback() {
+		return
+	}
+	socket, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		socket.Close()
+		return
+	}
+	listener.Close()
+	r.Addresses = append(r.Addresses, address)
+	r.sockets = append(r.sockets, socket)
+}
+
+// Release ends the reservation.
+func (r *PortReservation) Release() {
+	for _, socket := range r.sockets {
+		socket.Close()
+	}
+	r.sockets = nil
+}
+
+// reservePorts reserves the ports of a reopened layout. A port that is in use is left out; its node
+// reports that when it starts.
+func (l *Layout) reservePorts() {
+	if l.reservation != nil {
+		return
+	}
+	l.reservation = new(PortReservation)
+	for _, address := range l.OperatorAddresses {
+		l.reservation.addIfFree(address)
+	}
+	for _, node := range l.Nodes {
+		l.reservation.addIfFree(node.Address)
+	}
+}
+
+func (l *Layout) releasePorts() {
+	if l.reservation != nil {
+		l.reservation.Release()
+		l.reservation = nil
+	}
+}

@@ -1,0 +1,83 @@
+package operator
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+const (
+	// maxEntriesPerRequest keeps a request with the longest names below maxBodyBytes.
+	maxEntriesPerRequest = 50_000
+	maxErrorBytes        = 4096
+)
+
+// Client calls one seat's operator endpoint. It is safe for concurrent use.
+type Client struct {
+	address    string
+	token      string
+	httpClient *http.Client
+}
+
+// NewClient returns a client of the endpoint that listens on address.
+func NewClient(address, token string) *Client {
+	if host, port, err := net.SplitHostPort(address); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		address = net.JoinHostPort("localhost", port)
+	}
+	// This transport ignores proxy variables, which would send the token to another host.
+	return &Client{address, token, &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
+}
+
+// GetStatus returns the seat's status.
+func (c *Client) GetStatus(ctx context.Context) (status Status, err error) {
+	err = c.call(ctx, http.MethodGet, statusPath, nil, &status)
+	return status, err
+}
+
+// Enroll returns when all of the request's entries are in the final log. It sends a long list in
+// parts, so after an error the response counts the entries that took effect. A retry is safe.
+func (c *Client) Enroll(ctx context.Context, request EnrollRequest) (total EnrollResponse, err error) {
+	for entries := range slices.Chunk(request.Entries, maxEntriesPerRequest) {
+		request.Entries = entries
+		var response EnrollResponse
+		if err := c.call(ctx, http.MethodPost, enrollmentsPath, &request, &response); err != nil {
+			return total, err
+		}
+		total.Changed += response.Changed
+		total.Unchanged += response.Unchanged
+	}
+	return total, nil
+}
+
+func (c *Client) call(ctx context.Context, method, path string, body, result any) error {
+	var encoded bytes.Buffer
+	if body != nil {
+		if err := json.NewEncoder(&encoded).Encode(body); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.address+path, &encoded)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return fmt.Errorf("no answer from the seat's operator endpoint; check that the seat is running and ready: %w", err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+		return fmt.Errorf("seat answered with status %d: %s", response.StatusCode, strings.TrimSpace(string(message)))
+	}
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxBodyBytes)).Decode(result); err != nil {
+		return fmt.Errorf("decode the response from %s: %w", c.address, err)
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package operator
+
+import (
+	"context"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	statusPath      = "/v1/status"
+	enrollmentsPath = "/v1/enrollments"
+
+	maxBodyBytes   = 16 << 20
+	maxHeaderBytes = 16 << 10
+	readTimeout    = 30 * time.Second
+	idleTimeout    = 2 * time.Minute
+)
+
+// Config holds the dependencies of the endpoint.
+type Config struct {
+	Owner record.Owner
+	// Address is the configured host:port. Its host name is an allowed value of the Host header.
+	Address  string
+	Token    string
+	Backend  Backend
+	Gatherer prometheus.Gatherer
+	// StatusPage serves every other GET request, without a credential. It may be nil.
+	StatusPage http.Handler
+	Logger     *slog.Logger
+}
+
+// statusError is an error with the HTTP status code that reports it.
+type statusError struct {
+	code int
+	error
+}
+
+// Serve serves the endpoint on listener until ctx ends, and then returns nil.
+func Serve(ctx context.Context, listener net.Listener, config Config) error {
+	server := &http.Server{
+		Handler:           NewHandler(config),
+		ReadHeaderTimeout: readTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("operator endpoint: %w", err)
+	}
+	return nil
+}
+
+// NewHandler returns the endpoint's handler.
+func NewHandler(config Config) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	mux.HandleFunc("GET /readyz", config.serveReadiness)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Gatherer, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET "+statusPath, func(writer http.ResponseWriter, _ *http.Request) {
+		writeJSON(writer, config.Backend.GetStatus())
+	})
+	mux.Handle("POST "+enrollmentsPath, newMutationHandler(config.Token, config.applyEnrollments))
+	if config.StatusPage != nil {
+		mux.Handle("GET /", config.StatusPage)
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		if !config.isAllowedHost(request.Host) {
+			http.Error(writer, "Host header must be an IP address, localhost or the host of operator_address", http.StatusForbidden)
+			return
+		}
+		mux.ServeHTTP(writer, request)
+	})
+}
+
+// isAllowedHost prevents DNS rebinding, in which a browser sends another site's name as the host.
+func (c *Config) isAllowedHost(header string) bool {
+	host := (&url.URL{Host: header}).Hostname()
+	_, err := netip.ParseAddr(host)
+	return err == nil || strings.EqualFold(host, "localhost") || strings.EqualFold(host, (&url.URL{Host: c.Address}).Hostname())
+}
+
+func (c *Config) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	phase := c.Backend.GetStatus().Phase
+	if phase != PhaseReady {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}
+	fmt.Fprintln(writer, phase)
+}
+
+// newMutationHandler checks the bearer token, decodes the JSON body and encodes the result of apply.
+func newMutationHandler[Request, Response any](token string, apply func(context.Context, *Request) (Response, error)) http.HandlerFunc {
+	expectedHeader := []byte("Bearer " + token)
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if token == "" || subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), expectedHeader) != 1 {
+			writer.Header().Set("WWW-Authenticate", "Bearer")
+			http.Error(writer, "bearer token does not match the seat's operator_token_file", http.StatusUnauthorized)
+			return
+		}
+		var body Request
+		decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBodyBytes))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&body); err != nil {
+			http.Error(writer, "invalid request body: "+err.Error(), http.StatusBadRequest)
+			return
+		}
+		response, err := apply(request.Context(), &body)
+		if failure, ok := errors.AsType[statusError](err); ok {
+			http.Error(writer, err.Error(), failure.code)
+		} else if err != nil {
+			http.Error(writer, err.Error(), http.StatusConflict)
+		} else {
+			writeJSON(writer, response)
+		}
+	}
+}
+
+func writeJSON(writer http.ResponseWriter, value any) {
+	writer.Header().Set("Content-Type", "application/json")
+	// An error means that the client has disconnected.
+	_ = json.NewEncoder(writer).Encode(value)
+}
