@@ -1,0 +1,219 @@
+// Package intake admits devices' requests at their entry seat. It checks signatures, chains and
+// admission as the scheduler will, so that refusals stay out of the log, asks the placement policy
+// for workers, and queues the result for the seat's next block.
+//
+// Invariants:
+//   - A device's requests reach the mempool in the order of their sequences.
+//   - A request that gets Pending is, within answerTimeout, either in a final entry or given a
+//     later verdict through Config.Notify. None is dropped silently.
+//   - Intake's state only predicts the scheduler's. A wrong prediction costs a resend, never a promise.
+package intake
+
+import (
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
+	"github.com/kaldmark-port/tallyport/internal/signature"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/placement"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// answerTimeout is how long a request may wait for its final checkpoint before it is refused.
+	answerTimeout = time.Second
+	// outageRetryAfter is short, so that acks resume soon after a quorum returns.
+	outageRetryAfter = 500 * time.Millisecond
+	// briefRetryAfter is for a refusal whose cause ends within a few commits.
+	briefRetryAfter = 50 * time.Millisecond
+	// maxOwnerPending bounds the unordered requests of one device owner, which admission alone does
+	// not do for requests that cannot run.
+	maxOwnerPending = 1 << 15
+)
+
+// Config holds an Intake's dependencies.
+type Config struct {
+	Manifest *manifest.Manifest
+	Seat     record.Owner
+	Policy   placement.Policy
+	Logger   *slog.Logger
+	// ReadLog calls read, under a shared lock, with the scheduler and the height that it has reached.
+	ReadLog func(read func(state *scheduler.Scheduler, height uint64))
+	// Queue takes placed submissions. It must copy the slice.
+	Queue func([]mempool.Submission)
+	// Notify takes the later verdict on a request. Intake calls it without a lock.
+	Notify func(record.JobID, Verdict)
+}
+
+// Stats counts the verdicts of Submit since the start, by Code.
+type Stats struct {
+	Verdicts [Unauthorized + 1]uint64
+	// Expired counts the requests that were refused after answerTimeout.
+	Expired uint64
+	// PolicyErrors counts the batches that the scheduler placed because the policy failed.
+	PolicyErrors uint64
+}
+
+// Intake is safe for concurrent use. It refuses new requests until the first SetOutage("").
+type Intake struct {
+	config     Config
+	wakePlacer chan struct{}
+
+	// mutex is taken before the lock of Config.ReadLog.
+	mutex    sync.Mutex
+	outage   string               // why new requests are refused, or empty; guarded by mutex
+	chains   chainSet             // guarded by mutex
+	waiting  []*waitingRequest    // oldest first; guarded by mutex
+	unplaced []mempool.Submission // guarded by mutex
+	stats    Stats                // guarded by mutex
+}
+
+// New returns an Intake. Call Run to place what it admits.
+func New(config Config) *Intake {
+	return &Intake{config: config, wakePlacer: make(chan struct{}, 1), outage: "the seat is starting", chains: newChainSet()}
+}
+
+// SetOutage makes Submit refuse new requests with reason, or accept them again if reason is empty.
+func (in *Intake) SetOutage(reason string) {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	in.outage = reason
+}
+
+// GetStats returns the counters.
+func (in *Intake) GetStats() Stats {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	return in.stats
+}
+
+// credential is the outcome of a request's signature check.
+type credential struct {
+	requestDigest record.Digest
+	// deviceKey is zero if the device is unknown or revoked.
+	deviceKey record.PublicKey
+	valid     bool
+}
+
+// Submit returns a verdict for each request. Requests of one device must be in order. Any verdict
+// but Refused and Unauthorized implies a valid signature.
+func (in *Intake) Submit(requests []record.SignedRequest) []Verdict {
+	credentials := in.verifySignatures(requests)
+	verdicts := make([]Verdict, len(requests))
+	now := time.Now()
+
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	in.config.ReadLog(func(state *scheduler.Scheduler, height uint64) {
+		var refusals map[record.DeviceID]Verdict
+		for index := range requests {
+			verdict := in.admit(state, &requests[index], &credentials[index], now, height)
+			// The requests behind a refused one are refused too; they are not out of order.
+			device := requests[index].Request.JobID.Device
+			if refusal, found := refusals[device]; found && verdict.Code == Gap {
+				verdict = refusal
+			} else if verdict.Code == Refused {
+				if refusals == nil {
+					refusals = map[record.DeviceID]Verdict{}
+				}
+				refusals[device] = verdict
+			}
+			verdict.Height = height
+			verdicts[index] = verdict
+			in.stats.Verdicts[verdict.Code]++
+		}
+	})
+	if len(in.unplaced) > 0 {
+		select {
+		case in.wakePlacer <- struct{}{}:
+		default:
+		}
+	}
+	return verdicts
+}
+
+func (in *Intake) verifySignatures(requests []record.SignedRequest) []credential {
+	credentials := make([]credential, len(requests))
+	in.config.ReadLog(func(state *scheduler.Scheduler, _ uint64) {
+		for index := range requests {
+			device, _ := state.FindDevice(requests[index].Request.JobID.Device)
+			credentials[index].deviceKey = device.Key
+		}
+	})
+	id := in.config.Manifest.ID()
+	batch := signature.NewDeviceBatch(len(requests))
+	batched := make([]*credential, 0, len(requests))
+	submission := record.Submission{EntrySeat: in.config.Seat}
+	var message []byte
+	for index := range requests {
+		if current := &credentials[index]; current.deviceKey != (record.PublicKey{}) {
+			current.requestDigest = id.Hash(&requests[index].Request)
+			submission.RequestDigest = current.requestDigest
+			message = id.AppendLayout(message[:0], &submission)
+			batch.Add(current.deviceKey, message, requests[index].Signature)
+			batched = append(batched, current)
+		}
+	}
+	for index, valid := range batch.VerifyEach() {
+		batched[index].valid = valid
+	}
+	return credentials
+}
+
+func refuse(retryAfter time.Duration, reason string) Verdict {
+	return Verdict{Code: Refused, RetryAfter: retryAfter, Reason: reason}
+}
+
+func refuseAtCapacity(retryAfterMs uint32) Verdict {
+	return refuse(time.Duration(retryAfterMs)*time.Millisecond, "the workers that are up have no capacity for this job")
+}
+
+var verdictNotEnrolled = Verdict{Code: Unauthorized, Reason: "the device is not enrolled with this key, or is revoked"}
+
+func (in *Intake) admit(state *scheduler.Scheduler, signed *record.SignedRequest, checked *credential, now time.Time, height uint64) Verdict {
+	request := &signed.Request
+	jobID := request.JobID
+	head, _ := state.FindDevice(jobID.Device)
+	authorized := checked.valid && checked.deviceKey == head.Key
+	switch {
+	case authorized && jobID.Sequence != 0 && jobID.Sequence <= head.Sequence:
+		in.waiting = append(in.waiting, &waitingRequest{jobID: jobID, receivedAt: now, loggedHeight: height})
+		return Verdict{Code: Logged}
+	case in.outage != "":
+		// This seat's state may be stale, so it does not call a device unauthorized either.
+		return refuse(outageRetryAfter, in.outage)
+	case !authorized:
+		return verdictNotEnrolled
+	}
+
+	chain := in.chains.getValidChain(jobID.Device, head, height)
+	tipSequence, tipDigest := chain.getTip(head)
+	switch {
+	case jobID.Sequence == 0 || jobID.Sequence > tipSequence+1:
+		return Verdict{Code: Gap, Sequence: tipSequence + 1}
+	case jobID.Sequence <= tipSequence:
+		return Verdict{Code: Pending}
+	case request.PreviousDigest != tipDigest && tipSequence == head.Sequence:
+		return Verdict{Code: WrongPrevious, Sequence: head.Sequence}
+	case request.PreviousDigest != tipDigest:
+		return refuse(briefRetryAfter, "another request of this device is being ordered")
+	case in.chains.ownerCounts[jobID.Device.Owner] >= maxOwnerPending:
+		return refuse(briefRetryAfter, "too many requests of this owner are being ordered")
+	}
+
+	work := scheduler.MeasureWork(in.config.Manifest, request)
+	pending := scheduler.Pending{Owners: in.chains.ownerWork, Device: chain.work}
+	if retryAfterMs, admitted := state.CheckAdmission(in.config.Seat, jobID.Device, work, &pending); !admitted {
+		return refuseAtCapacity(retryAfterMs)
+	}
+	waiting := &waitingRequest{jobID: jobID, digest: checked.requestDigest, previousDigest: request.PreviousDigest, work: work, receivedAt: now}
+	in.chains.extend(waiting)
+	in.waiting = append(in.waiting, waiting)
+	submission := mempool.Submission{RequestDigest: checked.requestDigest}
+	submission.SignedRequest, submission.DeviceKey = *signed, checked.deviceKey
+	in.unplaced = append(in.unplaced, submission)
+	return Verdict{Code: Pending}
+}

@@ -1,0 +1,72 @@
+package intake
+
+import (
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// ApplyResult updates the chains after the commit that brought the log to height, and passes on the
+// scheduler's verdicts on this seat's submissions.
+func (in *Intake) ApplyResult(result *scheduler.Result, height uint64) {
+	var skips []scheduler.Skip
+	in.mutex.Lock()
+	for _, item := range result.Records {
+		if assignment, ok := item.(*record.Assignment); ok && len(in.chains.devices) > 0 {
+			in.chains.markLogged(assignment.Request.JobID, height)
+		}
+	}
+	for _, skip := range result.Skips {
+		if skip.Author != in.config.Seat || skip.Reason == scheduler.SkipDuplicate {
+			continue
+		}
+		for _, request := range in.chains.truncate(skip.JobID, skip.RequestDigest) {
+			request.skipped = true
+		}
+		skips = append(skips, skip)
+	}
+	in.mutex.Unlock()
+	for _, skip := range skips {
+		verdict := convertSkip(skip)
+		verdict.Height = height
+		in.config.Notify(skip.JobID, verdict)
+	}
+}
+
+func convertSkip(skip scheduler.Skip) Verdict {
+	switch skip.Reason {
+	case scheduler.SkipRefused:
+		return refuseAtCapacity(skip.RetryAfterMs)
+	case scheduler.SkipGap:
+		return Verdict{Code: Gap, Sequence: skip.HeadSequence + 1}
+	case scheduler.SkipWrongPrevious:
+		return Verdict{Code: WrongPrevious, Sequence: skip.HeadSequence}
+	default:
+		return verdictNotEnrolled
+	}
+}
+
+// RefuseExpired refuses the requests that have waited for answerTimeout and are not in the final
+// log, which ends at finalHeight. Call it several times a second.
+func (in *Intake) RefuseExpired(finalHeight uint64) {
+	var expired []record.JobID
+	cutoff := time.Now().Add(-answerTimeout)
+	in.mutex.Lock()
+	for len(in.waiting) > 0 {
+		request := in.waiting[0]
+		if final := request.loggedHeight != 0 && request.loggedHeight <= finalHeight; !final && !request.skipped {
+			if request.receivedAt.After(cutoff) {
+				break
+			}
+			in.chains.truncate(request.jobID, request.digest)
+			expired = append(expired, request.jobID)
+		}
+		in.waiting[0], in.waiting = nil, in.waiting[1:]
+	}
+	in.stats.Expired += uint64(len(expired))
+	in.mutex.Unlock()
+	for _, jobID := range expired {
+		in.config.Notify(jobID, refuse(outageRetryAfter, "the log did not confirm the request within "+answerTimeout.String()))
+	}
+}

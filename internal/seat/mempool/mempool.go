@@ -1,0 +1,158 @@
+// Package mempool queues a seat's entries for its next blocks.
+//
+// Entries of one kind leave in the order in which they came. Nothing here is durable: devices and
+// workers send again whatever the log does not show.
+package mempool
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"slices"
+	"sync"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// maxQueuedReports bounds each of votes, declines and holds. It is above the number of runs that
+	// admission lets be open, so only a faulty worker can reach it.
+	maxQueuedReports = 1 << 18
+	// maxQueuedSubmissions is about a second of the log's highest rate.
+	maxQueuedSubmissions = 1 << 16
+)
+
+// Submission is a request whose signature the seat has verified.
+type Submission struct {
+	payload.Submission
+	RequestDigest record.Digest
+}
+
+// Mempool is safe for concurrent use.
+type Mempool struct {
+	manifest *manifest.Manifest
+	owner    record.Owner
+	key      ed25519.PrivateKey
+	notify   func()
+
+	mutex   sync.Mutex
+	queues  queues           // guarded by mutex
+	budget  scheduler.Budget // guarded by mutex
+	built   *payload.Parsed  // the last payload; guarded by mutex
+	encoded []byte           // the bytes of built; guarded by mutex
+}
+
+// New returns the mempool of owner's seat, which signs vote batches with key. It calls notify,
+// without a lock, when TakePayload has something new to return.
+func New(m *manifest.Manifest, owner record.Owner, key ed25519.PrivateKey, notify func()) *Mempool {
+	return &Mempool{manifest: m, owner: owner, key: key, notify: notify, budget: scheduler.Budget{Requests: true, Votes: true}}
+}
+
+// update runs change under the lock, and notifies if that made a payload available.
+func (p *Mempool) update(change func(*queues)) {
+	p.mutex.Lock()
+	wasAvailable := p.queues.hasEntries(p.budget)
+	change(&p.queues)
+	available := p.queues.hasEntries(p.budget)
+	p.mutex.Unlock()
+	if available && !wasAvailable {
+		p.notify()
+	}
+}
+
+func appendBounded[T any](queue, entries []T, limit int) []T {
+	return append(queue, entries[:min(len(entries), max(0, limit-len(queue)))]...)
+}
+
+// QueueReports copies what the seat's workers reported. It retains the votes' outputs.
+func (p *Mempool) QueueReports(votes []record.Vote, declines []payload.Decline, holds []payload.Hold) {
+	p.update(func(q *queues) {
+		q.votes = appendBounded(q.votes, votes, maxQueuedReports)
+		q.declines = appendBounded(q.declines, declines, maxQueuedReports)
+		q.holds = appendBounded(q.holds, holds, maxQueuedReports)
+	})
+}
+
+// QueueWorkerStatus replaces any queued status of the same worker.
+func (p *Mempool) QueueWorkerStatus(status payload.WorkerStatus) {
+	p.update(func(q *queues) {
+		if index := q.findStatus(status.Worker); index >= 0 {
+			q.statuses[index] = status
+		} else {
+			q.statuses = append(q.statuses, status)
+		}
+	})
+}
+
+// QueueSubmissions copies submissions. It drops those beyond the queue's limit; intake answers them
+// with a refusal when they expire.
+func (p *Mempool) QueueSubmissions(submissions []Submission) {
+	p.update(func(q *queues) { q.submissions = appendBounded(q.submissions, submissions, maxQueuedSubmissions) })
+}
+
+// QueueEnrollments copies enrollments of the seat's own principals. The caller bounds their number.
+func (p *Mempool) QueueEnrollments(enrollments []record.Enrollment) {
+	p.update(func(q *queues) { q.enrollments = append(q.enrollments, enrollments...) })
+}
+
+// QueueEvidence adds evidence, unless some of its kind against the same owner is queued.
+func (p *Mempool) QueueEvidence(evidence *record.Evidence) {
+	p.update(func(q *queues) {
+		if !slices.ContainsFunc(q.evidence, func(queued record.Evidence) bool {
+			return queued.Kind == evidence.Kind && queued.Accused == evidence.Accused
+		}) {
+			q.evidence = append(q.evidence, *evidence)
+		}
+	})
+}
+
+// ApplyResult takes the seat's budget after a commit, and queues the seat's deferred entries again,
+// ahead of newer ones.
+func (p *Mempool) ApplyResult(result *scheduler.Result, budget scheduler.Budget) {
+	p.update(func(q *queues) {
+		p.budget = budget
+		for _, deferral := range slices.Backward(result.Deferrals) {
+			if deferral.Author == p.owner {
+				q.prepend(p.manifest.ID(), deferral.Entries)
+			}
+		}
+	})
+}
+
+// TakePayload removes entries of at most maxBytes, and returns their encoding. While the log is
+// backlogged it takes no new requests. One goroutine at a time may call it.
+func (p *Mempool) TakePayload(maxBytes int, backlogged bool) []byte {
+	p.mutex.Lock()
+	allowed := scheduler.Budget{Votes: p.budget.Votes, Requests: p.budget.Requests && !backlogged}
+	if !p.queues.hasEntries(allowed) {
+		p.mutex.Unlock()
+		return nil
+	}
+	taken, sizeBytes := p.queues.take(allowed, maxBytes)
+	remaining := p.queues.hasEntries(p.budget)
+	p.mutex.Unlock()
+
+	entries, requestDigests := taken.buildPayload(p.manifest.ID(), p.owner, p.key)
+	encoded := entries.Append(make([]byte, 0, sizeBytes))
+
+	p.mutex.Lock()
+	p.built, p.encoded = payload.NewVerified(p.manifest, p.owner, entries, requestDigests), encoded
+	p.mutex.Unlock()
+	if remaining {
+		p.notify()
+	}
+	return encoded
+}
+
+// FindOwnPayload returns the verified form of encoded if the last TakePayload returned those bytes,
+// which saves decoding them and checking their signatures again. Otherwise it returns nil.
+func (p *Mempool) FindOwnPayload(encoded []byte) *payload.Parsed {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !bytes.Equal(encoded, p.encoded) {
+		return nil
+	}
+	return p.built
+}

@@ -1,0 +1,116 @@
+package mempool
+
+import (
+	"crypto/ed25519"
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// payloadOverheadBytes covers the version, the list lengths and the signed vote batch header.
+const payloadOverheadBytes = 256
+
+// queues holds one FIFO queue for each kind of entry.
+type queues struct {
+	statuses    []payload.WorkerStatus
+	votes       []record.Vote
+	declines    []payload.Decline
+	holds       []payload.Hold
+	enrollments []record.Enrollment
+	evidence    []record.Evidence
+	submissions []Submission
+
+	// scratch is the buffer in which take measures entries.
+	scratch []byte
+}
+
+func (q *queues) hasEntries(allowed scheduler.Budget) bool {
+	return allowed.Votes && len(q.statuses)+len(q.votes)+len(q.declines)+len(q.holds) > 0 ||
+		allowed.Requests && len(q.enrollments)+len(q.evidence)+len(q.submissions) > 0
+}
+
+func (q *queues) findStatus(worker record.WorkerID) int {
+	return slices.IndexFunc(q.statuses, func(status payload.WorkerStatus) bool { return status.Worker == worker })
+}
+
+// take removes the entries of one payload, and returns a bound on its size. Entries that end open
+// jobs come before those that start new ones.
+func (q *queues) take(allowed scheduler.Budget, maxBytes int) (taken queues, sizeBytes int) {
+	remainingBytes := maxBytes - payloadOverheadBytes
+	fits := func(entry codec.Value) bool {
+		q.scratch = codec.Append(q.scratch[:0], entry)
+		if len(q.scratch) > remainingBytes {
+			return false
+		}
+		remainingBytes -= len(q.scratch)
+		return true
+	}
+	if allowed.Votes {
+		taken.statuses = takeFront(&q.statuses, payload.MaxWorkerStatuses, fits)
+		taken.votes = takeFront(&q.votes, record.MaxBatchVotes, fits)
+		taken.declines = takeFront(&q.declines, payload.MaxDeclines, fits)
+		taken.holds = takeFront(&q.holds, payload.MaxHolds, fits)
+	}
+	if allowed.Requests {
+		taken.evidence = takeFront(&q.evidence, payload.MaxEvidence, fits)
+		taken.submissions = takeFront(&q.submissions, payload.MaxSubmissions, fits)
+		taken.enrollments = takeFront(&q.enrollments, payload.MaxEnrollments, fits)
+	}
+	return taken, maxBytes - remainingBytes
+}
+
+// takeFront removes at most maxCount entries from the front of queue, up to the first that does not fit.
+func takeFront[T any, P interface {
+	*T
+	codec.Value
+}](queue *[]T, maxCount int, fits func(codec.Value) bool) []T {
+	count := 0
+	for count < min(len(*queue), maxCount) && fits(P(&(*queue)[count])) {
+		count++
+	}
+	taken := (*queue)[:count:count]
+	if *queue = (*queue)[count:]; len(*queue) == 0 {
+		*queue = nil
+	}
+	return taken
+}
+
+// buildPayload signs the votes, and returns the payload with the digest of each submission.
+func (q *queues) buildPayload(id record.ConsortiumID, owner record.Owner, key ed25519.PrivateKey) (*payload.Payload, []record.Digest) {
+	entries := &payload.Payload{
+		Enrollments: q.enrollments, WorkerStatuses: q.statuses, Declines: q.declines, Holds: q.holds, Evidence: q.evidence,
+		Submissions: make([]payload.Submission, len(q.submissions)),
+	}
+	if len(q.votes) > 0 {
+		entries.Votes = record.NewVoteBatch(id, key, owner, q.votes)
+	}
+	requestDigests := make([]record.Digest, len(q.submissions))
+	for index := range q.submissions {
+		entries.Submissions[index], requestDigests[index] = q.submissions[index].Submission, q.submissions[index].RequestDigest
+	}
+	return entries, requestDigests
+}
+
+// prepend puts deferred entries back. A worker status gives way to a newer one.
+func (q *queues) prepend(id record.ConsortiumID, entries *payload.Payload) {
+	for _, status := range entries.WorkerStatuses {
+		if q.findStatus(status.Worker) < 0 {
+			q.statuses = append(q.statuses, status)
+		}
+	}
+	if entries.Votes != nil {
+		q.votes = slices.Concat(entries.Votes.Votes, q.votes)
+	}
+	submissions := make([]Submission, len(entries.Submissions))
+	for index := range entries.Submissions {
+		submissions[index] = Submission{entries.Submissions[index], id.Hash(&entries.Submissions[index].Request)}
+	}
+	q.submissions = append(submissions, q.submissions...)
+	q.declines = slices.Concat(entries.Declines, q.declines)
+	q.holds = slices.Concat(entries.Holds, q.holds)
+	q.enrollments = slices.Concat(entries.Enrollments, q.enrollments)
+	q.evidence = slices.Concat(entries.Evidence, q.evidence)
+}
