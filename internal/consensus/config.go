@@ -1,0 +1,39 @@
+package consensus
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Defaults for the zero values of Config.
+const (
+	DefaultMinRoundDuration     = time.Millisecond
+	DefaultAuthorBytesPerSecond = 32 << 20
+)
+
+// Config holds the parameters of a Core.
+type Config struct {
+	Manifest   *manifest.Manifest
+	Owner      record.Owner
+	SigningKey ed25519.PrivateKey
+	// Position is the Commit.Position to continue after, or nil to start at genesis.
+	Position []byte
+	// Recovering must be set if the WAL was missing or corrupt, or carries the recovering mark. The
+	// caller has already synced that mark.
+	Recovering bool
+	// Nonce must differ at each start, so that no answer to an earlier process counts.
+	Nonce uint64
+	// TakePayload returns the payload of the next own block, of at most maxBytes, or nil. If
+	// backlogged is set it must leave out new requests. Advance calls it, so it must neither block
+	// nor call the core. The result is copied before the next call. It is delivered at least once if
+	// the seat keeps running, and exactly once unless InstallPosition skips its delivery.
+	TakePayload func(maxBytes int, backlogged bool) []byte
+	// MinRoundDuration is the least time between own blocks. Each round has a fixed CPU cost, and a
+	// commit takes about five rounds.
+	MinRoundDuration time.Duration
+	// AuthorBytesPerSecond limits each author's blocks. All seats should use the same value.
+	AuthorBytesPerSecond int64
+}

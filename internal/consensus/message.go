@@ -1,0 +1,154 @@
+package consensus
+
+import (
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// The kinds of message.
+const (
+	// KindProposal carries the sender's newest block, last, after any parents that it relays.
+	KindProposal uint8 = iota + 1
+	// KindFetchRequest asks for the blocks with the given references.
+	KindFetchRequest
+	// KindFetchResponse carries those of the requested blocks that the sender holds.
+	KindFetchResponse
+	// KindRangeRequest asks for all blocks from a round upward.
+	KindRangeRequest
+	// KindRangeResponse carries the blocks of as many rounds as fit, ascending.
+	KindRangeResponse
+	// KindRecoveryQuery is a starting seat's question about its own past.
+	KindRecoveryQuery
+	// KindRecoveryAnswer answers KindRecoveryQuery.
+	KindRecoveryAnswer
+
+	// FirstKind and LastKind bound the kinds.
+	FirstKind, LastKind = KindProposal, KindRecoveryAnswer
+)
+
+const (
+	// MaxMessageBytes limits the body of a message.
+	MaxMessageBytes = 12 << 20
+
+	maxMessageBlocks   = 4096
+	maxFetchReferences = 64
+	// minParallelBlocks is the size from which a message's blocks are verified on several cores.
+	minParallelBlocks = 32
+)
+
+// Message is a decoded message whose signatures have been verified.
+type Message struct {
+	Kind uint8
+	// Blocks may hold duplicates of known blocks, and blocks that the core will drop.
+	Blocks []*Block
+
+	// relayAuthors, in a proposal, are the authors whose blocks the sender asks to have relayed.
+	relayAuthors seatSet
+	// firstStoredRound, in a proposal or range response, is the lowest round that the sender serves.
+	firstStoredRound uint64
+	references       []record.BlockReference
+	// firstRound is the first round of a range request, and identifies the request in its response.
+	firstRound uint64
+	// nextRound is the first round that a range response does not cover.
+	nextRound uint64
+	nonce     uint64
+	answer    answer
+	encodings [][]byte
+}
+
+func (m *Message) code(c *codec.Codec) {
+	switch m.Kind {
+	case KindProposal:
+		m.relayAuthors.code(c)
+		c.SafeInteger("first stored round", &m.firstStoredRound)
+		m.codeBlocks(c, record.OwnerCount)
+	case KindFetchRequest:
+		codec.List(c, "references", &m.references, maxFetchReferences, (*record.BlockReference).Code)
+	case KindFetchResponse:
+		m.codeBlocks(c, maxFetchReferences)
+	case KindRangeRequest:
+		c.SafeInteger("first round", &m.firstRound)
+	case KindRangeResponse:
+		c.SafeInteger("first stored round", &m.firstStoredRound)
+		c.SafeInteger("first round", &m.firstRound)
+		c.SafeInteger("next round", &m.nextRound)
+		m.codeBlocks(c, maxMessageBlocks)
+	case KindRecoveryQuery:
+		c.Uint64(&m.nonce)
+	case KindRecoveryAnswer:
+		c.Uint64(&m.nonce)
+		m.answer.code(c)
+	default:
+		c.Failf("kind is outside the range %d to %d", FirstKind, LastKind)
+	}
+}
+
+func (m *Message) codeBlocks(c *codec.Codec, limit int) {
+	codec.List(c, "blocks", &m.encodings, limit, func(encoding *[]byte, c *codec.Codec) {
+		c.Bytes("block", encoding, MaxBlockBytes)
+	})
+}
+
+// encode returns the body of a message that the core built, whose blocks are in m.encodings.
+func (m *Message) encode() []byte {
+	capacity := 32
+	for _, encoding := range m.encodings {
+		capacity += 4 + len(encoding)
+	}
+	return codec.Append(make([]byte, 0, capacity), codec.Func(m.code))
+}
+
+// EncodeProposal returns the body of a KindProposal message that carries only block.
+func EncodeProposal(block *Block) []byte {
+	return (&Message{Kind: KindProposal, encodings: [][]byte{block.Encoding}}).encode()
+}
+
+// DecodeMessage decodes body and verifies every signature and digest in it. An error proves that the
+// sender is faulty. The message may alias body. It is safe for concurrent use.
+func DecodeMessage(m *manifest.Manifest, kind uint8, body []byte) (*Message, error) {
+	message := &Message{Kind: kind}
+	err := codec.Decode(body, codec.Func(message.code))
+	if err == nil {
+		err = message.decodeBlocks(m)
+	}
+	if err == nil && kind == KindRecoveryAnswer {
+		err = message.answer.verify(m)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("consensus message of kind %d: %w", kind, err)
+	}
+	return message, nil
+}
+
+func (m *Message) decodeBlocks(consortium *manifest.Manifest) error {
+	m.Blocks = make([]*Block, len(m.encodings))
+	decodeBlock := func(index int) (err error) {
+		encoding := m.encodings[index]
+		if len(m.encodings) > 1 {
+			// One small block must not keep a large message in memory.
+			encoding = append([]byte(nil), encoding...)
+		}
+		m.Blocks[index], err = DecodeBlock(consortium, encoding)
+		return err
+	}
+	if len(m.Blocks) < minParallelBlocks {
+		for index := range m.Blocks {
+			if err := decodeBlock(index); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	var group errgroup.Group
+	group.SetLimit(min(4, runtime.GOMAXPROCS(0)))
+	for index := range m.Blocks {
+		group.Go(func() error { return decodeBlock(index) })
+	}
+	return group.Wait()
+}
