@@ -1,0 +1,28 @@
+package deviceprotocol
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// FormatToken returns owner/role/name/signature, where signature covers the principal's
+// record.ReadAuthorization for one seat.
+func FormatToken(m *manifest.Manifest, principal record.Principal, signature record.Signature) string {
+	return fmt.Sprintf("%s/%s/%s/%x", m.Owners[principal.Owner].Name, principal.Role, principal.Name, signature[:])
+}
+
+// ParseToken is the inverse of FormatToken.
+func ParseToken(m *manifest.Manifest, token string) (principal record.Principal, signature record.Signature, err error) {
+	parts := strings.SplitN(token, "/", 4)
+	if len(parts) != 4 {
+		return principal, signature, errors.New("token must have the form owner/role/name/signature")
+	}
+	principal.Name = parts[2]
+	principal.Owner, err = m.FindOwner(parts[0])
+	err = errors.Join(err, principal.Role.UnmarshalText([]byte(parts[1])), record.ValidateName(principal.Name), signature.UnmarshalText([]byte(parts[3])))
+	return principal, signature, err
+}
