@@ -13,6 +13,7 @@ const RulesVersion = 1
 // Defaults for a new consortium.
 const (
 	DefaultGCDepthRounds      = 1000
+	DefaultLeadersPerRound    = 2
 	DefaultSnapshotIntervalMs = 10_000
 )
 
@@ -27,6 +28,8 @@ type Definition struct {
 	RulesVersion uint16
 	// GCDepthRounds is how far below a committed leader a block can still be delivered.
 	GCDepthRounds uint32
+	// LeadersPerRound is how many blocks of a round can be committed directly (journal/leaders-per-round.md).
+	LeadersPerRound uint8
 	// SnapshotIntervalMs is the log time between checkpoints that carry a state digest.
 	SnapshotIntervalMs uint32
 	Owners             [record.OwnerCount]Owner
@@ -70,6 +73,7 @@ func (d *Definition) Code(c *codec.Codec) {
 	record.CodeName(c, "consortium name", &d.Name)
 	c.Uint16(&d.RulesVersion)
 	c.Uint32(&d.GCDepthRounds)
+	c.Uint8(&d.LeadersPerRound)
 	c.Uint32(&d.SnapshotIntervalMs)
 	for index := range d.Owners {
 		d.Owners[index].code(c)

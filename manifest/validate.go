@@ -27,6 +27,8 @@ func (d *Definition) validate() error {
 		return fmt.Errorf("rules version is %d, but this program implements version %d", d.RulesVersion, RulesVersion)
 	case d.GCDepthRounds < minGCDepthRounds || d.GCDepthRounds > maxGCDepthRounds:
 		return fmt.Errorf("GC depth is %d rounds, outside the range %d to %d", d.GCDepthRounds, minGCDepthRounds, maxGCDepthRounds)
+	case d.LeadersPerRound < 1 || d.LeadersPerRound > record.OwnerCount:
+		return fmt.Errorf("leaders per round is %d, outside the range 1 to %d", d.LeadersPerRound, record.OwnerCount)
 	case d.SnapshotIntervalMs < minSnapshotIntervalMs:
 		return fmt.Errorf("snapshot interval is %d ms, below the minimum of %d", d.SnapshotIntervalMs, minSnapshotIntervalMs)
 	}

@@ -17,6 +17,7 @@ type manifestFile struct {
 	Name               string        `toml:"name"`
 	RulesVersion       uint16        `toml:"rules_version"`
 	GCDepthRounds      uint32        `toml:"gc_depth_rounds"`
+	LeadersPerRound    uint8         `toml:"leaders_per_round"`
 	SnapshotIntervalMs uint32        `toml:"snapshot_interval_ms"`
 	Owners             []ownerTable  `toml:"owners"`
 	Kernels            []kernelTable `toml:"kernels"`
@@ -74,6 +75,7 @@ func ParseManifest(fileName string, content []byte) (*manifest.Manifest, error) 
 		Name:               file.Name,
 		RulesVersion:       file.RulesVersion,
 		GCDepthRounds:      file.GCDepthRounds,
+		LeadersPerRound:    file.LeadersPerRound,
 		SnapshotIntervalMs: file.SnapshotIntervalMs,
 	}
 	for index, table := range file.Owners {
@@ -126,6 +128,7 @@ func WriteManifest(path string, m *manifest.Manifest) error {
 		Name:               m.Name,
 		RulesVersion:       m.RulesVersion,
 		GCDepthRounds:      m.GCDepthRounds,
+		LeadersPerRound:    m.LeadersPerRound,
 		SnapshotIntervalMs: m.SnapshotIntervalMs,
 	}
 	for _, owner := range m.Owners {

@@ -67,6 +67,7 @@ func NewDefinition(name string, owners [record.OwnerCount]manifest.Owner) manife
 		Name:               name,
 		RulesVersion:       manifest.RulesVersion,
 		GCDepthRounds:      manifest.DefaultGCDepthRounds,
+		LeadersPerRound:    manifest.DefaultLeadersPerRound,
 		SnapshotIntervalMs: manifest.DefaultSnapshotIntervalMs,
 		Owners:             owners,
 	}

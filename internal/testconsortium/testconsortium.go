@@ -31,6 +31,7 @@ func New(edits ...func(*manifest.Definition)) *Consortium {
 		Name:               "test",
 		RulesVersion:       manifest.RulesVersion,
 		GCDepthRounds:      manifest.DefaultGCDepthRounds,
+		LeadersPerRound:    manifest.DefaultLeadersPerRound,
 		SnapshotIntervalMs: manifest.DefaultSnapshotIntervalMs,
 	}
 	for _, name := range []string{"damage-check", "plate-read", "cold-chain"} {
