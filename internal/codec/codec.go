@@ -76,6 +76,9 @@ func Decode(data []byte, value Value) error {
 // Decoding reports whether this pass fills the value.
 func (c *Codec) Decoding() bool { return c.decoding }
 
+// HasInput reports whether decoding has bytes left to read. It is false after an error.
+func (c *Codec) HasInput() bool { return len(c.input) > 0 }
+
 // Err returns the first error of this pass.
 func (c *Codec) Err() error { return c.err }
 
