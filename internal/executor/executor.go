@@ -1,0 +1,128 @@
+// Package executor turns consensus commits into ledger entries and snapshots. It is a pure function
+// of the commits, so every honest seat computes the same checkpoints.
+//
+// A commit takes a height only if it has records or is a snapshot point, so an idle log barely
+// grows. A snapshot's body is
+//
+//	+-----------------+--------------------+-----------------+
+//	| position length | consensus position | scheduler state |
+//	|        4        |        ...         |       ...       |
+//	+-----------------+--------------------+-----------------+
+//
+// and the checkpoint of the same commit holds its digest.
+package executor
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Executor holds the replicated state. Apply needs exclusive access; the other methods only read.
+type Executor struct {
+	manifest  *manifest.Manifest
+	scheduler *scheduler.Scheduler
+	height    uint64
+	// checkpointDigest is that of the checkpoint at height.
+	checkpointDigest record.Digest
+	// snapshotBytes is the size of the last snapshot, from which the next buffer is sized.
+	snapshotBytes int
+}
+
+// Step is what one commit produced.
+type Step struct {
+	Result *scheduler.Result
+	// Entry has no signatures yet. It is nil if the commit takes no height.
+	Entry *record.LedgerEntry
+	// Snapshot is the body of the snapshot after this commit, or nil.
+	Snapshot []byte
+}
+
+// New returns the state before the first commit.
+func New(m *manifest.Manifest) *Executor {
+	return &Executor{manifest: m, scheduler: scheduler.New(m)}
+}
+
+// CheckSnapshot requires snapshot to be the body whose digest checkpoint holds.
+func CheckSnapshot(id record.ConsortiumID, checkpoint *record.Checkpoint, snapshot []byte) error {
+	if id.HashBody(record.TagSnapshot, snapshot) != checkpoint.StateDigest {
+		return fmt.Errorf("snapshot does not match the state digest at height %d", checkpoint.Height)
+	}
+	return nil
+}
+
+// SplitSnapshot returns the consensus position and the scheduler state of a snapshot body.
+func SplitSnapshot(snapshot []byte) (position, state []byte, err error) {
+	input := cryptobyte.String(snapshot)
+	var positionBytes uint32
+	if !input.ReadUint32(&positionBytes) || !input.ReadBytes(&position, int(positionBytes)) {
+		return nil, nil, errors.New("snapshot ends inside its consensus position")
+	}
+	return position, input, nil
+}
+
+// Restore returns the state at checkpoint, and the position from which consensus continues. The
+// caller must have checked snapshot with CheckSnapshot.
+func Restore(m *manifest.Manifest, checkpoint *record.Checkpoint, snapshot []byte) (*Executor, []byte, error) {
+	position, encodedState, err := SplitSnapshot(snapshot)
+	if err != nil {
+		return nil, nil, err
+	}
+	state, err := scheduler.Restore(m, encodedState)
+	if err != nil {
+		return nil, nil, fmt.Errorf("restoring the scheduler at height %d: %w", checkpoint.Height, err)
+	}
+	return &Executor{manifest: m, scheduler: state, height: checkpoint.Height, checkpointDigest: m.ID().Hash(checkpoint)}, position, nil
+}
+
+// GetScheduler returns the scheduler, for queries only.
+func (e *Executor) GetScheduler() *scheduler.Scheduler { return e.scheduler }
+
+// GetHeight returns the height of the last entry.
+func (e *Executor) GetHeight() uint64 { return e.height }
+
+// Apply advances the state by commit. It uses a block's Attachment if that is its *payload.Parsed.
+func (e *Executor) Apply(commit *consensus.Commit) Step {
+	blocks := make([]scheduler.Block, len(commit.Blocks))
+	for index, block := range commit.Blocks {
+		parsed, _ := block.Attachment.(*payload.Parsed)
+		if parsed == nil && len(block.Payload) > 0 {
+			parsed = payload.Parse(e.manifest, block.Header.Author, block.Payload)
+		}
+		blocks[index] = scheduler.Block{Author: block.Header.Author, Round: block.Header.Round, Payload: parsed}
+	}
+	step := Step{Result: e.scheduler.Apply(scheduler.Commit{Height: e.height + 1, ClockMs: commit.ClockMs, Blocks: blocks})}
+	if len(step.Result.Records) == 0 && commit.Position == nil {
+		return step
+	}
+
+	id := e.manifest.ID()
+	e.height++
+	step.Entry = &record.LedgerEntry{Records: step.Result.Records}
+	step.Entry.Checkpoint = record.Checkpoint{
+		Height: e.height, PreviousDigest: e.checkpointDigest, ClockMs: commit.ClockMs, WallTimeMs: commit.WallTimeMs,
+		RecordCount: uint32(len(step.Result.Records)), RecordsRoot: step.Entry.ComputeRoot(id),
+	}
+	if commit.Position != nil {
+		step.Snapshot = e.encodeSnapshot(commit.Position)
+		step.Entry.Checkpoint.StateDigest = id.HashBody(record.TagSnapshot, step.Snapshot)
+	}
+	e.checkpointDigest = id.Hash(&step.Entry.Checkpoint)
+	return step
+}
+
+func (e *Executor) encodeSnapshot(position []byte) []byte {
+	snapshot := make([]byte, 0, e.snapshotBytes+e.snapshotBytes/4)
+	snapshot = append(binary.BigEndian.AppendUint32(snapshot, uint32(len(position))), position...)
+	snapshot = e.scheduler.AppendSnapshot(snapshot)
+	e.snapshotBytes = len(snapshot)
+	return snapshot
+}
