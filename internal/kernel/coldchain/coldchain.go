@@ -42,12 +42,24 @@ func Run(ctx context.Context, meter *work.Meter, options Options, input []byte) 
 	if err != nil {
 		return Result{}, err
 	}
-	meter.Charge(templog.CountParseUnits(input))
+	chargeParsing(meter, len(log.Readings), templog.CountParseUnits(input))
 	result := summarizeLog(log)
 	result.ExcursionCount, result.ExcursionS, result.Excursions = findExcursions(log.Readings, options)
 	score, roundCount, err := scoreAnomaly(ctx, meter, resampleSeries(log.Readings, result.Mean))
 	result.AnomalyScore, result.Summary = score, meter.Summarize(roundCount)
 	return result, err
+}
+
+// chargeParsing charges a nominal amount per reading if that is within 5% of the budget of the
+// file's actual parseUnits. The same readings in another CSV dialect then leave the same budget,
+// and so give the same output bytes.
+func chargeParsing(meter *work.Meter, readingCount int, parseUnits int64) {
+	const nominalUnitsPerFile, nominalUnitsPerReading = 600_000, 520
+	nominalUnits := nominalUnitsPerFile + int64(readingCount)*nominalUnitsPerReading
+	if max(parseUnits-nominalUnits, nominalUnits-parseUnits) <= meter.RemainingUnits()/20 {
+		parseUnits = nominalUnits
+	}
+	meter.Charge(parseUnits)
 }
 
 func summarizeLog(log templog.Log) Result {

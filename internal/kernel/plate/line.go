@@ -65,10 +65,11 @@ func isComplete(line []image.Rectangle, components []component) bool {
 	bounds, height := computeBounds(line), line[0].Dy()
 	band := image.Rect(bounds.Min.X-maxGapHeights*height, bounds.Min.Y, bounds.Max.X+maxGapHeights*height, bounds.Max.Y)
 	for _, other := range components {
-		isSpeckOrHyphen := 24*other.area < height*height || 4*other.box.Dy() <= height
+		isSpeck := 36*other.area < height*height
+		isHyphen := 4*other.box.Dy() <= height && other.box.Min.Y > bounds.Min.Y+height/4 && other.box.Max.Y < bounds.Max.Y-height/4
 		// A frame or the plate's surroundings enclose the line; the frame's side is a thin bar.
 		isFrame := bounds.In(other.box) || (other.box.Dy() > bounds.Dy() && 4*other.box.Dx() < height)
-		if other.box.Overlaps(band) && !isSpeckOrHyphen && !isFrame && !slices.Contains(line, other.box) {
+		if other.box.Overlaps(band) && !isSpeck && !isHyphen && !isFrame && !slices.Contains(line, other.box) {
 			return false
 		}
 	}

@@ -12,6 +12,9 @@ const (
 	blockSide   = 16
 	blockRadius = 2
 	minContrast = 24
+	// overlapPercent extends each class past the midrange, as a share of the local range. Blur leaves
+	// the corner between two diagonal font cells at the midrange, where it would split the glyph.
+	overlapPercent = 8
 
 	minComponentArea  = 6
 	maxComponentCount = 2048
@@ -20,10 +23,9 @@ const (
 	unitsPerFilledSpan       = 40
 )
 
-// Pixel classes. Flat and already visited pixels are classNone.
+// Pixel class bits. A pixel near the threshold has both, and a flat or visited pixel has neither.
 const (
-	classNone uint8 = iota
-	classDark
+	classDark uint8 = 1 << iota
 	classLight
 )
 
@@ -35,7 +37,7 @@ type component struct {
 
 type luminanceRange struct{ low, high uint8 }
 
-// classifyPixels returns the class of each pixel, inside a one-pixel border of classNone.
+// classifyPixels returns the class of each pixel, inside a one-pixel border without a class.
 func classifyPixels(meter *work.Meter, plane raster.Plane) raster.Plane {
 	meter.Charge(int64(len(plane.Pixels)) * unitsPerThresholdedPixel)
 	columnCount, rowCount := (plane.Width+blockSide-1)/blockSide, (plane.Height+blockSide-1)/blockSide
@@ -59,12 +61,14 @@ func classifyPixels(meter *work.Meter, plane raster.Plane) raster.Plane {
 		if local.high-local.low < minContrast {
 			continue
 		}
-		block, threshold := getBlock(column, row), (int(local.low)+int(local.high))/2
+		block, midrange := getBlock(column, row), (int(local.low)+int(local.high))/2
+		overlap := int(local.high-local.low) * overlapPercent / 100
 		for y := block.Min.Y; y < block.Max.Y; y++ {
 			output := classes.Row(y + 1)[block.Min.X+1:]
 			for x, luminance := range plane.Row(y)[block.Min.X:block.Max.X] {
-				// The sign bit selects classLight without a branch, which noise would mispredict.
-				output[x] = classDark + uint8(uint32(threshold-int(luminance))>>31)
+				// Sign bits avoid branches, which noise would mispredict.
+				isDark, isLight := uint32(int(luminance)-midrange-overlap)>>31, uint32(midrange-overlap-int(luminance))>>31
+				output[x] = uint8(isDark | isLight<<1)
 			}
 		}
 	}
@@ -86,13 +90,13 @@ func measureRange(plane raster.Plane, box image.Rectangle) luminanceRange {
 // could omit a glyph.
 func findComponents(meter *work.Meter, classes raster.Plane) (components [classLight + 1][]component) {
 	filler := spanFiller{classes: classes}
-	for offset, class := range classes.Pixels {
-		if class == classNone {
-			continue
-		}
-		found := filler.fillComponent(offset)
-		if found.area >= minComponentArea && len(components[class]) <= maxComponentCount {
-			components[class] = append(components[class], found)
+	for offset := range classes.Pixels {
+		for classes.Pixels[offset] != 0 {
+			class := classes.Pixels[offset] & -classes.Pixels[offset]
+			found := filler.fillComponent(offset, class)
+			if found.area >= minComponentArea && len(components[class]) <= maxComponentCount {
+				components[class] = append(components[class], found)
+			}
 		}
 	}
 	meter.Charge(filler.spanCount * unitsPerFilledSpan)
@@ -111,24 +115,22 @@ type spanFiller struct {
 	spanCount int64
 }
 
-func (f *spanFiller) fillComponent(start int) component {
+func (f *spanFiller) fillComponent(start int, class uint8) component {
 	pixels, stride := f.classes.Pixels, f.classes.Width
-	class := pixels[start]
 	var found component
 	for f.pending = append(f.pending, int32(start)); len(f.pending) > 0; {
 		left := int(f.pending[len(f.pending)-1])
 		f.pending = f.pending[:len(f.pending)-1]
-		if pixels[left] != class {
+		if pixels[left]&class == 0 {
 			continue
 		}
 		right := left
-		for pixels[left-1] == class {
-			left--
+		for ; pixels[left-1]&class != 0; left-- {
+			pixels[left-1] &^= class
 		}
-		for pixels[right] == class {
-			right++
+		for ; pixels[right]&class != 0; right++ {
+			pixels[right] &^= class
 		}
-		clear(pixels[left:right])
 		f.queueSpans(left-stride-1, right-stride+1, class)
 		f.queueSpans(left+stride-1, right+stride+1, class)
 		x, y := left%stride-1, left/stride-1
@@ -141,9 +143,9 @@ func (f *spanFiller) fillComponent(start int) component {
 
 // queueSpans queues the first pixel of each span of class between the offsets start and end.
 func (f *spanFiller) queueSpans(start, end int, class uint8) {
-	previous := classNone
+	var previous uint8
 	for index, current := range f.classes.Pixels[start:end] {
-		if current == class && previous != class {
+		if current&^previous&class != 0 {
 			f.pending = append(f.pending, int32(start+index))
 		}
 		previous = current

@@ -29,14 +29,14 @@ const (
 // Work units of JPEG decoding. A block is 8x8 samples of one component.
 const (
 	unitsPerJPEGSegment          = 50
-	unitsPerJPEGTableByte        = 30
-	unitsPerJPEGEntropyByte      = 22
-	unitsPerJPEGProgressiveByte  = 30
-	unitsPerJPEGBlock            = 190 // Dequantization and inverse DCT.
-	unitsPerJPEGProgressiveBlock = 25  // One visit by one progressive scan.
-	unitsPerJPEGRefinedBlock     = 50  // Added for a successive-approximation scan of AC coefficients.
-	unitsPerJPEGKibipixel        = 600 // Reduction of the luminance plane.
-	unitsPerJPEGConvertedPixel   = 10  // Color conversion of RGB and CMYK files.
+	unitsPerJPEGTableByte        = 60
+	unitsPerJPEGEntropyByte      = 36
+	unitsPerJPEGProgressiveByte  = 56
+	unitsPerJPEGBlock            = 380  // Dequantization and inverse DCT.
+	unitsPerJPEGProgressiveBlock = 36   // One visit by one progressive scan.
+	unitsPerJPEGRefinedBlock     = 72   // Added for a successive-approximation scan of AC coefficients.
+	unitsPerJPEGKibipixel        = 1000 // Reduction of the luminance plane.
+	unitsPerJPEGConvertedPixel   = 15   // Color conversion of RGB and CMYK files.
 )
 
 // jpegInspector accumulates the cost of a JPEG file's segments.

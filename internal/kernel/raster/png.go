@@ -14,11 +14,13 @@ const (
 
 // Work units of PNG decoding.
 const (
-	unitsPerPNGChunk         = 80
-	unitsPerPNGKiB           = 40   // Copy and CRC of any chunk.
-	unitsPerPNGCompressedKiB = 7500 // Huffman decoding.
-	unitsPerPNGUnfilteredKiB = 1500 // Match copies, Adler-32 and row filters.
-	unitsPerPNGKibipixel     = 1800 // Unpacking and reduction to luminance.
+	unitsPerPNGChunk         = 120
+	unitsPerPNGKiB           = 60      // Copy and CRC of any chunk.
+	unitsPerPNGCompressedKiB = 21_000  // Huffman decoding.
+	unitsPerPNGLiteralKiB    = 12_000  // Huffman decoding of incompressible data, per output byte.
+	unitsPerPNGExcessKiB     = 200_000 // Compressed data beyond the output's size: empty blocks and their tables.
+	unitsPerPNGUnfilteredKiB = 3100    // Match copies, Adler-32 and row filters.
+	unitsPerPNGKibipixel     = 2200    // Unpacking and reduction to luminance.
 )
 
 // pngChannelCounts is indexed by the color type.
@@ -64,7 +66,7 @@ func inspectPNG(input []byte) (Header, error) {
 		decodedBytes *= 4
 	}
 	unfilteredBytes := pixelCount * pngChannelCounts[colorType] * bitDepth / 8
-	units := stream.compressedBytes*unitsPerPNGCompressedKiB + unfilteredBytes*unitsPerPNGUnfilteredKiB +
+	units := countInflateUnits(stream.compressedBytes, unfilteredBytes) + unfilteredBytes*unitsPerPNGUnfilteredKiB +
 		pixelCount*unitsPerPNGKibipixel + int64(len(input)-len(chunks))*unitsPerPNGKiB
 	if isInterlaced {
 		decodedBytes *= 2
@@ -74,6 +76,12 @@ func inspectPNG(input []byte) (Header, error) {
 		Width: int(width), Height: int(height), format: formatPNG, decodedBytes: decodedBytes,
 		DecodeUnits: units/1024 + chunkCount*unitsPerPNGChunk,
 	}, nil
+}
+
+// countInflateUnits returns 1024 times the work of Huffman decoding.
+func countInflateUnits(compressedBytes, unfilteredBytes int64) int64 {
+	excessBytes := max(0, compressedBytes-unfilteredBytes-unfilteredBytes/64)
+	return min(compressedBytes*unitsPerPNGCompressedKiB, unfilteredBytes*unitsPerPNGLiteralKiB) + excessBytes*unitsPerPNGExcessKiB
 }
 
 // deflateCounter counts the bytes of a DEFLATE stream that follow its leading stored blocks.

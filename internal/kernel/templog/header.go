@@ -2,6 +2,7 @@ package templog
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -18,6 +19,9 @@ const (
 
 // delimiters has the comma after those that files with decimal commas use.
 const delimiters = ";\t|,"
+
+// unitRowPattern matches a metadata row that gives the temperature unit, and not "Reefer unit F".
+var unitRowPattern = regexp.MustCompile(`(?i)^\W*(temp\w*\W+|measurement\W+)?(units?|scale)\W+(deg\w*\W+)?\w+\W*$`)
 
 // table locates the data rows and their columns.
 type table struct {
@@ -61,7 +65,7 @@ func findTable(text []byte, options Options) (table, error) {
 			if found.findHeader(rows[:index], options) {
 				return found, found.selectColumns(rows[:index], data.cells, options)
 			}
-			if index == 0 && len(data.cells) == 2 && isTimestamp(data.cells[0]) && headerless == nil {
+			if index == 0 && len(data.cells) == 2 && isTimestamp(data.cells[0]) && isNumber(data.cells[1]) {
 				headerless = &found
 			}
 		}
@@ -76,6 +80,9 @@ func findTable(text []byte, options Options) (table, error) {
 
 // explainMissingTable names the row at which a header's data should have started, if there is one.
 func explainMissingTable(text []byte, options Options) error {
+	if bytes.IndexByte(text, 0) >= 0 {
+		return work.Rejectf(work.CodeInvalidInput, "input is binary data; expected CSV in UTF-8, or in UTF-16 with a byte-order mark")
+	}
 	for _, delimiter := range delimiters {
 		rows := splitPreamble(text, delimiter)
 		for index, header := range rows {
@@ -102,10 +109,12 @@ func splitPreamble(text []byte, delimiter rune) []row {
 		if lineNumber++; lineNumber > maxPreambleLines {
 			break
 		}
-		if bytes.ContainsRune(line, delimiter) {
-			if cells, err := newRecordReader(line, delimiter, lineNumber).readRecord(); err == nil {
-				rows = append(rows, row{cells: cells, line: lineNumber, offset: offset})
+		if !bytes.ContainsRune(line, delimiter) {
+			if text := bytes.TrimSpace(line); len(text) > 0 {
+				rows = append(rows, row{cells: []string{string(text)}, line: lineNumber, offset: offset})
 			}
+		} else if cells, err := newRecordReader(line, delimiter, lineNumber).readRecord(); err == nil {
+			rows = append(rows, row{cells: cells, line: lineNumber, offset: offset})
 		}
 		offset += len(line)
 	}
@@ -125,9 +134,16 @@ func (t *table) findHeader(preamble []row, options Options) bool {
 		if slices.ContainsFunc(cells, func(cell string) bool { return isTimestamp(cell) || isNumber(cell) }) {
 			return false
 		}
-		if len(findTemperatureColumns(cells, options)) > 0 {
+		if len(cells) >= 2 && len(findTemperatureColumns(cells, options)) > 0 {
+			// A trailing delimiter adds no column. Counting it would hide an unquoted decimal comma.
 			t.names, t.headerLine, t.columnCount = cells, preamble[index].line, len(cells)
+			for cells[t.columnCount-1] == "" && t.columnCount > 2 {
+				t.columnCount--
+			}
 			return true
+		}
+		if slices.ContainsFunc(cells, func(cell string) bool { return cell != "" && isDigit(cell[0]) }) {
+			return false
 		}
 	}
 	return false
@@ -167,7 +183,7 @@ func (t *table) readAnnotations(preamble []row, options Options) {
 			if start := max(strings.Index(timeLabel, "GMT"), strings.Index(timeLabel, "UTC")); start >= 0 {
 				t.zoneOffsetMs, _ = readZone(&scanner{text: timeLabel[start:]})
 			}
-		} else if !strings.Contains(strings.ToLower(label), "unit") {
+		} else if !unitRowPattern.MatchString(label) {
 			continue
 		}
 		if unit := findUnit(label); unit != "" {

@@ -1,6 +1,7 @@
 package templog
 
 import (
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,15 +39,25 @@ func findNamedColumns(names []string, selector string) []int {
 	return columns
 }
 
-// findUnit returns the last temperature unit that label names, or "".
+// findUnit returns the temperature unit that label names, or "". A single letter counts only where
+// it cannot be the name of a probe, as it is in "Probe F temperature".
 func findUnit(label string) string {
-	for _, word := range slices.Backward(splitWords(label)) {
-		if unit, isUnit := unitNames[word]; isUnit {
+	if match := unitSymbolPattern.FindStringSubmatch(label); match != nil {
+		return strings.ToLower(match[1])
+	}
+	words := splitWords(label)
+	for index, word := range words {
+		isLastAfterKeyword := index == len(words)-1 && (index == 0 || hasWordPrefix(words[index-1], "temp", "deg", "unit", "scale", "in"))
+		if unit, isUnit := unitNames[word]; isUnit && (len(word) > 1 || isLastAfterKeyword) {
 			return unit
 		}
 	}
 	return ""
 }
+
+// unitSymbolPattern matches a unit letter after a bracket, an underscore or a degree sign. A degree
+// sign in a legacy encoding has become U+FFFD.
+var unitSymbolPattern = regexp.MustCompile(`[(\[_°º*\x{fffd}] ?([CFKcfk])\b`)
 
 func hasWordPrefix(label string, prefixes ...string) bool {
 	return slices.ContainsFunc(splitWords(label), func(word string) bool {

@@ -22,13 +22,12 @@ const timestampHint = "expected a form such as 2026-01-31 14:05:00, or Unix time
 
 // Work units of parsing.
 const (
-	unitsPerFile = 1_500_000
-	unitsPerLine = 170
-	unitsPerCell = 15
-	unitsPerKiB  = 1400
-	// Cost is charged in whole steps, so that the same readings in another CSV dialect nearly
-	// always leave the same budget, and so give the same output bytes.
-	unitsPerStep = 2 * work.UnitsPerMs
+	unitsPerFile = 600_000
+	unitsPerLine = 210
+	unitsPerCell = 50
+	unitsPerKiB  = 2700
+	// A timestamp with a time of day costs more than Unix time.
+	unitsPerColon = 95
 )
 
 // Options resolve what a file leaves open. The zero value infers all that is unambiguous.
@@ -66,7 +65,7 @@ func CountParseUnits(input []byte) int64 {
 	for _, delimiter := range []byte(delimiters) {
 		units += countByte(delimiter) * unitsPerCell
 	}
-	return units / unitsPerStep * unitsPerStep
+	return units + countByte(':')*unitsPerColon
 }
 
 // textBuffers holds decoded text between runs. A Log keeps no reference to it.
@@ -206,10 +205,7 @@ func (p *rowParser) parseTemperatureCell(cells []string, line int) (temperature 
 			line, work.QuoteExcerpt(strings.Join(cells, string(p.delimiter))), len(cells), p.columnCount)
 	}
 	text := cells[p.temperatureColumn]
-	unit := cmp.Or(p.unit, "c")
-	if label := getCell(cells, p.unitColumn); label != "" {
-		unit = cmp.Or(findUnit(label), unit)
-	}
+	unit := cmp.Or(parseUnit(getCell(cells, p.unitColumn)), p.unit, "c")
 	temperature, isPresent = ParseTemperature(text, unit)
 	if !isPresent && !isMissingValue(text) {
 		return 0, false, work.Rejectf(work.CodeInvalidInput, "line %d: %s is not a temperature from -200 to 200 degrees Celsius",

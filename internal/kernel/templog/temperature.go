@@ -45,7 +45,7 @@ func ParseTemperature(text, defaultUnit string) (Temperature, bool) {
 	}
 	unit := defaultUnit
 	if cursor.text != "" {
-		unit = unitNames[strings.ToLower(strings.TrimLeft(cursor.text, " \u00a0°º\ufffd"))]
+		unit = parseUnit(cursor.text)
 	}
 	switch unit {
 	case "c":
@@ -85,6 +85,14 @@ func applyExponent(cursor *scanner, value int64) (int64, bool) {
 		}
 	}
 	return value, true
+}
+
+// parseUnit returns the unit that text, such as "°F", denotes, or "".
+func parseUnit(text string) string {
+	if text == "" {
+		return ""
+	}
+	return unitNames[strings.ToLower(strings.TrimLeft(text, " \u00a0°º\ufffd"))]
 }
 
 var unitNames = map[string]string{

@@ -30,6 +30,9 @@ func NewMeter(costMs uint32) *Meter {
 // Charge subtracts units from the budget.
 func (m *Meter) Charge(units int64) { m.remainingUnits -= units }
 
+// RemainingUnits returns the unspent budget.
+func (m *Meter) RemainingUnits() int64 { return m.remainingUnits }
+
 // RunRounds spends the remaining budget on calls to round, at unitsPerRound each, and returns the
 // number of calls, which is at least 1. It checks ctx before each call.
 func (m *Meter) RunRounds(ctx context.Context, unitsPerRound int64, round func()) (int64, error) {

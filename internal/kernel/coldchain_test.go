@@ -1,0 +1,66 @@
+package kernel_test
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/kernel"
+	"github.com/kaldmark-port/tallyport/internal/kernel/sample"
+)
+
+func analyzeLog(t testing.TB, file, parameters string, costMs uint32) string {
+	t.Helper()
+	job := newJob(kernel.ColdChain, costMs, []byte(file))
+	job.Parameters = parameters
+	return runJob(t, job)
+}
+
+func TestColdChainStatisticsAndExcursions(t *testing.T) {
+	const file = `time,temp
+2026-01-01 00:00,-18
+2026-01-01 00:10,-17.99
+2026-01-01 00:20,-15.5
+2026-01-01 00:25,-26
+2026-01-01 01:25,-25
+2026-01-01 01:30,
+2026-01-01 01:35,-0.05
+`
+	require.Contains(t, analyzeLog(t, file, "min_c=-25&max_c=-18", 50),
+		`{"readings":6,"missing_readings":1,"start":"2026-01-01T00:00:00Z","end":"2026-01-01T01:35:00Z","longest_gap_s":3600,`+
+			`"lowest_c":-26,"highest_c":-0.05,"mean_c":-17.09,"excursion_count":3,"excursion_s":4500,"excursions":[`+
+			`{"start":"2026-01-01T00:25:00Z","duration_s":3600,"limit":"min_c","peak_c":-26},`+
+			`{"start":"2026-01-01T00:10:00Z","duration_s":900,"limit":"max_c","peak_c":-15.5},`+
+			`{"start":"2026-01-01T01:35:00Z","duration_s":0,"limit":"max_c","peak_c":-0.05}]`)
+}
+
+func TestColdChainOutputFitsWithManyExcursions(t *testing.T) {
+	var file strings.Builder
+	for index := range 2000 {
+		fmt.Fprintf(&file, "%d,%s\n", 1_000_000_000+index*1_400_000, []string{"199.99", "-199.99"}[index%2])
+	}
+	output := analyzeLog(t, file.String(), "", 50)
+	require.Contains(t, output, `"excursion_count":2000`)
+	require.Equal(t, 5, strings.Count(output, "peak_c"))
+}
+
+func TestColdChainDialectsGiveTheSameBytes(t *testing.T) {
+	clean := string(sample.GenerateTemperatureLog(1, 2000))
+	exported := "\ufeffLogger 17\r\n\r\n" + strings.NewReplacer(",", ";", ".", ",", "\n", "\r\n").Replace(clean)
+	require.Equal(t, analyzeLog(t, clean, "", 50), analyzeLog(t, exported, "", 50))
+}
+
+func TestColdChainScoreIsStableAndDetectsTheExcursion(t *testing.T) {
+	type result struct {
+		AnomalyScore int `json:"anomaly_score"`
+	}
+	file := string(sample.GenerateTemperatureLog(2, 288))
+	cheap, expensive := decodeOutput[result](t, analyzeLog(t, file, "", 50)), decodeOutput[result](t, analyzeLog(t, file, "", 500))
+	require.Greater(t, cheap.AnomalyScore, 70)
+	require.InDelta(t, expensive.AnomalyScore, cheap.AnomalyScore, 1)
+	normal := regexp.MustCompile(`,1\d\.\d`).ReplaceAllString(file, ",4.5")
+	require.Less(t, decodeOutput[result](t, analyzeLog(t, normal, "", 50)).AnomalyScore, 25)
+}

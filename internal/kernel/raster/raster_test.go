@@ -1,0 +1,130 @@
+package raster_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"image"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/kernel/raster"
+	"github.com/kaldmark-port/tallyport/internal/kernel/sample"
+	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+)
+
+func readFixture(t testing.TB, name string) []byte {
+	data, err := os.ReadFile("../testdata/" + name)
+	require.NoError(t, err)
+	return data
+}
+
+func requireRejection(t testing.TB, err error, code, messagePart string) {
+	t.Helper()
+	var rejection *work.Rejection
+	require.ErrorAs(t, err, &rejection)
+	require.Equal(t, code, rejection.Code)
+	require.Contains(t, rejection.Message, messagePart)
+}
+
+func TestEveryTruncationIsRejectedBeforeDecoding(t *testing.T) {
+	for _, name := range []string{"progressive.jpg", "cmyk.jpg", "interlaced.png"} {
+		input := readFixture(t, name)
+		for length := 8; length < len(input); length++ {
+			_, err := raster.Inspect(input[:length])
+			requireRejection(t, err, work.CodeInvalidInput, "truncated")
+		}
+	}
+}
+
+func TestDecompressionBombsAreRejectedBeforeDecoding(t *testing.T) {
+	for side, messagePart := range map[uint16]string{16000: "bytes to decode", 65535: "per side"} {
+		png := readFixture(t, "interlaced.png")
+		binary.BigEndian.PutUint64(png[16:], uint64(side)<<32|uint64(side))
+		jpeg := readFixture(t, "progressive.jpg")
+		binary.BigEndian.PutUint32(jpeg[bytes.Index(jpeg, []byte("\xff\xc2"))+5:], uint32(side)<<16|uint32(side))
+		for _, input := range [][]byte{png, jpeg} {
+			_, err := raster.Inspect(input)
+			requireRejection(t, err, work.CodeInputTooLarge, messagePart)
+		}
+	}
+}
+
+func TestProgressiveScansAreChargedAndBounded(t *testing.T) {
+	input := readFixture(t, "progressive.jpg")
+	end := len(input) - 2
+	lastScan := input[bytes.LastIndex(input, []byte("\xff\xda")):end]
+	addScans := func(count int) []byte { return slices.Concat(input[:end], bytes.Repeat(lastScan, count), input[end:]) }
+
+	original, err := raster.Inspect(input)
+	require.NoError(t, err)
+	repeated, err := raster.Inspect(addScans(50))
+	require.NoError(t, err)
+	require.Greater(t, repeated.DecodeUnits, 3*original.DecodeUnits)
+	_, err = raster.Inspect(addScans(raster.MaxJPEGScans))
+	requireRejection(t, err, work.CodeInputTooLarge, "scans")
+}
+
+func TestDataAfterEndOfImageIsIgnored(t *testing.T) {
+	input := readFixture(t, "progressive.jpg")
+	expected, err := raster.Inspect(input)
+	require.NoError(t, err)
+	actual, err := raster.Inspect(slices.Concat(input, input))
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func TestCorruptPixelDataIsRejected(t *testing.T) {
+	input := sample.EncodePNG(sample.DrawPlate("ABCD", 2))
+	input[len(input)-30] ^= 1
+	header, err := raster.Inspect(input)
+	require.NoError(t, err)
+	_, err = header.Decode(t.Context(), input, 64)
+	requireRejection(t, err, work.CodeInvalidInput, "corrupt")
+}
+
+func TestDecodeAveragesFullAndPartialSquares(t *testing.T) {
+	picture := image.NewGray(image.Rect(0, 0, 9, 8))
+	for offset := range picture.Pix {
+		picture.Pix[offset] = uint8(offset%9*10 + offset/9*2)
+	}
+	input := sample.EncodePNG(picture)
+	header, err := raster.Inspect(input)
+	require.NoError(t, err)
+	plane, err := header.Decode(t.Context(), input, 2)
+	require.NoError(t, err)
+	require.Equal(t, raster.Plane{Width: 2, Height: 2, Pixels: []uint8{24, 69, 32, 77}}, plane)
+}
+
+func FuzzDecodePNG(f *testing.F) {
+	f.Add(readFixture(f, "interlaced.png"))
+	f.Add(sample.Generate("plate-read", 1, 1024))
+	f.Fuzz(checkDecode)
+}
+
+func FuzzDecodeJPEG(f *testing.F) {
+	f.Add(readFixture(f, "progressive.jpg"))
+	f.Add(readFixture(f, "cmyk.jpg"))
+	exif := []byte("\xff\xe1\x00\x1eExif\x00\x00MM\x00\x2a\x00\x00\x00\x08\x00\x01\x01\x12\x00\x03\x00\x00\x00\x01\x00\x06\x00\x00")
+	f.Add(slices.Insert(sample.EncodeJPEG(sample.DrawPlate("A", 1), 50), 2, exif...))
+	f.Fuzz(checkDecode)
+}
+
+// checkDecode verifies that the decoder agrees with Inspect on the size that was charged.
+func checkDecode(t *testing.T, input []byte) {
+	header, err := raster.Inspect(input)
+	if header.DecodeUnits > 20*work.UnitsPerMs {
+		t.Skip("too slow to fuzz")
+	}
+	var plane raster.Plane
+	if err == nil {
+		plane, err = header.Decode(t.Context(), input, 64)
+	}
+	if err != nil {
+		require.IsType(t, &work.Rejection{}, err)
+		return
+	}
+	require.Len(t, plane.Pixels, header.CountPlanePixels(64))
+}
