@@ -51,6 +51,23 @@ type Spec struct {
 	EditWorker   func(Node, *config.WorkerFile)
 }
 
+// Validate checks the numbers of the spec.
+func (s *Spec) Validate() error {
+	workerCount := cmp.Or(s.WorkerCount, DefaultWorkerCount)
+	portCount := 2*record.OwnerCount + workerCount
+	switch maxBasePort := math.MaxUint16 + 1 - portCount; {
+	case workerCount < record.VoteQuorum || workerCount > MaxWorkerCount:
+		return fmt.Errorf("worker count is %d, outside the range %d to %d", workerCount, record.VoteQuorum, MaxWorkerCount)
+	case s.Slots < 0 || s.Slots > math.MaxUint16:
+		return fmt.Errorf("slot count is %d, outside the range 1 to %d", s.Slots, math.MaxUint16)
+	case s.BasePort < 0 || s.BasePort > maxBasePort:
+		return fmt.Errorf("base port is %d, outside the range 1 to %d that leaves room for %d ports", s.BasePort, maxBasePort, portCount)
+	case s.Addresses != nil && len(s.Addresses) != portCount:
+		return fmt.Errorf("spec has %d addresses, expected %d", len(s.Addresses), portCount)
+	}
+	return nil
+}
+
 // Create writes a new consortium into directory and initializes the seats' data directories. Ports
 // that it chooses stay reserved until the Cluster that Start returns is stopped.
 func Create(directory string, spec Spec) (*Layout, error) {
@@ -58,11 +75,11 @@ func Create(directory string, spec Spec) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := spec.Validate(); err != nil {
+		return nil, err
+	}
 	spec.WorkerCount = cmp.Or(spec.WorkerCount, DefaultWorkerCount)
 	spec.Slots = cmp.Or(spec.Slots, max(2, runtime.GOMAXPROCS(0)/spec.WorkerCount))
-	if spec.WorkerCount < record.VoteQuorum || spec.WorkerCount > MaxWorkerCount || spec.Slots < 1 || spec.Slots > math.MaxUint16 {
-		return nil, fmt.Errorf("worker count %d must be from %d to %d, and slots %d from 1 to %d", spec.WorkerCount, record.VoteQuorum, MaxWorkerCount, spec.Slots, math.MaxUint16)
-	}
 	layout := &Layout{FormatVersion: layoutFormatVersion, Slots: spec.Slots, Directory: directory}
 	if err = layout.assignAddresses(&spec); err == nil {
 		err = layout.writeFiles(&spec)
@@ -78,13 +95,7 @@ func (l *Layout) assignAddresses(spec *Spec) (err error) {
 	addresses, count := spec.Addresses, 2*record.OwnerCount+spec.WorkerCount
 	switch {
 	case addresses != nil:
-		if len(addresses) != count {
-			return fmt.Errorf("spec has %d addresses, expected %d", len(addresses), count)
-		}
 	case spec.BasePort != 0:
-		if spec.BasePort < 1 || spec.BasePort > math.MaxUint16+1-count {
-			return fmt.Errorf("base port %d must be from 1 to %d, because the cluster needs %d ports", spec.BasePort, math.MaxUint16+1-count, count)
-		}
 		for offset := range count {
 			addresses = append(addresses, formatLoopbackAddress(spec.BasePort+offset))
 		}
