@@ -18,7 +18,7 @@ const (
 	// hundredths of a degree.
 	halfScoreExcess = 100
 
-	unitsPerRound = 25_200
+	unitsPerRound = 47_000
 )
 
 // resampleSeries maps readings to seriesLength points. Each point takes the reading farthest from

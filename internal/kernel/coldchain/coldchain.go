@@ -54,7 +54,7 @@ func Run(ctx context.Context, meter *work.Meter, options Options, input []byte) 
 // file's actual parseUnits. The same readings in another CSV dialect then leave the same budget,
 // and so give the same output bytes.
 func chargeParsing(meter *work.Meter, readingCount int, parseUnits int64) {
-	const nominalUnitsPerFile, nominalUnitsPerReading = 600_000, 520
+	const nominalUnitsPerFile, nominalUnitsPerReading = 600_000, 490
 	nominalUnits := nominalUnitsPerFile + int64(readingCount)*nominalUnitsPerReading
 	if max(parseUnits-nominalUnits, nominalUnits-parseUnits) <= meter.RemainingUnits()/20 {
 		parseUnits = nominalUnits

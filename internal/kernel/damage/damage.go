@@ -34,7 +34,7 @@ const (
 	maxRegionCount = 5
 
 	unitsPerEdgeMap = 700_000
-	unitsPerRound   = 615_000
+	unitsPerRound   = 1_140_000
 )
 
 // Result is the output of damage-check.
@@ -55,7 +55,7 @@ type Region struct {
 
 // CountRequiredUnits returns the least budget with which Run gives a stable result.
 func CountRequiredUnits(header raster.Header) int64 {
-	const minRoundCount = 40
+	const minRoundCount = 24
 	return header.DecodeUnits + unitsPerEdgeMap + minRoundCount*unitsPerRound
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // maxAlignedGlyphs bounds the matching work of one search, whatever the image holds.
-const maxAlignedGlyphs = 192
+const maxAlignedGlyphs = 128
 
 // candidate is a line of glyphs at one level of the resolution pyramid.
 type candidate struct {

@@ -30,10 +30,10 @@ const (
 const (
 	unitsPerJPEGSegment          = 50
 	unitsPerJPEGTableByte        = 60
-	unitsPerJPEGEntropyByte      = 36
+	unitsPerJPEGEntropyByte      = 34
 	unitsPerJPEGProgressiveByte  = 56
-	unitsPerJPEGBlock            = 380  // Dequantization and inverse DCT.
-	unitsPerJPEGProgressiveBlock = 36   // One visit by one progressive scan.
+	unitsPerJPEGBlock            = 360  // Dequantization and inverse DCT.
+	unitsPerJPEGProgressiveBlock = 38   // One visit by one progressive scan.
 	unitsPerJPEGRefinedBlock     = 72   // Added for a successive-approximation scan of AC coefficients.
 	unitsPerJPEGKibipixel        = 1000 // Reduction of the luminance plane.
 	unitsPerJPEGConvertedPixel   = 15   // Color conversion of RGB and CMYK files.

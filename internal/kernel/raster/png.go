@@ -16,8 +16,8 @@ const (
 const (
 	unitsPerPNGChunk         = 120
 	unitsPerPNGKiB           = 60      // Copy and CRC of any chunk.
-	unitsPerPNGCompressedKiB = 21_000  // Huffman decoding.
-	unitsPerPNGLiteralKiB    = 12_000  // Huffman decoding of incompressible data, per output byte.
+	unitsPerPNGCompressedKiB = 19_000  // Huffman decoding.
+	unitsPerPNGLiteralKiB    = 11_000  // Huffman decoding of incompressible data, per output byte.
 	unitsPerPNGExcessKiB     = 200_000 // Compressed data beyond the output's size: empty blocks and their tables.
 	unitsPerPNGUnfilteredKiB = 3100    // Match copies, Adler-32 and row filters.
 	unitsPerPNGKibipixel     = 2200    // Unpacking and reduction to luminance.

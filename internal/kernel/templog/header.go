@@ -45,10 +45,11 @@ type table struct {
 	zoneOffsetMs int64
 }
 
-// row is a nonblank line of the preamble, split at one delimiter.
+// row is a nonblank record of the preamble, split at one delimiter.
 type row struct {
 	cells        []string
 	line, offset int
+	isMalformed  bool
 }
 
 // findTable looks for the first row with a timestamp that directly follows a header naming a
@@ -100,23 +101,26 @@ func explainMissingTable(text []byte, options Options) error {
 		"if the temperature column has another name, set temperature_column", maxPreambleLines)
 }
 
-// splitPreamble parses each leading line by itself, so that a stray quotation mark in a title
-// does not affect later lines.
+// splitPreamble parses the leading records. It resumes at the next line after a malformed one, so
+// that a stray quotation mark in a title does not affect the table.
 func splitPreamble(text []byte, delimiter rune) []row {
 	var rows []row
-	lineNumber, offset := 0, 0
-	for line := range bytes.Lines(text[:min(len(text), maxPreambleBytes)]) {
-		if lineNumber++; lineNumber > maxPreambleLines {
-			break
-		}
-		if !bytes.ContainsRune(line, delimiter) {
-			if text := bytes.TrimSpace(line); len(text) > 0 {
-				rows = append(rows, row{cells: []string{string(text)}, line: lineNumber, offset: offset})
+	text = text[:min(len(text), maxPreambleBytes)]
+	for lineNumber, offset := 1, 0; offset < len(text) && lineNumber <= maxPreambleLines; {
+		line, _, _ := bytes.Cut(text[offset:], []byte("\n"))
+		end := min(len(text), offset+len(line)+1)
+		if len(bytes.Trim(bytes.TrimSpace(line), ` "`+string(delimiter))) > 0 {
+			reader := newRecordReader(text[offset:], delimiter, lineNumber)
+			cells, err := reader.readRecord()
+			if err == nil {
+				end = offset + int(reader.csv.InputOffset())
+			} else {
+				cells = []string{string(line)}
 			}
-		} else if cells, err := newRecordReader(line, delimiter, lineNumber).readRecord(); err == nil {
-			rows = append(rows, row{cells: cells, line: lineNumber, offset: offset})
+			rows = append(rows, row{cells: cells, line: lineNumber, offset: offset, isMalformed: err != nil})
 		}
-		offset += len(line)
+		lineNumber += bytes.Count(text[offset:end], []byte("\n"))
+		offset = end
 	}
 	return rows
 }
@@ -131,7 +135,7 @@ func isTimestamp(cell string) bool {
 func (t *table) findHeader(preamble []row, options Options) bool {
 	for index := len(preamble) - 1; index >= max(0, len(preamble)-maxHeaderRows); index-- {
 		cells := preamble[index].cells
-		if slices.ContainsFunc(cells, func(cell string) bool { return isTimestamp(cell) || isNumber(cell) }) {
+		if preamble[index].isMalformed || slices.ContainsFunc(cells, func(cell string) bool { return isTimestamp(cell) || isNumber(cell) }) {
 			return false
 		}
 		if len(cells) >= 2 && len(findTemperatureColumns(cells, options)) > 0 {

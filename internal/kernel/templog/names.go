@@ -69,8 +69,9 @@ func hasWordPrefix(label string, prefixes ...string) bool {
 func splitWords(label string) []string {
 	var words []string
 	label = unitSymbolReplacer.Replace(label)
-	for start, end := 0, 0; start < len(label); start = max(end, start+1) {
-		for end = start; end < len(label) && isLetter(label[end]); end++ {
+	for start := 0; start < len(label); {
+		end := start
+		for ; end < len(label) && isLetter(label[end]); end++ {
 			if end > start && label[end] < 'a' && label[end-1] >= 'a' {
 				break
 			}
@@ -78,6 +79,7 @@ func splitWords(label string) []string {
 		if end > start {
 			words = append(words, strings.ToLower(label[start:end]))
 		}
+		start = max(end, start+1)
 	}
 	return words
 }

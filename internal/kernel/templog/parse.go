@@ -23,11 +23,11 @@ const timestampHint = "expected a form such as 2026-01-31 14:05:00, or Unix time
 // Work units of parsing.
 const (
 	unitsPerFile = 600_000
-	unitsPerLine = 210
-	unitsPerCell = 50
+	unitsPerLine = 230
+	unitsPerCell = 25
 	unitsPerKiB  = 2700
 	// A timestamp with a time of day costs more than Unix time.
-	unitsPerColon = 95
+	unitsPerColon = 80
 )
 
 // Options resolve what a file leaves open. The zero value infers all that is unambiguous.

@@ -58,6 +58,7 @@ func (m *Meter) DrawInt(limit int) int {
 //
 // All kernels spend most of their budget here. The checksum's dependency chain bounds the loop's
 // speed, so its duration varies little with the data or with load on a sibling hardware thread.
+// A shorter chain is faster but varies 3 to 4 times as much; see journal/kernels.md.
 func (m *Meter) MeasureDistance(a, b []int16) int64 {
 	b = b[:len(a)]
 	checksum, sum := m.checksum, int64(0)
@@ -65,7 +66,8 @@ func (m *Meter) MeasureDistance(a, b []int16) int64 {
 		difference := int64(value) - int64(b[index])
 		sum += difference * difference
 		checksum = (checksum ^ uint64(difference)) * checksumMultiplier
+		checksum = (checksum ^ checksum>>32) * checksumMultiplier
 	}
-	m.checksum = checksum ^ checksum>>32
+	m.checksum = checksum
 	return sum
 }
