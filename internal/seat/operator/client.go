@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"github.com/kaldmark-port/tallyport/internal/ledger"
 )
 
 const (
@@ -53,6 +55,18 @@ func (c *Client) Enroll(ctx context.Context, request EnrollRequest) (total Enrol
 		total.Unchanged += response.Unchanged
 	}
 	return total, nil
+}
+
+// ArchiveLedger returns when the archive holds a checked copy of every sealed segment.
+func (c *Client) ArchiveLedger(ctx context.Context, request ArchiveRequest) (summary ledger.Summary, err error) {
+	err = c.call(ctx, http.MethodPost, archivePath, &request, &summary)
+	return summary, err
+}
+
+// PruneLedger deletes archived segments from the seat.
+func (c *Client) PruneLedger(ctx context.Context, request PruneRequest) (summary ledger.Summary, err error) {
+	err = c.call(ctx, http.MethodPost, prunePath, &request, &summary)
+	return summary, err
 }
 
 func (c *Client) call(ctx context.Context, method, path string, body, result any) error {

@@ -23,6 +23,8 @@ import (
 const (
 	statusPath      = "/v1/status"
 	enrollmentsPath = "/v1/enrollments"
+	archivePath     = "/v1/ledger/archive"
+	prunePath       = "/v1/ledger/prune"
 
 	maxBodyBytes   = 16 << 20
 	maxHeaderBytes = 16 << 10
@@ -37,6 +39,7 @@ type Config struct {
 	Address  string
 	Token    string
 	Backend  Backend
+	Ledger   Ledger
 	Gatherer prometheus.Gatherer
 	// StatusPage serves every other GET request, without a credential. It may be nil.
 	StatusPage http.Handler
@@ -76,6 +79,8 @@ func NewHandler(config Config) http.Handler {
 		writeJSON(writer, config.Backend.GetStatus())
 	})
 	mux.Handle("POST "+enrollmentsPath, newMutationHandler(config.Token, config.applyEnrollments))
+	mux.Handle("POST "+archivePath, newMutationHandler(config.Token, config.archiveLedger))
+	mux.Handle("POST "+prunePath, newMutationHandler(config.Token, config.pruneLedger))
 	if config.StatusPage != nil {
 		mux.Handle("GET /", config.StatusPage)
 	}
