@@ -1,0 +1,236 @@
+// Package finalizer runs a seat's checkpoint collector against its peers, and stores and publishes
+// each entry that becomes final.
+//
+// Invariants:
+//   - An entry is in the ledger before it is published.
+//   - A snapshot is saved only after the ledger is synced through its height, and the WAL is pruned
+//     only below a saved snapshot. So the WAL or the ledger always holds every final entry.
+package finalizer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kaldmark-port/tallyport/internal/checkpoint"
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/executor"
+	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// KindCheckpoint is the mesh frame kind of a checkpoint.Message.
+const KindCheckpoint = transport.FirstSeatKind
+
+// maxPendingRecords bounds the memory of the entries that are not yet published. Each entry counts
+// as at least minEntryWeight records, which also keeps their number within the collector's limit.
+const (
+	maxPendingRecords = 1 << 19
+	minEntryWeight    = maxPendingRecords / checkpoint.MaxPendingHeights
+)
+
+// Config holds a Finalizer's dependencies.
+type Config struct {
+	Manifest   *manifest.Manifest
+	Owner      record.Owner
+	SigningKey ed25519.PrivateKey
+	Peers      transport.Peers
+	Ledger     *ledger.Ledger
+	Snapshots  *statesync.Store
+	// Publish takes each final step, in order, on one goroutine.
+	Publish func(executor.Step)
+	// ReportEvidence takes proof of a peer's equivocation. It must not block.
+	ReportEvidence func(*record.Evidence)
+	// PruneWAL takes a consensus position below which the WAL is no longer needed.
+	PruneWAL func(position []byte)
+}
+
+// Finalizer is safe for concurrent use.
+type Finalizer struct {
+	config    Config
+	startedAt time.Time
+	capacity  *semaphore.Weighted
+	// final never blocks a sender, since capacity admits no more steps than it holds.
+	final       chan executor.Step
+	failure     chan error
+	ledgerReads [record.OwnerCount]chan uint64
+	saver       snapshotSaver
+
+	mutex     sync.Mutex
+	collector *checkpoint.Collector // guarded by mutex
+	pending   []executor.Step       // the collector's entries, in order; guarded by mutex
+}
+
+// New returns a Finalizer that continues after the ledger's last entry, and registers it with the peers.
+func New(config Config) *Finalizer {
+	f := &Finalizer{
+		config: config, startedAt: time.Now(), capacity: semaphore.NewWeighted(maxPendingRecords),
+		final: make(chan executor.Step, checkpoint.MaxPendingHeights), failure: make(chan error, 1),
+		collector: checkpoint.NewCollector(config.Manifest, config.Owner, config.SigningKey, config.Ledger.GetLastHeight()),
+	}
+	f.saver = snapshotSaver{config: &f.config, unsaved: make(chan *statesync.Snapshot, 1)}
+	for peer := range f.ledgerReads {
+		f.ledgerReads[peer] = make(chan uint64, 1)
+	}
+	config.Peers.Handle(KindCheckpoint, f.receive)
+	return f
+}
+
+// Run works until ctx ends. It returns an error if a write fails or this seat's log has diverged.
+func (f *Finalizer) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return f.publishEntries(ctx) })
+	group.Go(func() error { return f.saver.run(ctx) })
+	for peer := range record.Owner(record.OwnerCount) {
+		group.Go(func() error { return f.serveLedgerReads(ctx, peer) })
+	}
+	return group.Wait()
+}
+
+func getWeight(entry *record.LedgerEntry) int64 {
+	return int64(min(max(len(entry.Records), minEntryWeight), maxPendingRecords))
+}
+
+// Add takes the next step that has an entry. It blocks while too much is pending.
+func (f *Finalizer) Add(ctx context.Context, step executor.Step) error {
+	if err := f.capacity.Acquire(ctx, getWeight(step.Entry)); err != nil {
+		return err
+	}
+	f.drive(func(now time.Duration) {
+		if step.Entry.Checkpoint.Height <= f.collector.GetFinalHeight() {
+			f.capacity.Release(getWeight(step.Entry))
+			return
+		}
+		f.pending = append(f.pending, step)
+		f.collector.Add(now, step.Entry)
+	})
+	return nil
+}
+
+// Install continues after snapshot, which the seat loaded or fetched, once it is durable.
+func (f *Finalizer) Install(ctx context.Context, snapshot *statesync.Snapshot) error {
+	f.drive(func(time.Duration) {
+		for len(f.pending) > 0 && f.pending[0].Entry.Checkpoint.Height <= snapshot.Entry.Checkpoint.Height {
+			f.capacity.Release(getWeight(f.takePending().Entry))
+		}
+		f.collector.SkipTo(snapshot.Entry.SignedCheckpoint)
+	})
+	// Holding all capacity means that every earlier entry is in the ledger.
+	if err := f.capacity.Acquire(ctx, maxPendingRecords); err != nil {
+		return err
+	}
+	defer f.capacity.Release(maxPendingRecords)
+	if err := f.config.Ledger.Append(snapshot.Entry); err != nil {
+		return err
+	}
+	return f.saver.save(snapshot)
+}
+
+// EnableSigning ends the seat's start phase.
+func (f *Finalizer) EnableSigning() { f.drive(func(time.Duration) { f.collector.EnableSigning() }) }
+
+// Tick requests overdue signatures, and returns how long the oldest pending checkpoint has waited.
+func (f *Finalizer) Tick() (waited time.Duration) {
+	f.drive(func(now time.Duration) {
+		f.collector.Tick(now)
+		if addedAt, pending := f.collector.GetOldestPendingTime(); pending {
+			waited = now - addedAt
+		}
+	})
+	return waited
+}
+
+func (f *Finalizer) receive(peer record.Owner, body []byte) error {
+	var message checkpoint.Message
+	if err := codec.Decode(body, &message); err != nil {
+		return err
+	}
+	f.drive(func(now time.Duration) { f.collector.Receive(now, peer, &message) })
+	return nil
+}
+
+func (f *Finalizer) takePending() executor.Step {
+	step := f.pending[0]
+	f.pending[0], f.pending = executor.Step{}, f.pending[1:]
+	return step
+}
+
+// drive runs one event of the collector under the lock, and then does its output.
+func (f *Finalizer) drive(event func(now time.Duration)) {
+	f.mutex.Lock()
+	event(time.Since(f.startedAt))
+	output := f.collector.TakeOutput()
+	for range output.Final {
+		f.final <- f.takePending()
+	}
+	f.mutex.Unlock()
+
+	for _, message := range output.Broadcasts {
+		transport.Broadcast(f.config.Peers, KindCheckpoint, codec.Append(make([]byte, 0, 256), message))
+	}
+	for _, send := range output.Sends {
+		f.config.Peers.Send(send.Peer, KindCheckpoint, codec.Append(nil, send.Message))
+	}
+	for _, read := range output.LedgerReads {
+		trySend(f.ledgerReads[read.Peer], read.Height)
+	}
+	for _, evidence := range output.Evidence {
+		f.config.ReportEvidence(evidence)
+	}
+	if output.Err != nil {
+		trySend(f.failure, output.Err)
+	}
+}
+
+func trySend[T any](channel chan<- T, value T) {
+	select {
+	case channel <- value:
+	default:
+	}
+}
+
+func (f *Finalizer) publishEntries(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-f.failure:
+			return err
+		case <-f.config.Ledger.Failed():
+			return f.config.Ledger.Err()
+		case step := <-f.final:
+			if err := f.config.Ledger.Append(step.Entry); err != nil {
+				return err
+			}
+			f.config.Publish(step)
+			if step.Snapshot != nil {
+				f.saver.queue(&statesync.Snapshot{Entry: step.Entry, Body: step.Snapshot})
+			}
+			f.capacity.Release(getWeight(step.Entry))
+		}
+	}
+}
+
+// serveLedgerReads sends peer the final checkpoints that it asks for. Resting for as long as each
+// read took bounds what one peer can cost.
+func (f *Finalizer) serveLedgerReads(ctx context.Context, peer record.Owner) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case height := <-f.ledgerReads[peer]:
+			startedAt := time.Now()
+			if signed := f.config.Ledger.ReadCheckpoints(height, checkpoint.MaxMessageCheckpoints); len(signed) > 0 {
+				f.config.Peers.Send(peer, KindCheckpoint, codec.Append(nil, &checkpoint.Message{Signed: signed}))
+			}
+			time.Sleep(time.Since(startedAt))
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package finalizer
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/kaldmark-port/tallyport/internal/executor"
+	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
+)
+
+// retainedIntervals is the number of snapshot intervals that the WAL keeps below the saved snapshot.
+// They let a peer catch up from the snapshot that it fetched while newer ones are taken.
+const retainedIntervals = 2
+
+// snapshotSaver saves final snapshots off the ack path.
+type snapshotSaver struct {
+	config *Config
+	// unsaved holds the newest snapshot that run has not taken.
+	unsaved chan *statesync.Snapshot
+
+	mutex       sync.Mutex
+	savedHeight uint64   // guarded by mutex
+	positions   [][]byte // of the last saved snapshots, oldest first; guarded by mutex
+}
+
+// queue replaces the snapshot that waits to be saved. One goroutine may call it.
+func (s *snapshotSaver) queue(snapshot *statesync.Snapshot) {
+	select {
+	case <-s.unsaved:
+	default:
+	}
+	s.unsaved <- snapshot
+}
+
+func (s *snapshotSaver) run(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case snapshot := <-s.unsaved:
+			if err := s.save(snapshot); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (s *snapshotSaver) save(snapshot *statesync.Snapshot) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	height := snapshot.Entry.Checkpoint.Height
+	if height <= s.savedHeight {
+		return nil
+	}
+	position, _, err := executor.SplitSnapshot(snapshot.Body)
+	if err == nil {
+		err = s.config.Ledger.Sync()
+	}
+	if err == nil {
+		err = s.config.Snapshots.Save(snapshot)
+	}
+	if err != nil {
+		return fmt.Errorf("saving the snapshot at height %d: %w", height, err)
+	}
+	s.savedHeight, s.positions = height, append(s.positions, bytes.Clone(position))
+	if len(s.positions) > retainedIntervals {
+		s.config.PruneWAL(s.positions[0])
+		s.positions = s.positions[1:]
+	}
+	return nil
+}

@@ -1,0 +1,194 @@
+package statesync
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// snapshotStagger is the delay before one more peer is asked while the earlier ones continue.
+	snapshotStagger = 100 * time.Millisecond
+	// backfillTurn bounds one peer's turn, so that a slow liar cannot hold up the backfill.
+	backfillTurn = 5 * time.Second
+	// The pause after a turn without progress doubles from minBackfillPause to maxBackfillPause.
+	minBackfillPause = 20 * time.Millisecond
+	maxBackfillPause = 5 * time.Second
+	gapPollInterval  = 500 * time.Millisecond
+)
+
+// Client fetches from the other seats.
+type Client struct {
+	Manifest *manifest.Manifest
+	Owner    record.Owner
+	TLSKey   ed25519.PrivateKey
+	Network  transport.Network
+	Logger   *slog.Logger
+}
+
+// shufflePeers returns the other seats in random order.
+func (c *Client) shufflePeers() []record.Owner {
+	var peers []record.Owner
+	for _, index := range rand.Perm(record.OwnerCount) {
+		if peer := record.Owner(index); peer != c.Owner {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// request sends one request to peer and passes each chunk of the answer to handleChunk.
+func (c *Client) request(ctx context.Context, peer record.Owner, kind uint8, body []byte, handleChunk func([]byte) error) error {
+	owner := &c.Manifest.Owners[peer]
+	conn, err := transport.Dial(ctx, c.Network, owner.SeatAddress, Protocol, c.TLSKey, owner.SeatTLSKey)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	if err := conn.Send(kind, body); err != nil {
+		return err
+	}
+	for {
+		kind, chunk, err := receiveFrame(conn, maxChunkBytes)
+		if err != nil || kind == kindEnd {
+			return err
+		}
+		if err := handleChunk(chunk); err != nil {
+			return err
+		}
+	}
+}
+
+// FetchSnapshot returns a verified snapshot above aboveHeight, retrying until ctx ends. It takes the
+// newest of those from record.VoteQuorum seats, so that two liars cannot supply an outdated one.
+func (c *Client) FetchSnapshot(ctx context.Context, aboveHeight uint64) (*Snapshot, error) {
+	for ctx.Err() == nil {
+		if snapshot := c.fetchNewestSnapshot(ctx); snapshot != nil && snapshot.Entry.Checkpoint.Height > aboveHeight {
+			return snapshot, nil
+		}
+		sleep(ctx, snapshotStagger)
+	}
+	return nil, ctx.Err()
+}
+
+func (c *Client) fetchNewestSnapshot(ctx context.Context) *Snapshot {
+	var downloads sync.WaitGroup
+	defer downloads.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	peers := c.shufflePeers()
+	results := make(chan *Snapshot, len(peers))
+	for index, peer := range peers {
+		downloads.Go(func() {
+			sleep(ctx, time.Duration(max(0, index+1-record.VoteQuorum))*snapshotStagger)
+			snapshot, err := c.downloadSnapshot(ctx, peer)
+			if err != nil && ctx.Err() == nil {
+				c.Logger.Debug("snapshot download failed", "peer", c.Manifest.Owners[peer].Name, "error", err)
+			}
+			results <- snapshot
+		})
+	}
+	var newest *Snapshot
+	for answerCount, validCount := 0, 0; answerCount < len(peers) && validCount < record.VoteQuorum; answerCount++ {
+		if snapshot := <-results; snapshot != nil {
+			validCount++
+			if newest == nil || snapshot.Entry.Checkpoint.Height > newest.Entry.Checkpoint.Height {
+				newest = snapshot
+			}
+		}
+	}
+	return newest
+}
+
+func (c *Client) downloadSnapshot(ctx context.Context, peer record.Owner) (*Snapshot, error) {
+	var data []byte
+	short := false
+	err := c.request(ctx, peer, kindSnapshotRequest, nil, func(chunk []byte) error {
+		// Full chunks within frameTimeout set a minimum rate, so a liar's download ends too.
+		if short || len(data)+len(chunk) > maxSnapshotBytes {
+			return fmt.Errorf("snapshot continues after a short chunk or above %d bytes", maxSnapshotBytes)
+		}
+		data, short = append(data, chunk...), len(chunk) < chunkBytes
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return decodeSnapshot(c.Manifest, data)
+}
+
+// RunBackfill fills the gaps of seatLedger until ctx ends. Peers take turns.
+func (c *Client) RunBackfill(ctx context.Context, seatLedger *ledger.Ledger) {
+	pause := minBackfillPause
+	for turn, peers := 0, c.shufflePeers(); ctx.Err() == nil; turn++ {
+		gaps := seatLedger.ListGaps()
+		if len(gaps) == 0 {
+			sleep(ctx, gapPollInterval)
+			continue
+		}
+		peer := peers[turn%len(peers)]
+		if c.backfillGaps(ctx, peer, seatLedger, gaps); CountHeights(seatLedger.ListGaps()) < CountHeights(gaps) {
+			pause = minBackfillPause
+			continue
+		}
+		sleep(ctx, pause)
+		if turn%len(peers) == 0 {
+			pause = min(2*pause, maxBackfillPause)
+		}
+	}
+}
+
+// backfillGaps gives peer one turn. The newest gap comes first, since open jobs need its entries.
+func (c *Client) backfillGaps(ctx context.Context, peer record.Owner, seatLedger *ledger.Ledger, gaps []ledger.Range) {
+	ctx, cancel := context.WithTimeout(ctx, backfillTurn)
+	defer cancel()
+	for index := len(gaps) - 1; index >= 0; index-- {
+		err := c.request(ctx, peer, kindEntriesRequest, codec.Append(nil, (*heightRange)(&gaps[index])), func(chunk []byte) error {
+			entries, err := decodeEntries(chunk)
+			if err != nil || len(entries) == 0 {
+				return err
+			}
+			return seatLedger.Backfill(entries)
+		})
+		if err != nil {
+			c.Logger.Debug("backfill turn ended", "peer", c.Manifest.Owners[peer].Name, "error", err)
+			return
+		}
+	}
+}
+
+func decodeEntries(chunk []byte) (entries []*record.LedgerEntry, err error) {
+	err = codec.Decode(chunk, codec.Func(func(c *codec.Codec) {
+		for c.HasInput() {
+			entries = append(entries, new(record.LedgerEntry))
+			entries[len(entries)-1].Code(c)
+		}
+	}))
+	return entries, err
+}
+
+// CountHeights returns the number of heights in ranges.
+func CountHeights(ranges []ledger.Range) (count uint64) {
+	for _, heights := range ranges {
+		count += heights.Last - heights.First + 1
+	}
+	return count
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}

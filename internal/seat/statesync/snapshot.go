@@ -1,0 +1,141 @@
+// Package statesync stores a seat's newest snapshot, and moves snapshots and ledger entries between
+// seats, on connections of their own so that bulk data never delays a block.
+//
+// Nothing is taken on a peer's word: a snapshot must match the state digest of a final checkpoint,
+// and the ledger verifies every entry.
+//
+// The snapshot file is
+//
+//	+-------+---------+--------------+---------------+
+//	| magic | version | ledger entry | snapshot body |
+//	|   4   |    1    |     ...      | 4-byte length |
+//	+-------+---------+--------------+---------------+
+//
+// It needs no checksum, since the entry's signatures cover all the rest.
+package statesync
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/executor"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	snapshotFileName = "snapshot"
+	snapshotVersion  = 1
+	maxSnapshotBytes = 1 << 30
+)
+
+var snapshotMagic = [4]byte{'T', 'P', 'S', 'N'}
+
+// ErrInvalidSnapshot reports snapshot bytes that fail decoding or verification.
+var ErrInvalidSnapshot = errors.New("snapshot is invalid")
+
+// Snapshot is the replicated state at the height of Entry, which is final.
+type Snapshot struct {
+	Entry *record.LedgerEntry
+	Body  []byte
+}
+
+// Code lists the fields of the file.
+func (s *Snapshot) Code(c *codec.Codec) {
+	magic, version := snapshotMagic, uint8(snapshotVersion)
+	if c.Fixed(magic[:]); magic != snapshotMagic {
+		c.Failf("magic is %q, expected %q", magic[:], snapshotMagic[:])
+	}
+	codec.Enum(c, "snapshot version", &version, snapshotVersion, snapshotVersion)
+	codec.Pointer(c, "entry", &s.Entry, (*record.LedgerEntry).Code)
+	c.Bytes("body", &s.Body, maxSnapshotBytes)
+}
+
+func decodeSnapshot(m *manifest.Manifest, data []byte) (*Snapshot, error) {
+	snapshot := new(Snapshot)
+	err := codec.Decode(data, snapshot)
+	if err == nil {
+		err = certificate.NewVerifier(m).VerifyEntry(snapshot.Entry)
+	}
+	if err == nil {
+		err = executor.CheckSnapshot(m.ID(), &snapshot.Entry.Checkpoint, snapshot.Body)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
+	}
+	// A copy of the entry keeps its holders from retaining all of data.
+	entry := new(record.LedgerEntry)
+	err = codec.Decode(codec.Append(nil, snapshot.Entry), entry)
+	return &Snapshot{Entry: entry, Body: snapshot.Body}, err
+}
+
+// Store keeps one snapshot in a directory. Saves must not overlap; reads may run at any time.
+type Store struct {
+	FS        vfs.FS
+	Directory string
+	Manifest  *manifest.Manifest
+}
+
+func (s *Store) getPath() string { return s.FS.PathJoin(s.Directory, snapshotFileName) }
+
+// Save replaces the stored snapshot atomically and durably.
+func (s *Store) Save(snapshot *Snapshot) error {
+	temporaryPath := s.getPath() + ".tmp"
+	file, err := s.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(codec.Append(make([]byte, 0, len(snapshot.Body)+1<<16), snapshot)); err == nil {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err := s.FS.Rename(temporaryPath, s.getPath()); err != nil {
+		return err
+	}
+	directory, err := s.FS.OpenDir(s.Directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// readChunks passes the file to handleChunk in pieces of chunkBytes, and a shorter last one.
+func (s *Store) readChunks(handleChunk func([]byte) error) error {
+	file, err := s.FS.Open(s.getPath())
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for chunk := make([]byte, chunkBytes); ; {
+		count, err := io.ReadFull(file, chunk)
+		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+			return err
+		}
+		if err := handleChunk(chunk[:count]); err != nil || count < chunkBytes {
+			return err
+		}
+	}
+}
+
+// Load returns the verified snapshot, or nil if none was saved.
+func (s *Store) Load() (*Snapshot, error) {
+	var data []byte
+	err := s.readChunks(func(chunk []byte) error {
+		data = append(data, chunk...)
+		return nil
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return decodeSnapshot(s.Manifest, data)
+}
