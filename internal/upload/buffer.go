@@ -1,0 +1,102 @@
+package upload
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// sizeClassBits gives 4 size classes per power of two, so a pooled array wastes at most a fifth.
+const sizeClassBits = 2
+
+var arrayPools [32 << sizeClassBits]sync.Pool
+
+// Buffer holds one input, which may still be arriving. One goroutine appends while any number send
+// the filled prefix. It is reference-counted, so that large arrays are reused without being cleared.
+type Buffer struct {
+	data []byte
+	// frame, if not nil, is a kindInline body with transfer ID 0 that ends in data. A relay forwards
+	// it without a copy.
+	frame          []byte
+	filledBytes    atomic.Int64
+	referenceCount atomic.Int32
+	// pool is where data goes after the last Release, or nil.
+	pool *sync.Pool
+
+	mutex   sync.Mutex
+	senders []*session // Woken when filledBytes grows. Guarded by mutex.
+}
+
+// NewBuffer returns an empty Buffer for inputBytes, with one reference.
+func NewBuffer(inputBytes int) *Buffer {
+	class, capacity := findSizeClass(inputBytes)
+	buffer := &Buffer{pool: &arrayPools[class]}
+	if array, ok := buffer.pool.Get().(*[]byte); ok {
+		buffer.data = (*array)[:inputBytes]
+	} else {
+		buffer.data = make([]byte, inputBytes, capacity)
+	}
+	buffer.referenceCount.Store(1)
+	return buffer
+}
+
+// WrapBuffer returns a complete Buffer with one reference. It retains input.
+func WrapBuffer(input []byte) *Buffer {
+	buffer := &Buffer{data: input}
+	buffer.filledBytes.Store(int64(len(input)))
+	buffer.referenceCount.Store(1)
+	return buffer
+}
+
+func findSizeClass(size int) (class, capacity int) {
+	size = max(size, MaxInlineBytes)
+	shift := bits.Len(uint(size-1)) - 1 - sizeClassBits
+	steps := (size-1)>>shift + 1
+	return shift<<sizeClassBits + steps - 1<<sizeClassBits - 1, steps << shift
+}
+
+// GetBytes returns the bytes that have arrived. They are valid until the caller's Release.
+func (b *Buffer) GetBytes() []byte {
+	filledBytes := b.filledBytes.Load()
+	return b.data[:filledBytes:filledBytes]
+}
+
+// IsComplete reports whether every byte has arrived.
+func (b *Buffer) IsComplete() bool { return int(b.filledBytes.Load()) == len(b.data) }
+
+// Retain adds a reference. The caller must already have one, or hold the lock that guards one.
+func (b *Buffer) Retain() { b.referenceCount.Add(1) }
+
+// Release drops a reference.
+func (b *Buffer) Release() {
+	if b.referenceCount.Add(-1) == 0 && b.pool != nil {
+		array := b.data
+		b.pool.Put(&array)
+	}
+}
+
+// getUnfilled returns the space for the next bytes, at most limit.
+func (b *Buffer) getUnfilled(limit int) []byte {
+	unfilled := b.data[b.filledBytes.Load():]
+	return unfilled[:min(limit, len(unfilled))]
+}
+
+// advance publishes byteCount more bytes to the senders.
+func (b *Buffer) advance(byteCount int) {
+	b.filledBytes.Add(int64(byteCount))
+	b.mutex.Lock()
+	senders := b.senders
+	b.mutex.Unlock()
+	for _, sender := range senders {
+		sender.wakeSender()
+	}
+}
+
+func (b *Buffer) addSender(sender *session) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !slices.Contains(b.senders, sender) {
+		b.senders = append(b.senders, sender)
+	}
+}

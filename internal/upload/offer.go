@@ -1,0 +1,72 @@
+package upload
+
+import (
+	"crypto/sha256"
+	"hash"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// receiveChunkBytes is the unit in which a streamed input is hashed and passed on.
+const receiveChunkBytes = 64 << 10
+
+// Offer is an incoming transfer. Nothing in it is verified, except that the sender holds PeerKey.
+type Offer struct {
+	RequestDigest record.Digest
+	// PeerKey is the sender's TLS key, or zero.
+	PeerKey    record.PublicKey
+	InputBytes int
+	NoForward  bool
+	// Authorization is the device's signature over an Authorization, or zero.
+	Authorization record.Signature
+	// Inline is the whole input if it has at most MaxInlineBytes. Such an offer takes no Accept.
+	Inline *Buffer
+	// InputDigest is the SHA-256 of the received bytes, once all have arrived.
+	InputDigest record.Digest
+
+	responder responder
+	id        transferID
+	target    *Buffer   // Set by Accept. Guarded by the responder's lock.
+	hash      hash.Hash // Owned by the receiving goroutine.
+}
+
+// responder is the connection that an Offer came from.
+type responder interface {
+	acceptOffer(offer *Offer, target *Buffer) bool
+	finishOffer(offer *Offer, err error)
+}
+
+// Accept lets the sender stream into target, which must be an empty Buffer for InputBytes. The caller
+// keeps its reference until Finish or Handler.HandleInput. False means that the sender is gone.
+func (o *Offer) Accept(target *Buffer) bool { return o.responder.acceptOffer(o, target) }
+
+// Finish ends the transfer at any stage. err is nil if the worker holds the input, and otherwise
+// ErrUnknownJob, ErrNoRoom, ErrMismatch or ErrSuperseded.
+func (o *Offer) Finish(err error) { o.responder.finishOffer(o, err) }
+
+// setInline takes the input from frame, a kindInline body, and readies frame for forwarding.
+func (o *Offer) setInline(frame []byte) {
+	codec.Append(frame[:0], &inputHeader{requestDigest: o.RequestDigest})
+	o.Inline = WrapBuffer(frame[inputHeaderBytes:])
+	o.Inline.frame = frame
+	o.InputBytes = len(o.Inline.data)
+	o.InputDigest = sha256.Sum256(o.Inline.data)
+}
+
+// receiveChunk appends at most maxBytes to target, which readFull fills, and returns their count.
+func (o *Offer) receiveChunk(target *Buffer, maxBytes int, readFull func([]byte) error) (int, error) {
+	chunk := target.getUnfilled(min(maxBytes, receiveChunkBytes))
+	if err := readFull(chunk); err != nil {
+		return 0, err
+	}
+	target.advance(len(chunk))
+	if o.hash == nil {
+		o.hash = sha256.New()
+	}
+	o.hash.Write(chunk)
+	if target.IsComplete() {
+		o.hash.Sum(o.InputDigest[:0])
+	}
+	return len(chunk), nil
+}

@@ -1,0 +1,148 @@
+package upload
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+)
+
+const (
+	// authorizationHeader carries Offer.Authorization in hexadecimal.
+	authorizationHeader = "Tallyport-Upload-Authorization"
+	// maxPuts bounds the HTTP uploads in progress.
+	maxPuts = 4096
+)
+
+var errBrokenBody = errors.New("request body is incomplete")
+
+// putResponder passes the Handler's decisions on one offer to the goroutine of its HTTP request.
+type putResponder struct {
+	accepted chan struct{} // Closed by Accept, which retains the target for that goroutine.
+	finished chan struct{} // Closed by the first Finish, after err is set.
+	once     sync.Once
+	err      error
+}
+
+func (p *putResponder) acceptOffer(offer *Offer, target *Buffer) bool {
+	target.Retain()
+	offer.target = target
+	close(p.accepted)
+	return true
+}
+
+func (p *putResponder) finishOffer(_ *Offer, err error) {
+	p.once.Do(func() {
+		p.err = err
+		close(p.finished)
+	})
+}
+
+// servePut serves PUT /v1/inputs/{digest}, for devices without the SDK.
+func (n *Node) servePut(response http.ResponseWriter, request *http.Request) {
+	responder := &putResponder{accepted: make(chan struct{}), finished: make(chan struct{})}
+	offer := &Offer{responder: responder}
+	if status, err := parsePut(request, offer); err != nil {
+		http.Error(response, err.Error(), status)
+		return
+	}
+	defer n.putCount.Add(-1)
+	if n.putCount.Add(1) > maxPuts {
+		writePutResult(response, ErrNoRoom)
+		return
+	}
+	controller := http.NewResponseController(response)
+	readFull := func(chunk []byte) error {
+		_ = controller.SetReadDeadline(time.Now().Add(senderTimeout)) // Both HTTP versions support it.
+		byteCount, err := io.ReadFull(request.Body, chunk)
+		n.pool.receivedBytes.Add(uint64(byteCount))
+		if err != nil {
+			return fmt.Errorf("%w: %w", errBrokenBody, err)
+		}
+		return nil
+	}
+	writePutResult(response, n.receivePut(offer, responder, readFull))
+}
+
+// parsePut fills offer from the request's path and headers, or returns an error and its HTTP status.
+func parsePut(request *http.Request, offer *Offer) (int, error) {
+	if err := offer.RequestDigest.UnmarshalText([]byte(request.PathValue("digest"))); err != nil {
+		return http.StatusBadRequest, fmt.Errorf("request digest in the path: %w", err)
+	}
+	if text := request.Header.Get(authorizationHeader); text != "" {
+		if err := offer.Authorization.UnmarshalText([]byte(text)); err != nil {
+			return http.StatusBadRequest, fmt.Errorf("header %s: %w", authorizationHeader, err)
+		}
+	}
+	if text := request.URL.Query().Get("forward"); text != "" {
+		forward, err := strconv.ParseBool(text)
+		if err != nil {
+			return http.StatusBadRequest, fmt.Errorf("parameter forward: expected true or false, got %.20q", text)
+		}
+		offer.NoForward = !forward
+	}
+	if request.ContentLength < 0 {
+		return http.StatusLengthRequired, errors.New("header Content-Length is required")
+	}
+	if request.ContentLength > math.MaxInt32 {
+		return http.StatusUnprocessableEntity, ErrMismatch
+	}
+	offer.InputBytes = int(request.ContentLength)
+	return 0, nil
+}
+
+func (n *Node) receivePut(offer *Offer, responder *putResponder, readFull func([]byte) error) error {
+	if offer.InputBytes <= MaxInlineBytes {
+		frame := make([]byte, inputHeaderBytes+offer.InputBytes)
+		if err := readFull(frame[inputHeaderBytes:]); err != nil {
+			return err
+		}
+		offer.setInline(frame)
+	}
+	n.pool.handler.HandleOffer(offer)
+	select {
+	case <-responder.finished:
+	case <-responder.accepted:
+	}
+	if offer.target == nil {
+		return responder.err
+	}
+	defer offer.target.Release()
+	for !offer.target.IsComplete() {
+		select {
+		case <-responder.finished:
+			return responder.err
+		default:
+		}
+		if _, err := offer.receiveChunk(offer.target, receiveChunkBytes, readFull); err != nil {
+			n.pool.handler.HandleInput(offer, err)
+			return err
+		}
+	}
+	n.pool.handler.HandleInput(offer, nil)
+	<-responder.finished
+	return responder.err
+}
+
+func writePutResult(response http.ResponseWriter, err error) {
+	status := http.StatusBadRequest
+	switch {
+	case err == nil:
+		response.WriteHeader(http.StatusNoContent)
+		return
+	case errors.Is(err, ErrUnknownJob):
+		status = http.StatusNotFound
+	case errors.Is(err, ErrSuperseded):
+		status = http.StatusConflict
+	case errors.Is(err, ErrMismatch):
+		status = http.StatusUnprocessableEntity
+	case errors.Is(err, ErrNoRoom):
+		status = http.StatusServiceUnavailable
+		response.Header().Set("Retry-After", "1")
+	}
+	http.Error(response, err.Error(), status)
+}

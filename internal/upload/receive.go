@@ -1,0 +1,229 @@
+package upload
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+)
+
+// maxControlBytes is the size of the largest frame without input bytes, an offerMessage.
+const maxControlBytes = inputHeaderBytes + 4 + 64
+
+// receiver is the state of a session's receiving goroutine.
+type receiver struct {
+	*session
+	conn     *transport.Conn
+	selected transferID
+	// body and status are reused, so that a status costs no allocation.
+	body   [maxControlBytes]byte
+	status statusMessage
+}
+
+// receiveFrames returns at the first broken or invalid frame.
+func (s *session) receiveFrames(conn *transport.Conn) error {
+	r := &receiver{session: s, conn: conn}
+	for {
+		kind, bodyBytes, err := conn.ReceiveHeader(maxFrameBytes)
+		if err != nil {
+			return err
+		}
+		s.markHeard()
+		switch {
+		case kind != kindStatus && s.pool.handler == nil:
+			err = fmt.Errorf("expected a status frame, got kind %d", kind)
+		case kind == kindInline:
+			err = r.receiveInline(bodyBytes)
+		case kind == kindData:
+			err = r.receiveData(bodyBytes)
+		default:
+			err = r.receiveControl(kind, bodyBytes)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (r *receiver) newOffer(header *inputHeader) *Offer {
+	return &Offer{RequestDigest: header.requestDigest, PeerKey: r.route.peerKey, NoForward: header.noForward, responder: r.session, id: header.id}
+}
+
+func (r *receiver) receiveInline(bodyBytes int) error {
+	if bodyBytes < inputHeaderBytes || bodyBytes > inputHeaderBytes+MaxInlineBytes {
+		return fmt.Errorf("inline frame has %d bytes, expected %d to %d", bodyBytes, inputHeaderBytes, inputHeaderBytes+MaxInlineBytes)
+	}
+	frame := make([]byte, bodyBytes)
+	if err := r.conn.ReceiveBody(frame); err != nil {
+		return err
+	}
+	var header inputHeader
+	if err := codec.Decode(frame[:inputHeaderBytes], &header); err != nil {
+		return err
+	}
+	offer := r.newOffer(&header)
+	offer.setInline(frame)
+	r.pool.receivedBytes.Add(uint64(offer.InputBytes))
+	r.pool.handler.HandleOffer(offer)
+	return nil
+}
+
+func (r *receiver) receiveControl(kind uint8, bodyBytes int) error {
+	if bodyBytes > maxControlBytes {
+		return fmt.Errorf("frame of kind %d has %d bytes, the limit is %d", kind, bodyBytes, maxControlBytes)
+	}
+	body := r.body[:bodyBytes]
+	if err := r.conn.ReceiveBody(body); err != nil {
+		return err
+	}
+	switch kind {
+	case kindOffer:
+		return r.handleOffer(body)
+	case kindSelect:
+		return codec.Decode(body, &r.selected)
+	case kindCancel:
+		return r.handleCancel(body)
+	case kindPull:
+		return r.handlePull(body)
+	case kindStatus:
+		if err := codec.Decode(body, &r.status); err != nil {
+			return err
+		}
+		r.handleStatus(&r.status)
+		return nil
+	default:
+		return fmt.Errorf("unknown frame kind %d", kind)
+	}
+}
+
+func (r *receiver) handleOffer(body []byte) error {
+	var message offerMessage
+	if err := codec.Decode(body, &message); err != nil {
+		return err
+	}
+	offer := r.newOffer(&message.inputHeader)
+	offer.InputBytes, offer.Authorization = int(message.inputBytes), message.authorization
+	if offer.InputBytes <= MaxInlineBytes {
+		return fmt.Errorf("offer of %d bytes, expected more than %d", message.inputBytes, MaxInlineBytes)
+	}
+	if err := r.addOffer(offer); err != nil {
+		return err
+	}
+	r.pool.handler.HandleOffer(offer)
+	return nil
+}
+
+func (s *session) addOffer(offer *Offer) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.err != nil:
+		return s.err
+	case offer.id == 0 || s.incoming[offer.id] != nil:
+		return fmt.Errorf("offer has transfer ID %d, which is zero or in use", offer.id)
+	case len(s.incoming) >= maxTransfers:
+		return fmt.Errorf("more than %d open offers", maxTransfers)
+	case s.incoming == nil:
+		s.incoming = make(map[transferID]*Offer)
+	}
+	s.incoming[offer.id] = offer
+	s.startTickingLocked()
+	return nil
+}
+
+func (r *receiver) handleCancel(body []byte) error {
+	var id transferID
+	if err := codec.Decode(body, &id); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	offer := r.incoming[id]
+	delete(r.incoming, id)
+	r.mutex.Unlock()
+	if offer != nil && offer.target != nil {
+		r.pool.handler.HandleInput(offer, context.Canceled)
+	}
+	return nil
+}
+
+func (r *receiver) handlePull(body []byte) error {
+	var message pullMessage
+	if err := codec.Decode(body, &message); err != nil {
+		return err
+	}
+	code := getStatusCode(r.pool.handler.HandlePull(message.requestDigest, r.route.peerKey))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.sendStatusLocked(message.id, code, 0)
+	return nil
+}
+
+// receiveData reads a frame straight into the buffer of the selected transfer.
+func (r *receiver) receiveData(bodyBytes int) error {
+	r.pool.receivedBytes.Add(uint64(bodyBytes))
+	r.mutex.Lock()
+	offer := r.incoming[r.selected]
+	if offer == nil || offer.target == nil {
+		// The transfer has ended. The status shows the sender that its remaining bytes still drain.
+		r.sendStatusLocked(0, statusReceiving, 0)
+		r.mutex.Unlock()
+		return r.discardBody(bodyBytes)
+	}
+	target := offer.target
+	target.Retain()
+	r.mutex.Unlock()
+	defer target.Release()
+	if bodyBytes == 0 || len(target.getUnfilled(bodyBytes)) < bodyBytes {
+		return fmt.Errorf("data frame of %d bytes is empty or exceeds the offered %d bytes", bodyBytes, offer.InputBytes)
+	}
+	for bodyBytes > 0 {
+		byteCount, err := offer.receiveChunk(target, bodyBytes, r.conn.ReceiveBody)
+		if err != nil {
+			return err
+		}
+		bodyBytes -= byteCount
+		r.markHeard()
+	}
+	if target.IsComplete() {
+		r.pool.handler.HandleInput(offer, nil)
+	}
+	return nil
+}
+
+func (r *receiver) discardBody(bodyBytes int) error {
+	scratch := NewBuffer(MaxInlineBytes)
+	defer scratch.Release()
+	for ; bodyBytes > 0; bodyBytes -= MaxInlineBytes {
+		if err := r.conn.ReceiveBody(scratch.getUnfilled(bodyBytes)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) acceptOffer(offer *Offer, target *Buffer) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.incoming[offer.id] != offer {
+		return false
+	}
+	offer.target = target
+	s.sendStatusLocked(offer.id, statusReceiving, 0)
+	return true
+}
+
+func (s *session) finishOffer(offer *Offer, err error) {
+	if offer.id == 0 {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if offer.Inline == nil {
+		if s.incoming[offer.id] != offer {
+			return
+		}
+		delete(s.incoming, offer.id)
+	}
+	s.sendStatusLocked(offer.id, getStatusCode(err), 0)
+}

@@ -1,0 +1,155 @@
+package upload
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/transport"
+)
+
+// chunkTimeout closes a connection whose peer keeps talking but does not read.
+const chunkTimeout = 30 * time.Second
+
+// Transfer is an outgoing upload, push or pull.
+type Transfer struct {
+	session    *session
+	id         transferID
+	buffer     *Buffer // Nil unless the input is streamed. The transfer has one reference.
+	inputBytes int
+	progress   func(receivedBytes int)
+	done       func(error)
+
+	accepted  bool // Guarded by session.mutex.
+	sentBytes int  // Guarded by session.mutex.
+}
+
+// Cancel stops the transfer. Its done function is not called, unless the transfer has already ended.
+func (t *Transfer) Cancel() {
+	s := t.session
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.outgoing[t.id] != t {
+		return
+	}
+	delete(s.outgoing, t.id)
+	if t.buffer != nil {
+		s.sendControlLocked(kindCancel, encodeMessage(&t.id))
+		t.buffer.Release()
+	}
+}
+
+// finish is called once, after the transfer has left session.outgoing.
+func (t *Transfer) finish(err error) {
+	if t.buffer != nil {
+		t.buffer.Release()
+	}
+	if err == nil && t.progress != nil {
+		t.progress(t.inputBytes)
+	}
+	t.done(err)
+}
+
+// startTransfer sends the first frame of transfer, after writing the transfer ID into its first bytes.
+func (s *session) startTransfer(transfer *Transfer, kind uint8, body []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastID = max(s.lastID+1, 1)
+	transfer.session, transfer.id = s, s.lastID
+	binary.BigEndian.PutUint32(body, uint32(transfer.id))
+	var err error
+	if len(s.outgoing) >= maxTransfers {
+		err = fmt.Errorf("%w: %d transfers are open", ErrStalled, len(s.outgoing))
+	} else {
+		err = s.sendLocked(kind, body)
+	}
+	if err != nil {
+		go transfer.finish(err)
+		return
+	}
+	if s.outgoing == nil {
+		s.outgoing = make(map[transferID]*Transfer)
+	}
+	s.outgoing[transfer.id] = transfer
+	if transfer.buffer != nil && !transfer.buffer.IsComplete() {
+		transfer.buffer.addSender(s)
+	}
+	s.startTickingLocked()
+}
+
+func (s *session) handleStatus(status *statusMessage) {
+	s.mutex.Lock()
+	transfer := s.outgoing[status.id]
+	if transfer == nil {
+		s.mutex.Unlock()
+		return
+	}
+	if status.code != statusReceiving {
+		delete(s.outgoing, status.id)
+		s.mutex.Unlock()
+		transfer.finish(statusErrors[status.code])
+		return
+	}
+	transfer.accepted = transfer.buffer != nil
+	receivedBytes := int(min(int64(status.receivedBytes), int64(transfer.sentBytes)))
+	s.mutex.Unlock()
+	s.wakeSender()
+	if transfer.progress != nil {
+		transfer.progress(receivedBytes)
+	}
+}
+
+// wakeSender starts sendChunks if a transfer has bytes to send.
+func (s *session) wakeSender() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.sending && s.selectTransferLocked() != nil {
+		s.sending = true
+		go s.sendChunks(s.conn)
+	}
+}
+
+// selectTransferLocked returns the transfer with the fewest bytes left, among those with bytes to send.
+func (s *session) selectTransferLocked() *Transfer {
+	var shortest *Transfer
+	for _, t := range s.outgoing {
+		if t.accepted && t.sentBytes < len(t.buffer.GetBytes()) &&
+			(shortest == nil || t.inputBytes-t.sentBytes < shortest.inputBytes-shortest.sentBytes) {
+			shortest = t
+		}
+	}
+	return shortest
+}
+
+// sendChunks writes straight from the transfers' buffers until none has bytes to send.
+func (s *session) sendChunks(conn *transport.Conn) {
+	var selected *Transfer
+	for {
+		s.mutex.Lock()
+		transfer := s.selectTransferLocked()
+		if transfer == nil {
+			s.sending = false
+			s.mutex.Unlock()
+			return
+		}
+		if transfer != selected {
+			selected = transfer
+			s.sendControlLocked(kindSelect, encodeMessage(&transfer.id))
+		}
+		chunk := transfer.buffer.GetBytes()[transfer.sentBytes:]
+		chunk = chunk[:min(len(chunk), maxFrameBytes)]
+		transfer.sentBytes += len(chunk)
+		transfer.buffer.Retain()
+		s.mutex.Unlock()
+
+		ctx, cancel := context.WithTimeout(s.pool.ctx, chunkTimeout)
+		err := conn.SendBlocking(ctx, kindData, chunk)
+		cancel()
+		if err != nil {
+			// conn may still read chunk, so the reference stays and the array is never reused.
+			return
+		}
+		transfer.buffer.Release()
+	}
+}

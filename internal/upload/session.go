@@ -1,0 +1,185 @@
+package upload
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/transport"
+)
+
+const (
+	// tickInterval paces progress reports and the silence check, while a session has transfers.
+	// Silence is counted in ticks, so a pause of this process is not the peer's silence.
+	tickInterval = 250 * time.Millisecond
+	// senderTimeout is how long a sender with accepted offers may be silent.
+	senderTimeout = 10 * time.Second
+	// maxTransfers bounds a session's transfers in each direction, and its backlog.
+	maxTransfers = 4096
+)
+
+type queuedFrame struct {
+	kind uint8
+	body []byte
+}
+
+// session multiplexes transfers on one connection. An idle session has one goroutine and no timer.
+type session struct {
+	pool        *pool
+	route       route
+	idleTimeout time.Duration
+	// lastActive is the time.Duration from pool.startTime to the last frame in either direction.
+	lastActive atomic.Int64
+	// heard is set by each received frame and cleared by each tick.
+	heard atomic.Bool
+
+	mutex    sync.Mutex
+	conn     *transport.Conn          // Nil while dialing. Guarded by mutex, like the fields below.
+	backlog  []queuedFrame            // Frames that wait for conn.
+	err      error                    // Why new transfers fail: the session is closed, or its dial stalled.
+	closed   bool                     // Whether close has run.
+	lastID   transferID               // Of the newest outgoing transfer.
+	outgoing map[transferID]*Transfer // Transfers that wait for a final status.
+	incoming map[transferID]*Offer    // Offers that wait for Finish.
+	sending  bool                     // Whether a goroutine runs sendChunks.
+	timer    *time.Timer              // Calls runTick.
+	ticking  bool                     // Whether timer is set.
+	silence  time.Duration            // Since the last frame, while there were transfers.
+}
+
+func (s *session) markActive() { s.lastActive.Store(int64(time.Since(s.pool.startTime))) }
+
+func (s *session) markHeard() {
+	s.heard.Store(true)
+	s.markActive()
+}
+
+// attachConn ends the dial, and reports whether the session is still open.
+func (s *session) attachConn(conn *transport.Conn) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closed || s.pool.ctx.Err() != nil {
+		return false
+	}
+	s.conn, s.err, s.silence = conn, nil, 0
+	for _, frame := range s.backlog {
+		s.sendControlLocked(frame.kind, frame.body)
+	}
+	s.backlog = nil
+	return true
+}
+
+// sendLocked queues a frame. It retains body.
+func (s *session) sendLocked(kind uint8, body []byte) error {
+	s.markActive()
+	switch {
+	case s.err != nil:
+		return s.err
+	case s.conn != nil:
+		if err := s.conn.Send(kind, body); err != nil {
+			if s.conn.Err() != nil {
+				return fmt.Errorf("%w: %w", ErrUnreachable, err)
+			}
+			return fmt.Errorf("%w: %w", ErrStalled, err)
+		}
+	case len(s.backlog) >= maxTransfers:
+		return fmt.Errorf("%w: %d frames wait for the connection", ErrStalled, len(s.backlog))
+	default:
+		s.backlog = append(s.backlog, queuedFrame{kind, body})
+		s.startTickingLocked()
+	}
+	return nil
+}
+
+// sendControlLocked queues a frame without which the peer would wait forever. If it cannot, it
+// closes the connection, and the receiving goroutine closes the session.
+func (s *session) sendControlLocked(kind uint8, body []byte) {
+	if s.sendLocked(kind, body) != nil && s.conn != nil {
+		_ = s.conn.Close()
+	}
+}
+
+// sendUntracked queues a frame that gets no status, or drops it.
+func (s *session) sendUntracked(kind uint8, body []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_ = s.sendLocked(kind, body)
+}
+
+func (s *session) sendStatusLocked(id transferID, code statusCode, receivedBytes int) {
+	s.sendControlLocked(kindStatus, encodeMessage(&statusMessage{id: id, code: code, receivedBytes: uint32(receivedBytes)}))
+}
+
+func (s *session) startTickingLocked() {
+	if s.ticking {
+		return
+	}
+	s.ticking, s.silence = true, 0
+	s.heard.Store(false)
+	if s.timer == nil {
+		s.timer = time.AfterFunc(tickInterval, s.runTick)
+	} else {
+		s.timer.Reset(tickInterval)
+	}
+}
+
+// runTick reports the progress of incoming transfers and detects a silent peer.
+func (s *session) runTick() {
+	s.mutex.Lock()
+	if s.silence += tickInterval; s.heard.Swap(false) {
+		s.silence = 0
+	}
+	silence, dialing := s.silence, s.conn == nil
+	stalled := len(s.outgoing)+len(s.backlog) > 0 && silence >= s.pool.stallTimeout || len(s.incoming) > 0 && silence >= senderTimeout
+	if s.ticking = !stalled && len(s.outgoing)+len(s.backlog)+len(s.incoming) > 0; s.ticking {
+		s.timer.Reset(tickInterval)
+		for id, offer := range s.incoming {
+			if offer.target != nil {
+				s.sendStatusLocked(id, statusReceiving, len(offer.target.GetBytes()))
+			}
+		}
+	}
+	if stalled && dialing {
+		// The dial goes on, for a peer that is only slow. Until it ends, transfers fail at once.
+		s.failTransfers(fmt.Errorf("%w: no connection to %s after %v", ErrStalled, s.route.address, silence))
+		return
+	}
+	s.mutex.Unlock()
+	if stalled {
+		s.close(fmt.Errorf("%w for %v", ErrStalled, silence))
+	}
+}
+
+// close fails every transfer with cause. The caller must hold no lock.
+func (s *session) close(cause error) {
+	s.pool.removeSession(s)
+	s.mutex.Lock()
+	if s.closed {
+		s.mutex.Unlock()
+		return
+	}
+	s.closed = true
+	if s.timer != nil {
+		s.timer.Stop()
+	}
+	if s.conn != nil {
+		_ = s.conn.Close()
+	}
+	s.failTransfers(cause)
+}
+
+// failTransfers is called with mutex held, and releases it before the callbacks.
+func (s *session) failTransfers(cause error) {
+	outgoing, incoming := s.outgoing, s.incoming
+	s.err, s.outgoing, s.incoming, s.backlog = cause, nil, nil, nil
+	s.mutex.Unlock()
+	for _, transfer := range outgoing {
+		transfer.finish(cause)
+	}
+	for _, offer := range incoming {
+		if offer.target != nil {
+			s.pool.handler.HandleInput(offer, cause)
+		}
+	}
+}
