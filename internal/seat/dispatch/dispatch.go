@@ -1,0 +1,191 @@
+// Package dispatch is the seat's end of the links to its owner's workers. It sends them their tasks,
+// passes their reports on for the next block, and keeps the log's view of them up to date.
+//
+// Invariants:
+//   - A link belongs to the worker that is enrolled with its TLS key, and a worker has one link.
+//   - A link's snapshot is taken and queued under the scheduler's lock, so a later Publish can repeat a
+//     task, which is harmless, but never precede the snapshot with newer state.
+//   - A worker gets a bounded number of reports into the log for each task that it was sent.
+//   - The lock order is the scheduler's lock, then Dispatcher.mutex, then whatever the Backend's Queue
+//     methods take.
+package dispatch
+
+import (
+	"log/slog"
+	"sync"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Protocol is the ALPN name to register Dispatcher.ServeConn under.
+const Protocol = seatlink.Protocol
+
+// Backend is the seat. Its Queue methods must neither block nor call the Dispatcher.
+type Backend interface {
+	// ReadScheduler calls read under a shared lock.
+	ReadScheduler(read func(*scheduler.Scheduler))
+	// QueueReports queues entries for the next block. It may retain the outputs, but not the slices.
+	QueueReports(votes []record.Vote, declines []payload.Decline, holds []payload.Hold)
+	// QueueWorkerStatus queues status for the next block. It may replace a queued one of that worker.
+	QueueWorkerStatus(status payload.WorkerStatus)
+}
+
+// Config configures a Dispatcher.
+type Config struct {
+	Manifest *manifest.Manifest
+	Owner    record.Owner
+	Backend  Backend
+	// Logger defaults to one that discards.
+	Logger *slog.Logger
+}
+
+// Stats is a snapshot of a Dispatcher's counters.
+type Stats struct {
+	// ConnectedWorkers is a gauge. All other fields only grow.
+	ConnectedWorkers int
+	Connections      uint64
+	// RefusedConnections had a key that is not enrolled or an invalid status, or came before Resync.
+	RefusedConnections uint64
+	// Updates counts the frames that carried Tasks and ends of tasks.
+	Updates  uint64
+	Tasks    uint64
+	Votes    uint64
+	Declines uint64
+	Holds    uint64
+	// DroppedReports were repeated, or came after the end of their job.
+	DroppedReports uint64
+	WorkerStatuses uint64
+}
+
+// Dispatcher is safe for concurrent use.
+type Dispatcher struct {
+	config Config
+	// changed wakes Run after a change that the log may not reflect.
+	changed chan struct{}
+
+	mutex sync.Mutex
+	// synced is whether Resync was called. It is guarded by mutex, like the fields below.
+	synced  bool
+	links   map[uint16]*link // By worker index.
+	reports map[uint16]*statusReport
+	// graceTicks counts down the time in which workers may connect before they are reported down.
+	graceTicks int
+	// votes, declines and holds are scratch space for Backend.QueueReports.
+	votes    [1]record.Vote
+	declines [1]payload.Decline
+	holds    [1]payload.Hold
+	stats    Stats
+}
+
+// New returns a Dispatcher that refuses workers until the first Resync.
+func New(config Config) *Dispatcher {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	return &Dispatcher{config: config, changed: make(chan struct{}, 1), links: make(map[uint16]*link), reports: make(map[uint16]*statusReport)}
+}
+
+// GetStats returns the counters.
+func (d *Dispatcher) GetStats() Stats {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	stats := d.stats
+	stats.ConnectedWorkers = len(d.links)
+	return stats
+}
+
+// Publish sends the own workers their part of result, in one frame each. Call it after each Apply, in
+// order, without holding the scheduler's lock. It never blocks on a worker.
+func (d *Dispatcher) Publish(result *scheduler.Result) {
+	if len(result.NewTasks)+len(result.UpdatedTasks)+len(result.EndedTasks) == 0 {
+		return
+	}
+	d.config.Backend.ReadScheduler(func(state *scheduler.Scheduler) {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		var urgent []*link
+		visit := func(tasks []scheduler.Task, add func(*link, *scheduler.Task)) {
+			for index := range tasks {
+				if l := d.findLinkLocked(tasks[index].Worker); l != nil {
+					wasUrgent := l.urgent
+					if add(l, &tasks[index]); l.urgent && !wasUrgent {
+						urgent = append(urgent, l)
+					}
+				}
+			}
+		}
+		visit(result.NewTasks, func(l *link, task *scheduler.Task) { l.addTask(state, task, true) })
+		visit(result.UpdatedTasks, func(l *link, task *scheduler.Task) { l.addTask(state, task, false) })
+		visit(result.EndedTasks, (*link).endTask)
+		for _, l := range urgent {
+			d.flushLocked(l)
+		}
+	})
+}
+
+// Resync sends every worker a snapshot of its tasks. Call it when the seat has caught up, and after
+// it has installed a snapshot, without holding the scheduler's lock.
+func (d *Dispatcher) Resync() {
+	d.config.Backend.ReadScheduler(func(state *scheduler.Scheduler) {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if !d.synced {
+			d.synced, d.graceTicks = true, reconnectGraceTicks
+		}
+		for _, l := range d.links {
+			d.sendSnapshotLocked(state, l)
+		}
+	})
+	d.notifyChange()
+}
+
+func (d *Dispatcher) findLinkLocked(worker record.WorkerID) *link {
+	if worker.Owner != d.config.Owner {
+		return nil
+	}
+	return d.links[worker.Index]
+}
+
+func (d *Dispatcher) sendSnapshotLocked(state *scheduler.Scheduler, l *link) {
+	l.pending = seatlink.Update{Snapshot: true, LoggedState: l.pending.LoggedState}
+	clear(l.allowances)
+	for _, task := range state.ListTasks(l.worker) {
+		l.addTask(state, &task, false)
+	}
+	d.flushLocked(l)
+}
+
+// flushLocked sends the link's pending update.
+func (d *Dispatcher) flushLocked(l *link) {
+	const typicalTaskBytes = 512
+	update := &l.pending
+	seatlink.Send(l.conn, update, 16+typicalTaskBytes*len(update.Tasks)+len(record.Digest{})*len(update.Ended))
+	d.stats.Updates++
+	d.stats.Tasks += uint64(len(update.Tasks))
+	clear(update.Tasks)
+	update.Snapshot, update.Tasks, update.Ended = false, update.Tasks[:0], update.Ended[:0]
+	l.urgent, l.idle = false, false
+}
+
+// convertTask returns the message for task.
+func convertTask(state *scheduler.Scheduler, task *scheduler.Task, assigned bool) seatlink.Task {
+	message := seatlink.Task{
+		Request:       task.Request,
+		RequestDigest: task.RequestDigest,
+		Relay:         task.Relay,
+		Replicas:      task.Replicas,
+		Runs:          task.Runs,
+		Assigned:      assigned,
+	}
+	if task.Request.InputBytes > upload.MaxInlineBytes {
+		if device, _ := state.FindDevice(task.Request.JobID.Device); device.Key != (record.PublicKey{}) {
+			message.DeviceKey = &device.Key
+		}
+	}
+	return message
+}

@@ -1,0 +1,197 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// maxQueuedBytes closes the link of a worker that does not read. It gets a snapshot when it returns.
+	maxQueuedBytes = 32 << 20
+	// handshakeTimeout bounds the wait for a worker's first status, and for a refusal to be written.
+	handshakeTimeout = 5 * time.Second
+	// maxHoldsPerTask covers an upload that lasts until the job's deadline.
+	maxHoldsPerTask = 64
+)
+
+// allowance is what a worker may still report on one task.
+type allowance struct {
+	vote, decline bool
+	holdCount     uint8
+}
+
+// link is the connection of one worker. Its fields are guarded by Dispatcher.mutex.
+type link struct {
+	conn   *transport.Conn
+	key    record.PublicKey
+	worker record.WorkerID
+	status seatlink.Status
+
+	allowances map[record.Digest]allowance // By request digest, for each open task.
+	pending    seatlink.Update
+	// urgent is whether pending must go at once. The end of a task without a run only frees memory,
+	// so it waits for the next frame, which saves the worker a wake-up for each job.
+	urgent bool
+	// idle is whether nothing was sent since the last tick.
+	idle bool
+}
+
+func (l *link) addTask(state *scheduler.Scheduler, task *scheduler.Task, assigned bool) {
+	l.pending.Tasks, l.urgent = append(l.pending.Tasks, convertTask(state, task, assigned)), true
+	if _, known := l.allowances[task.RequestDigest]; assigned || !known {
+		allowed := allowance{vote: task.Runs, decline: task.Runs}
+		if task.Request.JobID.Device.Owner == l.worker.Owner {
+			allowed.holdCount = maxHoldsPerTask
+		}
+		l.allowances[task.RequestDigest] = allowed
+	}
+}
+
+func (l *link) endTask(task *scheduler.Task) {
+	l.pending.Ended = append(l.pending.Ended, task.RequestDigest)
+	l.urgent = l.urgent || l.allowances[task.RequestDigest].vote
+	delete(l.allowances, task.RequestDigest)
+}
+
+// ServeConn serves one worker until its connection closes. It is a transport.Handler.
+func (d *Dispatcher) ServeConn(ctx context.Context, conn *transport.Conn) {
+	l, err := d.openLink(conn)
+	if err != nil {
+		d.refuseConn(ctx, conn, err)
+		return
+	}
+	d.config.Logger.Debug("worker connected", "worker", l.worker.Index, "address", conn.RemoteAddr())
+	conn.EnableKeepalive(seatlink.KeepaliveInterval, seatlink.SilenceTimeout)
+	err = d.receiveMessages(l)
+	// The workers of a seat that shuts down are not down, and will connect again.
+	if draining, removed := d.removeLink(l); removed && ctx.Err() == nil {
+		if !draining {
+			d.config.Logger.Warn("worker disconnected", "worker", l.worker.Index, "address", conn.RemoteAddr(), "error", err)
+		}
+		d.notifyChange()
+	}
+}
+
+func (d *Dispatcher) refuseConn(ctx context.Context, conn *transport.Conn, reason error) {
+	d.mutex.Lock()
+	d.stats.RefusedConnections++
+	d.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	seatlink.Send(conn, &seatlink.Refusal{Reason: fmt.Sprintf("%.120s", reason)}, 0)
+	_ = conn.Flush(ctx) // The connection closes either way.
+}
+
+// openLink authenticates conn, and sends it the worker's tasks.
+func (d *Dispatcher) openLink(conn *transport.Conn) (*link, error) {
+	_ = conn.SetReadDeadline(time.Now().Add(handshakeTimeout)) // A closed conn fails the next read.
+	message, err := seatlink.ReceiveFromWorker(conn)
+	if err != nil {
+		return nil, err
+	}
+	_ = conn.SetReadDeadline(time.Time{})
+	status, ok := message.(*seatlink.Status)
+	if !ok {
+		return nil, errors.New("the first message must be a status")
+	}
+	if err := d.validateStatus(status); err != nil {
+		return nil, err
+	}
+	conn.SetMaxQueuedBytes(maxQueuedBytes)
+	l := &link{conn: conn, status: *status, allowances: make(map[record.Digest]allowance)}
+	l.key, _ = conn.GetPeerKey()
+	d.config.Backend.ReadScheduler(func(state *scheduler.Scheduler) { err = d.addLink(state, l) })
+	return l, err
+}
+
+func (d *Dispatcher) validateStatus(status *seatlink.Status) error {
+	if status.Slots == 0 {
+		return errors.New("slots must be at least 1")
+	}
+	return d.config.Manifest.Owners[d.config.Owner].ValidateWorkerAddress(status.Address)
+}
+
+func (d *Dispatcher) addLink(state *scheduler.Scheduler, l *link) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.synced {
+		return errors.New("the seat is catching up with the log")
+	}
+	worker, found := state.FindWorkerByKey(d.config.Owner, l.key)
+	if !found || l.key == (record.PublicKey{}) {
+		return errors.New("the worker's key is not enrolled; run `tallyport worker enroll` at the seat")
+	}
+	l.worker, l.pending.LoggedState = worker.Worker, worker.State
+	if previous := d.links[l.worker.Index]; previous != nil {
+		_ = previous.conn.Close()
+	}
+	d.links[l.worker.Index] = l
+	d.stats.Connections++
+	d.sendSnapshotLocked(state, l)
+	d.reconcileWorkerLocked(&worker)
+	return nil
+}
+
+// removeLink reports whether l was still its worker's link.
+func (d *Dispatcher) removeLink(l *link) (draining, removed bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if removed = d.links[l.worker.Index] == l; removed {
+		delete(d.links, l.worker.Index)
+	}
+	return l.status.Draining, removed
+}
+
+func (d *Dispatcher) receiveMessages(l *link) error {
+	for {
+		message, err := seatlink.ReceiveFromWorker(l.conn)
+		if err != nil {
+			return err
+		}
+		switch message := message.(type) {
+		case *seatlink.Report:
+			d.handleReport(l, message)
+		case *seatlink.Status:
+			// A link has one change of status, so that a worker cannot use up its owner's budget.
+			d.mutex.Lock()
+			l.status.Draining = l.status.Draining || message.Draining
+			d.mutex.Unlock()
+			d.notifyChange()
+		}
+	}
+}
+
+func (d *Dispatcher) handleReport(l *link, report *seatlink.Report) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	allowed := l.allowances[report.RequestDigest]
+	switch {
+	case report.Kind == seatlink.ReportOutput && allowed.vote:
+		allowed.vote, allowed.decline = false, false
+		d.votes[0] = record.Vote{RequestDigest: report.RequestDigest, Worker: l.worker, Output: report.Output}
+		d.config.Backend.QueueReports(d.votes[:], nil, nil)
+		d.stats.Votes++
+	case report.Kind == seatlink.ReportDecline && allowed.decline:
+		allowed.decline = false
+		d.declines[0] = payload.Decline{RequestDigest: report.RequestDigest, Worker: l.worker}
+		d.config.Backend.QueueReports(nil, d.declines[:], nil)
+		d.stats.Declines++
+	case report.Kind == seatlink.ReportHold && allowed.holdCount > 0:
+		allowed.holdCount--
+		d.holds[0] = payload.Hold{RequestDigest: report.RequestDigest, DurationMs: report.HoldMs}
+		d.config.Backend.QueueReports(nil, nil, d.holds[:])
+		d.stats.Holds++
+	default:
+		d.stats.DroppedReports++
+		return
+	}
+	l.allowances[report.RequestDigest] = allowed
+}

@@ -1,0 +1,112 @@
+package dispatch
+
+import (
+	"context"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	// reconnectGraceTicks is how long after the first Resync a worker keeps its logged state without a
+	// link. A worker redials at least every 160 ms.
+	reconnectGraceTicks = 7
+	// repeatTicks is how long a queued status may be absent from the log before it is queued again.
+	repeatTicks = 20
+)
+
+// statusReport is the last status that was queued for a worker.
+type statusReport struct {
+	status   payload.WorkerStatus
+	ageTicks int
+}
+
+// Run keeps the log's view of the workers equal to the state of their links, until ctx ends.
+func (d *Dispatcher) Run(ctx context.Context) {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.changed:
+		case <-ticker.C:
+			d.advanceTick()
+		}
+		if ctx.Err() == nil {
+			d.config.Backend.ReadScheduler(d.reconcileWorkers)
+		}
+	}
+}
+
+func (d *Dispatcher) notifyChange() {
+	select {
+	case d.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (d *Dispatcher) advanceTick() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.graceTicks = max(d.graceTicks-1, 0)
+	for _, report := range d.reports {
+		report.ageTicks++
+	}
+	for _, l := range d.links {
+		if l.idle && len(l.pending.Ended) > 0 {
+			d.flushLocked(l)
+		}
+		l.idle = true
+	}
+}
+
+func (d *Dispatcher) reconcileWorkers(state *scheduler.Scheduler) {
+	workers := state.ListWorkers(d.config.Owner)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.synced {
+		return
+	}
+	for index := range workers {
+		d.reconcileWorkerLocked(&workers[index])
+	}
+}
+
+// reconcileWorkerLocked queues a status if the log's view of worker is wrong, or if an earlier status
+// that is still on its way would make it wrong.
+func (d *Dispatcher) reconcileWorkerLocked(worker *scheduler.Worker) {
+	index := worker.Worker.Index
+	l, last := d.links[index], d.reports[index]
+	if l != nil && l.key != worker.TLSKey {
+		d.config.Logger.Warn("worker's key was revoked or replaced", "worker", worker.Name)
+		_ = l.conn.Close()
+		delete(d.links, index)
+		l = nil
+	}
+	if l == nil && last == nil && d.graceTicks > 0 {
+		return
+	}
+	if l != nil && l.pending.LoggedState != worker.State {
+		l.pending.LoggedState = worker.State
+		d.flushLocked(l)
+	}
+	actual := payload.WorkerStatus{Worker: worker.Worker}
+	if l != nil {
+		actual.Address, actual.Slots, actual.State = l.status.Address, l.status.Slots, payload.WorkerUp
+		if l.status.Draining {
+			actual.State = payload.WorkerDraining
+		}
+	}
+	logged := actual.State == worker.State && (l == nil || actual.Address == worker.Address && actual.Slots == worker.Slots)
+	switch {
+	case last == nil && logged:
+		d.reports[index] = &statusReport{status: actual, ageTicks: repeatTicks}
+	case last == nil || last.status != actual || !logged && last.ageTicks >= repeatTicks:
+		d.reports[index] = &statusReport{status: actual}
+		d.config.Backend.QueueWorkerStatus(actual)
+		d.stats.WorkerStatuses++
+	}
+}

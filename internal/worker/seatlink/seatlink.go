@@ -1,0 +1,204 @@
+// Package seatlink defines the messages between a worker and its owner's seat.
+//
+// The worker dials, both sides prove their TLS keys, and the worker sends its Status. The seat answers
+// with a Refusal, or with an Update that holds a snapshot of the worker's tasks. After that the seat
+// sends Updates, and the worker Reports and changes of its Status.
+//
+// Nothing is acknowledged. Each connection starts from a snapshot, and the worker answers a snapshot
+// by reporting again whatever the log still lacks.
+package seatlink
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Protocol is the link's ALPN name.
+const Protocol = "tallyport-worker/1"
+
+const (
+	// KeepaliveInterval is the same on both sides. A live side is silent for at most two intervals.
+	KeepaliveInterval = 250 * time.Millisecond
+	// SilenceTimeout closes a link.
+	SilenceTimeout = time.Second
+)
+
+const (
+	maxUpdateBytes  = 256 << 20
+	maxUpdateTasks  = 1 << 22
+	maxReplicas     = 1<<16 - 1
+	maxRefusalBytes = 512
+	maxReportBytes  = 2 * record.MaxOutputBytes
+)
+
+const (
+	kindStatus uint8 = iota + 1
+	kindReport
+	kindUpdate
+	kindRefusal
+)
+
+// Message is a *Status or *Report from the worker, or an *Update or *Refusal from the seat.
+type Message interface {
+	codec.Value
+	getKind() uint8
+}
+
+// Status is what a worker announces about itself.
+type Status struct {
+	Address  string
+	Slots    uint16
+	Draining bool
+}
+
+func (*Status) getKind() uint8 { return kindStatus }
+
+// Code lists the fields.
+func (s *Status) Code(c *codec.Codec) {
+	c.Text("address", &s.Address, record.MaxAddressBytes)
+	c.Uint16(&s.Slots)
+	c.Bool(&s.Draining)
+}
+
+// ReportKind says which entry of the log a Report becomes.
+type ReportKind uint8
+
+// The kinds of report.
+const (
+	ReportOutput ReportKind = iota + 1
+	ReportDecline
+	ReportHold
+)
+
+// Report is a worker's statement on one task.
+type Report struct {
+	Kind          ReportKind
+	RequestDigest record.Digest
+	// Output is present with ReportOutput.
+	Output []byte
+	// HoldMs is present with ReportHold. See payload.Hold.
+	HoldMs uint16
+}
+
+func (*Report) getKind() uint8 { return kindReport }
+
+// Code lists the fields.
+func (r *Report) Code(c *codec.Codec) {
+	codec.Enum(c, "report kind", &r.Kind, ReportOutput, ReportHold)
+	r.RequestDigest.Code(c)
+	switch r.Kind {
+	case ReportOutput:
+		c.Bytes("output", &r.Output, record.MaxOutputBytes)
+	case ReportHold:
+		c.Uint16(&r.HoldMs)
+	}
+}
+
+// Task is a worker's part in a job. It replaces an earlier Task with the same RequestDigest.
+type Task struct {
+	Request       *record.Request
+	RequestDigest record.Digest
+	// DeviceKey verifies an upload.Authorization. It is nil for an inline input or a revoked device.
+	DeviceKey *record.PublicKey
+	// Relay is nil if the device uploads to the replicas.
+	Relay    *record.Endpoint
+	Replicas []record.Endpoint
+	// Runs is false if the worker only relays or serves the input.
+	Runs bool
+	// Assigned is true if the log has just asked for the run, which voids an earlier decline.
+	Assigned bool
+}
+
+// Code lists the fields.
+func (t *Task) Code(c *codec.Codec) {
+	codec.Pointer(c, "request", &t.Request, (*record.Request).Code)
+	t.RequestDigest.Code(c)
+	codec.Optional(c, "device key", &t.DeviceKey, (*record.PublicKey).Code)
+	codec.Optional(c, "relay", &t.Relay, (*record.Endpoint).Code)
+	codec.List(c, "replicas", &t.Replicas, maxReplicas, (*record.Endpoint).Code)
+	c.Bool(&t.Runs)
+	c.Bool(&t.Assigned)
+}
+
+// Update changes a worker's tasks.
+type Update struct {
+	// Snapshot is true if Tasks lists every open task, so that all others have ended.
+	Snapshot bool
+	// LoggedState is the log's view of the worker. Unless it is up, no new task follows.
+	LoggedState payload.WorkerState
+	Tasks       []Task
+	// Ended lists the request digests of jobs that have an outcome. It applies after Tasks.
+	Ended []record.Digest
+}
+
+func (*Update) getKind() uint8 { return kindUpdate }
+
+// Code lists the fields.
+func (u *Update) Code(c *codec.Codec) {
+	c.Bool(&u.Snapshot)
+	codec.Enum(c, "logged state", &u.LoggedState, payload.WorkerDown, payload.WorkerDraining)
+	codec.List(c, "tasks", &u.Tasks, maxUpdateTasks, (*Task).Code)
+	codec.List(c, "ended tasks", &u.Ended, maxUpdateTasks, (*record.Digest).Code)
+}
+
+// Refusal tells a worker why the seat closes the connection.
+type Refusal struct{ Reason string }
+
+func (*Refusal) getKind() uint8 { return kindRefusal }
+
+// Code lists the fields.
+func (r *Refusal) Code(c *codec.Codec) { c.Text("reason", &r.Reason, maxRefusalBytes) }
+
+// Send queues message without blocking. If it cannot, it closes conn, since the link tolerates no gap.
+// sizeHintBytes is the expected size of the encoding.
+func Send(conn *transport.Conn, message Message, sizeHintBytes int) {
+	if conn.Send(message.getKind(), codec.Append(make([]byte, 0, sizeHintBytes), message)) != nil {
+		_ = conn.Close()
+	}
+}
+
+// ReceiveFromWorker returns the next *Status or *Report.
+func ReceiveFromWorker(conn *transport.Conn) (Message, error) {
+	return receiveMessage(conn, maxReportBytes, kindStatus, kindReport)
+}
+
+// ReceiveFromSeat returns the next *Update or *Refusal.
+func ReceiveFromSeat(conn *transport.Conn) (Message, error) {
+	return receiveMessage(conn, maxUpdateBytes, kindUpdate, kindRefusal)
+}
+
+func receiveMessage(conn *transport.Conn, maxBodyBytes int, firstKind, lastKind uint8) (Message, error) {
+	kind, body, err := conn.Receive(maxBodyBytes)
+	if err != nil {
+		return nil, err
+	}
+	if kind < firstKind || kind > lastKind {
+		return nil, fmt.Errorf("frame has kind %d, expected %d to %d", kind, firstKind, lastKind)
+	}
+	return decodeMessage(kind, body)
+}
+
+func decodeMessage(kind uint8, body []byte) (Message, error) {
+	var message Message
+	switch kind {
+	case kindStatus:
+		message = new(Status)
+	case kindReport:
+		message = new(Report)
+	case kindUpdate:
+		message = new(Update)
+	case kindRefusal:
+		message = new(Refusal)
+	default:
+		return nil, fmt.Errorf("unknown frame kind %d", kind)
+	}
+	if err := codec.Decode(body, message); err != nil {
+		return nil, fmt.Errorf("frame of kind %d: %w", kind, err)
+	}
+	return message, nil
+}
