@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Summary describes the segments that Archive or Prune handled.
+type Summary struct {
+	Heights      []Range `json:"heights"`
+	SegmentCount int     `json:"segment_count"`
+	Bytes        int64   `json:"bytes"`
+}
+
+func (s *Summary) addSegment(added segment) {
+	s.Heights = RangeSet(s.Heights).Add(added.heights)
+	s.SegmentCount++
+	s.Bytes += added.bytes
+}
+
+// openArchive refuses a ledger directory, because Prune would take its segments for their own copies.
+func (l *Ledger) openArchive(fs vfs.FS, path string) (directory, error) {
+	archive := directory{fs, path, l.directory.consortium}
+	if _, err := fs.Stat(path); err != nil {
+		return archive, fmt.Errorf("archive directory: %w", err)
+	}
+	if _, err := fs.Stat(archive.joinPath(lockFileName)); err == nil {
+		return archive, fmt.Errorf("%s has a %s file, so it is a ledger directory; an archive needs its own directory", path, lockFileName)
+	}
+	return archive, nil
+}
+
+// findSealedSegment returns the first sealed segment that ends at or above height.
+func (l *Ledger) findSealedSegment(height uint64) (segment, bool) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	for _, candidate := range l.segments[l.searchSegmentsLocked(height):] {
+		if candidate.sealed {
+			return candidate, true
+		}
+	}
+	return segment{}, false
+}
+
+// verifySegment reads the directory's copy of the sealed segment expected and checks every checksum.
+func (d directory) verifySegment(expected segment) error {
+	loaded, err := d.loadSegment(expected.name)
+	if err != nil {
+		return err
+	}
+	if !loaded.sealed || loaded.marker != expected.marker || loaded.heights != expected.heights {
+		return fmt.Errorf("%w: file is not a sealed segment with heights %s", errCorrupt, expected.heights)
+	}
+	file, err := d.openSegment(expected.name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	locations, err := file.listChunks(loaded)
+	for index := 0; index < len(locations) && err == nil; index++ {
+		_, err = file.readChunk(locations[index], loaded.marker)
+	}
+	return err
+}
+
+// Archive copies the sealed segments to the directory path, which it creates, and reads each copy
+// back. It keeps a valid copy that is already there. Call Seal first to include the newest entries.
+func (l *Ledger) Archive(ctx context.Context, fs vfs.FS, path string) (Summary, error) {
+	l.archiveMutex.Lock()
+	defer l.archiveMutex.Unlock()
+	var summary Summary
+	if err := (directory{fs: fs, path: path}).ensureExists(); err != nil {
+		return summary, fmt.Errorf("creating archive directory: %w", err)
+	}
+	archive, err := l.openArchive(fs, path)
+	if err != nil {
+		return summary, err
+	}
+	for height, lastHeight := uint64(1), l.GetLastHeight(); height <= lastHeight; {
+		source, found := l.findSealedSegment(height)
+		if !found || ctx.Err() != nil {
+			break
+		}
+		if err := l.archiveSegment(archive, source); err != nil {
+			return summary, fmt.Errorf("archiving segment %s to %s: %w", source.name, path, err)
+		}
+		summary.addSegment(source)
+		height = source.heights.Last + 1
+	}
+	return summary, ctx.Err()
+}
+
+func (l *Ledger) archiveSegment(archive directory, source segment) error {
+	if err := archive.verifySegment(source); !errors.Is(err, errCorrupt) {
+		return err
+	}
+	if err := l.directory.verifySegment(source); errors.Is(err, errCorrupt) {
+		return errors.Join(fmt.Errorf("%w; archive again after the seat has backfilled the lost heights", err), l.repairSegment(source))
+	} else if err != nil {
+		return err
+	}
+	file, err := l.directory.openSegment(source.name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := archive.replaceFile(source.name, io.NewSectionReader(file, 0, file.size)); err != nil {
+		return err
+	}
+	return archive.verifySegment(source)
+}

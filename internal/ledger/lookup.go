@@ -1,0 +1,230 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Job is what the ledger holds about one job.
+type Job struct {
+	Ack        *record.Ack
+	Extensions []record.Proven[*record.Extension]
+	// Certificate is nil while the job is open, or if Incomplete hides its outcome or votes.
+	Certificate *record.Certificate
+	// Incomplete is true if heights that the ledger lacks may hold the rest of the certificate.
+	Incomplete bool
+}
+
+// search is one lookup of a term.
+type search struct {
+	term  []byte
+	match func(posting uint64) bool
+	limit int
+	// evaluate receives the matching heights in ascending order, and returns the heights on which
+	// its result depends. It is called again if some of those were not indexed.
+	evaluate func(heights []uint64) (Range, error)
+}
+
+func (l *Ledger) runSearch(s search) error {
+	var timeout <-chan time.Time
+	for {
+		// The queue comes first: an entry leaves it only after its postings are in the index.
+		l.mutex.RLock()
+		queue := slices.Clone(l.recent.getQueue())
+		l.mutex.RUnlock()
+		var queued []uint64
+		for _, next := range queue {
+			visitPostings(next.entry, func(term []byte, posting uint64) {
+				if bytes.Equal(term, s.term) {
+					queued = append(queued, posting)
+				}
+			})
+		}
+		answer, err := l.index.findHeights(s.term, queued, s.match, s.limit)
+		if err != nil {
+			return err
+		}
+		relevant, err := s.evaluate(answer.heights)
+		if err != nil || !answer.unindexed.overlaps(relevant) {
+			return err
+		}
+		if timeout == nil {
+			timeout = time.After(l.limits.lookupTimeout)
+		}
+		select {
+		case <-answer.changed:
+		case <-timeout:
+			return ErrIndexing
+		case <-l.stopped:
+			return l.Err()
+		}
+	}
+}
+
+// recordPosition locates one record.
+type recordPosition struct {
+	entry *record.LedgerEntry
+	index int
+}
+
+func proveRecord[R record.Record](l *Ledger, position recordPosition) *record.Proven[R] {
+	return &record.Proven[R]{
+		Record:    position.entry.Records[position.index].(R),
+		Inclusion: position.entry.ProveRecord(l.directory.consortium, position.index),
+	}
+}
+
+// jobRecords holds the stored records of one job. The entry of an absent record is nil.
+type jobRecords struct {
+	assignment, outcome recordPosition
+	extensions          []recordPosition
+	// pruned is true if the index refers to a pruned record of the job.
+	pruned bool
+	// gaps holds the heights that were in a gap at the start or the end of the search.
+	gaps RangeSet
+}
+
+func (r *jobRecords) addEntry(entry *record.LedgerEntry, id record.JobID) {
+	for index, item := range entry.Records {
+		if other, found := getJobID(item); !found || other != id {
+			continue
+		}
+		switch item.(type) {
+		case *record.Assignment:
+			r.assignment = recordPosition{entry, index}
+		case *record.Extension:
+			r.extensions = append(r.extensions, recordPosition{entry, index})
+		case *record.Outcome:
+			r.outcome = recordPosition{entry, index}
+		}
+	}
+}
+
+// getLifetime returns the heights at which the job can have records, as far as they are known.
+func (r *jobRecords) getLifetime() Range {
+	lifetime := AllHeights
+	if r.assignment.entry != nil {
+		lifetime.First = r.assignment.entry.Checkpoint.Height
+	}
+	if r.outcome.entry != nil {
+		lifetime.Last = r.outcome.entry.Checkpoint.Height
+	}
+	return lifetime
+}
+
+// findJobRecords returns the records of a job whose assignment is stored.
+func (l *Ledger) findJobRecords(id record.JobID) (records jobRecords, err error) {
+	gaps := RangeSet(l.ListGaps())
+	err = l.runSearch(search{
+		term:  appendJobTerm(nil, id),
+		match: func(posting uint64) bool { return posting&slotMask == id.Sequence&slotMask },
+		limit: math.MaxInt,
+		evaluate: func(heights []uint64) (Range, error) {
+			records = jobRecords{}
+			for _, height := range heights {
+				entry, err := l.ReadEntry(height)
+				if err == nil {
+					records.addEntry(entry, id)
+				} else if !errors.Is(err, ErrNotFound) {
+					return Range{}, err
+				}
+				records.pruned = records.pruned || errors.Is(err, ErrPruned)
+			}
+			return records.getLifetime(), nil
+		},
+	})
+	records.gaps = gaps.Add(l.ListGaps()...)
+	if err != nil || records.assignment.entry != nil {
+		return records, err
+	}
+	switch {
+	case records.pruned:
+		err = ErrPruned
+	case records.gaps.overlaps(records.getLifetime()):
+		err = ErrMissing
+	default:
+		err = ErrNotFound
+	}
+	return records, fmt.Errorf("job %d/%.64s/%d: %w", id.Device.Owner, id.Device.Name, id.Sequence, err)
+}
+
+// FindJob returns the proofs of a job. Without its assignment the error is ErrMissing if a gap may
+// hold it, and otherwise ErrNotFound. A pruned job gives ErrPruned only until its index keys are
+// deleted; the caller tells it from an unused ID by the device's head.
+func (l *Ledger) FindJob(id record.JobID) (*Job, error) {
+	records, err := l.findJobRecords(id)
+	if err != nil {
+		return nil, err
+	}
+	job := &Job{Ack: proveRecord[*record.Assignment](l, records.assignment)}
+	for _, position := range records.extensions {
+		job.Extensions = append(job.Extensions, *proveRecord[*record.Extension](l, position))
+	}
+	if records.outcome.entry == nil {
+		job.Incomplete = records.gaps.Add(l.ListPruned()...).overlaps(records.getLifetime())
+		return job, nil
+	}
+	job.Certificate, err = l.BuildCertificate(records.outcome.entry, records.outcome.index, &job.Ack.Record.Request)
+	if job.Incomplete = errors.Is(err, ErrNotFound); err != nil && !job.Incomplete {
+		return nil, err
+	}
+	return job, nil
+}
+
+// findNewest returns the newest limit stored records of type R that have term and match.
+func findNewest[R record.Record](l *Ledger, term []byte, limit int, match func(R) bool) (found []*record.Proven[R], err error) {
+	if limit <= 0 {
+		return nil, nil
+	}
+	stored := l.getStored()
+	err = l.runSearch(search{
+		term:  term,
+		match: func(posting uint64) bool { return stored.contains(posting >> slotBits) },
+		limit: limit,
+		evaluate: func(heights []uint64) (Range, error) {
+			found = nil
+			for _, height := range slices.Backward(heights) {
+				entry, err := l.ReadEntry(height)
+				if errors.Is(err, ErrNotFound) {
+					continue
+				} else if err != nil {
+					return Range{}, err
+				}
+				for index, item := range slices.Backward(entry.Records) {
+					if item, ok := item.(R); ok && match(item) {
+						if found = append(found, proveRecord[R](l, recordPosition{entry, index})); len(found) == limit {
+							return Range{height, AllHeights.Last}, nil
+						}
+					}
+				}
+			}
+			return AllHeights, nil
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return found, nil
+}
+
+// FindByReference returns the acks of the newest limit stored jobs of deviceOwner whose reference is
+// exactly text, newest first. The empty text matches nothing.
+func (l *Ledger) FindByReference(deviceOwner record.Owner, text string, limit int) ([]*record.Ack, error) {
+	if text == "" || len(text) > record.MaxReferenceBytes {
+		return nil, nil
+	}
+	return findNewest(l, appendTextTerm(nil, termReference, deviceOwner, text), limit, func(assignment *record.Assignment) bool {
+		return assignment.Request.JobID.Device.Owner == deviceOwner && assignment.Request.Reference == text
+	})
+}
+
+// ListEvidence returns the newest limit stored evidence records, newest first.
+func (l *Ledger) ListEvidence(limit int) ([]*record.Proven[*record.Evidence], error) {
+	return findNewest(l, []byte{termEvidence}, limit, func(*record.Evidence) bool { return true })
+}

@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// maxReadAttempts bounds how often one read repairs a segment and tries again.
+const maxReadAttempts = 3
+
+// ReadEntry returns the entry at height. The error is ErrMissing in a gap, ErrPruned for a pruned
+// height, and plain ErrNotFound above GetLastHeight.
+func (l *Ledger) ReadEntry(height uint64) (*record.LedgerEntry, error) {
+	entry, _, err := l.locateEntry(height)
+	if entry != nil || err != nil {
+		return entry, err
+	}
+	if entry, found := l.entryCache.findValue(height); found {
+		return entry, nil
+	}
+	chunk, found := l.chunkCache.findValue(height)
+	if !found {
+		if entry, chunk, err = l.loadHeight(height); chunk == nil {
+			return entry, err
+		}
+		l.chunkCache.addValue(chunk.heights, chunk, chunk.bytes)
+	}
+	// The copy keeps a cached entry from retaining its whole chunk.
+	encoded := bytes.Clone(chunk.getEncodedEntry(height))
+	if entry, err = decodeEntry(encoded, height); err != nil {
+		return nil, err
+	}
+	l.entryCache.addValue(Range{height, height}, entry, len(encoded)+estimateMemoryBytes(entry))
+	return entry, nil
+}
+
+// locateEntry returns the entry at height if it is recent, and otherwise its segment.
+func (l *Ledger) locateEntry(height uint64) (*record.LedgerEntry, segment, error) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	var cause error
+	switch {
+	case l.stored.contains(height):
+		if entry := l.recent.findEntry(height); entry != nil {
+			return entry, segment{}, nil
+		}
+		holder, _ := l.findSegmentLocked(height)
+		return nil, holder, nil
+	case l.pruned.contains(height):
+		cause = ErrPruned
+	case height > 0 && height <= l.lastHeight:
+		cause = ErrMissing
+	default:
+		cause = ErrNotFound
+	}
+	return nil, segment{}, fmt.Errorf("height %d: %w", height, cause)
+}
+
+// loadHeight returns the entry at height if it is recent, and otherwise its chunk from disk. It
+// repairs a segment that it finds corrupt.
+func (l *Ledger) loadHeight(height uint64) (*record.LedgerEntry, *rawChunk, error) {
+	for attempt := 1; ; attempt++ {
+		entry, holder, err := l.locateEntry(height)
+		if entry != nil || err != nil {
+			return entry, nil, err
+		}
+		l.counters.chunkReads.Add(1)
+		stored, err := l.directory.readChunk(holder, height)
+		if err == nil {
+			chunk, err := stored.decompress()
+			return nil, chunk, err
+		}
+		if !errors.Is(err, errCorrupt) || attempt == maxReadAttempts {
+			return nil, nil, fmt.Errorf("reading height %d from segment %s: %w", height, holder.name, err)
+		}
+		if err := l.repairSegment(holder); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+// ReadRange yields the entries at heights in ascending order, up to GetLastHeight. It ends after the
+// first error, which is that of ReadEntry. It leaves the caches unchanged.
+func (l *Ledger) ReadRange(heights Range) iter.Seq2[*record.LedgerEntry, error] {
+	return iterateRange(l, heights, decodeEntry)
+}
+
+// ReadCheckpoints returns at most maxCount consecutive checkpoints from firstHeight on. It stops at
+// the first height that it cannot read.
+func (l *Ledger) ReadCheckpoints(firstHeight uint64, maxCount int) []record.SignedCheckpoint {
+	var checkpoints []record.SignedCheckpoint
+	for entry, err := range iterateRange(l, Range{firstHeight, AllHeights.Last}, decodeCheckpoint) {
+		if err != nil || len(checkpoints) >= maxCount {
+			break
+		}
+		checkpoints = append(checkpoints, entry.SignedCheckpoint)
+	}
+	return checkpoints
+}
+
+// decodeCheckpoint returns an entry without its records.
+func decodeCheckpoint(encoded []byte, _ uint64) (*record.LedgerEntry, error) {
+	entry := new(record.LedgerEntry)
+	var err error
+	// Decode itself reports the records as trailing bytes.
+	_ = codec.Decode(encoded, codec.Func(func(c *codec.Codec) {
+		entry.SignedCheckpoint.Code(c)
+		err = c.Err()
+	}))
+	return entry, err
+}
+
+func iterateRange(l *Ledger, heights Range, decode func([]byte, uint64) (*record.LedgerEntry, error)) iter.Seq2[*record.LedgerEntry, error] {
+	return func(yield func(*record.LedgerEntry, error) bool) {
+		var chunk *rawChunk
+		for height := heights.First; height <= min(heights.Last, l.GetLastHeight()); height++ {
+			var entry *record.LedgerEntry
+			var err error
+			if chunk == nil || !chunk.heights.Contains(height) {
+				entry, chunk, err = l.loadHeight(height)
+			}
+			if chunk != nil {
+				entry, err = decode(chunk.getEncodedEntry(height), height)
+			}
+			if !yield(entry, err) || err != nil {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,157 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// quarantineSuffix is added to the name of a segment that was replaced by its valid chunks.
+const quarantineSuffix = ".corrupt"
+
+// recoverSegments brings the directory to a state in which all segments are sealed and disjoint.
+func (l *Ledger) recoverSegments() error {
+	segments, err := l.directory.loadSegments()
+	if err != nil {
+		return err
+	}
+	var suspects []segment
+	for _, loaded := range segments {
+		switch {
+		case loaded.corrupt || l.stored.overlaps(loaded.heights):
+			suspects = append(suspects, loaded)
+		case loaded.sealed:
+			l.publishSegment(loaded)
+		case len(loaded.chunks) == 0:
+			err = l.directory.fs.Remove(l.directory.joinPath(loaded.name))
+		default:
+			err = l.sealTornSegment(loaded)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, suspect := range suspects {
+		if err := l.salvageSegment(suspect); err != nil {
+			return err
+		}
+	}
+	// After a process crash, a file can be visible although its name is not yet durable.
+	return l.directory.syncNames()
+}
+
+// sealTornSegment seals a segment that was being written at a crash. A vfs.File cannot be truncated,
+// so the bytes after the last valid chunk are overwritten with zeros and the footer.
+func (l *Ledger) sealTornSegment(torn segment) error {
+	file, err := l.directory.fs.OpenReadWrite(l.directory.joinPath(torn.name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	footer := encodeFooter(torn.marker, torn.chunks)
+	offset := torn.chunks[len(torn.chunks)-1].getEnd()
+	footerOffset := max(offset, torn.bytes-int64(len(footer)))
+	for ; offset < footerOffset && err == nil; offset += scanWindowBytes {
+		_, err = file.WriteAt(make([]byte, min(scanWindowBytes, footerOffset-offset)), offset)
+	}
+	if err == nil {
+		_, err = file.WriteAt(footer, footerOffset)
+	}
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	torn.bytes, torn.sealed, torn.chunks = footerOffset+int64(len(footer)), true, nil
+	l.publishSegment(torn)
+	return nil
+}
+
+// salvageSegment replaces suspect with sealed copies of its valid chunks that no other segment
+// holds. The heights of its other chunks become a gap. A crash in between leaves overlapping
+// segments, which the next recovery passes here again. The caller holds writeMutex.
+func (l *Ledger) salvageSegment(suspect segment) error {
+	isSuspect := func(other segment) bool { return other.name == suspect.name }
+	var released RangeSet
+	l.mutex.RLock()
+	if slices.ContainsFunc(l.segments, isSuspect) {
+		released = RangeSet{suspect.heights}
+	}
+	others := l.stored.Subtract(released...)
+	l.mutex.RUnlock()
+
+	copies, err := l.copyValidChunks(suspect, others)
+	if err == nil {
+		path := l.directory.joinPath(suspect.name)
+		if err = l.directory.fs.Rename(path, path+quarantineSuffix); err == nil || errors.Is(err, fs.ErrNotExist) {
+			err = l.directory.syncNames()
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("salvaging segment %s: %w", suspect.name, err)
+	}
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.segments = slices.DeleteFunc(l.segments, isSuspect)
+	l.stored = l.stored.Subtract(released...)
+	for _, copied := range copies {
+		l.publishSegmentLocked(copied)
+	}
+	l.counters.salvagedSegments.Add(1)
+	l.logger.Warn("replaced a corrupt or overlapping ledger segment with its valid chunks", "segment", suspect.name, "gaps", l.listGapsLocked())
+	return nil
+}
+
+func (l *Ledger) copyValidChunks(suspect segment, skipped RangeSet) (copies []segment, err error) {
+	file, err := l.directory.openSegment(suspect.name)
+	if errors.Is(err, errCorrupt) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	locations, err := file.scanChunks(suspect.marker)
+	if err != nil {
+		return nil, err
+	}
+	writer := segmentWriter{directory: l.directory, limits: l.limits, publish: func(copied segment) {
+		if copied.sealed {
+			copies = append(copies, copied)
+		}
+	}}
+	for _, location := range locations {
+		if skipped.overlaps(location.heights) {
+			continue
+		}
+		chunk, err := file.readChunk(location, suspect.marker)
+		if err == nil {
+			err = writer.writeChunk(chunk)
+		}
+		if err != nil && !errors.Is(err, errCorrupt) {
+			return nil, errors.Join(err, writer.closeFile())
+		}
+	}
+	err = writer.sealFile()
+	return copies, err
+}
+
+// repairSegment handles corruption that a read found in suspect, unless the segment is already gone.
+func (l *Ledger) repairSegment(suspect segment) error {
+	return l.runWrite(func() error {
+		for _, writer := range l.listWriters() {
+			if writer.current.name == suspect.name {
+				if err := writer.sealEntries(); err != nil {
+					return err
+				}
+			}
+		}
+		l.mutex.RLock()
+		current, found := l.findSegmentLocked(suspect.heights.First)
+		l.mutex.RUnlock()
+		if !found || current.name != suspect.name {
+			return nil
+		}
+		return l.salvageSegment(current)
+	})
+}

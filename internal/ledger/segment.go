@@ -1,0 +1,282 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+	"sort"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	segmentSuffix   = ".segment"
+	scanWindowBytes = 64 << 10
+)
+
+// segment describes one segment file. It is a value: a writer publishes a new one for each chunk.
+type segment struct {
+	name    string
+	marker  marker
+	heights Range
+	bytes   int64
+	sealed  bool
+	// chunks is nil in a sealed segment, whose footer is read on demand to keep memory flat.
+	chunks []chunkLocation
+	// corrupt is true if the header is invalid, or a valid chunk follows invalid bytes.
+	corrupt bool
+}
+
+func formatSegmentName(firstHeight uint64, segmentMarker marker) string {
+	return fmt.Sprintf("%016d-%x%s", firstHeight, segmentMarker, segmentSuffix)
+}
+
+// directory is a ledger directory or an archive.
+type directory struct {
+	fs         vfs.FS
+	path       string
+	consortium record.ConsortiumID
+}
+
+func (d directory) joinPath(name string) string { return d.fs.PathJoin(d.path, name) }
+
+// classifyReadError marks the errors that mean lost data, as opposed to a lack of resources or rights.
+func classifyReadError(err error) error {
+	for _, cause := range []error{io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, syscall.EIO} {
+		if errors.Is(err, cause) {
+			return fmt.Errorf("%w: %w", errCorrupt, err)
+		}
+	}
+	return err
+}
+
+// segmentFile is a segment that is open for reading.
+type segmentFile struct {
+	vfs.File
+	size int64
+}
+
+func (d directory) openSegment(name string) (segmentFile, error) {
+	file, err := d.fs.Open(d.joinPath(name))
+	if err != nil {
+		return segmentFile{}, classifyReadError(err)
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return segmentFile{}, errors.Join(classifyReadError(err), file.Close())
+	}
+	return segmentFile{file, info.Size()}, nil
+}
+
+func (f segmentFile) readBytes(offset, length int64) ([]byte, error) {
+	if offset < 0 || offset+length > f.size {
+		return nil, fmt.Errorf("%w: %d bytes at offset %d are outside the file", errCorrupt, length, offset)
+	}
+	data := make([]byte, length)
+	if count, err := f.ReadAt(data, offset); count < len(data) {
+		return nil, classifyReadError(err)
+	}
+	return data, nil
+}
+
+func (f segmentFile) readHeader() (header segmentHeader, err error) {
+	data, err := f.readBytes(0, segmentHeaderBytes)
+	if err == nil {
+		err = decodeChecksummed(data, &header)
+	}
+	return header, err
+}
+
+func (f segmentFile) readFooter(expected marker) ([]chunkLocation, error) {
+	data, err := f.readBytes(f.size-footerLengthBytes, footerLengthBytes)
+	if err != nil {
+		return nil, err
+	}
+	length := min(int64(binary.BigEndian.Uint32(data)), maxFooterBytes)
+	offset := f.size - footerLengthBytes - length
+	if data, err = f.readBytes(offset, length); err != nil {
+		return nil, err
+	}
+	var footer segmentFooter
+	if err := decodeChecksummed(data, &footer); err != nil {
+		return nil, fmt.Errorf("footer: %w", err)
+	}
+	if footer.marker != expected || footer.chunks[len(footer.chunks)-1].getEnd() > offset {
+		return nil, fmt.Errorf("%w: footer does not match the file", errCorrupt)
+	}
+	return footer.chunks, nil
+}
+
+// readChunkAt reads the chunk that starts at offset and checks its checksums.
+func (f segmentFile) readChunkAt(offset int64, expected marker) (chunk storedChunk, err error) {
+	data, err := f.readBytes(offset, chunkHeaderBytes)
+	if err == nil {
+		err = decodeChecksummed(data, &chunk.header)
+	}
+	if err == nil {
+		chunk.body, err = f.readBytes(offset+chunkHeaderBytes, int64(chunk.header.bodyBytes))
+	}
+	if err == nil && (chunk.header.marker != expected || crc32.Checksum(chunk.body, crcTable) != chunk.header.bodyChecksum) {
+		err = fmt.Errorf("%w: checksum mismatch", errCorrupt)
+	}
+	if err != nil {
+		return storedChunk{}, fmt.Errorf("chunk at offset %d: %w", offset, err)
+	}
+	return chunk, nil
+}
+
+func (f segmentFile) readChunk(location chunkLocation, expected marker) (storedChunk, error) {
+	chunk, err := f.readChunkAt(location.offset, expected)
+	if err == nil && chunk.header.getHeights() != location.heights {
+		err = fmt.Errorf("%w: chunk at offset %d holds heights %s, expected %s", errCorrupt, location.offset, chunk.header.getHeights(), location.heights)
+	}
+	return chunk, err
+}
+
+// findMarker returns the first offset at or after start that holds expected, or the file's size.
+func (f segmentFile) findMarker(start int64, expected marker) (int64, error) {
+	for ; start+markerBytes <= f.size; start += scanWindowBytes {
+		window, err := f.readBytes(start, min(scanWindowBytes+markerBytes-1, f.size-start))
+		if err != nil && !errors.Is(err, errCorrupt) {
+			return 0, err
+		}
+		if index := bytes.Index(window, expected[:]); index >= 0 {
+			return start + int64(index), nil
+		}
+	}
+	return f.size, nil
+}
+
+// scanChunks returns the valid chunks in ascending order of height, without using the footer.
+func (f segmentFile) scanChunks(expected marker) (chunks []chunkLocation, err error) {
+	var lastHeight uint64
+	for offset := int64(segmentHeaderBytes); offset < f.size && len(chunks) < maxSegmentChunks; {
+		chunk, err := f.readChunkAt(offset, expected)
+		if err == nil && chunk.header.firstHeight > lastHeight {
+			location := chunkLocation{chunk.header.getHeights(), offset, chunkHeaderBytes + chunk.header.bodyBytes}
+			chunks, offset, lastHeight = append(chunks, location), location.getEnd(), location.heights.Last
+			continue
+		}
+		if err != nil && !errors.Is(err, errCorrupt) {
+			return nil, err
+		}
+		if offset, err = f.findMarker(offset+1, expected); err != nil {
+			return nil, err
+		}
+	}
+	return chunks, nil
+}
+
+func (f segmentFile) listChunks(s segment) ([]chunkLocation, error) {
+	if !s.sealed {
+		return s.chunks, nil
+	}
+	return f.readFooter(s.marker)
+}
+
+// loadSegment reads the header and the footer of a segment, or scans it if either is invalid.
+func (d directory) loadSegment(name string) (segment, error) {
+	file, err := d.openSegment(name)
+	if err != nil {
+		return segment{}, err
+	}
+	defer file.Close()
+	loaded := segment{name: name, bytes: file.size}
+	header, err := file.readHeader()
+	switch {
+	case errors.Is(err, errCorrupt):
+		// The name repeats the marker. Without a valid one, the scan finds no chunk.
+		_, text, _ := strings.Cut(strings.TrimSuffix(name, segmentSuffix), "-")
+		decoded, _ := hex.DecodeString(text)
+		copy(loaded.marker[:], decoded)
+		loaded.corrupt = file.size > segmentHeaderBytes
+	case err != nil:
+		return segment{}, err
+	case header.version != formatVersion:
+		return segment{}, fmt.Errorf("format version is %d, but this program reads version %d; upgrade it", header.version, formatVersion)
+	case header.consortium != d.consortium:
+		return segment{}, fmt.Errorf("segment belongs to consortium %s, but the manifest has ID %s", header.consortium, d.consortium)
+	default:
+		loaded.marker = header.marker
+		chunks, err := file.readFooter(loaded.marker)
+		if err == nil {
+			loaded.heights, loaded.sealed = getChunkHeights(chunks), true
+		}
+		if !errors.Is(err, errCorrupt) {
+			return loaded, err
+		}
+	}
+	if loaded.chunks, err = file.scanChunks(loaded.marker); len(loaded.chunks) > 0 {
+		loaded.heights = getChunkHeights(loaded.chunks)
+		loaded.corrupt = loaded.corrupt || !areConsecutive(loaded.chunks)
+	}
+	return loaded, err
+}
+
+func getChunkHeights(chunks []chunkLocation) Range {
+	return Range{chunks[0].heights.First, chunks[len(chunks)-1].heights.Last}
+}
+
+func areConsecutive(chunks []chunkLocation) bool {
+	height, offset := chunks[0].heights.First, int64(segmentHeaderBytes)
+	for _, location := range chunks {
+		if location.heights.First != height || location.offset != offset {
+			return false
+		}
+		height, offset = location.heights.Last+1, location.getEnd()
+	}
+	return true
+}
+
+// loadSegments loads every segment, in the order of their names.
+func (d directory) loadSegments() ([]segment, error) {
+	names, err := d.fs.List(d.path)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	var segments []segment
+	for _, name := range names {
+		if !strings.HasSuffix(name, segmentSuffix) {
+			continue
+		}
+		loaded, err := d.loadSegment(name)
+		if errors.Is(err, errCorrupt) {
+			// The file was pruned after the listing, or cannot be opened because of an I/O error.
+			continue
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", d.joinPath(name), err)
+		}
+		segments = append(segments, loaded)
+	}
+	return segments, nil
+}
+
+// readChunk reads the chunk of s that holds height.
+func (d directory) readChunk(s segment, height uint64) (storedChunk, error) {
+	file, err := d.openSegment(s.name)
+	if err != nil {
+		return storedChunk{}, err
+	}
+	defer file.Close()
+	chunks, err := file.listChunks(s)
+	if err != nil {
+		return storedChunk{}, err
+	}
+	index := sort.Search(len(chunks), func(index int) bool { return chunks[index].heights.Last >= height })
+	if index == len(chunks) || !chunks[index].heights.Contains(height) {
+		return storedChunk{}, fmt.Errorf("%w: no chunk holds height %d", errCorrupt, height)
+	}
+	return file.readChunk(chunks[index], s.marker)
+}

@@ -1,0 +1,201 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	indexDirectoryName = "index"
+	indexVersion       = 1
+	pebbleCacheBytes   = 8 << 20
+	deleteBatchBytes   = 1 << 20
+)
+
+// stateKey sorts after every term.
+var stateKey = []byte("state")
+
+// storeState is written in the same batch as the postings that it describes.
+type storeState struct {
+	version    uint16
+	consortium record.ConsortiumID
+	tableCount uint32
+	// covered holds the heights of which the store has every posting.
+	covered RangeSet
+}
+
+func (s *storeState) Code(c *codec.Codec) {
+	c.Uint16(&s.version)
+	c.Fixed(s.consortium[:])
+	c.Uint32(&s.tableCount)
+	s.covered.Code(c)
+}
+
+// store is the Pebble part of the index. It has no write-ahead log: what a crash loses is indexed
+// again from the segments. Calls that write must be serialized.
+type store struct {
+	db    *pebble.DB
+	state storeState
+	// broken is closed, after brokenErr is set, at Pebble's first background error.
+	broken    chan struct{}
+	brokenErr error
+}
+
+// pebbleLogger turns Pebble's fatal errors, such as a failed sync of its manifest, into a callback.
+type pebbleLogger func(error)
+
+func (pebbleLogger) Infof(string, ...any)  {}
+func (pebbleLogger) Errorf(string, ...any) {}
+func (report pebbleLogger) Fatalf(format string, arguments ...any) {
+	report(fmt.Errorf(format, arguments...))
+}
+
+func isCorruption(err error) bool { return errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) }
+
+// openStore opens or creates the store. It calls notify when the store breaks.
+func openStore(parent directory, notify func()) (*store, error) {
+	s := &store{state: storeState{version: indexVersion, consortium: parent.consortium}, broken: make(chan struct{})}
+	first := make(chan struct{}, 1)
+	report := func(err error) {
+		select {
+		case first <- struct{}{}:
+			s.brokenErr = err
+			close(s.broken)
+			notify()
+		default:
+		}
+	}
+	options := &pebble.Options{
+		FS:                 parent.fs,
+		DisableWAL:         true,
+		DisableTableStats:  true,
+		CacheSize:          pebbleCacheBytes,
+		MaxOpenFiles:       256,
+		FormatMajorVersion: pebble.FormatVirtualSSTables,
+		// Few, large flushes arrive. A deep level 0 costs a lookup little and saves most compactions.
+		L0CompactionThreshold: 16,
+		L0StopWritesThreshold: 1000,
+		Logger:                pebbleLogger(report),
+		EventListener: &pebble.EventListener{
+			BackgroundError: report,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { report(fmt.Errorf("%w: %w", errCorrupt, info.Details)) },
+		},
+	}
+	var err error
+	if s.db, err = pebble.Open(parent.joinPath(indexDirectoryName), options); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(s.loadState(), s.getError()); err != nil {
+		return nil, errors.Join(err, s.db.Close())
+	}
+	return s, nil
+}
+
+func (s *store) getError() error {
+	select {
+	case <-s.broken:
+		return s.brokenErr
+	default:
+		return nil
+	}
+}
+
+func (s *store) loadState() error {
+	value, closer, err := s.db.Get(stateKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	var state storeState
+	if err := decodeChecksummed(value, &state); err != nil {
+		return err
+	}
+	if state.version != indexVersion || state.consortium != s.state.consortium {
+		return fmt.Errorf("index has version %d and consortium %s", state.version, state.consortium)
+	}
+	s.state = state
+	return nil
+}
+
+// commitBatch writes batch with the current state, and waits until both are in a table file.
+func (s *store) commitBatch(batch *pebble.Batch) error {
+	if err := errors.Join(s.getError(), batch.Set(stateKey, appendChecksummed(nil, &s.state), nil)); err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	flushed, err := s.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-s.broken:
+	}
+	return s.getError()
+}
+
+func (s *store) writeTable(table *postingTable) error {
+	batch := s.db.NewBatchWithSize(table.termBytes + len(table.terms)*(keySuffixBytes+4) + 2*len(table.nodes) + 4096)
+	defer batch.Close()
+	s.state.tableCount++
+	s.state.covered = s.state.covered.Add(table.heights...)
+	if err := table.encodeKeys(s.state.tableCount, func(key, value []byte) error { return batch.Set(key, value, nil) }); err != nil {
+		return err
+	}
+	return s.commitBatch(batch)
+}
+
+// visitLists passes the lists of term to visit, in descending order of their highest posting, until
+// visit returns false.
+func (s *store) visitLists(term []byte, visit func(postings []uint64) bool) error {
+	// A posting is below 1<<59, so the byte after the term is below 0xff.
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: term, UpperBound: append(slices.Clone(term), 0xff)})
+	if err != nil {
+		return err
+	}
+	var postings []uint64
+	for valid := iterator.Last(); valid; valid = iterator.Prev() {
+		if postings, err = decodePostings(postings[:0], iterator.Key(), iterator.Value()); err != nil || !visit(postings) {
+			break
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// deleteKeys deletes one batch of the keys, from start on, whose postings are all at pruned heights.
+// It returns the next start, or nil at the end.
+func (s *store) deleteKeys(start []byte, pruned RangeSet) (next []byte, err error) {
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: stateKey})
+	if err != nil {
+		return nil, err
+	}
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	isKept := func(posting uint64) bool { return !pruned.contains(posting >> slotBits) }
+	var postings []uint64
+	const maxScannedKeys = 1 << 18
+	for count, valid := 0, iterator.First(); valid && err == nil; count, valid = count+1, iterator.Next() {
+		if batch.Len() >= deleteBatchBytes || count == maxScannedKeys {
+			next = slices.Clone(iterator.Key())
+			break
+		}
+		if postings, err = decodePostings(postings[:0], iterator.Key(), iterator.Value()); err == nil && !slices.ContainsFunc(postings, isKept) {
+			err = batch.Delete(iterator.Key(), nil)
+		}
+	}
+	if err = errors.Join(err, iterator.Close()); err != nil || batch.Empty() {
+		return next, err
+	}
+	s.state.covered = s.state.covered.Subtract(pruned...)
+	return next, s.commitBatch(batch)
+}

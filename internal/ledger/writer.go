@@ -1,0 +1,151 @@
+package ledger
+
+import (
+	"crypto/rand"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// segmentWriter writes ascending entries or chunks. It starts a new segment when the current one
+// is full or the heights jump. It is not safe for concurrent use.
+type segmentWriter struct {
+	directory directory
+	limits    limits
+	// publish receives the current segment after each change.
+	publish func(segment)
+
+	builder chunkBuilder
+	// file is nil between segments.
+	file    vfs.File
+	current segment
+	// unsyncedData and unsyncedName say what syncFile has to do.
+	unsyncedData, unsyncedName bool
+}
+
+func (w *segmentWriter) addEntry(entry *record.LedgerEntry) error {
+	if entry.Checkpoint.Height != w.builder.heights.Last+1 {
+		if err := w.flushChunk(); err != nil {
+			return err
+		}
+	}
+	w.builder.addEntry(entry)
+	if len(w.builder.raw) < w.limits.chunkBytes {
+		return nil
+	}
+	return w.flushChunk()
+}
+
+// flushChunk writes the entries that the builder holds.
+func (w *segmentWriter) flushChunk() error {
+	if len(w.builder.raw) == 0 {
+		return nil
+	}
+	chunk, err := w.builder.takeChunk()
+	if err != nil {
+		return err
+	}
+	return w.writeChunk(chunk)
+}
+
+func (w *segmentWriter) writeChunk(chunk storedChunk) error {
+	heights := chunk.header.getHeights()
+	if heights.First != w.current.heights.Last+1 || w.current.bytes >= w.limits.segmentBytes || len(w.current.chunks) == maxSegmentChunks {
+		if err := w.sealFile(); err != nil {
+			return err
+		}
+	}
+	if w.file == nil {
+		if err := w.createFile(heights.First); err != nil {
+			return err
+		}
+	}
+	chunk.header.marker = w.current.marker
+	location := chunkLocation{heights, w.current.bytes, chunkHeaderBytes + chunk.header.bodyBytes}
+	if err := w.writeBytes(appendChecksummed(nil, &chunk.header), chunk.body); err != nil {
+		return err
+	}
+	w.current.heights.Last = heights.Last
+	w.current.chunks = append(w.current.chunks, location)
+	w.publish(w.current)
+	return nil
+}
+
+func (w *segmentWriter) createFile(firstHeight uint64) (err error) {
+	header := segmentHeader{version: formatVersion, consortium: w.directory.consortium}
+	rand.Read(header.marker[:])
+	w.current = segment{name: formatSegmentName(firstHeight, header.marker), marker: header.marker, heights: Range{First: firstHeight}}
+	if w.file, err = w.directory.createFile(w.current.name); err != nil {
+		return err
+	}
+	w.unsyncedName = true
+	return w.writeBytes(appendChecksummed(nil, &header))
+}
+
+func (w *segmentWriter) writeBytes(parts ...[]byte) error {
+	w.unsyncedData = true
+	for _, part := range parts {
+		if _, err := w.file.Write(part); err != nil {
+			return err
+		}
+		w.current.bytes += int64(len(part))
+	}
+	return nil
+}
+
+func (w *segmentWriter) syncFile() error {
+	if w.unsyncedData {
+		if err := w.file.Sync(); err != nil {
+			return err
+		}
+	}
+	if w.unsyncedName {
+		if err := w.directory.syncNames(); err != nil {
+			return err
+		}
+	}
+	w.unsyncedData, w.unsyncedName = false, false
+	return nil
+}
+
+func (w *segmentWriter) sealFile() error {
+	if w.file == nil {
+		return nil
+	}
+	err := w.writeBytes(encodeFooter(w.current.marker, w.current.chunks))
+	if err == nil {
+		err = w.syncFile()
+	}
+	if err = errors.Join(err, w.closeFile()); err != nil {
+		return err
+	}
+	w.current.sealed, w.current.chunks = true, nil
+	w.publish(w.current)
+	return nil
+}
+
+func (w *segmentWriter) closeFile() error {
+	file := w.file
+	if w.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
+
+// syncEntries makes every added entry durable.
+func (w *segmentWriter) syncEntries() error {
+	if err := w.flushChunk(); err != nil {
+		return err
+	}
+	return w.syncFile()
+}
+
+// sealEntries makes every added entry durable in a sealed segment.
+func (w *segmentWriter) sealEntries() error {
+	if err := w.flushChunk(); err != nil {
+		return err
+	}
+	return w.sealFile()
+}
