@@ -30,14 +30,15 @@ const (
 
 // Mesh implements Peers with one connection per pair of seats, which the lower index dials.
 type Mesh struct {
-	manifest        *manifest.Manifest
-	owner           record.Owner
-	tlsKey          ed25519.PrivateKey
-	network         Network
-	logger          *slog.Logger
-	handlers        [256]PeerHandler
-	connectHandlers []func(record.Owner)
-	links           [record.OwnerCount]link
+	manifest           *manifest.Manifest
+	owner              record.Owner
+	tlsKey             ed25519.PrivateKey
+	network            Network
+	logger             *slog.Logger
+	handlers           [256]PeerHandler
+	connectHandlers    []func(record.Owner)
+	disconnectHandlers []func(record.Owner)
+	links              [record.OwnerCount]link
 
 	sentBytes, receivedBytes, connectionCount atomic.Uint64
 }
@@ -110,12 +111,15 @@ func (m *Mesh) servePeer(ctx context.Context, peer record.Owner, conn *Conn) {
 	conn.SetMaxQueuedBytes(meshMaxQueuedBytes)
 	conn.EnableKeepalive(meshKeepaliveInterval, meshSilenceTimeout)
 	link.current.Store(conn)
-	defer link.current.Store(nil)
 	m.connectionCount.Add(1)
 	for _, handler := range m.connectHandlers {
 		handler(peer)
 	}
 	m.logDisconnection(ctx, peer, m.readMessages(peer, conn))
+	link.current.Store(nil)
+	for _, handler := range m.disconnectHandlers {
+		handler(peer)
+	}
 }
 
 func (m *Mesh) readMessages(peer record.Owner, conn *Conn) error {
@@ -158,6 +162,11 @@ func (m *Mesh) Handle(kind uint8, handler PeerHandler) { m.handlers[kind] = hand
 // HandleConnect implements Peers.
 func (m *Mesh) HandleConnect(handler func(peer record.Owner)) {
 	m.connectHandlers = append(m.connectHandlers, handler)
+}
+
+// HandleDisconnect implements Peers.
+func (m *Mesh) HandleDisconnect(handler func(peer record.Owner)) {
+	m.disconnectHandlers = append(m.disconnectHandlers, handler)
 }
 
 // IsConnected implements Peers.

@@ -6,7 +6,7 @@ import "github.com/kaldmark-port/tallyport/record"
 const FirstSeatKind = 64
 
 // MaxPeerMessageBytes limits the body of a message between seats.
-const MaxPeerMessageBytes = 8 << 20
+const MaxPeerMessageBytes = 16 << 20
 
 // PeerHandler processes one message and may retain body. It runs on the goroutine that reads from
 // that peer, so blocking delays only that peer. An error drops the connection.
@@ -23,6 +23,8 @@ type Peers interface {
 	Handle(kind uint8, handler PeerHandler)
 	// HandleConnect adds a handler that runs before the first message of each connection is read.
 	HandleConnect(handler func(peer record.Owner))
+	// HandleDisconnect adds a handler that runs after the last message of each connection.
+	HandleDisconnect(handler func(peer record.Owner))
 	// IsConnected reports whether there is a connection to peer.
 	IsConnected(peer record.Owner) bool
 	// GetQueuedBytes returns how much is waiting to be written to peer.

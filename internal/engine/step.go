@@ -1,0 +1,143 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/internal/wal"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// maxUnsyncedBytes bounds the blocks that wait for the core to ask for a sync.
+const maxUnsyncedBytes = 8 << 20
+
+func (e *Engine) readClocks() consensus.Time {
+	now := time.Now()
+	return consensus.Time{Monotonic: now.Sub(e.startTime), WallTimeMs: uint64(max(now.UnixMilli(), 0))}
+}
+
+// step runs event under the lock and advances the core, unless the engine is not running.
+func (e *Engine) step(event func(now consensus.Time)) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.running {
+		now := e.readClocks()
+		event(now)
+		e.advanceLocked(now)
+	}
+}
+
+func (e *Engine) advanceLocked(now consensus.Time) {
+	if e.payloadReady.Swap(false) {
+		e.core.NotifyPayload()
+	}
+	e.core.SetJobsOpen(e.jobsOpen.Load())
+	output := e.core.Advance(now)
+	for owner, until := range output.PauseUntil {
+		if until > now.Monotonic {
+			e.peers[owner].pauseUntil.Store(int64(until))
+		}
+	}
+	// A timer that fires early costs less than a system call at each change of the deadline.
+	if deadline := max(output.Deadline, now.Monotonic+1); e.timerDeadline == 0 || deadline < e.timerDeadline {
+		e.timerDeadline = deadline
+		e.timer.Set(deadline - time.Since(e.startTime))
+	}
+	e.submitOutputLocked(output)
+}
+
+// submitOutputLocked does the part of output that needs no I/O, and queues the rest for the writer.
+func (e *Engine) submitOutputLocked(output consensus.Output) {
+	if output.SetRecovering {
+		e.wal.SetRecovering(true)
+		output.Sync = true
+	}
+	for _, block := range output.Append {
+		e.wal.Append(block.Reference, block.Encoding)
+		e.prefetcher.queueBlock(block)
+	}
+	if output.ClearRecovering {
+		e.wal.SetRecovering(false) // Durable with the blocks above, or later.
+		output.Sync = true
+	}
+	if output.NeedSnapshot && !e.snapshotNeeded.Swap(true) {
+		e.tasks.signal.notify()
+	}
+	appendedBytes := sumBlockBytes(output.Append)
+	e.unsyncedBytes += appendedBytes
+	output.Sync = output.Sync || e.unsyncedBytes > maxUnsyncedBytes
+	if !output.Sync && len(output.Messages)+len(output.Commits)+len(output.Reads)+len(output.Equivocations) == 0 {
+		return
+	}
+	pending := pendingOutput{Output: output}
+	if output.Sync {
+		pending.backlogBytes, e.unsyncedBytes = e.unsyncedBytes, 0
+	}
+	pending.backlogBytes += itemOverheadBytes + sumMessageBytes(output.Messages)
+	queuedBytes := pending.backlogBytes
+	for _, commit := range output.Commits {
+		queuedBytes += getCommitBytes(commit)
+	}
+	e.backlog.add(queuedBytes)
+	e.outputs.push(pending)
+}
+
+// replayWAL feeds the WAL to the core, by ascending round and so parents first, and starts the core.
+func (e *Engine) replayWAL(ctx context.Context) error {
+	for _, round := range e.wal.ListRounds() {
+		blocks, err := e.decodeRound(round)
+		if err != nil {
+			return err
+		}
+		e.mutex.Lock()
+		for _, block := range blocks {
+			if round > e.start.GCRound {
+				e.prefetcher.queueBlock(block)
+			}
+			e.core.Replay(block)
+		}
+		e.submitOutputLocked(e.core.Advance(e.readClocks()))
+		e.mutex.Unlock()
+		if !e.backlog.waitForRoom(ctx.Done()) || ctx.Err() != nil {
+			return nil
+		}
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	now := e.readClocks()
+	e.core.Start(now)
+	for owner := range record.Owner(record.OwnerCount) {
+		if e.peers[owner].connected {
+			e.core.SetConnected(owner, true)
+		}
+	}
+	e.running = true
+	close(e.started)
+	e.advanceLocked(now)
+	return nil
+}
+
+func (e *Engine) decodeRound(round uint64) ([]*consensus.Block, error) {
+	encodings, err := e.readRound(round)
+	blocks := make([]*consensus.Block, len(encodings))
+	for index := 0; index < len(blocks) && err == nil; index++ {
+		blocks[index], err = consensus.DecodeStoredBlock(e.config.Manifest, encodings[index])
+	}
+	return blocks, err
+}
+
+// readRound returns the encodings of the WAL's blocks of round.
+func (e *Engine) readRound(round uint64) ([][]byte, error) {
+	var encodings [][]byte
+	for _, reference := range e.wal.ListBlocks(round) {
+		encoding, err := e.wal.ReadBlock(reference)
+		if err == nil {
+			encodings = append(encodings, encoding)
+		} else if !errors.Is(err, wal.ErrNotFound) {
+			return nil, err
+		}
+	}
+	return encodings, nil
+}

@@ -1,0 +1,6 @@
+// Package precisetimer provides a timer for waits below a millisecond.
+//
+// On Linux, an idle Go runtime sleeps in epoll_wait, whose timeout is in whole milliseconds, so a
+// time.Timer fires up to 1 ms late. A timerfd wakes the same epoll_wait on time, and needs neither a
+// thread nor a busy loop.
+package precisetimer
