@@ -20,6 +20,7 @@ func analyzeLog(t testing.TB, file, parameters string, costMs uint32) string {
 }
 
 func TestColdChainStatisticsAndExcursions(t *testing.T) {
+	t.Parallel()
 	const file = `time,temp
 2026-01-01 00:00,-18
 2026-01-01 00:10,-17.99
@@ -38,6 +39,7 @@ func TestColdChainStatisticsAndExcursions(t *testing.T) {
 }
 
 func TestColdChainOutputFitsWithManyExcursions(t *testing.T) {
+	t.Parallel()
 	var file strings.Builder
 	for index := range 2000 {
 		fmt.Fprintf(&file, "%d,%s\n", 1_000_000_000+index*1_400_000, []string{"199.99", "-199.99"}[index%2])
@@ -48,12 +50,14 @@ func TestColdChainOutputFitsWithManyExcursions(t *testing.T) {
 }
 
 func TestColdChainDialectsGiveTheSameBytes(t *testing.T) {
+	t.Parallel()
 	clean := string(sample.GenerateTemperatureLog(1, 2000))
 	exported := "\ufeffLogger 17\r\n\r\n" + strings.NewReplacer(",", ";", ".", ",", "\n", "\r\n").Replace(clean)
 	require.Equal(t, analyzeLog(t, clean, "", 50), analyzeLog(t, exported, "", 50))
 }
 
 func TestColdChainScoreIsStableAndDetectsTheExcursion(t *testing.T) {
+	t.Parallel()
 	type result struct {
 		AnomalyScore int `json:"anomaly_score"`
 	}

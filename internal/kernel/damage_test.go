@@ -19,6 +19,7 @@ func checkDamage(t testing.TB, input []byte, costMs uint32) damage.Result {
 }
 
 func TestDamageLocatesDentAndPassesIntactWall(t *testing.T) {
+	t.Parallel()
 	for seed, size := range []image.Point{{160, 120}, {333, 517}, {640, 480}, {800, 300}, {1280, 720}} {
 		for dentCount := range 2 {
 			wall, dents := sample.DrawContainer(uint64(seed), size.X, size.Y, dentCount)
@@ -35,6 +36,7 @@ func TestDamageLocatesDentAndPassesIntactWall(t *testing.T) {
 }
 
 func TestDamageVerdictIsStableAcrossCosts(t *testing.T) {
+	t.Parallel()
 	wall, _ := sample.DrawContainer(3, 640, 480, 2)
 	input := sample.EncodePNG(wall)
 	cheap, expensive := checkDamage(t, input, 50), checkDamage(t, input, 500)

@@ -19,6 +19,7 @@ var update = flag.Bool("update", false, "rewrite testdata/golden.txt")
 // A difference here means that this build would disagree with other replicas. If the cause is a
 // change to a kernel or to a standard library decoder, increment kernel.Version.
 func TestGoldenOutputs(t *testing.T) {
+	t.Parallel()
 	var outputs strings.Builder
 	addOutput := func(label, name string, costMs uint32, input []byte) {
 		fmt.Fprintf(&outputs, "%s %s %dms %s\n", name, label, costMs, runJob(t, newJob(name, costMs, input)))

@@ -37,6 +37,7 @@ func decodeOutput[Result any](t testing.TB, output string) (result Result) {
 }
 
 func TestUnknownKernelOrVersionIsAnError(t *testing.T) {
+	t.Parallel()
 	for _, job := range []kernel.Job{{Kernel: "other", Version: kernel.Version}, {Kernel: kernel.PlateRead, Version: 2}} {
 		_, err := kernel.Builtin{}.Run(t.Context(), job)
 		require.ErrorIs(t, err, kernel.ErrUnknownKernel)
@@ -58,6 +59,7 @@ func (c *countdownContext) Err() error {
 
 // A cancellation inside a decoder must not become a rejection, which a replica would vote for.
 func TestCancellationAtAnyStageIsAnError(t *testing.T) {
+	t.Parallel()
 	for _, file := range sample.GenerateFiles() {
 		for callCount := 0; callCount < 600; callCount += 1 + callCount/2 {
 			output, err := kernel.Builtin{}.Run(&countdownContext{t.Context(), callCount}, newJob(file.Kernel, kernel.MaxCostMs, file.Data))
@@ -68,6 +70,7 @@ func TestCancellationAtAnyStageIsAnError(t *testing.T) {
 }
 
 func TestInvalidJobsAreRejected(t *testing.T) {
+	t.Parallel()
 	for _, name := range kernelNames {
 		input := sample.Generate(name, 1, 2000)
 		withParameters := func(parameters string) kernel.Job {
@@ -95,6 +98,7 @@ func TestInvalidJobsAreRejected(t *testing.T) {
 }
 
 func TestEstimateIsTheLeastSufficientCost(t *testing.T) {
+	t.Parallel()
 	photo, _ := sample.DrawContainer(1, 4032, 3024, 2)
 	jpegPhoto := sample.EncodeJPEG(photo, 90)
 	for name, input := range map[string][]byte{
@@ -109,6 +113,7 @@ func TestEstimateIsTheLeastSufficientCost(t *testing.T) {
 }
 
 func TestInputBeyondMaximumCostIsRejected(t *testing.T) {
+	t.Parallel()
 	input := []byte(strings.Repeat("\n", kernel.MaxInputBytes))
 	require.EqualValues(t, kernel.MaxCostMs, kernel.EstimateCostMs(kernel.ColdChain, input))
 	output := runJob(t, newJob(kernel.ColdChain, kernel.MaxCostMs, input))

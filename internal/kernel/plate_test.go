@@ -52,6 +52,7 @@ func scaleImage(source *image.Gray, percent int) *image.Gray {
 }
 
 func TestPlateReadsEveryGlyphAtEveryScale(t *testing.T) {
+	t.Parallel()
 	for _, text := range []string{"0123456789ABCDEFGH", "IJKLMNOPQRSTUVWXYZ"} {
 		for _, cellSize := range []int{1, 2, 3, 5, 9, 24} {
 			require.Equal(t, text, readPlate(t, sample.EncodePNG(sample.DrawPlate(text, cellSize))).Text, "cellSize %d", cellSize)
@@ -60,22 +61,25 @@ func TestPlateReadsEveryGlyphAtEveryScale(t *testing.T) {
 }
 
 func TestPlateVariants(t *testing.T) {
+	t.Parallel()
 	clean := sample.DrawPlate(sample.PlateText, 5)
 	width, height := clean.Rect.Dx(), clean.Rect.Dy()
 	noisy := sample.DrawPlate(sample.PlateText, 5)
 	sample.AddNoise(noisy, 1, 70)
 	wall, _ := sample.DrawContainer(1, 1600, 1200, 3)
+	smallWall, _ := sample.DrawContainer(1, 640, 480, 2)
 	for name, picture := range map[string]image.Image{
-		"noise":        noisy,
-		"scale 57%":    scaleImage(clean, 57),
-		"scale 230%":   scaleImage(clean, 230),
-		"spaces":       sample.DrawPlate("CSQU 305438 3", 4),
-		"no margin":    clean.SubImage(clean.Rect.Inset(15)),
-		"black margin": copyImage(image.NewGray(image.Rect(0, 0, 900, 700)), clean, image.Pt(301, 95)),
-		"on a wall":    copyImage(wall, clean, image.Pt(700, 333)),
-		"16-bit gray":  copyImage(image.NewGray16(clean.Rect), clean, image.Point{}),
-		"16-bit color": copyImage(image.NewRGBA64(clean.Rect), clean, image.Point{}),
-		"paletted":     copyImage(image.NewPaletted(clean.Rect, palette.WebSafe), clean, image.Point{}),
+		"noise":             noisy,
+		"scale 57%":         scaleImage(clean, 57),
+		"scale 230%":        scaleImage(clean, 230),
+		"spaces":            sample.DrawPlate("CSQU 305438 3", 4),
+		"no margin":         clean.SubImage(clean.Rect.Inset(15)),
+		"black margin":      copyImage(image.NewGray(image.Rect(0, 0, 900, 700)), clean, image.Pt(301, 95)),
+		"on a wall":         copyImage(wall, clean, image.Pt(700, 333)),
+		"on narrow stripes": copyImage(smallWall, sample.DrawPlate(sample.PlateText, 6), image.Pt(107, 201)),
+		"16-bit gray":       copyImage(image.NewGray16(clean.Rect), clean, image.Point{}),
+		"16-bit color":      copyImage(image.NewRGBA64(clean.Rect), clean, image.Point{}),
+		"paletted":          copyImage(image.NewPaletted(clean.Rect, palette.WebSafe), clean, image.Point{}),
 		"light on dark": mapPixels(width, height, func(x, y int) color.Color {
 			return color.RGBA{R: ^clean.GrayAt(x, y).Y, G: ^clean.GrayAt(x, y).Y, B: 140, A: 255}
 		}),
@@ -91,6 +95,7 @@ func TestPlateVariants(t *testing.T) {
 }
 
 func TestPlateFollowsEXIFOrientation(t *testing.T) {
+	t.Parallel()
 	upright := sample.DrawPlate(sample.PlateText, 4)
 	width, height := upright.Rect.Dx(), upright.Rect.Dy()
 	for orientation, stored := range map[uint16]image.Image{
@@ -107,6 +112,7 @@ func TestPlateFollowsEXIFOrientation(t *testing.T) {
 }
 
 func TestPlateCheckDigit(t *testing.T) {
+	t.Parallel()
 	for text, expected := range map[string]string{
 		"CSQU3054383": "valid", "MSKU9070323": "valid", "TOLU4734787": "valid", "CSQU3054384": "invalid", "SEAL0042": "",
 	} {
@@ -117,6 +123,7 @@ func TestPlateCheckDigit(t *testing.T) {
 }
 
 func TestPlateIsUnreadableRatherThanPartial(t *testing.T) {
+	t.Parallel()
 	paint := func(box image.Rectangle, luminance uint8) image.Image {
 		picture := sample.DrawPlate(sample.PlateText, 6)
 		draw.Draw(picture, box, image.NewUniform(color.Gray{Y: luminance}), image.Point{}, draw.Src)
@@ -142,6 +149,7 @@ func TestPlateIsUnreadableRatherThanPartial(t *testing.T) {
 var degradedPlateCount = flag.Int("degraded-plates", 60, "number of plates in TestDegradedPlatesAreNeverMisread")
 
 func TestDegradedPlatesAreNeverMisread(t *testing.T) {
+	t.Parallel()
 	readCount := 0
 	for index := range *degradedPlateCount {
 		text := sample.GenerateContainerNumber(uint64(index))

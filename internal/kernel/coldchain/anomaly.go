@@ -18,7 +18,7 @@ const (
 	// hundredths of a degree.
 	halfScoreExcess = 100
 
-	unitsPerRound = 47_000
+	unitsPerRound = 48_200
 )
 
 // resampleSeries maps readings to seriesLength points. Each point takes the reading farthest from

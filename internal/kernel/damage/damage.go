@@ -34,7 +34,7 @@ const (
 	maxRegionCount = 5
 
 	unitsPerEdgeMap = 700_000
-	unitsPerRound   = 1_140_000
+	unitsPerRound   = 1_190_000
 )
 
 // Result is the output of damage-check.

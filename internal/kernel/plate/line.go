@@ -67,8 +67,10 @@ func isComplete(line []image.Rectangle, components []component) bool {
 	for _, other := range components {
 		isSpeck := 36*other.area < height*height
 		isHyphen := 4*other.box.Dy() <= height && other.box.Min.Y > bounds.Min.Y+height/4 && other.box.Max.Y < bounds.Max.Y-height/4
-		// A frame or the plate's surroundings enclose the line; the frame's side is a thin bar.
-		isFrame := bounds.In(other.box) || (other.box.Dy() > bounds.Dy() && 4*other.box.Dx() < height)
+		// A frame or the plate's surroundings enclose the line, or pass it farther away than the
+		// next glyph would start.
+		isTaller := other.box.Min.Y < bounds.Min.Y-height/8 && other.box.Max.Y > bounds.Max.Y+height/8
+		isFrame := bounds.In(other.box) || (isTaller && !other.box.Overlaps(bounds.Inset(-height/4)))
 		if other.box.Overlaps(band) && !isSpeck && !isHyphen && !isFrame && !slices.Contains(line, other.box) {
 			return false
 		}

@@ -22,7 +22,7 @@ const (
 	maxDistance = 5 * cellDistance / 2
 	minMargin   = 5 * cellDistance / 4
 
-	unitsPerMatch = 15_900
+	unitsPerMatch = 16_100
 )
 
 type patch [patchSize]int16
