@@ -13,6 +13,9 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+// MaxExtraReplicas limits the replicas of an assignment beyond record.VoteQuorum.
+const MaxExtraReplicas = record.MaxFaultyOwners
+
 // Policy proposes workers for batches of jobs. A seat calls it from one goroutine at a time.
 type Policy interface {
 	// Propose returns one proposal for each job, in order. It may modify view, and must not retain
@@ -39,8 +42,8 @@ type Proposal struct {
 	// RelayIndex is a worker of the device's owner. It is ignored if that owner has a replica, which
 	// then is the relay.
 	RelayIndex uint16 `json:"relay_index"`
-	// Replicas are record.VoteQuorum workers of distinct owners. Further ones are extra replicas,
-	// which the scheduler grants only from the hedge budget of the device's owner.
+	// Replicas are record.VoteQuorum workers of distinct owners. Up to MaxExtraReplicas further ones
+	// are extra replicas, which the scheduler grants only on owners that have slots to spare.
 	Replicas []record.WorkerID `json:"replicas"`
 }
 
@@ -62,7 +65,8 @@ type OwnerView struct {
 	// Slots is the owner's share: the slots of its workers that are up, at most its contract. It is 0
 	// while the owner's seat is silent.
 	Slots uint32 `json:"slots"`
-	// RunCount is the number of assigned, unfinished runs on the owner's workers.
+	// RunCount is the number of assigned, unfinished runs on the owner's workers, or the number that
+	// its recently assigned cost implies if that is higher.
 	RunCount uint32 `json:"run_count"`
 	// Suspects marks the worker owners that this owner's jobs should avoid.
 	Suspects [record.OwnerCount]bool `json:"suspects"`
@@ -76,4 +80,6 @@ type WorkerView struct {
 	Slots uint32 `json:"slots"`
 	// RunCount is the number of assigned, unfinished runs. Those beyond Slots are queued.
 	RunCount uint32 `json:"run_count"`
+	// AvoidedBy marks the device owners whose recent runs on this worker were late.
+	AvoidedBy [record.OwnerCount]bool `json:"avoided_by"`
 }

@@ -3,46 +3,24 @@ package scheduler
 import (
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
-	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// Scheduler is the state machine. Apply needs exclusive access; all other methods only read.
-type Scheduler struct{}
-
-// New returns the state before the first commit.
-func New(m *manifest.Manifest) *Scheduler { return &Scheduler{} }
-
-// Restore is the inverse of AppendSnapshot.
-func Restore(m *manifest.Manifest, snapshot []byte) (*Scheduler, error) { return &Scheduler{}, nil }
-
-// AppendSnapshot appends the canonical encoding of the state to buffer.
-func (s *Scheduler) AppendSnapshot(buffer []byte) []byte { return buffer }
-
-// Apply advances the state by one commit.
-func (s *Scheduler) Apply(commit Commit) *Result { return &Result{} }
-
-// Device is a device's key and the head of its request chain.
-type Device struct {
-	// Key is zero if the device is revoked.
-	Key record.PublicKey
-	// Sequence and Digest are those of the last logged request, or zero.
-	Sequence uint64
-	Digest   record.Digest
-}
-
 // FindDevice returns a device that was ever enrolled.
-func (s *Scheduler) FindDevice(id record.DeviceID) (Device, bool) { return Device{}, false }
+func (s *Scheduler) FindDevice(id record.DeviceID) (Device, bool) {
+	if found := s.owners[id.Owner].directory.devices[id.Name]; found != nil {
+		return found.Device, true
+	}
+	return Device{}, false
+}
 
 // FindPrincipalKey returns the key of a principal that is enrolled and not revoked.
 func (s *Scheduler) FindPrincipalKey(principal record.Principal) (record.PublicKey, bool) {
-	return record.PublicKey{}, false
+	key, _ := s.findKey(principal)
+	return key, key != record.PublicKey{}
 }
-
-// CheckEnrollment returns why the scheduler would ignore enrollment now, or nil. An enrollment that
-// changes nothing passes, and yields no record.
-func (s *Scheduler) CheckEnrollment(enrollment *record.Enrollment) error { return nil }
 
 // Worker is the log's view of one worker.
 type Worker struct {
@@ -57,14 +35,36 @@ type Worker struct {
 
 // FindWorkerByKey returns owner's worker that is enrolled with key.
 func (s *Scheduler) FindWorkerByKey(owner record.Owner, key record.PublicKey) (Worker, bool) {
+	if found := s.owners[owner].fleet.byKey[key]; found != nil {
+		return found.describe(), true
+	}
 	return Worker{}, false
 }
 
+func (w *worker) describe() Worker {
+	return Worker{Endpoint: *w.endpoint, Name: w.name, State: w.state, Slots: w.slots, RunCount: int(w.runCount)}
+}
+
 // ListWorkers returns owner's workers, by index.
-func (s *Scheduler) ListWorkers(owner record.Owner) []Worker { return nil }
+func (s *Scheduler) ListWorkers(owner record.Owner) []Worker {
+	workers := make([]Worker, len(s.owners[owner].fleet.workers))
+	for index, w := range s.owners[owner].fleet.workers {
+		workers[index] = w.describe()
+	}
+	return workers
+}
 
 // ListTasks returns the tasks of worker that have not ended, oldest first. It scans all open jobs.
-func (s *Scheduler) ListTasks(worker record.WorkerID) []Task { return nil }
+func (s *Scheduler) ListTasks(worker record.WorkerID) []Task {
+	var tasks []Task
+	for j := s.jobs.oldest; j != nil; j = j.next {
+		relays := j.view.Relay != nil && j.view.Relay.Worker == worker
+		if j.isPendingOn(worker) || !j.ended && (relays || containsWorker(j.view.Replicas, worker)) {
+			tasks = append(tasks, j.newTask(worker))
+		}
+	}
+	return tasks
+}
 
 // JobState is the progress of an open job.
 type JobState struct {
@@ -76,53 +76,57 @@ type JobState struct {
 }
 
 // FindJob returns the job with requestDigest, if it has no outcome yet.
-func (s *Scheduler) FindJob(requestDigest record.Digest) (JobState, bool) { return JobState{}, false }
+func (s *Scheduler) FindJob(requestDigest record.Digest) (JobState, bool) {
+	j := s.jobs.byDigest[requestDigest]
+	if j == nil || j.ended {
+		return JobState{}, false
+	}
+	state := JobState{Job: j.view, AssignedMs: uint64(j.assignedMs)}
+	for index := range j.runs {
+		state.Voted[index] = j.runs[index].state == runVoted
+	}
+	return state, true
+}
+
+// AcceptsVote reports whether a vote of owner for requestDigest would count. Unlike FindJob, it
+// covers the runs that are judged after their job's outcome.
+func (s *Scheduler) AcceptsVote(requestDigest record.Digest, owner record.Owner) bool {
+	j := s.jobs.byDigest[requestDigest]
+	return j != nil && j.acceptsVote(owner)
+}
 
 // GetOpenJobCount returns the number of jobs with a pending timer, for which the log clock must run.
-func (s *Scheduler) GetOpenJobCount() int { return 0 }
-
-// MeasureWork returns what request adds to the open work, which is nothing if it cannot run.
-func MeasureWork(m *manifest.Manifest, request *record.Request) admission.Work {
-	return admission.Work{}
-}
-
-// Pending is the work that an entry seat has accepted and the log has not yet ordered.
-type Pending struct {
-	// Owners is indexed by device owner.
-	Owners [record.OwnerCount]admission.Work
-	// Device is the part that belongs to the device under test.
-	Device admission.Work
-}
-
-// CheckAdmission is the entry seat's admission test for a job of device with work. It is slightly
-// stricter than the log's, to keep refusals out of the log.
-func (s *Scheduler) CheckAdmission(seat record.Owner, device record.DeviceID, work admission.Work, pending *Pending) (retryAfterMs uint32, admitted bool) {
-	return 0, true
+func (s *Scheduler) GetOpenJobCount() int {
+	return s.jobs.getCount()
 }
 
 // FillView overwrites view with the current state for seat's policy, reusing its slices.
-func (s *Scheduler) FillView(seat record.Owner, view *placement.View) {}
-
-// Budget says which parts of an author's next payload the scheduler would look at. A seat checks
-// signatures ahead of the commit, and proposes entries, only for those parts.
-type Budget struct {
-	// Requests covers submissions, enrollments and evidence.
-	Requests bool
-	// Votes covers votes, declines, holds and worker statuses.
-	Votes bool
+func (s *Scheduler) FillView(seat record.Owner, view *placement.View) {
+	view.Seat = seat
+	for index := range s.owners {
+		owner, ownerView := &s.owners[index], &view.Owners[index]
+		ownerView.Slots, ownerView.RunCount = uint32(owner.getUsableSlots()), uint32(owner.fleet.getLoad())
+		for other := range record.Owner(record.OwnerCount) {
+			ownerView.Suspects[other] = owner.standing.IsSuspect(other)
+		}
+		ownerView.Workers = ownerView.Workers[:0]
+		for _, w := range owner.fleet.workers {
+			workerView := placement.WorkerView{Slots: uint32(w.offeredSlots), RunCount: uint32(w.runCount)}
+			if w.missCounts != [record.OwnerCount]uint8{} {
+				for deviceOwner := range record.Owner(record.OwnerCount) {
+					workerView.AvoidedBy[deviceOwner] = w.isAvoided(deviceOwner, s.clockMs)
+				}
+			}
+			ownerView.Workers = append(ownerView.Workers, workerView)
+		}
+	}
 }
-
-// GetBudget returns what author has budget left for.
-func (s *Scheduler) GetBudget(author record.Owner) Budget { return Budget{true, true} }
-
-// NeedsEvidence reports whether the scheduler would record valid evidence of kind against accused now.
-func (s *Scheduler) NeedsEvidence(accused record.Owner, kind record.EvidenceKind) bool { return true }
 
 // Status summarizes the state for operators.
 type Status struct {
 	ClockMs      uint64
 	OpenJobCount int
-	// SlackMs is the lateness that hedge timers allow.
+	// SlackMs is the least lateness that any device owner's hedge timers allow.
 	SlackMs int64
 	Owners  [record.OwnerCount]OwnerStatus
 }
@@ -147,7 +151,30 @@ type OwnerStatus struct {
 }
 
 // GetStatus returns a summary. Its cost does not depend on the number of devices or jobs.
-func (s *Scheduler) GetStatus() Status { return Status{} }
+func (s *Scheduler) GetStatus() Status {
+	status := Status{ClockMs: uint64(s.clockMs)}
+	for index := range s.owners {
+		owner, ownerStatus := &s.owners[index], &status.Owners[index]
+		*ownerStatus = OwnerStatus{
+			DeviceCount: len(owner.directory.devices), WorkerCount: len(owner.fleet.workers), UpWorkerCount: owner.fleet.upCount,
+			Slots: int(owner.fleet.getSlots()), RunCount: int(owner.fleet.runCount), OpenWork: s.accounts[index].Open,
+			SeatSilent: owner.silent, EvidenceCount: owner.evidenceCount,
+		}
+		for other := range record.Owner(record.OwnerCount) {
+			ownerStatus.ScoreMilli[other], ownerStatus.Suspects[other] = owner.standing.GetScore(other), owner.standing.IsSuspect(other)
+		}
+		status.OpenJobCount += int(ownerStatus.OpenWork.JobCount)
+		if slackMs := owner.standing.GetTiming(0).SlackMs; index == 0 || slackMs < status.SlackMs {
+			status.SlackMs = slackMs
+		}
+	}
+	return status
+}
+
+// GetTiming returns the timers that apply now to a run of costMs for a device of deviceOwner.
+func (s *Scheduler) GetTiming(deviceOwner record.Owner, costMs int64) standing.Timing {
+	return s.owners[deviceOwner].standing.GetTiming(costMs)
+}
 
 // Stats counts events since New or Restore. They are not part of the snapshot.
 type Stats struct {
@@ -169,4 +196,6 @@ type Stats struct {
 }
 
 // GetStats returns the counters.
-func (s *Scheduler) GetStats() Stats { return Stats{} }
+func (s *Scheduler) GetStats() Stats {
+	return s.stats
+}

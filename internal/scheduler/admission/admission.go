@@ -1,0 +1,135 @@
+// Package admission decides whether the log takes another job, from the open work of each device
+// owner.
+//
+// Each owner has a reserve that is never lent, and may borrow from a shared pool up to a multiple of
+// what is still free in it. That dynamic threshold lets one owner use most of an idle fleet, and
+// converges to equal shares among the owners that ask for more. The same rule divides an owner's
+// allowance among its devices. Stalled and failed work lowers only its own owner's allowance.
+//
+// The test looks at the work before the new job, so a job of any size fits into an empty allowance.
+package admission
+
+import (
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Limits for each slot of a typical owner. Reserves and pool add up to 6 s of work for three owners.
+const (
+	reserveCostMs     = 375
+	poolCostMs        = 3375
+	reserveInputBytes = 4 << 20
+	poolInputBytes    = 20 << 20
+)
+
+// Limits on the job count, which alone bound jobs without cost. The pool also grows with throughput.
+const (
+	reserveJobCount = 1024
+	poolJobCount    = 4096
+)
+
+const (
+	// An owner borrows at most ownerFactor times the free pool, and a device holds at most
+	// deviceFactor times its owner's free allowance.
+	ownerFactor  = 3
+	deviceFactor = 4
+	// stalledFactor is how much allowance a unit of stalled or failed work takes away.
+	stalledFactor = 4
+
+	minRetryAfterMs = 50
+	maxRetryAfterMs = 5000
+	// noCapacityRetryAfterMs applies while fewer than record.VoteQuorum owners have a worker.
+	noCapacityRetryAfterMs = 250
+)
+
+// Capacity describes the fleet to the admission test.
+type Capacity struct {
+	// OwnerSlots is the slot count of a typical owner, or 0 if no job can be certified.
+	OwnerSlots int64
+	// CostPercent scales the limits on cost.
+	CostPercent int64
+	// CertifiedPerSecond is the recent throughput in jobs.
+	CertifiedPerSecond int64
+}
+
+// Account is the work of one device owner.
+type Account struct {
+	// Open is the work of all jobs without an outcome.
+	Open Work
+	// Stalled is the part of Open that is overdue without input. It does not occupy the pool.
+	Stalled Work
+	// Failed is the work of failed jobs. It halves in about 30 s.
+	Failed Work
+}
+
+// Accounts is indexed by device owner.
+type Accounts [record.OwnerCount]Account
+
+// Code lists the fields that do not follow from the open jobs.
+func (a *Accounts) Code(c *codec.Codec) {
+	for owner := range a {
+		a[owner].Failed.Code(c)
+	}
+}
+
+// AdvanceSecond decays the failed work by one second of log time.
+func (a *Accounts) AdvanceSecond() {
+	for owner := range a {
+		a[owner].Failed = a[owner].Failed.scale(977, 1000)
+	}
+}
+
+// Query is one admission test.
+type Query struct {
+	Owner record.Owner
+	// Device is the device's open and pending work.
+	Device Work
+	// Pending is nil in the log. An entry seat passes its work that is not yet ordered, and gets a
+	// test with a margin of one eighth for the other seats' pending work.
+	Pending *[record.OwnerCount]Work
+}
+
+// Check returns whether the next job of the query's device is admitted, or else when to retry.
+func (a *Accounts) Check(capacity Capacity, query Query) (retryAfterMs uint32, admitted bool) {
+	slots := capacity.OwnerSlots
+	if slots == 0 {
+		return noCapacityRetryAfterMs, false
+	}
+	reserve := Work{reserveJobCount + slots/2, slots*reserveCostMs*capacity.CostPercent/100 + 1, slots * reserveInputBytes}
+	pool := Work{poolJobCount + 2*slots + capacity.CertifiedPerSecond/2, slots * poolCostMs * capacity.CostPercent / 100, slots * poolInputBytes}
+	if query.Pending != nil {
+		reserve, pool = reserve.Subtract(reserve.scale(1, 8)), pool.scale(7, 8)
+	}
+	account := &a[query.Owner]
+	live := a.getLiveWork(query.Owner, query.Pending)
+	withinCap := live.Add(account.Stalled).isBelow(reserve.scale(2, 1).Add(pool))
+	if withinCap && fitsAllowance(live, query.Device, reserve) {
+		return 0, true
+	}
+	free := pool
+	for owner := range record.Owner(record.OwnerCount) {
+		if owner != query.Owner {
+			free = free.Subtract(a.getLiveWork(owner, query.Pending).Subtract(reserve).raiseTo(Work{}))
+		}
+	}
+	// borrowed < ownerFactor * (free - borrowed), solved for borrowed.
+	borrowable := free.scale(ownerFactor, ownerFactor+1).Subtract(account.Stalled.Add(account.Failed).scale(stalledFactor, 1))
+	if withinCap && fitsAllowance(live, query.Device, reserve.Add(borrowable.raiseTo(Work{}))) {
+		return 0, true
+	}
+	// The time that the fleet needs for half of this owner's backlog, if it serves all owners alike.
+	backlogMs := (live.CostMs + account.Stalled.CostMs) * record.VoteQuorum / (2 * slots)
+	return uint32(min(max(backlogMs, minRetryAfterMs), maxRetryAfterMs)), false
+}
+
+func (a *Accounts) getLiveWork(owner record.Owner, pending *[record.OwnerCount]Work) Work {
+	live := a[owner].Open.Subtract(a[owner].Stalled)
+	if pending != nil {
+		live = live.Add(pending[owner])
+	}
+	return live
+}
+
+func fitsAllowance(ownerWork, deviceWork, allowance Work) bool {
+	return deviceWork.isBelow(allowance.Subtract(ownerWork).scale(deviceFactor, 1))
+}

@@ -1,0 +1,121 @@
+package scheduler
+
+import (
+	"fmt"
+
+	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Device is a device's key and the head of its request chain.
+type Device struct {
+	// Key is zero if the device is revoked.
+	Key record.PublicKey
+	// Sequence and Digest are those of the last logged request, or zero.
+	Sequence uint64
+	Digest   record.Digest
+}
+
+// principal is a device or a reader. A reader's chain stays empty.
+type principal struct {
+	Device
+	name     string
+	role     record.Role
+	openWork admission.Work
+}
+
+// directory holds one owner's devices and readers. Nothing is ever removed from it.
+type directory struct {
+	// principals is in order of first enrollment, which is the snapshot's order.
+	principals       []*principal
+	devices, readers map[string]*principal
+}
+
+func newDirectory() directory {
+	return directory{devices: map[string]*principal{}, readers: map[string]*principal{}}
+}
+
+func (d *directory) getIndex(role record.Role) map[string]*principal {
+	if role == record.RoleDevice {
+		return d.devices
+	}
+	return d.readers
+}
+
+func (d *directory) add(added *principal) {
+	d.principals = append(d.principals, added)
+	d.getIndex(added.role)[added.name] = added
+}
+
+// findKey returns the key of a principal that was ever enrolled. It is zero after a revocation.
+func (s *Scheduler) findKey(target record.Principal) (record.PublicKey, bool) {
+	owner := &s.owners[target.Owner]
+	if target.Role == record.RoleWorker {
+		if found := owner.fleet.byName[target.Name]; found != nil {
+			return found.endpoint.TLSKey, true
+		}
+	} else if found := owner.directory.getIndex(target.Role)[target.Name]; found != nil {
+		return found.Key, true
+	}
+	return record.PublicKey{}, false
+}
+
+// CheckEnrollment returns why the scheduler would ignore enrollment now, or nil. An enrollment that
+// changes nothing passes, and yields no record.
+func (s *Scheduler) CheckEnrollment(enrollment *record.Enrollment) error {
+	target := enrollment.Principal
+	owner, contract := &s.owners[target.Owner], &s.manifest.Owners[target.Owner]
+	_, known := s.findKey(target)
+	isWorker := target.Role == record.RoleWorker
+	switch holder := owner.fleet.byKey[enrollment.Key]; {
+	case isWorker && holder != nil && holder.name != target.Name:
+		return fmt.Errorf("key %s is already enrolled for worker %s", enrollment.Key, holder.name)
+	case known:
+		return nil
+	case enrollment.Key == record.PublicKey{}:
+		return fmt.Errorf("cannot revoke %s %s: it was never enrolled", target.Role, target.Name)
+	case isWorker && len(owner.fleet.workers) >= int(contract.MaxWorkers):
+		return fmt.Errorf("owner %s has reached the manifest's limit of %d workers", contract.Name, contract.MaxWorkers)
+	case !isWorker && len(owner.directory.principals) >= int(contract.MaxDevices):
+		return fmt.Errorf("owner %s has reached the manifest's limit of %d devices and readers", contract.Name, contract.MaxDevices)
+	}
+	return nil
+}
+
+func (s *Scheduler) applyEnrollments(block *blockState) {
+	requests := &s.owners[block.Author].budget.requests
+	for index, enrollment := range block.entries.Enrollments {
+		if !s.GetBudget(block.Author).Requests {
+			s.openDeferral(block).Enrollments = block.entries.Enrollments[index:]
+			return
+		}
+		if enrollment.Principal.Owner != block.Author {
+			s.chargeJunk(block.Author, requests, 1)
+			continue
+		}
+		key, known := s.findKey(enrollment.Principal)
+		if key == enrollment.Key || s.CheckEnrollment(&enrollment) != nil {
+			requests.charge(ignoredEntryUnits)
+			continue
+		}
+		requests.charge(1)
+		if known {
+			requests.charge(keyChangeUnits)
+		}
+		s.enroll(&enrollment)
+		s.emit(&enrollment)
+	}
+}
+
+func (s *Scheduler) enroll(enrollment *record.Enrollment) {
+	target := enrollment.Principal
+	owner := &s.owners[target.Owner]
+	if target.Role == record.RoleWorker {
+		// The holder of the previous key must not keep its runs.
+		s.stopWorker(owner.fleet.setKey(target, enrollment.Key))
+	} else if found := owner.directory.getIndex(target.Role)[target.Name]; found != nil {
+		found.Key = enrollment.Key
+	} else {
+		owner.directory.add(&principal{Device: Device{Key: enrollment.Key}, name: target.Name, role: target.Role})
+	}
+}

@@ -1,0 +1,286 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// assignedWindowMs is the time constant with which an owner's assigned cost decays.
+	assignedWindowMs = 2000
+
+	// A device owner avoids a worker after avoidMissCount late runs in a row, for a time that doubles
+	// with each further one.
+	avoidMissCount    = 2
+	minAvoidMs        = 125
+	maxAvoidDoublings = 7
+
+	// searchWidth is the number of usable workers that findWorker compares.
+	searchWidth = 6
+)
+
+// worker is one enrolled worker.
+type worker struct {
+	// endpoint is replaced, never modified, because records and tasks share it.
+	endpoint *record.Endpoint
+	name     string
+	state    payload.WorkerState
+	// slots is what the owner declared; offeredSlots is the same while the worker is up, else 0.
+	slots        uint16
+	offeredSlots int64
+
+	// The load is derived from the pending runs of jobs whose input is expected. pendingCount includes
+	// the pending runs of all jobs.
+	runCount       int64
+	backlogMs      int64
+	ownerRunCounts [record.OwnerCount]int32
+	pendingCount   int64
+	// stopped is set during the commit that reports the worker down, even if it is then up again.
+	stopped bool
+
+	// These are indexed by device owner, so that a lying device cannot disable a worker for others.
+	missCounts   [record.OwnerCount]uint8
+	avoidUntilMs [record.OwnerCount]int64
+}
+
+func (w *worker) hasFreeSlot() bool { return w.runCount < w.offeredSlots }
+
+func (w *worker) isAvoided(deviceOwner record.Owner, clockMs int64) bool {
+	return w.avoidUntilMs[deviceOwner] > clockMs
+}
+
+func (w *worker) observeLateRun(deviceOwner record.Owner, clockMs int64) {
+	missCount := min(w.missCounts[deviceOwner]+1, avoidMissCount+maxAvoidDoublings)
+	w.missCounts[deviceOwner] = missCount
+	if missCount >= avoidMissCount {
+		w.avoidUntilMs[deviceOwner] = clockMs + minAvoidMs<<(missCount-avoidMissCount)
+	}
+}
+
+func (w *worker) observeTimelyRun(deviceOwner record.Owner) {
+	w.missCounts[deviceOwner] /= 2
+	if w.missCounts[deviceOwner] < avoidMissCount {
+		w.avoidUntilMs[deviceOwner] = 0
+	}
+}
+
+// predictWaitMs estimates how long a new run of deviceOwner would queue. A worker shares its slots
+// fairly among device owners, so only as many runs of each other owner are ahead as this one has.
+func (w *worker) predictWaitMs(deviceOwner record.Owner) int64 {
+	if w.hasFreeSlot() || w.runCount == 0 {
+		return 0
+	}
+	var aheadCount int64
+	for _, runCount := range w.ownerRunCounts {
+		aheadCount += int64(min(runCount, w.ownerRunCounts[deviceOwner]+1))
+	}
+	return estimateWaitMs(w.backlogMs, w.runCount, aheadCount, max(w.offeredSlots, 1))
+}
+
+// estimateWaitMs is the time until all but slots of aheadCount runs have finished. Its margin of four
+// runs makes it an upper bound for a few slots, and hardly matters for many.
+func estimateWaitMs(backlogMs, runCount, aheadCount, slots int64) int64 {
+	return backlogMs * min(max(aheadCount-slots, 0)+4, runCount) / (runCount * slots)
+}
+
+// fleet holds one owner's workers and their summed load.
+type fleet struct {
+	workers []*worker
+	byName  map[string]*worker
+	byKey   map[record.PublicKey]*worker
+
+	contractedSlots int64
+	offeredSlots    int64
+	upCount         int
+	freeWorkerCount int
+	runCount        int64
+	backlogMs       int64
+	// assignedCostMs is the recently assigned cost, which early votes do not lower.
+	assignedCostMs int64
+}
+
+func newFleet(contractedSlots int64) fleet {
+	return fleet{contractedSlots: contractedSlots, byName: map[string]*worker{}, byKey: map[record.PublicKey]*worker{}}
+}
+
+// getSlots returns the owner's share. Its own word can only lower it.
+func (f *fleet) getSlots() int64 { return min(f.offeredSlots, f.contractedSlots) }
+
+// getLoad returns the owner's load in runs.
+func (f *fleet) getLoad() int64 { return max(f.runCount, f.assignedCostMs/assignedWindowMs) }
+
+func (f *fleet) decayAssignedCost(stepMs int64) {
+	f.assignedCostMs = f.assignedCostMs * assignedWindowMs / (assignedWindowMs + stepMs)
+}
+
+func (f *fleet) predictWaitMs() int64 {
+	if f.freeWorkerCount > 0 || f.runCount == 0 {
+		return 0
+	}
+	return estimateWaitMs(f.backlogMs, f.runCount, f.runCount, max(f.offeredSlots, 1))
+}
+
+func (f *fleet) add(added *worker) {
+	f.workers = append(f.workers, added)
+	f.byName[added.name] = added
+	f.indexKey(added)
+}
+
+func (f *fleet) indexKey(w *worker) {
+	if w.endpoint.TLSKey != (record.PublicKey{}) {
+		f.byKey[w.endpoint.TLSKey] = w
+	}
+}
+
+// setKey enrolls, re-keys or revokes a worker.
+func (f *fleet) setKey(target record.Principal, key record.PublicKey) *worker {
+	w := f.byName[target.Name]
+	if w == nil {
+		id := record.WorkerID{Owner: target.Owner, Index: uint16(len(f.workers))}
+		w = &worker{name: target.Name, endpoint: &record.Endpoint{Worker: id, TLSKey: key}}
+		f.add(w)
+		return w
+	}
+	delete(f.byKey, w.endpoint.TLSKey)
+	w.endpoint = &record.Endpoint{Worker: w.endpoint.Worker, Address: w.endpoint.Address, TLSKey: key}
+	f.indexKey(w)
+	return w
+}
+
+func countTrue(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (f *fleet) setState(w *worker, state payload.WorkerState, slots uint16) {
+	f.offeredSlots -= w.offeredSlots
+	f.upCount -= countTrue(w.offeredSlots > 0)
+	f.freeWorkerCount -= countTrue(w.hasFreeSlot())
+	w.state, w.slots, w.offeredSlots = state, slots, 0
+	if state == payload.WorkerUp {
+		w.offeredSlots = int64(slots)
+	}
+	f.offeredSlots += w.offeredSlots
+	f.upCount += countTrue(w.offeredSlots > 0)
+	f.freeWorkerCount += countTrue(w.hasFreeSlot())
+}
+
+// addLoad adds runCount runs, which is 1 or -1, of the job to w.
+func (f *fleet) addLoad(w *worker, j *job, runCount int64) {
+	f.freeWorkerCount -= countTrue(w.hasFreeSlot())
+	w.runCount += runCount
+	w.ownerRunCounts[j.deviceOwner] += int32(runCount)
+	w.backlogMs += runCount * j.costMs
+	f.freeWorkerCount += countTrue(w.hasFreeSlot())
+	f.runCount += runCount
+	f.backlogMs += runCount * j.costMs
+}
+
+// findWorker returns the least loaded of the first searchWidth usable workers from start on, and
+// looks further only for a free slot that is known to exist. It returns an avoided worker only if
+// all are avoided, and nil if none is up.
+func (f *fleet) findWorker(deviceOwner record.Owner, start uint64, clockMs int64) *worker {
+	if f.upCount == 0 {
+		return nil
+	}
+	var best, avoided *worker
+	comparedCount := 0
+	index := int(start % uint64(len(f.workers)))
+	for range f.workers {
+		w := f.workers[index]
+		if index++; index == len(f.workers) {
+			index = 0
+		}
+		switch {
+		case w.offeredSlots == 0:
+		case w.isAvoided(deviceOwner, clockMs):
+			avoided = pickLessLoaded(avoided, w)
+		default:
+			best = pickLessLoaded(best, w)
+			if comparedCount++; comparedCount >= searchWidth && (best.hasFreeSlot() || f.freeWorkerCount == 0) {
+				return best
+			}
+		}
+	}
+	if best == nil {
+		return avoided
+	}
+	return best
+}
+
+func pickLessLoaded(best, candidate *worker) *worker {
+	if best == nil || candidate.runCount*best.offeredSlots < best.runCount*candidate.offeredSlots {
+		return candidate
+	}
+	return best
+}
+
+// getWorker returns the enrolled worker with id, or nil.
+func (s *Scheduler) getWorker(id record.WorkerID) *worker {
+	if id.Owner >= record.OwnerCount || int(id.Index) >= len(s.owners[id.Owner].fleet.workers) {
+		return nil
+	}
+	return s.owners[id.Owner].fleet.workers[id.Index]
+}
+
+func (s *Scheduler) applyWorkerStatuses(block *blockState) {
+	author := &s.owners[block.Author]
+	for index, status := range block.entries.WorkerStatuses {
+		if !s.GetBudget(block.Author).Votes {
+			s.openDeferral(block).WorkerStatuses = block.entries.WorkerStatuses[index:]
+			return
+		}
+		author.budget.votes.charge(workerStatusUnits)
+		down := status.State == payload.WorkerDown
+		switch w := s.getWorker(status.Worker); {
+		case status.Worker.Owner != block.Author || !down && s.manifest.Owners[block.Author].ValidateWorkerAddress(status.Address) != nil:
+			s.chargeJunk(block.Author, &author.budget.votes, 1)
+		case w == nil:
+		case down:
+			s.stopWorker(w)
+		case w.endpoint.TLSKey != record.PublicKey{}:
+			if status.Address != w.endpoint.Address {
+				// Its tasks name the old address, where no input can reach it.
+				s.stopWorker(w)
+				w.endpoint = &record.Endpoint{Worker: status.Worker, Address: status.Address, TLSKey: w.endpoint.TLSKey}
+			}
+			author.fleet.setState(w, status.State, status.Slots)
+		}
+	}
+}
+
+// stopWorker marks w as down. The sweep later in the commit moves its runs.
+func (s *Scheduler) stopWorker(w *worker) {
+	owner := &s.owners[w.endpoint.Worker.Owner]
+	owner.fleet.setState(w, payload.WorkerDown, w.slots)
+	if w.pendingCount == 0 {
+		return
+	}
+	if !s.sweepNeeded {
+		owner.budget.votes.charge(s.jobs.getCount() / sweptJobsPerUnit)
+	}
+	w.stopped, s.sweepNeeded = true, true
+}
+
+// getUsableSlots returns the owner's share, or 0 while its seat is silent.
+func (o *ownerState) getUsableSlots() int64 {
+	if o.silent {
+		return 0
+	}
+	return o.fleet.getSlots()
+}
+
+// updateCapacity sets ownerSlots to the median share, which two owners cannot move outside the range
+// of the others. With only three owners left it is half the smallest.
+func (s *Scheduler) updateCapacity() {
+	var shares [record.OwnerCount]int64
+	for index := range s.owners {
+		shares[index] = s.owners[index].getUsableSlots()
+	}
+	slices.Sort(shares[:])
+	s.ownerSlots = max(shares[record.OwnerCount/2], (shares[record.OwnerCount-record.VoteQuorum]+1)/2)
+}

@@ -1,0 +1,273 @@
+package scheduler
+
+import (
+	"container/heap"
+	"math"
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// neverMs is the time of a timer that is not set.
+const neverMs = math.MaxInt64
+
+type runState uint8
+
+const (
+	runUnassigned runState = iota
+	runPending
+	runVoted
+	// runEnded has no vote: it was declined, lost with its worker, or cancelled. A vote still counts.
+	runEnded
+)
+
+// run is one owner's current attempt at a job.
+type run struct {
+	state runState
+	// workerIndex is the assigned worker, and after the vote the one that the vote names.
+	workerIndex uint16
+	// attemptCount is the number of times that the owner was asked.
+	attemptCount uint8
+	// lateSteps is the number of times that the run was scored as late.
+	lateSteps uint8
+	// awaited is false once the job no longer counts on this run: it is a shadow, is late, or its
+	// owner is silent or suspect.
+	awaited bool
+	shadow  bool
+	// outlivesJob keeps the run after the outcome until it is judged, so that a faster replacement
+	// does not hide a miss.
+	outlivesJob bool
+	// queued is true if the worker had no free slot, so that startMs is an estimate.
+	queued bool
+	// outputIndex and voteHeight are set by the vote.
+	outputIndex uint8
+	voteHeight  uint64
+	startMs     int64
+}
+
+// inputState is what the log suggests about a job's input. Only inputExpected loads the workers.
+type inputState uint8
+
+const (
+	inputExpected inputState = iota
+	// inputUploading follows a long hold.
+	inputUploading
+	// inputMissing counts the job as stalled work of its device owner.
+	inputMissing
+)
+
+// job is an assigned request that has no outcome, or has runs left to judge.
+type job struct {
+	view        *Job
+	device      *principal
+	deviceOwner record.Owner
+	serial      uint64
+	costMs      int64
+	assignedMs  int64
+
+	input inputState
+	// inputDueMs is when input next changes unless a vote or hold comes first.
+	inputDueMs int64
+	// firstVoteMs is neverMs until there is a vote.
+	firstVoteMs int64
+	// allOwnersMs is when every owner that has neither voted nor a pending run is asked.
+	allOwnersMs int64
+	// shortage is why the job may lack replicas, or 0, and retryMs is when to look for them again.
+	shortage record.ExtensionReason
+	retryMs  int64
+
+	runs [record.OwnerCount]run
+	// outputs holds the distinct outputs. After a certified outcome, the first is the certified one.
+	outputs       [][]byte
+	outputStorage [1][]byte
+	ended         bool
+
+	// wakeMs is the earliest of the job's timers.
+	wakeMs         int64
+	changed        bool
+	heapIndex      int
+	previous, next *job
+}
+
+func (j *job) getWork() admission.Work {
+	return admission.Work{JobCount: 1, CostMs: j.costMs, InputBytes: int64(j.view.Request.InputBytes)}
+}
+
+func (j *job) hasVote() bool { return j.firstVoteMs != neverMs }
+
+func (j *job) isPendingOn(id record.WorkerID) bool {
+	return j.runs[id.Owner].state == runPending && j.runs[id.Owner].workerIndex == id.Index
+}
+
+func (j *job) newTask(id record.WorkerID) Task {
+	return Task{Job: j.view, Worker: id, Runs: j.isPendingOn(id)}
+}
+
+func containsWorker(endpoints []record.Endpoint, id record.WorkerID) bool {
+	return slices.ContainsFunc(endpoints, func(endpoint record.Endpoint) bool { return endpoint.Worker == id })
+}
+
+// forEachWorker calls visit once for each replica and for the relay.
+func (j *Job) forEachWorker(visit func(record.WorkerID)) {
+	for index := range j.Replicas {
+		visit(j.Replicas[index].Worker)
+	}
+	if j.Relay != nil && !containsWorker(j.Replicas, j.Relay.Worker) {
+		visit(j.Relay.Worker)
+	}
+}
+
+// jobTable indexes jobs by request digest, by order of assignment and by timer.
+type jobTable struct {
+	byDigest       map[record.Digest]*job
+	oldest, newest *job
+	timers         timerHeap
+}
+
+func newJobTable() jobTable { return jobTable{byDigest: map[record.Digest]*job{}} }
+
+func (t *jobTable) getCount() int { return len(t.timers) }
+
+func (t *jobTable) add(j *job) {
+	t.byDigest[j.view.RequestDigest] = j
+	if j.previous = t.newest; t.newest == nil {
+		t.oldest = j
+	} else {
+		t.newest.next = j
+	}
+	t.newest = j
+	heap.Push(&t.timers, j)
+}
+
+// remove leaves j.next intact, so that a scan in order of assignment can continue.
+func (t *jobTable) remove(j *job) {
+	delete(t.byDigest, j.view.RequestDigest)
+	if j.previous == nil {
+		t.oldest = j.next
+	} else {
+		j.previous.next = j.next
+	}
+	if j.next == nil {
+		t.newest = j.previous
+	} else {
+		j.next.previous = j.previous
+	}
+	heap.Remove(&t.timers, j.heapIndex)
+}
+
+func (t *jobTable) setTimer(j *job, wakeMs int64) {
+	if wakeMs != j.wakeMs {
+		j.wakeMs = wakeMs
+		heap.Fix(&t.timers, j.heapIndex)
+	}
+}
+
+// timerHeap has a total order, so what it yields does not depend on its layout.
+type timerHeap []*job
+
+func (h timerHeap) Len() int { return len(h) }
+
+func (h timerHeap) Less(a, b int) bool {
+	return h[a].wakeMs < h[b].wakeMs || h[a].wakeMs == h[b].wakeMs && h[a].serial < h[b].serial
+}
+
+func (h timerHeap) Swap(a, b int) {
+	h[a], h[b] = h[b], h[a]
+	h[a].heapIndex, h[b].heapIndex = a, b
+}
+
+func (h *timerHeap) Push(item any) {
+	j := item.(*job)
+	j.heapIndex = len(*h)
+	*h = append(*h, j)
+}
+
+func (h *timerHeap) Pop() any {
+	last := len(*h) - 1
+	j := (*h)[last]
+	(*h)[last] = nil
+	*h = (*h)[:last]
+	return j
+}
+
+func (s *Scheduler) getRunWorker(j *job, owner record.Owner) *worker {
+	return s.owners[owner].fleet.workers[j.runs[owner].workerIndex]
+}
+
+// countRun adds runCount, which is 1 or -1, of the job's pending run to its worker's derived state.
+func (s *Scheduler) countRun(j *job, owner record.Owner, runCount int64) {
+	w := s.getRunWorker(j, owner)
+	w.pendingCount += runCount
+	if j.input == inputExpected {
+		s.owners[owner].fleet.addLoad(w, j, runCount)
+	}
+}
+
+// countJob adds the job to all derived state, or with sign -1 removes it.
+func (s *Scheduler) countJob(j *job, sign int64) {
+	for owner := range record.Owner(record.OwnerCount) {
+		if j.runs[owner].state == runPending {
+			s.countRun(j, owner, sign)
+		}
+	}
+	if !j.ended {
+		s.countWork(j, sign)
+	}
+}
+
+func (s *Scheduler) countWork(j *job, sign int64) {
+	work := j.getWork()
+	if sign < 0 {
+		work = admission.Work{}.Subtract(work)
+	}
+	account := &s.accounts[j.deviceOwner]
+	account.Open = account.Open.Add(work)
+	j.device.openWork = j.device.openWork.Add(work)
+	if j.input == inputMissing {
+		account.Stalled = account.Stalled.Add(work)
+	}
+}
+
+func (s *Scheduler) setInput(j *job, input inputState) {
+	if input != j.input {
+		s.countJob(j, -1)
+		j.input = input
+		s.countJob(j, 1)
+	}
+}
+
+// startRun assigns the job to w, whose owner must have neither voted nor a pending run.
+func (s *Scheduler) startRun(j *job, w *worker) *run {
+	id := w.endpoint.Worker
+	r := &j.runs[id.Owner]
+	waitMs := w.predictWaitMs(j.deviceOwner) * s.owners[j.deviceOwner].standing.GetSlowdownPercent() / 100
+	*r = run{
+		state: runPending, workerIndex: id.Index, attemptCount: min(r.attemptCount, math.MaxUint8-1) + 1,
+		awaited: true, queued: waitMs > 0, startMs: s.clockMs + waitMs*3/2,
+	}
+	s.countRun(j, id.Owner, 1)
+	if j.input == inputExpected {
+		s.owners[id.Owner].fleet.assignedCostMs += j.costMs
+	}
+	s.stats.Runs++
+	return r
+}
+
+// closeRun takes a pending run to state.
+func (s *Scheduler) closeRun(j *job, owner record.Owner, state runState) {
+	s.countRun(j, owner, -1)
+	r := &j.runs[owner]
+	r.state, r.awaited = state, false
+	if j.ended {
+		s.result.EndedTasks = append(s.result.EndedTasks, j.newTask(record.WorkerID{Owner: owner, Index: r.workerIndex}))
+	}
+}
+
+// markChanged schedules a review of the job at the end of the commit's timer phase.
+func (s *Scheduler) markChanged(j *job) {
+	if !j.changed {
+		j.changed = true
+		s.changedJobs = append(s.changedJobs, j)
+	}
+}

@@ -1,0 +1,205 @@
+// Package scheduler is the deterministic state machine that turns ordered payloads into records.
+//
+// Invariants:
+//   - The state depends only on the manifest and the commits: there is no I/O, wall clock,
+//     randomness, floating point or map iteration. No payload makes Apply panic.
+//   - A request is logged only if it continues its device's chain, and then gets exactly one outcome,
+//     at most DeadlineMs of log time later.
+//   - A job has at most one run and one counted vote for each owner. The counted vote is the owner's
+//     first for that request among the records at its height.
+//   - An author's budget is tested before any of its signatures is.
+//   - Restoring a snapshot and continuing gives the same results as never having stopped.
+//
+// Apply takes a commit in phases: enrollments and worker statuses; votes, declines and holds;
+// timers and standing; at most one extension for each job; submissions; evidence.
+// docs/scheduling.md explains the rules.
+package scheduler
+
+import (
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// DeadlineMs is the log time from a job's assignment to its failure.
+const DeadlineMs = 25_000
+
+const (
+	// A seat is silent once the log has had none of its blocks for both of these.
+	silenceMs     = 100
+	silenceRounds = 10
+
+	// maxStepMs bounds the time that one commit refills or decays.
+	maxStepMs = 10_000
+	// maxGapMs bounds how far hedge timers trail the log clock after commit gaps.
+	maxGapMs = 2000
+)
+
+// Scheduler is the state machine. Apply needs exclusive access; all other methods only read.
+type Scheduler struct {
+	manifest *manifest.Manifest
+	verifier *certificate.Verifier
+
+	clockMs int64
+	// stepMs is how far the last commit that moved the clock moved it.
+	stepMs int64
+	// gapMs is how far hedge timers trail the clock, so that a commit gap counts against nobody.
+	gapMs        int64
+	highestRound uint64
+	// jobSerial counts assignments. It orders jobs, and seeds deterministic choices.
+	jobSerial     uint64
+	certifiedRate standing.Rate
+
+	owners   [record.OwnerCount]ownerState
+	accounts admission.Accounts
+	jobs     jobTable
+	// ownerSlots is the admission capacity, derived from the fleets.
+	ownerSlots int64
+	stats      Stats
+
+	// The remaining fields have meaning only during Apply.
+	height uint64
+	result *Result
+	blocks []blockState
+	// changedJobs need their replicas and timer reviewed.
+	changedJobs []*job
+	// sweepNeeded is set when a worker, seat or standing change may affect any open job.
+	sweepNeeded bool
+}
+
+// ownerState is everything about one owner, in each of its roles.
+type ownerState struct {
+	// As the author of blocks.
+	budget      budget
+	lastRound   uint64
+	lastBlockMs int64
+	silent      bool
+
+	// As the owner of devices.
+	directory directory
+	standing  standing.Row
+	// hedgeDebtMs and rescueDebtMilli are the spent parts of the budgets for extensions.
+	hedgeDebtMs     int64
+	rescueDebtMilli int64
+	jobsSinceShadow int64
+
+	// As the owner of workers.
+	fleet fleet
+
+	// As an accused.
+	evidenceCount       uint64
+	nextEvidenceMs      [record.EvidenceConflictingCheckpoints + 1]int64
+	nextContradictionMs int64
+}
+
+// blockState is a block with entries, during Apply.
+type blockState struct {
+	Block
+	entries  *payload.Payload
+	deferred *payload.Payload
+}
+
+// New returns the state before the first commit.
+func New(m *manifest.Manifest) *Scheduler {
+	s := &Scheduler{manifest: m, verifier: certificate.NewVerifier(m), jobs: newJobTable()}
+	for index := range s.owners {
+		s.owners[index].directory = newDirectory()
+		s.owners[index].fleet = newFleet(int64(m.Owners[index].ContractedSlots))
+	}
+	return s
+}
+
+// Apply advances the state by one commit.
+func (s *Scheduler) Apply(commit Commit) *Result {
+	result := new(Result)
+	s.height, s.result = commit.Height, result
+	s.advanceClock(int64(min(commit.ClockMs, codec.MaxSafeInteger)))
+	s.readBlocks(commit.Blocks)
+	s.forEachBlock((*Scheduler).applyEnrollments)
+	s.forEachBlock((*Scheduler).applyWorkerStatuses)
+	s.updateSilence()
+	s.updateCapacity()
+	s.forEachBlock((*Scheduler).applyVotes)
+	s.forEachBlock((*Scheduler).applyDeclinesAndHolds)
+	s.runTimers()
+	for index := range s.owners {
+		s.sweepNeeded = s.owners[index].standing.Update() || s.sweepNeeded
+	}
+	s.sweepJobs()
+	s.reviewChangedJobs()
+	s.forEachBlock((*Scheduler).applySubmissions)
+	s.forEachBlock((*Scheduler).applyEvidence)
+	clear(s.blocks)
+	s.blocks, s.result = s.blocks[:0], nil
+	return result
+}
+
+func (s *Scheduler) forEachBlock(apply func(*Scheduler, *blockState)) {
+	for index := range s.blocks {
+		apply(s, &s.blocks[index])
+	}
+}
+
+func (s *Scheduler) advanceClock(clockMs int64) {
+	if clockMs <= s.clockMs {
+		return
+	}
+	stepMs := min(clockMs-s.clockMs, maxStepMs)
+	for range min(clockMs/1000-s.clockMs/1000, maxStepMs/1000) {
+		s.certifiedRate.AdvanceSecond()
+		s.accounts.AdvanceSecond()
+		for index := range s.owners {
+			s.owners[index].standing.AdvanceSecond()
+		}
+	}
+	// A step far longer than the previous one is a gap. The timers then catch up at 1.5 times speed.
+	ordinaryMs := min(stepMs, 2*s.stepMs+10)
+	s.gapMs = min(max(s.gapMs-(ordinaryMs+1)/2, 0)+stepMs-ordinaryMs, maxGapMs)
+	s.clockMs, s.stepMs = clockMs, stepMs
+	for index := range s.owners {
+		owner := &s.owners[index]
+		owner.budget.refill(stepMs)
+		owner.fleet.decayAssignedCost(stepMs)
+		s.refillExtensionBudgets(owner, stepMs)
+	}
+}
+
+// getTimerClockMs returns the clock against which runs are judged.
+func (s *Scheduler) getTimerClockMs() int64 { return s.clockMs - s.gapMs }
+
+// readBlocks notes which seats are live, and decodes the payloads.
+func (s *Scheduler) readBlocks(blocks []Block) {
+	for _, block := range blocks {
+		if block.Author >= record.OwnerCount {
+			continue
+		}
+		author := &s.owners[block.Author]
+		author.lastRound, author.lastBlockMs = max(author.lastRound, block.Round), s.clockMs
+		s.highestRound = max(s.highestRound, block.Round)
+		if block.Payload == nil {
+			continue
+		}
+		entries, err := block.Payload.GetPayload()
+		if err != nil {
+			s.chargeJunk(block.Author, &author.budget.requests, 1)
+		} else if !entries.IsEmpty() {
+			s.blocks = append(s.blocks, blockState{Block: block, entries: entries})
+		}
+	}
+}
+
+func (s *Scheduler) updateSilence() {
+	for index := range s.owners {
+		owner := &s.owners[index]
+		silent := s.clockMs-owner.lastBlockMs >= silenceMs &&
+			(owner.silent || s.getTimerClockMs()-owner.lastBlockMs >= silenceMs && s.highestRound-owner.lastRound >= silenceRounds)
+		s.sweepNeeded = s.sweepNeeded || silent && !owner.silent
+		owner.silent = silent
+	}
+}
+
+func (s *Scheduler) emit(item record.Record) { s.result.Records = append(s.result.Records, item) }

@@ -1,0 +1,171 @@
+package scheduler
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const snapshotVersion = 1
+
+// AppendSnapshot appends the canonical encoding of the state to buffer. Principals, workers and jobs
+// are in log order. Indexes and load are left out, since Restore derives them.
+func (s *Scheduler) AppendSnapshot(buffer []byte) []byte {
+	return codec.Append(buffer, codec.Func(s.code))
+}
+
+// Restore is the inverse of AppendSnapshot. It does not retain snapshot. It checks only the structure,
+// so the caller must first compare the snapshot's digest with a final checkpoint.
+func Restore(m *manifest.Manifest, snapshot []byte) (*Scheduler, error) {
+	s := New(m)
+	if err := codec.Decode(snapshot, codec.Func(s.code)); err != nil {
+		return nil, fmt.Errorf("scheduler snapshot: %w", err)
+	}
+	s.updateCapacity()
+	return s, nil
+}
+
+func (s *Scheduler) code(c *codec.Codec) {
+	version := uint8(snapshotVersion)
+	codec.Enum(c, "snapshot version", &version, snapshotVersion, snapshotVersion)
+	codeIntegers(c, &s.clockMs, &s.stepMs, &s.gapMs)
+	c.Uint64(&s.highestRound)
+	c.Uint64(&s.jobSerial)
+	s.certifiedRate.Code(c)
+	s.accounts.Code(c)
+	for index := range s.owners {
+		s.owners[index].code(c, record.Owner(index))
+	}
+	jobCount := c.Length("jobs", s.jobs.getCount(), math.MaxInt32)
+	if !c.Decoding() {
+		for j := s.jobs.oldest; j != nil; j = j.next {
+			j.code(c)
+		}
+		return
+	}
+	for index := 0; index < jobCount && c.Err() == nil; index++ {
+		j := &job{view: &Job{Request: new(record.Request)}}
+		if j.code(c); c.Err() == nil {
+			s.restoreJob(c, j)
+		}
+	}
+}
+
+func codeIntegers(c *codec.Codec, values ...*int64) {
+	for _, value := range values {
+		c.Int64(value)
+	}
+}
+
+func (o *ownerState) code(c *codec.Codec, owner record.Owner) {
+	o.budget.code(c)
+	c.Uint64(&o.lastRound)
+	c.Bool(&o.silent)
+	o.standing.Code(c)
+	codeIntegers(c, &o.lastBlockMs, &o.hedgeDebtMs, &o.rescueDebtMilli, &o.jobsSinceShadow, &o.nextContradictionMs, &o.fleet.assignedCostMs)
+	c.Uint64(&o.evidenceCount)
+	for kind := range o.nextEvidenceMs {
+		c.Int64(&o.nextEvidenceMs[kind])
+	}
+	principals, workers := o.directory.principals, o.fleet.workers
+	codec.List(c, "principals", &principals, math.MaxInt32, func(p **principal, c *codec.Codec) {
+		codec.Pointer(c, "principal", p, (*principal).code)
+	})
+	codec.List(c, "workers", &workers, math.MaxUint16, func(w **worker, c *codec.Codec) {
+		codec.Pointer(c, "worker", w, (*worker).code)
+	})
+	if !c.Decoding() || c.Err() != nil {
+		return
+	}
+	for _, restored := range principals {
+		o.directory.add(restored)
+	}
+	for index, restored := range workers {
+		if expected := (record.WorkerID{Owner: owner, Index: uint16(index)}); restored.endpoint.Worker != expected {
+			c.Failf("worker %v is at the position of worker %v", restored.endpoint.Worker, expected)
+		}
+		o.fleet.add(restored)
+		o.fleet.setState(restored, restored.state, restored.slots)
+	}
+}
+
+func (p *principal) code(c *codec.Codec) {
+	codec.Enum(c, "role", &p.role, record.RoleDevice, record.RoleReader)
+	c.Text("principal name", &p.name, record.MaxNameBytes)
+	p.Key.Code(c)
+	c.Uint64(&p.Sequence)
+	if p.Sequence > 0 {
+		p.Digest.Code(c)
+	}
+}
+
+func (w *worker) code(c *codec.Codec) {
+	codec.Pointer(c, "endpoint", &w.endpoint, (*record.Endpoint).Code)
+	c.Text("worker name", &w.name, record.MaxNameBytes)
+	codec.Enum(c, "worker state", &w.state, payload.WorkerDown, payload.WorkerDraining)
+	c.Uint16(&w.slots)
+	c.Fixed(w.missCounts[:])
+	for index := range w.avoidUntilMs {
+		c.Int64(&w.avoidUntilMs[index])
+	}
+}
+
+func (j *job) code(c *codec.Codec) {
+	j.view.Request.Code(c)
+	j.view.RequestDigest.Code(c)
+	codec.Optional(c, "relay", &j.view.Relay, (*record.Endpoint).Code)
+	codec.List(c, "replicas", &j.view.Replicas, record.OwnerCount*maxWorkersPerOwner, (*record.Endpoint).Code)
+	c.Uint64(&j.serial)
+	codeIntegers(c, &j.costMs, &j.assignedMs, &j.inputDueMs, &j.firstVoteMs, &j.allOwnersMs, &j.retryMs, &j.wakeMs)
+	codec.Enum(c, "input state", &j.input, inputExpected, inputMissing)
+	codec.Enum(c, "shortage", &j.shortage, 0, record.ReasonAllOwners)
+	c.Bool(&j.ended)
+	for index := range j.runs {
+		j.runs[index].code(c)
+	}
+	codec.List(c, "outputs", &j.outputs, record.OwnerCount, func(output *[]byte, c *codec.Codec) {
+		c.Bytes("output", output, record.MaxOutputBytes)
+		if c.Decoding() {
+			*output = append([]byte(nil), *output...)
+		}
+	})
+}
+
+func (r *run) code(c *codec.Codec) {
+	codec.Enum(c, "run state", &r.state, runUnassigned, runEnded)
+	if r.state == runUnassigned {
+		return
+	}
+	c.Uint16(&r.workerIndex)
+	c.Uint8(&r.attemptCount)
+	codec.Enum(c, "late steps", &r.lateSteps, 0, maxLateSteps)
+	c.Bool(&r.awaited)
+	c.Bool(&r.shadow)
+	c.Bool(&r.outlivesJob)
+	c.Bool(&r.queued)
+	codec.Enum(c, "output index", &r.outputIndex, 0, record.OwnerCount-1)
+	c.Uint64(&r.voteHeight)
+	c.Int64(&r.startMs)
+}
+
+// restoreJob links a decoded job into the indexes and the derived load.
+func (s *Scheduler) restoreJob(c *codec.Codec, j *job) {
+	id := j.view.Request.JobID
+	j.deviceOwner, j.device = id.Device.Owner, s.owners[id.Device.Owner].directory.devices[id.Device.Name]
+	if j.device == nil || s.jobs.byDigest[j.view.RequestDigest] != nil {
+		c.Failf("job %s is listed twice, or its device is not enrolled", s.manifest.FormatJobID(id))
+		return
+	}
+	for owner := range record.Owner(record.OwnerCount) {
+		if j.acceptsVote(owner) && s.getWorker(record.WorkerID{Owner: owner, Index: j.runs[owner].workerIndex}) == nil {
+			c.Failf("job %s has a run on worker %d of owner %d, which is not enrolled", s.manifest.FormatJobID(id), j.runs[owner].workerIndex, owner)
+			return
+		}
+	}
+	s.jobs.add(j)
+	s.countJob(j, 1)
+}

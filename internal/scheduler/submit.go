@@ -1,0 +1,155 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// budgetRetryAfterMs is the retry-after of an entry seat that is out of budget.
+const budgetRetryAfterMs = 250
+
+// MeasureWork returns what request adds to the open work, which is nothing if it cannot run.
+func MeasureWork(m *manifest.Manifest, request *record.Request) admission.Work {
+	costMs, err := m.ComputeCostMs(request)
+	if err != nil {
+		return admission.Work{}
+	}
+	return admission.Work{JobCount: 1, CostMs: int64(costMs), InputBytes: int64(request.InputBytes)}
+}
+
+// Pending is the work that an entry seat has accepted and the log has not yet ordered.
+type Pending struct {
+	// Owners is indexed by device owner.
+	Owners [record.OwnerCount]admission.Work
+	// Device is the part that belongs to the device under test.
+	Device admission.Work
+}
+
+// CheckAdmission is the entry seat's admission test for a job of device with work. It is slightly
+// stricter than the log's, to keep refusals out of the log.
+func (s *Scheduler) CheckAdmission(seat record.Owner, device record.DeviceID, work admission.Work, pending *Pending) (retryAfterMs uint32, admitted bool) {
+	if s.owners[seat].budget.isDrainedBy(device.Owner) {
+		return budgetRetryAfterMs, false
+	}
+	if work.JobCount == 0 {
+		return 0, true
+	}
+	query := admission.Query{Owner: device.Owner, Device: pending.Device, Pending: &pending.Owners}
+	if found := s.owners[device.Owner].directory.devices[device.Name]; found != nil {
+		query.Device = query.Device.Add(found.openWork)
+	}
+	return s.accounts.Check(s.getCapacity(device.Owner), query)
+}
+
+// getCapacity doubles the cost limit while slots are free, because running jobs then make up all of
+// the open work, and lowers it for an owner whose jobs take over twice their cost.
+func (s *Scheduler) getCapacity(deviceOwner record.Owner) admission.Capacity {
+	var freeSlots int64
+	for index := range s.owners {
+		if slots := s.owners[index].getUsableSlots(); slots > 0 {
+			freeSlots += slots - s.owners[index].fleet.runCount
+		}
+	}
+	costPercent := int64(100)
+	if slowdownPercent := s.owners[deviceOwner].standing.GetSlowdownPercent(); slowdownPercent > 200 {
+		costPercent = 100 * 200 / slowdownPercent
+	} else if freeSlots > 0 {
+		costPercent = 200
+	}
+	return admission.Capacity{OwnerSlots: s.ownerSlots, CostPercent: costPercent, CertifiedPerSecond: s.certifiedRate.GetPerSecond()}
+}
+
+func (s *Scheduler) applySubmissions(block *blockState) {
+	submissions := block.entries.Submissions
+	if len(submissions) == 0 {
+		return
+	}
+	if !s.GetBudget(block.Author).Requests {
+		s.openDeferral(block).Submissions = submissions
+		return
+	}
+	budget := &s.owners[block.Author].budget
+	budget.requests.charge(signatureUnits + len(submissions))
+	if !block.Payload.VerifySubmissions() {
+		s.chargeJunk(block.Author, &budget.requests, len(submissions))
+		return
+	}
+	s.result.Records = slices.Grow(s.result.Records, len(submissions))
+	s.result.NewTasks = slices.Grow(s.result.NewTasks, len(submissions)*(record.VoteQuorum+1))
+	for index, digest := range block.Payload.GetRequestDigests() {
+		submission := &submissions[index]
+		if skip := s.applySubmission(block.Author, submission, digest); skip.Reason != 0 {
+			skip.Author, skip.JobID, skip.RequestDigest = block.Author, submission.Request.JobID, digest
+			s.result.Skips = append(s.result.Skips, skip)
+			s.stats.Skips[skip.Reason]++
+			budget.chargeSkip(skip.JobID.Device.Owner)
+		}
+	}
+}
+
+// applySubmission logs the request, or returns a Skip with a nonzero Reason.
+func (s *Scheduler) applySubmission(author record.Owner, submission *payload.Submission, digest record.Digest) Skip {
+	request := &submission.Request
+	deviceOwner := request.JobID.Device.Owner
+	device := s.owners[deviceOwner].directory.devices[request.JobID.Device.Name]
+	switch {
+	case device == nil || device.Key != submission.DeviceKey || device.Key == record.PublicKey{}:
+		return Skip{Reason: SkipUnauthorized}
+	case request.JobID.Sequence <= device.Sequence:
+		return Skip{Reason: SkipDuplicate, HeadSequence: device.Sequence}
+	case request.JobID.Sequence > device.Sequence+1:
+		return Skip{Reason: SkipGap, HeadSequence: device.Sequence}
+	case request.PreviousDigest != device.Digest:
+		return Skip{Reason: SkipWrongPrevious, HeadSequence: device.Sequence}
+	}
+	if work := MeasureWork(s.manifest, request); work.JobCount == 0 {
+		s.owners[author].budget.chargeSkip(deviceOwner)
+		s.emit(&record.Assignment{Request: *request, EntrySeat: author})
+		s.emit(&record.Outcome{JobID: request.JobID, RequestDigest: digest, Status: record.StatusInvalidRequest})
+		s.stats.Outcomes[record.StatusInvalidRequest]++
+	} else {
+		query := admission.Query{Owner: deviceOwner, Device: device.openWork}
+		if retryAfterMs, admitted := s.accounts.Check(s.getCapacity(deviceOwner), query); !admitted {
+			return Skip{Reason: SkipRefused, RetryAfterMs: retryAfterMs, HeadSequence: device.Sequence}
+		}
+		s.assignJob(author, submission, digest, &job{device: device, deviceOwner: deviceOwner, costMs: work.CostMs})
+	}
+	s.stats.Assignments++
+	device.Sequence, device.Digest = request.JobID.Sequence, digest
+	return Skip{}
+}
+
+// assignedJob holds in one allocation what an assignment publishes.
+type assignedJob struct {
+	assignment record.Assignment
+	view       Job
+	replicas   [record.VoteQuorum]record.Endpoint
+}
+
+func (s *Scheduler) assignJob(author record.Owner, submission *payload.Submission, digest record.Digest, j *job) {
+	published := &assignedJob{assignment: record.Assignment{Request: submission.Request, EntrySeat: author}}
+	assignment := &published.assignment
+	s.jobSerial++
+	j.view, j.serial, j.assignedMs, j.firstVoteMs, j.retryMs = &published.view, s.jobSerial, s.clockMs, neverMs, neverMs
+	j.outputs = j.outputStorage[:0]
+
+	assignment.Replicas = published.replicas[:0]
+	s.placeJob(j, &submission.Proposal, assignment)
+	published.view = Job{Request: &assignment.Request, RequestDigest: digest, Relay: assignment.Relay, Replicas: assignment.Replicas}
+	s.emit(assignment)
+	s.stats.Repairs += uint64(countTrue(assignment.Repaired))
+
+	owner := &s.owners[j.deviceOwner]
+	owner.standing.CountJob()
+	owner.hedgeDebtMs = max(owner.hedgeDebtMs-getHedgePriceMs(j)/jobsPerHedge, 0)
+	s.countWork(j, 1)
+	s.restartInputTimers(j)
+	s.addShadows(j)
+	j.wakeMs = s.computeWakeMs(j)
+	s.jobs.add(j)
+	j.view.forEachWorker(func(id record.WorkerID) { s.result.NewTasks = append(s.result.NewTasks, j.newTask(id)) })
+}

@@ -1,0 +1,211 @@
+package scheduler
+
+import (
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// maxLateSteps is the number of times that one late run is scored.
+	maxLateSteps = 4
+	// A job without any vote is taken to lack its input missingInputSteps after its last run was due.
+	missingInputSteps = 2
+
+	// allOwnersOverdueMs after a job is due, but at most allOwnersLimitMs after its assignment, it gets a
+	// replica on every owner. Owners that decline are asked again every allOwnersRetryMs.
+	allOwnersOverdueMs = 5000
+	allOwnersLimitMs   = 12_000
+	allOwnersRetryMs   = 2000
+
+	// A hold that lasts beyond longUploadMs after the assignment takes the job's load off its workers.
+	// A hold later than holdLimitMs is ignored.
+	longUploadMs = 1000
+	holdLimitMs  = 20_000
+
+	// lostMsPerMiss converts the time that a job lost to an abandoned run into score.
+	lostMsPerMiss = 10
+)
+
+func (s *Scheduler) getTiming(j *job) standing.Timing {
+	return s.owners[j.deviceOwner].standing.GetTiming(j.costMs)
+}
+
+// getExpectedMs returns when the vote of r should arrive. Counting from the job's first vote cancels
+// the delays that all replicas share, such as a slow upload. Before that vote, no run is late.
+func (j *job) getExpectedMs(r *run, timing standing.Timing) int64 {
+	return max(r.startMs+timing.RunMs, j.firstVoteMs)
+}
+
+// getNextStepMs returns when r is next scored as late.
+func (j *job) getNextStepMs(r *run, timing standing.Timing) int64 {
+	if r.state != runPending || r.lateSteps == maxLateSteps || !j.hasVote() {
+		return neverMs
+	}
+	return j.getExpectedMs(r, timing) + timing.SlackMs + int64(r.lateSteps)*timing.StepMs
+}
+
+// restartInputTimers sets the timers that follow from the start times of the job's pending runs.
+func (s *Scheduler) restartInputTimers(j *job) {
+	startMs := s.clockMs
+	for index := range j.runs {
+		if j.runs[index].state == runPending {
+			startMs = max(startMs, j.runs[index].startMs)
+		}
+	}
+	timing := s.getTiming(j)
+	dueMs := startMs + timing.RunMs + timing.SlackMs
+	j.allOwnersMs = min(dueMs+allOwnersOverdueMs, j.assignedMs+allOwnersLimitMs)
+	if !j.hasVote() {
+		j.inputDueMs = dueMs + missingInputSteps*timing.StepMs
+	}
+}
+
+func (s *Scheduler) computeWakeMs(j *job) int64 {
+	wakeMs := int64(neverMs)
+	if !j.ended {
+		wakeMs = min(j.inputDueMs, j.allOwnersMs, j.retryMs)
+	}
+	if j.hasVote() {
+		timing := s.getTiming(j)
+		for index := range j.runs {
+			wakeMs = min(wakeMs, j.getNextStepMs(&j.runs[index], timing))
+		}
+	}
+	return wakeMs
+}
+
+func (s *Scheduler) runTimers() {
+	for j := s.jobs.oldest; j != nil && s.clockMs-j.assignedMs >= DeadlineMs; j = j.next {
+		if !j.ended {
+			s.failJob(j)
+		}
+		for owner := range record.Owner(record.OwnerCount) {
+			if j.runs[owner].state == runPending {
+				s.closeRun(j, owner, runEnded)
+			}
+		}
+		s.markChanged(j)
+	}
+	timerClockMs := s.getTimerClockMs()
+	for s.jobs.getCount() > 0 && s.jobs.timers[0].wakeMs <= timerClockMs {
+		j := s.jobs.timers[0]
+		s.jobs.setTimer(j, neverMs)
+		s.markChanged(j)
+		if !j.ended && j.inputDueMs <= timerClockMs {
+			j.inputDueMs = neverMs
+			s.setInput(j, inputMissing)
+		}
+		timing := s.getTiming(j)
+		for owner := range record.Owner(record.OwnerCount) {
+			if j.getNextStepMs(&j.runs[owner], timing) <= timerClockMs {
+				s.judgeLateRun(j, owner)
+			}
+		}
+	}
+}
+
+// judgeLateRun scores one more step of lateness. The score grows with the delay, so a brief stall of
+// an honest seat costs little and a withheld vote costs most.
+func (s *Scheduler) judgeLateRun(j *job, owner record.Owner) {
+	row, r := &s.owners[j.deviceOwner].standing, &j.runs[owner]
+	r.lateSteps++
+	if r.lateSteps == 1 {
+		row.ObserveMiss(owner)
+		r.outlivesJob = true
+		s.stopAwaiting(j, owner, record.ReasonOverdue)
+		return
+	}
+	row.AddScore(owner, standing.LateStepScore)
+	switch r.lateSteps {
+	case 2:
+		s.getRunWorker(j, owner).observeLateRun(j.deviceOwner, s.clockMs)
+	case maxLateSteps:
+		row.ObserveLateness(owner, DeadlineMs)
+		if j.ended {
+			s.closeRun(j, owner, runEnded)
+		}
+	}
+}
+
+// judgeVote learns from the vote of a pending run.
+func (s *Scheduler) judgeVote(j *job, owner record.Owner) {
+	row, r := &s.owners[j.deviceOwner].standing, &j.runs[owner]
+	timing := s.getTiming(j)
+	var latenessMs int64
+	if j.hasVote() {
+		latenessMs = s.getTimerClockMs() - j.getExpectedMs(r, timing)
+	} else if elapsedMs := s.clockMs - r.startMs; !r.shadow && s.gapMs < timing.RunMs/4 && (!r.queued || elapsedMs > timing.RunMs) {
+		// The estimated start of a queued run is late on purpose, so only an overrun says anything.
+		row.ObserveFirstVote(j.costMs, elapsedMs)
+	}
+	if r.lateSteps < maxLateSteps {
+		row.ObserveLateness(owner, latenessMs)
+	}
+	if r.lateSteps == 0 {
+		row.ObserveTimelyVote(owner, latenessMs > timing.SlowMs)
+		s.getRunWorker(j, owner).observeTimelyRun(j.deviceOwner)
+	}
+}
+
+// abandonRun ends a run that was declined or lost with its worker. It is scored by the time that it
+// cost the job, or an owner could decline just before each due time for free.
+func (s *Scheduler) abandonRun(j *job, owner record.Owner, reason record.ExtensionReason) {
+	if r := &j.runs[owner]; r.lateSteps == 0 && j.input == inputExpected {
+		row := &s.owners[j.deviceOwner].standing
+		lostMs := max(s.getTimerClockMs()-r.startMs, 0)
+		row.ObserveMiss(owner)
+		row.AddScore(owner, min(lostMs*standing.MissScore/lostMsPerMiss, (maxLateSteps-1)*standing.LateStepScore))
+	}
+	if reason == record.ReasonDeclined {
+		s.getRunWorker(j, owner).observeLateRun(j.deviceOwner, s.clockMs)
+	}
+	j.shortage = reason
+	s.closeRun(j, owner, runEnded)
+	s.markChanged(j)
+}
+
+func (s *Scheduler) applyDeclinesAndHolds(block *blockState) {
+	entries := block.entries
+	if len(entries.Declines)+len(entries.Holds) == 0 {
+		return
+	}
+	if !s.GetBudget(block.Author).Votes {
+		deferred := s.openDeferral(block)
+		deferred.Declines, deferred.Holds = entries.Declines, entries.Holds
+		return
+	}
+	s.owners[block.Author].budget.votes.charge(2 * (len(entries.Declines) + len(entries.Holds)))
+	for _, decline := range entries.Declines {
+		if j := s.jobs.byDigest[decline.RequestDigest]; j != nil && decline.Worker.Owner == block.Author && j.isPendingOn(decline.Worker) {
+			s.abandonRun(j, block.Author, record.ReasonDeclined)
+		}
+	}
+	for _, hold := range entries.Holds {
+		if j := s.jobs.byDigest[hold.RequestDigest]; j != nil && j.deviceOwner == block.Author && !j.ended && s.clockMs-j.assignedMs < holdLimitMs {
+			s.holdJob(j, min(int64(hold.DurationMs), payload.MaxHoldMs))
+		}
+	}
+}
+
+// holdJob restarts the job's timers as if its input arrived in durationMs.
+func (s *Scheduler) holdJob(j *job, durationMs int64) {
+	if durationMs > 0 && !j.hasVote() && s.clockMs-j.assignedMs > longUploadMs {
+		s.setInput(j, inputUploading)
+	} else {
+		s.setInput(j, inputExpected)
+	}
+	for owner := range record.Owner(record.OwnerCount) {
+		if r := &j.runs[owner]; r.state == runPending {
+			var waitMs int64
+			if w := s.getRunWorker(j, owner); w.runCount > w.offeredSlots {
+				waitMs = w.predictWaitMs(j.deviceOwner)
+			}
+			r.startMs, r.queued = s.clockMs+durationMs+waitMs*3/2, durationMs+waitMs > 0
+		}
+	}
+	allOwnersMs := j.allOwnersMs
+	s.restartInputTimers(j)
+	j.allOwnersMs = max(j.allOwnersMs, allOwnersMs)
+	s.markChanged(j)
+}
