@@ -1,0 +1,123 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// seatSilenceTimeout is longer than the seat's timeout, since only the seat's starts a failover.
+	seatSilenceTimeout = 2 * seatlink.SilenceTimeout
+	// maxQueuedReportBytes holds a report on every task after a snapshot.
+	maxQueuedReportBytes = 64 << 20
+	// failureLogInterval spaces the log lines of a worker that cannot connect.
+	failureLogInterval = 10 * time.Second
+)
+
+// maintainSeatLink keeps a connection to the seat until ctx ends.
+func (w *worker) maintainSeatLink(ctx context.Context) {
+	// The first line is due after a second, so that a cluster that starts at once logs nothing.
+	nextLogTime := time.Now().Add(time.Second)
+	logFailure := func(err error) {
+		if now := time.Now(); now.After(nextLogTime) && ctx.Err() == nil {
+			nextLogTime = now.Add(failureLogInterval)
+			w.Logger.Warn("no link to the seat", "address", w.config.SeatAddress, "error", err)
+		}
+	}
+	seatKey := w.config.Manifest.Owners[w.config.Owner].SeatTLSKey
+	dial := func(ctx context.Context) (*transport.Conn, error) {
+		conn, err := transport.Dial(ctx, w.Network, w.config.SeatAddress, seatlink.Protocol, w.config.Key, seatKey)
+		if err != nil {
+			logFailure(err)
+		}
+		return conn, err
+	}
+	transport.MaintainConnection(ctx, dial, func(conn *transport.Conn) { logFailure(w.serveSeat(conn)) })
+}
+
+func (w *worker) serveSeat(conn *transport.Conn) error {
+	conn.SetMaxQueuedBytes(maxQueuedReportBytes)
+	conn.EnableKeepalive(seatlink.KeepaliveInterval, seatSilenceTimeout)
+	w.mutex.Lock()
+	w.sendStatusLocked(conn)
+	w.mutex.Unlock()
+	defer func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.seat = nil
+		w.early.rejectAll()
+	}()
+	for {
+		message, err := seatlink.ReceiveFromSeat(conn)
+		if err != nil {
+			return err
+		}
+		switch message := message.(type) {
+		case *seatlink.Refusal:
+			return errors.New(message.Reason)
+		case *seatlink.Update:
+			for _, offer := range w.applyUpdate(conn, message) {
+				w.HandleOffer(offer)
+			}
+		}
+	}
+}
+
+func (w *worker) sendStatusLocked(conn *transport.Conn) {
+	status := seatlink.Status{Address: w.config.AdvertisedAddress, Slots: uint16(w.config.Slots), Draining: w.draining}
+	seatlink.Send(conn, &status, 0)
+}
+
+// sendReportLocked drops report if there is no link. The next snapshot shows what the log lacks.
+func (w *worker) sendReportLocked(report seatlink.Report) {
+	const fixedBytes = 40
+	if w.seat != nil {
+		seatlink.Send(w.seat, &report, fixedBytes+len(report.Output))
+	}
+}
+
+// applyUpdate returns the offers that were waiting for the update's tasks.
+func (w *worker) applyUpdate(conn *transport.Conn, update *seatlink.Update) (offers []*upload.Offer) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.loggedState = update.LoggedState
+	if w.seat == nil {
+		w.seat = conn
+		w.Logger.Info("connected to the seat", "address", w.config.SeatAddress, "tasks", len(update.Tasks))
+		if w.draining {
+			w.sendStatusLocked(conn) // The drain may have begun after the first status.
+		}
+	}
+	if update.Snapshot {
+		w.endUnlistedTasksLocked(update.Tasks)
+	}
+	for index := range update.Tasks {
+		w.updateTaskLocked(&update.Tasks[index], update.Snapshot)
+		offers = w.early.appendAndRemove(offers, update.Tasks[index].RequestDigest)
+	}
+	for _, requestDigest := range update.Ended {
+		if t := w.tasks[requestDigest]; t != nil {
+			w.endTaskLocked(t)
+		}
+	}
+	w.hasConnected = true
+	return offers
+}
+
+func (w *worker) endUnlistedTasksLocked(listed []seatlink.Task) {
+	open := make(map[record.Digest]bool, len(listed))
+	for index := range listed {
+		open[listed[index].RequestDigest] = true
+	}
+	for requestDigest, t := range w.tasks {
+		if !open[requestDigest] {
+			w.endTaskLocked(t)
+		}
+	}
+}

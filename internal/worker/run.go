@@ -1,0 +1,102 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"runtime/debug"
+
+	"github.com/kaldmark-port/tallyport/internal/kernel"
+	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+type requestKey struct{}
+
+// GetRequest returns the request of the job that Options.Runner was given ctx for, or nil.
+func GetRequest(ctx context.Context) *record.Request {
+	request, _ := ctx.Value(requestKey{}).(*record.Request)
+	return request
+}
+
+// queueRunLocked makes t wait for a slot, if it is ready to run.
+func (w *worker) queueRunLocked(t *task) {
+	if t.Runs && t.state == runNotStarted && t.input != nil {
+		t.state = runQueued
+		delete(w.evictable, t)
+		w.slots.Push(t.getDeviceOwner(), t)
+		w.startRunsLocked()
+	}
+}
+
+func (w *worker) startRunsLocked() {
+	for t, acquired := w.slots.Acquire(); acquired; t, acquired = w.slots.Acquire() {
+		request, input := t.Request, t.input
+		ctx, cancel := context.WithCancel(context.WithValue(context.Background(), requestKey{}, request))
+		t.state, t.cancelRun = runActive, cancel
+		input.Retain()
+		w.Counters.runsStarted.Add(1)
+		w.Counters.activeRuns.Add(1)
+		w.runGroup.Go(func() {
+			defer cancel()
+			output, err := w.runKernel(ctx, request, input)
+			w.finishRun(ctx, t, output, err)
+		})
+	}
+}
+
+// stopRunLocked withdraws a run that the log no longer needs. An active one keeps its slot until the
+// kernel returns.
+func (w *worker) stopRunLocked(t *task) {
+	switch t.state {
+	case runQueued:
+		t.state = runNotStarted
+		w.slots.Remove(t.getDeviceOwner(), t)
+		w.markEvictableLocked(t)
+	case runActive:
+		t.cancelRun()
+	}
+}
+
+// runKernel releases input, and turns a panic or an oversized output into an error.
+func (w *worker) runKernel(ctx context.Context, request *record.Request, input *upload.Buffer) (output []byte, err error) {
+	defer input.Release()
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
+		}
+	}()
+	job := kernel.Job{Kernel: request.Kernel, Version: request.KernelVersion, CostMs: request.CostMs, Parameters: request.Parameters, Input: input.GetBytes()}
+	if output, err = w.Runner.Run(ctx, job); err == nil && len(output) > record.MaxOutputBytes {
+		err = fmt.Errorf("output has %d bytes, the limit is %d", len(output), record.MaxOutputBytes)
+	}
+	return output, err
+}
+
+func (w *worker) finishRun(ctx context.Context, t *task, output []byte, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.Counters.activeRuns.Add(-1)
+	w.slots.Release(t.getDeviceOwner())
+	t.cancelRun = nil
+	w.markEvictableLocked(t)
+	switch {
+	case err == nil:
+		t.state, t.output = runSucceeded, output
+		w.Counters.runsCompleted.Add(1)
+		if !t.ended {
+			w.reportOutputLocked(t)
+		}
+	case ctx.Err() != nil:
+		t.state = runNotStarted
+		w.Counters.runsCanceled.Add(1)
+		w.queueRunLocked(t) // The log may have asked for the run again meanwhile.
+	default:
+		t.state, t.declined = runFailed, false
+		w.declineLocked(t)
+		// A device can make a kernel fail at will, so the log gets ever fewer of these lines.
+		if count := w.Counters.runsFailed.Add(1); count&(count-1) == 0 {
+			go w.Logger.Error("kernel failed", "job", w.config.Manifest.FormatJobID(t.Request.JobID), "kernel", t.Request.Kernel, "failures", count, "error", err)
+		}
+	}
+	w.startRunsLocked()
+}

@@ -1,0 +1,59 @@
+package worker
+
+import (
+	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/internal/worker/quota"
+)
+
+// storeInputLocked makes the verified buffer t's input, and takes over the caller's reference.
+func (w *worker) storeInputLocked(t *task, buffer *upload.Buffer, noForward bool) error {
+	if !w.acquireMemoryLocked(t.getAccount(), t.getInputBytes()) {
+		buffer.Release()
+		if t.needsInput() {
+			w.declineLocked(t)
+		}
+		return upload.ErrNoRoom
+	}
+	t.input, t.noForward = buffer, noForward
+	t.pull.stop()
+	w.finishReceptionsLocked(t, nil)
+	w.forwardInputLocked(t)
+	w.updateHoldLocked(t)
+	if t.Runs && t.state == runNotStarted {
+		w.queueRunLocked(t)
+	} else {
+		w.markEvictableLocked(t)
+	}
+	return nil
+}
+
+func (w *worker) dropInputLocked(t *task) {
+	if t.input == nil {
+		return
+	}
+	t.cancelPushes(t.input)
+	t.input.Release()
+	t.input = nil
+	w.memory.Release(t.getAccount(), t.getInputBytes())
+	delete(w.evictable, t)
+}
+
+// markEvictableLocked notes that no run needs t's input. A relay's stays, for replicas yet to be added.
+func (w *worker) markEvictableLocked(t *task) {
+	if t.input != nil && !t.isRelay(w.publicKey) {
+		w.evictable[t] = struct{}{}
+	}
+}
+
+// acquireMemoryLocked charges byteCount to account, and evicts inputs that no run needs to make it fit.
+func (w *worker) acquireMemoryLocked(account quota.Account, byteCount int) bool {
+	if w.memory.Acquire(account, byteCount) {
+		return true
+	}
+	for t := range w.evictable {
+		if w.dropInputLocked(t); w.memory.Acquire(account, byteCount) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,133 @@
+package worker
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/internal/worker/quota"
+	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+type runState uint8
+
+const (
+	runNotStarted runState = iota
+	runQueued
+	runActive
+	runSucceeded
+	runFailed
+)
+
+// task is this worker's part in one job. Its fields are guarded by worker.mutex.
+type task struct {
+	seatlink.Task
+	filter InputFilter
+	ended  bool
+	// inherited is whether the task is older than this process, which may have lost its input.
+	inherited bool
+	// declined stops the pulls. The task still runs if its input arrives.
+	declined bool
+
+	// input is verified, and charged to the device's owner. The task has one reference.
+	input      *upload.Buffer
+	receptions []*reception
+	pushes     []push
+	// noForward is whether the device uploads to the replicas itself.
+	noForward bool
+	pull      pullState
+	hold      holdState
+
+	state     runState
+	cancelRun context.CancelFunc // Set while the state is runActive.
+	output    []byte
+}
+
+func (t *task) getDeviceOwner() record.Owner { return t.Request.JobID.Device.Owner }
+
+func (t *task) getAccount() quota.Account { return quota.Account(t.getDeviceOwner()) }
+
+func (t *task) getInputBytes() int { return int(t.Request.InputBytes) }
+
+// needsInput reports whether only a missing input keeps the task from running.
+func (t *task) needsInput() bool { return t.Runs && t.state == runNotStarted && t.input == nil }
+
+func (t *task) isRelay(key record.PublicKey) bool { return t.Relay != nil && t.Relay.TLSKey == key }
+
+// findReplica returns the index of the replica with key, or -1.
+func (t *task) findReplica(key record.PublicKey) int {
+	return slices.IndexFunc(t.Replicas, func(replica record.Endpoint) bool { return replica.TLSKey == key })
+}
+
+// findPeer returns the relay or replica with key, or nil.
+func (t *task) findPeer(key record.PublicKey) *record.Endpoint {
+	if t.isRelay(key) {
+		return t.Relay
+	}
+	if index := t.findReplica(key); index >= 0 {
+		return &t.Replicas[index]
+	}
+	return nil
+}
+
+// updateTaskLocked creates or changes the task that message describes.
+func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
+	t := w.tasks[message.RequestDigest]
+	if t == nil {
+		t = &task{inherited: !w.hasConnected}
+		if w.FilterInput != nil {
+			t.filter = w.FilterInput(message.Request)
+		}
+		w.tasks[message.RequestDigest] = t
+	}
+	t.Task = *message
+	if t.Assigned {
+		t.declined = false
+		if t.state == runFailed {
+			t.state = runNotStarted
+		}
+	}
+	switch {
+	case !t.Runs:
+		w.stopRunLocked(t)
+		t.pull.stop()
+	case t.state == runSucceeded && (inSnapshot || t.Assigned):
+		w.reportOutputLocked(t)
+	case t.declined && inSnapshot:
+		w.reportDeclineLocked(t)
+	case t.needsInput() && !t.declined:
+		w.startPullsLocked(t)
+	}
+	w.forwardInputLocked(t)
+	w.queueRunLocked(t)
+}
+
+// endTaskLocked frees everything that t holds.
+func (w *worker) endTaskLocked(t *task) {
+	t.ended = true
+	delete(w.tasks, t.RequestDigest)
+	w.stopRunLocked(t)
+	t.pull.stop()
+	t.hold.stop()
+	w.finishReceptionsLocked(t, upload.ErrUnknownJob)
+	w.dropInputLocked(t)
+}
+
+func (w *worker) reportOutputLocked(t *task) {
+	w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportOutput, RequestDigest: t.RequestDigest, Output: t.output})
+}
+
+func (w *worker) reportDeclineLocked(t *task) {
+	w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportDecline, RequestDigest: t.RequestDigest})
+}
+
+// declineLocked lets the log move the run to another worker.
+func (w *worker) declineLocked(t *task) {
+	if t.Runs && !t.declined {
+		t.declined = true
+		t.pull.stop()
+		w.Counters.declines.Add(1)
+		w.reportDeclineLocked(t)
+	}
+}

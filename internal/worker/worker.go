@@ -1,0 +1,200 @@
+// Package worker runs the tasks that its owner's seat assigns, and moves their inputs.
+//
+// Invariants:
+//   - A kernel runs only on bytes whose size and SHA-256 are the request's.
+//   - A task takes memory only once a sender offers its input, and a slot only once it has the input.
+//   - Each sender of an input has a buffer of its own, charged to that sender's owner. The first
+//     verified transfer wins.
+//   - An input is sent only to the job's replicas, at addresses from the own seat.
+//   - Nothing is durable. Outputs are kept until their job ends, to report them to a restarted seat.
+//
+// One mutex guards all state. Nothing under it blocks, hashes or checks a signature.
+package worker
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/kernel"
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/internal/worker/quota"
+	"github.com/kaldmark-port/tallyport/internal/worker/slots"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Options holds a worker's dependencies. The zero value is the product.
+type Options struct {
+	// Runner defaults to kernel.Builtin. GetRequest works on the context that it gets. It must not use
+	// the job's input after it returns.
+	Runner kernel.Runner
+	// Network defaults to transport.TCP.
+	Network transport.Network
+	// Logger defaults to one that discards.
+	Logger *slog.Logger
+	// FilterInput, if not nil, is called once for each task and must not block. A result that is not
+	// nil stands between that task's input and the other workers.
+	FilterInput func(*record.Request) InputFilter
+	// Counters, if not nil, lets the caller read the worker's statistics.
+	Counters *Counters
+	// Abort, if it is closed, ends the worker without draining.
+	Abort <-chan struct{}
+}
+
+// InputFilter returns what to send to a replica in place of input, or nil to send nothing. It must
+// neither modify nor retain input, and must not block.
+type InputFilter func(input []byte) []byte
+
+type worker struct {
+	config *config.Worker
+	Options
+	publicKey record.PublicKey
+	node      *upload.Node
+	// runGroup counts the goroutines that hold a slot.
+	runGroup sync.WaitGroup
+
+	mutex sync.Mutex
+	// seat is nil until a connection has brought its snapshot. It is guarded by mutex, like the fields
+	// below and those of every task.
+	seat         *transport.Conn
+	hasConnected bool
+	loggedState  payload.WorkerState
+	draining     bool
+	tasks        map[record.Digest]*task
+	// evictable holds the tasks that keep their input only to answer pulls.
+	evictable map[*task]struct{}
+	early     earlyOffers
+	memory    *quota.Quota
+	slots     *slots.Queue[*task]
+}
+
+// Run serves until ctx ends, then drains and returns nil. It returns an error only if it cannot listen.
+func Run(ctx context.Context, cfg *config.Worker, options Options) error {
+	w := newWorker(cfg, options)
+	defer w.stop()
+	listener, err := w.Network.Listen(cfg.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listening on listen_address: %w", err)
+	}
+	defer listener.Close()
+	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	group, serveCtx := errgroup.WithContext(serveCtx)
+	if cfg.MetricsAddress != "" {
+		metricsListener, err := net.Listen("tcp", cfg.MetricsAddress)
+		if err != nil {
+			return fmt.Errorf("listening on metrics_address: %w", err)
+		}
+		group.Go(func() error { return w.serveMetrics(serveCtx, metricsListener) })
+	}
+	server := transport.NewServer(cfg.Key)
+	w.node.Register(server)
+	group.Go(func() error { return server.Serve(serveCtx, listener) })
+	group.Go(func() error {
+		w.maintainSeatLink(serveCtx)
+		return nil
+	})
+	select {
+	case <-ctx.Done():
+		w.drain()
+	case <-serveCtx.Done():
+	case <-w.Abort:
+	}
+	stopServing()
+	return group.Wait()
+}
+
+func newWorker(cfg *config.Worker, options Options) *worker {
+	if options.Runner == nil {
+		options.Runner = kernel.Builtin{}
+	}
+	if options.Network == nil {
+		options.Network = transport.TCP{}
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.Counters == nil {
+		options.Counters = new(Counters)
+	}
+	var maxInputBytes uint32
+	for _, definition := range cfg.Manifest.Kernels {
+		maxInputBytes = max(maxInputBytes, definition.MaxInputBytes)
+	}
+	w := &worker{
+		config:    cfg,
+		Options:   options,
+		publicKey: record.GetPublicKey(cfg.Key),
+		tasks:     make(map[record.Digest]*task),
+		evictable: make(map[*task]struct{}),
+		memory:    quota.New(cfg.InputMemoryBytes, int64(maxInputBytes)),
+		slots:     slots.New[*task](cfg.Slots),
+	}
+	w.node = upload.NewNode(upload.NodeOptions{
+		ClientOptions: upload.ClientOptions{Network: options.Network},
+		Key:           cfg.Key,
+		Handler:       w,
+		ReceivedBytes: &options.Counters.inputBytesReceived,
+	})
+	options.Counters.worker.Store(w)
+	return w
+}
+
+// stop ends every task, and waits for the kernels to return.
+func (w *worker) stop() {
+	w.mutex.Lock()
+	for _, t := range w.tasks {
+		w.endTaskLocked(t)
+	}
+	w.early.rejectAll()
+	w.mutex.Unlock()
+	w.node.Close()
+	w.runGroup.Wait()
+}
+
+const (
+	drainPollInterval = 20 * time.Millisecond
+	// drainTimeout exceeds the deadline of a job.
+	drainTimeout = 30 * time.Second
+	// drainStallTimeout ends a drain that has no seat to report to, or whose log does not move.
+	drainStallTimeout = 2 * time.Second
+)
+
+// drain returns once the log sends no new task and the open ones have ended.
+func (w *worker) drain() {
+	w.mutex.Lock()
+	w.draining = true
+	if w.seat != nil {
+		w.sendStatusLocked(w.seat)
+	}
+	w.Logger.Info("draining", "tasks", len(w.tasks))
+	w.mutex.Unlock()
+	ticker := time.NewTicker(drainPollInterval)
+	defer ticker.Stop()
+	var stalled time.Duration
+	for elapsed := time.Duration(0); elapsed < drainTimeout && stalled < drainStallTimeout; elapsed += drainPollInterval {
+		select {
+		case <-ticker.C:
+		case <-w.Abort:
+			return
+		}
+		w.mutex.Lock()
+		announced, connected, taskCount := w.loggedState != payload.WorkerUp, w.seat != nil, len(w.tasks)
+		w.mutex.Unlock()
+		if taskCount == 0 && (announced || !connected) {
+			return
+		}
+		if stalled += drainPollInterval; connected && announced {
+			stalled = 0
+		}
+	}
+	w.Logger.Warn("stopping before the log confirmed the drain", "tasks", w.Counters.GetStats().OpenTasks)
+}
