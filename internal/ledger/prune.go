@@ -17,8 +17,8 @@ import (
 const (
 	prunedFileName     = "PRUNED"
 	maxPrunedFileBytes = 16 * maxStoredRanges
-	// maxJobAgeMs is the log time within which every job ends (promise P6).
-	maxJobAgeMs = 30_000
+	// MaxJobAgeMs is the log time within which every job ends (promise P6).
+	MaxJobAgeMs = 30_000
 )
 
 type prunedFile struct {
@@ -106,7 +106,7 @@ func (l *Ledger) findLastSettledHeight() (uint64, error) {
 		} else if err != nil {
 			return 0, err
 		}
-		if newestClockMs = max(newestClockMs, entry.Checkpoint.ClockMs); entry.Checkpoint.ClockMs+maxJobAgeMs < newestClockMs {
+		if newestClockMs = max(newestClockMs, entry.Checkpoint.ClockMs); entry.Checkpoint.ClockMs+MaxJobAgeMs < newestClockMs {
 			break
 		}
 		for _, item := range slices.Backward(entry.Records) {

@@ -1,0 +1,112 @@
+// Package audit checks and summarizes a ledger directory or an archive, offline.
+//
+// It trusts only the manifest, takes no lock and writes nothing, so a seat may be running on the
+// directory. Signatures and digests are checked in parallel, and the rules that span entries in log
+// order. Memory holds one head per device and the jobs of the last 30 s of log time.
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Source names the entries to read.
+type Source struct {
+	// FS is the operating system's file system by default.
+	FS        vfs.FS
+	Directory string
+	Manifest  *manifest.Manifest
+	// Heights limits the entries. A zero First or Last is no limit.
+	Heights ledger.Range
+}
+
+func (s Source) getHeights() ledger.Range {
+	return ledger.Range{First: cmp.Or(s.Heights.First, ledger.AllHeights.First), Last: cmp.Or(s.Heights.Last, ledger.AllHeights.Last)}
+}
+
+func (s Source) openReader() (*ledger.Reader, error) {
+	if heights := s.getHeights(); heights.First > heights.Last {
+		return nil, fmt.Errorf("first height %d is above last height %d", heights.First, heights.Last)
+	}
+	return ledger.OpenReader(cmp.Or(s.FS, vfs.Default), s.Directory, s.Manifest)
+}
+
+func (s Source) newEmptyError() error {
+	return fmt.Errorf("%s holds no ledger entry at heights %s; expected a seat's ledger directory or an archive", s.Directory, s.getHeights())
+}
+
+// ReadEntries yields the stored entries in ascending order of height and skips gaps. It checks
+// checksums, not signatures. It continues after a *ledger.CorruptionError and ends after any other.
+func ReadEntries(ctx context.Context, source Source) iter.Seq2[*record.LedgerEntry, error] {
+	reader, err := source.openReader()
+	if err != nil {
+		return func(yield func(*record.LedgerEntry, error) bool) { yield(nil, err) }
+	}
+	return reader.ReadEntries(ctx, source.getHeights(), nil)
+}
+
+func isEvidence(item record.Record) bool { return item.Tag() == record.TagEvidence }
+
+// verifyEntry checks every byte of entry, and the proof in each of its evidence records.
+func verifyEntry(verifier *certificate.Verifier, entry *record.LedgerEntry) error {
+	if err := verifier.VerifyEntry(entry); err != nil {
+		return err
+	}
+	for index, item := range entry.Records {
+		if evidence, ok := item.(*record.Evidence); ok {
+			if err := verifier.VerifyEvidence(evidence); err != nil {
+				return fmt.Errorf("evidence in record %d: %w", index, err)
+			}
+		}
+	}
+	return nil
+}
+
+// ExportEvidence calls export with each evidence record, in log order, after verifying it and its
+// entry. It exports all that is valid, and then returns the first corruption or invalid entry.
+func ExportEvidence(ctx context.Context, source Source, export func(height uint64, evidence *record.Evidence) error) error {
+	reader, err := source.openReader()
+	if err != nil {
+		return err
+	}
+	verifier := certificate.NewVerifier(source.Manifest)
+	check := func(entry *record.LedgerEntry) error {
+		if !slices.ContainsFunc(entry.Records, isEvidence) {
+			return nil
+		}
+		if err := verifyEntry(verifier, entry); err != nil {
+			return fmt.Errorf("entry at height %d: %w", entry.Checkpoint.Height, err)
+		}
+		return nil
+	}
+	var firstErr error
+	empty := true
+	for entry, err := range reader.ReadEntries(ctx, source.getHeights(), check) {
+		if empty = false; err != nil {
+			firstErr = cmp.Or(firstErr, err)
+			continue
+		}
+		for _, item := range entry.Records {
+			if evidence, ok := item.(*record.Evidence); ok {
+				if err := export(entry.Checkpoint.Height, evidence); err != nil {
+					return errors.Join(err, firstErr)
+				}
+			}
+		}
+	}
+	if empty {
+		return source.newEmptyError()
+	}
+	return firstErr
+}

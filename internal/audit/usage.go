@@ -1,0 +1,86 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Usage compares each owner's work with its contract.
+type Usage struct {
+	Coverage
+	// ElapsedMs is the log time between consecutive entries that were read.
+	ElapsedMs uint64                        `json:"elapsed_ms"`
+	Owners    [record.OwnerCount]OwnerUsage `json:"owners"`
+}
+
+// OwnerUsage is what one owner submitted and delivered. Costs are slot time by the manifest's formula.
+type OwnerUsage struct {
+	Name string `json:"name"`
+
+	// JobsSubmitted, JobsCertified and JobsFailed count the jobs of the owner's devices.
+	JobsSubmitted uint64 `json:"jobs_submitted"`
+	JobsCertified uint64 `json:"jobs_certified"`
+	JobsFailed    uint64 `json:"jobs_failed"`
+	// SubmittedCostMs is the cost of one run of each submitted job.
+	SubmittedCostMs uint64 `json:"submitted_cost_ms"`
+
+	// CountedRuns counts the votes of the owner's workers on which certified outcomes rest.
+	CountedRuns   uint64 `json:"counted_runs"`
+	CountedCostMs uint64 `json:"counted_cost_ms"`
+	// UnpricedRuns are the counted runs that CountedCostMs omits, because their request was not read.
+	UnpricedRuns uint64 `json:"unpriced_runs"`
+
+	ContractedSlots uint32 `json:"contracted_slots"`
+	// ContractedCostMs is ContractedSlots times the elapsed log time.
+	ContractedCostMs uint64 `json:"contracted_cost_ms"`
+	// Utilization is CountedCostMs over ContractedCostMs, or 0 if no time elapsed.
+	Utilization float64 `json:"utilization"`
+}
+
+// ComputeUsage verifies the source as Verify does and sums its work. A violation is an error,
+// because the figures of an invalid ledger prove nothing.
+func ComputeUsage(ctx context.Context, source Source) (*Usage, error) {
+	a, err := runAudit(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	if a.report.ViolationCount > 0 {
+		return nil, fmt.Errorf("%s has %d violations; the first is at %s", source.Directory, a.report.ViolationCount, a.report.Violations[0])
+	}
+	usage := a.usage
+	usage.Coverage = a.report.Coverage
+	for index, contract := range source.Manifest.Owners {
+		owner := &usage.Owners[index]
+		owner.Name, owner.ContractedSlots = contract.Name, contract.ContractedSlots
+		if owner.ContractedCostMs = uint64(contract.ContractedSlots) * usage.ElapsedMs; owner.ContractedCostMs > 0 {
+			owner.Utilization = float64(owner.CountedCostMs) / float64(owner.ContractedCostMs)
+		}
+	}
+	return &usage, nil
+}
+
+func (u *Usage) addSubmission(job *trackedJob) {
+	deviceOwner := &u.Owners[job.id.Device.Owner]
+	deviceOwner.JobsSubmitted++
+	deviceOwner.SubmittedCostMs += uint64(job.costMs)
+}
+
+// addOutcome counts outcome. job is nil if its assignment was not read.
+func (u *Usage) addOutcome(outcome *record.Outcome, job *trackedJob) {
+	deviceOwner := &u.Owners[outcome.JobID.Device.Owner]
+	if outcome.Status != record.StatusCertified {
+		deviceOwner.JobsFailed++
+		return
+	}
+	deviceOwner.JobsCertified++
+	for _, reference := range outcome.Votes {
+		workerOwner := &u.Owners[reference.Worker.Owner]
+		if workerOwner.CountedRuns++; job == nil {
+			workerOwner.UnpricedRuns++
+		} else {
+			workerOwner.CountedCostMs += uint64(job.costMs)
+		}
+	}
+}
