@@ -62,6 +62,9 @@ func (b *Buffer) GetBytes() []byte {
 	return b.data[:filledBytes:filledBytes]
 }
 
+// IsInline reports whether the whole input has at most MaxInlineBytes.
+func (b *Buffer) IsInline() bool { return len(b.data) <= MaxInlineBytes }
+
 // IsComplete reports whether every byte has arrived.
 func (b *Buffer) IsComplete() bool { return int(b.filledBytes.Load()) == len(b.data) }
 

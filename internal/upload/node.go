@@ -17,7 +17,7 @@ type Handler interface {
 	// HandleInput reports the end of an accepted offer. With a nil err the buffer is complete, and the
 	// handler must call offer.Finish. A call may still follow an earlier Finish.
 	HandleInput(offer *Offer, err error)
-	// HandlePull starts a Push to the worker with peerKey, or returns ErrUnknownJob or ErrNoInput.
+	// HandlePull starts a push to the worker with peerKey, or returns ErrUnknownJob or ErrNoInput.
 	HandlePull(requestDigest record.Digest, peerKey record.PublicKey) error
 }
 
@@ -60,21 +60,21 @@ func (n *Node) Register(server *transport.Server) {
 // GetConnectionCount returns the number of frame connections, open or being dialed.
 func (n *Node) GetConnectionCount() int { return n.pool.getSessionCount() }
 
-// Push sends buffer to peer as it fills. An inline input is sent without a status and gives a nil
-// Transfer; a receiver that misses it pulls. Otherwise done is called as by Client.Start.
-func (n *Node) Push(peer *record.Endpoint, requestDigest record.Digest, buffer *Buffer, done func(error)) *Transfer {
-	header := inputHeader{requestDigest: requestDigest}
-	if len(buffer.data) <= MaxInlineBytes {
-		frame := buffer.frame
-		if frame == nil {
-			frame = encodeInline(header, buffer.data)
-		}
-		n.pool.getSession(peer, false).sendUntracked(kindInline, frame)
-		return nil
+// PushInline sends a complete inline buffer to peer. It asks for no status, which halves the system
+// calls; a receiver that misses the input pulls it.
+func (n *Node) PushInline(peer *record.Endpoint, requestDigest record.Digest, buffer *Buffer) {
+	frame := buffer.frame
+	if frame == nil {
+		frame = encodeInline(inputHeader{requestDigest: requestDigest}, buffer.data)
 	}
+	n.pool.getSession(peer, false).sendUntracked(kindInline, frame)
+}
+
+// PushStream sends a buffer that is not inline to peer, as it fills. done is called as by Client.Start.
+func (n *Node) PushStream(peer *record.Endpoint, requestDigest record.Digest, buffer *Buffer, done func(error)) *Transfer {
 	buffer.Retain()
 	transfer := &Transfer{buffer: buffer, inputBytes: len(buffer.data), done: done}
-	offer := offerMessage{inputHeader: header, inputBytes: uint32(len(buffer.data))}
+	offer := offerMessage{inputHeader: inputHeader{requestDigest: requestDigest}, inputBytes: uint32(len(buffer.data))}
 	n.pool.getSession(peer, true).startTransfer(transfer, kindOffer, encodeMessage(&offer))
 	return transfer
 }

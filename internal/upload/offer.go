@@ -15,9 +15,11 @@ const receiveChunkBytes = 64 << 10
 type Offer struct {
 	RequestDigest record.Digest
 	// PeerKey is the sender's TLS key, or zero.
-	PeerKey    record.PublicKey
-	InputBytes int
-	NoForward  bool
+	PeerKey record.PublicKey
+	// ConnectionID tells a Node's frame connections apart. It is zero for every HTTP upload.
+	ConnectionID uint64
+	InputBytes   int
+	NoForward    bool
 	// Authorization is the device's signature over an Authorization, or zero.
 	Authorization record.Signature
 	// Inline is the whole input if it has at most MaxInlineBytes. Such an offer takes no Accept.

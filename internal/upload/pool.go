@@ -53,9 +53,10 @@ type pool struct {
 	group     sync.WaitGroup
 
 	// mutex is never taken under a session's mutex.
-	mutex    sync.Mutex
-	routes   map[route]*session    // Guarded by mutex.
-	sessions map[*session]struct{} // Guarded by mutex.
+	mutex            sync.Mutex
+	routes           map[route]*session    // Guarded by mutex.
+	sessions         map[*session]struct{} // Guarded by mutex.
+	lastConnectionID uint64                // Guarded by mutex.
 }
 
 func newPool(options ClientOptions) *pool {
@@ -117,7 +118,8 @@ func (p *pool) getSession(peer *record.Endpoint, bulk bool) *session {
 }
 
 func (p *pool) addSessionLocked(r route, idleTimeout time.Duration) *session {
-	s := &session{pool: p, route: r, idleTimeout: idleTimeout}
+	p.lastConnectionID++
+	s := &session{pool: p, route: r, connectionID: p.lastConnectionID, idleTimeout: idleTimeout}
 	if p.ctx.Err() != nil {
 		s.err = ErrClosed
 		return s

@@ -47,7 +47,14 @@ func (s *session) receiveFrames(conn *transport.Conn) error {
 }
 
 func (r *receiver) newOffer(header *inputHeader) *Offer {
-	return &Offer{RequestDigest: header.requestDigest, PeerKey: r.route.peerKey, NoForward: header.noForward, responder: r.session, id: header.id}
+	return &Offer{
+		RequestDigest: header.requestDigest,
+		PeerKey:       r.route.peerKey,
+		ConnectionID:  r.connectionID,
+		NoForward:     header.noForward,
+		responder:     r.session,
+		id:            header.id,
+	}
 }
 
 func (r *receiver) receiveInline(bodyBytes int) error {

@@ -26,9 +26,10 @@ type queuedFrame struct {
 
 // session multiplexes transfers on one connection. An idle session has one goroutine and no timer.
 type session struct {
-	pool        *pool
-	route       route
-	idleTimeout time.Duration
+	pool         *pool
+	route        route
+	connectionID uint64
+	idleTimeout  time.Duration
 	// lastActive is the time.Duration from pool.startTime to the last frame in either direction.
 	lastActive atomic.Int64
 	// heard is set by each received frame and cleared by each tick.

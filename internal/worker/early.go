@@ -2,7 +2,6 @@ package worker
 
 import (
 	"container/list"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,16 +12,21 @@ import (
 const (
 	// earlyOfferTimeout is how long an offer waits for its task. It is below a sender's stall timeout.
 	earlyOfferTimeout = 500 * time.Millisecond
-	// maxEarlyOffers bounds the waiting inline inputs to 32 MiB.
-	maxEarlyOffers = 1024
+	// maxEarlyBytes bounds the waiting offers, each of which counts earlyOfferBytes and its inline input.
+	maxEarlyBytes   = 32 << 20
+	earlyOfferBytes = 512
+	// maxEarlyConnectionBytes keeps the junk on one connection from displacing the offers of others.
+	maxEarlyConnectionBytes = maxEarlyBytes / 16
 )
 
 // earlyOffers holds the offers that arrived before their task, because the own seat applied the commit
-// later than others. When it is full the oldest goes: an honest offer waits for milliseconds, so junk
-// cannot keep it out. It is guarded by worker.mutex.
+// later than others. When it is full the oldest goes, since an honest offer waits for milliseconds.
+// It is guarded by worker.mutex.
 type earlyOffers struct {
-	queue    list.List // Of earlyOffer, oldest first.
-	byDigest map[record.Digest][]*list.Element
+	queue           list.List // Of earlyOffer, oldest first.
+	byDigest        map[record.Digest][]*list.Element
+	totalBytes      int
+	connectionBytes map[uint64]int // By upload.Offer.ConnectionID.
 	// timer is set for the oldest offer's deadline, or earlier.
 	timer *time.Timer
 }
@@ -34,12 +38,17 @@ type earlyOffer struct {
 
 // add keeps offer. The caller holds lock, which expiry takes again.
 func (e *earlyOffers) add(offer *upload.Offer, lock sync.Locker) {
-	if e.queue.Len() >= maxEarlyOffers {
+	if e.connectionBytes[offer.ConnectionID] >= maxEarlyConnectionBytes {
+		offer.Finish(upload.ErrUnknownJob)
+		return
+	}
+	for e.totalBytes >= maxEarlyBytes {
 		e.rejectOldest()
 	}
 	if e.byDigest == nil {
-		e.byDigest = make(map[record.Digest][]*list.Element)
+		e.byDigest, e.connectionBytes = make(map[record.Digest][]*list.Element), make(map[uint64]int)
 	}
+	e.chargeOffer(offer, 1)
 	element := e.queue.PushBack(earlyOffer{offer, time.Now().Add(earlyOfferTimeout)})
 	e.byDigest[offer.RequestDigest] = append(e.byDigest[offer.RequestDigest], element)
 	if e.timer == nil {
@@ -51,18 +60,36 @@ func (e *earlyOffers) add(offer *upload.Offer, lock sync.Locker) {
 	}
 }
 
+// chargeOffer adds sign times the size of offer to the totals.
+func (e *earlyOffers) chargeOffer(offer *upload.Offer, sign int) {
+	byteCount := earlyOfferBytes
+	if offer.Inline != nil {
+		byteCount += offer.InputBytes
+	}
+	e.totalBytes += sign * byteCount
+	if e.connectionBytes[offer.ConnectionID] += sign * byteCount; e.connectionBytes[offer.ConnectionID] == 0 {
+		delete(e.connectionBytes, offer.ConnectionID)
+	}
+}
+
+func (e *earlyOffers) removeElement(element *list.Element) *upload.Offer {
+	offer := e.queue.Remove(element).(earlyOffer).Offer
+	e.chargeOffer(offer, -1)
+	return offer
+}
+
 // appendAndRemove moves the offers for requestDigest to offers.
 func (e *earlyOffers) appendAndRemove(offers []*upload.Offer, requestDigest record.Digest) []*upload.Offer {
 	for _, element := range e.byDigest[requestDigest] {
-		offers = append(offers, e.queue.Remove(element).(earlyOffer).Offer)
+		offers = append(offers, e.removeElement(element))
 	}
 	delete(e.byDigest, requestDigest)
 	return offers
 }
 
 func (e *earlyOffers) rejectOldest() {
-	offer := e.queue.Remove(e.queue.Front()).(earlyOffer)
-	if rest := slices.Delete(e.byDigest[offer.RequestDigest], 0, 1); len(rest) > 0 {
+	offer := e.removeElement(e.queue.Front())
+	if rest := e.byDigest[offer.RequestDigest][1:]; len(rest) > 0 {
 		e.byDigest[offer.RequestDigest] = rest
 	} else {
 		delete(e.byDigest, offer.RequestDigest)

@@ -62,13 +62,13 @@ func (w *worker) pushInputLocked(t *task, index int, source *upload.Buffer) {
 		content = upload.WrapBuffer(slices.Clone(filtered))
 	}
 	w.Counters.pushes.Add(1)
-	if t.getInputBytes() <= upload.MaxInlineBytes {
-		w.node.Push(&t.Replicas[index], t.RequestDigest, content, func(error) {})
+	if content.IsInline() {
+		w.node.PushInline(&t.Replicas[index], t.RequestDigest, content)
 		return
 	}
 	// A failed push is not repeated: a replica that still needs the input pulls.
 	var transfer *upload.Transfer
-	transfer = w.node.Push(&t.Replicas[index], t.RequestDigest, content, func(error) {
+	transfer = w.node.PushStream(&t.Replicas[index], t.RequestDigest, content, func(error) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		if p := &t.pushes[index]; p.transfer == transfer {

@@ -46,11 +46,18 @@ func (w *worker) markEvictableLocked(t *task) {
 }
 
 // acquireMemoryLocked charges byteCount to account, and evicts inputs that no run needs to make it fit.
+// An anonymous sender evicts nothing, and nobody evicts from the reserve of another.
 func (w *worker) acquireMemoryLocked(account quota.Account, byteCount int) bool {
 	if w.memory.Acquire(account, byteCount) {
 		return true
 	}
+	if account == quota.Anonymous {
+		return false
+	}
 	for t := range w.evictable {
+		if t.getAccount() != account && !w.memory.ExceedsReserve(t.getAccount()) {
+			continue
+		}
 		if w.dropInputLocked(t); w.memory.Acquire(account, byteCount) {
 			return true
 		}

@@ -46,6 +46,9 @@ func (q *Quota) addUsage(account Account, deltaBytes int64) bool {
 	return true
 }
 
+// ExceedsReserve reports whether account uses shared memory.
+func (q *Quota) ExceedsReserve(account Account) bool { return q.usedBytes[account] > q.reserveBytes }
+
 // GetUsedBytes returns the sum over all accounts.
 func (q *Quota) GetUsedBytes() (total int64) {
 	for _, usedBytes := range q.usedBytes {
