@@ -9,6 +9,15 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+// RetryAfterMsHeader repeats the Retry-After header of a refusal, in milliseconds.
+const RetryAfterMsHeader = "Retry-After-Ms"
+
+// The number of jobs that FindJobs returns.
+const (
+	DefaultFindLimit = 100
+	MaxFindLimit     = 1000
+)
+
 // FormatToken returns owner/role/name/signature, where signature covers the principal's
 // record.ReadAuthorization for one seat.
 func FormatToken(m *manifest.Manifest, principal record.Principal, signature record.Signature) string {

@@ -1,0 +1,253 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file keeps a device's handles in step with its outbox, which other processes may change too.
+
+// rebaseTimeout bounds the search for the newest head after a conflict.
+const rebaseTimeout = 3 * time.Second
+
+// changeOutbox applies change to the device's outbox, stores the result, and only then sends it.
+// added is the handle of an entry that change appends, or nil. If change fails, nothing changes.
+func (d *Device) changeOutbox(added *Handle, change func(*outbox) error) error {
+	d.outboxMutex.Lock()
+	defer d.outboxMutex.Unlock()
+	known := map[uint64]*Handle{}
+	if added != nil {
+		known[added.ticket] = added
+	}
+	s, stored := d.shard, new(outbox)
+	s.lock()
+	defer s.unlock()
+	if s.closed {
+		return ErrClosed
+	}
+	var err error
+	if d.directory == nil {
+		d.addLocalState(stored)
+		err = change(stored)
+	} else {
+		s.unlock()
+		stored, err = d.changeDirectory(change, known)
+		s.lock()
+	}
+	if err == nil {
+		d.adoptOutbox(stored, known, added)
+	} else if added != nil {
+		d.directory.releaseTicket(added.ticket)
+	}
+	return err
+}
+
+// addLocalState adds what this process knows and stored lacks: everything for an outbox in memory,
+// and otherwise its newest ack, and its requests if the state file was lost. The caller holds the
+// shard's mutex.
+func (d *Device) addLocalState(stored *outbox) {
+	stored.head.raise(d.head)
+	tickets := make(map[uint64]bool, len(stored.entries))
+	for _, entry := range stored.entries {
+		tickets[entry.ticket] = true
+	}
+	for _, h := range d.unacked {
+		// Another process drops a pinned entry from the directory when it is void.
+		if !tickets[h.ticket] && h.ack == nil && !h.ended && !h.foreign && (!h.pinned || d.directory == nil) {
+			stored.entries = append(stored.entries, outboxEntry{h.ticket, h.pinned, h.request})
+		}
+	}
+}
+
+// updateDirectory changes and saves the stored outbox, then calls inspect, all under the directory's
+// lock. The caller holds outboxMutex, but not the shard's mutex.
+func (d *Device) updateDirectory(change func(*outbox) error, inspect func(*outbox)) error {
+	lock, err := d.directory.lock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	stored, err := d.directory.loadState()
+	if err != nil {
+		return err
+	}
+	d.shard.mutex.Lock()
+	d.addLocalState(stored)
+	d.shard.mutex.Unlock()
+	if err := change(stored); err != nil {
+		return err
+	}
+	if err := d.directory.saveState(stored); err != nil {
+		return err
+	}
+	inspect(stored)
+	return nil
+}
+
+// changeDirectory also adds to known a handle for each job of a dead process, which it claims, and
+// for each request of a live process that may still need sending.
+func (d *Device) changeDirectory(change func(*outbox) error, known map[uint64]*Handle) (result *outbox, err error) {
+	err = d.updateDirectory(change, func(stored *outbox) {
+		result = stored
+		for _, entry := range stored.entries {
+			if d.directory.claimed[entry.ticket] != nil {
+				continue
+			}
+			h := d.newHandle(entry.request, nil, nil)
+			h.ticket, h.pinned = entry.ticket, entry.pinned
+			// An entry that cannot be claimed is still sent, so that it blocks no later one.
+			if h.resumed, _ = d.directory.claimTicket(entry.ticket); h.resumed {
+				h.input = d.directory.readInput(entry)
+			}
+			if h.foreign = !h.resumed; h.resumed || entry.request.JobID.Sequence > stored.head.sequence {
+				known[entry.ticket] = h
+			}
+		}
+	})
+	return result, err
+}
+
+// removeFromOutbox deletes the entry of an ended job. After a failure the entry stays, and the next
+// process finds the job's outcome again.
+func (d *Device) removeFromOutbox(ticket uint64) {
+	d.outboxMutex.Lock()
+	defer d.outboxMutex.Unlock()
+	err := d.updateDirectory(func(stored *outbox) error {
+		stored.removeEntry(ticket)
+		return nil
+	}, func(*outbox) { d.directory.releaseTicket(ticket) })
+	if err != nil {
+		d.shard.client.options.Logger.Warn("cannot remove an ended job from the outbox", "device", d.id.Name, "error", err)
+	}
+}
+
+// adoptOutbox makes d.unacked follow stored. known holds the handles of entries that may be new to
+// this process. The caller holds the shard's mutex.
+func (d *Device) adoptOutbox(stored *outbox, known map[uint64]*Handle, added *Handle) {
+	id, previous := d.shard.client.manifest.ID(), d.unacked
+	d.openCount += len(known)
+	for _, h := range previous {
+		if replacement := known[h.ticket]; replacement != nil && replacement.resumed {
+			h.endVoid() // It was foreign, and its process has died since.
+		} else {
+			if replacement != nil {
+				d.openCount--
+			}
+			known[h.ticket] = h
+		}
+	}
+	d.unacked = nil
+	renumbered := false
+	for _, entry := range stored.entries {
+		h := known[entry.ticket]
+		delete(known, entry.ticket)
+		if h == nil || h.ack != nil || h.ended {
+			continue
+		}
+		if h.digest == (record.Digest{}) {
+			h.request, h.digest = entry.request, id.Hash(entry.request)
+			if h.resumed && len(d.resumed) < maxDirectoryJobs {
+				d.resumed = append(d.resumed, h)
+			}
+		} else if *h.request != *entry.request {
+			h.renumber(entry.request)
+			renumbered = true
+		}
+		d.unacked = append(d.unacked, h)
+	}
+	for _, h := range known {
+		if h.ack == nil {
+			h.endVoid()
+		}
+	}
+	d.head.raise(stored.head)
+	d.tip = stored.getTip(id)
+	switch appended := !renumbered && len(previous) <= len(d.unacked) && slices.Equal(previous, d.unacked[:len(previous)]); {
+	case len(d.unacked) == 0:
+		d.shard.cancelDeadline(&d.deadline)
+	case !appended:
+		d.restartSending()
+	case added != nil || len(previous) < len(d.unacked):
+		d.sendQueued(len(previous) == 0)
+	}
+}
+
+func (h *Handle) renumber(request *record.Request) {
+	s := h.device.shard
+	s.cancelWatches(h)
+	h.request, h.digest = request, s.client.manifest.ID().Hash(request)
+	h.hint, h.voidProof, h.archivedBy = nil, nil, 0
+	h.emitEvent(Event{Kind: EventRenumbered})
+}
+
+// endVoid ends a job whose entry has left the outbox.
+func (h *Handle) endVoid() {
+	if !h.resumed {
+		h.observer = nil // Resubmit reports what became of the job ID.
+	}
+	h.end(nil, errVoid)
+}
+
+// startRebase handles the oldest unacked job h, whose request is void or archived. The caller holds
+// the shard's mutex.
+func (d *Device) startRebase(h *Handle) {
+	d.state = stateRebasing
+	d.shard.cancelDeadline(&d.deadline)
+	request, proof := h.request, h.voidProof
+	d.shard.startGoroutine(func() {
+		err := d.rebase(h, request, proof)
+		d.shard.lock()
+		defer d.shard.unlock()
+		if d.state != stateRebasing || len(d.unacked) == 0 {
+			return
+		}
+		if err == nil {
+			d.restartSending()
+			return
+		}
+		h.archivedBy = 0
+		d.lastRefusal = &hint{kind: deviceprotocol.AnswerRefused, retryAfter: defaultRetryAfter, reason: "cannot continue from the device's head: " + err.Error()}
+		d.startBackoff()
+	})
+}
+
+// rebase signs request and its successors again on the device's head. proof is the ack that voids
+// request, or nil if the seats said that they have archived the records in question.
+func (d *Device) rebase(h *Handle, request *record.Request, proof *record.Ack) error {
+	c := d.shard.client
+	id, sequence := c.manifest.ID(), request.JobID.Sequence
+	ctx, cancel := context.WithTimeout(c.ctx, rebaseTimeout)
+	defer cancel()
+	newest, err := c.fetchHead(ctx, d.identity, d.id)
+	ownDigest, archived := id.Hash(request), false
+	switch {
+	case proof != nil:
+		newest.raise(head{proof.Record.Request.JobID.Sequence, id.Hash(&proof.Record.Request)})
+	case err != nil:
+		return err
+	case newest.sequence+1 < sequence || newest == head{sequence - 1, request.PreviousDigest}:
+		return errors.New("the seats report a head that this request continues")
+	default:
+		// A job that this process has just signed cannot be old enough for an archive.
+		archived = newest.digest == ownDigest || newest.sequence >= sequence && h.resumed
+	}
+	err = d.changeOutbox(nil, func(stored *outbox) error {
+		if stored.head.raise(newest); !archived {
+			stored.rebase(id, ownDigest, newest)
+		}
+		return nil
+	})
+	if err == nil && archived {
+		d.shard.lock()
+		defer d.shard.unlock()
+		if h.end(nil, ErrArchived); len(d.unacked) > 0 && d.unacked[0] == h {
+			d.advanceOutbox()
+		}
+	}
+	return err
+}

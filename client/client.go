@@ -1,0 +1,266 @@
+// Package client is the Go SDK for devices, gateways and readers. docs/sdk.md is its manual.
+//
+// One Client serves any number of Devices over shared connections. Invariants:
+//   - Only a verified proof acks, ends or voids a job. Anything else that a seat says is a hint, and
+//     changes only where and when the client asks next. The one exception is an archived record, for
+//     which record.VoteQuorum seats, hence an honest one, must give the same answer.
+//   - A device signs at most one request under each job ID until that request is provably void, and
+//     keeps sending it until then, also after its caller has given up.
+//   - A device's unacked requests go to one seat at a time, in order.
+//   - A job has no goroutine and no timer. Each shard has one lock, one timer and one stream per seat,
+//     and signs, verifies, does I/O and calls observers outside that lock.
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// handshakeTimeout bounds the TLS handshake with a seat.
+	handshakeTimeout = 10 * time.Second
+	// idleTimeout closes a connection to a seat that has had no subscription for this long.
+	idleTimeout = time.Minute
+	// maxConcurrentReads bounds the unary reads that one Client has in flight.
+	maxConcurrentReads = 64
+)
+
+// Dialer opens the TCP connections to seats and workers.
+type Dialer interface {
+	// Dial connects to host:port.
+	Dial(ctx context.Context, address string) (net.Conn, error)
+}
+
+// dialerNetwork adapts a Dialer. The client never listens.
+type dialerNetwork struct {
+	transport.TCP
+	dialer Dialer
+}
+
+func (n dialerNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return n.dialer.Dial(ctx, address)
+}
+
+// Options configures a Client. The zero value suits both one device and a gateway.
+type Options struct {
+	// Dialer defaults to the operating system's TCP.
+	Dialer Dialer
+	// ConnectionsPerSeat is the number of shards among which devices are divided. A shard connects to
+	// a seat only when it has a query for it. The default is one per 8 cores, and at least 1.
+	ConnectionsPerSeat int
+	// DirectUpload sends each input to all replicas instead of to the relay. It saves the relay's
+	// hop, and is off because it triples the device's upload. Turn it on for small inputs on a fast
+	// uplink. See journal/sdk-failover.md.
+	DirectUpload bool
+	// Logger gets a line when a seat is avoided or restored. The default discards it.
+	Logger *slog.Logger
+}
+
+// Stats holds a Client's counters since its start.
+type Stats struct {
+	// Submissions counts the requests sent, resends included; Acks, the jobs that were acked.
+	Submissions, Acks uint64
+	// Collections counts the times that an outcome was asked of a further seat.
+	Collections uint64
+	// Failovers counts the times that a device moved its unacked requests to another seat.
+	Failovers uint64
+	// Refusals counts the refusals that made a device wait.
+	Refusals uint64
+	// InvalidProofs counts the answers that failed verification.
+	InvalidProofs uint64
+	// Uploads counts the transfers started, to relays and replicas.
+	Uploads uint64
+}
+
+// Client connects devices and readers to one consortium. It is safe for concurrent use.
+type Client struct {
+	manifest *manifest.Manifest
+	options  Options
+	network  transport.Network
+	verifier *certificate.Verifier
+	uploader *upload.Client
+	health   *seatHealth
+	shards   []*shard
+	// transports and readers, by seat, make the connections of streams and carry the unary reads.
+	transports [record.OwnerCount]*http.Transport
+	readers    [record.OwnerCount]devicev1connect.DeviceServiceClient
+	readSlots  chan struct{}
+	startTime  time.Time
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	closeOnce  sync.Once
+
+	invalidProofCount atomic.Uint64
+
+	mutex   sync.Mutex
+	devices map[record.DeviceID]*Device // nil after Close; guarded by mutex
+}
+
+// LoadManifest reads and validates a consortium's manifest file, a device's only trust anchor.
+func LoadManifest(path string) (*manifest.Manifest, error) { return config.LoadManifest(path) }
+
+// New returns a Client for the consortium of m. It connects on first use. Call Close when done.
+func New(m *manifest.Manifest, options Options) *Client {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.Dialer == nil {
+		options.Dialer = transport.TCP{}
+	}
+	if options.ConnectionsPerSeat <= 0 {
+		options.ConnectionsPerSeat = max(1, runtime.GOMAXPROCS(0)/8)
+	}
+	c := &Client{
+		manifest: m, options: options, network: dialerNetwork{dialer: options.Dialer}, verifier: certificate.NewVerifier(m),
+		readSlots: make(chan struct{}, maxConcurrentReads), startTime: time.Now(), devices: map[record.DeviceID]*Device{},
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.uploader = upload.NewClient(upload.ClientOptions{Network: c.network})
+	c.health = newSeatHealth(m, options.Logger)
+	for seat := range record.Owner(record.OwnerCount) {
+		c.transports[seat] = c.newTransport(seat)
+		c.readers[seat] = c.newServiceClient(seat, c.transports[seat])
+	}
+	for range options.ConnectionsPerSeat {
+		c.shards = append(c.shards, newShard(c))
+	}
+	return c
+}
+
+func (c *Client) newTransport(seat record.Owner) *http.Transport {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP2(true)
+	return &http.Transport{
+		Protocols:           protocols,
+		TLSClientConfig:     transport.NewClientTLSConfig(nil, c.manifest.Owners[seat].SeatTLSKey),
+		TLSHandshakeTimeout: handshakeTimeout,
+		IdleConnTimeout:     idleTimeout,
+		MaxConnsPerHost:     1,
+		DisableCompression:  true,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: handshakeTimeout, PingTimeout: readTimeout},
+		// A unary call's dial outlives the call, so Close must end the socket.
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			defer context.AfterFunc(c.ctx, cancel)()
+			socket, err := transport.Connect(ctx, c.network, address)
+			if err != nil {
+				return nil, err
+			}
+			return &ownedSocket{Conn: socket, release: context.AfterFunc(c.ctx, func() { _ = socket.Close() })}, nil
+		},
+	}
+}
+
+// ownedSocket is a connection that closes with its Client.
+type ownedSocket struct {
+	net.Conn
+	release func() bool
+}
+
+func (s *ownedSocket) Close() error {
+	s.release()
+	return s.Conn.Close()
+}
+
+// roundTripClient follows no redirect, so a seat cannot point the client at another address.
+type roundTripClient struct{ http.RoundTripper }
+
+func (c roundTripClient) Do(request *http.Request) (*http.Response, error) {
+	return c.RoundTrip(request)
+}
+
+func (c *Client) newServiceClient(seat record.Owner, connection http.RoundTripper) devicev1connect.DeviceServiceClient {
+	return devicev1connect.NewDeviceServiceClient(roundTripClient{connection}, "https://"+c.manifest.Owners[seat].SeatAddress,
+		connect.WithReadMaxBytes(deviceprotocol.MaxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
+}
+
+// getTime returns the monotonic time since New.
+func (c *Client) getTime() time.Duration { return time.Since(c.startTime) }
+
+// addDevice returns an error if the Client already has a Device with that name.
+func (c *Client) addDevice(identity Identity, directory *outboxDirectory) (*Device, error) {
+	if err := identity.validate(); err != nil {
+		return nil, err
+	}
+	id := record.DeviceID{Owner: identity.Principal.Owner, Name: identity.Principal.Name}
+	if identity.Principal.Role != record.RoleDevice {
+		return nil, fmt.Errorf("%w: %s is a %s, and only a device can submit jobs", ErrUnauthorized, id.Name, identity.Principal.Role)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.devices == nil {
+		return nil, ErrClosed
+	}
+	if c.devices[id] != nil {
+		return nil, fmt.Errorf("device %s is already open in this client; share its Device", id.Name)
+	}
+	index := len(c.devices)
+	device := &Device{shard: c.shards[index%len(c.shards)], identity: identity, id: id, directory: directory, window: maxWindow}
+	device.route = newRoute(id.Owner)
+	device.deadline.target = device
+	c.devices[id] = device
+	return device, nil
+}
+
+// GetStats returns the counters.
+func (c *Client) GetStats() Stats {
+	total := Stats{InvalidProofs: c.invalidProofCount.Load()}
+	for _, current := range c.shards {
+		current.mutex.Lock()
+		total.Submissions += current.stats.Submissions
+		total.Acks += current.stats.Acks
+		total.Collections += current.stats.Collections
+		total.Failovers += current.stats.Failovers
+		total.Refusals += current.stats.Refusals
+		total.Uploads += current.stats.Uploads
+		current.mutex.Unlock()
+	}
+	return total
+}
+
+// Close ends every open job with ErrClosed, and waits for the observers. The jobs of a device
+// directory stay in its outbox. An observer must not call Close.
+func (c *Client) Close() {
+	c.closeOnce.Do(c.shutDown)
+}
+
+func (c *Client) shutDown() {
+	c.mutex.Lock()
+	devices := c.devices
+	c.devices = nil
+	c.mutex.Unlock()
+	for _, current := range c.shards {
+		current.lock()
+		current.closed = true
+		current.unlock()
+	}
+	for _, device := range devices {
+		device.failAllJobs(ErrClosed)
+	}
+	c.cancel()
+	c.uploader.Close()
+	c.goroutines.Wait()
+	for _, device := range devices {
+		device.directory.close()
+	}
+}

@@ -1,0 +1,170 @@
+package client
+
+import (
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file takes a job from its ack to its outcome. Its methods are called with the shard's mutex held.
+
+const (
+	// overdueInterval separates the re-offers of an overdue job.
+	overdueInterval = time.Second
+	// maxCollectInterval is the longest time between two collections of an overdue job.
+	maxCollectInterval = 4 * time.Second
+)
+
+// collection is the state of the wait for an outcome.
+type collection struct {
+	// dueAt is when the job's own compute can have ended.
+	dueAt        time.Duration
+	overdueCount int
+	// asked holds the seats that this round of collections has used.
+	asked       seatSet
+	lastAskedAt time.Duration
+	// immediateCount counts the collections that did not wait for a deadline.
+	immediateCount int
+}
+
+// applyAnswer takes a verified answer to the job's subscription at seat.
+func (h *Handle) applyAnswer(seat record.Owner, answer *deviceprotocol.Answer) {
+	s, sentAt := h.device.shard, h.watches[seat].sentAt
+	if answer.Kind.IsFinal() {
+		s.forgetWatch(h, seat)
+	}
+	switch answer.Kind {
+	case deviceprotocol.AnswerAck, deviceprotocol.AnswerFullAck:
+		if h.ack == nil {
+			h.device.handleAck(h, seat, answer.Ack)
+		}
+		return
+	case deviceprotocol.AnswerExtension:
+		h.addReplicas(answer.Extension)
+		return
+	case deviceprotocol.AnswerOutcome:
+		h.judgeSeats(seat, sentAt, answer.Certificate)
+		h.end(newResult(answer.Certificate), nil)
+		return
+	case deviceprotocol.AnswerArchived:
+		h.archivedBy = h.archivedBy.with(seat)
+	case deviceprotocol.AnswerUnauthorized:
+		h.unauthorizedBy = h.unauthorizedBy.with(seat)
+	}
+	switch {
+	case h.ack == nil:
+		h.device.handleRejection(h, seat, answer)
+	case h.unauthorizedBy.countSeats() >= record.Quorum:
+		h.end(nil, h.device.describeUnauthorized())
+	case h.archivedBy.countSeats() >= record.Quorum:
+		h.end(nil, ErrArchived)
+	default:
+		h.collection.asked = h.collection.asked.with(seat)
+		h.leaveSeat(seat)
+	}
+}
+
+// acceptAck starts the upload and the wait for the outcome.
+func (h *Handle) acceptAck(ack *record.Ack) {
+	h.ack, h.hint, h.voidProof, h.archivedBy, h.unauthorizedBy = ack, nil, nil, 0, 0
+	if h.foreign {
+		h.end(nil, ErrClosed) // No caller holds this handle.
+		return
+	}
+	h.device.shard.ackedJobs[h] = struct{}{}
+	h.emitEvent(Event{Kind: EventAck, Ack: ack})
+	fireSignal(&h.acked)
+	h.scheduleOutcomeTimeout()
+	h.startUpload()
+}
+
+// scheduleOutcomeTimeout expects the outcome one run from now.
+func (h *Handle) scheduleOutcomeTimeout() {
+	s, cost := h.device.shard, time.Duration(h.request.CostMs)*time.Millisecond
+	h.collection.dueAt = s.now + cost
+	s.scheduleDeadline(&h.deadline, cost+s.client.health.getTimeout(&s.client.health.outcomeDelay))
+}
+
+// judgeSeats learns from an outcome that seat delivered, to a subscription from sentAt.
+func (h *Handle) judgeSeats(seat record.Owner, sentAt time.Duration, proof *record.Certificate) {
+	s, health := h.device.shard, h.device.shard.client.health
+	if h.collection.overdueCount > 0 && sentAt == h.collection.lastAskedAt && s.now-sentAt < health.getAckTimeout(seat, s.now)/timeoutFactor {
+		// The outcome existed, so the seats that were asked earlier withheld it or lag.
+		s.strikeSeats(h.listWatchedSeats())
+	} else if proof.Outcome.Record.Status == record.StatusCertified && !h.resumed {
+		health.recordLatency(&health.outcomeDelay, s.now-h.collection.dueAt, s.now)
+	}
+}
+
+func (h *Handle) listWatchedSeats() (watched seatSet) {
+	for seat := range record.Owner(record.OwnerCount) {
+		if h.watches[seat].tag != 0 {
+			watched = watched.with(seat)
+		}
+	}
+	return watched
+}
+
+// leaveSeat makes the job independent of a seat that is avoided, or has ended its subscription, if a
+// better one exists.
+func (h *Handle) leaveSeat(seat record.Owner) {
+	d := h.device
+	avoided := d.shard.client.health.listAvoided()
+	switch {
+	case h.ended:
+	case h.ack == nil:
+		if d.isSendingTo(seat) && avoided|d.attempt.tried != allSeats {
+			d.failOver("the seat is avoided")
+		}
+	case h.listWatchedSeats()&^avoided == 0 && avoided != allSeats && h.collection.immediateCount < 2*record.OwnerCount:
+		h.collection.immediateCount++
+		h.collectElsewhere()
+	}
+}
+
+// collectElsewhere subscribes at the next seat in turn. It keeps at most record.VoteQuorum
+// subscriptions, one of which is then at an honest seat.
+func (h *Handle) collectElsewhere() {
+	s, state, watched := h.device.shard, &h.collection, h.listWatchedSeats()
+	if watched.countSeats() >= record.VoteQuorum {
+		oldest := record.Owner(record.OwnerCount)
+		for seat := range record.Owner(record.OwnerCount) {
+			if watched.contains(seat) && (oldest == record.OwnerCount || h.watches[seat].sentAt < h.watches[oldest].sentAt) {
+				oldest = seat
+			}
+		}
+		s.cancelWatch(h, oldest)
+		state.asked, watched = state.asked.with(oldest), watched.without(oldest)
+	}
+	if state.asked|watched == allSeats {
+		state.asked = 0
+	}
+	seat, _ := s.client.health.chooseSeat(&h.device.route, state.asked|watched, false, s.now)
+	state.asked, state.lastAskedAt = state.asked.with(seat), s.now
+	s.subscribe(h, seat)
+}
+
+// handleDeadline runs when the relay is slow to answer, when the outcome is overdue, and then each
+// overdueInterval.
+func (h *Handle) handleDeadline() {
+	s, state := h.device.shard, &h.collection
+	if h.uploads.awaitingRelay {
+		h.hedgeUpload()
+		h.scheduleOutcomeTimeout()
+		return
+	}
+	state.overdueCount++
+	// Two liars are behind at most two quick collections. Later ones look for a lost subscription.
+	sinceLast, interval := s.now-max(state.lastAskedAt, state.dueAt), overdueInterval
+	if state.overdueCount == 1 {
+		interval = min(s.client.health.getTimeout(&s.client.health.outcomeDelay), interval)
+	}
+	if sinceLast >= maxCollectInterval || h.listWatchedSeats().countSeats() < record.VoteQuorum && s.client.health.takeToken(budgetHedges, s.now) {
+		h.collectElsewhere()
+	}
+	if s.now-state.dueAt >= overdueInterval {
+		h.startReoffers()
+	}
+	s.scheduleDeadline(&h.deadline, interval)
+}

@@ -1,0 +1,233 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// initialSyncTimeout bounds the search for the head of a directory that has no state.
+const initialSyncTimeout = 2 * time.Second
+
+// Device submits the jobs of one enrolled device. It is safe for concurrent use, and its jobs enter
+// the log in the order of the calls to Start.
+type Device struct {
+	shard    *shard
+	identity Identity
+	id       record.DeviceID
+	route    route
+
+	// outboxMutex serializes changeOutbox and guards directory. It is taken before the shard's mutex.
+	outboxMutex sync.Mutex
+	// directory is nil if the outbox is in memory only.
+	directory *outboxDirectory
+
+	// The rest is guarded by the shard's mutex.
+	// head is the newest request known to be in the log, and tip the one that the next must continue.
+	head, tip head
+	// unacked starts at the oldest request without an ack. Its first sentCount went to seat.
+	unacked           []*Handle
+	sentCount, window int
+	openCount         int
+	// resumed holds the jobs taken over from dead processes, until Resume returns them.
+	resumed []*Handle
+
+	state       sendState
+	seat        record.Owner
+	movedAt     time.Duration
+	attempt     attempt
+	lastRefusal *hint
+	deadline    deadline
+}
+
+// NewDevice returns a device whose outbox is in memory, as suits a gateway for many devices. It
+// starts at sequence 1, and moves to its head in the log at the first conflict or call of SyncHead.
+func (c *Client) NewDevice(identity Identity) (*Device, error) { return c.addDevice(identity, nil) }
+
+// OpenDevice returns the device that CreateIdentity stored in directory, with a durable outbox.
+// Several processes may use one directory at once. If the directory has no state, OpenDevice first
+// asks the seats for the device's head, for at most 2 s.
+func (c *Client) OpenDevice(ctx context.Context, directory string) (*Device, error) {
+	identity, err := LoadIdentity(directory, c.manifest)
+	if err != nil {
+		return nil, err
+	}
+	stored := newOutboxDirectory(directory, c.manifest.ID(), record.DeviceID{Owner: identity.Principal.Owner, Name: identity.Principal.Name})
+	state, err := stored.loadState()
+	if err != nil {
+		return nil, err
+	}
+	d, err := c.addDevice(identity, stored)
+	if err != nil || state.head.sequence > 0 || len(state.entries) > 0 {
+		return d, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, initialSyncTimeout)
+	defer cancel()
+	// Without an answer the device starts at sequence 1, and a conflict corrects that.
+	_ = d.SyncHead(ctx)
+	return d, nil
+}
+
+// GetIdentity returns the device's identity, which also reads its owner's jobs.
+func (d *Device) GetIdentity() Identity { return d.identity }
+
+// Start gives job the device's next sequence and returns without waiting for the network. From then
+// on the Client submits, uploads and collects the job, through refusals and failovers, until it has
+// an outcome or the Client is closed. The error is ErrInvalidJob, ErrClosed, a *RefusedError if the
+// outbox is full, or that of the device's directory.
+func (d *Device) Start(job Job) (*Handle, error) {
+	request, err := job.buildRequest(d.shard.client.manifest, d.id)
+	if err != nil {
+		return nil, err
+	}
+	h := d.newHandle(request, job.Input, job.Observer)
+	if d.directory != nil {
+		err = d.addJob(h, 0)
+	} else {
+		err = d.addJobInMemory(h)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return h, nil
+}
+
+// Submit is Start and Handle.WaitAck. With a *RefusedError that names a job, it also returns that
+// job's handle.
+func (d *Device) Submit(ctx context.Context, job Job) (*Handle, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, &RefusedError{RetryAfter: defaultRetryAfter, Reason: "the timeout ended before the job was submitted", cause: err}
+	}
+	h, err := d.Start(job)
+	if err == nil {
+		_, err = h.WaitAck(ctx)
+	}
+	return h, err
+}
+
+// Run is Submit and Handle.Collect.
+func (d *Device) Run(ctx context.Context, job Job) (*Result, error) {
+	h, err := d.Submit(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	return h.Collect(ctx)
+}
+
+// Resume returns the jobs in the device's directory whose processes ended before their outcomes, and
+// gives them observer. Start continues such jobs too, but only Resume returns them, each once.
+func (d *Device) Resume(_ context.Context, observer func(Event)) ([]*Handle, error) {
+	if err := d.changeOutbox(nil, func(*outbox) error { return nil }); err != nil {
+		return nil, err
+	}
+	d.shard.lock()
+	defer d.shard.unlock()
+	handles := d.resumed
+	d.resumed = nil
+	for _, h := range handles {
+		if !h.isDone() {
+			h.observer = observer
+		}
+	}
+	return handles, nil
+}
+
+func newTicket() uint64 { return rand.Uint64() | 1 }
+
+var errOutboxFull = errors.New("the device's outbox is full")
+
+// refuseFullOutbox is called with the shard's mutex held.
+func (d *Device) refuseFullOutbox() error {
+	if d.state == stateUnauthorized {
+		d.sendQueued(true) // The device may be enrolled by now.
+	}
+	return &RefusedError{RetryAfter: defaultRetryAfter, Reason: errOutboxFull.Error()}
+}
+
+// addJobInMemory is addJob for the common case, in constant time.
+func (d *Device) addJobInMemory(h *Handle) error {
+	s := d.shard
+	s.lock()
+	defer s.unlock()
+	if s.closed {
+		return ErrClosed
+	}
+	if d.openCount >= maxMemoryJobs {
+		return d.refuseFullOutbox()
+	}
+	h.ticket, h.request = newTicket(), d.tip.continueChain(s.client.manifest.ID(), *h.request)
+	h.digest = d.tip.digest
+	d.openCount++
+	d.unacked = append(d.unacked, h)
+	d.sendQueued(len(d.unacked) == 1)
+	return nil
+}
+
+// addJob appends h to the outbox. If pinnedSequence is not 0, h must get exactly that sequence, and
+// the error is otherwise a *GapError, whose Expected may also be above it.
+func (d *Device) addJob(h *Handle, pinnedSequence uint64) error {
+	id := d.shard.client.manifest.ID()
+	h.ticket, h.pinned = newTicket(), pinnedSequence != 0
+	err := d.changeOutbox(h, func(stored *outbox) error {
+		tip := stored.getTip(id)
+		if h.pinned && pinnedSequence != tip.sequence+1 {
+			return &GapError{JobID: record.JobID{Device: d.id, Sequence: pinnedSequence}, Expected: tip.sequence + 1}
+		}
+		inputBytes := len(h.input)
+		for _, entry := range stored.entries {
+			inputBytes += int(entry.request.InputBytes)
+		}
+		if len(stored.entries) >= maxMemoryJobs || d.directory != nil && (len(stored.entries) >= maxDirectoryJobs || inputBytes > maxDirectoryInputBytes) {
+			return errOutboxFull
+		}
+		stored.entries = append(stored.entries, outboxEntry{h.ticket, h.pinned, tip.continueChain(id, *h.request)})
+		if d.directory == nil {
+			return nil
+		}
+		return d.directory.writeInput(h.ticket, h.input)
+	})
+	if !errors.Is(err, errOutboxFull) {
+		return err
+	}
+	// The jobs that fill the outbox may be waiting for a process to take them over.
+	if err := d.changeOutbox(nil, func(*outbox) error { return nil }); err != nil {
+		return err
+	}
+	d.shard.lock()
+	defer d.shard.unlock()
+	return d.refuseFullOutbox()
+}
+
+// SyncHead moves the device to its newest request in the log, so that its next job follows that one.
+// A device that has lost its state would otherwise find its head through a conflict.
+func (d *Device) SyncHead(ctx context.Context) error {
+	newest, err := d.shard.client.fetchHead(ctx, d.identity, d.id)
+	if err != nil {
+		return fmt.Errorf("asking for the head of device %s: %w", d.id.Name, err)
+	}
+	return d.changeOutbox(nil, func(stored *outbox) error {
+		stored.head.raise(newest)
+		return nil
+	})
+}
+
+// failAllJobs ends the unacked jobs of d, and the acked jobs of its shard, which is closed.
+func (d *Device) failAllJobs(err error) {
+	d.outboxMutex.Lock()
+	defer d.outboxMutex.Unlock()
+	d.shard.lock()
+	defer d.shard.unlock()
+	for _, h := range d.unacked {
+		h.end(nil, err)
+	}
+	for h := range d.shard.ackedJobs {
+		h.end(nil, err)
+	}
+	d.unacked = nil
+	d.shard.cancelDeadline(&d.deadline)
+}

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Errors to test for with errors.Is.
+var (
+	// ErrInvalidJob reports a Job that no seat could run. It used no sequence.
+	ErrInvalidJob = errors.New("invalid job")
+	// ErrUnauthorized reports an identity that is not enrolled, is revoked, or lacks the right.
+	ErrUnauthorized = errors.New("not authorized")
+	// ErrNotFound reports a job that the seats which answered do not have.
+	ErrNotFound = errors.New("job not found")
+	// ErrArchived reports a used job ID whose records the seats have moved to their archives.
+	ErrArchived = errors.New("job is archived")
+	// ErrInvalidProof reports an answer that failed verification.
+	ErrInvalidProof = errors.New("invalid proof")
+	// ErrClosed reports a call on, or a job of, a closed Client.
+	ErrClosed = errors.New("client is closed")
+
+	// errVoid ends a job with a fixed ID whose request can no longer enter the log.
+	errVoid = errors.New("another request took this job ID or an earlier one")
+)
+
+// RefusedError means "not yet". If JobID is set, the request stays in the device's outbox and the
+// Client keeps sending it, so wait for that job instead of submitting it again.
+type RefusedError struct {
+	// JobID is zero if no request was signed.
+	JobID      record.JobID
+	RetryAfter time.Duration
+	// Reason may be a seat's own text, without control characters.
+	Reason string
+	// cause is the error of the context that ended the wait, or nil.
+	cause error
+}
+
+// Error implements error.
+func (e *RefusedError) Error() string {
+	return fmt.Sprintf("refused: %s; retry after %s", e.Reason, e.RetryAfter.Round(time.Millisecond))
+}
+
+// Unwrap returns the error of the context that ended the wait, if any.
+func (e *RefusedError) Unwrap() error { return e.cause }
+
+// ConflictError reports a job ID that other content has used.
+type ConflictError struct {
+	JobID record.JobID
+	// Original is the verified ack of that content.
+	Original *record.Ack
+}
+
+// Error implements error.
+func (e *ConflictError) Error() string {
+	request := &e.Original.Record.Request
+	return fmt.Sprintf("conflict: sequence %d of device %s is used by another job (kernel %s, parameters %q, input SHA-256 %s, reference %q)",
+		e.JobID.Sequence, e.JobID.Device.Name, request.Kernel, request.Parameters, request.InputDigest, request.Reference)
+}
+
+// GapError reports a job ID beyond the device's next unused one.
+type GapError struct {
+	JobID record.JobID
+	// Expected is the next unused sequence.
+	Expected uint64
+}
+
+// Error implements error.
+func (e *GapError) Error() string {
+	return fmt.Sprintf("sequence %d of device %s would leave a gap: the next unused sequence is %d", e.JobID.Sequence, e.JobID.Device.Name, e.Expected)
+}

@@ -1,0 +1,191 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// defaultRetryAfter is reported when no seat has given a retry-after.
+const defaultRetryAfter = time.Second
+
+// Handle follows one job. It is safe for concurrent use.
+type Handle struct {
+	device *Device
+	// ticket identifies the job in its device's outbox, whatever its sequence.
+	ticket uint64
+	// pinned marks a job that may not change its ID; resumed, one taken over from a dead process;
+	// foreign, one of a live process, which this one sends only so that its own can follow.
+	pinned, resumed, foreign bool
+
+	// The rest is guarded by the mutex of the device's shard.
+	observer func(Event)
+	input    []byte
+	request  *record.Request // replaced, never modified
+	digest   record.Digest
+	watches  [record.OwnerCount]watch
+	// hint is an unproven answer that waits until the job is its device's oldest unacked one.
+	hint *hint
+	// voidProof is the ack of another request that excludes this one from the log.
+	voidProof                  *record.Ack
+	archivedBy, unauthorizedBy seatSet
+	refusalReported            bool
+
+	ack    *record.Ack
+	result *Result
+	// err may be set before ended: a request that a caller has lost must still enter the log.
+	err   error
+	ended bool
+	// acked and done are created on demand, and closed when WaitAck and Collect can return.
+	acked, done chan struct{}
+
+	collection collection
+	uploads    uploadState
+	deadline   deadline
+}
+
+func (d *Device) newHandle(request *record.Request, input []byte, observer func(Event)) *Handle {
+	h := &Handle{device: d, request: request, input: input, observer: observer}
+	h.deadline.target = h
+	return h
+}
+
+// GetJobID returns the job's ID. Until the ack, a proven conflict can change it.
+func (h *Handle) GetJobID() record.JobID {
+	h.device.shard.mutex.Lock()
+	defer h.device.shard.mutex.Unlock()
+	return h.request.JobID
+}
+
+func (h *Handle) isDone() bool { return h.result != nil || h.err != nil }
+
+// getSignal returns *signal, which it creates, closed if ready, on the first call.
+func getSignal(signal *chan struct{}, ready bool) <-chan struct{} {
+	if *signal == nil {
+		*signal = make(chan struct{})
+		if ready {
+			close(*signal)
+		}
+	}
+	return *signal
+}
+
+// fireSignal closes a signal that has waiters. Later callers of getSignal get a closed one.
+func fireSignal(signal *chan struct{}) {
+	if *signal != nil {
+		select {
+		case <-*signal:
+		default:
+			close(*signal)
+		}
+	}
+}
+
+// Done returns a channel that is closed once Collect returns without waiting.
+func (h *Handle) Done() <-chan struct{} {
+	h.device.shard.mutex.Lock()
+	defer h.device.shard.mutex.Unlock()
+	return getSignal(&h.done, h.isDone())
+}
+
+// WaitAck returns the verified ack. If ctx ends first, the error is a *RefusedError, and the job
+// carries on.
+func (h *Handle) WaitAck(ctx context.Context) (*record.Ack, error) {
+	mutex := &h.device.shard.mutex
+	mutex.Lock()
+	acked := getSignal(&h.acked, h.ack != nil || h.isDone())
+	mutex.Unlock()
+	select {
+	case <-acked:
+	case <-ctx.Done():
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	switch {
+	case h.ack != nil:
+		return h.ack, nil
+	case h.err != nil:
+		return nil, h.err
+	default:
+		return nil, h.describeRefusal(ctx.Err())
+	}
+}
+
+// Collect returns the verified outcome, which may be an explicit failure: check Result.Status. If
+// ctx ends first, the job carries on, and the error is a *RefusedError if it has no ack yet.
+func (h *Handle) Collect(ctx context.Context) (*Result, error) {
+	select {
+	case <-h.Done():
+	case <-ctx.Done():
+	}
+	h.device.shard.mutex.Lock()
+	defer h.device.shard.mutex.Unlock()
+	switch {
+	case h.isDone():
+		return h.result, h.err
+	case h.ack == nil:
+		return nil, h.describeRefusal(ctx.Err())
+	default:
+		return nil, fmt.Errorf("job %s is acked but has no outcome yet: %w", h.device.shard.client.manifest.FormatJobID(h.request.JobID), ctx.Err())
+	}
+}
+
+// The methods below are called with the shard's mutex held.
+
+func (h *Handle) describeRefusal(cause error) *RefusedError {
+	refusal := &RefusedError{JobID: h.request.JobID, RetryAfter: defaultRetryAfter, Reason: "no seat has answered", cause: cause}
+	if last := h.device.lastRefusal; last != nil {
+		refusal.RetryAfter, refusal.Reason = last.retryAfter, last.reason
+	}
+	return refusal
+}
+
+func (h *Handle) emitEvent(event Event) {
+	if h.observer != nil {
+		event.Handle, event.JobID = h, h.request.JobID
+		h.device.shard.queueEvent(h.observer, event)
+	}
+}
+
+func (h *Handle) reportRefusal() {
+	h.refusalReported = true
+	if h.observer != nil {
+		h.emitEvent(Event{Kind: EventRefusal, Refusal: h.describeRefusal(nil)})
+	}
+}
+
+// resolve gives the caller either result or err, unless the caller already has one.
+func (h *Handle) resolve(result *Result, err error) {
+	if h.isDone() {
+		return
+	}
+	h.result, h.err = result, err
+	if result != nil {
+		h.emitEvent(Event{Kind: EventOutcome, Result: result})
+	} else {
+		h.emitEvent(Event{Kind: EventError, Err: err})
+	}
+	h.observer = nil
+	fireSignal(&h.acked)
+	fireSignal(&h.done)
+}
+
+// end resolves the job and releases its subscriptions, uploads and outbox entry.
+func (h *Handle) end(result *Result, err error) {
+	if h.ended {
+		return
+	}
+	h.resolve(result, err)
+	device := h.device
+	h.ended, h.input = true, nil
+	device.shard.cancelDeadline(&h.deadline)
+	device.shard.cancelWatches(h)
+	h.cancelUploads()
+	device.openCount--
+	delete(device.shard.ackedJobs, h)
+	if device.directory != nil && !h.foreign && h.ticket != 0 {
+		device.shard.startGoroutine(func() { device.removeFromOutbox(h.ticket) })
+	}
+}

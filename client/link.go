@@ -1,0 +1,284 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// redialDelay separates the connection attempts of one link.
+	redialDelay = 50 * time.Millisecond
+	// signingChunkSize is the number of queries that one goroutine signs, about 0.5 ms of work.
+	signingChunkSize = 32
+	// maxQueuedQueries breaks a stream whose seat has stopped reading.
+	maxQueuedQueries = 1 << 18
+)
+
+var (
+	errIdle       = errors.New("stream is idle")
+	errNotReading = errors.New("seat does not read its stream")
+	errSilent     = errors.New("seat is silent")
+)
+
+type exchangeStream = connect.BidiStreamForClientSimple[devicev1.ExchangeRequest, devicev1.ExchangeResponse]
+
+// outgoingQuery is a query before it is signed. Nothing that it points to changes.
+type outgoingQuery struct {
+	kind      deviceprotocol.QueryKind
+	tag       uint32
+	device    *Device
+	request   *record.Request
+	digest    record.Digest
+	ackHeight uint64
+}
+
+// link is one shard's stream to one seat. It connects when it has a query. When the stream ends, so
+// do all its subscriptions, and their jobs decide where to go next.
+type link struct {
+	shard *shard
+	seat  record.Owner
+	wake  chan struct{}
+
+	// The rest is guarded by shard.mutex.
+	jobs    map[uint32]*Handle // by tag
+	lastTag uint32
+	queue   []outgoingQuery
+	// abort is set while a goroutine runs the stream, and ends that stream.
+	abort     context.CancelCauseFunc
+	connected bool
+	redialAt  time.Duration
+	// awaitingSince is when the first submission since the seat's last message was queued, or 0.
+	awaitingSince time.Duration
+}
+
+// queueQuery is called with the shard's mutex held.
+func (l *link) queueQuery(query outgoingQuery) {
+	if l.shard.closed {
+		return
+	}
+	l.queue = append(l.queue, query)
+	if l.abort == nil {
+		var ctx context.Context
+		ctx, l.abort = context.WithCancelCause(l.shard.client.ctx)
+		delay := l.redialAt - l.shard.now
+		l.shard.startGoroutine(func() { l.handleDisconnect(l.runStream(ctx, delay)) })
+	}
+	if len(l.queue) > maxQueuedQueries {
+		l.abort(errNotReading)
+	}
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// runStream connects after delay, and returns why the stream ended.
+func (l *link) runStream(ctx context.Context, delay time.Duration) error {
+	c := l.shard.client
+	if err := sleep(ctx, delay); err != nil {
+		return err
+	}
+	connection, err := c.transports[l.seat].NewClientConn(ctx, "https", c.manifest.Owners[l.seat].SeatAddress)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	stream, err := c.newServiceClient(l.seat, connection).Exchange(ctx)
+	if err != nil {
+		return err
+	}
+	l.shard.mutex.Lock()
+	l.connected = true
+	l.shard.mutex.Unlock()
+
+	var receiver sync.WaitGroup
+	receiver.Go(func() { cancel(l.receiveAnswers(stream)) })
+	cancel(l.sendQueries(ctx, stream))
+	receiver.Wait()
+	_, _ = stream.CloseRequest(), stream.CloseResponse() // The connection is closed already.
+	return context.Cause(ctx)
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func (l *link) sendQueries(ctx context.Context, stream *exchangeStream) error {
+	idleTicker := time.NewTicker(idleTimeout / 2)
+	defer idleTicker.Stop()
+	var pending []outgoingQuery
+	var buffer []byte
+	for idle := false; ; {
+		l.shard.mutex.Lock()
+		pending, l.queue = l.queue, pending[:0]
+		// A query that was replaced or answered elsewhere while it waited is not worth a signature.
+		pending = slices.DeleteFunc(pending, func(query outgoingQuery) bool {
+			return query.kind != deviceprotocol.QueryCancel && l.jobs[query.tag] == nil
+		})
+		unused := len(l.jobs) == 0 && len(pending) == 0
+		l.shard.mutex.Unlock()
+		idle = idle && unused
+		for chunk := range slices.Chunk(pending, deviceprotocol.MaxBatchQueries) {
+			batch := l.signQueries(chunk)
+			buffer = codec.Append(buffer[:0], &batch)
+			if err := stream.Send(&devicev1.ExchangeRequest{Queries: buffer}); err != nil {
+				return err
+			}
+		}
+		clear(pending)
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-idleTicker.C:
+			if idle {
+				return errIdle
+			}
+			idle = true
+		}
+	}
+}
+
+// signQueries spreads a large batch, such as that of a failover, over several cores.
+func (l *link) signQueries(queries []outgoingQuery) deviceprotocol.QueryBatch {
+	batch := make(deviceprotocol.QueryBatch, len(queries))
+	signChunk := func(start int) {
+		for index := start; index < min(start+signingChunkSize, len(queries)); index++ {
+			batch[index] = l.signQuery(&queries[index])
+		}
+	}
+	var helpers sync.WaitGroup
+	for start := signingChunkSize; start < len(queries); start += signingChunkSize {
+		helpers.Go(func() { signChunk(start) })
+	}
+	signChunk(0)
+	helpers.Wait()
+	return batch
+}
+
+func (l *link) signQuery(outgoing *outgoingQuery) deviceprotocol.Query {
+	query := deviceprotocol.Query{Kind: outgoing.kind, Tag: outgoing.tag}
+	switch m := l.shard.client.manifest; outgoing.kind {
+	case deviceprotocol.QuerySubmit:
+		query.Request = outgoing.request
+		query.Signature = m.ID().Sign(outgoing.device.identity.Key, &record.Submission{RequestDigest: outgoing.digest, EntrySeat: l.seat})
+	case deviceprotocol.QueryCollect:
+		query.JobID, query.AckHeight, query.Principal = outgoing.request.JobID, outgoing.ackHeight, outgoing.device.identity.Principal
+		query.Signature = outgoing.device.identity.signReadAuthorization(m, l.seat)
+	}
+	return query
+}
+
+// subject is the request that an answer's tag stood for when the answer arrived.
+type subject struct {
+	request *record.Request
+	digest  record.Digest
+}
+
+func (l *link) receiveAnswers(stream *exchangeStream) error {
+	var subjects []subject
+	for {
+		message, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		var answers deviceprotocol.AnswerBatch
+		if err := codec.Decode(message.GetAnswers(), &answers); err != nil {
+			return fmt.Errorf("%w: answer batch: %w", ErrInvalidProof, err)
+		}
+		subjects = l.findSubjects(subjects[:0], answers)
+		for index, current := range subjects {
+			if current.request != nil {
+				if err := l.shard.client.verifyAnswer(&answers[index], current); err != nil {
+					return err
+				}
+			}
+		}
+		if err := l.applyAnswers(answers, subjects); err != nil {
+			return err
+		}
+	}
+}
+
+func (l *link) findSubjects(subjects []subject, answers []deviceprotocol.Answer) []subject {
+	l.shard.mutex.Lock()
+	defer l.shard.mutex.Unlock()
+	l.awaitingSince = 0
+	for index := range answers {
+		var current subject
+		if h := l.jobs[answers[index].Tag]; h != nil {
+			current = subject{h.request, h.digest}
+		}
+		subjects = append(subjects, current)
+	}
+	return subjects
+}
+
+// applyAnswers takes answers that verifyAnswer accepted for their subjects.
+func (l *link) applyAnswers(answers []deviceprotocol.Answer, subjects []subject) error {
+	l.shard.lock()
+	defer l.shard.unlock()
+	for index := range answers {
+		answer := &answers[index]
+		h := l.jobs[answer.Tag]
+		if h == nil || h.request != subjects[index].request {
+			continue
+		}
+		if h.ack == nil && (answer.Kind == deviceprotocol.AnswerExtension || answer.Kind == deviceprotocol.AnswerOutcome) {
+			return fmt.Errorf("%w: the seat withheld an ack", ErrInvalidProof)
+		}
+		h.applyAnswer(l.seat, answer)
+	}
+	return nil
+}
+
+// handleDisconnect drops the subscriptions of the stream that ended with err.
+func (l *link) handleDisconnect(err error) {
+	s := l.shard
+	s.lock()
+	defer s.unlock()
+	l.abort(err)
+	jobs := l.jobs
+	l.jobs, l.queue, l.abort, l.connected, l.awaitingSince, l.redialAt = map[uint32]*Handle{}, nil, nil, false, 0, s.now+redialDelay
+	for _, h := range jobs {
+		h.watches[l.seat] = watch{}
+	}
+	if s.closed {
+		return
+	}
+	if errors.Is(err, ErrInvalidProof) {
+		s.client.invalidProofCount.Add(1)
+	}
+	if !errors.Is(err, errIdle) && s.client.health.avoidSeat(l.seat, err, s.now) {
+		s.evacuateSeat(l.seat)
+	}
+	// Devices that fail over to this same seat must not be moved again by their later jobs.
+	affected := map[*Device]struct{}{}
+	for _, h := range jobs {
+		if h.ack != nil {
+			h.leaveSeat(l.seat)
+		} else if h.device.isSendingTo(l.seat) {
+			affected[h.device] = struct{}{}
+		}
+	}
+	for device := range affected {
+		device.failOver(fmt.Sprintf("seat %s: %s", s.client.manifest.Owners[l.seat].Name, sanitizeText(err.Error())))
+	}
+}

@@ -1,0 +1,335 @@
+package client
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file takes a device's requests from the outbox to their acks. Its methods are called with the
+// shard's mutex held.
+
+const (
+	// A device has at most window requests awaiting their acks. A refusal shrinks the window, so that
+	// a retry costs the seat one signature check, and each ack widens it by one.
+	maxWindow   = 1024
+	probeWindow = 16
+
+	// A refused device waits for the retry-after, within these bounds.
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 5 * time.Second
+	// maxRetryAfter caps the retry-after that is reported to callers.
+	maxRetryAfter = time.Minute
+	// unreachableRetryAfter follows a round in which no seat gave an ack or a refusal.
+	unreachableRetryAfter = 250 * time.Millisecond
+	// budgetRecheckDelay is how long an attempt waits for its token.
+	budgetRecheckDelay = 100 * time.Millisecond
+
+	// returnInterval is how often a device that is never idle reconsiders its seat.
+	returnInterval = time.Second
+	// connectTimeoutFactor widens the ack timeout by the round trips of TCP and TLS.
+	connectTimeoutFactor = 3
+	// An honest seat answers a submission within about a second. One that has sent nothing at all for
+	// silenceTimeout is avoided; after twice that, its connection is replaced.
+	silenceTimeout = 1300 * time.Millisecond
+)
+
+// sendState is what a device with unacked requests is doing.
+type sendState uint8
+
+const (
+	stateSending sendState = iota
+	// stateBackoff waits for the deadline.
+	stateBackoff
+	// stateRebasing waits for the device's proven head.
+	stateRebasing
+	// stateUnauthorized waits for the next job.
+	stateUnauthorized
+)
+
+// hint is an unproven final answer.
+type hint struct {
+	kind       deviceprotocol.AnswerKind
+	seat       record.Owner
+	retryAfter time.Duration
+	reason     string
+}
+
+// attempt is the state of the tries to get a device's oldest unacked request acked.
+type attempt struct {
+	// tried and suspected are reset by a backoff. The suspected seats get a strike if another acks promptly.
+	tried, suspected          seatSet
+	refusedBy, unauthorizedBy seatSet
+	timeoutCount              int
+	backoffStartedAt          time.Duration
+	holdsRetryToken           bool
+}
+
+func (d *Device) isSendingTo(seat record.Owner) bool {
+	return len(d.unacked) > 0 && d.state == stateSending && d.seat == seat
+}
+
+// sendQueued sends newly queued requests. wasIdle is true if the device had no unacked one before.
+func (d *Device) sendQueued(wasIdle bool) {
+	s := d.shard
+	switch {
+	case len(d.unacked) == 0:
+	case wasIdle || d.state == stateUnauthorized:
+		d.restartSending()
+	case d.state == stateBackoff:
+		d.unacked[len(d.unacked)-1].reportRefusal()
+	case d.state == stateSending && d.seat != d.id.Owner && s.now-d.movedAt > returnInterval && d.attempt.suspected == 0:
+		d.movedAt = s.now
+		if seat, usable := s.client.health.chooseSeat(&d.route, 0, true, s.now); usable && seat != d.seat {
+			d.resendTo(seat)
+		}
+		d.fillWindow()
+	default:
+		d.fillWindow()
+	}
+}
+
+func (d *Device) restartSending() {
+	d.attempt = attempt{}
+	seat, _ := d.shard.client.health.chooseSeat(&d.route, 0, true, d.shard.now)
+	d.resendTo(seat)
+}
+
+// resendTo sends all unacked requests, in order, to seat. Their subscriptions at other seats stay.
+func (d *Device) resendTo(seat record.Owner) {
+	d.state, d.seat, d.movedAt, d.sentCount = stateSending, seat, d.shard.now, 0
+	d.attempt.tried = d.attempt.tried.with(seat)
+	d.fillWindow()
+	d.scheduleAckTimeout()
+}
+
+func (d *Device) fillWindow() {
+	for ; d.state == stateSending && d.sentCount < min(len(d.unacked), d.window); d.sentCount++ {
+		if h := d.unacked[d.sentCount]; h.ack == nil {
+			h.hint = nil
+			d.shard.subscribe(h, d.seat)
+		}
+	}
+}
+
+func (d *Device) scheduleAckTimeout() {
+	s := d.shard
+	timeout := s.client.health.getAckTimeout(d.seat, s.now)
+	if !s.links[d.seat].connected {
+		timeout *= connectTimeoutFactor
+	}
+	timeout = max(timeout, min(timeout<<min(d.attempt.timeoutCount, 8), silenceTimeout))
+	elapsed := s.now - d.unacked[0].watches[d.seat].sentAt
+	s.scheduleDeadline(&d.deadline, max(timeout-elapsed, timeout/2))
+}
+
+// failOver moves to a seat that this round has not tried, or ends the round with reason.
+func (d *Device) failOver(reason string) {
+	s, current := d.shard, &d.attempt
+	if current.tried != allSeats {
+		seat, _ := s.client.health.chooseSeat(&d.route, current.tried, false, s.now)
+		s.stats.Failovers++
+		d.resendTo(seat)
+		return
+	}
+	if current.unauthorizedBy.countSeats() >= record.VoteQuorum {
+		d.failUnauthorized()
+		return
+	}
+	if current.refusedBy == 0 {
+		d.lastRefusal = &hint{retryAfter: unreachableRetryAfter, reason: "no seat took the request; the last try ended with: " + reason}
+	}
+	d.startBackoff()
+}
+
+// startBackoff reports d.lastRefusal and waits for its retry-after.
+func (d *Device) startBackoff() {
+	s := d.shard
+	d.state, d.window = stateBackoff, 1
+	d.attempt = attempt{refusedBy: d.attempt.refusedBy, backoffStartedAt: s.now}
+	if d.attempt.refusedBy.countSeats() >= record.VoteQuorum {
+		d.attempt.refusedBy = 0
+	}
+	s.stats.Refusals++
+	d.reportRefusal()
+	s.scheduleDeadline(&d.deadline, addJitter(min(max(d.lastRefusal.retryAfter, minRetryDelay), maxRetryDelay*2/3)))
+}
+
+// reportRefusal tells the oldest job each time, and the jobs behind it once.
+func (d *Device) reportRefusal() {
+	d.unacked[0].reportRefusal()
+	for index := len(d.unacked) - 1; index > 0 && !d.unacked[index].refusalReported; index-- {
+		if d.unacked[index].ack == nil {
+			d.unacked[index].reportRefusal()
+		}
+	}
+}
+
+func (d *Device) handleDeadline() {
+	if d.state == stateBackoff {
+		d.endBackoff()
+	} else {
+		d.handleAckTimeout()
+	}
+}
+
+func (d *Device) endBackoff() {
+	s, current := d.shard, &d.attempt
+	current.holdsRetryToken = s.client.health.takeToken(budgetRetries, s.now)
+	if remaining := current.backoffStartedAt + maxRetryDelay - s.now; !current.holdsRetryToken && remaining > 0 {
+		s.scheduleDeadline(&d.deadline, min(addJitter(2*budgetRecheckDelay), remaining))
+		return
+	}
+	// The seats that refused are left out, so that two liars cannot hold a device back.
+	seat, _ := s.client.health.chooseSeat(&d.route, current.refusedBy, true, s.now)
+	d.resendTo(seat)
+}
+
+func (d *Device) handleAckTimeout() {
+	s, current, health := d.shard, &d.attempt, d.shard.client.health
+	d.checkSilence()
+	if !health.listAvoided().contains(d.seat) && !health.takeToken(budgetTimeouts, s.now) {
+		s.scheduleDeadline(&d.deadline, addJitter(budgetRecheckDelay))
+		return
+	}
+	if current.refusedBy != 0 {
+		d.reportRefusal()
+	}
+	current.suspected = current.suspected.with(d.seat)
+	current.timeoutCount++
+	d.failOver("timeout")
+}
+
+// checkSilence acts on a seat that has sent nothing to any device of the shard for too long.
+func (d *Device) checkSilence() {
+	s, target := d.shard, d.shard.links[d.seat]
+	silence := s.now - target.awaitingSince
+	if target.awaitingSince == 0 || silence < silenceTimeout {
+		return
+	}
+	if s.client.health.avoidSeat(d.seat, errSilent, s.now) {
+		s.evacuateSeat(d.seat)
+	}
+	if target.connected && silence > 2*max(silenceTimeout, s.client.health.getAckTimeout(d.seat, s.now)) {
+		target.abort(errSilent)
+	}
+}
+
+// handleHint acts on an unproven answer to the oldest unacked request, from the current seat.
+func (d *Device) handleHint(received *hint) {
+	current, health := &d.attempt, d.shard.client.health
+	switch received.kind {
+	case deviceprotocol.AnswerRefused:
+		// One of record.VoteQuorum refusals is honest. The owner's other devices then need not probe.
+		var overloadedUntil time.Duration
+		if current.refusedBy = current.refusedBy.with(received.seat); current.refusedBy.countSeats() >= record.VoteQuorum {
+			overloadedUntil = d.shard.now + time.Second + min(received.retryAfter, maxRetryDelay)
+		}
+		d.lastRefusal, d.window = received, min(d.window, probeWindow)
+		if health.checkOverloaded(d.id.Owner, overloadedUntil, d.shard.now) {
+			d.startBackoff()
+			return
+		}
+	case deviceprotocol.AnswerUnauthorized:
+		// An honest seat that lags behind an enrollment says this too, so three are not yet enough.
+		if current.unauthorizedBy = current.unauthorizedBy.with(received.seat); current.unauthorizedBy.countSeats() >= record.Quorum {
+			d.failUnauthorized()
+			return
+		}
+	}
+	current.suspected = current.suspected.with(received.seat)
+	d.failOver(received.reason)
+}
+
+// failUnauthorized resolves the unacked jobs. Their requests stay, because a seat may yet log them.
+func (d *Device) failUnauthorized() {
+	d.state = stateUnauthorized
+	d.shard.cancelDeadline(&d.deadline)
+	err := d.describeUnauthorized()
+	for _, h := range d.unacked {
+		if h.ack == nil {
+			h.resolve(nil, err)
+		}
+	}
+}
+
+func (d *Device) describeUnauthorized() error {
+	return fmt.Errorf("%w: device %s/%s is not enrolled with key %s, or is revoked", ErrUnauthorized, d.shard.client.manifest.Owners[d.id.Owner].Name, d.id.Name, d.identity.GetPublicKey())
+}
+
+// handleAck takes the first verified ack of h, which seat delivered.
+func (d *Device) handleAck(h *Handle, seat record.Owner, ack *record.Ack) {
+	s, sentAt := d.shard, h.watches[seat].sentAt
+	s.stats.Acks++
+	if suspected := d.attempt.suspected.without(seat); suspected != 0 && h == d.unacked[0] && s.now-sentAt < s.client.health.getAckTimeout(seat, s.now) {
+		s.strikeSeats(suspected)
+	}
+	s.client.health.recordAck(seat, sentAt, s.now, ack.Record.EntrySeat == seat)
+	d.head.raise(head{h.request.JobID.Sequence, h.digest})
+	d.window = min(d.window+1, maxWindow)
+	h.acceptAck(ack)
+	if h == d.unacked[0] {
+		d.advanceOutbox()
+	}
+}
+
+// advanceOutbox drops the acked and ended requests at the front, and carries on with the next.
+func (d *Device) advanceOutbox() {
+	for len(d.unacked) > 0 && (d.unacked[0].ack != nil || d.unacked[0].ended) {
+		d.unacked[0], d.unacked, d.sentCount = nil, d.unacked[1:], max(d.sentCount-1, 0)
+	}
+	if d.attempt.holdsRetryToken {
+		d.shard.client.health.returnToken(budgetRetries)
+	}
+	d.attempt, d.lastRefusal = attempt{tried: seatSet(0).with(d.seat)}, nil
+	switch {
+	case len(d.unacked) == 0:
+		d.unacked = nil
+		d.shard.cancelDeadline(&d.deadline)
+	case d.state == stateSending:
+		d.fillWindow()
+		d.scheduleAckTimeout()
+		d.examineOldest()
+	case d.state != stateRebasing:
+		d.restartSending()
+	}
+}
+
+// examineOldest acts on what the seats have said about the oldest unacked request. Answers about
+// later ones wait, since they are mostly consequences of this one.
+func (d *Device) examineOldest() {
+	h := d.unacked[0]
+	switch received := h.hint; {
+	case d.state == stateRebasing:
+	case h.voidProof != nil || h.archivedBy.countSeats() >= record.VoteQuorum:
+		d.startRebase(h)
+	case received != nil && d.isSendingTo(received.seat):
+		h.hint = nil
+		d.handleHint(received)
+	}
+}
+
+// handleRejection takes a final answer that did not ack h.
+func (d *Device) handleRejection(h *Handle, seat record.Owner, answer *deviceprotocol.Answer) {
+	received := &hint{kind: answer.Kind, seat: seat, reason: sanitizeText(answer.Reason), retryAfter: min(time.Duration(answer.RetryAfterMs)*time.Millisecond, maxRetryAfter)}
+	switch answer.Kind {
+	case deviceprotocol.AnswerConflict, deviceprotocol.AnswerWrongPrevious:
+		h.voidProof = answer.Ack
+	case deviceprotocol.AnswerGap:
+		received.reason = fmt.Sprintf("the seat expects sequence %d", answer.Sequence)
+	case deviceprotocol.AnswerArchived, deviceprotocol.AnswerUnknown:
+		received.reason = "the seat does not have the device's records"
+	}
+	if seat == d.seat {
+		h.hint = received
+	} else if answer.Kind == deviceprotocol.AnswerRefused && !h.refusalReported && d.attempt.timeoutCount > 0 {
+		// In an outage the first seat's refusal arrives while the device waits at a later one.
+		d.lastRefusal = received
+		h.reportRefusal()
+	}
+	if h == d.unacked[0] {
+		d.examineOldest()
+	}
+}

@@ -1,0 +1,230 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file gets a job's input to its replicas. Its methods are called with the shard's mutex held,
+// unless they take it.
+
+const (
+	// maxHedgedInputBytes is the largest input that goes to the replicas while the relay may still
+	// answer. A larger one waits until the relay has failed.
+	maxHedgedInputBytes = upload.MaxInlineBytes
+	// maxTransfers is how often one replica may cost the device its input without confirming it. The
+	// second covers a fault of the device's own link.
+	maxTransfers = 2
+	// maxFirstTransferTime is what the first transfer may take on the slowest supported uplink, which
+	// carries an input three times in 20 s.
+	maxFirstTransferTime = 7 * time.Second
+)
+
+// replica is a proven replica of a job, with the device's offers to it.
+type replica struct {
+	endpoint record.Endpoint
+	// height is that of the newest record that names the replica.
+	height        uint64
+	transferCount int
+	// holdsInput is set by a confirmed transfer, and cleared when an extension names the replica again.
+	holdsInput bool
+	// offeredInRound keeps a replica to one offer each overdueInterval.
+	offeredInRound bool
+}
+
+// transfer is one upload in progress.
+type transfer struct {
+	endpoint  record.Endpoint
+	toRelay   bool
+	startedAt time.Duration
+	running   *upload.Transfer
+}
+
+// uploadState is the upload progress of one job.
+type uploadState struct {
+	// replicas is nil until the job needs more than its relay.
+	replicas  []replica
+	transfers []*transfer
+	// awaitingRelay is true while the job's deadline is that of a hedged upload to the relay.
+	awaitingRelay, sentDirectly, reoffering bool
+	relayHoldsInput                         bool
+	// firstDuration is how long the first confirmed transfer took, or 0.
+	firstDuration time.Duration
+}
+
+func (h *Handle) hasInput() bool { return len(h.input) == int(h.request.InputBytes) }
+
+func (h *Handle) startUpload() {
+	s, assignment := h.device.shard, h.ack.Record
+	switch {
+	case !h.hasInput() || len(assignment.Replicas) == 0:
+	case assignment.Relay == nil || s.client.options.DirectUpload:
+		h.uploadDirectly()
+	default:
+		h.startTransfer(*assignment.Relay, true)
+		if len(h.input) <= maxHedgedInputBytes {
+			h.uploads.awaitingRelay = true
+			s.scheduleDeadline(&h.deadline, s.client.health.getTimeout(&s.client.health.uploadLatency))
+		}
+	}
+}
+
+func (h *Handle) hedgeUpload() {
+	h.uploads.awaitingRelay = false
+	if s := h.device.shard; s.client.health.takeToken(budgetHedges, s.now) {
+		h.uploadDirectly()
+	}
+}
+
+func (h *Handle) listReplicas() []replica {
+	if h.uploads.replicas == nil {
+		for _, endpoint := range h.ack.Record.Replicas {
+			holdsInput := h.uploads.relayHoldsInput && endpoint == *h.ack.Record.Relay
+			h.uploads.replicas = append(h.uploads.replicas, replica{endpoint: endpoint, holdsInput: holdsInput})
+		}
+	}
+	return h.uploads.replicas
+}
+
+func (h *Handle) findReplica(endpoint record.Endpoint) *replica {
+	if index := slices.IndexFunc(h.listReplicas(), func(known replica) bool { return known.endpoint == endpoint }); index >= 0 {
+		return &h.uploads.replicas[index]
+	}
+	return nil
+}
+
+// addReplicas takes a verified extension, which may be a repetition.
+func (h *Handle) addReplicas(extension *record.Proven[*record.Extension]) {
+	height := extension.Checkpoint.Checkpoint.Height
+	for _, endpoint := range extension.Record.Replicas {
+		if known := h.findReplica(endpoint); known == nil {
+			h.uploads.replicas = append(h.uploads.replicas, replica{endpoint: endpoint, height: height})
+		} else if height > known.height {
+			*known = replica{endpoint: endpoint, height: height}
+		}
+	}
+	// If no worker has confirmed the input, an added replica has nobody to pull it from.
+	if h.uploads.sentDirectly && h.uploads.firstDuration == 0 {
+		h.startReoffers()
+	}
+}
+
+// uploadDirectly sends the input to all replicas at once, the first time that it is called.
+func (h *Handle) uploadDirectly() {
+	if h.uploads.sentDirectly {
+		return
+	}
+	h.uploads.sentDirectly = true
+	for _, known := range h.listReplicas() {
+		if !h.isTransferring(known.endpoint) {
+			h.startTransfer(known.endpoint, false)
+		}
+	}
+}
+
+func (h *Handle) isTransferring(endpoint record.Endpoint) bool {
+	return slices.ContainsFunc(h.uploads.transfers, func(active *transfer) bool { return active.endpoint == endpoint })
+}
+
+// startReoffers begins a round in which each replica that may lack the input gets one offer.
+func (h *Handle) startReoffers() {
+	if !h.uploads.reoffering {
+		for index := range h.listReplicas() {
+			h.uploads.replicas[index].offeredInRound = false
+		}
+	}
+	h.uploads.reoffering = h.hasInput()
+	h.offerToNextReplica()
+}
+
+// offerToNextReplica keeps to one transfer at a time, unless that one takes so long that its worker
+// may be stalling on purpose.
+func (h *Handle) offerToNextReplica() {
+	state := &h.uploads
+	if !state.reoffering {
+		return
+	}
+	stallTimeout := max(overdueInterval, 2*state.firstDuration)
+	if state.firstDuration == 0 {
+		stallTimeout = maxFirstTransferTime
+	}
+	if count := len(state.transfers); count > 0 && h.device.shard.now-state.transfers[count-1].startedAt < stallTimeout {
+		return
+	}
+	for index := range state.replicas {
+		known := &state.replicas[index]
+		if !known.offeredInRound && !known.holdsInput && known.transferCount < maxTransfers && !h.isTransferring(known.endpoint) {
+			known.offeredInRound = true
+			h.startTransfer(known.endpoint, false)
+			return
+		}
+	}
+	state.reoffering = false
+}
+
+func (h *Handle) startTransfer(endpoint record.Endpoint, toRelay bool) {
+	s := h.device.shard
+	started := &transfer{endpoint: endpoint, toRelay: toRelay, startedAt: s.now}
+	h.uploads.transfers = append(h.uploads.transfers, started)
+	s.stats.Uploads++
+	request := upload.Request{
+		Worker: endpoint, RequestDigest: h.digest, Input: h.input, Consortium: s.client.manifest.ID(),
+		DeviceKey: h.device.identity.Key, NoForward: !toRelay,
+	}
+	if h.observer != nil && len(h.input) > upload.MaxInlineBytes {
+		request.Progress = h.reportProgress
+	}
+	started.running = s.client.uploader.Start(request, func(err error) { h.finishTransfer(started, err) })
+}
+
+func (h *Handle) reportProgress(uploadedBytes int) {
+	h.device.shard.mutex.Lock()
+	defer h.device.shard.mutex.Unlock()
+	h.emitEvent(Event{Kind: EventUpload, UploadedBytes: uploadedBytes, InputBytes: len(h.input)})
+}
+
+func (h *Handle) finishTransfer(finished *transfer, err error) {
+	s, state := h.device.shard, &h.uploads
+	s.lock()
+	defer s.unlock()
+	if h.ended || s.closed {
+		return
+	}
+	state.transfers = slices.DeleteFunc(state.transfers, func(active *transfer) bool { return active == finished })
+	if err == nil && state.firstDuration == 0 {
+		state.firstDuration, state.awaitingRelay = max(s.now-finished.startedAt, 1), false
+		if len(h.input) <= maxHedgedInputBytes {
+			s.client.health.recordLatency(&s.client.health.uploadLatency, state.firstDuration, s.now)
+		}
+		h.scheduleOutcomeTimeout()
+	}
+	if finished.toRelay {
+		if state.relayHoldsInput = err == nil; err != nil {
+			h.handleRelayFailure()
+		}
+	} else if known := h.findReplica(finished.endpoint); err == nil {
+		known.holdsInput = true
+	} else if !errors.Is(err, upload.ErrUnreachable) && !errors.Is(err, upload.ErrUnknownJob) && !errors.Is(err, upload.ErrNoRoom) {
+		known.transferCount++
+	}
+	h.offerToNextReplica()
+}
+
+func (h *Handle) handleRelayFailure() {
+	if h.uploads.awaitingRelay {
+		h.uploads.awaitingRelay = false
+		h.scheduleOutcomeTimeout()
+	}
+	h.uploadDirectly()
+}
+
+func (h *Handle) cancelUploads() {
+	for _, active := range h.uploads.transfers {
+		active.running.Cancel()
+	}
+	h.uploads = uploadState{}
+}

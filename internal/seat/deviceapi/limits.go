@@ -1,0 +1,74 @@
+package deviceapi
+
+import (
+	"context"
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// Each owner's principals may spend this much time a second in ledger lookups.
+	lookupMicrosecondsPerSecond = 500_000
+	lookupBurstMicroseconds     = 2_000_000
+	// maxLookupCharge keeps a pause of the process from being charged to an owner.
+	maxLookupCharge = 5 * time.Millisecond
+
+	// Each connection may cause this many refusals of a signature a second without being delayed.
+	failuresPerSecond = 500
+	failureBurst      = 4096
+	// failureBucketCount bounds memory: connections share buckets by the hash of their address.
+	failureBucketCount = 1024
+
+	// limitRetryAfter accompanies a refusal that is due to one of this package's limits.
+	limitRetryAfter = 200 * time.Millisecond
+)
+
+// limits holds the server's token buckets.
+type limits struct {
+	lookups [record.OwnerCount]*rate.Limiter
+	seed    maphash.Seed
+
+	mutex    sync.Mutex
+	failures [failureBucketCount]*rate.Limiter // created on first use; guarded by mutex
+}
+
+func newLimits() *limits {
+	l := &limits{seed: maphash.MakeSeed()}
+	for owner := range l.lookups {
+		l.lookups[owner] = rate.NewLimiter(lookupMicrosecondsPerSecond, lookupBurstMicroseconds)
+	}
+	return l
+}
+
+// runLookup calls lookup and charges its duration to owner, unless owner has no time left.
+func (l *limits) runLookup(owner record.Owner, lookup func()) bool {
+	start := time.Now()
+	if l.lookups[owner].TokensAt(start) <= 0 {
+		return false
+	}
+	lookup()
+	end := time.Now()
+	l.lookups[owner].ReserveN(end, int(min(end.Sub(start), maxLookupCharge).Microseconds())+1)
+	return true
+}
+
+// delayAfterFailures blocks while the connection from address is above its rate of failed
+// authorizations. Callers whose signatures are valid never wait.
+func (l *limits) delayAfterFailures(ctx context.Context, address string, failureCount int) {
+	if failureCount == 0 {
+		return
+	}
+	l.mutex.Lock()
+	bucket := &l.failures[maphash.String(l.seed, address)%failureBucketCount]
+	if *bucket == nil {
+		*bucket = rate.NewLimiter(failuresPerSecond, failureBurst)
+	}
+	limiter := *bucket
+	l.mutex.Unlock()
+	_ = limiter.WaitN(ctx, failureCount) // Fails only if ctx ends first, which the caller sees next.
+}

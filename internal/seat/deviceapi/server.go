@@ -1,0 +1,165 @@
+// Package deviceapi serves devices and readers: submissions, proofs and status.
+//
+// Every call that waits for the log is a session with subscriptions. Invariants:
+//   - A subscription is registered before its query is checked, and the seat appends an entry to the
+//     ledger before it calls Publish. So each record is either published to it or found by its lookup.
+//   - A subscription receives no record until a signature has authorized it, and none after the key
+//     of that signature was replaced or revoked.
+//   - Publish and Notify only append to queues. A session's own goroutine builds and writes proofs.
+//   - An idle stream has no goroutine beyond the HTTP handler's.
+package deviceapi
+
+import (
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
+	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/seat/intake"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// maxOwnerSubscriptions bounds the authorized subscriptions to one device owner's jobs.
+	maxOwnerSubscriptions = 1 << 17
+	// maxRequestBytes leaves room for the envelope around a query batch.
+	maxRequestBytes = deviceprotocol.MaxQueryBatchBytes + 64
+)
+
+// Backend is what the API needs from the seat. Its methods are called concurrently.
+type Backend interface {
+	// Submit returns one verdict for each request. A verdict other than Refused and Unauthorized
+	// implies a valid signature.
+	Submit(requests []record.SignedRequest) []intake.Verdict
+	// GetDeviceHead returns the sequence and digest of a device's newest applied request, or zeros.
+	GetDeviceHead(device record.DeviceID) (sequence uint64, digest record.Digest)
+	// GetPrincipalKey returns the current key of principal. The key is zero if it was revoked.
+	GetPrincipalKey(principal record.Principal) (key record.PublicKey, known bool)
+	// GetStatus returns a new message. It must not block.
+	GetStatus() *devicev1.Status
+}
+
+// Ledger is the part of *ledger.Ledger that the API reads.
+type Ledger interface {
+	GetLastHeight() uint64
+	ListGaps() []ledger.Range
+	ListPruned() []ledger.Range
+	FindJob(id record.JobID) (*ledger.Job, error)
+	FindByReference(owner record.Owner, reference string, limit int) ([]*record.Ack, error)
+	BuildCertificate(entry *record.LedgerEntry, recordIndex int, request *record.Request) (*record.Certificate, error)
+}
+
+// Config holds a Server's dependencies.
+type Config struct {
+	Manifest *manifest.Manifest
+	// Owner is the owner of this seat.
+	Owner   record.Owner
+	Backend Backend
+	Ledger  Ledger
+	Logger  *slog.Logger
+	// RewriteAnswers, if set, replaces each batch before it is written to a stream. It must not modify
+	// what the answers point to. Only tests and the lab set it.
+	RewriteAnswers func([]deviceprotocol.Answer) []deviceprotocol.Answer
+}
+
+// Stats is a snapshot of the server's gauges and counters.
+type Stats struct {
+	OpenStreams, OpenSubscriptions int64
+	// Submissions and Collections count queries, and Answers counts what was sent for them.
+	Submissions, Collections, Answers uint64
+	// Refusals and Unauthorized count the answers of those kinds.
+	Refusals, Unauthorized uint64
+	// SlowStreams counts the streams that were closed because the client did not read.
+	SlowStreams uint64
+}
+
+// Server is the http.Handler of the device API. It is safe for concurrent use.
+type Server struct {
+	config Config
+	mux    *http.ServeMux
+	limits *limits
+	// enrollmentCounts advances whenever a key of that owner may have changed.
+	enrollmentCounts [record.OwnerCount]atomic.Uint64
+	openStreams      atomic.Int64
+
+	// mutex also guards the queues and tables of every session.
+	mutex sync.Mutex
+	// subscriptions holds the first of each job's linked subscriptions. Guarded by mutex.
+	subscriptions   map[record.JobID]*subscription
+	ownerCounts     [record.OwnerCount]int64 // authorized subscriptions; guarded by mutex
+	publishedHeight uint64                   // guarded by mutex
+	stats           Stats                    // guarded by mutex
+}
+
+// New returns a Server. It starts no goroutine.
+func New(config Config) *Server {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Server{config: config, mux: http.NewServeMux(), limits: newLimits(), subscriptions: map[record.JobID]*subscription{}}
+	// Proofs are hashes and signatures, which do not compress.
+	path, handler := devicev1connect.NewDeviceServiceHandler(service{s}, connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
+	s.mux.Handle(path, handler)
+	s.mux.HandleFunc("GET /v1/certificates/{job...}", s.serveCertificate)
+	return s
+}
+
+// Publish queues the records of a final entry for their subscribers. The entry must already be in
+// the ledger. It never waits for a client.
+func (s *Server) Publish(entry *record.LedgerEntry) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if entry.Checkpoint.Height != s.publishedHeight+1 {
+		// The skipped heights may hold enrollments.
+		for owner := range s.enrollmentCounts {
+			s.enrollmentCounts[owner].Add(1)
+		}
+	}
+	s.publishedHeight = entry.Checkpoint.Height
+	for index, item := range entry.Records {
+		var first *subscription
+		switch item := item.(type) {
+		case *record.Assignment:
+			first = s.subscriptions[item.Request.JobID]
+		case *record.Extension:
+			first = s.subscriptions[item.JobID]
+		case *record.Outcome:
+			first = s.subscriptions[item.JobID]
+		case *record.Enrollment:
+			s.enrollmentCounts[item.Principal.Owner].Add(1)
+		}
+		for current := first; current != nil; current = current.next {
+			current.session.queueEvent(event{subscription: current, entry: entry, recordIndex: index})
+		}
+	}
+}
+
+// Notify passes a later verdict to those who submitted jobID and have no ack yet.
+func (s *Server) Notify(jobID record.JobID, verdict intake.Verdict) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for current := s.subscriptions[jobID]; current != nil; current = current.next {
+		if current.query.Kind == deviceprotocol.QuerySubmit {
+			current.session.queueEvent(event{subscription: current, verdict: &verdict})
+		}
+	}
+}
+
+// GetStats returns the gauges and counters.
+func (s *Server) GetStats() Stats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stats := s.stats
+	stats.OpenStreams = s.openStreams.Load()
+	for _, count := range s.ownerCounts {
+		stats.OpenSubscriptions += count
+	}
+	return stats
+}

@@ -1,0 +1,297 @@
+package deviceapi
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/seat/intake"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// maxUnansweredQueries is where a session stops reading until its client takes answers.
+const maxUnansweredQueries = 4 * deviceprotocol.MaxBatchQueries
+
+// subscription is one query that has not had its final answer.
+type subscription struct {
+	session *session
+	query   deviceprotocol.Query
+
+	// Guarded by Server.mutex.
+	previous, next      *subscription
+	registered, counted bool
+
+	// Only the session's writer uses the rest, once the subscription is registered.
+	enrollmentCount          uint64 // of the owner, from before the signature was checked
+	authorized, acked, ended bool
+	// missedRecord and earlyVerdict keep what arrived before the first verdict.
+	missedRecord bool
+	earlyVerdict *intake.Verdict
+}
+
+// event is a verdict on a subscription, or a record of its job.
+type event struct {
+	subscription *subscription
+	verdict      *intake.Verdict
+	// first marks the verdict on the query itself, as opposed to a later one.
+	first       bool
+	entry       *record.LedgerEntry
+	recordIndex int
+}
+
+// session holds the subscriptions of one stream or unary call. Its checker and its writer are
+// goroutines that run only while their queues are not empty.
+type session struct {
+	server        *Server
+	ctx           context.Context
+	cancel        context.CancelFunc
+	remoteAddress string
+	send          func([]deviceprotocol.Answer) error
+	goroutines    sync.WaitGroup
+
+	// Guarded by Server.mutex.
+	subscriptions     map[uint32]*subscription
+	queries           []deviceprotocol.Query
+	events            []event
+	unansweredCount   int
+	checking, writing bool
+	closed            bool
+	progress          sync.Cond // signals a change of unansweredCount or closed
+}
+
+func (s *Server) newSession(ctx context.Context, remoteAddress string, send func([]deviceprotocol.Answer) error) *session {
+	current := &session{server: s, remoteAddress: remoteAddress, send: send, subscriptions: map[uint32]*subscription{}}
+	current.ctx, current.cancel = context.WithCancel(ctx)
+	current.progress.L = &s.mutex
+	return current
+}
+
+// stop ends all subscriptions. The caller holds Server.mutex.
+func (s *session) stop() {
+	s.closed, s.queries, s.events = true, nil, nil
+	for _, current := range s.subscriptions {
+		s.unregister(current)
+	}
+	s.cancel()
+	s.progress.Broadcast()
+}
+
+// close stops the session and waits until send is no longer called.
+func (s *session) close() {
+	s.server.mutex.Lock()
+	s.stop()
+	s.server.mutex.Unlock()
+	s.goroutines.Wait()
+}
+
+// queueQueries blocks while the client is too far ahead of its answers. It reports whether the
+// session is still open.
+func (s *session) queueQueries(queries ...deviceprotocol.Query) bool {
+	s.server.mutex.Lock()
+	defer s.server.mutex.Unlock()
+	for s.unansweredCount >= maxUnansweredQueries && !s.closed {
+		s.progress.Wait()
+	}
+	if s.closed {
+		return false
+	}
+	s.queries = append(s.queries, queries...)
+	s.unansweredCount += len(queries)
+	if !s.checking {
+		s.checking = true
+		s.goroutines.Go(s.runChecker)
+	}
+	return true
+}
+
+// queueEvent is called with Server.mutex held.
+func (s *session) queueEvent(next event) {
+	if s.closed {
+		return
+	}
+	s.events = append(s.events, next)
+	if !s.writing {
+		s.writing = true
+		s.goroutines.Go(s.runWriter)
+	}
+}
+
+// register is called with Server.mutex held.
+func (s *session) register(query deviceprotocol.Query) *subscription {
+	server := s.server
+	if query.Kind == deviceprotocol.QuerySubmit {
+		query.JobID = query.Request.JobID
+	}
+	added := &subscription{session: s, query: query, registered: true, acked: query.AckHeight != 0, next: server.subscriptions[query.JobID]}
+	added.enrollmentCount = server.enrollmentCounts[query.JobID.Device.Owner].Load()
+	if added.next != nil {
+		added.next.previous = added
+	}
+	server.subscriptions[query.JobID], s.subscriptions[query.Tag] = added, added
+	return added
+}
+
+// unregister is called with Server.mutex held.
+func (s *session) unregister(removed *subscription) {
+	if removed == nil || !removed.registered {
+		return
+	}
+	server, jobID := s.server, removed.query.JobID
+	switch {
+	case removed.previous != nil:
+		removed.previous.next = removed.next
+	case removed.next != nil:
+		server.subscriptions[jobID] = removed.next
+	default:
+		delete(server.subscriptions, jobID)
+	}
+	if removed.next != nil {
+		removed.next.previous = removed.previous
+	}
+	if removed.counted {
+		server.ownerCounts[jobID.Device.Owner]--
+	}
+	delete(s.subscriptions, removed.query.Tag)
+	removed.previous, removed.next, removed.registered = nil, nil, false
+}
+
+// runChecker takes all queued queries at once, so that signature batches grow with the load.
+func (s *session) runChecker() {
+	s.server.mutex.Lock()
+	defer s.server.mutex.Unlock()
+	for len(s.queries) > 0 {
+		var submissions, collections []*subscription
+		for _, query := range s.queries {
+			s.unregister(s.subscriptions[query.Tag])
+			switch query.Kind {
+			case deviceprotocol.QuerySubmit:
+				submissions = append(submissions, s.register(query))
+			case deviceprotocol.QueryCollect:
+				collections = append(collections, s.register(query))
+			default:
+				s.unansweredCount--
+			}
+		}
+		s.queries = nil
+		s.server.stats.Submissions += uint64(len(submissions))
+		s.server.stats.Collections += uint64(len(collections))
+		s.progress.Broadcast()
+		s.server.mutex.Unlock()
+		failureCount := s.queueVerdicts(submissions, s.checkSubmissions(submissions))
+		failureCount += s.queueVerdicts(collections, s.checkCollections(collections))
+		s.server.limits.delayAfterFailures(s.ctx, s.remoteAddress, failureCount)
+		s.server.mutex.Lock()
+	}
+	s.checking = false
+}
+
+func (s *session) checkSubmissions(submissions []*subscription) []intake.Verdict {
+	if len(submissions) == 0 {
+		return nil
+	}
+	requests := make([]record.SignedRequest, len(submissions))
+	for index, current := range submissions {
+		requests[index] = record.SignedRequest{Request: *current.query.Request, Signature: current.query.Signature}
+	}
+	return s.server.config.Backend.Submit(requests)
+}
+
+// checkCollections gives an authorized QueryCollect the verdict Logged, which causes a lookup.
+func (s *session) checkCollections(collections []*subscription) []intake.Verdict {
+	if len(collections) == 0 {
+		return nil
+	}
+	queries := make([]*deviceprotocol.Query, len(collections))
+	for index, current := range collections {
+		queries[index] = &current.query
+	}
+	explainInvalidSignature := sync.OnceValue(s.server.explainInvalidSignature)
+	verdicts := make([]intake.Verdict, len(queries))
+	for index, valid := range s.server.verifyQueries(queries...) {
+		switch query := queries[index]; {
+		case !valid:
+			verdicts[index] = explainInvalidSignature()
+		case query.Principal.Owner != query.JobID.Device.Owner:
+			verdicts[index] = verdictOtherOwner
+		default:
+			verdicts[index] = intake.Verdict{Code: intake.Logged, Height: query.AckHeight}
+		}
+	}
+	return verdicts
+}
+
+// queueVerdicts hands the subscriptions to the writer, and returns how many are unauthorized.
+func (s *session) queueVerdicts(subscriptions []*subscription, verdicts []intake.Verdict) (failureCount int) {
+	server := s.server
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	for index, current := range subscriptions {
+		verdict, ownerCount := &verdicts[index], &server.ownerCounts[current.query.JobID.Device.Owner]
+		switch {
+		case verdict.Code == intake.Unauthorized:
+			failureCount++
+		case verdict.Code == intake.Refused || !current.registered:
+		case *ownerCount >= maxOwnerSubscriptions:
+			*verdict = intake.Verdict{Code: intake.Refused, RetryAfter: limitRetryAfter, Reason: "this owner has too many subscriptions"}
+		default:
+			current.counted = true
+			*ownerCount++
+		}
+		s.queueEvent(event{subscription: current, verdict: verdict, first: true})
+	}
+	return failureCount
+}
+
+func (s *session) runWriter() {
+	s.server.mutex.Lock()
+	defer s.server.mutex.Unlock()
+	for len(s.events) > 0 {
+		events := s.events
+		s.events = nil
+		s.server.mutex.Unlock()
+		builder := answerBuilder{server: s.server, answers: make([]deviceprotocol.Answer, 0, len(events))}
+		for index := range events {
+			builder.addEvent(&events[index])
+		}
+		err := s.sendAnswers(builder.answers)
+		s.server.mutex.Lock()
+		s.retireEvents(events, builder.answers)
+		if err != nil {
+			s.stop()
+		}
+	}
+	s.writing = false
+}
+
+func (s *session) sendAnswers(answers []deviceprotocol.Answer) error {
+	for batch := range slices.Chunk(answers, deviceprotocol.MaxBatchAnswers) {
+		if err := s.send(batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// retireEvents is called with Server.mutex held, after the events' answers were written.
+func (s *session) retireEvents(events []event, answers []deviceprotocol.Answer) {
+	for _, current := range events {
+		if current.first {
+			s.unansweredCount--
+		}
+		if current.subscription.ended {
+			s.unregister(current.subscription)
+		}
+	}
+	s.progress.Broadcast()
+	stats := &s.server.stats
+	stats.Answers += uint64(len(answers))
+	for index := range answers {
+		switch answers[index].Kind {
+		case deviceprotocol.AnswerRefused:
+			stats.Refusals++
+		case deviceprotocol.AnswerUnauthorized:
+			stats.Unauthorized++
+		}
+	}
+}

@@ -1,0 +1,156 @@
+package deviceapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
+)
+
+const (
+	// maxOpenStreams bounds the streams of all connections together.
+	maxOpenStreams = 1 << 16
+	// watchdogInterval is how often a stream is checked. One write may span at most two checks.
+	watchdogInterval = 5 * time.Second
+	// maxIdleChecks ends a stream that has had neither an answer nor a subscription for two minutes.
+	maxIdleChecks = 24
+	// unaryTimeout bounds a whole unary call, from its request body to its last response byte.
+	unaryTimeout = 2 * maxWait
+)
+
+// call is the HTTP exchange behind an RPC.
+type call struct {
+	writer  http.ResponseWriter
+	request *http.Request
+}
+
+type callKey struct{}
+
+func getCall(ctx context.Context) call { return ctx.Value(callKey{}).(call) }
+
+// setDeadline bounds the reads and writes of the call, also those in progress.
+func (c call) setDeadline(deadline time.Time) {
+	controller := http.NewResponseController(c.writer)
+	// Both fail only if the connection is already closed.
+	_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline)
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	current := call{writer, request}
+	if request.URL.Path != devicev1connect.DeviceServiceExchangeProcedure {
+		current.setDeadline(time.Now().Add(unaryTimeout))
+	}
+	s.mux.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callKey{}, current)))
+}
+
+// service implements devicev1connect.DeviceServiceHandler.
+type service struct{ *Server }
+
+var answerBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// Exchange runs one session until the client closes its side of the stream.
+func (s service) Exchange(ctx context.Context, stream *connect.BidiStream[devicev1.ExchangeRequest, devicev1.ExchangeResponse]) error {
+	defer s.openStreams.Add(-1)
+	if s.openStreams.Add(1) > maxOpenStreams {
+		return newRefusal(limitRetryAfter, "the seat has too many open streams")
+	}
+	guard := &watchdog{call: getCall(ctx)}
+	guard.session = s.newSession(ctx, guard.call.request.RemoteAddr, func(answers []deviceprotocol.Answer) error {
+		guard.writePhase.Add(1)
+		defer guard.writePhase.Add(1)
+		return s.writeAnswers(stream, answers)
+	})
+	guard.start()
+	defer guard.stop()
+	defer guard.session.close()
+	for {
+		message, err := stream.Receive()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		var queries deviceprotocol.QueryBatch
+		if err := codec.Decode(message.GetQueries(), &queries); err != nil {
+			return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("query batch: %w", err))
+		}
+		if !guard.session.queueQueries(queries...) {
+			return newError(connect.CodeAborted, "the client did not read its answers")
+		}
+	}
+}
+
+func (s service) writeAnswers(stream *connect.BidiStream[devicev1.ExchangeRequest, devicev1.ExchangeResponse], answers deviceprotocol.AnswerBatch) error {
+	if s.config.RewriteAnswers != nil {
+		if answers = s.config.RewriteAnswers(answers); len(answers) == 0 {
+			return nil
+		}
+	}
+	buffer := answerBufferPool.Get().(*[]byte)
+	defer answerBufferPool.Put(buffer)
+	*buffer = codec.Append((*buffer)[:0], &answers)
+	return stream.Send(&devicev1.ExchangeResponse{Answers: *buffer})
+}
+
+// watchdog aborts a stream that is idle, or whose client does not read. It costs one timer a
+// stream, where a deadline would cost one a message.
+type watchdog struct {
+	call    call
+	session *session
+	// writePhase advances before and after each write, so it is odd during one.
+	writePhase atomic.Uint64
+
+	mutex         sync.Mutex
+	timer         *time.Timer // nil once the handler returns; guarded by mutex
+	previousPhase uint64      // guarded by mutex
+	idleChecks    int         // guarded by mutex
+}
+
+func (w *watchdog) start() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.timer = time.AfterFunc(watchdogInterval, w.checkStream)
+}
+
+func (w *watchdog) stop() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.timer.Stop()
+	w.timer = nil
+}
+
+func (w *watchdog) checkStream() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.timer == nil {
+		return
+	}
+	phase, server := w.writePhase.Load(), w.session.server
+	blocked := phase == w.previousPhase && phase%2 == 1
+	server.mutex.Lock()
+	if w.idleChecks++; phase != w.previousPhase || len(w.session.subscriptions) > 0 {
+		w.idleChecks = 0
+	}
+	if blocked {
+		server.stats.SlowStreams++
+	}
+	server.mutex.Unlock()
+	w.previousPhase = phase
+	if blocked || w.idleChecks >= maxIdleChecks {
+		w.call.setDeadline(time.Now())
+		return
+	}
+	w.timer.Reset(watchdogInterval)
+}

@@ -1,0 +1,188 @@
+package deviceapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// maxWait bounds a long poll.
+	maxWait = 30 * time.Second
+	// unaryAckTimeout is a backstop: intake refuses a request sooner if the log does not take it.
+	unaryAckTimeout = 5 * time.Second
+	// finalityWait is how long a record that the seat has applied may take to become final.
+	finalityWait = 250 * time.Millisecond
+)
+
+// waitForAnswers runs query as a session. It returns the answers so far at the final one, after
+// ackTimeout without any, or outcomeTimeout after the first.
+func (s *Server) waitForAnswers(ctx context.Context, query deviceprotocol.Query, ackTimeout, outcomeTimeout time.Duration) []deviceprotocol.Answer {
+	batches := make(chan []deviceprotocol.Answer)
+	var current *session
+	current = s.newSession(ctx, getCall(ctx).request.RemoteAddr, func(answers []deviceprotocol.Answer) error {
+		select {
+		case batches <- answers:
+			return nil
+		case <-current.ctx.Done():
+			return current.ctx.Err()
+		}
+	})
+	defer current.close()
+	current.queueQueries(query)
+	timer := time.NewTimer(ackTimeout)
+	defer timer.Stop()
+	var answers []deviceprotocol.Answer
+	for len(answers) == 0 || !answers[len(answers)-1].Kind.IsFinal() {
+		select {
+		case batch := <-batches:
+			if len(answers) == 0 {
+				timer.Reset(outcomeTimeout)
+			}
+			answers = append(answers, batch...)
+		case <-timer.C:
+			return answers
+		case <-ctx.Done():
+			return answers
+		}
+	}
+	return answers
+}
+
+func convertWait(waitMs uint32) time.Duration {
+	return min(time.Duration(waitMs)*time.Millisecond, maxWait)
+}
+
+// Submit waits for the ack of one request.
+func (s service) Submit(ctx context.Context, message *devicev1.SubmitRequest) (*devicev1.SubmitResponse, error) {
+	query := deviceprotocol.Query{Kind: deviceprotocol.QuerySubmit, Request: new(record.Request)}
+	if err := codec.Decode(message.GetRequest(), query.Request); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("request is not the body of a Request: %w", err))
+	}
+	if len(message.GetSignature()) != len(query.Signature) {
+		return nil, newError(connect.CodeInvalidArgument, "signature has %d bytes, expected %d", len(message.GetSignature()), len(query.Signature))
+	}
+	query.Signature = record.Signature(message.GetSignature())
+	answers := s.waitForAnswers(ctx, query, unaryAckTimeout, convertWait(message.GetWaitMs()))
+	if len(answers) == 0 {
+		return nil, newRefusal(staleRetryAfter, "the log did not confirm the request in time")
+	}
+	switch first := answers[0]; first.Kind {
+	case deviceprotocol.AnswerAck, deviceprotocol.AnswerConflict:
+		return &devicev1.SubmitResponse{Conflict: first.Kind == deviceprotocol.AnswerConflict, Job: s.describeJob(assembleJob(answers))}, nil
+	default:
+		return nil, convertHintToError(first)
+	}
+}
+
+// assembleJob collects the proofs among answers, the first of which has an ack.
+func assembleJob(answers []deviceprotocol.Answer) *ledger.Job {
+	job := &ledger.Job{Ack: answers[0].Ack}
+	for _, answer := range answers[1:] {
+		switch answer.Kind {
+		case deviceprotocol.AnswerExtension:
+			job.Extensions = append(job.Extensions, *answer.Extension)
+		case deviceprotocol.AnswerOutcome:
+			job.Certificate = answer.Certificate
+		}
+	}
+	return job
+}
+
+// readJob authorizes the call, and returns the job once it has an outcome or wait has passed.
+func (s *Server) readJob(ctx context.Context, jobID string, wait time.Duration) (*ledger.Job, error) {
+	query, err := s.authorizeCall(getCall(ctx).request)
+	if err != nil {
+		return nil, err
+	}
+	if query.JobID, err = s.config.Manifest.ParseJobID(jobID); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return s.waitForJob(ctx, query, wait)
+}
+
+func (s *Server) waitForJob(ctx context.Context, query deviceprotocol.Query, wait time.Duration) (*ledger.Job, error) {
+	if query.JobID.Device.Owner != query.Principal.Owner {
+		return nil, newError(connect.CodePermissionDenied, "%s", verdictOtherOwner.Reason)
+	}
+	headSequence, _ := s.config.Backend.GetDeviceHead(query.JobID.Device)
+	applied := query.JobID.Sequence <= headSequence
+	job, err := s.findJob(query.JobID)
+	absent := errors.Is(err, ledger.ErrNotFound)
+	if absent && applied || wait > 0 && (absent || err == nil && job.Certificate == nil) {
+		answers := s.waitForAnswers(ctx, query, max(wait, finalityWait), wait)
+		if last := len(answers) - 1; last >= 0 && answers[last].Kind >= deviceprotocol.AnswerRefused {
+			return nil, convertHintToError(answers[last])
+		} else if last >= 0 {
+			return assembleJob(answers), nil
+		}
+	}
+	switch {
+	case err == nil && job.Certificate == nil && job.Incomplete:
+		return nil, convertHintToError(s.explainLookupError(ledger.ErrMissing))
+	case err == nil:
+		return job, nil
+	case applied || !absent:
+		return nil, convertHintToError(s.explainLookupError(err))
+	case s.isStale():
+		return nil, newRefusal(staleRetryAfter, "the seat is catching up")
+	default:
+		return nil, newError(connect.CodeNotFound, "job %s is not in this seat's log; the device's next sequence is %d", s.config.Manifest.FormatJobID(query.JobID), headSequence+1)
+	}
+}
+
+// GetJob returns what the log holds about one job.
+func (s service) GetJob(ctx context.Context, message *devicev1.GetJobRequest) (*devicev1.GetJobResponse, error) {
+	job, err := s.readJob(ctx, message.GetJobId(), convertWait(message.GetWaitMs()))
+	if err != nil {
+		return nil, err
+	}
+	return &devicev1.GetJobResponse{Job: s.describeJob(job)}, nil
+}
+
+// serveCertificate answers with the certificate file of a job.
+func (s *Server) serveCertificate(writer http.ResponseWriter, request *http.Request) {
+	file, err := s.buildCertificateFile(request)
+	if err != nil {
+		_ = connect.NewErrorWriter().Write(writer, request, err) // The client is gone if this fails.
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	_, _ = writer.Write(file)
+}
+
+func (s *Server) buildCertificateFile(request *http.Request) ([]byte, error) {
+	var waitMs uint64
+	if text := request.URL.Query().Get("wait_ms"); text != "" {
+		var err error
+		if waitMs, err = strconv.ParseUint(text, 10, 32); err != nil {
+			return nil, newError(connect.CodeInvalidArgument, "wait_ms is %.40q, expected a number of milliseconds", text)
+		}
+	}
+	job, err := s.readJob(request.Context(), request.PathValue("job"), convertWait(uint32(waitMs)))
+	if err != nil {
+		return nil, err
+	}
+	if job.Certificate == nil {
+		return nil, newRefusal(time.Second, "the job has no outcome yet")
+	}
+	return certificate.Marshal(s.config.Manifest, job.Certificate)
+}
+
+// GetStatus returns the seat's view of the consortium.
+func (s service) GetStatus(context.Context, *devicev1.GetStatusRequest) (*devicev1.GetStatusResponse, error) {
+	return &devicev1.GetStatusResponse{Status: s.config.Backend.GetStatus()}, nil
+}
