@@ -1,63 +1,294 @@
-// Package consensus orders opaque payloads with an uncertified block DAG.
 package consensus
 
 import (
-	"github.com/kaldmark-port/tallyport/internal/codec"
-	"github.com/kaldmark-port/tallyport/manifest"
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/recovery"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+// maxSleep is the furthest that Output.Deadline lies ahead.
+const maxSleep = time.Second
+
 // Core is one seat's consensus and recovery state machine. It is not safe for concurrent use.
 //
-// Call New; sync the WAL; Replay each WAL block in order (calling Advance now and then, to drain
-// commits); Start; then, in a loop, any number of event methods and one Advance.
-type Core struct{}
+// Call New; sync the WAL; Replay each WAL block in order, with an Advance now and then to drain the
+// commits; Start; and then, in a loop, any number of event methods and one Advance.
+type Core struct {
+	config    Config
+	now       Time
+	isStarted bool
+	output    Output
+	stats     Stats
+
+	dag          *dag
+	isDAGChanged bool
+	rule         commitRule
+	position     Position
+	// undeliveredBytes sums each author's payloads that are in the DAG and can still be delivered.
+	undeliveredBytes [record.OwnerCount]int
+	retainedPayloads []retainedPayload
+	// firstStoredRound is the lowest round from which the WAL holds all that entered the DAG.
+	firstStoredRound uint64
+
+	peers [record.OwnerCount]peer
+	// connected never holds the own seat.
+	connected  seatSet
+	reputation reputation
+	pending    *pendingSet
+	fetchQueue fetchQueue
+	catchUp    catchUp
+
+	recovery  *recovery.Tracker
+	queryTime time.Duration
+
+	pacer           pacer
+	hasPayload      bool
+	hasOpenJobs     bool
+	hurryUntilRound uint64
+	// reproposals holds the payloads of own blocks that were collected undelivered.
+	reproposals [][]byte
+	// ownBucket keeps own blocks well inside the rate that peers allow.
+	ownBucket     byteBucket
+	clockOffsetMs int64
+
+	newestBlock        *Block
+	retransmitTime     time.Duration
+	retransmitInterval time.Duration
+}
 
 // New returns a core that continues after config.Position.
-func New(Config) (*Core, error) { return &Core{}, nil }
+func New(config Config) (*Core, error) {
+	switch {
+	case config.Manifest == nil || config.TakePayload == nil:
+		return nil, errors.New("consensus: Manifest and TakePayload are required")
+	case config.Owner >= record.OwnerCount || len(config.SigningKey) != ed25519.PrivateKeySize ||
+		record.GetPublicKey(config.SigningKey) != config.Manifest.Owners[config.Owner].SeatSigningKey:
+		return nil, fmt.Errorf("consensus: SigningKey is not the manifest's seat signing key of owner %d", config.Owner)
+	case config.MinRoundDuration < 0 || config.MinRoundDuration > idleHeartbeat:
+		return nil, fmt.Errorf("consensus: MinRoundDuration is %v, outside the range 0 to %v", config.MinRoundDuration, idleHeartbeat)
+	case config.AuthorBytesPerSecond < 0:
+		return nil, fmt.Errorf("consensus: AuthorBytesPerSecond is %d, expected 0 or more", config.AuthorBytesPerSecond)
+	}
+	position, err := DecodePosition(config.Position)
+	if err != nil {
+		return nil, err
+	}
+	config.MinRoundDuration = cmp.Or(config.MinRoundDuration, DefaultMinRoundDuration)
+	config.AuthorBytesPerSecond = cmp.Or(config.AuthorBytesPerSecond, DefaultAuthorBytesPerSecond)
+	c := &Core{
+		config:    config,
+		dag:       newDAG(position.GCRound),
+		pending:   newPendingSet(position.GCRound),
+		recovery:  recovery.NewTracker(config.Recovering),
+		pacer:     pacer{meanLatency: initialQuorumLatency},
+		ownBucket: byteBucket{bytesPerSecond: config.AuthorBytesPerSecond - config.AuthorBytesPerSecond/8, capacity: 50 * time.Millisecond},
+	}
+	c.rule = commitRule{dag: c.dag, leaderCount: int(config.Manifest.LeadersPerRound)}
+	for seat := range c.peers {
+		c.peers[seat] = newPeer(config.AuthorBytesPerSecond)
+	}
+	c.setPosition(position)
+	// Own blocks up to the GC round may have been pruned, and the seat never signs those rounds.
+	c.recovery.AddDiskRound(position.GCRound)
+	return c, nil
+}
 
 // Replay adds a block from the WAL, before Start. Duplicates and pruned history are harmless.
-func (c *Core) Replay(*Block) {}
+func (c *Core) Replay(block *Block) {
+	if reference := block.Reference; reference.Author == c.config.Owner {
+		c.recovery.AddDiskRound(reference.Round)
+		if c.newestBlock == nil || reference.Round > c.newestBlock.Reference.Round {
+			c.newestBlock = block
+		}
+	}
+	c.observeHeader(&block.SignedBlockHeader)
+	if entry := c.pending.byReference[block.Reference]; c.dag.isResolved(block.Reference) || entry != nil && entry.block != nil {
+		return
+	}
+	if unresolvedParents := c.listUnresolvedParents(block); len(unresolvedParents) > 0 {
+		// No peer is known to hold the parents, so they are fetched once a peer's block needs them.
+		c.pending.suspend(block, c.config.Owner, unresolvedParents)
+	} else {
+		c.acceptBlock(block)
+	}
+}
 
 // Start ends the replay.
-func (c *Core) Start(Time) {}
+func (c *Core) Start(now Time) {
+	c.now = now
+	c.commitLeaders()
+	c.isStarted = true
+	c.clockOffsetMs = int64(c.position.ClockMs) - now.Monotonic.Milliseconds()
+}
 
-// Receive handles a message from an authenticated peer.
-func (c *Core) Receive(_ Time, _ record.Owner, _ *Message) {}
+// Receive handles a message from an authenticated peer, after Start.
+func (c *Core) Receive(now Time, source record.Owner, message *Message) {
+	if !c.isStarted || source >= record.OwnerCount || source == c.config.Owner {
+		return
+	}
+	c.now = now
+	switch message.Kind {
+	case KindProposal:
+		c.receiveProposal(source, message)
+	case KindFetchResponse:
+		c.receiveFetched(source, message.Blocks)
+	case KindRangeResponse:
+		c.receiveRange(source, message)
+	case KindRecoveryAnswer:
+		c.receiveAnswer(source, message)
+	default:
+		c.receiveRequest(source, message)
+	}
+}
 
-// SetConnected reports that a connection to peer was made (each time) or lost. Peers start disconnected.
-func (c *Core) SetConnected(_ record.Owner, _ bool) {}
+func (c *Core) receiveProposal(source record.Owner, message *Message) {
+	sender := &c.peers[source]
+	if len(message.Blocks) != 1 || message.Blocks[0].Reference.Author != source || message.relayAuthors.count() > record.MaxFaultyOwners {
+		sender.overheadBucket.charge(c.now.Monotonic, MaxBlockBytes)
+		return
+	}
+	block := message.Blocks[0]
+	sender.round = max(sender.round, block.Reference.Round)
+	sender.relayAuthors, sender.firstStoredRound = message.relayAuthors, message.firstStoredRound
+	if c.receiveBlock(source, block, originStream) {
+		c.relayBlock(block)
+	}
+}
+
+func (c *Core) receiveFetched(source record.Owner, blocks []*Block) {
+	relayAuthors := c.reputation.getRelayAuthors()
+	for _, block := range blocks {
+		if relayAuthors.contains(block.Reference.Author) {
+			c.receiveBlock(source, block, originStream)
+		} else {
+			c.receiveBlock(source, block, originFetch)
+		}
+	}
+}
+
+func (c *Core) receiveRequest(source record.Owner, request *Message) {
+	overhead := &c.peers[source].overheadBucket
+	if overhead.isInDebt(c.now.Monotonic) {
+		return
+	}
+	overhead.charge(c.now.Monotonic, messageCostBytes)
+	switch request.Kind {
+	case KindFetchRequest:
+		c.serveFetch(source, request.references)
+	case KindRangeRequest:
+		c.serveRange(source, request.firstRound)
+	case KindRecoveryQuery:
+		c.answerQuery(source, request.nonce)
+	}
+}
+
+// SetConnected reports that a connection to seat was made (each time) or lost. Peers start disconnected.
+func (c *Core) SetConnected(seat record.Owner, connected bool) {
+	if seat >= record.OwnerCount || seat == c.config.Owner {
+		return
+	}
+	if !connected {
+		c.connected.remove(seat)
+		return
+	}
+	c.connected.add(seat)
+	c.queryTime = 0
+	c.sendProposal(newSeatSet(seat))
+}
 
 // NotifyPayload reports that TakePayload has something to return.
-func (c *Core) NotifyPayload() {}
+func (c *Core) NotifyPayload() { c.hasPayload = true }
 
 // SetJobsOpen selects the faster heartbeat.
-func (c *Core) SetJobsOpen(bool) {}
+func (c *Core) SetJobsOpen(open bool) { c.hasOpenJobs = open }
 
 // InstallPosition continues after a snapshot's position; it ignores one that is not ahead. The caller
 // discards commits, also later ones, whose Index is at most that of the position.
-func (c *Core) InstallPosition([]byte) error { return nil }
+func (c *Core) InstallPosition(encoding []byte) error {
+	position, err := DecodePosition(encoding)
+	if err != nil || position.Index <= c.position.Index {
+		return err
+	}
+	c.stats.InstalledPositions++
+	c.setPosition(position)
+	c.catchUp = catchUp{peer: c.catchUp.peer, snapshotTime: c.now.Monotonic + snapshotInterval}
+	return nil
+}
+
+func (c *Core) setPosition(position Position) {
+	c.position = position
+	c.rule.decidedRound = max(position.Leader.Round, firstLeaderRound-1)
+	c.Prune(position.GCRound)
+	c.collectGarbage()
+	for _, state := range c.dag.rounds {
+		for _, twins := range state.vertices {
+			for _, held := range twins {
+				if !position.isDeliverable(held.reference) {
+					c.retireVertex(held)
+				}
+			}
+		}
+	}
+	c.isDAGChanged = true
+}
 
 // Prune reports that the WAL may no longer hold the blocks at or below gcRound (Position.GCRound).
-func (c *Core) Prune(uint64) {}
+func (c *Core) Prune(gcRound uint64) { c.firstStoredRound = max(c.firstStoredRound, gcRound+1) }
 
-// Advance runs timers, proposes and commits, and returns the work that has accumulated.
-func (c *Core) Advance(Time) Output { return Output{} }
+// Advance runs timers, proposes and commits, and returns the work that has accumulated. Before Start
+// it only commits.
+func (c *Core) Advance(now Time) Output {
+	c.now = now
+	c.output.Deadline = now.Monotonic + maxSleep
+	c.commitLeaders()
+	if c.isStarted {
+		c.advanceRecovery()
+		c.proposeBlocks()
+		c.retransmitProposal()
+		c.fetchMissingBlocks()
+		c.fetchRanges()
+	}
+	c.releasePayloads()
+	for seat := range c.connected.all() {
+		state := &c.peers[seat]
+		if readyTime := max(state.authorBucket.getReadyTime(), state.overheadBucket.getReadyTime()); readyTime > now.Monotonic {
+			c.output.PauseUntil[seat] = readyTime
+		}
+	}
+	output := c.output
+	c.output = Output{}
+	return output
+}
+
+func (c *Core) wakeAt(deadline time.Duration) { c.output.Deadline = min(c.output.Deadline, deadline) }
 
 // GetStatus returns the current status.
-func (c *Core) GetStatus() Status { return Status{} }
+func (c *Core) GetStatus() Status {
+	status := Status{
+		Resumed:       c.recovery.IsResumed(),
+		CaughtUp:      c.recovery.IsResumed() && !c.isBehind(),
+		Recovering:    c.recovery.IsMarked(),
+		QuorumRound:   c.dag.quorumRound,
+		FenceRound:    c.recovery.GetFenceRound(),
+		CommitIndex:   c.position.Index,
+		ClockMs:       c.position.ClockMs,
+		LeaderTimeout: max(c.pacer.getLeaderTimeout(), c.pacer.stallTimeout),
+	}
+	if c.newestBlock != nil {
+		status.Round = c.newestBlock.Reference.Round
+	}
+	awaited := c.getAwaitedPeers()
+	for seat := range allSeats.all() {
+		status.Peers[seat] = PeerStatus{Connected: c.connected.contains(seat), Awaited: awaited.contains(seat), Round: c.peers[seat].round}
+	}
+	status.Peers[c.config.Owner] = PeerStatus{Connected: true, Round: status.Round}
+	return status
+}
 
 // GetStats returns the counters.
-func (c *Core) GetStats() Stats { return Stats{} }
-
-// Read is a peer's request for blocks that only the WAL holds.
-type Read struct{ Peer record.Owner }
-
-// Serve builds the response. readRound returns the Encoding of every WAL block of one round (none if
-// pruned). Serve does not use the core, so it may run on any goroutine.
-func (r *Read) Serve(func(round uint64) ([][]byte, error)) (Envelope, error) { return Envelope{}, nil }
-
-type answer struct{}
-
-func (*answer) code(*codec.Codec)               {}
-func (*answer) verify(*manifest.Manifest) error { return nil }
+func (c *Core) GetStats() Stats { return c.stats }

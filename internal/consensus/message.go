@@ -13,11 +13,11 @@ import (
 
 // The kinds of message.
 const (
-	// KindProposal carries the sender's newest block, last, after any parents that it relays.
+	// KindProposal carries one block, the newest of the sender.
 	KindProposal uint8 = iota + 1
 	// KindFetchRequest asks for the blocks with the given references.
 	KindFetchRequest
-	// KindFetchResponse carries those of the requested blocks that the sender holds.
+	// KindFetchResponse carries the requested blocks that the sender holds, or a relayed block.
 	KindFetchResponse
 	// KindRangeRequest asks for all blocks from a round upward.
 	KindRangeRequest
@@ -67,7 +67,7 @@ func (m *Message) code(c *codec.Codec) {
 	case KindProposal:
 		m.relayAuthors.code(c)
 		c.SafeInteger("first stored round", &m.firstStoredRound)
-		m.codeBlocks(c, record.OwnerCount)
+		m.codeBlocks(c, 1)
 	case KindFetchRequest:
 		codec.List(c, "references", &m.references, maxFetchReferences, (*record.BlockReference).Code)
 	case KindFetchResponse:

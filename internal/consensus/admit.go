@@ -1,0 +1,152 @@
+package consensus
+
+import (
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// roundCeiling is how far above the quorum round a block is kept. Catch-up fetches later ones again.
+	roundCeiling = 256
+	// maxSuspendedBytes limits the suspended blocks from one peer. Blocks that others wait for get twice as much.
+	maxSuspendedBytes = 16 << 20
+	// maxUndeliveredBytes limits one author's undelivered payloads, except those that other blocks wait for.
+	maxUndeliveredBytes = 64 << 20
+)
+
+// origin says why a peer sent a block.
+type origin uint8
+
+const (
+	// originStream is an author's own proposal, or one relayed at our request.
+	originStream origin = iota
+	// originFetch is a block that is useful only if another block waits for it.
+	originFetch
+	// originRange is a block of the range response that we await.
+	originRange
+)
+
+// receiveBlock applies the limits on memory and rate to a verified block, and reports whether it
+// was new and kept. No limit makes a block invalid: a dropped one is fetched when it is needed.
+func (c *Core) receiveBlock(source record.Owner, block *Block, blockOrigin origin) bool {
+	c.observeHeader(&block.SignedBlockHeader)
+	isKept := c.admitBlock(source, block, blockOrigin)
+	switch {
+	case blockOrigin == originRange:
+	case isKept:
+		c.peers[block.Reference.Author].authorBucket.charge(c.now.Monotonic, len(block.Encoding))
+		c.reputation.addArrival(block.Reference.Author, source == block.Reference.Author)
+	default:
+		c.peers[source].overheadBucket.charge(c.now.Monotonic, len(block.Encoding)+messageCostBytes)
+	}
+	return isKept
+}
+
+func (c *Core) admitBlock(source record.Owner, block *Block, blockOrigin origin) bool {
+	reference := block.Reference
+	if c.dag.isResolved(reference) {
+		return false
+	}
+	entry := c.pending.byReference[reference]
+	if entry != nil && entry.block != nil {
+		c.pending.addHolders(entry, newSeatSet(source), c.scheduleFetch)
+		return false
+	}
+	isTwin := c.detectEquivocation(block)
+	unresolvedParents := c.listUnresolvedParents(block)
+	if !c.isWithinLimits(source, block, blockOrigin, entry, isTwin) || len(unresolvedParents) > 0 && !c.canSuspend(source, entry != nil) {
+		c.stats.DroppedBlocks++
+		return false
+	}
+	if isTwin {
+		c.stats.Twins++
+		c.peers[source].twinBucket.charge(c.now.Monotonic, computeMemoryCost(block))
+	}
+	if len(unresolvedParents) == 0 {
+		c.acceptBlock(block)
+		return true
+	}
+	entry = c.pending.suspend(block, source, unresolvedParents)
+	c.pending.addHolders(entry, entry.holders|newSeatSet(source), c.scheduleFetch)
+	return true
+}
+
+// isWithinLimits reports whether a new block may be kept. missing is its entry, if a block waits for it.
+func (c *Core) isWithinLimits(source record.Owner, block *Block, blockOrigin origin, missing *pendingBlock, isTwin bool) bool {
+	canTakeTwin := !c.peers[source].twinBucket.isInDebt(c.now.Monotonic)
+	if missing != nil {
+		return !isTwin || canTakeTwin || missing.holders.hasHonestSeat()
+	}
+	if blockOrigin == originFetch || block.Reference.Round > c.dag.quorumRound+roundCeiling ||
+		c.undeliveredBytes[block.Reference.Author] > maxUndeliveredBytes {
+		return false
+	}
+	// A range may hold a twin that decided a commit at the peer although no block links it.
+	return !isTwin || blockOrigin == originRange && canTakeTwin
+}
+
+func (c *Core) canSuspend(source record.Owner, isAwaited bool) bool {
+	usedBytes := c.pending.suspendedBytes[source]
+	return usedBytes < maxSuspendedBytes || isAwaited && usedBytes < 2*maxSuspendedBytes
+}
+
+func (c *Core) listUnresolvedParents(block *Block) (unresolved []record.BlockReference) {
+	for _, parent := range block.Header.Parents {
+		if !c.dag.isResolved(parent) {
+			unresolved = append(unresolved, parent)
+		}
+	}
+	return unresolved
+}
+
+// observeHeader learns from a verified header, whether or not its block is kept.
+func (c *Core) observeHeader(signed *record.SignedBlockHeader) {
+	author := &c.peers[signed.Header.Author]
+	if author.newestHeader == nil {
+		author.newestHeader = new(record.SignedBlockHeader)
+	}
+	// The header is copied, since a pointer into the block would keep the payload in memory.
+	if signed.Header.Round > author.newestHeader.Header.Round {
+		*author.newestHeader = *signed
+	}
+	if signed.Header.Author == c.config.Owner && c.recovery.AddOwnRound(signed.Header.Round) {
+		c.output.SetRecovering = true
+	}
+}
+
+// detectEquivocation reports whether the new block has a known twin.
+func (c *Core) detectEquivocation(block *Block) bool {
+	round, author := block.Reference.Round, block.Reference.Author
+	var first record.SignedBlockHeader
+	if known := c.dag.getFirst(round, author); known != nil {
+		first = known.SignedBlockHeader
+	} else if suspended := c.pending.findSuspended(round, author); suspended != nil {
+		first = suspended.SignedBlockHeader
+	} else {
+		return false
+	}
+	if c.reputation.addEquivocation(author, c.dag.quorumRound) {
+		pair := [2]record.SignedBlockHeader{first, block.SignedBlockHeader}
+		c.output.Equivocations = append(c.output.Equivocations, [2]*record.SignedBlockHeader{&pair[0], &pair[1]})
+	}
+	return true
+}
+
+// acceptBlock adds a block whose parents are resolved to the DAG, and then the blocks that waited for it.
+func (c *Core) acceptBlock(first *Block) {
+	for ready := append(make([]*Block, 0, 4), first); len(ready) > 0; {
+		block := ready[0]
+		added := c.dag.add(block)
+		c.rule.tallyVotes(added)
+		added.undelivered = true
+		c.undeliveredBytes[block.Reference.Author] += len(block.Payload)
+		if !c.position.isDeliverable(block.Reference) {
+			c.retireVertex(added)
+		}
+		if c.isStarted {
+			c.output.Append = append(c.output.Append, block)
+		}
+		c.stats.AcceptedBlocks++
+		ready = c.pending.resolve(block.Reference, ready[1:])
+	}
+	c.isDAGChanged = true
+}

@@ -1,0 +1,18 @@
+// Package consensus orders opaque payloads with an uncertified block DAG, after Mysticeti, for seven
+// seats of which two may be faulty. docs/consensus.md describes the protocol.
+//
+// Core is a state machine without goroutines, clock or I/O: events and the time go in, and an Output
+// says what to persist, send and deliver. Decoding and signature checks are separate functions, so
+// they can run on other goroutines.
+//
+// Safety rests on these invariants:
+//
+//   - A block enters the DAG only after its parents above the GC round (admit.go, pending.go).
+//   - A leader's fate is a function of the DAG that more blocks never change (commitrule.go).
+//   - A commit is a function of its leaders and the Position before it (linearize.go).
+//   - The seat signs rounds in ascending order, above any that it signed before it started
+//     (start.go, package recovery), and no block or commit leaves before its history is synced (Output).
+//
+// Everything else affects only speed and memory: when to propose (pacer.go), what to link (propose.go,
+// reputation.go), and how missing blocks travel (fetch.go, catchup.go, serve.go). Every timeout is local.
+package consensus

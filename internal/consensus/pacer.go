@@ -1,0 +1,172 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// The heartbeats move the log clock while no payload is in flight. The clock trails by up to eight
+	// rounds, which must stay below maxClockLeadMs.
+	jobsOpenHeartbeat = 25 * time.Millisecond
+	idleHeartbeat     = 200 * time.Millisecond
+
+	minLeaderTimeout = 2 * time.Millisecond
+	maxLeaderTimeout = time.Second
+	// initialQuorumLatency is the estimate before the first sample.
+	initialQuorumLatency = 5 * time.Millisecond
+
+	// waitCostFactor limits the waits for one leader to a 16th of all time. A fixed timeout alone
+	// would let a faulty leader add nearly all of it to each of its rounds.
+	waitCostFactor = 16
+	// waitBurstTimeouts is the capacity of a leader's wait budget.
+	waitBurstTimeouts = 2
+
+	// stallRounds is how many rounds may pass without a commit before the stall timeout grows.
+	stallRounds     = 12
+	maxStallTimeout = 4 * time.Second
+)
+
+// pacer measures round times, and says how long to wait for whom.
+type pacer struct {
+	// proposalTime is when the newest own block was made, and quorumTime when its round had a quorum.
+	proposalTime, quorumTime time.Duration
+	hasQuorumTime            bool
+	// The smoothed mean and deviation of quorumTime - proposalTime, as in RFC 6298.
+	meanLatency, latencyDeviation time.Duration
+
+	// stallTimeout, while positive, applies to every leader, whatever its record.
+	stallTimeout time.Duration
+
+	waitBudgets [record.OwnerCount]bucket
+	// chargedLeaders have kept this seat waiting since waitTime.
+	chargedLeaders seatSet
+	waitTime       time.Duration
+}
+
+func (p *pacer) getLeaderTimeout() time.Duration {
+	return min(max(2*p.meanLatency+4*p.latencyDeviation, minLeaderTimeout), maxLeaderTimeout)
+}
+
+func (p *pacer) addProposal(now time.Duration) {
+	p.chargeWait(now, 0)
+	p.proposalTime, p.hasQuorumTime = now, false
+}
+
+// addQuorum records that the next own block has enough parents. Only the first call after a proposal counts.
+func (p *pacer) addQuorum(now time.Duration) {
+	if p.hasQuorumTime {
+		return
+	}
+	p.quorumTime, p.hasQuorumTime = now, true
+	// The limit keeps one outage from inflating the timeout for many rounds.
+	difference := min(now-p.proposalTime, 2*p.getLeaderTimeout()) - p.meanLatency
+	p.meanLatency += difference / 8
+	p.latencyDeviation += (difference.Abs() - p.latencyDeviation) / 8
+}
+
+// addStalledRound grows the stall timeout. Without it, two faulty leaders and one honest leader that
+// is never waited for can keep each other undecided forever.
+func (p *pacer) addStalledRound() {
+	p.stallTimeout = min(max(p.stallTimeout+p.stallTimeout/4, p.getLeaderTimeout()), maxStallTimeout)
+}
+
+// addCommit decays the stall timeout.
+func (p *pacer) addCommit() {
+	if p.stallTimeout -= p.stallTimeout / 8; p.stallTimeout < p.getLeaderTimeout()/4 {
+		p.stallTimeout = 0
+	}
+}
+
+func (p *pacer) getWaitCapacity() time.Duration {
+	return waitBurstTimeouts * waitCostFactor * p.getLeaderTimeout()
+}
+
+func (p *pacer) hasWaitBudget(now time.Duration, leader record.Owner) bool {
+	return p.chargedLeaders.contains(leader) || p.waitBudgets[leader].getReadyTime(p.getWaitCapacity()) <= now
+}
+
+// chargeWait charges the time since the last call to the leaders that it named, and names the next.
+func (p *pacer) chargeWait(now time.Duration, leaders seatSet) {
+	for leader := range p.chargedLeaders.all() {
+		p.waitBudgets[leader].charge(now, waitCostFactor*min(now-p.waitTime, p.getLeaderTimeout()), p.getWaitCapacity())
+	}
+	p.chargedLeaders, p.waitTime = leaders, now
+}
+
+// isRoundDue reports whether the seat should now make its block of round, the one above the quorum
+// round. If not, it sets the deadline.
+func (c *Core) isRoundDue(round uint64) bool {
+	now, pacer := c.now.Monotonic, &c.pacer
+	pacer.addQuorum(now)
+	if startTime := pacer.proposalTime + c.getRoundInterval(round); now < startTime {
+		c.wakeAt(startTime)
+		return false
+	}
+	leaders, shouldWait := c.findAwaitedLeaders(round - 1)
+	if deadline := pacer.quorumTime + max(pacer.getLeaderTimeout(), pacer.stallTimeout); shouldWait && now < deadline {
+		pacer.chargeWait(now, leaders)
+		c.wakeAt(deadline)
+		return false
+	}
+	if shouldWait {
+		c.stats.LeaderTimeouts++
+	}
+	return true
+}
+
+// getRoundInterval returns the least time between the previous own block and that of round. One
+// seat's block makes all follow, so only that seat needs to know a reason for the round.
+func (c *Core) getRoundInterval(round uint64) time.Duration {
+	authors := c.dag.getAuthors(round)
+	hasPayload := c.hasPayload || len(c.reproposals) > 0 || c.undeliveredBytes != [record.OwnerCount]int{}
+	switch {
+	case authors.hasHonestSeat():
+		return 0
+	case authors != 0 || hasPayload || round <= c.hurryUntilRound:
+		return c.config.MinRoundDuration
+	case c.hasOpenJobs:
+		return max(jobsOpenHeartbeat, c.config.MinRoundDuration)
+	}
+	return max(idleHeartbeat, c.config.MinRoundDuration)
+}
+
+// findAwaitedLeaders reports whether more blocks of round, which has a quorum, are worth a wait, and
+// which leaders the wait is charged to.
+func (c *Core) findAwaitedLeaders(round uint64) (leaders seatSet, shouldWait bool) {
+	avoided := c.getAvoidedAuthors(round)
+	present := c.dag.getAuthors(round) &^ avoided
+	expected := c.getPunctualAuthors(round) &^ avoided &^ present
+	if expected == 0 {
+		return 0, false
+	}
+	leaders = c.rule.getLeaders(round) & expected
+	for leader := range c.rule.getLeaders(round - 1).all() {
+		// The next own block should confirm this leader, if the expected blocks can make that possible.
+		if block := c.dag.getFirst(round-1, leader); block != nil {
+			if supporters := block.supporters & present; !supporters.isQuorum() && (supporters | expected).isQuorum() {
+				leaders.add(leader)
+			}
+		}
+	}
+	for leader := range leaders.all() {
+		if c.pacer.stallTimeout == 0 && !c.pacer.hasWaitBudget(c.now.Monotonic, leader) {
+			leaders.remove(leader)
+		}
+	}
+	return leaders, leaders != 0 || !present.isQuorum() && (present|expected).isQuorum()
+}
+
+// getPunctualAuthors returns the peers whose block of round can be expected soon.
+func (c *Core) getPunctualAuthors(round uint64) (punctual seatSet) {
+	if c.pacer.stallTimeout > 0 {
+		return allSeats &^ newSeatSet(c.config.Owner)
+	}
+	for seat := range c.connected.all() {
+		if c.dag.newestRounds[seat]+1 >= round {
+			punctual.add(seat)
+		}
+	}
+	return punctual
+}

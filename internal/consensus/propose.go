@@ -1,0 +1,163 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// Past either backlog limit, own blocks carry no new requests.
+	backlogBytes  = 8 << 20
+	backlogRounds = 64
+	// maxBacklogBytes is the own undelivered payload from which blocks are empty. Peers allow twice as much.
+	maxBacklogBytes = maxUndeliveredBytes / 2
+
+	// maxClockLeadMs is how far an own block's clock may be ahead of the log clock.
+	maxClockLeadMs = 2000
+
+	minRetransmitInterval = 100 * time.Millisecond
+	maxRetransmitInterval = 500 * time.Millisecond
+)
+
+// proposeBlocks makes the own blocks that are due.
+func (c *Core) proposeBlocks() {
+	if !c.recovery.IsResumed() || c.isBehind() {
+		return
+	}
+	for {
+		// A passed round r may be left out only if round r-2 is decided: otherwise its leader may need
+		// this seat's confirmation, and seats that jump can stop commits forever. The quorum round is
+		// never left out, since peers may still be waiting for this seat's block of it.
+		quorumRound := c.dag.quorumRound
+		round := max(c.recovery.GetOwnRound()+1, min(c.rule.decidedRound+waveRounds, quorumRound))
+		if round > quorumRound+1 || round == quorumRound+1 && !c.isRoundDue(round) {
+			return
+		}
+		if round > quorumRound && round > c.position.Leader.Round+stallRounds {
+			c.stats.StalledRounds++
+			c.pacer.addStalledRound()
+		}
+		c.proposeBlock(round)
+		c.commitLeaders()
+	}
+}
+
+func (c *Core) proposeBlock(round uint64) {
+	now := c.now.Monotonic
+	header := record.BlockHeader{
+		Round:      round,
+		Author:     c.config.Owner,
+		ClockMs:    c.readClockMs(),
+		WallTimeMs: min(c.now.WallTimeMs, codec.MaxSafeInteger),
+		Parents:    c.chooseParents(round),
+	}
+	block := NewBlock(c.config.Manifest, c.config.SigningKey, header, c.takePayload(round))
+	c.output.ClearRecovering = c.recovery.AddSignedRound(round) || c.output.ClearRecovering
+	c.output.Sync = true
+	c.acceptBlock(block)
+	c.ownBucket.charge(now, len(block.Encoding))
+	c.pacer.addProposal(now)
+	c.stats.ProposedBlocks++
+
+	c.newestBlock = block
+	c.retransmitInterval = max(minRetransmitInterval, 2*c.pacer.getLeaderTimeout())
+	c.retransmitTime = now + c.retransmitInterval
+	c.sendProposal(allSeats)
+}
+
+// readClockMs returns the monotonic clock plus an offset, which it first resets if the sum is outside
+// [log clock, log clock + maxClockLeadMs]. So time lost in an outage is never made up.
+func (c *Core) readClockMs() uint64 {
+	monotonicMs, agreedMs := c.now.Monotonic.Milliseconds(), int64(c.position.ClockMs)
+	clockMs := min(max(monotonicMs+c.clockOffsetMs, agreedMs), agreedMs+maxClockLeadMs)
+	c.clockOffsetMs = clockMs - monotonicMs
+	return uint64(clockMs)
+}
+
+func (c *Core) takePayload(round uint64) []byte {
+	undeliveredBytes := c.undeliveredBytes[c.config.Owner]
+	if undeliveredBytes >= maxBacklogBytes || c.ownBucket.isInDebt(c.now.Monotonic) {
+		return nil
+	}
+	if len(c.reproposals) > 0 {
+		payload := c.reproposals[0]
+		c.reproposals[0] = nil
+		c.reproposals = c.reproposals[1:]
+		c.stats.ReproposedPayloads++
+		return payload
+	}
+	c.hasPayload = false
+	return c.config.TakePayload(MaxPayloadBytes, undeliveredBytes >= backlogBytes || round > c.position.Leader.Round+backlogRounds)
+}
+
+// getUnlinkedAuthors returns the peers whose new blocks are linked only if a quorum needs them.
+func (c *Core) getUnlinkedAuthors(round uint64) (unlinked seatSet) {
+	for author := range (allSeats &^ newSeatSet(c.config.Owner)).all() {
+		if c.reputation.isEquivocator(author, round) || c.peers[author].authorBucket.isInDebt(c.now.Monotonic) {
+			unlinked.add(author)
+		}
+	}
+	return unlinked
+}
+
+// getAvoidedAuthors returns the peers whose blocks of round should not be parents in the next round.
+// While the log is stalled it is empty, since the liveness argument needs every honest leader supported.
+func (c *Core) getAvoidedAuthors(round uint64) seatSet {
+	if c.pacer.stallTimeout > 0 {
+		return 0
+	}
+	erratic := c.reputation.getErraticLeaders(round) & c.rule.getLeaders(round)
+	return (c.getUnlinkedAuthors(round) | erratic) &^ newSeatSet(c.config.Owner)
+}
+
+// chooseParents links the previous round, and the newest undelivered block of each other author.
+func (c *Core) chooseParents(round uint64) []record.BlockReference {
+	previousRound := round - 1
+	authors := c.dag.getAuthors(previousRound)
+	linked := authors &^ c.getAvoidedAuthors(previousRound)
+	// Complete the quorum with as few avoided blocks as possible, those of leaders last.
+	for _, candidates := range []seatSet{authors &^ c.rule.getLeaders(previousRound), authors} {
+		for author := range candidates.all() {
+			if !linked.isQuorum() {
+				linked.add(author)
+			}
+		}
+	}
+	unlinked := c.getUnlinkedAuthors(previousRound)
+	parents := make([]record.BlockReference, 0, record.OwnerCount)
+	for author := range allSeats.all() {
+		if linked.contains(author) {
+			parents = append(parents, c.dag.getFirst(previousRound, author).reference)
+		} else if late := c.dag.findNewest(author, max(previousRound, 1)-1); late != nil && late.undelivered && !unlinked.contains(author) {
+			parents = append(parents, late.reference)
+		}
+	}
+	return parents
+}
+
+func (c *Core) sendProposal(recipients seatSet) {
+	if c.newestBlock != nil {
+		c.sendMessage(recipients, &Message{
+			Kind:             KindProposal,
+			relayAuthors:     c.reputation.getRelayAuthors(),
+			firstStoredRound: c.firstStoredRound,
+			encodings:        [][]byte{c.newestBlock.Encoding},
+		})
+	}
+}
+
+// retransmitProposal repeats the newest own block while no further one can follow it. That repairs
+// any loss, since a peer fetches the history of a block.
+func (c *Core) retransmitProposal() {
+	if c.newestBlock == nil || c.recovery.IsResumed() && c.dag.quorumRound >= c.newestBlock.Reference.Round {
+		return
+	}
+	if now := c.now.Monotonic; now >= c.retransmitTime {
+		c.sendProposal(allSeats)
+		c.retransmitInterval = min(max(2*c.retransmitInterval, minRetransmitInterval), maxRetransmitInterval)
+		c.retransmitTime = now + c.retransmitInterval
+	}
+	c.wakeAt(c.retransmitTime)
+}

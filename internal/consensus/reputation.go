@@ -1,0 +1,118 @@
+package consensus
+
+import "github.com/kaldmark-port/tallyport/record"
+
+// The constants were chosen in the simulator; see journal/flat-tail.md.
+const (
+	// penaltyRounds is how long an equivocator is not linked, and an erratic leader not supported.
+	penaltyRounds = 2048
+
+	// An indirect decision is a strike against its leader, forgiven after strikeRounds.
+	strikeRounds = 256
+	maxStrikes   = 3
+	// penaltyDelayRounds lets every honest seat see the last strike before the penalty starts.
+	penaltyDelayRounds = 14
+
+	// A block that first arrives from another seat than its author adds missCost to the author's miss
+	// score, and any other subtracts 1. From minRelayScore we ask peers to relay that author.
+	missCost      = 32
+	minRelayScore = 3 * missCost
+	maxMissScore  = 8 * missCost
+)
+
+// reputation tracks the authors that put delays on the critical path. It only chooses among valid
+// parents and adds messages, so safety does not depend on it. Liveness does not either: an avoided
+// block is linked when a quorum needs it, and a stalled log avoids nothing.
+type reputation struct {
+	authors [record.OwnerCount]authorReputation
+}
+
+type authorReputation struct {
+	equivocatorUntilRound uint64
+	nextReportRound       uint64
+	// strikesUntilRound is the round by which all strikes are forgiven.
+	strikesUntilRound uint64
+	// The author is an erratic leader from erraticFromRound, for penaltyRounds. 0 means never.
+	erraticFromRound uint64
+	missScore        int
+}
+
+// addEquivocation reports whether this equivocation should be passed to the application.
+func (r *reputation) addEquivocation(author record.Owner, quorumRound uint64) (shouldReport bool) {
+	state := &r.authors[author]
+	state.equivocatorUntilRound = quorumRound + penaltyRounds
+	if quorumRound < state.nextReportRound {
+		return false
+	}
+	state.nextReportRound = quorumRound + penaltyRounds
+	return true
+}
+
+func (r *reputation) isEquivocator(author record.Owner, round uint64) bool {
+	return round < r.authors[author].equivocatorUntilRound
+}
+
+// addIndirectDecision records that leader's block in round reached some seats in time and not others,
+// which held up the log for three rounds or more. If no honest seat supports such a leader, it is
+// skipped directly instead. That works only if all start and stop together, so the penalty is a
+// function of the decided rounds and not of local time.
+func (r *reputation) addIndirectDecision(leader record.Owner, round uint64) {
+	state := &r.authors[leader]
+	switch {
+	case round < state.erraticFromRound:
+	case state.isErratic(round):
+		// The penalty did not give a direct skip, so the other seats do not apply it.
+		state.erraticFromRound, state.strikesUntilRound = 0, 0
+	default:
+		state.strikesUntilRound = max(state.strikesUntilRound, round) + strikeRounds
+		if state.strikesUntilRound > round+(maxStrikes-1)*strikeRounds {
+			state.erraticFromRound = round + penaltyDelayRounds
+			state.strikesUntilRound += penaltyRounds
+		}
+	}
+}
+
+func (a *authorReputation) isErratic(round uint64) bool {
+	return a.erraticFromRound != 0 && a.erraticFromRound <= round && round < a.erraticFromRound+penaltyRounds
+}
+
+// getErraticLeaders returns the authors whose leader blocks in round should get no support.
+func (r *reputation) getErraticLeaders(round uint64) seatSet {
+	return r.selectWorst(func(state *authorReputation) uint64 {
+		if !state.isErratic(round) {
+			return 0
+		}
+		return state.erraticFromRound
+	})
+}
+
+func (r *reputation) addArrival(author record.Owner, isFromAuthor bool) {
+	if state := &r.authors[author]; isFromAuthor {
+		state.missScore = max(state.missScore-1, 0)
+	} else {
+		state.missScore = min(state.missScore+missCost, maxMissScore)
+	}
+}
+
+// getRelayAuthors returns the authors whose blocks reach other seats but not this one.
+func (r *reputation) getRelayAuthors() seatSet {
+	return r.selectWorst(func(state *authorReputation) uint64 { return uint64(max(state.missScore-minRelayScore+1, 0)) })
+}
+
+// selectWorst returns up to record.MaxFaultyOwners authors with the highest positive scores.
+func (r *reputation) selectWorst(getScore func(*authorReputation) uint64) (selected seatSet) {
+	for range record.MaxFaultyOwners {
+		var worst seatSet
+		var worstScore uint64
+		for author := range (allSeats &^ selected).all() {
+			if score := getScore(&r.authors[author]); score > worstScore {
+				worst, worstScore = newSeatSet(author), score
+			}
+		}
+		if worst == 0 {
+			break
+		}
+		selected |= worst
+	}
+	return selected
+}
