@@ -1,0 +1,172 @@
+// Package faults defines faults.json, and tells a process which of its faults are active.
+package faults
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Action is the kind of a Fault.
+type Action string
+
+// The actions.
+const (
+	Kill      Action = "kill"
+	Pause     Action = "pause"
+	Isolate   Action = "isolate"
+	Delay     Action = "delay"
+	Slow      Action = "slow"
+	Byzantine Action = "byzantine"
+)
+
+// Disk is what a killed seat restarts with.
+type Disk string
+
+// The disks.
+const (
+	DiskKeep  Disk = "keep"
+	DiskEmpty Disk = "empty"
+	DiskStale Disk = "stale"
+)
+
+// Behavior is what a Byzantine owner does.
+type Behavior string
+
+// The behaviors.
+const (
+	ForgeOutput    Behavior = "forge_output"
+	WithholdOutput Behavior = "withhold_output"
+	DelayOutput    Behavior = "delay_output"
+	ReportIdle     Behavior = "report_idle"
+	ReportBusy     Behavior = "report_busy"
+	SteerToSelf    Behavior = "steer_to_self"
+	SteerToVictim  Behavior = "steer_to_victim"
+	WithholdInput  Behavior = "withhold_input"
+	CorruptInput   Behavior = "corrupt_input"
+	Equivocate     Behavior = "equivocate"
+	WithholdBlocks Behavior = "withhold_blocks"
+	DelayBlocks    Behavior = "delay_blocks"
+	Censor         Behavior = "censor"
+	LieToDevice    Behavior = "lie_to_device"
+	LieAboutTime   Behavior = "lie_about_time"
+	Flood          Behavior = "flood"
+)
+
+// Behaviors lists every Behavior.
+var Behaviors = []Behavior{
+	ForgeOutput, WithholdOutput, DelayOutput, ReportIdle, ReportBusy, SteerToSelf, SteerToVictim, WithholdInput,
+	CorruptInput, Equivocate, WithholdBlocks, DelayBlocks, Censor, LieToDevice, LieAboutTime, Flood,
+}
+
+var (
+	actions = []Action{Kill, Pause, Isolate, Delay, Slow, Byzantine}
+	disks   = []Disk{DiskKeep, DiskEmpty, DiskStale}
+)
+
+// maxMs bounds every time in a fault, so that sums of them do not overflow.
+const maxMs = 1e10
+
+// Fault is one entry of faults.json.
+type Fault struct {
+	AtMs float64 `json:"at_ms"`
+	// DurationMs is nil for a fault that lasts to the end of the trace.
+	DurationMs *float64 `json:"duration_ms,omitempty"`
+	Action     Action   `json:"action"`
+	Target     Target   `json:"target"`
+	// Disk belongs to Kill. Empty means DiskKeep.
+	Disk Disk `json:"disk,omitempty"`
+	// DelayMs belongs to Delay, and Factor to Slow.
+	DelayMs float64 `json:"delay_ms,omitempty"`
+	Factor  float64 `json:"factor,omitempty"`
+	// Behavior, Probability (nil means 1) and VictimOwner belong to Byzantine.
+	Behavior    Behavior      `json:"behavior,omitempty"`
+	Probability *float64      `json:"probability,omitempty"`
+	VictimOwner *record.Owner `json:"victim_owner,omitempty"`
+}
+
+// ConvertMs converts milliseconds with decimals.
+func ConvertMs(milliseconds float64) time.Duration {
+	return time.Duration(math.Round(milliseconds * float64(time.Millisecond)))
+}
+
+// GetInterval returns the offsets from the start of the trace between which the fault is active.
+func (f *Fault) GetInterval(traceDuration time.Duration) (start, end time.Duration) {
+	start = ConvertMs(f.AtMs)
+	if f.DurationMs == nil {
+		return start, max(start, traceDuration)
+	}
+	return start, start + ConvertMs(*f.DurationMs)
+}
+
+// Load reads a faults.json. An empty path gives no faults.
+func Load(path string) ([]Fault, error) {
+	if path == "" {
+		return nil, nil
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	list, err := Parse(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return list, nil
+}
+
+// Parse decodes and validates the content of a faults.json. Unknown keys are errors.
+func Parse(content []byte) ([]Fault, error) {
+	var entries []json.RawMessage
+	if err := json.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &entries); err != nil {
+		return nil, fmt.Errorf("expected a JSON list of faults: %w", err)
+	}
+	list := make([]Fault, len(entries))
+	for index, entry := range entries {
+		decoder := json.NewDecoder(bytes.NewReader(entry))
+		decoder.DisallowUnknownFields()
+		err := decoder.Decode(&list[index])
+		if err == nil {
+			err = list[index].validate()
+		}
+		if err != nil {
+			return nil, fmt.Errorf("fault %d: %w", index+1, err)
+		}
+	}
+	return list, nil
+}
+
+func (f *Fault) validate() error {
+	switch {
+	case !slices.Contains(actions, f.Action):
+		return fmt.Errorf("action is %.40q, expected one of %q", f.Action, actions)
+	case f.Target.Kind == "":
+		return errors.New("target is missing")
+	case f.AtMs < 0 || f.AtMs > maxMs:
+		return fmt.Errorf("at_ms is %v, expected 0 to %v", f.AtMs, maxMs)
+	case f.DurationMs != nil && (*f.DurationMs < 0 || *f.DurationMs > maxMs):
+		return fmt.Errorf("duration_ms is %v, expected 0 to %v", *f.DurationMs, maxMs)
+	case f.Disk != "" && (f.Action != Kill || !slices.Contains(disks, f.Disk)):
+		return fmt.Errorf("disk is %.40q, expected one of %q, and only with action kill", f.Disk, disks)
+	case f.DelayMs < 0 || f.DelayMs > maxMs || (f.DelayMs > 0) != (f.Action == Delay):
+		return fmt.Errorf("delay_ms is %v, expected a positive value exactly with action delay", f.DelayMs)
+	case f.Action == Slow && f.Factor < 1 || f.Action != Slow && f.Factor != 0:
+		return fmt.Errorf("factor is %v, expected at least 1 exactly with action slow", f.Factor)
+	case f.Action != Byzantine && (f.Behavior != "" || f.Probability != nil || f.VictimOwner != nil):
+		return fmt.Errorf("behavior, probability and victim_owner need action byzantine, not %s", f.Action)
+	case f.Action == Byzantine && !slices.Contains(Behaviors, f.Behavior):
+		return fmt.Errorf("behavior is %.40q, expected one of %q", f.Behavior, Behaviors)
+	case f.Probability != nil && (*f.Probability < 0 || *f.Probability > 1):
+		return fmt.Errorf("probability is %v, expected 0 to 1", *f.Probability)
+	case f.VictimOwner != nil && *f.VictimOwner >= record.OwnerCount:
+		return fmt.Errorf("victim_owner is %d, expected 0 to %d", *f.VictimOwner, record.OwnerCount-1)
+	}
+	return nil
+}
