@@ -17,6 +17,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/provision"
+	"github.com/kaldmark-port/tallyport/internal/seat"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -213,7 +214,7 @@ func (l *Layout) writeSeat(node Node, spec *Spec) error {
 	if err != nil {
 		return err
 	}
-	return initSeat(seatConfig)
+	return seat.Init(seatConfig)
 }
 
 func (l *Layout) getWorkerKeyPath(node Node) string {

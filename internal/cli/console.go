@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+	"unicode/utf16"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldmark-port/tallyport/internal/config"
+)
+
+// console holds a command's standard streams.
+type console struct {
+	stdin          io.Reader
+	stdout, stderr io.Writer
+}
+
+func newConsole(command *cobra.Command) *console {
+	return &console{command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()}
+}
+
+// escapeText writes every unprintable character but the line feed as a \u escape, which is also
+// valid inside a JSON string. That disarms terminal control sequences and bidirectional overrides.
+func escapeText(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if character == '\n' || unicode.IsPrint(character) {
+			escaped.WriteRune(character)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, character) {
+			fmt.Fprintf(&escaped, `\u%04x`, unit)
+		}
+	}
+	return escaped.String()
+}
+
+// printf writes one line of a result.
+func (c *console) printf(format string, arguments ...any) {
+	fmt.Fprintln(c.stdout, escapeText(fmt.Sprintf(format, arguments...)))
+}
+
+// logf writes one line of progress or diagnosis.
+func (c *console) logf(format string, arguments ...any) {
+	fmt.Fprintln(c.stderr, escapeText(fmt.Sprintf(format, arguments...)))
+}
+
+// printJSON writes value as one line.
+func (c *console) printJSON(value any) error {
+	encoded, err := json.Marshal(value)
+	if err == nil {
+		_, err = fmt.Fprintln(c.stdout, escapeText(string(encoded)))
+	}
+	return err
+}
+
+// table is a list of rows, printed in aligned columns.
+type table [][]any
+
+func (t *table) addRow(cells ...any) { *t = append(*t, cells) }
+
+func (c *console) printTable(rows table) {
+	writer := tabwriter.NewWriter(c.stdout, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		cells := make([]string, len(row))
+		for index, cell := range row {
+			cells[index] = strings.ReplaceAll(escapeText(fmt.Sprint(cell)), "\n", `\n`)
+		}
+		fmt.Fprintln(writer, strings.Join(cells, "\t"))
+	}
+	writer.Flush()
+}
+
+func formatWallTime(unixMs uint64) string {
+	return time.UnixMilli(int64(unixMs)).UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+// readInputFile returns the content of path, or of standard input if path is "-".
+func (c *console) readInputFile(path string, maxBytes int64) ([]byte, error) {
+	source := c.stdin
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		source = file
+	}
+	content, err := io.ReadAll(io.LimitReader(source, maxBytes+1))
+	if err == nil && int64(len(content)) > maxBytes {
+		return nil, fmt.Errorf("%s is larger than the limit of %d bytes", path, maxBytes)
+	}
+	return content, err
+}
+
+// writeOutputFile replaces a regular file atomically, and writes through a link, pipe or device.
+func writeOutputFile(path string, content []byte) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return os.WriteFile(path, content, 0o644)
+	}
+	return config.ReplaceFile(path, content, 0o644)
+}

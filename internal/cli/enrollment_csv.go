@@ -1,0 +1,149 @@
+package cli
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/kaldmark-port/tallyport/internal/seat/operator"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	maxCSVBytes = 256 << 20
+	// maxTitleRows limits the rows above the header.
+	maxTitleRows  = 100
+	csvDelimiters = ",;\t|"
+)
+
+// Column titles in order of preference, in lowercase and without spaces or punctuation.
+var (
+	nameTitles = []string{"name", "devicename", "readername", "workername", "device", "reader", "worker"}
+	keyTitles  = []string{"publickey", "key"}
+)
+
+// csvColumns is the layout that a header row gives. keyIndex is -1 without a key column.
+type csvColumns struct {
+	delimiter           rune
+	headerLine          int
+	nameIndex, keyIndex int
+}
+
+func newCSVReader(text string, delimiter rune) *csv.Reader {
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true
+	reader.TrimLeadingSpace = delimiter != '\t'
+	return reader
+}
+
+func findColumn(row, titles []string) int {
+	for _, title := range titles {
+		index := slices.IndexFunc(row, func(cell string) bool {
+			isSeparator := func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsDigit(character) }
+			return strings.EqualFold(title, strings.Join(strings.FieldsFunc(cell, isSeparator), ""))
+		})
+		if index >= 0 {
+			return index
+		}
+	}
+	return -1
+}
+
+// findHeader returns the first row that names the needed columns under some delimiter.
+func findHeader(text string, needsKeys bool) (csvColumns, error) {
+	lineNumber := 0
+	for line := range strings.Lines(text) {
+		if lineNumber++; lineNumber > maxTitleRows {
+			break
+		}
+		var best csvColumns
+		bestCellCount := 0
+		for _, delimiter := range csvDelimiters {
+			row, _ := newCSVReader(line, delimiter).Read() // A line that does not parse is a title.
+			columns := csvColumns{delimiter, lineNumber, findColumn(row, nameTitles), findColumn(row, keyTitles)}
+			if columns.nameIndex >= 0 && (columns.keyIndex >= 0 || !needsKeys) && len(row) > bestCellCount {
+				best, bestCellCount = columns, len(row)
+			}
+		}
+		if bestCellCount > 0 {
+			return best, nil
+		}
+	}
+	if needsKeys {
+		return csvColumns{}, errors.New(`no header row has the columns "name" and "public_key"; add one`)
+	}
+	return csvColumns{}, errors.New(`no header row has a column "name"; add one`)
+}
+
+// parseEnrollmentCSV returns the rows below the header, with their keys if needsKeys is set. It skips
+// empty rows, repeated headers and exact duplicates, and ignores other columns.
+func parseEnrollmentCSV(text string, needsKeys bool) ([]operator.Entry, error) {
+	text = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n").Replace(text)
+	columns, err := findHeader(text, needsKeys)
+	if err != nil {
+		return nil, err
+	}
+	// Empty lines replace the title rows, so that the reader's line numbers stay right.
+	body := strings.Repeat("\n", columns.headerLine-1) + strings.SplitN(text, "\n", columns.headerLine)[columns.headerLine-1]
+	reader := newCSVReader(body, columns.delimiter)
+	header, err := reader.Read()
+	if err != nil {
+		return nil, err
+	}
+	return columns.readEntries(reader, slices.Clone(header), needsKeys)
+}
+
+func (c csvColumns) readEntries(reader *csv.Reader, header []string, needsKeys bool) ([]operator.Entry, error) {
+	var entries []operator.Entry
+	keys := map[string]record.PublicKey{}
+	for {
+		row, err := reader.Read()
+		switch {
+		case errors.Is(err, io.EOF) && len(entries) == 0:
+			return nil, fmt.Errorf("no rows follow the header in line %d", c.headerLine)
+		case errors.Is(err, io.EOF):
+			return entries, nil
+		case err != nil:
+			return nil, err
+		case strings.TrimSpace(strings.Join(row, "")) == "" || slices.Equal(row, header):
+			continue
+		}
+		entry, err := c.parseRow(row, needsKeys)
+		earlierKey, repeated := keys[entry.Name]
+		if err == nil && repeated && earlierKey != entry.Key {
+			err = fmt.Errorf("name %s appears earlier with another key", entry.Name)
+		}
+		if err != nil {
+			line, _ := reader.FieldPos(0)
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
+		if !repeated {
+			entries, keys[entry.Name] = append(entries, entry), entry.Key
+		}
+	}
+}
+
+func (c csvColumns) parseRow(row []string, needsKeys bool) (entry operator.Entry, err error) {
+	getCell := func(index int) string {
+		if index >= len(row) {
+			return ""
+		}
+		return strings.TrimSpace(row[index])
+	}
+	entry.Name = getCell(c.nameIndex)
+	if err = record.ValidateName(entry.Name); err == nil && needsKeys {
+		entry.Key, err = parsePublicKey(getCell(c.keyIndex))
+	}
+	return entry, err
+}
+
+func parsePublicKey(text string) (key record.PublicKey, err error) {
+	if key.UnmarshalText([]byte(strings.ToLower(text))) != nil {
+		return key, fmt.Errorf("public key must be 64 hexadecimal digits, got %.140q", text)
+	}
+	return key, nil
+}

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+func addRequiredFlag(command *cobra.Command, destination *string, name, usage string) {
+	command.Flags().StringVar(destination, name, "", usage+" (required)")
+	markRequired(command, name)
+}
+
+func markRequired(command *cobra.Command, name string) {
+	_ = command.MarkFlagRequired(name) // It fails only for an undefined flag.
+}
+
+func addManifestFlag(command *cobra.Command, destination *string) {
+	addRequiredFlag(command, destination, "manifest", "the consortium's manifest `FILE`")
+}
+
+func addSeatConfigFlag(command *cobra.Command, destination *string) {
+	addRequiredFlag(command, destination, "config", "the seat's configuration `FILE`")
+}
+
+func addJSONFlag(command *cobra.Command, destination *bool) {
+	command.Flags().BoolVar(destination, "json", false, "print JSON")
+}
+
+// positiveDuration is a flag value above zero.
+type positiveDuration time.Duration
+
+func (d *positiveDuration) Type() string   { return "duration" }
+func (d *positiveDuration) String() string { return time.Duration(*d).String() }
+
+func (d *positiveDuration) Set(text string) error {
+	parsed, err := time.ParseDuration(text)
+	if err != nil || parsed <= 0 {
+		return errors.New("expected a positive duration with a unit, such as 200ms or 60s")
+	}
+	*d = positiveDuration(parsed)
+	return nil
+}
+
+func addTimeoutFlag(command *cobra.Command, destination *time.Duration, defaultValue time.Duration) {
+	*destination = defaultValue
+	command.Flags().Var((*positiveDuration)(destination), "timeout", "give up after this `DURATION`")
+}
+
+// parseOwner accepts an owner's name, or its index in the manifest.
+func parseOwner(m *manifest.Manifest, text string) (record.Owner, error) {
+	owner, err := m.FindOwner(text)
+	if err == nil {
+		return owner, nil
+	}
+	if index, parseError := strconv.ParseUint(text, 10, 8); parseError == nil && index < record.OwnerCount {
+		return record.Owner(index), nil
+	}
+	return 0, codedError{exitUsage, err}
+}
+
+// requireAbsent protects a file that a set-up command would otherwise replace.
+func requireAbsent(path string) error {
+	_, err := os.Lstat(path)
+	if err == nil {
+		return fmt.Errorf("%s already exists; choose another path, or delete it first", path)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// wrapFlagError returns err, if there is one, as a usage error of the named flag.
+func wrapFlagError(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return newUsageError("--%s: %w", name, err)
+}

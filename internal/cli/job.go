@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/manifest"
+)
+
+const (
+	readTimeout         = 30 * time.Second
+	readCredentialUsage = "the `DIR` of a device or reader of the job's owner"
+)
+
+func newJobCommand() *cobra.Command {
+	return newGroup("job", "Fetch jobs by ID or by reference", newJobGetCommand(), newJobFindCommand())
+}
+
+func newStateReport(m *manifest.Manifest, state *client.JobState) *jobReport {
+	report := newAckReport(m, state.Ack)
+	if state.Result != nil {
+		report.setOutcome(m, state.Result.Certificate)
+	}
+	return report
+}
+
+type jobGetOptions struct {
+	credentialFlags
+	seatName   string
+	outputPath string
+	timeout    time.Duration
+	wait       bool
+	asJSON     bool
+}
+
+func newJobGetCommand() *cobra.Command {
+	var o jobGetOptions
+	command := newCommand("get --manifest FILE --device DIR ID", "Fetch and verify a job's assignment and outcome", cobra.ExactArgs(1),
+		func(ctx context.Context, out *console, arguments []string) error {
+			return o.runSession(ctx, o.timeout, func(ctx context.Context, s *session) error { return o.run(ctx, out, s, arguments[0]) })
+		})
+	o.register(command, readCredentialUsage)
+	command.Flags().StringVar(&o.seatName, "seat", "", "ask only the seat of this `OWNER` (name, or index 0 to 6)")
+	command.Flags().StringVar(&o.outputPath, "output", "", "write the certificate to `FILE`; implies --wait")
+	command.Flags().BoolVar(&o.wait, "wait", false, "wait for the outcome of a pending job")
+	addTimeoutFlag(command, &o.timeout, readTimeout)
+	addJSONFlag(command, &o.asJSON)
+	return command
+}
+
+func (o *jobGetOptions) run(ctx context.Context, out *console, s *session, idText string) error {
+	id, err := s.manifest.ParseJobID(idText)
+	if err != nil {
+		return codedError{exitUsage, err}
+	}
+	options := client.ReadOptions{Wait: o.wait || o.outputPath != ""}
+	if o.seatName != "" {
+		seat, err := parseOwner(s.manifest, o.seatName)
+		if err != nil {
+			return err
+		}
+		options.Seat = &seat
+	}
+	state, err := s.GetJob(ctx, s.identity, id, options)
+	if err != nil {
+		return fmt.Errorf("get job %s: %w", idText, err)
+	}
+	return newStateReport(s.manifest, state).publish(out, s.manifest, o.outputPath, o.asJSON)
+}
+
+type jobFindOptions struct {
+	credentialFlags
+	reference string
+	limit     uint16
+	timeout   time.Duration
+	asJSON    bool
+}
+
+func newJobFindCommand() *cobra.Command {
+	var o jobFindOptions
+	command := newCommand("find --manifest FILE --device DIR --reference TEXT", "List an owner's jobs with a reference, newest first", cobra.NoArgs,
+		func(ctx context.Context, out *console, _ []string) error {
+			return o.runSession(ctx, o.timeout, func(ctx context.Context, s *session) error { return o.run(ctx, out, s) })
+		})
+	o.register(command, "the `DIR` of a reader")
+	addRequiredFlag(command, &o.reference, "reference", "the exact reference `TEXT`")
+	command.Flags().Uint16Var(&o.limit, "limit", 100, "list at most this many jobs")
+	addTimeoutFlag(command, &o.timeout, readTimeout)
+	addJSONFlag(command, &o.asJSON)
+	return command
+}
+
+func (o *jobFindOptions) run(ctx context.Context, out *console, s *session) error {
+	if o.limit == 0 || o.reference == "" {
+		return newUsageError("--limit must be positive, and --reference must not be empty")
+	}
+	states, err := s.FindJobs(ctx, s.identity, o.reference, int(o.limit))
+	if err != nil {
+		return err
+	}
+	reports, rows := []*jobReport{}, table{{"JOB", "ACCEPTED", "KERNEL", "STATUS", "OUTPUT"}}
+	for _, state := range states {
+		report := newStateReport(s.manifest, state)
+		reports = append(reports, report)
+		rows.addRow(report.JobID, report.Assignment.Time, report.Kernel, report.Status, report.Reason+string(report.Output))
+	}
+	if len(states) == int(o.limit) {
+		out.logf("the list stops at --limit %d; older jobs may exist", o.limit)
+	}
+	if o.asJSON {
+		return out.printJSON(reports)
+	}
+	if len(states) == 0 {
+		out.logf("no job has the reference %s", strconv.Quote(o.reference))
+		return nil
+	}
+	out.printTable(rows)
+	return nil
+}
+
+func newTokenCommand() *cobra.Command {
+	var credential credentialFlags
+	var seatName string
+	command := newCommand("token --manifest FILE --device DIR", "Print the bearer token with which an HTTP client reads jobs from one seat", cobra.NoArgs,
+		func(_ context.Context, out *console, _ []string) error {
+			m, identity, err := credential.load()
+			if err != nil {
+				return err
+			}
+			seat := identity.Principal.Owner
+			if seatName != "" {
+				if seat, err = parseOwner(m, seatName); err != nil {
+					return err
+				}
+			}
+			out.printf("%s", identity.FormatToken(m, seat))
+			return nil
+		})
+	credential.register(command, "the `DIR` of a device or reader")
+	command.Flags().StringVar(&seatName, "seat", "", "the `OWNER` of the seat that accepts the token (default: the credential's owner)")
+	return command
+}

@@ -1,0 +1,206 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/seat/operator"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	enrollTimeout = 5 * time.Minute
+	// maxParallelCreations overlaps the syncs of many new credential directories.
+	maxParallelCreations = 32
+)
+
+func newDeviceCommand() *cobra.Command {
+	return newCredentialGroup(record.RoleDevice, "Create, enroll and revoke devices, which submit jobs")
+}
+
+func newReaderCommand() *cobra.Command {
+	return newCredentialGroup(record.RoleReader, "Create, enroll and revoke readers, which search and fetch jobs")
+}
+
+func newCredentialGroup(role record.Role, short string) *cobra.Command {
+	return newGroup(role.String(), short, newCredentialInitCommand(role), newEnrollCommand(role), newRevokeCommand(role))
+}
+
+// initOptions are the flags that the init commands of devices, readers and workers share.
+type initOptions struct {
+	directory, manifestPath, ownerName, name string
+}
+
+func (o *initOptions) register(command *cobra.Command, role record.Role) {
+	addRequiredFlag(command, &o.directory, "directory", "the `DIR` to create")
+	addManifestFlag(command, &o.manifestPath)
+	addRequiredFlag(command, &o.ownerName, "owner", fmt.Sprintf("the %s's `OWNER`", role))
+	addRequiredFlag(command, &o.name, "name", fmt.Sprintf("the %s's `NAME`, unique within its owner", role))
+}
+
+func (o *initOptions) load(role record.Role) (*manifest.Manifest, record.Principal, error) {
+	m, err := config.LoadManifest(o.manifestPath)
+	if err != nil {
+		return nil, record.Principal{}, err
+	}
+	owner, err := parseOwner(m, o.ownerName)
+	return m, record.Principal{Owner: owner, Role: role, Name: o.name}, errors.Join(err, wrapFlagError("name", record.ValidateName(o.name)))
+}
+
+// printNewKey prints only the key on standard output, so that a script can capture it.
+func printNewKey(out *console, principal record.Principal, key record.PublicKey) {
+	out.logf("On the seat's machine, run: tallyport %s enroll --config seat.toml --name %s --public-key %s", principal.Role, principal.Name, key)
+	out.printf("%s", key)
+}
+
+func newCredentialInitCommand(role record.Role) *cobra.Command {
+	var o initOptions
+	command := newCommand("init --directory DIR --manifest FILE --owner OWNER --name NAME", fmt.Sprintf("Create a %s's key and print the public key", role), cobra.NoArgs,
+		func(_ context.Context, out *console, _ []string) error {
+			m, principal, err := o.load(role)
+			if err != nil {
+				return err
+			}
+			identity, err := client.CreateIdentity(o.directory, m, principal)
+			if err == nil {
+				printNewKey(out, principal, identity.GetPublicKey())
+			}
+			return err
+		})
+	o.register(command, role)
+	return command
+}
+
+type enrollOptions struct {
+	request         operator.EnrollRequest
+	configPath      string
+	name, publicKey string
+	csvPath         string
+	createDirectory string
+	timeout         time.Duration
+}
+
+func (o *enrollOptions) register(command *cobra.Command, csvUsage string) {
+	addSeatConfigFlag(command, &o.configPath)
+	command.Flags().StringVar(&o.name, "name", "", fmt.Sprintf("the `NAME` of one %s", o.request.Role))
+	command.Flags().StringVar(&o.csvPath, "csv", "", csvUsage)
+	addTimeoutFlag(command, &o.timeout, enrollTimeout)
+	command.MarkFlagsOneRequired("name", "csv")
+	command.MarkFlagsMutuallyExclusive("name", "csv")
+}
+
+func newEnrollCommand(role record.Role) *cobra.Command {
+	o := enrollOptions{request: operator.EnrollRequest{Role: role}}
+	command := newCommand("enroll --config FILE (--name NAME --public-key KEY | --csv FILE)",
+		fmt.Sprintf("Enroll %ss through the owner's running seat, and wait until the log holds them", role), cobra.NoArgs, o.run)
+	o.register(command, "a CSV `FILE` with the columns name and public_key")
+	command.Flags().StringVar(&o.publicKey, "public-key", "", fmt.Sprintf("the `KEY` that \"%s init\" printed", role))
+	command.Flags().BoolVar(&o.request.Replace, "replace", false, "allow a new key for a name that is enrolled or revoked")
+	command.MarkFlagsMutuallyExclusive("public-key", "csv")
+	if role != record.RoleWorker {
+		command.Flags().StringVar(&o.createDirectory, "create-in", "", "instead of taking public keys, create (or reuse) each credential in `DIR`/NAME")
+		command.MarkFlagsMutuallyExclusive("public-key", "create-in")
+	}
+	return command
+}
+
+func newRevokeCommand(role record.Role) *cobra.Command {
+	o := enrollOptions{request: operator.EnrollRequest{Role: role, Revoke: true}}
+	command := newCommand("revoke --config FILE (--name NAME | --csv FILE)", fmt.Sprintf("Revoke the keys of %ss", role), cobra.NoArgs, o.run)
+	o.register(command, "a CSV `FILE` with the column name")
+	return command
+}
+
+func (o *enrollOptions) run(ctx context.Context, out *console, _ []string) (err error) {
+	if o.request.Entries, err = o.readEntries(out); err != nil {
+		return err
+	}
+	seatConfig, err := config.LoadSeat(o.configPath)
+	if err != nil {
+		return err
+	}
+	if o.createDirectory != "" {
+		if err := o.createCredentials(seatConfig); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, o.timeout)
+	defer cancel()
+	response, err := newOperatorClient(seatConfig).Enroll(ctx, o.request)
+	if err != nil {
+		return fmt.Errorf("%w\n%d of %d entries are confirmed; repeating the command is safe", err, response.Changed+response.Unchanged, len(o.request.Entries))
+	}
+	verb := "enrolled"
+	if o.request.Revoke {
+		verb = "revoked"
+	}
+	out.printf("%ss of %s: %d %s, %d unchanged", o.request.Role, seatConfig.Manifest.Owners[seatConfig.Owner].Name, response.Changed, verb, response.Unchanged)
+	return nil
+}
+
+func (o *enrollOptions) readEntries(out *console) (entries []operator.Entry, err error) {
+	needsKeys := !o.request.Revoke && o.createDirectory == ""
+	if o.csvPath == "" {
+		entry := operator.Entry{Name: o.name}
+		if needsKeys {
+			entry.Key, err = parsePublicKey(o.publicKey)
+		}
+		return []operator.Entry{entry}, errors.Join(wrapFlagError("name", record.ValidateName(o.name)), wrapFlagError("public-key", err))
+	}
+	content, err := out.readInputFile(o.csvPath, maxCSVBytes)
+	if err != nil {
+		return nil, err
+	}
+	if content, err = io.ReadAll(config.NewTextReader(bytes.NewReader(content))); err == nil {
+		entries, err = parseEnrollmentCSV(string(content), needsKeys)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", o.csvPath, err)
+	}
+	return entries, nil
+}
+
+// createCredentials sets the key of every entry to that of its credential directory.
+func (o *enrollOptions) createCredentials(seatConfig *config.Seat) error {
+	var group errgroup.Group
+	group.SetLimit(maxParallelCreations)
+	for index := range o.request.Entries {
+		group.Go(func() (err error) {
+			entry := &o.request.Entries[index]
+			principal := record.Principal{Owner: seatConfig.Owner, Role: o.request.Role, Name: entry.Name}
+			entry.Key, err = loadOrCreateCredential(filepath.Join(o.createDirectory, entry.Name), seatConfig.Manifest, principal)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func loadOrCreateCredential(directory string, m *manifest.Manifest, principal record.Principal) (record.PublicKey, error) {
+	var identity client.Identity
+	_, err := os.Stat(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		identity, err = client.CreateIdentity(directory, m, principal)
+	} else {
+		identity, err = client.LoadIdentity(directory, m)
+	}
+	if err != nil {
+		return record.PublicKey{}, err
+	}
+	if identity.Principal != principal {
+		return record.PublicKey{}, fmt.Errorf("%s holds the credential of another owner, role or name", directory)
+	}
+	return identity.GetPublicKey(), nil
+}

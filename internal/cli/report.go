@@ -1,0 +1,167 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// The values of jobReport.Status.
+const (
+	statusCertified = "certified"
+	statusFailed    = "failed"
+	statusRefused   = "refused"
+	statusConflict  = "conflict"
+	statusPending   = "pending"
+)
+
+// jobReport is what the commands print about a job. All of it is verified, except a refusal.
+type jobReport struct {
+	JobID  string `json:"job_id"`
+	Status string `json:"status"`
+	// Output is null unless the status is certified.
+	Output json.RawMessage `json:"output"`
+	// Owners signed the output.
+	Owners []string `json:"owners"`
+	// Reason explains a failure or a refusal.
+	Reason       string `json:"reason,omitempty"`
+	RetryAfterMs int64  `json:"retry_after_ms,omitempty"`
+
+	Kernel      string            `json:"kernel,omitempty"`
+	Reference   string            `json:"reference,omitempty"`
+	InputSHA256 record.Digest     `json:"input_sha256,omitzero"`
+	Assignment  *assignmentReport `json:"assignment,omitempty"`
+	// Height and Time are those of the outcome's checkpoint.
+	Height uint64 `json:"height,omitempty"`
+	Time   string `json:"time,omitempty"`
+
+	certificate *record.Certificate
+}
+
+// assignmentReport is the content of an ack, which is the same from every seat.
+type assignmentReport struct {
+	Height    uint64 `json:"height"`
+	Time      string `json:"time"`
+	EntrySeat string `json:"entry_seat"`
+	// Replicas holds owner/worker index for each replica.
+	Replicas []string `json:"replicas"`
+}
+
+func newRequestReport(m *manifest.Manifest, request *record.Request) *jobReport {
+	return &jobReport{
+		JobID:       m.FormatJobID(request.JobID),
+		Status:      statusPending,
+		Owners:      []string{},
+		Kernel:      request.Kernel,
+		Reference:   request.Reference,
+		InputSHA256: request.InputDigest,
+	}
+}
+
+// newAckReport describes a job that is in the log, without its outcome.
+func newAckReport(m *manifest.Manifest, ack *record.Ack) *jobReport {
+	assignment, checkpoint := ack.Record, &ack.Inclusion.Checkpoint.Checkpoint
+	report := newRequestReport(m, &assignment.Request)
+	report.Assignment = &assignmentReport{checkpoint.Height, formatWallTime(checkpoint.WallTimeMs), m.Owners[assignment.EntrySeat].Name, []string{}}
+	for _, replica := range assignment.Replicas {
+		report.Assignment.Replicas = append(report.Assignment.Replicas, fmt.Sprintf("%s/%d", m.Owners[replica.Worker.Owner].Name, replica.Worker.Index))
+	}
+	return report
+}
+
+// setOutcome adds a verified certificate of the report's job.
+func (r *jobReport) setOutcome(m *manifest.Manifest, proof *record.Certificate) {
+	outcome, checkpoint := proof.Outcome.Record, &proof.Outcome.Inclusion.Checkpoint.Checkpoint
+	r.certificate, r.Height, r.Time = proof, checkpoint.Height, formatWallTime(checkpoint.WallTimeMs)
+	if outcome.Status != record.StatusCertified {
+		r.Status, r.Reason = statusFailed, outcome.Status.String()
+		return
+	}
+	r.Status, r.Output = statusCertified, outcome.Output
+	if !json.Valid(outcome.Output) {
+		r.Output, _ = json.Marshal(outcome.Output) // Bytes always encode, as a base64 string.
+	}
+	for _, vote := range outcome.Votes {
+		r.Owners = append(r.Owners, m.Owners[vote.Worker.Owner].Name)
+	}
+}
+
+var failureExplanations = map[record.Status]string{
+	record.StatusInvalidRequest:   "the manifest does not allow its kernel, cost or input size",
+	record.StatusInputUnavailable: "its input did not reach the workers in time; check the uplink, and submit it as a new job",
+	record.StatusNoAgreement:      "no three owners computed the same output; submit it as a new job",
+	record.StatusDeadlineExceeded: "fewer than three owners finished in time; submit it as a new job",
+}
+
+// getOutcomeError returns the error that gives a failure or a rejection its exit code.
+func (r *jobReport) getOutcomeError() error {
+	if r.Status == statusFailed {
+		return codedError{exitJobFailed, fmt.Errorf("job %s failed with %s: %s", r.JobID, r.Reason, failureExplanations[r.certificate.Outcome.Record.Status])}
+	}
+	var fields map[string]json.RawMessage
+	if json.Unmarshal(r.Output, &fields) == nil && fields["error"] != nil {
+		return codedError{exitRejected, fmt.Errorf("kernel %s rejected the input of job %s: %s", r.Kernel, r.JobID, fields["error"])}
+	}
+	return nil
+}
+
+func (r *jobReport) print(out *console, asJSON bool) error {
+	if asJSON {
+		return out.printJSON(r)
+	}
+	var rows table
+	addField := func(name, value string) {
+		if value != "" {
+			rows.addRow(name, value)
+		}
+	}
+	addField("job", r.JobID)
+	addField("status", r.Status)
+	addField("reason", r.Reason)
+	if r.Kernel != "" {
+		addField("kernel", r.Kernel)
+		addField("input", "SHA-256 "+r.InputSHA256.String())
+	}
+	if r.Reference != "" {
+		addField("reference", strconv.Quote(r.Reference))
+	}
+	if a := r.Assignment; a != nil {
+		addField("assignment", fmt.Sprintf("height %d at %s, entry seat %s, replicas %v", a.Height, a.Time, a.EntrySeat, a.Replicas))
+	}
+	if r.certificate != nil {
+		addField("outcome", fmt.Sprintf("height %d at %s, signed by %d seats", r.Height, r.Time, record.Quorum))
+	}
+	addField("owners", strings.Join(r.Owners, ", "))
+	addField("output", string(r.Output))
+	out.printTable(rows)
+	return nil
+}
+
+// publish writes the certificate to outputPath, if there are both, and prints the report. Its error
+// carries the outcome's exit code.
+func (r *jobReport) publish(out *console, m *manifest.Manifest, outputPath string, asJSON bool) error {
+	var writeError error
+	if outputPath != "" && r.certificate != nil {
+		writeError = writeCertificate(outputPath, m, r.certificate)
+	}
+	if err := r.print(out, asJSON); err != nil {
+		return err
+	}
+	if writeError != nil {
+		return fmt.Errorf("the certificate was not saved; fetch it with \"tallyport job get %s\": %w", r.JobID, writeError)
+	}
+	return r.getOutcomeError()
+}
+
+func writeCertificate(path string, m *manifest.Manifest, proof *record.Certificate) error {
+	content, err := certificate.Marshal(m, proof)
+	if err != nil {
+		return err
+	}
+	return writeOutputFile(path, content)
+}

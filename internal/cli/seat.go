@@ -1,0 +1,174 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/seat"
+	"github.com/kaldmark-port/tallyport/internal/seat/operator"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	probeTimeout         = 3 * time.Second
+	recoveryPollInterval = 250 * time.Millisecond
+)
+
+func newSeatCommand() *cobra.Command {
+	initCommand := newSeatSubcommand("init", "Create the data directory of a seat, before the consortium first starts", initSeat)
+	initCommand.Long = `Create the empty, trusted data directory of a seat. Every owner runs this once, before any seat starts.
+
+It needs all 7 approvals in the manifest, and refuses if a seat reports that the log is live: a seat
+that forgets what it signed counts as a liar. After the first start, use "tallyport seat recover".`
+	recoverCommand := newSeatSubcommand("recover", "Rebuild a lost or restored data directory from the other seats", recoverSeat)
+	recoverCommand.Long = `Rebuild a lost, corrupt or restored data directory from the other seats, and print the progress.
+
+It runs the seat until the seat has signed again and its ledger has no gap, and then exits. The seat
+no longer trusts its disk, so it needs answers from 5 running seats. If the seat is already running,
+the command only prints its progress.`
+	return newGroup("seat", "Initialize, run and recover a seat", initCommand, newSeatSubcommand("run", "Run a seat", runSeat), recoverCommand)
+}
+
+func newSeatSubcommand(name, short string, run func(context.Context, *console, *config.Seat) error) *cobra.Command {
+	var configPath string
+	command := newCommand(name+" --config FILE", short, cobra.NoArgs, func(ctx context.Context, out *console, _ []string) error {
+		seatConfig, err := config.LoadSeat(configPath)
+		if err != nil {
+			return err
+		}
+		if err := requireApprovals(seatConfig.Manifest); err != nil {
+			return err
+		}
+		return run(ctx, out, seatConfig)
+	})
+	addSeatConfigFlag(command, &configPath)
+	return command
+}
+
+func newOperatorClient(seatConfig *config.Seat) *operator.Client {
+	return operator.NewClient(seatConfig.OperatorAddress, seatConfig.OperatorToken)
+}
+
+func runSeat(ctx context.Context, out *console, seatConfig *config.Seat) error {
+	return seat.Run(ctx, seatConfig, seat.Options{Logger: seatConfig.Log.NewLogger(out.stderr)})
+}
+
+func initSeat(ctx context.Context, out *console, seatConfig *config.Seat) error {
+	liveSeats := listLiveSeats(ctx, seatConfig.Manifest)
+	if len(liveSeats) > 0 {
+		return fmt.Errorf("the log is already live, according to the seats of %s; join it with \"tallyport seat recover\"", strings.Join(liveSeats, ", "))
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if err := seat.Init(seatConfig); err != nil {
+		return err
+	}
+	out.printf("initialized %s for consortium %s; no reachable seat reports a live log", seatConfig.DataDirectory, seatConfig.Manifest.ID())
+	return nil
+}
+
+// listLiveSeats returns the owners whose seats answer that the log has begun.
+func listLiveSeats(ctx context.Context, m *manifest.Manifest) (names []string) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	statusClient := client.New(m, client.Options{})
+	defer statusClient.Close()
+	var live [record.OwnerCount]bool
+	var group sync.WaitGroup
+	for owner := range record.Owner(record.OwnerCount) {
+		group.Go(func() {
+			status, err := statusClient.GetSeatStatus(ctx, owner)
+			live[owner] = err == nil && (status.Round > 0 || status.Height > 0)
+		})
+	}
+	group.Wait()
+	for owner, isLive := range live {
+		if isLive {
+			names = append(names, m.Owners[owner].Name)
+		}
+	}
+	return names
+}
+
+func getSeatStatus(ctx context.Context, seatConfig *config.Seat) (operator.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	status, err := newOperatorClient(seatConfig).GetStatus(ctx)
+	if expected := seatConfig.Manifest.Owners[seatConfig.Owner].Name; err == nil && status.Owner != expected {
+		err = fmt.Errorf("operator_address belongs to the seat of %s, expected %s", status.Owner, expected)
+	}
+	return status, err
+}
+
+func recoverSeat(ctx context.Context, out *console, seatConfig *config.Seat) error {
+	if _, err := getSeatStatus(ctx, seatConfig); err == nil {
+		out.logf("the seat is already running; printing its progress")
+		return waitForRecovery(ctx, out, seatConfig)
+	}
+	ctx, stopSeat := context.WithCancel(ctx)
+	defer stopSeat()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return seat.Run(ctx, seatConfig, seat.Options{Logger: seatConfig.Log.NewLogger(out.stderr), MarkRecovering: true})
+	})
+	group.Go(func() error {
+		defer stopSeat()
+		return waitForRecovery(ctx, out, seatConfig)
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	out.printf("the seat has stopped; start it with \"tallyport seat run\"")
+	return nil
+}
+
+// waitForRecovery prints each change of the seat's status, until it is ready and has no gap.
+func waitForRecovery(ctx context.Context, out *console, seatConfig *config.Seat) error {
+	for lastLine := ""; ; {
+		status, err := getSeatStatus(ctx, seatConfig)
+		line := formatRecoveryProgress(status)
+		if err != nil {
+			line = "waiting for the operator endpoint at " + seatConfig.OperatorAddress
+		} else if status.Phase == operator.PhaseReady && status.MissingHeights == 0 {
+			out.printf("recovered at height %d", status.Height)
+			return nil
+		}
+		if line != lastLine && ctx.Err() == nil {
+			out.logf("%s", line)
+			lastLine = line
+		}
+		select {
+		case <-ctx.Done():
+			return errors.New("recovery was interrupted; it continues at the seat's next start")
+		case <-time.After(recoveryPollInterval):
+		}
+	}
+}
+
+func formatRecoveryProgress(status operator.Status) string {
+	line := fmt.Sprintf("%s: height %d, %d heights to backfill", status.Phase, status.Height, status.MissingHeights)
+	if len(status.WaitingFor) > 0 {
+		line += "; waiting for " + strings.Join(status.WaitingFor, ", ")
+	}
+	var disconnected []string
+	for _, peer := range status.Peers {
+		if !peer.Connected && peer.Owner != status.Owner {
+			disconnected = append(disconnected, peer.Owner)
+		}
+	}
+	if len(disconnected) > 0 {
+		line += "; not connected to " + strings.Join(disconnected, ", ")
+	}
+	return line
+}

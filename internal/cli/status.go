@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+func newStatusCommand() *cobra.Command {
+	var manifestPath string
+	var timeout time.Duration
+	var asJSON bool
+	command := newCommand("status --manifest FILE", "Print the seats, log height, workers, load and standing", cobra.NoArgs,
+		func(ctx context.Context, out *console, _ []string) error {
+			m, err := config.LoadManifest(manifestPath)
+			if err != nil {
+				return err
+			}
+			statusClient := client.New(m, client.Options{})
+			defer statusClient.Close()
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			status, err := statusClient.GetStatus(ctx)
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				return out.printJSON(status)
+			}
+			printStatus(out, status)
+			return nil
+		})
+	addManifestFlag(command, &manifestPath)
+	addTimeoutFlag(command, &timeout, probeTimeout)
+	addJSONFlag(command, &asJSON)
+	return command
+}
+
+func printStatus(out *console, status *client.Status) {
+	rows := table{{"OWNER", "SEAT", "HEIGHT", "LAG", "WORKERS UP", "SLOTS/CONTRACT", "OPEN RUNS", "OPEN JOBS", "EVIDENCE", "SUSPECTS"}}
+	reachableCount := 0
+	for _, owner := range status.Owners {
+		phase, height := "unreachable", "-"
+		if owner.Reachable {
+			phase, height = owner.Phase, fmt.Sprint(owner.Height)
+			reachableCount++
+		}
+		rows.addRow(owner.Name, phase, height, owner.LagRounds, fmt.Sprintf("%d/%d", owner.WorkersUp, owner.WorkersEnrolled),
+			fmt.Sprintf("%d/%d", owner.Slots, owner.ContractedSlots), owner.OpenRuns, owner.OpenJobs, owner.EvidenceCount, formatSuspects(status, owner))
+	}
+	out.printf("%d of %d seats answered; the log needs %d", reachableCount, record.OwnerCount, record.Quorum)
+	out.printf("height %d, round %d, %d open jobs, as the seat of %s reports without proof\n", status.Height, status.Round, status.OpenJobs, status.Seat)
+	out.printTable(rows)
+}
+
+// formatSuspects lists the owners whose workers have served owner's devices badly.
+func formatSuspects(status *client.Status, owner client.OwnerStatus) string {
+	var names []string
+	for index, standing := range owner.Standing {
+		if standing.Suspect && index < len(status.Owners) {
+			names = append(names, status.Owners[index].Name)
+		}
+	}
+	if len(names) == 0 {
+		return "-"
+	}
+	return strings.Join(names, ",")
+}

@@ -1,0 +1,189 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/manifest"
+)
+
+const submitHelp = `Submit INPUT ("-" for standard input), wait for the outcome, verify it and print it.
+
+A signed request stays in the device's outbox until its outcome is known. Every submit also finishes
+the jobs that an interrupted one left there; --resume does only that.
+
+With --job-id, the same kernel, parameters, reference and input return that job's outcome, and other
+content is a conflict.
+
+Exit codes: 0 certified, 1 error, 2 usage, 3 the job failed, 4 conflict, 5 the kernel rejected the
+input, 75 refused until --timeout.`
+
+type submitOptions struct {
+	credentialFlags
+	job        client.Job
+	jobID      string
+	outputPath string
+	timeout    time.Duration
+	asJSON     bool
+	resumeOnly bool
+}
+
+func newSubmitCommand() *cobra.Command {
+	var o submitOptions
+	command := newCommand("submit --manifest FILE --device DIR --kernel KERNEL INPUT", "Run a job and verify its certificate", o.validateArguments,
+		func(ctx context.Context, out *console, arguments []string) error {
+			return o.runSession(ctx, o.timeout, func(ctx context.Context, s *session) error { return o.run(ctx, out, s, arguments) })
+		})
+	command.Long = submitHelp
+	o.register(command, "the device's `DIR`")
+	flags := command.Flags()
+	flags.StringVar(&o.job.Kernel, "kernel", "", "the `KERNEL`: damage-check or plate-read for PNG or JPEG, cold-chain for CSV (required)")
+	flags.Var((*positiveDuration)(&o.job.Cost), "cost", "the compute budget, a `DURATION` such as 200ms; 0s estimates it from the input")
+	flags.StringVar(&o.job.Parameters, "parameters", "", "kernel parameters as a URL `QUERY`, such as min_c=2&max_c=8")
+	flags.StringVar(&o.job.Reference, "reference", "", "free `TEXT` to find the job by, such as a container number")
+	flags.StringVar(&o.jobID, "job-id", "", "submit under this `ID` (owner/device/sequence) instead of the next one")
+	flags.StringVar(&o.outputPath, "output", "", "write the certificate to `FILE`")
+	flags.BoolVar(&o.resumeOnly, "resume", false, "only finish the jobs in the outbox; takes no INPUT")
+	addTimeoutFlag(command, &o.timeout, time.Minute)
+	addJSONFlag(command, &o.asJSON)
+	command.MarkFlagsMutuallyExclusive("resume", "kernel")
+	command.MarkFlagsMutuallyExclusive("resume", "job-id")
+	command.MarkFlagsMutuallyExclusive("resume", "output")
+	return command
+}
+
+func (o *submitOptions) validateArguments(_ *cobra.Command, arguments []string) error {
+	switch {
+	case o.resumeOnly && len(arguments) > 0:
+		return errors.New("--resume takes no INPUT")
+	case !o.resumeOnly && len(arguments) != 1:
+		return fmt.Errorf("expected one INPUT file, got %d arguments", len(arguments))
+	case !o.resumeOnly && o.job.Kernel == "":
+		return errors.New("--kernel is required")
+	}
+	return nil
+}
+
+func (o *submitOptions) run(ctx context.Context, out *console, s *session, arguments []string) (err error) {
+	if !o.resumeOnly {
+		if err := checkOutputPath(o.outputPath); err != nil {
+			return err
+		}
+		if o.job.Input, err = out.readInputFile(arguments[0], getMaxInputBytes(s.manifest)); err != nil {
+			return fmt.Errorf("read the input: %w", err)
+		}
+	}
+	device, err := s.OpenDevice(ctx, o.directory)
+	if err != nil {
+		return err
+	}
+	observer := newProgressObserver(out, s.manifest)
+	resumed, err := device.Resume(ctx, observer)
+	if err != nil {
+		return err
+	}
+	if o.resumeOnly {
+		return o.collectResumed(ctx, out, s.manifest, resumed)
+	}
+	o.job.Observer = observer
+	err = o.submitJob(ctx, out, s.manifest, device)
+	for _, handle := range resumed {
+		if report, _ := collectJob(ctx, s.manifest, handle); report != nil {
+			out.logf("resumed job %s from the outbox: %s", report.JobID, report.Status)
+		}
+	}
+	return err
+}
+
+// checkOutputPath finds a mistyped --output before a job is spent on it.
+func checkOutputPath(path string) error {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return fmt.Errorf("--output %s is a directory; name a file", path)
+	}
+	if _, err := os.Stat(filepath.Dir(path)); err != nil {
+		return fmt.Errorf("--output needs an existing directory: %w", err)
+	}
+	return nil
+}
+
+func (o *submitOptions) startJob(ctx context.Context, m *manifest.Manifest, device *client.Device) (*client.Handle, error) {
+	if o.jobID == "" {
+		return device.Start(o.job)
+	}
+	id, err := m.ParseJobID(o.jobID)
+	if err != nil {
+		return nil, wrapFlagError("job-id", err)
+	}
+	return device.Resubmit(ctx, id, o.job)
+}
+
+func (o *submitOptions) submitJob(ctx context.Context, out *console, m *manifest.Manifest, device *client.Device) error {
+	var report *jobReport
+	handle, err := o.startJob(ctx, m, device)
+	if err != nil {
+		report, err = describeSubmitError(m, err)
+	} else {
+		report, err = collectJob(ctx, m, handle)
+	}
+	if report == nil {
+		return err
+	}
+	return errors.Join(err, report.publish(out, m, o.outputPath, o.asJSON))
+}
+
+func (o *submitOptions) collectResumed(ctx context.Context, out *console, m *manifest.Manifest, handles []*client.Handle) error {
+	out.logf("the outbox holds %d unfinished jobs", len(handles))
+	var failures []error
+	for _, handle := range handles {
+		report, err := collectJob(ctx, m, handle)
+		if report != nil {
+			err = errors.Join(err, report.publish(out, m, "", o.asJSON))
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
+}
+
+// collectJob waits for the outcome. A refusal or a conflict gives both a report and an error.
+func collectJob(ctx context.Context, m *manifest.Manifest, handle *client.Handle) (*jobReport, error) {
+	ack, err := handle.WaitAck(ctx)
+	if err != nil {
+		return describeSubmitError(m, err)
+	}
+	report := newAckReport(m, ack)
+	result, err := handle.Collect(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("job %s is accepted, but its outcome did not arrive; run \"tallyport submit --resume\": %w", report.JobID, err)
+	}
+	report.setOutcome(m, result.Certificate)
+	return report, nil
+}
+
+func describeSubmitError(m *manifest.Manifest, err error) (*jobReport, error) {
+	if refusal, ok := errors.AsType[*client.RefusedError](err); ok {
+		report := &jobReport{Status: statusRefused, Owners: []string{}, Reason: refusal.Reason, RetryAfterMs: refusal.RetryAfter.Milliseconds()}
+		subject := "the job"
+		if refusal.JobID.Sequence > 0 {
+			report.JobID = m.FormatJobID(refusal.JobID)
+			subject = "job " + report.JobID
+		}
+		return report, codedError{exitRefused, fmt.Errorf("%s was refused (%s), retry-after %s; a signed request stays in the outbox, and \"tallyport submit --resume\" sends it again",
+			subject, refusal.Reason, refusal.RetryAfter)}
+	}
+	if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
+		report := newAckReport(m, conflict.Original)
+		report.Status = statusConflict
+		return report, codedError{exitConflict, fmt.Errorf("conflict: job ID %s is already used for other content; omit --job-id to take the next ID", report.JobID)}
+	}
+	if errors.Is(err, client.ErrInvalidJob) {
+		return nil, codedError{exitUsage, err}
+	}
+	return nil, err
+}

@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+type verifyOptions struct {
+	manifestPath string
+	inputPath    string
+	asJSON       bool
+}
+
+func newVerifyCommand() *cobra.Command {
+	var o verifyOptions
+	command := newCommand("verify --manifest FILE [--input INPUT] FILE", "Check a certificate or evidence file offline", cobra.ExactArgs(1), o.run)
+	command.Long = `Check a certificate or an evidence file against the manifest, without any network access.
+
+Exit codes: 0 valid, 1 invalid, 3 valid proof that the job failed, 5 valid proof that the kernel
+rejected the input.`
+	addManifestFlag(command, &o.manifestPath)
+	command.Flags().StringVar(&o.inputPath, "input", "", "also check that the job's input is this `FILE`")
+	addJSONFlag(command, &o.asJSON)
+	return command
+}
+
+func (o *verifyOptions) run(_ context.Context, out *console, arguments []string) error {
+	m, err := config.LoadManifest(o.manifestPath)
+	if err != nil {
+		return err
+	}
+	path := arguments[0]
+	content, err := out.readInputFile(path, certificate.MaxFileBytes)
+	if err != nil {
+		return err
+	}
+	format, err := certificate.DetectFormat(content)
+	if err != nil {
+		return fmt.Errorf("%s is not a certificate or evidence file: %w", path, err)
+	}
+	if format == certificate.FormatEvidence {
+		return o.verifyEvidence(out, m, path, content)
+	}
+	proof, err := certificate.Unmarshal(m, content)
+	if err == nil {
+		err = certificate.NewVerifier(m).VerifyCertificate(proof)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is invalid: %w", path, err)
+	}
+	if err := o.verifyInput(out, m, &proof.Request); err != nil {
+		return err
+	}
+	report := newRequestReport(m, &proof.Request)
+	report.setOutcome(m, proof)
+	if !o.asJSON {
+		out.printf("valid certificate of consortium %s (%s)", m.Name, m.ID())
+	}
+	return report.publish(out, m, "", o.asJSON)
+}
+
+func (o *verifyOptions) verifyInput(out *console, m *manifest.Manifest, request *record.Request) error {
+	if o.inputPath == "" {
+		return nil
+	}
+	input, err := out.readInputFile(o.inputPath, max(int64(request.InputBytes), getMaxInputBytes(m)))
+	if err == nil {
+		err = certificate.VerifyInput(request, input)
+	}
+	if err != nil {
+		return fmt.Errorf("--input does not match the certificate: %w", err)
+	}
+	return nil
+}
+
+func getMaxInputBytes(m *manifest.Manifest) (maxBytes int64) {
+	for _, kernel := range m.Kernels {
+		maxBytes = max(maxBytes, int64(kernel.MaxInputBytes))
+	}
+	return maxBytes
+}
+
+func (o *verifyOptions) verifyEvidence(out *console, m *manifest.Manifest, path string, content []byte) error {
+	if o.inputPath != "" {
+		return errors.New("--input applies to certificates, but the file holds evidence")
+	}
+	evidence, err := certificate.UnmarshalEvidence(m, content)
+	if err == nil {
+		err = certificate.NewVerifier(m).VerifyEvidence(evidence)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is invalid: %w", path, err)
+	}
+	accused := m.Owners[evidence.Accused].Name
+	if o.asJSON {
+		return out.printJSON(map[string]any{"kind": evidence.Kind, "accused": accused})
+	}
+	out.printf("valid evidence of consortium %s (%s)", m.Name, m.ID())
+	out.printTable(table{{"accused", accused}, {"kind", evidence.Kind}})
+	return nil
+}

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/worker"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	workerFileName    = "worker.toml"
+	workerKeyFileName = "worker.key"
+)
+
+func newWorkerCommand() *cobra.Command {
+	return newGroup("worker", "Create, enroll, run and revoke workers",
+		newWorkerInitCommand(), newEnrollCommand(record.RoleWorker), newWorkerRunCommand(), newRevokeCommand(record.RoleWorker))
+}
+
+func newWorkerRunCommand() *cobra.Command {
+	var configPath string
+	command := newCommand("run --config FILE", "Run a worker; SIGTERM drains it", cobra.NoArgs,
+		func(ctx context.Context, out *console, _ []string) error {
+			workerConfig, err := config.LoadWorker(configPath)
+			if err != nil {
+				return err
+			}
+			return worker.Run(ctx, workerConfig, worker.Options{Logger: workerConfig.Log.NewLogger(out.stderr)})
+		})
+	command.Long = `Run a worker.
+
+SIGTERM or SIGINT drains it: it gets no new jobs, finishes those that it has, and exits with code 0.
+A second signal ends it at once, and its jobs move to other workers.`
+	addRequiredFlag(command, &configPath, "config", "the worker's configuration `FILE`")
+	return command
+}
+
+func newWorkerInitCommand() *cobra.Command {
+	var o initOptions
+	var file config.WorkerFile
+	command := newCommand("init --directory DIR --manifest FILE --owner OWNER --name NAME --address IP:PORT",
+		"Create a worker's key and configuration, and print the public key", cobra.NoArgs,
+		func(_ context.Context, out *console, _ []string) error { return initWorker(out, &o, file) })
+	o.register(command, record.RoleWorker)
+	addRequiredFlag(command, &file.AdvertisedAddress, "address", "the `IP:PORT` at which devices and other workers reach the worker")
+	command.Flags().Uint32Var(&file.Slots, "slots", 0, "jobs that run at once (default: the number of cores)")
+	return command
+}
+
+func initWorker(out *console, o *initOptions, file config.WorkerFile) error {
+	m, principal, err := o.load(record.RoleWorker)
+	if err != nil {
+		return err
+	}
+	owner, configPath := &m.Owners[principal.Owner], filepath.Join(o.directory, workerFileName)
+	if err := errors.Join(wrapFlagError("address", owner.ValidateWorkerAddress(file.AdvertisedAddress)), requireAbsent(configPath)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(o.directory, 0o700); err != nil {
+		return err
+	}
+	key, err := config.CreateKey(filepath.Join(o.directory, workerKeyFileName))
+	if err != nil {
+		return err
+	}
+	file.Owner, file.Name, file.KeyFile = owner.Name, principal.Name, workerKeyFileName
+	if file.Manifest, err = filepath.Abs(o.manifestPath); err != nil {
+		return err
+	}
+	if err := file.Write(configPath); err != nil {
+		return err
+	}
+	printNewKey(out, principal, record.GetPublicKey(key))
+	return nil
+}
