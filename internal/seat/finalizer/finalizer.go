@@ -49,7 +49,7 @@ type Config struct {
 	// ReportEvidence takes proof of a peer's equivocation. It must not block.
 	ReportEvidence func(*record.Evidence)
 	// PruneWAL takes a consensus position below which the WAL is no longer needed.
-	PruneWAL func(position []byte)
+	PruneWAL func(position []byte) error
 }
 
 // Finalizer is safe for concurrent use.
@@ -57,6 +57,9 @@ type Finalizer struct {
 	config    Config
 	startedAt time.Time
 	capacity  *semaphore.Weighted
+	// lifetime ends when Run returns, which releases those who wait for capacity.
+	lifetime context.Context
+	stop     context.CancelFunc
 	// final never blocks a sender, since capacity admits no more steps than it holds.
 	final       chan executor.Step
 	failure     chan error
@@ -75,6 +78,7 @@ func New(config Config) *Finalizer {
 		final: make(chan executor.Step, checkpoint.MaxPendingHeights), failure: make(chan error, 1),
 		collector: checkpoint.NewCollector(config.Manifest, config.Owner, config.SigningKey, config.Ledger.GetLastHeight()),
 	}
+	f.lifetime, f.stop = context.WithCancel(context.Background())
 	f.saver = snapshotSaver{config: &f.config, unsaved: make(chan *statesync.Snapshot, 1)}
 	for peer := range f.ledgerReads {
 		f.ledgerReads[peer] = make(chan uint64, 1)
@@ -85,6 +89,7 @@ func New(config Config) *Finalizer {
 
 // Run works until ctx ends. It returns an error if a write fails or this seat's log has diverged.
 func (f *Finalizer) Run(ctx context.Context) error {
+	defer f.stop()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.publishEntries(ctx) })
 	group.Go(func() error { return f.saver.run(ctx) })
@@ -99,8 +104,8 @@ func getWeight(entry *record.LedgerEntry) int64 {
 }
 
 // Add takes the next step that has an entry. It blocks while too much is pending.
-func (f *Finalizer) Add(ctx context.Context, step executor.Step) error {
-	if err := f.capacity.Acquire(ctx, getWeight(step.Entry)); err != nil {
+func (f *Finalizer) Add(step executor.Step) error {
+	if err := f.capacity.Acquire(f.lifetime, getWeight(step.Entry)); err != nil {
 		return err
 	}
 	f.drive(func(now time.Duration) {
@@ -114,8 +119,9 @@ func (f *Finalizer) Add(ctx context.Context, step executor.Step) error {
 	return nil
 }
 
-// Install continues after snapshot, which the seat loaded or fetched, once it is durable.
-func (f *Finalizer) Install(ctx context.Context, snapshot *statesync.Snapshot) error {
+// Install continues after snapshot, which the seat loaded or fetched, once it is durable. A
+// failure also ends Run.
+func (f *Finalizer) Install(snapshot *statesync.Snapshot) error {
 	f.drive(func(time.Duration) {
 		for len(f.pending) > 0 && f.pending[0].Entry.Checkpoint.Height <= snapshot.Entry.Checkpoint.Height {
 			f.capacity.Release(getWeight(f.takePending().Entry))
@@ -123,14 +129,18 @@ func (f *Finalizer) Install(ctx context.Context, snapshot *statesync.Snapshot) e
 		f.collector.SkipTo(snapshot.Entry.SignedCheckpoint)
 	})
 	// Holding all capacity means that every earlier entry is in the ledger.
-	if err := f.capacity.Acquire(ctx, maxPendingRecords); err != nil {
+	if err := f.capacity.Acquire(f.lifetime, maxPendingRecords); err != nil {
 		return err
 	}
 	defer f.capacity.Release(maxPendingRecords)
-	if err := f.config.Ledger.Append(snapshot.Entry); err != nil {
-		return err
+	err := f.config.Ledger.Append(snapshot.Entry)
+	if err == nil {
+		err = f.saver.save(snapshot)
 	}
-	return f.saver.save(snapshot)
+	if err != nil {
+		trySend(f.failure, err)
+	}
+	return err
 }
 
 // EnableSigning ends the seat's start phase.

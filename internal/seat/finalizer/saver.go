@@ -65,9 +65,10 @@ func (s *snapshotSaver) save(snapshot *statesync.Snapshot) error {
 		return fmt.Errorf("saving the snapshot at height %d: %w", height, err)
 	}
 	s.savedHeight, s.positions = height, append(s.positions, bytes.Clone(position))
-	if len(s.positions) > retainedIntervals {
-		s.config.PruneWAL(s.positions[0])
-		s.positions = s.positions[1:]
+	if len(s.positions) <= retainedIntervals {
+		return nil
 	}
-	return nil
+	oldest := s.positions[0]
+	s.positions = s.positions[1:]
+	return s.config.PruneWAL(oldest)
 }

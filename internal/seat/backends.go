@@ -1,0 +1,85 @@
+package seat
+
+import (
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/seat/intake"
+	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
+	"github.com/kaldmark-port/tallyport/internal/seat/operator"
+	"github.com/kaldmark-port/tallyport/internal/seat/replica"
+	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+type dispatchBackend struct {
+	*replica.State
+	*mempool.Mempool
+}
+
+type deviceBackend struct {
+	*replica.State
+	*intake.Intake
+	seat *seat
+}
+
+func (b deviceBackend) GetStatus() *devicev1.Status { return b.seat.getStatus() }
+
+type operatorBackend struct {
+	*replica.State
+	*replica.Enroller
+	seat *seat
+}
+
+func (b operatorBackend) GetStatus() operator.Status {
+	public := b.seat.getStatus()
+	status := operator.Status{
+		Owner: public.Seat, Phase: operator.Phase(public.Phase), WaitingFor: public.WaitingFor, Round: public.Round,
+		Height: public.Height, MissingHeights: public.MissingHeights, OpenJobs: int(public.OpenJobs),
+		WorkersConnected: b.seat.application.Dispatcher.GetStats().ConnectedWorkers,
+	}
+	for _, owner := range public.Owners {
+		status.WorkersUp += int(owner.WorkersUp)
+		if owner.Name != public.Seat {
+			status.Peers = append(status.Peers, operator.PeerStatus{Owner: owner.Name, Connected: owner.Connected, Round: owner.Round})
+		}
+	}
+	return status
+}
+
+// getStatus returns this seat's view of the consortium.
+func (s *seat) getStatus() *devicev1.Status {
+	m, phase, engineStatus := s.config.Manifest, s.monitor.getPhase(), s.engine.GetStatus()
+	var log scheduler.Status
+	s.application.State.ReadScheduler(func(state *scheduler.Scheduler) { log = state.GetStatus() })
+	status := &devicev1.Status{
+		ConsortiumId: m.ID().String(), Seat: m.Owners[s.config.Owner].Name, Ready: phase == operator.PhaseReady, Phase: string(phase),
+		Height: s.ledger.GetLastHeight(), Round: engineStatus.Round, ClockMs: log.ClockMs,
+		MissingHeights: statesync.CountHeights(s.ledger.ListGaps()), OpenJobs: uint64(log.OpenJobCount),
+	}
+	for index := range record.Owner(record.OwnerCount) {
+		peer := engineStatus.Peers[index]
+		owner := convertOwnerStatus(&log.Owners[index])
+		owner.Name, owner.ContractedSlots = m.Owners[index].Name, m.Owners[index].ContractedSlots
+		owner.Connected, owner.Round = s.mesh.IsConnected(index), peer.Round
+		if index == s.config.Owner {
+			owner.Connected, owner.Round = true, engineStatus.Round
+		} else if peer.Awaited {
+			status.WaitingFor = append(status.WaitingFor, owner.Name)
+		}
+		owner.LagRounds = engineStatus.QuorumRound - min(owner.Round, engineStatus.QuorumRound)
+		status.Owners = append(status.Owners, owner)
+	}
+	return status
+}
+
+func convertOwnerStatus(owner *scheduler.OwnerStatus) *devicev1.OwnerStatus {
+	status := &devicev1.OwnerStatus{
+		WorkersUp: uint32(owner.UpWorkerCount), WorkersEnrolled: uint32(owner.WorkerCount), Slots: uint32(owner.Slots),
+		OpenRuns: uint64(owner.RunCount), OpenCostMs: uint64(owner.OpenWork.CostMs), OpenJobs: uint64(owner.OpenWork.JobCount),
+		EvidenceCount: owner.EvidenceCount,
+	}
+	for index, scoreMilli := range owner.ScoreMilli {
+		status.Standing = append(status.Standing, &devicev1.Standing{Score: float64(scoreMilli) / 1000, Suspect: owner.Suspects[index]})
+	}
+	return status
+}

@@ -1,0 +1,38 @@
+package seat
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/engine"
+)
+
+// GetLedgerDirectory returns where the seat with dataDirectory keeps its ledger.
+func GetLedgerDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "ledger") }
+
+// GetWALDirectory returns where the seat with dataDirectory keeps its WAL.
+func GetWALDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "wal") }
+
+// Init creates the empty, trusted data directory of a seat. It is only for the consortium's birth: a
+// seat that lost its disk must start without it, so that it recovers instead of signing twice.
+func Init(seatConfig *config.Seat) error {
+	entries, err := os.ReadDir(seatConfig.DataDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, entry := range entries {
+		if entry.Name() != "lost+found" {
+			return fmt.Errorf("data directory %s is not empty: it contains %q", seatConfig.DataDirectory, entry.Name())
+		}
+	}
+	if err := os.MkdirAll(seatConfig.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	return engine.Init(vfs.Default, GetWALDirectory(seatConfig.DataDirectory), seatConfig.Manifest, seatConfig.Owner)
+}

@@ -1,0 +1,87 @@
+package seat
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/seat/operator"
+)
+
+const (
+	// A seat that is not ready looks more often, so that it accepts jobs as soon as it can.
+	readyMonitorInterval   = 50 * time.Millisecond
+	unreadyMonitorInterval = 10 * time.Millisecond
+	// maxCheckpointWait and maxCommitInterval define a stalled log. Idle heartbeats commit more often.
+	maxCheckpointWait = time.Second
+	maxCommitInterval = 1500 * time.Millisecond
+)
+
+// outageReasons explains to a device why a phase refuses its request.
+var outageReasons = map[operator.Phase]string{
+	operator.PhaseStarting:   "the seat is starting",
+	operator.PhaseRecovering: "the seat is recovering from its peers",
+	operator.PhaseCatchingUp: "the seat is catching up with the log",
+	operator.PhaseStalled:    "the log is not advancing: fewer than 5 seats are connected",
+}
+
+// monitor holds the seat's phase. The zero value is operator.PhaseStarting.
+type monitor struct {
+	phase atomic.Pointer[operator.Phase]
+}
+
+func (m *monitor) getPhase() operator.Phase {
+	if phase := m.phase.Load(); phase != nil {
+		return *phase
+	}
+	return operator.PhaseStarting
+}
+
+// runMonitor drives the seat's timers and follows its phase, until ctx ends.
+func (s *seat) runMonitor(ctx context.Context) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for workersAdmitted := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		}
+		phase := s.checkPhase()
+		if phase == operator.PhaseReady && !workersAdmitted {
+			s.application.Dispatcher.Resync()
+			workersAdmitted = true
+		}
+		if phase != s.monitor.getPhase() {
+			s.application.Intake.SetOutage(outageReasons[phase])
+			s.monitor.phase.Store(&phase)
+			s.options.Logger.Info("seat phase changed", "phase", phase, "height", s.ledger.GetLastHeight())
+		}
+		s.application.Intake.RefuseExpired(s.ledger.GetLastHeight())
+		if phase == operator.PhaseReady {
+			timer.Reset(readyMonitorInterval)
+		} else {
+			timer.Reset(unreadyMonitorInterval)
+		}
+	}
+}
+
+func (s *seat) checkPhase() operator.Phase {
+	status := s.engine.GetStatus()
+	if status.Resumed {
+		s.application.Finalizer.EnableSigning()
+	}
+	checkpointWait := s.application.Finalizer.Tick()
+	switch {
+	case !status.Resumed && status.Recovering:
+		return operator.PhaseRecovering
+	case !status.Resumed:
+		return operator.PhaseStarting
+	case !status.CaughtUp || status.FetchingSnapshot:
+		return operator.PhaseCatchingUp
+	case checkpointWait > maxCheckpointWait || time.Since(s.application.GetLastCommitTime()) > maxCommitInterval:
+		return operator.PhaseStalled
+	default:
+		return operator.PhaseReady
+	}
+}

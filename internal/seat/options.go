@@ -1,0 +1,50 @@
+package seat
+
+import (
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/engine"
+	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/placement"
+)
+
+// Options adjust a run of a seat. The zero value runs the product.
+type Options struct {
+	// Logger defaults to one that discards.
+	Logger *slog.Logger
+	// MarkRecovering distrusts the data directory even if it is whole, as after a restore from a backup.
+	MarkRecovering bool
+
+	// The remaining fields replace or wrap the seat's parts, for tests and the lab.
+
+	FS                vfs.FS
+	Network           transport.Network
+	WrapPeers         func(transport.Peers) transport.Peers
+	WrapPolicy        func(placement.Policy) placement.Policy
+	WrapApplication   func(engine.Application) engine.Application
+	WrapDeviceBackend func(deviceapi.Backend) deviceapi.Backend
+	RewriteAnswers    func([]deviceprotocol.Answer) []deviceprotocol.Answer
+}
+
+func (o *Options) applyDefaults() {
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.Network == nil {
+		o.Network = transport.TCP{}
+	}
+}
+
+func wrap[T any](part T, wrapper func(T) T) T {
+	if wrapper == nil {
+		return part
+	}
+	return wrapper(part)
+}

@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/internal/executor"
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
+	"github.com/kaldmark-port/tallyport/internal/seat/finalizer"
+	"github.com/kaldmark-port/tallyport/internal/seat/intake"
+	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
+	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Application implements engine.Application. Set every exported field before its first use.
+type Application struct {
+	Manifest   *manifest.Manifest
+	Owner      record.Owner
+	Logger     *slog.Logger
+	State      *State
+	Mempool    *mempool.Mempool
+	Intake     *intake.Intake
+	Dispatcher *dispatch.Dispatcher
+	Finalizer  *finalizer.Finalizer
+	Sync       *statesync.Client
+	// ReportEvidence takes proof of equivocation. It must not block.
+	ReportEvidence func(*record.Evidence)
+	// SetJobsOpen reports whether timers need the log clock.
+	SetJobsOpen func(bool)
+
+	// overBudget says, by author, whose signatures are not worth checking ahead of the commit.
+	overBudget [record.OwnerCount]struct{ requests, votes atomic.Bool }
+	// committedAt is the time of the last commit, or nil.
+	committedAt atomic.Pointer[time.Time]
+}
+
+// GetLastCommitTime returns when a commit was last applied, or the zero time.
+func (a *Application) GetLastCommitTime() time.Time {
+	if committedAt := a.committedAt.Load(); committedAt != nil {
+		return *committedAt
+	}
+	return time.Time{}
+}
+
+// TakePayload implements engine.Application.
+func (a *Application) TakePayload(maxBytes int, backlogged bool) []byte {
+	return a.Mempool.TakePayload(maxBytes, backlogged)
+}
+
+// PrefetchPayload implements engine.Application. It checks signatures while the block is being
+// ordered, so that the commit finds the results ready.
+func (a *Application) PrefetchPayload(block *consensus.Block) {
+	if len(block.Payload) == 0 {
+		return
+	}
+	author := block.Header.Author
+	if author == a.Owner {
+		if own := a.Mempool.FindOwnPayload(block.Payload); own != nil {
+			block.Attachment = own
+			return
+		}
+	}
+	parsed := payload.Parse(a.Manifest, author, block.Payload)
+	block.Attachment = parsed
+	if !a.overBudget[author].votes.Load() {
+		parsed.VerifyVotes()
+	}
+	if !a.overBudget[author].requests.Load() {
+		parsed.VerifySubmissions()
+	}
+}
+
+// ApplyCommit implements engine.Application.
+func (a *Application) ApplyCommit(commit *consensus.Commit) error {
+	step := a.State.apply(commit)
+	if step.Entry != nil {
+		if err := a.Finalizer.Add(step); err != nil {
+			return err
+		}
+	}
+	a.Dispatcher.Publish(step.Result)
+	a.followResult(step.Result)
+	now := time.Now()
+	a.committedAt.Store(&now)
+	return nil
+}
+
+// followResult brings the local predictions in line with the state.
+func (a *Application) followResult(result *scheduler.Result) {
+	var ownBudget scheduler.Budget
+	var appliedHeight uint64
+	var jobsOpen bool
+	a.State.ReadLog(func(state *scheduler.Scheduler, height uint64) {
+		for author := range record.Owner(record.OwnerCount) {
+			budget := state.GetBudget(author)
+			a.overBudget[author].requests.Store(!budget.Requests)
+			a.overBudget[author].votes.Store(!budget.Votes)
+		}
+		ownBudget, appliedHeight, jobsOpen = state.GetBudget(a.Owner), height, state.GetOpenJobCount() > 0
+	})
+	a.Intake.ApplyResult(result, appliedHeight)
+	a.Mempool.ApplyResult(result, ownBudget)
+	a.SetJobsOpen(jobsOpen || !ownBudget.Requests || !ownBudget.Votes)
+}
+
+// ReportEquivocation implements engine.Application.
+func (a *Application) ReportEquivocation(first, second *record.SignedBlockHeader) {
+	a.ReportEvidence(&record.Evidence{
+		Kind: record.EvidenceConflictingBlocks, Accused: first.Header.Author, Blocks: []record.SignedBlockHeader{*first, *second},
+	})
+}
+
+// FetchSnapshot implements engine.Application.
+func (a *Application) FetchSnapshot(ctx context.Context) ([]byte, error) {
+	snapshot, err := a.Sync.FetchSnapshot(ctx, a.State.GetHeight())
+	if err != nil {
+		return nil, err
+	}
+	position, err := a.InstallSnapshot(snapshot)
+	if err == nil {
+		a.Logger.Info("installed a snapshot from peers", "height", snapshot.Entry.Checkpoint.Height, "size_bytes", len(snapshot.Body))
+		a.followResult(&scheduler.Result{})
+		a.Dispatcher.Resync()
+	}
+	return position, err
+}
+
+// InstallSnapshot replaces the state by a verified snapshot, and returns its consensus position.
+func (a *Application) InstallSnapshot(snapshot *statesync.Snapshot) ([]byte, error) {
+	restored, position, err := executor.Restore(a.Manifest, &snapshot.Entry.Checkpoint, snapshot.Body)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.Finalizer.Install(snapshot); err != nil {
+		return nil, err
+	}
+	a.State.replace(restored)
+	return position, nil
+}

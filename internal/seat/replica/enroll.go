@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	enrollPollInterval = 5 * time.Millisecond
+	// enrollTimeout bounds the time in which no enrollment takes effect.
+	enrollTimeout = 30 * time.Second
+	// enrollScanLimit bounds how long one poll holds the state's lock.
+	enrollScanLimit = 8192
+)
+
+// Enroller puts an owner's enrollments into the log, one call at a time.
+type Enroller struct {
+	state   *State
+	mempool *mempool.Mempool
+	ledger  *ledger.Ledger
+	turn    chan struct{}
+}
+
+// NewEnroller returns an Enroller for the seat of pool.
+func NewEnroller(state *State, pool *mempool.Mempool, seatLedger *ledger.Ledger) *Enroller {
+	return &Enroller{state: state, mempool: pool, ledger: seatLedger, turn: make(chan struct{}, 1)}
+}
+
+// Enroll returns when every enrollment is in effect in the final log. Their principals must be distinct.
+func (e *Enroller) Enroll(ctx context.Context, enrollments []record.Enrollment) error {
+	select {
+	case e.turn <- struct{}{}:
+		defer func() { <-e.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	e.mempool.QueueEnrollments(enrollments)
+	ticker := time.NewTicker(enrollPollInterval)
+	defer ticker.Stop()
+	remaining, height := enrollments, uint64(0)
+	for progressAt := time.Now(); len(remaining) > 0 || e.ledger.GetLastHeight() < height; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		count, appliedHeight, err := e.countEffective(remaining)
+		if count > 0 {
+			remaining, height, progressAt = remaining[count:], appliedHeight, time.Now()
+		}
+		if err == nil && time.Since(progressAt) > enrollTimeout {
+			err = fmt.Errorf("the log confirmed nothing for %s", enrollTimeout)
+		}
+		if err != nil {
+			return fmt.Errorf("%d of %d enrollments took effect: %w", len(enrollments)-len(remaining), len(enrollments), err)
+		}
+	}
+	return nil
+}
+
+// countEffective returns how many leading enrollments are in effect as of height. The error says why
+// the next one cannot take effect.
+func (e *Enroller) countEffective(enrollments []record.Enrollment) (count int, height uint64, err error) {
+	e.state.ReadLog(func(state *scheduler.Scheduler, appliedHeight uint64) {
+		height = appliedHeight
+		for ; count < min(len(enrollments), enrollScanLimit); count++ {
+			if key, _ := state.FindPrincipalKey(enrollments[count].Principal); key != enrollments[count].Key {
+				err = state.CheckEnrollment(&enrollments[count])
+				return
+			}
+		}
+	})
+	return count, height, err
+}

@@ -1,0 +1,67 @@
+// Package replica connects a seat's consensus engine to its copy of the replicated state, and gives
+// the seat's other parts read access to that state.
+package replica
+
+import (
+	"sync"
+
+	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/internal/executor"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// State is the executor behind a reader-writer lock.
+type State struct {
+	mutex    sync.RWMutex
+	executor *executor.Executor // guarded by mutex
+}
+
+// NewState returns the state before the first commit.
+func NewState(m *manifest.Manifest) *State { return &State{executor: executor.New(m)} }
+
+// ReadLog calls read with the scheduler and the height that it has reached. It delays the next
+// commit, so read must be brief.
+func (s *State) ReadLog(read func(state *scheduler.Scheduler, height uint64)) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	read(s.executor.GetScheduler(), s.executor.GetHeight())
+}
+
+// ReadScheduler is ReadLog without the height.
+func (s *State) ReadScheduler(read func(*scheduler.Scheduler)) {
+	s.ReadLog(func(state *scheduler.Scheduler, _ uint64) { read(state) })
+}
+
+// GetHeight returns the height of the last computed entry, which may not be final yet.
+func (s *State) GetHeight() (height uint64) {
+	s.ReadLog(func(_ *scheduler.Scheduler, applied uint64) { height = applied })
+	return height
+}
+
+// GetDeviceHead returns the sequence and digest of a device's newest request, or zeros.
+func (s *State) GetDeviceHead(id record.DeviceID) (uint64, record.Digest) {
+	var device scheduler.Device
+	s.ReadScheduler(func(state *scheduler.Scheduler) { device, _ = state.FindDevice(id) })
+	return device.Sequence, device.Digest
+}
+
+// GetPrincipalKey returns the key of principal, which is zero if it was revoked, and whether the
+// principal was ever enrolled.
+func (s *State) GetPrincipalKey(principal record.Principal) (key record.PublicKey, known bool) {
+	s.ReadScheduler(func(state *scheduler.Scheduler) { key, known = state.FindPrincipalKey(principal) })
+	return key, known
+}
+
+func (s *State) apply(commit *consensus.Commit) executor.Step {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.executor.Apply(commit)
+}
+
+func (s *State) replace(restored *executor.Executor) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.executor = restored
+}

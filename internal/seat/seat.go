@@ -1,0 +1,189 @@
+// Package seat wires the parts of one owner's seat together.
+//
+//	device ─▶ deviceapi ─▶ intake ─▶ mempool ─▶ engine ◀─▶ other seats
+//	              ▲                     ▲          │ commits
+//	              │        worker ◀─▶ dispatch ◀─ replica
+//	              │                                │ checkpoints
+//	              └────────── ledger ◀──────── finalizer ◀─▶ other seats
+package seat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/engine"
+	"github.com/kaldmark-port/tallyport/internal/executor"
+	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
+	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
+	"github.com/kaldmark-port/tallyport/internal/seat/finalizer"
+	"github.com/kaldmark-port/tallyport/internal/seat/intake"
+	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
+	"github.com/kaldmark-port/tallyport/internal/seat/operator"
+	"github.com/kaldmark-port/tallyport/internal/seat/replica"
+	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/placement"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// seat holds the parts. No field changes once they run.
+type seat struct {
+	config  *config.Seat
+	options Options
+
+	ledger      *ledger.Ledger
+	snapshots   *statesync.Store
+	mesh        *transport.Mesh
+	peers       transport.Peers
+	engine      *engine.Engine
+	application *replica.Application
+	evidence    *replica.EvidenceProposer
+	deviceAPI   *deviceapi.Server
+	monitor     monitor
+}
+
+// Run runs a seat until ctx ends, and then returns nil. It returns an error if the seat cannot
+// start, if a write fails, or if its log differs from the quorum's.
+func Run(ctx context.Context, seatConfig *config.Seat, options Options) (err error) {
+	options.applyDefaults()
+	s := &seat{config: seatConfig, options: options}
+	listener, err := options.Network.Listen(seatConfig.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen_address: %w", err)
+	}
+	defer listener.Close()
+	operatorListener, err := net.Listen("tcp", seatConfig.OperatorAddress)
+	if err != nil {
+		return fmt.Errorf("operator_address: %w", err)
+	}
+	defer operatorListener.Close()
+
+	if err := options.FS.MkdirAll(seatConfig.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	s.ledger, err = ledger.Open(options.FS, GetLedgerDirectory(seatConfig.DataDirectory), seatConfig.Manifest, ledger.Options{Logger: options.Logger})
+	if err != nil {
+		return fmt.Errorf("opening the ledger: %w", err)
+	}
+	defer func() {
+		if closeErr := s.ledger.Close(); err == nil {
+			err = closeErr
+		}
+	}()
+	if err := s.connectParts(); err != nil {
+		return err
+	}
+	if err := s.openEngine(); err != nil {
+		return err
+	}
+	if err := s.serve(ctx, listener, operatorListener); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// connectParts builds every part but the engine. The closures break the cycles between the parts.
+func (s *seat) connectParts() error {
+	m, owner, logger := s.config.Manifest, s.config.Owner, s.options.Logger
+	policy, err := placement.New(s.config.Placement.Policy, placement.Options{Seed: rand.Uint64()})
+	if err != nil {
+		return err
+	}
+	s.snapshots = &statesync.Store{FS: s.options.FS, Directory: s.config.DataDirectory, Manifest: m}
+	s.mesh = transport.NewMesh(m, owner, s.config.TLSKey, s.options.Network, logger)
+	s.peers = wrap[transport.Peers](s.mesh, s.options.WrapPeers)
+	state := replica.NewState(m)
+	pool := mempool.New(m, owner, s.config.SigningKey, func() { s.engine.NotifyPayload() })
+	s.evidence = replica.NewEvidenceProposer(state, pool, s.ledger, logger)
+
+	s.application = &replica.Application{
+		Manifest: m, Owner: owner, Logger: logger, State: state, Mempool: pool,
+		Intake: intake.New(intake.Config{
+			Manifest: m, Seat: owner, Policy: wrap(policy, s.options.WrapPolicy), Logger: logger,
+			ReadLog: state.ReadLog, Queue: pool.QueueSubmissions,
+			Notify: func(jobID record.JobID, verdict intake.Verdict) { s.deviceAPI.Notify(jobID, verdict) },
+		}),
+		Dispatcher: dispatch.New(dispatch.Config{Manifest: m, Owner: owner, Backend: dispatchBackend{state, pool}, Logger: logger}),
+		Finalizer: finalizer.New(finalizer.Config{
+			Manifest: m, Owner: owner, SigningKey: s.config.SigningKey, Peers: s.peers, Ledger: s.ledger, Snapshots: s.snapshots,
+			Publish: s.publishStep, ReportEvidence: s.evidence.ReportEvidence,
+			PruneWAL: func(position []byte) error { return s.engine.Prune(position) },
+		}),
+		Sync:           &statesync.Client{Manifest: m, Owner: owner, TLSKey: s.config.TLSKey, Network: s.options.Network, Logger: logger},
+		ReportEvidence: s.evidence.ReportEvidence,
+		SetJobsOpen:    func(open bool) { s.engine.SetJobsOpen(open) },
+	}
+	s.deviceAPI = deviceapi.New(deviceapi.Config{
+		Manifest: m, Owner: owner, Ledger: s.ledger, Logger: logger, RewriteAnswers: s.options.RewriteAnswers,
+		Backend: wrap[deviceapi.Backend](deviceBackend{state, s.application.Intake, s}, s.options.WrapDeviceBackend),
+	})
+	return nil
+}
+
+func (s *seat) publishStep(step executor.Step) {
+	s.deviceAPI.Publish(step.Entry)
+	s.evidence.ReportContradictions(step.Result.Contradictions)
+	for _, item := range step.Entry.Records {
+		if evidence, ok := item.(*record.Evidence); ok {
+			s.options.Logger.Warn("the log recorded evidence of cheating", "accused", s.config.Manifest.Owners[evidence.Accused].Name,
+				"kind", evidence.Kind.String(), "height", step.Entry.Checkpoint.Height)
+		}
+	}
+}
+
+// openEngine loads the stored snapshot and opens the WAL behind it.
+func (s *seat) openEngine() error {
+	engineConfig := engine.Config{
+		Manifest: s.config.Manifest, Owner: s.config.Owner, SigningKey: s.config.SigningKey,
+		FS: s.options.FS, Directory: GetWALDirectory(s.config.DataDirectory), Peers: s.peers,
+		Application:    wrap[engine.Application](s.application, s.options.WrapApplication),
+		MarkRecovering: s.options.MarkRecovering, MinRoundDuration: s.config.MinRoundTime, Logger: s.options.Logger,
+	}
+	snapshot, err := s.snapshots.Load()
+	if errors.Is(err, statesync.ErrInvalidSnapshot) {
+		s.options.Logger.Warn("the stored snapshot is corrupt; the seat recovers from its peers", "error", err)
+		engineConfig.MarkRecovering, err = true, nil
+	} else if snapshot != nil {
+		engineConfig.Position, err = s.application.InstallSnapshot(snapshot)
+	}
+	if err != nil {
+		return fmt.Errorf("loading the snapshot: %w", err)
+	}
+	s.engine, err = engine.New(engineConfig)
+	return err
+}
+
+func (s *seat) serve(ctx context.Context, listener, operatorListener net.Listener) error {
+	application := s.application
+	server := transport.NewServer(s.config.TLSKey)
+	server.Handle(transport.MeshProtocol, s.mesh.Accept)
+	server.Handle(dispatch.Protocol, application.Dispatcher.ServeConn)
+	server.Handle(statesync.Protocol, statesync.NewServer(s.snapshots, s.ledger).ServeConn)
+	server.HandleHTTP(s.deviceAPI)
+	operatorConfig := operator.Config{
+		Owner: s.config.Owner, Address: s.config.OperatorAddress, Token: s.config.OperatorToken,
+		Backend: operatorBackend{application.State, replica.NewEnroller(application.State, application.Mempool, s.ledger), s},
+		Ledger:  s.ledger, Gatherer: s.newMetricsRegistry(), Logger: s.options.Logger,
+	}
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.engine.Run(ctx) })
+	group.Go(func() error { return application.Finalizer.Run(ctx) })
+	group.Go(func() error { return server.Serve(ctx, listener) })
+	group.Go(func() error { return operator.Serve(ctx, operatorListener, operatorConfig) })
+	runBackfill := func(ctx context.Context) { application.Sync.RunBackfill(ctx, s.ledger) }
+	for _, run := range []func(context.Context){s.mesh.Run, application.Intake.Run, application.Dispatcher.Run, s.evidence.Run, runBackfill, s.runMonitor} {
+		group.Go(func() error {
+			run(ctx)
+			return nil
+		})
+	}
+	return group.Wait()
+}
