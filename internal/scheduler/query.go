@@ -16,10 +16,9 @@ func (s *Scheduler) FindDevice(id record.DeviceID) (Device, bool) {
 	return Device{}, false
 }
 
-// FindPrincipalKey returns the key of a principal that is enrolled and not revoked.
+// FindPrincipalKey returns the key of a principal that was ever enrolled. It is zero if revoked.
 func (s *Scheduler) FindPrincipalKey(principal record.Principal) (record.PublicKey, bool) {
-	key, _ := s.findKey(principal)
-	return key, key != record.PublicKey{}
+	return s.findKey(principal)
 }
 
 // Worker is the log's view of one worker.
