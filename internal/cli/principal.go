@@ -139,6 +139,9 @@ func (o *enrollOptions) run(ctx context.Context, out *console, _ []string) (err 
 	}
 	ctx, cancel := context.WithTimeout(ctx, o.timeout)
 	defer cancel()
+	if _, err := waitForSeat(ctx, out, seatConfig, probeTimeout, isReady); err != nil {
+		return err
+	}
 	response, err := newOperatorClient(seatConfig).Enroll(ctx, o.request)
 	if err != nil {
 		return fmt.Errorf("%w\n%d of %d entries are confirmed; repeating the command is safe", err, response.Changed+response.Unchanged, len(o.request.Entries))

@@ -65,7 +65,7 @@ func newRequestReport(m *manifest.Manifest, request *record.Request) *jobReport 
 
 // newAckReport describes a job that is in the log, without its outcome.
 func newAckReport(m *manifest.Manifest, ack *record.Ack) *jobReport {
-	assignment, checkpoint := ack.Record, &ack.Inclusion.Checkpoint.Checkpoint
+	assignment, checkpoint := ack.Record, &ack.Checkpoint.Checkpoint
 	report := newRequestReport(m, &assignment.Request)
 	report.Assignment = &assignmentReport{checkpoint.Height, formatWallTime(checkpoint.WallTimeMs), m.Owners[assignment.EntrySeat].Name, []string{}}
 	for _, replica := range assignment.Replicas {
@@ -76,7 +76,7 @@ func newAckReport(m *manifest.Manifest, ack *record.Ack) *jobReport {
 
 // setOutcome adds a verified certificate of the report's job.
 func (r *jobReport) setOutcome(m *manifest.Manifest, proof *record.Certificate) {
-	outcome, checkpoint := proof.Outcome.Record, &proof.Outcome.Inclusion.Checkpoint.Checkpoint
+	outcome, checkpoint := proof.Outcome.Record, &proof.Outcome.Checkpoint.Checkpoint
 	r.certificate, r.Height, r.Time = proof, checkpoint.Height, formatWallTime(checkpoint.WallTimeMs)
 	if outcome.Status != record.StatusCertified {
 		r.Status, r.Reason = statusFailed, outcome.Status.String()

@@ -2,8 +2,8 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"sync"
 	"time"
@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	probeTimeout         = 3 * time.Second
-	recoveryPollInterval = 250 * time.Millisecond
+	probeTimeout     = 3 * time.Second
+	seatPollInterval = 250 * time.Millisecond
 )
 
 func newSeatCommand() *cobra.Command {
@@ -133,31 +133,46 @@ func recoverSeat(ctx context.Context, out *console, seatConfig *config.Seat) err
 	return nil
 }
 
-// waitForRecovery prints each change of the seat's status, until it is ready and has no gap.
 func waitForRecovery(ctx context.Context, out *console, seatConfig *config.Seat) error {
-	for lastLine := ""; ; {
+	// The seat opens its ledger before its operator endpoint, which can take long.
+	status, err := waitForSeat(ctx, out, seatConfig, math.MaxInt64, func(status operator.Status) bool {
+		return isReady(status) && status.MissingHeights == 0
+	})
+	if err != nil {
+		return fmt.Errorf("recovery was interrupted, and continues at the seat's next start: %w", err)
+	}
+	out.printf("recovered at height %d", status.Height)
+	return nil
+}
+
+func isReady(status operator.Status) bool { return status.Phase == operator.PhaseReady }
+
+// waitForSeat prints each change of the seat's status until condition holds. It fails when ctx ends,
+// or when the seat has not answered for answerTimeout.
+func waitForSeat(ctx context.Context, out *console, seatConfig *config.Seat, answerTimeout time.Duration, condition func(operator.Status) bool) (operator.Status, error) {
+	lastLine, lastAnswerTime := "no answer", time.Now()
+	for {
 		status, err := getSeatStatus(ctx, seatConfig)
-		line := formatRecoveryProgress(status)
-		if err != nil {
-			line = "waiting for the operator endpoint at " + seatConfig.OperatorAddress
-		} else if status.Phase == operator.PhaseReady && status.MissingHeights == 0 {
-			out.printf("recovered at height %d", status.Height)
-			return nil
+		if err == nil && condition(status) || err != nil && time.Since(lastAnswerTime) > answerTimeout {
+			return status, err
 		}
-		if line != lastLine && ctx.Err() == nil {
-			out.logf("%s", line)
-			lastLine = line
+		if err == nil {
+			lastAnswerTime = time.Now()
+			if line := formatSeatProgress(status); line != lastLine {
+				out.logf("%s", line)
+				lastLine = line
+			}
 		}
 		select {
 		case <-ctx.Done():
-			return errors.New("recovery was interrupted; it continues at the seat's next start")
-		case <-time.After(recoveryPollInterval):
+			return status, fmt.Errorf("the seat's last status is %q: %w", lastLine, ctx.Err())
+		case <-time.After(seatPollInterval):
 		}
 	}
 }
 
-func formatRecoveryProgress(status operator.Status) string {
-	line := fmt.Sprintf("%s: height %d, %d heights to backfill", status.Phase, status.Height, status.MissingHeights)
+func formatSeatProgress(status operator.Status) string {
+	line := fmt.Sprintf("seat is %s: height %d, %d heights to backfill", status.Phase, status.Height, status.MissingHeights)
 	if len(status.WaitingFor) > 0 {
 		line += "; waiting for " + strings.Join(status.WaitingFor, ", ")
 	}

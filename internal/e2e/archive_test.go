@@ -1,0 +1,42 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/localcluster"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+func TestArchivedIDNeverRunsAgain(t *testing.T) {
+	c := startCluster(t, localcluster.Spec{})
+	run := func(expectedExitCode int, arguments ...string) commandResult {
+		return runCommand(c.ctx, c.Directory, arguments...).requireExitCode(t, expectedExitCode)
+	}
+	input := c.writeInput(1)
+	staleDevice := c.copyDevice("stale")
+	id := c.submit("device", input).requireExitCode(t, 0).parseJob(t).JobID
+	for _, seat := range c.Nodes[:record.OwnerCount] {
+		archive, configPath := fmt.Sprintf("archive-%d", seat.Owner), c.GetConfigPath(seat)
+		waitForSuccess(c.ctx, t, c.Directory, "job", "get", "--manifest", "consortium.toml", "--device", "device", "--seat", fmt.Sprint(seat.Owner), "--wait", id)
+		run(1, "ledger", "prune", "--config", configPath, "--directory", archive, "--through-height", "1000000")
+		run(0, "ledger", "archive", "--config", configPath, "--directory", archive)
+		require.Contains(t, run(0, "audit", "verify", "--manifest", "consortium.toml", archive).stdout, "1 (1 certified, 0 failed, 0 open)")
+		require.NotContains(t, run(0, "ledger", "prune", "--config", configPath, "--directory", archive).stdout, "pruned 0 ")
+	}
+	require.Regexp(t, `owner0 +1 +1 +0 `, run(0, "audit", "usage", "--manifest", "consortium.toml", "archive-3").stdout)
+
+	seats := c.ListNames(localcluster.RoleSeat)
+	require.NoError(t, c.Kill(seats...))
+	require.NoError(t, c.Restart(seats...))
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+	require.Contains(t, run(1, "job", "get", "--manifest", "consortium.toml", "--device", "device", id).stderr, "archived")
+	for _, directory := range []string{"device", staleDevice} {
+		for _, path := range []string{input, c.writeInput(2)} {
+			require.Contains(t, c.submit(directory, "--job-id", id, path).requireExitCode(t, 1).stderr, "archived")
+		}
+	}
+	require.Equal(t, "owner0/device/2", c.submit("device", input).requireExitCode(t, 0).parseJob(t).JobID)
+}

@@ -1,0 +1,191 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/localcluster"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+func TestJobsAreCertifiedWithTwoSeatsKilled(t *testing.T) {
+	c := startCluster(t, localcluster.Spec{})
+	orphanedDevice, _ := c.enrollDevice(0, "camera")
+	otherDevice, _ := c.enrollDevice(3, "crane")
+	c.runJob(orphanedDevice, 0)
+	require.NoError(t, c.Kill("seat:0", "seat:4"))
+	for seed := range uint64(3) {
+		for _, device := range []*client.Device{orphanedDevice, otherDevice} {
+			owners := c.runJob(device, 1+seed).ListOwners(c.Manifest)
+			require.NotContains(t, owners, "owner0")
+			require.NotContains(t, owners, "owner4")
+		}
+	}
+}
+
+func TestThreeSeatsKilledRefuseUntilOneReturns(t *testing.T) {
+	c := startCluster(t, localcluster.Spec{})
+	c.submit("device", c.writeInput(1)).requireExitCode(t, 0)
+	require.NoError(t, c.Kill("seat:2", "seat:4", "seat:6"))
+
+	refused := c.submit("device", "--timeout", "3s", c.writeInput(2)).requireExitCode(t, 75)
+	require.Regexp(t, `retry-after \d`, refused.stderr)
+	require.Equal(t, "refused", refused.parseJob(t).Status)
+	require.Equal(t, "owner0/device/2", refused.parseJob(t).JobID)
+
+	require.NoError(t, c.Restart("seat:4"))
+	resumed := c.submit("device", c.writeInput(3)).requireExitCode(t, 0)
+	require.Equal(t, "owner0/device/3", resumed.parseJob(t).JobID)
+	require.Contains(t, resumed.stderr, "resumed job owner0/device/2 from the outbox: certified")
+}
+
+func TestAckedJobsSurviveKillingEveryProcess(t *testing.T) {
+	c := startCluster(t, localcluster.Spec{})
+	device, identity := c.enrollDevice(1, "camera")
+	first := c.runJob(device, 100)
+	var handles []*client.Handle
+	var acks []*record.Ack
+	for seed := range uint64(12) {
+		handle, err := device.Start(newJob(seed))
+		require.NoError(t, err)
+		handles = append(handles, handle)
+	}
+	for _, handle := range handles {
+		ack, err := handle.WaitAck(c.ctx)
+		require.NoError(t, err)
+		acks = append(acks, ack)
+	}
+	names := append(c.ListNames(localcluster.RoleSeat), c.ListNames(localcluster.RoleWorker)...)
+	require.NoError(t, c.Kill(names...))
+	require.NoError(t, c.Restart(names...))
+
+	results := make([]*client.Result, len(handles))
+	for seed, handle := range handles {
+		var err error
+		results[seed], err = handle.Collect(c.ctx)
+		require.NoError(t, err)
+		requireCorrect(t, newJob(uint64(seed)), results[seed])
+	}
+	for seat := range record.Owner(record.OwnerCount) {
+		require.Equal(t, first.Certificate.Outcome.Record, c.fetchJob(identity, first.JobID, seat).Result.Certificate.Outcome.Record)
+		for index, ack := range acks {
+			state := c.fetchJob(identity, ack.Record.Request.JobID, seat)
+			require.Equal(t, ack.Record, state.Ack.Record)
+			require.Equal(t, ack.Checkpoint.Checkpoint, state.Ack.Checkpoint.Checkpoint)
+			require.Equal(t, results[index].Certificate.Outcome.Record, state.Result.Certificate.Outcome.Record)
+		}
+	}
+}
+
+// fetchJob waits until seat serves the job's ack and outcome.
+func (c *testCluster) fetchJob(identity client.Identity, id record.JobID, seat record.Owner) (state *client.JobState) {
+	c.t.Helper()
+	waitUntil(c.ctx, c.t, func() (err error) {
+		state, err = c.client.GetJob(c.ctx, identity, id, client.ReadOptions{Seat: &seat, Wait: true})
+		return err
+	})
+	return state
+}
+
+func TestWorkerKilledMidRunIsReplaced(t *testing.T) {
+	c := startCluster(t, localcluster.Spec{})
+	device, identity := c.enrollDevice(2, "camera")
+	for replicaIndex := range 2 {
+		job := newJob(uint64(replicaIndex))
+		job.Cost = 500 * time.Millisecond
+		handle, err := device.Submit(c.ctx, job)
+		require.NoError(t, err)
+		ack, err := handle.WaitAck(c.ctx)
+		require.NoError(t, err)
+		victim := ack.Record.Replicas[replicaIndex]
+		time.Sleep(job.Cost / 5)
+		require.NoError(t, c.Kill(c.findNodeName(victim.Address)))
+
+		result, err := handle.Collect(c.ctx)
+		require.NoError(t, err)
+		requireCorrect(t, job, result)
+		for _, vote := range result.Certificate.Outcome.Record.Votes {
+			require.NotEqual(t, victim.Worker, vote.Worker)
+		}
+		require.NotEmpty(t, c.fetchJob(identity, result.JobID, 2).Extensions)
+	}
+}
+
+func (c *testCluster) findNodeName(address string) string {
+	for _, node := range c.Nodes {
+		if node.Address == address {
+			return node.GetName()
+		}
+	}
+	require.FailNow(c.t, "no node has the address", address)
+	return ""
+}
+
+// startLoad keeps one job in flight for each of owners. The returned function stops the load and
+// checks that every job was certified, with the right output and in order.
+func (c *testCluster) startLoad(owners ...record.Owner) (stopAndCheck func()) {
+	const distinctInputs = 3
+	loadContext, stop := context.WithCancel(c.ctx)
+	c.t.Cleanup(stop)
+	type deviceHistory struct {
+		results []*client.Result
+		err     error
+	}
+	histories := make(chan deviceHistory, len(owners))
+	for _, owner := range owners {
+		device, _ := c.enrollDevice(owner, fmt.Sprintf("load-%d", owner))
+		go func() {
+			var history deviceHistory
+			for seed := uint64(0); loadContext.Err() == nil && history.err == nil; seed++ {
+				var result *client.Result
+				result, history.err = device.Run(c.ctx, newJob(seed%distinctInputs))
+				history.results = append(history.results, result)
+			}
+			histories <- history
+		}()
+	}
+	return func() {
+		stop()
+		for range owners {
+			history := <-histories
+			require.NoError(c.t, history.err)
+			require.NotEmpty(c.t, history.results)
+			for index, result := range history.results {
+				require.Equal(c.t, uint64(index+1), result.JobID.Sequence)
+				if index < distinctInputs {
+					requireCorrect(c.t, newJob(uint64(index)), result)
+				}
+				require.Equal(c.t, record.StatusCertified, result.Status, "job %v", result.JobID)
+				require.Equal(c.t, history.results[index%distinctInputs].Output, result.Output)
+			}
+		}
+	}
+}
+
+func TestDrainingAndRollingRestartFailNoJob(t *testing.T) {
+	c := startCluster(t, localcluster.Spec{})
+	stopAndCheck := c.startLoad(0, 3, 5)
+	for owner := range record.Owner(record.OwnerCount) {
+		for _, name := range []string{fmt.Sprintf("worker:%d:0", owner), fmt.Sprintf("seat:%d", owner)} {
+			require.NoError(t, c.Terminate(testTimeout, name))
+			require.NoError(t, c.Restart(name))
+			require.NoError(t, c.WaitUntilReady(c.ctx))
+		}
+	}
+	stopAndCheck()
+}
+
+func TestPausedSeatsStallNobodyAndCatchUp(t *testing.T) {
+	c := startCluster(t, localcluster.Spec{})
+	device, identity := c.enrollDevice(1, "camera")
+	c.runJob(device, 1)
+	require.NoError(t, c.Pause("seat:1", "seat:2"))
+	result := c.runJob(device, 2)
+	require.NoError(t, c.Resume("seat:1", "seat:2"))
+	require.Equal(t, result.Output, c.fetchJob(identity, result.JobID, 1).Result.Output)
+}
