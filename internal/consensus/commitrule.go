@@ -3,6 +3,7 @@ package consensus
 import (
 	"slices"
 
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -35,6 +36,12 @@ type commitRule struct {
 // getLeader returns the leader of round with rank, from 0 to leaderCount-1.
 func getLeader(round uint64, rank int) record.Owner {
 	return record.Owner((round + uint64(rank)*leaderStride) % record.OwnerCount)
+}
+
+// IsLeader reports whether author is one of the leaders of round.
+func IsLeader(m *manifest.Manifest, round uint64, author record.Owner) bool {
+	rule := commitRule{leaderCount: int(m.LeadersPerRound), decidedRound: firstLeaderRound - 1}
+	return rule.getLeaders(round).contains(author)
 }
 
 // getLeaders returns the leaders of round, or none if it is already emitted.

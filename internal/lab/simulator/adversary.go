@@ -1,0 +1,134 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/internal/recovery"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Behavior is what a faulty owner does to the messages of its otherwise honest core.
+type Behavior string
+
+// The behaviors. A victim is a member of a fixed subset of the seats.
+const (
+	BehaviorCorrect Behavior = "Correct"
+	// BehaviorSilent sends nothing.
+	BehaviorSilent Behavior = "Silent"
+	// BehaviorWithhold sends victims nothing.
+	BehaviorWithhold Behavior = "Withhold"
+	// BehaviorDelay sends each proposal just inside the leader timeout.
+	BehaviorDelay Behavior = "Delay"
+	// BehaviorDelayAsLeader does so only in the rounds that it leads, and is punctual in the others.
+	BehaviorDelayAsLeader Behavior = "DelayAsLeader"
+	// BehaviorSplitAsLeader sends the blocks of the rounds that it leads to victims just after the timeout.
+	BehaviorSplitAsLeader Behavior = "SplitAsLeader"
+	// BehaviorEquivocate sends victims a twin of each proposal, with fewer parents.
+	BehaviorEquivocate Behavior = "Equivocate"
+	// BehaviorLieAboutTime puts extreme clocks in its blocks.
+	BehaviorLieAboutTime Behavior = "LieAboutTime"
+	// BehaviorFlood adds far-future blocks and twins with invented parents and junk payloads.
+	BehaviorFlood Behavior = "Flood"
+	// BehaviorCorrupt changes one byte of some messages.
+	BehaviorCorrupt Behavior = "Corrupt"
+)
+
+var allBehaviors = []Behavior{
+	BehaviorCorrect, BehaviorSilent, BehaviorWithhold, BehaviorDelay, BehaviorDelayAsLeader, BehaviorSplitAsLeader,
+	BehaviorEquivocate, BehaviorLieAboutTime, BehaviorFlood, BehaviorCorrupt,
+}
+
+// adversary controls the nodes of one faulty owner.
+type adversary struct {
+	behavior Behavior
+	victims  [record.OwnerCount]bool
+	// hidesRounds makes it tell starting seats that it has resumed and holds no block.
+	hidesRounds bool
+	// original and variant cache the last altered proposal, which goes to several seats.
+	original *consensus.Block
+	variant  []byte
+}
+
+func (a *adversary) isWithholdingFrom(recipient record.Owner) bool {
+	return a.behavior == BehaviorSilent || a.behavior == BehaviorWithhold && a.victims[recipient]
+}
+
+func (a *adversary) sendEnvelope(p *process, envelope consensus.Envelope) {
+	s := p.simulation
+	s.counters["Behavior"+string(a.behavior)]++
+	var delay time.Duration
+	switch {
+	case a.isWithholdingFrom(envelope.To):
+		return
+	case a.behavior == BehaviorCorrupt && s.drawChance(0.3):
+		envelope.Body = slices.Clone(envelope.Body)
+		envelope.Body[s.random.IntN(min(len(envelope.Body), 64))] ^= 1 << s.random.IntN(8)
+	case envelope.Kind == consensus.KindRecoveryAnswer && a.hidesRounds:
+		// The nonce and the state, then a zero round, an empty proof and no header.
+		envelope.Body = slices.Concat(envelope.Body[:8], []byte{byte(recovery.StateResumed)}, make([]byte, 10))
+	case envelope.Kind == consensus.KindProposal:
+		block := s.network.decodeEnvelope(p.node, envelope).Blocks[0]
+		delay = a.chooseDelay(s, block, envelope.To)
+		envelope.Body = a.alterProposal(p, block, envelope)
+	}
+	s.network.sendEnvelope(p.node, envelope, delay)
+}
+
+func (a *adversary) chooseDelay(s *simulation, block *consensus.Block, recipient record.Owner) time.Duration {
+	target := s.nodes[recipient].process
+	isLeader := consensus.IsLeader(s.consortium.Manifest, block.Reference.Round, block.Reference.Author)
+	switch {
+	case target == nil:
+	case a.behavior == BehaviorDelay || a.behavior == BehaviorDelayAsLeader && isLeader:
+		return target.core.GetStatus().LeaderTimeout * 9 / 10
+	case a.behavior == BehaviorSplitAsLeader && isLeader && a.victims[recipient]:
+		return target.core.GetStatus().LeaderTimeout * 3 / 2
+	}
+	return 0
+}
+
+// alterProposal returns the body to send in place of envelope's.
+func (a *adversary) alterProposal(p *process, block *consensus.Block, envelope consensus.Envelope) []byte {
+	s := p.simulation
+	if a.behavior != BehaviorLieAboutTime && (a.behavior != BehaviorEquivocate && a.behavior != BehaviorFlood || !a.victims[envelope.To]) {
+		return envelope.Body
+	}
+	if a.original != block {
+		a.original = block
+		header, payload := a.alterBlock(s, block)
+		a.variant = consensus.EncodeProposal(consensus.NewBlock(s.consortium.Manifest, s.consortium.SigningKeys[p.owner], header, payload))
+	}
+	if a.behavior != BehaviorFlood {
+		return a.variant
+	}
+	s.network.sendEnvelope(p.node, consensus.Envelope{To: envelope.To, Kind: envelope.Kind, Body: a.variant}, 0)
+	return envelope.Body
+}
+
+func (a *adversary) alterBlock(s *simulation, block *consensus.Block) (record.BlockHeader, []byte) {
+	header := block.Header
+	header.Parents = slices.Clone(header.Parents)
+	switch a.behavior {
+	case BehaviorLieAboutTime:
+		header.ClockMs, header.WallTimeMs = drawElement[uint64](s, 0, codec.MaxSafeInteger), drawElement[uint64](s, 0, codec.MaxSafeInteger)
+	case BehaviorEquivocate:
+		header.WallTimeMs++
+		header.Parents = slices.DeleteFunc(header.Parents, func(parent record.BlockReference) bool { return parent.Round+1 != header.Round })
+		s.random.Shuffle(len(header.Parents), func(first, second int) {
+			header.Parents[first], header.Parents[second] = header.Parents[second], header.Parents[first]
+		})
+		header.Parents = header.Parents[:min(len(header.Parents), record.Quorum)]
+	default:
+		shiftRounds := drawElement[uint64](s, 0, 0, 1, 100, 1<<40)
+		header.Round += shiftRounds
+		for index := range header.Parents {
+			header.Parents[index].Round += shiftRounds
+			header.Parents[index].Digest[0] ^= byte(s.random.IntN(2))
+		}
+		return header, []byte("junk")
+	}
+	return header, block.Payload
+}

@@ -1,0 +1,154 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Concern names one checker.
+type Concern string
+
+// The concerns.
+const (
+	// ConcernAgreement: honest seats deliver the same commits and compute the same checkpoints, and no
+	// author and round is delivered twice.
+	ConcernAgreement Concern = "agreement"
+	// ConcernDoubleSignature: no honest seat sends two blocks for a round or two checkpoints for a
+	// height, and the log holds no evidence against one.
+	ConcernDoubleSignature Concern = "double signature"
+	// ConcernDurability: an entry that was ever final is what every honest seat computes from then on.
+	ConcernDurability Concern = "acked data survives"
+	// ConcernOneOutcome: an assigned job has at most one outcome, and no other job has any.
+	ConcernOneOutcome Concern = "one outcome per job"
+	// ConcernDeviceOrder: each device's assignments form its chain, without gap or repetition.
+	ConcernDeviceOrder Concern = "device order"
+	// ConcernDistinctOwners: a certified output is right, and rests on logged votes of three owners.
+	ConcernDistinctOwners Concern = "three distinct owners"
+	// ConcernLogClock: the log clock never goes back, and never runs ahead of real time.
+	ConcernLogClock Concern = "log clock"
+	// ConcernProgress: after the faults end, every honest seat catches up and every job is certified.
+	ConcernProgress Concern = "progress"
+	// ConcernPanic: nothing panics.
+	ConcernPanic Concern = "panic"
+)
+
+// Violation is the first breach of one concern in a run.
+type Violation struct {
+	Concern Concern
+	Time    time.Duration
+	Detail  string
+}
+
+// String returns the concern, the simulated time and the detail.
+func (v Violation) String() string { return fmt.Sprintf("[%s] at %v: %s", v.Concern, v.Time, v.Detail) }
+
+// signingSlot is a round or a height in which one seat may sign once.
+type signingSlot struct {
+	seat   record.Owner
+	number uint64
+}
+
+// checker judges what seats send, deliver and publish. It reads no seat's internal state.
+type checker struct {
+	simulation *simulation
+	violations []Violation
+
+	commits         map[uint64]*consensus.Commit
+	deliveredBlocks map[signingSlot]bool
+	sentBlocks      map[signingSlot]record.Digest
+	sentCheckpoints map[signingSlot]record.Checkpoint
+	// computedCheckpoints and finalCheckpoints are by height.
+	computedCheckpoints map[uint64]record.Checkpoint
+	finalCheckpoints    map[uint64]record.Checkpoint
+	jobs                jobChecker
+}
+
+func newChecker(s *simulation) *checker {
+	c := &checker{
+		simulation: s, commits: map[uint64]*consensus.Commit{}, deliveredBlocks: map[signingSlot]bool{},
+		sentBlocks: map[signingSlot]record.Digest{}, sentCheckpoints: map[signingSlot]record.Checkpoint{},
+		computedCheckpoints: map[uint64]record.Checkpoint{}, finalCheckpoints: map[uint64]record.Checkpoint{},
+	}
+	c.jobs = newJobChecker(c)
+	return c
+}
+
+func (c *checker) report(concern Concern, format string, arguments ...any) {
+	if !slices.ContainsFunc(c.violations, func(known Violation) bool { return known.Concern == concern }) {
+		c.violations = append(c.violations, Violation{concern, c.simulation.now, fmt.Sprintf(format, arguments...)})
+	}
+}
+
+// conflictsWithFirst stores value under key unless there is one, and reports whether that one differs.
+func conflictsWithFirst[K, V comparable](values map[K]V, key K, value V) bool {
+	first, isKnown := values[key]
+	if !isKnown {
+		values[key] = value
+	}
+	return isKnown && first != value
+}
+
+func (c *checker) observeCommit(seat record.Owner, commit *consensus.Commit) {
+	if first := c.commits[commit.Index]; first != nil {
+		isSameBlock := func(first, second *consensus.Block) bool { return first.Reference == second.Reference }
+		if first.Leader != commit.Leader || first.ClockMs != commit.ClockMs || first.WallTimeMs != commit.WallTimeMs ||
+			!slices.Equal(first.Position, commit.Position) || !slices.EqualFunc(first.Blocks, commit.Blocks, isSameBlock) {
+			c.report(ConcernAgreement, "commit %d of seat %d has leader %v, and differs from an earlier one with leader %v", commit.Index, seat, commit.Leader, first.Leader)
+		}
+		return
+	}
+	c.commits[commit.Index] = commit
+	for _, block := range commit.Blocks {
+		slot := signingSlot{block.Reference.Author, block.Reference.Round}
+		if c.deliveredBlocks[slot] {
+			c.report(ConcernAgreement, "commit %d delivers a second block of seat %d in round %d", commit.Index, slot.seat, slot.number)
+		}
+		c.deliveredBlocks[slot] = true
+	}
+	// Each restart can round a seat's clock up by a millisecond.
+	const roundingMs = 100
+	if previous := c.commits[commit.Index-1]; previous != nil && commit.ClockMs < previous.ClockMs || commit.ClockMs > uint64(c.simulation.now.Milliseconds())+roundingMs {
+		c.report(ConcernLogClock, "commit %d has log clock %d ms", commit.Index, commit.ClockMs)
+	}
+}
+
+func (c *checker) observeSentBlock(block *consensus.Block) {
+	reference := block.Reference
+	if c.simulation.nodes[reference.Author].isHonest() && conflictsWithFirst(c.sentBlocks, signingSlot{reference.Author, reference.Round}, reference.Digest) {
+		c.report(ConcernDoubleSignature, "seat %d sent two blocks for round %d", reference.Author, reference.Round)
+	}
+}
+
+func (c *checker) observeSentCheckpoint(signed *record.SignedCheckpoint) {
+	for _, signature := range signed.Signatures {
+		slot := signingSlot{signature.Seat, signed.Checkpoint.Height}
+		if c.simulation.nodes[slot.seat].isHonest() && conflictsWithFirst(c.sentCheckpoints, slot, signed.Checkpoint) {
+			c.report(ConcernDoubleSignature, "seat %d sent two checkpoints for height %d", slot.seat, slot.number)
+		}
+	}
+}
+
+// observeEntry takes an entry that an honest seat computed, for the first time or after a restart.
+func (c *checker) observeEntry(seat record.Owner, entry *record.LedgerEntry) {
+	height := entry.Checkpoint.Height
+	if conflictsWithFirst(c.computedCheckpoints, height, entry.Checkpoint) {
+		c.report(ConcernAgreement, "seat %d computed another checkpoint for height %d", seat, height)
+	}
+	if final, isFinal := c.finalCheckpoints[height]; isFinal && final != entry.Checkpoint {
+		c.report(ConcernDurability, "seat %d replaced the final entry at height %d", seat, height)
+	}
+}
+
+func (c *checker) observeFinalEntry(entry *record.LedgerEntry) {
+	height := entry.Checkpoint.Height
+	if _, isKnown := c.finalCheckpoints[height]; !isKnown {
+		c.jobs.observeEntry(entry)
+	}
+	if conflictsWithFirst(c.finalCheckpoints, height, entry.Checkpoint) {
+		c.report(ConcernDurability, "two different entries became final at height %d", height)
+	}
+}

@@ -1,0 +1,112 @@
+package simulator
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// walWrite is a block or, if that is nil, a new value of the recovering mark.
+type walWrite struct {
+	block      *consensus.Block
+	recovering bool
+}
+
+// snapshot is a snapshot body with the final checkpoint that holds its digest.
+type snapshot struct {
+	checkpoint record.SignedCheckpoint
+	body       []byte
+}
+
+// disk is a seat's data directory. The zero value is the trusted one of a new consortium.
+type disk struct {
+	writes      []walWrite
+	syncedCount int
+	// blocksByRound indexes writes, unsynced ones included.
+	blocksByRound map[uint64][]*consensus.Block
+	prunedRound   uint64
+
+	// ledger holds final checkpoints by height. It is synced up to the snapshot's height.
+	ledger       map[uint64]record.SignedCheckpoint
+	ledgerHeight uint64
+	snapshot     snapshot
+}
+
+func (d *disk) appendWrite(write walWrite) {
+	d.writes = append(d.writes, write)
+	if write.block == nil {
+		return
+	}
+	if d.blocksByRound == nil {
+		d.blocksByRound = map[uint64][]*consensus.Block{}
+	}
+	round := write.block.Reference.Round
+	d.blocksByRound[round] = append(d.blocksByRound[round], write.block)
+}
+
+func (d *disk) appendCheckpoint(signed record.SignedCheckpoint) {
+	if d.ledger == nil {
+		d.ledger = map[uint64]record.SignedCheckpoint{}
+	}
+	d.ledger[signed.Checkpoint.Height] = signed
+	d.ledgerHeight = max(d.ledgerHeight, signed.Checkpoint.Height)
+}
+
+// copyPrefix returns the disk as it would be if only the first writeCount WAL writes, and the ledger up
+// to ledgerHeight, had reached it.
+func (d *disk) copyPrefix(writeCount int, ledgerHeight uint64) *disk {
+	result := &disk{syncedCount: writeCount, prunedRound: d.prunedRound, snapshot: d.snapshot, ledger: maps.Clone(d.ledger), ledgerHeight: ledgerHeight}
+	for _, write := range d.writes[:writeCount] {
+		result.appendWrite(write)
+	}
+	maps.DeleteFunc(result.ledger, func(height uint64, _ record.SignedCheckpoint) bool { return height > ledgerHeight })
+	return result
+}
+
+func (d *disk) isRecovering() bool {
+	for _, write := range slices.Backward(d.writes) {
+		if write.block == nil {
+			return write.recovering
+		}
+	}
+	return false
+}
+
+// getSyncedRound returns the highest round of a synced block of author.
+func (d *disk) getSyncedRound(author record.Owner) (round uint64) {
+	for _, write := range d.writes[:d.syncedCount] {
+		if write.block != nil && write.block.Reference.Author == author {
+			round = max(round, write.block.Reference.Round)
+		}
+	}
+	return round
+}
+
+// listBlocks returns what the WAL replays: the unpruned blocks and each author's newest, by round.
+func (d *disk) listBlocks() (blocks []*consensus.Block) {
+	var newestRounds [record.OwnerCount]uint64
+	for author := range record.Owner(record.OwnerCount) {
+		newestRounds[author] = d.getSyncedRound(author)
+	}
+	for _, write := range d.writes {
+		if block := write.block; block != nil && (block.Reference.Round > d.prunedRound || block.Reference.Round == newestRounds[block.Reference.Author]) {
+			blocks = append(blocks, block)
+		}
+	}
+	slices.SortStableFunc(blocks, func(first, second *consensus.Block) int {
+		return cmp.Compare(first.Reference.Round, second.Reference.Round)
+	})
+	return blocks
+}
+
+func (d *disk) readRound(round uint64) (encodings [][]byte, _ error) {
+	for _, block := range d.blocksByRound[round] {
+		if round > d.prunedRound {
+			encodings = append(encodings, block.Encoding)
+		}
+	}
+	return encodings, nil
+}

@@ -1,0 +1,95 @@
+package simulator
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// voteLocation is what a record.VoteReference and its outcome say about a vote.
+type voteLocation struct {
+	reference     record.VoteReference
+	requestDigest record.Digest
+	output        string
+}
+
+// jobChecker judges the records of the final entries, which it sees once each, in order.
+type jobChecker struct {
+	checker *checker
+	// chains holds the digests of each device's assigned requests.
+	chains   map[record.DeviceID][]record.Digest
+	outcomes map[record.JobID]*record.Outcome
+	votes    map[voteLocation]bool
+}
+
+func newJobChecker(c *checker) jobChecker {
+	return jobChecker{checker: c, chains: map[record.DeviceID][]record.Digest{}, outcomes: map[record.JobID]*record.Outcome{}, votes: map[voteLocation]bool{}}
+}
+
+func (j *jobChecker) getHeadSequence(device record.DeviceID) uint64 {
+	return uint64(len(j.chains[device]))
+}
+
+func (j *jobChecker) observeEntry(entry *record.LedgerEntry) {
+	s := j.checker.simulation
+	for _, item := range entry.Records {
+		switch item := item.(type) {
+		case *record.Assignment:
+			j.checkDeviceOrder(&item.Request)
+		case *record.VoteBatch:
+			for _, vote := range item.Votes {
+				if vote.Worker.Owner == item.Header.Owner {
+					j.votes[voteLocation{record.VoteReference{Worker: vote.Worker, Height: entry.Checkpoint.Height}, vote.RequestDigest, string(vote.Output)}] = true
+				}
+			}
+		case *record.Outcome:
+			j.checkOneOutcome(item)
+			j.checkDistinctOwners(item)
+		case *record.Evidence:
+			s.counters["EvidenceRecords"]++
+			if s.nodes[item.Accused].isHonest() {
+				j.checker.report(ConcernDoubleSignature, "the log holds %v evidence against honest owner %d", item.Kind, item.Accused)
+			}
+		}
+	}
+}
+
+func (j *jobChecker) checkDeviceOrder(request *record.Request) {
+	chain := j.chains[request.JobID.Device]
+	var headDigest record.Digest
+	if len(chain) > 0 {
+		headDigest = chain[len(chain)-1]
+	}
+	if request.JobID.Sequence != uint64(len(chain))+1 || request.PreviousDigest != headDigest {
+		j.checker.report(ConcernDeviceOrder, "job %v was assigned after sequence %d", request.JobID, len(chain))
+		return
+	}
+	j.chains[request.JobID.Device] = append(chain, j.checker.simulation.consortium.Manifest.ID().Hash(request))
+}
+
+func (j *jobChecker) checkOneOutcome(outcome *record.Outcome) {
+	if j.outcomes[outcome.JobID] != nil {
+		j.checker.report(ConcernOneOutcome, "job %v has a second outcome", outcome.JobID)
+	} else if !slices.Contains(j.chains[outcome.JobID.Device], outcome.RequestDigest) {
+		j.checker.report(ConcernOneOutcome, "job %v has an outcome for a request that was not assigned", outcome.JobID)
+	}
+	j.outcomes[outcome.JobID] = outcome
+}
+
+func (j *jobChecker) checkDistinctOwners(outcome *record.Outcome) {
+	if outcome.Status != record.StatusCertified {
+		j.checker.report(ConcernProgress, "job %v failed with status %v", outcome.JobID, outcome.Status)
+		return
+	}
+	j.checker.simulation.counters["CertifiedJobs"]++
+	owners := map[record.Owner]bool{}
+	for _, reference := range outcome.Votes {
+		if j.votes[voteLocation{reference, outcome.RequestDigest, string(outcome.Output)}] {
+			owners[reference.Worker.Owner] = true
+		}
+	}
+	if len(owners) < record.VoteQuorum || !bytes.Equal(outcome.Output, computeOutput(outcome.RequestDigest)) {
+		j.checker.report(ConcernDistinctOwners, "job %v has output %q with matching logged votes of %d owners", outcome.JobID, outcome.Output, len(owners))
+	}
+}

@@ -1,0 +1,232 @@
+package simulator
+
+import (
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	maxNodes = record.OwnerCount + record.MaxFaultyOwners
+	// startWallTimeMs is the Unix time at which a simulation starts.
+	startWallTimeMs = 1_800_000_000_000
+)
+
+// node is a machine that holds an owner's seat key.
+type node struct {
+	simulation *simulation
+	index      int
+	owner      record.Owner
+	disk       *disk
+	// process is nil while the node is down.
+	process *process
+	// adversary is nil for an honest owner.
+	adversary        *adversary
+	wallTimeOffsetMs int64
+	// crashesAfterSigning makes the node lose power between its next signature and that block's sync.
+	crashesAfterSigning bool
+}
+
+func (s *simulation) addNode(owner record.Owner) *node {
+	added := &node{simulation: s, index: len(s.nodes), owner: owner, disk: new(disk), wallTimeOffsetMs: s.random.Int64N(1000)}
+	s.nodes = append(s.nodes, added)
+	return added
+}
+
+func (n *node) isHonest() bool { return n.adversary == nil }
+
+// process is one run of a seat. It does the engine's work: it carries out the core's outputs in order.
+type process struct {
+	*node
+	core        *consensus.Core
+	application application
+	startTime   time.Duration
+	// pauseTime is the end of a pause of the whole process, and readTimes that of each peer's stream.
+	pauseTime time.Duration
+	readTimes [record.OwnerCount]time.Duration
+	// timerTime is when the earliest timer fires, or 0.
+	timerTime time.Duration
+	// outputs wait for a sync, which is in progress whenever there are any.
+	outputs []consensus.Output
+}
+
+func (n *node) start() {
+	s := n.simulation
+	p := &process{node: n, startTime: s.now}
+	n.process = p
+	p.application = s.newApplication(p)
+	var err error
+	p.core, err = consensus.New(consensus.Config{
+		Manifest: s.consortium.Manifest, Owner: n.owner, SigningKey: s.consortium.SigningKeys[n.owner],
+		Position: p.application.getPosition(), Recovering: n.disk.isRecovering(), Nonce: s.random.Uint64(),
+		TakePayload: p.application.takePayload, MinRoundDuration: s.minRoundDuration,
+	})
+	requireNoError(err)
+	for _, block := range n.disk.listBlocks() {
+		p.core.Replay(block)
+	}
+	p.core.Start(p.readClocks())
+	s.network.connectNode(n)
+	p.advance()
+}
+
+// stop ends the process, and leaves the disk as it is.
+func (n *node) stop() {
+	if n.isHonest() {
+		n.simulation.counters.addStats(n.process.core.GetStats())
+	}
+	n.process = nil
+}
+
+// crash ends the process, and drops any suffix of the unsynced writes.
+func (n *node) crash() {
+	s, old := n.simulation, n.disk
+	n.stop()
+	writeCount, ledgerHeight := old.syncedCount, old.snapshot.checkpoint.Checkpoint.Height
+	if s.drawChance(0.5) {
+		writeCount += s.random.IntN(len(old.writes) - writeCount + 1)
+		ledgerHeight += s.random.Uint64N(old.ledgerHeight - ledgerHeight + 1)
+	}
+	s.counters["LostWrites"] += uint64(len(old.writes) - writeCount)
+	n.disk = old.copyPrefix(writeCount, ledgerHeight)
+	if s.drawChance(0.7) {
+		s.network.disconnectNode(n)
+	}
+}
+
+// requireNoError panics on an error that only a bug can cause. Run reports the panic as a violation.
+func requireNoError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func (p *process) readClocks() consensus.Time {
+	now := p.simulation.now
+	return consensus.Time{Monotonic: now - p.startTime, WallTimeMs: uint64(max(startWallTimeMs+now.Milliseconds()+p.wallTimeOffsetMs, 0))}
+}
+
+// schedule runs handle and then advances the core, once the process is not paused, unless it has ended.
+func (p *process) schedule(delay time.Duration, handle func()) {
+	p.simulation.schedule(delay, func() { p.handleEvent(handle) })
+}
+
+func (p *process) handleEvent(handle func()) {
+	switch remaining := p.pauseTime - p.simulation.now; {
+	case p.process != p:
+	case remaining > 0:
+		p.schedule(remaining, handle)
+	default:
+		handle()
+		p.advance()
+	}
+}
+
+func (p *process) receive(source record.Owner, message *consensus.Message) {
+	if remaining := p.readTimes[source] - p.simulation.now; remaining > 0 {
+		p.schedule(remaining, func() { p.receive(source, message) })
+		return
+	}
+	p.core.Receive(p.readClocks(), source, message)
+}
+
+func (p *process) advance() {
+	s := p.simulation
+	output := p.core.Advance(p.readClocks())
+	for peer, until := range output.PauseUntil {
+		p.readTimes[peer] = max(p.readTimes[peer], p.startTime+until)
+	}
+	if deadline := max(p.startTime+output.Deadline, s.now+1); p.timerTime == 0 || deadline < p.timerTime {
+		p.timerTime = deadline
+		s.schedule(deadline-s.now, func() {
+			if p.timerTime == deadline {
+				p.handleEvent(func() { p.timerTime = 0 })
+			}
+		})
+	}
+	p.writeOutput(&output)
+	if len(p.outputs) == 0 && !output.Sync {
+		p.releaseOutput(&output)
+		return
+	}
+	if p.outputs = append(p.outputs, output); len(p.outputs) == 1 {
+		p.startSync()
+	}
+}
+
+func (p *process) writeOutput(output *consensus.Output) {
+	if output.SetRecovering {
+		p.disk.appendWrite(walWrite{recovering: true})
+		p.simulation.counters["RecoveringMarks"]++
+		output.Sync = true
+	}
+	for _, block := range output.Append {
+		p.disk.appendWrite(walWrite{block: block})
+		if p.crashesAfterSigning && block.Reference.Author == p.owner {
+			p.crashesAfterSigning = false
+			p.schedule(0, func() { p.simulation.schedule(0, p.crashBeforeSync) })
+		}
+	}
+	if output.ClearRecovering {
+		p.disk.appendWrite(walWrite{recovering: false})
+		output.Sync = true
+	}
+}
+
+func (p *process) crashBeforeSync() {
+	if p.process == p {
+		p.simulation.counters["CrashesBeforeSync"]++
+		p.crash()
+		p.simulation.scheduleRestart(p.node)
+	}
+}
+
+// startSync covers the outputs that are queued now.
+func (p *process) startSync() {
+	outputCount, writeCount := len(p.outputs), len(p.disk.writes)
+	p.schedule(p.simulation.drawSyncDuration(), func() {
+		p.disk.syncedCount = writeCount
+		for ; len(p.outputs) > 0 && (outputCount > 0 || !p.outputs[0].Sync); outputCount-- {
+			p.releaseOutput(&p.outputs[0])
+			p.outputs = p.outputs[1:]
+		}
+		if len(p.outputs) > 0 {
+			p.startSync()
+		}
+	})
+}
+
+func (p *process) releaseOutput(output *consensus.Output) {
+	for _, envelope := range output.Messages {
+		p.sendEnvelope(envelope)
+	}
+	for _, commit := range output.Commits {
+		if p.isHonest() {
+			p.simulation.checker.observeCommit(p.owner, commit)
+		}
+		p.application.applyCommit(commit)
+	}
+	for _, read := range output.Reads {
+		// The engine serves reads later, when the WAL may hold unsynced blocks.
+		p.schedule(p.simulation.drawSyncDuration(), func() {
+			envelope, err := read.Serve(p.disk.readRound)
+			requireNoError(err)
+			p.sendEnvelope(envelope)
+		})
+	}
+	for _, headers := range output.Equivocations {
+		p.application.reportEquivocation(headers)
+	}
+	if output.NeedSnapshot {
+		p.application.fetchSnapshot()
+	}
+}
+
+func (p *process) sendEnvelope(envelope consensus.Envelope) {
+	if p.isHonest() {
+		p.simulation.network.sendEnvelope(p.node, envelope, 0)
+	} else {
+		p.adversary.sendEnvelope(p, envelope)
+	}
+}

@@ -1,0 +1,117 @@
+package simulator
+
+import (
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	faultPhaseDuration = 3 * time.Second
+	// convergenceTimeout is below the scheduler's deadline, so every job must be certified.
+	convergenceTimeout = 20 * time.Second
+)
+
+// Result is the outcome of one seed.
+type Result struct {
+	// Violations is empty for a good run.
+	Violations []Violation
+	Counters   Counters
+	// FinalCheckpoint is the last final one. It depends on everything that the log delivered.
+	FinalCheckpoint record.Checkpoint
+}
+
+// Run simulates one seed. It is safe for concurrent use.
+func Run(seed uint64) (result Result) {
+	s := newSimulation(seed)
+	defer func() {
+		if value := recover(); value != nil {
+			s.checker.report(ConcernPanic, "%v\n%s", value, debug.Stack())
+		}
+		result = Result{s.checker.violations, s.counters, s.checker.finalCheckpoints[uint64(len(s.checker.finalCheckpoints))]}
+	}()
+	s.drawConfiguration()
+	jobs := newWorkload(s)
+	s.newApplication = func(p *process) application { return newSeat(p, jobs) }
+	injector := &faultInjector{simulation: s}
+	injector.changeBehaviors()
+	for _, member := range s.nodes {
+		s.schedule(s.drawDuration(0, 30*time.Millisecond), member.start)
+	}
+
+	// A run enables only some kinds of fault, so that none of them always masks another.
+	faults := slices.DeleteFunc(slices.Clone(allFaults), func(fault) bool { return s.drawChance(0.4) })
+	meanGap := drawElement(s, 60*time.Millisecond, 200*time.Millisecond, 400*time.Millisecond)
+	for s.runFor(s.drawDuration(30*time.Millisecond, 700*time.Millisecond)); s.now < faultPhaseDuration; s.runFor(s.drawDuration(0, 2*meanGap)) {
+		if len(faults) > 0 {
+			if next := drawElement(s, faults...); next.inject(injector) {
+				s.counters[next.name]++
+			}
+		}
+		injector.takeBackup()
+		if s.drawChance(meanGap.Seconds() * 2) {
+			jobs.submitJobs(1 + s.random.IntN(2))
+		}
+	}
+	injector.heal()
+	jobs.submitJobs(1)
+	s.requireConvergence(jobs)
+	for _, member := range s.nodes {
+		member.stop()
+	}
+	return result
+}
+
+// drawConfiguration keeps the GC depth and the snapshot interval short, so that runs reach both.
+func (s *simulation) drawConfiguration() {
+	s.consortium = testconsortium.New(func(definition *manifest.Definition) {
+		definition.GCDepthRounds = drawElement[uint32](s, 16, 16, 24, 64)
+		definition.SnapshotIntervalMs = drawElement[uint32](s, 200, 400, 1000)
+		definition.LeadersPerRound = drawElement[uint8](s, 1, 1, 2, 2, 3, 7)
+	})
+	s.minRoundDuration = drawElement(s, 8*time.Millisecond, 15*time.Millisecond, 25*time.Millisecond)
+	maxSyncDuration := drawElement(s, time.Millisecond, 5*time.Millisecond, 20*time.Millisecond)
+	s.drawSyncDuration = func() time.Duration { return s.drawDuration(100*time.Microsecond, maxSyncDuration) }
+	s.network.setLatencies(100*time.Microsecond, drawElement(s, time.Millisecond, 10*time.Millisecond, 40*time.Millisecond))
+	s.network.jitter = time.Millisecond
+
+	hasTwins := s.drawChance(0.4)
+	for _, owner := range s.random.Perm(record.OwnerCount)[:drawElement(s, 0, 1, 2, 2, 2)] {
+		s.nodes[owner].adversary = new(adversary)
+		if hasTwins {
+			s.addNode(record.Owner(owner)).adversary = new(adversary)
+			s.counters["TwinNodes"]++
+		}
+	}
+}
+
+// requireConvergence runs until every job has an outcome, and then until every honest seat signs
+// blocks and has stored every entry that was final by then.
+func (s *simulation) requireConvergence(jobs *workload) {
+	var targetHeight uint64
+	for deadline := s.now + convergenceTimeout; s.now < deadline; s.runFor(20 * time.Millisecond) {
+		if targetHeight == 0 && jobs.countOpenJobs() == 0 {
+			targetHeight = uint64(len(s.checker.finalCheckpoints))
+		}
+		if targetHeight != 0 && !slices.ContainsFunc(s.listHonestNodes(), func(member *node) bool {
+			status := member.process.core.GetStatus()
+			return !status.CaughtUp || status.Recovering || member.disk.ledgerHeight < targetHeight
+		}) {
+			return
+		}
+		if len(s.checker.violations) > 0 && s.now > deadline-convergenceTimeout*3/4 {
+			return
+		}
+	}
+	var states strings.Builder
+	for _, member := range s.nodes {
+		fmt.Fprintf(&states, "\nseat %d: ledger height %d, %+v, %+v", member.owner, member.disk.ledgerHeight, member.process.core.GetStatus(), member.adversary)
+	}
+	s.checker.report(ConcernProgress, "%d jobs are open at final height %d%s", jobs.countOpenJobs(), len(s.checker.finalCheckpoints), &states)
+}
