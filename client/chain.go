@@ -18,8 +18,7 @@ const rebaseTimeout = 3 * time.Second
 // changeOutbox applies change to the device's outbox, stores the result, and only then sends it.
 // added is the handle of an entry that change appends, or nil. If change fails, nothing changes.
 func (d *Device) changeOutbox(added *Handle, change func(*outbox) error) error {
-	d.outboxMutex.Lock()
-	defer d.outboxMutex.Unlock()
+	defer d.lockOutbox()()
 	known := map[uint64]*Handle{}
 	if added != nil {
 		known[added.ticket] = added
@@ -65,7 +64,7 @@ func (d *Device) addLocalState(stored *outbox) {
 }
 
 // updateDirectory changes and saves the stored outbox, then calls inspect, all under the directory's
-// lock. The caller holds outboxMutex, but not the shard's mutex.
+// lock. The caller holds outboxLock, but not the shard's mutex.
 func (d *Device) updateDirectory(change func(*outbox) error, inspect func(*outbox)) error {
 	lock, err := d.directory.lock()
 	if err != nil {
@@ -115,8 +114,7 @@ func (d *Device) changeDirectory(change func(*outbox) error, known map[uint64]*H
 // removeFromOutbox deletes the entry of an ended job. After a failure the entry stays, and the next
 // process finds the job's outcome again.
 func (d *Device) removeFromOutbox(ticket uint64) {
-	d.outboxMutex.Lock()
-	defer d.outboxMutex.Unlock()
+	defer d.lockOutbox()()
 	err := d.updateDirectory(func(stored *outbox) error {
 		stored.removeEntry(ticket)
 		return nil

@@ -216,7 +216,7 @@ func (c *Client) addDevice(identity Identity, directory *outboxDirectory) (*Devi
 	}
 	index := len(c.devices)
 	device := &Device{shard: c.shards[index%len(c.shards)], identity: identity, id: id, directory: directory, window: maxWindow}
-	device.route = newRoute(id.Owner)
+	device.route, device.outboxLock = newRoute(id.Owner), make(chan struct{}, 1)
 	device.deadline.target = device
 	c.devices[id] = device
 	return device, nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/record"
@@ -22,8 +21,8 @@ type Device struct {
 	id       record.DeviceID
 	route    route
 
-	// outboxMutex serializes changeOutbox and guards directory. It is taken before the shard's mutex.
-	outboxMutex sync.Mutex
+	// outboxLock serializes changeOutbox and guards directory. It is taken before the shard's mutex.
+	outboxLock chan struct{}
 	// directory is nil if the outbox is in memory only.
 	directory *outboxDirectory
 
@@ -137,6 +136,13 @@ func (d *Device) Resume(_ context.Context, observer func(Event)) ([]*Handle, err
 	return handles, nil
 }
 
+// lockOutbox takes outboxLock, a channel because its holder may sleep while it waits for the
+// directory's lock, which testing/synctest does not allow with a mutex.
+func (d *Device) lockOutbox() (unlock func()) {
+	d.outboxLock <- struct{}{}
+	return func() { <-d.outboxLock }
+}
+
 func newTicket() uint64 { return rand.Uint64() | 1 }
 
 var errOutboxFull = errors.New("the device's outbox is full")
@@ -218,8 +224,7 @@ func (d *Device) SyncHead(ctx context.Context) error {
 
 // failAllJobs ends the unacked jobs of d, and the acked jobs of its shard, which is closed.
 func (d *Device) failAllJobs(err error) {
-	d.outboxMutex.Lock()
-	defer d.outboxMutex.Unlock()
+	defer d.lockOutbox()()
 	d.shard.lock()
 	defer d.shard.unlock()
 	for _, h := range d.unacked {

@@ -36,7 +36,7 @@ const (
 // request and its input before it sends that request. It also locks the input file of each job that
 // it looks after, so an entry whose input file is unlocked has lost its process.
 //
-// Device.outboxMutex guards an outboxDirectory.
+// Device.outboxLock guards an outboxDirectory.
 type outboxDirectory struct {
 	path string
 	// checksumPrefix keeps the state of another device or consortium from being used.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math/bits"
@@ -191,9 +192,8 @@ func (h *seatHealth) computeAckTimeout(seat record.Owner, now time.Duration) tim
 	estimate := h.seats[seat].ackLatency
 	if len(references) > 0 {
 		slices.Sort(references)
-		if limit := 2 * references[len(references)/2]; estimate.value == 0 || estimate.value > limit {
-			estimate.value = limit
-		}
+		median := references[len(references)/2]
+		estimate.value = min(cmp.Or(estimate.value, median), 2*median)
 	}
 	return estimate.computeTimeout()
 }

@@ -55,9 +55,10 @@ type link struct {
 	lastTag uint32
 	queue   []outgoingQuery
 	// abort is set while a goroutine runs the stream, and ends that stream.
-	abort     context.CancelCauseFunc
-	connected bool
-	redialAt  time.Duration
+	abort context.CancelCauseFunc
+	// connectedAt is 0 while there is no connection.
+	connectedAt time.Duration
+	redialAt    time.Duration
 	// awaitingSince is when the first submission since the seat's last message was queued, or 0.
 	awaitingSince time.Duration
 }
@@ -101,7 +102,7 @@ func (l *link) runStream(ctx context.Context, delay time.Duration) error {
 		return err
 	}
 	l.shard.mutex.Lock()
-	l.connected = true
+	l.connectedAt = max(c.getTime(), 1)
 	l.shard.mutex.Unlock()
 
 	var receiver sync.WaitGroup
@@ -256,7 +257,7 @@ func (l *link) handleDisconnect(err error) {
 	defer s.unlock()
 	l.abort(err)
 	jobs := l.jobs
-	l.jobs, l.queue, l.abort, l.connected, l.awaitingSince, l.redialAt = map[uint32]*Handle{}, nil, nil, false, 0, s.now+redialDelay
+	l.jobs, l.queue, l.abort, l.connectedAt, l.awaitingSince, l.redialAt = map[uint32]*Handle{}, nil, nil, 0, 0, s.now+redialDelay
 	for _, h := range jobs {
 		h.watches[l.seat] = watch{}
 	}

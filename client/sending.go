@@ -29,8 +29,8 @@ const (
 
 	// returnInterval is how often a device that is never idle reconsiders its seat.
 	returnInterval = time.Second
-	// connectTimeoutFactor widens the ack timeout by the round trips of TCP and TLS.
-	connectTimeoutFactor = 3
+	// connectTimeoutFactor is the number of ack timeouts that TCP and TLS may take.
+	connectTimeoutFactor = 2
 	// An honest seat answers a submission within about a second. One that has sent nothing at all for
 	// silenceTimeout is avoided; after twice that, its connection is replaced.
 	silenceTimeout = 1300 * time.Millisecond
@@ -74,12 +74,13 @@ func (d *Device) isSendingTo(seat record.Owner) bool {
 // sendQueued sends newly queued requests. wasIdle is true if the device had no unacked one before.
 func (d *Device) sendQueued(wasIdle bool) {
 	s := d.shard
+	if newest := len(d.unacked) - 1; newest > 0 && d.lastRefusal != nil && d.unacked[0].refusalReported {
+		d.unacked[newest].reportRefusal()
+	}
 	switch {
 	case len(d.unacked) == 0:
 	case wasIdle || d.state == stateUnauthorized:
 		d.restartSending()
-	case d.state == stateBackoff:
-		d.unacked[len(d.unacked)-1].reportRefusal()
 	case d.state == stateSending && d.seat != d.id.Owner && s.now-d.movedAt > returnInterval && d.attempt.suspected == 0:
 		d.movedAt = s.now
 		if seat, usable := s.client.health.chooseSeat(&d.route, 0, true, s.now); usable && seat != d.seat {
@@ -114,15 +115,26 @@ func (d *Device) fillWindow() {
 	}
 }
 
+// computeAckTimeout doubles with each timeout that two faulty seats cannot explain.
+func (d *Device) computeAckTimeout() time.Duration {
+	timeout := d.shard.client.health.getAckTimeout(d.seat, d.shard.now)
+	doublings := min(max(d.attempt.timeoutCount-record.MaxFaultyOwners, 0), 8)
+	return max(timeout, min(timeout<<doublings, silenceTimeout))
+}
+
 func (d *Device) scheduleAckTimeout() {
-	s := d.shard
-	timeout := s.client.health.getAckTimeout(d.seat, s.now)
-	if !s.links[d.seat].connected {
-		timeout *= connectTimeoutFactor
+	timeout, elapsed := d.computeAckTimeout(), d.shard.now-d.unacked[0].watches[d.seat].sentAt
+	d.shard.scheduleDeadline(&d.deadline, max(timeout-elapsed, timeout/2))
+}
+
+// computeConnectAllowance returns how much longer the oldest request may wait because its link had
+// to connect first. It is not positive once that time is over.
+func (d *Device) computeConnectAllowance() time.Duration {
+	s, timeout := d.shard, d.computeAckTimeout()
+	if connectedAt := s.links[d.seat].connectedAt; connectedAt != 0 {
+		return connectedAt + timeout - s.now
 	}
-	timeout = max(timeout, min(timeout<<min(d.attempt.timeoutCount, 8), silenceTimeout))
-	elapsed := s.now - d.unacked[0].watches[d.seat].sentAt
-	s.scheduleDeadline(&d.deadline, max(timeout-elapsed, timeout/2))
+	return min(d.movedAt+connectTimeoutFactor*timeout-s.now, timeout)
 }
 
 // failOver moves to a seat that this round has not tried, or ends the round with reason.
@@ -189,6 +201,10 @@ func (d *Device) endBackoff() {
 
 func (d *Device) handleAckTimeout() {
 	s, current, health := d.shard, &d.attempt, d.shard.client.health
+	if allowance := d.computeConnectAllowance(); allowance > 0 {
+		s.scheduleDeadline(&d.deadline, allowance)
+		return
+	}
 	d.checkSilence()
 	if !health.listAvoided().contains(d.seat) && !health.takeToken(budgetTimeouts, s.now) {
 		s.scheduleDeadline(&d.deadline, addJitter(budgetRecheckDelay))
@@ -212,7 +228,7 @@ func (d *Device) checkSilence() {
 	if s.client.health.avoidSeat(d.seat, errSilent, s.now) {
 		s.evacuateSeat(d.seat)
 	}
-	if target.connected && silence > 2*max(silenceTimeout, s.client.health.getAckTimeout(d.seat, s.now)) {
+	if target.connectedAt != 0 && silence > 2*max(silenceTimeout, s.client.health.getAckTimeout(d.seat, s.now)) {
 		target.abort(errSilent)
 	}
 }
@@ -324,10 +340,11 @@ func (d *Device) handleRejection(h *Handle, seat record.Owner, answer *devicepro
 	}
 	if seat == d.seat {
 		h.hint = received
-	} else if answer.Kind == deviceprotocol.AnswerRefused && !h.refusalReported && d.attempt.timeoutCount > 0 {
-		// In an outage the first seat's refusal arrives while the device waits at a later one.
+	}
+	if answer.Kind == deviceprotocol.AnswerRefused && h == d.unacked[0] && !h.refusalReported && d.attempt.timeoutCount > 0 {
+		// After a timeout, a refusal suggests an outage, in which probing other seats takes too long.
 		d.lastRefusal = received
-		h.reportRefusal()
+		d.reportRefusal()
 	}
 	if h == d.unacked[0] {
 		d.examineOldest()

@@ -105,11 +105,15 @@ func (h *Handle) addReplicas(extension *record.Proven[*record.Extension]) {
 			h.uploads.replicas = append(h.uploads.replicas, replica{endpoint: endpoint, height: height})
 		} else if height > known.height {
 			*known = replica{endpoint: endpoint, height: height}
+		} else {
+			continue
 		}
-	}
-	// If no worker has confirmed the input, an added replica has nobody to pull it from.
-	if h.uploads.sentDirectly && h.uploads.firstDuration == 0 {
-		h.startReoffers()
+		// An added replica pulls the input from the relay. Without one, sending is faster, if it is
+		// cheap or no other worker has the input.
+		cheap := len(h.input) <= maxHedgedInputBytes || h.uploads.firstDuration == 0 && len(h.uploads.transfers) == 0
+		if h.uploads.sentDirectly && cheap && !h.isTransferring(endpoint) {
+			h.startTransfer(endpoint, false)
+		}
 	}
 }
 

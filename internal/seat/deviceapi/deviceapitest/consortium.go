@@ -1,0 +1,182 @@
+// Package deviceapitest runs seven real device API servers and seven upload endpoints over a log in
+// memory, for the tests of the API and the SDK. Its proofs are real; its consensus is a timer.
+package deviceapitest
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
+	"github.com/kaldmark-port/tallyport/internal/seat/intake"
+	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Consortium is a running fake. Its exported fields do not change.
+type Consortium struct {
+	*testconsortium.Consortium
+	Network *Network
+	Log     *Log
+	Seats   [record.OwnerCount]*Seat
+	Workers [record.OwnerCount]*Worker
+}
+
+// Start runs a consortium until the test ends.
+func Start(t testing.TB) *Consortium {
+	c := &Consortium{Consortium: testconsortium.New(), Network: newNetwork()}
+	c.Log = newLog(c)
+	ctx, cancel := context.WithCancel(context.Background())
+	var servers sync.WaitGroup
+	serve := func(server *transport.Server, address string) {
+		listener, _ := c.Network.Listen(address)
+		servers.Go(func() {
+			if err := server.Serve(ctx, listener); err != nil {
+				t.Errorf("serving %s: %v", address, err)
+			}
+		})
+	}
+	for owner := range record.Owner(record.OwnerCount) {
+		seat := &Seat{log: c.Log, owner: owner, Address: c.Manifest.Owners[owner].SeatAddress}
+		seat.API = deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Owner: owner, Backend: seat, Ledger: c.Log, RewriteAnswers: seat.rewriteAnswers})
+		server := transport.NewServer(c.TLSKeys[owner])
+		server.HandleHTTP(seat.API)
+		serve(server, seat.Address)
+
+		key := testconsortium.DeriveKey(fmt.Sprint("worker ", owner))
+		worker := &Worker{log: c.Log, Endpoint: record.Endpoint{Worker: record.WorkerID{Owner: owner}, Address: fmt.Sprint("127.0.0.1:", 7100+int(owner)), TLSKey: record.GetPublicKey(key)}}
+		node := upload.NewNode(upload.NodeOptions{ClientOptions: upload.ClientOptions{Network: c.Network}, Key: key, Handler: worker, ReceivedBytes: &worker.ReceivedBytes})
+		t.Cleanup(node.Close)
+		server = transport.NewServer(key)
+		node.Register(server)
+		serve(server, worker.Endpoint.Address)
+		c.Seats[owner], c.Workers[owner] = seat, worker
+	}
+	t.Cleanup(func() {
+		c.Log.SetStalled(true)
+		cancel()
+		servers.Wait()
+	})
+	return c
+}
+
+// Enroll gives a principal its derived key.
+func (c *Consortium) Enroll(owner record.Owner, role record.Role, name string) (record.Principal, ed25519.PrivateKey) {
+	principal := record.Principal{Owner: owner, Role: role, Name: name}
+	key := testconsortium.DeriveKey(fmt.Sprint(principal))
+	c.Log.SetKey(principal, record.GetPublicKey(key))
+	return principal, key
+}
+
+// Faults is how a seat departs from the protocol. The zero value is an honest seat.
+type Faults struct {
+	// Verdict, if its Code is set, answers every submission, and none is logged.
+	Verdict intake.Verdict
+	// VerdictDelay is the time between logging a submission and returning its verdict.
+	VerdictDelay time.Duration
+	// RewriteAnswers is deviceapi.Config.RewriteAnswers.
+	RewriteAnswers func([]deviceprotocol.Answer) []deviceprotocol.Answer
+	// StatedHead, if not 0, is the sequence that the seat claims for every device.
+	StatedHead uint64
+	// CatchingUp makes the seat report that phase, and know no key.
+	CatchingUp bool
+}
+
+// Seat implements deviceapi.Backend.
+type Seat struct {
+	API     *deviceapi.Server
+	Address string
+	log     *Log
+	owner   record.Owner
+	faults  atomic.Pointer[Faults]
+}
+
+// SetFaults replaces the seat's faults.
+func (s *Seat) SetFaults(faults Faults) { s.faults.Store(&faults) }
+
+func (s *Seat) getFaults() Faults {
+	if faults := s.faults.Load(); faults != nil {
+		return *faults
+	}
+	return Faults{}
+}
+
+func (s *Seat) rewriteAnswers(answers []deviceprotocol.Answer) []deviceprotocol.Answer {
+	if rewrite := s.getFaults().RewriteAnswers; rewrite != nil {
+		return rewrite(answers)
+	}
+	return answers
+}
+
+// Submit implements deviceapi.Backend.
+func (s *Seat) Submit(requests []record.SignedRequest) []intake.Verdict {
+	verdicts := make([]intake.Verdict, len(requests))
+	for index := range requests {
+		if verdicts[index] = s.getFaults().Verdict; verdicts[index].Code == 0 {
+			verdicts[index] = s.log.submit(s.owner, &requests[index])
+		}
+	}
+	time.Sleep(s.getFaults().VerdictDelay)
+	return verdicts
+}
+
+// GetDeviceHead implements deviceapi.Backend.
+func (s *Seat) GetDeviceHead(device record.DeviceID) (uint64, record.Digest) {
+	if sequence := s.getFaults().StatedHead; sequence != 0 {
+		return sequence, record.Digest{1}
+	}
+	return s.log.GetDeviceHead(device)
+}
+
+// GetPrincipalKey implements deviceapi.Backend.
+func (s *Seat) GetPrincipalKey(principal record.Principal) (record.PublicKey, bool) {
+	if s.getFaults().CatchingUp {
+		return record.PublicKey{}, false
+	}
+	return s.log.getKey(principal)
+}
+
+// GetStatus implements deviceapi.Backend.
+func (s *Seat) GetStatus() *devicev1.Status {
+	if s.getFaults().CatchingUp {
+		return &devicev1.Status{Phase: "catching_up", WaitingFor: []string{"owner1", "\x1b[2J"}}
+	}
+	return &devicev1.Status{Ready: true, Phase: "ready", Height: s.log.GetLastHeight(), Owners: []*devicev1.OwnerStatus{{WorkersUp: 1}}}
+}
+
+// Worker implements upload.Handler.
+type Worker struct {
+	Endpoint      record.Endpoint
+	ReceivedBytes atomic.Uint64
+	// Withholding makes the worker confirm inputs, and neither run nor forward them.
+	Withholding atomic.Bool
+	log         *Log
+}
+
+// HandleOffer implements upload.Handler.
+func (w *Worker) HandleOffer(offer *upload.Offer) {
+	if offer.Inline != nil {
+		w.HandleInput(offer, nil)
+	} else {
+		offer.Accept(upload.NewBuffer(offer.InputBytes))
+	}
+}
+
+// HandleInput implements upload.Handler.
+func (w *Worker) HandleInput(offer *upload.Offer, err error) {
+	if err == nil && !w.Withholding.Load() {
+		err = w.log.storeInput(w.Endpoint.Worker.Owner, offer)
+	}
+	offer.Finish(err)
+}
+
+// HandlePull implements upload.Handler.
+func (w *Worker) HandlePull(record.Digest, record.PublicKey) error { return upload.ErrNoInput }

@@ -1,0 +1,268 @@
+package deviceapitest
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/seat/intake"
+	"github.com/kaldmark-port/tallyport/internal/signature"
+	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// CommitDelay is the time from a record's creation to its final entry, at most.
+const CommitDelay = 10 * time.Millisecond
+
+// job is the state of one assigned request.
+type job struct {
+	assignment *record.Assignment
+	digest     record.Digest
+	holders    []record.Owner
+	// stored is what the ledger has of the job.
+	stored ledger.Job
+}
+
+type deviceHead struct {
+	sequence uint64
+	digest   record.Digest
+}
+
+// Log orders requests and implements deviceapi.Ledger. Each job's relay and first replica is its
+// owner's worker, and its other replicas are those of the next two owners. A job's output is the
+// SHA-256 of its input, in hexadecimal.
+type Log struct {
+	consortium *Consortium
+	// commitMutex keeps entries in order while they are published.
+	commitMutex sync.Mutex
+
+	mutex sync.RWMutex
+	// The rest is guarded by mutex.
+	keys            map[record.Principal]record.PublicKey
+	heads           map[record.DeviceID]deviceHead
+	jobs            map[record.JobID]*job
+	jobsByDigest    map[record.Digest]*job
+	pending         []record.Record
+	finished        []*job
+	last            *record.LedgerEntry
+	height          uint64
+	commitScheduled bool
+	stalled, pruned bool
+}
+
+func newLog(c *Consortium) *Log {
+	return &Log{consortium: c, keys: map[record.Principal]record.PublicKey{}, heads: map[record.DeviceID]deviceHead{}, jobs: map[record.JobID]*job{}, jobsByDigest: map[record.Digest]*job{}}
+}
+
+// update runs change under the lock, and schedules the commit of what it adds.
+func (l *Log) update(change func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	change()
+	if !l.commitScheduled && !l.stalled && len(l.pending)+len(l.finished) > 0 {
+		l.commitScheduled = true
+		time.AfterFunc(CommitDelay, l.commit)
+	}
+}
+
+// SetStalled stops or resumes the commits. Submissions are still taken.
+func (l *Log) SetStalled(stalled bool) { l.update(func() { l.stalled = stalled }) }
+
+// SetKey enrolls principal, or revokes it with the zero key.
+func (l *Log) SetKey(principal record.Principal, key record.PublicKey) {
+	l.update(func() {
+		l.keys[principal], l.pending = key, append(l.pending, &record.Enrollment{Principal: principal, Key: key})
+	})
+}
+
+// Prune forgets every job, but no head.
+func (l *Log) Prune() { l.update(func() { l.pruned, l.jobs = true, map[record.JobID]*job{} }) }
+
+// AddReplica extends a job to owner's worker.
+func (l *Log) AddReplica(id record.JobID, owner record.Owner) {
+	l.update(func() {
+		replicas := []record.Endpoint{l.consortium.Workers[owner].Endpoint}
+		l.pending = append(l.pending, &record.Extension{JobID: id, RequestDigest: l.jobs[id].digest, Reason: record.ReasonOverdue, Replicas: replicas})
+	})
+}
+
+func (l *Log) getKey(principal record.Principal) (record.PublicKey, bool) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	key, known := l.keys[principal]
+	return key, known
+}
+
+// GetDeviceHead returns the newest request that the log has taken from device.
+func (l *Log) GetDeviceHead(device record.DeviceID) (uint64, record.Digest) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.heads[device].sequence, l.heads[device].digest
+}
+
+func (l *Log) submit(seat record.Owner, signed *record.SignedRequest) (verdict intake.Verdict) {
+	id, request := l.consortium.Manifest.ID(), &signed.Request
+	device, digest := request.JobID.Device, id.Hash(request)
+	key, _ := l.getKey(record.Principal{Owner: device.Owner, Role: record.RoleDevice, Name: device.Name})
+	if key == (record.PublicKey{}) || !signature.VerifyDevice(key, id.AppendLayout(nil, &record.Submission{RequestDigest: digest, EntrySeat: seat}), signed.Signature) {
+		return intake.Verdict{Code: intake.Unauthorized, Reason: "not enrolled"}
+	}
+	l.update(func() {
+		switch head, known := l.heads[device], l.jobs[request.JobID]; {
+		case known != nil && known.stored.Ack == nil:
+			verdict = intake.Verdict{Code: intake.Logged, Height: l.height + 1}
+		case request.JobID.Sequence <= head.sequence:
+			verdict = intake.Verdict{Code: intake.Logged, Height: l.height}
+		case request.JobID.Sequence > head.sequence+1:
+			verdict = intake.Verdict{Code: intake.Gap, Sequence: head.sequence + 1}
+		case request.PreviousDigest != head.digest:
+			verdict = intake.Verdict{Code: intake.WrongPrevious, Sequence: head.sequence}
+		default:
+			added := &job{assignment: &record.Assignment{Request: *request, EntrySeat: seat, Relay: &l.consortium.Workers[device.Owner].Endpoint}, digest: digest}
+			for offset := range record.Owner(record.VoteQuorum) {
+				added.assignment.Replicas = append(added.assignment.Replicas, l.consortium.Workers[(device.Owner+offset)%record.OwnerCount].Endpoint)
+			}
+			l.heads[device], l.jobs[request.JobID], l.jobsByDigest[digest] = deviceHead{request.JobID.Sequence, digest}, added, added
+			l.pending, verdict = append(l.pending, added.assignment), intake.Verdict{Code: intake.Pending}
+		}
+	})
+	return verdict
+}
+
+// storeInput gives the input to owner's worker, or to all replicas if that worker forwards it.
+func (l *Log) storeInput(owner record.Owner, offer *upload.Offer) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	current := l.jobsByDigest[offer.RequestDigest]
+	if current == nil {
+		return upload.ErrUnknownJob
+	} else if offer.InputDigest != current.assignment.Request.InputDigest {
+		return upload.ErrMismatch
+	}
+	for _, replica := range l.consortium.Workers {
+		holder := replica.Endpoint.Worker.Owner
+		receives := holder == owner || !offer.NoForward && slices.Contains(current.assignment.Replicas, replica.Endpoint)
+		if !receives || replica.Withholding.Load() || slices.Contains(current.holders, holder) {
+			continue
+		}
+		if current.holders = append(current.holders, holder); len(current.holders) == record.VoteQuorum {
+			time.AfterFunc(time.Duration(current.assignment.Request.CostMs)*time.Millisecond, func() {
+				l.update(func() { l.finished = append(l.finished, current) })
+			})
+		}
+	}
+	return nil
+}
+
+func (l *Log) commit() {
+	l.commitMutex.Lock()
+	defer l.commitMutex.Unlock()
+	l.mutex.Lock()
+	l.commitScheduled = false
+	if l.stalled {
+		l.mutex.Unlock()
+		return
+	}
+	entry := l.appendEntry()
+	l.mutex.Unlock()
+	for _, seat := range l.consortium.Seats {
+		seat.API.Publish(entry)
+	}
+}
+
+// appendEntry makes the pending records, and the votes and outcomes of the finished jobs, final.
+func (l *Log) appendEntry() *record.LedgerEntry {
+	id, records := l.consortium.Manifest.ID(), l.pending
+	var votes [record.OwnerCount][]record.Vote
+	var batches [record.OwnerCount]*record.VoteBatch
+	for _, current := range l.finished {
+		request := &current.assignment.Request
+		outcome := &record.Outcome{JobID: request.JobID, RequestDigest: current.digest, Status: record.StatusCertified, Output: []byte(request.InputDigest.String())}
+		for _, owner := range current.holders[:record.VoteQuorum] {
+			votes[owner] = append(votes[owner], record.Vote{RequestDigest: current.digest, Worker: record.WorkerID{Owner: owner}, Output: outcome.Output})
+			outcome.Votes = append(outcome.Votes, record.VoteReference{Worker: record.WorkerID{Owner: owner}, Height: l.height + 1})
+		}
+		records = append(records, outcome)
+	}
+	for owner := range record.Owner(record.OwnerCount) {
+		if len(votes[owner]) > 0 {
+			batches[owner] = l.consortium.NewVoteBatch(owner, votes[owner]...)
+			records = append(records, batches[owner])
+		}
+	}
+	entry := l.consortium.NewEntry(l.last, records...)
+	l.last, l.height, l.pending, l.finished = entry, l.height+1, nil, nil
+	var voteIndexes [record.OwnerCount]int
+	for index, item := range records {
+		switch item := item.(type) {
+		case *record.Assignment:
+			l.jobs[item.Request.JobID].stored.Ack = &record.Ack{Record: item, Inclusion: entry.ProveRecord(id, index)}
+		case *record.Extension:
+			stored := &l.jobs[item.JobID].stored
+			stored.Extensions = append(stored.Extensions, record.Proven[*record.Extension]{Record: item, Inclusion: entry.ProveRecord(id, index)})
+		case *record.Outcome:
+			current := l.jobsByDigest[item.RequestDigest]
+			proof := &record.Certificate{Request: current.assignment.Request, Outcome: record.Proven[*record.Outcome]{Record: item, Inclusion: entry.ProveRecord(id, index)}}
+			for _, reference := range item.Votes {
+				owner := reference.Worker.Owner
+				proof.Votes = append(proof.Votes, batches[owner].ProveVote(id, voteIndexes[owner]))
+				voteIndexes[owner]++
+			}
+			current.stored.Certificate = proof
+		}
+	}
+	return entry
+}
+
+// GetLastHeight implements deviceapi.Ledger.
+func (l *Log) GetLastHeight() uint64 {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.height
+}
+
+// ListGaps implements deviceapi.Ledger.
+func (l *Log) ListGaps() []ledger.Range { return nil }
+
+// ListPruned implements deviceapi.Ledger.
+func (l *Log) ListPruned() []ledger.Range {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	if l.pruned {
+		return []ledger.Range{{First: 1, Last: 1}}
+	}
+	return nil
+}
+
+// FindJob implements deviceapi.Ledger.
+func (l *Log) FindJob(id record.JobID) (*ledger.Job, error) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	if l.jobs[id] == nil || l.jobs[id].stored.Ack == nil {
+		return nil, ledger.ErrNotFound
+	}
+	stored := l.jobs[id].stored
+	return &stored, nil
+}
+
+// FindByReference implements deviceapi.Ledger, without the order.
+func (l *Log) FindByReference(owner record.Owner, reference string, limit int) (acks []*record.Ack, _ error) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	for id, current := range l.jobs {
+		if id.Device.Owner == owner && current.assignment.Request.Reference == reference && current.stored.Ack != nil && len(acks) < limit {
+			acks = append(acks, current.stored.Ack)
+		}
+	}
+	return acks, nil
+}
+
+// BuildCertificate implements deviceapi.Ledger.
+func (l *Log) BuildCertificate(entry *record.LedgerEntry, recordIndex int, _ *record.Request) (*record.Certificate, error) {
+	stored, err := l.FindJob(entry.Records[recordIndex].(*record.Outcome).JobID)
+	if err != nil {
+		return nil, err
+	}
+	return stored.Certificate, nil
+}

@@ -1,0 +1,185 @@
+package deviceapitest
+
+import (
+	"context"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Link is the condition of all connections to one address.
+type Link struct {
+	// Delay is added in each direction.
+	Delay time.Duration
+	// Paused holds back all bytes, as a stopped process or a silent partition does.
+	Paused bool
+	// Down resets the connections and refuses new ones.
+	Down bool
+}
+
+// Network is a transport.Network in memory. Writes never block, so it works under testing/synctest.
+type Network struct {
+	mutex sync.Mutex
+	// The rest is guarded by mutex, and so is every pipe.
+	listeners map[string]*listener
+	links     map[string]Link
+	pipes     map[string][]*pipe
+}
+
+func newNetwork() *Network {
+	return &Network{listeners: map[string]*listener{}, links: map[string]Link{}, pipes: map[string][]*pipe{}}
+}
+
+// SetLink replaces the condition of address.
+func (n *Network) SetLink(address string, link Link) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.links[address] = link
+	for _, current := range n.pipes[address] {
+		if link.Down {
+			current.segments, current.closed = nil, true
+		}
+		current.changed.Broadcast()
+	}
+}
+
+// Listen implements transport.Network.
+func (n *Network) Listen(address string) (net.Listener, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.listeners[address] = &listener{accepted: make(chan net.Conn, 1024), closed: make(chan struct{})}
+	return n.listeners[address], nil
+}
+
+// Dial implements transport.Network.
+func (n *Network) Dial(_ context.Context, address string) (net.Conn, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	target := n.listeners[address]
+	if target == nil || n.links[address].Down || len(target.accepted) == cap(target.accepted) {
+		return nil, syscall.ECONNREFUSED
+	}
+	upstream, downstream := &pipe{changed: sync.Cond{L: &n.mutex}}, &pipe{changed: sync.Cond{L: &n.mutex}}
+	n.pipes[address] = append(n.pipes[address], upstream, downstream)
+	target.accepted <- &conn{network: n, address: address, input: upstream, output: downstream}
+	return &conn{network: n, address: address, input: downstream, output: upstream}, nil
+}
+
+type listener struct {
+	accepted  chan net.Conn
+	closed    chan struct{}
+	closeOnce sync.Once
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case accepted := <-l.accepted:
+		return accepted, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *listener) Close() error {
+	l.closeOnce.Do(func() { close(l.closed) })
+	return nil
+}
+
+func (l *listener) Addr() net.Addr { return new(net.TCPAddr) }
+
+type segment struct {
+	data      []byte
+	arrivalAt time.Time
+}
+
+// pipe is one direction of a connection.
+type pipe struct {
+	segments []segment
+	closed   bool
+	changed  sync.Cond
+}
+
+type conn struct {
+	network       *Network
+	address       string
+	input, output *pipe
+	// Guarded by network.mutex.
+	closed       bool
+	readDeadline time.Time
+}
+
+func (c *conn) Read(buffer []byte) (int, error) {
+	c.network.mutex.Lock()
+	defer c.network.mutex.Unlock()
+	for {
+		now, wakeAt, segments := time.Now(), c.readDeadline, c.input.segments
+		switch {
+		case c.closed:
+			return 0, net.ErrClosed
+		case !wakeAt.IsZero() && !now.Before(wakeAt):
+			return 0, os.ErrDeadlineExceeded
+		case c.network.links[c.address].Paused:
+		case len(segments) == 0 && c.input.closed:
+			return 0, io.EOF
+		case len(segments) == 0:
+		case !now.Before(segments[0].arrivalAt):
+			count := copy(buffer, segments[0].data)
+			if segments[0].data = segments[0].data[count:]; len(segments[0].data) == 0 {
+				c.input.segments = segments[1:]
+			}
+			return count, nil
+		case wakeAt.IsZero() || segments[0].arrivalAt.Before(wakeAt):
+			wakeAt = segments[0].arrivalAt
+		}
+		c.waitForChange(wakeAt)
+	}
+}
+
+func (c *conn) waitForChange(wakeAt time.Time) {
+	if !wakeAt.IsZero() {
+		defer time.AfterFunc(time.Until(wakeAt), func() {
+			c.network.mutex.Lock()
+			defer c.network.mutex.Unlock()
+			c.input.changed.Broadcast()
+		}).Stop()
+	}
+	c.input.changed.Wait()
+}
+
+func (c *conn) Write(data []byte) (int, error) {
+	data = slices.Clone(data)
+	c.network.mutex.Lock()
+	defer c.network.mutex.Unlock()
+	if c.output.closed {
+		return 0, syscall.EPIPE
+	}
+	c.output.segments = append(c.output.segments, segment{data, time.Now().Add(c.network.links[c.address].Delay)})
+	c.output.changed.Broadcast()
+	return len(data), nil
+}
+
+func (c *conn) Close() error {
+	c.network.mutex.Lock()
+	defer c.network.mutex.Unlock()
+	c.closed, c.input.closed, c.output.closed = true, true, true
+	c.input.changed.Broadcast()
+	c.output.changed.Broadcast()
+	return nil
+}
+
+func (c *conn) SetReadDeadline(deadline time.Time) error {
+	c.network.mutex.Lock()
+	defer c.network.mutex.Unlock()
+	c.readDeadline = deadline
+	c.input.changed.Broadcast()
+	return nil
+}
+
+func (c *conn) SetDeadline(deadline time.Time) error { return c.SetReadDeadline(deadline) }
+func (c *conn) SetWriteDeadline(time.Time) error     { return nil }
+func (c *conn) LocalAddr() net.Addr                  { return new(net.TCPAddr) }
+func (c *conn) RemoteAddr() net.Addr                 { return new(net.TCPAddr) }

@@ -1,0 +1,185 @@
+package deviceapi_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
+	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
+	"github.com/kaldmark-port/tallyport/internal/seat/intake"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+func TestStreamAnswersEachCase(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		stream, first := f.openStream(), f.buildSubmission(nil, "first")
+		stream.sendQueries(first)
+		stream.requireKinds(deviceprotocol.AnswerAck)
+		f.Log.AddReplica(first.Request.JobID, 6)
+		stream.requireKinds(deviceprotocol.AnswerExtension)
+		f.requireSubscriptionCount(1)
+		f.uploadInput(first.Request)
+		stream.requireKinds(deviceprotocol.AnswerOutcome)
+
+		stream.sendQueries(first)
+		stream.requireKinds(deviceprotocol.AnswerAck, deviceprotocol.AnswerExtension, deviceprotocol.AnswerOutcome)
+		stream.sendQueries(f.buildCollection(f.device, 0, first.Request.JobID))
+		stream.requireKinds(deviceprotocol.AnswerFullAck, deviceprotocol.AnswerExtension, deviceprotocol.AnswerOutcome)
+
+		other := f.buildSubmission(nil, "other")
+		afterOther := f.buildSubmission(other.Request, "")
+		stream.sendQueries(other, afterOther, f.buildSubmission(afterOther.Request, ""))
+		answers := stream.requireKinds(deviceprotocol.AnswerConflict, deviceprotocol.AnswerWrongPrevious, deviceprotocol.AnswerGap)
+		require.Equal(t, *first.Request, answers[0].Ack.Record.Request)
+		require.Equal(t, *first.Request, answers[1].Ack.Record.Request)
+		require.EqualValues(t, 2, answers[2].Sequence)
+
+		f.Log.Prune()
+		stream.sendQueries(first)
+		stream.requireKinds(deviceprotocol.AnswerArchived)
+		f.requireSubscriptionCount(0)
+	})
+}
+
+func TestStreamShowsNothingWithoutAuthorization(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		stream, submission := f.openStream(), f.buildSubmission(nil, "")
+		id, unsigned := submission.Request.JobID, submission
+		stream.sendQueries(submission)
+		stream.requireKinds(deviceprotocol.AnswerAck)
+		unsigned.Signature[0] ^= 1
+		for _, query := range []deviceprotocol.Query{
+			unsigned,
+			f.buildCollection(f.device, 1, id),
+			f.buildCollection(f.enroll(1, record.RoleReader, "rival"), 0, id),
+			f.buildCollection(f.enroll(0, record.RoleWorker, "worker"), 0, id),
+			f.buildCollection(signer{record.Principal{Role: record.RoleReader, Name: "unknown"}, f.device.key}, 0, id),
+		} {
+			stream.sendQueries(query)
+			stream.requireKinds(deviceprotocol.AnswerUnauthorized)
+		}
+		f.requireSubscriptionCount(0)
+	})
+}
+
+func TestRevocationEndsOpenSubscriptions(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		submission := f.buildSubmission(nil, "")
+		revoked, kept := f.enroll(0, record.RoleReader, "revoked"), f.enroll(0, record.RoleReader, "kept")
+		deviceStream, revokedStream, keptStream := f.openStream(), f.openStream(), f.openStream()
+		revokedStream.sendQueries(f.buildCollection(revoked, 0, submission.Request.JobID))
+		keptStream.sendQueries(f.buildCollection(kept, 0, submission.Request.JobID))
+		deviceStream.sendQueries(submission)
+		deviceStream.requireKinds(deviceprotocol.AnswerAck)
+		revokedStream.requireKinds(deviceprotocol.AnswerFullAck)
+		keptStream.requireKinds(deviceprotocol.AnswerFullAck)
+
+		f.Log.SetKey(revoked.principal, record.PublicKey{})
+		f.Log.SetKey(f.device.principal, record.GetPublicKey(kept.key))
+		f.uploadInput(submission.Request)
+		deviceStream.requireKinds(deviceprotocol.AnswerUnauthorized)
+		revokedStream.requireKinds(deviceprotocol.AnswerUnauthorized)
+		keptStream.requireKinds(deviceprotocol.AnswerOutcome)
+	})
+}
+
+func TestNotifyRefusesOnlyUnackedSubmissions(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		stream, acked := f.openStream(), f.buildSubmission(nil, "")
+		waiting := f.buildSubmission(acked.Request, "")
+		stream.sendQueries(acked)
+		stream.requireKinds(deviceprotocol.AnswerAck)
+		f.Log.SetStalled(true)
+		stream.sendQueries(waiting)
+		f.requireSubscriptionCount(2)
+		for _, query := range []deviceprotocol.Query{acked, waiting} {
+			f.Seats[0].API.Notify(query.Request.JobID, intake.Verdict{Code: intake.Refused, RetryAfter: time.Second, Reason: "stalled"})
+		}
+		expected := deviceprotocol.Answer{Kind: deviceprotocol.AnswerRefused, Tag: waiting.Tag, RetryAfterMs: 1000, Reason: "stalled"}
+		require.Equal(t, expected, stream.requireKinds(deviceprotocol.AnswerRefused)[0])
+
+		stream.sendQueries(deviceprotocol.Query{Kind: deviceprotocol.QueryCancel, Tag: acked.Tag})
+		f.requireSubscriptionCount(0)
+	})
+}
+
+func TestRecordPublishedBeforeVerdictIsDelivered(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.Seats[0].SetFaults(deviceapitest.Faults{VerdictDelay: 3 * deviceapitest.CommitDelay})
+		stream := f.openStream()
+		stream.sendQueries(f.buildSubmission(nil, ""))
+		stream.requireKinds(deviceprotocol.AnswerAck)
+	})
+}
+
+func TestMalformedMessageEndsStream(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for expected, queries := range map[connect.Code][]byte{
+			connect.CodeInvalidArgument:   {0, 1, 9},
+			connect.CodeResourceExhausted: make([]byte, 2*deviceprotocol.MaxQueryBatchBytes),
+		} {
+			stream := f.openStream()
+			_ = stream.Send(&devicev1.ExchangeRequest{Queries: queries}) // Receive reports why the stream ended.
+			_, err := stream.Receive()
+			require.Equal(t, expected, connect.CodeOf(err))
+		}
+	})
+}
+
+func TestClientThatDoesNotReadIsDroppedAndDelaysNoOther(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		first := f.buildSubmission(nil, "")
+		_, err := f.submit(first)
+		require.NoError(t, err)
+		slow, batch := f.openStream(), slices.Repeat([]deviceprotocol.Query{f.buildCollection(f.device, 0, first.Request.JobID)}, deviceprotocol.MaxBatchQueries)
+		for index := range batch {
+			batch[index].Tag = uint32(index)
+		}
+		go func() {
+			for count := 0; count < 1000 && slow.trySend(batch...) == nil; count++ {
+				time.Sleep(time.Millisecond)
+			}
+		}()
+		time.Sleep(time.Second)
+		require.Less(t, f.Seats[0].API.GetStats().Collections, uint64(10*deviceprotocol.MaxBatchQueries))
+
+		other := f.openStream()
+		other.sendQueries(first)
+		other.requireKinds(deviceprotocol.AnswerAck)
+		f.uploadInput(first.Request)
+		other.requireKinds(deviceprotocol.AnswerOutcome)
+		require.Zero(t, f.Seats[0].API.GetStats().SlowStreams)
+
+		time.Sleep(10 * time.Second)
+		stats := f.Seats[0].API.GetStats()
+		require.Equal(t, deviceapi.Stats{OpenStreams: 1, SlowStreams: 1, Submissions: 2, Collections: stats.Collections, Answers: stats.Answers}, stats)
+	})
+}
+
+func TestIdleStreamIsClosed(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.openStream()
+		f.openStream().sendQueries(f.buildSubmission(nil, ""))
+		time.Sleep(3 * time.Minute)
+		require.EqualValues(t, 1, f.Seats[0].API.GetStats().OpenStreams)
+	})
+}
+
+func TestInvalidSignaturesAreRateLimited(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const batchCount = 32
+		query := f.buildCollection(f.device, 1, f.buildSubmission(nil, "").Request.JobID)
+		stream, startedAt := f.openStream(), time.Now()
+		for range batchCount {
+			stream.sendQueries(slices.Repeat([]deviceprotocol.Query{query}, deviceprotocol.MaxBatchQueries)...)
+			stream.requireKinds(slices.Repeat([]deviceprotocol.AnswerKind{deviceprotocol.AnswerUnauthorized}, deviceprotocol.MaxBatchQueries)...)
+		}
+		require.Greater(t, time.Since(startedAt), 7*time.Second)
+	})
+}
