@@ -22,14 +22,14 @@ func (l *Ledger) Append(entry *record.LedgerEntry) error {
 	if !AllHeights.Contains(height) {
 		return fmt.Errorf("%w: height %d is outside %s", ErrInvalidEntry, height, AllHeights)
 	}
-	inGap, err := l.enqueueEntry(sizedEntry{entry, estimateMemoryBytes(entry)})
+	inGap, err := l.enqueueEntry(&heldEntry{entry: entry, bytes: estimateMemoryBytes(entry)})
 	if inGap {
 		return l.fillGaps([]*record.LedgerEntry{entry})
 	}
 	return err
 }
 
-func (l *Ledger) enqueueEntry(added sizedEntry) (inGap bool, err error) {
+func (l *Ledger) enqueueEntry(added *heldEntry) (inGap bool, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.recent.queueBytes >= l.limits.queueBytes {

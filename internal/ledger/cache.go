@@ -10,7 +10,7 @@ import (
 
 // estimateMemoryBytes estimates the heap that an entry retains, with its Merkle trees.
 func estimateMemoryBytes(entry *record.LedgerEntry) int {
-	const entryBytes, leafBytes, recordBytes, endpointBytes, voteBytes, evidenceBytes = 768, 80, 256, 80, 168, 8192
+	const entryBytes, leafBytes, recordBytes, endpointBytes, voteBytes, evidenceBytes = 768, 80, 256, 80, 184, 8192
 	bytes := entryBytes + len(entry.Records)*(leafBytes+recordBytes)
 	for _, item := range entry.Records {
 		switch item := item.(type) {
@@ -31,53 +31,58 @@ func estimateMemoryBytes(entry *record.LedgerEntry) int {
 	return bytes
 }
 
-type sizedEntry struct {
+// heldEntry is an entry in memory.
+type heldEntry struct {
 	entry *record.LedgerEntry
 	bytes int
+
+	votesOnce sync.Once
+	// votes locates the entry's votes, in ascending order of key. It is set by votesOnce.
+	votes []votePosition
 }
 
 // recentEntries holds the newest appended entries in ascending order. Its last queueLength entries
 // are the queue: the writer has not yet encoded and indexed them.
 type recentEntries struct {
-	entries                        []sizedEntry
+	entries                        []*heldEntry
 	bytes, queueLength, queueBytes int
 	// writtenHeight is the highest appended height that a segment holds. No higher entry is evicted.
 	writtenHeight uint64
 }
 
-func (r *recentEntries) pushEntry(added sizedEntry) {
+func (r *recentEntries) pushEntry(added *heldEntry) {
 	r.entries = append(r.entries, added)
 	r.bytes, r.queueBytes, r.queueLength = r.bytes+added.bytes, r.queueBytes+added.bytes, r.queueLength+1
 }
 
-func (r *recentEntries) getQueue() []sizedEntry { return r.entries[len(r.entries)-r.queueLength:] }
+func (r *recentEntries) getQueue() []*heldEntry { return r.entries[len(r.entries)-r.queueLength:] }
 
 func (r *recentEntries) evictEntries(maxBytes int) {
 	for r.bytes > maxBytes && len(r.entries) > r.queueLength && r.entries[0].entry.Checkpoint.Height <= r.writtenHeight {
 		r.bytes -= r.entries[0].bytes
-		r.entries[0] = sizedEntry{}
+		r.entries[0] = nil
 		r.entries = r.entries[1:]
 	}
 }
 
-func (r *recentEntries) findEntry(height uint64) *record.LedgerEntry {
+func (r *recentEntries) findEntry(height uint64) *heldEntry {
 	if len(r.entries) == 0 {
 		return nil
 	}
 	// The heights are consecutive except after a snapshot, so the distance from the end is the index.
 	last := len(r.entries) - 1
 	if distance := r.entries[last].entry.Checkpoint.Height - height; distance <= uint64(last) {
-		if entry := r.entries[last-int(distance)].entry; entry.Checkpoint.Height == height {
-			return entry
+		if held := r.entries[last-int(distance)]; held.entry.Checkpoint.Height == height {
+			return held
 		}
 	}
-	index, found := slices.BinarySearchFunc(r.entries, height, func(held sizedEntry, height uint64) int {
+	index, found := slices.BinarySearchFunc(r.entries, height, func(held *heldEntry, height uint64) int {
 		return cmp.Compare(held.entry.Checkpoint.Height, height)
 	})
 	if !found {
 		return nil
 	}
-	return r.entries[index].entry
+	return r.entries[index]
 }
 
 // maxCacheItems keeps the linear search of a cache short.

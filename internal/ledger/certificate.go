@@ -2,14 +2,18 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"fmt"
+	"slices"
+	"sort"
 
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// BuildCertificate returns the certificate of the outcome at recordIndex in entry. If request is
-// nil, it is looked up, which costs far more than the rest. The error is an ErrNotFound if the
-// request or a vote is at a height that the ledger lacks.
+// BuildCertificate returns the certificate of the outcome at recordIndex in entry, which was already
+// appended. If request is nil, it is looked up, which costs far more than the rest. The error is an
+// ErrNotFound if the request or a vote is at a height that the ledger lacks.
 func (l *Ledger) BuildCertificate(entry *record.LedgerEntry, recordIndex int, request *record.Request) (*record.Certificate, error) {
 	outcome, ok := entry.Records[recordIndex].(*record.Outcome)
 	if !ok {
@@ -22,49 +26,76 @@ func (l *Ledger) BuildCertificate(entry *record.LedgerEntry, recordIndex int, re
 		}
 		request = &records.assignment.entry.Records[records.assignment.index].(*record.Assignment).Request
 	}
-	built := &record.Certificate{Request: *request}
+	// One allocation holds the certificate and its votes.
+	built := &struct {
+		record.Certificate
+		votes [record.VoteQuorum]record.SignedVote
+	}{}
+	built.Request = *request
 	built.Outcome = record.Proven[*record.Outcome]{Record: outcome, Inclusion: entry.ProveRecord(l.directory.consortium, recordIndex)}
-	if len(outcome.Votes) > 0 {
-		built.Votes = make([]record.SignedVote, len(outcome.Votes))
-	}
 	for index, reference := range outcome.Votes {
 		var err error
-		holder := entry
-		if reference.Height != entry.Checkpoint.Height {
-			if holder, err = l.ReadEntry(reference.Height); err != nil {
-				return nil, err
-			}
-		}
-		built.Votes[index], err = l.proveVote(holder, reference.Worker.Owner, &outcome.RequestDigest, func(vote *record.Vote) bool {
+		built.votes[index], err = l.proveVote(reference.Height, reference.Worker.Owner, &outcome.RequestDigest, func(vote *record.Vote) bool {
 			return vote.Worker == reference.Worker && bytes.Equal(vote.Output, outcome.Output)
 		})
 		if err != nil {
 			return nil, err
 		}
+		built.Votes = built.votes[:index+1]
 	}
-	return built, nil
+	return &built.Certificate, nil
 }
 
 // FindSignedVote returns the first vote of workerOwner for requestDigest at height.
 func (l *Ledger) FindSignedVote(height uint64, workerOwner record.Owner, requestDigest record.Digest) (record.SignedVote, error) {
-	entry, err := l.ReadEntry(height)
-	if err != nil {
-		return record.SignedVote{}, err
-	}
-	return l.proveVote(entry, workerOwner, &requestDigest, func(*record.Vote) bool { return true })
+	return l.proveVote(height, workerOwner, &requestDigest, func(*record.Vote) bool { return true })
 }
 
-func (l *Ledger) proveVote(entry *record.LedgerEntry, workerOwner record.Owner, requestDigest *record.Digest, match func(*record.Vote) bool) (record.SignedVote, error) {
-	for _, item := range entry.Records {
-		batch, ok := item.(*record.VoteBatch)
-		if !ok || batch.Header.Owner != workerOwner {
-			continue
-		}
-		for index := range batch.Votes {
-			if vote := &batch.Votes[index]; vote.RequestDigest == *requestDigest && match(vote) {
-				return batch.ProveVote(l.directory.consortium, index), nil
+// votePosition locates one vote in its entry.
+type votePosition struct {
+	key                    uint64
+	recordIndex, voteIndex uint32
+}
+
+func getVoteKey(workerOwner record.Owner, requestDigest *record.Digest) uint64 {
+	return binary.LittleEndian.Uint64(requestDigest[:]) + uint64(workerOwner)
+}
+
+// sortVotes keeps the cost of a certificate logarithmic in the size of the entries with its votes.
+func (h *heldEntry) sortVotes() {
+	for recordIndex, item := range h.entry.Records {
+		if batch, ok := item.(*record.VoteBatch); ok {
+			h.votes = slices.Grow(h.votes, len(batch.Votes))
+			for voteIndex := range batch.Votes {
+				key := getVoteKey(batch.Header.Owner, &batch.Votes[voteIndex].RequestDigest)
+				h.votes = append(h.votes, votePosition{key, uint32(recordIndex), uint32(voteIndex)})
 			}
 		}
 	}
-	return record.SignedVote{}, fmt.Errorf("vote of owner %d for request %s at height %d: %w", workerOwner, *requestDigest, entry.Checkpoint.Height, ErrNotFound)
+	slices.SortFunc(h.votes, func(a, b votePosition) int {
+		if a.key != b.key {
+			return cmp.Compare(a.key, b.key)
+		}
+		return cmp.Or(cmp.Compare(a.recordIndex, b.recordIndex), cmp.Compare(a.voteIndex, b.voteIndex))
+	})
+}
+
+func (l *Ledger) proveVote(height uint64, workerOwner record.Owner, requestDigest *record.Digest, match func(*record.Vote) bool) (record.SignedVote, error) {
+	held, err := l.holdEntry(height)
+	if err != nil {
+		return record.SignedVote{}, err
+	}
+	held.votesOnce.Do(held.sortVotes)
+	key := getVoteKey(workerOwner, requestDigest)
+	start := sort.Search(len(held.votes), func(index int) bool { return held.votes[index].key >= key })
+	for _, position := range held.votes[start:] {
+		if position.key != key {
+			break
+		}
+		batch := held.entry.Records[position.recordIndex].(*record.VoteBatch)
+		if vote := &batch.Votes[position.voteIndex]; batch.Header.Owner == workerOwner && vote.RequestDigest == *requestDigest && match(vote) {
+			return batch.ProveVote(l.directory.consortium, int(position.voteIndex)), nil
+		}
+	}
+	return record.SignedVote{}, fmt.Errorf("vote of owner %d for request %s at height %d: %w", workerOwner, *requestDigest, height, ErrNotFound)
 }

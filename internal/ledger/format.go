@@ -38,14 +38,13 @@ var (
 // chunk after corruption. Users cannot predict it, so no output or reference can imitate a chunk.
 type marker [markerBytes]byte
 
-// appendChecksummed appends the encoding of value and its CRC-32C.
-func appendChecksummed(buffer []byte, value codec.Value) []byte {
-	start := len(buffer)
-	buffer = codec.Append(buffer, value)
-	return binary.BigEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], crcTable))
+// encodeChecksummed returns the encoding of value followed by its CRC-32C.
+func encodeChecksummed(value codec.Value) []byte {
+	encoded := codec.Append(nil, value)
+	return binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, crcTable))
 }
 
-// decodeChecksummed is the inverse of appendChecksummed.
+// decodeChecksummed is the inverse of encodeChecksummed.
 func decodeChecksummed(data []byte, value codec.Value) error {
 	length := len(data) - checksumBytes
 	if length < 0 || crc32.Checksum(data[:length], crcTable) != binary.BigEndian.Uint32(data[length:]) {
@@ -140,6 +139,6 @@ func (f *segmentFooter) Code(c *codec.Codec) {
 
 // encodeFooter returns the bytes that seal a segment with chunks.
 func encodeFooter(segmentMarker marker, chunks []chunkLocation) []byte {
-	footer := appendChecksummed(nil, &segmentFooter{segmentMarker, chunks[0].heights.First, chunks})
+	footer := encodeChecksummed(&segmentFooter{segmentMarker, chunks[0].heights.First, chunks})
 	return binary.BigEndian.AppendUint32(footer, uint32(len(footer)))
 }

@@ -258,9 +258,9 @@ type indexAnswer struct {
 	changed   <-chan struct{}
 }
 
-// findHeights returns the highest limit heights among queued and the postings of term that match.
-func (x *index) findHeights(term []byte, queued []uint64, match func(posting uint64) bool, limit int) (indexAnswer, error) {
-	var heights []uint64
+// findHeights returns the highest limit heights among queued and those of the postings of searched that match.
+func (x *index) findHeights(searched term, queued []uint64, match func(posting uint64) bool, limit int) (indexAnswer, error) {
+	heights := queued
 	addPostings := func(postings []uint64) {
 		for _, posting := range postings {
 			if match(posting) {
@@ -277,8 +277,8 @@ func (x *index) findHeights(term []byte, queued []uint64, match func(posting uin
 		x.mutex.RUnlock()
 		return answer, ErrClosed
 	}
-	addPostings(x.frozen.appendPostings(x.active.appendPostings(queued, term), term))
-	err := current.visitLists(term, func(postings []uint64) bool {
+	addPostings(x.frozen.appendPostings(x.active.appendPostings(nil, searched), searched))
+	err := current.visitLists(searched, func(postings []uint64) bool {
 		if len(heights) == limit && postings[0]>>slotBits < heights[0] {
 			return false
 		}

@@ -36,7 +36,6 @@ import (
 
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/manifest"
-	"github.com/kaldmark-port/tallyport/record"
 )
 
 var (
@@ -96,7 +95,7 @@ type Ledger struct {
 	limits     limits
 	fileLock   io.Closer
 	index      *index
-	entryCache cache[*record.LedgerEntry]
+	entryCache cache[*heldEntry]
 	chunkCache cache[*rawChunk]
 	counters   counters
 

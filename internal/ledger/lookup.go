@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -23,9 +22,11 @@ type Job struct {
 
 // search is one lookup of a term.
 type search struct {
-	term  []byte
-	match func(posting uint64) bool
-	limit int
+	term term
+	// matchPosting selects among the postings of term, and matchRecord among the queued records.
+	matchPosting func(uint64) bool
+	matchRecord  func(record.Record) bool
+	limit        int
 	// evaluate receives the matching heights in ascending order, and returns the heights on which
 	// its result depends. It is called again if some of those were not indexed.
 	evaluate func(heights []uint64) (Range, error)
@@ -40,13 +41,11 @@ func (l *Ledger) runSearch(s search) error {
 		l.mutex.RUnlock()
 		var queued []uint64
 		for _, next := range queue {
-			visitPostings(next.entry, func(term []byte, posting uint64) {
-				if bytes.Equal(term, s.term) {
-					queued = append(queued, posting)
-				}
-			})
+			if slices.ContainsFunc(next.entry.Records, s.matchRecord) {
+				queued = append(queued, next.entry.Checkpoint.Height)
+			}
 		}
-		answer, err := l.index.findHeights(s.term, queued, s.match, s.limit)
+		answer, err := l.index.findHeights(s.term, queued, s.matchPosting, s.limit)
 		if err != nil {
 			return err
 		}
@@ -90,9 +89,14 @@ type jobRecords struct {
 	gaps RangeSet
 }
 
+func isRecordOfJob(item record.Record, id record.JobID) bool {
+	other, found := getJobID(item)
+	return found && other == id
+}
+
 func (r *jobRecords) addEntry(entry *record.LedgerEntry, id record.JobID) {
 	for index, item := range entry.Records {
-		if other, found := getJobID(item); !found || other != id {
+		if !isRecordOfJob(item, id) {
 			continue
 		}
 		switch item.(type) {
@@ -122,9 +126,10 @@ func (r *jobRecords) getLifetime() Range {
 func (l *Ledger) findJobRecords(id record.JobID) (records jobRecords, err error) {
 	gaps := RangeSet(l.ListGaps())
 	err = l.runSearch(search{
-		term:  appendJobTerm(nil, id),
-		match: func(posting uint64) bool { return posting&slotMask == id.Sequence&slotMask },
-		limit: math.MaxInt,
+		term:         hashJobTerm(id),
+		matchRecord:  func(item record.Record) bool { return isRecordOfJob(item, id) },
+		matchPosting: func(posting uint64) bool { return posting&slotMask == id.Sequence&slotMask },
+		limit:        math.MaxInt,
 		evaluate: func(heights []uint64) (Range, error) {
 			records = jobRecords{}
 			for _, height := range heights {
@@ -177,16 +182,21 @@ func (l *Ledger) FindJob(id record.JobID) (*Job, error) {
 	return job, nil
 }
 
-// findNewest returns the newest limit stored records of type R that have term and match.
-func findNewest[R record.Record](l *Ledger, term []byte, limit int, match func(R) bool) (found []*record.Proven[R], err error) {
+// findNewest returns the newest limit stored records of type R that have the searched term and match.
+func findNewest[R record.Record](l *Ledger, searched term, limit int, match func(R) bool) (found []*record.Proven[R], err error) {
 	if limit <= 0 {
 		return nil, nil
 	}
 	stored := l.getStored()
+	matchRecord := func(item record.Record) bool {
+		typed, ok := item.(R)
+		return ok && match(typed)
+	}
 	err = l.runSearch(search{
-		term:  term,
-		match: func(posting uint64) bool { return stored.contains(posting >> slotBits) },
-		limit: limit,
+		term:         searched,
+		matchRecord:  matchRecord,
+		matchPosting: func(posting uint64) bool { return stored.contains(posting >> slotBits) },
+		limit:        limit,
 		evaluate: func(heights []uint64) (Range, error) {
 			found = nil
 			for _, height := range slices.Backward(heights) {
@@ -197,7 +207,7 @@ func findNewest[R record.Record](l *Ledger, term []byte, limit int, match func(R
 					return Range{}, err
 				}
 				for index, item := range slices.Backward(entry.Records) {
-					if item, ok := item.(R); ok && match(item) {
+					if matchRecord(item) {
 						if found = append(found, proveRecord[R](l, recordPosition{entry, index})); len(found) == limit {
 							return Range{height, AllHeights.Last}, nil
 						}
@@ -219,12 +229,12 @@ func (l *Ledger) FindByReference(deviceOwner record.Owner, text string, limit in
 	if text == "" || len(text) > record.MaxReferenceBytes {
 		return nil, nil
 	}
-	return findNewest(l, appendTextTerm(nil, termReference, deviceOwner, text), limit, func(assignment *record.Assignment) bool {
+	return findNewest(l, hashReferenceTerm(deviceOwner, text), limit, func(assignment *record.Assignment) bool {
 		return assignment.Request.JobID.Device.Owner == deviceOwner && assignment.Request.Reference == text
 	})
 }
 
 // ListEvidence returns the newest limit stored evidence records, newest first.
 func (l *Ledger) ListEvidence(limit int) ([]*record.Proven[*record.Evidence], error) {
-	return findNewest(l, []byte{termEvidence}, limit, func(*record.Evidence) bool { return true })
+	return findNewest(l, evidenceTerm, limit, func(*record.Evidence) bool { return true })
 }

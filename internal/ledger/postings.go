@@ -1,33 +1,41 @@
 package ledger
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+// term is the first 64 bits of the SHA-256 of what a lookup names. Nobody can aim a collision at
+// another owner's term, and a collision costs only time, since lookups compare the records.
+type term uint64
+
 // The index maps a term to its postings. A posting is height<<slotBits | slot. The jobs of one
 // device share a term in groups of 1<<slotBits sequences, and the slot tells them apart; this makes
-// several records cost one Pebble key. Other terms use slot 0. No term is a prefix of another.
+// several records cost one Pebble key. Other terms use slot 0.
 const (
 	slotBits = 6
 	slotMask = 1<<slotBits - 1
-
-	termJob       = 'j'
-	termReference = 'r'
-	termEvidence  = 'e'
 )
 
-func appendTextTerm(buffer []byte, kind byte, owner record.Owner, text string) []byte {
-	return append(append(buffer, kind, byte(owner), byte(len(text))), text...)
+var evidenceTerm = hashTerm('e', 0, 0, "")
+
+func hashTerm(kind byte, owner record.Owner, number uint64, text string) term {
+	input := append(make([]byte, 0, 160), kind, byte(owner))
+	digest := sha256.Sum256(append(binary.BigEndian.AppendUint64(input, number), text...))
+	return term(binary.BigEndian.Uint64(digest[:]))
 }
 
-func appendJobTerm(buffer []byte, id record.JobID) []byte {
-	buffer = appendTextTerm(buffer, termJob, id.Device.Owner, id.Device.Name)
-	return binary.AppendUvarint(buffer, id.Sequence>>slotBits)
+func hashJobTerm(id record.JobID) term {
+	return hashTerm('j', id.Device.Owner, id.Sequence>>slotBits, id.Device.Name)
+}
+
+func hashReferenceTerm(deviceOwner record.Owner, text string) term {
+	return hashTerm('r', deviceOwner, 0, text)
 }
 
 // getJobID returns the job of an assignment, extension or outcome.
@@ -43,115 +51,103 @@ func getJobID(item record.Record) (record.JobID, bool) {
 	return record.JobID{}, false
 }
 
-// visitPostings calls visit with each term and posting of entry. The term is valid during the call.
-func visitPostings(entry *record.LedgerEntry, visit func(term []byte, posting uint64)) {
-	term := make([]byte, 0, 160)
+// visitPostings calls visit with each term and posting of entry.
+func visitPostings(entry *record.LedgerEntry, visit func(term, uint64)) {
 	base := entry.Checkpoint.Height << slotBits
 	for _, item := range entry.Records {
 		if id, found := getJobID(item); found {
-			visit(appendJobTerm(term, id), base|id.Sequence&slotMask)
+			visit(hashJobTerm(id), base|id.Sequence&slotMask)
 		}
 		switch item := item.(type) {
 		case *record.Assignment:
 			if request := &item.Request; request.Reference != "" {
-				visit(appendTextTerm(term, termReference, request.JobID.Device.Owner, request.Reference), base)
+				visit(hashReferenceTerm(request.JobID.Device.Owner, request.Reference), base)
 			}
 		case *record.Evidence:
-			visit(append(term, termEvidence), base)
+			visit(evidenceTerm, base)
 		}
 	}
 }
 
-// postingTable holds postings in memory, as one linked list per term.
+// A term's bucket is its highest bits, so the buckets are in the order of their terms. This many
+// fit in a core's cache and keep the chains short.
+const tableBucketBits = 14
+
+func (t term) getBucket() uint64 { return uint64(t) >> (64 - tableBucketBits) }
+
+// postingTable is a hash table of postings. It holds no pointers for the garbage collector to scan.
 type postingTable struct {
 	heights RangeSet
-	// termIndexes maps a term to its index in terms.
-	termIndexes map[string]int32
-	terms       []tableTerm
-	nodes       []postingNode
-	termBytes   int
-}
-
-type tableTerm struct {
-	text string
-	// head is the index of the term's newest node.
-	head int32
+	// buckets and postingNode.previous hold an index into nodes plus 1, or 0 for none.
+	buckets [1 << tableBucketBits]uint32
+	nodes   []postingNode
 }
 
 type postingNode struct {
-	posting uint64
-	// next is the index of the term's previous node, or -1.
-	next int32
+	term     term
+	posting  uint64
+	previous uint32
 }
 
-// termBytesPerPosting limits the mean length of the terms in a full table.
-const termBytesPerPosting = 16
-
-func (t *postingTable) isFull(maxPostings int) bool {
-	return len(t.nodes) >= maxPostings || t.termBytes >= termBytesPerPosting*maxPostings
-}
+func (t *postingTable) isFull(maxPostings int) bool { return len(t.nodes) >= maxPostings }
 
 func (t *postingTable) addEntry(entry *record.LedgerEntry) {
-	if t.termIndexes == nil {
-		t.termIndexes = map[string]int32{}
-	}
 	t.heights = t.heights.Add(Range{entry.Checkpoint.Height, entry.Checkpoint.Height})
-	visitPostings(entry, func(term []byte, posting uint64) {
-		index, found := t.termIndexes[string(term)]
-		if !found {
-			index = int32(len(t.terms))
-			t.terms = append(t.terms, tableTerm{string(term), -1})
-			t.termIndexes[t.terms[index].text] = index
-			t.termBytes += len(term)
-		}
-		t.nodes = append(t.nodes, postingNode{posting, t.terms[index].head})
-		t.terms[index].head = int32(len(t.nodes) - 1)
+	visitPostings(entry, func(added term, posting uint64) {
+		bucket := &t.buckets[added.getBucket()]
+		t.nodes = append(t.nodes, postingNode{added, posting, *bucket})
+		*bucket = uint32(len(t.nodes))
 	})
 }
 
 // clearTable empties the table and keeps its memory.
-func (t *postingTable) clearTable() {
-	clear(t.termIndexes)
-	clear(t.terms)
-	*t = postingTable{termIndexes: t.termIndexes, terms: t.terms[:0], nodes: t.nodes[:0]}
-}
+func (t *postingTable) clearTable() { *t = postingTable{nodes: t.nodes[:0]} }
 
-func (t *postingTable) appendList(postings []uint64, head int32) []uint64 {
-	for ; head >= 0; head = t.nodes[head].next {
-		postings = append(postings, t.nodes[head].posting)
+func (t *postingTable) appendPostings(postings []uint64, searched term) []uint64 {
+	for next := t.buckets[searched.getBucket()]; next > 0; next = t.nodes[next-1].previous {
+		if node := &t.nodes[next-1]; node.term == searched {
+			postings = append(postings, node.posting)
+		}
 	}
 	return postings
 }
 
-func (t *postingTable) appendPostings(postings []uint64, term []byte) []uint64 {
-	if index, found := t.termIndexes[string(term)]; found {
-		return t.appendList(postings, t.terms[index].head)
-	}
-	return postings
-}
+// A Pebble key holds a list of postings of one term from one table:
+//
+//	key:   'p' | term (8) | highest posting (8) | table number (4)
+//	value: the distances to the lower postings, as unsigned varints
+const (
+	keyPrefixBytes = 1 + 8
+	keyBytes       = keyPrefixBytes + 8 + 4
+)
 
-// A Pebble key is a term, the highest posting of its list and the number of the table that held it.
-// The value holds the distances to the lower postings, as unsigned varints.
-const keySuffixBytes = 8 + 4
+func (t term) appendKeyPrefix(key []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(key, 'p'), uint64(t))
+}
 
 // encodeKeys calls set with each Pebble key and value, in ascending order of key.
 func (t *postingTable) encodeKeys(tableNumber uint32, set func(key, value []byte) error) error {
-	terms := slices.Clone(t.terms)
-	slices.SortFunc(terms, func(a, b tableTerm) int { return strings.Compare(a.text, b.text) })
-	var postings []uint64
+	var nodes []postingNode
 	var key, value []byte
-	for _, term := range terms {
-		postings = t.appendList(postings[:0], term.head)
-		slices.Sort(postings)
-		postings = slices.Compact(postings)
-		key = binary.BigEndian.AppendUint64(append(key[:0], term.text...), postings[len(postings)-1])
-		key = binary.BigEndian.AppendUint32(key, tableNumber)
-		value = value[:0]
-		for index := len(postings) - 1; index > 0; index-- {
-			value = binary.AppendUvarint(value, postings[index]-postings[index-1])
+	for _, next := range &t.buckets {
+		for nodes = nodes[:0]; next > 0; next = t.nodes[next-1].previous {
+			nodes = append(nodes, t.nodes[next-1])
 		}
-		if err := set(key, value); err != nil {
-			return err
+		slices.SortFunc(nodes, func(a, b postingNode) int {
+			return cmp.Or(cmp.Compare(a.term, b.term), cmp.Compare(b.posting, a.posting))
+		})
+		for index := 0; index < len(nodes); {
+			first := nodes[index]
+			key = binary.BigEndian.AppendUint64(first.term.appendKeyPrefix(key[:0]), first.posting)
+			key, value = binary.BigEndian.AppendUint32(key, tableNumber), value[:0]
+			for index++; index < len(nodes) && nodes[index].term == first.term; index++ {
+				if distance := nodes[index-1].posting - nodes[index].posting; distance > 0 {
+					value = binary.AppendUvarint(value, distance)
+				}
+			}
+			if err := set(key, value); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -159,10 +155,10 @@ func (t *postingTable) encodeKeys(tableNumber uint32, set func(key, value []byte
 
 // decodePostings appends the postings of one Pebble key, in descending order.
 func decodePostings(postings []uint64, key, value []byte) ([]uint64, error) {
-	if len(key) <= keySuffixBytes {
-		return nil, fmt.Errorf("%w: index key has only %d bytes", errCorrupt, len(key))
+	if len(key) != keyBytes {
+		return nil, fmt.Errorf("%w: index key has %d bytes, expected %d", errCorrupt, len(key), keyBytes)
 	}
-	posting := binary.BigEndian.Uint64(key[len(key)-keySuffixBytes:])
+	posting := binary.BigEndian.Uint64(key[keyPrefixBytes:])
 	postings = append(postings, posting)
 	for len(value) > 0 {
 		distance, length := binary.Uvarint(value)

@@ -137,7 +137,7 @@ func (l *Ledger) deleteSegments(names map[string]bool) error {
 	}
 	pruned := l.pruned.Add(deleted...)
 	l.mutex.RUnlock()
-	if err := l.directory.replaceFile(prunedFileName, bytes.NewReader(appendChecksummed(nil, &prunedFile{formatVersion, pruned}))); err != nil {
+	if err := l.directory.replaceFile(prunedFileName, bytes.NewReader(encodeChecksummed(&prunedFile{formatVersion, pruned}))); err != nil {
 		return err
 	}
 	l.mutex.Lock()

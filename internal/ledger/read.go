@@ -16,38 +16,48 @@ const maxReadAttempts = 3
 // ReadEntry returns the entry at height. The error is ErrMissing in a gap, ErrPruned for a pruned
 // height, and plain ErrNotFound above GetLastHeight.
 func (l *Ledger) ReadEntry(height uint64) (*record.LedgerEntry, error) {
-	entry, _, err := l.locateEntry(height)
-	if entry != nil || err != nil {
-		return entry, err
+	held, err := l.holdEntry(height)
+	if err != nil {
+		return nil, err
 	}
-	if entry, found := l.entryCache.findValue(height); found {
-		return entry, nil
+	return held.entry, nil
+}
+
+func (l *Ledger) holdEntry(height uint64) (*heldEntry, error) {
+	held, _, err := l.locateEntry(height)
+	if held != nil || err != nil {
+		return held, err
+	}
+	if held, found := l.entryCache.findValue(height); found {
+		return held, nil
 	}
 	chunk, found := l.chunkCache.findValue(height)
 	if !found {
-		if entry, chunk, err = l.loadHeight(height); chunk == nil {
-			return entry, err
+		if held, chunk, err = l.loadHeight(height); chunk == nil {
+			return held, err
 		}
 		l.chunkCache.addValue(chunk.heights, chunk, chunk.bytes)
 	}
 	// The copy keeps a cached entry from retaining its whole chunk.
 	encoded := bytes.Clone(chunk.getEncodedEntry(height))
-	if entry, err = decodeEntry(encoded, height); err != nil {
+	entry, err := decodeEntry(encoded, height)
+	if err != nil {
 		return nil, err
 	}
-	l.entryCache.addValue(Range{height, height}, entry, len(encoded)+estimateMemoryBytes(entry))
-	return entry, nil
+	held = &heldEntry{entry: entry, bytes: len(encoded) + estimateMemoryBytes(entry)}
+	l.entryCache.addValue(Range{height, height}, held, held.bytes)
+	return held, nil
 }
 
 // locateEntry returns the entry at height if it is recent, and otherwise its segment.
-func (l *Ledger) locateEntry(height uint64) (*record.LedgerEntry, segment, error) {
+func (l *Ledger) locateEntry(height uint64) (*heldEntry, segment, error) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	var cause error
 	switch {
 	case l.stored.contains(height):
-		if entry := l.recent.findEntry(height); entry != nil {
-			return entry, segment{}, nil
+		if held := l.recent.findEntry(height); held != nil {
+			return held, segment{}, nil
 		}
 		holder, _ := l.findSegmentLocked(height)
 		return nil, holder, nil
@@ -63,11 +73,11 @@ func (l *Ledger) locateEntry(height uint64) (*record.LedgerEntry, segment, error
 
 // loadHeight returns the entry at height if it is recent, and otherwise its chunk from disk. It
 // repairs a segment that it finds corrupt.
-func (l *Ledger) loadHeight(height uint64) (*record.LedgerEntry, *rawChunk, error) {
+func (l *Ledger) loadHeight(height uint64) (*heldEntry, *rawChunk, error) {
 	for attempt := 1; ; attempt++ {
-		entry, holder, err := l.locateEntry(height)
-		if entry != nil || err != nil {
-			return entry, nil, err
+		held, holder, err := l.locateEntry(height)
+		if held != nil || err != nil {
+			return held, nil, err
 		}
 		l.counters.chunkReads.Add(1)
 		stored, err := l.directory.readChunk(holder, height)
@@ -122,7 +132,10 @@ func iterateRange(l *Ledger, heights Range, decode func([]byte, uint64) (*record
 			var entry *record.LedgerEntry
 			var err error
 			if chunk == nil || !chunk.heights.Contains(height) {
-				entry, chunk, err = l.loadHeight(height)
+				var held *heldEntry
+				if held, chunk, err = l.loadHeight(height); held != nil {
+					entry = held.entry
+				}
 			}
 			if chunk != nil {
 				entry, err = decode(chunk.getEncodedEntry(height), height)

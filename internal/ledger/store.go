@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/record"
@@ -13,12 +14,12 @@ import (
 
 const (
 	indexDirectoryName = "index"
-	indexVersion       = 1
+	indexVersion       = 2
 	pebbleCacheBytes   = 8 << 20
 	deleteBatchBytes   = 1 << 20
 )
 
-// stateKey sorts after every term.
+// stateKey sorts after every list of postings.
 var stateKey = []byte("state")
 
 // storeState is written in the same batch as the postings that it describes.
@@ -56,6 +57,32 @@ func (report pebbleLogger) Fatalf(format string, arguments ...any) {
 	report(fmt.Errorf(format, arguments...))
 }
 
+// storeFS reports a failed sync of a directory instead of returning it, because Pebble would panic.
+type storeFS struct {
+	vfs.FS
+	report func(error)
+}
+
+type storeDirectory struct {
+	vfs.File
+	report func(error)
+}
+
+func (fs *storeFS) OpenDir(name string) (vfs.File, error) {
+	file, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return storeDirectory{file, fs.report}, nil
+}
+
+func (d storeDirectory) Sync() error {
+	if err := d.File.Sync(); err != nil {
+		d.report(err)
+	}
+	return nil
+}
+
 func isCorruption(err error) bool { return errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) }
 
 // openStore opens or creates the store. It calls notify when the store breaks.
@@ -72,7 +99,7 @@ func openStore(parent directory, notify func()) (*store, error) {
 		}
 	}
 	options := &pebble.Options{
-		FS:                 parent.fs,
+		FS:                 &storeFS{parent.fs, report},
 		DisableWAL:         true,
 		DisableTableStats:  true,
 		CacheSize:          pebbleCacheBytes,
@@ -127,7 +154,7 @@ func (s *store) loadState() error {
 
 // commitBatch writes batch with the current state, and waits until both are in a table file.
 func (s *store) commitBatch(batch *pebble.Batch) error {
-	if err := errors.Join(s.getError(), batch.Set(stateKey, appendChecksummed(nil, &s.state), nil)); err != nil {
+	if err := errors.Join(s.getError(), batch.Set(stateKey, encodeChecksummed(&s.state), nil)); err != nil {
 		return err
 	}
 	if err := batch.Commit(pebble.NoSync); err != nil {
@@ -145,7 +172,7 @@ func (s *store) commitBatch(batch *pebble.Batch) error {
 }
 
 func (s *store) writeTable(table *postingTable) error {
-	batch := s.db.NewBatchWithSize(table.termBytes + len(table.terms)*(keySuffixBytes+4) + 2*len(table.nodes) + 4096)
+	batch := s.db.NewBatchWithSize(len(table.nodes) * keyBytes)
 	defer batch.Close()
 	s.state.tableCount++
 	s.state.covered = s.state.covered.Add(table.heights...)
@@ -155,11 +182,11 @@ func (s *store) writeTable(table *postingTable) error {
 	return s.commitBatch(batch)
 }
 
-// visitLists passes the lists of term to visit, in descending order of their highest posting, until
+// visitLists passes the lists of searched to visit, in descending order of their highest posting, until
 // visit returns false.
-func (s *store) visitLists(term []byte, visit func(postings []uint64) bool) error {
+func (s *store) visitLists(searched term, visit func(postings []uint64) bool) error {
 	// A posting is below 1<<59, so the byte after the term is below 0xff.
-	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: term, UpperBound: append(slices.Clone(term), 0xff)})
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: searched.appendKeyPrefix(nil), UpperBound: append(searched.appendKeyPrefix(nil), 0xff)})
 	if err != nil {
 		return err
 	}

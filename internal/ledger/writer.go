@@ -64,7 +64,7 @@ func (w *segmentWriter) writeChunk(chunk storedChunk) error {
 	}
 	chunk.header.marker = w.current.marker
 	location := chunkLocation{heights, w.current.bytes, chunkHeaderBytes + chunk.header.bodyBytes}
-	if err := w.writeBytes(appendChecksummed(nil, &chunk.header), chunk.body); err != nil {
+	if err := w.writeBytes(encodeChecksummed(&chunk.header), chunk.body); err != nil {
 		return err
 	}
 	w.current.heights.Last = heights.Last
@@ -81,7 +81,7 @@ func (w *segmentWriter) createFile(firstHeight uint64) (err error) {
 		return err
 	}
 	w.unsyncedName = true
-	return w.writeBytes(appendChecksummed(nil, &header))
+	return w.writeBytes(encodeChecksummed(&header))
 }
 
 func (w *segmentWriter) writeBytes(parts ...[]byte) error {

@@ -1,0 +1,121 @@
+package ledger
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+func countIndexKeys(t *testing.T, l *Ledger) (count int) {
+	iterator, err := l.index.store.db.NewIter(nil)
+	require.NoError(t, err)
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		count++
+	}
+	require.NoError(t, iterator.Close())
+	return count
+}
+
+func TestPruneIsRememberedAndReversible(t *testing.T) {
+	fs, entries := writeTestLog(t), getTestLog()
+	all := []Range{{1, uint64(len(entries))}}
+	l := openLedger(t, fs)
+	archived, err := l.Archive(t.Context(), fs, archivePath)
+	require.NoError(t, err)
+	require.Equal(t, all, archived.Heights)
+	require.Equal(t, l.GetStats().SegmentBytes, archived.Bytes)
+
+	keyCount := countIndexKeys(t, l)
+	pruned, err := l.Prune(t.Context(), fs, archivePath, 70)
+	require.NoError(t, err)
+	lastPruned := pruned.Heights[0].Last
+	require.LessOrEqual(t, lastPruned, uint64(70))
+	require.Less(t, countIndexKeys(t, l), keyCount)
+	require.Len(t, listFiles(t, fs, ledgerPath, segmentSuffix), archived.SegmentCount-pruned.SegmentCount)
+	_, err = l.ReadEntry(lastPruned)
+	require.ErrorIs(t, err, ErrPruned)
+	_, err = l.FindJob(getFirstJobID(entries[0]))
+	require.ErrorIs(t, err, ErrNotFound)
+	requireJobs(t, l, entries[lastPruned:])
+
+	_, err = l.Prune(t.Context(), fs, archivePath, 0)
+	require.NoError(t, err)
+	require.Equal(t, 1, countIndexKeys(t, l), "only the state remains")
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	l = openLedger(t, fs)
+	require.NoError(t, l.Backfill(entries))
+	require.Equal(t, all, l.ListPruned())
+	require.Empty(t, l.ListGaps())
+	require.EqualValues(t, len(entries), l.GetLastHeight())
+	require.Zero(t, l.GetStats().SegmentCount)
+
+	require.NoError(t, l.Close())
+	_, err = vfs.Clone(fs, fs, archivePath, ledgerPath)
+	require.NoError(t, err)
+	l = openLedger(t, fs)
+	require.Empty(t, l.ListPruned())
+	requireTestLog(t, l)
+}
+
+func TestPruneNeedsValidCopies(t *testing.T) {
+	fs := writeTestLog(t)
+	l := openLedger(t, fs)
+	requireRefusal := func(path, message string) {
+		t.Helper()
+		_, err := l.Prune(t.Context(), fs, path, AllHeights.Last)
+		require.ErrorContains(t, err, message)
+		require.Empty(t, l.ListPruned())
+	}
+	requireRefusal(archivePath, "archive directory")
+	requireRefusal(ledgerPath, "is a ledger directory")
+	_, err := l.Archive(t.Context(), fs, archivePath)
+	require.NoError(t, err)
+	copies := listFiles(t, fs, archivePath, segmentSuffix)
+	invertByte(t, fs, copies[1], 500)
+	requireRefusal(archivePath, "checksum mismatch")
+	require.NoError(t, fs.Remove(copies[1]))
+	requireRefusal(archivePath, "no valid copy")
+
+	invertByte(t, fs, copies[2], 500)
+	archived, err := l.Archive(t.Context(), fs, archivePath)
+	require.NoError(t, err)
+	pruned, err := l.Prune(t.Context(), fs, archivePath, AllHeights.Last)
+	require.NoError(t, err)
+	require.Equal(t, archived, pruned)
+}
+
+func TestArchiveRefusesACorruptSegment(t *testing.T) {
+	fs := writeTestLog(t)
+	l := openLedger(t, fs)
+	invertByte(t, fs, listFiles(t, fs, ledgerPath, segmentSuffix)[1], 500)
+	_, err := l.Archive(t.Context(), fs, archivePath)
+	require.ErrorContains(t, err, "archive again")
+	require.NoError(t, errors.Join(l.Backfill(getTestLog()), l.Seal()))
+	archived, err := l.Archive(t.Context(), fs, archivePath)
+	require.NoError(t, err)
+	require.Equal(t, []Range{{1, l.GetLastHeight()}}, archived.Heights)
+}
+
+func TestPruneOfALiveLedgerKeepsOpenJobs(t *testing.T) {
+	fs := vfs.NewMem()
+	l := openLedger(t, fs)
+	for _, entry := range getTestLog() {
+		require.NoError(t, l.Append(entry))
+		for index, item := range entry.Records {
+			if id, _ := getJobID(item); item.Tag() == record.TagOutcome {
+				_, err := l.BuildCertificate(entry, index, nil)
+				require.NoError(t, err, "job %v", id)
+			}
+		}
+		require.NoError(t, l.Seal())
+		_, err := l.Archive(t.Context(), fs, archivePath)
+		require.NoError(t, err)
+		_, err = l.Prune(t.Context(), fs, archivePath, 0)
+		require.NoError(t, err)
+	}
+	require.Equal(t, []Range{{1, l.GetLastHeight()}}, l.ListPruned())
+}

@@ -1,0 +1,132 @@
+package ledger
+
+import (
+	"flag"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/ledger/ledgertest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+var largeLedgerPath = flag.String("ledger", "", "ledger directory from ledgertest/generate, for BenchmarkLargeLedger")
+
+func getCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func openOnDisk(b *testing.B, path string) *Ledger {
+	opened, err := Open(vfs.Default, path, consortium.Manifest, Options{})
+	require.NoError(b, err)
+	return opened
+}
+
+// BenchmarkAppend measures Append with all its background work, up to Close.
+func BenchmarkAppend(b *testing.B) {
+	const jobCount = 400_000
+	entries := slices.Collect(ledgertest.GenerateEntries(consortium, ledgertest.Options{JobCount: jobCount}))
+	runtime.GC()
+	startCPU := getCPUTime(b)
+	var path string
+	for b.Loop() {
+		path = b.TempDir()
+		l := openOnDisk(b, path)
+		for _, entry := range entries {
+			require.NoError(b, l.Append(entry))
+		}
+		require.NoError(b, l.Close())
+	}
+	b.ReportMetric(float64(getCPUTime(b)-startCPU)/float64(b.N*jobCount), "cpu-ns/job")
+	b.ReportMetric(float64(b.N*jobCount)/b.Elapsed().Seconds(), "jobs/s")
+	l := openOnDisk(b, path)
+	defer l.Close()
+	b.ReportMetric(float64(l.GetStats().SegmentBytes)/jobCount, "segment-B/job")
+	b.ReportMetric(float64(l.GetStats().IndexBytes)/jobCount, "index-B/job")
+}
+
+// BenchmarkBuildCertificate builds the certificates of recent entries.
+func BenchmarkBuildCertificate(b *testing.B) {
+	for _, test := range []struct {
+		name         string
+		jobsPerEntry int
+		request      *record.Request
+	}{{"peak", 30, new(record.Request)}, {"large-entries", 1000, new(record.Request)}, {"request-lookup", 30, nil}} {
+		b.Run(test.name, func(b *testing.B) {
+			l := openOnDisk(b, b.TempDir())
+			defer l.Close()
+			var outcomes []recordPosition
+			for entry := range ledgertest.GenerateEntries(consortium, ledgertest.Options{JobCount: 20_000, JobsPerEntry: test.jobsPerEntry, MaxCostMs: 50}) {
+				require.NoError(b, l.Append(entry))
+				for index, item := range entry.Records {
+					if item.Tag() == record.TagOutcome {
+						outcomes = append(outcomes, recordPosition{entry, index})
+					}
+				}
+			}
+			require.NoError(b, l.Sync())
+			b.ReportAllocs()
+			for count := 0; b.Loop(); count++ {
+				outcome := outcomes[count%len(outcomes)]
+				if _, err := l.BuildCertificate(outcome.entry, outcome.index, test.request); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+func reportLatencies(b *testing.B, lookup func() error) {
+	var latencies []time.Duration
+	for b.Loop() {
+		start := time.Now()
+		require.NoError(b, lookup())
+		latencies = append(latencies, time.Since(start))
+	}
+	slices.Sort(latencies)
+	b.ReportMetric(float64(latencies[len(latencies)*99/100]), "p99-ns")
+	b.ReportMetric(float64(latencies[len(latencies)-1]), "max-ns")
+}
+
+// BenchmarkLargeLedger measures Open and lookups of random jobs in the ledger that -ledger names.
+func BenchmarkLargeLedger(b *testing.B) {
+	if *largeLedgerPath == "" {
+		b.Skip("needs -ledger")
+	}
+	b.Run("open", func(b *testing.B) {
+		reportLatencies(b, func() error { return openOnDisk(b, *largeLedgerPath).Close() })
+	})
+	l := openOnDisk(b, *largeLedgerPath)
+	defer l.Close()
+	var requests []record.Request
+	for len(requests) < 3000 {
+		entry, err := l.ReadEntry(1 + rand.Uint64N(l.GetLastHeight()))
+		require.NoError(b, err)
+		if assignment, ok := entry.Records[0].(*record.Assignment); ok {
+			requests = append(requests, assignment.Request)
+		}
+	}
+	b.Run("job", func(b *testing.B) {
+		reportLatencies(b, func() error {
+			_, err := l.FindJob(requests[rand.IntN(len(requests))].JobID)
+			return err
+		})
+	})
+	b.Run("reference", func(b *testing.B) {
+		reportLatencies(b, func() error {
+			request := &requests[rand.IntN(len(requests))]
+			acks, err := l.FindByReference(request.JobID.Device.Owner, request.Reference, 100)
+			require.NotEmpty(b, acks)
+			return err
+		})
+	})
+	b.Logf("%+v", l.GetStats())
+}
