@@ -5,9 +5,6 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// tagAuthorization is far above the tags of package record, whose layouts are in the log.
-const tagAuthorization record.Tag = 128
-
 // Authorization is what a device signs to stream one input to one worker. Every seat knows the
 // request digest, so without it a worker could not tell the device from a liar until the last byte.
 type Authorization struct {
@@ -16,7 +13,7 @@ type Authorization struct {
 }
 
 // Tag implements record.Layout.
-func (*Authorization) Tag() record.Tag { return tagAuthorization }
+func (*Authorization) Tag() record.Tag { return record.TagUploadAuthorization }
 
 // Code lists the body.
 func (a *Authorization) Code(c *codec.Codec) {

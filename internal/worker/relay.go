@@ -41,7 +41,7 @@ func (w *worker) forwardInputLocked(t *task) {
 	}
 }
 
-// isAddedReplica reports whether an extension added the replica at index.
+// isAddedReplica reports whether the replica at index is beyond the three that every assignment has.
 func isAddedReplica(index int) bool { return index >= record.VoteQuorum }
 
 func (t *task) getPush(index int) *push {

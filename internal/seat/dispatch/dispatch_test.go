@@ -1,0 +1,192 @@
+package dispatch_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/kernel"
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
+	"github.com/kaldmark-port/tallyport/internal/worker/workertest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// replaceRunner returns an edit that gives the worker of owner 2 another kernel.
+func replaceRunner(runner workertest.RunnerFunc) func(*workertest.Worker) {
+	return func(w *workertest.Worker) {
+		if w.Worker.Owner == 2 {
+			w.Options.Runner = runner
+		}
+	}
+}
+
+func runUntilCanceled(ctx context.Context, _ kernel.Job) ([]byte, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestJobsAreCertifiedAndForgotten(t *testing.T) {
+	c := startCluster(t, 3)
+	for _, inputBytes := range []int{1000, 25_000, 2_000_000} {
+		c.requireCertified(c.submitJob(inputBytes))
+	}
+	for index, w := range c.workers {
+		workertest.WaitUntil(t, "tasks have ended", func() bool { return w.GetStats().OpenTasks == 0 })
+		require.EqualValues(t, 3, c.seats[index].getDispatcher().GetStats().Votes)
+	}
+}
+
+func TestRunMovesToAnotherOwner(t *testing.T) {
+	for name, fail := range map[string]func(*workertest.Worker){
+		"killed":  (*workertest.Worker).Kill,
+		"cut off": func(w *workertest.Worker) { w.Network.PauseAfter(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 4, replaceRunner(runUntilCanceled))
+			requestDigest := c.submitJob(100_000)
+			workertest.WaitUntil(t, "run has started", func() bool { return c.workers[2].GetStats().ActiveRuns == 1 })
+			fail(c.workers[2])
+			require.ElementsMatch(t, []record.Owner{0, 1, 3}, c.requireCertified(requestDigest))
+			c.waitForState(2, payload.WorkerDown)
+
+			c.workers[2].Network.Resume()
+			if name == "killed" {
+				c.workers[2].Start(t)
+			}
+			c.waitForState(2, payload.WorkerUp)
+			workertest.WaitUntil(t, "stale run has stopped", func() bool { return c.workers[2].GetStats().ActiveRuns == 0 })
+		})
+	}
+}
+
+func TestDeclineMovesRun(t *testing.T) {
+	c := startCluster(t, 4, replaceRunner(func(context.Context, kernel.Job) ([]byte, error) { return nil, errors.New("offline") }))
+	require.ElementsMatch(t, []record.Owner{0, 1, 3}, c.requireCertified(c.submitJob(1000)))
+	require.EqualValues(t, 1, c.seats[2].getDispatcher().GetStats().Declines)
+}
+
+func TestVoteSurvivesSeatRestart(t *testing.T) {
+	c := startCluster(t, 3)
+	s := c.seats[2]
+	s.update(func(s *seat) { s.frozen = true })
+	requestDigest := c.submitJob(1000)
+	workertest.WaitUntil(t, "seat has the vote", func() bool { return s.getDispatcher().GetStats().Votes == 1 })
+	s.stop()
+	dispatcher := s.restart()
+	workertest.WaitUntil(t, "worker is refused before Resync", func() bool { return dispatcher.GetStats().RefusedConnections > 0 })
+	dispatcher.Resync()
+	c.requireCertified(requestDigest)
+	require.EqualValues(t, 1, c.workers[2].GetStats().RunsStarted)
+}
+
+func TestWorkerThatDiedWithItsSeatGoesDown(t *testing.T) {
+	c := startCluster(t, 1)
+	c.seats[0].stop()
+	c.workers[0].Kill()
+	c.waitForState(0, payload.WorkerUp)
+	c.seats[0].restart().Resync()
+	c.waitForState(0, payload.WorkerDown)
+}
+
+func TestLostStatusIsQueuedAgain(t *testing.T) {
+	c := startCluster(t, 1)
+	s := c.seats[0]
+	s.update(func(s *seat) { s.frozen = true })
+	c.workers[0].Kill()
+	workertest.WaitUntil(t, "status is queued and lost", func() (lost bool) {
+		s.update(func(s *seat) {
+			if lost = len(s.entries.WorkerStatuses) > 0; lost {
+				s.entries, s.frozen = payload.Payload{}, false
+			}
+		})
+		return lost
+	})
+	c.waitForState(0, payload.WorkerDown)
+}
+
+func TestDrainFailsNoJob(t *testing.T) {
+	release := make(chan struct{})
+	c := startCluster(t, 4, replaceRunner(func(ctx context.Context, job kernel.Job) ([]byte, error) {
+		<-release
+		return workertest.HashInput(ctx, job)
+	}))
+	before := c.submitJob(1000)
+	stopped := c.workers[2].Drain()
+	c.waitForState(2, payload.WorkerDraining)
+	require.ElementsMatch(t, []record.Owner{0, 1, 3}, c.requireCertified(c.submitJob(1000)))
+	close(release)
+	require.ElementsMatch(t, []record.Owner{0, 1, 2}, c.requireCertified(before))
+	<-stopped
+	c.waitForState(2, payload.WorkerDown)
+}
+
+func TestRevokedWorkerLosesItsLink(t *testing.T) {
+	c := startCluster(t, 1)
+	c.seats[0].enrollKey(record.RoleWorker, c.workers[0].Config.Name, record.PublicKey{})
+	workertest.WaitUntil(t, "worker is refused", func() bool {
+		stats := c.seats[0].getDispatcher().GetStats()
+		return stats.ConnectedWorkers == 0 && !c.workers[0].GetStats().Ready
+	})
+}
+
+// dialSeat sends status with key, and returns the seat's answer.
+func dialSeat(t *testing.T, s *seat, key ed25519.PrivateKey, status seatlink.Message) (*transport.Conn, seatlink.Message) {
+	conn, err := transport.Dial(t.Context(), transport.TCP{}, s.address, dispatch.Protocol, key, consortium.Manifest.Owners[s.owner].SeatTLSKey)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	conn.EnableKeepalive(seatlink.KeepaliveInterval, 0)
+	seatlink.Send(conn, status, 0)
+	answer, err := seatlink.ReceiveFromSeat(conn)
+	require.NoError(t, err)
+	return conn, answer
+}
+
+func TestRefusalNamesItsCause(t *testing.T) {
+	c := startCluster(t, 2)
+	enrolledKey, valid := c.workers[0].Config.Key, &seatlink.Status{Address: "127.0.0.1:9", Slots: 1}
+	for _, test := range []struct {
+		key     ed25519.PrivateKey
+		message seatlink.Message
+		reason  string
+	}{
+		{nil, valid, "not enrolled"},
+		{deviceKey, valid, "not enrolled"},
+		{c.workers[1].Config.Key, valid, "not enrolled"},
+		{enrolledKey, &seatlink.Status{Address: "[::1]:9", Slots: 1}, "networks"},
+		{enrolledKey, &seatlink.Status{Address: valid.Address}, "slots"},
+		{enrolledKey, &seatlink.Report{Kind: seatlink.ReportDecline}, "first message"},
+	} {
+		_, answer := dialSeat(t, c.seats[0], test.key, test.message)
+		require.IsType(t, new(seatlink.Refusal), answer)
+		require.Contains(t, answer.(*seatlink.Refusal).Reason, test.reason)
+	}
+}
+
+func TestWorkerReportsOnceAndOnlyOnItsTasks(t *testing.T) {
+	c := startCluster(t, 3, replaceRunner(runUntilCanceled))
+	requestDigest := c.submitJob(1000)
+	s, w := c.seats[2], c.workers[2]
+	s.update(func(s *seat) { s.frozen = true })
+	w.Kill()
+	conn, answer := dialSeat(t, s, w.Config.Key, &seatlink.Status{Address: w.Address, Slots: 4})
+	require.Equal(t, requestDigest, answer.(*seatlink.Update).Tasks[0].RequestDigest)
+	for _, report := range []seatlink.Report{
+		{Kind: seatlink.ReportOutput, RequestDigest: record.Digest{1}},
+		{Kind: seatlink.ReportHold, RequestDigest: requestDigest, HoldMs: 1000},
+		{Kind: seatlink.ReportOutput, RequestDigest: requestDigest, Output: []byte("first")},
+		{Kind: seatlink.ReportOutput, RequestDigest: requestDigest, Output: []byte("second")},
+		{Kind: seatlink.ReportDecline, RequestDigest: requestDigest},
+	} {
+		seatlink.Send(conn, &report, 0)
+	}
+	workertest.WaitUntil(t, "reports are dropped", func() bool { return s.getDispatcher().GetStats().DroppedReports == 4 })
+	s.update(func(s *seat) {
+		require.Equal(t, []record.Vote{{RequestDigest: requestDigest, Worker: w.Worker, Output: []byte("first")}}, s.votes)
+	})
+}

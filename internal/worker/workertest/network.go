@@ -1,0 +1,82 @@
+package workertest
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/transport"
+)
+
+// Network is TCP whose writes a test can stop. The zero value passes everything.
+type Network struct {
+	// listener, if not nil, is the result of the first Listen.
+	listener net.Listener
+
+	writtenBytes atomic.Int64
+	// limitBytes, if not zero, is the value of writtenBytes from which writes block.
+	limitBytes atomic.Int64
+}
+
+// PauseAfter blocks all writes once byteCount more bytes are written.
+func (n *Network) PauseAfter(byteCount int) {
+	n.limitBytes.Store(max(n.writtenBytes.Load()+int64(byteCount), 1))
+}
+
+// Resume undoes PauseAfter.
+func (n *Network) Resume() { n.limitBytes.Store(0) }
+
+// Dial implements transport.Network.
+func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return n.wrapConn(transport.TCP{}.Dial(ctx, address))
+}
+
+// Listen implements transport.Network.
+func (n *Network) Listen(address string) (listener net.Listener, err error) {
+	if listener, n.listener = n.listener, nil; listener == nil {
+		listener, err = transport.TCP{}.Listen(address)
+	}
+	return &pausableListener{listener, n}, err
+}
+
+func (n *Network) wrapConn(conn net.Conn, err error) (net.Conn, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &pausableConn{Conn: conn, network: n, closed: make(chan struct{})}, nil
+}
+
+type pausableListener struct {
+	net.Listener
+	network *Network
+}
+
+func (l *pausableListener) Accept() (net.Conn, error) { return l.network.wrapConn(l.Listener.Accept()) }
+
+type pausableConn struct {
+	net.Conn
+	network *Network
+	closed  chan struct{}
+	once    sync.Once
+}
+
+func (c *pausableConn) Write(data []byte) (int, error) {
+	for {
+		if limit := c.network.limitBytes.Load(); limit == 0 || c.network.writtenBytes.Load() < limit {
+			c.network.writtenBytes.Add(int64(len(data)))
+			return c.Conn.Write(data)
+		}
+		select {
+		case <-c.closed:
+			return 0, net.ErrClosed
+		case <-time.After(time.Millisecond):
+		}
+	}
+}
+
+func (c *pausableConn) Close() error {
+	c.once.Do(func() { close(c.closed) })
+	return c.Conn.Close()
+}
