@@ -49,6 +49,7 @@ const (
 	TagBlockHeader
 	TagBlockPayload
 	TagSnapshot
+	TagUploadAuthorization
 )
 
 // Layout is a value that can be signed or hashed.

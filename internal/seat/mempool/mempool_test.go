@@ -1,0 +1,88 @@
+package mempool
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+var (
+	consortium = testconsortium.New()
+	fullBudget = scheduler.Budget{Requests: true, Votes: true}
+)
+
+func newMempool(notificationCount *int) *Mempool {
+	return New(consortium.Manifest, 0, consortium.SigningKeys[0], func() { *notificationCount++ })
+}
+
+func newSubmission(sequence uint64) Submission {
+	var submission Submission
+	submission.Request = record.Request{JobID: record.JobID{Device: record.DeviceID{Name: "camera"}, Sequence: sequence}, Kernel: "cold-chain"}
+	return submission
+}
+
+func takeEntries(t *testing.T, pool *Mempool, maxBytes int, backlogged bool) *payload.Payload {
+	encoded := pool.TakePayload(maxBytes, backlogged)
+	require.LessOrEqual(t, len(encoded), maxBytes)
+	parsed := payload.Parse(consortium.Manifest, 0, encoded)
+	require.True(t, parsed.VerifyVotes())
+	entries, err := parsed.GetPayload()
+	require.NoError(t, err)
+	return entries
+}
+
+func TestVotesLeaveInOrderWithinTheSizeLimit(t *testing.T) {
+	notificationCount := 0
+	pool := newMempool(&notificationCount)
+	var expected, taken []record.Vote
+	for index := range byte(50) {
+		expected = append(expected, record.Vote{RequestDigest: record.Digest{index}, Output: make([]byte, record.MaxOutputBytes)})
+		pool.QueueReports(expected[index:], nil, nil)
+	}
+	require.Equal(t, 1, notificationCount)
+	for payloadCount := 1; len(taken) < len(expected); payloadCount++ {
+		require.Equal(t, payloadCount, notificationCount, "each payload that leaves entries behind asks for another block")
+		taken = append(taken, takeEntries(t, pool, 8192, false).Votes.Votes...)
+	}
+	require.Equal(t, expected, taken)
+	require.Nil(t, pool.TakePayload(8192, false))
+}
+
+func TestRequestsWaitForBacklogAndBudget(t *testing.T) {
+	pool := newMempool(new(int))
+	pool.QueueSubmissions([]Submission{newSubmission(1)})
+	pool.QueueReports(nil, []payload.Decline{{}}, nil)
+	require.Equal(t, &payload.Payload{Declines: []payload.Decline{{}}}, takeEntries(t, pool, 8192, true))
+	pool.ApplyResult(&scheduler.Result{}, scheduler.Budget{Votes: true})
+	require.True(t, takeEntries(t, pool, 8192, false).IsEmpty())
+	pool.ApplyResult(&scheduler.Result{}, fullBudget)
+	require.Len(t, takeEntries(t, pool, 8192, false).Submissions, 1)
+}
+
+func TestDeferredEntriesComeFirstButYieldToANewerStatus(t *testing.T) {
+	pool := newMempool(new(int))
+	pool.QueueSubmissions([]Submission{newSubmission(2)})
+	pool.QueueWorkerStatus(payload.WorkerStatus{State: payload.WorkerUp})
+	pool.QueueWorkerStatus(payload.WorkerStatus{State: payload.WorkerDraining})
+	pool.ApplyResult(&scheduler.Result{Deferrals: []scheduler.Deferral{
+		{Author: 0, Entries: &payload.Payload{Submissions: []payload.Submission{newSubmission(1).Submission}, WorkerStatuses: []payload.WorkerStatus{{State: payload.WorkerDown}}}},
+		{Author: 1, Entries: &payload.Payload{Submissions: []payload.Submission{newSubmission(9).Submission}}},
+	}}, fullBudget)
+	require.Equal(t, &payload.Payload{
+		Submissions:    []payload.Submission{newSubmission(1).Submission, newSubmission(2).Submission},
+		WorkerStatuses: []payload.WorkerStatus{{State: payload.WorkerDraining}},
+	}, takeEntries(t, pool, 8192, false))
+}
+
+func TestOnlyTheBuiltBytesCountAsVerified(t *testing.T) {
+	pool := newMempool(new(int))
+	pool.QueueSubmissions([]Submission{newSubmission(1)})
+	encoded := pool.TakePayload(8192, false)
+	require.NotNil(t, pool.FindOwnPayload(encoded))
+	require.Nil(t, pool.FindOwnPayload(encoded[1:]))
+}

@@ -1,0 +1,145 @@
+package statesync
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+var consortium = testconsortium.New()
+
+func newSnapshot(height uint64, sizeBytes int) *Snapshot {
+	body, entry := bytes.Repeat([]byte{byte(height)}, sizeBytes), consortium.NewEntry(nil)
+	entry.Checkpoint.Height, entry.Checkpoint.StateDigest = height, consortium.Manifest.ID().HashBody(record.TagSnapshot, body)
+	entry.SignedCheckpoint = consortium.SignCheckpoint(entry.Checkpoint)
+	return &Snapshot{Entry: entry, Body: body}
+}
+
+func newStore(t *testing.T, snapshot *Snapshot) *Store {
+	store := &Store{FS: vfs.NewCrashableMem(), Directory: "/", Manifest: consortium.Manifest}
+	require.NoError(t, store.Save(snapshot))
+	return store
+}
+
+func openLedger(t *testing.T, entries ...*record.LedgerEntry) *ledger.Ledger {
+	opened, err := ledger.Open(vfs.NewMem(), "ledger", consortium.Manifest, ledger.Options{})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, opened.Close()) })
+	for _, entry := range entries {
+		require.NoError(t, opened.Append(entry))
+	}
+	return opened
+}
+
+// startPeers serves handlers[i] as seat i + 1, and returns the client of seat 0.
+func startPeers(t *testing.T, handlers [record.OwnerCount - 1]transport.Handler) *Client {
+	var servers sync.WaitGroup
+	t.Cleanup(servers.Wait)
+	withAddresses := testconsortium.New(func(definition *manifest.Definition) {
+		for index, handler := range handlers {
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			require.NoError(t, err)
+			definition.Owners[index+1].SeatAddress = listener.Addr().String()
+			server := transport.NewServer(consortium.TLSKeys[index+1])
+			server.Handle(Protocol, handler)
+			servers.Go(func() { _ = server.Serve(t.Context(), listener) })
+		}
+	})
+	return &Client{Manifest: withAddresses.Manifest, TLSKey: consortium.TLSKeys[0], Network: transport.TCP{}, Logger: slog.New(slog.DiscardHandler)}
+}
+
+func serveSilence(ctx context.Context, _ *transport.Conn) { <-ctx.Done() }
+
+func TestSavedSnapshotSurvivesPowerLoss(t *testing.T) {
+	store := newStore(t, newSnapshot(5, chunkBytes+1))
+	store.FS = store.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	loaded, err := store.Load()
+	require.NoError(t, err)
+	require.Equal(t, newSnapshot(5, chunkBytes+1).Body, loaded.Body)
+}
+
+func TestEveryByteOfASnapshotIsVerified(t *testing.T) {
+	encoded := codec.Append(nil, newSnapshot(5, 20))
+	for index := range encoded {
+		encoded[index] ^= 1
+		_, err := decodeSnapshot(consortium.Manifest, encoded)
+		require.ErrorIs(t, err, ErrInvalidSnapshot, "byte %d", index)
+		encoded[index] ^= 1
+	}
+}
+
+func TestFetchTakesTheNewestGenuineSnapshot(t *testing.T) {
+	serve := func(snapshot *Snapshot) transport.Handler { return NewServer(newStore(t, snapshot), nil).ServeConn }
+	forged := newSnapshot(90, 10)
+	forged.Body[0]++
+	newest := newSnapshot(20, 2*chunkBytes)
+	client := startPeers(t, [...]transport.Handler{serve(newSnapshot(10, 10)), serve(newSnapshot(10, 10)), serve(forged), serveSilence, serve(newest), serve(newest)})
+
+	fetched, err := client.FetchSnapshot(t.Context(), 0)
+	require.NoError(t, err)
+	require.Equal(t, newest.Body, fetched.Body)
+
+	client.TLSKey = testconsortium.DeriveKey("not a seat")
+	_, err = client.downloadSnapshot(t.Context(), 1)
+	require.Error(t, err)
+}
+
+func TestBackfillCombinesPeersAndIgnoresForgeries(t *testing.T) {
+	chain := []*record.LedgerEntry{consortium.NewEntry(nil)}
+	for len(chain) < 30 {
+		chain = append(chain, consortium.NewEntry(chain[len(chain)-1]))
+	}
+	forged := &record.LedgerEntry{SignedCheckpoint: chain[0].SignedCheckpoint, Records: []record.Record{consortium.NewVoteBatch(1)}}
+	forge := func(ctx context.Context, conn *transport.Conn) {
+		_ = sendFrame(ctx, conn, kindChunk, codec.Append(nil, forged))
+		serveSilence(ctx, conn)
+	}
+	serve := func(entries ...*record.LedgerEntry) transport.Handler {
+		return NewServer(&Store{Manifest: consortium.Manifest}, openLedger(t, entries...)).ServeConn
+	}
+	client := startPeers(t, [...]transport.Handler{forge, forge, serve(), serve(), serve(chain[:12]...), serve(chain[10:]...)})
+
+	recovered := openLedger(t, chain[29])
+	ctx, cancel := context.WithCancel(t.Context())
+	var backfill sync.WaitGroup
+	backfill.Go(func() { client.RunBackfill(ctx, recovered) })
+	defer backfill.Wait()
+	defer cancel()
+	require.Eventually(t, func() bool { return len(recovered.ListGaps()) == 0 }, time.Minute, 10*time.Millisecond)
+	for _, expected := range chain {
+		entry, err := recovered.ReadEntry(expected.Checkpoint.Height)
+		require.NoError(t, err)
+		require.Equal(t, codec.Append(nil, expected), codec.Append(nil, entry))
+	}
+}
+
+func FuzzDecodePeerData(f *testing.F) {
+	f.Add(codec.Append(nil, newSnapshot(5, 20)))
+	f.Add(codec.Append(codec.Append(nil, consortium.NewEntry(nil)), consortium.NewEntry(nil)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if snapshot, err := decodeSnapshot(consortium.Manifest, data); err == nil {
+			require.Equal(t, data, codec.Append(nil, snapshot))
+		}
+		if entries, err := decodeEntries(data); err == nil {
+			encoded := []byte{}
+			for _, entry := range entries {
+				encoded = codec.Append(encoded, entry)
+			}
+			require.Equal(t, data, encoded)
+		}
+	})
+}

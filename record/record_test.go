@@ -1,0 +1,61 @@
+package record_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+var consortium = testconsortium.New()
+
+func newEntryWithEveryRecordType() *record.LedgerEntry {
+	jobID := record.JobID{Device: record.DeviceID{Owner: 1, Name: "camera"}, Sequence: 7}
+	endpoint := record.Endpoint{Worker: record.WorkerID{Owner: 1, Index: 3}, Address: "192.0.2.1:7100"}
+	batch := consortium.NewVoteBatch(1, record.Vote{Worker: endpoint.Worker, Output: []byte("{}")}, record.Vote{Worker: endpoint.Worker})
+	return consortium.NewEntry(nil,
+		&record.Enrollment{Principal: record.Principal{Role: record.RoleDevice, Name: "camera"}},
+		&record.Assignment{Request: record.Request{JobID: jobID, Kernel: "plate-read"}, Relay: &endpoint, Replicas: []record.Endpoint{endpoint}},
+		&record.Extension{JobID: jobID, Reason: record.ReasonOverdue, Replicas: []record.Endpoint{endpoint}},
+		batch,
+		&record.Outcome{JobID: jobID, Status: record.StatusCertified, Votes: []record.VoteReference{{Worker: endpoint.Worker, Height: 1}}},
+		&record.Evidence{
+			Kind: record.EvidenceForgedVote, Votes: []record.SignedVote{batch.ProveVote(consortium.Manifest.ID(), 1)},
+			Blocks: []record.SignedBlockHeader{{Header: record.BlockHeader{Parents: make([]record.BlockReference, 5)}}},
+		},
+	)
+}
+
+// The root pins the layouts that the published vectors do not show. It must not change within a version.
+func TestRecordLayoutsAreStable(t *testing.T) {
+	require.Equal(t, "a7ac7145ea3adf6219ed98153159006e921168f038ebcdf32db1d3cb3db620ba", newEntryWithEveryRecordType().Checkpoint.RecordsRoot.String())
+}
+
+func TestHashBodyEqualsHash(t *testing.T) {
+	id, value := consortium.Manifest.ID(), &record.Submission{EntrySeat: 3}
+	require.Equal(t, id.Hash(value), id.HashBody(value.Tag(), codec.Append(nil, value)))
+}
+
+func TestValidateName(t *testing.T) {
+	for _, name := range []string{"a", "Crane-7_b.2", "0", strings.Repeat("z", record.MaxNameBytes)} {
+		require.NoError(t, record.ValidateName(name))
+	}
+	for _, name := range []string{"", ".", "..", "-a", "a/b", "a b", "a\n", "=1", "@", "[", "`", "æ", strings.Repeat("z", record.MaxNameBytes+1)} {
+		require.Error(t, record.ValidateName(name), name)
+	}
+}
+
+func FuzzDecodeEntry(f *testing.F) {
+	encoded := codec.Append(nil, newEntryWithEveryRecordType())
+	require.NoError(f, codec.Decode(encoded, new(record.LedgerEntry)))
+	f.Add(encoded)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if entry := new(record.LedgerEntry); codec.Decode(data, entry) == nil {
+			require.Equal(t, data, codec.Append(nil, entry))
+		}
+	})
+}
