@@ -96,7 +96,7 @@ func (c *Codec) Fixed(value []byte) {
 
 // Length codes a length of at most limit and returns it, or 0 after an error.
 func (c *Codec) Length(name string, length, limit int) int {
-	coded := length
+	var coded int
 	switch {
 	case limit <= math.MaxUint8:
 		number := uint8(length)

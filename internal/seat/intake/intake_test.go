@@ -56,6 +56,7 @@ func runHarness(t *testing.T, policy placement.Policy, test func(*testing.T, *ha
 }
 
 func (h *harness) commit(payloads map[record.Owner][]byte) *scheduler.Result {
+	synctest.Wait()
 	h.height++
 	commit := scheduler.Commit{Height: h.height, ClockMs: h.height}
 	for author := range record.Owner(record.OwnerCount) {

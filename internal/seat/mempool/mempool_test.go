@@ -11,6 +11,8 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+const maxBytes = 8192
+
 var (
 	consortium = testconsortium.New()
 	fullBudget = scheduler.Budget{Requests: true, Votes: true}
@@ -26,7 +28,7 @@ func newSubmission(sequence uint64) Submission {
 	return submission
 }
 
-func takeEntries(t *testing.T, pool *Mempool, maxBytes int, backlogged bool) *payload.Payload {
+func takeEntries(t *testing.T, pool *Mempool, backlogged bool) *payload.Payload {
 	encoded := pool.TakePayload(maxBytes, backlogged)
 	require.LessOrEqual(t, len(encoded), maxBytes)
 	parsed := payload.Parse(consortium.Manifest, 0, encoded)
@@ -47,21 +49,21 @@ func TestVotesLeaveInOrderWithinTheSizeLimit(t *testing.T) {
 	require.Equal(t, 1, notificationCount)
 	for payloadCount := 1; len(taken) < len(expected); payloadCount++ {
 		require.Equal(t, payloadCount, notificationCount, "each payload that leaves entries behind asks for another block")
-		taken = append(taken, takeEntries(t, pool, 8192, false).Votes.Votes...)
+		taken = append(taken, takeEntries(t, pool, false).Votes.Votes...)
 	}
 	require.Equal(t, expected, taken)
-	require.Nil(t, pool.TakePayload(8192, false))
+	require.Nil(t, pool.TakePayload(maxBytes, false))
 }
 
 func TestRequestsWaitForBacklogAndBudget(t *testing.T) {
 	pool := newMempool(new(int))
 	pool.QueueSubmissions([]Submission{newSubmission(1)})
 	pool.QueueReports(nil, []payload.Decline{{}}, nil)
-	require.Equal(t, &payload.Payload{Declines: []payload.Decline{{}}}, takeEntries(t, pool, 8192, true))
+	require.Equal(t, &payload.Payload{Declines: []payload.Decline{{}}}, takeEntries(t, pool, true))
 	pool.ApplyResult(&scheduler.Result{}, scheduler.Budget{Votes: true})
-	require.True(t, takeEntries(t, pool, 8192, false).IsEmpty())
+	require.True(t, takeEntries(t, pool, false).IsEmpty())
 	pool.ApplyResult(&scheduler.Result{}, fullBudget)
-	require.Len(t, takeEntries(t, pool, 8192, false).Submissions, 1)
+	require.Len(t, takeEntries(t, pool, false).Submissions, 1)
 }
 
 func TestDeferredEntriesComeFirstButYieldToANewerStatus(t *testing.T) {
@@ -76,13 +78,13 @@ func TestDeferredEntriesComeFirstButYieldToANewerStatus(t *testing.T) {
 	require.Equal(t, &payload.Payload{
 		Submissions:    []payload.Submission{newSubmission(1).Submission, newSubmission(2).Submission},
 		WorkerStatuses: []payload.WorkerStatus{{State: payload.WorkerDraining}},
-	}, takeEntries(t, pool, 8192, false))
+	}, takeEntries(t, pool, false))
 }
 
 func TestOnlyTheBuiltBytesCountAsVerified(t *testing.T) {
 	pool := newMempool(new(int))
 	pool.QueueSubmissions([]Submission{newSubmission(1)})
-	encoded := pool.TakePayload(8192, false)
+	encoded := pool.TakePayload(maxBytes, false)
 	require.NotNil(t, pool.FindOwnPayload(encoded))
 	require.Nil(t, pool.FindOwnPayload(encoded[1:]))
 }
