@@ -6,13 +6,18 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-const entryLengthBytes = 4
+const (
+	// lengthBytes is the size of the length that precedes each entry and each compressed block.
+	lengthBytes = 4
+	// maxBlockBytes is the raw size of a full block. Only a very large entry needs several.
+	maxBlockBytes = 4 << 20
+)
 
 // chunkBuilder collects entries with consecutive heights. The zero value is empty.
 type chunkBuilder struct {
@@ -26,18 +31,26 @@ func (b *chunkBuilder) addEntry(entry *record.LedgerEntry) {
 		b.heights.First = entry.Checkpoint.Height
 	}
 	b.heights.Last = entry.Checkpoint.Height
-	start := len(b.raw) + entryLengthBytes
+	start := len(b.raw) + lengthBytes
 	b.raw = codec.Append(append(b.raw, 0, 0, 0, 0), entry)
-	binary.BigEndian.PutUint32(b.raw[start-entryLengthBytes:], uint32(len(b.raw)-start))
+	binary.BigEndian.PutUint32(b.raw[start-lengthBytes:], uint32(len(b.raw)-start))
 }
 
 // takeChunk compresses the entries and empties the builder. The body is valid until the next call.
 func (b *chunkBuilder) takeChunk() (storedChunk, error) {
-	bound := s2.MaxEncodedLen(len(b.raw))
-	if bound < 0 || bound > maxChunkBytes {
-		return storedChunk{}, fmt.Errorf("heights %s have %d bytes, above the limit of %d", b.heights, len(b.raw), maxChunkBytes)
+	body := b.body[:0]
+	for block := range slices.Chunk(b.raw, maxBlockBytes) {
+		start := len(body) + lengthBytes
+		body = slices.Grow(body, lengthBytes+minlz.MaxEncodedLen(len(block)))
+		compressed, err := minlz.Encode(body[start:cap(body)], block, minlz.LevelFastest)
+		if err != nil {
+			return storedChunk{}, fmt.Errorf("compressing heights %s: %w", b.heights, err)
+		}
+		body = append(binary.BigEndian.AppendUint32(body, uint32(len(compressed))), compressed...)
 	}
-	body := s2.Encode(slices.Grow(b.body[:0], bound), b.raw)
+	if size := max(len(b.raw), len(body)); size > maxChunkBytes {
+		return storedChunk{}, fmt.Errorf("heights %s have %d bytes, above the limit of %d", b.heights, size, maxChunkBytes)
+	}
 	chunk := storedChunk{body: body, header: chunkHeader{
 		firstHeight:  b.heights.First,
 		entryCount:   uint32(b.heights.Last - b.heights.First + 1),
@@ -66,12 +79,26 @@ type rawChunk struct {
 	bytes   int
 }
 
+// decompressBlocks allocates block by block, so a false rawBytes alone cannot claim memory.
+func (c storedChunk) decompressBlocks() (raw []byte, err error) {
+	err = codec.Decode(c.body, codec.Func(func(decoder *codec.Codec) {
+		for len(raw) < int(c.header.rawBytes) && decoder.Err() == nil {
+			var block []byte
+			decoder.Bytes("block", &block, maxChunkBytes)
+			expected := min(int(c.header.rawBytes)-len(raw), maxBlockBytes)
+			if length, err := minlz.DecodedLen(block); err != nil || length != expected {
+				decoder.Failf("block does not hold %d raw bytes", expected)
+			} else if raw, err = minlz.AppendDecoded(raw, block); err != nil {
+				decoder.Failf("block: %w", err)
+			}
+		}
+	}))
+	return raw, err
+}
+
 func (c storedChunk) decompress() (*rawChunk, error) {
 	heights := c.header.getHeights()
-	if length, err := s2.DecodedLen(c.body); err != nil || length != int(c.header.rawBytes) {
-		return nil, fmt.Errorf("heights %s: chunk body does not hold %d raw bytes", heights, c.header.rawBytes)
-	}
-	raw, err := s2.Decode(nil, c.body)
+	raw, err := c.decompressBlocks()
 	if err != nil {
 		return nil, fmt.Errorf("heights %s: %w", heights, err)
 	}

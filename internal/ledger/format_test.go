@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
@@ -8,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -40,6 +40,20 @@ func TestGoldenLedgerOpens(t *testing.T) {
 	require.Len(t, tags, 6, "every type of record")
 	requireJobs(t, l, entries)
 	require.Zero(t, l.GetStats().SalvagedSegments)
+}
+
+func TestEntryLargerThanABlock(t *testing.T) {
+	votes := make([]record.Vote, 3*maxBlockBytes/record.MaxOutputBytes)
+	for index := range votes {
+		votes[index].Output = make([]byte, record.MaxOutputBytes)
+		rand.Read(votes[index].Output)
+	}
+	entries := []*record.LedgerEntry{consortium.NewEntry(nil, consortium.NewVoteBatch(0, votes...))}
+	fs := vfs.NewMem()
+	l := openLedger(t, fs)
+	appendEntries(t, l, entries)
+	require.NoError(t, l.Close())
+	requireEntries(t, openLedger(t, fs), entries)
 }
 
 func TestRangeSetMatchesABitmap(t *testing.T) {
@@ -86,7 +100,12 @@ func FuzzChunk(f *testing.F) {
 	builder.addEntry(getTestLog()[0])
 	f.Add(builder.raw, uint32(1))
 	f.Fuzz(func(t *testing.T, raw []byte, entryCount uint32) {
-		stored := storedChunk{chunkHeader{firstHeight: 1, entryCount: entryCount, rawBytes: uint32(len(raw))}, s2.Encode(nil, raw)}
+		stored, err := (&chunkBuilder{raw: raw}).takeChunk()
+		require.NoError(t, err)
+		stored.header.firstHeight, stored.header.entryCount = 1, entryCount
+		if decoded, err := (storedChunk{stored.header, raw}).decompressBlocks(); err == nil {
+			require.Len(t, decoded, len(raw))
+		}
 		if chunk, err := stored.decompress(); err == nil && entryCount > 0 {
 			require.Len(t, chunk.entries, int(entryCount))
 			if entry, err := decodeEntry(chunk.entries[0], 1); err == nil {

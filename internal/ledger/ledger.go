@@ -75,7 +75,7 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	chunkBytes:      1 << 20,
+	chunkBytes:      512 << 10,
 	segmentBytes:    128 << 20,
 	queueBytes:      32 << 20,
 	recentBytes:     72 << 20,
