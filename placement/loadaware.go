@@ -78,11 +78,11 @@ func rankOwners(random *rand.Rand, view *View, deviceOwner record.Owner) (ranks 
 }
 
 // findWorker returns the first worker from start on whose utilization is not much above its owner's,
-// or else the least utilized of those compared.
-func findWorker(owner *OwnerView, deviceOwner record.Owner, start int) (index int, found bool) {
+// or else the least utilized of those compared. If none is usable, it returns start and false.
+func findWorker(owner *OwnerView, deviceOwner record.Owner, start int) (int, bool) {
 	mean := computeUtilization(owner.RunCount, owner.Slots)
 	limit := mean + max(fullUtilization-mean, 0)/2
-	lowest, comparedCount := int64(unusable), 0
+	index, lowest, comparedCount := start, int64(unusable), 0
 	for offset := 0; offset < len(owner.Workers) && comparedCount < maxComparedWorkers; offset++ {
 		position := (start + offset) % len(owner.Workers)
 		worker := &owner.Workers[position]

@@ -95,8 +95,8 @@ func (p *Parsed) VerifySubmissions() bool {
 func (p *Parsed) verifyInParallel(submissions []Submission, digests []record.Digest) bool {
 	var failed atomic.Bool
 	var group sync.WaitGroup
-	for start, end := 0, 0; start < len(submissions) && !failed.Load(); start = end {
-		end = min(start+signaturesPerBatch, len(submissions))
+	for start := 0; start < len(submissions) && !failed.Load(); start += signaturesPerBatch {
+		end := min(start+signaturesPerBatch, len(submissions))
 		batch, batchDigests := submissions[start:end], digests[start:end]
 		if start == 0 {
 			failed.Store(!p.verifyBatch(batch, batchDigests))

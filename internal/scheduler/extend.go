@@ -17,9 +17,9 @@ const (
 	// A hedge may queue for the job's cost, or minHedgeWaitMs, plus the time that the job is overdue.
 	minHedgeWaitMs = 50
 
-	// slotsPerRescue sets how many jobs without any vote a device owner may extend each second. Such
-	// jobs probably lack their input, and a flood of them must not multiply.
-	slotsPerRescue = 8
+	// Each second, a device owner may extend one overdue job without any vote for every slotsPerRescue
+	// slots, rounded up. Such jobs probably lack their input, and a flood of them must not multiply.
+	slotsPerRescue = 16
 
 	// mismatchReplicaCount replicas include three honest ones.
 	mismatchReplicaCount = record.VoteQuorum + record.MaxFaultyOwners
@@ -30,12 +30,11 @@ const (
 	// Each suspect shadows one job in shadowInterval, or in busyShadowInterval while trusted workers queue.
 	shadowInterval     = 100
 	busyShadowInterval = 10
-	busyWaitMs         = 100
 )
 
 func getHedgePriceMs(j *job) int64 { return j.costMs + minHedgePriceMs }
 
-func (s *Scheduler) getRescuesPerSecond() int64 { return s.ownerSlots/slotsPerRescue + 2 }
+func (s *Scheduler) getRescuesPerSecond() int64 { return s.ownerSlots/slotsPerRescue + 1 }
 
 func (s *Scheduler) refillExtensionBudgets(owner *ownerState, stepMs int64) {
 	owner.hedgeDebtMs = max(owner.hedgeDebtMs-(stepMs*s.ownerSlots+slotsPerHedgeSlot-1)/slotsPerHedgeSlot, 0)
@@ -59,13 +58,17 @@ func isSpeculative(reason record.ExtensionReason) bool {
 	return reason == record.ReasonOverdue || reason == record.ReasonSuspect
 }
 
-// sweepJobs finds the runs on stopped workers, silent seats and suspects.
+// sweepJobs finds the runs on stopped workers, silent seats and suspects, and the jobs whose input is
+// now in doubt.
 func (s *Scheduler) sweepJobs() {
 	if !s.sweepNeeded {
 		return
 	}
 	s.sweepNeeded = false
 	for j := s.jobs.oldest; j != nil; j = j.next {
+		if j.input == inputExpected && !j.hasVote() && s.owners[j.deviceOwner].lacksInputs {
+			s.setInput(j, inputUnconfirmed)
+		}
 		for owner := range record.Owner(record.OwnerCount) {
 			switch {
 			case j.runs[owner].state != runPending:
@@ -94,8 +97,8 @@ func (s *Scheduler) reviewChangedJobs() {
 			s.jobs.remove(j)
 			continue
 		case j.ended:
-		case j.allOwnersMs <= s.getTimerClockMs():
-			s.askAllOwners(j)
+		case j.allOwnersMs <= s.getTimerClockMs() && s.askAllOwners(j):
+			j.shortage, j.retryMs = 0, neverMs
 		case j.shortage != 0:
 			s.replaceRuns(j)
 		}
@@ -129,7 +132,7 @@ func (j *job) countMissingRuns() int {
 
 // takeRescue reports whether the job may be extended, which is limited only if it seems to lack its input.
 func (s *Scheduler) takeRescue(j *job) bool {
-	if j.hasVote() || j.input == inputExpected {
+	if j.hasVote() || j.input != inputMissing {
 		return true
 	}
 	owner := &s.owners[j.deviceOwner]
@@ -194,11 +197,18 @@ func (s *Scheduler) limitWorkers(j *job, w *worker) *worker {
 }
 
 // askAllOwners gives a job that is long overdue a run on every owner that has not voted, whatever
-// the hedge budget and standing. From then on the job counts against its device owner alone.
-func (s *Scheduler) askAllOwners(j *job) {
-	j.allOwnersMs, j.shortage, j.retryMs = s.clockMs+allOwnersRetryMs, 0, neverMs
-	if j.input == inputExpected {
+// the hedge budget and standing. From then on the job counts against its device owner alone. It
+// reports whether it extended the job.
+func (s *Scheduler) askAllOwners(j *job) bool {
+	j.allOwnersMs = s.clockMs + allOwnersRetryMs
+	if j.inputReadyMs < s.clockMs {
 		s.setInput(j, inputMissing)
+	}
+	lastMs := j.assignedMs + DeadlineMs - allOwnersLastMs - j.costMs
+	typical := s.clockMs-j.assignedMs-j.costMs < 2*s.owners[j.deviceOwner].standing.GetRecentDelayMs()
+	if s.clockMs < lastMs && (typical || s.accounts.IsStalledWithOthers(j.deviceOwner)) {
+		j.allOwnersMs = min(j.allOwnersMs, lastMs)
+		return false
 	}
 	var workers []*worker
 	for owner := range record.Owner(record.OwnerCount) {
@@ -213,7 +223,7 @@ func (s *Scheduler) askAllOwners(j *job) {
 		}
 	}
 	if len(workers) == 0 || !s.takeRescue(j) {
-		return
+		return false
 	}
 	var added []record.Endpoint
 	for _, w := range workers {
@@ -221,13 +231,14 @@ func (s *Scheduler) askAllOwners(j *job) {
 		added = append(added, *w.endpoint)
 	}
 	s.extendJob(j, record.ReasonAllOwners, added)
+	return true
 }
 
 // addShadows lets the suspects run some jobs that do not wait for them, to keep their scores current.
 func (s *Scheduler) addShadows(j *job) {
 	owner := &s.owners[j.deviceOwner]
 	owner.jobsSinceShadow++
-	busy := slices.ContainsFunc(j.runs[:], func(r run) bool { return r.startMs > s.clockMs+busyWaitMs })
+	busy := slices.ContainsFunc(j.runs[:], func(r run) bool { return r.startMs > s.clockMs+longWaitMs })
 	if owner.jobsSinceShadow < shadowInterval && (!busy || owner.jobsSinceShadow < busyShadowInterval) {
 		return
 	}

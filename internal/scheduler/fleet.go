@@ -17,6 +17,10 @@ const (
 	minAvoidMs        = 125
 	maxAvoidDoublings = 7
 
+	// A predicted wait lasts until departureMargin runs have finished, which bounds it for a worker
+	// with a few slots and hardly matters for one with many.
+	departureMargin = 4
+
 	// searchWidth is the number of usable workers that findWorker compares.
 	searchWidth = 6
 )
@@ -66,23 +70,32 @@ func (w *worker) observeTimelyRun(deviceOwner record.Owner) {
 	}
 }
 
+func (w *worker) hasQueue() bool { return w.runCount > w.offeredSlots }
+
 // predictWaitMs estimates how long a new run of deviceOwner would queue. A worker shares its slots
-// fairly among device owners, so only as many runs of each other owner are ahead as this one has.
+// fairly among device owners, so the run waits for that owner's runs at that owner's share of slots.
 func (w *worker) predictWaitMs(deviceOwner record.Owner) int64 {
 	if w.hasFreeSlot() || w.runCount == 0 {
 		return 0
 	}
-	var aheadCount int64
-	for _, runCount := range w.ownerRunCounts {
-		aheadCount += int64(min(runCount, w.ownerRunCounts[deviceOwner]+1))
+	runCounts, slots := w.ownerRunCounts, max(w.offeredSlots, 1)
+	runCounts[deviceOwner]++
+	// The share is sharedSlots / sharerCount. Owners that need less keep only what they need.
+	sharedSlots, sharerCount := slots, int64(record.OwnerCount)
+	for range 3 {
+		nextSlots, nextCount := slots, int64(0)
+		for _, runCount := range runCounts {
+			if int64(runCount)*sharerCount > sharedSlots {
+				nextCount++
+			} else {
+				nextSlots -= int64(runCount)
+			}
+		}
+		sharedSlots, sharerCount = max(nextSlots, 1), max(nextCount, 1)
 	}
-	return estimateWaitMs(w.backlogMs, w.runCount, aheadCount, max(w.offeredSlots, 1))
-}
-
-// estimateWaitMs is the time until all but slots of aheadCount runs have finished. Its margin of four
-// runs makes it an upper bound for a few slots, and hardly matters for many.
-func estimateWaitMs(backlogMs, runCount, aheadCount, slots int64) int64 {
-	return backlogMs * min(max(aheadCount-slots, 0)+4, runCount) / (runCount * slots)
+	meanCostMs := w.backlogMs / w.runCount
+	ownQueueMs := meanCostMs * (int64(runCounts[deviceOwner])*sharerCount - sharedSlots) / sharedSlots
+	return max(ownQueueMs, meanCostMs*min(departureMargin, w.runCount)/slots)
 }
 
 // fleet holds one owner's workers and their summed load.
@@ -119,7 +132,8 @@ func (f *fleet) predictWaitMs() int64 {
 	if f.freeWorkerCount > 0 || f.runCount == 0 {
 		return 0
 	}
-	return estimateWaitMs(f.backlogMs, f.runCount, f.runCount, max(f.offeredSlots, 1))
+	slots := max(f.offeredSlots, 1)
+	return f.backlogMs / f.runCount * min(max(f.runCount-slots, 0)+departureMargin, f.runCount) / slots
 }
 
 func (f *fleet) add(added *worker) {

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"container/heap"
 	"math"
 	"slices"
 
@@ -51,8 +50,8 @@ type inputState uint8
 
 const (
 	inputExpected inputState = iota
-	// inputUploading follows a long hold.
-	inputUploading
+	// inputUnconfirmed follows a long hold, and is the first state while the device owner lacks inputs.
+	inputUnconfirmed
 	// inputMissing counts the job as stalled work of its device owner.
 	inputMissing
 )
@@ -67,6 +66,8 @@ type job struct {
 	assignedMs  int64
 
 	input inputState
+	// inputReadyMs is the time of the assignment, or the end of the last hold.
+	inputReadyMs int64
 	// inputDueMs is when input next changes unless a vote or hold comes first.
 	inputDueMs int64
 	// firstVoteMs is neverMs until there is a vote.
@@ -116,79 +117,6 @@ func (j *Job) forEachWorker(visit func(record.WorkerID)) {
 	if j.Relay != nil && !containsWorker(j.Replicas, j.Relay.Worker) {
 		visit(j.Relay.Worker)
 	}
-}
-
-// jobTable indexes jobs by request digest, by order of assignment and by timer.
-type jobTable struct {
-	byDigest       map[record.Digest]*job
-	oldest, newest *job
-	timers         timerHeap
-}
-
-func newJobTable() jobTable { return jobTable{byDigest: map[record.Digest]*job{}} }
-
-func (t *jobTable) getCount() int { return len(t.timers) }
-
-func (t *jobTable) add(j *job) {
-	t.byDigest[j.view.RequestDigest] = j
-	if j.previous = t.newest; t.newest == nil {
-		t.oldest = j
-	} else {
-		t.newest.next = j
-	}
-	t.newest = j
-	heap.Push(&t.timers, j)
-}
-
-// remove leaves j.next intact, so that a scan in order of assignment can continue.
-func (t *jobTable) remove(j *job) {
-	delete(t.byDigest, j.view.RequestDigest)
-	if j.previous == nil {
-		t.oldest = j.next
-	} else {
-		j.previous.next = j.next
-	}
-	if j.next == nil {
-		t.newest = j.previous
-	} else {
-		j.next.previous = j.previous
-	}
-	heap.Remove(&t.timers, j.heapIndex)
-}
-
-func (t *jobTable) setTimer(j *job, wakeMs int64) {
-	if wakeMs != j.wakeMs {
-		j.wakeMs = wakeMs
-		heap.Fix(&t.timers, j.heapIndex)
-	}
-}
-
-// timerHeap has a total order, so what it yields does not depend on its layout.
-type timerHeap []*job
-
-func (h timerHeap) Len() int { return len(h) }
-
-func (h timerHeap) Less(a, b int) bool {
-	return h[a].wakeMs < h[b].wakeMs || h[a].wakeMs == h[b].wakeMs && h[a].serial < h[b].serial
-}
-
-func (h timerHeap) Swap(a, b int) {
-	h[a], h[b] = h[b], h[a]
-	h[a].heapIndex, h[b].heapIndex = a, b
-}
-
-func (h *timerHeap) Push(item any) {
-	j := item.(*job)
-	j.heapIndex = len(*h)
-	*h = append(*h, j)
-}
-
-func (h *timerHeap) Pop() any {
-	last := len(*h) - 1
-	j := (*h)[last]
-	(*h)[last] = nil
-	*h = (*h)[:last]
-	return j
 }
 
 func (s *Scheduler) getRunWorker(j *job, owner record.Owner) *worker {

@@ -14,6 +14,9 @@ const (
 	silentPenaltyMs  = 4 * standing.LastResortPenaltyMs
 )
 
+// longWaitMs is the predicted wait from which a fleet counts as saturated.
+const longWaitMs = 100
+
 // utilizationScale is the utilization of an owner with as many runs as slots.
 const utilizationScale = 1 << 12
 
@@ -94,8 +97,12 @@ func (s *Scheduler) checkReplica(j *job, id record.WorkerID, meanUtilization int
 			return nil
 		}
 	}
-	if waitMs := w.predictWaitMs(j.deviceOwner); waitMs > 0 && s.findCandidate(j, false).delayMs < waitMs/2 {
-		return nil
+	if waitMs := w.predictWaitMs(j.deviceOwner); waitMs > 0 {
+		// When all owners have long queues, saving a transfer is worth more than a shorter queue.
+		otherMs := s.findCandidate(j, false).delayMs
+		if otherMs < waitMs/2 && (!own || otherMs < longWaitMs) {
+			return nil
+		}
 	}
 	return w
 }

@@ -16,6 +16,8 @@
 package scheduler
 
 import (
+	"slices"
+
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/payload"
@@ -51,8 +53,7 @@ type Scheduler struct {
 	gapMs        int64
 	highestRound uint64
 	// jobSerial counts assignments. It orders jobs, and seeds deterministic choices.
-	jobSerial     uint64
-	certifiedRate standing.Rate
+	jobSerial uint64
 
 	owners   [record.OwnerCount]ownerState
 	accounts admission.Accounts
@@ -80,8 +81,11 @@ type ownerState struct {
 	silent      bool
 
 	// As the owner of devices.
-	directory directory
-	standing  standing.Row
+	directory     directory
+	standing      standing.Row
+	certifiedRate standing.Rate
+	// lacksInputs keeps the jobs without a vote out of the workers' load.
+	lacksInputs bool
 	// hedgeDebtMs and rescueDebtMilli are the spent parts of the budgets for extensions.
 	hedgeDebtMs     int64
 	rescueDebtMilli int64
@@ -119,6 +123,7 @@ func (s *Scheduler) Apply(commit Commit) *Result {
 	s.height, s.result = commit.Height, result
 	s.advanceClock(int64(min(commit.ClockMs, codec.MaxSafeInteger)))
 	s.readBlocks(commit.Blocks)
+	s.reserveResult()
 	s.forEachBlock((*Scheduler).applyEnrollments)
 	s.forEachBlock((*Scheduler).applyWorkerStatuses)
 	s.updateSilence()
@@ -126,9 +131,7 @@ func (s *Scheduler) Apply(commit Commit) *Result {
 	s.forEachBlock((*Scheduler).applyVotes)
 	s.forEachBlock((*Scheduler).applyDeclinesAndHolds)
 	s.runTimers()
-	for index := range s.owners {
-		s.sweepNeeded = s.owners[index].standing.Update() || s.sweepNeeded
-	}
+	s.updateDeviceOwners()
 	s.sweepJobs()
 	s.reviewChangedJobs()
 	s.forEachBlock((*Scheduler).applySubmissions)
@@ -150,10 +153,10 @@ func (s *Scheduler) advanceClock(clockMs int64) {
 	}
 	stepMs := min(clockMs-s.clockMs, maxStepMs)
 	for range min(clockMs/1000-s.clockMs/1000, maxStepMs/1000) {
-		s.certifiedRate.AdvanceSecond()
 		s.accounts.AdvanceSecond()
 		for index := range s.owners {
 			s.owners[index].standing.AdvanceSecond()
+			s.owners[index].certifiedRate.AdvanceSecond()
 		}
 	}
 	// A step far longer than the previous one is a gap. The timers then catch up at 1.5 times speed.
@@ -192,6 +195,21 @@ func (s *Scheduler) readBlocks(blocks []Block) {
 	}
 }
 
+// reserveResult sizes the result for a commit in which every job has three runs and no extension.
+func (s *Scheduler) reserveResult() {
+	var submissionCount, voteCount int
+	for index := range s.blocks {
+		entries := s.blocks[index].entries
+		submissionCount += len(entries.Submissions)
+		if entries.Votes != nil {
+			voteCount += len(entries.Votes.Votes) + record.VoteQuorum
+		}
+	}
+	s.result.Records = slices.Grow(s.result.Records, submissionCount+voteCount/2)
+	s.result.NewTasks = slices.Grow(s.result.NewTasks, submissionCount*(record.VoteQuorum+1))
+	s.result.EndedTasks = slices.Grow(s.result.EndedTasks, voteCount*5/4)
+}
+
 func (s *Scheduler) updateSilence() {
 	for index := range s.owners {
 		owner := &s.owners[index]
@@ -199,6 +217,15 @@ func (s *Scheduler) updateSilence() {
 			(owner.silent || s.getTimerClockMs()-owner.lastBlockMs >= silenceMs && s.highestRound-owner.lastRound >= silenceRounds)
 		s.sweepNeeded = s.sweepNeeded || silent && !owner.silent
 		owner.silent = silent
+	}
+}
+
+func (s *Scheduler) updateDeviceOwners() {
+	for index := range s.owners {
+		owner := &s.owners[index]
+		lacksInputs := s.accounts[index].LacksInputs(owner.certifiedRate.GetPerSecond())
+		s.sweepNeeded = owner.standing.Update() || lacksInputs && !owner.lacksInputs || s.sweepNeeded
+		owner.lacksInputs = lacksInputs
 	}
 }
 

@@ -35,7 +35,6 @@ func (s *Scheduler) code(c *codec.Codec) {
 	codeIntegers(c, &s.clockMs, &s.stepMs, &s.gapMs)
 	c.Uint64(&s.highestRound)
 	c.Uint64(&s.jobSerial)
-	s.certifiedRate.Code(c)
 	s.accounts.Code(c)
 	for index := range s.owners {
 		s.owners[index].code(c, record.Owner(index))
@@ -66,6 +65,8 @@ func (o *ownerState) code(c *codec.Codec, owner record.Owner) {
 	c.Uint64(&o.lastRound)
 	c.Bool(&o.silent)
 	o.standing.Code(c)
+	o.certifiedRate.Code(c)
+	c.Bool(&o.lacksInputs)
 	codeIntegers(c, &o.lastBlockMs, &o.hedgeDebtMs, &o.rescueDebtMilli, &o.jobsSinceShadow, &o.nextContradictionMs, &o.fleet.assignedCostMs)
 	c.Uint64(&o.evidenceCount)
 	for kind := range o.nextEvidenceMs {
@@ -120,7 +121,7 @@ func (j *job) code(c *codec.Codec) {
 	codec.Optional(c, "relay", &j.view.Relay, (*record.Endpoint).Code)
 	codec.List(c, "replicas", &j.view.Replicas, record.OwnerCount*maxWorkersPerOwner, (*record.Endpoint).Code)
 	c.Uint64(&j.serial)
-	codeIntegers(c, &j.costMs, &j.assignedMs, &j.inputDueMs, &j.firstVoteMs, &j.allOwnersMs, &j.retryMs, &j.wakeMs)
+	codeIntegers(c, &j.costMs, &j.assignedMs, &j.inputReadyMs, &j.inputDueMs, &j.firstVoteMs, &j.allOwnersMs, &j.retryMs, &j.wakeMs)
 	codec.Enum(c, "input state", &j.input, inputExpected, inputMissing)
 	codec.Enum(c, "shortage", &j.shortage, 0, record.ReasonAllOwners)
 	c.Bool(&j.ended)

@@ -1,16 +1,24 @@
 package scheduler
 
 import (
-	"slices"
-
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// budgetRetryAfterMs is the retry-after of an entry seat that is out of budget.
-const budgetRetryAfterMs = 250
+const (
+	// budgetRetryAfterMs is the retry-after of an entry seat that is out of budget.
+	budgetRetryAfterMs = 250
+
+	// An owner's limit on open cost shrinks once its jobs run toleratedSlowdown times
+	// longer than their cost, or wait toleratedDelayMs for their first vote.
+	toleratedSlowdown = 2
+	toleratedDelayMs  = 3000
+	// coldPercent applies until the speed is measured, slowFleetPercent while most jobs are overdue.
+	coldPercent      = 35
+	slowFleetPercent = 20
+)
 
 // MeasureWork returns what request adds to the open work, which is nothing if it cannot run.
 func MeasureWork(m *manifest.Manifest, request *record.Request) admission.Work {
@@ -45,22 +53,49 @@ func (s *Scheduler) CheckAdmission(seat record.Owner, device record.DeviceID, wo
 	return s.accounts.Check(s.getCapacity(device.Owner), query)
 }
 
-// getCapacity doubles the cost limit while slots are free, because running jobs then make up all of
-// the open work, and lowers it for an owner whose jobs take over twice their cost.
 func (s *Scheduler) getCapacity(deviceOwner record.Owner) admission.Capacity {
-	var freeSlots int64
+	capacity := admission.Capacity{OwnerSlots: s.ownerSlots, CostPercent: s.getCostPercent(deviceOwner)}
+	capacity.CertifiedPerSecond = s.owners[deviceOwner].certifiedRate.GetPerSecond()
+	return capacity
+}
+
+// getCostPercent scales the limit on open cost by what the log shows of the fleet's real speed.
+func (s *Scheduler) getCostPercent(deviceOwner record.Owner) int64 {
+	row, account := &s.owners[deviceOwner].standing, &s.accounts[deviceOwner]
+	delayMs := max(row.GetRecentDelayMs(), toleratedDelayMs)
+	percent := min(100*100*toleratedSlowdown/row.GetSlowdownPercent(), 100*toleratedDelayMs*toleratedDelayMs/(delayMs*delayMs))
+	switch {
+	case s.accounts.IsStalledWithOthers(deviceOwner):
+		return min(percent, slowFleetPercent)
+	case percent == 100 && 4*account.Stalled.CostMs <= account.Open.CostMs && !s.hasLongQueues():
+		// The open cost is mostly that of running jobs.
+		return 2 * percent
+	case s.isCold():
+		return min(percent, coldPercent)
+	}
+	return percent
+}
+
+// isCold reports whether no device owner has yet measured the fleet's speed.
+func (s *Scheduler) isCold() bool {
 	for index := range s.owners {
-		if slots := s.owners[index].getUsableSlots(); slots > 0 {
-			freeSlots += slots - s.owners[index].fleet.runCount
+		if s.owners[index].standing.IsWarm() {
+			return false
 		}
 	}
-	costPercent := int64(100)
-	if slowdownPercent := s.owners[deviceOwner].standing.GetSlowdownPercent(); slowdownPercent > 200 {
-		costPercent = 100 * 200 / slowdownPercent
-	} else if freeSlots > 0 {
-		costPercent = 200
+	return true
+}
+
+// hasLongQueues reports whether the fleet has a quarter more runs than slots.
+func (s *Scheduler) hasLongQueues() bool {
+	var runCount, slotCount int64
+	for index := range s.owners {
+		if slots := s.owners[index].getUsableSlots(); slots > 0 {
+			runCount += s.owners[index].fleet.runCount
+			slotCount += slots
+		}
 	}
-	return admission.Capacity{OwnerSlots: s.ownerSlots, CostPercent: costPercent, CertifiedPerSecond: s.certifiedRate.GetPerSecond()}
+	return 4*runCount >= 5*slotCount
 }
 
 func (s *Scheduler) applySubmissions(block *blockState) {
@@ -78,8 +113,6 @@ func (s *Scheduler) applySubmissions(block *blockState) {
 		s.chargeJunk(block.Author, &budget.requests, len(submissions))
 		return
 	}
-	s.result.Records = slices.Grow(s.result.Records, len(submissions))
-	s.result.NewTasks = slices.Grow(s.result.NewTasks, len(submissions)*(record.VoteQuorum+1))
 	for index, digest := range block.Payload.GetRequestDigests() {
 		submission := &submissions[index]
 		if skip := s.applySubmission(block.Author, submission, digest); skip.Reason != 0 {
@@ -135,7 +168,10 @@ func (s *Scheduler) assignJob(author record.Owner, submission *payload.Submissio
 	assignment := &published.assignment
 	s.jobSerial++
 	j.view, j.serial, j.assignedMs, j.firstVoteMs, j.retryMs = &published.view, s.jobSerial, s.clockMs, neverMs, neverMs
-	j.outputs = j.outputStorage[:0]
+	j.inputReadyMs, j.outputs = s.clockMs, j.outputStorage[:0]
+	if s.owners[j.deviceOwner].lacksInputs {
+		j.input = inputUnconfirmed
+	}
 
 	assignment.Replicas = published.replicas[:0]
 	s.placeJob(j, &submission.Proposal, assignment)

@@ -17,6 +17,9 @@ const (
 	allOwnersOverdueMs = 5000
 	allOwnersLimitMs   = 12_000
 	allOwnersRetryMs   = 2000
+	// While other jobs take about as long, more replicas would only add load. Then the job
+	// waits, until it has allOwnersLastMs and its cost left.
+	allOwnersLastMs = 5000
 
 	// A hold that lasts beyond longUploadMs after the assignment takes the job's load off its workers.
 	// A hold later than holdLimitMs is ignored.
@@ -89,7 +92,7 @@ func (s *Scheduler) runTimers() {
 	}
 	timerClockMs := s.getTimerClockMs()
 	for s.jobs.getCount() > 0 && s.jobs.timers[0].wakeMs <= timerClockMs {
-		j := s.jobs.timers[0]
+		j := s.jobs.timers[0].job
 		s.jobs.setTimer(j, neverMs)
 		s.markChanged(j)
 		if !j.ended && j.inputDueMs <= timerClockMs {
@@ -106,22 +109,32 @@ func (s *Scheduler) runTimers() {
 }
 
 // judgeLateRun scores one more step of lateness. The score grows with the delay, so a brief stall of
-// an honest seat costs little and a withheld vote costs most.
+// an honest seat costs little and a withheld vote costs most. The start of a queued run is only an
+// estimate, so it is hedged like any other but scored at the last step alone.
 func (s *Scheduler) judgeLateRun(j *job, owner record.Owner) {
 	row, r := &s.owners[j.deviceOwner].standing, &j.runs[owner]
+	// Later runs whose input came sooner may have taken the slot that was free at the assignment.
+	r.queued = r.queued || r.lateSteps == 0 && s.getRunWorker(j, owner).hasQueue()
 	r.lateSteps++
-	if r.lateSteps == 1 {
+	missStep := uint8(1)
+	if r.queued {
+		missStep = maxLateSteps
+	}
+	if r.lateSteps == missStep {
 		row.ObserveMiss(owner)
+	}
+	if r.lateSteps >= max(missStep, 2) {
+		row.AddScore(owner, standing.LateStepScore)
+	}
+	if r.lateSteps == max(missStep, 2) {
+		s.getRunWorker(j, owner).observeLateRun(j.deviceOwner, s.clockMs)
+	}
+	switch r.lateSteps {
+	case 1:
 		r.outlivesJob = true
 		s.stopAwaiting(j, owner, record.ReasonOverdue)
-		return
-	}
-	row.AddScore(owner, standing.LateStepScore)
-	switch r.lateSteps {
-	case 2:
-		s.getRunWorker(j, owner).observeLateRun(j.deviceOwner, s.clockMs)
 	case maxLateSteps:
-		row.ObserveLateness(owner, DeadlineMs)
+		row.ObserveLateness(owner, j.costMs, DeadlineMs)
 		if j.ended {
 			s.closeRun(j, owner, runEnded)
 		}
@@ -135,15 +148,17 @@ func (s *Scheduler) judgeVote(j *job, owner record.Owner) {
 	var latenessMs int64
 	if j.hasVote() {
 		latenessMs = s.getTimerClockMs() - j.getExpectedMs(r, timing)
-	} else if elapsedMs := s.clockMs - r.startMs; !r.shadow && s.gapMs < timing.RunMs/4 && (!r.queued || elapsedMs > timing.RunMs) {
-		// The estimated start of a queued run is late on purpose, so only an overrun says anything.
-		row.ObserveFirstVote(j.costMs, elapsedMs)
+	} else if !r.shadow && s.gapMs < timing.RunMs/4 {
+		row.ObserveDelay(j.costMs, s.clockMs-j.inputReadyMs)
+		if !r.queued {
+			row.ObserveRunTime(j.costMs, s.clockMs-r.startMs)
+		}
 	}
 	if r.lateSteps < maxLateSteps {
-		row.ObserveLateness(owner, latenessMs)
+		row.ObserveLateness(owner, j.costMs, latenessMs)
 	}
 	if r.lateSteps == 0 {
-		row.ObserveTimelyVote(owner, latenessMs > timing.SlowMs)
+		row.ObserveTimelyVote(owner, latenessMs > timing.SlowMs && !r.queued)
 		s.getRunWorker(j, owner).observeTimelyRun(j.deviceOwner)
 	}
 }
@@ -191,19 +206,20 @@ func (s *Scheduler) applyDeclinesAndHolds(block *blockState) {
 // holdJob restarts the job's timers as if its input arrived in durationMs.
 func (s *Scheduler) holdJob(j *job, durationMs int64) {
 	if durationMs > 0 && !j.hasVote() && s.clockMs-j.assignedMs > longUploadMs {
-		s.setInput(j, inputUploading)
+		s.setInput(j, inputUnconfirmed)
 	} else {
 		s.setInput(j, inputExpected)
 	}
 	for owner := range record.Owner(record.OwnerCount) {
 		if r := &j.runs[owner]; r.state == runPending {
 			var waitMs int64
-			if w := s.getRunWorker(j, owner); w.runCount > w.offeredSlots {
+			if w := s.getRunWorker(j, owner); w.hasQueue() {
 				waitMs = w.predictWaitMs(j.deviceOwner)
 			}
 			r.startMs, r.queued = s.clockMs+durationMs+waitMs*3/2, durationMs+waitMs > 0
 		}
 	}
+	j.inputReadyMs = s.clockMs + durationMs
 	allOwnersMs := j.allOwnersMs
 	s.restartInputTimers(j)
 	j.allOwnersMs = max(j.allOwnersMs, allOwnersMs)

@@ -103,7 +103,7 @@ func (s *Scheduler) certifyJob(j *job, outputIndex uint8) {
 		}
 	}
 	j.outputs = append(j.outputs[:0], outcome.Output)
-	s.certifiedRate.Add()
+	s.owners[j.deviceOwner].certifiedRate.Add()
 	s.endJob(j, outcome)
 }
 

@@ -14,7 +14,8 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// Limits for each slot of a typical owner. Reserves and pool add up to 6 s of work for three owners.
+// Limits for each slot of a typical owner. Reserves and pool add up to 6 s of work for three owners,
+// and to about 8 s if the owners fill their allowances one after another.
 const (
 	reserveCostMs     = 375
 	poolCostMs        = 3375
@@ -22,7 +23,8 @@ const (
 	poolInputBytes    = 20 << 20
 )
 
-// Limits on the job count, which alone bound jobs without cost. The pool also grows with throughput.
+// Limits on the job count, which alone bound jobs without cost. The pool also grows with an
+// owner's throughput, so an owner must have jobs certified before it may open many.
 const (
 	reserveJobCount = 1024
 	poolJobCount    = 4096
@@ -35,6 +37,8 @@ const (
 	deviceFactor = 4
 	// stalledFactor is how much allowance a unit of stalled or failed work takes away.
 	stalledFactor = 4
+	// minLackingJobCount keeps a few offline devices from deciding Account.LacksInputs.
+	minLackingJobCount = 128
 
 	minRetryAfterMs = 50
 	maxRetryAfterMs = 5000
@@ -48,7 +52,7 @@ type Capacity struct {
 	OwnerSlots int64
 	// CostPercent scales the limits on cost.
 	CostPercent int64
-	// CertifiedPerSecond is the recent throughput in jobs.
+	// CertifiedPerSecond is the recent throughput of the owner under test.
 	CertifiedPerSecond int64
 }
 
@@ -79,6 +83,29 @@ func (a *Accounts) AdvanceSecond() {
 	}
 }
 
+// IsStalledWithOthers reports whether most of the open cost is stalled for owner and for at least
+// record.MaxFaultyOwners others. The likely cause is then a slow fleet, not missing input.
+func (a *Accounts) IsStalledWithOthers(owner record.Owner) bool {
+	if !a[owner].isMostlyStalled() {
+		return false
+	}
+	stalledCount := 0
+	for index := range a {
+		if a[index].isMostlyStalled() {
+			stalledCount++
+		}
+	}
+	return stalledCount > record.MaxFaultyOwners
+}
+
+// LacksInputs reports whether the owner has more stalled or failed jobs than it certifies in a quarter
+// of a second, so that its other jobs without a vote may get no input either.
+func (a *Account) LacksInputs(certifiedPerSecond int64) bool {
+	return a.Stalled.JobCount+a.Failed.JobCount > max(minLackingJobCount, certifiedPerSecond/4)
+}
+
+func (a *Account) isMostlyStalled() bool { return 2*a.Stalled.CostMs > a.Open.CostMs }
+
 // Query is one admission test.
 type Query struct {
 	Owner record.Owner
@@ -96,7 +123,7 @@ func (a *Accounts) Check(capacity Capacity, query Query) (retryAfterMs uint32, a
 		return noCapacityRetryAfterMs, false
 	}
 	reserve := Work{reserveJobCount + slots/2, slots*reserveCostMs*capacity.CostPercent/100 + 1, slots * reserveInputBytes}
-	pool := Work{poolJobCount + 2*slots + capacity.CertifiedPerSecond/2, slots * poolCostMs * capacity.CostPercent / 100, slots * poolInputBytes}
+	pool := Work{poolJobCount + 2*slots + capacity.CertifiedPerSecond, slots * poolCostMs * capacity.CostPercent / 100, slots * poolInputBytes}
 	if query.Pending != nil {
 		reserve, pool = reserve.Subtract(reserve.scale(1, 8)), pool.scale(7, 8)
 	}
@@ -106,10 +133,11 @@ func (a *Accounts) Check(capacity Capacity, query Query) (retryAfterMs uint32, a
 	if withinCap && fitsAllowance(live, query.Device, reserve) {
 		return 0, true
 	}
-	free := pool
+	// Two flooding owners that came first, or borrowed while the limits were higher, leave a third.
+	free, maxCounted := pool, pool.scale(1, record.MaxFaultyOwners+1)
 	for owner := range record.Owner(record.OwnerCount) {
 		if owner != query.Owner {
-			free = free.Subtract(a.getLiveWork(owner, query.Pending).Subtract(reserve).raiseTo(Work{}))
+			free = free.Subtract(a.getLiveWork(owner, query.Pending).Subtract(reserve).raiseTo(Work{}).lowerTo(maxCounted))
 		}
 	}
 	// borrowed < ownerFactor * (free - borrowed), solved for borrowed.
@@ -117,8 +145,9 @@ func (a *Accounts) Check(capacity Capacity, query Query) (retryAfterMs uint32, a
 	if withinCap && fitsAllowance(live, query.Device, reserve.Add(borrowable.raiseTo(Work{}))) {
 		return 0, true
 	}
-	// The time that the fleet needs for half of this owner's backlog, if it serves all owners alike.
-	backlogMs := (live.CostMs + account.Stalled.CostMs) * record.VoteQuorum / (2 * slots)
+	// The time that the fleet needs for an eighth of this owner's backlog, if it serves all owners
+	// alike. A longer wait would cap a busy device at one allowance for each wait.
+	backlogMs := (live.CostMs + account.Stalled.CostMs) * record.VoteQuorum / (8 * slots)
 	return uint32(min(max(backlogMs, minRetryAfterMs), maxRetryAfterMs)), false
 }
 

@@ -36,6 +36,11 @@ func (w Work) raiseTo(floor Work) Work {
 	return Work{max(w.JobCount, floor.JobCount), max(w.CostMs, floor.CostMs), max(w.InputBytes, floor.InputBytes)}
 }
 
+// lowerTo returns the minimum of w and ceiling in each dimension.
+func (w Work) lowerTo(ceiling Work) Work {
+	return Work{min(w.JobCount, ceiling.JobCount), min(w.CostMs, ceiling.CostMs), min(w.InputBytes, ceiling.InputBytes)}
+}
+
 // isBelow reports whether w is less than limit in every dimension.
 func (w Work) isBelow(limit Work) bool {
 	return w.JobCount < limit.JobCount && w.CostMs < limit.CostMs && w.InputBytes < limit.InputBytes

@@ -74,6 +74,8 @@ type pair struct {
 	missRate int64
 	// latenessMicros tracks the 98th percentile of lateness.
 	latenessMicros int64
+	// noisePermille tracks the 80th percentile of lateness as a fraction of cost.
+	noisePermille int64
 }
 
 // Row is one device owner's view of the worker owners. The zero value is the initial state.
@@ -82,8 +84,8 @@ type Row struct {
 	jobRate Rate
 	runTime runTime
 
-	// latenessMs is the median of the pairs' percentiles as of the last Update.
-	latenessMs int64
+	// latenessMs and noisePermille are the medians of the pairs' percentiles as of the last Update.
+	latenessMs, noisePermille int64
 	// changed is true if Update has work to do.
 	changed bool
 }
@@ -96,10 +98,12 @@ func (r *Row) Code(c *codec.Codec) {
 		c.Bool(&p.suspect)
 		c.Int64(&p.missRate)
 		c.Int64(&p.latenessMicros)
+		c.Int64(&p.noisePermille)
 	}
 	r.jobRate.Code(c)
 	r.runTime.code(c)
 	c.Int64(&r.latenessMs)
+	c.Int64(&r.noisePermille)
 	c.Bool(&r.changed)
 }
 
@@ -142,6 +146,7 @@ func (r *Row) ObserveTimelyVote(owner record.Owner, slow bool) {
 // AdvanceSecond decays the scores by one second of log time.
 func (r *Row) AdvanceSecond() {
 	r.jobRate.AdvanceSecond()
+	r.runTime.advanceSecond()
 	for index := range r.pairs {
 		r.pairs[index].score = r.pairs[index].score * decayPerMillion / 1_000_000
 	}
@@ -160,18 +165,22 @@ func (r *Row) Update() (newSuspect bool) {
 	}
 	r.changed = false
 	threshold := r.getThreshold()
-	var percentiles [record.OwnerCount]int64
+	var latenesses, noises [record.OwnerCount]int64
 	for index := range r.pairs {
 		p := &r.pairs[index]
-		percentiles[index] = p.latenessMicros
+		latenesses[index], noises[index] = p.latenessMicros, p.noisePermille
 		p.suspect = p.suspect && p.score >= threshold/2
 	}
-	slices.Sort(percentiles[:])
-	r.latenessMs = percentiles[record.OwnerCount/2] / 1000
+	r.latenessMs, r.noisePermille = findMedian(latenesses)/1000, findMedian(noises)
 	for range record.MaxFaultyOwners {
 		newSuspect = r.promoteWorst(threshold) || newSuspect
 	}
 	return newSuspect
+}
+
+func findMedian(values [record.OwnerCount]int64) int64 {
+	slices.Sort(values[:])
+	return values[record.OwnerCount/2]
 }
 
 // promoteWorst makes the worst trusted owner suspect if it is over threshold. To displace a suspect

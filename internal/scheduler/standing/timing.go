@@ -18,6 +18,9 @@ const (
 	// Until a row has seen warmSampleCount jobs, its timers allow coldSlackMs and half the cost more.
 	warmSampleCount = 64
 	coldSlackMs     = 100
+	// noiseFactor converts the 80th percentile of run time noise into a bound that few runs exceed.
+	noiseFactor      = 4
+	maxNoisePermille = 500
 	// initialOverheadMs is about one pass through the log and one upload.
 	initialOverheadMs = 25
 )
@@ -32,6 +35,8 @@ type runTime struct {
 	excessSumMicros, costSumMicros int64
 	// excessPermille is that ratio, and not negative.
 	excessPermille int64
+	// delayMs is a moving average of the time to the first vote beyond the cost, queueing included.
+	delayMs int64
 }
 
 func (t *runTime) code(c *codec.Codec) {
@@ -40,6 +45,7 @@ func (t *runTime) code(c *codec.Codec) {
 	c.Int64(&t.excessSumMicros)
 	c.Int64(&t.costSumMicros)
 	c.Int64(&t.excessPermille)
+	c.Int64(&t.delayMs)
 }
 
 func (t *runTime) getOverheadMs() int64 { return initialOverheadMs + t.overheadMicros/1000 }
@@ -61,8 +67,10 @@ type Timing struct {
 func (r *Row) GetTiming(costMs int64) Timing {
 	// A machine that is slower than its declared slots also varies by about that much.
 	excessMs := costMs * r.runTime.excessPermille / 1000
-	spreadMs := excessMs + costMs/128
-	if r.runTime.sampleCount < warmSampleCount {
+	spreadMs := excessMs + costMs/128 + noiseFactor*costMs*r.noisePermille/1000
+	// While even first votes queue, predicted starts are unreliable, and a hedge would queue too.
+	spreadMs += 2 * max(r.runTime.delayMs-2*r.runTime.getOverheadMs(), 0)
+	if !r.IsWarm() {
 		spreadMs += coldSlackMs + costMs/2
 	}
 	slackMs := max(minSlackMs, 2*r.latenessMs) + spreadMs
@@ -77,8 +85,19 @@ func (r *Row) GetTiming(costMs int64) Timing {
 // GetSlowdownPercent returns the measured run time as a percentage of cost, at least 100.
 func (r *Row) GetSlowdownPercent() int64 { return 100 + r.runTime.excessPermille/10 }
 
-// ObserveFirstVote learns from the time between a run's start and its job's first vote.
-func (r *Row) ObserveFirstVote(costMs, elapsedMs int64) {
+// IsWarm reports whether the row has seen enough jobs to know their run time.
+func (r *Row) IsWarm() bool { return r.runTime.sampleCount == warmSampleCount }
+
+// GetRecentDelayMs returns how long after their cost recent jobs got their first vote.
+func (r *Row) GetRecentDelayMs() int64 { return r.runTime.delayMs }
+
+// ObserveDelay learns from the time between a job's input being due and its first vote.
+func (r *Row) ObserveDelay(costMs, elapsedMs int64) {
+	r.runTime.delayMs += (max(elapsedMs-costMs, 0) - r.runTime.delayMs) / 4
+}
+
+// ObserveRunTime learns from the time between a run's start and its job's first vote.
+func (r *Row) ObserveRunTime(costMs, elapsedMs int64) {
 	t := &r.runTime
 	t.sampleCount = min(t.sampleCount+1, warmSampleCount)
 	if costMs < shortCostMs {
@@ -89,18 +108,36 @@ func (r *Row) ObserveFirstVote(costMs, elapsedMs int64) {
 	excessMs := min(max(elapsedMs-costMs-t.getOverheadMs(), -costMs/8), costMs*(maxSlowdownPercent-100)/100)
 	t.excessSumMicros += excessMs*1000 - t.excessSumMicros/32
 	t.costSumMicros += costMs*1000 - t.costSumMicros/32
+	t.updateExcess()
+}
+
+func (t *runTime) updateExcess() {
 	t.excessPermille = max(t.excessSumMicros*1000/max(t.costSumMicros, 1), 0)
 }
 
-// ObserveLateness moves owner's percentile toward a run's lateness: a step up is 49 times a step
-// down, so it settles where 2% of the runs are later.
-func (r *Row) ObserveLateness(owner record.Owner, latenessMs int64) {
+// advanceSecond lets an old slowdown fade, because no run measures it while all of them queue.
+func (t *runTime) advanceSecond() {
+	t.excessSumMicros -= t.excessSumMicros / 64
+	t.updateExcess()
+}
+
+// ObserveLateness moves owner's percentiles toward the lateness of a run of costMs. If a step up is
+// n times a step down, a percentile settles where one run in n+1 is later.
+func (r *Row) ObserveLateness(owner record.Owner, costMs, latenessMs int64) {
 	p := &r.pairs[owner]
-	stepMicros := p.latenessMicros/16 + 500
-	if latenessMs*1000 > p.latenessMicros {
+	r.changed = true
+	if stepMicros := p.latenessMicros/16 + 500; latenessMs*1000 > p.latenessMicros {
 		p.latenessMicros = min(p.latenessMicros+stepMicros, maxLatenessMs*1000)
 	} else {
 		p.latenessMicros = max(p.latenessMicros-stepMicros/49, 0)
 	}
-	r.changed = true
+	if costMs < shortCostMs {
+		return
+	}
+	// Leaving out the first minSlowMs keeps this at 0 unless the noise grows with the cost.
+	if step := p.noisePermille/32 + 2; (latenessMs-minSlowMs)*1000 > p.noisePermille*costMs {
+		p.noisePermille = min(p.noisePermille+4*step, maxNoisePermille)
+	} else {
+		p.noisePermille = max(p.noisePermille-step, 0)
+	}
 }

@@ -1,0 +1,180 @@
+package scheduler_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/placement"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+var (
+	devicePrivateKey = testconsortium.DeriveKey("device")
+	deviceKey        = record.GetPublicKey(devicePrivateKey)
+	correctOutput    = []byte(`{"score":1}`)
+	forgedOutput     = []byte(`{"score":0}`)
+)
+
+// cluster drives a scheduler commit by commit. Every owner has devices d0, d1, ... with deviceKey,
+// and workers w0, w1, ... that are up.
+type cluster struct {
+	*testconsortium.Consortium
+	tb        testing.TB
+	scheduler *scheduler.Scheduler
+	height    uint64
+	round     uint64
+	clockMs   uint64
+	// silent seats author no blocks.
+	silent [record.OwnerCount]bool
+}
+
+func newCluster(tb testing.TB, workerCount, slots, deviceCount int) *cluster {
+	c := &cluster{tb: tb, height: 1, Consortium: testconsortium.New(func(definition *manifest.Definition) {
+		for index := range definition.Owners {
+			definition.Owners[index].ContractedSlots = uint32((workerCount + record.OwnerCount - 1) / record.OwnerCount * slots)
+		}
+	})}
+	c.scheduler = scheduler.New(c.Manifest)
+	for owner := range record.Owner(record.OwnerCount) {
+		entries := new(payload.Payload)
+		for index := range deviceCount / record.OwnerCount {
+			entries.Enrollments = append(entries.Enrollments, newEnrollment(owner, record.RoleDevice, fmt.Sprint("d", index), deviceKey))
+		}
+		for index := range (workerCount + record.OwnerCount - 1 - int(owner)) / record.OwnerCount {
+			id := record.WorkerID{Owner: owner, Index: uint16(index)}
+			entries.Enrollments = append(entries.Enrollments, newEnrollment(owner, record.RoleWorker, fmt.Sprint("w", index), getWorkerKey(id)))
+			entries.WorkerStatuses = append(entries.WorkerStatuses, newStatus(id, payload.WorkerUp, slots))
+		}
+		result := c.applyBlocks(1000, scheduler.Block{Author: owner, Payload: payload.NewVerified(c.Manifest, owner, entries, nil)})
+		require.Len(tb, result.Records, len(entries.Enrollments))
+	}
+	c.advanceClock(1000)
+	return c
+}
+
+func newEnrollment(owner record.Owner, role record.Role, name string, key record.PublicKey) record.Enrollment {
+	return record.Enrollment{Principal: record.Principal{Owner: owner, Role: role, Name: name}, Key: key}
+}
+
+func getWorkerKey(id record.WorkerID) record.PublicKey { return sha256.Sum256(fmt.Append(nil, id)) }
+
+func newStatus(id record.WorkerID, state payload.WorkerState, slots int) payload.WorkerStatus {
+	return payload.WorkerStatus{Worker: id, Address: fmt.Sprintf("127.0.%d.1:%d", id.Owner, 1000+id.Index), Slots: uint16(slots), State: state}
+}
+
+func newUnsignedBatch(owner record.Owner, votes []record.Vote) *record.VoteBatch {
+	batch := &record.VoteBatch{Votes: votes}
+	batch.Header = record.VoteBatchHeader{Owner: owner, VoteCount: uint32(len(votes))}
+	return batch
+}
+
+// applyBlocks commits blocks and an empty block of every live seat, stepMs after the last commit.
+func (c *cluster) applyBlocks(stepMs uint64, blocks ...scheduler.Block) *scheduler.Result {
+	c.clockMs += stepMs
+	c.round++
+	for owner := range record.Owner(record.OwnerCount) {
+		if !c.silent[owner] {
+			blocks = append(blocks, scheduler.Block{Author: owner})
+		}
+	}
+	for index := range blocks {
+		blocks[index].Round = c.round
+	}
+	result := c.scheduler.Apply(scheduler.Commit{Height: c.height, ClockMs: c.clockMs, Blocks: blocks})
+	if len(result.Records) > 0 {
+		c.height++
+	}
+	return result
+}
+
+// advanceClock commits empty blocks every 5 ms, and returns the records.
+func (c *cluster) advanceClock(durationMs int) []record.Record {
+	var records []record.Record
+	for range durationMs / 5 {
+		records = append(records, c.applyBlocks(5).Records...)
+	}
+	return records
+}
+
+// apply encodes entries as author's payload and commits it, so that every check runs.
+func (c *cluster) apply(author record.Owner, entries payload.Payload) *scheduler.Result {
+	return c.applyBlocks(5, c.newBlock(author, entries))
+}
+
+func (c *cluster) newBlock(author record.Owner, entries payload.Payload) scheduler.Block {
+	return scheduler.Block{Author: author, Payload: payload.Parse(c.Manifest, author, entries.Append(nil))}
+}
+
+// newRequest returns the next request of owner's device d0.
+func (c *cluster) newRequest(owner record.Owner) record.Request {
+	id := record.DeviceID{Owner: owner, Name: "d0"}
+	head, _ := c.scheduler.FindDevice(id)
+	return record.Request{
+		JobID: record.JobID{Device: id, Sequence: head.Sequence + 1}, PreviousDigest: head.Digest,
+		Kernel: "cold-chain", KernelVersion: 1, CostMs: 100, InputBytes: 1000,
+	}
+}
+
+func (c *cluster) signRequest(entrySeat record.Owner, request record.Request, replicas ...record.WorkerID) payload.Submission {
+	id := c.Manifest.ID()
+	signature := id.Sign(devicePrivateKey, &record.Submission{RequestDigest: id.Hash(&request), EntrySeat: entrySeat})
+	return payload.Submission{
+		SignedRequest: record.SignedRequest{Request: request, Signature: signature},
+		DeviceKey:     deviceKey, Proposal: placement.Proposal{Replicas: replicas},
+	}
+}
+
+func (c *cluster) submit(submissions ...payload.Submission) *scheduler.Result {
+	return c.apply(0, payload.Payload{Submissions: submissions})
+}
+
+// startJob assigns a job of owner 0 to the first workers of owners 0, 1 and 2.
+func (c *cluster) startJob() record.Digest {
+	result := c.submit(c.signRequest(0, c.newRequest(0), listFirstWorkers(0, 1, 2)...))
+	require.False(c.tb, findOnly[*record.Assignment](c.tb, result.Records).Repaired)
+	return result.NewTasks[0].RequestDigest
+}
+
+func (c *cluster) vote(owner record.Owner, digest record.Digest, output []byte) *scheduler.Result {
+	return c.apply(owner, payload.Payload{Votes: c.NewVoteBatch(owner, record.Vote{RequestDigest: digest, Worker: record.WorkerID{Owner: owner}, Output: output})})
+}
+
+func listFirstWorkers(owners ...record.Owner) []record.WorkerID {
+	workers := make([]record.WorkerID, len(owners))
+	for index, owner := range owners {
+		workers[index].Owner = owner
+	}
+	return workers
+}
+
+func filterRecords[R record.Record](records []record.Record) []R {
+	var matching []R
+	for _, item := range records {
+		if typed, ok := item.(R); ok {
+			matching = append(matching, typed)
+		}
+	}
+	return matching
+}
+
+func findOnly[R record.Record](tb testing.TB, records []record.Record) R {
+	tb.Helper()
+	matching := filterRecords[R](records)
+	require.Len(tb, matching, 1)
+	return matching[0]
+}
+
+func listWorkers(endpoints []record.Endpoint) []record.WorkerID {
+	workers := make([]record.WorkerID, len(endpoints))
+	for index, endpoint := range endpoints {
+		workers[index] = endpoint.Worker
+	}
+	return workers
+}

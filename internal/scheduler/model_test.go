@@ -1,0 +1,360 @@
+package scheduler_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/placement"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// The model runs the real scheduler and policies in simulated milliseconds, around modeled devices,
+// seats, workers and attackers. It omits signatures and consensus: a block is delivered by the first
+// commit at least logDelayMs after its entries were queued, so policies see views of that age.
+const (
+	commitIntervalMs = 4
+	logDelayMs       = 10
+	uploadMs         = 6
+	failoverMs       = 60
+	// Each seat stalls for up to maxStallMs about once in stallIntervalMs.
+	stallIntervalMs = 10_000
+	maxStallMs      = 60
+)
+
+// scenario describes one run of the model.
+type scenario struct {
+	workerCount, slots, deviceCount int
+	durationMs                      int
+	// getRate returns the jobs per second at a time; getCostMs draws a cost.
+	getRate    func(nowMs int) float64
+	getCostMs  func(*rand.Rand) int
+	inputBytes uint32
+	// slowUploadMs is added to each upload, during which the relay sends holds.
+	slowUploadMs int
+	// coreCount, if not 0, is shared by all running jobs.
+	coreCount int
+	// runNoise is the relative standard deviation of run times.
+	runNoise float64
+	policy   string
+	extra    int
+	faults   []fault
+	// onCommit, if set, sees every commit and its result.
+	onCommit func(*model, scheduler.Commit, *scheduler.Result)
+}
+
+type modelJob struct {
+	request record.Request
+	digest  record.Digest
+	offerMs int
+	inputMs int
+	phantom bool
+	status  record.Status
+}
+
+type modelDevice struct {
+	id       record.DeviceID
+	sequence uint64
+	digest   record.Digest
+	// outbox holds the jobs without an ack, of which the first sentCount are on their way.
+	outbox    []*modelJob
+	sentCount int
+	blocked   bool
+}
+
+type queuedPayload struct {
+	dueMs   int
+	entries payload.Payload
+	votes   []record.Vote
+	jobs    []*modelJob
+}
+
+type modelSeat struct {
+	policy         placement.Policy
+	pending        scheduler.Pending
+	intake         []*modelJob
+	queue          []*queuedPayload
+	stalledUntilMs int
+	down           bool
+}
+
+type model struct {
+	scenario
+	tb        testing.TB
+	manifest  *manifest.Manifest
+	scheduler *scheduler.Scheduler
+	random    *rand.Rand
+	nowMs     int
+	height    uint64
+	events    map[int][]func()
+	view      placement.View
+
+	seats   [record.OwnerCount]modelSeat
+	workers [record.OwnerCount][]*modelWorker
+	devices [record.OwnerCount][]*modelDevice
+	zipf    *rand.Zipf
+	byID    map[record.DeviceID]*modelDevice
+	jobs    map[record.Digest]*modelJob
+	running []*modelRun
+	report  report
+}
+
+func runModel(tb testing.TB, s scenario) *report {
+	m := newModel(tb, s)
+	var owed float64
+	for ; m.nowMs < s.durationMs || len(m.jobs) > m.report.phantomCount && m.nowMs < s.durationMs+120_000; m.nowMs++ {
+		for _, event := range m.events[m.nowMs] {
+			event()
+		}
+		delete(m.events, m.nowMs)
+		for owed += s.getRate(m.nowMs) / 1000; m.nowMs < s.durationMs && owed > 0; owed -= m.random.ExpFloat64() {
+			owner := record.Owner(0)
+			if m.random.Float64() >= 0.4 {
+				owner = record.Owner(1 + m.random.IntN(record.OwnerCount-1))
+			}
+			m.offerJob(m.devices[owner][m.zipf.Uint64()], s.getCostMs(m.random), false)
+		}
+		m.injectFaults()
+		m.shareCores()
+		for seat := range record.Owner(record.OwnerCount) {
+			m.proposeJobs(seat)
+		}
+		if m.nowMs%commitIntervalMs == 0 {
+			m.commit()
+		}
+	}
+	return m.finishReport()
+}
+
+func newModel(tb testing.TB, s scenario) *model {
+	c := newCluster(tb, s.workerCount, s.slots, s.deviceCount)
+	m := &model{
+		scenario: s, tb: tb, manifest: c.Manifest, scheduler: c.scheduler, height: c.height, random: rand.New(rand.NewPCG(1, 2)),
+		events: map[int][]func(){}, byID: map[record.DeviceID]*modelDevice{}, jobs: map[record.Digest]*modelJob{},
+	}
+	m.report = report{durationMs: s.durationMs, startClockMs: c.clockMs, partners: map[[2]record.WorkerID]bool{}, workerCount: s.workerCount}
+	m.zipf = rand.NewZipf(m.random, 1.1, 2, uint64(s.deviceCount/record.OwnerCount-1))
+	for owner := range record.Owner(record.OwnerCount) {
+		var err error
+		m.seats[owner].policy, err = placement.New(s.policy, placement.Options{ExtraReplicas: s.extra})
+		require.NoError(tb, err)
+		for _, enrolled := range c.scheduler.ListWorkers(owner) {
+			m.workers[owner] = append(m.workers[owner], &modelWorker{id: enrolled.Worker, runs: map[record.Digest]*modelRun{}})
+		}
+		for index := range s.deviceCount / record.OwnerCount {
+			device := &modelDevice{id: record.DeviceID{Owner: owner, Name: fmt.Sprint("d", index)}}
+			m.devices[owner], m.byID[device.id] = append(m.devices[owner], device), device
+		}
+	}
+	return m
+}
+
+func (m *model) scheduleEvent(atMs int, event func()) {
+	atMs = max(atMs, m.nowMs+1)
+	m.events[atMs] = append(m.events[atMs], event)
+}
+
+// drawJitterMs has a mean of about 2 ms and a heavy tail.
+func (m *model) drawJitterMs() int { return int(1.5 * math.Exp(0.9*m.random.NormFloat64())) }
+
+func (m *model) offerJob(device *modelDevice, costMs int, phantom bool) {
+	device.sequence++
+	j := &modelJob{offerMs: m.nowMs, phantom: phantom, request: record.Request{
+		JobID: record.JobID{Device: device.id, Sequence: device.sequence}, PreviousDigest: device.digest,
+		Kernel: "cold-chain", KernelVersion: 1, CostMs: uint32(costMs), InputBytes: m.inputBytes,
+	}}
+	j.digest = m.manifest.ID().Hash(&j.request)
+	device.digest, device.outbox, m.jobs[j.digest] = j.digest, append(device.outbox, j), j
+	if phantom {
+		m.report.phantomCount++
+	} else if !m.isByzantine(device.id.Owner) {
+		m.report.offeredCount++
+	}
+	m.sendOutbox(device)
+}
+
+func (m *model) sendOutbox(device *modelDevice) {
+	entry := device.id.Owner
+	for m.seats[entry].down {
+		entry = (entry + 1) % record.OwnerCount
+	}
+	seat := &m.seats[entry]
+	for !device.blocked && device.sentCount < len(device.outbox) {
+		j := device.outbox[device.sentCount]
+		work := scheduler.MeasureWork(m.manifest, &j.request)
+		seat.pending.Device.JobCount, seat.pending.Device.CostMs = int64(device.sentCount), int64(device.sentCount)*work.CostMs
+		if retryAfterMs, admitted := m.scheduler.CheckAdmission(entry, device.id, work, &seat.pending); !admitted {
+			m.refuseDevice(device, int(retryAfterMs))
+			return
+		}
+		seat.pending.Owners[device.id.Owner] = seat.pending.Owners[device.id.Owner].Add(work)
+		seat.intake = append(seat.intake, j)
+		device.sentCount++
+	}
+}
+
+func (m *model) refuseDevice(device *modelDevice, retryAfterMs int) {
+	if !m.isByzantine(device.id.Owner) {
+		m.report.refusalCount++
+	}
+	m.resendLater(device, retryAfterMs/2+m.random.IntN(retryAfterMs))
+}
+
+func (m *model) resendLater(device *modelDevice, delayMs int) {
+	if !device.blocked {
+		device.blocked = true
+		m.scheduleEvent(m.nowMs+delayMs, func() {
+			device.blocked, device.sentCount = false, 0
+			m.sendOutbox(device)
+		})
+	}
+}
+
+// openPayload returns the seat's entries for the log at the current time.
+func (m *model) openPayload(owner record.Owner) *queuedPayload {
+	seat := &m.seats[owner]
+	dueMs := m.nowMs + logDelayMs + m.getBlockDelayMs(owner)
+	if last := len(seat.queue) - 1; last < 0 || seat.queue[last].dueMs/commitIntervalMs < dueMs/commitIntervalMs {
+		seat.queue = append(seat.queue, &queuedPayload{dueMs: dueMs})
+	}
+	return seat.queue[len(seat.queue)-1]
+}
+
+func (m *model) proposeJobs(owner record.Owner) {
+	seat := &m.seats[owner]
+	if m.random.IntN(stallIntervalMs) == 0 {
+		seat.stalledUntilMs = m.nowMs + m.random.IntN(maxStallMs)
+	}
+	if len(seat.intake) == 0 || m.nowMs%2 == 1 {
+		return
+	}
+	jobs := make([]placement.Job, len(seat.intake))
+	for index, j := range seat.intake {
+		jobs[index] = placement.NewJob(&j.request)
+	}
+	m.scheduler.FillView(owner, &m.view)
+	proposals, _ := seat.policy.Propose(context.Background(), &m.view, jobs)
+	queued := m.openPayload(owner)
+	for index, j := range seat.intake {
+		m.steerProposal(owner, &proposals[index])
+		queued.entries.Submissions = append(queued.entries.Submissions, payload.Submission{
+			SignedRequest: record.SignedRequest{Request: j.request}, DeviceKey: deviceKey, Proposal: proposals[index],
+		})
+	}
+	queued.jobs, seat.intake = append(queued.jobs, seat.intake...), seat.intake[:0]
+}
+
+func (m *model) commit() {
+	round := uint64(m.nowMs/commitIntervalMs) + 1000
+	commit := scheduler.Commit{Height: m.height, ClockMs: m.report.startClockMs + uint64(m.nowMs)}
+	for owner := range record.Owner(record.OwnerCount) {
+		seat := &m.seats[owner]
+		if seat.down || seat.stalledUntilMs > m.nowMs {
+			continue
+		}
+		commit.Blocks = append(commit.Blocks, scheduler.Block{Author: owner, Round: round})
+		for ; len(seat.queue) > 0 && seat.queue[0].dueMs <= m.nowMs; seat.queue = seat.queue[1:] {
+			commit.Blocks = append(commit.Blocks, scheduler.Block{Author: owner, Round: round, Payload: m.sealPayload(owner, seat.queue[0])})
+		}
+	}
+	started := time.Now()
+	result := m.scheduler.Apply(commit)
+	m.report.applyTime += time.Since(started)
+	if len(result.Records) > 0 {
+		m.height++
+	}
+	if m.onCommit != nil {
+		m.onCommit(m, commit, result)
+	}
+	m.handleResult(result)
+}
+
+func (m *model) sealPayload(owner record.Owner, queued *queuedPayload) *payload.Parsed {
+	var digests []record.Digest
+	for _, j := range queued.jobs {
+		pending := &m.seats[owner].pending.Owners[j.request.JobID.Device.Owner]
+		*pending = pending.Subtract(scheduler.MeasureWork(m.manifest, &j.request))
+		digests = append(digests, j.digest)
+	}
+	if len(queued.votes) > 0 {
+		queued.entries.Votes = newUnsignedBatch(owner, queued.votes)
+	}
+	return payload.NewVerified(m.manifest, owner, &queued.entries, digests)
+}
+
+func (m *model) handleResult(result *scheduler.Result) {
+	for _, item := range result.Records {
+		switch item := item.(type) {
+		case *record.Assignment:
+			m.handleAssignment(item)
+		case *record.Outcome:
+			m.handleOutcome(item)
+		}
+	}
+	for _, task := range result.NewTasks {
+		m.startTask(task)
+	}
+	for _, task := range result.EndedTasks {
+		m.endTask(task)
+	}
+	for _, skip := range result.Skips {
+		if device := m.byID[skip.JobID.Device]; skip.Reason == scheduler.SkipRefused {
+			m.refuseDevice(device, int(skip.RetryAfterMs))
+		} else if skip.Reason == scheduler.SkipGap {
+			m.resendLater(device, failoverMs)
+		}
+	}
+	for _, deferral := range result.Deferrals {
+		for _, submission := range deferral.Entries.Submissions {
+			m.resendLater(m.byID[submission.Request.JobID.Device], failoverMs)
+		}
+	}
+	for _, contradiction := range result.Contradictions {
+		require.True(m.tb, m.isByzantine(contradiction.Accused), "honest owner %d is accused", contradiction.Accused)
+	}
+}
+
+func (m *model) handleAssignment(assignment *record.Assignment) {
+	device := m.byID[assignment.Request.JobID.Device]
+	j := device.outbox[0]
+	if j.request != assignment.Request {
+		m.tb.Fatalf("job %v is logged out of order", assignment.Request.JobID)
+	}
+	device.outbox, device.sentCount = device.outbox[1:], max(device.sentCount-1, 0)
+	j.inputMs = m.nowMs + uploadMs + m.drawJitterMs() + m.slowUploadMs
+	if m.slowUploadMs > 0 {
+		m.sendHolds(j, m.nowMs+30)
+	}
+	m.report.countTransfers(assignment, j.phantom)
+}
+
+func (m *model) sendHolds(j *modelJob, atMs int) {
+	m.scheduleEvent(min(atMs, j.inputMs), func() {
+		hold := payload.Hold{RequestDigest: j.digest}
+		if m.nowMs < j.inputMs {
+			hold.DurationMs = 1000
+			m.sendHolds(j, m.nowMs+500)
+		}
+		entries := &m.openPayload(j.request.JobID.Device.Owner).entries
+		entries.Holds = append(entries.Holds, hold)
+	})
+}
+
+func (m *model) handleOutcome(outcome *record.Outcome) {
+	j := m.jobs[outcome.RequestDigest]
+	if j == nil || outcome.Status == record.StatusCertified && !bytes.Equal(outcome.Output, correctOutput) {
+		m.tb.Fatalf("job %v has a second or a wrong outcome", outcome.JobID)
+	}
+	delete(m.jobs, j.digest)
+	j.status = outcome.Status
+	m.report.countOutcome(j, m.nowMs, !m.isByzantine(outcome.JobID.Device.Owner))
+}

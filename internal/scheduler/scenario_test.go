@@ -1,0 +1,191 @@
+package scheduler_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/placement"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// All times in these tests are simulated, so the results are the same on every machine.
+
+func requireAllCertified(t *testing.T, r *report) {
+	t.Helper()
+	t.Logf("%s: p50 %d ms, p99 %d ms, %.3f runs and %.3f transfers for each job, %d refusals, extensions %v",
+		t.Name(), r.getPercentileMs(50, 0), r.getPercentileMs(99, 0), r.getRunsPerJob(), r.getTransfersPerJob(), r.refusalCount, r.stats.Extensions)
+	require.Zero(t, r.failureCount)
+	require.Len(t, r.addedMs, r.offeredCount)
+}
+
+func newSteadyScenario(workerCount, slots, durationMs int, rate float64) scenario {
+	return scenario{
+		workerCount: workerCount, slots: slots, deviceCount: 700, durationMs: durationMs, inputBytes: 8000,
+		getCostMs: drawPeakCostMs, getRate: func(int) float64 { return rate },
+	}
+}
+
+func TestFaultFreePeak(t *testing.T) {
+	t.Parallel()
+	for _, policy := range []string{placement.NameLoadAware, placement.NameRandom} {
+		s := newPeakScenario(35, 10_000, 1.2)
+		s.policy = policy
+		r := runModel(t, s)
+		requireAllCertified(t, r)
+		require.Zero(t, r.refusalCount)
+		require.LessOrEqual(t, r.getPercentileMs(99, 0), 70)
+		require.LessOrEqual(t, r.getRunsPerJob(), 3.05)
+		if policy == placement.NameLoadAware {
+			require.LessOrEqual(t, r.getTransfersPerJob(), 3.1)
+		}
+	}
+}
+
+func TestTailStaysFlatUnderAttack(t *testing.T) {
+	t.Parallel()
+	// The runs are too short to dilute an attack's onset, so the tail is measured from 1 s after it.
+	const workerCount, durationMs, fromMs, measuredMs = 21, 7000, 1500, 4000
+	faultFreeMs := runModel(t, newPeakScenario(workerCount, durationMs, 1.2)).getPercentileMs(99, measuredMs)
+	for _, attack := range listAttacks(fromMs, 1) {
+		t.Run(attack.name, func(t *testing.T) {
+			t.Parallel()
+			s := newPeakScenario(workerCount, durationMs, 1.2, attack.faults...)
+			if attack.name == "slow_worker_and_withhold" {
+				// In the small fleet, losing one more worker would exceed the capacity that is left.
+				s = newPeakScenario(4*workerCount, durationMs, 1.2, attack.faults...)
+			}
+			r := runModel(t, s)
+			requireAllCertified(t, r)
+			require.Zero(t, r.refusalCount)
+			require.LessOrEqual(t, r.getPercentileMs(99, measuredMs), faultFreeMs*3/2)
+		})
+	}
+}
+
+func TestThreeTimesCapacity(t *testing.T) {
+	t.Parallel()
+	const workerCount, slots, overloadMs = 28, 16, 30_000
+	const capacity = workerCount * slots / (record.VoteQuorum * 0.254)
+	s := newSteadyScenario(workerCount, slots, 110_000, 0)
+	s.getRate = func(nowMs int) float64 {
+		if nowMs < overloadMs {
+			return 3 * capacity
+		}
+		return capacity / 10
+	}
+	maxOpenCount := 0
+	s.onCommit = func(m *model, _ scheduler.Commit, _ *scheduler.Result) {
+		maxOpenCount = max(maxOpenCount, m.scheduler.GetOpenJobCount())
+	}
+	r := runModel(t, s)
+	requireAllCertified(t, r)
+	require.Positive(t, r.refusalCount)
+	require.Less(t, r.stats.Skips[scheduler.SkipRefused], uint64(r.refusalCount/20), "entry seats must keep refusals out of the log")
+	require.Less(t, float64(maxOpenCount), 4*capacity)
+	certifiedCostMs := 0
+	for _, costMs := range r.certifiedCostMs[2 : overloadMs/1000] {
+		certifiedCostMs += costMs
+	}
+	require.GreaterOrEqual(t, float64(certifiedCostMs*record.VoteQuorum)/(workerCount*slots*(overloadMs-2000)), 0.95)
+	require.LessOrEqual(t, r.getPercentileMs(99, 105_000), 70)
+}
+
+func TestFloodRefusesOnlyItsOwner(t *testing.T) {
+	t.Parallel()
+	r := runModel(t, newPeakScenario(21, 10_000, 1.2, fault{behavior: floodJobs, owners: attackers[:1], fromMs: 1000, amount: 3, costMs: 250}))
+	requireAllCertified(t, r)
+	require.Zero(t, r.refusalCount)
+	require.LessOrEqual(t, r.getPercentileMs(50, 0), 100)
+}
+
+func TestBusiestOwnerIsNotRefusedWithLongJobs(t *testing.T) {
+	t.Parallel()
+	s := newSteadyScenario(21, 64, 15_000, 0.6*21*64/(record.VoteQuorum*2))
+	s.getCostMs, s.faults = func(*rand.Rand) int { return 2000 }, []fault{{behavior: killOwner, owners: attackers, fromMs: 5000}}
+	r := runModel(t, s)
+	requireAllCertified(t, r)
+	require.Zero(t, r.refusalCount)
+}
+
+func TestSmallOrSlowFleets(t *testing.T) {
+	t.Parallel()
+	for name, edit := range map[string]func(*scenario){
+		"one_slot":  func(s *scenario) { *s = newSteadyScenario(14, 1, 60_000, 9) },
+		"two_slots": func(s *scenario) { *s = newSteadyScenario(14, 2, 60_000, 22) },
+		"noisy_cpu": func(s *scenario) { s.runNoise = 0.15 },
+		"slow_links": func(s *scenario) {
+			s.inputBytes, s.slowUploadMs, s.runNoise, s.getRate = 5<<20, 4000, 0.05, func(int) float64 { return 4 }
+		},
+		"two_cores_overloaded": func(s *scenario) {
+			// 56 slots on 2 cores run 28 times slower, so a cost above 890 ms could miss the deadline.
+			s.coreCount, s.getRate = 2, func(int) float64 { return 4 }
+			s.getCostMs = func(random *rand.Rand) int { return min(drawPeakCostMs(random), 500) }
+		},
+		"two_cores_burst": func(s *scenario) {
+			*s = newSteadyScenario(14, 2, 100, 1000)
+			s.coreCount, s.getCostMs = 2, func(*rand.Rand) int { return 200 }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSteadyScenario(14, 4, 60_000, 40)
+			edit(&s)
+			r := runModel(t, s)
+			requireAllCertified(t, r)
+			require.LessOrEqual(t, float64(r.stats.Extensions[record.ReasonOverdue]), 0.06*float64(r.offeredCount))
+			require.LessOrEqual(t, r.getRunsPerJob(), 3.25)
+		})
+	}
+}
+
+func TestZeroCostJobs(t *testing.T) {
+	t.Parallel()
+	s := newSteadyScenario(70, 64, 400, 120_000)
+	s.getCostMs = func(*rand.Rand) int { return 0 }
+	r := runModel(t, s)
+	requireAllCertified(t, r)
+	require.Zero(t, r.refusalCount)
+	require.Equal(t, [record.OwnerCount]uint64{}, r.stats.Deferrals)
+	require.LessOrEqual(t, r.getRunsPerJob(), 3.05)
+}
+
+func encodeRecords(records []record.Record) []byte {
+	return codec.Append(nil, codec.Func(func(c *codec.Codec) {
+		codec.List(c, "records", &records, record.MaxEntryRecords, record.CodeRecord)
+	}))
+}
+
+func TestRestoreAtEveryCommit(t *testing.T) {
+	t.Parallel()
+	s := newSteadyScenario(14, 4, 3000, 50)
+	s.deviceCount, s.slowUploadMs, s.runNoise = 21, 40, 0.1
+	s.faults = []fault{
+		{behavior: withhold, owners: attackers, probability: 0.5},
+		{behavior: forge, owners: attackers, probability: 0.3, fromMs: 1500},
+		{behavior: declineLate, owners: attackers, probability: 0.2},
+		{behavior: floodPhantoms, owners: attackers[:1], amount: 1, costMs: 300, periodMs: 10_000, onMs: 10},
+		{behavior: killOwner, owners: []record.Owner{3}, fromMs: 2000},
+	}
+	var snapshot []byte
+	s.onCommit = func(m *model, commit scheduler.Commit, expected *scheduler.Result) {
+		if snapshot != nil {
+			restored, err := scheduler.Restore(m.manifest, snapshot)
+			require.NoError(t, err)
+			actual := restored.Apply(commit)
+			require.Equal(t, encodeRecords(expected.Records), encodeRecords(actual.Records))
+			require.Equal(t, expected, actual)
+			require.Equal(t, m.scheduler.GetStatus(), restored.GetStatus())
+			require.Equal(t, m.scheduler.AppendSnapshot(nil), restored.AppendSnapshot(nil))
+		}
+		snapshot = m.scheduler.AppendSnapshot(snapshot[:0])
+	}
+	r := runModel(t, s)
+	requireAllCertified(t, r)
+	for _, reason := range []record.ExtensionReason{record.ReasonMismatch, record.ReasonDeclined, record.ReasonSeatSilent, record.ReasonOverdue, record.ReasonSuspect} {
+		require.Positive(t, r.stats.Extensions[reason], "no extension for reason %s", reason)
+	}
+}

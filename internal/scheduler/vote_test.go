@@ -1,0 +1,194 @@
+package scheduler_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+func TestThirdMatchingVoteCertifies(t *testing.T) {
+	c := newCluster(t, 14, 4, 7)
+	digest := c.startJob()
+	require.True(t, c.scheduler.ListTasks(record.WorkerID{Owner: 1})[0].Runs)
+	firstHeight := c.height
+	c.vote(1, digest, correctOutput)
+	require.Empty(t, c.vote(1, digest, correctOutput).Records, "a second vote of one owner")
+	require.Empty(t, c.vote(4, digest, correctOutput).Records, "a vote of an owner that is not assigned")
+	foreign := c.NewVoteBatch(1, record.Vote{RequestDigest: digest, Worker: record.WorkerID{Owner: 2}, Output: correctOutput})
+	require.Empty(t, c.apply(1, payload.Payload{Votes: foreign}).Records, "a vote for another owner's worker")
+	require.Empty(t, filterRecords[*record.Outcome](c.vote(0, digest, correctOutput).Records))
+	state, _ := c.scheduler.FindJob(digest)
+	require.Equal(t, [record.OwnerCount]bool{true, true}, state.Voted)
+
+	result := c.vote(2, digest, correctOutput)
+	require.IsType(t, &record.VoteBatch{}, result.Records[0])
+	require.Equal(t, &record.Outcome{
+		JobID: state.Request.JobID, RequestDigest: digest, Status: record.StatusCertified, Output: correctOutput,
+		Votes: []record.VoteReference{{Height: firstHeight + 1}, {Worker: record.WorkerID{Owner: 1}, Height: firstHeight}, {Worker: record.WorkerID{Owner: 2}, Height: firstHeight + 2}},
+	}, findOnly[*record.Outcome](t, result.Records))
+	require.Len(t, result.EndedTasks, record.VoteQuorum)
+	require.Zero(t, c.scheduler.GetOpenJobCount())
+	require.Empty(t, c.advanceClock(scheduler.DeadlineMs+100))
+}
+
+func TestMismatchFillsToFiveAndYieldsEvidence(t *testing.T) {
+	c := newCluster(t, 14, 4, 7)
+	digest := c.startJob()
+	forgedHeight := c.height
+	batches := []*record.VoteBatch{findOnly[*record.VoteBatch](t, c.vote(1, digest, forgedOutput).Records)}
+	result := c.vote(0, digest, correctOutput)
+	extension := findOnly[*record.Extension](t, result.Records)
+	require.Equal(t, record.ReasonMismatch, extension.Reason)
+	require.Len(t, extension.Replicas, 2)
+	require.Len(t, result.UpdatedTasks, 3)
+	require.Len(t, result.NewTasks[0].Replicas, 5)
+
+	batches = append(batches, findOnly[*record.VoteBatch](t, result.Records))
+	for _, owner := range []record.Owner{2, extension.Replicas[0].Worker.Owner} {
+		result = c.vote(owner, digest, correctOutput)
+		batches = append(batches, findOnly[*record.VoteBatch](t, result.Records))
+	}
+	outcome := findOnly[*record.Outcome](t, result.Records)
+	require.Equal(t, correctOutput, outcome.Output)
+	require.Equal(t, []scheduler.Contradiction{{Accused: 1, JobID: outcome.JobID, RequestDigest: digest, VoteHeight: forgedHeight}}, result.Contradictions)
+	for _, owner := range c.scheduler.GetStatus().Owners {
+		require.Equal(t, [record.OwnerCount]bool{1: true}, owner.Suspects)
+	}
+
+	evidence := record.Evidence{Kind: record.EvidenceForgedVote, Accused: 1}
+	for _, batch := range batches {
+		evidence.Votes = append(evidence.Votes, batch.ProveVote(c.Manifest.ID(), 0))
+	}
+	framed := evidence
+	framed.Accused = 0
+	require.Len(t, c.apply(3, payload.Payload{Evidence: []record.Evidence{framed, evidence, evidence}}).Records, 1)
+	require.False(t, c.scheduler.NeedsEvidence(1, record.EvidenceForgedVote))
+	status := c.scheduler.GetStatus()
+	require.Equal(t, []uint64{0, 1}, []uint64{status.Owners[0].EvidenceCount, status.Owners[1].EvidenceCount})
+}
+
+func TestShadowIsJudgedAfterTheOutcome(t *testing.T) {
+	c := newCluster(t, 14, 4, 7)
+	digest := c.startJob()
+	c.vote(1, digest, forgedOutput)
+	added := findOnly[*record.Extension](t, c.vote(0, digest, correctOutput).Records).Replicas[0]
+	c.vote(2, digest, correctOutput)
+	c.vote(added.Worker.Owner, digest, correctOutput)
+
+	var shadows []*record.Extension
+	for range 99 {
+		result := c.submit(c.signRequest(0, c.newRequest(0), listFirstWorkers(0, 1, 2)...))
+		digest, shadows = result.NewTasks[0].RequestDigest, append(shadows, filterRecords[*record.Extension](result.Records)...)
+		for _, replica := range findOnly[*record.Assignment](t, result.Records).Replicas {
+			require.NotEqual(t, record.Owner(1), replica.Worker.Owner)
+			c.vote(replica.Worker.Owner, digest, correctOutput)
+		}
+	}
+	require.Len(t, shadows, 1)
+	require.Equal(t, record.ReasonShadow, shadows[0].Reason)
+	require.Len(t, c.scheduler.ListTasks(shadows[0].Replicas[0].Worker), 1)
+	require.True(t, c.scheduler.AcceptsVote(digest, 1))
+	result := c.vote(1, digest, forgedOutput)
+	require.Len(t, result.Contradictions, 1)
+	require.Len(t, result.EndedTasks, 1)
+	require.Zero(t, c.scheduler.GetOpenJobCount())
+}
+
+func TestExtensionReasons(t *testing.T) {
+	replica := record.WorkerID{Owner: 2}
+	for expected, trigger := range map[record.ExtensionReason]func(*cluster, record.Digest) []record.Record{
+		record.ReasonDeclined: func(c *cluster, digest record.Digest) []record.Record {
+			entries := payload.Payload{Declines: []payload.Decline{{RequestDigest: digest, Worker: replica}}}
+			require.Empty(t, c.apply(3, entries).Records, "another owner cannot decline")
+			return c.apply(2, entries).Records
+		},
+		record.ReasonWorkerDown: func(c *cluster, _ record.Digest) []record.Record {
+			require.Empty(t, c.apply(2, payload.Payload{WorkerStatuses: []payload.WorkerStatus{newStatus(replica, payload.WorkerDraining, 4)}}).Records)
+			return c.apply(2, payload.Payload{WorkerStatuses: []payload.WorkerStatus{newStatus(replica, payload.WorkerDown, 0), newStatus(replica, payload.WorkerUp, 4)}}).Records
+		},
+		record.ReasonSeatSilent: func(c *cluster, _ record.Digest) []record.Record {
+			c.silent[2] = true
+			return c.advanceClock(100)
+		},
+		record.ReasonOverdue: func(c *cluster, digest record.Digest) []record.Record {
+			c.vote(0, digest, correctOutput)
+			c.vote(1, digest, correctOutput)
+			timing := c.scheduler.GetTiming(0, 100)
+			require.Empty(t, c.advanceClock(int(timing.RunMs+timing.SlackMs)-20))
+			return c.advanceClock(20)
+		},
+	} {
+		c := newCluster(t, 14, 4, 7)
+		extension := findOnly[*record.Extension](t, trigger(c, c.startJob()))
+		require.Equal(t, expected, extension.Reason)
+		require.Len(t, extension.Replicas, 1)
+		require.Greater(t, extension.Replicas[0].Worker.Owner, record.Owner(2))
+	}
+}
+
+func TestOwnerIsAskedAgainWhenNoOtherIsLeft(t *testing.T) {
+	c := newCluster(t, 3, 4, 7)
+	digest := c.startJob()
+	require.Empty(t, c.apply(2, payload.Payload{Declines: []payload.Decline{{RequestDigest: digest, Worker: record.WorkerID{Owner: 2}}}}).Records)
+	require.Equal(t, listFirstWorkers(2), listWorkers(findOnly[*record.Extension](t, c.advanceClock(100)).Replicas))
+}
+
+func TestHoldDelaysTheHedge(t *testing.T) {
+	c := newCluster(t, 14, 4, 7)
+	digest := c.startJob()
+	c.vote(0, digest, correctOutput)
+	c.apply(0, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, DurationMs: 2000}}})
+	require.Empty(t, c.advanceClock(1500))
+	c.apply(0, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest}}})
+	// Only the device's own seat can hold.
+	c.apply(1, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, DurationMs: 2000}}})
+	require.Len(t, findOnly[*record.Extension](t, c.advanceClock(400)).Replicas, 2)
+}
+
+func TestCommitGapCountsAgainstNobody(t *testing.T) {
+	c := newCluster(t, 14, 4, 7)
+	digest := c.startJob()
+	c.vote(0, digest, correctOutput)
+	require.Empty(t, c.applyBlocks(1900).Records)
+	require.Empty(t, c.advanceClock(50))
+	c.vote(1, digest, correctOutput)
+	findOnly[*record.Outcome](t, c.vote(2, digest, correctOutput).Records)
+	require.Zero(t, c.scheduler.GetStatus().Owners[0].ScoreMilli)
+}
+
+func TestDeadlineLabelsTheFailure(t *testing.T) {
+	for expected, outputs := range map[record.Status][][]byte{
+		record.StatusInputUnavailable: nil,
+		record.StatusDeadlineExceeded: {correctOutput, correctOutput},
+		record.StatusNoAgreement:      {correctOutput, forgedOutput},
+	} {
+		c := newCluster(t, 14, 4, 7)
+		digest, assignedMs := c.startJob(), c.clockMs
+		for owner, output := range outputs {
+			c.vote(record.Owner(owner), digest, output)
+		}
+		c.advanceClock(5500)
+		state, _ := c.scheduler.FindJob(digest)
+		require.Len(t, state.Replicas, record.OwnerCount, "a job 5 s overdue has a replica on every owner")
+		require.Zero(t, c.scheduler.GetStatus().Owners[2].RunCount, "and is no longer part of the workers' load")
+
+		require.Empty(t, c.advanceClock(int(assignedMs+scheduler.DeadlineMs-c.clockMs)-5))
+		result := c.applyBlocks(5)
+		require.Equal(t, expected, findOnly[*record.Outcome](t, result.Records).Status)
+		require.Len(t, result.EndedTasks, record.OwnerCount)
+		require.Empty(t, c.vote(2, digest, correctOutput).Records)
+	}
+}
+
+func TestVotesApplyBeforeTheDeadline(t *testing.T) {
+	c := newCluster(t, 14, 4, 7)
+	digest := c.startJob()
+	c.vote(0, digest, correctOutput)
+	c.vote(1, digest, correctOutput)
+	c.clockMs += scheduler.DeadlineMs
+	require.Equal(t, record.StatusCertified, findOnly[*record.Outcome](t, c.vote(2, digest, correctOutput).Records).Status)
+}
