@@ -27,7 +27,8 @@ func (s signal) wait(ctx context.Context) bool {
 	}
 }
 
-// queue passes items to one consumer, in batches. push never blocks; the backlog bounds the length.
+// queue passes items to one consumer, in batches. The producer pushes, which never blocks, and then
+// notifies signal. The backlog bounds the length.
 type queue[T any] struct {
 	signal signal
 	mutex  sync.Mutex
@@ -38,9 +39,8 @@ func newQueue[T any]() *queue[T] { return &queue[T]{signal: newSignal()} }
 
 func (q *queue[T]) push(item T) {
 	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	q.items = append(q.items, item)
-	q.mutex.Unlock()
-	q.signal.notify()
 }
 
 // swap returns the queued items, and reuses the memory of the batch that it returned before.

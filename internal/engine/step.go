@@ -10,8 +10,13 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// maxUnsyncedBytes bounds the blocks that wait for the core to ask for a sync.
-const maxUnsyncedBytes = 8 << 20
+const (
+	// maxUnsyncedBytes bounds the blocks that wait for the core to ask for a sync.
+	maxUnsyncedBytes = 8 << 20
+	// maxCommitSyncDelay is how long a commit waits to share the sync of the next own block. A sync
+	// of its own would often still be running when that block is made (journal/engine-latency.md).
+	maxCommitSyncDelay = 1000 * time.Microsecond
+)
 
 func (e *Engine) readClocks() consensus.Time {
 	now := time.Now()
@@ -40,16 +45,26 @@ func (e *Engine) advanceLocked(now consensus.Time) {
 			e.peers[owner].pauseUntil.Store(int64(until))
 		}
 	}
+	deadline := output.Deadline
+	if e.submitOutputLocked(output) && e.writeDeadline == 0 {
+		e.writeDeadline = now.Monotonic + maxCommitSyncDelay
+	}
+	if len(output.Messages)+len(output.Reads) > 0 || e.writeDeadline != 0 && e.writeDeadline <= now.Monotonic {
+		e.writeDeadline = 0
+		e.outputs.signal.notify()
+	} else if e.writeDeadline != 0 {
+		deadline = min(deadline, e.writeDeadline)
+	}
 	// A timer that fires early costs less than a system call at each change of the deadline.
-	if deadline := max(output.Deadline, now.Monotonic+1); e.timerDeadline == 0 || deadline < e.timerDeadline {
+	if deadline = max(deadline, now.Monotonic+1); e.timerDeadline == 0 || deadline < e.timerDeadline {
 		e.timerDeadline = deadline
 		e.timer.Set(deadline - time.Since(e.startTime))
 	}
-	e.submitOutputLocked(output)
 }
 
 // submitOutputLocked does the part of output that needs no I/O, and queues the rest for the writer.
-func (e *Engine) submitOutputLocked(output consensus.Output) {
+// It reports whether it queued anything; the caller notifies the writer.
+func (e *Engine) submitOutputLocked(output consensus.Output) bool {
 	if output.SetRecovering {
 		e.wal.SetRecovering(true)
 		output.Sync = true
@@ -67,9 +82,10 @@ func (e *Engine) submitOutputLocked(output consensus.Output) {
 	}
 	appendedBytes := sumBlockBytes(output.Append)
 	e.unsyncedBytes += appendedBytes
-	output.Sync = output.Sync || e.unsyncedBytes > maxUnsyncedBytes
-	if !output.Sync && len(output.Messages)+len(output.Commits)+len(output.Reads)+len(output.Equivocations) == 0 {
-		return
+	// The WAL serves only synced blocks.
+	output.Sync = output.Sync || len(output.Reads) > 0 || e.unsyncedBytes > maxUnsyncedBytes
+	if !output.Sync && len(output.Messages)+len(output.Commits)+len(output.Equivocations) == 0 {
+		return false
 	}
 	pending := pendingOutput{Output: output}
 	if output.Sync {
@@ -82,6 +98,7 @@ func (e *Engine) submitOutputLocked(output consensus.Output) {
 	}
 	e.backlog.add(queuedBytes)
 	e.outputs.push(pending)
+	return true
 }
 
 // replayWAL feeds the WAL to the core, by ascending round and so parents first, and starts the core.
@@ -100,6 +117,7 @@ func (e *Engine) replayWAL(ctx context.Context) error {
 		}
 		e.submitOutputLocked(e.core.Advance(e.readClocks()))
 		e.mutex.Unlock()
+		e.outputs.signal.notify()
 		if !e.backlog.waitForRoom(ctx.Done()) || ctx.Err() != nil {
 			return nil
 		}

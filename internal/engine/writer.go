@@ -51,4 +51,7 @@ func (e *Engine) releaseOutput(output *consensus.Output) {
 		e.backlog.add(itemOverheadBytes)
 		e.tasks.push(applyTask{equivocation: headers})
 	}
+	if len(output.Commits)+len(output.Equivocations) > 0 {
+		e.tasks.signal.notify()
+	}
 }
