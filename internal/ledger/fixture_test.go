@@ -164,7 +164,8 @@ func writeFile(t testing.TB, fs vfs.FS, path string, data []byte) {
 	t.Helper()
 	parent := directory{fs: fs, path: fs.PathDir(path)}
 	require.NoError(t, parent.ensureExists())
-	require.NoError(t, parent.replaceFile(fs.PathBase(path), bytes.NewReader(data)))
+	// A vfs.File may modify the buffer that it writes, and does under the race detector.
+	require.NoError(t, parent.replaceFile(fs.PathBase(path), bytes.NewReader(bytes.Clone(data))))
 }
 
 // invertByte corrupts the byte at offset in the file at path.
