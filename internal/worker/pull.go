@@ -1,16 +1,19 @@
 package worker
 
 import (
+	"errors"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
-	// uploadDelay is how long a replica of the assignment leaves to the device and the relay.
+	// uploadDelay is how long a replica of the assignment leaves to the device and the relay. It doubles
+	// with each pull: the input is usually just late, and pulls would add to the overload behind that.
 	uploadDelay = 150 * time.Millisecond
-	// pullInterval, plus the time for the input at pullBytesPerSecond, is what a holder gets before the
-	// next one is asked. It doubles with each pull once every holder has been asked.
+	// pullInterval, plus the time for the input at pullBytesPerSecond, is what an urgent pull gives a
+	// holder before it asks the next. It doubles with each pull once every holder has been asked.
 	pullInterval       = 30 * time.Millisecond
 	pullBytesPerSecond = 25 << 20
 	maxPullInterval    = 4 * time.Second
@@ -23,6 +26,8 @@ type pullState struct {
 	// timer is nil unless the task is pulling.
 	timer *time.Timer
 	count int
+	// urgent is whether the upload is probably over: the task is inherited, or an extension added it.
+	urgent bool
 	// trustedBytes is how much had come from the device's owner at the last expiry of timer.
 	trustedBytes int
 }
@@ -38,10 +43,10 @@ func (w *worker) startPullsLocked(t *task) {
 	if t.pull.timer != nil {
 		return
 	}
-	delay := uploadDelay
-	if added := isAddedReplica(t.findReplica(w.publicKey)); t.inherited || added && t.Relay == nil {
-		delay = 0
-	} else if added {
+	var delay time.Duration
+	if t.pull.urgent = t.inherited || isAddedReplica(t.findReplica(w.publicKey)); !t.pull.urgent {
+		delay = uploadDelay
+	} else if !t.inherited && t.Relay != nil {
 		delay = pullInterval // The relay pushes as soon as it learns of the extension.
 	}
 	t.pull.timer = time.AfterFunc(delay, func() { w.pullInput(t) })
@@ -79,8 +84,12 @@ func (w *worker) pullInput(t *task) {
 	}
 	holders := w.listHolders(t)
 	repeatCount := max(t.pull.count+1-len(holders), 0)
-	interval := pullInterval + time.Duration(t.getInputBytes())*time.Second/pullBytesPerSecond
-	t.pull.timer.Reset(min(interval<<min(repeatCount, 8), maxPullInterval))
+	interval, doublingCount := uploadDelay, t.pull.count+1
+	if t.pull.urgent {
+		interval, doublingCount = pullInterval, repeatCount
+	}
+	interval += time.Duration(t.getInputBytes()) * time.Second / pullBytesPerSecond
+	t.pull.timer.Reset(min(interval<<min(doublingCount, 8), maxPullInterval))
 	if trustedBytes := t.countTrustedBytes(); trustedBytes != t.pull.trustedBytes {
 		if t.pull.trustedBytes = trustedBytes; trustedBytes > 0 {
 			return
@@ -101,7 +110,7 @@ func (w *worker) pullInput(t *task) {
 	w.node.Pull(holders[(count-1)%len(holders)], t.RequestDigest, func(err error) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		if err != nil && t.pull.count == count && count < len(holders) {
+		if t.pull.count == count && count < len(holders) && (t.pull.urgent && err != nil || errors.Is(err, upload.ErrUnreachable)) {
 			t.pull.timer.Reset(0)
 		}
 	})
