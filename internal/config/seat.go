@@ -16,7 +16,8 @@ const (
 	// DefaultOperatorAddress is on loopback, because the operator endpoint has no TLS.
 	DefaultOperatorAddress = "127.0.0.1:7070"
 
-	externalPolicy    = "external"
+	// ExternalPolicy is the Placement.Policy that calls another program.
+	ExternalPolicy    = "external"
 	defaultTimeBudget = 5 * time.Millisecond
 	maxTimeBudget     = time.Second
 	maxMinRoundTime   = 100 * time.Millisecond
@@ -126,10 +127,10 @@ func (f *SeatFile) loadSeatKey(d *document, key, path string, expected record.Pu
 
 func (p *Placement) validate(d *document) {
 	d.check("placement.time_budget", requireAtMost(p.TimeBudget.Duration, maxTimeBudget))
-	if p.Policy == externalPolicy {
+	if p.Policy == ExternalPolicy {
 		d.check("placement.external_address", ValidateAddress(p.ExternalAddress))
 	} else if p.ExternalAddress != "" {
-		d.check("placement.external_address", fmt.Errorf("requires policy = %q", externalPolicy))
+		d.check("placement.external_address", fmt.Errorf("requires policy = %q", ExternalPolicy))
 	}
 }
 

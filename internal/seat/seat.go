@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/engine"
 	"github.com/kaldmark-port/tallyport/internal/executor"
+	"github.com/kaldmark-port/tallyport/internal/externalpolicy"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
@@ -38,6 +40,7 @@ type seat struct {
 	config  *config.Seat
 	options Options
 
+	policy      placement.Policy
 	ledger      *ledger.Ledger
 	snapshots   *statesync.Store
 	mesh        *transport.Mesh
@@ -92,8 +95,8 @@ func Run(ctx context.Context, seatConfig *config.Seat, options Options) (err err
 // connectParts builds every part but the engine. The closures break the cycles between the parts.
 func (s *seat) connectParts() error {
 	m, owner, logger := s.config.Manifest, s.config.Owner, s.options.Logger
-	policy, err := placement.New(s.config.Placement.Policy, placement.Options{Seed: rand.Uint64()})
-	if err != nil {
+	var err error
+	if s.policy, err = newPolicy(s.config.Placement, logger); err != nil {
 		return err
 	}
 	s.snapshots = &statesync.Store{FS: s.options.FS, Directory: s.config.DataDirectory, Manifest: m}
@@ -106,7 +109,7 @@ func (s *seat) connectParts() error {
 	s.application = &replica.Application{
 		Manifest: m, Owner: owner, Logger: logger, State: state, Mempool: pool,
 		Intake: intake.New(intake.Config{
-			Manifest: m, Seat: owner, Policy: wrap(policy, s.options.WrapPolicy), Logger: logger,
+			Manifest: m, Seat: owner, Policy: wrap(s.policy, s.options.WrapPolicy), Logger: logger,
 			ReadLog: state.ReadLog, Queue: pool.QueueSubmissions,
 			Notify: func(jobID record.JobID, verdict intake.Verdict) { s.deviceAPI.Notify(jobID, verdict) },
 		}),
@@ -125,6 +128,15 @@ func (s *seat) connectParts() error {
 		Backend: wrap[deviceapi.Backend](deviceBackend{state, s.application.Intake, s}, s.options.WrapDeviceBackend),
 	})
 	return nil
+}
+
+func newPolicy(settings config.Placement, logger *slog.Logger) (placement.Policy, error) {
+	options := placement.Options{Seed: rand.Uint64()}
+	if settings.Policy != config.ExternalPolicy {
+		return placement.New(settings.Policy, options)
+	}
+	fallback, err := placement.New(placement.NameLoadAware, options)
+	return externalpolicy.New(settings.ExternalAddress, settings.TimeBudget.Duration, fallback, logger), err
 }
 
 func (s *seat) publishStep(step executor.Step) {
