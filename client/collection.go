@@ -79,11 +79,16 @@ func (h *Handle) acceptAck(ack *record.Ack) {
 	h.startUpload()
 }
 
+func (h *Handle) computeOutcomeSlack() time.Duration {
+	health := h.device.shard.client.health
+	return min(health.getTimeout(&health.outcomeDelay), overdueInterval)
+}
+
 // scheduleOutcomeTimeout expects the outcome one run from now.
 func (h *Handle) scheduleOutcomeTimeout() {
 	s, cost := h.device.shard, time.Duration(h.request.CostMs)*time.Millisecond
 	h.collection.dueAt = s.now + cost
-	s.scheduleDeadline(&h.deadline, cost+s.client.health.getTimeout(&s.client.health.outcomeDelay))
+	s.scheduleDeadline(&h.deadline, cost+h.computeOutcomeSlack())
 }
 
 // judgeSeats learns from an outcome that seat delivered, to a subscription from sentAt.
@@ -158,7 +163,7 @@ func (h *Handle) handleDeadline() {
 	// Two liars are behind at most two quick collections. Later ones look for a lost subscription.
 	sinceLast, interval := s.now-max(state.lastAskedAt, state.dueAt), overdueInterval
 	if state.overdueCount == 1 {
-		interval = min(s.client.health.getTimeout(&s.client.health.outcomeDelay), interval)
+		interval = h.computeOutcomeSlack()
 	}
 	if sinceLast >= maxCollectInterval || h.listWatchedSeats().countSeats() < record.VoteQuorum && s.client.health.takeToken(budgetHedges, s.now) {
 		h.collectElsewhere()

@@ -9,13 +9,16 @@ const (
 	// A timeout is timeoutMargin plus timeoutFactor times the latency estimate, or initialTimeout
 	// before the first sample.
 	timeoutMargin  = 30 * time.Millisecond
-	timeoutFactor  = 3
+	timeoutFactor  = 2
 	initialTimeout = 250 * time.Millisecond
 	maxTimeout     = 5 * time.Second
+	// decayTime is the time constant of an estimate's fastest fall.
+	decayTime = time.Second
 )
 
-// latencyEstimate follows about the 95th percentile of its samples. It rises by a fifth on a larger
-// sample and falls by a hundredth on a smaller one, so one outlier moves it little.
+// latencyEstimate rises by a fifth on a larger sample and falls by a hundredth on a smaller one, but
+// no faster than decayTime allows. So it follows the 95th percentile of rare samples, and the recent
+// peak of frequent ones, and one outlier moves it little.
 type latencyEstimate struct {
 	// value is 0 before the first sample.
 	value, updatedAt time.Duration
@@ -29,9 +32,9 @@ func (e *latencyEstimate) addSample(sample, now time.Duration) {
 	case sample > e.value:
 		e.value = min(sample, e.value+e.value/5)
 	default:
-		e.value -= e.value / 100
+		e.value -= time.Duration(float64(e.value) * min(0.01, max(0, float64(now-e.updatedAt)/float64(decayTime))))
 	}
-	e.updatedAt = now
+	e.updatedAt = max(e.updatedAt, now)
 }
 
 func (e *latencyEstimate) computeTimeout() time.Duration {

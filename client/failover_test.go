@@ -106,7 +106,7 @@ func TestBadSeatsCostLittleAndAreUsedAgainLater(t *testing.T) {
 	for name := range listSeatScenarios(&client.JobState{Result: new(client.Result)}) {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
-				devices := f.newDevices(0, 12)
+				devices := f.newDevices(12)
 				earlierID := f.runJob(devices[0], f.newJob()).JobID
 				earlier, err := f.client.GetJob(t.Context(), devices[0].GetIdentity(), earlierID, client.ReadOptions{})
 				require.NoError(t, err)
@@ -139,7 +139,7 @@ func TestBadSeatsCostLittleAndAreUsedAgainLater(t *testing.T) {
 
 func TestBusyDeviceReturnsToOwnSeat(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		devices := f.newDevices(0, 1)
+		devices := f.newDevices(1)
 		f.applyScenario(seatScenario{link: deviceapitest.Link{Down: true}}, 0)
 		jobs := f.startLoad(devices, 20, 5*time.Millisecond)
 		f.applyScenario(seatScenario{}, 0)
@@ -152,7 +152,7 @@ func TestBusyDeviceReturnsToOwnSeat(t *testing.T) {
 
 func TestSlowLinksCauseFewResends(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		devices := f.newDevices(0, 20)
+		devices := f.newDevices(20)
 		f.finishLoad(f.startLoad(devices, 20, time.Millisecond))
 		for owner := range record.OwnerCount {
 			f.Network.SetLink(f.Seats[owner].Address, deviceapitest.Link{Delay: 100 * time.Millisecond})
@@ -174,7 +174,7 @@ func TestSlowLinksCauseFewResends(t *testing.T) {
 
 func TestOverloadReachesCallersWithoutMultiplyingLoad(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		devices := f.newDevices(0, 400)
+		devices := f.newDevices(400)
 		refusing := seatScenario{faults: faults{Verdict: intake.Verdict{Code: intake.Refused, RetryAfter: 200 * time.Millisecond, Reason: "no capacity\x1b"}}}
 		f.applyScenario(refusing, 0, 1, 2, 3, 4, 5, 6)
 		jobs := f.startLoad(devices, 1200, 2*time.Millisecond)
@@ -219,7 +219,7 @@ func TestOutageLosesNoJobAndNoSequence(t *testing.T) {
 	for name, link := range map[string]deviceapitest.Link{"down": {Down: true}, "paused": {Paused: true}} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
-				devices := f.newDevices(0, 3)
+				devices := f.newDevices(3)
 				jobs := f.startLoad(devices, 9, 5*time.Millisecond)
 				f.Log.SetStalled(true)
 				f.applyScenario(seatScenario{link: link}, 0, 1, 2, 3, 4, 5, 6)
@@ -241,7 +241,7 @@ func TestOutageLosesNoJobAndNoSequence(t *testing.T) {
 // Three seats are paused, the devices' own among them, and the others refuse as intake does.
 func TestLostQuorumGivesRefusalWithinTwoSeconds(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		devices := f.newDevices(0, 40)
+		devices := f.newDevices(40)
 		f.finishLoad(f.startLoad(devices, 40, time.Millisecond))
 		f.applyScenario(seatScenario{link: deviceapitest.Link{Paused: true}}, 0, 1, 2)
 		f.applyScenario(seatScenario{faults: faults{Verdict: intake.Verdict{Code: intake.Pending}}}, 3, 4, 5, 6)

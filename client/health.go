@@ -57,10 +57,10 @@ func newRoute(own record.Owner) route {
 type seatState struct {
 	ackLatency latencyEstimate
 	strikes    float64
-	avoided    bool
-	// forged makes the seat the very last choice while it is avoided.
-	forged                     bool
-	changedAt                  time.Duration // of avoided
+	// cause is why the seat is avoided, or nil. ErrInvalidProof makes it the very last choice.
+	cause error
+	// changedAt is when the seat was last avoided or restored.
+	changedAt                  time.Duration
 	trialInterval, nextTrialAt time.Duration
 }
 
@@ -94,12 +94,12 @@ func (h *seatHealth) chooseSeat(order *route, excluded seatSet, allowTrial bool,
 	for _, seat := range order {
 		switch state := &h.seats[seat]; {
 		case excluded.contains(seat):
-		case !state.avoided:
+		case state.cause == nil:
 			return seat, true
 		case allowTrial && now >= state.nextTrialAt:
 			state.scheduleTrial(now)
 			return seat, true
-		case !found || h.seats[fallback].forged && !state.forged:
+		case !found || errors.Is(h.seats[fallback].cause, ErrInvalidProof) && !errors.Is(state.cause, ErrInvalidProof):
 			fallback, found = seat, true
 		}
 	}
@@ -116,7 +116,7 @@ func (h *seatHealth) listAvoided() (avoided seatSet) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for seat := range record.Owner(record.OwnerCount) {
-		if h.seats[seat].avoided {
+		if h.seats[seat].cause != nil {
 			avoided = avoided.with(seat)
 		}
 	}
@@ -128,28 +128,34 @@ func (h *seatHealth) avoidSeat(seat record.Owner, cause error, now time.Duration
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	state := &h.seats[seat]
-	wasInUse := !state.avoided
+	wasInUse := state.cause == nil
 	if wasInUse {
 		if now-state.changedAt > probationTime {
 			state.trialInterval = 0
 		}
-		state.avoided, state.changedAt = true, now
+		state.cause, state.changedAt = cause, now
 		state.scheduleTrial(now)
 		h.logger.Info("avoiding a seat", "seat", h.manifest.Owners[seat].Name, "cause", sanitizeText(cause.Error()))
 	}
 	if errors.Is(cause, ErrInvalidProof) {
-		state.forged, state.nextTrialAt = true, now+forgeryPenalty
+		state.cause, state.nextTrialAt = cause, now+forgeryPenalty
 	}
 	return wasInUse
 }
 
-// addStrike reports whether seat is newly avoided.
+// addStrike reports whether seat is newly avoided. When more seats seem slow than can be faulty, the
+// cause is load, and moving all their jobs would only add to it.
 func (h *seatHealth) addStrike(seat record.Owner, now time.Duration) bool {
 	h.mutex.Lock()
-	h.seats[seat].strikes++
-	reached := h.seats[seat].strikes >= maxStrikes
+	h.seats[seat].strikes = min(h.seats[seat].strikes+1, maxStrikes)
+	reached, slowCount := h.seats[seat].strikes >= maxStrikes, 0
+	for index := range h.seats {
+		if errors.Is(h.seats[index].cause, errStrikes) {
+			slowCount++
+		}
+	}
 	h.mutex.Unlock()
-	return reached && h.avoidSeat(seat, errStrikes, now)
+	return reached && slowCount < record.MaxFaultyOwners && h.avoidSeat(seat, errStrikes, now)
 }
 
 // recordAck notes that seat was the first to ack a request that was sent to it at sentAt. entered
@@ -167,8 +173,8 @@ func (h *seatHealth) recordAck(seat record.Owner, sentAt, now time.Duration, ent
 	if timely {
 		state.strikes = max(0, state.strikes-strikeForgiveness)
 	}
-	if state.avoided && timely && sentAt > state.changedAt {
-		state.avoided, state.forged, state.strikes, state.changedAt = false, false, maxStrikes-2, now
+	if state.cause != nil && timely && sentAt > state.changedAt {
+		state.cause, state.strikes, state.changedAt = nil, maxStrikes-2, now
 		h.logger.Info("using a seat again", "seat", h.manifest.Owners[seat].Name)
 	}
 }

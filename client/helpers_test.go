@@ -61,10 +61,11 @@ func (f *fixture) newDevice(c *client.Client, owner record.Owner, name string) *
 	return device
 }
 
-func (f *fixture) newDevices(owner record.Owner, count int) []*client.Device {
+// newDevices returns devices of owner 0.
+func (f *fixture) newDevices(count int) []*client.Device {
 	devices := make([]*client.Device, count)
 	for index := range devices {
-		devices[index] = f.newDevice(f.client, owner, fmt.Sprint("camera-", index))
+		devices[index] = f.newDevice(f.client, 0, fmt.Sprint("camera-", index))
 	}
 	return devices
 }

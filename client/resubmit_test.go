@@ -75,7 +75,7 @@ func TestResubmitFinishesOpenJob(t *testing.T) {
 }
 
 func TestResubmitSendsAbandonedRequestFirst(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		directory := f.createDirectory()
 		abandoned := f.abandonJob(directory)
 		_, device := f.openProcess(directory)
