@@ -38,8 +38,15 @@ func addJSONFlag(command *cobra.Command, destination *bool) {
 // positiveDuration is a flag value above zero.
 type positiveDuration time.Duration
 
-func (d *positiveDuration) Type() string   { return "duration" }
-func (d *positiveDuration) String() string { return time.Duration(*d).String() }
+func (d *positiveDuration) Type() string { return "duration" }
+
+// String returns "" for an unset flag, so that the help shows no default.
+func (d *positiveDuration) String() string {
+	if *d == 0 {
+		return ""
+	}
+	return time.Duration(*d).String()
+}
 
 func (d *positiveDuration) Set(text string) error {
 	parsed, err := time.ParseDuration(text)

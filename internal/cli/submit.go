@@ -45,7 +45,7 @@ func newSubmitCommand() *cobra.Command {
 	o.register(command, "the device's `DIR`")
 	flags := command.Flags()
 	flags.StringVar(&o.job.Kernel, "kernel", "", "the `KERNEL`: damage-check or plate-read for PNG or JPEG, cold-chain for CSV (required)")
-	flags.Var((*positiveDuration)(&o.job.Cost), "cost", "the compute budget, a `DURATION` such as 200ms; 0s estimates it from the input")
+	flags.Var((*positiveDuration)(&o.job.Cost), "cost", "the compute budget, a `DURATION` such as 200ms (default: estimated from the input)")
 	flags.StringVar(&o.job.Parameters, "parameters", "", "kernel parameters as a URL `QUERY`, such as min_c=2&max_c=8")
 	flags.StringVar(&o.job.Reference, "reference", "", "free `TEXT` to find the job by, such as a container number")
 	flags.StringVar(&o.jobID, "job-id", "", "submit under this `ID` (owner/device/sequence) instead of the next one")

@@ -64,6 +64,7 @@ func TestDevLifecycle(t *testing.T) {
 	getArguments := []string{"job", "get", "--manifest", "consortium.toml", "--device", "device", "--seat", "3", "--wait", "--json", submitted.JobID}
 	require.Equal(t, submitted, waitForSuccess(ctx, t, directory, getArguments...).parseJob(t))
 	restarted.kill()
+	runCommand(ctx, directory, "reader", "revoke", "--config", "owners/0/seat.toml", "--name", "reader").requireExitCode(t, 0)
 
 	require.NoError(t, dev.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, dev.Wait())
@@ -74,6 +75,7 @@ func TestDevLifecycle(t *testing.T) {
 	require.Contains(t, runCommand(ctx, directory, "dev", "--directory", ".", "--workers", "14").requireExitCode(t, 2).stderr, "was created with --workers 9")
 	dev, _ = startDev(ctx, t, directory)
 	require.Equal(t, submitted, runCommand(ctx, directory, getArguments...).requireExitCode(t, 0).parseJob(t))
+	runCommand(ctx, directory, "job", "find", "--manifest", "consortium.toml", "--device", "reader", "--reference", "x").requireExitCode(t, 1)
 	if runtime.GOOS == "linux" {
 		dev.kill()
 		waitUntilPortsClosed(ctx, t, directory)

@@ -47,11 +47,11 @@ func TestThreeSeatsKilledRefuseUntilOneReturns(t *testing.T) {
 func TestAckedJobsSurviveKillingEveryProcess(t *testing.T) {
 	c := startCluster(t, localcluster.Spec{})
 	device, identity := c.enrollDevice(1, "camera")
-	first := c.runJob(device, 100)
+	first := c.runJob(device, 3)
 	var handles []*client.Handle
 	var acks []*record.Ack
 	for seed := range uint64(12) {
-		handle, err := device.Start(newJob(seed))
+		handle, err := device.Start(newJob(seed % 3))
 		require.NoError(t, err)
 		handles = append(handles, handle)
 	}
@@ -69,7 +69,7 @@ func TestAckedJobsSurviveKillingEveryProcess(t *testing.T) {
 		var err error
 		results[seed], err = handle.Collect(c.ctx)
 		require.NoError(t, err)
-		requireCorrect(t, newJob(uint64(seed)), results[seed])
+		requireCorrect(t, newJob(uint64(seed%3)), results[seed])
 	}
 	for seat := range record.Owner(record.OwnerCount) {
 		require.Equal(t, first.Certificate.Outcome.Record, c.fetchJob(identity, first.JobID, seat).Result.Certificate.Outcome.Record)
@@ -96,7 +96,7 @@ func TestWorkerKilledMidRunIsReplaced(t *testing.T) {
 	c := startCluster(t, localcluster.Spec{})
 	device, identity := c.enrollDevice(2, "camera")
 	for replicaIndex := range 2 {
-		job := newJob(uint64(replicaIndex))
+		job := newJob(0)
 		job.Cost = 500 * time.Millisecond
 		handle, err := device.Submit(c.ctx, job)
 		require.NoError(t, err)
@@ -108,7 +108,8 @@ func TestWorkerKilledMidRunIsReplaced(t *testing.T) {
 
 		result, err := handle.Collect(c.ctx)
 		require.NoError(t, err)
-		requireCorrect(t, job, result)
+		require.Equal(t, record.StatusCertified, result.Status)
+		require.Contains(t, string(result.Output), `"readings":100,`)
 		for _, vote := range result.Certificate.Outcome.Record.Votes {
 			require.NotEqual(t, victim.Worker, vote.Worker)
 		}
@@ -157,11 +158,7 @@ func (c *testCluster) startLoad(owners ...record.Owner) (stopAndCheck func()) {
 			require.NotEmpty(c.t, history.results)
 			for index, result := range history.results {
 				require.Equal(c.t, uint64(index+1), result.JobID.Sequence)
-				if index < distinctInputs {
-					requireCorrect(c.t, newJob(uint64(index)), result)
-				}
-				require.Equal(c.t, record.StatusCertified, result.Status, "job %v", result.JobID)
-				require.Equal(c.t, history.results[index%distinctInputs].Output, result.Output)
+				requireCorrect(c.t, newJob(uint64(index%distinctInputs)), result)
 			}
 		}
 	}

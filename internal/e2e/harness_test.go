@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -116,11 +117,18 @@ func newJob(seed uint64) client.Job {
 	return client.Job{Kernel: kernel.ColdChain, Input: sample.GenerateTemperatureLog(seed, 100)}
 }
 
+// expectedOutputs maps an input digest and a cost to a function that runs the kernel once, because
+// the race detector makes that slow.
+var expectedOutputs sync.Map
+
 // requireCorrect compares a result with a local run of the kernel on job's input.
 func requireCorrect(t *testing.T, job client.Job, result *client.Result) {
 	t.Helper()
 	require.Equal(t, record.StatusCertified, result.Status, "job %v", result.JobID)
-	expected, err := kernel.Builtin{}.Run(t.Context(), kernel.Job{Kernel: job.Kernel, Version: kernel.Version, CostMs: result.Certificate.Request.CostMs, Input: job.Input})
+	local := kernel.Job{Kernel: job.Kernel, Version: kernel.Version, CostMs: result.Certificate.Request.CostMs, Input: job.Input}
+	getOutput, _ := expectedOutputs.LoadOrStore([2]any{sha256.Sum256(job.Input), local.CostMs},
+		sync.OnceValues(func() ([]byte, error) { return kernel.Builtin{}.Run(context.Background(), local) }))
+	expected, err := getOutput.(func() ([]byte, error))()
 	require.NoError(t, err)
 	require.Equal(t, string(expected), string(result.Output))
 }

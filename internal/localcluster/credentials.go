@@ -1,6 +1,10 @@
 package localcluster
 
 import (
+	"context"
+	"os"
+	"path/filepath"
+
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -17,13 +21,22 @@ func (l *Layout) writeCredentials() error {
 	return nil
 }
 
-func (l *Layout) listCredentialEnrollments() (enrollments []record.Enrollment, err error) {
+// enrollCredentials acts only at the first start, so that a later revocation or new key persists.
+func (l *Layout) enrollCredentials(ctx context.Context) error {
+	markerPath := filepath.Join(l.getOwnerDirectory(0), "credentials-enrolled")
+	if _, err := os.Stat(markerPath); err == nil {
+		return nil
+	}
+	var enrollments []record.Enrollment
 	for _, role := range credentialRoles {
 		identity, err := client.LoadIdentity(l.GetCredentialDirectory(role), l.Manifest)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		enrollments = append(enrollments, record.Enrollment{Principal: identity.Principal, Key: identity.GetPublicKey()})
 	}
-	return enrollments, nil
+	if err := l.Enroll(ctx, enrollments); err != nil {
+		return err
+	}
+	return os.WriteFile(markerPath, nil, 0o644)
 }

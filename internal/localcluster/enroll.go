@@ -39,7 +39,12 @@ func (c *Cluster) enrollOwnPrincipals(ctx context.Context) error {
 		if err := c.waitForStatus(ctx, seat.Owner, c.ListNames(RoleSeat), isReady); err != nil {
 			return err
 		}
-		own, err := c.listOwnEnrollments(seat.Owner)
+		if seat.Owner == 0 {
+			if err := c.enrollCredentials(ctx); err != nil {
+				return err
+			}
+		}
+		own, err := c.listWorkerEnrollments(seat.Owner)
 		if err != nil {
 			return err
 		}
@@ -48,12 +53,7 @@ func (c *Cluster) enrollOwnPrincipals(ctx context.Context) error {
 	return c.Enroll(ctx, enrollments)
 }
 
-func (l *Layout) listOwnEnrollments(owner record.Owner) (enrollments []record.Enrollment, err error) {
-	if owner == 0 {
-		if enrollments, err = l.listCredentialEnrollments(); err != nil {
-			return nil, err
-		}
-	}
+func (l *Layout) listWorkerEnrollments(owner record.Owner) (enrollments []record.Enrollment, err error) {
 	for _, worker := range l.listOwnWorkers(owner) {
 		key, err := config.LoadKey(l.getWorkerKeyPath(worker))
 		if err != nil {
