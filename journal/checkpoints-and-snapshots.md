@@ -1,0 +1,31 @@
+# Checkpoints and snapshots
+
+## A height that only a device has seen
+
+Two liars can complete a checkpoint with three honest signatures, show it to one device, and never send their
+signatures to a seat. If the other two honest seats skipped that height with a snapshot, no honest seat can ever collect
+five signatures for it, and the ledger, which is written in order, stops.
+
+| Option | Verdict |
+|---|---|
+| Take a snapshot only when three seats offer it | One honest seat then has every earlier height. It fails if that seat loses its disk. |
+| Co-sign any checkpoint that has three signatures | Safe against liars, but a determinism bug on three seats could then gather five signatures. |
+| Sign a checkpoint that a hash chain links to a final one | Chosen. It trusts nothing new. |
+
+The stuck seat sends its lowest checkpoint that has a quorum, with the 32 before it, and repeats downward. The first
+version sent 255, which would let a liar make a seat sign for about 4 ms under the collector's lock at every request.
+
+## The state digest is computed in line
+
+Hashing a snapshot in the background needs a rule for which later checkpoint carries the digest, and a snapshot that
+can be installed only together with that later checkpoint. Computing it in the commit that crosses each 10 s of log
+clock needs neither, and delays only the jobs of that moment.
+
+## The snapshot file holds a whole ledger entry
+
+With only the checkpoint, a wiped seat in an idle consortium would not see its ledger gap until the next entry, up to
+10 s later. Appending the snapshot's own entry makes the gap visible at once. The entry's signatures also cover the
+whole file, so it needs no checksum.
+
+A seat downloads from three peers and keeps the newest valid snapshot. Taking the first would let a fast liar hand out
+an old one again and again.
