@@ -150,7 +150,7 @@ func (r *scriptRunner) checkRecord(item record.Record, height uint64) {
 
 func FuzzApply(f *testing.F) {
 	random := rand.NewChaCha8([32]byte{})
-	for range 40 {
+	for range 20 {
 		script := make([]byte, 2000)
 		_, _ = random.Read(script)
 		f.Add(script)

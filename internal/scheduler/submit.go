@@ -50,24 +50,29 @@ func (s *Scheduler) CheckAdmission(seat record.Owner, device record.DeviceID, wo
 	if found := s.owners[device.Owner].directory.devices[device.Name]; found != nil {
 		query.Device = query.Device.Add(found.openWork)
 	}
-	return s.accounts.Check(s.getCapacity(device.Owner), query)
+	var pendingJobCount int64
+	for _, pendingWork := range pending.Owners {
+		pendingJobCount += pendingWork.JobCount
+	}
+	return s.accounts.Check(s.getCapacity(device.Owner, pendingJobCount), query)
 }
 
-func (s *Scheduler) getCapacity(deviceOwner record.Owner) admission.Capacity {
-	capacity := admission.Capacity{OwnerSlots: s.ownerSlots, CostPercent: s.getCostPercent(deviceOwner)}
+// getCapacity describes the fleet as it will be once pendingJobCount more jobs are assigned.
+func (s *Scheduler) getCapacity(deviceOwner record.Owner, pendingJobCount int64) admission.Capacity {
+	capacity := admission.Capacity{OwnerSlots: s.ownerSlots, CostPercent: s.getCostPercent(deviceOwner, pendingJobCount)}
 	capacity.CertifiedPerSecond = s.owners[deviceOwner].certifiedRate.GetPerSecond()
 	return capacity
 }
 
 // getCostPercent scales the limit on open cost by what the log shows of the fleet's real speed.
-func (s *Scheduler) getCostPercent(deviceOwner record.Owner) int64 {
+func (s *Scheduler) getCostPercent(deviceOwner record.Owner, pendingJobCount int64) int64 {
 	row, account := &s.owners[deviceOwner].standing, &s.accounts[deviceOwner]
 	delayMs := max(row.GetRecentDelayMs(), toleratedDelayMs)
 	percent := min(100*100*toleratedSlowdown/row.GetSlowdownPercent(), 100*toleratedDelayMs*toleratedDelayMs/(delayMs*delayMs))
 	switch {
 	case s.accounts.IsStalledWithOthers(deviceOwner):
 		return min(percent, slowFleetPercent)
-	case percent == 100 && 4*account.Stalled.CostMs <= account.Open.CostMs && !s.hasLongQueues():
+	case percent == 100 && 4*account.Stalled.CostMs <= account.Open.CostMs && !s.hasLongQueues(pendingJobCount):
 		// The open cost is mostly that of running jobs.
 		return 2 * percent
 	case s.isCold():
@@ -87,8 +92,8 @@ func (s *Scheduler) isCold() bool {
 }
 
 // hasLongQueues reports whether the fleet has a quarter more runs than slots.
-func (s *Scheduler) hasLongQueues() bool {
-	var runCount, slotCount int64
+func (s *Scheduler) hasLongQueues(pendingJobCount int64) bool {
+	runCount, slotCount := pendingJobCount*record.VoteQuorum, int64(0)
 	for index := range s.owners {
 		if slots := s.owners[index].getUsableSlots(); slots > 0 {
 			runCount += s.owners[index].fleet.runCount
@@ -146,7 +151,7 @@ func (s *Scheduler) applySubmission(author record.Owner, submission *payload.Sub
 		s.stats.Outcomes[record.StatusInvalidRequest]++
 	} else {
 		query := admission.Query{Owner: deviceOwner, Device: device.openWork}
-		if retryAfterMs, admitted := s.accounts.Check(s.getCapacity(deviceOwner), query); !admitted {
+		if retryAfterMs, admitted := s.accounts.Check(s.getCapacity(deviceOwner, 0), query); !admitted {
 			return Skip{Reason: SkipRefused, RetryAfterMs: retryAfterMs, HeadSequence: device.Sequence}
 		}
 		s.assignJob(author, submission, digest, &job{device: device, deviceOwner: deviceOwner, costMs: work.CostMs})

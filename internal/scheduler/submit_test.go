@@ -182,3 +182,22 @@ func TestEntrySeatRefusesTheOwnerThatDrainsItsBudget(t *testing.T) {
 		require.Equal(t, expected, admitted)
 	}
 }
+
+func TestLogTakesTheBatchThatTheEntrySeatAdmitted(t *testing.T) {
+	c := newCluster(t, 7, 4, 7)
+	request, pending := c.newRequest(0), new(scheduler.Pending)
+	request.CostMs = 1000
+	work := scheduler.MeasureWork(c.Manifest, &request)
+	var submissions []payload.Submission
+	for {
+		if _, admitted := c.scheduler.CheckAdmission(0, request.JobID.Device, work, pending); !admitted {
+			break
+		}
+		submissions = append(submissions, c.signRequest(0, request))
+		pending.Owners[0], pending.Device = pending.Owners[0].Add(work), pending.Device.Add(work)
+		request.PreviousDigest = c.Manifest.ID().Hash(&request)
+		request.JobID.Sequence++
+	}
+	require.Greater(t, len(submissions), 7*4/record.VoteQuorum, "an idle fleet takes enough jobs to fill its slots")
+	require.Empty(t, c.submit(submissions...).Skips)
+}
