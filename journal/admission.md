@@ -20,8 +20,8 @@ fails, and at least 95% of the slots do certified work.
 | Double the limit only while a slot is free. | With 2 s jobs and two owners killed, 12 refusals of honest jobs. | Double it below 1.25 runs for each slot: 0. |
 | The entry seat can test the current queue. | A batch pushed the fleet over that boundary; the seat admitted 17 jobs and the log refused the 13th. | The seat counts its pending jobs as runs. |
 | Declared slots are real. | 14 workers of 2 slots on 2 cores, 100 jobs at once: 41 failed, at 6.5 runs per job, because every job became 5 s overdue and went to all owners. | Lower limits until the speed is measured and while most jobs are overdue, and postpone `all_owners` while other jobs are as slow: 0 failed, 3.20 runs. |
-| A job without input leaves the load once it is overdue. | A flood's jobs are predicted to queue behind each other, so they stayed for seconds. Placement balanced phantom load while real workers ran between 0 and 64 jobs: p99 175 ms on 21 workers. | See the next two rows. |
-| Keep only *new* jobs of such an owner out of the load. | p99 456 ms. The old ones stayed. | Unload all its jobs without a vote: within 1.5 times fault-free. |
+| A job without input leaves the load once it is overdue. | A flood's jobs are predicted to queue behind each other, so they stayed for seconds. p99 175 ms on 21 workers. | See the next two rows. |
+| Keep only *new* jobs of such an owner out of the load. | p99 456 ms. The old ones stayed, and placement balanced them while workers really ran between 0 and 64 jobs. | Unload all its jobs without a vote: within 1.5 times fault-free. |
 
 At 240 workers that last rule does not move the p99 (61 ms either way under a flood of 50 ms jobs). It cuts repairs from 9.7% to 0.5% and a relay's
 partners from 126 to 21, and raises transfers per job from 3.04 to 3.17.
