@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,8 @@ import (
 const (
 	// redialDelay separates the connection attempts of one link.
 	redialDelay = 50 * time.Millisecond
-	// signingChunkSize is the number of queries that one goroutine signs, about 0.5 ms of work.
-	signingChunkSize = 32
+	// chunkSize is the number of items that one goroutine signs or verifies, about 0.5 ms of work.
+	chunkSize = 32
 	// maxQueuedQueries breaks a stream whose seat has stopped reading.
 	maxQueuedQueries = 1 << 18
 )
@@ -137,7 +138,8 @@ func (l *link) sendQueries(ctx context.Context, stream *exchangeStream) error {
 		l.shard.mutex.Unlock()
 		idle = idle && unused
 		for chunk := range slices.Chunk(pending, deviceprotocol.MaxBatchQueries) {
-			batch := l.signQueries(chunk)
+			batch := make(deviceprotocol.QueryBatch, len(chunk))
+			runInChunks(len(chunk), func(index int) { batch[index] = l.signQuery(&chunk[index]) })
 			buffer = codec.Append(buffer[:0], &batch)
 			if err := stream.Send(&devicev1.ExchangeRequest{Queries: buffer}); err != nil {
 				return err
@@ -157,21 +159,20 @@ func (l *link) sendQueries(ctx context.Context, stream *exchangeStream) error {
 	}
 }
 
-// signQueries spreads a large batch, such as that of a failover, over several cores.
-func (l *link) signQueries(queries []outgoingQuery) deviceprotocol.QueryBatch {
-	batch := make(deviceprotocol.QueryBatch, len(queries))
-	signChunk := func(start int) {
-		for index := start; index < min(start+signingChunkSize, len(queries)); index++ {
-			batch[index] = l.signQuery(&queries[index])
+// runInChunks calls process for each index below count. It spreads a large batch, such as that of a
+// failover, over several cores.
+func runInChunks(count int, process func(index int)) {
+	processChunk := func(start int) {
+		for index := start; index < min(start+chunkSize, count); index++ {
+			process(index)
 		}
 	}
 	var helpers sync.WaitGroup
-	for start := signingChunkSize; start < len(queries); start += signingChunkSize {
-		helpers.Go(func() { signChunk(start) })
+	for start := chunkSize; start < count; start += chunkSize {
+		helpers.Go(func() { processChunk(start) })
 	}
-	signChunk(0)
+	processChunk(0)
 	helpers.Wait()
-	return batch
 }
 
 func (l *link) signQuery(outgoing *outgoingQuery) deviceprotocol.Query {
@@ -205,17 +206,23 @@ func (l *link) receiveAnswers(stream *exchangeStream) error {
 			return fmt.Errorf("%w: answer batch: %w", ErrInvalidProof, err)
 		}
 		subjects = l.findSubjects(subjects[:0], answers)
-		for index, current := range subjects {
-			if current.request != nil {
-				if err := l.shard.client.verifyAnswer(&answers[index], current); err != nil {
-					return err
-				}
-			}
+		if err := l.verifyAnswers(answers, subjects); err != nil {
+			return err
 		}
 		if err := l.applyAnswers(answers, subjects); err != nil {
 			return err
 		}
 	}
+}
+
+func (l *link) verifyAnswers(answers []deviceprotocol.Answer, subjects []subject) error {
+	errs := make([]error, len(answers))
+	runInChunks(len(answers), func(index int) {
+		if subjects[index].request != nil {
+			errs[index] = l.shard.client.verifyAnswer(&answers[index], subjects[index])
+		}
+	})
+	return cmp.Or(errs...)
 }
 
 func (l *link) findSubjects(subjects []subject, answers []deviceprotocol.Answer) []subject {

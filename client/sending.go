@@ -108,7 +108,7 @@ func (d *Device) resendTo(seat record.Owner) {
 
 func (d *Device) fillWindow() {
 	for ; d.state == stateSending && d.sentCount < min(len(d.unacked), d.window); d.sentCount++ {
-		if h := d.unacked[d.sentCount]; h.ack == nil {
+		if h := d.unacked[d.sentCount]; h.ack == nil && !h.ended {
 			h.hint = nil
 			d.shard.subscribe(h, d.seat)
 		}

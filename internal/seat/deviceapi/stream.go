@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,10 +20,10 @@ import (
 const (
 	// maxOpenStreams bounds the streams of all connections together.
 	maxOpenStreams = 1 << 16
-	// watchdogInterval is how often a stream is checked. One write may span at most two checks.
-	watchdogInterval = 5 * time.Second
-	// maxIdleChecks ends a stream that has had neither an answer nor a subscription for two minutes.
-	maxIdleChecks = 24
+	// writeTimeout bounds the write of one batch, and so how long a slow client pins ledger entries.
+	writeTimeout = 10 * time.Second
+	// idleTimeout ends a stream that has no subscription and has had no answer for this long.
+	idleTimeout = 2 * time.Minute
 	// unaryTimeout bounds a whole unary call, from its request body to its last response byte.
 	unaryTimeout = 2 * maxWait
 )
@@ -68,11 +67,11 @@ func (s service) Exchange(ctx context.Context, stream *connect.BidiStream[device
 	}
 	guard := &watchdog{call: getCall(ctx)}
 	guard.session = s.newSession(ctx, guard.call.request.RemoteAddr, func(answers []deviceprotocol.Answer) error {
-		guard.writePhase.Add(1)
-		defer guard.writePhase.Add(1)
+		guard.setWriting(true)
+		defer guard.setWriting(false)
 		return s.writeAnswers(stream, answers)
 	})
-	guard.start()
+	guard.setWriting(false)
 	defer guard.stop()
 	defer guard.session.close()
 	for {
@@ -104,26 +103,41 @@ func (s service) writeAnswers(stream *connect.BidiStream[devicev1.ExchangeReques
 	return stream.Send(&devicev1.ExchangeResponse{Answers: *buffer})
 }
 
-// watchdog aborts a stream that is idle, or whose client does not read. It costs one timer a
-// stream, where a deadline would cost one a message.
+// watchdog aborts a stream that is idle, or whose client does not read. Its one timer is cheaper than
+// the HTTP/2 server's deadlines, each of which is a message to the connection's goroutine.
 type watchdog struct {
 	call    call
 	session *session
-	// writePhase advances before and after each write, so it is odd during one.
-	writePhase atomic.Uint64
 
-	mutex         sync.Mutex
-	timer         *time.Timer // nil once the handler returns; guarded by mutex
-	previousPhase uint64      // guarded by mutex
-	idleChecks    int         // guarded by mutex
+	mutex   sync.Mutex
+	timer   *time.Timer // nil once the handler returns; guarded by mutex
+	writing bool        // guarded by mutex
+	// expiresAt tells a timer that fired just before its reset from a real expiry. Guarded by mutex.
+	expiresAt time.Time
 }
 
-func (w *watchdog) start() {
+// setWriting starts the timeout of a write, or else that of the idle time after it.
+func (w *watchdog) setWriting(writing bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.timer = time.AfterFunc(watchdogInterval, w.checkStream)
+	w.writing = writing
+	w.restartTimer()
 }
 
+func (w *watchdog) restartTimer() {
+	timeout := idleTimeout
+	if w.writing {
+		timeout = writeTimeout
+	}
+	w.expiresAt = time.Now().Add(timeout)
+	if w.timer == nil {
+		w.timer = time.AfterFunc(timeout, w.checkStream)
+	} else {
+		w.timer.Reset(timeout)
+	}
+}
+
+// stop must follow the last call of setWriting.
 func (w *watchdog) stop() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -134,23 +148,19 @@ func (w *watchdog) stop() {
 func (w *watchdog) checkStream() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.timer == nil {
+	if w.timer == nil || time.Now().Before(w.expiresAt) {
 		return
 	}
-	phase, server := w.writePhase.Load(), w.session.server
-	blocked := phase == w.previousPhase && phase%2 == 1
+	server := w.session.server
 	server.mutex.Lock()
-	if w.idleChecks++; phase != w.previousPhase || len(w.session.subscriptions) > 0 {
-		w.idleChecks = 0
-	}
-	if blocked {
+	subscribed := len(w.session.subscriptions) > 0
+	if w.writing {
 		server.stats.SlowStreams++
 	}
 	server.mutex.Unlock()
-	w.previousPhase = phase
-	if blocked || w.idleChecks >= maxIdleChecks {
+	if subscribed && !w.writing {
+		w.restartTimer()
+	} else {
 		w.call.setDeadline(time.Now())
-		return
 	}
-	w.timer.Reset(watchdogInterval)
 }

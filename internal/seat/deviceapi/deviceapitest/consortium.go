@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -118,14 +119,12 @@ func (s *Seat) rewriteAnswers(answers []deviceprotocol.Answer) []deviceprotocol.
 
 // Submit implements deviceapi.Backend.
 func (s *Seat) Submit(requests []record.SignedRequest) []intake.Verdict {
-	verdicts := make([]intake.Verdict, len(requests))
-	for index := range requests {
-		if verdicts[index] = s.getFaults().Verdict; verdicts[index].Code == 0 {
-			verdicts[index] = s.log.submit(s.owner, &requests[index])
-		}
+	faults := s.getFaults()
+	if faults.Verdict.Code != 0 {
+		return slices.Repeat([]intake.Verdict{faults.Verdict}, len(requests))
 	}
-	time.Sleep(s.getFaults().VerdictDelay)
-	return verdicts
+	defer time.Sleep(faults.VerdictDelay)
+	return s.log.submit(s.owner, requests)
 }
 
 // GetDeviceHead implements deviceapi.Backend.

@@ -20,6 +20,7 @@ type job struct {
 	assignment *record.Assignment
 	digest     record.Digest
 	holders    []record.Owner
+	voters     [record.VoteQuorum]record.Owner
 	// stored is what the ledger has of the job.
 	stored ledger.Job
 }
@@ -36,23 +37,28 @@ type Log struct {
 	consortium *Consortium
 	// commitMutex keeps entries in order while they are published.
 	commitMutex sync.Mutex
+	// certificates holds each entry's certificates by record index, so that writers take no lock.
+	certificates sync.Map
+	jobsByDigest sync.Map
+	// inputMutex guards the holders of all jobs.
+	inputMutex sync.Mutex
 
 	mutex sync.RWMutex
 	// The rest is guarded by mutex.
 	keys            map[record.Principal]record.PublicKey
 	heads           map[record.DeviceID]deviceHead
 	jobs            map[record.JobID]*job
-	jobsByDigest    map[record.Digest]*job
 	pending         []record.Record
 	finished        []*job
 	last            *record.LedgerEntry
 	height          uint64
 	commitScheduled bool
-	stalled, pruned bool
+	stalled         bool
+	prunedHeight    uint64
 }
 
 func newLog(c *Consortium) *Log {
-	return &Log{consortium: c, keys: map[record.Principal]record.PublicKey{}, heads: map[record.DeviceID]deviceHead{}, jobs: map[record.JobID]*job{}, jobsByDigest: map[record.Digest]*job{}}
+	return &Log{consortium: c, keys: map[record.Principal]record.PublicKey{}, heads: map[record.DeviceID]deviceHead{}, jobs: map[record.JobID]*job{}}
 }
 
 // update runs change under the lock, and schedules the commit of what it adds.
@@ -76,8 +82,8 @@ func (l *Log) SetKey(principal record.Principal, key record.PublicKey) {
 	})
 }
 
-// Prune forgets every job, but no head.
-func (l *Log) Prune() { l.update(func() { l.pruned, l.jobs = true, map[record.JobID]*job{} }) }
+// Prune hides every job so far from lookups, but no head.
+func (l *Log) Prune() { l.update(func() { l.prunedHeight = l.height }) }
 
 // AddReplica extends a job to owner's worker.
 func (l *Log) AddReplica(id record.JobID, owner record.Owner) {
@@ -101,45 +107,65 @@ func (l *Log) GetDeviceHead(device record.DeviceID) (uint64, record.Digest) {
 	return l.heads[device].sequence, l.heads[device].digest
 }
 
-func (l *Log) submit(seat record.Owner, signed *record.SignedRequest) (verdict intake.Verdict) {
-	id, request := l.consortium.Manifest.ID(), &signed.Request
-	device, digest := request.JobID.Device, id.Hash(request)
-	key, _ := l.getKey(record.Principal{Owner: device.Owner, Role: record.RoleDevice, Name: device.Name})
-	if key == (record.PublicKey{}) || !signature.VerifyDevice(key, id.AppendLayout(nil, &record.Submission{RequestDigest: digest, EntrySeat: seat}), signed.Signature) {
-		return intake.Verdict{Code: intake.Unauthorized, Reason: "not enrolled"}
+func (l *Log) submit(seat record.Owner, requests []record.SignedRequest) []intake.Verdict {
+	id, verdicts := l.consortium.Manifest.ID(), make([]intake.Verdict, len(requests))
+	keys, digests := make([]record.PublicKey, len(requests)), make([]record.Digest, len(requests))
+	l.mutex.RLock()
+	for index := range requests {
+		device := requests[index].Request.JobID.Device
+		keys[index] = l.keys[record.Principal{Owner: device.Owner, Role: record.RoleDevice, Name: device.Name}]
 	}
+	l.mutex.RUnlock()
+	batch := signature.NewDeviceBatch(len(requests))
+	for index := range requests {
+		digests[index] = id.Hash(&requests[index].Request)
+		batch.Add(keys[index], id.AppendLayout(nil, &record.Submission{RequestDigest: digests[index], EntrySeat: seat}), requests[index].Signature)
+	}
+	valid := batch.VerifyEach()
 	l.update(func() {
-		switch head, known := l.heads[device], l.jobs[request.JobID]; {
-		case known != nil && known.stored.Ack == nil:
-			verdict = intake.Verdict{Code: intake.Logged, Height: l.height + 1}
-		case request.JobID.Sequence <= head.sequence:
-			verdict = intake.Verdict{Code: intake.Logged, Height: l.height}
-		case request.JobID.Sequence > head.sequence+1:
-			verdict = intake.Verdict{Code: intake.Gap, Sequence: head.sequence + 1}
-		case request.PreviousDigest != head.digest:
-			verdict = intake.Verdict{Code: intake.WrongPrevious, Sequence: head.sequence}
-		default:
-			added := &job{assignment: &record.Assignment{Request: *request, EntrySeat: seat, Relay: &l.consortium.Workers[device.Owner].Endpoint}, digest: digest}
-			for offset := range record.Owner(record.VoteQuorum) {
-				added.assignment.Replicas = append(added.assignment.Replicas, l.consortium.Workers[(device.Owner+offset)%record.OwnerCount].Endpoint)
+		for index := range requests {
+			verdicts[index] = intake.Verdict{Code: intake.Unauthorized, Reason: "not enrolled"}
+			if valid[index] && keys[index] != (record.PublicKey{}) {
+				verdicts[index] = l.admit(seat, &requests[index].Request, digests[index])
 			}
-			l.heads[device], l.jobs[request.JobID], l.jobsByDigest[digest] = deviceHead{request.JobID.Sequence, digest}, added, added
-			l.pending, verdict = append(l.pending, added.assignment), intake.Verdict{Code: intake.Pending}
 		}
 	})
-	return verdict
+	return verdicts
+}
+
+func (l *Log) admit(seat record.Owner, request *record.Request, digest record.Digest) intake.Verdict {
+	device := request.JobID.Device
+	switch head, known := l.heads[device], l.jobs[request.JobID]; {
+	case known != nil && known.stored.Ack == nil:
+		return intake.Verdict{Code: intake.Logged, Height: l.height + 1}
+	case request.JobID.Sequence <= head.sequence:
+		return intake.Verdict{Code: intake.Logged, Height: l.height}
+	case request.JobID.Sequence > head.sequence+1:
+		return intake.Verdict{Code: intake.Gap, Sequence: head.sequence + 1}
+	case request.PreviousDigest != head.digest:
+		return intake.Verdict{Code: intake.WrongPrevious, Sequence: head.sequence}
+	}
+	added := &job{assignment: &record.Assignment{Request: *request, EntrySeat: seat, Relay: &l.consortium.Workers[device.Owner].Endpoint}, digest: digest}
+	for offset := range record.Owner(record.VoteQuorum) {
+		added.assignment.Replicas = append(added.assignment.Replicas, l.consortium.Workers[(device.Owner+offset)%record.OwnerCount].Endpoint)
+	}
+	l.heads[device], l.jobs[request.JobID] = deviceHead{request.JobID.Sequence, digest}, added
+	l.jobsByDigest.Store(digest, added)
+	l.pending = append(l.pending, added.assignment)
+	return intake.Verdict{Code: intake.Pending}
 }
 
 // storeInput gives the input to owner's worker, or to all replicas if that worker forwards it.
 func (l *Log) storeInput(owner record.Owner, offer *upload.Offer) error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	current := l.jobsByDigest[offer.RequestDigest]
-	if current == nil {
+	found, _ := l.jobsByDigest.Load(offer.RequestDigest)
+	current, known := found.(*job)
+	if !known {
 		return upload.ErrUnknownJob
 	} else if offer.InputDigest != current.assignment.Request.InputDigest {
 		return upload.ErrMismatch
 	}
+	l.inputMutex.Lock()
+	defer l.inputMutex.Unlock()
 	for _, replica := range l.consortium.Workers {
 		holder := replica.Endpoint.Worker.Owner
 		receives := holder == owner || !offer.NoForward && slices.Contains(current.assignment.Replicas, replica.Endpoint)
@@ -147,8 +173,9 @@ func (l *Log) storeInput(owner record.Owner, offer *upload.Offer) error {
 			continue
 		}
 		if current.holders = append(current.holders, holder); len(current.holders) == record.VoteQuorum {
+			voters := [record.VoteQuorum]record.Owner(current.holders)
 			time.AfterFunc(time.Duration(current.assignment.Request.CostMs)*time.Millisecond, func() {
-				l.update(func() { l.finished = append(l.finished, current) })
+				l.update(func() { current.voters, l.finished = voters, append(l.finished, current) })
 			})
 		}
 	}
@@ -179,7 +206,7 @@ func (l *Log) appendEntry() *record.LedgerEntry {
 	for _, current := range l.finished {
 		request := &current.assignment.Request
 		outcome := &record.Outcome{JobID: request.JobID, RequestDigest: current.digest, Status: record.StatusCertified, Output: []byte(request.InputDigest.String())}
-		for _, owner := range current.holders[:record.VoteQuorum] {
+		for _, owner := range current.voters {
 			votes[owner] = append(votes[owner], record.Vote{RequestDigest: current.digest, Worker: record.WorkerID{Owner: owner}, Output: outcome.Output})
 			outcome.Votes = append(outcome.Votes, record.VoteReference{Worker: record.WorkerID{Owner: owner}, Height: l.height + 1})
 		}
@@ -194,6 +221,8 @@ func (l *Log) appendEntry() *record.LedgerEntry {
 	entry := l.consortium.NewEntry(l.last, records...)
 	l.last, l.height, l.pending, l.finished = entry, l.height+1, nil, nil
 	var voteIndexes [record.OwnerCount]int
+	proofs := make([]*record.Certificate, len(records))
+	l.certificates.Store(entry, proofs)
 	for index, item := range records {
 		switch item := item.(type) {
 		case *record.Assignment:
@@ -202,14 +231,14 @@ func (l *Log) appendEntry() *record.LedgerEntry {
 			stored := &l.jobs[item.JobID].stored
 			stored.Extensions = append(stored.Extensions, record.Proven[*record.Extension]{Record: item, Inclusion: entry.ProveRecord(id, index)})
 		case *record.Outcome:
-			current := l.jobsByDigest[item.RequestDigest]
+			current := l.jobs[item.JobID]
 			proof := &record.Certificate{Request: current.assignment.Request, Outcome: record.Proven[*record.Outcome]{Record: item, Inclusion: entry.ProveRecord(id, index)}}
 			for _, reference := range item.Votes {
 				owner := reference.Worker.Owner
 				proof.Votes = append(proof.Votes, batches[owner].ProveVote(id, voteIndexes[owner]))
 				voteIndexes[owner]++
 			}
-			current.stored.Certificate = proof
+			current.stored.Certificate, proofs[index] = proof, proof
 		}
 	}
 	return entry
@@ -229,8 +258,8 @@ func (l *Log) ListGaps() []ledger.Range { return nil }
 func (l *Log) ListPruned() []ledger.Range {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	if l.pruned {
-		return []ledger.Range{{First: 1, Last: 1}}
+	if l.prunedHeight > 0 {
+		return []ledger.Range{{First: 1, Last: l.prunedHeight}}
 	}
 	return nil
 }
@@ -239,7 +268,7 @@ func (l *Log) ListPruned() []ledger.Range {
 func (l *Log) FindJob(id record.JobID) (*ledger.Job, error) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	if l.jobs[id] == nil || l.jobs[id].stored.Ack == nil {
+	if l.jobs[id] == nil || l.jobs[id].stored.Ack == nil || l.jobs[id].stored.Ack.Checkpoint.Checkpoint.Height <= l.prunedHeight {
 		return nil, ledger.ErrNotFound
 	}
 	stored := l.jobs[id].stored
@@ -260,9 +289,6 @@ func (l *Log) FindByReference(owner record.Owner, reference string, limit int) (
 
 // BuildCertificate implements deviceapi.Ledger.
 func (l *Log) BuildCertificate(entry *record.LedgerEntry, recordIndex int, _ *record.Request) (*record.Certificate, error) {
-	stored, err := l.FindJob(entry.Records[recordIndex].(*record.Outcome).JobID)
-	if err != nil {
-		return nil, err
-	}
-	return stored.Certificate, nil
+	proofs, _ := l.certificates.Load(entry)
+	return proofs.([]*record.Certificate)[recordIndex], nil
 }
