@@ -15,7 +15,7 @@ const (
 	maxUnsyncedBytes = 8 << 20
 	// maxCommitSyncDelay is how long a commit waits to share the sync of the next own block. A sync
 	// of its own would often still be running when that block is made (journal/engine-latency.md).
-	maxCommitSyncDelay = 1000 * time.Microsecond
+	maxCommitSyncDelay = time.Millisecond
 )
 
 func (e *Engine) readClocks() consensus.Time {

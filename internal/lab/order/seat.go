@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 	"sync"
 	"syscall"
@@ -23,9 +25,15 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/hostclock"
 	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
-const walName = "wal"
+const (
+	walName = "wal"
+	// A seat's live heap is a few MB here, so the default of 100 would collect many times a second.
+	gcPercent        = 800
+	memoryLimitBytes = 1 << 30
+)
 
 // seat is the state of one seat process.
 type seat struct {
@@ -43,6 +51,7 @@ func runSeat(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err := decoder.Decode(&settings); err != nil {
 		return fmt.Errorf("reading the seat's configuration from standard input: %w", err)
 	}
+	tuneRuntime()
 	s, err := newSeat(&settings, output)
 	if err != nil {
 		return err
@@ -69,6 +78,18 @@ func runSeat(ctx context.Context, input io.Reader, output io.Writer) error {
 	group.Go(func() error { return s.measureUsage(ctx, startTimes) })
 	s.mesh.Run(ctx)
 	return group.Wait()
+}
+
+// tuneRuntime gives the seat a seventh of the host, unless the environment says otherwise.
+// journal/engine-latency.md has the gain of each setting.
+func tuneRuntime() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0)/record.OwnerCount))
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+		debug.SetMemoryLimit(memoryLimitBytes)
+	}
 }
 
 func newSeat(settings *seatConfig, output io.Writer) (*seat, error) {
