@@ -13,7 +13,7 @@ const RulesVersion = 1
 // Defaults for a new consortium.
 const (
 	DefaultGCDepthRounds      = 1000
-	DefaultLeadersPerRound    = 2
+	DefaultLeadersPerRound    = 1
 	DefaultSnapshotIntervalMs = 10_000
 )
 

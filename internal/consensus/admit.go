@@ -13,25 +13,14 @@ const (
 	maxUndeliveredBytes = 64 << 20
 )
 
-// origin says why a peer sent a block.
-type origin uint8
-
-const (
-	// originStream is an author's own proposal, or one relayed at our request.
-	originStream origin = iota
-	// originFetch is a block that is useful only if another block waits for it.
-	originFetch
-	// originRange is a block of the range response that we await.
-	originRange
-)
-
 // receiveBlock applies the limits on memory and rate to a verified block, and reports whether it
 // was new and kept. No limit makes a block invalid: a dropped one is fetched when it is needed.
-func (c *Core) receiveBlock(source record.Owner, block *Block, blockOrigin origin) bool {
+// isInRange marks a block of the awaited range response, which is history and so not charged.
+func (c *Core) receiveBlock(source record.Owner, block *Block, isInRange bool) bool {
 	c.observeHeader(&block.SignedBlockHeader)
-	isKept := c.admitBlock(source, block, blockOrigin)
+	isKept := c.admitBlock(source, block, isInRange)
 	switch {
-	case blockOrigin == originRange:
+	case isInRange:
 	case isKept:
 		c.peers[block.Reference.Author].authorBucket.charge(c.now.Monotonic, len(block.Encoding))
 		c.reputation.addArrival(block.Reference.Author, source == block.Reference.Author)
@@ -41,7 +30,7 @@ func (c *Core) receiveBlock(source record.Owner, block *Block, blockOrigin origi
 	return isKept
 }
 
-func (c *Core) admitBlock(source record.Owner, block *Block, blockOrigin origin) bool {
+func (c *Core) admitBlock(source record.Owner, block *Block, isInRange bool) bool {
 	reference := block.Reference
 	if c.dag.isResolved(reference) {
 		return false
@@ -53,7 +42,7 @@ func (c *Core) admitBlock(source record.Owner, block *Block, blockOrigin origin)
 	}
 	isTwin := c.detectEquivocation(block)
 	unresolvedParents := c.listUnresolvedParents(block)
-	if !c.isWithinLimits(source, block, blockOrigin, entry, isTwin) || len(unresolvedParents) > 0 && !c.canSuspend(source, entry != nil) {
+	if !c.isWithinLimits(source, block, isInRange, entry, isTwin) || len(unresolvedParents) > 0 && !c.canSuspend(source, entry != nil) {
 		c.stats.DroppedBlocks++
 		return false
 	}
@@ -71,17 +60,17 @@ func (c *Core) admitBlock(source record.Owner, block *Block, blockOrigin origin)
 }
 
 // isWithinLimits reports whether a new block may be kept. missing is its entry, if a block waits for it.
-func (c *Core) isWithinLimits(source record.Owner, block *Block, blockOrigin origin, missing *pendingBlock, isTwin bool) bool {
+func (c *Core) isWithinLimits(source record.Owner, block *Block, isInRange bool, missing *pendingBlock, isTwin bool) bool {
 	canTakeTwin := !c.peers[source].twinBucket.isInDebt(c.now.Monotonic)
 	if missing != nil {
 		return !isTwin || canTakeTwin || missing.holders.hasHonestSeat()
 	}
-	if blockOrigin == originFetch || block.Reference.Round > c.dag.quorumRound+roundCeiling ||
+	if block.Reference.Round > c.dag.quorumRound+roundCeiling ||
 		c.undeliveredBytes[block.Reference.Author] > maxUndeliveredBytes {
 		return false
 	}
 	// A range may hold a twin that decided a commit at the peer although no block links it.
-	return !isTwin || blockOrigin == originRange && canTakeTwin
+	return !isTwin || isInRange && canTakeTwin
 }
 
 func (c *Core) canSuspend(source record.Owner, isAwaited bool) bool {
@@ -117,16 +106,23 @@ func (c *Core) observeHeader(signed *record.SignedBlockHeader) {
 func (c *Core) detectEquivocation(block *Block) bool {
 	round, author := block.Reference.Round, block.Reference.Author
 	var first record.SignedBlockHeader
+	firstBlock := c.pending.findSuspended(round, author)
 	if known := c.dag.getFirst(round, author); known != nil {
-		first = known.SignedBlockHeader
-	} else if suspended := c.pending.findSuspended(round, author); suspended != nil {
-		first = suspended.SignedBlockHeader
+		first, firstBlock = known.SignedBlockHeader, known.block
+	} else if firstBlock != nil {
+		first = firstBlock.SignedBlockHeader
 	} else {
 		return false
 	}
 	if c.reputation.addEquivocation(author, c.dag.quorumRound) {
 		pair := [2]record.SignedBlockHeader{first, block.SignedBlockHeader}
 		c.output.Equivocations = append(c.output.Equivocations, [2]*record.SignedBlockHeader{&pair[0], &pair[1]})
+		// A seat that knew only one twin would go on linking this author, and make all fetch its blocks.
+		proof := &Message{Kind: KindFetchResponse, encodings: [][]byte{block.Encoding}}
+		if firstBlock != nil {
+			proof.encodings = append(proof.encodings, firstBlock.Encoding)
+		}
+		c.sendMessage(allSeats&^newSeatSet(author), proof)
 	}
 	return true
 }

@@ -45,7 +45,9 @@ func NewBlock(m *manifest.Manifest, key ed25519.PrivateKey, header record.BlockH
 		Reference:         computeReference(m, &header),
 	}
 	block.Encoding = codec.Append(make([]byte, 0, maxHeaderBytes+len(payload)), codec.Func(block.code))
-	block.Payload = slices.Clip(block.Encoding[len(block.Encoding)-len(payload):])
+	if len(payload) > 0 {
+		block.Payload = slices.Clip(block.Encoding[len(block.Encoding)-len(payload):])
+	}
 	return block
 }
 

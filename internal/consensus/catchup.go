@@ -116,14 +116,12 @@ func (c *Core) checkSnapshotNeed(aheadPeers, prunedPeers seatSet) {
 func (c *Core) receiveRange(source record.Owner, response *Message) {
 	state := &c.catchUp
 	c.peers[source].firstStoredRound = response.firstStoredRound
-	if !state.isAwaiting || source != state.peer || response.firstRound != state.firstRound {
-		for _, block := range response.Blocks {
-			c.receiveBlock(source, block, originFetch)
-		}
-		return
-	}
+	isAwaited := state.isAwaiting && source == state.peer && response.firstRound == state.firstRound
 	for _, block := range response.Blocks {
-		c.receiveBlock(source, block, originRange)
+		c.receiveBlock(source, block, isAwaited)
+	}
+	if !isAwaited {
+		return
 	}
 	state.isAwaiting, state.timeoutCount, state.deadline = false, 0, c.now.Monotonic
 	if c.dag.quorumRound == state.requestQuorumRound {

@@ -123,7 +123,7 @@ func (r *commitRule) decideIndirectly(round uint64, leader record.Owner) decisio
 		return decision{}
 	}
 	confirmRound := round + waveRounds - 1
-	history := r.dag.listHistory([]*vertex{anchor}, func(parent record.BlockReference) bool { return parent.Round >= confirmRound })
+	history := r.dag.listHistory([]*vertex{anchor}, func(parent *vertex) bool { return parent.reference.Round >= confirmRound })
 	for _, voter := range history {
 		if voter.reference.Round != confirmRound {
 			continue

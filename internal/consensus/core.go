@@ -85,7 +85,7 @@ func New(config Config) (*Core, error) {
 		dag:       newDAG(position.GCRound),
 		pending:   newPendingSet(position.GCRound),
 		recovery:  recovery.NewTracker(config.Recovering),
-		pacer:     pacer{meanLatency: initialQuorumLatency},
+		pacer:     pacer{medianLatency: initialQuorumLatency},
 		ownBucket: byteBucket{bytesPerSecond: config.AuthorBytesPerSecond - config.AuthorBytesPerSecond/8, capacity: 50 * time.Millisecond},
 	}
 	c.rule = commitRule{dag: c.dag, leaderCount: int(config.Manifest.LeadersPerRound)}
@@ -136,7 +136,9 @@ func (c *Core) Receive(now Time, source record.Owner, message *Message) {
 	case KindProposal:
 		c.receiveProposal(source, message)
 	case KindFetchResponse:
-		c.receiveFetched(source, message.Blocks)
+		for _, block := range message.Blocks {
+			c.receiveBlock(source, block, false)
+		}
 	case KindRangeResponse:
 		c.receiveRange(source, message)
 	case KindRecoveryAnswer:
@@ -155,19 +157,8 @@ func (c *Core) receiveProposal(source record.Owner, message *Message) {
 	block := message.Blocks[0]
 	sender.round = max(sender.round, block.Reference.Round)
 	sender.relayAuthors, sender.firstStoredRound = message.relayAuthors, message.firstStoredRound
-	if c.receiveBlock(source, block, originStream) {
+	if c.receiveBlock(source, block, false) {
 		c.relayBlock(block)
-	}
-}
-
-func (c *Core) receiveFetched(source record.Owner, blocks []*Block) {
-	relayAuthors := c.reputation.getRelayAuthors()
-	for _, block := range blocks {
-		if relayAuthors.contains(block.Reference.Author) {
-			c.receiveBlock(source, block, originStream)
-		} else {
-			c.receiveBlock(source, block, originFetch)
-		}
 	}
 }
 

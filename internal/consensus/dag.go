@@ -10,6 +10,8 @@ type vertex struct {
 	block *Block
 	// undelivered is set while a commit can still deliver this block.
 	undelivered bool
+	// isShared is set once this seat has linked the block, or sent it to all peers.
+	isShared bool
 	// supporters and confirmers are tallied for leader blocks only.
 	supporters, confirmers seatSet
 	// traversalID is that of the last traversal that visited the vertex.
@@ -116,17 +118,17 @@ func (d *dag) collect(gcRound uint64, onRemove func(*vertex)) {
 	d.gcRound, d.quorumRound = gcRound, max(d.quorumRound, gcRound)
 }
 
-// listHistory returns roots and, once each, the ancestors reached through references that
-// shouldFollow accepts. It must accept none at or below gcRound.
-func (d *dag) listHistory(roots []*vertex, shouldFollow func(record.BlockReference) bool) []*vertex {
+// listHistory returns roots and, once each, the ancestors above gcRound reached through those that
+// shouldFollow accepts.
+func (d *dag) listHistory(roots []*vertex, shouldFollow func(*vertex) bool) []*vertex {
 	d.traversalID++
 	history := append(make([]*vertex, 0, 2*record.OwnerCount), roots...)
+	for _, root := range roots {
+		root.traversalID = d.traversalID
+	}
 	for index := 0; index < len(history); index++ {
 		for _, reference := range history[index].Header.Parents {
-			if !shouldFollow(reference) {
-				continue
-			}
-			if parent := d.vertices[reference]; parent.traversalID != d.traversalID {
+			if parent := d.vertices[reference]; parent != nil && parent.traversalID != d.traversalID && shouldFollow(parent) {
 				parent.traversalID = d.traversalID
 				history = append(history, parent)
 			}

@@ -13,6 +13,6 @@
 //   - The seat signs rounds in ascending order, above any that it signed before it started
 //     (start.go, package recovery), and no block or commit leaves before its history is synced (Output).
 //
-// Everything else affects only speed and memory: when to propose (pacer.go), what to link (propose.go,
+// Everything else affects only speed and memory: when to propose (pacer.go), what to link (link.go,
 // reputation.go), and how missing blocks travel (fetch.go, catchup.go, serve.go). Every timeout is local.
 package consensus

@@ -60,7 +60,7 @@ func (c *Core) countDecision(result decision) {
 func (c *Core) deliverCommit(leaders []*vertex) {
 	position := &c.position
 	position.setLeader(leaders[0].reference)
-	history := c.dag.listHistory(leaders, position.isDeliverable)
+	history := c.dag.listHistory(leaders, func(parent *vertex) bool { return position.isDeliverable(parent.reference) })
 	slices.SortFunc(history, compareForDelivery)
 
 	commit := &Commit{Index: position.Index, Leader: position.Leader, Blocks: make([]*Block, 0, len(history))}

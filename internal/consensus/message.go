@@ -17,7 +17,8 @@ const (
 	KindProposal uint8 = iota + 1
 	// KindFetchRequest asks for the blocks with the given references.
 	KindFetchRequest
-	// KindFetchResponse carries the requested blocks that the sender holds, or a relayed block.
+	// KindFetchResponse carries the requested blocks that the sender holds, or blocks that it
+	// forwards unasked.
 	KindFetchResponse
 	// KindRangeRequest asks for all blocks from a round upward.
 	KindRangeRequest

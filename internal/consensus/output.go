@@ -118,6 +118,7 @@ type Stats struct {
 	FetchRequests      uint64
 	RangeRequests      uint64
 	RelayedBlocks      uint64
+	SharedBlocks       uint64 // overdue blocks sent to all peers before linking them
 	InstalledPositions uint64
 	FenceResumes       uint64
 	DiskResumes        uint64

@@ -14,6 +14,8 @@ const (
 
 	minLeaderTimeout = 2 * time.Millisecond
 	maxLeaderTimeout = time.Second
+	// timeoutLatencies is the leader timeout, in median times from an own block to its round's quorum.
+	timeoutLatencies = 3
 	// initialQuorumLatency is the estimate before the first sample.
 	initialQuorumLatency = 5 * time.Millisecond
 
@@ -33,8 +35,9 @@ type pacer struct {
 	// proposalTime is when the newest own block was made, and quorumTime when its round had a quorum.
 	proposalTime, quorumTime time.Duration
 	hasQuorumTime            bool
-	// The smoothed mean and deviation of quorumTime - proposalTime, as in RFC 6298.
-	meanLatency, latencyDeviation time.Duration
+	// medianLatency tracks the median of quorumTime - proposalTime. A sample includes the waits of
+	// other seats, so with a mean a faulty leader could raise the timeout by using it up.
+	medianLatency time.Duration
 
 	// stallTimeout, while positive, applies to every leader, whatever its record.
 	stallTimeout time.Duration
@@ -46,7 +49,7 @@ type pacer struct {
 }
 
 func (p *pacer) getLeaderTimeout() time.Duration {
-	return min(max(2*p.meanLatency+4*p.latencyDeviation, minLeaderTimeout), maxLeaderTimeout)
+	return timeoutLatencies * p.medianLatency
 }
 
 func (p *pacer) addProposal(now time.Duration) {
@@ -60,10 +63,11 @@ func (p *pacer) addQuorum(now time.Duration) {
 		return
 	}
 	p.quorumTime, p.hasQuorumTime = now, true
-	// The limit keeps one outage from inflating the timeout for many rounds.
-	difference := min(now-p.proposalTime, 2*p.getLeaderTimeout()) - p.meanLatency
-	p.meanLatency += difference / 8
-	p.latencyDeviation += (difference.Abs() - p.latencyDeviation) / 8
+	if now-p.proposalTime > p.medianLatency {
+		p.medianLatency = min(p.medianLatency*9/8, maxLeaderTimeout/timeoutLatencies)
+	} else {
+		p.medianLatency = max(p.medianLatency*8/9, minLeaderTimeout/timeoutLatencies)
+	}
 }
 
 // addStalledRound grows the stall timeout. Without it, two faulty leaders and one honest leader that
@@ -138,7 +142,7 @@ func (c *Core) findAwaitedLeaders(round uint64) (leaders seatSet, shouldWait boo
 	avoided := c.getAvoidedAuthors(round)
 	present := c.dag.getAuthors(round) &^ avoided
 	expected := c.getPunctualAuthors(round) &^ avoided &^ present
-	if expected == 0 {
+	if expected == 0 || round == 0 {
 		return 0, false
 	}
 	leaders = c.rule.getLeaders(round) & expected

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
@@ -46,6 +47,7 @@ func (c *Core) proposeBlocks() {
 
 func (c *Core) proposeBlock(round uint64) {
 	now := c.now.Monotonic
+	c.shareOverdueBlocks(round - 1)
 	header := record.BlockHeader{
 		Round:      round,
 		Author:     c.config.Owner,
@@ -57,6 +59,9 @@ func (c *Core) proposeBlock(round uint64) {
 	c.output.ClearRecovering = c.recovery.AddSignedRound(round) || c.output.ClearRecovering
 	c.output.Sync = true
 	c.acceptBlock(block)
+	for _, linked := range c.listUnsharedHistory(math.MaxInt, c.dag.vertices[block.Reference]) {
+		linked.isShared = true
+	}
 	c.ownBucket.charge(now, len(block.Encoding))
 	c.pacer.addProposal(now)
 	c.stats.ProposedBlocks++
@@ -92,56 +97,11 @@ func (c *Core) takePayload(round uint64) []byte {
 	return c.config.TakePayload(MaxPayloadBytes, undeliveredBytes >= backlogBytes || round > c.position.Leader.Round+backlogRounds)
 }
 
-// getUnlinkedAuthors returns the peers whose new blocks are linked only if a quorum needs them.
-func (c *Core) getUnlinkedAuthors(round uint64) (unlinked seatSet) {
-	for author := range (allSeats &^ newSeatSet(c.config.Owner)).all() {
-		if c.reputation.isEquivocator(author, round) || c.peers[author].authorBucket.isInDebt(c.now.Monotonic) {
-			unlinked.add(author)
-		}
-	}
-	return unlinked
-}
-
-// getAvoidedAuthors returns the peers whose blocks of round should not be parents in the next round.
-// While the log is stalled it is empty, since the liveness argument needs every honest leader supported.
-func (c *Core) getAvoidedAuthors(round uint64) seatSet {
-	if c.pacer.stallTimeout > 0 {
-		return 0
-	}
-	erratic := c.reputation.getErraticLeaders(round) & c.rule.getLeaders(round)
-	return (c.getUnlinkedAuthors(round) | erratic) &^ newSeatSet(c.config.Owner)
-}
-
-// chooseParents links the previous round, and the newest undelivered block of each other author.
-func (c *Core) chooseParents(round uint64) []record.BlockReference {
-	previousRound := round - 1
-	authors := c.dag.getAuthors(previousRound)
-	linked := authors &^ c.getAvoidedAuthors(previousRound)
-	// Complete the quorum with as few avoided blocks as possible, those of leaders last.
-	for _, candidates := range []seatSet{authors &^ c.rule.getLeaders(previousRound), authors} {
-		for author := range candidates.all() {
-			if !linked.isQuorum() {
-				linked.add(author)
-			}
-		}
-	}
-	unlinked := c.getUnlinkedAuthors(previousRound)
-	parents := make([]record.BlockReference, 0, record.OwnerCount)
-	for author := range allSeats.all() {
-		if linked.contains(author) {
-			parents = append(parents, c.dag.getFirst(previousRound, author).reference)
-		} else if late := c.dag.findNewest(author, max(previousRound, 1)-1); late != nil && late.undelivered && !unlinked.contains(author) {
-			parents = append(parents, late.reference)
-		}
-	}
-	return parents
-}
-
 func (c *Core) sendProposal(recipients seatSet) {
 	if c.newestBlock != nil {
 		c.sendMessage(recipients, &Message{
 			Kind:             KindProposal,
-			relayAuthors:     c.reputation.getRelayAuthors(),
+			relayAuthors:     c.reputation.getRelayAuthors(c.dag.quorumRound),
 			firstStoredRound: c.firstStoredRound,
 			encodings:        [][]byte{c.newestBlock.Encoding},
 		})

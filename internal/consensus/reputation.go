@@ -37,14 +37,14 @@ type authorReputation struct {
 	missScore        int
 }
 
-// addEquivocation reports whether this equivocation should be passed to the application.
+// addEquivocation reports whether this equivocation should be passed to the application and the peers.
 func (r *reputation) addEquivocation(author record.Owner, quorumRound uint64) (shouldReport bool) {
 	state := &r.authors[author]
 	state.equivocatorUntilRound = quorumRound + penaltyRounds
 	if quorumRound < state.nextReportRound {
 		return false
 	}
-	state.nextReportRound = quorumRound + penaltyRounds
+	state.nextReportRound = quorumRound + penaltyRounds/2
 	return true
 }
 
@@ -94,9 +94,14 @@ func (r *reputation) addArrival(author record.Owner, isFromAuthor bool) {
 	}
 }
 
-// getRelayAuthors returns the authors whose blocks reach other seats but not this one.
-func (r *reputation) getRelayAuthors() seatSet {
-	return r.selectWorst(func(state *authorReputation) uint64 { return uint64(max(state.missScore-minRelayScore+1, 0)) })
+// getRelayAuthors returns the authors whose blocks reach other seats but not this one, and that they link.
+func (r *reputation) getRelayAuthors(round uint64) seatSet {
+	return r.selectWorst(func(state *authorReputation) uint64 {
+		if state.missScore < minRelayScore || round < state.equivocatorUntilRound {
+			return 0
+		}
+		return uint64(state.missScore)
+	})
 }
 
 // selectWorst returns up to record.MaxFaultyOwners authors with the highest positive scores.

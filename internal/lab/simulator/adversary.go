@@ -26,6 +26,8 @@ const (
 	BehaviorDelayAsLeader Behavior = "DelayAsLeader"
 	// BehaviorSplitAsLeader sends the blocks of the rounds that it leads to victims just after the timeout.
 	BehaviorSplitAsLeader Behavior = "SplitAsLeader"
+	// BehaviorReleaseChain holds its blocks back for half the GC depth, and then sends them all to one seat.
+	BehaviorReleaseChain Behavior = "ReleaseChain"
 	// BehaviorEquivocate sends victims a twin of each proposal, with fewer parents.
 	BehaviorEquivocate Behavior = "Equivocate"
 	// BehaviorLieAboutTime puts extreme clocks in its blocks.
@@ -38,7 +40,7 @@ const (
 
 var allBehaviors = []Behavior{
 	BehaviorCorrect, BehaviorSilent, BehaviorWithhold, BehaviorDelay, BehaviorDelayAsLeader, BehaviorSplitAsLeader,
-	BehaviorEquivocate, BehaviorLieAboutTime, BehaviorFlood, BehaviorCorrupt,
+	BehaviorReleaseChain, BehaviorEquivocate, BehaviorLieAboutTime, BehaviorFlood, BehaviorCorrupt,
 }
 
 // adversary controls the nodes of one faulty owner.
@@ -50,6 +52,8 @@ type adversary struct {
 	// original and variant cache the last altered proposal, which goes to several seats.
 	original *consensus.Block
 	variant  []byte
+	// heldProposals are those of BehaviorReleaseChain.
+	heldProposals []consensus.Envelope
 }
 
 func (a *adversary) isWithholdingFrom(recipient record.Owner) bool {
@@ -69,12 +73,30 @@ func (a *adversary) sendEnvelope(p *process, envelope consensus.Envelope) {
 	case envelope.Kind == consensus.KindRecoveryAnswer && a.hidesRounds:
 		// The nonce and the state, then a zero round, an empty proof and no header.
 		envelope.Body = slices.Concat(envelope.Body[:8], []byte{byte(recovery.StateResumed)}, make([]byte, 10))
+	case envelope.Kind == consensus.KindProposal && a.behavior == BehaviorReleaseChain:
+		a.holdProposal(p, envelope)
+		return
 	case envelope.Kind == consensus.KindProposal:
 		block := s.network.decodeEnvelope(p.node, envelope).Blocks[0]
 		delay = a.chooseDelay(s, block, envelope.To)
 		envelope.Body = a.alterProposal(p, block, envelope)
 	}
 	s.network.sendEnvelope(p.node, envelope, delay)
+}
+
+func (a *adversary) holdProposal(p *process, envelope consensus.Envelope) {
+	s := p.simulation
+	if !s.nodes[envelope.To].isHonest() {
+		s.network.sendEnvelope(p.node, envelope, 0)
+	} else if envelope.To == s.listHonestNodes()[0].owner {
+		a.heldProposals = append(a.heldProposals, envelope)
+	}
+	if len(a.heldProposals) >= int(s.consortium.Manifest.GCDepthRounds)/2 {
+		for _, held := range a.heldProposals {
+			s.network.sendEnvelope(p.node, held, 0)
+		}
+		a.heldProposals = nil
+	}
 }
 
 func (a *adversary) chooseDelay(s *simulation, block *consensus.Block, recipient record.Owner) time.Duration {

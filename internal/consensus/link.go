@@ -1,0 +1,131 @@
+package consensus
+
+import (
+	"math"
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// A peer that lacks a part of our block's history must fetch it, one round trip per generation,
+// before it can use that block. So a faulty author could stall the log by showing one honest seat a
+// long private chain. An undelivered block is overdue once the log is overdueRounds past it. A block
+// with more than maxOverdueBlocks of those in its history is linked only after they were sent to all.
+const (
+	overdueRounds    = 2
+	maxOverdueBlocks = 3
+	// maxSharedBlocks limits the overdue blocks sent with one proposal, as does MaxPayloadBytes.
+	maxSharedBlocks = 8
+)
+
+// getUnlinkedAuthors returns the peers whose new blocks are linked only if a quorum needs them.
+func (c *Core) getUnlinkedAuthors(round uint64) (unlinked seatSet) {
+	for author := range (allSeats &^ newSeatSet(c.config.Owner)).all() {
+		if c.reputation.isEquivocator(author, round) || c.peers[author].authorBucket.isInDebt(c.now.Monotonic) {
+			unlinked.add(author)
+		}
+	}
+	return unlinked
+}
+
+// getAvoidedAuthors returns the peers whose blocks of round should not be parents in the next round.
+// While the log is stalled it is empty, since the liveness argument needs every honest leader supported.
+func (c *Core) getAvoidedAuthors(round uint64) seatSet {
+	if c.pacer.stallTimeout > 0 {
+		return 0
+	}
+	erratic := c.reputation.getErraticLeaders(round) & c.rule.getLeaders(round)
+	return (c.getUnlinkedAuthors(round) | erratic | c.getOverdueAuthors(round)) &^ newSeatSet(c.config.Owner)
+}
+
+// getOverdueAuthors returns the authors whose block of round has too much overdue history.
+func (c *Core) getOverdueAuthors(round uint64) (authors seatSet) {
+	for author := range c.dag.getAuthors(round).all() {
+		if c.hasOverdueHistory(c.dag.getFirst(round, author)) {
+			authors.add(author)
+		}
+	}
+	return authors
+}
+
+// chooseParents links the previous round, and the newest undelivered block of each other author.
+func (c *Core) chooseParents(round uint64) []record.BlockReference {
+	previousRound := round - 1
+	authors := c.dag.getAuthors(previousRound)
+	linked := authors &^ c.getAvoidedAuthors(previousRound)
+	if !linked.isQuorum() {
+		// Complete the quorum with as few avoided blocks as possible, the least harmful first.
+		current := authors &^ c.getOverdueAuthors(previousRound)
+		for _, candidates := range []seatSet{current &^ c.rule.getLeaders(previousRound), current, authors} {
+			for author := range candidates.all() {
+				if !linked.isQuorum() {
+					linked.add(author)
+				}
+			}
+		}
+	}
+	unlinked := c.getUnlinkedAuthors(previousRound)
+	parents := make([]record.BlockReference, 0, record.OwnerCount)
+	for author := range allSeats.all() {
+		if linked.contains(author) {
+			parents = append(parents, c.dag.getFirst(previousRound, author).reference)
+			continue
+		}
+		late := c.dag.findNewest(author, max(previousRound, 1)-1)
+		if late != nil && late.undelivered && !unlinked.contains(author) && (author == c.config.Owner || !c.hasOverdueHistory(late)) {
+			parents = append(parents, late.reference)
+		}
+	}
+	return parents
+}
+
+func (c *Core) isOverdue(block *vertex) bool {
+	return block.undelivered && !block.isShared && block.reference.Round+overdueRounds <= c.position.Leader.Round
+}
+
+// listUnsharedHistory returns tips and their undelivered ancestors that are not shared. It stops after
+// maxOverdueCount overdue ancestors.
+func (c *Core) listUnsharedHistory(maxOverdueCount int, tips ...*vertex) []*vertex {
+	return c.dag.listHistory(tips, func(parent *vertex) bool {
+		if maxOverdueCount == 0 || !parent.undelivered || parent.isShared {
+			return false
+		}
+		if c.isOverdue(parent) {
+			maxOverdueCount--
+		}
+		return true
+	})
+}
+
+func (c *Core) listOverdueHistory(maxOverdueCount int, tips ...*vertex) []*vertex {
+	return slices.DeleteFunc(c.listUnsharedHistory(maxOverdueCount, tips...), func(block *vertex) bool { return !c.isOverdue(block) })
+}
+
+func (c *Core) hasOverdueHistory(tip *vertex) bool {
+	return len(c.listOverdueHistory(maxOverdueBlocks+1, tip)) > maxOverdueBlocks
+}
+
+// shareOverdueBlocks sends all peers the oldest blocks that keep us from linking one up to maxRound.
+func (c *Core) shareOverdueBlocks(maxRound uint64) {
+	var tips []*vertex
+	for author := range (allSeats &^ c.getUnlinkedAuthors(maxRound)).all() {
+		if tip := c.dag.findNewest(author, maxRound); tip != nil && c.hasOverdueHistory(tip) {
+			tips = append(tips, tip)
+		}
+	}
+	if len(tips) == 0 {
+		return
+	}
+	overdue := c.listOverdueHistory(math.MaxInt, tips...)
+	slices.SortFunc(overdue, compareForDelivery)
+	message, byteCount := &Message{Kind: KindFetchResponse}, 0
+	for _, shared := range overdue[:min(len(overdue), maxSharedBlocks)] {
+		if byteCount < MaxPayloadBytes {
+			shared.isShared = true
+			message.encodings = append(message.encodings, shared.block.Encoding)
+			byteCount += len(shared.block.Encoding)
+			c.stats.SharedBlocks++
+		}
+	}
+	c.sendMessage(allSeats, message)
+}

@@ -1,0 +1,196 @@
+package simulator
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// environment describes the links and disks of a latency model. CPU time is part of the jitter.
+type environment struct {
+	name                   string
+	minLatency, maxLatency time.Duration
+	jitter                 time.Duration
+	duration               time.Duration
+}
+
+var (
+	loopback     = environment{"loopback", 100 * time.Microsecond, 150 * time.Microsecond, 80 * time.Microsecond, 4 * time.Second}
+	environments = []environment{
+		loopback,
+		{"hosts", time.Millisecond, 1700 * time.Microsecond, 200 * time.Microsecond, 8 * time.Second},
+		{"wan", time.Millisecond, 40 * time.Millisecond, time.Millisecond, 80 * time.Second},
+		{"overloaded", 100 * time.Microsecond, 150 * time.Microsecond, 5 * time.Millisecond, 30 * time.Second},
+	}
+)
+
+// Besides the behaviors, a model's two faulty seats can be killed or slow.
+const (
+	faultKilled Behavior = "Killed"
+	faultSlow   Behavior = "Slow"
+)
+
+// orderModel measures consensus alone: requests arrive at honest seats, and are timed to the third
+// honest seat's commit. The faults begin when the measurement does.
+type orderModel struct {
+	environment      environment
+	leaderCount      uint8
+	minRoundDuration time.Duration
+	fault            Behavior
+	faultyOwners     [2]record.Owner
+
+	submitTimes    []time.Duration
+	commitCounts   []int
+	latencies      []time.Duration
+	lastCommitTime time.Duration
+	maxCommitGap   time.Duration
+}
+
+// orderApplication's payload is a list of request indexes.
+type orderApplication struct {
+	*process
+	model  *orderModel
+	queued []byte
+}
+
+func (*orderApplication) getPosition() []byte                             { return nil }
+func (*orderApplication) reportEquivocation([2]*record.SignedBlockHeader) {}
+func (*orderApplication) fetchSnapshot()                                  {}
+
+func (a *orderApplication) takePayload(int, bool) (payload []byte) {
+	payload, a.queued = a.queued, nil
+	return payload
+}
+
+func (a *orderApplication) applyCommit(commit *consensus.Commit) {
+	model, now := a.model, a.simulation.now
+	for _, block := range commit.Blocks {
+		if slices.Contains(model.faultyOwners[:], a.owner) || slices.Contains(model.faultyOwners[:], block.Header.Author) {
+			continue
+		}
+		for encoded := range slices.Chunk(block.Payload, 4) {
+			index := binary.BigEndian.Uint32(encoded)
+			if model.commitCounts[index]++; model.commitCounts[index] == record.VoteQuorum {
+				model.latencies = append(model.latencies, now-model.submitTimes[index])
+				model.maxCommitGap, model.lastCommitTime = max(model.maxCommitGap, now-model.lastCommitTime), now
+			}
+		}
+	}
+}
+
+func (m *orderModel) run(seed uint64) *simulation {
+	s := newSimulation(seed)
+	s.consortium = testconsortium.New(func(definition *manifest.Definition) { definition.LeadersPerRound = m.leaderCount })
+	s.minRoundDuration = m.minRoundDuration
+	s.drawSyncDuration = func() time.Duration { return s.drawDuration(200*time.Microsecond, 500*time.Microsecond) }
+	s.newApplication = func(p *process) application { return &orderApplication{process: p, model: m} }
+	s.network.setLatencies(m.environment.minLatency, m.environment.maxLatency)
+	s.network.jitter = m.environment.jitter
+	for _, member := range s.nodes {
+		member.start()
+	}
+	s.runFor(time.Second)
+	m.submitRequests(s, m.environment.duration/20, 500)
+	m.latencies, m.maxCommitGap = nil, 0
+	m.startFaults(s)
+	m.submitRequests(s, m.environment.duration, 10_000)
+	s.runFor(2 * time.Second)
+	for _, member := range s.nodes {
+		if member.process != nil {
+			member.stop()
+		}
+	}
+	slices.Sort(m.latencies)
+	return s
+}
+
+func (m *orderModel) submitRequests(s *simulation, duration time.Duration, count int) {
+	for range count {
+		s.runFor(time.Duration(s.random.ExpFloat64() * float64(duration) / float64(count)))
+		entry := drawElement(s, s.nodes...)
+		for slices.Contains(m.faultyOwners[:], entry.owner) {
+			entry = drawElement(s, s.nodes...)
+		}
+		entry.process.handleEvent(func() {
+			target := entry.process.application.(*orderApplication)
+			target.queued = binary.BigEndian.AppendUint32(target.queued, uint32(len(m.submitTimes)))
+			m.submitTimes, m.commitCounts = append(m.submitTimes, s.now), append(m.commitCounts, 0)
+			entry.process.core.NotifyPayload()
+		})
+	}
+}
+
+func (m *orderModel) startFaults(s *simulation) {
+	for _, owner := range m.faultyOwners {
+		switch faulty := s.nodes[owner]; m.fault {
+		case faultKilled:
+			// The peers see no closed connection, as after a power loss.
+			faulty.stop()
+		case faultSlow:
+			s.network.extraDelays[owner] = 20 * m.environment.maxLatency
+		default:
+			faulty.adversary = &adversary{behavior: m.fault, victims: [record.OwnerCount]bool{0: true, 3: true, 6: true}}
+		}
+	}
+}
+
+func (m *orderModel) getPercentileMs(percent float64) float64 {
+	return m.latencies[int(math.Ceil(percent/100*float64(len(m.latencies))))-1].Seconds() * 1000
+}
+
+var modelFaults = []Behavior{
+	BehaviorCorrect, faultKilled, faultSlow, BehaviorDelay, BehaviorDelayAsLeader, BehaviorSplitAsLeader,
+	BehaviorWithhold, BehaviorReleaseChain, BehaviorEquivocate, BehaviorFlood,
+}
+
+// BenchmarkCommitLatency reports simulated times, over three choices of the two faulty seats, which
+// cover all distances between them. Run it with -benchtime=1x.
+func BenchmarkCommitLatency(b *testing.B) {
+	measure := func(name string, template orderModel) {
+		b.Run(name, func(b *testing.B) {
+			var merged orderModel
+			counters := Counters{}
+			for seed, faultyOwners := range [][2]record.Owner{{1, 2}, {2, 4}, {1, 5}} {
+				model := template
+				model.faultyOwners = faultyOwners
+				s := model.run(uint64(seed))
+				require.Empty(b, s.checker.violations)
+				require.NotContains(b, model.commitCounts, 0)
+				merged.latencies, merged.maxCommitGap = append(merged.latencies, model.latencies...), max(merged.maxCommitGap, model.maxCommitGap)
+				counters.Add(s.counters)
+			}
+			slices.Sort(merged.latencies)
+			b.ReportMetric(0, "ns/op")
+			if testing.Verbose() {
+				b.Logf("\n%v", counters)
+			}
+			b.ReportMetric(merged.getPercentileMs(50), "p50-ms")
+			b.ReportMetric(merged.getPercentileMs(99), "p99-ms")
+			b.ReportMetric(merged.getPercentileMs(100), "max-ms")
+			b.ReportMetric(merged.maxCommitGap.Seconds()*1000, "gap-ms")
+			b.ReportMetric(float64(counters["RelayedBlocks"])/float64(counters["ProposedBlocks"]), "relays/block")
+		})
+	}
+	for _, links := range environments {
+		for _, leaderCount := range []uint8{1, 2, 3, 7} {
+			for _, fault := range modelFaults {
+				measure(fmt.Sprintf("%s/leaders=%d/%s", links.name, leaderCount, fault), orderModel{environment: links, leaderCount: leaderCount, fault: fault})
+			}
+		}
+	}
+	for _, duration := range []time.Duration{250 * time.Microsecond, 500 * time.Microsecond, 2 * time.Millisecond, 5 * time.Millisecond} {
+		measure(fmt.Sprintf("min-round/%v", duration), orderModel{
+			environment: loopback, leaderCount: manifest.DefaultLeadersPerRound, minRoundDuration: duration, fault: BehaviorCorrect,
+		})
+	}
+}
