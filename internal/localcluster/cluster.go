@@ -34,6 +34,8 @@ type Options struct {
 	// EditCommand changes a node's command before each start. Args is the executable, the role, "run",
 	// "--config" and a path; Env is complete. Args must work from any working directory.
 	EditCommand func(Node, *exec.Cmd)
+	// NoWait makes Start only start the processes, as suits a machine that rejoins a running cluster.
+	NoWait bool
 }
 
 // Cluster is the running part of a Layout. It never restarts a node by itself. Its methods are safe
@@ -102,6 +104,9 @@ func lockDirectory(directory string) (*os.File, error) {
 }
 
 func (c *Cluster) startSelected(ctx context.Context) error {
+	if c.options.NoWait {
+		return c.startNodes(c.selected)
+	}
 	if err := c.startNodes(c.listSelected(RoleSeat)); err != nil {
 		return err
 	}

@@ -41,7 +41,9 @@ func newConn(inner net.Conn, network *Network) *conn {
 
 func (c *conn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	c.network.waitWhileIsolated(c.closed)
+	if !c.network.passesReads {
+		c.network.waitWhileIsolated(c.closed)
+	}
 	if c.isClosed() {
 		return 0, net.ErrClosed
 	}
@@ -51,7 +53,7 @@ func (c *conn) Read(buffer []byte) (int, error) {
 func (c *conn) Write(data []byte) (int, error) {
 	delay := c.network.getDelay()
 	c.mutex.Lock()
-	if c.err == nil && delay == 0 && !c.draining && !c.network.isIsolated() {
+	if c.err == nil && delay == 0 && !c.draining && !c.isWriteHeld() {
 		c.mutex.Unlock()
 		return c.Conn.Write(data)
 	}
@@ -86,7 +88,9 @@ func (c *conn) drainChunks() {
 		c.held[0], c.held = chunk{}, c.held[1:]
 		c.mutex.Unlock()
 		time.Sleep(time.Until(next.dueTime))
-		c.network.waitWhileIsolated(nil)
+		if !c.network.passesWrites {
+			c.network.waitWhileIsolated(nil)
+		}
 		if c.isClosed() {
 			_ = c.SetWriteDeadline(time.Now().Add(lingerTimeout))
 		}
@@ -101,6 +105,8 @@ func (c *conn) drainChunks() {
 		_ = c.Conn.Close()
 	}
 }
+
+func (c *conn) isWriteHeld() bool { return !c.network.passesWrites && c.network.isIsolated() }
 
 func (c *conn) isClosed() bool {
 	select {
@@ -121,7 +127,7 @@ func (c *conn) Close() error {
 	c.err = net.ErrClosed
 	close(c.closed)
 	c.changed.Broadcast()
-	if !c.draining && !c.network.isIsolated() {
+	if !c.draining && !c.isWriteHeld() {
 		return c.Conn.Close()
 	}
 	c.holdLocked(chunk{})

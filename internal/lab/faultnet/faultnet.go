@@ -20,7 +20,9 @@ type Network struct {
 	inner    transport.Network
 	schedule *faults.Schedule
 	// enabled is false for a process without such faults, whose connections are then not wrapped.
-	enabled                     bool
+	enabled bool
+	// passesReads and passesWrites exempt one direction from isolation.
+	passesReads, passesWrites   bool
 	isolatedCount, delayedCount atomic.Uint64
 }
 

@@ -25,6 +25,8 @@ const (
 	Delay     Action = "delay"
 	Slow      Action = "slow"
 	Byzantine Action = "byzantine"
+	// Partition silently cuts the links from the target's seat to some other seats.
+	Partition Action = "partition"
 )
 
 // Disk is what a killed seat restarts with.
@@ -67,7 +69,7 @@ var Behaviors = []Behavior{
 }
 
 var (
-	actions = []Action{Kill, Pause, Isolate, Delay, Slow, Byzantine}
+	actions = []Action{Kill, Pause, Isolate, Delay, Slow, Byzantine, Partition}
 	disks   = []Disk{DiskKeep, DiskEmpty, DiskStale}
 )
 
@@ -90,6 +92,9 @@ type Fault struct {
 	Behavior    Behavior      `json:"behavior,omitempty"`
 	Probability *float64      `json:"probability,omitempty"`
 	VictimOwner *record.Owner `json:"victim_owner,omitempty"`
+	// Peers and OneWay belong to Partition. With OneWay, the target still receives from Peers.
+	Peers  []int `json:"peers,omitempty"`
+	OneWay bool  `json:"one_way,omitempty"`
 }
 
 // ConvertMs converts milliseconds with decimals.
@@ -168,5 +173,26 @@ func (f *Fault) validate() error {
 	case f.VictimOwner != nil && *f.VictimOwner >= record.OwnerCount:
 		return fmt.Errorf("victim_owner is %d, expected 0 to %d", *f.VictimOwner, record.OwnerCount-1)
 	}
+	return f.validatePartition()
+}
+
+func (f *Fault) validatePartition() error {
+	switch {
+	case f.Action != Partition && (f.Peers != nil || f.OneWay):
+		return fmt.Errorf("peers and one_way need action partition, not %s", f.Action)
+	case f.Action != Partition:
+	case f.Target.Kind == TargetWorker || f.Target.Kind == TargetWorkers:
+		return fmt.Errorf("target is %s, but a partition separates seats", f.Target)
+	case len(f.Peers) == 0 || slices.Min(f.Peers) < 0 || slices.Max(f.Peers) >= record.OwnerCount:
+		return fmt.Errorf("peers is %.40s, expected a list of owners from 0 to %d", fmt.Sprint(f.Peers), record.OwnerCount-1)
+	}
 	return nil
+}
+
+// CutsLink reports whether the fault is a partition that stops what one seat sends to another.
+func (f *Fault) CutsLink(from, to record.Owner) bool {
+	isListed := func(target, peer record.Owner) bool {
+		return f.Target.Includes(NewSeatTarget(target)) && slices.Contains(f.Peers, int(peer))
+	}
+	return from != to && (isListed(from, to) || !f.OneWay && isListed(to, from))
 }

@@ -47,6 +47,17 @@ func (s *Schedule) ListActive(action Action) iter.Seq2[*Fault, time.Duration] {
 	}
 }
 
+// IsActive reports whether fault is active now, whatever its target.
+func (s *Schedule) IsActive(fault *Fault) bool {
+	traceStart := s.start.Load()
+	if traceStart == nil {
+		return false
+	}
+	start, end := fault.GetInterval(s.traceDuration)
+	offset := time.Since(*traceStart)
+	return start <= offset && offset < end
+}
+
 // GetRemainingTime returns the longest time that an active fault with action remains so, or 0.
 func (s *Schedule) GetRemainingTime(action Action) (longest time.Duration) {
 	for _, remaining := range s.ListActive(action) {

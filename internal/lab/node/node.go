@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/lab/counters"
+	"github.com/kaldmark-port/tallyport/internal/lab/faultnet"
+	"github.com/kaldmark-port/tallyport/internal/lab/faults"
+	"github.com/kaldmark-port/tallyport/internal/localcluster"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+)
+
+// process holds what a seat and a worker have in common.
+type process struct {
+	state    State
+	plan     Plan
+	layout   *localcluster.Layout
+	node     localcluster.Node
+	target   faults.Target
+	schedule *faults.Schedule
+	network  *faultnet.Network
+	counters *counters.File
+	logger   *slog.Logger
+	// meters and startHandlers are complete before the monitor starts, which alone uses them then.
+	meters        []meter
+	startHandlers []func(time.Time)
+	// start is nil until the start time is known.
+	start atomic.Pointer[time.Time]
+}
+
+// Run runs the node with name until ctx ends.
+func Run(ctx context.Context, state State, name string) (err error) {
+	p := &process{state: state, logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	if p.plan, err = state.ReadPlan(); err != nil {
+		return err
+	}
+	if p.layout, err = localcluster.Open(p.plan.ClusterDirectory); err != nil {
+		return err
+	}
+	index := slices.IndexFunc(p.layout.Nodes, func(node localcluster.Node) bool { return node.GetName() == name })
+	if index < 0 {
+		return fmt.Errorf("%q is not a node of %s", name, p.plan.ClusterDirectory)
+	}
+	if p.counters, err = state.OpenCounters(name); err != nil {
+		return err
+	}
+	p.node = p.layout.Nodes[index]
+	p.target = GetTarget(p.node)
+	p.schedule = faults.NewSchedule(p.plan.Faults, p.target, p.plan.TraceDuration)
+	p.startHandlers = append(p.startHandlers, p.schedule.SetStart)
+	p.network = faultnet.New(transport.TCP{}, p.schedule)
+	for _, action := range []faults.Action{faults.Isolate, faults.Delay} {
+		if p.schedule.Contains(action) {
+			p.addMeter(counters.FaultPrefix+string(action), func() uint64 { return p.network.GetCounts()[action] })
+		}
+	}
+	if p.node.Role == localcluster.RoleSeat {
+		return p.runSeat(ctx)
+	}
+	return p.runWorker(ctx)
+}
+
+// GetTarget returns the target that names node alone.
+func GetTarget(node localcluster.Node) faults.Target {
+	return faults.Target{Kind: faults.TargetKind(node.Role), Owner: node.Owner, WorkerIndex: node.Index}
+}
+
+// runMonitored calls run while the monitor runs. A restarted node has its faults from the first byte.
+func (p *process) runMonitored(ctx context.Context, run func() error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	p.pollStart(ctx, &group)
+	group.Go(func() { p.runMonitor(ctx, &group) })
+	return run()
+}

@@ -1,0 +1,26 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/lab/counters"
+	"github.com/kaldmark-port/tallyport/internal/lab/faultnet"
+	"github.com/kaldmark-port/tallyport/internal/lab/faults"
+	"github.com/kaldmark-port/tallyport/internal/seat"
+)
+
+func (p *process) runSeat(ctx context.Context) error {
+	seatConfig, err := config.LoadSeat(p.layout.GetConfigPath(p.node))
+	if err != nil {
+		return err
+	}
+	options := seat.Options{Logger: p.logger, Network: p.network}
+	if slices.ContainsFunc(p.plan.Faults, func(fault faults.Fault) bool { return fault.Action == faults.Partition }) {
+		partitioned := faultnet.NewPartitioned(p.network, p.layout.Manifest, p.node.Owner, p.plan.Faults, p.plan.TraceDuration)
+		options.Network, p.startHandlers = partitioned, append(p.startHandlers, partitioned.SetStart)
+		p.addMeter(counters.FaultPrefix+string(faults.Partition), partitioned.GetCount)
+	}
+	return p.runMonitored(ctx, func() error { return seat.Run(ctx, seatConfig, options) })
+}

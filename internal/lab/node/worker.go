@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/kernel"
+	"github.com/kaldmark-port/tallyport/internal/lab/counters"
+	"github.com/kaldmark-port/tallyport/internal/lab/faults"
+	"github.com/kaldmark-port/tallyport/internal/lab/history"
+	"github.com/kaldmark-port/tallyport/internal/lab/workload"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
+	"github.com/kaldmark-port/tallyport/internal/worker"
+)
+
+func (p *process) runWorker(ctx context.Context) error {
+	workerConfig, err := config.LoadWorker(p.layout.GetConfigPath(p.node))
+	if err != nil {
+		return err
+	}
+	stats := new(worker.Counters)
+	p.addMeter(history.CounterRuns, func() uint64 { return stats.GetStats().RunsStarted })
+	p.addMeter(history.CounterInputBytes, func() uint64 { return stats.GetStats().InputBytesReceived })
+	options := worker.Options{Runner: p.newRunner(workerConfig.Slots), Network: p.network, Logger: p.logger, Counters: stats, Abort: ctx.Done()}
+	return p.runMonitored(ctx, func() error { return worker.Run(ctx, workerConfig, options) })
+}
+
+// runner is a kernel.Runner that applies slow faults.
+type runner struct {
+	*process
+	compute   workload.Compute
+	slowCount *atomic.Uint64
+	// timers holds the idle timers. A time.Timer would add up to 1 ms to each run.
+	timers chan *precisetimer.Timer
+}
+
+func (p *process) newRunner(slotCount int) *runner {
+	r := &runner{process: p, compute: workload.GetCompute(p.layout.Manifest), timers: make(chan *precisetimer.Timer, slotCount)}
+	if p.schedule.Contains(faults.Slow) {
+		r.slowCount = p.counters.Get(counters.FaultPrefix + string(faults.Slow))
+	}
+	return r
+}
+
+// Run implements kernel.Runner. The slow factor at the start of a run holds for all of it.
+func (r *runner) Run(ctx context.Context, job kernel.Job) (output []byte, err error) {
+	start, factor := time.Now(), r.schedule.GetSlowFactor()
+	if factor > 1 {
+		r.slowCount.Add(1)
+	}
+	duration := time.Duration(job.CostMs) * time.Millisecond
+	if r.compute == workload.ComputeTimed {
+		output = workload.ComputeTimedOutput(job.Input)
+	} else if output, err = r.runKernel(ctx, job); err != nil {
+		return nil, err
+	} else {
+		duration = time.Since(start)
+	}
+	return output, r.sleep(ctx, time.Duration(min(float64(duration)*factor, float64(time.Hour)))-time.Since(start))
+}
+
+// runKernel runs a real kernel and records its CPU time.
+func (r *runner) runKernel(ctx context.Context, job kernel.Job) ([]byte, error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	before := counters.GetThreadCPUTime()
+	output, err := kernel.Builtin{}.Run(ctx, job)
+	if request := worker.GetRequest(ctx); err == nil && request != nil && r.hasStarted() {
+		run := history.Run{Device: request.JobID.Device.Name, Sequence: request.JobID.Sequence, CPUTime: counters.GetThreadCPUTime() - before}
+		err = r.state.AppendLine(r.node.GetName()+runsExtension, run)
+	}
+	return output, err
+}
+
+func (r *runner) sleep(ctx context.Context, duration time.Duration) (err error) {
+	if duration <= 0 {
+		return nil
+	}
+	var timer *precisetimer.Timer
+	select {
+	case timer = <-r.timers:
+	default:
+		if timer, err = precisetimer.New(); err != nil {
+			return err
+		}
+	}
+	timer.Set(duration)
+	keepOpen := context.AfterFunc(ctx, timer.Close)
+	if timer.Wait(); !keepOpen() {
+		return ctx.Err()
+	}
+	select {
+	case r.timers <- timer:
+	default:
+		timer.Close()
+	}
+	return nil
+}
