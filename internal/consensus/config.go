@@ -36,4 +36,7 @@ type Config struct {
 	MinRoundDuration time.Duration
 	// AuthorBytesPerSecond limits each author's blocks. All seats should use the same value.
 	AuthorBytesPerSecond int64
+	// EditHeader, if not nil, may change the clocks and parents of each own block before it is signed.
+	// It is for tests and the lab. It must keep the header valid, and neither block nor call the core.
+	EditHeader func(*record.BlockHeader)
 }

@@ -52,5 +52,7 @@ type Config struct {
 	MarkRecovering bool
 	// MinRoundDuration is consensus.Config.MinRoundDuration. Zero selects the default.
 	MinRoundDuration time.Duration
-	Logger           *slog.Logger
+	// EditHeader is consensus.Config.EditHeader.
+	EditHeader func(*record.BlockHeader)
+	Logger     *slog.Logger
 }

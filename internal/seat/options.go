@@ -7,9 +7,12 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/engine"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
+	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/placement"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 // Options adjust a run of a seat. The zero value runs the product.
@@ -21,13 +24,19 @@ type Options struct {
 
 	// The remaining fields replace or wrap the seat's parts, for tests and the lab.
 
-	FS                vfs.FS
-	Network           transport.Network
-	WrapPeers         func(transport.Peers) transport.Peers
-	WrapPolicy        func(placement.Policy) placement.Policy
-	WrapApplication   func(engine.Application) engine.Application
-	WrapDeviceBackend func(deviceapi.Backend) deviceapi.Backend
-	RewriteAnswers    func([]deviceprotocol.Answer) []deviceprotocol.Answer
+	FS                  vfs.FS
+	Network             transport.Network
+	WrapPeers           func(transport.Peers) transport.Peers
+	WrapPolicy          func(placement.Policy) placement.Policy
+	WrapApplication     func(engine.Application) engine.Application
+	WrapDeviceBackend   func(deviceapi.Backend) deviceapi.Backend
+	RewriteAnswers      func([]deviceprotocol.Answer) []deviceprotocol.Answer
+	WrapDispatchBackend func(dispatch.Backend) dispatch.Backend
+	EditBlockHeader     func(*record.BlockHeader)
+	// InterceptResult is replica.Application.InterceptResult.
+	InterceptResult func(*scheduler.Result)
+	// InspectEngine gets the engine before any part runs.
+	InspectEngine func(*engine.Engine)
 }
 
 func (o *Options) applyDefaults() {

@@ -113,15 +113,19 @@ func (s *seat) connectParts() error {
 			ReadLog: state.ReadLog, Queue: pool.QueueSubmissions,
 			Notify: func(jobID record.JobID, verdict intake.Verdict) { s.deviceAPI.Notify(jobID, verdict) },
 		}),
-		Dispatcher: dispatch.New(dispatch.Config{Manifest: m, Owner: owner, Backend: dispatchBackend{state, pool}, Logger: logger}),
+		Dispatcher: dispatch.New(dispatch.Config{
+			Manifest: m, Owner: owner, Logger: logger,
+			Backend: wrap[dispatch.Backend](dispatchBackend{state, pool}, s.options.WrapDispatchBackend),
+		}),
 		Finalizer: finalizer.New(finalizer.Config{
 			Manifest: m, Owner: owner, SigningKey: s.config.SigningKey, Peers: s.peers, Ledger: s.ledger, Snapshots: s.snapshots,
 			Publish: s.publishStep, ReportEvidence: s.evidence.ReportEvidence,
 			PruneWAL: func(position []byte) error { return s.engine.Prune(position) },
 		}),
-		Sync:           &statesync.Client{Manifest: m, Owner: owner, TLSKey: s.config.TLSKey, Network: s.options.Network, Logger: logger},
-		ReportEvidence: s.evidence.ReportEvidence,
-		SetJobsOpen:    func(open bool) { s.engine.SetJobsOpen(open) },
+		Sync:            &statesync.Client{Manifest: m, Owner: owner, TLSKey: s.config.TLSKey, Network: s.options.Network, Logger: logger},
+		ReportEvidence:  s.evidence.ReportEvidence,
+		SetJobsOpen:     func(open bool) { s.engine.SetJobsOpen(open) },
+		InterceptResult: s.options.InterceptResult,
 	}
 	s.deviceAPI = deviceapi.New(deviceapi.Config{
 		Manifest: m, Owner: owner, Ledger: s.ledger, Logger: logger, RewriteAnswers: s.options.RewriteAnswers,
@@ -157,6 +161,7 @@ func (s *seat) openEngine() error {
 		FS: s.options.FS, Directory: GetWALDirectory(s.config.DataDirectory), Peers: s.peers,
 		Application:    wrap[engine.Application](s.application, s.options.WrapApplication),
 		MarkRecovering: s.options.MarkRecovering, MinRoundDuration: s.config.MinRoundTime, Logger: s.options.Logger,
+		EditHeader: s.options.EditBlockHeader,
 	}
 	snapshot, err := s.snapshots.Load()
 	if errors.Is(err, statesync.ErrInvalidSnapshot) {
@@ -169,6 +174,9 @@ func (s *seat) openEngine() error {
 		return fmt.Errorf("loading the snapshot: %w", err)
 	}
 	s.engine, err = engine.New(engineConfig)
+	if err == nil && s.options.InspectEngine != nil {
+		s.options.InspectEngine(s.engine)
+	}
 	return err
 }
 

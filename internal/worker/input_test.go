@@ -160,7 +160,10 @@ func TestAddedReplicaPullsAfterRelayDied(t *testing.T) {
 }
 
 func TestOneDirectUploadReachesAllDespiteLyingRelay(t *testing.T) {
-	filters := map[string]worker.InputFilter{"withhold": func([]byte) []byte { return nil }, "corrupt": corruptInput}
+	filters := map[string]worker.InputFilter{
+		"withhold": func(record.WorkerID, []byte) []byte { return nil },
+		"corrupt":  func(_ record.WorkerID, input []byte) []byte { return corruptInput(input) },
+	}
 	runForBothSizes(t, func(t *testing.T, inputBytes int) {
 		for name, filter := range filters {
 			fleet := startFleet(t, 3, func(index int, m *member) {

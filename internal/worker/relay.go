@@ -55,7 +55,7 @@ func (w *worker) pushInputLocked(t *task, index int, source *upload.Buffer) {
 	p, content := t.getPush(index), source
 	p.count++
 	if t.filter != nil {
-		filtered := t.filter(source.GetBytes())
+		filtered := t.filter(t.Replicas[index].Worker, source.GetBytes())
 		if filtered == nil {
 			return
 		}

@@ -49,9 +49,9 @@ type Options struct {
 	Abort <-chan struct{}
 }
 
-// InputFilter returns what to send to a replica in place of input, or nil to send nothing. It must
+// InputFilter returns what to send to replica in place of input, or nil to send nothing. It must
 // neither modify nor retain input, and must not block.
-type InputFilter func(input []byte) []byte
+type InputFilter func(replica record.WorkerID, input []byte) []byte
 
 type worker struct {
 	config *config.Worker

@@ -34,6 +34,9 @@ type Application struct {
 	ReportEvidence func(*record.Evidence)
 	// SetJobsOpen reports whether timers need the log clock.
 	SetJobsOpen func(bool)
+	// InterceptResult, if not nil, gets each result before the other parts, without a lock. It is for
+	// tests and the lab, and must not change the records.
+	InterceptResult func(*scheduler.Result)
 
 	// overBudget says, by author, whose signatures are not worth checking ahead of the commit.
 	overBudget [record.OwnerCount]struct{ requests, votes atomic.Bool }
@@ -80,6 +83,9 @@ func (a *Application) PrefetchPayload(block *consensus.Block) {
 // ApplyCommit implements engine.Application.
 func (a *Application) ApplyCommit(commit *consensus.Commit) error {
 	step := a.State.apply(commit)
+	if a.InterceptResult != nil {
+		a.InterceptResult(step.Result)
+	}
 	if step.Entry != nil {
 		if err := a.Finalizer.Add(step); err != nil {
 			return err
