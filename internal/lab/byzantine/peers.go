@@ -1,0 +1,154 @@
+package byzantine
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/internal/lab/faults"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
+	"github.com/kaldmark-port/tallyport/internal/seat/finalizer"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// favoredSeatCount honest seats get a withheld block. With the colluders they are too few to
+	// support a leader, and the others too few to skip it, so its decision is indirect.
+	favoredSeatCount = 2
+	// favorPhaseRounds is how long the same seats are favored. A change defeats the others' relays.
+	favorPhaseRounds = 32
+	// blockDelayPercent of the leader timeout leaves room for the transfer.
+	blockDelayPercent = 85
+	// In one phase of delayPhaseCount every block is late. In the others only leader blocks are, so
+	// that the seat still looks punctual and its peers wait for it.
+	delayPhaseRounds = 256
+	delayPhaseCount  = 4
+	// maxDelayedBlocks bounds the queue. A block beyond it is dropped, and its peer fetches it.
+	maxDelayedBlocks = 4096
+)
+
+type delayedBlock struct {
+	to       record.Owner
+	body     []byte
+	sendTime time.Time
+}
+
+// faultyPeers implements equivocate, withhold_blocks and delay_blocks.
+type faultyPeers struct {
+	transport.Peers
+	seat                        *faultySeat
+	equivocate, withhold, delay *behavior
+	timer                       *precisetimer.Timer
+	delayed                     chan delayedBlock
+
+	mutex sync.Mutex
+	// proposal describes the body that is being sent to each peer in turn. It is guarded by mutex.
+	proposal proposal
+	// withheld marks the peers that did not get the last proposal. It is guarded by mutex.
+	withheld [record.OwnerCount]bool
+}
+
+// proposal holds the decisions about one own block.
+type proposal struct {
+	body  []byte
+	block *consensus.Block
+	// twinBody is nil until a peer needs it.
+	twinBody []byte
+	sendTime time.Time
+}
+
+func newFaultyPeers(s *faultySeat) (*faultyPeers, error) {
+	timer, err := precisetimer.New()
+	return &faultyPeers{
+		seat: s, timer: timer, delayed: make(chan delayedBlock, maxDelayedBlocks),
+		equivocate: s.newBehavior(faults.Equivocate), withhold: s.newBehavior(faults.WithholdBlocks), delay: s.newBehavior(faults.DelayBlocks),
+	}, err
+}
+
+// Send implements transport.Peers. Colluders get the honest messages.
+func (p *faultyPeers) Send(to record.Owner, kind uint8, body []byte) {
+	switch {
+	case slices.Contains(p.seat.colluders, to):
+	case kind == consensus.KindProposal && (p.equivocate.isActive() || p.withhold.isActive() || p.delay.isActive()):
+		p.sendProposal(to, body)
+		return
+	case kind == finalizer.KindCheckpoint && p.equivocate.isActive():
+		body = p.forgeCheckpoints(to, body)
+	case (kind == consensus.KindFetchResponse || kind == consensus.KindRangeResponse) && p.isWithheld(to):
+		p.withhold.countVariant("response")
+		return
+	}
+	p.Peers.Send(to, kind, body)
+}
+
+func (p *faultyPeers) isWithheld(peer record.Owner) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.withheld[peer] && p.withhold.isActive()
+}
+
+func (p *faultyPeers) sendProposal(to record.Owner, body []byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	current := &p.proposal
+	if len(current.body) == 0 || &current.body[0] != &body[0] {
+		message, err := consensus.DecodeMessage(p.seat.Manifest, consensus.KindProposal, body)
+		if err != nil {
+			panic("byzantine: the own proposal is invalid: " + err.Error())
+		}
+		*current = proposal{body: body, block: message.Blocks[0]}
+	}
+	round := current.block.Header.Round
+	transfer := event{key: round, affectedOwners: []record.Owner{to}}
+	fault := p.withhold.findFault(transfer)
+	p.withheld[to] = fault != nil && (fault.VictimOwner != nil || !p.isFavored(to, round/favorPhaseRounds))
+	if p.withheld[to] {
+		p.withhold.countEffect()
+		return
+	}
+	if p.getsTwin(to, round) {
+		if current.twinBody == nil {
+			current.twinBody = consensus.EncodeProposal(p.signTwinBlock(current.block))
+		}
+		body = current.twinBody
+		p.equivocate.countVariant("block")
+	}
+	isLate := round/delayPhaseRounds%delayPhaseCount == 0 || consensus.IsLeader(p.seat.Manifest, round, p.seat.Owner)
+	if !isLate || p.delay.findFault(transfer) == nil {
+		p.Peers.Send(to, consensus.KindProposal, body)
+		return
+	}
+	if current.sendTime.IsZero() {
+		current.sendTime = time.Now().Add(p.seat.engine.GetStatus().LeaderTimeout * blockDelayPercent / 100)
+	}
+	p.delay.countEffect()
+	select {
+	case p.delayed <- delayedBlock{to, body, current.sendTime}:
+	default:
+	}
+}
+
+// isFavored reports whether the honest peer is among the favoredSeatCount seats of phase.
+func (p *faultyPeers) isFavored(peer record.Owner, phase uint64) bool {
+	rank := uint64(slices.Index(p.seat.honestOwners, peer))
+	return (rank+phase)%uint64(len(p.seat.honestOwners)) < favoredSeatCount
+}
+
+// sendDelayedBlocks returns when ctx ends, which also closes the timer.
+func (p *faultyPeers) sendDelayedBlocks(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case block := <-p.delayed:
+			if remaining := time.Until(block.sendTime); remaining > 0 {
+				p.timer.Set(remaining)
+				p.timer.Wait()
+			}
+			p.Peers.Send(block.to, consensus.KindProposal, block.body)
+		}
+	}
+}

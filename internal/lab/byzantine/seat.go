@@ -1,0 +1,124 @@
+package byzantine
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/engine"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/seat"
+	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
+	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/placement"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// maxInjectedPayloads bounds the crafted payloads that wait for a block.
+const maxInjectedPayloads = 4
+
+// faultySeat is what the wrappers of one seat share.
+type faultySeat struct {
+	*Config
+	*config.Seat
+	colluders, honestOwners []record.Owner
+	// engine and backend are set before any part of the seat runs.
+	engine           *engine.Engine
+	backend          dispatch.Backend
+	injectedPayloads chan []byte
+}
+
+// ConfigureSeat adds the behaviors of the seat's owner to options, if it has any. The goroutines that
+// it starts end with ctx.
+func ConfigureSeat(ctx context.Context, labConfig Config, seatConfig *config.Seat, options *seat.Options) error {
+	s := &faultySeat{Config: &labConfig, Seat: seatConfig, injectedPayloads: make(chan []byte, maxInjectedPayloads)}
+	if s.colluders, s.honestOwners = labConfig.listOwners(); !slices.Contains(s.colluders, s.Owner) {
+		return nil
+	}
+	peers, err := newFaultyPeers(s)
+	if err != nil {
+		return err
+	}
+	votes, statuses, junk := newVoteRewriter(s), newStatusRewriter(s), newJunkSource(s)
+	options.WrapPeers = func(inner transport.Peers) transport.Peers {
+		peers.Peers = inner
+		return peers
+	}
+	options.WrapDispatchBackend = func(inner dispatch.Backend) dispatch.Backend {
+		s.backend = inner
+		return faultyDispatchBackend{s, votes, statuses}
+	}
+	options.WrapApplication = func(inner engine.Application) engine.Application { return faultyApplication{inner, s, junk} }
+	options.WrapPolicy = func(inner placement.Policy) placement.Policy { return newSteeringPolicy(s, inner) }
+	options.WrapDeviceBackend = func(inner deviceapi.Backend) deviceapi.Backend { return newCensoringBackend(s, inner) }
+	options.RewriteAnswers = newAnswerForger(s).rewriteAnswers
+	options.EditBlockHeader = newHeaderEditor(s).editHeader
+	options.InterceptResult = func(result *scheduler.Result) {
+		votes.trackTasks(result)
+		result.Deferrals = slices.DeleteFunc(result.Deferrals, isDeferredJunk)
+	}
+	ready := make(chan struct{})
+	options.InspectEngine = func(opened *engine.Engine) {
+		s.engine = opened
+		close(ready)
+	}
+	context.AfterFunc(ctx, peers.timer.Close)
+	for _, run := range []func(context.Context){peers.sendDelayedBlocks, statuses.run, junk.run, newJobFlooder(s).run} {
+		runAfter(ctx, ready, run)
+	}
+	return nil
+}
+
+// injectPayload makes encoded the payload of a coming own block, and reports whether there was room.
+func (s *faultySeat) injectPayload(encoded []byte) bool {
+	select {
+	case s.injectedPayloads <- encoded:
+		s.engine.NotifyPayload()
+		return true
+	default:
+		return false
+	}
+}
+
+// getColluderRank returns the index of this seat's owner among the colluders.
+func (s *faultySeat) getColluderRank() int { return slices.Index(s.colluders, s.Owner) }
+
+// faultyDispatchBackend implements dispatch.Backend.
+type faultyDispatchBackend struct {
+	seat *faultySeat
+	*voteRewriter
+	*statusRewriter
+}
+
+func (b faultyDispatchBackend) ReadScheduler(read func(*scheduler.Scheduler)) {
+	b.seat.backend.ReadScheduler(read)
+}
+
+// faultyApplication puts crafted payloads into own blocks.
+type faultyApplication struct {
+	engine.Application
+	seat *faultySeat
+	junk *junkSource
+}
+
+func (a faultyApplication) TakePayload(maxBytes int, backlogged bool) []byte {
+	var crafted []byte
+	select {
+	case crafted = <-a.seat.injectedPayloads:
+	default:
+		crafted = a.junk.takePayload()
+	}
+	if crafted == nil {
+		return a.Application.TakePayload(maxBytes, backlogged)
+	}
+	a.seat.engine.NotifyPayload() // The real entries still wait.
+	return crafted
+}
+
+// ReportEquivocation accuses no colluder.
+func (a faultyApplication) ReportEquivocation(first, second *record.SignedBlockHeader) {
+	if !slices.Contains(a.seat.colluders, first.Header.Author) {
+		a.Application.ReportEquivocation(first, second)
+	}
+}

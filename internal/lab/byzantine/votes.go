@@ -1,0 +1,145 @@
+package byzantine
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/lab/faults"
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
+	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// torsionInterval keeps the votes with a torsion signature well within the author's junk budget.
+	torsionInterval = time.Second
+	// delayPercent of a timer leaves room for the jitter of a commit.
+	delayPercent = 80
+	// maxRiskedScoreMilli is just below the lowest score that makes an owner suspect.
+	maxRiskedScoreMilli = 30 * standing.MissScore
+)
+
+// trackedTask is what the seat knows about an open task of an own worker.
+type trackedTask struct {
+	deviceOwner record.Owner
+	// delay is the most that the vote can be late without making this owner suspect.
+	delay time.Duration
+}
+
+type taskKey struct {
+	requestDigest record.Digest
+	worker        record.WorkerID
+}
+
+// voteRewriter implements forge_output, withhold_output and delay_output.
+type voteRewriter struct {
+	seat                   *faultySeat
+	forge, withhold, delay *behavior
+
+	mutex       sync.Mutex
+	tasks       map[taskKey]trackedTask // guarded by mutex
+	torsionTime time.Time               // of the last torsion signature; guarded by mutex
+}
+
+func newVoteRewriter(s *faultySeat) *voteRewriter {
+	return &voteRewriter{
+		seat: s, tasks: map[taskKey]trackedTask{},
+		forge: s.newBehavior(faults.ForgeOutput), withhold: s.newBehavior(faults.WithholdOutput), delay: s.newBehavior(faults.DelayOutput),
+	}
+}
+
+// trackTasks reads the scheduler ahead of the votes, since QueueReports must not take its lock.
+func (r *voteRewriter) trackTasks(result *scheduler.Result) {
+	if len(result.NewTasks)+len(result.EndedTasks) == 0 {
+		return
+	}
+	r.seat.backend.ReadScheduler(func(state *scheduler.Scheduler) {
+		status := state.GetStatus()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		for _, task := range result.NewTasks {
+			if deviceOwner := task.Request.JobID.Device.Owner; task.Worker.Owner == r.seat.Owner {
+				timing := state.GetTiming(deviceOwner, int64(task.Request.CostMs))
+				delay := chooseVoteDelay(timing, status.Owners[deviceOwner].ScoreMilli[r.seat.Owner])
+				r.tasks[taskKey{task.RequestDigest, task.Worker}] = trackedTask{deviceOwner, delay}
+			}
+		}
+		for _, task := range result.EndedTasks {
+			delete(r.tasks, taskKey{task.RequestDigest, task.Worker})
+		}
+	})
+}
+
+// chooseVoteDelay stays under the hedge timer while the score allows it, and otherwise under the
+// lateness that is scored at all, which earns credit again.
+func chooseVoteDelay(timing standing.Timing, scoreMilli int64) time.Duration {
+	limitMs := timing.SlackMs
+	if scoreMilli > maxRiskedScoreMilli {
+		limitMs = timing.SlowMs
+	}
+	return time.Duration(limitMs) * time.Millisecond * delayPercent / 100
+}
+
+// QueueReports implements dispatch.Backend.
+func (r *voteRewriter) QueueReports(votes []record.Vote, declines []payload.Decline, holds []payload.Hold) {
+	for _, vote := range votes {
+		r.rewriteVote(vote)
+	}
+	if len(declines)+len(holds) > 0 {
+		r.seat.backend.QueueReports(nil, declines, holds)
+	}
+}
+
+func (r *voteRewriter) rewriteVote(vote record.Vote) {
+	r.mutex.Lock()
+	task, tracked := r.tasks[taskKey{vote.RequestDigest, vote.Worker}]
+	r.mutex.Unlock()
+	queueVote := func() { r.seat.backend.QueueReports([]record.Vote{vote}, nil, nil) }
+	if !tracked { // The task came with a snapshot.
+		queueVote()
+		return
+	}
+	run := event{key: getJobKey(vote.RequestDigest), affectedOwners: []record.Owner{task.deviceOwner}, worker: &vote.Worker}
+	forges, delays := r.forge.findFault(run) != nil, r.delay.findFault(run) != nil
+	// Where behaviors conflict, the job decides, so that each of them takes effect.
+	if r.withhold.findFault(run) != nil && (!forges && !delays || run.key%2 == 0) {
+		r.withhold.countEffect()
+		return
+	}
+	if forges {
+		r.injectTorsionVote(vote)
+		vote.Output = forgeOutput(vote.RequestDigest)
+		r.forge.countEffect()
+	}
+	if !delays {
+		queueVote()
+		return
+	}
+	r.delay.countEffect()
+	time.AfterFunc(task.delay, queueVote)
+}
+
+// forgeOutput depends on the job alone, so that the colluders' votes match.
+func forgeOutput(requestDigest record.Digest) []byte {
+	return fmt.Appendf(nil, `{"forged":"%x"}`, requestDigest[:8])
+}
+
+// injectTorsionVote sends the true vote ahead of the forged one, under a signature that only a
+// cofactored verifier accepts. A seat that counted it would issue a certificate that devices reject.
+func (r *voteRewriter) injectTorsionVote(vote record.Vote) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if time.Since(r.torsionTime) < torsionInterval {
+		return
+	}
+	r.torsionTime = time.Now()
+	id := r.seat.Manifest.ID()
+	batch := record.NewVoteBatch(id, r.seat.SigningKey, r.seat.Owner, []record.Vote{vote})
+	batch.Signature = testconsortium.SignWithTorsion(r.seat.SigningKey, id.AppendLayout(nil, &batch.Header))
+	if r.seat.injectPayload((&payload.Payload{Votes: batch}).Append(nil)) {
+		r.forge.countVariant("torsion")
+	}
+}
