@@ -3,23 +3,9 @@
 package main
 
 import (
-	"context"
 	"os"
-	"os/signal"
-	"syscall"
 
-	"github.com/spf13/cobra"
-
-	"github.com/kaldmark-port/tallyport/internal/lab/order"
+	"github.com/kaldmark-port/tallyport/internal/lab/labcli"
 )
 
-func main() {
-	root := &cobra.Command{Use: "tallyport-lab", Short: "Load, faults and history checks for Tallyport", SilenceUsage: true}
-	root.AddCommand(order.NewCommand())
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := root.ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		os.Exit(1)
-	}
-}
+func main() { os.Exit(labcli.Main(os.Args[1:], os.Stdout, os.Stderr)) }

@@ -103,6 +103,15 @@ func lockDirectory(directory string) (*os.File, error) {
 	return file, nil
 }
 
+// IsRunning reports whether a process has started the cluster in directory and not stopped it.
+func IsRunning(directory string) bool {
+	file, err := lockDirectory(directory)
+	if err == nil {
+		file.Close()
+	}
+	return errors.Is(err, syscall.EWOULDBLOCK)
+}
+
 func (c *Cluster) startSelected(ctx context.Context) error {
 	if c.options.NoWait {
 		return c.startNodes(c.selected)

@@ -21,7 +21,8 @@ const (
 	jobLinesFileName    = "history.jsonl"
 	compactJobsFileName = "history.compact"
 	hostFileName        = "host.json"
-	ledgerExtension     = ".ledger-digest"
+	// LedgerExtension ends the file name of a ledger digest.
+	LedgerExtension = ".ledger-digest"
 )
 
 func checkVersion(version int) error {
@@ -119,7 +120,7 @@ func (h *Host) Write(directory string) error {
 
 // Write stores the digest in directory, with CompactMask.
 func (l *Ledger) Write(directory string) error {
-	path := filepath.Join(directory, fmt.Sprintf("seat-%d%s", l.Seat, ledgerExtension))
+	path := filepath.Join(directory, fmt.Sprintf("seat-%d%s", l.Seat, LedgerExtension))
 	return WriteFile(path, func(output io.Writer) error { return writeCompressed(output, encodeLedger(l)) })
 }
 
@@ -153,7 +154,7 @@ func (r *Records) addFile(path string, trace *workload.Trace) error {
 		host := new(Host)
 		r.Hosts = append(r.Hosts, host)
 		return ReadJSON(path, host, &host.FormatVersion)
-	case filepath.Ext(name) == ledgerExtension:
+	case filepath.Ext(name) == LedgerExtension:
 		return readFile(path, func(input io.Reader) error {
 			var encoded compactLedger
 			if err := readCompressed(input, &encoded); err != nil {

@@ -22,10 +22,11 @@ const (
 	CompactMask Fingerprint = math.MaxUint16
 )
 
-// ComputeFingerprint returns the fingerprint of item under checkpoint.
+// ComputeFingerprint returns the fingerprint of item under checkpoint. It takes different bytes of
+// the leaf and of the root, which are equal at a height with one record.
 func ComputeFingerprint(id record.ConsortiumID, item record.Record, checkpoint *record.Checkpoint) Fingerprint {
 	leaf := id.HashRecord(item)
-	return Fingerprint(binary.BigEndian.Uint32(leaf[:]) ^ binary.BigEndian.Uint32(checkpoint.RecordsRoot[:]) ^ uint32(checkpoint.Height))
+	return Fingerprint(binary.BigEndian.Uint32(leaf[:]) ^ binary.BigEndian.Uint32(checkpoint.RecordsRoot[4:]) ^ uint32(checkpoint.Height))
 }
 
 // Job is what the client saw of one row. It holds no pointer.

@@ -1,0 +1,56 @@
+package labcli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldmark-port/tallyport/internal/lab/check"
+	"github.com/kaldmark-port/tallyport/internal/lab/history"
+)
+
+const reportFileName = "report.json"
+
+func newCheckCommand() *cobra.Command {
+	var files experiment
+	var clusterDirectory string
+	command := &cobra.Command{
+		Use:   "check --cluster-directory C --trace FILE --output-directory D DIRECTORY...",
+		Short: "Check merged histories against P1-P7, and write the report",
+		Long: "Check reads every history, host measurement and ledger digest under the directories, and writes\n" +
+			"D/report.json. The report's notes say what was missing. The exit code is 0 if no promise was broken.",
+		Example: "  tallyport-lab check --cluster-directory cluster --trace trace.csv --faults faults.json --output-directory results fetched",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, directories []string) error {
+			layout, trace, list, err := files.loadWithCluster(clusterDirectory)
+			if err != nil {
+				return err
+			}
+			records, err := history.ReadRecords(trace, directories...)
+			if err != nil {
+				return err
+			}
+			return writeReport(command.OutOrStdout(), files.outputDirectory, check.Input{Layout: layout, Trace: trace, Faults: list, Records: *records})
+		},
+	}
+	files.addFlags(command, "directory for report.json")
+	addRequiredFlag(command, &clusterDirectory, "cluster-directory", "the cluster's directory, or a copy")
+	return command
+}
+
+// writeReport returns an error if a promise was broken.
+func writeReport(output io.Writer, directory string, input check.Input) error {
+	report, err := check.Judge(input)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(directory, reportFileName)
+	_, printErr := fmt.Fprint(output, report)
+	if err := errors.Join(history.WriteJSON(path, report), printErr); err != nil || len(report.Violations) == 0 {
+		return err
+	}
+	return fmt.Errorf("promises were broken; see %s", path)
+}

@@ -1,0 +1,120 @@
+package labcli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldmark-port/tallyport/internal/lab/load"
+	"github.com/kaldmark-port/tallyport/internal/lab/node"
+)
+
+// loadFlags holds the options of the load generator.
+type loadFlags struct {
+	maxWarmUp                      time.Duration
+	directUpload, profile, compact bool
+}
+
+func (f *loadFlags) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.DurationVar(&f.maxWarmUp, "warm-up", 20*time.Second, "longest warm-up; it ends earlier once the workers are connected")
+	flags.BoolVar(&f.directUpload, "direct-upload", false, "send each input to all replicas instead of to the relay")
+	flags.BoolVar(&f.profile, "cpu-profile", false, "write CPU and heap profiles to D/profiles")
+	flags.BoolVar(&f.compact, "compact", false, "write history.compact, about 9 bytes per job, instead of history.jsonl")
+}
+
+// prepareGenerator enrolls the devices and warms up, and is done before start unless that is zero.
+func (f *loadFlags) prepareGenerator(ctx context.Context, options load.Options, outputDirectory string, start time.Time) (*load.Generator, error) {
+	if options.DirectUpload = f.directUpload; f.profile {
+		options.ProfileDirectory = filepath.Join(outputDirectory, "profiles")
+	}
+	generator, err := load.New(options)
+	if err != nil {
+		return nil, err
+	}
+	deadline := start
+	if start.IsZero() {
+		deadline = time.Now().Add(setupTimeout + f.maxWarmUp)
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	options.Logger.Info("enrolling the devices")
+	jobCount := 0
+	if err = generator.Enroll(ctx); err == nil {
+		options.Logger.Info("warming up")
+		jobCount, err = generator.WarmUp(ctx, f.maxWarmUp)
+	}
+	if err != nil {
+		generator.Close()
+		return nil, fmt.Errorf("before the start of the trace: %w", err)
+	}
+	options.Logger.Info("warmed up", "jobs", jobCount)
+	return generator, nil
+}
+
+// shardLoad is the state of the load command.
+type shardLoad struct {
+	experiment
+	loadFlags
+	options          load.Options
+	clusterDirectory string
+	start            startTime
+}
+
+func newLoadCommand() *cobra.Command {
+	var s shardLoad
+	command := &cobra.Command{
+		Use:   "load --cluster-directory C --trace FILE --output-directory D",
+		Short: "Replay one shard of a trace against a running cluster",
+		Long: "Load enrolls its shard's devices, warms up, replays the shard from the start time, probes the seats,\n" +
+			"compares the outputs and writes the history. C is from `prepare` or `tallyport dev`. Load injects no\n" +
+			"fault; --faults tells it how long to wait and which seats must answer.",
+		Example: "  tallyport-lab load --cluster-directory cluster --trace trace.csv --shard 0 --shards 4 --start-time 1800000000 --compact --output-directory out",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			s.options.Logger = newLogger(command)
+			return s.replayShard(command.Context())
+		},
+	}
+	s.experiment.addFlags(command, "directory for this shard's history")
+	s.loadFlags.addFlags(command)
+	flags := command.Flags()
+	addRequiredFlag(command, &s.clusterDirectory, "cluster-directory", "the cluster's directory, or a copy")
+	flags.IntVar(&s.options.Shard, "shard", 0, "this shard's index, from 0")
+	flags.IntVar(&s.options.ShardCount, "shards", 1, "number of shards")
+	flags.Var(&s.start, "start-time", "time of offset 0, in Unix seconds or RFC 3339 (default: after the warm-up)")
+	flags.StringVar(&s.options.DevicePrefix, "device-prefix", load.DefaultDevicePrefix, "start of the devices' names; change it for each replay on one cluster")
+	return command
+}
+
+func (s *shardLoad) replayShard(ctx context.Context) (err error) {
+	start := s.start.value
+	if start.IsZero() && s.options.ShardCount > 1 || !start.IsZero() && time.Until(start) <= 0 {
+		return usageError{errors.New("--start-time must be in the future, and is required if --shards is above 1")}
+	}
+	if s.options.Layout, s.options.Trace, s.options.Faults, err = s.loadWithCluster(s.clusterDirectory); err != nil {
+		return err
+	}
+	generator, err := s.prepareGenerator(ctx, s.options, s.outputDirectory, start)
+	if err != nil {
+		return err
+	}
+	defer generator.Close()
+	if runtime.GC(); start.IsZero() {
+		start = time.Now().Add(node.StartNotice)
+	}
+	if err := generator.Replay(ctx, start); err != nil {
+		return err
+	}
+	recorded, err := generator.Finish(ctx)
+	if err != nil {
+		return err
+	}
+	s.options.Logger.Info("writing the history", "jobs", len(recorded.Jobs))
+	return recorded.Write(s.outputDirectory, s.options.Layout.Manifest, s.options.Trace, s.compact)
+}

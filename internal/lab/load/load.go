@@ -1,0 +1,202 @@
+// Package load replays one shard of a trace through the public SDK, and records what came back.
+//
+// The replay is open loop: a job is sent at its offset whatever happened to earlier ones. A job costs
+// no goroutine and no timer, and its record is a preallocated history.Job. Outputs are compared, and
+// files written, only after the last outcome.
+package load
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/lab/faults"
+	"github.com/kaldmark-port/tallyport/internal/lab/history"
+	"github.com/kaldmark-port/tallyport/internal/lab/workload"
+	"github.com/kaldmark-port/tallyport/internal/localcluster"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// DefaultDevicePrefix starts the name of each device of a trace.
+	DefaultDevicePrefix = "d"
+	// jobsPerSecondPerConnection is the rate above which an owner's client opens another connection.
+	jobsPerSecondPerConnection = 6000
+	enrollmentBatchSize        = 20_000
+	enrollmentRetryDelay       = 200 * time.Millisecond
+)
+
+// Options configures a Generator.
+type Options struct {
+	Layout *localcluster.Layout
+	Trace  *workload.Trace
+	// Faults says how long to wait, and which seats must answer after the run.
+	Faults []faults.Fault
+	// The generator replays the devices whose order of first use is Shard modulo ShardCount.
+	Shard, ShardCount int
+	DevicePrefix      string
+	DirectUpload      bool
+	// ProfileDirectory, if set, receives this process's profiles.
+	ProfileDirectory string
+	Logger           *slog.Logger
+}
+
+// Generator replays one shard. Call Enroll, WarmUp, Replay and Finish in that order, and then Close.
+type Generator struct {
+	Options
+	inputs  *workload.Inputs
+	clients [record.OwnerCount]*client.Client
+	// devices is indexed like the trace's, and is nil for those of other shards.
+	devices       []*client.Device
+	warmUpDevices []*client.Device
+	start         time.Time
+
+	// Each element of jobs, outputHashes and sendLags belongs to the job's sender, then to its observer,
+	// and to Finish once the clients are closed.
+	jobs         []history.Job
+	outputHashes []uint64
+	sendLags     []time.Duration
+
+	endedCount atomic.Int64
+	// progressCount counts the acks and outcomes.
+	progressCount atomic.Int64
+	maxHeight     atomic.Uint64
+	// closed makes the observers ignore the errors that closing the clients causes.
+	closed atomic.Bool
+	prober *prober
+
+	mutex sync.Mutex
+	// load is guarded by mutex until the clients are closed.
+	load history.Load
+}
+
+// New allocates the history, and creates a key for each device.
+func New(options Options) (*Generator, error) {
+	if options.Shard < 0 || options.Shard >= options.ShardCount {
+		return nil, fmt.Errorf("shard is %d of %d, expected a value from 0 below the shard count", options.Shard, options.ShardCount)
+	}
+	trace, m := options.Trace, options.Layout.Manifest
+	g := &Generator{Options: options, inputs: workload.NewInputs(trace, workload.GetCompute(m)), devices: make([]*client.Device, len(trace.Devices))}
+	g.load = history.Load{
+		FormatVersion: history.FormatVersion, ConsortiumID: m.ID().String(), TraceChecksum: trace.Checksum, Mask: history.FullMask,
+		Shard: options.Shard, ShardCount: options.ShardCount, DevicePrefix: options.DevicePrefix, Errors: map[uint32]string{},
+	}
+	var jobCounts [record.OwnerCount]float64
+	g.jobs = make([]history.Job, 0, len(trace.Rows)/options.ShardCount)
+	for index, row := range trace.Rows {
+		if int(row.Device)%options.ShardCount == options.Shard {
+			g.jobs = append(g.jobs, history.Job{Row: uint32(index)})
+			jobCounts[row.Owner]++
+		}
+	}
+	g.outputHashes, g.sendLags = make([]uint64, len(g.jobs)), make([]time.Duration, len(g.jobs))
+	for owner := range g.clients {
+		rate := jobCounts[owner] / max(1, trace.GetDuration().Seconds())
+		connectionCount := min(1+int(rate/jobsPerSecondPerConnection), runtime.GOMAXPROCS(0))
+		g.clients[owner] = client.New(m, client.Options{ConnectionsPerSeat: connectionCount, DirectUpload: options.DirectUpload})
+	}
+	g.prober = newProber(g)
+	if err := g.createDevices(); err != nil {
+		g.Close()
+		return nil, err
+	}
+	return g, nil
+}
+
+func (g *Generator) createDevice(id record.DeviceID) (*client.Device, error) {
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	return g.clients[id.Owner].NewDevice(client.Identity{Principal: record.Principal{Owner: id.Owner, Role: record.RoleDevice, Name: id.Name}, Key: key})
+}
+
+func (g *Generator) createDevices() error {
+	for owner := range record.Owner(record.OwnerCount) {
+		device, err := g.createDevice(record.DeviceID{Owner: owner, Name: fmt.Sprintf("warm-up-%s%d", g.DevicePrefix, g.Shard)})
+		if err != nil {
+			return err
+		}
+		g.warmUpDevices = append(g.warmUpDevices, device)
+	}
+	return runInParallel(len(g.devices), func(index int) (err error) {
+		if index%g.ShardCount == g.Shard {
+			g.devices[index], err = g.createDevice(g.Trace.Devices[index].GetID(g.DevicePrefix))
+		}
+		return err
+	})
+}
+
+// runInParallel calls action with each index below count, on all cores.
+func runInParallel(count int, action func(index int) error) error {
+	var group errgroup.Group
+	threadCount := runtime.GOMAXPROCS(0)
+	for thread := range threadCount {
+		group.Go(func() (err error) {
+			for index := thread * count / threadCount; index < (thread+1)*count/threadCount && err == nil; index++ {
+				err = action(index)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// Enroll enrolls the devices through the seats' operator endpoints. It retries until ctx ends, since
+// the seats may still be starting.
+func (g *Generator) Enroll(ctx context.Context) error {
+	var enrollments []record.Enrollment
+	for _, device := range slices.Concat(g.warmUpDevices, g.devices) {
+		if device != nil {
+			identity := device.GetIdentity()
+			enrollments = append(enrollments, record.Enrollment{Principal: identity.Principal, Key: identity.GetPublicKey()})
+		}
+	}
+	for batch := range slices.Chunk(enrollments, enrollmentBatchSize) {
+		if err := retryUntilDone(ctx, enrollmentRetryDelay, func() error { return g.Layout.Enroll(ctx, batch) }); err != nil {
+			return fmt.Errorf("enrolling the devices: %w", err)
+		}
+	}
+	return nil
+}
+
+// retryUntilDone returns nil once attempt does, or the last error when ctx ends.
+func retryUntilDone(ctx context.Context, delay time.Duration, attempt func() error) error {
+	var lastErr error
+	for {
+		err := attempt()
+		if err == nil || lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return lastErr
+		case <-time.After(delay):
+		}
+	}
+}
+
+func (g *Generator) closeClients() {
+	g.closed.Store(true)
+	for _, current := range g.clients {
+		current.Close()
+	}
+}
+
+// Close ends all connections.
+func (g *Generator) Close() {
+	g.closeClients()
+	g.prober.close()
+}

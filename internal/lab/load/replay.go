@@ -1,0 +1,255 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/lab/counters"
+	"github.com/kaldmark-port/tallyport/internal/lab/faults"
+	"github.com/kaldmark-port/tallyport/internal/lab/history"
+	"github.com/kaldmark-port/tallyport/internal/lab/latency"
+	"github.com/kaldmark-port/tallyport/internal/lab/node"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// minSenderSleep batches the jobs of a busy sender. It counts toward their latency.
+	minSenderSleep = 200 * time.Microsecond
+	// A sender spends about senderJobTime on a job, plus senderByteTime for each byte of its input.
+	// There are enough senders for each to be busy at most maxSenderLoad of the time.
+	senderJobTime, senderByteTime = 4 * time.Microsecond, 2 * time.Nanosecond
+	maxSenderLoad                 = 0.1
+	// maxInlineMeanBytes is the mean input size above which one job's hash would delay the next.
+	maxInlineMeanBytes = 64 << 10
+
+	// drainTimeout is how long the generator waits, after the last fault and the last ack or outcome.
+	drainTimeout = 35 * time.Second
+	// maxFaultWait is how long after the trace the generator waits for a fault to end.
+	maxFaultWait      = 2 * time.Minute
+	drainPollInterval = 20 * time.Millisecond
+	progressInterval  = 10 * time.Second
+	maxErrorCount     = 1000
+)
+
+var outputSeed = maphash.MakeSeed()
+
+// Replay sends the jobs, with offset 0 at start, and returns after the last outcome.
+func (g *Generator) Replay(ctx context.Context, start time.Time) error {
+	g.start = start
+	statsBefore, cpuBefore := g.sumStats(), counters.GetProcessCPUTime()
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, indexes := range g.divideJobs() {
+		group.Go(func() error { return g.sendJobs(groupContext, indexes) })
+	}
+	if g.ProfileDirectory != "" {
+		group.Go(func() error {
+			return node.WriteProfiles(groupContext, g.ProfileDirectory, "load", start, g.Trace.GetDuration())
+		})
+	}
+	group.Go(func() error { return g.waitForOutcomes(groupContext) })
+	probeContext, stopProbes := context.WithCancel(ctx)
+	var probes sync.WaitGroup
+	probes.Go(func() { g.prober.resubmitDuringRun(probeContext) })
+	err := group.Wait()
+	g.load.EndTime = time.Since(start)
+	stopProbes()
+	probes.Wait()
+
+	summary := &g.load.Summary
+	summary.CPUSeconds, summary.SDK = (counters.GetProcessCPUTime() - cpuBefore).Seconds(), g.sumStats()
+	_, summary.PeakRSSBytes = counters.ReadResidentBytes()
+	for name, before := range statsBefore {
+		summary.SDK[name] -= before
+	}
+	g.closeClients()
+	return errors.Join(err, ctx.Err())
+}
+
+func (g *Generator) sumStats() map[string]uint64 {
+	total := map[string]uint64{}
+	for _, current := range g.clients {
+		stats := current.GetStats()
+		for name, value := range map[string]uint64{
+			"submissions": stats.Submissions, "collections": stats.Collections, "failovers": stats.Failovers,
+			"invalid_proofs": stats.InvalidProofs, "uploads": stats.Uploads,
+		} {
+			total[name] += value
+		}
+	}
+	return total
+}
+
+// divideJobs returns each sender's indexes into jobs. A device has one sender, which keeps its order.
+func (g *Generator) divideJobs() [][]uint32 {
+	var inputBytes int64
+	for _, job := range g.jobs {
+		inputBytes += int64(g.Trace.Rows[job.Row].InputBytes)
+	}
+	busyTime := time.Duration(len(g.jobs))*senderJobTime + time.Duration(inputBytes)*senderByteTime
+	senderCount := min(1+int(busyTime.Seconds()/g.Trace.GetDuration().Seconds()/maxSenderLoad), runtime.GOMAXPROCS(0))
+	if inputBytes > maxInlineMeanBytes*int64(len(g.jobs)) {
+		senderCount = 4 * runtime.GOMAXPROCS(0)
+	}
+	senders := make([][]uint32, senderCount)
+	for index, job := range g.jobs {
+		sender := int(g.Trace.Rows[job.Row].Device) / g.ShardCount % senderCount
+		senders[sender] = append(senders[sender], uint32(index))
+	}
+	return senders
+}
+
+func (g *Generator) sendJobs(ctx context.Context, indexes []uint32) error {
+	timer, err := precisetimer.New()
+	if err != nil {
+		return err
+	}
+	defer timer.Close()
+	defer context.AfterFunc(ctx, timer.Close)()
+	for _, index := range indexes {
+		rowIndex := g.jobs[index].Row
+		row, input := &g.Trace.Rows[rowIndex], g.inputs.GetInput(int(rowIndex))
+		if delay := row.Offset - time.Since(g.start); delay > 0 {
+			timer.Set(max(delay, minSenderSleep))
+			timer.Wait()
+		}
+		job := client.Job{Kernel: row.GetKernel(), Cost: row.Cost, Input: input, Observer: func(event client.Event) { g.observeEvent(index, &event) }}
+		if row.Cost == 0 {
+			job.Cost = client.ZeroCost
+		}
+		if err := g.startJob(ctx, index, job); err != nil {
+			return err
+		}
+		g.sendLags[index] = time.Since(g.start) - row.Offset
+	}
+	return nil
+}
+
+// startJob retries while the device's outbox is full, which delays the sender's later jobs too.
+func (g *Generator) startJob(ctx context.Context, index uint32, job client.Job) error {
+	rowIndex := g.jobs[index].Row
+	for ctx.Err() == nil && !g.closed.Load() {
+		_, err := g.devices[g.Trace.Rows[rowIndex].Device].Start(job)
+		if err == nil {
+			return nil
+		}
+		refusal, refused := errors.AsType[*client.RefusedError](err)
+		if !refused {
+			return fmt.Errorf("row %d: %w", rowIndex, err)
+		}
+		g.observeEvent(index, &client.Event{Kind: client.EventRefusal})
+		node.SleepUntil(ctx, time.Now().Add(refusal.RetryAfter))
+	}
+	return ctx.Err()
+}
+
+// observeEvent runs on the SDK's goroutines, so it does little and never blocks.
+func (g *Generator) observeEvent(index uint32, event *client.Event) {
+	if event.Kind == client.EventUpload {
+		return
+	}
+	job, now, id := &g.jobs[index], time.Since(g.start), g.Layout.Manifest.ID()
+	job.Sequence = event.JobID.Sequence
+	switch event.Kind {
+	case client.EventRefusal:
+		if job.RefusalCount++; job.RefusalCount == 1 {
+			job.RefusalTime = now
+		}
+	case client.EventAck:
+		checkpoint := &event.Ack.Checkpoint.Checkpoint
+		job.AckTime, job.Assignment = now, history.ComputeFingerprint(id, event.Ack.Record, checkpoint)
+		g.recordProgress(checkpoint.Height)
+		g.prober.offerJob(index, job.Row, &event.Ack.Record.Request)
+	case client.EventOutcome:
+		outcome := &event.Result.Certificate.Outcome
+		checkpoint := &outcome.Checkpoint.Checkpoint
+		job.OutcomeTime, job.Outcome, job.Status = now, history.ComputeFingerprint(id, outcome.Record, checkpoint), event.Result.Status
+		job.Voters, g.outputHashes[index] = listVoters(event.Result), maphash.Bytes(outputSeed, event.Result.Output)
+		g.recordProgress(checkpoint.Height)
+		g.endedCount.Add(1)
+	case client.EventError:
+		g.recordError(job.Row, event.Err)
+		g.endedCount.Add(1)
+	}
+}
+
+// listVoters does not rely on the SDK's own count of matching votes.
+func listVoters(result *client.Result) (voters uint8) {
+	for _, signed := range result.Certificate.Votes {
+		vote := &signed.Vote
+		if slices.Equal(vote.Output, result.Output) && vote.RequestDigest == result.Certificate.Outcome.Record.RequestDigest {
+			voters |= 1 << signed.Batch.Header.Owner
+		}
+	}
+	return voters
+}
+
+func (g *Generator) recordProgress(height uint64) {
+	g.progressCount.Add(1)
+	for known := g.maxHeight.Load(); known < height && !g.maxHeight.CompareAndSwap(known, height); {
+		known = g.maxHeight.Load()
+	}
+}
+
+func (g *Generator) recordError(row uint32, err error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.closed.Load() && len(g.load.Errors) < maxErrorCount {
+		g.load.Errors[row] = err.Error()
+	}
+}
+
+// waitForOutcomes returns after the end of the trace, once all jobs have ended or progress has.
+func (g *Generator) waitForOutcomes(ctx context.Context) error {
+	defer g.closed.Store(true)
+	duration := g.Trace.GetDuration()
+	timeout := duration + drainTimeout
+	for _, offset := range faults.ListTransitions(g.Faults, duration) {
+		if offset <= duration+maxFaultWait {
+			timeout = max(timeout, offset+drainTimeout)
+		}
+	}
+	progressCount, logTime := int64(0), progressInterval
+	for node.SleepUntil(ctx, time.Now().Add(drainPollInterval)) {
+		now, endedCount := time.Since(g.start), int(g.endedCount.Load())
+		if count := g.progressCount.Load(); count != progressCount {
+			progressCount, timeout = count, max(timeout, now+drainTimeout)
+		}
+		if now >= timeout || now >= duration && endedCount == len(g.jobs) {
+			break
+		}
+		if now >= logTime {
+			g.Logger.Info("replaying", "offset", logTime, "ended_jobs", endedCount, "jobs", len(g.jobs))
+			logTime += progressInterval
+		}
+	}
+	return ctx.Err()
+}
+
+// Finish probes the seats, compares the outputs, and returns the history.
+func (g *Generator) Finish(ctx context.Context) (*history.Load, error) {
+	g.load.Jobs, g.load.MaxHeight = g.jobs, g.maxHeight.Load()
+	g.load.Probes = g.prober.probeAfterRun(ctx)
+	if lags := latency.ComputePercentiles(g.sendLags, len(g.sendLags)); lags.Max != nil {
+		g.load.Summary.SendLagP99Ms, g.load.Summary.SendLagMaxMs = *lags.P99, *lags.Max
+	}
+	err := runInParallel(len(g.jobs), func(index int) error {
+		job := &g.jobs[index]
+		if job.Status != record.StatusCertified {
+			return nil
+		}
+		expected, err := g.inputs.ComputeOutput(ctx, int(job.Row))
+		job.OutputCorrect = maphash.Bytes(outputSeed, expected) == g.outputHashes[index]
+		return err
+	})
+	return &g.load, errors.Join(err, ctx.Err())
+}
