@@ -39,17 +39,13 @@ type Config struct {
 // listOwners returns the owners that any Byzantine fault targets, and the others.
 func (c *Config) listOwners() (colluders, honestOwners []record.Owner) {
 	for owner := range record.Owner(record.OwnerCount) {
-		if slices.ContainsFunc(c.Faults, func(fault faults.Fault) bool { return isByzantineFaultOf(&fault, owner) }) {
+		if !faults.IsHonest(c.Faults, owner) {
 			colluders = append(colluders, owner)
 		} else {
 			honestOwners = append(honestOwners, owner)
 		}
 	}
 	return colluders, honestOwners
-}
-
-func isByzantineFaultOf(fault *faults.Fault, owner record.Owner) bool {
-	return fault.Action == faults.Byzantine && (fault.Target.Kind == faults.TargetAll || fault.Target.Owner == owner)
 }
 
 // behavior holds the faults of this process's owner that have one faults.Behavior.
@@ -67,7 +63,7 @@ func (c *Config) newBehavior(name faults.Behavior) *behavior {
 	hash.Write([]byte(name))
 	b := &behavior{config: c, name: name, seed: hash.Sum64()}
 	for index := range c.Faults {
-		if fault := &c.Faults[index]; fault.Behavior == name && isByzantineFaultOf(fault, c.Process.Owner) {
+		if fault := &c.Faults[index]; fault.Behavior == name && !faults.IsHonest(c.Faults[index:index+1], c.Process.Owner) {
 			b.faults = append(b.faults, fault)
 		}
 	}

@@ -50,12 +50,7 @@ func (s *Schedule) ListActive(action Action) iter.Seq2[*Fault, time.Duration] {
 // IsActive reports whether fault is active now, whatever its target.
 func (s *Schedule) IsActive(fault *Fault) bool {
 	traceStart := s.start.Load()
-	if traceStart == nil {
-		return false
-	}
-	start, end := fault.GetInterval(s.traceDuration)
-	offset := time.Since(*traceStart)
-	return start <= offset && offset < end
+	return traceStart != nil && fault.IsActive(time.Since(*traceStart), s.traceDuration)
 }
 
 // GetRemainingTime returns the longest time that an active fault with action remains so, or 0.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/lab/byzantine"
 	"github.com/kaldmark-port/tallyport/internal/lab/counters"
 	"github.com/kaldmark-port/tallyport/internal/lab/faultnet"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
@@ -70,6 +71,10 @@ func Run(ctx context.Context, state State, name string) (err error) {
 // GetTarget returns the target that names node alone.
 func GetTarget(node localcluster.Node) faults.Target {
 	return faults.Target{Kind: faults.TargetKind(node.Role), Owner: node.Owner, WorkerIndex: node.Index}
+}
+
+func (p *process) getByzantineConfig() byzantine.Config {
+	return byzantine.Config{Layout: p.layout, Faults: p.plan.Faults, Process: p.target, Schedule: p.schedule, Counters: p.counters, Logger: p.logger}
 }
 
 // runMonitored calls run while the monitor runs. A restarted node has its faults from the first byte.

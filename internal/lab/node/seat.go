@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/lab/byzantine"
 	"github.com/kaldmark-port/tallyport/internal/lab/counters"
 	"github.com/kaldmark-port/tallyport/internal/lab/faultnet"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
@@ -21,6 +22,9 @@ func (p *process) runSeat(ctx context.Context) error {
 		partitioned := faultnet.NewPartitioned(p.network, p.layout.Manifest, p.node.Owner, p.plan.Faults, p.plan.TraceDuration)
 		options.Network, p.startHandlers = partitioned, append(p.startHandlers, partitioned.SetStart)
 		p.addMeter(counters.FaultPrefix+string(faults.Partition), partitioned.GetCount)
+	}
+	if err := byzantine.ConfigureSeat(ctx, p.getByzantineConfig(), seatConfig, &options); err != nil {
+		return err
 	}
 	return p.runMonitored(ctx, func() error { return seat.Run(ctx, seatConfig, options) })
 }

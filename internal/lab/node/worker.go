@@ -8,6 +8,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/kernel"
+	"github.com/kaldmark-port/tallyport/internal/lab/byzantine"
 	"github.com/kaldmark-port/tallyport/internal/lab/counters"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
@@ -25,6 +26,7 @@ func (p *process) runWorker(ctx context.Context) error {
 	p.addMeter(history.CounterRuns, func() uint64 { return stats.GetStats().RunsStarted })
 	p.addMeter(history.CounterInputBytes, func() uint64 { return stats.GetStats().InputBytesReceived })
 	options := worker.Options{Runner: p.newRunner(workerConfig.Slots), Network: p.network, Logger: p.logger, Counters: stats, Abort: ctx.Done()}
+	byzantine.ConfigureWorker(p.getByzantineConfig(), &options)
 	return p.runMonitored(ctx, func() error { return worker.Run(ctx, workerConfig, options) })
 }
 
