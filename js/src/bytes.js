@@ -1,0 +1,77 @@
+// Conversions between bytes and text, and the verifier's error type.
+
+/** @typedef {Uint8Array<ArrayBuffer>} Bytes */
+
+/** A manifest, proof or input that the verifier rejects. Any other error says nothing about the files. */
+export class VerificationError extends Error {
+  name = "VerificationError";
+}
+
+/** The size limit of a manifest, certificate or evidence file. */
+export const MAX_FILE_BYTES = 1 << 20;
+
+/**
+ * Throws a VerificationError with the message unless the condition holds.
+ * @param {unknown} condition
+ * @param {string} message
+ * @returns {asserts condition}
+ */
+export function requireCondition(condition, message) {
+  if (!condition) throw new VerificationError(message);
+}
+
+/**
+ * Decodes a UTF-8 file and drops its byte order mark.
+ * @param {Uint8Array} content
+ * @param {string} label names the file in errors
+ */
+export function decodeFile(content, label) {
+  requireCondition(content.length <= MAX_FILE_BYTES, `${label} is larger than ${MAX_FILE_BYTES} bytes`);
+  try {
+    return new TextDecoder("utf-8", { fatal: true }).decode(content);
+  } catch {
+    throw new VerificationError(`${label} is not UTF-8 text`);
+  }
+}
+
+/** @param {Uint8Array} bytes */
+export function encodeHex(bytes) {
+  return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
+/** @param {string} text an even number of hexadecimal digits */
+export function decodeHex(text) {
+  return Uint8Array.from(text.match(/../g) ?? [], (pair) => parseInt(pair, 16));
+}
+
+/**
+ * @param {Uint8Array} first
+ * @param {Uint8Array} second
+ */
+export function areBytesEqual(first, second) {
+  return first.length === second.length && first.every((byte, index) => byte === second[index]);
+}
+
+/** @param {ArrayLike<number>[]} parts */
+export function concatenateBytes(parts) {
+  return Uint8Array.from(parts.flatMap((part) => Array.from(part)));
+}
+
+/**
+ * Escapes control, format and line-separator characters, which could otherwise drive a terminal or
+ * reorder the surrounding text.
+ * @param {string} text
+ */
+export function escapeUnprintable(text) {
+  return text.replace(/[\p{C}\p{Zl}\p{Zp}]/gu, (character) =>
+    character.replace(/[^]/g, (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`),
+  );
+}
+
+/**
+ * Quotes a file's text for an error message, truncated to 80 characters.
+ * @param {string} text
+ */
+export function quoteText(text) {
+  return `"${escapeUnprintable(text.slice(0, 80))}${text.length > 80 ? "..." : ""}"`;
+}

@@ -1,0 +1,130 @@
+import { areBytesEqual, requireCondition } from "./bytes.js";
+import { TAGS, encodeLayout, encodeList, encodeU32, encodeU53 } from "./layout.js";
+import { OWNER_COUNT } from "./manifest.js";
+import { decodeDigest, decodeName, decodeSignature, decodeU53, decodeVersion } from "./schema.js";
+import { defineEnum, defineList, defineObject, defineString } from "./schema.js";
+import { MAX_OUTPUT_BYTES, VOTE_FIELDS, VOTE_QUORUM, countOwners, decodeCheckpoint, decodeEpoch } from "./signed.js";
+import { encodeCheckpoint, encodeOwner, verifyCheckpointSignatures, verifySeatSignature, verifyVote } from "./signed.js";
+
+/** @typedef {import("./manifest.js").Manifest} Manifest */
+/** @typedef {ReturnType<typeof decodeEvidence>} Evidence */
+
+/** The list that each kind uses, that list's length, and the check of its elements. */
+const EVIDENCE_RULES = /** @type {const} */ ({
+  forged_vote: { listName: "votes", count: 1 + VOTE_QUORUM, verifyElements: verifyVoteEvidence },
+  conflicting_votes: { listName: "votes", count: 2, verifyElements: verifyVoteEvidence },
+  conflicting_blocks: { listName: "blocks", count: 2, verifyElements: verifyBlockEvidence },
+  conflicting_checkpoints: { listName: "checkpoints", count: 2, verifyElements: verifyCheckpointEvidence },
+});
+
+const decodeBase64Text = defineString(
+  /^([A-Za-z0-9+/]{4})*([A-Za-z0-9+/][AQgw]==|[A-Za-z0-9+/]{2}[AEIMQUYcgkosw048]=)?$/,
+  "canonical padded base64",
+);
+
+/** @type {import("./schema.js").Decoder<import("./bytes.js").Bytes>} */
+function decodeBase64Output(value, path) {
+  const output = Uint8Array.from(atob(decodeBase64Text(value, path)), (character) => character.charCodeAt(0));
+  requireCondition(output.length <= MAX_OUTPUT_BYTES, `${path} must hold at most ${MAX_OUTPUT_BYTES} bytes`);
+  return output;
+}
+
+const decodeBlock = defineObject({
+  epoch: decodeEpoch,
+  round: decodeU53,
+  author: decodeName,
+  clock_ms: decodeU53,
+  wall_time_ms: decodeU53,
+  parents: defineList(OWNER_COUNT, defineObject({ round: decodeU53, author: decodeName, digest: decodeDigest })),
+  payload_digest: decodeDigest,
+  signature: decodeSignature,
+});
+
+export const decodeEvidence = defineObject({
+  format: defineEnum(["tallyport-evidence"]),
+  version: decodeVersion,
+  consortium_id: decodeDigest,
+  kind: defineEnum(["forged_vote", "conflicting_votes", "conflicting_blocks", "conflicting_checkpoints"]),
+  accused: decodeName,
+  votes: defineList(4, defineObject({ ...VOTE_FIELDS, request_digest: decodeDigest, output_base64: decodeBase64Output })),
+  blocks: defineList(2, decodeBlock),
+  checkpoints: defineList(2, decodeCheckpoint),
+});
+
+/**
+ * @param {Manifest} manifest
+ * @param {Evidence} evidence
+ * @returns {Promise<void>}
+ */
+export async function verifyEvidence(manifest, evidence) {
+  const { listName, count, verifyElements } = EVIDENCE_RULES[evidence.kind];
+  const totalCount = evidence.votes.length + evidence.blocks.length + evidence.checkpoints.length;
+  const hasExpectedElements = evidence[listName].length === count && totalCount === count;
+  requireCondition(hasExpectedElements, `${evidence.kind} must have ${count} ${listName} and no other elements`);
+  await verifyElements(manifest, evidence);
+}
+
+/**
+ * @param {Manifest} manifest
+ * @param {Evidence} evidence
+ */
+async function verifyVoteEvidence(manifest, { kind, accused, votes }) {
+  const [first, ...others] = votes;
+  requireCondition(first.owner === accused, `the first vote is of ${first.owner}, not of the accused`);
+  if (kind === "conflicting_votes") {
+    requireCondition(others[0].owner === accused, `the second vote is of ${others[0].owner}, not of the accused`);
+  } else {
+    requireCondition(countOwners(others) === VOTE_QUORUM, `the other votes must be of ${VOTE_QUORUM} distinct owners`);
+  }
+  for (const vote of others) {
+    requireCondition(areBytesEqual(vote.request_digest, first.request_digest), "the votes are for different requests");
+    requireCondition(!areBytesEqual(vote.output_base64, first.output_base64), "a vote agrees with the first vote");
+    requireCondition(areBytesEqual(vote.output_base64, others[0].output_base64), "the other votes do not agree");
+  }
+  for (const vote of votes) await verifyVote(manifest, vote, vote.request_digest, vote.output_base64);
+}
+
+/**
+ * @param {Manifest} manifest
+ * @param {Evidence} evidence
+ */
+async function verifyBlockEvidence(manifest, { accused, blocks }) {
+  const layouts = blocks.map((block) => encodeBlockHeader(manifest, block));
+  requireCondition(blocks[0].round === blocks[1].round, "the blocks are of different rounds");
+  requireCondition(!areBytesEqual(layouts[0], layouts[1]), "the two block headers are identical");
+  for (const [index, { author, signature }] of blocks.entries()) {
+    requireCondition(author === accused, `blocks[${index}] is of ${author}, not of the accused`);
+    await verifySeatSignature(manifest, { owner: author, signature }, layouts[index], "block");
+  }
+}
+
+/**
+ * @param {Manifest} manifest
+ * @param {Evidence} evidence
+ */
+async function verifyCheckpointEvidence(manifest, { accused, checkpoints }) {
+  const layouts = checkpoints.map((checkpoint) => encodeCheckpoint(manifest, checkpoint));
+  requireCondition(checkpoints[0].height === checkpoints[1].height, "the checkpoints are of different heights");
+  requireCondition(!areBytesEqual(layouts[0], layouts[1]), "the two checkpoints are identical");
+  for (const [index, checkpoint] of checkpoints.entries()) {
+    const isSignedByAccused = checkpoint.signatures.length === 1 && checkpoint.signatures[0].owner === accused;
+    requireCondition(isSignedByAccused, `checkpoints[${index}] must have the signature of the accused alone`);
+    await verifyCheckpointSignatures(manifest, checkpoint);
+  }
+}
+
+/**
+ * @param {Manifest} manifest
+ * @param {ReturnType<typeof decodeBlock>} block
+ */
+function encodeBlockHeader(manifest, block) {
+  return encodeLayout(TAGS.blockHeader, manifest.id, [
+    encodeU32(block.epoch),
+    encodeU53(block.round),
+    encodeOwner(manifest, block.author),
+    encodeU53(block.clock_ms),
+    encodeU53(block.wall_time_ms),
+    encodeList(block.parents, (parent) => [encodeU53(parent.round), encodeOwner(manifest, parent.author), parent.digest]),
+    block.payload_digest,
+  ]);
+}

@@ -1,0 +1,127 @@
+// Votes and checkpoints, which both certificates and evidence contain.
+import { requireCondition } from "./bytes.js";
+import { TAGS, encodeLayout, encodeOutput, encodeU16, encodeU32, encodeU53, encodeU8 } from "./layout.js";
+import { OWNER_COUNT, getOwnerIndex } from "./manifest.js";
+import { isPathValid } from "./merkle.js";
+import { decodeDigest, decodeName, decodeSignature, decodeU16, decodeU32, decodeU53 } from "./schema.js";
+import { defineInteger, defineList, defineObject } from "./schema.js";
+import { isSignatureValid } from "./signature.js";
+
+/** @typedef {import("./bytes.js").Bytes} Bytes */
+/** @typedef {import("./manifest.js").Manifest} Manifest */
+/** @typedef {{[Name in keyof typeof VOTE_FIELDS]: ReturnType<typeof VOTE_FIELDS[Name]>}} Vote */
+/** @typedef {ReturnType<typeof decodeCheckpoint>} Checkpoint */
+
+export const MAX_OUTPUT_BYTES = 1024;
+export const VOTE_QUORUM = 3;
+
+export const decodeEpoch = defineInteger(0, 0);
+export const decodePath = defineList(32, decodeDigest);
+
+export const VOTE_FIELDS = {
+  owner: decodeName,
+  worker: decodeU16,
+  index: decodeU32,
+  path: decodePath,
+  epoch: decodeEpoch,
+  vote_count: decodeU32,
+  votes_root: decodeDigest,
+  signature: decodeSignature,
+};
+
+export const decodeCheckpoint = defineObject({
+  epoch: decodeEpoch,
+  height: decodeU53,
+  previous_digest: decodeDigest,
+  clock_ms: decodeU53,
+  wall_time_ms: decodeU53,
+  record_count: decodeU32,
+  records_root: decodeDigest,
+  state_digest: decodeDigest,
+  signatures: defineList(OWNER_COUNT, defineObject({ owner: decodeName, signature: decodeSignature })),
+});
+
+/** @param {{owner: string}[]} votes */
+export function countOwners(votes) {
+  return new Set(votes.map((vote) => vote.owner)).size;
+}
+
+/**
+ * @param {Manifest} manifest
+ * @param {string} name
+ */
+export function encodeOwner(manifest, name) {
+  return encodeU8(getOwnerIndex(manifest, name));
+}
+
+/**
+ * @param {Manifest} manifest
+ * @param {Vote} vote
+ * @param {Bytes} requestDigest
+ * @param {Bytes} output
+ */
+export function encodeVote(manifest, vote, requestDigest, output) {
+  const worker = [encodeOwner(manifest, vote.owner), encodeU16(vote.worker)];
+  return encodeLayout(TAGS.vote, manifest.id, [requestDigest, ...worker, encodeOutput(output)]);
+}
+
+/**
+ * @param {Manifest} manifest
+ * @param {Vote} vote
+ */
+export function encodeVoteBatch(manifest, vote) {
+  const fields = [encodeU32(vote.epoch), encodeOwner(manifest, vote.owner), encodeU32(vote.vote_count), vote.votes_root];
+  return encodeLayout(TAGS.voteBatch, manifest.id, fields);
+}
+
+/**
+ * @param {Manifest} manifest
+ * @param {Checkpoint} checkpoint
+ */
+export function encodeCheckpoint(manifest, checkpoint) {
+  return encodeLayout(TAGS.checkpoint, manifest.id, [
+    encodeU32(checkpoint.epoch),
+    encodeU53(checkpoint.height),
+    checkpoint.previous_digest,
+    encodeU53(checkpoint.clock_ms),
+    encodeU53(checkpoint.wall_time_ms),
+    encodeU32(checkpoint.record_count),
+    checkpoint.records_root,
+    checkpoint.state_digest,
+  ]);
+}
+
+/**
+ * @param {Manifest} manifest
+ * @param {{owner: string, signature: Bytes}} signed
+ * @param {Bytes} layout
+ * @param {string} label names the layout in the error
+ */
+export async function verifySeatSignature(manifest, { owner, signature }, layout, label) {
+  const key = manifest.owners[getOwnerIndex(manifest, owner)].seat_signing_key;
+  requireCondition(await isSignatureValid(key, layout, signature), `the ${label} signature of ${owner} is invalid`);
+}
+
+/**
+ * Verifies that the vote's owner signed this output for this request.
+ * @param {Manifest} manifest
+ * @param {Vote} vote
+ * @param {Bytes} requestDigest
+ * @param {Bytes} output
+ */
+export async function verifyVote(manifest, vote, requestDigest, output) {
+  const layout = encodeVote(manifest, vote, requestDigest, output);
+  const isInBatch = await isPathValid(layout, vote, vote.vote_count, vote.votes_root);
+  requireCondition(isInBatch, `the vote batch of ${vote.owner} has no vote for this request and output`);
+  await verifySeatSignature(manifest, vote, encodeVoteBatch(manifest, vote), "vote");
+}
+
+/**
+ * Verifies every signature that the checkpoint carries.
+ * @param {Manifest} manifest
+ * @param {Checkpoint} checkpoint
+ */
+export async function verifyCheckpointSignatures(manifest, checkpoint) {
+  const layout = encodeCheckpoint(manifest, checkpoint);
+  for (const signed of checkpoint.signatures) await verifySeatSignature(manifest, signed, layout, "checkpoint");
+}

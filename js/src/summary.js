@@ -1,0 +1,128 @@
+// States what a verified file proves and what it does not, for the command line and the page.
+import { encodeHex, escapeUnprintable } from "./bytes.js";
+
+/**
+ * @typedef {object} Summary
+ * @property {"certified" | "rejected" | "failed" | "evidence"} verdict
+ * @property {string} title
+ * @property {string} proven
+ * @property {string} notProven
+ * @property {[label: string, value: string][]} facts printable text, but not markup
+ */
+
+const FAILURE_REASONS = {
+  invalid_request: "the manifest does not allow the request",
+  input_unavailable: "the input did not reach the workers",
+  no_agreement: "no three owners agreed on an output",
+  deadline_exceeded: "its deadline passed",
+};
+
+const OFFENSES = {
+  forged_vote: "signed an output that contradicts the output of three owners for the same request",
+  conflicting_votes: "signed two different outputs for one request",
+  conflicting_blocks: "signed two different blocks for one round",
+  conflicting_checkpoints: "signed two different checkpoints for one height",
+};
+
+/**
+ * @param {import("./manifest.js").Manifest} manifest
+ * @param {import("./proof.js").Proof} proof a result of verifyProof
+ * @param {{isInputChecked?: boolean, isIDChecked?: boolean}} [checks]
+ * @returns {Summary & {trust: string}}
+ */
+export function summarizeProof(manifest, proof, { isInputChecked = false, isIDChecked = false } = {}) {
+  const summary =
+    proof.format === "tallyport-evidence" ? summarizeEvidence(proof) : summarizeCertificate(proof, isInputChecked);
+  summary.facts.push(["Consortium", manifest.name], ["Consortium ID", encodeHex(manifest.id)]);
+  const idAdvice = isIDChecked
+    ? "The manifest has the ID that you gave."
+    : "Anyone can write a manifest, so compare its ID with one from a party that you trust.";
+  return {
+    ...summary,
+    facts: summary.facts.map(([label, value]) => [label, escapeUnprintable(value)]),
+    trust: `The consortium ID, and that at most 2 of its 7 owners are dishonest. ${idAdvice}`,
+  };
+}
+
+/**
+ * @param {import("./certificate.js").Certificate} certificate
+ * @param {boolean} isInputChecked
+ * @returns {Summary}
+ */
+function summarizeCertificate(certificate, isInputChecked) {
+  const { status, output, request } = certificate;
+  const facts = listCertificateFacts(certificate, isInputChecked);
+  const notProven =
+    "That the input is authentic, or that it shows what the reference names: a photo may be of another " +
+    "container or another day. The reference and the capture time are the device's claims.";
+  if (status !== "certified") {
+    const proven = `The job failed because ${FAILURE_REASONS[status]}. It has no output and no other outcome.`;
+    return { verdict: "failed", title: "Valid proof that the job failed", proven, notProven, facts };
+  }
+  const input = isInputChecked ? "the bytes of your input file" : "the input with the SHA-256 below";
+  const isRejection = hasErrorKey(output);
+  return {
+    verdict: isRejection ? "rejected" : "certified",
+    title: isRejection ? "Valid certificate: the kernel rejected the input" : "Valid certificate",
+    proven: `The kernel ${request.kernel} gives this output for ${input}, and the job has no other outcome.`,
+    notProven,
+    facts,
+  };
+}
+
+/**
+ * @param {import("./certificate.js").Certificate} certificate
+ * @param {boolean} isInputChecked
+ */
+function listCertificateFacts({ job_id, status, output, request, votes, checkpoint }, isInputChecked) {
+  /** @type {Summary["facts"]} */
+  const facts = [
+    ["Job", job_id],
+    ["Status", status],
+    ["Output", output],
+    ["Kernel", `${request.kernel} version ${request.kernel_version}, cost ${request.cost_ms} ms`],
+    ["Parameters", request.parameters],
+    ["Input", `${request.input_bytes} bytes; ${isInputChecked ? "your file matches" : "no file was compared"}`],
+    ["Input SHA-256", encodeHex(request.input_sha256)],
+    ["Claimed reference", request.reference],
+    ["Claimed capture time", request.capture_time_ms === 0 ? "" : formatTime(request.capture_time_ms)],
+    ["Computed by", votes.map((vote) => vote.owner).join(", ")],
+    ["Logged", `at height ${checkpoint.height}, ${formatTime(checkpoint.wall_time_ms)} by the seats' clocks`],
+    ["Log signed by", checkpoint.signatures.map((signed) => signed.owner).join(", ")],
+  ];
+  return facts.filter(([, value]) => value !== "");
+}
+
+/**
+ * @param {import("./evidence.js").Evidence} evidence
+ * @returns {Summary}
+ */
+function summarizeEvidence({ kind, accused, votes, blocks, checkpoints }) {
+  /** @type {Summary["facts"]} */
+  const facts = [["Kind", kind]];
+  if (votes.length > 0) facts.push(["Request digest", encodeHex(votes[0].request_digest)]);
+  for (const vote of votes) facts.push([`Output of ${vote.owner}`, new TextDecoder().decode(vote.output_base64)]);
+  if (blocks.length > 0) facts.push(["Round", String(blocks[0].round)]);
+  if (checkpoints.length > 0) facts.push(["Height", String(checkpoints[0].height)]);
+  return {
+    verdict: "evidence",
+    title: `Valid evidence against ${accused}`,
+    proven: `The seat key of ${accused} ${OFFENSES[kind]}.`,
+    notProven: "Intent: faulty hardware or a stolen key produces the same signatures.",
+    facts,
+  };
+}
+
+/** @param {string} output */
+function hasErrorKey(output) {
+  try {
+    return Object.hasOwn(JSON.parse(output), "error");
+  } catch {
+    return false;
+  }
+}
+
+/** @param {number} unixMs may exceed the range of Date */
+function formatTime(unixMs) {
+  return new Date(unixMs).toJSON() ?? `${unixMs} ms after 1970`;
+}

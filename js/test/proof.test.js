@@ -1,0 +1,131 @@
+import assert from "node:assert/strict";
+import { readdirSync } from "node:fs";
+import { test } from "node:test";
+import { encodeHex } from "../src/bytes.js";
+import { decodeCertificate, encodeOutcome, encodeRequest } from "../src/certificate.js";
+import { VerificationError, summarizeProof, verifyProof } from "../src/index.js";
+import { parseJSON } from "../src/json.js";
+import { encodeManifest } from "../src/manifest.js";
+import { computeDigest, hashLeaf } from "../src/merkle.js";
+import { encodeCheckpoint, encodeVote, encodeVoteBatch } from "../src/signed.js";
+import { getVectorPath, layouts, manifest, readVector, readVectorText } from "./fixture.js";
+
+const certificateText = readVectorText("valid/certificate.json");
+
+/** @param {string} text */
+function verifyText(text) {
+  return verifyProof(manifest, Buffer.from(text));
+}
+
+/**
+ * Yields copies of a JSON value that each differ from it in one place.
+ * @param {unknown} value
+ * @returns {Generator<unknown>}
+ */
+function* generateMutations(value) {
+  yield null;
+  if (typeof value === "number") yield* [value + 1, value + 2 ** 32, String(value)];
+  else if (typeof value === "string") yield* [`${value}0`, value.slice(0, -1) + (value.endsWith("1") ? "2" : "1")];
+  else if (Array.isArray(value)) {
+    if (value.length > 0) yield* [value.slice(1), [...value, value[0]]];
+    for (const [index, element] of value.entries()) {
+      for (const mutation of generateMutations(element)) yield Object.assign([...value], { [index]: mutation });
+    }
+  } else if (value instanceof Object) {
+    yield { ...value, note: "" };
+    for (const [name, field] of Object.entries(value)) {
+      for (const mutation of [undefined, ...generateMutations(field)]) yield { ...value, [name]: mutation };
+    }
+  }
+}
+
+for (const name of readdirSync(getVectorPath("valid"))) {
+  test(`accepts ${name}, and rejects a change to any of its fields`, async () => {
+    const original = JSON.parse(readVectorText(`valid/${name}`));
+    const proof = await verifyProof(manifest, readVector(`valid/${name}`));
+    assert.equal(proof.format, original.format);
+    for (const mutation of generateMutations(original)) {
+      const text = JSON.stringify(mutation);
+      await assert.rejects(verifyText(text), VerificationError, text);
+    }
+  });
+
+  test(`rejects every truncation of ${name}`, async () => {
+    const text = readVectorText(`valid/${name}`).trimEnd();
+    for (let length = 0; length < text.length; length++) {
+      await assert.rejects(verifyText(text.slice(0, length)), VerificationError);
+    }
+  });
+}
+
+for (const name of readdirSync(getVectorPath("invalid"))) {
+  test(`rejects ${name}`, () => assert.rejects(verifyProof(manifest, readVector(`invalid/${name}`)), VerificationError));
+}
+
+test("builds every layout and hash of layouts.json", async () => {
+  const certificate = decodeCertificate(parseJSON(Buffer.from(certificateText)), "certificate");
+  const requestLayout = encodeRequest(manifest, certificate);
+  const requestDigest = await computeDigest(requestLayout);
+  const outcomeLayout = encodeOutcome(manifest, certificate, requestDigest);
+  const voteLayout = encodeVote(manifest, certificate.votes[1], requestDigest, Buffer.from(certificate.output));
+  const actual = Object.entries({
+    checkpoint_layout: encodeCheckpoint(manifest, certificate.checkpoint),
+    consortium_id: manifest.id,
+    manifest_layout: encodeManifest(manifest),
+    outcome_layout: outcomeLayout,
+    outcome_leaf_hash: await hashLeaf(outcomeLayout),
+    request_digest: requestDigest,
+    request_layout: requestLayout,
+    vote_1_batch: encodeVoteBatch(manifest, certificate.votes[1]),
+    vote_1_layout: voteLayout,
+    vote_1_leaf_hash: await hashLeaf(voteLayout),
+  });
+  assert.deepEqual(Object.fromEntries(actual.map(([name, bytes]) => [name, encodeHex(bytes)])), layouts);
+});
+
+test("ignores a byte order mark, whitespace, key order and escapes", async () => {
+  const reordered = Object.fromEntries(Object.entries(JSON.parse(certificateText)).reverse());
+  const text = JSON.stringify(reordered, null, "\t").replaceAll("\n", "\r\n").replaceAll("ø", "\\u00F8");
+  assert.deepEqual(await verifyText(`\ufeff${text}`), await verifyText(certificateText));
+});
+
+test("rejects JSON on which parsers disagree", async () => {
+  /** @type {[string, string, RegExp][]} */
+  const cases = [
+    ['"cost_ms": 200', '"cost_ms": 2e2', /line 12: expected .* decimal integer/],
+    ['"cost_ms": 200', '"cost_ms": 200.0', /decimal integer/],
+    ['"cost_ms": 200', '"cost_ms": 0200', /decimal integer/],
+    ['"epoch": 0', '"epoch": -0', /decimal integer/],
+    ['"cost_ms": 200', '"cost_ms": 200, "\\u0063ost_ms": 200', /"cost_ms" is repeated/],
+    ['"cost_ms"', '"Cost_ms"', /unknown field "Cost_ms"/],
+    ['"cost_ms": 200', '"cost_ms": 200, "__proto__": {}', /unknown field "__proto__"/],
+    ['"clock_ms": 20', '"clock_ms": 9007199254740992', /clock_ms must be an integer/],
+    ["MSKU", "\\ud800", /unpaired surrogate/],
+    ["17/42", "17/042", /job_id must be/],
+    ["3ef07f", "3EF07F", /lowercase/],
+    ["[]", "[".repeat(100_000), /nest deeper/],
+    ["\n}", "\n}{}", /end of the file/],
+    ["\n}", `\n}${" ".repeat(1 << 20)}`, /larger than/],
+    ["MSKU", "x".repeat(1_000_000), /at most 128 bytes/],
+  ];
+  for (const [original, replacement, message] of cases) {
+    await assert.rejects(verifyText(certificateText.replace(original, replacement)), { name: "VerificationError", message });
+  }
+  await assert.rejects(verifyProof(manifest, Buffer.from(certificateText, "latin1")), /not UTF-8/);
+});
+
+test("compares the input", async () => {
+  const input = readVector("input.csv");
+  await verifyProof(manifest, readVector("valid/certificate.json"), input);
+  input[0] ^= 1;
+  await assert.rejects(verifyProof(manifest, readVector("valid/certificate.json"), input), /not the job's/);
+  await assert.rejects(verifyProof(manifest, readVector("valid/evidence-forged-vote.json"), input), /this is evidence/);
+});
+
+test("the summary escapes control characters and accepts any capture time", () => {
+  const certificate = decodeCertificate(parseJSON(Buffer.from(certificateText)), "certificate");
+  Object.assign(certificate.request, { reference: "a\x1b[2J\n\u202eø", capture_time_ms: 2 ** 53 - 1 });
+  const facts = Object.fromEntries(summarizeProof(manifest, certificate).facts);
+  assert.equal(facts["Claimed reference"], "a\\u001b[2J\\u000a\\u202eø");
+  assert.equal(facts["Claimed capture time"], "9007199254740991 ms after 1970");
+});
