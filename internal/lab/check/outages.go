@@ -46,7 +46,7 @@ func computeOutages(layout *localcluster.Layout, list []faults.Fault, traceDurat
 		for seat := range record.Owner(record.OwnerCount) {
 			target := faults.NewSeatTarget(seat)
 			if !slices.ContainsFunc(active, func(fault faults.Fault) bool {
-				return fault.StopsProcess(target) || fault.Target.Includes(target) && slices.Contains(consensusBehaviors, fault.Behavior)
+				return fault.StopsProcess(target) || !faults.IsHonest([]faults.Fault{fault}, seat) && slices.Contains(consensusBehaviors, fault.Behavior)
 			}) {
 				present |= 1 << seat
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,8 +15,10 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/counters"
 	"github.com/kaldmark-port/tallyport/internal/lab/faultnet"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
+	"github.com/kaldmark-port/tallyport/internal/lab/workload"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
 	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/internal/worker/rawsocket"
 )
 
 // process holds what a seat and a worker have in common.
@@ -56,7 +59,7 @@ func Run(ctx context.Context, state State, name string) (err error) {
 	p.target = GetTarget(p.node)
 	p.schedule = faults.NewSchedule(p.plan.Faults, p.target, p.plan.TraceDuration)
 	p.startHandlers = append(p.startHandlers, p.schedule.SetStart)
-	p.network = faultnet.New(transport.TCP{}, p.schedule)
+	p.network = faultnet.New(p.configureRuntime(), p.schedule)
 	for _, action := range []faults.Action{faults.Isolate, faults.Delay} {
 		if p.schedule.Contains(action) {
 			p.addMeter(counters.FaultPrefix+string(action), func() uint64 { return p.network.GetCounts()[action] })
@@ -66,6 +69,18 @@ func Run(ctx context.Context, state State, name string) (err error) {
 		return p.runSeat(ctx)
 	}
 	return p.runWorker(ctx)
+}
+
+// configureRuntime returns the node's network. A timed worker only waits, so it takes the worker's
+// settings for an accelerator: raw sockets, and one thread if the nodes outnumber the cores.
+func (p *process) configureRuntime() transport.Network {
+	if p.node.Role == localcluster.RoleSeat || workload.GetCompute(p.layout.Manifest) != workload.ComputeTimed {
+		return transport.TCP{}
+	}
+	if len(p.plan.Names) > runtime.NumCPU() {
+		runtime.GOMAXPROCS(1)
+	}
+	return rawsocket.Network{}
 }
 
 // GetTarget returns the target that names node alone.
