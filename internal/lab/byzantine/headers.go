@@ -9,7 +9,7 @@ import (
 )
 
 // clockPhaseRounds is how long the colluders keep their clocks at one extreme.
-const clockPhaseRounds = 128
+const clockPhaseRounds = 16
 
 // headerEditor implements lie_about_time, and the part of censor that leaves blocks unlinked.
 type headerEditor struct {

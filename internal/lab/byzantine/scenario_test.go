@@ -1,0 +1,198 @@
+package byzantine_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/lab/check"
+	"github.com/kaldmark-port/tallyport/internal/lab/faults"
+	"github.com/kaldmark-port/tallyport/internal/lab/labcli"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	traceDurationMs = 4000
+	jobIntervalMs   = 10
+	devicesPerOwner = 4
+	// coresPerScenario limits the scenarios that run at once.
+	coresPerScenario = 8
+)
+
+var (
+	colluders     = []record.Owner{2, 5}
+	scenarioSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/coresPerScenario, 1))
+)
+
+// TestMain lets the test binary act as a seat or a worker.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == "node" {
+		os.Exit(labcli.Main(os.Args[1:], os.Stdout, os.Stderr))
+	}
+	os.Exit(m.Run())
+}
+
+type scenario struct {
+	name      string
+	behaviors []faults.Behavior
+	// templates holds each fault's times, probability and victim. Nil is one constant fault.
+	templates []faults.Fault
+	// inputBytes defaults to a size that travels in one frame.
+	inputBytes int
+	// variants must be among the fault counts, besides the behaviors.
+	variants []string
+	// evidenceKinds must be in the log against each colluder.
+	evidenceKinds []record.EvidenceKind
+}
+
+var scenarios = []scenario{
+	{
+		name:          "forgery",
+		behaviors:     []faults.Behavior{faults.ForgeOutput, faults.SteerToSelf, faults.LieAboutTime, faults.DelayBlocks},
+		variants:      []string{"forge_output.torsion", "lie_about_time.future", "lie_about_time.past"},
+		evidenceKinds: []record.EvidenceKind{record.EvidenceForgedVote},
+	},
+	{
+		name:          "equivocation",
+		behaviors:     []faults.Behavior{faults.Equivocate, faults.WithholdOutput},
+		variants:      []string{"equivocate.block", "equivocate.checkpoint"},
+		evidenceKinds: []record.EvidenceKind{record.EvidenceConflictingBlocks},
+	},
+	{
+		name:       "large inputs",
+		behaviors:  []faults.Behavior{faults.WithholdInput, faults.CorruptInput, faults.ReportIdle, faults.DelayOutput},
+		inputBytes: 200_000,
+	},
+	{
+		name:      "lies to devices",
+		behaviors: []faults.Behavior{faults.LieToDevice, faults.WithholdBlocks, faults.ReportBusy, faults.SteerToVictim},
+	},
+	{
+		name:      "censorship",
+		behaviors: []faults.Behavior{faults.Censor},
+		variants:  []string{"censor.request", "censor.unlinked_block"},
+	},
+	{
+		name:      "flood",
+		behaviors: []faults.Behavior{faults.Flood},
+		variants:  []string{"flood.bad_signature", "flood.unenrolled_devices", "flood.acked_job"},
+	},
+	{
+		name: "one victim",
+		behaviors: []faults.Behavior{
+			faults.ForgeOutput, faults.WithholdOutput, faults.SteerToSelf, faults.SteerToVictim, faults.WithholdInput, faults.DelayBlocks, faults.Censor,
+		},
+		templates:     []faults.Fault{{VictimOwner: new(record.Owner(3))}},
+		evidenceKinds: []record.EvidenceKind{record.EvidenceForgedVote},
+	},
+	{
+		// Devices soon avoid these seats, which then have no job to steer. Flood excuses some failures.
+		name: "most behaviors, on and off",
+		behaviors: slices.DeleteFunc(slices.Clone(faults.Behaviors), func(behavior faults.Behavior) bool {
+			return behavior == faults.Flood || behavior == faults.SteerToSelf || behavior == faults.SteerToVictim
+		}),
+		templates: []faults.Fault{
+			{AtMs: 300, DurationMs: new(1500.0), Probability: new(0.3)},
+			{AtMs: 2500, DurationMs: new(1000.0), Probability: new(0.7)},
+		},
+	},
+}
+
+func TestScenariosCoverEveryBehavior(t *testing.T) {
+	for _, behavior := range faults.Behaviors {
+		require.True(t, slices.ContainsFunc(scenarios, func(s scenario) bool { return s.templates == nil && slices.Contains(s.behaviors, behavior) }), behavior)
+	}
+}
+
+func TestPromisesHoldUnderAttack(t *testing.T) {
+	for _, s := range scenarios {
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			scenarioSlots <- struct{}{}
+			defer func() { <-scenarioSlots }()
+			s.checkReport(t, s.runLab(t))
+		})
+	}
+}
+
+func (s *scenario) checkReport(t *testing.T, report *check.Report) {
+	require.Empty(t, report.Violations)
+	require.Equal(t, traceDurationMs/jobIntervalMs, report.Offered)
+	require.Equal(t, report.HonestOffered, report.HonestCertified)
+	if !slices.Contains(s.behaviors, faults.Flood) {
+		require.Equal(t, report.Offered, report.Certified)
+	}
+	for _, behavior := range s.behaviors {
+		require.Positive(t, report.FaultCounts[string(behavior)], behavior)
+	}
+	for _, variant := range s.variants {
+		require.Positive(t, report.FaultCounts[variant], variant)
+	}
+	require.Len(t, report.Evidence, record.OwnerCount)
+	for owner, counts := range report.Evidence {
+		if !slices.Contains(colluders, record.Owner(owner)) {
+			require.Empty(t, counts, "evidence against honest owner %d", owner)
+			continue
+		}
+		for _, kind := range s.evidenceKinds {
+			require.Positive(t, counts[kind.String()], "%s against owner %d", kind, owner)
+		}
+	}
+}
+
+func (s *scenario) runLab(t *testing.T) *check.Report {
+	directory := t.TempDir()
+	tracePath, faultsPath := filepath.Join(directory, "trace.csv"), filepath.Join(directory, "faults.json")
+	require.NoError(t, os.WriteFile(tracePath, s.formatTrace(), 0o600))
+	encodedFaults, err := json.Marshal(s.listFaults())
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(faultsPath, encodedFaults, 0o600))
+
+	var summary, log bytes.Buffer
+	exitCode := labcli.Main([]string{
+		"run", "--trace", tracePath, "--faults", faultsPath, "--workers", "14", "--slots", "8", "--compute", "timed",
+		"--min-round-duration", "5ms", "--warm-up", "2s", "--output-directory", directory,
+	}, &summary, &log)
+	t.Log(summary.String())
+	require.Zero(t, exitCode, log.String())
+
+	content, err := os.ReadFile(filepath.Join(directory, "report.json"))
+	require.NoError(t, err)
+	report := new(check.Report)
+	require.NoError(t, json.Unmarshal(content, report))
+	return report
+}
+
+// formatTrace keeps about half of the slots busy, with jobs of every owner in turn.
+func (s *scenario) formatTrace() []byte {
+	trace := []byte("offset_ms,owner,device,kernel,cost_ms,input_bytes\n")
+	for index := range traceDurationMs / jobIntervalMs {
+		device := index % (devicesPerOwner * record.OwnerCount)
+		trace = fmt.Appendf(trace, "%d,%d,%d,damage-check,%d,%d\n",
+			index*jobIntervalMs, device%record.OwnerCount, device, 50+index%5*60, max(s.inputBytes, 2000))
+	}
+	return trace
+}
+
+func (s *scenario) listFaults() (list []faults.Fault) {
+	templates := s.templates
+	if templates == nil {
+		templates = []faults.Fault{{}}
+	}
+	for _, fault := range templates {
+		for _, owner := range colluders {
+			for _, behavior := range s.behaviors {
+				fault.Action, fault.Target, fault.Behavior = faults.Byzantine, faults.Target{Kind: faults.TargetOwner, Owner: owner}, behavior
+				list = append(list, fault)
+			}
+		}
+	}
+	return list
+}
