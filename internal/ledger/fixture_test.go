@@ -17,6 +17,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/ledger/ledgertest"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -31,7 +32,8 @@ const (
 )
 
 var (
-	consortium = testconsortium.New()
+	// consortium is the one that wrote the golden ledger.
+	consortium = testconsortium.New(func(definition *manifest.Definition) { definition.LeadersPerRound = 2 })
 	verifier   = certificate.NewVerifier(consortium.Manifest)
 
 	// smallLimits make a short log span many chunks, segments, tables and evictions.

@@ -24,15 +24,16 @@ func DeriveKey(label string) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
-// New returns the same consortium on every call, after applying edits to its definition.
+// New returns the same consortium on every call, after applying edits to its definition. Published
+// vectors and golden files hold its ID, so its values do not follow the product's defaults.
 func New(edits ...func(*manifest.Definition)) *Consortium {
 	consortium := new(Consortium)
 	definition := manifest.Definition{
 		Name:               "test",
 		RulesVersion:       manifest.RulesVersion,
-		GCDepthRounds:      manifest.DefaultGCDepthRounds,
-		LeadersPerRound:    manifest.DefaultLeadersPerRound,
-		SnapshotIntervalMs: manifest.DefaultSnapshotIntervalMs,
+		GCDepthRounds:      1000,
+		LeadersPerRound:    1,
+		SnapshotIntervalMs: 10_000,
 	}
 	for _, name := range []string{"damage-check", "plate-read", "cold-chain"} {
 		definition.Kernels = append(definition.Kernels, manifest.Kernel{Name: name, Version: 1, MaxCostMs: 2000, MaxInputBytes: 16 << 20})
