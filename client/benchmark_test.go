@@ -14,7 +14,7 @@ import (
 )
 
 // BenchmarkJobs pushes jobs of 1 KB through the SDK, TLS, the device API and the upload protocol. The
-// log and the workers are fakes in the same process, so it measures no consensus.
+// log and the workers are fakes in the same process, and bound the rate: use it for its profile.
 func BenchmarkJobs(b *testing.B) {
 	const deviceCount, maxOpenJobs = 10_000, 8192
 	f := &fixture{Consortium: deviceapitest.Start(b), t: b}

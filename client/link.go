@@ -114,7 +114,12 @@ func (l *link) runStream(ctx context.Context, delay time.Duration) error {
 	return context.Cause(ctx)
 }
 
+// sleep starts no timer that is already due. Under testing/synctest, Go 1.26 runs such timers
+// concurrently in one context of the race detector, which then crashes.
 func sleep(ctx context.Context, duration time.Duration) error {
+	if duration <= 0 {
+		return ctx.Err()
+	}
 	select {
 	case <-time.After(duration):
 	case <-ctx.Done():

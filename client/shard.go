@@ -200,7 +200,8 @@ func (s *shard) cancelDeadline(item *deadline) {
 }
 
 func (s *shard) armTimer(at time.Duration) {
-	s.timerAt = max(at, s.now)
+	at = max(at, s.now+1) // See sleep.
+	s.timerAt = at
 	if s.timer == nil {
 		s.timer = time.AfterFunc(at-s.now, s.runDeadlines)
 	} else {

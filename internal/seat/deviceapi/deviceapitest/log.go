@@ -40,8 +40,9 @@ type Log struct {
 	// certificates holds each entry's certificates by record index, so that writers take no lock.
 	certificates sync.Map
 	jobsByDigest sync.Map
-	// inputMutex guards the holders of all jobs.
+	// inputMutex guards running and the holders of all jobs.
 	inputMutex sync.Mutex
+	running    map[int64][]*job
 
 	mutex sync.RWMutex
 	// The rest is guarded by mutex.
@@ -58,7 +59,7 @@ type Log struct {
 }
 
 func newLog(c *Consortium) *Log {
-	return &Log{consortium: c, keys: map[record.Principal]record.PublicKey{}, heads: map[record.DeviceID]deviceHead{}, jobs: map[record.JobID]*job{}}
+	return &Log{consortium: c, running: map[int64][]*job{}, keys: map[record.Principal]record.PublicKey{}, heads: map[record.DeviceID]deviceHead{}, jobs: map[record.JobID]*job{}}
 }
 
 // update runs change under the lock, and schedules the commit of what it adds.
@@ -173,13 +174,28 @@ func (l *Log) storeInput(owner record.Owner, offer *upload.Offer) error {
 			continue
 		}
 		if current.holders = append(current.holders, holder); len(current.holders) == record.VoteQuorum {
-			voters := [record.VoteQuorum]record.Owner(current.holders)
-			time.AfterFunc(time.Duration(current.assignment.Request.CostMs)*time.Millisecond, func() {
-				l.update(func() { current.voters, l.finished = voters, append(l.finished, current) })
-			})
+			l.scheduleFinish(current)
 		}
 	}
 	return nil
+}
+
+// scheduleFinish ends a job after its cost. Jobs of one millisecond share a timer, because thousands
+// of goroutines that wait for the log's lock would limit a benchmark. The caller holds inputMutex.
+func (l *Log) scheduleFinish(current *job) {
+	current.voters = [record.VoteQuorum]record.Owner(current.holders)
+	cost := time.Duration(current.assignment.Request.CostMs) * time.Millisecond
+	dueMs := time.Now().Add(cost).UnixMilli()
+	if l.running[dueMs] = append(l.running[dueMs], current); len(l.running[dueMs]) > 1 {
+		return
+	}
+	time.AfterFunc(max(cost, time.Millisecond), func() {
+		l.inputMutex.Lock()
+		finished := l.running[dueMs]
+		delete(l.running, dueMs)
+		l.inputMutex.Unlock()
+		l.update(func() { l.finished = append(l.finished, finished...) })
+	})
 }
 
 func (l *Log) commit() {
