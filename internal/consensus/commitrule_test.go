@@ -146,7 +146,7 @@ func addRandomRound(b *dagBuilder, random *rand.Rand, round uint64) {
 				}
 			}
 			link(targetCount, func(parent record.BlockReference) bool {
-				return parent.Round == round-1 && !(avoidsLeaders && IsLeader(b.consortium.Manifest, parent.Round, parent.Author))
+				return parent.Round == round-1 && (!avoidsLeaders || !IsLeader(b.consortium.Manifest, parent.Round, parent.Author))
 			})
 			link(record.Quorum, func(parent record.BlockReference) bool { return parent.Round == round-1 })
 			link(len(parents)+random.IntN(2), func(parent record.BlockReference) bool { return parent.Round < round-1 })

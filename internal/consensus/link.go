@@ -29,13 +29,29 @@ func (c *Core) getUnlinkedAuthors(round uint64) (unlinked seatSet) {
 }
 
 // getAvoidedAuthors returns the peers whose blocks of round should not be parents in the next round.
-// While the log is stalled it is empty, since the liveness argument needs every honest leader supported.
+// The liveness argument needs every honest leader supported, so while the log is stalled only overdue
+// history counts. That runs out, since no further round becomes overdue.
 func (c *Core) getAvoidedAuthors(round uint64) seatSet {
-	if c.pacer.stallTimeout > 0 {
+	avoided := c.getOverdueAuthors(round)
+	if c.pacer.stallTimeout == 0 {
+		avoided |= c.getUnlinkedAuthors(round) | c.reputation.getErraticLeaders(round)&c.rule.getLeaders(round)
+	}
+	return avoided &^ newSeatSet(c.config.Owner)
+}
+
+// countNeededOverdueBlocks returns the length of the overdue history that the next block must link to
+// have a quorum of parents in round.
+func (c *Core) countNeededOverdueBlocks(round uint64) int {
+	authors := c.dag.getAuthors(round)
+	if (authors &^ c.getOverdueAuthors(round)).isQuorum() || !authors.isQuorum() {
 		return 0
 	}
-	erratic := c.reputation.getErraticLeaders(round) & c.rule.getLeaders(round)
-	return (c.getUnlinkedAuthors(round) | erratic | c.getOverdueAuthors(round)) &^ newSeatSet(c.config.Owner)
+	var counts []int
+	for author := range authors.all() {
+		counts = append(counts, len(c.listOverdueHistory(math.MaxInt, c.dag.getFirst(round, author))))
+	}
+	slices.Sort(counts)
+	return counts[record.Quorum-1]
 }
 
 // getOverdueAuthors returns the authors whose block of round has too much overdue history.
@@ -53,16 +69,8 @@ func (c *Core) chooseParents(round uint64) []record.BlockReference {
 	previousRound := round - 1
 	authors := c.dag.getAuthors(previousRound)
 	linked := authors &^ c.getAvoidedAuthors(previousRound)
-	if !linked.isQuorum() {
-		// Complete the quorum with as few avoided blocks as possible, the least harmful first.
-		current := authors &^ c.getOverdueAuthors(previousRound)
-		for _, candidates := range []seatSet{current &^ c.rule.getLeaders(previousRound), current, authors} {
-			for author := range candidates.all() {
-				if !linked.isQuorum() {
-					linked.add(author)
-				}
-			}
-		}
+	for !linked.isQuorum() && linked != authors {
+		linked.add(c.findLeastHarmful(previousRound, authors&^linked))
 	}
 	unlinked := c.getUnlinkedAuthors(previousRound)
 	parents := make([]record.BlockReference, 0, record.OwnerCount)
@@ -77,6 +85,22 @@ func (c *Core) chooseParents(round uint64) []record.BlockReference {
 		}
 	}
 	return parents
+}
+
+// findLeastHarmful returns the avoided author whose block of round has the least overdue history, and
+// is no leader if possible.
+func (c *Core) findLeastHarmful(round uint64, avoided seatSet) (best record.Owner) {
+	bestCost := math.MaxInt
+	for author := range avoided.all() {
+		cost := 2 * len(c.listOverdueHistory(math.MaxInt, c.dag.getFirst(round, author)))
+		if c.rule.getLeaders(round).contains(author) {
+			cost++
+		}
+		if cost < bestCost {
+			best, bestCost = author, cost
+		}
+	}
+	return best
 }
 
 func (c *Core) isOverdue(block *vertex) bool {

@@ -29,8 +29,10 @@ const (
 	// KindRecoveryAnswer answers KindRecoveryQuery.
 	KindRecoveryAnswer
 
-	// FirstKind and LastKind bound the kinds.
-	FirstKind, LastKind = KindProposal, KindRecoveryAnswer
+	// FirstKind is the lowest kind.
+	FirstKind = KindProposal
+	// LastKind is the highest kind.
+	LastKind = KindRecoveryAnswer
 )
 
 const (

@@ -114,6 +114,13 @@ func (c *Core) isRoundDue(round uint64) bool {
 		c.wakeAt(deadline)
 		return false
 	}
+	// Linking a long overdue history costs peers a round trip per block, so any other block is worth as long a wait.
+	unsharedCount := c.countNeededOverdueBlocks(round-1) - maxOverdueBlocks - maxSharedBlocks
+	if deadline := pacer.quorumTime + min(time.Duration(unsharedCount)*pacer.medianLatency, maxLeaderTimeout); now < deadline {
+		pacer.chargeWait(now, 0)
+		c.wakeAt(deadline)
+		return false
+	}
 	if shouldWait {
 		c.stats.LeaderTimeouts++
 	}
@@ -159,7 +166,7 @@ func (c *Core) findAwaitedLeaders(round uint64) (leaders seatSet, shouldWait boo
 			leaders.remove(leader)
 		}
 	}
-	return leaders, leaders != 0 || !present.isQuorum() && (present|expected).isQuorum()
+	return leaders, leaders != 0 || !present.isQuorum()
 }
 
 // getPunctualAuthors returns the peers whose block of round can be expected soon.

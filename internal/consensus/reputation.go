@@ -22,7 +22,7 @@ const (
 
 // reputation tracks the authors that put delays on the critical path. It only chooses among valid
 // parents and adds messages, so safety does not depend on it. Liveness does not either: an avoided
-// block is linked when a quorum needs it, and a stalled log avoids nothing.
+// block is linked when a quorum needs it, and a stalled log ignores all penalties.
 type reputation struct {
 	authors [record.OwnerCount]authorReputation
 }

@@ -32,6 +32,7 @@ type Read struct {
 // none if it is pruned. Serve does not use the core, so it may run on any goroutine.
 func (r *Read) Serve(readRound func(round uint64) ([][]byte, error)) (Envelope, error) {
 	response := r.response
+	// byteCount is what was read, not what is sent, so that invented references cost no more than others.
 	byteCount := 0
 	appendRound := func(round uint64, isRequested func(record.BlockReference) bool) error {
 		encodings, err := readRound(round)
@@ -41,10 +42,10 @@ func (r *Read) Serve(readRound func(round uint64) ([][]byte, error)) (Envelope, 
 				return err
 			}
 			isUnsynced := block.Reference.Author == r.owner && round > r.syncedRound
-			fits := byteCount+len(encoding) < MaxMessageBytes-MaxBlockBytes && len(response.encodings) < maxMessageBlocks
+			byteCount += len(encoding)
+			fits := byteCount < MaxMessageBytes-MaxBlockBytes && len(response.encodings) < maxMessageBlocks
 			if isRequested(block.Reference) && !isUnsynced && fits {
 				response.encodings = append(response.encodings, encoding)
-				byteCount += len(encoding)
 			}
 		}
 		return err

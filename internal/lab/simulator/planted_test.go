@@ -20,7 +20,7 @@ var (
 
 const maxPlantedSeeds = 2000
 
-// patch replaces the only occurrence of old in a file below internal/.
+// patch replaces the only occurrence of old in a file of the module.
 type patch struct{ file, old, new string }
 
 var plantedBugs = []struct {
@@ -28,32 +28,28 @@ var plantedBugs = []struct {
 	concerns []Concern
 	patches  []patch
 }{
-	{"quorum 4", []Concern{ConcernAgreement}, []patch{
-		{"consensus/seatset.go", "s.count() >= record.Quorum", "s.count() >= 4"},
+	{"quorum 4", []Concern{ConcernAgreement, ConcernDurability}, []patch{
+		{"record/primitives.go", "Quorum = OwnerCount - MaxFaultyOwners", "Quorum = 4"},
 	}},
 	{"no sync before send", []Concern{ConcernDoubleSignature}, []patch{
-		{"consensus/propose.go", "c.output.Sync = true", ""},
-	}},
-	{"no sync at all", []Concern{ConcernDurability}, []patch{
-		{"consensus/propose.go", "c.output.Sync = true", ""},
-		{"consensus/linearize.go", "c.output.Sync = true", ""},
+		{"internal/consensus/propose.go", "c.output.Sync = true", ""},
 	}},
 	{"no recovery fence", []Concern{ConcernDoubleSignature}, []patch{
-		{"recovery/recovery.go", "t.fenceRound = max(t.fenceRound, answer.ProvenRound+1)", "_ = answer"},
+		{"internal/recovery/recovery.go", "t.fenceRound = max(t.fenceRound, answer.ProvenRound+1)", "_ = answer"},
 	}},
 	{"two votes from one owner counted", []Concern{ConcernDistinctOwners}, []patch{
-		{"scheduler/vote.go", "return j.runs[owner].state == runPending", "return j.runs[owner].state == runVoted || j.runs[owner].state == runPending"},
-		{"scheduler/vote.go", "s.stats.CountedVotes++", "repeatCount := countTrue(r.state == runVoted)"},
-		{"scheduler/vote.go", "j.countVotesFor(r.outputIndex) == record.VoteQuorum", "j.countVotesFor(r.outputIndex)+repeatCount >= record.VoteQuorum"},
+		{"internal/scheduler/vote.go", "return j.runs[owner].state == runPending", "return j.runs[owner].state == runVoted || j.runs[owner].state == runPending"},
+		{"internal/scheduler/vote.go", "s.stats.CountedVotes++", "repeatCount := countTrue(r.state == runVoted)"},
+		{"internal/scheduler/vote.go", "j.countVotesFor(r.outputIndex) == record.VoteQuorum", "j.countVotesFor(r.outputIndex)+repeatCount >= record.VoteQuorum"},
 	}},
 	{"no duplicate check", []Concern{ConcernOneOutcome, ConcernDeviceOrder}, []patch{
-		{"scheduler/submit.go", "return Skip{Reason: SkipDuplicate, HeadSequence: device.Sequence}", ""},
+		{"internal/scheduler/submit.go", "return Skip{Reason: SkipDuplicate, HeadSequence: device.Sequence}", ""},
 	}},
 	{"maximum instead of median clock", []Concern{ConcernLogClock}, []patch{
-		{"consensus/linearize.go", "values[len(values)/2]", "values[len(values)-1]"},
+		{"internal/consensus/linearize.go", "values[len(values)/2]", "values[len(values)-1]"},
 	}},
 	{"no snapshot request", []Concern{ConcernProgress}, []patch{
-		{"consensus/catchup.go", "= true, now+snapshotInterval", "= false, now+snapshotInterval"},
+		{"internal/consensus/catchup.go", "= true, now+snapshotInterval", "= false, now+snapshotInterval"},
 	}},
 }
 
@@ -83,7 +79,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 func writeOverlay(t *testing.T, patches []patch) string {
 	directory, replacements := t.TempDir(), map[string]string{}
 	for _, change := range patches {
-		originalPath, err := filepath.Abs(filepath.Join("..", "..", change.file))
+		originalPath, err := filepath.Abs(filepath.Join("..", "..", "..", change.file))
 		require.NoError(t, err)
 		sourcePath, isPatched := replacements[originalPath]
 		if !isPatched {
