@@ -43,13 +43,16 @@ type profile struct {
 }
 
 var (
-	portCostMs = distribution{kernel.MinCostMs, 250, kernel.MaxCostMs}
+	portCostMs = distribution{kernel.MinCostMs, float64(MeanCost / time.Millisecond), kernel.MaxCostMs}
 	profiles   = map[string]profile{
 		"peak":      {12_000, portCostMs, distribution{1000, 4000, 25_000}},
 		"ceiling":   {50_000, distribution{}, distribution{1000, 1000, 1000}},
 		"full-size": {20, portCostMs, distribution{200_000, 800_000, 5_000_000}},
 	}
 )
+
+// MeanCost is the mean cost of a job of the peak and full-size profiles.
+const MeanCost = 250 * time.Millisecond
 
 // newSampler returns a function that draws integers from d.
 func (d distribution) newSampler(random *rand.Rand) func() int {
@@ -85,6 +88,16 @@ type Spec struct {
 	Duration      time.Duration
 	Seed          uint64
 	DeviceCount   int
+	// Surge adds jobs to the trace. Its zero value adds none.
+	Surge Surge
+}
+
+// Surge is additional traffic in an interval within the trace.
+type Surge struct {
+	Start, Duration time.Duration
+	RatePerSecond   float64
+	// Owner, if not nil, owns the devices of all additional jobs.
+	Owner *record.Owner
 }
 
 // Validate checks the spec.
@@ -104,8 +117,9 @@ func (s Spec) Validate() error {
 	return nil
 }
 
-// WriteTrace writes a trace.csv with exactly rate times duration rows, and returns that number. Within
-// each second, arrivals are uniformly random, as those of a Poisson process with a known count are.
+// WriteTrace writes a trace.csv with exactly rate times duration rows, plus the surge's, and returns that
+// number. Within each second, arrivals are uniformly random, as those of a Poisson process with a
+// known count are.
 func WriteTrace(output io.Writer, spec Spec) (int, error) {
 	if err := spec.Validate(); err != nil {
 		return 0, err
@@ -116,12 +130,25 @@ func WriteTrace(output io.Writer, spec Spec) (int, error) {
 	rowCount := int(math.Round(cmp.Or(spec.RatePerSecond, selected.defaultRate) * spec.Duration.Seconds()))
 	writer := bufio.NewWriterSize(output, 1<<16)
 	fmt.Fprintln(writer, strings.Join(traceColumns, ","))
-	for _, offset := range drawOffsets(random, rowCount, spec.Duration) {
+	writeRow := func(offset time.Duration, owner *record.Owner) {
 		device := drawDevice()
+		if owner != nil {
+			device += int(*owner) - device%record.OwnerCount
+		}
 		fmt.Fprintf(writer, "%d.%03d,%d,%d,%s,%d,%d\n", offset.Milliseconds(), offset.Microseconds()%1000,
 			device%record.OwnerCount, device, kernelNames[device/record.OwnerCount%len(kernelNames)], drawCostMs(), drawInputBytes())
 	}
-	return rowCount, writer.Flush()
+	surge := spec.Surge
+	surgeOffsets := drawOffsets(random, int(math.Round(surge.RatePerSecond*surge.Duration.Seconds())), surge.Duration)
+	writtenCount := rowCount
+	for _, offset := range drawOffsets(random, rowCount, spec.Duration) {
+		for ; len(surgeOffsets) > 0 && surge.Start+surgeOffsets[0] <= offset; surgeOffsets = surgeOffsets[1:] {
+			writeRow(surge.Start+surgeOffsets[0], surge.Owner)
+			writtenCount++
+		}
+		writeRow(offset, nil)
+	}
+	return writtenCount, writer.Flush()
 }
 
 // drawOffsets returns rowCount ascending offsets below duration.
