@@ -279,8 +279,15 @@ func (d *Device) describeUnauthorized() error {
 func (d *Device) handleAck(h *Handle, seat record.Owner, ack *record.Ack) {
 	s, sentAt := d.shard, h.watches[seat].sentAt
 	s.stats.Acks++
-	if suspected := d.attempt.suspected.without(seat); suspected != 0 && h == d.unacked[0] && s.now-sentAt < s.client.health.getAckTimeout(seat, s.now) {
-		s.strikeSeats(suspected)
+	if d.attempt.suspected != 0 && h == d.unacked[0] {
+		// A censor that passes on the ack of a request that another seat logged has not served it.
+		server := seat
+		if entry := ack.Record.EntrySeat; h.watches[entry].tag != 0 && !d.attempt.suspected.contains(entry) {
+			server = entry
+		}
+		if s.now-h.watches[server].sentAt < s.client.health.getAckTimeout(server, s.now) {
+			s.strikeSeats(d.attempt.suspected.without(server))
+		}
 	}
 	s.client.health.recordAck(seat, sentAt, s.now, ack.Record.EntrySeat == seat)
 	d.head.raise(head{h.request.JobID.Sequence, h.digest})

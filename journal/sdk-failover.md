@@ -33,6 +33,10 @@ timeout. At the second bad seat the two multiplied. Now the allowance ends when 
 doubling starts only after the two timeouts that faulty seats can explain. The same step stopped
 doubling the reference latency for a seat without samples; the three were not measured apart.
 
+A strike first went to the seats other than the one that *delivered* the ack. A censor that is still
+subscribed can deliver the ack of a request that another seat logged, and so escaped: one run sent 272
+submissions for 181 jobs. The ack's proven entry seat now decides who served the job.
+
 **Saturation.** `BenchmarkJobs` with 8,192 jobs in flight, against an early fake log whose lock made
 acks take about a second, on a shared machine with a load average of 17 to 40. Submissions per job:
 
