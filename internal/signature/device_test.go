@@ -3,7 +3,6 @@ package signature
 import (
 	standard "crypto/ed25519"
 	"crypto/sha512"
-	"fmt"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -14,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// deviceCase is a signature on which every implementation must agree with the library's single check.
+// deviceCase is a signature on which a batch must agree with the single check.
 type deviceCase struct {
 	key       [32]byte
 	message   []byte
@@ -92,17 +91,13 @@ func addGroupOrder(c deviceCase) deviceCase {
 
 func requireAgreement(t *testing.T, cases []deviceCase) {
 	expected := make([]bool, len(cases))
-	batches := []*DeviceBatch{NewDeviceBatch(len(cases)), newPortableBatch(len(cases))}
+	batch := NewDeviceBatch(len(cases))
 	for index, c := range cases {
 		expected[index] = c.isValid()
-		for _, batch := range batches {
-			batch.Add(c.key, c.message, c.signature)
-		}
+		batch.Add(c.key, c.message, c.signature)
 	}
-	for _, batch := range batches {
-		require.Equal(t, !slices.Contains(expected, false), batch.VerifyAll())
-		require.Equal(t, expected, batch.VerifyEach())
-	}
+	require.Equal(t, !slices.Contains(expected, false), batch.VerifyAll())
+	require.Equal(t, expected, batch.VerifyEach())
 }
 
 func TestCraftedSignaturesGetOneVerdict(t *testing.T) {
@@ -118,7 +113,7 @@ func TestCraftedSignaturesGetOneVerdict(t *testing.T) {
 func TestOneAlteredBitFailsAtAnyPosition(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{2})
 	random := rand.New(source)
-	for _, count := range []int{1, 2, 3, 4, 7, 8, 9, 17, maxVectorEntries, maxVectorEntries + 1} {
+	for _, count := range []int{1, 2, 17, 128} {
 		cases := make([]deviceCase, count)
 		for index := range cases {
 			cases[index] = generateValidCase(source)
@@ -155,27 +150,4 @@ func FuzzDeviceVerification(f *testing.F) {
 			requireAgreement(t, []deviceCase{{[32]byte(input), input[96:], [64]byte(input[32:])}, valid})
 		}
 	})
-}
-
-// BenchmarkDeviceBatchSizes compares this processor's implementation with the portable one.
-func BenchmarkDeviceBatchSizes(b *testing.B) {
-	source := rand.NewChaCha8([32]byte{5})
-	var cases []deviceCase
-	for _, count := range []int{1, 3, 16, 64} {
-		for len(cases) < count {
-			cases = append(cases, generateValidCase(source))
-		}
-		for name, newBatch := range map[string]func(int) *DeviceBatch{"native": NewDeviceBatch, "portable": newPortableBatch} {
-			b.Run(fmt.Sprint(name, "/", count), func(b *testing.B) {
-				for b.Loop() {
-					batch := newBatch(count)
-					for _, c := range cases {
-						batch.Add(c.key, c.message, c.signature)
-					}
-					require.True(b, batch.VerifyAll())
-				}
-				b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*count), "µs/signature")
-			})
-		}
-	}
 }

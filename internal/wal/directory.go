@@ -147,9 +147,11 @@ func prewriteFile(ctx context.Context, file vfs.File, sizeBytes int64) (int64, e
 	}
 	offset, zeros := info.Size(), make([]byte, prewriteBytes)
 	for offset < sizeBytes && err == nil {
-		_, err = file.WriteAt(zeros, offset)
+		if err = ctx.Err(); err == nil {
+			_, err = file.WriteAt(zeros, offset)
+		}
 		if offset += prewriteBytes; err == nil && offset%prewriteSyncBytes < prewriteBytes {
-			err = errors.Join(file.SyncData(), ctx.Err())
+			err = file.SyncData()
 		}
 	}
 	return offset, err

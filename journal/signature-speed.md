@@ -1,0 +1,37 @@
+# Device signatures with AVX-512 IFMA: built, measured, not kept
+
+## Problem
+
+Every seat verifies every request. In `tallyport-lab order`, that was 34 to 39% of a seat's CPU at 12,000/s. At
+100,000/s a seat took 3.6 cores, so seven seats nearly filled a 32-core host. curve25519-voi uses AVX2 within one point
+operation, and decompresses the two points of each signature with scalar code.
+
+## The experiment
+
+Commit ea66f94 has the code. Its `internal/signature/ifma` puts eight points in the lanes of a vector, decompression included. Only four field operations
+and a table lookup are assembly. Other processors use the library's batch.
+
+µs per signature on a busy AMD EPYC VM with IFMA, two runs each (`go test -bench BatchSizes ./internal/signature` at that commit):
+
+| Batch size | curve25519-voi | IFMA |
+|---|---|---|
+| 1 | 31 (the single check) | 43–52 |
+| 3 | 33–34 | 17–19 |
+| 16 | 23–24 | 9.5 |
+| 64 | 22 | 6.8–7.4 |
+
+In `order` on that VM, overloaded by other work, a seat used 1.07 cores for 82,000/s with it and 1.55 cores for
+48,000/s without (one run each, with `GODEBUG=cpu.avx512ifma=off`).
+
+Wrong guesses: counting multiplications predicted 3.3 µs in a large batch, and a tie for one signature. One signature
+uses three lanes of eight, and is slower than the library's check. At 12,000/s a block holds two requests, so the gain
+there is small; it is a gain in the ceiling. Not tried: a dedicated squaring, whole point operations in assembly (the
+table lookup alone is 12% of a seat's CPU), and one batch across authors.
+
+## Why it was not kept
+
+It is a second implementation of a consensus-critical check, selected by processor, in our own assembly. Seats with
+different processors must give the same verdict, or the log stalls. The tests found no difference (field operations
+against `math/big` at the carry edges; 3,264 crafted signatures and a few seconds of fuzzing against the library), but
+the library alone sustains 100,000/s, and the port needs 12,000. The host of `engine-latency.md` has no IFMA, so all
+figures there are the library's. The crafted signatures stay, as a test that batch and single checks agree.
