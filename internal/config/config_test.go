@@ -104,6 +104,8 @@ func TestSeatErrorsNameLineAndKey(t *testing.T) {
 		`node.toml:8: log.level: slog: level string "loud"`:       seatText + "[log]\nlevel = \"loud\"",
 		`node.toml:9: log.format: expected "text" or "json"`:      seatText + "[log]\n# comment\nformat = \"xml\"",
 		`node.toml:7: placement.external_address: expected host`:  seatText + "[placement]\npolicy = \"external\"",
+		`node.toml:8: placement.extra_replicas: value 3 is`:       seatText + "[placement]\nextra_replicas = 3",
+		`node.toml:8: placement.extra_replicas: value -1 is`:      seatText + "[placement]\nextra_replicas = -1",
 		`node.toml:3: signing_key_file: public key is`:            replace("seat-signing.key", "seat-tls.key"),
 		`node.toml:3: signing_key_file: key file must be outside`: replace(`"data"`, `"."`),
 		`node.toml: data_directory: required key is missing`:      replace(`data_directory = "data"`, ""),

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -42,6 +43,9 @@ type SeatFile struct {
 type Placement struct {
 	// Policy names a built-in policy, or is "external". Empty selects the default policy.
 	Policy string `toml:"policy,omitempty"`
+	// ExtraReplicas is placement.Options.ExtraReplicas, which says when to raise it from 0. With
+	// "external", it applies to the built-in fallback.
+	ExtraReplicas int `toml:"extra_replicas,omitempty"`
 	// ExternalAddress is the host:port of the external policy. Only "external" has one.
 	ExternalAddress string `toml:"external_address,omitempty"`
 	// TimeBudget bounds one call to the external policy.
@@ -127,6 +131,9 @@ func (f *SeatFile) loadSeatKey(d *document, key, path string, expected record.Pu
 
 func (p *Placement) validate(d *document) {
 	d.check("placement.time_budget", requireAtMost(p.TimeBudget.Duration, maxTimeBudget))
+	if p.ExtraReplicas < 0 || p.ExtraReplicas > placement.MaxExtraReplicas {
+		d.check("placement.extra_replicas", fmt.Errorf("value %d is outside the range 0 to %d", p.ExtraReplicas, placement.MaxExtraReplicas))
+	}
 	if p.Policy == ExternalPolicy {
 		d.check("placement.external_address", ValidateAddress(p.ExternalAddress))
 	} else if p.ExternalAddress != "" {

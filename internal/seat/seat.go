@@ -135,7 +135,7 @@ func (s *seat) connectParts() error {
 }
 
 func newPolicy(settings config.Placement, logger *slog.Logger) (placement.Policy, error) {
-	options := placement.Options{Seed: rand.Uint64()}
+	options := placement.Options{Seed: rand.Uint64(), ExtraReplicas: settings.ExtraReplicas}
 	if settings.Policy != config.ExternalPolicy {
 		return placement.New(settings.Policy, options)
 	}
