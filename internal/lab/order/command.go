@@ -89,8 +89,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("--leaders-per-round is %d, expected at most %d", o.LeadersPerRound, record.OwnerCount)
 	}
 	for index, fault := range o.Faults {
-		if fault.Action == faults.Byzantine || fault.Target.Kind == faults.TargetWorker || fault.Target.Kind == faults.TargetWorkers {
-			return fmt.Errorf("fault %d is %s on %s, but order has neither workers nor Byzantine seats; use `tallyport-lab run`", index+1, fault.Action, fault.Target)
+		if fault.Action == faults.Byzantine || fault.Action == faults.Partition || fault.Target.Kind == faults.TargetWorker || fault.Target.Kind == faults.TargetWorkers {
+			return fmt.Errorf("fault %d is %s on %s, but order has neither workers, partitions nor Byzantine seats; use `tallyport-lab run`", index+1, fault.Action, fault.Target)
 		}
 	}
 	return nil
