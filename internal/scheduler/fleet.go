@@ -51,8 +51,10 @@ type worker struct {
 
 func (w *worker) hasFreeSlot() bool { return w.runCount < w.offeredSlots }
 
+// isAvoided allows a worker whose time of avoidance has passed one run at a time, until its runs are
+// timely again. Being idle, it would otherwise attract every run until the first of them is late.
 func (w *worker) isAvoided(deviceOwner record.Owner, clockMs int64) bool {
-	return w.avoidUntilMs[deviceOwner] > clockMs
+	return w.avoidUntilMs[deviceOwner] > clockMs || w.missCounts[deviceOwner] >= avoidMissCount && w.ownerRunCounts[deviceOwner] > 0
 }
 
 func (w *worker) observeLateRun(deviceOwner record.Owner, clockMs int64) {

@@ -48,6 +48,7 @@ type scenario struct {
 	policy   string
 	extra    int
 	faults   []fault
+	seed     uint64
 	// onCommit, if set, sees every commit and its result.
 	onCommit func(*model, scheduler.Commit, *scheduler.Result)
 }
@@ -138,7 +139,7 @@ func runModel(tb testing.TB, s scenario) *report {
 func newModel(tb testing.TB, s scenario) *model {
 	c := newCluster(tb, s.workerCount, s.slots, s.deviceCount)
 	m := &model{
-		scenario: s, tb: tb, manifest: c.Manifest, scheduler: c.scheduler, height: c.height, random: rand.New(rand.NewPCG(1, 2)),
+		scenario: s, tb: tb, manifest: c.Manifest, scheduler: c.scheduler, height: c.height, random: rand.New(rand.NewPCG(1+s.seed, 2)),
 		events: map[int][]func(){}, byID: map[record.DeviceID]*modelDevice{}, jobs: map[record.Digest]*modelJob{},
 	}
 	m.report = report{durationMs: s.durationMs, startClockMs: c.clockMs, partners: map[[2]record.WorkerID]bool{}, workerCount: s.workerCount}

@@ -14,7 +14,7 @@ const (
 	silentPenaltyMs  = 4 * standing.LastResortPenaltyMs
 )
 
-// longWaitMs is the predicted wait from which a fleet counts as saturated.
+// longWaitMs is the predicted wait from which suspects shadow more jobs.
 const longWaitMs = 100
 
 // utilizationScale is the utilization of an owner with as many runs as slots.
@@ -98,9 +98,9 @@ func (s *Scheduler) checkReplica(j *job, id record.WorkerID, meanUtilization int
 		}
 	}
 	if waitMs := w.predictWaitMs(j.deviceOwner); waitMs > 0 {
-		// When all owners have long queues, saving a transfer is worth more than a shorter queue.
+		// On a saturated fleet, saving a transfer is worth more than a shorter queue.
 		otherMs := s.findCandidate(j, false).delayMs
-		if otherMs < waitMs/2 && (!own || otherMs < longWaitMs) {
+		if otherMs < waitMs/2 && (!own || s.getFleet().FreeSlots > 0) {
 			return nil
 		}
 	}

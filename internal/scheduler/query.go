@@ -140,7 +140,9 @@ type OwnerStatus struct {
 	// RunCount is the number of assigned, unfinished runs on the owner's workers.
 	RunCount int
 	// OpenWork is that of the owner's devices.
-	OpenWork   admission.Work
+	OpenWork admission.Work
+	// Throttled is true while the owner's devices get only their steady rate and the free slots.
+	Throttled  bool
 	SeatSilent bool
 	// ScoreMilli and Suspects are this device owner's row of the standing matrix. A miss adds 1,000.
 	ScoreMilli [record.OwnerCount]int64
@@ -157,7 +159,7 @@ func (s *Scheduler) GetStatus() Status {
 		*ownerStatus = OwnerStatus{
 			DeviceCount: len(owner.directory.devices), WorkerCount: len(owner.fleet.workers), UpWorkerCount: owner.fleet.upCount,
 			Slots: int(owner.fleet.getSlots()), RunCount: int(owner.fleet.runCount), OpenWork: s.accounts[index].Open,
-			SeatSilent: owner.silent, EvidenceCount: owner.evidenceCount,
+			Throttled: s.accounts[index].IsThrottled(), SeatSilent: owner.silent, EvidenceCount: owner.evidenceCount,
 		}
 		for other := range record.Owner(record.OwnerCount) {
 			ownerStatus.ScoreMilli[other], ownerStatus.Suspects[other] = owner.standing.GetScore(other), owner.standing.IsSuspect(other)

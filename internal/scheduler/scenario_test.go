@@ -1,6 +1,7 @@
 package scheduler_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -92,6 +93,7 @@ func TestThreeTimesCapacity(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, float64(certifiedCostMs*record.VoteQuorum)/(workerCount*slots*(overloadMs-2000)), 0.95)
 	require.LessOrEqual(t, r.getPercentileMs(99, 105_000), 70)
+	require.LessOrEqual(t, r.getTransfersPerJob(), 3.2)
 }
 
 func TestFloodRefusesOnlyItsOwner(t *testing.T) {
@@ -100,6 +102,44 @@ func TestFloodRefusesOnlyItsOwner(t *testing.T) {
 	requireAllCertified(t, r)
 	require.Zero(t, r.refusalCount)
 	require.LessOrEqual(t, r.getPercentileMs(50, 0), 100)
+}
+
+func TestTailStaysFlatUnderFloodsThatUpload(t *testing.T) {
+	t.Parallel()
+	const workerCount, durationMs, fromMs, measuredMs = 21, 14_000, 2500, 7000
+	faultFreeMs := runModel(t, newPeakScenario(workerCount, durationMs, 1.2)).getPercentileMs(99, measuredMs)
+	for _, floodCount := range []int{1, 2} {
+		for _, costMs := range []int{50, 250, 2000} {
+			t.Run(fmt.Sprintf("%d_owners_%d_ms", floodCount, costMs), func(t *testing.T) {
+				t.Parallel()
+				flood := fault{behavior: floodJobs, owners: attackers[:floodCount], fromMs: fromMs, amount: 8, costMs: costMs}
+				r := runModel(t, newPeakScenario(workerCount, durationMs, 1.2, flood))
+				requireAllCertified(t, r)
+				require.Zero(t, r.refusalCount)
+				require.LessOrEqual(t, r.getPercentileMs(99, measuredMs), faultFreeMs*3/2)
+				require.Greater(t, r.certifiedCostMs[12]*record.VoteQuorum, workerCount*64*700, "the flood may use free slots")
+			})
+		}
+	}
+}
+
+func TestSteadyHighLoadIsNotRefused(t *testing.T) {
+	t.Parallel()
+	r := runModel(t, newSteadyScenario(70, 4, 30_000, 0.9*70*4/(record.VoteQuorum*0.254)))
+	requireAllCertified(t, r)
+	require.Zero(t, r.refusalCount)
+}
+
+func TestSharedCoresFailNoJob(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		s := newSteadyScenario(14, 4, 20_000, 8)
+		s.coreCount, s.seed = 2, seed
+		r := runModel(t, s)
+		requireAllCertified(t, r)
+		require.Positive(t, r.refusalCount)
+		require.LessOrEqual(t, r.getRunsPerJob(), 3.1)
+	}
 }
 
 func TestBusiestOwnerIsNotRefusedWithLongJobs(t *testing.T) {
@@ -121,9 +161,7 @@ func TestSmallOrSlowFleets(t *testing.T) {
 			s.inputBytes, s.slowUploadMs, s.runNoise, s.getRate = 5<<20, 4000, 0.05, func(int) float64 { return 4 }
 		},
 		"two_cores_overloaded": func(s *scenario) {
-			// 56 slots on 2 cores run 28 times slower, so a cost above 890 ms could miss the deadline.
 			s.coreCount, s.getRate = 2, func(int) float64 { return 4 }
-			s.getCostMs = func(random *rand.Rand) int { return min(drawPeakCostMs(random), 500) }
 		},
 		"two_cores_burst": func(s *scenario) {
 			*s = newSteadyScenario(14, 2, 100, 1000)
@@ -137,7 +175,7 @@ func TestSmallOrSlowFleets(t *testing.T) {
 			r := runModel(t, s)
 			requireAllCertified(t, r)
 			require.LessOrEqual(t, float64(r.stats.Extensions[record.ReasonOverdue]), 0.06*float64(r.offeredCount))
-			require.LessOrEqual(t, r.getRunsPerJob(), 3.25)
+			require.LessOrEqual(t, r.getRunsPerJob(), 3.1)
 		})
 	}
 }
@@ -159,19 +197,10 @@ func encodeRecords(records []record.Record) []byte {
 	}))
 }
 
-func TestRestoreAtEveryCommit(t *testing.T) {
-	t.Parallel()
-	s := newSteadyScenario(14, 4, 3000, 50)
-	s.deviceCount, s.slowUploadMs, s.runNoise = 21, 40, 0.1
-	s.faults = []fault{
-		{behavior: withhold, owners: attackers, probability: 0.5},
-		{behavior: forge, owners: attackers, probability: 0.3, fromMs: 1500},
-		{behavior: declineLate, owners: attackers, probability: 0.2},
-		{behavior: floodPhantoms, owners: attackers[:1], amount: 1, costMs: 300, periodMs: 10_000, onMs: 10},
-		{behavior: killOwner, owners: []record.Owner{3}, fromMs: 2000},
-	}
+// newRestoreCheck returns an onCommit that applies each commit to the previous commit's snapshot too.
+func newRestoreCheck(t *testing.T) func(*model, scheduler.Commit, *scheduler.Result) {
 	var snapshot []byte
-	s.onCommit = func(m *model, commit scheduler.Commit, expected *scheduler.Result) {
+	return func(m *model, commit scheduler.Commit, expected *scheduler.Result) {
 		if snapshot != nil {
 			restored, err := scheduler.Restore(m.manifest, snapshot)
 			require.NoError(t, err)
@@ -183,6 +212,34 @@ func TestRestoreAtEveryCommit(t *testing.T) {
 		}
 		snapshot = m.scheduler.AppendSnapshot(snapshot[:0])
 	}
+}
+
+func TestRestoreWhileThrottled(t *testing.T) {
+	t.Parallel()
+	s := newSteadyScenario(14, 8, 3500, 90)
+	s.deviceCount = 70
+	s.faults = []fault{{behavior: floodJobs, owners: attackers[:1], fromMs: 2500, amount: 1, costMs: 250}}
+	checkRestore, throttled := newRestoreCheck(t), false
+	s.onCommit = func(m *model, commit scheduler.Commit, result *scheduler.Result) {
+		checkRestore(m, commit, result)
+		throttled = throttled || m.scheduler.GetStatus().Owners[attackers[0]].Throttled
+	}
+	requireAllCertified(t, runModel(t, s))
+	require.True(t, throttled)
+}
+
+func TestRestoreAtEveryCommit(t *testing.T) {
+	t.Parallel()
+	s := newSteadyScenario(14, 4, 3000, 50)
+	s.deviceCount, s.slowUploadMs, s.runNoise = 21, 40, 0.1
+	s.faults = []fault{
+		{behavior: withhold, owners: attackers, probability: 0.5},
+		{behavior: forge, owners: attackers, probability: 0.3, fromMs: 1500},
+		{behavior: declineLate, owners: attackers, probability: 0.2},
+		{behavior: floodPhantoms, owners: attackers[:1], amount: 1, costMs: 300, periodMs: 10_000, onMs: 10},
+		{behavior: killOwner, owners: []record.Owner{3}, fromMs: 2000},
+	}
+	s.onCommit = newRestoreCheck(t)
 	r := runModel(t, s)
 	requireAllCertified(t, r)
 	for _, reason := range []record.ExtensionReason{record.ReasonMismatch, record.ReasonDeclined, record.ReasonSeatSilent, record.ReasonOverdue, record.ReasonSuspect} {

@@ -153,7 +153,7 @@ func (s *Scheduler) advanceClock(clockMs int64) {
 	}
 	stepMs := min(clockMs-s.clockMs, maxStepMs)
 	for range min(clockMs/1000-s.clockMs/1000, maxStepMs/1000) {
-		s.accounts.AdvanceSecond()
+		s.accounts.AdvanceSecond(s.getFleet())
 		for index := range s.owners {
 			s.owners[index].standing.AdvanceSecond()
 			s.owners[index].certifiedRate.AdvanceSecond()
@@ -163,6 +163,7 @@ func (s *Scheduler) advanceClock(clockMs int64) {
 	ordinaryMs := min(stepMs, 2*s.stepMs+10)
 	s.gapMs = min(max(s.gapMs-(ordinaryMs+1)/2, 0)+stepMs-ordinaryMs, maxGapMs)
 	s.clockMs, s.stepMs = clockMs, stepMs
+	s.accounts.AdvanceThrottles(s.getFleet(), stepMs)
 	for index := range s.owners {
 		owner := &s.owners[index]
 		owner.budget.refill(stepMs)

@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"slices"
+
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/manifest"
@@ -16,7 +18,7 @@ const (
 	toleratedSlowdown = 2
 	toleratedDelayMs  = 3000
 	// coldPercent applies until the speed is measured, slowFleetPercent while most jobs are overdue.
-	coldPercent      = 35
+	coldPercent      = 15
 	slowFleetPercent = 20
 )
 
@@ -59,9 +61,43 @@ func (s *Scheduler) CheckAdmission(seat record.Owner, device record.DeviceID, wo
 
 // getCapacity describes the fleet as it will be once pendingJobCount more jobs are assigned.
 func (s *Scheduler) getCapacity(deviceOwner record.Owner, pendingJobCount int64) admission.Capacity {
-	capacity := admission.Capacity{OwnerSlots: s.ownerSlots, CostPercent: s.getCostPercent(deviceOwner, pendingJobCount)}
+	capacity := admission.Capacity{Fleet: s.getFleet(), CostPercent: s.getCostPercent(deviceOwner, pendingJobCount)}
+	if s.isSlowFor(deviceOwner) {
+		for index := range s.manifest.Kernels {
+			capacity.SlowCostMs = max(capacity.SlowCostMs, int64(s.manifest.Kernels[index].MaxCostMs))
+		}
+	}
 	capacity.CertifiedPerSecond = s.owners[deviceOwner].certifiedRate.GetPerSecond()
 	return capacity
+}
+
+// isSlowFor reports whether runs take far longer than their cost, by deviceOwner's own jobs or by
+// those of most owners.
+func (s *Scheduler) isSlowFor(deviceOwner record.Owner) bool {
+	isSlow := func(owner record.Owner) bool {
+		return s.owners[owner].standing.GetSlowdownPercent() > 100*toleratedSlowdown
+	}
+	slowCount := 0
+	for owner := range record.Owner(record.OwnerCount) {
+		slowCount += countTrue(isSlow(owner) || s.accounts[owner].IsMostlyStalled())
+	}
+	return isSlow(deviceOwner) || slowCount > record.OwnerCount/2
+}
+
+// getFleet estimates the free slots as if each usable owner were as utilized as the median one.
+func (s *Scheduler) getFleet() admission.Fleet {
+	var storage [record.OwnerCount]int64
+	freeSlots := storage[:0]
+	for index := range s.owners {
+		if slots := s.owners[index].getUsableSlots(); slots > 0 {
+			freeSlots = append(freeSlots, (slots-s.owners[index].fleet.runCount)*s.ownerSlots/slots)
+		}
+	}
+	if len(freeSlots) == 0 {
+		return admission.Fleet{}
+	}
+	slices.Sort(freeSlots)
+	return admission.Fleet{OwnerSlots: s.ownerSlots, FreeSlots: freeSlots[len(freeSlots)/2] * int64(len(freeSlots))}
 }
 
 // getCostPercent scales the limit on open cost by what the log shows of the fleet's real speed.
@@ -187,6 +223,7 @@ func (s *Scheduler) assignJob(author record.Owner, submission *payload.Submissio
 	owner := &s.owners[j.deviceOwner]
 	owner.standing.CountJob()
 	owner.hedgeDebtMs = max(owner.hedgeDebtMs-getHedgePriceMs(j)/jobsPerHedge, 0)
+	s.accounts[j.deviceOwner].CountAdmitted(j.costMs)
 	s.countWork(j, 1)
 	s.restartInputTimers(j)
 	s.addShadows(j)

@@ -104,6 +104,7 @@ func (s *Scheduler) certifyJob(j *job, outputIndex uint8) {
 	}
 	j.outputs = append(j.outputs[:0], outcome.Output)
 	s.owners[j.deviceOwner].certifiedRate.Add()
+	s.accounts[j.deviceOwner].CountCertified(j.costMs)
 	s.endJob(j, outcome)
 }
 

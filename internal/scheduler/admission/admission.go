@@ -6,6 +6,9 @@
 // converges to equal shares among the owners that ask for more. The same rule divides an owner's
 // allowance among its devices. Stalled and failed work lowers only its own owner's allowance.
 //
+// Two further tests apply only when needed: the throttle of an owner that floods the fleet, and the
+// window on a fleet whose runs take far longer than their cost.
+//
 // The test looks at the work before the new job, so a job of any size fits into an empty allowance.
 package admission
 
@@ -46,10 +49,20 @@ const (
 	noCapacityRetryAfterMs = 250
 )
 
-// Capacity describes the fleet to the admission test.
-type Capacity struct {
+// Fleet describes the workers by medians over their owners, which two liars cannot control.
+type Fleet struct {
 	// OwnerSlots is the slot count of a typical owner, or 0 if no job can be certified.
 	OwnerSlots int64
+	// FreeSlots is the fleet's slots less its runs. It is negative while runs queue.
+	FreeSlots int64
+}
+
+// Capacity describes the fleet to the admission test of one owner.
+type Capacity struct {
+	Fleet
+	// SlowCostMs is 0 unless runs take far longer than their cost. Then it is the highest cost that
+	// the manifest allows.
+	SlowCostMs int64
 	// CostPercent scales the limits on cost.
 	CostPercent int64
 	// CertifiedPerSecond is the recent throughput of the owner under test.
@@ -64,6 +77,9 @@ type Account struct {
 	Stalled Work
 	// Failed is the work of failed jobs. It halves in about 30 s.
 	Failed Work
+	// certifiedCostMs is a decaying sum over the certified jobs.
+	certifiedCostMs int64
+	throttle        throttle
 }
 
 // Accounts is indexed by device owner.
@@ -73,12 +89,16 @@ type Accounts [record.OwnerCount]Account
 func (a *Accounts) Code(c *codec.Codec) {
 	for owner := range a {
 		a[owner].Failed.Code(c)
+		c.Int64(&a[owner].certifiedCostMs)
+		a[owner].throttle.code(c)
 	}
 }
 
-// AdvanceSecond decays the failed work by one second of log time.
-func (a *Accounts) AdvanceSecond() {
+// AdvanceSecond decays the failed work, and samples the admitted cost, once in each second of log time.
+func (a *Accounts) AdvanceSecond(fleet Fleet) {
+	a.sampleThrottles(fleet)
 	for owner := range a {
+		a[owner].certifiedCostMs -= a[owner].certifiedCostMs * 1000 / certifiedWindowMs
 		a[owner].Failed = a[owner].Failed.scale(977, 1000)
 	}
 }
@@ -86,12 +106,12 @@ func (a *Accounts) AdvanceSecond() {
 // IsStalledWithOthers reports whether most of the open cost is stalled for owner and for at least
 // record.MaxFaultyOwners others. The likely cause is then a slow fleet, not missing input.
 func (a *Accounts) IsStalledWithOthers(owner record.Owner) bool {
-	if !a[owner].isMostlyStalled() {
+	if !a[owner].IsMostlyStalled() {
 		return false
 	}
 	stalledCount := 0
 	for index := range a {
-		if a[index].isMostlyStalled() {
+		if a[index].IsMostlyStalled() {
 			stalledCount++
 		}
 	}
@@ -104,7 +124,8 @@ func (a *Account) LacksInputs(certifiedPerSecond int64) bool {
 	return a.Stalled.JobCount+a.Failed.JobCount > max(minLackingJobCount, certifiedPerSecond/4)
 }
 
-func (a *Account) isMostlyStalled() bool { return 2*a.Stalled.CostMs > a.Open.CostMs }
+// IsMostlyStalled reports whether over half of the open cost is stalled.
+func (a *Account) IsMostlyStalled() bool { return 2*a.Stalled.CostMs > a.Open.CostMs }
 
 // Query is one admission test.
 type Query struct {
@@ -118,10 +139,24 @@ type Query struct {
 
 // Check returns whether the next job of the query's device is admitted, or else when to retry.
 func (a *Accounts) Check(capacity Capacity, query Query) (retryAfterMs uint32, admitted bool) {
-	slots := capacity.OwnerSlots
-	if slots == 0 {
+	if capacity.OwnerSlots == 0 {
 		return noCapacityRetryAfterMs, false
 	}
+	account := &a[query.Owner]
+	live := a.getLiveWork(query.Owner, query.Pending)
+	open := live.Add(account.Stalled)
+	if !a.exceedsWindow(capacity.SlowCostMs, query) && !a.exceedsThrottle(capacity.Fleet, query) && a.fitsPool(capacity, query) {
+		return 0, true
+	}
+	// The time that the fleet needs for an eighth of this owner's backlog, if it serves all owners
+	// alike. A longer wait would cap a busy device at one allowance for each wait.
+	backlogMs := open.CostMs * record.VoteQuorum / (8 * capacity.OwnerSlots)
+	return uint32(min(max(backlogMs, minRetryAfterMs), maxRetryAfterMs)), false
+}
+
+// fitsPool reports whether the query's owner and device are within their reserve and what they may borrow.
+func (a *Accounts) fitsPool(capacity Capacity, query Query) bool {
+	slots := capacity.OwnerSlots
 	reserve := Work{reserveJobCount + slots/2, slots*reserveCostMs*capacity.CostPercent/100 + 1, slots * reserveInputBytes}
 	pool := Work{poolJobCount + 2*slots + capacity.CertifiedPerSecond, slots * poolCostMs * capacity.CostPercent / 100, slots * poolInputBytes}
 	if query.Pending != nil {
@@ -129,9 +164,11 @@ func (a *Accounts) Check(capacity Capacity, query Query) (retryAfterMs uint32, a
 	}
 	account := &a[query.Owner]
 	live := a.getLiveWork(query.Owner, query.Pending)
-	withinCap := live.Add(account.Stalled).isBelow(reserve.scale(2, 1).Add(pool))
-	if withinCap && fitsAllowance(live, query.Device, reserve) {
-		return 0, true
+	if !live.Add(account.Stalled).isBelow(reserve.scale(2, 1).Add(pool)) {
+		return false
+	}
+	if fitsAllowance(live, query.Device, reserve) {
+		return true
 	}
 	// Two flooding owners that came first, or borrowed while the limits were higher, leave a third.
 	free, maxCounted := pool, pool.scale(1, record.MaxFaultyOwners+1)
@@ -142,13 +179,7 @@ func (a *Accounts) Check(capacity Capacity, query Query) (retryAfterMs uint32, a
 	}
 	// borrowed < ownerFactor * (free - borrowed), solved for borrowed.
 	borrowable := free.scale(ownerFactor, ownerFactor+1).Subtract(account.Stalled.Add(account.Failed).scale(stalledFactor, 1))
-	if withinCap && fitsAllowance(live, query.Device, reserve.Add(borrowable.raiseTo(Work{}))) {
-		return 0, true
-	}
-	// The time that the fleet needs for an eighth of this owner's backlog, if it serves all owners
-	// alike. A longer wait would cap a busy device at one allowance for each wait.
-	backlogMs := (live.CostMs + account.Stalled.CostMs) * record.VoteQuorum / (8 * slots)
-	return uint32(min(max(backlogMs, minRetryAfterMs), maxRetryAfterMs)), false
+	return fitsAllowance(live, query.Device, reserve.Add(borrowable.raiseTo(Work{})))
 }
 
 func (a *Accounts) getLiveWork(owner record.Owner, pending *[record.OwnerCount]Work) Work {

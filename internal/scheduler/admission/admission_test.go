@@ -10,7 +10,7 @@ import (
 )
 
 var (
-	capacity = admission.Capacity{OwnerSlots: 100, CostPercent: 100}
+	capacity = admission.Capacity{Fleet: admission.Fleet{OwnerSlots: 100}, CostPercent: 100}
 	job      = admission.Work{JobCount: 1, CostMs: 250, InputBytes: 1000}
 )
 
@@ -70,7 +70,7 @@ func TestFailedWorkDecays(t *testing.T) {
 	accounts := admission.Accounts{{Failed: expected}}
 	require.Less(t, fillAllowance(&accounts, 0, job, false).JobCount, expected.JobCount/5)
 	for range 600 {
-		accounts.AdvanceSecond()
+		accounts.AdvanceSecond(capacity.Fleet)
 	}
 	accounts[0].Open = admission.Work{}
 	require.Equal(t, expected, fillAllowance(&accounts, 0, job, false))

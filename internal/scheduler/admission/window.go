@@ -1,0 +1,45 @@
+package admission
+
+import "github.com/kaldmark-port/tallyport/record"
+
+const (
+	// certifiedWindowMs is the time constant with which Account.certifiedCostMs decays.
+	certifiedWindowMs = 8000
+	// transitMs is about the time that a job is open without running.
+	transitMs = 25
+	// maxRunMs is the time in which the longest job should run on a slow fleet.
+	maxRunMs = 12_000
+	// maxOverdrawnOwners owners may each have one job open beyond their window. Two may be liars.
+	maxOverdrawnOwners = record.MaxFaultyOwners + 2
+)
+
+// CountCertified notes a certified job of costMs.
+func (a *Account) CountCertified(costMs int64) { a.certifiedCostMs += costMs + transitMs }
+
+// getWindow returns how many jobs can share the speed at which the owner's cost is being certified,
+// so that one of maxCostMs still runs in maxRunMs.
+func (a *Account) getWindow(maxCostMs int64) int64 {
+	return a.certifiedCostMs * maxRunMs / (maxCostMs * certifiedWindowMs)
+}
+
+// exceedsWindow reports whether one more job on a slow fleet could make a long job miss its deadline.
+// Where runs share cores, a limit on open cost cannot prevent that: short jobs keep arriving, and each
+// takes an equal part of the cores.
+func (a *Accounts) exceedsWindow(maxCostMs int64, query Query) bool {
+	if maxCostMs == 0 {
+		return false
+	}
+	countOpenJobs := func(owner record.Owner) int64 {
+		return a.getLiveWork(owner, query.Pending).JobCount + a[owner].Stalled.JobCount
+	}
+	if jobCount := countOpenJobs(query.Owner); jobCount > 0 {
+		return jobCount >= a[query.Owner].getWindow(maxCostMs)
+	}
+	overdrawnCount := 0
+	for owner := range record.Owner(record.OwnerCount) {
+		if countOpenJobs(owner) > a[owner].getWindow(maxCostMs) {
+			overdrawnCount++
+		}
+	}
+	return overdrawnCount >= maxOverdrawnOwners
+}
