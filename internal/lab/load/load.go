@@ -30,7 +30,7 @@ const (
 	// DefaultDevicePrefix starts the name of each device of a trace.
 	DefaultDevicePrefix = "d"
 	// jobsPerSecondPerConnection is the rate above which an owner's client opens another connection.
-	jobsPerSecondPerConnection = 6000
+	jobsPerSecondPerConnection = 4000
 	enrollmentBatchSize        = 20_000
 	enrollmentRetryDelay       = 200 * time.Millisecond
 )
@@ -55,8 +55,12 @@ type Generator struct {
 	Options
 	inputs  *workload.Inputs
 	clients [record.OwnerCount]*client.Client
+	// connectionCounts holds each client's number of shards.
+	connectionCounts [record.OwnerCount]int
 	// devices is indexed like the trace's, and is nil for those of other shards.
-	devices       []*client.Device
+	devices []*client.Device
+	// deviceShards numbers the SDK's shard of each device, across the clients.
+	deviceShards  []int
 	warmUpDevices []*client.Device
 	start         time.Time
 
@@ -101,8 +105,8 @@ func New(options Options) (*Generator, error) {
 	g.outputHashes, g.sendLags = make([]uint64, len(g.jobs)), make([]time.Duration, len(g.jobs))
 	for owner := range g.clients {
 		rate := jobCounts[owner] / max(1, trace.GetDuration().Seconds())
-		connectionCount := min(1+int(rate/jobsPerSecondPerConnection), runtime.GOMAXPROCS(0))
-		g.clients[owner] = client.New(m, client.Options{ConnectionsPerSeat: connectionCount, DirectUpload: options.DirectUpload})
+		g.connectionCounts[owner] = min(1+int(rate/jobsPerSecondPerConnection), runtime.GOMAXPROCS(0))
+		g.clients[owner] = client.New(m, client.Options{ConnectionsPerSeat: g.connectionCounts[owner], DirectUpload: options.DirectUpload})
 	}
 	g.prober = newProber(g)
 	if err := g.createDevices(); err != nil {
@@ -112,28 +116,32 @@ func New(options Options) (*Generator, error) {
 	return g, nil
 }
 
-func (g *Generator) createDevice(id record.DeviceID) (*client.Device, error) {
-	_, key, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return nil, err
-	}
+func (g *Generator) createDevice(id record.DeviceID, key ed25519.PrivateKey) (*client.Device, error) {
 	return g.clients[id.Owner].NewDevice(client.Identity{Principal: record.Principal{Owner: id.Owner, Role: record.RoleDevice, Name: id.Name}, Key: key})
 }
 
+// createDevices relies, for speed only, on a client dealing its devices out to its shards in turn.
 func (g *Generator) createDevices() error {
-	for owner := range record.Owner(record.OwnerCount) {
-		device, err := g.createDevice(record.DeviceID{Owner: owner, Name: fmt.Sprintf("warm-up-%s%d", g.DevicePrefix, g.Shard)})
-		if err != nil {
-			return err
-		}
-		g.warmUpDevices = append(g.warmUpDevices, device)
-	}
-	return runInParallel(len(g.devices), func(index int) (err error) {
-		if index%g.ShardCount == g.Shard {
-			g.devices[index], err = g.createDevice(g.Trace.Devices[index].GetID(g.DevicePrefix))
+	keys := make([]ed25519.PrivateKey, len(g.devices)+record.OwnerCount)
+	err := runInParallel(len(keys), func(index int) (err error) {
+		if index%g.ShardCount == g.Shard || index >= len(g.devices) {
+			_, keys[index], err = ed25519.GenerateKey(nil)
 		}
 		return err
 	})
+	var deviceCounts [record.OwnerCount]int
+	g.deviceShards, g.warmUpDevices = make([]int, len(g.devices)), make([]*client.Device, record.OwnerCount)
+	for index := g.Shard; index < len(g.devices) && err == nil; index += g.ShardCount {
+		id := g.Trace.Devices[index].GetID(g.DevicePrefix)
+		g.deviceShards[index] = deviceCounts[id.Owner]%g.connectionCounts[id.Owner]*record.OwnerCount + int(id.Owner)
+		deviceCounts[id.Owner]++
+		g.devices[index], err = g.createDevice(id, keys[index])
+	}
+	for owner := 0; owner < record.OwnerCount && err == nil; owner++ {
+		id := record.DeviceID{Owner: record.Owner(owner), Name: fmt.Sprintf("warm-up-%s%d", g.DevicePrefix, g.Shard)}
+		g.warmUpDevices[owner], err = g.createDevice(id, keys[len(g.devices)+owner])
+	}
+	return err
 }
 
 // runInParallel calls action with each index below count, on all cores.

@@ -24,11 +24,7 @@ import (
 
 const (
 	// minSenderSleep batches the jobs of a busy sender. It counts toward their latency.
-	minSenderSleep = 200 * time.Microsecond
-	// A sender spends about senderJobTime on a job, plus senderByteTime for each byte of its input.
-	// There are enough senders for each to be busy at most maxSenderLoad of the time.
-	senderJobTime, senderByteTime = 4 * time.Microsecond, 2 * time.Nanosecond
-	maxSenderLoad                 = 0.1
+	minSenderSleep = 300 * time.Microsecond
 	// maxInlineMeanBytes is the mean input size above which one job's hash would delay the next.
 	maxInlineMeanBytes = 64 << 10
 
@@ -90,19 +86,19 @@ func (g *Generator) sumStats() map[string]uint64 {
 }
 
 // divideJobs returns each sender's indexes into jobs. A device has one sender, which keeps its order.
-func (g *Generator) divideJobs() [][]uint32 {
+// A sender serves one of the SDK's shards, so that a wait for that shard's lock delays no other.
+func (g *Generator) divideJobs() map[int][]uint32 {
 	var inputBytes int64
 	for _, job := range g.jobs {
 		inputBytes += int64(g.Trace.Rows[job.Row].InputBytes)
 	}
-	busyTime := time.Duration(len(g.jobs))*senderJobTime + time.Duration(inputBytes)*senderByteTime
-	senderCount := min(1+int(busyTime.Seconds()/g.Trace.GetDuration().Seconds()/maxSenderLoad), runtime.GOMAXPROCS(0))
-	if inputBytes > maxInlineMeanBytes*int64(len(g.jobs)) {
-		senderCount = 4 * runtime.GOMAXPROCS(0)
-	}
-	senders := make([][]uint32, senderCount)
+	senders := map[int][]uint32{}
 	for index, job := range g.jobs {
-		sender := int(g.Trace.Rows[job.Row].Device) / g.ShardCount % senderCount
+		device := g.Trace.Rows[job.Row].Device
+		sender := g.deviceShards[device]
+		if inputBytes > maxInlineMeanBytes*int64(len(g.jobs)) {
+			sender = int(device) / g.ShardCount % (4 * runtime.GOMAXPROCS(0))
+		}
 		senders[sender] = append(senders[sender], uint32(index))
 	}
 	return senders
