@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"os"
 )
 
 // Automatic ports lie below the ephemeral range of Linux, macOS and Windows, so that no outgoing
@@ -13,7 +14,21 @@ import (
 const (
 	minAutomaticPort = 10_000
 	maxAutomaticPort = 32_767
+	// minAutomaticPortCount is the least number of ports worth keeping below a lowered ephemeral range.
+	minAutomaticPortCount  = 4096
+	ephemeralPortRangePath = "/proc/sys/net/ipv4/ip_local_port_range"
 )
+
+// countAutomaticPorts returns the size of the range from minAutomaticPort, given the content of
+// ephemeralPortRangePath, in which a Linux host may have lowered the start of the ephemeral range.
+func countAutomaticPorts(ephemeralRange string) int {
+	end := maxAutomaticPort + 1
+	var ephemeralStart int
+	if _, err := fmt.Sscan(ephemeralRange, &ephemeralStart); err == nil && ephemeralStart >= minAutomaticPort+minAutomaticPortCount {
+		end = min(end, ephemeralStart)
+	}
+	return end - minAutomaticPort
+}
 
 // PortReservation keeps other reservations, in any process, away from some loopback TCP ports. It
 // holds the UDP ports of the same numbers, so it also lasts while a node is down.
@@ -25,7 +40,8 @@ type PortReservation struct {
 
 // ReservePorts returns count free loopback ports.
 func ReservePorts(count int) (*PortReservation, error) {
-	const rangeSize = maxAutomaticPort - minAutomaticPort + 1
+	ephemeralRange, _ := os.ReadFile(ephemeralPortRangePath) // Other systems lack the file.
+	rangeSize := countAutomaticPorts(string(ephemeralRange))
 	reservation := new(PortReservation)
 	start := rand.N(rangeSize)
 	for offset := 0; offset < rangeSize && len(reservation.Addresses) < count; offset++ {
@@ -33,7 +49,7 @@ func ReservePorts(count int) (*PortReservation, error) {
 	}
 	if found := len(reservation.Addresses); found < count {
 		reservation.Release()
-		return nil, fmt.Errorf("found %d of %d free ports from %d to %d; check the limit on open files", found, count, minAutomaticPort, maxAutomaticPort)
+		return nil, fmt.Errorf("found %d of %d free ports from %d to %d; check the limit on open files", found, count, minAutomaticPort, minAutomaticPort+rangeSize-1)
 	}
 	return reservation, nil
 }
