@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"github.com/kaldmark-port/tallyport/internal/histogram"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
@@ -194,6 +195,8 @@ type Stats struct {
 	// JunkEntries and Deferrals are indexed by author.
 	JunkEntries [record.OwnerCount]uint64
 	Deferrals   [record.OwnerCount]uint64
+	// JobDuration is the log time from assignment to outcome, of the jobs that could run.
+	JobDuration histogram.Histogram
 }
 
 // GetStats returns the counters.

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -126,6 +127,7 @@ func (s *Scheduler) endJob(j *job, outcome *record.Outcome) {
 	outcome.JobID, outcome.RequestDigest = j.view.Request.JobID, j.view.RequestDigest
 	s.emit(outcome)
 	s.stats.Outcomes[outcome.Status]++
+	s.stats.JobDuration.Observe(time.Duration(s.clockMs-j.assignedMs) * time.Millisecond)
 	for owner := range record.Owner(record.OwnerCount) {
 		r := &j.runs[owner]
 		if r.state == runPending && (!r.outlivesJob || r.lateSteps == maxLateSteps || outcome.Status != record.StatusCertified) {

@@ -27,9 +27,11 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat/finalizer"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
+	"github.com/kaldmark-port/tallyport/internal/seat/metrics"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/internal/seat/replica"
 	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
+	"github.com/kaldmark-port/tallyport/internal/seat/statuspage"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
@@ -49,6 +51,8 @@ type seat struct {
 	application *replica.Application
 	evidence    *replica.EvidenceProposer
 	deviceAPI   *deviceapi.Server
+	statusPage  *statuspage.Page
+	ackTimer    metrics.AckTimer
 	monitor     monitor
 }
 
@@ -110,7 +114,7 @@ func (s *seat) connectParts() error {
 		Manifest: m, Owner: owner, Logger: logger, State: state, Mempool: pool,
 		Intake: intake.New(intake.Config{
 			Manifest: m, Seat: owner, Policy: wrap(s.policy, s.options.WrapPolicy), Logger: logger,
-			ReadLog: state.ReadLog, Queue: pool.QueueSubmissions,
+			ReadLog: state.ReadLog, Queue: pool.QueueSubmissions, ReportLogged: s.ackTimer.AddLogged,
 			Notify: func(jobID record.JobID, verdict intake.Verdict) { s.deviceAPI.Notify(jobID, verdict) },
 		}),
 		Dispatcher: dispatch.New(dispatch.Config{
@@ -131,6 +135,10 @@ func (s *seat) connectParts() error {
 		Manifest: m, Owner: owner, Ledger: s.ledger, Logger: logger, RewriteAnswers: s.options.RewriteAnswers,
 		Backend: wrap[deviceapi.Backend](deviceBackend{state, s.application.Intake, s}, s.options.WrapDeviceBackend),
 	})
+	s.statusPage = statuspage.New(statuspage.Config{
+		Manifest: m, Ledger: s.ledger, OperatorToken: s.config.OperatorToken, AuthorizeReader: s.deviceAPI.AuthorizeReader,
+		GetStatus: s.getStatus, GetCounters: s.getChartCounters,
+	})
 	return nil
 }
 
@@ -145,9 +153,11 @@ func newPolicy(settings config.Placement, logger *slog.Logger) (placement.Policy
 
 func (s *seat) publishStep(step executor.Step) {
 	s.deviceAPI.Publish(step.Entry)
+	s.ackTimer.MarkFinal(step.Entry.Checkpoint.Height)
 	s.evidence.ReportContradictions(step.Result.Contradictions)
 	for _, item := range step.Entry.Records {
 		if evidence, ok := item.(*record.Evidence); ok {
+			s.statusPage.NotifyEvidence()
 			s.options.Logger.Warn("the log recorded evidence of cheating", "accused", s.config.Manifest.Owners[evidence.Accused].Name,
 				"kind", evidence.Kind.String(), "height", step.Entry.Checkpoint.Height)
 		}
@@ -190,7 +200,7 @@ func (s *seat) serve(ctx context.Context, listener, operatorListener net.Listene
 	operatorConfig := operator.Config{
 		Owner: s.config.Owner, Address: s.config.OperatorAddress, Token: s.config.OperatorToken,
 		Backend: operatorBackend{application.State, replica.NewEnroller(application.State, application.Mempool, s.ledger), s},
-		Ledger:  s.ledger, Gatherer: s.newMetricsRegistry(), Logger: s.options.Logger,
+		Ledger:  s.ledger, Gatherer: metrics.NewRegistry(s.takeMetricsSnapshot), StatusPage: s.statusPage, Logger: s.options.Logger,
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -199,7 +209,7 @@ func (s *seat) serve(ctx context.Context, listener, operatorListener net.Listene
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	group.Go(func() error { return operator.Serve(ctx, operatorListener, operatorConfig) })
 	runBackfill := func(ctx context.Context) { application.Sync.RunBackfill(ctx, s.ledger) }
-	for _, run := range []func(context.Context){s.mesh.Run, application.Intake.Run, application.Dispatcher.Run, s.evidence.Run, runBackfill, s.runMonitor} {
+	for _, run := range []func(context.Context){s.mesh.Run, application.Intake.Run, application.Dispatcher.Run, s.evidence.Run, runBackfill, s.runMonitor, s.statusPage.Run} {
 		group.Go(func() error {
 			run(ctx)
 			return nil

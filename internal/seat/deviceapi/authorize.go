@@ -90,3 +90,9 @@ func (s *Server) authorizeCall(request *http.Request) (deviceprotocol.Query, err
 	}
 	return query, nil
 }
+
+// AuthorizeReader returns the device or reader whose valid bearer token request carries.
+func (s *Server) AuthorizeReader(request *http.Request) (record.Principal, error) {
+	query, err := s.authorizeCall(request)
+	return query.Principal, err
+}

@@ -50,6 +50,8 @@ type chainSet struct {
 	devices     map[record.DeviceID]chain
 	ownerWork   [record.OwnerCount]admission.Work
 	ownerCounts [record.OwnerCount]int
+	// loggedTimes holds receivedAt of the requests that markLogged removed since the last ApplyResult.
+	loggedTimes []time.Time
 }
 
 func newChainSet() chainSet { return chainSet{devices: map[record.DeviceID]chain{}} }
@@ -88,6 +90,7 @@ func (s *chainSet) markLogged(jobID record.JobID, height uint64) {
 	}
 	for _, request := range current.requests[:count] {
 		request.loggedHeight = height
+		s.loggedTimes = append(s.loggedTimes, request.receivedAt)
 	}
 	s.retain(jobID.Device, current, count, len(current.requests))
 }

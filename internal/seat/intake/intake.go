@@ -46,6 +46,8 @@ type Config struct {
 	Queue func([]mempool.Submission)
 	// Notify takes the later verdict on a request. Intake calls it without a lock.
 	Notify func(record.JobID, Verdict)
+	// ReportLogged, if not nil, takes the admission times of the requests that were logged at height.
+	ReportLogged func(height uint64, receivedTimes []time.Time)
 }
 
 // Stats counts the verdicts of Submit since the start, by Code.

@@ -41,7 +41,7 @@ type Config struct {
 	Backend  Backend
 	Ledger   Ledger
 	Gatherer prometheus.Gatherer
-	// StatusPage serves every other GET request, without a credential. It may be nil.
+	// StatusPage serves every other GET request, and checks credentials itself. It may be nil.
 	StatusPage http.Handler
 	Logger     *slog.Logger
 }
@@ -76,7 +76,7 @@ func NewHandler(config Config) http.Handler {
 	mux.HandleFunc("GET /readyz", config.serveReadiness)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Gatherer, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET "+statusPath, func(writer http.ResponseWriter, _ *http.Request) {
-		writeJSON(writer, config.Backend.GetStatus())
+		WriteJSON(writer, config.Backend.GetStatus())
 	})
 	mux.Handle("POST "+enrollmentsPath, newMutationHandler(config.Token, config.applyEnrollments))
 	mux.Handle("POST "+archivePath, newMutationHandler(config.Token, config.archiveLedger))
@@ -109,11 +109,15 @@ func (c *Config) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 	fmt.Fprintln(writer, phase)
 }
 
+// HasToken reports whether request carries the bearer token. An empty token matches nothing.
+func HasToken(request *http.Request, token string) bool {
+	return token != "" && subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+token)) == 1
+}
+
 // newMutationHandler checks the bearer token, decodes the JSON body and encodes the result of apply.
 func newMutationHandler[Request, Response any](token string, apply func(context.Context, *Request) (Response, error)) http.HandlerFunc {
-	expectedHeader := []byte("Bearer " + token)
 	return func(writer http.ResponseWriter, request *http.Request) {
-		if token == "" || subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), expectedHeader) != 1 {
+		if !HasToken(request, token) {
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			http.Error(writer, "bearer token does not match the seat's operator_token_file", http.StatusUnauthorized)
 			return
@@ -131,12 +135,13 @@ func newMutationHandler[Request, Response any](token string, apply func(context.
 		} else if err != nil {
 			http.Error(writer, err.Error(), http.StatusConflict)
 		} else {
-			writeJSON(writer, response)
+			WriteJSON(writer, response)
 		}
 	}
 }
 
-func writeJSON(writer http.ResponseWriter, value any) {
+// WriteJSON answers a request with value.
+func WriteJSON(writer http.ResponseWriter, value any) {
 	writer.Header().Set("Content-Type", "application/json")
 	// An error means that the client has disconnected.
 	_ = json.NewEncoder(writer).Encode(value)

@@ -1,0 +1,101 @@
+// The parts of the page that need no credential.
+import { drawChart } from "./chart.js";
+import { createBadge, createElement, createTable, formatNumber, formatTime, setContent } from "./dom.js";
+
+/**
+ * Status and Owner follow status.proto, whose JSON form has 64-bit integers as strings.
+ * @typedef {{score: number, suspect: boolean}} Standing
+ * @typedef {{name: string, connected: boolean, lag_rounds: string, workers_up: number, workers_enrolled: number,
+ *   slots: number, contracted_slots: number, open_runs: string, open_jobs: string, evidence_count: string,
+ *   standing: Standing[]}} Owner
+ * @typedef {{consortium_id: string, seat: string, ready: boolean, phase: string, waiting_for: string[],
+ *   height: string, round: string, missing_heights: string, owners: Owner[]}} Status
+ * @typedef {{kind: string, accused: string, height: number, time_ms: number}} Evidence
+ * @typedef {{consortium: string, status: Status, history: import("./chart.js").Point[],
+ *   evidence: Evidence[] | null, evidence_error?: string}} Overview
+ */
+
+/** A seat this far behind the quorum is shown as lagging. */
+const MAX_NORMAL_LAG_ROUNDS = 100;
+
+/** @param {Overview} overview */
+export function showOverview({ consortium, status, history, evidence, evidence_error }) {
+  document.title = `${status.seat} · Tallyport`;
+  const identity = `${consortium}, as the seat of ${status.seat} sees it at height ${formatNumber(status.height)} `;
+  setContent("identity", identity, createBadge(status.ready ? "good" : "bad", status.phase));
+  setContent("consortium-id", `Consortium ID ${status.consortium_id}`);
+  setContent("banners", ...listProblems(status).map((problem) => createElement("p.banner", problem)));
+  drawCharts(history);
+  const headings = ["Owner", "Seat", "Runs / slots", "Lag, rounds", "Workers up", "Contracted slots", "Its devices' open jobs", "Evidence"];
+  setContent("owners", createTable(headings, status.owners.map((owner) => createOwnerRow(owner, status.seat))));
+  const standingRows = status.owners.map((owner) => [owner.name, ...owner.standing.map(createStandingCell)]);
+  setContent("standing", createTable(["", ...status.owners.map((owner) => owner.name)], standingRows));
+  const evidenceRows = (evidence ?? []).map((row) => [row.accused, createBadge("bad", row.kind), formatNumber(row.height), formatTime(row.time_ms)]);
+  const evidenceTable = createTable(["Accused", "Kind", "Height", "Time"], evidenceRows);
+  setContent("evidence", evidence_error ?? (evidenceRows.length > 0 ? evidenceTable : "This seat's ledger holds none."));
+}
+
+/** @param {Status} status */
+function listProblems({ ready, phase, waiting_for, missing_heights, owners }) {
+  const problems = [];
+  const accusedNames = owners.filter((owner) => Number(owner.evidence_count) > 0).map((owner) => owner.name);
+  if (!ready) problems.push(`This seat accepts no jobs: its phase is ${phase}.`);
+  if (waiting_for.length > 0) problems.push(`It waits for an answer from ${waiting_for.join(", ")}.`);
+  if (Number(missing_heights) > 0) problems.push(`Its ledger has yet to backfill ${formatNumber(missing_heights)} heights.`);
+  if (accusedNames.length > 0) problems.push(`The log holds proof of cheating by ${accusedNames.join(" and ")}.`);
+  return problems;
+}
+
+/** @param {Overview["history"]} history */
+function drawCharts(history) {
+  const throughput = [
+    { key: "certified_per_s", label: "certified", className: "primary" },
+    { key: "failed_per_s", label: "failed", className: "failure" },
+  ];
+  drawChart("throughput-chart", history, throughput, "/s");
+  for (const name of ["ack", "job"]) {
+    const quantiles = [
+      { key: `${name}_p50_ms`, label: "p50", className: "primary" },
+      { key: `${name}_p99_ms`, label: "p99", className: "tail" },
+    ];
+    drawChart(`${name}-chart`, history, quantiles, " ms");
+  }
+}
+
+/**
+ * @param {Owner} owner
+ * @param {string} ownName
+ */
+function createOwnerRow(owner, ownName) {
+  const fill = createElement("span");
+  fill.style.width = `${Math.min((100 * Number(owner.open_runs)) / Math.max(owner.slots, 1), 100)}%`;
+  const workers = `${owner.workers_up} of ${owner.workers_enrolled}`;
+  return [
+    owner.name,
+    createSeatBadge(owner, ownName),
+    createElement("span", createElement("span.bar", fill), `${formatNumber(owner.open_runs)} / ${formatNumber(owner.slots)}`),
+    formatNumber(owner.lag_rounds),
+    owner.workers_up < owner.workers_enrolled ? createBadge("warning", workers) : workers,
+    formatNumber(owner.contracted_slots),
+    formatNumber(owner.open_jobs),
+    Number(owner.evidence_count) > 0 ? createBadge("bad", formatNumber(owner.evidence_count)) : "0",
+  ];
+}
+
+/**
+ * @param {Owner} owner
+ * @param {string} ownName
+ */
+function createSeatBadge({ name, connected, lag_rounds }, ownName) {
+  if (!connected) return createBadge("bad", "disconnected");
+  if (Number(lag_rounds) > MAX_NORMAL_LAG_ROUNDS) return createBadge("warning", "lagging");
+  return createBadge("good", name === ownName ? "this seat" : "connected");
+}
+
+/** @param {Standing} standing */
+function createStandingCell({ score, suspect }) {
+  const scoreText = score.toLocaleString("en-US", { notation: "compact", maximumFractionDigits: 0 });
+  const badge = suspect ? createBadge("bad", "suspect") : createBadge(score >= 10 ? "warning" : "good", scoreText);
+  badge.title = `score ${scoreText}`;
+  return badge;
+}

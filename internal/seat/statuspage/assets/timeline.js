@@ -1,0 +1,85 @@
+// The parts of the page that need a credential. The token stays in its input field.
+import { createBadge, createElement, fetchJSON, formatNumber, formatTime, getElement, setContent } from "./dom.js";
+
+/**
+ * @typedef {{kind: string, height: number, offset_ms: number, detail: string, workers?: string[], output?: string}} JobEvent
+ * @typedef {{job_id: string, kernel: string, cost_ms: number, input_bytes: number, reference: string,
+ *   time_ms: number, events: JobEvent[], incomplete: boolean}} Timeline
+ * @typedef {{job_id: string, label: string}} RecentJob
+ */
+
+/** @type {Record<string, string | undefined>} */
+const EXTENSION_CAUSES = {
+  mismatch: "the votes so far differ",
+  declined: "a worker declined",
+  worker_down: "a worker went down",
+  seat_silent: "a replica's seat is silent",
+  overdue: "a run is late",
+  suspect: "a replica's owner became suspect",
+  shadow: "a trial run of a suspect, which the job does not wait for",
+  all_owners: "the job is long overdue",
+};
+
+const tokenField = /** @type {HTMLInputElement} */ (getElement("token"));
+const jobIDField = /** @type {HTMLInputElement} */ (getElement("job-id"));
+
+/** Counts lookups, so that a slow answer cannot overwrite a newer one. */
+let lookupCount = 0;
+
+/** Shows the timeline of the job in the form, or the recent jobs if it names none. */
+export async function lookUpJob() {
+  const lookupNumber = ++lookupCount;
+  const jobID = jobIDField.value.trim();
+  try {
+    const path = jobID === "" ? "page/jobs" : `page/timeline?job_id=${encodeURIComponent(jobID)}`;
+    const answer = await fetchJSON(path, { Authorization: `Bearer ${tokenField.value.trim()}` });
+    if (lookupNumber !== lookupCount) return;
+    if (jobID === "") showRecentJobs(/** @type {RecentJob[]} */ (answer));
+    else showTimeline(/** @type {Timeline} */ (answer));
+  } catch (error) {
+    if (lookupNumber !== lookupCount) return;
+    setContent("recent-jobs");
+    setContent("timeline", createElement("p.banner", /** @type {Error} */ (error).message));
+  }
+}
+
+/** @param {RecentJob[]} jobs */
+function showRecentJobs(jobs) {
+  const buttons = jobs.map(({ job_id, label }) => {
+    const button = createElement("button", `${job_id} `, createDetailBadge(label));
+    button.addEventListener("click", () => {
+      jobIDField.value = job_id;
+      lookUpJob();
+    });
+    return button;
+  });
+  setContent("recent-jobs", ...buttons);
+  setContent("timeline", jobs.length > 0 ? "" : createElement("p", "No recent job is readable with this token."));
+}
+
+/** @param {Timeline} timeline */
+function showTimeline({ job_id, kernel, cost_ms, input_bytes, reference, time_ms, events, incomplete }) {
+  const request = ` ${kernel}, cost ${cost_ms} ms, ${formatNumber(input_bytes)} bytes, assigned ${formatTime(time_ms)}`;
+  const heading = createElement("p", createElement("b", job_id), request);
+  if (reference !== "") heading.append(", reference ", createElement("bdi", reference));
+  const hasOutcome = events.some((event) => event.kind === "outcome");
+  const note = incomplete ? "Events may be missing: the ledger has a gap, or the job spans too many heights." : "";
+  const list = createElement("ol", ...events.map(createEventItem));
+  setContent("timeline", heading, list, createElement("p", note || (hasOutcome ? "" : "The job is still open.")));
+}
+
+/** @param {JobEvent} event */
+function createEventItem({ kind, height, offset_ms, detail, workers = [], output }) {
+  const time = createElement("span", `+${formatNumber(offset_ms)} ms`, createElement("small", `height ${formatNumber(height)}`));
+  const description = createElement("span", createElement("b", kind), ` ${workers.join(", ")} `);
+  if (detail !== "") description.append(kind === "assignment" ? createBadge("neutral", detail) : createDetailBadge(detail));
+  if (kind === "extension") description.append(createElement("small", EXTENSION_CAUSES[detail] ?? ""));
+  if (output !== undefined) description.append(createElement("code", output));
+  return createElement("li", time, description);
+}
+
+/** @param {string} detail a status, an extension's reason, or a vote's relation to the outcome */
+function createDetailBadge(detail) {
+  if (detail === "certified" || detail === "agrees") return createBadge("good", detail);
+  return createBadge(detail in EXTENSION_CAUSES ? "warning" : "bad", detail);
+}

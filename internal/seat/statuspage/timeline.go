@@ -1,0 +1,160 @@
+package statuspage
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/seat/operator"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// The ledger has no index of votes, so the timeline reads the heights from the assignment until
+	// lateVoteWindowMs after the outcome, and at most maxVoteSearchHeights of them.
+	lateVoteWindowMs     = 2000
+	maxVoteSearchHeights = 20_000
+)
+
+// timeline is what the ledger holds about one job, in log order.
+type timeline struct {
+	JobID      string `json:"job_id"`
+	Kernel     string `json:"kernel"`
+	CostMs     uint32 `json:"cost_ms"`
+	InputBytes uint32 `json:"input_bytes"`
+	Reference  string `json:"reference"`
+	// TimeMs is the seats' wall time at the assignment.
+	TimeMs uint64  `json:"time_ms"`
+	Events []event `json:"events"`
+	// Incomplete reports that events may be missing.
+	Incomplete bool `json:"incomplete"`
+}
+
+type event struct {
+	// Kind is assignment, extension, vote or outcome.
+	Kind   string `json:"kind"`
+	Height uint64 `json:"height"`
+	// OffsetMs is the log time since the assignment.
+	OffsetMs uint64 `json:"offset_ms"`
+	// Detail is the entry seat, the extension's reason, the vote's relation to the outcome, or the status.
+	Detail  string   `json:"detail"`
+	Workers []string `json:"workers,omitempty"`
+	Output  string   `json:"output,omitempty"`
+
+	recordIndex uint32
+}
+
+func (p *Page) serveTimeline(writer http.ResponseWriter, request *http.Request, mayRead readPermission) {
+	jobID, err := p.config.Manifest.ParseJobID(request.FormValue("job_id"))
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	if !mayRead(jobID.Device.Owner) {
+		http.Error(writer, "a device or reader may read only the jobs of its own owner", http.StatusForbidden)
+		return
+	}
+	switch job, err := p.config.Ledger.FindJob(jobID); {
+	case errors.Is(err, ledger.ErrNotFound):
+		http.Error(writer, "this seat's ledger lacks the job: the ID is unused, archived, or not yet backfilled", http.StatusNotFound)
+	case err != nil:
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+	default:
+		operator.WriteJSON(writer, p.buildTimeline(request.Context(), job))
+	}
+}
+
+func (p *Page) buildTimeline(ctx context.Context, job *ledger.Job) *timeline {
+	assignment, assigned := job.Ack.Record, &job.Ack.Checkpoint.Checkpoint
+	request := &assignment.Request
+	result := &timeline{
+		JobID: p.config.Manifest.FormatJobID(request.JobID), Kernel: request.Kernel, CostMs: request.CostMs,
+		InputBytes: request.InputBytes, Reference: request.Reference, TimeMs: assigned.WallTimeMs,
+	}
+	addEvent := func(inclusion record.Inclusion, next event) {
+		checkpoint := &inclusion.Checkpoint.Checkpoint
+		next.Height, next.OffsetMs, next.recordIndex = checkpoint.Height, checkpoint.ClockMs-assigned.ClockMs, inclusion.Index
+		result.Events = append(result.Events, next)
+	}
+	addEvent(job.Ack.Inclusion, event{Kind: "assignment", Detail: "entered at " + p.getOwnerName(assignment.EntrySeat), Workers: p.formatReplicas(assignment.Replicas)})
+	for _, extension := range job.Extensions {
+		addEvent(extension.Inclusion, event{Kind: "extension", Detail: extension.Record.Reason.String(), Workers: p.formatReplicas(extension.Record.Replicas)})
+	}
+	if job.Certificate != nil {
+		outcome := job.Certificate.Outcome
+		addEvent(outcome.Inclusion, event{Kind: "outcome", Detail: outcome.Record.Status.String(), Output: string(outcome.Record.Output)})
+	}
+	votes, isComplete := p.findVotes(ctx, job)
+	for _, vote := range votes {
+		addEvent(vote.inclusion, p.describeVote(job, vote.Vote))
+	}
+	result.Incomplete = job.Incomplete || !isComplete
+	slices.SortFunc(result.Events, func(a, b event) int {
+		return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.recordIndex, b.recordIndex))
+	})
+	return result
+}
+
+// loggedVote is a vote with the checkpoint and index of its batch.
+type loggedVote struct {
+	*record.Vote
+	inclusion record.Inclusion
+}
+
+// findVotes returns each owner's first vote for job, and whether it read all heights of the window.
+func (p *Page) findVotes(ctx context.Context, job *ledger.Job) (votes []loggedVote, isComplete bool) {
+	requestDigest := p.config.Manifest.ID().Hash(&job.Ack.Record.Request)
+	firstHeight := job.Ack.Checkpoint.Checkpoint.Height
+	heights := ledger.Range{First: firstHeight, Last: firstHeight + maxVoteSearchHeights}
+	var hasVoted [record.OwnerCount]bool
+	for entry, err := range p.config.Ledger.ReadRange(heights) {
+		if err != nil || ctx.Err() != nil || entry.Checkpoint.Height == heights.Last {
+			return votes, false
+		}
+		if job.Certificate != nil && entry.Checkpoint.ClockMs > job.Certificate.Outcome.Checkpoint.Checkpoint.ClockMs+lateVoteWindowMs {
+			break
+		}
+		for recordIndex, item := range entry.Records {
+			batch, isBatch := item.(*record.VoteBatch)
+			if !isBatch || hasVoted[batch.Header.Owner] {
+				continue
+			}
+			if index := slices.IndexFunc(batch.Votes, func(vote record.Vote) bool { return vote.RequestDigest == requestDigest }); index >= 0 {
+				hasVoted[batch.Header.Owner] = true
+				votes = append(votes, loggedVote{&batch.Votes[index], record.Inclusion{Checkpoint: &entry.SignedCheckpoint, Index: uint32(recordIndex)}})
+			}
+		}
+	}
+	return votes, true
+}
+
+// describeVote leaves out an output that the outcome's event shows.
+func (p *Page) describeVote(job *ledger.Job, vote *record.Vote) event {
+	described := event{Kind: "vote", Workers: []string{p.formatWorker(vote.Worker)}, Output: string(vote.Output)}
+	if job.Certificate == nil || job.Certificate.Outcome.Record.Status != record.StatusCertified {
+		return described
+	}
+	described.Detail = "contradicts"
+	if bytes.Equal(vote.Output, job.Certificate.Outcome.Record.Output) {
+		described.Detail, described.Output = "agrees", ""
+	}
+	return described
+}
+
+func (p *Page) getOwnerName(owner record.Owner) string { return p.config.Manifest.Owners[owner].Name }
+
+func (p *Page) formatWorker(worker record.WorkerID) string {
+	return fmt.Sprintf("%s/%d", p.getOwnerName(worker.Owner), worker.Index)
+}
+
+func (p *Page) formatReplicas(replicas []record.Endpoint) (names []string) {
+	for _, replica := range replicas {
+		names = append(names, p.formatWorker(replica.Worker))
+	}
+	return names
+}

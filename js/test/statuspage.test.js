@@ -1,0 +1,66 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { assertFitsPhone, openPage } from "./browser.js";
+import { startCluster } from "./cluster.js";
+import { REPOSITORY_DIRECTORY } from "./fixture.js";
+
+const REFERENCE = '<img src="x"> & Bjørnøya';
+
+test("the status page of a running cluster", { timeout: 300_000 }, async (t) => {
+  const { directory, runTallyport, stopCluster } = await startCluster(t);
+  const ownerDirectory = join(directory, "cluster/owners/0");
+  const address = /^operator_address = .(.+).$/m.exec(readFileSync(join(ownerDirectory, "seat.toml"), "utf8"))?.[1];
+  const { page, problems } = await openPage(t, `http://${address}/`);
+  const getToken = (/** @type {string} */ seat) => runTallyport("token", "--device", "cluster/reader", "--seat", seat).stdout.trim();
+  const waitForText = (/** @type {string} */ selector, /** @type {string | RegExp} */ hasText) =>
+    page.locator(selector, { hasText }).first().waitFor();
+  /** @type {(token: string, jobID: string) => Promise<void>} */
+  const lookUpJob = async (token, jobID) => {
+    await page.fill("#token", token);
+    await page.fill("#job-id", jobID);
+    await page.click("form button");
+  };
+
+  await waitForText("#throughput-chart", "certified 0/s");
+  const jobArgs = ["--kernel", "cold-chain", "--reference", REFERENCE, join(REPOSITORY_DIRECTORY, "samples/reefer.csv")];
+  const jobID = JSON.parse(runTallyport("submit", "--device", "cluster/device", "--json", ...jobArgs).stdout).job_id;
+
+  await t.test("shows the seats and the history without a credential", async () => {
+    await page.locator('#job-chart path[d^="M"]').first().waitFor({ state: "attached" });
+    await page.reload();
+    await page.locator('#job-chart path[d^="M"]').first().waitFor({ state: "attached" });
+    await waitForText("#identity", "ready");
+    assert.equal(await page.locator("#owners tbody tr").count(), 7);
+    assert.equal(await page.locator("#standing tbody td").count(), 49);
+    await page.selectOption("#range", "24h");
+  });
+
+  await t.test("shows a timeline only for a valid token", async () => {
+    await lookUpJob(getToken("owner1"), jobID);
+    await waitForText("#timeline", "neither this seat's operator token");
+    await lookUpJob(getToken("owner0"), "owner1/device/1");
+    await waitForText("#timeline", "only the jobs of its own owner");
+    await lookUpJob(getToken("owner0"), jobID);
+    await waitForText("#timeline", /assignment.*(agrees.*){3}outcome +certified/);
+    assert.equal(await page.locator("#timeline bdi").innerText(), REFERENCE);
+    await lookUpJob(readFileSync(join(ownerDirectory, "operator.token"), "utf8").trim(), "");
+    await page.locator("#recent-jobs button", { hasText: `${jobID} certified` }).click();
+    await waitForText("#timeline", "outcome");
+    await assertFitsPhone(page);
+  });
+
+  await t.test("the metrics count the job", async () => {
+    const metrics = await (await fetch(`http://${address}/metrics`)).text();
+    assert.match(metrics, /^tallyport_seat_outcomes_total\{status="certified"\} 1$/m);
+    assert.match(metrics, /^tallyport_seat_job_duration_seconds_count 1$/m);
+    assert.match(metrics, /^tallyport_seat_disk_available_bytes [1-9]/m);
+  });
+
+  await t.test("marks the figures as old when the seat stops", async () => {
+    await stopCluster();
+    await waitForText("#banners", "The seat does not answer");
+  });
+  assert.deepEqual(problems, []);
+});
