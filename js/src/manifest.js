@@ -28,14 +28,17 @@ const decodeManifestOwner = defineObject(
   { seat_address: "", approval: "" },
 );
 
-const decodeManifestKernel = defineObject({
-  name: decodeName,
-  version: decodeU16,
-  min_cost_ms: decodeU32,
-  max_cost_ms: decodeU32,
-  max_input_bytes: decodeU32,
-  input_cost_ms_per_mib: decodeU16,
-});
+const decodeManifestKernel = defineObject(
+  {
+    name: decodeName,
+    version: decodeU16,
+    min_cost_ms: decodeU32,
+    max_cost_ms: decodeU32,
+    max_input_bytes: decodeU32,
+    input_cost_ms_per_mib: decodeU16,
+  },
+  { version: 0, min_cost_ms: 0, max_cost_ms: 0, max_input_bytes: 0, input_cost_ms_per_mib: 0 },
+);
 
 const decodeManifest = defineObject({
   format_version: decodeVersion,

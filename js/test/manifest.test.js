@@ -21,6 +21,7 @@ test("edits of form and of unhashed values keep the consortium ID", async () => 
     manifestText.replaceAll("['127.0.0.0/8']", "[ # loopback\n\t'127.0.0.0/8' , # only\n\n]"),
     manifestText.replaceAll("100000", "100_000").replaceAll("[[owners]]", "  [[ owners ]]").replaceAll(" = ", "="),
     manifestText.replaceAll(/^name/gm, '"name"').replace("127.0.0.1:7000", "seat#1.example:443"),
+    manifestText.replaceAll(/^\w+ = 0$/gm, ""),
     manifestText.replace("max_workers", `approval = '${"ab".repeat(64)}'\nmax_workers`),
   ];
   for (const text of editedTexts) assert.equal(await computeID(text), layouts.consortium_id);
