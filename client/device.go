@@ -32,7 +32,9 @@ type Device struct {
 	// unacked starts at the oldest request without an ack. Its first sentCount went to seat.
 	unacked           []*Handle
 	sentCount, window int
-	openCount         int
+	// resumeWindow is the window after the first ack that follows a refusal, or 0.
+	resumeWindow int
+	openCount    int
 	// resumed holds the jobs taken over from dead processes, until Resume returns them.
 	resumed []*Handle
 

@@ -13,7 +13,8 @@ import (
 
 const (
 	// A device has at most window requests awaiting their acks. A refusal shrinks the window, so that
-	// a retry costs the seat one signature check, and each ack widens it by one.
+	// a retry costs the seat one signature check. The next ack restores half of it, or a device with a
+	// backlog would spend most of its time in round trips. Each further ack widens it by one.
 	maxWindow   = 1024
 	probeWindow = 16
 
@@ -243,6 +244,7 @@ func (d *Device) handleHint(received *hint) {
 		if current.refusedBy = current.refusedBy.with(received.seat); current.refusedBy.countSeats() >= record.VoteQuorum {
 			overloadedUntil = d.shard.now + time.Second + min(received.retryAfter, maxRetryDelay)
 		}
+		d.resumeWindow = max(d.resumeWindow, d.window/2)
 		d.lastRefusal, d.window = received, min(d.window, probeWindow)
 		if health.checkOverloaded(d.id.Owner, overloadedUntil, d.shard.now) {
 			d.startBackoff()
@@ -291,7 +293,7 @@ func (d *Device) handleAck(h *Handle, seat record.Owner, ack *record.Ack) {
 	}
 	s.client.health.recordAck(seat, sentAt, s.now, ack.Record.EntrySeat == seat)
 	d.head.raise(head{h.request.JobID.Sequence, h.digest})
-	d.window = min(d.window+1, maxWindow)
+	d.window, d.resumeWindow = min(max(d.window+1, d.resumeWindow), maxWindow), 0
 	h.acceptAck(ack)
 	if h == d.unacked[0] {
 		d.advanceOutbox()

@@ -61,7 +61,12 @@ func (s *Scheduler) CheckAdmission(seat record.Owner, device record.DeviceID, wo
 
 // getCapacity describes the fleet as it will be once pendingJobCount more jobs are assigned.
 func (s *Scheduler) getCapacity(deviceOwner record.Owner, pendingJobCount int64) admission.Capacity {
-	capacity := admission.Capacity{Fleet: s.getFleet(), CostPercent: s.getCostPercent(deviceOwner, pendingJobCount)}
+	capacity := admission.Capacity{CostPercent: s.getCostPercent(deviceOwner, pendingJobCount)}
+	capacity.OwnerSlots = s.ownerSlots
+	if s.accounts[deviceOwner].IsThrottled() {
+		// Only the throttle reads the other fields, which take two sorts.
+		capacity.Fleet = s.getFleet()
+	}
 	if s.isSlowFor(deviceOwner) {
 		for index := range s.manifest.Kernels {
 			capacity.SlowCostMs = max(capacity.SlowCostMs, int64(s.manifest.Kernels[index].MaxCostMs))
@@ -86,18 +91,27 @@ func (s *Scheduler) isSlowFor(deviceOwner record.Owner) bool {
 
 // getFleet estimates the free slots as if each usable owner were as utilized as the median one.
 func (s *Scheduler) getFleet() admission.Fleet {
-	var storage [record.OwnerCount]int64
+	var storage, overheadsMs [record.OwnerCount]int64
+	var certifiedPerSecond int64
 	freeSlots := storage[:0]
 	for index := range s.owners {
-		if slots := s.owners[index].getUsableSlots(); slots > 0 {
-			freeSlots = append(freeSlots, (slots-s.owners[index].fleet.runCount)*s.ownerSlots/slots)
+		owner := &s.owners[index]
+		overheadsMs[index] = owner.standing.GetTiming(0).RunMs
+		certifiedPerSecond += owner.certifiedRate.GetPerSecond()
+		if slots := owner.getUsableSlots(); slots > 0 {
+			freeSlots = append(freeSlots, (slots-owner.fleet.runCount)*s.ownerSlots/slots)
 		}
 	}
 	if len(freeSlots) == 0 {
 		return admission.Fleet{}
 	}
 	slices.Sort(freeSlots)
-	return admission.Fleet{OwnerSlots: s.ownerSlots, FreeSlots: freeSlots[len(freeSlots)/2] * int64(len(freeSlots))}
+	slices.Sort(overheadsMs[:])
+	return admission.Fleet{
+		OwnerSlots:  s.ownerSlots,
+		FreeSlots:   freeSlots[len(freeSlots)/2] * int64(len(freeSlots)),
+		TransitJobs: certifiedPerSecond * overheadsMs[record.OwnerCount/2] / 1000,
+	}
 }
 
 // getCostPercent scales the limit on open cost by what the log shows of the fleet's real speed.

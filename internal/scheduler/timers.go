@@ -120,10 +120,12 @@ func (s *Scheduler) judgeLateRun(j *job, owner record.Owner) {
 	if r.queued {
 		missStep = maxLateSteps
 	}
-	if r.lateSteps == missStep {
+	// An owner's runs stay on its own workers even in a long queue, whose wait is often underestimated.
+	scored := !r.queued || owner != j.deviceOwner
+	if scored && r.lateSteps == missStep {
 		row.ObserveMiss(owner)
 	}
-	if r.lateSteps >= max(missStep, 2) {
+	if scored && r.lateSteps >= max(missStep, 2) {
 		row.AddScore(owner, standing.LateStepScore)
 	}
 	if r.lateSteps == max(missStep, 2) {

@@ -45,6 +45,8 @@ const (
 
 	minRetryAfterMs = 50
 	maxRetryAfterMs = 5000
+	// throttledRetryAfterMs is short, because a throttled owner has no queue to keep the slots busy.
+	throttledRetryAfterMs = 100
 	// noCapacityRetryAfterMs applies while fewer than record.VoteQuorum owners have a worker.
 	noCapacityRetryAfterMs = 250
 )
@@ -55,6 +57,8 @@ type Fleet struct {
 	OwnerSlots int64
 	// FreeSlots is the fleet's slots less its runs. It is negative while runs queue.
 	FreeSlots int64
+	// TransitJobs estimates the jobs whose runs count as load while they wait for their input or their vote.
+	TransitJobs int64
 }
 
 // Capacity describes the fleet to the admission test of one owner.
@@ -142,12 +146,13 @@ func (a *Accounts) Check(capacity Capacity, query Query) (retryAfterMs uint32, a
 	if capacity.OwnerSlots == 0 {
 		return noCapacityRetryAfterMs, false
 	}
-	account := &a[query.Owner]
-	live := a.getLiveWork(query.Owner, query.Pending)
-	open := live.Add(account.Stalled)
-	if !a.exceedsWindow(capacity.SlowCostMs, query) && !a.exceedsThrottle(capacity.Fleet, query) && a.fitsPool(capacity, query) {
+	if !a.exceedsWindow(capacity.SlowCostMs, query) && a.fitsPool(capacity, query) {
+		if a.exceedsThrottle(capacity.Fleet, query) {
+			return throttledRetryAfterMs, false
+		}
 		return 0, true
 	}
+	open := a.getLiveWork(query.Owner, query.Pending).Add(a[query.Owner].Stalled)
 	// The time that the fleet needs for an eighth of this owner's backlog, if it serves all owners
 	// alike. A longer wait would cap a busy device at one allowance for each wait.
 	backlogMs := open.CostMs * record.VoteQuorum / (8 * capacity.OwnerSlots)

@@ -111,8 +111,8 @@ func (a *Accounts) sampleThrottles(fleet Fleet) {
 // cannot keep an overloaded fleet from building the queues that use every slot. An owner with a
 // backlog of its own needs no protection.
 func (a *Accounts) getThrottledJobLimit(fleet Fleet, pending *[record.OwnerCount]Work) int64 {
-	// The log counts a run in transit too, so all slots are busy only at a quarter more runs than slots.
-	freeJobCount := (fleet.FreeSlots + fleet.OwnerSlots*record.OwnerCount/4) / record.VoteQuorum
+	// All slots are busy only once an eighth more runs wait.
+	freeJobCount := (fleet.FreeSlots+fleet.OwnerSlots*record.OwnerCount/8)/record.VoteQuorum + fleet.TransitJobs
 	protectedCount := 0
 	for owner := range record.Owner(record.OwnerCount) {
 		if pending != nil {
