@@ -54,7 +54,9 @@ type chainSet struct {
 	loggedTimes []time.Time
 }
 
-func newChainSet() chainSet { return chainSet{devices: map[record.DeviceID]chain{}} }
+func newChainSet() chainSet {
+	return chainSet{devices: map[record.DeviceID]chain{}, loggedTimes: []time.Time{}}
+}
 
 func (s *chainSet) extend(request *waitingRequest) {
 	device := request.jobID.Device

@@ -47,6 +47,7 @@ type Config struct {
 	// Notify takes the later verdict on a request. Intake calls it without a lock.
 	Notify func(record.JobID, Verdict)
 	// ReportLogged, if not nil, takes the admission times of the requests that were logged at height.
+	// Intake calls it under its lock, and reuses the slice.
 	ReportLogged func(height uint64, receivedTimes []time.Time)
 }
 

@@ -26,12 +26,11 @@ func (in *Intake) ApplyResult(result *scheduler.Result, height uint64) {
 		}
 		skips = append(skips, skip)
 	}
-	loggedTimes := in.chains.loggedTimes
-	in.chains.loggedTimes = nil
-	in.mutex.Unlock()
-	if len(loggedTimes) > 0 && in.config.ReportLogged != nil {
-		in.config.ReportLogged(height, loggedTimes)
+	if len(in.chains.loggedTimes) > 0 && in.config.ReportLogged != nil {
+		in.config.ReportLogged(height, in.chains.loggedTimes)
 	}
+	in.chains.loggedTimes = in.chains.loggedTimes[:0]
+	in.mutex.Unlock()
 	for _, skip := range skips {
 		verdict := convertSkip(skip)
 		verdict.Height = height

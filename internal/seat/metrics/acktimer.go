@@ -13,21 +13,23 @@ import (
 type AckTimer struct {
 	mutex       sync.Mutex
 	finalHeight uint64              // guarded by mutex
-	pending     []loggedRequests    // by ascending height; guarded by mutex
+	pending     []loggedRequest     // by ascending height; guarded by mutex
 	latency     histogram.Histogram // guarded by mutex
 }
 
-type loggedRequests struct {
-	height        uint64
-	receivedTimes []time.Time
+type loggedRequest struct {
+	height     uint64
+	receivedAt time.Time
 }
 
 // AddLogged takes the admission times of the requests that were assigned at height, which may
-// already be final. It retains receivedTimes.
+// already be final.
 func (t *AckTimer) AddLogged(height uint64, receivedTimes []time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.pending = append(t.pending, loggedRequests{height, receivedTimes})
+	for _, receivedAt := range receivedTimes {
+		t.pending = append(t.pending, loggedRequest{height, receivedAt})
+	}
 	t.observeFinalLocked()
 }
 
@@ -40,13 +42,14 @@ func (t *AckTimer) MarkFinal(height uint64) {
 }
 
 func (t *AckTimer) observeFinalLocked() {
-	for len(t.pending) > 0 && t.pending[0].height <= t.finalHeight {
-		now := time.Now()
-		for _, receivedAt := range t.pending[0].receivedTimes {
-			t.latency.Observe(now.Sub(receivedAt))
-		}
-		t.pending[0], t.pending = loggedRequests{}, t.pending[1:]
+	if len(t.pending) == 0 || t.pending[0].height > t.finalHeight {
+		return
 	}
+	now, finalCount := time.Now(), 0
+	for ; finalCount < len(t.pending) && t.pending[finalCount].height <= t.finalHeight; finalCount++ {
+		t.latency.Observe(now.Sub(t.pending[finalCount].receivedAt))
+	}
+	t.pending = append(t.pending[:0], t.pending[finalCount:]...)
 }
 
 // GetLatency returns the observations so far.

@@ -132,9 +132,10 @@ func TestAckTimerWaitsForFinality(t *testing.T) {
 func BenchmarkAckTimer(b *testing.B) {
 	const jobsPerHeight = 4
 	var timer AckTimer
+	var receivedTimes []time.Time
 	start := time.Now()
 	for height := uint64(1); b.Loop(); height++ {
-		var receivedTimes []time.Time
+		receivedTimes = receivedTimes[:0]
 		for range jobsPerHeight {
 			receivedTimes = append(receivedTimes, start)
 		}
