@@ -14,11 +14,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kaldmark-port/tallyport/internal/lab/check"
+	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
 	"github.com/kaldmark-port/tallyport/internal/lab/host"
 	"github.com/kaldmark-port/tallyport/internal/lab/load"
 	"github.com/kaldmark-port/tallyport/internal/lab/node"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
@@ -126,6 +128,7 @@ func (r *localRun) runCluster(ctx context.Context) error {
 		return err
 	}
 	defer machine.Stop()
+	r.logStatusPage()
 	options := load.Options{Layout: r.input.Layout, Trace: r.input.Trace, Faults: r.input.Faults, ShardCount: 1, DevicePrefix: load.DefaultDevicePrefix, Logger: r.logger}
 	generator, err := r.prepareGenerator(ctx, options, r.outputDirectory, time.Time{})
 	if err != nil {
@@ -151,6 +154,16 @@ func (r *localRun) runCluster(ctx context.Context) error {
 	}
 	r.input.Hosts[0].Crashes, err = host.ReadCrashes(r.outputDirectory)
 	return err
+}
+
+// logStatusPage names the status page of the first honest seat.
+func (r *localRun) logStatusPage() {
+	for owner := range record.Owner(record.OwnerCount) {
+		if faults.IsHonest(r.input.Faults, owner) {
+			r.logger.Info("status page", "url", "http://"+r.input.Layout.OperatorAddresses[owner]+"/", "owner", owner)
+			return
+		}
+	}
 }
 
 // replayTrace reads the nodes' measurements before the probes add to them.
