@@ -37,7 +37,7 @@ three rounds. Under jitter or attack that costs more than it gains.
 ## Choice
 
 One leader, because the main number is a tail under attack. More are worth trying on a quiet LAN where
-crashes are the only expected fault.
+crashes are the only expected fault: engine-latency.md has fault-free runs on real processes.
 
 ## Minimum round time
 
