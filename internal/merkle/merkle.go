@@ -4,9 +4,6 @@ package merkle
 import (
 	"crypto/sha256"
 	"math/bits"
-
-	"github.com/transparency-dev/merkle/proof"
-	"github.com/transparency-dev/merkle/rfc6962"
 )
 
 const (
@@ -77,19 +74,23 @@ func (t Tree[H]) Path(index int) []H {
 	return path
 }
 
-// hasher replaces the library's node hash with one that allocates no hash state.
-type hasher struct{ *rfc6962.Hasher }
-
-func (hasher) HashChildren(left, right []byte) []byte {
-	node := hashChildren([32]byte(left), [32]byte(right))
-	return node[:]
-}
-
 // VerifyPath reports whether path proves leafHash at index in the tree with leafCount and root.
 func VerifyPath[H ~[32]byte](root H, leafCount, index uint32, leafHash H, path []H) bool {
-	siblings := make([][]byte, len(path))
-	for level := range path {
-		siblings[level] = path[level][:]
+	if index >= leafCount {
+		return false
 	}
-	return proof.VerifyInclusion(hasher{rfc6962.DefaultHasher}, uint64(index), uint64(leafCount), leafHash[:], siblings, root[:]) == nil
+	node := leafHash
+	for lastIndex := leafCount - 1; lastIndex > 0; index, lastIndex = index/2, lastIndex/2 {
+		switch {
+		case index^1 > lastIndex:
+			// The node has no sibling on this level.
+		case len(path) == 0:
+			return false
+		case index%2 == 0:
+			node, path = hashChildren(node, path[0]), path[1:]
+		default:
+			node, path = hashChildren(path[0], node), path[1:]
+		}
+	}
+	return len(path) == 0 && node == root
 }
