@@ -25,6 +25,9 @@ import (
 const (
 	// answerTimeout is how long a request may wait for its final checkpoint before it is refused.
 	answerTimeout = time.Second
+	// outageAnswerTimeout replaces it once an outage is known. A request that came just before then
+	// may already have waited at three silent seats, and is due a refusal within 2 s in all.
+	outageAnswerTimeout = 200 * time.Millisecond
 	// outageRetryAfter is short, so that acks resume soon after a quorum returns.
 	outageRetryAfter = 500 * time.Millisecond
 	// briefRetryAfter is for a refusal whose cause ends within a few commits.

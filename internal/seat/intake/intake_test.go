@@ -181,6 +181,18 @@ func TestWaitingRequestsAreRefusedWhenTheLogStalls(t *testing.T) {
 	})
 }
 
+func TestOutageRefusesWaitingRequestsEarly(t *testing.T) {
+	runHarness(t, nil, func(t *testing.T, h *harness) {
+		require.Equal(t, []Code{Pending}, h.submit(signChain(1, "a", 0)...))
+		time.Sleep(outageAnswerTimeout)
+		h.RefuseExpired(h.height)
+		require.Empty(t, h.notified)
+		h.SetOutage("stalled")
+		h.RefuseExpired(h.height)
+		require.Equal(t, Refused, h.notified[1].Code)
+	})
+}
+
 type policyFunc func(jobs []placement.Job) ([]placement.Proposal, error)
 
 func (f policyFunc) Propose(_ context.Context, _ *placement.View, jobs []placement.Job) ([]placement.Proposal, error) {

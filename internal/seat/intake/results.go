@@ -51,12 +51,16 @@ func convertSkip(skip scheduler.Skip) Verdict {
 	}
 }
 
-// RefuseExpired refuses the requests that have waited for answerTimeout and are not in the final
-// log, which ends at finalHeight. Call it several times a second.
+// RefuseExpired refuses the requests that have waited for answerTimeout, or outageAnswerTimeout
+// during an outage, and are not in the final log, which ends at finalHeight. Call it several times a second.
 func (in *Intake) RefuseExpired(finalHeight uint64) {
 	var expired []record.JobID
-	cutoff := time.Now().Add(-answerTimeout)
+	timeout := answerTimeout
 	in.mutex.Lock()
+	if in.outage != "" {
+		timeout = outageAnswerTimeout
+	}
+	cutoff := time.Now().Add(-timeout)
 	for len(in.waiting) > 0 {
 		request := in.waiting[0]
 		if final := request.loggedHeight != 0 && request.loggedHeight <= finalHeight; !final && !request.skipped {
@@ -71,6 +75,6 @@ func (in *Intake) RefuseExpired(finalHeight uint64) {
 	in.stats.Expired += uint64(len(expired))
 	in.mutex.Unlock()
 	for _, jobID := range expired {
-		in.config.Notify(jobID, refuse(outageRetryAfter, "the log did not confirm the request within "+answerTimeout.String()))
+		in.config.Notify(jobID, refuse(outageRetryAfter, "the log did not confirm the request within "+timeout.String()))
 	}
 }
