@@ -10,8 +10,9 @@ import (
 
 const (
 	// victimOwner is the busiest owner.
-	victimOwner     record.Owner = 0
-	rareProbability              = 0.01
+	victimOwner          record.Owner = 0
+	rareProbability                   = 0.01
+	victimOutageDuration              = 10 * time.Second
 	// largeInputSlots keeps the traffic of inputs of 200 KB to 5 MB near 500 MB/s.
 	largeInputSlots = 4
 )
@@ -78,6 +79,10 @@ func listAttacks() (scenarios []Scenario) {
 		hasLargeVariant := slices.Contains(attack.behaviors, faults.WithholdInput) || slices.Contains(attack.behaviors, faults.CorruptInput)
 		for _, timing := range listPatterns() {
 			current := newScenario(attack.name+"."+timing.name, timing.listFaults(attack.behaviors...))
+			if timing.templates[0].VictimOwner != nil && slices.Contains(attack.behaviors, faults.LieToDevice) {
+				// The victim's devices meet a liar only while their own seat is away.
+				current.Faults = append(current.Faults, repeatForSeats(faults.Fault{Action: faults.Kill}, victimOutageDuration, victimOwner)...)
+			}
 			if scenarios = append(scenarios, current); hasLargeVariant {
 				current.Name, current.profile, current.Slots = current.Name+".large", "full-size", largeInputSlots
 				scenarios = append(scenarios, current)
