@@ -18,10 +18,11 @@ const (
 	DefaultOperatorAddress = "127.0.0.1:7070"
 
 	// ExternalPolicy is the Placement.Policy that calls another program.
-	ExternalPolicy    = "external"
-	defaultTimeBudget = 5 * time.Millisecond
-	maxTimeBudget     = time.Second
-	maxMinRoundTime   = 100 * time.Millisecond
+	ExternalPolicy      = "external"
+	defaultTimeBudget   = 5 * time.Millisecond
+	maxTimeBudget       = time.Second
+	defaultMinRoundTime = 2 * time.Millisecond
+	maxMinRoundTime     = 100 * time.Millisecond
 )
 
 // SeatFile is the content of a seat's configuration file.
@@ -63,7 +64,7 @@ type Seat struct {
 	ListenAddress   string
 	OperatorAddress string
 	OperatorToken   string
-	// MinRoundTime is the minimum duration of a consensus round. Zero selects the default.
+	// MinRoundTime is the minimum duration of a consensus round.
 	MinRoundTime time.Duration
 	Placement    Placement
 	Log          Log
@@ -92,7 +93,7 @@ func LoadSeat(path string) (*Seat, error) {
 		DataDirectory:   d.resolvePath(file.DataDirectory),
 		ListenAddress:   cmp.Or(file.ListenAddress, member.SeatAddress),
 		OperatorAddress: cmp.Or(file.OperatorAddress, DefaultOperatorAddress),
-		MinRoundTime:    file.MinRoundTime.Duration,
+		MinRoundTime:    cmp.Or(file.MinRoundTime.Duration, defaultMinRoundTime),
 		Placement:       file.Placement,
 		Log:             file.Log,
 	}

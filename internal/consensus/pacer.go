@@ -35,6 +35,8 @@ type pacer struct {
 	// proposalTime is when the newest own block was made, and quorumTime when its round had a quorum.
 	proposalTime, quorumTime time.Duration
 	hasQuorumTime            bool
+	// savedTime is the time beyond MinRoundDuration that past rounds took and later ones may skip.
+	savedTime time.Duration
 	// medianLatency tracks the median of quorumTime - proposalTime. A sample includes the waits of
 	// other seats, so with a mean a faulty leader could raise the timeout by using it up.
 	medianLatency time.Duration
@@ -52,7 +54,8 @@ func (p *pacer) getLeaderTimeout() time.Duration {
 	return timeoutLatencies * p.medianLatency
 }
 
-func (p *pacer) addProposal(now time.Duration) {
+func (p *pacer) addProposal(now time.Duration, config *Config) {
+	p.savedTime = min(max(p.savedTime+now-p.proposalTime-config.MinRoundDuration, 0), time.Duration(config.BurstRounds)*config.MinRoundDuration)
 	p.chargeWait(now, 0)
 	p.proposalTime, p.hasQuorumTime = now, false
 }
@@ -136,7 +139,7 @@ func (c *Core) getRoundInterval(round uint64) time.Duration {
 	case authors.hasHonestSeat():
 		return 0
 	case authors != 0 || hasPayload || round <= c.hurryUntilRound:
-		return c.config.MinRoundDuration
+		return max(c.config.MinRoundDuration-c.pacer.savedTime, 0)
 	case c.hasOpenJobs:
 		return max(jobsOpenHeartbeat, c.config.MinRoundDuration)
 	}

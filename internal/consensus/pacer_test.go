@@ -51,6 +51,19 @@ func TestRoundsFollowTheLoad(t *testing.T) {
 	require.True(t, slices.ContainsFunc(d.commits, func(commit *Commit) bool { return slices.Contains(commit.Blocks, carrier) }))
 }
 
+func TestIdleTimePaysForABurstOfRounds(t *testing.T) {
+	b := newBuilder(oneLeader)
+	d := newDriver(t, oneLeader, 0).start().resume()
+	d.config.BurstRounds = 3
+	require.Equal(t, idleHeartbeat, d.measureRound(b, "bcdefg"))
+	var durations []time.Duration
+	for range 5 {
+		d.NotifyPayload()
+		durations = append(durations, d.measureRound(b, "bcdefg"))
+	}
+	require.Equal(t, []time.Duration{0, 0, 0, DefaultMinRoundDuration, DefaultMinRoundDuration}, durations)
+}
+
 func TestOnePeersBlockEndsTheHeartbeatWait(t *testing.T) {
 	b := newBuilder(oneLeader)
 	d := newDriver(t, oneLeader, 0).start().resume()

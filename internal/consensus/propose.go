@@ -66,7 +66,7 @@ func (c *Core) proposeBlock(round uint64) {
 		linked.isShared = true
 	}
 	c.ownBucket.charge(now, len(block.Encoding))
-	c.pacer.addProposal(now)
+	c.pacer.addProposal(now, &c.config)
 	c.stats.ProposedBlocks++
 
 	c.newestBlock = block

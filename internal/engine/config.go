@@ -52,6 +52,8 @@ type Config struct {
 	MarkRecovering bool
 	// MinRoundDuration is consensus.Config.MinRoundDuration. Zero selects the default.
 	MinRoundDuration time.Duration
+	// BurstRounds is consensus.Config.BurstRounds.
+	BurstRounds int
 	// EditHeader is consensus.Config.EditHeader.
 	EditHeader func(*record.BlockHeader)
 	Logger     *slog.Logger

@@ -134,6 +134,7 @@ func (e *Engine) buildCoreConfig() consensus.Config {
 			return e.config.Application.TakePayload(maxBytes, backlogged || e.backlog.isHigh())
 		},
 		MinRoundDuration: e.config.MinRoundDuration,
+		BurstRounds:      e.config.BurstRounds,
 		EditHeader:       e.config.EditHeader,
 	}
 }

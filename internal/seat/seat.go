@@ -37,6 +37,9 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+// burstRounds covers a job's two passes through the log (journal/round-pacing.md).
+const burstRounds = 16
+
 // seat holds the parts. No field changes once they run.
 type seat struct {
 	config  *config.Seat
@@ -170,7 +173,8 @@ func (s *seat) openEngine() error {
 		Manifest: s.config.Manifest, Owner: s.config.Owner, SigningKey: s.config.SigningKey,
 		FS: s.options.FS, Directory: GetWALDirectory(s.config.DataDirectory), Peers: s.peers,
 		Application:    wrap[engine.Application](s.application, s.options.WrapApplication),
-		MarkRecovering: s.options.MarkRecovering, MinRoundDuration: s.config.MinRoundTime, Logger: s.options.Logger,
+		MarkRecovering: s.options.MarkRecovering, Logger: s.options.Logger,
+		MinRoundDuration: s.config.MinRoundTime, BurstRounds: burstRounds,
 		EditHeader: s.options.EditBlockHeader,
 	}
 	snapshot, err := s.snapshots.Load()

@@ -60,7 +60,7 @@ func (n *node) start() {
 	p.core, err = consensus.New(consensus.Config{
 		Manifest: s.consortium.Manifest, Owner: n.owner, SigningKey: s.consortium.SigningKeys[n.owner],
 		Position: p.application.getPosition(), Recovering: n.disk.isRecovering(), Nonce: s.random.Uint64(),
-		TakePayload: p.application.takePayload, MinRoundDuration: s.minRoundDuration,
+		TakePayload: p.application.takePayload, MinRoundDuration: s.minRoundDuration, BurstRounds: s.burstRounds,
 	})
 	requireNoError(err)
 	for _, block := range n.disk.listBlocks() {

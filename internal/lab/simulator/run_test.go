@@ -12,7 +12,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
-	seedCount = flag.Uint64("seeds", 24, "the number of seeds of TestSeeds")
+	seedCount = flag.Uint64("seeds", 64, "the number of seeds of TestSeeds")
 )
 
 // requiredCounters must be positive over the quick subset already, so that it reaches the rare paths.

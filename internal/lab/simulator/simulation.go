@@ -26,6 +26,7 @@ type simulation struct {
 
 	consortium       *testconsortium.Consortium
 	minRoundDuration time.Duration
+	burstRounds      int
 	// drawSyncDuration returns the duration of one WAL sync.
 	drawSyncDuration func() time.Duration
 	// newApplication returns the application of a process that is starting.
@@ -50,7 +51,7 @@ type application interface {
 }
 
 func newSimulation(seed uint64) *simulation {
-	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), counters: Counters{}}
+	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), counters: Counters{}, burstRounds: int(seed / 32 % 2 * 16)}
 	s.network = network{simulation: s, decoded: map[string]*consensus.Message{}}
 	s.checker = newChecker(s)
 	for owner := range record.Owner(record.OwnerCount) {
