@@ -1,6 +1,8 @@
 package byzantine
 
 import (
+	"slices"
+
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
@@ -11,10 +13,13 @@ import (
 type censoringBackend struct {
 	deviceapi.Backend
 	censor *behavior
+	// needRequests are the behaviors that have nothing to act on if every request is dropped.
+	needRequests []*behavior
 }
 
 func newCensoringBackend(s *faultySeat, inner deviceapi.Backend) censoringBackend {
-	return censoringBackend{inner, s.newBehavior(faults.Censor)}
+	needRequests := []*behavior{s.newBehavior(faults.SteerToSelf), s.newBehavior(faults.SteerToVictim), s.newBehavior(faults.LieToDevice)}
+	return censoringBackend{inner, s.newBehavior(faults.Censor), needRequests}
 }
 
 // Submit implements deviceapi.Backend. A dropped request is pending forever.
@@ -23,11 +28,12 @@ func (b censoringBackend) Submit(requests []record.SignedRequest) []intake.Verdi
 		return b.Backend.Submit(requests)
 	}
 	verdicts := make([]intake.Verdict, len(requests))
+	keepsHalf := slices.ContainsFunc(b.needRequests, (*behavior).isActive)
 	var kept []record.SignedRequest
 	var keptIndexes []int
 	for index, signed := range requests {
 		job := event{key: getJobKey(signed.Request.InputDigest), affectedOwners: []record.Owner{signed.Request.JobID.Device.Owner}}
-		if b.censor.findFault(job) == nil {
+		if b.censor.findFault(job) == nil || keepsHalf && job.key%2 == 0 {
 			kept, keptIndexes = append(kept, signed), append(keptIndexes, index)
 			continue
 		}

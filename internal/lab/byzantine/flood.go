@@ -82,6 +82,7 @@ func (f jobFlooder) submitJobs(ctx context.Context, identities []client.Identity
 		switch observed.Kind {
 		case client.EventAck:
 			f.flood.countVariant("acked_job")
+			f.seat.hasFloodAck.Store(true)
 		case client.EventOutcome, client.EventError:
 			openCount.Add(-1)
 		}

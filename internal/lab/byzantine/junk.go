@@ -22,6 +22,9 @@ const (
 	// junkPhaseDuration exceeds the longest debt of an author's budget, so that each kind of junk
 	// also reaches the checks behind that budget.
 	junkPhaseDuration = 4 * time.Second
+	// maxJunkDelay is how long junk waits for the first ack of a flooding device. Junk uses up the
+	// budget that this seat needs to order those jobs.
+	maxJunkDelay = time.Second
 	// junkOverheadBytes covers everything in a payload but its entries.
 	junkOverheadBytes = 256
 	// junkWorkerIndex marks a junk vote.
@@ -72,6 +75,9 @@ func (j *junkSource) takePayload() []byte {
 	}
 	if j.startTime.IsZero() {
 		j.startTime = time.Now()
+	}
+	if !j.seat.hasFloodAck.Load() && time.Since(j.startTime) < maxJunkDelay {
+		return nil
 	}
 	phase := int(time.Since(j.startTime)/junkPhaseDuration) + j.seat.getColluderRank()*len(*payloads)/record.MaxFaultyOwners
 	junk := (*payloads)[phase%len(*payloads)]

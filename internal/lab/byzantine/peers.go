@@ -103,9 +103,7 @@ func (p *faultyPeers) sendProposal(to record.Owner, body []byte) {
 	}
 	round := current.block.Header.Round
 	transfer := event{key: round, affectedOwners: []record.Owner{to}}
-	fault := p.withhold.findFault(transfer)
-	p.withheld[to] = fault != nil && (fault.VictimOwner != nil || !p.isFavored(to, round/favorPhaseRounds))
-	if p.withheld[to] {
+	if p.withheld[to] = p.shouldWithhold(to, transfer); p.withheld[to] {
 		p.withhold.countEffect()
 		return
 	}
@@ -129,6 +127,18 @@ func (p *faultyPeers) sendProposal(to record.Owner, body []byte) {
 	case p.delayed <- delayedBlock{to, body, current.sendTime}:
 	default:
 	}
+}
+
+// shouldWithhold leaves a victim every other round if it is also to get late blocks or twins.
+func (p *faultyPeers) shouldWithhold(to record.Owner, transfer event) bool {
+	fault, round := p.withhold.findFault(transfer), transfer.key
+	switch {
+	case fault == nil:
+		return false
+	case fault.VictimOwner == nil:
+		return !p.isFavored(to, round/favorPhaseRounds)
+	}
+	return round%2 == 0 || p.delay.findFault(transfer) == nil && p.equivocate.findFault(transfer) == nil
 }
 
 // isFavored reports whether the honest peer is among the favoredSeatCount seats of phase.

@@ -42,8 +42,11 @@ func TestMain(m *testing.M) {
 type scenario struct {
 	name      string
 	behaviors []faults.Behavior
-	// templates holds each fault's times, probability and victim. Nil is one constant fault.
-	templates []faults.Fault
+	// template holds the times, probability and victim of each behavior's fault.
+	template faults.Fault
+	// earlyBehaviors are also active in earlyTemplate, before the others make the colluders idle.
+	earlyBehaviors []faults.Behavior
+	earlyTemplate  faults.Fault
 	// inputBytes defaults to a size that travels in one frame.
 	inputBytes int
 	// variants must be among the fault counts, besides the behaviors.
@@ -87,27 +90,29 @@ var scenarios = []scenario{
 	{
 		name: "one victim",
 		behaviors: []faults.Behavior{
-			faults.ForgeOutput, faults.WithholdOutput, faults.SteerToSelf, faults.SteerToVictim, faults.WithholdInput, faults.DelayBlocks, faults.Censor,
+			faults.ForgeOutput, faults.DelayOutput, faults.SteerToSelf, faults.SteerToVictim, faults.WithholdInput,
+			faults.WithholdBlocks, faults.DelayBlocks, faults.Censor,
 		},
-		templates:     []faults.Fault{{VictimOwner: new(record.Owner(3))}},
+		template:      faults.Fault{VictimOwner: new(record.Owner(3))},
 		evidenceKinds: []record.EvidenceKind{record.EvidenceForgedVote},
 	},
 	{
-		// Devices soon avoid these seats, which then have no job to steer. Flood excuses some failures.
-		name: "most behaviors, on and off",
-		behaviors: slices.DeleteFunc(slices.Clone(faults.Behaviors), func(behavior faults.Behavior) bool {
-			return behavior == faults.Flood || behavior == faults.SteerToSelf || behavior == faults.SteerToVictim
-		}),
-		templates: []faults.Fault{
-			{AtMs: 300, DurationMs: new(1500.0), Probability: new(0.3)},
-			{AtMs: 2500, DurationMs: new(1000.0), Probability: new(0.7)},
+		name:      "all but flood, on and off",
+		behaviors: slices.DeleteFunc(slices.Clone(faults.Behaviors), func(behavior faults.Behavior) bool { return behavior == faults.Flood }),
+		template:  faults.Fault{AtMs: 2000, DurationMs: new(1500.0), Probability: new(0.7)},
+		earlyBehaviors: []faults.Behavior{
+			faults.SteerToSelf, faults.SteerToVictim, faults.WithholdInput, faults.CorruptInput,
+			faults.ForgeOutput, faults.WithholdOutput, faults.DelayOutput,
 		},
+		earlyTemplate: faults.Fault{DurationMs: new(1500.0), Probability: new(0.5)},
 	},
 }
 
 func TestScenariosCoverEveryBehavior(t *testing.T) {
 	for _, behavior := range faults.Behaviors {
-		require.True(t, slices.ContainsFunc(scenarios, func(s scenario) bool { return s.templates == nil && slices.Contains(s.behaviors, behavior) }), behavior)
+		require.True(t, slices.ContainsFunc(scenarios, func(s scenario) bool {
+			return s.template.Probability == nil && s.template.VictimOwner == nil && slices.Contains(s.behaviors, behavior)
+		}), behavior)
 	}
 }
 
@@ -151,7 +156,7 @@ func (s *scenario) runLab(t *testing.T) *check.Report {
 	directory := t.TempDir()
 	tracePath, faultsPath := filepath.Join(directory, "trace.csv"), filepath.Join(directory, "faults.json")
 	require.NoError(t, os.WriteFile(tracePath, s.formatTrace(), 0o600))
-	encodedFaults, err := json.Marshal(s.listFaults())
+	encodedFaults, err := json.Marshal(append(listFaults(s.template, s.behaviors), listFaults(s.earlyTemplate, s.earlyBehaviors)...))
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(faultsPath, encodedFaults, 0o600))
 
@@ -181,17 +186,11 @@ func (s *scenario) formatTrace() []byte {
 	return trace
 }
 
-func (s *scenario) listFaults() (list []faults.Fault) {
-	templates := s.templates
-	if templates == nil {
-		templates = []faults.Fault{{}}
-	}
-	for _, fault := range templates {
-		for _, owner := range colluders {
-			for _, behavior := range s.behaviors {
-				fault.Action, fault.Target, fault.Behavior = faults.Byzantine, faults.Target{Kind: faults.TargetOwner, Owner: owner}, behavior
-				list = append(list, fault)
-			}
+func listFaults(fault faults.Fault, behaviors []faults.Behavior) (list []faults.Fault) {
+	for _, owner := range colluders {
+		for _, behavior := range behaviors {
+			fault.Action, fault.Target, fault.Behavior = faults.Byzantine, faults.Target{Kind: faults.TargetOwner, Owner: owner}, behavior
+			list = append(list, fault)
 		}
 	}
 	return list

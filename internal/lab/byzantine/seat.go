@@ -3,6 +3,7 @@ package byzantine
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/engine"
@@ -27,6 +28,8 @@ type faultySeat struct {
 	engine           *engine.Engine
 	backend          dispatch.Backend
 	injectedPayloads chan []byte
+	// hasFloodAck is whether a flooding device has had an ack.
+	hasFloodAck atomic.Bool
 }
 
 // ConfigureSeat adds the behaviors of the seat's owner to options, if it has any. The goroutines that
