@@ -1,0 +1,35 @@
+GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+BUF := go run github.com/bufbuild/buf/cmd/buf@v1.75.0
+
+.PHONY: test test-planted test-race lint generate release
+
+# Needs Go, Node.js 20 and Chromium.
+test: js/node_modules
+	go test -timeout 30m ./...
+	cd js && npm test
+
+# Builds the simulator with each of several planted bugs, and requires its checkers to catch them.
+test-planted:
+	go test -timeout 30m ./internal/lab/simulator -run TestPlanted -planted
+
+test-race:
+	go test -race -timeout 30m ./certificate/... ./client/... ./internal/engine/... ./internal/seat/... \
+		./internal/transport/... ./internal/upload/... ./internal/worker/...
+
+# Also needs promtool.
+lint: js/node_modules
+	go mod tidy -diff
+	$(GOLANGCI_LINT) run ./...
+	cd js && npm run check
+	cd proto && $(BUF) lint
+	promtool test rules deploy/alerts_test.yml
+
+generate:
+	cd proto && $(BUF) generate
+
+release:
+	scripts/build-release
+
+js/node_modules: js/package-lock.json
+	cd js && npm ci
+	touch $@
