@@ -1,0 +1,70 @@
+# Attacks
+
+## Problem
+
+An attack that is written against the design, and not against the code, is caught for free. So each behavior in
+`internal/lab/byzantine` reads the timers that it must stay under from the running seat, and uses the real keys.
+
+## Where the behaviors live
+
+| Option | Outcome |
+|---|---|
+| Output faults in the worker's kernel runner | Not built. A worker knows neither the hedge timers nor its owner's score, and cannot sign a vote. |
+| Output faults at the seat, between dispatch and the mempool | Chosen. That call may not take the scheduler's lock, so the timers are read when the task is assigned. |
+| Clocks and parents rewritten on the wire | Not built. The seat's next block would link the original, so every lie would also be an equivocation. |
+| A hook before the header is signed | Chosen: `consensus.Config.EditHeader`. |
+
+## Wrong guesses
+
+- **Behaviors combine by themselves.** With all but `flood` at once, both steering counts were 0, because `censor` had
+  dropped every request. With a victim, `delay_blocks` was 0, because `withhold_blocks` had dropped every block. Now
+  conflicting behaviors split the jobs or rounds, and the same runs count 16 and 8, and 682.
+- **Junk and jobs can start together.** On 2 cores, 9 junk blocks stalled the log for the whole 4 s trace, and no flooding
+  job was acked. Junk now waits up to 1 s for the first ack.
+- **More behaviors are a stronger attack.** All 15 but `flood` cost 3.02 runs a job, and `withhold_output` alone 3.25. An
+  equivocator's blocks are soon not linked, so its seat counts as silent and gets no more runs to spoil.
+
+## Measurements
+
+`tallyport-lab run`, timed compute, `peak` at 896 jobs/s for 15 s (13,440 jobs, 60% of 70 workers of 16 slots), owners 2
+and 5 Byzantine. Every run below certified 13,440 of 13,440 jobs, with no violation and no evidence against an honest
+owner. Both forgers and both equivocators had evidence against them.
+
+**The latencies do not rank the attacks.** The 32-core virtual machine was shared and oversubscribed, at load averages of
+120 to 320. Five fault-free runs had a p99 from 553 to 18,724 ms. The table lists every run
+of each single behavior, the earlier first.
+
+| Behavior | `honest_added_ms.p99` | `runs_per_job` |
+|---|---|---|
+| none | 16,473; 1,018; 553; 1,901; 18,724 | 3.09; 3.00; 3.00; 3.00; 3.07 |
+| `forge_output` | 16,774; 408 | 3.25; 3.19 |
+| `withhold_output` | 1,869; 9,127 | 3.25; 3.25 |
+| `delay_output` | 370 | 3.14 |
+| `report_idle` | 255 | 3.09 |
+| `report_busy` | 228 | 3.00 |
+| `steer_to_self` | 757 | 3.00 |
+| `steer_to_victim` | 553 | 3.00 |
+| `withhold_input` | 11,820; 6,863; 5,258 | 3.06; 3.07; 3.08 |
+| `corrupt_input` | 294 | 3.09 |
+| `equivocate` | 21,676; 13,129; 1,562 | 3.56; 3.50; 3.15 |
+| `withhold_blocks` | 3,253; 17,359 | 3.02; 3.04 |
+| `delay_blocks` | 3,445; 19,510 | 3.05; 3.14 |
+| `censor` | 3,176; 2,676 | 3.07; 3.00 |
+| `lie_to_device` | 2,073; 17,746 | 3.03; 3.10 |
+| `lie_about_time` | 215 | 3.00 |
+| `flood` | 828; 756 | 3.06; 3.05 |
+
+All 16 at once, and all but `flood` when constant, on and off, at 1%, or aimed at owner 0, also certified every job. So did
+the input attacks with `report_idle` and `forge_output` on 1,120 inputs of 200 KB to 2 MB.
+
+## What the attacks show
+
+- **`flood` is the only behavior that costs the honest seats much.** Two liars put about 54 MiB/s of junk into the log. An
+  honest seat peaked at 430 to 480 MiB, against about 140. Of the 1.5 cores in its profile, signatures of junk took 16%,
+  decoding payloads 9%, hashing blocks 9% and reading from TLS 12%. The author budget bounds the signatures, but
+  not the bytes: proven junk does not lower its author's byte rate or keep its blocks from being linked. Not yet tried:
+  charging junk and over-budget bytes to that rate many times over.
+- **Extra runs come from learning who lies.** `withhold_output` costs 0.25 runs a job in a 15 s trace, because each device
+  owner's row has to learn it separately, and suspects still run shadows. We did not measure how that falls in a longer trace.
+- **A relay that withholds hurts its own devices.** They wait for the SDK's offer to the replicas, 1 s after the outcome is
+  due: under `corrupt_input` the p99 of all jobs was 1,937 ms, and that of honest ones 294 ms.
