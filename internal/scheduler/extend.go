@@ -204,14 +204,14 @@ func (s *Scheduler) askAllOwners(j *job) bool {
 	if j.inputReadyMs < s.clockMs {
 		s.setInput(j, inputMissing)
 	}
-	slow := s.isSlowFor(j.deviceOwner)
-	if slow && !j.hasVote() {
+	if !j.hasVote() && s.isSlowFor(j.deviceOwner) {
 		// Even its honest replica is still running. New runs would finish later, and slow that one down.
 		return false
 	}
 	lastMs := j.assignedMs + DeadlineMs - allOwnersLastMs - j.costMs
-	typical := s.clockMs-j.assignedMs-j.costMs < 2*s.owners[j.deviceOwner].standing.GetRecentDelayMs()
-	if s.clockMs < lastMs && (typical || slow || s.accounts.IsStalledWithOthers(j.deviceOwner)) {
+	row := &s.owners[j.deviceOwner].standing
+	typical := s.clockMs-j.assignedMs-j.costMs < 2*row.GetRecentDelayMs() || row.GetSlowdownPercent() > 100*toleratedSlowdown
+	if s.clockMs < lastMs && (typical || s.accounts.IsStalledWithOthers(j.deviceOwner)) {
 		j.allOwnersMs = min(j.allOwnersMs, lastMs)
 		return false
 	}

@@ -41,6 +41,8 @@ type scenario struct {
 	inputBytes uint32
 	// slowUploadMs is added to each upload, during which the relay sends holds.
 	slowUploadMs int
+	// slowLogMs is added to the delay of every block.
+	slowLogMs int
 	// coreCount, if not 0, is shared by all running jobs.
 	coreCount int
 	// runNoise is the relative standard deviation of run times.
@@ -223,7 +225,7 @@ func (m *model) resendLater(device *modelDevice, delayMs int) {
 // openPayload returns the seat's entries for the log at the current time.
 func (m *model) openPayload(owner record.Owner) *queuedPayload {
 	seat := &m.seats[owner]
-	dueMs := m.nowMs + logDelayMs + m.getBlockDelayMs(owner)
+	dueMs := m.nowMs + logDelayMs + m.slowLogMs + m.getBlockDelayMs(owner)
 	if last := len(seat.queue) - 1; last < 0 || seat.queue[last].dueMs/commitIntervalMs < dueMs/commitIntervalMs {
 		seat.queue = append(seat.queue, &queuedPayload{dueMs: dueMs})
 	}

@@ -14,7 +14,7 @@ const (
 	silentPenaltyMs  = 4 * standing.LastResortPenaltyMs
 )
 
-// longWaitMs is the predicted wait from which suspects shadow more jobs.
+// longWaitMs is the predicted wait from which a queue counts as long.
 const longWaitMs = 100
 
 // utilizationScale is the utilization of an owner with as many runs as slots.
@@ -98,13 +98,22 @@ func (s *Scheduler) checkReplica(j *job, id record.WorkerID, meanUtilization int
 		}
 	}
 	if waitMs := w.predictWaitMs(j.deviceOwner); waitMs > 0 {
-		// On a saturated fleet, saving a transfer is worth more than a shorter queue.
 		otherMs := s.findCandidate(j, false).delayMs
-		if otherMs < waitMs/2 && (!own || s.getFleet().FreeSlots > 0) {
+		if otherMs < waitMs/2 && (!own || !s.keepsOwnReplica(j, otherMs)) {
 			return nil
 		}
 	}
 	return w
+}
+
+// keepsOwnReplica reports whether saving a transfer is worth more than moving the run of the device's
+// owner to a shorter queue of otherMs. It is on a saturated fleet, unless suspects have lowered the
+// capacity: then the queues must stay level.
+func (s *Scheduler) keepsOwnReplica(j *job, otherMs int64) bool {
+	if s.owners[j.deviceOwner].standing.HasSuspect() {
+		return otherMs >= longWaitMs
+	}
+	return s.getFleet().FreeSlots <= 0
 }
 
 // isFarBeyond reports whether load exceeds what slots carry at meanUtilization by more than a

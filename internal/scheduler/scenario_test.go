@@ -142,6 +142,20 @@ func TestSharedCoresFailNoJob(t *testing.T) {
 	}
 }
 
+func TestSlowLogIsNotTakenForSlowWorkers(t *testing.T) {
+	t.Parallel()
+	const rate, durationMs = 100, 60_000
+	for _, slowLogMs := range []int{1000, 3000} {
+		s := newSteadyScenario(70, 16, durationMs, rate)
+		s.onCommit = func(m *model, _ scheduler.Commit, _ *scheduler.Result) {
+			m.slowLogMs = slowLogMs * min(m.nowMs/5000, 1)
+		}
+		r := runModel(t, s)
+		requireAllCertified(t, r)
+		require.LessOrEqual(t, r.getPercentileMs(99, durationMs-10_000), 3*slowLogMs)
+	}
+}
+
 func TestBusiestOwnerIsNotRefusedWithLongJobs(t *testing.T) {
 	t.Parallel()
 	s := newSteadyScenario(21, 64, 15_000, 0.6*21*64/(record.VoteQuorum*2))

@@ -17,6 +17,8 @@ const (
 	// longer than their cost, or wait toleratedDelayMs for their first vote.
 	toleratedSlowdown = 2
 	toleratedDelayMs  = 3000
+	// slowRunMs is the delay of a single run from which a slowdown endangers the deadline.
+	slowRunMs = 3500
 	// coldPercent applies until the speed is measured, slowFleetPercent while most jobs are overdue.
 	coldPercent      = 15
 	slowFleetPercent = 20
@@ -77,16 +79,18 @@ func (s *Scheduler) getCapacity(deviceOwner record.Owner, pendingJobCount int64)
 }
 
 // isSlowFor reports whether runs take far longer than their cost, by deviceOwner's own jobs or by
-// those of most owners.
+// those of an honest owner. A slow log also looks like a slowdown, but its delay stays below slowRunMs.
+// Until the speed is measured, overdue jobs are the only sign.
 func (s *Scheduler) isSlowFor(deviceOwner record.Owner) bool {
 	isSlow := func(owner record.Owner) bool {
-		return s.owners[owner].standing.GetSlowdownPercent() > 100*toleratedSlowdown
+		row := &s.owners[owner].standing
+		return row.GetPeakDelayMs() > slowRunMs && row.GetSlowdownPercent() > 100*toleratedSlowdown
 	}
 	slowCount := 0
 	for owner := range record.Owner(record.OwnerCount) {
-		slowCount += countTrue(isSlow(owner) || s.accounts[owner].IsMostlyStalled())
+		slowCount += countTrue(isSlow(owner))
 	}
-	return isSlow(deviceOwner) || slowCount > record.OwnerCount/2
+	return isSlow(deviceOwner) || slowCount > record.MaxFaultyOwners || s.accounts.IsStalledWithOthers(deviceOwner) && s.isCold()
 }
 
 // getFleet estimates the free slots as if each usable owner were as utilized as the median one.
@@ -96,7 +100,7 @@ func (s *Scheduler) getFleet() admission.Fleet {
 	freeSlots := storage[:0]
 	for index := range s.owners {
 		owner := &s.owners[index]
-		overheadsMs[index] = owner.standing.GetTiming(0).RunMs
+		overheadsMs[index] = owner.standing.GetOverheadMs()
 		certifiedPerSecond += owner.certifiedRate.GetPerSecond()
 		if slots := owner.getUsableSlots(); slots > 0 {
 			freeSlots = append(freeSlots, (slots-owner.fleet.runCount)*s.ownerSlots/slots)

@@ -105,7 +105,8 @@ func (s *Scheduler) certifyJob(j *job, outputIndex uint8) {
 	}
 	j.outputs = append(j.outputs[:0], outcome.Output)
 	s.owners[j.deviceOwner].certifiedRate.Add()
-	s.accounts[j.deviceOwner].CountCertified(j.costMs)
+	row := &s.owners[j.deviceOwner].standing
+	s.accounts[j.deviceOwner].CountCertified(j.costMs + row.GetOverheadMs()*100/row.GetSlowdownPercent())
 	s.endJob(j, outcome)
 }
 

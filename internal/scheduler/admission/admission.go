@@ -47,6 +47,8 @@ const (
 	maxRetryAfterMs = 5000
 	// throttledRetryAfterMs is short, because a throttled owner has no queue to keep the slots busy.
 	throttledRetryAfterMs = 100
+	// slowFleetRetryAfterMs is long, because retries may compete with the runs for the same cores.
+	slowFleetRetryAfterMs = 500
 	// noCapacityRetryAfterMs applies while fewer than record.VoteQuorum owners have a worker.
 	noCapacityRetryAfterMs = 250
 )
@@ -110,12 +112,12 @@ func (a *Accounts) AdvanceSecond(fleet Fleet) {
 // IsStalledWithOthers reports whether most of the open cost is stalled for owner and for at least
 // record.MaxFaultyOwners others. The likely cause is then a slow fleet, not missing input.
 func (a *Accounts) IsStalledWithOthers(owner record.Owner) bool {
-	if !a[owner].IsMostlyStalled() {
+	if !a[owner].isMostlyStalled() {
 		return false
 	}
 	stalledCount := 0
 	for index := range a {
-		if a[index].IsMostlyStalled() {
+		if a[index].isMostlyStalled() {
 			stalledCount++
 		}
 	}
@@ -128,8 +130,7 @@ func (a *Account) LacksInputs(certifiedPerSecond int64) bool {
 	return a.Stalled.JobCount+a.Failed.JobCount > max(minLackingJobCount, certifiedPerSecond/4)
 }
 
-// IsMostlyStalled reports whether over half of the open cost is stalled.
-func (a *Account) IsMostlyStalled() bool { return 2*a.Stalled.CostMs > a.Open.CostMs }
+func (a *Account) isMostlyStalled() bool { return 2*a.Stalled.CostMs > a.Open.CostMs }
 
 // Query is one admission test.
 type Query struct {
@@ -146,7 +147,10 @@ func (a *Accounts) Check(capacity Capacity, query Query) (retryAfterMs uint32, a
 	if capacity.OwnerSlots == 0 {
 		return noCapacityRetryAfterMs, false
 	}
-	if !a.exceedsWindow(capacity.SlowCostMs, query) && a.fitsPool(capacity, query) {
+	if a.exceedsWindow(capacity.SlowCostMs, query) {
+		return slowFleetRetryAfterMs, false
+	}
+	if a.fitsPool(capacity, query) {
 		if a.exceedsThrottle(capacity.Fleet, query) {
 			return throttledRetryAfterMs, false
 		}

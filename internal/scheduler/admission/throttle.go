@@ -23,6 +23,8 @@ const (
 	steadySeconds = 16
 	// throttleSeconds is the longest that a throttle outlasts its cause.
 	throttleSeconds = 30
+	// An owner is active until its Account.certifiedCostMs has decayed to activeCostMs.
+	activeCostMs = 25
 	// Beyond its committed rate, a throttled owner may have freeFactor times the jobs open that fit
 	// the free slots. Throttled owners therefore converge to equal parts of what the others leave.
 	freeFactor = 8
@@ -124,7 +126,7 @@ func (a *Accounts) getThrottledJobLimit(fleet Fleet, pending *[record.OwnerCount
 		// The others' jobs get room to grow by a half.
 		live := a.getLiveWork(owner, nil)
 		freeJobCount -= live.JobCount / 2
-		if a[owner].certifiedCostMs > transitMs && live.CostMs < fleet.OwnerSlots*reserveCostMs {
+		if a[owner].certifiedCostMs > activeCostMs && live.CostMs < fleet.OwnerSlots*reserveCostMs {
 			protectedCount++
 		}
 	}

@@ -70,8 +70,8 @@ func TestWindowFollowsTheCertifiedCost(t *testing.T) {
 		return accounts[owner].Open.JobCount
 	}
 	var accounts admission.Accounts
-	// Owner 0 has the speed of about two jobs at a time, which 12 jobs of 2 s would share for 12 s.
-	simulateSeconds(&accounts, idleFleet, 60, 2000)
+	// Transit included, owner 0 has the speed of about two jobs at a time, which 12 jobs of 2 s would share for 12 s.
+	simulateSeconds(&accounts, idleFleet, 60, 2250)
 	var jobCounts []int64
 	for owner := range record.Owner(record.OwnerCount) {
 		jobCounts = append(jobCounts, fillWindow(&accounts, owner))

@@ -5,16 +5,15 @@ import "github.com/kaldmark-port/tallyport/record"
 const (
 	// certifiedWindowMs is the time constant with which Account.certifiedCostMs decays.
 	certifiedWindowMs = 8000
-	// transitMs is about the time that a job is open without running.
-	transitMs = 25
 	// maxRunMs is the time in which the longest job should run on a slow fleet.
 	maxRunMs = 12_000
 	// maxOverdrawnOwners owners may each have one job open beyond their window. Two may be liars.
 	maxOverdrawnOwners = record.MaxFaultyOwners + 2
 )
 
-// CountCertified notes a certified job of costMs.
-func (a *Account) CountCertified(costMs int64) { a.certifiedCostMs += costMs + transitMs }
+// CountCertified notes a certified job. costMs includes the cost that the job's time in transit equals,
+// so that a slow log does not shrink the window.
+func (a *Account) CountCertified(costMs int64) { a.certifiedCostMs += costMs }
 
 // getWindow returns how many jobs can share the speed at which the owner's cost is being certified,
 // so that one of maxCostMs still runs in maxRunMs.

@@ -113,6 +113,11 @@ func (r *Row) CountJob() { r.jobRate.Add() }
 // IsSuspect reports whether this row's jobs avoid owner.
 func (r *Row) IsSuspect(owner record.Owner) bool { return r.pairs[owner].suspect }
 
+// HasSuspect reports whether this row's jobs avoid any owner.
+func (r *Row) HasSuspect() bool {
+	return slices.ContainsFunc(r.pairs[:], func(p pair) bool { return p.suspect })
+}
+
 // GetScore returns owner's score in thousandths of a miss.
 func (r *Row) GetScore(owner record.Owner) int64 { return r.pairs[owner].score }
 

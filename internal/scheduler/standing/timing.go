@@ -37,6 +37,8 @@ type runTime struct {
 	excessPermille int64
 	// delayMs is a moving average of the time to the first vote beyond the cost, queueing included.
 	delayMs int64
+	// peakDelayMs is the longest such time of a run that did not queue. It halves in 90 s.
+	peakDelayMs int64
 }
 
 func (t *runTime) code(c *codec.Codec) {
@@ -46,6 +48,7 @@ func (t *runTime) code(c *codec.Codec) {
 	c.Int64(&t.costSumMicros)
 	c.Int64(&t.excessPermille)
 	c.Int64(&t.delayMs)
+	c.Int64(&t.peakDelayMs)
 }
 
 func (t *runTime) getOverheadMs() int64 { return initialOverheadMs + t.overheadMicros/1000 }
@@ -85,11 +88,17 @@ func (r *Row) GetTiming(costMs int64) Timing {
 // GetSlowdownPercent returns the measured run time as a percentage of cost, at least 100.
 func (r *Row) GetSlowdownPercent() int64 { return 100 + r.runTime.excessPermille/10 }
 
+// GetOverheadMs returns the part of the time from a run's start to its vote that does not grow with cost.
+func (r *Row) GetOverheadMs() int64 { return r.runTime.getOverheadMs() }
+
 // IsWarm reports whether the row has seen enough jobs to know their run time.
 func (r *Row) IsWarm() bool { return r.runTime.sampleCount == warmSampleCount }
 
 // GetRecentDelayMs returns how long after their cost recent jobs got their first vote.
 func (r *Row) GetRecentDelayMs() int64 { return r.runTime.delayMs }
+
+// GetPeakDelayMs returns the longest recent time beyond its cost of a run that did not queue.
+func (r *Row) GetPeakDelayMs() int64 { return r.runTime.peakDelayMs }
 
 // ObserveDelay learns from the time between a job's input being due and its first vote.
 func (r *Row) ObserveDelay(costMs, elapsedMs int64) {
@@ -100,6 +109,7 @@ func (r *Row) ObserveDelay(costMs, elapsedMs int64) {
 func (r *Row) ObserveRunTime(costMs, elapsedMs int64) {
 	t := &r.runTime
 	t.sampleCount = min(t.sampleCount+1, warmSampleCount)
+	t.peakDelayMs = max(t.peakDelayMs, elapsedMs-costMs)
 	if costMs < shortCostMs {
 		overheadMs := min(max(elapsedMs-costMs, 0), maxLatenessMs)
 		t.overheadMicros += ((overheadMs-initialOverheadMs)*1000 - t.overheadMicros) / 32
@@ -118,6 +128,7 @@ func (t *runTime) updateExcess() {
 // advanceSecond lets an old slowdown fade, because no run measures it while all of them queue.
 func (t *runTime) advanceSecond() {
 	t.excessSumMicros -= t.excessSumMicros / 64
+	t.peakDelayMs -= t.peakDelayMs / 128
 	t.updateExcess()
 }
 
