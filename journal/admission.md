@@ -3,7 +3,7 @@
 ## Problem
 
 Open work must stay small enough to finish by the deadline, yet one owner sends 40% of the jobs and must not be refused at 60% load. With
-2 s jobs that owner alone has 1.1 s of open cost for each slot of an owner, three times an equal share of a safe limit. All figures are
+2 s jobs that owner alone has 1.1 s of open cost for each slot of an owner, three times an equal share of a safe limit. Unless marked, figures are
 simulated, with the model of `hedging.md`.
 
 ## Choice
@@ -32,11 +32,55 @@ The design gives every job that is 5 s overdue a replica on every owner, uncondi
 by 7/3, and turns an overloaded fleet's delay into failures. So the step is rate-limited for jobs without any vote, and postponed while other jobs are
 as slow. A job with a vote still gets it unconditionally while 5 s and its cost remain.
 
+## Floods that upload
+
+Limits on open work let a flood keep every worker's queue full. Workers do not preempt, so every honest run waited for a slot, and equal sharing gave the busiest honest
+owner no more than a flood. Honest p99 in ms, and honest refusals, on 240 workers with the onset included:
+
+| | One owner floods | Two owners flood |
+|---|---|---|
+| Before | 618, 0 | 16,500, 1,259 |
+| With the other changes of `placement.md`, without the throttle | not run | 1,380, 378 |
+| Throttle | 69, 0 | 65, 0 |
+
+The throttle keeps a flood out of the queues, so the workers' sharing and their protocol did not change. These were tried on the way, on 35 workers of 64 slots or 70 of 4:
+
+| Guess | Result |
+|---|---|
+| Limit every owner beyond 1.5 times its usual open jobs to the free slots. | Honest load at 85% of capacity was refused, and at 100% its p99 rose from 0.8 to 14 s. |
+| Throttle an owner whose open jobs double while queues are long. | A victim's open jobs double too. Under a flood of 2 s jobs the busiest honest owner was throttled: p99 18.5 s. Admitted cost does not grow with queueing. |
+| Learn the steady rate quickly, and throttle at 1.25 runs for each slot. | A cold start at 90% load throttled the busiest owner: p99 11 s. A surge of most owners now counts as steady. |
+| Throttle only while the fleet is congested. | 2 s jobs had filled the slots by then: p99 548 ms, against 72 ms with the limit of four bursts. |
+| Leave a fixed quarter of the slots for runs in transit. | On a busy machine a backlog drained at 240 of 374 jobs/s. With measured transit, a retry-after of 100 ms and an SDK that resumes at half its window: 284. These three were not measured apart. |
+
+## Shared cores
+
+With 56 slots on 2 cores, 72 of 4,854 jobs failed (20 seeds), at 3.31 runs per job. The first guess was that admission ignores the new job's cost. But a long job is slowed
+by the short ones that arrive *after* it, each of which takes an equal part of the cores. Only a limit on the number of open jobs prevents that. With the window, 0 of 1,967
+fail (8 seeds), at 3.00 runs per job, and 98% of the cores do certified work. The limit before the speed is measured fell from 35% to 15%, and a job without a vote no longer
+goes to all owners on such a fleet.
+
+The first window applied whenever runs took twice their cost, or most owners had stalled jobs. A log delay of 1 s looks the same, since the overhead is learned slowly. The window then
+shrank, which left fewer samples, and 100 jobs/s fell to 30; at 3 s they fell to 2. Crediting the transit time did not cure that. Requiring one run that was 3.5 s late did.
+
+## Real processes
+
+One run each, on a shared 32-core AMD EPYC virtual machine with a load average of 110 to 190, so latencies are high. No job failed and no promise was broken. The timed runs predate
+the last rule above, and use `tallyport-lab run --trace T --workers 70 --slots 4 --output-directory D`, whose capacity is 374 jobs/s. Traces are from
+`tallyport-lab generate --profile peak --seed 1 --devices 2100`.
+
+| Trace | Result |
+|---|---|
+| 1,120 jobs/s for 30 s, then 150 for 150 s | 364 jobs/s in the overload (97%), outcomes within 6.6 s of the ack, seats under 310 MiB. The last 70 s of the backlog, one throttled owner's, drained at 284 jobs/s. The p99 was 99 ms in the first second after it. |
+| 224 jobs/s, and 500 more of 250 ms from one owner for 20 s | No other owner refused. Their p99 was 191 to 241 ms. |
+| 224 jobs/s, and 250 more from each of two owners for 8 s | No other owner refused. Their p99 was 346 to 575 ms; in two sampled seconds before the flood it was 155 and 219 ms. |
+
+The overload had 4.15 transfers per job, at 3.006 runs. The SDK offers an overdue job's input again, and an input of up to 32 KiB travels with the offer, even if the replica has it.
+
 ## Still bad
 
-- A flood that really uploads fills the slots. With one such owner, no honest job is refused, but their p99 is 618 ms.
-- With two such owners, fair sharing leaves the busiest honest owner about 25% of the fleet, against a demand of 24% and more in bursts. It was refused
-  1,259 times in 60 s, and the honest p99 was 16.5 s.
-- Admission does not look at the new job's own cost. With 56 slots on 2 cores under lasting overload, about one job in 200 failed when costs reached 2 s,
-  so that test caps costs at 500 ms.
-- A fleet of 14 single-slot workers at half load sees a few refusals (12 in 60 s), because one 2 s job exceeds a reserve.
+- A fleet that has measured no slowdown accepts what its slots suggest. With only 2 s jobs, at 2.4 times the capacity of 2 cores and 56 slots, 77 of 193 jobs failed (before: 361 of 478).
+  On one core, 1 of 1,916 jobs of mixed cost failed.
+- A flood that grows slowly becomes its owner's steady rate, and is not throttled.
+- On 70 workers of 4 slots, the onset of two floods of 2 s jobs still gives a p99 of 1.2 s over 40 s. So do two floods whose owners also withhold.
+- A fleet of 14 single-slot workers at half load sees a few refusals, because one 2 s job exceeds a reserve.

@@ -91,10 +91,16 @@ then some jobs get none. The default is 0.
   gave that owner a quarter of the others' share. Only unqueued runs count now, and the estimate fades.
 - **Additive slack alone.** With 15% run time noise it gave 3.18 runs per job. A second percentile, proportional to cost, gives 3.03.
 
+## Returning to an avoided worker
+
+An avoided worker is idle when its time is up, so it attracted every run until the first was late. It now gets one run at a time. With two owners
+withholding and a third 3 times slower, at 9,000 jobs/s, the p99 fell from 468 to 143 ms. By itself, on 70 workers, this rule took it from 459 to 260 ms and runs per job
+from 3.10 to 3.05. The tables above predate it; plain withholding now has 70 ms, and with a slow worker 76 ms.
+
 ## Still bad
 
 | Case | p50 | p99 | Why |
 |---|---|---|---|
-| Two withhold, bursts of 1.5 times | 34 | 505 | The burst is about 125% of five owners. |
-| Two withhold, a third is killed | 57 | 3,347 | The mean is 104% of four owners, so jobs are refused. At 9,000 jobs/s the p99 is 70. |
-| Two withhold, a third is 3 times slower | 54 | 2,270 | Capacity, and a row has only two suspects. At 9,000 jobs/s the p99 is still 468. |
+| Two withhold, bursts of 1.5 times | 34 | 533 | The burst is about 125% of five owners, so a quarter of a second of work must queue. |
+| Two withhold, a third is killed | 57 | 3,910 | The mean is 104% of four owners, so jobs are refused. At 9,000 jobs/s the p99 is 71. |
+| Two withhold, a third is 3 times slower | 52 | 1,392 | The mean is 96% of four and a third owners, and bursts exceed that. At 9,000 jobs/s the p99 is 143. |

@@ -20,7 +20,16 @@ With 1,000 workers at the same job rate, a relay has 6 partners.
 
 - With two owners suspect, the other five are near saturation by the log's count, which includes about 30 ms of transit for each run. Then 10% of
   proposals are repaired, and partners rise to about 120. Transfers are 3.21, because the suspects' own jobs avoid their relays.
-- At three times capacity, transfers are 3.31. Fair sharing gives an owner only a seventh of its own workers' slots, so some of its runs move elsewhere.
+- An owner with over 3/7 of the fleet's work cannot have a replica of every job on its own workers. With one or two slots for each worker, transfers at three times
+  capacity are 3.20 to 3.23, the drain of that owner's backlog included.
+
+## Transfers at saturation
+
+Fair sharing gives an owner a seventh of its own workers' slots, so its queue there is its longest, and repair moved those runs away. Now they stay while the fleet has no
+free slot. In `TestThreeTimesCapacity` transfers are 3.13 with that rule and 3.33 without.
+
+- Owners then became suspect in their own rows, because the wait in a long queue is underestimated: 3.26 transfers. Queued runs on an owner's own workers are no longer scored.
+- With two owners withholding and a third slow, the rule raised the p99 from 1,392 to 3,376 ms and saved no transfer. A row with a suspect therefore still levels its queues.
 
 ## Wrong guess
 
