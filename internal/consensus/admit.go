@@ -22,7 +22,7 @@ func (c *Core) receiveBlock(source record.Owner, block *Block, isInRange bool) b
 	switch {
 	case isInRange:
 	case isKept:
-		c.peers[block.Reference.Author].authorBucket.charge(c.now.Monotonic, len(block.Encoding))
+		c.peers[block.Reference.Author].chargeAuthor(c.now.Monotonic, len(block.Encoding))
 		c.reputation.addArrival(block.Reference.Author, source == block.Reference.Author)
 	default:
 		c.peers[source].overheadBucket.charge(c.now.Monotonic, len(block.Encoding)+messageCostBytes)

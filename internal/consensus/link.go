@@ -21,7 +21,7 @@ const (
 // getUnlinkedAuthors returns the peers whose new blocks are linked only if a quorum needs them.
 func (c *Core) getUnlinkedAuthors(round uint64) (unlinked seatSet) {
 	for author := range (allSeats &^ newSeatSet(c.config.Owner)).all() {
-		if c.reputation.isEquivocator(author, round) || c.peers[author].authorBucket.isInDebt(c.now.Monotonic) {
+		if c.reputation.isEquivocator(author, round) || c.peers[author].isThrottled(c.now.Monotonic) {
 			unlinked.add(author)
 		}
 	}

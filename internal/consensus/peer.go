@@ -24,10 +24,33 @@ type peer struct {
 	// twinBucket is charged for the twins that the peer sent, which bounds a flood of twins that
 	// reference each other.
 	twinBucket byteBucket
+	// restrictedUntil is the end of a restriction of this author.
+	restrictedUntil time.Duration
 }
 
 // messageCostBytes is the charge for handling a request or verifying a signature.
 const messageCostBytes = 8 << 10
+
+// restrictedCostFactor multiplies the bytes of a restricted author. Its empty blocks stay within the rate.
+const restrictedCostFactor = 32
+
+// RestrictAuthor cuts a peer's byte rate for duration, and links its blocks only if a quorum needs
+// them. The application calls it for a peer whose payloads show it to be faulty.
+func (c *Core) RestrictAuthor(author record.Owner, duration time.Duration) {
+	c.peers[author].restrictedUntil = c.now.Monotonic + duration
+}
+
+// chargeAuthor charges the peer for byteCount bytes of blocks that it signed.
+func (p *peer) chargeAuthor(now time.Duration, byteCount int) {
+	if now < p.restrictedUntil {
+		byteCount *= restrictedCostFactor
+	}
+	p.authorBucket.charge(now, byteCount)
+}
+
+func (p *peer) isThrottled(now time.Duration) bool {
+	return now < p.restrictedUntil || p.authorBucket.isInDebt(now)
+}
 
 func newPeer(authorBytesPerSecond int64) peer {
 	return peer{

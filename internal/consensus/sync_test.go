@@ -165,6 +165,19 @@ func TestAuthorAboveItsRateIsPausedAndNotLinked(t *testing.T) {
 	require.Equal(t, "a1 b1 c1 d1 e1 f1", formatParents(d.getNewestProposal()))
 }
 
+func TestRestrictedAuthorHasALowRateAndIsNotLinked(t *testing.T) {
+	b := newBuilder(oneLeader)
+	d := newDriver(t, oneLeader, 0).start().resume()
+	d.RestrictAuthor(5, time.Minute)
+	d.RestrictAuthor(6, time.Minute)
+	d.stream(b.addRounds(1, 1, "bcdef")...)
+	require.Zero(t, d.last.PauseUntil[5])
+	d.stream(b.addBlock(1, 6, nil, make([]byte, MaxPayloadBytes)))
+	require.InDelta(t, d.now+750*time.Millisecond, d.last.PauseUntil[6], float64(time.Millisecond))
+	d.advance(idleHeartbeat)
+	require.Equal(t, "a1 b1 c1 d1 e1", formatParents(d.getNewestProposal()))
+}
+
 // The quorum of the highest round needs a block that waits for a parent that never comes.
 func TestBlockFreedByGCMovesTheRound(t *testing.T) {
 	b := newBuilder(oneLeader)

@@ -196,6 +196,13 @@ func (e *Engine) SetJobsOpen(open bool) {
 	}
 }
 
+// RestrictAuthor is consensus.Core.RestrictAuthor.
+func (e *Engine) RestrictAuthor(author record.Owner, duration time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.core.RestrictAuthor(author, duration)
+}
+
 // Prune lets the engine remove, in the background, the blocks that a start from position does not
 // need. The application's state at position, or a later one, must be durable.
 func (e *Engine) Prune(position []byte) error {

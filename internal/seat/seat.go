@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -111,7 +112,7 @@ func (s *seat) connectParts() error {
 	s.peers = wrap[transport.Peers](s.mesh, s.options.WrapPeers)
 	state := replica.NewState(m)
 	pool := mempool.New(m, owner, s.config.SigningKey, func() { s.engine.NotifyPayload() })
-	s.evidence = replica.NewEvidenceProposer(state, pool, s.ledger, logger)
+	s.evidence = replica.NewEvidenceProposer(m, state, pool, s.ledger, logger)
 
 	s.application = &replica.Application{
 		Manifest: m, Owner: owner, Logger: logger, State: state, Mempool: pool,
@@ -131,6 +132,7 @@ func (s *seat) connectParts() error {
 		}),
 		Sync:            &statesync.Client{Manifest: m, Owner: owner, TLSKey: s.config.TLSKey, Network: s.options.Network, Logger: logger},
 		ReportEvidence:  s.evidence.ReportEvidence,
+		RestrictAuthor:  func(author record.Owner, duration time.Duration) { s.engine.RestrictAuthor(author, duration) },
 		SetJobsOpen:     func(open bool) { s.engine.SetJobsOpen(open) },
 		InterceptResult: s.options.InterceptResult,
 	}

@@ -34,10 +34,13 @@ type Application struct {
 	ReportEvidence func(*record.Evidence)
 	// SetJobsOpen reports whether timers need the log clock.
 	SetJobsOpen func(bool)
+	// RestrictAuthor slows down a peer that floods the log.
+	RestrictAuthor func(record.Owner, time.Duration)
 	// InterceptResult, if not nil, gets each result before the other parts, without a lock. It is for
 	// tests and the lab, and must not change the records.
 	InterceptResult func(*scheduler.Result)
 
+	waste wasteMonitor
 	// overBudget says, by author, whose signatures are not worth checking ahead of the commit.
 	overBudget [record.OwnerCount]struct{ requests, votes atomic.Bool }
 	// committedAt is the time of the last commit, or nil.
@@ -72,6 +75,9 @@ func (a *Application) PrefetchPayload(block *consensus.Block) {
 	}
 	parsed := payload.Parse(a.Manifest, author, block.Payload)
 	block.Attachment = parsed
+	if _, err := parsed.GetPayload(); err != nil {
+		return
+	}
 	if !a.overBudget[author].votes.Load() {
 		parsed.VerifyVotes()
 	}
@@ -93,9 +99,17 @@ func (a *Application) ApplyCommit(commit *consensus.Commit) error {
 	}
 	a.Dispatcher.Publish(step.Result)
 	a.followResult(step.Result)
+	var stats scheduler.Stats
+	a.State.ReadScheduler(func(state *scheduler.Scheduler) { stats = state.GetStats() })
+	a.waste.addCommit(commit, step.Result.Deferrals, &stats.JunkEntries, a.restrictAuthor)
 	now := time.Now()
 	a.committedAt.Store(&now)
 	return nil
+}
+
+func (a *Application) restrictAuthor(author record.Owner, duration time.Duration) {
+	a.Logger.Warn("restricting a seat that floods the log", "seat", a.Manifest.Owners[author].Name, "duration", duration)
+	a.RestrictAuthor(author, duration)
 }
 
 // followResult brings the local predictions in line with the state.

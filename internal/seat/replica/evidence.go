@@ -5,9 +5,11 @@ import (
 	"errors"
 	"log/slog"
 
+	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -17,19 +19,20 @@ const maxQueuedFindings = 64
 
 // EvidenceProposer turns what a seat sees of cheating into evidence for its next block.
 type EvidenceProposer struct {
-	state   *State
-	mempool *mempool.Mempool
-	ledger  *ledger.Ledger
-	logger  *slog.Logger
+	verifier *certificate.Verifier
+	state    *State
+	mempool  *mempool.Mempool
+	ledger   *ledger.Ledger
+	logger   *slog.Logger
 
 	contradictions chan scheduler.Contradiction
 	evidence       chan *record.Evidence
 }
 
 // NewEvidenceProposer returns a proposer. Call Run to make it work.
-func NewEvidenceProposer(state *State, pool *mempool.Mempool, seatLedger *ledger.Ledger, logger *slog.Logger) *EvidenceProposer {
+func NewEvidenceProposer(m *manifest.Manifest, state *State, pool *mempool.Mempool, seatLedger *ledger.Ledger, logger *slog.Logger) *EvidenceProposer {
 	return &EvidenceProposer{
-		state: state, mempool: pool, ledger: seatLedger, logger: logger,
+		verifier: certificate.NewVerifier(m), state: state, mempool: pool, ledger: seatLedger, logger: logger,
 		contradictions: make(chan scheduler.Contradiction, maxQueuedFindings),
 		evidence:       make(chan *record.Evidence, maxQueuedFindings),
 	}
@@ -74,7 +77,8 @@ func (p *EvidenceProposer) Run(ctx context.Context) {
 func (p *EvidenceProposer) propose(evidence *record.Evidence) {
 	var needed bool
 	p.state.ReadScheduler(func(state *scheduler.Scheduler) { needed = state.NeedsEvidence(evidence.Accused, evidence.Kind) })
-	if needed {
+	// Invalid evidence is junk, which would get this seat restricted.
+	if needed && p.verifier.VerifyEvidence(evidence) == nil {
 		p.mempool.QueueEvidence(evidence)
 	}
 }
