@@ -116,7 +116,7 @@ func (c *checker) checkFailures() {
 		if c.isAboveCapacity(cumulativeCosts, job) || measureOverlap(c.outages.workers, job.AckTime, job.OutcomeTime) > maxWorkerOutage {
 			excusedCount++
 		} else {
-			c.addViolation(NoHonestFailure, job, "the job failed with %s", job.Status)
+			c.addViolation(NoHonestFailure, job, "the job was acked at %v and failed at %v with %s", job.AckTime, job.OutcomeTime, job.Status)
 		}
 	}
 	if excusedCount > 0 {

@@ -14,12 +14,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kaldmark-port/tallyport/internal/audit"
 	"github.com/kaldmark-port/tallyport/internal/lab/counters"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
 	"github.com/kaldmark-port/tallyport/internal/lab/node"
+	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
 	"github.com/kaldmark-port/tallyport/internal/seat"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
@@ -27,7 +30,8 @@ const (
 	supervisorName  = "supervisor"
 	crashesFileName = "crashes"
 	// seatStopTimeout lets a seat write out its ledger.
-	seatStopTimeout = 20 * time.Second
+	seatStopTimeout    = 20 * time.Second
+	ledgerPollInterval = 100 * time.Millisecond
 )
 
 // Options configures one machine.
@@ -166,9 +170,30 @@ func DigestLedgers(ctx context.Context, outputDirectory string, jobsOnce bool) (
 		group.Go(func() (err error) {
 			withJobs := !jobsOnce || len(recovered) == 0 || recovered[0] == digested.Owner
 			directory := seat.GetLedgerDirectory(layout.GetDataDirectory(digested.Owner))
+			waitForLedgerWrites(ctx, layout, digested.Owner, directory)
 			digests[index], err = history.DigestLedger(ctx, layout.Manifest, digested.Owner, directory, withJobs)
 			return err
 		})
 	}
 	return digests, group.Wait()
+}
+
+// waitForLedgerWrites waits until a running seat's background writer has stored the seat's current
+// height. After a timeout, the checker reports what is missing.
+func waitForLedgerWrites(ctx context.Context, layout *localcluster.Layout, owner record.Owner, directory string) {
+	ctx, cancel := context.WithTimeout(ctx, seatStopTimeout)
+	defer cancel()
+	client, err := layout.NewOperatorClient(owner)
+	if err != nil || !localcluster.IsRunning(layout.Directory) {
+		return
+	}
+	status, err := client.GetStatus(ctx)
+	source := audit.Source{Directory: directory, Manifest: layout.Manifest, Heights: ledger.Range{First: status.Height}}
+	for running := err == nil; running; running = node.SleepUntil(ctx, time.Now().Add(ledgerPollInterval)) {
+		for _, err := range audit.ReadEntries(ctx, source) {
+			if err == nil {
+				return
+			}
+		}
+	}
 }

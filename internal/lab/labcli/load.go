@@ -25,7 +25,7 @@ func (f *loadFlags) addFlags(command *cobra.Command) {
 	flags.DurationVar(&f.maxWarmUp, "warm-up", time.Minute, "longest warm-up; it ends earlier once the workers are connected")
 	flags.BoolVar(&f.directUpload, "direct-upload", false, "send each input to all replicas instead of to the relay")
 	flags.BoolVar(&f.profile, "cpu-profile", false, "write CPU and heap profiles to D/profiles")
-	flags.BoolVar(&f.compact, "compact", false, "write history.compact, about 9 bytes per job, instead of history.jsonl")
+	flags.BoolVar(&f.compact, "compact", false, "write history.compact, 10 to 12 bytes per job, instead of history.jsonl")
 }
 
 // prepareGenerator enrolls the devices and warms up, and is done before start unless that is zero.

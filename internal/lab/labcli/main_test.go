@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -25,8 +26,8 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// clusterSlots limits the clusters that run at once.
-var clusterSlots = make(chan struct{}, 4)
+// clusterSlots gives each cluster two cores.
+var clusterSlots = make(chan struct{}, max(1, min(runtime.GOMAXPROCS(0)/2, 6)))
 
 func acquireClusterSlot(t *testing.T) {
 	t.Parallel()

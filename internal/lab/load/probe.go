@@ -28,7 +28,9 @@ import (
 
 const (
 	// sampleSize is about how many jobs, spread evenly over the trace, all shards together probe.
-	sampleSize          = 200
+	sampleSize = 200
+	// minSampleStride keeps the probes of a short trace from outweighing its jobs.
+	minSampleStride     = 8
 	maxConcurrentProbes = 16
 	probeTimeout        = 5 * time.Second
 	probeOutcomeWaitMs  = 3000
@@ -60,7 +62,7 @@ type prober struct {
 
 func newProber(g *Generator) *prober {
 	m := g.Layout.Manifest
-	stride := max(1, len(g.jobs)*g.ShardCount/sampleSize)
+	stride := max(minSampleStride, len(g.jobs)*g.ShardCount/sampleSize)
 	p := &prober{generator: g, stride: uint32(stride), acked: make(chan sampledJob, len(g.jobs)/stride+1), verifier: certificate.NewVerifier(m)}
 	p.reader = client.New(m, client.Options{ConnectionsPerSeat: 1})
 	for seat := range p.transports {
