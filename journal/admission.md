@@ -75,6 +75,10 @@ the last rule above, and use `tallyport-lab run --trace T --workers 70 --slots 4
 | 224 jobs/s, and 500 more of 250 ms from one owner for 20 s | No other owner refused. Their p99 was 191 to 241 ms. |
 | 224 jobs/s, and 250 more from each of two owners for 8 s | No other owner refused. Their p99 was 346 to 575 ms; in two sampled seconds before the flood it was 155 and 219 ms. |
 
+`taskset -c 28-31 tallyport-lab run --workers 14 --slots 1 --compute cpu`, with a `full-size` trace of 8 jobs/s for 20 s, had less than its four cores.
+All 160 jobs were certified in each of three runs, on successive versions. Transfers were 3.13, 3.29 and 3.48 (the final rules), and `kernel_cpu_share` was 0.52, 0.57 and 0.64, and seats
+took 30 to 43% of the CPU at only two jobs a second. That misses 3.2 and 0.90, and needs a run on free cores.
+
 The overload had 4.15 transfers per job, at 3.006 runs. The SDK offers an overdue job's input again, and an input of up to 32 KiB travels with the offer, even if the replica has it.
 
 ## Still bad
