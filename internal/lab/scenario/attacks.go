@@ -79,6 +79,9 @@ func listAttacks() (scenarios []Scenario) {
 		hasLargeVariant := slices.Contains(attack.behaviors, faults.WithholdInput) || slices.Contains(attack.behaviors, faults.CorruptInput)
 		for _, timing := range listPatterns() {
 			current := newScenario(attack.name+"."+timing.name, timing.listFaults(attack.behaviors...))
+			if slices.Contains(attack.behaviors, faults.Flood) {
+				current.expectations = []expectation{expectRefusalsOnlyOf(colluders...)}
+			}
 			if timing.templates[0].VictimOwner != nil && slices.Contains(attack.behaviors, faults.LieToDevice) {
 				// The victim's devices meet a liar only while their own seat is away.
 				current.Faults = append(current.Faults, repeatForSeats(faults.Fault{Action: faults.Kill}, victimOutageDuration, victimOwner)...)

@@ -116,11 +116,17 @@ func expectRefusals(report *check.Report) error {
 	return nil
 }
 
-func expectRefusalsOnlyOfFloodOwner(report *check.Report) error {
-	if count := report.Refusals - report.ByOwner[int(floodOwner)].Refusals; count > 0 {
-		return fmt.Errorf("the owners other than %d got %d refusals, expected none", floodOwner, count)
+func expectRefusalsOnlyOf(floodOwners ...record.Owner) expectation {
+	return func(report *check.Report) error {
+		count := report.Refusals
+		for _, owner := range floodOwners {
+			count -= report.ByOwner[int(owner)].Refusals
+		}
+		if count > 0 {
+			return fmt.Errorf("the owners that do not flood got %d refusals, expected none", count)
+		}
+		return nil
 	}
-	return nil
 }
 
 func expectBoundedMemory(report *check.Report) error {

@@ -102,7 +102,7 @@ func listOverloads() []Scenario {
 	overload := newScenario("overload", nil, expectRefusals, expectBoundedMemory, expectFullThroughput, expectLatencyToRecover)
 	overload.Slots, overload.duration = overloadSlots, overloadDuration
 	overload.surge = workload.Surge{Start: faultStart, Duration: surgeDuration, RatePerSecond: (surgeLoad - normalLoad) * capacity}
-	flood := newScenario("one-owner-floods", nil, expectRefusals, expectBoundedMemory, expectRefusalsOnlyOfFloodOwner)
+	flood := newScenario("one-owner-floods", nil, expectRefusals, expectBoundedMemory, expectRefusalsOnlyOf(floodOwner))
 	flood.Slots, flood.surge = overloadSlots, overload.surge
 	flood.surge.Owner = new(floodOwner)
 	return []Scenario{overload, flood}
