@@ -18,6 +18,13 @@ var errLookupLimit = errors.New("this owner's reads are above the rate limit")
 type answerBuilder struct {
 	server  *Server
 	answers []deviceprotocol.Answer
+	// lookupCount counts the calls of findJob.
+	lookupCount int
+}
+
+func (b *answerBuilder) findJob(id record.JobID) (*ledger.Job, error) {
+	b.lookupCount++
+	return b.server.findJob(id)
 }
 
 func (b *answerBuilder) addAnswer(to *subscription, answer deviceprotocol.Answer) {
@@ -78,7 +85,7 @@ func (b *answerBuilder) addVerdict(to *subscription, verdict *intake.Verdict) {
 	case intake.Logged:
 		b.addStoredJob(to, verdict.Height)
 	case intake.WrongPrevious:
-		job, err := b.server.findJob(record.JobID{Device: to.query.JobID.Device, Sequence: verdict.Sequence})
+		job, err := b.findJob(record.JobID{Device: to.query.JobID.Device, Sequence: verdict.Sequence})
 		if err != nil {
 			b.addAnswer(to, b.server.explainLookupError(err))
 			return
@@ -93,7 +100,7 @@ func (b *answerBuilder) addVerdict(to *subscription, verdict *intake.Verdict) {
 // sequence is used, or 0 if it may be unused.
 func (b *answerBuilder) addStoredJob(to *subscription, loggedHeight uint64) {
 	lastHeight := b.server.config.Ledger.GetLastHeight()
-	job, err := b.server.findJob(to.query.JobID)
+	job, err := b.findJob(to.query.JobID)
 	if err != nil {
 		if publishedLater := errors.Is(err, ledger.ErrNotFound) && (loggedHeight == 0 || lastHeight < loggedHeight); !publishedLater {
 			b.addAnswer(to, b.server.explainLookupError(err))

@@ -15,8 +15,9 @@ const (
 	// Each owner's principals may spend this much time a second in ledger lookups.
 	lookupMicrosecondsPerSecond = 500_000
 	lookupBurstMicroseconds     = 2_000_000
-	// maxLookupCharge keeps a pause of the process from being charged to an owner.
-	maxLookupCharge = 5 * time.Millisecond
+	// maxLookupCharge keeps a pause of the process from being charged to an owner in full. It is above
+	// the cost of a lookup that reads several large entries from disk.
+	maxLookupCharge = 100 * time.Millisecond
 
 	// Each connection may cause this many refusals of a signature a second without being delayed.
 	failuresPerSecond = 500

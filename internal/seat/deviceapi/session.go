@@ -10,8 +10,13 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// maxUnansweredQueries is where a session stops reading until its client takes answers.
-const maxUnansweredQueries = 4 * deviceprotocol.MaxBatchQueries
+const (
+	// maxUnansweredQueries is where a session stops reading until its client takes answers.
+	maxUnansweredQueries = 4 * deviceprotocol.MaxBatchQueries
+	// maxLookupsPerWrite bounds memory: until it is written, the answer to a lookup retains the whole
+	// entries that it was read from, which are megabytes each under heavy load.
+	maxLookupsPerWrite = 8
+)
 
 // subscription is one query that has not had its final answer.
 type subscription struct {
@@ -249,19 +254,28 @@ func (s *session) runWriter() {
 	for len(s.events) > 0 {
 		events := s.events
 		s.events = nil
-		s.server.mutex.Unlock()
-		builder := answerBuilder{server: s.server, answers: make([]deviceprotocol.Answer, 0, len(events))}
-		for index := range events {
-			builder.addEvent(&events[index])
-		}
-		err := s.sendAnswers(builder.answers)
-		s.server.mutex.Lock()
-		s.retireEvents(events, builder.answers)
-		if err != nil {
-			s.stop()
+		for len(events) > 0 && !s.closed {
+			events = events[s.answerEvents(events):]
 		}
 	}
 	s.writing = false
+}
+
+// answerEvents writes the answers to the first events, and returns how many it took. It is called with
+// Server.mutex held, and releases it meanwhile.
+func (s *session) answerEvents(events []event) (count int) {
+	s.server.mutex.Unlock()
+	builder := answerBuilder{server: s.server, answers: make([]deviceprotocol.Answer, 0, min(len(events), deviceprotocol.MaxBatchAnswers))}
+	for ; count < len(events) && builder.lookupCount < maxLookupsPerWrite && len(builder.answers) < deviceprotocol.MaxBatchAnswers; count++ {
+		builder.addEvent(&events[count])
+	}
+	err := s.sendAnswers(builder.answers)
+	s.server.mutex.Lock()
+	s.retireEvents(events[:count], builder.answers)
+	if err != nil {
+		s.stop()
+	}
+	return count
 }
 
 func (s *session) sendAnswers(answers []deviceprotocol.Answer) error {

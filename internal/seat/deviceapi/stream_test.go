@@ -183,3 +183,20 @@ func TestInvalidSignaturesAreRateLimited(t *testing.T) {
 		require.Greater(t, time.Since(startedAt), 7*time.Second)
 	})
 }
+
+// Each answer from the ledger retains whole entries, so a backlog of them must not be built at once.
+func TestAnswersToLookupsAreWrittenInSmallBatches(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		stream, first := f.openStream(), f.buildSubmission(nil, "first")
+		stream.sendQueries(first)
+		stream.requireKinds(deviceprotocol.AnswerAck)
+		queries := slices.Repeat([]deviceprotocol.Query{f.buildCollection(f.device, 0, first.Request.JobID)}, 100)
+		for index := range queries {
+			queries[index].Tag += uint32(index)
+		}
+		stream.sendQueries(queries...)
+		for remaining := len(queries); remaining > 0; remaining -= 8 {
+			stream.requireKinds(slices.Repeat([]deviceprotocol.AnswerKind{deviceprotocol.AnswerFullAck}, min(remaining, 8))...)
+		}
+	})
+}
