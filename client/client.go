@@ -87,8 +87,8 @@ type Stats struct {
 	Refusals uint64
 	// InvalidProofs counts the answers that failed verification.
 	InvalidProofs uint64
-	// Uploads counts the transfers started, to relays and replicas.
-	Uploads uint64
+	// Uploads counts the transfers started, to relays and replicas; FailedUploads, those that failed.
+	Uploads, FailedUploads uint64
 }
 
 // Client connects devices and readers to one consortium. It is safe for concurrent use.
@@ -233,6 +233,7 @@ func (c *Client) GetStats() Stats {
 		total.Failovers += current.stats.Failovers
 		total.Refusals += current.stats.Refusals
 		total.Uploads += current.stats.Uploads
+		total.FailedUploads += current.stats.FailedUploads
 		current.mutex.Unlock()
 	}
 	return total

@@ -199,7 +199,9 @@ func (h *Handle) finishTransfer(finished *transfer, err error) {
 		return
 	}
 	state.transfers = slices.DeleteFunc(state.transfers, func(active *transfer) bool { return active == finished })
-	if err == nil && state.firstDuration == 0 {
+	if err != nil {
+		s.stats.FailedUploads++
+	} else if state.firstDuration == 0 {
 		state.firstDuration, state.awaitingRelay = max(s.now-finished.startedAt, 1), false
 		if len(h.input) <= maxHedgedInputBytes {
 			s.client.health.recordLatency(&s.client.health.uploadLatency, state.firstDuration, s.now)

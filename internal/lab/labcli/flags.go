@@ -72,3 +72,26 @@ func (s *startTime) Set(text string) error {
 	s.value = now.Add(instant.Sub(now))
 	return nil
 }
+
+// minUplinkMbitPerSecond still carries a TLS handshake within its timeout.
+const minUplinkMbitPerSecond = 0.01
+
+// uplinkRate is a flag in Mbit/s. Zero means no limit.
+type uplinkRate float64
+
+func addUplinkFlag(command *cobra.Command, mbitPerSecond *float64) {
+	command.Flags().Var((*uplinkRate)(mbitPerSecond), "uplink-mbit-s", "limit on what each device sends, over connections of its own (default: none)")
+}
+
+func (r *uplinkRate) String() string { return fmt.Sprint(float64(*r)) }
+
+func (*uplinkRate) Type() string { return "float" }
+
+func (r *uplinkRate) Set(text string) error {
+	value, err := strconv.ParseFloat(text, 64)
+	if valid := err == nil && (value == 0 || value >= minUplinkMbitPerSecond && !math.IsInf(value, 1)); !valid {
+		return fmt.Errorf("expected 0, or at least %v Mbit/s", minUplinkMbitPerSecond)
+	}
+	*r = uplinkRate(value)
+	return nil
+}

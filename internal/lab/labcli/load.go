@@ -17,6 +17,7 @@ import (
 // loadFlags holds the options of the load generator.
 type loadFlags struct {
 	maxWarmUp                      time.Duration
+	uplinkMbitPerSecond            float64
 	directUpload, profile, compact bool
 }
 
@@ -24,13 +25,15 @@ func (f *loadFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.DurationVar(&f.maxWarmUp, "warm-up", time.Minute, "longest warm-up; it ends earlier once the workers are connected")
 	flags.BoolVar(&f.directUpload, "direct-upload", false, "send each input to all replicas instead of to the relay")
+	addUplinkFlag(command, &f.uplinkMbitPerSecond)
 	flags.BoolVar(&f.profile, "cpu-profile", false, "write CPU and heap profiles to D/profiles")
 	flags.BoolVar(&f.compact, "compact", false, "write history.compact, 10 to 12 bytes per job, instead of history.jsonl")
 }
 
 // prepareGenerator enrolls the devices and warms up, and is done before start unless that is zero.
 func (f *loadFlags) prepareGenerator(ctx context.Context, options load.Options, outputDirectory string, start time.Time) (*load.Generator, error) {
-	if options.DirectUpload = f.directUpload; f.profile {
+	options.DirectUpload, options.UplinkMbitPerSecond = f.directUpload, f.uplinkMbitPerSecond
+	if f.profile {
 		options.ProfileDirectory = filepath.Join(outputDirectory, "profiles")
 	}
 	generator, err := load.New(options)

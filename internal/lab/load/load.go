@@ -21,8 +21,10 @@ import (
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
+	"github.com/kaldmark-port/tallyport/internal/lab/uplink"
 	"github.com/kaldmark-port/tallyport/internal/lab/workload"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
+	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -45,6 +47,8 @@ type Options struct {
 	Shard, ShardCount int
 	DevicePrefix      string
 	DirectUpload      bool
+	// UplinkMbitPerSecond, if not 0, gives each device a client of its own, which sends at most that much.
+	UplinkMbitPerSecond float64
 	// ProfileDirectory, if set, receives this process's profiles.
 	ProfileDirectory string
 	Logger           *slog.Logger
@@ -53,8 +57,9 @@ type Options struct {
 // Generator replays one shard. Call Enroll, WarmUp, Replay and Finish in that order, and then Close.
 type Generator struct {
 	Options
-	inputs  *workload.Inputs
-	clients [record.OwnerCount]*client.Client
+	inputs *workload.Inputs
+	// clients holds each owner's shared client, and then those of the devices with an uplink limit.
+	clients []*client.Client
 	// connectionCounts holds each client's number of shards.
 	connectionCounts [record.OwnerCount]int
 	// devices is indexed like the trace's, and is nil for those of other shards.
@@ -103,10 +108,10 @@ func New(options Options) (*Generator, error) {
 		}
 	}
 	g.outputHashes, g.sendLags = make([]uint64, len(g.jobs)), make([]time.Duration, len(g.jobs))
-	for owner := range g.clients {
+	for owner := range record.OwnerCount {
 		rate := jobCounts[owner] / max(1, trace.GetDuration().Seconds())
 		g.connectionCounts[owner] = min(1+int(rate/jobsPerSecondPerConnection), runtime.GOMAXPROCS(0))
-		g.clients[owner] = client.New(m, client.Options{ConnectionsPerSeat: g.connectionCounts[owner], DirectUpload: options.DirectUpload})
+		g.clients = append(g.clients, client.New(m, client.Options{ConnectionsPerSeat: g.connectionCounts[owner], DirectUpload: options.DirectUpload}))
 	}
 	g.prober = newProber(g)
 	if err := g.createDevices(); err != nil {
@@ -116,8 +121,19 @@ func New(options Options) (*Generator, error) {
 	return g, nil
 }
 
-func (g *Generator) createDevice(id record.DeviceID, key ed25519.PrivateKey) (*client.Device, error) {
-	return g.clients[id.Owner].NewDevice(client.Identity{Principal: record.Principal{Owner: id.Owner, Role: record.RoleDevice, Name: id.Name}, Key: key})
+// assignClient returns the client for one more device of owner.
+func (g *Generator) assignClient(owner record.Owner) *client.Client {
+	if g.UplinkMbitPerSecond == 0 {
+		return g.clients[owner]
+	}
+	link := uplink.New(transport.TCP{}, g.UplinkMbitPerSecond)
+	own := client.New(g.Layout.Manifest, client.Options{Dialer: link, ConnectionsPerSeat: 1, DirectUpload: g.DirectUpload})
+	g.clients = append(g.clients, own)
+	return own
+}
+
+func createDevice(sdk *client.Client, id record.DeviceID, key ed25519.PrivateKey) (*client.Device, error) {
+	return sdk.NewDevice(client.Identity{Principal: record.Principal{Owner: id.Owner, Role: record.RoleDevice, Name: id.Name}, Key: key})
 }
 
 // createDevices relies, for speed only, on a client dealing its devices out to its shards in turn.
@@ -135,11 +151,11 @@ func (g *Generator) createDevices() error {
 		id := g.Trace.Devices[index].GetID(g.DevicePrefix)
 		g.deviceShards[index] = deviceCounts[id.Owner]%g.connectionCounts[id.Owner]*record.OwnerCount + int(id.Owner)
 		deviceCounts[id.Owner]++
-		g.devices[index], err = g.createDevice(id, keys[index])
+		g.devices[index], err = createDevice(g.assignClient(id.Owner), id, keys[index])
 	}
 	for owner := 0; owner < record.OwnerCount && err == nil; owner++ {
 		id := record.DeviceID{Owner: record.Owner(owner), Name: fmt.Sprintf("warm-up-%s%d", g.DevicePrefix, g.Shard)}
-		g.warmUpDevices[owner], err = g.createDevice(id, keys[len(g.devices)+owner])
+		g.warmUpDevices[owner], err = createDevice(g.clients[owner], id, keys[len(g.devices)+owner])
 	}
 	return err
 }

@@ -77,7 +77,7 @@ func (g *Generator) sumStats() map[string]uint64 {
 		stats := current.GetStats()
 		for name, value := range map[string]uint64{
 			"submissions": stats.Submissions, "collections": stats.Collections, "failovers": stats.Failovers,
-			"invalid_proofs": stats.InvalidProofs, "uploads": stats.Uploads,
+			"invalid_proofs": stats.InvalidProofs, "uploads": stats.Uploads, "failed_uploads": stats.FailedUploads,
 		} {
 			total[name] += value
 		}
