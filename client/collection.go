@@ -159,6 +159,10 @@ func (h *Handle) handleDeadline() {
 		h.scheduleOutcomeTimeout()
 		return
 	}
+	if h.isStreamingToRelay() {
+		h.scheduleOutcomeTimeout()
+		return
+	}
 	state.overdueCount++
 	// Two liars are behind at most two quick collections. Later ones look for a lost subscription.
 	sinceLast, interval := s.now-max(state.lastAskedAt, state.dueAt), overdueInterval

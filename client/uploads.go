@@ -22,6 +22,8 @@ const (
 	// maxFirstTransferTime is what the first transfer may take on the slowest supported uplink, which
 	// carries an input three times in 20 s.
 	maxFirstTransferTime = 7 * time.Second
+	// maxRelayTransferTime is a job's deadline. A relay that will not have the input by then is too slow.
+	maxRelayTransferTime = 25 * time.Second
 )
 
 // replica is a proven replica of a job, with the device's offers to it.
@@ -42,6 +44,8 @@ type transfer struct {
 	toRelay   bool
 	startedAt time.Duration
 	running   *upload.Transfer
+	// receivedBytes is the last progress that the worker reported.
+	receivedBytes int
 }
 
 // uploadState is the upload progress of one job.
@@ -68,7 +72,7 @@ func (h *Handle) startUpload() {
 		h.startTransfer(*assignment.Relay, true)
 		if len(h.input) <= maxHedgedInputBytes {
 			h.uploads.awaitingRelay = true
-			s.scheduleDeadline(&h.deadline, s.client.health.getTimeout(&s.client.health.uploadLatency))
+			s.scheduleDeadline(&h.deadline, s.client.health.getUploadTimeout(len(h.input)))
 		}
 	}
 }
@@ -134,6 +138,15 @@ func (h *Handle) isTransferring(endpoint record.Endpoint) bool {
 	return slices.ContainsFunc(h.uploads.transfers, func(active *transfer) bool { return active.endpoint == endpoint })
 }
 
+// isStreamingToRelay reports whether a large input is on its way to the relay, fast enough for the
+// deadline. Then the outcome is not overdue, and a second transfer would take half of the uplink.
+func (h *Handle) isStreamingToRelay() bool {
+	return len(h.input) > maxHedgedInputBytes && slices.ContainsFunc(h.uploads.transfers, func(active *transfer) bool {
+		allowed := maxRelayTransferTime / time.Duration(len(h.input)) * time.Duration(active.receivedBytes)
+		return active.toRelay && h.device.shard.now-active.startedAt < max(allowed, maxFirstTransferTime)
+	})
+}
+
 // startReoffers begins a round in which each replica that may lack the input gets one offer.
 func (h *Handle) startReoffers() {
 	if !h.uploads.reoffering {
@@ -179,16 +192,17 @@ func (h *Handle) startTransfer(endpoint record.Endpoint, toRelay bool) {
 		Worker: endpoint, RequestDigest: h.digest, Input: h.input, Consortium: s.client.manifest.ID(),
 		DeviceKey: h.device.identity.Key, NoForward: !toRelay,
 	}
-	if h.observer != nil && len(h.input) > upload.MaxInlineBytes {
-		request.Progress = h.reportProgress
+	if len(h.input) > upload.MaxInlineBytes {
+		request.Progress = func(receivedBytes int) { h.recordProgress(started, receivedBytes) }
 	}
 	started.running = s.client.uploader.Start(request, func(err error) { h.finishTransfer(started, err) })
 }
 
-func (h *Handle) reportProgress(uploadedBytes int) {
+func (h *Handle) recordProgress(active *transfer, receivedBytes int) {
 	h.device.shard.mutex.Lock()
 	defer h.device.shard.mutex.Unlock()
-	h.emitEvent(Event{Kind: EventUpload, UploadedBytes: uploadedBytes, InputBytes: len(h.input)})
+	active.receivedBytes = receivedBytes
+	h.emitEvent(Event{Kind: EventUpload, UploadedBytes: receivedBytes, InputBytes: len(h.input)})
 }
 
 func (h *Handle) finishTransfer(finished *transfer, err error) {
@@ -203,9 +217,7 @@ func (h *Handle) finishTransfer(finished *transfer, err error) {
 		s.stats.FailedUploads++
 	} else if state.firstDuration == 0 {
 		state.firstDuration, state.awaitingRelay = max(s.now-finished.startedAt, 1), false
-		if len(h.input) <= maxHedgedInputBytes {
-			s.client.health.recordLatency(&s.client.health.uploadLatency, state.firstDuration, s.now)
-		}
+		s.client.health.recordUpload(len(h.input), state.firstDuration, s.now)
 		h.scheduleOutcomeTimeout()
 	}
 	if finished.toRelay {

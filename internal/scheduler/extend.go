@@ -208,7 +208,7 @@ func (s *Scheduler) askAllOwners(j *job) bool {
 		// Even its honest replica is still running. New runs would finish later, and slow that one down.
 		return false
 	}
-	lastMs := j.assignedMs + DeadlineMs - allOwnersLastMs - j.costMs
+	lastMs := j.getLastAllOwnersMs()
 	row := &s.owners[j.deviceOwner].standing
 	typical := s.clockMs-j.assignedMs-j.costMs < 2*row.GetRecentDelayMs() || row.GetSlowdownPercent() > 100*toleratedSlowdown
 	if s.clockMs < lastMs && (typical || s.accounts.IsStalledWithOthers(j.deviceOwner)) {

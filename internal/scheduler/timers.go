@@ -64,6 +64,11 @@ func (s *Scheduler) restartInputTimers(j *job) {
 	}
 }
 
+// getLastAllOwnersMs returns the latest time at which to give the job a replica on every owner.
+func (j *job) getLastAllOwnersMs() int64 {
+	return j.assignedMs + DeadlineMs - allOwnersLastMs - j.costMs
+}
+
 func (s *Scheduler) computeWakeMs(j *job) int64 {
 	wakeMs := int64(neverMs)
 	if !j.ended {
@@ -224,6 +229,8 @@ func (s *Scheduler) holdJob(j *job, durationMs int64) {
 	j.inputReadyMs = s.clockMs + durationMs
 	allOwnersMs := j.allOwnersMs
 	s.restartInputTimers(j)
-	j.allOwnersMs = max(j.allOwnersMs, allOwnersMs)
+	// More replicas cannot help before the upload ends, so allOwnersLimitMs does not apply.
+	heldMs := min(j.inputReadyMs+j.costMs+allOwnersOverdueMs, j.getLastAllOwnersMs())
+	j.allOwnersMs = max(j.allOwnersMs, allOwnersMs, heldMs)
 	s.markChanged(j)
 }

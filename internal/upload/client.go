@@ -9,15 +9,20 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// DefaultStallTimeout is the default of ClientOptions.StallTimeout.
-const DefaultStallTimeout = time.Second
+const (
+	// DefaultStallTimeout is the default of ClientOptions.StallTimeout.
+	DefaultStallTimeout = time.Second
+	// MaxTimePerByte is that of the slowest supported uplink, 128 kbit/s.
+	MaxTimePerByte = time.Second / 16_000
+)
 
 // ClientOptions configures a Client. The zero value is valid.
 type ClientOptions struct {
 	// Network defaults to transport.TCP.
 	Network transport.Network
 	// StallTimeout is how long a worker may be silent before its transfers fail. A worker reports
-	// progress 4 times a second however slow the uplink, but an inline input must arrive within it.
+	// progress 4 times a second however slow the uplink, except on an inline input, whose time on the
+	// slowest uplink is added.
 	StallTimeout time.Duration
 }
 

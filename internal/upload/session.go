@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
@@ -132,7 +133,7 @@ func (s *session) runTick() {
 		s.silence = 0
 	}
 	silence, dialing := s.silence, s.conn == nil
-	stalled := len(s.outgoing)+len(s.backlog) > 0 && silence >= s.pool.stallTimeout || len(s.incoming) > 0 && silence >= senderTimeout
+	stalled := len(s.outgoing)+len(s.backlog) > 0 && s.isStalledLocked() || len(s.incoming) > 0 && silence >= senderTimeout
 	if s.ticking = !stalled && len(s.outgoing)+len(s.backlog)+len(s.incoming) > 0; s.ticking {
 		s.timer.Reset(tickInterval)
 		for id, offer := range s.incoming {
@@ -150,6 +151,21 @@ func (s *session) runTick() {
 	if stalled {
 		s.close(fmt.Errorf("%w for %v", ErrStalled, silence))
 	}
+}
+
+// isStalledLocked reports whether the peer should have answered an outgoing frame by now. It cannot
+// answer an inline input before the last byte, and three of them may share the uplink.
+func (s *session) isStalledLocked() bool {
+	if s.silence < s.pool.stallTimeout {
+		return false
+	}
+	inlineBytes := 0
+	for _, transfer := range s.outgoing {
+		if transfer.buffer == nil && s.conn != nil {
+			inlineBytes = max(inlineBytes, transfer.inputBytes)
+		}
+	}
+	return s.silence >= s.pool.stallTimeout+record.VoteQuorum*time.Duration(inlineBytes)*MaxTimePerByte
 }
 
 // close fails every transfer with cause. The caller must hold no lock.

@@ -12,6 +12,8 @@ const (
 	firstHoldDelay = 30 * time.Millisecond
 	holdDuration   = time.Second
 	holdInterval   = holdDuration / 2
+	// lateInlineDelay is the age of a task from which an inline input restarts the job's timers.
+	lateInlineDelay = 200 * time.Millisecond
 	// maxAnonymousHolds bounds how long an unsigned upload, which anyone may send, can delay a hedge.
 	maxAnonymousHolds = 20
 	// forwardBytesPerSecond estimates the pushes that outlast an upload. They get one hold, not a
@@ -61,6 +63,14 @@ func (w *worker) startHoldsLocked(t *task) {
 			w.endHoldsLocked(t)
 		}
 	})
+}
+
+// holdLateInlineLocked precedes the storing of an inline input. Its upload was invisible until the
+// last byte, and the scheduler would count that time as the workers' run time.
+func (w *worker) holdLateInlineLocked(t *task) {
+	if t.isRelay(w.publicKey) && time.Since(t.createdAt) >= lateInlineDelay {
+		w.sendHoldLocked(t, holdNone, 0)
+	}
 }
 
 func (t *task) isUploading() bool {

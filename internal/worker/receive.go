@@ -58,6 +58,9 @@ func (w *worker) HandleOffer(offer *upload.Offer) {
 	case t.input != nil:
 		offer.Finish(nil)
 	case offer.Inline != nil:
+		if offer.PeerKey == (record.PublicKey{}) {
+			w.holdLateInlineLocked(t)
+		}
 		offer.Finish(w.storeInputLocked(t, offer.Inline, offer.NoForward))
 	default:
 		w.acceptOfferLocked(t, offer, fromDevice)

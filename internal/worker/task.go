@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/quota"
@@ -23,8 +24,9 @@ const (
 // task is this worker's part in one job. Its fields are guarded by worker.mutex.
 type task struct {
 	seatlink.Task
-	filter InputFilter
-	ended  bool
+	filter    InputFilter
+	createdAt time.Time
+	ended     bool
 	// inherited is whether the task is older than this process, which may have lost its input.
 	inherited bool
 	// declined stops the pulls. The task still runs if its input arrives.
@@ -75,7 +77,7 @@ func (t *task) findPeer(key record.PublicKey) *record.Endpoint {
 func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 	t := w.tasks[message.RequestDigest]
 	if t == nil {
-		t = &task{inherited: !w.hasConnected}
+		t = &task{createdAt: time.Now(), inherited: !w.hasConnected}
 		if w.FilterInput != nil {
 			t.filter = w.FilterInput(message.Request)
 		}
