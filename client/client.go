@@ -100,11 +100,10 @@ type Client struct {
 	uploader *upload.Client
 	health   *seatHealth
 	shards   []*shard
-	// transports and readers, by seat, make the connections of streams and carry the unary reads.
-	transports [record.OwnerCount]*http.Transport
-	readers    [record.OwnerCount]devicev1connect.DeviceServiceClient
-	readSlots  chan struct{}
-	startTime  time.Time
+	// readers, by seat, carry the unary reads.
+	readers   [record.OwnerCount]devicev1connect.DeviceServiceClient
+	readSlots chan struct{}
+	startTime time.Time
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -137,8 +136,7 @@ func New(m *manifest.Manifest, options Options) *Client {
 	c.uploader = upload.NewClient(upload.ClientOptions{Network: c.network})
 	c.health = newSeatHealth(m, options.Logger)
 	for seat := range record.Owner(record.OwnerCount) {
-		c.transports[seat] = c.newTransport(seat)
-		c.readers[seat] = c.newServiceClient(seat, c.transports[seat])
+		c.readers[seat] = c.newServiceClient(seat, c.newTransport(seat))
 	}
 	for range options.ConnectionsPerSeat {
 		c.shards = append(c.shards, newShard(c))

@@ -9,11 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
-	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -31,8 +29,6 @@ var (
 	errNotReading = errors.New("seat does not read its stream")
 	errSilent     = errors.New("seat is silent")
 )
-
-type exchangeStream = connect.BidiStreamForClientSimple[devicev1.ExchangeRequest, devicev1.ExchangeResponse]
 
 // outgoingQuery is a query before it is signed. Nothing that it points to changes.
 type outgoingQuery struct {
@@ -91,17 +87,14 @@ func (l *link) runStream(ctx context.Context, delay time.Duration) error {
 	if err := sleep(ctx, delay); err != nil {
 		return err
 	}
-	connection, err := c.transports[l.seat].NewClientConn(ctx, "https", c.manifest.Owners[l.seat].SeatAddress)
+	owner := &c.manifest.Owners[l.seat]
+	stream, err := transport.Dial(ctx, c.network, owner.SeatAddress, deviceprotocol.FrameProtocol, nil, owner.SeatTLSKey)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	stream, err := c.newServiceClient(l.seat, connection).Exchange(ctx)
-	if err != nil {
-		return err
-	}
+	context.AfterFunc(ctx, func() { _ = stream.Close() })
 	l.shard.mutex.Lock()
 	l.connectedAt = max(c.getTime(), 1)
 	l.shard.mutex.Unlock()
@@ -110,7 +103,6 @@ func (l *link) runStream(ctx context.Context, delay time.Duration) error {
 	receiver.Go(func() { cancel(l.receiveAnswers(stream)) })
 	cancel(l.sendQueries(ctx, stream))
 	receiver.Wait()
-	_, _ = stream.CloseRequest(), stream.CloseResponse() // The connection is closed already.
 	return context.Cause(ctx)
 }
 
@@ -127,7 +119,7 @@ func sleep(ctx context.Context, duration time.Duration) error {
 	return ctx.Err()
 }
 
-func (l *link) sendQueries(ctx context.Context, stream *exchangeStream) error {
+func (l *link) sendQueries(ctx context.Context, stream *transport.Conn) error {
 	idleTicker := time.NewTicker(idleTimeout / 2)
 	defer idleTicker.Stop()
 	var pending []outgoingQuery
@@ -146,7 +138,7 @@ func (l *link) sendQueries(ctx context.Context, stream *exchangeStream) error {
 			batch := make(deviceprotocol.QueryBatch, len(chunk))
 			runInChunks(len(chunk), func(index int) { batch[index] = l.signQuery(&chunk[index]) })
 			buffer = codec.Append(buffer[:0], &batch)
-			if err := stream.Send(&devicev1.ExchangeRequest{Queries: buffer}); err != nil {
+			if err := stream.SendBlocking(ctx, deviceprotocol.FrameBatch, buffer); err != nil {
 				return err
 			}
 		}
@@ -199,15 +191,17 @@ type subject struct {
 	digest  record.Digest
 }
 
-func (l *link) receiveAnswers(stream *exchangeStream) error {
+func (l *link) receiveAnswers(stream *transport.Conn) error {
 	var subjects []subject
 	for {
-		message, err := stream.Receive()
+		kind, message, err := stream.Receive(deviceprotocol.MaxResponseBytes)
 		if err != nil {
 			return err
+		} else if kind != deviceprotocol.FrameBatch {
+			return fmt.Errorf("unknown frame kind %d", kind)
 		}
 		var answers deviceprotocol.AnswerBatch
-		if err := codec.Decode(message.GetAnswers(), &answers); err != nil {
+		if err := codec.Decode(message, &answers); err != nil {
 			return fmt.Errorf("%w: answer batch: %w", ErrInvalidProof, err)
 		}
 		subjects = l.findSubjects(subjects[:0], answers)

@@ -20,6 +20,13 @@ const (
 	MaxResponseBytes = 8 << 20
 )
 
+// The stream of batches without HTTP/2: its ALPN name, and the kind of its frames. The body of a frame
+// is a QueryBatch from the client, and an AnswerBatch from the seat.
+const (
+	FrameProtocol       = "tallyport-device/1"
+	FrameBatch    uint8 = 1
+)
+
 // QueryKind selects the fields of a Query.
 type QueryKind uint8
 

@@ -202,7 +202,7 @@ func (s *seat) serve(ctx context.Context, listener, operatorListener net.Listene
 	server.Handle(transport.MeshProtocol, s.mesh.Accept)
 	server.Handle(dispatch.Protocol, application.Dispatcher.ServeConn)
 	server.Handle(statesync.Protocol, statesync.NewServer(s.snapshots, s.ledger).ServeConn)
-	server.HandleHTTP(s.deviceAPI)
+	s.deviceAPI.Register(server)
 	operatorConfig := operator.Config{
 		Owner: s.config.Owner, Address: s.config.OperatorAddress, Token: s.config.OperatorToken,
 		Backend: operatorBackend{application.State, replica.NewEnroller(application.State, application.Mempool, s.ledger), s},

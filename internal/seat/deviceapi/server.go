@@ -6,7 +6,7 @@
 //   - A subscription receives no record until a signature has authorized it, and none after the key
 //     of that signature was replaced or revoked.
 //   - Publish and Notify only append to queues. A session's own goroutine builds and writes proofs.
-//   - An idle stream has no goroutine beyond the HTTP handler's.
+//   - An idle stream has no goroutine beyond its handler's.
 package deviceapi
 
 import (

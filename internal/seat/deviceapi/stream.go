@@ -15,6 +15,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
+	"github.com/kaldmark-port/tallyport/internal/transport"
 )
 
 const (
@@ -59,30 +60,76 @@ type service struct{ *Server }
 
 var answerBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
+// batchStream carries encoded batches, over HTTP/2 or as frames.
+type batchStream struct {
+	remoteAddress string
+	receive       func() ([]byte, error)
+	// send must not retain its argument, unless it fails.
+	send func([]byte) error
+	// abort makes both fail.
+	abort func()
+}
+
+// Register makes server accept HTTP calls and streams of frames.
+func (s *Server) Register(server *transport.Server) {
+	server.HandleHTTP(s)
+	server.Handle(deviceprotocol.FrameProtocol, s.serveFrames)
+}
+
+// serveFrames is Exchange without HTTP/2, which takes several times the memory of an idle connection.
+func (s *Server) serveFrames(ctx context.Context, conn *transport.Conn) {
+	// A frame cannot carry the error. The client sees the connection close, and fails over.
+	_ = s.serveStream(ctx, batchStream{
+		remoteAddress: conn.RemoteAddr().String(),
+		receive: func() ([]byte, error) {
+			kind, body, err := conn.Receive(deviceprotocol.MaxQueryBatchBytes)
+			if err == nil && kind != deviceprotocol.FrameBatch {
+				err = fmt.Errorf("unknown frame kind %d", kind)
+			}
+			return body, err
+		},
+		send:  func(answers []byte) error { return conn.SendBlocking(ctx, deviceprotocol.FrameBatch, answers) },
+		abort: func() { _ = conn.Close() },
+	})
+}
+
 // Exchange runs one session until the client closes its side of the stream.
 func (s service) Exchange(ctx context.Context, stream *connect.BidiStream[devicev1.ExchangeRequest, devicev1.ExchangeResponse]) error {
+	current := getCall(ctx)
+	return s.serveStream(ctx, batchStream{
+		remoteAddress: current.request.RemoteAddr,
+		receive: func() ([]byte, error) {
+			message, err := stream.Receive()
+			return message.GetQueries(), err
+		},
+		send:  func(answers []byte) error { return stream.Send(&devicev1.ExchangeResponse{Answers: answers}) },
+		abort: func() { current.setDeadline(time.Now()) },
+	})
+}
+
+func (s *Server) serveStream(ctx context.Context, stream batchStream) error {
 	defer s.openStreams.Add(-1)
 	if s.openStreams.Add(1) > maxOpenStreams {
 		return newRefusal(limitRetryAfter, "the seat has too many open streams")
 	}
-	guard := &watchdog{call: getCall(ctx)}
-	guard.session = s.newSession(ctx, guard.call.request.RemoteAddr, func(answers []deviceprotocol.Answer) error {
+	guard := &watchdog{abort: stream.abort}
+	guard.session = s.newSession(ctx, stream.remoteAddress, func(answers []deviceprotocol.Answer) error {
 		guard.setWriting(true)
 		defer guard.setWriting(false)
-		return s.writeAnswers(stream, answers)
+		return s.writeAnswers(stream.send, answers)
 	})
 	guard.setWriting(false)
 	defer guard.stop()
 	defer guard.session.close()
 	for {
-		message, err := stream.Receive()
+		message, err := stream.receive()
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
 		var queries deviceprotocol.QueryBatch
-		if err := codec.Decode(message.GetQueries(), &queries); err != nil {
+		if err := codec.Decode(message, &queries); err != nil {
 			return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("query batch: %w", err))
 		}
 		if !guard.session.queueQueries(queries...) {
@@ -91,22 +138,25 @@ func (s service) Exchange(ctx context.Context, stream *connect.BidiStream[device
 	}
 }
 
-func (s service) writeAnswers(stream *connect.BidiStream[devicev1.ExchangeRequest, devicev1.ExchangeResponse], answers deviceprotocol.AnswerBatch) error {
+func (s *Server) writeAnswers(send func([]byte) error, answers deviceprotocol.AnswerBatch) error {
 	if s.config.RewriteAnswers != nil {
 		if answers = s.config.RewriteAnswers(answers); len(answers) == 0 {
 			return nil
 		}
 	}
 	buffer := answerBufferPool.Get().(*[]byte)
-	defer answerBufferPool.Put(buffer)
 	*buffer = codec.Append((*buffer)[:0], &answers)
-	return stream.Send(&devicev1.ExchangeResponse{Answers: *buffer})
+	if err := send(*buffer); err != nil {
+		return err
+	}
+	answerBufferPool.Put(buffer)
+	return nil
 }
 
 // watchdog aborts a stream that is idle, or whose client does not read. Its one timer is cheaper than
 // the HTTP/2 server's deadlines, each of which is a message to the connection's goroutine.
 type watchdog struct {
-	call    call
+	abort   func()
 	session *session
 
 	mutex   sync.Mutex
@@ -161,6 +211,6 @@ func (w *watchdog) checkStream() {
 	if subscribed && !w.writing {
 		w.restartTimer()
 	} else {
-		w.call.setDeadline(time.Now())
+		w.abort()
 	}
 }

@@ -49,7 +49,7 @@ func Start(t testing.TB) *Consortium {
 		seat := &Seat{log: c.Log, owner: owner, Address: c.Manifest.Owners[owner].SeatAddress}
 		seat.API = deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Owner: owner, Backend: seat, Ledger: c.Log, RewriteAnswers: seat.rewriteAnswers})
 		server := transport.NewServer(c.TLSKeys[owner])
-		server.HandleHTTP(seat.API)
+		seat.API.Register(server)
 		serve(server, seat.Address)
 
 		key := testconsortium.DeriveKey(fmt.Sprint("worker ", owner))
