@@ -71,7 +71,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			group.Go(func() { s.serveSocket(ctx, socket, web) })
+			group.Go(func() { s.serveSocket(ctx, socket, web, &group) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -82,12 +82,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-func (s *Server) serveSocket(ctx context.Context, socket net.Conn, web *httpListener) {
+func (s *Server) serveSocket(ctx context.Context, socket net.Conn, web *httpListener, group *sync.WaitGroup) {
 	stream := tls.Server(socket, s.config)
 	if err := s.runHandshake(ctx, stream); err != nil {
 		_ = socket.Close()
 	} else if handler := s.handlers[stream.ConnectionState().NegotiatedProtocol]; handler != nil {
-		serveConn(ctx, newSecureConn(stream), func(conn *Conn) { handler(ctx, conn) })
+		// The handshake grew this goroutine's stack; a new one stays small.
+		group.Go(func() { serveConn(ctx, newSecureConn(stream), func(conn *Conn) { handler(ctx, conn) }) })
 	} else if web == nil || !web.offerConnection(stream) {
 		_ = socket.Close()
 	}
