@@ -142,8 +142,8 @@ func (h *Handle) isTransferring(endpoint record.Endpoint) bool {
 // deadline. Then the outcome is not overdue, and a second transfer would take half of the uplink.
 func (h *Handle) isStreamingToRelay() bool {
 	return len(h.input) > maxHedgedInputBytes && slices.ContainsFunc(h.uploads.transfers, func(active *transfer) bool {
-		allowed := maxRelayTransferTime / time.Duration(len(h.input)) * time.Duration(active.receivedBytes)
-		return active.toRelay && h.device.shard.now-active.startedAt < max(allowed, maxFirstTransferTime)
+		extraTime := (maxRelayTransferTime - maxFirstTransferTime) / time.Duration(len(h.input)) * time.Duration(active.receivedBytes)
+		return active.toRelay && h.device.shard.now-active.startedAt < maxFirstTransferTime+extraTime
 	})
 }
 

@@ -3,13 +3,19 @@ package upload
 import (
 	"crypto/sha256"
 	"hash"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// receiveChunkBytes is the unit in which a streamed input is hashed and passed on.
-const receiveChunkBytes = 64 << 10
+const (
+	// receiveChunkBytes is the unit in which a streamed input is hashed, passed on and reported.
+	receiveChunkBytes = 64 << 10
+	// slowChunkBytes, one TLS record, replaces it at first and after a chunk that took slowChunkDuration.
+	slowChunkBytes    = 16 << 10
+	slowChunkDuration = 50 * time.Millisecond
+)
 
 // Offer is an incoming transfer. Nothing in it is verified, except that the sender holds PeerKey.
 type Offer struct {
@@ -30,7 +36,8 @@ type Offer struct {
 	responder responder
 	id        transferID
 	target    *Buffer   // Set by Accept. Guarded by the responder's lock.
-	hash      hash.Hash // Owned by the receiving goroutine.
+	hash      hash.Hash // Owned by the receiving goroutine, like fast.
+	fast      bool      // Whether the last chunk took less than slowChunkDuration.
 }
 
 // responder is the connection that an Offer came from.
@@ -58,10 +65,14 @@ func (o *Offer) setInline(frame []byte) {
 
 // receiveChunk appends at most maxBytes to target, which readFull fills, and returns their count.
 func (o *Offer) receiveChunk(target *Buffer, maxBytes int, readFull func([]byte) error) (int, error) {
-	chunk := target.getUnfilled(min(maxBytes, receiveChunkBytes))
+	if !o.fast {
+		maxBytes = min(maxBytes, slowChunkBytes)
+	}
+	chunk, start := target.getUnfilled(min(maxBytes, receiveChunkBytes)), time.Now()
 	if err := readFull(chunk); err != nil {
 		return 0, err
 	}
+	o.fast = time.Since(start) < slowChunkDuration
 	target.advance(len(chunk))
 	if o.hash == nil {
 		o.hash = sha256.New()
