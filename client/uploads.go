@@ -226,10 +226,19 @@ func (h *Handle) finishTransfer(finished *transfer, err error) {
 		}
 	} else if known := h.findReplica(finished.endpoint); err == nil {
 		known.holdsInput = true
-	} else if !errors.Is(err, upload.ErrUnreachable) && !errors.Is(err, upload.ErrUnknownJob) && !errors.Is(err, upload.ErrNoRoom) {
+	} else if h.isCostlyFailure(err) {
 		known.transferCount++
 	}
 	h.offerToNextReplica()
+}
+
+// isCostlyFailure reports whether a transfer that ended with err counts toward maxTransfers. A small
+// input stalls only after three times its time on the slowest uplink, which bounds what a liar can drain.
+func (h *Handle) isCostlyFailure(err error) bool {
+	if errors.Is(err, upload.ErrStalled) {
+		return len(h.input) > upload.MaxInlineBytes && !errors.Is(err, upload.ErrNotConnected)
+	}
+	return !errors.Is(err, upload.ErrUnreachable) && !errors.Is(err, upload.ErrUnknownJob) && !errors.Is(err, upload.ErrNoRoom)
 }
 
 func (h *Handle) handleRelayFailure() {

@@ -149,6 +149,16 @@ func TestHoldDelaysTheHedge(t *testing.T) {
 	require.Len(t, findOnly[*record.Extension](t, c.advanceClock(400)).Replicas, 2)
 }
 
+func TestLongUploadGetsNoFurtherReplicas(t *testing.T) {
+	c := newCluster(t, 14, 4, 7)
+	digest := c.startJob()
+	for range 16 {
+		c.apply(0, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, DurationMs: 2000}}})
+		require.Empty(t, c.advanceClock(1000))
+	}
+	require.Equal(t, record.ReasonAllOwners, findOnly[*record.Extension](t, c.advanceClock(4500)).Reason)
+}
+
 func TestCommitGapCountsAgainstNobody(t *testing.T) {
 	c := newCluster(t, 14, 4, 7)
 	digest := c.startJob()

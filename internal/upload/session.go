@@ -144,7 +144,7 @@ func (s *session) runTick() {
 	}
 	if stalled && dialing {
 		// The dial goes on, for a peer that is only slow. Until it ends, transfers fail at once.
-		s.failTransfers(fmt.Errorf("%w: no connection to %s after %v", ErrStalled, s.route.address, silence))
+		s.failTransfers(fmt.Errorf("%w to %s after %v", ErrNotConnected, s.route.address, silence))
 		return
 	}
 	s.mutex.Unlock()

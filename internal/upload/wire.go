@@ -14,6 +14,7 @@ package upload
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/record"
@@ -38,6 +39,8 @@ var (
 	ErrUnreachable = errors.New("worker is unreachable")
 	// ErrStalled reports a worker that was silent for the stall timeout, or that does not read.
 	ErrStalled = errors.New("worker does not respond")
+	// ErrNotConnected is the ErrStalled of a transfer whose dial has not ended, so that it sent nothing.
+	ErrNotConnected = fmt.Errorf("%w: no connection", ErrStalled)
 	// ErrUnknownJob reports a worker without a task for the job: the task has not arrived, or has ended.
 	ErrUnknownJob = errors.New("worker has no task for the job")
 	// ErrNoRoom reports a full input store.

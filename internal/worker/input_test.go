@@ -109,6 +109,17 @@ func TestRelayStreamsAndHoldsDuringSlowUpload(t *testing.T) {
 	require.Empty(t, fleet[1].listReports(j, seatlink.ReportHold))
 }
 
+func TestLateInlineInputRestartsTimers(t *testing.T) {
+	t.Parallel()
+	fleet, d := startFleet(t, 3), newDevice(t)
+	j := newJob(0, upload.MaxInlineBytes, fleet[0], fleet...).assignTo(fleet...)
+	workertest.WaitUntil(t, "replica has pulled twice, which takes 450 ms", func() bool { return fleet[1].GetStats().Pulls > 1 })
+	d.requireUpload(j, fleet[0])
+	j.requireOutputs(fleet...)
+	require.Zero(t, fleet[0].waitForReport(j, seatlink.ReportHold).HoldMs)
+	require.Empty(t, fleet[1].listReports(j, seatlink.ReportHold))
+}
+
 func TestDeviceRepeatsBrokenUpload(t *testing.T) {
 	t.Parallel()
 	fleet := startFleet(t, 3)

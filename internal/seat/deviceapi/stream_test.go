@@ -3,6 +3,7 @@ package deviceapi_test
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,6 +14,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
+	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -130,6 +132,33 @@ func TestMalformedMessageEndsStream(t *testing.T) {
 			require.Equal(t, expected, connect.CodeOf(err))
 		}
 	})
+}
+
+func TestInvalidFrameOrIdleTimeClosesConnection(t *testing.T) {
+	for name, test := range map[string]struct {
+		kind          uint8
+		body          []byte
+		expectedDelay time.Duration
+	}{
+		"unknown kind":    {deviceprotocol.FrameBatch + 1, []byte{0, 0}, 0},
+		"malformed batch": {deviceprotocol.FrameBatch, []byte{0, 1, 9}, 0},
+		"oversized batch": {deviceprotocol.FrameBatch, make([]byte, deviceprotocol.MaxQueryBatchBytes+1), 0},
+		"idle":            {deviceprotocol.FrameBatch, []byte{0, 0}, 2 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				conn, err := transport.Dial(t.Context(), f.Network, f.Seats[0].Address, deviceprotocol.FrameProtocol, nil, f.Manifest.Owners[0].SeatTLSKey)
+				require.NoError(t, err)
+				start := time.Now()
+				require.NoError(t, conn.Send(test.kind, test.body))
+				_, _, err = conn.Receive(deviceprotocol.MaxResponseBytes)
+				require.Error(t, err)
+				require.Equal(t, test.expectedDelay, time.Since(start))
+				synctest.Wait()
+				require.Zero(t, f.Seats[0].API.GetStats().OpenStreams)
+			})
+		})
+	}
 }
 
 func TestClientThatDoesNotReadIsDroppedAndDelaysNoOther(t *testing.T) {
