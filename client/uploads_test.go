@@ -56,7 +56,7 @@ func TestUploadThatCannotMeetDeadlineTriesReplicas(t *testing.T) {
 func TestStalledWorkersGetInputAfterTheyResume(t *testing.T) {
 	for _, inputBytes := range []int{1000, 100_000} {
 		t.Run(fmt.Sprint(inputBytes), func(t *testing.T) {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
+			runWithFixture(t, func(_ *testing.T, f *fixture) {
 				setLinks := func(link deviceapitest.Link) {
 					for _, worker := range f.Workers {
 						f.Network.SetLink(worker.Endpoint.Address, link)

@@ -215,7 +215,7 @@ func TestInvalidSignaturesAreRateLimited(t *testing.T) {
 
 // Each answer from the ledger retains whole entries, so a backlog of them must not be built at once.
 func TestAnswersToLookupsAreWrittenInSmallBatches(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		stream, first := f.openStream(), f.buildSubmission(nil, "first")
 		stream.sendQueries(first)
 		stream.requireKinds(deviceprotocol.AnswerAck)
