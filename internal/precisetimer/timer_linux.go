@@ -5,6 +5,7 @@ import (
 	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,9 +36,15 @@ func (t *Timer) Set(delay time.Duration) {
 
 // Wait returns true when the timer fires, and false once it is closed.
 func (t *Timer) Wait() bool {
-	var expirationCount [8]byte
-	_, err := t.file.Read(expirationCount[:])
-	return err == nil
+	return t.descriptor.Read(readExpiration) == nil
+}
+
+// readExpiration reports whether the timerfd had fired. The call cannot block, so it bypasses the
+// runtime, which would otherwise wake its monitor thread each time.
+func readExpiration(number uintptr) bool {
+	var expirationCount uint64
+	_, _, errno := unix.RawSyscall(unix.SYS_READ, number, uintptr(unsafe.Pointer(&expirationCount)), unsafe.Sizeof(expirationCount))
+	return errno == 0
 }
 
 // Close releases the timer. It may be called again.
