@@ -31,6 +31,20 @@ const (
 // MaxHoldMs limits Hold.DurationMs. The scheduler treats a longer duration as this one.
 const MaxHoldMs = 2000
 
+// Enrollment is a compare-and-set of a principal's key. A payload can be delivered late or twice,
+// and must not then undo a later enrollment or revocation.
+type Enrollment struct {
+	record.Enrollment
+	// Revision must equal the number of enrollments that the scheduler has accepted for the principal.
+	Revision uint32
+}
+
+// Code lists the fields.
+func (e *Enrollment) Code(c *codec.Codec) {
+	e.Enrollment.Code(c)
+	c.Uint32(&e.Revision)
+}
+
 // Submission is a device's request, as its entry seat orders it.
 type Submission struct {
 	record.SignedRequest
@@ -117,7 +131,7 @@ func (w *WorkerStatus) Code(c *codec.Codec) {
 // Payload holds the entries of one block.
 type Payload struct {
 	// Enrollments are of the author's own principals.
-	Enrollments    []record.Enrollment
+	Enrollments    []Enrollment
 	WorkerStatuses []WorkerStatus
 	// Votes is nil, or a batch that the author signed.
 	Votes       *record.VoteBatch
@@ -131,7 +145,7 @@ type Payload struct {
 func (p *Payload) Code(c *codec.Codec) {
 	layoutVersion := uint8(version)
 	codec.Enum(c, "payload version", &layoutVersion, version, version)
-	codec.List(c, "enrollments", &p.Enrollments, MaxEnrollments, (*record.Enrollment).Code)
+	codec.List(c, "enrollments", &p.Enrollments, MaxEnrollments, (*Enrollment).Code)
 	codec.List(c, "worker statuses", &p.WorkerStatuses, MaxWorkerStatuses, (*WorkerStatus).Code)
 	codec.Optional(c, "votes", &p.Votes, (*record.VoteBatch).Code)
 	codec.List(c, "declines", &p.Declines, MaxDeclines, (*Decline).Code)

@@ -18,7 +18,7 @@ var consortium = testconsortium.New()
 func newPayload(submissionCount int) *payload.Payload {
 	worker, key, id := record.WorkerID{Owner: author, Index: 1}, testconsortium.DeriveKey("device"), consortium.Manifest.ID()
 	entries := &payload.Payload{
-		Enrollments:    []record.Enrollment{{Principal: record.Principal{Owner: author, Role: record.RoleDevice, Name: "d"}}},
+		Enrollments:    []payload.Enrollment{{Enrollment: record.Enrollment{Principal: record.Principal{Owner: author, Role: record.RoleDevice, Name: "d"}}, Revision: 2}},
 		WorkerStatuses: []payload.WorkerStatus{{Worker: worker, Address: "127.0.0.1:1", Slots: 4, State: payload.WorkerUp}},
 		Votes:          consortium.NewVoteBatch(author, record.Vote{Worker: worker, Output: []byte("{}")}),
 		Declines:       []payload.Decline{{Worker: worker}},

@@ -59,8 +59,15 @@ func newCluster(tb testing.TB, workerCount, slots, deviceCount int) *cluster {
 	return c
 }
 
-func newEnrollment(owner record.Owner, role record.Role, name string, key record.PublicKey) record.Enrollment {
-	return record.Enrollment{Principal: record.Principal{Owner: owner, Role: role, Name: name}, Key: key}
+func newEnrollment(owner record.Owner, role record.Role, name string, key record.PublicKey) payload.Enrollment {
+	return payload.Enrollment{Enrollment: record.Enrollment{Principal: record.Principal{Owner: owner, Role: role, Name: name}, Key: key}}
+}
+
+// newKeyChange returns an enrollment that follows the principal's current one.
+func (c *cluster) newKeyChange(owner record.Owner, role record.Role, name string, key record.PublicKey) payload.Enrollment {
+	enrollment := newEnrollment(owner, role, name, key)
+	enrollment.Revision = c.scheduler.GetRevision(enrollment.Principal)
+	return enrollment
 }
 
 func getWorkerKey(id record.WorkerID) record.PublicKey { return sha256.Sum256(fmt.Append(nil, id)) }

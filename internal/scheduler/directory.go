@@ -21,6 +21,7 @@ type principal struct {
 	Device
 	name     string
 	role     record.Role
+	revision uint32
 	openWork admission.Work
 }
 
@@ -60,8 +61,29 @@ func (s *Scheduler) findKey(target record.Principal) (record.PublicKey, bool) {
 	return record.PublicKey{}, false
 }
 
+// findRevision returns the revision counter of target, or nil if target was never enrolled.
+func (s *Scheduler) findRevision(target record.Principal) *uint32 {
+	owner := &s.owners[target.Owner]
+	if target.Role == record.RoleWorker {
+		if found := owner.fleet.byName[target.Name]; found != nil {
+			return &found.revision
+		}
+	} else if found := owner.directory.getIndex(target.Role)[target.Name]; found != nil {
+		return &found.revision
+	}
+	return nil
+}
+
+// GetRevision returns the payload.Enrollment.Revision that the next enrollment of target needs.
+func (s *Scheduler) GetRevision(target record.Principal) uint32 {
+	if revision := s.findRevision(target); revision != nil {
+		return *revision
+	}
+	return 0
+}
+
 // CheckEnrollment returns why the scheduler would ignore enrollment now, or nil. An enrollment that
-// changes nothing passes, and yields no record.
+// keeps the key passes and advances the revision, but yields no record.
 func (s *Scheduler) CheckEnrollment(enrollment *record.Enrollment) error {
 	target := enrollment.Principal
 	owner, contract := &s.owners[target.Owner], &s.manifest.Owners[target.Owner]
@@ -84,7 +106,8 @@ func (s *Scheduler) CheckEnrollment(enrollment *record.Enrollment) error {
 
 func (s *Scheduler) applyEnrollments(block *blockState) {
 	requests := &s.owners[block.Author].budget.requests
-	for index, enrollment := range block.entries.Enrollments {
+	for index, entry := range block.entries.Enrollments {
+		enrollment := entry.Enrollment
 		if !s.GetBudget(block.Author).Requests {
 			s.openDeferral(block).Enrollments = block.entries.Enrollments[index:]
 			return
@@ -93,17 +116,18 @@ func (s *Scheduler) applyEnrollments(block *blockState) {
 			s.chargeJunk(block.Author, requests, 1)
 			continue
 		}
-		key, known := s.findKey(enrollment.Principal)
-		if key == enrollment.Key || s.CheckEnrollment(&enrollment) != nil {
+		if entry.Revision != s.GetRevision(enrollment.Principal) || s.CheckEnrollment(&enrollment) != nil {
 			requests.charge(ignoredEntryUnits)
 			continue
 		}
-		requests.charge(1)
-		if known {
-			requests.charge(keyChangeUnits)
+		if key, known := s.findKey(enrollment.Principal); key == enrollment.Key {
+			requests.charge(ignoredEntryUnits)
+		} else {
+			requests.charge(1 + keyChangeUnits*countTrue(known))
+			s.enroll(&enrollment)
+			s.emit(&enrollment)
 		}
-		s.enroll(&enrollment)
-		s.emit(&enrollment)
+		*s.findRevision(enrollment.Principal)++
 	}
 }
 

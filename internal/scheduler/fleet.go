@@ -30,6 +30,7 @@ type worker struct {
 	// endpoint is replaced, never modified, because records and tasks share it.
 	endpoint *record.Endpoint
 	name     string
+	revision uint32
 	state    payload.WorkerState
 	// slots is what the owner declared; offeredSlots is the same while the worker is up, else 0.
 	slots        uint16

@@ -73,7 +73,7 @@ func (r *scriptRunner) drawBlock() scheduler.Block {
 		entries.WorkerStatuses = []payload.WorkerStatus{newStatus(id, payload.WorkerState(r.drawBelow(5)%3), r.drawBelow(4))}
 	case 5:
 		key := []record.PublicKey{{}, getWorkerKey(id), {1}}[r.drawBelow(3)]
-		entries.Enrollments = []record.Enrollment{newEnrollment(author, record.RoleWorker, fmt.Sprint("w", id.Index), key)}
+		entries.Enrollments = []payload.Enrollment{r.newKeyChange(author, record.RoleWorker, fmt.Sprint("w", id.Index), key)}
 		entries.WorkerStatuses = []payload.WorkerStatus{newStatus(id, payload.WorkerUp, 2)}
 	case 6:
 		r.silent[author] = !r.silent[author]
@@ -183,7 +183,7 @@ func FuzzApplyPayload(f *testing.F) {
 	c := newCluster(f, 14, 2, 7)
 	digest := c.startJob()
 	f.Add((&payload.Payload{
-		Enrollments:    []record.Enrollment{newEnrollment(0, record.RoleReader, "reader", deviceKey)},
+		Enrollments:    []payload.Enrollment{newEnrollment(0, record.RoleReader, "reader", deviceKey)},
 		WorkerStatuses: []payload.WorkerStatus{newStatus(record.WorkerID{}, payload.WorkerDraining, 1)},
 		Votes:          c.NewVoteBatch(0, record.Vote{RequestDigest: digest, Output: correctOutput}),
 		Declines:       []payload.Decline{{RequestDigest: digest}},

@@ -98,6 +98,7 @@ func (p *principal) code(c *codec.Codec) {
 	codec.Enum(c, "role", &p.role, record.RoleDevice, record.RoleReader)
 	c.Text("principal name", &p.name, record.MaxNameBytes)
 	p.Key.Code(c)
+	c.Uint32(&p.revision)
 	c.Uint64(&p.Sequence)
 	if p.Sequence > 0 {
 		p.Digest.Code(c)
@@ -107,6 +108,7 @@ func (p *principal) code(c *codec.Codec) {
 func (w *worker) code(c *codec.Codec) {
 	codec.Pointer(c, "endpoint", &w.endpoint, (*record.Endpoint).Code)
 	c.Text("worker name", &w.name, record.MaxNameBytes)
+	c.Uint32(&w.revision)
 	codec.Enum(c, "worker state", &w.state, payload.WorkerDown, payload.WorkerDraining)
 	c.Uint16(&w.slots)
 	c.Fixed(w.missCounts[:])

@@ -56,22 +56,45 @@ func TestInvalidRequestTakesItsSequence(t *testing.T) {
 func TestEnrollmentKeepsTheChain(t *testing.T) {
 	c := newCluster(t, 14, 4, 7)
 	c.startJob()
-	revocation := newEnrollment(0, record.RoleDevice, "d0", record.PublicKey{})
-	require.Empty(t, c.apply(1, payload.Payload{Enrollments: []record.Enrollment{revocation}}).Records, "another owner cannot revoke")
-	require.Len(t, c.apply(0, payload.Payload{Enrollments: []record.Enrollment{revocation}}).Records, 1)
+	revocation := c.newKeyChange(0, record.RoleDevice, "d0", record.PublicKey{})
+	require.Empty(t, c.apply(1, payload.Payload{Enrollments: []payload.Enrollment{revocation}}).Records, "another owner cannot revoke")
+	require.Len(t, c.apply(0, payload.Payload{Enrollments: []payload.Enrollment{revocation}}).Records, 1)
 	require.Equal(t, scheduler.SkipUnauthorized, c.submit(c.signRequest(0, c.newRequest(0))).Skips[0].Reason)
 
-	again := newEnrollment(0, record.RoleDevice, "d0", deviceKey)
-	require.Len(t, c.apply(0, payload.Payload{Enrollments: []record.Enrollment{again, again}}).Records, 1)
+	again := c.newKeyChange(0, record.RoleDevice, "d0", deviceKey)
+	require.Len(t, c.apply(0, payload.Payload{Enrollments: []payload.Enrollment{again, again}}).Records, 1)
 	require.Equal(t, uint64(2), findOnly[*record.Assignment](t, c.submit(c.signRequest(0, c.newRequest(0))).Records).Request.JobID.Sequence)
+}
+
+func TestLateEnrollmentDoesNotUndoARevocation(t *testing.T) {
+	for role, name := range map[record.Role]string{record.RoleDevice: "d0", record.RoleWorker: "w0"} {
+		c := newCluster(t, 14, 4, 7)
+		applyEnrollment := func(enrollment payload.Enrollment) []record.Record {
+			return c.apply(0, payload.Payload{Enrollments: []payload.Enrollment{enrollment}}).Records
+		}
+		duplicated := c.newKeyChange(0, role, name, record.PublicKey{1})
+		require.Len(t, applyEnrollment(duplicated), 1)
+		require.Len(t, applyEnrollment(c.newKeyChange(0, role, name, record.PublicKey{})), 1)
+		require.Empty(t, applyEnrollment(duplicated))
+
+		delayed := c.newKeyChange(0, role, name, record.PublicKey{2})
+		require.Empty(t, applyEnrollment(c.newKeyChange(0, role, name, record.PublicKey{})), "already revoked")
+		require.Empty(t, applyEnrollment(delayed))
+
+		restored, err := scheduler.Restore(c.Manifest, c.scheduler.AppendSnapshot(nil))
+		require.NoError(t, err)
+		require.Equal(t, uint32(4), restored.GetRevision(delayed.Principal))
+		key, _ := restored.FindPrincipalKey(delayed.Principal)
+		require.Zero(t, key)
+	}
 }
 
 func TestWorkerEnrollmentAndStatus(t *testing.T) {
 	c := newCluster(t, 14, 4, 7)
 	id := record.WorkerID{Owner: 1}
 	copied := newEnrollment(1, record.RoleWorker, "copy", getWorkerKey(id))
-	require.ErrorContains(t, c.scheduler.CheckEnrollment(&copied), "already enrolled for worker w0")
-	require.Empty(t, c.apply(1, payload.Payload{Enrollments: []record.Enrollment{copied}}).Records)
+	require.ErrorContains(t, c.scheduler.CheckEnrollment(&copied.Enrollment), "already enrolled for worker w0")
+	require.Empty(t, c.apply(1, payload.Payload{Enrollments: []payload.Enrollment{copied}}).Records)
 
 	expected, _ := c.scheduler.FindWorkerByKey(1, getWorkerKey(id))
 	outside := newStatus(id, payload.WorkerUp, 9)
@@ -83,7 +106,7 @@ func TestWorkerEnrollmentAndStatus(t *testing.T) {
 	c.apply(1, payload.Payload{WorkerStatuses: []payload.WorkerStatus{newStatus(id, payload.WorkerUp, 60_000)}})
 	require.Equal(t, 8, c.scheduler.GetStatus().Owners[1].Slots, "the contract caps the share")
 
-	c.apply(1, payload.Payload{Enrollments: []record.Enrollment{newEnrollment(1, record.RoleWorker, "w0", record.PublicKey{})}})
+	c.apply(1, payload.Payload{Enrollments: []payload.Enrollment{c.newKeyChange(1, record.RoleWorker, "w0", record.PublicKey{})}})
 	c.apply(1, payload.Payload{WorkerStatuses: []payload.WorkerStatus{newStatus(id, payload.WorkerUp, 4)}})
 	_, found := c.scheduler.FindWorkerByKey(1, getWorkerKey(id))
 	require.False(t, found)

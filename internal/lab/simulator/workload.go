@@ -124,14 +124,14 @@ func (t *seat) reconcileOwner() {
 	state := t.executor.GetScheduler()
 	worker := record.WorkerID{Owner: t.owner}
 	if workers := state.ListWorkers(t.owner); (len(workers) == 0 || workers[0].State != payload.WorkerUp) && t.isReportDue(record.Digest{}) {
-		enrollments := []record.Enrollment{{
+		enrollments := []payload.Enrollment{{Enrollment: record.Enrollment{
 			Principal: record.Principal{Owner: t.owner, Role: record.RoleWorker, Name: "worker"},
 			Key:       record.GetPublicKey(testconsortium.DeriveKey(fmt.Sprintf("worker%d", t.owner))),
-		}}
+		}}}
 		for _, source := range t.workload.devices {
 			if source.id.Owner == t.owner {
 				principal := record.Principal{Owner: t.owner, Role: record.RoleDevice, Name: source.id.Name}
-				enrollments = append(enrollments, record.Enrollment{Principal: principal, Key: record.GetPublicKey(source.key)})
+				enrollments = append(enrollments, payload.Enrollment{Enrollment: record.Enrollment{Principal: principal, Key: record.GetPublicKey(source.key)}})
 			}
 		}
 		t.mempool.QueueEnrollments(enrollments)

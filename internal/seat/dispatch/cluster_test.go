@@ -210,7 +210,8 @@ func (s *seat) getDispatcher() (dispatcher *dispatch.Dispatcher) {
 }
 
 func (s *seat) enrollKey(role record.Role, name string, key record.PublicKey) {
-	enrollment := record.Enrollment{Principal: record.Principal{Owner: s.owner, Role: role, Name: name}, Key: key}
+	enrollment := payload.Enrollment{Enrollment: record.Enrollment{Principal: record.Principal{Owner: s.owner, Role: role, Name: name}, Key: key}}
+	s.ReadScheduler(func(state *scheduler.Scheduler) { enrollment.Revision = state.GetRevision(enrollment.Principal) })
 	s.update(func(s *seat) { s.entries.Enrollments = append(s.entries.Enrollments, enrollment) })
 }
 

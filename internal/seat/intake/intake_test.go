@@ -80,9 +80,9 @@ func (h *harness) enrollFleet() {
 	payloads := map[record.Owner][]byte{}
 	for owner := range record.Owner(record.OwnerCount) {
 		entries := payload.Payload{
-			Enrollments: []record.Enrollment{
-				{Principal: record.Principal{Owner: owner, Role: record.RoleWorker, Name: "w"}, Key: record.GetPublicKey(testconsortium.DeriveKey(fmt.Sprint(owner)))},
-				{Principal: record.Principal{Owner: owner, Role: record.RoleDevice, Name: device.Name}, Key: record.GetPublicKey(deviceKey)},
+			Enrollments: []payload.Enrollment{
+				{Enrollment: record.Enrollment{Principal: record.Principal{Owner: owner, Role: record.RoleWorker, Name: "w"}, Key: record.GetPublicKey(testconsortium.DeriveKey(fmt.Sprint(owner)))}},
+				{Enrollment: record.Enrollment{Principal: record.Principal{Owner: owner, Role: record.RoleDevice, Name: device.Name}, Key: record.GetPublicKey(deviceKey)}},
 			},
 			WorkerStatuses: []payload.WorkerStatus{{Worker: record.WorkerID{Owner: owner}, Address: "127.0.0.1:7100", Slots: 4, State: payload.WorkerUp}},
 		}

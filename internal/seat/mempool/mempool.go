@@ -93,7 +93,7 @@ func (p *Mempool) QueueSubmissions(submissions []Submission) {
 }
 
 // QueueEnrollments copies enrollments of the seat's own principals. The caller bounds their number.
-func (p *Mempool) QueueEnrollments(enrollments []record.Enrollment) {
+func (p *Mempool) QueueEnrollments(enrollments []payload.Enrollment) {
 	p.update(func(q *queues) { q.enrollments = append(q.enrollments, enrollments...) })
 }
 

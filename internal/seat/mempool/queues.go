@@ -19,7 +19,7 @@ type queues struct {
 	votes       []record.Vote
 	declines    []payload.Decline
 	holds       []payload.Hold
-	enrollments []record.Enrollment
+	enrollments []payload.Enrollment
 	evidence    []record.Evidence
 	submissions []Submission
 

@@ -2,10 +2,13 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
 	"github.com/kaldmark-port/tallyport/record"
@@ -18,6 +21,9 @@ const (
 	// enrollScanLimit bounds how long one poll holds the state's lock.
 	enrollScanLimit = 8192
 )
+
+// errSuperseded reports that an enrollment of an earlier, abandoned call took the revision.
+var errSuperseded = errors.New("another enrollment took the revision")
 
 // Enroller puts an owner's enrollments into the log, one call at a time.
 type Enroller struct {
@@ -32,7 +38,8 @@ func NewEnroller(state *State, pool *mempool.Mempool, seatLedger *ledger.Ledger)
 	return &Enroller{state: state, mempool: pool, ledger: seatLedger, turn: make(chan struct{}, 1)}
 }
 
-// Enroll returns when every enrollment is in effect in the final log. Their principals must be distinct.
+// Enroll returns when every enrollment is in effect in the final log, where none of an earlier call can
+// replace it. Their principals must be distinct.
 func (e *Enroller) Enroll(ctx context.Context, enrollments []record.Enrollment) error {
 	select {
 	case e.turn <- struct{}{}:
@@ -40,10 +47,9 @@ func (e *Enroller) Enroll(ctx context.Context, enrollments []record.Enrollment) 
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	e.mempool.QueueEnrollments(enrollments)
 	ticker := time.NewTicker(enrollPollInterval)
 	defer ticker.Stop()
-	remaining, height := enrollments, uint64(0)
+	remaining, height := e.queueEnrollments(enrollments), uint64(0)
 	for progressAt := time.Now(); len(remaining) > 0 || e.ledger.GetLastHeight() < height; {
 		select {
 		case <-ticker.C:
@@ -53,6 +59,9 @@ func (e *Enroller) Enroll(ctx context.Context, enrollments []record.Enrollment) 
 		count, appliedHeight, err := e.countEffective(remaining)
 		if count > 0 {
 			remaining, height, progressAt = remaining[count:], appliedHeight, time.Now()
+		}
+		if errors.Is(err, errSuperseded) {
+			remaining, err = e.queueEnrollments(enrollments[len(enrollments)-len(remaining):]), nil
 		}
 		if err == nil && time.Since(progressAt) > enrollTimeout {
 			err = fmt.Errorf("the log confirmed nothing for %s", enrollTimeout)
@@ -64,14 +73,33 @@ func (e *Enroller) Enroll(ctx context.Context, enrollments []record.Enrollment) 
 	return nil
 }
 
+// queueEnrollments queues each enrollment with its principal's current revision.
+func (e *Enroller) queueEnrollments(enrollments []record.Enrollment) []payload.Enrollment {
+	entries := make([]payload.Enrollment, 0, len(enrollments))
+	for chunk := range slices.Chunk(enrollments, enrollScanLimit) {
+		e.state.ReadScheduler(func(state *scheduler.Scheduler) {
+			for _, enrollment := range chunk {
+				entries = append(entries, payload.Enrollment{Enrollment: enrollment, Revision: state.GetRevision(enrollment.Principal)})
+			}
+		})
+	}
+	e.mempool.QueueEnrollments(entries)
+	return entries
+}
+
 // countEffective returns how many leading enrollments are in effect as of height. The error says why
 // the next one cannot take effect.
-func (e *Enroller) countEffective(enrollments []record.Enrollment) (count int, height uint64, err error) {
+func (e *Enroller) countEffective(enrollments []payload.Enrollment) (count int, height uint64, err error) {
 	e.state.ReadLog(func(state *scheduler.Scheduler, appliedHeight uint64) {
 		height = appliedHeight
 		for ; count < min(len(enrollments), enrollScanLimit); count++ {
-			if key, _ := state.FindPrincipalKey(enrollments[count].Principal); key != enrollments[count].Key {
-				err = state.CheckEnrollment(&enrollments[count])
+			entry := &enrollments[count]
+			if state.GetRevision(entry.Principal) == entry.Revision {
+				err = state.CheckEnrollment(&entry.Enrollment)
+				return
+			}
+			if key, _ := state.FindPrincipalKey(entry.Principal); key != entry.Key {
+				err = errSuperseded
 				return
 			}
 		}
