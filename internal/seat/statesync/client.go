@@ -3,6 +3,7 @@ package statesync
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -34,6 +35,9 @@ type Client struct {
 	TLSKey   ed25519.PrivateKey
 	Network  transport.Network
 	Logger   *slog.Logger
+
+	// entryChunkLimit grows for a chunk that is one very large entry.
+	snapshotLimit, entryChunkLimit sizeLimit
 }
 
 // shufflePeers returns the other seats in random order.
@@ -48,7 +52,7 @@ func (c *Client) shufflePeers() []record.Owner {
 }
 
 // request sends one request to peer and passes each chunk of the answer to handleChunk.
-func (c *Client) request(ctx context.Context, peer record.Owner, kind uint8, body []byte, handleChunk func([]byte) error) error {
+func (c *Client) request(ctx context.Context, peer record.Owner, kind uint8, body []byte, maxChunkBytes int, handleChunk func([]byte) error) error {
 	owner := &c.Manifest.Owners[peer]
 	conn, err := transport.Dial(ctx, c.Network, owner.SeatAddress, Protocol, c.TLSKey, owner.SeatTLSKey)
 	if err != nil {
@@ -70,16 +74,16 @@ func (c *Client) request(ctx context.Context, peer record.Owner, kind uint8, bod
 	}
 }
 
-// FetchSnapshot returns a verified snapshot above aboveHeight, retrying until ctx ends. It takes the
-// newest of those from record.VoteQuorum seats, so that two liars cannot supply an outdated one.
+// FetchSnapshot returns a verified snapshot above aboveHeight. It takes the newest of those from
+// record.VoteQuorum seats, so that two liars cannot supply an outdated one.
+//
+// It makes one attempt. A liar can make a seat that is not behind ask, and that seat applies no commit
+// meanwhile, so the snapshot that it would wait for may never exist.
 func (c *Client) FetchSnapshot(ctx context.Context, aboveHeight uint64) (*Snapshot, error) {
-	for ctx.Err() == nil {
-		if snapshot := c.fetchNewestSnapshot(ctx); snapshot != nil && snapshot.Entry.Checkpoint.Height > aboveHeight {
-			return snapshot, nil
-		}
-		sleep(ctx, snapshotStagger)
+	if snapshot := c.fetchNewestSnapshot(ctx); snapshot != nil && snapshot.Entry.Checkpoint.Height > aboveHeight {
+		return snapshot, nil
 	}
-	return nil, ctx.Err()
+	return nil, fmt.Errorf("no peer sent a valid snapshot above height %d", aboveHeight)
 }
 
 func (c *Client) fetchNewestSnapshot(ctx context.Context) *Snapshot {
@@ -101,6 +105,10 @@ func (c *Client) fetchNewestSnapshot(ctx context.Context) *Snapshot {
 	}
 	var newest *Snapshot
 	for answerCount, validCount := 0, 0; answerCount < len(peers) && validCount < record.VoteQuorum; answerCount++ {
+		if len(peers)-answerCount == record.MaxFaultyOwners {
+			// The remaining peers may be liars that send as slowly as they can.
+			time.AfterFunc(frameTimeout, cancel)
+		}
 		if snapshot := <-results; snapshot != nil {
 			validCount++
 			if newest == nil || snapshot.Entry.Checkpoint.Height > newest.Entry.Checkpoint.Height {
@@ -113,11 +121,15 @@ func (c *Client) fetchNewestSnapshot(ctx context.Context) *Snapshot {
 
 func (c *Client) downloadSnapshot(ctx context.Context, peer record.Owner) (*Snapshot, error) {
 	var data []byte
-	short := false
-	err := c.request(ctx, peer, kindSnapshotRequest, nil, func(chunk []byte) error {
+	short, limitBytes := false, c.snapshotLimit.getBytes()
+	err := c.request(ctx, peer, kindSnapshotRequest, nil, chunkBytes, func(chunk []byte) error {
 		// Full chunks within frameTimeout set a minimum rate, so a liar's download ends too.
-		if short || len(data)+len(chunk) > maxSnapshotBytes {
-			return fmt.Errorf("snapshot continues after a short chunk or above %d bytes", maxSnapshotBytes)
+		if short {
+			return errors.New("snapshot continues after a short chunk")
+		}
+		if len(data)+len(chunk) > limitBytes {
+			c.snapshotLimit.markExceeded(peer, limitBytes)
+			return fmt.Errorf("snapshot is above the current limit of %d bytes", limitBytes)
 		}
 		data, short = append(data, chunk...), len(chunk) < chunkBytes
 		return nil
@@ -154,13 +166,17 @@ func (c *Client) backfillGaps(ctx context.Context, peer record.Owner, seatLedger
 	ctx, cancel := context.WithTimeout(ctx, backfillTurn)
 	defer cancel()
 	for index := len(gaps) - 1; index >= 0; index-- {
-		err := c.request(ctx, peer, kindEntriesRequest, codec.Append(nil, (*heightRange)(&gaps[index])), func(chunk []byte) error {
+		limitBytes := c.entryChunkLimit.getBytes()
+		err := c.request(ctx, peer, kindEntriesRequest, codec.Append(nil, (*heightRange)(&gaps[index])), limitBytes, func(chunk []byte) error {
 			entries, err := decodeEntries(chunk)
 			if err != nil || len(entries) == 0 {
 				return err
 			}
 			return seatLedger.Backfill(entries)
 		})
+		if errors.Is(err, transport.ErrFrameTooLarge) {
+			c.entryChunkLimit.markExceeded(peer, limitBytes)
+		}
 		if err != nil {
 			c.Logger.Debug("backfill turn ended", "peer", c.Manifest.Owners[peer].Name, "error", err)
 			return

@@ -24,9 +24,7 @@ const (
 )
 
 const (
-	chunkBytes = 1 << 20
-	// maxChunkBytes leaves room for a chunk that is one very large entry.
-	maxChunkBytes   = 256 << 20
+	chunkBytes      = 1 << 20
 	maxRequestBytes = 16
 	// frameTimeout bounds the wait for each frame.
 	frameTimeout = 5 * time.Second

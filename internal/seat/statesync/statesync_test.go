@@ -3,6 +3,7 @@ package statesync
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -96,6 +97,31 @@ func TestFetchTakesTheNewestGenuineSnapshot(t *testing.T) {
 	client.TLSKey = testconsortium.DeriveKey("not a seat")
 	_, err = client.downloadSnapshot(t.Context(), 1)
 	require.Error(t, err)
+}
+
+func TestFetchReturnsWhenNoPeerHasANewerSnapshot(t *testing.T) {
+	serve := NewServer(newStore(t, newSnapshot(10, 10)), nil).ServeConn
+	client := startPeers(t, [...]transport.Handler{serve, serve, serve, serve, serve, serve})
+	_, err := client.FetchSnapshot(t.Context(), 10)
+	require.ErrorContains(t, err, "above height 10")
+}
+
+func TestSizeLimitGrowsOnlyForThreePeers(t *testing.T) {
+	serveEndlessData := func(ctx context.Context, conn *transport.Conn) {
+		for chunk := make([]byte, chunkBytes); sendFrame(ctx, conn, kindChunk, chunk) == nil; {
+			continue
+		}
+	}
+	large := newSnapshot(10, initialLimitBytes)
+	serve := NewServer(newStore(t, large), nil).ServeConn
+	client := startPeers(t, [...]transport.Handler{serveEndlessData, serveEndlessData, serve, serve, serve, serve})
+	for _, peer := range []record.Owner{1, 2, 1, 2, 3} {
+		_, err := client.downloadSnapshot(t.Context(), peer)
+		require.ErrorContains(t, err, fmt.Sprintf("limit of %d bytes", initialLimitBytes))
+	}
+	fetched, err := client.downloadSnapshot(t.Context(), 4)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(large.Body, fetched.Body))
 }
 
 func TestBackfillCombinesPeersAndIgnoresForgeries(t *testing.T) {

@@ -1,0 +1,37 @@
+package statesync
+
+import (
+	"math/bits"
+	"sync"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const initialLimitBytes = 16 << 20
+
+// sizeLimit bounds what a peer can make this seat buffer before it is verified. It doubles, up to
+// maxSnapshotBytes, once more than record.MaxFaultyOwners peers have exceeded it. So liars get at most
+// twice the size that an honest peer needed. The zero value is initialLimitBytes.
+type sizeLimit struct {
+	mutex         sync.Mutex
+	doublingCount int   // guarded by mutex
+	exceededBy    uint8 // one bit for each peer; guarded by mutex
+}
+
+func (l *sizeLimit) getBytes() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return initialLimitBytes << l.doublingCount
+}
+
+// markExceeded records that peer sent more than limitBytes, an earlier result of getBytes.
+func (l *sizeLimit) markExceeded(peer record.Owner, limitBytes int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if limitBytes != initialLimitBytes<<l.doublingCount || limitBytes >= maxSnapshotBytes {
+		return
+	}
+	if l.exceededBy |= 1 << peer; bits.OnesCount8(l.exceededBy) > record.MaxFaultyOwners {
+		l.doublingCount, l.exceededBy = l.doublingCount+1, 0
+	}
+}
