@@ -71,6 +71,15 @@ func TestAckedJobsSurviveKillingEveryProcess(t *testing.T) {
 		require.NoError(t, err)
 		requireCorrect(t, newJob(uint64(seed%3)), results[seed])
 	}
+	restartedClient := client.New(c.Manifest, client.Options{})
+	defer restartedClient.Close()
+	restartedDevice, err := restartedClient.NewDevice(identity)
+	require.NoError(t, err)
+	resubmitted, err := restartedDevice.Resubmit(c.ctx, first.JobID, newJob(3))
+	require.NoError(t, err)
+	repeated, err := resubmitted.Collect(c.ctx)
+	require.NoError(t, err)
+	require.Equal(t, first.Certificate.Outcome.Record, repeated.Certificate.Outcome.Record)
 	for seat := range record.Owner(record.OwnerCount) {
 		require.Equal(t, first.Certificate.Outcome.Record, c.fetchJob(identity, first.JobID, seat).Result.Certificate.Outcome.Record)
 		for index, ack := range acks {

@@ -31,8 +31,5 @@ func Init(seatConfig *config.Seat) error {
 			return fmt.Errorf("data directory %s is not empty: it contains %q", seatConfig.DataDirectory, entry.Name())
 		}
 	}
-	if err := os.MkdirAll(seatConfig.DataDirectory, 0o700); err != nil {
-		return err
-	}
 	return engine.Init(vfs.Default, GetWALDirectory(seatConfig.DataDirectory), seatConfig.Manifest, seatConfig.Owner)
 }

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/durable"
 	"github.com/kaldmark-port/tallyport/internal/engine"
 	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/internal/externalpolicy"
@@ -76,7 +77,7 @@ func Run(ctx context.Context, seatConfig *config.Seat, options Options) (err err
 	}
 	defer operatorListener.Close()
 
-	if err := options.FS.MkdirAll(seatConfig.DataDirectory, 0o700); err != nil {
+	if err := durable.CreateDirectory(options.FS, seatConfig.DataDirectory); err != nil {
 		return err
 	}
 	s.ledger, err = ledger.Open(options.FS, GetLedgerDirectory(seatConfig.DataDirectory), seatConfig.Manifest, ledger.Options{Logger: options.Logger})

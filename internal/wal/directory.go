@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldmark-port/tallyport/internal/durable"
 )
 
 const (
@@ -39,20 +41,7 @@ func (d *directory) formatPath(number uint64, suffix string) string {
 
 // createAndLock creates the directory durably, with its parents, and excludes other processes.
 func (d *directory) createAndLock() (io.Closer, error) {
-	var created []string
-	for path := d.path; path != d.fs.PathDir(path); path = d.fs.PathDir(path) {
-		if _, err := d.fs.Stat(path); err == nil {
-			break
-		}
-		created = append(created, path)
-	}
-	err := d.fs.MkdirAll(d.path, 0o700)
-	for _, path := range created {
-		if err == nil {
-			err = syncDirectory(d.fs, d.fs.PathDir(path))
-		}
-	}
-	if err != nil {
+	if err := durable.CreateDirectory(d.fs, d.path); err != nil {
 		return nil, fmt.Errorf("creating the WAL directory %s: %w", d.path, err)
 	}
 	lock, err := d.fs.Lock(d.fs.PathJoin(d.path, lockName))
@@ -60,14 +49,6 @@ func (d *directory) createAndLock() (io.Closer, error) {
 		return nil, fmt.Errorf("locking the WAL in %s, which another process may be using: %w", d.path, err)
 	}
 	return lock, nil
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	file, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }
 
 // listNumbers returns the numbers of the files with suffix, ascending.
@@ -98,14 +79,14 @@ func (d *directory) removeFile(path string) error {
 	if err := d.fs.Remove(path); err != nil {
 		return err
 	}
-	return syncDirectory(d.fs, d.path)
+	return durable.SyncDirectory(d.fs, d.path)
 }
 
 func (d *directory) renameFile(oldPath, newPath string) error {
 	if err := d.fs.Rename(oldPath, newPath); err != nil {
 		return err
 	}
-	return syncDirectory(d.fs, d.path)
+	return durable.SyncDirectory(d.fs, d.path)
 }
 
 // prepareSegment turns the file at unusedPath, which is created if absent, into segment number with

@@ -24,6 +24,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/durable"
 	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -100,11 +101,7 @@ func (s *Store) Save(snapshot *Snapshot) error {
 	if err := s.FS.Rename(temporaryPath, s.getPath()); err != nil {
 		return err
 	}
-	directory, err := s.FS.OpenDir(s.Directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return durable.SyncDirectory(s.FS, s.Directory)
 }
 
 // readChunks passes the file to handleChunk in pieces of chunkBytes, and a shorter last one.
