@@ -12,6 +12,8 @@ import (
 const (
 	// overdueInterval separates the re-offers of an overdue job.
 	overdueInterval = time.Second
+	// maxReofferDelay is how long an overdue job waits for the budget of re-offers.
+	maxReofferDelay = 6 * time.Second
 	// maxCollectInterval is the longest time between two collections of an overdue job.
 	maxCollectInterval = 4 * time.Second
 )
@@ -172,8 +174,17 @@ func (h *Handle) handleDeadline() {
 	if sinceLast >= maxCollectInterval || h.listWatchedSeats().countSeats() < record.VoteQuorum && s.client.health.takeToken(budgetHedges, s.now) {
 		h.collectElsewhere()
 	}
-	if s.now-state.dueAt >= overdueInterval {
+	if h.mayReoffer() {
 		h.startReoffers()
 	}
 	s.scheduleDeadline(&h.deadline, interval)
+}
+
+// mayReoffer reports whether the job is late enough for its input to be offered again. When many jobs
+// are late although their relays have the input, the cause is load, which more uploads would add to.
+func (h *Handle) mayReoffer() bool {
+	s := h.device.shard
+	overdue := s.now - h.collection.dueAt
+	return overdue >= overdueInterval &&
+		(!h.uploads.relayHoldsInput || overdue >= maxReofferDelay || s.client.health.takeToken(budgetReoffers, s.now))
 }

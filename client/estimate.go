@@ -78,6 +78,8 @@ const (
 	budgetRetries
 	// budgetHedges is for overdue collections and uploads.
 	budgetHedges
+	// budgetReoffers is for offering an input that its relay has confirmed.
+	budgetReoffers
 	budgetKindCount
 )
 

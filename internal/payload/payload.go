@@ -24,7 +24,7 @@ const (
 	MaxWorkerStatuses = 1024
 	MaxDeclines       = 16384
 	MaxHolds          = 16384
-	MaxSubmissions    = 8192
+	MaxSubmissions    = 2048
 	MaxEvidence       = 4
 )
 

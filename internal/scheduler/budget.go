@@ -96,7 +96,7 @@ func (s *Scheduler) GetBudget(author record.Owner) Budget {
 	return Budget{Requests: b.requests.spentUnits < requestBurstUnits, Votes: b.votes.spentUnits < voteBurstUnits}
 }
 
-// chargeJunk charges for entries that are invalid whatever the log's state.
+// chargeJunk charges for entries that no honest seat proposes, whatever the order of commits.
 func (s *Scheduler) chargeJunk(author record.Owner, from *bucket, entryCount int) {
 	from.charge(junkUnits + junkEntryUnits*entryCount)
 	s.stats.JunkEntries[author] += uint64(entryCount)

@@ -189,7 +189,11 @@ func (s *Scheduler) applySubmission(author record.Owner, submission *payload.Sub
 	deviceOwner := request.JobID.Device.Owner
 	device := s.owners[deviceOwner].directory.devices[request.JobID.Device.Name]
 	switch {
-	case device == nil || device.Key != submission.DeviceKey || device.Key == record.PublicKey{}:
+	case device == nil:
+		// Names are never removed, so an entry seat that checked its state cannot have proposed this.
+		s.chargeJunk(author, &s.owners[author].budget.requests, 1)
+		return Skip{Reason: SkipUnauthorized}
+	case device.Key != submission.DeviceKey || device.Key == record.PublicKey{}:
 		return Skip{Reason: SkipUnauthorized}
 	case request.JobID.Sequence <= device.Sequence:
 		return Skip{Reason: SkipDuplicate, HeadSequence: device.Sequence}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"sync"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/record"
@@ -52,8 +53,14 @@ func newTLSConfig(ownKey ed25519.PrivateKey) *tls.Config {
 	return config
 }
 
+// certificates holds the result of wrapKey by public key. A server has one key, and dials thousands of times.
+var certificates sync.Map
+
 // wrapKey returns the self-signed X.509 container that TLS needs around a key.
 func wrapKey(key ed25519.PrivateKey) tls.Certificate {
+	if cached, found := certificates.Load(record.GetPublicKey(key)); found {
+		return cached.(tls.Certificate)
+	}
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(1),
 		NotBefore:    time.Unix(0, 0),
@@ -63,5 +70,7 @@ func wrapKey(key ed25519.PrivateKey) tls.Certificate {
 	if err != nil {
 		panic(fmt.Sprintf("transport: self-signing the TLS key: %v", err))
 	}
-	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}
+	wrapped := tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}
+	certificates.Store(record.GetPublicKey(key), wrapped)
+	return wrapped
 }
