@@ -196,8 +196,8 @@ func TestEntrySeatRefusesTheOwnerThatDrainsItsBudget(t *testing.T) {
 	for index := range entries.Submissions {
 		entries.Submissions[index].Request, entries.Submissions[index].DeviceKey = gap, deviceKey
 	}
-	for range 2 {
-		c.applyBlocks(5, scheduler.Block{Payload: payload.NewVerified(c.Manifest, 0, entries, nil)})
+	for range 16_384 / payload.MaxSubmissions {
+		c.applyBlocks(1, scheduler.Block{Payload: payload.NewVerified(c.Manifest, 0, entries, nil)})
 	}
 	for owner, expected := range map[record.Owner]bool{5: false, 0: true} {
 		request := c.newRequest(owner)
