@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -39,7 +41,7 @@ func readFileHeader(data []byte) (header fileHeader, err error) {
 		return header, fmt.Errorf("file has %d bytes, above the limit of %d", len(data), MaxFileBytes)
 	}
 	if err := json.Unmarshal(bytes.TrimPrefix(data, byteOrderMark), &header); err != nil {
-		return header, fmt.Errorf("file is not a JSON certificate or evidence file: %w", err)
+		return header, fmt.Errorf("file is not a JSON object with a format and version: %w", err)
 	}
 	return header, nil
 }
@@ -75,7 +77,7 @@ func decodeFile(m *manifest.Manifest, format string, data []byte, file any) erro
 		return fmt.Errorf("file is from consortium %s, but the manifest is of consortium %s", header.ConsortiumID, m.ID())
 	}
 	data = bytes.TrimPrefix(data, byteOrderMark)
-	if err := json.Unmarshal(data, file); err != nil {
+	if err := errors.Join(validateUnicode(data), json.Unmarshal(data, file)); err != nil {
 		return err
 	}
 	reencoded, err := json.Marshal(file)
@@ -83,6 +85,24 @@ func decodeFile(m *manifest.Manifest, format string, data []byte, file any) erro
 		return err
 	}
 	return compareFields(data, reencoded)
+}
+
+// escapePattern matches each escape of a JSON text, and a surrogate pair as one. Its group matches
+// an unpaired surrogate.
+var escapePattern = regexp.MustCompile(`(?i)\\(?:ud[89ab]..\\ud[c-f]..|(ud[89a-f]..)|.)`)
+
+// validateUnicode rejects what encoding/json would silently replace with U+FFFD, and so accept in
+// place of a signed U+FFFD. data must be valid JSON.
+func validateUnicode(data []byte) error {
+	if !utf8.Valid(data) {
+		return errors.New("file is not valid UTF-8")
+	}
+	for _, match := range escapePattern.FindAllSubmatch(data, -1) {
+		if match[1] != nil {
+			return fmt.Errorf("a string has the unpaired surrogate escape %s", match[0])
+		}
+	}
+	return nil
 }
 
 func compareFields(actualJSON, expectedJSON []byte) error {

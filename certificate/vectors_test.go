@@ -33,10 +33,20 @@ func marshalEvidence(t testing.TB, evidence *record.Evidence) []byte {
 	return data
 }
 
+// buildUnicodeFile returns a certificate whose reference has U+FFFD, written as replacement, and the
+// escapes that resemble an unpaired surrogate: a pair, and a backslash before "ud800".
+func buildUnicodeFile(t testing.TB, replacement string) []byte {
+	request := newRequest(44)
+	request.Reference = "\uFFFD \U0001F6A2 \\ud800"
+	data := marshalCertificate(t, certify(consortium, request, record.StatusCertified, signVotes(consortium, request, 0, 2, 5)))
+	return []byte(strings.NewReplacer("\uFFFD", replacement, "\U0001F6A2", `\uD83D\udea2`).Replace(string(data)))
+}
+
 func buildValidFiles(t testing.TB) map[string][]byte {
 	files := map[string][]byte{
-		"certificate": marshalCertificate(t, newValidCertificate()),
-		"failure":     marshalCertificate(t, certify(consortium, newRequest(43), record.StatusInputUnavailable, nil)),
+		"certificate":       marshalCertificate(t, newValidCertificate()),
+		"unicode-reference": buildUnicodeFile(t, "\uFFFD"),
+		"failure":           marshalCertificate(t, certify(consortium, newRequest(43), record.StatusInputUnavailable, nil)),
 	}
 	for _, evidence := range listValidEvidence() {
 		files["evidence-"+strings.ReplaceAll(evidence.Kind.String(), "_", "-")] = marshalEvidence(t, evidence)
@@ -48,10 +58,13 @@ func buildInvalidFiles(t testing.TB) map[string][]byte {
 	valid := marshalCertificate(t, newValidCertificate())
 	foreign := certify(otherConsortium, newRequest(42), record.StatusCertified, signVotes(otherConsortium, newRequest(42), 0, 2, 5))
 	files := map[string][]byte{
-		"another-consortium": marshalCertificate(t, foreign),
-		"altered-reference":  bytes.Replace(valid, []byte("MSKU1234565"), []byte("MSKU7654321"), 1),
-		"repeated-field":     bytes.Replace(valid, []byte(`"status"`), []byte(`"output": "{}", "status"`), 1),
-		"unknown-field":      bytes.Replace(valid, []byte(`"status"`), []byte(`"note": "approved", "status"`), 1),
+		"another-consortium":      marshalCertificate(t, foreign),
+		"altered-reference":       bytes.Replace(valid, []byte("MSKU1234565"), []byte("MSKU7654321"), 1),
+		"invalid-utf-8":           buildUnicodeFile(t, "\xff"),
+		"unpaired-high-surrogate": buildUnicodeFile(t, `\ud800`),
+		"unpaired-low-surrogate":  buildUnicodeFile(t, `\uDC00`),
+		"repeated-field":          bytes.Replace(valid, []byte(`"status"`), []byte(`"output": "{}", "status"`), 1),
+		"unknown-field":           bytes.Replace(valid, []byte(`"status"`), []byte(`"note": "approved", "status"`), 1),
 	}
 	for name, invalid := range listInvalidCertificates() {
 		files[name] = marshalCertificate(t, invalid.certificate)
