@@ -29,6 +29,22 @@ type Source struct {
 	Manifest  *manifest.Manifest
 	// Heights limits the entries. A zero First or Last is no limit.
 	Heights ledger.Range
+	// ReportProgress, unless nil, gets the height of each entry that is read, on the caller's goroutine.
+	ReportProgress func(height uint64)
+}
+
+// readEntries is reader.ReadEntries within the source's heights, with progress reports.
+func (s Source) readEntries(ctx context.Context, reader *ledger.Reader, check func(*record.LedgerEntry) error) iter.Seq2[*record.LedgerEntry, error] {
+	return func(yield func(*record.LedgerEntry, error) bool) {
+		for entry, err := range reader.ReadEntries(ctx, s.getHeights(), check) {
+			if entry != nil && s.ReportProgress != nil {
+				s.ReportProgress(entry.Checkpoint.Height)
+			}
+			if !yield(entry, err) {
+				return
+			}
+		}
+	}
 }
 
 func (s Source) getHeights() ledger.Range {
@@ -43,7 +59,10 @@ func (s Source) openReader() (*ledger.Reader, error) {
 }
 
 func (s Source) newEmptyError() error {
-	return fmt.Errorf("%s holds no ledger entry at heights %s; expected a seat's ledger directory or an archive", s.Directory, s.getHeights())
+	if heights := s.getHeights(); heights != ledger.AllHeights {
+		return fmt.Errorf("%s holds no ledger entry at heights %s", s.Directory, heights)
+	}
+	return fmt.Errorf("%s holds no ledger entry; expected an archive, or a seat's ledger directory that is not wholly pruned", s.Directory)
 }
 
 // ReadEntries yields the stored entries in ascending order of height and skips gaps. It checks
@@ -53,7 +72,7 @@ func ReadEntries(ctx context.Context, source Source) iter.Seq2[*record.LedgerEnt
 	if err != nil {
 		return func(yield func(*record.LedgerEntry, error) bool) { yield(nil, err) }
 	}
-	return reader.ReadEntries(ctx, source.getHeights(), nil)
+	return source.readEntries(ctx, reader, nil)
 }
 
 func isEvidence(item record.Record) bool { return item.Tag() == record.TagEvidence }
@@ -92,7 +111,7 @@ func ExportEvidence(ctx context.Context, source Source, export func(height uint6
 	}
 	var firstErr error
 	empty := true
-	for entry, err := range reader.ReadEntries(ctx, source.getHeights(), check) {
+	for entry, err := range source.readEntries(ctx, reader, check) {
 		if empty = false; err != nil {
 			firstErr = cmp.Or(firstErr, err)
 			continue

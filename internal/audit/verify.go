@@ -44,7 +44,7 @@ func runAudit(ctx context.Context, source Source) (*auditor, error) {
 	check := func(entry *record.LedgerEntry) error { return verifyEntry(verifier, entry) }
 	// nextHeight follows the last valid entry. lastHeight includes invalid and corrupt ones.
 	nextHeight, lastHeight := source.getHeights().First, uint64(0)
-	for entry, err := range reader.ReadEntries(ctx, source.getHeights(), check) {
+	for entry, err := range source.readEntries(ctx, reader, check) {
 		if corruption, ok := errors.AsType[*ledger.CorruptionError](err); ok {
 			a.report.addViolation(CorruptData, corruption.Heights.First, "%v", err)
 			lastHeight = max(lastHeight, corruption.Heights.Last)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +16,9 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat"
 	"github.com/kaldmark-port/tallyport/record"
 )
+
+// auditGCPercent trades about 80 MiB for less garbage collection; see journal/command-timing.md.
+const auditGCPercent = 400
 
 func newAuditCommand() *cobra.Command {
 	return newGroup("audit", "Check a ledger or an archive offline",
@@ -38,6 +42,10 @@ func newAuditSubcommand(name, short string, run func(context.Context, *console, 
 		if _, err := os.Stat(source.Directory); err != nil {
 			source.Directory = arguments[0]
 		}
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(auditGCPercent)
+		}
+		source.ReportProgress = newHeightReporter(out)
 		return run(ctx, out, source)
 	})
 	command.Long = short + ".\n\nDIR is an archive, a ledger, or a seat's data directory; that seat may be running."

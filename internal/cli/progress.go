@@ -11,6 +11,20 @@ import (
 // progressInterval is the time before the first progress line, and between two of them.
 const progressInterval = time.Second
 
+// auditProgressInterval is longer, because an audit can take minutes.
+const auditProgressInterval = 5 * time.Second
+
+// newHeightReporter returns a function that reports a long audit on standard error.
+func newHeightReporter(out *console) func(height uint64) {
+	lastLineTime := time.Now()
+	return func(height uint64) {
+		if time.Since(lastLineTime) >= auditProgressInterval {
+			out.logf("reading height %d", height)
+			lastLineTime = time.Now()
+		}
+	}
+}
+
 // newProgressObserver returns an observer that reports slow uploads and refusals on standard error.
 func newProgressObserver(out *console, m *manifest.Manifest) func(client.Event) {
 	var mutex sync.Mutex

@@ -25,3 +25,15 @@ func TestSlowUploadPrintsOneLinePerSecond(t *testing.T) {
 		require.Equal(t, "uploading owner0/gate/3: 400 of 1000 bytes (40%)\nuploading owner0/gate/3: 800 of 1000 bytes (80%)\n", output.String())
 	})
 }
+
+func TestLongAuditPrintsItsHeight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stderr strings.Builder
+		reportHeight := newHeightReporter(&console{stderr: &stderr})
+		for height := range uint64(12) {
+			reportHeight(height)
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, "reading height 5\nreading height 10\n", stderr.String())
+	})
+}
