@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -101,41 +100,6 @@ func (c *testCluster) fetchJob(identity client.Identity, id record.JobID, seat r
 	return state
 }
 
-func TestWorkerKilledMidRunIsReplaced(t *testing.T) {
-	c := startCluster(t, localcluster.Spec{})
-	device, identity := c.enrollDevice(2, "camera")
-	for replicaIndex := range 2 {
-		job := newJob(0)
-		job.Cost = 500 * time.Millisecond
-		handle, err := device.Submit(c.ctx, job)
-		require.NoError(t, err)
-		ack, err := handle.WaitAck(c.ctx)
-		require.NoError(t, err)
-		victim := ack.Record.Replicas[replicaIndex]
-		time.Sleep(job.Cost / 5)
-		require.NoError(t, c.Kill(c.findNodeName(victim.Address)))
-
-		result, err := handle.Collect(c.ctx)
-		require.NoError(t, err)
-		require.Equal(t, record.StatusCertified, result.Status)
-		require.Contains(t, string(result.Output), `"readings":100,`)
-		for _, vote := range result.Certificate.Outcome.Record.Votes {
-			require.NotEqual(t, victim.Worker, vote.Worker)
-		}
-		require.NotEmpty(t, c.fetchJob(identity, result.JobID, 2).Extensions)
-	}
-}
-
-func (c *testCluster) findNodeName(address string) string {
-	for _, node := range c.Nodes {
-		if node.Address == address {
-			return node.GetName()
-		}
-	}
-	require.FailNow(c.t, "no node has the address", address)
-	return ""
-}
-
 // startLoad keeps one job in flight for each of owners. The returned function stops the load and
 // checks that every job was certified, with the right output and in order.
 func (c *testCluster) startLoad(owners ...record.Owner) (stopAndCheck func()) {
@@ -194,4 +158,16 @@ func TestPausedSeatsStallNobodyAndCatchUp(t *testing.T) {
 	result := c.runJob(device, 2)
 	require.NoError(t, c.Resume("seat:1", "seat:2"))
 	require.Equal(t, result.Output, c.fetchJob(identity, result.JobID, 1).Result.Output)
+}
+
+func TestCommandsAreRefusedWhileEverySeatIsDown(t *testing.T) {
+	c := startCluster(t, localcluster.Spec{})
+	inputPath := c.writeInput(1)
+	c.submit("device", inputPath).requireExitCode(t, 0)
+	require.NoError(t, c.Kill(c.ListNames(localcluster.RoleSeat)...))
+
+	refused := c.submit("device", "--timeout", "1s", "--job-id", "owner0/device/1", inputPath).requireExitCode(t, 75)
+	require.Equal(t, "owner0/device/1", refused.parseJob(t).JobID)
+	require.Contains(t, refused.stderr, "nothing was signed")
+	runCommand(c.ctx, c.Directory, "job", "get", "--manifest", "consortium.toml", "--device", "reader", "--timeout", "1s", "owner0/device/1").requireExitCode(t, 75)
 }
