@@ -12,8 +12,6 @@ import (
 	"unicode/utf16"
 
 	"github.com/spf13/cobra"
-
-	"github.com/kaldmark-port/tallyport/internal/config"
 )
 
 // console holds a command's standard streams.
@@ -98,12 +96,4 @@ func (c *console) readInputFile(path string, maxBytes int64) ([]byte, error) {
 		return nil, fmt.Errorf("%s is larger than the limit of %d bytes", path, maxBytes)
 	}
 	return content, err
-}
-
-// writeOutputFile replaces a regular file atomically, and writes through a link, pipe or device.
-func writeOutputFile(path string, content []byte) error {
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return os.WriteFile(path, content, 0o644)
-	}
-	return config.ReplaceFile(path, content, 0o644)
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -9,7 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
@@ -58,6 +61,9 @@ func (o *jobGetOptions) run(ctx context.Context, out *console, s *session, idTex
 	if err != nil {
 		return codedError{exitUsage, err}
 	}
+	if err := o.checkOutputPath(o.outputPath); err != nil {
+		return err
+	}
 	options := client.ReadOptions{Wait: o.wait || o.outputPath != ""}
 	if o.seatName != "" {
 		seat, err := parseOwner(s.manifest, o.seatName)
@@ -67,6 +73,9 @@ func (o *jobGetOptions) run(ctx context.Context, out *console, s *session, idTex
 		options.Seat = &seat
 	}
 	state, err := s.GetJob(ctx, s.identity, id, options)
+	if owner := s.identity.Principal.Owner; errors.Is(err, client.ErrUnauthorized) && id.Device.Owner != owner {
+		return fmt.Errorf("not authorized: %s holds a credential of %s, which reads only that owner's jobs", o.directory, s.manifest.Owners[owner].Name)
+	}
 	if err != nil {
 		return fmt.Errorf("get job %s: %w", idText, err)
 	}
@@ -96,8 +105,11 @@ func newJobFindCommand() *cobra.Command {
 }
 
 func (o *jobFindOptions) run(ctx context.Context, out *console, s *session) error {
-	if o.limit == 0 || o.reference == "" {
-		return newUsageError("--limit must be positive, and --reference must not be empty")
+	if o.limit == 0 || o.limit > deviceprotocol.MaxFindLimit || o.reference == "" {
+		return newUsageError("--limit must be 1 to %d, and --reference must not be empty", deviceprotocol.MaxFindLimit)
+	}
+	if err := s.requireRole(record.RoleReader); err != nil {
+		return err
 	}
 	states, err := s.FindJobs(ctx, s.identity, o.reference, int(o.limit))
 	if err != nil {
@@ -116,7 +128,7 @@ func (o *jobFindOptions) run(ctx context.Context, out *console, s *session) erro
 		return out.printJSON(reports)
 	}
 	if len(states) == 0 {
-		out.logf("no job has the reference %s", strconv.Quote(o.reference))
+		out.logf("no job of %s has the reference %s; the search is exact, and omits pruned jobs", s.manifest.Owners[s.identity.Principal.Owner].Name, strconv.Quote(o.reference))
 		return nil
 	}
 	out.printTable(rows)

@@ -153,7 +153,7 @@ func (r *jobReport) publish(out *console, m *manifest.Manifest, outputPath strin
 		return err
 	}
 	if writeError != nil {
-		return fmt.Errorf("the certificate was not saved; fetch it with \"tallyport job get %s\": %w", r.JobID, writeError)
+		return fmt.Errorf("the certificate was not saved; the log keeps it, and \"tallyport job get --output FILE %s\" fetches it: %w", r.JobID, writeError)
 	}
 	return r.getOutcomeError()
 }

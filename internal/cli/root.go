@@ -116,7 +116,8 @@ func Run(arguments []string) int {
 		code = coded.code
 	}
 	out := newConsole(root)
-	out.logf("tallyport: %v", err)
+	// Cobra indents its suggestions with a tab, which logf would escape.
+	out.logf("tallyport: %s", strings.ReplaceAll(strings.TrimSpace(err.Error()), "\n\t", "\n  "))
 	if code == exitUsage {
 		out.logf("Usage: %s\nRun \"%s --help\" for details.", command.UseLine(), command.CommandPath())
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 // credentialFlags name the manifest and the directory of a device or reader.
@@ -40,6 +41,14 @@ type session struct {
 	identity client.Identity
 }
 
+// requireRole rejects a credential of another role, which no enrollment would authorize.
+func (s *session) requireRole(expected record.Role) error {
+	if principal := s.identity.Principal; principal.Role != expected {
+		return fmt.Errorf("not authorized: %s is a %s, and this command needs the directory of a %s (\"tallyport %[3]s init\")", principal.Name, principal.Role, expected)
+	}
+	return nil
+}
+
 // runSession calls run with a new session, and a context that ends after timeout.
 func (f *credentialFlags) runSession(ctx context.Context, timeout time.Duration, run func(context.Context, *session) error) error {
 	m, identity, err := f.load()
@@ -51,9 +60,12 @@ func (f *credentialFlags) runSession(ctx context.Context, timeout time.Duration,
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err = run(ctx, s)
+	if _, refused := errors.AsType[*client.RefusedError](err); refused {
+		return codedError{exitRefused, err}
+	}
 	if errors.Is(err, client.ErrUnauthorized) {
 		principal := identity.Principal
-		return fmt.Errorf("%w; owner %s must enroll %s %s with public key %s (\"tallyport %[3]s enroll\"), and it can read only that owner's jobs",
+		return fmt.Errorf("%w\nOwner %s enrolls it with: tallyport %s enroll --config seat.toml --name %s --public-key %s",
 			err, m.Owners[principal.Owner].Name, principal.Role, principal.Name, identity.GetPublicKey())
 	}
 	return err

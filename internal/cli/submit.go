@@ -1,17 +1,17 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 const submitHelp = `Submit INPUT ("-" for standard input), wait for the outcome, verify it and print it.
@@ -72,8 +72,11 @@ func (o *submitOptions) validateArguments(_ *cobra.Command, arguments []string) 
 }
 
 func (o *submitOptions) run(ctx context.Context, out *console, s *session, arguments []string) (err error) {
+	if err := s.requireRole(record.RoleDevice); err != nil {
+		return err
+	}
 	if !o.resumeOnly {
-		if err := checkOutputPath(o.outputPath); err != nil {
+		if err := o.checkOutputPath(o.outputPath, arguments[0]); err != nil {
 			return err
 		}
 		if o.job.Input, err = out.readInputFile(arguments[0], getMaxInputBytes(s.manifest)); err != nil {
@@ -102,17 +105,6 @@ func (o *submitOptions) run(ctx context.Context, out *console, s *session, argum
 	return err
 }
 
-// checkOutputPath finds a mistyped --output before a job is spent on it.
-func checkOutputPath(path string) error {
-	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		return fmt.Errorf("--output %s is a directory; name a file", path)
-	}
-	if _, err := os.Stat(filepath.Dir(path)); err != nil {
-		return fmt.Errorf("--output needs an existing directory: %w", err)
-	}
-	return nil
-}
-
 func (o *submitOptions) startJob(ctx context.Context, m *manifest.Manifest, device *client.Device) (*client.Handle, error) {
 	if o.jobID == "" {
 		return device.Start(o.job)
@@ -135,6 +127,7 @@ func (o *submitOptions) submitJob(ctx context.Context, out *console, m *manifest
 	if report == nil {
 		return err
 	}
+	report.JobID = cmp.Or(report.JobID, o.jobID)
 	return errors.Join(err, report.publish(out, m, o.outputPath, o.asJSON))
 }
 
@@ -160,7 +153,7 @@ func collectJob(ctx context.Context, m *manifest.Manifest, handle *client.Handle
 	report := newAckReport(m, ack)
 	result, err := handle.Collect(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("job %s is accepted, but its outcome did not arrive; run \"tallyport submit --resume\": %w", report.JobID, err)
+		return nil, fmt.Errorf("%w; \"tallyport submit --job-id %s\" with the same job waits for it again", err, report.JobID)
 	}
 	report.setOutcome(m, result.Certificate)
 	return report, nil
@@ -169,13 +162,12 @@ func collectJob(ctx context.Context, m *manifest.Manifest, handle *client.Handle
 func describeSubmitError(m *manifest.Manifest, err error) (*jobReport, error) {
 	if refusal, ok := errors.AsType[*client.RefusedError](err); ok {
 		report := &jobReport{Status: statusRefused, Owners: []string{}, Reason: refusal.Reason, RetryAfterMs: refusal.RetryAfter.Milliseconds()}
-		subject := "the job"
+		subject, remedy := "the job", "nothing was signed, so repeat the command"
 		if refusal.JobID.Sequence > 0 {
 			report.JobID = m.FormatJobID(refusal.JobID)
-			subject = "job " + report.JobID
+			subject, remedy = "job "+report.JobID, `its request stays in the outbox, and "tallyport submit --resume" sends it again`
 		}
-		return report, codedError{exitRefused, fmt.Errorf("%s was refused (%s), retry-after %s; a signed request stays in the outbox, and \"tallyport submit --resume\" sends it again",
-			subject, refusal.Reason, refusal.RetryAfter)}
+		return report, codedError{exitRefused, fmt.Errorf("%s was refused (%s), retry-after %s; %s", subject, refusal.Reason, refusal.RetryAfter, remedy)}
 	}
 	if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
 		report := newAckReport(m, conflict.Original)

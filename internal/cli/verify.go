@@ -46,6 +46,9 @@ func (o *verifyOptions) run(_ context.Context, out *console, arguments []string)
 	if err != nil {
 		return fmt.Errorf("%s is not a certificate or evidence file: %w", path, err)
 	}
+	if format == "" {
+		return fmt.Errorf("%s is not a certificate or evidence file: it has no \"format\" field; submit and job get write the certificate with --output, not --json", path)
+	}
 	if format == certificate.FormatEvidence {
 		return o.verifyEvidence(out, m, path, content)
 	}
@@ -72,10 +75,10 @@ func (o *verifyOptions) verifyInput(out *console, m *manifest.Manifest, request 
 		return nil
 	}
 	input, err := out.readInputFile(o.inputPath, max(int64(request.InputBytes), getMaxInputBytes(m)))
-	if err == nil {
-		err = certificate.VerifyInput(request, input)
-	}
 	if err != nil {
+		return fmt.Errorf("read --input: %w", err)
+	}
+	if err := certificate.VerifyInput(request, input); err != nil {
 		return fmt.Errorf("--input does not match the certificate: %w", err)
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/worker"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -53,6 +54,18 @@ func newWorkerInitCommand() *cobra.Command {
 	return command
 }
 
+// copyManifest writes m to path, so that the worker's directory can be moved. It keeps an existing
+// manifest of the same consortium.
+func copyManifest(path string, m *manifest.Manifest) error {
+	if existing, err := config.LoadManifest(path); err == nil && existing.ID() == m.ID() {
+		return nil
+	}
+	if err := requireAbsent(path); err != nil {
+		return err
+	}
+	return config.WriteManifest(path, m)
+}
+
 func initWorker(out *console, o *initOptions, file config.WorkerFile) error {
 	m, principal, err := o.load(record.RoleWorker)
 	if err != nil {
@@ -65,14 +78,15 @@ func initWorker(out *console, o *initOptions, file config.WorkerFile) error {
 	if err := os.MkdirAll(o.directory, 0o700); err != nil {
 		return err
 	}
+	if err := copyManifest(filepath.Join(o.directory, manifestFileName), m); err != nil {
+		return err
+	}
 	key, err := config.CreateKey(filepath.Join(o.directory, workerKeyFileName))
 	if err != nil {
 		return err
 	}
 	file.Owner, file.Name, file.KeyFile = owner.Name, principal.Name, workerKeyFileName
-	if file.Manifest, err = filepath.Abs(o.manifestPath); err != nil {
-		return err
-	}
+	file.Manifest = manifestFileName
 	if err := file.Write(configPath); err != nil {
 		return err
 	}

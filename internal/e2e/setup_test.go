@@ -90,7 +90,9 @@ func agreeOnManifest(t *testing.T, owners []*testOwner) {
 func (o *testOwner) startWorker() {
 	key := o.run(0, "worker init --directory worker --manifest consortium.toml --owner %s --name rack-1 --address %s --slots 2", o.name, o.workerAddress).stdout
 	o.run(0, "worker enroll --config seat.toml --name rack-1 --public-key %s", key)
-	o.start("worker run --config worker/worker.toml")
+	movedDirectory := filepath.Join(o.t.TempDir(), "worker")
+	require.NoError(o.t, os.Rename(filepath.Join(o.directory, "worker"), movedDirectory))
+	o.start("worker run --config " + filepath.Join(movedDirectory, "worker.toml"))
 }
 
 func TestSevenOwnersSetUpOperateAndRecover(t *testing.T) {

@@ -56,7 +56,7 @@ func (c *Config) applyEnrollments(ctx context.Context, request *EnrollRequest) (
 		case known && key == entry.Key:
 			response.Unchanged++
 		case known && !request.Revoke && !request.Replace:
-			return response, fmt.Errorf("%s %s is revoked or has another key; use the replace option to re-key it", request.Role, entry.Name)
+			return response, fmt.Errorf("%s %s is revoked or has another key; re-key it with --replace (\"replace\" in JSON)", request.Role, entry.Name)
 		default:
 			response.Changed++
 		}
