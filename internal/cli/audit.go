@@ -17,7 +17,7 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// auditGCPercent trades about 80 MiB for less garbage collection; see journal/command-timing.md.
+// auditGCPercent trades about 120 MiB for less garbage collection; see journal/command-timing.md.
 const auditGCPercent = 400
 
 func newAuditCommand() *cobra.Command {
