@@ -20,6 +20,7 @@ type allocator struct {
 	directory *directory
 	ctx       context.Context
 	cancel    context.CancelFunc
+	pacer     pacer
 	// ready holds the result of the one preparation that is outstanding at any time.
 	ready chan preparedSegment
 
@@ -32,9 +33,10 @@ type preparedSegment struct {
 	err     error
 }
 
-// startAllocator starts preparing segment number for a WAL of walBytes.
-func startAllocator(d *directory, number uint64, walBytes int64) *allocator {
-	a := &allocator{directory: d, ready: make(chan preparedSegment, 1)}
+// startAllocator starts preparing segment number for a WAL of walBytes, whose active segment has freeBytes left.
+func startAllocator(d *directory, number uint64, walBytes, freeBytes int64) *allocator {
+	a := &allocator{directory: d, ready: make(chan preparedSegment, 1), pacer: pacer{due: make(chan struct{}, 1)}}
+	a.pacer.setFreeBytes(freeBytes)
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	go a.prepareSegment(number, walBytes)
 	return a
@@ -48,7 +50,7 @@ func (a *allocator) prepareSegment(number uint64, walBytes int64) {
 	}
 	a.mutex.Unlock()
 	sizeBytes := min(max(walBytes/segmentSizeDivisor, minSegmentBytes), maxSegmentBytes)
-	prepared, err := a.directory.prepareSegment(a.ctx, path, number, sizeBytes, nil)
+	prepared, err := a.directory.prepareSegment(a.ctx, &a.pacer, path, number, sizeBytes, nil)
 	a.ready <- preparedSegment{prepared, err}
 }
 
@@ -60,6 +62,7 @@ func (a *allocator) takeSegment(walBytes int64) (*segment, error) {
 			a.ready <- prepared
 			return nil, fmt.Errorf("preparing a segment: %w", prepared.err)
 		}
+		a.pacer.setFreeBytes(prepared.segment.sizeBytes)
 		go a.prepareSegment(prepared.segment.number+1, walBytes)
 		return prepared.segment, nil
 	default:

@@ -91,7 +91,7 @@ func (d *directory) renameFile(oldPath, newPath string) error {
 
 // prepareSegment turns the file at unusedPath, which is created if absent, into segment number with
 // at least sizeBytes written. If first is not nil, the segment starts with that empty batch.
-func (d *directory) prepareSegment(ctx context.Context, unusedPath string, number uint64, sizeBytes int64, first *batchHeader) (*segment, error) {
+func (d *directory) prepareSegment(ctx context.Context, pace *pacer, unusedPath string, number uint64, sizeBytes int64, first *batchHeader) (*segment, error) {
 	header := segmentHeader{magic: [5]byte([]byte(segmentMagic)), version: formatVersion, identity: d.identity, number: number}
 	_, _ = rand.Read(header.salt[:]) // Never fails.
 	content := appendHeader(nil, &header)
@@ -103,7 +103,7 @@ func (d *directory) prepareSegment(ctx context.Context, unusedPath string, numbe
 	if err != nil {
 		return nil, err
 	}
-	if sizeBytes, err = prewriteFile(ctx, file, sizeBytes); err == nil {
+	if sizeBytes, err = prewriteFile(ctx, pace, file, sizeBytes); err == nil {
 		err = writeAndSync(file, content, 0)
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
@@ -121,7 +121,7 @@ func (d *directory) prepareSegment(ctx context.Context, unusedPath string, numbe
 
 // prewriteFile extends file with zeros to at least sizeBytes, and returns its size. Unlike
 // fallocate, this leaves a later fdatasync no metadata to write.
-func prewriteFile(ctx context.Context, file vfs.File, sizeBytes int64) (int64, error) {
+func prewriteFile(ctx context.Context, pace *pacer, file vfs.File, sizeBytes int64) (int64, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return 0, err
@@ -132,7 +132,9 @@ func prewriteFile(ctx context.Context, file vfs.File, sizeBytes int64) (int64, e
 			_, err = file.WriteAt(zeros, offset)
 		}
 		if offset += prewriteBytes; err == nil && offset%prewriteSyncBytes < prewriteBytes {
-			err = file.SyncData()
+			if err = file.SyncData(); err == nil && offset < sizeBytes {
+				pace.waitForChunk(ctx, sizeBytes-offset, sizeBytes)
+			}
 		}
 	}
 	return offset, err

@@ -44,7 +44,7 @@ func (d *directory) writeEmptyWAL(recovering bool) error {
 		return fmt.Errorf("clearing the WAL in %s: %w", d.path, err)
 	}
 	first := &batchHeader{sequence: 1, firstSegment: 1, recovering: recovering}
-	created, err := d.prepareSegment(context.Background(), d.formatPath(1, unusedSuffix), 1, minSegmentBytes, first)
+	created, err := d.prepareSegment(context.Background(), new(pacer), d.formatPath(1, unusedSuffix), 1, minSegmentBytes, first)
 	if err != nil {
 		return fmt.Errorf("creating the WAL in %s: %w", d.path, err)
 	}
@@ -64,7 +64,8 @@ func Open(fs vfs.FS, path string, identity Identity) (*WAL, error) {
 		return nil, fmt.Errorf("opening the WAL in %s: %w", path, err)
 	}
 	w.recovering, w.firstSegment = w.last.recovering, w.last.firstSegment
-	w.allocator = startAllocator(w.directory, w.segments[len(w.segments)-1].number+1, sumSegmentBytes(w.segments))
+	active := w.segments[len(w.segments)-1]
+	w.allocator = startAllocator(w.directory, active.number+1, sumSegmentBytes(w.segments), active.sizeBytes-w.offset)
 	return w, nil
 }
 

@@ -146,6 +146,7 @@ func (w *WAL) writeBatch(header batchHeader, blocks []pendingBlock) error {
 	}
 	w.last, w.offset = header, w.offset+int64(batchBytes)
 	w.indexEntries(active, entries)
+	w.allocator.pacer.setFreeBytes(active.sizeBytes - w.offset)
 	w.syncCount.Add(1)
 	w.syncNanoseconds.Add(uint64(time.Since(start)))
 	w.writtenBytes.Add(uint64(batchBytes))

@@ -38,10 +38,14 @@ func createWAL(t testing.TB, fs vfs.FS, path string) *WAL {
 }
 
 // writeRounds syncs one block of author 0 in each round from first to last. It waits for the next
-// segment before each, so that the file layout is reproducible.
+// segment if a block needs it, so that the file layout is reproducible.
 func writeRounds(t testing.TB, w *WAL, first, last uint64, dataBytes int) {
 	for round := first; round <= last; round++ {
-		w.allocator.ready <- <-w.allocator.ready
+		segments := w.getSegments()
+		if w.offset+int64(2*batchHeaderBytes+entryHeaderBytes+dataBytes) > segments[len(segments)-1].sizeBytes {
+			w.allocator.pacer.setFreeBytes(0)
+			w.allocator.ready <- <-w.allocator.ready
+		}
 		w.Append(makeBlock(round, 0, dataBytes))
 		require.NoError(t, w.Sync())
 	}
