@@ -86,6 +86,15 @@ func (h *Handle) computeOutcomeSlack() time.Duration {
 	return min(health.getTimeout(&health.outcomeDelay), overdueInterval)
 }
 
+// computeReofferDelay returns how overdue the outcome must be for a re-offer. If the relay has the
+// input and other jobs are as late, the replicas are probably just queueing.
+func (h *Handle) computeReofferDelay() time.Duration {
+	if health := h.device.shard.client.health; h.uploads.relayHoldsInput {
+		return max(health.getTimeout(&health.outcomeDelay), overdueInterval)
+	}
+	return overdueInterval
+}
+
 // scheduleOutcomeTimeout expects the outcome one run from now.
 func (h *Handle) scheduleOutcomeTimeout() {
 	s, cost := h.device.shard, time.Duration(h.request.CostMs)*time.Millisecond
@@ -185,6 +194,6 @@ func (h *Handle) handleDeadline() {
 func (h *Handle) mayReoffer() bool {
 	s := h.device.shard
 	overdue := s.now - h.collection.dueAt
-	return overdue >= overdueInterval &&
+	return overdue >= h.computeReofferDelay() &&
 		(!h.uploads.relayHoldsInput || overdue >= maxReofferDelay || s.client.health.takeToken(budgetReoffers, s.now))
 }
