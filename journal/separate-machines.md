@@ -1,0 +1,106 @@
+# Faults and speed on separate machines
+
+**Question.** On one machine the processes share cores, a page cache and a network without delay. Do the
+promises survive a real power loss and real partitions, and what are the speeds with 8 cores for each seat?
+
+**Setup.** AMD EPYC virtual machines with 4 GiB a core. Each seat has its own machine of 8 cores. A round
+trip takes 3 to 4 ms, through user-space tunnels that use the machines' cores: a seat's machine was half
+busy while the seat itself used 2.4 cores. A sync takes 0.6 ms. The machines' speeds vary, by up to a factor of two.
+Every figure is from one run, made with `prepare`, `host`, `load --compact`, `export` and `check` as in
+[the lab's manual](../docs/lab.md#separate-machines), and a trace from `generate --profile P --rate R
+--duration D --seed 1`. `peak` and `ceiling` use timed compute and scaled inputs; `full-size` uses the real
+kernels and inputs of 200 KB to 5 MB. Every job was certified, without a violation, unless the text says otherwise.
+
+## Power loss and partitions
+
+70 workers on 7 machines of 2 cores, one load machine of 8 cores, `peak` at 60% of the slots. The faults came
+from outside the machines. After each run, every honest seat was asked for a sample of about 200 certificates.
+
+| Fault | Commit | Rate, jobs | Latest first answer | Result |
+|---|---|---|---|---|
+| Power loss of all 14 seat and worker machines within 1 s, dropping unsynced writes; restart 2 s later | 763d615 | 3,584/s, 215,040 | 738 ms | No acked job or certificate lost or changed. Longest gap between acks 3.4 s. After the first 12,000 acks, they nearly stopped for 3 s more; we did not find out why |
+| Three seats cut off from everything for 60 s | 763d615 | 896/s, 71,680 | 1,393 ms | No ack without a quorum. The gap was 59.8 s, so acks resumed at once |
+| Seats 0 and 1 cut off from 2, 3 and 4 for 20 s | 928c182 | 896/s, 80,640 | 1,055 ms | At least 799 acks in every second |
+| In the same run, seats 0 to 2 cannot send to 3 to 6 for 20 s | | | | No ack for 19.6 s; they resumed at once |
+| `flood` on two owners | 928c182 | 896/s, 53,760 | | 4 honest refusals, main number 1,014 ms, 17.5 seat cores in all. Five false violations: `export` read the ledgers before their last heights were written (fixed in 0175dad) |
+| The same, with flooding seats restricted | 4a0188e | 896/s, 53,760 | | No honest refusal, main number 728 ms, 11.0 seat cores |
+
+## Peak
+
+12,000 jobs/s. Workers on 14 machines of 8 cores, load on 5 of 8 cores.
+
+| Run | Commit | `ack_ms` p50 | Honest added p50, p99 | Runs per job | Cores of a seat | Seat RSS |
+|---|---|---:|---:|---:|---:|---:|
+| 240 workers of 64 slots, 30,000 devices, 60 s | 763d615 | 42 | 92, 308 | 3.013 | 2.43 | 507 MiB |
+| 1,000 workers of 16 slots, 300,000 devices, 60 s | 4a0188e | 36 | 80, 124 | 3.000 | 2.40 | 601 MiB |
+| 240 workers, two Byzantine owners, power loss of an honest worker machine for 30 s, 300 s | 928c182 | 37 | 78, **149** | 3.097 | 2.66 | 488 MiB |
+
+- In the first run, each second's p99 was 109 to 165 ms until second 48. From then on it was up to 1,045 ms; only
+  one load machine lagged.
+- A seat's CPU per job is the same with 1,000 workers as with 240 (target: within 20%). The commits differ, and the later
+  one has a longer minimum round. Both are above the target of 2 cores.
+- The attack is the default of `generate`. The power loss, of 17 workers, raised the p99 to 760 ms for 2 s.
+- **The 149 ms meets the target of 150 only at a reduced load.** Admission refused the two Byzantine owners' own
+  devices from second 1 on (1.5 million refusals, `ack_ms` p99 282 s), although they did not flood. They got 235 and 469 of their
+  1,200 jobs/s, so the fleet ran 10,295 jobs/s, and their other jobs were certified after the trace. Open.
+
+## Ceiling
+
+The same machines, 240 workers, 60 s.
+
+| Offered per second | Commit | Certified per second | Added p50, p99, ms | Cores of a seat | Greatest seat RSS |
+|---:|---|---:|---:|---:|---:|
+| 50,000 | 763d615 | about 30,000 | no report | 4 to 7 | over 20 GiB; one machine stopped responding |
+| 30,000 | 4a0188e | 29,923 | 103, 175 | 3.2 | 560 MiB |
+| 40,000 | fdf59a2 | 39,648 | 236, 1,210 | 3.7 | 720 MiB |
+| 50,000 | fdf59a2 | 43,147 | 1,700, 36,210 | about 4 | 5.5 GiB; the others 0.8 to 1.7 |
+
+The highest sustained rate is **30,000 jobs/s**; the target is 50,000. At 40,000 the seats' machines are 69% busy, and a
+seat's CPU goes to device signatures (33%: 20% in other seats' blocks, 13% at intake), applying commits (16%, on one
+goroutine), mesh input (8%), answers to devices (8%) and garbage collection (6%).
+
+The first run collapsed. Late acks made the SDK resend, and a resend of a logged job is a ledger lookup: 33% of the seat's
+CPU. A stream built up to 1,024 answers before it wrote any, each retained the entries that it was read from, and the rate limit
+charged a lookup at most 5 ms. Since 4a0188e a stream writes after 8 lookups, and the charge is up to 100 ms. Memory above
+the ceiling is still over the target of 1 GiB, and we have no heap profile of the seat that took 5.5 GiB.
+
+## Full-size jobs
+
+One worker of 2 slots on each machine of 2 cores; 10 load machines of 8 cores (3 for 30 workers). The rate is the stated share of the cores
+at the nominal cost. The kernels took 1.10 to 1.12 times their cost on these processors, so the machines were 86 to 89% busy at a
+nominal 70%, and `kernel_cpu_share` is not strictly comparable. The first row is from 928c182, the others from 4a0188e.
+
+| Machines, load, length | Certified per second and core | Worker CPU per job | Honest added p50, p99, ms | Transfers per job | Kernel CPU share |
+|---|---:|---:|---:|---:|---:|
+| 30, 70%, 60 s | 0.92 | 0.84 s | 243, 1,170 | 3.17 | 0.84 |
+| 120, 70%, 40 s | 0.91 | 0.86 s | 246, 944 | 3.07 | 0.92 |
+| 240, 70%, 30 s | 0.91 | 0.88 s | 268, 1,164 | 3.03 | 0.93 |
+| 120, 50%, 40 s | 0.66 | 0.87 s | 156, 522 | 3.15 | 0.90 |
+| 120, 50%, 40 s, attacked | 0.50 | 0.94 s | 517, **37,815** | 4.07 | 0.82 |
+
+Throughput and CPU per job stay within 5% across the sizes. A bare transfer over a new TCP connection without TLS takes 14, 25 and
+94 ms for 200 KB, 800 KB (the mean) and 5 MB, and an input makes two such hops. The added time also holds the kernels' excess
+over their cost, and the wait for one of two slots.
+
+**The attacked run misses its target** of 1.5 times the fault-free p99. Two owners had `withhold_input`, `corrupt_input` and
+`report_idle`, and one honest worker was four times slower. Admission refused only the busiest honest owner, from second 3 to the
+end: it got 26 of its 64 jobs/s. The other honest owners had a p99 of 909 to 1,262 ms, which misses too. The times fit the flood
+throttle: that owner steps from the warm-up's rate to 1.4 equal shares, runs that wait for withheld inputs make the fleet look congested,
+and a throttled owner's steady rate is not learned again. This is unconfirmed: on one machine with timed compute, at fdf59a2, the same
+trace and faults gave no refusal and a p99 of 1,106 ms. Open.
+
+## Thirty minutes at peak
+
+`peak` at 12,000 jobs/s, commit 763d615. 240 workers on 7 machines of 8 cores, load on 2. One seat was killed for 1 s at minute 15,
+and another restarted with an empty disk at minute 17. All 21.6 million jobs were certified, without a refusal.
+
+| Measure | Result | Target |
+|---|---|---|
+| `added_ms` | p50 63, p99 117, max 487 | |
+| Longest gap between acks | 46 ms | 100 |
+| Cores of a seat, means of 5 minutes | 1.9 to 3.1 without a trend; 3.35 during the backfill | 2: **missed** |
+| Seat RSS | 331 to 355 MiB in the first 5 minutes, about 400 from minute 15 on; peak 597 | 1 GiB, flat |
+| Ledger bytes per job | 277 | 700 |
+| Restart with 10.8 million jobs in the ledger, until ready | 2.9 s | 5 |
+| Restart with an empty disk, until ready | 5.6 s | 15 |
+| Backfill of 12.2 million jobs, 3.3 GiB, under load | 4 minutes | |
