@@ -4,14 +4,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/kaldmark-port/tallyport/internal/signature"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
-
-// signaturesPerBatch is the number of device signatures that one goroutine checks. Batch
-// verification gains little beyond it, and a large payload would otherwise delay its commit.
-const signaturesPerBatch = 256
 
 // Parsed is one author's payload with its checks. Each check runs at most once, on first use. All
 // methods are safe for concurrent use, and a caller waits for a check that another has started.
@@ -28,8 +23,8 @@ type Parsed struct {
 	digestsOnce sync.Once
 	digests     []record.Digest
 
-	submissionsOnce  sync.Once
-	submissionsValid bool
+	submissionsMutex                     sync.Mutex
+	submissionsChecked, submissionsValid bool // guarded by submissionsMutex
 
 	votesOnce  sync.Once
 	votesValid bool
@@ -77,54 +72,6 @@ func (p *Parsed) GetRequestDigests() []record.Digest {
 		}
 	})
 	return p.digests
-}
-
-// VerifySubmissions reports whether every submission is signed by its DeviceKey for the author's
-// seat. An honest seat never includes a bad signature, so there is no fallback to single checks.
-func (p *Parsed) VerifySubmissions() bool {
-	p.submissionsOnce.Do(func() {
-		payload, err := p.GetPayload()
-		digests := p.GetRequestDigests()
-		p.submissionsValid = err == nil && (p.verified.Load() || p.verifyInParallel(payload.Submissions, digests))
-	})
-	return p.submissionsValid
-}
-
-// verifyInParallel checks the first batch alone, so that a payload of forged signatures costs one
-// batch, and then the others concurrently.
-func (p *Parsed) verifyInParallel(submissions []Submission, digests []record.Digest) bool {
-	var failed atomic.Bool
-	var group sync.WaitGroup
-	for start := 0; start < len(submissions) && !failed.Load(); start += signaturesPerBatch {
-		end := min(start+signaturesPerBatch, len(submissions))
-		batch, batchDigests := submissions[start:end], digests[start:end]
-		if start == 0 {
-			failed.Store(!p.verifyBatch(batch, batchDigests))
-			continue
-		}
-		group.Go(func() {
-			if !p.verifyBatch(batch, batchDigests) {
-				failed.Store(true)
-			}
-		})
-	}
-	group.Wait()
-	return !failed.Load()
-}
-
-func (p *Parsed) verifyBatch(submissions []Submission, digests []record.Digest) bool {
-	batch := signature.NewDeviceBatch(len(submissions))
-	signed := &record.Submission{EntrySeat: p.author}
-	var message []byte
-	for index := range submissions {
-		signed.RequestDigest = digests[index]
-		message = p.manifest.ID().AppendLayout(message[:0], signed)
-		if len(submissions) == 1 {
-			return signature.VerifyDevice(submissions[0].DeviceKey, message, submissions[0].Signature)
-		}
-		batch.Add(submissions[index].DeviceKey, message, submissions[index].Signature)
-	}
-	return batch.VerifyAll()
 }
 
 // VerifyVotes reports whether the payload has no vote batch, or one that the author signed over

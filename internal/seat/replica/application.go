@@ -40,7 +40,8 @@ type Application struct {
 	// tests and the lab, and must not change the records.
 	InterceptResult func(*scheduler.Result)
 
-	waste wasteMonitor
+	waste      wasteMonitor
+	signatures payload.SignatureQueue
 	// overBudget says, by author, whose signatures are not worth checking ahead of the commit.
 	overBudget [record.OwnerCount]struct{ requests, votes atomic.Bool }
 	// committedAt is the time of the last commit, or nil.
@@ -82,7 +83,7 @@ func (a *Application) PrefetchPayload(block *consensus.Block) {
 		parsed.VerifyVotes()
 	}
 	if !a.overBudget[author].requests.Load() {
-		parsed.VerifySubmissions()
+		a.signatures.Add(parsed)
 	}
 }
 
@@ -98,6 +99,7 @@ func (a *Application) ApplyCommit(commit *consensus.Commit) error {
 		}
 	}
 	a.Dispatcher.Publish(step.Result)
+	a.signatures.Flush()
 	a.followResult(step.Result)
 	var stats scheduler.Stats
 	a.State.ReadScheduler(func(state *scheduler.Scheduler) { stats = state.GetStats() })
