@@ -166,7 +166,8 @@ func (c *Cluster) buildCommand(node Node) *exec.Cmd {
 func (c *Cluster) computeThreadCount(node Node) int {
 	coreCount := runtime.GOMAXPROCS(0)
 	if node.Role == RoleSeat {
-		return max(2, min(coreCount, maxSeatThreads))
+		share := min(max(coreCount/len(c.listSelected(RoleSeat)), maxSeatThreads/2), maxSeatThreads)
+		return max(2, min(coreCount, share))
 	}
 	workerCount := len(c.listSelected(RoleWorker))
 	return max(2, min(c.Slots, 2*coreCount/workerCount, coreCount)+1)
