@@ -1,7 +1,9 @@
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 BUF := go run github.com/bufbuild/buf/cmd/buf@v1.75.0
+FUZZ_TIME ?= 30s
+FUZZ_PACKAGES ?= ./...
 
-.PHONY: test test-planted test-race lint generate release
+.PHONY: test test-planted test-race fuzz lint generate release
 
 # Needs Go, Node.js 20 and Chromium.
 test: js/node_modules
@@ -15,6 +17,10 @@ test-planted:
 test-race:
 	go test -race -timeout 30m ./certificate/... ./client/... ./internal/engine/... ./internal/seat/... \
 		./internal/transport/... ./internal/upload/... ./internal/worker/...
+
+# Runs each Fuzz function for FUZZ_TIME. `make test` runs only their seed corpora.
+fuzz:
+	scripts/fuzz $(FUZZ_TIME) $(FUZZ_PACKAGES)
 
 # Also needs promtool.
 lint: js/node_modules
