@@ -1,0 +1,44 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, the wrong guesses and the choice. An entry
+describes the code when it was written; [`docs/`](../docs) describes the present. [`patches/`](patches) holds rejected
+options that were built.
+
+| Entry | Subject |
+|---|---|
+| **Design** | |
+| [architecture](architecture.md) | The main decisions, made before any code ran. |
+| [formats](formats.md) | One description for a layout's encoder and decoder, and who builds evidence. |
+| **Consensus** | |
+| [flat-tail](flat-tail.md) | What each mechanism gains for the commit tail with two faulty seats. |
+| [leaders-per-round](leaders-per-round.md) | The number of leaders, and the minimum round time. |
+| [engine-latency](engine-latency.md) | Where an ordered request's time goes. |
+| [checkpoint-signatures](checkpoint-signatures.md) | Sending them at once, against carrying them in blocks. |
+| [checkpoints-and-snapshots](checkpoints-and-snapshots.md) | Catching up without losing a height that only a device has seen. |
+| [signature-speed](signature-speed.md) | Device signatures with AVX-512 IFMA: built, measured, not kept. |
+| [transport](transport.md) | Noticing a silent partition, and its end. |
+| **Storage** | |
+| [wal](wal.md) | Cheap syncs, and telling a torn tail from corruption. |
+| [ledger-storage](ledger-storage.md) | Chunks, compression and repair. |
+| [ledger-index](ledger-index.md) | Batched postings under hashed terms. |
+| **Scheduling** | |
+| [hedging](hedging.md) | When to add replicas, and how the log learns which owners to avoid. |
+| [placement](placement.md) | The default policy against the alternatives. |
+| [admission](admission.md) | Bounding open work without refusing the busiest honest owner. |
+| **Workers and devices** | |
+| [kernels](kernels.md) | Deterministic work that takes a stated time. |
+| [input-transfers](input-transfers.md) | The cost of a transfer, slow uplinks and re-offers. |
+| [worker-wake-ups](worker-wake-ups.md) | The context switches of mostly idle workers. |
+| [device-api](device-api.md) | One stream of canonical batches instead of a call for each job. |
+| [device-connections](device-connections.md) | The cost of many open connections, and of cold ones. |
+| [sdk-failover](sdk-failover.md) | Failing over fast without multiplying the load. |
+| [sdk-outbox](sdk-outbox.md) | One device directory shared by many processes. |
+| [monitoring](monitoring.md) | Metrics without a cost on the hot path. |
+| **Measurements and checks** | |
+| [baseline](baseline.md) | The commit that later versions are compared with. |
+| [lab](lab.md) | The load generator and the checker. |
+| [attacks](attacks.md) | How the Byzantine behaviors are built, and what they cost. |
+| [scenario-matrix](scenario-matrix.md) | The results of the full-size fault scenarios. |
+| [separate-machines](separate-machines.md) | Power loss, partitions and speed with a machine for each seat. |
+| [promise-check](promise-check.md) | The independent check of the promises. |
+| [command-timing](command-timing.md) | Each command's time on a small ledger and on 10 million jobs. |
