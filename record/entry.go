@@ -61,6 +61,9 @@ func (id ConsortiumID) HashRecord(item Record) Digest {
 // MaxEntryRecords limits the records at one height.
 const MaxEntryRecords = 1 << 24
 
+// recordsPerGoroutine divides the hashing of a large entry, which each ack of that height waits for.
+const recordsPerGoroutine = 384
+
 // LedgerEntry holds the records at one height, with their checkpoint.
 type LedgerEntry struct {
 	SignedCheckpoint
@@ -79,9 +82,17 @@ func (e *LedgerEntry) Code(c *codec.Codec) {
 func (e *LedgerEntry) getTree(id ConsortiumID) merkle.Tree[Digest] {
 	e.treeOnce.Do(func() {
 		leafHashes := make([]Digest, len(e.Records))
-		for index, item := range e.Records {
-			leafHashes[index] = id.HashRecord(item)
+		hashRecords := func(start int) {
+			for index := start; index < min(start+recordsPerGoroutine, len(e.Records)); index++ {
+				leafHashes[index] = id.HashRecord(e.Records[index])
+			}
 		}
+		var group sync.WaitGroup
+		for start := recordsPerGoroutine; start < len(e.Records); start += recordsPerGoroutine {
+			group.Go(func() { hashRecords(start) })
+		}
+		hashRecords(0)
+		group.Wait()
 		e.tree = merkle.NewTree(leafHashes)
 	})
 	return e.tree

@@ -1,12 +1,14 @@
 package record_test
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/merkle"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -33,6 +35,16 @@ func newEntryWithEveryRecordType() *record.LedgerEntry {
 // The root pins the layouts that the published vectors do not show. It must not change within a version.
 func TestRecordLayoutsAreStable(t *testing.T) {
 	require.Equal(t, "587a9a8a1322454f1c3c1df713c476b5d949c5a6175a24275bc59709b9f80e9a", newEntryWithEveryRecordType().Checkpoint.RecordsRoot.String())
+}
+
+func TestEveryRecordOfALargeEntryIsInItsTree(t *testing.T) {
+	id, entry := consortium.Manifest.ID(), new(record.LedgerEntry)
+	var leafHashes []record.Digest
+	for index := range 1000 {
+		entry.Records = append(entry.Records, &record.Enrollment{Principal: record.Principal{Role: record.RoleDevice, Name: strconv.Itoa(index)}})
+		leafHashes = append(leafHashes, id.HashRecord(entry.Records[index]))
+	}
+	require.Equal(t, merkle.NewTree(leafHashes).Root(), entry.ComputeRoot(id))
 }
 
 func TestHashBodyEqualsHash(t *testing.T) {

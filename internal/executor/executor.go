@@ -91,6 +91,13 @@ func (e *Executor) GetHeight() uint64 { return e.height }
 
 // Apply advances the state by commit. It uses a block's Attachment if that is its *payload.Parsed.
 func (e *Executor) Apply(commit *consensus.Commit) Step {
+	step := e.UpdateState(commit)
+	e.CompleteStep(commit, &step)
+	return step
+}
+
+// UpdateState is the first half of Apply, and the only one that needs exclusive access.
+func (e *Executor) UpdateState(commit *consensus.Commit) Step {
 	blocks := make([]scheduler.Block, len(commit.Blocks))
 	for index, block := range commit.Blocks {
 		parsed, _ := block.Attachment.(*payload.Parsed)
@@ -100,23 +107,30 @@ func (e *Executor) Apply(commit *consensus.Commit) Step {
 		blocks[index] = scheduler.Block{Author: block.Header.Author, Round: block.Header.Round, Payload: parsed}
 	}
 	step := Step{Result: e.scheduler.Apply(scheduler.Commit{Height: e.height + 1, ClockMs: commit.ClockMs, Blocks: blocks})}
-	if len(step.Result.Records) == 0 && commit.Position == nil {
-		return step
+	if len(step.Result.Records) > 0 || commit.Position != nil {
+		e.height++
+		step.Entry = &record.LedgerEntry{Records: step.Result.Records}
 	}
+	if commit.Position != nil {
+		step.Snapshot = e.encodeSnapshot(commit.Position)
+	}
+	return step
+}
 
+// CompleteStep is the second half of Apply. It computes the checkpoint, while queries run.
+func (e *Executor) CompleteStep(commit *consensus.Commit, step *Step) {
+	if step.Entry == nil {
+		return
+	}
 	id := e.manifest.ID()
-	e.height++
-	step.Entry = &record.LedgerEntry{Records: step.Result.Records}
 	step.Entry.Checkpoint = record.Checkpoint{
 		Height: e.height, PreviousDigest: e.checkpointDigest, ClockMs: commit.ClockMs, WallTimeMs: commit.WallTimeMs,
 		RecordCount: uint32(len(step.Result.Records)), RecordsRoot: step.Entry.ComputeRoot(id),
 	}
-	if commit.Position != nil {
-		step.Snapshot = e.encodeSnapshot(commit.Position)
+	if step.Snapshot != nil {
 		step.Entry.Checkpoint.StateDigest = id.HashBody(record.TagSnapshot, step.Snapshot)
 	}
 	e.checkpointDigest = id.Hash(&step.Entry.Checkpoint)
-	return step
 }
 
 func (e *Executor) encodeSnapshot(position []byte) []byte {

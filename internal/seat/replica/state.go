@@ -54,10 +54,13 @@ func (s *State) GetPrincipalKey(principal record.Principal) (key record.PublicKe
 	return key, known
 }
 
+// apply and replace run on one goroutine, which therefore reads without the lock.
 func (s *State) apply(commit *consensus.Commit) executor.Step {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.executor.Apply(commit)
+	step := s.executor.UpdateState(commit)
+	s.mutex.Unlock()
+	s.executor.CompleteStep(commit, &step)
+	return step
 }
 
 func (s *State) replace(restored *executor.Executor) {
