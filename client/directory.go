@@ -34,7 +34,7 @@ const (
 //
 // A process reads and changes these files only under a lock on the directory itself, and syncs a
 // request and its input before it sends that request. It also locks the input file of each job that
-// it looks after, so an entry whose input file is unlocked has lost its process.
+// it owns, so an entry whose input file is unlocked has lost its process.
 //
 // Device.outboxLock guards an outboxDirectory.
 type outboxDirectory struct {
@@ -154,7 +154,7 @@ func (o *outboxDirectory) saveState(stored *outbox) error {
 
 func formatInputName(ticket uint64) string { return fmt.Sprintf("%016x.input", ticket) }
 
-// claimTicket reports whether this process now looks after a job that it did not before.
+// claimTicket reports whether this process now owns a job that it did not before.
 func (o *outboxDirectory) claimTicket(ticket uint64) (bool, error) {
 	if o.claimed[ticket] != nil {
 		return false, nil

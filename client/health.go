@@ -15,14 +15,14 @@ import (
 )
 
 const (
-	// A seat is avoided at maxStrikes. Each timely ack takes strikeForgiveness off its count.
-	maxStrikes        = 3
-	strikeForgiveness = 0.05
+	// A seat is avoided at maxStrikes. Each timely ack takes strikeDecay off its count.
+	maxStrikes  = 3
+	strikeDecay = 0.05
 	// One device tries an avoided seat after each trial interval, which doubles up to its limit. It
-	// starts from the minimum again once the seat has served well for probationTime.
-	minTrialInterval = 250 * time.Millisecond
-	maxTrialInterval = 4 * time.Second
-	probationTime    = 30 * time.Second
+	// starts from the minimum again once the seat has served well for avoidanceResetTime.
+	minTrialInterval   = 250 * time.Millisecond
+	maxTrialInterval   = 4 * time.Second
+	avoidanceResetTime = 30 * time.Second
 	// forgeryPenalty is the time until the first trial of a seat that sent an invalid proof.
 	forgeryPenalty = time.Minute
 	// A seat's latency counts as a reference for the others for referenceAge.
@@ -131,7 +131,7 @@ func (h *seatHealth) avoidSeat(seat record.Owner, cause error, now time.Duration
 	state := &h.seats[seat]
 	wasInUse := state.cause == nil
 	if wasInUse {
-		if now-state.changedAt > probationTime {
+		if now-state.changedAt > avoidanceResetTime {
 			state.trialInterval = 0
 		}
 		state.cause, state.changedAt = cause, now
@@ -172,7 +172,7 @@ func (h *seatHealth) recordAck(seat record.Owner, sentAt, now time.Duration, ent
 	timely := now-sentAt < h.computeAckTimeout(seat, now)
 	state.ackLatency.addSample(now-sentAt, now)
 	if timely {
-		state.strikes = max(0, state.strikes-strikeForgiveness)
+		state.strikes = max(0, state.strikes-strikeDecay)
 	}
 	if state.cause != nil && timely && sentAt > state.changedAt {
 		state.cause, state.strikes, state.changedAt = nil, maxStrikes-2, now

@@ -164,12 +164,12 @@ func runInChunks(count int, process func(index int)) {
 			process(index)
 		}
 	}
-	var helpers sync.WaitGroup
+	var group sync.WaitGroup
 	for start := chunkSize; start < count; start += chunkSize {
-		helpers.Go(func() { processChunk(start) })
+		group.Go(func() { processChunk(start) })
 	}
 	processChunk(0)
-	helpers.Wait()
+	group.Wait()
 }
 
 func (l *link) signQuery(outgoing *outgoingQuery) deviceprotocol.Query {
@@ -274,7 +274,7 @@ func (l *link) handleDisconnect(err error) {
 		s.client.invalidProofCount.Add(1)
 	}
 	if !errors.Is(err, errIdle) && s.client.health.avoidSeat(l.seat, err, s.now) {
-		s.evacuateSeat(l.seat)
+		s.failOverFromSeat(l.seat)
 	}
 	// Devices that fail over to this same seat must not be moved again by their later jobs.
 	affected := map[*Device]struct{}{}

@@ -227,7 +227,7 @@ func (d *Device) checkSilence() {
 		return
 	}
 	if s.client.health.avoidSeat(d.seat, errSilent, s.now) {
-		s.evacuateSeat(d.seat)
+		s.failOverFromSeat(d.seat)
 	}
 	if target.connectedAt != 0 && silence > 2*max(silenceTimeout, s.client.health.getAckTimeout(d.seat, s.now)) {
 		target.abort(errSilent)

@@ -224,8 +224,8 @@ func (s *shard) runDeadlines() {
 	}
 }
 
-// evacuateSeat gives the jobs that depend on a newly avoided seat another one, in every shard.
-func (s *shard) evacuateSeat(seat record.Owner) {
+// failOverFromSeat gives the jobs that depend on a newly avoided seat another one, in every shard.
+func (s *shard) failOverFromSeat(seat record.Owner) {
 	s.actions = append(s.actions, func() {
 		for _, current := range s.client.shards {
 			current.lock()
@@ -239,11 +239,11 @@ func (s *shard) evacuateSeat(seat record.Owner) {
 	})
 }
 
-// strikeSeats counts a proven disservice against each of seats.
+// strikeSeats counts a proven failure against each of seats.
 func (s *shard) strikeSeats(seats seatSet) {
 	for seat := record.Owner(0); seats>>seat != 0; seat++ {
 		if seats.contains(seat) && s.client.health.addStrike(seat, s.now) {
-			s.evacuateSeat(seat)
+			s.failOverFromSeat(seat)
 		}
 	}
 }

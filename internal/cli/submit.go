@@ -162,12 +162,12 @@ func collectJob(ctx context.Context, m *manifest.Manifest, handle *client.Handle
 func describeSubmitError(m *manifest.Manifest, err error) (*jobReport, error) {
 	if refusal, ok := errors.AsType[*client.RefusedError](err); ok {
 		report := &jobReport{Status: statusRefused, Owners: []string{}, Reason: refusal.Reason, RetryAfterMs: refusal.RetryAfter.Milliseconds()}
-		subject, remedy := "the job", "nothing was signed, so repeat the command"
+		subject, hint := "the job", "nothing was signed, so repeat the command"
 		if refusal.JobID.Sequence > 0 {
 			report.JobID = m.FormatJobID(refusal.JobID)
-			subject, remedy = "job "+report.JobID, `its request stays in the outbox, and "tallyport submit --resume" sends it again`
+			subject, hint = "job "+report.JobID, `its request stays in the outbox, and "tallyport submit --resume" sends it again`
 		}
-		return report, codedError{exitRefused, fmt.Errorf("%s was refused (%s), retry-after %s; %s", subject, refusal.Reason, refusal.RetryAfter, remedy)}
+		return report, codedError{exitRefused, fmt.Errorf("%s was refused (%s), retry-after %s; %s", subject, refusal.Reason, refusal.RetryAfter, hint)}
 	}
 	if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
 		report := newAckReport(m, conflict.Original)

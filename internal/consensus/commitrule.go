@@ -16,7 +16,7 @@ const (
 	leaderStride = 3
 )
 
-// decision is the fate of one leader in one round. Once decided it never changes.
+// decision is the result for one leader in one round. Once decided it never changes.
 type decision struct {
 	decided  bool
 	indirect bool

@@ -34,7 +34,7 @@ type Config struct {
 	// MinRoundDuration is the least time between own blocks. Each round has a fixed CPU cost, and a
 	// commit takes about five rounds.
 	MinRoundDuration time.Duration
-	// BurstRounds is how many rounds may undercut MinRoundDuration with time that earlier rounds took
+	// BurstRounds is how many rounds may be shorter than MinRoundDuration, by time that earlier rounds took
 	// beyond it. A sparse load then commits as fast as the hardware allows, at the same bound on CPU.
 	BurstRounds int
 	// AuthorBytesPerSecond limits each author's blocks. All seats should use the same value.

@@ -46,10 +46,10 @@ type Core struct {
 	recovery  *recovery.Tracker
 	queryTime time.Duration
 
-	pacer           pacer
-	hasPayload      bool
-	hasOpenJobs     bool
-	hurryUntilRound uint64
+	pacer             pacer
+	hasPayload        bool
+	hasOpenJobs       bool
+	unpacedUntilRound uint64
 	// reproposals holds the payloads of own blocks that were collected undelivered.
 	reproposals [][]byte
 	// ownBucket keeps own blocks well inside the rate that peers allow.

@@ -8,7 +8,7 @@
 // Safety rests on these invariants:
 //
 //   - A block enters the DAG only after its parents above the GC round (admit.go, pending.go).
-//   - A leader's fate is a function of the DAG that more blocks never change (commitrule.go).
+//   - A leader's decision is a function of the DAG that more blocks never change (commitrule.go).
 //   - A commit is a function of its leaders and the Position before it (linearize.go).
 //   - The seat signs rounds in ascending order, above any that it signed before it started
 //     (start.go, package recovery), and no block or commit leaves before its history is synced (Output).

@@ -138,7 +138,7 @@ func (c *Core) getRoundInterval(round uint64) time.Duration {
 	switch {
 	case authors.hasHonestSeat():
 		return 0
-	case authors != 0 || hasPayload || round <= c.hurryUntilRound:
+	case authors != 0 || hasPayload || round <= c.unpacedUntilRound:
 		return max(c.config.MinRoundDuration-c.pacer.savedTime, 0)
 	case c.hasOpenJobs:
 		return max(jobsOpenHeartbeat, c.config.MinRoundDuration)
@@ -151,7 +151,7 @@ func (c *Core) getRoundInterval(round uint64) time.Duration {
 func (c *Core) findAwaitedLeaders(round uint64) (leaders seatSet, shouldWait bool) {
 	avoided := c.getAvoidedAuthors(round)
 	present := c.dag.getAuthors(round) &^ avoided
-	expected := c.getPunctualAuthors(round) &^ avoided &^ present
+	expected := c.getTimelyAuthors(round) &^ avoided &^ present
 	if expected == 0 || round == 0 {
 		return 0, false
 	}
@@ -172,15 +172,15 @@ func (c *Core) findAwaitedLeaders(round uint64) (leaders seatSet, shouldWait boo
 	return leaders, leaders != 0 || !present.isQuorum()
 }
 
-// getPunctualAuthors returns the peers whose block of round can be expected soon.
-func (c *Core) getPunctualAuthors(round uint64) (punctual seatSet) {
+// getTimelyAuthors returns the peers whose block of round can be expected soon.
+func (c *Core) getTimelyAuthors(round uint64) (timely seatSet) {
 	if c.pacer.stallTimeout > 0 {
 		return allSeats &^ newSeatSet(c.config.Owner)
 	}
 	for seat := range c.connected.all() {
 		if c.dag.newestRounds[seat]+1 >= round {
-			punctual.add(seat)
+			timely.add(seat)
 		}
 	}
-	return punctual
+	return timely
 }

@@ -7,7 +7,7 @@ const (
 	// penaltyRounds is how long an equivocator is not linked, and an erratic leader not supported.
 	penaltyRounds = 2048
 
-	// An indirect decision is a strike against its leader, forgiven after strikeRounds.
+	// An indirect decision is a strike against its leader, which expires after strikeRounds.
 	strikeRounds = 256
 	maxStrikes   = 3
 	// penaltyDelayRounds lets every honest seat see the last strike before the penalty starts.
@@ -30,7 +30,7 @@ type reputation struct {
 type authorReputation struct {
 	equivocatorUntilRound uint64
 	nextReportRound       uint64
-	// strikesUntilRound is the round by which all strikes are forgiven.
+	// strikesUntilRound is the round by which all strikes have expired.
 	strikesUntilRound uint64
 	// The author is an erratic leader from erraticFromRound, for penaltyRounds. 0 means never.
 	erraticFromRound uint64

@@ -12,9 +12,9 @@ import (
 
 const (
 	queryInterval = 50 * time.Millisecond
-	// hurryRounds is how many rounds run at full speed after a query, so that an idle log passes the
+	// unpacedRounds is how many rounds run at full speed after a query, so that an idle log passes the
 	// starting seat's fence at once.
-	hurryRounds = 6
+	unpacedRounds = 6
 )
 
 // answer is the body of KindRecoveryAnswer.
@@ -66,7 +66,7 @@ func (c *Core) answerQuery(source record.Owner, nonce uint64) {
 		}
 	}
 	result.State = c.recovery.GetState(result.ProvenRound)
-	c.hurryUntilRound = c.dag.quorumRound + hurryRounds
+	c.unpacedUntilRound = c.dag.quorumRound + unpacedRounds
 	c.sendMessage(newSeatSet(source), &Message{Kind: KindRecoveryAnswer, nonce: nonce, answer: result})
 }
 
@@ -98,7 +98,7 @@ func (c *Core) advanceRecovery() {
 			c.stats.DiskResumes++
 		}
 		// The first block is due at once, and the time until now says nothing about rounds.
-		c.hurryUntilRound = max(quorumRound, c.recovery.GetOwnRound()) + 1
+		c.unpacedUntilRound = max(quorumRound, c.recovery.GetOwnRound()) + 1
 		c.pacer.proposalTime, c.pacer.quorumTime, c.pacer.hasQuorumTime = now-c.config.MinRoundDuration, now, true
 		return
 	}

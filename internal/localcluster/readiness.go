@@ -30,11 +30,6 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	return nil
 }
 
-// WaitForSeat returns when owner's seat accepts jobs. It fails at once if that seat has exited.
-func (c *Cluster) WaitForSeat(ctx context.Context, owner record.Owner) error {
-	return c.waitForStatus(ctx, owner, c.ListNames(RoleSeat, owner), isReady)
-}
-
 func isReady(status operator.Status) bool { return status.Phase == operator.PhaseReady }
 
 // waitForStatus polls owner's seat until condition holds, or one of the named processes has exited.

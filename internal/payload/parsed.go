@@ -46,9 +46,6 @@ func NewVerified(m *manifest.Manifest, author record.Owner, payload *Payload, re
 // MarkVerified skips the signature checks of a payload that this process built.
 func (p *Parsed) MarkVerified() { p.verified.Store(true) }
 
-// GetSizeBytes returns the length of the bytes given to Parse.
-func (p *Parsed) GetSizeBytes() int { return len(p.data) }
-
 // GetPayload returns the decoded entries, which the caller must not modify.
 func (p *Parsed) GetPayload() (*Payload, error) {
 	p.decodeOnce.Do(func() {

@@ -36,8 +36,8 @@ const (
 // An entry seat that is short of budget refuses the devices of an owner whose submissions the log
 // keeps skipping, so that they cannot spend the budget that other devices need.
 const (
-	skipsForgivenPerMs = 2
-	maxSkipCount       = 2000
+	skipDecayPerMs = 2
+	maxSkipCount   = 2000
 )
 
 // bucket counts spent units. A section is taken whole while any budget is left, so a bucket can go
@@ -68,7 +68,7 @@ func (b *budget) refill(stepMs int64) {
 	b.requests.spentUnits = max(b.requests.spentUnits-stepMs*requestUnitsPerMs, 0)
 	b.votes.spentUnits = max(b.votes.spentUnits-stepMs*voteUnitsPerMs, 0)
 	for index := range b.skipCounts {
-		b.skipCounts[index] = max(b.skipCounts[index]-stepMs*skipsForgivenPerMs, 0)
+		b.skipCounts[index] = max(b.skipCounts[index]-stepMs*skipDecayPerMs, 0)
 	}
 }
 

@@ -19,7 +19,7 @@ func GetLedgerDirectory(dataDirectory string) string { return filepath.Join(data
 // GetWALDirectory returns where the seat with dataDirectory keeps its WAL.
 func GetWALDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "wal") }
 
-// Init creates the empty, trusted data directory of a seat. It is only for the consortium's birth: a
+// Init creates the empty, trusted data directory of a seat. It is only for the consortium's first start: a
 // seat that lost its disk must start without it, so that it recovers instead of signing twice.
 func Init(seatConfig *config.Seat) error {
 	entries, err := os.ReadDir(seatConfig.DataDirectory)

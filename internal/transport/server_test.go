@@ -122,9 +122,9 @@ func TestMeshReconnectsAndAuthenticates(t *testing.T) {
 		Broadcast(meshes[0], 2, nil) // The handler's error drops the connection.
 	}
 
-	stranger, err := Dial(t.Context(), TCP{}, listeners[1].Addr().String(), MeshProtocol, clientKey, consortium.Manifest.Owners[1].SeatTLSKey)
+	nonMember, err := Dial(t.Context(), TCP{}, listeners[1].Addr().String(), MeshProtocol, clientKey, consortium.Manifest.Owners[1].SeatTLSKey)
 	require.NoError(t, err)
-	require.NoError(t, stranger.SetReadDeadline(time.Now().Add(30*time.Second)))
-	_, _, err = stranger.Receive(1)
+	require.NoError(t, nonMember.SetReadDeadline(time.Now().Add(30*time.Second)))
+	_, _, err = nonMember.Receive(1)
 	require.ErrorIs(t, err, io.EOF)
 }

@@ -52,7 +52,7 @@ func (d *directory) writeEmptyWAL(recovering bool) error {
 }
 
 // Open locks and verifies the WAL in path, and cuts a torn tail. Every block that it finds is
-// durable when it returns. After ErrMissing or ErrCorrupt, the remedy is Reset.
+// durable when it returns. After ErrMissing or ErrCorrupt, call Reset.
 func Open(fs vfs.FS, path string, identity Identity) (*WAL, error) {
 	w := &WAL{directory: &directory{fs, path, identity}}
 	var err error

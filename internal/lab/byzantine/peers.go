@@ -23,7 +23,7 @@ const (
 	// blockDelayPercent of the leader timeout leaves room for the transfer.
 	blockDelayPercent = 85
 	// In one phase of delayPhaseCount every block is late. In the others only leader blocks are, so
-	// that the seat still looks punctual and its peers wait for it.
+	// that the seat still looks timely and its peers wait for it.
 	delayPhaseRounds = 256
 	delayPhaseCount  = 4
 	// maxDelayedBlocks bounds the queue. A block beyond it is dropped, and its peer fetches it.

@@ -22,7 +22,7 @@ const (
 	BehaviorWithhold Behavior = "Withhold"
 	// BehaviorDelay sends each proposal just inside the leader timeout.
 	BehaviorDelay Behavior = "Delay"
-	// BehaviorDelayAsLeader does so only in the rounds that it leads, and is punctual in the others.
+	// BehaviorDelayAsLeader does so only in the rounds that it leads, and is timely in the others.
 	BehaviorDelayAsLeader Behavior = "DelayAsLeader"
 	// BehaviorSplitAsLeader sends the blocks of the rounds that it leads to victims just after the timeout.
 	BehaviorSplitAsLeader Behavior = "SplitAsLeader"

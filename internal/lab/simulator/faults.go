@@ -85,8 +85,8 @@ func (f *faultInjector) blockDirections() bool {
 
 // isolateNode blocks what one node sends, and perhaps what it receives.
 func (f *faultInjector) isolateNode() bool {
-	isolated, isDeaf := drawElement(f.simulation, f.nodes...), f.drawChance(0.5)
-	return f.setPartition(func(sender, receiver *node) bool { return sender == isolated || isDeaf && receiver == isolated })
+	isolated, blocksInbound := drawElement(f.simulation, f.nodes...), f.drawChance(0.5)
+	return f.setPartition(func(sender, receiver *node) bool { return sender == isolated || blocksInbound && receiver == isolated })
 }
 
 func (f *faultInjector) degradeNetwork() bool {

@@ -7,8 +7,8 @@ const (
 	certifiedWindowMs = 8000
 	// maxRunMs is the time in which the longest job should run on a slow fleet.
 	maxRunMs = 12_000
-	// maxOverdrawnOwners owners may each have one job open beyond their window. Two may be liars.
-	maxOverdrawnOwners = record.MaxFaultyOwners + 2
+	// maxOverLimitOwners owners may each have one job open beyond their window. Two may be liars.
+	maxOverLimitOwners = record.MaxFaultyOwners + 2
 )
 
 // CountCertified notes a certified job. costMs includes the cost that the job's time in transit equals,
@@ -34,11 +34,11 @@ func (a *Accounts) exceedsWindow(maxCostMs int64, query Query) bool {
 	if jobCount := countOpenJobs(query.Owner); jobCount > 0 {
 		return jobCount >= a[query.Owner].getWindow(maxCostMs)
 	}
-	overdrawnCount := 0
+	overLimitCount := 0
 	for owner := range record.Owner(record.OwnerCount) {
 		if countOpenJobs(owner) > a[owner].getWindow(maxCostMs) {
-			overdrawnCount++
+			overLimitCount++
 		}
 	}
-	return overdrawnCount >= maxOverdrawnOwners
+	return overLimitCount >= maxOverLimitOwners
 }
