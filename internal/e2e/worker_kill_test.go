@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,8 +19,12 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// runStartTicks is the user CPU time, in ticks of 10 ms, that shows that a worker runs a kernel.
-const runStartTicks = 3
+const (
+	// tickDuration is the unit of the CPU times in /proc.
+	tickDuration = 10 * time.Millisecond
+	// runStartTicks is the user CPU time that shows that a worker runs a kernel.
+	runStartTicks = 3
+)
 
 func TestWorkerKilledMidRunIsReplaced(t *testing.T) {
 	c := startCluster(t, localcluster.Spec{})
@@ -28,11 +33,12 @@ func TestWorkerKilledMidRunIsReplaced(t *testing.T) {
 	job.Cost = 300 * time.Millisecond
 	// Replica 0 is also the relay.
 	for replicaIndex := 0; replicaIndex < 2; {
-		victim, result := c.runJobAndKillReplica(device, job, replicaIndex)
+		victim, victimCPUTime, result := c.runJobAndKillReplica(device, job, replicaIndex)
 		requireCorrect(t, job, result)
 		votedBeforeKill := slices.ContainsFunc(result.Certificate.Outcome.Record.Votes, func(vote record.VoteReference) bool { return vote.Worker == victim.Worker })
 		if votedBeforeKill {
 			// This process was descheduled for the whole run, so the case is still untested.
+			require.GreaterOrEqual(t, victimCPUTime, job.Cost/3, "the certificate has the vote of a worker that was killed mid-run")
 			require.NoError(t, c.Restart(c.findNodeName(victim.Address)))
 			continue
 		}
@@ -42,26 +48,36 @@ func TestWorkerKilledMidRunIsReplaced(t *testing.T) {
 }
 
 // runJobAndKillReplica kills the worker of one replica once it computes, or once the job has ended.
-func (c *testCluster) runJobAndKillReplica(device *client.Device, job client.Job, replicaIndex int) (record.Endpoint, *client.Result) {
+// It also returns that worker's user CPU time from the submission to the kill.
+func (c *testCluster) runJobAndKillReplica(device *client.Device, job client.Job, replicaIndex int) (record.Endpoint, time.Duration, *client.Result) {
+	initialTicks := map[string]int{}
+	for _, process := range c.ListProcesses() {
+		if isRunning := syscall.Kill(process.PID, 0) == nil; isRunning {
+			initialTicks[process.Name] = c.readUserTicks(process.Name)
+		}
+	}
 	handle, err := device.Submit(c.ctx, job)
 	require.NoError(c.t, err)
 	ack, err := handle.WaitAck(c.ctx)
 	require.NoError(c.t, err)
 	victim := ack.Record.Replicas[replicaIndex]
 	name := c.findNodeName(victim.Address)
-	initialTicks := c.readUserTicks(name)
+	ackTicks := c.readUserTicks(name)
 	waitUntil(c.ctx, c.t, func() error {
 		ctx, cancel := context.WithTimeout(c.ctx, time.Millisecond)
 		defer cancel()
-		if _, err := handle.Collect(ctx); err != nil && c.readUserTicks(name) < initialTicks+runStartTicks {
+		if _, err := handle.Collect(ctx); err != nil && c.readUserTicks(name) < ackTicks+runStartTicks {
 			return errors.Join(fmt.Errorf("%s has not started its run", name), err)
 		}
 		return nil
 	})
+	// The pause keeps the CPU time from growing between its reading and the kill.
+	require.NoError(c.t, c.Pause(name))
+	cpuTime := time.Duration(c.readUserTicks(name)-initialTicks[name]) * tickDuration
 	require.NoError(c.t, c.Kill(name))
 	result, err := handle.Collect(c.ctx)
 	require.NoError(c.t, err)
-	return victim, result
+	return victim, cpuTime, result
 }
 
 // readUserTicks returns the utime field of a node's process.
