@@ -49,7 +49,7 @@ Three runs each.
 Below 1 ms the disk sets the pace. From 1 to 2 ms saves 0.4 cores and adds 3.8 ms at the median, twice per job. From 2
 to 4 ms saves another 0.4 cores for 6.9 ms. A whole seat with a budget of 2 cores cannot afford 1 ms on loopback.
 
-## Against the targets
+## Against the targets, before prewriting was paced
 
 | Case | Target | Result |
 |---|---|---|
@@ -63,6 +63,32 @@ to 4 ms saves another 0.4 cores for 6.9 ms. A whole seat with a budget of 2 core
 | Two seats delayed by 2 ms | the same | Met: p99 13.4 [12.3–14.6], max 20.2 at worst |
 | Two seats delayed by 20 ms | the same | Met: p99 11.0 [10.5–12.4], max 20.9 at worst |
 
-The miss is the disk's tail: a commit spans about five rounds, each waits for the fifth of seven syncs on one shared
-device, and without the disk the target is met. Direct I/O (`wal.md`) and more leaders are the untried and the partly
-tried remedy. On a host with 40% steal time the same command gave a p50 of 36 to 74 ms.
+On a host with 40% steal time the same command gave a p50 of 36 to 74 ms.
+
+## Against the targets, with paced prewriting
+
+The miss above came mostly from the WAL's own prewriting (`wal.md`). These runs are of commit 4c25781, with one leader
+per round, and last 15 s. The faults hit seats 1 and 4 at 5 s. Each run is listed, with its steal time summed over the
+32 cores, since other tenants of the host decide more than any setting.
+
+| Case | Target | p50 / p99 / max ms (steal s) | Result |
+|---|---|---|---|
+| 12,000/s | p99 ≤ 8 | 6.2 / 8.5 / 13 (0); 6.1 / 8.3 / 12 (0); 6.1 / 8.3 / 14 (0) | **Missed** by 0.3 ms |
+| Two seats killed | p99 ≤ 20, max ≤ 50 | 6.5 / 9.5 / 17 (2); 6.4 / 9.1 / 22 (0); 6.2 / 8.5 / 23 (0); 6.8 / 10.5 / 25 (5) | Met |
+| The same on a busy host | | 7.0 / 97 / 156 (24); 9.8 / 38 / 90 (49) | Missed |
+| Two seats delayed by 2 ms | the same | 6.9 / 12.0 / 24 (1) | Met |
+| The same on a busy host | | 9.5 / 21.7 / 37 (27); 26 / 64 / 90 (124) | Missed |
+| 120,000/s | ≥ 100,000/s | 46 / 85 / 124 (0); 51 / 112 / 169 (1) | Met: 119,652 and 119,563/s |
+| The same on a busy host | | 739 / 893 / 976 (19) | 114,022/s, not sustained |
+| 125,000/s | | 115 / 204 / 294 (3) | 124,170/s |
+| The same on a busy host | | 2,245 / 3,968 / 4,064 (69); 4,533 / 7,520 / 7,604 (225) | 95,480 and 79,341/s |
+
+At 125,000/s a seat uses 3.5 of its 4 threads and rounds take 22 ms, so the limit is near; higher rates were not run.
+
+At 12,000/s what remains is five rounds of 1.13 ms and half a round of queueing, each round with a sync of 0.46 ms.
+Two ways to save more, neither taken:
+
+| Option | Result | Why not |
+|---|---|---|
+| Seven leaders per round | p50 5.6, p99 7.6 against 6.5 and 9.2 (one run of 4 s each, WALs prewritten) | The tail under attack (`leaders-per-round.md`) |
+| A minimum round of 0.5 ms | p50 6.0, p99 8.9 (the one quiet run, 7 s) | No gain in the tail: the sync sets the pace |
