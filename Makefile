@@ -1,13 +1,15 @@
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 BUF := go run github.com/bufbuild/buf/cmd/buf@v1.75.0
+CLUSTER_PACKAGES := ./internal/e2e ./internal/lab/byzantine ./internal/lab/labcli ./internal/lab/order
 FUZZ_TIME ?= 30s
 FUZZ_PACKAGES ?= ./...
 
 .PHONY: test test-planted test-race fuzz lint generate release
 
-# Needs Go, Node.js 20 and Chromium.
+# Needs Go, Node.js 20 and Chromium. The cluster tests follow the real clock, so nothing runs beside them.
 test: js/node_modules
-	go test -timeout 30m ./...
+	go test -timeout 30m $(filter-out $(shell go list $(CLUSTER_PACKAGES)),$(shell go list ./...))
+	go test -timeout 30m -p 1 $(CLUSTER_PACKAGES)
 	cd js && npm test
 
 # Builds the simulator with each of several planted bugs, and requires its checkers to catch them.

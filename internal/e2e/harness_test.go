@@ -21,6 +21,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/kernel/sample"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
+	"github.com/kaldmark-port/tallyport/internal/localcluster/clustertest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -56,7 +57,9 @@ func buildAndRunTests(m *testing.M) error {
 	if output, err := exec.Command("go", "build", "-o", executable, modulePath+"/cmd/tallyport").CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, output)
 	}
-	m.Run()
+	if exitCode := clustertest.RunExclusively(m); exitCode != 0 {
+		return fmt.Errorf("the tests ended with exit code %d", exitCode)
+	}
 	return nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/check"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/labcli"
+	"github.com/kaldmark-port/tallyport/internal/localcluster/clustertest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -36,7 +37,7 @@ func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && os.Args[1] == "node" {
 		os.Exit(labcli.Main(os.Args[1:], os.Stdout, os.Stderr))
 	}
-	os.Exit(m.Run())
+	os.Exit(clustertest.RunExclusively(m))
 }
 
 type scenario struct {

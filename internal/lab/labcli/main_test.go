@@ -14,6 +14,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/lab/check"
 	"github.com/kaldmark-port/tallyport/internal/lab/labcli"
+	"github.com/kaldmark-port/tallyport/internal/localcluster/clustertest"
 )
 
 const traceHeader = "offset_ms,owner,device,kernel,cost_ms,input_bytes\n"
@@ -23,7 +24,7 @@ func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && (os.Args[1] == "node" || os.Args[1] == "host") {
 		os.Exit(labcli.Main(os.Args[1:], os.Stdout, os.Stderr))
 	}
-	os.Exit(m.Run())
+	os.Exit(clustertest.RunExclusively(m))
 }
 
 // clusterSlots gives each cluster two cores.

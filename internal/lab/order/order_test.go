@@ -10,13 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
+	"github.com/kaldmark-port/tallyport/internal/localcluster/clustertest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 // TestMain lets the test binary act as a seat.
 func TestMain(m *testing.M) {
 	if len(os.Args) < 2 || os.Args[1] != "order" {
-		os.Exit(m.Run())
+		os.Exit(clustertest.RunExclusively(m))
 	}
 	command := NewCommand()
 	command.SetArgs(os.Args[2:])
