@@ -39,6 +39,15 @@ func (t *Timer) Wait() bool {
 	return t.descriptor.Read(readExpiration) == nil
 }
 
+// handleExpirations calls handle each time the timer fires, and possibly more often, until it is
+// closed. The poller is edge-triggered and stays armed during the call, so no read is necessary.
+func (t *Timer) handleExpirations(handle func()) {
+	_ = t.descriptor.Read(func(uintptr) bool {
+		handle()
+		return false
+	})
+}
+
 // readExpiration reports whether the timerfd had fired. The call cannot block, so it bypasses the
 // runtime, which would otherwise wake its monitor thread each time.
 func readExpiration(number uintptr) bool {

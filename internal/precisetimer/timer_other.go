@@ -33,5 +33,12 @@ func (t *Timer) Wait() bool {
 	}
 }
 
+// handleExpirations calls handle each time the timer fires, until it is closed.
+func (t *Timer) handleExpirations(handle func()) {
+	for t.Wait() {
+		handle()
+	}
+}
+
 // Close releases the timer. It may be called again.
 func (t *Timer) Close() { t.closeOnce.Do(func() { close(t.closed) }) }

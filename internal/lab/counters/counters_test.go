@@ -1,8 +1,10 @@
 package counters
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,4 +34,19 @@ func FuzzRead(f *testing.F) {
 			require.Len(t, content, fileBytes)
 		}
 	})
+}
+
+func TestUsageReadingsGrow(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("ReadResidentBytes needs /proc")
+	}
+	const addedBytes = 64 << 20
+	cpuTimeBefore := GetProcessCPUTime()
+	residentBefore, _ := ReadResidentBytes()
+	memory := bytes.Repeat([]byte{1}, addedBytes)
+	resident, peak := ReadResidentBytes()
+	runtime.KeepAlive(memory)
+	require.Greater(t, resident, residentBefore+addedBytes/2)
+	require.GreaterOrEqual(t, peak, resident)
+	require.Greater(t, GetProcessCPUTime(), cpuTimeBefore)
 }

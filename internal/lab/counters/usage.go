@@ -3,7 +3,6 @@ package counters
 import (
 	"bytes"
 	"fmt"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,16 +14,10 @@ func GetProcessCPUTime() time.Duration { return readClock(unix.CLOCK_PROCESS_CPU
 // GetThreadCPUTime returns the user and system time of the thread, to which the caller must be locked.
 func GetThreadCPUTime() time.Duration { return readClock(unix.CLOCK_THREAD_CPUTIME_ID) }
 
-func readClock(id int32) time.Duration {
-	var reading unix.Timespec
-	_ = unix.ClockGettime(id, &reading) // It fails only for an unknown id.
-	return time.Duration(reading.Nano())
-}
-
 // ReadResidentBytes returns this process's current and peak RSS, or zeros on a system without /proc.
 // The peak of getrusage would include that of the parent before exec.
 func ReadResidentBytes() (current, peak uint64) {
-	status, _ := os.ReadFile("/proc/self/status")
+	status := readProcessStatus()
 	readField := func(name string) (kibibytes uint64) {
 		_, rest, _ := bytes.Cut(status, []byte(name))
 		_, _ = fmt.Fscan(bytes.NewReader(rest), &kibibytes)

@@ -41,6 +41,10 @@ func (p *process) hasStarted() bool {
 	return start != nil && time.Since(*start) >= 0
 }
 
+func (p *process) isProfiled() bool {
+	return p.plan.ProfileDirectory != "" && (p.node.Role == localcluster.RoleSeat || p.node.GetName() == "worker:0:0")
+}
+
 func (p *process) pollStart(ctx context.Context, group *sync.WaitGroup) {
 	if p.start.Load() != nil {
 		return
@@ -53,9 +57,9 @@ func (p *process) pollStart(ctx context.Context, group *sync.WaitGroup) {
 	for _, handler := range p.startHandlers {
 		handler(start)
 	}
-	if name := p.node.GetName(); p.plan.ProfileDirectory != "" && (p.node.Role == localcluster.RoleSeat || name == "worker:0:0") {
+	if p.isProfiled() {
 		group.Go(func() {
-			if err := WriteProfiles(ctx, p.plan.ProfileDirectory, name, start, p.plan.TraceDuration); err != nil {
+			if err := WriteProfiles(ctx, p.plan.ProfileDirectory, p.node.GetName(), start, p.plan.TraceDuration); err != nil {
 				p.logger.Error("cannot write the profiles", "error", err)
 			}
 		})
@@ -64,8 +68,6 @@ func (p *process) pollStart(ctx context.Context, group *sync.WaitGroup) {
 
 func (p *process) runMonitor(ctx context.Context, group *sync.WaitGroup) {
 	p.addMeter(history.CounterCPUNs, func() uint64 { return uint64(counters.GetProcessCPUTime()) })
-	ticker := time.NewTicker(FlushInterval)
-	defer ticker.Stop()
 	sampler := sampler{process: p, peakRSSBytes: p.counters.Get(history.CounterPeakRSSBytes)}
 	for ctx.Err() == nil {
 		p.pollStart(ctx, group)
@@ -81,10 +83,7 @@ func (p *process) runMonitor(ctx context.Context, group *sync.WaitGroup) {
 		if started {
 			sampler.takeSample()
 		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-		}
+		_ = p.timers.Sleep(ctx, FlushInterval) // The loop's condition checks ctx.
 	}
 }
 

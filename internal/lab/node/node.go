@@ -17,6 +17,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/workload"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/worker/rawsocket"
 )
@@ -32,6 +33,9 @@ type process struct {
 	network  *faultnet.Network
 	counters *counters.File
 	logger   *slog.Logger
+	// timers times the runs and the monitor. A time.Timer would add up to 1 ms to each run, and wake
+	// the runtime's monitor thread.
+	timers *precisetimer.Queue
 	// meters and startHandlers are complete before the monitor starts, which alone uses them then.
 	meters        []meter
 	startHandlers []func(time.Time)
@@ -55,6 +59,10 @@ func Run(ctx context.Context, state State, name string) (err error) {
 	if p.counters, err = state.OpenCounters(name); err != nil {
 		return err
 	}
+	if p.timers, err = precisetimer.NewQueue(); err != nil {
+		return err
+	}
+	defer p.timers.Close()
 	p.node = p.layout.Nodes[index]
 	p.target = GetTarget(p.node)
 	p.schedule = faults.NewSchedule(p.plan.Faults, p.target, p.plan.TraceDuration)
@@ -74,6 +82,9 @@ func Run(ctx context.Context, state State, name string) (err error) {
 // configureRuntime returns the node's network. A timed worker only waits, so it takes the worker's
 // settings for an accelerator: raw sockets, and one thread if the nodes outnumber the cores.
 func (p *process) configureRuntime() transport.Network {
+	if !p.isProfiled() {
+		runtime.MemProfileRate = 0 // In a young process, each sample faults in a page of the profiler's table.
+	}
 	if p.node.Role == localcluster.RoleSeat || workload.GetCompute(p.layout.Manifest) != workload.ComputeTimed {
 		return transport.TCP{}
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
 	"github.com/kaldmark-port/tallyport/internal/lab/workload"
-	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/worker"
 )
 
@@ -25,7 +24,7 @@ func (p *process) runWorker(ctx context.Context) error {
 	stats := new(worker.Counters)
 	p.addMeter(history.CounterRuns, func() uint64 { return stats.GetStats().RunsStarted })
 	p.addMeter(history.CounterInputBytes, func() uint64 { return stats.GetStats().InputBytesReceived })
-	options := worker.Options{Runner: p.newRunner(workerConfig.Slots), Network: p.network, Logger: p.logger, Counters: stats, Abort: ctx.Done()}
+	options := worker.Options{Runner: p.newRunner(), Network: p.network, Logger: p.logger, Counters: stats, Abort: ctx.Done()}
 	byzantine.ConfigureWorker(p.getByzantineConfig(), &options)
 	return p.runMonitored(ctx, func() error { return worker.Run(ctx, workerConfig, options) })
 }
@@ -35,12 +34,10 @@ type runner struct {
 	*process
 	compute   workload.Compute
 	slowCount *atomic.Uint64
-	// timers holds the idle timers. A time.Timer would add up to 1 ms to each run.
-	timers chan *precisetimer.Timer
 }
 
-func (p *process) newRunner(slotCount int) *runner {
-	r := &runner{process: p, compute: workload.GetCompute(p.layout.Manifest), timers: make(chan *precisetimer.Timer, slotCount)}
+func (p *process) newRunner() *runner {
+	r := &runner{process: p, compute: workload.GetCompute(p.layout.Manifest)}
 	if p.schedule.Contains(faults.Slow) {
 		r.slowCount = p.counters.Get(counters.FaultPrefix + string(faults.Slow))
 	}
@@ -61,7 +58,7 @@ func (r *runner) Run(ctx context.Context, job kernel.Job) (output []byte, err er
 	} else {
 		duration = time.Since(start)
 	}
-	return output, r.sleep(ctx, time.Duration(min(float64(duration)*factor, float64(time.Hour)))-time.Since(start))
+	return output, r.timers.Sleep(ctx, time.Duration(min(float64(duration)*factor, float64(time.Hour)))-time.Since(start))
 }
 
 // runKernel runs a real kernel and records its CPU time.
@@ -75,29 +72,4 @@ func (r *runner) runKernel(ctx context.Context, job kernel.Job) ([]byte, error) 
 		err = r.state.AppendLine(r.node.GetName()+runsExtension, run)
 	}
 	return output, err
-}
-
-func (r *runner) sleep(ctx context.Context, duration time.Duration) (err error) {
-	if duration <= 0 {
-		return nil
-	}
-	var timer *precisetimer.Timer
-	select {
-	case timer = <-r.timers:
-	default:
-		if timer, err = precisetimer.New(); err != nil {
-			return err
-		}
-	}
-	timer.Set(duration)
-	keepOpen := context.AfterFunc(ctx, timer.Close)
-	if timer.Wait(); !keepOpen() {
-		return ctx.Err()
-	}
-	select {
-	case r.timers <- timer:
-	default:
-		timer.Close()
-	}
-	return nil
 }
