@@ -7,13 +7,17 @@ import (
 	"sync/atomic"
 )
 
-// sizeClassBits gives 4 size classes per power of two, so a pooled array wastes at most a fifth.
-const sizeClassBits = 2
+const (
+	// sizeClassBits gives 4 size classes per power of two, so a pooled array wastes at most a fifth.
+	sizeClassBits = 2
+	// minArrayBytes is the capacity of the smallest size class.
+	minArrayBytes = 64
+)
 
 var arrayPools [32 << sizeClassBits]sync.Pool
 
 // Buffer holds one input, which may still be arriving. One goroutine appends while any number send
-// the filled prefix. It is reference-counted, so that large arrays are reused without being cleared.
+// the filled prefix. It is reference-counted, so that arrays are reused without being cleared.
 type Buffer struct {
 	data []byte
 	// frame, if not nil, is a kindInline body with transfer ID 0 that ends in data. A relay forwards
@@ -21,8 +25,9 @@ type Buffer struct {
 	frame          []byte
 	filledBytes    atomic.Int64
 	referenceCount atomic.Int32
-	// pool is where data goes after the last Release, or nil.
-	pool *sync.Pool
+	// array holds data and frame, and goes to pool after the last Release. Both are nil for WrapBuffer.
+	array *[]byte
+	pool  *sync.Pool
 
 	mutex   sync.Mutex
 	senders []*session // Woken when filledBytes grows. Guarded by mutex.
@@ -32,12 +37,19 @@ type Buffer struct {
 func NewBuffer(inputBytes int) *Buffer {
 	class, capacity := findSizeClass(inputBytes)
 	buffer := &Buffer{pool: &arrayPools[class]}
-	if array, ok := buffer.pool.Get().(*[]byte); ok {
-		buffer.data = (*array)[:inputBytes]
-	} else {
-		buffer.data = make([]byte, inputBytes, capacity)
+	if buffer.array, _ = buffer.pool.Get().(*[]byte); buffer.array == nil {
+		buffer.array = new(make([]byte, capacity))
 	}
+	buffer.data = (*buffer.array)[:inputBytes]
 	buffer.referenceCount.Store(1)
+	return buffer
+}
+
+// newInlineBuffer returns a Buffer with one reference, whose frame the caller must fill.
+func newInlineBuffer(inputBytes int) *Buffer {
+	buffer := NewBuffer(inputHeaderBytes + inputBytes)
+	buffer.frame, buffer.data = buffer.data, buffer.data[inputHeaderBytes:]
+	buffer.filledBytes.Store(int64(inputBytes))
 	return buffer
 }
 
@@ -50,7 +62,7 @@ func WrapBuffer(input []byte) *Buffer {
 }
 
 func findSizeClass(size int) (class, capacity int) {
-	size = max(size, MaxInlineBytes)
+	size = max(size, minArrayBytes)
 	shift := bits.Len(uint(size-1)) - 1 - sizeClassBits
 	steps := (size-1)>>shift + 1
 	return shift<<sizeClassBits + steps - 1<<sizeClassBits - 1, steps << shift
@@ -74,8 +86,7 @@ func (b *Buffer) Retain() { b.referenceCount.Add(1) }
 // Release drops a reference.
 func (b *Buffer) Release() {
 	if b.referenceCount.Add(-1) == 0 && b.pool != nil {
-		array := b.data
-		b.pool.Put(&array)
+		b.pool.Put(b.array)
 	}
 }
 

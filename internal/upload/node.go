@@ -66,6 +66,9 @@ func (n *Node) PushInline(peer *record.Endpoint, requestDigest record.Digest, bu
 	frame := buffer.frame
 	if frame == nil {
 		frame = encodeInline(inputHeader{requestDigest: requestDigest}, buffer.data)
+	} else {
+		// Nothing reports the end of the write, so the reference stays and the array is never reused.
+		buffer.Retain()
 	}
 	n.pool.getSession(peer, false).sendUntracked(kindInline, frame)
 }

@@ -29,6 +29,7 @@ type Offer struct {
 	// Authorization is the device's signature over an Authorization, or zero.
 	Authorization record.Signature
 	// Inline is the whole input if it has at most MaxInlineBytes. Such an offer takes no Accept.
+	// The handler gets its one reference, and may leave that to the garbage collector.
 	Inline *Buffer
 	// InputDigest is the SHA-256 of the received bytes, once all have arrived.
 	InputDigest record.Digest
@@ -54,11 +55,10 @@ func (o *Offer) Accept(target *Buffer) bool { return o.responder.acceptOffer(o, 
 // ErrUnknownJob, ErrNoRoom, ErrMismatch or ErrSuperseded.
 func (o *Offer) Finish(err error) { o.responder.finishOffer(o, err) }
 
-// setInline takes the input from frame, a kindInline body, and readies frame for forwarding.
-func (o *Offer) setInline(frame []byte) {
-	codec.Append(frame[:0], &inputHeader{requestDigest: o.RequestDigest})
-	o.Inline = WrapBuffer(frame[inputHeaderBytes:])
-	o.Inline.frame = frame
+// setInline takes a filled result of newInlineBuffer, and readies its frame for forwarding.
+func (o *Offer) setInline(buffer *Buffer) {
+	codec.Append(buffer.frame[:0], &inputHeader{requestDigest: o.RequestDigest})
+	o.Inline = buffer
 	o.InputBytes = len(o.Inline.data)
 	o.InputDigest = sha256.Sum256(o.Inline.data)
 }

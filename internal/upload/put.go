@@ -97,11 +97,11 @@ func parsePut(request *http.Request, offer *Offer) (int, error) {
 
 func (n *Node) receivePut(offer *Offer, responder *putResponder, readFull func([]byte) error) error {
 	if offer.InputBytes <= MaxInlineBytes {
-		frame := make([]byte, inputHeaderBytes+offer.InputBytes)
-		if err := readFull(frame[inputHeaderBytes:]); err != nil {
+		buffer := newInlineBuffer(offer.InputBytes)
+		if err := readFull(buffer.data); err != nil {
 			return err
 		}
-		offer.setInline(frame)
+		offer.setInline(buffer)
 	}
 	n.pool.handler.HandleOffer(offer)
 	select {

@@ -61,16 +61,16 @@ func (r *receiver) receiveInline(bodyBytes int) error {
 	if bodyBytes < inputHeaderBytes || bodyBytes > inputHeaderBytes+MaxInlineBytes {
 		return fmt.Errorf("inline frame has %d bytes, expected %d to %d", bodyBytes, inputHeaderBytes, inputHeaderBytes+MaxInlineBytes)
 	}
-	frame := make([]byte, bodyBytes)
-	if err := r.conn.ReceiveBody(frame); err != nil {
+	buffer := newInlineBuffer(bodyBytes - inputHeaderBytes)
+	if err := r.conn.ReceiveBody(buffer.frame); err != nil {
 		return err
 	}
 	var header inputHeader
-	if err := codec.Decode(frame[:inputHeaderBytes], &header); err != nil {
+	if err := codec.Decode(buffer.frame[:inputHeaderBytes], &header); err != nil {
 		return err
 	}
 	offer := r.newOffer(&header)
-	offer.setInline(frame)
+	offer.setInline(buffer)
 	r.pool.receivedBytes.Add(uint64(offer.InputBytes))
 	r.pool.handler.HandleOffer(offer)
 	return nil

@@ -140,9 +140,33 @@ func TestExcessConnectionClosesLeastActive(t *testing.T) {
 	})
 }
 
+func TestQueuedPushOutlivesReleaseOfItsBuffer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, _ := newTestNode(t)
+		peer := record.Endpoint{TLSKey: record.PublicKey{1}}
+		client, server := net.Pipe()
+		go node.pool.serveConn(transport.NewConn(server, peer.TLSKey), false)
+		synctest.Wait()
+		const inputBytes, pushCount = 100, 20
+		for index := range byte(pushCount) {
+			offer, buffer := Offer{RequestDigest: record.Digest{index}}, newInlineBuffer(inputBytes)
+			copy(buffer.data, bytes.Repeat([]byte{index}, inputBytes))
+			offer.setInline(buffer)
+			node.PushInline(&peer, offer.RequestDigest, buffer)
+			buffer.Release()
+		}
+		receiver := transport.NewConn(client, record.PublicKey{})
+		for index := range byte(pushCount) {
+			_, body, err := receiver.Receive(maxFrameBytes)
+			require.NoError(t, err)
+			require.Equal(t, encodeInline(inputHeader{requestDigest: record.Digest{index}}, bytes.Repeat([]byte{index}, inputBytes)), body)
+		}
+	})
+}
+
 func TestSizeClassesFitAndNeverCollide(t *testing.T) {
 	capacities := make(map[int]int)
-	for size := MaxInlineBytes; size < 1<<31; size += size/50 + 1 {
+	for size := minArrayBytes; size < 1<<31; size += size/50 + 1 {
 		class, capacity := findSizeClass(size)
 		require.Less(t, class, len(arrayPools))
 		require.GreaterOrEqual(t, capacity, size)
