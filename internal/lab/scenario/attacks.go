@@ -82,6 +82,9 @@ func listAttacks() (scenarios []Scenario) {
 			if slices.Contains(attack.behaviors, faults.Flood) {
 				current.expectations = []expectation{expectRefusalsOnlyOf(colluders...)}
 			}
+			if timing.templates[0].Probability != nil && len(attack.behaviors) > 1 {
+				current.delayFlood()
+			}
 			if timing.templates[0].VictimOwner != nil && slices.Contains(attack.behaviors, faults.LieToDevice) {
 				// The victim's devices meet a liar only while their own seat is away.
 				current.Faults = append(current.Faults, repeatForSeats(faults.Fault{Action: faults.Kill}, victimOutageDuration, victimOwner)...)
@@ -93,6 +96,16 @@ func listAttacks() (scenarios []Scenario) {
 		}
 	}
 	return append(scenarios, newAttackWithCrashes())
+}
+
+// delayFlood starts any flood at faultStart, and extends the trace so that the flood is no shorter.
+// A flooding owner gets almost no runs, so a rare behavior of its workers would never take effect.
+func (s *Scenario) delayFlood() {
+	for index := range s.Faults {
+		if s.Faults[index].Behavior == faults.Flood {
+			s.Faults[index].AtMs, s.duration = convertToMs(faultStart), faultStart+defaultDuration
+		}
+	}
 }
 
 // newAttackWithCrashes kills a worker of each honest owner in turn, and one honest seat.
