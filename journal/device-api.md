@@ -43,7 +43,8 @@ not show the ceiling of the SDK or the API; the lab's `ceiling` profile must.
 and 1.8 to 2.2 ms of CPU to set up. Holding them cost 157 ms of CPU a second with a watchdog that woke
 each stream every 5 s, and 77 ms with one whose timer is short only during a write (one run each).
 The API adds no goroutine to an idle stream, so the memory is that of TLS and net/http's HTTP/2. If it
-matters, the next step is the same batches over a raw `transport` protocol.
+matters, the next step is the same batches over a raw `transport` protocol, which the SDK now uses
+([device-connections.md](device-connections.md)).
 
 **A cold connection per job** (new client, TLS to the seat and the relay, loopback) moved the median of
 40 jobs from 132 to 135 ms in one run, and from 167 to 194 ms in a noisier one.

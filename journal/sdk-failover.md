@@ -64,8 +64,3 @@ loaded machine, one run each. Every job was certified. Times are too noisy to co
 | Own seat paused after 1 s | 3,000 | 3,416 | 68, 381 ms |
 | Own seat killed after 1 s | 3,000 | 3,112 | 50, 162 ms |
 | Overload, with 6,476 refusal events | 8,000 | 9,670 | 2.2, 6.9 s |
-
-## Not measured
-
-`Options.DirectUpload` is off because it sends each input three times over the device's uplink. Its
-gain, one hop, has not been measured against the relay.
