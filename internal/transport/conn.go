@@ -55,7 +55,7 @@ type Conn struct {
 	spareQueue     []frame     // Empty; keeps the capacity of the last written batch.
 	queuedBytes    int         // Includes the batch that is being written.
 	maxQueuedBytes int         // Limit of queuedBytes.
-	writing        bool        // Whether a goroutine runs writeQueue.
+	writing        bool        // Whether a goroutine writes the queue.
 	sentCount      uint64      // Frames queued so far.
 	keepaliveTimer *time.Timer // Nil unless EnableKeepalive was called.
 	err            error       // Why the Conn closed.

@@ -61,6 +61,27 @@ func TestSendQueueIsBounded(t *testing.T) {
 	})
 }
 
+func TestFramesQueuedBehindBlockingSendFollowIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender, receiver := newConnPair(t)
+		results := make(chan error, 2)
+		go func() { results <- sender.SendBlocking(t.Context(), 1, nil) }()
+		synctest.Wait()
+		require.NoError(t, sender.Send(2, nil))
+		go func() { results <- sender.SendBlocking(t.Context(), 3, nil) }()
+		for expectedKind := uint8(1); expectedKind <= 3; expectedKind++ {
+			kind, _, err := receiver.Receive(0)
+			require.NoError(t, err)
+			require.Equal(t, expectedKind, kind)
+			synctest.Wait()
+			require.Len(t, results, int(expectedKind+1)/2, "a blocking send must not wait for later frames")
+		}
+		require.NoError(t, <-results)
+		require.NoError(t, <-results)
+		require.Zero(t, sender.GetQueuedBytes())
+	})
+}
+
 func TestKeepaliveDetectsSilenceOnlyWhileReceiving(t *testing.T) {
 	for _, peerAlive := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {

@@ -64,10 +64,11 @@ func (c *Conn) Send(kind uint8, body []byte) error {
 func (c *Conn) SendBlocking(ctx context.Context, kind uint8, body []byte) error {
 	written := make(chan struct{})
 	c.mutex.Lock()
-	if c.err == nil {
-		c.enqueueLocked(frame{kind: kind, body: body, written: written})
-	}
+	isWriter := c.err == nil && c.appendFrameLocked(frame{kind: kind, body: body, written: written})
 	c.mutex.Unlock()
+	if isWriter {
+		return c.writeFirstBatch(ctx)
+	}
 	select {
 	case <-written:
 		return nil
@@ -82,26 +83,41 @@ func (c *Conn) SendBlocking(ctx context.Context, kind uint8, body []byte) error 
 func (c *Conn) Flush(ctx context.Context) error { return c.SendBlocking(ctx, keepaliveKind, nil) }
 
 func (c *Conn) enqueueLocked(next frame) {
-	c.queue = append(c.queue, next)
-	c.queuedBytes += next.getQueuedBytes()
-	c.sentCount++
-	if !c.writing {
-		c.writing = true
-		go c.writeQueue()
+	if c.appendFrameLocked(next) {
+		go func() { c.writeQueue(c.swapBatch(nil)) }()
 	}
 }
 
-// writeQueue writes batches until the queue is empty or the Conn closes.
-func (c *Conn) writeQueue() {
-	writer := writerPool.Get().(*bufio.Writer)
-	writer.Reset(c.stream)
-	for batch := c.swapBatch(nil); len(batch) > 0; batch = c.swapBatch(batch) {
-		if err := writeBatch(writer, batch); err != nil {
-			_ = c.closeWithError(err)
-		}
+// appendFrameLocked reports whether the Conn was idle, in which case the caller must start the writing.
+func (c *Conn) appendFrameLocked(next frame) (isWriter bool) {
+	c.queue = append(c.queue, next)
+	c.queuedBytes += next.getQueuedBytes()
+	c.sentCount++
+	isWriter, c.writing = !c.writing, true
+	return isWriter
+}
+
+// writeFirstBatch writes on the calling goroutine, which saves a caller that waits anyway two
+// goroutine switches. It leaves any later batch to a new goroutine.
+func (c *Conn) writeFirstBatch(ctx context.Context) error {
+	batch := c.swapBatch(nil)
+	if len(batch) == 0 {
+		return c.Err() // Only closing empties the queue.
 	}
-	writer.Reset(nil)
-	writerPool.Put(writer)
+	stop := c.closeOnCancel(ctx)
+	err := c.writeBatch(batch)
+	stop()
+	if next := c.swapBatch(batch); len(next) > 0 {
+		go c.writeQueue(next)
+	}
+	return err
+}
+
+// writeQueue writes batch, and then further ones until the queue is empty or the Conn closes.
+func (c *Conn) writeQueue(batch []frame) {
+	for ; len(batch) > 0; batch = c.swapBatch(batch) {
+		_ = c.writeBatch(batch) // An error empties the queue.
+	}
 }
 
 // swapBatch releases the written batch and takes the queue. An empty result ends the writer's turn.
@@ -122,14 +138,19 @@ func (c *Conn) swapBatch(written []frame) []frame {
 	return batch
 }
 
-func writeBatch(writer *bufio.Writer, batch []frame) error {
+// writeBatch closes the Conn if a write fails.
+func (c *Conn) writeBatch(batch []frame) error {
+	writer := writerPool.Get().(*bufio.Writer)
+	writer.Reset(c.stream)
+	defer writerPool.Put(writer)
+	defer writer.Reset(nil)
 	for _, next := range batch {
 		// A bufio.Writer keeps its first error for Flush.
 		_, _ = writer.Write(binary.BigEndian.AppendUint32(append(writer.AvailableBuffer(), next.kind), uint32(len(next.body))))
 		_, _ = writer.Write(next.body)
 	}
 	if err := writer.Flush(); err != nil {
-		return err
+		return c.closeWithError(err)
 	}
 	for _, next := range batch {
 		if next.written != nil {
