@@ -24,7 +24,14 @@ type Verifier struct {
 	id       record.ConsortiumID
 
 	checkpoints signatureCache[checkpointKey]
-	voteBatches signatureCache[record.SignedVoteBatchHeader]
+	// checkpointSignatures serves the proofs of different seats, whose quorums overlap.
+	checkpointSignatures signatureCache[checkpointSignatureKey]
+	voteBatches          signatureCache[record.SignedVoteBatchHeader]
+}
+
+type checkpointSignatureKey struct {
+	checkpoint record.Checkpoint
+	signature  record.SeatSignature
 }
 
 type checkpointKey struct {
@@ -36,6 +43,9 @@ type checkpointKey struct {
 func NewVerifier(m *manifest.Manifest) *Verifier {
 	return &Verifier{manifest: m, id: m.ID()}
 }
+
+// GetConsortiumID returns the ID of the manifest that v checks against.
+func (v *Verifier) GetConsortiumID() record.ConsortiumID { return v.id }
 
 func checkEpoch(epoch uint32) error {
 	if epoch != 0 {
@@ -61,9 +71,18 @@ func (v *Verifier) VerifyCheckpoint(signed *record.SignedCheckpoint) error {
 			if index > 0 && seatSignature.Seat <= signed.Signatures[index-1].Seat {
 				return errors.New("checkpoint signatures must be from distinct seats, in the manifest's order")
 			}
-			if !v.manifest.VerifySeatSignature(seatSignature.Seat, &signed.Checkpoint, seatSignature.Signature) {
-				return fmt.Errorf("checkpoint signature of %s is invalid", v.manifest.Owners[seatSignature.Seat].Name)
+			if err := v.verifyCheckpointSignature(&signed.Checkpoint, seatSignature); err != nil {
+				return err
 			}
+		}
+		return nil
+	})
+}
+
+func (v *Verifier) verifyCheckpointSignature(checkpoint *record.Checkpoint, signature record.SeatSignature) error {
+	return v.checkpointSignatures.verifyOnce(checkpointSignatureKey{*checkpoint, signature}, func() error {
+		if !v.manifest.VerifySeatSignature(signature.Seat, checkpoint, signature.Signature) {
+			return fmt.Errorf("checkpoint signature of %s is invalid", v.manifest.Owners[signature.Seat].Name)
 		}
 		return nil
 	})

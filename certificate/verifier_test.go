@@ -1,6 +1,7 @@
 package certificate_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -90,4 +91,19 @@ func BenchmarkVerifyCertificate(b *testing.B) {
 			require.NoError(b, verifier.VerifyCertificate(valid))
 		}
 	})
+}
+
+func TestRememberedSignatureProvesOnlyItsOwnCheckpointAndSeat(t *testing.T) {
+	verifier := certificate.NewVerifier(consortium.Manifest)
+	valid := consortium.SignCheckpoint(record.Checkpoint{Height: 1, RecordCount: 1})
+	require.NoError(t, verifier.VerifyCheckpoint(&valid))
+
+	otherHeight := valid
+	otherHeight.Checkpoint.Height++
+	require.ErrorContains(t, verifier.VerifyCheckpoint(&otherHeight), "is invalid")
+
+	otherSeat := valid
+	otherSeat.Signatures = slices.Clone(valid.Signatures)
+	otherSeat.Signatures[0].Signature = valid.Signatures[1].Signature
+	require.ErrorContains(t, verifier.VerifyCheckpoint(&otherSeat), "is invalid")
 }

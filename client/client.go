@@ -68,9 +68,12 @@ type Options struct {
 	// a seat only when it has a query for it. The default is one per 8 cores, and at least 1.
 	ConnectionsPerSeat int
 	// DirectUpload sends each input to all replicas instead of to the relay. It saves the relay's
-	// hop, and is off because it triples the device's upload. Turn it on for small inputs on a fast
-	// uplink. See journal/sdk-failover.md.
+	// hop, about 16 ms for 5 MB, and is off because it triples the device's upload. Turn it on for large
+	// inputs on an uplink as fast as the workers'. See journal/relay-or-direct.md.
 	DirectUpload bool
+	// Verifier lets the clients of one process check each seat signature once instead of once each.
+	// If it is nil or belongs to another consortium, the Client makes its own.
+	Verifier *certificate.Verifier
 	// Logger gets a line when a seat is avoided or restored. The default discards it.
 	Logger *slog.Logger
 }
@@ -128,8 +131,11 @@ func New(m *manifest.Manifest, options Options) *Client {
 	if options.ConnectionsPerSeat <= 0 {
 		options.ConnectionsPerSeat = max(1, runtime.GOMAXPROCS(0)/8)
 	}
+	if options.Verifier == nil || options.Verifier.GetConsortiumID() != m.ID() {
+		options.Verifier = certificate.NewVerifier(m)
+	}
 	c := &Client{
-		manifest: m, options: options, network: dialerNetwork{dialer: options.Dialer}, verifier: certificate.NewVerifier(m),
+		manifest: m, options: options, network: dialerNetwork{dialer: options.Dialer}, verifier: options.Verifier,
 		readSlots: make(chan struct{}, maxConcurrentReads), startTime: time.Now(), devices: map[record.DeviceID]*Device{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())

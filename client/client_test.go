@@ -11,9 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
+	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -234,5 +237,17 @@ func TestReplicaThatNeverVotesGetsInputOnce(t *testing.T) {
 
 		f.Log.AddReplica(tracked.handle.GetJobID(), 6)
 		require.Equal(t, []string{"owner0", "owner2", "owner6"}, f.collectJob(tracked.handle, tracked.job).ListOwners(f.Manifest))
+	})
+}
+
+func TestSharedVerifierMustBelongToConsortium(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		other := testconsortium.New(func(definition *manifest.Definition) { definition.Name = "other" })
+		shared := certificate.NewVerifier(f.Manifest)
+		for index, verifier := range []*certificate.Verifier{shared, shared, certificate.NewVerifier(other.Manifest)} {
+			created := f.newClient(client.Options{Verifier: verifier})
+			f.runJob(f.newDevice(created, record.Owner(index), "camera"), f.newJob())
+			require.Zero(t, created.GetStats().InvalidProofs)
+		}
 	})
 }

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
@@ -108,10 +109,11 @@ func New(options Options) (*Generator, error) {
 		}
 	}
 	g.outputHashes, g.sendLags = make([]uint64, len(g.jobs)), make([]time.Duration, len(g.jobs))
+	verifier := certificate.NewVerifier(m)
 	for owner := range record.OwnerCount {
 		rate := jobCounts[owner] / max(1, trace.GetDuration().Seconds())
 		g.connectionCounts[owner] = min(1+int(rate/jobsPerSecondPerConnection), runtime.GOMAXPROCS(0))
-		g.clients = append(g.clients, client.New(m, client.Options{ConnectionsPerSeat: g.connectionCounts[owner], DirectUpload: options.DirectUpload}))
+		g.clients = append(g.clients, client.New(m, client.Options{ConnectionsPerSeat: g.connectionCounts[owner], DirectUpload: options.DirectUpload, Verifier: verifier}))
 	}
 	g.prober = newProber(g)
 	if err := g.createDevices(); err != nil {
