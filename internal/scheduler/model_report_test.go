@@ -15,6 +15,7 @@ type report struct {
 	offeredCount, refusalCount, failureCount int
 	phantomCount, certifiedCount, runCount   int
 	assignedCount, relayOnlyCount            int
+	byzantineRefusalCount                    int
 	partners                                 map[[2]record.WorkerID]bool
 	// addedMs and offerMs are parallel; certifiedCostMs is indexed by second.
 	addedMs, offerMs []int

@@ -41,6 +41,10 @@ type scenario struct {
 	inputBytes uint32
 	// slowUploadMs is added to each upload, during which the relay sends holds.
 	slowUploadMs int
+	// transferPercent of a job's cost is added to its upload, without holds.
+	transferPercent int
+	// warmUpMs is how long all owners offer equal shares of the jobs. Then owner 0 offers 40%.
+	warmUpMs int
 	// slowLogMs is added to the delay of every block.
 	slowLogMs int
 	// coreCount, if not 0, is shared by all running jobs.
@@ -121,7 +125,9 @@ func runModel(tb testing.TB, s scenario) *report {
 		delete(m.events, m.nowMs)
 		for owed += s.getRate(m.nowMs) / 1000; m.nowMs < s.durationMs && owed > 0; owed -= m.random.ExpFloat64() {
 			owner := record.Owner(0)
-			if m.random.Float64() >= 0.4 {
+			if m.nowMs < s.warmUpMs {
+				owner = record.Owner(m.random.IntN(record.OwnerCount))
+			} else if m.random.Float64() >= 0.4 {
 				owner = record.Owner(1 + m.random.IntN(record.OwnerCount-1))
 			}
 			m.offerJob(m.devices[owner][m.zipf.Uint64()], s.getCostMs(m.random), false)
@@ -206,7 +212,9 @@ func (m *model) sendOutbox(device *modelDevice) {
 }
 
 func (m *model) refuseDevice(device *modelDevice, retryAfterMs int) {
-	if !m.isByzantine(device.id.Owner) {
+	if m.isByzantine(device.id.Owner) {
+		m.report.byzantineRefusalCount++
+	} else {
 		m.report.refusalCount++
 	}
 	m.resendLater(device, retryAfterMs/2+m.random.IntN(retryAfterMs))
@@ -333,7 +341,10 @@ func (m *model) handleAssignment(assignment *record.Assignment) {
 		m.tb.Fatalf("job %v is logged out of order", assignment.Request.JobID)
 	}
 	device.outbox, device.sentCount = device.outbox[1:], max(device.sentCount-1, 0)
-	j.inputMs = m.nowMs + uploadMs + m.drawJitterMs() + m.slowUploadMs
+	j.inputMs = m.nowMs + uploadMs + m.drawJitterMs() + m.slowUploadMs + int(j.request.CostMs)*m.transferPercent/100
+	if f := m.findFault(withholdInput, device.id.Owner, nil); f != nil {
+		j.inputMs += int(j.request.CostMs) + f.amount
+	}
 	if m.slowUploadMs > 0 {
 		m.sendHolds(j, m.nowMs+30)
 	}

@@ -29,6 +29,9 @@ const (
 	// floodPhantoms offers amount jobs a millisecond that never upload; floodJobs uploads them.
 	floodPhantoms
 	floodJobs
+	// withholdInput makes the inputs of the owner's devices arrive amount ms after the job's cost has
+	// passed, as when the SDK uploads an overdue job's input directly.
+	withholdInput
 
 	// These are not.
 	killOwner

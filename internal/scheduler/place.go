@@ -113,7 +113,7 @@ func (s *Scheduler) keepsOwnReplica(j *job, otherMs int64) bool {
 	if s.owners[j.deviceOwner].standing.HasSuspect() {
 		return otherMs >= longWaitMs
 	}
-	return s.getFleet().FreeSlots <= 0
+	return s.getFreeSlots() <= 0
 }
 
 // isFarBeyond reports whether load exceeds what slots carry at meanUtilization by more than a

@@ -142,7 +142,7 @@ type OwnerStatus struct {
 	RunCount int
 	// OpenWork is that of the owner's devices.
 	OpenWork admission.Work
-	// Throttled is true while the owner's devices get only their steady rate and the free slots.
+	// Throttled is true while the owner's devices get only their steady rate and the spare capacity.
 	Throttled  bool
 	SeatSilent bool
 	// ScoreMilli and Suspects are this device owner's row of the standing matrix. A miss adds 1,000.

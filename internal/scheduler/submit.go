@@ -66,8 +66,8 @@ func (s *Scheduler) getCapacity(deviceOwner record.Owner, pendingJobCount int64)
 	capacity := admission.Capacity{CostPercent: s.getCostPercent(deviceOwner, pendingJobCount)}
 	capacity.OwnerSlots = s.ownerSlots
 	if s.accounts[deviceOwner].IsThrottled() {
-		// Only the throttle reads the other fields, which take two sorts.
-		capacity.Fleet = s.getFleet()
+		// Only the throttle reads this field, which takes a sort.
+		capacity.FreeSlots = s.getFreeSlots()
 	}
 	if s.isSlowFor(deviceOwner) {
 		for index := range s.manifest.Kernels {
@@ -93,29 +93,37 @@ func (s *Scheduler) isSlowFor(deviceOwner record.Owner) bool {
 	return isSlow(deviceOwner) || slowCount > record.MaxFaultyOwners || s.accounts.IsStalledWithOthers(deviceOwner) && s.isCold()
 }
 
-// getFleet estimates the free slots as if each usable owner were as utilized as the median one.
-func (s *Scheduler) getFleet() admission.Fleet {
-	var storage, overheadsMs [record.OwnerCount]int64
-	var certifiedPerSecond int64
+// getFreeSlots estimates the free slots as if each usable owner were as utilized as the median one.
+func (s *Scheduler) getFreeSlots() int64 {
+	var storage [record.OwnerCount]int64
 	freeSlots := storage[:0]
 	for index := range s.owners {
-		owner := &s.owners[index]
-		overheadsMs[index] = owner.standing.GetOverheadMs()
-		certifiedPerSecond += owner.certifiedRate.GetPerSecond()
-		if slots := owner.getUsableSlots(); slots > 0 {
-			freeSlots = append(freeSlots, (slots-owner.fleet.runCount)*s.ownerSlots/slots)
+		if slots := s.owners[index].getUsableSlots(); slots > 0 {
+			freeSlots = append(freeSlots, (slots-s.owners[index].fleet.runCount)*s.ownerSlots/slots)
 		}
 	}
 	if len(freeSlots) == 0 {
-		return admission.Fleet{}
+		return 0
 	}
 	slices.Sort(freeSlots)
-	slices.Sort(overheadsMs[:])
-	return admission.Fleet{
-		OwnerSlots:  s.ownerSlots,
-		FreeSlots:   freeSlots[len(freeSlots)/2] * int64(len(freeSlots)),
-		TransitJobs: certifiedPerSecond * overheadsMs[record.OwnerCount/2] / 1000,
+	return freeSlots[len(freeSlots)/2] * int64(len(freeSlots))
+}
+
+// getFleet describes the fleet to the throttle. An owner's slots count up to twice the typical owner's,
+// and not at all if an honest device owner suspects it. The measured slowdown is left out, because it
+// includes the transfers of large inputs, which occupy no slot.
+func (s *Scheduler) getFleet() admission.Fleet {
+	var slotCount int64
+	for owner := range record.Owner(record.OwnerCount) {
+		suspicionCount := 0
+		for index := range s.owners {
+			suspicionCount += countTrue(s.owners[index].standing.IsSuspect(owner))
+		}
+		if suspicionCount <= record.MaxFaultyOwners {
+			slotCount += min(s.owners[owner].getUsableSlots(), 2*s.ownerSlots)
+		}
 	}
+	return admission.Fleet{OwnerSlots: s.ownerSlots, FreeSlots: s.getFreeSlots(), CostPerSecondMs: slotCount * 1000 / record.VoteQuorum}
 }
 
 // getCostPercent scales the limit on open cost by what the log shows of the fleet's real speed.

@@ -59,8 +59,8 @@ type Fleet struct {
 	OwnerSlots int64
 	// FreeSlots is the fleet's slots less its runs. It is negative while runs queue.
 	FreeSlots int64
-	// TransitJobs estimates the jobs whose runs count as load while they wait for their input or their vote.
-	TransitJobs int64
+	// CostPerSecondMs is the job cost that the trusted workers can certify in a second.
+	CostPerSecondMs int64
 }
 
 // Capacity describes the fleet to the admission test of one owner.

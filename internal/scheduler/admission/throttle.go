@@ -1,15 +1,13 @@
 package admission
 
 import (
-	"math"
-
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
-	// An owner's committed rate is surgeFactor times its steady rate, and at least an equal share of
-	// the fleet. While it is throttled, it is the steady rate, and at least a part of that share.
+	// An owner's committed rate is at least surgeFactor times its steady rate, and an equal share of
+	// the fleet. While it is throttled, it is at least the steady rate, and a part of that share.
 	surgeFactor           = 2
 	throttledShareDivisor = 4
 	// An owner may exceed its committed rate by burstMsPerSlot for each slot of a typical owner, plus
@@ -25,19 +23,28 @@ const (
 	throttleSeconds = 30
 	// An owner is active until its Account.certifiedCostMs has decayed to activeCostMs.
 	activeCostMs = 25
-	// Beyond its committed rate, a throttled owner may have freeFactor times the jobs open that fit
-	// the free slots. Throttled owners therefore converge to equal parts of what the others leave.
-	freeFactor = 8
+	// Throttled owners may raise the admitted cost to targetPercent of what the fleet can run.
+	targetPercent = 95
+	// Beyond backlogFactor times its steady rate, an owner leaves a further headroomPercent for the
+	// other owners' bursts.
+	backlogFactor   = 3
+	headroomPercent = 15
+	// No throttle applies while one slot in freeSlotDivisor is free.
+	freeSlotDivisor = 6
+	// recentWindowMs is the time constant of the recent rate.
+	recentWindowMs = 250
 )
 
 // throttle keeps a flood from filling the workers' queues. Workers do not preempt, so their fair
 // sharing alone makes every owner wait, and gives a busy owner no more slots than a flood.
 //
 // It measures admitted cost, not open work, because an owner's open work also grows when it is the
-// victim of a flood.
+// victim of a flood, and while runs wait for their input or for the log.
 type throttle struct {
 	// admittedMs is the cost admitted in the current second, and steadyMs its usual value.
 	admittedMs, steadyMs int64
+	// recentMicros is a decaying sum of the admitted cost.
+	recentMicros int64
 	// excessMs is a leaky bucket of admitted cost, which drains at the committed rate.
 	excessMs int64
 	// remainingSeconds is positive while the owner is throttled.
@@ -47,16 +54,21 @@ type throttle struct {
 func (t *throttle) code(c *codec.Codec) {
 	c.Int64(&t.admittedMs)
 	c.Int64(&t.steadyMs)
+	c.Int64(&t.recentMicros)
 	c.Int64(&t.excessMs)
 	c.Int64(&t.remainingSeconds)
 }
 
-// IsThrottled reports whether the owner gets only its steady rate and the slots that others leave free.
+// getRecentMs returns the cost admitted per second.
+func (t *throttle) getRecentMs() int64 { return t.recentMicros / recentWindowMs }
+
+// IsThrottled reports whether the owner gets only its steady rate and the capacity that others leave.
 func (a *Account) IsThrottled() bool { return a.throttle.remainingSeconds > 0 }
 
 // CountAdmitted notes an admitted job of costMs.
 func (a *Account) CountAdmitted(costMs int64) {
 	a.throttle.admittedMs += costMs
+	a.throttle.recentMicros += costMs * 1000
 	a.throttle.excessMs += costMs
 }
 
@@ -65,87 +77,102 @@ func (f Fleet) isCongested() bool { return f.FreeSlots < -f.OwnerSlots*record.Ow
 
 func (f Fleet) getBurstMs() int64 { return f.OwnerSlots*burstMsPerSlot + minBurstMs }
 
+// getCommittedRates returns the cost per second that drains each owner's bucket. It includes the
+// capacity that the other owners leave unused, of which throttled owners can claim equal parts.
+func (a *Accounts) getCommittedRates(fleet Fleet) (ratesMs [record.OwnerCount]int64) {
+	equalShareMs, spareMs := fleet.OwnerSlots*1000/record.VoteQuorum, fleet.CostPerSecondMs*targetPercent/100
+	var usedMs [record.OwnerCount]int64
+	var throttledCount int64
+	for owner := range a {
+		if t := &a[owner].throttle; a[owner].IsThrottled() {
+			throttledCount++
+		} else {
+			ratesMs[owner] = max(surgeFactor*t.steadyMs, equalShareMs)
+			usedMs[owner] = t.getRecentMs()
+			spareMs -= usedMs[owner]
+		}
+	}
+	unusedMs := spareMs
+	for owner := range a {
+		if t := &a[owner].throttle; a[owner].IsThrottled() {
+			ratesMs[owner] = max(t.steadyMs, equalShareMs/throttledShareDivisor)
+			usedMs[owner] = min(t.getRecentMs(), max(ratesMs[owner], spareMs/throttledCount))
+			unusedMs -= usedMs[owner]
+		}
+	}
+	for owner := range a {
+		if a[owner].IsThrottled() {
+			ratesMs[owner] = max(ratesMs[owner], min(usedMs[owner]+unusedMs, backlogFactor*a[owner].throttle.steadyMs))
+		}
+		ratesMs[owner] = max(ratesMs[owner], usedMs[owner]+unusedMs-fleet.CostPerSecondMs*headroomPercent/100)
+	}
+	return ratesMs
+}
+
 // AdvanceThrottles drains the buckets by stepMs of log time. It throttles the owners that are far
 // beyond their committed rate, or a burst beyond it while the fleet is congested.
 func (a *Accounts) AdvanceThrottles(fleet Fleet, stepMs int64) {
-	equalShareMs, burstMs := fleet.OwnerSlots*1000/record.VoteQuorum, fleet.getBurstMs()
-	for owner := range a {
+	burstMs := fleet.getBurstMs()
+	// A throttle starts with this excess, so that the queues that led to it drain first.
+	maxExcessMs := maxBurstCount * burstMs
+	for owner, committedMs := range a.getCommittedRates(fleet) {
 		t := &a[owner].throttle
-		committedMs := max(surgeFactor*t.steadyMs, equalShareMs)
-		if a[owner].IsThrottled() {
-			committedMs = max(t.steadyMs, equalShareMs/throttledShareDivisor)
-		}
-		t.excessMs = min(max(t.excessMs-(committedMs*stepMs+999)/1000, 0), maxBurstCount*burstMs)
-		if !a[owner].IsThrottled() && (t.excessMs == maxBurstCount*burstMs || t.excessMs >= burstMs && fleet.isCongested()) {
-			t.remainingSeconds = throttleSeconds
+		t.recentMicros = t.recentMicros * recentWindowMs / (recentWindowMs + stepMs)
+		t.excessMs = min(max(t.excessMs-(committedMs*stepMs+999)/1000, 0), maxExcessMs)
+		if !a[owner].IsThrottled() && (t.excessMs == maxExcessMs || t.excessMs >= burstMs && fleet.isCongested()) {
+			t.remainingSeconds, t.excessMs = throttleSeconds, maxExcessMs
 		}
 	}
 }
 
-// sampleThrottles ends a second. It learns each owner's steady rate, or else counts down its throttle
-// unless the owner uses most of its limit.
+// sampleThrottles ends a second. It prolongs the throttle of an owner that uses its whole committed
+// rate. For any other owner it learns the steady rate, and counts the throttle down.
 func (a *Accounts) sampleThrottles(fleet Fleet) {
-	jobLimit, surgeCount := a.getThrottledJobLimit(fleet, nil), 0
+	surgeCount := 0
 	for owner := range a {
 		if t := &a[owner].throttle; t.admittedMs > surgeFactor*t.steadyMs {
 			surgeCount++
 		}
 	}
-	for owner := range record.Owner(record.OwnerCount) {
+	for owner := range a {
 		switch t := &a[owner].throttle; {
 		case t.remainingSeconds == 0 && surgeCount > record.OwnerCount/2:
 			// A surge of most owners is no flood.
 			t.steadyMs, t.excessMs = max(t.steadyMs, t.admittedMs), 0
-		case t.remainingSeconds == 0:
-			t.steadyMs += (t.admittedMs - t.steadyMs) / steadySeconds
-		case t.excessMs >= fleet.getBurstMs()/2 && 2*a.getLiveWork(owner, nil).JobCount >= jobLimit:
+		case t.remainingSeconds > 0 && t.excessMs >= fleet.getBurstMs()/2 && 4*t.admittedMs >= 3*t.steadyMs:
 			t.remainingSeconds = min(t.remainingSeconds+1, throttleSeconds)
 		default:
-			t.remainingSeconds--
+			t.steadyMs += (t.admittedMs - t.steadyMs) / steadySeconds
+			t.remainingSeconds = max(t.remainingSeconds-1, 0)
 		}
 		a[owner].throttle.admittedMs = 0
 	}
 }
 
-// getThrottledJobLimit returns how many jobs a throttled owner may have open beyond its committed rate.
+// exceedsThrottle reports whether one more job of a throttled owner would make other owners queue.
 //
-// There is no limit unless it protects more than record.MaxFaultyOwners active owners, so that liars
+// A throttle applies only if it protects more than record.MaxFaultyOwners active owners, so that liars
 // cannot keep an overloaded fleet from building the queues that use every slot. An owner with a
 // backlog of its own needs no protection.
-func (a *Accounts) getThrottledJobLimit(fleet Fleet, pending *[record.OwnerCount]Work) int64 {
-	// All slots are busy only once an eighth more runs wait.
-	freeJobCount := (fleet.FreeSlots+fleet.OwnerSlots*record.OwnerCount/8)/record.VoteQuorum + fleet.TransitJobs
-	protectedCount := 0
-	for owner := range record.Owner(record.OwnerCount) {
-		if pending != nil {
-			freeJobCount -= pending[owner].JobCount
-		}
-		if a[owner].IsThrottled() {
-			continue
-		}
-		// The others' jobs get room to grow by a half.
-		live := a.getLiveWork(owner, nil)
-		freeJobCount -= live.JobCount / 2
-		if a[owner].certifiedCostMs > activeCostMs && live.CostMs < fleet.OwnerSlots*reserveCostMs {
-			protectedCount++
-		}
-	}
-	if protectedCount <= record.MaxFaultyOwners {
-		return math.MaxInt64
-	}
-	return freeFactor * freeJobCount
-}
-
-// exceedsThrottle reports whether one more job of a throttled owner would make other owners queue.
 func (a *Accounts) exceedsThrottle(fleet Fleet, query Query) bool {
 	account := &a[query.Owner]
 	if !account.IsThrottled() {
 		return false
 	}
-	excessMs := account.throttle.excessMs
+	var pending Work
 	if query.Pending != nil {
-		excessMs += query.Pending[query.Owner].CostMs
+		pending = query.Pending[query.Owner]
 	}
-	return excessMs >= fleet.getBurstMs() &&
-		a.getLiveWork(query.Owner, query.Pending).JobCount >= a.getThrottledJobLimit(fleet, query.Pending)
+	// Free slots override the rates, which overstate the load of jobs that end before their cost.
+	if account.throttle.excessMs+pending.CostMs < fleet.getBurstMs() ||
+		fleet.FreeSlots-pending.JobCount*record.VoteQuorum > fleet.OwnerSlots*record.OwnerCount/freeSlotDivisor {
+		return false
+	}
+	protectedCount := 0
+	for owner := range record.Owner(record.OwnerCount) {
+		if !a[owner].IsThrottled() && a[owner].certifiedCostMs > activeCostMs && a.getLiveWork(owner, nil).CostMs < fleet.OwnerSlots*reserveCostMs {
+			protectedCount++
+		}
+	}
+	return protectedCount > record.MaxFaultyOwners
 }

@@ -10,8 +10,8 @@ import (
 )
 
 var (
-	idleFleet      = admission.Fleet{OwnerSlots: 100, FreeSlots: 500}
-	congestedFleet = admission.Fleet{OwnerSlots: 100, FreeSlots: -700}
+	idleFleet      = admission.Fleet{OwnerSlots: 100, FreeSlots: 500, CostPerSecondMs: 233_000}
+	congestedFleet = admission.Fleet{OwnerSlots: 100, FreeSlots: -700, CostPerSecondMs: 233_000}
 )
 
 // simulateSeconds admits and certifies costsMs of each owner in each second, in 10 steps.

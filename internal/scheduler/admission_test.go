@@ -1,0 +1,72 @@
+package scheduler_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// computeCapacity returns the jobs per second of drawPeakCostMs that fill every slot.
+func computeCapacity(workerCount, slots int) float64 {
+	return float64(workerCount*slots) / (record.VoteQuorum * 0.254)
+}
+
+// getUtilization returns the share of slotCount slots that did certified work between two seconds.
+func (r *report) getUtilization(slotCount, fromSecond, toSecond int) float64 {
+	certifiedCostMs := 0
+	for _, costMs := range r.certifiedCostMs[fromSecond:toSecond] {
+		certifiedCostMs += costMs
+	}
+	return float64(certifiedCostMs*record.VoteQuorum) / float64(slotCount*1000*(toSecond-fromSecond))
+}
+
+func TestWithheldInputsCauseNoRefusal(t *testing.T) {
+	t.Parallel()
+	for _, fleet := range [][2]int{{119, 2}, {35, 16}} {
+		for _, delayMs := range []int{1200, 3000, 6000} {
+			t.Run(fmt.Sprintf("%d_slots_%d_ms", fleet[1], delayMs), func(t *testing.T) {
+				t.Parallel()
+				const warmUpMs = 8000
+				s := newSteadyScenario(fleet[0], fleet[1], 40_000, 0)
+				s.warmUpMs, s.transferPercent = warmUpMs, 70
+				s.getRate = func(nowMs int) float64 {
+					if nowMs < warmUpMs {
+						return 0.35 * computeCapacity(fleet[0], fleet[1])
+					}
+					return 0.6 * computeCapacity(fleet[0], fleet[1])
+				}
+				faultFreeMs := runModel(t, s).getPercentileMs(99, 0)
+				s.faults = []fault{{behavior: withholdInput, owners: attackers, fromMs: warmUpMs, amount: delayMs}}
+				r := runModel(t, s)
+				requireAllCertified(t, r)
+				require.Zero(t, r.refusalCount)
+				require.LessOrEqual(t, r.getPercentileMs(99, 0), faultFreeMs*3/2)
+			})
+		}
+	}
+}
+
+func TestBacklogOfOneOwnerUsesTheFleet(t *testing.T) {
+	t.Parallel()
+	const workerCount, slots = 70, 8
+	for _, slowLogMs := range []int{0, 30} {
+		t.Run(fmt.Sprintf("log_delay_%d_ms", slowLogMs), func(t *testing.T) {
+			t.Parallel()
+			s := newSteadyScenario(workerCount, slots, 110_000, 0)
+			s.slowLogMs = slowLogMs
+			s.getRate = func(nowMs int) float64 {
+				if nowMs >= 10_000 && nowMs < 22_000 {
+					return 3 * computeCapacity(workerCount, slots)
+				}
+				return 0.6 * computeCapacity(workerCount, slots)
+			}
+			r := runModel(t, s)
+			requireAllCertified(t, r)
+			require.GreaterOrEqual(t, r.getUtilization(workerCount*slots, 55, 70), 0.9)
+			require.LessOrEqual(t, r.getPercentileMs(99, 100_000), 100+2*slowLogMs)
+		})
+	}
+}
