@@ -23,7 +23,7 @@ func (r *report) getUtilization(slotCount, fromSecond, toSecond int) float64 {
 	return float64(certifiedCostMs*record.VoteQuorum) / float64(slotCount*1000*(toSecond-fromSecond))
 }
 
-func TestWithheldInputsCauseNoRefusal(t *testing.T) {
+func TestWithheldInputsKeepJobsFlowing(t *testing.T) {
 	t.Parallel()
 	for _, fleet := range [][2]int{{119, 2}, {35, 16}} {
 		for _, delayMs := range []int{1200, 3000, 6000} {
@@ -43,6 +43,7 @@ func TestWithheldInputsCauseNoRefusal(t *testing.T) {
 				r := runModel(t, s)
 				requireAllCertified(t, r)
 				require.Zero(t, r.refusalCount)
+				require.Less(t, r.byzantineRefusalCount, r.offeredCount/20)
 				require.LessOrEqual(t, r.getPercentileMs(99, 0), faultFreeMs*3/2)
 			})
 		}

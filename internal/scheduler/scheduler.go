@@ -224,7 +224,7 @@ func (s *Scheduler) updateSilence() {
 func (s *Scheduler) updateDeviceOwners() {
 	for index := range s.owners {
 		owner := &s.owners[index]
-		lacksInputs := s.accounts[index].LacksInputs(owner.certifiedRate.GetPerSecond())
+		lacksInputs := s.accounts[index].LacksInputs(owner.certifiedRate.GetPerSecond()) || s.hasLateInputs(record.Owner(index))
 		s.sweepNeeded = owner.standing.Update() || lacksInputs && !owner.lacksInputs || s.sweepNeeded
 		owner.lacksInputs = lacksInputs
 	}

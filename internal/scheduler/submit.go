@@ -19,6 +19,8 @@ const (
 	toleratedDelayMs  = 3000
 	// slowRunMs is the delay of a single run from which a slowdown endangers the deadline.
 	slowRunMs = 3500
+	// lateInputFactor is how much more slowdown than other owners an owner with late inputs measures.
+	lateInputFactor = 2
 	// coldPercent applies until the speed is measured, slowFleetPercent while most jobs are overdue.
 	coldPercent      = 15
 	slowFleetPercent = 20
@@ -84,13 +86,30 @@ func (s *Scheduler) getCapacity(deviceOwner record.Owner, pendingJobCount int64)
 func (s *Scheduler) isSlowFor(deviceOwner record.Owner) bool {
 	isSlow := func(owner record.Owner) bool {
 		row := &s.owners[owner].standing
-		return row.GetPeakDelayMs() > slowRunMs && row.GetSlowdownPercent() > 100*toleratedSlowdown
+		return row.GetPeakDelayMs() > slowRunMs && row.GetSlowdownPercent() > 100*toleratedSlowdown && !s.hasLateInputs(owner)
 	}
 	slowCount := 0
 	for owner := range record.Owner(record.OwnerCount) {
 		slowCount += countTrue(isSlow(owner))
 	}
 	return isSlow(deviceOwner) || slowCount > record.MaxFaultyOwners || s.accounts.IsStalledWithOthers(deviceOwner) && s.isCold()
+}
+
+// hasLateInputs reports whether deviceOwner's runs seem slow only because they wait for their inputs.
+// All owners' jobs share the workers, so that is so if an honest owner now measures far less slowdown.
+func (s *Scheduler) hasLateInputs(deviceOwner record.Owner) bool {
+	slowdownPercent := s.owners[deviceOwner].standing.GetSlowdownPercent()
+	if slowdownPercent <= 100*toleratedSlowdown {
+		return false
+	}
+	fasterCount := 0
+	for index := range s.owners {
+		owner := &s.owners[index]
+		otherPercent := owner.standing.GetSlowdownPercent()
+		fasterCount += countTrue(owner.standing.IsWarm() && owner.certifiedRate.GetPerSecond() > 0 &&
+			otherPercent <= 100*toleratedSlowdown && lateInputFactor*otherPercent <= slowdownPercent)
+	}
+	return fasterCount > record.MaxFaultyOwners
 }
 
 // getFreeSlots estimates the free slots as if each usable owner were as utilized as the median one.
@@ -134,6 +153,8 @@ func (s *Scheduler) getCostPercent(deviceOwner record.Owner, pendingJobCount int
 	switch {
 	case s.accounts.IsStalledWithOthers(deviceOwner):
 		return min(percent, slowFleetPercent)
+	case s.hasLateInputs(deviceOwner):
+		return 100
 	case percent == 100 && 4*account.Stalled.CostMs <= account.Open.CostMs && !s.hasLongQueues(pendingJobCount):
 		// The open cost is mostly that of running jobs.
 		return 2 * percent
