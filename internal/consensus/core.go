@@ -198,6 +198,11 @@ func (c *Core) NotifyPayload() { c.hasPayload = true }
 // SetJobsOpen selects the faster heartbeat.
 func (c *Core) SetJobsOpen(open bool) { c.hasOpenJobs = open }
 
+// SetMinRoundDuration replaces Config.MinRoundDuration, within its range.
+func (c *Core) SetMinRoundDuration(duration time.Duration) {
+	c.config.MinRoundDuration = min(max(duration, 0), idleHeartbeat)
+}
+
 // InstallPosition continues after a snapshot's position; it ignores one that is not ahead. The caller
 // discards commits, also later ones, whose Index is at most that of the position.
 func (c *Core) InstallPosition(encoding []byte) error {

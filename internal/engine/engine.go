@@ -196,6 +196,13 @@ func (e *Engine) SetJobsOpen(open bool) {
 	}
 }
 
+// SetMinRoundDuration is consensus.Core.SetMinRoundDuration.
+func (e *Engine) SetMinRoundDuration(duration time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.core.SetMinRoundDuration(duration)
+}
+
 // RestrictAuthor is consensus.Core.RestrictAuthor.
 func (e *Engine) RestrictAuthor(author record.Owner, duration time.Duration) {
 	e.mutex.Lock()

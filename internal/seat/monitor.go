@@ -5,11 +5,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 )
 
 const (
 	// A seat that is not ready looks more often, so that it accepts jobs as soon as it can.
+	idleMonitorInterval    = 100 * time.Millisecond
 	readyMonitorInterval   = 50 * time.Millisecond
 	unreadyMonitorInterval = 10 * time.Millisecond
 	// maxCheckpointWait and maxCommitInterval define a stalled log. Idle heartbeats commit more often.
@@ -41,6 +43,7 @@ func (m *monitor) getPhase() operator.Phase {
 func (s *seat) runMonitor(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	var pacer roundPacer
 	for workersAdmitted := false; ; {
 		select {
 		case <-ctx.Done():
@@ -58,10 +61,19 @@ func (s *seat) runMonitor(ctx context.Context) {
 			s.options.Logger.Info("seat phase changed", "phase", phase, "height", s.ledger.GetLastHeight())
 		}
 		s.application.Intake.RefuseExpired(s.ledger.GetLastHeight())
-		if phase == operator.PhaseReady {
-			timer.Reset(readyMonitorInterval)
-		} else {
+		var assignmentCount uint64
+		var openJobCount int
+		s.application.State.ReadScheduler(func(state *scheduler.Scheduler) {
+			assignmentCount, openJobCount = state.GetStats().Assignments, state.GetOpenJobCount()
+		})
+		s.engine.SetMinRoundDuration(pacer.computeMinRound(s.config.MinRoundTime, time.Now(), assignmentCount))
+		switch {
+		case phase != operator.PhaseReady:
 			timer.Reset(unreadyMonitorInterval)
+		case openJobCount == 0:
+			timer.Reset(idleMonitorInterval)
+		default:
+			timer.Reset(readyMonitorInterval)
 		}
 	}
 }

@@ -1,0 +1,32 @@
+package seat
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// The minimum round doubles at doublingJobRate, and stops growing at maxRoundFactor. Under load,
+	// larger blocks save more time in queues for the CPU than longer rounds add (journal/peak-latency.md).
+	doublingJobRate = 12_000
+	maxRoundFactor  = 2.5
+	// jobRateTimeConstant is short, so that rounds lengthen before a surge has built a queue.
+	jobRateTimeConstant = 200 * time.Millisecond
+)
+
+// roundPacer derives the minimum round from the log's job rate, which all seats see alike.
+type roundPacer struct {
+	sampledAt       time.Time
+	assignmentCount uint64
+	jobsPerSecond   float64
+}
+
+// computeMinRound takes the scheduler's count of assignments, which restarts at a snapshot.
+func (p *roundPacer) computeMinRound(base time.Duration, now time.Time, assignmentCount uint64) time.Duration {
+	if elapsed := now.Sub(p.sampledAt).Seconds(); elapsed > 0 && assignmentCount >= p.assignmentCount {
+		sample := float64(assignmentCount-p.assignmentCount) / elapsed
+		p.jobsPerSecond = sample + (p.jobsPerSecond-sample)*math.Exp(-elapsed/jobRateTimeConstant.Seconds())
+	}
+	p.sampledAt, p.assignmentCount = now, assignmentCount
+	return time.Duration(float64(base) * min(1+p.jobsPerSecond/doublingJobRate, maxRoundFactor))
+}
