@@ -73,7 +73,7 @@ reason a seat does not hold tasks back to share a frame. The read that ends in `
 forgets a readiness event at the start of each `Read`, so skipping the call could lose a wake-up.
 
 A short warm-up costs more than all of this. After `--warm-up 5s`, TLS handshakes were 25% of the workers'
-profile in a run that became overloaded. A complete warm-up of 240 workers logs 57,670 jobs, and took 10 s or more.
+profile in a run that became overloaded. A complete warm-up of 240 workers logs 57,670 jobs, and often needed over 10 s.
 
 ## The load generator
 
@@ -92,3 +92,6 @@ The signatures explain all of the gain. That of `SendBlocking` alone was below t
 | Sends on a 2 ms grid | No change relative to the workers' CPU time. |
 | `GOGC=400` | The collector's share fell from 4.6% to 1.4%, but peak RSS rose from 168 to 493 MiB. |
 | `GOMAXPROCS=5` | The scheduler's share fell from 20% to 7%, but the send lag at p99 was 21 ms instead of 5 ms, in a run with 12% of steal time. |
+
+With all kept changes, one run of 12,000 jobs/s with 12% of steal time still became overloaded: the added latency
+at p50 was 90 to 180 ms for 8 s, and then rose to 2 s.
