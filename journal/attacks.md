@@ -68,3 +68,11 @@ the input attacks with `report_idle` and `forge_output` on 1,120 inputs of 200 K
   owner's row has to learn it separately, and suspects still run shadows. We did not measure how that falls in a longer trace.
 - **A relay that withholds hurts its own devices.** They wait for the SDK's offer to the replicas, 1 s after the outcome is
   due: under `corrupt_input` the p99 of all jobs was 1,937 ms, and that of honest ones 294 ms.
+
+## An attack that hid its own evidence
+
+The small `one victim` test failed in 8 of 9 runs: one colluder had no `forged_vote` evidence. The first guess was a
+starved machine, but it also failed with a send lag of 5 ms. A trace of the scheduler showed that every counted forged vote
+was reported as a contradiction, and that this colluder's forged votes never entered the log. `forge_output` sent its torsion vote at
+once, and `delay_output` held the forged one. The torsion vote is junk, so honest seats avoided the author's blocks before
+the forged vote was in one. The attack now sends both together, and the unchanged test passed 12 of 12 runs.

@@ -110,8 +110,7 @@ func (r *voteRewriter) rewriteVote(vote record.Vote) {
 		return
 	}
 	if forges {
-		r.injectTorsionVote(vote)
-		vote.Output = forgeOutput(vote.RequestDigest)
+		queueVote = func() { r.queueForgedVote(vote) }
 		r.forge.countEffect()
 	}
 	if !delays {
@@ -120,6 +119,14 @@ func (r *voteRewriter) rewriteVote(vote record.Vote) {
 	}
 	r.delay.countEffect()
 	time.AfterFunc(task.delay, queueVote)
+}
+
+// queueForgedVote sends the torsion vote and the forged one together. The torsion vote is junk, so
+// honest seats avoid this seat's blocks once it is committed, and a later forged vote would miss the log.
+func (r *voteRewriter) queueForgedVote(vote record.Vote) {
+	r.injectTorsionVote(vote)
+	vote.Output = forgeOutput(vote.RequestDigest)
+	r.seat.backend.QueueReports([]record.Vote{vote}, nil, nil)
 }
 
 // forgeOutput depends on the job alone, so that the colluders' votes match.
