@@ -21,7 +21,7 @@ func (d *Device) changeOutbox(added *Handle, change func(*outbox) error) error {
 	defer d.lockOutbox()()
 	known := map[uint64]*Handle{}
 	if added != nil {
-		known[added.ticket] = added
+		known[added.localID] = added
 	}
 	s, stored := d.shard, new(outbox)
 	s.lock()
@@ -41,7 +41,7 @@ func (d *Device) changeOutbox(added *Handle, change func(*outbox) error) error {
 	if err == nil {
 		d.adoptOutbox(stored, known, added)
 	} else if added != nil {
-		d.directory.releaseTicket(added.ticket)
+		d.directory.releaseEntry(added.localID)
 	}
 	return err
 }
@@ -51,14 +51,14 @@ func (d *Device) changeOutbox(added *Handle, change func(*outbox) error) error {
 // shard's mutex.
 func (d *Device) addLocalState(stored *outbox) {
 	stored.head.raise(d.head)
-	tickets := make(map[uint64]bool, len(stored.entries))
+	localIDs := make(map[uint64]bool, len(stored.entries))
 	for _, entry := range stored.entries {
-		tickets[entry.ticket] = true
+		localIDs[entry.localID] = true
 	}
 	for _, h := range d.unacked {
 		// Another process drops a pinned entry from the directory when it is void.
-		if !tickets[h.ticket] && h.ack == nil && !h.ended && !h.foreign && (!h.pinned || d.directory == nil) {
-			stored.entries = append(stored.entries, outboxEntry{h.ticket, h.pinned, h.request})
+		if !localIDs[h.localID] && h.ack == nil && !h.ended && !h.foreign && (!h.pinned || d.directory == nil) {
+			stored.entries = append(stored.entries, outboxEntry{h.localID, h.pinned, h.request})
 		}
 	}
 }
@@ -94,17 +94,17 @@ func (d *Device) changeDirectory(change func(*outbox) error, known map[uint64]*H
 	err = d.updateDirectory(change, func(stored *outbox) {
 		result = stored
 		for _, entry := range stored.entries {
-			if d.directory.claimed[entry.ticket] != nil {
+			if d.directory.claimed[entry.localID] != nil {
 				continue
 			}
 			h := d.newHandle(entry.request, nil, nil)
-			h.ticket, h.pinned = entry.ticket, entry.pinned
+			h.localID, h.pinned = entry.localID, entry.pinned
 			// An entry that cannot be claimed is still sent, so that it blocks no later one.
-			if h.resumed, _ = d.directory.claimTicket(entry.ticket); h.resumed {
+			if h.resumed, _ = d.directory.claimEntry(entry.localID); h.resumed {
 				h.input = d.directory.readInput(entry)
 			}
 			if h.foreign = !h.resumed; h.resumed || entry.request.JobID.Sequence > stored.head.sequence {
-				known[entry.ticket] = h
+				known[entry.localID] = h
 			}
 		}
 	})
@@ -113,12 +113,12 @@ func (d *Device) changeDirectory(change func(*outbox) error, known map[uint64]*H
 
 // removeFromOutbox deletes the entry of an ended job. After a failure the entry stays, and the next
 // process finds the job's outcome again.
-func (d *Device) removeFromOutbox(ticket uint64) {
+func (d *Device) removeFromOutbox(localID uint64) {
 	defer d.lockOutbox()()
 	err := d.updateDirectory(func(stored *outbox) error {
-		stored.removeEntry(ticket)
+		stored.removeEntry(localID)
 		return nil
-	}, func(*outbox) { d.directory.releaseTicket(ticket) })
+	}, func(*outbox) { d.directory.releaseEntry(localID) })
 	if err != nil {
 		d.shard.client.options.Logger.Warn("cannot remove an ended job from the outbox", "device", d.id.Name, "error", err)
 	}
@@ -130,20 +130,20 @@ func (d *Device) adoptOutbox(stored *outbox, known map[uint64]*Handle, added *Ha
 	id, previous := d.shard.client.manifest.ID(), d.unacked
 	d.openCount += len(known)
 	for _, h := range previous {
-		if replacement := known[h.ticket]; replacement != nil && replacement.resumed {
+		if replacement := known[h.localID]; replacement != nil && replacement.resumed {
 			h.endVoid() // It was foreign, and its process has died since.
 		} else {
 			if replacement != nil {
 				d.openCount--
 			}
-			known[h.ticket] = h
+			known[h.localID] = h
 		}
 	}
 	d.unacked = nil
 	renumbered := false
 	for _, entry := range stored.entries {
-		h := known[entry.ticket]
-		delete(known, entry.ticket)
+		h := known[entry.localID]
+		delete(known, entry.localID)
 		if h == nil || h.ack != nil || h.ended {
 			continue
 		}

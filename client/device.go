@@ -145,7 +145,7 @@ func (d *Device) lockOutbox() (unlock func()) {
 	return func() { <-d.outboxLock }
 }
 
-func newTicket() uint64 { return rand.Uint64() | 1 }
+func newLocalID() uint64 { return rand.Uint64() | 1 }
 
 var errOutboxFull = errors.New("the device's outbox is full")
 
@@ -168,7 +168,7 @@ func (d *Device) addJobInMemory(h *Handle) error {
 	if d.openCount >= maxMemoryJobs {
 		return d.refuseFullOutbox()
 	}
-	h.ticket, h.request = newTicket(), d.tip.continueChain(s.client.manifest.ID(), *h.request)
+	h.localID, h.request = newLocalID(), d.tip.continueChain(s.client.manifest.ID(), *h.request)
 	h.digest = d.tip.digest
 	d.openCount++
 	d.unacked = append(d.unacked, h)
@@ -180,7 +180,7 @@ func (d *Device) addJobInMemory(h *Handle) error {
 // the error is otherwise a *GapError, whose Expected may also be above it.
 func (d *Device) addJob(h *Handle, pinnedSequence uint64) error {
 	id := d.shard.client.manifest.ID()
-	h.ticket, h.pinned = newTicket(), pinnedSequence != 0
+	h.localID, h.pinned = newLocalID(), pinnedSequence != 0
 	err := d.changeOutbox(h, func(stored *outbox) error {
 		tip := stored.getTip(id)
 		if h.pinned && pinnedSequence != tip.sequence+1 {
@@ -193,11 +193,11 @@ func (d *Device) addJob(h *Handle, pinnedSequence uint64) error {
 		if len(stored.entries) >= maxMemoryJobs || d.directory != nil && (len(stored.entries) >= maxDirectoryJobs || inputBytes > maxDirectoryInputBytes) {
 			return errOutboxFull
 		}
-		stored.entries = append(stored.entries, outboxEntry{h.ticket, h.pinned, tip.continueChain(id, *h.request)})
+		stored.entries = append(stored.entries, outboxEntry{h.localID, h.pinned, tip.continueChain(id, *h.request)})
 		if d.directory == nil {
 			return nil
 		}
-		return d.directory.writeInput(h.ticket, h.input)
+		return d.directory.writeInput(h.localID, h.input)
 	})
 	if !errors.Is(err, errOutboxFull) {
 		return err

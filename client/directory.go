@@ -30,7 +30,7 @@ const (
 // outboxDirectory stores an outbox that several processes share:
 //
 //	state          version (1) | outbox | SHA-256 (32) of the consortium ID, the device ID and the rest
-//	TICKET.input   the input of each entry
+//	LOCALID.input  the input of each entry
 //
 // A process reads and changes these files only under a lock on the directory itself, and syncs a
 // request and its input before it sends that request. It also locks the input file of each job that
@@ -41,7 +41,7 @@ type outboxDirectory struct {
 	path string
 	// checksumPrefix keeps the state of another device or consortium from being used.
 	checksumPrefix []byte
-	// claimed holds the locked input files, by ticket.
+	// claimed holds the locked input files, by local ID.
 	claimed map[uint64]*os.File
 }
 
@@ -141,7 +141,7 @@ func (o *outboxDirectory) saveState(stored *outbox) error {
 	}
 	needed := map[string]bool{stateFileName: true}
 	for _, entry := range stored.entries {
-		needed[formatInputName(entry.ticket)] = true
+		needed[formatInputName(entry.localID)] = true
 	}
 	files, _ := os.ReadDir(o.path) // What is not removed now is removed by the next call.
 	for _, file := range files {
@@ -152,55 +152,55 @@ func (o *outboxDirectory) saveState(stored *outbox) error {
 	return nil
 }
 
-func formatInputName(ticket uint64) string { return fmt.Sprintf("%016x.input", ticket) }
+func formatInputName(localID uint64) string { return fmt.Sprintf("%016x.input", localID) }
 
-// claimTicket reports whether this process now owns a job that it did not before.
-func (o *outboxDirectory) claimTicket(ticket uint64) (bool, error) {
-	if o.claimed[ticket] != nil {
+// claimEntry reports whether this process now owns a job that it did not before.
+func (o *outboxDirectory) claimEntry(localID uint64) (bool, error) {
+	if o.claimed[localID] != nil {
 		return false, nil
 	}
-	file, err := os.OpenFile(filepath.Join(o.path, formatInputName(ticket)), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(o.path, formatInputName(localID)), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return false, err
 	}
 	if locked, err := tryLock(file); !locked {
 		return false, errors.Join(err, file.Close())
 	}
-	o.claimed[ticket] = file
+	o.claimed[localID] = file
 	return true, nil
 }
 
-func (o *outboxDirectory) releaseTicket(ticket uint64) {
-	if o != nil && o.claimed[ticket] != nil {
-		_ = o.claimed[ticket].Close() // Its content was synced when it was written.
-		delete(o.claimed, ticket)
+func (o *outboxDirectory) releaseEntry(localID uint64) {
+	if o != nil && o.claimed[localID] != nil {
+		_ = o.claimed[localID].Close() // Its content was synced when it was written.
+		delete(o.claimed, localID)
 	}
 }
 
-// writeInput claims a new ticket and syncs its input.
-func (o *outboxDirectory) writeInput(ticket uint64, input []byte) error {
-	if claimed, err := o.claimTicket(ticket); !claimed {
+// writeInput claims a new local ID and syncs its input.
+func (o *outboxDirectory) writeInput(localID uint64, input []byte) error {
+	if claimed, err := o.claimEntry(localID); !claimed {
 		return errors.Join(fmt.Errorf("cannot create the input file of a new job in %s", o.path), err)
 	}
-	_, err := o.claimed[ticket].Write(input)
-	return errors.Join(err, o.claimed[ticket].Sync())
+	_, err := o.claimed[localID].Write(input)
+	return errors.Join(err, o.claimed[localID].Sync())
 }
 
 // readInput returns the input of a claimed entry, or nil if it is lost. The job then fails with
 // input_unavailable, unless the workers have the input already.
 func (o *outboxDirectory) readInput(entry outboxEntry) []byte {
-	input, err := io.ReadAll(io.NewSectionReader(o.claimed[entry.ticket], 0, int64(entry.request.InputBytes)))
+	input, err := io.ReadAll(io.NewSectionReader(o.claimed[entry.localID], 0, int64(entry.request.InputBytes)))
 	if err != nil || certificate.VerifyInput(entry.request, input) != nil {
 		return nil
 	}
 	return input
 }
 
-// close releases the jobs of this process. It accepts nil, as releaseTicket does.
+// close releases the jobs of this process. It accepts nil, as releaseEntry does.
 func (o *outboxDirectory) close() {
 	if o != nil {
-		for ticket := range o.claimed {
-			o.releaseTicket(ticket)
+		for localID := range o.claimed {
+			o.releaseEntry(localID)
 		}
 	}
 }

@@ -14,8 +14,8 @@ const defaultRetryAfter = time.Second
 // Handle follows one job. It is safe for concurrent use.
 type Handle struct {
 	device *Device
-	// ticket identifies the job in its device's outbox, whatever its sequence.
-	ticket uint64
+	// localID identifies the job in its device's outbox, whatever its sequence.
+	localID uint64
 	// pinned marks a job that may not change its ID; resumed, one taken over from a dead process;
 	// foreign, one of a live process, which this one sends only so that its own can follow.
 	pinned, resumed, foreign bool
@@ -185,7 +185,7 @@ func (h *Handle) end(result *Result, err error) {
 	h.cancelUploads()
 	device.openCount--
 	delete(device.shard.ackedJobs, h)
-	if device.directory != nil && !h.foreign && h.ticket != 0 {
-		device.shard.startGoroutine(func() { device.removeFromOutbox(h.ticket) })
+	if device.directory != nil && !h.foreign && h.localID != 0 {
+		device.shard.startGoroutine(func() { device.removeFromOutbox(h.localID) })
 	}
 }

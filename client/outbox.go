@@ -36,7 +36,7 @@ func (h *head) continueChain(id record.ConsortiumID, request record.Request) *re
 
 // outboxEntry is the request of one open job.
 type outboxEntry struct {
-	ticket  uint64
+	localID uint64
 	pinned  bool
 	request *record.Request
 }
@@ -52,7 +52,7 @@ func (o *outbox) Code(c *codec.Codec) {
 	c.SafeInteger("head sequence", &o.head.sequence)
 	o.head.digest.Code(c)
 	codec.List(c, "outbox entries", &o.entries, maxMemoryJobs, func(entry *outboxEntry, c *codec.Codec) {
-		c.Uint64(&entry.ticket)
+		c.Uint64(&entry.localID)
 		c.Bool(&entry.pinned)
 		codec.Pointer(c, "request", &entry.request, (*record.Request).Code)
 	})
@@ -72,8 +72,8 @@ func (o *outbox) getTip(id record.ConsortiumID) head {
 	return head{newest.JobID.Sequence, id.Hash(newest)}
 }
 
-func (o *outbox) removeEntry(ticket uint64) {
-	o.entries = slices.DeleteFunc(o.entries, func(entry outboxEntry) bool { return entry.ticket == ticket })
+func (o *outbox) removeEntry(localID uint64) {
+	o.entries = slices.DeleteFunc(o.entries, func(entry outboxEntry) bool { return entry.localID == localID })
 }
 
 // rebase moves the request with voidDigest, and all that continue it, to the end of the chain, after

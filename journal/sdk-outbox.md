@@ -13,7 +13,7 @@ or is paused must not block the next, and no process may sign other content unde
 | Drop the request of a process that gives up | Unsafe: a lying seat may log it later. |
 | Lock only to append, and let each process send all unacked requests before its own | Chosen. |
 
-An entry has a random ticket, so its process finds it again after another has renumbered it. The
+An entry has a random local ID, so its process finds it again after another has renumbered it. The
 process holds `flock` on the entry's input file. An unlocked entry is taken over, input included; a
 locked one is only forwarded, so concurrent processes do not upload each other's inputs. Twelve
 `tallyport submit` commands at once on one directory got twelve consecutive IDs, all certified.
