@@ -85,12 +85,19 @@ func (r *recentEntries) findEntry(height uint64) *heldEntry {
 	return r.entries[index]
 }
 
-// maxCacheItems keeps the linear search of a cache short.
-const maxCacheItems = 512
+const (
+	// maxCacheItems keeps the linear search of a cache short.
+	maxCacheItems = 512
+	// minCachedEntries covers the heights that several lagging streams need at once. A certificate
+	// has votes at up to three heights, and under overload one entry can exceed the cache's maxBytes.
+	minCachedEntries = 24
+)
 
 // cache holds values by range of heights and evicts the least recently used.
 type cache[V any] struct {
 	maxBytes int
+	// minItems is the number of values that stay even if they exceed maxBytes.
+	minItems int
 
 	mutex sync.Mutex
 	items []cacheItem[V] // guarded by mutex; the most recently used is last
@@ -115,13 +122,11 @@ func (c *cache[V]) findValue(height uint64) (value V, found bool) {
 	return value, false
 }
 
-// addValue keeps the added value even if it alone exceeds maxBytes, so that the certificates that
-// rest on one very large entry do not each read it again.
 func (c *cache[V]) addValue(heights Range, value V, bytes int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.items, c.bytes = append(c.items, cacheItem[V]{heights, value, bytes}), c.bytes+bytes
-	for len(c.items) > maxCacheItems || c.bytes > c.maxBytes && len(c.items) > 1 {
+	for len(c.items) > maxCacheItems || c.bytes > c.maxBytes && len(c.items) > c.minItems {
 		c.bytes -= c.items[0].bytes
 		c.items = slices.Delete(c.items, 0, 1)
 	}

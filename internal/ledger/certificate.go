@@ -41,6 +41,8 @@ func (l *Ledger) BuildCertificate(entry *record.LedgerEntry, recordIndex int, re
 		if err != nil {
 			return nil, err
 		}
+		// The vote's own copy would retain the whole encoded entry that it was decoded from.
+		built.votes[index].Vote.Output = outcome.Output
 		built.Votes = built.votes[:index+1]
 	}
 	return &built.Certificate, nil

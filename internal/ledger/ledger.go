@@ -143,6 +143,7 @@ func openWithLimits(fs vfs.FS, path string, m *manifest.Manifest, options Option
 	}
 	l.queueShrunk = sync.NewCond(&l.mutex)
 	l.entryCache.maxBytes, l.chunkCache.maxBytes = limits.entryCacheBytes, limits.chunkCacheBytes
+	l.entryCache.minItems, l.chunkCache.minItems = minCachedEntries, 1
 	l.appendWriter = segmentWriter{directory: l.directory, limits: limits, publish: l.publishAppendedSegment}
 	l.backfillWriter = segmentWriter{directory: l.directory, limits: limits, publish: l.publishSegment}
 	err := l.directory.ensureExists()
