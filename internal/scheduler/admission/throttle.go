@@ -65,6 +65,11 @@ func (t *throttle) getRecentMs() int64 { return t.recentMicros / recentWindowMs 
 // IsThrottled reports whether the owner gets only its steady rate and the capacity that others leave.
 func (a *Account) IsThrottled() bool { return a.throttle.remainingSeconds > 0 }
 
+// hasBacklog reports whether the owner's jobs that have their input fill its reserve.
+func (a *Account) hasBacklog(fleet Fleet) bool {
+	return a.Open.CostMs-a.Stalled.CostMs >= fleet.OwnerSlots*reserveCostMs
+}
+
 // CountAdmitted notes an admitted job of costMs.
 func (a *Account) CountAdmitted(costMs int64) {
 	a.throttle.admittedMs += costMs
@@ -142,7 +147,10 @@ func (a *Accounts) sampleThrottles(fleet Fleet) {
 		case t.remainingSeconds > 0 && t.excessMs >= fleet.getBurstMs()/2 && 4*t.admittedMs >= 3*t.steadyMs:
 			t.remainingSeconds = min(t.remainingSeconds+1, throttleSeconds)
 		default:
-			t.steadyMs += (t.admittedMs - t.steadyMs) / steadySeconds
+			// The rate of an owner with a backlog understates its demand.
+			if t.admittedMs > t.steadyMs || !a[owner].hasBacklog(fleet) {
+				t.steadyMs += (t.admittedMs - t.steadyMs) / steadySeconds
+			}
 			t.remainingSeconds = max(t.remainingSeconds-1, 0)
 		}
 		a[owner].throttle.admittedMs = 0
@@ -169,8 +177,8 @@ func (a *Accounts) exceedsThrottle(fleet Fleet, query Query) bool {
 		return false
 	}
 	protectedCount := 0
-	for owner := range record.Owner(record.OwnerCount) {
-		if !a[owner].IsThrottled() && a[owner].certifiedCostMs > activeCostMs && a.getLiveWork(owner, nil).CostMs < fleet.OwnerSlots*reserveCostMs {
+	for owner := range a {
+		if !a[owner].IsThrottled() && a[owner].certifiedCostMs > activeCostMs && !a[owner].hasBacklog(fleet) {
 			protectedCount++
 		}
 	}
