@@ -52,22 +52,32 @@ func TestWithheldInputsKeepJobsFlowing(t *testing.T) {
 
 func TestBacklogOfOneOwnerUsesTheFleet(t *testing.T) {
 	t.Parallel()
-	const workerCount, slots = 70, 8
+	const workerCount, slots = 35, 8
 	for _, slowLogMs := range []int{0, 30} {
 		t.Run(fmt.Sprintf("log_delay_%d_ms", slowLogMs), func(t *testing.T) {
 			t.Parallel()
-			s := newSteadyScenario(workerCount, slots, 110_000, 0)
+			s := newSteadyScenario(workerCount, slots, 230_000, 0)
 			s.slowLogMs = slowLogMs
 			s.getRate = func(nowMs int) float64 {
-				if nowMs >= 10_000 && nowMs < 22_000 {
+				if nowMs >= 10_000 && nowMs < 40_000 {
 					return 3 * computeCapacity(workerCount, slots)
 				}
 				return 0.6 * computeCapacity(workerCount, slots)
 			}
 			r := runModel(t, s)
 			requireAllCertified(t, r)
-			require.GreaterOrEqual(t, r.getUtilization(workerCount*slots, 55, 70), 0.9)
-			require.LessOrEqual(t, r.getPercentileMs(99, 100_000), 100+2*slowLogMs)
+			require.GreaterOrEqual(t, r.getUtilization(workerCount*slots, 130, 160), 0.9)
+			require.LessOrEqual(t, r.getPercentileMs(99, 220_000), 100+2*slowLogMs)
 		})
+	}
+}
+
+func TestWithheldVotesOnSharedCoresFailNoJob(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		s := newSteadyScenario(14, 4, 30_000, 8)
+		s.coreCount, s.seed = 2, seed
+		s.faults = []fault{{behavior: withhold, owners: attackers, fromMs: 5000}}
+		requireAllCertified(t, runModel(t, s))
 	}
 }

@@ -9,6 +9,11 @@ import (
 const (
 	// maxLateSteps is the number of times that one late run is scored.
 	maxLateSteps = 4
+	// Where run times vary by many seconds, a limit on the slack leaves a hedge time to finish. It falls
+	// from shortJobSlackMs to longJobSlackMs, by slackPerCost times the job's cost.
+	shortJobSlackMs = 6000
+	longJobSlackMs  = 2000
+	slackPerCost    = 4
 	// A job without any vote is taken to lack its input missingInputSteps after its last run was due.
 	missingInputSteps = 2
 
@@ -45,7 +50,8 @@ func (j *job) getNextStepMs(r *run, timing standing.Timing) int64 {
 	if r.state != runPending || r.lateSteps == maxLateSteps || !j.hasVote() {
 		return neverMs
 	}
-	return j.getExpectedMs(r, timing) + timing.SlackMs + int64(r.lateSteps)*timing.StepMs
+	slackMs := min(timing.SlackMs, max(longJobSlackMs, shortJobSlackMs-slackPerCost*j.costMs))
+	return j.getExpectedMs(r, timing) + slackMs + int64(r.lateSteps)*timing.StepMs
 }
 
 // restartInputTimers sets the timers that follow from the start times of the job's pending runs.
