@@ -26,8 +26,8 @@ const (
 	// Throttled owners may raise the admitted cost to targetPercent of what the fleet can run.
 	targetPercent = 95
 	// Beyond backlogFactor times its steady rate, an owner leaves a further headroomPercent for the
-	// other owners' bursts.
-	backlogFactor   = 3
+	// other owners' bursts. Owners that are at their limits together divide the factor.
+	backlogFactor   = 5
 	headroomPercent = 15
 	// No throttle applies while one slot in freeSlotDivisor is free.
 	freeSlotDivisor = 6
@@ -62,6 +62,8 @@ func (t *throttle) code(c *codec.Codec) {
 // getRecentMs returns the cost admitted per second.
 func (t *throttle) getRecentMs() int64 { return t.recentMicros / recentWindowMs }
 
+func (t *throttle) isAtLimit(fleet Fleet) bool { return t.excessMs >= fleet.getBurstMs()/2 }
+
 // IsThrottled reports whether the owner gets only its steady rate and the capacity that others leave.
 func (a *Account) IsThrottled() bool { return a.throttle.remainingSeconds > 0 }
 
@@ -87,10 +89,13 @@ func (f Fleet) getBurstMs() int64 { return f.OwnerSlots*burstMsPerSlot + minBurs
 func (a *Accounts) getCommittedRates(fleet Fleet) (ratesMs [record.OwnerCount]int64) {
 	equalShareMs, spareMs := fleet.OwnerSlots*1000/record.VoteQuorum, fleet.CostPerSecondMs*targetPercent/100
 	var usedMs [record.OwnerCount]int64
-	var throttledCount int64
+	var throttledCount, limitedCount int64
 	for owner := range a {
 		if t := &a[owner].throttle; a[owner].IsThrottled() {
 			throttledCount++
+			if t.isAtLimit(fleet) {
+				limitedCount++
+			}
 		} else {
 			ratesMs[owner] = max(surgeFactor*t.steadyMs, equalShareMs)
 			usedMs[owner] = t.getRecentMs()
@@ -107,7 +112,7 @@ func (a *Accounts) getCommittedRates(fleet Fleet) (ratesMs [record.OwnerCount]in
 	}
 	for owner := range a {
 		if a[owner].IsThrottled() {
-			ratesMs[owner] = max(ratesMs[owner], min(usedMs[owner]+unusedMs, backlogFactor*a[owner].throttle.steadyMs))
+			ratesMs[owner] = max(ratesMs[owner], min(usedMs[owner]+unusedMs, backlogFactor*a[owner].throttle.steadyMs/max(limitedCount, 1)))
 		}
 		ratesMs[owner] = max(ratesMs[owner], usedMs[owner]+unusedMs-fleet.CostPerSecondMs*headroomPercent/100)
 	}
@@ -144,7 +149,7 @@ func (a *Accounts) sampleThrottles(fleet Fleet) {
 		case t.remainingSeconds == 0 && surgeCount > record.OwnerCount/2:
 			// A surge of most owners is no flood.
 			t.steadyMs, t.excessMs = max(t.steadyMs, t.admittedMs), 0
-		case t.remainingSeconds > 0 && t.excessMs >= fleet.getBurstMs()/2 && 4*t.admittedMs >= 3*t.steadyMs:
+		case t.remainingSeconds > 0 && t.isAtLimit(fleet) && 4*t.admittedMs >= 3*t.steadyMs:
 			t.remainingSeconds = min(t.remainingSeconds+1, throttleSeconds)
 		default:
 			// The rate of an owner with a backlog understates its demand.
