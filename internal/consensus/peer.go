@@ -26,6 +26,8 @@ type peer struct {
 	twinBucket byteBucket
 	// restrictedUntil is the end of a restriction of this author.
 	restrictedUntil time.Duration
+	// restriction is its duration.
+	restriction time.Duration
 }
 
 // messageCostBytes is the charge for handling a request or verifying a signature.
@@ -37,15 +39,20 @@ const restrictedCostFactor = 32
 // RestrictAuthor cuts a peer's byte rate for duration, and links its blocks only if a quorum needs
 // them. The application calls it for a peer whose payloads show it to be faulty.
 func (c *Core) RestrictAuthor(author record.Owner, duration time.Duration) {
-	c.peers[author].restrictedUntil = c.now.Monotonic + duration
+	c.peers[author].restrictedUntil, c.peers[author].restriction = c.now.Monotonic+duration, duration
 }
 
-// chargeAuthor charges the peer for byteCount bytes of blocks that it signed.
+// chargeAuthor charges the peer for byteCount bytes of blocks that it signed. Exceeding the rate
+// restarts a restriction, at whose end every seat would share the author's unlinked blocks with all.
 func (p *peer) chargeAuthor(now time.Duration, byteCount int) {
-	if now < p.restrictedUntil {
-		byteCount *= restrictedCostFactor
+	if now >= p.restrictedUntil {
+		p.authorBucket.charge(now, byteCount)
+		return
 	}
-	p.authorBucket.charge(now, byteCount)
+	p.authorBucket.charge(now, byteCount*restrictedCostFactor)
+	if p.authorBucket.isInDebt(now) {
+		p.restrictedUntil = now + p.restriction
+	}
 }
 
 func (p *peer) isThrottled(now time.Duration) bool {

@@ -178,6 +178,19 @@ func TestRestrictedAuthorHasALowRateAndIsNotLinked(t *testing.T) {
 	require.Equal(t, "a1 b1 c1 d1 e1", formatParents(d.getNewestProposal()))
 }
 
+func TestExceedingTheRateRestartsARestriction(t *testing.T) {
+	b := newBuilder(oneLeader)
+	d := newDriver(t, oneLeader, 0).start().resume()
+	d.RestrictAuthor(5, 4*time.Second)
+	d.RestrictAuthor(6, 4*time.Second)
+	d.advance(2 * time.Second)
+	d.stream(b.addBlock(1, 5, nil, nil), b.addBlock(1, 6, nil, make([]byte, MaxPayloadBytes)))
+	d.advance(3 * time.Second)
+	require.Equal(t, newSeatSet(6), d.getUnlinkedAuthors(1))
+	d.advance(2 * time.Second)
+	require.Zero(t, d.getUnlinkedAuthors(1))
+}
+
 // The quorum of the highest round needs a block that waits for a parent that never comes.
 func TestBlockFreedByGCMovesTheRound(t *testing.T) {
 	b := newBuilder(oneLeader)
