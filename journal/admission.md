@@ -53,6 +53,32 @@ The throttle keeps a flood out of the queues, so the workers' sharing and their 
 | Throttle only while the fleet is congested. | 2 s jobs had filled the slots by then: p99 548 ms, against 72 ms with the limit of four bursts. |
 | Leave a fixed quarter of the slots for runs in transit. | On a busy machine a backlog drained at 240 of 374 jobs/s. With measured transit, a retry-after of 100 ms and an SDK that resumes at half its window: 284. These three were not measured apart. |
 
+## From free slots to rates
+
+The first throttle gave an owner the slots that the log showed as free, less room for the others to grow by a half. On 120 machines with withheld inputs, the busiest
+honest owner then got 26 of its 64 jobs/s for the whole run, on a fleet at half load. It had stepped up from the warm-up's equal share, and runs that waited for an input
+counted as busy slots. In `overload` its backlog drained at 77% of capacity. The model showed the first only once it had both the step and transfers of 70% of a job's cost.
+
+| Simulated | Before | After |
+|---|---|---|
+| `TestWithheldInputsKeepJobsFlowing`, 119 workers, inputs 1.2 s late: honest refusals | 24,044 | 0 |
+| The same: honest p99, against 1,063 ms fault-free | 31,469 ms | 1,184 ms; 1,101 ms with the rule for late inputs |
+| Inputs 3 s late: refusals of the withholding owners' devices, without and with that rule | 30,380 | 1 |
+| Inputs 6 s late: the same | 41,992 | 105 |
+| Utilization while only the busiest owner has a backlog, log delay of 30 ms | 81% (surge of 12 s) | 95 to 100% (surge of 30 s) |
+
+| Guess | Result |
+|---|---|
+| Drop the room to grow, and keep the free slots. | 89% for the backlog, and an honest p99 of up to 647 ms under floods, where 87 is allowed. |
+| One target for every throttled owner. | At 88% the floods' tail held. From 90% it did not, because the others' bursts of 20% had no room. So only an owner with a high steady rate gets 95%. |
+| Count unused capacity only once an owner is throttled. | The step still started a throttle: 387 to 916 honest refusals. |
+| Divide capacity by the measured slowdown. | Dropped without a run: the transfer of a large input looks like a slowdown, but takes no slot. |
+| Allow 95% up to 3 times the steady rate. | On real processes `overload` spent 50 s at 80%, and cleared too late. A factor of 4 broke the tail under two floods, so owners at their limits now divide a factor of 5. |
+
+The honest refusals of `flood.constant` on 8 cores had another cause. The log stalled for 9 s when the flooding seats' restriction ended, probably because every seat then shared
+their unlinked blocks with all. Exceeding the restricted rate now restarts the restriction. One run on a shared machine with a load average of 100 had 270 honest refusals and a
+longest ack gap of 1.0 s, against 38,347 and 4.2 s on 8 dedicated cores before. The scenario expects none, so it still fails there.
+
 ## Shared cores
 
 With 56 slots on 2 cores, 72 of 4,854 jobs failed (20 seeds), at 3.31 runs per job. The first guess was that admission ignores the new job's cost. But a long job is slowed
@@ -63,10 +89,14 @@ goes to all owners on such a fleet.
 The first window applied whenever runs took twice their cost, or most owners had stalled jobs. A log delay of 1 s looks the same, since the overhead is learned slowly. The window then
 shrank, which left fewer samples, and 100 jobs/s fell to 30; at 3 s they fell to 2. Crediting the transit time did not cure that. Requiring one run that was 3.5 s late did.
 
+With two owners that never vote, 25 of 3,242 jobs on three such fleets (6 seeds) ended `deadline_exceeded`, because the learned slack left a hedge no time. A limit of 2 s
+on the slack left 6, but hedged 26 of 112 jobs in a fault-free burst. A limit that falls from 6 s to 2 s with the job's cost leaves 7 of 3,287, five of them on one core, and keeps
+that burst under 6% hedges.
+
 ## Real processes
 
 One run each, on a shared 32-core AMD EPYC virtual machine with a load average of 110 to 190, so latencies are high. No job failed and no promise was broken. The timed runs predate
-the last rule above, and use `tallyport-lab run --trace T --workers 70 --slots 4 --output-directory D`, whose capacity is 374 jobs/s. Traces are from
+the window's last rule and the throttle by rates, and use `tallyport-lab run --trace T --workers 70 --slots 4 --output-directory D`, whose capacity is 374 jobs/s. Traces are from
 `tallyport-lab generate --profile peak --seed 1 --devices 2100`.
 
 | Trace | Result |

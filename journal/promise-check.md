@@ -75,5 +75,5 @@ client closed.
 
 The `deadline_exceeded` jobs were accepted shortly before or after every process was killed. Votes then took 5 to 20 s,
 and several of these jobs got their replicas on all owners only 20 s after the assignment, which was too late on such a fleet. This is
-outside the promise and is not fixed. An earlier extension would add runs to a fleet that is already short of CPU, so it
-needs a measurement on a quiet machine.
+outside the promise. A later limit on the slack removed most such failures in the scheduler's model
+([admission.md](admission.md#shared-cores)); this recording was not repeated.
