@@ -39,6 +39,9 @@ type heldEntry struct {
 	votesOnce sync.Once
 	// votes locates the entry's votes, in ascending order of key. It is set by votesOnce.
 	votes []votePosition
+	// batches and headers are set with votes. headers holds copies, so that a proof retains no batch.
+	batches []*record.VoteBatch
+	headers []record.SignedVoteBatchHeader
 }
 
 // recentEntries holds the newest appended entries in ascending order. Its last queueLength entries

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"runtime"
 	"testing"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,19 +30,29 @@ func TestEntriesLargerThanTheCacheAreDecodedOnce(t *testing.T) {
 }
 
 func TestCertificateDoesNotRetainTheEntriesOfItsVotes(t *testing.T) {
-	l, voteCount := openLedger(t, writeTestLog(t)), 0
+	l := openLedger(t, writeTestLog(t))
+	var certificates []*record.Certificate
+	var outputs []weak.Pointer[byte]
 	for entry, err := range l.ReadRange(Range{1, l.GetLastHeight()}) {
 		require.NoError(t, err)
 		for index, item := range entry.Records {
-			if outcome, ok := item.(*record.Outcome); ok && len(outcome.Output) > 0 {
+			if _, ok := item.(*record.Outcome); ok {
 				built, err := l.BuildCertificate(entry, index, nil)
 				require.NoError(t, err)
-				for _, vote := range built.Votes {
-					require.Same(t, &outcome.Output[0], &vote.Vote.Output[0])
-					voteCount++
-				}
+				certificates = append(certificates, built)
 			}
 		}
 	}
-	require.Positive(t, voteCount)
+	for _, item := range l.entryCache.items {
+		for _, batch := range item.value.batches {
+			outputs = append(outputs, weak.Make(&batch.Votes[0].Output[0]))
+		}
+	}
+	require.NotEmpty(t, outputs)
+	l.entryCache.items = nil
+	runtime.GC()
+	for _, output := range outputs {
+		require.Nil(t, output.Value())
+	}
+	runtime.KeepAlive(certificates)
 }

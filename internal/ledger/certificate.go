@@ -55,8 +55,8 @@ func (l *Ledger) FindSignedVote(height uint64, workerOwner record.Owner, request
 
 // votePosition locates one vote in its entry.
 type votePosition struct {
-	key                    uint64
-	recordIndex, voteIndex uint32
+	key                   uint64
+	batchIndex, voteIndex uint32
 }
 
 func getVoteKey(workerOwner record.Owner, requestDigest *record.Digest) uint64 {
@@ -65,20 +65,21 @@ func getVoteKey(workerOwner record.Owner, requestDigest *record.Digest) uint64 {
 
 // sortVotes keeps the cost of a certificate logarithmic in the size of the entries with its votes.
 func (h *heldEntry) sortVotes() {
-	for recordIndex, item := range h.entry.Records {
+	for _, item := range h.entry.Records {
 		if batch, ok := item.(*record.VoteBatch); ok {
 			h.votes = slices.Grow(h.votes, len(batch.Votes))
 			for voteIndex := range batch.Votes {
 				key := getVoteKey(batch.Header.Owner, &batch.Votes[voteIndex].RequestDigest)
-				h.votes = append(h.votes, votePosition{key, uint32(recordIndex), uint32(voteIndex)})
+				h.votes = append(h.votes, votePosition{key, uint32(len(h.batches)), uint32(voteIndex)})
 			}
+			h.batches, h.headers = append(h.batches, batch), append(h.headers, batch.SignedVoteBatchHeader)
 		}
 	}
 	slices.SortFunc(h.votes, func(a, b votePosition) int {
 		if a.key != b.key {
 			return cmp.Compare(a.key, b.key)
 		}
-		return cmp.Or(cmp.Compare(a.recordIndex, b.recordIndex), cmp.Compare(a.voteIndex, b.voteIndex))
+		return cmp.Or(cmp.Compare(a.batchIndex, b.batchIndex), cmp.Compare(a.voteIndex, b.voteIndex))
 	})
 }
 
@@ -94,9 +95,11 @@ func (l *Ledger) proveVote(height uint64, workerOwner record.Owner, requestDiges
 		if position.key != key {
 			break
 		}
-		batch := held.entry.Records[position.recordIndex].(*record.VoteBatch)
+		batch := held.batches[position.batchIndex]
 		if vote := &batch.Votes[position.voteIndex]; batch.Header.Owner == workerOwner && vote.RequestDigest == *requestDigest && match(vote) {
-			return batch.ProveVote(l.directory.consortium, int(position.voteIndex)), nil
+			signed := batch.ProveVote(l.directory.consortium, int(position.voteIndex))
+			signed.Batch = &held.headers[position.batchIndex]
+			return signed, nil
 		}
 	}
 	return record.SignedVote{}, fmt.Errorf("vote of owner %d for request %s at height %d: %w", workerOwner, *requestDigest, height, ErrNotFound)
