@@ -47,6 +47,7 @@ func (h *Handle) applyAnswer(seat record.Owner, answer *deviceprotocol.Answer) {
 		return
 	case deviceprotocol.AnswerOutcome:
 		h.judgeSeats(seat, sentAt, answer.Certificate)
+		h.judgeRelay()
 		h.end(newResult(answer.Certificate), nil)
 		return
 	case deviceprotocol.AnswerArchived:

@@ -71,7 +71,8 @@ type seatHealth struct {
 
 	mutex sync.Mutex
 	// The rest is guarded by mutex.
-	seats [record.OwnerCount]seatState
+	seats  [record.OwnerCount]seatState
+	relays [record.OwnerCount]relayState
 	// outcomeDelay is the time from an upload to the outcome, less the job's cost.
 	outcomeDelay, uploadLatency latencyEstimate
 	uplink                      uplinkEstimate

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -58,6 +59,8 @@ type uploadState struct {
 	relayHoldsInput                         bool
 	// firstDuration is how long the first confirmed transfer took, or 0.
 	firstDuration time.Duration
+	// firstReofferAt is when the first round of re-offers began, or 0.
+	firstReofferAt time.Duration
 }
 
 func (h *Handle) hasInput() bool { return len(h.input) == int(h.request.InputBytes) }
@@ -66,7 +69,7 @@ func (h *Handle) startUpload() {
 	s, assignment := h.device.shard, h.ack.Record
 	switch {
 	case !h.hasInput() || len(assignment.Replicas) == 0:
-	case assignment.Relay == nil || s.client.options.DirectUpload:
+	case assignment.Relay == nil || s.client.options.DirectUpload || s.client.health.isRelayBypassed(h.device.id.Owner, s.now):
 		h.uploadDirectly()
 	default:
 		h.startTransfer(*assignment.Relay, true)
@@ -149,6 +152,7 @@ func (h *Handle) isStreamingToRelay() bool {
 
 // startReoffers begins a round in which each replica that may lack the input gets one offer.
 func (h *Handle) startReoffers() {
+	h.uploads.firstReofferAt = cmp.Or(h.uploads.firstReofferAt, h.device.shard.now)
 	if !h.uploads.reoffering {
 		for index := range h.listReplicas() {
 			h.uploads.replicas[index].offeredInRound = false
@@ -247,6 +251,14 @@ func (h *Handle) handleRelayFailure() {
 		h.scheduleOutcomeTimeout()
 	}
 	h.uploadDirectly()
+}
+
+// judgeRelay runs when the job's certificate arrives.
+func (h *Handle) judgeRelay() {
+	if s, state := h.device.shard, &h.uploads; state.relayHoldsInput && state.firstReofferAt != 0 {
+		runEnd := state.firstReofferAt + time.Duration(h.request.CostMs)*time.Millisecond
+		s.client.health.recordReoffer(h.device.id.Owner, s.now-runEnd, s.now)
+	}
 }
 
 func (h *Handle) cancelUploads() {
