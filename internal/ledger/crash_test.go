@@ -275,3 +275,38 @@ func TestCrashDuringSalvageLosesNoValidChunk(t *testing.T) {
 		require.ErrorIs(t, err, ErrMissing)
 	}
 }
+
+// TestFooterNeverOutlastsItsChunks cuts the power at each sync of a segment that is being sealed.
+func TestFooterNeverOutlastsItsChunks(t *testing.T) {
+	t.Parallel()
+	fs := vfs.NewCrashableMem()
+	var clones []*vfs.MemFS
+	injector := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			for seed := range uint64(20) {
+				clones = append(clones, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 70, RNG: rand.New(rand.NewPCG(seed, 0))}))
+			}
+		}
+		return nil
+	})
+	segments := directory{fs, ledgerPath, consortium.Manifest.ID()}
+	require.NoError(t, segments.ensureExists())
+	segments.fs = errorfs.Wrap(fs, injector)
+	writer := segmentWriter{directory: segments, limits: smallLimits, publish: func(segment) {}}
+	for _, entry := range getTestLog() {
+		require.NoError(t, writer.addEntry(entry))
+	}
+	require.NoError(t, writer.sealEntries())
+
+	require.NotEmpty(t, clones)
+	for _, clone := range clones {
+		segments.fs = clone
+		loaded, err := segments.loadSegments()
+		require.NoError(t, err)
+		for _, candidate := range loaded {
+			if candidate.sealed {
+				require.NoError(t, segments.verifySegment(candidate))
+			}
+		}
+	}
+}

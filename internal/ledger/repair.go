@@ -53,6 +53,8 @@ func (l *Ledger) sealTornSegment(torn segment) error {
 	footer := encodeFooter(torn.marker, torn.chunks)
 	offset := torn.chunks[len(torn.chunks)-1].getEnd()
 	footerOffset := max(offset, torn.bytes-int64(len(footer)))
+	// After a process crash the chunks may be unsynced, and the footer must not outlast them.
+	err = file.Sync()
 	for ; offset < footerOffset && err == nil; offset += scanWindowBytes {
 		_, err = file.WriteAt(make([]byte, min(scanWindowBytes, footerOffset-offset)), offset)
 	}

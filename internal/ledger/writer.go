@@ -110,11 +110,16 @@ func (w *segmentWriter) syncFile() error {
 	return nil
 }
 
+// sealFile syncs the chunks before it writes the footer, because Open takes a valid footer as proof
+// that they are stored, and a power loss can keep any subset of the unsynced blocks.
 func (w *segmentWriter) sealFile() error {
 	if w.file == nil {
 		return nil
 	}
-	err := w.writeBytes(encodeFooter(w.current.marker, w.current.chunks))
+	err := w.syncFile()
+	if err == nil {
+		err = w.writeBytes(encodeFooter(w.current.marker, w.current.chunks))
+	}
 	if err == nil {
 		err = w.syncFile()
 	}
