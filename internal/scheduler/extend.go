@@ -220,8 +220,7 @@ func (s *Scheduler) askAllOwners(j *job) bool {
 		if state := j.runs[owner].state; state == runPending || state == runVoted {
 			continue
 		}
-		start := j.getSearchStart() + uint64(j.runs[owner].attemptCount)
-		if w := s.owners[owner].fleet.findWorker(j.deviceOwner, start, s.clockMs); w != nil {
+		if w := s.findNearbyWorker(j, owner); w != nil {
 			if w = s.limitWorkers(j, w); w != nil {
 				workers = append(workers, w)
 			}
@@ -251,7 +250,7 @@ func (s *Scheduler) addShadows(j *job) {
 	var added []record.Endpoint
 	for index := range record.Owner(record.OwnerCount) {
 		if owner.standing.IsSuspect(index) && j.runs[index].state == runUnassigned && s.owners[index].getUsableSlots() > 0 {
-			w := s.owners[index].fleet.findWorker(j.deviceOwner, j.getSearchStart(), s.clockMs)
+			w := s.findNearbyWorker(j, index)
 			r := s.startRun(j, w)
 			r.awaited, r.shadow, r.outlivesJob = false, true, true
 			added = append(added, *w.endpoint)

@@ -64,6 +64,9 @@ type job struct {
 	serial      uint64
 	costMs      int64
 	assignedMs  int64
+	// position is where searches for a worker start, in 65,536ths of each fleet. Workers at similar
+	// positions are already connected, so replacing many runs causes no storm of TLS handshakes.
+	position uint16
 
 	input inputState
 	// inputReadyMs is the time of the assignment, or the end of the last hold.

@@ -28,8 +28,20 @@ type candidate struct {
 
 func (f *fleet) getUtilization() int64 { return f.getLoad() * utilizationScale / max(f.getSlots(), 1) }
 
-// getSearchStart scatters the searches of consecutive jobs over an owner's workers.
-func (j *job) getSearchStart() uint64 { return j.serial * 0x9e3779b97f4a7c15 >> 32 }
+// choosePosition returns the position of the proposed relay, or else scatters consecutive jobs.
+func (s *Scheduler) choosePosition(j *job, proposal *placement.Proposal) uint16 {
+	if count := len(s.owners[j.deviceOwner].fleet.workers); len(proposal.Replicas) > 0 && int(proposal.RelayIndex) < count {
+		return uint16((int(proposal.RelayIndex)<<16 + count - 1) / count)
+	}
+	return uint16(j.serial * 0x9e3779b97f4a7c15 >> 48)
+}
+
+// findNearbyWorker searches owner's fleet from the job's position, and further on with each attempt.
+func (s *Scheduler) findNearbyWorker(j *job, owner record.Owner) *worker {
+	f := &s.owners[owner].fleet
+	start := uint64(j.position)*uint64(len(f.workers))>>16 + uint64(j.runs[owner].attemptCount)
+	return f.findWorker(j.deviceOwner, start, s.clockMs)
+}
 
 // placeJob starts the job's first runs: the proposed ones that pass the checks, and the scheduler's
 // own choice for the rest. Admission has ensured that record.VoteQuorum owners have a worker.
@@ -39,6 +51,7 @@ func (s *Scheduler) placeJob(j *job, proposal *placement.Proposal, assignment *r
 		r.outlivesJob = !r.queued
 		assignment.Replicas = append(assignment.Replicas, *w.endpoint)
 	}
+	j.position = s.choosePosition(j, proposal)
 	meanUtilization := s.getMeanUtilization(j.deviceOwner)
 	for _, id := range proposal.Replicas[:min(len(proposal.Replicas), record.VoteQuorum+placement.MaxExtraReplicas)] {
 		w := s.checkReplica(j, id, meanUtilization)
@@ -132,7 +145,7 @@ func (s *Scheduler) chooseRelay(j *job, proposal *placement.Proposal) *record.En
 	}
 	w := s.getWorker(record.WorkerID{Owner: j.deviceOwner, Index: proposal.RelayIndex})
 	if len(proposal.Replicas) == 0 || w == nil || w.offeredSlots == 0 || w.isAvoided(j.deviceOwner, s.clockMs) {
-		w = owner.fleet.findWorker(j.deviceOwner, j.getSearchStart(), s.clockMs)
+		w = s.findNearbyWorker(j, j.deviceOwner)
 	}
 	return w.endpoint
 }
@@ -164,7 +177,7 @@ func (s *Scheduler) findCandidate(j *job, retry bool) candidate {
 			break
 		}
 		ranks[index] = neverMs
-		w := s.owners[index].fleet.findWorker(j.deviceOwner, j.getSearchStart()+uint64(j.runs[index].attemptCount), s.clockMs)
+		w := s.findNearbyWorker(j, record.Owner(index))
 		avoided := w.isAvoided(j.deviceOwner, s.clockMs)
 		delayMs := penaltiesMs[index] + w.predictWaitMs(j.deviceOwner) + avoidedPenaltyMs*int64(countTrue(avoided))
 		if delayMs < best.delayMs {

@@ -123,6 +123,7 @@ func (j *job) code(c *codec.Codec) {
 	codec.Optional(c, "relay", &j.view.Relay, (*record.Endpoint).Code)
 	codec.List(c, "replicas", &j.view.Replicas, record.OwnerCount*maxWorkersPerOwner, (*record.Endpoint).Code)
 	c.Uint64(&j.serial)
+	c.Uint16(&j.position)
 	codeIntegers(c, &j.costMs, &j.assignedMs, &j.inputReadyMs, &j.inputDueMs, &j.firstVoteMs, &j.allOwnersMs, &j.retryMs, &j.wakeMs)
 	codec.Enum(c, "input state", &j.input, inputExpected, inputMissing)
 	codec.Enum(c, "shortage", &j.shortage, 0, record.ReasonAllOwners)
