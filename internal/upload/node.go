@@ -60,6 +60,18 @@ func (n *Node) Register(server *transport.Server) {
 // GetConnectionCount returns the number of frame connections, open or being dialed.
 func (n *Node) GetConnectionCount() int { return n.pool.getSessionCount() }
 
+// KeepConnected dials peer if there is no connection for inline inputs and pulls, and otherwise keeps
+// that from expiring. It reports whether a dial is in progress.
+func (n *Node) KeepConnected(peer *record.Endpoint) (dialing bool) {
+	s := n.pool.getSession(peer, false)
+	if s.getIdleTime() >= 2*KeepConnectedInterval {
+		s.sendUntracked(kindCancel, encodeMessage(new(transferID))) // No offer has the ID zero.
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.conn == nil
+}
+
 // PushInline sends a complete inline buffer to peer. It asks for no status, which halves the system
 // calls; a receiver that misses the input pulls it.
 func (n *Node) PushInline(peer *record.Endpoint, requestDigest record.Digest, buffer *Buffer) {

@@ -22,6 +22,8 @@ const (
 	dialedIdleTimeout   = 4 * time.Minute
 	acceptedIdleTimeout = 5 * time.Minute
 	sweepInterval       = 30 * time.Second
+	// KeepConnectedInterval is how often Node.KeepConnected must be called to prevent that expiry.
+	KeepConnectedInterval = dialedIdleTimeout / 4
 
 	// Limits of a connection's send queue. A Client queues the inputs of many devices, a worker a
 	// few for each peer, and an anonymous client gets only statuses.
@@ -210,7 +212,7 @@ func (p *pool) expireSessions() {
 		case <-ticker.C:
 		}
 		for _, s := range p.listSessions() {
-			if time.Since(p.startTime)-time.Duration(s.lastActive.Load()) >= s.idleTimeout {
+			if s.getIdleTime() >= s.idleTimeout {
 				s.close(fmt.Errorf("%w: connection was idle for %v", ErrUnreachable, s.idleTimeout))
 			}
 		}

@@ -52,6 +52,10 @@ type session struct {
 
 func (s *session) markActive() { s.lastActive.Store(int64(time.Since(s.pool.startTime))) }
 
+func (s *session) getIdleTime() time.Duration {
+	return time.Since(s.pool.startTime) - time.Duration(s.lastActive.Load())
+}
+
 func (s *session) markHeard() {
 	s.heard.Store(true)
 	s.markActive()

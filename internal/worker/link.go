@@ -38,10 +38,10 @@ func (w *worker) maintainSeatLink(ctx context.Context) {
 		}
 		return conn, err
 	}
-	transport.MaintainConnection(ctx, dial, func(conn *transport.Conn) { logFailure(w.serveSeat(conn)) })
+	transport.MaintainConnection(ctx, dial, func(conn *transport.Conn) { logFailure(w.serveSeat(ctx, conn)) })
 }
 
-func (w *worker) serveSeat(conn *transport.Conn) error {
+func (w *worker) serveSeat(ctx context.Context, conn *transport.Conn) error {
 	conn.SetMaxQueuedBytes(maxQueuedReportBytes)
 	conn.EnableKeepalive(seatlink.KeepaliveInterval, seatSilenceTimeout)
 	w.mutex.Lock()
@@ -61,6 +61,11 @@ func (w *worker) serveSeat(conn *transport.Conn) error {
 		switch message := message.(type) {
 		case *seatlink.Refusal:
 			return errors.New(message.Reason)
+		case *seatlink.Peers:
+			select {
+			case w.peerLists <- message.Endpoints:
+			case <-ctx.Done():
+			}
 		case *seatlink.Update:
 			for _, offer := range w.applyUpdate(conn, message) {
 				w.HandleOffer(offer)

@@ -9,12 +9,17 @@ import (
 )
 
 const (
-	// uploadDelay is how long a replica of the assignment leaves to the device and the relay. It doubles
-	// with each pull: the input is usually just late, and pulls would add to the overload behind that.
-	uploadDelay = 150 * time.Millisecond
-	// pullInterval, plus the time for the input at pullBytesPerSecond, is what an urgent pull gives a
-	// holder before it asks the next. It doubles with each pull once every holder has been asked.
-	pullInterval       = 30 * time.Millisecond
+	// A replica of the assignment leaves the device and the relay uploadDelayFactor times the usual wait
+	// for an input, within these bounds. The delay doubles with each pull: the input is usually just
+	// late, and pulls would add to the overload behind that.
+	minUploadDelay    = 150 * time.Millisecond
+	maxUploadDelay    = time.Second
+	uploadDelayFactor = 3
+	// inputWaitWeight is the reciprocal of one input's weight in the usual wait.
+	inputWaitWeight = 4
+	// An urgent pull gives a holder the usual wait or minPullInterval, plus the time for the input at
+	// pullBytesPerSecond, before it asks the next. That doubles with each pull once all have been asked.
+	minPullInterval    = 30 * time.Millisecond
 	pullBytesPerSecond = 25 << 20
 	maxPullInterval    = 4 * time.Second
 	// inheritedPullCount is the number of such further pulls before an inherited task is declined.
@@ -45,11 +50,28 @@ func (w *worker) startPullsLocked(t *task) {
 	}
 	var delay time.Duration
 	if t.pull.urgent = t.inherited || isAddedReplica(t.findReplica(w.publicKey)); !t.pull.urgent {
-		delay = uploadDelay
+		delay = w.computeUploadDelayLocked(t)
 	} else if !t.inherited && t.Relay != nil {
-		delay = pullInterval // The relay pushes as soon as it learns of the extension.
+		delay = w.computePullIntervalLocked(t) // The relay pushes as soon as it learns of the extension.
 	}
 	t.pull.timer = time.AfterFunc(delay, func() { w.pullInput(t) })
+}
+
+func (w *worker) computeUploadDelayLocked(t *task) time.Duration {
+	return min(max(uploadDelayFactor*w.inputWaits[t.getDeviceOwner()], minUploadDelay), maxUploadDelay)
+}
+
+func (w *worker) computePullIntervalLocked(t *task) time.Duration {
+	return max(w.inputWaits[t.getDeviceOwner()], minPullInterval)
+}
+
+// stopPullsLocked learns from the arrival of t's input.
+func (w *worker) stopPullsLocked(t *task) {
+	if t.pull.timer != nil && !t.pull.urgent {
+		usual := &w.inputWaits[t.getDeviceOwner()]
+		*usual += (min(time.Since(t.createdAt), maxUploadDelay) - *usual) / inputWaitWeight
+	}
+	t.pull.stop()
 }
 
 // listHolders returns the workers that may hold t's input: the relay, then the replicas.
@@ -84,9 +106,9 @@ func (w *worker) pullInput(t *task) {
 	}
 	holders := w.listHolders(t)
 	repeatCount := max(t.pull.count+1-len(holders), 0)
-	interval, doublingCount := uploadDelay, t.pull.count+1
+	interval, doublingCount := w.computeUploadDelayLocked(t), t.pull.count+1
 	if t.pull.urgent {
-		interval, doublingCount = pullInterval, repeatCount
+		interval, doublingCount = w.computePullIntervalLocked(t), repeatCount
 	}
 	interval += time.Duration(t.getInputBytes()) * time.Second / pullBytesPerSecond
 	t.pull.timer.Reset(min(interval<<min(doublingCount, 8), maxPullInterval))

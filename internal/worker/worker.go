@@ -58,6 +58,7 @@ type worker struct {
 	Options
 	publicKey record.PublicKey
 	node      *upload.Node
+	peerLists chan []record.Endpoint
 	// runGroup counts the goroutines that hold a slot.
 	runGroup sync.WaitGroup
 
@@ -74,6 +75,9 @@ type worker struct {
 	early     earlyOffers
 	memory    *quota.Quota
 	slots     *slots.Queue[*task]
+	// inputWaits is the usual time from a task to its input, by device owner, so that a slow or lying
+	// relay delays only the pulls for its own owner's jobs.
+	inputWaits [record.OwnerCount]time.Duration
 }
 
 // Run serves until ctx ends, then drains and returns nil. It returns an error only if it cannot listen.
@@ -98,10 +102,12 @@ func Run(ctx context.Context, cfg *config.Worker, options Options) error {
 	server := transport.NewServer(cfg.Key)
 	w.node.Register(server)
 	group.Go(func() error { return server.Serve(serveCtx, listener) })
-	group.Go(func() error {
-		w.maintainSeatLink(serveCtx)
-		return nil
-	})
+	for _, maintain := range []func(context.Context){w.maintainSeatLink, w.maintainPeerConnections} {
+		group.Go(func() error {
+			maintain(serveCtx)
+			return nil
+		})
+	}
 	select {
 	case <-ctx.Done():
 		w.drain()
@@ -133,6 +139,7 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 		config:    cfg,
 		Options:   options,
 		publicKey: record.GetPublicKey(cfg.Key),
+		peerLists: make(chan []record.Endpoint, 1),
 		tasks:     make(map[record.Digest]*task),
 		evictable: make(map[*task]struct{}),
 		memory:    quota.New(cfg.InputMemoryBytes, int64(maxInputBytes)),

@@ -190,3 +190,10 @@ func TestWorkerReportsOnceAndOnlyOnItsTasks(t *testing.T) {
 		require.Equal(t, []record.Vote{{RequestDigest: requestDigest, Worker: w.Worker, Output: []byte("first")}}, s.votes)
 	})
 }
+
+func TestWorkersConnectToEachOtherBeforeAnyJob(t *testing.T) {
+	c := startCluster(t, record.OwnerCount)
+	for _, w := range c.workers {
+		c.waitUntil("a worker has one connection to each other", func() bool { return w.GetStats().Connections == record.OwnerCount-1 })
+	}
+}

@@ -34,6 +34,7 @@ type link struct {
 	key    record.PublicKey
 	worker record.WorkerID
 	status seatlink.Status
+	peers  seatlink.Peers // The last that was sent.
 
 	allowances map[record.Digest]allowance // By request digest, for each open task.
 	pending    seatlink.Update

@@ -27,13 +27,16 @@ type statusReport struct {
 func (d *Dispatcher) Run(ctx context.Context) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	for {
+	for tickCount := 0; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-d.changed:
 		case <-ticker.C:
 			d.advanceTick()
+			if tickCount++; tickCount%peerTicks == 0 {
+				d.config.Backend.ReadScheduler(d.sendPeers)
+			}
 		}
 		if ctx.Err() == nil {
 			d.config.Backend.ReadScheduler(d.reconcileWorkers)

@@ -2,7 +2,7 @@
 //
 // The worker dials, both sides prove their TLS keys, and the worker sends its Status. The seat answers
 // with a Refusal, or with an Update that holds a snapshot of the worker's tasks. After that the seat
-// sends Updates, and the worker Reports and changes of its Status.
+// sends Updates and Peers, and the worker Reports and changes of its Status.
 //
 // Nothing is acknowledged. Each connection starts from a snapshot, and the worker answers a snapshot
 // by reporting again whatever the log still lacks.
@@ -40,10 +40,11 @@ const (
 	kindStatus uint8 = iota + 1
 	kindReport
 	kindUpdate
+	kindPeers
 	kindRefusal
 )
 
-// Message is a *Status or *Report from the worker, or an *Update or *Refusal from the seat.
+// Message is a *Status or *Report from the worker, or an *Update, *Peers or *Refusal from the seat.
 type Message interface {
 	codec.Value
 	getKind() uint8
@@ -146,6 +147,22 @@ func (u *Update) Code(c *codec.Codec) {
 	codec.List(c, "ended tasks", &u.Ended, maxUpdateTasks, (*record.Digest).Code)
 }
 
+// Peers lists workers of PeerOwnerCount other owners, at most MaxPeersPerOwner of each.
+const (
+	PeerOwnerCount   = record.OwnerCount / 2
+	MaxPeersPerOwner = 40
+)
+
+// Peers names the workers to connect to before a job needs them. It replaces an earlier Peers.
+type Peers struct{ Endpoints []record.Endpoint }
+
+func (*Peers) getKind() uint8 { return kindPeers }
+
+// Code lists the fields.
+func (p *Peers) Code(c *codec.Codec) {
+	codec.List(c, "peers", &p.Endpoints, PeerOwnerCount*MaxPeersPerOwner, (*record.Endpoint).Code)
+}
+
 // Refusal tells a worker why the seat closes the connection.
 type Refusal struct{ Reason string }
 
@@ -167,7 +184,7 @@ func ReceiveFromWorker(conn *transport.Conn) (Message, error) {
 	return receiveMessage(conn, maxReportBytes, kindStatus, kindReport)
 }
 
-// ReceiveFromSeat returns the next *Update or *Refusal.
+// ReceiveFromSeat returns the next *Update, *Peers or *Refusal.
 func ReceiveFromSeat(conn *transport.Conn) (Message, error) {
 	return receiveMessage(conn, maxUpdateBytes, kindUpdate, kindRefusal)
 }
@@ -192,6 +209,8 @@ func decodeMessage(kind uint8, body []byte) (Message, error) {
 		message = new(Report)
 	case kindUpdate:
 		message = new(Update)
+	case kindPeers:
+		message = new(Peers)
 	case kindRefusal:
 		message = new(Refusal)
 	default:

@@ -22,6 +22,7 @@ func listMessages() []Message {
 		&Report{Kind: ReportDecline},
 		&Report{Kind: ReportHold, HoldMs: 500},
 		&Update{Snapshot: true, LoggedState: payload.WorkerUp, Tasks: []Task{task}, Ended: []record.Digest{{2}}},
+		&Peers{Endpoints: []record.Endpoint{{Address: "192.0.2.1:7000"}}},
 		&Refusal{Reason: "not enrolled"},
 	}
 }
