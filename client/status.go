@@ -61,6 +61,8 @@ type OwnerStatus struct {
 	Standing []Standing `json:"standing"`
 	// EvidenceCount is the number of evidence records against this owner.
 	EvidenceCount uint64 `json:"evidence_count"`
+	// Throttled is true while this owner's devices get only their steady rate and the spare capacity.
+	Throttled bool `json:"throttled"`
 }
 
 // Standing is one cell of the standing matrix.
@@ -134,6 +136,7 @@ func (c *Client) convertStatus(seat record.Owner, message *devicev1.Status) *Sta
 			Name: owner.Name, Connected: stated.GetConnected(), Round: stated.GetRound(), LagRounds: stated.GetLagRounds(),
 			WorkersUp: stated.GetWorkersUp(), WorkersEnrolled: stated.GetWorkersEnrolled(), Slots: stated.GetSlots(), ContractedSlots: owner.ContractedSlots,
 			OpenRuns: stated.GetOpenRuns(), OpenCostMs: stated.GetOpenCostMs(), OpenJobs: stated.GetOpenJobs(), EvidenceCount: stated.GetEvidenceCount(),
+			Throttled: stated.GetThrottled(),
 		}
 		for column := range record.OwnerCount {
 			cell := getElement(stated.GetStanding(), column)

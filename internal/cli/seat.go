@@ -173,6 +173,9 @@ func waitForSeat(ctx context.Context, out *console, seatConfig *config.Seat, ans
 
 func formatSeatProgress(status operator.Status) string {
 	line := fmt.Sprintf("seat is %s: height %d, %d heights to backfill", status.Phase, status.Height, status.MissingHeights)
+	if isReady(status) && status.MissingHeights > 0 {
+		line += ` (if the other seats have pruned them, run "tallyport ledger prune" with an archive)`
+	}
 	if len(status.WaitingFor) > 0 {
 		line += "; waiting for " + strings.Join(status.WaitingFor, ", ")
 	}

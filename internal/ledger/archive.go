@@ -47,12 +47,13 @@ func (l *Ledger) findSealedSegment(height uint64) (segment, bool) {
 }
 
 // verifySegment reads the directory's copy of the sealed segment expected and checks every checksum.
+// The copy may be longer: a restored or truncated segment keeps its name.
 func (d directory) verifySegment(expected segment) error {
 	loaded, err := d.loadSegment(expected.name)
 	if err != nil {
 		return err
 	}
-	if !loaded.sealed || loaded.marker != expected.marker || loaded.heights != expected.heights {
+	if !loaded.sealed || loaded.marker != expected.marker || loaded.heights.First != expected.heights.First || loaded.heights.Last < expected.heights.Last {
 		return fmt.Errorf("%w: file is not a sealed segment with heights %s", errCorrupt, expected.heights)
 	}
 	file, err := d.openSegment(expected.name)
@@ -98,6 +99,10 @@ func (l *Ledger) archiveSegment(archive directory, source segment) error {
 	if err := archive.verifySegment(source); !errors.Is(err, errCorrupt) {
 		return err
 	}
+	if existing, err := archive.loadSegment(source.name); err == nil && existing.heights.Last > source.heights.Last {
+		lost := Range{source.heights.Last + 1, existing.heights.Last}
+		return fmt.Errorf("the archive's copy is corrupt, but replacing it would lose heights %s; move it out of the archive, keep it, and archive again", lost)
+	}
 	if err := l.directory.verifySegment(source); errors.Is(err, errCorrupt) {
 		return errors.Join(fmt.Errorf("%w; archive again after the seat has backfilled the lost heights", err), l.repairSegment(source))
 	} else if err != nil {
@@ -112,4 +117,26 @@ func (l *Ledger) archiveSegment(archive directory, source segment) error {
 		return err
 	}
 	return archive.verifySegment(source)
+}
+
+// findArchivedHeights returns those of heights that are in the archive's sealed segments, and checks
+// every checksum of those segments.
+func findArchivedHeights(ctx context.Context, archive directory, heights RangeSet) (found RangeSet, err error) {
+	if len(heights) == 0 {
+		return nil, nil
+	}
+	segments, err := archive.loadSegments()
+	if err != nil {
+		return nil, err
+	}
+	for _, candidate := range segments {
+		if !candidate.sealed || !heights.Subtract(found...).overlaps(candidate.heights) {
+			continue
+		}
+		if err := errors.Join(archive.verifySegment(candidate), ctx.Err()); err != nil {
+			return nil, fmt.Errorf("segment %s of archive %s: %w", candidate.name, archive.path, err)
+		}
+		found = found.Add(heights.Intersect(candidate.heights)...)
+	}
+	return found, nil
 }

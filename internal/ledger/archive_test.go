@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 
@@ -118,4 +119,63 @@ func TestPruneOfALiveLedgerKeepsOpenJobs(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Equal(t, []Range{{1, l.GetLastHeight()}}, l.ListPruned())
+}
+
+// openShortenedLedger archives the test log, and reopens the ledger with its first segment cut inside
+// the last chunk, as in a copy that was taken while that segment was being written.
+func openShortenedLedger(t *testing.T) (fs vfs.FS, l *Ledger, copyPath string) {
+	fs = writeTestLog(t)
+	l = openLedger(t, fs)
+	_, err := l.Archive(t.Context(), fs, archivePath)
+	require.NoError(t, errors.Join(err, l.Close()))
+	path := listFiles(t, fs, ledgerPath, segmentSuffix)[0]
+	data := readFile(t, fs, path)
+	writeFile(t, fs, path, data[:len(data)-200])
+	l = openLedger(t, fs)
+	require.Len(t, l.ListGaps(), 1)
+	require.Greater(t, l.ListGaps()[0].First, uint64(1))
+	return fs, l, fs.PathJoin(archivePath, fs.PathBase(path))
+}
+
+func TestArchiveKeepsALongerCopy(t *testing.T) {
+	fs, l, copyPath := openShortenedLedger(t)
+	expected := readFile(t, fs, copyPath)
+	_, err := l.Archive(t.Context(), fs, archivePath)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, readFile(t, fs, copyPath)), "the copy was replaced")
+
+	invertByte(t, fs, copyPath, 500)
+	_, err = l.Archive(t.Context(), fs, archivePath)
+	require.ErrorContains(t, err, "would lose heights")
+	require.Len(t, readFile(t, fs, copyPath), len(expected))
+}
+
+func TestPruneClosesTheGapsThatTheArchiveHolds(t *testing.T) {
+	fs, entries := writeTestLog(t), getTestLog()
+	_, err := openLedger(t, fs).Archive(t.Context(), fs, archivePath)
+	require.NoError(t, err)
+	copies := listFiles(t, fs, archivePath, segmentSuffix)
+
+	// The ledger of a seat that lost its disk after all its peers had pruned heights 1 to 100.
+	emptyFS := vfs.NewCrashableMem()
+	l := openLedger(t, emptyFS)
+	appendEntries(t, l, entries[100:])
+	invertByte(t, fs, copies[1], 500)
+	_, err = l.Prune(t.Context(), fs, archivePath, 0)
+	require.ErrorContains(t, err, "checksum mismatch")
+	require.Equal(t, []Range{{1, 100}}, l.ListGaps())
+
+	invertByte(t, fs, copies[1], 500)
+	pruned, err := l.Prune(t.Context(), fs, archivePath, 40)
+	require.NoError(t, err)
+	require.Equal(t, Summary{Heights: []Range{{1, 40}}}, pruned)
+	require.Equal(t, []Range{{41, 100}}, l.ListGaps())
+
+	require.NoError(t, l.Seal())
+	_, err = l.Prune(t.Context(), fs, archivePath, 0)
+	require.NoError(t, err)
+	l = openLedger(t, emptyFS.CrashClone(vfs.CrashCloneCfg{}))
+	require.Empty(t, l.ListGaps())
+	require.Equal(t, []Range{{1, 100}}, l.ListPruned())
+	requireEntries(t, l, entries[100:])
 }

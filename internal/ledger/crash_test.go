@@ -234,7 +234,7 @@ func TestFailureAtEveryWrite(t *testing.T) {
 			require.Greater(t, failingWrite, int64(100))
 			return
 		}
-		if synced.countHeights() < 60 {
+		if synced.CountHeights() < 60 {
 			require.ErrorContains(t, err, syscall.ENOSPC.Error())
 		}
 		random := rand.New(rand.NewPCG(uint64(failingWrite), 0))

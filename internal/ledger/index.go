@@ -305,5 +305,5 @@ func (x *index) getSizes() (unindexedHeights uint64, diskBytes int64) {
 	if x.store != nil {
 		diskBytes = int64(x.store.db.Metrics().DiskSpaceUsage())
 	}
-	return x.unindexed.countHeights(), diskBytes
+	return x.unindexed.CountHeights(), diskBytes
 }

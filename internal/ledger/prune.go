@@ -56,6 +56,7 @@ func (d directory) readPruned() (RangeSet, error) {
 // first reads their copies in the archive at path, and deletes nothing if one is absent or corrupt.
 // It keeps the segments from the assignment of the oldest open job on, which that job's certificate
 // needs. With throughHeight 0 it prunes the segments up to the first one that the archive lacks.
+// The heights of a gap become pruned too if the archive holds them, since no peer may have them.
 func (l *Ledger) Prune(ctx context.Context, archiveFS vfs.FS, path string, throughHeight uint64) (Summary, error) {
 	l.archiveMutex.Lock()
 	defer l.archiveMutex.Unlock()
@@ -70,11 +71,15 @@ func (l *Ledger) Prune(ctx context.Context, archiveFS vfs.FS, path string, throu
 	if throughHeight > 0 {
 		lastHeight = min(lastHeight, throughHeight)
 	}
-	var summary Summary
+	gaps, err := findArchivedHeights(ctx, archive, RangeSet(l.ListGaps()).Subtract(Range{lastHeight + 1, AllHeights.Last}))
+	if err != nil {
+		return Summary{}, err
+	}
+	summary := Summary{Heights: gaps}
 	names := map[string]bool{}
 	for next, found := l.findSealedSegment(1); found && next.heights.Last <= lastHeight; next, found = l.findSealedSegment(next.heights.Last + 1) {
 		err := errors.Join(archive.verifySegment(next), ctx.Err())
-		if throughHeight == 0 && len(names) > 0 && errors.Is(err, fs.ErrNotExist) {
+		if throughHeight == 0 && len(summary.Heights) > 0 && errors.Is(err, fs.ErrNotExist) {
 			break
 		} else if err != nil {
 			return Summary{}, fmt.Errorf("archive %s has no valid copy of segment %s (heights %s); archive first: %w", path, next.name, next.heights, err)
@@ -82,8 +87,8 @@ func (l *Ledger) Prune(ctx context.Context, archiveFS vfs.FS, path string, throu
 		summary.addSegment(next)
 		names[next.name] = true
 	}
-	if len(names) > 0 {
-		if err := l.runWrite(func() error { return l.deleteSegments(names) }); err != nil {
+	if len(summary.Heights) > 0 {
+		if err := l.runWrite(func() error { return l.deleteSegments(names, gaps) }); err != nil {
 			return Summary{}, err
 		}
 	}
@@ -124,9 +129,9 @@ func (l *Ledger) findLastSettledHeight() (uint64, error) {
 	return settled, nil
 }
 
-// deleteSegments records the heights as pruned before it deletes a file, so that a crash never turns
-// them into a gap. The caller holds writeMutex.
-func (l *Ledger) deleteSegments(names map[string]bool) error {
+// deleteSegments records gaps and the segments' heights as pruned before it deletes a file, so that a
+// crash never turns them into a gap. The caller holds writeMutex.
+func (l *Ledger) deleteSegments(names map[string]bool, gaps RangeSet) error {
 	isDeleted := func(candidate segment) bool { return names[candidate.name] }
 	var deleted RangeSet
 	l.mutex.RLock()
@@ -135,7 +140,7 @@ func (l *Ledger) deleteSegments(names map[string]bool) error {
 			deleted = deleted.Add(candidate.heights)
 		}
 	}
-	pruned := l.pruned.Add(deleted...)
+	pruned := l.pruned.Add(deleted...).Add(gaps...)
 	l.mutex.RUnlock()
 	if err := l.directory.replaceFile(prunedFileName, bytes.NewReader(encodeChecksummed(&prunedFile{formatVersion, pruned}))); err != nil {
 		return err

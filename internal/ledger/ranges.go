@@ -90,7 +90,8 @@ func (s *RangeSet) Code(c *codec.Codec) {
 	})
 }
 
-func (s RangeSet) countHeights() (count uint64) {
+// CountHeights returns the number of heights in the set.
+func (s RangeSet) CountHeights() (count uint64) {
 	for _, heights := range s {
 		count += heights.Last - heights.First + 1
 	}

@@ -38,7 +38,7 @@ func (l *Ledger) GetStats() Stats {
 	stats.UnindexedHeights, stats.IndexBytes = l.index.getSizes()
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	stats.LastHeight, stats.GapHeights = l.lastHeight, l.listGapsLocked().countHeights()
+	stats.LastHeight, stats.GapHeights = l.lastHeight, l.listGapsLocked().CountHeights()
 	stats.QueueBytes, stats.RecentBytes = l.recent.queueBytes, l.recent.bytes
 	stats.SegmentCount = len(l.segments)
 	for index := range l.segments {

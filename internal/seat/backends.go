@@ -2,12 +2,12 @@ package seat
 
 import (
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/internal/seat/replica"
-	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -54,7 +54,7 @@ func (s *seat) getStatus() *devicev1.Status {
 	status := &devicev1.Status{
 		ConsortiumId: m.ID().String(), Seat: m.Owners[s.config.Owner].Name, Ready: phase == operator.PhaseReady, Phase: string(phase),
 		Height: s.ledger.GetLastHeight(), Round: engineStatus.Round, ClockMs: log.ClockMs,
-		MissingHeights: statesync.CountHeights(s.ledger.ListGaps()), OpenJobs: uint64(log.OpenJobCount),
+		MissingHeights: ledger.RangeSet(s.ledger.ListGaps()).CountHeights(), OpenJobs: uint64(log.OpenJobCount),
 	}
 	for index := range record.Owner(record.OwnerCount) {
 		peer := engineStatus.Peers[index]
@@ -76,7 +76,7 @@ func convertOwnerStatus(owner *scheduler.OwnerStatus) *devicev1.OwnerStatus {
 	status := &devicev1.OwnerStatus{
 		WorkersUp: uint32(owner.UpWorkerCount), WorkersEnrolled: uint32(owner.WorkerCount), Slots: uint32(owner.Slots),
 		OpenRuns: uint64(owner.RunCount), OpenCostMs: uint64(owner.OpenWork.CostMs), OpenJobs: uint64(owner.OpenWork.JobCount),
-		EvidenceCount: owner.EvidenceCount,
+		EvidenceCount: owner.EvidenceCount, Throttled: owner.Throttled,
 	}
 	for index, scoreMilli := range owner.ScoreMilli {
 		status.Standing = append(status.Standing, &devicev1.Standing{Score: float64(scoreMilli) / 1000, Suspect: owner.Suspects[index]})

@@ -176,6 +176,8 @@ type OwnerStatus struct {
 	Standing []*Standing `protobuf:"bytes,12,rep,name=standing,proto3" json:"standing,omitempty"`
 	// The number of evidence records against this owner.
 	EvidenceCount uint64 `protobuf:"varint,13,opt,name=evidence_count,json=evidenceCount,proto3" json:"evidence_count,omitempty"`
+	// Whether this owner's devices get only their steady rate and the spare capacity.
+	Throttled     bool `protobuf:"varint,14,opt,name=throttled,proto3" json:"throttled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +303,13 @@ func (x *OwnerStatus) GetEvidenceCount() uint64 {
 	return 0
 }
 
+func (x *OwnerStatus) GetThrottled() bool {
+	if x != nil {
+		return x.Throttled
+	}
+	return false
+}
+
 // Standing is how one owner's workers have served one owner's devices.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -373,7 +382,7 @@ const file_tallyport_device_v1_status_proto_rawDesc = "" +
 	"\x0fmissing_heights\x18\t \x01(\x04R\x0emissingHeights\x12\x1b\n" +
 	"\topen_jobs\x18\n" +
 	" \x01(\x04R\bopenJobs\x128\n" +
-	"\x06owners\x18\v \x03(\v2 .tallyport.device.v1.OwnerStatusR\x06owners\"\xbd\x03\n" +
+	"\x06owners\x18\v \x03(\v2 .tallyport.device.v1.OwnerStatusR\x06owners\"\xdb\x03\n" +
 	"\vOwnerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12\x14\n" +
@@ -391,7 +400,8 @@ const file_tallyport_device_v1_status_proto_rawDesc = "" +
 	"openCostMs\x12\x1b\n" +
 	"\topen_jobs\x18\v \x01(\x04R\bopenJobs\x129\n" +
 	"\bstanding\x18\f \x03(\v2\x1d.tallyport.device.v1.StandingR\bstanding\x12%\n" +
-	"\x0eevidence_count\x18\r \x01(\x04R\revidenceCount\":\n" +
+	"\x0eevidence_count\x18\r \x01(\x04R\revidenceCount\x12\x1c\n" +
+	"\tthrottled\x18\x0e \x01(\bR\tthrottled\":\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05score\x18\x01 \x01(\x01R\x05score\x12\x18\n" +
 	"\asuspect\x18\x02 \x01(\bR\asuspectB:Z8github.com/kaldmark-port/tallyport/internal/gen/devicev1b\x06proto3"

@@ -144,13 +144,13 @@ func (c *Client) downloadSnapshot(ctx context.Context, peer record.Owner) (*Snap
 func (c *Client) RunBackfill(ctx context.Context, seatLedger *ledger.Ledger) {
 	pause := minBackfillPause
 	for turn, peers := 0, c.shufflePeers(); ctx.Err() == nil; turn++ {
-		gaps := seatLedger.ListGaps()
+		gaps := ledger.RangeSet(seatLedger.ListGaps())
 		if len(gaps) == 0 {
 			sleep(ctx, gapPollInterval)
 			continue
 		}
 		peer := peers[turn%len(peers)]
-		if c.backfillGaps(ctx, peer, seatLedger, gaps); CountHeights(seatLedger.ListGaps()) < CountHeights(gaps) {
+		if c.backfillGaps(ctx, peer, seatLedger, gaps); ledger.RangeSet(seatLedger.ListGaps()).CountHeights() < gaps.CountHeights() {
 			pause = minBackfillPause
 			continue
 		}
@@ -192,14 +192,6 @@ func decodeEntries(chunk []byte) (entries []*record.LedgerEntry, err error) {
 		}
 	}))
 	return entries, err
-}
-
-// CountHeights returns the number of heights in ranges.
-func CountHeights(ranges []ledger.Range) (count uint64) {
-	for _, heights := range ranges {
-		count += heights.Last - heights.First + 1
-	}
-	return count
 }
 
 func sleep(ctx context.Context, duration time.Duration) {
