@@ -144,7 +144,8 @@ func (o *submitOptions) collectResumed(ctx context.Context, out *console, m *man
 	return errors.Join(failures...)
 }
 
-// collectJob waits for the outcome. A refusal or a conflict gives both a report and an error.
+// collectJob waits for the outcome. A refusal, a conflict or a timeout after the ack gives both a
+// report and an error.
 func collectJob(ctx context.Context, m *manifest.Manifest, handle *client.Handle) (*jobReport, error) {
 	ack, err := handle.WaitAck(ctx)
 	if err != nil {
@@ -152,8 +153,10 @@ func collectJob(ctx context.Context, m *manifest.Manifest, handle *client.Handle
 	}
 	report := newAckReport(m, ack)
 	result, err := handle.Collect(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("%w; \"tallyport submit --job-id %s\" with the same job waits for it again", err, report.JobID)
+	if errors.Is(err, client.ErrArchived) {
+		return nil, err
+	} else if err != nil {
+		return report, fmt.Errorf("%w; \"tallyport submit --job-id %s\" with the same job waits for it again", err, report.JobID)
 	}
 	report.setOutcome(m, result.Certificate)
 	return report, nil

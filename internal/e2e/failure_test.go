@@ -11,17 +11,33 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// TestSubmitReportsAProvenFailure logs a request with a cost out of range, which fails at once. Every
-// other failure takes the 25 s of the deadline.
-func TestSubmitReportsAProvenFailure(t *testing.T) {
-	c := startCluster(t, localcluster.Spec{})
+// logFirstRequest enrolls owner4/camera, and logs a request for input 1 without uploading that input.
+func (c *testCluster) logFirstRequest(costMs uint32) {
 	_, identity := c.enrollDevice(4, "camera")
 	job := newJob(1)
 	_, err := c.submitToSeat(identity, &record.Request{
 		JobID:  record.JobID{Device: record.DeviceID{Owner: 4, Name: "camera"}, Sequence: 1},
-		Kernel: job.Kernel, KernelVersion: kernel.Version, CostMs: kernel.MinCostMs - 1, InputDigest: sha256.Sum256(job.Input), InputBytes: uint32(len(job.Input)),
+		Kernel: job.Kernel, KernelVersion: kernel.Version, CostMs: costMs, InputDigest: sha256.Sum256(job.Input), InputBytes: uint32(len(job.Input)),
 	}, 4)
-	require.NoError(t, err)
+	require.NoError(c.t, err)
+}
+
+func TestSubmitReportsAnAcceptedJobAtItsTimeout(t *testing.T) {
+	c := startCluster(t, localcluster.Spec{})
+	c.logFirstRequest(kernel.MinCostMs)
+	workers := c.ListNames(localcluster.RoleWorker)
+	require.NoError(t, c.Pause(workers...))
+	pending := c.submit("camera", "--job-id", "owner4/camera/1", "--timeout", "3s", c.writeInput(1)).requireExitCode(t, 1)
+	require.Contains(t, pending.stdout, `{"job_id":"owner4/camera/1","status":"pending","output":null,"owners":[]`)
+	require.NoError(t, c.Resume(workers...))
+	c.submit("camera", "--job-id", "owner4/camera/1", c.writeInput(1)).requireExitCode(t, 0)
+}
+
+// TestSubmitReportsAProvenFailure logs a request with a cost out of range, which fails at once. Every
+// other failure takes the 25 s of the deadline.
+func TestSubmitReportsAProvenFailure(t *testing.T) {
+	c := startCluster(t, localcluster.Spec{})
+	c.logFirstRequest(kernel.MinCostMs - 1)
 
 	failed := c.submit("camera", "--job-id", "owner4/camera/1", "--output", "failure.json", c.writeInput(1)).requireExitCode(t, 3)
 	require.Contains(t, failed.stdout, `{"job_id":"owner4/camera/1","status":"failed","output":null,"owners":[],"reason":"invalid_request"`)
