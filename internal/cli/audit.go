@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,7 @@ func newAuditCommand() *cobra.Command {
 	return newGroup("audit", "Check a ledger or an archive offline",
 		newAuditReportCommand("verify", "Check signatures, the chain, device order and one outcome per job", verifyLedger),
 		newAuditEvidenceCommand(),
+		newAuditCertificatesCommand(),
 		newAuditReportCommand("usage", "Compare the work that each owner delivered with its contract", printUsage))
 }
 
@@ -140,7 +142,7 @@ func exportEvidence(ctx context.Context, out *console, source audit.Source, outp
 		}
 		name := fmt.Sprintf("%012d-%d-%s-%s.json", height, indexAtHeight, source.Manifest.Owners[evidence.Accused].Name, evidence.Kind)
 		path := filepath.Join(outputDirectory, name)
-		if err := os.WriteFile(path, content, 0o644); err != nil {
+		if err := writeOutputFile(path, content); err != nil {
 			return err
 		}
 		fileCount++
@@ -148,5 +150,47 @@ func exportEvidence(ctx context.Context, out *console, source audit.Source, outp
 		return nil
 	})
 	out.logf("exported %d evidence files", fileCount)
+	return err
+}
+
+func newAuditCertificatesCommand() *cobra.Command {
+	var outputDirectory, jobID string
+	var filter audit.JobFilter
+	command := newAuditSubcommand("certificates", "Export the certificates of jobs, also of those that the seats have pruned",
+		func(ctx context.Context, out *console, source audit.Source) (err error) {
+			if jobID == "" && filter.Reference == "" {
+				return newUsageError("--job-id or --reference is required")
+			}
+			if jobID != "" {
+				if filter.JobID, err = source.Manifest.ParseJobID(jobID); err != nil {
+					return wrapFlagError("job-id", err)
+				}
+			}
+			return exportCertificates(ctx, out, source, filter, outputDirectory)
+		})
+	command.Flags().StringVar(&jobID, "job-id", "", "export the job with this `ID`")
+	command.Flags().StringVar(&filter.Reference, "reference", "", "export every owner's jobs with exactly this reference `TEXT`")
+	addRequiredFlag(command, &outputDirectory, "output-directory", "the `DIR` for the certificate files")
+	return command
+}
+
+func exportCertificates(ctx context.Context, out *console, source audit.Source, filter audit.JobFilter, outputDirectory string) error {
+	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
+		return err
+	}
+	fileCount := 0
+	err := audit.ExportCertificates(ctx, source, filter, func(proof *record.Certificate) error {
+		// No name has a plus sign, so different IDs give different files.
+		path := filepath.Join(outputDirectory, strings.ReplaceAll(source.Manifest.FormatJobID(proof.Request.JobID), "/", "+")+".json")
+		if err := writeCertificate(path, source.Manifest, proof); err != nil {
+			return err
+		}
+		fileCount++
+		out.printf("%s", path)
+		return nil
+	})
+	if err == nil && fileCount == 0 {
+		return fmt.Errorf("%s holds no assignment of such a job; \"tallyport audit verify\" lists the heights that it lacks", source.Directory)
+	}
 	return err
 }

@@ -63,6 +63,9 @@ func (f *credentialFlags) runSession(ctx context.Context, timeout time.Duration,
 	if _, refused := errors.AsType[*client.RefusedError](err); refused {
 		return codedError{exitRefused, err}
 	}
+	if errors.Is(err, client.ErrArchived) {
+		return fmt.Errorf("%w\n\"tallyport audit certificates\" exports its certificate from an owner's archive", err)
+	}
 	if errors.Is(err, client.ErrUnauthorized) {
 		principal := identity.Principal
 		return fmt.Errorf("%w\nOwner %s enrolls it with: tallyport %s enroll --config seat.toml --name %s --public-key %s",

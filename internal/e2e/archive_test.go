@@ -33,6 +33,9 @@ func TestArchivedIDNeverRunsAgain(t *testing.T) {
 	require.NoError(t, c.Restart(seats...))
 	require.NoError(t, c.WaitUntilReady(c.ctx))
 	require.Contains(t, run(1, "job", "get", "--manifest", "consortium.toml", "--device", "device", id).stderr, "archived")
+	run(1, "audit", "certificates", "--manifest", "consortium.toml", "--job-id", "owner0/device/2", "--output-directory", "exported", "archive-3")
+	run(0, "audit", "certificates", "--manifest", "consortium.toml", "--job-id", id, "--output-directory", "exported", "archive-3")
+	run(0, "verify", "--manifest", "consortium.toml", "--input", input, "exported/owner0+device+1.json")
 	for _, directory := range []string{"device", staleDevice} {
 		for _, path := range []string{input, c.writeInput(2)} {
 			require.Contains(t, c.submit(directory, "--job-id", id, path).requireExitCode(t, 1).stderr, "archived")

@@ -1,0 +1,124 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// JobFilter selects the jobs that match each of its nonzero fields.
+type JobFilter struct {
+	JobID     record.JobID
+	Reference string
+}
+
+func (f JobFilter) matchesRequest(request *record.Request) bool {
+	return (f.JobID == record.JobID{} || request.JobID == f.JobID) && (f.Reference == "" || request.Reference == f.Reference)
+}
+
+// selectedJob is a job whose assignment was read, and whose outcome was not.
+type selectedJob struct {
+	request record.Request
+	// votes holds the job's votes at each height.
+	votes map[uint64][]record.SignedVote
+}
+
+// certificateBuilder collects the parts of the selected jobs' certificates, in log order.
+type certificateBuilder struct {
+	manifest *manifest.Manifest
+	filter   JobFilter
+	// open holds the selected jobs by request digest.
+	open map[record.Digest]*selectedJob
+}
+
+// ExportCertificates calls export with the verified certificate of each job that filter selects, in
+// the order of their outcomes. It exports all that is valid, and then returns the first corruption or
+// invalid certificate, or names a job whose outcome is absent. It uses no index: a search by ID ends at
+// that job's outcome, and any other reads every entry.
+func ExportCertificates(ctx context.Context, source Source, filter JobFilter, export func(*record.Certificate) error) error {
+	builder := certificateBuilder{source.Manifest, filter, map[record.Digest]*selectedJob{}}
+	verifier := certificate.NewVerifier(source.Manifest)
+	var firstErr error
+	empty := true
+	for entry, err := range ReadEntries(ctx, source) {
+		if empty = false; err != nil {
+			firstErr = cmp.Or(firstErr, err)
+			continue
+		}
+		for _, proof := range builder.applyEntry(entry) {
+			if err := verifier.VerifyCertificate(proof); err != nil {
+				firstErr = cmp.Or(firstErr, fmt.Errorf("the entries give no valid certificate of job %s: %w", source.Manifest.FormatJobID(proof.Request.JobID), err))
+			} else if err := export(proof); err != nil {
+				return errors.Join(err, firstErr)
+			} else if proof.Request.JobID == filter.JobID {
+				return nil
+			}
+		}
+	}
+	if empty {
+		return source.newEmptyError()
+	}
+	return cmp.Or(firstErr, builder.getOpenJobError())
+}
+
+// applyEntry returns the unverified certificates of the selected jobs that end in entry.
+func (b *certificateBuilder) applyEntry(entry *record.LedgerEntry) (certificates []*record.Certificate) {
+	id, height := b.manifest.ID(), entry.Checkpoint.Height
+	for _, item := range entry.Records {
+		switch item := item.(type) {
+		case *record.Assignment:
+			if b.filter.matchesRequest(&item.Request) {
+				b.open[id.Hash(&item.Request)] = &selectedJob{item.Request, map[uint64][]record.SignedVote{}}
+			}
+		case *record.VoteBatch:
+			for index := range item.Votes {
+				if job := b.open[item.Votes[index].RequestDigest]; job != nil {
+					job.votes[height] = append(job.votes[height], item.ProveVote(id, index))
+				}
+			}
+		}
+	}
+	// An outcome may rest on any batch of its own entry.
+	for index, item := range entry.Records {
+		if outcome, ok := item.(*record.Outcome); ok && b.open[outcome.RequestDigest] != nil {
+			proven := record.Proven[*record.Outcome]{Record: outcome, Inclusion: entry.ProveRecord(id, index)}
+			certificates = append(certificates, b.open[outcome.RequestDigest].buildCertificate(proven))
+			delete(b.open, outcome.RequestDigest)
+		}
+	}
+	return certificates
+}
+
+// buildCertificate omits a vote that was not read, so that verification fails.
+func (j *selectedJob) buildCertificate(outcome record.Proven[*record.Outcome]) *record.Certificate {
+	built := &record.Certificate{Request: j.request, Outcome: outcome}
+	for _, reference := range outcome.Record.Votes {
+		votes := j.votes[reference.Height]
+		index := slices.IndexFunc(votes, func(signed record.SignedVote) bool {
+			return signed.Batch.Header.Owner == reference.Worker.Owner && signed.Vote.Worker == reference.Worker && bytes.Equal(signed.Vote.Output, outcome.Record.Output)
+		})
+		if index >= 0 {
+			built.Votes = append(built.Votes, votes[index])
+		}
+	}
+	return built
+}
+
+func (b *certificateBuilder) getOpenJobError() error {
+	var ids []string
+	for job := range maps.Values(b.open) {
+		ids = append(ids, b.manifest.FormatJobID(job.request.JobID))
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the entries hold the assignment but not the outcome of %d jobs, such as %s; read later heights, or archive again", len(ids), slices.Min(ids))
+}
