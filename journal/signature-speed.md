@@ -35,3 +35,18 @@ different processors must give the same verdict, or the log stalls. The tests fo
 against `math/big` at the carry edges; 3,264 crafted signatures and a few seconds of fuzzing against the library), but
 the library alone sustains 100,000/s, and the port needs 12,000. The host of `engine-latency.md` has no IFMA, so all
 figures there are the library's. The crafted signatures stay, as a test that batch and single checks agree.
+
+## A cache of device keys: built, measured, not kept
+
+Decompressing the public key is 4.8% of a seat's CPU at the peak, and a few devices send most jobs. So
+[a patch](patches/device-key-cache.patch) put the library's LRU cache of 16,384 expanded keys before the batch. µs per
+signature with 30,000 devices, three alternating runs of its `BenchmarkDeviceBatch`:
+
+| Signers, batch size | Without | With the cache |
+|---|---|---|
+| Zipf, 64 | 21.0, 20.8, 17.7 | 19.7, 20.4, 19.5 |
+| Zipf, 4 | 27.4, 23.8, 24.3 | 28.2, 26.7, 29.8 |
+| Uniform, 64 | 20.7, 22.8, 16.7 | 23.2, 22.8, 20.9 |
+
+The predicted gain of a fifth did not appear. An expanded key takes over 1 KB, so the likely cause is that reading it from memory
+costs as much as computing it.
