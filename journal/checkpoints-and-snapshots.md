@@ -29,3 +29,18 @@ whole file, so it needs no checksum.
 
 A seat downloads from three peers and keeps the newest valid snapshot. Taking the first would let a fast liar hand out
 an old one again and again.
+
+## A seat skips heights that three peers have pruned
+
+Following the operations page by hand showed a stall. All seats archived and pruned to their newest height, and one seat
+was then restored from an older copy. Its peers' WALs still had the blocks, so it replayed them and took no snapshot. But
+the signatures of those heights were only in archives. It stayed at height 15 while the log went on.
+
+| Option | Why not |
+|---|---|
+| Prune keeps every height that the WAL can replay | An idle seat could prune nothing recent, and a seat's own WAL also replays. |
+| Peers sign ancestors of a later final checkpoint | Needs that checkpoint within the 8,192 pending heights, which a seat that was down for 20 s at the peak exceeds. |
+| Skip to any later checkpoint with five signatures | Unsafe: a liar can complete a later height while no honest seat has completed this one, and all would skip it. |
+
+Only the chosen one was built. A peer answers a request for a pruned height with the end of that pruned range, and the seat
+skips to the third-highest answer. One of three is honest, so an archive holds the skipped entries.

@@ -43,6 +43,11 @@ record type, and a general compressor already meets the budget.
   segment, so no code appends to an existing file.
 - **Prune keeps the segments of open jobs.** Keeping the last 30 s of log time would be simpler, but an
   idle ledger adds no entries, so its newest 30 s would never become prunable.
+- **An archive's copy may be longer than its source.** We assumed that a segment's name fixes its content. A
+  data directory that was copied while the segment was open has a prefix under the same name, and `archive`
+  replaced the whole copy with it. After a prune, that lost the only copy of the later heights.
+- **Prune also closes gaps that the archive holds.** Once all seats prune, a wiped seat can never backfill
+  the older heights, so `seat recover` never ended and the alert for missing heights never cleared.
 
 ## Certificates
 

@@ -5,7 +5,8 @@
 //   - Entries become final in order of height, and only with a checkpoint that this seat computed.
 //   - A seat signs a checkpoint only if it computed it, or if a hash chain links it to a final one.
 //   - A liar may show its signature to one device alone, so a seat asks until it has a quorum for
-//     every height, whatever it has heard of later heights.
+//     every height, whatever it has heard of later heights. It skips a height only with a snapshot, or
+//     if an honest seat has that height in its archive.
 package checkpoint
 
 import (
@@ -36,7 +37,7 @@ type Send struct {
 }
 
 // LedgerRead asks the caller to send Peer a Message whose Signed list holds the final checkpoints
-// that its ledger has from Height upward. The caller may drop it.
+// that its ledger has from Height upward, or else its PrunedHeight. The caller may drop it.
 type LedgerRead struct {
 	Peer   record.Owner
 	Height uint64
@@ -68,6 +69,8 @@ type Collector struct {
 	tallies map[uint64]*tally
 	// base is the checkpoint of the snapshot that the seat continued from. It may be nil.
 	base *record.SignedCheckpoint
+	// prunedHeights holds each peer's last Message.PrunedHeight.
+	prunedHeights [record.OwnerCount]uint64
 
 	nextRequestAt time.Duration
 	ignoredUntil  [record.OwnerCount]time.Duration
@@ -118,7 +121,10 @@ func (c *Collector) EnableSigning() {
 // SkipTo continues after a verified snapshot's checkpoint, and drops the entries up to it.
 func (c *Collector) SkipTo(base record.SignedCheckpoint) {
 	c.base = &base
-	height := base.Checkpoint.Height
+	c.skipThrough(base.Checkpoint.Height)
+}
+
+func (c *Collector) skipThrough(height uint64) {
 	if height <= c.finalHeight {
 		return
 	}
@@ -198,6 +204,9 @@ func (c *Collector) Receive(now time.Duration, peer record.Owner, message *Messa
 		valid = c.addSignatures(&message.Signed[index])
 	}
 	c.finalize()
+	if message.PrunedHeight != 0 {
+		c.addPrunedHeight(peer, message.PrunedHeight)
+	}
 	if valid && message.RequestHeight != 0 && now >= c.nextAnswerAt[peer] {
 		c.nextAnswerAt[peer] = now + requestInterval/2
 		valid = c.answerRequest(peer, message)

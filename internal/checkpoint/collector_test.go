@@ -177,3 +177,22 @@ func FuzzReceive(f *testing.F) {
 		require.NoError(t, collector.TakeOutput().Err)
 	})
 }
+
+func TestSeatSkipsOnlyHeightsThatThreePeersHavePruned(t *testing.T) {
+	chain := buildChain(5)
+	collector := newSigningCollector(6)
+	for _, entry := range chain {
+		collector.Add(0, copyUnsigned(entry))
+	}
+	collector.Receive(0, 3, &Message{Signed: []record.SignedCheckpoint{chain[3].SignedCheckpoint}})
+	for _, liar := range []record.Owner{0, 1, 1} {
+		collector.Receive(0, liar, &Message{PrunedHeight: 1000})
+	}
+	require.Zero(t, collector.GetFinalHeight())
+
+	collector.Receive(0, 2, &Message{PrunedHeight: 3})
+	final := collector.TakeOutput().Final
+	require.Len(t, final, 1)
+	require.Equal(t, chain[3].Checkpoint, final[0].Checkpoint)
+	require.EqualValues(t, 4, collector.GetFinalHeight())
+}

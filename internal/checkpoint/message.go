@@ -22,6 +22,9 @@ type Message struct {
 	// a seat sign heights that it skipped with a snapshot.
 	Anchor    *record.SignedCheckpoint
 	Ancestors []record.Checkpoint
+	// PrunedHeight, unless zero, answers a request: the sender has archived and pruned every height
+	// from the requested one to this one.
+	PrunedHeight uint64
 }
 
 // Code lists the fields.
@@ -30,4 +33,5 @@ func (m *Message) Code(c *codec.Codec) {
 	c.SafeInteger("request height", &m.RequestHeight)
 	codec.Optional(c, "anchor", &m.Anchor, (*record.SignedCheckpoint).Code)
 	codec.List(c, "ancestors", &m.Ancestors, maxAncestors, (*record.Checkpoint).Code)
+	c.SafeInteger("pruned height", &m.PrunedHeight)
 }

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/record"
@@ -32,6 +33,15 @@ func (c *Collector) findAnchor() (*record.SignedCheckpoint, []record.Checkpoint)
 		return &anchor, ancestors
 	}
 	return nil, nil
+}
+
+// addPrunedHeight skips the heights that more than record.MaxFaultyOwners peers have pruned. Their
+// signatures may exist only in archives, so waiting for them could stall this seat forever.
+func (c *Collector) addPrunedHeight(peer record.Owner, height uint64) {
+	c.prunedHeights[peer] = height
+	sorted := c.prunedHeights
+	slices.Sort(sorted[:])
+	c.skipThrough(sorted[record.OwnerCount-1-record.MaxFaultyOwners])
 }
 
 // answerRequest sends peer what this seat has or may sign, and reports false for an invalid anchor.

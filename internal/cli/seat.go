@@ -135,8 +135,13 @@ func recoverSeat(ctx context.Context, out *console, seatConfig *config.Seat) err
 
 func waitForRecovery(ctx context.Context, out *console, seatConfig *config.Seat) error {
 	// The seat opens its ledger before its operator endpoint, which can take long.
+	var targetHeight uint64
 	status, err := waitForSeat(ctx, out, seatConfig, math.MaxInt64, func(status operator.Status) bool {
-		return isReady(status) && status.MissingHeights == 0
+		// A seat is ready before the checkpoints that it has replayed are final.
+		if targetHeight == 0 && isReady(status) {
+			targetHeight = status.AppliedHeight
+		}
+		return isReady(status) && status.Height >= targetHeight && status.MissingHeights == 0
 	})
 	if err != nil {
 		return fmt.Errorf("recovery was interrupted, and continues at the seat's next start: %w", err)

@@ -43,3 +43,30 @@ func TestArchivedIDNeverRunsAgain(t *testing.T) {
 	}
 	require.Equal(t, "owner0/device/2", c.submit("device", input).requireExitCode(t, 0).parseJob(t).JobID)
 }
+
+// The peers' WALs still hold the blocks that the seat missed, so it takes no snapshot. It computes
+// checkpoints whose signatures no peer has any more.
+func TestSeatCatchesUpAfterAllPeersPruned(t *testing.T) {
+	c := startCluster(t, localcluster.Spec{})
+	runLedgerCommand := func(name string, seat localcluster.Node) {
+		runCommand(c.ctx, c.Directory, "ledger", name, "--config", c.GetConfigPath(seat), "--directory", "archive").requireExitCode(t, 0)
+	}
+	device, identity := c.enrollDevice(0, "camera")
+	require.NoError(t, c.Kill("seat:6"))
+	prunedID := c.runJob(device, 1).JobID
+	for _, seat := range c.Nodes[:6] {
+		c.fetchJob(identity, prunedID, seat.Owner)
+		runLedgerCommand("archive", seat)
+		runLedgerCommand("prune", seat)
+	}
+	require.NoError(t, c.Restart("seat:6"))
+	c.fetchJob(identity, c.runJob(device, 2).JobID, 6)
+
+	status, err := c.client.GetSeatStatus(c.ctx, 6)
+	require.NoError(t, err)
+	require.Positive(t, status.MissingHeights)
+	runLedgerCommand("prune", c.Nodes[6])
+	status, err = c.client.GetSeatStatus(c.ctx, 6)
+	require.NoError(t, err)
+	require.Zero(t, status.MissingHeights)
+}

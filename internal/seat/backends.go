@@ -35,7 +35,7 @@ func (b operatorBackend) GetStatus() operator.Status {
 	status := operator.Status{
 		Owner: public.Seat, Phase: operator.Phase(public.Phase), WaitingFor: public.WaitingFor, Round: public.Round,
 		Height: public.Height, MissingHeights: public.MissingHeights, OpenJobs: int(public.OpenJobs),
-		WorkersConnected: b.seat.application.Dispatcher.GetStats().ConnectedWorkers,
+		AppliedHeight: b.GetHeight(), WorkersConnected: b.seat.application.Dispatcher.GetStats().ConnectedWorkers,
 	}
 	for _, owner := range public.Owners {
 		status.WorkersUp += int(owner.WorkersUp)

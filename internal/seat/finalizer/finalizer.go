@@ -122,12 +122,7 @@ func (f *Finalizer) Add(step executor.Step) error {
 // Install continues after snapshot, which the seat loaded or fetched, once it is durable. A
 // failure also ends Run.
 func (f *Finalizer) Install(snapshot *statesync.Snapshot) error {
-	f.drive(func(time.Duration) {
-		for len(f.pending) > 0 && f.pending[0].Entry.Checkpoint.Height <= snapshot.Entry.Checkpoint.Height {
-			f.capacity.Release(getWeight(f.takePending().Entry))
-		}
-		f.collector.SkipTo(snapshot.Entry.SignedCheckpoint)
-	})
+	f.drive(func(time.Duration) { f.collector.SkipTo(snapshot.Entry.SignedCheckpoint) })
 	// Holding all capacity means that every earlier entry is in the ledger.
 	if err := f.capacity.Acquire(f.lifetime, maxPendingRecords); err != nil {
 		return err
@@ -172,14 +167,23 @@ func (f *Finalizer) takePending() executor.Step {
 	return step
 }
 
+// dropSkipped drops the pending steps up to height, which the collector has skipped.
+func (f *Finalizer) dropSkipped(height uint64) {
+	for len(f.pending) > 0 && f.pending[0].Entry.Checkpoint.Height <= height {
+		f.capacity.Release(getWeight(f.takePending().Entry))
+	}
+}
+
 // drive runs one event of the collector under the lock, and then does its output.
 func (f *Finalizer) drive(event func(now time.Duration)) {
 	f.mutex.Lock()
 	event(time.Since(f.startedAt))
 	output := f.collector.TakeOutput()
-	for range output.Final {
+	for _, entry := range output.Final {
+		f.dropSkipped(entry.Checkpoint.Height - 1)
 		f.final <- f.takePending()
 	}
+	f.dropSkipped(f.collector.GetFinalHeight())
 	f.mutex.Unlock()
 
 	for _, message := range output.Broadcasts {
@@ -237,8 +241,14 @@ func (f *Finalizer) serveLedgerReads(ctx context.Context, peer record.Owner) err
 			return nil
 		case height := <-f.ledgerReads[peer]:
 			startedAt := time.Now()
-			if signed := f.config.Ledger.ReadCheckpoints(height, checkpoint.MaxMessageCheckpoints); len(signed) > 0 {
-				f.config.Peers.Send(peer, KindCheckpoint, codec.Append(nil, &checkpoint.Message{Signed: signed}))
+			message := checkpoint.Message{Signed: f.config.Ledger.ReadCheckpoints(height, checkpoint.MaxMessageCheckpoints)}
+			for _, pruned := range f.config.Ledger.ListPruned() {
+				if pruned.Contains(height) {
+					message.PrunedHeight = pruned.Last
+				}
+			}
+			if len(message.Signed) > 0 || message.PrunedHeight != 0 {
+				f.config.Peers.Send(peer, KindCheckpoint, codec.Append(nil, &message))
 			}
 			time.Sleep(time.Since(startedAt))
 		}

@@ -49,6 +49,8 @@ type Status struct {
 	Round      uint64   `json:"round"`
 	// Height is that of the newest final checkpoint.
 	Height uint64 `json:"height"`
+	// AppliedHeight is that of the newest checkpoint that the seat has computed.
+	AppliedHeight uint64 `json:"applied_height"`
 	// MissingHeights counts the ledger entries that remain to be backfilled.
 	MissingHeights uint64 `json:"missing_heights"`
 	// WorkersUp counts the workers of all owners that the log shows as up.
