@@ -20,6 +20,9 @@ func (c *Core) receiveBlock(source record.Owner, block *Block, isInRange bool) b
 	c.observeHeader(&block.SignedBlockHeader)
 	isKept := c.admitBlock(source, block, isInRange)
 	switch {
+	case c.isRestricted(source) && c.isRestricted(block.Reference.Author):
+		// Otherwise junk would bypass the restricted rate in ranges, as duplicates, or through a colluder.
+		c.peers[source].chargeAuthor(c.now.Monotonic, len(block.Encoding))
 	case isInRange:
 	case isKept:
 		c.peers[block.Reference.Author].chargeAuthor(c.now.Monotonic, len(block.Encoding))
@@ -42,7 +45,7 @@ func (c *Core) admitBlock(source record.Owner, block *Block, isInRange bool) boo
 	}
 	isTwin := c.detectEquivocation(block)
 	unresolvedParents := c.listUnresolvedParents(block)
-	if !c.isWithinLimits(source, block, isInRange, entry, isTwin) || len(unresolvedParents) > 0 && !c.canSuspend(source, entry != nil) {
+	if !c.isWithinLimits(source, block, isInRange, entry, isTwin) || len(unresolvedParents) > 0 && !c.canSuspend(source, reference.Author, entry != nil) {
 		c.stats.DroppedBlocks++
 		return false
 	}
@@ -73,7 +76,11 @@ func (c *Core) isWithinLimits(source record.Owner, block *Block, isInRange bool,
 	return !isTwin || isInRange && canTakeTwin
 }
 
-func (c *Core) canSuspend(source record.Owner, isAwaited bool) bool {
+func (c *Core) canSuspend(source, author record.Owner, isAwaited bool) bool {
+	// Suspended junk would make the seat fetch more of it, and then enter the WAL all at once.
+	if !isAwaited && c.isRestricted(author) && c.isRestricted(source) && !c.needsRestrictedPeers() {
+		return false
+	}
 	usedBytes := c.pending.suspendedBytes[source]
 	return usedBytes < maxSuspendedBytes || isAwaited && usedBytes < 2*maxSuspendedBytes
 }

@@ -46,6 +46,11 @@ func (c *Core) isBehind() bool {
 	return c.dag.quorumRound < c.position.Leader.Round || c.getFrontierRound() > c.dag.quorumRound+behindRounds
 }
 
+// needsRestrictedPeers reports whether the other peers have long failed to move the quorum round.
+func (c *Core) needsRestrictedPeers() bool {
+	return c.catchUp.isBlocked && c.now.Monotonic >= c.catchUp.blockedTime+maxLeaderTimeout
+}
+
 // fetchRanges sends the next range request, if one is due.
 func (c *Core) fetchRanges() {
 	now, state, quorumRound := c.now.Monotonic, &c.catchUp, c.dag.quorumRound
@@ -92,6 +97,10 @@ func (c *Core) requestRange(aheadPeers seatSet) {
 	if candidates == 0 {
 		state.isAwaiting, state.deadline = false, now+c.getRangeRetryInterval()
 		return
+	}
+	// A restricted peer's response would wait behind its junk.
+	if unrestricted := candidates & c.selectPeers(func(other *peer) bool { return now >= other.restrictedUntil }); unrestricted != 0 && !c.needsRestrictedPeers() {
+		candidates = unrestricted
 	}
 	if !isGaining || !candidates.contains(state.peer) {
 		state.peer = candidates.findNext(state.peer)

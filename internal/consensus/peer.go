@@ -42,6 +42,10 @@ func (c *Core) RestrictAuthor(author record.Owner, duration time.Duration) {
 	c.peers[author].restrictedUntil, c.peers[author].restriction = c.now.Monotonic+duration, duration
 }
 
+func (c *Core) isRestricted(seat record.Owner) bool {
+	return c.now.Monotonic < c.peers[seat].restrictedUntil
+}
+
 // chargeAuthor charges the peer for byteCount bytes of blocks that it signed. Exceeding the rate
 // restarts a restriction, at whose end every seat would share the author's unlinked blocks with all.
 func (p *peer) chargeAuthor(now time.Duration, byteCount int) {

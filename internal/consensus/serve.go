@@ -115,7 +115,7 @@ func (c *Core) serveFetch(source record.Owner, references []record.BlockReferenc
 func (c *Core) relayBlock(block *Block) {
 	author := block.Reference.Author
 	recipients := c.selectPeers(func(other *peer) bool { return other.relayAuthors.contains(author) }) &^ newSeatSet(author)
-	if recipients != 0 {
+	if recipients != 0 && !c.isRestricted(author) {
 		c.stats.RelayedBlocks += uint64(recipients.count())
 		c.sendMessage(recipients, &Message{Kind: KindFetchResponse, encodings: [][]byte{block.Encoding}})
 	}

@@ -191,6 +191,37 @@ func TestExceedingTheRateRestartsARestriction(t *testing.T) {
 	require.Zero(t, d.getUnlinkedAuthors(1))
 }
 
+func TestRestrictedAuthorPaysForDuplicates(t *testing.T) {
+	b := newBuilder(oneLeader)
+	d := newDriver(t, oneLeader, 0).start().resume()
+	junk := b.addBlock(1, 6, nil, make([]byte, MaxPayloadBytes))
+	d.stream(junk)
+	d.RestrictAuthor(5, time.Minute)
+	d.RestrictAuthor(6, time.Minute)
+	for _, source := range parseAuthors("efg") {
+		d.Receive(Time{Monotonic: d.now}, source, &Message{Kind: KindFetchResponse, Blocks: []*Block{junk}})
+	}
+	d.advance(0)
+	require.Zero(t, d.last.PauseUntil[4])
+	require.Greater(t, min(d.last.PauseUntil[5], d.last.PauseUntil[6]), d.now+500*time.Millisecond)
+}
+
+func TestRestrictedAuthorsHistoryIsFetchedOnlyWhenTheLogNeedsIt(t *testing.T) {
+	b := newBuilder(oneLeader)
+	d := newDriver(t, oneLeader, 0).start().resume()
+	d.RestrictAuthor(6, time.Minute)
+	b.addRounds(1, 1, "bcdeg")
+	orphan := b.addBlock(2, 6, b.listReferences(1, "bcdeg"), nil)
+	d.stream(orphan)
+	d.advance(maxLeaderTimeout / 2)
+	require.Empty(t, d.takeSent(KindFetchRequest))
+
+	d.advance(maxLeaderTimeout / 2)
+	d.stream(orphan)
+	d.advance(maxLeaderTimeout / 2)
+	require.NotEmpty(t, d.takeSent(KindFetchRequest))
+}
+
 // The quorum of the highest round needs a block that waits for a parent that never comes.
 func TestBlockFreedByGCMovesTheRound(t *testing.T) {
 	b := newBuilder(oneLeader)

@@ -42,8 +42,7 @@ type Application struct {
 
 	waste      wasteMonitor
 	signatures payload.SignatureQueue
-	// overBudget says, by author, whose signatures are not worth checking ahead of the commit.
-	overBudget [record.OwnerCount]struct{ requests, votes atomic.Bool }
+	prefetch   prefetchLimiter
 	// committedAt is the time of the last commit, or nil.
 	committedAt atomic.Pointer[time.Time]
 }
@@ -76,13 +75,11 @@ func (a *Application) PrefetchPayload(block *consensus.Block) {
 	}
 	parsed := payload.Parse(a.Manifest, author, block.Payload)
 	block.Attachment = parsed
-	if _, err := parsed.GetPayload(); err != nil {
-		return
-	}
-	if !a.overBudget[author].votes.Load() {
+	allowed := a.prefetch.admitBlock(block)
+	if allowed.Votes {
 		parsed.VerifyVotes()
 	}
-	if !a.overBudget[author].requests.Load() {
+	if allowed.Requests {
 		a.signatures.Add(parsed)
 	}
 }
@@ -101,6 +98,7 @@ func (a *Application) ApplyCommit(commit *consensus.Commit) error {
 	a.Dispatcher.Publish(step.Result)
 	a.signatures.Flush()
 	a.followResult(step.Result)
+	a.prefetch.addCommit(commit)
 	var stats scheduler.Stats
 	a.State.ReadScheduler(func(state *scheduler.Scheduler) { stats = state.GetStats() })
 	a.waste.addCommit(commit, step.Result.Deferrals, &stats.JunkEntries, a.restrictAuthor)
@@ -121,9 +119,7 @@ func (a *Application) followResult(result *scheduler.Result) {
 	var jobsOpen bool
 	a.State.ReadLog(func(state *scheduler.Scheduler, height uint64) {
 		for author := range record.Owner(record.OwnerCount) {
-			budget := state.GetBudget(author)
-			a.overBudget[author].requests.Store(!budget.Requests)
-			a.overBudget[author].votes.Store(!budget.Votes)
+			a.prefetch.setBudget(author, state.GetBudget(author))
 		}
 		ownBudget, appliedHeight, jobsOpen = state.GetBudget(a.Owner), height, state.GetOpenJobCount() > 0
 	})

@@ -1,0 +1,27 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/consensus"
+)
+
+func TestPrefetchStaysCloseToDeliveries(t *testing.T) {
+	var limiter prefetchLimiter
+	large, small := &consensus.Block{Payload: make([]byte, 2*prefetchBurstBytes)}, &consensus.Block{Payload: make([]byte, 1000)}
+	deliver := func(block *consensus.Block) { limiter.addCommit(&consensus.Commit{Blocks: []*consensus.Block{block}}) }
+	for range 1000 {
+		require.True(t, limiter.admitBlock(small).Requests)
+		deliver(small)
+	}
+	require.True(t, limiter.admitBlock(large).Requests)
+	deliver(small)
+	require.Zero(t, limiter.admitBlock(large), "the first large block is still undelivered")
+
+	deliver(large)
+	require.True(t, limiter.admitBlock(large).Requests)
+	require.True(t, limiter.admitBlock(large).Votes, "a delivery widens the limit")
+	require.Zero(t, limiter.admitBlock(small))
+}
