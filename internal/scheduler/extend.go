@@ -27,7 +27,7 @@ const (
 	maxWorkersPerOwner = 4
 	minRetryMs         = 50
 
-	// Each suspect shadows one job in shadowInterval, or in busyShadowInterval while trusted workers queue.
+	// Each suspect shadows one job in shadowInterval, or in busyShadowInterval while the fleet needs it.
 	shadowInterval     = 100
 	busyShadowInterval = 10
 )
@@ -238,12 +238,18 @@ func (s *Scheduler) askAllOwners(j *job) bool {
 	return true
 }
 
+// needsSuspects reports whether the job's runs queue, or fewer than five owners are in use.
+func (s *Scheduler) needsSuspects(j *job) bool {
+	row := &s.owners[j.deviceOwner].standing
+	return row.HasSuspect() && (row.CountExcessFaults(new(s.getAbsentOwners())) > 0 ||
+		slices.ContainsFunc(j.runs[:], func(r run) bool { return r.startMs > s.clockMs+longWaitMs }))
+}
+
 // addShadows lets the suspects run some jobs that do not wait for them, to keep their scores current.
 func (s *Scheduler) addShadows(j *job) {
 	owner := &s.owners[j.deviceOwner]
 	owner.jobsSinceShadow++
-	busy := slices.ContainsFunc(j.runs[:], func(r run) bool { return r.startMs > s.clockMs+longWaitMs })
-	if owner.jobsSinceShadow < shadowInterval && (!busy || owner.jobsSinceShadow < busyShadowInterval) {
+	if owner.jobsSinceShadow < busyShadowInterval || owner.jobsSinceShadow < shadowInterval && !s.needsSuspects(j) {
 		return
 	}
 	owner.jobsSinceShadow = 0

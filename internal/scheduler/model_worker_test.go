@@ -45,7 +45,9 @@ type fault struct {
 	behavior behavior
 	owners   []record.Owner
 	fromMs   int
-	amount   int
+	// untilMs, if not 0, ends the fault.
+	untilMs int
+	amount  int
 	// costMs is the cost of flooded jobs.
 	costMs int
 	// periodMs, if not 0, limits the fault to the first onMs of each period.
@@ -71,7 +73,7 @@ func (m *model) isByzantine(owner record.Owner) bool {
 func (m *model) findFault(behavior behavior, owner record.Owner, run *modelRun) *fault {
 	for index := range m.faults {
 		f := &m.faults[index]
-		if f.behavior != behavior || m.nowMs < f.fromMs || !slices.Contains(f.owners, owner) ||
+		if f.behavior != behavior || m.nowMs < f.fromMs || f.untilMs > 0 && m.nowMs >= f.untilMs || !slices.Contains(f.owners, owner) ||
 			f.periodMs > 0 && (m.nowMs-f.fromMs)%f.periodMs >= f.onMs ||
 			run != nil && (f.victimOnly && run.deviceOwner != 0 || f.sparesShadows && run.shadow) {
 			continue

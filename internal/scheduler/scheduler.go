@@ -34,6 +34,8 @@ const (
 	// A seat is silent once the log has had none of its blocks for both of these.
 	silenceMs     = 100
 	silenceRounds = 10
+	// absenceMs of silence is no longer a brief stall.
+	absenceMs = 1000
 
 	// maxStepMs bounds the time that one commit refills or decays.
 	maxStepMs = 10_000
@@ -221,11 +223,21 @@ func (s *Scheduler) updateSilence() {
 	}
 }
 
+// getAbsentOwners returns which seats have been silent for absenceMs.
+func (s *Scheduler) getAbsentOwners() (absent [record.OwnerCount]bool) {
+	for index := range s.owners {
+		absent[index] = s.owners[index].silent && s.getTimerClockMs()-s.owners[index].lastBlockMs >= absenceMs
+	}
+	return absent
+}
+
 func (s *Scheduler) updateDeviceOwners() {
+	absent := s.getAbsentOwners()
 	for index := range s.owners {
 		owner := &s.owners[index]
 		lacksInputs := s.accounts[index].LacksInputs(owner.certifiedRate.GetPerSecond()) || s.hasLateInputs(record.Owner(index))
 		s.sweepNeeded = owner.standing.Update() || lacksInputs && !owner.lacksInputs || s.sweepNeeded
+		s.sweepNeeded = owner.standing.ExcuseSuspects(&absent) || s.sweepNeeded
 		owner.lacksInputs = lacksInputs
 	}
 }

@@ -70,6 +70,8 @@ func (r *Rate) Code(c *codec.Codec) {
 type pair struct {
 	score   int64
 	suspect bool
+	// excused lets a suspect be used like a trusted owner.
+	excused bool
 	// missRate is a moving average over judged runs, in units of 1/rateScale.
 	missRate int64
 	// latenessMicros tracks the 98th percentile of lateness.
@@ -77,6 +79,10 @@ type pair struct {
 	// noisePermille tracks the 80th percentile of lateness as a fraction of cost.
 	noisePermille int64
 }
+
+func (p pair) isAvoided() bool { return p.suspect && !p.excused }
+
+func (p pair) isLastResort() bool { return p.missRate > maxUsableMissRate || p.score > forgeryScore/64 }
 
 // Row is one device owner's view of the worker owners. The zero value is the initial state.
 type Row struct {
@@ -96,6 +102,7 @@ func (r *Row) Code(c *codec.Codec) {
 		p := &r.pairs[index]
 		c.Int64(&p.score)
 		c.Bool(&p.suspect)
+		c.Bool(&p.excused)
 		c.Int64(&p.missRate)
 		c.Int64(&p.latenessMicros)
 		c.Int64(&p.noisePermille)
@@ -111,11 +118,45 @@ func (r *Row) Code(c *codec.Codec) {
 func (r *Row) CountJob() { r.jobRate.Add() }
 
 // IsSuspect reports whether this row's jobs avoid owner.
-func (r *Row) IsSuspect(owner record.Owner) bool { return r.pairs[owner].suspect }
+func (r *Row) IsSuspect(owner record.Owner) bool { return r.pairs[owner].isAvoided() }
 
 // HasSuspect reports whether this row's jobs avoid any owner.
-func (r *Row) HasSuspect() bool {
-	return slices.ContainsFunc(r.pairs[:], func(p pair) bool { return p.suspect })
+func (r *Row) HasSuspect() bool { return slices.ContainsFunc(r.pairs[:], pair.isAvoided) }
+
+// CountExcessFaults returns by how many the avoided and the absent owners exceed record.MaxFaultyOwners.
+func (r *Row) CountExcessFaults(absent *[record.OwnerCount]bool) int {
+	faultCount := 0
+	for index := range r.pairs {
+		if absent[index] || r.pairs[index].isAvoided() {
+			faultCount++
+		}
+	}
+	return max(faultCount-record.MaxFaultyOwners, 0)
+}
+
+// ExcuseSuspects keeps five owners in use while others are absent, by excusing the suspects with the
+// lowest scores whose recent runs were timely. Otherwise a brief outage of an honest seat would keep its
+// workers idle for minutes. It reports whether an excuse ended.
+func (r *Row) ExcuseSuspects(absent *[record.OwnerCount]bool) (newSuspect bool) {
+	var wasExcused [record.OwnerCount]bool
+	for index := range r.pairs {
+		wasExcused[index], r.pairs[index].excused = r.pairs[index].excused, false
+	}
+	for range r.CountExcessFaults(absent) {
+		var best *pair
+		for index := range r.pairs {
+			if p := &r.pairs[index]; p.isAvoided() && !absent[index] && !p.isLastResort() && (best == nil || p.score < best.score) {
+				best = p
+			}
+		}
+		if best != nil {
+			best.excused = true
+		}
+	}
+	for index := range r.pairs {
+		newSuspect = newSuspect || wasExcused[index] && r.pairs[index].isAvoided()
+	}
+	return newSuspect
 }
 
 // GetScore returns owner's score in thousandths of a miss.
@@ -222,9 +263,9 @@ func (r *Row) promoteWorst(threshold int64) bool {
 func (r *Row) GetPenaltyMs(owner record.Owner, costMs int64) int64 {
 	p := &r.pairs[owner]
 	switch {
-	case !p.suspect:
+	case !p.isAvoided():
 		return 0
-	case p.missRate > maxUsableMissRate || p.score > forgeryScore/64:
+	case p.isLastResort():
 		return LastResortPenaltyMs
 	}
 	scoreMs := min(max(minSuspectPenaltyMs*p.score/r.getThreshold(), minSuspectPenaltyMs), maxSuspectPenaltyMs)
