@@ -2,10 +2,12 @@ package scheduler_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -80,4 +82,48 @@ func TestWithheldVotesOnSharedCoresFailNoJob(t *testing.T) {
 		s.faults = []fault{{behavior: withhold, owners: attackers, fromMs: 5000}}
 		requireAllCertified(t, runModel(t, s))
 	}
+}
+
+func TestOwnerReturnsWhileTwoOthersAreSilent(t *testing.T) {
+	t.Parallel()
+	const workerCount, slots = 70, 16
+	s := newSteadyScenario(workerCount, slots, 40_000, 0.6*computeCapacity(workerCount, slots))
+	s.faults = []fault{
+		{behavior: killOwner, owners: attackers, fromMs: 2000},
+		{behavior: withhold, owners: []record.Owner{3}, fromMs: 10_000, untilMs: 12_000},
+	}
+	r := runModel(t, s)
+	requireAllCertified(t, r)
+	require.LessOrEqual(t, r.getPercentileMs(99, 25_000), 300)
+}
+
+func TestColdSharedCoresFailNoLongJob(t *testing.T) {
+	t.Parallel()
+	for coreCount, rate := range map[int]float64{2: 0.8, 4: 10} {
+		for seed := range uint64(4) {
+			s := newSteadyScenario(14, 4, 60_000, rate)
+			s.coreCount, s.seed, s.getCostMs = coreCount, seed, func(*rand.Rand) int { return 2000 }
+			r := runModel(t, s)
+			require.Zero(t, r.failureCount)
+			require.Greater(t, r.certifiedCount, 40)
+		}
+	}
+}
+
+// Short jobs at a low rate measure no slowdown, so the first long jobs are too many, and none of them votes.
+func TestFleetWithoutVotesRecovers(t *testing.T) {
+	t.Parallel()
+	const switchMs = 60_000
+	s := newSteadyScenario(14, 4, switchMs+90_000, 4)
+	s.coreCount = 2
+	costMs := 50
+	s.getCostMs = func(*rand.Rand) int { return costMs }
+	s.onCommit = func(m *model, _ scheduler.Commit, _ *scheduler.Result) {
+		if m.nowMs >= switchMs {
+			costMs = 2000
+		}
+	}
+	r := runModel(t, s)
+	require.Less(t, r.failureCount, 14*4/2, "only the jobs that first filled the slots may fail")
+	require.GreaterOrEqual(t, r.getUtilization(s.coreCount, 110, 150), 0.5)
 }

@@ -28,7 +28,7 @@ const (
 	sweptJobsPerUnit = 4
 	evidenceUnits    = 2000
 	junkUnits        = 20_000
-	junkEntryUnits   = 50
+	junkEntryUnits   = 200
 	// maxSpentUnits bounds an author's debt to a few seconds.
 	maxSpentUnits = 800_000
 )
@@ -99,6 +99,7 @@ func (s *Scheduler) GetBudget(author record.Owner) Budget {
 // chargeJunk charges for entries that no honest seat proposes, whatever the order of commits.
 func (s *Scheduler) chargeJunk(author record.Owner, from *bucket, entryCount int) {
 	from.charge(junkUnits + junkEntryUnits*entryCount)
+	s.accounts[author].CountProvenFault()
 	s.stats.JunkEntries[author] += uint64(entryCount)
 }
 

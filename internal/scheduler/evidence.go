@@ -19,6 +19,7 @@ func (s *Scheduler) NeedsEvidence(accused record.Owner, kind record.EvidenceKind
 // proves it, so standing changes in every row without waiting for an evidence record.
 func (s *Scheduler) reportContradiction(j *job, accused record.Owner) {
 	s.stats.Contradictions++
+	s.accounts[accused].CountProvenFault()
 	for index := range s.owners {
 		s.owners[index].standing.ObserveForgery(accused)
 	}

@@ -24,6 +24,8 @@ const (
 	// coldPercent applies until the speed is measured, slowFleetPercent while most jobs are overdue.
 	coldPercent      = 15
 	slowFleetPercent = 20
+	// A fleet of at most smallOwnerSlots for each owner may be one machine, so its free slots prove nothing.
+	smallOwnerSlots = 8
 )
 
 // MeasureWork returns what request adds to the open work, which is nothing if it cannot run.
@@ -66,7 +68,7 @@ func (s *Scheduler) CheckAdmission(seat record.Owner, device record.DeviceID, wo
 // getCapacity describes the fleet as it will be once pendingJobCount more jobs are assigned.
 func (s *Scheduler) getCapacity(deviceOwner record.Owner, pendingJobCount int64) admission.Capacity {
 	capacity := admission.Capacity{CostPercent: s.getCostPercent(deviceOwner, pendingJobCount)}
-	capacity.OwnerSlots = s.ownerSlots
+	capacity.OwnerSlots, capacity.MayShareCores = s.ownerSlots, s.ownerSlots <= smallOwnerSlots && s.isCold()
 	if s.accounts[deviceOwner].IsThrottled() {
 		// Only the throttle reads this field, which takes a sort.
 		capacity.FreeSlots = s.getFreeSlots()
@@ -92,7 +94,8 @@ func (s *Scheduler) isSlowFor(deviceOwner record.Owner) bool {
 	for owner := range record.Owner(record.OwnerCount) {
 		slowCount += countTrue(isSlow(owner))
 	}
-	return isSlow(deviceOwner) || slowCount > record.MaxFaultyOwners || s.accounts.IsStalledWithOthers(deviceOwner) && s.isCold()
+	return isSlow(deviceOwner) || slowCount > record.MaxFaultyOwners || s.accounts.IsStalledWithOthers(deviceOwner) && s.isCold() ||
+		s.accounts.IsStarved(s.ownerSlots)
 }
 
 // hasLateInputs reports whether deviceOwner's runs seem slow only because they wait for their inputs.

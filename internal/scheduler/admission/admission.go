@@ -69,6 +69,8 @@ type Capacity struct {
 	// SlowCostMs is 0 unless runs take far longer than their cost. Then it is the highest cost that
 	// the manifest allows.
 	SlowCostMs int64
+	// MayShareCores is set for a small fleet whose speed is not yet measured.
+	MayShareCores bool
 	// CostPercent scales the limits on cost.
 	CostPercent int64
 	// CertifiedPerSecond is the recent throughput of the owner under test.
@@ -147,7 +149,7 @@ func (a *Accounts) Check(capacity Capacity, query Query) (retryAfterMs uint32, a
 	if capacity.OwnerSlots == 0 {
 		return noCapacityRetryAfterMs, false
 	}
-	if a.exceedsWindow(capacity.SlowCostMs, query) {
+	if a.exceedsWindow(capacity.SlowCostMs, query) || capacity.MayShareCores && a.exceedsUnmeasuredLimit(query) {
 		return slowFleetRetryAfterMs, false
 	}
 	if a.fitsPool(capacity, query) {

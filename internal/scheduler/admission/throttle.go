@@ -29,6 +29,8 @@ const (
 	// other owners' bursts. Owners that are at their limits together divide the factor.
 	backlogFactor   = 5
 	headroomPercent = 15
+	// faultPenaltySeconds is how long a proven fault counts against an owner.
+	faultPenaltySeconds = 300
 	// No throttle applies while one slot in freeSlotDivisor is free.
 	freeSlotDivisor = 6
 	// recentWindowMs is the time constant of the recent rate.
@@ -49,6 +51,8 @@ type throttle struct {
 	excessMs int64
 	// remainingSeconds is positive while the owner is throttled.
 	remainingSeconds int64
+	// penaltySeconds is positive while the log has recently proven the owner faulty.
+	penaltySeconds int64
 }
 
 func (t *throttle) code(c *codec.Codec) {
@@ -57,6 +61,7 @@ func (t *throttle) code(c *codec.Codec) {
 	c.Int64(&t.recentMicros)
 	c.Int64(&t.excessMs)
 	c.Int64(&t.remainingSeconds)
+	c.Int64(&t.penaltySeconds)
 }
 
 // getRecentMs returns the cost admitted per second.
@@ -67,10 +72,19 @@ func (t *throttle) isAtLimit(fleet Fleet) bool { return t.excessMs >= fleet.getB
 // IsThrottled reports whether the owner gets only its steady rate and the capacity that others leave.
 func (a *Account) IsThrottled() bool { return a.throttle.remainingSeconds > 0 }
 
+// isClaimant reports whether the owner is throttled, and has a claim on unused capacity. One that is proven
+// faulty, or whose jobs mostly lack their inputs, gets only what the claimants leave.
+func (a *Account) isClaimant() bool {
+	return a.IsThrottled() && a.throttle.penaltySeconds == 0 && !a.isMostlyStalled()
+}
+
 // hasBacklog reports whether the owner's jobs that have their input fill its reserve.
 func (a *Account) hasBacklog(fleet Fleet) bool {
 	return a.Open.CostMs-a.Stalled.CostMs >= fleet.OwnerSlots*reserveCostMs
 }
+
+// CountProvenFault notes that the owner's seat did what no honest seat does.
+func (a *Account) CountProvenFault() { a.throttle.penaltySeconds = faultPenaltySeconds }
 
 // CountAdmitted notes an admitted job of costMs.
 func (a *Account) CountAdmitted(costMs int64) {
@@ -85,33 +99,36 @@ func (f Fleet) isCongested() bool { return f.FreeSlots < -f.OwnerSlots*record.Ow
 func (f Fleet) getBurstMs() int64 { return f.OwnerSlots*burstMsPerSlot + minBurstMs }
 
 // getCommittedRates returns the cost per second that drains each owner's bucket. It includes the
-// capacity that the other owners leave unused, of which throttled owners can claim equal parts.
+// capacity that the other owners leave unused, of which the claimants can take equal parts.
 func (a *Accounts) getCommittedRates(fleet Fleet) (ratesMs [record.OwnerCount]int64) {
 	equalShareMs, spareMs := fleet.OwnerSlots*1000/record.VoteQuorum, fleet.CostPerSecondMs*targetPercent/100
 	var usedMs [record.OwnerCount]int64
-	var throttledCount, limitedCount int64
+	var claimantCount, limitedCount int64
 	for owner := range a {
-		if t := &a[owner].throttle; a[owner].IsThrottled() {
-			throttledCount++
-			if t.isAtLimit(fleet) {
-				limitedCount++
-			}
-		} else {
-			ratesMs[owner] = max(surgeFactor*t.steadyMs, equalShareMs)
-			usedMs[owner] = t.getRecentMs()
-			spareMs -= usedMs[owner]
+		t := &a[owner].throttle
+		ratesMs[owner] = max(t.steadyMs, equalShareMs/throttledShareDivisor)
+		switch {
+		case !a[owner].IsThrottled():
+			ratesMs[owner], usedMs[owner] = max(surgeFactor*t.steadyMs, equalShareMs), t.getRecentMs()
+		case !a[owner].isClaimant():
+			usedMs[owner] = min(t.getRecentMs(), ratesMs[owner])
+		case t.isAtLimit(fleet):
+			limitedCount++
+			fallthrough
+		default:
+			claimantCount++
 		}
+		spareMs -= usedMs[owner]
 	}
 	unusedMs := spareMs
 	for owner := range a {
-		if t := &a[owner].throttle; a[owner].IsThrottled() {
-			ratesMs[owner] = max(t.steadyMs, equalShareMs/throttledShareDivisor)
-			usedMs[owner] = min(t.getRecentMs(), max(ratesMs[owner], spareMs/throttledCount))
+		if a[owner].isClaimant() {
+			usedMs[owner] = min(a[owner].throttle.getRecentMs(), max(ratesMs[owner], spareMs/claimantCount))
 			unusedMs -= usedMs[owner]
 		}
 	}
 	for owner := range a {
-		if a[owner].IsThrottled() {
+		if a[owner].isClaimant() {
 			ratesMs[owner] = max(ratesMs[owner], min(usedMs[owner]+unusedMs, backlogFactor*a[owner].throttle.steadyMs/max(limitedCount, 1)))
 		}
 		ratesMs[owner] = max(ratesMs[owner], usedMs[owner]+unusedMs-fleet.CostPerSecondMs*headroomPercent/100)
@@ -119,17 +136,30 @@ func (a *Accounts) getCommittedRates(fleet Fleet) (ratesMs [record.OwnerCount]in
 	return ratesMs
 }
 
+// isGeneralSurge reports whether, by getRateMs, most owners exceed surgeFactor times their steady rate.
+// That is no flood: the load has started, or the log has resumed.
+func (a *Accounts) isGeneralSurge(getRateMs func(*throttle) int64) bool {
+	surgeCount := 0
+	for owner := range a {
+		if t := &a[owner].throttle; getRateMs(t) > surgeFactor*t.steadyMs {
+			surgeCount++
+		}
+	}
+	return surgeCount > record.OwnerCount/2
+}
+
 // AdvanceThrottles drains the buckets by stepMs of log time. It throttles the owners that are far
-// beyond their committed rate, or a burst beyond it while the fleet is congested.
+// beyond their committed rate, or a burst beyond it while a few owners congest the fleet.
 func (a *Accounts) AdvanceThrottles(fleet Fleet, stepMs int64) {
 	burstMs := fleet.getBurstMs()
 	// A throttle starts with this excess, so that the queues that led to it drain first.
 	maxExcessMs := maxBurstCount * burstMs
+	isUrgent := fleet.isCongested() && !a.isGeneralSurge((*throttle).getRecentMs)
 	for owner, committedMs := range a.getCommittedRates(fleet) {
 		t := &a[owner].throttle
 		t.recentMicros = t.recentMicros * recentWindowMs / (recentWindowMs + stepMs)
 		t.excessMs = min(max(t.excessMs-(committedMs*stepMs+999)/1000, 0), maxExcessMs)
-		if !a[owner].IsThrottled() && (t.excessMs == maxExcessMs || t.excessMs >= burstMs && fleet.isCongested()) {
+		if !a[owner].IsThrottled() && (t.excessMs == maxExcessMs || t.excessMs >= burstMs && isUrgent) {
 			t.remainingSeconds, t.excessMs = throttleSeconds, maxExcessMs
 		}
 	}
@@ -138,16 +168,10 @@ func (a *Accounts) AdvanceThrottles(fleet Fleet, stepMs int64) {
 // sampleThrottles ends a second. It prolongs the throttle of an owner that uses its whole committed
 // rate. For any other owner it learns the steady rate, and counts the throttle down.
 func (a *Accounts) sampleThrottles(fleet Fleet) {
-	surgeCount := 0
-	for owner := range a {
-		if t := &a[owner].throttle; t.admittedMs > surgeFactor*t.steadyMs {
-			surgeCount++
-		}
-	}
+	isSurge := a.isGeneralSurge(func(t *throttle) int64 { return t.admittedMs })
 	for owner := range a {
 		switch t := &a[owner].throttle; {
-		case t.remainingSeconds == 0 && surgeCount > record.OwnerCount/2:
-			// A surge of most owners is no flood.
+		case t.remainingSeconds == 0 && isSurge:
 			t.steadyMs, t.excessMs = max(t.steadyMs, t.admittedMs), 0
 		case t.remainingSeconds > 0 && t.isAtLimit(fleet) && 4*t.admittedMs >= 3*t.steadyMs:
 			t.remainingSeconds = min(t.remainingSeconds+1, throttleSeconds)
@@ -159,6 +183,7 @@ func (a *Accounts) sampleThrottles(fleet Fleet) {
 			t.remainingSeconds = max(t.remainingSeconds-1, 0)
 		}
 		a[owner].throttle.admittedMs = 0
+		a[owner].throttle.penaltySeconds = max(a[owner].throttle.penaltySeconds-1, 0)
 	}
 }
 

@@ -50,6 +50,51 @@ func TestThrottleFollowsTheFlood(t *testing.T) {
 	require.False(t, accounts[1].IsThrottled())
 }
 
+func TestProvenFaultLimitsABacklogToTheHeadroom(t *testing.T) {
+	// Owner 0 asks for more than the others leave of 80% of the fleet, and less than they leave of 95%.
+	isBacklogAdmitted := func(isFaulty bool) bool {
+		var accounts admission.Accounts
+		simulateSeconds(&accounts, idleFleet, 5, 30_000, 18_000, 18_000, 18_000, 18_000)
+		simulateSeconds(&accounts, congestedFleet, 1, 400_000, 18_000, 18_000, 18_000, 18_000)
+		if isFaulty {
+			accounts[0].CountProvenFault()
+		}
+		simulateSeconds(&accounts, congestedFleet, 15, 105_000, 18_000, 18_000, 18_000, 18_000)
+		require.True(t, accounts[0].IsThrottled())
+		return isAdmitted(&accounts, congestedFleet, 0)
+	}
+	require.True(t, isBacklogAdmitted(false))
+	require.False(t, isBacklogAdmitted(true))
+}
+
+func TestLoadThatStartsWithAFloodIsNotThrottled(t *testing.T) {
+	var accounts admission.Accounts
+	// The steady rates are learned only at the end of the second.
+	for range 95 {
+		for owner, costMs := range []int64{900, 200, 10_000, 200, 200, 10_000, 200} {
+			accounts[owner].CountAdmitted(costMs)
+		}
+		accounts.AdvanceThrottles(congestedFleet, 10)
+	}
+	require.False(t, accounts[0].IsThrottled())
+	require.True(t, accounts[2].IsThrottled())
+}
+
+func TestJobsWithoutInputClaimNoUnusedCapacity(t *testing.T) {
+	isBacklogAdmitted := func(stalled admission.Work) bool {
+		var accounts admission.Accounts
+		simulateSeconds(&accounts, congestedFleet, 1, 400_000, 400_000, 400_000)
+		for _, owner := range []record.Owner{1, 2} {
+			accounts[owner].Open, accounts[owner].Stalled = stalled, stalled
+		}
+		simulateSeconds(&accounts, congestedFleet, 10, 90_000, 50_000, 50_000, 10_000, 10_000, 10_000)
+		require.True(t, accounts[0].IsThrottled())
+		return isAdmitted(&accounts, congestedFleet, 0)
+	}
+	require.False(t, isBacklogAdmitted(admission.Work{}))
+	require.True(t, isBacklogAdmitted(job))
+}
+
 func TestTwoOwnersCannotEnforceAThrottle(t *testing.T) {
 	var accounts admission.Accounts
 	simulateSeconds(&accounts, congestedFleet, 2, 200_000, 9000, 9000)

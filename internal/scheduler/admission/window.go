@@ -7,6 +7,10 @@ const (
 	certifiedWindowMs = 8000
 	// maxRunMs is the time in which the longest job should run on a slow fleet.
 	maxRunMs = 12_000
+	// maxUnmeasuredCostMs, at three runs for each job, takes two cores 15 s.
+	maxUnmeasuredCostMs = 10_000
+	// starvedMsPerSlot, for each slot of a typical owner, keeps a few offline devices from deciding IsStarved.
+	starvedMsPerSlot = 64
 	// maxOverLimitOwners owners may each have one job open beyond their window. Two may be liars.
 	maxOverLimitOwners = record.MaxFaultyOwners + 2
 )
@@ -14,6 +18,23 @@ const (
 // CountCertified notes a certified job. costMs includes the cost that the job's time in transit equals,
 // so that a slow log does not shrink the window.
 func (a *Account) CountCertified(costMs int64) { a.certifiedCostMs += costMs }
+
+// IsStarved reports whether, for more than record.MaxFaultyOwners owners, the stalled and failed cost
+// is comparable to all that the fleet has lately certified. A fleet that is too slow for any run to finish
+// yields no other measurement.
+func (a *Accounts) IsStarved(ownerSlots int64) bool {
+	var certifiedCostMs int64
+	for owner := range a {
+		certifiedCostMs += a[owner].certifiedCostMs
+	}
+	starvedCount := 0
+	for owner := range a {
+		if a[owner].Stalled.CostMs+a[owner].Failed.CostMs >= max(certifiedCostMs/record.OwnerCount, ownerSlots*starvedMsPerSlot, 1) {
+			starvedCount++
+		}
+	}
+	return starvedCount > record.MaxFaultyOwners
+}
 
 // getWindow returns how many jobs can share the speed at which the owner's cost is being certified,
 // so that one of maxCostMs still runs in maxRunMs.
@@ -41,4 +62,18 @@ func (a *Accounts) exceedsWindow(maxCostMs int64, query Query) bool {
 		}
 	}
 	return overLimitCount >= maxOverLimitOwners
+}
+
+// exceedsUnmeasuredLimit reports whether one more job could be too much for a fleet on two cores. Each
+// other owner counts for at most a quarter of the limit, so that two liars leave half of it.
+func (a *Accounts) exceedsUnmeasuredLimit(query Query) bool {
+	var costMs int64
+	for owner := range record.Owner(record.OwnerCount) {
+		ownerCostMs := a.getLiveWork(owner, query.Pending).CostMs + a[owner].Stalled.CostMs
+		if owner != query.Owner {
+			ownerCostMs = min(ownerCostMs, maxUnmeasuredCostMs/4)
+		}
+		costMs += ownerCostMs
+	}
+	return costMs >= maxUnmeasuredCostMs
 }
