@@ -199,6 +199,7 @@ func TestEntrySeatRefusesTheOwnerThatDrainsItsBudget(t *testing.T) {
 	for range 16_384 / payload.MaxSubmissions {
 		c.applyBlocks(1, scheduler.Block{Payload: payload.NewVerified(c.Manifest, 0, entries, nil)})
 	}
+	c.applyBlocks(2) // The budget has refilled for 10 ms in all.
 	for owner, expected := range map[record.Owner]bool{5: false, 0: true} {
 		request := c.newRequest(owner)
 		_, admitted := c.scheduler.CheckAdmission(0, request.JobID.Device, scheduler.MeasureWork(c.Manifest, &request), new(scheduler.Pending))
