@@ -1,14 +1,20 @@
-// Package durable makes changes to directories survive a power loss.
+// Package durable makes changes to files and directories survive a power loss.
 package durable
 
 import (
 	"errors"
+	"io"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// CreateDirectory creates path and its missing parents with mode 0700, and syncs the entry of each.
-func CreateDirectory(fs vfs.FS, path string) error {
+// writebackBytes starts writeback early, so that one sync never has much to write and never delays
+// the WAL on the same disk.
+const writebackBytes = 1 << 20
+
+// CreateDirectory creates path and its missing parents with mode, and syncs the entry of each.
+func CreateDirectory(fs vfs.FS, path string, mode os.FileMode) error {
 	var created []string
 	for missing := path; missing != fs.PathDir(missing); missing = fs.PathDir(missing) {
 		if _, err := fs.Stat(missing); err == nil {
@@ -16,7 +22,7 @@ func CreateDirectory(fs vfs.FS, path string) error {
 		}
 		created = append(created, missing)
 	}
-	err := fs.MkdirAll(path, 0o700)
+	err := fs.MkdirAll(path, mode)
 	for _, directory := range created {
 		if err == nil {
 			err = SyncDirectory(fs, fs.PathDir(directory))
@@ -32,4 +38,33 @@ func SyncDirectory(fs vfs.FS, path string) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// CreateFile creates or truncates a file that is written back as it grows. The caller must sync the
+// file and its directory.
+func CreateFile(fs vfs.FS, path string) (vfs.File, error) {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes, NoSyncOnClose: true}), nil
+}
+
+// ReplaceFile sets the content of the file at path atomically. Calls for one path must not overlap.
+func ReplaceFile(fs vfs.FS, path string, content io.Reader) error {
+	temporaryPath := path + ".tmp"
+	file, err := CreateFile(fs, temporaryPath)
+	if err != nil {
+		return err
+	}
+	if _, err = io.Copy(file, content); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, fs.Remove(temporaryPath))
+	}
+	if err := fs.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return SyncDirectory(fs, fs.PathDir(path))
 }

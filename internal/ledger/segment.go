@@ -15,8 +15,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
@@ -40,15 +38,6 @@ type segment struct {
 func formatSegmentName(firstHeight uint64, segmentMarker marker) string {
 	return fmt.Sprintf("%016d-%x%s", firstHeight, segmentMarker, segmentSuffix)
 }
-
-// directory is a ledger directory or an archive.
-type directory struct {
-	fs         vfs.FS
-	path       string
-	consortium record.ConsortiumID
-}
-
-func (d directory) joinPath(name string) string { return d.fs.PathJoin(d.path, name) }
 
 // classifyReadError marks the errors that mean lost data, as opposed to a lack of resources or rights.
 func classifyReadError(err error) error {

@@ -85,7 +85,7 @@ func Run(ctx context.Context, seatConfig *config.Seat, options Options) (err err
 	}
 	defer operatorListener.Close()
 
-	if err := durable.CreateDirectory(options.FS, seatConfig.DataDirectory); err != nil {
+	if err := durable.CreateDirectory(options.FS, seatConfig.DataDirectory, 0o700); err != nil {
 		return err
 	}
 	s.ledger, err = ledger.Open(options.FS, GetLedgerDirectory(seatConfig.DataDirectory), seatConfig.Manifest, ledger.Options{Logger: options.Logger})

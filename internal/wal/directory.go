@@ -41,7 +41,7 @@ func (d *directory) formatPath(number uint64, suffix string) string {
 
 // createAndLock creates the directory durably, with its parents, and excludes other processes.
 func (d *directory) createAndLock() (io.Closer, error) {
-	if err := durable.CreateDirectory(d.fs, d.path); err != nil {
+	if err := durable.CreateDirectory(d.fs, d.path, 0o700); err != nil {
 		return nil, fmt.Errorf("creating the WAL directory %s: %w", d.path, err)
 	}
 	lock, err := d.fs.Lock(d.fs.PathJoin(d.path, lockName))

@@ -51,8 +51,8 @@ func (c *Client) shufflePeers() []record.Owner {
 	return peers
 }
 
-// request sends one request to peer and passes each chunk of the answer to handleChunk.
-func (c *Client) request(ctx context.Context, peer record.Owner, kind uint8, body []byte, maxChunkBytes int, handleChunk func([]byte) error) error {
+// sendRequest sends one request to peer and passes each chunk of the answer to handleChunk.
+func (c *Client) sendRequest(ctx context.Context, peer record.Owner, kind uint8, body []byte, maxChunkBytes int, handleChunk func([]byte) error) error {
 	owner := &c.Manifest.Owners[peer]
 	conn, err := transport.Dial(ctx, c.Network, owner.SeatAddress, Protocol, c.TLSKey, owner.SeatTLSKey)
 	if err != nil {
@@ -122,7 +122,7 @@ func (c *Client) fetchNewestSnapshot(ctx context.Context) *Snapshot {
 func (c *Client) downloadSnapshot(ctx context.Context, peer record.Owner) (*Snapshot, error) {
 	var data []byte
 	short, limitBytes := false, c.snapshotLimit.getBytes()
-	err := c.request(ctx, peer, kindSnapshotRequest, nil, chunkBytes, func(chunk []byte) error {
+	err := c.sendRequest(ctx, peer, kindSnapshotRequest, nil, chunkBytes, func(chunk []byte) error {
 		// Full chunks within frameTimeout set a minimum rate, so a liar's download ends too.
 		if short {
 			return errors.New("snapshot continues after a short chunk")
@@ -167,7 +167,7 @@ func (c *Client) backfillGaps(ctx context.Context, peer record.Owner, seatLedger
 	defer cancel()
 	for index := len(gaps) - 1; index >= 0; index-- {
 		limitBytes := c.entryChunkLimit.getBytes()
-		err := c.request(ctx, peer, kindEntriesRequest, codec.Append(nil, (*heightRange)(&gaps[index])), limitBytes, func(chunk []byte) error {
+		err := c.sendRequest(ctx, peer, kindEntriesRequest, codec.Append(nil, (*heightRange)(&gaps[index])), limitBytes, func(chunk []byte) error {
 			entries, err := decodeEntries(chunk)
 			if err != nil || len(entries) == 0 {
 				return err

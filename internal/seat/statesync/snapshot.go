@@ -15,6 +15,7 @@
 package statesync
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -87,21 +88,7 @@ func (s *Store) getPath() string { return s.FS.PathJoin(s.Directory, snapshotFil
 
 // Save replaces the stored snapshot atomically and durably.
 func (s *Store) Save(snapshot *Snapshot) error {
-	temporaryPath := s.getPath() + ".tmp"
-	file, err := s.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if _, err = file.Write(codec.Append(make([]byte, 0, len(snapshot.Body)+1<<16), snapshot)); err == nil {
-		err = file.Sync()
-	}
-	if err := errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	if err := s.FS.Rename(temporaryPath, s.getPath()); err != nil {
-		return err
-	}
-	return durable.SyncDirectory(s.FS, s.Directory)
+	return durable.ReplaceFile(s.FS, s.getPath(), bytes.NewReader(codec.Append(make([]byte, 0, len(snapshot.Body)+1<<16), snapshot)))
 }
 
 // readChunks passes the file to handleChunk in pieces of chunkBytes, and a shorter last one.
