@@ -12,6 +12,8 @@ options that were built.
 | **Consensus** | |
 | [flat-tail](flat-tail.md) | What each mechanism gains for the commit tail with two faulty seats. |
 | [leaders-per-round](leaders-per-round.md) | The number of leaders, and the minimum round time. |
+| [round-pacing](round-pacing.md) | The CPU cost of rounds against their latency. |
+| [junk-floods](junk-floods.md) | Restricting a seat that fills its blocks with junk. |
 | [engine-latency](engine-latency.md) | Where an ordered request's time goes. |
 | [checkpoint-signatures](checkpoint-signatures.md) | Sending them at once, against carrying them in blocks. |
 | [checkpoints-and-snapshots](checkpoints-and-snapshots.md) | Catching up without losing a height that only a device has seen. |
@@ -28,6 +30,8 @@ options that were built.
 | **Workers and devices** | |
 | [kernels](kernels.md) | Deterministic work that takes a stated time. |
 | [input-transfers](input-transfers.md) | The cost of a transfer, slow uplinks and re-offers. |
+| [relay-or-direct](relay-or-direct.md) | Uploading through a relay, against uploading to every replica. |
+| [upload-overlap](upload-overlap.md) | Uploading during ordering, against uploading after the ack. |
 | [worker-wake-ups](worker-wake-ups.md) | The context switches of mostly idle workers. |
 | [device-api](device-api.md) | One stream of canonical batches instead of a call for each job. |
 | [device-connections](device-connections.md) | The cost of many open connections, and of cold ones. |

@@ -131,8 +131,8 @@ func indexKeyLines(content []byte) map[string]int {
 	return lines
 }
 
-// check records err against key, and reports whether err is nil.
-func (d *document) check(key string, err error) bool {
+// checkKey records err against key, and reports whether err is nil.
+func (d *document) checkKey(key string, err error) bool {
 	if err == nil {
 		return true
 	}
@@ -145,9 +145,9 @@ func (d *document) check(key string, err error) bool {
 	return false
 }
 
-// require records an error unless value, which belongs to key, is set.
-func (d *document) require(key, value string) bool {
-	return value != "" || d.check(key, errors.New("required key is missing or empty"))
+// requireKey records an error unless value, which belongs to key, is set.
+func (d *document) requireKey(key, value string) bool {
+	return value != "" || d.checkKey(key, errors.New("required key is missing or empty"))
 }
 
 func (d *document) getError() error { return errors.Join(d.failures...) }

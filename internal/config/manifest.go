@@ -64,13 +64,13 @@ func ParseManifest(fileName string, content []byte) (*manifest.Manifest, error) 
 		return nil, err
 	}
 	if file.FormatVersion != manifestFormatVersion {
-		d.check("format_version", fmt.Errorf("expected %d, got %d", manifestFormatVersion, file.FormatVersion))
+		d.checkKey("format_version", fmt.Errorf("expected %d, got %d", manifestFormatVersion, file.FormatVersion))
 	}
 	if len(file.Owners) != record.OwnerCount {
-		d.check("owners", fmt.Errorf("expected %d [[owners]] tables, got %d", record.OwnerCount, len(file.Owners)))
+		d.checkKey("owners", fmt.Errorf("expected %d [[owners]] tables, got %d", record.OwnerCount, len(file.Owners)))
 		return nil, d.getError()
 	}
-	d.check("name", record.ValidateName(file.Name))
+	d.checkKey("name", record.ValidateName(file.Name))
 	definition := manifest.Definition{
 		Name:               file.Name,
 		RulesVersion:       file.RulesVersion,
@@ -83,7 +83,7 @@ func ParseManifest(fileName string, content []byte) (*manifest.Manifest, error) 
 		definition.Owners[index] = manifest.Owner(table)
 	}
 	for index, table := range file.Kernels {
-		d.check(fmt.Sprintf("kernels.%d.name", index), record.ValidateName(table.Name))
+		d.checkKey(fmt.Sprintf("kernels.%d.name", index), record.ValidateName(table.Name))
 		definition.Kernels = append(definition.Kernels, manifest.Kernel(table))
 	}
 	if err := d.getError(); err != nil {
@@ -98,17 +98,17 @@ func ParseManifest(fileName string, content []byte) (*manifest.Manifest, error) 
 
 // validate reports the errors that have a line. manifest.New applies the remaining rules.
 func (t *ownerTable) validate(d *document, prefix string) {
-	d.check(prefix+"name", record.ValidateName(t.Name))
-	d.check(prefix+"seat_address", ValidateAddress(t.SeatAddress))
-	d.check(prefix+"root_key", requireNonzero(t.RootKey))
-	d.check(prefix+"seat_signing_key", requireNonzero(t.SeatSigningKey))
-	d.check(prefix+"seat_tls_key", requireNonzero(t.SeatTLSKey))
-	d.check(prefix+"contracted_slots", requireNonzero(t.ContractedSlots))
-	d.check(prefix+"max_devices", requireNonzero(t.MaxDevices))
-	d.check(prefix+"max_workers", requireNonzero(t.MaxWorkers))
+	d.checkKey(prefix+"name", record.ValidateName(t.Name))
+	d.checkKey(prefix+"seat_address", ValidateAddress(t.SeatAddress))
+	d.checkKey(prefix+"root_key", requireNonzero(t.RootKey))
+	d.checkKey(prefix+"seat_signing_key", requireNonzero(t.SeatSigningKey))
+	d.checkKey(prefix+"seat_tls_key", requireNonzero(t.SeatTLSKey))
+	d.checkKey(prefix+"contracted_slots", requireNonzero(t.ContractedSlots))
+	d.checkKey(prefix+"max_devices", requireNonzero(t.MaxDevices))
+	d.checkKey(prefix+"max_workers", requireNonzero(t.MaxWorkers))
 	for _, network := range t.WorkerNetworks {
 		if network != network.Masked() {
-			d.check(prefix+"worker_networks", fmt.Errorf("network %s has host bits; write %s", network, network.Masked()))
+			d.checkKey(prefix+"worker_networks", fmt.Errorf("network %s has host bits; write %s", network, network.Masked()))
 		}
 	}
 }

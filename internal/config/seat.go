@@ -97,14 +97,14 @@ func LoadSeat(path string) (*Seat, error) {
 		Placement:       file.Placement,
 		Log:             file.Log,
 	}
-	d.require("data_directory", file.DataDirectory)
-	d.check("listen_address", ValidateAddress(seat.ListenAddress))
-	d.check("operator_address", ValidateAddress(seat.OperatorAddress))
-	if d.require("operator_token_file", file.OperatorTokenFile) {
+	d.requireKey("data_directory", file.DataDirectory)
+	d.checkKey("listen_address", ValidateAddress(seat.ListenAddress))
+	d.checkKey("operator_address", ValidateAddress(seat.OperatorAddress))
+	if d.requireKey("operator_token_file", file.OperatorTokenFile) {
 		seat.OperatorToken, err = loadToken(d.resolvePath(file.OperatorTokenFile))
-		d.check("operator_token_file", err)
+		d.checkKey("operator_token_file", err)
 	}
-	d.check("min_round_time", requireAtMost(seat.MinRoundTime, maxMinRoundTime))
+	d.checkKey("min_round_time", requireAtMost(seat.MinRoundTime, maxMinRoundTime))
 	seat.Placement.TimeBudget.Duration = cmp.Or(seat.Placement.TimeBudget.Duration, defaultTimeBudget)
 	seat.Placement.validate(d)
 	seat.Log.validate(d)
@@ -121,24 +121,24 @@ func (f *SeatFile) loadSeatKey(d *document, key, path string, expected record.Pu
 		return nil
 	}
 	if actual := record.GetPublicKey(privateKey); actual != expected {
-		d.check(key, fmt.Errorf("public key is %s, but the manifest lists %s for owner %s", actual, expected, f.Owner))
+		d.checkKey(key, fmt.Errorf("public key is %s, but the manifest lists %s for owner %s", actual, expected, f.Owner))
 	}
 	relative, err := filepath.Rel(d.resolvePath(f.DataDirectory), d.resolvePath(path))
 	if f.DataDirectory != "" && err == nil && filepath.IsLocal(relative) {
-		d.check(key, errors.New("key file must be outside data_directory, so that it survives the loss of that directory"))
+		d.checkKey(key, errors.New("key file must be outside data_directory, so that it survives the loss of that directory"))
 	}
 	return privateKey
 }
 
 func (p *Placement) validate(d *document) {
-	d.check("placement.time_budget", requireAtMost(p.TimeBudget.Duration, maxTimeBudget))
+	d.checkKey("placement.time_budget", requireAtMost(p.TimeBudget.Duration, maxTimeBudget))
 	if p.ExtraReplicas < 0 || p.ExtraReplicas > placement.MaxExtraReplicas {
-		d.check("placement.extra_replicas", fmt.Errorf("value %d is outside the range 0 to %d", p.ExtraReplicas, placement.MaxExtraReplicas))
+		d.checkKey("placement.extra_replicas", fmt.Errorf("value %d is outside the range 0 to %d", p.ExtraReplicas, placement.MaxExtraReplicas))
 	}
 	if p.Policy == ExternalPolicy {
-		d.check("placement.external_address", ValidateAddress(p.ExternalAddress))
+		d.checkKey("placement.external_address", ValidateAddress(p.ExternalAddress))
 	} else if p.ExternalAddress != "" {
-		d.check("placement.external_address", fmt.Errorf("requires policy = %q", ExternalPolicy))
+		d.checkKey("placement.external_address", fmt.Errorf("requires policy = %q", ExternalPolicy))
 	}
 }
 

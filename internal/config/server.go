@@ -32,7 +32,7 @@ func (l Log) NewLogger(output io.Writer) *slog.Logger {
 
 func (l Log) validate(d *document) {
 	if format := cmp.Or(l.Format, "text"); format != "text" && format != "json" {
-		d.check("log.format", fmt.Errorf("expected \"text\" or \"json\", got %.40q", format))
+		d.checkKey("log.format", fmt.Errorf("expected \"text\" or \"json\", got %.40q", format))
 	}
 }
 
@@ -49,25 +49,25 @@ func ValidateAddress(address string) error {
 
 // loadMembership returns the values of the keys manifest and owner.
 func (d *document) loadMembership(manifestPath, ownerName string) (*manifest.Manifest, record.Owner, error) {
-	hasManifest, hasOwner := d.require("manifest", manifestPath), d.require("owner", ownerName)
+	hasManifest, hasOwner := d.requireKey("manifest", manifestPath), d.requireKey("owner", ownerName)
 	if !hasManifest || !hasOwner {
 		return nil, 0, d.getError()
 	}
 	m, err := LoadManifest(d.resolvePath(manifestPath))
-	if !d.check("manifest", err) {
+	if !d.checkKey("manifest", err) {
 		return nil, 0, d.getError()
 	}
 	owner, err := m.FindOwner(ownerName)
-	d.check("owner", err)
+	d.checkKey("owner", err)
 	return m, owner, d.getError()
 }
 
 // loadKey returns the private key at path, which is the value of key, or nil after an error.
 func (d *document) loadKey(key, path string) ed25519.PrivateKey {
-	if !d.require(key, path) {
+	if !d.requireKey(key, path) {
 		return nil
 	}
 	privateKey, err := LoadKey(d.resolvePath(path))
-	d.check(key, err)
+	d.checkKey(key, err)
 	return privateKey
 }

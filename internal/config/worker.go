@@ -78,16 +78,16 @@ func LoadWorker(path string) (*Worker, error) {
 		MetricsAddress:    file.MetricsAddress,
 		Log:               file.Log,
 	}
-	d.check("name", record.ValidateName(file.Name))
-	if d.check("advertised_address", m.Owners[owner].ValidateWorkerAddress(file.AdvertisedAddress)) {
-		d.check("listen_address", ValidateAddress(worker.ListenAddress))
+	d.checkKey("name", record.ValidateName(file.Name))
+	if d.checkKey("advertised_address", m.Owners[owner].ValidateWorkerAddress(file.AdvertisedAddress)) {
+		d.checkKey("listen_address", ValidateAddress(worker.ListenAddress))
 	}
-	d.check("seat_address", ValidateAddress(worker.SeatAddress))
-	d.check("slots", requireAtMost(file.Slots, maxSlots))
-	d.check("input_memory_mib", requireAtMost(file.InputMemoryMiB, maxInputMemoryMiB))
-	d.check("input_memory_mib", worker.validateInputMemory())
+	d.checkKey("seat_address", ValidateAddress(worker.SeatAddress))
+	d.checkKey("slots", requireAtMost(file.Slots, maxSlots))
+	d.checkKey("input_memory_mib", requireAtMost(file.InputMemoryMiB, maxInputMemoryMiB))
+	d.checkKey("input_memory_mib", worker.validateInputMemory())
 	if file.MetricsAddress != "" {
-		d.check("metrics_address", ValidateAddress(file.MetricsAddress))
+		d.checkKey("metrics_address", ValidateAddress(file.MetricsAddress))
 	}
 	worker.Log.validate(d)
 	if err := d.getError(); err != nil {

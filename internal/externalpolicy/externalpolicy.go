@@ -76,7 +76,7 @@ func (p *Policy) GetFallbackJobCount() uint64 { return p.fallbackJobCount.Load()
 // Propose implements placement.Policy.
 func (p *Policy) Propose(ctx context.Context, view *placement.View, jobs []placement.Job) ([]placement.Proposal, error) {
 	if !time.Now().Before(p.pausedUntil) {
-		proposals, err := p.call(ctx, view, jobs)
+		proposals, err := p.callProgram(ctx, view, jobs)
 		p.recordResult(err)
 		if err == nil {
 			return proposals, nil
@@ -102,7 +102,7 @@ func (p *Policy) recordResult(err error) {
 	}
 }
 
-func (p *Policy) call(ctx context.Context, view *placement.View, jobs []placement.Job) ([]placement.Proposal, error) {
+func (p *Policy) callProgram(ctx context.Context, view *placement.View, jobs []placement.Job) ([]placement.Proposal, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.timeBudget)
 	defer cancel()
 	body, err := json.Marshal(request{view, jobs})

@@ -38,7 +38,7 @@ func NewClient(address, token string) *Client {
 
 // GetStatus returns the seat's status.
 func (c *Client) GetStatus(ctx context.Context) (status Status, err error) {
-	err = c.call(ctx, http.MethodGet, statusPath, nil, &status)
+	err = c.callEndpoint(ctx, http.MethodGet, statusPath, nil, &status)
 	return status, err
 }
 
@@ -48,7 +48,7 @@ func (c *Client) Enroll(ctx context.Context, request EnrollRequest) (total Enrol
 	for entries := range slices.Chunk(request.Entries, maxEntriesPerRequest) {
 		request.Entries = entries
 		var response EnrollResponse
-		if err := c.call(ctx, http.MethodPost, enrollmentsPath, &request, &response); err != nil {
+		if err := c.callEndpoint(ctx, http.MethodPost, enrollmentsPath, &request, &response); err != nil {
 			return total, err
 		}
 		total.Changed += response.Changed
@@ -59,17 +59,17 @@ func (c *Client) Enroll(ctx context.Context, request EnrollRequest) (total Enrol
 
 // ArchiveLedger returns when the archive holds a checked copy of every sealed segment.
 func (c *Client) ArchiveLedger(ctx context.Context, request ArchiveRequest) (summary ledger.Summary, err error) {
-	err = c.call(ctx, http.MethodPost, archivePath, &request, &summary)
+	err = c.callEndpoint(ctx, http.MethodPost, archivePath, &request, &summary)
 	return summary, err
 }
 
 // PruneLedger deletes archived segments from the seat.
 func (c *Client) PruneLedger(ctx context.Context, request PruneRequest) (summary ledger.Summary, err error) {
-	err = c.call(ctx, http.MethodPost, prunePath, &request, &summary)
+	err = c.callEndpoint(ctx, http.MethodPost, prunePath, &request, &summary)
 	return summary, err
 }
 
-func (c *Client) call(ctx context.Context, method, path string, body, result any) error {
+func (c *Client) callEndpoint(ctx context.Context, method, path string, body, result any) error {
 	var encoded bytes.Buffer
 	if body != nil {
 		if err := json.NewEncoder(&encoded).Encode(body); err != nil {

@@ -57,7 +57,7 @@ func (c *Config) pruneLedger(ctx context.Context, request *PruneRequest) (ledger
 		return ledger.Summary{}, err
 	}
 	summary, err := c.Ledger.Prune(ctx, vfs.Default, request.Directory, request.ThroughHeight)
-	if summary.SegmentCount > 0 {
+	if len(summary.Heights) > 0 {
 		c.Logger.Info("pruned the ledger", "heights", summary.Heights, "archive", request.Directory)
 	}
 	return summary, err
