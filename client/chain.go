@@ -156,7 +156,7 @@ func (d *Device) adoptOutbox(stored *outbox, known map[uint64]*Handle, added *Ha
 			h.renumber(entry.request)
 			renumbered = true
 		}
-		d.unacked = append(d.unacked, h)
+		d.appendUnacked(h)
 	}
 	for _, h := range known {
 		if h.ack == nil {

@@ -38,12 +38,13 @@ type Device struct {
 	// resumed holds the jobs taken over from dead processes, until Resume returns them.
 	resumed []*Handle
 
-	state       sendState
-	seat        record.Owner
-	movedAt     time.Duration
-	attempt     attempt
-	lastRefusal *hint
-	deadline    deadline
+	state        sendState
+	seat         record.Owner
+	movedAt      time.Duration
+	attempt      attempt
+	lastRefusal  *hint
+	refusalTimer refusalTimer
+	deadline     deadline
 }
 
 // NewDevice returns a device whose outbox is in memory, as suits a gateway for many devices. It
@@ -171,7 +172,7 @@ func (d *Device) addJobInMemory(h *Handle) error {
 	h.localID, h.request = newLocalID(), d.tip.continueChain(s.client.manifest.ID(), *h.request)
 	h.digest = d.tip.digest
 	d.openCount++
-	d.unacked = append(d.unacked, h)
+	d.appendUnacked(h)
 	d.sendQueued(len(d.unacked) == 1)
 	return nil
 }

@@ -265,3 +265,20 @@ func TestLostQuorumGivesRefusalWithinTwoSeconds(t *testing.T) {
 		f.finishLoad(jobs)
 	})
 }
+
+func TestFalseRefusalsStayUnreportedThroughABriefStall(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		devices := f.newDevices(40)
+		f.finishLoad(f.startLoad(devices, 40, time.Millisecond))
+		f.applyScenario(seatScenario{faults: faults{Verdict: intake.Verdict{Code: intake.Refused, RetryAfter: time.Second}}}, 2, 5)
+		f.applyScenario(seatScenario{link: deviceapitest.Link{Paused: true}}, 0, 1, 3, 4, 6)
+		jobs := f.startLoad(devices, 40, 0)
+		time.Sleep(300 * time.Millisecond)
+		f.applyScenario(seatScenario{}, 0, 1, 3, 4, 6)
+		f.finishLoad(jobs)
+		for index, tracked := range jobs {
+			events, _ := tracked.listEvents(client.EventRefusal)
+			require.Empty(t, events, "job %d", index)
+		}
+	})
+}

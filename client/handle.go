@@ -26,6 +26,8 @@ type Handle struct {
 	request  *record.Request // replaced, never modified
 	digest   record.Digest
 	watches  [record.OwnerCount]watch
+	// queuedAt is when the job first waited for its ack.
+	queuedAt time.Duration
 	// hint is an unproven answer that waits until the job is its device's oldest unacked one.
 	hint *hint
 	// voidProof is the ack of another request that excludes this one from the log.

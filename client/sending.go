@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -25,6 +26,9 @@ const (
 	maxRetryAfter = time.Minute
 	// unreachableRetryAfter follows a round in which no seat gave an ack or a refusal.
 	unreachableRetryAfter = 250 * time.Millisecond
+	// maxRefusalDelay is how long timeouts, and refusals that only faulty seats may have given, stay
+	// unreported. It leaves a margin to the 2 s in which a job is due an answer.
+	maxRefusalDelay = 1200 * time.Millisecond
 	// budgetRecheckDelay is how long an attempt waits for its token.
 	budgetRecheckDelay = 100 * time.Millisecond
 
@@ -64,12 +68,19 @@ type attempt struct {
 	tried, suspected          seatSet
 	refusedBy, unauthorizedBy seatSet
 	timeoutCount              int
-	backoffStartedAt          time.Duration
-	holdsRetryToken           bool
+	// refusalDueAt is 0 until the first timeout. Before it, the log may only be stalling briefly.
+	refusalDueAt     time.Duration
+	backoffStartedAt time.Duration
+	holdsRetryToken  bool
 }
 
 func (d *Device) isSendingTo(seat record.Owner) bool {
 	return len(d.unacked) > 0 && d.state == stateSending && d.seat == seat
+}
+
+func (d *Device) appendUnacked(h *Handle) {
+	h.queuedAt = cmp.Or(h.queuedAt, d.shard.now)
+	d.unacked = append(d.unacked, h)
 }
 
 // sendQueued sends newly queued requests. wasIdle is true if the device had no unacked one before.
@@ -154,6 +165,11 @@ func (d *Device) failOver(reason string) {
 	if current.refusedBy == 0 {
 		d.lastRefusal = &hint{retryAfter: unreachableRetryAfter, reason: "no seat took the request; the last try ended with: " + reason}
 	}
+	if s.now < current.refusalDueAt && current.refusedBy.countSeats() <= record.MaxFaultyOwners {
+		// The seats that timed out still hold the request.
+		s.scheduleDeadline(&d.deadline, current.refusalDueAt-s.now)
+		return
+	}
 	d.startBackoff()
 }
 
@@ -207,16 +223,34 @@ func (d *Device) handleAckTimeout() {
 		return
 	}
 	d.checkSilence()
+	if current.refusalDueAt == 0 {
+		current.refusalDueAt = d.unacked[0].queuedAt + maxRefusalDelay
+		s.scheduleDeadline(&d.refusalTimer.deadline, max(current.refusalDueAt-s.now, 0))
+	}
 	if !health.listAvoided().contains(d.seat) && !health.takeToken(budgetTimeouts, s.now) {
 		s.scheduleDeadline(&d.deadline, addJitter(budgetRecheckDelay))
 		return
 	}
-	if current.refusedBy != 0 {
-		d.reportRefusal()
-	}
 	current.suspected = current.suspected.with(d.seat)
 	current.timeoutCount++
 	d.failOver("timeout")
+}
+
+// refusalTimer fires at attempt.refusalDueAt.
+type refusalTimer struct {
+	deadline deadline
+	device   *Device
+}
+
+func (t *refusalTimer) handleDeadline() { t.device.reportRefusalIfDue() }
+
+// reportRefusalIfDue reports a refusal that came with timeouts. Together they suggest an outage, in
+// which probing all seats takes too long.
+func (d *Device) reportRefusalIfDue() {
+	dueAt := d.attempt.refusalDueAt
+	if dueAt != 0 && d.shard.now >= dueAt && d.lastRefusal != nil && len(d.unacked) > 0 && !d.unacked[0].refusalReported {
+		d.reportRefusal()
+	}
 }
 
 // checkSilence acts on a seat that has sent nothing to any device of the shard for too long.
@@ -350,10 +384,9 @@ func (d *Device) handleRejection(h *Handle, seat record.Owner, answer *devicepro
 	if seat == d.seat {
 		h.hint = received
 	}
-	if answer.Kind == deviceprotocol.AnswerRefused && h == d.unacked[0] && !h.refusalReported && d.attempt.timeoutCount > 0 {
-		// After a timeout, a refusal suggests an outage, in which probing other seats takes too long.
+	if answer.Kind == deviceprotocol.AnswerRefused && h == d.unacked[0] && !h.refusalReported && d.attempt.refusalDueAt != 0 {
 		d.lastRefusal = received
-		d.reportRefusal()
+		d.reportRefusalIfDue()
 	}
 	if h == d.unacked[0] {
 		d.examineOldest()
