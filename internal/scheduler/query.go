@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"slices"
+
 	"github.com/kaldmark-port/tallyport/internal/histogram"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
@@ -43,6 +45,24 @@ func (s *Scheduler) FindWorkerByKey(owner record.Owner, key record.PublicKey) (W
 
 func (w *worker) describe() Worker {
 	return Worker{Endpoint: *w.endpoint, Name: w.name, State: w.state, Slots: w.slots, RunCount: int(w.runCount)}
+}
+
+// EstimateJobDelayMs returns how long jobs now wait for workers, in their queues or on shared cores.
+// Two liars cannot raise it.
+func (s *Scheduler) EstimateJobDelayMs() int64 {
+	if s.GetOpenJobCount() == 0 {
+		return 0
+	}
+	var queueWaitsMs [record.OwnerCount]int64
+	var firstVoteDelayMs int64 // The least of any device owner that has one.
+	for index := range s.owners {
+		queueWaitsMs[index] = s.owners[index].fleet.predictWaitMs()
+		if delayMs := s.owners[index].standing.GetRecentDelayMs(); delayMs > 0 && (firstVoteDelayMs == 0 || delayMs < firstVoteDelayMs) {
+			firstVoteDelayMs = delayMs
+		}
+	}
+	slices.Sort(queueWaitsMs[:])
+	return max(queueWaitsMs[record.OwnerCount/2], firstVoteDelayMs)
 }
 
 // ListWorkers returns owner's workers, by index.

@@ -63,10 +63,12 @@ func (s *seat) runMonitor(ctx context.Context) {
 		s.application.Intake.RefuseExpired(s.ledger.GetLastHeight())
 		var assignmentCount uint64
 		var openJobCount int
+		var jobDelay time.Duration
 		s.application.State.ReadScheduler(func(state *scheduler.Scheduler) {
 			assignmentCount, openJobCount = state.GetStats().Assignments, state.GetOpenJobCount()
+			jobDelay = time.Duration(state.EstimateJobDelayMs()) * time.Millisecond
 		})
-		s.engine.SetMinRoundDuration(pacer.computeMinRound(s.config.MinRoundTime, time.Now(), assignmentCount))
+		s.engine.SetMinRoundDuration(pacer.computeMinRound(s.config.MinRoundTime, time.Now(), assignmentCount, jobDelay))
 		switch {
 		case phase != operator.PhaseReady:
 			timer.Reset(unreadyMonitorInterval)

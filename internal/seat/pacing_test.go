@@ -17,9 +17,19 @@ func TestMinimumRoundFollowsTheJobRate(t *testing.T) {
 		var minRound time.Duration
 		for range 30 {
 			now, assignmentCount = now.Add(100*time.Millisecond), assignmentCount+step.jobsPerSecond/10
-			minRound = pacer.computeMinRound(2*time.Millisecond, now, assignmentCount)
+			minRound = pacer.computeMinRound(2*time.Millisecond, now, assignmentCount, 0)
 		}
 		require.InDelta(t, step.expectedMs, minRound.Seconds()*1000, 0.01)
 	}
-	require.InDelta(t, 2*time.Millisecond, pacer.computeMinRound(2*time.Millisecond, now.Add(time.Second), 0), 1000, "after a snapshot")
+	require.InDelta(t, 2*time.Millisecond, pacer.computeMinRound(2*time.Millisecond, now.Add(time.Second), 0, 0), 1000, "after a snapshot")
+}
+
+func TestMinimumRoundFollowsTheJobDelay(t *testing.T) {
+	for jobDelay, expected := range map[time.Duration]time.Duration{
+		100 * time.Millisecond: 2 * time.Millisecond,
+		500 * time.Millisecond: 10 * time.Millisecond,
+		time.Minute:            20 * time.Millisecond,
+	} {
+		require.Equal(t, expected, new(roundPacer).computeMinRound(2*time.Millisecond, time.Now(), 0, jobDelay))
+	}
 }
