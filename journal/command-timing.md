@@ -30,6 +30,8 @@ better figure. CPU is user plus system time of the command's process, from `wait
 | `ledger archive`, repeated | | 2.1 s, 5 s in the seat |
 | `ledger prune` | 37 ms, 31 ms | 13.5 s, 22 s in the seat |
 | `audit evidence` | 30 ms, 63 ms | 23 s, 65 s |
+| `audit certificates --reference` (added later, ledger on tmpfs) | | 11 s, 31 s |
+| `audit certificates --job-id`, from 12,000 heights before its outcome (the same) | | 0.39 s, 1.0 s |
 | `audit verify` | 71 ms, 254 ms | 116 s, 336 s |
 | `audit usage` | 75 ms, 266 ms | 116 s, 337 s |
 | `audit verify`, newest 100,000 jobs | | 1.3 s, 3.6 s |
