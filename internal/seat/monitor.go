@@ -5,13 +5,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 )
 
 const (
 	// A seat that is not ready looks more often, so that it accepts jobs as soon as it can.
-	idleMonitorInterval    = 100 * time.Millisecond
+	idleMonitorInterval    = 125 * time.Millisecond
 	readyMonitorInterval   = 50 * time.Millisecond
 	unreadyMonitorInterval = 10 * time.Millisecond
 	// maxCheckpointWait and maxCommitInterval define a stalled log. Idle heartbeats commit more often.
@@ -73,7 +74,7 @@ func (s *seat) runMonitor(ctx context.Context) {
 		case phase != operator.PhaseReady:
 			timer.Reset(unreadyMonitorInterval)
 		case openJobCount == 0:
-			timer.Reset(idleMonitorInterval)
+			timer.Reset(precisetimer.ComputeAlignedDelay(idleMonitorInterval))
 		default:
 			timer.Reset(readyMonitorInterval)
 		}

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -196,7 +197,7 @@ func (c *Conn) EnableKeepalive(interval, silenceTimeout time.Duration) {
 			c.enqueueLocked(frame{kind: keepaliveKind})
 		}
 		lastSentCount = c.sentCount
-		c.keepaliveTimer.Reset(interval)
+		c.keepaliveTimer.Reset(precisetimer.ComputeAlignedDelay(interval))
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

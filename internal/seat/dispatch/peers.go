@@ -10,7 +10,7 @@ import (
 )
 
 // peerTicks is how often the workers' peers are brought up to date.
-const peerTicks = 10
+const peerTicks = 8
 
 // sendPeers tells each worker whose peers have changed. An owner's workers dial those of the next
 // seatlink.PeerOwnerCount owners, so each pair of owners has one dialing side.

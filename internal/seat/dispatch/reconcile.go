@@ -5,16 +5,17 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 )
 
 const (
-	tickInterval = 100 * time.Millisecond
+	tickInterval = 125 * time.Millisecond
 	// reconnectGraceTicks is how long after the first Resync a worker keeps its logged state without a
 	// link. A worker redials at least every 160 ms.
-	reconnectGraceTicks = 7
+	reconnectGraceTicks = 6
 	// repeatTicks is how long a queued status may be absent from the log before it is queued again.
-	repeatTicks = 20
+	repeatTicks = 16
 )
 
 // statusReport is the last status that was queued for a worker.
@@ -25,14 +26,15 @@ type statusReport struct {
 
 // Run keeps the log's view of the workers equal to the state of their links, until ctx ends.
 func (d *Dispatcher) Run(ctx context.Context) {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(tickInterval)
+	defer timer.Stop()
 	for tickCount := 0; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-d.changed:
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(precisetimer.ComputeAlignedDelay(tickInterval))
 			d.advanceTick()
 			if tickCount++; tickCount%peerTicks == 0 {
 				d.config.Backend.ReadScheduler(d.sendPeers)
