@@ -39,6 +39,7 @@ var allFaults = []fault{
 	{"StaleDisks", (*faultInjector).restoreBackup},
 	{"WallClockSteps", (*faultInjector).stepWallClock},
 	{"BehaviorChanges", (*faultInjector).changeBehaviors},
+	{"Restrictions", (*faultInjector).restrictAuthor},
 }
 
 func (f *faultInjector) drawRunningNode() *node {
@@ -234,6 +235,21 @@ func (f *faultInjector) changeBehaviors() (changed bool) {
 		}
 	}
 	return changed
+}
+
+// restrictAuthor makes most honest seats restrict one owner: a faulty one for the rest of the run, an
+// honest one briefly.
+func (f *faultInjector) restrictAuthor() bool {
+	author, duration := drawElement(f.simulation, f.nodes...), time.Hour
+	if author.isHonest() {
+		duration = f.drawFaultDuration()
+	}
+	for _, member := range f.listHonestNodes() {
+		if member.process != nil && f.drawChance(0.8) {
+			member.process.core.RestrictAuthor(author.owner, duration)
+		}
+	}
+	return true
 }
 
 // heal ends the faults of honest nodes and of the network. Faulty owners keep their behavior, unless a

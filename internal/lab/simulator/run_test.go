@@ -19,7 +19,7 @@ var (
 var requiredCounters = []string{
 	"CertifiedJobs", "DirectCommits", "DirectSkips", "IndirectCommits", "IndirectSkips", "Twins", "CollectedBlocks",
 	"FenceResumes", "DiskResumes", "InstalledPositions", "StalledRounds", "FetchRequests", "RangeRequests", "RelayedBlocks", "SharedBlocks",
-	"LostWrites", "CrashesBeforeSync", "EmptyDisks", "StaleDisks", "PowerLosses", "WallClockSteps", "EvidenceRecords",
+	"LostWrites", "CrashesBeforeSync", "EmptyDisks", "StaleDisks", "PowerLosses", "WallClockSteps", "EvidenceRecords", "Restrictions",
 }
 
 // TestSeeds stops at the first failures. Reproduce one with -first-seed=N -seeds=1.
