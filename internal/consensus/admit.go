@@ -11,6 +11,8 @@ const (
 	maxSuspendedBytes = 16 << 20
 	// maxUndeliveredBytes limits one author's undelivered payloads, except those that other blocks wait for.
 	maxUndeliveredBytes = 64 << 20
+	// maxEquivocatorBytes of undelivered payloads restrict an equivocator, as maxUndeliveredBytes do any author.
+	maxEquivocatorBytes = 2 << 20
 )
 
 // receiveBlock applies the limits on memory and rate to a verified block, and reports whether it
@@ -30,7 +32,20 @@ func (c *Core) receiveBlock(source record.Owner, block *Block, isInRange bool) b
 	default:
 		c.peers[source].overheadBucket.charge(c.now.Monotonic, len(block.Encoding)+messageCostBytes)
 	}
+	c.restrictUndeliveredFlood(block.Reference.Author)
 	return isKept
+}
+
+// restrictUndeliveredFlood restricts an author that keeps sending payloads which nobody links, since the
+// application sees only delivered junk.
+func (c *Core) restrictUndeliveredFlood(author record.Owner) {
+	maxBytes := maxUndeliveredBytes
+	if c.reputation.isEquivocator(author, c.dag.quorumRound) {
+		maxBytes = maxEquivocatorBytes
+	}
+	if c.undeliveredBytes[author] > maxBytes && !c.isRestricted(author) {
+		c.RestrictAuthor(author, max(c.peers[author].restriction, MinRestriction))
+	}
 }
 
 func (c *Core) admitBlock(source record.Owner, block *Block, isInRange bool) bool {

@@ -36,6 +36,9 @@ const messageCostBytes = 8 << 10
 // restrictedCostFactor multiplies the bytes of a restricted author. Its empty blocks stay within the rate.
 const restrictedCostFactor = 32
 
+// MinRestriction is the duration of an author's first restriction.
+const MinRestriction = 20 * time.Second
+
 // RestrictAuthor cuts a peer's byte rate for duration, and links its blocks only if a quorum needs
 // them. The application calls it for a peer whose payloads show it to be faulty.
 func (c *Core) RestrictAuthor(author record.Owner, duration time.Duration) {

@@ -318,3 +318,16 @@ func TestDeliveredPayloadLeavesMemoryBeforeGC(t *testing.T) {
 	require.Len(t, d.last.Reads, 1)
 	require.Equal(t, []*Block{old}, d.takeSent(KindFetchResponse)[0].Blocks)
 }
+
+// An equivocator's blocks are not linked, so no commit shows their junk to the application.
+func TestEquivocatorWithUndeliveredPayloadsIsRestricted(t *testing.T) {
+	b := newBuilder(oneLeader)
+	d := newDriver(t, oneLeader, 0).start()
+	d.stream(b.addRounds(1, 4, "bcdef")...)
+	d.stream(b.addBlock(1, 6, nil, nil), b.addBlock(1, 6, nil, nil))
+	require.False(t, d.isRestricted(6))
+	for round := uint64(2); round <= 4; round++ {
+		d.stream(b.addBlock(round, 6, b.listReferences(round-1, "bcdef"), make([]byte, MaxPayloadBytes)))
+	}
+	require.True(t, d.isRestricted(6))
+}

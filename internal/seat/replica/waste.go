@@ -15,7 +15,7 @@ const (
 	deferredBurstBytes = 16 << 20
 
 	// An author's restriction doubles each time, so that flooding again costs the log ever less.
-	minRestriction = 20 * time.Second
+	minRestriction = consensus.MinRestriction
 	maxRestriction = time.Hour
 )
 
