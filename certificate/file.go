@@ -174,7 +174,7 @@ type ownerResolver struct {
 	err      error
 }
 
-func (r *ownerResolver) resolve(name string) record.Owner {
+func (r *ownerResolver) resolveName(name string) record.Owner {
 	owner, err := r.manifest.FindOwner(name)
 	if r.err == nil {
 		r.err = err

@@ -88,11 +88,11 @@ func Unmarshal(m *manifest.Manifest, data []byte) (*record.Certificate, error) {
 	outcome := &record.Outcome{JobID: jobID, RequestDigest: m.ID().Hash(&certificate.Request), Status: file.Status, Output: []byte(file.Output)}
 	owners := &ownerResolver{manifest: m}
 	for _, vote := range file.Votes {
-		signed := vote.convert(owners, outcome.RequestDigest, outcome.Output)
+		signed := vote.convertVote(owners, outcome.RequestDigest, outcome.Output)
 		certificate.Votes = append(certificate.Votes, signed)
 		outcome.Votes = append(outcome.Votes, record.VoteReference{Worker: signed.Vote.Worker, Height: vote.Height})
 	}
-	checkpoint := file.Checkpoint.convert(owners)
+	checkpoint := file.Checkpoint.convertCheckpoint(owners)
 	certificate.Outcome = record.Proven[*record.Outcome]{
 		Record:    outcome,
 		Inclusion: record.Inclusion{Checkpoint: &checkpoint, Index: file.Outcome.Index, Path: file.Outcome.Path},

@@ -49,12 +49,12 @@ func newBlockJSON(m *manifest.Manifest, signed record.SignedBlockHeader) blockJS
 	return blockJSON{header.Epoch, header.Round, m.Owners[header.Author].Name, header.ClockMs, header.WallTimeMs, parents, header.PayloadDigest, signed.Signature}
 }
 
-func (b blockJSON) convert(owners *ownerResolver) record.SignedBlockHeader {
+func (b blockJSON) convertHeader(owners *ownerResolver) record.SignedBlockHeader {
 	parents := convertList(b.Parents, func(parent blockReferenceJSON) record.BlockReference {
-		return record.BlockReference{Round: parent.Round, Author: owners.resolve(parent.Author), Digest: parent.Digest}
+		return record.BlockReference{Round: parent.Round, Author: owners.resolveName(parent.Author), Digest: parent.Digest}
 	})
 	return record.SignedBlockHeader{Signature: b.Signature, Header: record.BlockHeader{
-		Epoch: b.Epoch, Round: b.Round, Author: owners.resolve(b.Author), ClockMs: b.ClockMs, WallTimeMs: b.WallTimeMs,
+		Epoch: b.Epoch, Round: b.Round, Author: owners.resolveName(b.Author), ClockMs: b.ClockMs, WallTimeMs: b.WallTimeMs,
 		Parents: parents, PayloadDigest: b.PayloadDigest,
 	}}
 }
@@ -83,12 +83,12 @@ func UnmarshalEvidence(m *manifest.Manifest, data []byte) (*record.Evidence, err
 	owners := &ownerResolver{manifest: m}
 	evidence := &record.Evidence{
 		Kind:    file.Kind,
-		Accused: owners.resolve(file.Accused),
+		Accused: owners.resolveName(file.Accused),
 		Votes: convertList(file.Votes, func(vote evidenceVoteJSON) record.SignedVote {
-			return vote.convert(owners, vote.RequestDigest, vote.Output)
+			return vote.convertVote(owners, vote.RequestDigest, vote.Output)
 		}),
-		Blocks:      convertList(file.Blocks, func(block blockJSON) record.SignedBlockHeader { return block.convert(owners) }),
-		Checkpoints: convertList(file.Checkpoints, func(checkpoint checkpointJSON) record.SignedCheckpoint { return checkpoint.convert(owners) }),
+		Blocks:      convertList(file.Blocks, func(block blockJSON) record.SignedBlockHeader { return block.convertHeader(owners) }),
+		Checkpoints: convertList(file.Checkpoints, func(checkpoint checkpointJSON) record.SignedCheckpoint { return checkpoint.convertCheckpoint(owners) }),
 	}
 	if err := errors.Join(owners.err, codec.Validate(evidence)); err != nil {
 		return nil, err

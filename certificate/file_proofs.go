@@ -34,8 +34,8 @@ func newVoteProofJSON(m *manifest.Manifest, signed record.SignedVote) voteProofJ
 	}
 }
 
-func (v voteProofJSON) convert(owners *ownerResolver, requestDigest record.Digest, output []byte) record.SignedVote {
-	owner := owners.resolve(v.Owner)
+func (v voteProofJSON) convertVote(owners *ownerResolver, requestDigest record.Digest, output []byte) record.SignedVote {
+	owner := owners.resolveName(v.Owner)
 	return record.SignedVote{
 		Vote: record.Vote{RequestDigest: requestDigest, Worker: record.WorkerID{Owner: owner, Index: v.Worker}, Output: output},
 		Batch: &record.SignedVoteBatchHeader{
@@ -73,11 +73,11 @@ func newCheckpointJSON(m *manifest.Manifest, signed record.SignedCheckpoint) che
 	})}
 }
 
-func (c checkpointJSON) convert(owners *ownerResolver) record.SignedCheckpoint {
+func (c checkpointJSON) convertCheckpoint(owners *ownerResolver) record.SignedCheckpoint {
 	return record.SignedCheckpoint{
 		Checkpoint: record.Checkpoint(c.checkpointFieldsJSON),
 		Signatures: convertList(c.Signatures, func(s seatSignatureJSON) record.SeatSignature {
-			return record.SeatSignature{Seat: owners.resolve(s.Owner), Signature: s.Signature}
+			return record.SeatSignature{Seat: owners.resolveName(s.Owner), Signature: s.Signature}
 		}),
 	}
 }

@@ -50,7 +50,7 @@ func (d *Device) changeOutbox(added *Handle, change func(*outbox) error) error {
 // and otherwise its newest ack, and its requests if the state file was lost. The caller holds the
 // shard's mutex.
 func (d *Device) addLocalState(stored *outbox) {
-	stored.head.raise(d.head)
+	stored.head.raiseTo(d.head)
 	localIDs := make(map[uint64]bool, len(stored.entries))
 	for _, entry := range stored.entries {
 		localIDs[entry.localID] = true
@@ -153,7 +153,7 @@ func (d *Device) adoptOutbox(stored *outbox, known map[uint64]*Handle, added *Ha
 				d.resumed = append(d.resumed, h)
 			}
 		} else if *h.request != *entry.request {
-			h.renumber(entry.request)
+			h.replaceRequest(entry.request)
 			renumbered = true
 		}
 		d.appendUnacked(h)
@@ -163,7 +163,7 @@ func (d *Device) adoptOutbox(stored *outbox, known map[uint64]*Handle, added *Ha
 			h.endVoid()
 		}
 	}
-	d.head.raise(stored.head)
+	d.head.raiseTo(stored.head)
 	d.tip = stored.getTip(id)
 	switch appended := !renumbered && len(previous) <= len(d.unacked) && slices.Equal(previous, d.unacked[:len(previous)]); {
 	case len(d.unacked) == 0:
@@ -175,7 +175,7 @@ func (d *Device) adoptOutbox(stored *outbox, known map[uint64]*Handle, added *Ha
 	}
 }
 
-func (h *Handle) renumber(request *record.Request) {
+func (h *Handle) replaceRequest(request *record.Request) {
 	s := h.device.shard
 	s.cancelWatches(h)
 	h.request, h.digest = request, s.client.manifest.ID().Hash(request)
@@ -188,7 +188,7 @@ func (h *Handle) endVoid() {
 	if !h.resumed {
 		h.observer = nil // Resubmit reports what became of the job ID.
 	}
-	h.end(nil, errVoid)
+	h.endJob(nil, errVoid)
 }
 
 // startRebase handles the oldest unacked job h, whose request is void or archived. The caller holds
@@ -198,7 +198,7 @@ func (d *Device) startRebase(h *Handle) {
 	d.shard.cancelDeadline(&d.deadline)
 	request, proof := h.request, h.voidProof
 	d.shard.startGoroutine(func() {
-		err := d.rebase(h, request, proof)
+		err := d.rebaseChain(h, request, proof)
 		d.shard.lock()
 		defer d.shard.unlock()
 		if d.state != stateRebasing || len(d.unacked) == 0 {
@@ -214,9 +214,9 @@ func (d *Device) startRebase(h *Handle) {
 	})
 }
 
-// rebase signs request and its successors again on the device's head. proof is the ack that voids
+// rebaseChain signs request and its successors again on the device's head. proof is the ack that voids
 // request, or nil if the seats said that they have archived the records in question.
-func (d *Device) rebase(h *Handle, request *record.Request, proof *record.Ack) error {
+func (d *Device) rebaseChain(h *Handle, request *record.Request, proof *record.Ack) error {
 	c := d.shard.client
 	id, sequence := c.manifest.ID(), request.JobID.Sequence
 	ctx, cancel := context.WithTimeout(c.ctx, rebaseTimeout)
@@ -225,7 +225,7 @@ func (d *Device) rebase(h *Handle, request *record.Request, proof *record.Ack) e
 	ownDigest, archived := id.Hash(request), false
 	switch {
 	case proof != nil:
-		newest.raise(head{proof.Record.Request.JobID.Sequence, id.Hash(&proof.Record.Request)})
+		newest.raiseTo(head{proof.Record.Request.JobID.Sequence, id.Hash(&proof.Record.Request)})
 	case err != nil:
 		return err
 	case newest.sequence+1 < sequence || newest == head{sequence - 1, request.PreviousDigest}:
@@ -235,15 +235,15 @@ func (d *Device) rebase(h *Handle, request *record.Request, proof *record.Ack) e
 		archived = newest.digest == ownDigest || newest.sequence >= sequence && h.resumed
 	}
 	err = d.changeOutbox(nil, func(stored *outbox) error {
-		if stored.head.raise(newest); !archived {
-			stored.rebase(id, ownDigest, newest)
+		if stored.head.raiseTo(newest); !archived {
+			stored.rebaseRequests(id, ownDigest, newest)
 		}
 		return nil
 	})
 	if err == nil && archived {
 		d.shard.lock()
 		defer d.shard.unlock()
-		if h.end(nil, ErrArchived); len(d.unacked) > 0 && d.unacked[0] == h {
+		if h.endJob(nil, ErrArchived); len(d.unacked) > 0 && d.unacked[0] == h {
 			d.advanceOutbox()
 		}
 	}

@@ -48,22 +48,22 @@ func (h *Handle) applyAnswer(seat record.Owner, answer *deviceprotocol.Answer) {
 	case deviceprotocol.AnswerOutcome:
 		h.judgeSeats(seat, sentAt, answer.Certificate)
 		h.judgeRelay()
-		h.end(newResult(answer.Certificate), nil)
+		h.endJob(newResult(answer.Certificate), nil)
 		return
 	case deviceprotocol.AnswerArchived:
-		h.archivedBy = h.archivedBy.with(seat)
+		h.archivedBy = h.archivedBy.withSeat(seat)
 	case deviceprotocol.AnswerUnauthorized:
-		h.unauthorizedBy = h.unauthorizedBy.with(seat)
+		h.unauthorizedBy = h.unauthorizedBy.withSeat(seat)
 	}
 	switch {
 	case h.ack == nil:
 		h.device.handleRejection(h, seat, answer)
 	case h.unauthorizedBy.countSeats() >= record.Quorum:
-		h.end(nil, h.device.describeUnauthorized())
+		h.endJob(nil, h.device.describeUnauthorized())
 	case h.archivedBy.countSeats() >= record.Quorum:
-		h.end(nil, ErrArchived)
+		h.endJob(nil, ErrArchived)
 	default:
-		h.collection.asked = h.collection.asked.with(seat)
+		h.collection.asked = h.collection.asked.withSeat(seat)
 		h.leaveSeat(seat)
 	}
 }
@@ -72,7 +72,7 @@ func (h *Handle) applyAnswer(seat record.Owner, answer *deviceprotocol.Answer) {
 func (h *Handle) acceptAck(ack *record.Ack) {
 	h.ack, h.hint, h.voidProof, h.archivedBy, h.unauthorizedBy = ack, nil, nil, 0, 0
 	if h.foreign {
-		h.end(nil, ErrClosed) // No caller holds this handle.
+		h.endJob(nil, ErrClosed) // No caller holds this handle.
 		return
 	}
 	h.device.shard.ackedJobs[h] = struct{}{}
@@ -117,7 +117,7 @@ func (h *Handle) judgeSeats(seat record.Owner, sentAt time.Duration, proof *reco
 func (h *Handle) listWatchedSeats() (watched seatSet) {
 	for seat := range record.Owner(record.OwnerCount) {
 		if h.watches[seat].tag != 0 {
-			watched = watched.with(seat)
+			watched = watched.withSeat(seat)
 		}
 	}
 	return watched
@@ -152,14 +152,14 @@ func (h *Handle) collectElsewhere() {
 			}
 		}
 		s.cancelWatch(h, oldest)
-		state.asked, watched = state.asked.with(oldest), watched.without(oldest)
+		state.asked, watched = state.asked.withSeat(oldest), watched.withoutSeat(oldest)
 	}
 	if state.asked|watched == allSeats {
 		state.asked = 0
 	}
 	seat, _ := s.client.health.chooseSeat(&h.device.route, state.asked|watched, false, s.now)
-	state.asked, state.lastAskedAt = state.asked.with(seat), s.now
-	s.subscribe(h, seat)
+	state.asked, state.lastAskedAt = state.asked.withSeat(seat), s.now
+	s.subscribeJob(h, seat)
 }
 
 // handleDeadline runs when the relay is slow to answer, when the outcome is overdue, and then each

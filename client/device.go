@@ -220,7 +220,7 @@ func (d *Device) SyncHead(ctx context.Context) error {
 		return fmt.Errorf("asking for the head of device %s: %w", d.id.Name, err)
 	}
 	return d.changeOutbox(nil, func(stored *outbox) error {
-		stored.head.raise(newest)
+		stored.head.raiseTo(newest)
 		return nil
 	})
 }
@@ -231,10 +231,10 @@ func (d *Device) failAllJobs(err error) {
 	d.shard.lock()
 	defer d.shard.unlock()
 	for _, h := range d.unacked {
-		h.end(nil, err)
+		h.endJob(nil, err)
 	}
 	for h := range d.shard.ackedJobs {
-		h.end(nil, err)
+		h.endJob(nil, err)
 	}
 	d.unacked = nil
 	d.shard.cancelDeadline(&d.deadline)

@@ -66,7 +66,7 @@ func tryLock(file *os.File) (bool, error) {
 
 // lock creates the directory if necessary. Closing the result releases the lock.
 func (o *outboxDirectory) lock() (io.Closer, error) {
-	if err := o.create(); err != nil {
+	if err := o.createOutbox(); err != nil {
 		return nil, err
 	}
 	file, err := os.Open(o.path)
@@ -87,7 +87,7 @@ func (o *outboxDirectory) lock() (io.Closer, error) {
 	}
 }
 
-func (o *outboxDirectory) create() error {
+func (o *outboxDirectory) createOutbox() error {
 	if err := os.Mkdir(o.path, 0o700); errors.Is(err, fs.ErrExist) {
 		return nil
 	} else if err != nil {

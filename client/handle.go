@@ -158,8 +158,8 @@ func (h *Handle) reportRefusal() {
 	}
 }
 
-// resolve gives the caller either result or err, unless the caller already has one.
-func (h *Handle) resolve(result *Result, err error) {
+// resolveJob gives the caller either result or err, unless the caller already has one.
+func (h *Handle) resolveJob(result *Result, err error) {
 	if h.isDone() {
 		return
 	}
@@ -174,12 +174,12 @@ func (h *Handle) resolve(result *Result, err error) {
 	fireSignal(&h.done)
 }
 
-// end resolves the job and releases its subscriptions, uploads and outbox entry.
-func (h *Handle) end(result *Result, err error) {
+// endJob resolves the job and releases its subscriptions, uploads and outbox entry.
+func (h *Handle) endJob(result *Result, err error) {
 	if h.ended {
 		return
 	}
-	h.resolve(result, err)
+	h.resolveJob(result, err)
 	device := h.device
 	h.ended, h.input = true, nil
 	device.shard.cancelDeadline(&h.deadline)

@@ -36,10 +36,10 @@ type seatSet uint8
 
 const allSeats seatSet = 1<<record.OwnerCount - 1
 
-func (s seatSet) contains(seat record.Owner) bool   { return s&(1<<seat) != 0 }
-func (s seatSet) with(seat record.Owner) seatSet    { return s | 1<<seat }
-func (s seatSet) without(seat record.Owner) seatSet { return s &^ (1 << seat) }
-func (s seatSet) countSeats() int                   { return bits.OnesCount8(uint8(s)) }
+func (s seatSet) contains(seat record.Owner) bool       { return s&(1<<seat) != 0 }
+func (s seatSet) withSeat(seat record.Owner) seatSet    { return s | 1<<seat }
+func (s seatSet) withoutSeat(seat record.Owner) seatSet { return s &^ (1 << seat) }
+func (s seatSet) countSeats() int                       { return bits.OnesCount8(uint8(s)) }
 
 // route is a device's order of preference: its owner's seat, then the others at random, so that the
 // devices of a failed seat spread evenly.
@@ -119,7 +119,7 @@ func (h *seatHealth) listAvoided() (avoided seatSet) {
 	defer h.mutex.Unlock()
 	for seat := range record.Owner(record.OwnerCount) {
 		if h.seats[seat].cause != nil {
-			avoided = avoided.with(seat)
+			avoided = avoided.withSeat(seat)
 		}
 	}
 	return avoided

@@ -84,7 +84,7 @@ func (l *link) queueQuery(query outgoingQuery) {
 // runStream connects after delay, and returns why the stream ended.
 func (l *link) runStream(ctx context.Context, delay time.Duration) error {
 	c := l.shard.client
-	if err := sleep(ctx, delay); err != nil {
+	if err := sleepUnlessCanceled(ctx, delay); err != nil {
 		return err
 	}
 	owner := &c.manifest.Owners[l.seat]
@@ -106,9 +106,9 @@ func (l *link) runStream(ctx context.Context, delay time.Duration) error {
 	return context.Cause(ctx)
 }
 
-// sleep starts no timer that is already due. Under testing/synctest, Go 1.26 runs such timers
+// sleepUnlessCanceled starts no timer that is already due. Under testing/synctest, Go 1.26 runs such timers
 // concurrently in one context of the race detector, which then crashes.
-func sleep(ctx context.Context, duration time.Duration) error {
+func sleepUnlessCanceled(ctx context.Context, duration time.Duration) error {
 	if duration <= 0 {
 		return ctx.Err()
 	}

@@ -21,7 +21,7 @@ type head struct {
 	digest   record.Digest
 }
 
-func (h *head) raise(other head) {
+func (h *head) raiseTo(other head) {
 	if other.sequence > h.sequence {
 		*h = other
 	}
@@ -76,11 +76,11 @@ func (o *outbox) removeEntry(localID uint64) {
 	o.entries = slices.DeleteFunc(o.entries, func(entry outboxEntry) bool { return entry.localID == localID })
 }
 
-// rebase moves the request with voidDigest, and all that continue it, to the end of the chain, after
+// rebaseRequests moves the request with voidDigest, and all that continue it, to the end of the chain, after
 // raising the head to proven. Pinned ones are dropped. If another process has already moved that
 // request, only the head changes.
-func (o *outbox) rebase(id record.ConsortiumID, voidDigest record.Digest, proven head) {
-	o.head.raise(proven)
+func (o *outbox) rebaseRequests(id record.ConsortiumID, voidDigest record.Digest, proven head) {
+	o.head.raiseTo(proven)
 	voidDigests := map[record.Digest]bool{voidDigest: true}
 	var moved []outboxEntry
 	o.entries = slices.DeleteFunc(o.entries, func(entry outboxEntry) bool {

@@ -176,7 +176,7 @@ func (p *poll[T]) repeatRounds(ctx context.Context, c *Client, decide func([]rep
 	for {
 		err := decide(p.runRound(ctx, c))
 		refusal, refused := errors.AsType[*RefusedError](err)
-		if refused && sleep(ctx, addJitter(min(max(refusal.RetryAfter, minRetryDelay), time.Second))) == nil {
+		if refused && sleepUnlessCanceled(ctx, addJitter(min(max(refusal.RetryAfter, minRetryDelay), time.Second))) == nil {
 			continue
 		}
 		if err != nil && c.ctx.Err() != nil {
@@ -194,7 +194,7 @@ func (c *Client) listSeats(owner record.Owner) []record.Owner {
 	var seats []record.Owner
 	for listed := seatSet(0); listed != allSeats; {
 		seat, _ := c.health.chooseSeat(&order, listed, false, c.getTime())
-		seats, listed = append(seats, seat), listed.with(seat)
+		seats, listed = append(seats, seat), listed.withSeat(seat)
 	}
 	return seats
 }

@@ -175,7 +175,7 @@ func (c *Client) fetchHead(ctx context.Context, identity Identity, device record
 		counts, heads, accepted := map[head]int{}, listValues(replies), false
 		for _, stated := range heads {
 			if counts[stated.head]++; stated.proven || counts[stated.head] >= record.VoteQuorum {
-				newest.raise(stated.head)
+				newest.raiseTo(stated.head)
 				accepted = true
 			}
 		}

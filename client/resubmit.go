@@ -76,7 +76,7 @@ func (d *Device) followOriginal(ctx context.Context, id record.JobID, request *r
 	}
 	h.acceptAck(state.Ack)
 	if state.Result != nil {
-		h.end(state.Result, nil)
+		h.endJob(state.Result, nil)
 		return h, nil
 	}
 	for index := range state.Extensions {

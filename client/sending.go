@@ -113,7 +113,7 @@ func (d *Device) restartSending() {
 // resendTo sends all unacked requests, in order, to seat. Their subscriptions at other seats stay.
 func (d *Device) resendTo(seat record.Owner) {
 	d.state, d.seat, d.movedAt, d.sentCount = stateSending, seat, d.shard.now, 0
-	d.attempt.tried = d.attempt.tried.with(seat)
+	d.attempt.tried = d.attempt.tried.withSeat(seat)
 	d.fillWindow()
 	d.scheduleAckTimeout()
 }
@@ -122,7 +122,7 @@ func (d *Device) fillWindow() {
 	for ; d.state == stateSending && d.sentCount < min(len(d.unacked), d.window); d.sentCount++ {
 		if h := d.unacked[d.sentCount]; h.ack == nil && !h.ended {
 			h.hint = nil
-			d.shard.subscribe(h, d.seat)
+			d.shard.subscribeJob(h, d.seat)
 		}
 	}
 }
@@ -231,7 +231,7 @@ func (d *Device) handleAckTimeout() {
 		s.scheduleDeadline(&d.deadline, addJitter(budgetRecheckDelay))
 		return
 	}
-	current.suspected = current.suspected.with(d.seat)
+	current.suspected = current.suspected.withSeat(d.seat)
 	current.timeoutCount++
 	d.failOver("timeout")
 }
@@ -275,7 +275,7 @@ func (d *Device) handleHint(received *hint) {
 	case deviceprotocol.AnswerRefused:
 		// One of record.VoteQuorum refusals is honest. The owner's other devices then need not probe.
 		var overloadedUntil time.Duration
-		if current.refusedBy = current.refusedBy.with(received.seat); current.refusedBy.countSeats() >= record.VoteQuorum {
+		if current.refusedBy = current.refusedBy.withSeat(received.seat); current.refusedBy.countSeats() >= record.VoteQuorum {
 			overloadedUntil = d.shard.now + time.Second + min(received.retryAfter, maxRetryDelay)
 		}
 		d.resumeWindow = max(d.resumeWindow, d.window/2)
@@ -286,12 +286,12 @@ func (d *Device) handleHint(received *hint) {
 		}
 	case deviceprotocol.AnswerUnauthorized:
 		// An honest seat that lags behind an enrollment says this too, so three are not yet enough.
-		if current.unauthorizedBy = current.unauthorizedBy.with(received.seat); current.unauthorizedBy.countSeats() >= record.Quorum {
+		if current.unauthorizedBy = current.unauthorizedBy.withSeat(received.seat); current.unauthorizedBy.countSeats() >= record.Quorum {
 			d.failUnauthorized()
 			return
 		}
 	}
-	current.suspected = current.suspected.with(received.seat)
+	current.suspected = current.suspected.withSeat(received.seat)
 	d.failOver(received.reason)
 }
 
@@ -302,7 +302,7 @@ func (d *Device) failUnauthorized() {
 	err := d.describeUnauthorized()
 	for _, h := range d.unacked {
 		if h.ack == nil {
-			h.resolve(nil, err)
+			h.resolveJob(nil, err)
 		}
 	}
 }
@@ -322,11 +322,11 @@ func (d *Device) handleAck(h *Handle, seat record.Owner, ack *record.Ack) {
 			server = entry
 		}
 		if s.now-h.watches[server].sentAt < s.client.health.getAckTimeout(server, s.now) {
-			s.strikeSeats(d.attempt.suspected.without(server))
+			s.strikeSeats(d.attempt.suspected.withoutSeat(server))
 		}
 	}
 	s.client.health.recordAck(seat, sentAt, s.now, ack.Record.EntrySeat == seat)
-	d.head.raise(head{h.request.JobID.Sequence, h.digest})
+	d.head.raiseTo(head{h.request.JobID.Sequence, h.digest})
 	d.window, d.resumeWindow = min(max(d.window+1, d.resumeWindow), maxWindow), 0
 	h.acceptAck(ack)
 	if h == d.unacked[0] {
@@ -342,7 +342,7 @@ func (d *Device) advanceOutbox() {
 	if d.attempt.holdsRetryToken {
 		d.shard.client.health.returnToken(budgetRetries)
 	}
-	d.attempt, d.lastRefusal = attempt{tried: seatSet(0).with(d.seat)}, nil
+	d.attempt, d.lastRefusal = attempt{tried: seatSet(0).withSeat(d.seat)}, nil
 	switch {
 	case len(d.unacked) == 0:
 		d.unacked = nil

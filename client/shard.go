@@ -113,8 +113,8 @@ type watch struct {
 	sentAt time.Duration
 }
 
-// subscribe submits an unacked job to seat, or asks seat for the outcome of an acked one.
-func (s *shard) subscribe(h *Handle, seat record.Owner) {
+// subscribeJob submits an unacked job to seat, or asks seat for the outcome of an acked one.
+func (s *shard) subscribeJob(h *Handle, seat record.Owner) {
 	s.cancelWatch(h, seat)
 	target := s.links[seat]
 	if target.lastTag++; target.lastTag == 0 {
@@ -200,7 +200,7 @@ func (s *shard) cancelDeadline(item *deadline) {
 }
 
 func (s *shard) armTimer(at time.Duration) {
-	at = max(at, s.now+1) // See sleep.
+	at = max(at, s.now+1) // See sleepUnlessCanceled.
 	s.timerAt = at
 	if s.timer == nil {
 		s.timer = time.AfterFunc(at-s.now, s.runDeadlines)

@@ -115,7 +115,7 @@ func (c *Collector) EnableSigning() {
 	for height := c.finalHeight + 1; height <= c.computedHeight; height++ {
 		c.signPending(c.tallies[height])
 	}
-	c.finalize()
+	c.finalizeEntries()
 }
 
 // SkipTo continues after a verified snapshot's checkpoint, and drops the entries up to it.
@@ -134,7 +134,7 @@ func (c *Collector) skipThrough(height uint64) {
 		}
 	}
 	c.finalHeight, c.computedHeight = height, max(height, c.computedHeight)
-	c.finalize()
+	c.finalizeEntries()
 }
 
 // Add takes the next computed entry, whose deciding blocks must be durable. It ignores an entry that
@@ -153,7 +153,7 @@ func (c *Collector) Add(now time.Duration, entry *record.LedgerEntry) {
 	if c.signing {
 		c.signPending(current)
 	}
-	c.finalize()
+	c.finalizeEntries()
 }
 
 func (c *Collector) getTally(height uint64) *tally {
@@ -163,19 +163,19 @@ func (c *Collector) getTally(height uint64) *tally {
 	return c.tallies[height]
 }
 
-func (c *Collector) sign(checkpoint record.Checkpoint) record.SignedCheckpoint {
+func (c *Collector) signCheckpoint(checkpoint record.Checkpoint) record.SignedCheckpoint {
 	signature := c.manifest.ID().Sign(c.key, &checkpoint)
 	return record.SignedCheckpoint{Checkpoint: checkpoint, Signatures: []record.SeatSignature{{Seat: c.self, Signature: signature}}}
 }
 
 func (c *Collector) signPending(current *tally) {
-	signed := c.sign(current.entry.Checkpoint)
+	signed := c.signCheckpoint(current.entry.Checkpoint)
 	current.signed[c.self] = &signed
 	c.output.Broadcasts = append(c.output.Broadcasts, &Message{Signed: []record.SignedCheckpoint{signed}})
 }
 
-// finalize emits the entries that have a quorum, up to the first that has none.
-func (c *Collector) finalize() {
+// finalizeEntries emits the entries that have a quorum, up to the first that has none.
+func (c *Collector) finalizeEntries() {
 	for c.finalHeight < c.computedHeight {
 		current := c.tallies[c.finalHeight+1]
 		signed, found := current.findQuorum()
@@ -203,7 +203,7 @@ func (c *Collector) Receive(now time.Duration, peer record.Owner, message *Messa
 	for index := 0; valid && index < len(message.Signed); index++ {
 		valid = c.addSignatures(&message.Signed[index])
 	}
-	c.finalize()
+	c.finalizeEntries()
 	if message.PrunedHeight != 0 {
 		c.addPrunedHeight(peer, message.PrunedHeight)
 	}

@@ -34,7 +34,7 @@ func newSigningCollector(seat record.Owner) *Collector {
 }
 
 func newSignatureMessage(seat record.Owner, checkpoint record.Checkpoint) *Message {
-	return &Message{Signed: []record.SignedCheckpoint{newSigningCollector(seat).sign(checkpoint)}}
+	return &Message{Signed: []record.SignedCheckpoint{newSigningCollector(seat).signCheckpoint(checkpoint)}}
 }
 
 func TestEntryIsFinalAtTheFifthSignature(t *testing.T) {

@@ -77,7 +77,7 @@ func (c *Collector) signAncestors(peer record.Owner, request *Message) bool {
 		}
 		expectedDigest = ancestor.PreviousDigest
 		if ancestor.Height <= c.base.Checkpoint.Height {
-			signed = append(signed, c.sign(ancestor))
+			signed = append(signed, c.signCheckpoint(ancestor))
 		}
 	}
 	c.sendSigned(peer, signed)

@@ -47,7 +47,7 @@ func newJobGetCommand() *cobra.Command {
 		func(ctx context.Context, out *console, arguments []string) error {
 			return o.runSession(ctx, o.timeout, func(ctx context.Context, s *session) error { return o.run(ctx, out, s, arguments[0]) })
 		})
-	o.register(command, readCredentialUsage)
+	o.registerFlags(command, readCredentialUsage)
 	command.Flags().StringVar(&o.seatName, "seat", "", "ask only the seat of this `OWNER` (name, or index 0 to 6)")
 	command.Flags().StringVar(&o.outputPath, "output", "", "write the certificate to `FILE`; implies --wait")
 	command.Flags().BoolVar(&o.wait, "wait", false, "wait for the outcome of a pending job")
@@ -79,7 +79,7 @@ func (o *jobGetOptions) run(ctx context.Context, out *console, s *session, idTex
 	if err != nil {
 		return fmt.Errorf("get job %s: %w", idText, err)
 	}
-	return newStateReport(s.manifest, state).publish(out, s.manifest, o.outputPath, o.asJSON)
+	return newStateReport(s.manifest, state).publishReport(out, s.manifest, o.outputPath, o.asJSON)
 }
 
 type jobFindOptions struct {
@@ -96,7 +96,7 @@ func newJobFindCommand() *cobra.Command {
 		func(ctx context.Context, out *console, _ []string) error {
 			return o.runSession(ctx, o.timeout, func(ctx context.Context, s *session) error { return o.run(ctx, out, s) })
 		})
-	o.register(command, "the `DIR` of a reader")
+	o.registerFlags(command, "the `DIR` of a reader")
 	addRequiredFlag(command, &o.reference, "reference", "the exact reference `TEXT`")
 	command.Flags().Uint16Var(&o.limit, "limit", 100, "list at most this many jobs")
 	addTimeoutFlag(command, &o.timeout, readTimeout)
@@ -153,7 +153,7 @@ func newTokenCommand() *cobra.Command {
 			out.printf("%s", identity.FormatToken(m, seat))
 			return nil
 		})
-	credential.register(command, "the `DIR` of a device or reader")
+	credential.registerFlags(command, "the `DIR` of a device or reader")
 	command.Flags().StringVar(&seatName, "seat", "", "the `OWNER` of the seat that accepts the token (default: the credential's owner)")
 	return command
 }

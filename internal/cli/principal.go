@@ -44,7 +44,7 @@ type initOptions struct {
 	directory, manifestPath, ownerName, name string
 }
 
-func (o *initOptions) register(command *cobra.Command, role record.Role) {
+func (o *initOptions) registerFlags(command *cobra.Command, role record.Role) {
 	addRequiredFlag(command, &o.directory, "directory", "the `DIR` to create")
 	addManifestFlag(command, &o.manifestPath)
 	addRequiredFlag(command, &o.ownerName, "owner", fmt.Sprintf("the %s's `OWNER`", role))
@@ -80,7 +80,7 @@ func newCredentialInitCommand(role record.Role) *cobra.Command {
 			}
 			return err
 		})
-	o.register(command, role)
+	o.registerFlags(command, role)
 	return command
 }
 
@@ -93,7 +93,7 @@ type enrollOptions struct {
 	timeout         time.Duration
 }
 
-func (o *enrollOptions) register(command *cobra.Command, csvUsage string) {
+func (o *enrollOptions) registerFlags(command *cobra.Command, csvUsage string) {
 	addSeatConfigFlag(command, &o.configPath)
 	command.Flags().StringVar(&o.name, "name", "", fmt.Sprintf("the `NAME` of one %s", o.request.Role))
 	command.Flags().StringVar(&o.csvPath, "csv", "", csvUsage)
@@ -106,7 +106,7 @@ func newEnrollCommand(role record.Role) *cobra.Command {
 	o := enrollOptions{request: operator.EnrollRequest{Role: role}}
 	command := newCommand("enroll --config FILE (--name NAME --public-key KEY | --csv FILE)",
 		fmt.Sprintf("Enroll %ss through the owner's running seat, and wait until the log holds them", role), cobra.NoArgs, o.run)
-	o.register(command, "a CSV `FILE` with the columns name and public_key")
+	o.registerFlags(command, "a CSV `FILE` with the columns name and public_key")
 	command.Flags().StringVar(&o.publicKey, "public-key", "", fmt.Sprintf("the `KEY` that \"%s init\" printed", role))
 	command.Flags().BoolVar(&o.request.Replace, "replace", false, "allow a new key for a name that is enrolled or revoked")
 	command.MarkFlagsMutuallyExclusive("public-key", "csv")
@@ -120,7 +120,7 @@ func newEnrollCommand(role record.Role) *cobra.Command {
 func newRevokeCommand(role record.Role) *cobra.Command {
 	o := enrollOptions{request: operator.EnrollRequest{Role: role, Revoke: true}}
 	command := newCommand("revoke --config FILE (--name NAME | --csv FILE)", fmt.Sprintf("Revoke the keys of %ss", role), cobra.NoArgs, o.run)
-	o.register(command, "a CSV `FILE` with the column name")
+	o.registerFlags(command, "a CSV `FILE` with the column name")
 	return command
 }
 

@@ -110,7 +110,7 @@ func (r *jobReport) getOutcomeError() error {
 	return nil
 }
 
-func (r *jobReport) print(out *console, asJSON bool) error {
+func (r *jobReport) printReport(out *console, asJSON bool) error {
 	if asJSON {
 		return out.printJSON(r)
 	}
@@ -142,14 +142,14 @@ func (r *jobReport) print(out *console, asJSON bool) error {
 	return nil
 }
 
-// publish writes the certificate to outputPath, if there are both, and prints the report. Its error
+// publishReport writes the certificate to outputPath, if there are both, and prints the report. Its error
 // carries the outcome's exit code.
-func (r *jobReport) publish(out *console, m *manifest.Manifest, outputPath string, asJSON bool) error {
+func (r *jobReport) publishReport(out *console, m *manifest.Manifest, outputPath string, asJSON bool) error {
 	var writeError error
 	if outputPath != "" && r.certificate != nil {
 		writeError = writeCertificate(outputPath, m, r.certificate)
 	}
-	if err := r.print(out, asJSON); err != nil {
+	if err := r.printReport(out, asJSON); err != nil {
 		return err
 	}
 	if writeError != nil {

@@ -20,7 +20,7 @@ type credentialFlags struct {
 	directory    string
 }
 
-func (f *credentialFlags) register(command *cobra.Command, usage string) {
+func (f *credentialFlags) registerFlags(command *cobra.Command, usage string) {
 	addManifestFlag(command, &f.manifestPath)
 	addRequiredFlag(command, &f.directory, "device", usage)
 }

@@ -42,7 +42,7 @@ func newSubmitCommand() *cobra.Command {
 			return o.runSession(ctx, o.timeout, func(ctx context.Context, s *session) error { return o.run(ctx, out, s, arguments) })
 		})
 	command.Long = submitHelp
-	o.register(command, "the device's `DIR`")
+	o.registerFlags(command, "the device's `DIR`")
 	flags := command.Flags()
 	flags.StringVar(&o.job.Kernel, "kernel", "", "the `KERNEL`: damage-check or plate-read for PNG or JPEG, cold-chain for CSV (required)")
 	flags.Var((*positiveDuration)(&o.job.Cost), "cost", "the compute budget, a `DURATION` such as 200ms (default: estimated from the input)")
@@ -128,7 +128,7 @@ func (o *submitOptions) submitJob(ctx context.Context, out *console, m *manifest
 		return err
 	}
 	report.JobID = cmp.Or(report.JobID, o.jobID)
-	return errors.Join(err, report.publish(out, m, o.outputPath, o.asJSON))
+	return errors.Join(err, report.publishReport(out, m, o.outputPath, o.asJSON))
 }
 
 func (o *submitOptions) collectResumed(ctx context.Context, out *console, m *manifest.Manifest, handles []*client.Handle) error {
@@ -137,7 +137,7 @@ func (o *submitOptions) collectResumed(ctx context.Context, out *console, m *man
 	for _, handle := range handles {
 		report, err := collectJob(ctx, m, handle)
 		if report != nil {
-			err = errors.Join(err, report.publish(out, m, "", o.asJSON))
+			err = errors.Join(err, report.publishReport(out, m, "", o.asJSON))
 		}
 		failures = append(failures, err)
 	}

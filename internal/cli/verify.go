@@ -67,7 +67,7 @@ func (o *verifyOptions) run(_ context.Context, out *console, arguments []string)
 	if !o.asJSON {
 		out.printf("valid certificate of consortium %s (%s)", m.Name, m.ID())
 	}
-	return report.publish(out, m, "", o.asJSON)
+	return report.publishReport(out, m, "", o.asJSON)
 }
 
 func (o *verifyOptions) verifyInput(out *console, m *manifest.Manifest, request *record.Request) error {

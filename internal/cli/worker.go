@@ -48,7 +48,7 @@ func newWorkerInitCommand() *cobra.Command {
 	command := newCommand("init --directory DIR --manifest FILE --owner OWNER --name NAME --address IP:PORT",
 		"Create a worker's key and configuration, and print the public key", cobra.NoArgs,
 		func(_ context.Context, out *console, _ []string) error { return initWorker(out, &o, file) })
-	o.register(command, record.RoleWorker)
+	o.registerFlags(command, record.RoleWorker)
 	addRequiredFlag(command, &file.AdvertisedAddress, "address", "the `IP:PORT` at which devices and other workers reach the worker")
 	command.Flags().Uint32Var(&file.Slots, "slots", 0, "jobs that run at once (default: the number of cores)")
 	return command

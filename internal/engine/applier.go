@@ -18,7 +18,7 @@ type applyTask struct {
 func (e *Engine) runApplier(ctx context.Context) error {
 	var batch []applyTask
 	for e.tasks.signal.wait(ctx) {
-		batch = e.tasks.swap(batch)
+		batch = e.tasks.swapItems(batch)
 		for index, task := range batch {
 			if ctx.Err() != nil {
 				return nil
@@ -79,7 +79,7 @@ func (e *Engine) installSnapshot(ctx context.Context) error {
 	if err == nil {
 		e.appliedIndex.Store(position.Index)
 		e.prefetcher.forgetRounds(position.GCRound)
-		e.step(func(consensus.Time) { err = e.core.InstallPosition(encoding) })
+		e.runEvent(func(consensus.Time) { err = e.core.InstallPosition(encoding) })
 	}
 	if err != nil {
 		return fmt.Errorf("installing a snapshot: %w", err)

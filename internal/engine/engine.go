@@ -152,7 +152,7 @@ func (e *Engine) Run(ctx context.Context) error {
 	}
 	group.Go(func() error {
 		for e.timer.Wait() {
-			e.step(func(consensus.Time) { e.timerDeadline = 0 })
+			e.runEvent(func(consensus.Time) { e.timerDeadline = 0 })
 		}
 		return nil
 	})
@@ -162,7 +162,7 @@ func (e *Engine) Run(ctx context.Context) error {
 			return fmt.Errorf("replaying the WAL in %s: %w", e.config.Directory, err)
 		}
 		for e.stepSignal.wait(ctx) {
-			e.step(func(consensus.Time) {})
+			e.runEvent(func(consensus.Time) {})
 		}
 		return nil
 	})

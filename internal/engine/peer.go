@@ -89,7 +89,7 @@ func (e *Engine) receiveMessage(from record.Owner, kind uint8, body []byte) erro
 		e.invalidMessages.Add(1)
 		return err
 	}
-	e.step(func(now consensus.Time) { e.core.Receive(now, from, message) })
+	e.runEvent(func(now consensus.Time) { e.core.Receive(now, from, message) })
 	now := time.Now()
 	costDelay := sender.costRate.ReserveN(now, messageCost+len(message.Blocks)).DelayFrom(now)
 	sleepUnlessClosed(max(costDelay, time.Duration(sender.pauseUntil.Load())-now.Sub(e.startTime)), e.stopped)

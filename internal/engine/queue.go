@@ -43,8 +43,8 @@ func (q *queue[T]) push(item T) {
 	q.items = append(q.items, item)
 }
 
-// swap returns the queued items, and reuses the memory of the batch that it returned before.
-func (q *queue[T]) swap(previous []T) []T {
+// swapItems returns the queued items, and reuses the memory of the batch that it returned before.
+func (q *queue[T]) swapItems(previous []T) []T {
 	clear(previous)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

@@ -23,8 +23,8 @@ func (e *Engine) readClocks() consensus.Time {
 	return consensus.Time{Monotonic: now.Sub(e.startTime), WallTimeMs: uint64(max(now.UnixMilli(), 0))}
 }
 
-// step runs event under the lock and advances the core, unless the engine is not running.
-func (e *Engine) step(event func(now consensus.Time)) {
+// runEvent runs event under the lock and advances the core, unless the engine is not running.
+func (e *Engine) runEvent(event func(now consensus.Time)) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.running {

@@ -17,7 +17,7 @@ type pendingOutput struct {
 func (e *Engine) runWriter(ctx context.Context) error {
 	var batch []pendingOutput
 	for e.outputs.signal.wait(ctx) {
-		batch = e.outputs.swap(batch)
+		batch = e.outputs.swapItems(batch)
 		synced := false
 		for index := range batch {
 			output := &batch[index]

@@ -81,19 +81,19 @@ func (q *SignatureQueue) Add(parsed *Parsed) {
 		q.mutex.Lock()
 		q.payloads, q.signatureCount = append(q.payloads, parsed), q.signatureCount+count
 		q.mutex.Unlock()
-		verifyTogether(q.take(minSignaturesPerBatch))
+		verifyTogether(q.takePayloads(minSignaturesPerBatch))
 	}
 }
 
 // Flush starts to check what is queued, on another goroutine.
 func (q *SignatureQueue) Flush() {
-	if payloads, signatureCount := q.take(1); signatureCount > 0 {
+	if payloads, signatureCount := q.takePayloads(1); signatureCount > 0 {
 		go verifyTogether(payloads, signatureCount)
 	}
 }
 
-// take empties the queue if it has at least minCount signatures.
-func (q *SignatureQueue) take(minCount int) (payloads []*Parsed, signatureCount int) {
+// takePayloads empties the queue if it has at least minCount signatures.
+func (q *SignatureQueue) takePayloads(minCount int) (payloads []*Parsed, signatureCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.signatureCount >= minCount {

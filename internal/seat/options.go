@@ -51,7 +51,7 @@ func (o *Options) applyDefaults() {
 	}
 }
 
-func wrap[T any](part T, wrapper func(T) T) T {
+func applyWrapper[T any](part T, wrapper func(T) T) T {
 	if wrapper == nil {
 		return part
 	}

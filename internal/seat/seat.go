@@ -103,7 +103,7 @@ func Run(ctx context.Context, seatConfig *config.Seat, options Options) (err err
 	if err := s.openEngine(); err != nil {
 		return err
 	}
-	if err := s.serve(ctx, listener, operatorListener); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+	if err := s.runParts(ctx, listener, operatorListener); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
 		return err
 	}
 	return nil
@@ -118,7 +118,7 @@ func (s *seat) connectParts() error {
 	}
 	s.snapshots = &statesync.Store{FS: s.options.FS, Directory: s.config.DataDirectory, Manifest: m}
 	s.mesh = transport.NewMesh(m, owner, s.config.TLSKey, s.options.Network, logger)
-	s.peers = wrap[transport.Peers](s.mesh, s.options.WrapPeers)
+	s.peers = applyWrapper[transport.Peers](s.mesh, s.options.WrapPeers)
 	state := replica.NewState(m)
 	pool := mempool.New(m, owner, s.config.SigningKey, func() { s.engine.NotifyPayload() })
 	s.evidence = replica.NewEvidenceProposer(m, state, pool, s.ledger, logger)
@@ -126,13 +126,13 @@ func (s *seat) connectParts() error {
 	s.application = &replica.Application{
 		Manifest: m, Owner: owner, Logger: logger, State: state, Mempool: pool,
 		Intake: intake.New(intake.Config{
-			Manifest: m, Seat: owner, Policy: wrap(s.policy, s.options.WrapPolicy), Logger: logger,
+			Manifest: m, Seat: owner, Policy: applyWrapper(s.policy, s.options.WrapPolicy), Logger: logger,
 			ReadLog: state.ReadLog, Queue: pool.QueueSubmissions, ReportLogged: s.ackTimer.AddLogged,
 			Notify: func(jobID record.JobID, verdict intake.Verdict) { s.deviceAPI.Notify(jobID, verdict) },
 		}),
 		Dispatcher: dispatch.New(dispatch.Config{
 			Manifest: m, Owner: owner, Logger: logger,
-			Backend: wrap[dispatch.Backend](dispatchBackend{state, pool}, s.options.WrapDispatchBackend),
+			Backend: applyWrapper[dispatch.Backend](dispatchBackend{state, pool}, s.options.WrapDispatchBackend),
 		}),
 		Finalizer: finalizer.New(finalizer.Config{
 			Manifest: m, Owner: owner, SigningKey: s.config.SigningKey, Peers: s.peers, Ledger: s.ledger, Snapshots: s.snapshots,
@@ -147,7 +147,7 @@ func (s *seat) connectParts() error {
 	}
 	s.deviceAPI = deviceapi.New(deviceapi.Config{
 		Manifest: m, Owner: owner, Ledger: s.ledger, Logger: logger, RewriteAnswers: s.options.RewriteAnswers,
-		Backend: wrap[deviceapi.Backend](deviceBackend{state, s.application.Intake, s}, s.options.WrapDeviceBackend),
+		Backend: applyWrapper[deviceapi.Backend](deviceBackend{state, s.application.Intake, s}, s.options.WrapDeviceBackend),
 	})
 	s.statusPage = statuspage.New(statuspage.Config{
 		Manifest: m, Ledger: s.ledger, OperatorToken: s.config.OperatorToken, AuthorizeReader: s.deviceAPI.AuthorizeReader,
@@ -183,7 +183,7 @@ func (s *seat) openEngine() error {
 	engineConfig := engine.Config{
 		Manifest: s.config.Manifest, Owner: s.config.Owner, SigningKey: s.config.SigningKey,
 		FS: s.options.FS, Directory: GetWALDirectory(s.config.DataDirectory), Peers: s.peers,
-		Application:    wrap[engine.Application](s.application, s.options.WrapApplication),
+		Application:    applyWrapper[engine.Application](s.application, s.options.WrapApplication),
 		MarkRecovering: s.options.MarkRecovering, Logger: s.options.Logger,
 		MinRoundDuration: s.config.MinRoundTime, BurstRounds: burstRounds,
 		EditHeader: s.options.EditBlockHeader,
@@ -205,7 +205,7 @@ func (s *seat) openEngine() error {
 	return err
 }
 
-func (s *seat) serve(ctx context.Context, listener, operatorListener net.Listener) error {
+func (s *seat) runParts(ctx context.Context, listener, operatorListener net.Listener) error {
 	application := s.application
 	server := transport.NewServer(s.config.TLSKey)
 	server.Handle(transport.MeshProtocol, s.mesh.Accept)

@@ -96,8 +96,8 @@ func (b *Buffer) getUnfilled(limit int) []byte {
 	return unfilled[:min(limit, len(unfilled))]
 }
 
-// advance publishes byteCount more bytes to the senders.
-func (b *Buffer) advance(byteCount int) {
+// markFilled publishes byteCount more bytes to the senders.
+func (b *Buffer) markFilled(byteCount int) {
 	b.filledBytes.Add(int64(byteCount))
 	b.mutex.Lock()
 	senders := b.senders

@@ -73,7 +73,7 @@ func (o *Offer) receiveChunk(target *Buffer, maxBytes int, readFull func([]byte)
 		return 0, err
 	}
 	o.fast = time.Since(start) < slowChunkDuration
-	target.advance(len(chunk))
+	target.markFilled(len(chunk))
 	if o.hash == nil {
 		o.hash = sha256.New()
 	}

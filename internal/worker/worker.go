@@ -110,7 +110,7 @@ func Run(ctx context.Context, cfg *config.Worker, options Options) error {
 	}
 	select {
 	case <-ctx.Done():
-		w.drain()
+		w.drainTasks()
 	case <-serveCtx.Done():
 	case <-w.Abort:
 	}
@@ -175,8 +175,8 @@ const (
 	drainStallTimeout = 2 * time.Second
 )
 
-// drain returns once the log sends no new task and the open ones have ended.
-func (w *worker) drain() {
+// drainTasks returns once the log sends no new task and the open ones have ended.
+func (w *worker) drainTasks() {
 	w.mutex.Lock()
 	w.draining = true
 	if w.seat != nil {

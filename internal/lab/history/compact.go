@@ -81,12 +81,12 @@ func encodeJobs(jobs []Job, trace *workload.Trace) *compactJobs {
 			result |= 1
 		}
 		put(columnResult, result)
-		encoded.Columns[columnFingerprints] = binary.BigEndian.AppendUint32(encoded.Columns[columnFingerprints], LedgerJob{job.Assignment, job.Outcome}.pack())
+		encoded.Columns[columnFingerprints] = binary.BigEndian.AppendUint32(encoded.Columns[columnFingerprints], LedgerJob{job.Assignment, job.Outcome}.packFingerprints())
 	}
 	return encoded
 }
 
-func (j LedgerJob) pack() uint32 { return uint32(j.Assignment<<16 | j.Outcome&CompactMask) }
+func (j LedgerJob) packFingerprints() uint32 { return uint32(j.Assignment<<16 | j.Outcome&CompactMask) }
 
 func unpackFingerprints(packed []byte) LedgerJob {
 	value := Fingerprint(binary.BigEndian.Uint32(packed))
@@ -136,7 +136,7 @@ func encodeLedger(digest *Ledger) *compactLedger {
 	for device, jobs := range digest.Jobs {
 		var packed []byte
 		for _, job := range jobs {
-			packed = binary.BigEndian.AppendUint32(packed, job.pack())
+			packed = binary.BigEndian.AppendUint32(packed, job.packFingerprints())
 		}
 		encoded.PackedJobs[device] = packed
 	}

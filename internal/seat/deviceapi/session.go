@@ -76,7 +76,7 @@ func (s *Server) newSession(ctx context.Context, remoteAddress string, send func
 func (s *session) stop() {
 	s.closed, s.queries, s.events = true, nil, nil
 	for _, current := range s.subscriptions {
-		s.unregister(current)
+		s.removeSubscription(current)
 	}
 	s.cancel()
 	s.progress.Broadcast()
@@ -122,8 +122,8 @@ func (s *session) queueEvent(next event) {
 	}
 }
 
-// register is called with Server.mutex held.
-func (s *session) register(query deviceprotocol.Query) *subscription {
+// addSubscription is called with Server.mutex held.
+func (s *session) addSubscription(query deviceprotocol.Query) *subscription {
 	server := s.server
 	if query.Kind == deviceprotocol.QuerySubmit {
 		query.JobID = query.Request.JobID
@@ -137,8 +137,8 @@ func (s *session) register(query deviceprotocol.Query) *subscription {
 	return added
 }
 
-// unregister is called with Server.mutex held.
-func (s *session) unregister(removed *subscription) {
+// removeSubscription is called with Server.mutex held.
+func (s *session) removeSubscription(removed *subscription) {
 	if removed == nil || !removed.registered {
 		return
 	}
@@ -168,12 +168,12 @@ func (s *session) runChecker() {
 	for len(s.queries) > 0 {
 		var submissions, collections []*subscription
 		for _, query := range s.queries {
-			s.unregister(s.subscriptions[query.Tag])
+			s.removeSubscription(s.subscriptions[query.Tag])
 			switch query.Kind {
 			case deviceprotocol.QuerySubmit:
-				submissions = append(submissions, s.register(query))
+				submissions = append(submissions, s.addSubscription(query))
 			case deviceprotocol.QueryCollect:
-				collections = append(collections, s.register(query))
+				collections = append(collections, s.addSubscription(query))
 			default:
 				s.unansweredCount--
 			}
@@ -294,7 +294,7 @@ func (s *session) retireEvents(events []event, answers []deviceprotocol.Answer) 
 			s.unansweredCount--
 		}
 		if current.subscription.ended {
-			s.unregister(current.subscription)
+			s.removeSubscription(current.subscription)
 		}
 	}
 	s.progress.Broadcast()

@@ -83,7 +83,7 @@ func New(config Config) *Finalizer {
 	for peer := range f.ledgerReads {
 		f.ledgerReads[peer] = make(chan uint64, 1)
 	}
-	config.Peers.Handle(KindCheckpoint, f.receive)
+	config.Peers.Handle(KindCheckpoint, f.receiveMessage)
 	return f
 }
 
@@ -108,7 +108,7 @@ func (f *Finalizer) Add(step executor.Step) error {
 	if err := f.capacity.Acquire(f.lifetime, getWeight(step.Entry)); err != nil {
 		return err
 	}
-	f.drive(func(now time.Duration) {
+	f.runEvent(func(now time.Duration) {
 		if step.Entry.Checkpoint.Height <= f.collector.GetFinalHeight() {
 			f.capacity.Release(getWeight(step.Entry))
 			return
@@ -122,7 +122,7 @@ func (f *Finalizer) Add(step executor.Step) error {
 // Install continues after snapshot, which the seat loaded or fetched, once it is durable. A
 // failure also ends Run.
 func (f *Finalizer) Install(snapshot *statesync.Snapshot) error {
-	f.drive(func(time.Duration) { f.collector.SkipTo(snapshot.Entry.SignedCheckpoint) })
+	f.runEvent(func(time.Duration) { f.collector.SkipTo(snapshot.Entry.SignedCheckpoint) })
 	// Holding all capacity means that every earlier entry is in the ledger.
 	if err := f.capacity.Acquire(f.lifetime, maxPendingRecords); err != nil {
 		return err
@@ -130,7 +130,7 @@ func (f *Finalizer) Install(snapshot *statesync.Snapshot) error {
 	defer f.capacity.Release(maxPendingRecords)
 	err := f.config.Ledger.Append(snapshot.Entry)
 	if err == nil {
-		err = f.saver.save(snapshot)
+		err = f.saver.saveSnapshot(snapshot)
 	}
 	if err != nil {
 		trySend(f.failure, err)
@@ -139,11 +139,11 @@ func (f *Finalizer) Install(snapshot *statesync.Snapshot) error {
 }
 
 // EnableSigning ends the seat's start phase.
-func (f *Finalizer) EnableSigning() { f.drive(func(time.Duration) { f.collector.EnableSigning() }) }
+func (f *Finalizer) EnableSigning() { f.runEvent(func(time.Duration) { f.collector.EnableSigning() }) }
 
 // Tick requests overdue signatures, and returns how long the oldest pending checkpoint has waited.
 func (f *Finalizer) Tick() (waited time.Duration) {
-	f.drive(func(now time.Duration) {
+	f.runEvent(func(now time.Duration) {
 		f.collector.Tick(now)
 		if addedAt, pending := f.collector.GetOldestPendingTime(); pending {
 			waited = now - addedAt
@@ -152,12 +152,12 @@ func (f *Finalizer) Tick() (waited time.Duration) {
 	return waited
 }
 
-func (f *Finalizer) receive(peer record.Owner, body []byte) error {
+func (f *Finalizer) receiveMessage(peer record.Owner, body []byte) error {
 	var message checkpoint.Message
 	if err := codec.Decode(body, &message); err != nil {
 		return err
 	}
-	f.drive(func(now time.Duration) { f.collector.Receive(now, peer, &message) })
+	f.runEvent(func(now time.Duration) { f.collector.Receive(now, peer, &message) })
 	return nil
 }
 
@@ -174,8 +174,8 @@ func (f *Finalizer) dropSkipped(height uint64) {
 	}
 }
 
-// drive runs one event of the collector under the lock, and then does its output.
-func (f *Finalizer) drive(event func(now time.Duration)) {
+// runEvent runs one event of the collector under the lock, and then does its output.
+func (f *Finalizer) runEvent(event func(now time.Duration)) {
 	f.mutex.Lock()
 	event(time.Since(f.startedAt))
 	output := f.collector.TakeOutput()
@@ -225,7 +225,7 @@ func (f *Finalizer) publishEntries(ctx context.Context) error {
 			}
 			f.config.Publish(step)
 			if step.Snapshot != nil {
-				f.saver.queue(&statesync.Snapshot{Entry: step.Entry, Body: step.Snapshot})
+				f.saver.queueSnapshot(&statesync.Snapshot{Entry: step.Entry, Body: step.Snapshot})
 			}
 			f.capacity.Release(getWeight(step.Entry))
 		}

@@ -25,8 +25,8 @@ type snapshotSaver struct {
 	positions   [][]byte // of the last saved snapshots, oldest first; guarded by mutex
 }
 
-// queue replaces the snapshot that waits to be saved. One goroutine may call it.
-func (s *snapshotSaver) queue(snapshot *statesync.Snapshot) {
+// queueSnapshot replaces the snapshot that waits to be saved. One goroutine may call it.
+func (s *snapshotSaver) queueSnapshot(snapshot *statesync.Snapshot) {
 	select {
 	case <-s.unsaved:
 	default:
@@ -40,14 +40,14 @@ func (s *snapshotSaver) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case snapshot := <-s.unsaved:
-			if err := s.save(snapshot); err != nil {
+			if err := s.saveSnapshot(snapshot); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-func (s *snapshotSaver) save(snapshot *statesync.Snapshot) error {
+func (s *snapshotSaver) saveSnapshot(snapshot *statesync.Snapshot) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	height := snapshot.Entry.Checkpoint.Height

@@ -58,7 +58,7 @@ func newChainSet() chainSet {
 	return chainSet{devices: map[record.DeviceID]chain{}, loggedTimes: []time.Time{}}
 }
 
-func (s *chainSet) extend(request *waitingRequest) {
+func (s *chainSet) extendChain(request *waitingRequest) {
 	device := request.jobID.Device
 	current := s.devices[device]
 	s.devices[device] = chain{append(current.requests, request), current.work.Add(request.work)}
@@ -66,8 +66,8 @@ func (s *chainSet) extend(request *waitingRequest) {
 	s.ownerCounts[device.Owner]++
 }
 
-// retain removes the requests of a device's chain outside the index range [start, end).
-func (s *chainSet) retain(device record.DeviceID, current chain, start, end int) chain {
+// retainRange removes the requests of a device's chain outside the index range [start, end).
+func (s *chainSet) retainRange(device record.DeviceID, current chain, start, end int) chain {
 	for _, removed := range [][]*waitingRequest{current.requests[:start], current.requests[end:]} {
 		for _, request := range removed {
 			current.work = current.work.Subtract(request.work)
@@ -94,7 +94,7 @@ func (s *chainSet) markLogged(jobID record.JobID, height uint64) {
 		request.loggedHeight = height
 		s.loggedTimes = append(s.loggedTimes, request.receivedAt)
 	}
-	s.retain(jobID.Device, current, count, len(current.requests))
+	s.retainRange(jobID.Device, current, count, len(current.requests))
 }
 
 // getValidChain returns a device's chain, less what its head has made obsolete.
@@ -102,18 +102,18 @@ func (s *chainSet) getValidChain(device record.DeviceID, head scheduler.Device, 
 	s.markLogged(record.JobID{Device: device, Sequence: head.Sequence}, height)
 	current := s.devices[device]
 	if len(current.requests) > 0 && current.requests[0].previousDigest != head.Digest {
-		return s.retain(device, current, 0, 0)
+		return s.retainRange(device, current, 0, 0)
 	}
 	return current
 }
 
-// truncate removes the request with jobID and digest, and those that continue it, and returns them.
-func (s *chainSet) truncate(jobID record.JobID, digest record.Digest) []*waitingRequest {
+// truncateChain removes the request with jobID and digest, and those that continue it, and returns them.
+func (s *chainSet) truncateChain(jobID record.JobID, digest record.Digest) []*waitingRequest {
 	current := s.devices[jobID.Device]
 	index := current.findIndex(jobID.Sequence)
 	if index < 0 || index >= len(current.requests) || current.requests[index].digest != digest {
 		return nil
 	}
-	s.retain(jobID.Device, current, 0, index)
+	s.retainRange(jobID.Device, current, 0, index)
 	return current.requests[index:]
 }

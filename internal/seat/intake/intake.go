@@ -116,7 +116,7 @@ func (in *Intake) Submit(requests []record.SignedRequest) []Verdict {
 	in.config.ReadLog(func(state *scheduler.Scheduler, height uint64) {
 		var refusals map[record.DeviceID]Verdict
 		for index := range requests {
-			verdict := in.admit(state, &requests[index], &credentials[index], now, height)
+			verdict := in.admitRequest(state, &requests[index], &credentials[index], now, height)
 			// The requests behind a refused one are refused too; they are not out of order.
 			device := requests[index].Request.JobID.Device
 			if refusal, found := refusals[device]; found && verdict.Code == Gap {
@@ -169,17 +169,17 @@ func (in *Intake) verifySignatures(requests []record.SignedRequest) []credential
 	return credentials
 }
 
-func refuse(retryAfter time.Duration, reason string) Verdict {
+func newRefusal(retryAfter time.Duration, reason string) Verdict {
 	return Verdict{Code: Refused, RetryAfter: retryAfter, Reason: reason}
 }
 
 func refuseAtCapacity(retryAfterMs uint32) Verdict {
-	return refuse(time.Duration(retryAfterMs)*time.Millisecond, "the workers that are up have no capacity for this job")
+	return newRefusal(time.Duration(retryAfterMs)*time.Millisecond, "the workers that are up have no capacity for this job")
 }
 
 var verdictNotEnrolled = Verdict{Code: Unauthorized, Reason: "the device is not enrolled with this key, or is revoked"}
 
-func (in *Intake) admit(state *scheduler.Scheduler, signed *record.SignedRequest, checked *credential, now time.Time, height uint64) Verdict {
+func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *record.SignedRequest, checked *credential, now time.Time, height uint64) Verdict {
 	request := &signed.Request
 	jobID := request.JobID
 	head, _ := state.FindDevice(jobID.Device)
@@ -190,7 +190,7 @@ func (in *Intake) admit(state *scheduler.Scheduler, signed *record.SignedRequest
 		return Verdict{Code: Logged}
 	case in.outage != "":
 		// This seat's state may be stale, so it does not call a device unauthorized either.
-		return refuse(outageRetryAfter, in.outage)
+		return newRefusal(outageRetryAfter, in.outage)
 	case !authorized:
 		return verdictNotEnrolled
 	}
@@ -205,9 +205,9 @@ func (in *Intake) admit(state *scheduler.Scheduler, signed *record.SignedRequest
 	case request.PreviousDigest != tipDigest && tipSequence == head.Sequence:
 		return Verdict{Code: WrongPrevious, Sequence: head.Sequence}
 	case request.PreviousDigest != tipDigest:
-		return refuse(briefRetryAfter, "another request of this device is being ordered")
+		return newRefusal(briefRetryAfter, "another request of this device is being ordered")
 	case in.chains.ownerCounts[jobID.Device.Owner] >= maxOwnerPending:
-		return refuse(briefRetryAfter, "too many requests of this owner are being ordered")
+		return newRefusal(briefRetryAfter, "too many requests of this owner are being ordered")
 	}
 
 	work := scheduler.MeasureWork(in.config.Manifest, request)
@@ -216,7 +216,7 @@ func (in *Intake) admit(state *scheduler.Scheduler, signed *record.SignedRequest
 		return refuseAtCapacity(retryAfterMs)
 	}
 	waiting := &waitingRequest{jobID: jobID, digest: checked.requestDigest, previousDigest: request.PreviousDigest, work: work, receivedAt: now}
-	in.chains.extend(waiting)
+	in.chains.extendChain(waiting)
 	in.waiting = append(in.waiting, waiting)
 	submission := mempool.Submission{RequestDigest: checked.requestDigest}
 	submission.SignedRequest, submission.DeviceKey = *signed, checked.deviceKey

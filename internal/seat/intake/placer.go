@@ -33,15 +33,15 @@ func (in *Intake) Run(ctx context.Context) {
 			jobs = append(jobs, placement.NewJob(&batch[index].Request))
 		}
 		in.config.ReadLog(func(state *scheduler.Scheduler, _ uint64) { state.FillView(in.config.Seat, &view) })
-		if err := in.propose(ctx, &view, jobs, batch); err != nil {
+		if err := in.setProposals(ctx, &view, jobs, batch); err != nil {
 			in.countPolicyError(err)
 		}
 		in.config.Queue(batch)
 	}
 }
 
-// propose sets the proposals of batch. A submission left without one is placed by the scheduler.
-func (in *Intake) propose(ctx context.Context, view *placement.View, jobs []placement.Job, batch []mempool.Submission) error {
+// setProposals sets the proposals of batch. A submission left without one is placed by the scheduler.
+func (in *Intake) setProposals(ctx context.Context, view *placement.View, jobs []placement.Job, batch []mempool.Submission) error {
 	proposals, err := in.config.Policy.Propose(ctx, view, jobs)
 	if err != nil {
 		return err

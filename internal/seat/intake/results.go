@@ -21,7 +21,7 @@ func (in *Intake) ApplyResult(result *scheduler.Result, height uint64) {
 		if skip.Author != in.config.Seat || skip.Reason == scheduler.SkipDuplicate {
 			continue
 		}
-		for _, request := range in.chains.truncate(skip.JobID, skip.RequestDigest) {
+		for _, request := range in.chains.truncateChain(skip.JobID, skip.RequestDigest) {
 			request.skipped = true
 		}
 		skips = append(skips, skip)
@@ -67,7 +67,7 @@ func (in *Intake) RefuseExpired(finalHeight uint64) {
 			if request.receivedAt.After(cutoff) {
 				break
 			}
-			in.chains.truncate(request.jobID, request.digest)
+			in.chains.truncateChain(request.jobID, request.digest)
 			expired = append(expired, request.jobID)
 		}
 		in.waiting[0], in.waiting = nil, in.waiting[1:]
@@ -75,6 +75,6 @@ func (in *Intake) RefuseExpired(finalHeight uint64) {
 	in.stats.Expired += uint64(len(expired))
 	in.mutex.Unlock()
 	for _, jobID := range expired {
-		in.config.Notify(jobID, refuse(outageRetryAfter, "the log did not confirm the request within "+timeout.String()))
+		in.config.Notify(jobID, newRefusal(outageRetryAfter, "the log did not confirm the request within "+timeout.String()))
 	}
 }

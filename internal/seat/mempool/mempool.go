@@ -50,8 +50,8 @@ func New(m *manifest.Manifest, owner record.Owner, key ed25519.PrivateKey, notif
 	return &Mempool{manifest: m, owner: owner, key: key, notify: notify, budget: scheduler.Budget{Requests: true, Votes: true}}
 }
 
-// update runs change under the lock, and notifies if that made a payload available.
-func (p *Mempool) update(change func(*queues)) {
+// applyChange runs change under the lock, and notifies if that made a payload available.
+func (p *Mempool) applyChange(change func(*queues)) {
 	p.mutex.Lock()
 	wasAvailable := p.queues.hasEntries(p.budget)
 	change(&p.queues)
@@ -68,7 +68,7 @@ func appendBounded[T any](queue, entries []T, limit int) []T {
 
 // QueueReports copies what the seat's workers reported. It retains the votes' outputs.
 func (p *Mempool) QueueReports(votes []record.Vote, declines []payload.Decline, holds []payload.Hold) {
-	p.update(func(q *queues) {
+	p.applyChange(func(q *queues) {
 		q.votes = appendBounded(q.votes, votes, maxQueuedReports)
 		q.declines = appendBounded(q.declines, declines, maxQueuedReports)
 		q.holds = appendBounded(q.holds, holds, maxQueuedReports)
@@ -77,7 +77,7 @@ func (p *Mempool) QueueReports(votes []record.Vote, declines []payload.Decline, 
 
 // QueueWorkerStatus replaces any queued status of the same worker.
 func (p *Mempool) QueueWorkerStatus(status payload.WorkerStatus) {
-	p.update(func(q *queues) {
+	p.applyChange(func(q *queues) {
 		if index := q.findStatus(status.Worker); index >= 0 {
 			q.statuses[index] = status
 		} else {
@@ -89,17 +89,17 @@ func (p *Mempool) QueueWorkerStatus(status payload.WorkerStatus) {
 // QueueSubmissions copies submissions. It drops those beyond the queue's limit; intake answers them
 // with a refusal when they expire.
 func (p *Mempool) QueueSubmissions(submissions []Submission) {
-	p.update(func(q *queues) { q.submissions = appendBounded(q.submissions, submissions, maxQueuedSubmissions) })
+	p.applyChange(func(q *queues) { q.submissions = appendBounded(q.submissions, submissions, maxQueuedSubmissions) })
 }
 
 // QueueEnrollments copies enrollments of the seat's own principals. The caller bounds their number.
 func (p *Mempool) QueueEnrollments(enrollments []payload.Enrollment) {
-	p.update(func(q *queues) { q.enrollments = append(q.enrollments, enrollments...) })
+	p.applyChange(func(q *queues) { q.enrollments = append(q.enrollments, enrollments...) })
 }
 
 // QueueEvidence adds evidence, unless some of its kind against the same owner is queued.
 func (p *Mempool) QueueEvidence(evidence *record.Evidence) {
-	p.update(func(q *queues) {
+	p.applyChange(func(q *queues) {
 		if !slices.ContainsFunc(q.evidence, func(queued record.Evidence) bool {
 			return queued.Kind == evidence.Kind && queued.Accused == evidence.Accused
 		}) {
@@ -111,11 +111,11 @@ func (p *Mempool) QueueEvidence(evidence *record.Evidence) {
 // ApplyResult takes the seat's budget after a commit, and queues the seat's deferred entries again,
 // ahead of newer ones.
 func (p *Mempool) ApplyResult(result *scheduler.Result, budget scheduler.Budget) {
-	p.update(func(q *queues) {
+	p.applyChange(func(q *queues) {
 		p.budget = budget
 		for _, deferral := range slices.Backward(result.Deferrals) {
 			if deferral.Author == p.owner {
-				q.prepend(p.manifest.ID(), deferral.Entries)
+				q.prependEntries(p.manifest.ID(), deferral.Entries)
 			}
 		}
 	})
@@ -130,7 +130,7 @@ func (p *Mempool) TakePayload(maxBytes int, backlogged bool) []byte {
 		p.mutex.Unlock()
 		return nil
 	}
-	taken, sizeBytes := p.queues.take(allowed, maxBytes)
+	taken, sizeBytes := p.queues.takeEntries(allowed, maxBytes)
 	remaining := p.queues.hasEntries(p.budget)
 	p.mutex.Unlock()
 

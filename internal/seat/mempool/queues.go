@@ -36,9 +36,9 @@ func (q *queues) findStatus(worker record.WorkerID) int {
 	return slices.IndexFunc(q.statuses, func(status payload.WorkerStatus) bool { return status.Worker == worker })
 }
 
-// take removes the entries of one payload, and returns a bound on its size. Entries that end open
+// takeEntries removes the entries of one payload, and returns a bound on its size. Entries that end open
 // jobs come before those that start new ones.
-func (q *queues) take(allowed scheduler.Budget, maxBytes int) (taken queues, sizeBytes int) {
+func (q *queues) takeEntries(allowed scheduler.Budget, maxBytes int) (taken queues, sizeBytes int) {
 	remainingBytes := maxBytes - payloadOverheadBytes
 	fits := func(entry codec.Value) bool {
 		q.scratch = codec.Append(q.scratch[:0], entry)
@@ -94,8 +94,8 @@ func (q *queues) buildPayload(id record.ConsortiumID, owner record.Owner, key ed
 	return entries, requestDigests
 }
 
-// prepend puts deferred entries back. A worker status gives way to a newer one.
-func (q *queues) prepend(id record.ConsortiumID, entries *payload.Payload) {
+// prependEntries puts deferred entries back. A worker status gives way to a newer one.
+func (q *queues) prependEntries(id record.ConsortiumID, entries *payload.Payload) {
 	for _, status := range entries.WorkerStatuses {
 		if q.findStatus(status.Worker) < 0 {
 			q.statuses = append(q.statuses, status)

@@ -95,7 +95,7 @@ func (c *Client) fetchNewestSnapshot(ctx context.Context) *Snapshot {
 	results := make(chan *Snapshot, len(peers))
 	for index, peer := range peers {
 		downloads.Go(func() {
-			sleep(ctx, time.Duration(max(0, index+1-record.VoteQuorum))*snapshotStagger)
+			sleepUnlessCanceled(ctx, time.Duration(max(0, index+1-record.VoteQuorum))*snapshotStagger)
 			snapshot, err := c.downloadSnapshot(ctx, peer)
 			if err != nil && ctx.Err() == nil {
 				c.Logger.Debug("snapshot download failed", "peer", c.Manifest.Owners[peer].Name, "error", err)
@@ -146,7 +146,7 @@ func (c *Client) RunBackfill(ctx context.Context, seatLedger *ledger.Ledger) {
 	for turn, peers := 0, c.shufflePeers(); ctx.Err() == nil; turn++ {
 		gaps := ledger.RangeSet(seatLedger.ListGaps())
 		if len(gaps) == 0 {
-			sleep(ctx, gapPollInterval)
+			sleepUnlessCanceled(ctx, gapPollInterval)
 			continue
 		}
 		peer := peers[turn%len(peers)]
@@ -154,7 +154,7 @@ func (c *Client) RunBackfill(ctx context.Context, seatLedger *ledger.Ledger) {
 			pause = minBackfillPause
 			continue
 		}
-		sleep(ctx, pause)
+		sleepUnlessCanceled(ctx, pause)
 		if turn%len(peers) == 0 {
 			pause = min(2*pause, maxBackfillPause)
 		}
@@ -194,7 +194,7 @@ func decodeEntries(chunk []byte) (entries []*record.LedgerEntry, err error) {
 	return entries, err
 }
 
-func sleep(ctx context.Context, duration time.Duration) {
+func sleepUnlessCanceled(ctx context.Context, duration time.Duration) {
 	select {
 	case <-ctx.Done():
 	case <-time.After(duration):

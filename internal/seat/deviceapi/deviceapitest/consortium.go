@@ -124,7 +124,7 @@ func (s *Seat) Submit(requests []record.SignedRequest) []intake.Verdict {
 		return slices.Repeat([]intake.Verdict{faults.Verdict}, len(requests))
 	}
 	defer time.Sleep(faults.VerdictDelay)
-	return s.log.submit(s.owner, requests)
+	return s.log.submitRequests(s.owner, requests)
 }
 
 // GetDeviceHead implements deviceapi.Backend.

@@ -62,33 +62,33 @@ func newLog(c *Consortium) *Log {
 	return &Log{consortium: c, running: map[int64][]*job{}, keys: map[record.Principal]record.PublicKey{}, heads: map[record.DeviceID]deviceHead{}, jobs: map[record.JobID]*job{}}
 }
 
-// update runs change under the lock, and schedules the commit of what it adds.
-func (l *Log) update(change func()) {
+// applyChange runs change under the lock, and schedules the commit of what it adds.
+func (l *Log) applyChange(change func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	change()
 	if !l.commitScheduled && !l.stalled && len(l.pending)+len(l.finished) > 0 {
 		l.commitScheduled = true
-		time.AfterFunc(CommitDelay, l.commit)
+		time.AfterFunc(CommitDelay, l.commitRecords)
 	}
 }
 
 // SetStalled stops or resumes the commits. Submissions are still taken.
-func (l *Log) SetStalled(stalled bool) { l.update(func() { l.stalled = stalled }) }
+func (l *Log) SetStalled(stalled bool) { l.applyChange(func() { l.stalled = stalled }) }
 
 // SetKey enrolls principal, or revokes it with the zero key.
 func (l *Log) SetKey(principal record.Principal, key record.PublicKey) {
-	l.update(func() {
+	l.applyChange(func() {
 		l.keys[principal], l.pending = key, append(l.pending, &record.Enrollment{Principal: principal, Key: key})
 	})
 }
 
 // Prune hides every job so far from lookups, but no head.
-func (l *Log) Prune() { l.update(func() { l.prunedHeight = l.height }) }
+func (l *Log) Prune() { l.applyChange(func() { l.prunedHeight = l.height }) }
 
 // AddReplica extends a job to owner's worker.
 func (l *Log) AddReplica(id record.JobID, owner record.Owner) {
-	l.update(func() {
+	l.applyChange(func() {
 		replicas := []record.Endpoint{l.consortium.Workers[owner].Endpoint}
 		l.pending = append(l.pending, &record.Extension{JobID: id, RequestDigest: l.jobs[id].digest, Reason: record.ReasonOverdue, Replicas: replicas})
 	})
@@ -108,7 +108,7 @@ func (l *Log) GetDeviceHead(device record.DeviceID) (uint64, record.Digest) {
 	return l.heads[device].sequence, l.heads[device].digest
 }
 
-func (l *Log) submit(seat record.Owner, requests []record.SignedRequest) []intake.Verdict {
+func (l *Log) submitRequests(seat record.Owner, requests []record.SignedRequest) []intake.Verdict {
 	id, verdicts := l.consortium.Manifest.ID(), make([]intake.Verdict, len(requests))
 	keys, digests := make([]record.PublicKey, len(requests)), make([]record.Digest, len(requests))
 	l.mutex.RLock()
@@ -123,18 +123,18 @@ func (l *Log) submit(seat record.Owner, requests []record.SignedRequest) []intak
 		batch.Add(keys[index], id.AppendLayout(nil, &record.Submission{RequestDigest: digests[index], EntrySeat: seat}), requests[index].Signature)
 	}
 	valid := batch.VerifyEach()
-	l.update(func() {
+	l.applyChange(func() {
 		for index := range requests {
 			verdicts[index] = intake.Verdict{Code: intake.Unauthorized, Reason: "not enrolled"}
 			if valid[index] && keys[index] != (record.PublicKey{}) {
-				verdicts[index] = l.admit(seat, &requests[index].Request, digests[index])
+				verdicts[index] = l.admitRequest(seat, &requests[index].Request, digests[index])
 			}
 		}
 	})
 	return verdicts
 }
 
-func (l *Log) admit(seat record.Owner, request *record.Request, digest record.Digest) intake.Verdict {
+func (l *Log) admitRequest(seat record.Owner, request *record.Request, digest record.Digest) intake.Verdict {
 	device := request.JobID.Device
 	switch head, known := l.heads[device], l.jobs[request.JobID]; {
 	case known != nil && known.stored.Ack == nil:
@@ -194,11 +194,11 @@ func (l *Log) scheduleFinish(current *job) {
 		finished := l.running[dueMs]
 		delete(l.running, dueMs)
 		l.inputMutex.Unlock()
-		l.update(func() { l.finished = append(l.finished, finished...) })
+		l.applyChange(func() { l.finished = append(l.finished, finished...) })
 	})
 }
 
-func (l *Log) commit() {
+func (l *Log) commitRecords() {
 	l.commitMutex.Lock()
 	defer l.commitMutex.Unlock()
 	l.mutex.Lock()
