@@ -46,7 +46,7 @@ type bucket struct {
 	spentUnits int64
 }
 
-func (b *bucket) charge(units int) { b.spentUnits = min(b.spentUnits+int64(units), maxSpentUnits) }
+func (b *bucket) chargeUnits(units int) { b.spentUnits = min(b.spentUnits+int64(units), maxSpentUnits) }
 
 // budget limits the work that one author's blocks cause.
 type budget struct {
@@ -64,7 +64,7 @@ func (b *budget) code(c *codec.Codec) {
 	}
 }
 
-func (b *budget) refill(stepMs int64) {
+func (b *budget) refillBuckets(stepMs int64) {
 	b.requests.spentUnits = max(b.requests.spentUnits-stepMs*requestUnitsPerMs, 0)
 	b.votes.spentUnits = max(b.votes.spentUnits-stepMs*voteUnitsPerMs, 0)
 	for index := range b.skipCounts {
@@ -73,7 +73,7 @@ func (b *budget) refill(stepMs int64) {
 }
 
 func (b *budget) chargeSkip(deviceOwner record.Owner) {
-	b.requests.charge(skippedSubmissionUnits)
+	b.requests.chargeUnits(skippedSubmissionUnits)
 	b.skipCounts[deviceOwner] = min(b.skipCounts[deviceOwner]+1, maxSkipCount)
 }
 
@@ -98,7 +98,7 @@ func (s *Scheduler) GetBudget(author record.Owner) Budget {
 
 // chargeJunk charges for entries that no honest seat proposes, whatever the order of commits.
 func (s *Scheduler) chargeJunk(author record.Owner, from *bucket, entryCount int) {
-	from.charge(junkUnits + junkEntryUnits*entryCount)
+	from.chargeUnits(junkUnits + junkEntryUnits*entryCount)
 	s.accounts[author].CountProvenFault()
 	s.stats.JunkEntries[author] += uint64(entryCount)
 }

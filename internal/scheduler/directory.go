@@ -117,21 +117,21 @@ func (s *Scheduler) applyEnrollments(block *blockState) {
 			continue
 		}
 		if entry.Revision != s.GetRevision(enrollment.Principal) || s.CheckEnrollment(&enrollment) != nil {
-			requests.charge(ignoredEntryUnits)
+			requests.chargeUnits(ignoredEntryUnits)
 			continue
 		}
 		if key, known := s.findKey(enrollment.Principal); key == enrollment.Key {
-			requests.charge(ignoredEntryUnits)
+			requests.chargeUnits(ignoredEntryUnits)
 		} else {
-			requests.charge(1 + keyChangeUnits*countTrue(known))
-			s.enroll(&enrollment)
-			s.emit(&enrollment)
+			requests.chargeUnits(1 + keyChangeUnits*countTrue(known))
+			s.enrollPrincipal(&enrollment)
+			s.emitRecord(&enrollment)
 		}
 		*s.findRevision(enrollment.Principal)++
 	}
 }
 
-func (s *Scheduler) enroll(enrollment *record.Enrollment) {
+func (s *Scheduler) enrollPrincipal(enrollment *record.Enrollment) {
 	target := enrollment.Principal
 	owner := &s.owners[target.Owner]
 	if target.Role == record.RoleWorker {

@@ -42,10 +42,10 @@ func (s *Scheduler) applyEvidence(block *blockState) {
 			return
 		}
 		if !s.NeedsEvidence(evidence.Accused, evidence.Kind) {
-			requests.charge(ignoredEntryUnits)
+			requests.chargeUnits(ignoredEntryUnits)
 			continue
 		}
-		requests.charge(evidenceUnits)
+		requests.chargeUnits(evidenceUnits)
 		if s.verifier.VerifyEvidence(evidence) != nil {
 			s.chargeJunk(block.Author, requests, 1)
 			continue
@@ -53,6 +53,6 @@ func (s *Scheduler) applyEvidence(block *blockState) {
 		accused := &s.owners[evidence.Accused]
 		accused.evidenceCount++
 		accused.nextEvidenceMs[evidence.Kind] = s.clockMs + evidenceIntervalMs
-		s.emit(evidence)
+		s.emitRecord(evidence)
 	}
 }

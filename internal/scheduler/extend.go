@@ -284,7 +284,7 @@ func (s *Scheduler) recordExtension(j *job, reason record.ExtensionReason, added
 	if len(added) == 0 {
 		return
 	}
-	s.emit(&record.Extension{JobID: j.view.Request.JobID, RequestDigest: j.view.RequestDigest, Reason: reason, Replicas: added})
+	s.emitRecord(&record.Extension{JobID: j.view.Request.JobID, RequestDigest: j.view.RequestDigest, Reason: reason, Replicas: added})
 	s.stats.Extensions[reason]++
 	view := *j.view
 	view.Replicas = slices.DeleteFunc(slices.Clone(view.Replicas), func(old record.Endpoint) bool { return containsWorker(added, old.Worker) })

@@ -251,7 +251,7 @@ func (s *Scheduler) applyWorkerStatuses(block *blockState) {
 			s.openDeferral(block).WorkerStatuses = block.entries.WorkerStatuses[index:]
 			return
 		}
-		author.budget.votes.charge(workerStatusUnits)
+		author.budget.votes.chargeUnits(workerStatusUnits)
 		down := status.State == payload.WorkerDown
 		switch w := s.getWorker(status.Worker); {
 		case status.Worker.Owner != block.Author || !down && s.manifest.Owners[block.Author].ValidateWorkerAddress(status.Address) != nil:
@@ -278,7 +278,7 @@ func (s *Scheduler) stopWorker(w *worker) {
 		return
 	}
 	if !s.sweepNeeded {
-		owner.budget.votes.charge(s.jobs.getCount() / sweptJobsPerUnit)
+		owner.budget.votes.chargeUnits(s.jobs.getCount() / sweptJobsPerUnit)
 	}
 	w.stopped, s.sweepNeeded = true, true
 }

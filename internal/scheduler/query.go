@@ -38,12 +38,12 @@ type Worker struct {
 // FindWorkerByKey returns owner's worker that is enrolled with key.
 func (s *Scheduler) FindWorkerByKey(owner record.Owner, key record.PublicKey) (Worker, bool) {
 	if found := s.owners[owner].fleet.byKey[key]; found != nil {
-		return found.describe(), true
+		return found.getDescription(), true
 	}
 	return Worker{}, false
 }
 
-func (w *worker) describe() Worker {
+func (w *worker) getDescription() Worker {
 	return Worker{Endpoint: *w.endpoint, Name: w.name, State: w.state, Slots: w.slots, RunCount: int(w.runCount)}
 }
 
@@ -69,7 +69,7 @@ func (s *Scheduler) EstimateJobDelayMs() int64 {
 func (s *Scheduler) ListWorkers(owner record.Owner) []Worker {
 	workers := make([]Worker, len(s.owners[owner].fleet.workers))
 	for index, w := range s.owners[owner].fleet.workers {
-		workers[index] = w.describe()
+		workers[index] = w.getDescription()
 	}
 	return workers
 }

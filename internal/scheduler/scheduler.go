@@ -168,7 +168,7 @@ func (s *Scheduler) advanceClock(clockMs int64) {
 	s.accounts.AdvanceThrottles(s.getFleet(), stepMs)
 	for index := range s.owners {
 		owner := &s.owners[index]
-		owner.budget.refill(stepMs)
+		owner.budget.refillBuckets(stepMs)
 		owner.fleet.decayAssignedCost(stepMs)
 		s.refillExtensionBudgets(owner, stepMs)
 	}
@@ -242,4 +242,4 @@ func (s *Scheduler) updateDeviceOwners() {
 	}
 }
 
-func (s *Scheduler) emit(item record.Record) { s.result.Records = append(s.result.Records, item) }
+func (s *Scheduler) emitRecord(item record.Record) { s.result.Records = append(s.result.Records, item) }

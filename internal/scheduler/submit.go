@@ -199,7 +199,7 @@ func (s *Scheduler) applySubmissions(block *blockState) {
 		return
 	}
 	budget := &s.owners[block.Author].budget
-	budget.requests.charge(signatureUnits + len(submissions))
+	budget.requests.chargeUnits(signatureUnits + len(submissions))
 	if !block.Payload.VerifySubmissions() {
 		s.chargeJunk(block.Author, &budget.requests, len(submissions))
 		return
@@ -236,8 +236,8 @@ func (s *Scheduler) applySubmission(author record.Owner, submission *payload.Sub
 	}
 	if work := MeasureWork(s.manifest, request); work.JobCount == 0 {
 		s.owners[author].budget.chargeSkip(deviceOwner)
-		s.emit(&record.Assignment{Request: *request, EntrySeat: author})
-		s.emit(&record.Outcome{JobID: request.JobID, RequestDigest: digest, Status: record.StatusInvalidRequest})
+		s.emitRecord(&record.Assignment{Request: *request, EntrySeat: author})
+		s.emitRecord(&record.Outcome{JobID: request.JobID, RequestDigest: digest, Status: record.StatusInvalidRequest})
 		s.stats.Outcomes[record.StatusInvalidRequest]++
 	} else {
 		query := admission.Query{Owner: deviceOwner, Device: device.openWork}
@@ -271,7 +271,7 @@ func (s *Scheduler) assignJob(author record.Owner, submission *payload.Submissio
 	assignment.Replicas = published.replicas[:0]
 	s.placeJob(j, &submission.Proposal, assignment)
 	published.view = Job{Request: &assignment.Request, RequestDigest: digest, Relay: assignment.Relay, Replicas: assignment.Replicas}
-	s.emit(assignment)
+	s.emitRecord(assignment)
 	s.stats.Repairs += uint64(countTrue(assignment.Repaired))
 
 	owner := &s.owners[j.deviceOwner]

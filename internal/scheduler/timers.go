@@ -203,7 +203,7 @@ func (s *Scheduler) applyDeclinesAndHolds(block *blockState) {
 		deferred.Declines, deferred.Holds = entries.Declines, entries.Holds
 		return
 	}
-	s.owners[block.Author].budget.votes.charge(2 * (len(entries.Declines) + len(entries.Holds)))
+	s.owners[block.Author].budget.votes.chargeUnits(2 * (len(entries.Declines) + len(entries.Holds)))
 	for _, decline := range entries.Declines {
 		if j := s.jobs.byDigest[decline.RequestDigest]; j != nil && decline.Worker.Owner == block.Author && j.isPendingOn(decline.Worker) {
 			s.abandonRun(j, block.Author, record.ReasonDeclined)

@@ -18,7 +18,7 @@ func (s *Scheduler) applyVotes(block *blockState) {
 		return
 	}
 	votes := &s.owners[block.Author].budget.votes
-	votes.charge(signatureUnits + len(batch.Votes))
+	votes.chargeUnits(signatureUnits + len(batch.Votes))
 	if !block.Payload.VerifyVotes() {
 		s.chargeJunk(block.Author, votes, max(len(batch.Votes), 1))
 		return
@@ -29,13 +29,13 @@ func (s *Scheduler) applyVotes(block *blockState) {
 		vote := &batch.Votes[index]
 		j := s.jobs.byDigest[vote.RequestDigest]
 		if j == nil || !j.acceptsVote(block.Author) {
-			votes.charge(ignoredEntryUnits + len(vote.Output)/ignoredVoteBytesPerUnit)
+			votes.chargeUnits(ignoredEntryUnits + len(vote.Output)/ignoredVoteBytesPerUnit)
 			s.stats.IgnoredVotes++
 			continue
 		}
 		if !recorded {
 			recorded = true
-			s.emit(batch)
+			s.emitRecord(batch)
 		}
 		s.countVote(j, vote)
 	}
@@ -126,7 +126,7 @@ func (s *Scheduler) failJob(j *job) {
 // endJob emits the job's one outcome, and ends its tasks except for runs that are still to be judged.
 func (s *Scheduler) endJob(j *job, outcome *record.Outcome) {
 	outcome.JobID, outcome.RequestDigest = j.view.Request.JobID, j.view.RequestDigest
-	s.emit(outcome)
+	s.emitRecord(outcome)
 	s.stats.Outcomes[outcome.Status]++
 	s.stats.JobDuration.Observe(time.Duration(s.clockMs-j.assignedMs) * time.Millisecond)
 	for owner := range record.Owner(record.OwnerCount) {

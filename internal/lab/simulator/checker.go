@@ -77,7 +77,7 @@ func newChecker(s *simulation) *checker {
 	return c
 }
 
-func (c *checker) report(concern Concern, format string, arguments ...any) {
+func (c *checker) addViolation(concern Concern, format string, arguments ...any) {
 	if !slices.ContainsFunc(c.violations, func(known Violation) bool { return known.Concern == concern }) {
 		c.violations = append(c.violations, Violation{concern, c.simulation.now, fmt.Sprintf(format, arguments...)})
 	}
@@ -97,7 +97,7 @@ func (c *checker) observeCommit(seat record.Owner, commit *consensus.Commit) {
 		isSameBlock := func(first, second *consensus.Block) bool { return first.Reference == second.Reference }
 		if first.Leader != commit.Leader || first.ClockMs != commit.ClockMs || first.WallTimeMs != commit.WallTimeMs ||
 			!slices.Equal(first.Position, commit.Position) || !slices.EqualFunc(first.Blocks, commit.Blocks, isSameBlock) {
-			c.report(ConcernAgreement, "commit %d of seat %d has leader %v, and differs from an earlier one with leader %v", commit.Index, seat, commit.Leader, first.Leader)
+			c.addViolation(ConcernAgreement, "commit %d of seat %d has leader %v, and differs from an earlier one with leader %v", commit.Index, seat, commit.Leader, first.Leader)
 		}
 		return
 	}
@@ -105,21 +105,21 @@ func (c *checker) observeCommit(seat record.Owner, commit *consensus.Commit) {
 	for _, block := range commit.Blocks {
 		slot := signingSlot{block.Reference.Author, block.Reference.Round}
 		if c.deliveredBlocks[slot] {
-			c.report(ConcernAgreement, "commit %d delivers a second block of seat %d in round %d", commit.Index, slot.seat, slot.number)
+			c.addViolation(ConcernAgreement, "commit %d delivers a second block of seat %d in round %d", commit.Index, slot.seat, slot.number)
 		}
 		c.deliveredBlocks[slot] = true
 	}
 	// Each restart can round a seat's clock up by a millisecond.
 	const roundingMs = 100
 	if previous := c.commits[commit.Index-1]; previous != nil && commit.ClockMs < previous.ClockMs || commit.ClockMs > uint64(c.simulation.now.Milliseconds())+roundingMs {
-		c.report(ConcernLogClock, "commit %d has log clock %d ms", commit.Index, commit.ClockMs)
+		c.addViolation(ConcernLogClock, "commit %d has log clock %d ms", commit.Index, commit.ClockMs)
 	}
 }
 
 func (c *checker) observeSentBlock(block *consensus.Block) {
 	reference := block.Reference
 	if c.simulation.nodes[reference.Author].isHonest() && conflictsWithFirst(c.sentBlocks, signingSlot{reference.Author, reference.Round}, reference.Digest) {
-		c.report(ConcernDoubleSignature, "seat %d sent two blocks for round %d", reference.Author, reference.Round)
+		c.addViolation(ConcernDoubleSignature, "seat %d sent two blocks for round %d", reference.Author, reference.Round)
 	}
 }
 
@@ -127,7 +127,7 @@ func (c *checker) observeSentCheckpoint(signed *record.SignedCheckpoint) {
 	for _, signature := range signed.Signatures {
 		slot := signingSlot{signature.Seat, signed.Checkpoint.Height}
 		if c.simulation.nodes[slot.seat].isHonest() && conflictsWithFirst(c.sentCheckpoints, slot, signed.Checkpoint) {
-			c.report(ConcernDoubleSignature, "seat %d sent two checkpoints for height %d", slot.seat, slot.number)
+			c.addViolation(ConcernDoubleSignature, "seat %d sent two checkpoints for height %d", slot.seat, slot.number)
 		}
 	}
 }
@@ -136,10 +136,10 @@ func (c *checker) observeSentCheckpoint(signed *record.SignedCheckpoint) {
 func (c *checker) observeEntry(seat record.Owner, entry *record.LedgerEntry) {
 	height := entry.Checkpoint.Height
 	if conflictsWithFirst(c.computedCheckpoints, height, entry.Checkpoint) {
-		c.report(ConcernAgreement, "seat %d computed another checkpoint for height %d", seat, height)
+		c.addViolation(ConcernAgreement, "seat %d computed another checkpoint for height %d", seat, height)
 	}
 	if final, isFinal := c.finalCheckpoints[height]; isFinal && final != entry.Checkpoint {
-		c.report(ConcernDurability, "seat %d replaced the final entry at height %d", seat, height)
+		c.addViolation(ConcernDurability, "seat %d replaced the final entry at height %d", seat, height)
 	}
 }
 
@@ -149,6 +149,6 @@ func (c *checker) observeFinalEntry(entry *record.LedgerEntry) {
 		c.jobs.observeEntry(entry)
 	}
 	if conflictsWithFirst(c.finalCheckpoints, height, entry.Checkpoint) {
-		c.report(ConcernDurability, "two different entries became final at height %d", height)
+		c.addViolation(ConcernDurability, "two different entries became final at height %d", height)
 	}
 }

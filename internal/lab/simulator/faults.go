@@ -123,7 +123,7 @@ func (s *simulation) scheduleRestart(target *node) {
 func (f *faultInjector) crashNode() bool {
 	target := f.drawRunningNode()
 	if target != nil {
-		target.crash()
+		target.crashProcess()
 		f.scheduleRestart(target)
 	}
 	return target != nil
@@ -140,7 +140,7 @@ func (f *faultInjector) crashAllNodes() bool {
 	}
 	for _, target := range f.listHonestNodes() {
 		if target.process != nil {
-			target.crash()
+			target.crashProcess()
 			f.scheduleRestart(target)
 		}
 	}
@@ -168,7 +168,7 @@ func (f *faultInjector) countRecoveringNodes() (count int, hasStale bool) {
 
 func (f *faultInjector) replaceDisk(target *node, replacement *disk, isStale bool) {
 	f.diskFaultRounds[target.index], f.isStale[target.index] = target.disk.getSyncedRound(target.owner)+1, isStale
-	target.crash()
+	target.crashProcess()
 	target.disk, f.backups[target.index] = replacement, nil
 	f.scheduleRestart(target)
 }
@@ -252,9 +252,9 @@ func (f *faultInjector) restrictAuthor() bool {
 	return true
 }
 
-// heal ends the faults of honest nodes and of the network. Faulty owners keep their behavior, unless a
+// endFaults ends the faults of honest nodes and of the network. Faulty owners keep their behavior, unless a
 // seat is recovering: it needs five other seats to answer and to move the log past its fence.
-func (f *faultInjector) heal() {
+func (f *faultInjector) endFaults() {
 	network := &f.network
 	network.lossProbability, network.duplicateProbability, network.jitter = 0, 0, time.Millisecond
 	network.extraDelays = [maxNodes]time.Duration{}

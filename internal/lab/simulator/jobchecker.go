@@ -49,7 +49,7 @@ func (j *jobChecker) observeEntry(entry *record.LedgerEntry) {
 		case *record.Evidence:
 			s.counters["EvidenceRecords"]++
 			if s.nodes[item.Accused].isHonest() {
-				j.checker.report(ConcernDoubleSignature, "the log holds %v evidence against honest owner %d", item.Kind, item.Accused)
+				j.checker.addViolation(ConcernDoubleSignature, "the log holds %v evidence against honest owner %d", item.Kind, item.Accused)
 			}
 		}
 	}
@@ -62,7 +62,7 @@ func (j *jobChecker) checkDeviceOrder(request *record.Request) {
 		headDigest = chain[len(chain)-1]
 	}
 	if request.JobID.Sequence != uint64(len(chain))+1 || request.PreviousDigest != headDigest {
-		j.checker.report(ConcernDeviceOrder, "job %v was assigned after sequence %d", request.JobID, len(chain))
+		j.checker.addViolation(ConcernDeviceOrder, "job %v was assigned after sequence %d", request.JobID, len(chain))
 		return
 	}
 	j.chains[request.JobID.Device] = append(chain, j.checker.simulation.consortium.Manifest.ID().Hash(request))
@@ -70,16 +70,16 @@ func (j *jobChecker) checkDeviceOrder(request *record.Request) {
 
 func (j *jobChecker) checkOneOutcome(outcome *record.Outcome) {
 	if j.outcomes[outcome.JobID] != nil {
-		j.checker.report(ConcernOneOutcome, "job %v has a second outcome", outcome.JobID)
+		j.checker.addViolation(ConcernOneOutcome, "job %v has a second outcome", outcome.JobID)
 	} else if !slices.Contains(j.chains[outcome.JobID.Device], outcome.RequestDigest) {
-		j.checker.report(ConcernOneOutcome, "job %v has an outcome for a request that was not assigned", outcome.JobID)
+		j.checker.addViolation(ConcernOneOutcome, "job %v has an outcome for a request that was not assigned", outcome.JobID)
 	}
 	j.outcomes[outcome.JobID] = outcome
 }
 
 func (j *jobChecker) checkDistinctOwners(outcome *record.Outcome) {
 	if outcome.Status != record.StatusCertified {
-		j.checker.report(ConcernProgress, "job %v failed with status %v", outcome.JobID, outcome.Status)
+		j.checker.addViolation(ConcernProgress, "job %v failed with status %v", outcome.JobID, outcome.Status)
 		return
 	}
 	j.checker.simulation.counters["CertifiedJobs"]++
@@ -90,6 +90,6 @@ func (j *jobChecker) checkDistinctOwners(outcome *record.Outcome) {
 		}
 	}
 	if len(owners) < record.VoteQuorum || !bytes.Equal(outcome.Output, computeOutput(outcome.RequestDigest)) {
-		j.checker.report(ConcernDistinctOwners, "job %v has output %q with matching logged votes of %d owners", outcome.JobID, outcome.Output, len(owners))
+		j.checker.addViolation(ConcernDistinctOwners, "job %v has output %q with matching logged votes of %d owners", outcome.JobID, outcome.Output, len(owners))
 	}
 }

@@ -79,8 +79,8 @@ func (n *node) stop() {
 	n.process = nil
 }
 
-// crash ends the process, and drops any suffix of the unsynced writes.
-func (n *node) crash() {
+// crashProcess ends the process, and drops any suffix of the unsynced writes.
+func (n *node) crashProcess() {
 	s, old := n.simulation, n.disk
 	n.stop()
 	writeCount, ledgerHeight := old.syncedCount, old.snapshot.checkpoint.Checkpoint.Height
@@ -177,7 +177,7 @@ func (p *process) writeOutput(output *consensus.Output) {
 func (p *process) crashBeforeSync() {
 	if p.process == p {
 		p.simulation.counters["CrashesBeforeSync"]++
-		p.crash()
+		p.crashProcess()
 		p.simulation.scheduleRestart(p.node)
 	}
 }

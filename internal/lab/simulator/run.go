@@ -32,7 +32,7 @@ func Run(seed uint64) (result Result) {
 	s := newSimulation(seed)
 	defer func() {
 		if value := recover(); value != nil {
-			s.checker.report(ConcernPanic, "%v\n%s", value, debug.Stack())
+			s.checker.addViolation(ConcernPanic, "%v\n%s", value, debug.Stack())
 		}
 		result = Result{s.checker.violations, s.counters, s.checker.finalCheckpoints[uint64(len(s.checker.finalCheckpoints))]}
 	}()
@@ -59,7 +59,7 @@ func Run(seed uint64) (result Result) {
 			jobs.submitJobs(1 + s.random.IntN(2))
 		}
 	}
-	injector.heal()
+	injector.endFaults()
 	jobs.submitJobs(1)
 	s.requireConvergence(jobs)
 	for _, member := range s.nodes {
@@ -113,5 +113,5 @@ func (s *simulation) requireConvergence(jobs *workload) {
 	for _, member := range s.nodes {
 		fmt.Fprintf(&states, "\nseat %d: ledger height %d, %+v, %+v", member.owner, member.disk.ledgerHeight, member.process.core.GetStatus(), member.adversary)
 	}
-	s.checker.report(ConcernProgress, "%d jobs are open at final height %d%s", jobs.countOpenJobs(), len(s.checker.finalCheckpoints), &states)
+	s.checker.addViolation(ConcernProgress, "%d jobs are open at final height %d%s", jobs.countOpenJobs(), len(s.checker.finalCheckpoints), &states)
 }

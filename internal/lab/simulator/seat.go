@@ -43,7 +43,7 @@ func newSeat(p *process, jobs *workload) *seat {
 	if p.disk.snapshot.body != nil {
 		t.restoreSnapshot(p.disk.snapshot)
 	}
-	p.schedule(p.simulation.drawDuration(0, tickInterval), t.tick)
+	p.schedule(p.simulation.drawDuration(0, tickInterval), t.runTimers)
 	return t
 }
 
@@ -53,8 +53,8 @@ func (t *seat) takePayload(maxBytes int, backlogged bool) []byte {
 	return t.mempool.TakePayload(maxBytes, backlogged)
 }
 
-func (t *seat) tick() {
-	t.schedule(tickInterval, t.tick)
+func (t *seat) runTimers() {
+	t.schedule(tickInterval, t.runTimers)
 	status := t.core.GetStatus()
 	if status.Resumed {
 		t.collector.EnableSigning()
@@ -103,7 +103,7 @@ func (t *seat) reportEquivocation(headers [2]*record.SignedBlockHeader) {
 func (t *seat) drainCollector() {
 	output := t.collector.TakeOutput()
 	if output.Err != nil && t.isHonest() {
-		t.simulation.checker.report(ConcernAgreement, "seat %d: %v", t.owner, output.Err)
+		t.simulation.checker.addViolation(ConcernAgreement, "seat %d: %v", t.owner, output.Err)
 	}
 	for _, message := range output.Broadcasts {
 		for peer := range record.Owner(record.OwnerCount) {

@@ -107,7 +107,7 @@ func (a *Accounts) AdvanceSecond(fleet Fleet) {
 	a.sampleThrottles(fleet)
 	for owner := range a {
 		a[owner].certifiedCostMs -= a[owner].certifiedCostMs * 1000 / certifiedWindowMs
-		a[owner].Failed = a[owner].Failed.scale(977, 1000)
+		a[owner].Failed = a[owner].Failed.scaleByRatio(977, 1000)
 	}
 }
 
@@ -171,25 +171,25 @@ func (a *Accounts) fitsPool(capacity Capacity, query Query) bool {
 	reserve := Work{reserveJobCount + slots/2, slots*reserveCostMs*capacity.CostPercent/100 + 1, slots * reserveInputBytes}
 	pool := Work{poolJobCount + 2*slots + capacity.CertifiedPerSecond, slots * poolCostMs * capacity.CostPercent / 100, slots * poolInputBytes}
 	if query.Pending != nil {
-		reserve, pool = reserve.Subtract(reserve.scale(1, 8)), pool.scale(7, 8)
+		reserve, pool = reserve.Subtract(reserve.scaleByRatio(1, 8)), pool.scaleByRatio(7, 8)
 	}
 	account := &a[query.Owner]
 	live := a.getLiveWork(query.Owner, query.Pending)
-	if !live.Add(account.Stalled).isBelow(reserve.scale(2, 1).Add(pool)) {
+	if !live.Add(account.Stalled).isBelow(reserve.scaleByRatio(2, 1).Add(pool)) {
 		return false
 	}
 	if fitsAllowance(live, query.Device, reserve) {
 		return true
 	}
 	// Two flooding owners that came first, or borrowed while the limits were higher, leave a third.
-	free, maxCounted := pool, pool.scale(1, record.MaxFaultyOwners+1)
+	free, maxCounted := pool, pool.scaleByRatio(1, record.MaxFaultyOwners+1)
 	for owner := range record.Owner(record.OwnerCount) {
 		if owner != query.Owner {
 			free = free.Subtract(a.getLiveWork(owner, query.Pending).Subtract(reserve).raiseTo(Work{}).lowerTo(maxCounted))
 		}
 	}
 	// borrowed < ownerFactor * (free - borrowed), solved for borrowed.
-	borrowable := free.scale(ownerFactor, ownerFactor+1).Subtract(account.Stalled.Add(account.Failed).scale(stalledFactor, 1))
+	borrowable := free.scaleByRatio(ownerFactor, ownerFactor+1).Subtract(account.Stalled.Add(account.Failed).scaleByRatio(stalledFactor, 1))
 	return fitsAllowance(live, query.Device, reserve.Add(borrowable.raiseTo(Work{})))
 }
 
@@ -202,5 +202,5 @@ func (a *Accounts) getLiveWork(owner record.Owner, pending *[record.OwnerCount]W
 }
 
 func fitsAllowance(ownerWork, deviceWork, allowance Work) bool {
-	return deviceWork.isBelow(allowance.Subtract(ownerWork).scale(deviceFactor, 1))
+	return deviceWork.isBelow(allowance.Subtract(ownerWork).scaleByRatio(deviceFactor, 1))
 }

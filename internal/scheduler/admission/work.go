@@ -27,7 +27,7 @@ func (w *Work) Code(c *codec.Codec) {
 	c.Int64(&w.InputBytes)
 }
 
-func (w Work) scale(numerator, denominator int64) Work {
+func (w Work) scaleByRatio(numerator, denominator int64) Work {
 	return Work{w.JobCount * numerator / denominator, w.CostMs * numerator / denominator, w.InputBytes * numerator / denominator}
 }
 
