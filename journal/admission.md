@@ -75,9 +75,22 @@ counted as busy slots. In `overload` its backlog drained at 77% of capacity. The
 | Divide capacity by the measured slowdown. | Dropped without a run: the transfer of a large input looks like a slowdown, but takes no slot. |
 | Allow 95% up to 3 times the steady rate. | On real processes `overload` spent 50 s at 80%, and cleared too late. A factor of 4 broke the tail under two floods, so owners at their limits now divide a factor of 5. |
 
-The honest refusals of `flood.constant` on 8 cores had another cause. The log stalled for 9 s when the flooding seats' restriction ended, probably because every seat then shared
-their unlinked blocks with all. Exceeding the restricted rate now restarts the restriction. One run on a shared machine with a load average of 100 had 270 honest refusals and a
-longest ack gap of 1.0 s, against 38,347 and 4.2 s on 8 dedicated cores before. The scenario expects none, so it still fails there.
+Most honest refusals of `flood.constant` on 8 cores had [other causes](junk-floods.md).
+
+## A flood that starts with the load
+
+Once the log no longer stalled, three of four runs of `flood.victim` and `mix-flood.victim` still throttled the busiest honest owner in their first second, for good:
+about 30,000 refusals and a p99 of 43 s. Its steady rate is learned at the end of a second, and the flood's jobs without input made the fleet look congested before that. Three throttled
+owners then split the spare capacity equally. The model did not reproduce this at any of eight start times, so the tests are of the throttle alone. Two changes, not measured apart:
+
+- The limit of one burst is off while most owners surge. The flood still reaches four bursts within a fraction of a second.
+- An owner whose jobs mostly lack their inputs, or whose seat proposed junk or a forged vote, has no claim on spare capacity.
+
+No later run of these two scenarios had an honest refusal.
+
+`stale-seat-with-equivocation` had a p99 of 24 s for another reason. The restarted seat stayed suspect, for minutes by its score, while both equivocators were silent. That left
+four owners at 105% of their capacity, and the throttle kept the queues too short for a suspect to be used. A suspect that behaves is now excused while more than two owners are
+out of use: p99 3.6 s, and 5,242 refusals instead of 16,627.
 
 ## Shared cores
 
@@ -92,6 +105,20 @@ shrank, which left fewer samples, and 100 jobs/s fell to 30; at 3 s they fell to
 With two owners that never vote, 25 of 3,242 jobs on three such fleets (6 seeds) ended `deadline_exceeded`, because the learned slack left a hedge no time. A limit of 2 s
 on the slack left 6, but hedged 26 of 112 jobs in a fault-free burst. A limit that falls from 6 s to 2 s with the job's cost leaves 7 of 3,287, five of them on one core, and keeps
 that burst under 6% hedges.
+
+## A fleet without votes
+
+With only 2 s jobs, the model showed a stable failure. No run finished, so nothing measured the slowdown, and each batch that failed made room for the next. Cells are failed jobs
+on 14 workers of 4 slots, over 4 seeds of 60 s.
+
+| Rules | 2 cores, 0.8 jobs/s | 2 cores, 10 jobs/s | 4 cores, 10 jobs/s | 1 core, 0.8 jobs/s |
+|---|---|---|---|---|
+| Before | 42 of 187 | 714 of 714 | 325 of 627 | 185 of 197 |
+| The window also applies when stalled and failed cost outweigh certified cost | 10 of 188 | 106 of 284 | 98 of 501 | 74 of 130 |
+| Also 10 s of open cost for a small, unmeasured fleet (chosen) | 0 of 195 | 9 of 229 | 0 of 471 | 66 of 124 |
+| In its place, the 15% limit for such a fleet even with free slots | 0 of 196 | 6 of 223 | 0 of 470 | 72 of 131 |
+
+The last option raised the p99 of a real fleet of 28 slots at 60% load from 332 to 6,454 ms. The chosen one leaves it unchanged.
 
 ## Real processes
 
@@ -113,8 +140,8 @@ The overload had 4.15 transfers per job, at 3.006 runs. The SDK offers an overdu
 
 ## Still bad
 
-- A fleet that has measured no slowdown accepts what its slots suggest. With only 2 s jobs, at 2.4 times the capacity of 2 cores and 56 slots, 77 of 193 jobs failed (before: 361 of 478).
-  On one core, 1 of 1,916 jobs of mixed cost failed.
+- A fleet that has measured no slowdown on short jobs accepts what its slots suggest. When 56 slots on 2 cores then get only 2 s jobs, the first 26 fail (before: 207, and no recovery).
+- One core cannot run the four 2 s jobs that the window always allows by their deadline.
 - A flood that grows slowly becomes its owner's steady rate, and is not throttled.
 - On 70 workers of 4 slots, the onset of two floods of 2 s jobs still gives a p99 of 1.2 s over 40 s. So do two floods whose owners also withhold.
 - A fleet of 14 single-slot workers at half load sees a few refusals, because one 2 s job exceeds a reserve.

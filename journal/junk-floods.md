@@ -26,6 +26,32 @@ commit.
 CPU from 10.3 to 5.9 cores. On separate machines the seats' CPU fell from 17.5 to 11.0 cores, and the main number from
 1,014 to 728 ms (`separate-machines.md`).
 
-**What remains.** A liar that stays inside its budget with duplicates can still add several MB/s. A colluder that keeps
-linking a restricted author's blocks makes honest seats fetch them, since a peer is never delayed for what it links. The
-lab tries neither.
+## The restriction alone was not enough
+
+With it, the flood scenarios still failed on one machine of 8 cores: `flood.constant` had an honest p99 of 16 s at 4aed470. The
+wrong guess was that the end of the first restriction caused it all; restarting the restriction (96680d1) did not cure it. A log of
+each large block, commit and sync showed five separate causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Signatures were checked ahead for every accepted block. The budget that gates this is charged at delivery, and a restricted author is never delivered. | Single honest seats at 1.7 to 2.2 cores; one seat applied the first junk 0.6 s after another. | Check at most 256 KiB ahead of an author's deliveries. A junk entry costs 200 units instead of 50, so one full block ends the budget. |
+| Junk bypassed the restricted rate as duplicates, in ranges and through the colluder. | From the code. | All of it is charged to the restricted sender, and none is relayed. |
+| Suspended junk entered the WAL all at once. | 26 blocks of 398 KB within a millisecond, then a sync of 274 ms. | A restricted author's block with a missing parent is dropped, unless no round has ended for 1 s. |
+| An equivocator is not linked, so its junk was never delivered, and it was never restricted. | In one `mix-flood.constant` run, only one colluder was restricted, and the log stalled for 0.9 s. | 2 MiB of undelivered payload restricts an equivocator, and 64 MiB any author. |
+| Admission throttled the busiest honest owner, and the SDK reported a lone liar's refusal. | See [admission](admission.md#a-flood-that-starts-with-the-load) and [failover](sdk-failover.md). | |
+
+Each cell is one run, with the honest p99 in ms and the honest refusals. The machines' speeds vary by a factor of 1.5 and more.
+
+| Version | `flood.constant` | `flood.on-off` | `mix-flood.constant` | `mix-flood.victim` |
+|---|---|---|---|---|
+| 4aed470 | 16,219; over 17,000 | 2,577; 824 | 3,763; 5,558 | 6,951; 7,584 |
+| Limited checks and charged duplicates, not measured apart | 502; 0 | 661; 1 and 567; 0 | 570; 36 | 654; 6 |
+| Also the higher price of junk, and a tighter limit on checks | not run | not run | 368; 4 | 381; 0 |
+| Also dropped junk, and less capacity for proven liars | 229; 0 | 353; 0 | 382; 1 | 304; 0 and 43,325; 30,168 |
+
+The last failure is the throttle's. [The matrix](scenario-matrix.md) has the final runs. The simulator now restricts authors too.
+
+**What remains.** The first second of a flood has a p99 near 1 s on this machine: each of the seven seats must check about one
+block of each liar before it knows, and they share 8 cores. Not tried: a byte rate that starts low and grows with an author's useful
+throughput. A liar that stays inside its budget with duplicates or unknown votes can still add several MB/s, and the lab tries that only for 4 s
+at a time.

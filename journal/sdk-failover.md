@@ -64,3 +64,11 @@ loaded machine, one run each. Every job was certified. Times are too noisy to co
 | Own seat paused after 1 s | 3,000 | 3,416 | 68, 381 ms |
 | Own seat killed after 1 s | 3,000 | 3,112 | 50, 162 ms |
 | Overload, with 6,476 refusal events | 8,000 | 9,670 | 2.2, 6.9 s |
+
+## A lone liar's refusal
+
+Any refusal that followed an ack timeout was reported at once, so that a lost quorum is known within 2 s. Under `flood`, the log stalls for a few hundred ms, a device fails over to
+a flooding seat, and that seat refuses: 1 to 36 honest jobs in a run. Such a refusal is now reported 1.2 s after the job was queued, if there is still no ack.
+
+The first two versions reported it at the last ack timeout before that time, and `three-seats.pause` failed with first answers after 2,064 and 2,083 ms. With a timer of its own, the
+latest first answer was 1,201 to 1,209 ms in seven runs with three paused seats. Without the change it was 1,039 to 1,542 ms in five.
