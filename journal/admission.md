@@ -80,7 +80,7 @@ Most honest refusals of `flood.constant` on 8 cores had [other causes](junk-floo
 ## A flood that starts with the load
 
 Once the log no longer stalled, three of four runs of `flood.victim` and `mix-flood.victim` still throttled the busiest honest owner in their first second, for good:
-about 30,000 refusals and a p99 of 43 s. Its steady rate is learned at the end of a second, and the flood's jobs without input made the fleet look congested before that. Three throttled
+about 30,000 refusals and a p99 of 43 s. Its steady rate is learned at the end of a second, and the flood's jobs without input probably made the fleet look congested before that. Three throttled
 owners then split the spare capacity equally. The model did not reproduce this at any of eight start times, so the tests are of the throttle alone. Two changes, not measured apart:
 
 - The limit of one burst is off while most owners surge. The flood still reaches four bursts within a fraction of a second.

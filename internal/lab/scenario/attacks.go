@@ -82,7 +82,7 @@ func listAttacks() (scenarios []Scenario) {
 			if slices.Contains(attack.behaviors, faults.Flood) {
 				current.expectations = []expectation{expectRefusalsOnlyOf(colluders...)}
 			}
-			if timing.templates[0].Probability != nil && len(attack.behaviors) > 1 {
+			if timing.templates[0].Probability != nil && len(attack.behaviors) > 1 && slices.Contains(attack.behaviors, faults.Flood) {
 				current.delayFlood()
 			}
 			if timing.templates[0].VictimOwner != nil && slices.Contains(attack.behaviors, faults.LieToDevice) {
@@ -98,11 +98,11 @@ func listAttacks() (scenarios []Scenario) {
 	return append(scenarios, newAttackWithCrashes())
 }
 
-// delayFlood starts any flood at faultStart, and extends the trace so that the flood is no shorter.
-// A flooding owner gets almost no runs, so a rare behavior of its workers would never take effect.
+// delayFlood starts the flood and any equivocation at faultStart, and extends the trace so that they are no
+// shorter. After either an owner gets almost no runs, so a rare behavior of its workers might never take effect.
 func (s *Scenario) delayFlood() {
 	for index := range s.Faults {
-		if s.Faults[index].Behavior == faults.Flood {
+		if behavior := s.Faults[index].Behavior; behavior == faults.Flood || behavior == faults.Equivocate {
 			s.Faults[index].AtMs, s.duration = convertToMs(faultStart), faultStart+defaultDuration
 		}
 	}
