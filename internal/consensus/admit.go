@@ -92,8 +92,9 @@ func (c *Core) isWithinLimits(source record.Owner, block *Block, isInRange bool,
 }
 
 func (c *Core) canSuspend(source, author record.Owner, isAwaited bool) bool {
-	// Suspended junk would make the seat fetch more of it, and then enter the WAL all at once.
-	if !isAwaited && c.isRestricted(author) && c.isRestricted(source) && !c.needsRestrictedPeers() {
+	// Suspended junk would make the seat fetch more of it, and then enter the WAL all at once. A
+	// restricted seat that stays within its rate is kept up to date, in case a quorum needs it.
+	if !isAwaited && c.isRestricted(author) && c.now.Monotonic < c.peers[source].floodingUntil && !c.needsRestrictedPeers() {
 		return false
 	}
 	usedBytes := c.pending.suspendedBytes[source]

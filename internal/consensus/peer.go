@@ -28,7 +28,12 @@ type peer struct {
 	restrictedUntil time.Duration
 	// restriction is its duration.
 	restriction time.Duration
+	// floodingUntil is floodMemory after the author last exceeded its restricted rate.
+	floodingUntil time.Duration
 }
+
+// floodMemory outlasts the pauses of a flooding author's stream.
+const floodMemory = 5 * time.Second
 
 // messageCostBytes is the charge for handling a request or verifying a signature.
 const messageCostBytes = 8 << 10
@@ -58,7 +63,7 @@ func (p *peer) chargeAuthor(now time.Duration, byteCount int) {
 	}
 	p.authorBucket.charge(now, byteCount*restrictedCostFactor)
 	if p.authorBucket.isInDebt(now) {
-		p.restrictedUntil = now + p.restriction
+		p.restrictedUntil, p.floodingUntil = now+p.restriction, now+floodMemory
 	}
 }
 

@@ -210,7 +210,8 @@ func TestRestrictedAuthorsHistoryIsFetchedOnlyWhenTheLogNeedsIt(t *testing.T) {
 	b := newBuilder(oneLeader)
 	d := newDriver(t, oneLeader, 0).start().resume()
 	d.RestrictAuthor(6, time.Minute)
-	b.addRounds(1, 1, "bcdeg")
+	b.addRounds(1, 1, "bcde")
+	d.stream(b.addBlock(1, 6, nil, make([]byte, MaxPayloadBytes)))
 	orphan := b.addBlock(2, 6, b.listReferences(1, "bcdeg"), nil)
 	d.stream(orphan)
 	d.advance(maxLeaderTimeout / 2)
@@ -330,4 +331,14 @@ func TestEquivocatorWithUndeliveredPayloadsIsRestricted(t *testing.T) {
 		d.stream(b.addBlock(round, 6, b.listReferences(round-1, "bcdef"), make([]byte, MaxPayloadBytes)))
 	}
 	require.True(t, d.isRestricted(6))
+}
+
+func TestRestrictedAuthorWithinItsRateIsKeptUpToDate(t *testing.T) {
+	b := newBuilder(oneLeader)
+	d := newDriver(t, oneLeader, 0).start().resume()
+	d.RestrictAuthor(6, time.Minute)
+	b.addRounds(1, 1, "bcdeg")
+	d.stream(b.addBlock(2, 6, b.listReferences(1, "bcdeg"), nil))
+	d.advance(maxLeaderTimeout / 2)
+	require.NotEmpty(t, d.takeSent(KindFetchRequest))
 }
