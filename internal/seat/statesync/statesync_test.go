@@ -113,8 +113,10 @@ func TestSizeLimitGrowsOnlyForThreePeers(t *testing.T) {
 		}
 	}
 	large := newSnapshot(10, initialLimitBytes)
-	serve := NewServer(newStore(t, large), nil).ServeConn
-	client := startPeers(t, [...]transport.Handler{serveEndlessData, serveEndlessData, serve, serve, serve, serve})
+	// Each peer has its own server, which admits one request of this client at a time.
+	store := newStore(t, large)
+	serve := func() transport.Handler { return NewServer(store, nil).ServeConn }
+	client := startPeers(t, [...]transport.Handler{serveEndlessData, serveEndlessData, serve(), serve(), serve(), serve()})
 	for _, peer := range []record.Owner{1, 2, 1, 2, 3} {
 		_, err := client.downloadSnapshot(t.Context(), peer)
 		require.ErrorContains(t, err, fmt.Sprintf("limit of %d bytes", initialLimitBytes))
