@@ -86,7 +86,7 @@ owners then split the spare capacity equally. The model did not reproduce this a
 - The limit of one burst is off while most owners surge. The flood still reaches four bursts within a fraction of a second.
 - An owner whose jobs mostly lack their inputs, or whose seat proposed junk or a forged vote, has no claim on spare capacity.
 
-No later run of these two scenarios had an honest refusal.
+That failure did not recur in ten later runs of these two scenarios.
 
 `stale-seat-with-equivocation` had a p99 of 24 s for another reason. The restarted seat stayed suspect, for minutes by its score, while both equivocators were silent. That left
 four owners at 105% of their capacity, and the throttle kept the queues too short for a suspect to be used. A suspect that behaves is now excused while more than two owners are

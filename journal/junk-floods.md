@@ -36,7 +36,7 @@ each large block, commit and sync showed five separate causes.
 |---|---|---|
 | Signatures were checked ahead for every accepted block. The budget that gates this is charged at delivery, and a restricted author is never delivered. | Single honest seats at 1.7 to 2.2 cores; one seat applied the first junk 0.6 s after another. | Check at most 256 KiB ahead of an author's deliveries. A junk entry costs 200 units instead of 50, so one full block ends the budget. |
 | Junk bypassed the restricted rate as duplicates, in ranges and through the colluder. | From the code. | All of it is charged to the restricted sender, and none is relayed. |
-| Suspended junk entered the WAL all at once. | 26 blocks of 398 KB within a millisecond, then a sync of 274 ms. | A restricted author's block with a missing parent is dropped, unless no round has ended for 1 s. |
+| Suspended junk entered the WAL all at once. | 26 blocks of 398 KB within a millisecond, then a sync of 274 ms. | While a restricted author exceeds its rate, its block with a missing parent is dropped, unless no round has ended for 1 s. |
 | An equivocator is not linked, so its junk was never delivered, and it was never restricted. | In one `mix-flood.constant` run, only one colluder was restricted, and acks later slowed for 2 s. | 2 MiB of undelivered payload restricts an equivocator, and 64 MiB any author. |
 | Admission throttled the busiest honest owner, and the SDK reported a lone liar's refusal. | See [admission](admission.md#a-flood-that-starts-with-the-load) and [failover](sdk-failover.md). | |
 

@@ -8,18 +8,49 @@ virtual machine of 8 cores. Compute is timed. Inputs are scaled to 1 to 25 KB, e
 70 workers and the load generator use 6 cores even without a fault, and the machines' speeds vary. The verdicts are
 the result; the latencies mostly show contention for the CPU.
 
+## Latest runs
+
+The last whole pass was at fdf59a2, below. The scenarios that failed or were slow there, and some others, were run again after the fixes in
+[junk-floods](junk-floods.md) and [admission](admission.md). Each cell lists the honest added p99 in ms of every run at that version, with any honest refusals in
+parentheses. No run had a violation, and every job was certified. Only the marked runs failed.
+
+| Scenario | 6172633 to e476a7f | a583fc4 |
+|---|---|---|
+| `fault-free` | 170 | |
+| `flood.constant` | 353 | 282 |
+| `flood.on-off`, `flood.rare` | 442; 316 | |
+| `flood.victim` | 422 | 841 (59) **FAIL** |
+| `mix-flood.constant` | 335, 362, 366 | 535 |
+| `mix-flood.on-off` | 417 | 362 |
+| `mix-flood.victim` | 405 | 468 |
+| `mix-flood.rare` | 471 **FAIL**; as replaced in e476a7f: 295, 309 | |
+| `withhold_output.constant`, `equivocate.constant` | 227; 308 | |
+| `corrupt_input.constant.large` | 433, at 3.28 transfers per job | |
+| `mix-inputs.constant.large` | 1,176, at 3.21 runs per job | |
+| `mix-log.victim` | 2,019 | |
+| `stale-seat-with-equivocation` | 1,941 (30) | |
+| `liars-and-crashes` | 23,982 (23,038) | 3,589 |
+
+`overload`, `one-owner-floods`, `kill-all`, `wipe-each-seat`, and eleven others with lost seats or other attacks also passed between 6172633 and e476a7f.
+
+- **`flood.victim` is not reliable.** In the failed run, the p99 of the flood's first two seconds was 1.6 and 1.1 s, beyond the 1 s after which a seat refuses a waiting request.
+- `mix-flood.rare` failed because `withhold_output` never took effect: an equivocator loses its runs within a second. Equivocation now starts with the flood.
+- In `liars-and-crashes` a quorum needs a restricted forger while an honest seat is down. Dropping the history of every restricted seat stalled the log for 2.7 s, so only that of a flooding one is dropped.
+
+**The target of 1.5 times the fault-free p99 is missed here**, by floods (1.7 to 5 times) and by equivocation (1.8). Part of that is capacity: five owners carry this load at 84%, and its bursts at 100%.
+These runs have 24 slots for each worker instead of 16, and each row is one machine:
+
+| Version | `fault-free` | `withhold_output` | `forge_output` | `equivocate` | `two-seats.isolate` | `flood` | `mix-flood.on-off` |
+|---|---:|---:|---:|---:|---:|---:|---:|
+| Before a710fc2 | 141 | 131 | | 222 | | | |
+| f3be051 | 80 | 143 | 143 | 136 | 143 | 191 | 402 |
+
+On the second machine, withholding, forgery and equivocation cost no more than two absent seats do.
+
 ## Result at fdf59a2
 
-**114 of 122 scenarios pass. No run had a violation, and every job of every run was certified.**
-
-| Failed | Why | State |
-|---|---|---|
-| `flood` and `mix-flood`: constant, on-off, victim | Honest owners got 9,364 to 38,347 refusals. The machine is saturated, and acks stop for up to 7 s | Open. On [separate machines](separate-machines.md), constant `flood` caused no honest refusal |
-| `mix-flood.rare` | `withhold_output` never took effect, so the run does not test it | Open, in the lab |
-| `overload` | The backlog did not clear within the trace. Throughput is 745 jobs/s, the capacity, until only the busiest owner has a backlog, and then 575 | Open. It passed at 212ae6b, before the flood throttle, which is the suspect |
-
-`stale-seat-with-equivocation` passes, but its p99 rose from 1.9 s at 212ae6b to 20 s. In `mix-log.victim`, the victim's seat is
-down while two others break the log's protocol, which explains refusals.
+114 of 122 scenarios passed. No run had a violation, and every job of every run was certified. Six flood scenarios failed on honest refusals, `mix-flood.rare` because `withhold_output`
+never took effect, and `overload` because the busiest owner's backlog drained at 77% of capacity.
 
 Each cell below is `honest_added_ms.p99`, with any refusals of honest owners' jobs in parentheses.
 
@@ -91,4 +122,4 @@ At 212ae6b, 106 of 122 passed.
 | 4 mixed or aimed attacks | One behavior never took effect | Combined behaviors leave each other opportunities (3a0e9bd), and the victim's seat is down for 10 s under `lie_to_device` |
 
 The judge had a gap too. At 763d615 `flood.constant` passed while the fleet certified 38 jobs/s, because every job was
-certified after the attack. The flood scenarios now also expect no refusal of an honest owner's job, and six of them fail on that.
+certified after the attack. The flood scenarios now also expect no refusal of an honest owner's job, and six of them failed on that.
