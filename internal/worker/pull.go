@@ -9,17 +9,8 @@ import (
 )
 
 const (
-	// A replica of the assignment leaves the device and the relay uploadDelayFactor times the usual wait
-	// for an input, within these bounds. The delay doubles with each pull: the input is usually just
-	// late, and pulls would add to the overload behind that.
-	minUploadDelay    = 150 * time.Millisecond
-	maxUploadDelay    = time.Second
-	uploadDelayFactor = 3
-	// inputWaitWeight is the reciprocal of one input's weight in the usual wait.
-	inputWaitWeight = 4
-	// An urgent pull gives a holder the usual wait or minPullInterval, plus the time for the input at
-	// pullBytesPerSecond, before it asks the next. That doubles with each pull once all have been asked.
-	minPullInterval    = 30 * time.Millisecond
+	// A pull gives a holder the pacer's delay, plus the time for the input at pullBytesPerSecond, before
+	// it asks the next. That doubles with each pull, but for an urgent one only once all have been asked.
 	pullBytesPerSecond = 25 << 20
 	maxPullInterval    = 4 * time.Second
 	// inheritedPullCount is the number of such further pulls before an inherited task is declined.
@@ -49,27 +40,22 @@ func (w *worker) startPullsLocked(t *task) {
 		return
 	}
 	var delay time.Duration
-	if t.pull.urgent = t.inherited || isAddedReplica(t.findReplica(w.publicKey)); !t.pull.urgent {
-		delay = w.computeUploadDelayLocked(t)
-	} else if !t.inherited && t.Relay != nil {
-		delay = w.computePullIntervalLocked(t) // The relay pushes as soon as it learns of the extension.
+	t.pull.urgent = t.inherited || isAddedReplica(t.findReplica(w.publicKey))
+	// A relay pushes to an added replica as soon as it learns of the extension.
+	if !t.pull.urgent || !t.inherited && t.Relay != nil {
+		delay = w.pullPacers[t.getDeviceOwner()].computeDelay(t.pull.urgent)
 	}
 	t.pull.timer = time.AfterFunc(delay, func() { w.pullInput(t) })
 }
 
-func (w *worker) computeUploadDelayLocked(t *task) time.Duration {
-	return min(max(uploadDelayFactor*w.inputWaits[t.getDeviceOwner()], minUploadDelay), maxUploadDelay)
-}
-
-func (w *worker) computePullIntervalLocked(t *task) time.Duration {
-	return max(w.inputWaits[t.getDeviceOwner()], minPullInterval)
-}
-
 // stopPullsLocked learns from the arrival of t's input.
 func (w *worker) stopPullsLocked(t *task) {
-	if t.pull.timer != nil && !t.pull.urgent {
-		usual := &w.inputWaits[t.getDeviceOwner()]
-		*usual += (min(time.Since(t.createdAt), maxUploadDelay) - *usual) / inputWaitWeight
+	switch pacer := &w.pullPacers[t.getDeviceOwner()]; {
+	case t.pull.timer == nil:
+	case !t.pull.urgent:
+		pacer.recordInput(time.Since(t.createdAt))
+	case t.pull.count > 0:
+		pacer.refundPull()
 	}
 	t.pull.stop()
 }
@@ -106,11 +92,11 @@ func (w *worker) pullInput(t *task) {
 	}
 	holders := w.listHolders(t)
 	repeatCount := max(t.pull.count+1-len(holders), 0)
-	interval, doublingCount := w.computeUploadDelayLocked(t), t.pull.count+1
+	pacer, doublingCount := &w.pullPacers[t.getDeviceOwner()], t.pull.count+1
 	if t.pull.urgent {
-		interval, doublingCount = w.computePullIntervalLocked(t), repeatCount
+		doublingCount = repeatCount
 	}
-	interval += time.Duration(t.getInputBytes()) * time.Second / pullBytesPerSecond
+	interval := pacer.computeDelay(t.pull.urgent) + time.Duration(t.getInputBytes())*time.Second/pullBytesPerSecond
 	t.pull.timer.Reset(min(interval<<min(doublingCount, 8), maxPullInterval))
 	if trustedBytes := t.countTrustedBytes(); trustedBytes != t.pull.trustedBytes {
 		if t.pull.trustedBytes = trustedBytes; trustedBytes > 0 {
@@ -124,7 +110,7 @@ func (w *worker) pullInput(t *task) {
 		return
 	}
 	t.pull.count++
-	if len(holders) == 0 {
+	if len(holders) == 0 || !t.inherited && !pacer.chargePull(time.Now()) {
 		return
 	}
 	count := t.pull.count

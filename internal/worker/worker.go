@@ -75,9 +75,8 @@ type worker struct {
 	early     earlyOffers
 	memory    *quota.Quota
 	slots     *slots.Queue[*task]
-	// inputWaits is the usual time from a task to its input, by device owner, so that a slow or lying
-	// relay delays only the pulls for its own owner's jobs.
-	inputWaits [record.OwnerCount]time.Duration
+	// pullPacers is indexed by device owner.
+	pullPacers [record.OwnerCount]pullPacer
 }
 
 // Run serves until ctx ends, then drains and returns nil. It returns an error only if it cannot listen.
