@@ -69,8 +69,9 @@ func (s *Scheduler) CheckAdmission(seat record.Owner, device record.DeviceID, wo
 func (s *Scheduler) getCapacity(deviceOwner record.Owner, pendingJobCount int64) admission.Capacity {
 	capacity := admission.Capacity{CostPercent: s.getCostPercent(deviceOwner, pendingJobCount)}
 	capacity.OwnerSlots, capacity.MayShareCores = s.ownerSlots, s.ownerSlots <= smallOwnerSlots && s.isCold()
-	if s.accounts[deviceOwner].IsThrottled() {
-		// Only the throttle reads this field, which takes a sort.
+	if s.accounts[deviceOwner].IsThrottled() && !s.owners[deviceOwner].lacksInputs {
+		// Only the throttle reads this field, which takes a sort. It leaves out the runs of an owner that
+		// lacks inputs, so it cannot tell whether there is room for more of them.
 		capacity.FreeSlots = s.getFreeSlots()
 	}
 	if s.isSlowFor(deviceOwner) {

@@ -70,7 +70,13 @@ func (t *throttle) getRecentMs() int64 { return t.recentMicros / recentWindowMs 
 func (t *throttle) isAtLimit(fleet Fleet) bool { return t.excessMs >= fleet.getBurstMs()/2 }
 
 // IsThrottled reports whether the owner gets only its steady rate and the capacity that others leave.
-func (a *Account) IsThrottled() bool { return a.throttle.remainingSeconds > 0 }
+func (a *Account) IsThrottled() bool { return a.throttle.remainingSeconds > 0 || a.isProvenFlood() }
+
+// isProvenFlood reports whether the owner is proven faulty and many of its jobs lack their inputs.
+// Placement cannot see which of its runs take slots, so they need more headroom than others.
+func (a *Account) isProvenFlood() bool {
+	return a.throttle.penaltySeconds > 0 && a.Stalled.JobCount+a.Failed.JobCount > reserveJobCount
+}
 
 // isClaimant reports whether the owner is throttled, and has a claim on unused capacity. One that is proven
 // faulty, or whose jobs mostly lack their inputs, gets only what the claimants leave.
@@ -110,6 +116,10 @@ func (a *Accounts) getCommittedRates(fleet Fleet) (ratesMs [record.OwnerCount]in
 		switch {
 		case !a[owner].IsThrottled():
 			ratesMs[owner], usedMs[owner] = max(surgeFactor*t.steadyMs, equalShareMs), t.getRecentMs()
+		case a[owner].isProvenFlood():
+			// A flood that started with the load has raised the steady rate.
+			ratesMs[owner] = equalShareMs / throttledShareDivisor
+			fallthrough
 		case !a[owner].isClaimant():
 			usedMs[owner] = min(t.getRecentMs(), ratesMs[owner])
 		case t.isAtLimit(fleet):
