@@ -6,7 +6,7 @@ promises survive a real power loss and real partitions, and what are the speeds 
 **Setup.** AMD EPYC virtual machines with 4 GiB a core. Each seat has its own machine of 8 cores. A round
 trip takes 3 to 4 ms, through user-space tunnels that use the machines' cores: a seat's machine was half
 busy while the seat itself used 2.4 cores. A sync takes 0.6 ms. The machines' speeds vary, by up to a factor of two.
-Every figure is from one run, made with `prepare`, `host`, `load --compact`, `export` and `check` as in
+Each figure is from one run, made with `prepare`, `host`, `load --compact`, `export` and `check` as in
 [the lab's manual](../docs/lab.md#separate-machines), and a trace from `generate --profile P --rate R
 --duration D --seed 1`. `peak` and `ceiling` use timed compute and scaled inputs; `full-size` uses the real
 kernels and inputs of 200 KB to 5 MB. Every job was certified, without a violation, unless the text says otherwise.
@@ -27,42 +27,72 @@ from outside the machines. After each run, every honest seat was asked for a sam
 
 ## Peak
 
-12,000 jobs/s. Workers on 14 machines of 8 cores, load on 5 of 8 cores.
+12,000 jobs/s. Workers on 14 machines of 8 cores (6 cores at c9c46e1), load on 5 of 8 cores. The attack is the default of `generate`, by two
+owners. The power loss took an honest machine of 17 workers away for 30 s. Unless stated, there are 240 workers of 64 slots and 30,000 devices.
 
-| Run | Commit | `ack_ms` p50 | Honest added p50, p99 | Runs per job | Cores of a seat | Seat RSS |
-|---|---|---:|---:|---:|---:|---:|
-| 240 workers of 64 slots, 30,000 devices, 60 s | 763d615 | 42 | 92, 308 | 3.013 | 2.43 | 507 MiB |
-| 1,000 workers of 16 slots, 300,000 devices, 60 s | 4a0188e | 36 | 80, 124 | 3.000 | 2.40 | 601 MiB |
-| 240 workers, two Byzantine owners, power loss of an honest worker machine for 30 s, 300 s | 928c182 | 37 | 78, **149** | 3.097 | 2.66 | 488 MiB |
+| Run | Commit | `ack_ms` p50 | Honest added p50, p99 | Refusals | Runs per job | Cores of a seat | Seat RSS |
+|---|---|---:|---:|---:|---:|---:|---:|
+| Fault-free, 60 s | 763d615 | 42 | 92, 308 | | 3.013 | 2.43 | 507 MiB |
+| Fault-free, 1,000 workers of 16 slots, 300,000 devices, 60 s | 4a0188e | 36 | 80, 124 | | 3.000 | 2.40 | 601 MiB |
+| Attack and power loss, 300 s | 928c182 | 37 | 78, 149 | 1.5 million | 3.097 | 2.66 | 488 MiB |
+| Attack and power loss, 300 s | c9c46e1 | 35 | 82, **236** | 0 | 3.002 | 1.8 to 2.2 | 753 MiB |
+| Attack, 90 s | c9c46e1 | 36 | 79, **181** | 0 | 3.002 | 1.8 to 2.3 | 700 MiB |
 
+**The target of 150 ms under attack is missed on these machines.** At c9c46e1 all 3.6 million jobs were certified, at 11,987 a second.
+
+- The 149 ms at 928c182 does not count. Admission refused the Byzantine owners' own devices, although they did not flood, so the fleet ran only
+  10,295 jobs/s. The [throttle by rates](admission.md#from-free-slots-to-rates) came after that run.
+- The power loss is not the cause of the miss: it raised one second's p99 to 968 ms. Each second's p50 and p99 drifted between about 55 and 75 ms and
+  about 170 and 290 ms, for tens of seconds at a time, and the seats' CPU did not rise with them.
+- The 90 s run therefore also timed a TCP connect between the seats' machines, about 23 times a second, and read their steal time. The hypervisor took a mean of 8 and 9% of two
+  honest seats' machines, and up to 21% in a second. The worst of five links had a mean round trip of 2.9 to 8.7 ms in a second, which correlates with that
+  second's p99 (r = 0.72; steal time alone, 0.28). While both liars are restricted, each round waits for the slowest honest seat. So the test bed
+  explains a part of the tail, and we could not measure how much would remain without it.
 - In the first run, each second's p99 was 109 to 165 ms until second 48. From then on it was up to 1,045 ms; only
   one load machine lagged.
 - A seat's CPU per job is the same with 1,000 workers as with 240 (target: within 20%). The commits differ, and the later
-  one has a longer minimum round. Both are above the target of 2 cores.
-- The attack is the default of `generate`. The power loss, of 17 workers, raised the p99 to 760 ms for 2 s.
-- **The 149 ms meets the target of 150 only at a reduced load.** Admission refused the two Byzantine owners' own
-  devices from second 1 on (1.5 million refusals, `ack_ms` p99 282 s), although they did not flood. They got 235 and 469 of their
-  1,200 jobs/s, so the fleet ran 10,295 jobs/s, and their other jobs were certified after the trace. Open.
+  one has a longer minimum round.
+
+### Against the baseline
+
+The attack for 30 s on one set of machines, alternating [the baseline](baseline.md) with a later version.
+
+| Version | Honest added p50, p99 in three runs | Runs per job | Cores of a seat, mean of all seven | Cores of all workers | Refusals |
+|---|---|---:|---:|---:|---|
+| f8737ba | 96, 365; 83, 349; 98, 493 | 3.13 to 3.14 | 2.8 | 22 to 23 | 226 in the first run |
+| 1989af4 | 81, 191; 95, 193; 98, 203 | 3.01 | 2.1 to 2.2 | 10.8 | 0 |
 
 ## Ceiling
 
-The same machines, 240 workers, 60 s.
+The same machines, 240 workers, 60 s. The workers have 64 slots, and 256 at c9c46e1. A rate is *sustained* if the added p99 is at most 500 ms.
 
-| Offered per second | Commit | Certified per second | Added p50, p99, ms | Cores of a seat | Greatest seat RSS |
-|---:|---|---:|---:|---:|---:|
-| 50,000 | 763d615 | about 30,000 | no report | 4 to 7 | over 20 GiB; one machine stopped responding |
-| 30,000 | 4a0188e | 29,923 | 103, 175 | 3.2 | 560 MiB |
-| 40,000 | fdf59a2 | 39,648 | 236, 1,210 | 3.7 | 720 MiB |
-| 50,000 | fdf59a2 | 43,147 | 1,700, 36,210 | about 4 | 5.5 GiB; the others 0.8 to 1.7 |
+| Offered per second | Commit | Certified per second | Added p50, p99, ms | Refusals | Cores of a seat | Greatest seat RSS |
+|---:|---|---:|---:|---:|---:|---:|
+| 50,000 | 763d615 | about 30,000 | no report | | 4 to 7 | over 20 GiB; one machine stopped responding |
+| 30,000 | 4a0188e | 29,923 | 103, 175 | | 3.2 | 560 MiB |
+| 40,000 | fdf59a2 | 39,648 | 236, 1,210 | | 3.7 | 720 MiB |
+| 50,000 | fdf59a2 | 43,147 | 1,700, 36,210 | | about 4 | 5.5 GiB; the others 0.8 to 1.7 |
+| 40,000 | 1989af4 | 39,844 | 152, 457 | 0 | 3.8 | 957 MiB |
+| 50,000 | 1989af4 | 31,786; **567 failed, 129 P6 violations** | 5,480, 66,132 | 2.75 million | 7.7 | 9.7 GiB |
+| 45,000 | 30ee9c9 | 44,738 | 200, 814 | 0 | 4.0 | 1.17 GiB |
+| 50,000 | 30ee9c9 | 48,076 | p99 17,000 | 1.3 million | 4.6 | 1.25 GiB |
+| **50,000** | c9c46e1 | **49,856** | **128, 419** | 0 | 3.9 | 1,042 MiB |
+| 60,000 | c9c46e1 | 59,687 | 168, 819 | 0 | 4.2 | 1,063 MiB |
 
-The highest sustained rate is **30,000 jobs/s**; the target is 50,000. At 40,000 the seats' machines are 69% busy, and a
-seat's CPU goes to device signatures (33%: 20% in other seats' blocks, 13% at intake), applying commits (16%, on one
-goroutine), mesh input (8%), answers to devices (8%) and garbage collection (6%).
+The highest sustained rate is **50,000 jobs/s**, which is the target. At 60,000 the throughput holds, and five seconds in the middle of the run take the p99 beyond the limit.
+No higher rate was tried. At 50,000 the seats' machines are 60 to 72% busy. The busiest owner's seat spends its CPU on device signatures (40%: 23% in other seats' blocks, 17% at intake),
+applying commits (12%, on one goroutine), answers to devices (8%) and mesh input (5%). Its RSS is 2% above 1 GiB.
 
-The first run collapsed. Late acks made the SDK resend, and a resend of a logged job is a ledger lookup: 33% of the seat's
-CPU. A stream built up to 1,024 answers before it wrote any, each retained the entries that it was read from, and the rate limit
-charged a lookup at most 5 ms. Since 4a0188e a stream writes after 8 lookups, and the charge is up to 100 ms. Memory above
-the ceiling is still over the target of 1 GiB, and we have no heap profile of the seat that took 5.5 GiB.
+Three things stood in the way:
+
+1. **Resends.** The first run collapsed. Late acks made the SDK resend, and a resend of a logged job is a ledger lookup: 33% of the seat's
+   CPU. A stream built up to 1,024 answers before it wrote any, each retained the entries that it was read from, and the rate limit
+   charged a lookup at most 5 ms. Since 4a0188e a stream writes after 8 lookups, and the charge is up to 100 ms.
+2. **The entry cache.** The run at 1989af4 collapsed too, and broke P6: outcomes came 30 to 34 s after the ack. Above the ceiling one ledger entry exceeded the cache of 8 MiB,
+   so each late certificate decoded about 2 MB again and retained its copy. 30ee9c9 keeps large entries cached, which ended the collapse by itself, and 9a0ea84 detaches a
+   certificate's vote headers from their batches.
+3. **Slots.** A run counts against a slot from its assignment to its vote, so with 64 slots the transit time alone made the fleet look full. The runs at c9c46e1 changed both the
+   slots and the code, so they do not show what each gained.
 
 ## Full-size jobs
 
