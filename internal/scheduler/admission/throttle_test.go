@@ -124,3 +124,19 @@ func TestWindowFollowsTheCertifiedCost(t *testing.T) {
 	require.InDelta(t, 12, jobCounts[0], 1)
 	require.Equal(t, []int64{1, 1, 1, 1, 0, 0}, jobCounts[1:])
 }
+
+func TestProvenFloodGetsOnlyTheHeadroomDespiteItsSteadyRate(t *testing.T) {
+	isSteadyRateAdmitted := func(isFaulty bool, failedCount int64) bool {
+		var accounts admission.Accounts
+		simulateSeconds(&accounts, idleFleet, 5, 105_000, 18_000, 18_000, 18_000, 18_000)
+		if isFaulty {
+			accounts[0].CountProvenFault()
+		}
+		accounts[0].Failed.JobCount = failedCount
+		simulateSeconds(&accounts, congestedFleet, 15, 105_000, 18_000, 18_000, 18_000, 18_000)
+		return isAdmitted(&accounts, congestedFleet, 0)
+	}
+	require.True(t, isSteadyRateAdmitted(true, 0))
+	require.True(t, isSteadyRateAdmitted(false, 4000))
+	require.False(t, isSteadyRateAdmitted(true, 4000))
+}
