@@ -40,6 +40,7 @@ options that were built.
 | [monitoring](monitoring.md) | Metrics without a cost on the hot path. |
 | **Measurements and checks** | |
 | [baseline](baseline.md) | The commit that later versions are compared with. |
+| [peak-latency](peak-latency.md) | The peak on one machine: the roofline, and what each change gained. |
 | [lab](lab.md) | The load generator and the checker. |
 | [attacks](attacks.md) | How the Byzantine behaviors are built, and what they cost. |
 | [scenario-matrix](scenario-matrix.md) | The results of the full-size fault scenarios. |

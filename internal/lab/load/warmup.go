@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// warmUpJobsPerWorkerPair makes the relays use each pair's connection four times on average.
+	// warmUpJobsPerWorkerPair makes the warm-up outlast the workers' connecting to each other.
 	warmUpJobsPerWorkerPair = 2
 	minWarmUpJobCount       = 10 * record.OwnerCount
 	maxWarmUpConcurrency    = 256
@@ -26,8 +26,8 @@ const (
 	workerPollInterval      = 100 * time.Millisecond
 )
 
-// WarmUp waits until all workers are up, and then runs short jobs, in a closed loop, until nearly all
-// pairs of workers have connected or maxDuration has passed. It starts no job shortly before ctx's
+// WarmUp waits until all workers are up, and then runs short jobs, in a closed loop, until their number
+// suits the fleet or maxDuration has passed. It starts no job shortly before ctx's
 // deadline. A real kernel rejects the inputs at once. WarmUp returns the number of jobs.
 func (g *Generator) WarmUp(ctx context.Context, maxDuration time.Duration) (int, error) {
 	if err := retryUntilDone(ctx, workerPollInterval, func() error { return g.requireWorkersUp(ctx) }); err != nil {
