@@ -151,7 +151,8 @@ type statedHead struct {
 }
 
 // fetchHead returns the highest head that is proven, or that record.VoteQuorum seats state
-// identically, which covers a head whose proof was archived.
+// identically, which covers a head whose proof was archived. While that many seats state higher heads,
+// an honest one has applied a later request, so fetchHead asks again.
 func (c *Client) fetchHead(ctx context.Context, identity Identity, device record.DeviceID) (newest head, err error) {
 	request := &devicev1.GetDeviceHeadRequest{Device: c.manifest.Owners[device.Owner].Name + "/" + device.Name}
 	question := poll[statedHead]{seats: c.listSeats(device.Owner), identity: &identity}
@@ -179,7 +180,13 @@ func (c *Client) fetchHead(ctx context.Context, identity Identity, device record
 				accepted = true
 			}
 		}
-		if !accepted || len(heads) < record.VoteQuorum {
+		aheadCount := 0
+		for _, stated := range heads {
+			if stated.head.sequence > newest.sequence {
+				aheadCount++
+			}
+		}
+		if !accepted || len(heads) < record.VoteQuorum || aheadCount >= record.VoteQuorum {
 			return question.explainReplies(replies)
 		}
 		return nil

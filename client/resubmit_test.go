@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -58,6 +59,22 @@ func TestResubmit(t *testing.T) {
 		f.resubmitJob(f.newCamera(), 3, job)
 		_, err = device.Resubmit(t.Context(), newCameraJobID(0), job)
 		require.ErrorIs(t, err, client.ErrInvalidJob)
+	})
+}
+
+func TestOldProvenHeadIsNoGapWhileThreeSeatsAreAhead(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.runJob(f.newCamera(), f.newJob())
+		// These seats state different heads whose checkpoints are not final. The others prove sequence 1.
+		for seat := range uint64(record.VoteQuorum) {
+			f.Seats[seat].SetFaults(deviceapitest.Faults{StatedHead: 3 + seat})
+		}
+		_, err := f.newCamera().Resubmit(f.newContext(10*time.Second), newCameraJobID(3), f.newJob())
+		require.ErrorAs(t, err, new(*client.RefusedError))
+
+		f.Seats[0].SetFaults(deviceapitest.Faults{})
+		_, err = f.newCamera().Resubmit(f.newContext(10*time.Second), newCameraJobID(3), f.newJob())
+		require.Equal(t, &client.GapError{JobID: newCameraJobID(3), Expected: 2}, err, "two liars cannot block the answer")
 	})
 }
 

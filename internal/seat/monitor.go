@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/engine"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
@@ -31,6 +32,9 @@ var outageReasons = map[operator.Phase]string{
 // monitor holds the seat's phase. The zero value is operator.PhaseStarting.
 type monitor struct {
 	phase atomic.Pointer[operator.Phase]
+	// resumeRound is the quorum round at which the seat resumed, and at least 1; until then it is 0.
+	// Only the goroutine of runMonitor uses it.
+	resumeRound uint64
 }
 
 func (m *monitor) getPhase() operator.Phase {
@@ -87,14 +91,24 @@ func (s *seat) checkPhase() operator.Phase {
 		s.application.Finalizer.EnableSigning()
 	}
 	checkpointWait := s.application.Finalizer.Tick()
+	isStalled := checkpointWait > maxCheckpointWait || time.Since(s.application.GetLastCommitTime()) > maxCommitInterval
+	return s.monitor.computePhase(&status, s.application.GetLastCommitRound(), isStalled)
+}
+
+// computePhase keeps a restarted seat catching up until it has applied a commit of the round at which it
+// resumed. Before that, its state may lack jobs that it acked before the restart, and it must not deny them.
+func (m *monitor) computePhase(status *engine.Status, commitRound uint64, isStalled bool) operator.Phase {
+	if status.Resumed && m.resumeRound == 0 {
+		m.resumeRound = max(status.QuorumRound, 1)
+	}
 	switch {
 	case !status.Resumed && status.Recovering:
 		return operator.PhaseRecovering
 	case !status.Resumed:
 		return operator.PhaseStarting
-	case !status.CaughtUp || status.FetchingSnapshot:
+	case !status.CaughtUp || status.FetchingSnapshot || commitRound < m.resumeRound:
 		return operator.PhaseCatchingUp
-	case checkpointWait > maxCheckpointWait || time.Since(s.application.GetLastCommitTime()) > maxCommitInterval:
+	case isStalled:
 		return operator.PhaseStalled
 	default:
 		return operator.PhaseReady

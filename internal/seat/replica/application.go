@@ -45,7 +45,11 @@ type Application struct {
 	prefetch   prefetchLimiter
 	// committedAt is the time of the last commit, or nil.
 	committedAt atomic.Pointer[time.Time]
+	commitRound atomic.Uint64
 }
+
+// GetLastCommitRound returns the leader round of the last applied commit, or 0.
+func (a *Application) GetLastCommitRound() uint64 { return a.commitRound.Load() }
 
 // GetLastCommitTime returns when a commit was last applied, or the zero time.
 func (a *Application) GetLastCommitTime() time.Time {
@@ -104,6 +108,7 @@ func (a *Application) ApplyCommit(commit *consensus.Commit) error {
 	a.waste.addCommit(commit, step.Result.Deferrals, &stats.JunkEntries, a.restrictAuthor)
 	now := time.Now()
 	a.committedAt.Store(&now)
+	a.commitRound.Store(commit.Leader.Round)
 	return nil
 }
 

@@ -1,0 +1,26 @@
+package seat
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/internal/engine"
+	"github.com/kaldmark-port/tallyport/internal/seat/operator"
+)
+
+func TestRestartedSeatCatchesUpUntilItsResumeRound(t *testing.T) {
+	var m monitor
+	status := &engine.Status{Status: consensus.Status{QuorumRound: 90}}
+	require.Equal(t, operator.PhaseStarting, m.computePhase(status, 60, false))
+
+	status.Resumed, status.CaughtUp, status.QuorumRound = true, true, 100
+	for _, isStalled := range []bool{false, true} {
+		require.Equal(t, operator.PhaseCatchingUp, m.computePhase(status, 99, isStalled))
+	}
+
+	status.QuorumRound = 103
+	require.Equal(t, operator.PhaseReady, m.computePhase(status, 100, false))
+	require.Equal(t, operator.PhaseStalled, m.computePhase(status, 100, true))
+}
