@@ -8,37 +8,74 @@ virtual machine of 8 cores. Compute is timed. Inputs are scaled to 1 to 25 KB, e
 70 workers and the load generator use 6 cores even without a fault, and the machines' speeds vary. The verdicts are
 the result; the latencies mostly show contention for the CPU.
 
-## Latest runs
+## Result at ed29f2d
 
-The last whole pass was at fdf59a2, below. The scenarios that failed or were slow there, and some others, were run again after the fixes in
-[junk-floods](junk-floods.md) and [admission](admission.md). Each cell lists the honest added p99 in ms of every run at that version, with any honest refusals in
-parentheses. No run had a violation, and every job was certified. Only the marked runs failed.
+**All 122 scenarios passed**, each in its only run. No run had a violation, and every job of every run was certified. The later fix to the restart
+([promise-check](promise-check.md#separate-machines)) did not get a pass of its own.
 
-| Scenario | 6172633 to e476a7f | a583fc4 |
-|---|---|---|
-| `fault-free` | 170 | |
-| `flood.constant` | 353 | 282 |
-| `flood.on-off`, `flood.rare` | 442; 316 | |
-| `flood.victim` | 422 | 841 (59) **FAIL** |
-| `mix-flood.constant` | 335, 362, 366 | 535 |
-| `mix-flood.on-off` | 417 | 362 |
-| `mix-flood.victim` | 405 | 468 |
-| `mix-flood.rare` | 471 **FAIL**; as replaced in e476a7f: 295, 309 | |
-| `withhold_output.constant`, `equivocate.constant` | 227; 308 | |
-| `corrupt_input.constant.large` | 433, at 3.28 transfers per job | |
-| `mix-inputs.constant.large` | 1,176, at 3.21 runs per job | |
-| `mix-log.victim` | 2,019 | |
-| `stale-seat-with-equivocation` | 1,941 (30) | |
-| `liars-and-crashes` | 23,982 (23,038) | 3,589 |
+Each cell below is `honest_added_ms.p99`, with any refusals of honest owners' jobs in parentheses. `fault-free` had 126.
 
-`overload`, `one-owner-floods`, `kill-all`, `wipe-each-seat`, and eleven others with lost seats or other attacks also passed between 6172633 and e476a7f.
+| Attack | constant | on-off | rare | victim |
+|---|---:|---:|---:|---:|
+| censor | 108 | 129 | 99 | 107 |
+| corrupt_input | 225 | 358 | 106 | 176 |
+| corrupt_input, large | 1,018 | 382 | 292 | 319 |
+| delay_blocks | 112 | 157 | 144 | 175 |
+| delay_output | 136 | 116 | 207 | 117 |
+| equivocate | 454 | 345 | 204 | 357 |
+| flood | 308 | 350 | 298 | 280 |
+| forge_output | 538 | 528 | 424 | 371 |
+| lie_about_time | 96 | 144 | 105 | 178 |
+| lie_to_device | 169 | 105 | 133 | 177 |
+| mix-flood | 401 | 492 | 295 | 344 |
+| mix-forgery | 445 | 347 | 279 | 271 |
+| mix-inputs | 500 | 427 | 121 | 189 |
+| mix-inputs, large | 673 | 712 | 324 | 1,024 |
+| mix-log | 220 | 280 | 351 | 2,334 (2,776) |
+| mix-starvation | 276 | 290 | 110 | 187 |
+| report_busy | 192 | 191 | 116 | 196 |
+| report_idle | 183 | 212 | 117 | 157 |
+| steer_to_self | 115 | 88 | 120 | 104 |
+| steer_to_victim | 135 | 125 | 138 | 106 |
+| withhold_blocks | 97 | 121 | 124 | 126 |
+| withhold_input | 333 | 336 | 122 | 104 |
+| withhold_input, large | 1,067 | 393 | 223 | 448 |
+| withhold_output | 304 | 369 | 121 | 127 |
 
-- **`flood.victim` is not reliable.** In the failed run, the p99 of the flood's first two seconds was 1.6 and 1.1 s, beyond the 1 s after which a seat refuses a waiting request.
-- `mix-flood.rare` failed because `withhold_output` never took effect: an equivocator loses its runs within a second. Equivocation now starts with the flood.
-- In `liars-and-crashes` a quorum needs a restricted forger while an honest seat is down. Dropping the history of every restricted seat stalled the log for 2.7 s, so only that of a flooding one is dropped.
+| Scenario | Verdict | Certified | Refusals | Longest ack gap, ms | Latest first answer, ms | Honest added p99, ms |
+|---|---|---:|---:|---:|---:|---:|
+| fault-free | PASS | 53,760 of 53,760 | 0 | 43 | 120 | 126 |
+| kill-all | PASS | 53,760 of 53,760 | 16,028 | 5,289 | 1,686 | 9,771 |
+| liars-and-crashes | PASS | 53,760 of 53,760 | 1,983 | 1,046 | 2,265 | 4,567 |
+| one-owner-floods | PASS | 80,640 of 80,640 | 106,019 | 1,203 | 114 | 109,676 |
+| one-seat.delay-1200ms | PASS | 53,760 of 53,760 | 0 | 46 | 160 | 626 |
+| one-seat.delay-200ms | PASS | 53,760 of 53,760 | 0 | 60 | 222 | 354 |
+| one-seat.delay-900ms | PASS | 53,760 of 53,760 | 0 | 57 | 376 | 621 |
+| one-seat.isolate | PASS | 53,760 of 53,760 | 0 | 46 | 351 | 131 |
+| one-seat.kill | PASS | 53,760 of 53,760 | 0 | 45 | 129 | 147 |
+| one-seat.pause | PASS | 53,760 of 53,760 | 0 | 41 | 350 | 123 |
+| overload | PASS | 174,720 of 174,720 | 213,784 | 381 | 25,581 | 139,846 |
+| stale-seat-with-equivocation | PASS | 53,760 of 53,760 | 22 | 1,053 | 1,371 | 1,895 |
+| three-seats.isolate | PASS | 71,680 of 71,680 | 249,515 | 59,933 | 1,205 | 90,121 |
+| three-seats.kill | PASS | 71,680 of 71,680 | 253,960 | 61,154 | 1,205 | 92,309 |
+| three-seats.one-way-in | PASS | 71,680 of 71,680 | 250,590 | 60,088 | 1,204 | 89,408 |
+| three-seats.one-way-out | PASS | 71,680 of 71,680 | 250,447 | 59,717 | 1,203 | 89,568 |
+| three-seats.partition | PASS | 71,680 of 71,680 | 250,757 | 60,090 | 1,212 | 88,933 |
+| three-seats.pause | PASS | 71,680 of 71,680 | 251,932 | 60,025 | 1,488 | 86,890 |
+| two-seats.delay-1200ms | PASS | 53,760 of 53,760 | 0 | 46 | 422 | 688 |
+| two-seats.delay-200ms | PASS | 53,760 of 53,760 | 0 | 42 | 443 | 430 |
+| two-seats.delay-900ms | PASS | 53,760 of 53,760 | 0 | 53 | 295 | 693 |
+| two-seats.isolate | PASS | 53,760 of 53,760 | 0 | 64 | 539 | 267 |
+| two-seats.kill | PASS | 53,760 of 53,760 | 0 | 54 | 163 | 196 |
+| two-seats.partial-partition | PASS | 53,760 of 53,760 | 0 | 58 | 251 | 374 |
+| two-seats.pause | PASS | 53,760 of 53,760 | 0 | 59 | 370 | 199 |
+| wipe-each-seat | PASS | 59,136 of 59,136 | 0 | 33 | 105 | 255 |
 
-**The target of 1.5 times the fault-free p99 is missed here**, by floods (1.7 to 5 times) and by equivocation (1.8). Part of that is capacity: five owners carry this load at 84%, and its bursts at 100%.
-These runs have 24 slots for each worker instead of 16, and each row is one machine:
+- `mix-log.victim`, `liars-and-crashes` and `stale-seat-with-equivocation` stop an honest seat while two others lie. That is a third fault, and it costs seconds and some refusals.
+- **The target of 1.5 times the fault-free p99 is missed** under constant forgery (4.3 times), equivocation (3.6), floods (2.4 to 3.2) and withheld or corrupt inputs and outputs (1.8 to 2.6).
+  Part of that is capacity: five owners carry this load at 84%, and its bursts at 100%.
+
+These earlier runs have 24 slots for each worker instead of 16, and each row is one machine:
 
 | Version | `fault-free` | `withhold_output` | `forge_output` | `equivocate` | `two-seats.isolate` | `flood` | `mix-flood.on-off` |
 |---|---:|---:|---:|---:|---:|---:|---:|
@@ -47,68 +84,24 @@ These runs have 24 slots for each worker instead of 16, and each row is one mach
 
 On the second machine, withholding, forgery and equivocation cost no more than two absent seats do.
 
-## Result at fdf59a2
+## What the second pass found
 
-114 of 122 scenarios passed. No run had a violation, and every job of every run was certified. Six flood scenarios failed on honest refusals, `mix-flood.rare` because `withhold_output`
-never took effect, and `overload` because the busiest owner's backlog drained at 77% of capacity.
+At fdf59a2, 114 of 122 passed, also without a violation or an uncertified job. The fixes are in [junk-floods](junk-floods.md) and [admission](admission.md).
 
-Each cell below is `honest_added_ms.p99`, with any refusals of honest owners' jobs in parentheses.
+| Runs | At fdf59a2 | At ed29f2d |
+|---|---|---|
+| `flood` and `mix-flood`: `constant`, `on-off` and `victim` | Failed: 9,364 to 38,347 honest refusals, p99 5.7 to 39.8 s | No refusal, p99 280 to 492 ms |
+| `overload` | Failed: the busiest owner's backlog drained at 77% of capacity | At least 90% |
+| `mix-flood.rare` | Failed: `withhold_output` never took effect | Replaced, see below |
+| `mix-log.victim` | p99 25.0 s, 15,668 honest refusals | 2.3 s, 2,776 |
+| `stale-seat-with-equivocation` | p99 19.9 s, 15,481 refusals | 1.9 s, 22 |
+| `liars-and-crashes` | p99 1.1 s, 145 refusals | 4.6 s, 1,983: worse |
 
-| Attack | constant | on-off | rare | victim |
-|---|---:|---:|---:|---:|
-| censor | 207 | 257 | 236 | 286 |
-| corrupt_input | 311 | 520 | 128 | 198 |
-| corrupt_input, large | 1,075 | 467 | 438 | 379 |
-| delay_blocks | 117 | 172 | 297 | 132 |
-| delay_output | 187 | 176 | 213 | 191 |
-| equivocate | 473 | 428 | 320 | 479 |
-| flood | 26,834 (38,347) **FAIL** | 8,891 (9,364) **FAIL** | 618 | 6,321 (12,032) **FAIL** |
-| forge_output | 331 | 641 | 356 | 388 |
-| lie_about_time | 252 | 135 | 114 | 408 |
-| lie_to_device | 116 | 173 | 171 | 185 |
-| mix-flood | 39,172 (36,097) **FAIL** | 5,745 (9,702) **FAIL** | 446 **FAIL** | 39,820 (32,183) **FAIL** |
-| mix-forgery | 593 | 324 | 318 | 487 |
-| mix-inputs | 604 | 500 | 260 | 245 |
-| mix-inputs, large | 799 | 965 | 1,814 | 457 |
-| mix-log | 175 | 420 | 654 | 25,041 (15,668) |
-| mix-starvation | 366 | 366 | 282 | 245 |
-| report_busy | 259 | 192 | 314 | 334 |
-| report_idle | 233 | 417 | 714 | 179 |
-| steer_to_self | 167 | 198 | 145 | 168 |
-| steer_to_victim | 105 | 377 | 606 | 160 |
-| withhold_blocks | 170 | 226 | 315 | 134 |
-| withhold_input | 285 | 312 | 179 | 408 |
-| withhold_input, large | 666 | 661 | 390 | 885 |
-| withhold_output | 718 | 534 | 207 | 247 |
-
-| Scenario | Verdict | Certified | Refusals | Longest ack gap, ms | Latest first answer, ms | Honest added p99, ms |
-|---|---|---:|---:|---:|---:|---:|
-| fault-free | PASS | 53,760 of 53,760 | 0 | 36 | 128 | 155 |
-| kill-all | PASS | 53,760 of 53,760 | 11,518 | 3,628 | 4,584 | 6,726 |
-| liars-and-crashes | PASS | 53,760 of 53,760 | 145 | 124 | 1,289 | 1,113 |
-| one-owner-floods | PASS | 80,640 of 80,640 | 107,602 | 1,091 | 112 | 108,492 |
-| one-seat.delay-1200ms | PASS | 53,760 of 53,760 | 0 | 60 | 326 | 735 |
-| one-seat.delay-200ms | PASS | 53,760 of 53,760 | 0 | 59 | 228 | 353 |
-| one-seat.delay-900ms | PASS | 53,760 of 53,760 | 0 | 70 | 797 | 745 |
-| one-seat.isolate | PASS | 53,760 of 53,760 | 0 | 56 | 330 | 154 |
-| one-seat.kill | PASS | 53,760 of 53,760 | 0 | 53 | 142 | 139 |
-| one-seat.pause | PASS | 53,760 of 53,760 | 0 | 74 | 613 | 351 |
-| overload | FAIL | 174,720 of 174,720 | 234,474 | 312 | 63,870 | 203,741 |
-| stale-seat-with-equivocation | PASS | 53,760 of 53,760 | 15,481 | 1,217 | 22,952 | 19,940 |
-| three-seats.isolate | PASS | 71,680 of 71,680 | 252,291 | 60,149 | 1,545 | 92,114 |
-| three-seats.kill | PASS | 71,680 of 71,680 | 252,097 | 61,500 | 1,105 | 91,688 |
-| three-seats.one-way-in | PASS | 71,680 of 71,680 | 252,527 | 59,794 | 1,037 | 90,501 |
-| three-seats.one-way-out | PASS | 71,680 of 71,680 | 251,636 | 59,729 | 1,033 | 90,727 |
-| three-seats.partition | PASS | 71,680 of 71,680 | 248,765 | 59,938 | 1,045 | 89,887 |
-| three-seats.pause | PASS | 71,680 of 71,680 | 253,438 | 60,065 | 1,057 | 90,808 |
-| two-seats.delay-1200ms | PASS | 53,760 of 53,760 | 0 | 62 | 804 | 780 |
-| two-seats.delay-200ms | PASS | 53,760 of 53,760 | 0 | 59 | 521 | 478 |
-| two-seats.delay-900ms | PASS | 53,760 of 53,760 | 0 | 83 | 753 | 743 |
-| two-seats.isolate | PASS | 53,760 of 53,760 | 0 | 57 | 548 | 338 |
-| two-seats.kill | PASS | 53,760 of 53,760 | 0 | 56 | 309 | 238 |
-| two-seats.partial-partition | PASS | 53,760 of 53,760 | 0 | 51 | 256 | 371 |
-| two-seats.pause | PASS | 53,760 of 53,760 | 1 | 78 | 484 | 327 |
-| wipe-each-seat | PASS | 59,136 of 59,136 | 0 | 63 | 177 | 302 |
+- `mix-flood.rare` was a wrong test. A flooder or an equivocator loses its runs within a second, so a behavior with a probability of 1% had no opportunity. Its other behaviors now start
+  10 s earlier (28b0f9d, e476a7f). A model that did not write e476a7f checked that the expectations, the seed and the 60 s of all four behaviors together are unchanged.
+- `flood.victim` failed once more at a583fc4, with 59 honest refusals: the p99 of the flood's first two seconds was 1.6 and 1.1 s, beyond the 1 s after which a seat refuses a waiting request. One pass since
+  does not show that this cannot recur.
+- In `liars-and-crashes` a quorum needs a restricted forger while an honest seat is down. Dropping the history of every restricted seat stalled the log for 2.7 s, and gave a p99 of 24 s. Since a583fc4 only that of a flooding seat is dropped.
 
 ## What the first pass found
 

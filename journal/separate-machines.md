@@ -16,6 +16,8 @@ kernels and inputs of 200 KB to 5 MB. Every job was certified, without a violati
 70 workers on 7 machines of 2 cores, one load machine of 8 cores, `peak` at 60% of the slots. The faults came
 from outside the machines. After each run, every honest seat was asked for a sample of about 200 certificates.
 
+[The promise check](promise-check.md#separate-machines) later combined such faults with two Byzantine owners.
+
 | Fault | Commit | Rate, jobs | Latest first answer | Result |
 |---|---|---|---|---|
 | Power loss of all 14 seat and worker machines within 1 s, dropping unsynced writes; restart 2 s later | 763d615 | 3,584/s, 215,040 | 738 ms | No acked job or certificate lost or changed. Longest gap between acks 3.4 s. After the first 12,000 acks, they nearly stopped for 3 s more; we did not find out why |
@@ -112,12 +114,18 @@ Throughput and CPU per job stay within 5% across the sizes. A bare transfer over
 94 ms for 200 KB, 800 KB (the mean) and 5 MB, and an input makes two such hops. The added time also holds the kernels' excess
 over their cost, and the wait for one of two slots.
 
-**The attacked run misses its target** of 1.5 times the fault-free p99. Two owners had `withhold_input`, `corrupt_input` and
-`report_idle`, and one honest worker was four times slower. Admission refused only the busiest honest owner, from second 3 to the
-end: it got 26 of its 64 jobs/s. The other honest owners had a p99 of 909 to 1,262 ms, which misses too. The times fit the flood
-throttle: that owner steps from the warm-up's rate to 1.4 equal shares, runs that wait for withheld inputs make the fleet look congested,
-and a throttled owner's steady rate is not learned again. This is unconfirmed: on one machine with timed compute, at fdf59a2, the same
-trace and faults gave no refusal and a p99 of 1,106 ms. Open.
+In the attacked run two owners had `withhold_input`, `corrupt_input` and `report_idle`, and one honest worker was four times slower. Admission refused the
+busiest honest owner from second 3 on, so that it got 26 of its 64 jobs/s. The [throttle by rates](admission.md#from-free-slots-to-rates) ended that.
+
+The pair was repeated at ed29f2d. No 120 machines could be had, so the 120 workers ran four to a machine of 8 cores, with 5 load machines. That lets a worker borrow idle cores, so
+compare these two rows only with each other. Both offered 160 jobs/s for 40 s, without a refusal.
+
+| 50% load | Worker CPU per job | Honest added p50, p99, ms | Runs per job | Transfers per job | Kernel CPU share |
+|---|---:|---:|---:|---:|---:|
+| Fault-free | 0.87 s | 106, 398 | 3.013 | 3.03 | 0.90 |
+| Attacked | 0.90 s | 124, **697** | 3.141 | 3.42 | 0.87 |
+
+The attacked p99 is 1.75 times the fault-free one, so **the target of 1.5 is missed**. The honest owners' p99 lay between 612 and 790 ms.
 
 ## Thirty minutes at peak
 
