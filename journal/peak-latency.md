@@ -7,7 +7,7 @@
 at 12,000 jobs/s. Latencies are the honest owners' added ms.
 
 **The host decides much.** Spinning threads see no steal time, but a process that sleeps and wakes does: the same fault-free
-run had a p50 / p99 of 40 / 63 with 3% of steal time, 126 / 391 with 24% and 250 / 683 with 36%. So versions were compared
+run had a p50 / p99 of 40 / 63 with 3% of steal time, 126 / 391 with 24% and 250 / 683 with 36%. With 43%, a trace of 120 s took 320 s to end. So versions were compared
 alternately, and counts were preferred to times.
 
 ## Roofline
@@ -30,15 +30,15 @@ alternately, and counts were preferred to times.
 | Replacements near the relay, with pulls that adapt to the usual wait | `withhold_output` caused 25,000 dials and 38,000 pulls a second | 19,000 dials and 8,000 pulls a second |
 | Workers connect before a job needs them | Handshakes were still 36% of a worker's CPU | 7 dials; workers from 16 to 8.6 cores |
 | A budget for each device owner's pulls | `flood` caused 20,000 pulls a second | Workers from 10.5 to 8.7 cores; no gain in the p99 |
-| An owner's lookups limited to 0.1 core instead of 0.5 | Under `flood` on a noisy host they took 19% of the seats' CPU | 8% there, but on a quiet host p99 378 and 366 against 433 and 330: within the noise |
+| Not kept: an owner's lookups limited to 0.1 core instead of 0.5 | Under `flood` on a noisy host they took 19% of the seats' CPU | 8% there, but on a quiet host p99 378 and 366 against 433 and 330: within the noise |
 | No free-slot exception to the throttle for an owner that lacks inputs | Its runs are not counted, so slots looked free | Under `flood`, p99 250 over 20 s to 161 over 40 s (one run each, not comparable lengths) |
 | A proven flood gets only the fleet's headroom | | From second 27 on, each second's p99 from 75–176 to 56–159 (one run each) |
 
 The fifth and sixth rows matter most. With `withhold_output` for 20 s, alternately, c3fcc18 had a p99 of 23,244 (24% steal
 time), 2,538 and 2,138, and 87d56e7 had 195, 146 and 123. The later commit also has other changes, aimed at floods.
 
-The lookup limit stays because it bounds what two liars can cost a seat. Its price is that one owner reads about 160 old
-certificates a second from each seat.
+The lower lookup limit was reverted. It gained nothing measurable, and the promise check found that an owner could then read only
+20 to 35 old jobs a second from each seat.
 
 ## Wrong guesses
 

@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	// Each owner's principals may spend this much time a second in ledger lookups, so that two liars
-	// take a tenth of a seat's two cores. The burst covers the open jobs after a restart.
-	lookupMicrosecondsPerSecond = 100_000
+	// Each owner's principals may spend this much time a second in ledger lookups.
+	lookupMicrosecondsPerSecond = 500_000
 	lookupBurstMicroseconds     = 2_000_000
 	// maxLookupCharge keeps a pause of the process from being charged to an owner in full. It is above
 	// the cost of a lookup that reads several large entries from disk.
