@@ -5,19 +5,64 @@ where the parts meet, and recorded clients with a recorder and checker that shar
 
 ## What was recorded
 
-The recorder drives 7 seats and 14 workers, as processes of the product's binary, through the SDK and the CLI:
+The recorder drives a cluster of separate processes through the SDK and the CLI:
 
-- An open loop from 28 devices, a few far busier than the rest. A second client resubmits one job in ten, half of
+- An open loop from up to 28 devices, a few far busier than the rest. A second client resubmits one job in ten, half of
   them with other content.
 - Two clients that race with different content for each ID of one device.
 - `tallyport submit` processes on one outbox, killed at random times.
-- At the end, a read of every job from every honest seat.
+- At the end, a read of every job from every honest seat; in the last run, of a sample.
 
 It verifies each proof with the standard library's Ed25519 and its own Merkle code, and compares each output with a
-local run. The checker judges P1 to P7, failed jobs and evidence against honest owners. It caught each of 8 single
-events altered in a clean record. In the crash runs, each ledger also got `tallyport audit verify`.
+local run. The checker judges P1 to P7, failed jobs and evidence against honest owners. It also requires that a revoked
+device stays unauthorized. In the crash runs, each ledger also got `tallyport audit verify`.
 
-All runs had at most 6 cores of a heavily shared machine, so none says anything about latency. The first two rows used 2 s snapshots and a GC
+## Separate machines
+
+7 seats and 28 workers on 14 machines, and the recorder on another, at 200 jobs/s with the real kernels. About one input in 100 has 3 MB. The lab adds 1,500
+jobs/s, checks those itself, and audits and compares the honest ledgers. Owners 2 and 5 go through all 16 behaviors. In the last two runs, of 240 s, these faults came from outside:
+
+| Second | Fault |
+|---|---|
+| 24 to 59 | Three honest seats cut off from everything |
+| 104 to 116 | The same three cannot send to the other seats |
+| 129 to 139 | Seat 0 cut off from seats 1 and 3 |
+| 164 to 167 | Power loss of all 14 machines, which drops unsynced writes |
+| 204 to 209 | Power loss of an honest seat, while the liars flood |
+
+The first two runs took 120 s, with the same kinds of faults.
+
+| Commit | Cores of a seat's and a worker's machine | Recorded jobs | Longest ack to outcome | Result |
+|---|---|---|---:|---|
+| d0cd329 | 8, 2 | 24,883; 9 failed | | No violation of P1 to P7, but honest jobs failed |
+| d0cd329 | 8, 8 | 25,037, all certified | 2.7 s | Clean |
+| ed29f2d | 8, 8 | 49,463, all certified | 5.2 s | **3 wrong answers** to 5,795 resubmissions; the final read did not finish |
+| 9ff466d | 6, 6 | 49,442, all certified | 5.2 s | **Clean**, with 8,192 resubmissions and 64 revoked devices |
+
+In the last run every job had an ack or a refusal within 1.21 s, no job submitted without a quorum was acked before its return, and acks resumed 0.2 s after a partition and 1.5 s after the
+restart of all machines. The lab's 360,000 jobs were certified too, without a violation. Only the two liars had evidence against them. The checker caught each of 18 single events altered in that record, under
+the expected promise; they cover P1 to P7, failed jobs, revocation and evidence.
+
+**The nine failures** were `deadline_exceeded`, all with inputs of 3 MB. They were accepted in the backlog after an outage of 12 s, on machines of 2 cores that declared 256 slots, and the power loss
+then dropped their inputs. The same workload and faults on 8 cores failed no job, so this is the documented limit on success above capacity.
+
+**A restarted seat denied jobs that it had acked.** About a second after the restart of all machines, `Resubmit` of three acked jobs returned a `GapError`, with a next sequence 6 to 30 below theirs.
+No job was lost. Reading the code showed two causes, and 9ff466d fixes both; the record does not say which one acted.
+
+- A seat counted as ready with up to 1,000 commits still to apply, so it stated old device heads, and could have answered "not found". It now stays `catching_up`, and refuses such questions, until it has applied a commit of the round at which it
+  resumed (`TestRestartedSeatCatchesUpUntilItsResumeRound`). A smaller limit on the lag would only narrow the interval, and would make a busy seat refuse jobs.
+- The SDK accepted an old proven head, which a liar can replay, although honest seats stated higher heads that were not final yet. It now asks again while three seats are
+  ahead (`TestOldProvenHeadIsNoGapWhileThreeSeatsAreAhead`).
+
+Earlier runs missed this because few resubmissions were in flight at a restart. For the last run, the recorder also read and resubmitted the newest acked job every 100 ms.
+
+**The final read became a sample.** Since cc2423a an owner's lookups get a tenth of a core at each seat. At ed29f2d the recorder had read only 23,653 of its jobs from all five honest seats when its 150 s
+ended, and the busiest device had advanced by about 20 jobs a second. The last run read 2,453: each 32nd job, each device's last, all jobs of the killed CLI processes, and all that were acked in the second before a gap in the
+acks. That is weaker than a read of every job. For the others it relies on each request naming its predecessor's digest, and on the lab's audit of the chains in every honest ledger.
+
+## One machine
+
+These runs had 14 workers and at most 6 cores of a heavily shared machine, so none says anything about latency. The first two rows used 2 s snapshots and a GC
 depth of 100 rounds, to make snapshot transfers frequent. These ran at ab1b487, after the fixes below, at 25 to 30 jobs/s:
 
 | Faults | Jobs, all certified | Violations |
@@ -27,9 +72,7 @@ depth of 100 rounds, to make snapshot transfers frequent. These ran at ab1b487, 
 | Twelve faults from those two runs, with the default constants | 3,180 | 0 |
 | Two owners going through the lab's 16 behaviors, with honest seats stale, paused and wiped, and workers killed | 1,889 | 0 |
 
-Not recorded: separate machines, partitions, a real power loss, and inputs above 100 KB.
-
-## Found and fixed
+## Found by reading
 
 The recorded runs found none of these. The first three came from reading, and the fourth from a new test.
 
