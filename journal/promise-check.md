@@ -54,7 +54,8 @@ No job was lost. Reading the code showed two causes, and 9ff466d fixes both; the
 - The SDK accepted an old proven head, which a liar can replay, although honest seats stated higher heads that were not final yet. It now asks again while three seats are
   ahead (`TestOldProvenHeadIsNoGapWhileThreeSeatsAreAhead`).
 
-Earlier runs missed this because few resubmissions were in flight at a restart. For the last run, the recorder also read and resubmitted the newest acked job every 100 ms.
+For the last run, the recorder also read and resubmitted the newest acked job every 100 ms. On one machine, killing every process four times at 60 jobs/s did not reproduce the
+wrong answer at ed29f2d even with that probe, so the evidence for the fix is the two tests and the one clean run.
 
 **The final read became a sample.** Since cc2423a an owner's lookups get a tenth of a core at each seat. At ed29f2d the recorder had read only 23,653 of its jobs from all five honest seats when its 150 s
 ended, and the busiest device had advanced by about 20 jobs a second. The last run read 2,453: each 32nd job, each device's last, all jobs of the killed CLI processes, and all that were acked in the second before a gap in the
