@@ -76,3 +76,7 @@ starved machine, but it also failed with a send lag of 5 ms. A trace of the sche
 was reported as a contradiction, and that this colluder's forged votes never entered the log. `forge_output` sent its torsion vote at
 once, and `delay_output` held the forged one. The torsion vote is junk, so honest seats avoided the author's blocks before
 the forged vote was in one. The attack now sends both together, and the unchanged test passed 12 of 12 runs.
+
+It failed once more, on a host with much steal time: the two votes are in consecutive blocks, so the first can be committed, and its author
+restricted, before the second is linked. The attack now sends no torsion vote until a forged one is in the log. The unchanged
+`forgery` and `one victim` tests passed 12 of 12 runs, and every run still had at least two torsion votes.

@@ -57,7 +57,7 @@ No job was lost. Reading the code showed two causes, and 9ff466d fixes both; the
 For the last run, the recorder also read and resubmitted the newest acked job every 100 ms. On one machine, killing every process four times at 60 jobs/s did not reproduce the
 wrong answer at ed29f2d even with that probe, so the evidence for the fix is the two tests and the one clean run.
 
-**The final read became a sample.** Since cc2423a an owner's lookups get a tenth of a core at each seat. At ed29f2d the recorder had read only 23,653 of its jobs from all five honest seats when its 150 s
+**The final read became a sample.** In these runs an owner's lookups got a tenth of a core at each seat, a limit that was then [reverted](peak-latency.md). At ed29f2d the recorder had read only 23,653 of its jobs from all five honest seats when its 150 s
 ended, and the busiest device had advanced by about 20 jobs a second. The last run read 2,453: each 32nd job, each device's last, all jobs of the killed CLI processes, and all that were acked in the second before a gap in the
 acks. That is weaker than a read of every job. For the others it relies on each request naming its predecessor's digest, and on the lab's audit of the chains in every honest ledger.
 

@@ -1,8 +1,11 @@
 package byzantine
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
@@ -42,6 +45,8 @@ type voteRewriter struct {
 	mutex       sync.Mutex
 	tasks       map[taskKey]trackedTask // guarded by mutex
 	torsionTime time.Time               // of the last torsion signature; guarded by mutex
+	// hasLoggedForgery is set once a forged vote of this seat is in the log.
+	hasLoggedForgery atomic.Bool
 }
 
 func newVoteRewriter(s *faultySeat) *voteRewriter {
@@ -53,6 +58,9 @@ func newVoteRewriter(s *faultySeat) *voteRewriter {
 
 // trackTasks reads the scheduler ahead of the votes, since QueueReports must not take its lock.
 func (r *voteRewriter) trackTasks(result *scheduler.Result) {
+	if r.forge.isConfigured() && !r.hasLoggedForgery.Load() {
+		r.hasLoggedForgery.Store(slices.ContainsFunc(result.Records, r.isOwnForgery))
+	}
 	if len(result.NewTasks)+len(result.EndedTasks) == 0 {
 		return
 	}
@@ -70,6 +78,13 @@ func (r *voteRewriter) trackTasks(result *scheduler.Result) {
 		for _, task := range result.EndedTasks {
 			delete(r.tasks, taskKey{task.RequestDigest, task.Worker})
 		}
+	})
+}
+
+func (r *voteRewriter) isOwnForgery(item record.Record) bool {
+	batch, isBatch := item.(*record.VoteBatch)
+	return isBatch && batch.Header.Owner == r.seat.Owner && slices.ContainsFunc(batch.Votes, func(vote record.Vote) bool {
+		return bytes.Equal(vote.Output, forgeOutput(vote.RequestDigest))
 	})
 }
 
@@ -121,10 +136,12 @@ func (r *voteRewriter) rewriteVote(vote record.Vote) {
 	time.AfterFunc(task.delay, queueVote)
 }
 
-// queueForgedVote sends the torsion vote and the forged one together. The torsion vote is junk, so
-// honest seats avoid this seat's blocks once it is committed, and a later forged vote would miss the log.
+// queueForgedVote sends no torsion vote until a forged one is in the log. A torsion vote is junk, so
+// honest seats avoid this seat's blocks once it is committed, and every forged vote could miss the log.
 func (r *voteRewriter) queueForgedVote(vote record.Vote) {
-	r.injectTorsionVote(vote)
+	if r.hasLoggedForgery.Load() {
+		r.injectTorsionVote(vote)
+	}
 	vote.Output = forgeOutput(vote.RequestDigest)
 	r.seat.backend.QueueReports([]record.Vote{vote}, nil, nil)
 }
