@@ -77,6 +77,7 @@ was reported as a contradiction, and that this colluder's forged votes never ent
 once, and `delay_output` held the forged one. The torsion vote is junk, so honest seats avoided the author's blocks before
 the forged vote was in one. The attack now sends both together, and the unchanged test passed 12 of 12 runs.
 
-It failed once more, on a host with much steal time: the two votes are in consecutive blocks, so the first can be committed, and its author
+It failed once more, on a host with much steal time. That run was not traced, so this cause is inferred: the two votes are in consecutive blocks, so the first can be committed, and its author
 restricted, before the second is linked. The attack now sends no torsion vote until a forged one is in the log. The unchanged
-`forgery` and `one victim` tests passed 12 of 12 runs, and every run still had at least two torsion votes.
+`forgery` and `one victim` tests passed 12 of 12 runs, and every run still had at least two torsion votes. The earlier fix passed as many, so
+that is weak confirmation. A seat also drops a contradiction whose ledger lookup fails; nothing suggests that this happened, but it was not ruled out.
