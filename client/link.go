@@ -11,6 +11,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -84,8 +85,8 @@ func (l *link) queueQuery(query outgoingQuery) {
 // runStream connects after delay, and returns why the stream ended.
 func (l *link) runStream(ctx context.Context, delay time.Duration) error {
 	c := l.shard.client
-	if err := sleepUnlessCanceled(ctx, delay); err != nil {
-		return err
+	if !precisetimer.SleepUnlessCanceled(ctx, delay) {
+		return ctx.Err()
 	}
 	owner := &c.manifest.Owners[l.seat]
 	stream, err := transport.Dial(ctx, c.network, owner.SeatAddress, deviceprotocol.FrameProtocol, nil, owner.SeatTLSKey)
@@ -104,19 +105,6 @@ func (l *link) runStream(ctx context.Context, delay time.Duration) error {
 	cancel(l.sendQueries(ctx, stream))
 	receiver.Wait()
 	return context.Cause(ctx)
-}
-
-// sleepUnlessCanceled starts no timer that is already due. Under testing/synctest, Go 1.26 runs such timers
-// concurrently in one context of the race detector, which then crashes.
-func sleepUnlessCanceled(ctx context.Context, duration time.Duration) error {
-	if duration <= 0 {
-		return ctx.Err()
-	}
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }
 
 func (l *link) sendQueries(ctx context.Context, stream *transport.Conn) error {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -176,7 +177,7 @@ func (p *poll[T]) repeatRounds(ctx context.Context, c *Client, decide func([]rep
 	for {
 		err := decide(p.runRound(ctx, c))
 		refusal, refused := errors.AsType[*RefusedError](err)
-		if refused && sleepUnlessCanceled(ctx, addJitter(min(max(refusal.RetryAfter, minRetryDelay), time.Second))) == nil {
+		if refused && precisetimer.SleepUnlessCanceled(ctx, addJitter(min(max(refusal.RetryAfter, minRetryDelay), time.Second))) {
 			continue
 		}
 		if err != nil && c.ctx.Err() != nil {

@@ -200,7 +200,7 @@ func (s *shard) cancelDeadline(item *deadline) {
 }
 
 func (s *shard) armTimer(at time.Duration) {
-	at = max(at, s.now+1) // See sleepUnlessCanceled.
+	at = max(at, s.now+1) // See precisetimer.SleepUnlessCanceled.
 	s.timerAt = at
 	if s.timer == nil {
 		s.timer = time.AfterFunc(at-s.now, s.runDeadlines)

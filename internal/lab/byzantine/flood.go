@@ -12,6 +12,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -50,11 +51,11 @@ func (f jobFlooder) run(ctx context.Context) {
 		enrollments[index] = record.Enrollment{Principal: principal, Key: record.GetPublicKey(key)}
 	}
 	for f.seat.Layout.Enroll(ctx, enrollments) != nil {
-		if !sleepUnlessCanceled(ctx, enrollRetryInterval) {
+		if !precisetimer.SleepUnlessCanceled(ctx, enrollRetryInterval) {
 			return
 		}
 	}
-	for sleepUnlessCanceled(ctx, pollInterval) {
+	for precisetimer.SleepUnlessCanceled(ctx, pollInterval) {
 		if !f.flood.isActive() {
 			continue
 		}
@@ -87,7 +88,7 @@ func (f jobFlooder) submitJobs(ctx context.Context, identities []client.Identity
 			openCount.Add(-1)
 		}
 	}}
-	for f.flood.isActive() && sleepUnlessCanceled(ctx, pollInterval) {
+	for f.flood.isActive() && precisetimer.SleepUnlessCanceled(ctx, pollInterval) {
 		for range min(floodJobsPerPoll, maxOpenFloodJobs-openCount.Load()) {
 			if f.flood.findFault(event{key: rand.Uint64()}) == nil {
 				continue

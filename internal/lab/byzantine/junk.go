@@ -13,6 +13,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -60,7 +61,7 @@ func (j *junkSource) run(ctx context.Context) {
 	}
 	payloads := j.buildPayloads()
 	j.payloads.Store(&payloads)
-	for sleepUnlessCanceled(ctx, pollInterval) {
+	for precisetimer.SleepUnlessCanceled(ctx, pollInterval) {
 		if j.flood.isActive() {
 			j.seat.engine.NotifyPayload()
 		}

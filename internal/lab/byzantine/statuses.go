@@ -8,6 +8,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -51,7 +52,7 @@ func (r *statusRewriter) run(ctx context.Context) {
 	if !r.idle.isConfigured() && !r.busy.isConfigured() {
 		return
 	}
-	for sleepUnlessCanceled(ctx, pollInterval) {
+	for precisetimer.SleepUnlessCanceled(ctx, pollInterval) {
 		var logged []scheduler.Worker
 		r.seat.backend.ReadScheduler(func(state *scheduler.Scheduler) { logged = state.ListWorkers(r.seat.Owner) })
 		r.mutex.Lock()
@@ -101,14 +102,4 @@ func (r *statusRewriter) falsifyStatus(status payload.WorkerStatus) (payload.Wor
 		status.Slots = math.MaxUint16
 	}
 	return status, r.idle
-}
-
-// sleepUnlessCanceled reports whether ctx is still live after duration.
-func sleepUnlessCanceled(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -95,7 +96,7 @@ func (c *Client) fetchNewestSnapshot(ctx context.Context) *Snapshot {
 	results := make(chan *Snapshot, len(peers))
 	for index, peer := range peers {
 		downloads.Go(func() {
-			sleepUnlessCanceled(ctx, time.Duration(max(0, index+1-record.VoteQuorum))*snapshotStagger)
+			precisetimer.SleepUnlessCanceled(ctx, time.Duration(max(0, index+1-record.VoteQuorum))*snapshotStagger)
 			snapshot, err := c.downloadSnapshot(ctx, peer)
 			if err != nil && ctx.Err() == nil {
 				c.Logger.Debug("snapshot download failed", "peer", c.Manifest.Owners[peer].Name, "error", err)
@@ -146,7 +147,7 @@ func (c *Client) RunBackfill(ctx context.Context, seatLedger *ledger.Ledger) {
 	for turn, peers := 0, c.shufflePeers(); ctx.Err() == nil; turn++ {
 		gaps := ledger.RangeSet(seatLedger.ListGaps())
 		if len(gaps) == 0 {
-			sleepUnlessCanceled(ctx, gapPollInterval)
+			precisetimer.SleepUnlessCanceled(ctx, gapPollInterval)
 			continue
 		}
 		peer := peers[turn%len(peers)]
@@ -154,7 +155,7 @@ func (c *Client) RunBackfill(ctx context.Context, seatLedger *ledger.Ledger) {
 			pause = minBackfillPause
 			continue
 		}
-		sleepUnlessCanceled(ctx, pause)
+		precisetimer.SleepUnlessCanceled(ctx, pause)
 		if turn%len(peers) == 0 {
 			pause = min(2*pause, maxBackfillPause)
 		}
@@ -192,11 +193,4 @@ func decodeEntries(chunk []byte) (entries []*record.LedgerEntry, err error) {
 		}
 	}))
 	return entries, err
-}
-
-func sleepUnlessCanceled(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }
