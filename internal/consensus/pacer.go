@@ -7,10 +7,13 @@ import (
 )
 
 const (
-	// The heartbeats move the log clock while no payload is in flight. The clock trails by up to eight
+	// The heartbeats move the log clock while no payload is in flight. The clock trails by up to six idle
 	// rounds, which must stay below maxClockLeadMs.
 	jobsOpenHeartbeat = 25 * time.Millisecond
-	idleHeartbeat     = 200 * time.Millisecond
+	// An idle round starts at the first multiple of idleHeartbeat on the monotonic clock that is at least
+	// minIdleInterval after the previous one, so that it shares its wake-up with the seat's other timers.
+	idleHeartbeat   = 250 * time.Millisecond
+	minIdleInterval = 200 * time.Millisecond
 
 	minLeaderTimeout = 2 * time.Millisecond
 	maxLeaderTimeout = time.Second
@@ -140,10 +143,12 @@ func (c *Core) getRoundInterval(round uint64) time.Duration {
 		return 0
 	case authors != 0 || hasPayload || round <= c.unpacedUntilRound:
 		return max(c.config.MinRoundDuration-c.pacer.savedTime, 0)
-	case c.hasOpenJobs:
+	case c.hasOpenJobs || round > c.rule.decidedRound+waveRounds:
+		// At the idle pace, the rounds that decide a leader indirectly would look like a stalled log.
 		return max(jobsOpenHeartbeat, c.config.MinRoundDuration)
 	}
-	return max(idleHeartbeat, c.config.MinRoundDuration)
+	earliestTime := c.pacer.proposalTime + max(minIdleInterval, c.config.MinRoundDuration)
+	return (earliestTime + idleHeartbeat - 1).Truncate(idleHeartbeat) - c.pacer.proposalTime
 }
 
 // findAwaitedLeaders reports whether more blocks of round, which has a quorum, are worth a wait, and

@@ -51,6 +51,43 @@ func TestRoundsFollowTheLoad(t *testing.T) {
 	require.True(t, slices.ContainsFunc(d.commits, func(commit *Commit) bool { return slices.Contains(commit.Blocks, carrier) }))
 }
 
+func TestIdleRoundsStartAtMultiplesOfTheHeartbeat(t *testing.T) {
+	b := newBuilder(oneLeader)
+	d := newDriver(t, oneLeader, 0).start().resume()
+	for range 12 {
+		d.SetJobsOpen(true)
+		d.follow(b, "bcdefg", true)
+		d.follow(b, "bcdefg", true)
+		d.follow(b, "bcdefg", true)
+		d.SetJobsOpen(false)
+		require.GreaterOrEqual(t, d.measureRound(b, "bcdefg"), minIdleInterval)
+		require.Zero(t, d.now%idleHeartbeat)
+		require.Equal(t, idleHeartbeat, d.measureRound(b, "bcdefg"))
+	}
+}
+
+func TestUndecidedLeaderSelectsTheFasterHeartbeat(t *testing.T) {
+	b := newBuilder(oneLeader)
+	d := newDriver(t, oneLeader, 0).start().resume()
+	d.follow(b, "bcdefg", true)
+	d.follow(b, "bcdefg", true)
+	// Leader c2 gets four supporters, too few to commit it and too many to skip it.
+	b.register(d.getNewestProposal())
+	for _, author := range parseAuthors("bcd") {
+		d.stream(b.addBlock(3, author, b.listReferences(2, "abcdefg"), nil))
+	}
+	for _, author := range parseAuthors("efg") {
+		d.stream(b.addBlock(3, author, b.listReferences(2, "abdefg"), nil))
+	}
+	d.advanceUntilProposal(4, time.Minute)
+	for len(d.commits) == 0 {
+		if duration := d.measureRound(b, "bcdefg"); len(d.commits) == 0 {
+			require.Equal(t, jobsOpenHeartbeat, duration)
+		}
+	}
+	require.Equal(t, uint64(1), d.GetStats().IndirectSkips)
+}
+
 func TestIdleTimePaysForABurstOfRounds(t *testing.T) {
 	b := newBuilder(oneLeader)
 	d := newDriver(t, oneLeader, 0).start().resume()

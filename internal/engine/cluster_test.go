@@ -79,10 +79,12 @@ func (p *recordingPeers) Send(to record.Owner, kind uint8, body []byte) {
 	p.Mesh.Send(to, kind, body)
 }
 
-func startCluster(t *testing.T) *cluster {
+func startCluster(t *testing.T) *cluster { return startClusterWithSnapshotInterval(t, 200) }
+
+func startClusterWithSnapshotInterval(t *testing.T, snapshotIntervalMs uint32) *cluster {
 	c := &cluster{t: t, commits: make(map[uint64][]record.BlockReference), payloadIndex: make(map[string]uint64)}
 	c.consortium = testconsortium.New(func(definition *manifest.Definition) {
-		definition.GCDepthRounds, definition.SnapshotIntervalMs = 50, 200
+		definition.GCDepthRounds, definition.SnapshotIntervalMs = 50, snapshotIntervalMs
 		for owner := range c.sockets {
 			listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 			require.NoError(t, err)

@@ -36,7 +36,7 @@ import (
 type Engine struct {
 	config    Config
 	start     consensus.Position
-	startTime time.Time
+	startTime time.Time // A whole second, which aligns the idle heartbeat with the other timers.
 	wal       *wal.WAL
 	timer     *precisetimer.Timer
 	closeOnce func() error
@@ -78,7 +78,7 @@ func New(config Config) (*Engine, error) {
 		return nil, err
 	}
 	e := &Engine{
-		config: config, start: start, startTime: time.Now(),
+		config: config, start: start, startTime: precisetimer.TruncateToSecond(time.Now()),
 		outputs: newQueue[pendingOutput](), tasks: newQueue[applyTask](),
 		started: make(chan struct{}), stopped: make(chan struct{}), stepSignal: newSignal(), pruneSignal: newSignal(),
 	}

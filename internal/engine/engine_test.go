@@ -149,6 +149,19 @@ func TestFaultyPeersDoNotStopTheOthers(t *testing.T) {
 	c.waitUntil("the invalid message is counted", func() bool { return c.seats[2].engine.GetStats().InvalidMessages == 1 })
 }
 
+func TestIdleRoundTakesOneSync(t *testing.T) {
+	c := startClusterWithSnapshotInterval(t, 1_000_000)
+	seat := c.seats[0].engine
+	waitForCommits := func(commitCount uint64) Stats {
+		lastIndex := seat.GetStatus().AppliedIndex + commitCount
+		c.waitUntil("seat 0 applies empty commits", func() bool { return seat.GetStatus().AppliedIndex >= lastIndex })
+		return seat.GetStats()
+	}
+	before, after := waitForCommits(4), waitForCommits(8)
+	roundCount := after.ProposedBlocks - before.ProposedBlocks
+	require.Less(t, after.WAL.SyncCount-before.WAL.SyncCount, roundCount*3/2)
+}
+
 func TestInitRefusesAnExistingWAL(t *testing.T) {
 	c := startCluster(t)
 	require.ErrorContains(t, Init(c.seats[0].disk, walDirectory, c.consortium.Manifest, 0), "another process")

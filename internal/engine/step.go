@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/consensus"
@@ -16,6 +18,12 @@ const (
 	// maxCommitSyncDelay is how long a commit waits to share the sync of the next own block. A sync
 	// of its own would often still be running when that block is made (journal/engine-latency.md).
 	maxCommitSyncDelay = time.Millisecond
+	// maxIdleSyncDelay replaces it for empty commits while no job is open. It exceeds the idle heartbeat,
+	// so that an idle round takes one sync (journal/idle-cluster.md).
+	maxIdleSyncDelay = 500 * time.Millisecond
+	// maxTimerLead is how early the timer may fire. Under load, a timer that fires early costs less than
+	// a system call at each change of the deadline. In an idle process, a wake-up costs far more.
+	maxTimerLead = 20 * time.Millisecond
 )
 
 func (e *Engine) readClocks() consensus.Time {
@@ -46,8 +54,9 @@ func (e *Engine) advanceLocked(now consensus.Time) {
 		}
 	}
 	deadline := output.Deadline
-	if e.submitOutputLocked(output) && e.writeDeadline == 0 {
-		e.writeDeadline = now.Monotonic + maxCommitSyncDelay
+	if e.submitOutputLocked(output) {
+		dueTime := now.Monotonic + e.getMaxSyncDelay(&output)
+		e.writeDeadline = min(cmp.Or(e.writeDeadline, dueTime), dueTime)
 	}
 	if len(output.Messages)+len(output.Reads) > 0 || e.writeDeadline != 0 && e.writeDeadline <= now.Monotonic {
 		e.writeDeadline = 0
@@ -55,11 +64,24 @@ func (e *Engine) advanceLocked(now consensus.Time) {
 	} else if e.writeDeadline != 0 {
 		deadline = min(deadline, e.writeDeadline)
 	}
-	// A timer that fires early costs less than a system call at each change of the deadline.
-	if deadline = max(deadline, now.Monotonic+1); e.timerDeadline == 0 || deadline < e.timerDeadline {
+	deadline = max(deadline, now.Monotonic+1)
+	if e.timerDeadline == 0 || deadline < e.timerDeadline || deadline > e.timerDeadline+maxTimerLead {
 		e.timerDeadline = deadline
 		e.timer.Set(deadline - time.Since(e.startTime))
 	}
+}
+
+// getMaxSyncDelay returns how long output may wait for the sync of the next own block.
+func (e *Engine) getMaxSyncDelay(output *consensus.Output) time.Duration {
+	if len(output.Commits) > 0 && len(output.Equivocations) == 0 && !e.jobsOpen.Load() && !slices.ContainsFunc(output.Commits, hasContent) {
+		return maxIdleSyncDelay
+	}
+	return maxCommitSyncDelay
+}
+
+// hasContent reports whether commit does more than advance the log clock.
+func hasContent(commit *consensus.Commit) bool {
+	return commit.Position != nil || slices.ContainsFunc(commit.Blocks, func(block *consensus.Block) bool { return len(block.Payload) > 0 })
 }
 
 // submitOutputLocked does the part of output that needs no I/O, and queues the rest for the writer.

@@ -2,11 +2,19 @@ package precisetimer
 
 import "time"
 
-var processStartTime = time.Now()
+// alignmentOrigin carries a monotonic reading, so later steps of the wall clock move no timer.
+var alignmentOrigin = TruncateToSecond(time.Now())
 
-// ComputeAlignedDelay returns the time until the process's age is next a multiple of interval.
-// Periodic timers that use it fire together, so that an idle process wakes once for all of them.
+// TruncateToSecond returns the start of the wall-clock second of instant. Unlike Time.Truncate, it
+// keeps the monotonic reading.
+func TruncateToSecond(instant time.Time) time.Time {
+	return instant.Add(-time.Duration(instant.Nanosecond()))
+}
+
+// ComputeAlignedDelay returns the time until the next multiple of interval, counted from a whole
+// second. Periodic timers that use it fire together, so an idle process wakes once for all of them and
+// for the keepalives of peers whose clocks are synchronized (journal/idle-cluster.md).
 func ComputeAlignedDelay(interval time.Duration) time.Duration {
-	// The age is negative under testing/synctest.
-	return interval - (time.Since(processStartTime)%interval+interval)%interval
+	// The elapsed time is negative under testing/synctest.
+	return interval - (time.Since(alignmentOrigin)%interval+interval)%interval
 }

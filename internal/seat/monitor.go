@@ -8,14 +8,18 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/engine"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 )
 
 const (
 	// A seat that is not ready looks more often, so that it accepts jobs as soon as it can.
-	idleMonitorInterval    = 125 * time.Millisecond
+	idleMonitorInterval    = 250 * time.Millisecond
 	readyMonitorInterval   = 50 * time.Millisecond
 	unreadyMonitorInterval = 10 * time.Millisecond
+	// minIdleTime without a request precedes the idle interval. It exceeds the time for which a request
+	// waits for its answer, so that the idle interval delays no refusal.
+	minIdleTime = 2 * time.Second
 	// maxCheckpointWait and maxCommitInterval define a stalled log. Idle heartbeats commit more often.
 	maxCheckpointWait = time.Second
 	maxCommitInterval = 1500 * time.Millisecond
@@ -33,8 +37,11 @@ var outageReasons = map[operator.Phase]string{
 type monitor struct {
 	phase atomic.Pointer[operator.Phase]
 	// resumeRound is the quorum round at which the seat resumed, and at least 1; until then it is 0.
-	// Only the goroutine of runMonitor uses it.
+	// Only the goroutine of runMonitor uses it, and the fields below.
 	resumeRound uint64
+	// intakeStats last changed at requestTime.
+	intakeStats intake.Stats
+	requestTime time.Time
 }
 
 func (m *monitor) getPhase() operator.Phase {
@@ -55,7 +62,7 @@ func (s *seat) runMonitor(ctx context.Context) {
 			return
 		case <-timer.C:
 		}
-		phase := s.checkPhase()
+		phase, checkpointWait := s.checkPhase()
 		if phase == operator.PhaseReady && !workersAdmitted {
 			s.application.Dispatcher.Resync()
 			workersAdmitted = true
@@ -74,25 +81,34 @@ func (s *seat) runMonitor(ctx context.Context) {
 			jobDelay = time.Duration(state.EstimateJobDelayMs()) * time.Millisecond
 		})
 		s.engine.SetMinRoundDuration(pacer.computeMinRound(s.config.MinRoundTime, time.Now(), assignmentCount, jobDelay))
-		switch {
-		case phase != operator.PhaseReady:
-			timer.Reset(unreadyMonitorInterval)
-		case openJobCount == 0:
-			timer.Reset(precisetimer.ComputeAlignedDelay(idleMonitorInterval))
-		default:
-			timer.Reset(readyMonitorInterval)
-		}
+		hasWork := openJobCount > 0 || checkpointWait > 0
+		timer.Reset(s.monitor.computeDelay(time.Now(), s.application.Intake.GetStats(), hasWork))
 	}
 }
 
-func (s *seat) checkPhase() operator.Phase {
+// computeDelay returns the time until the monitor's next run.
+func (m *monitor) computeDelay(now time.Time, intakeStats intake.Stats, hasWork bool) time.Duration {
+	if intakeStats != m.intakeStats {
+		m.intakeStats, m.requestTime = intakeStats, now
+	}
+	switch {
+	case m.getPhase() != operator.PhaseReady:
+		return unreadyMonitorInterval
+	case hasWork || now.Sub(m.requestTime) < minIdleTime:
+		return readyMonitorInterval
+	default:
+		return precisetimer.ComputeAlignedDelay(idleMonitorInterval)
+	}
+}
+
+func (s *seat) checkPhase() (phase operator.Phase, checkpointWait time.Duration) {
 	status := s.engine.GetStatus()
 	if status.Resumed {
 		s.application.Finalizer.EnableSigning()
 	}
-	checkpointWait := s.application.Finalizer.Tick()
+	checkpointWait = s.application.Finalizer.Tick()
 	isStalled := checkpointWait > maxCheckpointWait || time.Since(s.application.GetLastCommitTime()) > maxCommitInterval
-	return s.monitor.computePhase(&status, s.application.GetLastCommitRound(), isStalled)
+	return s.monitor.computePhase(&status, s.application.GetLastCommitRound(), isStalled), checkpointWait
 }
 
 // computePhase keeps a restarted seat catching up until it has applied a commit of the round at which it

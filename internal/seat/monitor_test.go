@@ -2,11 +2,14 @@ package seat
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/engine"
+	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 )
 
@@ -23,4 +26,23 @@ func TestRestartedSeatCatchesUpUntilItsResumeRound(t *testing.T) {
 	status.QuorumRound = 103
 	require.Equal(t, operator.PhaseReady, m.computePhase(status, 100, false))
 	require.Equal(t, operator.PhaseStalled, m.computePhase(status, 100, true))
+}
+
+func TestMonitorSlowsDownOnlyWithoutRequestsOrWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m monitor
+		var stats intake.Stats
+		require.Equal(t, unreadyMonitorInterval, m.computeDelay(time.Now(), stats, false))
+
+		m.phase.Store(new(operator.PhaseReady))
+		require.Equal(t, idleMonitorInterval, m.computeDelay(time.Now(), stats, false))
+		require.Equal(t, readyMonitorInterval, m.computeDelay(time.Now(), stats, true))
+
+		stats.Verdicts[intake.Pending]++
+		for range minIdleTime / readyMonitorInterval {
+			require.Equal(t, readyMonitorInterval, m.computeDelay(time.Now(), stats, false))
+			time.Sleep(readyMonitorInterval)
+		}
+		require.Equal(t, idleMonitorInterval, m.computeDelay(time.Now(), stats, false))
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
 	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/internal/worker/rawsocket"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -47,7 +48,9 @@ func (o *Options) applyDefaults() {
 		o.FS = vfs.Default
 	}
 	if o.Network == nil {
-		o.Network = transport.TCP{}
+		// A seat never computes for long without a system call, so it does not need the monitor thread
+		// to be woken by its sockets (journal/idle-cluster.md).
+		o.Network = rawsocket.Network{}
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/hostclock"
 	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/internal/worker/rawsocket"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -104,7 +105,7 @@ func newSeat(settings *seatConfig, output io.Writer) (*seat, error) {
 		defer outputMutex.Unlock()
 		return encoder.Encode(event)
 	}
-	s.network = faultnet.New(transport.TCP{}, s.schedule)
+	s.network = faultnet.New(rawsocket.Network{}, s.schedule)
 	s.mesh = transport.NewMesh(consortium.Manifest, owner, consortium.TLSKeys[owner], s.network, logger)
 	s.server = transport.NewServer(consortium.TLSKeys[owner])
 	s.server.Handle(transport.MeshProtocol, s.mesh.Accept)

@@ -147,7 +147,7 @@ func (c *Client) RunBackfill(ctx context.Context, seatLedger *ledger.Ledger) {
 	for turn, peers := 0, c.shufflePeers(); ctx.Err() == nil; turn++ {
 		gaps := ledger.RangeSet(seatLedger.ListGaps())
 		if len(gaps) == 0 {
-			precisetimer.SleepUnlessCanceled(ctx, gapPollInterval)
+			precisetimer.SleepUnlessCanceled(ctx, precisetimer.ComputeAlignedDelay(gapPollInterval))
 			continue
 		}
 		peer := peers[turn%len(peers)]
