@@ -127,3 +127,25 @@ func TestFleetWithoutVotesRecovers(t *testing.T) {
 	require.Less(t, r.failureCount, 14*4/2, "only the jobs that first filled the slots may fail")
 	require.GreaterOrEqual(t, r.getUtilization(s.coreCount, 110, 150), 0.5)
 }
+
+// newMatrixScenario has the fleet and the load of the lab's scenarios.
+func newMatrixScenario(durationMs int, faults ...fault) scenario {
+	const workerCount, slots = 70, 16
+	s := newSteadyScenario(workerCount, slots, durationMs, 0.6*computeCapacity(workerCount, slots))
+	s.deviceCount, s.warmUpMs, s.faults = 7000, 3000, faults
+	return s
+}
+
+func TestCommitGapThrottlesNoOwner(t *testing.T) {
+	t.Parallel()
+	for _, gapMs := range []int{1000, 2000} {
+		const fromMs = 25_300
+		s := newMatrixScenario(35_000,
+			fault{behavior: forge, owners: attackers, fromMs: 3000},
+			fault{behavior: stallLog, owners: []record.Owner{0}, fromMs: fromMs, untilMs: fromMs + gapMs})
+		r := runModel(t, s)
+		requireAllCertified(t, r)
+		require.Zero(t, r.refusalCount)
+		require.False(t, r.status.Owners[0].Throttled)
+	}
+}

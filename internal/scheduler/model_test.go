@@ -43,6 +43,8 @@ type scenario struct {
 	slowUploadMs int
 	// transferPercent of a job's cost is added to its upload, without holds.
 	transferPercent int
+	// getUploadMs, if set, draws a time that is added to each upload, without holds.
+	getUploadMs func(*rand.Rand) int
 	// warmUpMs is how long all owners offer equal shares of the jobs. Then owner 0 offers 40%.
 	warmUpMs int
 	// slowLogMs is added to the delay of every block.
@@ -137,7 +139,7 @@ func runModel(tb testing.TB, s scenario) *report {
 		for seat := range record.Owner(record.OwnerCount) {
 			m.proposeJobs(seat)
 		}
-		if m.nowMs%commitIntervalMs == 0 {
+		if m.nowMs%commitIntervalMs == 0 && m.findFault(stallLog, 0, nil) == nil {
 			m.commit()
 		}
 	}
@@ -342,6 +344,9 @@ func (m *model) handleAssignment(assignment *record.Assignment) {
 	}
 	device.outbox, device.sentCount = device.outbox[1:], max(device.sentCount-1, 0)
 	j.inputMs = m.nowMs + uploadMs + m.drawJitterMs() + m.slowUploadMs + int(j.request.CostMs)*m.transferPercent/100
+	if m.getUploadMs != nil {
+		j.inputMs += m.getUploadMs(m.random)
+	}
 	if f := m.findFault(withholdInput, device.id.Owner, nil); f != nil {
 		j.inputMs += int(j.request.CostMs) + f.amount
 	}

@@ -1,6 +1,7 @@
 package scheduler_test
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
@@ -8,6 +9,8 @@ import (
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
+
+const floodDeviceCount = 64
 
 type behavior int
 
@@ -32,12 +35,16 @@ const (
 	// withholdInput makes the inputs of the owner's devices arrive amount ms after the job's cost has
 	// passed, as when the SDK uploads an overdue job's input directly.
 	withholdInput
+	// reportIdle drains every other worker, and claims the most slots for the rest.
+	reportIdle
 
 	// These are not.
 	killOwner
 	// slowOwner and slowWorker multiply the run time of all workers, or of the first, by amount.
 	slowOwner
 	slowWorker
+	// stallLog, as a fault of owner 0, stops all commits.
+	stallLog
 )
 
 // fault is one behavior of some owners from fromMs on.
@@ -48,7 +55,8 @@ type fault struct {
 	// untilMs, if not 0, ends the fault.
 	untilMs int
 	amount  int
-	// costMs is the cost of flooded jobs.
+	// costMs is the cost of flooded jobs. If it is 0, they have the lab's costs, and only the owner's
+	// floodDeviceCount least active devices offer them.
 	costMs int
 	// periodMs, if not 0, limits the fault to the first onMs of each period.
 	periodMs, onMs int
@@ -90,17 +98,37 @@ func (m *model) injectFaults() {
 		for _, flood := range []behavior{floodPhantoms, floodJobs} {
 			f := m.findFault(flood, owner, nil)
 			for index := 0; f != nil && m.nowMs < m.durationMs && index < f.amount; index++ {
-				if device := m.devices[owner][m.random.IntN(len(m.devices[owner]))]; !device.blocked {
-					m.offerJob(device, f.costMs, flood == floodPhantoms)
+				devices, costMs := m.devices[owner], f.costMs
+				if costMs == 0 {
+					devices, costMs = devices[len(devices)-floodDeviceCount:], 2000>>m.random.IntN(6)
+				}
+				if device := devices[m.random.IntN(len(devices))]; !device.blocked {
+					m.offerJob(device, costMs, flood == floodPhantoms)
 				}
 			}
 		}
-		if seat := &m.seats[owner]; !seat.down && m.findFault(killOwner, owner, nil) != nil {
-			*seat = modelSeat{down: true}
+		if f := m.findFault(reportIdle, owner, nil); f != nil && m.nowMs == f.fromMs {
+			m.reportIdleWorkers(owner)
+		}
+		if seat := &m.seats[owner]; m.findFault(killOwner, owner, nil) == nil {
+			seat.down = false
+		} else if !seat.down {
+			*seat = modelSeat{policy: seat.policy, down: true}
 			for _, device := range m.devices[owner] {
 				m.resendLater(device, failoverMs)
 			}
 		}
+	}
+}
+
+func (m *model) reportIdleWorkers(owner record.Owner) {
+	entries := &m.openPayload(owner).entries
+	for index, w := range m.workers[owner] {
+		status := newStatus(w.id, payload.WorkerUp, math.MaxUint16)
+		if index%2 == 1 {
+			status = newStatus(w.id, payload.WorkerDraining, m.slots)
+		}
+		entries.WorkerStatuses = append(entries.WorkerStatuses, status)
 	}
 }
 

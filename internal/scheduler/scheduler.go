@@ -165,7 +165,7 @@ func (s *Scheduler) advanceClock(clockMs int64) {
 	ordinaryMs := min(stepMs, 2*s.stepMs+10)
 	s.gapMs = min(max(s.gapMs-(ordinaryMs+1)/2, 0)+stepMs-ordinaryMs, maxGapMs)
 	s.clockMs, s.stepMs = clockMs, stepMs
-	s.accounts.AdvanceThrottles(s.getFleet(), stepMs)
+	s.accounts.AdvanceThrottles(s.getFleet(), stepMs, max(s.gapMs, stepMs))
 	for index := range s.owners {
 		owner := &s.owners[index]
 		owner.budget.refillBuckets(stepMs)

@@ -160,7 +160,10 @@ func (a *Accounts) isGeneralSurge(getRateMs func(*throttle) int64) bool {
 
 // AdvanceThrottles drains the buckets by stepMs of log time. It throttles the owners that are far
 // beyond their committed rate, or a burst beyond it while a few owners congest the fleet.
-func (a *Accounts) AdvanceThrottles(fleet Fleet, stepMs int64) {
+//
+// The jobs that were offered during a commit gap arrive together after it. So a bucket drains below
+// zero, by the owner's steady rate over gapMs.
+func (a *Accounts) AdvanceThrottles(fleet Fleet, stepMs, gapMs int64) {
 	burstMs := fleet.getBurstMs()
 	// A throttle starts with this excess, so that the queues that led to it drain first.
 	maxExcessMs := maxBurstCount * burstMs
@@ -168,7 +171,7 @@ func (a *Accounts) AdvanceThrottles(fleet Fleet, stepMs int64) {
 	for owner, committedMs := range a.getCommittedRates(fleet) {
 		t := &a[owner].throttle
 		t.recentMicros = t.recentMicros * recentWindowMs / (recentWindowMs + stepMs)
-		t.excessMs = min(max(t.excessMs-(committedMs*stepMs+999)/1000, 0), maxExcessMs)
+		t.excessMs = min(max(t.excessMs-(committedMs*stepMs+999)/1000, -t.steadyMs*gapMs/1000), maxExcessMs)
 		if !a[owner].IsThrottled() && (t.excessMs == maxExcessMs || t.excessMs >= burstMs && isUrgent) {
 			t.remainingSeconds, t.excessMs = throttleSeconds, maxExcessMs
 		}
@@ -182,7 +185,7 @@ func (a *Accounts) sampleThrottles(fleet Fleet) {
 	for owner := range a {
 		switch t := &a[owner].throttle; {
 		case t.remainingSeconds == 0 && isSurge:
-			t.steadyMs, t.excessMs = max(t.steadyMs, t.admittedMs), 0
+			t.steadyMs, t.excessMs = max(t.steadyMs, t.admittedMs), min(t.excessMs, 0)
 		case t.remainingSeconds > 0 && t.isAtLimit(fleet) && 4*t.admittedMs >= 3*t.steadyMs:
 			t.remainingSeconds = min(t.remainingSeconds+1, throttleSeconds)
 		default:

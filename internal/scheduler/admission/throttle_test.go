@@ -21,7 +21,7 @@ func simulateSeconds(accounts *admission.Accounts, fleet admission.Fleet, second
 			accounts[owner].CountAdmitted(costMs / 10)
 			accounts[owner].CountCertified(costMs / 10)
 		}
-		accounts.AdvanceThrottles(fleet, 100)
+		accounts.AdvanceThrottles(fleet, 100, 0)
 		if step%10 == 9 {
 			accounts.AdvanceSecond(fleet)
 		}
@@ -74,7 +74,7 @@ func TestLoadThatStartsWithAFloodIsNotThrottled(t *testing.T) {
 		for owner, costMs := range []int64{900, 200, 10_000, 200, 200, 10_000, 200} {
 			accounts[owner].CountAdmitted(costMs)
 		}
-		accounts.AdvanceThrottles(congestedFleet, 10)
+		accounts.AdvanceThrottles(congestedFleet, 10, 0)
 	}
 	require.False(t, accounts[0].IsThrottled())
 	require.True(t, accounts[2].IsThrottled())
