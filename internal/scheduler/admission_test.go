@@ -149,3 +149,15 @@ func TestCommitGapThrottlesNoOwner(t *testing.T) {
 		require.False(t, r.status.Owners[0].Throttled)
 	}
 }
+
+// The flooding owners' other devices upload, so placement must count those runs.
+func TestJobsWithoutInputHideNoOtherJob(t *testing.T) {
+	t.Parallel()
+	const durationMs, fromMs = 30_000, 3000
+	faultFreeMs := runModel(t, newMatrixScenario(durationMs)).getPercentileMs(99, fromMs)
+	r := runModel(t, newMatrixScenario(durationMs, fault{behavior: floodPhantoms, owners: attackers, fromMs: fromMs, amount: 2}))
+	requireAllCertified(t, r)
+	require.Zero(t, r.refusalCount)
+	require.Zero(t, r.stats.Extensions[record.ReasonSuspect])
+	require.LessOrEqual(t, r.getPercentileMs(99, fromMs), faultFreeMs*11/10)
+}

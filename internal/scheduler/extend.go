@@ -66,8 +66,8 @@ func (s *Scheduler) sweepJobs() {
 	}
 	s.sweepNeeded = false
 	for j := s.jobs.oldest; j != nil; j = j.next {
-		if j.input == inputExpected && !j.hasVote() && s.owners[j.deviceOwner].lacksInputs {
-			s.setInput(j, inputUnconfirmed)
+		if s.getUnloadMs(j) != neverMs {
+			s.markChanged(j)
 		}
 		for owner := range record.Owner(record.OwnerCount) {
 			switch {

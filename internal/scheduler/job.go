@@ -50,7 +50,7 @@ type inputState uint8
 
 const (
 	inputExpected inputState = iota
-	// inputUnconfirmed follows a long hold, and is the first state while the device owner lacks inputs.
+	// inputUnconfirmed follows a long hold, or the time that getUnloadMs returns.
 	inputUnconfirmed
 	// inputMissing counts the job as stalled work of its device owner.
 	inputMissing

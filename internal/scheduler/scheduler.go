@@ -86,7 +86,7 @@ type ownerState struct {
 	directory     directory
 	standing      standing.Row
 	certifiedRate standing.Rate
-	// lacksInputs keeps the jobs without a vote out of the workers' load.
+	// lacksInputs limits the time for which its jobs without a vote load the workers.
 	lacksInputs bool
 	// hedgeDebtMs and rescueDebtMilli are the spent parts of the budgets for extensions.
 	hedgeDebtMs     int64

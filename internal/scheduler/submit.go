@@ -69,9 +69,8 @@ func (s *Scheduler) CheckAdmission(seat record.Owner, device record.DeviceID, wo
 func (s *Scheduler) getCapacity(deviceOwner record.Owner, pendingJobCount int64) admission.Capacity {
 	capacity := admission.Capacity{CostPercent: s.getCostPercent(deviceOwner, pendingJobCount)}
 	capacity.OwnerSlots, capacity.MayShareCores = s.ownerSlots, s.ownerSlots <= smallOwnerSlots && s.isCold()
-	if s.accounts[deviceOwner].IsThrottled() && !s.owners[deviceOwner].lacksInputs {
-		// Only the throttle reads this field, which takes a sort. It leaves out the runs of an owner that
-		// lacks inputs, so it cannot tell whether there is room for more of them.
+	if s.accounts[deviceOwner].IsThrottled() {
+		// Only the throttle reads this field, which takes a sort.
 		capacity.FreeSlots = s.getFreeSlots()
 	}
 	if s.isSlowFor(deviceOwner) {
@@ -265,9 +264,6 @@ func (s *Scheduler) assignJob(author record.Owner, submission *payload.Submissio
 	s.jobSerial++
 	j.view, j.serial, j.assignedMs, j.firstVoteMs, j.retryMs = &published.view, s.jobSerial, s.clockMs, neverMs, neverMs
 	j.inputReadyMs, j.outputs = s.clockMs, j.outputStorage[:0]
-	if s.owners[j.deviceOwner].lacksInputs {
-		j.input = inputUnconfirmed
-	}
 
 	assignment.Replicas = published.replicas[:0]
 	s.placeJob(j, &submission.Proposal, assignment)

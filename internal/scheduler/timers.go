@@ -75,10 +75,21 @@ func (j *job) getLastAllOwnersMs() int64 {
 	return j.assignedMs + DeadlineMs - allOwnersLastMs - j.costMs
 }
 
+// getUnloadMs returns when a job of an owner that lacks inputs stops loading its workers, unless it
+// has a vote by then. It counts for its cost, as it does in the throttle. Until its due time it would count
+// for longer the more jobs are predicted to queue, so that jobs without input would fill every worker.
+func (s *Scheduler) getUnloadMs(j *job) int64 {
+	owner := &s.owners[j.deviceOwner]
+	if !owner.lacksInputs || j.input != inputExpected || j.hasVote() {
+		return neverMs
+	}
+	return j.inputReadyMs + j.costMs
+}
+
 func (s *Scheduler) computeWakeMs(j *job) int64 {
 	wakeMs := int64(neverMs)
 	if !j.ended {
-		wakeMs = min(j.inputDueMs, j.allOwnersMs, j.retryMs)
+		wakeMs = min(j.inputDueMs, j.allOwnersMs, j.retryMs, s.getUnloadMs(j))
 	}
 	if j.hasVote() {
 		timing := s.getTiming(j)
@@ -109,6 +120,8 @@ func (s *Scheduler) runTimers() {
 		if !j.ended && j.inputDueMs <= timerClockMs {
 			j.inputDueMs = neverMs
 			s.setInput(j, inputMissing)
+		} else if !j.ended && s.getUnloadMs(j) <= timerClockMs {
+			s.setInput(j, inputUnconfirmed)
 		}
 		timing := s.getTiming(j)
 		for owner := range record.Owner(record.OwnerCount) {

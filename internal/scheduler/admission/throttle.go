@@ -17,6 +17,9 @@ const (
 	// At maxBurstCount bursts an owner is throttled before the fleet is congested, because slots that
 	// long jobs have filled stay busy for seconds.
 	maxBurstCount = 4
+	// Stalled cost of toleratedStalledSeconds times the certified rate counts toward no burst. That allows
+	// for 8% of an owner's jobs, since one stays stalled for 25 s.
+	toleratedStalledSeconds = 2
 	// steadySeconds is the time constant of the steady rate.
 	steadySeconds = 16
 	// throttleSeconds is the longest that a throttle outlasts its cause.
@@ -70,13 +73,7 @@ func (t *throttle) getRecentMs() int64 { return t.recentMicros / recentWindowMs 
 func (t *throttle) isAtLimit(fleet Fleet) bool { return t.excessMs >= fleet.getBurstMs()/2 }
 
 // IsThrottled reports whether the owner gets only its steady rate and the capacity that others leave.
-func (a *Account) IsThrottled() bool { return a.throttle.remainingSeconds > 0 || a.isProvenFlood() }
-
-// isProvenFlood reports whether the owner is proven faulty and many of its jobs lack their inputs.
-// Placement cannot see which of its runs take slots, so they need more headroom than others.
-func (a *Account) isProvenFlood() bool {
-	return a.throttle.penaltySeconds > 0 && a.Stalled.JobCount+a.Failed.JobCount > reserveJobCount
-}
+func (a *Account) IsThrottled() bool { return a.throttle.remainingSeconds > 0 }
 
 // isClaimant reports whether the owner is throttled, and has a claim on unused capacity. One that is proven
 // faulty, or whose jobs mostly lack their inputs, gets only what the claimants leave.
@@ -116,10 +113,6 @@ func (a *Accounts) getCommittedRates(fleet Fleet) (ratesMs [record.OwnerCount]in
 		switch {
 		case !a[owner].IsThrottled():
 			ratesMs[owner], usedMs[owner] = max(surgeFactor*t.steadyMs, equalShareMs), t.getRecentMs()
-		case a[owner].isProvenFlood():
-			// A flood that started with the load has raised the steady rate.
-			ratesMs[owner] = equalShareMs / throttledShareDivisor
-			fallthrough
 		case !a[owner].isClaimant():
 			usedMs[owner] = min(t.getRecentMs(), ratesMs[owner])
 		case t.isAtLimit(fleet):
@@ -159,7 +152,8 @@ func (a *Accounts) isGeneralSurge(getRateMs func(*throttle) int64) bool {
 }
 
 // AdvanceThrottles drains the buckets by stepMs of log time. It throttles the owners that are far
-// beyond their committed rate, or a burst beyond it while a few owners congest the fleet.
+// beyond their committed rate, a burst beyond it while a few owners congest the fleet, or have a burst of
+// stalled cost.
 //
 // The jobs that were offered during a commit gap arrive together after it. So a bucket drains below
 // zero, by the owner's steady rate over gapMs.
@@ -172,7 +166,13 @@ func (a *Accounts) AdvanceThrottles(fleet Fleet, stepMs, gapMs int64) {
 		t := &a[owner].throttle
 		t.recentMicros = t.recentMicros * recentWindowMs / (recentWindowMs + stepMs)
 		t.excessMs = min(max(t.excessMs-(committedMs*stepMs+999)/1000, -t.steadyMs*gapMs/1000), maxExcessMs)
-		if !a[owner].IsThrottled() && (t.excessMs == maxExcessMs || t.excessMs >= burstMs && isUrgent) {
+		certifiedMs := a[owner].certifiedCostMs * 1000 / certifiedWindowMs
+		hasStalledBurst := a[owner].Stalled.CostMs >= burstMs+toleratedStalledSeconds*certifiedMs && !a.IsStalledWithOthers(record.Owner(owner))
+		if hasStalledBurst {
+			// Jobs without input must not establish a rate that later jobs can use.
+			t.steadyMs = min(t.steadyMs, certifiedMs)
+		}
+		if !a[owner].IsThrottled() && (t.excessMs == maxExcessMs || t.excessMs >= burstMs && isUrgent || hasStalledBurst) {
 			t.remainingSeconds, t.excessMs = throttleSeconds, maxExcessMs
 		}
 	}

@@ -125,18 +125,20 @@ func TestWindowFollowsTheCertifiedCost(t *testing.T) {
 	require.Equal(t, []int64{1, 1, 1, 1, 0, 0}, jobCounts[1:])
 }
 
-func TestProvenFloodGetsOnlyTheHeadroomDespiteItsSteadyRate(t *testing.T) {
-	isSteadyRateAdmitted := func(isFaulty bool, failedCount int64) bool {
+func TestStalledCostEstablishesNoRate(t *testing.T) {
+	isSteadyRateAdmitted := func(stalledCostMs int64) bool {
 		var accounts admission.Accounts
-		simulateSeconds(&accounts, idleFleet, 5, 105_000, 18_000, 18_000, 18_000, 18_000)
-		if isFaulty {
-			accounts[0].CountProvenFault()
+		simulateSeconds(&accounts, idleFleet, 60, 20_000, 30_000, 30_000, 30_000, 30_000)
+		for second := range 40 {
+			accounts[0].CountAdmitted(30_000)
+			if second == 30 {
+				accounts[0].Open.CostMs, accounts[0].Stalled.CostMs = stalledCostMs, stalledCostMs
+			}
+			simulateSeconds(&accounts, idleFleet, 1, 20_000, 30_000, 30_000, 30_000, 30_000)
 		}
-		accounts[0].Failed.JobCount = failedCount
-		simulateSeconds(&accounts, congestedFleet, 15, 105_000, 18_000, 18_000, 18_000, 18_000)
+		accounts[0].CountAdmitted(30_000)
 		return isAdmitted(&accounts, congestedFleet, 0)
 	}
-	require.True(t, isSteadyRateAdmitted(true, 0))
-	require.True(t, isSteadyRateAdmitted(false, 4000))
-	require.False(t, isSteadyRateAdmitted(true, 4000))
+	require.True(t, isSteadyRateAdmitted(60_000), "a few offline devices")
+	require.False(t, isSteadyRateAdmitted(200_000))
 }
