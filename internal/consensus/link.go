@@ -39,6 +39,11 @@ func (c *Core) getAvoidedAuthors(round uint64) seatSet {
 	return avoided &^ newSeatSet(c.config.Owner)
 }
 
+// expectsMoreParents reports whether a connected peer that is normally linked has no block of round yet.
+func (c *Core) expectsMoreParents(round uint64) bool {
+	return c.connected&^c.dag.getAuthors(round)&^c.getUnlinkedAuthors(round) != 0
+}
+
 // countNeededOverdueBlocks returns the length of the overdue history that the next block must link to
 // have a quorum of parents in round.
 func (c *Core) countNeededOverdueBlocks(round uint64) int {
@@ -69,10 +74,16 @@ func (c *Core) chooseParents(round uint64) []record.BlockReference {
 	previousRound := round - 1
 	authors := c.dag.getAuthors(previousRound)
 	linked := authors &^ c.getAvoidedAuthors(previousRound)
-	for !linked.isQuorum() && linked != authors {
-		linked.add(c.findLeastHarmful(previousRound, authors&^linked))
-	}
 	unlinked := c.getUnlinkedAuthors(previousRound)
+	for !linked.isQuorum() && linked != authors {
+		candidates := authors &^ linked
+		// With no block to come, an avoided seat may be honest: one that restarts forgets its restrictions,
+		// and links the restricted authors' history. Taking those instead would let them pace every round.
+		if candidates&^unlinked != 0 && !c.expectsMoreParents(previousRound) {
+			candidates &^= unlinked
+		}
+		linked.add(c.findLeastHarmful(previousRound, candidates))
+	}
 	parents := make([]record.BlockReference, 0, record.OwnerCount)
 	for author := range allSeats.all() {
 		if linked.contains(author) {

@@ -122,7 +122,7 @@ func (c *Core) isRoundDue(round uint64) bool {
 	}
 	// Linking a long overdue history costs peers a round trip per block, so any other block is worth as long a wait.
 	unsharedCount := c.countNeededOverdueBlocks(round-1) - maxOverdueBlocks - maxSharedBlocks
-	if deadline := pacer.quorumTime + min(time.Duration(unsharedCount)*pacer.medianLatency, maxLeaderTimeout); now < deadline {
+	if deadline := pacer.quorumTime + min(time.Duration(unsharedCount)*pacer.medianLatency, maxLeaderTimeout); now < deadline && c.expectsMoreParents(round-1) {
 		pacer.chargeWait(now, 0)
 		c.wakeAt(deadline)
 		return false
