@@ -15,7 +15,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"runtime/debug"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -44,9 +43,6 @@ import (
 // burstRounds covers a job's two passes through the log (journal/round-pacing.md).
 const burstRounds = 16
 
-// gcPercent halves the collector's CPU time, and keeps a seat at the peak load below 1 GiB.
-const gcPercent = 200
-
 // seat holds the parts. No field changes once they run.
 type seat struct {
 	config  *config.Seat
@@ -71,7 +67,7 @@ type seat struct {
 func Run(ctx context.Context, seatConfig *config.Seat, options Options) (err error) {
 	options.applyDefaults()
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		startGCTuning()
 	}
 	s := &seat{config: seatConfig, options: options}
 	listener, err := options.Network.Listen(seatConfig.ListenAddress)
