@@ -13,7 +13,6 @@
 package executor
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -33,8 +32,6 @@ type Executor struct {
 	height    uint64
 	// checkpointDigest is that of the checkpoint at height.
 	checkpointDigest record.Digest
-	// snapshotBytes is the size of the last snapshot, from which the next buffer is sized.
-	snapshotBytes int
 }
 
 // Step is what one commit produced.
@@ -42,8 +39,8 @@ type Step struct {
 	Result *scheduler.Result
 	// Entry has no signatures yet. It is nil if the commit takes no height.
 	Entry *record.LedgerEntry
-	// Snapshot is the body of the snapshot after this commit, or nil.
-	Snapshot []byte
+	// SnapshotParts, concatenated, are the body of the snapshot after this commit. It is nil without one.
+	SnapshotParts [][]byte
 }
 
 // New returns the state before the first commit.
@@ -111,13 +108,10 @@ func (e *Executor) UpdateState(commit *consensus.Commit) Step {
 		e.height++
 		step.Entry = &record.LedgerEntry{Records: step.Result.Records}
 	}
-	if commit.Position != nil {
-		step.Snapshot = e.encodeSnapshot(commit.Position)
-	}
 	return step
 }
 
-// CompleteStep is the second half of Apply. It computes the checkpoint, while queries run.
+// CompleteStep is the second half of Apply. It computes the snapshot and the checkpoint, while queries run.
 func (e *Executor) CompleteStep(commit *consensus.Commit, step *Step) {
 	if step.Entry == nil {
 		return
@@ -127,16 +121,8 @@ func (e *Executor) CompleteStep(commit *consensus.Commit, step *Step) {
 		Height: e.height, PreviousDigest: e.checkpointDigest, ClockMs: commit.ClockMs, WallTimeMs: commit.WallTimeMs,
 		RecordCount: uint32(len(step.Result.Records)), RecordsRoot: step.Entry.ComputeRoot(id),
 	}
-	if step.Snapshot != nil {
-		step.Entry.Checkpoint.StateDigest = id.HashBody(record.TagSnapshot, step.Snapshot)
+	if commit.Position != nil {
+		step.SnapshotParts, step.Entry.Checkpoint.StateDigest = e.encodeSnapshot(commit.Position)
 	}
 	e.checkpointDigest = id.Hash(&step.Entry.Checkpoint)
-}
-
-func (e *Executor) encodeSnapshot(position []byte) []byte {
-	snapshot := make([]byte, 0, e.snapshotBytes+e.snapshotBytes/4)
-	snapshot = append(binary.BigEndian.AppendUint32(snapshot, uint32(len(position))), position...)
-	snapshot = e.scheduler.AppendSnapshot(snapshot)
-	e.snapshotBytes = len(snapshot)
-	return snapshot
 }

@@ -29,13 +29,18 @@ func Restore(m *manifest.Manifest, snapshot []byte) (*Scheduler, error) {
 	return s, nil
 }
 
-func (s *Scheduler) code(c *codec.Codec) {
+func (s *Scheduler) codeHeader(c *codec.Codec) {
 	version := uint8(snapshotVersion)
 	codec.Enum(c, "snapshot version", &version, snapshotVersion, snapshotVersion)
 	codeIntegers(c, &s.clockMs, &s.stepMs, &s.gapMs)
 	c.Uint64(&s.highestRound)
 	c.Uint64(&s.jobSerial)
 	s.accounts.Code(c)
+}
+
+// code must agree with ListSnapshotParts.
+func (s *Scheduler) code(c *codec.Codec) {
+	s.codeHeader(c)
 	for index := range s.owners {
 		s.owners[index].code(c, record.Owner(index))
 	}
@@ -60,7 +65,7 @@ func codeIntegers(c *codec.Codec, values ...*int64) {
 	}
 }
 
-func (o *ownerState) code(c *codec.Codec, owner record.Owner) {
+func (o *ownerState) codeHeader(c *codec.Codec) {
 	o.budget.code(c)
 	c.Uint64(&o.lastRound)
 	c.Bool(&o.silent)
@@ -72,13 +77,21 @@ func (o *ownerState) code(c *codec.Codec, owner record.Owner) {
 	for kind := range o.nextEvidenceMs {
 		c.Int64(&o.nextEvidenceMs[kind])
 	}
+}
+
+func codeWorkers(c *codec.Codec, workers *[]*worker) {
+	codec.List(c, "workers", workers, math.MaxUint16, func(w **worker, c *codec.Codec) {
+		codec.Pointer(c, "worker", w, (*worker).code)
+	})
+}
+
+func (o *ownerState) code(c *codec.Codec, owner record.Owner) {
+	o.codeHeader(c)
 	principals, workers := o.directory.principals, o.fleet.workers
 	codec.List(c, "principals", &principals, math.MaxInt32, func(p **principal, c *codec.Codec) {
 		codec.Pointer(c, "principal", p, (*principal).code)
 	})
-	codec.List(c, "workers", &workers, math.MaxUint16, func(w **worker, c *codec.Codec) {
-		codec.Pointer(c, "worker", w, (*worker).code)
-	})
+	codeWorkers(c, &workers)
 	if !c.Decoding() || c.Err() != nil {
 		return
 	}

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/checkpoint"
@@ -87,8 +88,8 @@ func (t *seat) applyCommit(commit *consensus.Commit) {
 	if t.isHonest() {
 		t.simulation.checker.observeEntry(t.owner, step.Entry)
 	}
-	if step.Snapshot != nil {
-		t.snapshotBodies[step.Entry.Checkpoint.Height] = step.Snapshot
+	if step.SnapshotParts != nil {
+		t.snapshotBodies[step.Entry.Checkpoint.Height] = slices.Concat(step.SnapshotParts...)
 	}
 	t.collector.Add(t.simulation.now, step.Entry)
 	t.drainCollector()

@@ -79,7 +79,7 @@ func New(config Config) *Finalizer {
 		collector: checkpoint.NewCollector(config.Manifest, config.Owner, config.SigningKey, config.Ledger.GetLastHeight()),
 	}
 	f.lifetime, f.stop = context.WithCancel(context.Background())
-	f.saver = snapshotSaver{config: &f.config, unsaved: make(chan *statesync.Snapshot, 1)}
+	f.saver = snapshotSaver{config: &f.config, unsaved: make(chan executor.Step, 1)}
 	for peer := range f.ledgerReads {
 		f.ledgerReads[peer] = make(chan uint64, 1)
 	}
@@ -130,7 +130,7 @@ func (f *Finalizer) Install(snapshot *statesync.Snapshot) error {
 	defer f.capacity.Release(maxPendingRecords)
 	err := f.config.Ledger.Append(snapshot.Entry)
 	if err == nil {
-		err = f.saver.saveSnapshot(snapshot)
+		err = f.saver.saveSnapshot(snapshot, f.config.Snapshots.Save)
 	}
 	if err != nil {
 		trySend(f.failure, err)
@@ -224,8 +224,8 @@ func (f *Finalizer) publishEntries(ctx context.Context) error {
 				return err
 			}
 			f.config.Publish(step)
-			if step.Snapshot != nil {
-				f.saver.queueSnapshot(&statesync.Snapshot{Entry: step.Entry, Body: step.Snapshot})
+			if step.SnapshotParts != nil {
+				f.saver.queueSnapshot(step)
 			}
 			f.capacity.Release(getWeight(step.Entry))
 		}

@@ -17,8 +17,8 @@ const retainedIntervals = 2
 // snapshotSaver saves final snapshots off the ack path.
 type snapshotSaver struct {
 	config *Config
-	// unsaved holds the newest snapshot that run has not taken.
-	unsaved chan *statesync.Snapshot
+	// unsaved holds the newest step with a snapshot that run has not taken.
+	unsaved chan executor.Step
 
 	mutex       sync.Mutex
 	savedHeight uint64   // guarded by mutex
@@ -26,12 +26,12 @@ type snapshotSaver struct {
 }
 
 // queueSnapshot replaces the snapshot that waits to be saved. One goroutine may call it.
-func (s *snapshotSaver) queueSnapshot(snapshot *statesync.Snapshot) {
+func (s *snapshotSaver) queueSnapshot(step executor.Step) {
 	select {
 	case <-s.unsaved:
 	default:
 	}
-	s.unsaved <- snapshot
+	s.unsaved <- step
 }
 
 func (s *snapshotSaver) run(ctx context.Context) error {
@@ -39,15 +39,16 @@ func (s *snapshotSaver) run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case snapshot := <-s.unsaved:
-			if err := s.saveSnapshot(snapshot); err != nil {
+		case step := <-s.unsaved:
+			snapshot := &statesync.Snapshot{Entry: step.Entry, Body: bytes.Join(step.SnapshotParts, nil)}
+			if err := s.saveSnapshot(snapshot, s.config.Snapshots.SaveGradually); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-func (s *snapshotSaver) saveSnapshot(snapshot *statesync.Snapshot) error {
+func (s *snapshotSaver) saveSnapshot(snapshot *statesync.Snapshot, save func(*statesync.Snapshot) error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	height := snapshot.Entry.Checkpoint.Height
@@ -59,7 +60,7 @@ func (s *snapshotSaver) saveSnapshot(snapshot *statesync.Snapshot) error {
 		err = s.config.Ledger.Sync()
 	}
 	if err == nil {
-		err = s.config.Snapshots.Save(snapshot)
+		err = save(snapshot)
 	}
 	if err != nil {
 		return fmt.Errorf("saving the snapshot at height %d: %w", height, err)

@@ -87,8 +87,15 @@ type Store struct {
 func (s *Store) getPath() string { return s.FS.PathJoin(s.Directory, snapshotFileName) }
 
 // Save replaces the stored snapshot atomically and durably.
-func (s *Store) Save(snapshot *Snapshot) error {
-	return durable.ReplaceFile(s.FS, s.getPath(), bytes.NewReader(codec.Append(make([]byte, 0, len(snapshot.Body)+1<<16), snapshot)))
+func (s *Store) Save(snapshot *Snapshot) error { return s.saveThrough(s.FS, snapshot) }
+
+// SaveGradually is Save at about 25 MB/s, which leaves the disk free for the syncs of the WAL.
+func (s *Store) SaveGradually(snapshot *Snapshot) error {
+	return s.saveThrough(pacedFS{s.FS}, snapshot)
+}
+
+func (s *Store) saveThrough(fileSystem vfs.FS, snapshot *Snapshot) error {
+	return durable.ReplaceFile(fileSystem, s.getPath(), bytes.NewReader(codec.Append(make([]byte, 0, len(snapshot.Body)+1<<16), snapshot)))
 }
 
 // readChunks passes the file to handleChunk in pieces of chunkBytes, and a shorter last one.

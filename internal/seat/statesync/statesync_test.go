@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
@@ -71,6 +72,25 @@ func TestSavedSnapshotSurvivesPowerLoss(t *testing.T) {
 	loaded, err := store.Load()
 	require.NoError(t, err)
 	require.Equal(t, newSnapshot(5, chunkBytes+1).Body, loaded.Body)
+}
+
+func TestGradualSaveSyncsEachPieceAndSurvivesPowerLoss(t *testing.T) {
+	const pieceCount = 5
+	snapshot, store := newSnapshot(9, pieceCount*pacedWriteBytes), newStore(t, newSnapshot(5, 100))
+	disk, syncCount := store.FS.(*vfs.MemFS), 0
+	store.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData {
+			syncCount++
+		}
+		return nil
+	}))
+	require.NoError(t, store.SaveGradually(snapshot))
+	require.Greater(t, syncCount, pieceCount)
+
+	store.FS = disk.CrashClone(vfs.CrashCloneCfg{})
+	loaded, err := store.Load()
+	require.NoError(t, err)
+	require.Equal(t, snapshot.Body, loaded.Body)
 }
 
 func TestEveryByteOfASnapshotIsVerified(t *testing.T) {
