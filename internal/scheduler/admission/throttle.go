@@ -172,8 +172,10 @@ func (a *Accounts) AdvanceThrottles(fleet Fleet, stepMs, gapMs int64) {
 			// Jobs without input must not establish a rate that later jobs can use.
 			t.steadyMs = min(t.steadyMs, certifiedMs)
 		}
-		if !a[owner].IsThrottled() && (t.excessMs == maxExcessMs || t.excessMs >= burstMs && isUrgent || hasStalledBurst) {
+		if !a[owner].IsThrottled() && (t.excessMs == maxExcessMs || t.excessMs >= burstMs && isUrgent) {
 			t.remainingSeconds, t.excessMs = throttleSeconds, maxExcessMs
+		} else if !a[owner].IsThrottled() && hasStalledBurst {
+			t.remainingSeconds, t.excessMs = throttleSeconds, t.excessMs+a[owner].Stalled.CostMs
 		}
 	}
 }
