@@ -23,6 +23,8 @@ const (
 
 	// searchWidth is the number of usable workers that findWorker compares.
 	searchWidth = 6
+	// searchedRunCount widens that search among full workers of a few slots.
+	searchedRunCount = 64
 )
 
 // worker is one enrolled worker.
@@ -42,6 +44,8 @@ type worker struct {
 	backlogMs      int64
 	ownerRunCounts [record.OwnerCount]int32
 	pendingCount   int64
+	// loadingJobs are the runCount jobs, in no defined order.
+	loadingJobs []*job
 	// stopped is set during the commit that reports the worker down, even if it is then up again.
 	stopped bool
 
@@ -75,9 +79,9 @@ func (w *worker) observeTimelyRun(deviceOwner record.Owner) {
 
 func (w *worker) hasQueue() bool { return w.runCount > w.offeredSlots }
 
-// predictWaitMs estimates how long a new run of deviceOwner would queue. A worker shares its slots
+// estimateWaitMs estimates, from the mean cost, how long a new run of deviceOwner would queue. A worker shares its slots
 // fairly among device owners, so the run waits for that owner's runs at that owner's share of slots.
-func (w *worker) predictWaitMs(deviceOwner record.Owner) int64 {
+func (w *worker) estimateWaitMs(deviceOwner record.Owner) int64 {
 	if w.hasFreeSlot() || w.runCount == 0 {
 		return 0
 	}
@@ -189,6 +193,11 @@ func (f *fleet) setState(w *worker, state payload.WorkerState, slots uint16) {
 // addLoad adds runCount runs, which is 1 or -1, of the job to w.
 func (f *fleet) addLoad(w *worker, j *job, runCount int64) {
 	f.freeWorkerCount -= countTrue(w.hasFreeSlot())
+	if runCount > 0 {
+		w.addLoadingJob(j)
+	} else {
+		w.removeLoadingJob(j)
+	}
 	w.runCount += runCount
 	w.ownerRunCounts[j.deviceOwner] += int32(runCount)
 	w.backlogMs += runCount * j.costMs
@@ -197,15 +206,18 @@ func (f *fleet) addLoad(w *worker, j *job, runCount int64) {
 	f.backlogMs += runCount * j.costMs
 }
 
-// findWorker returns the least loaded of the first searchWidth usable workers from start on, and
-// looks further only for a free slot that is known to exist. It returns an avoided worker only if
-// all are avoided, and nil if none is up.
-func (f *fleet) findWorker(deviceOwner record.Owner, start uint64, clockMs int64) *worker {
+// findWorker returns the least loaded of owner's first searchWidth usable workers from start on, and
+// looks further only for a free slot that is known to exist. If there is none, it returns the worker with
+// the next departure, of up to searchedRunCount runs. It returns an avoided worker only if all are
+// avoided, and nil if none is up.
+func (s *Scheduler) findWorker(owner, deviceOwner record.Owner, start uint64) *worker {
+	f := &s.owners[owner].fleet
 	if f.upCount == 0 {
 		return nil
 	}
 	var best, avoided *worker
-	comparedCount := 0
+	var comparedCount, runCount int64
+	bestMs := int64(neverMs)
 	index := int(start % uint64(len(f.workers)))
 	for range f.workers {
 		w := f.workers[index]
@@ -214,11 +226,21 @@ func (f *fleet) findWorker(deviceOwner record.Owner, start uint64, clockMs int64
 		}
 		switch {
 		case w.offeredSlots == 0:
-		case w.isAvoided(deviceOwner, clockMs):
+		case w.isAvoided(deviceOwner, s.clockMs):
 			avoided = pickLessLoaded(avoided, w)
-		default:
+		case f.freeWorkerCount > 0:
 			best = pickLessLoaded(best, w)
-			if comparedCount++; comparedCount >= searchWidth && (best.hasFreeSlot() || f.freeWorkerCount == 0) {
+			if comparedCount++; comparedCount >= searchWidth && best.hasFreeSlot() {
+				return best
+			}
+		default:
+			if waitMs := s.predictDepartureMs(w); waitMs < bestMs {
+				best, bestMs = w, waitMs
+			} else if waitMs == bestMs {
+				best = pickLessLoaded(best, w)
+			}
+			comparedCount, runCount = comparedCount+1, runCount+w.runCount
+			if comparedCount >= searchWidth && (bestMs == 0 || runCount >= searchedRunCount) {
 				return best
 			}
 		}

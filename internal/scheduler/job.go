@@ -37,8 +37,10 @@ type run struct {
 	// outlivesJob keeps the run after the outcome until it is judged, so that a faster replacement
 	// does not hide a miss.
 	outlivesJob bool
-	// queued is true if the worker had no free slot, so that startMs is an estimate.
+	// queued is true if the run was predicted to wait for a slot, so that startMs is an estimate.
 	queued bool
+	// loadIndex is the job's index in its worker's loadingJobs, while it is there.
+	loadIndex int32
 	// outputIndex and voteHeight are set by the vote.
 	outputIndex uint8
 	voteHeight  uint64
@@ -172,10 +174,13 @@ func (s *Scheduler) setInput(j *job, input inputState) {
 func (s *Scheduler) startRun(j *job, w *worker) *run {
 	id := w.endpoint.Worker
 	r := &j.runs[id.Owner]
-	waitMs := w.predictWaitMs(j.deviceOwner) * s.owners[j.deviceOwner].standing.GetSlowdownPercent() / 100
+	waitMs := s.predictDepartureMs(w)
+	if waitMs == neverMs {
+		waitMs = w.estimateWaitMs(j.deviceOwner) * s.owners[j.deviceOwner].standing.GetSlowdownPercent() / 100 * 3 / 2
+	}
 	*r = run{
 		state: runPending, workerIndex: id.Index, attemptCount: min(r.attemptCount, math.MaxUint8-1) + 1,
-		awaited: true, queued: waitMs > 0, startMs: s.clockMs + waitMs*3/2,
+		awaited: true, queued: waitMs > 0, startMs: s.clockMs + waitMs,
 	}
 	s.countRun(j, id.Owner, 1)
 	if j.input == inputExpected {

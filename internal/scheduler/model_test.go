@@ -66,8 +66,10 @@ type modelJob struct {
 	digest  record.Digest
 	offerMs int
 	inputMs int
-	phantom bool
-	status  record.Status
+	// relayDelayMs is added to inputMs for the replicas of other owners.
+	relayDelayMs int
+	phantom      bool
+	status       record.Status
 }
 
 type modelDevice struct {
@@ -349,6 +351,9 @@ func (m *model) handleAssignment(assignment *record.Assignment) {
 	}
 	if f := m.findFault(withholdInput, device.id.Owner, nil); f != nil {
 		j.inputMs += int(j.request.CostMs) + f.amount
+	}
+	if f := m.findFault(withholdRelay, device.id.Owner, nil); f != nil {
+		j.relayDelayMs = int(j.request.CostMs) + f.amount
 	}
 	if m.slowUploadMs > 0 {
 		m.sendHolds(j, m.nowMs+30)

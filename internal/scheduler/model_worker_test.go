@@ -35,6 +35,8 @@ const (
 	// withholdInput makes the inputs of the owner's devices arrive amount ms after the job's cost has
 	// passed, as when the SDK uploads an overdue job's input directly.
 	withholdInput
+	// withholdRelay is the same, except for the replica of the device's owner.
+	withholdRelay
 	// reportIdle drains every other worker, and claims the most slots for the rest.
 	reportIdle
 
@@ -176,7 +178,11 @@ func (m *model) startTask(task scheduler.Task) {
 	run := &modelRun{job: j, worker: w, deviceOwner: j.request.JobID.Device.Owner}
 	run.shadow = j.inputMs > m.nowMs && slices.IndexFunc(task.Replicas, func(e record.Endpoint) bool { return e.Worker == w.id }) >= record.VoteQuorum
 	w.runs[j.digest] = run
-	m.scheduleEvent(max(j.inputMs+2, m.nowMs+uploadMs)+m.drawJitterMs(), func() {
+	inputMs := j.inputMs
+	if w.id.Owner != run.deviceOwner {
+		inputMs += j.relayDelayMs
+	}
+	m.scheduleEvent(max(inputMs+2, m.nowMs+uploadMs)+m.drawJitterMs(), func() {
 		if m.findFault(voteInstantly, w.id.Owner, run) != nil {
 			m.sendVote(run)
 			return

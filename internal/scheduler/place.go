@@ -40,7 +40,7 @@ func (s *Scheduler) choosePosition(j *job, proposal *placement.Proposal) uint16 
 func (s *Scheduler) findNearbyWorker(j *job, owner record.Owner) *worker {
 	f := &s.owners[owner].fleet
 	start := uint64(j.position)*uint64(len(f.workers))>>16 + uint64(j.runs[owner].attemptCount)
-	return f.findWorker(j.deviceOwner, start, s.clockMs)
+	return s.findWorker(owner, j.deviceOwner, start)
 }
 
 // placeJob starts the job's first runs: the proposed ones that pass the checks, and the scheduler's
@@ -105,12 +105,12 @@ func (s *Scheduler) checkReplica(j *job, id record.WorkerID, meanUtilization int
 	}
 	w := s.getWorker(id)
 	if w == nil || w.offeredSlots == 0 || w.isAvoided(j.deviceOwner, s.clockMs) ||
-		!w.hasFreeSlot() && (f.freeWorkerCount > 0 || isFarBeyond(w.runCount, w.offeredSlots, f.runCount*utilizationScale/f.offeredSlots)) {
-		if w = f.findWorker(j.deviceOwner, uint64(id.Index), s.clockMs); w.isAvoided(j.deviceOwner, s.clockMs) {
+		!w.hasFreeSlot() && (f.freeWorkerCount > 0 || s.awaitsDeparture(w) || isFarBeyond(w.runCount, w.offeredSlots, f.runCount*utilizationScale/f.offeredSlots)) {
+		if w = s.findWorker(id.Owner, j.deviceOwner, uint64(id.Index)); w.isAvoided(j.deviceOwner, s.clockMs) {
 			return nil
 		}
 	}
-	if waitMs := w.predictWaitMs(j.deviceOwner); waitMs > 0 {
+	if waitMs := s.predictWaitMs(w, j.deviceOwner); waitMs > 0 {
 		otherMs := s.findCandidate(j, false).delayMs
 		if otherMs < waitMs/2 && (!own || !s.keepsOwnReplica(j, otherMs)) {
 			return nil
@@ -179,7 +179,7 @@ func (s *Scheduler) findCandidate(j *job, retry bool) candidate {
 		ranks[index] = neverMs
 		w := s.findNearbyWorker(j, record.Owner(index))
 		avoided := w.isAvoided(j.deviceOwner, s.clockMs)
-		delayMs := penaltiesMs[index] + w.predictWaitMs(j.deviceOwner) + avoidedPenaltyMs*int64(countTrue(avoided))
+		delayMs := penaltiesMs[index] + s.predictWaitMs(w, j.deviceOwner) + avoidedPenaltyMs*int64(countTrue(avoided))
 		if delayMs < best.delayMs {
 			best = candidate{w, delayMs}
 		}

@@ -260,3 +260,28 @@ func TestRestoreAtEveryCommit(t *testing.T) {
 		require.Positive(t, r.stats.Extensions[reason], "no extension for reason %s", reason)
 	}
 }
+
+// newFullSizeScenario has workers of 2 slots at half load, and uploads that take up to 190 ms.
+func newFullSizeScenario(faults ...fault) scenario {
+	s := newSteadyScenario(120, 2, 50_000, 160)
+	s.warmUpMs, s.slowLogMs, s.runNoise, s.inputBytes, s.faults = 10_000, 15, 0.05, 800_000, faults
+	s.getUploadMs = func(random *rand.Rand) int { return min(20+drawPeakCostMs(random)/8, 190) }
+	return s
+}
+
+// Runs in transit make five owners look full, while 30% of their slots are free.
+func TestTailStaysFlatWithFewSlots(t *testing.T) {
+	t.Parallel()
+	const fromMs = 10_000
+	faultFreeMs := runModel(t, newFullSizeScenario()).getPercentileMs(99, fromMs)
+	for name, behavior := range map[string]behavior{"kill": killOwner, "withhold": withhold, "withhold_relay": withholdRelay, "report_idle": reportIdle} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := runModel(t, newFullSizeScenario(fault{behavior: behavior, owners: attackers, fromMs: fromMs, amount: 1500}))
+			requireAllCertified(t, r)
+			require.Zero(t, r.refusalCount)
+			require.LessOrEqual(t, r.getPercentileMs(99, fromMs), faultFreeMs*3/2)
+			require.LessOrEqual(t, r.getRunsPerJob(), 3.2)
+		})
+	}
+}

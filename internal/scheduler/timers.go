@@ -240,7 +240,7 @@ func (s *Scheduler) holdJob(j *job, durationMs int64) {
 		if r := &j.runs[owner]; r.state == runPending {
 			var waitMs int64
 			if w := s.getRunWorker(j, owner); w.hasQueue() {
-				waitMs = w.predictWaitMs(j.deviceOwner)
+				waitMs = w.estimateWaitMs(j.deviceOwner)
 			}
 			r.startMs, r.queued = s.clockMs+durationMs+waitMs*3/2, durationMs+waitMs > 0
 		}
