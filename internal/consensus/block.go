@@ -69,16 +69,23 @@ func DecodeStoredBlock(m *manifest.Manifest, encoding []byte) (*Block, error) {
 // concurrent use.
 func DecodeBlock(m *manifest.Manifest, encoding []byte) (*Block, error) {
 	block, err := DecodeStoredBlock(m, encoding)
+	if err == nil {
+		err = verifyBlock(m, block)
+	}
 	if err != nil {
 		return nil, err
 	}
+	return block, nil
+}
+
+func verifyBlock(m *manifest.Manifest, block *Block) error {
 	if err := verifyHeader(m, &block.SignedBlockHeader); err != nil {
-		return nil, err
+		return err
 	}
 	if m.ID().HashBody(record.TagBlockPayload, block.Payload) != block.Header.PayloadDigest {
-		return nil, fmt.Errorf("block of seat %d in round %d: payload does not match its digest", block.Header.Author, block.Header.Round)
+		return fmt.Errorf("block of seat %d in round %d: payload does not match its digest", block.Header.Author, block.Header.Round)
 	}
-	return block, nil
+	return nil
 }
 
 func computeReference(m *manifest.Manifest, header *record.BlockHeader) record.BlockReference {

@@ -115,10 +115,17 @@ func EncodeProposal(block *Block) []byte {
 // DecodeMessage decodes body and verifies every signature and digest in it. An error proves that the
 // sender is faulty. The message may alias body. It is safe for concurrent use.
 func DecodeMessage(m *manifest.Manifest, kind uint8, body []byte) (*Message, error) {
+	return decodeMessage(m, kind, body, DecodeBlock)
+}
+
+// blockDecoder decodes and verifies one block.
+type blockDecoder func(m *manifest.Manifest, encoding []byte) (*Block, error)
+
+func decodeMessage(m *manifest.Manifest, kind uint8, body []byte, decoder blockDecoder) (*Message, error) {
 	message := &Message{Kind: kind}
 	err := codec.Decode(body, codec.Func(message.code))
 	if err == nil {
-		err = message.decodeBlocks(m)
+		err = message.decodeBlocks(m, decoder)
 	}
 	if err == nil && kind == KindRecoveryAnswer {
 		err = message.answer.verify(m)
@@ -129,7 +136,7 @@ func DecodeMessage(m *manifest.Manifest, kind uint8, body []byte) (*Message, err
 	return message, nil
 }
 
-func (m *Message) decodeBlocks(consortium *manifest.Manifest) error {
+func (m *Message) decodeBlocks(consortium *manifest.Manifest, decoder blockDecoder) error {
 	m.Blocks = make([]*Block, len(m.encodings))
 	decodeBlock := func(index int) (err error) {
 		encoding := m.encodings[index]
@@ -137,7 +144,7 @@ func (m *Message) decodeBlocks(consortium *manifest.Manifest) error {
 			// One small block must not keep a large message in memory.
 			encoding = append([]byte(nil), encoding...)
 		}
-		m.Blocks[index], err = DecodeBlock(consortium, encoding)
+		m.Blocks[index], err = decoder(consortium, encoding)
 		return err
 	}
 	if len(m.Blocks) < minParallelBlocks {

@@ -42,6 +42,7 @@ type Engine struct {
 	closeOnce func() error
 	peers     [record.OwnerCount]peer
 	backlog   backlog
+	verified  consensus.BlockCache
 	outputs   *queue[pendingOutput] // For the writer.
 	tasks     *queue[applyTask]     // For the applier.
 	// started is closed after the replay, and stopped when Run is about to return.

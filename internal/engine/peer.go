@@ -84,7 +84,7 @@ func (e *Engine) receiveMessage(from record.Owner, kind uint8, body []byte) erro
 	if sender.dropping {
 		return errMessagesDropped // A new connection makes both cores repeat what matters.
 	}
-	message, err := consensus.DecodeMessage(e.config.Manifest, kind, body)
+	message, err := e.verified.DecodeMessage(e.config.Manifest, kind, body)
 	if err != nil {
 		e.invalidMessages.Add(1)
 		return err
