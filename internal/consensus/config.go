@@ -14,6 +14,9 @@ const (
 	DefaultAuthorBytesPerSecond = 32 << 20
 )
 
+// JobBurstRounds is a seat's Config.BurstRounds. It covers a job's two passes through the log (journal/round-pacing.md).
+const JobBurstRounds = 16
+
 // Config holds the parameters of a Core.
 type Config struct {
 	Manifest   *manifest.Manifest

@@ -60,6 +60,7 @@ type Engine struct {
 	running       bool            // From the end of the replay until Run returns.
 	timerDeadline time.Duration   // When the timer fires, or 0 if it is not set.
 	writeDeadline time.Duration   // When the writer must be notified of queued outputs, or 0.
+	isWriteDue    bool            // Whether to notify the writer at the next unlock.
 	unsyncedBytes int64           // Appended since the last output that asked for a sync.
 
 	prefetcher prefetcher

@@ -65,7 +65,7 @@ func (e *Engine) registerHandlers() {
 
 func (e *Engine) setConnected(owner record.Owner, connected bool) {
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
+	defer e.unlockAndNotifyWriter()
 	e.peers[owner].connected, e.peers[owner].dropping = connected, false
 	if e.running {
 		e.core.SetConnected(owner, connected)

@@ -34,11 +34,22 @@ func (e *Engine) readClocks() consensus.Time {
 // runEvent runs event under the lock and advances the core, unless the engine is not running.
 func (e *Engine) runEvent(event func(now consensus.Time)) {
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
+	defer e.unlockAndNotifyWriter()
 	if e.running {
 		now := e.readClocks()
 		event(now)
 		e.advanceLocked(now)
+	}
+}
+
+// unlockAndNotifyWriter ends a critical section that called advanceLocked. The runtime first runs the
+// goroutine that was woken last, and that should be the writer, not one that waited for the lock.
+func (e *Engine) unlockAndNotifyWriter() {
+	isWriteDue := e.isWriteDue
+	e.isWriteDue = false
+	e.mutex.Unlock()
+	if isWriteDue {
+		e.outputs.signal.notify()
 	}
 }
 
@@ -59,8 +70,7 @@ func (e *Engine) advanceLocked(now consensus.Time) {
 		e.writeDeadline = min(cmp.Or(e.writeDeadline, dueTime), dueTime)
 	}
 	if len(output.Messages)+len(output.Reads) > 0 || e.writeDeadline != 0 && e.writeDeadline <= now.Monotonic {
-		e.writeDeadline = 0
-		e.outputs.signal.notify()
+		e.writeDeadline, e.isWriteDue = 0, true
 	} else if e.writeDeadline != 0 {
 		deadline = min(deadline, e.writeDeadline)
 	}
@@ -145,7 +155,7 @@ func (e *Engine) replayWAL(ctx context.Context) error {
 		}
 	}
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
+	defer e.unlockAndNotifyWriter()
 	now := e.readClocks()
 	e.core.Start(now)
 	for owner := range record.Owner(record.OwnerCount) {

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/durable"
 	"github.com/kaldmark-port/tallyport/internal/engine"
 	"github.com/kaldmark-port/tallyport/internal/executor"
@@ -39,9 +40,6 @@ import (
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
-
-// burstRounds covers a job's two passes through the log (journal/round-pacing.md).
-const burstRounds = 16
 
 // seat holds the parts. No field changes once they run.
 type seat struct {
@@ -181,7 +179,7 @@ func (s *seat) openEngine() error {
 		FS: s.options.FS, Directory: GetWALDirectory(s.config.DataDirectory), Peers: s.peers,
 		Application:    applyWrapper[engine.Application](s.application, s.options.WrapApplication),
 		MarkRecovering: s.options.MarkRecovering, Logger: s.options.Logger,
-		MinRoundDuration: s.config.MinRoundTime, BurstRounds: burstRounds,
+		MinRoundDuration: s.config.MinRoundTime, BurstRounds: consensus.JobBurstRounds,
 		EditHeader: s.options.EditBlockHeader,
 	}
 	snapshot, err := s.snapshots.Load()

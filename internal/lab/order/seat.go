@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/engine"
 	"github.com/kaldmark-port/tallyport/internal/lab/faultnet"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
@@ -117,7 +118,7 @@ func newSeat(settings *seatConfig, output io.Writer) (*seat, error) {
 	s.engine, err = engine.New(engine.Config{
 		Manifest: consortium.Manifest, Owner: owner, SigningKey: consortium.SigningKeys[owner],
 		FS: vfs.Default, Directory: settings.formatSeatPath(owner, walName), Peers: s.mesh, Position: position,
-		Application: &s.application, MinRoundDuration: settings.Options.MinRoundDuration, Logger: logger,
+		Application: &s.application, MinRoundDuration: settings.Options.MinRoundDuration, BurstRounds: consensus.JobBurstRounds, Logger: logger,
 	})
 	s.notifyPayload = s.engine.NotifyPayload
 	return s, err
