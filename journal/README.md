@@ -15,12 +15,14 @@ options that were built.
 | [round-pacing](round-pacing.md) | The CPU cost of rounds against their latency. |
 | [junk-floods](junk-floods.md) | Restricting a seat that fills its blocks with junk. |
 | [engine-latency](engine-latency.md) | Where an ordered request's time goes. |
+| [idle-cluster](idle-cluster.md) | The wake-ups of seats and workers without jobs. |
 | [checkpoint-signatures](checkpoint-signatures.md) | Sending them at once, against carrying them in blocks. |
 | [checkpoints-and-snapshots](checkpoints-and-snapshots.md) | Catching up without losing a height that only a device has seen. |
 | [signature-speed](signature-speed.md) | Device signatures with AVX-512 IFMA: built, measured, not kept. |
 | [transport](transport.md) | Noticing a silent partition, and its end. |
 | **Storage** | |
 | [wal](wal.md) | Cheap syncs, and telling a torn tail from corruption. |
+| [snapshot-stall](snapshot-stall.md) | How long a snapshot delays commits and syncs. |
 | [ledger-storage](ledger-storage.md) | Chunks, compression and repair. |
 | [ledger-index](ledger-index.md) | Batched postings under hashed terms. |
 | **Scheduling** | |

@@ -92,3 +92,40 @@ Two ways to save more, neither taken:
 |---|---|---|
 | Seven leaders per round | p50 5.6, p99 7.6 against 6.5 and 9.2 (one run of 4 s each, WALs prewritten) | The tail under attack (`leaders-per-round.md`) |
 | A minimum round of 0.5 ms | p50 6.0, p99 8.9 (the one quiet run, 7 s) | No gain in the tail: the sync sets the pace |
+
+## A second pass
+
+A later run had a p99 of 10.9 ms, which suggested a regression. There was none. In the one quiet pair of alternating runs, 4c25781 had a p50 / p99 of
+5.65 / 9.09 and 32eeede had 5.68 / 9.22.
+
+Whole runs could not resolve small changes, so the variants took turns every 150 ms within a run, in all seats at once, and only windows with quiet
+neighbors counted. Cells are the medians of the windows' p50 and p99, with 13 or 14 windows each. The seats had 4 threads each, on 24 cores.
+
+| Variant | p50 / p99 ms | Kept |
+|---|---|---|
+| Before | 5.87 / 8.21 | |
+| The writer is woken after the unlock | 5.92 / 8.19 | Yes: its wake-up at p90 fell from 108 to 21 µs, though the latency did not move |
+| Also a burst of 16 rounds | 5.42 / 7.20 | Yes |
+| The burst, with ordinary instead of raw sockets | 5.41 / 7.64 | No |
+| The burst, and the writer writes the six sockets itself | 5.47 / 8.04 | No |
+| The burst, and a leader waits 0.3 ms for all seven blocks | 5.28 / 7.48 | No: within the noise, and a liar would always use up the wait |
+| No burst and no minimum round | 5.14 / 7.59 | No: it bounds the CPU |
+
+The burst is not new. Seats have had it ([round pacing](round-pacing.md)), but `order` ran without it, so that no round made up for a slow sync.
+In another series, with about 40 windows each, letting a commit wait 0 or 3 ms for a shared sync gave a p99 of 8.59 and 8.57 against 8.67.
+
+The median round then consists of a sync (420 µs), the start of the sending goroutines (70), a socket write (22), the peer's wake-up, a
+verification (61), the core (17 a block, and about 85 with the own signature), and the wait for the fifth block.
+
+### Relays without a fault
+
+In many fault-free runs, seats relayed up to 2.9 copies of each block, and in others none. A pause of one seat starts [the relay](flat-tail.md), and
+relayed copies that arrive first then count as further misses.
+
+| Option | Result |
+|---|---|
+| Retract a miss if the author's copy precedes every child ([patch](patches/relay-retract-miss.patch)) | 0.70, 0.69, 1.22 and 0.06 copies a block against 2.81, 1.15, 0.30 and 0, and 2.91 in a later run. Not kept |
+| CUBIC instead of BBR, in case pacing delays a link | 0.6 to 1.3 copies. Not kept |
+| Skip the verification of a copy that equals a recent block | 0.7 instead of 40 µs for 8 KiB (`BenchmarkDecodeRelayedCopy`). Kept |
+
+The copies still cost their bytes, and up to 15% more syncs, since a relayed message ends a commit's wait for a shared sync.

@@ -55,3 +55,14 @@ The last failure is the throttle's. [The matrix](scenario-matrix.md) has the fin
 block of each liar before it knows, and they share 8 cores. Not tried: a byte rate that starts low and grows with an author's useful
 throughput. A liar that stays inside its budget with duplicates or unknown votes can still add several MB/s, and the lab tries that only for 4 s
 at a time.
+
+## Memory
+
+At the peak under `flood`, the report's largest seat had 1.2 GiB, against a target of 1 GiB. The wrong guess was that honest seats retain junk.
+The two large seats were the liars, with 1,146 and 1,258 MiB: their heap profiles show the junk blocks that they build, and their send queues.
+The five honest seats peaked at 655 to 700 MiB, with live heaps of 160 to 186 MB.
+
+An honest seat's live heap can still grow, with open connections or with up to 64 MiB of undelivered payload from each liar, and `GOGC=200`
+triples it. So after each collection a seat now lowers `GOGC`, to no less than 100, as far as is needed to keep the heap within 768 MiB. It acts
+above 256 MiB of live heap, which no honest seat reached in that run. `GOMEMLIMIT` was rejected: when the live heap nears a fixed limit, the
+collector takes up to half of the CPU. Setting `GOGC` turns the adjustment off.

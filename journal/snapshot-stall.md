@@ -1,0 +1,60 @@
+# The stall at each snapshot
+
+## Problem
+
+At the peak, the p99 of single seconds rose about every 10 s, which is the snapshot interval. The commit that takes a snapshot
+puts its digest into its checkpoint, so every later checkpoint waits for the encoding and the hash.
+
+**The snapshot is only one cause.** One random second in ten of the trace has 1.2 times the rate. In two runs of the peak, the median
+p99 of those seconds was 108 against 100 ms, and 58 against 50. Among the other seconds of the quieter run, every tenth had 57 ms and
+the rest 49 to 52.
+
+## What takes how long
+
+Temporary timers in the seats, with 30,000 devices and 4,000 open jobs at 1,000 jobs/s. The seven seats shared 8 cores and one disk.
+
+| Step | Median, ms | Delays |
+|---|---|---|
+| Encoding, under the state's write lock | 24 | Commits, and every reader of the state |
+| Hashing | 3 | Commits |
+| Saving, with the ledger's sync | 39 | The WAL's syncs, through the disk |
+| Pruning the WAL | 32 | One shared sync; the renames are in the background |
+| Writing a table of the ledger's index | 33 | Nothing directly: it has its own goroutine |
+| The ledger's sync, each second | 2.6 | Nothing measurable, see below |
+
+No segment filled in that run. Sealing one is two syncs on the ledger's own goroutine, behind a queue of 32 MiB.
+
+## Encoding
+
+The state is now encoded in parts of 1,024 devices or 128 jobs, on up to four goroutines and without the lock, while the applier hashes
+the finished parts. The saver joins them. The bytes are unchanged.
+
+The scheduler's model of the peak (3.5 MB, 3,245 jobs), with 4 threads and cold caches. Both versions alternated 25 times in each of three
+runs. Medians in ms, with the worst sample of all runs:
+
+| Version | Commits wait | Readers wait |
+|---|---|---|
+| Serial | 12.2, 12.7, 12.9; worst 28 | 9.5, 9.9, 10.1 |
+| Parts | 6.3, 5.4, 5.5; worst 19 | 0 |
+
+The hash alone takes 2.7 ms, and only a new digest format could avoid that. The gain needs free cores: with seven seats on 8 cores and 28% of steal
+time, the step still took 33 ms at the median. Not tried: keeping the devices' encoding up to date at each request, which would save about two fifths
+of the encoding and put a cache miss on every job.
+
+## Saving
+
+A separate program ran seven writers that sync 24 KB every 4 ms, as WALs do, while seven others each replaced a file of 4 MiB on the same disk. The
+variants alternated ten times. Cells are the longest sync of a 500 ms window, as the median and the range of the windows.
+
+| Saving | Longest sync, ms |
+|---|---|
+| None | 4.7 [3.2–8.6] |
+| One write and one sync | 11.4 [5.1–20.1] |
+| The same, after a random delay of up to 400 ms | 6.6 [4.8–20.4] |
+| A sync after each 256 KiB | 7.5 [4.6–9.8] |
+| The same, with random pauses of up to 40 ms | 5.6 [4.6–7.9] |
+
+Seats use the last, with pauses of up to 20 ms. A fetched snapshot is saved at once, since the seat waits for it.
+
+The same test with ledgers that grow by 3 MB/s showed no gain from starting the writeback, or syncing, after each chunk. Half its windows had
+heavy steal time, so it could not have shown a small one.
