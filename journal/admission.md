@@ -92,6 +92,48 @@ That failure did not recur in ten later runs of these two scenarios.
 four owners at 105% of their capacity, and the throttle kept the queues too short for a suspect to be used. A suspect that behaves is now excused while more than two owners are
 out of use: p99 3.6 s, and 5,242 refusals instead of 16,627.
 
+## The jobs of a commit gap
+
+In `liars-and-crashes` the log stopped for 1 s, and the jobs of that second arrived together. The busiest owner's were two bursts. Once the other owners' recent rates had decayed, that
+no longer looked like a general surge, and the owner was throttled for 20 s: 8,302 of 8,595 refusals. A bucket now drains below zero by the steady rate over the gap.
+[The scenario's other causes](scenario-matrix.md#liars-and-crashes) were in consensus. Cells are the mean p99 in ms and the honest refusals of 3 seeds, on 70 workers of 16 slots.
+
+| Simulated | Before | After |
+|---|---|---|
+| A gap of 1 s | 917; 677 to 742 | 907; 0 |
+| The same with two forgers | 1,612; 2,754 to 3,610 | 1,299; 0 |
+| The same, and a third owner down for 5 s | 3,730; 7,634 to 8,198 | 2,893; 0 |
+
+## Runs that placement could not see
+
+Jobs of an owner that lacks inputs loaded no worker before their first vote. But such an owner's other devices do upload, so their runs filled workers unseen, and honest owners became
+suspect for the queues. Two exceptions patched that: a proven flood was always throttled to a 28th of the fleet, and free slots did not lift its throttle. A flood without a proven fault escaped the first.
+
+The rule that hid these jobs predates the throttle, which now bounds their cost. So they count as load, for their cost only, which ends the feedback of predicted queues. Cells are the honest p99 in ms,
+as the mean of 2 or 3 seeds, under the lab's flood from two owners. The first four columns have 70 workers of 16 slots, with 91 ms fault-free.
+
+| Simulated | Flood | With forgery, and both seats shut out | With withheld votes | With forgery; the flood uploads after 3 s | The second, on 240 workers at the peak |
+|---|---:|---:|---:|---:|---:|
+| Hidden, with the exceptions | 127 | 159 | 195 | 268 | 82 |
+| Hidden, without them | 139 | 203 | 223 | 532 | not run |
+| Counted for their cost | 91 | 153 | 152 | 184 | 215 |
+| Also a throttle for a burst of stalled cost (chosen) | 92 | 118 | 122 | 128 | 77 |
+
+- Counting alone failed at the peak. The flood was never throttled, because the pool refused it first. Its owner's other devices built a backlog meanwhile, and drained it at a steady rate that the flood had raised.
+  So stalled cost still starts a throttle, but the ordinary one, and without a proven fault.
+- That throttle first started with a full bucket, which refused owners whose inputs were only 6 s late 616 times, where the test allows 267. One burst gave 141 refusals, but 101 ms in the last column. The stalled cost itself gives 227 and 75 ms.
+- Two forgers that also withhold their inputs for 1.5 s at the peak gave 177 ms before, and 80 ms after.
+
+On real processes and 8 cores, each cell is one run, with the steal time. The last row includes [the choice by departures](placement.md#full-workers-with-a-few-slots).
+
+| Version | `flood.constant` | `flood.victim` |
+|---|---|---|
+| 32eeede | 248 (2%) | 279 (0%) |
+| 5197b40 | **Failed**: 6,047 (26%) | 269 (0%) |
+| 2385104 | 161 (0%) | 203 (0%) |
+
+In the failed run the cores were also shared with a simulation. Fewer than 300 jobs were acked in its first 4 s, and every owner had refusals.
+
 ## Shared cores
 
 With 56 slots on 2 cores, 72 of 4,854 jobs failed (20 seeds), at 3.31 runs per job. The first guess was that admission ignores the new job's cost. But a long job is slowed
@@ -145,3 +187,4 @@ The overload had 4.15 transfers per job, at 3.006 runs. The SDK offers an overdu
 - A flood that grows slowly becomes its owner's steady rate, and is not throttled.
 - On 70 workers of 4 slots, the onset of two floods of 2 s jobs still gives a p99 of 1.2 s over 40 s. So do two floods whose owners also withhold.
 - A fleet of 14 single-slot workers at half load sees a few refusals, because one 2 s job exceeds a reserve.
+- On 28 workers of 2 slots that start at 90% load, 3 of 16 simulated seeds end with thousands of refusals and a p99 of 9 to 12 s. Without the choice by departures 1 does, at 7 s. The cause was not traced.

@@ -80,4 +80,13 @@ the forged vote was in one. The attack now sends both together, and the unchange
 It failed once more, on a host with much steal time. That run was not traced, so this cause is inferred: the two votes are in consecutive blocks, so the first can be committed, and its author
 restricted, before the second is linked. The attack now sends no torsion vote until a forged one is in the log. The unchanged
 `forgery` and `one victim` tests passed 12 of 12 runs, and every run still had at least two torsion votes. The earlier fix passed as many, so
-that is weak confirmation. A seat also drops a contradiction whose ledger lookup fails; nothing suggests that this happened, but it was not ruled out.
+that is weak confirmation.
+
+A seat also dropped a finding in two cases. Each now has a test that failed before the fix.
+
+- **A failed lookup.** The entry is in the ledger before its contradictions are reported, so the lookup does not race with the append. It does fail while the
+  index is rebuilt for over 2 s, and while the job's assignment or a vote is in a gap. It is now repeated for 10 minutes.
+- **A full queue.** Conflicting checkpoints are reported for each height, and 64 against one owner displaced the only finding against another. A seat now
+  keeps the newest finding for each accused owner and kind.
+
+Neither explains the failed test: no seat restarted in it, each of five honest seats proposes the evidence, and contradictions had a queue of their own.

@@ -84,6 +84,31 @@ These earlier runs have 24 slots for each worker instead of 16, and each row is 
 
 On the second machine, withholding, forgery and equivocation cost no more than two absent seats do.
 
+## liars-and-crashes
+
+The flood fixes raised this scenario's p99 from 1.1 to 4.6 s. The first guess was the throttle. A log of each proposal's parents and waits showed four causes, of which it was one.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| With seat 3 down, the quorum needed a restricted forger's unlinked history, and each seat first waited for any other block. | A wait of 1,000 ms for 854 blocks, although every connected peer's block was present. | Wait only while a connected, unrestricted peer's block is missing. |
+| The jobs of that second arrived together. | The busiest owner was refused for 20 s. | [Credit the gap](admission.md#the-jobs-of-a-commit-gap) to its bucket. |
+| A restarted seat forgets its restrictions, and links the forgers' history sooner than its peers. They then avoided it, and took a forger for the quorum. | A second wait of 1 s, after which seat 3 was left out. In an untraced run, seat 3 had not restricted one forger at all, and 170 heights took 25 s. | Once no other block can come, prefer an unrestricted peer. |
+| A forger that the quorum needs sets the pace. `delay_blocks` delays every block in a quarter of the rounds, by a timeout that its delays raise. | Rounds grew from 80 to 305 ms in 13 rounds, until seat 3 returned. | None. With a third fault it could also stop the log. |
+
+Each figure is one run on 8 cores of a shared machine, with the steal time where it was over 5%.
+
+| Version | Honest added p99, ms (refusals) |
+|---|---|
+| 32eeede | 12,716 (15,358); 6,427 (8,595) |
+| The two changes to consensus alone | 789 (0), at 17% |
+| 5197b40, with the throttle's too | **6,184** (4,834) |
+| 2385104 | 671 (0); 819 (0); 655 (0) |
+
+The slow run at 5197b40 was not traced. Its acks slowed over 3 s and recovered when seat 3 returned, as the fourth cause predicts. Nothing since addresses that cause, so such a run can recur.
+
+One run each of `kill-all`, `overload`, `stale-seat-with-equivocation`, `flood.constant`, `flood.victim`, `mix-flood.constant`, `mix-flood.victim`, `forge_output.constant` and `withhold_input.constant`
+also passed at 2385104. The other scenarios were not run again.
+
 ## What the second pass found
 
 At fdf59a2, 114 of 122 passed, also without a violation or an uncertified job. The fixes are in [junk-floods](junk-floods.md) and [admission](admission.md).
