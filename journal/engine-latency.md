@@ -95,8 +95,17 @@ Two ways to save more, neither taken:
 
 ## A second pass
 
-A later run had a p99 of 10.9 ms, which suggested a regression. There was none. In the one quiet pair of alternating runs, 4c25781 had a p50 / p99 of
-5.65 / 9.09 and 32eeede had 5.68 / 9.22.
+A later run had a p99 of 10.9 ms, which suggested a regression. There was none: steal time of 1 or 2% has that effect on every version.
+These runs alternated, 15 s each, with `GOMAXPROCS=4` on 24 cores. Cells are p50 / p99 in ms, with the steal time.
+
+| 4c25781 | 32eeede, before this pass | b21c49c, after it |
+|---|---|---|
+| 5.62 / 7.46 (0%) | 5.73 / 8.20 (0%) | 5.23 / 7.03 (0%) |
+| 5.86 / 8.92 (1%) | 5.72 / 7.96 (0%) | 5.24 / 7.42 (0%) |
+| 6.32 / 11.31 (2%) | 5.95 / 9.79 (1%) | 5.60 / 13.37 (2%) |
+
+While other programs shared the cores, b21c49c had a p99 of 15 to 55 ms, and the older versions 9 to 202. With two seats killed, its p99 / max was
+10.3 / 21 and 12.9 / 23, and with two delayed by 20 ms, 11.1 / 24 and 18.1 / 28, mostly on shared cores too.
 
 Whole runs could not resolve small changes, so the variants took turns every 150 ms within a run, in all seats at once, and only windows with quiet
 neighbors counted. Cells are the medians of the windows' p50 and p99, with 13 or 14 windows each. The seats had 4 threads each, on 24 cores.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-`tallyport dev` without jobs, 7 seats and 14 workers, used 0.23 to 0.39 cores, depending on the host. The target is 0.2.
+`tallyport dev` without jobs, 7 seats and 14 workers, used 0.17 to 0.39 cores, depending on the host. The target is 0.2.
 A seat had 450 context switches a second. In its profile, signatures took 7% and syncs 6%. The Go scheduler took 29%, and the
 runtime's monitor thread 27%: after a system call in an idle process it polls with sleeps of 20 µs until the process is idle again.
 So the cost is in the number of separate wake-ups.
@@ -30,6 +30,8 @@ Three runs of each version, alternately, with 1 to 29% of steal time. The sum of
 | Before (32eeede) | After (5dd3792) | Also with the dispatcher's and the status page's timers on the grid |
 |---|---|---|
 | 0.326, 0.355, 0.283 | 0.174, 0.161, 0.170 | 0.187, 0.154, 0.162 |
+
+Without steal time, and with cores that other programs kept awake, 32eeede used 0.171 and b21c49c 0.097 (one run each).
 
 ## Choice
 
