@@ -85,7 +85,10 @@ func (p *process) configureRuntime() transport.Network {
 	if !p.isProfiled() {
 		runtime.MemProfileRate = 0 // In a young process, each sample faults in a page of the profiler's table.
 	}
-	if p.node.Role == localcluster.RoleSeat || workload.GetCompute(p.layout.Manifest) != workload.ComputeTimed {
+	if p.node.Role == localcluster.RoleSeat {
+		return rawsocket.Network{} // As in seat.Options.
+	}
+	if workload.GetCompute(p.layout.Manifest) != workload.ComputeTimed {
 		return transport.TCP{}
 	}
 	if len(p.plan.Names) > runtime.NumCPU() {

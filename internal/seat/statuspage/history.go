@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/histogram"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 )
 
 const sampleInterval = time.Second
@@ -54,14 +55,7 @@ func newHistories() map[string]*history {
 
 // Run samples the counters until ctx ends.
 func (p *Page) Run(ctx context.Context) {
-	ticker := time.NewTicker(sampleInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for precisetimer.SleepUnlessCanceled(ctx, precisetimer.ComputeAlignedDelay(sampleInterval)) {
 		counters, now := p.config.GetCounters(), time.Now()
 		for _, current := range p.histories {
 			current.addSample(now, &counters)
