@@ -33,7 +33,7 @@ func New(name string, options Options) (Policy, error) {
 	policy := &builtinPolicy{seed: options.Seed, replicaCount: record.VoteQuorum + options.ExtraReplicas}
 	switch name {
 	case "", NameLoadAware:
-		policy.proposeJob = proposeByLoad
+		policy.proposeJob = new(loadAwarePolicy).proposeJob
 	case NameRandom:
 		policy.proposeJob = proposeAtRandom
 	default:

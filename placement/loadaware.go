@@ -12,14 +12,11 @@ const (
 	fullUtilization = 1 << 10
 	// ownerNoise blurs the owners' ranking, so that seats with the same stale view do not all choose
 	// the same owners.
-	ownerNoise = fullUtilization / 16
+	ownerNoise = fullUtilization / 8
 	// The device's owner takes a replica, and saves a transfer, below ownUtilization or within
 	// ownMargin of the owner that it would displace.
 	ownUtilization = fullUtilization * 7 / 8
 	ownMargin      = fullUtilization / 16
-	// maxComparedWorkers bounds the search in one owner's fleet. The scheduler finds a free slot that
-	// the search misses.
-	maxComparedWorkers = 12
 
 	unusable = math.MaxInt64
 )
@@ -28,13 +25,15 @@ func computeUtilization(runCount, slots uint32) int64 {
 	return int64(runCount) * fullUtilization / int64(max(slots, 1))
 }
 
-// proposeByLoad takes the least utilized owners that are not suspect. On each it takes the first
-// lightly loaded worker from a position that the relay determines, so a relay keeps few partners, and
-// few connections, until those fill up.
-func proposeByLoad(random *rand.Rand, view *View, deviceOwner record.Owner, proposal *Proposal) {
+// loadAwarePolicy has a balancer for each worker owner.
+type loadAwarePolicy [record.OwnerCount]balancer
+
+// proposeJob takes the least utilized owners that are not suspect. On each it takes a worker near a
+// position that the relay determines, so a relay keeps few partners, and few connections.
+func (p *loadAwarePolicy) proposeJob(random *rand.Rand, view *View, deviceOwner record.Owner, proposal *Proposal) {
 	own := &view.Owners[deviceOwner]
 	ownCount := max(len(own.Workers), 1)
-	relayIndex, _ := findWorker(own, deviceOwner, random.IntN(ownCount))
+	relayIndex, hasRelay := p[deviceOwner].chooseWorker(own, deviceOwner, random.IntN(ownCount))
 	proposal.RelayIndex = uint16(relayIndex)
 
 	ranks := rankOwners(random, view, deviceOwner)
@@ -49,8 +48,11 @@ func proposeByLoad(random *rand.Rand, view *View, deviceOwner record.Owner, prop
 			return
 		}
 		ranks[best] = unusable
-		owner := &view.Owners[best]
-		if index, found := findWorker(owner, deviceOwner, relayIndex*len(owner.Workers)/ownCount); found {
+		index, found := relayIndex, hasRelay
+		if owner := &view.Owners[best]; best != deviceOwner {
+			index, found = p[best].chooseWorker(owner, deviceOwner, relayIndex*len(owner.Workers)/ownCount)
+		}
+		if found {
 			proposal.Replicas = append(proposal.Replicas, record.WorkerID{Owner: best, Index: uint16(index)})
 		}
 	}
@@ -66,35 +68,14 @@ func rankOwners(random *rand.Rand, view *View, deviceOwner record.Owner) (ranks 
 		case owner.Slots == 0 || view.Owners[deviceOwner].Suspects[index]:
 			ranks[index] = unusable
 		case index != int(deviceOwner):
-			ranks[index] = utilization + int64(noise>>(8*index)%ownerNoise)
+			ranks[index] = utilization + int64(noise>>(8*index)%ownerNoise) - ownerNoise/2
 		case utilization >= ownUtilization:
 			// In a deep queue the margin grows with the queue.
 			ranks[index] = utilization - ownMargin - max(utilization-fullUtilization, 0)/4
 		default:
-			ranks[index] = -1
+			ranks[index] = -fullUtilization
 		}
 	}
 	return ranks
 }
 
-// findWorker returns the first worker from start on whose utilization is not much above its owner's,
-// or else the least utilized of those compared. If none is usable, it returns start and false.
-func findWorker(owner *OwnerView, deviceOwner record.Owner, start int) (int, bool) {
-	mean := computeUtilization(owner.RunCount, owner.Slots)
-	limit := mean + max(fullUtilization-mean, 0)/2
-	index, lowest, comparedCount := start, int64(unusable), 0
-	for offset := 0; offset < len(owner.Workers) && comparedCount < maxComparedWorkers; offset++ {
-		position := (start + offset) % len(owner.Workers)
-		worker := &owner.Workers[position]
-		if worker.Slots == 0 || worker.AvoidedBy[deviceOwner] {
-			continue
-		}
-		comparedCount++
-		if utilization := computeUtilization(worker.RunCount, worker.Slots); utilization < limit {
-			return position, true
-		} else if utilization < lowest {
-			index, lowest = position, utilization
-		}
-	}
-	return index, comparedCount > 0
-}
