@@ -42,6 +42,9 @@ func (h *Handle) applyAnswer(seat record.Owner, answer *deviceprotocol.Answer) {
 			h.device.handleAck(h, seat, answer.Ack)
 		}
 		return
+	case deviceprotocol.AnswerRelay:
+		h.startEarlyUpload(seat, answer.Relay)
+		return
 	case deviceprotocol.AnswerExtension:
 		h.addReplicas(answer.Extension)
 		return
@@ -78,6 +81,7 @@ func (h *Handle) acceptAck(ack *record.Ack) {
 	h.device.shard.ackedJobs[h] = struct{}{}
 	h.emitEvent(Event{Kind: EventAck, Ack: ack})
 	fireSignal(&h.acked)
+	h.reviewEarlyUpload()
 	h.scheduleOutcomeTimeout()
 	h.startUpload()
 }
@@ -107,8 +111,14 @@ func (h *Handle) scheduleOutcomeTimeout() {
 func (h *Handle) judgeSeats(seat record.Owner, sentAt time.Duration, proof *record.Certificate) {
 	s, health := h.device.shard, h.device.shard.client.health
 	if h.collection.overdueCount > 0 && sentAt == h.collection.lastAskedAt && s.now-sentAt < health.getAckTimeout(seat, s.now)/timeoutFactor {
-		// The outcome existed, so the seats that were asked earlier withheld it or lag.
-		s.strikeSeats(h.listWatchedSeats())
+		// The seats that were asked earlier withheld the outcome or lag, unless it is new.
+		suspected := h.listWatchedSeats()
+		for _, other := range s.links {
+			if other.isAboutToDeliver(proof.Outcome.Checkpoint.Checkpoint.Height) {
+				suspected = suspected.withoutSeat(other.seat)
+			}
+		}
+		s.strikeSeats(suspected)
 	} else if proof.Outcome.Record.Status == record.StatusCertified && !h.resumed {
 		health.recordLatency(&health.outcomeDelay, s.now-h.collection.dueAt, s.now)
 	}

@@ -59,6 +59,16 @@ type link struct {
 	redialAt    time.Duration
 	// awaitingSince is when the first submission since the seat's last message was queued, or 0.
 	awaitingSince time.Duration
+	// provenHeight is the highest checkpoint that the seat has delivered, and provenAt when it first did.
+	provenHeight uint64
+	provenAt     time.Duration
+}
+
+// isAboutToDeliver reports whether the seat is only a moment behind another that has just delivered a
+// proof at height. A seat that withholds the proof has passed that height, or has stopped.
+func (l *link) isAboutToDeliver(height uint64) bool {
+	const maxLagHeights = 8
+	return l.shard.now-l.provenAt < timeoutMargin && l.provenHeight <= height && height <= l.provenHeight+maxLagHeights
 }
 
 // queueQuery is called with the shard's mutex held.
@@ -163,7 +173,7 @@ func runInChunks(count int, process func(index int)) {
 func (l *link) signQuery(outgoing *outgoingQuery) deviceprotocol.Query {
 	query := deviceprotocol.Query{Kind: outgoing.kind, Tag: outgoing.tag}
 	switch m := l.shard.client.manifest; outgoing.kind {
-	case deviceprotocol.QuerySubmit:
+	case deviceprotocol.QuerySubmit, deviceprotocol.QuerySubmitEarly:
 		query.Request = outgoing.request
 		query.Signature = m.ID().Sign(outgoing.device.identity.Key, &record.Submission{RequestDigest: outgoing.digest, EntrySeat: l.seat})
 	case deviceprotocol.QueryCollect:
@@ -238,6 +248,9 @@ func (l *link) applyAnswers(answers []deviceprotocol.Answer, subjects []subject)
 		}
 		if h.ack == nil && (answer.Kind == deviceprotocol.AnswerExtension || answer.Kind == deviceprotocol.AnswerOutcome) {
 			return fmt.Errorf("%w: the seat withheld an ack", ErrInvalidProof)
+		}
+		if height := answer.GetHeight(); height > l.provenHeight {
+			l.provenHeight, l.provenAt = height, l.shard.now
 		}
 		h.applyAnswer(l.seat, answer)
 	}

@@ -317,12 +317,14 @@ func (d *Device) handleAck(h *Handle, seat record.Owner, ack *record.Ack) {
 	s.stats.Acks++
 	if d.attempt.suspected != 0 && h == d.unacked[0] {
 		// A censor that passes on the ack of a request that another seat logged has not served it.
-		server := seat
-		if entry := ack.Record.EntrySeat; h.watches[entry].tag != 0 && !d.attempt.suspected.contains(entry) {
+		server, suspected := seat, d.attempt.suspected
+		if entry := ack.Record.EntrySeat; h.watches[entry].tag != 0 && !suspected.contains(entry) {
 			server = entry
+		} else if s.links[entry].isAboutToDeliver(ack.Checkpoint.Checkpoint.Height) {
+			suspected = suspected.withoutSeat(entry)
 		}
 		if s.now-h.watches[server].sentAt < s.client.health.getAckTimeout(server, s.now) {
-			s.strikeSeats(d.attempt.suspected.withoutSeat(server))
+			s.strikeSeats(suspected.withoutSeat(server))
 		}
 	}
 	s.client.health.recordAck(seat, sentAt, s.now, ack.Record.EntrySeat == seat)

@@ -126,6 +126,9 @@ func (s *shard) subscribeJob(h *Handle, seat record.Owner) {
 		query.kind, query.ackHeight = deviceprotocol.QueryCollect, h.ack.Checkpoint.Checkpoint.Height
 		s.stats.Collections++
 	} else {
+		if seat == h.device.id.Owner && h.usesRelay() {
+			query.kind = deviceprotocol.QuerySubmitEarly
+		}
 		s.stats.Submissions++
 		if target.awaitingSince == 0 {
 			target.awaitingSince = s.now

@@ -61,18 +61,27 @@ type uploadState struct {
 	firstDuration time.Duration
 	// firstReofferAt is when the first round of re-offers began, or 0.
 	firstReofferAt time.Duration
+	// early is nil unless the upload to the relay began before the ack.
+	early *earlyUpload
 }
 
 func (h *Handle) hasInput() bool { return len(h.input) == int(h.request.InputBytes) }
 
+func (h *Handle) usesRelay() bool {
+	s := h.device.shard
+	return h.hasInput() && !s.client.options.DirectUpload && !s.client.health.isRelayBypassed(h.device.id.Owner, s.now)
+}
+
 func (h *Handle) startUpload() {
 	s, assignment := h.device.shard, h.ack.Record
 	switch {
-	case !h.hasInput() || len(assignment.Replicas) == 0:
-	case assignment.Relay == nil || s.client.options.DirectUpload || s.client.health.isRelayBypassed(h.device.id.Owner, s.now):
+	case !h.hasInput() || len(assignment.Replicas) == 0 || h.uploads.relayHoldsInput:
+	case assignment.Relay == nil || !h.usesRelay():
 		h.uploadDirectly()
 	default:
-		h.startTransfer(*assignment.Relay, true)
+		if h.uploads.early == nil {
+			h.startTransfer(*assignment.Relay, true)
+		}
 		if len(h.input) <= maxHedgedInputBytes {
 			h.uploads.awaitingRelay = true
 			s.scheduleDeadline(&h.deadline, s.client.health.getUploadTimeout(len(h.input)))
@@ -213,7 +222,7 @@ func (h *Handle) finishTransfer(finished *transfer, err error) {
 	s, state := h.device.shard, &h.uploads
 	s.lock()
 	defer s.unlock()
-	if h.ended || s.closed {
+	if s.closed || !slices.Contains(state.transfers, finished) {
 		return
 	}
 	state.transfers = slices.DeleteFunc(state.transfers, func(active *transfer) bool { return active == finished })
@@ -222,7 +231,9 @@ func (h *Handle) finishTransfer(finished *transfer, err error) {
 	} else if state.firstDuration == 0 {
 		state.firstDuration, state.awaitingRelay = max(s.now-finished.startedAt, 1), false
 		s.client.health.recordUpload(len(h.input), state.firstDuration, s.now)
-		h.scheduleOutcomeTimeout()
+		if h.ack != nil {
+			h.scheduleOutcomeTimeout()
+		}
 	}
 	if finished.toRelay {
 		if state.relayHoldsInput = err == nil; err != nil {
@@ -246,6 +257,10 @@ func (h *Handle) isCostlyFailure(err error) bool {
 }
 
 func (h *Handle) handleRelayFailure() {
+	if h.ack == nil {
+		h.cancelUploads() // The ack starts the upload again.
+		return
+	}
 	if h.uploads.awaitingRelay {
 		h.uploads.awaitingRelay = false
 		h.scheduleOutcomeTimeout()

@@ -35,10 +35,12 @@ const (
 	AnswerArchived
 	// AnswerUnknown means that this seat lacks the records, but another may have them.
 	AnswerUnknown
+	// AnswerRelay has the Relay that the ack of a QuerySubmitEarly will probably name.
+	AnswerRelay
 )
 
 // IsFinal reports whether an answer of this kind ends its subscription.
-func (k AnswerKind) IsFinal() bool { return k >= AnswerOutcome }
+func (k AnswerKind) IsFinal() bool { return k >= AnswerOutcome && k != AnswerRelay }
 
 // Answer is one item from a seat.
 type Answer struct {
@@ -47,9 +49,21 @@ type Answer struct {
 	Ack          *record.Ack
 	Extension    *record.Proven[*record.Extension]
 	Certificate  *record.Certificate
+	Relay        *record.Endpoint
 	RetryAfterMs uint32
 	Sequence     uint64
 	Reason       string
+}
+
+// GetHeight returns the checkpoint height of an ack or an outcome, and otherwise 0.
+func (a *Answer) GetHeight() uint64 {
+	switch {
+	case a.Ack != nil:
+		return a.Ack.Checkpoint.Checkpoint.Height
+	case a.Certificate != nil:
+		return a.Certificate.Outcome.Checkpoint.Checkpoint.Height
+	}
+	return 0
 }
 
 // Restore fills in the fields that the encoding omits, from the subscription's request and its
@@ -115,7 +129,7 @@ type answerCoder struct {
 }
 
 func (coder *answerCoder) codeAnswer(a *Answer, c *codec.Codec) {
-	codec.Enum(c, "answer kind", &a.Kind, AnswerAck, AnswerUnknown)
+	codec.Enum(c, "answer kind", &a.Kind, AnswerAck, AnswerRelay)
 	c.Uint32(&a.Tag)
 	switch a.Kind {
 	case AnswerAck:
@@ -135,6 +149,8 @@ func (coder *answerCoder) codeAnswer(a *Answer, c *codec.Codec) {
 	case AnswerRefused:
 		c.Uint32(&a.RetryAfterMs)
 		c.Text("reason", &a.Reason, MaxReasonBytes)
+	case AnswerRelay:
+		codec.Pointer(c, "relay", &a.Relay, (*record.Endpoint).Code)
 	case AnswerGap:
 		c.SafeInteger("sequence", &a.Sequence)
 	case AnswerUnauthorized:

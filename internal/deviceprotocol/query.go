@@ -38,13 +38,18 @@ const (
 	QueryCollect
 	// QueryCancel ends the subscription with Tag.
 	QueryCancel
+	// QuerySubmitEarly is QuerySubmit from a device that uploads as soon as it gets an AnswerRelay.
+	QuerySubmitEarly
 )
+
+// IsSubmit reports whether a query of this kind offers a request.
+func (k QueryKind) IsSubmit() bool { return k == QuerySubmit || k == QuerySubmitEarly }
 
 // Query is one item from a client. Reusing the Tag of an open subscription replaces it.
 type Query struct {
 	Kind QueryKind
 	Tag  uint32
-	// Request is set for QuerySubmit.
+	// Request is set if Kind.IsSubmit.
 	Request *record.Request
 	// JobID, AckHeight and Principal are set for QueryCollect. AckHeight is the checkpoint height of
 	// the ack that the client holds, or 0 to get the ack too.
@@ -56,10 +61,10 @@ type Query struct {
 }
 
 func (q *Query) code(c *codec.Codec) {
-	codec.Enum(c, "query kind", &q.Kind, QuerySubmit, QueryCancel)
+	codec.Enum(c, "query kind", &q.Kind, QuerySubmit, QuerySubmitEarly)
 	c.Uint32(&q.Tag)
 	switch q.Kind {
-	case QuerySubmit:
+	case QuerySubmit, QuerySubmitEarly:
 		codec.Pointer(c, "request", &q.Request, (*record.Request).Code)
 		q.Signature.Code(c)
 	case QueryCollect:

@@ -45,7 +45,7 @@ func (s *Scheduler) findNearbyWorker(j *job, owner record.Owner) *worker {
 
 // placeJob starts the job's first runs: the proposed ones that pass the checks, and the scheduler's
 // own choice for the rest. Admission has ensured that record.VoteQuorum owners have a worker.
-func (s *Scheduler) placeJob(j *job, proposal *placement.Proposal, assignment *record.Assignment) {
+func (s *Scheduler) placeJob(j *job, proposal *placement.Proposal, early bool, assignment *record.Assignment) {
 	start := func(w *worker) {
 		r := s.startRun(j, w)
 		r.outlivesJob = !r.queued
@@ -54,7 +54,7 @@ func (s *Scheduler) placeJob(j *job, proposal *placement.Proposal, assignment *r
 	j.position = s.choosePosition(j, proposal)
 	meanUtilization := s.getMeanUtilization(j.deviceOwner)
 	for _, id := range proposal.Replicas[:min(len(proposal.Replicas), record.VoteQuorum+placement.MaxExtraReplicas)] {
-		w := s.checkReplica(j, id, meanUtilization)
+		w := s.checkReplica(j, id, early, meanUtilization)
 		if w != nil && len(assignment.Replicas) >= record.VoteQuorum && !s.hasSpareCapacity(w) {
 			w = nil
 		}
@@ -88,8 +88,8 @@ func (s *Scheduler) getMeanUtilization(deviceOwner record.Owner) int64 {
 }
 
 // checkReplica returns the proposed worker, a better worker of the same owner, or nil if another
-// owner should take the run.
-func (s *Scheduler) checkReplica(j *job, id record.WorkerID, meanUtilization int64) *worker {
+// owner should take the run. early is whether the proposed worker has probably started it.
+func (s *Scheduler) checkReplica(j *job, id record.WorkerID, early bool, meanUtilization int64) *worker {
 	if id.Owner >= record.OwnerCount || j.runs[id.Owner].state != runUnassigned {
 		return nil
 	}
@@ -104,6 +104,9 @@ func (s *Scheduler) checkReplica(j *job, id record.WorkerID, meanUtilization int
 		return nil
 	}
 	w := s.getWorker(id)
+	if early && w != nil && w.acceptsEarlyRun(j.deviceOwner, s.clockMs) {
+		return w
+	}
 	if w == nil || w.offeredSlots == 0 || w.isAvoided(j.deviceOwner, s.clockMs) ||
 		!w.hasFreeSlot() && (f.freeWorkerCount > 0 || s.awaitsDeparture(w) || isFarBeyond(w.runCount, w.offeredSlots, f.runCount*utilizationScale/f.offeredSlots)) {
 		if w = s.findWorker(id.Owner, j.deviceOwner, uint64(id.Index)); w.isAvoided(j.deviceOwner, s.clockMs) {

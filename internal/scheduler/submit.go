@@ -266,8 +266,12 @@ func (s *Scheduler) assignJob(author record.Owner, submission *payload.Submissio
 	j.inputReadyMs, j.outputs = s.clockMs, j.outputStorage[:0]
 
 	assignment.Replicas = published.replicas[:0]
-	s.placeJob(j, &submission.Proposal, assignment)
+	early := isEarlyStart(author, submission)
+	s.placeJob(j, &submission.Proposal, early, assignment)
 	published.view = Job{Request: &assignment.Request, RequestDigest: digest, Relay: assignment.Relay, Replicas: assignment.Replicas}
+	if early {
+		s.backdateEarlyRuns(j, submission)
+	}
 	s.emitRecord(assignment)
 	s.stats.Repairs += uint64(countTrue(assignment.Repaired))
 

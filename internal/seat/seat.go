@@ -26,6 +26,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/internal/externalpolicy"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
 	"github.com/kaldmark-port/tallyport/internal/seat/finalizer"
@@ -135,6 +136,7 @@ func (s *seat) connectParts() error {
 		}),
 		Sync:            &statesync.Client{Manifest: m, Owner: owner, TLSKey: s.config.TLSKey, Network: s.options.Network, Logger: logger},
 		ReportEvidence:  s.evidence.ReportEvidence,
+		AnnounceRelays:  func(jobs []*scheduler.Job) { s.deviceAPI.AnnounceRelays(jobs) },
 		RestrictAuthor:  func(author record.Owner, duration time.Duration) { s.engine.RestrictAuthor(author, duration) },
 		SetJobsOpen:     func(open bool) { s.engine.SetJobsOpen(open) },
 		InterceptResult: s.options.InterceptResult,

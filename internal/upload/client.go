@@ -38,7 +38,7 @@ func (c *Client) Close() { c.pool.close() }
 
 // Request describes one upload.
 type Request struct {
-	// Worker must come from a proven assignment or extension.
+	// Worker must come from a proven assignment or extension, or from the seat of the device's owner.
 	Worker        record.Endpoint
 	RequestDigest record.Digest
 	// Input must never be modified afterwards: a write may outlast a failed or canceled transfer.

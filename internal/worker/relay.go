@@ -93,6 +93,19 @@ func (t *task) cancelPushes(source *upload.Buffer) {
 	}
 }
 
+// resetReplacedPushes forgets the pushes to workers that replicas no longer has at the same index. That
+// happens when the log repairs the proposal of a task that started early.
+func (t *task) resetReplacedPushes(replicas []record.Endpoint) {
+	for index := range min(len(t.pushes), len(t.Replicas)) {
+		if p := &t.pushes[index]; index >= len(replicas) || replicas[index].TLSKey != t.Replicas[index].TLSKey {
+			if p.transfer != nil {
+				p.transfer.Cancel()
+			}
+			*p = push{}
+		}
+	}
+}
+
 // HandlePull implements upload.Handler.
 func (w *worker) HandlePull(requestDigest record.Digest, peerKey record.PublicKey) error {
 	w.mutex.Lock()

@@ -23,13 +23,13 @@ func newCensoringBackend(s *faultySeat, inner deviceapi.Backend) censoringBacken
 }
 
 // Submit implements deviceapi.Backend. A dropped request is pending forever.
-func (b censoringBackend) Submit(requests []record.SignedRequest) []intake.Verdict {
+func (b censoringBackend) Submit(requests []intake.Request) []intake.Verdict {
 	if !b.censor.isActive() {
 		return b.Backend.Submit(requests)
 	}
 	verdicts := make([]intake.Verdict, len(requests))
 	keepsHalf := slices.ContainsFunc(b.needRequests, (*behavior).isActive)
-	var kept []record.SignedRequest
+	var kept []intake.Request
 	var keptIndexes []int
 	for index, signed := range requests {
 		job := event{key: getJobKey(signed.Request.InputDigest), affectedOwners: []record.Owner{signed.Request.JobID.Device.Owner}}

@@ -41,6 +41,10 @@ func (b *answerBuilder) addEvent(current *event) {
 	case to.ended:
 	case current.first:
 		b.addFirstVerdict(to, current.verdict)
+	case current.relay != nil:
+		if to.authorized && !to.acked {
+			b.addAnswer(to, deviceprotocol.Answer{Kind: deviceprotocol.AnswerRelay, Relay: current.relay})
+		}
 	case !to.authorized && current.verdict != nil:
 		to.earlyVerdict = current.verdict
 	case !to.authorized:

@@ -22,7 +22,7 @@ var verdictOtherOwner = intake.Verdict{Code: intake.Unauthorized, Reason: "a dev
 // describeSignature returns who must have signed query, and the signed message.
 func (s *Server) describeSignature(query *deviceprotocol.Query) (record.Principal, []byte) {
 	id := s.config.Manifest.ID()
-	if query.Kind == deviceprotocol.QuerySubmit {
+	if query.Kind.IsSubmit() {
 		device := query.Request.JobID.Device
 		principal := record.Principal{Owner: device.Owner, Role: record.RoleDevice, Name: device.Name}
 		return principal, id.AppendLayout(nil, &record.Submission{RequestDigest: id.Hash(query.Request), EntrySeat: s.config.Owner})

@@ -21,6 +21,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -37,7 +38,7 @@ const (
 type Backend interface {
 	// Submit returns one verdict for each request. A verdict other than Refused and Unauthorized
 	// implies a valid signature.
-	Submit(requests []record.SignedRequest) []intake.Verdict
+	Submit(requests []intake.Request) []intake.Verdict
 	// GetDeviceHead returns the sequence and digest of a device's newest applied request, or zeros.
 	GetDeviceHead(device record.DeviceID) (sequence uint64, digest record.Digest)
 	// GetPrincipalKey returns the current key of principal. The key is zero if it was revoked.
@@ -146,8 +147,21 @@ func (s *Server) Notify(jobID record.JobID, verdict intake.Verdict) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for current := s.subscriptions[jobID]; current != nil; current = current.next {
-		if current.query.Kind == deviceprotocol.QuerySubmit {
+		if current.query.Kind.IsSubmit() {
 			current.session.queueEvent(event{subscription: current, verdict: &verdict})
+		}
+	}
+}
+
+// AnnounceRelays tells the devices that upload before their ack where to.
+func (s *Server) AnnounceRelays(jobs []*scheduler.Job) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, job := range jobs {
+		for current := s.subscriptions[job.Request.JobID]; current != nil; current = current.next {
+			if current.query.Kind == deviceprotocol.QuerySubmitEarly {
+				current.session.queueEvent(event{subscription: current, relay: job.Relay})
+			}
 		}
 	}
 }

@@ -35,12 +35,13 @@ type subscription struct {
 	earlyVerdict *intake.Verdict
 }
 
-// event is a verdict on a subscription, or a record of its job.
+// event is a verdict on a subscription, or the probable relay or a record of its job.
 type event struct {
 	subscription *subscription
 	verdict      *intake.Verdict
 	// first marks the verdict on the query itself, as opposed to a later one.
 	first       bool
+	relay       *record.Endpoint
 	entry       *record.LedgerEntry
 	recordIndex int
 }
@@ -125,7 +126,7 @@ func (s *session) queueEvent(next event) {
 // addSubscription is called with Server.mutex held.
 func (s *session) addSubscription(query deviceprotocol.Query) *subscription {
 	server := s.server
-	if query.Kind == deviceprotocol.QuerySubmit {
+	if query.Kind.IsSubmit() {
 		query.JobID = query.Request.JobID
 	}
 	added := &subscription{session: s, query: query, registered: true, acked: query.AckHeight != 0, next: server.subscriptions[query.JobID]}
@@ -170,7 +171,7 @@ func (s *session) runChecker() {
 		for _, query := range s.queries {
 			s.removeSubscription(s.subscriptions[query.Tag])
 			switch query.Kind {
-			case deviceprotocol.QuerySubmit:
+			case deviceprotocol.QuerySubmit, deviceprotocol.QuerySubmitEarly:
 				submissions = append(submissions, s.addSubscription(query))
 			case deviceprotocol.QueryCollect:
 				collections = append(collections, s.addSubscription(query))
@@ -195,9 +196,10 @@ func (s *session) checkSubmissions(submissions []*subscription) []intake.Verdict
 	if len(submissions) == 0 {
 		return nil
 	}
-	requests := make([]record.SignedRequest, len(submissions))
+	requests := make([]intake.Request, len(submissions))
 	for index, current := range submissions {
-		requests[index] = record.SignedRequest{Request: *current.query.Request, Signature: current.query.Signature}
+		requests[index].SignedRequest = record.SignedRequest{Request: *current.query.Request, Signature: current.query.Signature}
+		requests[index].UploadsEarly = current.query.Kind == deviceprotocol.QuerySubmitEarly
 	}
 	return s.server.config.Backend.Submit(requests)
 }

@@ -5,13 +5,16 @@
 //   - A link belongs to the worker that is enrolled with its TLS key, and a worker has one link.
 //   - A link's snapshot is taken and queued under the scheduler's lock, so a later Publish can repeat a
 //     task, which is harmless, but never precede the snapshot with newer state.
-//   - A worker gets a bounded number of reports into the log for each task that it was sent.
+//   - A worker gets a bounded number of reports into the log for each task that it was sent, and none
+//     before the log has assigned that task.
 //   - The lock order is the scheduler's lock, then Dispatcher.mutex, then whatever the Backend's Queue
 //     methods take.
 package dispatch
 
 import (
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
@@ -57,6 +60,8 @@ type Stats struct {
 	Votes    uint64
 	Declines uint64
 	Holds    uint64
+	// EarlyTasks were sent before their assignment, and CanceledEarlyTasks of those never got it.
+	EarlyTasks, CanceledEarlyTasks uint64
 	// DroppedReports were repeated, or came after the end of their job.
 	DroppedReports uint64
 	WorkerStatuses uint64
@@ -73,6 +78,9 @@ type Dispatcher struct {
 	synced  bool
 	links   map[uint16]*link // By worker index.
 	reports map[uint16]*statusReport
+	early   earlyTasks
+	// urgentLinks are those whose pending update goes out before mutex is released.
+	urgentLinks []*link
 	// graceTicks counts down the time in which workers may connect before they are reported down.
 	graceTicks int
 	// votes, declines and holds are scratch space for Backend.QueueReports.
@@ -87,7 +95,10 @@ func New(config Config) *Dispatcher {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	return &Dispatcher{config: config, changed: make(chan struct{}, 1), links: make(map[uint16]*link), reports: make(map[uint16]*statusReport)}
+	return &Dispatcher{
+		config: config, changed: make(chan struct{}, 1), links: make(map[uint16]*link), reports: make(map[uint16]*statusReport),
+		early: earlyTasks{byDigest: make(map[record.Digest]*earlyTask)},
+	}
 }
 
 // GetStats returns the counters.
@@ -102,30 +113,47 @@ func (d *Dispatcher) GetStats() Stats {
 // Publish sends the own workers their part of result, in one frame each. Call it after each Apply, in
 // order, without holding the scheduler's lock. It never blocks on a worker.
 func (d *Dispatcher) Publish(result *scheduler.Result) {
-	if len(result.NewTasks)+len(result.UpdatedTasks)+len(result.EndedTasks) == 0 {
+	if len(result.NewTasks)+len(result.UpdatedTasks)+len(result.EndedTasks)+len(result.Skips) == 0 {
 		return
 	}
 	d.config.Backend.ReadScheduler(func(state *scheduler.Scheduler) {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		var urgent []*link
 		visit := func(tasks []scheduler.Task, add func(*link, *scheduler.Task)) {
 			for index := range tasks {
 				if l := d.findLinkLocked(tasks[index].Worker); l != nil {
-					wasUrgent := l.urgent
-					if add(l, &tasks[index]); l.urgent && !wasUrgent {
-						urgent = append(urgent, l)
-					}
+					add(l, &tasks[index])
 				}
 			}
 		}
-		visit(result.NewTasks, func(l *link, task *scheduler.Task) { l.addTask(state, task, true) })
-		visit(result.UpdatedTasks, func(l *link, task *scheduler.Task) { l.addTask(state, task, false) })
-		visit(result.EndedTasks, (*link).endTask)
-		for _, l := range urgent {
-			d.flushLocked(l)
-		}
+		visit(result.NewTasks, func(l *link, task *scheduler.Task) { d.addAssignedTaskLocked(state, l, task) })
+		d.cancelMispredictedLocked(result)
+		visit(result.UpdatedTasks, func(l *link, task *scheduler.Task) {
+			l.addTask(state, task, false)
+			d.markUrgentLocked(l)
+		})
+		visit(result.EndedTasks, func(l *link, task *scheduler.Task) {
+			// Any other end only frees memory, so it waits for the next frame, which saves a wake-up.
+			if l.allowances[task.RequestDigest].vote {
+				d.markUrgentLocked(l)
+			}
+			l.endTask(task.RequestDigest)
+		})
+		d.flushUrgentLocked()
 	})
+}
+
+func (d *Dispatcher) markUrgentLocked(l *link) {
+	if !l.urgent {
+		l.urgent, d.urgentLinks = true, append(d.urgentLinks, l)
+	}
+}
+
+func (d *Dispatcher) flushUrgentLocked() {
+	for _, l := range d.urgentLinks {
+		d.flushLocked(l)
+	}
+	d.urgentLinks = slices.Delete(d.urgentLinks, 0, len(d.urgentLinks))
 }
 
 // Resync sends every worker a snapshot of its tasks. Call it when the seat has caught up, and after
@@ -154,6 +182,7 @@ func (d *Dispatcher) findLinkLocked(worker record.WorkerID) *link {
 func (d *Dispatcher) sendSnapshotLocked(state *scheduler.Scheduler, l *link) {
 	l.pending = seatlink.Update{Snapshot: true, LoggedState: l.pending.LoggedState}
 	clear(l.allowances)
+	maps.DeleteFunc(d.early.byDigest, func(_ record.Digest, early *earlyTask) bool { return early.Worker == l.worker })
 	for _, task := range state.ListTasks(l.worker) {
 		l.addTask(state, &task, false)
 	}

@@ -38,15 +38,14 @@ type link struct {
 
 	allowances map[record.Digest]allowance // By request digest, for each open task.
 	pending    seatlink.Update
-	// urgent is whether pending must go at once. The end of a task without a run only frees memory,
-	// so it waits for the next frame, which saves the worker a wake-up for each job.
+	// urgent is whether the link is in Dispatcher.urgentLinks.
 	urgent bool
 	// idle is whether nothing was sent since the last tick.
 	idle bool
 }
 
 func (l *link) addTask(state *scheduler.Scheduler, task *scheduler.Task, assigned bool) {
-	l.pending.Tasks, l.urgent = append(l.pending.Tasks, convertTask(state, task, assigned)), true
+	l.pending.Tasks = append(l.pending.Tasks, convertTask(state, task, assigned))
 	if _, known := l.allowances[task.RequestDigest]; assigned || !known {
 		allowed := allowance{vote: task.Runs, decline: task.Runs}
 		if task.Request.JobID.Device.Owner == l.worker.Owner {
@@ -56,10 +55,9 @@ func (l *link) addTask(state *scheduler.Scheduler, task *scheduler.Task, assigne
 	}
 }
 
-func (l *link) endTask(task *scheduler.Task) {
-	l.pending.Ended = append(l.pending.Ended, task.RequestDigest)
-	l.urgent = l.urgent || l.allowances[task.RequestDigest].vote
-	delete(l.allowances, task.RequestDigest)
+func (l *link) endTask(requestDigest record.Digest) {
+	l.pending.Ended = append(l.pending.Ended, requestDigest)
+	delete(l.allowances, requestDigest)
 }
 
 // ServeConn serves one worker until its connection closes. It is a transport.Handler.
@@ -173,6 +171,12 @@ func (d *Dispatcher) receiveMessages(l *link) error {
 func (d *Dispatcher) handleReport(l *link, report *seatlink.Report) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if !d.holdEarlyReportLocked(l, report) {
+		d.queueReportLocked(l, report)
+	}
+}
+
+func (d *Dispatcher) queueReportLocked(l *link, report *seatlink.Report) {
 	allowed := l.allowances[report.RequestDigest]
 	switch {
 	case report.Kind == seatlink.ReportOutput && allowed.vote:

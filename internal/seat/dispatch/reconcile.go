@@ -7,10 +7,13 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 )
 
 const (
 	tickInterval = 125 * time.Millisecond
+	// idleTickInterval applies while no worker gets updates. It shares the wake-up of the keepalives.
+	idleTickInterval = seatlink.KeepaliveInterval
 	// reconnectGraceTicks is how long after the first Resync a worker keeps its logged state without a
 	// link. A worker redials at least every 160 ms.
 	reconnectGraceTicks = 6
@@ -34,8 +37,7 @@ func (d *Dispatcher) Run(ctx context.Context) {
 			return
 		case <-d.changed:
 		case <-timer.C:
-			timer.Reset(precisetimer.ComputeAlignedDelay(tickInterval))
-			d.advanceTick()
+			timer.Reset(precisetimer.ComputeAlignedDelay(d.advanceTick()))
 			if tickCount++; tickCount%peerTicks == 0 {
 				d.config.Backend.ReadScheduler(d.sendPeers)
 			}
@@ -53,19 +55,28 @@ func (d *Dispatcher) notifyChange() {
 	}
 }
 
-func (d *Dispatcher) advanceTick() {
+// advanceTick returns the interval until the next tick.
+func (d *Dispatcher) advanceTick() time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.graceTicks = max(d.graceTicks-1, 0)
+	d.advanceEarlyTickLocked()
+	isIdle := d.synced && d.graceTicks == 0
 	for _, report := range d.reports {
 		report.ageTicks++
+		isIdle = isIdle && report.ageTicks > repeatTicks
 	}
 	for _, l := range d.links {
 		if l.idle && len(l.pending.Ended) > 0 {
 			d.flushLocked(l)
 		}
+		isIdle = isIdle && l.idle
 		l.idle = true
 	}
+	if isIdle {
+		return idleTickInterval
+	}
+	return tickInterval
 }
 
 func (d *Dispatcher) reconcileWorkers(state *scheduler.Scheduler) {

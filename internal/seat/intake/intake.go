@@ -96,6 +96,13 @@ func (in *Intake) GetStats() Stats {
 	return in.stats
 }
 
+// Request is a device's submission.
+type Request struct {
+	record.SignedRequest
+	// UploadsEarly is whether the device sends its input before the ack, once it knows the relay.
+	UploadsEarly bool
+}
+
 // credential is the outcome of a request's signature check.
 type credential struct {
 	requestDigest record.Digest
@@ -106,7 +113,7 @@ type credential struct {
 
 // Submit returns a verdict for each request. Requests of one device must be in order. Any verdict
 // but Refused and Unauthorized implies a valid signature.
-func (in *Intake) Submit(requests []record.SignedRequest) []Verdict {
+func (in *Intake) Submit(requests []Request) []Verdict {
 	credentials := in.verifySignatures(requests)
 	verdicts := make([]Verdict, len(requests))
 	now := time.Now()
@@ -141,7 +148,7 @@ func (in *Intake) Submit(requests []record.SignedRequest) []Verdict {
 	return verdicts
 }
 
-func (in *Intake) verifySignatures(requests []record.SignedRequest) []credential {
+func (in *Intake) verifySignatures(requests []Request) []credential {
 	credentials := make([]credential, len(requests))
 	in.config.ReadLog(func(state *scheduler.Scheduler, _ uint64) {
 		for index := range requests {
@@ -179,7 +186,7 @@ func refuseAtCapacity(retryAfterMs uint32) Verdict {
 
 var verdictNotEnrolled = Verdict{Code: Unauthorized, Reason: "the device is not enrolled with this key, or is revoked"}
 
-func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *record.SignedRequest, checked *credential, now time.Time, height uint64) Verdict {
+func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, checked *credential, now time.Time, height uint64) Verdict {
 	request := &signed.Request
 	jobID := request.JobID
 	head, _ := state.FindDevice(jobID.Device)
@@ -219,7 +226,10 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *record.Signed
 	in.chains.extendChain(waiting)
 	in.waiting = append(in.waiting, waiting)
 	submission := mempool.Submission{RequestDigest: checked.requestDigest}
-	submission.SignedRequest, submission.DeviceKey = *signed, checked.deviceKey
+	submission.SignedRequest, submission.DeviceKey = signed.SignedRequest, checked.deviceKey
+	if signed.UploadsEarly {
+		submission.PlacedAtMs = state.GetClockMs()
+	}
 	in.unplaced = append(in.unplaced, submission)
 	return Verdict{Code: Pending}
 }

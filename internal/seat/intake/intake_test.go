@@ -92,7 +92,7 @@ func (h *harness) enrollFleet() {
 }
 
 // signChain returns a device's first count requests, signed for seat.
-func signChain(count int, reference string, seat record.Owner) (requests []record.SignedRequest) {
+func signChain(count int, reference string, seat record.Owner) (requests []Request) {
 	id := consortium.Manifest.ID()
 	var previous record.Digest
 	for index := range count {
@@ -101,12 +101,13 @@ func signChain(count int, reference string, seat record.Owner) (requests []recor
 			Kernel: "cold-chain", KernelVersion: 1, CostMs: 1000, Reference: reference,
 		}
 		previous = id.Hash(&request)
-		requests = append(requests, record.SignedRequest{Request: request, Signature: id.Sign(deviceKey, &record.Submission{RequestDigest: previous, EntrySeat: seat})})
+		signed := record.SignedRequest{Request: request, Signature: id.Sign(deviceKey, &record.Submission{RequestDigest: previous, EntrySeat: seat})}
+		requests = append(requests, Request{SignedRequest: signed})
 	}
 	return requests
 }
 
-func (h *harness) submit(requests ...record.SignedRequest) (codes []Code) {
+func (h *harness) submit(requests ...Request) (codes []Code) {
 	for _, verdict := range h.Submit(requests) {
 		codes = append(codes, verdict.Code)
 	}

@@ -32,6 +32,8 @@ type Application struct {
 	Sync       *statesync.Client
 	// ReportEvidence takes proof of equivocation. It must not block.
 	ReportEvidence func(*record.Evidence)
+	// AnnounceRelays takes the jobs of own devices whose relays are ready before the ack. It must not block.
+	AnnounceRelays func([]*scheduler.Job)
 	// SetJobsOpen reports whether timers need the log clock.
 	SetJobsOpen func(bool)
 	// RestrictAuthor slows down a peer that floods the log.
@@ -64,8 +66,8 @@ func (a *Application) TakePayload(maxBytes int, backlogged bool) []byte {
 	return a.Mempool.TakePayload(maxBytes, backlogged)
 }
 
-// PrefetchPayload implements engine.Application. It checks signatures while the block is being
-// ordered, so that the commit finds the results ready.
+// PrefetchPayload implements engine.Application. It starts runs and checks signatures while the block
+// is being ordered, so that the commit finds the results ready.
 func (a *Application) PrefetchPayload(block *consensus.Block) {
 	if len(block.Payload) == 0 {
 		return
@@ -74,17 +76,21 @@ func (a *Application) PrefetchPayload(block *consensus.Block) {
 	if author == a.Owner {
 		if own := a.Mempool.FindOwnPayload(block.Payload); own != nil {
 			block.Attachment = own
+			a.AnnounceRelays(a.Dispatcher.StartEarly(author, own))
 			return
 		}
 	}
 	parsed := payload.Parse(a.Manifest, author, block.Payload)
 	block.Attachment = parsed
 	allowed := a.prefetch.admitBlock(block)
+	if allowed.Requests {
+		if started := a.Dispatcher.StartEarly(author, parsed); author == a.Owner {
+			a.AnnounceRelays(started)
+		}
+		a.signatures.Add(parsed)
+	}
 	if allowed.Votes {
 		parsed.VerifyVotes()
-	}
-	if allowed.Requests {
-		a.signatures.Add(parsed)
 	}
 }
 

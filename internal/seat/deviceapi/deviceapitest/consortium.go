@@ -118,7 +118,7 @@ func (s *Seat) rewriteAnswers(answers []deviceprotocol.Answer) []deviceprotocol.
 }
 
 // Submit implements deviceapi.Backend.
-func (s *Seat) Submit(requests []record.SignedRequest) []intake.Verdict {
+func (s *Seat) Submit(requests []intake.Request) []intake.Verdict {
 	faults := s.getFaults()
 	if faults.Verdict.Code != 0 {
 		return slices.Repeat([]intake.Verdict{faults.Verdict}, len(requests))

@@ -108,7 +108,7 @@ func (l *Log) GetDeviceHead(device record.DeviceID) (uint64, record.Digest) {
 	return l.heads[device].sequence, l.heads[device].digest
 }
 
-func (l *Log) submitRequests(seat record.Owner, requests []record.SignedRequest) []intake.Verdict {
+func (l *Log) submitRequests(seat record.Owner, requests []intake.Request) []intake.Verdict {
 	id, verdicts := l.consortium.Manifest.ID(), make([]intake.Verdict, len(requests))
 	keys, digests := make([]record.PublicKey, len(requests)), make([]record.Digest, len(requests))
 	l.mutex.RLock()

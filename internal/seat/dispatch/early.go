@@ -1,0 +1,150 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file sends tasks while their block is still being ordered (journal/early-start.md). A worker
+// cannot tell such a task from any other. The log gets none of its reports until the assignment.
+
+const (
+	earlyTimeoutTicks = int(scheduler.EarlyStartTimeoutMs * time.Millisecond / tickInterval)
+
+	// An early task holds earlyTaskPrice of its device owner's credit until the log confirms it, which
+	// earns 1 more. So an owner wastes at most one run in earlyTaskPrice, and one for each tick.
+	earlyTaskPrice = 16
+	// A full credit pays for one task for every slotsPerEarlyTask slots, and at least minEarlyTasks.
+	slotsPerEarlyTask = 8
+	minEarlyTasks     = 8
+)
+
+// earlyTask is a task that was sent before its assignment.
+type earlyTask struct {
+	scheduler.Task
+	link     *link
+	ageTicks int
+	// reports wait for the assignment.
+	reports []*seatlink.Report
+}
+
+// earlyTasks is guarded by Dispatcher.mutex.
+type earlyTasks struct {
+	byDigest map[record.Digest]*earlyTask
+	// debts holds the spent credit of each device owner.
+	debts [record.OwnerCount]int64
+}
+
+func (t *earlyTask) getDeviceOwner() record.Owner { return t.Request.JobID.Device.Owner }
+
+func (t *earlyTask) matches(task *scheduler.Task) bool {
+	return t.Runs == task.Runs && task.Relay != nil && *t.Relay == *task.Relay && slices.Equal(t.Replicas, task.Replicas)
+}
+
+// StartEarly sends the own workers the tasks that an uncommitted payload of author will probably give
+// them, and returns their jobs. Call it before that payload's Apply.
+func (d *Dispatcher) StartEarly(author record.Owner, parsed *payload.Parsed) (started []*scheduler.Job) {
+	digests := parsed.GetRequestDigests()
+	if len(digests) == 0 {
+		return nil
+	}
+	entries, _ := parsed.GetPayload() // It has digests, so it is valid.
+	d.config.Backend.ReadScheduler(func(state *scheduler.Scheduler) {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		credit := earlyTaskPrice * max(state.GetOwnerSlots()/slotsPerEarlyTask, minEarlyTasks)
+		for index := 0; index < len(digests) && d.early.debts[author]+earlyTaskPrice <= credit; index++ {
+			task, predicted := state.PredictTask(author, d.config.Owner, &entries.Submissions[index], digests[index])
+			if !predicted || d.early.byDigest[digests[index]] != nil {
+				continue
+			}
+			if l := d.findLinkLocked(task.Worker); l != nil && !l.status.Draining {
+				d.early.byDigest[task.RequestDigest] = &earlyTask{Task: task, link: l}
+				d.early.debts[author] += earlyTaskPrice
+				d.stats.EarlyTasks++
+				l.addTask(state, &task, true)
+				d.markUrgentLocked(l)
+				started = append(started, task.Job)
+			}
+		}
+		d.flushUrgentLocked()
+	})
+	return started
+}
+
+// addAssignedTaskLocked sends a new task of the log, unless the worker already has it.
+func (d *Dispatcher) addAssignedTaskLocked(state *scheduler.Scheduler, l *link, task *scheduler.Task) {
+	early := d.early.byDigest[task.RequestDigest]
+	confirms := early != nil && early.link == l
+	if !confirms || !early.matches(task) {
+		l.addTask(state, task, true)
+		d.markUrgentLocked(l)
+	}
+	if !confirms {
+		return
+	}
+	delete(d.early.byDigest, task.RequestDigest)
+	if task.Runs || !early.Runs {
+		debt := &d.early.debts[early.getDeviceOwner()]
+		*debt = max(*debt-earlyTaskPrice-1, 0)
+	}
+	for _, report := range early.reports {
+		d.queueReportLocked(l, report)
+	}
+}
+
+// cancelMispredictedLocked ends the early tasks that result has decided and not confirmed.
+func (d *Dispatcher) cancelMispredictedLocked(result *scheduler.Result) {
+	if len(d.early.byDigest) == 0 {
+		return
+	}
+	for index := range result.NewTasks {
+		if early := d.early.byDigest[result.NewTasks[index].RequestDigest]; early != nil {
+			d.cancelEarlyLocked(early)
+		}
+	}
+	for _, skip := range result.Skips {
+		if early := d.early.byDigest[skip.RequestDigest]; early != nil && skip.Author == early.getDeviceOwner() {
+			d.cancelEarlyLocked(early)
+		}
+	}
+}
+
+func (d *Dispatcher) cancelEarlyLocked(early *earlyTask) {
+	delete(d.early.byDigest, early.RequestDigest)
+	d.stats.CanceledEarlyTasks++
+	early.link.endTask(early.RequestDigest)
+	// A later task for the same request must not share a frame with this end, which would apply last.
+	d.markUrgentLocked(early.link)
+}
+
+// advanceEarlyTickLocked refills the credits, and ends the tasks whose block the log has not delivered.
+func (d *Dispatcher) advanceEarlyTickLocked() {
+	var heldCredits [record.OwnerCount]int64
+	for _, early := range d.early.byDigest {
+		if early.ageTicks++; early.ageTicks > earlyTimeoutTicks {
+			d.cancelEarlyLocked(early)
+		} else {
+			heldCredits[early.getDeviceOwner()] += earlyTaskPrice
+		}
+	}
+	for owner, debt := range d.early.debts {
+		d.early.debts[owner] = max(debt-earlyTaskPrice, heldCredits[owner])
+	}
+	d.flushUrgentLocked()
+}
+
+// holdEarlyReportLocked keeps report if its task is early. The log would ignore it now.
+func (d *Dispatcher) holdEarlyReportLocked(l *link, report *seatlink.Report) bool {
+	early := d.early.byDigest[report.RequestDigest]
+	held := early != nil && early.link == l
+	if held && len(early.reports) < maxHoldsPerTask {
+		early.reports = append(early.reports, report)
+	}
+	return held
+}
