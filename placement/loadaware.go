@@ -78,4 +78,3 @@ func rankOwners(random *rand.Rand, view *View, deviceOwner record.Owner) (ranks 
 	}
 	return ranks
 }
-

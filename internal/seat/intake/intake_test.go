@@ -144,7 +144,7 @@ func TestChainThatLostToAnotherSeatGetsTheHead(t *testing.T) {
 	runHarness(t, nil, func(t *testing.T, h *harness) {
 		lost := signChain(2, "a", 0)
 		require.Equal(t, []Code{Pending, Pending}, h.submit(lost...))
-		winner := payload.Payload{Submissions: []payload.Submission{{SignedRequest: signChain(1, "b", 1)[0], DeviceKey: record.GetPublicKey(deviceKey)}}}
+		winner := payload.Payload{Submissions: []payload.Submission{{SignedRequest: signChain(1, "b", 1)[0].SignedRequest, DeviceKey: record.GetPublicKey(deviceKey)}}}
 		h.commit(map[record.Owner][]byte{1: winner.Append(nil)})
 		require.Equal(t, []Code{Logged, WrongPrevious}, h.submit(lost...))
 
