@@ -61,14 +61,18 @@ type seat struct {
 	frozen bool
 }
 
+func newCluster(t *testing.T) *cluster {
+	return &cluster{
+		t: t, scheduler: scheduler.New(consortium.Manifest), height: 1,
+		outcomes: make(map[record.Digest]*record.Outcome), acks: make(map[record.Digest]*record.Assignment),
+	}
+}
+
 // startCluster returns once the workers are up, after applying edits to each.
 func startCluster(t *testing.T, ownerCount int, edits ...func(*workertest.Worker)) *cluster {
 	t.Parallel()
-	c := &cluster{
-		t: t, scheduler: scheduler.New(consortium.Manifest), height: 1,
-		outcomes: make(map[record.Digest]*record.Outcome), acks: make(map[record.Digest]*record.Assignment),
-		client: upload.NewClient(upload.ClientOptions{StallTimeout: workertest.Timeout}),
-	}
+	c := newCluster(t)
+	c.client = upload.NewClient(upload.ClientOptions{StallTimeout: workertest.Timeout})
 	t.Cleanup(c.client.Close)
 	for owner := range record.Owner(ownerCount) {
 		listener := workertest.Listen(t)

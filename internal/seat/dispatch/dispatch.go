@@ -13,7 +13,6 @@ package dispatch
 
 import (
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 
@@ -60,7 +59,7 @@ type Stats struct {
 	Votes    uint64
 	Declines uint64
 	Holds    uint64
-	// EarlyTasks were sent before their assignment, and CanceledEarlyTasks of those never got it.
+	// EarlyTasks were sent before their assignment, and CanceledEarlyTasks of those were ended before it.
 	EarlyTasks, CanceledEarlyTasks uint64
 	// DroppedReports were repeated, or came after the end of their job.
 	DroppedReports uint64
@@ -182,7 +181,12 @@ func (d *Dispatcher) findLinkLocked(worker record.WorkerID) *link {
 func (d *Dispatcher) sendSnapshotLocked(state *scheduler.Scheduler, l *link) {
 	l.pending = seatlink.Update{Snapshot: true, LoggedState: l.pending.LoggedState}
 	clear(l.allowances)
-	maps.DeleteFunc(d.early.byDigest, func(_ record.Digest, early *earlyTask) bool { return early.Worker == l.worker })
+	for requestDigest, early := range d.early.byDigest {
+		if early.Worker == l.worker {
+			delete(d.early.byDigest, requestDigest)
+			d.stats.CanceledEarlyTasks++
+		}
+	}
 	for _, task := range state.ListTasks(l.worker) {
 		l.addTask(state, &task, false)
 	}

@@ -61,7 +61,7 @@ func (d *Dispatcher) advanceTick() time.Duration {
 	defer d.mutex.Unlock()
 	d.graceTicks = max(d.graceTicks-1, 0)
 	d.advanceEarlyTickLocked()
-	isIdle := d.synced && d.graceTicks == 0
+	isIdle := d.synced && d.graceTicks == 0 && len(d.early.byDigest) == 0
 	for _, report := range d.reports {
 		report.ageTicks++
 		isIdle = isIdle && report.ageTicks > repeatTicks

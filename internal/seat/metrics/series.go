@@ -102,7 +102,7 @@ func collectWorkers(out output, stats *dispatch.Stats) {
 	out.addCounter("worker_refused_connections_total", "Worker connections that were refused.", stats.RefusedConnections)
 	out.addCounter("worker_tasks_total", "Tasks sent to workers.", stats.Tasks)
 	out.addCounter("worker_early_tasks_total", "Tasks sent before their assignment.", stats.EarlyTasks)
-	out.addCounter("worker_canceled_early_tasks_total", "Early tasks that were canceled because the log did not assign them.", stats.CanceledEarlyTasks)
+	out.addCounter("worker_canceled_early_tasks_total", "Early tasks that were canceled without an assignment.", stats.CanceledEarlyTasks)
 	out.addCounters("worker_reports_total", "Reports of workers.", "kind", map[string]uint64{
 		"vote": stats.Votes, "decline": stats.Declines, "hold": stats.Holds, "status": stats.WorkerStatuses, "dropped": stats.DroppedReports,
 	})
