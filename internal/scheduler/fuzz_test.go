@@ -3,6 +3,7 @@ package scheduler_test
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -64,6 +65,13 @@ func (r *scriptRunner) drawBlock() scheduler.Block {
 		for range r.drawBelow(8) {
 			submission.Proposal.Replicas = append(submission.Proposal.Replicas, record.WorkerID{Owner: r.drawOwner(), Index: uint16(r.drawBelow(3))})
 		}
+		if r.drawBelow(2) == 1 {
+			author = submission.Request.JobID.Device.Owner
+		}
+		submission.PlacedAtMs = []uint64{0, 1, r.clockMs - 400, r.clockMs - 20, r.clockMs + 20, math.MaxUint64}[r.drawBelow(6)]
+		submission.Proposal.RelayIndex = uint16(r.drawBelow(3))
+		task, predicted := r.scheduler.PredictTask(author, id.Owner, &submission, record.Digest{})
+		require.True(r.tb, !predicted || task.Worker.Owner == id.Owner && task.Relay.Worker.Owner == author, "a predicted task has the wrong owner")
 		entries.Submissions = []payload.Submission{submission}
 	case 2:
 		entries.Declines = []payload.Decline{{RequestDigest: r.drawDigest(), Worker: id}}
@@ -188,7 +196,7 @@ func FuzzApplyPayload(f *testing.F) {
 		Votes:          c.NewVoteBatch(0, record.Vote{RequestDigest: digest, Output: correctOutput}),
 		Declines:       []payload.Decline{{RequestDigest: digest}},
 		Holds:          []payload.Hold{{RequestDigest: digest, DurationMs: 100}},
-		Submissions:    []payload.Submission{c.signRequest(0, c.newRequest(0), listFirstWorkers(0, 1, 2)...)},
+		Submissions:    []payload.Submission{c.newEarlySubmission(0, 1, 2)},
 		Evidence:       []record.Evidence{{Kind: record.EvidenceConflictingBlocks, Blocks: make([]record.SignedBlockHeader, 2)}},
 	}).Append(nil))
 	snapshot := c.scheduler.AppendSnapshot(nil)
@@ -196,6 +204,10 @@ func FuzzApplyPayload(f *testing.F) {
 		s, _ := scheduler.Restore(c.Manifest, snapshot)
 		parsed := payload.Parse(c.Manifest, 0, data)
 		parsed.MarkVerified()
+		for index, digest := range parsed.GetRequestDigests() {
+			entries, _ := parsed.GetPayload()
+			s.PredictTask(0, 1, &entries.Submissions[index], digest)
+		}
 		result := s.Apply(scheduler.Commit{Height: c.height, ClockMs: c.clockMs + 5, Blocks: []scheduler.Block{{Payload: parsed}}})
 		require.NotPanics(t, func() { encodeRecords(result.Records) })
 		s.Apply(scheduler.Commit{Height: c.height + 1, ClockMs: c.clockMs + 5 + scheduler.DeadlineMs})

@@ -55,7 +55,8 @@ func (s *Scheduler) PredictTask(author, workerOwner record.Owner, submission *pa
 		return Task{}, false
 	}
 	relay, device := s.getWorker(relayID), s.owners[author].directory.devices[request.JobID.Device.Name]
-	if relay == nil || relay.offeredSlots == 0 || device == nil || request.JobID.Sequence <= device.Sequence || MeasureWork(s.manifest, request).JobCount == 0 {
+	if relay == nil || relay.offeredSlots == 0 || relay.isAvoided(author, s.clockMs) ||
+		device == nil || request.JobID.Sequence <= device.Sequence || MeasureWork(s.manifest, request).JobCount == 0 {
 		return Task{}, false
 	}
 	task.Job = &Job{Request: request, RequestDigest: digest, Relay: relay.endpoint, Replicas: make([]record.Endpoint, len(submission.Proposal.Replicas))}
@@ -74,13 +75,14 @@ func (s *Scheduler) GetOwnerSlots() int64 { return s.ownerSlots }
 // backdateEarlyRuns moves the start of the runs that began before the commit, so that the learned
 // overhead also holds for those that did not. A vote waits for the commit, so at most the cost is saved.
 func (s *Scheduler) backdateEarlyRuns(j *job, submission *payload.Submission) {
-	if relay := j.view.Relay; relay == nil || relay.Worker != getProposedRelay(submission) {
+	ageMs := s.clockMs - int64(min(submission.PlacedAtMs, uint64(s.clockMs)))
+	// Beyond the timeout, the runs were canceled, or PlacedAtMs is the stale clock of an idle log.
+	if relay := j.view.Relay; relay == nil || relay.Worker != getProposedRelay(submission) || ageMs > EarlyStartTimeoutMs {
 		return
 	}
-	earlyMs := min(s.clockMs-int64(min(submission.PlacedAtMs, uint64(s.clockMs))), j.costMs, EarlyStartTimeoutMs)
 	for _, id := range submission.Proposal.Replicas {
 		if id.Owner < record.OwnerCount && j.isPendingOn(id) && !j.runs[id.Owner].queued {
-			j.runs[id.Owner].startMs = s.clockMs - earlyMs
+			j.runs[id.Owner].startMs = s.clockMs - min(ageMs, j.costMs)
 		}
 	}
 }

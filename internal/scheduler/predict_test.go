@@ -1,0 +1,145 @@
+package scheduler_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// newEarlySubmission returns the next request of owner 0, which its seat places now on the first workers of owners.
+func (c *cluster) newEarlySubmission(owners ...record.Owner) payload.Submission {
+	submission := c.signRequest(0, c.newRequest(0), listFirstWorkers(owners...)...)
+	submission.PlacedAtMs = c.scheduler.GetClockMs()
+	return submission
+}
+
+// predictTasks returns the tasks that the seats start for a submission in a block of seat 0.
+func (c *cluster) predictTasks(submission payload.Submission) (tasks []scheduler.Task) {
+	for owner := range record.Owner(record.OwnerCount) {
+		if task, predicted := c.scheduler.PredictTask(0, owner, &submission, c.Manifest.ID().Hash(&submission.Request)); predicted {
+			tasks = append(tasks, task)
+		}
+	}
+	return tasks
+}
+
+func TestPredictedTasksEqualTheAssignedOnes(t *testing.T) {
+	c := newCluster(t, 14, 8, 7)
+	for _, owners := range [][]record.Owner{{0, 1, 2}, {5, 0, 3}, {4, 5, 6}, {0, 2, 4, 6}} {
+		submission := c.newEarlySubmission(owners...)
+		submission.Proposal.RelayIndex = 1
+		tasks := c.predictTasks(submission)
+		require.ElementsMatch(t, c.submit(submission).NewTasks, tasks)
+	}
+}
+
+func TestDoubtfulSubmissionStartsNoTask(t *testing.T) {
+	c := newCluster(t, 14, 8, 7)
+	c.apply(0, payload.Payload{WorkerStatuses: []payload.WorkerStatus{newStatus(record.WorkerID{Index: 1}, payload.WorkerDraining, 8)}})
+	c.apply(4, payload.Payload{WorkerStatuses: []payload.WorkerStatus{newStatus(record.WorkerID{Owner: 4}, payload.WorkerDown, 8)}})
+	c.startJob()
+	require.Len(t, c.predictTasks(c.newEarlySubmission(1, 2, 3)), 4)
+	for name, edit := range map[string]func(*payload.Submission){
+		"upload after the ack":   func(s *payload.Submission) { s.PlacedAtMs = 0 },
+		"another owner's device": func(s *payload.Submission) { s.Request.JobID.Device.Owner = 1 },
+		"unknown device":         func(s *payload.Submission) { s.Request.JobID.Device.Name = "unknown" },
+		"logged sequence":        func(s *payload.Submission) { s.Request.JobID.Sequence-- },
+		"unknown kernel":         func(s *payload.Submission) { s.Request.Kernel = "unknown" },
+		"two replicas":           func(s *payload.Submission) { s.Proposal.Replicas = s.Proposal.Replicas[:2] },
+		"duplicate owner":        func(s *payload.Submission) { s.Proposal.Replicas[2] = record.WorkerID{Owner: 1, Index: 1} },
+		"owner out of range":     func(s *payload.Submission) { s.Proposal.Replicas[2].Owner = record.OwnerCount },
+		"unknown replica":        func(s *payload.Submission) { s.Proposal.Replicas[2].Index = 2 },
+		"replica that is down":   func(s *payload.Submission) { s.Proposal.Replicas[2].Owner = 4 },
+		"unknown relay":          func(s *payload.Submission) { s.Proposal.RelayIndex = 2 },
+		"draining relay":         func(s *payload.Submission) { s.Proposal.RelayIndex = 1 },
+	} {
+		submission := c.newEarlySubmission(1, 2, 3)
+		edit(&submission)
+		require.Empty(t, c.predictTasks(submission), name)
+	}
+}
+
+func TestAvoidedRelayStartsNoTask(t *testing.T) {
+	c := newCluster(t, 14, 8, 7)
+	for _, digest := range []record.Digest{c.startJob(), c.startJob()} {
+		c.apply(0, payload.Payload{Declines: []payload.Decline{{RequestDigest: digest}}})
+	}
+	submission := c.newEarlySubmission(1, 2, 3)
+	require.Empty(t, c.predictTasks(submission))
+	require.EqualValues(t, 1, findOnly[*record.Assignment](t, c.submit(submission).Records).Relay.Worker.Index)
+}
+
+func TestEarlyRunStaysInAShortQueue(t *testing.T) {
+	const slots = 12
+	for name, expectedCount := range map[string]int{"early": slots + slots/6, "after the ack": slots} {
+		c := newCluster(t, 14, slots, 7)
+		for index := range expectedCount + 1 {
+			// The other replicas rotate, so that only the first worker of owner 0 fills up.
+			submission := c.newEarlySubmission(0, record.Owner(1+index%3), record.Owner(4+index%3))
+			if name == "early" {
+				require.Equal(t, index < expectedCount, len(c.predictTasks(submission)) > 0, "job %d", index)
+			} else {
+				submission.PlacedAtMs = 0
+			}
+			result := c.applyBlocks(0, c.newBlock(0, payload.Payload{Submissions: []payload.Submission{submission}}))
+			require.Equal(t, index == expectedCount, findOnly[*record.Assignment](t, result.Records).Repaired, "%s: job %d", name, index)
+		}
+	}
+}
+
+// The cost is 100 ms, and each worker has one slot.
+func TestEarlyRunIsBackdatedByItsHeadStart(t *testing.T) {
+	for name, test := range map[string]struct {
+		// ageMs is the time from Submission.PlacedAtMs to the assignment.
+		ageMs               int64
+		owners              []record.Owner
+		expectedDepartureMs int64
+	}{
+		"head start":           {30, []record.Owner{0, 1, 2}, 70},
+		"longer than the cost": {scheduler.EarlyStartTimeoutMs, []record.Owner{0, 1, 2}, 0},
+		"clock of an idle log": {1000, []record.Owner{0, 1, 2}, 100},
+		"placed in the future": {-30, []record.Owner{0, 1, 2}, 100},
+		"incomplete proposal":  {30, []record.Owner{0, 1}, 100},
+	} {
+		c := newCluster(t, 7, 1, 7)
+		submission := c.newEarlySubmission(test.owners...)
+		submission.PlacedAtMs = uint64(int64(c.clockMs) + 5 - test.ageMs)
+		c.submit(submission)
+		require.Equal(t, test.expectedDepartureMs, c.scheduler.PredictDepartureMs(record.WorkerID{Owner: 1}), name)
+	}
+}
+
+func TestRunWithoutHeadStartIsNotBackdated(t *testing.T) {
+	c := newCluster(t, 14, 1, 7)
+	submission := c.newEarlySubmission(0, 1, 2)
+	c.apply(0, payload.Payload{WorkerStatuses: []payload.WorkerStatus{newStatus(record.WorkerID{}, payload.WorkerDown, 1)}})
+	c.submit(submission)
+	require.EqualValues(t, 100, c.scheduler.PredictDepartureMs(record.WorkerID{Owner: 1}), "the device uploads again, to the new relay")
+
+	c = newCluster(t, 14, 6, 7)
+	for index := range record.Owner(7) {
+		submission = c.newEarlySubmission(0, 1+index%3, 4+index%3)
+		submission.PlacedAtMs -= 30
+		c.applyBlocks(0, c.newBlock(0, payload.Payload{Submissions: []payload.Submission{submission}}))
+	}
+	require.Equal(t, []int64{-30, -30, -30, -30, -30, -30, 70}, c.scheduler.ListRunStartsMs(record.WorkerID{}), "the last run queues")
+}
+
+func TestInvalidEarlyProposalIsRepaired(t *testing.T) {
+	c := newCluster(t, 14, 8, 7)
+	r := &scriptRunner{cluster: c, jobs: map[record.Digest]*checkedJob{}, heads: map[record.DeviceID]uint64{}}
+	for _, placedAtMs := range []uint64{1, c.clockMs, math.MaxInt64, math.MaxInt64 + 1, math.MaxUint64} {
+		for _, owners := range [][]record.Owner{{0, 0, 0}, {1, 1, 2}, {0, 1, record.OwnerCount}, {255, 254, 253}, {0, 1, 2, 3, 4, 5, 6}} {
+			submission := c.newEarlySubmission(owners...)
+			submission.PlacedAtMs = placedAtMs
+			r.applyAndCheck(5, scheduler.Block{Payload: payload.NewVerified(c.Manifest, 0, &payload.Payload{Submissions: []payload.Submission{submission}}, nil)})
+		}
+	}
+	require.Len(t, r.jobs, 25)
+	r.applyAndCheck(scheduler.DeadlineMs)
+}
