@@ -158,6 +158,23 @@ func TestRelayPushesToAddedReplica(t *testing.T) {
 	})
 }
 
+func TestRepairedTaskIsPushedOnlyToItsNewReplica(t *testing.T) {
+	runForBothSizes(t, func(t *testing.T, inputBytes int) {
+		fleet := startFleet(t, 4)
+		j := newJob(0, inputBytes, fleet[0], fleet[:3]...).assignTo(fleet[:3]...)
+		fleet[2].Network.PauseAfter(0)
+		newDevice(t).requireUpload(j, fleet[0])
+		j.requireOutputs(fleet[1])
+		// The new replica has no task yet, so it cannot have pulled. The paused one changes its index.
+		j.Replicas = []record.Endpoint{fleet[0].Endpoint, fleet[2].Endpoint, fleet[3].Endpoint}
+		fleet[0].sendTask(j, true)
+		workertest.WaitUntil(t, "relay has dialed", func() bool { return fleet[3].GetStats().Connections > 0 })
+		require.EqualValues(t, 3, fleet[0].GetStats().Pushes)
+		fleet[2].Network.Resume()
+		j.assignTo(fleet[3]).requireOutputs(fleet[2], fleet[3])
+	})
+}
+
 func TestAddedReplicaPullsAfterRelayDied(t *testing.T) {
 	runForBothSizes(t, func(t *testing.T, inputBytes int) {
 		fleet := startFleet(t, 4)

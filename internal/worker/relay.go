@@ -71,8 +71,8 @@ func (w *worker) pushInputLocked(t *task, index int, source *upload.Buffer) {
 	transfer = w.node.PushStream(&t.Replicas[index], t.RequestDigest, content, func(error) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		if p := &t.pushes[index]; p.transfer == transfer {
-			p.transfer, p.source = nil, nil
+		if index := slices.IndexFunc(t.pushes, func(p push) bool { return p.transfer == transfer }); index >= 0 {
+			t.pushes[index].transfer, t.pushes[index].source = nil, nil
 			w.updateHoldLocked(t)
 		}
 	})
@@ -93,17 +93,21 @@ func (t *task) cancelPushes(source *upload.Buffer) {
 	}
 }
 
-// resetReplacedPushes forgets the pushes to workers that replicas no longer has at the same index. That
-// happens when the log repairs the proposal of a task that started early.
-func (t *task) resetReplacedPushes(replicas []record.Endpoint) {
-	for index := range min(len(t.pushes), len(t.Replicas)) {
-		if p := &t.pushes[index]; index >= len(replicas) || replicas[index].TLSKey != t.Replicas[index].TLSKey {
-			if p.transfer != nil {
-				p.transfer.Cancel()
-			}
-			*p = push{}
+// reorderPushes gives t.pushes the order of replicas, and cancels those to workers that replicas lacks.
+// Replicas change their index when the log repairs an early task's proposal, or asks one of them again.
+func (t *task) reorderPushes(replicas []record.Endpoint) {
+	if count := len(t.pushes); count <= len(replicas) && slices.Equal(t.Replicas[:count], replicas[:count]) {
+		return
+	}
+	pushes := make([]push, len(replicas))
+	for index, p := range t.pushes {
+		if newIndex := slices.Index(replicas, t.Replicas[index]); newIndex >= 0 {
+			pushes[newIndex] = p
+		} else if p.transfer != nil {
+			p.transfer.Cancel()
 		}
 	}
+	t.pushes = pushes
 }
 
 // HandlePull implements upload.Handler.

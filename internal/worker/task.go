@@ -83,7 +83,7 @@ func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 		}
 		w.tasks[message.RequestDigest] = t
 	}
-	t.resetReplacedPushes(message.Replicas)
+	t.reorderPushes(message.Replicas)
 	t.Task = *message
 	if t.Assigned {
 		t.declined = false

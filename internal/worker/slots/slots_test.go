@@ -18,7 +18,7 @@ type run struct {
 
 func TestQueueIsWorkConservingAndFair(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		slotCount := rapid.IntRange(1, 6).Draw(t, "slots")
+		slotCount := rapid.IntRange(1, 11).Draw(t, "slots")
 		queue := slots.New[run](slotCount)
 		var waiting, running []run
 		var runningCounts [record.OwnerCount]int
@@ -64,6 +64,25 @@ func TestQueueIsWorkConservingAndFair(t *testing.T) {
 			},
 		})
 	})
+}
+
+func TestOnlyAShortQueueIsServedInOrderOfArrival(t *testing.T) {
+	const slotCount = 18
+	queue := slots.New[run](slotCount)
+	for range slotCount {
+		queue.Push(3, run{owner: 3})
+		queue.Acquire()
+	}
+	for id, owner := range []record.Owner{3, 0, 5, 3, 1} {
+		queue.Push(owner, run{owner, id})
+	}
+	var ids []int
+	for range 5 {
+		queue.Release(3)
+		next, _ := queue.Acquire()
+		ids = append(ids, next.id)
+	}
+	require.Equal(t, []int{1, 4, 0, 2, 3}, ids)
 }
 
 func TestOwnersAlternateOnOneSlot(t *testing.T) {
