@@ -50,12 +50,21 @@ func (p *loadAwarePolicy) proposeJob(random *rand.Rand, view *View, deviceOwner 
 		ranks[best] = unusable
 		index, found := relayIndex, hasRelay
 		if owner := &view.Owners[best]; best != deviceOwner {
-			index, found = p[best].chooseWorker(owner, deviceOwner, relayIndex*len(owner.Workers)/ownCount)
+			index, found = p[best].chooseWorker(owner, deviceOwner, choosePosition(random, relayIndex, ownCount, len(owner.Workers)))
 		}
 		if found {
 			proposal.Replicas = append(proposal.Replicas, record.WorkerID{Owner: best, Index: uint16(index)})
 		}
 	}
+}
+
+// choosePosition scales relayIndex from a fleet of ownCount workers to one of workerCount. In a fleet that
+// is several times larger, it takes any of the relay's share, or the balancer would not reach them all.
+func choosePosition(random *rand.Rand, relayIndex, ownCount, workerCount int) int {
+	if workerCount < 2*ownCount {
+		return relayIndex * workerCount / ownCount
+	}
+	return (relayIndex*workerCount + random.IntN(workerCount)) / ownCount
 }
 
 // rankOwners gives the lowest rank to the owner that should take the first replica.

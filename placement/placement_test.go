@@ -82,3 +82,57 @@ func TestLoadAwareFillsTheFleetEvenly(t *testing.T) {
 		}
 	}
 }
+
+// countRunsByWorker places jobs of owner 0, each against a copy of one view in which every worker is 80%
+// utilized until edit. It returns the runs on owner 1, whose workers have slotCounts.
+func countRunsByWorker(t *testing.T, ownWorkerCount int, slotCounts []uint32, edit func([]placement.WorkerView)) []float64 {
+	const jobCount = 20_000
+	policy, err := placement.New("", placement.Options{})
+	require.NoError(t, err)
+	runCounts := make([]float64, len(slotCounts))
+	for range jobCount {
+		view := new(placement.View)
+		for index, counts := range [][]uint32{slices.Repeat([]uint32{50}, ownWorkerCount), slotCounts, {50}} {
+			owner := &view.Owners[index]
+			for _, slotCount := range counts {
+				owner.Workers = append(owner.Workers, placement.WorkerView{Slots: slotCount, RunCount: slotCount * 8 / 10})
+				owner.Slots, owner.RunCount = owner.Slots+slotCount, owner.RunCount+slotCount*8/10
+			}
+		}
+		edit(view.Owners[1].Workers)
+		proposals, err := policy.Propose(t.Context(), view, make([]placement.Job, 1))
+		require.NoError(t, err)
+		runCounts[proposals[0].Replicas[slices.IndexFunc(proposals[0].Replicas, func(id record.WorkerID) bool { return id.Owner == 1 })].Index]++
+	}
+	return runCounts
+}
+
+func TestLoadAwareSpreadsRunsBySlotsUnderAStaleView(t *testing.T) {
+	for name, test := range map[string]struct {
+		ownWorkerCount int
+		slotCounts     []uint32
+		tolerance      float64
+	}{
+		"equal slots":                  {8, slices.Repeat([]uint32{50}, 8), 0.001},
+		"unequal slots":                {4, []uint32{10, 20, 50, 120}, 0.002},
+		"more workers than a window":   {40, slices.Repeat([]uint32{50}, 40), 0.1},
+		"far more workers than relays": {2, slices.Repeat([]uint32{50}, 60), 0.1},
+	} {
+		var runSum, slotSum float64
+		runCounts := countRunsByWorker(t, test.ownWorkerCount, test.slotCounts, func([]placement.WorkerView) {})
+		for index, runCount := range runCounts {
+			runSum, slotSum = runSum+runCount, slotSum+float64(test.slotCounts[index])
+		}
+		for index, runCount := range runCounts {
+			require.InEpsilon(t, runSum*float64(test.slotCounts[index])/slotSum, runCount, test.tolerance, "%s: worker %d", name, index)
+		}
+	}
+}
+
+func TestLoadAwarePrefersALessLoadedWorkerWithoutOverfillingIt(t *testing.T) {
+	runCounts := countRunsByWorker(t, 4, []uint32{50, 50, 50, 50}, func(workers []placement.WorkerView) {
+		workers[0].RunCount, workers[1].RunCount = 35, 60
+	})
+	require.InEpsilon(t, 1.3, runCounts[0]/runCounts[2], 0.02)
+	require.Less(t, runCounts[1], runCounts[2]/100)
+}
