@@ -53,6 +53,7 @@ func buildAnswers() deviceprotocol.AnswerBatch {
 		{Kind: deviceprotocol.AnswerUnauthorized, Reason: "revoked"},
 		{Kind: deviceprotocol.AnswerArchived},
 		{Kind: deviceprotocol.AnswerUnknown},
+		{Kind: deviceprotocol.AnswerRelay, Tag: 3, Relay: &endpoint},
 	}
 }
 
@@ -61,6 +62,7 @@ func buildQueries() deviceprotocol.QueryBatch {
 		{Kind: deviceprotocol.QuerySubmit, Tag: 1, Request: &largestRequest, Signature: record.Signature{1}},
 		{Kind: deviceprotocol.QueryCollect, Tag: 2, JobID: largestRequest.JobID, AckHeight: 3, Principal: samplePrincipal, Signature: record.Signature{2}},
 		{Kind: deviceprotocol.QueryCancel, Tag: 3},
+		{Kind: deviceprotocol.QuerySubmitEarly, Tag: 4, Request: &largestRequest, Signature: record.Signature{3}},
 	}
 }
 
@@ -73,6 +75,16 @@ func TestRestoredAnswersEqualTheOriginals(t *testing.T) {
 	}
 	require.Equal(t, expected, decoded)
 	require.NoError(t, certificate.NewVerifier(consortium.Manifest).VerifyCertificate(decoded[0].Certificate))
+}
+
+func TestEarlyKindsHaveTheirDocumentedBytes(t *testing.T) {
+	queries := buildQueries()[3:]
+	expected := append(codec.Append([]byte{0, 1, 4, 0, 0, 0, 4}, &largestRequest), queries[0].Signature[:]...)
+	require.Equal(t, expected, codec.Append(nil, &queries))
+
+	answers := buildAnswers()[11:]
+	require.Equal(t, codec.Append([]byte{0, 1, 12, 0, 0, 0, 3}, answers[0].Relay), codec.Append(nil, &answers))
+	require.False(t, answers[0].Kind.IsFinal())
 }
 
 func TestBatchHoldsEachSignatureOnceAndNoRequest(t *testing.T) {

@@ -2,8 +2,11 @@ package e2e
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -87,4 +90,24 @@ func TestSeatsWithDifferentPoliciesAgree(t *testing.T) {
 			require.Equal(t, result.Certificate.Outcome.Record, state.Result.Certificate.Outcome.Record)
 		}
 	}
+	var earlyTaskCount int
+	for seat := range record.Owner(record.OwnerCount) {
+		earlyTaskCount += c.readCounter(seat, "tallyport_seat_worker_early_tasks_total")
+	}
+	require.GreaterOrEqual(t, earlyTaskCount, record.VoteQuorum, "runs start before their assignment")
+}
+
+// readCounter returns the value of a metric without labels at seat.
+func (c *testCluster) readCounter(seat record.Owner, name string) (value int) {
+	request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, "http://"+c.OperatorAddresses[seat]+"/metrics", nil)
+	require.NoError(c.t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	_, sample, _ := strings.Cut(string(body), "\n"+name+" ")
+	_, err = fmt.Sscan(sample, &value)
+	require.NoError(c.t, err, name)
+	return value
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
@@ -98,6 +99,8 @@ type Seat struct {
 	log     *Log
 	owner   record.Owner
 	faults  atomic.Pointer[Faults]
+	// EarlyRequestCount counts the submitted requests that had UploadsEarly set.
+	EarlyRequestCount atomic.Uint64
 }
 
 // SetFaults replaces the seat's faults.
@@ -119,12 +122,22 @@ func (s *Seat) rewriteAnswers(answers []deviceprotocol.Answer) []deviceprotocol.
 
 // Submit implements deviceapi.Backend.
 func (s *Seat) Submit(requests []intake.Request) []intake.Verdict {
+	for index := range requests {
+		if requests[index].UploadsEarly {
+			s.EarlyRequestCount.Add(1)
+		}
+	}
 	faults := s.getFaults()
 	if faults.Verdict.Code != 0 {
 		return slices.Repeat([]intake.Verdict{faults.Verdict}, len(requests))
 	}
 	defer time.Sleep(faults.VerdictDelay)
 	return s.log.submitRequests(s.owner, requests)
+}
+
+// AnnounceRelay tells the subscriptions to job id at this seat that relay is ready.
+func (s *Seat) AnnounceRelay(id record.JobID, relay record.Endpoint) {
+	s.API.AnnounceRelays([]*scheduler.Job{{Request: &record.Request{JobID: id}, Relay: &relay}})
 }
 
 // GetDeviceHead implements deviceapi.Backend.

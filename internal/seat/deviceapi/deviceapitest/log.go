@@ -40,9 +40,10 @@ type Log struct {
 	// certificates holds each entry's certificates by record index, so that writers take no lock.
 	certificates sync.Map
 	jobsByDigest sync.Map
-	// inputMutex guards running and the holders of all jobs.
+	// inputMutex guards running, runDelay and the holders of all jobs.
 	inputMutex sync.Mutex
 	running    map[int64][]*job
+	runDelay   time.Duration
 
 	mutex sync.RWMutex
 	// The rest is guarded by mutex.
@@ -75,6 +76,13 @@ func (l *Log) applyChange(change func()) {
 
 // SetStalled stops or resumes the commits. Submissions are still taken.
 func (l *Log) SetStalled(stalled bool) { l.applyChange(func() { l.stalled = stalled }) }
+
+// SetRunDelay makes the runs that start from now on last delay longer than their cost.
+func (l *Log) SetRunDelay(delay time.Duration) {
+	l.inputMutex.Lock()
+	defer l.inputMutex.Unlock()
+	l.runDelay = delay
+}
 
 // SetKey enrolls principal, or revokes it with the zero key.
 func (l *Log) SetKey(principal record.Principal, key record.PublicKey) {
@@ -184,7 +192,7 @@ func (l *Log) storeInput(owner record.Owner, offer *upload.Offer) error {
 // of goroutines that wait for the log's lock would limit a benchmark. The caller holds inputMutex.
 func (l *Log) scheduleFinish(current *job) {
 	current.voters = [record.VoteQuorum]record.Owner(current.holders)
-	cost := time.Duration(current.assignment.Request.CostMs) * time.Millisecond
+	cost := time.Duration(current.assignment.Request.CostMs)*time.Millisecond + l.runDelay
 	dueMs := time.Now().Add(cost).UnixMilli()
 	if l.running[dueMs] = append(l.running[dueMs], current); len(l.running[dueMs]) > 1 {
 		return
