@@ -114,7 +114,7 @@ func (h *Handle) judgeSeats(seat record.Owner, sentAt time.Duration, proof *reco
 		// The seats that were asked earlier withheld the outcome or lag, unless it is new.
 		suspected := h.listWatchedSeats()
 		for _, other := range s.links {
-			if other.isAboutToDeliver(proof.Outcome.Checkpoint.Checkpoint.Height) {
+			if suspected.contains(other.seat) && other.excuseLag(proof.Outcome.Checkpoint.Checkpoint.Height) {
 				suspected = suspected.withoutSeat(other.seat)
 			}
 		}

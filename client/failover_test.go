@@ -282,3 +282,64 @@ func TestFalseRefusalsStayUnreportedThroughABriefStall(t *testing.T) {
 		}
 	})
 }
+
+// Late runs make the client ask other seats, which deliver the outcomes a moment before the own seat.
+func TestLateOutcomesCountOnlyAgainstASeatThatWithholdsThem(t *testing.T) {
+	for name, withholds := range map[string]bool{"honest": false, "withholding": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				devices := f.newDevices(12)
+				scenario := seatScenario{link: deviceapitest.Link{Delay: time.Millisecond}}
+				f.applyScenario(scenario, 0)
+				jobs := f.startLoad(devices, 50, 4*time.Millisecond)
+				if withholds {
+					scenario.faults = rewriteKind(deviceprotocol.AnswerOutcome, func(answer) []answer { return nil })
+					f.applyScenario(scenario, 0)
+				}
+				for index := range 60 {
+					// A quarter of the runs are late, by ever more, so that some end just after a collection.
+					f.Log.SetRunDelay(time.Duration(index%4/3*(30+2*index)) * time.Millisecond)
+					jobs = append(jobs, f.startLoad(devices[index%len(devices):], 1, 4*time.Millisecond)...)
+				}
+				f.Log.SetRunDelay(0)
+				jobs = append(jobs, f.startLoad(devices, 100, 4*time.Millisecond)...)
+				f.finishLoad(jobs)
+				require.Greater(t, f.client.GetStats().Collections, uint64(2))
+				require.Equal(t, withholds, slices.ContainsFunc(jobs, func(tracked *trackedJob) bool { return f.getEntrySeat(tracked) != 0 }))
+			})
+		})
+	}
+}
+
+func TestSeatThatWithholdsOutcomesIsAvoidedWithoutLoad(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		device := f.newDevice(f.client, 0, "camera")
+		f.runJob(device, f.newJob())
+		f.Seats[0].SetFaults(rewriteKind(deviceprotocol.AnswerOutcome, func(answer) []answer { return nil }))
+		for range 4 {
+			f.runJob(device, f.newJob())
+		}
+		require.NotZero(t, f.getEntrySeat(f.startJob(device, f.newJob())))
+	})
+}
+
+// After the stall, the seats that were asked about overdue jobs deliver a moment before the own seat.
+func TestStallOfTheLogDoesNotCountAgainstTheOwnSeat(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.client = f.newClient(client.Options{ConnectionsPerSeat: 4})
+		devices := f.newDevices(12)
+		f.applyScenario(seatScenario{link: deviceapitest.Link{Delay: time.Millisecond}}, 0)
+		f.startLoad(devices, 200, time.Millisecond)
+		time.Sleep(2 * deviceapitest.CommitDelay)
+		f.Log.SetStalled(true)
+		time.Sleep(70 * time.Millisecond)
+		f.Log.SetStalled(false)
+		time.Sleep(2 * deviceapitest.CommitDelay)
+		require.Greater(t, f.client.GetStats().Collections, uint64(10))
+		jobs := f.startLoad(devices, 20, 4*time.Millisecond)
+		f.finishLoad(jobs)
+		for _, tracked := range jobs {
+			require.Zero(t, f.getEntrySeat(tracked))
+		}
+	})
+}

@@ -62,6 +62,8 @@ type seatState struct {
 	// changedAt is when the seat was last avoided or restored.
 	changedAt                  time.Duration
 	trialInterval, nextTrialAt time.Duration
+	// silenceCountedUntil is the end of the period that the last counted silence stands for.
+	silenceCountedUntil time.Duration
 }
 
 // seatHealth is a Client's memory of how the seats have served it. Its mutex is taken after a shard's.
@@ -158,6 +160,18 @@ func (h *seatHealth) addStrike(seat record.Owner, now time.Duration) bool {
 	}
 	h.mutex.Unlock()
 	return reached && slowCount < record.MaxFaultyOwners && h.avoidSeat(seat, errStrikes, now)
+}
+
+// recordSilence reports whether this is the first call for seat within timeoutMargin.
+func (h *seatHealth) recordSilence(seat record.Owner, now time.Duration) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	state := &h.seats[seat]
+	if now < state.silenceCountedUntil {
+		return false
+	}
+	state.silenceCountedUntil = now + timeoutMargin
+	return true
 }
 
 // recordAck notes that seat was the first to ack a request that was sent to it at sentAt. entered

@@ -30,11 +30,13 @@ type fixture struct {
 
 func runWithFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{Consortium: deviceapitest.Start(t), t: t}
-		f.client = f.newClient(client.Options{})
-		test(t, f)
-	})
+	synctest.Test(t, func(t *testing.T) { test(t, newFixture(t)) })
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{Consortium: deviceapitest.Start(t), t: t}
+	f.client = f.newClient(client.Options{})
+	return f
 }
 
 func (f *fixture) newClient(options client.Options) *client.Client {

@@ -64,11 +64,14 @@ type link struct {
 	provenAt     time.Duration
 }
 
-// isAboutToDeliver reports whether the seat is only a moment behind another that has just delivered a
-// proof at height. A seat that withholds the proof has passed that height, or has stopped.
-func (l *link) isAboutToDeliver(height uint64) bool {
+// excuseLag reports whether the seat may be only a moment behind another that has just delivered a proof
+// at height. A seat that withholds the proof has passed that height, or has stopped. A stall of the log
+// looks like such a stop to all open jobs at once, so only the first of them gets false.
+func (l *link) excuseLag(height uint64) bool {
 	const maxLagHeights = 8
-	return l.shard.now-l.provenAt < timeoutMargin && l.provenHeight <= height && height <= l.provenHeight+maxLagHeights
+	s := l.shard
+	return l.provenHeight <= height && height <= l.provenHeight+maxLagHeights &&
+		(s.now-l.provenAt < timeoutMargin || !s.client.health.recordSilence(l.seat, s.now))
 }
 
 // queueQuery is called with the shard's mutex held.

@@ -320,7 +320,7 @@ func (d *Device) handleAck(h *Handle, seat record.Owner, ack *record.Ack) {
 		server, suspected := seat, d.attempt.suspected
 		if entry := ack.Record.EntrySeat; h.watches[entry].tag != 0 && !suspected.contains(entry) {
 			server = entry
-		} else if s.links[entry].isAboutToDeliver(ack.Checkpoint.Checkpoint.Height) {
+		} else if suspected.contains(entry) && s.links[entry].excuseLag(ack.Checkpoint.Checkpoint.Height) {
 			suspected = suspected.withoutSeat(entry)
 		}
 		if s.now-h.watches[server].sentAt < s.client.health.getAckTimeout(server, s.now) {
