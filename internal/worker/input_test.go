@@ -165,11 +165,12 @@ func TestRepairedTaskIsPushedOnlyToItsNewReplica(t *testing.T) {
 		fleet[2].Network.PauseAfter(0)
 		newDevice(t).requireUpload(j, fleet[0])
 		j.requireOutputs(fleet[1])
+		pushCount := fleet[0].GetStats().Pushes
 		// The new replica has no task yet, so it cannot have pulled. The paused one changes its index.
 		j.Replicas = []record.Endpoint{fleet[0].Endpoint, fleet[2].Endpoint, fleet[3].Endpoint}
 		fleet[0].sendTask(j, true)
 		workertest.WaitUntil(t, "relay has dialed", func() bool { return fleet[3].GetStats().Connections > 0 })
-		require.EqualValues(t, 3, fleet[0].GetStats().Pushes)
+		require.Equal(t, pushCount+1, fleet[0].GetStats().Pushes)
 		fleet[2].Network.Resume()
 		j.assignTo(fleet[3]).requireOutputs(fleet[2], fleet[3])
 	})
