@@ -52,7 +52,8 @@ type inputState uint8
 
 const (
 	inputExpected inputState = iota
-	// inputUnconfirmed follows a long hold, or the time that getUnloadMs returns.
+	// inputUnconfirmed follows a long hold, the time that getUnloadMs returns, or a late run while only
+	// the device's owner has voted.
 	inputUnconfirmed
 	// inputMissing counts the job as stalled work of its device owner.
 	inputMissing
@@ -101,6 +102,15 @@ func (j *job) getWork() admission.Work {
 }
 
 func (j *job) hasVote() bool { return j.firstVoteMs != neverMs }
+
+func (j *job) hasOnlyOwnVote() bool {
+	for owner := range record.Owner(record.OwnerCount) {
+		if (j.runs[owner].state == runVoted) != (owner == j.deviceOwner) {
+			return false
+		}
+	}
+	return true
+}
 
 func (j *job) isPendingOn(id record.WorkerID) bool {
 	return j.runs[id.Owner].state == runPending && j.runs[id.Owner].workerIndex == id.Index

@@ -159,6 +159,10 @@ func (s *Scheduler) judgeLateRun(j *job, owner record.Owner) {
 	case 1:
 		r.outlivesJob = true
 		s.stopAwaiting(j, owner, record.ReasonOverdue)
+		// A relay can vote and withhold the input. Its job's runs and hedges would then make the fleet look full.
+		if j.input == inputExpected && j.hasOnlyOwnVote() {
+			s.setInput(j, inputUnconfirmed)
+		}
 	case maxLateSteps:
 		row.ObserveLateness(owner, j.costMs, DeadlineMs)
 		if j.ended {

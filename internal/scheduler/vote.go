@@ -54,9 +54,11 @@ func (s *Scheduler) countVote(j *job, vote *record.Vote) {
 		s.judgeVote(j, owner)
 		s.closeRun(j, owner, runVoted)
 	}
+	if j.hasOnlyOwnVote() || !j.hasVote() {
+		s.setInput(j, inputExpected)
+	}
 	if !j.hasVote() {
 		j.firstVoteMs, j.inputDueMs = s.clockMs, neverMs
-		s.setInput(j, inputExpected)
 	}
 	outputIndex := slices.IndexFunc(j.outputs, func(output []byte) bool { return bytes.Equal(output, vote.Output) })
 	if outputIndex < 0 {

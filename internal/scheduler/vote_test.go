@@ -149,6 +149,17 @@ func TestHoldDelaysTheHedge(t *testing.T) {
 	require.Len(t, findOnly[*record.Extension](t, c.advanceClock(400)).Replicas, 2)
 }
 
+func TestLateRunsAfterOnlyTheRelaysVoteAreNoLoad(t *testing.T) {
+	c := newCluster(t, 14, 4, 7)
+	digest := c.startJob()
+	c.vote(0, digest, correctOutput)
+	require.Equal(t, 1, c.scheduler.GetStatus().Owners[2].RunCount)
+	findOnly[*record.Extension](t, c.advanceClock(400))
+	require.Zero(t, c.scheduler.GetStatus().Owners[2].RunCount)
+	c.vote(1, digest, correctOutput)
+	require.Equal(t, 1, c.scheduler.GetStatus().Owners[2].RunCount, "another owner's vote shows that the input was forwarded")
+}
+
 func TestLongUploadGetsNoFurtherReplicas(t *testing.T) {
 	c := newCluster(t, 14, 4, 7)
 	digest := c.startJob()
