@@ -161,10 +161,12 @@ func (c *Cluster) buildCommand(node Node) *exec.Cmd {
 	return command
 }
 
+// coreCount is read once, because the lab lowers its own limit during a run.
+var coreCount = runtime.GOMAXPROCS(0)
+
 // computeThreadCount keeps hundreds of processes from each sizing itself for the whole machine. A
 // worker gets a thread beyond its slots, so that kernels do not delay its network I/O.
 func (c *Cluster) computeThreadCount(node Node) int {
-	coreCount := runtime.GOMAXPROCS(0)
 	if node.Role == RoleSeat {
 		share := min(max(coreCount/len(c.listSelected(RoleSeat)), maxSeatThreads/2), maxSeatThreads)
 		return max(2, min(coreCount, share))

@@ -26,6 +26,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/workload"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
 	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/internal/worker/rawsocket"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -113,7 +114,9 @@ func New(options Options) (*Generator, error) {
 	for owner := range record.OwnerCount {
 		rate := jobCounts[owner] / max(1, trace.GetDuration().Seconds())
 		g.connectionCounts[owner] = min(1+int(rate/jobsPerSecondPerConnection), runtime.GOMAXPROCS(0))
-		g.clients = append(g.clients, client.New(m, client.Options{ConnectionsPerSeat: g.connectionCounts[owner], DirectUpload: options.DirectUpload, Verifier: verifier}))
+		g.clients = append(g.clients, client.New(m, client.Options{
+			Dialer: rawsocket.Network{}, ConnectionsPerSeat: g.connectionCounts[owner], DirectUpload: options.DirectUpload, Verifier: verifier,
+		}))
 	}
 	g.prober = newProber(g)
 	if err := g.createDevices(); err != nil {

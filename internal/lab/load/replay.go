@@ -39,9 +39,17 @@ const (
 
 var outputSeed = maphash.MakeSeed()
 
+const (
+	minReplayThreads       = 9
+	jobsPerSecondPerThread = 1500
+)
+
 // Replay sends the jobs, with offset 0 at start, and returns after the last outcome.
 func (g *Generator) Replay(ctx context.Context, start time.Time) error {
 	g.start = start
+	// Idle threads spin, which takes cores from the nodes on the same machine.
+	threadCount := max(minReplayThreads, len(g.jobs)/max(1, int(g.Trace.GetDuration().Seconds()))/jobsPerSecondPerThread)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(threadCount, runtime.GOMAXPROCS(0))))
 	statsBefore, cpuBefore := g.sumStats(), counters.GetProcessCPUTime()
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, indexes := range g.divideJobs() {
