@@ -149,6 +149,16 @@ func (d *Device) computeConnectAllowance() time.Duration {
 	return min(d.movedAt+connectTimeoutFactor*timeout-s.now, timeout)
 }
 
+// computeProgressAllowance doubles the timeout while the own seat still delivers proofs. Then the whole
+// log is probably slow, and another seat would only be a liar more often.
+func (d *Device) computeProgressAllowance() time.Duration {
+	s, timeout := d.shard, d.computeAckTimeout()
+	if provenAt := s.links[d.seat].provenAt; d.seat == d.id.Owner && provenAt != 0 {
+		return min(provenAt+timeout/2, d.unacked[0].watches[d.seat].sentAt+2*timeout) - s.now
+	}
+	return 0
+}
+
 // failOver moves to a seat that this round has not tried, or ends the round with reason.
 func (d *Device) failOver(reason string) {
 	s, current := d.shard, &d.attempt
@@ -218,7 +228,7 @@ func (d *Device) endBackoff() {
 
 func (d *Device) handleAckTimeout() {
 	s, current, health := d.shard, &d.attempt, d.shard.client.health
-	if allowance := d.computeConnectAllowance(); allowance > 0 {
+	if allowance := max(d.computeConnectAllowance(), d.computeProgressAllowance()); allowance > 0 {
 		s.scheduleDeadline(&d.deadline, allowance)
 		return
 	}
