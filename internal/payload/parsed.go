@@ -23,6 +23,8 @@ type Parsed struct {
 	digestsOnce sync.Once
 	digests     []record.Digest
 
+	// submissionsAttested is set by a SharedCheck.
+	submissionsAttested                  atomic.Bool
 	submissionsMutex                     sync.Mutex
 	submissionsChecked, submissionsValid bool // guarded by submissionsMutex
 

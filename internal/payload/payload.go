@@ -2,9 +2,9 @@
 //
 // An empty byte string is the empty payload. Any other has this layout:
 //
-//	+---------+-------------+----------+-------+----------+-------+-------------+----------+
-//	| version | enrollments | statuses | votes | declines | holds | submissions | evidence |
-//	+---------+-------------+----------+-------+----------+-------+-------------+----------+
+//	+---------+-------------+----------+-------+----------+-------+-------------+----------+--------------+
+//	| version | enrollments | statuses | votes | declines | holds | submissions | evidence | attestations |
+//	+---------+-------------+----------+-------+----------+-------+-------------+----------+--------------+
 //
 // Every check in this package depends on the payload, its author and the manifest alone, never on
 // the log's state, so it may run on any goroutine ahead of the commit.
@@ -26,6 +26,7 @@ const (
 	MaxHolds          = 16384
 	MaxSubmissions    = 2048
 	MaxEvidence       = 4
+	MaxAttestations   = 32
 )
 
 // MaxHoldMs limits Hold.DurationMs. The scheduler treats a longer duration as this one.
@@ -142,6 +143,8 @@ type Payload struct {
 	Holds       []Hold
 	Submissions []Submission
 	Evidence    []record.Evidence
+	// Attestations are no entries: the scheduler ignores them, and they alone make no payload.
+	Attestations []Attestation
 }
 
 // Code lists the fields.
@@ -155,6 +158,7 @@ func (p *Payload) Code(c *codec.Codec) {
 	codec.List(c, "holds", &p.Holds, MaxHolds, (*Hold).Code)
 	codec.List(c, "submissions", &p.Submissions, MaxSubmissions, (*Submission).Code)
 	codec.List(c, "evidence", &p.Evidence, MaxEvidence, (*record.Evidence).Code)
+	codec.List(c, "attestations", &p.Attestations, MaxAttestations, (*Attestation).Code)
 }
 
 // IsEmpty reports whether the payload has no entry.

@@ -1,7 +1,6 @@
 package payload_test
 
 import (
-	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,48 +56,6 @@ func TestOneBadSignatureFailsAllSubmissions(t *testing.T) {
 			require.False(t, parsePayload(entries).VerifySubmissions())
 			entries.Submissions[index].Request.CostMs--
 		}
-	}
-}
-
-func TestSignatureQueueChangesNoResult(t *testing.T) {
-	for _, forgedIndex := range []int{-1, 0, 3, 6} {
-		var queue payload.SignatureQueue
-		var queued []*payload.Parsed
-		for index, submissionCount := range []int{20, 0, 20, 20, 20, 70, 1} {
-			entries := newPayload(submissionCount)
-			if index == forgedIndex {
-				entries.Submissions[0].Request.CostMs++
-			}
-			queued = append(queued, parsePayload(entries))
-			queue.Add(queued[index])
-		}
-		queue.Flush()
-		for index, parsed := range queued {
-			require.Equal(t, index != forgedIndex, parsed.VerifySubmissions())
-		}
-	}
-}
-
-// BenchmarkSignatures checks a round's signatures at the peak load: 7 payloads of 5 submissions.
-func BenchmarkSignatures(b *testing.B) {
-	encoded := newPayload(5).Append(nil)
-	for name, queued := range map[string]bool{"separately": false, "queued": true} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				var queue payload.SignatureQueue
-				var round [record.OwnerCount]*payload.Parsed
-				for index := range round {
-					if round[index] = payload.Parse(consortium.Manifest, author, encoded); queued {
-						queue.Add(round[index])
-					}
-				}
-				queue.Flush()
-				runtime.Gosched()
-				for _, parsed := range round {
-					require.True(b, parsed.VerifySubmissions())
-				}
-			}
-		})
 	}
 }
 

@@ -108,6 +108,13 @@ func (p *Mempool) QueueEvidence(evidence *record.Evidence) {
 	})
 }
 
+// QueueAttestation adds attestation to the next block that has entries. It keeps only the newest ones.
+func (p *Mempool) QueueAttestation(attestation payload.Attestation) {
+	p.applyChange(func(q *queues) {
+		q.attestations = append(q.attestations[max(len(q.attestations)+1-payload.MaxAttestations, 0):], attestation)
+	})
+}
+
 // ApplyResult takes the seat's budget after a commit, and queues the seat's deferred entries again,
 // ahead of newer ones.
 func (p *Mempool) ApplyResult(result *scheduler.Result, budget scheduler.Budget) {

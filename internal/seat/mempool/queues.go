@@ -15,13 +15,14 @@ const payloadOverheadBytes = 256
 
 // queues holds one FIFO queue for each kind of entry.
 type queues struct {
-	statuses    []payload.WorkerStatus
-	votes       []record.Vote
-	declines    []payload.Decline
-	holds       []payload.Hold
-	enrollments []payload.Enrollment
-	evidence    []record.Evidence
-	submissions []Submission
+	statuses     []payload.WorkerStatus
+	votes        []record.Vote
+	declines     []payload.Decline
+	holds        []payload.Hold
+	enrollments  []payload.Enrollment
+	evidence     []record.Evidence
+	submissions  []Submission
+	attestations []payload.Attestation
 
 	// scratch is the buffer in which take measures entries.
 	scratch []byte
@@ -48,6 +49,7 @@ func (q *queues) takeEntries(allowed scheduler.Budget, maxBytes int) (taken queu
 		remainingBytes -= len(q.scratch)
 		return true
 	}
+	taken.attestations = takeFront(&q.attestations, payload.MaxAttestations, fits)
 	if allowed.Votes {
 		taken.statuses = takeFront(&q.statuses, payload.MaxWorkerStatuses, fits)
 		taken.votes = takeFront(&q.votes, record.MaxBatchVotes, fits)
@@ -82,7 +84,8 @@ func takeFront[T any, P interface {
 func (q *queues) buildPayload(id record.ConsortiumID, owner record.Owner, key ed25519.PrivateKey) (*payload.Payload, []record.Digest) {
 	entries := &payload.Payload{
 		Enrollments: q.enrollments, WorkerStatuses: q.statuses, Declines: q.declines, Holds: q.holds, Evidence: q.evidence,
-		Submissions: make([]payload.Submission, len(q.submissions)),
+		Attestations: q.attestations,
+		Submissions:  make([]payload.Submission, len(q.submissions)),
 	}
 	if len(q.votes) > 0 {
 		entries.Votes = record.NewVoteBatch(id, key, owner, q.votes)

@@ -30,6 +30,7 @@ type Application struct {
 	Dispatcher *dispatch.Dispatcher
 	Finalizer  *finalizer.Finalizer
 	Sync       *statesync.Client
+	Signatures *payload.SharedCheck
 	// ReportEvidence takes proof of equivocation. It must not block.
 	ReportEvidence func(*record.Evidence)
 	// AnnounceRelays takes the jobs of own devices whose relays are ready before the ack. It must not block.
@@ -42,9 +43,8 @@ type Application struct {
 	// tests and the lab, and must not change the records.
 	InterceptResult func(*scheduler.Result)
 
-	waste      wasteMonitor
-	signatures payload.SignatureQueue
-	prefetch   prefetchLimiter
+	waste    wasteMonitor
+	prefetch prefetchLimiter
 	// committedAt is the time of the last commit, or nil.
 	committedAt atomic.Pointer[time.Time]
 	commitRound atomic.Uint64
@@ -87,7 +87,7 @@ func (a *Application) PrefetchPayload(block *consensus.Block) {
 		if started := a.Dispatcher.StartEarly(author, parsed); author == a.Owner {
 			a.AnnounceRelays(started)
 		}
-		a.signatures.Add(parsed)
+		a.Signatures.AddBlock(&block.Header, parsed)
 	}
 	if allowed.Votes {
 		parsed.VerifyVotes()
@@ -106,7 +106,7 @@ func (a *Application) ApplyCommit(commit *consensus.Commit) error {
 		}
 	}
 	a.Dispatcher.Publish(step.Result)
-	a.signatures.Flush()
+	a.Signatures.EndRound(commit.Leader.Round)
 	a.followResult(step.Result)
 	a.prefetch.addCommit(commit)
 	var stats scheduler.Stats

@@ -1,0 +1,106 @@
+package payload_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// sharedCheck is the payload.SharedCheck of one seat, with what it has attested.
+type sharedCheck struct {
+	*payload.SharedCheck
+	attested []payload.Attestation
+}
+
+func newSharedCheck(self record.Owner) *sharedCheck {
+	check := new(sharedCheck)
+	check.SharedCheck = payload.NewSharedCheck(self, func(a payload.Attestation) { check.attested = append(check.attested, a) })
+	return check
+}
+
+// addSubmissions adds a block of author, and returns the attestation that would name it.
+func (c *sharedCheck) addSubmissions(round uint64, submissionCount int, forged bool) (*payload.Parsed, payload.Attestation) {
+	entries := newPayload(submissionCount)
+	if forged {
+		entries.Submissions[0].Request.CostMs++
+	}
+	parsed, name := parsePayload(entries), payload.Attestation{Author: author, PayloadDigest: record.Digest{byte(round)}}
+	c.AddBlock(&record.BlockHeader{Author: author, Round: round, PayloadDigest: name.PayloadDigest}, parsed)
+	return parsed, name
+}
+
+func (c *sharedCheck) addAttestation(round uint64, attestation payload.Attestation, attesters ...record.Owner) {
+	entries := payload.Payload{Holds: []payload.Hold{{}}, Attestations: []payload.Attestation{attestation}}
+	for _, attester := range attesters {
+		c.AddBlock(&record.BlockHeader{Author: attester, Round: round}, payload.Parse(consortium.Manifest, attester, entries.Append(nil)))
+	}
+}
+
+// A forged payload shows whether a seat checked it or relied on the attestations.
+func TestPayloadIsTrustedOnlyWithThreeSeats(t *testing.T) {
+	for name, test := range map[string]struct {
+		attesters []record.Owner
+		trusted   bool
+	}{
+		"nobody":                 {},
+		"one":                    {attesters: []record.Owner{4}},
+		"one twice":              {attesters: []record.Owner{4, 4}},
+		"one and the author":     {attesters: []record.Owner{4, author}},
+		"two besides the author": {attesters: []record.Owner{4, 6}, trusted: true},
+	} {
+		for _, attestedFirst := range []bool{false, true} {
+			check := newSharedCheck(0)
+			check.addAttestation(1, payload.Attestation{}, 4, 5)
+			if attestedFirst {
+				check.addAttestation(3, payload.Attestation{Author: author, PayloadDigest: record.Digest{2}}, test.attesters...)
+			}
+			parsed, attestation := check.addSubmissions(2, 3, true)
+			if !attestedFirst {
+				check.addAttestation(3, attestation, test.attesters...)
+			}
+			check.EndRound(2)
+			require.Equal(t, test.trusted, parsed.VerifySubmissions(), name)
+			require.Empty(t, check.attested, name)
+		}
+	}
+}
+
+func TestAttestationNamesTheAuthor(t *testing.T) {
+	check := newSharedCheck(0)
+	check.addAttestation(1, payload.Attestation{}, 4, 5)
+	parsed, attestation := check.addSubmissions(2, 3, true)
+	attestation.Author = 6
+	check.addAttestation(3, attestation, 4, 5)
+	require.False(t, parsed.VerifySubmissions())
+}
+
+func TestCheckersAreTheNextSeatsThatAttest(t *testing.T) {
+	check := newSharedCheck(6)
+	check.addAttestation(1, payload.Attestation{}, 4, 5)
+	check.addSubmissions(2, 1, false)
+	require.Empty(t, check.attested)
+
+	check.addAttestation(19, payload.Attestation{}, 4, 0, 1)
+	_, attestation := check.addSubmissions(20, 1, false)
+	check.addSubmissions(21, 1, true)
+	require.Equal(t, []payload.Attestation{attestation}, check.attested, "seat 5 has stopped, and a forgery gets no attestation")
+}
+
+func TestUnattestedPayloadsAreCheckedEach(t *testing.T) {
+	for _, forgedIndex := range []int{-1, 0, 2} {
+		check := newSharedCheck(0)
+		check.addAttestation(1, payload.Attestation{}, 4, 5)
+		var payloads []*payload.Parsed
+		for index, submissionCount := range []int{20, 1, 70, 20} {
+			parsed, _ := check.addSubmissions(uint64(2+index), submissionCount, index == forgedIndex)
+			payloads = append(payloads, parsed)
+		}
+		check.EndRound(5)
+		for index, parsed := range payloads {
+			require.Equal(t, index != forgedIndex, parsed.VerifySubmissions())
+		}
+	}
+}
