@@ -54,7 +54,7 @@ func (s *Scheduler) countVote(j *job, vote *record.Vote) {
 		s.judgeVote(j, owner)
 		s.closeRun(j, owner, runVoted)
 	}
-	if j.hasOnlyOwnVote() || !j.hasVote() {
+	if !j.hasVote() || j.input == inputUnconfirmed {
 		s.setInput(j, inputExpected)
 	}
 	if !j.hasVote() {
