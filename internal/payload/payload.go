@@ -52,8 +52,9 @@ type Submission struct {
 	// DeviceKey makes the signature check stateless. The scheduler compares it with the enrolled key.
 	DeviceKey record.PublicKey
 	Proposal  placement.Proposal
-	// PlacedAtMs is the entry seat's log clock if the device uploads before its ack, and otherwise 0.
-	PlacedAtMs uint64
+	// HeadStartMs is 0 unless the device uploads before its ack. Then it is how long the entry seat's
+	// recent requests took to their commit.
+	HeadStartMs uint16
 }
 
 // Code lists the fields.
@@ -61,7 +62,7 @@ func (s *Submission) Code(c *codec.Codec) {
 	s.SignedRequest.Code(c)
 	s.DeviceKey.Code(c)
 	s.Proposal.Code(c)
-	c.Uint64(&s.PlacedAtMs)
+	c.Uint16(&s.HeadStartMs)
 }
 
 // Decline says that one of the author's workers will not run a job that it was assigned.

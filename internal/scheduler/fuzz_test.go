@@ -68,7 +68,7 @@ func (r *scriptRunner) drawBlock() scheduler.Block {
 		if r.drawBelow(2) == 1 {
 			author = submission.Request.JobID.Device.Owner
 		}
-		submission.PlacedAtMs = []uint64{0, 1, r.clockMs - 400, r.clockMs - 20, r.clockMs + 20, math.MaxUint64}[r.drawBelow(6)]
+		submission.HeadStartMs = []uint16{0, 1, 20, 400, math.MaxUint16}[r.drawBelow(5)]
 		submission.Proposal.RelayIndex = uint16(r.drawBelow(3))
 		task, predicted := r.scheduler.PredictTask(author, id.Owner, &submission, record.Digest{})
 		require.True(r.tb, !predicted || task.Worker.Owner == id.Owner && task.Relay.Worker.Owner == author, "a predicted task has the wrong owner")

@@ -11,7 +11,7 @@ const EarlyStartTimeoutMs = 500
 // isEarlyStart reports whether workers may start author's submission before its commit. An author
 // speaks only for its own devices, whose keys it controls, so the signature need not be checked first.
 func isEarlyStart(author record.Owner, submission *payload.Submission) bool {
-	return submission.PlacedAtMs != 0 && submission.Request.JobID.Device.Owner == author && len(submission.Proposal.Replicas) >= record.VoteQuorum
+	return submission.HeadStartMs != 0 && submission.Request.JobID.Device.Owner == author && len(submission.Proposal.Replicas) >= record.VoteQuorum
 }
 
 // getProposedRelay returns the worker that is the relay unless the proposal is repaired.
@@ -66,23 +66,20 @@ func (s *Scheduler) PredictTask(author, workerOwner record.Owner, submission *pa
 	return task, true
 }
 
-// GetClockMs returns the log clock of the last commit.
-func (s *Scheduler) GetClockMs() uint64 { return uint64(s.clockMs) }
-
 // GetOwnerSlots returns the share of a typical owner, which two owners cannot move.
 func (s *Scheduler) GetOwnerSlots() int64 { return s.ownerSlots }
 
 // backdateEarlyRuns moves the start of the runs that began before the commit, so that the learned
 // overhead also holds for those that did not. A vote waits for the commit, so at most the cost is saved.
 func (s *Scheduler) backdateEarlyRuns(j *job, submission *payload.Submission) {
-	ageMs := s.clockMs - int64(min(submission.PlacedAtMs, uint64(s.clockMs)))
-	// Beyond the timeout, the runs were canceled, or PlacedAtMs is the stale clock of an idle log.
-	if relay := j.view.Relay; relay == nil || relay.Worker != getProposedRelay(submission) || ageMs > EarlyStartTimeoutMs {
+	headStartMs := int64(submission.HeadStartMs)
+	// Beyond the timeout, the runs were canceled.
+	if relay := j.view.Relay; relay == nil || relay.Worker != getProposedRelay(submission) || headStartMs > EarlyStartTimeoutMs {
 		return
 	}
 	for _, id := range submission.Proposal.Replicas {
 		if id.Owner < record.OwnerCount && j.isPendingOn(id) && !j.runs[id.Owner].queued {
-			j.runs[id.Owner].startMs = s.clockMs - min(ageMs, j.costMs)
+			j.runs[id.Owner].startMs = s.clockMs - min(headStartMs, j.costMs)
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 // newEarlySubmission returns the next request of owner 0, which its seat places now on the first workers of owners.
 func (c *cluster) newEarlySubmission(owners ...record.Owner) payload.Submission {
 	submission := c.signRequest(0, c.newRequest(0), listFirstWorkers(owners...)...)
-	submission.PlacedAtMs = c.scheduler.GetClockMs()
+	submission.HeadStartMs = 1
 	return submission
 }
 
@@ -45,7 +45,7 @@ func TestDoubtfulSubmissionStartsNoTask(t *testing.T) {
 	c.startJob()
 	require.Len(t, c.predictTasks(c.newEarlySubmission(1, 2, 3)), 4)
 	for name, edit := range map[string]func(*payload.Submission){
-		"upload after the ack":   func(s *payload.Submission) { s.PlacedAtMs = 0 },
+		"upload after the ack":   func(s *payload.Submission) { s.HeadStartMs = 0 },
 		"another owner's device": func(s *payload.Submission) { s.Request.JobID.Device.Owner = 1 },
 		"unknown device":         func(s *payload.Submission) { s.Request.JobID.Device.Name = "unknown" },
 		"logged sequence":        func(s *payload.Submission) { s.Request.JobID.Sequence-- },
@@ -84,7 +84,7 @@ func TestEarlyRunStaysInAShortQueue(t *testing.T) {
 			if name == "early" {
 				require.Equal(t, index < expectedCount, len(c.predictTasks(submission)) > 0, "job %d", index)
 			} else {
-				submission.PlacedAtMs = 0
+				submission.HeadStartMs = 0
 			}
 			result := c.applyBlocks(0, c.newBlock(0, payload.Payload{Submissions: []payload.Submission{submission}}))
 			require.Equal(t, index == expectedCount, findOnly[*record.Assignment](t, result.Records).Repaired, "%s: job %d", name, index)
@@ -95,20 +95,18 @@ func TestEarlyRunStaysInAShortQueue(t *testing.T) {
 // The cost is 100 ms, and each worker has one slot.
 func TestEarlyRunIsBackdatedByItsHeadStart(t *testing.T) {
 	for name, test := range map[string]struct {
-		// ageMs is the time from Submission.PlacedAtMs to the assignment.
-		ageMs               int64
+		headStartMs         uint16
 		owners              []record.Owner
 		expectedDepartureMs int64
 	}{
 		"head start":           {30, []record.Owner{0, 1, 2}, 70},
 		"longer than the cost": {scheduler.EarlyStartTimeoutMs, []record.Owner{0, 1, 2}, 0},
-		"clock of an idle log": {1000, []record.Owner{0, 1, 2}, 100},
-		"placed in the future": {-30, []record.Owner{0, 1, 2}, 100},
+		"beyond the timeout":   {1000, []record.Owner{0, 1, 2}, 100},
 		"incomplete proposal":  {30, []record.Owner{0, 1}, 100},
 	} {
 		c := newCluster(t, 7, 1, 7)
 		submission := c.newEarlySubmission(test.owners...)
-		submission.PlacedAtMs = uint64(int64(c.clockMs) + 5 - test.ageMs)
+		submission.HeadStartMs = test.headStartMs
 		c.submit(submission)
 		require.Equal(t, test.expectedDepartureMs, c.scheduler.PredictDepartureMs(record.WorkerID{Owner: 1}), name)
 	}
@@ -124,7 +122,7 @@ func TestRunWithoutHeadStartIsNotBackdated(t *testing.T) {
 	c = newCluster(t, 14, 6, 7)
 	for index := range record.Owner(7) {
 		submission = c.newEarlySubmission(0, 1+index%3, 4+index%3)
-		submission.PlacedAtMs -= 30
+		submission.HeadStartMs = 30
 		c.applyBlocks(0, c.newBlock(0, payload.Payload{Submissions: []payload.Submission{submission}}))
 	}
 	require.Equal(t, []int64{-30, -30, -30, -30, -30, -30, 70}, c.scheduler.ListRunStartsMs(record.WorkerID{}), "the last run queues")
@@ -133,10 +131,10 @@ func TestRunWithoutHeadStartIsNotBackdated(t *testing.T) {
 func TestInvalidEarlyProposalIsRepaired(t *testing.T) {
 	c := newCluster(t, 14, 8, 7)
 	r := &scriptRunner{cluster: c, jobs: map[record.Digest]*checkedJob{}, heads: map[record.DeviceID]uint64{}}
-	for _, placedAtMs := range []uint64{1, c.clockMs, math.MaxInt64, math.MaxInt64 + 1, math.MaxUint64} {
+	for _, headStartMs := range []uint16{1, 20, scheduler.EarlyStartTimeoutMs, math.MaxInt16 + 1, math.MaxUint16} {
 		for _, owners := range [][]record.Owner{{0, 0, 0}, {1, 1, 2}, {0, 1, record.OwnerCount}, {255, 254, 253}, {0, 1, 2, 3, 4, 5, 6}} {
 			submission := c.newEarlySubmission(owners...)
-			submission.PlacedAtMs = placedAtMs
+			submission.HeadStartMs = headStartMs
 			r.applyAndCheck(5, scheduler.Block{Payload: payload.NewVerified(c.Manifest, 0, &payload.Payload{Submissions: []payload.Submission{submission}}, nil)})
 		}
 	}

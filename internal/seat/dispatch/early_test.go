@@ -87,7 +87,7 @@ func newSubmissions(deviceOwner record.Owner, count int) (submissions []payload.
 	request := record.Request{JobID: record.JobID{Device: record.DeviceID{Owner: deviceOwner, Name: deviceID.Name}}, Kernel: "damage-check", KernelVersion: 1, CostMs: 50}
 	for range count {
 		request.JobID.Sequence++
-		submission := payload.Submission{SignedRequest: record.SignedRequest{Request: request}, DeviceKey: record.GetPublicKey(deviceKey), PlacedAtMs: 1000}
+		submission := payload.Submission{SignedRequest: record.SignedRequest{Request: request}, DeviceKey: record.GetPublicKey(deviceKey), HeadStartMs: 20}
 		submission.Proposal.Replicas = []record.WorkerID{{Owner: 0}, {Owner: 1}, {Owner: 2}}
 		submissions, request.PreviousDigest = append(submissions, submission), consortium.Manifest.ID().Hash(&request)
 	}

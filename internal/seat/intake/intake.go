@@ -75,6 +75,8 @@ type Intake struct {
 	waiting  []*waitingRequest    // oldest first; guarded by mutex
 	unplaced []mempool.Submission // guarded by mutex
 	stats    Stats                // guarded by mutex
+	// orderingTime is a moving average of the time from a request to its commit. Guarded by mutex.
+	orderingTime time.Duration
 }
 
 // New returns an Intake. Call Run to place what it admits.
@@ -228,7 +230,7 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, chec
 	submission := mempool.Submission{RequestDigest: checked.requestDigest}
 	submission.SignedRequest, submission.DeviceKey = signed.SignedRequest, checked.deviceKey
 	if signed.UploadsEarly {
-		submission.PlacedAtMs = state.GetClockMs()
+		submission.HeadStartMs = uint16(max(min(in.orderingTime, answerTimeout).Milliseconds(), 1))
 	}
 	in.unplaced = append(in.unplaced, submission)
 	return Verdict{Code: Pending}

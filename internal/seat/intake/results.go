@@ -26,8 +26,11 @@ func (in *Intake) ApplyResult(result *scheduler.Result, height uint64) {
 		}
 		skips = append(skips, skip)
 	}
-	if len(in.chains.loggedTimes) > 0 && in.config.ReportLogged != nil {
-		in.config.ReportLogged(height, in.chains.loggedTimes)
+	if times := in.chains.loggedTimes; len(times) > 0 {
+		in.orderingTime += (time.Since(times[len(times)/2]) - in.orderingTime) / 4
+		if in.config.ReportLogged != nil {
+			in.config.ReportLogged(height, times)
+		}
 	}
 	in.chains.loggedTimes = in.chains.loggedTimes[:0]
 	in.mutex.Unlock()
