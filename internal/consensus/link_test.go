@@ -46,3 +46,22 @@ func TestOverdueHistoryIsLinkedAtOnceIfNoOtherBlockCanCome(t *testing.T) {
 	d.pacer.medianLatency = maxLeaderTimeout / timeoutLatencies
 	requirePromptParents(t, d, b, "a21 b21 c21 d21 e20 f21")
 }
+
+func TestRestrictedAuthorIsNotLinkedWhileATimelyPeerIsBrieflyLate(t *testing.T) {
+	b := newBuilder(oneLeader)
+	d := newDriver(t, oneLeader, 0).start().resume()
+	d.follow(b, "bcdefg", true)
+	d.RestrictAuthor(5, MinRestriction)
+	d.RestrictAuthor(6, MinRestriction)
+	d.config.MinRoundDuration, d.hasPayload = 0, true
+	own := d.getNewestProposal()
+	round := own.Header.Round
+	for _, author := range parseAuthors("bcdfg") {
+		d.stream(b.addBlock(round, author, b.listReferences(round-1, "abcdefg"), nil))
+	}
+	timeout := d.pacer.getLeaderTimeout()
+	d.advance(2 * timeout)
+	require.Same(t, own, d.getNewestProposal())
+	d.advance(unlinkedTimeoutFactor * timeout)
+	require.NotSame(t, own, d.getNewestProposal(), "the wait is bounded")
+}

@@ -19,6 +19,9 @@ const (
 	maxLeaderTimeout = time.Second
 	// timeoutLatencies is the leader timeout, in median times from an own block to its round's quorum.
 	timeoutLatencies = 3
+	// unlinkedTimeoutFactor lengthens the wait for a timely peer if the alternative is a block of a faulty
+	// author. Other seats throttle that author, and would have to fetch its history.
+	unlinkedTimeoutFactor = 12
 	// initialQuorumLatency is the estimate before the first sample.
 	initialQuorumLatency = 5 * time.Millisecond
 
@@ -115,7 +118,11 @@ func (c *Core) isRoundDue(round uint64) bool {
 		return false
 	}
 	leaders, shouldWait := c.findAwaitedLeaders(round - 1)
-	if deadline := pacer.quorumTime + max(pacer.getLeaderTimeout(), pacer.stallTimeout); shouldWait && now < deadline {
+	timeout := max(pacer.getLeaderTimeout(), pacer.stallTimeout)
+	if pacer.stallTimeout == 0 && !(c.dag.getAuthors(round-1) &^ c.getUnlinkedAuthors(round-1)).isQuorum() {
+		timeout = min(unlinkedTimeoutFactor*timeout, maxLeaderTimeout)
+	}
+	if deadline := pacer.quorumTime + timeout; shouldWait && now < deadline {
 		pacer.chargeWait(now, leaders)
 		c.wakeAt(deadline)
 		return false

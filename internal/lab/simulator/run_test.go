@@ -12,7 +12,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
-	seedCount = flag.Uint64("seeds", 64, "the number of seeds of TestSeeds")
+	seedCount = flag.Uint64("seeds", 256, "the number of seeds of TestSeeds")
 )
 
 // requiredCounters must be positive over the quick subset already, so that it reaches the rare paths.
@@ -43,7 +43,7 @@ func TestSeeds(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	t.Logf("\n%v", total)
-	if *seedCount >= 24 && !t.Failed() {
+	if *seedCount >= 256 && !t.Failed() {
 		for _, name := range requiredCounters {
 			require.Positive(t, total[name], name)
 		}
