@@ -19,6 +19,7 @@ options that were built.
 | [checkpoint-signatures](checkpoint-signatures.md) | Sending them at once, against carrying them in blocks. |
 | [checkpoints-and-snapshots](checkpoints-and-snapshots.md) | Catching up without losing a height that only a device has seen. |
 | [signature-speed](signature-speed.md) | Device signatures with AVX-512 IFMA: built, measured, not kept. |
+| [shared-checks](shared-checks.md) | Three seats check a device signature for all seven. |
 | [transport](transport.md) | Noticing a silent partition, and its end. |
 | **Storage** | |
 | [wal](wal.md) | Cheap syncs, and telling a torn tail from corruption. |
@@ -28,6 +29,8 @@ options that were built.
 | **Scheduling** | |
 | [hedging](hedging.md) | When to add replicas, and how the log learns which owners to avoid. |
 | [placement](placement.md) | The default policy against the alternatives. |
+| [stale-load](stale-load.md) | Balancing workers from an old view, and the other causes of the attacked tail. |
+| [early-start](early-start.md) | Running a job while its request is being ordered. |
 | [admission](admission.md) | Bounding open work without refusing the busiest honest owner. |
 | **Workers and devices** | |
 | [kernels](kernels.md) | Deterministic work that takes a stated time. |

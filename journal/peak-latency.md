@@ -73,4 +73,4 @@ timers together left 450 to 540.
 
 When two seats are restricted or equivocate, each round waits for the slowest of the other five. On a shared machine all five then
 show gaps of 22 to 45 ms about three times a second, without a slow sync or commit. The likely cause is the wait for a core; that was
-not proven. It is the main difference between the attacked and the fault-free p99.
+not proven. It is the main difference between the attacked and the fault-free p99. [A later trace](stale-load.md#three-more-causes) showed another cause.

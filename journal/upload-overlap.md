@@ -42,3 +42,5 @@ The gain is at most the time to the ack: 10 to 25 ms on a limited link. For smal
 
 Upload after the ack. The overlap does nothing for small inputs, and under contention it adds transfers. It
 is worth another look if the ack takes much longer than a typical upload, as with seats far apart.
+
+[Early starts](early-start.md) later reversed this choice, by overlapping the run too.

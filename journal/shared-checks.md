@@ -1,0 +1,31 @@
+# Sharing the checks of device signatures
+
+## Problem
+
+The peak keeps 25 of 32 virtual cores busy, so a few percent of steal time doubles its latency. Device signatures were the largest
+item: 19% of a seat's CPU for those in other seats' blocks.
+
+## Options
+
+| Option | Saving | Result |
+|---|---|---|
+| [AVX-512 IFMA](signature-speed.md) | Two thirds | Still rejected: a second implementation of the check. |
+| Precomputed tables for the seats' own keys | 31 to 23 µs in a microbenchmark, or 0.4 cores | Not built: it needs our own verification equation. |
+| **Three seats check, and the others rely on them** | 4 of 6 checks | Chosen. |
+
+Whether a signature is valid does not depend on who checks it, and one of any three seats is honest. So each seat may decide
+locally how it learns the answer, and the log stays deterministic. Mir-BFT shards its checks in a similar way.
+
+An attestation travels in the checker's next block, so it costs no message and no signature, and arrives a round before the commit. A seat
+that lacks two of them one commit before the delivery checks the payload itself. So liars who stop attesting are skipped, and liars who
+attest only some payloads restore at most the old cost. Vote batches are still checked by every seat, since certificates contain their
+signatures.
+
+## Measurements
+
+At the peak, seats 0 and 4 checked 2,000 to 9,000 signatures a second from blocks, instead of 7,200 and about 11,000, on a host with 30% steal.
+The CPU saving was not measured by itself. Together with rounds of 5 ms instead of 4 and with early starts, the seats went from 14.6 to
+13.2 cores without faults, and from 14.2 to 12.8 under attack (20 s, alternately, one quiet run each).
+
+In the same comparison the load generator went from 4.0 to 3.1 cores, with nine threads instead of 32 and raw sockets. That is a change of
+the lab, not of the product. With it the attacked p99 was 120 ms, and without it 133; the previous version had 178.
