@@ -3,7 +3,9 @@ package client_test
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -342,4 +344,30 @@ func TestStallOfTheLogDoesNotCountAgainstTheOwnSeat(t *testing.T) {
 			require.Zero(t, f.getEntrySeat(tracked))
 		}
 	})
+}
+
+func TestOwnSeatThatDeliversOtherProofsGetsTwiceTheTimeout(t *testing.T) {
+	t.Parallel()
+	measureFailover := func(otherJobCount int) (elapsed time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			f.client = f.newClient(client.Options{ConnectionsPerSeat: 1})
+			devices := f.newDevices(4)
+			f.finishLoad(f.startLoad(devices, 20, time.Millisecond))
+			f.Seats[0].SetFaults(deviceapitest.Faults{Verdict: intake.Verdict{Code: intake.Pending}})
+			startedAt := time.Now()
+			dropped := f.startJob(devices[0], f.newJob())
+			time.Sleep(time.Millisecond)
+			f.Seats[0].SetFaults(deviceapitest.Faults{})
+			var load sync.WaitGroup
+			load.Go(func() { f.startLoad(devices[1:], otherJobCount, 2*time.Millisecond) })
+			require.NotZero(t, f.getEntrySeat(dropped))
+			elapsed = time.Since(startedAt)
+			load.Wait()
+		})
+		return elapsed
+	}
+	silent, delivering := measureFailover(0), measureFailover(200)
+	require.Greater(t, delivering, silent*3/2)
+	require.Less(t, delivering, silent*2)
 }
