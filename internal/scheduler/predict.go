@@ -8,6 +8,13 @@ import (
 // EarlyStartTimeoutMs is how long a run that started before its assignment waits for it.
 const EarlyStartTimeoutMs = 500
 
+const (
+	slotsPerQueuedRun = 6
+	// A worker too small for a queue often loses its free slot to another job once its owner's utilization
+	// reaches contendedUtilization.
+	contendedUtilization = utilizationScale * 3 / 4
+)
+
 // isEarlyStart reports whether workers may start author's submission before its commit. An author
 // speaks only for its own devices, whose keys it controls, so the signature need not be checked first.
 func isEarlyStart(author record.Owner, submission *payload.Submission) bool {
@@ -28,7 +35,6 @@ func getProposedRelay(submission *payload.Submission) record.WorkerID {
 // acceptsEarlyRun tolerates a queue of one run for every slotsPerQueuedRun slots. Such a wait is shorter
 // than the pass through the log that moving the run would cost.
 func (w *worker) acceptsEarlyRun(deviceOwner record.Owner, clockMs int64) bool {
-	const slotsPerQueuedRun = 6
 	return w.runCount < w.offeredSlots+w.offeredSlots/slotsPerQueuedRun && !w.isAvoided(deviceOwner, clockMs)
 }
 
@@ -45,6 +51,9 @@ func (s *Scheduler) PredictTask(author, workerOwner record.Owner, submission *pa
 	for _, id := range submission.Proposal.Replicas {
 		w := s.getWorker(id)
 		if w == nil || proposed[id.Owner] || !w.acceptsEarlyRun(author, s.clockMs) || s.owners[author].standing.IsSuspect(id.Owner) {
+			return Task{}, false
+		}
+		if w.offeredSlots < slotsPerQueuedRun && s.owners[id.Owner].fleet.getUtilization() >= contendedUtilization {
 			return Task{}, false
 		}
 		if proposed[id.Owner] = true; id.Owner == workerOwner {

@@ -64,6 +64,15 @@ func TestDoubtfulSubmissionStartsNoTask(t *testing.T) {
 	}
 }
 
+func TestSmallWorkerOfABusyOwnerStartsNoTask(t *testing.T) {
+	c := newCluster(t, 7, 4, 7)
+	for runCount := range 4 {
+		submission := c.newEarlySubmission(0, 1, 2)
+		require.Equal(t, runCount < 3, len(c.predictTasks(submission)) > 0, "%d runs", runCount)
+		c.submit(submission)
+	}
+}
+
 func TestAvoidedRelayStartsNoTask(t *testing.T) {
 	c := newCluster(t, 14, 8, 7)
 	for _, digest := range []record.Digest{c.startJob(), c.startJob()} {
