@@ -45,6 +45,17 @@ The price is paid by the workers. Tasks and inputs no longer arrive in one batch
 - **The tests' author found four more bugs**: pushes repeated when replicas changed their index, an idle tick that stretched the
   timeout, a fleet much larger than the relay's that was only partly used, and a stall of the log that counted against the own seat.
 
+## Saturated small workers
+
+`full-size` on 28 workers of one slot has two modes, before and after this change. In one, the busiest owner's jobs are refused from about
+second 8 on, probably because the flood throttle takes its share of a general overload for a flood. That was not traced further, and not fixed.
+
+| Version | Runs with under 1,000 refusals: CPU share, transfers | Runs with about 5,000: share, transfers, runs a job |
+|---|---|---|
+| Before (32eeede) | 0.918, 3.17 | 0.890, 3.30, 3.02; 0.888, 3.32, 3.03 |
+| Early starts on any free worker | 0.929, 3.24; 0.925, 3.19; 0.927, 3.16 | 0.879, 3.53, 3.18; 0.885, 3.50, 3.14; 0.895, 3.47, 3.10 |
+| None on a small worker of a busy owner (chosen) | None of four | 0.880 to 0.893, 3.34 to 3.39, 3.03 to 3.05 |
+
 ## What remains
 
 - The credit is per author, not per worker. A liar can aim all its unconfirmed tasks at one worker until the log repairs them. No lab

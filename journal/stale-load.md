@@ -46,3 +46,10 @@ made, synced, read and accepted settled it in two runs.
 ## Not kept
 
 3, 4, 6 or 8 threads for each seat: p99 240, 213, 203 and 204 under the generated attack, with 2.0, 0.7, 0.5 and 1.0% steal.
+
+## What remains
+
+Liars who withhold outputs and inputs, without forging, keep their own relays in use. Their jobs wait for inputs, gain replicas on every
+owner, and leave the log's load. In the lab their clients offer the inputs again after 6 s at the latest, and in seconds 8 to 11 the honest
+p99 was 510 to 720 ms. The likely cause is that this backlog arrives at once on five owners' workers, whose fair sharing then holds the busiest
+owner to an equal share. It was not traced. Not tried: weighting that share by each owner's steady rate, or a lower class for late inputs.
