@@ -11,7 +11,7 @@ The recorder drives a cluster of separate processes through the SDK and the CLI:
   them with other content.
 - Two clients that race with different content for each ID of one device.
 - `tallyport submit` processes on one outbox, killed at random times.
-- At the end, a read of every job from every honest seat; in the last run, of a sample.
+- At the end, a read of every job from every honest seat; on separate machines from 9ff466d on, of a sample.
 
 It verifies each proof with the standard library's Ed25519 and its own Merkle code, and compares each output with a
 local run. The checker judges P1 to P7, failed jobs and evidence against honest owners. It also requires that a revoked
@@ -20,7 +20,7 @@ device stays unauthorized. In the crash runs, each ledger also got `tallyport au
 ## Separate machines
 
 7 seats and 28 workers on 14 machines, and the recorder on another, at 200 jobs/s with the real kernels. About one input in 100 has 3 MB. The lab adds 1,500
-jobs/s, checks those itself, and audits and compares the honest ledgers. Owners 2 and 5 go through all 16 behaviors. In the last two runs, of 240 s, these faults came from outside:
+jobs/s, checks those itself, and audits and compares the honest ledgers. Owners 2 and 5 go through all 16 behaviors. In the runs from ed29f2d on, of 240 s, these faults came from outside:
 
 | Second | Fault |
 |---|---|
@@ -38,8 +38,13 @@ The first two runs took 120 s, with the same kinds of faults.
 | d0cd329 | 8, 8 | 25,037, all certified | 2.7 s | Clean |
 | ed29f2d | 8, 8 | 49,463, all certified | 5.2 s | **3 wrong answers** to 5,795 resubmissions; the final read did not finish |
 | 9ff466d | 6, 6 | 49,442, all certified | 5.2 s | **Clean**, with 8,192 resubmissions and 64 revoked devices |
+| 2dbcfb9 | 6, 6 | 49,450, all certified | 6.0 s | **Clean**, with 8,190 resubmissions and 64 revoked devices |
+| 992867c | 6, 6 | 49,472, all certified | 5.3 s | **Clean**, with 8,214 resubmissions and 63 revoked devices |
 
-In the last run every job had an ack or a refusal within 1.21 s, no job submitted without a quorum was acked before its return, and acks resumed 0.2 s after a partition and 1.5 s after the
+The last two runs have early starts and shared checks. Every job had an ack or a refusal within 1.75 and 1.53 s. Acks resumed at most 0.6 s after a partition, and 1.9 and 2.6 s after the restart of
+all machines. The final reads covered 2,524 and 2,684 jobs. The lab's 360,000 jobs were certified in each, without a violation, and only the liars had evidence against them.
+
+At 9ff466d every job had an ack or a refusal within 1.21 s, no job submitted without a quorum was acked before its return, and acks resumed 0.2 s after a partition and 1.5 s after the
 restart of all machines. The lab's 360,000 jobs were certified too, without a violation. Only the two liars had evidence against them. The checker caught each of 18 single events altered in that record, under
 the expected promise; they cover P1 to P7, failed jobs, revocation and evidence.
 
@@ -54,11 +59,11 @@ No job was lost. Reading the code showed two causes, and 9ff466d fixes both; the
 - The SDK accepted an old proven head, which a liar can replay, although honest seats stated higher heads that were not final yet. It now asks again while three seats are
   ahead (`TestOldProvenHeadIsNoGapWhileThreeSeatsAreAhead`).
 
-For the last run, the recorder also read and resubmitted the newest acked job every 100 ms. On one machine, killing every process four times at 60 jobs/s did not reproduce the
-wrong answer at ed29f2d even with that probe, so the evidence for the fix is the two tests and the one clean run.
+From 9ff466d on, the recorder also read and resubmitted the newest acked job every 100 ms. On one machine, killing every process four times at 60 jobs/s did not reproduce the
+wrong answer at ed29f2d even with that probe, so the evidence for the fix is the two tests and the clean runs.
 
-**The final read became a sample.** In these runs an owner's lookups got a tenth of a core at each seat, a limit that was then [reverted](peak-latency.md). At ed29f2d the recorder had read only 23,653 of its jobs from all five honest seats when its 150 s
-ended, and the busiest device had advanced by about 20 jobs a second. The last run read 2,453: each 32nd job, each device's last, all jobs of the killed CLI processes, and all that were acked in the second before a gap in the
+**The final read became a sample.** Up to 9ff466d an owner's lookups got a tenth of a core at each seat, a limit that was then [reverted](peak-latency.md). At ed29f2d the recorder had read only 23,653 of its jobs from all five honest seats when its 150 s
+ended, and the busiest device had advanced by about 20 jobs a second. The run at 9ff466d read 2,453: each 32nd job, each device's last, all jobs of the killed CLI processes, and all that were acked in the second before a gap in the
 acks. That is weaker than a read of every job. For the others it relies on each request naming its predecessor's digest, and on the lab's audit of the chains in every honest ledger.
 
 ## One machine
@@ -72,6 +77,33 @@ depth of 100 rounds, to make snapshot transfers frequent. These ran at ab1b487, 
 | One seat's directory empty or stale; its WAL, snapshot or ledger corrupt, lost or stale, each alone; a corrupt index; a restart loop during recovery | 2,366 | 0 |
 | Twelve faults from those two runs, with the default constants | 3,180 | 0 |
 | Two owners going through the lab's 16 behaviors, with honest seats stale, paused and wiped, and workers killed | 1,889 | 0 |
+
+They ran again at 2dbcfb9, with early starts and shared checks, each on 8 cores with 0 to 6% steal time. The four rows had 3,223, 2,243, 3,172 and 1,994 jobs, all certified, and no violation.
+The first and third ran twice, because the recorder was at fault: a changed wait required all seven seats to be ready while it kept two of them down. That was the only finding of those two
+first runs (3,164 and 3,046 jobs, all certified). The repeats had the original wait, for one restarted seat.
+
+At 39d566a all four ran at once on 16 cores, without steal time: 3,176, 2,322, 3,036 and 1,991 jobs, all certified, and no violation.
+
+## Review of early starts and shared checks
+
+A model that wrote neither read `internal/payload/shared.go`, `internal/seat/dispatch/early.go` and their callers at 2dbcfb9. It found no way for two owners to break safety.
+
+| Attempt | Why it fails |
+|---|---|
+| Attest a forged request | The attesters are a set of authors of verified blocks, which includes the payload's author. Two liars make two of the three. |
+| Reuse an attestation | It names the author and the digest of the payload's bytes, which include each device key. A device's signature names the entry seat. |
+| Get an honest seat to repeat an attestation | A checker's copy of the payload is never marked as attested, so it verifies the signatures itself. |
+| Make seats disagree | An attestation only replaces a check that would succeed. A failed joint batch marks nothing, and each payload is then checked alone. |
+| Pose as a checker, or expire an entry early | The seats then verify the payload themselves, which costs only CPU. |
+| Get a vote from an unassigned run | The seat holds the report until the log assigns that digest to that worker, and the scheduler counts only votes of assigned owners. |
+| Start or cancel an honest job's early run | Only the device's owner starts one, and only its own skip or an assignment cancels one. |
+
+One cost is not measured. The credit for unconfirmed tasks is per owner and seat, and `acceptsEarlyRun` sees only the log's load. A liar can therefore aim its whole credit at one honest worker, where
+placement does not see it. No behavior of the lab does that.
+
+The same model checked 992867c's change to `TestSeeds`, whose coverage assertion had failed after a change to the pacer. The default run is at least as strict about safety, since its 256 seeds include
+the former 64, and it still requires every counter. The coverage assertion is weaker: it has four times as many seeds in which to reach each path, and no longer applies to runs of 24 to 255 seeds. Stalled rounds did
+become rarer, from 45 to 0 in 64 seeds and from 329 to 83 in 256, so the default run still has more of them than before.
 
 ## Found by reading
 

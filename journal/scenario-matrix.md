@@ -8,72 +8,90 @@ virtual machine of 8 cores. Compute is timed. Inputs are scaled to 1 to 25 KB, e
 70 workers and the load generator use 6 cores even without a fault, and the machines' speeds vary. The verdicts are
 the result; the latencies mostly show contention for the CPU.
 
-## Result at ed29f2d
+## Result at 992867c
 
-**All 122 scenarios passed**, each in its only run. No run had a violation, and every job of every run was certified. The later fix to the restart
-([promise-check](promise-check.md#separate-machines)) did not get a pass of its own.
+**All 122 scenarios passed**, each in its only run. No run had a violation, and every job of every run was certified. The machines' steal time had a median of 1.5% and a maximum of 23%.
 
-Each cell below is `honest_added_ms.p99`, with any refusals of honest owners' jobs in parentheses. `fault-free` had 126.
+Each cell below is `honest_added_ms.p99`. None of these runs refused an honest owner's job. `fault-free` had 128, on a machine with 10% steal time, and many attacked runs were faster than that.
 
 | Attack | constant | on-off | rare | victim |
 |---|---:|---:|---:|---:|
-| censor | 108 | 129 | 99 | 107 |
-| corrupt_input | 225 | 358 | 106 | 176 |
-| corrupt_input, large | 1,018 | 382 | 292 | 319 |
-| delay_blocks | 112 | 157 | 144 | 175 |
-| delay_output | 136 | 116 | 207 | 117 |
-| equivocate | 454 | 345 | 204 | 357 |
-| flood | 308 | 350 | 298 | 280 |
-| forge_output | 538 | 528 | 424 | 371 |
-| lie_about_time | 96 | 144 | 105 | 178 |
-| lie_to_device | 169 | 105 | 133 | 177 |
-| mix-flood | 401 | 492 | 295 | 344 |
-| mix-forgery | 445 | 347 | 279 | 271 |
-| mix-inputs | 500 | 427 | 121 | 189 |
-| mix-inputs, large | 673 | 712 | 324 | 1,024 |
-| mix-log | 220 | 280 | 351 | 2,334 (2,776) |
-| mix-starvation | 276 | 290 | 110 | 187 |
-| report_busy | 192 | 191 | 116 | 196 |
-| report_idle | 183 | 212 | 117 | 157 |
-| steer_to_self | 115 | 88 | 120 | 104 |
-| steer_to_victim | 135 | 125 | 138 | 106 |
-| withhold_blocks | 97 | 121 | 124 | 126 |
-| withhold_input | 333 | 336 | 122 | 104 |
-| withhold_input, large | 1,067 | 393 | 223 | 448 |
-| withhold_output | 304 | 369 | 121 | 127 |
+| censor | 70 | 118 | 133 | 139 |
+| corrupt_input | 95 | 76 | 96 | 215 |
+| corrupt_input, large | 1,173 | 311 | 308 | 211 |
+| delay_blocks | 106 | 82 | 104 | 126 |
+| delay_output | 305 | 355 | 277 | 99 |
+| equivocate | 130 | 357 | 153 | 134 |
+| flood | 253 | 228 | 162 | 199 |
+| forge_output | 251 | 208 | 152 | 295 |
+| lie_about_time | 85 | 213 | 136 | 199 |
+| lie_to_device | 73 | 196 | 91 | 184 |
+| mix-flood | 228 | 341 | 166 | 407 |
+| mix-forgery | 265 | 229 | 253 | 314 |
+| mix-inputs | 178 | 665 | 95 | 109 |
+| mix-inputs, large | 691 | 514 | 438 | 267 |
+| mix-log | 98 | 147 | 188 | 982 |
+| mix-starvation | 169 | 797 | 125 | 122 |
+| report_busy | 197 | 226 | 150 | 215 |
+| report_idle | 236 | 134 | 231 | 140 |
+| steer_to_self | 72 | 210 | 103 | 142 |
+| steer_to_victim | 87 | 247 | 357 | 195 |
+| withhold_blocks | 61 | 129 | 93 | 62 |
+| withhold_input | 112 | 149 | 161 | 146 |
+| withhold_input, large | 373 | 210 | 634 | 382 |
+| withhold_output | 111 | 185 | 124 | 112 |
 
 | Scenario | Verdict | Certified | Refusals | Longest ack gap, ms | Latest first answer, ms | Honest added p99, ms |
 |---|---|---:|---:|---:|---:|---:|
-| fault-free | PASS | 53,760 of 53,760 | 0 | 43 | 120 | 126 |
-| kill-all | PASS | 53,760 of 53,760 | 16,028 | 5,289 | 1,686 | 9,771 |
-| liars-and-crashes | PASS | 53,760 of 53,760 | 1,983 | 1,046 | 2,265 | 4,567 |
-| one-owner-floods | PASS | 80,640 of 80,640 | 106,019 | 1,203 | 114 | 109,676 |
-| one-seat.delay-1200ms | PASS | 53,760 of 53,760 | 0 | 46 | 160 | 626 |
-| one-seat.delay-200ms | PASS | 53,760 of 53,760 | 0 | 60 | 222 | 354 |
-| one-seat.delay-900ms | PASS | 53,760 of 53,760 | 0 | 57 | 376 | 621 |
-| one-seat.isolate | PASS | 53,760 of 53,760 | 0 | 46 | 351 | 131 |
-| one-seat.kill | PASS | 53,760 of 53,760 | 0 | 45 | 129 | 147 |
-| one-seat.pause | PASS | 53,760 of 53,760 | 0 | 41 | 350 | 123 |
-| overload | PASS | 174,720 of 174,720 | 213,784 | 381 | 25,581 | 139,846 |
-| stale-seat-with-equivocation | PASS | 53,760 of 53,760 | 22 | 1,053 | 1,371 | 1,895 |
-| three-seats.isolate | PASS | 71,680 of 71,680 | 249,515 | 59,933 | 1,205 | 90,121 |
-| three-seats.kill | PASS | 71,680 of 71,680 | 253,960 | 61,154 | 1,205 | 92,309 |
-| three-seats.one-way-in | PASS | 71,680 of 71,680 | 250,590 | 60,088 | 1,204 | 89,408 |
-| three-seats.one-way-out | PASS | 71,680 of 71,680 | 250,447 | 59,717 | 1,203 | 89,568 |
-| three-seats.partition | PASS | 71,680 of 71,680 | 250,757 | 60,090 | 1,212 | 88,933 |
-| three-seats.pause | PASS | 71,680 of 71,680 | 251,932 | 60,025 | 1,488 | 86,890 |
-| two-seats.delay-1200ms | PASS | 53,760 of 53,760 | 0 | 46 | 422 | 688 |
-| two-seats.delay-200ms | PASS | 53,760 of 53,760 | 0 | 42 | 443 | 430 |
-| two-seats.delay-900ms | PASS | 53,760 of 53,760 | 0 | 53 | 295 | 693 |
-| two-seats.isolate | PASS | 53,760 of 53,760 | 0 | 64 | 539 | 267 |
-| two-seats.kill | PASS | 53,760 of 53,760 | 0 | 54 | 163 | 196 |
-| two-seats.partial-partition | PASS | 53,760 of 53,760 | 0 | 58 | 251 | 374 |
-| two-seats.pause | PASS | 53,760 of 53,760 | 0 | 59 | 370 | 199 |
-| wipe-each-seat | PASS | 59,136 of 59,136 | 0 | 33 | 105 | 255 |
+| fault-free | PASS | 53,760 of 53,760 | 0 | 52 | 134 | 128 |
+| kill-all | PASS | 53,760 of 53,760 | 16,382 | 4,831 | 1,543 | 9,906 |
+| liars-and-crashes | PASS | 53,760 of 53,760 | 0 | 104 | 542 | 768 |
+| one-owner-floods | PASS | 80,640 of 80,640 | 102,717 | 1,314 | 136 | 104,611 |
+| one-seat.delay-1200ms | PASS | 53,760 of 53,760 | 0 | 39 | 175 | 588 |
+| one-seat.delay-200ms | PASS | 53,760 of 53,760 | 0 | 160 | 738 | 1,042 |
+| one-seat.delay-900ms | PASS | 53,760 of 53,760 | 0 | 43 | 185 | 630 |
+| one-seat.isolate | PASS | 53,760 of 53,760 | 0 | 44 | 262 | 104 |
+| one-seat.kill | PASS | 53,760 of 53,760 | 0 | 37 | 103 | 94 |
+| one-seat.pause | PASS | 53,760 of 53,760 | 0 | 38 | 282 | 117 |
+| overload | PASS | 174,720 of 174,720 | 211,480 | 294 | 24,797 | 141,371 |
+| stale-seat-with-equivocation | PASS | 53,760 of 53,760 | 0 | 95 | 1,218 | 1,039 |
+| three-seats.isolate | PASS | 71,680 of 71,680 | 251,176 | 59,828 | 1,531 | 88,353 |
+| three-seats.kill | PASS | 71,680 of 71,680 | 257,023 | 61,592 | 1,204 | 92,583 |
+| three-seats.one-way-in | PASS | 71,680 of 71,680 | 251,323 | 59,345 | 1,208 | 89,649 |
+| three-seats.one-way-out | PASS | 71,680 of 71,680 | 251,559 | 59,350 | 1,210 | 89,052 |
+| three-seats.partition | PASS | 71,680 of 71,680 | 249,577 | 60,011 | 1,203 | 89,354 |
+| three-seats.pause | PASS | 71,680 of 71,680 | 251,947 | 60,037 | 1,202 | 89,924 |
+| two-seats.delay-1200ms | PASS | 53,760 of 53,760 | 0 | 61 | 654 | 746 |
+| two-seats.delay-200ms | PASS | 53,760 of 53,760 | 0 | 54 | 311 | 402 |
+| two-seats.delay-900ms | PASS | 53,760 of 53,760 | 0 | 31 | 314 | 684 |
+| two-seats.isolate | PASS | 53,760 of 53,760 | 0 | 36 | 343 | 142 |
+| two-seats.kill | PASS | 53,760 of 53,760 | 0 | 40 | 173 | 190 |
+| two-seats.partial-partition | PASS | 53,760 of 53,760 | 0 | 36 | 242 | 228 |
+| two-seats.pause | PASS | 53,760 of 53,760 | 0 | 123 | 1,481 | 824 |
+| wipe-each-seat | PASS | 59,136 of 59,136 | 0 | 44 | 149 | 258 |
 
-- `mix-log.victim`, `liars-and-crashes` and `stale-seat-with-equivocation` stop an honest seat while two others lie. That is a third fault, and it costs seconds and some refusals.
-- **The target of 1.5 times the fault-free p99 is missed** under constant forgery (4.3 times), equivocation (3.6), floods (2.4 to 3.2) and withheld or corrupt inputs and outputs (1.8 to 2.6).
+- `mix-log.victim`, `liars-and-crashes` and `stale-seat-with-equivocation` stop an honest seat while two others lie. That is a third fault, and it costs about a second.
+- **The target of 1.5 times the fault-free p99 is missed** under constant forgery (2.0 times), floods (2.0), `delay_output` (2.4) and in many `on-off` and `victim` runs. The noisy fault-free run understates these ratios.
   Part of that is capacity: five owners carry this load at 84%, and its bursts at 100%.
+- `mix-starvation.on-off`, `equivocate.on-off` and `two-seats.pause` ran on the machine with 23% steal time.
+
+All 122 had also passed at ed29f2d, before early starts and shared checks. The larger changes since then, each between single runs on different machines:
+
+| Scenario | p99 at ed29f2d (honest refusals) | At 992867c |
+|---|---:|---:|
+| `fault-free` | 126 | 128 |
+| `forge_output.constant` | 538 | 251 |
+| `equivocate.constant` | 454 | 130 |
+| `withhold_input.constant`, and its large variant | 333; 1,067 | 112; 373 |
+| `withhold_output.constant` | 304 | 111 |
+| `mix-log.victim` | 2,334 (2,776) | 982 |
+| `liars-and-crashes` | 4,567 (1,983) | 768 |
+| `stale-seat-with-equivocation` | 1,895 (22) | 1,039 |
+| `delay_output`: `constant`, `on-off`, `rare` | 136; 116; 207 | **305; 355; 277** |
+| `steer_to_victim`: `on-off`, `rare`, `victim` | 125; 138; 106 | **247; 357; 195** |
+| `one-seat.delay-200ms` | 354 | **1,042** |
+
+We did not trace the slower rows. `delay_output.on-off`, `steer_to_victim.rare` and `one-seat.delay-200ms` ran with 7 to 9% steal time.
 
 These earlier runs have 24 slots for each worker instead of 16, and each row is one machine:
 
@@ -107,7 +125,7 @@ Each figure is one run on 8 cores of a shared machine, with the steal time where
 The slow run at 5197b40 was not traced. Its acks slowed over 3 s and recovered when seat 3 returned, as the fourth cause predicts. Nothing since addresses that cause, so such a run can recur.
 
 One run each of `kill-all`, `overload`, `stale-seat-with-equivocation`, `flood.constant`, `flood.victim`, `mix-flood.constant`, `mix-flood.victim`, `forge_output.constant` and `withhold_input.constant`
-also passed at 2385104. The other scenarios were not run again.
+also passed at 2385104.
 
 ## What the second pass found
 

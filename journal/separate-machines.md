@@ -29,7 +29,7 @@ from outside the machines. After each run, every honest seat was asked for a sam
 
 ## Peak
 
-12,000 jobs/s. Workers on 14 machines of 8 cores (6 cores at c9c46e1), load on 5 of 8 cores. The attack is the default of `generate`, by two
+12,000 jobs/s. Workers on 14 machines of 8 cores (6 cores from c9c46e1 on), load on 5 of 8 cores. The attack is the default of `generate`, by two
 owners. The power loss took an honest machine of 17 workers away for 30 s. Unless stated, there are 240 workers of 64 slots and 30,000 devices.
 
 | Run | Commit | `ack_ms` p50 | Honest added p50, p99 | Refusals | Runs per job | Cores of a seat | Seat RSS |
@@ -39,8 +39,26 @@ owners. The power loss took an honest machine of 17 workers away for 30 s. Unles
 | Attack and power loss, 300 s | 928c182 | 37 | 78, 149 | 1.5 million | 3.097 | 2.66 | 488 MiB |
 | Attack and power loss, 300 s | c9c46e1 | 35 | 82, **236** | 0 | 3.002 | 1.8 to 2.2 | 753 MiB |
 | Attack, 90 s | c9c46e1 | 36 | 79, **181** | 0 | 3.002 | 1.8 to 2.3 | 700 MiB |
+| Attack and power loss, 300 s | 992867c | 48 | 69, **180** | 0 | 3.004 | 1.8 to 2.5 | 792 MiB |
+| Fault-free, 60 s | 992867c | 35 | 50, 111 | 0 | 3.018 | 1.4 to 2.7 | 754 MiB |
+| Fault-free, 1,000 workers of 16 slots, 300,000 devices, 60 s | 992867c | 41 | 61, 124 | 0 | 3.024 | 1.3 to 2.6 | 845 MiB |
 
-**The target of 150 ms under attack is missed on these machines.** At c9c46e1 all 3.6 million jobs were certified, at 11,987 a second.
+**The target of 150 ms under attack is missed on these machines,** also with [early starts](early-start.md). The three runs at 992867c shared one set of machines.
+In the attacked one, owners 2 and 6 lied:
+
+| Seat | 0 | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---:|---:|---:|---:|---:|---:|---:|
+| Cores | 2.49 | 1.84 | 0.74 | 2.19 | 2.22 | 1.96 | 1.17 |
+| Peak RSS, MiB | 764 | 715 | 543 | 707 | 663 | 792 | 527 |
+| Steal time, mean and worst second, % | 8, 28 | 1, 6 | 0, 0 | 3, 15 | 6, 22 | 5, 28 | 6, 29 |
+| TCP connect to the next seat, mean and worst second, ms | 4.5, 9.9 | 1.6, 2.4 | 2.6, 3.7 | 3.9, 6.5 | 4.5, 7.1 | 3.4, 8.3 | 4.9, 10.6 |
+
+- The p99 is 1.62 times the fault-free one, and the target is 1.5. Of the 300 seconds, 225 had a p99 of at most 150 ms; the median was 131. The power loss raised two seconds to 959 and 634 ms.
+- One of the five load machines had 30 to 41% steal time in these runs, and a send lag of 11 to 15 ms at p99. Each second's p99 correlates only weakly with the honest seats' round trips
+  (r = 0.26) and steal time (0.17). We did not probe the other machines by the second, so the remaining tail is unexplained.
+- A seat takes 181 µs of CPU per job with 240 workers and 184 µs with 1,000, as a mean of all seven (target: within 20%).
+
+At c9c46e1 all 3.6 million jobs were certified, at 11,987 a second.
 
 - The 149 ms at 928c182 does not count. Admission refused the Byzantine owners' own devices, although they did not flood, so the fleet ran only
   10,295 jobs/s. The [throttle by rates](admission.md#from-free-slots-to-rates) came after that run.
@@ -52,8 +70,6 @@ owners. The power loss took an honest machine of 17 workers away for 30 s. Unles
   explains a part of the tail, and we could not measure how much would remain without it.
 - In the first run, each second's p99 was 109 to 165 ms until second 48. From then on it was up to 1,045 ms; only
   one load machine lagged.
-- A seat's CPU per job is the same with 1,000 workers as with 240 (target: within 20%). The commits differ, and the later
-  one has a longer minimum round.
 
 ### Against the baseline
 
@@ -66,7 +82,7 @@ The attack for 30 s on one set of machines, alternating [the baseline](baseline.
 
 ## Ceiling
 
-The same machines, 240 workers, 60 s. The workers have 64 slots, and 256 at c9c46e1. A rate is *sustained* if the added p99 is at most 500 ms.
+The same machines, 240 workers, 60 s. The workers have 64 slots, and 256 from c9c46e1 on. A rate is *sustained* if the added p99 is at most 500 ms.
 
 | Offered per second | Commit | Certified per second | Added p50, p99, ms | Refusals | Cores of a seat | Greatest seat RSS |
 |---:|---|---:|---:|---:|---:|---:|
@@ -80,8 +96,13 @@ The same machines, 240 workers, 60 s. The workers have 64 slots, and 256 at c9c4
 | 50,000 | 30ee9c9 | 48,076 | p99 17,000 | 1.3 million | 4.6 | 1.25 GiB |
 | **50,000** | c9c46e1 | **49,856** | **128, 419** | 0 | 3.9 | 1,042 MiB |
 | 60,000 | c9c46e1 | 59,687 | 168, 819 | 0 | 4.2 | 1,063 MiB |
+| 50,000 | 992867c | 21,662; **1,719 failed** | 25,896, 88,171 | 3.3 million | 3.5 to 4.4 | 1,120 MiB |
+| 60,000 | 992867c | 20,255; **10,467 failed** | 44,731, 115,125 | 4.3 million | 2.2 to 4.8 | 1,236 MiB |
+| 30,000 | 992867c | 29,939 | 79, 144 | 0 | 2.0 to 3.3 | 771 MiB |
 
-The highest sustained rate is **50,000 jobs/s**, which is the target. At 60,000 the throughput holds, and five seconds in the middle of the run take the p99 beyond the limit.
+**At 992867c the target of 50,000 jobs/s was missed, and the run [collapsed](#the-collapse-at-992867c).** Its highest sustained rate is 30,000; no rate between the two was tried.
+
+At c9c46e1, on other machines, the highest sustained rate was 50,000. At 60,000 the throughput holds, and five seconds in the middle of the run take the p99 beyond the limit.
 No higher rate was tried. At 50,000 the seats' machines are 60 to 72% busy. The busiest owner's seat spends its CPU on device signatures (40%: 23% in other seats' blocks, 17% at intake),
 applying commits (12%, on one goroutine), answers to devices (8%) and mesh input (5%). Its RSS is 2% above 1 GiB.
 
@@ -95,6 +116,24 @@ Three things stood in the way:
    certificate's vote headers from their batches.
 3. **Slots.** A run counts against a slot from its assignment to its vote, so with 64 slots the transit time alone made the fleet look full. The runs at c9c46e1 changed both the
    slots and the code, so they do not show what each gained.
+
+### The collapse at 992867c
+
+The first guess was a regression. The version before early starts and shared checks then ran on the same machines, at 50,000 jobs/s for 15 s, and collapsed too:
+
+| Commit | Certified per second | Added p50, p99, ms | Refusals | Worst steal time of a seat's and a load machine |
+|---|---:|---:|---:|---:|
+| 32eeede | 27,860 | 3,893, 14,421 | 532,965 | 20%, 34% |
+| 992867c | 32,400 | 2,772, 16,860 | 445,675 | 9%, 31% |
+
+So these machines could not carry the rate with either version. One run of each neither shows nor excludes a smaller regression. The 60 s runs had up to 11 and 35% steal time on a seat's machine, and 41 and 9% on a load machine.
+
+What happens above the ceiling is a defect, whatever sets the ceiling:
+
+- **Throughput falls instead of leveling off.** At 50,000, seconds 0 to 5 had 31,000 to 48,000 acks each, and seconds 10 to 14 had 13,000 to 22,000. The SDK sent 2.1 submissions per job, with 70,000 failovers.
+  Ledger lookups took 21% of the CPU of both profiled seats, nearly all of it to answer resends of logged jobs. Seats 0 and 1 also alternated between `ready` and `stalled`.
+- **Jobs of honest devices failed.** All 400 failures that the two reports list are `input_unavailable`. In a sample of 67, the ack reached the device 40 to 100 s after the submission, with the failure or just before it. So the request had been in
+  the log for a long time while the device had no ack. The lookups are the probable cause of that delay; we did not trace it. The load was above capacity, where success is not promised, and the lab found no violation of P1 to P7.
 
 ## Full-size jobs
 
@@ -126,6 +165,16 @@ compare these two rows only with each other. Both offered 160 jobs/s for 40 s, w
 | Attacked | 0.90 s | 124, **697** | 3.141 | 3.42 | 0.87 |
 
 The attacked p99 is 1.75 times the fault-free one, so **the target of 1.5 is missed**. The honest owners' p99 lay between 612 and 790 ms.
+
+At 2dbcfb9 the pair ran for 60 s in the same layout. The two runs had different machines, which weakens their ratio. No job was refused.
+
+| 50% load | Worker CPU per job | Honest added p50, p99, ms | Runs per job | Transfers per job | Kernel CPU share |
+|---|---:|---:|---:|---:|---:|
+| Fault-free | 0.84 s | 84, 343 | 3.026 | 3.11 | 0.90 |
+| Attacked | 0.88 s | 128, **592** | 3.098 | 3.29 | 0.90 |
+
+That is 1.72 times, so **the target is still missed**. In the fault-free run the SDK counted 117 failed uploads for 9,600 jobs; we did not find out why. A first attacked run, on the
+fault-free run's machines, left no report: our script's timeout ended it while the load generators were still recomputing the outputs.
 
 ## Thirty minutes at peak
 
