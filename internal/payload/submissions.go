@@ -12,6 +12,9 @@ import (
 // verification gains little beyond it, and a large payload would otherwise delay its commit.
 const signaturesPerBatch = 256
 
+// minSignaturesPerBatch is the size from which a payload gains little by sharing a batch.
+const minSignaturesPerBatch = 64
+
 // VerifySubmissions reports whether every submission is signed by its DeviceKey for the author's
 // seat. An honest seat never includes a bad signature, so there is no fallback to single checks.
 func (p *Parsed) VerifySubmissions() bool {
@@ -65,10 +68,10 @@ func (p *Parsed) addSignatures(batch *signature.DeviceBatch, start, end int) {
 // verifyTogether checks the small payloads in one batch. It holds their locks, so that a commit waits for
 // the result instead of repeating the work.
 func verifyTogether(payloads []*Parsed) {
-	batch := signature.NewDeviceBatch(signaturesPerBatch / 4)
+	batch := signature.NewDeviceBatch(minSignaturesPerBatch)
 	var unchecked []*Parsed
 	for _, parsed := range payloads {
-		if len(parsed.GetRequestDigests()) >= signaturesPerBatch/4 {
+		if len(parsed.GetRequestDigests()) >= minSignaturesPerBatch {
 			go parsed.VerifySubmissions()
 			continue
 		}

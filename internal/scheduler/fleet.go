@@ -62,6 +62,11 @@ func (w *worker) isAvoided(deviceOwner record.Owner, clockMs int64) bool {
 	return w.avoidUntilMs[deviceOwner] > clockMs || w.missCounts[deviceOwner] >= avoidMissCount && w.ownerRunCounts[deviceOwner] > 0
 }
 
+// isUsable reports whether w exists, is up and is not avoided by deviceOwner.
+func (w *worker) isUsable(deviceOwner record.Owner, clockMs int64) bool {
+	return w != nil && w.offeredSlots != 0 && !w.isAvoided(deviceOwner, clockMs)
+}
+
 func (w *worker) observeLateRun(deviceOwner record.Owner, clockMs int64) {
 	missCount := min(w.missCounts[deviceOwner]+1, avoidMissCount+maxAvoidDoublings)
 	w.missCounts[deviceOwner] = missCount

@@ -107,7 +107,7 @@ func (s *Scheduler) checkReplica(j *job, id record.WorkerID, early bool, meanUti
 	if early && w != nil && w.acceptsEarlyRun(j.deviceOwner, s.clockMs) {
 		return w
 	}
-	if w == nil || w.offeredSlots == 0 || w.isAvoided(j.deviceOwner, s.clockMs) ||
+	if !w.isUsable(j.deviceOwner, s.clockMs) ||
 		!w.hasFreeSlot() && (f.freeWorkerCount > 0 || s.awaitsDeparture(w) || isFarBeyond(w.runCount, w.offeredSlots, f.runCount*utilizationScale/f.offeredSlots)) {
 		if w = s.findWorker(id.Owner, j.deviceOwner, uint64(id.Index)); w.isAvoided(j.deviceOwner, s.clockMs) {
 			return nil
@@ -147,7 +147,7 @@ func (s *Scheduler) chooseRelay(j *job, proposal *placement.Proposal) *record.En
 		return nil
 	}
 	w := s.getWorker(record.WorkerID{Owner: j.deviceOwner, Index: proposal.RelayIndex})
-	if len(proposal.Replicas) == 0 || w == nil || w.offeredSlots == 0 || w.isAvoided(j.deviceOwner, s.clockMs) {
+	if len(proposal.Replicas) == 0 || !w.isUsable(j.deviceOwner, s.clockMs) {
 		w = s.findNearbyWorker(j, j.deviceOwner)
 	}
 	return w.endpoint

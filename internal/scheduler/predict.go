@@ -64,8 +64,7 @@ func (s *Scheduler) PredictTask(author, workerOwner record.Owner, submission *pa
 		return Task{}, false
 	}
 	relay, device := s.getWorker(relayID), s.owners[author].directory.devices[request.JobID.Device.Name]
-	if relay == nil || relay.offeredSlots == 0 || relay.isAvoided(author, s.clockMs) ||
-		device == nil || request.JobID.Sequence <= device.Sequence || MeasureWork(s.manifest, request).JobCount == 0 {
+	if !relay.isUsable(author, s.clockMs) || device == nil || request.JobID.Sequence <= device.Sequence || MeasureWork(s.manifest, request).JobCount == 0 {
 		return Task{}, false
 	}
 	task.Job = &Job{Request: request, RequestDigest: digest, Relay: relay.endpoint, Replicas: make([]record.Endpoint, len(submission.Proposal.Replicas))}

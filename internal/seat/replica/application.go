@@ -76,7 +76,7 @@ func (a *Application) PrefetchPayload(block *consensus.Block) {
 	if author == a.Owner {
 		if own := a.Mempool.FindOwnPayload(block.Payload); own != nil {
 			block.Attachment = own
-			a.AnnounceRelays(a.Dispatcher.StartEarly(author, own))
+			a.startEarly(author, own)
 			return
 		}
 	}
@@ -84,13 +84,17 @@ func (a *Application) PrefetchPayload(block *consensus.Block) {
 	block.Attachment = parsed
 	allowed := a.prefetch.admitBlock(block)
 	if allowed.Requests {
-		if started := a.Dispatcher.StartEarly(author, parsed); author == a.Owner {
-			a.AnnounceRelays(started)
-		}
+		a.startEarly(author, parsed)
 		a.Signatures.AddBlock(&block.Header, parsed)
 	}
 	if allowed.Votes {
 		parsed.VerifyVotes()
+	}
+}
+
+func (a *Application) startEarly(author record.Owner, parsed *payload.Parsed) {
+	if started := a.Dispatcher.StartEarly(author, parsed); author == a.Owner {
+		a.AnnounceRelays(started)
 	}
 }
 
