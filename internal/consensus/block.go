@@ -82,6 +82,10 @@ func verifyBlock(m *manifest.Manifest, block *Block) error {
 	if err := verifyHeader(m, &block.SignedBlockHeader); err != nil {
 		return err
 	}
+	return verifyPayload(m, block)
+}
+
+func verifyPayload(m *manifest.Manifest, block *Block) error {
 	if m.ID().HashBody(record.TagBlockPayload, block.Payload) != block.Header.PayloadDigest {
 		return fmt.Errorf("block of seat %d in round %d: payload does not match its digest", block.Header.Author, block.Header.Round)
 	}

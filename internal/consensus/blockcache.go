@@ -8,13 +8,24 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// cachedRounds covers the time between a block and its relayed copies.
-const cachedRounds = 4
+const (
+	// cachedRounds covers the time between a block and its relayed copies.
+	cachedRounds = 4
+	// cachedSignatureRounds covers the default GC depth, and so the overdue history that each peer shares.
+	cachedSignatureRounds = 1024
+)
 
-// BlockCache holds each author's last verified blocks of one consortium, so that relayed copies cost no
-// further verification. It is safe for concurrent use, and its zero value is empty.
+// verifiedSignature is a valid signature of the header with digest.
+type verifiedSignature struct {
+	digest    record.Digest
+	signature record.Signature
+}
+
+// BlockCache holds each author's last verified blocks and signatures of one consortium, so that relayed and
+// shared copies cost no further verification. It is safe for concurrent use, and its zero value is empty.
 type BlockCache struct {
-	blocks [record.OwnerCount][cachedRounds]atomic.Pointer[Block]
+	blocks     [record.OwnerCount][cachedRounds]atomic.Pointer[Block]
+	signatures [record.OwnerCount][cachedSignatureRounds]atomic.Pointer[verifiedSignature]
 }
 
 // DecodeMessage is like the function DecodeMessage, but may return blocks that it has returned before.
@@ -31,9 +42,15 @@ func (c *BlockCache) decodeBlock(m *manifest.Manifest, encoding []byte) (*Block,
 	if cached := slot.Load(); cached != nil && bytes.Equal(cached.Encoding, encoding) {
 		return cached, nil
 	}
+	signatureSlot := &c.signatures[block.Header.Author][block.Header.Round%cachedSignatureRounds]
+	verified := &verifiedSignature{block.Reference.Digest, block.Signature}
+	if cached := signatureSlot.Load(); cached != nil && *cached == *verified {
+		return block, verifyPayload(m, block)
+	}
 	if err := verifyBlock(m, block); err != nil {
 		return nil, err
 	}
 	slot.Store(block)
+	signatureSlot.Store(verified)
 	return block, nil
 }

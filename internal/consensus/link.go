@@ -16,6 +16,9 @@ const (
 	maxOverdueBlocks = 3
 	// maxSharedBlocks limits the overdue blocks sent with one proposal, as does MaxPayloadBytes.
 	maxSharedBlocks = 8
+	// maxComparedBlocks is the length from which overdue histories count as equally long. A history can
+	// hold thousands of blocks, and a full traversal takes longer than a round.
+	maxComparedBlocks = 128
 )
 
 // getUnlinkedAuthors returns the peers whose new blocks are linked only if a quorum needs them.
@@ -45,15 +48,15 @@ func (c *Core) expectsMoreParents(round uint64) bool {
 }
 
 // countNeededOverdueBlocks returns the length of the overdue history that the next block must link to
-// have a quorum of parents in round.
-func (c *Core) countNeededOverdueBlocks(round uint64) int {
+// have a quorum of parents in round, or maxCount if that is less.
+func (c *Core) countNeededOverdueBlocks(round uint64, maxCount int) int {
 	authors := c.dag.getAuthors(round)
 	if (authors &^ c.getOverdueAuthors(round)).isQuorum() || !authors.isQuorum() {
 		return 0
 	}
 	var counts []int
 	for author := range authors.all() {
-		counts = append(counts, len(c.listOverdueHistory(math.MaxInt, c.dag.getFirst(round, author))))
+		counts = append(counts, len(c.listOverdueHistory(maxCount, c.dag.getFirst(round, author))))
 	}
 	slices.Sort(counts)
 	return counts[record.Quorum-1]
@@ -103,7 +106,7 @@ func (c *Core) chooseParents(round uint64) []record.BlockReference {
 func (c *Core) findLeastHarmful(round uint64, avoided seatSet) (best record.Owner) {
 	bestCost := math.MaxInt
 	for author := range avoided.all() {
-		cost := 2 * len(c.listOverdueHistory(math.MaxInt, c.dag.getFirst(round, author)))
+		cost := 2 * len(c.listOverdueHistory(maxComparedBlocks, c.dag.getFirst(round, author)))
 		if c.rule.getLeaders(round).contains(author) {
 			cost++
 		}
@@ -140,27 +143,38 @@ func (c *Core) hasOverdueHistory(tip *vertex) bool {
 	return len(c.listOverdueHistory(maxOverdueBlocks+1, tip)) > maxOverdueBlocks
 }
 
-// shareOverdueBlocks sends all peers the oldest blocks that keep us from linking one up to maxRound.
+// shareOverdueBlocks sends all peers the oldest blocks that keep us from linking one up to maxRound. The
+// shortest history goes first, so that a briefly late author does not wait behind a long chain.
 func (c *Core) shareOverdueBlocks(maxRound uint64) {
-	var tips []*vertex
-	for author := range (allSeats &^ c.getUnlinkedAuthors(maxRound)).all() {
-		if tip := c.dag.findNewest(author, maxRound); tip != nil && c.hasOverdueHistory(tip) {
-			tips = append(tips, tip)
+	var authors []*peer
+	unlinked := c.getUnlinkedAuthors(maxRound)
+	for author := range allSeats.all() {
+		state := &c.peers[author]
+		tip := c.dag.findNewest(author, maxRound)
+		if tip == nil || unlinked.contains(author) || !c.hasOverdueHistory(tip) {
+			state.shareQueue = nil
+			continue
+		}
+		if len(state.shareQueue) == 0 {
+			state.shareQueue = c.listOverdueHistory(math.MaxInt, tip)
+			slices.SortFunc(state.shareQueue, compareForDelivery)
+		}
+		authors = append(authors, state)
+	}
+	slices.SortStableFunc(authors, func(first, second *peer) int { return len(first.shareQueue) - len(second.shareQueue) })
+	var encodings [][]byte
+	byteCount := 0
+	for _, state := range authors {
+		for ; len(state.shareQueue) > 0 && len(encodings) < maxSharedBlocks && byteCount < MaxPayloadBytes; state.shareQueue = state.shareQueue[1:] {
+			if shared := state.shareQueue[0]; c.isOverdue(shared) {
+				shared.isShared = true
+				encodings = append(encodings, shared.block.Encoding)
+				byteCount += len(shared.block.Encoding)
+			}
 		}
 	}
-	if len(tips) == 0 {
-		return
+	if len(encodings) > 0 {
+		c.stats.SharedBlocks += uint64(len(encodings))
+		c.sendMessage(allSeats, &Message{Kind: KindFetchResponse, encodings: encodings})
 	}
-	overdue := c.listOverdueHistory(math.MaxInt, tips...)
-	slices.SortFunc(overdue, compareForDelivery)
-	message, byteCount := &Message{Kind: KindFetchResponse}, 0
-	for _, shared := range overdue[:min(len(overdue), maxSharedBlocks)] {
-		if byteCount < MaxPayloadBytes {
-			shared.isShared = true
-			message.encodings = append(message.encodings, shared.block.Encoding)
-			byteCount += len(shared.block.Encoding)
-			c.stats.SharedBlocks++
-		}
-	}
-	c.sendMessage(allSeats, message)
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -64,4 +65,77 @@ func TestRestrictedAuthorIsNotLinkedWhileATimelyPeerIsBrieflyLate(t *testing.T) 
 	require.Same(t, own, d.getNewestProposal())
 	d.advance(unlinkedTimeoutFactor * timeout)
 	require.NotSame(t, own, d.getNewestProposal(), "the wait is bounded")
+}
+
+// startWithExpiredRestriction returns a seat whose peers f and g were restricted for roundCount rounds.
+func startWithExpiredRestriction(t *testing.T, roundCount uint64) (*driver, *dagBuilder) {
+	b := newBuilder(newConsortium(1))
+	b.consortium.Manifest.GCDepthRounds = 1000
+	d := newDriver(t, b.consortium, 0).start().resume()
+	d.RestrictAuthor(5, time.Hour)
+	d.RestrictAuthor(6, time.Hour)
+	d.stream(b.addRounds(1, 1, "fg")...)
+	for range roundCount {
+		followWithUnlinkedPeers(d, b)
+	}
+	d.RestrictAuthor(5, 0)
+	d.RestrictAuthor(6, 0)
+	return d, b
+}
+
+// followWithUnlinkedPeers follows one round of b to e, and then delivers the next blocks of f and g.
+func followWithUnlinkedPeers(d *driver, b *dagBuilder) {
+	round := d.getNewestProposal().Reference.Round
+	d.follow(b, "bcde", true)
+	d.stream(b.addBlock(round+1, 5, b.listReferences(round, "bcdef"), nil), b.addBlock(round+1, 6, b.listReferences(round, "bcdeg"), nil))
+}
+
+func TestLongOverdueHistoryIsNotTraversedInEachRound(t *testing.T) {
+	d, b := startWithExpiredRestriction(t, 400)
+	followWithUnlinkedPeers(d, b)
+	middle := d.dag.getFirst(200, 5)
+	traversalID := middle.traversalID
+	for range 20 {
+		followWithUnlinkedPeers(d, b)
+	}
+	require.Equal(t, uint64(21*maxSharedBlocks), d.GetStats().SharedBlocks)
+	require.Equal(t, traversalID, middle.traversalID)
+
+	for roundCount := 0; middle.undelivered || d.dag.getFirst(200, 6).undelivered; roundCount++ {
+		require.Less(t, roundCount, 150, "the histories were never linked")
+		followWithUnlinkedPeers(d, b)
+	}
+}
+
+func TestWaitForAMissingPeerGrowsWithTheOverdueHistory(t *testing.T) {
+	const roundCount = 200
+	d, b := startWithExpiredRestriction(t, roundCount)
+	d.config.MinRoundDuration, d.hasPayload = 0, true
+	for _, author := range parseAuthors("bcd") {
+		d.stream(b.addBlock(roundCount+1, author, b.listReferences(roundCount, "abcde"), nil))
+	}
+	expected := (roundCount - overdueRounds - waveRounds - maxOverdueBlocks - maxSharedBlocks) * d.pacer.medianLatency
+	d.advanceUntilProposal(roundCount+2, time.Minute)
+	require.InEpsilon(t, expected, d.now-d.pacer.quorumTime, 0.05)
+}
+
+func TestShortOverdueHistoryIsSharedBeforeALongOne(t *testing.T) {
+	b := newBuilder(newConsortium(1))
+	b.consortium.Manifest.GCDepthRounds = 1000
+	d := newDriver(t, b.consortium, 0).start().resume()
+	const roundCount, lateRoundCount = 200, 12
+	held := b.addRounds(1, 1, "fg")
+	for round := uint64(1); round <= roundCount; round++ {
+		d.follow(b, "bcde", true)
+		if round < roundCount-lateRoundCount {
+			held = append(held, b.addBlock(round+1, 5, b.listReferences(round, "bcdef"), nil))
+		}
+	}
+	late := b.addBlock(roundCount-lateRoundCount, 6, b.listReferences(roundCount-lateRoundCount-1, "abcde"), nil)
+	for held = append(held, late); late.Reference.Round < roundCount; held = append(held, late) {
+		late = b.addBlock(late.Reference.Round+1, 6, b.listReferences(late.Reference.Round, "bcdeg"), nil)
+	}
+	d.stream(held...)
+	d.follow(b, "bcde", true)
+	require.Contains(t, d.getNewestProposal().Header.Parents, late.Reference)
 }

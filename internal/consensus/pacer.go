@@ -127,9 +127,7 @@ func (c *Core) isRoundDue(round uint64) bool {
 		c.wakeAt(deadline)
 		return false
 	}
-	// Linking a long overdue history costs peers a round trip per block, so any other block is worth as long a wait.
-	unsharedCount := c.countNeededOverdueBlocks(round-1) - maxOverdueBlocks - maxSharedBlocks
-	if deadline := pacer.quorumTime + min(time.Duration(unsharedCount)*pacer.medianLatency, maxLeaderTimeout); now < deadline && c.expectsMoreParents(round-1) {
+	if deadline := c.computeOverdueDeadline(round - 1); now < deadline {
 		pacer.chargeWait(now, 0)
 		c.wakeAt(deadline)
 		return false
@@ -138,6 +136,20 @@ func (c *Core) isRoundDue(round uint64) bool {
 		c.stats.LeaderTimeouts++
 	}
 	return true
+}
+
+// computeOverdueDeadline returns until when the seat waits for a block of round that would spare it
+// a long overdue history. Linking that costs peers a round trip per block, so any other block is worth as
+// long a wait. It counts only enough blocks to double the wait so far, and so may extend the deadline later.
+func (c *Core) computeOverdueDeadline(round uint64) time.Duration {
+	const freeBlockCount = maxOverdueBlocks + maxSharedBlocks
+	if !c.expectsMoreParents(round) {
+		return 0
+	}
+	pacer := &c.pacer
+	waitedLatencies := int(min(c.now.Monotonic-pacer.quorumTime, maxLeaderTimeout) / pacer.medianLatency)
+	blockCount := c.countNeededOverdueBlocks(round, freeBlockCount+2*(waitedLatencies+1)) - freeBlockCount
+	return pacer.quorumTime + min(time.Duration(blockCount)*pacer.medianLatency, maxLeaderTimeout)
 }
 
 // getRoundInterval returns the least time between the previous own block and that of round. One

@@ -16,6 +16,8 @@ type peer struct {
 	relayAuthors seatSet
 	// newestHeader is the highest verified header of this author, from any source. It survives GC.
 	newestHeader *record.SignedBlockHeader
+	// shareQueue is the rest of the overdue history of one of this author's blocks, oldest first.
+	shareQueue []*vertex
 
 	// authorBucket is charged for the blocks that this seat signed, whoever sent them.
 	authorBucket byteBucket
