@@ -41,20 +41,7 @@ func (f jobFlooder) run(ctx context.Context) {
 	if !f.flood.isConfigured() {
 		return
 	}
-	identities := make([]client.Identity, floodDeviceCount)
-	enrollments := make([]record.Enrollment, floodDeviceCount)
-	for index := range identities {
-		// The keys follow from the seat's, so that a restart enrolls the same ones.
-		principal := record.Principal{Owner: f.seat.Owner, Role: record.RoleDevice, Name: fmt.Sprintf("flood-%d", index)}
-		key := ed25519.NewKeyFromSeed(ed25519.Sign(f.seat.SigningKey, []byte(principal.Name))[:ed25519.SeedSize])
-		identities[index] = client.Identity{Principal: principal, Key: key}
-		enrollments[index] = record.Enrollment{Principal: principal, Key: record.GetPublicKey(key)}
-	}
-	for f.seat.Layout.Enroll(ctx, enrollments) != nil {
-		if !precisetimer.SleepUnlessCanceled(ctx, enrollRetryInterval) {
-			return
-		}
-	}
+	identities := f.seat.enrollDevices(ctx, "flood", floodDeviceCount)
 	for precisetimer.SleepUnlessCanceled(ctx, pollInterval) {
 		if !f.flood.isActive() {
 			continue
@@ -111,4 +98,23 @@ func (f jobFlooder) Dial(ctx context.Context, address string) (net.Conn, error) 
 		}
 	}
 	return nil, errNoUpload
+}
+
+// enrollDevices enrolls count devices named prefix-N. It retries until that succeeds or ctx ends.
+func (s *faultySeat) enrollDevices(ctx context.Context, prefix string, count int) []client.Identity {
+	identities := make([]client.Identity, count)
+	enrollments := make([]record.Enrollment, count)
+	for index := range identities {
+		// The keys follow from the seat's, so that a restart enrolls the same ones.
+		principal := record.Principal{Owner: s.Owner, Role: record.RoleDevice, Name: fmt.Sprintf("%s-%d", prefix, index)}
+		key := ed25519.NewKeyFromSeed(ed25519.Sign(s.SigningKey, []byte(principal.Name))[:ed25519.SeedSize])
+		identities[index] = client.Identity{Principal: principal, Key: key}
+		enrollments[index] = record.Enrollment{Principal: principal, Key: record.GetPublicKey(key)}
+	}
+	for s.Layout.Enroll(ctx, enrollments) != nil {
+		if !precisetimer.SleepUnlessCanceled(ctx, enrollRetryInterval) {
+			break
+		}
+	}
+	return identities
 }

@@ -89,6 +89,11 @@ var scenarios = []scenario{
 		variants:  []string{"flood.bad_signature", "flood.unenrolled_devices", "flood.acked_job"},
 	},
 	{
+		name:      "wasted early runs",
+		behaviors: []faults.Behavior{faults.WasteEarlyRuns},
+		variants:  []string{"waste_early_runs.accepted_input"},
+	},
+	{
 		name: "one victim",
 		behaviors: []faults.Behavior{
 			faults.ForgeOutput, faults.DelayOutput, faults.SteerToSelf, faults.SteerToVictim, faults.WithholdInput,
@@ -98,9 +103,11 @@ var scenarios = []scenario{
 		evidenceKinds: []record.EvidenceKind{record.EvidenceForgedVote},
 	},
 	{
-		name:      "all but flood, on and off",
-		behaviors: slices.DeleteFunc(slices.Clone(faults.Behaviors), func(behavior faults.Behavior) bool { return behavior == faults.Flood }),
-		template:  faults.Fault{AtMs: 2000, DurationMs: new(1500.0), Probability: new(0.7)},
+		name: "all but floods, on and off",
+		behaviors: slices.DeleteFunc(slices.Clone(faults.Behaviors), func(behavior faults.Behavior) bool {
+			return behavior == faults.Flood || behavior == faults.WasteEarlyRuns
+		}),
+		template: faults.Fault{AtMs: 2000, DurationMs: new(1500.0), Probability: new(0.7)},
 		earlyBehaviors: []faults.Behavior{
 			faults.SteerToSelf, faults.SteerToVictim, faults.WithholdInput, faults.CorruptInput,
 			faults.ForgeOutput, faults.WithholdOutput, faults.DelayOutput,

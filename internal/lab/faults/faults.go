@@ -60,12 +60,13 @@ const (
 	LieToDevice    Behavior = "lie_to_device"
 	LieAboutTime   Behavior = "lie_about_time"
 	Flood          Behavior = "flood"
+	WasteEarlyRuns Behavior = "waste_early_runs"
 )
 
 // Behaviors lists every Behavior.
 var Behaviors = []Behavior{
 	ForgeOutput, WithholdOutput, DelayOutput, ReportIdle, ReportBusy, SteerToSelf, SteerToVictim, WithholdInput,
-	CorruptInput, Equivocate, WithholdBlocks, DelayBlocks, Censor, LieToDevice, LieAboutTime, Flood,
+	CorruptInput, Equivocate, WithholdBlocks, DelayBlocks, Censor, LieToDevice, LieAboutTime, Flood, WasteEarlyRuns,
 }
 
 var (

@@ -24,6 +24,14 @@ const (
 	minEarlyTasks     = 8
 )
 
+// EarlyTaskRefillInterval is the time in which a busy seat returns the credit for one canceled task.
+const EarlyTaskRefillInterval = tickInterval
+
+// ComputeEarlyTaskCredit returns the number of tasks that a full credit pays for.
+func ComputeEarlyTaskCredit(state *scheduler.Scheduler) int64 {
+	return max(state.GetOwnerSlots()/slotsPerEarlyTask, minEarlyTasks)
+}
+
 // earlyTask is a task that was sent before its assignment.
 type earlyTask struct {
 	scheduler.Task
@@ -57,7 +65,7 @@ func (d *Dispatcher) StartEarly(author record.Owner, parsed *payload.Parsed) (st
 	d.config.Backend.ReadScheduler(func(state *scheduler.Scheduler) {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		credit := earlyTaskPrice * max(state.GetOwnerSlots()/slotsPerEarlyTask, minEarlyTasks)
+		credit := earlyTaskPrice * ComputeEarlyTaskCredit(state)
 		for index := 0; index < len(digests) && d.early.debts[author]+earlyTaskPrice <= credit; index++ {
 			task, predicted := state.PredictTask(author, d.config.Owner, &entries.Submissions[index], digests[index])
 			if !predicted || d.early.byDigest[digests[index]] != nil {
