@@ -96,7 +96,7 @@ func New(config Config) *Dispatcher {
 	}
 	return &Dispatcher{
 		config: config, changed: make(chan struct{}, 1), links: make(map[uint16]*link), reports: make(map[uint16]*statusReport),
-		early: earlyTasks{byDigest: make(map[record.Digest]*earlyTask)},
+		early: earlyTasks{byDigest: make(map[record.Digest]*earlyTask), counts: make(map[earlyCountKey]int)},
 	}
 }
 
@@ -127,6 +127,7 @@ func (d *Dispatcher) Publish(result *scheduler.Result) {
 		}
 		visit(result.NewTasks, func(l *link, task *scheduler.Task) { d.addAssignedTaskLocked(state, l, task) })
 		d.cancelMispredictedLocked(result)
+		d.early.resumeOwners(result)
 		visit(result.UpdatedTasks, func(l *link, task *scheduler.Task) {
 			l.addTask(state, task, false)
 			d.markUrgentLocked(l)
@@ -181,15 +182,7 @@ func (d *Dispatcher) findLinkLocked(worker record.WorkerID) *link {
 func (d *Dispatcher) sendSnapshotLocked(state *scheduler.Scheduler, l *link) {
 	l.pending = seatlink.Update{Snapshot: true, LoggedState: l.pending.LoggedState}
 	clear(l.allowances)
-	for requestDigest, early := range d.early.byDigest {
-		if early.Worker == l.worker {
-			delete(d.early.byDigest, requestDigest)
-			d.stats.CanceledEarlyTasks++
-		}
-	}
-	for _, task := range state.ListTasks(l.worker) {
-		l.addTask(state, &task, false)
-	}
+	d.addSnapshotTasksLocked(state, l)
 	d.flushLocked(l)
 }
 

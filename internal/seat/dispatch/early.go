@@ -22,6 +22,9 @@ const (
 	// A full credit pays for one task for every slotsPerEarlyTask slots, and at least minEarlyTasks.
 	slotsPerEarlyTask = 8
 	minEarlyTasks     = 8
+	// One worker gets minWorkerEarlyTasks of a rival's unconfirmed tasks, and one more for every
+	// slotsPerEarlyTask slots. Placement does not see these tasks, so they delay the worker's other runs.
+	minWorkerEarlyTasks = 2
 )
 
 // EarlyTaskRefillInterval is the time in which a busy seat returns the credit for one canceled task.
@@ -46,6 +49,54 @@ type earlyTasks struct {
 	byDigest map[record.Digest]*earlyTask
 	// debts holds the spent credit of each device owner.
 	debts [record.OwnerCount]int64
+	// counts holds the number of tasks in byDigest, by worker index and device owner.
+	counts map[earlyCountKey]int
+	// isSuspended marks the owners with a task that timed out since the log last took a request from their seat.
+	isSuspended [record.OwnerCount]bool
+}
+
+type earlyCountKey struct {
+	workerIndex uint16
+	deviceOwner record.Owner
+}
+
+func (e *earlyTasks) addTask(early *earlyTask) {
+	e.byDigest[early.RequestDigest] = early
+	e.counts[earlyCountKey{early.Worker.Index, early.getDeviceOwner()}]++
+	e.debts[early.getDeviceOwner()] += earlyTaskPrice
+}
+
+func (e *earlyTasks) removeTask(early *earlyTask) {
+	delete(e.byDigest, early.RequestDigest)
+	e.counts[earlyCountKey{early.Worker.Index, early.getDeviceOwner()}]--
+}
+
+// confirmTask removes early, and returns its credit unless assigned lacks the run that it started.
+func (e *earlyTasks) confirmTask(early *earlyTask, assigned *scheduler.Task) {
+	e.removeTask(early)
+	if assigned.Runs || !early.Runs {
+		debt := &e.debts[early.getDeviceOwner()]
+		*debt = max(*debt-earlyTaskPrice-1, 0)
+	}
+}
+
+// hasRoom reports whether the worker of l may get another task of deviceOwner.
+func (e *earlyTasks) hasRoom(l *link, deviceOwner record.Owner) bool {
+	slots := int(l.status.Slots)
+	maxCount := min(minWorkerEarlyTasks+slots/slotsPerEarlyTask, slots)
+	return !l.status.Draining && (deviceOwner == l.worker.Owner || e.counts[earlyCountKey{l.worker.Index, deviceOwner}] < maxCount)
+}
+
+// resumeOwners ends the suspension of the seats whose requests result assigns.
+func (e *earlyTasks) resumeOwners(result *scheduler.Result) {
+	if e.isSuspended == [record.OwnerCount]bool{} {
+		return
+	}
+	for _, item := range result.Records {
+		if assignment, isAssignment := item.(*record.Assignment); isAssignment {
+			e.isSuspended[assignment.EntrySeat] = false
+		}
+	}
 }
 
 func (t *earlyTask) getDeviceOwner() record.Owner { return t.Request.JobID.Device.Owner }
@@ -66,14 +117,13 @@ func (d *Dispatcher) StartEarly(author record.Owner, parsed *payload.Parsed) (st
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		credit := earlyTaskPrice * ComputeEarlyTaskCredit(state)
-		for index := 0; index < len(digests) && d.early.debts[author]+earlyTaskPrice <= credit; index++ {
+		for index := 0; index < len(digests) && !d.early.isSuspended[author] && d.early.debts[author]+earlyTaskPrice <= credit; index++ {
 			task, predicted := state.PredictTask(author, d.config.Owner, &entries.Submissions[index], digests[index])
 			if !predicted || d.early.byDigest[digests[index]] != nil {
 				continue
 			}
-			if l := d.findLinkLocked(task.Worker); l != nil && !l.status.Draining {
-				d.early.byDigest[task.RequestDigest] = &earlyTask{Task: task, link: l}
-				d.early.debts[author] += earlyTaskPrice
+			if l := d.findLinkLocked(task.Worker); l != nil && d.early.hasRoom(l, author) {
+				d.early.addTask(&earlyTask{Task: task, link: l})
 				d.stats.EarlyTasks++
 				l.addTask(state, &task, true)
 				d.markUrgentLocked(l)
@@ -96,13 +146,27 @@ func (d *Dispatcher) addAssignedTaskLocked(state *scheduler.Scheduler, l *link, 
 	if !confirms {
 		return
 	}
-	delete(d.early.byDigest, task.RequestDigest)
-	if task.Runs || !early.Runs {
-		debt := &d.early.debts[early.getDeviceOwner()]
-		*debt = max(*debt-earlyTaskPrice-1, 0)
-	}
+	d.early.confirmTask(early, task)
 	for _, report := range early.reports {
 		d.queueReportLocked(l, report)
+	}
+}
+
+// addSnapshotTasksLocked lists the worker's tasks in the log, and then its early ones. Leaving out an
+// early task would make a relay drop an input that the device has already uploaded.
+func (d *Dispatcher) addSnapshotTasksLocked(state *scheduler.Scheduler, l *link) {
+	for _, task := range state.ListTasks(l.worker) {
+		l.addTask(state, &task, false)
+		// The worker answers a snapshot with its reports, so the held ones can go.
+		if early := d.early.byDigest[task.RequestDigest]; early != nil && early.Worker == l.worker {
+			d.early.confirmTask(early, &task)
+		}
+	}
+	for _, early := range d.early.byDigest {
+		if early.Worker == l.worker {
+			early.link = l
+			l.addTask(state, &early.Task, false)
+		}
 	}
 }
 
@@ -124,7 +188,7 @@ func (d *Dispatcher) cancelMispredictedLocked(result *scheduler.Result) {
 }
 
 func (d *Dispatcher) cancelEarlyLocked(early *earlyTask) {
-	delete(d.early.byDigest, early.RequestDigest)
+	d.early.removeTask(early)
 	d.stats.CanceledEarlyTasks++
 	early.link.endTask(early.RequestDigest)
 	// A later task for the same request must not share a frame with this end, which would apply last.
@@ -137,6 +201,8 @@ func (d *Dispatcher) advanceEarlyTickLocked() {
 	for _, early := range d.early.byDigest {
 		if early.ageTicks++; early.ageTicks > earlyTimeoutTicks {
 			d.cancelEarlyLocked(early)
+			// The log does not deliver this author's blocks, so its further tasks would time out too.
+			d.early.isSuspended[early.getDeviceOwner()] = true
 		} else {
 			heldCredits[early.getDeviceOwner()] += earlyTaskPrice
 		}

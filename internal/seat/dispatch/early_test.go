@@ -183,36 +183,95 @@ func TestUnassignedEarlyTaskIsCanceled(t *testing.T) {
 	}
 }
 
-func TestSnapshotEndsEarlyTaskUntilItsAssignment(t *testing.T) {
-	for name, getSnapshot := range map[string]func(*earlyFixture) *seatlink.Update{
-		"reconnect": (*earlyFixture).connectWorker,
-		"resync": func(f *earlyFixture) *seatlink.Update {
-			f.dispatcher.Resync()
-			return f.receiveUpdate()
-		},
-	} {
+var snapshotCauses = map[string]func(*earlyFixture) *seatlink.Update{
+	"reconnect": (*earlyFixture).connectWorker,
+	"resync": func(f *earlyFixture) *seatlink.Update {
+		f.dispatcher.Resync()
+		return f.receiveUpdate()
+	},
+}
+
+func TestSnapshotKeepsEarlyTaskAndItsReports(t *testing.T) {
+	for name, getSnapshot := range snapshotCauses {
 		t.Run(name, func(t *testing.T) {
 			f, submission := newEarlyFixture(t), newSubmissions(0, 1)[0]
 			task := f.startTask(submission)
+			f.sendReports(task.RequestDigest, seatlink.ReportHold)
 			snapshot := getSnapshot(f)
 			require.True(t, snapshot.Snapshot)
-			require.Empty(t, snapshot.Tasks)
-			require.EqualValues(t, 1, f.dispatcher.GetStats().CanceledEarlyTasks)
+			task.Assigned = false
+			require.Equal(t, []seatlink.Task{task}, snapshot.Tasks)
+			f.sendReports(task.RequestDigest, seatlink.ReportOutput)
+			require.Zero(t, f.countReports())
 			f.commitSubmissions(0, submission)
-			require.Equal(t, task, f.receiveUpdate().Tasks[0])
+			require.EqualValues(t, 2, f.countReports())
+			require.Zero(t, f.dispatcher.GetStats().CanceledEarlyTasks)
+		})
+	}
+}
+
+func TestEarlyTaskThatASnapshotShowsAssignedDoesNotTimeOut(t *testing.T) {
+	for name, getSnapshot := range snapshotCauses {
+		t.Run(name, func(t *testing.T) {
+			f, submission := newEarlyFixture(t), newSubmissions(0, 1)[0]
+			task := f.startTask(submission)
+			// The seat skips this commit, as when it installs a peer's snapshot.
+			f.cluster.mutex.Lock()
+			entries := payload.NewVerified(consortium.Manifest, 0, &payload.Payload{Submissions: []payload.Submission{submission}}, nil)
+			f.cluster.scheduler.Apply(scheduler.Commit{Height: f.cluster.height, ClockMs: 1000, Blocks: []scheduler.Block{{Payload: entries}}})
+			f.cluster.mutex.Unlock()
+			require.Len(t, getSnapshot(f).Tasks, 1)
+			for range 10 {
+				f.dispatcher.AdvanceTick()
+			}
 			f.sendReports(task.RequestDigest, seatlink.ReportOutput)
 			require.EqualValues(t, 1, f.countReports())
 		})
 	}
 }
 
-func TestCreditBoundsEachAuthorsUnconfirmedTasks(t *testing.T) {
+func TestOneWorkerGetsFewUnconfirmedTasksOfARival(t *testing.T) {
+	const workerTaskCount = 6
 	f, submissions := newEarlyFixture(t), newSubmissions(1, 100)
+	require.Len(t, f.startEarly(1, submissions...), workerTaskCount)
+	require.Len(t, f.startEarly(2, newSubmissions(2, 100)...), workerTaskCount)
+	require.Len(t, f.startEarly(0, newSubmissions(0, 100)...), creditTaskCount, "the own seat is not limited")
+	f.connectWorker()
+	require.Empty(t, f.startEarly(1, submissions...), "the tasks outlast the link")
+	f.commitSubmissions(1, submissions[:2]...)
+	require.Len(t, f.startEarly(1, submissions...), 2)
+}
+
+func TestTimeoutSuspendsAnAuthorUntilTheLogAssignsItsRequest(t *testing.T) {
+	f, submissions := newEarlyFixture(t), newSubmissions(1, 3)
+	require.Len(t, f.startEarly(1, submissions[0]), 1)
+	for range 100 {
+		f.dispatcher.AdvanceTick()
+	}
+	require.Empty(t, f.startEarly(1, submissions[1]))
+	require.Len(t, f.startEarly(2, newSubmissions(2, 1)...), 1)
+	f.commitSubmissions(2, submissions[0])
+	require.Empty(t, f.startEarly(1, submissions[1]), "another seat logged the request")
+	f.commitSubmissions(1, submissions[1])
+	require.Len(t, f.startEarly(1, submissions[2]), 1)
+}
+
+// spreadSubmissions proposes the two workers of owner 0 in turn.
+func spreadSubmissions(submissions []payload.Submission) []payload.Submission {
+	for index := range submissions {
+		submissions[index].Proposal.Replicas[0].Index = uint16(index % 2)
+	}
+	return submissions
+}
+
+func TestCreditBoundsEachAuthorsUnconfirmedTasks(t *testing.T) {
+	f, submissions := newEarlyFixture(t), spreadSubmissions(newSubmissions(1, 100))
+	dialSeat(t, f.seat, testconsortium.DeriveKey(fmt.Sprint(record.WorkerID{Index: 1})), &workerStatus)
 	require.Empty(t, f.startEarly(2, submissions...), "the device is another owner's")
 	require.Len(t, f.startEarly(1, submissions...), creditTaskCount)
 	f.dispatcher.AdvanceTick()
 	require.Empty(t, f.startEarly(1, submissions...), "open tasks hold their credit")
-	require.Len(t, f.startEarly(2, newSubmissions(2, 100)...), creditTaskCount)
+	require.Len(t, f.startEarly(2, spreadSubmissions(newSubmissions(2, 100))...), creditTaskCount)
 
 	f.commitSubmissions(1, submissions[:creditTaskCount]...)
 	require.Len(t, f.startEarly(1, submissions...), creditTaskCount, "confirmed tasks return their credit")
@@ -229,5 +288,6 @@ func TestCreditBoundsEachAuthorsUnconfirmedTasks(t *testing.T) {
 	for range 3 * creditTaskCount {
 		f.dispatcher.AdvanceTick()
 	}
+	f.commitSubmissions(1, submissions[creditTaskCount]) // Its task has timed out, which suspended the author.
 	require.Len(t, f.startEarly(1, skipped...), creditTaskCount)
 }
