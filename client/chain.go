@@ -167,6 +167,7 @@ func (d *Device) adoptOutbox(stored *outbox, known map[uint64]*Handle, added *Ha
 	d.tip = stored.getTip(id)
 	switch appended := !renumbered && len(previous) <= len(d.unacked) && slices.Equal(previous, d.unacked[:len(previous)]); {
 	case len(d.unacked) == 0:
+		d.setSentCount(0)
 		d.shard.cancelDeadline(&d.deadline)
 	case !appended:
 		d.restartSending()
@@ -195,6 +196,7 @@ func (h *Handle) endVoid() {
 // the shard's mutex.
 func (d *Device) startRebase(h *Handle) {
 	d.state = stateRebasing
+	d.setSentCount(0)
 	d.shard.cancelDeadline(&d.deadline)
 	request, proof := h.request, h.voidProof
 	d.shard.startGoroutine(func() {

@@ -222,7 +222,6 @@ func (c *Client) addDevice(identity Identity, directory *outboxDirectory) (*Devi
 	device := &Device{shard: c.shards[index%len(c.shards)], identity: identity, id: id, directory: directory, window: maxWindow}
 	device.route, device.outboxLock = newRoute(id.Owner), make(chan struct{}, 1)
 	device.deadline.target = device
-	device.refusalTimer = refusalTimer{deadline{target: &device.refusalTimer}, device}
 	c.devices[id] = device
 	return device, nil
 }

@@ -32,19 +32,20 @@ type Device struct {
 	// unacked starts at the oldest request without an ack. Its first sentCount went to seat.
 	unacked           []*Handle
 	sentCount, window int
+	// awaitsTurn is true while the device is in the queue of its sendWindow.
+	awaitsTurn bool
 	// resumeWindow is the window after the first ack that follows a refusal, or 0.
 	resumeWindow int
 	openCount    int
 	// resumed holds the jobs taken over from dead processes, until Resume returns them.
 	resumed []*Handle
 
-	state        sendState
-	seat         record.Owner
-	movedAt      time.Duration
-	attempt      attempt
-	lastRefusal  *hint
-	refusalTimer refusalTimer
-	deadline     deadline
+	state       sendState
+	seat        record.Owner
+	movedAt     time.Duration
+	attempt     attempt
+	lastRefusal *hint
+	deadline    deadline
 }
 
 // NewDevice returns a device whose outbox is in memory, as suits a gateway for many devices. It
@@ -237,5 +238,6 @@ func (d *Device) failAllJobs(err error) {
 		h.endJob(nil, err)
 	}
 	d.unacked = nil
+	d.setSentCount(0)
 	d.shard.cancelDeadline(&d.deadline)
 }

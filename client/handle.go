@@ -33,7 +33,7 @@ type Handle struct {
 	// voidProof is the ack of another request that excludes this one from the log.
 	voidProof                  *record.Ack
 	archivedBy, unauthorizedBy seatSet
-	refusalReported            bool
+	refusalReported, wasSent   bool
 
 	ack    *record.Ack
 	result *Result
@@ -138,7 +138,11 @@ func (h *Handle) Collect(ctx context.Context) (*Result, error) {
 
 func (h *Handle) describeRefusal(cause error) *RefusedError {
 	refusal := &RefusedError{JobID: h.request.JobID, RetryAfter: defaultRetryAfter, Reason: "no seat has answered", cause: cause}
-	if last := h.device.lastRefusal; last != nil {
+	last := h.device.lastRefusal
+	if last == nil && !h.wasSent {
+		last = refusalOfUnsent
+	}
+	if last != nil {
 		refusal.RetryAfter, refusal.Reason = last.retryAfter, last.reason
 	}
 	return refusal

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -26,8 +25,8 @@ const (
 	maxRetryAfter = time.Minute
 	// unreachableRetryAfter follows a round in which no seat gave an ack or a refusal.
 	unreachableRetryAfter = 250 * time.Millisecond
-	// maxRefusalDelay is how long timeouts, and refusals that only faulty seats may have given, stay
-	// unreported. It leaves a margin to the 2 s in which a job is due an answer.
+	// maxRefusalDelay is how long a job may lack an ack before its caller gets a refusal, whatever the
+	// seats have said. It leaves a margin to the 2 s in which a job is due an answer.
 	maxRefusalDelay = 1200 * time.Millisecond
 	// budgetRecheckDelay is how long an attempt waits for its token.
 	budgetRecheckDelay = 100 * time.Millisecond
@@ -46,6 +45,8 @@ type sendState uint8
 
 const (
 	stateSending sendState = iota
+	// stateQueued has nothing in flight, and waits for its turn in the sendWindow.
+	stateQueued
 	// stateBackoff waits for the deadline.
 	stateBackoff
 	// stateRebasing waits for the device's proven head.
@@ -79,7 +80,10 @@ func (d *Device) isSendingTo(seat record.Owner) bool {
 }
 
 func (d *Device) appendUnacked(h *Handle) {
-	h.queuedAt = cmp.Or(h.queuedAt, d.shard.now)
+	if h.queuedAt == 0 {
+		h.queuedAt = max(d.shard.now, 1)
+		d.getSendWindow().watchAck(h)
+	}
 	d.unacked = append(d.unacked, h)
 }
 
@@ -104,24 +108,61 @@ func (d *Device) sendQueued(wasIdle bool) {
 	}
 }
 
+func (d *Device) getSendWindow() *sendWindow { return &d.shard.windows[d.id.Owner] }
+
+func (d *Device) setSentCount(count int) {
+	d.getSendWindow().sentCount += count - d.sentCount
+	d.sentCount = count
+}
+
 func (d *Device) restartSending() {
 	d.attempt = attempt{}
+	if !d.unacked[0].wasSent && !d.getSendWindow().mayBypassQueue() {
+		d.waitForTurn()
+		return
+	}
 	seat, _ := d.shard.client.health.chooseSeat(&d.route, 0, true, d.shard.now)
 	d.resendTo(seat)
 }
 
+func (d *Device) waitForTurn() {
+	d.state = stateQueued
+	d.setSentCount(0)
+	d.shard.cancelDeadline(&d.deadline)
+	d.getSendWindow().queueDevice(d)
+}
+
+// takeTurn sends up to turnSize requests that have waited for the sendWindow.
+func (d *Device) takeTurn() {
+	if d.state == stateQueued && len(d.unacked) > 0 {
+		seat, _ := d.shard.client.health.chooseSeat(&d.route, 0, true, d.shard.now)
+		d.resendTo(seat)
+	}
+	d.sendRequests(d.sentCount + turnSize)
+}
+
 // resendTo sends all unacked requests, in order, to seat. Their subscriptions at other seats stay.
 func (d *Device) resendTo(seat record.Owner) {
-	d.state, d.seat, d.movedAt, d.sentCount = stateSending, seat, d.shard.now, 0
+	d.state, d.seat, d.movedAt = stateSending, seat, d.shard.now
+	d.setSentCount(0)
 	d.attempt.tried = d.attempt.tried.withSeat(seat)
-	d.fillWindow()
+	d.sendRequests(1)
 	d.scheduleAckTimeout()
 }
 
-func (d *Device) fillWindow() {
-	for ; d.state == stateSending && d.sentCount < min(len(d.unacked), d.window); d.sentCount++ {
-		if h := d.unacked[d.sentCount]; h.ack == nil && !h.ended {
-			h.hint = nil
+func (d *Device) fillWindow() { d.sendRequests(0) }
+
+// sendRequests sends what the device's window allows. The first grantedCount requests do not wait for the
+// sendWindow. Nor does one that was sent before: it may be in the log, and then its job needs the input.
+func (d *Device) sendRequests(grantedCount int) {
+	for ; d.state == stateSending && d.sentCount < min(len(d.unacked), d.window); d.setSentCount(d.sentCount + 1) {
+		h, shared := d.unacked[d.sentCount], d.getSendWindow()
+		if !h.wasSent && d.sentCount >= grantedCount && !shared.mayBypassQueue() {
+			shared.queueDevice(d)
+			return
+		}
+		if h.ack == nil && !h.ended {
+			h.hint, h.wasSent = nil, true
 			d.shard.subscribeJob(h, d.seat)
 		}
 	}
@@ -187,6 +228,7 @@ func (d *Device) failOver(reason string) {
 func (d *Device) startBackoff() {
 	s := d.shard
 	d.state, d.window = stateBackoff, 1
+	d.setSentCount(0)
 	d.attempt = attempt{refusedBy: d.attempt.refusedBy, backoffStartedAt: s.now}
 	if d.attempt.refusedBy.countSeats() >= record.VoteQuorum {
 		d.attempt.refusedBy = 0
@@ -233,10 +275,7 @@ func (d *Device) handleAckTimeout() {
 		return
 	}
 	d.checkSilence()
-	if current.refusalDueAt == 0 {
-		current.refusalDueAt = d.unacked[0].queuedAt + maxRefusalDelay
-		s.scheduleDeadline(&d.refusalTimer.deadline, max(current.refusalDueAt-s.now, 0))
-	}
+	current.refusalDueAt = d.unacked[0].queuedAt + maxRefusalDelay
 	if !health.listAvoided().contains(d.seat) && !health.takeToken(budgetTimeouts, s.now) {
 		s.scheduleDeadline(&d.deadline, addJitter(budgetRecheckDelay))
 		return
@@ -244,23 +283,6 @@ func (d *Device) handleAckTimeout() {
 	current.suspected = current.suspected.withSeat(d.seat)
 	current.timeoutCount++
 	d.failOver("timeout")
-}
-
-// refusalTimer fires at attempt.refusalDueAt.
-type refusalTimer struct {
-	deadline deadline
-	device   *Device
-}
-
-func (t *refusalTimer) handleDeadline() { t.device.reportRefusalIfDue() }
-
-// reportRefusalIfDue reports a refusal that came with timeouts. Together they suggest an outage, in
-// which probing all seats takes too long.
-func (d *Device) reportRefusalIfDue() {
-	dueAt := d.attempt.refusalDueAt
-	if dueAt != 0 && d.shard.now >= dueAt && d.lastRefusal != nil && len(d.unacked) > 0 && !d.unacked[0].refusalReported {
-		d.reportRefusal()
-	}
 }
 
 // checkSilence acts on a seat that has sent nothing to any device of the shard for too long.
@@ -308,6 +330,7 @@ func (d *Device) handleHint(received *hint) {
 // failUnauthorized resolves the unacked jobs. Their requests stay, because a seat may yet log them.
 func (d *Device) failUnauthorized() {
 	d.state = stateUnauthorized
+	d.setSentCount(0)
 	d.shard.cancelDeadline(&d.deadline)
 	err := d.describeUnauthorized()
 	for _, h := range d.unacked {
@@ -325,6 +348,7 @@ func (d *Device) describeUnauthorized() error {
 func (d *Device) handleAck(h *Handle, seat record.Owner, ack *record.Ack) {
 	s, sentAt := d.shard, h.watches[seat].sentAt
 	s.stats.Acks++
+	d.getSendWindow().addAck(s.now - sentAt)
 	if d.attempt.suspected != 0 && h == d.unacked[0] {
 		// A censor that passes on the ack of a request that another seat logged has not served it.
 		server, suspected := seat, d.attempt.suspected
@@ -338,6 +362,14 @@ func (d *Device) handleAck(h *Handle, seat record.Owner, ack *record.Ack) {
 		}
 	}
 	s.client.health.recordAck(seat, sentAt, s.now, ack.Record.EntrySeat == seat)
+	if seat == d.id.Owner && ack.Record.EntrySeat == seat {
+		// The timeouts were needless, and the other seats may not have spent anything on the request yet.
+		for other := range record.Owner(record.OwnerCount) {
+			if other != seat {
+				s.cancelWatch(h, other)
+			}
+		}
+	}
 	d.head.raiseTo(head{h.request.JobID.Sequence, h.digest})
 	d.window, d.resumeWindow = min(max(d.window+1, d.resumeWindow), maxWindow), 0
 	h.acceptAck(ack)
@@ -349,7 +381,8 @@ func (d *Device) handleAck(h *Handle, seat record.Owner, ack *record.Ack) {
 // advanceOutbox drops the acked and ended requests at the front, and carries on with the next.
 func (d *Device) advanceOutbox() {
 	for len(d.unacked) > 0 && (d.unacked[0].ack != nil || d.unacked[0].ended) {
-		d.unacked[0], d.unacked, d.sentCount = nil, d.unacked[1:], max(d.sentCount-1, 0)
+		d.unacked[0], d.unacked = nil, d.unacked[1:]
+		d.setSentCount(max(d.sentCount-1, 0))
 	}
 	if d.attempt.holdsRetryToken {
 		d.shard.client.health.returnToken(budgetRetries)
@@ -360,7 +393,11 @@ func (d *Device) advanceOutbox() {
 		d.unacked = nil
 		d.shard.cancelDeadline(&d.deadline)
 	case d.state == stateSending:
-		d.fillWindow()
+		if d.fillWindow(); d.sentCount == 0 {
+			d.attempt = attempt{}
+			d.waitForTurn()
+			return
+		}
 		d.scheduleAckTimeout()
 		d.examineOldest()
 	case d.state != stateRebasing:
@@ -398,7 +435,6 @@ func (d *Device) handleRejection(h *Handle, seat record.Owner, answer *devicepro
 	}
 	if answer.Kind == deviceprotocol.AnswerRefused && h == d.unacked[0] && !h.refusalReported && d.attempt.refusalDueAt != 0 {
 		d.lastRefusal = received
-		d.reportRefusalIfDue()
 	}
 	if h == d.unacked[0] {
 		d.examineOldest()

@@ -28,6 +28,8 @@ type shard struct {
 	closed    bool
 	ackedJobs map[*Handle]struct{}
 	stats     Stats
+	// windows is indexed by device owner.
+	windows [record.OwnerCount]sendWindow
 	// actions run after unlock.
 	actions []func()
 
@@ -50,6 +52,7 @@ func newShard(c *Client) *shard {
 	s := &shard{client: c, ackedJobs: map[*Handle]struct{}{}}
 	for seat := range record.Owner(record.OwnerCount) {
 		s.links[seat] = &link{shard: s, seat: seat, jobs: map[uint32]*Handle{}, wake: make(chan struct{}, 1)}
+		s.windows[seat] = sendWindow{shard: s, deadline: deadline{target: &s.windows[seat]}}
 	}
 	return s
 }
@@ -59,9 +62,12 @@ func (s *shard) lock() {
 	s.now = s.client.getTime()
 }
 
-// unlock arms the timer for the earliest deadline, and then runs the deferred actions.
+// unlock fills the windows, arms the timer for the earliest deadline, and then runs the deferred actions.
 func (s *shard) unlock() {
-	if len(s.deadlines) > 0 && !s.inPauseGrace && (s.timerAt == 0 || s.deadlines[0].at < s.timerAt) {
+	for owner := 0; owner < len(s.windows) && !s.closed; owner++ {
+		s.windows[owner].serveDevices()
+	}
+	if len(s.deadlines) > 0 && !s.closed && !s.inPauseGrace && (s.timerAt == 0 || s.deadlines[0].at < s.timerAt) {
 		s.armTimer(s.deadlines[0].at)
 	}
 	actions := s.actions

@@ -144,7 +144,7 @@ func (s *seat) connectParts() error {
 		InterceptResult: s.options.InterceptResult,
 	}
 	s.deviceAPI = deviceapi.New(deviceapi.Config{
-		Manifest: m, Owner: owner, Ledger: s.ledger, Logger: logger, RewriteAnswers: s.options.RewriteAnswers,
+		Manifest: m, Owner: owner, Ledger: s.ledger, Window: &s.application.Intake.Window, Logger: logger, RewriteAnswers: s.options.RewriteAnswers,
 		Backend: applyWrapper[deviceapi.Backend](deviceBackend{state, s.application.Intake, s}, s.options.WrapDeviceBackend),
 	})
 	s.statusPage = statuspage.New(statuspage.Config{
@@ -165,6 +165,7 @@ func newPolicy(settings config.Placement, logger *slog.Logger) (placement.Policy
 
 func (s *seat) publishStep(step executor.Step) {
 	s.deviceAPI.Publish(step.Entry)
+	s.application.Intake.Window.MarkFinal(step.Entry.Checkpoint.Height)
 	s.ackTimer.MarkFinal(step.Entry.Checkpoint.Height)
 	s.evidence.ReportContradictions(step.Result.Contradictions)
 	for _, item := range step.Entry.Records {

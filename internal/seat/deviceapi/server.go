@@ -10,10 +10,12 @@
 package deviceapi
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -47,6 +49,14 @@ type Backend interface {
 	GetStatus() *devicev1.Status
 }
 
+// Window is the part of *intake.Window in which submissions wait before their check.
+type Window interface {
+	// Reserve returns for how many of count requests of owner it got room, or 0 at deadline or the end of ctx.
+	Reserve(ctx context.Context, owner record.Owner, count int, deadline time.Time) int
+	// Release ends a reservation, after Backend.Submit has taken its requests.
+	Release(owner record.Owner, count int)
+}
+
 // Ledger is the part of *ledger.Ledger that the API reads.
 type Ledger interface {
 	GetLastHeight() uint64
@@ -63,6 +73,7 @@ type Config struct {
 	// Owner is the owner of this seat.
 	Owner   record.Owner
 	Backend Backend
+	Window  Window
 	Ledger  Ledger
 	Logger  *slog.Logger
 	// RewriteAnswers, if set, replaces each batch before it is written to a stream. It must not modify

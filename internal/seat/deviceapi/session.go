@@ -1,9 +1,11 @@
 package deviceapi
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
@@ -16,12 +18,25 @@ const (
 	// maxLookupsPerWrite bounds memory: until it is written, the answer to a lookup retains the whole
 	// entries that it was read from, which are megabytes each under heavy load.
 	maxLookupsPerWrite = 8
+	// maxWindowWait is how long a submission waits for room in the window before it is refused.
+	maxWindowWait = 700 * time.Millisecond
+	// maxReservation is a session's turn in a full window. A larger batch of signatures gains little.
+	maxReservation = 256
 )
+
+var verdictOverloaded = intake.Verdict{Code: intake.Refused, RetryAfter: staleRetryAfter, Reason: "the seats are overloaded"}
+
+// receivedQuery is a query with the time at which its session read it.
+type receivedQuery struct {
+	deviceprotocol.Query
+	receivedAt time.Time
+}
 
 // subscription is one query that has not had its final answer.
 type subscription struct {
-	session *session
-	query   deviceprotocol.Query
+	session    *session
+	query      deviceprotocol.Query
+	receivedAt time.Time
 
 	// Guarded by Server.mutex.
 	previous, next      *subscription
@@ -58,7 +73,7 @@ type session struct {
 
 	// Guarded by Server.mutex.
 	subscriptions     map[uint32]*subscription
-	queries           []deviceprotocol.Query
+	queries           []receivedQuery
 	events            []event
 	unansweredCount   int
 	checking, writing bool
@@ -102,7 +117,13 @@ func (s *session) queueQueries(queries ...deviceprotocol.Query) bool {
 	if s.closed {
 		return false
 	}
-	s.queries = append(s.queries, queries...)
+	now := time.Now()
+	for _, query := range queries {
+		s.queries = append(s.queries, receivedQuery{query, now})
+		if query.Kind == deviceprotocol.QueryCancel {
+			s.removeSubscription(s.subscriptions[query.Tag]) // It may be waiting for the window.
+		}
+	}
 	s.unansweredCount += len(queries)
 	if !s.checking {
 		s.checking = true
@@ -124,12 +145,12 @@ func (s *session) queueEvent(next event) {
 }
 
 // addSubscription is called with Server.mutex held.
-func (s *session) addSubscription(query deviceprotocol.Query) *subscription {
-	server := s.server
+func (s *session) addSubscription(received receivedQuery) *subscription {
+	server, query := s.server, received.Query
 	if query.Kind.IsSubmit() {
 		query.JobID = query.Request.JobID
 	}
-	added := &subscription{session: s, query: query, registered: true, acked: query.AckHeight != 0, next: server.subscriptions[query.JobID]}
+	added := &subscription{session: s, query: query, receivedAt: received.receivedAt, registered: true, acked: query.AckHeight != 0, next: server.subscriptions[query.JobID]}
 	added.enrollmentCount = server.enrollmentCounts[query.JobID.Device.Owner].Load()
 	if added.next != nil {
 		added.next.previous = added
@@ -184,12 +205,60 @@ func (s *session) runChecker() {
 		s.server.stats.Collections += uint64(len(collections))
 		s.progress.Broadcast()
 		s.server.mutex.Unlock()
-		failureCount := s.queueVerdicts(submissions, s.checkSubmissions(submissions))
-		failureCount += s.queueVerdicts(collections, s.checkCollections(collections))
+		failureCount := s.queueVerdicts(collections, s.checkCollections(collections))
+		failureCount += s.admitSubmissions(submissions)
 		s.server.limits.delayAfterFailures(s.ctx, s.remoteAddress, failureCount)
 		s.server.mutex.Lock()
 	}
 	s.checking = false
+}
+
+func (s *subscription) getOwner() record.Owner { return s.query.JobID.Device.Owner }
+
+// admitSubmissions checks submissions as the window makes room, and returns how many are unauthorized.
+func (s *session) admitSubmissions(submissions []*subscription) (failureCount int) {
+	slices.SortStableFunc(submissions, func(a, b *subscription) int { return cmp.Compare(a.getOwner(), b.getOwner()) })
+	for window := s.server.config.Window; len(submissions) > 0; {
+		owner, count := submissions[0].getOwner(), 1
+		for count < min(len(submissions), maxReservation) && submissions[count].getOwner() == owner {
+			count++
+		}
+		if grantedCount := window.Reserve(s.ctx, owner, count, submissions[0].receivedAt.Add(maxWindowWait)); grantedCount > 0 {
+			count = grantedCount
+			open := s.dropCanceled(submissions[:count])
+			failureCount += s.queueVerdicts(open, s.checkSubmissions(open))
+			window.Release(owner, count)
+		} else {
+			failureCount += s.refuseNewSubmissions(s.dropCanceled(submissions[:count]))
+		}
+		submissions = submissions[count:]
+	}
+	return failureCount
+}
+
+// dropCanceled returns the subscriptions that are still registered. The others get no answer.
+func (s *session) dropCanceled(subscriptions []*subscription) []*subscription {
+	s.server.mutex.Lock()
+	defer s.server.mutex.Unlock()
+	open := slices.DeleteFunc(subscriptions, func(current *subscription) bool { return !current.registered })
+	s.unansweredCount -= len(subscriptions) - len(open)
+	s.progress.Broadcast()
+	return open
+}
+
+// refuseNewSubmissions checks only the submissions whose sequence is used: such a job may be open, and
+// fails unless its device gets the ack. It returns how many are unauthorized.
+func (s *session) refuseNewSubmissions(submissions []*subscription) (failureCount int) {
+	var logged, refused []*subscription
+	for _, current := range submissions {
+		if headSequence, _ := s.server.config.Backend.GetDeviceHead(current.query.JobID.Device); current.query.JobID.Sequence <= headSequence {
+			logged = append(logged, current)
+		} else {
+			refused = append(refused, current)
+		}
+	}
+	s.queueVerdicts(refused, slices.Repeat([]intake.Verdict{verdictOverloaded}, len(refused)))
+	return s.queueVerdicts(logged, s.checkSubmissions(logged))
 }
 
 func (s *session) checkSubmissions(submissions []*subscription) []intake.Verdict {

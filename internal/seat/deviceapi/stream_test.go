@@ -260,3 +260,31 @@ func TestAnswersToLookupsAreWrittenInSmallBatches(t *testing.T) {
 		}
 	})
 }
+
+func TestSubmissionThatIsCanceledWhileItWaitsGetsNoAnswer(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.Seats[0].SetFaults(deviceapitest.Faults{WindowFull: true})
+		stream, first := f.openStream(), f.buildSubmission(nil, "first")
+		second := f.buildSubmission(first.Request, "second")
+		stream.sendQueries(first, second)
+		synctest.Wait()
+		stream.sendQueries(deviceprotocol.Query{Kind: deviceprotocol.QueryCancel, Tag: first.Tag})
+		require.Equal(t, second.Tag, stream.requireKinds(deviceprotocol.AnswerRefused)[0].Tag)
+	})
+}
+
+func TestFullWindowRefusesNewRequestsUncheckedAndAnswersLoggedOnes(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		stream, first := f.openStream(), f.buildSubmission(nil, "first")
+		stream.sendQueries(first)
+		stream.requireKinds(deviceprotocol.AnswerAck)
+		f.Seats[0].SetFaults(deviceapitest.Faults{WindowFull: true})
+		forged, startedAt := f.buildSubmission(first.Request, "second"), time.Now()
+		forged.Signature[0]++
+		stream.sendQueries(first, forged)
+		answers := stream.requireKinds(deviceprotocol.AnswerRefused, deviceprotocol.AnswerAck)
+		require.Equal(t, forged.Tag, answers[0].Tag)
+		require.Positive(t, answers[0].RetryAfterMs)
+		require.Less(t, time.Since(startedAt), time.Second)
+	})
+}

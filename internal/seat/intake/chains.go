@@ -49,9 +49,11 @@ func (c chain) findIndex(sequence uint64) int {
 type chainSet struct {
 	devices     map[record.DeviceID]chain
 	ownerWork   [record.OwnerCount]admission.Work
-	ownerCounts [record.OwnerCount]int
-	// loggedTimes holds receivedAt of the requests that markLogged removed since the last ApplyResult.
-	loggedTimes []time.Time
+	ownerCounts ownerCounts
+	// loggedTimes holds receivedAt of the requests that markLogged removed since the last ApplyResult,
+	// and loggedCounts counts them.
+	loggedTimes  []time.Time
+	loggedCounts ownerCounts
 }
 
 func newChainSet() chainSet {
@@ -94,6 +96,7 @@ func (s *chainSet) markLogged(jobID record.JobID, height uint64) {
 		request.loggedHeight = height
 		s.loggedTimes = append(s.loggedTimes, request.receivedAt)
 	}
+	s.loggedCounts[jobID.Device.Owner] += count
 	s.retainRange(jobID.Device, current, count, len(current.requests))
 }
 

@@ -6,6 +6,7 @@
 //   - A device's requests reach the mempool in the order of their sequences.
 //   - A request that gets Pending is, within answerTimeout, either in a final entry or given a
 //     later verdict through Config.Notify. None is dropped silently.
+//   - A window bounds the admitted requests that are not yet final. Others wait before their signature check.
 //   - Intake's state only predicts the scheduler's. A wrong prediction costs a resend, never a promise.
 package intake
 
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
 	"github.com/kaldmark-port/tallyport/internal/signature"
 	"github.com/kaldmark-port/tallyport/manifest"
@@ -32,6 +34,8 @@ const (
 	outageRetryAfter = 500 * time.Millisecond
 	// briefRetryAfter is for a refusal whose cause ends within a few commits.
 	briefRetryAfter = 50 * time.Millisecond
+	// capacityMemory is how long a refusal for lack of capacity makes further ones likely.
+	capacityMemory = time.Second
 	// maxOwnerPending bounds the unordered requests of one device owner, which admission alone does
 	// not do for requests that cannot run.
 	maxOwnerPending = 1 << 15
@@ -54,7 +58,7 @@ type Config struct {
 	ReportLogged func(height uint64, receivedTimes []time.Time)
 }
 
-// Stats counts the verdicts of Submit since the start, by Code.
+// Stats counts the verdicts since the start, by Code. Refused includes the requests that got no room in the Window.
 type Stats struct {
 	Verdicts [Unauthorized + 1]uint64
 	// Expired counts the requests that were refused after answerTimeout.
@@ -67,6 +71,8 @@ type Stats struct {
 type Intake struct {
 	config     Config
 	wakePlacer chan struct{}
+	// Window is where requests wait before Submit.
+	Window Window
 
 	// mutex is taken before the lock of Config.ReadLog.
 	mutex    sync.Mutex
@@ -75,13 +81,16 @@ type Intake struct {
 	waiting  []*waitingRequest    // oldest first; guarded by mutex
 	unplaced []mempool.Submission // guarded by mutex
 	stats    Stats                // guarded by mutex
+	// atCapacityUntil is how long each device owner's requests get the admission test before their
+	// signature check. Guarded by mutex.
+	atCapacityUntil [record.OwnerCount]time.Time
 	// orderingTime is a moving average of the time from a request to its commit. Guarded by mutex.
 	orderingTime time.Duration
 }
 
 // New returns an Intake. Call Run to place what it admits.
 func New(config Config) *Intake {
-	return &Intake{config: config, wakePlacer: make(chan struct{}, 1), outage: "the seat is starting", chains: newChainSet()}
+	return &Intake{config: config, wakePlacer: make(chan struct{}, 1), Window: Window{seat: config.Seat, isBypassed: true}, outage: "the seat is starting", chains: newChainSet()}
 }
 
 // SetOutage makes Submit refuse new requests with reason, or accept them again if reason is empty.
@@ -89,13 +98,16 @@ func (in *Intake) SetOutage(reason string) {
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
 	in.outage = reason
+	in.Window.applyChange(func() { in.Window.isBypassed = reason != "" })
 }
 
 // GetStats returns the counters.
 func (in *Intake) GetStats() Stats {
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
-	return in.stats
+	stats := in.stats
+	in.Window.applyChange(func() { stats.Verdicts[Refused] += in.Window.expiredCount })
+	return stats
 }
 
 // Request is a device's submission.
@@ -111,6 +123,8 @@ type credential struct {
 	// deviceKey is zero if the device is unknown or revoked.
 	deviceKey record.PublicKey
 	valid     bool
+	// retryAfterMs is 0 unless admission has refused the request. Its signature is then unchecked.
+	retryAfterMs uint32
 }
 
 // Submit returns a verdict for each request. Requests of one device must be in order. Any verdict
@@ -141,6 +155,7 @@ func (in *Intake) Submit(requests []Request) []Verdict {
 			in.stats.Verdicts[verdict.Code]++
 		}
 	})
+	in.Window.setUnordered(in.chains.ownerCounts)
 	if len(in.unplaced) > 0 {
 		select {
 		case in.wakePlacer <- struct{}{}:
@@ -150,14 +165,41 @@ func (in *Intake) Submit(requests []Request) []Verdict {
 	return verdicts
 }
 
-func (in *Intake) verifySignatures(requests []Request) []credential {
-	credentials := make([]credential, len(requests))
+// prepareCredentials finds the key of each request, unless its owner is at capacity and admission refuses it.
+func (in *Intake) prepareCredentials(requests []Request) []credential {
+	credentials, now := make([]credential, len(requests)), time.Now()
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
 	in.config.ReadLog(func(state *scheduler.Scheduler, _ uint64) {
 		for index := range requests {
-			device, _ := state.FindDevice(requests[index].Request.JobID.Device)
-			credentials[index].deviceKey = device.Key
+			request, current := &requests[index].Request, &credentials[index]
+			jobID := request.JobID
+			head, _ := state.FindDevice(jobID.Device)
+			if now.Before(in.atCapacityUntil[jobID.Device.Owner]) {
+				chain := in.chains.devices[jobID.Device]
+				if tipSequence, _ := chain.getTip(head); jobID.Sequence > max(tipSequence, head.Sequence) {
+					current.retryAfterMs = in.checkAdmission(state, jobID.Device, scheduler.MeasureWork(in.config.Manifest, request), chain)
+				}
+			}
+			if current.retryAfterMs == 0 {
+				current.deviceKey = head.Key
+			}
 		}
 	})
+	return credentials
+}
+
+// checkAdmission returns 0 if a job of device with work is admitted after chain, and otherwise the retry-after.
+func (in *Intake) checkAdmission(state *scheduler.Scheduler, device record.DeviceID, work admission.Work, chain chain) (retryAfterMs uint32) {
+	pending := scheduler.Pending{Owners: in.chains.ownerWork, Device: chain.work}
+	if retryAfterMs, admitted := state.CheckAdmission(in.config.Seat, device, work, &pending); !admitted {
+		return max(retryAfterMs, 1)
+	}
+	return 0
+}
+
+func (in *Intake) verifySignatures(requests []Request) []credential {
+	credentials := in.prepareCredentials(requests)
 	id := in.config.Manifest.ID()
 	batch := signature.NewDeviceBatch(len(requests))
 	batched := make([]*credential, 0, len(requests))
@@ -200,6 +242,8 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, chec
 	case in.outage != "":
 		// This seat's state may be stale, so it does not call a device unauthorized either.
 		return newRefusal(outageRetryAfter, in.outage)
+	case checked.retryAfterMs != 0:
+		return refuseAtCapacity(checked.retryAfterMs)
 	case !authorized:
 		return verdictNotEnrolled
 	}
@@ -220,8 +264,8 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, chec
 	}
 
 	work := scheduler.MeasureWork(in.config.Manifest, request)
-	pending := scheduler.Pending{Owners: in.chains.ownerWork, Device: chain.work}
-	if retryAfterMs, admitted := state.CheckAdmission(in.config.Seat, jobID.Device, work, &pending); !admitted {
+	if retryAfterMs := in.checkAdmission(state, jobID.Device, work, chain); retryAfterMs != 0 {
+		in.atCapacityUntil[jobID.Device.Owner] = now.Add(capacityMemory)
 		return refuseAtCapacity(retryAfterMs)
 	}
 	waiting := &waitingRequest{jobID: jobID, digest: checked.requestDigest, previousDigest: request.PreviousDigest, work: work, receivedAt: now}

@@ -92,14 +92,15 @@ func (h *harness) enrollFleet() {
 }
 
 // signChain returns a device's first count requests, signed for seat.
-func signChain(count int, reference string, seat record.Owner) (requests []Request) {
+func signChain(count int, reference string, seat record.Owner) []Request {
+	return signRequests(count, record.Request{Kernel: "cold-chain", KernelVersion: 1, CostMs: 1000, Reference: reference}, seat)
+}
+
+func signRequests(count int, request record.Request, seat record.Owner) (requests []Request) {
 	id := consortium.Manifest.ID()
 	var previous record.Digest
 	for index := range count {
-		request := record.Request{
-			JobID: record.JobID{Device: device, Sequence: uint64(index + 1)}, PreviousDigest: previous,
-			Kernel: "cold-chain", KernelVersion: 1, CostMs: 1000, Reference: reference,
-		}
+		request.JobID, request.PreviousDigest = record.JobID{Device: device, Sequence: uint64(index + 1)}, previous
 		previous = id.Hash(&request)
 		signed := record.SignedRequest{Request: request, Signature: id.Sign(deviceKey, &record.Submission{RequestDigest: previous, EntrySeat: seat})}
 		requests = append(requests, Request{SignedRequest: signed})
@@ -160,6 +161,19 @@ func TestOverloadIsRefusedBeforeTheLog(t *testing.T) {
 		require.Equal(t, Refused, verdicts[999].Code)
 		require.Positive(t, verdicts[999].RetryAfter)
 		require.Empty(t, h.commitMempool().Skips)
+	})
+}
+
+// A forged request gets Unauthorized only if its signature is checked.
+func TestOwnerAtCapacityIsRefusedBeforeTheSignatureCheck(t *testing.T) {
+	runHarness(t, nil, func(t *testing.T, h *harness) {
+		chain, forged := signChain(1000, "a", 0), signChain(1000, "a", 1)
+		require.Equal(t, Refused, h.submit(chain...)[999])
+		require.Equal(t, []Code{Pending, Unauthorized, Refused}, h.submit(chain[0], forged[0], forged[999]))
+		h.commitMempool()
+		require.Equal(t, []Code{Logged, Refused}, h.submit(chain[0], forged[999]))
+		time.Sleep(capacityMemory)
+		require.Equal(t, []Code{Unauthorized}, h.submit(forged[999]))
 	})
 }
 

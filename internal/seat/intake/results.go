@@ -32,7 +32,8 @@ func (in *Intake) ApplyResult(result *scheduler.Result, height uint64) {
 			in.config.ReportLogged(height, times)
 		}
 	}
-	in.chains.loggedTimes = in.chains.loggedTimes[:0]
+	in.Window.addCommit(result, loggedBatch{height, in.chains.loggedCounts}, in.chains.ownerCounts, in.orderingTime)
+	in.chains.loggedTimes, in.chains.loggedCounts = in.chains.loggedTimes[:0], ownerCounts{}
 	in.mutex.Unlock()
 	for _, skip := range skips {
 		verdict := convertSkip(skip)
@@ -75,6 +76,7 @@ func (in *Intake) RefuseExpired(finalHeight uint64) {
 		}
 		in.waiting[0], in.waiting = nil, in.waiting[1:]
 	}
+	in.Window.setUnordered(in.chains.ownerCounts)
 	in.stats.Expired += uint64(len(expired))
 	in.mutex.Unlock()
 	for _, jobID := range expired {

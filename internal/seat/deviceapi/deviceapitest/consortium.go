@@ -48,7 +48,7 @@ func Start(t testing.TB) *Consortium {
 	}
 	for owner := range record.Owner(record.OwnerCount) {
 		seat := &Seat{log: c.Log, owner: owner, Address: c.Manifest.Owners[owner].SeatAddress}
-		seat.API = deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Owner: owner, Backend: seat, Ledger: c.Log, RewriteAnswers: seat.rewriteAnswers})
+		seat.API = deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Owner: owner, Backend: seat, Window: seat, Ledger: c.Log, RewriteAnswers: seat.rewriteAnswers})
 		server := transport.NewServer(c.TLSKeys[owner])
 		seat.API.Register(server)
 		serve(server, seat.Address)
@@ -88,6 +88,8 @@ type Faults struct {
 	RewriteAnswers func([]deviceprotocol.Answer) []deviceprotocol.Answer
 	// StatedHead, if not 0, is the sequence that the seat claims for every device.
 	StatedHead uint64
+	// WindowFull makes every reservation fail at its deadline.
+	WindowFull bool
 	// CatchingUp makes the seat report that phase, and know no key.
 	CatchingUp bool
 }
@@ -119,6 +121,18 @@ func (s *Seat) rewriteAnswers(answers []deviceprotocol.Answer) []deviceprotocol.
 	}
 	return answers
 }
+
+// Reserve implements deviceapi.Window.
+func (s *Seat) Reserve(_ context.Context, _ record.Owner, count int, deadline time.Time) int {
+	if s.getFaults().WindowFull {
+		time.Sleep(time.Until(deadline))
+		return 0
+	}
+	return count
+}
+
+// Release implements deviceapi.Window.
+func (*Seat) Release(record.Owner, int) {}
 
 // Submit implements deviceapi.Backend.
 func (s *Seat) Submit(requests []intake.Request) []intake.Verdict {

@@ -1,0 +1,101 @@
+package client
+
+import (
+	"math"
+	"time"
+)
+
+// This file bounds the requests that a shard has in flight. Its methods are called with the shard's mutex held.
+
+const (
+	// A sendWindow is minSendWindow plus the acks of about the last targetAckDelay. So it doubles in each
+	// round trip while acks are quick, and holds their delay near targetAckDelay if they are not. That is
+	// above the delay which a seat's own window allows, so the seats decide the owners' shares.
+	minSendWindow  = 128
+	targetAckDelay = 500 * time.Millisecond
+	// turnSize is how many requests a device sends before the next waiting device's turn.
+	turnSize = 4
+	// refusalCheckInterval batches the refusals that are due after maxRefusalDelay.
+	refusalCheckInterval = 20 * time.Millisecond
+)
+
+var refusalOfUnsent = &hint{retryAfter: defaultRetryAfter, reason: "earlier jobs of this client still wait for their acks"}
+
+// sendWindow is shared by the devices of one owner in one shard. What exceeds it stays in their outboxes,
+// where it costs no signature and no time at a seat. Only proofs change its size (journal/overload.md).
+type sendWindow struct {
+	shard *shard
+	// sentCount is the sum of the devices' sentCount.
+	sentCount int
+	// ackCount is a moving average of the acks in targetAckDelay, and ackDelay one of their delay. They
+	// change only at an ack, so a stall of the log does not shrink the window.
+	ackCount            float64
+	ackDelay, decayedAt time.Duration
+	// devices wait for their turn.
+	devices []*Device
+	// unanswered starts at the oldest job without an ack or a refusal. deadline is when that is due one.
+	unanswered []*Handle
+	deadline   deadline
+}
+
+func (w *sendWindow) isFull() bool { return w.sentCount >= minSendWindow+int(w.ackCount) }
+
+// addAck takes an ack that came delay after its request was sent.
+func (w *sendWindow) addAck(delay time.Duration) {
+	w.ackDelay += (min(delay, maxRefusalDelay) - w.ackDelay) / 16
+	w.updateAckCount(1)
+}
+
+// updateAckCount averages over twice the delay if that is long, since a whole window can be acked in one burst.
+func (w *sendWindow) updateAckCount(addedCount float64) {
+	now, period := w.shard.now, max(2*w.ackDelay, targetAckDelay).Seconds()
+	w.ackCount = w.ackCount*math.Exp(-(now-w.decayedAt).Seconds()/period) + addedCount*targetAckDelay.Seconds()/period
+	w.decayedAt = now
+}
+
+// mayBypassQueue reports whether a device may send a new request without waiting for its turn.
+func (w *sendWindow) mayBypassQueue() bool {
+	if w.sentCount == 0 {
+		w.updateAckCount(0) // The acks before an idle time say nothing about the present.
+	}
+	return len(w.devices) == 0 && !w.isFull()
+}
+
+func (w *sendWindow) queueDevice(d *Device) {
+	if !d.awaitsTurn {
+		d.awaitsTurn, w.devices = true, append(w.devices, d)
+	}
+}
+
+// serveDevices gives the free room to the waiting devices in turn.
+func (w *sendWindow) serveDevices() {
+	for len(w.devices) > 0 && !w.isFull() {
+		d := w.devices[0]
+		w.devices[0], w.devices, d.awaitsTurn = nil, w.devices[1:], false
+		d.takeTurn()
+	}
+}
+
+// watchAck makes sure that h gets an ack or a refusal within maxRefusalDelay, wherever it waits.
+func (w *sendWindow) watchAck(h *Handle) {
+	w.dropAnswered()
+	if w.unanswered = append(w.unanswered, h); w.deadline.position == 0 {
+		w.shard.scheduleDeadline(&w.deadline, maxRefusalDelay)
+	}
+}
+
+func (w *sendWindow) dropAnswered() {
+	for len(w.unanswered) > 0 && (w.unanswered[0].ack != nil || w.unanswered[0].isDone() || w.unanswered[0].refusalReported) {
+		w.unanswered[0], w.unanswered = nil, w.unanswered[1:]
+	}
+}
+
+func (w *sendWindow) handleDeadline() {
+	for w.dropAnswered(); len(w.unanswered) > 0; w.dropAnswered() {
+		if remaining := w.unanswered[0].queuedAt + maxRefusalDelay - w.shard.now; remaining > 0 {
+			w.shard.scheduleDeadline(&w.deadline, max(remaining, refusalCheckInterval))
+			return
+		}
+		w.unanswered[0].reportRefusal()
+	}
+}
