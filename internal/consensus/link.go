@@ -42,9 +42,14 @@ func (c *Core) getAvoidedAuthors(round uint64) seatSet {
 	return avoided &^ newSeatSet(c.config.Owner)
 }
 
-// expectsMoreParents reports whether a connected peer that is normally linked has no block of round yet.
+// expectsMoreParents reports whether a connected peer that is normally linked has not reached round yet.
 func (c *Core) expectsMoreParents(round uint64) bool {
-	return c.connected&^c.dag.getAuthors(round)&^c.getUnlinkedAuthors(round) != 0
+	for seat := range (c.connected &^ c.getUnlinkedAuthors(round)).all() {
+		if c.dag.newestRounds[seat] < round {
+			return true
+		}
+	}
+	return false
 }
 
 // countNeededOverdueBlocks returns the length of the overdue history that the next block must link to

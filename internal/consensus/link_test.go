@@ -139,3 +139,17 @@ func TestShortOverdueHistoryIsSharedBeforeALongOne(t *testing.T) {
 	d.follow(b, "bcde", true)
 	require.Contains(t, d.getNewestProposal().Header.Parents, late.Reference)
 }
+
+// A seat that restarts resumes above its fence, so it leaves out rounds that its peers are still in.
+func TestPeerThatHasPassedTheRoundIsNotAwaited(t *testing.T) {
+	d, b := startWithUnlinkedHistory(t)
+	d.pacer.medianLatency = maxLeaderTimeout / timeoutLatencies
+	for _, author := range parseAuthors("bcd") {
+		b.addBlock(unlinkedRoundCount+1, author, b.listReferences(unlinkedRoundCount, "abcde"), nil)
+	}
+	own := d.getNewestProposal()
+	d.stream(b.blocks[len(b.blocks)-3:]...)
+	d.stream(b.addBlock(unlinkedRoundCount+2, 4, b.listReferences(unlinkedRoundCount+1, "bcdfg"), nil))
+	d.advance(idleHeartbeat)
+	require.NotSame(t, own, d.getNewestProposal())
+}

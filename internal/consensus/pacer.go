@@ -196,13 +196,13 @@ func (c *Core) findAwaitedLeaders(round uint64) (leaders seatSet, shouldWait boo
 	return leaders, leaders != 0 || !present.isQuorum()
 }
 
-// getTimelyAuthors returns the peers whose block of round can be expected soon.
+// getTimelyAuthors returns the peers whose missing block of round can be expected soon.
 func (c *Core) getTimelyAuthors(round uint64) (timely seatSet) {
 	if c.pacer.stallTimeout > 0 {
 		return allSeats &^ newSeatSet(c.config.Owner)
 	}
 	for seat := range c.connected.all() {
-		if c.dag.newestRounds[seat]+1 >= round {
+		if c.dag.newestRounds[seat]+1 == round {
 			timely.add(seat)
 		}
 	}
