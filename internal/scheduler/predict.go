@@ -38,6 +38,11 @@ func (w *worker) acceptsEarlyRun(deviceOwner record.Owner, clockMs int64) bool {
 	return w.runCount < w.offeredSlots+w.offeredSlots/slotsPerQueuedRun && !w.isAvoided(deviceOwner, clockMs)
 }
 
+// isContended reports whether w is too small for a queue, and will probably lose its free slot.
+func (s *Scheduler) isContended(w *worker) bool {
+	return w.offeredSlots < slotsPerQueuedRun && s.owners[w.endpoint.Worker.Owner].fleet.getUtilization() >= contendedUtilization
+}
+
 // PredictTask returns the task that a submission in an uncommitted block of author will give to a
 // worker of workerOwner. It predicts none unless every proposed replica can start soon, since the
 // proposal may otherwise be repaired.
@@ -53,7 +58,7 @@ func (s *Scheduler) PredictTask(author, workerOwner record.Owner, submission *pa
 		if w == nil || proposed[id.Owner] || !w.acceptsEarlyRun(author, s.clockMs) || s.owners[author].standing.IsSuspect(id.Owner) {
 			return Task{}, false
 		}
-		if w.offeredSlots < slotsPerQueuedRun && s.owners[id.Owner].fleet.getUtilization() >= contendedUtilization {
+		if s.isContended(w) {
 			return Task{}, false
 		}
 		if proposed[id.Owner] = true; id.Owner == workerOwner {

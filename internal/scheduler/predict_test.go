@@ -150,3 +150,15 @@ func TestInvalidEarlyProposalIsRepaired(t *testing.T) {
 	require.Len(t, r.jobs, 25)
 	r.applyAndCheck(scheduler.DeadlineMs)
 }
+
+func TestEarlyRelayStaysWhenItsRunMoves(t *testing.T) {
+	const slots = 12
+	c := newCluster(t, 14, slots, 7)
+	var assignment *record.Assignment
+	for index := range slots + slots/6 + 1 {
+		submission := c.newEarlySubmission(0, record.Owner(1+index%3), record.Owner(4+index%3))
+		assignment = findOnly[*record.Assignment](t, c.applyBlocks(0, c.newBlock(0, payload.Payload{Submissions: []payload.Submission{submission}})).Records)
+	}
+	require.NotEqual(t, record.WorkerID{}, assignment.Replicas[0].Worker)
+	require.Equal(t, record.WorkerID{}, assignment.Relay.Worker)
+}

@@ -268,6 +268,10 @@ func (s *Scheduler) assignJob(author record.Owner, submission *payload.Submissio
 	assignment.Replicas = published.replicas[:0]
 	early := isEarlyStart(author, submission)
 	s.placeJob(j, &submission.Proposal, early, assignment)
+	if relay := s.getWorker(getProposedRelay(submission)); early && relay.isUsable(author, s.clockMs) && !s.isContended(relay) {
+		// The device is already uploading to it. A further transfer between workers costs less than a second upload.
+		assignment.Relay = relay.endpoint
+	}
 	published.view = Job{Request: &assignment.Request, RequestDigest: digest, Relay: assignment.Relay, Replicas: assignment.Replicas}
 	if early {
 		s.backdateEarlyRuns(j, submission)
