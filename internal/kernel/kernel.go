@@ -50,7 +50,7 @@ type Job struct {
 // Runner runs jobs. Implementations are safe for concurrent use.
 type Runner interface {
 	// Run returns the job's output. A rejection of the input is an output with an "error" key.
-	// An error means that there is no output to vote for.
+	// An error means that there is no output to vote for. Run should call work.Yield every few milliseconds.
 	Run(ctx context.Context, job Job) ([]byte, error)
 }
 

@@ -77,9 +77,13 @@ func (d *Decline) Code(c *codec.Codec) {
 	d.Worker.Code(c)
 }
 
-// Hold says that the upload for a job of one of the author's devices is still under way. The job's
-// hedge timer restarts as if its input reached the replicas DurationMs from now. A later hold
-// replaces an earlier one, so DurationMs 0 reports the end of the upload. No hold moves the deadline.
+// Hold says that the author's worker waits for a job's input. No hold moves the deadline.
+//
+// From the device's owner it means that the upload is under way. The job's hedge timer restarts as if its
+// input reached the replicas DurationMs from now. A later hold replaces an earlier one, so DurationMs 0
+// reports the end of the upload.
+//
+// From another owner it only takes that owner's run off its worker's load, and DurationMs is ignored.
 type Hold struct {
 	RequestDigest record.Digest
 	DurationMs    uint16

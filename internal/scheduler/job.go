@@ -39,6 +39,8 @@ type run struct {
 	outlivesJob bool
 	// queued is true if the run was predicted to wait for a slot, so that startMs is an estimate.
 	queued bool
+	// lacksInput is set by a hold of the run's owner. Such a run gives way to others, so it is no load.
+	lacksInput bool
 	// loadIndex is the job's index in its worker's loadingJobs, while it is there.
 	loadIndex int32
 	// outputIndex and voteHeight are set by the vote.
@@ -52,8 +54,7 @@ type inputState uint8
 
 const (
 	inputExpected inputState = iota
-	// inputUnconfirmed follows a long hold, the time that getUnloadMs returns, or a late run while only
-	// the device's owner has voted.
+	// inputUnconfirmed follows a long hold, or the time that getUnloadMs returns.
 	inputUnconfirmed
 	// inputMissing counts the job as stalled work of its device owner.
 	inputMissing
@@ -103,15 +104,6 @@ func (j *job) getWork() admission.Work {
 
 func (j *job) hasVote() bool { return j.firstVoteMs != neverMs }
 
-func (j *job) hasOnlyOwnVote() bool {
-	for owner := range record.Owner(record.OwnerCount) {
-		if (j.runs[owner].state == runVoted) != (owner == j.deviceOwner) {
-			return false
-		}
-	}
-	return true
-}
-
 func (j *job) isPendingOn(id record.WorkerID) bool {
 	return j.runs[id.Owner].state == runPending && j.runs[id.Owner].workerIndex == id.Index
 }
@@ -142,7 +134,7 @@ func (s *Scheduler) getRunWorker(j *job, owner record.Owner) *worker {
 func (s *Scheduler) countRun(j *job, owner record.Owner, runCount int64) {
 	w := s.getRunWorker(j, owner)
 	w.pendingCount += runCount
-	if j.input == inputExpected {
+	if j.input == inputExpected && !j.runs[owner].lacksInput {
 		s.owners[owner].fleet.addLoad(w, j, runCount)
 	}
 }

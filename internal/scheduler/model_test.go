@@ -13,6 +13,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
@@ -161,7 +162,7 @@ func newModel(tb testing.TB, s scenario) *model {
 		m.seats[owner].policy, err = placement.New(s.policy, placement.Options{ExtraReplicas: s.extra})
 		require.NoError(tb, err)
 		for _, enrolled := range c.scheduler.ListWorkers(owner) {
-			m.workers[owner] = append(m.workers[owner], &modelWorker{id: enrolled.Worker, runs: map[record.Digest]*modelRun{}})
+			m.workers[owner] = append(m.workers[owner], &modelWorker{id: enrolled.Worker, runs: map[record.Digest]*modelRun{}, queue: slots.New[*modelRun](s.slots)})
 		}
 		for index := range s.deviceCount / record.OwnerCount {
 			device := &modelDevice{id: record.DeviceID{Owner: owner, Name: fmt.Sprint("d", index)}}
@@ -354,6 +355,9 @@ func (m *model) handleAssignment(assignment *record.Assignment) {
 	}
 	if f := m.findFault(withholdRelay, device.id.Owner, nil); f != nil {
 		j.relayDelayMs = int(j.request.CostMs) + f.amount
+	}
+	if f := m.findFault(bunchInputs, device.id.Owner, nil); f != nil {
+		j.inputMs += f.amount - m.nowMs%f.amount
 	}
 	if m.slowUploadMs > 0 {
 		m.sendHolds(j, m.nowMs+30)

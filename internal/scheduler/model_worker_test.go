@@ -3,9 +3,11 @@ package scheduler_test
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -37,6 +39,8 @@ const (
 	withholdInput
 	// withholdRelay is the same, except for the replica of the device's owner.
 	withholdRelay
+	// bunchInputs makes all inputs of a period of amount ms arrive at its end.
+	bunchInputs
 	// reportIdle drains every other worker, and claims the most slots for the rest.
 	reportIdle
 
@@ -154,27 +158,27 @@ type modelRun struct {
 	worker      *modelWorker
 	deviceOwner record.Owner
 	shadow      bool
-	started     bool
+	holdsSlot   bool
 	done        bool
-	// remainingMs is the work left while cores are shared.
+	// startCount and startMs also change when a suspended run resumes.
+	startCount, startMs int
+	// remainingMs is the work left: now while cores are shared, and otherwise at startMs.
 	remainingMs float64
 }
 
-// modelWorker gives a free slot to the waiting device owner with the fewest running jobs.
 type modelWorker struct {
-	id            record.WorkerID
-	runs          map[record.Digest]*modelRun
-	queues        [record.OwnerCount][]*modelRun
-	runningCounts [record.OwnerCount]int
-	runningCount  int
+	id    record.WorkerID
+	runs  map[record.Digest]*modelRun
+	queue *slots.Queue[*modelRun]
 }
 
+func (m *model) getTime() time.Duration { return time.Duration(m.nowMs) * time.Millisecond }
+
 func (m *model) startTask(task scheduler.Task) {
-	j := m.jobs[task.RequestDigest]
-	if !task.Runs || j.phantom {
+	if !task.Runs {
 		return
 	}
-	w := m.workers[task.Worker.Owner][task.Worker.Index]
+	j, w := m.jobs[task.RequestDigest], m.workers[task.Worker.Owner][task.Worker.Index]
 	run := &modelRun{job: j, worker: w, deviceOwner: j.request.JobID.Device.Owner}
 	run.shadow = j.inputMs > m.nowMs && slices.IndexFunc(task.Replicas, func(e record.Endpoint) bool { return e.Worker == w.id }) >= record.VoteQuorum
 	w.runs[j.digest] = run
@@ -182,13 +186,28 @@ func (m *model) startTask(task scheduler.Task) {
 	if w.id.Owner != run.deviceOwner {
 		inputMs += j.relayDelayMs
 	}
+	// An honest input that takes long is a stream, whose first bytes come in time.
+	lateMs := m.nowMs + int(slots.LateInputDelay.Milliseconds())
+	late := j.phantom || inputMs > lateMs && m.isByzantine(run.deviceOwner)
+	if late && w.id.Owner != run.deviceOwner {
+		m.scheduleEvent(lateMs, func() {
+			if !run.done && !m.seats[w.id.Owner].down {
+				entries := &m.openPayload(w.id.Owner).entries
+				entries.Holds = append(entries.Holds, payload.Hold{RequestDigest: j.digest})
+			}
+		})
+	}
+	if j.phantom {
+		return
+	}
 	m.scheduleEvent(max(inputMs+2, m.nowMs+uploadMs)+m.drawJitterMs(), func() {
 		if m.findFault(voteInstantly, w.id.Owner, run) != nil {
 			m.sendVote(run)
-			return
+		} else if !run.done {
+			cost := time.Duration(j.request.CostMs) * time.Millisecond
+			w.queue.Push(slots.Entry[*modelRun]{Run: run, Owner: run.deviceOwner, Cost: cost, ReadyAt: m.getTime(), Late: late})
+			m.fillSlots(w)
 		}
-		w.queues[run.deviceOwner] = append(w.queues[run.deviceOwner], run)
-		m.fillSlots(w)
 	})
 }
 
@@ -196,53 +215,60 @@ func (m *model) endTask(task scheduler.Task) {
 	w := m.workers[task.Worker.Owner][task.Worker.Index]
 	if run := w.runs[task.RequestDigest]; run != nil {
 		delete(w.runs, task.RequestDigest)
+		w.queue.Remove(run.deviceOwner, run)
 		m.stopRun(run)
 	}
 }
 
 func (m *model) stopRun(run *modelRun) {
-	if run.started && !run.done {
-		run.worker.runningCount--
-		run.worker.runningCounts[run.deviceOwner]--
+	if run.holdsSlot && !run.done {
+		run.worker.queue.Release(run.deviceOwner, run)
 	}
 	run.done = true
 	m.fillSlots(run.worker)
 }
 
 func (m *model) fillSlots(w *modelWorker) {
-	for w.runningCount < m.slots && !m.seats[w.id.Owner].down {
-		next := -1
-		for offset := range record.OwnerCount {
-			if owner := (offset + m.nowMs) % record.OwnerCount; len(w.queues[owner]) > 0 && (next < 0 || w.runningCounts[owner] < w.runningCounts[next]) {
-				next = owner
-			}
-		}
-		if next < 0 {
-			return
-		}
-		run := w.queues[next][0]
-		if w.queues[next] = w.queues[next][1:]; !run.done {
+	for !m.seats[w.id.Owner].down {
+		if run, acquired := w.queue.Acquire(m.getTime()); acquired {
 			m.beginRun(run)
+		} else if run, found := w.queue.Preempt(); found {
+			run.holdsSlot = false
+			if m.coreCount == 0 {
+				run.remainingMs -= float64(m.nowMs - run.startMs)
+			}
+			m.running = slices.DeleteFunc(m.running, func(other *modelRun) bool { return other == run })
+		} else {
+			return
 		}
 	}
 }
 
+func (m *model) drawRunMs(run *modelRun) float64 {
+	runMs, id := float64(run.job.request.CostMs)*(1+m.runNoise*m.random.NormFloat64()), run.worker.id
+	if f := m.findFault(slowOwner, id.Owner, run); f != nil {
+		return runMs * float64(f.amount)
+	} else if f := m.findFault(slowWorker, id.Owner, run); f != nil && id.Index == 0 {
+		return runMs * float64(f.amount)
+	}
+	return runMs
+}
+
 func (m *model) beginRun(run *modelRun) {
-	w := run.worker
-	run.started = true
-	w.runningCount++
-	w.runningCounts[run.deviceOwner]++
-	m.report.runCount++
-	run.remainingMs = float64(run.job.request.CostMs) * (1 + m.runNoise*m.random.NormFloat64())
-	if f := m.findFault(slowOwner, w.id.Owner, run); f != nil {
-		run.remainingMs *= float64(f.amount)
-	} else if f := m.findFault(slowWorker, w.id.Owner, run); f != nil && w.id.Index == 0 {
-		run.remainingMs *= float64(f.amount)
+	run.holdsSlot, run.startMs = true, m.nowMs
+	if run.startCount++; run.startCount == 1 {
+		m.report.runCount++
+		run.remainingMs = m.drawRunMs(run)
 	}
 	if m.coreCount > 0 {
 		m.running = append(m.running, run)
 	} else {
-		m.scheduleEvent(m.nowMs+int(run.remainingMs), func() { m.finishRun(run) })
+		startCount := run.startCount
+		m.scheduleEvent(m.nowMs+int(run.remainingMs), func() {
+			if run.holdsSlot && run.startCount == startCount {
+				m.finishRun(run)
+			}
+		})
 	}
 }
 

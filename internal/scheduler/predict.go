@@ -2,18 +2,16 @@ package scheduler
 
 import (
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 // EarlyStartTimeoutMs is how long a run that started before its assignment waits for it.
 const EarlyStartTimeoutMs = 500
 
-const (
-	slotsPerQueuedRun = 6
-	// A worker too small for a queue often loses its free slot to another job once its owner's utilization
-	// reaches contendedUtilization.
-	contendedUtilization = utilizationScale * 3 / 4
-)
+// A worker too small for a queue often loses its free slot to another job once its owner's utilization
+// reaches contendedUtilization.
+const contendedUtilization = utilizationScale * 3 / 4
 
 // isEarlyStart reports whether workers may start author's submission before its commit. An author
 // speaks only for its own devices, whose keys it controls, so the signature need not be checked first.
@@ -32,15 +30,19 @@ func getProposedRelay(submission *payload.Submission) record.WorkerID {
 	return record.WorkerID{Owner: deviceOwner, Index: submission.Proposal.RelayIndex}
 }
 
-// acceptsEarlyRun tolerates a queue of one run for every slotsPerQueuedRun slots. Such a wait is shorter
-// than the pass through the log that moving the run would cost.
+func (w *worker) getShortQueueLength() int64 {
+	return int64(slots.GetShortQueueLength(int(w.offeredSlots)))
+}
+
+// acceptsEarlyRun tolerates a short queue. Such a wait is shorter than the pass
+// through the log that moving the run would cost.
 func (w *worker) acceptsEarlyRun(deviceOwner record.Owner, clockMs int64) bool {
-	return w.runCount < w.offeredSlots+w.offeredSlots/slotsPerQueuedRun && !w.isAvoided(deviceOwner, clockMs)
+	return w.runCount < w.offeredSlots+w.getShortQueueLength() && !w.isAvoided(deviceOwner, clockMs)
 }
 
 // isContended reports whether w is too small for a queue, and will probably lose its free slot.
 func (s *Scheduler) isContended(w *worker) bool {
-	return w.offeredSlots < slotsPerQueuedRun && s.owners[w.endpoint.Worker.Owner].fleet.getUtilization() >= contendedUtilization
+	return w.getShortQueueLength() == 0 && s.owners[w.endpoint.Worker.Owner].fleet.getUtilization() >= contendedUtilization
 }
 
 // PredictTask returns the task that a submission in an uncommitted block of author will give to a

@@ -159,10 +159,6 @@ func (s *Scheduler) judgeLateRun(j *job, owner record.Owner) {
 	case 1:
 		r.outlivesJob = true
 		s.stopAwaiting(j, owner, record.ReasonOverdue)
-		// A relay can vote and withhold the input. Its job's runs and hedges would then make the fleet look full.
-		if j.input == inputExpected && j.hasOnlyOwnVote() {
-			s.setInput(j, inputUnconfirmed)
-		}
 	case maxLateSteps:
 		row.ObserveLateness(owner, j.costMs, DeadlineMs)
 		if j.ended {
@@ -227,7 +223,13 @@ func (s *Scheduler) applyDeclinesAndHolds(block *blockState) {
 		}
 	}
 	for _, hold := range entries.Holds {
-		if j := s.jobs.byDigest[hold.RequestDigest]; j != nil && j.deviceOwner == block.Author && !j.ended && s.clockMs-j.assignedMs < holdLimitMs {
+		switch j := s.jobs.byDigest[hold.RequestDigest]; {
+		case j == nil:
+		case j.deviceOwner != block.Author && j.runs[block.Author].state == runPending:
+			s.countRun(j, block.Author, -1)
+			j.runs[block.Author].lacksInput = true
+			s.countRun(j, block.Author, 1)
+		case j.deviceOwner == block.Author && !j.ended && s.clockMs-j.assignedMs < holdLimitMs:
 			s.holdJob(j, min(int64(hold.DurationMs), payload.MaxHoldMs))
 		}
 	}

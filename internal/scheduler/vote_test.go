@@ -144,20 +144,31 @@ func TestHoldDelaysTheHedge(t *testing.T) {
 	c.apply(0, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, DurationMs: 2000}}})
 	require.Empty(t, c.advanceClock(1500))
 	c.apply(0, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest}}})
-	// Only the device's own seat can hold.
+	// Only the device's own seat can delay the hedge.
 	c.apply(1, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, DurationMs: 2000}}})
 	require.Len(t, findOnly[*record.Extension](t, c.advanceClock(400)).Replicas, 2)
 }
 
-func TestLateRunsAfterOnlyTheRelaysVoteAreNoLoad(t *testing.T) {
+func TestRunThatLacksItsInputIsNoLoad(t *testing.T) {
 	c := newCluster(t, 14, 4, 7)
 	digest := c.startJob()
+	holds := payload.Payload{Holds: []payload.Hold{{RequestDigest: digest}}}
+	requireRunCounts := func(expected ...int) {
+		t.Helper()
+		owners := c.scheduler.GetStatus().Owners
+		require.Equal(t, expected, []int{owners[0].RunCount, owners[1].RunCount, owners[2].RunCount, owners[3].RunCount})
+	}
+	c.apply(3, holds)
+	requireRunCounts(1, 1, 1, 0)
+	c.apply(2, holds)
+	c.apply(2, holds)
+	requireRunCounts(1, 1, 0, 0)
+	// The device's owner cannot make it load again.
+	c.apply(0, holds)
 	c.vote(0, digest, correctOutput)
-	require.Equal(t, 1, c.scheduler.GetStatus().Owners[2].RunCount)
-	findOnly[*record.Extension](t, c.advanceClock(400))
-	require.Zero(t, c.scheduler.GetStatus().Owners[2].RunCount)
-	c.vote(1, digest, correctOutput)
-	require.Equal(t, 1, c.scheduler.GetStatus().Owners[2].RunCount, "another owner's vote shows that the input was forwarded")
+	requireRunCounts(0, 1, 0, 0)
+	c.vote(2, digest, correctOutput)
+	requireRunCounts(0, 1, 0, 0)
 }
 
 func TestLongUploadGetsNoFurtherReplicas(t *testing.T) {

@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"runtime/debug"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel"
+	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -23,25 +26,51 @@ func (w *worker) queueRunLocked(t *task) {
 	if t.Runs && t.state == runNotStarted && t.input != nil {
 		t.state = runQueued
 		delete(w.evictable, t)
-		w.slots.Push(t.getDeviceOwner(), t)
+		cost := time.Duration(t.Request.CostMs) * time.Millisecond
+		w.slots.Push(slots.Entry[*task]{Run: t, Owner: t.getDeviceOwner(), Cost: cost, ReadyAt: w.getUptime(), Late: t.late})
 		w.startRunsLocked()
 	}
 }
 
+func (w *worker) getUptime() time.Duration { return time.Since(w.startedAt) }
+
 func (w *worker) startRunsLocked() {
-	for t, acquired := w.slots.Acquire(); acquired; t, acquired = w.slots.Acquire() {
-		request, input := t.Request, t.input
-		ctx, cancel := context.WithCancel(context.WithValue(context.Background(), requestKey{}, request))
-		t.state, t.cancelRun = runActive, cancel
-		input.Retain()
-		w.Counters.runsStarted.Add(1)
-		w.Counters.activeRuns.Add(1)
-		w.runGroup.Go(func() {
-			defer cancel()
-			output, err := w.runKernel(ctx, request, input)
-			w.finishRun(ctx, t, output, err)
-		})
+	for now := w.getUptime(); ; {
+		if t, acquired := w.slots.Acquire(now); acquired {
+			w.startRunLocked(t)
+		} else if t, found := w.slots.Preempt(); found {
+			t.state = runSuspended
+			t.gate.Suspend()
+			w.Counters.suspensions.Add(1)
+			w.Counters.activeRuns.Add(-1)
+		} else {
+			return
+		}
 	}
+}
+
+// startRunLocked starts or resumes the run of t, which has a slot.
+func (w *worker) startRunLocked(t *task) {
+	w.Counters.activeRuns.Add(1)
+	if t.state == runSuspended {
+		t.state = runActive
+		t.gate.Resume()
+		return
+	}
+	request, input := t.Request, t.input
+	ctx, cancel := context.WithCancel(context.WithValue(context.Background(), requestKey{}, request))
+	if t.late {
+		t.gate = new(work.Gate)
+		ctx = work.WithGate(ctx, t.gate)
+	}
+	t.state, t.cancelRun = runActive, cancel
+	input.Retain()
+	w.Counters.runsStarted.Add(1)
+	w.runGroup.Go(func() {
+		defer cancel()
+		output, err := w.runKernel(ctx, request, input)
+		w.finishRun(ctx, t, output, err)
+	})
 }
 
 // stopRunLocked withdraws a run that the log no longer needs. An active one keeps its slot until the
@@ -52,7 +81,7 @@ func (w *worker) stopRunLocked(t *task) {
 		t.state = runNotStarted
 		w.slots.Remove(t.getDeviceOwner(), t)
 		w.markEvictableLocked(t)
-	case runActive:
+	case runActive, runSuspended:
 		t.cancelRun()
 	}
 }
@@ -75,8 +104,12 @@ func (w *worker) runKernel(ctx context.Context, request *record.Request, input *
 func (w *worker) finishRun(ctx context.Context, t *task, output []byte, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.Counters.activeRuns.Add(-1)
-	w.slots.Release(t.getDeviceOwner())
+	if t.state == runSuspended {
+		w.slots.Remove(t.getDeviceOwner(), t)
+	} else {
+		w.Counters.activeRuns.Add(-1)
+		w.slots.Release(t.getDeviceOwner(), t)
+	}
 	t.cancelRun = nil
 	w.markEvictableLocked(t)
 	switch {

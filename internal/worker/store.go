@@ -15,6 +15,7 @@ func (w *worker) storeInputLocked(t *task, buffer *upload.Buffer, noForward bool
 		return upload.ErrNoRoom
 	}
 	t.input, t.noForward = buffer, noForward
+	t.stopLateTimer()
 	w.stopPullsLocked(t)
 	w.finishReceptionsLocked(t, nil)
 	w.forwardInputLocked(t)

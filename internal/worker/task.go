@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/quota"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
@@ -17,6 +18,7 @@ const (
 	runNotStarted runState = iota
 	runQueued
 	runActive
+	runSuspended
 	runSucceeded
 	runFailed
 )
@@ -31,6 +33,9 @@ type task struct {
 	inherited bool
 	// declined stops the pulls. The task still runs if its input arrives.
 	declined bool
+	// late is whether the input was overdue. lateTimer is set while the task waits for its input.
+	late      bool
+	lateTimer *time.Timer
 
 	// input is verified, and charged to the device's owner. The task has one reference.
 	input      *upload.Buffer
@@ -42,7 +47,8 @@ type task struct {
 	hold      holdState
 
 	state     runState
-	cancelRun context.CancelFunc // Set while the state is runActive.
+	cancelRun context.CancelFunc // Set while the state is runActive or runSuspended.
+	gate      *work.Gate         // Set if the run is late.
 	output    []byte
 }
 
@@ -95,12 +101,14 @@ func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 	case !t.Runs:
 		w.stopRunLocked(t)
 		t.pull.stop()
+		t.stopLateTimer()
 	case t.state == runSucceeded && (inSnapshot || t.Assigned):
 		w.reportOutputLocked(t)
 	case t.declined && inSnapshot:
 		w.reportDeclineLocked(t)
 	case t.needsInput() && !t.declined:
 		w.startPullsLocked(t)
+		w.watchInputLocked(t)
 	}
 	w.forwardInputLocked(t)
 	w.queueRunLocked(t)
@@ -113,6 +121,7 @@ func (w *worker) endTaskLocked(t *task) {
 	w.stopRunLocked(t)
 	t.pull.stop()
 	t.hold.stop()
+	t.stopLateTimer()
 	w.finishReceptionsLocked(t, upload.ErrUnknownJob)
 	w.dropInputLocked(t)
 }

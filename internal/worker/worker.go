@@ -75,6 +75,7 @@ type worker struct {
 	early     earlyOffers
 	memory    *quota.Quota
 	slots     *slots.Queue[*task]
+	startedAt time.Time
 	// pullPacers is indexed by device owner.
 	pullPacers [record.OwnerCount]pullPacer
 }
@@ -142,6 +143,7 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 		tasks:     make(map[record.Digest]*task),
 		evictable: make(map[*task]struct{}),
 		memory:    quota.New(cfg.InputMemoryBytes, int64(maxInputBytes)),
+		startedAt: time.Now(),
 		slots:     slots.New[*task](cfg.Slots),
 	}
 	w.node = upload.NewNode(upload.NodeOptions{

@@ -38,7 +38,7 @@ func findCandidates(ctx context.Context, meter *work.Meter, finest raster.Plane)
 	alignedCount := 0
 	for level := len(pyramid) - 1; level >= 0; level-- {
 		for class, components := range findComponents(meter, classifyPixels(meter, pyramid[level])) {
-			if err := ctx.Err(); err != nil {
+			if err := work.Yield(ctx); err != nil {
 				return nil, err
 			}
 			for _, line := range groupLines(components) {

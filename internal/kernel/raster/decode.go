@@ -7,6 +7,8 @@ import (
 	"image/jpeg"
 	"image/png"
 	"io"
+
+	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 )
 
 // Decode decodes the input that h describes and averages it down by the smallest integer factor
@@ -47,7 +49,7 @@ func reduceImage(ctx context.Context, source image.Image, factor int) (Plane, er
 	readRow := newRowReader(source)
 	columnSums := make([]uint32, width)
 	for y := range plane.Height {
-		if err := ctx.Err(); err != nil {
+		if err := work.Yield(ctx); err != nil {
 			return Plane{}, err
 		}
 		if factor == 1 {
@@ -81,7 +83,7 @@ type cancelableReader struct {
 }
 
 func (r *cancelableReader) Read(buffer []byte) (int, error) {
-	if err := r.ctx.Err(); err != nil {
+	if err := work.Yield(r.ctx); err != nil {
 		return 0, err
 	}
 	return r.source.Read(buffer)

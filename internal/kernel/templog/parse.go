@@ -122,7 +122,7 @@ type rowParser struct {
 func (p *rowParser) parseRows(ctx context.Context) error {
 	reader := newRecordReader(p.body, p.delimiter, p.firstLine)
 	for {
-		if err := ctx.Err(); err != nil {
+		if err := work.Yield(ctx); err != nil {
 			return err
 		}
 		cells, err := reader.readRecord()

@@ -34,11 +34,11 @@ func (m *Meter) Charge(units int64) { m.remainingUnits -= units }
 func (m *Meter) RemainingUnits() int64 { return m.remainingUnits }
 
 // RunRounds spends the remaining budget on calls to round, at unitsPerRound each, and returns the
-// number of calls, which is at least 1. It checks ctx before each call.
+// number of calls, which is at least 1. It yields before each call.
 func (m *Meter) RunRounds(ctx context.Context, unitsPerRound int64, round func()) (int64, error) {
 	roundCount := max(1, m.remainingUnits/unitsPerRound)
 	for range roundCount {
-		if err := ctx.Err(); err != nil {
+		if err := Yield(ctx); err != nil {
 			return 0, err
 		}
 		round()

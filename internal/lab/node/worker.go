@@ -8,6 +8,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/kernel"
+	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 	"github.com/kaldmark-port/tallyport/internal/lab/byzantine"
 	"github.com/kaldmark-port/tallyport/internal/lab/counters"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
@@ -56,9 +57,22 @@ func (r *runner) Run(ctx context.Context, job kernel.Job) (output []byte, err er
 	} else if output, err = r.runKernel(ctx, job); err != nil {
 		return nil, err
 	} else {
-		duration = time.Since(start)
+		duration = time.Since(start) - work.GetSuspendedTime(ctx)
 	}
-	return output, r.timers.Sleep(ctx, time.Duration(min(float64(duration)*factor, float64(time.Hour)))-time.Since(start))
+	return output, r.holdSlot(ctx, start.Add(time.Duration(min(float64(duration)*factor, float64(time.Hour)))))
+}
+
+// holdSlot waits until end, plus the time for which the run is suspended.
+func (r *runner) holdSlot(ctx context.Context, end time.Time) error {
+	for {
+		suspendedTime := work.GetSuspendedTime(ctx)
+		if err := r.timers.Sleep(ctx, time.Until(end)+suspendedTime); err != nil {
+			return err
+		}
+		if err := work.Yield(ctx); err != nil || work.GetSuspendedTime(ctx) == suspendedTime {
+			return err
+		}
+	}
 }
 
 // runKernel runs a real kernel and records its CPU time.

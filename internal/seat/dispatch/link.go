@@ -47,7 +47,7 @@ type link struct {
 func (l *link) addTask(state *scheduler.Scheduler, task *scheduler.Task, assigned bool) {
 	l.pending.Tasks = append(l.pending.Tasks, convertTask(state, task, assigned))
 	if _, known := l.allowances[task.RequestDigest]; assigned || !known {
-		allowed := allowance{vote: task.Runs, decline: task.Runs}
+		allowed := allowance{vote: task.Runs, decline: task.Runs, holdCount: 1}
 		if task.Request.JobID.Device.Owner == l.worker.Owner {
 			allowed.holdCount = maxHoldsPerTask
 		}

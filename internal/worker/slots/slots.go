@@ -3,99 +3,187 @@
 // No slot idles while a run waits. A short queue is served in order of arrival, so that the busiest
 // owner does not take all of a burst's delay. In a longer one, a free slot goes to the waiting owner with
 // the fewest runs in progress, and among those to the one that was served least recently. One owner's
-// runs start in order. Nothing is preempted.
+// runs start in order.
+//
+// An owner can make many runs ready at once by withholding their inputs. So a *late* run uses only a slot
+// that no other run needs, and is suspended when one does (journal/late-inputs.md). It is *promoted* to an
+// ordinary run if its owner has few of them, or after MaxLateWait.
 package slots
 
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// A short queue has at most one run for every slotsPerQueuedRun slots.
-const slotsPerQueuedRun = 6
+const (
+	// LateInputDelay is the time after its task at which an input is late, unless it is then arriving.
+	LateInputDelay = 150 * time.Millisecond
+	// MaxLateWait is the time from its input after which a late run is promoted.
+	MaxLateWait = 5 * time.Second
+)
+
+const (
+	// A short queue has at most one run for every slotsPerQueuedRun slots.
+	slotsPerQueuedRun = 6
+	// The runs of one owner that are promoted before MaxLateWait take one slot in slotsPerPromotedSlot.
+	slotsPerPromotedSlot = 128
+)
+
+// GetShortQueueLength returns how many runs can wait for slotCount slots and still start in order of arrival.
+func GetShortQueueLength(slotCount int) int { return slotCount / slotsPerQueuedRun }
+
+// Entry is a run that waits for a slot or holds one.
+type Entry[T comparable] struct {
+	Run   T
+	Owner record.Owner
+	Cost  time.Duration
+	// ReadyAt is when the run got its input, on the clock that Acquire is given.
+	ReadyAt time.Duration
+	// Late is whether that input was overdue.
+	Late bool
+}
 
 // Queue holds the runs that wait for a slot. It is not safe for concurrent use.
 type Queue[T comparable] struct {
-	freeCount, shortQueueLength int
-	pushCount, startCount       uint64
-	owners                      [record.OwnerCount]ownerQueue[T]
+	slotCount, freeCount int
+	startCount           uint64
+	owners               [record.OwnerCount]ownerQueue[T]
+	// suspended holds at most slotCount waiting runs, which keep their kernel's memory.
+	suspended map[T]struct{}
 }
 
 type ownerQueue[T comparable] struct {
-	waiting      []waitingRun[T]
-	runningCount int
+	waiting, waitingLate, runningLate entryList[T]
+	runningCount                      int
 	// lastStart is the Queue's startCount at this owner's last start.
-	lastStart uint64
-}
-
-type waitingRun[T comparable] struct {
-	run T
-	// serial is the Queue's pushCount at the run's Push.
-	serial uint64
+	lastStart       uint64
+	nextPromotionAt time.Duration
 }
 
 // New returns a Queue with slotCount free slots.
 func New[T comparable](slotCount int) *Queue[T] {
-	return &Queue[T]{freeCount: slotCount, shortQueueLength: slotCount / slotsPerQueuedRun}
+	return &Queue[T]{slotCount: slotCount, freeCount: slotCount, suspended: map[T]struct{}{}}
 }
 
-// Push makes run wait for a slot.
-func (q *Queue[T]) Push(owner record.Owner, run T) {
-	q.pushCount++
-	q.owners[owner].waiting = append(q.owners[owner].waiting, waitingRun[T]{run, q.pushCount})
-}
-
-// Remove withdraws run, if it still waits.
-func (q *Queue[T]) Remove(owner record.Owner, run T) {
-	q.owners[owner].waiting = slices.DeleteFunc(q.owners[owner].waiting, func(waiting waitingRun[T]) bool { return waiting.run == run })
-}
-
-// Acquire takes a slot for the next run, if a slot is free and a run waits.
-func (q *Queue[T]) Acquire() (run T, acquired bool) {
-	next := q.findNextOwner()
-	if next == nil || q.freeCount == 0 {
-		return run, false
-	}
-	run, next.waiting[0] = next.waiting[0].run, waitingRun[T]{}
-	if len(next.waiting) == 1 {
-		next.waiting = next.waiting[:0] // Keeps the array, so that an uncontended Push allocates nothing.
+// Push makes a run wait for a slot.
+func (q *Queue[T]) Push(entry Entry[T]) {
+	if owner := &q.owners[entry.Owner]; entry.Late {
+		owner.waitingLate.insert(entry)
 	} else {
-		next.waiting = next.waiting[1:]
+		owner.waiting.insert(entry)
 	}
-	q.freeCount--
-	q.startCount++
-	next.runningCount++
-	next.lastStart = q.startCount
-	return run, true
 }
 
-// findNextOwner returns nil if no run waits.
-func (q *Queue[T]) findNextOwner() *ownerQueue[T] {
-	var oldest, leastServed *ownerQueue[T]
+// Remove withdraws a run that waits or is suspended.
+func (q *Queue[T]) Remove(owner record.Owner, run T) {
+	q.owners[owner].waiting.remove(run)
+	q.owners[owner].waitingLate.remove(run)
+	delete(q.suspended, run)
+}
+
+// Acquire takes a slot for the next run, which starts or resumes, if a slot is free and a run waits.
+func (q *Queue[T]) Acquire(now time.Duration) (run T, acquired bool) {
+	var oldest, leastServed, leastServedLate *ownerQueue[T]
 	waitingCount := 0
 	for index := range q.owners {
 		owner := &q.owners[index]
-		if len(owner.waiting) == 0 {
-			continue
-		}
-		waitingCount += len(owner.waiting)
-		if oldest == nil || owner.waiting[0].serial < oldest.waiting[0].serial {
-			oldest = owner
-		}
-		if leastServed == nil || cmp.Or(cmp.Compare(owner.runningCount, leastServed.runningCount), cmp.Compare(owner.lastStart, leastServed.lastStart)) < 0 {
-			leastServed = owner
+		q.promoteLateRuns(owner, now)
+		if len(owner.waiting) > 0 {
+			waitingCount += len(owner.waiting)
+			leastServed = pickLessServed(leastServed, owner)
+			if oldest == nil || owner.waiting[0].ReadyAt < oldest.waiting[0].ReadyAt {
+				oldest = owner
+			}
+		} else if len(owner.waitingLate) > 0 {
+			leastServedLate = pickLessServed(leastServedLate, owner)
 		}
 	}
-	if waitingCount <= q.shortQueueLength {
-		return oldest
+	var next Entry[T]
+	switch {
+	case q.freeCount == 0 || waitingCount == 0 && leastServedLate == nil:
+		return run, false
+	case waitingCount > GetShortQueueLength(q.slotCount):
+		next = leastServed.waiting.removeFirst()
+	case waitingCount > 0:
+		next = oldest.waiting.removeFirst()
+	default:
+		next = leastServedLate.waitingLate.removeFirst()
+		leastServedLate.runningLate.insert(next)
 	}
-	return leastServed
+	delete(q.suspended, next.Run)
+	q.freeCount--
+	q.startCount++
+	q.owners[next.Owner].runningCount++
+	q.owners[next.Owner].lastStart = q.startCount
+	return next.Run, true
 }
 
-// Release frees a slot that Acquire took for a run of owner.
-func (q *Queue[T]) Release(owner record.Owner) {
+func (q *Queue[T]) promoteLateRuns(owner *ownerQueue[T], now time.Duration) {
+	for len(owner.waitingLate) > 0 && now >= min(owner.nextPromotionAt, owner.waitingLate[0].ReadyAt+MaxLateWait) {
+		entry := owner.waitingLate.removeFirst()
+		owner.waiting.insert(entry)
+		owner.nextPromotionAt = now + entry.Cost*slotsPerPromotedSlot/time.Duration(q.slotCount)
+	}
+}
+
+func pickLessServed[T comparable](best, candidate *ownerQueue[T]) *ownerQueue[T] {
+	if best == nil || cmp.Or(cmp.Compare(candidate.runningCount, best.runningCount), cmp.Compare(candidate.lastStart, best.lastStart)) < 0 {
+		return candidate
+	}
+	return best
+}
+
+// Preempt frees a slot for an ordinary run that has none, and returns the run that the caller must suspend:
+// the newest late run of the owner with the most. That run waits again.
+func (q *Queue[T]) Preempt() (run T, found bool) {
+	victim, waitingCount := &q.owners[0], 0
+	for index := range q.owners {
+		owner := &q.owners[index]
+		if waitingCount += len(owner.waiting); len(owner.runningLate) > len(victim.runningLate) {
+			victim = owner
+		}
+	}
+	if waitingCount <= q.freeCount || len(victim.runningLate) == 0 || len(q.suspended) == q.slotCount {
+		return run, false
+	}
+	entry := victim.runningLate[len(victim.runningLate)-1]
+	q.Release(entry.Owner, entry.Run)
+	q.Push(entry)
+	q.suspended[entry.Run] = struct{}{}
+	return entry.Run, true
+}
+
+// Release frees the slot that Acquire took for a run of owner.
+func (q *Queue[T]) Release(owner record.Owner, run T) {
 	q.freeCount++
 	q.owners[owner].runningCount--
+	q.owners[owner].runningLate.remove(run)
+}
+
+// entryList is sorted by Entry.ReadyAt.
+type entryList[T comparable] []Entry[T]
+
+func (l *entryList[T]) insert(entry Entry[T]) {
+	index := len(*l)
+	for index > 0 && (*l)[index-1].ReadyAt > entry.ReadyAt {
+		index--
+	}
+	*l = slices.Insert(*l, index, entry)
+}
+
+func (l *entryList[T]) removeFirst() (first Entry[T]) {
+	first, (*l)[0] = (*l)[0], first
+	if len(*l) == 1 {
+		*l = (*l)[:0] // Keeps the array, so that an uncontended Push allocates nothing.
+	} else {
+		*l = (*l)[1:]
+	}
+	return first
+}
+
+func (l *entryList[T]) remove(run T) {
+	*l = slices.DeleteFunc(*l, func(entry Entry[T]) bool { return entry.Run == run })
 }

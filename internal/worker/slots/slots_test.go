@@ -3,6 +3,7 @@ package slots_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -14,6 +15,11 @@ import (
 type run struct {
 	owner record.Owner
 	id    int
+}
+
+// newEntry returns a timely run that became ready at its id.
+func newEntry(r run) slots.Entry[run] {
+	return slots.Entry[run]{Run: r, Owner: r.owner, ReadyAt: time.Duration(r.id)}
 }
 
 func TestQueueIsWorkConservingAndFair(t *testing.T) {
@@ -37,19 +43,19 @@ func TestQueueIsWorkConservingAndFair(t *testing.T) {
 				lastID++
 				next := run{record.Owner(rapid.IntRange(0, 2).Draw(t, "owner")), lastID}
 				waiting = append(waiting, next)
-				queue.Push(next.owner, next)
+				queue.Push(newEntry(next))
 			},
 			"remove": func(t *rapid.T) {
 				removed := removeAny(t, &waiting)
 				queue.Remove(removed.owner, removed)
 			},
 			"release": func(t *rapid.T) {
-				owner := removeAny(t, &running).owner
-				runningCounts[owner]--
-				queue.Release(owner)
+				released := removeAny(t, &running)
+				runningCounts[released.owner]--
+				queue.Release(released.owner, released)
 			},
 			"acquire": func(t *rapid.T) {
-				next, acquired := queue.Acquire()
+				next, acquired := queue.Acquire(0)
 				require.Equal(t, len(waiting) > 0 && len(running) < slotCount, acquired)
 				if !acquired {
 					return
@@ -70,16 +76,16 @@ func TestOnlyAShortQueueIsServedInOrderOfArrival(t *testing.T) {
 	const slotCount = 18
 	queue := slots.New[run](slotCount)
 	for range slotCount {
-		queue.Push(3, run{owner: 3})
-		queue.Acquire()
+		queue.Push(newEntry(run{owner: 3}))
+		queue.Acquire(0)
 	}
 	for id, owner := range []record.Owner{3, 0, 5, 3, 1} {
-		queue.Push(owner, run{owner, id})
+		queue.Push(newEntry(run{owner, id}))
 	}
 	var ids []int
 	for range 5 {
-		queue.Release(3)
-		next, _ := queue.Acquire()
+		queue.Release(3, run{owner: 3})
+		next, _ := queue.Acquire(0)
 		ids = append(ids, next.id)
 	}
 	require.Equal(t, []int{1, 4, 0, 2, 3}, ids)
@@ -88,12 +94,12 @@ func TestOnlyAShortQueueIsServedInOrderOfArrival(t *testing.T) {
 func TestOwnersAlternateOnOneSlot(t *testing.T) {
 	queue := slots.New[run](1)
 	for id, owner := range []record.Owner{0, 0, 0, 3, 3, 5} {
-		queue.Push(owner, run{owner, id})
+		queue.Push(newEntry(run{owner, id}))
 	}
 	var order []record.Owner
-	for next, acquired := queue.Acquire(); acquired; next, acquired = queue.Acquire() {
+	for next, acquired := queue.Acquire(0); acquired; next, acquired = queue.Acquire(0) {
 		order = append(order, next.owner)
-		queue.Release(next.owner)
+		queue.Release(next.owner, next)
 	}
 	require.Equal(t, []record.Owner{0, 3, 5, 0, 3, 0}, order)
 }

@@ -1,0 +1,96 @@
+package slots_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/worker/slots"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const lateOwner = 2
+
+func pushLate(queue *slots.Queue[run], owner record.Owner, ids ...int) {
+	for _, id := range ids {
+		entry := newEntry(run{owner, id})
+		entry.Cost, entry.Late = time.Second, true
+		queue.Push(entry)
+	}
+}
+
+// fillSlots does what a worker does after each event, and returns the ids that got and lost a slot.
+func fillSlots(queue *slots.Queue[run], now time.Duration) (started, suspended []int) {
+	for {
+		if next, acquired := queue.Acquire(now); acquired {
+			started = append(started, next.id)
+		} else if victim, found := queue.Preempt(); found {
+			suspended = append(suspended, victim.id)
+		} else {
+			return started, suspended
+		}
+	}
+}
+
+func requireFill(t *testing.T, queue *slots.Queue[run], now time.Duration, expectedStarted, expectedSuspended []int) {
+	t.Helper()
+	started, suspended := fillSlots(queue, now)
+	require.Equal(t, expectedStarted, started, "started")
+	require.Equal(t, expectedSuspended, suspended, "suspended")
+}
+
+func TestLateRunsUseOnlySpareSlots(t *testing.T) {
+	queue := slots.New[run](3)
+	pushLate(queue, lateOwner, 1, 2, 3, 4)
+	requireFill(t, queue, time.Second, []int{1, 2, 3}, nil)
+	for _, id := range []int{5, 6, 7} {
+		queue.Push(newEntry(run{0, id}))
+	}
+	// Run 1 was promoted, and keeps its slot.
+	requireFill(t, queue, time.Second, []int{5, 6}, []int{3, 2})
+	queue.Release(0, run{0, 5})
+	requireFill(t, queue, time.Second, []int{7}, nil)
+	queue.Remove(lateOwner, run{lateOwner, 2})
+	queue.Release(0, run{0, 6})
+	queue.Release(0, run{0, 7})
+	requireFill(t, queue, time.Second, []int{3, 4}, nil)
+}
+
+func TestLateRunOfAnotherOwnerIsPromotedAtOnce(t *testing.T) {
+	queue := slots.New[run](2)
+	pushLate(queue, lateOwner, 1, 2, 3)
+	requireFill(t, queue, time.Second, []int{1, 2}, nil)
+	pushLate(queue, 0, 4)
+	requireFill(t, queue, time.Second, []int{4}, []int{2})
+}
+
+func TestLateRunDoesNotStarve(t *testing.T) {
+	queue := slots.New[run](1)
+	pushLate(queue, lateOwner, 0, 1)
+	requireFill(t, queue, 0, []int{0}, nil)
+	queue.Push(newEntry(run{0, 2}))
+	queue.Push(newEntry(run{0, 3}))
+	queue.Release(lateOwner, run{lateOwner, 0})
+	requireFill(t, queue, slots.MaxLateWait, []int{2}, nil)
+	queue.Release(0, run{0, 2})
+	requireFill(t, queue, slots.MaxLateWait+1, []int{1}, nil)
+}
+
+func TestSuspendedRunsAreLimitedToTheSlotCount(t *testing.T) {
+	queue := slots.New[run](1)
+	for _, owner := range []record.Owner{lateOwner, lateOwner + 1} {
+		pushLate(queue, owner, 0)
+		requireFill(t, queue, 0, []int{0}, nil)
+		queue.Release(owner, run{owner, 0})
+	}
+	pushLate(queue, lateOwner, 1)
+	pushLate(queue, lateOwner+1, 2)
+	requireFill(t, queue, 0, []int{1}, nil)
+	queue.Push(newEntry(run{0, 3}))
+	requireFill(t, queue, 0, []int{3}, []int{1})
+	queue.Release(0, run{0, 3})
+	requireFill(t, queue, 0, []int{2}, nil)
+	queue.Push(newEntry(run{0, 4}))
+	requireFill(t, queue, 0, nil, nil)
+}
