@@ -39,8 +39,9 @@ type run struct {
 	outlivesJob bool
 	// queued is true if the run was predicted to wait for a slot, so that startMs is an estimate.
 	queued bool
-	// lacksInput is set by a hold of the run's owner. Such a run gives way to others, so it is no load.
-	lacksInput bool
+	// lateInput is set by a hold of the run's owner, or inherited from the job. Such a run gives way to
+	// others, so it is no load.
+	lateInput bool
 	// loadIndex is the job's index in its worker's loadingJobs, while it is there.
 	loadIndex int32
 	// outputIndex and voteHeight are set by the vote.
@@ -104,12 +105,18 @@ func (j *job) getWork() admission.Work {
 
 func (j *job) hasVote() bool { return j.firstVoteMs != neverMs }
 
+// hasLateInput reports whether a further run must give way to others. An owner could otherwise turn its
+// backlog of late runs into ordinary ones, since added replicas get the input at once.
+func (j *job) hasLateInput() bool {
+	return j.input != inputExpected || slices.ContainsFunc(j.runs[:], func(r run) bool { return r.lateInput && r.state == runPending })
+}
+
 func (j *job) isPendingOn(id record.WorkerID) bool {
 	return j.runs[id.Owner].state == runPending && j.runs[id.Owner].workerIndex == id.Index
 }
 
 func (j *job) newTask(id record.WorkerID) Task {
-	return Task{Job: j.view, Worker: id, Runs: j.isPendingOn(id)}
+	return Task{Job: j.view, Worker: id, Runs: j.isPendingOn(id), LateInput: j.runs[id.Owner].lateInput}
 }
 
 func containsWorker(endpoints []record.Endpoint, id record.WorkerID) bool {
@@ -134,7 +141,7 @@ func (s *Scheduler) getRunWorker(j *job, owner record.Owner) *worker {
 func (s *Scheduler) countRun(j *job, owner record.Owner, runCount int64) {
 	w := s.getRunWorker(j, owner)
 	w.pendingCount += runCount
-	if j.input == inputExpected && !j.runs[owner].lacksInput {
+	if j.input == inputExpected && !j.runs[owner].lateInput {
 		s.owners[owner].fleet.addLoad(w, j, runCount)
 	}
 }
@@ -182,7 +189,7 @@ func (s *Scheduler) startRun(j *job, w *worker) *run {
 	}
 	*r = run{
 		state: runPending, workerIndex: id.Index, attemptCount: min(r.attemptCount, math.MaxUint8-1) + 1,
-		awaited: true, queued: waitMs > 0, startMs: s.clockMs + waitMs,
+		awaited: true, queued: waitMs > 0, startMs: s.clockMs + waitMs, lateInput: j.hasLateInput(),
 	}
 	s.countRun(j, id.Owner, 1)
 	if j.input == inputExpected {

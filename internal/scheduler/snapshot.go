@@ -164,7 +164,7 @@ func (r *run) code(c *codec.Codec) {
 	c.Bool(&r.shadow)
 	c.Bool(&r.outlivesJob)
 	c.Bool(&r.queued)
-	c.Bool(&r.lacksInput)
+	c.Bool(&r.lateInput)
 	codec.Enum(c, "output index", &r.outputIndex, 0, record.OwnerCount-1)
 	c.Uint64(&r.voteHeight)
 	c.Int64(&r.startMs)

@@ -227,7 +227,7 @@ func (s *Scheduler) applyDeclinesAndHolds(block *blockState) {
 		case j == nil:
 		case j.deviceOwner != block.Author && j.runs[block.Author].state == runPending:
 			s.countRun(j, block.Author, -1)
-			j.runs[block.Author].lacksInput = true
+			j.runs[block.Author].lateInput = true
 			s.countRun(j, block.Author, 1)
 		case j.deviceOwner == block.Author && !j.ended && s.clockMs-j.assignedMs < holdLimitMs:
 			s.holdJob(j, min(int64(hold.DurationMs), payload.MaxHoldMs))

@@ -171,6 +171,23 @@ func TestRunThatLacksItsInputIsNoLoad(t *testing.T) {
 	requireRunCounts(0, 1, 0, 0)
 }
 
+func TestAddedReplicaInheritsALateInput(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		c := newCluster(t, 14, 4, 7)
+		digest := c.startJob()
+		c.vote(0, digest, correctOutput)
+		c.vote(1, digest, correctOutput)
+		if late {
+			c.apply(2, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest}}})
+		}
+		added := findOnly[*record.Extension](t, c.advanceClock(400)).Replicas[0].Worker
+		tasks := c.scheduler.ListTasks(added)
+		require.Len(t, tasks, 1)
+		require.Equal(t, late, tasks[0].LateInput)
+		require.Equal(t, late, c.scheduler.GetStatus().Owners[added.Owner].RunCount == 0)
+	}
+}
+
 func TestLongUploadGetsNoFurtherReplicas(t *testing.T) {
 	c := newCluster(t, 14, 4, 7)
 	digest := c.startJob()

@@ -27,7 +27,7 @@ func (w *worker) watchInputLocked(t *task) {
 		default:
 			t.late = true
 			w.Counters.lateInputs.Add(1)
-			if t.getDeviceOwner() != w.config.Owner {
+			if t.getDeviceOwner() != w.config.Owner && !t.LateInput {
 				w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportHold, RequestDigest: t.RequestDigest})
 			}
 		}

@@ -90,7 +90,7 @@ func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 		w.tasks[message.RequestDigest] = t
 	}
 	t.reorderPushes(message.Replicas)
-	t.Task = *message
+	t.Task, t.late = *message, t.late || message.LateInput
 	if t.Assigned {
 		t.declined = false
 		if t.state == runFailed {

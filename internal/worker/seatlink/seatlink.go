@@ -113,6 +113,8 @@ type Task struct {
 	Runs bool
 	// Assigned is true if the log has just asked for the run, which voids an earlier decline.
 	Assigned bool
+	// LateInput is true if the log knows that the input was late, even if it reaches this worker at once.
+	LateInput bool
 }
 
 // Code lists the fields.
@@ -124,6 +126,7 @@ func (t *Task) Code(c *codec.Codec) {
 	codec.List(c, "replicas", &t.Replicas, maxReplicas, (*record.Endpoint).Code)
 	c.Bool(&t.Runs)
 	c.Bool(&t.Assigned)
+	c.Bool(&t.LateInput)
 }
 
 // Update changes a worker's tasks.
