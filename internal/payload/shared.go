@@ -8,8 +8,9 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// checkerTimeoutRounds is how long a seat counts as a checker after its last attestation.
-const checkerTimeoutRounds = 8
+// checkerTimeoutRounds is how long a seat counts as a checker after its last attestation. Under overload,
+// requests come in bursts, between which a checker has nothing to attest for tens of rounds.
+const checkerTimeoutRounds = 128
 
 // Attestation says that the block's author has checked every device signature in another payload.
 type Attestation struct {

@@ -83,9 +83,12 @@ func TestCheckersAreTheNextSeatsThatAttest(t *testing.T) {
 	check.addSubmissions(2, 1, false)
 	require.Empty(t, check.attested)
 
-	check.addAttestation(19, payload.Attestation{}, 4, 0, 1)
-	_, attestation := check.addSubmissions(20, 1, false)
-	check.addSubmissions(21, 1, true)
+	check.addSubmissions(50, 1, false)
+	require.Empty(t, check.attested, "the checkers may have had nothing to attest")
+
+	check.addAttestation(199, payload.Attestation{}, 4, 0, 1)
+	_, attestation := check.addSubmissions(200, 1, false)
+	check.addSubmissions(201, 1, true)
 	require.Equal(t, []payload.Attestation{attestation}, check.attested, "seat 5 has stopped, and a forgery gets no attestation")
 }
 
