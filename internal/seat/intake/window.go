@@ -56,6 +56,7 @@ type Window struct {
 	// ordered is a moving average of the requests that are ordered in targetDelay.
 	ordered   orderedCounts
 	decayedAt time.Time
+	delay     time.Duration
 	// reserved requests are being checked, unordered ones are admitted, and logged ones are not yet final.
 	reserved, unordered, logged ownerCounts
 	loggedBatches               []loggedBatch
@@ -75,7 +76,11 @@ func (w *Window) computeSizeLocked(owner record.Owner) int {
 	if owner == w.seat {
 		return size
 	}
-	return max((size-2*int(w.ordered.atOwnSeat[owner]))/record.Quorum, minGrant)
+	part := (size - 2*int(w.ordered.atOwnSeat[owner])) / record.Quorum
+	if w.delay < targetDelay/2 {
+		return max(part, minWindow) // The owner's seat may have just failed.
+	}
+	return max(part, minGrant)
 }
 
 // computeRoomLocked returns how many more requests of owner fit.
@@ -178,7 +183,7 @@ func (w *Window) addCommit(result *scheduler.Result, logged loggedBatch, unorder
 		if logged.counts != (ownerCounts{}) {
 			w.loggedBatches = append(w.loggedBatches, logged)
 		}
-		w.decayedAt, w.unordered = now, unordered
+		w.decayedAt, w.delay, w.unordered = now, delay, unordered
 	})
 }
 

@@ -59,6 +59,14 @@ func TestWindowShrinksIfItIsOrderedInBursts(t *testing.T) {
 	})
 }
 
+func TestOtherSeatsTakeOverAtOnceUnlessTheLogIsSlow(t *testing.T) {
+	for delay, expected := range map[time.Duration]int{targetDelay / 5: minWindow, targetDelay: minGrant} {
+		w := &Window{seat: 1}
+		w.addCommit(&scheduler.Result{Skips: make([]scheduler.Skip, 1200)}, loggedBatch{}, ownerCounts{}, delay)
+		require.Equal(t, expected, w.Reserve(t.Context(), 0, 1000, time.Now()))
+	}
+}
+
 func TestReservationsWithoutAdmissionDoNotCloseTheWindow(t *testing.T) {
 	w := new(Window)
 	for range 100 {
