@@ -76,6 +76,8 @@ const (
 	budgetTimeouts budgetKind = iota
 	// budgetRetries is for resends after a refusal.
 	budgetRetries
+	// budgetBusyRetries is a further one for the few devices that hold most of the waiting jobs.
+	budgetBusyRetries
 	// budgetHedges is for overdue collections and uploads.
 	budgetHedges
 	// budgetReoffers is for offering an input that its relay has confirmed.

@@ -28,6 +28,8 @@ const (
 	// maxRefusalDelay is how long a job may lack an ack before its caller gets a refusal, whatever the
 	// seats have said. It leaves a margin to the 2 s in which a job is due an answer.
 	maxRefusalDelay = 1200 * time.Millisecond
+	// minBusyBacklog is the number of unacked requests from which a device may use budgetBusyRetries.
+	minBusyBacklog = 32
 	// budgetRecheckDelay is how long an attempt waits for its token.
 	budgetRecheckDelay = 100 * time.Millisecond
 
@@ -259,7 +261,8 @@ func (d *Device) handleDeadline() {
 func (d *Device) endBackoff() {
 	s, current := d.shard, &d.attempt
 	current.holdsRetryToken = s.client.health.takeToken(budgetRetries, s.now)
-	if remaining := current.backoffStartedAt + maxRetryDelay - s.now; !current.holdsRetryToken && remaining > 0 {
+	mayRetry := current.holdsRetryToken || len(d.unacked) >= minBusyBacklog && s.client.health.takeToken(budgetBusyRetries, s.now)
+	if remaining := current.backoffStartedAt + maxRetryDelay - s.now; !mayRetry && remaining > 0 {
 		s.scheduleDeadline(&d.deadline, min(addJitter(2*budgetRecheckDelay), remaining))
 		return
 	}

@@ -63,3 +63,16 @@ func TestDevicesThatGetNoAckLeaveTheWindowToOthers(t *testing.T) {
 		require.LessOrEqual(t, slices.Max(f.finishLoad(f.startLoad(devices[4:], 2, 0))), 3*deviceapitest.CommitDelay)
 	})
 }
+
+func TestBusyDeviceRetriesWhileIdleOnesUseUpTheBudget(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		devices := f.newDevices(1500)
+		f.setAllVerdicts(intake.Verdict{Code: intake.Refused, RetryAfter: 100 * time.Millisecond})
+		f.startLoad(devices[1:], len(devices)-1, 0)
+		time.Sleep(time.Second)
+		backlog := f.startLoad(devices[:1], 100, 0)
+		time.Sleep(2 * time.Second)
+		refusals, _ := backlog[0].listEvents(client.EventRefusal)
+		require.GreaterOrEqual(t, len(refusals), 13, "one for each retry-after, with at most half as much jitter")
+	})
+}
