@@ -13,7 +13,7 @@ options that were built.
 | [flat-tail](flat-tail.md) | What each mechanism gains for the commit tail with two faulty seats. |
 | [leaders-per-round](leaders-per-round.md) | The number of leaders, and the minimum round time. |
 | [round-pacing](round-pacing.md) | The CPU cost of rounds against their latency. |
-| [junk-floods](junk-floods.md) | Restricting a seat that fills its blocks with junk. |
+| [junk-floods](junk-floods.md) | Restricting a seat that fills its blocks with junk, and what the end of a restriction costs. |
 | [engine-latency](engine-latency.md) | Where an ordered request's time goes. |
 | [idle-cluster](idle-cluster.md) | The wake-ups of seats and workers without jobs. |
 | [checkpoint-signatures](checkpoint-signatures.md) | Sending them at once, against carrying them in blocks. |

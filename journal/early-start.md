@@ -56,8 +56,49 @@ second 8 on, probably because the flood throttle takes its share of a general ov
 | Early starts on any free worker | 0.929, 3.24; 0.925, 3.19; 0.927, 3.16 | 0.879, 3.53, 3.18; 0.885, 3.50, 3.14; 0.895, 3.47, 3.10 |
 | None on a small worker of a busy owner (chosen) | None of four | 0.880 to 0.893, 3.34 to 3.39, 3.03 to 3.05 |
 
-## What remains
+## A liar's credit on one worker
 
-- The credit is per author, not per worker. A liar can aim all its unconfirmed tasks at one worker until the log repairs them. No lab
-  behavior does that on purpose; `steer_to_victim` comes closest, and had a p99 of 54 ms.
-- If a relay reconnects to its seat between the early task and the assignment, it drops the input, and the job waits for the re-offer.
+The credit was per author, and placement does not see early tasks. `waste_early_runs` aims all of it at one worker of each of three owners.
+Its worst form is not a request that the log skips, which is canceled after a pass. It is a block that the log never delivers, because its author is
+restricted: each such task holds a slot for 500 to 625 ms.
+
+| Option | Verdict |
+|---|---|
+| The worker preempts early runs | It cannot tell them from assigned ones, and honest early runs would lose their head start in every burst. |
+| A limit for each worker and author | Chosen: 2 tasks and an eighth of the slots. An honest owner with 40% of the jobs has an estimated 2 to 7% of a rival worker's slots unconfirmed. Beyond the limit a run only starts a pass later. |
+| No further task after a timeout, until the log assigns a request of that seat | Chosen too. A worker of one slot gains nothing from a limit. After a stall of the log, an honest seat resumes with its first commit. |
+
+Two liars from second 2 on, at 1,500 jobs/s for 30 s on 28 workers of 69 slots, with the data on tmpfs, 8 cores and 0 to 3% steal. The versions alternated.
+
+| | Without the two rules | With them |
+|---|---|---|
+| Inputs that honest workers accepted for such tasks | 497, 505, 501 | 59, 60, 60: the first block's |
+| Honest added p99, ms | 180, 194, 189 | 96, 103, 111 |
+| Worst second from second 3 on, p99 in ms | 325, 331, 215 | 101, 104, 105: the trace's bursts |
+
+The rules were not measured apart. What is left is the start of the restriction, which loses the liars' votes on open jobs.
+
+## A relay that reconnects
+
+A worker ends every task that its seat's snapshot lacks, and the snapshot had only the log's tasks. So a relay that reconnected before the assignment
+dropped an input that it had confirmed, and the job waited 1 s for the re-offer. The snapshot now lists the early tasks too. It also confirms an
+early task that the log already holds: a seat that skipped that commit would otherwise end an assigned task at the timeout. Tests show both; the gain was not timed.
+
+## Failed uploads without a fault
+
+A fault-free `full-size` run on separate machines had 117 failed uploads in 9,600 jobs, and 405 more uploads than jobs. On loopback none failed, with timed or real compute, because a
+transfer ends before the commit. With `--uplink-mbit-s 400`, 46 of 3,200 failed. All 46 were early uploads that the relay ended with "no task for the job", before
+the ack: the log had moved the relay's run to another worker, and the relay with it.
+
+The relay now stays when only its run moves. That trades a second upload on the device's link for a transfer between workers.
+160 jobs/s for 20 s on 119 workers of 2 slots, with timed compute and that uplink:
+
+| | The relay moves | It stays (chosen) |
+|---|---|---|
+| Uploads beyond one a job | 206, 228 | 15, 6 |
+| Failed uploads | 46, 43 | 3, 2 |
+| Transfers a job | 3.18, 3.20 | 3.22, 3.21 |
+| Added p99, ms | 121, 121 | 118, 119 |
+| Transfers a job at saturation: 42 jobs/s on 28 workers of one slot | 3.17, 3.18 | 3.20, 3.17 |
+
+A small worker of a busy owner starts nothing early, so there the relay still moves with its run.

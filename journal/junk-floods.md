@@ -56,6 +56,51 @@ block of each liar before it knows, and they share 8 cores. Not tried: a byte ra
 throughput. A liar that stays inside its budget with duplicates or unknown votes can still add several MB/s, and the lab tries that only for 4 s
 at a time.
 
+## The end of a restriction
+
+The generated attack had tails about 20 s and 60 s after its start. The wrong guess was `delay_blocks`, and a probe of a slow author. But `delay_blocks` alone
+had a p99 of 49 ms against 41 to 46 without faults, and the attack without it had the same tail. No restriction is for slowness: `forge_output` sends
+a junk vote, which restricts its author for 20 s and then 40 s.
+
+A restricted author goes on making blocks that nobody links. When the restriction ends, each seat must share the last 1,000 of each liar before it links them, which takes
+about 330 rounds. A log of each proposal showed what that cost. The simulator could not, since it charges no CPU time.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Each proposal traversed and sorted the whole history, and so did each event while a fifth block was missing. | 2 to 7 ms in a proposal instead of 0.1, under the core's lock. | One traversal fills a queue for each author. The other traversals stop at the length that their decision needs. |
+| Each seat verified the shared copies of all its peers. | With the first change, 31 to 33 rounds in 250 ms instead of 35. | A seat remembers the verified signatures of 1,024 rounds. |
+| The oldest blocks went first, so a briefly late honest seat waited behind both chains. | From the code, and a test. | The shortest history goes first. |
+
+`peak` at 1,500 jobs/s on 28 workers of 69 slots, with a minimum round of 6 ms, the data on tmpfs, 8 cores and 0 to 1% steal. Cells are the honest added p99 in ms, one
+figure for each run. An ordinary attacked second has 54 to 60. The versions alternated.
+
+| Run | Before (57a5843) | Bounded traversals | Also the signatures (af82a6d) |
+|---|---|---|---|
+| The worst second at the restriction's end | 136, 182, 175 | 89 | 69, 55, 54 |
+| 30 s, attacked from second 3 | 101, 133, 127 | 86 | 85, 83, 79 |
+| The same at 3,000 jobs/s on 63 workers, which saturates the cores: worst second; whole run | 1,003; 614 | | 220; 224 |
+| 70 s, attacked throughout; the last figure is of 90573b2 | 158 | | 83 |
+
+Not built: peers announcing which blocks they hold, which would save the copies' bytes but change the proposal's format; and an author that cuts its
+own chain, which a liar would not do.
+
+**What remains.** The 70 s run had 41 ms without faults, so the ratio is 2.0. Two skipped leaders in seven raise an ordinary second from 41 to between 54 and 60. The rest is
+the attack's first second, whose forged jobs run again, and the trace's bursts, which have 80 to 120 ms with five usable owners. Intervals of `withhold_blocks` and
+`delay_blocks` in turn had 55 against 46.
+
+## The onset of a flood
+
+In the same layout, with the data on disk, the honest acks of a flood's first second had a p99 of 200 to 470 ms. The trace showed two causes.
+
+- The commit that delivers a liar's first junk took up to 71 ms, for its 2,048 signatures. That happens once for each restriction.
+- The flood's jobs without inputs made the log predict queues of up to 1.3 s, while votes were at most 74 ms late. Rounds last a fiftieth of that wait, so they took up to 29 ms
+  instead of 7, for over a second. At 90573b2 the prediction was at most 600 ms, for about 0.2 s.
+
+Not kept: [limiting the predicted wait](patches/cap-queue-estimate.patch) to four times the third longest vote delay. The onset's 1.5 s had 212 to 224 rounds instead of 174 to 211, but
+its p99 did not move, and on a saturated fleet the seats made 15% more rounds and used 13% more CPU.
+
+The report's longest gap between acks, up to 842 ms, is no stall. It follows the trace's end, when only the liars' refused jobs are waiting. Within the trace it was 63 to 84 ms.
+
 ## Memory
 
 At the peak under `flood`, the report's largest seat had 1.2 GiB, against a target of 1 GiB. The wrong guess was that honest seats retain junk.

@@ -91,7 +91,17 @@ All 122 had also passed at ed29f2d, before early starts and shared checks. The l
 | `steer_to_victim`: `on-off`, `rare`, `victim` | 125; 138; 106 | **247; 357; 195** |
 | `one-seat.delay-200ms` | 354 | **1,042** |
 
-We did not trace the slower rows. `delay_output.on-off`, `steer_to_victim.rare` and `one-seat.delay-200ms` ran with 7 to 9% steal time.
+`delay_output.on-off`, `steer_to_victim.rare` and `one-seat.delay-200ms` ran with 7 to 9% steal time, and the seats alone use 6 of the 8 cores. On one
+host with 0 to 2% steal and the data on tmpfs, the slowdown did not recur. Each cell is the p50 / p99 of one run:
+
+| Scenario | ed29f2d | With early starts (4c8b85c; `on-off` at 90573b2) |
+|---|---:|---:|
+| `delay_output.constant` | 45 / 90 | 27 / 95 |
+| `delay_output.on-off` | 52 / 95 | 36 / 105 |
+| `steer_to_victim.rare` | 49 / 84 | 26 / 53 |
+| `one-seat.delay-200ms` | 49 / 269 | 29 / 257 |
+
+`waste_early_runs` is newer than this matrix, and adds four scenarios. All four passed on that host: `constant` at 90573b2 with a p99 of 103, and `on-off`, `rare` and `victim` at 9a080bc with 182, 174 and 151.
 
 These earlier runs have 24 slots for each worker instead of 16, and each row is one machine:
 
@@ -122,7 +132,21 @@ Each figure is one run on 8 cores of a shared machine, with the steal time where
 | 5197b40, with the throttle's too | **6,184** (4,834) |
 | 2385104 | 671 (0); 819 (0); 655 (0) |
 
-The slow run at 5197b40 was not traced. Its acks slowed over 3 s and recovered when seat 3 returned, as the fourth cause predicts. Nothing since addresses that cause, so such a run can recur.
+Such a slow run recurred at 4c8b85c, with a log of each proposal, and it was the fourth cause. While seat 3 is down, the phase in which `delay_blocks` delays every block began. A round then takes
+half of the liar's delay, which is 85% of three median rounds, so rounds grew from 3 to 450 ms. The log carried a third of the load for 6 s. Five owners have only 16% to spare, so that backlog took 23 s to clear.
+
+The trace also showed a bug. Seat 3 resumed above its fence, and its peers took it for timely in the round that it had left out. They waited for the inflated timeout of 1 s. A peer that has passed a round is no longer awaited.
+
+| Version | Data on | That phase begins at, s | Longest round, ms | Longest wait after a quorum, ms | Honest added p99, ms (refusals) |
+|---|---|---|---:|---:|---|
+| 4c8b85c | tmpfs | 30.7 | 1,262 | 1,000 | 7,796 (11,794) |
+| 69e7ed4, with the fix | tmpfs | 31.7 | 362 | 46 | **4,414** (831) |
+| | tmpfs | 30.4 | 68 | 67 | 793 (0) |
+| | disk | 32.3 | 53 | 52 | 825 (0) |
+| | disk | After seat 3's return | 61 | 53 | 840 (0) |
+
+So the growth starts in some runs and not in others; what decides that was not found. It can still recur. Leaving such rounds out of the median would slow only this lab behavior, which reads its own timeout. A liar
+that the quorum needs can choose any delay, or stop the log.
 
 One run each of `kill-all`, `overload`, `stale-seat-with-equivocation`, `flood.constant`, `flood.victim`, `mix-flood.constant`, `mix-flood.victim`, `forge_output.constant` and `withhold_input.constant`
 also passed at 2385104.

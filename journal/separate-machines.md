@@ -173,7 +173,7 @@ At 2dbcfb9 the pair ran for 60 s in the same layout. The two runs had different 
 | Fault-free | 0.84 s | 84, 343 | 3.026 | 3.11 | 0.90 |
 | Attacked | 0.88 s | 128, **592** | 3.098 | 3.29 | 0.90 |
 
-That is 1.72 times, so **the target is still missed**. In the fault-free run the SDK counted 117 failed uploads for 9,600 jobs; we did not find out why. A first attacked run, on the
+That is 1.72 times, so **the target is still missed**. In the fault-free run the SDK counted 117 failed uploads for 9,600 jobs; they were [early uploads to a relay that the log replaced](early-start.md#failed-uploads-without-a-fault). A first attacked run, on the
 fault-free run's machines, left no report: our script's timeout ended it while the load generators were still recomputing the outputs.
 
 ## Thirty minutes at peak
