@@ -44,8 +44,8 @@ func (g *Generator) WarmUp(ctx context.Context, maxDuration time.Duration) (int,
 	group, ctx := errgroup.WithContext(ctx)
 	for range concurrency {
 		group.Go(func() error {
-			for index := int(startedCount.Add(1)); index <= jobCount && time.Now().Before(stopTime); index = int(startedCount.Add(1)) {
-				if err := g.runWarmUpJob(ctx, g.warmUpDevices[index%record.OwnerCount]); err != nil {
+			for int(startedCount.Add(1)) <= jobCount && time.Now().Before(stopTime) {
+				if err := g.runWarmUpJob(ctx); err != nil {
 					return fmt.Errorf("warm-up job: %w", err)
 				}
 				finishedCount.Add(1)
@@ -72,13 +72,14 @@ func (g *Generator) requireWorkersUp(ctx context.Context) error {
 	return nil
 }
 
-// runWarmUpJob takes its size from a random row, since large inputs use connections of their own.
-func (g *Generator) runWarmUpJob(ctx context.Context, device *client.Device) error {
+// runWarmUpJob takes its size from a random row, since large inputs use connections of their own. It
+// takes that row's owner too, or the trace's start would look like a flood by its busiest owner.
+func (g *Generator) runWarmUpJob(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, warmUpJobTimeout)
 	defer cancel()
 	row, m := &g.Trace.Rows[rand.N(len(g.Trace.Rows))], g.Layout.Manifest
 	cost := max(warmUpCost, time.Duration(m.Kernels[0].MinCostMs)*time.Millisecond)
-	result, err := device.Run(ctx, client.Job{Kernel: m.Kernels[0].Name, Cost: cost, Input: make([]byte, min(row.InputBytes, upload.MaxInlineBytes+1))})
+	result, err := g.warmUpDevices[row.Owner].Run(ctx, client.Job{Kernel: m.Kernels[0].Name, Cost: cost, Input: make([]byte, min(row.InputBytes, upload.MaxInlineBytes+1))})
 	if err == nil && result.Status != record.StatusCertified {
 		err = errors.New(result.Status.String())
 	}
