@@ -93,6 +93,11 @@ func BenchmarkModel(b *testing.B) {
 	}
 	run("hard/one_owner_floods", newPeakScenario(workerCount, durationMs, 1.2, fault{behavior: floodJobs, owners: attackers[:1], fromMs: fromMs, amount: 10, costMs: 250}))
 	run("hard/two_owners_flood", newPeakScenario(workerCount, durationMs, 1.2, fault{behavior: floodJobs, owners: attackers, fromMs: fromMs, amount: 10, costMs: 250}))
+	for _, amount := range []int{10, 20, 40} {
+		pulses := fault{behavior: floodJobs, owners: attackers, fromMs: fromMs, amount: amount, costMs: 250, periodMs: 3000, onMs: 100}
+		run(fmt.Sprintf("pulses/%d", amount), newPeakScenario(workerCount, durationMs, 1.2, pulses))
+		run(fmt.Sprintf("pulses/%d_and_withhold", amount), newPeakScenario(workerCount, durationMs, 1.2, pulses, withholding))
+	}
 	run("hard/burst_1.5", newPeakScenario(workerCount, durationMs, 1.5, withholding))
 	run("hard/third_killed", newPeakScenario(workerCount, durationMs, 1.2, withholding, fault{behavior: killOwner, owners: []record.Owner{3}, fromMs: 2 * fromMs}))
 	run("hard/third_slow", newPeakScenario(workerCount, durationMs, 1.2, withholding, fault{behavior: slowOwner, owners: []record.Owner{3}, fromMs: 2 * fromMs, amount: 3}))
