@@ -21,6 +21,9 @@ const (
 	// with a few slots and hardly matters for one with many.
 	departureMargin = 4
 
+	// Runs in transit make a fleet look full, while about one slot in minSpareSlotDivisor is free.
+	minSpareSlotDivisor = 8
+
 	// searchWidth is the number of usable workers that findWorker compares.
 	searchWidth = 6
 	// searchedRunCount widens that search among full workers of a few slots.
@@ -44,6 +47,8 @@ type worker struct {
 	backlogMs      int64
 	ownerRunCounts [record.OwnerCount]int32
 	pendingCount   int64
+	// surplusRunCounts, by device owner, are not part of the load.
+	surplusRunCounts [record.OwnerCount]int32
 	// loadingJobs are the runCount jobs, in no defined order.
 	loadingJobs []*job
 	// stopped is set during the commit that reports the worker down, even if it is then up again.
@@ -59,7 +64,7 @@ func (w *worker) hasFreeSlot() bool { return w.runCount < w.offeredSlots }
 // isAvoided allows a worker whose time of avoidance has passed one run at a time, until its runs are
 // timely again. Being idle, it would otherwise attract every run until the first of them is late.
 func (w *worker) isAvoided(deviceOwner record.Owner, clockMs int64) bool {
-	return w.avoidUntilMs[deviceOwner] > clockMs || w.missCounts[deviceOwner] >= avoidMissCount && w.ownerRunCounts[deviceOwner] > 0
+	return w.avoidUntilMs[deviceOwner] > clockMs || w.missCounts[deviceOwner] >= avoidMissCount && w.ownerRunCounts[deviceOwner]+w.surplusRunCounts[deviceOwner] > 0
 }
 
 // isUsable reports whether w exists, is up and is not avoided by deviceOwner.
@@ -82,7 +87,16 @@ func (w *worker) observeTimelyRun(deviceOwner record.Owner) {
 	}
 }
 
-func (w *worker) hasQueue() bool { return w.runCount > w.offeredSlots }
+// hasQueueFor reports whether w has more runs than slots, counting those that j's run competes with.
+func (w *worker) hasQueueFor(j *job) bool {
+	runCount := w.runCount
+	if j.surplus {
+		for _, surplusCount := range w.surplusRunCounts {
+			runCount += int64(surplusCount)
+		}
+	}
+	return runCount > w.offeredSlots
+}
 
 // estimateWaitMs estimates, from the mean cost, how long a new run of deviceOwner would queue. A worker shares its slots
 // fairly among device owners, so the run waits for that owner's runs at that owner's share of slots.
@@ -122,6 +136,8 @@ type fleet struct {
 	freeWorkerCount int
 	runCount        int64
 	backlogMs       int64
+	// surplusRunCount and surplusMs sum the runs of surplus jobs, which the two fields above leave out.
+	surplusRunCount, surplusMs int64
 	// assignedCostMs is the recently assigned cost, which early votes do not lower.
 	assignedCostMs int64
 }
@@ -146,6 +162,15 @@ func (f *fleet) predictWaitMs() int64 {
 	}
 	slots := max(f.offeredSlots, 1)
 	return f.backlogMs / f.runCount * min(max(f.runCount-slots, 0)+departureMargin, f.runCount) / slots
+}
+
+// estimateSurplusWaitMs returns how long a new run of a surplus job would wait for the slots that others leave.
+func (f *fleet) estimateSurplusWaitMs() int64 {
+	spareSlots := max(f.offeredSlots-f.runCount, f.offeredSlots/minSpareSlotDivisor, 1)
+	if f.surplusRunCount < spareSlots {
+		return 0
+	}
+	return f.surplusMs / spareSlots
 }
 
 func (f *fleet) add(added *worker) {

@@ -73,6 +73,9 @@ type job struct {
 	// positions are already connected, so replacing many runs causes no storm of TLS handshakes.
 	position uint16
 
+	// surplus is set by Scheduler.isSurplus. Its runs give way to others, so they are no load.
+	surplus bool
+
 	input inputState
 	// inputReadyMs is the time of the assignment, or the end of the last hold.
 	inputReadyMs int64
@@ -116,7 +119,7 @@ func (j *job) isPendingOn(id record.WorkerID) bool {
 }
 
 func (j *job) newTask(id record.WorkerID) Task {
-	return Task{Job: j.view, Worker: id, Runs: j.isPendingOn(id), LateInput: j.runs[id.Owner].lateInput}
+	return Task{Job: j.view, Worker: id, Runs: j.isPendingOn(id), Background: j.surplus || j.runs[id.Owner].lateInput}
 }
 
 func containsWorker(endpoints []record.Endpoint, id record.WorkerID) bool {
@@ -141,8 +144,14 @@ func (s *Scheduler) getRunWorker(j *job, owner record.Owner) *worker {
 func (s *Scheduler) countRun(j *job, owner record.Owner, runCount int64) {
 	w := s.getRunWorker(j, owner)
 	w.pendingCount += runCount
-	if j.input == inputExpected && !j.runs[owner].lateInput {
-		s.owners[owner].fleet.addLoad(w, j, runCount)
+	switch f := &s.owners[owner].fleet; {
+	case j.input != inputExpected || j.runs[owner].lateInput:
+	case j.surplus:
+		w.surplusRunCounts[j.deviceOwner] += int32(runCount)
+		f.surplusRunCount += runCount
+		f.surplusMs += runCount * j.costMs
+	default:
+		f.addLoad(w, j, runCount)
 	}
 }
 
@@ -184,7 +193,9 @@ func (s *Scheduler) startRun(j *job, w *worker) *run {
 	id := w.endpoint.Worker
 	r := &j.runs[id.Owner]
 	waitMs := s.predictDepartureMs(w)
-	if waitMs == neverMs {
+	if j.surplus {
+		waitMs = s.owners[id.Owner].fleet.estimateSurplusWaitMs()
+	} else if waitMs == neverMs {
 		waitMs = w.estimateWaitMs(j.deviceOwner) * s.owners[j.deviceOwner].standing.GetSlowdownPercent() / 100 * 3 / 2
 	}
 	*r = run{

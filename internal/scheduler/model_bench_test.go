@@ -97,6 +97,7 @@ func BenchmarkModel(b *testing.B) {
 		pulses := fault{behavior: floodJobs, owners: attackers, fromMs: fromMs, amount: amount, costMs: 250, periodMs: 3000, onMs: 100}
 		run(fmt.Sprintf("pulses/%d", amount), newPeakScenario(workerCount, durationMs, 1.2, pulses))
 		run(fmt.Sprintf("pulses/%d_and_withhold", amount), newPeakScenario(workerCount, durationMs, 1.2, pulses, withholding))
+		run(fmt.Sprintf("pulses/%d_and_silence", amount), newPeakScenario(workerCount, durationMs, 1.2, pulses, fault{behavior: killOwner, owners: attackers, fromMs: fromMs}))
 	}
 	run("hard/burst_1.5", newPeakScenario(workerCount, durationMs, 1.5, withholding))
 	run("hard/third_killed", newPeakScenario(workerCount, durationMs, 1.2, withholding, fault{behavior: killOwner, owners: []record.Owner{3}, fromMs: 2 * fromMs}))

@@ -189,7 +189,7 @@ func (m *model) startTask(task scheduler.Task) {
 	// An honest input that takes long is a stream, whose first bytes come in time.
 	lateMs := m.nowMs + int(slots.LateInputDelay.Milliseconds())
 	late := j.phantom || inputMs > lateMs && m.isByzantine(run.deviceOwner)
-	if late && !task.LateInput && w.id.Owner != run.deviceOwner {
+	if late && !task.Background && w.id.Owner != run.deviceOwner {
 		m.scheduleEvent(lateMs, func() {
 			if !run.done && !m.seats[w.id.Owner].down {
 				entries := &m.openPayload(w.id.Owner).entries
@@ -205,7 +205,7 @@ func (m *model) startTask(task scheduler.Task) {
 			m.sendVote(run)
 		} else if !run.done {
 			cost := time.Duration(j.request.CostMs) * time.Millisecond
-			w.queue.Push(slots.Entry[*modelRun]{Run: run, Owner: run.deviceOwner, Cost: cost, ReadyAt: m.getTime(), Late: late || task.LateInput})
+			w.queue.Push(slots.Entry[*modelRun]{Run: run, Owner: run.deviceOwner, Cost: cost, ReadyAt: m.getTime(), Background: late || task.Background})
 			m.fillSlots(w)
 		}
 	})

@@ -215,6 +215,8 @@ type Stats struct {
 	// JunkEntries and Deferrals are indexed by author.
 	JunkEntries [record.OwnerCount]uint64
 	Deferrals   [record.OwnerCount]uint64
+	// SurplusJobs is indexed by device owner.
+	SurplusJobs [record.OwnerCount]uint64
 	// JobDuration is the log time from assignment to outcome, of the jobs that could run.
 	JobDuration histogram.Histogram
 }

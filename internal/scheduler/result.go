@@ -64,8 +64,8 @@ type Task struct {
 	// Runs is false if the worker only relays or serves the input: it is not a replica, or the log
 	// already has its owner's vote.
 	Runs bool
-	// LateInput is true if the run is not counted as load, and must give way to other runs.
-	LateInput bool
+	// Background is true if the run is not counted as load, and must give way to other runs.
+	Background bool
 }
 
 // SkipReason says why a submission did not take its sequence.

@@ -121,7 +121,7 @@ func (s *Scheduler) getFreeSlots() int64 {
 	freeSlots := storage[:0]
 	for index := range s.owners {
 		if slots := s.owners[index].getUsableSlots(); slots > 0 {
-			freeSlots = append(freeSlots, (slots-s.owners[index].fleet.runCount)*s.ownerSlots/slots)
+			freeSlots = append(freeSlots, (slots-s.owners[index].fleet.runCount-s.owners[index].fleet.surplusRunCount)*s.ownerSlots/slots)
 		}
 	}
 	if len(freeSlots) == 0 {
@@ -131,21 +131,34 @@ func (s *Scheduler) getFreeSlots() int64 {
 	return freeSlots[len(freeSlots)/2] * int64(len(freeSlots))
 }
 
+// isDistrusted reports whether an honest device owner suspects owner.
+func (s *Scheduler) isDistrusted(owner record.Owner) bool {
+	suspicionCount := 0
+	for index := range s.owners {
+		suspicionCount += countTrue(s.owners[index].standing.IsSuspect(owner))
+	}
+	return suspicionCount > record.MaxFaultyOwners
+}
+
+// isSurplus reports whether the next job of deviceOwner may use only the slots that others leave. That is so
+// beyond its rate, and while it is distrusted although its seat is up, since it then withholds its part of the fleet.
+func (s *Scheduler) isSurplus(deviceOwner record.Owner) bool {
+	return (!s.owners[deviceOwner].silent && s.isDistrusted(deviceOwner) || s.accounts.ExceedsOrdinaryRate(deviceOwner, s.ownerSlots)) &&
+		s.accounts.HasOwnersToProtect(deviceOwner, s.ownerSlots)
+}
+
 // getFleet describes the fleet to the throttle. An owner's slots count up to twice the typical owner's,
-// and not at all if an honest device owner suspects it. The measured slowdown is left out, because it
+// and not at all if it is distrusted. The measured slowdown is left out, because it
 // includes the transfers of large inputs, which occupy no slot.
 func (s *Scheduler) getFleet() admission.Fleet {
 	var slotCount int64
+	var withheld [record.OwnerCount]bool
 	for owner := range record.Owner(record.OwnerCount) {
-		suspicionCount := 0
-		for index := range s.owners {
-			suspicionCount += countTrue(s.owners[index].standing.IsSuspect(owner))
-		}
-		if suspicionCount <= record.MaxFaultyOwners {
+		if withheld[owner] = s.isDistrusted(owner) || s.owners[owner].silent; !withheld[owner] {
 			slotCount += min(s.owners[owner].getUsableSlots(), 2*s.ownerSlots)
 		}
 	}
-	return admission.Fleet{OwnerSlots: s.ownerSlots, FreeSlots: s.getFreeSlots(), CostPerSecondMs: slotCount * 1000 / record.VoteQuorum}
+	return admission.Fleet{OwnerSlots: s.ownerSlots, FreeSlots: s.getFreeSlots(), CostPerSecondMs: slotCount * 1000 / record.VoteQuorum, Withheld: withheld}
 }
 
 // getCostPercent scales the limit on open cost by what the log shows of the fleet's real speed.
@@ -182,7 +195,7 @@ func (s *Scheduler) hasLongQueues(pendingJobCount int64) bool {
 	runCount, slotCount := pendingJobCount*record.VoteQuorum, int64(0)
 	for index := range s.owners {
 		if slots := s.owners[index].getUsableSlots(); slots > 0 {
-			runCount += s.owners[index].fleet.runCount
+			runCount += s.owners[index].fleet.runCount + s.owners[index].fleet.surplusRunCount
 			slotCount += slots
 		}
 	}
@@ -265,6 +278,13 @@ func (s *Scheduler) assignJob(author record.Owner, submission *payload.Submissio
 	j.view, j.serial, j.assignedMs, j.firstVoteMs, j.retryMs = &published.view, s.jobSerial, s.clockMs, neverMs, neverMs
 	j.inputReadyMs, j.outputs = s.clockMs, j.outputStorage[:0]
 
+	j.surplus = s.isSurplus(j.deviceOwner)
+	s.accounts[j.deviceOwner].CountAdmitted(j.costMs)
+	if j.surplus {
+		s.stats.SurplusJobs[j.deviceOwner]++
+	} else {
+		s.accounts[j.deviceOwner].CountOrdinary(j.costMs)
+	}
 	assignment.Replicas = published.replicas[:0]
 	early := isEarlyStart(author, submission)
 	s.placeJob(j, &submission.Proposal, early, assignment)
@@ -282,7 +302,6 @@ func (s *Scheduler) assignJob(author record.Owner, submission *payload.Submissio
 	owner := &s.owners[j.deviceOwner]
 	owner.standing.CountJob()
 	owner.hedgeDebtMs = max(owner.hedgeDebtMs-getHedgePriceMs(j)/jobsPerHedge, 0)
-	s.accounts[j.deviceOwner].CountAdmitted(j.costMs)
 	s.countWork(j, 1)
 	s.restartInputTimers(j)
 	s.addShadows(j)

@@ -183,7 +183,7 @@ func TestAddedReplicaInheritsALateInput(t *testing.T) {
 		added := findOnly[*record.Extension](t, c.advanceClock(400)).Replicas[0].Worker
 		tasks := c.scheduler.ListTasks(added)
 		require.Len(t, tasks, 1)
-		require.Equal(t, late, tasks[0].LateInput)
+		require.Equal(t, late, tasks[0].Background)
 		require.Equal(t, late, c.scheduler.GetStatus().Owners[added.Owner].RunCount == 0)
 	}
 }

@@ -7,12 +7,12 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 )
 
-// watchInputLocked marks t as late unless its input comes in time. The run then gives way to others, so
+// watchInputLocked demotes t unless its input comes in time. The run then gives way to others, so
 // the log need not count it as this worker's load. A hold of the device's own owner would restart the
 // job's timers instead.
 func (w *worker) watchInputLocked(t *task) {
 	if t.lateTimer != nil {
-		if t.Assigned && t.late {
+		if t.Assigned && t.background {
 			t.lateTimer.Reset(slots.LateInputDelay)
 		}
 		return
@@ -25,9 +25,9 @@ func (w *worker) watchInputLocked(t *task) {
 		case len(t.receptions) > 0:
 			t.lateTimer.Reset(slots.LateInputDelay)
 		default:
-			t.late = true
+			w.demoteRunLocked(t)
 			w.Counters.lateInputs.Add(1)
-			if t.getDeviceOwner() != w.config.Owner && !t.LateInput {
+			if t.getDeviceOwner() != w.config.Owner && !t.Background {
 				w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportHold, RequestDigest: t.RequestDigest})
 			}
 		}

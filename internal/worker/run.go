@@ -26,10 +26,30 @@ func (w *worker) queueRunLocked(t *task) {
 	if t.Runs && t.state == runNotStarted && t.input != nil {
 		t.state = runQueued
 		delete(w.evictable, t)
-		cost := time.Duration(t.Request.CostMs) * time.Millisecond
-		w.slots.Push(slots.Entry[*task]{Run: t, Owner: t.getDeviceOwner(), Cost: cost, ReadyAt: w.getUptime(), Late: t.late})
+		w.slots.Push(w.newEntry(t))
 		w.startRunsLocked()
 	}
+}
+
+// demoteRunLocked makes t's run a background run. It may have started before its assignment.
+func (w *worker) demoteRunLocked(t *task) {
+	if t.background {
+		return
+	}
+	t.background = true
+	switch t.state {
+	case runQueued:
+		w.slots.Remove(t.getDeviceOwner(), t)
+		w.slots.Push(w.newEntry(t))
+	case runActive:
+		w.slots.Demote(w.newEntry(t))
+		w.startRunsLocked()
+	}
+}
+
+func (w *worker) newEntry(t *task) slots.Entry[*task] {
+	cost := time.Duration(t.Request.CostMs) * time.Millisecond
+	return slots.Entry[*task]{Run: t, Owner: t.getDeviceOwner(), Cost: cost, ReadyAt: w.getUptime(), Background: t.background}
 }
 
 func (w *worker) getUptime() time.Duration { return time.Since(w.startedAt) }
@@ -58,11 +78,8 @@ func (w *worker) startRunLocked(t *task) {
 		return
 	}
 	request, input := t.Request, t.input
-	ctx, cancel := context.WithCancel(context.WithValue(context.Background(), requestKey{}, request))
-	if t.late {
-		t.gate = new(work.Gate)
-		ctx = work.WithGate(ctx, t.gate)
-	}
+	t.gate = work.Gate{}
+	ctx, cancel := context.WithCancel(work.WithGate(context.WithValue(context.Background(), requestKey{}, request), &t.gate))
 	t.state, t.cancelRun = runActive, cancel
 	input.Retain()
 	w.Counters.runsStarted.Add(1)

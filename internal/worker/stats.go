@@ -20,7 +20,7 @@ type Stats struct {
 	RunsStarted uint64
 	// RunsCompleted gave an output. RunsCanceled lost their job, and RunsFailed gave an error.
 	RunsCompleted, RunsCanceled, RunsFailed uint64
-	// LateInputs counts the tasks whose input was overdue, and Suspensions how often such a run gave up its slot.
+	// LateInputs counts the tasks whose input was overdue, and Suspensions how often a background run gave up its slot.
 	LateInputs, Suspensions uint64
 	// InputBytesReceived includes duplicate and corrupt transfers.
 	InputBytesReceived uint64

@@ -33,8 +33,9 @@ type task struct {
 	inherited bool
 	// declined stops the pulls. The task still runs if its input arrives.
 	declined bool
-	// late is whether the input was overdue. lateTimer is set while the task waits for its input.
-	late      bool
+	// background is set for good by a late input, or by Task.Background.
+	background bool
+	// lateTimer is set while the task waits for its input.
 	lateTimer *time.Timer
 
 	// input is verified, and charged to the device's owner. The task has one reference.
@@ -48,7 +49,7 @@ type task struct {
 
 	state     runState
 	cancelRun context.CancelFunc // Set while the state is runActive or runSuspended.
-	gate      *work.Gate         // Set if the run is late.
+	gate      work.Gate
 	output    []byte
 }
 
@@ -90,7 +91,10 @@ func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 		w.tasks[message.RequestDigest] = t
 	}
 	t.reorderPushes(message.Replicas)
-	t.Task, t.late = *message, t.late || message.LateInput
+	t.Task = *message
+	if t.Background {
+		w.demoteRunLocked(t)
+	}
 	if t.Assigned {
 		t.declined = false
 		if t.state == runFailed {

@@ -61,6 +61,8 @@ type Fleet struct {
 	FreeSlots int64
 	// CostPerSecondMs is the job cost that the trusted workers can certify in a second.
 	CostPerSecondMs int64
+	// Withheld marks the owners whose workers that figure leaves out.
+	Withheld [record.OwnerCount]bool
 }
 
 // Capacity describes the fleet to the admission test of one owner.

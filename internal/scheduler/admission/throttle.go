@@ -36,11 +36,13 @@ const (
 	faultPenaltySeconds = 300
 	// No throttle applies while one slot in freeSlotDivisor is free.
 	freeSlotDivisor = 6
+	// maxCatchUpMs is the time for which an owner that is not throttled may make up its steady rate.
+	maxCatchUpMs = 3000
 	// recentWindowMs is the time constant of the recent rate.
 	recentWindowMs = 250
 )
 
-// throttle keeps a flood from filling the workers' queues. Workers do not preempt, so their fair
+// throttle keeps a flood from filling the workers' queues. Ordinary runs are not preempted, so fair
 // sharing alone makes every owner wait, and gives a busy owner no more slots than a flood.
 //
 // It measures admitted cost, not open work, because an owner's open work also grows when it is the
@@ -52,6 +54,8 @@ type throttle struct {
 	recentMicros int64
 	// excessMs is a leaky bucket of admitted cost, which drains at the committed rate.
 	excessMs int64
+	// ordinaryMs is another, of the jobs that are no surplus.
+	ordinaryMs int64
 	// remainingSeconds is positive while the owner is throttled.
 	remainingSeconds int64
 	// penaltySeconds is positive while the log has recently proven the owner faulty.
@@ -63,12 +67,20 @@ func (t *throttle) code(c *codec.Codec) {
 	c.Int64(&t.steadyMs)
 	c.Int64(&t.recentMicros)
 	c.Int64(&t.excessMs)
+	c.Int64(&t.ordinaryMs)
 	c.Int64(&t.remainingSeconds)
 	c.Int64(&t.penaltySeconds)
 }
 
 // getRecentMs returns the cost admitted per second.
 func (t *throttle) getRecentMs() int64 { return t.recentMicros / recentWindowMs }
+
+// drainBucket returns levelMs after stepMs. Above zero it drains at committedMs a second. Below, it drains at
+// the steady rate, so that only what the owner has really missed counts, for at most catchUpMs.
+func (t *throttle) drainBucket(levelMs, committedMs, stepMs, catchUpMs int64) int64 {
+	steadyLevelMs := min(levelMs, 0) - (t.steadyMs*stepMs+999)/1000
+	return max(levelMs-(committedMs*stepMs+999)/1000, steadyLevelMs, -t.steadyMs*catchUpMs/1000)
+}
 
 func (t *throttle) isAtLimit(fleet Fleet) bool { return t.excessMs >= fleet.getBurstMs()/2 }
 
@@ -82,8 +94,8 @@ func (a *Account) isClaimant() bool {
 }
 
 // hasBacklog reports whether the owner's jobs that have their input fill its reserve.
-func (a *Account) hasBacklog(fleet Fleet) bool {
-	return a.Open.CostMs-a.Stalled.CostMs >= fleet.OwnerSlots*reserveCostMs
+func (a *Account) hasBacklog(ownerSlots int64) bool {
+	return a.Open.CostMs-a.Stalled.CostMs >= ownerSlots*reserveCostMs
 }
 
 // CountProvenFault notes that the owner's seat did what no honest seat does.
@@ -155,8 +167,8 @@ func (a *Accounts) isGeneralSurge(getRateMs func(*throttle) int64) bool {
 // beyond their committed rate, a burst beyond it while a few owners congest the fleet, or have a burst of
 // stalled cost.
 //
-// The jobs that were offered during a commit gap arrive together after it. So a bucket drains below
-// zero, by the owner's steady rate over gapMs.
+// The jobs that were offered during a commit gap, or while their owner was held up, arrive together
+// afterwards. So a bucket drains below zero, by the steady rate over gapMs or its own limit.
 func (a *Accounts) AdvanceThrottles(fleet Fleet, stepMs, gapMs int64) {
 	burstMs := fleet.getBurstMs()
 	// A throttle starts with this excess, so that the queues that led to it drain first.
@@ -165,7 +177,12 @@ func (a *Accounts) AdvanceThrottles(fleet Fleet, stepMs, gapMs int64) {
 	for owner, committedMs := range a.getCommittedRates(fleet) {
 		t := &a[owner].throttle
 		t.recentMicros = t.recentMicros * recentWindowMs / (recentWindowMs + stepMs)
-		t.excessMs = min(max(t.excessMs-(committedMs*stepMs+999)/1000, -t.steadyMs*gapMs/1000), maxExcessMs)
+		catchUpMs := gapMs
+		if !a[owner].IsThrottled() {
+			catchUpMs = max(gapMs, maxCatchUpMs)
+		}
+		t.excessMs = min(t.drainBucket(t.excessMs, committedMs, stepMs, catchUpMs), maxExcessMs)
+		a.drainOrdinary(record.Owner(owner), fleet, committedMs, stepMs, gapMs)
 		certifiedMs := a[owner].certifiedCostMs * 1000 / certifiedWindowMs
 		hasStalledBurst := a[owner].Stalled.CostMs >= burstMs+toleratedStalledSeconds*certifiedMs && !a.IsStalledWithOthers(record.Owner(owner))
 		if hasStalledBurst {
@@ -192,7 +209,7 @@ func (a *Accounts) sampleThrottles(fleet Fleet) {
 			t.remainingSeconds = min(t.remainingSeconds+1, throttleSeconds)
 		default:
 			// The rate of an owner with a backlog understates its demand.
-			if t.admittedMs > t.steadyMs || !a[owner].hasBacklog(fleet) {
+			if t.admittedMs > t.steadyMs || !a[owner].hasBacklog(fleet.OwnerSlots) {
 				t.steadyMs += (t.admittedMs - t.steadyMs) / steadySeconds
 			}
 			t.remainingSeconds = max(t.remainingSeconds-1, 0)
@@ -203,10 +220,6 @@ func (a *Accounts) sampleThrottles(fleet Fleet) {
 }
 
 // exceedsThrottle reports whether one more job of a throttled owner would make other owners queue.
-//
-// A throttle applies only if it protects more than record.MaxFaultyOwners active owners, so that liars
-// cannot keep an overloaded fleet from building the queues that use every slot. An owner with a
-// backlog of its own needs no protection.
 func (a *Accounts) exceedsThrottle(fleet Fleet, query Query) bool {
 	account := &a[query.Owner]
 	if !account.IsThrottled() {
@@ -221,9 +234,16 @@ func (a *Accounts) exceedsThrottle(fleet Fleet, query Query) bool {
 		fleet.FreeSlots-pending.JobCount*record.VoteQuorum > fleet.OwnerSlots*record.OwnerCount/freeSlotDivisor {
 		return false
 	}
+	return a.HasOwnersToProtect(query.Owner, fleet.OwnerSlots)
+}
+
+// HasOwnersToProtect reports whether more than record.MaxFaultyOwners other owners are active, so that liars
+// cannot keep an overloaded fleet from building the queues that use every slot. An owner with a
+// backlog of its own needs no protection.
+func (a *Accounts) HasOwnersToProtect(flooder record.Owner, ownerSlots int64) bool {
 	protectedCount := 0
-	for owner := range a {
-		if !a[owner].IsThrottled() && a[owner].certifiedCostMs > activeCostMs && !a[owner].hasBacklog(fleet) {
+	for owner := range record.Owner(record.OwnerCount) {
+		if owner != flooder && !a[owner].IsThrottled() && a[owner].certifiedCostMs > activeCostMs && !a[owner].hasBacklog(ownerSlots) {
 			protectedCount++
 		}
 	}

@@ -50,6 +50,19 @@ func TestThrottleFollowsTheFlood(t *testing.T) {
 	require.False(t, accounts[1].IsThrottled())
 }
 
+func TestOwnerMakesUpOnlyWhatItHasMissed(t *testing.T) {
+	isThrottledAfter := func(heldUpSeconds int) bool {
+		var accounts admission.Accounts
+		simulateSeconds(&accounts, idleFleet, 5, 60_000, 18_000, 18_000, 18_000, 18_000)
+		simulateSeconds(&accounts, idleFleet, heldUpSeconds, 0, 18_000, 18_000, 18_000, 18_000)
+		accounts[0].CountAdmitted(120_000)
+		accounts.AdvanceThrottles(congestedFleet, 10, 10)
+		return accounts[0].IsThrottled()
+	}
+	require.False(t, isThrottledAfter(2))
+	require.True(t, isThrottledAfter(0))
+}
+
 func TestProvenFaultLimitsABacklogToTheHeadroom(t *testing.T) {
 	// Owner 0 asks for more than the others leave of 80% of the fleet, and less than they leave of 95%.
 	isBacklogAdmitted := func(isFaulty bool) bool {

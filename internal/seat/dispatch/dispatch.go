@@ -207,7 +207,7 @@ func convertTask(state *scheduler.Scheduler, task *scheduler.Task, assigned bool
 		Replicas:      task.Replicas,
 		Runs:          task.Runs,
 		Assigned:      assigned,
-		LateInput:     task.LateInput,
+		Background:    task.Background,
 	}
 	if task.Request.InputBytes > upload.MaxInlineBytes {
 		if device, _ := state.FindDevice(task.Request.JobID.Device); device.Key != (record.PublicKey{}) {

@@ -40,6 +40,7 @@ func collectOwners(out output, snapshot *Snapshot) {
 		ownerOut.addFlag("throttled", "1 while the owner's devices get only their steady rate and the spare capacity.", owner.Throttled)
 		ownerOut.addGauge("evidence_records", "Evidence records against the owner in the whole log.", float64(owner.EvidenceCount))
 		ownerOut.addCounter("junk_entries_total", "Invalid entries in the owner's blocks.", snapshot.Scheduler.JunkEntries[index])
+		ownerOut.addCounter("surplus_jobs_total", "Jobs of the owner's devices that got only the slots that others left.", snapshot.Scheduler.SurplusJobs[index])
 		ownerOut.addCounter("deferrals_total", "Deferrals of the owner's entries for exceeding its budget.", snapshot.Scheduler.Deferrals[index])
 		for workerOwner, standing := range owner.Standing {
 			cellOut := out.withLabel("device_owner", owner.Name).withLabel("worker_owner", owners[workerOwner].Name)

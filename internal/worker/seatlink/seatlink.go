@@ -113,8 +113,8 @@ type Task struct {
 	Runs bool
 	// Assigned is true if the log has just asked for the run, which voids an earlier decline.
 	Assigned bool
-	// LateInput is true if the log knows that the input was late, even if it reaches this worker at once.
-	LateInput bool
+	// Background is true if the log does not count the run as load, so that it must give way to others.
+	Background bool
 }
 
 // Code lists the fields.
@@ -126,7 +126,7 @@ func (t *Task) Code(c *codec.Codec) {
 	codec.List(c, "replicas", &t.Replicas, maxReplicas, (*record.Endpoint).Code)
 	c.Bool(&t.Runs)
 	c.Bool(&t.Assigned)
-	c.Bool(&t.LateInput)
+	c.Bool(&t.Background)
 }
 
 // Update changes a worker's tasks.

@@ -5,9 +5,9 @@
 // the fewest runs in progress, and among those to the one that was served least recently. One owner's
 // runs start in order.
 //
-// An owner can make many runs ready at once by withholding their inputs. So a *late* run uses only a slot
-// that no other run needs, and is suspended when one does (journal/late-inputs.md). It is *promoted* to an
-// ordinary run if its owner has few of them, or after MaxLateWait.
+// A *background* run has a late input, or is beyond its owner's rate. It uses only a slot that no other
+// run needs, and is suspended when one does (journal/background-runs.md). It is *promoted* to an
+// ordinary run if its owner has few of them, or after MaxBackgroundWait.
 package slots
 
 import (
@@ -21,14 +21,14 @@ import (
 const (
 	// LateInputDelay is the time after its task at which an input is late, unless it is then arriving.
 	LateInputDelay = 150 * time.Millisecond
-	// MaxLateWait is the time from its input after which a late run is promoted.
-	MaxLateWait = 5 * time.Second
+	// MaxBackgroundWait is the time from its input after which a background run is promoted.
+	MaxBackgroundWait = 5 * time.Second
 )
 
 const (
 	// A short queue has at most one run for every slotsPerQueuedRun slots.
 	slotsPerQueuedRun = 6
-	// The runs of one owner that are promoted before MaxLateWait take one slot in slotsPerPromotedSlot.
+	// The runs of one owner that are promoted before MaxBackgroundWait take one slot in slotsPerPromotedSlot.
 	slotsPerPromotedSlot = 128
 )
 
@@ -41,9 +41,8 @@ type Entry[T comparable] struct {
 	Owner record.Owner
 	Cost  time.Duration
 	// ReadyAt is when the run got its input, on the clock that Acquire is given.
-	ReadyAt time.Duration
-	// Late is whether that input was overdue.
-	Late bool
+	ReadyAt    time.Duration
+	Background bool
 }
 
 // Queue holds the runs that wait for a slot. It is not safe for concurrent use.
@@ -56,8 +55,8 @@ type Queue[T comparable] struct {
 }
 
 type ownerQueue[T comparable] struct {
-	waiting, waitingLate, runningLate entryList[T]
-	runningCount                      int
+	waiting, waitingBackground, runningBackground entryList[T]
+	runningCount                                  int
 	// lastStart is the Queue's startCount at this owner's last start.
 	lastStart       uint64
 	nextPromotionAt time.Duration
@@ -70,8 +69,8 @@ func New[T comparable](slotCount int) *Queue[T] {
 
 // Push makes a run wait for a slot.
 func (q *Queue[T]) Push(entry Entry[T]) {
-	if owner := &q.owners[entry.Owner]; entry.Late {
-		owner.waitingLate.insert(entry)
+	if owner := &q.owners[entry.Owner]; entry.Background {
+		owner.waitingBackground.insert(entry)
 	} else {
 		owner.waiting.insert(entry)
 	}
@@ -80,38 +79,38 @@ func (q *Queue[T]) Push(entry Entry[T]) {
 // Remove withdraws a run that waits or is suspended.
 func (q *Queue[T]) Remove(owner record.Owner, run T) {
 	q.owners[owner].waiting.remove(run)
-	q.owners[owner].waitingLate.remove(run)
+	q.owners[owner].waitingBackground.remove(run)
 	delete(q.suspended, run)
 }
 
 // Acquire takes a slot for the next run, which starts or resumes, if a slot is free and a run waits.
 func (q *Queue[T]) Acquire(now time.Duration) (run T, acquired bool) {
-	var oldest, leastServed, leastServedLate *ownerQueue[T]
+	var oldest, leastServed, leastServedBackground *ownerQueue[T]
 	waitingCount := 0
 	for index := range q.owners {
 		owner := &q.owners[index]
-		q.promoteLateRuns(owner, now)
+		q.promoteRuns(owner, now)
 		if len(owner.waiting) > 0 {
 			waitingCount += len(owner.waiting)
 			leastServed = pickLessServed(leastServed, owner)
 			if oldest == nil || owner.waiting[0].ReadyAt < oldest.waiting[0].ReadyAt {
 				oldest = owner
 			}
-		} else if len(owner.waitingLate) > 0 {
-			leastServedLate = pickLessServed(leastServedLate, owner)
+		} else if len(owner.waitingBackground) > 0 {
+			leastServedBackground = pickLessServed(leastServedBackground, owner)
 		}
 	}
 	var next Entry[T]
 	switch {
-	case q.freeCount == 0 || waitingCount == 0 && leastServedLate == nil:
+	case q.freeCount == 0 || waitingCount == 0 && leastServedBackground == nil:
 		return run, false
 	case waitingCount > GetShortQueueLength(q.slotCount):
 		next = leastServed.waiting.removeFirst()
 	case waitingCount > 0:
 		next = oldest.waiting.removeFirst()
 	default:
-		next = leastServedLate.waitingLate.removeFirst()
-		leastServedLate.runningLate.insert(next)
+		next = leastServedBackground.waitingBackground.removeFirst()
+		leastServedBackground.runningBackground.insert(next)
 	}
 	delete(q.suspended, next.Run)
 	q.freeCount--
@@ -121,9 +120,9 @@ func (q *Queue[T]) Acquire(now time.Duration) (run T, acquired bool) {
 	return next.Run, true
 }
 
-func (q *Queue[T]) promoteLateRuns(owner *ownerQueue[T], now time.Duration) {
-	for len(owner.waitingLate) > 0 && now >= min(owner.nextPromotionAt, owner.waitingLate[0].ReadyAt+MaxLateWait) {
-		entry := owner.waitingLate.removeFirst()
+func (q *Queue[T]) promoteRuns(owner *ownerQueue[T], now time.Duration) {
+	for len(owner.waitingBackground) > 0 && now >= min(owner.nextPromotionAt, owner.waitingBackground[0].ReadyAt+MaxBackgroundWait) {
+		entry := owner.waitingBackground.removeFirst()
 		owner.waiting.insert(entry)
 		owner.nextPromotionAt = now + entry.Cost*slotsPerPromotedSlot/time.Duration(q.slotCount)
 	}
@@ -137,30 +136,33 @@ func pickLessServed[T comparable](best, candidate *ownerQueue[T]) *ownerQueue[T]
 }
 
 // Preempt frees a slot for an ordinary run that has none, and returns the run that the caller must suspend:
-// the newest late run of the owner with the most. That run waits again.
+// the newest background run of the owner with the most. That run waits again.
 func (q *Queue[T]) Preempt() (run T, found bool) {
 	victim, waitingCount := &q.owners[0], 0
 	for index := range q.owners {
 		owner := &q.owners[index]
-		if waitingCount += len(owner.waiting); len(owner.runningLate) > len(victim.runningLate) {
+		if waitingCount += len(owner.waiting); len(owner.runningBackground) > len(victim.runningBackground) {
 			victim = owner
 		}
 	}
-	if waitingCount <= q.freeCount || len(victim.runningLate) == 0 || len(q.suspended) == q.slotCount {
+	if waitingCount <= q.freeCount || len(victim.runningBackground) == 0 || len(q.suspended) == q.slotCount {
 		return run, false
 	}
-	entry := victim.runningLate[len(victim.runningLate)-1]
+	entry := victim.runningBackground[len(victim.runningBackground)-1]
 	q.Release(entry.Owner, entry.Run)
 	q.Push(entry)
 	q.suspended[entry.Run] = struct{}{}
 	return entry.Run, true
 }
 
+// Demote makes a run that holds a slot a background run.
+func (q *Queue[T]) Demote(entry Entry[T]) { q.owners[entry.Owner].runningBackground.insert(entry) }
+
 // Release frees the slot that Acquire took for a run of owner.
 func (q *Queue[T]) Release(owner record.Owner, run T) {
 	q.freeCount++
 	q.owners[owner].runningCount--
-	q.owners[owner].runningLate.remove(run)
+	q.owners[owner].runningBackground.remove(run)
 }
 
 // entryList is sorted by Entry.ReadyAt.

@@ -14,6 +14,20 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+func TestStartedRunIsDemotedByItsTask(t *testing.T) {
+	t.Parallel()
+	m, started, _ := startGatedWorker(t)
+	d := newDevice(t)
+	early := submitJob(d, 6, m)
+	<-started
+	ordinary := submitJob(d, 1, m)
+	require.Zero(t, m.GetStats().Suspensions)
+	early.Background = true
+	m.sendTask(early, true)
+	require.Equal(t, ordinary.Request, <-started)
+	require.EqualValues(t, 1, m.GetStats().Suspensions)
+}
+
 func TestRunWithALateInputIsSuspendedAndResumed(t *testing.T) {
 	t.Parallel()
 	const lateOwner = 6

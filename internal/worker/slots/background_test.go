@@ -10,12 +10,12 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-const lateOwner = 2
+const backgroundOwner = 2
 
-func pushLate(queue *slots.Queue[run], owner record.Owner, ids ...int) {
+func pushBackground(queue *slots.Queue[run], owner record.Owner, ids ...int) {
 	for _, id := range ids {
 		entry := newEntry(run{owner, id})
-		entry.Cost, entry.Late = time.Second, true
+		entry.Cost, entry.Background = time.Second, true
 		queue.Push(entry)
 	}
 }
@@ -40,9 +40,9 @@ func requireFill(t *testing.T, queue *slots.Queue[run], now time.Duration, expec
 	require.Equal(t, expectedSuspended, suspended, "suspended")
 }
 
-func TestLateRunsUseOnlySpareSlots(t *testing.T) {
+func TestBackgroundRunsUseOnlySpareSlots(t *testing.T) {
 	queue := slots.New[run](3)
-	pushLate(queue, lateOwner, 1, 2, 3, 4)
+	pushBackground(queue, backgroundOwner, 1, 2, 3, 4)
 	requireFill(t, queue, time.Second, []int{1, 2, 3}, nil)
 	for _, id := range []int{5, 6, 7} {
 		queue.Push(newEntry(run{0, id}))
@@ -51,41 +51,41 @@ func TestLateRunsUseOnlySpareSlots(t *testing.T) {
 	requireFill(t, queue, time.Second, []int{5, 6}, []int{3, 2})
 	queue.Release(0, run{0, 5})
 	requireFill(t, queue, time.Second, []int{7}, nil)
-	queue.Remove(lateOwner, run{lateOwner, 2})
+	queue.Remove(backgroundOwner, run{backgroundOwner, 2})
 	queue.Release(0, run{0, 6})
 	queue.Release(0, run{0, 7})
 	requireFill(t, queue, time.Second, []int{3, 4}, nil)
 }
 
-func TestLateRunOfAnotherOwnerIsPromotedAtOnce(t *testing.T) {
+func TestBackgroundRunOfAnotherOwnerIsPromotedAtOnce(t *testing.T) {
 	queue := slots.New[run](2)
-	pushLate(queue, lateOwner, 1, 2, 3)
+	pushBackground(queue, backgroundOwner, 1, 2, 3)
 	requireFill(t, queue, time.Second, []int{1, 2}, nil)
-	pushLate(queue, 0, 4)
+	pushBackground(queue, 0, 4)
 	requireFill(t, queue, time.Second, []int{4}, []int{2})
 }
 
-func TestLateRunDoesNotStarve(t *testing.T) {
+func TestBackgroundRunDoesNotStarve(t *testing.T) {
 	queue := slots.New[run](1)
-	pushLate(queue, lateOwner, 0, 1)
+	pushBackground(queue, backgroundOwner, 0, 1)
 	requireFill(t, queue, 0, []int{0}, nil)
 	queue.Push(newEntry(run{0, 2}))
 	queue.Push(newEntry(run{0, 3}))
-	queue.Release(lateOwner, run{lateOwner, 0})
-	requireFill(t, queue, slots.MaxLateWait, []int{2}, nil)
+	queue.Release(backgroundOwner, run{backgroundOwner, 0})
+	requireFill(t, queue, slots.MaxBackgroundWait, []int{2}, nil)
 	queue.Release(0, run{0, 2})
-	requireFill(t, queue, slots.MaxLateWait+1, []int{1}, nil)
+	requireFill(t, queue, slots.MaxBackgroundWait+1, []int{1}, nil)
 }
 
 func TestSuspendedRunsAreLimitedToTheSlotCount(t *testing.T) {
 	queue := slots.New[run](1)
-	for _, owner := range []record.Owner{lateOwner, lateOwner + 1} {
-		pushLate(queue, owner, 0)
+	for _, owner := range []record.Owner{backgroundOwner, backgroundOwner + 1} {
+		pushBackground(queue, owner, 0)
 		requireFill(t, queue, 0, []int{0}, nil)
 		queue.Release(owner, run{owner, 0})
 	}
-	pushLate(queue, lateOwner, 1)
-	pushLate(queue, lateOwner+1, 2)
+	pushBackground(queue, backgroundOwner, 1)
+	pushBackground(queue, backgroundOwner+1, 2)
 	requireFill(t, queue, 0, []int{1}, nil)
 	queue.Push(newEntry(run{0, 3}))
 	requireFill(t, queue, 0, []int{3}, []int{1})

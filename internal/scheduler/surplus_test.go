@@ -1,0 +1,42 @@
+package scheduler_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+func TestTailStaysFlatUnderPulses(t *testing.T) {
+	t.Parallel()
+	const workerCount, durationMs, fromMs, measuredMs = 70, 16_000, 2000, 4000
+	pulses := fault{behavior: floodJobs, owners: attackers, fromMs: measuredMs, amount: 6, costMs: 250, periodMs: 4000, onMs: 100}
+	for name, faults := range map[string][]fault{
+		"alone":    {pulses},
+		"withhold": {pulses, {behavior: withhold, owners: attackers, fromMs: fromMs}},
+		"silence":  {pulses, {behavior: killOwner, owners: attackers, fromMs: fromMs}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := runModel(t, newPeakScenario(workerCount, durationMs, 1.2, faults...))
+			requireAllCertified(t, r)
+			require.Zero(t, r.refusalCount)
+			require.LessOrEqual(t, r.getPercentileMs(99, measuredMs), 150)
+			for owner := range record.Owner(record.OwnerCount) {
+				require.Equal(t, owner == attackers[0] || owner == attackers[1], r.stats.SurplusJobs[owner] > 0, "owner %d", owner)
+			}
+		})
+	}
+}
+
+// The burst exceeds five owners' slots, unless the jobs of the other two give way.
+func TestJobsOfDistrustedOwnersGiveWayInABurst(t *testing.T) {
+	t.Parallel()
+	const workerCount, durationMs, measuredMs = 70, 10_000, 4000
+	faultFreeMs := runModel(t, newPeakScenario(workerCount, durationMs, 1.4)).getPercentileMs(99, measuredMs)
+	r := runModel(t, newPeakScenario(workerCount, durationMs, 1.4, fault{behavior: withhold, owners: attackers, fromMs: 2000}))
+	requireAllCertified(t, r)
+	require.Zero(t, r.stats.Outcomes[record.StatusDeadlineExceeded], "their own jobs are certified too")
+	require.LessOrEqual(t, r.getPercentileMs(99, measuredMs), faultFreeMs*3/2)
+}
