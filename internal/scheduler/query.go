@@ -48,7 +48,7 @@ func (w *worker) getDescription() Worker {
 }
 
 // EstimateJobDelayMs returns how long jobs now wait for workers, in their queues or on shared cores.
-// Two liars cannot raise it.
+// Two liars raise it only while their jobs count as load.
 func (s *Scheduler) EstimateJobDelayMs() int64 {
 	if s.GetOpenJobCount() == 0 {
 		return 0
