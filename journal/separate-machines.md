@@ -135,6 +135,22 @@ What happens above the ceiling is a defect, whatever sets the ceiling:
 - **Jobs of honest devices failed.** All 400 failures that the two reports list are `input_unavailable`. In a sample of 67, the ack reached the device 40 to 100 s after the submission, with the failure or just before it. So the request had been in
   the log for a long time while the device had no ack. The lookups are the probable cause of that delay; we did not trace it. The load was above capacity, where success is not promised, and the lab found no violation of P1 to P7.
 
+### With windows, at 9a080bc
+
+After [the overload changes](overload.md), on 26 other machines in the same layout, with 256 slots a worker for `ceiling`. One run each. No job failed, and no promise was broken.
+
+| Run | Certified a second | Added p50, p99, ms | Refusals | Cores of a seat | Largest seat RSS, MiB |
+|---|---:|---:|---:|---:|---:|
+| `ceiling` at 50,000/s for 40 s | 43,310 | 654, 32,939 | 501,992 | 3.2 to 3.7 | 877 |
+| `ceiling` at 100,000/s for 12 s | 43,026 | 5,262, 21,858 | 805,162 | 3.0 to 3.6 | 933 |
+| `peak` without faults for 60 s, 64 slots | 11,923 | 61, 105 | 0 | 1.7 to 2.5 | 714 |
+
+Throughput now levels off, but **50,000/s and 2 cores are both missed**. The latencies of `ceiling` include the wait in the outboxes. At 50,000/s the busiest owner
+got 13,496 of its 20,000 jobs a second and 95% of the refusals, and the others all of their 5,000. Every job had an ack or a refusal within 1.3 s, and its
+outcome within 5.2 s of its ack.
+
+A run of `peak` under attack for 300 s left no report: the power loss killed our script on that machine, and the others waited for its files.
+
 ## Full-size jobs
 
 One worker of 2 slots on each machine of 2 cores; 10 load machines of 8 cores (3 for 30 workers). The rate is the stated share of the cores
