@@ -273,9 +273,9 @@ func (s *Scheduler) extendJob(j *job, reason record.ExtensionReason, added []rec
 	s.recordExtension(j, reason, added)
 	j.view.forEachWorker(func(id record.WorkerID) {
 		if containsWorker(added, id) {
-			s.result.NewTasks = append(s.result.NewTasks, j.newTask(id))
+			s.result.NewTasks = append(s.result.NewTasks, s.newTask(j, id))
 		} else {
-			s.result.UpdatedTasks = append(s.result.UpdatedTasks, j.newTask(id))
+			s.result.UpdatedTasks = append(s.result.UpdatedTasks, s.newTask(j, id))
 		}
 	})
 }

@@ -87,16 +87,7 @@ func (w *worker) observeTimelyRun(deviceOwner record.Owner) {
 	}
 }
 
-// hasQueueFor reports whether w has more runs than slots, counting those that j's run competes with.
-func (w *worker) hasQueueFor(j *job) bool {
-	runCount := w.runCount
-	if j.surplus {
-		for _, surplusCount := range w.surplusRunCounts {
-			runCount += int64(surplusCount)
-		}
-	}
-	return runCount > w.offeredSlots
-}
+func (w *worker) hasQueue() bool { return w.runCount > w.offeredSlots }
 
 // estimateWaitMs estimates, from the mean cost, how long a new run of deviceOwner would queue. A worker shares its slots
 // fairly among device owners, so the run waits for that owner's runs at that owner's share of slots.

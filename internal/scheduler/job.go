@@ -37,7 +37,7 @@ type run struct {
 	// outlivesJob keeps the run after the outcome until it is judged, so that a faster replacement
 	// does not hide a miss.
 	outlivesJob bool
-	// queued is true if the run was predicted to wait for a slot, so that startMs is an estimate.
+	// queued is true if the run was predicted to wait for a slot, or may lose it, so that startMs is an estimate.
 	queued bool
 	// lateInput is set by a hold of the run's owner, or inherited from the job. Such a run gives way to
 	// others, so it is no load.
@@ -118,8 +118,11 @@ func (j *job) isPendingOn(id record.WorkerID) bool {
 	return j.runs[id.Owner].state == runPending && j.runs[id.Owner].workerIndex == id.Index
 }
 
-func (j *job) newTask(id record.WorkerID) Task {
-	return Task{Job: j.view, Worker: id, Runs: j.isPendingOn(id), Background: j.surplus || j.runs[id.Owner].lateInput}
+func (s *Scheduler) newTask(j *job, id record.WorkerID) Task {
+	return Task{
+		Job: j.view, Worker: id, Runs: j.isPendingOn(id), Background: j.surplus || j.runs[id.Owner].lateInput,
+		AgeMs: uint16(min(s.clockMs-j.assignedMs, DeadlineMs)),
+	}
 }
 
 func containsWorker(endpoints []record.Endpoint, id record.WorkerID) bool {
@@ -177,6 +180,8 @@ func (s *Scheduler) countWork(j *job, sign int64) {
 	j.device.openWork = j.device.openWork.Add(work)
 	if j.input == inputMissing {
 		account.Stalled = account.Stalled.Add(work)
+	} else if j.surplus {
+		account.SurplusCostMs += work.CostMs
 	}
 }
 
@@ -200,7 +205,7 @@ func (s *Scheduler) startRun(j *job, w *worker) *run {
 	}
 	*r = run{
 		state: runPending, workerIndex: id.Index, attemptCount: min(r.attemptCount, math.MaxUint8-1) + 1,
-		awaited: true, queued: waitMs > 0, startMs: s.clockMs + waitMs, lateInput: j.hasLateInput(),
+		awaited: true, queued: waitMs > 0 || j.surplus, startMs: s.clockMs + waitMs, lateInput: j.hasLateInput(),
 	}
 	s.countRun(j, id.Owner, 1)
 	if j.input == inputExpected {
@@ -216,7 +221,7 @@ func (s *Scheduler) closeRun(j *job, owner record.Owner, state runState) {
 	r := &j.runs[owner]
 	r.state, r.awaited = state, false
 	if j.ended {
-		s.result.EndedTasks = append(s.result.EndedTasks, j.newTask(record.WorkerID{Owner: owner, Index: r.workerIndex}))
+		s.result.EndedTasks = append(s.result.EndedTasks, s.newTask(j, record.WorkerID{Owner: owner, Index: r.workerIndex}))
 	}
 }
 

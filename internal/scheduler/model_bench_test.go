@@ -82,6 +82,15 @@ func listAttacks(fromMs, scale int) []namedFaults {
 	return attacks
 }
 
+// listRampFaults returns a flood that grows by one job of costMs a millisecond every stepMs, which is too
+// slow for the throttle.
+func listRampFaults(fromMs, stepMs, costMs int) (faults []fault) {
+	for step := 4; step >= 0; step-- {
+		faults = append(faults, fault{behavior: floodJobs, owners: attackers, fromMs: fromMs + step*stepMs, amount: step + 1, costMs: costMs})
+	}
+	return faults
+}
+
 // BenchmarkModel prints the tables of journal/hedging.md. Run it with -benchtime 1x.
 func BenchmarkModel(b *testing.B) {
 	const workerCount, durationMs, fromMs = 240, 60_000, 10_000
@@ -99,6 +108,8 @@ func BenchmarkModel(b *testing.B) {
 		run(fmt.Sprintf("pulses/%d_and_withhold", amount), newPeakScenario(workerCount, durationMs, 1.2, pulses, withholding))
 		run(fmt.Sprintf("pulses/%d_and_silence", amount), newPeakScenario(workerCount, durationMs, 1.2, pulses, fault{behavior: killOwner, owners: attackers, fromMs: fromMs}))
 	}
+	run("hard/ramp", newPeakScenario(workerCount, durationMs, 1.2, listRampFaults(fromMs, 10_000, 250)...))
+	run("hard/owners_burst_1.5", newPeakScenario(workerCount, durationMs, 1.5))
 	run("hard/burst_1.5", newPeakScenario(workerCount, durationMs, 1.5, withholding))
 	run("hard/third_killed", newPeakScenario(workerCount, durationMs, 1.2, withholding, fault{behavior: killOwner, owners: []record.Owner{3}, fromMs: 2 * fromMs}))
 	run("hard/third_slow", newPeakScenario(workerCount, durationMs, 1.2, withholding, fault{behavior: slowOwner, owners: []record.Owner{3}, fromMs: 2 * fromMs, amount: 3}))

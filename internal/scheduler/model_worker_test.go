@@ -182,7 +182,7 @@ func (m *model) startTask(task scheduler.Task) {
 	run := &modelRun{job: j, worker: w, deviceOwner: j.request.JobID.Device.Owner}
 	run.shadow = j.inputMs > m.nowMs && slices.IndexFunc(task.Replicas, func(e record.Endpoint) bool { return e.Worker == w.id }) >= record.VoteQuorum
 	w.runs[j.digest] = run
-	inputMs := j.inputMs
+	inputMs, assignedAt := j.inputMs, m.getTime()-time.Duration(task.AgeMs)*time.Millisecond
 	if w.id.Owner != run.deviceOwner {
 		inputMs += j.relayDelayMs
 	}
@@ -205,7 +205,7 @@ func (m *model) startTask(task scheduler.Task) {
 			m.sendVote(run)
 		} else if !run.done {
 			cost := time.Duration(j.request.CostMs) * time.Millisecond
-			w.queue.Push(slots.Entry[*modelRun]{Run: run, Owner: run.deviceOwner, Cost: cost, ReadyAt: m.getTime(), Background: late || task.Background})
+			w.queue.Push(slots.Entry[*modelRun]{Run: run, Owner: run.deviceOwner, Cost: cost, AssignedAt: assignedAt, ReadyAt: m.getTime(), Background: late || task.Background})
 			m.fillSlots(w)
 		}
 	})

@@ -80,7 +80,7 @@ func (s *Scheduler) ListTasks(worker record.WorkerID) []Task {
 	for j := s.jobs.oldest; j != nil; j = j.next {
 		relays := j.view.Relay != nil && j.view.Relay.Worker == worker
 		if j.isPendingOn(worker) || !j.ended && (relays || containsWorker(j.view.Replicas, worker)) {
-			tasks = append(tasks, j.newTask(worker))
+			tasks = append(tasks, s.newTask(j, worker))
 		}
 	}
 	return tasks

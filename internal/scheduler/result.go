@@ -66,6 +66,8 @@ type Task struct {
 	Runs bool
 	// Background is true if the run is not counted as load, and must give way to other runs.
 	Background bool
+	// AgeMs is the log time since the job's assignment.
+	AgeMs uint16
 }
 
 // SkipReason says why a submission did not take its sequence.

@@ -73,6 +73,7 @@ func (s *Scheduler) getCapacity(deviceOwner record.Owner, pendingJobCount int64)
 		// Only the throttle reads this field, which takes a sort.
 		capacity.FreeSlots = s.getFreeSlots()
 	}
+	capacity.LacksSpareSlots = s.accounts[deviceOwner].HasSurplusBacklog(s.ownerSlots) && s.isSurplus(deviceOwner) && s.getFreeSlots() < 0
 	if s.isSlowFor(deviceOwner) {
 		for index := range s.manifest.Kernels {
 			capacity.SlowCostMs = max(capacity.SlowCostMs, int64(s.manifest.Kernels[index].MaxCostMs))
@@ -131,30 +132,29 @@ func (s *Scheduler) getFreeSlots() int64 {
 	return freeSlots[len(freeSlots)/2] * int64(len(freeSlots))
 }
 
-// isDistrusted reports whether an honest device owner suspects owner.
-func (s *Scheduler) isDistrusted(owner record.Owner) bool {
-	suspicionCount := 0
+// countSuspicions returns the number of rows in which owner is suspect.
+func (s *Scheduler) countSuspicions(owner record.Owner) (suspicionCount int) {
 	for index := range s.owners {
 		suspicionCount += countTrue(s.owners[index].standing.IsSuspect(owner))
 	}
-	return suspicionCount > record.MaxFaultyOwners
+	return suspicionCount
 }
 
 // isSurplus reports whether the next job of deviceOwner may use only the slots that others leave. That is so
-// beyond its rate, and while it is distrusted although its seat is up, since it then withholds its part of the fleet.
+// beyond its rate, and while three honest owners suspect it although its seat is up, since it then withholds its part of the fleet.
 func (s *Scheduler) isSurplus(deviceOwner record.Owner) bool {
-	return (!s.owners[deviceOwner].silent && s.isDistrusted(deviceOwner) || s.accounts.ExceedsOrdinaryRate(deviceOwner, s.ownerSlots)) &&
+	return (!s.owners[deviceOwner].silent && s.countSuspicions(deviceOwner) >= record.Quorum || s.accounts.ExceedsOrdinaryRate(deviceOwner, s.ownerSlots)) &&
 		s.accounts.HasOwnersToProtect(deviceOwner, s.ownerSlots)
 }
 
 // getFleet describes the fleet to the throttle. An owner's slots count up to twice the typical owner's,
-// and not at all if it is distrusted. The measured slowdown is left out, because it
+// and not at all if an honest device owner suspects it. The measured slowdown is left out, because it
 // includes the transfers of large inputs, which occupy no slot.
 func (s *Scheduler) getFleet() admission.Fleet {
 	var slotCount int64
 	var withheld [record.OwnerCount]bool
 	for owner := range record.Owner(record.OwnerCount) {
-		if withheld[owner] = s.isDistrusted(owner) || s.owners[owner].silent; !withheld[owner] {
+		if withheld[owner] = s.countSuspicions(owner) > record.MaxFaultyOwners || s.owners[owner].silent; !withheld[owner] {
 			slotCount += min(s.owners[owner].getUsableSlots(), 2*s.ownerSlots)
 		}
 	}
@@ -307,5 +307,5 @@ func (s *Scheduler) assignJob(author record.Owner, submission *payload.Submissio
 	s.addShadows(j)
 	j.wakeMs = s.computeWakeMs(j)
 	s.jobs.add(j)
-	j.view.forEachWorker(func(id record.WorkerID) { s.result.NewTasks = append(s.result.NewTasks, j.newTask(id)) })
+	j.view.forEachWorker(func(id record.WorkerID) { s.result.NewTasks = append(s.result.NewTasks, s.newTask(j, id)) })
 }

@@ -30,6 +30,17 @@ func TestTailStaysFlatUnderPulses(t *testing.T) {
 	}
 }
 
+func TestTailStaysFlatUnderAGrowingFlood(t *testing.T) {
+	t.Parallel()
+	const workerCount, durationMs, fromMs = 70, 60_000, 4000
+	r := runModel(t, newPeakScenario(workerCount, durationMs, 1.2, listRampFaults(fromMs, 6000, 90)...))
+	requireAllCertified(t, r)
+	require.Zero(t, r.refusalCount)
+	require.LessOrEqual(t, r.getPercentileMs(99, fromMs), 150)
+	require.Zero(t, r.stats.SurplusJobs[0])
+	require.Equal(t, r.stats.Assignments, r.stats.Outcomes[record.StatusCertified], "the surplus jobs are certified too")
+}
+
 // The burst exceeds five owners' slots, unless the jobs of the other two give way.
 func TestJobsOfDistrustedOwnersGiveWayInABurst(t *testing.T) {
 	t.Parallel()

@@ -138,7 +138,7 @@ func (s *Scheduler) runTimers() {
 func (s *Scheduler) judgeLateRun(j *job, owner record.Owner) {
 	row, r := &s.owners[j.deviceOwner].standing, &j.runs[owner]
 	// Later runs whose input came sooner may have taken the slot that was free at the assignment.
-	r.queued = r.queued || r.lateSteps == 0 && s.getRunWorker(j, owner).hasQueueFor(j)
+	r.queued = r.queued || r.lateSteps == 0 && s.getRunWorker(j, owner).hasQueue()
 	r.lateSteps++
 	missStep := uint8(1)
 	if r.queued {
@@ -245,7 +245,7 @@ func (s *Scheduler) holdJob(j *job, durationMs int64) {
 	for owner := range record.Owner(record.OwnerCount) {
 		if r := &j.runs[owner]; r.state == runPending {
 			var waitMs int64
-			if w := s.getRunWorker(j, owner); w.hasQueueFor(j) {
+			if w := s.getRunWorker(j, owner); w.hasQueue() {
 				waitMs = w.estimateWaitMs(j.deviceOwner)
 			}
 			r.startMs, r.queued = s.clockMs+durationMs+waitMs*3/2, durationMs+waitMs > 0

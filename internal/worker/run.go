@@ -49,7 +49,7 @@ func (w *worker) demoteRunLocked(t *task) {
 
 func (w *worker) newEntry(t *task) slots.Entry[*task] {
 	cost := time.Duration(t.Request.CostMs) * time.Millisecond
-	return slots.Entry[*task]{Run: t, Owner: t.getDeviceOwner(), Cost: cost, ReadyAt: w.getUptime(), Background: t.background}
+	return slots.Entry[*task]{Run: t, Owner: t.getDeviceOwner(), Cost: cost, AssignedAt: t.assignedAt, ReadyAt: w.getUptime(), Background: t.background}
 }
 
 func (w *worker) getUptime() time.Duration { return time.Since(w.startedAt) }

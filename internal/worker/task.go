@@ -28,7 +28,9 @@ type task struct {
 	seatlink.Task
 	filter    InputFilter
 	createdAt time.Time
-	ended     bool
+	// assignedAt is when the job was assigned, on the clock of worker.getUptime.
+	assignedAt time.Duration
+	ended      bool
 	// inherited is whether the task is older than this process, which may have lost its input.
 	inherited bool
 	// declined stops the pulls. The task still runs if its input arrives.
@@ -85,6 +87,7 @@ func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 	t := w.tasks[message.RequestDigest]
 	if t == nil {
 		t = &task{createdAt: time.Now(), inherited: !w.hasConnected}
+		t.assignedAt = t.createdAt.Sub(w.startedAt) - time.Duration(message.AgeMs)*time.Millisecond
 		if w.FilterInput != nil {
 			t.filter = w.FilterInput(message.Request)
 		}

@@ -73,6 +73,9 @@ type Capacity struct {
 	SlowCostMs int64
 	// MayShareCores is set for a small fleet whose speed is not yet measured.
 	MayShareCores bool
+	// LacksSpareSlots is set if the job would be surplus, behind many others of its owner, on a full fleet. A
+	// longer backlog would outlast the time for which its runs give way.
+	LacksSpareSlots bool
 	// CostPercent scales the limits on cost.
 	CostPercent int64
 	// CertifiedPerSecond is the recent throughput of the owner under test.
@@ -87,6 +90,8 @@ type Account struct {
 	Stalled Work
 	// Failed is the work of failed jobs. It halves in about 30 s.
 	Failed Work
+	// SurplusCostMs is the cost of the surplus jobs in Open that are not stalled.
+	SurplusCostMs int64
 	// certifiedCostMs is a decaying sum over the certified jobs.
 	certifiedCostMs int64
 	throttle        throttle
@@ -155,7 +160,7 @@ func (a *Accounts) Check(capacity Capacity, query Query) (retryAfterMs uint32, a
 		return slowFleetRetryAfterMs, false
 	}
 	if a.fitsPool(capacity, query) {
-		if a.exceedsThrottle(capacity.Fleet, query) {
+		if capacity.LacksSpareSlots || a.exceedsThrottle(capacity.Fleet, query) {
 			return throttledRetryAfterMs, false
 		}
 		return 0, true

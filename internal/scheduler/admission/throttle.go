@@ -56,6 +56,8 @@ type throttle struct {
 	excessMs int64
 	// ordinaryMs is another, of the jobs that are no surplus.
 	ordinaryMs int64
+	// establishedMs is the part of steadyMs that did not grow into a full fleet.
+	establishedMs int64
 	// remainingSeconds is positive while the owner is throttled.
 	remainingSeconds int64
 	// penaltySeconds is positive while the log has recently proven the owner faulty.
@@ -68,6 +70,7 @@ func (t *throttle) code(c *codec.Codec) {
 	c.Int64(&t.recentMicros)
 	c.Int64(&t.excessMs)
 	c.Int64(&t.ordinaryMs)
+	c.Int64(&t.establishedMs)
 	c.Int64(&t.remainingSeconds)
 	c.Int64(&t.penaltySeconds)
 }
@@ -111,12 +114,14 @@ func (a *Account) CountAdmitted(costMs int64) {
 // isCongested reports whether the fleet has 1.5 runs for each slot.
 func (f Fleet) isCongested() bool { return f.FreeSlots < -f.OwnerSlots*record.OwnerCount/2 }
 
+func (f Fleet) getEqualShareMs() int64 { return f.OwnerSlots * 1000 / record.VoteQuorum }
+
 func (f Fleet) getBurstMs() int64 { return f.OwnerSlots*burstMsPerSlot + minBurstMs }
 
 // getCommittedRates returns the cost per second that drains each owner's bucket. It includes the
 // capacity that the other owners leave unused, of which the claimants can take equal parts.
 func (a *Accounts) getCommittedRates(fleet Fleet) (ratesMs [record.OwnerCount]int64) {
-	equalShareMs, spareMs := fleet.OwnerSlots*1000/record.VoteQuorum, fleet.CostPerSecondMs*targetPercent/100
+	equalShareMs, spareMs := fleet.getEqualShareMs(), fleet.CostPerSecondMs*targetPercent/100
 	var usedMs [record.OwnerCount]int64
 	var claimantCount, limitedCount int64
 	for owner := range a {
@@ -182,7 +187,7 @@ func (a *Accounts) AdvanceThrottles(fleet Fleet, stepMs, gapMs int64) {
 			catchUpMs = max(gapMs, maxCatchUpMs)
 		}
 		t.excessMs = min(t.drainBucket(t.excessMs, committedMs, stepMs, catchUpMs), maxExcessMs)
-		a.drainOrdinary(record.Owner(owner), fleet, committedMs, stepMs, gapMs)
+		a.drainOrdinary(record.Owner(owner), fleet, stepMs, gapMs)
 		certifiedMs := a[owner].certifiedCostMs * 1000 / certifiedWindowMs
 		hasStalledBurst := a[owner].Stalled.CostMs >= burstMs+toleratedStalledSeconds*certifiedMs && !a.IsStalledWithOthers(record.Owner(owner))
 		if hasStalledBurst {
@@ -214,6 +219,7 @@ func (a *Accounts) sampleThrottles(fleet Fleet) {
 			}
 			t.remainingSeconds = max(t.remainingSeconds-1, 0)
 		}
+		a.updateEstablishedRate(record.Owner(owner), fleet, isSurge)
 		a[owner].throttle.admittedMs = 0
 		a[owner].throttle.penaltySeconds = max(a[owner].throttle.penaltySeconds-1, 0)
 	}

@@ -208,6 +208,7 @@ func convertTask(state *scheduler.Scheduler, task *scheduler.Task, assigned bool
 		Runs:          task.Runs,
 		Assigned:      assigned,
 		Background:    task.Background,
+		AgeMs:         task.AgeMs,
 	}
 	if task.Request.InputBytes > upload.MaxInlineBytes {
 		if device, _ := state.FindDevice(task.Request.JobID.Device); device.Key != (record.PublicKey{}) {

@@ -115,6 +115,8 @@ type Task struct {
 	Assigned bool
 	// Background is true if the log does not count the run as load, so that it must give way to others.
 	Background bool
+	// AgeMs is the log time since the job's assignment.
+	AgeMs uint16
 }
 
 // Code lists the fields.
@@ -127,6 +129,7 @@ func (t *Task) Code(c *codec.Codec) {
 	c.Bool(&t.Runs)
 	c.Bool(&t.Assigned)
 	c.Bool(&t.Background)
+	c.Uint16(&t.AgeMs)
 }
 
 // Update changes a worker's tasks.

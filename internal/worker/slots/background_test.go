@@ -65,16 +65,20 @@ func TestBackgroundRunOfAnotherOwnerIsPromotedAtOnce(t *testing.T) {
 	requireFill(t, queue, time.Second, []int{4}, []int{2})
 }
 
-func TestBackgroundRunDoesNotStarve(t *testing.T) {
-	queue := slots.New[run](1)
-	pushBackground(queue, backgroundOwner, 0, 1)
-	requireFill(t, queue, 0, []int{0}, nil)
-	queue.Push(newEntry(run{0, 2}))
-	queue.Push(newEntry(run{0, 3}))
-	queue.Release(backgroundOwner, run{backgroundOwner, 0})
-	requireFill(t, queue, slots.MaxBackgroundWait, []int{2}, nil)
-	queue.Release(0, run{0, 2})
-	requireFill(t, queue, slots.MaxBackgroundWait+1, []int{1}, nil)
+func TestBackgroundRunIsPromotedBeforeItsDeadline(t *testing.T) {
+	for readySeconds, dueSeconds := range map[time.Duration]time.Duration{0: 12, 10: 15, 19: 20} {
+		readyAt, dueAt := readySeconds*time.Second, dueSeconds*time.Second
+		queue := slots.New[run](1)
+		pushBackground(queue, backgroundOwner, 0)
+		requireFill(t, queue, readyAt, []int{0}, nil)
+		queue.Push(slots.Entry[run]{Run: run{backgroundOwner, 1}, Owner: backgroundOwner, ReadyAt: readyAt, Background: true})
+		queue.Push(newEntry(run{0, 2}))
+		queue.Push(newEntry(run{0, 3}))
+		queue.Release(backgroundOwner, run{backgroundOwner, 0})
+		requireFill(t, queue, dueAt-1, []int{2}, nil)
+		queue.Release(0, run{0, 2})
+		requireFill(t, queue, dueAt, []int{1}, nil)
+	}
 }
 
 func TestSuspendedRunsAreLimitedToTheSlotCount(t *testing.T) {

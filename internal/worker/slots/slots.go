@@ -7,7 +7,7 @@
 //
 // A *background* run has a late input, or is beyond its owner's rate. It uses only a slot that no other
 // run needs, and is suspended when one does (journal/background-runs.md). It is *promoted* to an
-// ordinary run if its owner has few of them, or after MaxBackgroundWait.
+// ordinary run if its owner has few of them, or before its job could miss the deadline.
 package slots
 
 import (
@@ -18,17 +18,21 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+// LateInputDelay is the time after its task at which an input is late, unless it is then arriving.
+const LateInputDelay = 150 * time.Millisecond
+
+// A background run is promoted backgroundWait after its input, but at a job age within these bounds. The log
+// does not count a promoted run as load, so a backlog must have time to drain first.
 const (
-	// LateInputDelay is the time after its task at which an input is late, unless it is then arriving.
-	LateInputDelay = 150 * time.Millisecond
-	// MaxBackgroundWait is the time from its input after which a background run is promoted.
-	MaxBackgroundWait = 5 * time.Second
+	backgroundWait  = 5 * time.Second
+	minPromotionAge = 12 * time.Second
+	maxPromotionAge = 20 * time.Second
 )
 
 const (
 	// A short queue has at most one run for every slotsPerQueuedRun slots.
 	slotsPerQueuedRun = 6
-	// The runs of one owner that are promoted before MaxBackgroundWait take one slot in slotsPerPromotedSlot.
+	// The runs of one owner that are promoted before their time take one slot in slotsPerPromotedSlot.
 	slotsPerPromotedSlot = 128
 )
 
@@ -40,9 +44,21 @@ type Entry[T comparable] struct {
 	Run   T
 	Owner record.Owner
 	Cost  time.Duration
-	// ReadyAt is when the run got its input, on the clock that Acquire is given.
-	ReadyAt    time.Duration
-	Background bool
+	// AssignedAt is when the job was assigned, and ReadyAt when the run got its input, on the clock of Acquire.
+	AssignedAt, ReadyAt time.Duration
+	Background          bool
+}
+
+// getDueAt returns the time from which the entry waits as an ordinary run.
+func (e *Entry[T]) getDueAt() time.Duration {
+	if !e.Background {
+		return e.ReadyAt
+	}
+	return e.AssignedAt + min(max(e.ReadyAt-e.AssignedAt+backgroundWait, minPromotionAge), maxPromotionAge)
+}
+
+func (e *Entry[T]) isBefore(other *Entry[T]) bool {
+	return cmp.Or(cmp.Compare(e.getDueAt(), other.getDueAt()), cmp.Compare(e.ReadyAt, other.ReadyAt)) < 0
 }
 
 // Queue holds the runs that wait for a slot. It is not safe for concurrent use.
@@ -121,8 +137,9 @@ func (q *Queue[T]) Acquire(now time.Duration) (run T, acquired bool) {
 }
 
 func (q *Queue[T]) promoteRuns(owner *ownerQueue[T], now time.Duration) {
-	for len(owner.waitingBackground) > 0 && now >= min(owner.nextPromotionAt, owner.waitingBackground[0].ReadyAt+MaxBackgroundWait) {
+	for len(owner.waitingBackground) > 0 && now >= min(owner.nextPromotionAt, owner.waitingBackground[0].getDueAt()) {
 		entry := owner.waitingBackground.removeFirst()
+		entry.Background = false
 		owner.waiting.insert(entry)
 		owner.nextPromotionAt = now + entry.Cost*slotsPerPromotedSlot/time.Duration(q.slotCount)
 	}
@@ -165,12 +182,12 @@ func (q *Queue[T]) Release(owner record.Owner, run T) {
 	q.owners[owner].runningBackground.remove(run)
 }
 
-// entryList is sorted by Entry.ReadyAt.
+// entryList is sorted by Entry.isBefore.
 type entryList[T comparable] []Entry[T]
 
 func (l *entryList[T]) insert(entry Entry[T]) {
 	index := len(*l)
-	for index > 0 && (*l)[index-1].ReadyAt > entry.ReadyAt {
+	for index > 0 && entry.isBefore(&(*l)[index-1]) {
 		index--
 	}
 	*l = slices.Insert(*l, index, entry)
