@@ -53,3 +53,4 @@ Liars who withhold outputs and inputs, without forging, keep their own relays in
 owner, and leave the log's load. In the lab their clients offer the inputs again after 6 s at the latest, and in seconds 8 to 11 the honest
 p99 was 510 to 720 ms. The likely cause is that this backlog arrives at once on five owners' workers, whose fair sharing then holds the busiest
 owner to an equal share. It was not traced. Not tried: weighting that share by each owner's steady rate, or a lower class for late inputs.
+[A later entry](background-runs.md) traces it and builds the latter.
