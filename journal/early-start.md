@@ -48,7 +48,7 @@ The price is paid by the workers. Tasks and inputs no longer arrive in one batch
 ## Saturated small workers
 
 `full-size` on 28 workers of one slot has two modes, before and after this change. In one, the busiest owner's jobs are refused from about
-second 8 on, probably because the flood throttle takes its share of a general overload for a flood. That was not traced further, and not fixed.
+second 8 on, probably because the flood throttle takes its share of a general overload for a flood. [A later entry](background-runs.md#an-owner-that-catches-up) has more evidence.
 
 | Version | Runs with under 1,000 refusals: CPU share, transfers | Runs with about 5,000: share, transfers, runs a job |
 |---|---|---|

@@ -97,7 +97,7 @@ save about a tenth of the CPU there, and let liars delay commits. It was not bui
 ## What remains
 
 - After a shortage of CPU, the small owners catch up first. The busiest one then catches up alone, which the [throttle](admission.md) took for a flood in two of three
-  runs with 2.5 s of shortage at 10,000/s. The p99 still recovered in the same second as without the windows.
+  runs with 2.5 s of shortage at 10,000/s. The p99 still recovered in the same second as without the windows. [The throttle now allows for that](background-runs.md#an-owner-that-catches-up).
 - If the log's delay exceeds 250 ms for another reason than load, such as round trips of 100 ms between seats, each owner gets at most 256 / (*d* − 250 ms) jobs a second.
 - An overloaded owner's requests wait at its own seat while other seats serve a few at once, so its SDK may avoid the own seat and lose early starts. On separate
   machines, seat 0 spent no more time on signatures of its devices than seat 3.

@@ -6,8 +6,8 @@
 // converges to equal shares among the owners that ask for more. The same rule divides an owner's
 // allowance among its devices. Stalled and failed work lowers only its own owner's allowance.
 //
-// Two further tests apply only when needed: the throttle of an owner that floods the fleet, and the
-// window on a fleet whose runs take far longer than their cost.
+// Further tests apply only when needed: the throttle of an owner that floods the fleet, the limit on its
+// surplus jobs, and the window on a fleet whose runs take far longer than their cost.
 //
 // The test looks at the work before the new job, so a job of any size fits into an empty allowance.
 package admission
