@@ -63,7 +63,9 @@ REAL
   It takes five rows now.
 - **An unbounded backlog with promotion after 5 s.** A promoted run is load that the log does not see. Honest runs were late behind it, and honest owners became
   suspects: p99 57 to 284 ms over eight seeds of a flood of 2 s jobs, while the test's own seed passed. With promotion at a job age of 12 s it is 56 to 64. A
-  surplus backlog beyond the owner's reserve is refused.
+  backlog beyond the owner's rate and reserve is refused.
+- **Refusing every surplus backlog.** An honest owner with a slow seat is suspect, and has much work in transit. In the six slow-seat scenarios the busiest owner
+  was refused 8,000 to 15,000 times, with a p99 of up to 26 s, and the scenarios still passed. Only jobs beyond the rate count now.
 - **Counting surging owners, to tell a general burst from a pulse.** Two liars and the noise of two honest owners made a majority. The median surge does not.
 
 ## An owner that catches up

@@ -72,7 +72,7 @@ func (s *Scheduler) getCapacity(deviceOwner record.Owner, pendingJobCount int64)
 		// Only the throttle reads this field, which takes a sort.
 		capacity.FreeSlots = s.getFreeSlots()
 	}
-	capacity.LacksSpareSlots = s.accounts[deviceOwner].HasSurplusBacklog(s.ownerSlots) && s.isSurplus(deviceOwner) && s.getFreeSlots() < 0
+	capacity.LacksSpareSlots = s.accounts[deviceOwner].HasExcessBacklog(s.ownerSlots) && s.classifyJob(deviceOwner) == classExcess && s.getFreeSlots() < 0
 	if s.isSlowFor(deviceOwner) {
 		for index := range s.manifest.Kernels {
 			capacity.SlowCostMs = max(capacity.SlowCostMs, int64(s.manifest.Kernels[index].MaxCostMs))
@@ -139,11 +139,18 @@ func (s *Scheduler) countSuspicions(owner record.Owner) (suspicionCount int) {
 	return suspicionCount
 }
 
-// isSurplus reports whether the next job of deviceOwner may use only the slots that others leave. That is so
-// beyond its rate, and while three honest owners suspect it although its seat is up, since it then withholds its part of the fleet.
-func (s *Scheduler) isSurplus(deviceOwner record.Owner) bool {
-	return (!s.owners[deviceOwner].silent && s.countSuspicions(deviceOwner) >= record.Quorum || s.accounts.ExceedsOrdinaryRate(deviceOwner, s.ownerSlots)) &&
-		s.accounts.HasOwnersToProtect(deviceOwner, s.ownerSlots)
+// classifyJob returns the class of deviceOwner's next job.
+func (s *Scheduler) classifyJob(deviceOwner record.Owner) jobClass {
+	class := classOrdinary
+	if s.accounts.ExceedsOrdinaryRate(deviceOwner, s.ownerSlots) {
+		class = classExcess
+	} else if !s.owners[deviceOwner].silent && s.countSuspicions(deviceOwner) >= record.Quorum {
+		class = classSuspect
+	}
+	if class != classOrdinary && !s.accounts.HasOwnersToProtect(deviceOwner, s.ownerSlots) {
+		return classOrdinary
+	}
+	return class
 }
 
 // getFleet describes the fleet to the throttle. An owner's slots count up to twice the typical owner's,

@@ -61,6 +61,18 @@ const (
 	inputMissing
 )
 
+// jobClass says whether a job is surplus, and why. The runs of a surplus job give way to others, so they are no load.
+type jobClass uint8
+
+const (
+	classOrdinary jobClass = iota
+	// classSuspect has an owner that three honest owners suspect although its seat is up. It withholds its
+	// part of the fleet, or is slow.
+	classSuspect
+	// classExcess is beyond its owner's ordinary rate.
+	classExcess
+)
+
 // job is an assigned request that has no outcome, or has runs left to judge.
 type job struct {
 	view        *Job
@@ -73,9 +85,7 @@ type job struct {
 	// positions are already connected, so replacing many runs causes no storm of TLS handshakes.
 	position uint16
 
-	// surplus is set by Scheduler.isSurplus. Its runs give way to others, so they are no load.
-	surplus bool
-
+	class jobClass
 	input inputState
 	// inputReadyMs is the time of the assignment, or the end of the last hold.
 	inputReadyMs int64
@@ -106,6 +116,8 @@ func (j *job) getWork() admission.Work {
 	return admission.Work{JobCount: 1, CostMs: j.costMs, InputBytes: int64(j.view.Request.InputBytes)}
 }
 
+func (j *job) isSurplus() bool { return j.class != classOrdinary }
+
 func (j *job) hasVote() bool { return j.firstVoteMs != neverMs }
 
 // hasLateInput reports whether a further run must give way to others. An owner could otherwise turn its
@@ -120,7 +132,7 @@ func (j *job) isPendingOn(id record.WorkerID) bool {
 
 func (s *Scheduler) newTask(j *job, id record.WorkerID) Task {
 	return Task{
-		Job: j.view, Worker: id, Runs: j.isPendingOn(id), Background: j.surplus || j.runs[id.Owner].lateInput,
+		Job: j.view, Worker: id, Runs: j.isPendingOn(id), Background: j.isSurplus() || j.runs[id.Owner].lateInput,
 		AgeMs: uint16(min(s.clockMs-j.assignedMs, DeadlineMs)),
 	}
 }
@@ -149,7 +161,7 @@ func (s *Scheduler) countRun(j *job, owner record.Owner, runCount int64) {
 	w.pendingCount += runCount
 	switch f := &s.owners[owner].fleet; {
 	case j.input != inputExpected || j.runs[owner].lateInput:
-	case j.surplus:
+	case j.isSurplus():
 		w.surplusRunCounts[j.deviceOwner] += int32(runCount)
 		f.surplusRunCount += runCount
 		f.surplusMs += runCount * j.costMs
@@ -180,8 +192,8 @@ func (s *Scheduler) countWork(j *job, sign int64) {
 	j.device.openWork = j.device.openWork.Add(work)
 	if j.input == inputMissing {
 		account.Stalled = account.Stalled.Add(work)
-	} else if j.surplus {
-		account.SurplusCostMs += work.CostMs
+	} else if j.class == classExcess {
+		account.ExcessCostMs += work.CostMs
 	}
 }
 
@@ -198,14 +210,14 @@ func (s *Scheduler) startRun(j *job, w *worker) *run {
 	id := w.endpoint.Worker
 	r := &j.runs[id.Owner]
 	waitMs := s.predictDepartureMs(w)
-	if j.surplus {
+	if j.isSurplus() {
 		waitMs = s.owners[id.Owner].fleet.estimateSurplusWaitMs()
 	} else if waitMs == neverMs {
 		waitMs = w.estimateWaitMs(j.deviceOwner) * s.owners[j.deviceOwner].standing.GetSlowdownPercent() / 100 * 3 / 2
 	}
 	*r = run{
 		state: runPending, workerIndex: id.Index, attemptCount: min(r.attemptCount, math.MaxUint8-1) + 1,
-		awaited: true, queued: waitMs > 0 || j.surplus, startMs: s.clockMs + waitMs, lateInput: j.hasLateInput(),
+		awaited: true, queued: waitMs > 0 || j.isSurplus(), startMs: s.clockMs + waitMs, lateInput: j.hasLateInput(),
 	}
 	s.countRun(j, id.Owner, 1)
 	if j.input == inputExpected {

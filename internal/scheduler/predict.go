@@ -74,7 +74,7 @@ func (s *Scheduler) PredictTask(author, workerOwner record.Owner, submission *pa
 	if !relay.isUsable(author, s.clockMs) || device == nil || request.JobID.Sequence <= device.Sequence || MeasureWork(s.manifest, request).JobCount == 0 {
 		return Task{}, false
 	}
-	task.Background = s.isSurplus(author)
+	task.Background = s.classifyJob(author) != classOrdinary
 	task.Job = &Job{Request: request, RequestDigest: digest, Relay: relay.endpoint, Replicas: make([]record.Endpoint, len(submission.Proposal.Replicas))}
 	for index, id := range submission.Proposal.Replicas {
 		task.Replicas[index] = *s.getWorker(id).endpoint

@@ -141,7 +141,7 @@ func (j *job) code(c *codec.Codec) {
 	codec.Enum(c, "input state", &j.input, inputExpected, inputMissing)
 	codec.Enum(c, "shortage", &j.shortage, 0, record.ReasonAllOwners)
 	c.Bool(&j.ended)
-	c.Bool(&j.surplus)
+	codec.Enum(c, "job class", &j.class, classOrdinary, classExcess)
 	for index := range j.runs {
 		j.runs[index].code(c)
 	}

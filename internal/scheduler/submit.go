@@ -82,11 +82,10 @@ func (s *Scheduler) assignJob(author record.Owner, submission *payload.Submissio
 	j.view, j.serial, j.assignedMs, j.firstVoteMs, j.retryMs = &published.view, s.jobSerial, s.clockMs, neverMs, neverMs
 	j.inputReadyMs, j.outputs = s.clockMs, j.outputStorage[:0]
 
-	j.surplus = s.isSurplus(j.deviceOwner)
+	j.class = s.classifyJob(j.deviceOwner)
 	s.accounts[j.deviceOwner].CountAdmitted(j.costMs)
-	if j.surplus {
-		s.stats.SurplusJobs[j.deviceOwner]++
-	} else {
+	s.stats.SurplusJobs[j.deviceOwner] += uint64(countTrue(j.isSurplus()))
+	if j.class != classExcess {
 		s.accounts[j.deviceOwner].CountOrdinary(j.costMs)
 	}
 	assignment.Replicas = published.replicas[:0]

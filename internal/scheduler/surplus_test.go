@@ -1,6 +1,7 @@
 package scheduler_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,6 +40,19 @@ func TestTailStaysFlatUnderAGrowingFlood(t *testing.T) {
 	require.LessOrEqual(t, r.getPercentileMs(99, fromMs), 150)
 	require.Zero(t, r.stats.SurplusJobs[0])
 	require.Equal(t, r.stats.Assignments, r.stats.Outcomes[record.StatusCertified], "the surplus jobs are certified too")
+}
+
+// Slow seats make their owners suspect, and keep many runs in transit.
+func TestOwnerWithASlowSeatIsNotRefused(t *testing.T) {
+	t.Parallel()
+	for _, delayMs := range []int{200, 900} {
+		s := newMatrixScenario(30_000, fault{behavior: delayBlocks, owners: []record.Owner{0, 3}, fromMs: 10_000, amount: delayMs})
+		s.getCostMs, s.getRate = func(*rand.Rand) int { return 1000 }, func(int) float64 { return 250 }
+		r := runModel(t, s)
+		requireAllCertified(t, r)
+		require.Positive(t, r.stats.SurplusJobs[0])
+		require.Zero(t, r.refusalCount+r.byzantineRefusalCount)
+	}
 }
 
 // The burst exceeds five owners' slots, unless the jobs of the other two give way.

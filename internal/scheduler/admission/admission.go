@@ -73,7 +73,7 @@ type Capacity struct {
 	SlowCostMs int64
 	// MayShareCores is set for a small fleet whose speed is not yet measured.
 	MayShareCores bool
-	// LacksSpareSlots is set if the job would be surplus, behind many others of its owner, on a full fleet. A
+	// LacksSpareSlots is set if the job would exceed the ordinary rate, behind many others of its owner, on a full fleet. A
 	// longer backlog would outlast the time for which its runs give way.
 	LacksSpareSlots bool
 	// CostPercent scales the limits on cost.
@@ -90,8 +90,8 @@ type Account struct {
 	Stalled Work
 	// Failed is the work of failed jobs. It halves in about 30 s.
 	Failed Work
-	// SurplusCostMs is the cost of the surplus jobs in Open that are not stalled.
-	SurplusCostMs int64
+	// ExcessCostMs is the cost of the jobs in Open that exceeded the ordinary rate and are not stalled.
+	ExcessCostMs int64
 	// certifiedCostMs is a decaying sum over the certified jobs.
 	certifiedCostMs int64
 	throttle        throttle

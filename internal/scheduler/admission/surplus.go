@@ -16,12 +16,12 @@ const (
 	ordinarySurgePercent = 125
 )
 
-// CountOrdinary notes that an admitted job of costMs does not give way to others.
+// CountOrdinary notes that an admitted job of costMs is within the ordinary rate.
 func (a *Account) CountOrdinary(costMs int64) { a.throttle.ordinaryMs += costMs }
 
-// HasSurplusBacklog reports whether the owner's surplus jobs alone fill its reserve.
-func (a *Account) HasSurplusBacklog(ownerSlots int64) bool {
-	return a.SurplusCostMs >= ownerSlots*reserveCostMs
+// HasExcessBacklog reports whether the owner's jobs beyond its ordinary rate alone fill its reserve.
+func (a *Account) HasExcessBacklog(ownerSlots int64) bool {
+	return a.ExcessCostMs >= ownerSlots*reserveCostMs
 }
 
 // ExceedsOrdinaryRate reports whether owner's next job should give way to others. The throttle alone

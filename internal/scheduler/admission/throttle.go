@@ -54,7 +54,7 @@ type throttle struct {
 	recentMicros int64
 	// excessMs is a leaky bucket of admitted cost, which drains at the committed rate.
 	excessMs int64
-	// ordinaryMs is another, of the jobs that are no surplus.
+	// ordinaryMs is another, of the jobs within the ordinary rate.
 	ordinaryMs int64
 	// establishedMs is the part of steadyMs that did not grow into a full fleet.
 	establishedMs int64
