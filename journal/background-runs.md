@@ -53,7 +53,13 @@ column adds to the one before; a blank was not run.
 The last row is the cost: a slow honest owner is suspect too, and its jobs wait when the others fill the fleet. Its 1,506 was a bug. Probing a slow worker one
 run at a time counted only load, which surplus runs are not.
 
-REAL
+A real cluster of a quarter of the size (3,000 jobs/s for 60 s on 63 workers of 61 slots, 14 cores, 1 to 3% steal), alternating, with extra rows in the trace for
+owners 2 and 3. Cells are the honest p99 in ms.
+
+| Attack | Before (57a5843) | After (ba50ef7) |
+|---|---|---|
+| Each adds 375 jobs of 250 ms within 100 ms, every 3 s, and withholds outputs | 450, 452, 449 | 56, 56, 52 |
+| Each adds jobs of 1 s, rising in four steps of 8 s to 250 a second | 197, 201, 188 | 65, 55, 61 |
 
 ## What failed
 
