@@ -71,7 +71,7 @@ owners 2 and 3. Cells are the honest p99 in ms.
   suspects: p99 57 to 284 ms over eight seeds of a flood of 2 s jobs, while the test's own seed passed. With promotion at a job age of 12 s it is 56 to 64. A
   backlog beyond the owner's rate and reserve is refused.
 - **Refusing every surplus backlog.** An honest owner with a slow seat is suspect, and has much work in transit. In the six slow-seat scenarios the busiest owner
-  was refused 8,000 to 15,000 times, with a p99 of up to 26 s, and the scenarios still passed. Only jobs beyond the rate count now.
+  was refused 8,000 to 15,000 times, with a p99 of up to 26 s, and the scenarios still passed. Only jobs beyond the rate count now, and those scenarios allow no refusal.
 - **Counting surging owners, to tell a general burst from a pulse.** Two liars and the noise of two honest owners made a majority. The median surge does not.
 
 ## An owner that catches up
@@ -101,6 +101,9 @@ Confined workers take a tenth less CPU, and seem to suffer less from steal. Unde
 
 ## What remains
 
+- An honest owner whose seat is 200 ms slow becomes suspect, and its jobs surplus. For 3 to 8 s at the onset, the p99 of `one-seat.delay-200ms` is then 1.1 to 3.8 s.
+- On a small fleet, an honest owner's random bursts can be surplus. With 28 workers of 2 slots at 73% and three traces, the p99 was 780 to 1,328 ms against 1,088 to 1,336 before,
+  but the maximum 1.4 to 5.5 s against 1.5 to 2.5. A least burst of 24 s of cost gave maxima of 1.5 to 3.9 s, and 195 ms instead of under 150 for silent liars' pulses on 70 workers. It was not kept.
 - A surplus run is invisible to placement, so an owner's surplus jobs can queue on one worker while another is free.
 - A relay can trickle a large input, which is then never late.
 - Rivals' jobs whose input is promised still count as load for the first 150 ms.

@@ -48,13 +48,14 @@ func listSeatFaults() (scenarios []Scenario) {
 		templates = append(templates, faults.Fault{Action: faults.Delay, DelayMs: delayMs})
 	}
 	for _, template := range templates {
-		suffix := string(template.Action)
+		suffix, expectations := string(template.Action), []expectation{expectContinuousAcks}
 		if template.Action == faults.Delay {
+			expectations = append(expectations, expectRefusalsOnlyOf())
 			suffix = fmt.Sprintf("%s-%.0fms", suffix, template.DelayMs)
 		}
 		scenarios = append(scenarios,
-			newScenario("one-seat."+suffix, repeatForSeats(template, seatFaultDuration, 0), expectContinuousAcks),
-			newScenario("two-seats."+suffix, repeatForSeats(template, seatFaultDuration, 0, 4), expectContinuousAcks))
+			newScenario("one-seat."+suffix, repeatForSeats(template, seatFaultDuration, 0), expectations...),
+			newScenario("two-seats."+suffix, repeatForSeats(template, seatFaultDuration, 0, 4), expectations...))
 	}
 	// Seats 2 to 6 stay connected to each other, and seats 0 and 1 reach only some of them.
 	partial := append(repeatForSeats(faults.Fault{Action: faults.Partition, Peers: []int{1, 2, 3}}, seatFaultDuration, 0),
