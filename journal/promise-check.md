@@ -84,6 +84,54 @@ first runs (3,164 and 3,046 jobs, all certified). The repeats had the original w
 
 At 39d566a all four ran at once on 16 cores, without steal time: 3,176, 2,322, 3,036 and 1,991 jobs, all certified, and no violation.
 
+With background runs and the windows, all four ran at once on 18 cores, and the liars had 17 behaviors. Every job was certified, and no run had a violation.
+
+| Commit | First row | Second | Third | Fourth |
+|---|---:|---:|---:|---:|
+| 833bf38 | 3,186 | 2,362 | 3,156 | 1,919 |
+| 2c0e7ec | 3,199 | 2,299 | 2,989 | 1,998 |
+| ddb7dfd | 3,236 | 2,278 | 3,157 | 1,987 |
+
+## Late inputs and pulses on a full fleet
+
+These runs test that [background runs](background-runs.md) fail no job of an honest owner. Every job of the open loop runs a real kernel for 200 ms, on 14 workers and 18 cores.
+With one slot each, the fleet certifies about 23 jobs/s. A dialer delays what owner 0's devices send to workers. The counts are the workers' and a seat's metrics.
+
+| Commit | Slots | Load | Owner 0 | Accepted, all certified | Longest ack to outcome | Late inputs, surplus jobs, suspensions |
+|---|---:|---|---|---:|---:|---|
+| 2c0e7ec | 1 | 24 jobs/s | Each input 1 s late | 1,272 | 13.7 s | 471, 0, 199 |
+| 2c0e7ec | 4 | 14 jobs/s | 150 more jobs every 14 s | 1,647 | 14.2 s | 85, 49, 96 |
+| 2c0e7ec | 1 | 17 jobs/s; workers killed and paused, then two seats killed | 80 more jobs every 12 s, and inputs released every 3 s | 1,363 | 12.5 s | 1,267, 0, 487 |
+
+None had a violation, and no worker had an open task or an active run 10 s after the end. With one slot each, admission refuses a pulse before any job is surplus.
+
+With inputs 6 s late at 24 jobs/s (ba50ef7), no job failed either: 1,011 were certified, within 13.8 s. But owner 0's backlog outlasted the recorder, which closes its client 60 s after the load. 88 jobs were
+still being refused then, and 38 had been acked in the last 5.2 s. The checker reports those, and one resubmission that the close interrupted.
+
+The first dialer was wrong: it dropped the delayed bytes when the SDK closed a stalled connection, which TCP does not. With delays of 2 and 3 s, owner 0's jobs then ended as `input_unavailable`, also at 57a5843, and a first
+run of the third row left 217 jobs unfinished. The corrected dialer closes after those bytes, and a delay of 3 s then failed no job.
+
+## Review of background runs and the windows
+
+A model that wrote none of it read the changes from 57a5843 to ddb7dfd. It found no way to break P1 to P7, to leak a run, or to make seats diverge. Leaving `lateInput`, the surplus mark or `ordinaryMs` out of the snapshot fails a test of `Restore`.
+
+- **A data directory of 57a5843 does not load.** The scheduler's snapshot gained fields under the same version, since no version is released. After an upgrade to 833bf38 the seats exited with `scheduler snapshot: boolean is 222`.
+- **Slow seats made an honest owner's jobs wait for up to 26 s** at ba50ef7. [The matrix](scenario-matrix.md#slow-seats) found it, and 72d5e05 fixes it.
+- **A liar can report any input as late.** The replicas that replace its run then inherit that, and give way on honest workers. In the scheduler's model at ddb7dfd (60 workers, one seed), two liars that withhold their
+  votes thus raised the honest p99 from 58 to 63 ms, and the p99.9 from 111 to 258. With a third owner killed, the p99 fell from 902 to 176 ms, but the p99.9 rose from 1.4 to 5.2 s. No job failed. No committed test or lab behavior does this.
+
+The same model judged the changed tests, most by planting the bug that each guards against.
+
+| Test | Planted bug | Verdict |
+|---|---|---|
+| `TestJobsWithoutInputHideNoOtherJob` | Jobs of an owner that lacks inputs are never load, or always | **Weaker in its latency limit**, which now applies to the sum of four seeds: seed 0 has 66 ms against 58. Both bugs still fail it, through its assertion on extensions, and neither moves the p99 any more. Over 12 seeds the p99s sum to 721 ms at 57a5843 and 722 at 833bf38, and one seed exceeds the old limit at each. |
+| `TestRunThatLacksItsInputIsNoLoad` | A hold is ignored, or counts without a run | As strict for the new rule. The test that it replaces checked a rule that is gone. |
+| `TestLateInlineInputRestartsTimers` | The relay sends no hold, or two; another owner's replica sends none | As strict |
+| `TestWorkerReportsOnceAndOnlyOnItsTasks` | No hold is allowed, or two | As strict |
+| `TestHoldDelaysTheHedge` | Another owner's hold delays the hedge | As strict |
+| `TestCheckersAreTheNextSeatsThatAttest` | A checker never expires | As strict |
+| The changed tests of `slots`, early tasks and the block cache | None; read only | As strict. `TestSnapshotEndsEarlyTaskUntilItsAssignment` and `TestBackgroundRunDoesNotStarve` were replaced with the rules that they checked. |
+
 ## Review of early starts and shared checks
 
 A model that wrote neither read `internal/payload/shared.go`, `internal/seat/dispatch/early.go` and their callers at 2dbcfb9. It found no way for two owners to break safety.

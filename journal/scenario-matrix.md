@@ -8,72 +8,103 @@ virtual machine of 8 cores. Compute is timed. Inputs are scaled to 1 to 25 KB, e
 70 workers and the load generator use 6 cores even without a fault, and the machines' speeds vary. The verdicts are
 the result; the latencies mostly show contention for the CPU.
 
-## Result at 992867c
+## Result at ba50ef7
 
-**All 122 scenarios passed**, each in its only run. No run had a violation, and every job of every run was certified. The machines' steal time had a median of 1.5% and a maximum of 23%.
+**All 126 scenarios passed**, each in its only run. No run had a violation, and every job of every run was certified. But **the six rows with slow seats had
+collapsed**, which their expectation did not notice; [72d5e05 fixes that](#slow-seats). Steal time was not recorded.
 
-Each cell below is `honest_added_ms.p99`. None of these runs refused an honest owner's job. `fault-free` had 128, on a machine with 10% steal time, and many attacked runs were faster than that.
+Each cell below is `honest_added_ms.p99`, with any refusals of honest owners' jobs in parentheses. `fault-free` had 88.
 
 | Attack | constant | on-off | rare | victim |
 |---|---:|---:|---:|---:|
-| censor | 70 | 118 | 133 | 139 |
-| corrupt_input | 95 | 76 | 96 | 215 |
-| corrupt_input, large | 1,173 | 311 | 308 | 211 |
-| delay_blocks | 106 | 82 | 104 | 126 |
-| delay_output | 305 | 355 | 277 | 99 |
-| equivocate | 130 | 357 | 153 | 134 |
-| flood | 253 | 228 | 162 | 199 |
-| forge_output | 251 | 208 | 152 | 295 |
-| lie_about_time | 85 | 213 | 136 | 199 |
-| lie_to_device | 73 | 196 | 91 | 184 |
-| mix-flood | 228 | 341 | 166 | 407 |
-| mix-forgery | 265 | 229 | 253 | 314 |
-| mix-inputs | 178 | 665 | 95 | 109 |
-| mix-inputs, large | 691 | 514 | 438 | 267 |
-| mix-log | 98 | 147 | 188 | 982 |
-| mix-starvation | 169 | 797 | 125 | 122 |
-| report_busy | 197 | 226 | 150 | 215 |
-| report_idle | 236 | 134 | 231 | 140 |
-| steer_to_self | 72 | 210 | 103 | 142 |
-| steer_to_victim | 87 | 247 | 357 | 195 |
-| withhold_blocks | 61 | 129 | 93 | 62 |
-| withhold_input | 112 | 149 | 161 | 146 |
-| withhold_input, large | 373 | 210 | 634 | 382 |
-| withhold_output | 111 | 185 | 124 | 112 |
+| censor | 77 | 120 | 98 | 100 |
+| corrupt_input | 107 | 142 | 108 | 86 |
+| corrupt_input, large | 468 | 581 | 569 | 470 |
+| delay_blocks | 144 | 125 | 67 | 161 |
+| delay_output | 129 | 268 | 123 | 139 |
+| equivocate | 164 | 157 | 126 | 109 |
+| flood | 233 | 357 | 183 | 361 |
+| forge_output | 219 | 201 | 125 | 134 |
+| lie_about_time | 81 | 108 | 182 | 69 |
+| lie_to_device | 74 | 69 | 91 | 187 (24) |
+| mix-flood | 315 | 315 | 148 | 272 |
+| mix-forgery | 253 | 295 | 148 | 158 |
+| mix-inputs | 151 | 106 | 90 | 130 |
+| mix-inputs, large | 681 | 279 | 410 | 613 |
+| mix-log | 182 | 135 | 228 | 4,402 (4,722) |
+| mix-starvation | 147 | 74 | 100 | 84 |
+| report_busy | 131 | 160 | 121 | 150 |
+| report_idle | 111 | 86 | 72 | 100 |
+| steer_to_self | 109 | 144 | 100 | 148 |
+| steer_to_victim | 663 | 80 | 83 | 238 |
+| waste_early_runs | 244 | 208 | 263 | 167 |
+| withhold_blocks | 91 | 90 | 152 | 98 |
+| withhold_input | 257 | 185 | 86 | 84 |
+| withhold_input, large | 420 | 395 | 266 | 532 |
+| withhold_output | 120 | 120 | 87 | 73 |
 
 | Scenario | Verdict | Certified | Refusals | Longest ack gap, ms | Latest first answer, ms | Honest added p99, ms |
 |---|---|---:|---:|---:|---:|---:|
-| fault-free | PASS | 53,760 of 53,760 | 0 | 52 | 134 | 128 |
-| kill-all | PASS | 53,760 of 53,760 | 16,382 | 4,831 | 1,543 | 9,906 |
-| liars-and-crashes | PASS | 53,760 of 53,760 | 0 | 104 | 542 | 768 |
-| one-owner-floods | PASS | 80,640 of 80,640 | 102,717 | 1,314 | 136 | 104,611 |
-| one-seat.delay-1200ms | PASS | 53,760 of 53,760 | 0 | 39 | 175 | 588 |
-| one-seat.delay-200ms | PASS | 53,760 of 53,760 | 0 | 160 | 738 | 1,042 |
-| one-seat.delay-900ms | PASS | 53,760 of 53,760 | 0 | 43 | 185 | 630 |
-| one-seat.isolate | PASS | 53,760 of 53,760 | 0 | 44 | 262 | 104 |
-| one-seat.kill | PASS | 53,760 of 53,760 | 0 | 37 | 103 | 94 |
-| one-seat.pause | PASS | 53,760 of 53,760 | 0 | 38 | 282 | 117 |
-| overload | PASS | 174,720 of 174,720 | 211,480 | 294 | 24,797 | 141,371 |
-| stale-seat-with-equivocation | PASS | 53,760 of 53,760 | 0 | 95 | 1,218 | 1,039 |
-| three-seats.isolate | PASS | 71,680 of 71,680 | 251,176 | 59,828 | 1,531 | 88,353 |
-| three-seats.kill | PASS | 71,680 of 71,680 | 257,023 | 61,592 | 1,204 | 92,583 |
-| three-seats.one-way-in | PASS | 71,680 of 71,680 | 251,323 | 59,345 | 1,208 | 89,649 |
-| three-seats.one-way-out | PASS | 71,680 of 71,680 | 251,559 | 59,350 | 1,210 | 89,052 |
-| three-seats.partition | PASS | 71,680 of 71,680 | 249,577 | 60,011 | 1,203 | 89,354 |
-| three-seats.pause | PASS | 71,680 of 71,680 | 251,947 | 60,037 | 1,202 | 89,924 |
-| two-seats.delay-1200ms | PASS | 53,760 of 53,760 | 0 | 61 | 654 | 746 |
-| two-seats.delay-200ms | PASS | 53,760 of 53,760 | 0 | 54 | 311 | 402 |
-| two-seats.delay-900ms | PASS | 53,760 of 53,760 | 0 | 31 | 314 | 684 |
-| two-seats.isolate | PASS | 53,760 of 53,760 | 0 | 36 | 343 | 142 |
-| two-seats.kill | PASS | 53,760 of 53,760 | 0 | 40 | 173 | 190 |
-| two-seats.partial-partition | PASS | 53,760 of 53,760 | 0 | 36 | 242 | 228 |
-| two-seats.pause | PASS | 53,760 of 53,760 | 0 | 123 | 1,481 | 824 |
-| wipe-each-seat | PASS | 59,136 of 59,136 | 0 | 44 | 149 | 258 |
+| fault-free | PASS | 53,760 of 53,760 | 0 | 37 | 100 | 88 |
+| kill-all | PASS | 53,760 of 53,760 | 15,735 | 4,390 | 1,235 | 9,034 |
+| liars-and-crashes | PASS | 53,760 of 53,760 | 0 | 117 | 372 | 255 |
+| one-owner-floods | PASS | 80,640 of 80,640 | 130,212 | 1,168 | 113 | 107,589 |
+| one-seat.delay-1200ms | PASS | 53,760 of 53,760 | 11,202 | 55 | 1,219 | 11,284 |
+| one-seat.delay-200ms | PASS | 53,760 of 53,760 | 7,876 | 50 | 295 | 2,133 |
+| one-seat.delay-900ms | PASS | 53,760 of 53,760 | 11,674 | 50 | 1,213 | 13,867 |
+| one-seat.isolate | PASS | 53,760 of 53,760 | 0 | 38 | 320 | 141 |
+| one-seat.kill | PASS | 53,760 of 53,760 | 0 | 55 | 177 | 198 |
+| one-seat.pause | PASS | 53,760 of 53,760 | 0 | 28 | 228 | 73 |
+| overload | PASS | 174,720 of 174,720 | 241,049 | 377 | 1,262 | 143,605 |
+| stale-seat-with-equivocation | PASS | 53,760 of 53,760 | 0 | 56 | 872 | 505 |
+| three-seats.isolate | PASS | 71,680 of 71,680 | 275,821 | 59,743 | 1,221 | 94,148 |
+| three-seats.kill | PASS | 71,680 of 71,680 | 276,818 | 61,024 | 1,221 | 93,230 |
+| three-seats.one-way-in | PASS | 71,680 of 71,680 | 275,871 | 60,013 | 1,220 | 91,828 |
+| three-seats.one-way-out | PASS | 71,680 of 71,680 | 271,755 | 60,010 | 1,221 | 92,053 |
+| three-seats.partition | PASS | 71,680 of 71,680 | 274,989 | 60,023 | 1,221 | 91,870 |
+| three-seats.pause | PASS | 71,680 of 71,680 | 273,667 | 60,111 | 1,220 | 91,997 |
+| two-seats.delay-1200ms | PASS | 53,760 of 53,760 | 14,714 | 190 | 908 | 26,318 |
+| two-seats.delay-200ms | PASS | 53,760 of 53,760 | 14,828 | 173 | 1,209 | 21,148 |
+| two-seats.delay-900ms | PASS | 53,760 of 53,760 | 15,338 | 171 | 1,217 | 26,384 |
+| two-seats.isolate | PASS | 53,760 of 53,760 | 0 | 44 | 320 | 108 |
+| two-seats.kill | PASS | 53,760 of 53,760 | 0 | 46 | 153 | 206 |
+| two-seats.partial-partition | PASS | 53,760 of 53,760 | 0 | 36 | 228 | 216 |
+| two-seats.pause | PASS | 53,760 of 53,760 | 0 | 47 | 424 | 185 |
+| wipe-each-seat | PASS | 59,136 of 59,136 | 557 | 73 | 212 | 607 |
 
-- `mix-log.victim`, `liars-and-crashes` and `stale-seat-with-equivocation` stop an honest seat while two others lie. That is a third fault, and it costs about a second.
-- **The target of 1.5 times the fault-free p99 is missed** under constant forgery (2.0 times), floods (2.0), `delay_output` (2.4) and in many `on-off` and `victim` runs. The noisy fault-free run understates these ratios.
+- `mix-log.victim`, `liars-and-crashes` and `stale-seat-with-equivocation` stop an honest seat while two others lie. That is a third fault.
+- **The target of 1.5 times the fault-free p99 is missed** under constant forgery (2.5 times), floods (2.6), `waste_early_runs` (2.8), `withhold_input` (2.9) and in many `on-off` and `victim` runs.
   Part of that is capacity: five owners carry this load at 84%, and its bursts at 100%.
-- `mix-starvation.on-off`, `equivocate.on-off` and `two-seats.pause` ran on the machine with 23% steal time.
+- In `steer_to_victim.constant` the acks of all owners were slow, with a p99 of 381. On one host at 2c0e7ec, its added p99 was 55.
+
+### Slow seats
+
+Only owner 0 was refused. It has 40% of the load, and its own seat is the slow one, so five rows suspect it and all its jobs are [surplus](background-runs.md).
+ba50ef7 refused a surplus backlog above the owner's reserve, which is less than that owner's steady open work. 72d5e05 refuses only jobs beyond the owner's rate.
+
+Each cell is the honest added p99 of one run, with its refusals. The last column is from one host with 0 to 1% steal time, two runs at a time on 9 cores each, and the data on tmpfs.
+
+| Scenario | 992867c | ba50ef7 | 2c0e7ec, with the fix |
+|---|---:|---:|---:|
+| `one-seat.delay-200ms` | 1,042 | 2,133 (7,876) | **1,646** |
+| `one-seat.delay-900ms` | 630 | 13,867 (11,674) | 563 |
+| `one-seat.delay-1200ms` | 588 | 11,284 (11,202) | 566 |
+| `two-seats.delay-200ms` | 402 | 21,148 (14,828) | 572 |
+| `two-seats.delay-900ms` | 684 | 26,384 (15,338) | 355 |
+| `two-seats.delay-1200ms` | 746 | 26,318 (14,714) | 683 |
+| `mix-log.victim` | 982 | 4,402 (4,722) | 950 |
+| `wipe-each-seat` | 258 | 607 (557) | 349 |
+| `lie_to_device.victim` | 184 | 187 (24) | 113 |
+
+On that host `two-seats.delay-200ms` had 576 at 833bf38 and 20,273 (13,450) at ba50ef7. Removing either the refusal or the surplus of suspect owners from ba50ef7 gave 573 and 572.
+Since ddb7dfd the slow-seat rows allow no refusal. The other 116 rows were not repeated after the fix.
+
+`one-seat.delay-200ms` is still slower at its onset, when owner 0's jobs become surplus. The p99 of a second then reached 3,809 ms, and 1,105 ms in a second run with an overall p99 of 401.
+Beside that run, 9a080bc had 321, and 2c0e7ec without the surplus of suspect owners 319; neither had such an onset.
+
+## Result at 992867c
+
+All 122 scenarios of that commit passed, without a violation or an uncertified job. No attack refused an honest owner's job. The machines' steal time had a median of 1.5% and a maximum of 23%.
 
 All 122 had also passed at ed29f2d, before early starts and shared checks. The larger changes since then, each between single runs on different machines:
 
@@ -101,7 +132,7 @@ host with 0 to 2% steal and the data on tmpfs, the slowdown did not recur. Each 
 | `steer_to_victim.rare` | 49 / 84 | 26 / 53 |
 | `one-seat.delay-200ms` | 49 / 269 | 29 / 257 |
 
-`waste_early_runs` is newer than this matrix, and adds four scenarios. All four passed on that host: `constant` at 90573b2 with a p99 of 103, and `on-off`, `rare` and `victim` at 9a080bc with 182, 174 and 151.
+The four `waste_early_runs` scenarios are newer than 992867c. They first passed on that host: `constant` at 90573b2 with a p99 of 103, and `on-off`, `rare` and `victim` at 9a080bc with 182, 174 and 151.
 
 These earlier runs have 24 slots for each worker instead of 16, and each row is one machine:
 
