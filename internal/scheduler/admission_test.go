@@ -154,18 +154,15 @@ func TestCommitGapThrottlesNoOwner(t *testing.T) {
 func TestJobsWithoutInputHideNoOtherJob(t *testing.T) {
 	t.Parallel()
 	const durationMs, fromMs = 30_000, 3000
-	// The seats' random stalls move one run's p99 by as much as the limit, so it applies to the sum.
-	var faultFreeMs, attackedMs int
 	for seed := range uint64(4) {
 		s := newMatrixScenario(durationMs)
 		s.seed = seed
-		faultFreeMs += runModel(t, s).getPercentileMs(99, fromMs)
+		faultFreeMs := runModel(t, s).getPercentileMs(99, fromMs)
 		s.faults = []fault{{behavior: floodPhantoms, owners: attackers, fromMs: fromMs, amount: 2}}
 		r := runModel(t, s)
 		requireAllCertified(t, r)
 		require.Zero(t, r.refusalCount)
 		require.Zero(t, r.stats.Extensions[record.ReasonSuspect])
-		attackedMs += r.getPercentileMs(99, fromMs)
+		require.LessOrEqual(t, r.getPercentileMs(99, fromMs), faultFreeMs*11/10)
 	}
-	require.LessOrEqual(t, attackedMs, faultFreeMs*11/10)
 }
