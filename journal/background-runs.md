@@ -109,3 +109,7 @@ Confined workers take a tenth less CPU, and seem to suffer less from steal. Unde
   from 111 to 258 ms, or from 1.4 to 5.2 s with a third owner killed. No lab behavior does that.
 - A relay can trickle a large input, which is then never late.
 - Rivals' jobs whose input is promised still count as load for the first 150 ms.
+- With `flood` and 29% steal, the machine was below the offered load for the whole run, and over 1% of the honest jobs of every second waited until it ended. Which
+  limit starved them was not traced.
+
+The rows of `docs/performance.md` for the peak on one machine were measured at 0470155 (no faults, the first `flood`, pulses and the 116 ms), ba50ef7 (the generated attack), 2c0e7ec, and ddb7dfd (`flood` with 8% steal).

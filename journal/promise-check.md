@@ -124,7 +124,7 @@ The same model judged the changed tests, most by planting the bug that each guar
 
 | Test | Planted bug | Verdict |
 |---|---|---|
-| `TestJobsWithoutInputHideNoOtherJob` | Jobs of an owner that lacks inputs are never load, or always | **Weaker in its latency limit**, which now applies to the sum of four seeds: seed 0 has 66 ms against 58. Both bugs still fail it, through its assertion on extensions, and neither moves the p99 any more. Over 12 seeds the p99s sum to 721 ms at 57a5843 and 722 at 833bf38, and one seed exceeds the old limit at each. |
+| `TestJobsWithoutInputHideNoOtherJob` | Jobs of an owner that lacks inputs are never load, or always | **Weaker in its latency limit**, which now applies to the sum of four seeds: seed 0 has 66 ms against 58. Both bugs still fail it, through its assertion on extensions, and neither moves the p99 any more. Over 12 seeds the p99s sum to 721 ms at 57a5843 and 722 at 833bf38, and one seed exceeds the old limit at each. The final version applies the old limit to each of the four seeds. |
 | `TestRunThatLacksItsInputIsNoLoad` | A hold is ignored, or counts without a run | As strict for the new rule. The test that it replaces checked a rule that is gone. |
 | `TestLateInlineInputRestartsTimers` | The relay sends no hold, or two; another owner's replica sends none | As strict |
 | `TestWorkerReportsOnceAndOnlyOnItsTasks` | No hold is allowed, or two | As strict |
