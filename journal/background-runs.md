@@ -112,4 +112,5 @@ Confined workers take a tenth less CPU, and seem to suffer less from steal. Unde
 - With `flood` and 29% steal, the machine was below the offered load for the whole run, and over 1% of the honest jobs of every second waited until it ended. Which
   limit starved them was not traced.
 
-The rows of `docs/performance.md` for the peak on one machine were measured at 0470155 (no faults, the first `flood`, pulses and the 116 ms), ba50ef7 (the generated attack), 2c0e7ec, and ddb7dfd (`flood` with 8% steal).
+The rows of `docs/performance.md` for the peak on one machine were measured at 0470155 (no faults, the first `flood`, pulses and the 116 ms), ba50ef7 (the generated attack), 2c0e7ec, and ddb7dfd (`flood` with 2 and 8% steal).
+`flood` had 134 ms at 57a5843, in one run without steal. The versions were not alternated, so it may have become slower.
