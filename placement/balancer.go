@@ -23,6 +23,21 @@ type balancer struct {
 
 // chooseWorker returns a worker near position. If none is usable, it returns position and false.
 func (b *balancer) chooseWorker(owner *OwnerView, deviceOwner record.Owner, position int) (int, bool) {
+	index, credit, found := b.grantCredit(owner, deviceOwner, position)
+	if found {
+		b.credits[index] -= credit
+	}
+	return index, found
+}
+
+// repeatWorker charges the worker at index for a further run near position.
+func (b *balancer) repeatWorker(owner *OwnerView, deviceOwner record.Owner, position, index int) {
+	_, credit, _ := b.grantCredit(owner, deviceOwner, position)
+	b.credits[index] -= credit
+}
+
+// grantCredit divides one run's credit among the workers near position, and returns the one that then has most.
+func (b *balancer) grantCredit(owner *OwnerView, deviceOwner record.Owner, position int) (best int, grantedCredit int64, found bool) {
 	b.credits = append(b.credits, make([]int64, max(len(owner.Workers)-len(b.credits), 0))...)
 	mean := computeUtilization(owner.RunCount, owner.Slots)
 	var indexes [windowWorkers]int
@@ -32,21 +47,21 @@ func (b *balancer) chooseWorker(owner *OwnerView, deviceOwner record.Owner, posi
 		// The offsets are 0, -1, 1, -2, 2 and so on.
 		index := (len(owner.Workers) + position + (step+1)/2*(1-step%2*2)) % len(owner.Workers)
 		worker := &owner.Workers[index]
-		if worker.Slots == 0 || worker.AvoidedBy[deviceOwner] {
+		if !worker.isUsable(deviceOwner) {
 			continue
 		}
 		utilization := computeUtilization(worker.RunCount, worker.Slots)
 		if max(mean, utilization) < lightUtilization {
-			return index, true
+			return index, 0, true
 		}
 		indexes[count], weights[count] = index, int64(worker.Slots)*max(mean+weightRange-utilization, 1)
 		weightSum += weights[count]
 		count++
 	}
 	if count == 0 {
-		return position, false
+		return position, 0, false
 	}
-	best, grantedCredit := indexes[0], int64(0)
+	best = indexes[0]
 	for rank, index := range indexes[:count] {
 		credit := runCredit * weights[rank] / weightSum
 		b.credits[index] += credit
@@ -55,6 +70,5 @@ func (b *balancer) chooseWorker(owner *OwnerView, deviceOwner record.Owner, posi
 			best = index
 		}
 	}
-	b.credits[best] -= grantedCredit
-	return best, true
+	return best, grantedCredit, true
 }

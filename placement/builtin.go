@@ -49,7 +49,7 @@ type builtinPolicy struct {
 	// random is seeded at the first call, when the seat is known.
 	random *rand.Rand
 	// proposeJob fills proposal.Replicas up to its capacity, as far as owners are available.
-	proposeJob func(random *rand.Rand, view *View, deviceOwner record.Owner, proposal *Proposal)
+	proposeJob func(random *rand.Rand, view *View, job *Job, proposal *Proposal)
 }
 
 // Propose implements Policy.
@@ -62,7 +62,7 @@ func (p *builtinPolicy) Propose(_ context.Context, view *View, jobs []Job) ([]Pr
 	for index := range jobs {
 		proposal := &proposals[index]
 		proposal.Replicas, storage = storage[:0:p.replicaCount], storage[p.replicaCount:]
-		p.proposeJob(p.random, view, jobs[index].DeviceOwner, proposal)
+		p.proposeJob(p.random, view, &jobs[index], proposal)
 		for _, id := range proposal.Replicas {
 			view.Owners[id.Owner].RunCount++
 			view.Owners[id.Owner].Workers[id.Index].RunCount++
@@ -72,8 +72,8 @@ func (p *builtinPolicy) Propose(_ context.Context, view *View, jobs []Job) ([]Pr
 }
 
 // proposeAtRandom ignores load and standing, and so shows what the scheduler's repair alone achieves.
-func proposeAtRandom(random *rand.Rand, view *View, deviceOwner record.Owner, proposal *Proposal) {
-	proposal.RelayIndex = uint16(random.IntN(max(len(view.Owners[deviceOwner].Workers), 1)))
+func proposeAtRandom(random *rand.Rand, view *View, job *Job, proposal *Proposal) {
+	proposal.RelayIndex = uint16(random.IntN(max(len(view.Owners[job.DeviceOwner].Workers), 1)))
 	for _, owner := range random.Perm(record.OwnerCount) {
 		if workerCount := len(view.Owners[owner].Workers); workerCount > 0 && len(proposal.Replicas) < cap(proposal.Replicas) {
 			proposal.Replicas = append(proposal.Replicas, record.WorkerID{Owner: record.Owner(owner), Index: uint16(random.IntN(workerCount))})

@@ -18,6 +18,11 @@ const (
 	ownUtilization = fullUtilization * 7 / 8
 	ownMargin      = fullUtilization / 16
 
+	// Steps of the golden ratio return to a relay only after most others, unlike random choices. The
+	// jitter keeps two seats from moving in step.
+	positionStride = 0x9e3779b9 - positionJitter/2
+	positionJitter = 1 << 25
+
 	unusable = math.MaxInt64
 )
 
@@ -25,15 +30,36 @@ func computeUtilization(runCount, slots uint32) int64 {
 	return int64(runCount) * fullUtilization / int64(max(slots, 1))
 }
 
-// loadAwarePolicy has a balancer for each worker owner.
-type loadAwarePolicy [record.OwnerCount]balancer
+// loadAwarePolicy has a balancer for each worker owner, and a group for each device owner.
+type loadAwarePolicy struct {
+	balancers [record.OwnerCount]balancer
+	groups    [record.OwnerCount]group
+	// relayPositions holds each device owner's last position in its fleet, as a fraction of 2^32.
+	relayPositions [record.OwnerCount]uint32
+}
 
-// proposeJob takes the least utilized owners that are not suspect. On each it takes a worker near a
+func (p *loadAwarePolicy) proposeJob(random *rand.Rand, view *View, job *Job, proposal *Proposal) {
+	switch current := &p.groups[job.DeviceOwner]; {
+	case job.InputBytes > maxGroupedInputBytes:
+		p.chooseWorkers(random, view, job.DeviceOwner, proposal)
+	case current.addJob(view, job.DeviceOwner, proposal):
+		for _, id := range proposal.Replicas {
+			p.balancers[id.Owner].repeatWorker(&view.Owners[id.Owner], job.DeviceOwner, current.positions[id.Owner], int(id.Index))
+		}
+	default:
+		current.positions = p.chooseWorkers(random, view, job.DeviceOwner, proposal)
+		current.start(view, proposal)
+	}
+}
+
+// chooseWorkers takes the least utilized owners that are not suspect. On each it takes a worker near a
 // position that the relay determines, so a relay keeps few partners, and few connections.
-func (p *loadAwarePolicy) proposeJob(random *rand.Rand, view *View, deviceOwner record.Owner, proposal *Proposal) {
+func (p *loadAwarePolicy) chooseWorkers(random *rand.Rand, view *View, deviceOwner record.Owner, proposal *Proposal) (positions [record.OwnerCount]int) {
 	own := &view.Owners[deviceOwner]
 	ownCount := max(len(own.Workers), 1)
-	relayIndex, hasRelay := p[deviceOwner].chooseWorker(own, deviceOwner, random.IntN(ownCount))
+	p.relayPositions[deviceOwner] += positionStride + random.Uint32N(positionJitter)
+	positions[deviceOwner] = int(uint64(p.relayPositions[deviceOwner]) * uint64(ownCount) >> 32)
+	relayIndex, hasRelay := p.balancers[deviceOwner].chooseWorker(own, deviceOwner, positions[deviceOwner])
 	proposal.RelayIndex = uint16(relayIndex)
 
 	ranks := rankOwners(random, view, deviceOwner)
@@ -45,17 +71,19 @@ func (p *loadAwarePolicy) proposeJob(random *rand.Rand, view *View, deviceOwner 
 			}
 		}
 		if ranks[best] == unusable {
-			return
+			break
 		}
 		ranks[best] = unusable
 		index, found := relayIndex, hasRelay
 		if owner := &view.Owners[best]; best != deviceOwner {
-			index, found = p[best].chooseWorker(owner, deviceOwner, choosePosition(random, relayIndex, ownCount, len(owner.Workers)))
+			positions[best] = choosePosition(random, relayIndex, ownCount, len(owner.Workers))
+			index, found = p.balancers[best].chooseWorker(owner, deviceOwner, positions[best])
 		}
 		if found {
 			proposal.Replicas = append(proposal.Replicas, record.WorkerID{Owner: best, Index: uint16(index)})
 		}
 	}
+	return positions
 }
 
 // choosePosition scales relayIndex from a fleet of ownCount workers to one of workerCount. In a fleet that

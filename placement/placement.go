@@ -83,3 +83,7 @@ type WorkerView struct {
 	// AvoidedBy marks the device owners whose recent runs on this worker were late.
 	AvoidedBy [record.OwnerCount]bool `json:"avoided_by"`
 }
+
+func (w *WorkerView) isUsable(deviceOwner record.Owner) bool {
+	return w.Slots > 0 && !w.AvoidedBy[deviceOwner]
+}
