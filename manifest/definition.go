@@ -13,7 +13,7 @@ const RulesVersion = 1
 // Defaults for a new consortium.
 const (
 	DefaultGCDepthRounds      = 1000
-	DefaultLeadersPerRound    = 1
+	DefaultLeadersPerRound    = record.OwnerCount
 	DefaultSnapshotIntervalMs = 10_000
 )
 
@@ -28,7 +28,7 @@ type Definition struct {
 	RulesVersion uint16
 	// GCDepthRounds is how far below a committed leader a block can still be delivered.
 	GCDepthRounds uint32
-	// LeadersPerRound is how many blocks of a round can be committed directly (journal/leaders-per-round.md).
+	// LeadersPerRound is how many blocks of a round can be committed directly, at most (journal/leaders-per-round.md).
 	LeadersPerRound uint8
 	// SnapshotIntervalMs is the log time between checkpoints that carry a state digest.
 	SnapshotIntervalMs uint32

@@ -28,7 +28,7 @@ func (c *Core) receiveBlock(source record.Owner, block *Block, isInRange bool) b
 	case isInRange:
 	case isKept:
 		c.peers[block.Reference.Author].chargeAuthor(c.now.Monotonic, len(block.Encoding))
-		c.reputation.addArrival(block.Reference.Author, source == block.Reference.Author)
+		c.reputation.addArrival(block.Reference.Author, source == block.Reference.Author, c.dag.quorumRound)
 	default:
 		c.peers[source].overheadBucket.charge(c.now.Monotonic, len(block.Encoding)+messageCostBytes)
 	}

@@ -3,7 +3,6 @@ package consensus
 import (
 	"slices"
 
-	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -12,12 +11,11 @@ const (
 	firstLeaderRound = 2
 	// waveRounds is the distance from a leader to its first possible anchor.
 	waveRounds = 3
-	// leaderStride separates the leaders of one round, so that two adjacent seats never lead it alone.
-	leaderStride = 3
 )
 
-// decision is the result for one leader in one round. Once decided it never changes.
+// decision is the result for one leader in one round. Once decided, only a demotion clears it.
 type decision struct {
+	leader   record.Owner
 	decided  bool
 	indirect bool
 	// committed is nil for a skipped leader.
@@ -29,53 +27,40 @@ type decision struct {
 type commitRule struct {
 	dag         *dag
 	leaderCount int
+	// demotions points into the core's Position.
+	demotions *demotions
 	// decidedRound is the highest round up to which every leader is decided and emitted.
 	decidedRound uint64
 }
 
-// getLeader returns the leader of round with rank, from 0 to leaderCount-1.
-func getLeader(round uint64, rank int) record.Owner {
-	return record.Owner((round + uint64(rank)*leaderStride) % record.OwnerCount)
-}
-
-// IsLeader reports whether author is one of the leaders of round.
-func IsLeader(m *manifest.Manifest, round uint64, author record.Owner) bool {
-	rule := commitRule{leaderCount: int(m.LeadersPerRound), decidedRound: firstLeaderRound - 1}
-	return rule.getLeaders(round).contains(author)
-}
-
-// getLeaders returns the leaders of round, or none if it is already emitted.
-func (r *commitRule) getLeaders(round uint64) (leaders seatSet) {
-	for rank := 0; rank < r.leaderCount && round > r.decidedRound; rank++ {
-		leaders.add(getLeader(round, rank))
-	}
-	return leaders
-}
-
-// tallyVotes counts a block that has just entered the DAG.
+// tallyVotes counts a block that has just entered the DAG, for every candidate above the GC round.
 func (r *commitRule) tallyVotes(voter *vertex) {
 	round, author := voter.reference.Round, voter.reference.Author
-	for leader := range r.getLeaders(round - 1).all() {
+	if round <= r.dag.gcRound+2 {
+		return
+	}
+	for leader := range r.getCandidates(round - 1).all() {
 		if supported := findPreviousRoundParent(&voter.Header, leader); supported != nil {
 			r.dag.vertices[*supported].supporters.add(author)
 		} else {
 			r.dag.getRound(round - 1).nonSupporters[leader].add(author)
 		}
 	}
-	for leader := range r.getLeaders(max(round, 2) - 2).all() {
-		if confirmed := r.findConfirmed(voter, leader); confirmed != nil {
+	parents := r.dag.appendPreviousRoundParents(make([]*vertex, 0, record.OwnerCount), voter)
+	for leader := range r.getCandidates(round - 2).all() {
+		if confirmed := r.findConfirmed(parents, leader); confirmed != nil {
 			confirmed.confirmers.add(author)
+			voter.confirmedAuthors.add(leader)
 		}
 	}
 }
 
-// findConfirmed returns the block of leader, two rounds below voter, that a quorum of voter's parents
-// support, or nil.
-func (r *commitRule) findConfirmed(voter *vertex, leader record.Owner) *vertex {
+// findConfirmed returns the block of leader that a quorum of a voter's previous-round parents support, or nil.
+func (r *commitRule) findConfirmed(parents []*vertex, leader record.Owner) *vertex {
 	var candidates [record.OwnerCount]record.Digest
 	var supporters [record.OwnerCount]seatSet
 	candidateCount := 0
-	for _, parent := range r.dag.appendPreviousRoundParents(make([]*vertex, 0, record.OwnerCount), voter) {
+	for _, parent := range parents {
 		supported := findPreviousRoundParent(&parent.Header, leader)
 		if supported == nil {
 			continue
@@ -104,6 +89,7 @@ func (r *commitRule) decideLeaders() {
 			if !result.decided {
 				*result = r.decideIndirectly(round, leader)
 			}
+			result.leader = leader
 		}
 	}
 }
@@ -125,11 +111,8 @@ func (r *commitRule) decideIndirectly(round uint64, leader record.Owner) decisio
 	confirmRound := round + waveRounds - 1
 	history := r.dag.listHistory([]*vertex{anchor}, func(parent *vertex) bool { return parent.reference.Round >= confirmRound })
 	for _, voter := range history {
-		if voter.reference.Round != confirmRound {
-			continue
-		}
-		if confirmed := r.findConfirmed(voter, leader); confirmed != nil {
-			return decision{decided: true, indirect: true, committed: confirmed}
+		if voter.reference.Round == confirmRound && voter.confirmedAuthors.contains(leader) {
+			return decision{decided: true, indirect: true, committed: r.findConfirmed(r.dag.appendPreviousRoundParents(nil, voter), leader)}
 		}
 	}
 	return decision{decided: true, indirect: true}
@@ -139,9 +122,10 @@ func (r *commitRule) decideIndirectly(round uint64, leader record.Owner) decisio
 // returns nil if that leader is undecided.
 func (r *commitRule) findAnchor(round uint64) *vertex {
 	for anchorRound := round + waveRounds; anchorRound <= r.dag.getHighestRound(); anchorRound++ {
+		leaders := r.getLeaders(anchorRound)
 		for rank := range r.leaderCount {
-			result := r.dag.getRound(anchorRound).decisions[getLeader(anchorRound, rank)]
-			if !result.decided || result.committed != nil {
+			leader := getLeader(anchorRound, rank)
+			if result := r.dag.getRound(anchorRound).decisions[leader]; leaders.contains(leader) && (!result.decided || result.committed != nil) {
 				return result.committed
 			}
 		}
@@ -149,22 +133,31 @@ func (r *commitRule) findAnchor(round uint64) *vertex {
 	return nil
 }
 
+// clearDecisions forgets the decisions that are not emitted, since their anchors may no longer be leaders.
+func (r *commitRule) clearDecisions() {
+	for round := r.decidedRound + 1; round <= r.dag.getHighestRound(); round++ {
+		clear(r.dag.getRound(round).decisions[:])
+	}
+}
+
 // emitRound advances decidedRound if all leaders of the next round are decided, and returns their
 // decisions in the order of rank. Otherwise it returns nil.
 func (r *commitRule) emitRound() []decision {
 	round := r.decidedRound + 1
-	state := r.dag.getRound(round)
+	state, leaders := r.dag.getRound(round), r.getLeaders(round)
 	if state == nil {
 		return nil
 	}
-	for leader := range r.getLeaders(round).all() {
+	for leader := range leaders.all() {
 		if !state.decisions[leader].decided {
 			return nil
 		}
 	}
-	decisions := make([]decision, r.leaderCount)
-	for rank := range decisions {
-		decisions[rank] = state.decisions[getLeader(round, rank)]
+	decisions := make([]decision, 0, r.leaderCount)
+	for rank := range r.leaderCount {
+		if leader := getLeader(round, rank); leaders.contains(leader) {
+			decisions = append(decisions, state.decisions[leader])
+		}
 	}
 	r.decidedRound = round
 	return decisions

@@ -131,6 +131,7 @@ func TestDrawnDAGs(t *testing.T) {
 func addRandomRound(b *dagBuilder, random *rand.Rand, round uint64) {
 	avoidProbability := []float64{0, 0, 0, 0.3, 0.5, 1}[random.IntN(6)]
 	earlier := slices.Clone(b.blocks)
+	leaders := (&commitRule{leaderCount: min(int(b.consortium.Manifest.LeadersPerRound), 3)}).getCandidates(round - 1)
 	for _, author := range random.Perm(record.OwnerCount)[:min(record.Quorum+random.IntN(6), record.OwnerCount)] {
 		for isFirst := true; isFirst || author >= record.Quorum && random.IntN(3) == 0; isFirst = false {
 			random.Shuffle(len(earlier), func(first, second int) { earlier[first], earlier[second] = earlier[second], earlier[first] })
@@ -146,7 +147,7 @@ func addRandomRound(b *dagBuilder, random *rand.Rand, round uint64) {
 				}
 			}
 			link(targetCount, func(parent record.BlockReference) bool {
-				return parent.Round == round-1 && (!avoidsLeaders || !IsLeader(b.consortium.Manifest, parent.Round, parent.Author))
+				return parent.Round == round-1 && (!avoidsLeaders || !leaders.contains(parent.Author))
 			})
 			link(record.Quorum, func(parent record.BlockReference) bool { return parent.Round == round-1 })
 			link(len(parents)+random.IntN(2), func(parent record.BlockReference) bool { return parent.Round < round-1 })
@@ -161,8 +162,12 @@ func TestCommitsMatchTheNaiveRuleOnRandomDAGs(t *testing.T) {
 	shapeCounts := map[string]int{}
 	for seed := range uint64(120) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		b := newBuilder(newConsortium([]uint8{1, 1, 2, 3}[seed%4]))
-		for round := range uint64(50) {
+		b := newBuilder(newConsortium([]uint8{1, 2, 3, 7, 7}[seed%5]))
+		roundCount := uint64(50)
+		if seed%7 == 0 {
+			roundCount += 2 * minDemotionRounds
+		}
+		for round := range roundCount {
 			addRandomRound(b, random, round+1)
 		}
 		expected := newNaiveLog(b, shapeCounts).listCommits()
@@ -197,6 +202,7 @@ func TestCommitsMatchTheNaiveRuleOnRandomDAGs(t *testing.T) {
 	for _, shape := range []string{
 		"direct commit", "direct skip", "indirect commit", "indirect skip", "skipped anchor", "indirect anchor", "undecided anchor",
 		"committed leader with a twin", "twin in one commit", "twin of a delivered block", "late block", "collected block", "position",
+		"late leader", "repeated demotion",
 	} {
 		require.GreaterOrEqual(t, shapeCounts[shape], 10, shape)
 	}

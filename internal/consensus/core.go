@@ -88,7 +88,7 @@ func New(config Config) (*Core, error) {
 		pacer:     pacer{medianLatency: initialQuorumLatency},
 		ownBucket: byteBucket{bytesPerSecond: config.AuthorBytesPerSecond - config.AuthorBytesPerSecond/8, capacity: 50 * time.Millisecond},
 	}
-	c.rule = commitRule{dag: c.dag, leaderCount: int(config.Manifest.LeadersPerRound)}
+	c.rule = commitRule{dag: c.dag, leaderCount: int(config.Manifest.LeadersPerRound), demotions: &c.position.demotions}
 	for seat := range c.peers {
 		c.peers[seat] = newPeer(config.AuthorBytesPerSecond)
 	}
@@ -221,6 +221,7 @@ func (c *Core) setPosition(position Position) {
 	c.rule.decidedRound = max(position.Leader.Round, firstLeaderRound-1)
 	c.Prune(position.GCRound)
 	c.collectGarbage()
+	c.rule.clearDecisions()
 	for _, state := range c.dag.rounds {
 		for _, twins := range state.vertices {
 			for _, held := range twins {

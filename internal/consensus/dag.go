@@ -12,8 +12,10 @@ type vertex struct {
 	undelivered bool
 	// isShared is set once this seat has linked the block, or sent it to all peers.
 	isShared bool
-	// supporters and confirmers are tallied for leader blocks only.
+	// supporters and confirmers are tallied for the blocks of candidate leaders only.
 	supporters, confirmers seatSet
+	// confirmedAuthors are the candidates, two rounds below, of which this block confirms a block.
+	confirmedAuthors seatSet
 	// traversalID is that of the last traversal that visited the vertex.
 	traversalID uint64
 }

@@ -24,20 +24,33 @@ func (c *Core) commitLeaders() {
 		c.isDAGChanged = false
 		c.rule.decideLeaders()
 		for decisions := c.rule.emitRound(); decisions != nil; decisions = c.rule.emitRound() {
-			var leaders []*vertex
-			for rank, result := range decisions {
-				c.countDecision(result)
-				if result.indirect {
-					c.reputation.addIndirectDecision(getLeader(c.rule.decidedRound, rank), c.rule.decidedRound)
-				}
-				if result.committed != nil {
-					leaders = append(leaders, result.committed)
-				}
-			}
-			if len(leaders) > 0 {
-				c.deliverCommit(leaders)
-			}
+			c.applyDecisions(decisions)
 		}
+	}
+}
+
+// applyDecisions updates the schedule for an emitted round, and delivers its commit if it has one.
+func (c *Core) applyDecisions(decisions []decision) {
+	leaders := make([]*vertex, 0, record.OwnerCount)
+	var skipped seatSet
+	var firstCommitted *vertex
+	for _, result := range decisions {
+		c.countDecision(result)
+		if result.indirect {
+			c.reputation.addIndirectDecision(result.leader, c.rule.decidedRound)
+		}
+		if result.committed == nil {
+			skipped.add(result.leader)
+		} else {
+			leaders, firstCommitted = append(leaders, result.committed), cmp.Or(firstCommitted, result.committed)
+		}
+	}
+	if demoted := c.rule.demoteLeaders(skipped, firstCommitted); demoted != 0 {
+		c.stats.Demotions += uint64(demoted.count())
+		c.isDAGChanged = true // The later rounds must be decided again.
+	}
+	if len(leaders) > 0 {
+		c.deliverCommit(leaders)
 	}
 }
 
@@ -93,7 +106,7 @@ func (c *Core) deliverCommit(leaders []*vertex) {
 // compareForDelivery sorts by round, then by author starting at the round's first leader, then by digest.
 func compareForDelivery(first, second *vertex) int {
 	getRank := func(reference *record.BlockReference) record.Owner {
-		return (reference.Author + record.OwnerCount - getLeader(reference.Round, 0)) % record.OwnerCount
+		return (reference.Author + record.OwnerCount - GetFirstLeader(reference.Round)) % record.OwnerCount
 	}
 	return cmp.Or(
 		cmp.Compare(first.reference.Round, second.reference.Round),

@@ -14,6 +14,7 @@ type naiveLog struct {
 	blocks      map[record.BlockReference]*Block
 	rounds      map[uint64][]*Block
 	shapeCounts map[string]int
+	demotions   [7]naiveDemotion
 }
 
 type naiveDecision struct {
@@ -101,20 +102,67 @@ func (n *naiveLog) countShape(shape string, occurs bool) {
 	}
 }
 
-// listCommits returns the commits in the form of formatCommits.
-func (n *naiveLog) listCommits() []string {
-	leaderCount, highestRound := uint64(n.builder.consortium.Manifest.LeadersPerRound), uint64(len(n.rounds))
-	decisions := make([]naiveDecision, (highestRound+4)*leaderCount)
-	for round := highestRound; round >= 2; round-- {
-		for rank := range leaderCount {
-			decisions[round*leaderCount+rank] = n.decideLeader(round, record.Owner((round+3*rank)%7), decisions[(round+3)*leaderCount:])
+// naiveDemotion is the last round and the length of a seat's latest demotion.
+type naiveDemotion struct{ lastRound, roundCount int }
+
+// listLeaders returns the leaders of round in the order of rank.
+func (n *naiveLog) listLeaders(round int) (leaders []record.Owner) {
+	for rank := range int(n.builder.consortium.Manifest.LeadersPerRound) {
+		if seat := (round + 3*rank) % 7; rank == 0 || round > n.demotions[seat].lastRound {
+			leaders = append(leaders, record.Owner(seat))
 		}
 	}
+	return leaders
+}
+
+// decideRounds decides every round from the highest down to firstRound. The result is indexed by round.
+func (n *naiveLog) decideRounds(firstRound int) [][]naiveDecision {
+	decisions := make([][]naiveDecision, max(len(n.rounds), firstRound)+4)
+	for round := max(len(n.rounds), firstRound); round >= firstRound; round-- {
+		for _, leader := range n.listLeaders(round) {
+			decisions[round] = append(decisions[round], n.decideLeader(uint64(round), leader, slices.Concat(decisions[round+3:]...)))
+		}
+	}
+	return decisions
+}
+
+// demoteSeats reports whether the results of round, whose committed blocks are committed, demote a seat.
+func (n *naiveLog) demoteSeats(round int, results []naiveDecision, committed []*Block) bool {
+	demoted := map[record.Owner]bool{}
+	for rank, seat := range n.listLeaders(round) {
+		if results[rank].committed == nil && round > n.demotions[seat].lastRound {
+			demoted[seat] = true
+		}
+	}
+	if len(committed) > 0 && round >= 5 {
+		for _, seat := range n.listLeaders(round - 3) {
+			failures := slices.DeleteFunc(slices.Clone(committed[0].Header.Parents), func(parent record.BlockReference) bool {
+				return int(parent.Round) != round-1 ||
+					slices.ContainsFunc(n.listTwins(uint64(round-3), seat), func(leader *Block) bool { return n.isConfirmation(n.blocks[parent], leader) })
+			})
+			if len(failures) >= 3 && round-3 > n.demotions[seat].lastRound {
+				demoted[seat] = true
+				n.shapeCounts["late leader"]++
+			}
+		}
+	}
+	for seat := range demoted {
+		previous := n.demotions[seat]
+		n.countShape("repeated demotion", previous.roundCount > 0)
+		roundCount := min(max(2*previous.roundCount>>((round-previous.lastRound)/128), 64), 2048)
+		n.demotions[seat] = naiveDemotion{round + roundCount, roundCount}
+	}
+	return len(demoted) > 0
+}
+
+// listCommits returns the commits in the form of formatCommits.
+func (n *naiveLog) listCommits() []string {
+	decisions := n.decideRounds(2)
 	var commits []*Commit
 	var delivered []*Block
 	var gcRound uint64
 	for round := uint64(2); ; round++ {
-		results := decisions[round*leaderCount:][:leaderCount]
+		results := decisions[round]
 		if slices.ContainsFunc(results, func(result naiveDecision) bool { return result.kind == "" }) {
 			return formatCommits(n.builder, commits)
 		}
@@ -125,6 +173,9 @@ func (n *naiveLog) listCommits() []string {
 				leaders = append(leaders, result.committed)
 				n.countShape("committed leader with a twin", len(n.listTwins(round, result.committed.Reference.Author)) > 1)
 			}
+		}
+		if n.builder.consortium.Manifest.LeadersPerRound > 1 && n.demoteSeats(int(round), results, leaders) {
+			decisions = n.decideRounds(int(round) + 1)
 		}
 		if len(leaders) > 0 {
 			commit := &Commit{Leader: leaders[0].Reference, Blocks: n.linearize(leaders, delivered, gcRound)}

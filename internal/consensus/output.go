@@ -113,6 +113,7 @@ type Stats struct {
 	DirectSkips        uint64
 	IndirectCommits    uint64
 	IndirectSkips      uint64
+	Demotions          uint64
 	LeaderTimeouts     uint64
 	StalledRounds      uint64 // rounds in which the stall timeout grew
 	FetchRequests      uint64

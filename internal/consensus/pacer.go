@@ -15,6 +15,10 @@ const (
 	idleHeartbeat   = 250 * time.Millisecond
 	minIdleInterval = 200 * time.Millisecond
 
+	// A peer's block shortens the minimum round by one part in alignmentDivisor, until all seats propose
+	// together. Otherwise two seats can stay nearly a round early, and leave out the others' blocks.
+	alignmentDivisor = 8
+
 	minLeaderTimeout = 2 * time.Millisecond
 	maxLeaderTimeout = time.Second
 	// timeoutLatencies is the leader timeout, in median times from an own block to its round's quorum.
@@ -160,7 +164,9 @@ func (c *Core) getRoundInterval(round uint64) time.Duration {
 	switch {
 	case authors.hasHonestSeat():
 		return 0
-	case authors != 0 || hasPayload || round <= c.unpacedUntilRound:
+	case authors != 0:
+		return max(c.config.MinRoundDuration-c.config.MinRoundDuration/alignmentDivisor-c.pacer.savedTime, 0)
+	case hasPayload || round <= c.unpacedUntilRound:
 		return max(c.config.MinRoundDuration-c.pacer.savedTime, 0)
 	case c.hasOpenJobs || round > c.rule.decidedRound+waveRounds:
 		// At the idle pace, the rounds that decide a leader indirectly would look like a stalled log.

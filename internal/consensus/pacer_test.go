@@ -111,6 +111,17 @@ func TestOnePeersBlockEndsTheHeartbeatWait(t *testing.T) {
 	require.Len(t, d.proposed, 2)
 }
 
+func TestPeersBlockShortensTheMinimumRound(t *testing.T) {
+	const minRound = 8 * time.Millisecond
+	b := newBuilder(oneLeader)
+	d := newDriver(t, oneLeader, 0, func(config *Config) { config.MinRoundDuration = minRound }).start().resume()
+	startTime := d.now
+	d.stream(b.addRounds(1, 1, "bcdefg")...)
+	d.stream(b.addBlock(2, 1, b.listReferences(1, "bcdefg"), nil))
+	d.advanceUntilProposal(2, time.Second)
+	require.Equal(t, 7*time.Millisecond, d.now-startTime)
+}
+
 func TestAbsentLeaderIsAwaitedOnce(t *testing.T) {
 	b := newBuilder(oneLeader)
 	d := newDriver(t, oneLeader, 0).start().resume()

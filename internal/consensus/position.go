@@ -8,7 +8,11 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-const positionVersion = 1
+// A position has the second version, which ends with the demotions, once a seat has been demoted.
+const (
+	positionVersion          = 1
+	demotionsPositionVersion = 2
+)
 
 // Position is all that the order of later commits depends on, besides the DAG above GCRound. The
 // zero value is genesis.
@@ -22,6 +26,7 @@ type Position struct {
 	GCRound uint64
 	// delivered holds the authors delivered in each round from GCRound+1 to Leader.Round.
 	delivered []seatSet
+	demotions demotions
 }
 
 // DecodePosition decodes a Commit.Position. Empty input is genesis.
@@ -44,12 +49,18 @@ func (p *Position) encode() []byte { return codec.Append(nil, codec.Func(p.code)
 
 func (p *Position) code(c *codec.Codec) {
 	version := uint8(positionVersion)
-	codec.Enum(c, "position version", &version, positionVersion, positionVersion)
+	if p.demotions != (demotions{}) {
+		version = demotionsPositionVersion
+	}
+	codec.Enum(c, "position version", &version, positionVersion, demotionsPositionVersion)
 	c.SafeInteger("commit index", &p.Index)
 	c.SafeInteger("log clock", &p.ClockMs)
 	p.Leader.Code(c)
 	c.SafeInteger("GC round", &p.GCRound)
 	codec.List(c, "delivered rounds", &p.delivered, math.MaxInt32, (*seatSet).code)
+	if version == demotionsPositionVersion {
+		p.demotions.code(c)
+	}
 }
 
 // isDeliverable reports whether a block with reference's round and author can still be delivered.

@@ -14,10 +14,11 @@ const (
 	penaltyDelayRounds = 14
 
 	// A block that first arrives from another seat than its author adds missCost to the author's miss
-	// score, and any other subtracts 1. From minRelayScore we ask peers to relay that author.
+	// score, and any other subtracts 1. From minRelayScore we ask peers to relay that author, until the
+	// score has fallen from maxMissScore.
 	missCost      = 32
 	minRelayScore = 3 * missCost
-	maxMissScore  = 8 * missCost
+	maxMissScore  = 16 * missCost
 )
 
 // reputation tracks the authors that put delays on the critical path. It only chooses among valid
@@ -86,11 +87,13 @@ func (r *reputation) getErraticLeaders(round uint64) seatSet {
 	})
 }
 
-func (r *reputation) addArrival(author record.Owner, isFromAuthor bool) {
-	if state := &r.authors[author]; isFromAuthor {
+// addArrival counts no miss of a relayed author, since a relayed copy often precedes the author's by
+// chance. So each relay ends, and the next miss starts it again.
+func (r *reputation) addArrival(author record.Owner, isFromAuthor bool, quorumRound uint64) {
+	if state := &r.authors[author]; isFromAuthor || r.getRelayAuthors(quorumRound).contains(author) {
 		state.missScore = max(state.missScore-1, 0)
-	} else {
-		state.missScore = min(state.missScore+missCost, maxMissScore)
+	} else if state.missScore += missCost; state.missScore >= minRelayScore {
+		state.missScore = maxMissScore
 	}
 }
 

@@ -121,6 +121,21 @@ func TestSelectiveSendingLeavesTheCriticalPath(t *testing.T) {
 	require.Equal(t, uint64(20), victim.GetStatus().QuorumRound)
 }
 
+func TestRelayEndsAlthoughItsCopiesComeFirst(t *testing.T) {
+	var r reputation
+	for range minRelayScore / missCost {
+		require.Zero(t, r.getRelayAuthors(1))
+		r.addArrival(6, false, 1)
+	}
+	for range maxMissScore - minRelayScore + 1 {
+		require.Equal(t, newSeatSet(6), r.getRelayAuthors(1))
+		r.addArrival(6, false, 1)
+	}
+	require.Zero(t, r.getRelayAuthors(1))
+	r.addArrival(6, false, 1)
+	require.Equal(t, newSeatSet(6), r.getRelayAuthors(1), "one further miss")
+}
+
 func TestWithheldChainIsSentToAllBeforeItIsLinked(t *testing.T) {
 	b := newBuilder(newConsortium(1))
 	b.consortium.Manifest.GCDepthRounds = 1000

@@ -114,7 +114,7 @@ func (p *faultyPeers) sendProposal(to record.Owner, body []byte) {
 		body = current.twinBody
 		p.equivocate.countVariant("block")
 	}
-	isLate := round/delayPhaseRounds%delayPhaseCount == 0 || consensus.IsLeader(p.seat.Manifest, round, p.seat.Owner)
+	isLate := round/delayPhaseRounds%delayPhaseCount == 0 || consensus.GetFirstLeader(round) == p.seat.Owner
 	if !isLate || p.delay.findFault(transfer) == nil {
 		p.Peers.Send(to, consensus.KindProposal, body)
 		return

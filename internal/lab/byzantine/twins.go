@@ -26,7 +26,7 @@ func (p *faultyPeers) signTwinBlock(block *consensus.Block) *consensus.Block {
 	switch header.Round % 3 {
 	case 0:
 		for _, parent := range header.Parents {
-			if parent.Author != header.Author && consensus.IsLeader(p.seat.Manifest, parent.Round, parent.Author) {
+			if parent.Author != header.Author && consensus.GetFirstLeader(parent.Round) == parent.Author {
 				removeParent(&header, parent.Author)
 			}
 		}

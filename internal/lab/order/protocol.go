@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -36,9 +37,7 @@ func (c *seatConfig) buildConsortium() *testconsortium.Consortium {
 		for owner, address := range c.Addresses {
 			definition.Owners[owner].SeatAddress = address
 		}
-		if c.Options.LeadersPerRound > 0 {
-			definition.LeadersPerRound = c.Options.LeadersPerRound
-		}
+		definition.LeadersPerRound = cmp.Or(c.Options.LeadersPerRound, manifest.DefaultLeadersPerRound)
 	})
 }
 

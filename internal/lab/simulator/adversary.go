@@ -101,7 +101,7 @@ func (a *adversary) holdProposal(p *process, envelope consensus.Envelope) {
 
 func (a *adversary) chooseDelay(s *simulation, block *consensus.Block, recipient record.Owner) time.Duration {
 	target := s.nodes[recipient].process
-	isLeader := consensus.IsLeader(s.consortium.Manifest, block.Reference.Round, block.Reference.Author)
+	isLeader := consensus.GetFirstLeader(block.Reference.Round) == block.Reference.Author
 	switch {
 	case target == nil:
 	case a.behavior == BehaviorDelay || a.behavior == BehaviorDelayAsLeader && isLeader:

@@ -22,15 +22,17 @@ type environment struct {
 	minLatency, maxLatency time.Duration
 	jitter                 time.Duration
 	duration               time.Duration
+	minRoundDuration       time.Duration
 }
 
 var (
-	loopback     = environment{"loopback", 100 * time.Microsecond, 150 * time.Microsecond, 80 * time.Microsecond, 4 * time.Second}
+	loopback     = environment{"loopback", 100 * time.Microsecond, 150 * time.Microsecond, 80 * time.Microsecond, 4 * time.Second, 0}
 	environments = []environment{
 		loopback,
-		{"hosts", time.Millisecond, 1700 * time.Microsecond, 200 * time.Microsecond, 8 * time.Second},
-		{"wan", time.Millisecond, 40 * time.Millisecond, time.Millisecond, 80 * time.Second},
-		{"overloaded", 100 * time.Microsecond, 150 * time.Microsecond, 5 * time.Millisecond, 30 * time.Second},
+		{"hosts", time.Millisecond, 1700 * time.Microsecond, 200 * time.Microsecond, 8 * time.Second, 0},
+		{"peak", time.Millisecond, 1700 * time.Microsecond, 200 * time.Microsecond, 15 * time.Second, 5 * time.Millisecond},
+		{"wan", time.Millisecond, 40 * time.Millisecond, time.Millisecond, 80 * time.Second, 0},
+		{"overloaded", 100 * time.Microsecond, 150 * time.Microsecond, 5 * time.Millisecond, 30 * time.Second, 0},
 	}
 )
 
@@ -43,11 +45,10 @@ const (
 // orderModel measures consensus alone: requests arrive at honest seats, and are timed to the third
 // honest seat's commit. The faults begin when the measurement does.
 type orderModel struct {
-	environment      environment
-	leaderCount      uint8
-	minRoundDuration time.Duration
-	fault            Behavior
-	faultyOwners     [2]record.Owner
+	environment  environment
+	leaderCount  uint8
+	fault        Behavior
+	faultyOwners [2]record.Owner
 
 	submitTimes    []time.Duration
 	commitCounts   []int
@@ -91,7 +92,7 @@ func (a *orderApplication) applyCommit(commit *consensus.Commit) {
 func (m *orderModel) run(seed uint64) *simulation {
 	s := newSimulation(seed)
 	s.consortium = testconsortium.New(func(definition *manifest.Definition) { definition.LeadersPerRound = m.leaderCount })
-	s.minRoundDuration = m.minRoundDuration
+	s.minRoundDuration = m.environment.minRoundDuration
 	s.drawSyncDuration = func() time.Duration { return s.drawDuration(200*time.Microsecond, 500*time.Microsecond) }
 	s.newApplication = func(p *process) application { return &orderApplication{process: p, model: m} }
 	s.network.setLatencies(m.environment.minLatency, m.environment.maxLatency)
@@ -189,8 +190,8 @@ func BenchmarkCommitLatency(b *testing.B) {
 		}
 	}
 	for _, duration := range []time.Duration{250 * time.Microsecond, 500 * time.Microsecond, 2 * time.Millisecond, 5 * time.Millisecond} {
-		measure(fmt.Sprintf("min-round/%v", duration), orderModel{
-			environment: loopback, leaderCount: manifest.DefaultLeadersPerRound, minRoundDuration: duration, fault: BehaviorCorrect,
-		})
+		links := loopback
+		links.minRoundDuration = duration
+		measure(fmt.Sprintf("min-round/%v", duration), orderModel{environment: links, leaderCount: manifest.DefaultLeadersPerRound, fault: BehaviorCorrect})
 	}
 }

@@ -73,7 +73,7 @@ func (s *simulation) drawConfiguration() {
 	s.consortium = testconsortium.New(func(definition *manifest.Definition) {
 		definition.GCDepthRounds = drawElement[uint32](s, 16, 16, 24, 64)
 		definition.SnapshotIntervalMs = drawElement[uint32](s, 200, 400, 1000)
-		definition.LeadersPerRound = drawElement[uint8](s, 1, 1, 2, 2, 3, 7)
+		definition.LeadersPerRound = drawElement[uint8](s, 1, 2, 3, 7, 7, 7)
 	})
 	s.minRoundDuration = drawElement(s, 8*time.Millisecond, 15*time.Millisecond, 25*time.Millisecond)
 	maxSyncDuration := drawElement(s, time.Millisecond, 5*time.Millisecond, 20*time.Millisecond)

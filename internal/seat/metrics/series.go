@@ -119,6 +119,7 @@ func collectConsensus(out output, snapshot *Snapshot) {
 		"direct_commit": stats.DirectCommits, "direct_skip": stats.DirectSkips, "indirect_commit": stats.IndirectCommits, "indirect_skip": stats.IndirectSkips,
 	})
 	out.addCounter("leader_timeouts_total", "Waits for a leader that timed out.", stats.LeaderTimeouts)
+	out.addCounter("leader_demotions_total", "Times that the log took a late seat out of the leaders.", stats.Demotions)
 	out.addCounter("block_fetches_total", "Requests to peers for missing blocks or rounds.", stats.FetchRequests+stats.RangeRequests)
 	out.addCounter("snapshot_installs_total", "Snapshots from peers at which consensus continued.", stats.InstalledPositions)
 	out.addGauge("backlog_bytes", "Memory of the work that waits for the disk or the scheduler.", float64(stats.BacklogBytes))

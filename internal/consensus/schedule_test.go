@@ -1,0 +1,63 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+func TestEveryTimelyBlockCommitsWithItsOwnRound(t *testing.T) {
+	b := newBuilder(newConsortium(record.OwnerCount))
+	d := newDriver(t, b.consortium, 0)
+	for _, block := range b.addRounds(1, 10, "abcdefg") {
+		d.Replay(block)
+	}
+	d.advance(0)
+	require.Equal(t, []string{"b8: b8 c8 d8 e8 f8 g8 a8"}, formatCommits(b, d.commits[len(d.commits)-1:]))
+	require.Zero(t, d.GetStats().Demotions)
+}
+
+func TestLeaderThatLeavesRoundsUndecidedIsDemotedForEverLonger(t *testing.T) {
+	b := newBuilder(newConsortium(record.OwnerCount))
+	d := newDriver(t, b.consortium, 0)
+	b.addRounds(1, 1, "abcdefg")
+	// extendLog returns how many of the added rounds did not commit the round two below.
+	extendLog := func(roundCount int, isLate bool) (delayedCount int) {
+		for range roundCount {
+			round := b.blocks[len(b.blocks)-1].Reference.Round + 1
+			for author := range record.Owner(record.OwnerCount) {
+				parents := "abcdefg"
+				if isLate && author < 3 && GetFirstLeader(round-1) != 6 {
+					parents = "abcdef" // Four supporters are too few for a commit of g, and too many for a skip.
+				}
+				b.addBlock(round, author, b.listReferences(round-1, parents), nil)
+			}
+			for _, block := range b.blocks[len(b.blocks)-2*record.OwnerCount:] {
+				d.Replay(block)
+			}
+			if d.advance(0); d.position.Leader.Round+2 < round {
+				delayedCount++
+			}
+		}
+		return delayedCount
+	}
+	require.Less(t, extendLog(400, true), 20)
+	require.Equal(t, demotions{6: {d.position.demotions[6].lastRound, 4 * minDemotionRounds}}, d.position.demotions)
+
+	require.Zero(t, extendLog(100+3*halvingRounds, false))
+	require.Equal(t, allSeats, d.rule.getLeaders(d.rule.decidedRound+1))
+	require.Positive(t, extendLog(10, true))
+	require.EqualValues(t, minDemotionRounds, d.position.demotions[6].durationRounds)
+}
+
+func TestPositionWithoutDemotionsHasTheFirstVersion(t *testing.T) {
+	for version, position := range map[uint8]Position{positionVersion: {Index: 1}, demotionsPositionVersion: {Index: 1, demotions: demotions{3: {70, 64}}}} {
+		encoding := position.encode()
+		require.Equal(t, version, encoding[0])
+		decoded, err := DecodePosition(encoding)
+		require.NoError(t, err)
+		require.Equal(t, position.demotions, decoded.demotions)
+	}
+}
