@@ -106,10 +106,11 @@ func TestPruneOfALiveLedgerKeepsOpenJobs(t *testing.T) {
 	l := openLedger(t, fs)
 	for _, entry := range getTestLog() {
 		require.NoError(t, l.Append(entry))
-		for index, item := range entry.Records {
+		for _, item := range entry.Records {
 			if id, _ := getJobID(item); item.Tag() == record.TagOutcome {
-				_, err := l.BuildCertificate(entry, index, nil)
+				job, err := l.FindJob(id)
 				require.NoError(t, err, "job %v", id)
+				require.NotNil(t, job.Certificate, "job %v", id)
 			}
 		}
 		require.NoError(t, l.Seal())

@@ -53,13 +53,12 @@ func BenchmarkAppend(b *testing.B) {
 	b.ReportMetric(float64(l.GetStats().IndexBytes)/jobCount, "index-B/job")
 }
 
-// BenchmarkBuildCertificate builds the certificates of recent entries.
-func BenchmarkBuildCertificate(b *testing.B) {
+// BenchmarkProveOutcome builds the certificates of recent entries.
+func BenchmarkProveOutcome(b *testing.B) {
 	for _, test := range []struct {
 		name         string
 		jobsPerEntry int
-		request      *record.Request
-	}{{"peak", 30, new(record.Request)}, {"large-entries", 1000, new(record.Request)}, {"request-lookup", 30, nil}} {
+	}{{"peak", 30}, {"large-entries", 1000}} {
 		b.Run(test.name, func(b *testing.B) {
 			l := openOnDisk(b, b.TempDir())
 			defer l.Close()
@@ -76,7 +75,7 @@ func BenchmarkBuildCertificate(b *testing.B) {
 			b.ReportAllocs()
 			for count := 0; b.Loop(); count++ {
 				outcome := outcomes[count%len(outcomes)]
-				if _, err := l.BuildCertificate(outcome.entry, outcome.index, test.request); err != nil {
+				if _, err := l.ProveOutcome(outcome.entry, outcome.index); err != nil {
 					b.Fatal(err)
 				}
 			}

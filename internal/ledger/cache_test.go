@@ -37,7 +37,7 @@ func TestCertificateDoesNotRetainTheEntriesOfItsVotes(t *testing.T) {
 		require.NoError(t, err)
 		for index, item := range entry.Records {
 			if _, ok := item.(*record.Outcome); ok {
-				built, err := l.BuildCertificate(entry, index, nil)
+				built, err := l.ProveOutcome(entry, index)
 				require.NoError(t, err)
 				certificates = append(certificates, built)
 			}

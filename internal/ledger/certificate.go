@@ -11,27 +11,19 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// BuildCertificate returns the certificate of the outcome at recordIndex in entry, which was already
-// appended. If request is nil, it is looked up, which costs far more than the rest. The error is an
-// ErrNotFound if the request or a vote is at a height that the ledger lacks.
-func (l *Ledger) BuildCertificate(entry *record.LedgerEntry, recordIndex int, request *record.Request) (*record.Certificate, error) {
+// ProveOutcome returns the certificate of the outcome at recordIndex in entry, which was already appended,
+// without its request. Finding that would cost far more than the rest. The error is an ErrNotFound if a vote
+// is at a height that the ledger lacks.
+func (l *Ledger) ProveOutcome(entry *record.LedgerEntry, recordIndex int) (*record.Certificate, error) {
 	outcome, ok := entry.Records[recordIndex].(*record.Outcome)
 	if !ok {
 		return nil, fmt.Errorf("record %d at height %d is not an outcome", recordIndex, entry.Checkpoint.Height)
-	}
-	if request == nil {
-		records, err := l.findJobRecords(outcome.JobID)
-		if err != nil {
-			return nil, err
-		}
-		request = &records.assignment.entry.Records[records.assignment.index].(*record.Assignment).Request
 	}
 	// One allocation holds the certificate and its votes.
 	built := &struct {
 		record.Certificate
 		votes [record.VoteQuorum]record.SignedVote
 	}{}
-	built.Request = *request
 	built.Outcome = record.Proven[*record.Outcome]{Record: outcome, Inclusion: entry.ProveRecord(l.directory.consortium, recordIndex)}
 	for index, reference := range outcome.Votes {
 		var err error

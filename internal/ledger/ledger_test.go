@@ -30,8 +30,9 @@ func TestAppendedRecordsAreVisibleOnReturn(t *testing.T) {
 			job, err := l.FindJob(id)
 			require.NoError(t, err)
 			if item.Tag() == record.TagOutcome {
-				built, err := l.BuildCertificate(entry, index, nil)
+				built, err := l.ProveOutcome(entry, index)
 				require.NoError(t, err)
+				built.Request = job.Ack.Record.Request
 				require.NoError(t, verifier.VerifyCertificate(built))
 				require.Equal(t, job.Certificate, built)
 			}
@@ -134,8 +135,9 @@ func TestCertificateUsesTheMatchingOneOfConflictingVotes(t *testing.T) {
 	entry := consortium.NewEntry(nil, append(records, outcome)...)
 	l := openLedger(t, vfs.NewMem())
 	require.NoError(t, l.Append(entry))
-	built, err := l.BuildCertificate(entry, record.VoteQuorum, &request)
+	built, err := l.ProveOutcome(entry, record.VoteQuorum)
 	require.NoError(t, err)
+	built.Request = request
 	require.NoError(t, verifier.VerifyCertificate(built))
 
 	first, err := l.FindSignedVote(1, 2, outcome.RequestDigest)

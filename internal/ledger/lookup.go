@@ -175,7 +175,10 @@ func (l *Ledger) FindJob(id record.JobID) (*Job, error) {
 		job.Incomplete = records.gaps.Add(l.ListPruned()...).overlaps(records.getLifetime())
 		return job, nil
 	}
-	job.Certificate, err = l.BuildCertificate(records.outcome.entry, records.outcome.index, &job.Ack.Record.Request)
+	job.Certificate, err = l.ProveOutcome(records.outcome.entry, records.outcome.index)
+	if err == nil {
+		job.Certificate.Request = job.Ack.Record.Request
+	}
 	if job.Incomplete = errors.Is(err, ErrNotFound); err != nil && !job.Incomplete {
 		return nil, err
 	}

@@ -152,7 +152,7 @@ func (b *answerBuilder) addRecord(to *subscription, entry *record.LedgerEntry, i
 		b.addAnswer(to, deviceprotocol.Answer{Kind: deviceprotocol.AnswerExtension, Extension: proven})
 		return
 	}
-	certificate, err := b.server.config.Ledger.BuildCertificate(entry, index, to.query.Request)
+	certificate, err := b.server.config.Ledger.ProveOutcome(entry, index)
 	if err != nil {
 		b.addAnswer(to, b.server.explainLookupError(err))
 		return

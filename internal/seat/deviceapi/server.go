@@ -64,7 +64,7 @@ type Ledger interface {
 	ListPruned() []ledger.Range
 	FindJob(id record.JobID) (*ledger.Job, error)
 	FindByReference(owner record.Owner, reference string, limit int) ([]*record.Ack, error)
-	BuildCertificate(entry *record.LedgerEntry, recordIndex int, request *record.Request) (*record.Certificate, error)
+	ProveOutcome(entry *record.LedgerEntry, recordIndex int) (*record.Certificate, error)
 }
 
 // Config holds a Server's dependencies.

@@ -95,7 +95,8 @@ func assembleJob(answers []deviceprotocol.Answer) *ledger.Job {
 		case deviceprotocol.AnswerExtension:
 			job.Extensions = append(job.Extensions, *answer.Extension)
 		case deviceprotocol.AnswerOutcome:
-			job.Certificate = answer.Certificate
+			job.Certificate = new(*answer.Certificate)
+			job.Certificate.Request = job.Ack.Record.Request
 		}
 	}
 	return job

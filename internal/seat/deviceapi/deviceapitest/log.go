@@ -311,8 +311,9 @@ func (l *Log) FindByReference(owner record.Owner, reference string, limit int) (
 	return acks, nil
 }
 
-// BuildCertificate implements deviceapi.Ledger.
-func (l *Log) BuildCertificate(entry *record.LedgerEntry, recordIndex int, _ *record.Request) (*record.Certificate, error) {
+// ProveOutcome implements deviceapi.Ledger.
+func (l *Log) ProveOutcome(entry *record.LedgerEntry, recordIndex int) (*record.Certificate, error) {
 	proofs, _ := l.certificates.Load(entry)
-	return proofs.([]*record.Certificate)[recordIndex], nil
+	proof := proofs.([]*record.Certificate)[recordIndex]
+	return &record.Certificate{Outcome: proof.Outcome, Votes: proof.Votes}, nil
 }
