@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -13,6 +14,8 @@ const (
 	// it asks the next. That doubles with each pull, but for an urgent one only once all have been asked.
 	pullBytesPerSecond = 25 << 20
 	maxPullInterval    = 4 * time.Second
+	// Longer intervals end on multiples of pullGridInterval, so that a flood of jobs without inputs causes few wake-ups.
+	pullGridInterval = 250 * time.Millisecond
 	// inheritedPullCount is the number of such further pulls before an inherited task is declined.
 	inheritedPullCount = 3
 )
@@ -97,7 +100,10 @@ func (w *worker) pullInput(t *task) {
 		doublingCount = repeatCount
 	}
 	interval := pacer.computeDelay(t.pull.urgent) + time.Duration(t.getInputBytes())*time.Second/pullBytesPerSecond
-	t.pull.timer.Reset(min(interval<<min(doublingCount, 8), maxPullInterval))
+	if interval = min(interval<<min(doublingCount, 8), maxPullInterval); interval >= pullGridInterval {
+		interval = interval.Truncate(pullGridInterval) - pullGridInterval + precisetimer.ComputeAlignedDelay(pullGridInterval)
+	}
+	t.pull.timer.Reset(interval)
 	if trustedBytes := t.countTrustedBytes(); trustedBytes != t.pull.trustedBytes {
 		if t.pull.trustedBytes = trustedBytes; trustedBytes > 0 {
 			return
