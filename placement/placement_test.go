@@ -136,3 +136,48 @@ func TestLoadAwarePrefersALessLoadedWorkerWithoutOverfillingIt(t *testing.T) {
 	require.InEpsilon(t, 1.3, runCounts[0]/runCounts[2], 0.02)
 	require.Less(t, runCounts[1], runCounts[2]/100)
 }
+
+func TestLoadAwareGroupsSmallJobsOnLargeWorkers(t *testing.T) {
+	for name, test := range map[string]struct {
+		slots, runCount, inputBytes uint32
+		expectedSize                int
+	}{
+		"small inputs":   {64, 0, 4 << 10, 4},
+		"large inputs":   {64, 0, 200 << 10, 1},
+		"small workers":  {16, 0, 4 << 10, 1},
+		"two free slots": {64, 62, 4 << 10, 2},
+		"size limit":     {1024, 0, 4 << 10, 32},
+	} {
+		view := newIdleView()
+		for index := range view.Owners {
+			view.Owners[index].Workers = slices.Repeat([]placement.WorkerView{{Slots: test.slots, RunCount: test.runCount}}, workerCount)
+		}
+		policy, err := placement.New("", placement.Options{})
+		require.NoError(t, err)
+		proposals, err := policy.Propose(t.Context(), view, slices.Repeat([]placement.Job{{InputBytes: test.inputBytes}}, 40))
+		require.NoError(t, err)
+		size := slices.IndexFunc(proposals, func(other placement.Proposal) bool { return !slices.Equal(other.Replicas, proposals[0].Replicas) })
+		require.Equal(t, test.expectedSize, size, name)
+	}
+}
+
+func TestLoadAwareEndsAGroupWithAnUnusableWorker(t *testing.T) {
+	for name, edit := range map[string]func(*placement.View, record.WorkerID){
+		"down": func(view *placement.View, id record.WorkerID) { view.Owners[id.Owner].Workers[id.Index].Slots = 0 },
+		"avoided": func(view *placement.View, id record.WorkerID) {
+			view.Owners[id.Owner].Workers[id.Index].AvoidedBy[0] = true
+		},
+		"silent":  func(view *placement.View, id record.WorkerID) { view.Owners[id.Owner].Slots = 0 },
+		"suspect": func(view *placement.View, id record.WorkerID) { view.Owners[0].Suspects[id.Owner] = true },
+	} {
+		policy, err := placement.New("", placement.Options{})
+		require.NoError(t, err)
+		view := newIdleView()
+		first, err := policy.Propose(t.Context(), view, make([]placement.Job, 1))
+		require.NoError(t, err)
+		edit(view, first[0].Replicas[1])
+		second, err := policy.Propose(t.Context(), view, make([]placement.Job, 1))
+		require.NoError(t, err)
+		require.NotContains(t, second[0].Replicas, first[0].Replicas[1], name)
+	}
+}

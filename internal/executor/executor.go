@@ -30,7 +30,7 @@ type Executor struct {
 	manifest  *manifest.Manifest
 	scheduler *scheduler.Scheduler
 	height    uint64
-	// checkpointDigest is that of the checkpoint at height.
+	// checkpointDigest is that of the last complete checkpoint.
 	checkpointDigest record.Digest
 }
 
@@ -89,11 +89,14 @@ func (e *Executor) GetHeight() uint64 { return e.height }
 // Apply advances the state by commit. It uses a block's Attachment if that is its *payload.Parsed.
 func (e *Executor) Apply(commit *consensus.Commit) Step {
 	step := e.UpdateState(commit)
-	e.CompleteStep(commit, &step)
+	e.AddSnapshot(commit, &step)
+	if step.Entry != nil {
+		e.CompleteCheckpoint(step.Entry)
+	}
 	return step
 }
 
-// UpdateState is the first half of Apply, and the only one that needs exclusive access.
+// UpdateState is the first part of Apply, and the only one that needs exclusive access.
 func (e *Executor) UpdateState(commit *consensus.Commit) Step {
 	blocks := make([]scheduler.Block, len(commit.Blocks))
 	for index, block := range commit.Blocks {
@@ -107,22 +110,24 @@ func (e *Executor) UpdateState(commit *consensus.Commit) Step {
 	if len(step.Result.Records) > 0 || commit.Position != nil {
 		e.height++
 		step.Entry = &record.LedgerEntry{Records: step.Result.Records}
+		step.Entry.Checkpoint = record.Checkpoint{
+			Height: e.height, ClockMs: commit.ClockMs, WallTimeMs: commit.WallTimeMs, RecordCount: uint32(len(step.Result.Records)),
+		}
 	}
 	return step
 }
 
-// CompleteStep is the second half of Apply. It computes the snapshot and the checkpoint, while queries run.
-func (e *Executor) CompleteStep(commit *consensus.Commit, step *Step) {
-	if step.Entry == nil {
-		return
-	}
-	id := e.manifest.ID()
-	step.Entry.Checkpoint = record.Checkpoint{
-		Height: e.height, PreviousDigest: e.checkpointDigest, ClockMs: commit.ClockMs, WallTimeMs: commit.WallTimeMs,
-		RecordCount: uint32(len(step.Result.Records)), RecordsRoot: step.Entry.ComputeRoot(id),
-	}
+// AddSnapshot is the second part of Apply. Queries may run meanwhile.
+func (e *Executor) AddSnapshot(commit *consensus.Commit, step *Step) {
 	if commit.Position != nil {
 		step.SnapshotParts, step.Entry.Checkpoint.StateDigest = e.encodeSnapshot(commit.Position)
 	}
-	e.checkpointDigest = id.Hash(&step.Entry.Checkpoint)
+}
+
+// CompleteCheckpoint is the last part of Apply. It must get the entries in order, but may run
+// concurrently with the other parts for later commits.
+func (e *Executor) CompleteCheckpoint(entry *record.LedgerEntry) {
+	id := e.manifest.ID()
+	entry.Checkpoint.PreviousDigest, entry.Checkpoint.RecordsRoot = e.checkpointDigest, entry.ComputeRoot(id)
+	e.checkpointDigest = id.Hash(&entry.Checkpoint)
 }

@@ -8,6 +8,7 @@
 package seat
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -229,5 +230,5 @@ func (s *seat) runParts(ctx context.Context, listener, operatorListener net.List
 			return nil
 		})
 	}
-	return group.Wait()
+	return cmp.Or(group.Wait(), application.WaitForCommit())
 }

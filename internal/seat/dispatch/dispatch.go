@@ -8,7 +8,7 @@
 //   - A worker gets a bounded number of reports into the log for each task that it was sent, and none
 //     before the log has assigned that task.
 //   - The lock order is the scheduler's lock, then Dispatcher.mutex, then whatever the Backend's Queue
-//     methods take.
+//     methods take. The next commit waits for the scheduler's lock, so jobs' frames are built without it.
 package dispatch
 
 import (
@@ -18,7 +18,6 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
-	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -115,32 +114,34 @@ func (d *Dispatcher) Publish(result *scheduler.Result) {
 	if len(result.NewTasks)+len(result.UpdatedTasks)+len(result.EndedTasks)+len(result.Skips) == 0 {
 		return
 	}
-	d.config.Backend.ReadScheduler(func(state *scheduler.Scheduler) {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		visit := func(tasks []scheduler.Task, add func(*link, *scheduler.Task)) {
-			for index := range tasks {
-				if l := d.findLinkLocked(tasks[index].Worker); l != nil {
-					add(l, &tasks[index])
-				}
+	var keys deviceKeys
+	if d.needsDeviceKeys(result.NewTasks) || d.needsDeviceKeys(result.UpdatedTasks) {
+		d.config.Backend.ReadScheduler(func(state *scheduler.Scheduler) { keys = findDeviceKeys(state, result.NewTasks, result.UpdatedTasks) })
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	visit := func(tasks []scheduler.Task, add func(*link, *scheduler.Task)) {
+		for index := range tasks {
+			if l := d.findLinkLocked(tasks[index].Worker); l != nil {
+				add(l, &tasks[index])
 			}
 		}
-		visit(result.NewTasks, func(l *link, task *scheduler.Task) { d.addAssignedTaskLocked(state, l, task) })
-		d.cancelMispredictedLocked(result)
-		d.early.resumeOwners(result)
-		visit(result.UpdatedTasks, func(l *link, task *scheduler.Task) {
-			l.addTask(state, task, false)
-			d.markUrgentLocked(l)
-		})
-		visit(result.EndedTasks, func(l *link, task *scheduler.Task) {
-			// Any other end only frees memory, so it waits for the next frame, which saves a wake-up.
-			if l.allowances[task.RequestDigest].vote {
-				d.markUrgentLocked(l)
-			}
-			l.endTask(task.RequestDigest)
-		})
-		d.flushUrgentLocked()
+	}
+	visit(result.NewTasks, func(l *link, task *scheduler.Task) { d.addAssignedTaskLocked(keys, l, task) })
+	d.cancelMispredictedLocked(result)
+	d.early.resumeOwners(result)
+	visit(result.UpdatedTasks, func(l *link, task *scheduler.Task) {
+		l.addTask(keys, task, false)
+		d.markUrgentLocked(l)
 	})
+	visit(result.EndedTasks, func(l *link, task *scheduler.Task) {
+		// Any other end only frees memory, so it waits for the next frame, which saves a wake-up.
+		if l.allowances[task.RequestDigest].vote {
+			d.markUrgentLocked(l)
+		}
+		l.endTask(task.RequestDigest)
+	})
+	d.flushUrgentLocked()
 }
 
 func (d *Dispatcher) markUrgentLocked(l *link) {
@@ -196,24 +197,4 @@ func (d *Dispatcher) flushLocked(l *link) {
 	clear(update.Tasks)
 	update.Snapshot, update.Tasks, update.Ended = false, update.Tasks[:0], update.Ended[:0]
 	l.urgent, l.idle = false, false
-}
-
-// convertTask returns the message for task.
-func convertTask(state *scheduler.Scheduler, task *scheduler.Task, assigned bool) seatlink.Task {
-	message := seatlink.Task{
-		Request:       task.Request,
-		RequestDigest: task.RequestDigest,
-		Relay:         task.Relay,
-		Replicas:      task.Replicas,
-		Runs:          task.Runs,
-		Assigned:      assigned,
-		Background:    task.Background,
-		AgeMs:         task.AgeMs,
-	}
-	if task.Request.InputBytes > upload.MaxInlineBytes {
-		if device, _ := state.FindDevice(task.Request.JobID.Device); device.Key != (record.PublicKey{}) {
-			message.DeviceKey = &device.Key
-		}
-	}
-	return message
 }

@@ -113,34 +113,46 @@ func (d *Dispatcher) StartEarly(author record.Owner, parsed *payload.Parsed) (st
 		return nil
 	}
 	entries, _ := parsed.GetPayload() // It has digests, so it is valid.
+	var tasks []scheduler.Task
+	var keys deviceKeys
+	var credit int64
 	d.config.Backend.ReadScheduler(func(state *scheduler.Scheduler) {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		credit := earlyTaskPrice * ComputeEarlyTaskCredit(state)
-		for index := 0; index < len(digests) && !d.early.isSuspended[author] && d.early.debts[author]+earlyTaskPrice <= credit; index++ {
-			task, predicted := state.PredictTask(author, d.config.Owner, &entries.Submissions[index], digests[index])
-			if !predicted || d.early.byDigest[digests[index]] != nil {
-				continue
-			}
-			if l := d.findLinkLocked(task.Worker); l != nil && d.early.hasRoom(l, author) {
-				d.early.addTask(&earlyTask{Task: task, link: l})
-				d.stats.EarlyTasks++
-				l.addTask(state, &task, true)
-				d.markUrgentLocked(l)
-				started = append(started, task.Job)
+		maxCount := ComputeEarlyTaskCredit(state)
+		for index := 0; index < len(digests) && int64(len(tasks)) < maxCount; index++ {
+			if task, predicted := state.PredictTask(author, d.config.Owner, &entries.Submissions[index], digests[index]); predicted {
+				tasks = append(tasks, task)
 			}
 		}
-		d.flushUrgentLocked()
+		keys, credit = findDeviceKeys(state, tasks), earlyTaskPrice*maxCount
 	})
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for index := 0; index < len(tasks) && !d.early.isSuspended[author] && d.early.debts[author]+earlyTaskPrice <= credit; index++ {
+		task := &tasks[index]
+		l := d.findLinkLocked(task.Worker)
+		if l == nil || !d.early.hasRoom(l, author) || d.early.byDigest[task.RequestDigest] != nil {
+			continue
+		}
+		// Since the prediction, the log may have assigned another seat's copy of the request.
+		if _, isAssigned := l.allowances[task.RequestDigest]; isAssigned {
+			continue
+		}
+		d.early.addTask(&earlyTask{Task: *task, link: l})
+		d.stats.EarlyTasks++
+		l.addTask(keys, task, true)
+		d.markUrgentLocked(l)
+		started = append(started, task.Job)
+	}
+	d.flushUrgentLocked()
 	return started
 }
 
 // addAssignedTaskLocked sends a new task of the log, unless the worker already has it.
-func (d *Dispatcher) addAssignedTaskLocked(state *scheduler.Scheduler, l *link, task *scheduler.Task) {
+func (d *Dispatcher) addAssignedTaskLocked(keys deviceKeys, l *link, task *scheduler.Task) {
 	early := d.early.byDigest[task.RequestDigest]
 	confirms := early != nil && early.link == l
 	if !confirms || !early.matches(task) {
-		l.addTask(state, task, true)
+		l.addTask(keys, task, true)
 		d.markUrgentLocked(l)
 	}
 	if !confirms {
@@ -155,8 +167,10 @@ func (d *Dispatcher) addAssignedTaskLocked(state *scheduler.Scheduler, l *link, 
 // addSnapshotTasksLocked lists the worker's tasks in the log, and then its early ones. Leaving out an
 // early task would make a relay drop an input that the device has already uploaded.
 func (d *Dispatcher) addSnapshotTasksLocked(state *scheduler.Scheduler, l *link) {
-	for _, task := range state.ListTasks(l.worker) {
-		l.addTask(state, &task, false)
+	tasks := state.ListTasks(l.worker)
+	keys := findDeviceKeys(state, tasks)
+	for _, task := range tasks {
+		l.addTask(keys, &task, false)
 		// The worker answers a snapshot with its reports, so the held ones can go.
 		if early := d.early.byDigest[task.RequestDigest]; early != nil && early.Worker == l.worker {
 			d.early.confirmTask(early, &task)
@@ -165,7 +179,7 @@ func (d *Dispatcher) addSnapshotTasksLocked(state *scheduler.Scheduler, l *link)
 	for _, early := range d.early.byDigest {
 		if early.Worker == l.worker {
 			early.link = l
-			l.addTask(state, &early.Task, false)
+			l.addTask(findDeviceKeys(state, []scheduler.Task{early.Task}), &early.Task, false)
 		}
 	}
 }

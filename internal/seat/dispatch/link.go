@@ -44,8 +44,8 @@ type link struct {
 	idle bool
 }
 
-func (l *link) addTask(state *scheduler.Scheduler, task *scheduler.Task, assigned bool) {
-	l.pending.Tasks = append(l.pending.Tasks, convertTask(state, task, assigned))
+func (l *link) addTask(keys deviceKeys, task *scheduler.Task, assigned bool) {
+	l.pending.Tasks = append(l.pending.Tasks, convertTask(keys, task, assigned))
 	if _, known := l.allowances[task.RequestDigest]; assigned || !known {
 		allowed := allowance{vote: task.Runs, decline: task.Runs, holdCount: 1}
 		if task.Request.JobID.Device.Owner == l.worker.Owner {

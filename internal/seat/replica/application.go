@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/internal/payload"
@@ -17,6 +19,13 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
+)
+
+// A payload's attestations have until its commit. Once commits are applied more than maxTimelyApplyRounds
+// late, they have checkAheadRounds less, so that the remaining checks do not delay the scheduler.
+const (
+	maxTimelyApplyRounds = 4
+	checkAheadRounds     = 2
 )
 
 // Application implements engine.Application. Set every exported field before its first use.
@@ -43,11 +52,14 @@ type Application struct {
 	// tests and the lab, and must not change the records.
 	InterceptResult func(*scheduler.Result)
 
-	waste    wasteMonitor
-	prefetch prefetchLimiter
+	// lastCommit holds the goroutines that pass on the last commit.
+	lastCommit errgroup.Group
+	waste      wasteMonitor
+	prefetch   prefetchLimiter
 	// committedAt is the time of the last commit, or nil.
 	committedAt atomic.Pointer[time.Time]
-	commitRound atomic.Uint64
+	// proposedRound is that of the newest own block with a payload.
+	commitRound, proposedRound atomic.Uint64
 }
 
 // GetLastCommitRound returns the leader round of the last applied commit, or 0.
@@ -74,6 +86,7 @@ func (a *Application) PrefetchPayload(block *consensus.Block) {
 	}
 	author := block.Header.Author
 	if author == a.Owner {
+		a.proposedRound.Store(block.Header.Round)
 		if own := a.Mempool.FindOwnPayload(block.Payload); own != nil {
 			block.Attachment = own
 			a.startEarly(author, own)
@@ -98,49 +111,62 @@ func (a *Application) startEarly(author record.Owner, parsed *payload.Parsed) {
 	}
 }
 
-// ApplyCommit implements engine.Application.
+// ApplyCommit implements engine.Application. The scheduler's one goroutine bounds the log's rate, so the
+// checkpoint and the tasks of a commit are made while the scheduler applies the next.
 func (a *Application) ApplyCommit(commit *consensus.Commit) error {
+	round := commit.Leader.Round
+	if a.proposedRound.Load() > round+maxTimelyApplyRounds {
+		round += checkAheadRounds
+	}
+	a.Signatures.EndRound(round)
 	step := a.State.apply(commit)
 	if a.InterceptResult != nil {
 		a.InterceptResult(step.Result)
 	}
-	if step.Entry != nil {
-		if err := a.Finalizer.Add(step); err != nil {
-			return err
-		}
-	}
-	a.Dispatcher.Publish(step.Result)
-	a.Signatures.EndRound(commit.Leader.Round)
-	a.followResult(step.Result)
 	a.prefetch.addCommit(commit)
-	var stats scheduler.Stats
-	a.State.ReadScheduler(func(state *scheduler.Scheduler) { stats = state.GetStats() })
+	stats := a.State.executor.GetScheduler().GetStats()
 	a.waste.addCommit(commit, step.Result.Deferrals, &stats.JunkEntries, a.restrictAuthor)
+	if err := a.WaitForCommit(); err != nil {
+		return err
+	}
+	followResult := a.prepareFollower(step.Result)
+	a.lastCommit.Go(func() error {
+		a.Dispatcher.Publish(step.Result)
+		followResult()
+		return nil
+	})
+	if step.Entry != nil {
+		a.lastCommit.Go(func() error {
+			a.State.executor.CompleteCheckpoint(step.Entry)
+			return a.Finalizer.Add(step)
+		})
+	}
 	now := time.Now()
 	a.committedAt.Store(&now)
 	a.commitRound.Store(commit.Leader.Round)
 	return nil
 }
 
+// WaitForCommit returns once the other parts have the last commit. It must not overlap ApplyCommit.
+func (a *Application) WaitForCommit() error { return a.lastCommit.Wait() }
+
 func (a *Application) restrictAuthor(author record.Owner, duration time.Duration) {
 	a.Logger.Warn("restricting a seat that floods the log", "seat", a.Manifest.Owners[author].Name, "duration", duration)
 	a.RestrictAuthor(author, duration)
 }
 
-// followResult brings the local predictions in line with the state.
-func (a *Application) followResult(result *scheduler.Result) {
-	var ownBudget scheduler.Budget
-	var appliedHeight uint64
-	var jobsOpen bool
-	a.State.ReadLog(func(state *scheduler.Scheduler, height uint64) {
-		for author := range record.Owner(record.OwnerCount) {
-			a.prefetch.setBudget(author, state.GetBudget(author))
-		}
-		ownBudget, appliedHeight, jobsOpen = state.GetBudget(a.Owner), height, state.GetOpenJobCount() > 0
-	})
-	a.Intake.ApplyResult(result, appliedHeight)
-	a.Mempool.ApplyResult(result, ownBudget)
-	a.SetJobsOpen(jobsOpen || !ownBudget.Requests || !ownBudget.Votes)
+// prepareFollower returns a function that brings the local predictions in line with result and the current state.
+func (a *Application) prepareFollower(result *scheduler.Result) func() {
+	state, height := a.State.executor.GetScheduler(), a.State.executor.GetHeight()
+	for author := range record.Owner(record.OwnerCount) {
+		a.prefetch.setBudget(author, state.GetBudget(author))
+	}
+	ownBudget := state.GetBudget(a.Owner)
+	a.SetJobsOpen(state.GetOpenJobCount() > 0 || !ownBudget.Requests || !ownBudget.Votes)
+	return func() {
+		a.Intake.ApplyResult(result, height)
+		a.Mempool.ApplyResult(result, ownBudget)
+	}
 }
 
 // ReportEquivocation implements engine.Application.
@@ -159,7 +185,7 @@ func (a *Application) FetchSnapshot(ctx context.Context) ([]byte, error) {
 	position, err := a.InstallSnapshot(snapshot)
 	if err == nil {
 		a.Logger.Info("installed a snapshot from peers", "height", snapshot.Entry.Checkpoint.Height, "size_bytes", len(snapshot.Body))
-		a.followResult(&scheduler.Result{})
+		a.prepareFollower(&scheduler.Result{})()
 		a.Dispatcher.Resync()
 	}
 	return position, err
@@ -169,6 +195,9 @@ func (a *Application) FetchSnapshot(ctx context.Context) ([]byte, error) {
 func (a *Application) InstallSnapshot(snapshot *statesync.Snapshot) ([]byte, error) {
 	restored, position, err := executor.Restore(a.Manifest, &snapshot.Entry.Checkpoint, snapshot.Body)
 	if err != nil {
+		return nil, err
+	}
+	if err := a.WaitForCommit(); err != nil {
 		return nil, err
 	}
 	if err := a.Finalizer.Install(snapshot); err != nil {

@@ -54,12 +54,13 @@ func (s *State) GetPrincipalKey(principal record.Principal) (key record.PublicKe
 	return key, known
 }
 
-// apply and replace run on one goroutine, which therefore reads without the lock.
+// apply and replace run on one goroutine, which therefore reads without the lock. The step's
+// entry still needs Executor.CompleteCheckpoint.
 func (s *State) apply(commit *consensus.Commit) executor.Step {
 	s.mutex.Lock()
 	step := s.executor.UpdateState(commit)
 	s.mutex.Unlock()
-	s.executor.CompleteStep(commit, &step)
+	s.executor.AddSnapshot(commit, &step)
 	return step
 }
 
