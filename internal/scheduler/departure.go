@@ -19,18 +19,6 @@ const (
 	latenessDivisor = 4
 )
 
-func (w *worker) addLoadingJob(j *job) {
-	j.runs[w.endpoint.Worker.Owner].loadIndex = int32(len(w.loadingJobs))
-	w.loadingJobs = append(w.loadingJobs, j)
-}
-
-func (w *worker) removeLoadingJob(j *job) {
-	owner, lastIndex := w.endpoint.Worker.Owner, len(w.loadingJobs)-1
-	index, moved := j.runs[owner].loadIndex, w.loadingJobs[lastIndex]
-	w.loadingJobs[index], moved.runs[owner].loadIndex = moved, index
-	w.loadingJobs[lastIndex], w.loadingJobs = nil, w.loadingJobs[:lastIndex]
-}
-
 // predictDepartureMs returns how long a new run on w would queue, from the starts and costs of the runs
 // ahead of it. It returns neverMs for a full worker with too many slots or runs. The result does not
 // depend on the order of w.loadingJobs, which a restore changes.
@@ -42,7 +30,10 @@ func (s *Scheduler) predictDepartureMs(w *worker) int64 {
 		return neverMs
 	}
 	waitsMs := make([]int64, 0, maxRunsPerSlot*maxScannedSlots)
-	for _, j := range w.loadingJobs {
+	for _, j := range w.loadingJobs.values {
+		if j == nil {
+			continue
+		}
 		row := &s.owners[j.deviceOwner].standing
 		remainingMs := j.runs[w.endpoint.Worker.Owner].startMs + j.costMs*row.GetSlowdownPercent()/100 - s.clockMs
 		waitsMs = append(waitsMs, max(remainingMs, (-remainingMs-row.GetOverheadMs())/latenessDivisor, 0))

@@ -50,7 +50,7 @@ type worker struct {
 	// surplusRunCounts, by device owner, are not part of the load.
 	surplusRunCounts [record.OwnerCount]int32
 	// loadingJobs are the runCount jobs, in no defined order.
-	loadingJobs []*job
+	loadingJobs slab[*job]
 	// stopped is set during the commit that reports the worker down, even if it is then up again.
 	stopped bool
 
@@ -214,10 +214,10 @@ func (f *fleet) setState(w *worker, state payload.WorkerState, slots uint16) {
 // addLoad adds runCount runs, which is 1 or -1, of the job to w.
 func (f *fleet) addLoad(w *worker, j *job, runCount int64) {
 	f.freeWorkerCount -= countTrue(w.hasFreeSlot())
-	if runCount > 0 {
-		w.addLoadingJob(j)
+	if r := &j.runs[w.endpoint.Worker.Owner]; runCount > 0 {
+		r.loadIndex = w.loadingJobs.add(j)
 	} else {
-		w.removeLoadingJob(j)
+		w.loadingJobs.remove(r.loadIndex)
 	}
 	w.runCount += runCount
 	w.ownerRunCounts[j.deviceOwner] += int32(runCount)

@@ -106,9 +106,10 @@ type job struct {
 	ended         bool
 
 	// wakeMs is the earliest of the job's timers.
-	wakeMs         int64
-	changed        bool
-	heapIndex      int
+	wakeMs  int64
+	changed bool
+	// timerID is the job's index in timerHeap.positions.
+	timerID        int32
 	previous, next *job
 }
 

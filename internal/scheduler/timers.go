@@ -113,8 +113,8 @@ func (s *Scheduler) runTimers() {
 		s.markChanged(j)
 	}
 	timerClockMs := s.getTimerClockMs()
-	for s.jobs.getCount() > 0 && s.jobs.timers[0].wakeMs <= timerClockMs {
-		j := s.jobs.timers[0].job
+	for s.jobs.getCount() > 0 && s.jobs.timers.entries[0].wakeMs <= timerClockMs {
+		j := s.jobs.timers.entries[0].job
 		s.jobs.setTimer(j, neverMs)
 		s.markChanged(j)
 		if !j.ended && j.inputDueMs <= timerClockMs {

@@ -230,5 +230,5 @@ func (s *seat) runParts(ctx context.Context, listener, operatorListener net.List
 			return nil
 		})
 	}
-	return cmp.Or(group.Wait(), application.WaitForCommit())
+	return cmp.Or(group.Wait(), application.WaitForStages())
 }

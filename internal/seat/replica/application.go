@@ -1,12 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/executor"
@@ -52,10 +51,10 @@ type Application struct {
 	// tests and the lab, and must not change the records.
 	InterceptResult func(*scheduler.Result)
 
-	// lastCommit holds the goroutines that pass on the last commit.
-	lastCommit errgroup.Group
-	waste      wasteMonitor
-	prefetch   prefetchLimiter
+	taskStage, checkpointStage stage
+
+	waste    wasteMonitor
+	prefetch prefetchLimiter
 	// committedAt is the time of the last commit, or nil.
 	committedAt atomic.Pointer[time.Time]
 	// proposedRound is that of the newest own block with a payload.
@@ -126,17 +125,14 @@ func (a *Application) ApplyCommit(commit *consensus.Commit) error {
 	a.prefetch.addCommit(commit)
 	stats := a.State.executor.GetScheduler().GetStats()
 	a.waste.addCommit(commit, step.Result.Deferrals, &stats.JunkEntries, a.restrictAuthor)
-	if err := a.WaitForCommit(); err != nil {
-		return err
-	}
 	followResult := a.prepareFollower(step.Result)
-	a.lastCommit.Go(func() error {
+	err := a.taskStage.add(func() error {
 		a.Dispatcher.Publish(step.Result)
 		followResult()
 		return nil
 	})
-	if step.Entry != nil {
-		a.lastCommit.Go(func() error {
+	if err == nil && step.Entry != nil {
+		err = a.checkpointStage.add(func() error {
 			a.State.executor.CompleteCheckpoint(step.Entry)
 			return a.Finalizer.Add(step)
 		})
@@ -144,11 +140,13 @@ func (a *Application) ApplyCommit(commit *consensus.Commit) error {
 	now := time.Now()
 	a.committedAt.Store(&now)
 	a.commitRound.Store(commit.Leader.Round)
-	return nil
+	return err
 }
 
-// WaitForCommit returns once the other parts have the last commit. It must not overlap ApplyCommit.
-func (a *Application) WaitForCommit() error { return a.lastCommit.Wait() }
+// WaitForStages returns once the other parts have every applied commit. It must not overlap ApplyCommit.
+func (a *Application) WaitForStages() error {
+	return cmp.Or(a.taskStage.wait(), a.checkpointStage.wait())
+}
 
 func (a *Application) restrictAuthor(author record.Owner, duration time.Duration) {
 	a.Logger.Warn("restricting a seat that floods the log", "seat", a.Manifest.Owners[author].Name, "duration", duration)
@@ -197,7 +195,7 @@ func (a *Application) InstallSnapshot(snapshot *statesync.Snapshot) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
-	if err := a.WaitForCommit(); err != nil {
+	if err := a.WaitForStages(); err != nil {
 		return nil, err
 	}
 	if err := a.Finalizer.Install(snapshot); err != nil {
