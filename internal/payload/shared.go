@@ -1,7 +1,9 @@
 package payload
 
 import (
+	"maps"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
@@ -12,7 +14,14 @@ import (
 // requests come in bursts, between which a checker has nothing to attest for tens of rounds.
 const checkerTimeoutRounds = 128
 
-// Attestation says that the block's author has checked every device signature in another payload.
+const (
+	// retainedRounds is how long the attestations of an undelivered payload are kept.
+	retainedRounds = 32
+	// maxEarlyAttestations bounds one peer's attestations that came outside a block, and before their payload.
+	maxEarlyAttestations = 32
+)
+
+// Attestation says that its sender has checked every device signature in another seat's payload.
 type Attestation struct {
 	Author record.Owner
 	// PayloadDigest is that of the block header.
@@ -32,12 +41,14 @@ func (a *Attestation) Code(c *codec.Codec) {
 // It changes no result: a seat itself checks whatever lacks the attestations. It is safe for concurrent use.
 type SharedCheck struct {
 	self   record.Owner
-	attest func(Attestation)
+	attest func(attestation Attestation, submissionCount int)
 
 	mutex    sync.Mutex
 	payloads map[Attestation]*attestedPayload // guarded by mutex
 	// checkerUntilRounds holds the round up to which each seat counts as a checker. Guarded by mutex.
 	checkerUntilRounds [record.OwnerCount]uint64
+	early              [record.OwnerCount][]Attestation // by peer, oldest first; guarded by mutex
+	nextSweepRound     uint64                           // guarded by mutex
 }
 
 type attestedPayload struct {
@@ -52,8 +63,14 @@ func (a *attestedPayload) isProven() bool {
 	return bits.OnesCount8(a.attesters) > record.MaxFaultyOwners
 }
 
-// NewSharedCheck returns the SharedCheck of seat self. attest takes the attestations for its next block.
-func NewSharedCheck(self record.Owner, attest func(Attestation)) *SharedCheck {
+func (a *attestedPayload) addAttester(seat record.Owner) {
+	if a.attesters |= 1 << seat; a.parsed != nil && a.isProven() {
+		a.parsed.submissionsAttested.Store(true)
+	}
+}
+
+// NewSharedCheck returns the SharedCheck of seat self. attest takes the attestations for its peers.
+func NewSharedCheck(self record.Owner, attest func(attestation Attestation, submissionCount int)) *SharedCheck {
 	return &SharedCheck{self: self, attest: attest, payloads: map[Attestation]*attestedPayload{}}
 }
 
@@ -77,7 +94,7 @@ func (s *SharedCheck) AddBlock(header *record.BlockHeader, parsed *Parsed) {
 	s.mutex.Unlock()
 	// Only a payload that this seat does not check is ever marked valid, so an attestation is never second-hand.
 	if isChecker && parsed.VerifySubmissions() {
-		s.attest(own)
+		s.attest(own, len(entries.Submissions))
 	}
 }
 
@@ -97,30 +114,46 @@ func (s *SharedCheck) addAttesterLocked(key Attestation, header *record.BlockHea
 	if known == nil {
 		known = &attestedPayload{round: header.Round, attesters: 1 << key.Author}
 		s.payloads[key] = known
-	}
-	if known.attesters |= 1 << header.Author; parsed != nil {
-		known.parsed, known.round = parsed, header.Round
-	}
-	if known.parsed != nil && known.isProven() {
-		known.parsed.submissionsAttested.Store(true)
-	}
-}
-
-// EndRound stops waiting for the attestations of blocks up to round, whose delivery is near. It starts to
-// check the payloads that lack them, in one batch on another goroutine.
-func (s *SharedCheck) EndRound(round uint64) {
-	var unproven []*Parsed
-	s.mutex.Lock()
-	for key, known := range s.payloads {
-		if known.round <= round {
-			delete(s.payloads, key)
-			if known.parsed != nil && !known.isProven() {
-				unproven = append(unproven, known.parsed)
+		for peer := range record.Owner(record.OwnerCount) {
+			if slices.Contains(s.early[peer], key) {
+				known.addAttester(peer)
 			}
 		}
 	}
+	if parsed != nil {
+		known.parsed, known.round = parsed, header.Round
+	}
+	known.addAttester(header.Author)
+}
+
+// AddAttestation takes an attestation from an authenticated peer.
+func (s *SharedCheck) AddAttestation(peer record.Owner, attestation Attestation) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if known := s.payloads[attestation]; known != nil {
+		known.addAttester(peer)
+	} else {
+		s.early[peer] = append(s.early[peer][max(len(s.early[peer])+1-maxEarlyAttestations, 0):], attestation)
+	}
+}
+
+// FinishChecks precedes the commit of round, which delivers the payloads named by delivered. It checks
+// those that were added and lack their attestations.
+func (s *SharedCheck) FinishChecks(round uint64, delivered []Attestation) {
+	var unproven []*Parsed
+	s.mutex.Lock()
+	for _, key := range delivered {
+		if known := s.payloads[key]; known != nil && known.parsed != nil && !known.isProven() {
+			unproven = append(unproven, known.parsed)
+		}
+		delete(s.payloads, key)
+	}
+	if round >= s.nextSweepRound {
+		s.nextSweepRound = round + retainedRounds
+		maps.DeleteFunc(s.payloads, func(_ Attestation, known *attestedPayload) bool { return known.round+retainedRounds < round })
+	}
 	s.mutex.Unlock()
 	if len(unproven) > 0 {
-		go verifyTogether(unproven)
+		verifyTogether(unproven)
 	}
 }

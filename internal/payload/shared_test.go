@@ -17,7 +17,7 @@ type sharedCheck struct {
 
 func newSharedCheck(self record.Owner) *sharedCheck {
 	check := new(sharedCheck)
-	check.SharedCheck = payload.NewSharedCheck(self, func(a payload.Attestation) { check.attested = append(check.attested, a) })
+	check.SharedCheck = payload.NewSharedCheck(self, func(a payload.Attestation, _ int) { check.attested = append(check.attested, a) })
 	return check
 }
 
@@ -51,17 +51,26 @@ func TestPayloadIsTrustedOnlyWithThreeSeats(t *testing.T) {
 		"one and the author":     {attesters: []record.Owner{4, author}},
 		"two besides the author": {attesters: []record.Owner{4, 6}, trusted: true},
 	} {
-		for _, attestedFirst := range []bool{false, true} {
-			check := newSharedCheck(0)
+		for _, route := range []struct{ isEarly, isInBlock bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+			check, attestation := newSharedCheck(0), payload.Attestation{Author: author, PayloadDigest: record.Digest{2}}
 			check.addAttestation(1, payload.Attestation{}, 4, 5)
-			if attestedFirst {
-				check.addAttestation(3, payload.Attestation{Author: author, PayloadDigest: record.Digest{2}}, test.attesters...)
+			attest := func() {
+				for _, attester := range test.attesters {
+					if route.isInBlock {
+						check.addAttestation(3, attestation, attester)
+					} else {
+						check.AddAttestation(attester, attestation)
+					}
+				}
 			}
-			parsed, attestation := check.addSubmissions(2, 3, true)
-			if !attestedFirst {
-				check.addAttestation(3, attestation, test.attesters...)
+			if route.isEarly {
+				attest()
 			}
-			check.EndRound(2)
+			parsed, _ := check.addSubmissions(2, 3, true)
+			if !route.isEarly {
+				attest()
+			}
+			check.FinishChecks(2, []payload.Attestation{attestation})
 			require.Equal(t, test.trusted, parsed.VerifySubmissions(), name)
 			require.Empty(t, check.attested, name)
 		}
@@ -97,11 +106,12 @@ func TestUnattestedPayloadsAreCheckedEach(t *testing.T) {
 		check := newSharedCheck(0)
 		check.addAttestation(1, payload.Attestation{}, 4, 5)
 		var payloads []*payload.Parsed
+		var names []payload.Attestation
 		for index, submissionCount := range []int{20, 1, 70, 20} {
-			parsed, _ := check.addSubmissions(uint64(2+index), submissionCount, index == forgedIndex)
-			payloads = append(payloads, parsed)
+			parsed, name := check.addSubmissions(uint64(2+index), submissionCount, index == forgedIndex)
+			payloads, names = append(payloads, parsed), append(names, name)
 		}
-		check.EndRound(5)
+		check.FinishChecks(5, names)
 		for index, parsed := range payloads {
 			require.Equal(t, index != forgedIndex, parsed.VerifySubmissions())
 		}

@@ -10,10 +10,7 @@ import (
 
 // signaturesPerBatch is the number of device signatures that one goroutine checks. Batch
 // verification gains little beyond it, and a large payload would otherwise delay its commit.
-const signaturesPerBatch = 256
-
-// minSignaturesPerBatch is the size from which a payload gains little by sharing a batch.
-const minSignaturesPerBatch = 64
+const signaturesPerBatch = 64
 
 // VerifySubmissions reports whether every submission is signed by its DeviceKey for the author's
 // seat. An honest seat never includes a bad signature, so there is no fallback to single checks.
@@ -65,14 +62,15 @@ func (p *Parsed) addSignatures(batch *signature.DeviceBatch, start, end int) {
 	}
 }
 
-// verifyTogether checks the small payloads in one batch. It holds their locks, so that a commit waits for
-// the result instead of repeating the work.
+// verifyTogether checks the small payloads in one batch. It checks the others concurrently.
 func verifyTogether(payloads []*Parsed) {
-	batch := signature.NewDeviceBatch(minSignaturesPerBatch)
+	batch := signature.NewDeviceBatch(signaturesPerBatch)
 	var unchecked []*Parsed
+	var group sync.WaitGroup
+	defer group.Wait()
 	for _, parsed := range payloads {
-		if len(parsed.GetRequestDigests()) >= minSignaturesPerBatch {
-			go parsed.VerifySubmissions()
+		if len(parsed.GetRequestDigests()) >= signaturesPerBatch {
+			group.Go(func() { parsed.VerifySubmissions() })
 			continue
 		}
 		parsed.submissionsMutex.Lock()

@@ -27,7 +27,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/internal/externalpolicy"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
-	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
@@ -137,7 +136,7 @@ func (s *seat) connectParts() error {
 			PruneWAL: func(position []byte) error { return s.engine.Prune(position) },
 		}),
 		Sync:            &statesync.Client{Manifest: m, Owner: owner, TLSKey: s.config.TLSKey, Network: s.options.Network, Logger: logger},
-		Signatures:      payload.NewSharedCheck(owner, pool.QueueAttestation),
+		Signatures:      replica.NewSharedCheck(owner, pool, s.peers),
 		ReportEvidence:  s.evidence.ReportEvidence,
 		AnnounceRelays:  func(jobs []*scheduler.Job) { s.deviceAPI.AnnounceRelays(jobs) },
 		RestrictAuthor:  func(author record.Owner, duration time.Duration) { s.engine.RestrictAuthor(author, duration) },

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,12 +21,8 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// A payload's attestations have until its commit. Once commits are applied more than maxTimelyApplyRounds
-// late, they have checkAheadRounds less, so that the remaining checks do not delay the scheduler.
-const (
-	maxTimelyApplyRounds = 4
-	checkAheadRounds     = 2
-)
+// minConcurrentPayloadBytes is the size from which a payload's signatures are worth a goroutine of their own.
+const minConcurrentPayloadBytes = 16 << 10
 
 // Application implements engine.Application. Set every exported field before its first use.
 type Application struct {
@@ -57,8 +54,7 @@ type Application struct {
 	prefetch prefetchLimiter
 	// committedAt is the time of the last commit, or nil.
 	committedAt atomic.Pointer[time.Time]
-	// proposedRound is that of the newest own block with a payload.
-	commitRound, proposedRound atomic.Uint64
+	commitRound atomic.Uint64
 }
 
 // GetLastCommitRound returns the leader round of the last applied commit, or 0.
@@ -85,7 +81,6 @@ func (a *Application) PrefetchPayload(block *consensus.Block) {
 	}
 	author := block.Header.Author
 	if author == a.Owner {
-		a.proposedRound.Store(block.Header.Round)
 		if own := a.Mempool.FindOwnPayload(block.Payload); own != nil {
 			block.Attachment = own
 			a.startEarly(author, own)
@@ -96,7 +91,14 @@ func (a *Application) PrefetchPayload(block *consensus.Block) {
 	block.Attachment = parsed
 	allowed := a.prefetch.admitBlock(block)
 	if allowed.Requests {
-		a.startEarly(author, parsed)
+		// Early starts wait for the state's lock, and peers wait for the attestation.
+		if len(block.Payload) < minConcurrentPayloadBytes {
+			a.startEarly(author, parsed)
+		} else {
+			var group sync.WaitGroup
+			defer group.Wait()
+			group.Go(func() { a.startEarly(author, parsed) })
+		}
 		a.Signatures.AddBlock(&block.Header, parsed)
 	}
 	if allowed.Votes {
@@ -113,11 +115,11 @@ func (a *Application) startEarly(author record.Owner, parsed *payload.Parsed) {
 // ApplyCommit implements engine.Application. The scheduler's one goroutine bounds the log's rate, so the
 // checkpoint and the tasks of a commit are made while the scheduler applies the next.
 func (a *Application) ApplyCommit(commit *consensus.Commit) error {
-	round := commit.Leader.Round
-	if a.proposedRound.Load() > round+maxTimelyApplyRounds {
-		round += checkAheadRounds
+	delivered := make([]payload.Attestation, len(commit.Blocks))
+	for index, block := range commit.Blocks {
+		delivered[index] = payload.Attestation{Author: block.Header.Author, PayloadDigest: block.Header.PayloadDigest}
 	}
-	a.Signatures.EndRound(round)
+	a.Signatures.FinishChecks(commit.Leader.Round, delivered)
 	step := a.State.apply(commit)
 	if a.InterceptResult != nil {
 		a.InterceptResult(step.Result)

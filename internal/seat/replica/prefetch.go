@@ -11,6 +11,13 @@ import (
 // prefetchBurstBytes is how far one author's checked payloads may run ahead of its delivered ones.
 const prefetchBurstBytes = 256 << 10
 
+// A busy author may run ahead by a further creditedCommitCount of its deliveries, up to maxCreditBytes.
+// Otherwise a brief stall stops the checks of its blocks, and every seat must then do them in its commit.
+const (
+	creditedCommitCount = 16
+	maxCreditBytes      = consensus.MaxPayloadBytes
+)
+
 // prefetchLimiter bounds the signatures that are checked ahead of their commit. The scheduler's budget
 // alone does not: it is charged at delivery, and the blocks of a restricted author are never delivered.
 // What it skips is checked by the commit, if the budget allows. It is safe for concurrent use.
@@ -46,7 +53,7 @@ func (p *prefetchLimiter) addCommit(commit *consensus.Commit) {
 	}
 	for author, sizeBytes := range deliveredBytes {
 		if aheadBytes := &p.authors[author].aheadBytes; sizeBytes > 0 {
-			aheadBytes.Add(-min(2*sizeBytes, max(aheadBytes.Load()+sizeBytes, 0)))
+			aheadBytes.Add(-min(2*sizeBytes, max(aheadBytes.Load()+min(creditedCommitCount*sizeBytes, maxCreditBytes), 0)))
 		}
 	}
 }
