@@ -8,8 +8,8 @@ import (
 const (
 	// The minimum round doubles at doublingJobRate, and stops growing at maxRoundFactor. Under load,
 	// larger blocks save more time in queues for the CPU than longer rounds add (journal/peak-latency.md).
-	doublingJobRate = 8000
-	maxRoundFactor  = 3
+	doublingJobRate = 6000
+	maxRoundFactor  = 8
 	// While jobs wait for workers, a round may take 1/roundsPerJobDelay of that delay, up to
 	// maxDelayedRoundFactor. A job's eleven rounds then add a fifth, and the seats use far less CPU.
 	roundsPerJobDelay     = 50

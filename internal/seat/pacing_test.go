@@ -13,7 +13,7 @@ func TestMinimumRoundFollowsTheJobRate(t *testing.T) {
 	for _, step := range []struct {
 		jobsPerSecond uint64
 		expectedMs    float64
-	}{{0, 2}, {12_000, 5}, {100_000, 6}, {4000, 3}, {0, 2}} {
+	}{{0, 2}, {12_000, 6}, {100_000, 16}, {3000, 3}, {0, 2}} {
 		var minRound time.Duration
 		for range 30 {
 			now, assignmentCount = now.Add(100*time.Millisecond), assignmentCount+step.jobsPerSecond/10
