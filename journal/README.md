@@ -11,7 +11,7 @@ options that were built.
 | [formats](formats.md) | One description for a layout's encoder and decoder, and who builds evidence. |
 | **Consensus** | |
 | [flat-tail](flat-tail.md) | What each mechanism gains for the commit tail with two faulty seats. |
-| [leaders-per-round](leaders-per-round.md) | The number of leaders, and the minimum round time. |
+| [leaders-per-round](leaders-per-round.md) | The number of leaders, demoting late ones, and the minimum round time. |
 | [round-pacing](round-pacing.md) | The CPU cost of rounds against their latency. |
 | [junk-floods](junk-floods.md) | Restricting a seat that fills its blocks with junk, and what the end of a restriction costs. |
 | [engine-latency](engine-latency.md) | Where an ordered request's time goes. |
@@ -30,6 +30,7 @@ options that were built.
 | [hedging](hedging.md) | When to add replicas, and how the log learns which owners to avoid. |
 | [placement](placement.md) | The default policy against the alternatives. |
 | [stale-load](stale-load.md) | Balancing workers from an old view, and the other causes of the attacked tail. |
+| [job-groups](job-groups.md) | Giving consecutive jobs the same workers, to share wake-ups. |
 | [early-start](early-start.md) | Running a job while its request is being ordered. |
 | [admission](admission.md) | Bounding open work without refusing the busiest honest owner. |
 | [background-runs](background-runs.md) | Late inputs, pulses and ramps: work that gives way to honest jobs. |

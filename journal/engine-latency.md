@@ -138,3 +138,7 @@ relayed copies that arrive first then count as further misses.
 | Skip the verification of a copy that equals a recent block | 0.7 instead of 40 µs for 8 KiB (`BenchmarkDecodeRelayedCopy`). Kept |
 
 The copies still cost their bytes, and up to 15% more syncs, since a relayed message ends a commit's wait for a shared sync.
+
+At the peak this was worse than it looked here: in a fault-free run every seat relayed 3 to 6 copies a round, and two seats received three times the usual bytes. Now no arrival of a
+relayed author counts as a miss, so each relay ends after 417 blocks, and one miss starts it again. In five sampled seconds of later runs, a seat relayed 0 to 776 blocks instead of about 5,000 copies.
+A seat that withholds its blocks still gets 2.3 copies of each relayed in the simulator, at the same p99.

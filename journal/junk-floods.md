@@ -111,3 +111,13 @@ An honest seat's live heap can still grow, with open connections or with up to 6
 triples it. So after each collection a seat now lowers `GOGC`, to no less than 100, as far as is needed to keep the heap within 768 MiB. It acts
 above 256 MiB of live heap, which no honest seat reached in that run. `GOMEMLIMIT` was rejected: when the live heap nears a fixed limit, the
 collector takes up to half of the CPU. Setting `GOGC` turns the adjustment off.
+
+## The flood's deadline
+
+A flood had a second tail 25 s after its start, when its first jobs fail at 2,000 a second. A profile of those two seconds showed a tenth of the whole machine in ledger
+lookups. Most were outside the owners' rate limits: for a job collected from another seat than its entry seat, that seat read the request from disk to complete the certificate, and then
+left it out of the answer. It no longer does. Each worker also woke about 100 times a second, by our estimate, for the pull timers of jobs without inputs; these now share a grid of 250 ms.
+Neither gain was measured by itself.
+
+Not kept: answering a collection of an open job without reading its assignment. A request that is invalid has its outcome at the same height, so the entry must be read. Each liar can
+still take half a core of each seat with lookups.

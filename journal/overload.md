@@ -102,3 +102,17 @@ save about a tenth of the CPU there, and let liars delay commits. It was not bui
 - An overloaded owner's requests wait at its own seat while other seats serve a few at once, so its SDK may avoid the own seat and lose early starts. On separate
   machines, seat 0 spent no more time on signatures of its devices than seat 3.
 - A separate client has no memory of other devices' delays, so its first timeouts send duplicates to other seats.
+
+## A pipeline behind the scheduler
+
+The earlier patch gained nothing because sending tasks held the state's read lock, so the next commit waited for it all the same. Now tasks are encoded without that lock, and
+the checkpoint and the tasks each have a stage of their own. `ceiling` for 60 s on seats of 8 cores, with 240 workers on 6 machines and the load on 3; one run each.
+
+| Version | Offered | Certified a second | Added p50 / p99, ms | Refusals |
+|---|---:|---:|---|---:|
+| Before, for 40 s on more machines | 50,000 | 43,310 | 654 / 32,939 | 501,992 |
+| Stages one commit behind, with [groups](job-groups.md) and seven leaders (6541eaa, with timers in each stage) | 51,000 | 50,440 | 267 / 7,792 | 197,432 |
+| Up to 8 commits behind; a timer heap and job lists that touch no other job (aa6e449) | 50,500 | 50,229 | 198 / 1,010 | 9,014 |
+
+In the second row the busiest owner's seat spent 69% of the time in the scheduler, 9% waiting for readers and 20% for the stages and unattested signatures. In the third, its machine had 13% of
+steal time, and five of the other owners had a p99 below 500 ms. The heap's gain was not measured by itself. On one machine, at 70,000/s offered, the second version certified 39,272/s against 33,761.

@@ -19,3 +19,15 @@ eleven to every job, also to the only job of an idle consortium, for which CPU i
 
 The burst won each pair by 6 to 9 ms. `engine-latency.md` has the minimum's effect on consensus alone, and
 `peak-latency.md` its effect at the peak.
+
+## Longer rounds at high rates
+
+The minimum was 5 ms at the peak, and at most 6 ms. With [seven leaders](leaders-per-round.md#every-timely-seat-a-leader) each millisecond of it costs a job about three. These values took turns
+every 2 s within one run, on 32 cores. Cells are medians over the seconds.
+
+| Run | Minimum round, ms | Busy cores | Added p50, ms | Added p99, ms |
+|---|---|---|---|---|
+| `peak` under the generated attack | 4, 5, 6.5 | 24.1, 23.9, 23.4 | 41, 38, 39 | 73, 67, 62 |
+| `ceiling` at 34,000/s | 6, 10.5, 16 | 28.5, 26.5, 26.2 | 161, 129, 147 | 302, 232, 229 |
+
+The minimum now doubles at 6,000 jobs/s, and grows up to 16 ms. Letting a commit wait 0, 1 or 5 ms for the next block's sync gave a p50 of 27.8, 26.4 and 28.7 ms, so that stays.

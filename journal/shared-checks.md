@@ -29,3 +29,16 @@ The CPU saving was not measured by itself. Together with rounds of 5 ms instead 
 
 In the same comparison the load generator went from 4.0 to 3.1 cores, with nine threads instead of 32 and raw sockets. That is a change of
 the lab, not of the product. With it the attacked p99 was 120 ms, and without it 133; the previous version had 178.
+
+## Under load
+
+With [a commit one round sooner](leaders-per-round.md#every-timely-seat-a-leader), attestations had less time. In `ceiling` at 30,000/s on one machine, a seat checked 16,000 signatures
+a second that others had to check. Sending the attestations at once did not help by itself, which was the first guess. A checker first started the block's early tasks, which
+wait for the state's lock, and a seat held that lock while it checked unattested payloads. So one late attestation made the next ones late.
+
+| Version, one run each | Signatures checked again, a second | Added p50, ms |
+|---|---|---|
+| Before | 16,000 | 206 |
+| Attestations of 16 or more requests sent at once, and a prefetch limit that grows with the author's rate | 13,000 | 274 |
+| Neither early tasks nor checks wait for each other; checks only at the commit; no separate messages | 7,400 | 115 |
+| All of these | 4,300 | 113 |
