@@ -76,7 +76,8 @@ func TestBacklogOfOneOwnerUsesTheFleet(t *testing.T) {
 
 func TestWithheldVotesOnSharedCoresFailNoJob(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	// Seed 0 and the seeds from 47 on have a long job that needs a further replica close to its deadline.
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 47, 52, 60, 95, 102, 105, 112, 115, 117, 127, 142, 168, 170} {
 		s := newSteadyScenario(14, 4, 30_000, 8)
 		s.coreCount, s.seed = 2, seed
 		s.faults = []fault{{behavior: withhold, owners: attackers, fromMs: 5000}}

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/record"
@@ -197,18 +198,23 @@ func (s *Scheduler) limitWorkers(j *job, w *worker) *worker {
 }
 
 // askAllOwners gives a job that is long overdue a run on every owner that has not voted, whatever
-// the hedge budget and standing. From then on the job counts against its device owner alone. It
-// reports whether it extended the job.
+// the hedge budget and standing, or on a slow fleet the runs that selectSufficientWorkers returns. From then
+// on the job counts against its device owner alone. It reports whether it extended the job.
 func (s *Scheduler) askAllOwners(j *job) bool {
 	j.allOwnersMs = s.clockMs + allOwnersRetryMs
 	if j.inputReadyMs < s.clockMs {
 		s.setInput(j, inputMissing)
 	}
-	if !j.hasVote() && s.isSlowFor(j.deviceOwner) {
+	slow := s.isSlowFor(j.deviceOwner)
+	if slow && !j.hasVote() {
 		// Even its honest replica is still running. New runs would finish later, and slow that one down.
+		j.allOwnersMs = s.clockMs + firstVotePollMs
 		return false
 	}
-	lastMs := j.getLastAllOwnersMs()
+	lastMs := j.getLastAllOwnersMs(j.costMs)
+	if slow {
+		lastMs = j.getLastAllOwnersMs(s.getTiming(j).RunMs)
+	}
 	row := &s.owners[j.deviceOwner].standing
 	typical := s.clockMs-j.assignedMs-j.costMs < 2*row.GetRecentDelayMs() || row.GetSlowdownPercent() > 100*toleratedSlowdown
 	if s.clockMs < lastMs && (typical || s.accounts.IsStalledWithOthers(j.deviceOwner)) {
@@ -226,6 +232,9 @@ func (s *Scheduler) askAllOwners(j *job) bool {
 			}
 		}
 	}
+	if slow {
+		workers = s.selectSufficientWorkers(j, workers)
+	}
 	if len(workers) == 0 || !s.takeRescue(j) {
 		return false
 	}
@@ -236,6 +245,28 @@ func (s *Scheduler) askAllOwners(j *job) bool {
 	}
 	s.extendJob(j, record.ReasonAllOwners, added)
 	return true
+}
+
+// selectSufficientWorkers returns the candidates with the lowest scores that fill the job to
+// mismatchReplicaCount replicas. Where runs share cores, any further replica delays the honest ones.
+// Runs of silent owners do not count, and neither do more than record.MaxFaultyOwners that are no longer awaited.
+func (s *Scheduler) selectSufficientWorkers(j *job, candidates []*worker) []*worker {
+	var replicaCount, unawaitedCount int
+	for owner := range j.runs {
+		r := &j.runs[owner]
+		replicaCount += countTrue(r.state == runVoted || r.awaited)
+		unawaitedCount += countTrue(r.state == runPending && !r.awaited && !s.owners[owner].silent)
+	}
+	missingCount := max(mismatchReplicaCount-replicaCount-min(unawaitedCount, record.MaxFaultyOwners), j.countMissingRuns(), 0)
+	candidates = slices.DeleteFunc(candidates, func(w *worker) bool { return s.owners[w.endpoint.Worker.Owner].silent })
+	row := &s.owners[j.deviceOwner].standing
+	getRank := func(w *worker) int64 {
+		// The order of equal scores rotates with the job's serial.
+		owner := w.endpoint.Worker.Owner
+		return row.GetScore(owner)*record.OwnerCount + int64((j.serial+uint64(owner))%record.OwnerCount)
+	}
+	slices.SortFunc(candidates, func(a, b *worker) int { return cmp.Compare(getRank(a), getRank(b)) })
+	return candidates[:min(len(candidates), missingCount)]
 }
 
 // needsSuspects reports whether the job's runs queue, or fewer than five owners are in use.

@@ -23,8 +23,11 @@ const (
 	allOwnersLimitMs   = 12_000
 	allOwnersRetryMs   = 2000
 	// While other jobs take about as long, more replicas would only add load. Then the job
-	// waits, until it has allOwnersLastMs and its cost left.
+	// waits, until it has allOwnersLastMs and the time of one run left.
 	allOwnersLastMs = 5000
+	// On a slow fleet the job also waits for its first vote, and tests for it every firstVotePollMs. Without
+	// a fault, the other votes mostly arrive before the next test.
+	firstVotePollMs = 250
 
 	// A hold that lasts beyond longUploadMs after the assignment takes the job's load off its workers.
 	// A hold later than holdLimitMs is ignored.
@@ -70,9 +73,9 @@ func (s *Scheduler) restartInputTimers(j *job) {
 	}
 }
 
-// getLastAllOwnersMs returns the latest time at which to give the job a replica on every owner.
-func (j *job) getLastAllOwnersMs() int64 {
-	return j.assignedMs + DeadlineMs - allOwnersLastMs - j.costMs
+// getLastAllOwnersMs returns the latest time at which to give the job a replica on every owner, if a run takes runMs.
+func (j *job) getLastAllOwnersMs(runMs int64) int64 {
+	return j.assignedMs + DeadlineMs - allOwnersLastMs - runMs
 }
 
 // getUnloadMs returns when a job of an owner that lacks inputs stops loading its workers, unless it
@@ -255,7 +258,7 @@ func (s *Scheduler) holdJob(j *job, durationMs int64) {
 	allOwnersMs := j.allOwnersMs
 	s.restartInputTimers(j)
 	// More replicas cannot help before the upload ends, so allOwnersLimitMs does not apply.
-	heldMs := min(j.inputReadyMs+j.costMs+allOwnersOverdueMs, j.getLastAllOwnersMs())
+	heldMs := min(j.inputReadyMs+j.costMs+allOwnersOverdueMs, j.getLastAllOwnersMs(j.costMs))
 	j.allOwnersMs = max(j.allOwnersMs, allOwnersMs, heldMs)
 	s.markChanged(j)
 }

@@ -7,8 +7,6 @@ const (
 	certifiedWindowMs = 8000
 	// maxRunMs is the time in which the longest job should run on a slow fleet.
 	maxRunMs = 12_000
-	// maxUnmeasuredCostMs, at three runs for each job, takes two cores 15 s.
-	maxUnmeasuredCostMs = 10_000
 	// starvedMsPerSlot, for each slot of a typical owner, keeps a few offline devices from deciding IsStarved.
 	starvedMsPerSlot = 64
 	// maxOverLimitOwners owners may each have one job open beyond their window. Two may be liars.
@@ -64,16 +62,19 @@ func (a *Accounts) exceedsWindow(maxCostMs int64, query Query) bool {
 	return overLimitCount >= maxOverLimitOwners
 }
 
-// exceedsUnmeasuredLimit reports whether one more job could be too much for a fleet on two cores. Each
+// exceedsUnmeasuredLimit reports whether the fleet's open cost has reached limitMs, unless that is 0. Each
 // other owner counts for at most a quarter of the limit, so that two liars leave half of it.
-func (a *Accounts) exceedsUnmeasuredLimit(query Query) bool {
+func (a *Accounts) exceedsUnmeasuredLimit(limitMs int64, query Query) bool {
+	if limitMs == 0 {
+		return false
+	}
 	var costMs int64
 	for owner := range record.Owner(record.OwnerCount) {
 		ownerCostMs := a.getLiveWork(owner, query.Pending).CostMs + a[owner].Stalled.CostMs
 		if owner != query.Owner {
-			ownerCostMs = min(ownerCostMs, maxUnmeasuredCostMs/4)
+			ownerCostMs = min(ownerCostMs, limitMs/4)
 		}
 		costMs += ownerCostMs
 	}
-	return costMs >= maxUnmeasuredCostMs
+	return costMs >= limitMs
 }
