@@ -85,6 +85,17 @@ func TestWithheldVotesOnSharedCoresFailNoJob(t *testing.T) {
 	}
 }
 
+// On 4 cores the speed is measured before any run is late enough for the window to apply.
+func TestSlowdownWithoutWindowFailsNoJob(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{1, 15, 22, 33} {
+		s := newSteadyScenario(14, 4, 30_000, 16)
+		s.coreCount, s.seed = 4, seed
+		s.faults = []fault{{behavior: withhold, owners: attackers, fromMs: 5000}}
+		requireAllCertified(t, runModel(t, s))
+	}
+}
+
 func TestOwnerReturnsWhileTwoOthersAreSilent(t *testing.T) {
 	t.Parallel()
 	const workerCount, slots = 70, 16

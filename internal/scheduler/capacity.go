@@ -25,8 +25,8 @@ const (
 	slowFleetPercent = 20
 	// A fleet of at most smallOwnerSlots for each owner may be one machine, so its free slots prove nothing.
 	smallOwnerSlots = 8
-	// maxUnmeasuredCostMs, at three runs for each job, takes two cores 15 s.
-	maxUnmeasuredCostMs = 10_000
+	// smallFleetCostMs, at three runs for each job, takes two cores 15 s.
+	smallFleetCostMs = 10_000
 )
 
 // MeasureWork returns what request adds to the open work, which is nothing if it cannot run.
@@ -69,7 +69,7 @@ func (s *Scheduler) CheckAdmission(seat record.Owner, device record.DeviceID, wo
 // getCapacity describes the fleet as it will be once pendingJobCount more jobs are assigned.
 func (s *Scheduler) getCapacity(deviceOwner record.Owner, pendingJobCount int64) admission.Capacity {
 	capacity := admission.Capacity{CostPercent: s.getCostPercent(deviceOwner, pendingJobCount)}
-	capacity.OwnerSlots, capacity.UnmeasuredLimitMs = s.ownerSlots, s.getUnmeasuredLimitMs()
+	capacity.OwnerSlots, capacity.SmallFleetLimitMs = s.ownerSlots, s.getSmallFleetLimitMs()
 	if s.accounts[deviceOwner].IsThrottled() {
 		// Only the throttle reads this field, which takes a sort.
 		capacity.FreeSlots = s.getFreeSlots()
@@ -84,21 +84,24 @@ func (s *Scheduler) getCapacity(deviceOwner record.Owner, pendingJobCount int64)
 	return capacity
 }
 
-// getUnmeasuredLimitMs returns the limit on the open cost of a small fleet whose speed is not yet measured, or 0
-// for any other fleet. It halves once an honest owner measures a slowdown or has a stalled job, so that a long job has
-// time for a second run. isSlowFor needs a run that was slowRunMs late, which finishes seconds later.
-func (s *Scheduler) getUnmeasuredLimitMs() int64 {
-	if s.ownerSlots > smallOwnerSlots || !s.isCold() {
+// getSmallFleetLimitMs returns the limit on the open cost of a small fleet, or 0 for none. It applies while the
+// speed is not measured or an honest owner measures a slowdown. With both it halves, so that a long job has
+// time for a second run. isSlowFor reacts seconds later, because a run that is slowRunMs late must first finish.
+func (s *Scheduler) getSmallFleetLimitMs() int64 {
+	if s.ownerSlots > smallOwnerSlots {
 		return 0
 	}
-	slowCount := 0
+	cold, slowCount := s.isCold(), 0
 	for index := range s.owners {
-		slowCount += countTrue(s.owners[index].standing.GetSlowdownPercent() > 100*toleratedSlowdown || s.accounts[index].Stalled.JobCount > 0)
+		slowCount += countTrue(s.owners[index].standing.GetSlowdownPercent() > 100*toleratedSlowdown || cold && s.accounts[index].Stalled.JobCount > 0)
 	}
-	if slowCount > record.MaxFaultyOwners {
-		return maxUnmeasuredCostMs / 2
+	switch slow := slowCount > record.MaxFaultyOwners; {
+	case cold && slow:
+		return smallFleetCostMs / 2
+	case cold || slow:
+		return smallFleetCostMs
 	}
-	return maxUnmeasuredCostMs
+	return 0
 }
 
 // isSlowFor reports whether runs take far longer than their cost, by deviceOwner's own jobs or by

@@ -71,8 +71,8 @@ type Capacity struct {
 	// SlowCostMs is 0 unless runs take far longer than their cost. Then it is the highest cost that
 	// the manifest allows.
 	SlowCostMs int64
-	// UnmeasuredLimitMs limits the open cost of a small fleet whose speed is not yet measured. It is 0 for any other fleet.
-	UnmeasuredLimitMs int64
+	// SmallFleetLimitMs limits the open cost of a small fleet that may share cores. It is 0 for any other fleet.
+	SmallFleetLimitMs int64
 	// LacksSpareSlots is set if the job would exceed the ordinary rate, behind many others of its owner, on a full fleet. A
 	// longer backlog would outlast the time for which its runs give way.
 	LacksSpareSlots bool
@@ -156,7 +156,7 @@ func (a *Accounts) Check(capacity Capacity, query Query) (retryAfterMs uint32, a
 	if capacity.OwnerSlots == 0 {
 		return noCapacityRetryAfterMs, false
 	}
-	if a.exceedsWindow(capacity.SlowCostMs, query) || a.exceedsUnmeasuredLimit(capacity.UnmeasuredLimitMs, query) {
+	if a.exceedsWindow(capacity.SlowCostMs, query) || a.exceedsSmallFleetLimit(capacity.SmallFleetLimitMs, query) {
 		return slowFleetRetryAfterMs, false
 	}
 	if a.fitsPool(capacity, query) {

@@ -62,9 +62,9 @@ func (a *Accounts) exceedsWindow(maxCostMs int64, query Query) bool {
 	return overLimitCount >= maxOverLimitOwners
 }
 
-// exceedsUnmeasuredLimit reports whether the fleet's open cost has reached limitMs, unless that is 0. Each
+// exceedsSmallFleetLimit reports whether the fleet's open cost has reached limitMs, unless that is 0. Each
 // other owner counts for at most a quarter of the limit, so that two liars leave half of it.
-func (a *Accounts) exceedsUnmeasuredLimit(limitMs int64, query Query) bool {
+func (a *Accounts) exceedsSmallFleetLimit(limitMs int64, query Query) bool {
 	if limitMs == 0 {
 		return false
 	}
