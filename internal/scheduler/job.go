@@ -210,10 +210,10 @@ func (s *Scheduler) setInput(j *job, input inputState) {
 func (s *Scheduler) startRun(j *job, w *worker) *run {
 	id := w.endpoint.Worker
 	r := &j.runs[id.Owner]
-	waitMs := s.predictDepartureMs(w)
+	var waitMs int64
 	if j.isSurplus() {
 		waitMs = s.owners[id.Owner].fleet.estimateSurplusWaitMs()
-	} else if waitMs == neverMs {
+	} else if waitMs = s.predictDepartureMs(w); waitMs == neverMs {
 		waitMs = w.estimateWaitMs(j.deviceOwner) * s.owners[j.deviceOwner].standing.GetSlowdownPercent() / 100 * 3 / 2
 	}
 	*r = run{

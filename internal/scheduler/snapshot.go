@@ -15,14 +15,17 @@ const snapshotVersion = 1
 // AppendSnapshot appends the canonical encoding of the state to buffer. Principals, workers and jobs
 // are in log order. Indexes and load are left out, since Restore derives them.
 func (s *Scheduler) AppendSnapshot(buffer []byte) []byte {
-	return codec.Append(buffer, codec.Func(s.code))
+	for _, part := range s.ListSnapshotParts() {
+		buffer = codec.Append(buffer, part)
+	}
+	return buffer
 }
 
 // Restore is the inverse of AppendSnapshot. It does not retain snapshot. It checks only the structure,
 // so the caller must first compare the snapshot's digest with a final checkpoint.
 func Restore(m *manifest.Manifest, snapshot []byte) (*Scheduler, error) {
 	s := New(m)
-	if err := codec.Decode(snapshot, codec.Func(s.code)); err != nil {
+	if err := codec.Decode(snapshot, codec.Func(s.decode)); err != nil {
 		return nil, fmt.Errorf("scheduler snapshot: %w", err)
 	}
 	s.updateCapacity()
@@ -38,19 +41,13 @@ func (s *Scheduler) codeHeader(c *codec.Codec) {
 	s.accounts.Code(c)
 }
 
-// code must agree with ListSnapshotParts.
-func (s *Scheduler) code(c *codec.Codec) {
+// decode reads what the parts of ListSnapshotParts write.
+func (s *Scheduler) decode(c *codec.Codec) {
 	s.codeHeader(c)
 	for index := range s.owners {
-		s.owners[index].code(c, record.Owner(index))
+		s.owners[index].decode(c, record.Owner(index))
 	}
-	jobCount := c.Length("jobs", s.jobs.getCount(), math.MaxInt32)
-	if !c.Decoding() {
-		for j := s.jobs.oldest; j != nil; j = j.next {
-			j.code(c)
-		}
-		return
-	}
+	jobCount := c.Length("jobs", 0, math.MaxInt32)
 	for index := 0; index < jobCount && c.Err() == nil; index++ {
 		j := &job{view: &Job{Request: new(record.Request)}}
 		if j.code(c); c.Err() == nil {
@@ -85,14 +82,15 @@ func codeWorkers(c *codec.Codec, workers *[]*worker) {
 	})
 }
 
-func (o *ownerState) code(c *codec.Codec, owner record.Owner) {
+func (o *ownerState) decode(c *codec.Codec, owner record.Owner) {
 	o.codeHeader(c)
-	principals, workers := o.directory.principals, o.fleet.workers
+	var principals []*principal
+	var workers []*worker
 	codec.List(c, "principals", &principals, math.MaxInt32, func(p **principal, c *codec.Codec) {
 		codec.Pointer(c, "principal", p, (*principal).code)
 	})
 	codeWorkers(c, &workers)
-	if !c.Decoding() || c.Err() != nil {
+	if c.Err() != nil {
 		return
 	}
 	for _, restored := range principals {

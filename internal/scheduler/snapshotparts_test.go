@@ -10,7 +10,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 )
 
-func TestSnapshotPartsConcatenateToTheSnapshot(t *testing.T) {
+func TestConcatenatedSnapshotPartsRestore(t *testing.T) {
 	s := newPeakScenario(28, 500, 1)
 	s.deviceCount = 10_000
 	var commitCount, maxOpenJobCount int
@@ -22,7 +22,9 @@ func TestSnapshotPartsConcatenateToTheSnapshot(t *testing.T) {
 		for _, part := range m.scheduler.ListSnapshotParts() {
 			joined = codec.Append(joined, part)
 		}
-		require.True(t, bytes.Equal(m.scheduler.AppendSnapshot(nil), joined), "commit %d", commitCount)
+		restored, err := scheduler.Restore(m.manifest, joined)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(restored.AppendSnapshot(nil), joined), "commit %d", commitCount)
 		maxOpenJobCount = max(maxOpenJobCount, m.scheduler.GetOpenJobCount())
 	}
 	runModel(t, s)
