@@ -218,14 +218,20 @@ func (s *Scheduler) startRun(j *job, w *worker) *run {
 	}
 	*r = run{
 		state: runPending, workerIndex: id.Index, attemptCount: min(r.attemptCount, math.MaxUint8-1) + 1,
-		awaited: true, queued: waitMs > 0 || j.isSurplus(), startMs: s.clockMs + waitMs, lateInput: j.hasLateInput(),
+		awaited: true, lateInput: j.hasLateInput(),
 	}
+	s.setRunStart(j, r, waitMs)
 	s.countRun(j, id.Owner, 1)
 	if j.input == inputExpected {
 		s.owners[id.Owner].fleet.assignedCostMs += j.costMs
 	}
 	s.stats.Runs++
 	return r
+}
+
+// setRunStart records that r should start in waitMs. A surplus job's run may lose its slot, so it always counts as queued.
+func (s *Scheduler) setRunStart(j *job, r *run, waitMs int64) {
+	r.startMs, r.queued = s.clockMs+waitMs, waitMs > 0 || j.isSurplus()
 }
 
 // closeRun takes a pending run to state.

@@ -248,10 +248,12 @@ func (s *Scheduler) holdJob(j *job, durationMs int64) {
 	for owner := range record.Owner(record.OwnerCount) {
 		if r := &j.runs[owner]; r.state == runPending {
 			var waitMs int64
-			if w := s.getRunWorker(j, owner); w.hasQueue() {
-				waitMs = w.estimateWaitMs(j.deviceOwner)
+			if j.isSurplus() {
+				waitMs = s.owners[owner].fleet.estimateSurplusWaitMs()
+			} else if w := s.getRunWorker(j, owner); w.hasQueue() {
+				waitMs = w.estimateWaitMs(j.deviceOwner) * 3 / 2
 			}
-			r.startMs, r.queued = s.clockMs+durationMs+waitMs*3/2, durationMs+waitMs > 0
+			s.setRunStart(j, r, durationMs+waitMs)
 		}
 	}
 	j.inputReadyMs = s.clockMs + durationMs
