@@ -30,7 +30,7 @@ partners from 126 to 21, and raises transfers per job from 3.04 to 3.17.
 
 The design gives every job that is 5 s overdue a replica on every owner, unconditionally. That multiplies a flood of jobs without input
 by 7/3, and turns an overloaded fleet's delay into failures. So the step is rate-limited for jobs without any vote, and postponed while other jobs are
-as slow. A job with a vote still gets it unconditionally while 5 s and its cost remain.
+as slow. A job with a vote still gets it unconditionally while 5 s and its cost remain, but on a slow fleet [only up to five replicas](#withheld-votes-on-shared-cores).
 
 ## Floods that upload
 
@@ -162,6 +162,72 @@ on 14 workers of 4 slots, over 4 seeds of 60 s.
 
 The last option raised the p99 of a real fleet of 28 slots at 60% load from 332 to 6,454 ms. The chosen one leaves it unchanged.
 
+## Withheld votes on shared cores
+
+`TestWithheldVotesOnSharedCoresFailNoJob` failed for seed 0 after a placement change altered the random sequence. Its scenario lost 15 jobs in 14 of seeds 0 to 199. A trace of
+each job showed a cost of 0.7 to 2 s, a withholder among the replicas, and three causes:
+
+1. **The first run took 12 to 18 s** in all but one. A cold fleet often measured a tenfold slowdown by second 3, but admitted up to 10 s of cost until second 5 to 9, when a run that was 3.5 s late had finished.
+2. **The second run started late.** The learned run time, up to 24 s, put the hedge at or beyond the deadline. `all_owners` waited until 5 s and the *nominal* cost remained. Two jobs were hedged in time, but to the other withholder.
+3. **`all_owners` started up to four runs on the same two cores**: 8 s of work for one missing vote.
+
+Cells are the seeds with a failed job. The options with a letter were chosen.
+
+| Option | Seeds 0 to 199 | 0 to 599 | 0 to 1,399 |
+|---|---:|---:|---:|
+| Before | 14 | | |
+| A: `all_owners` leaves the measured run time | 15 | | |
+| B: it fills to five replicas | 3 | | |
+| Cold limit of 7 s | 7 | | |
+| A and B | 5 | | |
+| A, B and C: it tests for the first vote every 250 ms, not 2 s | 1 | 7 | |
+| B and C | 2 | 6 | |
+| A to C, and all seven owners at the old time | 6 | | |
+| A to C, cold limit of 8 s | 0 | 2 | |
+| A to C, cold limit of 7 s | 2 | 4 | |
+| A to C, window on a cold small fleet at a slowdown of 2, without a late run | 13 | 28 | |
+| The same at a slowdown of 6 | 0 | 3 | |
+| A to C, cold limit of 4 s once three owners measure a slowdown of 4 | 1 | 4 | |
+| A to C, and D: cold limit of 5 s once three owners measure a slowdown of 2 | 1 | 2 | 6 |
+| B to D | 1 | 4 | |
+| A to C, and E: the same limit once three owners have a stalled job | 0 | 3 | 12 |
+| A to E, with 4 s | 1 | 3 | 8 |
+| A to E | 1 | 2 | 5 |
+| A to E, with A only while the window applies, and B choosing owners by score | 1 | 2 | 3 |
+
+- A alone is no gain, because it starts the four runs sooner. With B to D it cuts the jobs that take over 20 s from 199 to 39 in 600 seeds.
+- A fixed cold limit of 7 s raised the p99 of a healthy fleet of 56 slots at 40 jobs/s from 90 to 278 ms. D and E leave it at 90.
+- The earlier window took a log delay of 3 s for slow workers: a p99 of about 150 s, against 11 s.
+- A to E made 4 cores at 16 jobs/s *worse*: 55 failed jobs in 100 seeds, against 24. Probably no run was 3.5 s late any more, so nothing limited the fleet once its speed was measured.
+  Hence F: a small fleet keeps the limit of 10 s while three owners measure a slowdown of 2. On 150 other seeds it cut 163 failed jobs to 0. So did 5 s, at a higher cost for slow uploads.
+
+The options were chosen on other seeds than these, except that the row with 4 cores prompted F. Cells are the seeds with a failure, and the failed jobs.
+
+| 14 workers, two withholders | Seeds | Before | A to F |
+|---|---|---|---|
+| The test's scenario: 4 slots, 2 cores, 8 jobs/s | 20,000 to 20,199 | 11; 17 | 0; 0 |
+| The same | 10,000 to 10,999 | 68; 88 | 2; 2 |
+| The same without withholders | 10,000 to 10,199 | 0; 0, at 3.004 runs per job | 0; 0, at 3.005 |
+| 2 slots | 10,000 to 10,099 | 10; 11 | 1; 1 |
+| 4 cores, 16 jobs/s | 10,000 to 10,099 | 4; 24 | 0; 0 |
+| 1 core, 4 jobs/s | 10,000 to 10,099 | 41; 110 | 30; 46 |
+
+Nine rows of `BenchmarkModel` were compared, among them `fault_free`, `withhold` and `hard/two_owners_flood`. Their simulated figures did not change. D to F cost a small fleet with real
+slots some latency if it starts with a slow log or slow uploads. Cells are the mean p99 in ms of 6 seeds, over the first 60 s of 56 slots.
+
+| Delay | Jobs/s | Before | After |
+|---|---:|---:|---:|
+| None | 40 | 90 | 90 |
+| Log, 300 ms | 10 | 662 | 739 |
+| Log, 300 ms | 30 | 1,645 | 4,608 |
+| Log, 1 s | 8 | 4,306 | 4,713 |
+| Log, 3 s | 3 | 11,395 | 13,855 |
+| Uploads, 300 ms | 15 | 430 | 443 |
+| Uploads, 300 ms | 40 | 3,045 | 4,016 |
+| Uploads, 1 s | 10 | 1,550 | 1,981 |
+
+`TestColdSharedCoresFailNoLongJob` requires over 40 certified jobs of a random number with a mean of 48. A version without E failed it with 39 of 39 certified.
+
 ## Real processes
 
 One run each, on a shared 32-core AMD EPYC virtual machine with a load average of 110 to 190, so latencies are high. No job failed and no promise was broken. The timed runs predate
@@ -183,6 +249,8 @@ The overload had 4.15 transfers per job, at 3.006 runs. The SDK offers an overdu
 ## Still bad
 
 - A fleet that has measured no slowdown on short jobs accepts what its slots suggest. When 56 slots on 2 cores then get only 2 s jobs, the first 26 fail (before: 207, and no recovery).
+- With two withholders at three times the capacity of 2 cores, about 1 seed in 500 still loses a job, such as seed 148. In the traced cases the job was admitted before the window applied, and its first run took 16 to 22 s.
+  On one core, 30 seeds in 100 lose one or more.
 - One core cannot run the four 2 s jobs that the window always allows by their deadline.
 - A flood that grows slowly becomes its owner's steady rate, and is not throttled.
 - On 70 workers of 4 slots, the onset of two floods of 2 s jobs still gives a p99 of 1.2 s over 40 s. So do two floods whose owners also withhold.
