@@ -57,10 +57,10 @@ ack=$(call_method Submit "{\"request\": \"$(convert_to_base64 "$request")\", \"s
 jq '.job.proof = "..."' <<<"$ack" >&2
 jq -e '.conflict != true' <<<"$ack" >/dev/null
 
-# 5. The input, to the relay, under an upload authorization (tag 80).
+# 5. The input, to the relay, under an upload authorization (tag 17, hexadecimal 11).
 relay_key=$(jq -er .job.relay.tlsKey <<<"$ack")
 call_pinned "$relay_key" --upload-file "$input" \
-  -H "Tallyport-Upload-Authorization: $(sign_layout 80 "$request_digest$relay_key")" \
+  -H "Tallyport-Upload-Authorization: $(sign_layout 11 "$request_digest$relay_key")" \
   "https://$(jq -r .job.relay.address <<<"$ack")/v1/inputs/$request_digest" >&2
 
 # 6. The certificate.

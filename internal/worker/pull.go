@@ -101,7 +101,7 @@ func (w *worker) pullInput(t *task) {
 	}
 	interval := pacer.computeDelay(t.pull.urgent) + time.Duration(t.getInputBytes())*time.Second/pullBytesPerSecond
 	if interval = min(interval<<min(doublingCount, 8), maxPullInterval); interval >= pullGridInterval {
-		interval = interval.Truncate(pullGridInterval) - pullGridInterval + precisetimer.ComputeAlignedDelay(pullGridInterval)
+		interval = interval.Truncate(pullGridInterval) + precisetimer.ComputeAlignedDelay(pullGridInterval)
 	}
 	t.pull.timer.Reset(interval)
 	if trustedBytes := t.countTrustedBytes(); trustedBytes != t.pull.trustedBytes {
