@@ -76,7 +76,7 @@ On real processes only 2 of 7 seats then led, for two reasons that the simulator
 | Cause | Change |
 |---|---|
 | Three blocks make all seats follow, but the first two seats can stay nearly a round early, and leave out the others' blocks. | One peer's block shortens the round by an eighth, until all propose together. |
-| A demotion shrank by only half of the timely rounds, so after a saturated warm-up each hiccup cost 4,096 rounds. | It halves every 128 rounds, and lasts at most 2,048. |
+| A demotion shrank by only half of the timely rounds, so after a saturated warm-up each hiccup cost 4,096 rounds. | It halves every 128 rounds, and lasts at most 2,048. Halving every 48 gave a p90 of 15.0 ms against 19.2 in one pair of runs, and it is now 64. |
 
 Block to commit at the peak, in ms, over five sampled seconds of one seat with rounds of 5 ms:
 

@@ -149,7 +149,7 @@ func (n *naiveLog) demoteSeats(round int, results []naiveDecision, committed []*
 	for seat := range demoted {
 		previous := n.demotions[seat]
 		n.countShape("repeated demotion", previous.roundCount > 0)
-		roundCount := min(max(2*previous.roundCount>>((round-previous.lastRound)/128), 64), 2048)
+		roundCount := min(max(2*previous.roundCount>>((round-previous.lastRound)/64), 64), 2048)
 		n.demotions[seat] = naiveDemotion{round + roundCount, roundCount}
 	}
 	return len(demoted) > 0

@@ -19,7 +19,7 @@ const (
 	// A demotion lasts twice as long as the previous one, halved for every halvingRounds between them.
 	minDemotionRounds = 64
 	maxDemotionRounds = 2048
-	halvingRounds     = 128
+	halvingRounds     = 64
 )
 
 // getLeader returns the seat that has rank in round.

@@ -3,6 +3,7 @@ package scheduler_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -176,5 +177,8 @@ func TestJobsWithoutInputHideNoOtherJob(t *testing.T) {
 		require.Zero(t, r.refusalCount)
 		require.Zero(t, r.stats.Extensions[record.ReasonSuspect])
 		require.LessOrEqual(t, r.getPercentileMs(99, fromMs), faultFreeMs*11/10)
+		for owner, isAbusive := range r.abusiveOwners {
+			require.Equal(t, slices.Contains(attackers, record.Owner(owner)), isAbusive, "owner %d", owner)
+		}
 	}
 }

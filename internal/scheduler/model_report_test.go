@@ -23,6 +23,7 @@ type report struct {
 	applyTime        time.Duration
 	stats            scheduler.Stats
 	status           scheduler.Status
+	abusiveOwners    [record.OwnerCount]bool
 }
 
 func (r *report) countTransfers(assignment *record.Assignment, phantom bool) {
@@ -60,6 +61,7 @@ func (r *report) countOutcome(j *modelJob, nowMs int, honest bool) {
 
 func (m *model) finishReport() *report {
 	m.report.stats, m.report.status = m.scheduler.GetStats(), m.scheduler.GetStatus()
+	m.report.abusiveOwners = m.scheduler.GetAbusiveOwners()
 	return &m.report
 }
 

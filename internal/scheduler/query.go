@@ -65,6 +65,14 @@ func (s *Scheduler) EstimateJobDelayMs() int64 {
 	return max(queueWaitsMs[record.OwnerCount/2], firstVoteDelayMs)
 }
 
+// GetAbusiveOwners marks the owners that are proven faulty, or are throttled while their jobs lack inputs.
+func (s *Scheduler) GetAbusiveOwners() (abusive [record.OwnerCount]bool) {
+	for owner := range abusive {
+		abusive[owner] = s.accounts[owner].HasProvenFault() || s.accounts[owner].IsThrottled() && s.accounts[owner].LacksInputs(s.owners[owner].certifiedRate.GetPerSecond())
+	}
+	return abusive
+}
+
 // ListWorkers returns owner's workers, by index.
 func (s *Scheduler) ListWorkers(owner record.Owner) []Worker {
 	workers := make([]Worker, len(s.owners[owner].fleet.workers))

@@ -97,6 +97,7 @@ func (f jobFlooder) Dial(ctx context.Context, address string) (net.Conn, error) 
 			return transport.TCP{}.Dial(ctx, address)
 		}
 	}
+	<-ctx.Done() // A dial that fails at once is repeated at once, on cores that honest processes share.
 	return nil, errNoUpload
 }
 

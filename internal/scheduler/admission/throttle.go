@@ -93,13 +93,16 @@ func (a *Account) IsThrottled() bool { return a.throttle.remainingSeconds > 0 }
 // isClaimant reports whether the owner is throttled, and has a claim on unused capacity. One that is proven
 // faulty, or whose jobs mostly lack their inputs, gets only what the claimants leave.
 func (a *Account) isClaimant() bool {
-	return a.IsThrottled() && a.throttle.penaltySeconds == 0 && !a.isMostlyStalled()
+	return a.IsThrottled() && !a.HasProvenFault() && !a.isMostlyStalled()
 }
 
 // hasBacklog reports whether the owner's jobs that have their input fill its reserve.
 func (a *Account) hasBacklog(ownerSlots int64) bool {
 	return a.Open.CostMs-a.Stalled.CostMs >= ownerSlots*reserveCostMs
 }
+
+// HasProvenFault reports whether the log has recently proven the owner faulty.
+func (a *Account) HasProvenFault() bool { return a.throttle.penaltySeconds > 0 }
 
 // CountProvenFault notes that the owner's seat did what no honest seat does.
 func (a *Account) CountProvenFault() { a.throttle.penaltySeconds = faultPenaltySeconds }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"hash/maphash"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,6 +19,8 @@ const (
 	// maxLookupCharge keeps a pause of the process from being charged to an owner in full. It is above
 	// the cost of a lookup that reads several large entries from disk.
 	maxLookupCharge = 100 * time.Millisecond
+	// abusiveLookupFactor multiplies the charges of an abusive owner. A flood's overdue jobs are read from disk.
+	abusiveLookupFactor = 10
 
 	// Each connection may cause this many refusals of a signature a second without being delayed.
 	failuresPerSecond = 500
@@ -31,8 +34,9 @@ const (
 
 // limits holds the server's token buckets.
 type limits struct {
-	lookups [record.OwnerCount]*rate.Limiter
-	seed    maphash.Seed
+	lookups   [record.OwnerCount]*rate.Limiter
+	isAbusive [record.OwnerCount]atomic.Bool
+	seed      maphash.Seed
 
 	mutex    sync.Mutex
 	failures [failureBucketCount]*rate.Limiter // created on first use; guarded by mutex
@@ -46,6 +50,13 @@ func newLimits() *limits {
 	return l
 }
 
+// SetAbusiveOwners selects the owners that get less time for ledger lookups.
+func (s *Server) SetAbusiveOwners(abusive [record.OwnerCount]bool) {
+	for owner, isAbusive := range abusive {
+		s.limits.isAbusive[owner].Store(isAbusive)
+	}
+}
+
 // runLookup calls lookup and charges its duration to owner, unless owner has no time left.
 func (l *limits) runLookup(owner record.Owner, lookup func()) bool {
 	start := time.Now()
@@ -54,7 +65,11 @@ func (l *limits) runLookup(owner record.Owner, lookup func()) bool {
 	}
 	lookup()
 	end := time.Now()
-	l.lookups[owner].ReserveN(end, int(min(end.Sub(start), maxLookupCharge).Microseconds())+1)
+	charge := min(end.Sub(start), maxLookupCharge)
+	if l.isAbusive[owner].Load() {
+		charge *= abusiveLookupFactor
+	}
+	l.lookups[owner].ReserveN(end, int(charge.Microseconds())+1)
 	return true
 }
 

@@ -1,0 +1,30 @@
+package deviceapi
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+func TestAbusiveOwnerGetsATenthOfTheLookupTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Server{limits: newLimits()}
+		s.SetAbusiveOwners([record.OwnerCount]bool{1: true})
+		// Each gets 2 s and then 0.5 s a second, for 10 s.
+		for owner, expectedCount := range []int{7000, 700} {
+			count := 0
+			for range 10_000 {
+				if s.limits.runLookup(record.Owner(owner), func() { time.Sleep(time.Millisecond) }) {
+					count++
+				} else {
+					time.Sleep(time.Millisecond)
+				}
+			}
+			require.InEpsilon(t, expectedCount, count, 0.01)
+		}
+	})
+}
