@@ -3,6 +3,7 @@
 //
 // Invariants:
 //   - An entry is in the ledger before it is published.
+//   - A seat signs nothing after a replay that gave another checkpoint than its ledger's last.
 //   - A snapshot is saved only after the ledger is synced through its height, and the WAL is pruned
 //     only below a saved snapshot. So the WAL or the ledger always holds every final entry.
 package finalizer
@@ -10,6 +11,7 @@ package finalizer
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"sync"
 	"time"
 
@@ -65,6 +67,8 @@ type Finalizer struct {
 	failure     chan error
 	ledgerReads [record.OwnerCount]chan uint64
 	saver       snapshotSaver
+	// lastStored is the ledger's last checkpoint at the start, or zero.
+	lastStored record.Checkpoint
 
 	mutex     sync.Mutex
 	collector *checkpoint.Collector // guarded by mutex
@@ -77,6 +81,9 @@ func New(config Config) *Finalizer {
 		config: config, startedAt: time.Now(), capacity: semaphore.NewWeighted(maxPendingRecords),
 		final: make(chan executor.Step, checkpoint.MaxPendingHeights), failure: make(chan error, 1),
 		collector: checkpoint.NewCollector(config.Manifest, config.Owner, config.SigningKey, config.Ledger.GetLastHeight()),
+	}
+	if stored := config.Ledger.ReadCheckpoints(config.Ledger.GetLastHeight(), 1); len(stored) > 0 {
+		f.lastStored = stored[0].Checkpoint
 	}
 	f.lifetime, f.stop = context.WithCancel(context.Background())
 	f.saver = snapshotSaver{config: &f.config, unsaved: make(chan executor.Step, 1)}
@@ -103,8 +110,15 @@ func getWeight(entry *record.LedgerEntry) int64 {
 	return int64(min(max(len(entry.Records), minEntryWeight), maxPendingRecords))
 }
 
-// Add takes the next step that has an entry. It blocks while too much is pending.
+// Add takes the next step that has an entry. It blocks while too much is pending. After an error, the
+// caller must add no further step.
 func (f *Finalizer) Add(step executor.Step) error {
+	if computed := &step.Entry.Checkpoint; computed.Height == f.lastStored.Height && *computed != f.lastStored {
+		err := fmt.Errorf("replaying the WAL gave another checkpoint at height %d than the ledger holds; "+
+			"start the version that wrote this data directory, and follow the upgrade steps in CHANGELOG.md", computed.Height)
+		trySend(f.failure, err)
+		return err
+	}
 	if err := f.capacity.Acquire(f.lifetime, getWeight(step.Entry)); err != nil {
 		return err
 	}
