@@ -110,10 +110,18 @@ func getWeight(entry *record.LedgerEntry) int64 {
 	return int64(min(max(len(entry.Records), minEntryWeight), maxPendingRecords))
 }
 
+// contradictsLedger also detects a replay with too few heights, by its clock.
+func (f *Finalizer) contradictsLedger(computed *record.Checkpoint) bool {
+	if computed.Height < f.lastStored.Height {
+		return computed.ClockMs > f.lastStored.ClockMs
+	}
+	return computed.Height == f.lastStored.Height && *computed != f.lastStored
+}
+
 // Add takes the next step that has an entry. It blocks while too much is pending. After an error, the
 // caller must add no further step.
 func (f *Finalizer) Add(step executor.Step) error {
-	if computed := &step.Entry.Checkpoint; computed.Height == f.lastStored.Height && *computed != f.lastStored {
+	if computed := &step.Entry.Checkpoint; f.contradictsLedger(computed) {
 		err := fmt.Errorf("replaying the WAL gave another checkpoint at height %d than the ledger holds; "+
 			"start the version that wrote this data directory, and follow the upgrade steps in CHANGELOG.md", computed.Height)
 		trySend(f.failure, err)

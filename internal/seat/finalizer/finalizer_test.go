@@ -19,16 +19,23 @@ func TestReplayThatDiffersFromTheLedgerStopsTheSeat(t *testing.T) {
 	stored, err := ledger.Open(vfs.NewMem(), "ledger", consortium.Manifest, ledger.Options{})
 	require.NoError(t, err)
 	defer stored.Close()
-	require.NoError(t, stored.Append(consortium.NewEntry(nil)))
+	first := consortium.NewEntry(nil)
+	require.NoError(t, stored.Append(first))
+	require.NoError(t, stored.Append(consortium.NewEntry(first)))
 	newFinalizer := func() *finalizer.Finalizer {
 		peers := transport.NewMesh(consortium.Manifest, 0, nil, nil, slog.New(slog.DiscardHandler))
 		return finalizer.New(finalizer.Config{Manifest: consortium.Manifest, Peers: peers, Ledger: stored})
 	}
-	replayed := consortium.NewEntry(nil)
+	replayed := consortium.NewEntry(first)
+	require.NoError(t, newFinalizer().Add(executor.Step{Entry: first}))
 	require.NoError(t, newFinalizer().Add(executor.Step{Entry: replayed}))
+
+	tooLate := consortium.NewEntry(nil)
+	tooLate.Checkpoint.ClockMs = replayed.Checkpoint.ClockMs + 1
+	require.ErrorContains(t, newFinalizer().Add(executor.Step{Entry: tooLate}), "another checkpoint at height 1")
 
 	replayed.Checkpoint.PreviousDigest[0]++
 	diverged := newFinalizer()
-	require.ErrorContains(t, diverged.Add(executor.Step{Entry: replayed}), "another checkpoint at height 1")
-	require.ErrorContains(t, diverged.Run(t.Context()), "another checkpoint at height 1")
+	require.ErrorContains(t, diverged.Add(executor.Step{Entry: replayed}), "another checkpoint at height 2")
+	require.ErrorContains(t, diverged.Run(t.Context()), "another checkpoint at height 2")
 }
