@@ -52,6 +52,19 @@ Its price is duplicates: 2.3 relayed copies per block under attack. Heavy jitter
   at times: max 8,499 ms on `wan`, and p99 1,071 ms on `overloaded`. Now a seat that needs a long overdue history
   for its quorum first waits for any other block, for as long as peers would need to fetch that history (at most
   1 s), and avoids such history during a stall too: 347 ms and 96 ms.
+- **Any connected peer is worth that wait.** With two seats delayed by 900 ms, one run of the fault matrix had an ack gap of 951 ms and 22 refusals.
+  The simulator reproduced it only once the five fast seats had occasional delays of up to 60 ms, with one leader a round as with seven.
+  After such a spike, a fast seat links slow blocks that another has not shared yet. That one waits for the slow seats, hundreds of rounds behind,
+  whose blocks meanwhile lengthen the overdue history. Longest commit gaps of four seeds, in ms:
+
+  | Awaited peers | Slow by 300 ms | Slow by 900 ms |
+  |---|---|---|
+  | All connected ones | 299, 301, 195, 137 | 676, 638, 690, 62 |
+  | Those that lag by fewer rounds than the history has blocks | 144, 300, 148, 60 | 106, 891, 62, 63 |
+  | **Those that lag by at most 11 rounds** | 137, 58, 148, 137 | 106, 59, 62, 63 |
+
+  The second rule looked right, since it compares two costs, but a wait shortens the lag and lengthens the history. The third changed no cell of the
+  simulated latency table.
 
 ## Not measured
 

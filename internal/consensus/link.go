@@ -19,6 +19,9 @@ const (
 	// maxComparedBlocks is the length from which overdue histories count as equally long. A history can
 	// hold thousands of blocks, and a full traversal takes longer than a round.
 	maxComparedBlocks = 128
+	// A peer that lags further than maxExpectedLagRounds is not awaited. Its blocks that arrive during a wait
+	// are overdue themselves, so each wait would cause a longer one.
+	maxExpectedLagRounds = maxOverdueBlocks + maxSharedBlocks
 )
 
 // getUnlinkedAuthors returns the peers whose new blocks are linked only if a quorum needs them.
@@ -42,10 +45,11 @@ func (c *Core) getAvoidedAuthors(round uint64) seatSet {
 	return avoided &^ newSeatSet(c.config.Owner)
 }
 
-// expectsMoreParents reports whether a connected peer that is normally linked has not reached round yet.
+// expectsMoreParents reports whether a connected peer that is normally linked has not reached round yet,
+// and lags it by at most maxExpectedLagRounds.
 func (c *Core) expectsMoreParents(round uint64) bool {
 	for seat := range (c.connected &^ c.getUnlinkedAuthors(round)).all() {
-		if c.dag.newestRounds[seat] < round {
+		if newestRound := c.dag.newestRounds[seat]; newestRound < round && newestRound+maxExpectedLagRounds >= round {
 			return true
 		}
 	}

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -49,6 +50,10 @@ type orderModel struct {
 	leaderCount  uint8
 	fault        Behavior
 	faultyOwners [2]record.Owner
+	// slowDelay is the delay of faultSlow; 0 selects 20 link latencies.
+	slowDelay time.Duration
+	// maxSpikeDelay, if positive, bounds a random delay that honest seats' messages occasionally have.
+	maxSpikeDelay time.Duration
 
 	submitTimes    []time.Duration
 	commitCounts   []int
@@ -118,6 +123,9 @@ func (m *orderModel) run(seed uint64) *simulation {
 func (m *orderModel) submitRequests(s *simulation, duration time.Duration, count int) {
 	for range count {
 		s.runFor(time.Duration(s.random.ExpFloat64() * float64(duration) / float64(count)))
+		if m.maxSpikeDelay > 0 && s.random.IntN(100) == 0 {
+			m.drawSpikeDelays(s)
+		}
 		entry := drawElement(s, s.nodes...)
 		for slices.Contains(m.faultyOwners[:], entry.owner) {
 			entry = drawElement(s, s.nodes...)
@@ -131,6 +139,18 @@ func (m *orderModel) submitRequests(s *simulation, duration time.Duration, count
 	}
 }
 
+func (m *orderModel) drawSpikeDelays(s *simulation) {
+	for _, member := range s.nodes {
+		if slices.Contains(m.faultyOwners[:], member.owner) {
+			continue
+		}
+		s.network.extraDelays[member.owner] = 0
+		if s.random.IntN(12) == 0 {
+			s.network.extraDelays[member.owner] = s.drawDuration(0, m.maxSpikeDelay)
+		}
+	}
+}
+
 func (m *orderModel) startFaults(s *simulation) {
 	for _, owner := range m.faultyOwners {
 		switch faulty := s.nodes[owner]; m.fault {
@@ -138,7 +158,7 @@ func (m *orderModel) startFaults(s *simulation) {
 			// The peers see no closed connection, as after a power loss.
 			faulty.stop()
 		case faultSlow:
-			s.network.extraDelays[owner] = 20 * m.environment.maxLatency
+			s.network.extraDelays[owner] = cmp.Or(m.slowDelay, 20*m.environment.maxLatency)
 		default:
 			faulty.adversary = &adversary{behavior: m.fault, victims: [record.OwnerCount]bool{0: true, 3: true, 6: true}}
 		}
@@ -147,6 +167,23 @@ func (m *orderModel) startFaults(s *simulation) {
 
 func (m *orderModel) getPercentileMs(percent float64) float64 {
 	return m.latencies[int(math.Ceil(percent/100*float64(len(m.latencies))))-1].Seconds() * 1000
+}
+
+func TestDelaySpikesDoNotMakeSeatsWaitForTwoSlowPeers(t *testing.T) {
+	const slowDelay = 900 * time.Millisecond
+	links := loopback
+	links.jitter, links.duration, links.minRoundDuration = 800*time.Microsecond, 15*time.Second, 2500*time.Microsecond
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			model := orderModel{
+				environment: links, leaderCount: manifest.DefaultLeadersPerRound, fault: faultSlow, faultyOwners: [2]record.Owner{1, 4},
+				slowDelay: slowDelay, maxSpikeDelay: 60 * time.Millisecond,
+			}
+			require.Empty(t, model.run(seed).checker.violations)
+			require.Less(t, model.maxCommitGap, slowDelay/3)
+		})
+	}
 }
 
 var modelFaults = []Behavior{
