@@ -119,5 +119,15 @@ lookups. Most were outside the owners' rate limits: for a job collected from ano
 left it out of the answer. It no longer does. Each worker also woke about 100 times a second, by our estimate, for the pull timers of jobs without inputs; these now share a grid of 250 ms.
 Neither gain was measured by itself.
 
-Not kept: answering a collection of an open job without reading its assignment. A request that is invalid has its outcome at the same height, so the entry must be read. Each liar can
-still take half a core of each seat with lookups.
+Not kept: answering a collection of an open job without reading its assignment. A request that is invalid has its outcome at the same height, so the entry must be read.
+
+Each liar could still take half a core of each seat with lookups. A tenth of that [for every owner](peak-latency.md#what-each-change-gained) had been reverted, since honest owners
+read old jobs too slowly. It now applies only to an owner that is proven faulty, or is throttled while its jobs lack inputs. With the limits alternating every 2 s within one run,
+the seconds' median p50 / p99 fell from 50 / 96 to 40 / 69 ms. The same commit stops the lab's flooder from spinning on failed dials, which frees CPU but is no gain of the product.
+
+Alternating runs of 120 s on a machine of their own, before that commit:
+
+| Version | Steal, % | Added p99, ms | Longest gap between acks, ms | Workers' cores |
+|---|---|---|---|---|
+| 6c68c49 | 4.4, 0, 0 | 465, 118, 122 | 254, 370, 252 | 10.4 |
+| 263d03b | 2, 0.1, 0 | 152, 92, 67 | 668, 411, 635 | 8.2 |

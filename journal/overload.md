@@ -113,6 +113,7 @@ the checkpoint and the tasks each have a stage of their own. `ceiling` for 60 s 
 | Before, for 40 s on more machines | 50,000 | 43,310 | 654 / 32,939 | 501,992 |
 | Stages one commit behind, with [groups](job-groups.md) and seven leaders (6541eaa, with timers in each stage) | 51,000 | 50,440 | 267 / 7,792 | 197,432 |
 | Up to 8 commits behind; a timer heap and job lists that touch no other job (aa6e449) | 50,500 | 50,229 | 198 / 1,010 | 9,014 |
+| Attestations in frames of their own, and rounds that lengthen with the job rate (70dd792); workers on 14 machines of 4 cores | 50,500 | **50,357** | **136 / 369** | 0 |
 
 In the second row the busiest owner's seat spent 69% of the time in the scheduler, 9% waiting for readers and 20% for the stages and unattested signatures. In the third, its machine had 13% of
 steal time, and five of the other owners had a p99 below 500 ms. The heap's gain was not measured by itself. On one machine, at 70,000/s offered, the second version certified 39,272/s against 33,761.

@@ -151,6 +151,15 @@ outcome within 5.2 s of its ack.
 
 A run of `peak` under attack for 300 s left no report: the power loss killed our script on that machine, and the others waited for its files.
 
+### With seven leaders, groups and the pipeline, at 70dd792
+
+Workers on 14 machines of 4 cores, and the load on 3 of 7. One run each, on the same machines. [The overload entry](overload.md#a-pipeline-behind-the-scheduler) has two earlier versions.
+
+| Run | Certified a second | Added p50, p99, ms | Cores of an honest seat | Largest seat RSS, MiB |
+|---|---:|---:|---:|---:|
+| `ceiling` at 50,500/s for 60 s, 256 slots, no refusal | 50,357 | 136, 369 | 2.8 to 3.9 | 986 |
+| `peak` under attack for 300 s, with a power loss | All | 59, 137 | 1.8 to 2.5 | 706 |
+
 ## Full-size jobs
 
 One worker of 2 slots on each machine of 2 cores; 10 load machines of 8 cores (3 for 30 workers). The rate is the stated share of the cores

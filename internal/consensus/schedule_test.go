@@ -52,6 +52,29 @@ func TestLeaderThatLeavesRoundsUndecidedIsDemotedForEverLonger(t *testing.T) {
 	require.EqualValues(t, minDemotionRounds, d.position.demotions[6].durationRounds)
 }
 
+func TestInstalledPositionDiscardsDecisionsOfTheEarlierSchedule(t *testing.T) {
+	b := newBuilder(newConsortium(record.OwnerCount))
+	donor, d := newDriver(t, b.consortium, 1), newDriver(t, b.consortium, 0)
+	replayBlocks := func(target *driver) {
+		for _, block := range b.blocks {
+			target.Replay(block)
+		}
+		target.advance(0)
+	}
+	b.addRounds(1, 10, "abcdefg")
+	replayBlocks(d)
+	d.dag.getRound(10).decisions[GetFirstLeader(10)] = decision{decided: true, indirect: true}
+	b.addRounds(11, 11, "abcdefg")
+	replayBlocks(donor)
+	require.NoError(t, d.InstallPosition(donor.position.encode()))
+
+	b.addRounds(12, 12, "abcdefg")
+	replayBlocks(donor)
+	replayBlocks(d)
+	require.EqualValues(t, 10, d.position.Leader.Round)
+	require.Equal(t, donor.position.encode(), d.position.encode())
+}
+
 func TestPositionWithoutDemotionsHasTheFirstVersion(t *testing.T) {
 	for version, position := range map[uint8]Position{positionVersion: {Index: 1}, demotionsPositionVersion: {Index: 1, demotions: demotions{3: {70, 64}}}} {
 		encoding := position.encode()
