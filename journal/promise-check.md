@@ -92,6 +92,32 @@ With background runs and the windows, all four ran at once on 18 cores, and the 
 | 2c0e7ec | 3,199 | 2,299 | 2,989 | 1,998 |
 | ddb7dfd | 3,236 | 2,278 | 3,157 | 1,987 |
 
+## The leader schedule and the pipeline
+
+A model that wrote none of it read the changes from 6c68c49 to f6eed0f, and wrote a new recorder and checker. The verdicts are model-labelled.
+Within one version it found no way to make seats diverge, to trust a forged request, to lose a task or to deadlock the stages. These uncommitted tests passed at 263d03b:
+
+- 300 DAGs of 400 or more rounds with twins and split votes, each in 8 arrival orders, with restarts and installed positions. Commits and positions matched across 4,581 demotions. Keeping decisions after a demotion fails this test.
+- 1,500 new simulator seeds, 1,000 sequences of two liars' attestations, and 1.9 million proposals on changing fleets.
+
+The recorder drove 7 seats and 21 workers on 8 cores through the SDK, JSON over HTTP, and CLI processes of which every fourth was killed. Most jobs were certified rejections. Every run resubmitted jobs,
+read a sample from all seats and audited all ledgers. The checker caught each of 8 altered events. Revocation was not checked.
+
+| Faults | Commit | Jobs with an outcome | Result |
+|---|---|---|---|
+| Two and three seats killed and paused; workers too; a restart loop; every process killed; SIGTERM under load | 70dd792; a50277f; f6eed0f | 68,563; 70,381; 70,054 | Clean; outcomes within 5.9 s |
+| Seats wiped, stale, and paused beyond the GC depth; restarts during recovery | 70dd792; a50277f | 46,836; 46,002 | Clean |
+| An upgrade from 6c68c49 under load, with the default manifest | 70dd792; a50277f | 7,130; 7,268 | Clean |
+| The same with `leaders_per_round = 2` | 70dd792 | 1,268 | **Second outcomes**, see below |
+| Restarts with the race detector, and stages that sleep up to 250 ms | 70dd792 | 3,267 | No race. One `input_unavailable`: the recorder's HTTP device waited 40 s for one call instead of uploading again |
+| Kills and pauses at 4,300 jobs/s, which saturated the cores that the recorder shared | a50277f; 6c68c49 | 152,711; 153,599 | All certified, but **first answers took up to 3.8 and 5.9 s**, against a limit of 2 s |
+
+A `tallyport dev` directory of 6c68c49 opened under 70dd792, and each seat served its 10 old certificates unchanged.
+
+**A replay under other rules forked the ledger.** The seats replayed the old WAL under the new commit rule, and dropped the steps that their ledgers held without comparing them. Five of them then signed a chain that did not
+continue the ledger, with second outcomes for ended jobs and evidence against three honest owners. With a50277f all seats stopped in one repeat. In another the replay gave too few heights, so they
+stayed "ready" without acks. With e0e63e8 a seat stops on that directory too.
+
 ## Late inputs and pulses on a full fleet
 
 These runs test that [background runs](background-runs.md) fail no job of an honest owner. Every job of the open loop runs a real kernel for 200 ms, on 14 workers and 18 cores.

@@ -8,6 +8,21 @@ virtual machine of 8 cores. Compute is timed. Inputs are scaled to 1 to 25 KB, e
 70 workers and the load generator use 6 cores even without a fault, and the machines' speeds vary. The verdicts are
 the result; the latencies mostly show contention for the CPU.
 
+## With the leader schedule
+
+These ran three at a time on one host, on 8 cores each, with the data on tmpfs and some tests beside them. They cover 34 of the 126 scenarios. Every job was certified, and none violated P1 to P7.
+
+| Commit | Passed | Failed |
+|---|---|---|
+| 70dd792 | 18 of 20 | `two-seats.delay-900ms`, `mix-log.victim` |
+| a50277f | 13 of 13 | |
+| f6eed0f | 9 of 10 | `mix-log.constant` |
+
+- `two-seats.delay-900ms` had 22 refusals after an ack gap of 951 ms, in which all seats were nearly idle. In alternating runs it then failed in 0 of 3 at a50277f and in 1 of 2 at 6c68c49 (191 refusals), so the wait is older than the schedule.
+  f63c9f0 addresses it. One pass since does not show that it cannot recur.
+- In both `mix-log` failures a liar's seat panicked: `lie_to_device` hashed a certificate's request, which an outcome's answer lacks since 46889f1.
+- `liars-and-crashes` passed twice, with a p99 of 345 ms at 70dd792, and of 4,002 ms with 1,936 refusals at f6eed0f. [Such runs](#liars-and-crashes) occurred before.
+
 ## Result at ba50ef7
 
 **All 126 scenarios passed**, each in its only run. No run had a violation, and every job of every run was certified. But **the six rows with slow seats had
