@@ -89,7 +89,7 @@ func listDeviceOwners(truth *answer) []record.Owner {
 	case truth.Extension != nil:
 		return []record.Owner{truth.Extension.Record.JobID.Device.Owner}
 	case truth.Certificate != nil:
-		return []record.Owner{truth.Certificate.Request.JobID.Device.Owner}
+		return []record.Owner{truth.Certificate.Outcome.Record.JobID.Device.Owner}
 	}
 	return []record.Owner{}
 }
@@ -122,7 +122,7 @@ func newReplayedAckLie(variant string, kind deviceprotocol.AnswerKind) lie {
 }
 
 func (f *answerForger) replayCertificate(truth *answer) (answer, bool) {
-	isOtherJob := f.lastCertificate != nil && (truth.Certificate == nil || f.lastCertificate.Request != truth.Certificate.Request)
+	isOtherJob := f.lastCertificate != nil && (truth.Certificate == nil || f.lastCertificate.Outcome.Record.JobID != truth.Certificate.Outcome.Record.JobID)
 	return answer{Kind: deviceprotocol.AnswerOutcome, Certificate: f.lastCertificate}, isOtherJob
 }
 
@@ -153,18 +153,19 @@ func (f *answerForger) forgeCertificate(truth *answer) (answer, bool) {
 // forgeFailure builds a failure with a correct Merkle path, in a checkpoint that this seat signs
 // under the names of a quorum.
 func (f *answerForger) forgeFailure(truth *answer) (answer, bool) {
-	var request record.Request
+	id := f.seat.Manifest.ID()
+	outcome := &record.Outcome{Status: record.StatusDeadlineExceeded}
 	var genuine *record.SignedCheckpoint
 	switch {
 	case truth.Ack != nil:
-		request, genuine = truth.Ack.Record.Request, truth.Ack.Checkpoint
+		request := &truth.Ack.Record.Request
+		outcome.JobID, outcome.RequestDigest, genuine = request.JobID, id.Hash(request), truth.Ack.Checkpoint
 	case truth.Certificate != nil:
-		request, genuine = truth.Certificate.Request, truth.Certificate.Outcome.Checkpoint
+		proven := &truth.Certificate.Outcome
+		outcome.JobID, outcome.RequestDigest, genuine = proven.Record.JobID, proven.Record.RequestDigest, proven.Checkpoint
 	default:
 		return answer{}, false
 	}
-	id := f.seat.Manifest.ID()
-	outcome := &record.Outcome{JobID: request.JobID, RequestDigest: id.Hash(&request), Status: record.StatusDeadlineExceeded}
 	entry := &record.LedgerEntry{Records: []record.Record{outcome}}
 	entry.Checkpoint = genuine.Checkpoint
 	entry.Checkpoint.RecordCount, entry.Checkpoint.RecordsRoot = 1, entry.ComputeRoot(id)
@@ -172,6 +173,6 @@ func (f *answerForger) forgeFailure(truth *answer) (answer, bool) {
 	for seat := range record.Owner(record.Quorum) {
 		entry.Signatures = append(entry.Signatures, record.SeatSignature{Seat: seat, Signature: signature})
 	}
-	failure := &record.Certificate{Request: request, Outcome: record.Proven[*record.Outcome]{Record: outcome, Inclusion: entry.ProveRecord(id, 0)}}
+	failure := &record.Certificate{Outcome: record.Proven[*record.Outcome]{Record: outcome, Inclusion: entry.ProveRecord(id, 0)}}
 	return answer{Kind: deviceprotocol.AnswerOutcome, Certificate: failure}, true
 }
