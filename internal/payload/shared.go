@@ -10,9 +10,13 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// checkerTimeoutRounds is how long a seat counts as a checker after its last attestation. Under overload,
-// requests come in bursts, between which a checker has nothing to attest for tens of rounds.
-const checkerTimeoutRounds = 128
+// A delivered payload that the preceding seats did not prove adds missCost to its author's score, and any
+// other subtracts 1. So a seat becomes a checker after three misses in a row, or if over a third are missed.
+const (
+	missCost        = 2
+	minCheckerScore = 3 * missCost
+	maxMissScore    = 5 * missCost
+)
 
 const (
 	// retainedRounds is how long the attestations of an undelivered payload are kept.
@@ -36,23 +40,25 @@ func (a *Attestation) Code(c *codec.Codec) {
 
 // SharedCheck divides the checks of device signatures among the seats (journal/shared-checks.md). An
 // honest seat proposes or attests only what it has checked, so the author and record.MaxFaultyOwners
-// attesters prove a payload valid. Those checkers are the next seats after the author that lately attested.
+// attesters prove a payload valid. A seat checks an author's payloads while the seats between the author and itself
+// fail to prove them before their commits.
 //
 // It changes no result: a seat itself checks whatever lacks the attestations. It is safe for concurrent use.
 type SharedCheck struct {
 	self   record.Owner
 	attest func(attestation Attestation, submissionCount int)
 
-	mutex    sync.Mutex
-	payloads map[Attestation]*attestedPayload // guarded by mutex
-	// checkerUntilRounds holds the round up to which each seat counts as a checker. Guarded by mutex.
-	checkerUntilRounds [record.OwnerCount]uint64
-	early              [record.OwnerCount][]Attestation // by peer, oldest first; guarded by mutex
-	nextSweepRound     uint64                           // guarded by mutex
+	mutex          sync.Mutex
+	payloads       map[Attestation]*attestedPayload // guarded by mutex
+	missScores     [record.OwnerCount]int           // by author; guarded by mutex
+	early          [record.OwnerCount][]Attestation // by peer, oldest first; guarded by mutex
+	nextSweepRound uint64                           // guarded by mutex
 }
 
 type attestedPayload struct {
-	// parsed is nil until the payload's own block has arrived.
+	// hasBlock is whether the payload's own block has arrived.
+	hasBlock bool
+	// parsed is nil before that, and if this seat checks the payload.
 	parsed *Parsed
 	round  uint64
 	// attesters has one bit for each seat, and always that of the author.
@@ -71,7 +77,11 @@ func (a *attestedPayload) addAttester(seat record.Owner) {
 
 // NewSharedCheck returns the SharedCheck of seat self. attest takes the attestations for its peers.
 func NewSharedCheck(self record.Owner, attest func(attestation Attestation, submissionCount int)) *SharedCheck {
-	return &SharedCheck{self: self, attest: attest, payloads: map[Attestation]*attestedPayload{}}
+	s := &SharedCheck{self: self, attest: attest, payloads: map[Attestation]*attestedPayload{}}
+	for author := range s.missScores {
+		s.missScores[author] = minCheckerScore
+	}
+	return s
 }
 
 // AddBlock takes the attestations in a block's payload, and checks its signatures if this seat is one of
@@ -84,12 +94,15 @@ func (s *SharedCheck) AddBlock(header *record.BlockHeader, parsed *Parsed) {
 	own := Attestation{header.Author, header.PayloadDigest}
 	s.mutex.Lock()
 	for _, attestation := range entries.Attestations {
-		s.checkerUntilRounds[header.Author] = max(s.checkerUntilRounds[header.Author], header.Round+checkerTimeoutRounds)
-		s.addAttesterLocked(attestation, header, nil)
+		s.addAttesterLocked(attestation, header)
 	}
-	isChecker := len(entries.Submissions) > 0 && s.isCheckerLocked(header)
-	if len(entries.Submissions) > 0 && !isChecker {
-		s.addAttesterLocked(own, header, parsed)
+	isChecker := len(entries.Submissions) > 0 && s.missScores[header.Author] >= minCheckerScore
+	if len(entries.Submissions) > 0 {
+		known := s.addAttesterLocked(own, header)
+		if known.hasBlock, known.round = true, header.Round; !isChecker {
+			known.parsed = parsed
+			known.addAttester(header.Author)
+		}
 	}
 	s.mutex.Unlock()
 	// Only a payload that this seat does not check is ever marked valid, so an attestation is never second-hand.
@@ -98,18 +111,22 @@ func (s *SharedCheck) AddBlock(header *record.BlockHeader, parsed *Parsed) {
 	}
 }
 
-func (s *SharedCheck) isCheckerLocked(header *record.BlockHeader) bool {
-	checkerCount := 0
-	for seat := (header.Author + 1) % record.OwnerCount; seat != s.self; seat = (seat + 1) % record.OwnerCount {
-		if s.checkerUntilRounds[seat] >= header.Round {
-			checkerCount++
-		}
+// scoreDeliveryLocked counts only the seats between author and this one. If all counted, checkers
+// would rely on each other and stop together.
+func (s *SharedCheck) scoreDeliveryLocked(author record.Owner, attesters uint8) {
+	attesterCount := 0
+	for seat := (author + 1) % record.OwnerCount; seat != s.self; seat = (seat + 1) % record.OwnerCount {
+		attesterCount += int(attesters >> seat & 1)
 	}
-	return checkerCount < record.MaxFaultyOwners
+	if score := &s.missScores[author]; attesterCount < record.MaxFaultyOwners {
+		*score = min(*score+missCost, maxMissScore)
+	} else {
+		*score = max(*score-1, 0)
+	}
 }
 
-// addAttesterLocked counts header's author for a payload. parsed is nil unless header is that payload's.
-func (s *SharedCheck) addAttesterLocked(key Attestation, header *record.BlockHeader, parsed *Parsed) {
+// addAttesterLocked counts header's author for a payload.
+func (s *SharedCheck) addAttesterLocked(key Attestation, header *record.BlockHeader) *attestedPayload {
 	known := s.payloads[key]
 	if known == nil {
 		known = &attestedPayload{round: header.Round, attesters: 1 << key.Author}
@@ -120,10 +137,8 @@ func (s *SharedCheck) addAttesterLocked(key Attestation, header *record.BlockHea
 			}
 		}
 	}
-	if parsed != nil {
-		known.parsed, known.round = parsed, header.Round
-	}
 	known.addAttester(header.Author)
+	return known
 }
 
 // AddAttestation takes an attestation from an authenticated peer.
@@ -143,8 +158,11 @@ func (s *SharedCheck) FinishChecks(round uint64, delivered []Attestation) {
 	var unproven []*Parsed
 	s.mutex.Lock()
 	for _, key := range delivered {
-		if known := s.payloads[key]; known != nil && known.parsed != nil && !known.isProven() {
-			unproven = append(unproven, known.parsed)
+		if known := s.payloads[key]; known != nil && known.hasBlock {
+			s.scoreDeliveryLocked(key.Author, known.attesters)
+			if known.parsed != nil && !known.isProven() {
+				unproven = append(unproven, known.parsed)
+			}
 		}
 		delete(s.payloads, key)
 	}

@@ -39,6 +39,22 @@ func (c *sharedCheck) addAttestation(round uint64, attestation payload.Attestati
 	}
 }
 
+// deliverPayloads returns how many of payloadCount valid payloads the seat attested.
+func (c *sharedCheck) deliverPayloads(payloadCount int, attesters ...record.Owner) int {
+	previousCount := len(c.attested)
+	for range payloadCount {
+		_, attestation := c.addSubmissions(1, 1, false)
+		c.addAttestation(1, attestation, attesters...)
+		c.FinishChecks(1, []payload.Attestation{attestation})
+	}
+	return len(c.attested) - previousCount
+}
+
+func (c *sharedCheck) stopChecking() {
+	c.deliverPayloads(10, 4, 5)
+	c.attested = nil
+}
+
 // A forged payload shows whether a seat checked it or relied on the attestations.
 func TestPayloadIsTrustedOnlyWithThreeSeats(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -53,7 +69,7 @@ func TestPayloadIsTrustedOnlyWithThreeSeats(t *testing.T) {
 	} {
 		for _, route := range []struct{ isEarly, isInBlock bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
 			check, attestation := newSharedCheck(0), payload.Attestation{Author: author, PayloadDigest: record.Digest{2}}
-			check.addAttestation(1, payload.Attestation{}, 4, 5)
+			check.stopChecking()
 			attest := func() {
 				for _, attester := range test.attesters {
 					if route.isInBlock {
@@ -79,32 +95,36 @@ func TestPayloadIsTrustedOnlyWithThreeSeats(t *testing.T) {
 
 func TestAttestationNamesTheAuthor(t *testing.T) {
 	check := newSharedCheck(0)
-	check.addAttestation(1, payload.Attestation{}, 4, 5)
+	check.stopChecking()
 	parsed, attestation := check.addSubmissions(2, 3, true)
 	attestation.Author = 6
 	check.addAttestation(3, attestation, 4, 5)
 	require.False(t, parsed.VerifySubmissions())
 }
 
-func TestCheckersAreTheNextSeatsThatAttest(t *testing.T) {
+func TestSeatChecksWhileThePrecedingSeatsFailTo(t *testing.T) {
 	check := newSharedCheck(6)
-	check.addAttestation(1, payload.Attestation{}, 4, 5)
-	check.addSubmissions(2, 1, false)
-	require.Empty(t, check.attested)
+	require.Equal(t, 1, check.deliverPayloads(20, 4, 5))
+	require.Zero(t, check.deliverPayloads(2)+check.deliverPayloads(20, 4, 5), "a brief delay changes nothing")
+	require.Equal(t, 17, check.deliverPayloads(20, 4, 0, 1), "seat 5 has stopped, and later seats do not count")
 
-	check.addSubmissions(50, 1, false)
-	require.Empty(t, check.attested, "the checkers may have had nothing to attest")
+	attestedCount := len(check.attested)
+	check.addSubmissions(2, 1, true)
+	require.Len(t, check.attested, attestedCount, "a forgery gets no attestation")
+	require.Equal(t, 5, check.deliverPayloads(20, 4, 5))
+}
 
-	check.addAttestation(199, payload.Attestation{}, 4, 0, 1)
-	_, attestation := check.addSubmissions(200, 1, false)
-	check.addSubmissions(201, 1, true)
-	require.Equal(t, []payload.Attestation{attestation}, check.attested, "seat 5 has stopped, and a forgery gets no attestation")
+func TestOccasionalAttestationsDoNotDeferChecksToTheCommit(t *testing.T) {
+	check := newSharedCheck(6)
+	for range 20 {
+		require.Equal(t, 2, check.deliverPayloads(1, 4)+check.deliverPayloads(1, 4, 5))
+	}
 }
 
 func TestUnattestedPayloadsAreCheckedEach(t *testing.T) {
 	for _, forgedIndex := range []int{-1, 0, 2} {
 		check := newSharedCheck(0)
-		check.addAttestation(1, payload.Attestation{}, 4, 5)
+		check.stopChecking()
 		var payloads []*payload.Parsed
 		var names []payload.Attestation
 		for index, submissionCount := range []int{20, 1, 70, 20} {
