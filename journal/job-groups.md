@@ -32,3 +32,14 @@ So a group has one job for every 16 slots, and workers with real kernels and a f
 
 With groups of 8 and random relays, a fault-free second had a p99 of about 58 ms instead of 38, probably from two groups meeting on one worker. Relays now follow the golden ratio. Each
 further job is charged to the balancer: without that, a worker of 10 slots beside larger ones missed its share by 63%.
+
+## When every worker looks full
+
+A run counts as load until its vote commits, so a slow log makes workers look full. That ends the groups just when CPU is short. Runs of the first 3 s of `flood`, alternately:
+
+| A full worker ends its group | Workers' cores | Added p50, ms | Result |
+|---|---|---|---|
+| Always, on a slow host | 10.7, 10.9, 11.0 | 96, 95, 164 | Kept |
+| [Never](patches/groups-ignore-load.patch) | 10.0, 10.0, 10.0 | 71, 84, 98 | Not kept: in the model, a flood of 2 s jobs with inputs raised the p99 to 626 ms, against a limit of 87 |
+| Always, on a quiet host | 8.9, 9.1, 8.8 | 45, 44, 42 | |
+| Unless its whole owner is full | 8.9, 8.7, 8.4 | 50, 47, 49 | Not kept: no gain in latency |
