@@ -11,12 +11,6 @@ const (
 	// assignedWindowMs is the time constant with which an owner's assigned cost decays.
 	assignedWindowMs = 2000
 
-	// A device owner avoids a worker after avoidMissCount late runs in a row, for a time that doubles
-	// with each further one.
-	avoidMissCount    = 2
-	minAvoidMs        = 125
-	maxAvoidDoublings = 7
-
 	// A predicted wait lasts until departureMargin runs have finished, which bounds it for a worker
 	// with a few slots and hardly matters for one with many.
 	departureMargin = 4
@@ -41,12 +35,12 @@ type worker struct {
 	slots        uint16
 	offeredSlots int64
 
-	// The load is derived from the pending runs of jobs whose input is expected. pendingCount includes
-	// the pending runs of all jobs.
+	// The load is derived from the pending runs of jobs whose input is expected. pendingCounts, by device
+	// owner, include the pending runs of all jobs.
 	runCount       int64
 	backlogMs      int64
 	ownerRunCounts [record.OwnerCount]int32
-	pendingCount   int64
+	pendingCounts  [record.OwnerCount]int32
 	// surplusRunCounts, by device owner, are not part of the load.
 	surplusRunCounts [record.OwnerCount]int32
 	// loadingJobs are the runCount jobs, in no defined order.
@@ -60,32 +54,6 @@ type worker struct {
 }
 
 func (w *worker) hasFreeSlot() bool { return w.runCount < w.offeredSlots }
-
-// isAvoided allows a worker whose time of avoidance has passed one run at a time, until its runs are
-// timely again. Being idle, it would otherwise attract every run until the first of them is late.
-func (w *worker) isAvoided(deviceOwner record.Owner, clockMs int64) bool {
-	return w.avoidUntilMs[deviceOwner] > clockMs || w.missCounts[deviceOwner] >= avoidMissCount && w.ownerRunCounts[deviceOwner]+w.surplusRunCounts[deviceOwner] > 0
-}
-
-// isUsable reports whether w exists, is up and is not avoided by deviceOwner.
-func (w *worker) isUsable(deviceOwner record.Owner, clockMs int64) bool {
-	return w != nil && w.offeredSlots != 0 && !w.isAvoided(deviceOwner, clockMs)
-}
-
-func (w *worker) observeLateRun(deviceOwner record.Owner, clockMs int64) {
-	missCount := min(w.missCounts[deviceOwner]+1, avoidMissCount+maxAvoidDoublings)
-	w.missCounts[deviceOwner] = missCount
-	if missCount >= avoidMissCount {
-		w.avoidUntilMs[deviceOwner] = clockMs + minAvoidMs<<(missCount-avoidMissCount)
-	}
-}
-
-func (w *worker) observeTimelyRun(deviceOwner record.Owner) {
-	w.missCounts[deviceOwner] /= 2
-	if w.missCounts[deviceOwner] < avoidMissCount {
-		w.avoidUntilMs[deviceOwner] = 0
-	}
-}
 
 func (w *worker) hasQueue() bool { return w.runCount > w.offeredSlots }
 
@@ -317,7 +285,7 @@ func (s *Scheduler) applyWorkerStatuses(block *blockState) {
 func (s *Scheduler) stopWorker(w *worker) {
 	owner := &s.owners[w.endpoint.Worker.Owner]
 	owner.fleet.setState(w, payload.WorkerDown, w.slots)
-	if w.pendingCount == 0 {
+	if w.pendingCounts == [record.OwnerCount]int32{} {
 		return
 	}
 	if !s.sweepNeeded {

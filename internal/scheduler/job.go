@@ -159,7 +159,7 @@ func (s *Scheduler) getRunWorker(j *job, owner record.Owner) *worker {
 // countRun adds runCount, which is 1 or -1, of the job's pending run to its worker's derived state.
 func (s *Scheduler) countRun(j *job, owner record.Owner, runCount int64) {
 	w := s.getRunWorker(j, owner)
-	w.pendingCount += runCount
+	w.pendingCounts[j.deviceOwner] += int32(runCount)
 	switch f := &s.owners[owner].fleet; {
 	case j.input != inputExpected || j.runs[owner].lateInput:
 	case j.isSurplus():

@@ -107,6 +107,7 @@ func (s *Scheduler) assignJob(author record.Owner, submission *payload.Submissio
 	owner.hedgeDebtMs = max(owner.hedgeDebtMs-getHedgePriceMs(j)/jobsPerHedge, 0)
 	s.countWork(j, 1)
 	s.restartInputTimers(j)
+	s.hedgeProbes(j)
 	s.addShadows(j)
 	j.wakeMs = s.computeWakeMs(j)
 	s.jobs.add(j)

@@ -139,16 +139,16 @@ func (s *Scheduler) runTimers() {
 // an honest seat costs little and a withheld vote costs most. The start of a queued run is only an
 // estimate, so it is hedged like any other but scored at the last step alone.
 func (s *Scheduler) judgeLateRun(j *job, owner record.Owner) {
-	row, r := &s.owners[j.deviceOwner].standing, &j.runs[owner]
+	row, r, w := &s.owners[j.deviceOwner].standing, &j.runs[owner], s.getRunWorker(j, owner)
 	// Later runs whose input came sooner may have taken the slot that was free at the assignment.
-	r.queued = r.queued || r.lateSteps == 0 && s.getRunWorker(j, owner).hasQueue()
+	r.queued = r.queued || r.lateSteps == 0 && w.hasQueue()
 	r.lateSteps++
 	missStep := uint8(1)
 	if r.queued {
 		missStep = maxLateSteps
 	}
 	// An owner's runs stay on its own workers even in a long queue, whose wait is often underestimated.
-	scored := !r.queued || owner != j.deviceOwner
+	scored := (!r.queued || owner != j.deviceOwner) && !s.isIsolatedStraggler(w, j.deviceOwner)
 	if scored && r.lateSteps == missStep {
 		row.ObserveMiss(owner)
 	}
@@ -156,7 +156,7 @@ func (s *Scheduler) judgeLateRun(j *job, owner record.Owner) {
 		row.AddScore(owner, standing.LateStepScore)
 	}
 	if r.lateSteps == max(missStep, 2) {
-		s.getRunWorker(j, owner).observeLateRun(j.deviceOwner, s.clockMs)
+		w.observeLateRun(j.deviceOwner, s.clockMs)
 	}
 	switch r.lateSteps {
 	case 1:

@@ -44,25 +44,30 @@ func TestBackgroundRunsUseOnlySpareSlots(t *testing.T) {
 	queue := slots.New[run](3)
 	pushBackground(queue, backgroundOwner, 1, 2, 3, 4)
 	requireFill(t, queue, time.Second, []int{1, 2, 3}, nil)
-	for _, id := range []int{5, 6, 7} {
+	for index, id := range []int{5, 6, 7} {
 		queue.Push(newEntry(run{0, id}))
+		requireFill(t, queue, time.Second, []int{id}, []int{3 - index})
 	}
-	// Run 1 was promoted, and keeps its slot.
-	requireFill(t, queue, time.Second, []int{5, 6}, []int{3, 2})
 	queue.Release(0, run{0, 5})
-	requireFill(t, queue, time.Second, []int{7}, nil)
+	requireFill(t, queue, time.Second, []int{1}, nil)
 	queue.Remove(backgroundOwner, run{backgroundOwner, 2})
 	queue.Release(0, run{0, 6})
 	queue.Release(0, run{0, 7})
 	requireFill(t, queue, time.Second, []int{3, 4}, nil)
 }
 
-func TestBackgroundRunOfAnotherOwnerIsPromotedAtOnce(t *testing.T) {
-	queue := slots.New[run](2)
-	pushBackground(queue, backgroundOwner, 1, 2, 3)
-	requireFill(t, queue, time.Second, []int{1, 2}, nil)
-	pushBackground(queue, 0, 4)
-	requireFill(t, queue, time.Second, []int{4}, []int{2})
+func TestFewBackgroundRunsArePromotedInABacklog(t *testing.T) {
+	queue := slots.New[run](1)
+	pushBackground(queue, backgroundOwner, 1, 2)
+	for _, id := range []int{3, 4, 5, 6} {
+		queue.Push(newEntry(run{0, id}))
+	}
+	var order []int
+	for next, acquired := queue.Acquire(time.Second); acquired; next, acquired = queue.Acquire(time.Second) {
+		order = append(order, next.id)
+		queue.Release(next.owner, next)
+	}
+	require.Equal(t, []int{3, 1, 4, 5, 6, 2}, order)
 }
 
 func TestBackgroundRunIsPromotedBeforeItsDeadline(t *testing.T) {
@@ -70,24 +75,19 @@ func TestBackgroundRunIsPromotedBeforeItsDeadline(t *testing.T) {
 		readyAt, dueAt := readySeconds*time.Second, dueSeconds*time.Second
 		queue := slots.New[run](1)
 		pushBackground(queue, backgroundOwner, 0)
+		queue.Push(newEntry(run{6, 2}))
+		queue.Push(newEntry(run{6, 3}))
 		requireFill(t, queue, readyAt, []int{0}, nil)
 		queue.Push(slots.Entry[run]{Run: run{backgroundOwner, 1}, Owner: backgroundOwner, ReadyAt: readyAt, Background: true})
-		queue.Push(newEntry(run{0, 2}))
-		queue.Push(newEntry(run{0, 3}))
 		queue.Release(backgroundOwner, run{backgroundOwner, 0})
 		requireFill(t, queue, dueAt-1, []int{2}, nil)
-		queue.Release(0, run{0, 2})
+		queue.Release(6, run{6, 2})
 		requireFill(t, queue, dueAt, []int{1}, nil)
 	}
 }
 
 func TestSuspendedRunsAreLimitedToTheSlotCount(t *testing.T) {
 	queue := slots.New[run](1)
-	for _, owner := range []record.Owner{backgroundOwner, backgroundOwner + 1} {
-		pushBackground(queue, owner, 0)
-		requireFill(t, queue, 0, []int{0}, nil)
-		queue.Release(owner, run{owner, 0})
-	}
 	pushBackground(queue, backgroundOwner, 1)
 	pushBackground(queue, backgroundOwner+1, 2)
 	requireFill(t, queue, 0, []int{1}, nil)

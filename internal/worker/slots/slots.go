@@ -102,10 +102,10 @@ func (q *Queue[T]) Remove(owner record.Owner, run T) {
 // Acquire takes a slot for the next run, which starts or resumes, if a slot is free and a run waits.
 func (q *Queue[T]) Acquire(now time.Duration) (run T, acquired bool) {
 	var oldest, leastServed, leastServedBackground *ownerQueue[T]
-	waitingCount := 0
+	waitingCount, promotesEarly := 0, q.allowsEarlyPromotion()
 	for index := range q.owners {
 		owner := &q.owners[index]
-		q.promoteRuns(owner, now)
+		q.promoteRuns(owner, now, promotesEarly)
 		if len(owner.waiting) > 0 {
 			waitingCount += len(owner.waiting)
 			leastServed = pickLessServed(leastServed, owner)
@@ -136,8 +136,22 @@ func (q *Queue[T]) Acquire(now time.Duration) (run T, acquired bool) {
 	return next.Run, true
 }
 
-func (q *Queue[T]) promoteRuns(owner *ownerQueue[T], now time.Duration) {
-	for len(owner.waitingBackground) > 0 && now >= min(owner.nextPromotionAt, owner.waitingBackground[0].getDueAt()) {
+// countWaitingRuns counts the ordinary runs that wait.
+func (q *Queue[T]) countWaitingRuns() (count int) {
+	for index := range q.owners {
+		count += len(q.owners[index].waiting)
+	}
+	return count
+}
+
+// allowsEarlyPromotion is false for a worker of a few slots, unless ordinary runs have a backlog. A promoted run
+// blocks a slot that the log counts as free, and there the next run would wait for much of its cost.
+func (q *Queue[T]) allowsEarlyPromotion() bool {
+	return GetShortQueueLength(q.slotCount) > 0 || q.freeCount > 0 && q.countWaitingRuns() > q.freeCount
+}
+
+func (q *Queue[T]) promoteRuns(owner *ownerQueue[T], now time.Duration, promotesEarly bool) {
+	for len(owner.waitingBackground) > 0 && (now >= owner.waitingBackground[0].getDueAt() || promotesEarly && now >= owner.nextPromotionAt) {
 		entry := owner.waitingBackground.removeFirst()
 		entry.Background = false
 		owner.waiting.insert(entry)
@@ -155,14 +169,13 @@ func pickLessServed[T comparable](best, candidate *ownerQueue[T]) *ownerQueue[T]
 // Preempt frees a slot for an ordinary run that has none, and returns the run that the caller must suspend:
 // the newest background run of the owner with the most. That run waits again.
 func (q *Queue[T]) Preempt() (run T, found bool) {
-	victim, waitingCount := &q.owners[0], 0
+	victim := &q.owners[0]
 	for index := range q.owners {
-		owner := &q.owners[index]
-		if waitingCount += len(owner.waiting); len(owner.runningBackground) > len(victim.runningBackground) {
+		if owner := &q.owners[index]; len(owner.runningBackground) > len(victim.runningBackground) {
 			victim = owner
 		}
 	}
-	if waitingCount <= q.freeCount || len(victim.runningBackground) == 0 || len(q.suspended) == q.slotCount {
+	if q.countWaitingRuns() <= q.freeCount || len(victim.runningBackground) == 0 || len(q.suspended) == q.slotCount {
 		return run, false
 	}
 	entry := victim.runningBackground[len(victim.runningBackground)-1]

@@ -1,0 +1,25 @@
+package scheduler_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+func TestTailStaysFlatWithOneSlowWorker(t *testing.T) {
+	t.Parallel()
+	const fromMs = 10_000
+	faultFreeMs := runModel(t, newFullSizeScenario()).getPercentileMs(99, fromMs)
+	slow := fault{behavior: slowWorker, owners: []record.Owner{1}, fromMs: fromMs, amount: 4}
+
+	r := runModel(t, newFullSizeScenario(slow))
+	requireAllCertified(t, r)
+	require.LessOrEqual(t, r.getPercentileMs(99, fromMs), faultFreeMs*21/20)
+
+	r = runModel(t, newFullSizeScenario(slow,
+		fault{behavior: withholdRelay, owners: attackers, fromMs: fromMs, amount: 1500}, fault{behavior: reportIdle, owners: attackers, fromMs: fromMs}))
+	requireAllCertified(t, r)
+	require.LessOrEqual(t, r.getPercentileMs(99, fromMs), faultFreeMs*3/2)
+}
