@@ -15,9 +15,6 @@ const (
 	// with a few slots and hardly matters for one with many.
 	departureMargin = 4
 
-	// Runs in transit make a fleet look full, while about one slot in minSpareSlotDivisor is free.
-	minSpareSlotDivisor = 8
-
 	// searchWidth is the number of usable workers that findWorker compares.
 	searchWidth = 6
 	// searchedRunCount widens that search among full workers of a few slots.
@@ -121,15 +118,6 @@ func (f *fleet) predictWaitMs() int64 {
 	}
 	slots := max(f.offeredSlots, 1)
 	return f.backlogMs / f.runCount * min(max(f.runCount-slots, 0)+departureMargin, f.runCount) / slots
-}
-
-// estimateSurplusWaitMs returns how long a new run of a surplus job would wait for the slots that others leave.
-func (f *fleet) estimateSurplusWaitMs() int64 {
-	spareSlots := max(f.offeredSlots-f.runCount, f.offeredSlots/minSpareSlotDivisor, 1)
-	if f.surplusRunCount < spareSlots {
-		return 0
-	}
-	return f.surplusMs / spareSlots
 }
 
 func (f *fleet) add(added *worker) {

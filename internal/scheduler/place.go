@@ -40,6 +40,9 @@ func (s *Scheduler) choosePosition(j *job, proposal *placement.Proposal) uint16 
 func (s *Scheduler) findNearbyWorker(j *job, owner record.Owner) *worker {
 	f := &s.owners[owner].fleet
 	start := uint64(j.position)*uint64(len(f.workers))>>16 + uint64(j.runs[owner].attemptCount)
+	if j.isSurplus() {
+		return s.findSpareWorker(owner, j.deviceOwner, start)
+	}
 	return s.findWorker(owner, j.deviceOwner, start)
 }
 
@@ -104,6 +107,9 @@ func (s *Scheduler) checkReplica(j *job, id record.WorkerID, early bool, meanUti
 		return nil
 	}
 	w := s.getWorker(id)
+	if j.isSurplus() && w != nil && f.hasUnevenSurplusQueue(w) {
+		return s.findSpareWorker(id.Owner, j.deviceOwner, uint64(id.Index))
+	}
 	if early && w != nil && w.acceptsEarlyRun(j.deviceOwner, s.clockMs) {
 		return w
 	}

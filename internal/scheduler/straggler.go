@@ -54,13 +54,25 @@ func (s *Scheduler) isIsolatedStraggler(w *worker, deviceOwner record.Owner) boo
 		return false
 	}
 	f := &s.owners[w.endpoint.Worker.Owner].fleet
-	stragglerCount := 0
-	for _, other := range f.workers {
-		if stragglerCount += countTrue(other.isStraggler(deviceOwner)); stragglerCount > min(maxIsolatedStragglers, f.upCount/workersPerStraggler) {
-			return false
-		}
+	return f.countStragglers(deviceOwner) <= min(maxIsolatedStragglers, f.upCount/workersPerStraggler)
+}
+
+func (f *fleet) countStragglers(deviceOwner record.Owner) (count int) {
+	for _, w := range f.workers {
+		count += countTrue(w.offeredSlots > 0 && w.isStraggler(deviceOwner))
 	}
-	return true
+	return count
+}
+
+// resetStragglerMajority ends the avoidance of a suspect's workers if it covers most of them. The fault is
+// then the seat's, and the few others would be the relays for all of that owner's devices.
+func (f *fleet) resetStragglerMajority(deviceOwner record.Owner) {
+	if 2*f.countStragglers(deviceOwner) <= f.upCount {
+		return
+	}
+	for _, w := range f.workers {
+		w.missCounts[deviceOwner], w.avoidUntilMs[deviceOwner] = 0, 0
+	}
 }
 
 // hedgeProbes gives a new job a further run for each isolated straggler that it probes.

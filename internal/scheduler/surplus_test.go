@@ -65,3 +65,15 @@ func TestJobsOfDistrustedOwnersGiveWayInABurst(t *testing.T) {
 	require.Zero(t, r.stats.Outcomes[record.StatusDeadlineExceeded], "their own jobs are certified too")
 	require.LessOrEqual(t, r.getPercentileMs(99, measuredMs), faultFreeMs*3/2)
 }
+
+// After a restart, an owner is suspect for minutes, so its jobs are surplus.
+func TestTailStaysFlatAfterTheBusiestOwnerRestarts(t *testing.T) {
+	t.Parallel()
+	const workerCount, durationMs, restartMs = 70, 30_000, 13_000
+	faultFreeMs := runModel(t, newPeakScenario(workerCount, durationMs, 1.2)).getPercentileMs(99, restartMs)
+	r := runModel(t, newPeakScenario(workerCount, durationMs, 1.2, fault{behavior: killOwner, owners: []record.Owner{0}, fromMs: 10_000, untilMs: restartMs}))
+	requireAllCertified(t, r)
+	require.Positive(t, r.stats.SurplusJobs[0])
+	require.Zero(t, r.refusalCount)
+	require.LessOrEqual(t, r.getPercentileMs(99, restartMs), faultFreeMs*3/2)
+}

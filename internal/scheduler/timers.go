@@ -157,6 +157,9 @@ func (s *Scheduler) judgeLateRun(j *job, owner record.Owner) {
 	}
 	if r.lateSteps == max(missStep, 2) {
 		w.observeLateRun(j.deviceOwner, s.clockMs)
+		if row.IsSuspect(owner) {
+			s.owners[owner].fleet.resetStragglerMajority(j.deviceOwner)
+		}
 	}
 	switch r.lateSteps {
 	case 1:
