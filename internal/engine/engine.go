@@ -86,7 +86,7 @@ func New(config Config) (*Engine, error) {
 	}
 	e.appliedIndex.Store(start.Index)
 	e.backlog.initialize()
-	e.prefetcher.initialize(config.Application)
+	e.prefetcher.initialize(config.Application, start.Leader.Round)
 	if e.timer, err = precisetimer.New(); err != nil {
 		return nil, err
 	}

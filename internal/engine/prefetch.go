@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/record"
@@ -12,21 +13,37 @@ import (
 // maxQueuedPrefetches bounds each author's queue. The applier prefetches what did not fit.
 const maxQueuedPrefetches = 4096
 
+// lookaheadRounds is how far the prefetches may lead the applier. The application skips what is too far
+// ahead, and a seat that catches up would then check every signature inside its commits.
+const lookaheadRounds = 16
+
 // prefetcher runs PrefetchPayload while a block is being ordered. Each author has a goroutine, so
 // one author's expensive payloads occupy one core and delay no other author's.
 type prefetcher struct {
 	application Application
 	queues      [record.OwnerCount]chan *consensus.Block
+	// appliedRound is the leader round that the applier has reached; roundSignals announce a change.
+	appliedRound atomic.Uint64
+	roundSignals [record.OwnerCount]signal
 
 	mutex sync.Mutex
 	// calls has an entry for each queued block until it is delivered or collected. Guarded by mutex.
 	calls map[*consensus.Block]*sync.Once
 }
 
-func (p *prefetcher) initialize(application Application) {
+func (p *prefetcher) initialize(application Application, startRound uint64) {
 	p.application, p.calls = application, make(map[*consensus.Block]*sync.Once)
 	for author := range p.queues {
 		p.queues[author] = make(chan *consensus.Block, maxQueuedPrefetches)
+		p.roundSignals[author] = newSignal()
+	}
+	p.setAppliedRound(startRound)
+}
+
+func (p *prefetcher) setAppliedRound(round uint64) {
+	p.appliedRound.Store(round)
+	for _, roundSignal := range p.roundSignals {
+		roundSignal.notify()
 	}
 }
 
@@ -48,6 +65,11 @@ func (p *prefetcher) runAuthor(ctx context.Context, author record.Owner) error {
 	for {
 		select {
 		case block := <-p.queues[author]:
+			for block.Header.Round > p.appliedRound.Load()+lookaheadRounds {
+				if !p.roundSignals[author].wait(ctx) {
+					return nil
+				}
+			}
 			p.mutex.Lock()
 			once := p.calls[block]
 			p.mutex.Unlock()

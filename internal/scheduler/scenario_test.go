@@ -117,7 +117,12 @@ func TestTailStaysFlatUnderFloodsThatUpload(t *testing.T) {
 				requireAllCertified(t, r)
 				require.Zero(t, r.refusalCount)
 				require.LessOrEqual(t, r.getPercentileMs(99, measuredMs), faultFreeMs*3/2)
-				require.Greater(t, r.certifiedCostMs[12]*record.VoteQuorum, workerCount*64*700, "the flood may use free slots")
+				// Jobs of 2 s finish in waves, so one second says little.
+				seconds, certifiedMs := r.certifiedCostMs[measuredMs/1000:13], 0
+				for _, secondMs := range seconds {
+					certifiedMs += secondMs
+				}
+				require.Greater(t, certifiedMs*record.VoteQuorum, len(seconds)*workerCount*64*750, "the flood may use free slots")
 			})
 		}
 	}

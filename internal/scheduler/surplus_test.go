@@ -66,12 +66,14 @@ func TestJobsOfDistrustedOwnersGiveWayInABurst(t *testing.T) {
 	require.LessOrEqual(t, r.getPercentileMs(99, measuredMs), faultFreeMs*3/2)
 }
 
-// After a restart, an owner is suspect for minutes, so its jobs are surplus.
+// After a stall and a restart, an owner is suspect for minutes, so its jobs are surplus.
 func TestTailStaysFlatAfterTheBusiestOwnerRestarts(t *testing.T) {
 	t.Parallel()
 	const workerCount, durationMs, restartMs = 70, 30_000, 13_000
 	faultFreeMs := runModel(t, newPeakScenario(workerCount, durationMs, 1.2)).getPercentileMs(99, restartMs)
-	r := runModel(t, newPeakScenario(workerCount, durationMs, 1.2, fault{behavior: killOwner, owners: []record.Owner{0}, fromMs: 10_000, untilMs: restartMs}))
+	r := runModel(t, newPeakScenario(workerCount, durationMs, 1.2,
+		fault{behavior: slowOwner, owners: []record.Owner{0}, fromMs: 9500, untilMs: 10_000, amount: 10},
+		fault{behavior: killOwner, owners: []record.Owner{0}, fromMs: 10_000, untilMs: restartMs}))
 	requireAllCertified(t, r)
 	require.Positive(t, r.stats.SurplusJobs[0])
 	require.Zero(t, r.refusalCount)

@@ -109,7 +109,7 @@ func (t *earlyTask) matches(task *scheduler.Task) bool {
 // them, and returns their jobs. Call it before that payload's Apply.
 func (d *Dispatcher) StartEarly(author record.Owner, parsed *payload.Parsed) (started []*scheduler.Job) {
 	digests := parsed.GetRequestDigests()
-	if len(digests) == 0 {
+	if len(digests) == 0 || !d.hasWorkers() {
 		return nil
 	}
 	entries, _ := parsed.GetPayload() // It has digests, so it is valid.
@@ -235,4 +235,11 @@ func (d *Dispatcher) holdEarlyReportLocked(l *link, report *seatlink.Report) boo
 		early.reports = append(early.reports, report)
 	}
 	return held
+}
+
+// hasWorkers is false while the seat catches up, when predictions would only delay its commits.
+func (d *Dispatcher) hasWorkers() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return len(d.links) > 0
 }
