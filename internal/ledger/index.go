@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -36,7 +37,9 @@ type index struct {
 func openIndex(l *Ledger) (*index, error) {
 	x := &index{ledger: l, work: make(chan struct{}, 1), active: new(postingTable), frozen: new(postingTable), changed: make(chan struct{})}
 	var err error
-	if x.store, err = openStore(l.directory, x.wakeIndexer); err != nil {
+	if x.store, err = openStore(l.directory, x.wakeIndexer); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return nil, err // The index is intact, and a rebuild would read the whole ledger.
+	} else if err != nil {
 		return x, x.replaceStore(err)
 	}
 	x.unindexed = l.stored.Subtract(x.store.state.covered...)

@@ -3,7 +3,9 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -114,14 +116,33 @@ func openStore(parent directory, notify func()) (*store, error) {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { report(fmt.Errorf("%w: %w", errCorrupt, info.Details)) },
 		},
 	}
-	var err error
-	if s.db, err = pebble.Open(parent.joinPath(indexDirectoryName), options); err != nil {
+	path := parent.joinPath(indexDirectoryName)
+	err := removeLogFiles(parent.fs, path)
+	if err != nil {
+		return nil, err
+	}
+	if s.db, err = pebble.Open(path, options); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(s.loadState(), s.getError()); err != nil {
 		return nil, errors.Join(err, s.db.Close())
 	}
 	return s, nil
+}
+
+// removeLogFiles deletes the write-ahead logs that Pebble creates, without records, despite DisableWAL.
+// pebble.Open would flush after their replay, and it retries a failed flush forever, as on a full disk.
+func removeLogFiles(fs vfs.FS, path string) error {
+	names, err := fs.List(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, ".log") {
+			err = errors.Join(err, fs.Remove(fs.PathJoin(path, name)))
+		}
+	}
+	return err
 }
 
 func (s *store) getError() error {
