@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -38,6 +39,26 @@ func SyncDirectory(fs vfs.FS, path string) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// SyncPath syncs a file that any process may have written, and its name in each directory of path.
+// Above the file's own directory, it skips those that are unreadable or on a read-only file system.
+func SyncPath(fs vfs.FS, path string) error {
+	file, err := fs.Open(path)
+	if err != nil {
+		return err
+	}
+	directory := fs.PathDir(path)
+	if err := errors.Join(file.Sync(), file.Close(), SyncDirectory(fs, directory)); err != nil {
+		return err
+	}
+	for ; directory != fs.PathDir(directory); directory = fs.PathDir(directory) {
+		err := SyncDirectory(fs, fs.PathDir(directory))
+		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
+			return err
+		}
+	}
+	return nil
 }
 
 // CreateFile creates or truncates a file that is written back as it grows. The caller must sync the

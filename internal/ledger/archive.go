@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldmark-port/tallyport/internal/durable"
 )
 
 // Summary describes the segments that Archive or Prune handled.
@@ -68,6 +71,22 @@ func (d directory) verifySegment(expected segment) error {
 	return err
 }
 
+// persistCopy verifies the archive's copy of the sealed segment expected, and makes it durable. Another
+// program, or an interrupted Archive, may have left its data or its name only in the page cache.
+func (l *Ledger) persistCopy(archive directory, expected segment) error {
+	if err := archive.verifySegment(expected); err != nil {
+		return err
+	}
+	path := archive.joinPath(expected.name)
+	if link, err := os.Lstat(path); err == nil && link.Mode()&os.ModeSymlink != 0 {
+		target, _ := os.Stat(path)
+		if source, _ := os.Stat(l.directory.joinPath(expected.name)); os.SameFile(source, target) {
+			return fmt.Errorf("%s is a symbolic link to the ledger's own segment, not a copy; remove it", path)
+		}
+	}
+	return durable.SyncPath(archive.fs, path)
+}
+
 // Archive copies the sealed segments to the directory path, which it creates, and reads each copy
 // back. It keeps a valid copy that is already there. Call Seal first to include the newest entries.
 func (l *Ledger) Archive(ctx context.Context, fs vfs.FS, path string) (Summary, error) {
@@ -96,7 +115,7 @@ func (l *Ledger) Archive(ctx context.Context, fs vfs.FS, path string) (Summary, 
 }
 
 func (l *Ledger) archiveSegment(archive directory, source segment) error {
-	if err := archive.verifySegment(source); !errors.Is(err, errCorrupt) {
+	if err := l.persistCopy(archive, source); !errors.Is(err, errCorrupt) {
 		return err
 	}
 	if existing, err := archive.loadSegment(source.name); err == nil && existing.heights.Last > source.heights.Last {
@@ -116,12 +135,12 @@ func (l *Ledger) archiveSegment(archive directory, source segment) error {
 	if err := archive.replaceFile(source.name, io.NewSectionReader(file, 0, file.size)); err != nil {
 		return err
 	}
-	return archive.verifySegment(source)
+	return l.persistCopy(archive, source)
 }
 
-// findArchivedHeights returns those of heights that are in the archive's sealed segments, and checks
-// every checksum of those segments.
-func findArchivedHeights(ctx context.Context, archive directory, heights RangeSet) (found RangeSet, err error) {
+// findArchivedHeights returns those of heights that are in the archive's sealed segments, which it
+// verifies and makes durable.
+func (l *Ledger) findArchivedHeights(ctx context.Context, archive directory, heights RangeSet) (found RangeSet, err error) {
 	if len(heights) == 0 {
 		return nil, nil
 	}
@@ -133,7 +152,7 @@ func findArchivedHeights(ctx context.Context, archive directory, heights RangeSe
 		if !candidate.sealed || !heights.Subtract(found...).overlaps(candidate.heights) {
 			continue
 		}
-		if err := errors.Join(archive.verifySegment(candidate), ctx.Err()); err != nil {
+		if err := errors.Join(l.persistCopy(archive, candidate), ctx.Err()); err != nil {
 			return nil, fmt.Errorf("segment %s of archive %s: %w", candidate.name, archive.path, err)
 		}
 		found = found.Add(heights.Intersect(candidate.heights)...)

@@ -53,7 +53,7 @@ func (d directory) readPruned() (RangeSet, error) {
 }
 
 // Prune deletes the sealed segments that end at or below throughHeight, with their index keys. It
-// first reads their copies in the archive at path, and deletes nothing if one is absent or corrupt.
+// first reads and syncs their copies in the archive at path, and deletes nothing if that fails for one.
 // It keeps the segments from the assignment of the oldest open job on, which that job's certificate
 // needs. With throughHeight 0 it prunes the segments up to the first one that the archive lacks.
 // The heights of a gap become pruned too if the archive holds them, since no peer may have them.
@@ -71,14 +71,14 @@ func (l *Ledger) Prune(ctx context.Context, archiveFS vfs.FS, path string, throu
 	if throughHeight > 0 {
 		lastHeight = min(lastHeight, throughHeight)
 	}
-	gaps, err := findArchivedHeights(ctx, archive, RangeSet(l.ListGaps()).Subtract(Range{lastHeight + 1, AllHeights.Last}))
+	gaps, err := l.findArchivedHeights(ctx, archive, RangeSet(l.ListGaps()).Subtract(Range{lastHeight + 1, AllHeights.Last}))
 	if err != nil {
 		return Summary{}, err
 	}
 	summary := Summary{Heights: gaps}
 	names := map[string]bool{}
 	for next, found := l.findSealedSegment(1); found && next.heights.Last <= lastHeight; next, found = l.findSealedSegment(next.heights.Last + 1) {
-		err := errors.Join(archive.verifySegment(next), ctx.Err())
+		err := errors.Join(l.persistCopy(archive, next), ctx.Err())
 		if throughHeight == 0 && len(summary.Heights) > 0 && errors.Is(err, fs.ErrNotExist) {
 			break
 		} else if err != nil {
@@ -107,7 +107,9 @@ func (l *Ledger) findLastSettledHeight() (uint64, error) {
 	for height := settled; height > 0; height-- {
 		entry, err := l.ReadEntry(height)
 		if errors.Is(err, ErrNotFound) {
-			break
+			// A job below the absent heights may be open, so continue at the next stored height.
+			height = l.getStored().Subtract(Range{height, AllHeights.Last}).getLast() + 1
+			continue
 		} else if err != nil {
 			return 0, err
 		}
