@@ -62,16 +62,14 @@ func sendSignal(channel chan<- struct{}) {
 	}
 }
 
-// Backfill verifies entries from a peer, in ascending order, and stores those that the ledger lacks.
-// If one is invalid, it stores none and returns ErrInvalidEntry. It may run concurrently with
-// Append. Batches of a megabyte or more compress best.
+// Backfill verifies consecutive entries from a peer, and stores those that the ledger lacks. If one
+// is invalid, it stores none and returns ErrInvalidEntry. It may run concurrently with Append. Batches
+// of a megabyte or more compress best, and one that does not continue the last starts a new segment.
 func (l *Ledger) Backfill(entries []*record.LedgerEntry) error {
-	var previous uint64
-	for _, entry := range entries {
-		if entry.Checkpoint.Height <= previous {
-			return fmt.Errorf("%w: height %d follows height %d", ErrInvalidEntry, entry.Checkpoint.Height, previous)
+	for index := 1; index < len(entries); index++ {
+		if height, previous := entries[index].Checkpoint.Height, entries[index-1].Checkpoint.Height; height != previous+1 {
+			return fmt.Errorf("%w: height %d follows height %d", ErrInvalidEntry, height, previous)
 		}
-		previous = entry.Checkpoint.Height
 	}
 	var group errgroup.Group
 	for part := range slices.Chunk(entries, len(entries)/backfillVerifierCount+1) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -29,34 +30,42 @@ const maxStoredRanges = 1 << 24
 // modifies its receiver, so a copy of the slice header is a snapshot.
 type RangeSet []Range
 
-// Add returns the union of s and added.
+// Add returns the union of s and added, whose ranges may be in any order, overlap or be empty.
 func (s RangeSet) Add(added ...Range) RangeSet {
-	for _, next := range added {
-		start := sort.Search(len(s), func(index int) bool { return s[index].Last+1 >= next.First })
-		end := start
-		for ; end < len(s) && s[end].First <= next.Last+1; end++ {
-			next = Range{min(next.First, s[end].First), max(next.Last, s[end].Last)}
+	sorted := slices.Concat(s, added)
+	slices.SortFunc(sorted, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
+	union := sorted[:0]
+	for _, next := range sorted {
+		switch last := len(union) - 1; {
+		case next.Last < next.First:
+		case last >= 0 && next.First <= union[last].Last+1:
+			union[last].Last = max(union[last].Last, next.Last)
+		default:
+			union = append(union, next)
 		}
-		s = slices.Concat(s[:start], RangeSet{next}, s[end:])
 	}
-	return s
+	return union
 }
 
 // Subtract returns the heights of s that are not in removed.
 func (s RangeSet) Subtract(removed ...Range) RangeSet {
-	for _, hole := range removed {
-		var remaining RangeSet
-		for _, kept := range s {
-			if kept.First < hole.First {
-				remaining = append(remaining, Range{kept.First, min(kept.Last, hole.First-1)})
+	var remaining RangeSet
+	removed = RangeSet(nil).Add(removed...)
+	for _, kept := range s {
+		for len(removed) > 0 && removed[0].First <= kept.Last {
+			if kept.First < removed[0].First {
+				remaining = append(remaining, Range{kept.First, removed[0].First - 1})
 			}
-			if kept.Last > hole.Last {
-				remaining = append(remaining, Range{max(kept.First, hole.Last+1), kept.Last})
+			if kept.First = max(kept.First, removed[0].Last+1); kept.First > kept.Last {
+				break // removed[0] may also overlap the next range of s.
 			}
+			removed = removed[1:]
 		}
-		s = remaining
+		if kept.First <= kept.Last {
+			remaining = append(remaining, kept)
+		}
 	}
-	return s
+	return remaining
 }
 
 // Intersect returns the heights of s that are also in others.

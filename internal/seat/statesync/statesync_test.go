@@ -126,6 +126,27 @@ func TestFetchReturnsWhenNoPeerHasANewerSnapshot(t *testing.T) {
 	require.ErrorContains(t, err, "above height 10")
 }
 
+// Two liars and one seat that lags answer first.
+func TestThreeOutdatedSnapshotsDoNotHideANewerOne(t *testing.T) {
+	var outdatedAnswers sync.WaitGroup
+	outdatedAnswers.Add(record.VoteQuorum)
+	outdatedStore, newerStore := newStore(t, newSnapshot(10, 10)), newStore(t, newSnapshot(20, 10))
+	serveOutdated := func(ctx context.Context, conn *transport.Conn) {
+		defer outdatedAnswers.Done()
+		NewServer(outdatedStore, nil).ServeConn(ctx, conn)
+		_, _, _ = receiveFrame(conn, 0) // It returns when the client closes the connection.
+	}
+	serveNewer := func(ctx context.Context, conn *transport.Conn) {
+		outdatedAnswers.Wait()
+		time.Sleep(snapshotStagger)
+		NewServer(newerStore, nil).ServeConn(ctx, conn)
+	}
+	client := startPeers(t, [...]transport.Handler{serveOutdated, serveOutdated, serveOutdated, serveNewer, serveNewer, serveNewer})
+	fetched, err := client.FetchSnapshot(t.Context(), 10)
+	require.NoError(t, err)
+	require.EqualValues(t, 20, fetched.Entry.Checkpoint.Height)
+}
+
 func TestSizeLimitGrowsOnlyForThreePeers(t *testing.T) {
 	serveEndlessData := func(ctx context.Context, conn *transport.Conn) {
 		for chunk := make([]byte, chunkBytes); sendFrame(ctx, conn, kindChunk, chunk) == nil; {
@@ -147,32 +168,14 @@ func TestSizeLimitGrowsOnlyForThreePeers(t *testing.T) {
 }
 
 func TestBackfillCombinesPeersAndIgnoresForgeries(t *testing.T) {
-	chain := []*record.LedgerEntry{consortium.NewEntry(nil)}
-	for len(chain) < 30 {
-		chain = append(chain, consortium.NewEntry(chain[len(chain)-1]))
-	}
+	chain := newChain(30)
 	forged := &record.LedgerEntry{SignedCheckpoint: chain[0].SignedCheckpoint, Records: []record.Record{consortium.NewVoteBatch(1)}}
 	forge := func(ctx context.Context, conn *transport.Conn) {
 		_ = sendFrame(ctx, conn, kindChunk, codec.Append(nil, forged))
 		serveSilence(ctx, conn)
 	}
-	serve := func(entries ...*record.LedgerEntry) transport.Handler {
-		return NewServer(&Store{Manifest: consortium.Manifest}, openLedger(t, entries...)).ServeConn
-	}
-	client := startPeers(t, [...]transport.Handler{forge, forge, serve(), serve(), serve(chain[:12]...), serve(chain[10:]...)})
-
-	recovered := openLedger(t, chain[29])
-	ctx, cancel := context.WithCancel(t.Context())
-	var backfill sync.WaitGroup
-	backfill.Go(func() { client.RunBackfill(ctx, recovered) })
-	defer backfill.Wait()
-	defer cancel()
-	require.Eventually(t, func() bool { return len(recovered.ListGaps()) == 0 }, time.Minute, 10*time.Millisecond)
-	for _, expected := range chain {
-		entry, err := recovered.ReadEntry(expected.Checkpoint.Height)
-		require.NoError(t, err)
-		require.Equal(t, codec.Append(nil, expected), codec.Append(nil, entry))
-	}
+	client := startPeers(t, [...]transport.Handler{forge, forge, serveEntries(t), serveEntries(t), serveEntries(t, chain[:12]...), serveEntries(t, chain[10:]...)})
+	requireBackfill(t, client, openLedger(t, chain[29]), chain)
 }
 
 func FuzzDecodePeerData(f *testing.F) {
