@@ -244,7 +244,7 @@ func (s *Scheduler) closeRun(j *job, owner record.Owner, state runState) {
 	}
 }
 
-// markChanged schedules a review of the job at the end of the commit's timer phase.
+// markChanged schedules a review of the job after the commit's timers, or after its submissions.
 func (s *Scheduler) markChanged(j *job) {
 	if !j.changed {
 		j.changed = true

@@ -11,7 +11,7 @@
 //   - Restoring a snapshot and continuing gives the same results as never having stopped.
 //
 // Apply takes a commit in phases: enrollments and worker statuses; votes, declines and holds;
-// timers and standing; at most one extension for each job; submissions; evidence.
+// timers and standing; at most one extension for each open job; submissions, with their hedges; evidence.
 // docs/scheduling.md explains the rules.
 package scheduler
 
@@ -64,7 +64,11 @@ type Scheduler struct {
 	ownerSlots int64
 	stats      Stats
 
-	// The remaining fields have meaning only during Apply.
+	commitState
+}
+
+// commitState has meaning only during Apply, which resets it, since no snapshot holds it.
+type commitState struct {
 	height uint64
 	result *Result
 	blocks []blockState
@@ -137,9 +141,10 @@ func (s *Scheduler) Apply(commit Commit) *Result {
 	s.sweepJobs()
 	s.reviewChangedJobs()
 	s.forEachBlock((*Scheduler).applySubmissions)
+	s.reviewChangedJobs()
 	s.forEachBlock((*Scheduler).applyEvidence)
 	clear(s.blocks)
-	s.blocks, s.result = s.blocks[:0], nil
+	s.commitState = commitState{blocks: s.blocks[:0], changedJobs: s.changedJobs[:0]}
 	return result
 }
 
