@@ -11,8 +11,8 @@ import (
 )
 
 var (
-	consortium      = testconsortium.New()
-	otherConsortium = testconsortium.New(func(d *manifest.Definition) { d.Name = "other" })
+	consortium      = testconsortium.New(testconsortium.SetFirstRulesVersion)
+	otherConsortium = testconsortium.New(testconsortium.SetFirstRulesVersion, func(d *manifest.Definition) { d.Name = "other" })
 
 	sampleInput  = []byte("time,temperature\n2027-01-01T00:00:00Z,4.5\n")
 	sampleOutput = []byte(`{"readings":1,"unit":"°C"}`)

@@ -7,8 +7,9 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// RulesVersion is the version of the scheduler's rules that this program implements.
-const RulesVersion = 1
+// RulesVersion is the version of the rules that this program implements: the records and snapshots
+// that the scheduler computes from a log, and the outputs of the built-in kernels.
+const RulesVersion = 2
 
 // Defaults for a new consortium.
 const (
@@ -24,7 +25,9 @@ const (
 
 // Definition is the content of a manifest, before validation.
 type Definition struct {
-	Name         string
+	Name string
+	// RulesVersion is the version at the founding. An upgrade raises the version in force, which is
+	// replicated state, and leaves this field and the consortium ID unchanged.
 	RulesVersion uint16
 	// GCDepthRounds is how far below a committed leader a block can still be delivered.
 	GCDepthRounds uint32

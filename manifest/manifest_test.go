@@ -36,13 +36,14 @@ func TestIDExcludesAddressesAndApprovals(t *testing.T) {
 
 func TestInvalidDefinitionsNameTheCause(t *testing.T) {
 	for expected, edit := range map[string]func(*manifest.Definition){
-		"rules version is 2":    func(d *manifest.Definition) { d.RulesVersion = 2 },
-		"GC depth is 0":         func(d *manifest.Definition) { d.GCDepthRounds = 0 },
-		"owner0 appears twice":  func(d *manifest.Definition) { d.Owners[1].Name = "owner0" },
-		"appears twice in the":  func(d *manifest.Definition) { d.Owners[1].SeatSigningKey = d.Owners[0].SeatSigningKey },
-		"of prime order":        func(d *manifest.Definition) { d.Owners[1].SeatSigningKey = record.PublicKey{1} },
-		"must be host:port":     func(d *manifest.Definition) { d.Owners[1].SeatAddress = "seat" },
-		"contracted slots is 0": func(d *manifest.Definition) { d.Owners[1].ContractedSlots = 0 },
+		"rules version is 0":     func(d *manifest.Definition) { d.RulesVersion = 0 },
+		"supports versions 1 to": func(d *manifest.Definition) { d.RulesVersion = manifest.RulesVersion + 1 },
+		"GC depth is 0":          func(d *manifest.Definition) { d.GCDepthRounds = 0 },
+		"owner0 appears twice":   func(d *manifest.Definition) { d.Owners[1].Name = "owner0" },
+		"appears twice in the":   func(d *manifest.Definition) { d.Owners[1].SeatSigningKey = d.Owners[0].SeatSigningKey },
+		"of prime order":         func(d *manifest.Definition) { d.Owners[1].SeatSigningKey = record.PublicKey{1} },
+		"must be host:port":      func(d *manifest.Definition) { d.Owners[1].SeatAddress = "seat" },
+		"contracted slots is 0":  func(d *manifest.Definition) { d.Owners[1].ContractedSlots = 0 },
 		"without host bits": func(d *manifest.Definition) {
 			d.Owners[1].WorkerNetworks = []netip.Prefix{netip.MustParsePrefix("192.0.2.1/24")}
 		},

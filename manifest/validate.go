@@ -23,8 +23,8 @@ func (d *Definition) validate() error {
 		return err
 	}
 	switch {
-	case d.RulesVersion != RulesVersion:
-		return fmt.Errorf("rules version is %d, but this program implements version %d", d.RulesVersion, RulesVersion)
+	case d.RulesVersion < 1 || d.RulesVersion > RulesVersion:
+		return fmt.Errorf("rules version is %d, but this program supports versions 1 to %d", d.RulesVersion, RulesVersion)
 	case d.GCDepthRounds < minGCDepthRounds || d.GCDepthRounds > maxGCDepthRounds:
 		return fmt.Errorf("GC depth is %d rounds, outside the range %d to %d", d.GCDepthRounds, minGCDepthRounds, maxGCDepthRounds)
 	case d.LeadersPerRound < 1 || d.LeadersPerRound > record.OwnerCount:

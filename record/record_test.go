@@ -13,7 +13,7 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-var consortium = testconsortium.New()
+var consortium = testconsortium.New(testconsortium.SetFirstRulesVersion)
 
 func newEntryWithEveryRecordType() *record.LedgerEntry {
 	jobID := record.JobID{Device: record.DeviceID{Owner: 1, Name: "camera"}, Sequence: 7}

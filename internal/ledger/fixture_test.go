@@ -33,7 +33,7 @@ const (
 
 var (
 	// consortium is the one that wrote the golden ledger.
-	consortium = testconsortium.New(func(definition *manifest.Definition) { definition.LeadersPerRound = 2 })
+	consortium = testconsortium.New(testconsortium.SetFirstRulesVersion, func(definition *manifest.Definition) { definition.LeadersPerRound = 2 })
 	verifier   = certificate.NewVerifier(consortium.Manifest)
 
 	// smallLimits make a short log span many chunks, segments, tables and evictions.

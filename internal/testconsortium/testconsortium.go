@@ -91,3 +91,6 @@ func (c *Consortium) NewEntry(previous *record.LedgerEntry, records ...record.Re
 func (c *Consortium) NewVoteBatch(owner record.Owner, votes ...record.Vote) *record.VoteBatch {
 	return record.NewVoteBatch(c.Manifest.ID(), c.SigningKeys[owner], owner, votes)
 }
+
+// SetFirstRulesVersion is an edit for New that gives the consortium of the published vectors.
+func SetFirstRulesVersion(definition *manifest.Definition) { definition.RulesVersion = 1 }

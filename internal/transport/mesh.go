@@ -15,7 +15,7 @@ import (
 )
 
 // MeshProtocol is the ALPN name of connections between seats.
-const MeshProtocol = "tallyport-mesh/1"
+const MeshProtocol = "tallyport-mesh/2"
 
 const (
 	meshKeepaliveInterval = 250 * time.Millisecond

@@ -24,7 +24,7 @@ import (
 )
 
 // Protocol is the ALPN name to register Dispatcher.ServeConn under.
-const Protocol = seatlink.Protocol
+var Protocol = seatlink.Protocol
 
 // Backend is the seat. Its Queue methods must neither block nor call the Dispatcher.
 type Backend interface {

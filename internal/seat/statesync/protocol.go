@@ -8,10 +8,12 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/manifest"
 )
 
 // Protocol is the ALPN name. A connection carries one request, then chunks, then an end frame.
-const Protocol = "tallyport-sync/1"
+// The name ends in the rules version, so that seats with different rules exchange no state.
+var Protocol = fmt.Sprint("tallyport-sync/", manifest.RulesVersion)
 
 // The frame kinds.
 const (

@@ -15,11 +15,13 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 // Protocol is the link's ALPN name.
-const Protocol = "tallyport-worker/1"
+// It ends in the rules version: a seat that signed the outputs of other kernels would earn evidence.
+var Protocol = fmt.Sprint("tallyport-worker/", manifest.RulesVersion)
 
 const (
 	// KeepaliveInterval is the same on both sides. A live side is silent for at most two intervals.
