@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -221,7 +220,7 @@ func (d *Device) startRebase(h *Handle) {
 func (d *Device) rebaseChain(h *Handle, request *record.Request, proof *record.Ack) error {
 	c := d.shard.client
 	id, sequence := c.manifest.ID(), request.JobID.Sequence
-	ctx, cancel := context.WithTimeout(c.ctx, rebaseTimeout)
+	ctx, cancel := c.withTimeout(c.ctx, rebaseTimeout)
 	defer cancel()
 	newest, err := c.fetchHead(ctx, d.identity, d.id)
 	ownDigest, archived := id.Hash(request), false

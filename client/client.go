@@ -50,16 +50,6 @@ type Dialer interface {
 	Dial(ctx context.Context, address string) (net.Conn, error)
 }
 
-// dialerNetwork adapts a Dialer. The client never listens.
-type dialerNetwork struct {
-	transport.TCP
-	dialer Dialer
-}
-
-func (n dialerNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return n.dialer.Dial(ctx, address)
-}
-
 // Options configures a Client. The zero value suits both one device and a gateway.
 type Options struct {
 	// Dialer defaults to the operating system's TCP.
@@ -114,6 +104,7 @@ type Client struct {
 	closeOnce  sync.Once
 
 	invalidProofCount atomic.Uint64
+	roundTrip         roundTripEstimate
 
 	mutex   sync.Mutex
 	devices map[record.DeviceID]*Device // nil after Close; guarded by mutex
@@ -135,12 +126,13 @@ func New(m *manifest.Manifest, options Options) *Client {
 		options.Verifier = certificate.NewVerifier(m)
 	}
 	c := &Client{
-		manifest: m, options: options, network: dialerNetwork{dialer: options.Dialer}, verifier: options.Verifier,
+		manifest: m, options: options, verifier: options.Verifier,
 		readSlots: make(chan struct{}, maxConcurrentReads), startTime: time.Now(), devices: map[record.DeviceID]*Device{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.network = measuringNetwork{client: c}
 	c.uploader = upload.NewClient(upload.ClientOptions{Network: c.network})
-	c.health = newSeatHealth(m, options.Logger)
+	c.health = &seatHealth{manifest: m, logger: options.Logger, roundTrip: &c.roundTrip}
 	for seat := range record.Owner(record.OwnerCount) {
 		c.readers[seat] = c.newServiceClient(seat, c.newTransport(seat))
 	}

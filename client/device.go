@@ -54,7 +54,7 @@ func (c *Client) NewDevice(identity Identity) (*Device, error) { return c.addDev
 
 // OpenDevice returns the device that CreateIdentity stored in directory, with a durable outbox.
 // Several processes may use one directory at once. If the directory has no state, OpenDevice first
-// asks the seats for the device's head, for at most 2 s.
+// asks the seats for the device's head, for at most 2 s and three round trips.
 func (c *Client) OpenDevice(ctx context.Context, directory string) (*Device, error) {
 	identity, err := LoadIdentity(directory, c.manifest)
 	if err != nil {
@@ -69,7 +69,7 @@ func (c *Client) OpenDevice(ctx context.Context, directory string) (*Device, err
 	if err != nil || state.head.sequence > 0 || len(state.entries) > 0 {
 		return d, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, initialSyncTimeout)
+	ctx, cancel := c.withTimeout(ctx, initialSyncTimeout)
 	defer cancel()
 	// Without an answer the device starts at sequence 1, and a conflict corrects that.
 	_ = d.SyncHead(ctx)

@@ -27,6 +27,7 @@ func (h *Handle) startEarlyUpload(seat record.Owner, relay *record.Endpoint) {
 		s.client.manifest.Owners[seat].ValidateWorkerAddress(relay.Address) != nil {
 		return
 	}
+	s.client.roundTrip.addAnswer(s.now - h.watches[seat].sentAt)
 	h.cancelUploads()
 	h.uploads.early = &earlyUpload{relay: *relay, tag: tag, startedAt: s.now}
 	h.startTransfer(*relay, true)

@@ -68,8 +68,9 @@ type seatState struct {
 
 // seatHealth is a Client's memory of how the seats have served it. Its mutex is taken after a shard's.
 type seatHealth struct {
-	manifest *manifest.Manifest
-	logger   *slog.Logger
+	manifest  *manifest.Manifest
+	logger    *slog.Logger
+	roundTrip *roundTripEstimate
 
 	mutex sync.Mutex
 	// The rest is guarded by mutex.
@@ -82,10 +83,6 @@ type seatHealth struct {
 	overloadedUntil [record.OwnerCount]time.Duration
 	ackCount        uint64
 	budgets         [budgetKindCount]budget
-}
-
-func newSeatHealth(m *manifest.Manifest, logger *slog.Logger) *seatHealth {
-	return &seatHealth{manifest: m, logger: logger}
 }
 
 // chooseSeat returns the first seat of order outside excluded that is not avoided, or, with
@@ -217,7 +214,7 @@ func (h *seatHealth) computeAckTimeout(seat record.Owner, now time.Duration) tim
 		median := references[len(references)/2]
 		estimate.value = min(cmp.Or(estimate.value, median), 2*median)
 	}
-	return estimate.computeTimeout()
+	return max(estimate.computeTimeout(), timeoutFactor*h.roundTrip.get())
 }
 
 // recordLatency adds a sample to one of h's own estimates.
@@ -249,7 +246,7 @@ func (h *seatHealth) recordUpload(inputBytes int, duration, now time.Duration) {
 func (h *seatHealth) getUploadTimeout(inputBytes int) time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.uploadLatency.computeTimeout() + h.uplink.computeDuration(inputBytes)*3/2
+	return max(h.uploadLatency.computeTimeout(), timeoutMargin+coldRoundTrips*h.roundTrip.get()) + h.uplink.computeDuration(inputBytes)*3/2
 }
 
 // checkOverloaded extends the overload of owner's devices to until, and reports whether it lasts.

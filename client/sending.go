@@ -216,6 +216,7 @@ func (d *Device) failOver(reason string) {
 		return
 	}
 	if current.refusedBy == 0 {
+		s.remeasureRoundTrip()
 		d.lastRefusal = &hint{retryAfter: unreachableRetryAfter, reason: "no seat took the request; the last try ended with: " + reason}
 	}
 	if s.now < current.refusalDueAt && current.refusedBy.countSeats() <= record.MaxFaultyOwners {
@@ -278,7 +279,7 @@ func (d *Device) handleAckTimeout() {
 		return
 	}
 	d.checkSilence()
-	current.refusalDueAt = d.unacked[0].queuedAt + maxRefusalDelay
+	current.refusalDueAt = d.unacked[0].queuedAt + s.getRefusalDelay()
 	if !health.listAvoided().contains(d.seat) && !health.takeToken(budgetTimeouts, s.now) {
 		s.scheduleDeadline(&d.deadline, addJitter(budgetRecheckDelay))
 		return
@@ -291,7 +292,7 @@ func (d *Device) handleAckTimeout() {
 // checkSilence acts on a seat that has sent nothing to any device of the shard for too long.
 func (d *Device) checkSilence() {
 	s, target := d.shard, d.shard.links[d.seat]
-	silence := s.now - target.awaitingSince
+	silence := s.now - target.awaitingSince - coldRoundTrips*s.client.roundTrip.get()
 	if target.awaitingSince == 0 || silence < silenceTimeout {
 		return
 	}
@@ -351,6 +352,9 @@ func (d *Device) describeUnauthorized() error {
 func (d *Device) handleAck(h *Handle, seat record.Owner, ack *record.Ack) {
 	s, sentAt := d.shard, h.watches[seat].sentAt
 	s.stats.Acks++
+	if ack.Record.EntrySeat == seat { // Another seat could send the ack before it gets the query.
+		s.client.roundTrip.addAnswer(s.now - sentAt)
+	}
 	d.getSendWindow().addAck(s.now - sentAt)
 	if d.attempt.suspected != 0 && h == d.unacked[0] {
 		// A censor that passes on the ack of a request that another seat logged has not served it.

@@ -150,12 +150,18 @@ func (h *Handle) isTransferring(endpoint record.Endpoint) bool {
 	return slices.ContainsFunc(h.uploads.transfers, func(active *transfer) bool { return active.endpoint == endpoint })
 }
 
+// getTransferTime returns the age of active, less the round trips before a worker can confirm a byte.
+func (h *Handle) getTransferTime(active *transfer) time.Duration {
+	s := h.device.shard
+	return s.now - active.startedAt - (coldRoundTrips+1)*s.client.roundTrip.get()
+}
+
 // isStreamingToRelay reports whether a large input is on its way to the relay, fast enough for the
 // deadline. Then the outcome is not overdue, and a second transfer would take half of the uplink.
 func (h *Handle) isStreamingToRelay() bool {
 	return len(h.input) > maxHedgedInputBytes && slices.ContainsFunc(h.uploads.transfers, func(active *transfer) bool {
 		extraTime := (maxRelayTransferTime - maxFirstTransferTime) / time.Duration(len(h.input)) * time.Duration(active.receivedBytes)
-		return active.toRelay && h.device.shard.now-active.startedAt < maxFirstTransferTime+extraTime
+		return active.toRelay && h.getTransferTime(active) < maxFirstTransferTime+extraTime
 	})
 }
 
@@ -182,7 +188,7 @@ func (h *Handle) offerToNextReplica() {
 	if state.firstDuration == 0 {
 		stallTimeout = maxFirstTransferTime
 	}
-	if count := len(state.transfers); count > 0 && h.device.shard.now-state.transfers[count-1].startedAt < stallTimeout {
+	if count := len(state.transfers); count > 0 && h.getTransferTime(state.transfers[count-1]) < stallTimeout {
 		return
 	}
 	for index := range state.replicas {

@@ -10,7 +10,8 @@ import (
 const (
 	// A sendWindow is minSendWindow plus the acks of about the last targetAckDelay. So it doubles in each
 	// round trip while acks are quick, and holds their delay near targetAckDelay if they are not. That is
-	// above the delay which a seat's own window allows, so the seats decide the owners' shares.
+	// above the delay which a seat's own window allows, so the seats decide the owners' shares. The
+	// link's round trip is added to it.
 	minSendWindow  = 128
 	targetAckDelay = 500 * time.Millisecond
 	// turnSize is how many requests a device sends before the next waiting device's turn.
@@ -38,18 +39,22 @@ type sendWindow struct {
 	deadline   deadline
 }
 
+// getRefusalDelay returns how long a job may lack an ack before its caller gets a refusal.
+func (s *shard) getRefusalDelay() time.Duration { return maxRefusalDelay + s.client.roundTrip.get() }
+
 func (w *sendWindow) isFull() bool { return w.sentCount >= minSendWindow+int(w.ackCount) }
 
 // addAck takes an ack that came delay after its request was sent.
 func (w *sendWindow) addAck(delay time.Duration) {
-	w.ackDelay += (min(delay, maxRefusalDelay) - w.ackDelay) / 16
+	w.ackDelay += (min(delay, w.shard.getRefusalDelay()) - w.ackDelay) / 16
 	w.updateAckCount(1)
 }
 
 // updateAckCount averages over twice the delay if that is long, since a whole window can be acked in one burst.
 func (w *sendWindow) updateAckCount(addedCount float64) {
-	now, period := w.shard.now, max(2*w.ackDelay, targetAckDelay).Seconds()
-	w.ackCount = w.ackCount*math.Exp(-(now-w.decayedAt).Seconds()/period) + addedCount*targetAckDelay.Seconds()/period
+	target := targetAckDelay + w.shard.client.roundTrip.get()
+	now, period := w.shard.now, max(2*w.ackDelay, target).Seconds()
+	w.ackCount = w.ackCount*math.Exp(-(now-w.decayedAt).Seconds()/period) + addedCount*target.Seconds()/period
 	w.decayedAt = now
 }
 
@@ -92,7 +97,7 @@ func (w *sendWindow) dropAnswered() {
 
 func (w *sendWindow) handleDeadline() {
 	for w.dropAnswered(); len(w.unanswered) > 0; w.dropAnswered() {
-		if remaining := w.unanswered[0].queuedAt + maxRefusalDelay - w.shard.now; remaining > 0 {
+		if remaining := w.unanswered[0].queuedAt + w.shard.getRefusalDelay() - w.shard.now; remaining > 0 {
 			w.shard.scheduleDeadline(&w.deadline, max(remaining, refusalCheckInterval))
 			return
 		}

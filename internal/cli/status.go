@@ -38,7 +38,7 @@ func newStatusCommand() *cobra.Command {
 			return nil
 		})
 	addManifestFlag(command, &manifestPath)
-	addTimeoutFlag(command, &timeout, probeTimeout)
+	addTimeoutFlag(command, &timeout, readTimeout)
 	addJSONFlag(command, &asJSON)
 	return command
 }

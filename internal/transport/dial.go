@@ -49,13 +49,13 @@ func Dial(ctx context.Context, network Network, address, protocol string, ownKey
 }
 
 // Connect is network.Dial with a further parallel attempt every 150 ms while none has an answer, for
-// at most 3 s. It returns the first answer. It also suits http.Transport.DialContext.
+// at most 3 s and a round trip. It returns the first answer. It also suits http.Transport.DialContext.
 func Connect(ctx context.Context, network Network, address string) (net.Conn, error) {
 	type result struct {
 		socket net.Conn
 		err    error
 	}
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout+GetRoundTrip(network))
 	defer cancel()
 	ticker := time.NewTicker(connectInterval)
 	defer ticker.Stop()

@@ -10,12 +10,21 @@ package transport
 import (
 	"context"
 	"net"
+	"time"
 )
 
 // Network opens byte streams. The lab wraps it to inject faults.
 type Network interface {
 	Dial(ctx context.Context, address string) (net.Conn, error)
 	Listen(address string) (net.Listener, error)
+}
+
+// GetRoundTrip returns the round trip that network has measured, or 0 if it measures none. Timeouts grow by it.
+func GetRoundTrip(network Network) time.Duration {
+	if measuring, ok := network.(interface{ GetRoundTrip() time.Duration }); ok {
+		return measuring.GetRoundTrip()
+	}
+	return 0
 }
 
 // TCP is the operating system's Network.

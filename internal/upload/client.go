@@ -22,7 +22,7 @@ type ClientOptions struct {
 	Network transport.Network
 	// StallTimeout is how long a worker may be silent before its transfers fail. A worker reports
 	// progress 4 times a second however slow the uplink, except on an inline input, whose time on the
-	// slowest uplink is added.
+	// slowest uplink is added. So are two of the Network's round trips.
 	StallTimeout time.Duration
 }
 

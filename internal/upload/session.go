@@ -14,6 +14,8 @@ const (
 	// tickInterval paces progress reports and the silence check, while a session has transfers.
 	// Silence is counted in ticks, so a pause of this process is not the peer's silence.
 	tickInterval = 250 * time.Millisecond
+	// dialRoundTrips, for TCP and TLS, is the longest silence of a healthy peer.
+	dialRoundTrips = 2
 	// senderTimeout is how long a sender with accepted offers may be silent.
 	senderTimeout = 10 * time.Second
 	// maxTransfers bounds a session's transfers in each direction, and its backlog.
@@ -160,7 +162,8 @@ func (s *session) runTick() {
 // isStalledLocked reports whether the peer should have answered an outgoing frame by now. It cannot
 // answer an inline input before the last byte, and three of them may share the uplink.
 func (s *session) isStalledLocked() bool {
-	if s.silence < s.pool.stallTimeout {
+	timeout := s.pool.stallTimeout + dialRoundTrips*transport.GetRoundTrip(s.pool.network)
+	if s.silence < timeout {
 		return false
 	}
 	inlineBytes := 0
@@ -169,7 +172,7 @@ func (s *session) isStalledLocked() bool {
 			inlineBytes = max(inlineBytes, transfer.inputBytes)
 		}
 	}
-	return s.silence >= s.pool.stallTimeout+record.VoteQuorum*time.Duration(inlineBytes)*MaxTimePerByte
+	return s.silence >= timeout+record.VoteQuorum*time.Duration(inlineBytes)*MaxTimePerByte
 }
 
 // close fails every transfer with cause. The caller must hold no lock.
