@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel"
@@ -17,6 +18,31 @@ func analyzeLog(t testing.TB, file, parameters string, costMs uint32) string {
 	job := newJob(kernel.ColdChain, costMs, []byte(file))
 	job.Parameters = parameters
 	return runJob(t, job)
+}
+
+// export is a case of testdata/exports.txt.
+type export struct {
+	name, parameters, file string
+	expectedParts          []string
+}
+
+func loadExports(t testing.TB) (exports []export) {
+	for _, text := range strings.Split(string(readFile(t, "testdata/exports.txt")), "\n== ")[1:] {
+		lines := strings.SplitN(text, "\n", 3)
+		_, parameters, _ := strings.Cut(lines[0], "?")
+		exports = append(exports, export{lines[0], parameters, lines[2], strings.Split(lines[1], " ... ")})
+	}
+	return exports
+}
+
+func TestColdChainReadsOrRejectsExports(t *testing.T) {
+	t.Parallel()
+	for _, export := range loadExports(t) {
+		output := analyzeLog(t, export.file, export.parameters, 50)
+		for _, part := range export.expectedParts {
+			assert.Contains(t, output, part, export.name)
+		}
+	}
 }
 
 func TestColdChainStatisticsAndExcursions(t *testing.T) {
@@ -41,6 +67,7 @@ func TestColdChainStatisticsAndExcursions(t *testing.T) {
 func TestColdChainOutputFitsWithManyExcursions(t *testing.T) {
 	t.Parallel()
 	var file strings.Builder
+	file.WriteString("time,temp " + strings.Repeat("<\x01é", 100) + "\n")
 	for index := range 2000 {
 		fmt.Fprintf(&file, "%d,%s\n", 1_000_000_000+index*1_400_000, []string{"199.99", "-199.99"}[index%2])
 	}

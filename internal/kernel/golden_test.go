@@ -12,21 +12,33 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/kernel/sample"
+	"github.com/kaldmark-port/tallyport/manifest"
 )
 
-var update = flag.Bool("update", false, "rewrite testdata/golden.txt")
+var update = flag.Bool("update", false, "add missing cases to the golden file of kernel.Revision and to the self-test's answers")
 
-// A difference here means that this build would disagree with other replicas. If the cause is a
-// change to a kernel or to a standard library decoder, increment kernel.Version.
-func TestGoldenOutputs(t *testing.T) {
-	t.Parallel()
+func readFile(t testing.TB, path string) []byte {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return content
+}
+
+func listFiles(t testing.TB, pattern string) []string {
+	t.Helper()
+	paths, err := filepath.Glob(pattern)
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	return paths
+}
+
+func computeGoldenOutputs(t *testing.T) string {
 	var outputs strings.Builder
 	addOutput := func(label, name string, costMs uint32, input []byte) {
-		fmt.Fprintf(&outputs, "%s %s %dms %s\n", name, label, costMs, runJob(t, newJob(name, costMs, input)))
+		fmt.Fprintf(&outputs, "%s %s %dms\t%s\n", name, label, costMs, runJob(t, newJob(name, costMs, input)))
 	}
 	for _, file := range sample.GenerateFiles() {
-		input, err := os.ReadFile(filepath.Join("..", "..", "samples", file.Name))
-		require.NoError(t, err)
+		input := readFile(t, "../../samples/"+file.Name)
 		for _, name := range kernelNames {
 			addOutput(file.Name, name, 50, input)
 		}
@@ -36,18 +48,50 @@ func TestGoldenOutputs(t *testing.T) {
 	for _, name := range kernelNames {
 		addOutput("generated", name, 50, sample.Generate(name, 1, 200_000))
 	}
-	for _, fileName := range []string{"progressive.jpg", "cmyk.jpg", "interlaced.png"} {
-		input, err := os.ReadFile(filepath.Join("testdata", fileName))
-		require.NoError(t, err)
-		addOutput(fileName, kernel.PlateRead, 50, input)
-		addOutput(fileName, kernel.DamageCheck, 50, input)
+	for _, path := range listFiles(t, "testdata/*.??g") {
+		addOutput(filepath.Base(path), kernel.PlateRead, 50, readFile(t, path))
+		addOutput(filepath.Base(path), kernel.DamageCheck, 50, readFile(t, path))
 	}
+	for _, export := range loadExports(t) {
+		fmt.Fprintf(&outputs, "%s %s\t%s\n", kernel.ColdChain, export.name, analyzeLog(t, export.file, export.parameters, 50))
+	}
+	return outputs.String()
+}
 
-	path := filepath.Join("testdata", "golden.txt")
-	if *update {
-		require.NoError(t, os.WriteFile(path, []byte(outputs.String()), 0o644))
-	}
-	expected, err := os.ReadFile(path)
+// A difference here means that this build would disagree with other replicas. -update changes no
+// recorded output: that takes a new kernel.Revision, which has its own file.
+func TestGoldenOutputs(t *testing.T) {
+	t.Parallel()
+	answers, err := kernel.ComputeAnswers()
 	require.NoError(t, err)
-	require.Equal(t, string(expected), outputs.String())
+	actual := computeGoldenOutputs(t) + answers
+	path := fmt.Sprintf("testdata/golden-revision-%d.txt", kernel.Revision)
+	if *update {
+		recorded, _ := os.ReadFile(path) // A new revision has no file.
+		for line := range strings.Lines(string(recorded)) {
+			require.True(t, strings.Contains(actual, line), "this output changed without a new kernel.Revision: %s", line)
+		}
+		require.NoError(t, os.WriteFile(path, []byte(actual), 0o644))
+		require.NoError(t, os.WriteFile("selftest/answers.txt", []byte(answers), 0o644))
+	}
+	require.Equal(t, string(readFile(t, path)), actual, "a changed output needs a new kernel.Revision; a new case needs -update")
+}
+
+// Seats with equal rules run side by side, so their workers must compute equal outputs.
+func TestRevisionChangesOnlyWithTheRulesVersion(t *testing.T) {
+	revisionByRulesVersion := map[int]int{1: 1, 2: 2}
+	require.Equal(t, revisionByRulesVersion[manifest.RulesVersion], kernel.Revision)
+}
+
+func TestSelfTestNamesTheInputThatDiffers(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, kernel.RunSelfTest())
+	altered := strings.Replace(string(readFile(t, "selftest/answers.txt")), "gray-11.jpg\t", "gray-11.jpg\t0", 1)
+	require.ErrorContains(t, kernel.CheckAnswers(altered), "selftest/decode/gray-11.jpg")
+}
+
+func BenchmarkSelfTest(b *testing.B) {
+	for b.Loop() {
+		require.NoError(b, kernel.RunSelfTest())
+	}
 }

@@ -2,7 +2,7 @@
 //
 // Replicas vote on a kernel's output, so it must be a function of the Job alone. Kernels use
 // integer arithmetic only, read no clock, and count work units instead of measuring time. Any
-// change to an output requires a new Version. docs/kernels.md is the manual.
+// change to an output requires a new Revision. docs/kernels.md is the manual.
 package kernel
 
 import (
@@ -21,8 +21,12 @@ const (
 	ColdChain   = "cold-chain"
 )
 
-// Version is the version of all built-in kernels.
+// Version names the interface of the built-in kernels in a request.
 const Version = 1
+
+// Revision names their implementation, and is the last key of every output. It is the rules version
+// in which an output last changed. A seat refuses a worker with another Revision.
+const Revision = 2
 
 // Limits of a job.
 const (
@@ -64,14 +68,21 @@ func (Builtin) Run(ctx context.Context, job Job) ([]byte, error) {
 	if !isKnown || job.Version != Version {
 		return nil, fmt.Errorf("%w: %q version %d", ErrUnknownKernel, job.Kernel, job.Version)
 	}
-	result, err := runJob(ctx, prepare, job)
-	if rejection, isRejection := errors.AsType[*work.Rejection](err); isRejection {
-		return json.Marshal(rejection)
+	return encodeOutput(runJob(ctx, prepare, job))
+}
+
+// encodeOutput returns the JSON object of a run's result or rejection, with Revision added.
+func encodeOutput(result any, runError error) ([]byte, error) {
+	if rejection, isRejection := errors.AsType[*work.Rejection](runError); isRejection {
+		result = rejection
+	} else if runError != nil {
+		return nil, runError
 	}
+	object, err := json.Marshal(result)
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(result)
+	return fmt.Appendf(object[:len(object)-1], `,"revision":%d}`, Revision), nil
 }
 
 // EstimateCostMs returns a cost in [MinCostMs, MaxCostMs] that suffices for input, if any does.

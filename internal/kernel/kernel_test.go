@@ -7,6 +7,7 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel"
@@ -85,7 +86,7 @@ func TestInvalidJobsAreRejected(t *testing.T) {
 			work.CodeInvalidParameters: {
 				newJob(name, kernel.MaxCostMs+1, input), withParameters("other=1"), withParameters("%zz"),
 				withParameters("min_c=9&max_c=8"), withParameters("min_c=1&min_c=2"), withParameters("max_c=x"),
-				withParameters("unit=rankine"), withParameters(strings.Repeat("<", 256)),
+				withParameters("unit=rankine"), withParameters("time_zone=CET"), withParameters(strings.Repeat("<", 256)),
 				withParameters("time_column=" + strings.Repeat("x", 256)),
 			},
 		} {
@@ -109,6 +110,18 @@ func TestEstimateIsTheLeastSufficientCost(t *testing.T) {
 		require.NotContains(t, runJob(t, newJob(name, costMs, input)), `"error"`)
 		rejection := decodeOutput[work.Rejection](t, runJob(t, newJob(name, costMs-1, input)))
 		require.Equal(t, int64(costMs), rejection.RequiredCostMs)
+	}
+}
+
+// A request that an earlier SDK signed has the cost that revision 1 estimated.
+func TestCostsOfRevision1Suffice(t *testing.T) {
+	t.Parallel()
+	adobe := encodeJPEGSegment(0xee, append([]byte("Adobe"), 0, 100, 0, 0, 0, 0, 0)...)
+	photo := encodeUniformJPEG(4032, 3024, [3]byte{0x22, 0x11, 0x11}, adobe, []byte{1, 2, 3}, 252*189*6)
+	for _, job := range []kernel.Job{
+		newJob(kernel.DamageCheck, 147, photo), newJob(kernel.PlateRead, 153, photo), newJob(kernel.ColdChain, 155, sample.GenerateTemperatureLog(1, 300_000)),
+	} {
+		assert.LessOrEqual(t, kernel.EstimateCostMs(job.Kernel, job.Input), job.CostMs, job.Kernel)
 	}
 }
 

@@ -3,8 +3,11 @@ package worker
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
@@ -60,7 +63,7 @@ func (w *worker) serveSeat(ctx context.Context, conn *transport.Conn) error {
 		}
 		switch message := message.(type) {
 		case *seatlink.Refusal:
-			return errors.New(message.Reason)
+			return explainRefusal(message.Reason)
 		case *seatlink.Peers:
 			select {
 			case w.peerLists <- message.Endpoints:
@@ -74,8 +77,17 @@ func (w *worker) serveSeat(ctx context.Context, conn *transport.Conn) error {
 	}
 }
 
+// explainRefusal adds the cause that a seat with kernel revision 1 cannot name: it only fails to
+// decode Status.KernelRevision.
+func explainRefusal(reason string) error {
+	if strings.HasSuffix(reason, "trailing bytes") {
+		return fmt.Errorf("the seat runs an earlier release, and gives no tasks to kernel revision %d; upgrade the seat (%s)", kernel.Revision, reason)
+	}
+	return errors.New(reason)
+}
+
 func (w *worker) sendStatusLocked(conn *transport.Conn) {
-	status := seatlink.Status{Address: w.config.AdvertisedAddress, Slots: uint16(w.config.Slots), Draining: w.draining}
+	status := seatlink.Status{Address: w.config.AdvertisedAddress, Slots: uint16(w.config.Slots), Draining: w.draining, KernelRevision: kernel.Revision}
 	seatlink.Send(conn, &status, 0)
 }
 

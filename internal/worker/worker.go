@@ -36,6 +36,8 @@ type Options struct {
 	// Runner defaults to kernel.Builtin. GetRequest works on the context that it gets. It must not use
 	// the job's input after it returns.
 	Runner kernel.Runner
+	// SelfTest defaults to kernel.RunSelfTest, once for each process.
+	SelfTest func() error
 	// Network defaults to transport.TCP.
 	Network transport.Network
 	// Logger defaults to one that discards.
@@ -80,10 +82,14 @@ type worker struct {
 	pullPacers [record.OwnerCount]pullPacer
 }
 
-// Run serves until ctx ends, then drains and returns nil. It returns an error only if it cannot listen.
+// Run serves until ctx ends, then drains and returns nil. It returns an error only if the self-test
+// fails or it cannot listen.
 func Run(ctx context.Context, cfg *config.Worker, options Options) error {
 	w := newWorker(cfg, options)
 	defer w.stop()
+	if err := w.SelfTest(); err != nil {
+		return fmt.Errorf("the worker takes no tasks: %w", err)
+	}
 	listener, err := w.Network.Listen(cfg.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listening on listen_address: %w", err)
@@ -118,9 +124,14 @@ func Run(ctx context.Context, cfg *config.Worker, options Options) error {
 	return group.Wait()
 }
 
+var runSelfTestOnce = sync.OnceValue(kernel.RunSelfTest)
+
 func newWorker(cfg *config.Worker, options Options) *worker {
 	if options.Runner == nil {
 		options.Runner = kernel.Builtin{}
+	}
+	if options.SelfTest == nil {
+		options.SelfTest = runSelfTestOnce
 	}
 	if options.Network == nil {
 		options.Network = transport.TCP{}

@@ -6,6 +6,7 @@ package coldchain
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/templog"
@@ -27,6 +28,11 @@ type Result struct {
 	ExcursionS      int64               `json:"excursion_s"`
 	Excursions      []Excursion         `json:"excursions"`
 	AnomalyScore    int                 `json:"anomaly_score"`
+	Column          int                 `json:"column"`
+	ColumnName      string              `json:"column_name,omitempty"`
+	Unit            string              `json:"unit"`
+	TimeZone        string              `json:"time_zone"`
+	Assumed         []string            `json:"assumed,omitempty"`
 	work.Summary
 }
 
@@ -67,6 +73,7 @@ func summarizeLog(log templog.Log) Result {
 	result := Result{
 		Readings: len(log.Readings), MissingReadings: log.MissingCount, ClockSteps: log.ClockStepCount,
 		Start: formatTime(first.UnixMs), End: formatTime(last.UnixMs), Lowest: first.Temperature, Highest: first.Temperature,
+		Column: log.TemperatureColumn, ColumnName: abbreviateName(log.TemperatureName), Unit: log.Unit, TimeZone: log.TimeZone, Assumed: log.Assumed,
 	}
 	var sum int64
 	previous := first
@@ -78,6 +85,21 @@ func summarizeLog(log templog.Log) Result {
 	}
 	result.Mean = templog.Temperature(sum / int64(len(log.Readings)))
 	return result
+}
+
+// abbreviateName bounds the size of a column's name in JSON. Characters that JSON would escape become
+// spaces, which also keeps the output independent of the encoder's choice of escapes.
+func abbreviateName(name string) string {
+	const maxNameBytes = 48
+	if len(name) > maxNameBytes {
+		name = strings.ToValidUTF8(name[:maxNameBytes], "") + "..."
+	}
+	return strings.Map(func(character rune) rune {
+		if character < ' ' || strings.ContainsRune("\"\\<>&\u2028\u2029", character) {
+			return ' '
+		}
+		return character
+	}, name)
 }
 
 func formatTime(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339) }

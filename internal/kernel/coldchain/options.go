@@ -10,7 +10,7 @@ import (
 )
 
 // ParameterNames lists the parameters of cold-chain.
-var ParameterNames = []string{"min_c", "max_c", "unit", "date_order", "clock_steps", "time_column", "temperature_column"}
+var ParameterNames = []string{"min_c", "max_c", "unit", "time_zone", "date_order", "clock_steps", "time_column", "temperature_column"}
 
 // Options are the parsed parameters of a job.
 type Options struct {
@@ -38,8 +38,15 @@ func ParseOptions(parameters url.Values) (Options, error) {
 	if minimum > maximum {
 		return Options{}, work.Rejectf(work.CodeInvalidParameters, "min_c (%s) exceeds max_c (%s)", minimum, maximum)
 	}
+	// URL query text turns an unescaped plus sign into a space.
+	zone := templog.ParseZone(strings.ReplaceAll(parameters.Get("time_zone"), " ", "+"))
+	if parameters.Has("time_zone") && zone == "" {
+		return Options{}, work.Rejectf(work.CodeInvalidParameters, "parameter time_zone is %s; expected UTC or an offset such as -05:00",
+			work.QuoteExcerpt(parameters.Get("time_zone")))
+	}
 	return Options{minimum: minimum, maximum: maximum, log: templog.Options{
 		Unit:              parameters.Get("unit"),
+		TimeZone:          zone,
 		DateOrder:         parameters.Get("date_order"),
 		SpliceClockSteps:  parameters.Get("clock_steps") == "splice",
 		TimeColumn:        parameters.Get("time_column"),

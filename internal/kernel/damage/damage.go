@@ -4,6 +4,9 @@
 // (corrugations) or the same row (rails). Each round compares every cell with a few patches drawn
 // from its column and row and keeps the smallest distance. The mean over rounds converges to a
 // value that does not depend on the cost, so more rounds only reduce the sampling error.
+//
+// Any unique detail scores as damage, so the kernel first rejects images that show anything but
+// such a wall and dents.
 package damage
 
 import (
@@ -65,7 +68,12 @@ func Run(ctx context.Context, meter *work.Meter, header raster.Header, input []b
 	if err != nil {
 		return Result{}, err
 	}
-	edges := computeEdgeMap(plane)
+	padded := resamplePlane(plane)
+	edges := computeEdgeMap(padded)
+	wall, err := inspectScene(padded, edges)
+	if err != nil {
+		return Result{}, err
+	}
 	meter.Charge(header.DecodeUnits + unitsPerEdgeMap)
 
 	var distanceSums [cellCount]int64
@@ -79,14 +87,17 @@ func Run(ctx context.Context, meter *work.Meter, header raster.Header, input []b
 	}
 	scores := scoreCells(distanceSums[:], roundCount)
 	score := slices.Max(scores)
+	if err := wall.checkVerdict(score >= minDamageScore); err != nil {
+		return Result{}, err
+	}
 	return Result{
 		Damaged: score >= minDamageScore, Score: score, Regions: extractRegions(scores, header),
 		Width: header.Width, Height: header.Height, Summary: meter.Summarize(roundCount),
 	}, nil
 }
 
-// computeEdgeMap resamples plane to mapWidth by mapHeight and returns its Sobel magnitude.
-func computeEdgeMap(plane raster.Plane) []int16 {
+// resamplePlane returns plane at mapWidth by mapHeight, with a border of one pixel.
+func resamplePlane(plane raster.Plane) raster.Plane {
 	padded := raster.NewPlane(mapWidth+2, mapHeight+2)
 	for y := range padded.Height {
 		sourceY := (2*y - 1) * plane.Height << raster.FractionBits / (2 * mapHeight)
@@ -95,6 +106,11 @@ func computeEdgeMap(plane raster.Plane) []int16 {
 			padded.Pixels[y*padded.Width+x] = uint8(plane.Interpolate(sourceX, sourceY))
 		}
 	}
+	return padded
+}
+
+// computeEdgeMap returns the Sobel magnitude of padded.
+func computeEdgeMap(padded raster.Plane) []int16 {
 	edges := make([]int16, mapWidth*mapHeight)
 	for y := range mapHeight {
 		above, center, below := padded.Row(y), padded.Row(y+1), padded.Row(y+2)

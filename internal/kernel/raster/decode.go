@@ -7,6 +7,7 @@ import (
 	"image/jpeg"
 	"image/png"
 	"io"
+	"strings"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 )
@@ -14,11 +15,7 @@ import (
 // Decode decodes the input that h describes and averages it down by the smallest integer factor
 // that brings both sides to at most maxSide. Errors are rejections or the error of ctx.
 func (h Header) Decode(ctx context.Context, input []byte, maxSide int) (Plane, error) {
-	decode := png.Decode
-	if h.format == formatJPEG {
-		decode = jpeg.Decode
-	}
-	decoded, err := decode(&cancelableReader{ctx: ctx, source: bytes.NewReader(input)})
+	decoded, err := h.decodeImage(ctx, input)
 	if ctx.Err() != nil {
 		return Plane{}, ctx.Err()
 	}
@@ -30,6 +27,18 @@ func (h Header) Decode(ctx context.Context, input []byte, maxSide int) (Plane, e
 		return Plane{}, err
 	}
 	return applyOrientation(plane, h.orientation), nil
+}
+
+func (h Header) decodeImage(ctx context.Context, input []byte) (image.Image, error) {
+	switch {
+	case h.format == formatPNG:
+		return png.Decode(&cancelableReader{ctx, bytes.NewReader(input)})
+	case h.isSubsampledCMYK:
+		return decodeSubsampledCMYK(ctx, input)
+	default: // The file's own Huffman tables replace the default ones.
+		start := strings.NewReader(jpegSignature[:2] + defaultHuffmanSegment)
+		return jpeg.Decode(&cancelableReader{ctx, io.MultiReader(start, bytes.NewReader(input[2:]))})
+	}
 }
 
 // CountPlanePixels returns the number of pixels in the Plane that Decode returns for maxSide.

@@ -22,9 +22,10 @@ type Header struct {
 	// DecodeUnits is the work that Decode needs.
 	DecodeUnits int64
 
-	format       string
-	orientation  int
-	decodedBytes int64
+	format           string
+	orientation      int
+	decodedBytes     int64
+	isSubsampledCMYK bool
 }
 
 // Inspect reads the structure of input without decompressing it. Errors are rejections.

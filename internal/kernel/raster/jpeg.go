@@ -1,8 +1,8 @@
 package raster
 
 import (
-	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 )
@@ -13,17 +13,6 @@ const (
 
 	// MaxJPEGScans bounds the passes over the image. Common progressive encoders write 10 to 18.
 	MaxJPEGScans = 64
-
-	markerBaselineFrame     = 0xc0
-	markerExtendedFrame     = 0xc1
-	markerProgressiveFrame  = 0xc2
-	markerHuffmanTable      = 0xc4
-	markerFirstRestart      = 0xd0
-	markerLastRestart       = 0xd7
-	markerEndOfImage        = 0xd9
-	markerStartOfScan       = 0xda
-	markerQuantizationTable = 0xdb
-	markerEXIF              = 0xe1
 )
 
 // Work units of JPEG decoding. A block is 8x8 samples of one component.
@@ -39,78 +28,69 @@ const (
 	unitsPerJPEGConvertedPixel   = 15   // Color conversion of RGB and CMYK files.
 )
 
+// The accepted sampling factors, one byte per component. The lists are fixed because a new Go release
+// may decode further layouts, and replicas must reject the same files.
+var (
+	standardLayouts = []string{
+		"\x11", "\x12", "\x21", "\x22",
+		"\x11\x11\x11", "\x12\x11\x11", "\x21\x11\x11", "\x22\x11\x11", "\x41\x11\x11", "\x42\x11\x11",
+		"\x12\x12\x12", "\x21\x21\x21", "\x22\x12\x12", "\x22\x21\x21",
+		"\x11\x11\x11\x11", "\x22\x11\x11\x22",
+	}
+	subsampledCMYKLayouts = []string{"\x21\x11\x11\x11", "\x22\x11\x11\x11"}
+)
+
 // jpegInspector accumulates the cost of a JPEG file's segments.
 type jpegInspector struct {
-	header        Header
-	isProgressive bool
-	scanCount     int
+	header         Header
+	isProgressive  bool
+	componentCount int
+	// mayBeRGB is set by a component ID or an Adobe segment that can make image/jpeg allocate an RGBA image.
+	mayBeRGB  bool
+	scanCount int
 	// blockCounts is indexed by component ID.
 	blockCounts [256]int64
 }
 
-// inspectJPEG visits the same segments as image/jpeg, which skips any bytes between segments.
 func inspectJPEG(input []byte) (Header, error) {
-	inspector := jpegInspector{header: Header{format: formatJPEG}}
-	for remaining := input[2:]; ; {
-		offset := findMarker(remaining)
-		if offset < 0 {
-			return Header{}, rejectTruncated(formatJPEG)
-		}
-		unitsPerByte := int64(unitsPerJPEGEntropyByte)
-		if inspector.isProgressive {
-			unitsPerByte = unitsPerJPEGProgressiveByte
-		}
-		inspector.header.DecodeUnits += int64(offset)*unitsPerByte + unitsPerJPEGSegment
-		marker := remaining[offset+1]
-		remaining = remaining[offset+2:]
-		if marker == markerEndOfImage {
-			break
-		}
-		if len(remaining) < 2 || len(remaining) < int(binary.BigEndian.Uint16(remaining)) {
-			return Header{}, rejectTruncated(formatJPEG)
-		}
-		length := int(binary.BigEndian.Uint16(remaining))
-		if length < 2 {
-			return Header{}, rejectCorrupt(formatJPEG)
-		}
-		if err := inspector.inspectSegment(marker, remaining[2:length]); err != nil {
-			return Header{}, err
-		}
-		remaining = remaining[length:]
+	i := jpegInspector{header: Header{format: formatJPEG}}
+	if err := visitSegments(input, i.inspectSegment); err != nil {
+		return Header{}, err
 	}
-	if inspector.scanCount == 0 {
+	if i.scanCount == 0 || (i.header.isSubsampledCMYK && i.scanCount > 1) {
 		return Header{}, rejectCorrupt(formatJPEG)
 	}
-	return inspector.header, nil
-}
-
-// findMarker returns the offset of the next marker other than a restart marker, or -1.
-func findMarker(data []byte) int {
-	for offset := 0; ; offset++ {
-		distance := bytes.IndexByte(data[offset:], 0xff)
-		offset += distance
-		if distance < 0 || offset+1 == len(data) {
-			return -1
-		}
-		next := data[offset+1]
-		if next != 0 && next != 0xff && (next < markerFirstRestart || next > markerLastRestart) {
-			return offset
-		}
+	if i.componentCount == 4 || (i.componentCount == 3 && i.mayBeRGB) {
+		i.header.decodedBytes += int64(i.header.Width*i.header.Height) * 4
 	}
+	return i.header, nil
 }
 
-func (i *jpegInspector) inspectSegment(marker byte, segment []byte) error {
-	switch marker {
+func (i *jpegInspector) inspectSegment(segment jpegSegment) error {
+	unitsPerByte := int64(unitsPerJPEGEntropyByte)
+	if i.isProgressive {
+		unitsPerByte = unitsPerJPEGProgressiveByte
+	}
+	i.header.DecodeUnits += int64(len(segment.preceding))*unitsPerByte + unitsPerJPEGSegment
+	switch segment.marker {
 	case markerBaselineFrame, markerExtendedFrame, markerProgressiveFrame:
-		i.isProgressive = marker == markerProgressiveFrame
-		return i.inspectFrame(segment)
+		i.isProgressive = segment.marker == markerProgressiveFrame
+		return i.inspectFrame(segment.body)
 	case markerStartOfScan:
-		return i.inspectScan(segment)
+		return i.inspectScan(segment.body)
 	case markerHuffmanTable, markerQuantizationTable:
-		i.header.DecodeUnits += int64(len(segment)) * unitsPerJPEGTableByte
+		i.header.DecodeUnits += int64(len(segment.body)) * unitsPerJPEGTableByte
 	case markerEXIF:
 		if i.header.orientation == 0 {
-			i.header.orientation = parseOrientation(segment)
+			i.header.orientation = parseOrientation(segment.body)
+		}
+	case markerAdobe:
+		transform, isAdobe := segment.parseAdobeTransform()
+		i.mayBeRGB = i.mayBeRGB || (isAdobe && transform == 0)
+	case markerRestartInterval, markerComment, markerEndOfImage:
+	default:
+		if segment.marker < markerFirstApplication || segment.marker > markerLastApplication {
+			return rejectCorrupt(formatJPEG)
 		}
 	}
 	return nil
@@ -125,10 +105,15 @@ func (i *jpegInspector) inspectFrame(segment []byte) error {
 		return err
 	}
 	components := segment[6:]
-	horizontalFactor, verticalFactor := int(components[1]>>4), int(components[1]&0xf)
-	if horizontalFactor == 0 || verticalFactor == 0 {
+	var layout []byte
+	for component := range slices.Chunk(components, 3) {
+		layout = append(layout, component[1])
+	}
+	i.componentCount, i.header.isSubsampledCMYK = len(layout), slices.Contains(subsampledCMYKLayouts, string(layout))
+	if bitDepth := segment[0]; bitDepth != 8 || (!i.header.isSubsampledCMYK && !slices.Contains(standardLayouts, string(layout))) {
 		return rejectCorrupt(formatJPEG)
 	}
+	horizontalFactor, verticalFactor := int(layout[0]>>4), int(layout[0]&0xf)
 	mcuCount := int64(divideRoundingUp(width, 8*horizontalFactor) * divideRoundingUp(height, 8*verticalFactor))
 	var blockCount int64
 	for offset := 0; offset < len(components); offset += 3 {
@@ -146,7 +131,7 @@ func (i *jpegInspector) inspectFrame(segment []byte) error {
 		i.header.DecodeUnits += blockCount * unitsPerJPEGBlock
 	}
 	if len(components) > 3*3 || components[0] == 'R' {
-		i.header.decodedBytes += pixelCount * 4
+		i.mayBeRGB = true
 		i.header.DecodeUnits += pixelCount * unitsPerJPEGConvertedPixel
 	}
 	return nil

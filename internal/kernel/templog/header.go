@@ -2,7 +2,6 @@ package templog
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -20,9 +19,6 @@ const (
 // delimiters has the comma after those that files with decimal commas use.
 const delimiters = ";\t|,"
 
-// unitRowPattern matches a metadata row that gives the temperature unit, and not "Reefer unit F".
-var unitRowPattern = regexp.MustCompile(`(?i)^\W*(temp\w*\W+|measurement\W+)?(units?|scale)\W+(deg\w*\W+)?\w+\W*$`)
-
 // table locates the data rows and their columns.
 type table struct {
 	delimiter rune
@@ -30,19 +26,17 @@ type table struct {
 	body      []byte
 	firstLine int
 	// headerLine is 0 for a file without a header.
-	headerLine  int
-	names       []string
-	columnCount int
+	headerLine int
+	// names is the header row. labels also has the text of the rows between it and the data, such as units.
+	names, labels []string
+	columnCount   int
 
-	timeColumn int
-	// clockColumn holds the time of day if timeColumn holds only the date, and is otherwise -1.
-	clockColumn       int
+	// timeColumns holds the date, and then any columns with the time of day.
+	timeColumns       []int
 	temperatureColumn int
-	// unitColumn holds each row's unit, or is -1. unit applies to rows without one.
-	unitColumn int
-	unit       string
-	// zoneOffsetMs applies to timestamps without a zone.
-	zoneOffsetMs int64
+	// unitColumns hold each row's unit. sensorColumns tell whose reading a row is.
+	unitColumns, sensorColumns []int
+	unit, zone                 usage
 }
 
 // row is a nonblank record of the preamble, split at one delimiter.
@@ -63,17 +57,20 @@ func findTable(text []byte, options Options) (table, error) {
 				continue
 			}
 			found := table{delimiter: delimiter, body: text[data.offset:], firstLine: data.line, columnCount: len(data.cells)}
+			found.unit.setting = setting{parameter: "unit", choices: "c, f or k", option: options.Unit, defaultValue: "c"}
+			found.zone.setting = setting{parameter: "time_zone", choices: "UTC or an offset such as -05:00", option: options.TimeZone, defaultValue: "UTC"}
 			if found.findHeader(rows[:index], options) {
-				return found, found.selectColumns(rows[:index], data.cells, options)
+				err := found.readHeader(rows[:index], data, options)
+				return found, err
 			}
-			if index == 0 && len(data.cells) == 2 && isTimestamp(data.cells[0]) && isNumber(data.cells[1]) {
+			isSelected := slices.Contains([]string{"", "1"}, options.TimeColumn) && slices.Contains([]string{"", "2"}, options.TemperatureColumn)
+			if index == 0 && isSelected && len(data.cells) == 2 && isTimestamp(data.cells[0]) && isNumber(data.cells[1]) {
 				headerless = &found
 			}
 		}
 	}
 	if headerless != nil {
-		headerless.clockColumn, headerless.unitColumn = -1, -1
-		headerless.temperatureColumn, headerless.unit = 1, options.Unit
+		headerless.timeColumns, headerless.temperatureColumn = []int{0}, 1
 		return *headerless, nil
 	}
 	return table{}, explainMissingTable(text, options)
@@ -93,7 +90,7 @@ func explainMissingTable(text []byte, options Options) error {
 			if index+1 == len(rows) {
 				return work.Rejectf(work.CodeInvalidInput, "line %d: no readings follow the header", header.line)
 			}
-			return work.Rejectf(work.CodeInvalidInput, "line %d: row %s has no timestamp; %s", rows[index+1].line,
+			return work.Rejectf(work.CodeAmbiguousInput, "line %d: row %s has no timestamp; %s", rows[index+1].line,
 				work.QuoteExcerpt(strings.Join(rows[index+1].cells, string(delimiter))), timestampHint)
 		}
 	}
@@ -158,76 +155,39 @@ func isNumber(cell string) bool {
 	return isValid
 }
 
-func (t *table) selectColumns(preamble []row, firstRow []string, options Options) (err error) {
-	if t.temperatureColumn, err = t.selectOnly(findTemperatureColumns(t.names, options), "temperature_column"); err != nil {
+// readHeader selects the columns, and collects what the rows up to firstRow say about the unit and the zone.
+func (t *table) readHeader(preamble []row, firstRow row, options Options) error {
+	t.labels = slices.Clone(t.names)
+	for _, header := range preamble {
+		maxRank := rankDeclaration
+		if header.line == t.headerLine {
+			maxRank = rankMention
+		}
+		t.readNote(location{header.line, strings.Join(header.cells, string(t.delimiter))}, maxRank)
+		for index := range t.labels {
+			if cell := getCell(header.cells, index); header.line > t.headerLine && len(header.cells) > 1 && cell != "" {
+				t.labels[index] += " (" + cell + ")"
+			}
+		}
+	}
+	if err := t.selectColumns(firstRow.cells, options); err != nil {
 		return err
 	}
-	if t.timeColumn, err = t.selectOnly(t.findTimeColumns(firstRow, options), "time_column"); err != nil {
-		return err
+	t.readColumnUnit(location{t.headerLine, t.labels[t.temperatureColumn]})
+	for _, column := range t.timeColumns {
+		t.readColumnZone(location{t.headerLine, getCell(t.labels, column)})
 	}
-	t.clockColumn = -1
-	if !strings.Contains(firstRow[t.timeColumn], ":") {
-		t.clockColumn = slices.IndexFunc(firstRow, func(cell string) bool { return cell != "" && isTimestamp("2000-01-01 "+cell) })
+	// A column of any name may hold each row's unit or zone.
+	const maxColumnCount, maxCellBytes = 256, 40
+	for index, cell := range firstRow.cells[:min(len(firstRow.cells), maxColumnCount)] {
+		if len(cell) <= maxCellBytes && !slices.Contains(t.timeColumns, index) {
+			t.readNote(location{firstRow.line, cell}, rankMention)
+		}
 	}
-	t.unitColumn = slices.IndexFunc(t.names, func(name string) bool {
-		return slices.Contains([]string{"unit", "units", "uom"}, strings.ToLower(name))
-	})
-	t.readAnnotations(preamble, options)
 	return nil
 }
 
-// readAnnotations takes the unit and the time zone from the header rows, and the unit also from a
-// metadata row such as "Unit;Fahrenheit".
-func (t *table) readAnnotations(preamble []row, options Options) {
-	for _, header := range preamble {
-		label := strings.Join(header.cells, " ")
-		if header.line >= t.headerLine {
-			label = getCell(header.cells, t.temperatureColumn)
-			timeLabel := getCell(header.cells, t.timeColumn) + " " + getCell(header.cells, t.clockColumn)
-			if start := max(strings.Index(timeLabel, "GMT"), strings.Index(timeLabel, "UTC")); start >= 0 {
-				t.zoneOffsetMs, _ = readZone(&scanner{text: timeLabel[start:]})
-			}
-		} else if !unitRowPattern.MatchString(label) {
-			continue
-		}
-		if unit := findUnit(label); unit != "" {
-			t.unit = unit
-		}
-	}
-	if options.Unit != "" {
-		t.unit = options.Unit
-	}
-}
-
-func (t *table) selectOnly(columns []int, parameter string) (int, error) {
-	switch len(columns) {
-	case 0:
-		return 0, work.Rejectf(work.CodeInvalidInput, "line %d: no column matches %s", t.headerLine, parameter)
-	case 1:
-		return columns[0], nil
-	default:
-		return 0, work.Rejectf(work.CodeAmbiguousInput, "line %d: columns %s and %s both match; set %s to a column's name or number",
-			t.headerLine, work.QuoteExcerpt(getCell(t.names, columns[0])), work.QuoteExcerpt(getCell(t.names, columns[1])), parameter)
-	}
-}
-
-// findTimeColumns returns the columns that hold a timestamp in firstRow. A 10-digit serial number
-// also parses as Unix time, so columns with a time-like name take precedence.
-func (t *table) findTimeColumns(firstRow []string, options Options) []int {
-	if options.TimeColumn != "" {
-		return findNamedColumns(t.names[:min(len(t.names), len(firstRow))], options.TimeColumn)
-	}
-	var all, named []int
-	for index, cell := range firstRow {
-		if isTimestamp(cell) {
-			all = append(all, index)
-			if hasWordPrefix(getCell(t.names, index), "time", "date", "datum", "zeit") {
-				named = append(named, index)
-			}
-		}
-	}
-	if len(named) > 0 {
-		return named
-	}
-	return all
+func (t *table) readNote(note location, maxRank rank) {
+	t.readNoteUnit(note, maxRank)
+	t.readNoteZone(note, maxRank)
 }

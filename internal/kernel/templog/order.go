@@ -1,19 +1,20 @@
 package templog
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 )
 
-// dateResolver decides between day-first and month-first dates for a whole file. One date that is
-// valid in only one order decides.
+// dateResolver decides the order of day, month and year for a whole file: the one under which all
+// its dates are valid.
 type dateResolver struct {
-	monthFirstMs []int64
+	unixMs [][interpretationCount]int64
 	// firstInvalid holds the first date that rules out each interpretation.
-	firstInvalid   [interpretationCount]location
-	firstAmbiguous location
+	firstInvalid [interpretationCount]location
+	first        location
 }
 
 // location is a cell's line and text. A line of 0 means none.
@@ -22,45 +23,55 @@ type location struct {
 	text string
 }
 
-func (r *dateResolver) addTimestamp(parsed timestamp, text string, line int) {
-	r.monthFirstMs = append(r.monthFirstMs, parsed.unixMs[monthFirst])
-	for index, unixMs := range parsed.unixMs {
-		if unixMs == invalidTime && r.firstInvalid[index].line == 0 {
-			r.firstInvalid[index] = location{line, text}
+func (r *dateResolver) addTimestamp(parsed timestamp, offsetMs int64, cell location) {
+	unixMs := parsed.localMs
+	for index := range unixMs {
+		if unixMs[index] != invalidTime {
+			unixMs[index] -= offsetMs
+		} else if r.firstInvalid[index].line == 0 {
+			r.firstInvalid[index] = cell
 		}
 	}
-	if parsed.unixMs[dayFirst] != parsed.unixMs[monthFirst] && r.firstAmbiguous.line == 0 {
-		r.firstAmbiguous = location{line, text}
+	if r.unixMs = append(r.unixMs, unixMs); len(r.unixMs) == 1 {
+		r.first = cell
 	}
 }
 
-// resolveOrder replaces the day-first times of readings if the file is month-first.
+// resolveOrder sets the times of readings.
 func (r *dateResolver) resolveOrder(readings []Reading) error {
-	notDayFirst, notMonthFirst := r.firstInvalid[dayFirst], r.firstInvalid[monthFirst]
-	switch {
-	case notDayFirst.line > 0 && notMonthFirst.line > 0:
-		return work.Rejectf(work.CodeInvalidInput, "line %d: date %s is month-first, but %s on line %d is day-first",
-			notDayFirst.line, work.QuoteExcerpt(notDayFirst.text), work.QuoteExcerpt(notMonthFirst.text), notMonthFirst.line)
-	case notDayFirst.line > 0:
-		for index := range readings {
-			readings[index].UnixMs = r.monthFirstMs[index]
+	isResolved := false
+	for interpretation, invalid := range r.firstInvalid {
+		if invalid.line > 0 {
+			continue
 		}
-	case notMonthFirst.line == 0 && r.firstAmbiguous.line > 0:
-		return work.Rejectf(work.CodeAmbiguousInput, "line %d: date %s can be day-first or month-first; set date_order to dmy or mdy",
-			r.firstAmbiguous.line, work.QuoteExcerpt(r.firstAmbiguous.text))
+		for index, unixMs := range r.unixMs {
+			if isResolved && readings[index].UnixMs != unixMs[interpretation] {
+				cause := "can be day-first or month-first; set date_order to dmy or mdy"
+				if r.firstInvalid[yearFirst].line == 0 {
+					cause = "has a two-digit year; set date_order to dmy, mdy or ymd"
+				}
+				return work.Rejectf(work.CodeAmbiguousInput, "line %d: date %s %s", r.first.line, work.QuoteExcerpt(r.first.text), cause)
+			}
+			readings[index].UnixMs = unixMs[interpretation]
+		}
+		isResolved = true
+	}
+	if notDayFirst, notMonthFirst := r.firstInvalid[dayFirst], r.firstInvalid[monthFirst]; !isResolved {
+		return work.Rejectf(work.CodeAmbiguousInput, "line %d: date %s is month-first, but %s on line %d is day-first",
+			notDayFirst.line, work.QuoteExcerpt(notDayFirst.text), work.QuoteExcerpt(notMonthFirst.text), notMonthFirst.line)
 	}
 	return nil
 }
 
 // orderReadings reverses a newest-first log, drops repeated rows and handles clock steps, in place.
 // Sorting would be wrong: after a step back it interleaves readings from different real times.
-func orderReadings(readings []Reading, spliceClockSteps bool) (ordered []Reading, clockStepCount int, err error) {
+func orderReadings(readings []Reading, spliceClockSteps, mayBeLocalTime bool) (ordered []Reading, clockStepCount int, err error) {
 	if isNewestFirst(readings) {
 		slices.Reverse(readings)
 	}
 	ordered = readings[:1]
 	previous := readings[0]
-	shiftMs, intervalMs := int64(0), int64(1000)
+	shiftMs, intervalMs, minStepMs := int64(0), int64(0), int64(math.MaxInt64)
 	for _, reading := range readings[1:] {
 		elapsedMs := reading.UnixMs - previous.UnixMs
 		switch {
@@ -68,7 +79,12 @@ func orderReadings(readings []Reading, spliceClockSteps bool) (ordered []Reading
 			intervalMs = elapsedMs
 		case elapsedMs == 0 && reading.Temperature == previous.Temperature:
 			continue
+		case spliceClockSteps && (intervalMs == 0 || (elapsedMs == 0 && intervalMs != msPerHour)):
+			// Equal times are more likely truncated than stepped, and splicing would stretch the log.
+			return nil, 0, work.Rejectf(work.CodeAmbiguousInput, "line %d: %s is not after %s on line %d, and the interval between the readings is unknown",
+				reading.line, formatTime(reading.UnixMs), formatTime(previous.UnixMs), previous.line)
 		case spliceClockSteps:
+			minStepMs = min(minStepMs, intervalMs-elapsedMs)
 			shiftMs += intervalMs - elapsedMs
 			clockStepCount++
 		default:
@@ -80,7 +96,35 @@ func orderReadings(readings []Reading, spliceClockSteps bool) (ordered []Reading
 		reading.UnixMs += shiftMs
 		ordered = append(ordered, reading)
 	}
-	return ordered, clockStepCount, nil
+	return ordered, clockStepCount, checkForwardSteps(ordered, minStepMs, mayBeLocalTime)
+}
+
+// checkForwardSteps rejects a gap that a step of the clock explains as well as missing readings do:
+// one that could undo a step back of minStepMs, or an extra hour early on a Sunday in a month in
+// which daylight-saving time starts.
+func checkForwardSteps(readings []Reading, minStepMs int64, mayBeLocalTime bool) error {
+	getGapMs := func(index int) int64 {
+		index = min(max(index, 1), len(readings)-1)
+		return readings[index].UnixMs - readings[index-1].UnixMs
+	}
+	for index := 1; index < len(readings); index++ {
+		excessMs := getGapMs(index) - min(getGapMs(index-1), getGapMs(index+1))
+		remedy := ""
+		if excessMs >= minStepMs-minStepMs/10 {
+			remedy = "split the log there"
+		} else if mayBeLocalTime && max(excessMs-msPerHour, msPerHour-excessMs) <= msPerMinute && mayStartDaylightSaving(readings[index-1].UnixMs) {
+			remedy = "set time_zone if the offset is fixed, or export times with offsets"
+		}
+		if remedy != "" {
+			return work.Rejectf(work.CodeAmbiguousInput, "line %d: the gap of %d s may be a clock that steps forward; %s", readings[index].line, getGapMs(index)/1000, remedy)
+		}
+	}
+	return nil
+}
+
+func mayStartDaylightSaving(localMs int64) bool {
+	local := time.UnixMilli(localMs).UTC()
+	return local.Weekday() == time.Sunday && local.Hour() < 4 && slices.Contains([]time.Month{time.March, time.April, time.September, time.October}, local.Month())
 }
 
 // isNewestFirst reports whether time decreases between most neighboring rows.

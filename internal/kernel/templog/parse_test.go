@@ -54,7 +54,7 @@ var equivalentLogs = map[string]parseCase{
 	"selected column":      {"time,a,b\n2026-03-12 23:30,1,40.1\n2026-03-13 00:00,2,14\n", Options{TemperatureColumn: "B", Unit: "f"}},
 	"newest first":         {file: "time,temp\n2026-03-13 00:00,-10\n2026-03-12 23:30,4.5\n"},
 	"repeated rows":        {file: cleanLog + "timestamp,temperature\n2026-03-13 00:00:00,-10\n"},
-	"missing readings":     {file: cleanLog + "2026-03-13 00:30:00,NaN\n2026-03-13 01:00:00,--\n"},
+	"missing readings":     {file: cleanLog + "2026-03-13 00:30:00,NaN\n2026-03-13 01:00:00,--\n2026-03-14,-999\n"},
 }
 
 func TestEquivalentLogs(t *testing.T) {
@@ -84,7 +84,7 @@ var rejectedLogs = map[string]string{
 	`line 4: the clock steps back or repeats: 2026-03-13 00:00:00`:            cleanLog + "2026-03-13 00:00:00,4\n",
 	`line 4: row "2026-03-14,4,5" has 3 cells, expected 2`:                    cleanLog + "2026-03-14,4,5\n",
 	`line 2: row "2026-03-14,4,5," has 4 cells, expected 2`:                   "time,temp,\n2026-03-14,4,5,\n",
-	`line 4: "-999" is not a temperature`:                                     cleanLog + "2026-03-14,-999\n",
+	`line 4: "999" is not a temperature`:                                      cleanLog + "2026-03-14,999\n",
 	`line 4: "1.234,5" is not a temperature`:                                  cleanLog + "2026-03-14,\"1.234,5\"\n",
 	`line 4: "2026-02-30 10:00" is not a valid timestamp`:                     cleanLog + "2026-02-30 10:00,4\n",
 	`line 4: "ERR" is not a valid timestamp`:                                  cleanLog + "ERR,30\n2026-03-14,4\n",

@@ -1,6 +1,7 @@
 package templog
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 )
@@ -8,8 +9,8 @@ import (
 // Temperature is in hundredths of a degree Celsius.
 type Temperature int32
 
-// maxTemperature bounds the magnitude of a reading. It excludes sensor fault codes such as -999,
-// and it means that "4,125" cannot be a number with a thousands separator.
+// maxTemperature bounds the magnitude of a reading. It means that "4,125" cannot be a number with a
+// thousands separator.
 const maxTemperature = 200_00
 
 // String returns the temperature in degrees Celsius, without trailing zeros.
@@ -28,43 +29,47 @@ func (t Temperature) MarshalJSON() ([]byte, error) { return []byte(t.String()), 
 // defaultUnit ("c", "f" or "k") applies without a suffix. The result is false for any other text
 // and for a temperature beyond 200 degrees Celsius in either direction.
 func ParseTemperature(text, defaultUnit string) (Temperature, bool) {
-	const scale = 1_000_000
+	value, unit, isValid := parseQuantity(text)
+	hundredths := convertToCelsius(value, cmp.Or(unit, defaultUnit))
+	return Temperature(hundredths), isValid && max(hundredths, -hundredths) <= maxTemperature
+}
+
+// quantityScale is the fixed-point scale of a value that is not yet converted.
+const quantityScale = 1_000_000
+
+// parseQuantity parses a number with an optional unit suffix.
+func parseQuantity(text string) (value int64, unit string, isValid bool) {
 	cursor := scanner{text: strings.TrimSpace(text)}
 	isNegative := cursor.skipSign()
 	whole, wholeDigits := cursor.readNumber()
-	fraction, fractionDigits := cursor.readFraction(scale)
+	fraction, fractionDigits := cursor.readFraction(quantityScale)
 	if wholeDigits+fractionDigits == 0 || wholeDigits > 4 {
-		return 0, false
+		return 0, "", false
 	}
-	value, isValid := applyExponent(&cursor, whole*scale+fraction)
-	if !isValid {
-		return 0, false
-	}
+	value, isValid = applyExponent(&cursor, whole*quantityScale+fraction)
 	if isNegative {
 		value = -value
 	}
-	unit := defaultUnit
 	if cursor.text != "" {
 		unit = parseUnit(cursor.text)
+		isValid = isValid && unit != ""
 	}
+	return value, unit, isValid
+}
+
+// convertToCelsius returns hundredths of a degree, rounded half away from zero.
+func convertToCelsius(value int64, unit string) int64 {
 	switch unit {
-	case "c":
 	case "f":
-		value = (value - 32*scale) * 5 / 9
+		value = (value - 32*quantityScale) * 5 / 9
 	case "k":
-		value -= 27315 * scale / 100
-	default:
-		return 0, false
+		value -= 27315 * quantityScale / 100
 	}
-	// Round half away from zero.
-	hundredths := (max(value, -value) + scale/200) / (scale / 100)
-	if hundredths > maxTemperature {
-		return 0, false
-	}
+	hundredths := (max(value, -value) + quantityScale/200) / (quantityScale / 100)
 	if value < 0 {
-		hundredths = -hundredths
+		return -hundredths
 	}
-	return Temperature(hundredths), true
+	return hundredths
 }
 
 // applyExponent consumes an exponent such as "E+01", if present, and scales value by it.
@@ -87,23 +92,9 @@ func applyExponent(cursor *scanner, value int64) (int64, bool) {
 	return value, true
 }
 
-// parseUnit returns the unit that text, such as "°F", denotes, or "".
-func parseUnit(text string) string {
-	if text == "" {
-		return ""
-	}
-	return unitNames[strings.ToLower(strings.TrimLeft(text, " \u00a0°º\ufffd"))]
-}
-
-var unitNames = map[string]string{
-	"c": "c", "℃": "c", "degc": "c", "celsius": "c", "tempc": "c",
-	"f": "f", "℉": "f", "degf": "f", "fahrenheit": "f", "tempf": "f",
-	"k": "k", "kelvin": "k",
-}
-
 // isMissingValue reports whether text is a logger's placeholder for a reading that it did not take.
 func isMissingValue(text string) bool {
-	switch strings.ToLower(strings.Trim(text, "-")) {
+	switch toLowerASCII(strings.Trim(text, "-")) {
 	case "", "nan", "na", "n/a", "#n/a", "null":
 		return true
 	default:

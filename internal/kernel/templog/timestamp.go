@@ -6,36 +6,45 @@ import (
 	"time"
 )
 
-// Interpretations of a date such as 01/02/2026.
+// Interpretations of a date such as 01/02/03.
 const (
 	dayFirst = iota
 	monthFirst
+	yearFirst
 	interpretationCount
 )
 
 const (
 	invalidTime = math.MinInt64
 	msPerMinute = 60_000
+	msPerHour   = 60 * msPerMinute
 )
 
 // timestamp is a parsed time cell.
 type timestamp struct {
-	// unixMs holds the instant under each interpretation, or invalidTime.
-	unixMs  [interpretationCount]int64
-	hasZone bool
-	// needsDateOrder is set for a date such as 01/02/03, in which any field could be the year.
-	needsDateOrder bool
+	// localMs holds the time before any offset applies, under each interpretation, or invalidTime.
+	localMs  [interpretationCount]int64
+	offsetMs int64
+	hasZone  bool
 }
 
 // dateField is a number, or an English month name with a digitCount of 0.
 type dateField struct{ value, digitCount int }
 
-// parseTimestamp parses Unix seconds or milliseconds, or a date with an optional time and zone.
+// parseTimestamp parses Unix seconds or milliseconds, or a date with an optional zone and an
+// optional time of day before or after it.
 func parseTimestamp(text, dateOrder string) (timestamp, bool) {
 	if unixMs, isUnixTime := parseUnixTime(text); isUnixTime {
-		return timestamp{unixMs: [...]int64{unixMs, unixMs}, hasZone: true}, true
+		return timestamp{localMs: [...]int64{unixMs, unixMs, unixMs}, hasZone: true}, true
 	}
 	cursor := scanner{text: text}
+	clockMs, isValid := int64(0), true
+	isClockFirst := strings.Contains(text[:min(len(text), len("00:"))], ":")
+	if isClockFirst {
+		clockMs, isValid = readClock(&cursor)
+		cursor.skipSeparators(",")
+		text = cursor.text
+	}
 	var fields [3]dateField
 	for index := range fields {
 		if index > 0 {
@@ -47,20 +56,27 @@ func parseTimestamp(text, dateOrder string) (timestamp, bool) {
 		}
 	}
 	hasDots := strings.Count(text[:len(text)-len(cursor.text)], ".") == 2
-	cursor.skipSeparators("Tt,_")
-	clockMs, isValid := readClock(&cursor)
+	if !isClockFirst {
+		cursor.skipSeparators("Tt,_")
+		clockMs, isValid = readClock(&cursor)
+	}
 	offsetMs, hasZone := readZone(&cursor)
 	if !isValid || cursor.text != "" {
 		return timestamp{}, false
 	}
-	parsed := resolveDate(fields, hasDots, dateOrder)
-	parsed.hasZone, isValid = hasZone, parsed.needsDateOrder
-	for index, dateMs := range parsed.unixMs {
+	parsed := timestamp{resolveDate(fields, hasDots, dateOrder), offsetMs, hasZone}
+	isValid = false
+	for index, dateMs := range parsed.localMs {
 		if dateMs != invalidTime {
-			parsed.unixMs[index], isValid = dateMs+clockMs-offsetMs, true
+			parsed.localMs[index], isValid = dateMs+clockMs, true
 		}
 	}
 	return parsed, isValid
+}
+
+func isUnixTime(text string) bool {
+	_, isValid := parseUnixTime(text)
+	return isValid
 }
 
 // parseUnixTime accepts the years 2001 to 2096, which excludes compact dates such as 2026010108.
@@ -88,7 +104,7 @@ func readDateField(cursor *scanner) (dateField, bool) {
 }
 
 // resolveDate returns the start of the day that fields name, under each interpretation.
-func resolveDate(fields [3]dateField, hasDots bool, dateOrder string) timestamp {
+func resolveDate(fields [3]dateField, hasDots bool, dateOrder string) [interpretationCount]int64 {
 	first, second, third := fields[0], fields[1], fields[2]
 	var dateMs int64
 	switch {
@@ -97,15 +113,13 @@ func resolveDate(fields [3]dateField, hasDots bool, dateOrder string) timestamp 
 	case first.digitCount == 0, dateOrder == "mdy" && second.digitCount > 0:
 		dateMs = convertDate(third, first, second)
 	case third.digitCount != 4 && dateOrder == "":
-		return timestamp{needsDateOrder: true}
+		return [...]int64{convertDate(third, second, first), convertDate(third, first, second), convertDate(first, second, third)}
 	case second.digitCount == 0, dateOrder == "dmy", hasDots:
 		dateMs = convertDate(third, second, first)
 	default:
-		return timestamp{unixMs: [...]int64{
-			dayFirst: convertDate(third, second, first), monthFirst: convertDate(third, first, second),
-		}}
+		return [...]int64{dayFirst: convertDate(third, second, first), monthFirst: convertDate(third, first, second), yearFirst: invalidTime}
 	}
-	return timestamp{unixMs: [...]int64{dateMs, dateMs}}
+	return [...]int64{dateMs, dateMs, dateMs}
 }
 
 func convertDate(year, month, day dateField) int64 {
@@ -139,8 +153,8 @@ func readClock(cursor *scanner) (int64, bool) {
 	isValid := hasColon && hourDigits >= 1 && hourDigits <= 2 && minuteDigits == 2 && secondDigits == 2 &&
 		hour <= 23 && minute <= 59 && second <= 59
 	cursor.skipSeparators("")
-	isPM := cursor.skipPrefix("PM") || cursor.skipPrefix("pm")
-	if isPM || cursor.skipPrefix("AM") || cursor.skipPrefix("am") {
+	isPM := cursor.skipPrefix("PM") || cursor.skipPrefix("pm") || cursor.skipPrefix("p.m.") || cursor.skipPrefix("P.M.")
+	if isPM || cursor.skipPrefix("AM") || cursor.skipPrefix("am") || cursor.skipPrefix("a.m.") || cursor.skipPrefix("A.M.") {
 		isValid = isValid && hour >= 1 && hour <= 12
 		hour %= 12
 		if isPM {
@@ -169,7 +183,7 @@ func readZone(cursor *scanner) (offsetMs int64, hasZone bool) {
 	} else if offset.skipPrefix(":") {
 		minutes, minuteDigits = offset.readNumber()
 	}
-	if hourDigits < 1 || hourDigits > 2 || minuteDigits != 2 || hours > 14 || minutes > 59 {
+	if hourDigits < 1 || hourDigits > 2 || minuteDigits != 2 || hours > 14 || minutes > 59 || minutes%15 != 0 {
 		return 0, hasZone
 	}
 	*cursor = offset

@@ -6,7 +6,7 @@ import "context"
 
 // UnitsPerMs converts cost to work units. A unit is about 1 ns on the reference CPU named in
 // docs/kernels.md. Changing this or any other unit constant changes outputs, and so requires a new
-// kernel version.
+// kernel revision.
 const UnitsPerMs = 1_000_000
 
 const (

@@ -9,6 +9,7 @@ import (
 const (
 	CodeInvalidInput      = "invalid_input"
 	CodeAmbiguousInput    = "ambiguous_input"
+	CodeUnsupportedScene  = "unsupported_scene"
 	CodeInputTooLarge     = "input_too_large"
 	CodeInvalidParameters = "invalid_parameters"
 	CodeInsufficientCost  = "insufficient_cost"

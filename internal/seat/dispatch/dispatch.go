@@ -15,6 +15,9 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
@@ -70,6 +73,8 @@ type Dispatcher struct {
 	config Config
 	// changed wakes Run after a change that the log may not reflect.
 	changed chan struct{}
+	// refusalLog spaces the log lines about refused workers, which dial again at once.
+	refusalLog rate.Sometimes
 
 	mutex sync.Mutex
 	// synced is whether Resync was called. It is guarded by mutex, like the fields below.
@@ -95,7 +100,8 @@ func New(config Config) *Dispatcher {
 	}
 	return &Dispatcher{
 		config: config, changed: make(chan struct{}, 1), links: make(map[uint16]*link), reports: make(map[uint16]*statusReport),
-		early: earlyTasks{byDigest: make(map[record.Digest]*earlyTask), counts: make(map[earlyCountKey]int)},
+		refusalLog: rate.Sometimes{Interval: 10 * time.Second},
+		early:      earlyTasks{byDigest: make(map[record.Digest]*earlyTask), counts: make(map[earlyCountKey]int)},
 	}
 }
 

@@ -149,7 +149,7 @@ func dialSeat(t *testing.T, s *seat, key ed25519.PrivateKey, status seatlink.Mes
 
 func TestRefusalNamesItsCause(t *testing.T) {
 	c := startCluster(t, 2)
-	enrolledKey, valid := c.workers[0].Config.Key, &seatlink.Status{Address: "127.0.0.1:9", Slots: 1}
+	enrolledKey, valid := c.workers[0].Config.Key, &seatlink.Status{Address: "127.0.0.1:9", Slots: 1, KernelRevision: kernel.Revision}
 	for _, test := range []struct {
 		key     ed25519.PrivateKey
 		message seatlink.Message
@@ -160,6 +160,8 @@ func TestRefusalNamesItsCause(t *testing.T) {
 		{c.workers[1].Config.Key, valid, "not enrolled"},
 		{enrolledKey, &seatlink.Status{Address: "[::1]:9", Slots: 1}, "networks"},
 		{enrolledKey, &seatlink.Status{Address: valid.Address}, "slots"},
+		{enrolledKey, &seatlink.Status{Address: valid.Address, Slots: 1, KernelRevision: 1}, "kernel revisions differ: worker 0 has 1"},
+		{enrolledKey, &seatlink.Status{Address: valid.Address, Slots: 1, KernelRevision: kernel.Revision + 1}, "kernel revisions differ"},
 		{enrolledKey, &seatlink.Report{Kind: seatlink.ReportDecline}, "first message"},
 	} {
 		_, answer := dialSeat(t, c.seats[0], test.key, test.message)
@@ -174,7 +176,7 @@ func TestWorkerReportsOnceAndOnlyOnItsTasks(t *testing.T) {
 	s, w := c.seats[2], c.workers[2]
 	s.update(func(s *seat) { s.frozen = true })
 	w.Kill()
-	conn, answer := dialSeat(t, s, w.Config.Key, &seatlink.Status{Address: w.Address, Slots: 4})
+	conn, answer := dialSeat(t, s, w.Config.Key, &seatlink.Status{Address: w.Address, Slots: 4, KernelRevision: kernel.Revision})
 	require.Equal(t, requestDigest, answer.(*seatlink.Update).Tasks[0].RequestDigest)
 	for _, report := range []seatlink.Report{
 		{Kind: seatlink.ReportOutput, RequestDigest: record.Digest{1}},

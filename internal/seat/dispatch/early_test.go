@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
@@ -20,7 +21,7 @@ import (
 // creditTaskCount is the number of early tasks that a full credit pays for in a small fleet.
 const creditTaskCount = 8
 
-var workerStatus = seatlink.Status{Address: "127.0.0.1:9", Slots: 32}
+var workerStatus = seatlink.Status{Address: "127.0.0.1:9", Slots: 32, KernelRevision: kernel.Revision}
 
 // earlyFixture is seat 0 of four owners with two workers each. The test acts as that seat's first
 // worker, and causes each commit and each tick.

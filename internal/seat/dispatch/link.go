@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -21,6 +22,8 @@ const (
 	// maxHoldsPerTask covers an upload that lasts until the job's deadline.
 	maxHoldsPerTask = 64
 )
+
+var errKernelRevision = errors.New("kernel revisions differ")
 
 // allowance is what a worker may still report on one task.
 type allowance struct {
@@ -83,6 +86,9 @@ func (d *Dispatcher) refuseConn(ctx context.Context, conn *transport.Conn, reaso
 	d.mutex.Lock()
 	d.stats.RefusedConnections++
 	d.mutex.Unlock()
+	if errors.Is(reason, errKernelRevision) {
+		d.refusalLog.Do(func() { d.config.Logger.Warn("worker refused", "address", conn.RemoteAddr(), "error", reason) })
+	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	seatlink.Send(conn, &seatlink.Refusal{Reason: fmt.Sprintf("%.120s", reason)}, 0)
@@ -127,6 +133,10 @@ func (d *Dispatcher) addLink(state *scheduler.Scheduler, l *link) error {
 	worker, found := state.FindWorkerByKey(d.config.Owner, l.key)
 	if !found || l.key == (record.PublicKey{}) {
 		return errors.New("the worker's key is not enrolled; run `tallyport worker enroll` at the seat")
+	}
+	if revision := l.status.KernelRevision; revision != kernel.Revision {
+		// Its outputs would become votes that are evidence against this owner.
+		return fmt.Errorf("%w: worker %d has %d, the seat %d; install the same release on both", errKernelRevision, worker.Worker.Index, revision, kernel.Revision)
 	}
 	l.worker, l.pending.LoggedState = worker.Worker, worker.State
 	if previous := d.links[l.worker.Index]; previous != nil {

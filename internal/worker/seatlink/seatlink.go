@@ -57,6 +57,8 @@ type Status struct {
 	Address  string
 	Slots    uint16
 	Draining bool
+	// KernelRevision is the worker's kernel.Revision.
+	KernelRevision uint16
 }
 
 func (*Status) getKind() uint8 { return kindStatus }
@@ -66,6 +68,13 @@ func (s *Status) Code(c *codec.Codec) {
 	c.Text("address", &s.Address, record.MaxAddressBytes)
 	c.Uint16(&s.Slots)
 	c.Bool(&s.Draining)
+	if c.Decoding() && !c.HasInput() { // The status of revision 1 ends here.
+		s.KernelRevision = 1
+	} else if c.Decoding() || s.KernelRevision != 1 {
+		if c.Uint16(&s.KernelRevision); s.KernelRevision == 1 {
+			c.Failf("kernel revision 1 must be omitted")
+		}
+	}
 }
 
 // ReportKind says which entry of the log a Report becomes.

@@ -1,0 +1,6 @@
+package kernel
+
+var (
+	CheckAnswers   = checkAnswers
+	ComputeAnswers = computeAnswers
+)
