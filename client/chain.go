@@ -179,7 +179,7 @@ func (h *Handle) replaceRequest(request *record.Request) {
 	s := h.device.shard
 	s.cancelWatches(h)
 	h.request, h.digest = request, s.client.manifest.ID().Hash(request)
-	h.hint, h.voidProof, h.archivedBy = nil, nil, 0
+	h.hint, h.voidProof, h.archivedBy, h.unknownTo = nil, nil, 0, 0
 	h.emitEvent(Event{Kind: EventRenumbered})
 }
 

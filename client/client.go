@@ -2,8 +2,8 @@
 //
 // One Client serves any number of Devices over shared connections. Invariants:
 //   - Only a verified proof acks, ends or voids a job. Anything else that a seat says is a hint, and
-//     changes only where and when the client asks next. The one exception is an archived record, for
-//     which record.VoteQuorum seats, hence an honest one, must give the same answer.
+//     changes only where and when the client asks next. The exception is a denial, such as "archived" or
+//     "unauthorized", which record.Quorum seats must give.
 //   - A device signs at most one request under each job ID until that request is provably void, and
 //     keeps sending it until then, also after its caller has given up.
 //   - A device's unacked requests go to one seat at a time, in order.
@@ -40,7 +40,7 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// idleTimeout closes a connection to a seat that has had no subscription for this long.
 	idleTimeout = time.Minute
-	// maxConcurrentReads bounds the unary reads that one Client has in flight.
+	// maxConcurrentReads bounds the unary reads that one Client has in flight at each seat.
 	maxConcurrentReads = 64
 )
 
@@ -95,7 +95,7 @@ type Client struct {
 	shards   []*shard
 	// readers, by seat, carry the unary reads.
 	readers   [record.OwnerCount]devicev1connect.DeviceServiceClient
-	readSlots chan struct{}
+	readSlots [record.OwnerCount]chan struct{}
 	startTime time.Time
 
 	ctx        context.Context
@@ -127,7 +127,7 @@ func New(m *manifest.Manifest, options Options) *Client {
 	}
 	c := &Client{
 		manifest: m, options: options, verifier: options.Verifier,
-		readSlots: make(chan struct{}, maxConcurrentReads), startTime: time.Now(), devices: map[record.DeviceID]*Device{},
+		startTime: time.Now(), devices: map[record.DeviceID]*Device{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.network = measuringNetwork{client: c}
@@ -135,6 +135,7 @@ func New(m *manifest.Manifest, options Options) *Client {
 	c.health = &seatHealth{manifest: m, logger: options.Logger, roundTrip: &c.roundTrip}
 	for seat := range record.Owner(record.OwnerCount) {
 		c.readers[seat] = c.newServiceClient(seat, c.newTransport(seat))
+		c.readSlots[seat] = make(chan struct{}, maxConcurrentReads)
 	}
 	for range options.ConnectionsPerSeat {
 		c.shards = append(c.shards, newShard(c))

@@ -113,15 +113,19 @@ func TestUnenrolledDeviceFailsAndWorksOnceEnrolled(t *testing.T) {
 		device := f.newDevice(f.client, 0, "camera")
 		identity := device.GetIdentity()
 		f.Log.SetKey(identity.Principal, record.PublicKey{})
-		for _, downCount := range []int{0, 3} {
+		for _, downCount := range []int{0, 2, 3} {
 			for _, seat := range f.Seats[record.OwnerCount-downCount:] {
 				f.Network.SetLink(seat.Address, deviceapitest.Link{Down: true})
 			}
 			_, err := device.Run(f.newContext(time.Minute), f.newJob())
-			require.ErrorIs(t, err, client.ErrUnauthorized)
+			if downCount <= record.MaxFaultyOwners {
+				require.ErrorIs(t, err, client.ErrUnauthorized)
+			} else {
+				require.ErrorAs(t, err, new(*client.RefusedError), "four seats may be two liars and two that lag")
+			}
 		}
 		f.Log.SetKey(identity.Principal, identity.GetPublicKey())
-		require.EqualValues(t, 3, f.runJob(device, f.newJob()).JobID.Sequence)
+		require.EqualValues(t, 4, f.runJob(device, f.newJob()).JobID.Sequence)
 	})
 }
 

@@ -55,6 +55,8 @@ func (h *Handle) applyAnswer(seat record.Owner, answer *deviceprotocol.Answer) {
 		return
 	case deviceprotocol.AnswerArchived:
 		h.archivedBy = h.archivedBy.withSeat(seat)
+	case deviceprotocol.AnswerUnknown:
+		h.unknownTo = h.unknownTo.withSeat(seat)
 	case deviceprotocol.AnswerUnauthorized:
 		h.unauthorizedBy = h.unauthorizedBy.withSeat(seat)
 	}

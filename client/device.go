@@ -71,8 +71,8 @@ func (c *Client) OpenDevice(ctx context.Context, directory string) (*Device, err
 	}
 	ctx, cancel := c.withTimeout(ctx, initialSyncTimeout)
 	defer cancel()
-	// Without an answer the device starts at sequence 1, and a conflict corrects that.
-	_ = d.SyncHead(ctx)
+	// A conflict corrects a head that is too low, so this does not wait for a quorum.
+	_ = d.syncHead(ctx, record.VoteQuorum)
 	return d, nil
 }
 
@@ -215,8 +215,10 @@ func (d *Device) addJob(h *Handle, pinnedSequence uint64) error {
 
 // SyncHead moves the device to its newest request in the log, so that its next job follows that one.
 // A device that has lost its state would otherwise find its head through a conflict.
-func (d *Device) SyncHead(ctx context.Context) error {
-	newest, err := d.shard.client.fetchHead(ctx, d.identity, d.id)
+func (d *Device) SyncHead(ctx context.Context) error { return d.syncHead(ctx, record.Quorum) }
+
+func (d *Device) syncHead(ctx context.Context, minSeatCount int) error {
+	newest, err := d.shard.client.pollHead(ctx, d.identity, d.id, minSeatCount)
 	if err != nil {
 		return fmt.Errorf("asking for the head of device %s: %w", d.id.Name, err)
 	}

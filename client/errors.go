@@ -14,10 +14,13 @@ var (
 	ErrInvalidJob = errors.New("invalid job")
 	// ErrUnauthorized reports an identity that is not enrolled, is revoked, or lacks the right.
 	ErrUnauthorized = errors.New("not authorized")
-	// ErrNotFound reports a job that the seats which answered do not have.
+	// ErrNotFound reports a job that five seats do not have. It had no ack when the read began.
 	ErrNotFound = errors.New("job not found")
-	// ErrArchived reports a used job ID whose records the seats have moved to their archives.
+	// ErrArchived reports a used job ID whose records five seats have moved to their archives.
 	ErrArchived = errors.New("job is archived")
+	// ErrInconclusive reports a read that got neither a proof nor the same answer from five seats. It is
+	// wrapped in a *RefusedError or an *IncompleteError, and a later read may succeed.
+	ErrInconclusive = errors.New("cannot tell")
 	// ErrInvalidProof reports an answer that failed verification.
 	ErrInvalidProof = errors.New("invalid proof")
 	// ErrClosed reports a call on, or a job of, a closed Client.

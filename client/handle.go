@@ -31,9 +31,9 @@ type Handle struct {
 	// hint is an unproven answer that waits until the job is its device's oldest unacked one.
 	hint *hint
 	// voidProof is the ack of another request that excludes this one from the log.
-	voidProof                  *record.Ack
-	archivedBy, unauthorizedBy seatSet
-	refusalReported, wasSent   bool
+	voidProof                             *record.Ack
+	archivedBy, unknownTo, unauthorizedBy seatSet
+	refusalReported, wasSent              bool
 
 	ack    *record.Ack
 	result *Result

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,13 +19,29 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+// A denial, such as "not found", has no proof, so a read takes it only from record.Quorum seats. Any such
+// set includes an honest signer of each final checkpoint, which denies none of its records.
+
 const (
-	// readTimeout bounds one round of unary calls.
-	readTimeout = 5 * time.Second
-	// Once enough seats have answered to include an honest one, the rest get minorityGrace; once a
-	// quorum has, quorumGrace.
+	// readTimeout bounds one call, which takes three round trips on a new connection. It doubles after
+	// each timeout, up to maxReadTimeout, so that a long list arrives on a slow link too.
+	readTimeout    = 10 * time.Second
+	maxReadTimeout = time.Minute
+	// A seat is asked again after its retry-after, or a delay that doubles, up to maxPollDelay.
+	maxPollDelay = time.Second
+)
+
+// How much longer a poll waits for further replies.
+const (
+	noGrace time.Duration = 0
+	// quorumGrace follows a quorum's answer, which another seat's proof would only update.
+	quorumGrace = 100 * time.Millisecond
+	// minorityGrace follows an answer that a slower seat may well improve.
 	minorityGrace = time.Second
-	quorumGrace   = 100 * time.Millisecond
+	// partialGrace lets seats that cannot tell yet catch up, before a partial result is returned.
+	partialGrace = 5 * time.Second
+	// unlimitedGrace lasts until the context ends.
+	unlimitedGrace time.Duration = math.MaxInt64
 )
 
 // reply is one seat's answer to a unary call.
@@ -30,6 +49,15 @@ type reply[T any] struct {
 	seat  record.Owner
 	value T
 	err   error
+}
+
+func listValues[T any](replies []reply[T]) (values []T) {
+	for _, current := range replies {
+		if current.err == nil {
+			values = append(values, current.value)
+		}
+	}
+	return values
 }
 
 // isAnswer reports whether err is a seat's statement about the question, rather than a failure.
@@ -42,29 +70,31 @@ type poll[T any] struct {
 	seats []record.Owner
 	// identity authorizes the calls, unless it is nil.
 	identity *Identity
-	// ask makes the call and verifies its response.
-	ask func(context.Context, devicev1connect.DeviceServiceClient) (T, error)
-	// isProof, if set, reports a value that settles the question. The first seat is then asked alone
-	// for one ack timeout, or until it gives anything else.
-	isProof func(T) bool
+	// ask makes the call and verifies its response. isRepeat is true if the seat has answered before.
+	ask func(ctx context.Context, seat devicev1connect.DeviceServiceClient, isRepeat bool) (T, error)
+	// isFinal, if set, reports a value after which its seat is not asked again.
+	isFinal func(T) bool
+	// prefersFirstSeat asks that seat alone, until it replies or for one ack timeout.
+	prefersFirstSeat bool
 }
 
-// runRound asks each seat once. A seat that is much slower than the others has no reply.
-func (p *poll[T]) runRound(ctx context.Context, c *Client) []reply[T] {
-	select {
-	case c.readSlots <- struct{}{}:
-		defer func() { <-c.readSlots }()
-	case <-ctx.Done():
-		return nil
+// run asks each seat repeatedly, at its own pace, and returns the seats' latest replies. After each
+// reply, assess gets those and returns the grace period. The error is ErrClosed or that of the identity.
+func (p *poll[T]) run(ctx context.Context, c *Client, assess func([]reply[T]) time.Duration) ([]reply[T], error) {
+	if p.identity != nil {
+		if err := p.identity.validate(); err != nil {
+			return nil, err
+		}
 	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	arrivals, askOthers := make(chan reply[T], len(p.seats)), make(chan struct{})
+	defer context.AfterFunc(c.ctx, cancel)()
+	arrivals, askOthers := make(chan reply[T]), make(chan struct{})
 	for index, seat := range p.seats {
 		calls.Go(func() {
-			if index > 0 && p.isProof != nil {
+			if index > 0 && p.prefersFirstSeat {
 				select {
 				case <-askOthers:
 				case <-time.After(c.health.getAckTimeout(p.seats[0], c.getTime())):
@@ -72,44 +102,90 @@ func (p *poll[T]) runRound(ctx context.Context, c *Client) []reply[T] {
 					return
 				}
 			}
-			arrivals <- p.askSeat(ctx, c, seat)
+			p.repeatCalls(ctx, c, seat, arrivals)
 		})
 	}
-	return p.gatherReplies(ctx, arrivals, askOthers)
+	replies := p.gatherReplies(ctx, arrivals, askOthers, assess)
+	if c.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	return replies, nil
 }
 
-func (p *poll[T]) gatherReplies(ctx context.Context, arrivals <-chan reply[T], askOthers chan struct{}) (replies []reply[T]) {
-	var grace <-chan time.Time
-	for answerCount := 0; len(replies) < len(p.seats); fireSignal(&askOthers) {
+func (p *poll[T]) gatherReplies(ctx context.Context, arrivals <-chan reply[T], askOthers chan struct{}, assess func([]reply[T]) time.Duration) (replies []reply[T]) {
+	var graceEnded <-chan time.Time
+	for grace := unlimitedGrace; ; fireSignal(&askOthers) {
 		select {
 		case arrived := <-arrivals:
-			if replies = append(replies, arrived); arrived.err == nil && p.isProof != nil && p.isProof(arrived.value) {
-				return replies
+			if index := slices.IndexFunc(replies, func(earlier reply[T]) bool { return earlier.seat == arrived.seat }); index < 0 {
+				replies = append(replies, arrived)
+			} else if isAnswer(arrived.err) || !isAnswer(replies[index].err) {
+				replies[index] = arrived
 			}
-			if !isAnswer(arrived.err) {
-				continue
-			}
-			if answerCount++; answerCount == record.VoteQuorum {
-				grace = time.After(minorityGrace)
-			} else if answerCount == record.Quorum {
-				grace = time.After(quorumGrace)
-			}
-		case <-grace:
+		case <-graceEnded:
 			return replies
 		case <-ctx.Done():
 			return replies
 		}
+		previous := grace
+		switch grace = assess(replies); {
+		case grace == unlimitedGrace:
+			graceEnded = nil
+		case grace == noGrace, len(replies) == len(p.seats) && !slices.ContainsFunc(replies, p.isProvisional):
+			return replies
+		case grace != previous:
+			graceEnded = time.After(grace)
+		}
 	}
-	return replies
 }
 
-func (p *poll[T]) askSeat(ctx context.Context, c *Client, seat record.Owner) reply[T] {
+// isProvisional reports whether the seat expects to have a better answer soon.
+func (p *poll[T]) isProvisional(current reply[T]) bool {
+	_, refused := errors.AsType[*RefusedError](current.err)
+	return refused || current.err == nil && p.isFinal != nil && !p.isFinal(current.value)
+}
+
+// repeatCalls sends the replies of seat to arrivals, until one is final or ctx ends.
+func (p *poll[T]) repeatCalls(ctx context.Context, c *Client, seat record.Owner, arrivals chan<- reply[T]) {
+	timeout, isRepeat := readTimeout, false
+	for delay := minRetryDelay; ; delay = min(2*delay, maxPollDelay) {
+		start := time.Now()
+		current := p.askSeat(ctx, c, seat, timeout, isRepeat)
+		if isRepeat = isRepeat || isAnswer(current.err); time.Since(start) >= timeout {
+			timeout = min(2*timeout, maxReadTimeout)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		select {
+		case arrivals <- current:
+		case <-ctx.Done():
+		}
+		pause := delay - time.Since(start) // A long poll is repeated at once.
+		if refusal, refused := errors.AsType[*RefusedError](current.err); refused {
+			pause = min(refusal.RetryAfter, maxPollDelay)
+		}
+		if current.err == nil && p.isFinal != nil && p.isFinal(current.value) || !precisetimer.SleepUnlessCanceled(ctx, addJitter(max(pause, minRetryDelay))) {
+			return
+		}
+	}
+}
+
+func (p *poll[T]) askSeat(ctx context.Context, c *Client, seat record.Owner, timeout time.Duration, isRepeat bool) reply[T] {
+	select {
+	case c.readSlots[seat] <- struct{}{}:
+		defer func() { <-c.readSlots[seat] }()
+	case <-ctx.Done():
+		return reply[T]{seat: seat, err: ctx.Err()}
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	if p.identity != nil {
 		var call connect.CallInfo
 		ctx, call = connect.NewClientContext(ctx)
 		call.RequestHeader().Set("Authorization", "Bearer "+p.identity.FormatToken(c.manifest, seat))
 	}
-	value, err := p.ask(ctx, c.readers[seat])
+	value, err := p.ask(ctx, c.readers[seat], isRepeat)
 	if err != nil {
 		err = convertCallError(c.manifest.Owners[seat].Name, err)
 	}
@@ -137,56 +213,67 @@ func convertCallError(seat string, err error) error {
 	return errors.New(message)
 }
 
-// explainReplies returns the error that enough of the seats agree on, or else a *RefusedError.
-func (p *poll[T]) explainReplies(replies []reply[T]) error {
-	if len(p.seats) == 1 && len(replies) == 1 {
+// getQuorum returns the number of seats that a denial needs.
+func (p *poll[T]) getQuorum() int { return min(record.Quorum, len(p.seats)) }
+
+// findAgreedError returns the denial of a quorum, the failure of the only seat, or nil.
+func (p *poll[T]) findAgreedError(replies []reply[T]) error {
+	if len(p.seats) == 1 && len(replies) == 1 && !p.isProvisional(replies[0]) {
 		return replies[0].err
 	}
 	for _, kind := range []error{ErrArchived, ErrNotFound, ErrUnauthorized} {
-		var matching []error
+		// The most frequent text keeps two liars from choosing the details, such as the next sequence.
+		var agreed error
+		totalCount, textCounts := 0, map[string]int{}
 		for _, current := range replies {
 			if errors.Is(current.err, kind) {
-				matching = append(matching, current.err)
+				totalCount++
+				if textCounts[getSeatText(current.err)]++; agreed == nil || textCounts[getSeatText(current.err)] > textCounts[getSeatText(agreed)] {
+					agreed = current.err
+				}
 			}
 		}
-		if len(matching) >= record.VoteQuorum {
-			return matching[0]
+		if totalCount >= p.getQuorum() {
+			return agreed
 		}
 	}
-	refusal := &RefusedError{RetryAfter: unreachableRetryAfter, Reason: "too few seats answered"}
-	for _, current := range replies {
-		if seatRefusal, ok := errors.AsType[*RefusedError](current.err); ok {
-			return seatRefusal
-		} else if current.err != nil {
-			refusal.Reason = "too few seats answered; " + current.err.Error()
-		}
-	}
-	return refusal
+	return nil
 }
 
-// repeatRounds runs rounds until decide returns anything but a *RefusedError, or ctx ends.
-func (p *poll[T]) repeatRounds(ctx context.Context, c *Client, decide func([]reply[T]) error) error {
-	if p.identity != nil {
-		if err := p.identity.validate(); err != nil {
-			return err
-		}
+// getSeatText returns what follows the kind and the seat's name in a denial from convertCallError.
+func getSeatText(denial error) string { return strings.SplitN(denial.Error(), ": ", 3)[2] }
+
+// assessErrors returns the grace period of a poll whose values do not settle it.
+func (p *poll[T]) assessErrors(replies []reply[T], hasPartialResult bool) time.Duration {
+	switch err := p.findAgreedError(replies); {
+	case errors.Is(err, ErrArchived):
+		return minorityGrace // The other seats may not have pruned the job.
+	case err != nil:
+		return quorumGrace
+	case hasPartialResult && len(replies) == len(p.seats):
+		return partialGrace
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(c.ctx, cancel)()
-	for {
-		err := decide(p.runRound(ctx, c))
-		refusal, refused := errors.AsType[*RefusedError](err)
-		if refused && precisetimer.SleepUnlessCanceled(ctx, addJitter(min(max(refusal.RetryAfter, minRetryDelay), time.Second))) {
-			continue
-		}
-		if err != nil && c.ctx.Err() != nil {
-			return ErrClosed
-		} else if refused {
-			refusal.cause = ctx.Err()
-		}
+	return unlimitedGrace
+}
+
+// explainReplies returns the denial of a quorum, or else a *RefusedError that wraps ErrInconclusive.
+func (p *poll[T]) explainReplies(ctx context.Context, replies []reply[T]) error {
+	if err := p.findAgreedError(replies); err != nil {
 		return err
 	}
+	refusal := &RefusedError{RetryAfter: unreachableRetryAfter, cause: errors.Join(ErrInconclusive, ctx.Err())}
+	answerCount, detail := 0, ""
+	for _, current := range replies {
+		if seatRefusal, ok := errors.AsType[*RefusedError](current.err); ok {
+			refusal.RetryAfter, detail = seatRefusal.RetryAfter, "; "+seatRefusal.Reason
+		} else if isAnswer(current.err) {
+			answerCount++
+		} else if detail == "" {
+			detail = "; " + current.err.Error()
+		}
+	}
+	refusal.Reason = fmt.Sprintf("%v: %d of %d seats gave a definite answer, and one without proof needs %d that agree%s", ErrInconclusive, answerCount, len(p.seats), p.getQuorum(), detail)
+	return refusal
 }
 
 // listSeats returns the seats that a read by a principal of owner asks, the most trusted first.

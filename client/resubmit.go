@@ -23,8 +23,9 @@ func (d *Device) Resubmit(ctx context.Context, id record.JobID, job Job) (*Handl
 	if err != nil {
 		return nil, err
 	}
-	// The loop repeats only after the device's head has moved or was fetched.
-	for synced := false; ; {
+	// The loop repeats only after the device's head has moved or was fetched. A few seats can show that
+	// there is no gap, but only a quorum that there is one.
+	for minSeatCounts := []int{record.VoteQuorum, record.Quorum}; ; {
 		h := d.newHandle(request, job.Input, job.Observer)
 		err := d.addJob(h, id.Sequence)
 		gap, isGap := errors.AsType[*GapError](err)
@@ -37,13 +38,13 @@ func (d *Device) Resubmit(ctx context.Context, id record.JobID, job Job) (*Handl
 			return nil, err
 		case id.Sequence < gap.Expected:
 			return d.followOriginal(ctx, id, request, job)
-		case synced:
+		case len(minSeatCounts) == 0:
 			return nil, err
 		default:
-			if err := d.SyncHead(ctx); err != nil {
+			if err := d.syncHead(ctx, minSeatCounts[0]); err != nil {
 				return nil, err
 			}
-			synced = true
+			minSeatCounts = minSeatCounts[1:]
 		}
 	}
 }

@@ -211,10 +211,6 @@ func (d *Device) failOver(reason string) {
 		d.resendTo(seat)
 		return
 	}
-	if current.unauthorizedBy.countSeats() >= record.VoteQuorum {
-		d.failUnauthorized()
-		return
-	}
 	if current.refusedBy == 0 {
 		s.remeasureRoundTrip()
 		d.lastRefusal = &hint{retryAfter: unreachableRetryAfter, reason: "no seat took the request; the last try ended with: " + reason}
@@ -418,12 +414,18 @@ func (d *Device) examineOldest() {
 	h := d.unacked[0]
 	switch received := h.hint; {
 	case d.state == stateRebasing:
-	case h.voidProof != nil || h.archivedBy.countSeats() >= record.VoteQuorum:
+	case h.voidProof != nil || h.isArchived():
 		d.startRebase(h)
 	case received != nil && d.isSendingTo(received.seat):
 		h.hint = nil
 		d.handleHint(received)
 	}
+}
+
+// isArchived reports whether a quorum lacks the records that would answer the request of h, and an honest
+// seat among them has pruned them. The others may have lost their disks since.
+func (h *Handle) isArchived() bool {
+	return h.archivedBy.countSeats() >= record.VoteQuorum && (h.archivedBy|h.unknownTo).countSeats() >= record.Quorum
 }
 
 // handleRejection takes a final answer that did not ack h.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
@@ -88,12 +89,26 @@ func (c *Client) GetSeatStatus(ctx context.Context, seat record.Owner) (*Status,
 
 func (c *Client) fetchStatus(ctx context.Context, seats []record.Owner) (*Status, error) {
 	question := poll[*devicev1.Status]{seats: seats}
-	question.ask = func(ctx context.Context, seat devicev1connect.DeviceServiceClient) (*devicev1.Status, error) {
+	question.ask = func(ctx context.Context, seat devicev1connect.DeviceServiceClient, _ bool) (*devicev1.Status, error) {
 		response, err := seat.GetStatus(ctx, new(devicev1.GetStatusRequest))
 		return response.GetStatus(), err
 	}
+	replies, err := question.run(ctx, c, func(replies []reply[*devicev1.Status]) time.Duration {
+		switch answerCount := len(listValues(replies)); {
+		case len(replies) == len(seats):
+			return noGrace
+		case answerCount >= record.Quorum:
+			return quorumGrace
+		case answerCount >= record.VoteQuorum:
+			return minorityGrace
+		}
+		return unlimitedGrace
+	})
+	if err != nil {
+		return nil, err
+	}
 	failure := errors.New("timeout")
-	replies := slices.DeleteFunc(question.runRound(ctx, c), func(current reply[*devicev1.Status]) bool {
+	replies = slices.DeleteFunc(replies, func(current reply[*devicev1.Status]) bool {
 		failure = cmp.Or(current.err, failure)
 		return current.err != nil
 	})

@@ -28,6 +28,8 @@ func newStateReport(m *manifest.Manifest, state *client.JobState) *jobReport {
 	report := newAckReport(m, state.Ack)
 	if state.Result != nil {
 		report.setOutcome(m, state.Result.Certificate)
+	} else if state.MayHaveOutcome {
+		report.Status = statusUnknown
 	}
 	return report
 }
@@ -79,7 +81,10 @@ func (o *jobGetOptions) run(ctx context.Context, out *console, s *session, idTex
 	if err != nil {
 		return fmt.Errorf("get job %s: %w", idText, err)
 	}
-	return newStateReport(s.manifest, state).publishReport(out, s.manifest, o.outputPath, o.asJSON)
+	if err := newStateReport(s.manifest, state).publishReport(out, s.manifest, o.outputPath, o.asJSON); err != nil || !state.MayHaveOutcome {
+		return err
+	}
+	return codedError{exitRefused, fmt.Errorf("cannot tell whether job %s has ended: too few seats answered from a current ledger; try again later", idText)}
 }
 
 type jobFindOptions struct {
@@ -112,9 +117,24 @@ func (o *jobFindOptions) run(ctx context.Context, out *console, s *session) erro
 		return err
 	}
 	states, err := s.FindJobs(ctx, s.identity, o.reference, int(o.limit))
-	if err != nil {
+	incomplete, isIncomplete := errors.AsType[*client.IncompleteError](err)
+	if err != nil && !isIncomplete {
 		return err
 	}
+	switch err := o.printJobs(out, s, states); {
+	case err != nil:
+		return err
+	case isIncomplete && incomplete.ThroughHeight == 0:
+		return codedError{exitRefused, fmt.Errorf("%w; try again later", incomplete)}
+	case isIncomplete:
+		return codedError{exitIncomplete, fmt.Errorf("%w\n\"tallyport audit certificates\" exports older jobs from an owner's archive", incomplete)}
+	case len(states) == 0 && !o.asJSON:
+		out.logf("no job of %s has the reference %s; the search is exact", s.manifest.Owners[s.identity.Principal.Owner].Name, strconv.Quote(o.reference))
+	}
+	return nil
+}
+
+func (o *jobFindOptions) printJobs(out *console, s *session, states []*client.JobState) error {
 	reports, rows := []*jobReport{}, table{{"JOB", "ACCEPTED", "KERNEL", "STATUS", "OUTPUT"}}
 	for _, state := range states {
 		report := newStateReport(s.manifest, state)
@@ -127,11 +147,9 @@ func (o *jobFindOptions) run(ctx context.Context, out *console, s *session) erro
 	if o.asJSON {
 		return out.printJSON(reports)
 	}
-	if len(states) == 0 {
-		out.logf("no job of %s has the reference %s; the search is exact, and omits pruned jobs", s.manifest.Owners[s.identity.Principal.Owner].Name, strconv.Quote(o.reference))
-		return nil
+	if len(states) > 0 {
+		out.printTable(rows)
 	}
-	out.printTable(rows)
 	return nil
 }
 

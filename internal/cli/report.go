@@ -18,6 +18,8 @@ const (
 	statusRefused   = "refused"
 	statusConflict  = "conflict"
 	statusPending   = "pending"
+	// statusUnknown is that of an acked job for which too few seats could tell whether it has ended.
+	statusUnknown = "unknown"
 )
 
 // jobReport is what the commands print about a job. All of it is verified, except a refusal.

@@ -18,13 +18,14 @@ import (
 
 // Exit codes.
 const (
-	exitSuccess   = 0
-	exitError     = 1
-	exitUsage     = 2
-	exitJobFailed = 3
-	exitConflict  = 4
-	exitRejected  = 5
-	exitRefused   = 75
+	exitSuccess    = 0
+	exitError      = 1
+	exitUsage      = 2
+	exitJobFailed  = 3
+	exitConflict   = 4
+	exitRejected   = 5
+	exitIncomplete = 6
+	exitRefused    = 75
 )
 
 const rootHelp = `Tallyport runs device jobs on the servers of seven owners, any two of which may lie,
@@ -33,7 +34,8 @@ and returns certificates that anyone can verify offline.
 Start with "tallyport demo".
 
 Exit codes: 0 success, 1 error or invalid proof, 2 usage, 3 explicit job failure,
-4 conflict, 5 certified rejection of the input, 75 refused until --timeout.`
+4 conflict, 5 certified rejection of the input, 6 a search that may omit pruned jobs,
+75 refused until --timeout, or too few seats could tell.`
 
 // codedError is an error with the exit code that reports it.
 type codedError struct {

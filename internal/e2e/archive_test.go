@@ -33,6 +33,7 @@ func TestArchivedIDNeverRunsAgain(t *testing.T) {
 	require.NoError(t, c.Restart(seats...))
 	require.NoError(t, c.WaitUntilReady(c.ctx))
 	require.Contains(t, run(1, "job", "get", "--manifest", "consortium.toml", "--device", "device", id).stderr, "archived")
+	require.Contains(t, run(6, "job", "find", "--manifest", "consortium.toml", "--device", "reader", "--reference", "MSKU1234565").stderr, "seats have pruned")
 	run(1, "audit", "certificates", "--manifest", "consortium.toml", "--job-id", "owner0/device/2", "--output-directory", "exported", "archive-3")
 	run(0, "audit", "certificates", "--manifest", "consortium.toml", "--job-id", id, "--output-directory", "exported", "archive-3")
 	run(0, "verify", "--manifest", "consortium.toml", "--input", input, "exported/owner0+device+1.json")

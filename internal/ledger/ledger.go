@@ -98,6 +98,8 @@ type Ledger struct {
 	entryCache cache[*heldEntry]
 	chunkCache cache[*rawChunk]
 	counters   counters
+	// chunkReadSlots is a semaphore.
+	chunkReadSlots chan struct{}
 
 	// queued wakes the goroutine that writes the queue.
 	queued chan struct{}
@@ -141,6 +143,7 @@ func openWithLimits(fs vfs.FS, path string, m *manifest.Manifest, options Option
 		stopped:   make(chan struct{}),
 		failed:    make(chan struct{}),
 	}
+	l.chunkReadSlots = make(chan struct{}, maxConcurrentChunkReads)
 	l.queueShrunk = sync.NewCond(&l.mutex)
 	l.entryCache.maxBytes, l.chunkCache.maxBytes = limits.entryCacheBytes, limits.chunkCacheBytes
 	l.entryCache.minItems, l.chunkCache.minItems = minCachedEntries, 1

@@ -72,11 +72,11 @@ type recordPosition struct {
 	index int
 }
 
+// proveRecord copies the checkpoint, so that the proof does not retain the whole entry.
 func proveRecord[R record.Record](l *Ledger, position recordPosition) *record.Proven[R] {
-	return &record.Proven[R]{
-		Record:    position.entry.Records[position.index].(R),
-		Inclusion: position.entry.ProveRecord(l.directory.consortium, position.index),
-	}
+	inclusion := position.entry.ProveRecord(l.directory.consortium, position.index)
+	inclusion.Checkpoint = new(*inclusion.Checkpoint)
+	return &record.Proven[R]{Record: position.entry.Records[position.index].(R), Inclusion: inclusion}
 }
 
 // jobRecords holds the stored records of one job. The entry of an absent record is nil.

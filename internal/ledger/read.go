@@ -13,6 +13,9 @@ import (
 // maxReadAttempts bounds how often one read repairs a segment and tries again.
 const maxReadAttempts = 3
 
+// maxConcurrentChunkReads bounds the file descriptors that lookups hold.
+const maxConcurrentChunkReads = 16
+
 // ReadEntry returns the entry at height. The error is ErrMissing in a gap, ErrPruned for a pruned
 // height, and plain ErrNotFound above GetLastHeight.
 func (l *Ledger) ReadEntry(height uint64) (*record.LedgerEntry, error) {
@@ -80,7 +83,9 @@ func (l *Ledger) loadHeight(height uint64) (*heldEntry, *rawChunk, error) {
 			return held, nil, err
 		}
 		l.counters.chunkReads.Add(1)
+		l.chunkReadSlots <- struct{}{}
 		stored, err := l.directory.readChunk(holder, height)
+		<-l.chunkReadSlots
 		if err == nil {
 			chunk, err := stored.decompress()
 			return nil, chunk, err

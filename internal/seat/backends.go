@@ -35,7 +35,7 @@ func (b operatorBackend) GetStatus() operator.Status {
 	status := operator.Status{
 		Owner: public.Seat, Phase: operator.Phase(public.Phase), WaitingFor: public.WaitingFor, Round: public.Round,
 		Height: public.Height, MissingHeights: public.MissingHeights, OpenJobs: int(public.OpenJobs),
-		AppliedHeight: b.GetHeight(), WorkersConnected: b.seat.application.Dispatcher.GetStats().ConnectedWorkers,
+		AppliedHeight: public.AppliedHeight, WorkersConnected: b.seat.application.Dispatcher.GetStats().ConnectedWorkers,
 	}
 	for _, owner := range public.Owners {
 		status.WorkersUp += int(owner.WorkersUp)
@@ -50,10 +50,11 @@ func (b operatorBackend) GetStatus() operator.Status {
 func (s *seat) getStatus() *devicev1.Status {
 	m, phase, engineStatus := s.config.Manifest, s.monitor.getPhase(), s.engine.GetStatus()
 	var log scheduler.Status
-	s.application.State.ReadScheduler(func(state *scheduler.Scheduler) { log = state.GetStatus() })
+	var appliedHeight uint64
+	s.application.State.ReadLog(func(state *scheduler.Scheduler, height uint64) { log, appliedHeight = state.GetStatus(), height })
 	status := &devicev1.Status{
 		ConsortiumId: m.ID().String(), Seat: m.Owners[s.config.Owner].Name, Ready: phase == operator.PhaseReady, Phase: string(phase),
-		Height: s.ledger.GetLastHeight(), Round: engineStatus.Round, ClockMs: log.ClockMs,
+		Height: s.ledger.GetLastHeight(), AppliedHeight: appliedHeight, Round: engineStatus.Round, ClockMs: log.ClockMs,
 		MissingHeights: ledger.RangeSet(s.ledger.ListGaps()).CountHeights(), OpenJobs: uint64(log.OpenJobCount),
 	}
 	for index := range record.Owner(record.OwnerCount) {

@@ -282,10 +282,12 @@ func (x *GetJobRequest) GetWaitMs() uint32 {
 }
 
 type GetJobResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	// Set if `job` is "open" in this seat's ledger, but the seat cannot tell whether it has ended.
+	MayHaveOutcome bool `protobuf:"varint,2,opt,name=may_have_outcome,json=mayHaveOutcome,proto3" json:"may_have_outcome,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetJobResponse) Reset() {
@@ -323,6 +325,13 @@ func (x *GetJobResponse) GetJob() *Job {
 		return x.Job
 	}
 	return nil
+}
+
+func (x *GetJobResponse) GetMayHaveOutcome() bool {
+	if x != nil {
+		return x.MayHaveOutcome
+	}
+	return false
 }
 
 // Job is what the log holds about one job. `proof` is the evidence; the other fields repeat parts
@@ -622,9 +631,11 @@ type FindJobsRequest struct {
 	// Compared byte for byte.
 	Reference string `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 1000. 0 means 100.
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Makes a seat that lacks heights list what it has, with `incomplete`, instead of refusing.
+	AllowIncomplete bool `protobuf:"varint,3,opt,name=allow_incomplete,json=allowIncomplete,proto3" json:"allow_incomplete,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FindJobsRequest) Reset() {
@@ -671,9 +682,22 @@ func (x *FindJobsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *FindJobsRequest) GetAllowIncomplete() bool {
+	if x != nil {
+		return x.AllowIncomplete
+	}
+	return false
+}
+
 type FindJobsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Jobs  []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// Set if older jobs match too, but exceed `limit` or the size of a response.
+	Truncated bool `protobuf:"varint,2,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// The highest height that this seat has pruned, or 0. Jobs at or below it may be absent.
+	PrunedHeight uint64 `protobuf:"varint,3,opt,name=pruned_height,json=prunedHeight,proto3" json:"pruned_height,omitempty"`
+	// Set if this seat lacks heights that may hold further jobs, or the outcomes of "open" ones.
+	Incomplete    bool `protobuf:"varint,4,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,6 +737,27 @@ func (x *FindJobsResponse) GetJobs() []*Job {
 		return x.Jobs
 	}
 	return nil
+}
+
+func (x *FindJobsResponse) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
+}
+
+func (x *FindJobsResponse) GetPrunedHeight() uint64 {
+	if x != nil {
+		return x.PrunedHeight
+	}
+	return 0
+}
+
+func (x *FindJobsResponse) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 type GetStatusRequest struct {
@@ -813,9 +858,10 @@ const file_tallyport_device_v1_device_proto_rawDesc = "" +
 	"\x03job\x18\x02 \x01(\v2\x18.tallyport.device.v1.JobR\x03job\"?\n" +
 	"\rGetJobRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"<\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"f\n" +
 	"\x0eGetJobResponse\x12*\n" +
-	"\x03job\x18\x01 \x01(\v2\x18.tallyport.device.v1.JobR\x03job\"\xab\x02\n" +
+	"\x03job\x18\x01 \x01(\v2\x18.tallyport.device.v1.JobR\x03job\x12(\n" +
+	"\x10may_have_outcome\x18\x02 \x01(\bR\x0emayHaveOutcome\"\xab\x02\n" +
 	"\x03Job\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12%\n" +
@@ -836,12 +882,18 @@ const file_tallyport_device_v1_device_proto_rawDesc = "" +
 	"\x15GetDeviceHeadResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\tR\rrequestDigest\x12*\n" +
-	"\x03job\x18\x03 \x01(\v2\x18.tallyport.device.v1.JobR\x03job\"E\n" +
+	"\x03job\x18\x03 \x01(\v2\x18.tallyport.device.v1.JobR\x03job\"p\n" +
 	"\x0fFindJobsRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"@\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12)\n" +
+	"\x10allow_incomplete\x18\x03 \x01(\bR\x0fallowIncomplete\"\xa3\x01\n" +
 	"\x10FindJobsResponse\x12,\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x18.tallyport.device.v1.JobR\x04jobs\"\x12\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x18.tallyport.device.v1.JobR\x04jobs\x12\x1c\n" +
+	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12#\n" +
+	"\rpruned_height\x18\x03 \x01(\x04R\fprunedHeight\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x04 \x01(\bR\n" +
+	"incomplete\"\x12\n" +
 	"\x10GetStatusRequest\"H\n" +
 	"\x11GetStatusResponse\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.tallyport.device.v1.StatusR\x06status2\xaf\x04\n" +

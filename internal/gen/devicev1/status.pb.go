@@ -41,7 +41,9 @@ type Status struct {
 	MissingHeights uint64 `protobuf:"varint,9,opt,name=missing_heights,json=missingHeights,proto3" json:"missing_heights,omitempty"`
 	OpenJobs       uint64 `protobuf:"varint,10,opt,name=open_jobs,json=openJobs,proto3" json:"open_jobs,omitempty"`
 	// In the manifest's order.
-	Owners        []*OwnerStatus `protobuf:"bytes,11,rep,name=owners,proto3" json:"owners,omitempty"`
+	Owners []*OwnerStatus `protobuf:"bytes,11,rep,name=owners,proto3" json:"owners,omitempty"`
+	// The height of the newest checkpoint that the seat has computed. It may not be final yet.
+	AppliedHeight uint64 `protobuf:"varint,20,opt,name=applied_height,json=appliedHeight,proto3" json:"applied_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *Status) GetOwners() []*OwnerStatus {
 		return x.Owners
 	}
 	return nil
+}
+
+func (x *Status) GetAppliedHeight() uint64 {
+	if x != nil {
+		return x.AppliedHeight
+	}
+	return 0
 }
 
 // OwnerStatus describes one owner's seat, workers and devices.
@@ -368,7 +377,7 @@ var File_tallyport_device_v1_status_proto protoreflect.FileDescriptor
 
 const file_tallyport_device_v1_status_proto_rawDesc = "" +
 	"\n" +
-	" tallyport/device/v1/status.proto\x12\x13tallyport.device.v1\"\xd7\x02\n" +
+	" tallyport/device/v1/status.proto\x12\x13tallyport.device.v1\"\xfe\x02\n" +
 	"\x06Status\x12#\n" +
 	"\rconsortium_id\x18\x01 \x01(\tR\fconsortiumId\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\tR\x04seat\x12\x14\n" +
@@ -382,7 +391,8 @@ const file_tallyport_device_v1_status_proto_rawDesc = "" +
 	"\x0fmissing_heights\x18\t \x01(\x04R\x0emissingHeights\x12\x1b\n" +
 	"\topen_jobs\x18\n" +
 	" \x01(\x04R\bopenJobs\x128\n" +
-	"\x06owners\x18\v \x03(\v2 .tallyport.device.v1.OwnerStatusR\x06owners\"\xdb\x03\n" +
+	"\x06owners\x18\v \x03(\v2 .tallyport.device.v1.OwnerStatusR\x06owners\x12%\n" +
+	"\x0eapplied_height\x18\x14 \x01(\x04R\rappliedHeight\"\xdb\x03\n" +
 	"\vOwnerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12\x14\n" +

@@ -14,6 +14,8 @@ import (
 // errLookupLimit reports an owner that has used up its time for ledger lookups.
 var errLookupLimit = errors.New("this owner's reads are above the rate limit")
 
+var answerNotFinal = convertVerdict(intake.Verdict{Code: intake.Refused, RetryAfter: limitRetryAfter, Reason: "this seat cannot tell yet, because its newest records await the signatures of a quorum"})
+
 // answerBuilder turns the events of one session into answers. It holds no lock.
 type answerBuilder struct {
 	server  *Server
@@ -61,8 +63,8 @@ func (b *answerBuilder) addEvent(current *event) {
 func (b *answerBuilder) recheckSignature(to *subscription) bool {
 	if count := b.server.enrollmentCounts[to.query.JobID.Device.Owner].Load(); count != to.enrollmentCount {
 		to.enrollmentCount = count
-		if !b.server.verifyQueries(&to.query)[0] {
-			b.addAnswer(to, convertVerdict(b.server.explainInvalidSignature()))
+		if failure := b.server.verifyQueries(&to.query)[0]; failure != nil {
+			b.addAnswer(to, convertVerdict(*failure))
 		}
 	}
 	return !to.ended
@@ -89,14 +91,22 @@ func (b *answerBuilder) addVerdict(to *subscription, verdict *intake.Verdict) {
 	case intake.Logged:
 		b.addStoredJob(to, verdict.Height)
 	case intake.WrongPrevious:
-		job, err := b.findJob(record.JobID{Device: to.query.JobID.Device, Sequence: verdict.Sequence})
-		if err != nil {
-			b.addAnswer(to, b.server.explainLookupError(err))
-			return
-		}
-		b.addAnswer(to, deviceprotocol.Answer{Kind: deviceprotocol.AnswerWrongPrevious, Ack: job.Ack})
+		b.addAnswer(to, b.proveHead(record.JobID{Device: to.query.JobID.Device, Sequence: verdict.Sequence}, verdict.Height))
 	default:
 		b.addAnswer(to, convertVerdict(*verdict))
+	}
+}
+
+// proveHead answers a request that does not continue head, which was applied at or below appliedHeight.
+func (b *answerBuilder) proveHead(head record.JobID, appliedHeight uint64) deviceprotocol.Answer {
+	lastHeight := b.server.config.Ledger.GetLastHeight()
+	switch job, err := b.findJob(head); {
+	case err == nil:
+		return deviceprotocol.Answer{Kind: deviceprotocol.AnswerWrongPrevious, Ack: job.Ack}
+	case lastHeight < appliedHeight:
+		return answerNotFinal
+	default:
+		return b.server.explainLookupError(err)
 	}
 }
 
@@ -171,15 +181,15 @@ func (s *Server) findJob(id record.JobID) (job *ledger.Job, err error) {
 	return job, err
 }
 
-// explainLookupError returns the hint for a failed lookup of a record that the log has.
+// explainLookupError returns the hint for a failed lookup of a record that the log has. The ledger must
+// have reached that record's height before the lookup, or a record that awaits finality would seem pruned.
 func (s *Server) explainLookupError(err error) deviceprotocol.Answer {
-	stored := s.config.Ledger
 	switch {
 	case errors.Is(err, errLookupLimit), errors.Is(err, ledger.ErrIndexing):
 		return convertVerdict(intake.Verdict{Code: intake.Refused, RetryAfter: limitRetryAfter, Reason: err.Error()})
 	case !errors.Is(err, ledger.ErrNotFound):
 		s.config.Logger.Warn("ledger lookup for a device failed", "error", err)
-	case errors.Is(err, ledger.ErrPruned), len(stored.ListPruned()) > 0 && len(stored.ListGaps()) == 0:
+	case !errors.Is(err, ledger.ErrMissing) && len(s.config.Ledger.ListPruned()) > 0:
 		return deviceprotocol.Answer{Kind: deviceprotocol.AnswerArchived}
 	}
 	return deviceprotocol.Answer{Kind: deviceprotocol.AnswerUnknown}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,7 +18,11 @@ import (
 // staleRetryAfter accompanies a refusal by a seat that is not up to date.
 const staleRetryAfter = 500 * time.Millisecond
 
-var verdictOtherOwner = intake.Verdict{Code: intake.Unauthorized, Reason: "a device or reader may read only the jobs of its own owner"}
+var (
+	verdictOtherOwner  = intake.Verdict{Code: intake.Unauthorized, Reason: "a device or reader may read only the jobs of its own owner"}
+	verdictNotEnrolled = intake.Verdict{Code: intake.Unauthorized, Reason: "the device or reader is not enrolled with this key, or is revoked"}
+	verdictNotReady    = intake.Verdict{Code: intake.Refused, RetryAfter: staleRetryAfter, Reason: reasonNotReady}
+)
 
 // describeSignature returns who must have signed query, and the signed message.
 func (s *Server) describeSignature(query *deviceprotocol.Query) (record.Principal, []byte) {
@@ -30,8 +35,9 @@ func (s *Server) describeSignature(query *deviceprotocol.Query) (record.Principa
 	return query.Principal, id.AppendLayout(nil, &record.ReadAuthorization{Principal: query.Principal, Seat: s.config.Owner})
 }
 
-// verifyQueries reports for each query whether the current key of a device or reader signed it.
-func (s *Server) verifyQueries(queries ...*deviceprotocol.Query) []bool {
+// verifyQueries returns nil for each query that the current key of a device or reader signed, and the
+// verdict on each other one.
+func (s *Server) verifyQueries(queries ...*deviceprotocol.Query) []*intake.Verdict {
 	type credential struct {
 		principal record.Principal
 		signature record.Signature
@@ -39,38 +45,39 @@ func (s *Server) verifyQueries(queries ...*deviceprotocol.Query) []bool {
 	}
 	batch := signature.NewDeviceBatch(len(queries))
 	batchIndexes := make(map[credential]int) // A device's queries in one batch repeat one signature.
+	keys := make(map[record.Principal]record.PublicKey)
 	for _, query := range queries {
 		current := credential{query.Principal, query.Signature, query.Request}
 		if _, found := batchIndexes[current]; found {
 			continue
 		}
 		principal, message := s.describeSignature(query)
-		if key, _ := s.config.Backend.GetPrincipalKey(principal); key != (record.PublicKey{}) && principal.Role != record.RoleWorker {
+		if _, found := keys[principal]; !found {
+			keys[principal], _ = s.config.Backend.GetPrincipalKey(principal)
+		}
+		if key := keys[principal]; key != (record.PublicKey{}) && principal.Role != record.RoleWorker {
 			batch.Add(key, message, query.Signature)
 			batchIndexes[current] = len(batchIndexes)
 		}
 	}
 	batchResults := batch.VerifyEach()
-	results := make([]bool, len(queries))
+	isReady := sync.OnceValue(func() bool { return s.config.Backend.GetStatus().GetReady() })
+	failures := make([]*intake.Verdict, len(queries))
 	for index, query := range queries {
-		batchIndex, found := batchIndexes[credential{query.Principal, query.Signature, query.Request}]
-		results[index] = found && batchResults[batchIndex]
+		if batchIndex, found := batchIndexes[credential{query.Principal, query.Signature, query.Request}]; !found || !batchResults[batchIndex] {
+			principal, _ := s.describeSignature(query)
+			failures[index] = s.explainInvalidSignature(isReady(), principal, keys[principal])
+		}
 	}
-	return results
+	return failures
 }
 
-// isStale reports whether this seat may lack enrollments and records that the log has.
-func (s *Server) isStale() bool {
-	status := s.config.Backend.GetStatus()
-	return !status.GetReady() && status.GetPhase() != "stalled"
-}
-
-// explainInvalidSignature returns the verdict on a signature that verifyQueries rejected.
-func (s *Server) explainInvalidSignature() intake.Verdict {
-	if s.isStale() {
-		return intake.Verdict{Code: intake.Refused, RetryAfter: staleRetryAfter, Reason: "the seat is catching up"}
+// explainInvalidSignature reads the key again, because the seat may have become ready only after it read checkedKey.
+func (s *Server) explainInvalidSignature(isReady bool, principal record.Principal, checkedKey record.PublicKey) *intake.Verdict {
+	if key, _ := s.config.Backend.GetPrincipalKey(principal); !isReady || key != checkedKey {
+		return &verdictNotReady
 	}
-	return intake.Verdict{Code: intake.Unauthorized, Reason: "the device or reader is not enrolled with this key, or is revoked"}
+	return &verdictNotEnrolled
 }
 
 // authorizeCall checks the bearer token of a unary call, and returns a QueryCollect that carries it.
@@ -84,9 +91,9 @@ func (s *Server) authorizeCall(request *http.Request) (deviceprotocol.Query, err
 	if query.Principal, query.Signature, err = deviceprotocol.ParseToken(s.config.Manifest, token); err != nil {
 		return query, connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("bearer token: %w", err))
 	}
-	if !s.verifyQueries(&query)[0] {
+	if failure := s.verifyQueries(&query)[0]; failure != nil {
 		s.limits.delayAfterFailures(request.Context(), request.RemoteAddr, 1)
-		return query, convertHintToError(convertVerdict(s.explainInvalidSignature()))
+		return query, convertHintToError(convertVerdict(*failure))
 	}
 	return query, nil
 }

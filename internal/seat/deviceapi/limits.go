@@ -37,6 +37,8 @@ type limits struct {
 	lookups   [record.OwnerCount]*rate.Limiter
 	isAbusive [record.OwnerCount]atomic.Bool
 	seed      maphash.Seed
+	// searchTurns holds one semaphore of capacity 1 for each owner.
+	searchTurns [record.OwnerCount]chan struct{}
 
 	mutex    sync.Mutex
 	failures [failureBucketCount]*rate.Limiter // created on first use; guarded by mutex
@@ -46,6 +48,7 @@ func newLimits() *limits {
 	l := &limits{seed: maphash.MakeSeed()}
 	for owner := range l.lookups {
 		l.lookups[owner] = rate.NewLimiter(lookupMicrosecondsPerSecond, lookupBurstMicroseconds)
+		l.searchTurns[owner] = make(chan struct{}, 1)
 	}
 	return l
 }

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
@@ -13,30 +16,18 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// GetDeviceHead returns a device's newest request, with its proof if this seat has one.
-func (s service) GetDeviceHead(ctx context.Context, message *devicev1.GetDeviceHeadRequest) (*devicev1.GetDeviceHeadResponse, error) {
-	query, err := s.authorizeCall(getCall(ctx).request)
-	if err != nil {
-		return nil, err
-	}
-	if query.JobID, err = s.config.Manifest.ParseJobID(message.GetDevice() + "/1"); err != nil {
-		return nil, newError(connect.CodeInvalidArgument, "device %.200q must have the form owner/device, with an owner of the manifest", message.GetDevice())
-	}
-	if query.JobID.Device.Owner != query.Principal.Owner {
-		return nil, newError(connect.CodePermissionDenied, "%s", verdictOtherOwner.Reason)
-	}
-	if s.isStale() {
-		return nil, newRefusal(staleRetryAfter, "the seat is catching up")
-	}
-	sequence, digest := s.config.Backend.GetDeviceHead(query.JobID.Device)
-	response := &devicev1.GetDeviceHeadResponse{Sequence: sequence, RequestDigest: digest.String()}
-	if query.JobID.Sequence = sequence; sequence > 0 {
-		if job, err := s.waitForJob(ctx, query, 0); err == nil {
-			response.Job = s.describeJob(job)
-		}
-	}
-	return response, nil
-}
+// An owner has one search at a time, and the next starts after a pause as long as the last one took.
+// Searches do not use the owner's time for lookups, which its devices need for their outcomes.
+const (
+	// maxSearchWait is how long a search waits for its turn before it is refused.
+	maxSearchWait = 2 * time.Second
+	// maxSearchCharge keeps a pause of the process from being charged to an owner in full.
+	maxSearchCharge = 10 * time.Second
+	// searchBytesPerSecond lengthens the pause, and so bounds the responses that wait for a slow client.
+	searchBytesPerSecond = 2 << 20
+	// maxListBytes leaves room for the job that exceeds it.
+	maxListBytes = deviceprotocol.MaxResponseBytes * 7 / 8
+)
 
 // FindJobs lists a reader's own owner's jobs with a reference, newest first.
 func (s service) FindJobs(ctx context.Context, message *devicev1.FindJobsRequest) (*devicev1.FindJobsResponse, error) {
@@ -52,23 +43,67 @@ func (s service) FindJobs(ctx context.Context, message *devicev1.FindJobsRequest
 	case limit > deviceprotocol.MaxFindLimit:
 		return nil, newError(connect.CodeInvalidArgument, "limit is %d, expected at most %d", limit, deviceprotocol.MaxFindLimit)
 	}
-	var acks []*record.Ack
-	err = errLookupLimit
-	s.limits.runLookup(query.Principal.Owner, func() {
-		acks, err = s.config.Ledger.FindByReference(query.Principal.Owner, reference, int(limit))
-	})
+	refusal := s.waitForFinality(ctx)
+	if refusal != nil && !message.GetAllowIncomplete() {
+		return nil, refusal
+	}
+	response, err := s.searchInTurn(ctx, query.Principal.Owner, reference, int(limit))
+	if err == nil && response.Incomplete && !message.GetAllowIncomplete() {
+		err = ledger.ErrMissing
+	}
 	if err != nil {
 		return nil, convertHintToError(s.explainLookupError(err))
 	}
-	response := new(devicev1.FindJobsResponse)
-	for _, ack := range acks {
-		job, err := s.findJob(ack.Record.Request.JobID)
-		if errors.Is(err, ledger.ErrNotFound) {
-			job = &ledger.Job{Ack: ack}
-		} else if err != nil {
-			return nil, convertHintToError(s.explainLookupError(err))
+	response.Incomplete = response.Incomplete || refusal != nil
+	return response, nil
+}
+
+// searchInTurn is searchLedger within the limit of owner.
+func (s *Server) searchInTurn(ctx context.Context, owner record.Owner, reference string, limit int) (*devicev1.FindJobsResponse, error) {
+	turn := s.limits.searchTurns[owner]
+	select {
+	case turn <- struct{}{}:
+	case <-time.After(maxSearchWait):
+		return nil, errLookupLimit
+	case <-ctx.Done():
+		return nil, errLookupLimit
+	}
+	start := time.Now()
+	response, err := s.searchLedger(ctx, owner, reference, limit)
+	pause := min(time.Since(start), maxSearchCharge) + time.Duration(proto.Size(response))*time.Second/searchBytesPerSecond
+	time.AfterFunc(pause, func() { <-turn })
+	return response, err
+}
+
+// searchLedger lists the stored jobs, and states which others the list may lack.
+func (s *Server) searchLedger(ctx context.Context, owner record.Owner, reference string, limit int) (*devicev1.FindJobsResponse, error) {
+	stored := s.config.Ledger
+	earlierGaps := stored.ListGaps()
+	acks, err := stored.FindByReference(owner, reference, limit+1)
+	if err != nil {
+		return nil, err
+	}
+	response, listBytes := new(devicev1.FindJobsResponse), 0
+	var oldestHeight uint64 // It stays 0 unless the list is truncated.
+	for index, ack := range acks {
+		if response.Truncated = index == limit || listBytes > maxListBytes || ctx.Err() != nil; response.Truncated {
+			oldestHeight = ack.Checkpoint.Checkpoint.Height
+			break
 		}
-		response.Jobs = append(response.Jobs, s.describeJob(job))
+		job, err := stored.FindJob(ack.Record.Request.JobID)
+		if errors.Is(err, ledger.ErrNotFound) {
+			job = &ledger.Job{Ack: ack, Incomplete: true} // Its segment was pruned or lost just now.
+		} else if err != nil {
+			return nil, err
+		}
+		response.Jobs, response.Incomplete = append(response.Jobs, s.describeJob(job)), response.Incomplete || job.Incomplete
+		listBytes += proto.Size(response.Jobs[index])
+	}
+	for _, gap := range slices.Concat(earlierGaps, stored.ListGaps()) {
+		response.Incomplete = response.Incomplete || gap.Last > oldestHeight
+	}
+	for _, pruned := range stored.ListPruned() {
+		response.PrunedHeight = pruned.Last
 	}
 	return response, nil
 }

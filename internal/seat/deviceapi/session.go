@@ -282,12 +282,11 @@ func (s *session) checkCollections(collections []*subscription) []intake.Verdict
 	for index, current := range collections {
 		queries[index] = &current.query
 	}
-	explainInvalidSignature := sync.OnceValue(s.server.explainInvalidSignature)
 	verdicts := make([]intake.Verdict, len(queries))
-	for index, valid := range s.server.verifyQueries(queries...) {
+	for index, failure := range s.server.verifyQueries(queries...) {
 		switch query := queries[index]; {
-		case !valid:
-			verdicts[index] = explainInvalidSignature()
+		case failure != nil:
+			verdicts[index] = *failure
 		case query.Principal.Owner != query.JobID.Device.Owner:
 			verdicts[index] = verdictOtherOwner
 		default:

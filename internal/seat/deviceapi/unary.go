@@ -2,7 +2,6 @@ package deviceapi
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -23,8 +22,6 @@ const (
 	maxWait = 30 * time.Second
 	// unaryAckTimeout is a backstop: intake refuses a request sooner if the log does not take it.
 	unaryAckTimeout = 5 * time.Second
-	// finalityWait is how long a record that the seat has applied may take to become final.
-	finalityWait = 250 * time.Millisecond
 )
 
 // waitForAnswers runs query as a session. It returns the answers so far at the final one, after
@@ -100,57 +97,6 @@ func assembleJob(answers []deviceprotocol.Answer) *ledger.Job {
 		}
 	}
 	return job
-}
-
-// readJob authorizes the call, and returns the job once it has an outcome or wait has passed.
-func (s *Server) readJob(ctx context.Context, jobID string, wait time.Duration) (*ledger.Job, error) {
-	query, err := s.authorizeCall(getCall(ctx).request)
-	if err != nil {
-		return nil, err
-	}
-	if query.JobID, err = s.config.Manifest.ParseJobID(jobID); err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
-	}
-	return s.waitForJob(ctx, query, wait)
-}
-
-func (s *Server) waitForJob(ctx context.Context, query deviceprotocol.Query, wait time.Duration) (*ledger.Job, error) {
-	if query.JobID.Device.Owner != query.Principal.Owner {
-		return nil, newError(connect.CodePermissionDenied, "%s", verdictOtherOwner.Reason)
-	}
-	headSequence, _ := s.config.Backend.GetDeviceHead(query.JobID.Device)
-	applied := query.JobID.Sequence <= headSequence
-	job, err := s.findJob(query.JobID)
-	absent := errors.Is(err, ledger.ErrNotFound)
-	if absent && applied || wait > 0 && (absent || err == nil && job.Certificate == nil) {
-		answers := s.waitForAnswers(ctx, query, max(wait, finalityWait), wait)
-		if last := len(answers) - 1; last >= 0 && answers[last].Kind >= deviceprotocol.AnswerRefused {
-			return nil, convertHintToError(answers[last])
-		} else if last >= 0 {
-			return assembleJob(answers), nil
-		}
-	}
-	switch {
-	case err == nil && job.Certificate == nil && job.Incomplete:
-		return nil, convertHintToError(s.explainLookupError(ledger.ErrMissing))
-	case err == nil:
-		return job, nil
-	case applied || !absent:
-		return nil, convertHintToError(s.explainLookupError(err))
-	case s.isStale():
-		return nil, newRefusal(staleRetryAfter, "the seat is catching up")
-	default:
-		return nil, newError(connect.CodeNotFound, "job %s is not in this seat's log; the device's next sequence is %d", s.config.Manifest.FormatJobID(query.JobID), headSequence+1)
-	}
-}
-
-// GetJob returns what the log holds about one job.
-func (s service) GetJob(ctx context.Context, message *devicev1.GetJobRequest) (*devicev1.GetJobResponse, error) {
-	job, err := s.readJob(ctx, message.GetJobId(), convertWait(message.GetWaitMs()))
-	if err != nil {
-		return nil, err
-	}
-	return &devicev1.GetJobResponse{Job: s.describeJob(job)}, nil
 }
 
 // serveCertificate answers with the certificate file of a job.

@@ -244,6 +244,8 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, chec
 		return newRefusal(outageRetryAfter, in.outage)
 	case checked.retryAfterMs != 0:
 		return refuseAtCapacity(checked.retryAfterMs)
+	case checked.deviceKey != head.Key:
+		return newRefusal(briefRetryAfter, "the device's key changed during the signature check")
 	case !authorized:
 		return verdictNotEnrolled
 	}

@@ -200,9 +200,10 @@ func (a *Application) InstallSnapshot(snapshot *statesync.Snapshot) ([]byte, err
 	if err := a.WaitForStages(); err != nil {
 		return nil, err
 	}
+	// After Install the seat signs the snapshot's ancestors on request, so its state must have their jobs first.
+	a.State.replace(restored)
 	if err := a.Finalizer.Install(snapshot); err != nil {
 		return nil, err
 	}
-	a.State.replace(restored)
 	return position, nil
 }

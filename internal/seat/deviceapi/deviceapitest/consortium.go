@@ -48,7 +48,7 @@ func Start(t testing.TB) *Consortium {
 	}
 	for owner := range record.Owner(record.OwnerCount) {
 		seat := &Seat{log: c.Log, owner: owner, Address: c.Manifest.Owners[owner].SeatAddress}
-		seat.API = deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Owner: owner, Backend: seat, Window: seat, Ledger: c.Log, RewriteAnswers: seat.rewriteAnswers})
+		seat.API = deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Owner: owner, Backend: seat, Window: seat, Ledger: seatLedger{c.Log, seat}, RewriteAnswers: seat.rewriteAnswers})
 		server := transport.NewServer(c.TLSKeys[owner])
 		seat.API.Register(server)
 		serve(server, seat.Address)
@@ -92,6 +92,11 @@ type Faults struct {
 	WindowFull bool
 	// CatchingUp makes the seat report that phase, and know no key.
 	CatchingUp bool
+	// Stalled makes the seat report that phase.
+	Stalled bool
+	// LacksKeys, LacksJobs and LacksOutcomes make a ready seat answer reads as if the log had none of
+	// those, like a liar or a seat that lags. ClaimsPruned makes its ledger seem pruned entirely.
+	LacksKeys, LacksJobs, LacksOutcomes, ClaimsPruned bool
 }
 
 // Seat implements deviceapi.Backend.
@@ -159,12 +164,15 @@ func (s *Seat) GetDeviceHead(device record.DeviceID) (uint64, record.Digest) {
 	if sequence := s.getFaults().StatedHead; sequence != 0 {
 		return sequence, record.Digest{1}
 	}
+	if s.getFaults().LacksJobs {
+		return 0, record.Digest{}
+	}
 	return s.log.GetDeviceHead(device)
 }
 
 // GetPrincipalKey implements deviceapi.Backend.
 func (s *Seat) GetPrincipalKey(principal record.Principal) (record.PublicKey, bool) {
-	if s.getFaults().CatchingUp {
+	if faults := s.getFaults(); faults.CatchingUp || faults.LacksKeys {
 		return record.PublicKey{}, false
 	}
 	return s.log.getKey(principal)
@@ -175,7 +183,12 @@ func (s *Seat) GetStatus() *devicev1.Status {
 	if s.getFaults().CatchingUp {
 		return &devicev1.Status{Phase: "catching_up", WaitingFor: []string{"owner1", "\x1b[2J"}}
 	}
-	return &devicev1.Status{Ready: true, Phase: "ready", Height: s.log.GetLastHeight(), Owners: []*devicev1.OwnerStatus{{WorkersUp: 1}}}
+	if s.getFaults().Stalled {
+		return &devicev1.Status{Phase: "stalled"}
+	}
+	s.log.mutex.RLock()
+	defer s.log.mutex.RUnlock()
+	return &devicev1.Status{Ready: true, Phase: "ready", Height: s.log.height, AppliedHeight: s.log.getAppliedHeightLocked(), Owners: []*devicev1.OwnerStatus{{WorkersUp: 1}}}
 }
 
 // Worker implements upload.Handler.

@@ -1,6 +1,7 @@
 package deviceapitest
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -152,7 +153,7 @@ func (l *Log) admitRequest(seat record.Owner, request *record.Request, digest re
 	case request.JobID.Sequence > head.sequence+1:
 		return intake.Verdict{Code: intake.Gap, Sequence: head.sequence + 1}
 	case request.PreviousDigest != head.digest:
-		return intake.Verdict{Code: intake.WrongPrevious, Sequence: head.sequence}
+		return intake.Verdict{Code: intake.WrongPrevious, Sequence: head.sequence, Height: l.getAppliedHeightLocked()}
 	}
 	added := &job{assignment: &record.Assignment{Request: *request, EntrySeat: seat, Relay: &l.consortium.Workers[device.Owner].Endpoint}, digest: digest}
 	for offset := range record.Owner(record.VoteQuorum) {
@@ -275,6 +276,9 @@ func (l *Log) GetLastHeight() uint64 {
 	return l.height
 }
 
+// getAppliedHeightLocked includes the entry of the pending records.
+func (l *Log) getAppliedHeightLocked() uint64 { return l.height + uint64(min(len(l.pending), 1)) }
+
 // ListGaps implements deviceapi.Ledger.
 func (l *Log) ListGaps() []ledger.Range { return nil }
 
@@ -299,16 +303,19 @@ func (l *Log) FindJob(id record.JobID) (*ledger.Job, error) {
 	return &stored, nil
 }
 
-// FindByReference implements deviceapi.Ledger, without the order.
+// FindByReference implements deviceapi.Ledger.
 func (l *Log) FindByReference(owner record.Owner, reference string, limit int) (acks []*record.Ack, _ error) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	for id, current := range l.jobs {
-		if id.Device.Owner == owner && current.assignment.Request.Reference == reference && current.stored.Ack != nil && len(acks) < limit {
-			acks = append(acks, current.stored.Ack)
+		if ack := current.stored.Ack; id.Device.Owner == owner && current.assignment.Request.Reference == reference && ack != nil && ack.Checkpoint.Checkpoint.Height > l.prunedHeight {
+			acks = append(acks, ack)
 		}
 	}
-	return acks, nil
+	slices.SortFunc(acks, func(a, b *record.Ack) int {
+		return cmp.Or(cmp.Compare(b.Checkpoint.Checkpoint.Height, a.Checkpoint.Checkpoint.Height), cmp.Compare(b.Index, a.Index))
+	})
+	return acks[:min(len(acks), limit)], nil
 }
 
 // ProveOutcome implements deviceapi.Ledger.

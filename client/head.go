@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// statedHead is one seat's answer about a device's head.
+type statedHead struct {
+	head   head
+	proven bool
+}
+
+// fetchHead returns a head that no request acked before the call is above. With an error, it returns the
+// highest head that it knows to be in the log.
+func (c *Client) fetchHead(ctx context.Context, identity Identity, device record.DeviceID) (head, error) {
+	return c.pollHead(ctx, identity, device, record.Quorum)
+}
+
+// pollHead returns the highest head that is proven, or that record.VoteQuorum seats state identically,
+// which covers a head whose proof was archived. At least minSeatCount seats must state no higher one.
+func (c *Client) pollHead(ctx context.Context, identity Identity, device record.DeviceID, minSeatCount int) (head, error) {
+	question := c.newHeadPoll(identity, device)
+	var newest head
+	var seatCount int
+	replies, err := question.run(ctx, c, func(replies []reply[statedHead]) time.Duration {
+		switch seatCount = raiseToStatedHeads(&newest, listValues(replies)); {
+		case seatCount >= record.Quorum:
+			return quorumGrace
+		case seatCount >= minSeatCount:
+			return minorityGrace
+		}
+		return question.assessErrors(replies, false)
+	})
+	if err == nil && seatCount < minSeatCount {
+		err = question.explainReplies(ctx, replies)
+	}
+	return newest, err
+}
+
+// raiseToStatedHeads raises newest to each of heads that is in the log, and counts those not above the result.
+func raiseToStatedHeads(newest *head, heads []statedHead) (seatCount int) {
+	counts := map[head]int{}
+	for _, stated := range heads {
+		if counts[stated.head]++; stated.proven || counts[stated.head] >= record.VoteQuorum {
+			newest.raiseTo(stated.head)
+		}
+	}
+	for _, stated := range heads {
+		if stated.head.sequence <= newest.sequence {
+			seatCount++
+		}
+	}
+	return seatCount
+}
+
+func (c *Client) newHeadPoll(identity Identity, device record.DeviceID) *poll[statedHead] {
+	request := &devicev1.GetDeviceHeadRequest{Device: c.manifest.Owners[device.Owner].Name + "/" + device.Name}
+	question := &poll[statedHead]{seats: c.listSeats(device.Owner), identity: &identity}
+	question.ask = func(ctx context.Context, seat devicev1connect.DeviceServiceClient, _ bool) (stated statedHead, err error) {
+		response, err := seat.GetDeviceHead(ctx, request)
+		if err != nil {
+			return stated, err
+		}
+		if response.GetJob() == nil {
+			stated.head.sequence = response.GetSequence()
+			return stated, stated.head.digest.UnmarshalText([]byte(response.GetRequestDigest()))
+		}
+		state, err := c.verifyJobProof(response.GetJob().GetProof(), func(logged *record.Request) bool { return logged.JobID.Device == device })
+		if err != nil {
+			return stated, err
+		}
+		logged := &state.Ack.Record.Request
+		return statedHead{head{logged.JobID.Sequence, c.manifest.ID().Hash(logged)}, true}, nil
+	}
+	return question
+}
