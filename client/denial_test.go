@@ -179,3 +179,18 @@ func TestTwoPruningClaimsAreInconclusive(t *testing.T) {
 		require.Len(t, states, 1)
 	})
 }
+
+func TestSearchReportsAListThatExceedsOneResponse(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const jobCount, extensionCount = 30, 500
+		_, reader := f.runReferencedJobs(jobCount)
+		for index := range uint64(jobCount * extensionCount) {
+			f.Log.AddReplica(newCameraJobID(1+index%jobCount), 6)
+		}
+		states, err := f.client.FindJobs(t.Context(), reader, testReference, 0)
+		require.NotEmpty(t, states)
+		require.Less(t, len(states), jobCount)
+		require.Equal(t, newCameraJobID(jobCount), states[0].Result.JobID)
+		require.Equal(t, &client.IncompleteError{ThroughHeight: states[len(states)-1].Ack.Checkpoint.Checkpoint.Height}, err)
+	})
+}

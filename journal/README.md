@@ -26,6 +26,7 @@ options that were built.
 | [snapshot-stall](snapshot-stall.md) | How long a snapshot delays commits and syncs. |
 | [ledger-storage](ledger-storage.md) | Chunks, compression and repair. |
 | [ledger-index](ledger-index.md) | Batched postings under hashed terms. |
+| [backfill](backfill.md) | What lying peers can cost a seat that fills its gaps; opening the index on a full disk. |
 | **Scheduling** | |
 | [hedging](hedging.md) | When to add replicas, and how the log learns which owners to avoid. |
 | [placement](placement.md) | The default policy against the alternatives. |
@@ -42,6 +43,7 @@ options that were built.
 | [upload-overlap](upload-overlap.md) | Uploading during ordering, against uploading after the ack. |
 | [worker-wake-ups](worker-wake-ups.md) | The context switches of mostly idle workers. |
 | [device-api](device-api.md) | One stream of canonical batches instead of a call for each job. |
+| [denials](denials.md) | When a read may say that something is absent, and the memory of a search. |
 | [device-connections](device-connections.md) | The cost of many open connections, and of cold ones. |
 | [sdk-failover](sdk-failover.md) | Failing over fast without multiplying the load. |
 | [sdk-outbox](sdk-outbox.md) | One device directory shared by many processes. |
