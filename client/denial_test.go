@@ -107,6 +107,14 @@ func (f *fixture) requireDefiniteAnswers(jobs []client.Job, reader client.Identi
 	reader.Principal.Name = "unenrolled"
 	_, err = newClient().FindJobs(ctx, reader, testReference, 0)
 	require.ErrorIs(t, err, client.ErrUnauthorized)
+	reader.Principal.Role = record.RoleDevice
+	unenrolled, err := newClient().NewDevice(reader)
+	require.NoError(t, err)
+	_, err = unenrolled.Run(ctx, f.newJob())
+	require.ErrorIs(t, err, client.ErrUnauthorized)
+	status, err := newClient().GetStatus(ctx)
+	require.NoError(t, err)
+	require.True(t, status.Ready)
 	require.NoError(t, ctx.Err())
 }
 
