@@ -22,7 +22,7 @@ type Status struct {
 	Seat string `json:"seat"`
 	// Ready is true if that seat accepts new requests.
 	Ready bool `json:"ready"`
-	// Phase is "starting", "recovering", "catching_up", "stalled" or "ready".
+	// Phase is "upgrading", "starting", "recovering", "catching_up", "stalled" or "ready".
 	Phase string `json:"phase"`
 	// WaitingFor names the owners whose answers a starting or recovering seat waits for.
 	WaitingFor []string `json:"waiting_for"`
@@ -44,6 +44,9 @@ type OwnerStatus struct {
 	Reachable bool   `json:"reachable"`
 	Phase     string `json:"phase"`
 	Height    uint64 `json:"height"`
+	// Build and RulesVersion are its own answer too. A seat with rules version 1 does not name its build.
+	Build        string `json:"build"`
+	RulesVersion uint32 `json:"rules_version"`
 	// Connected is true if the seat whose view this is has a connection to this owner's seat.
 	Connected bool `json:"connected"`
 	// Round is that of this owner's newest block, which is LagRounds behind the newest of all.
@@ -123,6 +126,7 @@ func (c *Client) fetchStatus(ctx context.Context, seats []record.Owner) (*Status
 	for _, current := range replies {
 		owner := &status.Owners[current.seat]
 		owner.Reachable, owner.Phase, owner.Height = true, sanitizeText(current.value.GetPhase()), current.value.GetHeight()
+		owner.Build, owner.RulesVersion = sanitizeText(current.value.GetBuild()), max(current.value.GetRulesVersion(), 1)
 	}
 	return status, nil
 }

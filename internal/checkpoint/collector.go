@@ -69,6 +69,8 @@ type Collector struct {
 	tallies map[uint64]*tally
 	// base is the checkpoint of the snapshot that the seat continued from. It may be nil.
 	base *record.SignedCheckpoint
+	// signedHeight is the value of SetSignedHeight.
+	signedHeight uint64
 	// prunedHeights holds each peer's last Message.PrunedHeight.
 	prunedHeights [record.OwnerCount]uint64
 
@@ -117,6 +119,10 @@ func (c *Collector) EnableSigning() {
 	}
 	c.finalizeEntries()
 }
+
+// SetSignedHeight says that the seat may have signed other checkpoints up to height, under earlier rules.
+// It then signs none of these heights on request. The caller must SkipTo at least height.
+func (c *Collector) SetSignedHeight(height uint64) { c.signedHeight = height }
 
 // SkipTo continues after a verified snapshot's checkpoint, and drops the entries up to it.
 func (c *Collector) SkipTo(base record.SignedCheckpoint) {

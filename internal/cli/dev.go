@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -22,7 +23,8 @@ func newDevCommand() *cobra.Command {
 		func(ctx context.Context, out *console, _ []string) error { return runDev(ctx, out, directory, spec) })
 	command.Long = `Run 7 seats and their workers as separate processes on loopback, until SIGINT or SIGTERM.
 
-DIR is created or reopened. It holds the manifest (consortium.toml), an enrolled device (device/)
+DIR is created or reopened, and upgraded if an earlier release wrote it and was idle when it stopped.
+It holds the manifest (consortium.toml), an enrolled device (device/)
 and reader (reader/), the child processes (processes.json) and their output (logs/).
 A child that dies is not restarted. DIR holds every owner's keys, so use it for development only.`
 	addRequiredFlag(command, &directory, "directory", "the cluster's `DIR`")
@@ -45,7 +47,7 @@ func runDev(ctx context.Context, out *console, directory string, spec localclust
 	if errors.Is(err, fs.ErrNotExist) {
 		layout, err = localcluster.Create(directory, spec)
 	} else if err == nil {
-		err = requireSameSpec(layout, spec)
+		err = cmp.Or(requireSameSpec(layout, spec), layout.CheckUpgrade())
 	}
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -44,18 +45,24 @@ func newStatusCommand() *cobra.Command {
 }
 
 func printStatus(out *console, status *client.Status) {
-	rows := table{{"OWNER", "SEAT", "HEIGHT", "LAG", "WORKERS UP", "SLOTS/CONTRACT", "OPEN RUNS", "OPEN JOBS", "EVIDENCE", "SUSPECTS"}}
+	rows := table{{"OWNER", "SEAT", "HEIGHT", "LAG", "WORKERS UP", "SLOTS/CONTRACT", "OPEN RUNS", "OPEN JOBS", "EVIDENCE", "SUSPECTS", "RULES", "BUILD"}}
+	rulesVersions := map[uint32]bool{}
 	reachableCount := 0
 	for _, owner := range status.Owners {
-		phase, height := "unreachable", "-"
+		phase, height, rules := "unreachable", "-", "-"
 		if owner.Reachable {
-			phase, height = owner.Phase, fmt.Sprint(owner.Height)
+			phase, height, rules = owner.Phase, fmt.Sprint(owner.Height), fmt.Sprint(owner.RulesVersion)
+			rulesVersions[owner.RulesVersion] = true
 			reachableCount++
 		}
 		rows.addRow(owner.Name, phase, height, owner.LagRounds, fmt.Sprintf("%d/%d", owner.WorkersUp, owner.WorkersEnrolled),
-			fmt.Sprintf("%d/%d", owner.Slots, owner.ContractedSlots), owner.OpenRuns, owner.OpenJobs, owner.EvidenceCount, formatSuspects(status, owner))
+			fmt.Sprintf("%d/%d", owner.Slots, owner.ContractedSlots), owner.OpenRuns, owner.OpenJobs, owner.EvidenceCount, formatSuspects(status, owner),
+			rules, cmp.Or(owner.Build, "-"))
 	}
 	out.printf("%d of %d seats answered; the log needs %d", reachableCount, record.OwnerCount, record.Quorum)
+	if len(rulesVersions) > 1 {
+		out.printf("the seats have different rules versions, and refuse each other; see the upgrade steps in docs/operations.md")
+	}
 	out.printf("height %d, round %d, %d open jobs, as the seat of %s reports without proof\n", status.Height, status.Round, status.OpenJobs, status.Seat)
 	out.printTable(rows)
 }

@@ -4,12 +4,13 @@
 // A commit takes a height only if it has records or is a snapshot point, so an idle log barely
 // grows. A snapshot's body is
 //
-//	+-----------------+--------------------+-----------------+
-//	| position length | consensus position | scheduler state |
-//	|        4        |        ...         |       ...       |
-//	+-----------------+--------------------+-----------------+
+//	+-----------------+--------------------+---------+-------+-----------------+
+//	| position length | consensus position | version | rules | scheduler state |
+//	|        4        |        ...         |    1    |  18   |       ...       |
+//	+-----------------+--------------------+---------+-------+-----------------+
 //
-// and the checkpoint of the same commit holds its digest.
+// and the checkpoint of the same commit holds its digest. A body of version 1 has neither version nor
+// rules; its scheduler state starts with the byte 1.
 package executor
 
 import (
@@ -29,6 +30,7 @@ import (
 type Executor struct {
 	manifest  *manifest.Manifest
 	scheduler *scheduler.Scheduler
+	rules     Rules
 	height    uint64
 	// checkpointDigest is that of the last complete checkpoint.
 	checkpointDigest record.Digest
@@ -45,7 +47,7 @@ type Step struct {
 
 // New returns the state before the first commit.
 func New(m *manifest.Manifest) *Executor {
-	return &Executor{manifest: m, scheduler: scheduler.New(m)}
+	return &Executor{manifest: m, scheduler: scheduler.New(m), rules: Rules{Version: manifest.RulesVersion}}
 }
 
 // CheckSnapshot requires snapshot to be the body whose digest checkpoint holds.
@@ -56,7 +58,7 @@ func CheckSnapshot(id record.ConsortiumID, checkpoint *record.Checkpoint, snapsh
 	return nil
 }
 
-// SplitSnapshot returns the consensus position and the scheduler state of a snapshot body.
+// SplitSnapshot returns the consensus position and the rest of a snapshot body.
 func SplitSnapshot(snapshot []byte) (position, state []byte, err error) {
 	input := cryptobyte.String(snapshot)
 	var positionBytes uint32
@@ -67,9 +69,13 @@ func SplitSnapshot(snapshot []byte) (position, state []byte, err error) {
 }
 
 // Restore returns the state at checkpoint, and the position from which consensus continues. The
-// caller must have checked snapshot with CheckSnapshot.
+// caller must have checked snapshot with CheckSnapshot. A snapshot of earlier rules is converted and becomes
+// the base, which is safe only once a quorum has settled on it (package upgrade).
 func Restore(m *manifest.Manifest, checkpoint *record.Checkpoint, snapshot []byte) (*Executor, []byte, error) {
-	position, encodedState, err := SplitSnapshot(snapshot)
+	position, rules, encodedState, err := ParseSnapshot(snapshot)
+	if err == nil {
+		rules, err = rules.convert(checkpoint.Height, position)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -77,8 +83,11 @@ func Restore(m *manifest.Manifest, checkpoint *record.Checkpoint, snapshot []byt
 	if err != nil {
 		return nil, nil, fmt.Errorf("restoring the scheduler at height %d: %w", checkpoint.Height, err)
 	}
-	return &Executor{manifest: m, scheduler: state, height: checkpoint.Height, checkpointDigest: m.ID().Hash(checkpoint)}, position, nil
+	return &Executor{manifest: m, scheduler: state, rules: rules, height: checkpoint.Height, checkpointDigest: m.ID().Hash(checkpoint)}, position, nil
 }
+
+// GetRules returns the rules in force.
+func (e *Executor) GetRules() Rules { return e.rules }
 
 // GetScheduler returns the scheduler, for queries only.
 func (e *Executor) GetScheduler() *scheduler.Scheduler { return e.scheduler }

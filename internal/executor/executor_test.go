@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/manifest"
 )
 
 func TestSnapshotIsTheSameWithAnyNumberOfThreads(t *testing.T) {
@@ -21,9 +22,10 @@ func TestSnapshotIsTheSameWithAnyNumberOfThreads(t *testing.T) {
 			step := e.Apply(commit)
 			body := slices.Concat(step.SnapshotParts...)
 			require.NoError(t, CheckSnapshot(m.ID(), &step.Entry.Checkpoint, body))
-			position, state, err := SplitSnapshot(body)
+			position, rules, state, err := ParseSnapshot(body)
 			require.NoError(t, err)
 			require.Equal(t, commit.Position, position)
+			require.Equal(t, Rules{Version: manifest.RulesVersion}, rules)
 			require.Equal(t, e.GetScheduler().AppendSnapshot(nil), state)
 		})
 	}

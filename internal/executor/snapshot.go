@@ -28,7 +28,8 @@ func (emptySnapshot) Code(*codec.Codec) {}
 // encodes a part itself if no other has started on it.
 func (e *Executor) encodeSnapshot(position []byte) (parts [][]byte, digest record.Digest) {
 	encoders := []func() []byte{func() []byte {
-		return append(binary.BigEndian.AppendUint32(nil, uint32(len(position))), position...)
+		header := append(binary.BigEndian.AppendUint32(nil, uint32(len(position))), position...)
+		return codec.Append(header, codec.Func(e.rules.code))
 	}}
 	for _, part := range e.scheduler.ListSnapshotParts() {
 		encoders = append(encoders, sync.OnceValue(func() []byte { return encodePart(part) }))

@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math"
 
@@ -10,7 +12,10 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-const snapshotVersion = 1
+const snapshotVersion = 2
+
+// ErrOpenJobs reports a snapshot of an earlier version that has jobs. Only the earlier rules and kernels can finish them.
+var ErrOpenJobs = errors.New("snapshot of earlier rules has unfinished jobs")
 
 // AppendSnapshot appends the canonical encoding of the state to buffer. Principals, workers and jobs
 // are in log order. Indexes and load are left out, since Restore derives them.
@@ -22,19 +27,22 @@ func (s *Scheduler) AppendSnapshot(buffer []byte) []byte {
 }
 
 // Restore is the inverse of AppendSnapshot. It does not retain snapshot. It checks only the structure,
-// so the caller must first compare the snapshot's digest with a final checkpoint.
+// so the caller must first compare the snapshot's digest with a final checkpoint. It also reads a
+// snapshot of version 1 that has no jobs.
 func Restore(m *manifest.Manifest, snapshot []byte) (*Scheduler, error) {
 	s := New(m)
-	if err := codec.Decode(snapshot, codec.Func(s.decode)); err != nil {
+	var jobsErr error
+	err := codec.Decode(snapshot, codec.Func(func(c *codec.Codec) { jobsErr = s.decode(c) }))
+	if err = cmp.Or(jobsErr, err); err != nil {
 		return nil, fmt.Errorf("scheduler snapshot: %w", err)
 	}
 	s.updateCapacity()
 	return s, nil
 }
 
+func encodeVersion(c *codec.Codec) { c.Uint8(new(uint8(snapshotVersion))) }
+
 func (s *Scheduler) codeHeader(c *codec.Codec) {
-	version := uint8(snapshotVersion)
-	codec.Enum(c, "snapshot version", &version, snapshotVersion, snapshotVersion)
 	codeIntegers(c, &s.clockMs, &s.stepMs, &s.gapMs)
 	c.Uint64(&s.highestRound)
 	c.Uint64(&s.jobSerial)
@@ -42,18 +50,24 @@ func (s *Scheduler) codeHeader(c *codec.Codec) {
 }
 
 // decode reads what the parts of ListSnapshotParts write.
-func (s *Scheduler) decode(c *codec.Codec) {
+func (s *Scheduler) decode(c *codec.Codec) error {
+	var version uint8
+	codec.Enum(c, "snapshot version", &version, 1, snapshotVersion)
 	s.codeHeader(c)
 	for index := range s.owners {
 		s.owners[index].decode(c, record.Owner(index))
 	}
 	jobCount := c.Length("jobs", 0, math.MaxInt32)
+	if version < snapshotVersion && jobCount > 0 && c.Err() == nil {
+		return ErrOpenJobs
+	}
 	for index := 0; index < jobCount && c.Err() == nil; index++ {
 		j := &job{view: &Job{Request: new(record.Request)}}
 		if j.code(c); c.Err() == nil {
 			s.restoreJob(c, j)
 		}
 	}
+	return nil
 }
 
 func codeIntegers(c *codec.Codec, values ...*int64) {

@@ -16,7 +16,7 @@ const (
 // ListSnapshotParts returns values whose concatenated encodings equal that of AppendSnapshot. They
 // only read the state, so they may be encoded concurrently until the next Apply.
 func (s *Scheduler) ListSnapshotParts() []codec.Func {
-	parts := []codec.Func{s.codeHeader}
+	parts := []codec.Func{encodeVersion, s.codeHeader}
 	for index := range s.owners {
 		owner := &s.owners[index]
 		parts = appendListParts(append(parts, owner.codeHeader), owner.directory.principals, principalsPerPart, (*principal).code)

@@ -1,6 +1,7 @@
 package seat
 
 import (
+	"github.com/kaldmark-port/tallyport/internal/buildinfo"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
@@ -8,6 +9,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/internal/seat/replica"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -31,11 +33,16 @@ type operatorBackend struct {
 }
 
 func (b operatorBackend) GetStatus() operator.Status {
-	public := b.seat.getStatus()
+	status := convertOperatorStatus(b.seat.getStatus())
+	status.WorkersConnected = b.seat.application.Dispatcher.GetStats().ConnectedWorkers
+	return status
+}
+
+func convertOperatorStatus(public *devicev1.Status) operator.Status {
 	status := operator.Status{
 		Owner: public.Seat, Phase: operator.Phase(public.Phase), WaitingFor: public.WaitingFor, Round: public.Round,
 		Height: public.Height, MissingHeights: public.MissingHeights, OpenJobs: int(public.OpenJobs),
-		AppliedHeight: public.AppliedHeight, WorkersConnected: b.seat.application.Dispatcher.GetStats().ConnectedWorkers,
+		AppliedHeight: public.AppliedHeight, Build: public.Build, RulesVersion: public.RulesVersion,
 	}
 	for _, owner := range public.Owners {
 		status.WorkersUp += int(owner.WorkersUp)
@@ -46,17 +53,23 @@ func (b operatorBackend) GetStatus() operator.Status {
 	return status
 }
 
+// newStatus returns the part of the status that needs no state.
+func (s *seat) newStatus(phase operator.Phase) *devicev1.Status {
+	m := s.config.Manifest
+	return &devicev1.Status{
+		ConsortiumId: m.ID().String(), Seat: m.Owners[s.config.Owner].Name, Ready: phase == operator.PhaseReady, Phase: string(phase),
+		Build: buildinfo.GetVersion(), RulesVersion: manifest.RulesVersion,
+	}
+}
+
 // getStatus returns this seat's view of the consortium.
 func (s *seat) getStatus() *devicev1.Status {
 	m, phase, engineStatus := s.config.Manifest, s.monitor.getPhase(), s.engine.GetStatus()
 	var log scheduler.Status
-	var appliedHeight uint64
-	s.application.State.ReadLog(func(state *scheduler.Scheduler, height uint64) { log, appliedHeight = state.GetStatus(), height })
-	status := &devicev1.Status{
-		ConsortiumId: m.ID().String(), Seat: m.Owners[s.config.Owner].Name, Ready: phase == operator.PhaseReady, Phase: string(phase),
-		Height: s.ledger.GetLastHeight(), AppliedHeight: appliedHeight, Round: engineStatus.Round, ClockMs: log.ClockMs,
-		MissingHeights: ledger.RangeSet(s.ledger.ListGaps()).CountHeights(), OpenJobs: uint64(log.OpenJobCount),
-	}
+	status := s.newStatus(phase)
+	s.application.State.ReadLog(func(state *scheduler.Scheduler, height uint64) { log, status.AppliedHeight = state.GetStatus(), height })
+	status.Height, status.Round, status.ClockMs = s.ledger.GetLastHeight(), engineStatus.Round, log.ClockMs
+	status.MissingHeights, status.OpenJobs = ledger.RangeSet(s.ledger.ListGaps()).CountHeights(), uint64(log.OpenJobCount)
 	for index := range record.Owner(record.OwnerCount) {
 		peer := engineStatus.Peers[index]
 		owner := convertOwnerStatus(&log.Owners[index])

@@ -11,6 +11,8 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/engine"
+	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
+	"github.com/kaldmark-port/tallyport/internal/seat/upgrade"
 )
 
 // GetLedgerDirectory returns where the seat with dataDirectory keeps its ledger.
@@ -32,4 +34,14 @@ func Init(seatConfig *config.Seat) error {
 		}
 	}
 	return engine.Init(vfs.Default, GetWALDirectory(seatConfig.DataDirectory), seatConfig.Manifest, seatConfig.Owner)
+}
+
+func newSnapshotStore(fileSystem vfs.FS, seatConfig *config.Seat) *statesync.Store {
+	return &statesync.Store{FS: fileSystem, Directory: seatConfig.DataDirectory, Manifest: seatConfig.Manifest}
+}
+
+// InspectDirectory is upgrade.Inspect for the data directory of seatConfig.
+func InspectDirectory(seatConfig *config.Seat, options Options) (*upgrade.Directory, error) {
+	options.applyDefaults()
+	return upgrade.Inspect(newSnapshotStore(options.FS, seatConfig), GetWALDirectory(seatConfig.DataDirectory), seatConfig.Owner, options.MarkRecovering)
 }

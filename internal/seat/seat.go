@@ -22,7 +22,6 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/consensus"
-	"github.com/kaldmark-port/tallyport/internal/durable"
 	"github.com/kaldmark-port/tallyport/internal/engine"
 	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/internal/externalpolicy"
@@ -38,6 +37,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat/replica"
 	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
 	"github.com/kaldmark-port/tallyport/internal/seat/statuspage"
+	"github.com/kaldmark-port/tallyport/internal/seat/upgrade"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
@@ -47,10 +47,14 @@ import (
 type seat struct {
 	config  *config.Seat
 	options Options
+	// announcement and signedHeight result from upgradeDirectory.
+	announcement upgrade.Announcement
+	signedHeight uint64
 
 	policy      placement.Policy
 	ledger      *ledger.Ledger
 	snapshots   *statesync.Store
+	sync        *statesync.Client
 	mesh        *transport.Mesh
 	peers       transport.Peers
 	engine      *engine.Engine
@@ -69,21 +73,20 @@ func Run(ctx context.Context, seatConfig *config.Seat, options Options) (err err
 	if os.Getenv("GOGC") == "" {
 		startGCTuning()
 	}
-	s := &seat{config: seatConfig, options: options}
-	listener, err := options.Network.Listen(seatConfig.ListenAddress)
-	if err != nil {
-		return fmt.Errorf("listen_address: %w", err)
+	s := &seat{
+		config: seatConfig, options: options, snapshots: newSnapshotStore(options.FS, seatConfig),
+		sync: &statesync.Client{Manifest: seatConfig.Manifest, Owner: seatConfig.Owner, TLSKey: seatConfig.TLSKey, Network: options.Network, Logger: options.Logger},
 	}
-	defer listener.Close()
-	operatorListener, err := net.Listen("tcp", seatConfig.OperatorAddress)
-	if err != nil {
-		return fmt.Errorf("operator_address: %w", err)
+	if err := s.upgradeDirectory(ctx); err != nil {
+		return ignoreCancellation(ctx, err)
 	}
-	defer operatorListener.Close()
-
-	if err := durable.CreateDirectory(options.FS, seatConfig.DataDirectory, 0o700); err != nil {
+	listener, operatorListener, err := s.openListeners()
+	if err != nil {
 		return err
 	}
+	defer listener.Close()
+	defer operatorListener.Close()
+
 	s.ledger, err = ledger.Open(options.FS, GetLedgerDirectory(seatConfig.DataDirectory), seatConfig.Manifest, ledger.Options{Logger: options.Logger})
 	if err != nil {
 		return fmt.Errorf("opening the ledger: %w", err)
@@ -99,10 +102,24 @@ func Run(ctx context.Context, seatConfig *config.Seat, options Options) (err err
 	if err := s.openEngine(); err != nil {
 		return err
 	}
-	if err := s.runParts(ctx, listener, operatorListener); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
-		return err
+	return ignoreCancellation(ctx, s.runParts(ctx, listener, operatorListener))
+}
+
+func ignoreCancellation(ctx context.Context, err error) error {
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		return nil
 	}
-	return nil
+	return err
+}
+
+func (s *seat) openListeners() (listener, operatorListener net.Listener, err error) {
+	if listener, err = s.options.Network.Listen(s.config.ListenAddress); err != nil {
+		return nil, nil, fmt.Errorf("listen_address: %w", err)
+	}
+	if operatorListener, err = net.Listen("tcp", s.config.OperatorAddress); err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("operator_address: %w", err), listener.Close())
+	}
+	return listener, operatorListener, nil
 }
 
 // connectParts builds every part but the engine. The closures break the cycles between the parts.
@@ -112,8 +129,8 @@ func (s *seat) connectParts() error {
 	if s.policy, err = newPolicy(s.config.Placement, logger); err != nil {
 		return err
 	}
-	s.snapshots = &statesync.Store{FS: s.options.FS, Directory: s.config.DataDirectory, Manifest: m}
 	s.mesh = transport.NewMesh(m, owner, s.config.TLSKey, s.options.Network, logger)
+	s.mesh.Protocol = transport.FormatMeshProtocol(s.announcement.BaseHeight)
 	s.peers = applyWrapper[transport.Peers](s.mesh, s.options.WrapPeers)
 	state := replica.NewState(m)
 	pool := mempool.New(m, owner, s.config.SigningKey, func() { s.engine.NotifyPayload() })
@@ -132,10 +149,10 @@ func (s *seat) connectParts() error {
 		}),
 		Finalizer: finalizer.New(finalizer.Config{
 			Manifest: m, Owner: owner, SigningKey: s.config.SigningKey, Peers: s.peers, Ledger: s.ledger, Snapshots: s.snapshots,
-			Publish: s.publishStep, ReportEvidence: s.evidence.ReportEvidence,
+			SignedHeight: s.signedHeight, Publish: s.publishStep, ReportEvidence: s.evidence.ReportEvidence,
 			PruneWAL: func(position []byte) error { return s.engine.Prune(position) },
 		}),
-		Sync:            &statesync.Client{Manifest: m, Owner: owner, TLSKey: s.config.TLSKey, Network: s.options.Network, Logger: logger},
+		Sync:            s.sync,
 		Signatures:      replica.NewSharedCheck(owner, pool, s.peers),
 		ReportEvidence:  s.evidence.ReportEvidence,
 		AnnounceRelays:  func(jobs []*scheduler.Job) { s.deviceAPI.AnnounceRelays(jobs) },
@@ -207,7 +224,8 @@ func (s *seat) openEngine() error {
 func (s *seat) runParts(ctx context.Context, listener, operatorListener net.Listener) error {
 	application := s.application
 	server := transport.NewServer(s.config.TLSKey)
-	server.Handle(transport.MeshProtocol, s.mesh.Accept)
+	server.Handle(s.mesh.Protocol, s.mesh.Accept)
+	server.Handle(upgrade.Protocol, s.announcement.ServeConn)
 	server.Handle(dispatch.Protocol, application.Dispatcher.ServeConn)
 	server.Handle(statesync.Protocol, statesync.NewServer(s.snapshots, s.ledger).ServeConn)
 	s.deviceAPI.Register(server)
@@ -223,7 +241,7 @@ func (s *seat) runParts(ctx context.Context, listener, operatorListener net.List
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	group.Go(func() error { return operator.Serve(ctx, operatorListener, operatorConfig) })
 	runBackfill := func(ctx context.Context) { application.Sync.RunBackfill(ctx, s.ledger) }
-	for _, run := range []func(context.Context){s.mesh.Run, application.Intake.Run, application.Dispatcher.Run, s.evidence.Run, runBackfill, s.runMonitor, s.statusPage.Run} {
+	for _, run := range []func(context.Context){s.mesh.Run, application.Intake.Run, application.Dispatcher.Run, s.evidence.Run, runBackfill, s.runMonitor, s.reportRefusedPeers, s.statusPage.Run} {
 		group.Go(func() error {
 			run(ctx)
 			return nil

@@ -38,8 +38,8 @@ func Dial(ctx context.Context, network Network, address, protocol string, ownKey
 	stream := tls.Client(socket, config)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	if err = stream.HandshakeContext(ctx); err == nil && stream.ConnectionState().NegotiatedProtocol != protocol {
-		err = fmt.Errorf("server does not offer protocol %q", protocol)
+	if err = stream.HandshakeContext(ctx); isProtocolAlert(err) || err == nil && stream.ConnectionState().NegotiatedProtocol != protocol {
+		err = fmt.Errorf("%w %q; it runs another rules version, or has not finished its upgrade", ErrUnknownProtocol, protocol)
 	}
 	if err != nil {
 		_ = socket.Close()

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -14,8 +15,14 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// MeshProtocol is the ALPN name of connections between seats.
-const MeshProtocol = "tallyport-mesh/2"
+// FormatMeshProtocol returns the ALPN name of connections between seats that apply this program's rules
+// above baseHeight. Seats that differ in either would compute different checkpoints, and cannot connect.
+func FormatMeshProtocol(baseHeight uint64) string {
+	return fmt.Sprintf("tallyport-mesh/%d/%d", manifest.RulesVersion, baseHeight)
+}
+
+// MeshProtocol is the ALPN name in a consortium that was founded with this program's rules.
+var MeshProtocol = FormatMeshProtocol(0)
 
 const (
 	meshKeepaliveInterval = 250 * time.Millisecond
@@ -30,6 +37,9 @@ const (
 
 // Mesh implements Peers with one connection per pair of seats, which the lower index dials.
 type Mesh struct {
+	// Protocol is the ALPN name that the mesh dials. It is MeshProtocol unless it is set before Run.
+	Protocol string
+
 	manifest           *manifest.Manifest
 	owner              record.Owner
 	tlsKey             ed25519.PrivateKey
@@ -60,10 +70,10 @@ type MeshStats struct {
 	SentBytes, ReceivedBytes, ConnectionCount uint64
 }
 
-// NewMesh returns the mesh of owner's seat. Register its Accept method under MeshProtocol with the
+// NewMesh returns the mesh of owner's seat. Register its Accept method under its Protocol with the
 // seat's Server, register the handlers, and then run both.
 func NewMesh(m *manifest.Manifest, owner record.Owner, tlsKey ed25519.PrivateKey, network Network, logger *slog.Logger) *Mesh {
-	mesh := &Mesh{manifest: m, owner: owner, tlsKey: tlsKey, network: network, logger: logger}
+	mesh := &Mesh{Protocol: MeshProtocol, manifest: m, owner: owner, tlsKey: tlsKey, network: network, logger: logger}
 	for peer := range mesh.links {
 		mesh.links[peer].connectionRate = rate.NewLimiter(meshConnectionsPerSecond, meshConnectionBurst)
 		mesh.links[peer].logRate.Interval = meshLogInterval
@@ -77,7 +87,7 @@ func (m *Mesh) Run(ctx context.Context) {
 	for peer := m.owner + 1; peer < record.OwnerCount; peer++ {
 		dial := func(ctx context.Context) (*Conn, error) {
 			owner := &m.manifest.Owners[peer]
-			conn, err := Dial(ctx, m.network, owner.SeatAddress, MeshProtocol, m.tlsKey, owner.SeatTLSKey)
+			conn, err := Dial(ctx, m.network, owner.SeatAddress, m.Protocol, m.tlsKey, owner.SeatTLSKey)
 			if err != nil {
 				m.logDisconnection(ctx, peer, err)
 			}
@@ -89,7 +99,7 @@ func (m *Mesh) Run(ctx context.Context) {
 	group.Wait()
 }
 
-// Accept is the Handler of MeshProtocol. It drops any client that is not a seat of lower index.
+// Accept is the Handler of m.Protocol. It drops any client that is not a seat of lower index.
 func (m *Mesh) Accept(ctx context.Context, conn *Conn) {
 	for peer := range m.owner {
 		if m.manifest.Owners[peer].SeatTLSKey == conn.peerKey {

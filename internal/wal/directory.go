@@ -56,7 +56,7 @@ func (d *directory) listNumbers(suffix string) ([]uint64, error) {
 	names, err := d.fs.List(d.path)
 	var numbers []uint64
 	for _, name := range names {
-		if number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64); err == nil && d.fs.PathJoin(d.path, name) == d.formatPath(number, suffix) {
+		if number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64); err == nil && number != markerNumber && d.fs.PathJoin(d.path, name) == d.formatPath(number, suffix) {
 			numbers = append(numbers, number)
 		}
 	}

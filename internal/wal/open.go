@@ -59,7 +59,11 @@ func Open(fs vfs.FS, path string, identity Identity) (*WAL, error) {
 	if w.lock, err = w.directory.createAndLock(); err != nil {
 		return nil, err
 	}
-	if err := w.loadSegments(); err != nil {
+	var scan scanState
+	if err = w.loadSegments(&scan); err == nil {
+		err = w.cutTail(&scan)
+	}
+	if err != nil {
 		_ = w.Close()
 		return nil, fmt.Errorf("opening the WAL in %s: %w", path, err)
 	}
@@ -79,7 +83,7 @@ type scanState struct {
 	highestSequence uint64
 }
 
-func (w *WAL) loadSegments() error {
+func (w *WAL) loadSegments(scan *scanState) error {
 	numbers, err := w.directory.listNumbers(segmentSuffix)
 	if err != nil {
 		return err
@@ -87,12 +91,11 @@ func (w *WAL) loadSegments() error {
 	if len(numbers) == 0 {
 		return ErrMissing
 	}
-	var scan scanState
 	for _, number := range numbers {
-		if err := w.openSegment(number, &scan); err != nil {
+		if err := w.openSegment(number, scan); err != nil {
 			return err
 		}
-		if err := w.scanBatches(&scan); err != nil {
+		if err := w.scanBatches(scan); err != nil {
 			return err
 		}
 	}
@@ -102,7 +105,7 @@ func (w *WAL) loadSegments() error {
 	case w.last.firstSegment < numbers[0]:
 		return fmt.Errorf("%w: segment %d is absent", ErrCorrupt, w.last.firstSegment)
 	}
-	return w.cutTail(&scan)
+	return nil
 }
 
 // openSegment adds a segment to the WAL and reads it into scan.content.

@@ -29,7 +29,7 @@ type Status struct {
 	Seat string `protobuf:"bytes,2,opt,name=seat,proto3" json:"seat,omitempty"`
 	// Whether the seat accepts new requests.
 	Ready bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
-	// "starting", "recovering", "catching_up", "stalled" or "ready".
+	// "upgrading", "starting", "recovering", "catching_up", "stalled" or "ready".
 	Phase string `protobuf:"bytes,4,opt,name=phase,proto3" json:"phase,omitempty"`
 	// The owners whose answers a starting or recovering seat waits for.
 	WaitingFor []string `protobuf:"bytes,5,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
@@ -44,6 +44,9 @@ type Status struct {
 	Owners []*OwnerStatus `protobuf:"bytes,11,rep,name=owners,proto3" json:"owners,omitempty"`
 	// The height of the newest checkpoint that the seat has computed. It may not be final yet.
 	AppliedHeight uint64 `protobuf:"varint,20,opt,name=applied_height,json=appliedHeight,proto3" json:"applied_height,omitempty"`
+	// The version of the seat's program, and of the rules that it implements. Rules version 1 sends neither.
+	Build         string `protobuf:"bytes,12,opt,name=build,proto3" json:"build,omitempty"`
+	RulesVersion  uint32 `protobuf:"varint,13,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +161,20 @@ func (x *Status) GetOwners() []*OwnerStatus {
 func (x *Status) GetAppliedHeight() uint64 {
 	if x != nil {
 		return x.AppliedHeight
+	}
+	return 0
+}
+
+func (x *Status) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *Status) GetRulesVersion() uint32 {
+	if x != nil {
+		return x.RulesVersion
 	}
 	return 0
 }
@@ -377,7 +394,7 @@ var File_tallyport_device_v1_status_proto protoreflect.FileDescriptor
 
 const file_tallyport_device_v1_status_proto_rawDesc = "" +
 	"\n" +
-	" tallyport/device/v1/status.proto\x12\x13tallyport.device.v1\"\xfe\x02\n" +
+	" tallyport/device/v1/status.proto\x12\x13tallyport.device.v1\"\xb9\x03\n" +
 	"\x06Status\x12#\n" +
 	"\rconsortium_id\x18\x01 \x01(\tR\fconsortiumId\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\tR\x04seat\x12\x14\n" +
@@ -392,7 +409,9 @@ const file_tallyport_device_v1_status_proto_rawDesc = "" +
 	"\topen_jobs\x18\n" +
 	" \x01(\x04R\bopenJobs\x128\n" +
 	"\x06owners\x18\v \x03(\v2 .tallyport.device.v1.OwnerStatusR\x06owners\x12%\n" +
-	"\x0eapplied_height\x18\x14 \x01(\x04R\rappliedHeight\"\xdb\x03\n" +
+	"\x0eapplied_height\x18\x14 \x01(\x04R\rappliedHeight\x12\x14\n" +
+	"\x05build\x18\f \x01(\tR\x05build\x12#\n" +
+	"\rrules_version\x18\r \x01(\rR\frulesVersion\"\xdb\x03\n" +
 	"\vOwnerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12\x14\n" +

@@ -46,6 +46,8 @@ type Config struct {
 	Peers      transport.Peers
 	Ledger     *ledger.Ledger
 	Snapshots  *statesync.Store
+	// SignedHeight bounds the heights that the seat signed under earlier rules.
+	SignedHeight uint64
 	// Publish takes each final step, in order, on one goroutine.
 	Publish func(executor.Step)
 	// ReportEvidence takes proof of a peer's equivocation. It must not block.
@@ -82,6 +84,7 @@ func New(config Config) *Finalizer {
 		final: make(chan executor.Step, checkpoint.MaxPendingHeights), failure: make(chan error, 1),
 		collector: checkpoint.NewCollector(config.Manifest, config.Owner, config.SigningKey, config.Ledger.GetLastHeight()),
 	}
+	f.collector.SetSignedHeight(config.SignedHeight)
 	if stored := config.Ledger.ReadCheckpoints(config.Ledger.GetLastHeight(), 1); len(stored) > 0 {
 		f.lastStored = stored[0].Checkpoint
 	}

@@ -42,18 +42,30 @@ type Snapshot struct {
 
 // NewRegistry returns the Go, process and seat metrics. It calls takeSnapshot once for each scrape.
 func NewRegistry(takeSnapshot func() *Snapshot) *prometheus.Registry {
+	return newRegistry(func(out output) { collectSnapshot(out, takeSnapshot()) })
+}
+
+// NewStatusRegistry is NewRegistry for a seat whose parts do not run yet.
+func NewStatusRegistry(status *devicev1.Status) *prometheus.Registry {
+	return newRegistry(func(out output) { collectStatus(out, status) })
+}
+
+func newRegistry(collect seatCollector) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), seatCollector(takeSnapshot))
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collect)
 	return registry
 }
 
 // seatCollector describes nothing in advance, so registering it reads no part of the seat.
-type seatCollector func() *Snapshot
+type seatCollector func(output)
 
 func (seatCollector) Describe(chan<- *prometheus.Desc) {}
 
-func (takeSnapshot seatCollector) Collect(metrics chan<- prometheus.Metric) {
-	snapshot, out := takeSnapshot(), output{metrics: metrics}
+func (collect seatCollector) Collect(metrics chan<- prometheus.Metric) {
+	collect(output{metrics: metrics})
+}
+
+func collectSnapshot(out output, snapshot *Snapshot) {
 	collectStatus(out, snapshot.Status)
 	collectOwners(out, snapshot)
 	collectJobs(out, snapshot)

@@ -13,10 +13,12 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-var phases = []operator.Phase{operator.PhaseStarting, operator.PhaseRecovering, operator.PhaseCatchingUp, operator.PhaseStalled, operator.PhaseReady}
+var phases = []operator.Phase{operator.PhaseUpgrading, operator.PhaseStarting, operator.PhaseRecovering, operator.PhaseCatchingUp, operator.PhaseStalled, operator.PhaseReady}
 
 func collectStatus(out output, status *devicev1.Status) {
 	out.withLabel("owner", status.Seat).withLabel("consortium_id", status.ConsortiumId).addGauge("info", "Always 1. The labels identify the seat.", 1)
+	out.withLabel("build", status.Build).withLabel("rules_version", fmt.Sprint(status.RulesVersion)).
+		addGauge("build_info", "Always 1. The labels identify the seat's program.", 1)
 	for _, phase := range phases {
 		out.withLabel("phase", string(phase)).addFlag("phase", "1 for the seat's current phase.", status.Phase == string(phase))
 	}

@@ -28,6 +28,8 @@ type Phase string
 
 // The phases.
 const (
+	// PhaseUpgrading means that the seat waits for its peers before it converts data of earlier rules.
+	PhaseUpgrading Phase = "upgrading"
 	// PhaseStarting means that the seat is asking its peers what it may have signed.
 	PhaseStarting Phase = "starting"
 	// PhaseRecovering is PhaseStarting after the loss of the data directory.
@@ -42,8 +44,10 @@ const (
 
 // Status is one seat's view of itself.
 type Status struct {
-	Owner string `json:"owner"`
-	Phase Phase  `json:"phase"`
+	Owner        string `json:"owner"`
+	Phase        Phase  `json:"phase"`
+	Build        string `json:"build"`
+	RulesVersion uint32 `json:"rules_version"`
 	// WaitingFor names the owners whose seats have not yet given a usable answer at start-up.
 	WaitingFor []string `json:"waiting_for"`
 	Round      uint64   `json:"round"`

@@ -1,0 +1,69 @@
+package consensus
+
+import (
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// confirmationRounds separate a leader block from the blocks that confirm it.
+const confirmationRounds = 2
+
+// Tail summarizes the blocks that one seat holds beyond a position.
+//
+// Every commit lies in the history of a leader that record.Quorum authors confirmed, two rounds later. Any
+// quorum of seats includes an honest one of those authors, which holds that history. So if the tails of a
+// quorum are idle, no seat at all has decided a later commit that has content or is a snapshot point.
+type Tail struct {
+	position Position
+	// snapshotClockMs is the log clock of the next snapshot point.
+	snapshotClockMs uint64
+	// laterClocks holds the blocks whose clock has reached snapshotClockMs.
+	laterClocks  map[record.BlockReference]bool
+	highestRound uint64
+	// activeRound is the lowest round of a block whose commit would not be idle, or 0.
+	activeRound uint64
+}
+
+// NewTail returns the empty tail beyond position.
+func NewTail(m *manifest.Manifest, position Position) *Tail {
+	intervalMs := uint64(m.SnapshotIntervalMs)
+	return &Tail{position: position, snapshotClockMs: (position.ClockMs/intervalMs + 1) * intervalMs, laterClocks: map[record.BlockReference]bool{}}
+}
+
+// AddBlock takes the blocks above the position's GC round, by ascending round. hasContent is whether
+// the block's payload can result in a record.
+func (t *Tail) AddBlock(block *Block, hasContent bool) {
+	t.highestRound = block.Header.Round
+	if t.activeRound != 0 {
+		return
+	}
+	if block.Header.ClockMs >= t.snapshotClockMs {
+		t.laterClocks[block.Reference] = true
+	}
+	if hasContent && t.position.isDeliverable(block.Reference) || t.reachesSnapshotClock(&block.Header) {
+		t.activeRound = block.Header.Round
+	}
+}
+
+// reachesSnapshotClock reports whether a later commit with leader would have a median clock of at least snapshotClockMs.
+func (t *Tail) reachesSnapshotClock(leader *record.BlockHeader) bool {
+	var earlierCount, laterCount int
+	for _, parent := range leader.Parents {
+		switch {
+		case parent.Round != leader.Round-1:
+		case t.laterClocks[parent]:
+			laterCount++
+		default:
+			earlierCount++
+		}
+	}
+	return leader.Round > t.position.Leader.Round && laterCount > 0 && laterCount >= earlierCount
+}
+
+// GetHighestRound returns the round of the last block, or 0.
+func (t *Tail) GetHighestRound() uint64 { return t.highestRound }
+
+// IsIdle reports whether the seat can have confirmed only commits that have no content and are no snapshot point.
+func (t *Tail) IsIdle() bool {
+	return t.activeRound == 0 || t.activeRound+confirmationRounds > t.highestRound
+}
