@@ -94,7 +94,7 @@ func (r *jobReport) setOutcome(m *manifest.Manifest, proof *record.Certificate) 
 }
 
 var failureExplanations = map[record.Status]string{
-	record.StatusInvalidRequest:   "the manifest does not allow its kernel, cost or input size",
+	record.StatusInvalidRequest:   "the manifest does not allow its kernel, cost or input size, or the workers lack its kernel version",
 	record.StatusInputUnavailable: "its input did not reach the workers in time; check the uplink, and submit it as a new job",
 	record.StatusNoAgreement:      "no three owners computed the same output; submit it as a new job",
 	record.StatusDeadlineExceeded: "fewer than three owners finished in time; submit it as a new job",

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -45,4 +46,13 @@ func TestSubmitReportsAProvenFailure(t *testing.T) {
 	runCommand(c.ctx, c.Directory, "verify", "--manifest", "consortium.toml", "--input", c.writeInput(1), "failure.json").requireExitCode(t, 3)
 	runCommand(c.ctx, c.Directory, "job", "get", "--manifest", "consortium.toml", "--device", "camera", "owner4/camera/1").requireExitCode(t, 3)
 	require.Equal(t, "owner4/camera/2", c.submit("camera", c.writeInput(2)).requireExitCode(t, 0).parseJob(t).JobID)
+}
+
+func TestKernelVersionThatNoWorkerHasIsAnInvalidRequest(t *testing.T) {
+	c := startCluster(t, localcluster.Spec{EditManifest: func(definition *manifest.Definition) {
+		definition.FindKernel(kernel.ColdChain, kernel.Version).Version++
+	}})
+	failed := c.submit("device", c.writeInput(1)).requireExitCode(t, 3)
+	require.Contains(t, failed.stdout, `"reason":"invalid_request"`)
+	require.Contains(t, failed.stderr, "the workers lack its kernel version")
 }

@@ -11,12 +11,18 @@
 package payload
 
 import (
+	"slices"
+
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-const version = 1
+// A payload has the second version, in which each hold ends with its cause, only if a cause is not zero.
+const (
+	version           = 1
+	holdCausesVersion = 2
+)
 
 // Limits on the entries of one payload. Votes are limited by record.MaxBatchVotes.
 const (
@@ -77,7 +83,26 @@ func (d *Decline) Code(c *codec.Codec) {
 	d.Worker.Code(c)
 }
 
-// Hold says that the author's worker waits for a job's input. No hold moves the deadline.
+// HoldCause says why a worker has no output for a job.
+type HoldCause uint8
+
+// The causes. All but the first only select the label of a failure.
+const (
+	// HoldAwaitsInput means that the worker waits for the input.
+	HoldAwaitsInput HoldCause = iota
+	// HoldHasInput means that the worker has the input of a job that is close to its deadline.
+	HoldHasInput
+	// HoldLacksKernel is the same, for a worker without the job's kernel version.
+	HoldLacksKernel
+)
+
+// Code codes the cause as one byte.
+func (h *HoldCause) Code(c *codec.Codec) {
+	codec.Enum(c, "hold cause", h, HoldAwaitsInput, HoldLacksKernel)
+}
+
+// Hold says why the author's worker has no output for a job. No hold moves the deadline. The rest of this
+// comment describes HoldAwaitsInput.
 //
 // From the device's owner it means that the upload is under way. The job's hedge timer restarts as if its
 // input reached the replicas DurationMs from now. A later hold replaces an earlier one, so DurationMs 0
@@ -87,10 +112,16 @@ func (d *Decline) Code(c *codec.Codec) {
 type Hold struct {
 	RequestDigest record.Digest
 	DurationMs    uint16
+	Cause         HoldCause
 }
 
 // Code lists the fields.
 func (h *Hold) Code(c *codec.Codec) {
+	h.codeWithoutCause(c)
+	h.Cause.Code(c)
+}
+
+func (h *Hold) codeWithoutCause(c *codec.Codec) {
 	h.RequestDigest.Code(c)
 	c.Uint16(&h.DurationMs)
 }
@@ -154,16 +185,30 @@ type Payload struct {
 
 // Code lists the fields.
 func (p *Payload) Code(c *codec.Codec) {
-	layoutVersion := uint8(version)
-	codec.Enum(c, "payload version", &layoutVersion, version, version)
+	layoutVersion := p.getVersion()
+	codec.Enum(c, "payload version", &layoutVersion, version, holdCausesVersion)
+	codeHold := (*Hold).codeWithoutCause
+	if layoutVersion == holdCausesVersion {
+		codeHold = (*Hold).Code
+	}
 	codec.List(c, "enrollments", &p.Enrollments, MaxEnrollments, (*Enrollment).Code)
 	codec.List(c, "worker statuses", &p.WorkerStatuses, MaxWorkerStatuses, (*WorkerStatus).Code)
 	codec.Optional(c, "votes", &p.Votes, (*record.VoteBatch).Code)
 	codec.List(c, "declines", &p.Declines, MaxDeclines, (*Decline).Code)
-	codec.List(c, "holds", &p.Holds, MaxHolds, (*Hold).Code)
+	codec.List(c, "holds", &p.Holds, MaxHolds, codeHold)
 	codec.List(c, "submissions", &p.Submissions, MaxSubmissions, (*Submission).Code)
 	codec.List(c, "evidence", &p.Evidence, MaxEvidence, (*record.Evidence).Code)
 	codec.List(c, "attestations", &p.Attestations, MaxAttestations, (*Attestation).Code)
+	if expected := p.getVersion(); layoutVersion != expected {
+		c.Failf("payload version is %d, expected %d for its holds", layoutVersion, expected)
+	}
+}
+
+func (p *Payload) getVersion() uint8 {
+	if slices.ContainsFunc(p.Holds, func(hold Hold) bool { return hold.Cause != HoldAwaitsInput }) {
+		return holdCausesVersion
+	}
+	return version
 }
 
 // IsEmpty reports whether the payload has no entry.

@@ -76,6 +76,8 @@ func TestVerifyVotes(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	f.Add(newPayload(2).Append(nil))
+	f.Add((&payload.Payload{Holds: []payload.Hold{{}, {Cause: payload.HoldHasInput}}}).Append(nil))
+	f.Add(append([]byte{2}, (&payload.Payload{Declines: []payload.Decline{{}}}).Append(nil)[1:]...))
 	f.Add([]byte{2})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parsed := payload.Parse(consortium.Manifest, author, data)

@@ -76,7 +76,7 @@ func (r *scriptRunner) drawBlock() scheduler.Block {
 	case 2:
 		entries.Declines = []payload.Decline{{RequestDigest: r.drawDigest(), Worker: id}}
 	case 3:
-		entries.Holds = []payload.Hold{{RequestDigest: r.drawDigest(), DurationMs: uint16(r.drawBelow(4) * 1000)}}
+		entries.Holds = []payload.Hold{{RequestDigest: r.drawDigest(), DurationMs: uint16(r.drawBelow(4) * 1000), Cause: payload.HoldCause(max(r.drawBelow(6)-3, 0))}}
 	case 4:
 		entries.WorkerStatuses = []payload.WorkerStatus{newStatus(id, payload.WorkerState(r.drawBelow(5)%3), r.drawBelow(4))}
 	case 5:

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -98,6 +99,9 @@ type job struct {
 	// shortage is why the job may lack replicas, or 0, and retryMs is when to look for them again.
 	shortage record.ExtensionReason
 	retryMs  int64
+
+	// holdCauses is indexed by worker owner.
+	holdCauses [record.OwnerCount]payload.HoldCause
 
 	runs [record.OwnerCount]run
 	// outputs holds the distinct outputs. After a certified outcome, the first is the certified one.

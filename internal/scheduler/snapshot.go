@@ -156,6 +156,7 @@ func (j *job) code(c *codec.Codec) {
 	codec.Enum(c, "job class", &j.class, classOrdinary, classExcess)
 	for index := range j.runs {
 		j.runs[index].code(c)
+		j.holdCauses[index].Code(c)
 	}
 	codec.List(c, "outputs", &j.outputs, record.OwnerCount, func(output *[]byte, c *codec.Codec) {
 		c.Bytes("output", output, record.MaxOutputBytes)

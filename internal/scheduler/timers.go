@@ -230,7 +230,9 @@ func (s *Scheduler) applyDeclinesAndHolds(block *blockState) {
 	}
 	for _, hold := range entries.Holds {
 		switch j := s.jobs.byDigest[hold.RequestDigest]; {
-		case j == nil:
+		case j == nil || j.deviceOwner != block.Author && j.runs[block.Author].state == runUnassigned:
+		case hold.Cause != payload.HoldAwaitsInput:
+			j.holdCauses[block.Author] = max(j.holdCauses[block.Author], hold.Cause)
 		case j.deviceOwner != block.Author && j.runs[block.Author].state == runPending:
 			s.countRun(j, block.Author, -1)
 			j.runs[block.Author].lateInput = true

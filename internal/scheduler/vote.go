@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -112,17 +113,29 @@ func (s *Scheduler) certifyJob(j *job, outputIndex uint8) {
 	s.endJob(j, outcome)
 }
 
+// getFailureStatus labels a job that reached its deadline. A missing kernel takes the word of an honest owner.
+// The input's arrival does not, since any replica could also claim it with a vote.
+func (j *job) getFailureStatus() record.Status {
+	var causeCounts [payload.HoldLacksKernel + 1]int
+	for _, cause := range j.holdCauses {
+		causeCounts[cause]++
+	}
+	switch {
+	case causeCounts[payload.HoldLacksKernel] > record.MaxFaultyOwners:
+		return record.StatusInvalidRequest
+	case len(j.outputs) > 1:
+		return record.StatusNoAgreement
+	case j.hasVote() || causeCounts[payload.HoldAwaitsInput] < record.OwnerCount:
+		return record.StatusDeadlineExceeded
+	}
+	return record.StatusInputUnavailable
+}
+
 // failJob ends a job at its deadline.
 func (s *Scheduler) failJob(j *job) {
-	status := record.StatusDeadlineExceeded
-	if !j.hasVote() {
-		status = record.StatusInputUnavailable
-	} else if len(j.outputs) > 1 {
-		status = record.StatusNoAgreement
-	}
 	account := &s.accounts[j.deviceOwner]
 	account.Failed = account.Failed.Add(j.getWork())
-	s.endJob(j, &record.Outcome{Status: status})
+	s.endJob(j, &record.Outcome{Status: j.getFailureStatus()})
 }
 
 // endJob emits the job's one outcome, and ends its tasks except for runs that are still to be judged.

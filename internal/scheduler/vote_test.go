@@ -233,6 +233,27 @@ func TestDeadlineLabelsTheFailure(t *testing.T) {
 	}
 }
 
+func TestHoldCausesLabelAFailureWithoutVotes(t *testing.T) {
+	for name, test := range map[string]struct {
+		cause    payload.HoldCause
+		authors  []record.Owner
+		expected record.Status
+	}{
+		"late input":                 {payload.HoldAwaitsInput, []record.Owner{0, 1, 2}, record.StatusInputUnavailable},
+		"slow run":                   {payload.HoldHasInput, []record.Owner{1}, record.StatusDeadlineExceeded},
+		"owners without a task":      {payload.HoldLacksKernel, []record.Owner{4, 5, 6}, record.StatusInputUnavailable},
+		"two owners lack the kernel": {payload.HoldLacksKernel, []record.Owner{1, 2, 2}, record.StatusDeadlineExceeded},
+		"no worker has the kernel":   {payload.HoldLacksKernel, []record.Owner{0, 1, 2}, record.StatusInvalidRequest},
+	} {
+		c := newCluster(t, 14, 4, 7)
+		digest := c.startJob()
+		for _, author := range test.authors {
+			c.apply(author, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, Cause: test.cause}}})
+		}
+		require.Equal(t, test.expected, findOnly[*record.Outcome](t, c.applyBlocks(scheduler.DeadlineMs).Records).Status, name)
+	}
+}
+
 func TestVotesApplyBeforeTheDeadline(t *testing.T) {
 	c := newCluster(t, 14, 4, 7)
 	digest := c.startJob()

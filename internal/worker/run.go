@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime/debug"
 	"time"
@@ -141,7 +142,7 @@ func (w *worker) finishRun(ctx context.Context, t *task, output []byte, err erro
 		w.Counters.runsCanceled.Add(1)
 		w.queueRunLocked(t) // The log may have asked for the run again meanwhile.
 	default:
-		t.state, t.declined = runFailed, false
+		t.state, t.declined, t.lacksKernel = runFailed, false, errors.Is(err, kernel.ErrUnknownKernel)
 		w.declineLocked(t)
 		// A device can make a kernel fail at will, so the log gets ever fewer of these lines.
 		if count := w.Counters.runsFailed.Add(1); count&(count-1) == 0 {

@@ -53,6 +53,9 @@ type task struct {
 	cancelRun context.CancelFunc // Set while the state is runActive or runSuspended.
 	gate      work.Gate
 	output    []byte
+
+	// lacksKernel and causeReported serve reportCausesLocked.
+	lacksKernel, causeReported bool
 }
 
 func (t *task) getDeviceOwner() record.Owner { return t.Request.JobID.Device.Owner }
@@ -92,7 +95,9 @@ func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 			t.filter = w.FilterInput(message.Request)
 		}
 		w.tasks[message.RequestDigest] = t
+		w.scheduleCauseCheckLocked()
 	}
+	t.causeReported = t.causeReported && !inSnapshot
 	t.reorderPushes(message.Replicas)
 	t.Task = *message
 	if t.Background {

@@ -78,6 +78,8 @@ type worker struct {
 	memory    *quota.Quota
 	slots     *slots.Queue[*task]
 	startedAt time.Time
+	// isCauseCheckScheduled is whether the timer of scheduleCauseCheckLocked runs.
+	isCauseCheckScheduled bool
 	// pullPacers is indexed by device owner.
 	pullPacers [record.OwnerCount]pullPacer
 }

@@ -11,7 +11,7 @@ import { encodeHex, escapeUnprintable } from "./bytes.js";
  */
 
 const FAILURE_REASONS = {
-  invalid_request: "the manifest does not allow the request",
+  invalid_request: "the manifest or the workers do not support the request",
   input_unavailable: "the input did not reach the workers",
   no_agreement: "no three owners agreed on an output",
   deadline_exceeded: "its deadline passed",

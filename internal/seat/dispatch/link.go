@@ -27,8 +27,17 @@ var errKernelRevision = errors.New("kernel revisions differ")
 
 // allowance is what a worker may still report on one task.
 type allowance struct {
-	vote, decline bool
-	holdCount     uint8
+	vote, decline, cause bool
+	holdCount            uint8
+}
+
+func (a *allowance) takeHold(cause payload.HoldCause) (taken bool) {
+	if cause != payload.HoldAwaitsInput {
+		taken, a.cause = a.cause, false
+	} else if taken = a.holdCount > 0; taken {
+		a.holdCount--
+	}
+	return taken
 }
 
 // link is the connection of one worker. Its fields are guarded by Dispatcher.mutex.
@@ -50,7 +59,7 @@ type link struct {
 func (l *link) addTask(keys deviceKeys, task *scheduler.Task, assigned bool) {
 	l.pending.Tasks = append(l.pending.Tasks, convertTask(keys, task, assigned))
 	if _, known := l.allowances[task.RequestDigest]; assigned || !known {
-		allowed := allowance{vote: task.Runs, decline: task.Runs, holdCount: 1}
+		allowed := allowance{vote: task.Runs, decline: task.Runs, cause: true, holdCount: 1}
 		if task.Request.JobID.Device.Owner == l.worker.Owner {
 			allowed.holdCount = maxHoldsPerTask
 		}
@@ -199,9 +208,8 @@ func (d *Dispatcher) queueReportLocked(l *link, report *seatlink.Report) {
 		d.declines[0] = payload.Decline{RequestDigest: report.RequestDigest, Worker: l.worker}
 		d.config.Backend.QueueReports(nil, d.declines[:], nil)
 		d.stats.Declines++
-	case report.Kind == seatlink.ReportHold && allowed.holdCount > 0:
-		allowed.holdCount--
-		d.holds[0] = payload.Hold{RequestDigest: report.RequestDigest, DurationMs: report.HoldMs}
+	case report.Kind == seatlink.ReportHold && allowed.takeHold(report.HoldCause):
+		d.holds[0] = payload.Hold{RequestDigest: report.RequestDigest, DurationMs: report.HoldMs, Cause: report.HoldCause}
 		d.config.Backend.QueueReports(nil, nil, d.holds[:])
 		d.stats.Holds++
 	default:

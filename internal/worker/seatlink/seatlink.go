@@ -93,8 +93,9 @@ type Report struct {
 	RequestDigest record.Digest
 	// Output is present with ReportOutput.
 	Output []byte
-	// HoldMs is present with ReportHold. See payload.Hold.
-	HoldMs uint16
+	// HoldMs and HoldCause are present with ReportHold. See payload.Hold.
+	HoldMs    uint16
+	HoldCause payload.HoldCause
 }
 
 func (*Report) getKind() uint8 { return kindReport }
@@ -108,6 +109,7 @@ func (r *Report) Code(c *codec.Codec) {
 		c.Bytes("output", &r.Output, record.MaxOutputBytes)
 	case ReportHold:
 		c.Uint16(&r.HoldMs)
+		r.HoldCause.Code(c)
 	}
 }
 
