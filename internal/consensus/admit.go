@@ -1,104 +1,127 @@
 package consensus
 
-import (
-	"github.com/kaldmark-port/tallyport/record"
-)
+import "github.com/kaldmark-port/tallyport/record"
 
-const (
-	// roundCeiling is how far above the quorum round a block is kept. Catch-up fetches later ones again.
-	roundCeiling = 256
-	// maxSuspendedBytes limits the suspended blocks from one peer. Blocks that others wait for get twice as much.
-	maxSuspendedBytes = 16 << 20
-	// maxUndeliveredBytes limits one author's undelivered payloads, except those that other blocks wait for.
-	maxUndeliveredBytes = 64 << 20
-	// maxEquivocatorBytes of undelivered payloads restrict an equivocator, as maxUndeliveredBytes do any author.
-	maxEquivocatorBytes = 2 << 20
-)
+// equivocatorDivisor lowers the undelivered payload from which an author that signed twins is restricted.
+const equivocatorDivisor = 32
 
-// receiveBlock applies the limits on memory and rate to a verified block, and reports whether it
-// was new and kept. No limit makes a block invalid: a dropped one is fetched when it is needed.
-// isInRange marks a block of the awaited range response, which is history and so not charged.
-func (c *Core) receiveBlock(source record.Owner, block *Block, isInRange bool) bool {
+// arrival is a verified block from a peer.
+type arrival struct {
+	block  *Block
+	source record.Owner
+	// isInRange marks a block of a range response. It does not make source a holder, since a range also
+	// has blocks that source never links.
+	isInRange bool
+	// isAwaitedRange marks a block of the awaited range response, which is history and so has no rate.
+	isAwaitedRange bool
+	// isSourcesFirst is the claim that no twin entered source's DAG before this block.
+	isSourcesFirst bool
+}
+
+// receiveBlock applies the limits on memory and rate. No limit makes a block invalid: a dropped one is
+// fetched when it is needed.
+func (c *Core) receiveBlock(arrived arrival) {
+	block, source, author := arrived.block, arrived.source, arrived.block.Reference.Author
 	c.observeHeader(&block.SignedBlockHeader)
-	isKept := c.admitBlock(source, block, isInRange)
+	isKept := c.admitBlock(arrived)
 	switch {
-	case c.isRestricted(source) && c.isRestricted(block.Reference.Author):
+	case c.isRestricted(source) && c.isRestricted(author):
 		// Otherwise junk would bypass the restricted rate in ranges, as duplicates, or through a colluder.
 		c.peers[source].chargeAuthor(c.now.Monotonic, len(block.Encoding))
-	case isInRange:
+	case arrived.isAwaitedRange:
 	case isKept:
-		c.peers[block.Reference.Author].chargeAuthor(c.now.Monotonic, len(block.Encoding))
-		c.reputation.addArrival(block.Reference.Author, source == block.Reference.Author, c.dag.quorumRound)
+		c.peers[author].chargeAuthor(c.now.Monotonic, len(block.Encoding))
+		c.reputation.addArrival(author, source == author, c.dag.quorumRound)
 	default:
 		c.peers[source].overheadBucket.charge(c.now.Monotonic, len(block.Encoding)+messageCostBytes)
 	}
-	c.restrictUndeliveredFlood(block.Reference.Author)
-	return isKept
+	c.restrictUndeliveredFlood(author)
 }
 
 // restrictUndeliveredFlood restricts an author that keeps sending payloads which nobody links, since the
 // application sees only delivered junk.
 func (c *Core) restrictUndeliveredFlood(author record.Owner) {
-	maxBytes := maxUndeliveredBytes
+	maxBytes := c.config.Limits.getAuthorBytes()
 	if c.reputation.isEquivocator(author, c.dag.quorumRound) {
-		maxBytes = maxEquivocatorBytes
+		maxBytes /= equivocatorDivisor
 	}
-	if c.undeliveredBytes[author] > maxBytes && !c.isRestricted(author) {
+	if c.accounts.sumBytes(author) > maxBytes && !c.isRestricted(author) {
+		c.stats.FloodRestrictions++
 		c.RestrictAuthor(author, max(c.peers[author].restriction, MinRestriction))
 	}
 }
 
-func (c *Core) admitBlock(source record.Owner, block *Block, isInRange bool) bool {
-	reference := block.Reference
+// admitBlock reports whether the block was new and is kept with its payload.
+func (c *Core) admitBlock(arrived arrival) bool {
+	block, reference := arrived.block, arrived.block.Reference
+	holders := newSeatSet(reference.Author)
+	if !arrived.isInRange {
+		holders.add(arrived.source)
+	}
 	if c.dag.isResolved(reference) {
+		c.dag.addHolders(reference, holders)
 		return false
 	}
 	entry := c.pending.byReference[reference]
-	if entry != nil && entry.block != nil {
-		c.pending.addHolders(entry, newSeatSet(source), c.scheduleFetch)
-		return false
+	if entry != nil {
+		c.pending.addHolders(entry, holders, c.scheduleFetch)
+		if holders = entry.holders; entry.block != nil {
+			return false
+		}
 	}
-	isTwin := c.detectEquivocation(block)
 	unresolvedParents := c.listUnresolvedParents(block)
-	if !c.isWithinLimits(source, block, isInRange, entry, isTwin) || len(unresolvedParents) > 0 && !c.canSuspend(source, reference.Author, entry != nil) {
+	if (entry == nil || entry.header == nil) && !c.admitHeader(arrived, holders, entry != nil, len(unresolvedParents) > 0) {
 		c.stats.DroppedBlocks++
 		return false
 	}
-	if isTwin {
-		c.stats.Twins++
-		c.peers[source].twinBucket.charge(c.now.Monotonic, computeMemoryCost(block))
-	}
-	if len(unresolvedParents) == 0 {
-		c.acceptBlock(block)
+	isStreamed := !arrived.isInRange && arrived.source == reference.Author
+	hasRoom := c.admitPayload(block, holders, len(unresolvedParents) > 0)
+	if hasRoom && len(unresolvedParents) == 0 {
+		c.acceptBlock(block, holders, isStreamed)
 		return true
 	}
-	entry = c.pending.suspend(block, source, unresolvedParents)
-	c.pending.addHolders(entry, entry.holders|newSeatSet(source), c.scheduleFetch)
-	return true
+	entry = c.pending.suspend(block, unresolvedParents)
+	if hasRoom {
+		c.pending.keepPayload(entry, block, findSponsor(reference.Author, holders))
+		entry.isStreamed = isStreamed
+	}
+	c.pending.spreadHolders(entry, holders, c.scheduleFetch)
+	return hasRoom
 }
 
-// isWithinLimits reports whether a new block may be kept. missing is its entry, if a block waits for it.
-func (c *Core) isWithinLimits(source record.Owner, block *Block, isInRange bool, missing *pendingBlock, isTwin bool) bool {
-	canTakeTwin := !c.peers[source].twinBucket.isInDebt(c.now.Monotonic)
-	if missing != nil {
-		return !isTwin || canTakeTwin || missing.holders.hasHonestSeat()
-	}
-	if block.Reference.Round > c.dag.quorumRound+roundCeiling ||
-		c.undeliveredBytes[block.Reference.Author] > maxUndeliveredBytes {
+// admitHeader reports whether the seat keeps at least the header of a new block. isAwaited means that
+// a pending block links it. A header that is kept stays until the base round passes it.
+func (c *Core) admitHeader(arrived arrival, holders seatSet, isAwaited, lacksParents bool) bool {
+	reference := arrived.block.Reference
+	isTwin := c.detectEquivocation(arrived.block)
+	if reference.Round > c.dag.quorumRound+c.config.Limits.RoundCeiling {
+		c.stats.BlocksAboveCeiling++
 		return false
 	}
-	// A range may hold a twin that decided a commit at the peer although no block links it.
-	return !isTwin || isInRange && canTakeTwin
-}
-
-func (c *Core) canSuspend(source, author record.Owner, isAwaited bool) bool {
 	// Suspended junk would make the seat fetch more of it, and then enter the WAL all at once. A
 	// restricted seat that stays within its rate is kept up to date, in case a quorum needs it.
-	if !isAwaited && c.isRestricted(author) && c.now.Monotonic < c.peers[source].floodingUntil && !c.needsRestrictedPeers() {
+	isFlood := c.isRestricted(reference.Author) && c.now.Monotonic < c.peers[arrived.source].floodingUntil
+	if lacksParents && !isAwaited && isFlood && !c.needsRestrictedPeers() {
 		return false
 	}
-	usedBytes := c.pending.suspendedBytes[source]
-	return usedBytes < maxSuspendedBytes || isAwaited && usedBytes < 2*maxSuspendedBytes
+	return !isTwin || c.admitTwin(arrived, holders, isAwaited)
+}
+
+// admitPayload reports whether the seat keeps the payload of a block whose header it keeps.
+func (c *Core) admitPayload(block *Block, holders seatSet, lacksParents bool) bool {
+	author := block.Reference.Author
+	switch {
+	case len(block.Payload) == 0:
+	case !c.canStorePayload(block.Reference, holders):
+		c.stats.PayloadsOverAccount++
+		return false
+	case lacksParents && c.pending.suspendedBytes[findSponsor(author, holders)] >= c.config.Limits.SuspendedBytes:
+		c.stats.PayloadsOverSuspension++
+		return false
+	case c.isAccountFull(author, holders):
+		c.stats.AccountOverrides++
+	}
+	return true
 }
 
 func (c *Core) listUnresolvedParents(block *Block) (unresolved []record.BlockReference) {
@@ -125,47 +148,33 @@ func (c *Core) observeHeader(signed *record.SignedBlockHeader) {
 	}
 }
 
-// detectEquivocation reports whether the new block has a known twin.
-func (c *Core) detectEquivocation(block *Block) bool {
-	round, author := block.Reference.Round, block.Reference.Author
-	var first record.SignedBlockHeader
-	firstBlock := c.pending.findSuspended(round, author)
-	if known := c.dag.getFirst(round, author); known != nil {
-		first, firstBlock = known.SignedBlockHeader, known.block
-	} else if firstBlock != nil {
-		first = firstBlock.SignedBlockHeader
-	} else {
-		return false
-	}
-	if c.reputation.addEquivocation(author, c.dag.quorumRound) {
-		pair := [2]record.SignedBlockHeader{first, block.SignedBlockHeader}
-		c.output.Equivocations = append(c.output.Equivocations, [2]*record.SignedBlockHeader{&pair[0], &pair[1]})
-		// A seat that knew only one twin would go on linking this author, and make all fetch its blocks.
-		proof := &Message{Kind: KindFetchResponse, encodings: [][]byte{block.Encoding}}
-		if firstBlock != nil {
-			proof.encodings = append(proof.encodings, firstBlock.Encoding)
-		}
-		c.sendMessage(allSeats&^newSeatSet(author), proof)
-	}
-	return true
+// acceptBlock adds a block whose parents are resolved to the DAG, and then the blocks that waited for it.
+func (c *Core) acceptBlock(block *Block, holders seatSet, isStreamed bool) {
+	c.addVertex(block, holders, isStreamed)
+	c.acceptResolved(c.pending.resolve(block.Reference, nil))
 }
 
-// acceptBlock adds a block whose parents are resolved to the DAG, and then the blocks that waited for it.
-func (c *Core) acceptBlock(first *Block) {
-	for ready := append(make([]*Block, 0, 4), first); len(ready) > 0; {
-		block := ready[0]
-		added := c.dag.add(block)
-		c.rule.tallyVotes(added)
-		added.undelivered = true
-		c.undeliveredBytes[block.Reference.Author] += len(block.Payload)
-		if !c.position.isDeliverable(block.Reference) {
-			c.retireVertex(added)
+// acceptResolved takes the suspended blocks that no longer lack a parent, and fetches their dropped payloads.
+func (c *Core) acceptResolved(ready []*pendingBlock) {
+	for len(ready) > 0 {
+		entry := ready[0]
+		if ready = ready[1:]; entry.block == nil {
+			c.restartFetch(entry)
+			continue
 		}
-		if c.isStarted {
-			c.output.Append = append(c.output.Append, block)
-		}
-		c.stats.AcceptedBlocks++
-		ready = c.pending.resolve(block.Reference, ready[1:])
+		c.addVertex(entry.block, entry.holders, entry.isStreamed)
+		ready = c.pending.resolve(entry.reference, ready)
 	}
+}
+
+func (c *Core) addVertex(block *Block, holders seatSet, isStreamed bool) {
+	added := c.dag.add(block, holders)
+	c.rule.tallyVotes(added)
+	c.storePayload(added)
+	c.prepareLink(added)
+	if isStreamed {
+		c.relayBlock(block.Reference)
+	}
+	c.stats.AcceptedBlocks++
 	c.isDAGChanged = true
 }

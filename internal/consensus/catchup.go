@@ -12,7 +12,7 @@ const (
 
 	minRangeRetryInterval = 100 * time.Millisecond
 	minRangeTimeout       = 250 * time.Millisecond
-	maxRangeDoublings     = 5
+	maxRangeDoublings     = 3
 	// snapshotInterval is the time between two NeedSnapshot outputs, and how long a blocked seat waits
 	// before it believes a single peer that has pruned.
 	snapshotInterval = 500 * time.Millisecond
@@ -20,22 +20,20 @@ const (
 
 // catchUp fetches whole rounds in ascending order, from one peer at a time.
 //
-// It is also the fallback of last resort for a blocked seat. A peer's WAL holds every block on which
-// that peer's decisions rest, so fetching it brings this seat at least as far as the peer, even if
-// the peer accepted a block only because an invented parent was below its own GC round.
+// It divides its time evenly among the peers that are ahead. So whatever two of them serve, and however
+// slowly, they take a third of it and one timeout each.
 type catchUp struct {
-	isAwaiting bool
-	peer       record.Owner
-	firstRound uint64
+	isAwaiting  bool
+	peer        record.Owner
+	firstRound  uint64
+	requestTime time.Duration
 	// deadline is the timeout of the awaited response, or else the earliest time of the next request.
 	deadline     time.Duration
 	timeoutCount int
-	// The quorum round and its distance to the frontier at the last request.
-	requestQuorumRound, requestGapRounds uint64
-	// nextRounds is where each peer's last response ended, or 0 if it ended at the peer's newest round.
-	nextRounds [record.OwnerCount]uint64
+	// spentTimes is how much more time each peer's requests have taken than those of the last peer.
+	spentTimes [record.OwnerCount]time.Duration
 
-	// blockedTime is since when a peer has been above quorum round blockedRound.
+	// blockedTime is since when a peer has been above usable round blockedRound.
 	isBlocked    bool
 	blockedRound uint64
 	blockedTime  time.Duration
@@ -53,10 +51,13 @@ func (c *Core) needsRestrictedPeers() bool {
 
 // fetchRanges sends the next range request, if one is due.
 func (c *Core) fetchRanges() {
-	now, state, quorumRound := c.now.Monotonic, &c.catchUp, c.dag.quorumRound
-	aheadPeers := c.selectPeers(func(other *peer) bool { return other.round > quorumRound })
-	if !state.isBlocked || state.blockedRound != quorumRound {
-		state.blockedRound, state.blockedTime = quorumRound, now
+	now, state, usableRound := c.now.Monotonic, &c.catchUp, c.usableRound
+	aheadPeers := c.selectPeers(func(other *peer) bool { return other.round > usableRound })
+	if !state.isBlocked || state.blockedRound != usableRound {
+		state.blockedRound, state.blockedTime, state.timeoutCount = usableRound, now, 0
+	}
+	if !state.isAwaiting && usableRound >= state.firstRound {
+		state.deadline = min(state.deadline, now)
 	}
 	if state.isBlocked = aheadPeers != 0; !state.isBlocked {
 		return
@@ -74,6 +75,7 @@ func (c *Core) fetchRanges() {
 	}
 	if state.isAwaiting {
 		state.timeoutCount++
+		c.stats.RangeTimeouts++
 	}
 	c.requestRange(aheadPeers)
 	c.wakeAt(state.deadline)
@@ -83,61 +85,61 @@ func (c *Core) getRangeRetryInterval() time.Duration {
 	return max(minRangeRetryInterval, 2*c.pacer.getLeaderTimeout())
 }
 
-// requestRange stays with the last peer while the gap shrinks, so a slow or faulty one is soon replaced.
 func (c *Core) requestRange(aheadPeers seatSet) {
-	now, state, quorumRound := c.now.Monotonic, &c.catchUp, c.dag.quorumRound
-	firstRound := max(min(quorumRound, c.rule.decidedRound+1), c.dag.gcRound+1)
-	candidates := aheadPeers & c.selectPeers(func(other *peer) bool { return other.firstStoredRound <= firstRound })
-	frontierRound := c.getFrontierRound()
-	gapRounds := max(frontierRound, quorumRound) - quorumRound
-	isGaining := !state.isAwaiting && gapRounds < state.requestGapRounds
-	if !isGaining {
-		c.checkSnapshotNeed(aheadPeers, aheadPeers&^candidates)
-	}
-	if candidates == 0 {
-		state.isAwaiting, state.deadline = false, now+c.getRangeRetryInterval()
+	now, state := c.now.Monotonic, &c.catchUp
+	state.spentTimes[state.peer] += max(state.deadline-state.requestTime, 0)
+	state.firstRound = c.usableRound + 1
+	candidates := aheadPeers & c.selectPeers(func(other *peer) bool { return other.firstStoredRound <= state.firstRound })
+	c.checkSnapshotNeed(aheadPeers, aheadPeers&^candidates)
+	if state.isAwaiting = candidates != 0; !state.isAwaiting {
+		state.deadline = now + c.getRangeRetryInterval()
+		state.requestTime = state.deadline
 		return
 	}
 	// A restricted peer's response would wait behind its junk.
 	if unrestricted := candidates & c.selectPeers(func(other *peer) bool { return now >= other.restrictedUntil }); unrestricted != 0 && !c.needsRestrictedPeers() {
 		candidates = unrestricted
 	}
-	if !isGaining || !candidates.contains(state.peer) {
-		state.peer = candidates.findNext(state.peer)
-	}
-	state.isAwaiting, state.firstRound = true, max(firstRound, state.nextRounds[state.peer])
-	state.requestQuorumRound, state.requestGapRounds = quorumRound, gapRounds
+	state.choosePeer(candidates)
+	state.requestTime = now
 	state.deadline = now + (minRangeTimeout+c.pacer.getLeaderTimeout())<<min(state.timeoutCount, maxRangeDoublings)
 	c.stats.RangeRequests++
 	c.sendMessage(newSeatSet(state.peer), &Message{Kind: KindRangeRequest, firstRound: state.firstRound})
 }
 
+// choosePeer selects the candidate that has taken the least time. No peer saves up time while it is no candidate.
+func (u *catchUp) choosePeer(candidates seatSet) {
+	u.peer = candidates.findNext(u.peer)
+	for seat := range candidates.all() {
+		if u.spentTimes[seat] < u.spentTimes[u.peer] {
+			u.peer = seat
+		}
+	}
+	leastTime := u.spentTimes[u.peer]
+	for seat, spentTime := range u.spentTimes {
+		u.spentTimes[seat] = max(spentTime-leastTime, 0)
+	}
+}
+
 // checkSnapshotNeed asks for a snapshot if an honest peer has pruned the next range, or if the seat
-// has long been blocked and some peer has pruned a round that could hold a missing parent.
+// has long been blocked and some peer's snapshot covers a round that could hold a missing parent.
 func (c *Core) checkSnapshotNeed(aheadPeers, prunedPeers seatSet) {
 	now, state := c.now.Monotonic, &c.catchUp
-	mayLackParent := aheadPeers&c.selectPeers(func(other *peer) bool { return other.firstStoredRound > c.dag.gcRound+1 }) != 0
+	mayLackParent := aheadPeers&c.selectPeers(func(other *peer) bool { return max(other.baseRound+1, other.firstStoredRound) > c.dag.baseRound+1 }) != 0
 	if now >= state.snapshotTime && (prunedPeers.hasHonestSeat() || mayLackParent && now >= state.blockedTime+snapshotInterval) {
 		c.output.NeedSnapshot, state.snapshotTime = true, now+snapshotInterval
 	}
 }
 
+// receiveRange lets the next request follow once the usable round has moved, or after an interval.
 func (c *Core) receiveRange(source record.Owner, response *Message) {
 	state := &c.catchUp
 	c.peers[source].firstStoredRound = response.firstStoredRound
 	isAwaited := state.isAwaiting && source == state.peer && response.firstRound == state.firstRound
 	for _, block := range response.Blocks {
-		c.receiveBlock(source, block, isAwaited)
+		c.receiveBlock(arrival{block: block, source: source, isInRange: true, isAwaitedRange: isAwaited})
 	}
-	if !isAwaited {
-		return
-	}
-	state.isAwaiting, state.timeoutCount, state.deadline = false, 0, c.now.Monotonic
-	if c.dag.quorumRound == state.requestQuorumRound {
-		state.deadline += c.getRangeRetryInterval()
-	}
-	state.nextRounds[source] = 0
-	if next := response.nextRound; next > response.firstRound && next <= min(c.peers[source].round, c.dag.quorumRound+roundCeiling/2) {
-		state.nextRounds[source] = next
+	if isAwaited {
+		state.isAwaiting, state.timeoutCount, state.deadline = false, 0, c.now.Monotonic+c.getRangeRetryInterval()
 	}
 }

@@ -33,15 +33,15 @@ type commitRule struct {
 	decidedRound uint64
 }
 
-// tallyVotes counts a block that has just entered the DAG, for every candidate above the GC round.
+// tallyVotes counts a block that has just entered the DAG, for every candidate above the base round.
 func (r *commitRule) tallyVotes(voter *vertex) {
 	round, author := voter.reference.Round, voter.reference.Author
-	if round <= r.dag.gcRound+2 {
+	if round <= r.dag.baseRound+2 {
 		return
 	}
 	for leader := range r.getCandidates(round - 1).all() {
 		if supported := findPreviousRoundParent(&voter.Header, leader); supported != nil {
-			r.dag.vertices[*supported].supporters.add(author)
+			r.dag.findVertex(*supported).supporters.add(author)
 		} else {
 			r.dag.getRound(round - 1).nonSupporters[leader].add(author)
 		}
@@ -71,7 +71,7 @@ func (r *commitRule) findConfirmed(parents []*vertex, leader record.Owner) *vert
 			candidateCount++
 		}
 		if supporters[index].add(parent.reference.Author); supporters[index].isQuorum() {
-			return r.dag.vertices[*supported]
+			return r.dag.findVertex(*supported)
 		}
 	}
 	return nil

@@ -8,11 +8,8 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// Defaults for the zero values of Config.
-const (
-	DefaultMinRoundDuration     = time.Millisecond
-	DefaultAuthorBytesPerSecond = 32 << 20
-)
+// DefaultMinRoundDuration applies if Config.MinRoundDuration is zero.
+const DefaultMinRoundDuration = time.Millisecond
 
 // JobBurstRounds is a seat's Config.BurstRounds. It covers a job's two passes through the log (journal/round-pacing.md).
 const JobBurstRounds = 16
@@ -40,8 +37,8 @@ type Config struct {
 	// BurstRounds is how many rounds may be shorter than MinRoundDuration, by time that earlier rounds took
 	// beyond it. A sparse load then commits as fast as the hardware allows, at the same bound on CPU.
 	BurstRounds int
-	// AuthorBytesPerSecond limits each author's blocks. All seats should use the same value.
-	AuthorBytesPerSecond int64
+	// Limits is DefaultLimits if it is zero.
+	Limits Limits
 	// EditHeader, if not nil, may change the clocks and parents of each own block before it is signed.
 	// It is for tests and the lab. It must keep the header valid, and neither block nor call the core.
 	EditHeader func(*record.BlockHeader)

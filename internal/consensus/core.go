@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/recovery"
@@ -31,7 +32,15 @@ type Core struct {
 	position     Position
 	// undeliveredBytes sums each author's payloads that are in the DAG and can still be delivered.
 	undeliveredBytes [record.OwnerCount]int
+	// residentBytes sums each author's payloads that are in the DAG and in memory.
+	residentBytes    [record.OwnerCount]int
 	retainedPayloads []retainedPayload
+	accounts         accounts
+	// baseSettleTime is settleDuration after the seat's own snapshot last raised the base round.
+	baseSettleTime time.Duration
+	// usableRoundTime is when the usable round became usableRound.
+	usableRound     uint64
+	usableRoundTime time.Duration
 	// firstStoredRound is the lowest round from which the WAL holds all that entered the DAG.
 	firstStoredRound uint64
 
@@ -41,7 +50,10 @@ type Core struct {
 	reputation reputation
 	pending    *pendingSet
 	fetchQueue fetchQueue
-	catchUp    catchUp
+	// retryTimes holds the time of the last retry that is queued for each sponsor's missing blocks.
+	retryTimes  [sponsorCount]time.Duration
+	holderQuery holderQuery
+	catchUp     catchUp
 
 	recovery  *recovery.Tracker
 	queryTime time.Duration
@@ -71,26 +83,27 @@ func New(config Config) (*Core, error) {
 		return nil, fmt.Errorf("consensus: SigningKey is not the manifest's seat signing key of owner %d", config.Owner)
 	case config.MinRoundDuration < 0 || config.MinRoundDuration > idleHeartbeat:
 		return nil, fmt.Errorf("consensus: MinRoundDuration is %v, outside the range 0 to %v", config.MinRoundDuration, idleHeartbeat)
-	case config.AuthorBytesPerSecond < 0:
-		return nil, fmt.Errorf("consensus: AuthorBytesPerSecond is %d, expected 0 or more", config.AuthorBytesPerSecond)
+	}
+	config.Limits = cmp.Or(config.Limits, DefaultLimits)
+	if err := config.Limits.validate(); err != nil {
+		return nil, err
 	}
 	position, err := DecodePosition(config.Position)
 	if err != nil {
 		return nil, err
 	}
 	config.MinRoundDuration = cmp.Or(config.MinRoundDuration, DefaultMinRoundDuration)
-	config.AuthorBytesPerSecond = cmp.Or(config.AuthorBytesPerSecond, DefaultAuthorBytesPerSecond)
 	c := &Core{
 		config:    config,
-		dag:       newDAG(position.GCRound),
+		dag:       newDAG(config.Owner, position.GCRound),
 		pending:   newPendingSet(position.GCRound),
 		recovery:  recovery.NewTracker(config.Recovering),
 		pacer:     pacer{medianLatency: initialQuorumLatency},
-		ownBucket: byteBucket{bytesPerSecond: config.AuthorBytesPerSecond - config.AuthorBytesPerSecond/8, capacity: 50 * time.Millisecond},
+		ownBucket: byteBucket{bytesPerSecond: config.Limits.AuthorBytesPerSecond - config.Limits.AuthorBytesPerSecond/8, capacity: 50 * time.Millisecond},
 	}
 	c.rule = commitRule{dag: c.dag, leaderCount: int(config.Manifest.LeadersPerRound), demotions: &c.position.demotions}
 	for seat := range c.peers {
-		c.peers[seat] = newPeer(config.AuthorBytesPerSecond)
+		c.peers[seat] = newPeer(&config.Limits)
 	}
 	c.setPosition(position)
 	// Own blocks up to the GC round may have been pruned, and the seat never signs those rounds.
@@ -112,9 +125,9 @@ func (c *Core) Replay(block *Block) {
 	}
 	if unresolvedParents := c.listUnresolvedParents(block); len(unresolvedParents) > 0 {
 		// No peer is known to hold the parents, so they are fetched once a peer's block needs them.
-		c.pending.suspend(block, c.config.Owner, unresolvedParents)
+		c.pending.keepPayload(c.pending.suspend(block, unresolvedParents), block, sponsor(c.config.Owner))
 	} else {
-		c.acceptBlock(block)
+		c.acceptBlock(block, newSeatSet(block.Reference.Author), false)
 	}
 }
 
@@ -122,7 +135,7 @@ func (c *Core) Replay(block *Block) {
 func (c *Core) Start(now Time) {
 	c.now = now
 	c.commitLeaders()
-	c.isStarted = true
+	c.isStarted, c.usableRoundTime = true, now.Monotonic
 	c.clockOffsetMs = int64(c.position.ClockMs) - now.Monotonic.Milliseconds()
 }
 
@@ -136,9 +149,10 @@ func (c *Core) Receive(now Time, source record.Owner, message *Message) {
 	case KindProposal:
 		c.receiveProposal(source, message)
 	case KindFetchResponse:
-		for _, block := range message.Blocks {
-			c.receiveBlock(source, block, false)
-		}
+		c.receiveFetchResponse(source, message)
+	case KindEquivocation:
+		c.peers[source].overheadBucket.charge(now.Monotonic, 2*messageCostBytes)
+		c.reportEquivocation(message.twins)
 	case KindRangeResponse:
 		c.receiveRange(source, message)
 	case KindRecoveryAnswer:
@@ -156,10 +170,8 @@ func (c *Core) receiveProposal(source record.Owner, message *Message) {
 	}
 	block := message.Blocks[0]
 	sender.round = max(sender.round, block.Reference.Round)
-	sender.relayAuthors, sender.firstStoredRound = message.relayAuthors, message.firstStoredRound
-	if c.receiveBlock(source, block, false) {
-		c.relayBlock(block)
-	}
+	sender.relayAuthors, sender.firstStoredRound, sender.baseRound = message.relayAuthors, message.firstStoredRound, message.baseRound
+	c.receiveBlock(arrival{block: block, source: source})
 }
 
 func (c *Core) receiveRequest(source record.Owner, request *Message) {
@@ -170,7 +182,7 @@ func (c *Core) receiveRequest(source record.Owner, request *Message) {
 	overhead.charge(c.now.Monotonic, messageCostBytes)
 	switch request.Kind {
 	case KindFetchRequest:
-		c.serveFetch(source, request.references)
+		c.serveFetch(source, request)
 	case KindRangeRequest:
 		c.serveRange(source, request.firstRound)
 	case KindRecoveryQuery:
@@ -203,7 +215,7 @@ func (c *Core) SetMinRoundDuration(duration time.Duration) {
 	c.config.MinRoundDuration = min(max(duration, 0), idleHeartbeat)
 }
 
-// InstallPosition continues after a snapshot's position; it ignores one that is not ahead. The caller
+// InstallPosition continues after a stored snapshot's position; it ignores one that is not ahead. The caller
 // discards commits, also later ones, whose Index is at most that of the position.
 func (c *Core) InstallPosition(encoding []byte) error {
 	position, err := DecodePosition(encoding)
@@ -212,30 +224,50 @@ func (c *Core) InstallPosition(encoding []byte) error {
 	}
 	c.stats.InstalledPositions++
 	c.setPosition(position)
-	c.catchUp = catchUp{peer: c.catchUp.peer, snapshotTime: c.now.Monotonic + snapshotInterval}
+	c.catchUp = catchUp{peer: c.catchUp.peer, spentTimes: c.catchUp.spentTimes, snapshotTime: c.now.Monotonic + snapshotInterval}
 	return nil
 }
 
 func (c *Core) setPosition(position Position) {
 	c.position = position
 	c.rule.decidedRound = max(position.Leader.Round, firstLeaderRound-1)
-	c.Prune(position.GCRound)
-	c.collectGarbage()
 	c.rule.clearDecisions()
-	for _, state := range c.dag.rounds {
-		for _, twins := range state.vertices {
-			for _, held := range twins {
-				if !position.isDeliverable(held.reference) {
-					c.retireVertex(held)
-				}
-			}
+	c.dag.visitRounds(0, c.dag.getHighestRound(), func(held *vertex) {
+		if held.reference.Round <= position.GCRound {
+			c.collectVertex(held)
+		} else if position.isDelivered(held.reference) {
+			c.retireVertex(held)
+			c.accounts.release(held)
 		}
+	})
+	if leader := c.dag.findVertex(position.Leader); leader != nil {
+		c.markShared(leader)
 	}
+	c.firstStoredRound = max(c.firstStoredRound, position.GCRound+1)
+	c.raiseBaseRound(position.GCRound)
 	c.isDAGChanged = true
 }
 
-// Prune reports that the WAL may no longer hold the blocks at or below gcRound (Position.GCRound).
-func (c *Core) Prune(gcRound uint64) { c.firstStoredRound = max(c.firstStoredRound, gcRound+1) }
+// SetBaseRound reports that the application has durably stored a final snapshot whose position has
+// gcRound, and serves it to peers. The core keeps every header above the newest such round.
+func (c *Core) SetBaseRound(gcRound uint64) {
+	if gcRound = min(gcRound, c.position.GCRound); gcRound > c.dag.baseRound {
+		c.baseSettleTime = c.now.Monotonic + settleDuration
+		c.raiseBaseRound(gcRound)
+	}
+}
+
+func (c *Core) raiseBaseRound(baseRound uint64) {
+	c.dag.visitRounds(0, baseRound, c.accounts.release)
+	c.dag.raiseBaseRound(baseRound)
+	c.acceptResolved(c.pending.raiseBaseRound(baseRound))
+}
+
+// Prune reports that the WAL may no longer hold the blocks at or below gcRound. It implies SetBaseRound.
+func (c *Core) Prune(gcRound uint64) {
+	c.SetBaseRound(gcRound)
+	c.firstStoredRound = max(c.firstStoredRound, gcRound+1)
+}
 
 // Advance runs timers, proposes and commits, and returns the work that has accumulated. Before Start
 // it only commits.
@@ -247,6 +279,9 @@ func (c *Core) Advance(now Time) Output {
 		c.advanceRecovery()
 		c.proposeBlocks()
 		c.retransmitProposal()
+		if usableRound := c.dag.getUsableRound(); usableRound != c.usableRound {
+			c.usableRound, c.usableRoundTime = usableRound, now.Monotonic
+		}
 		c.fetchMissingBlocks()
 		c.fetchRanges()
 	}
@@ -275,6 +310,11 @@ func (c *Core) GetStatus() Status {
 		CommitIndex:   c.position.Index,
 		ClockMs:       c.position.ClockMs,
 		LeaderTimeout: max(c.pacer.getLeaderTimeout(), c.pacer.stallTimeout),
+		BaseRound:     c.dag.baseRound,
+		PendingBlocks: len(c.pending.byReference),
+	}
+	for _, byteCount := range slices.Concat(c.residentBytes[:], c.pending.suspendedBytes[:]) {
+		status.PayloadBytes += byteCount
 	}
 	if c.newestBlock != nil {
 		status.Round = c.newestBlock.Reference.Round

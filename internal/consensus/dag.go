@@ -1,17 +1,31 @@
 package consensus
 
-import "github.com/kaldmark-port/tallyport/record"
+import (
+	"time"
 
-// vertex is a block in the DAG. It has no pointer to its parents, so that collected rounds are freed.
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// vertex is a block in the DAG. It has no pointer to its parents, so that removed rounds are freed.
 type vertex struct {
 	record.SignedBlockHeader
 	reference record.BlockReference
-	// block is nil some rounds after the delivery; from then on only the WAL holds the payload.
-	block *Block
+	// block is nil once only the WAL holds the payload.
+	block        *Block
+	payloadBytes int
+	// costBytes is what the vertex adds to the account of sponsor.
+	costBytes int
+	sponsor   sponsor
 	// undelivered is set while a commit can still deliver this block.
 	undelivered bool
-	// isShared is set once this seat has linked the block, or sent it to all peers.
+	// holders are the seats that are known to have the block in their DAGs, if they are honest.
+	holders seatSet
+	// twinRound is 0 if the block is linkable. Otherwise it is the round of the twin that prevents it.
+	twinRound uint64
+	// isShared is set once this seat or a committed leader has linked the block, or it was sent to all peers.
 	isShared bool
+	// settleTime is when all peers should have a base round that covers the block's parents.
+	settleTime time.Duration
 	// supporters and confirmers are tallied for the blocks of candidate leaders only.
 	supporters, confirmers seatSet
 	// confirmedAuthors are the candidates, two rounds below, of which this block confirms a block.
@@ -25,36 +39,40 @@ type dagRound struct {
 	// vertices lists each author's blocks in the order of arrival. Only a faulty author has several.
 	vertices [record.OwnerCount][]*vertex
 	authors  seatSet
+	// linkableAuthors have a linkable block.
+	linkableAuthors seatSet
 	// nonSupporters have a block in the next round that supports no block of that leader.
 	nonSupporters [record.OwnerCount]seatSet
 	decisions     [record.OwnerCount]decision
 }
 
-// dag holds the blocks above gcRound. Each one's parents above gcRound are present too.
+// dag holds the blocks above baseRound. Each one's parents above baseRound are present too.
 type dag struct {
-	gcRound uint64
-	// rounds[i] is round gcRound+1+i. None is empty.
-	rounds   []*dagRound
-	vertices map[record.BlockReference]*vertex
-	// quorumRound is the highest round with a quorum of authors, and at least gcRound.
+	owner record.Owner
+	// baseRound is the GC round of the newest stored snapshot. The seat's own GC round would not do: a
+	// peer may lack the commit that raised it, but any peer can get the snapshot.
+	baseRound uint64
+	// rounds[i] is round baseRound+1+i. None is empty.
+	rounds []*dagRound
+	// quorumRound is the highest round with a quorum of authors, and at least baseRound.
 	quorumRound uint64
 	// newestRounds holds each author's highest round.
 	newestRounds [record.OwnerCount]uint64
 	traversalID  uint64
 }
 
-func newDAG(gcRound uint64) *dag {
-	return &dag{gcRound: gcRound, quorumRound: gcRound, vertices: map[record.BlockReference]*vertex{}}
+func newDAG(owner record.Owner, baseRound uint64) *dag {
+	return &dag{owner: owner, baseRound: baseRound, quorumRound: baseRound}
 }
 
-func (d *dag) getHighestRound() uint64 { return d.gcRound + uint64(len(d.rounds)) }
+func (d *dag) getHighestRound() uint64 { return d.baseRound + uint64(len(d.rounds)) }
 
-// getRound returns nil if round is collected or has no block.
+// getRound returns nil if round is removed or has no block.
 func (d *dag) getRound(round uint64) *dagRound {
-	if round <= d.gcRound || round > d.getHighestRound() {
+	if round <= d.baseRound || round > d.getHighestRound() {
 		return nil
 	}
-	return d.rounds[round-d.gcRound-1]
+	return d.rounds[round-d.baseRound-1]
 }
 
 func (d *dag) getAuthors(round uint64) seatSet {
@@ -72,11 +90,13 @@ func (d *dag) getFirst(round uint64, author record.Owner) *vertex {
 	return d.getRound(round).vertices[author][0]
 }
 
-// findNewest returns the highest block of author at or below maxRound, or nil.
-func (d *dag) findNewest(author record.Owner, maxRound uint64) *vertex {
-	for round := min(maxRound, d.newestRounds[author]); round > d.gcRound; round-- {
-		if found := d.getFirst(round, author); found != nil {
-			return found
+// findVertex returns nil if the DAG lacks the block.
+func (d *dag) findVertex(reference record.BlockReference) *vertex {
+	if state := d.getRound(reference.Round); state != nil {
+		for _, candidate := range state.vertices[reference.Author] {
+			if candidate.reference.Digest == reference.Digest {
+				return candidate
+			}
 		}
 	}
 	return nil
@@ -84,17 +104,17 @@ func (d *dag) findNewest(author record.Owner, maxRound uint64) *vertex {
 
 // isResolved reports whether a child of reference need not wait for it.
 func (d *dag) isResolved(reference record.BlockReference) bool {
-	return reference.Round <= d.gcRound || d.vertices[reference] != nil
+	return reference.Round <= d.baseRound || d.findVertex(reference) != nil
 }
 
-// add inserts a new block above gcRound whose parents are resolved.
-func (d *dag) add(block *Block) *vertex {
+// add inserts a new block above baseRound whose parents are resolved.
+func (d *dag) add(block *Block, holders seatSet) *vertex {
 	round, author := block.Reference.Round, block.Reference.Author
 	if round > d.getHighestRound() {
 		d.rounds = append(d.rounds, new(dagRound))
 	}
-	added := &vertex{SignedBlockHeader: block.SignedBlockHeader, reference: block.Reference, block: block}
-	d.vertices[block.Reference] = added
+	added := &vertex{SignedBlockHeader: block.SignedBlockHeader, reference: block.Reference, block: block, payloadBytes: len(block.Payload)}
+	added.twinRound = d.findTwinRound(&block.Header)
 	d.newestRounds[author] = max(d.newestRounds[author], round)
 	state := d.getRound(round)
 	state.vertices[author] = append(state.vertices[author], added)
@@ -102,25 +122,46 @@ func (d *dag) add(block *Block) *vertex {
 	if state.authors.isQuorum() {
 		d.quorumRound = max(d.quorumRound, round)
 	}
+	d.addHolders(block.Reference, holders)
+	for _, parent := range block.Header.Parents {
+		d.addHolders(parent, newSeatSet(author))
+	}
 	return added
 }
 
-// collect raises the GC round, and passes each removed vertex to onRemove, in ascending rounds.
-func (d *dag) collect(gcRound uint64, onRemove func(*vertex)) {
-	for ; d.gcRound < gcRound && len(d.rounds) > 0; d.gcRound++ {
-		for _, twins := range d.rounds[0].vertices {
-			for _, removed := range twins {
-				delete(d.vertices, removed.reference)
-				onRemove(removed)
+// visitRounds passes each vertex from firstRound to lastRound to visit, in ascending rounds.
+func (d *dag) visitRounds(firstRound, lastRound uint64, visit func(*vertex)) {
+	for round := max(firstRound, d.baseRound+1); round <= min(lastRound, d.getHighestRound()); round++ {
+		for _, twins := range d.getRound(round).vertices {
+			for _, visited := range twins {
+				visit(visited)
 			}
 		}
-		d.rounds[0] = nil
-		d.rounds = d.rounds[1:]
 	}
-	d.gcRound, d.quorumRound = gcRound, max(d.quorumRound, gcRound)
 }
 
-// listHistory returns roots and, once each, the ancestors above gcRound reached through those that
+// raiseBaseRound removes the rounds up to baseRound.
+func (d *dag) raiseBaseRound(baseRound uint64) {
+	removedCount := min(baseRound, d.getHighestRound()) - d.baseRound
+	clear(d.rounds[:removedCount])
+	d.rounds, d.baseRound, d.quorumRound = d.rounds[removedCount:], baseRound, max(d.quorumRound, baseRound)
+}
+
+// ListBlocks implements BlockStore.
+func (d *dag) ListBlocks(round uint64) (references []record.BlockReference) {
+	d.visitRounds(round, round, func(listed *vertex) { references = append(references, listed.reference) })
+	return references
+}
+
+// ReadBlock implements BlockStore for the payloads in memory.
+func (d *dag) ReadBlock(reference record.BlockReference) ([]byte, error) {
+	if found := d.findVertex(reference); found != nil && found.block != nil {
+		return found.block.Encoding, nil
+	}
+	return nil, nil
+}
+
+// listHistory returns roots and, once each, the ancestors above baseRound reached through those that
 // shouldFollow accepts.
 func (d *dag) listHistory(roots []*vertex, shouldFollow func(*vertex) bool) []*vertex {
 	d.traversalID++
@@ -130,7 +171,7 @@ func (d *dag) listHistory(roots []*vertex, shouldFollow func(*vertex) bool) []*v
 	}
 	for index := 0; index < len(history); index++ {
 		for _, reference := range history[index].Header.Parents {
-			if parent := d.vertices[reference]; parent != nil && parent.traversalID != d.traversalID && shouldFollow(parent) {
+			if parent := d.findVertex(reference); parent != nil && parent.traversalID != d.traversalID && shouldFollow(parent) {
 				parent.traversalID = d.traversalID
 				history = append(history, parent)
 			}
@@ -150,11 +191,11 @@ func findPreviousRoundParent(header *record.BlockHeader, author record.Owner) *r
 }
 
 // appendPreviousRoundParents appends the parents of child in the round before its own, which must be
-// above gcRound.
+// above baseRound.
 func (d *dag) appendPreviousRoundParents(parents []*vertex, child *vertex) []*vertex {
 	for _, reference := range child.Header.Parents {
 		if reference.Round == child.reference.Round-1 {
-			parents = append(parents, d.vertices[reference])
+			parents = append(parents, d.findVertex(reference))
 		}
 	}
 	return parents

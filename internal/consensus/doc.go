@@ -7,12 +7,20 @@
 //
 // Safety rests on these invariants:
 //
-//   - A block enters the DAG only after its parents above the GC round (admit.go, pending.go).
+//   - A block enters the DAG only after its parents above the base round (admit.go, pending.go).
 //   - A leader's decision is a function of the DAG that more blocks never change (commitrule.go).
 //   - A commit is a function of its leaders and the Position before it (linearize.go).
 //   - The seat signs rounds in ascending order, above any that it signed before it started
 //     (start.go, package recovery), and no block or commit leaves before its history is synced (Output).
 //
+// Progress rests on availability: every honest seat can get the history of every honest block.
+//
+//   - The base round comes from a snapshot that any peer can install (dag.go).
+//   - No limit discards a header that an honest block's history needs (sponsor.go), and a seat links only
+//     such history (linkable.go).
+//   - A dropped payload is fetched again (fetch.go), and any stored block can be served (read.go).
+//
 // Everything else affects only speed and memory: when to propose (pacer.go), what to link (link.go,
-// reputation.go), and how missing blocks travel (fetch.go, catchup.go, serve.go). Every timeout is local.
+// overdue.go, reputation.go), which payloads stay in memory (payloads.go), and how whole rounds travel
+// (catchup.go). Every timeout is local.
 package consensus

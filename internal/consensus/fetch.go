@@ -10,9 +10,12 @@ import (
 
 const (
 	minFetchRetryInterval = 16 * time.Millisecond
-	// A block that an honest seat provably holds is retried more often than one that may not exist.
-	maxHeldFetchDoublings     = 4
-	maxUnprovenFetchDoublings = 8
+	maxFetchDoublings     = 4
+	// retrySpacing is the mean time between two retries for one sponsor. So invented parents cost the
+	// peers a bounded rate of requests, and delay no other sponsor's blocks.
+	retrySpacing = time.Millisecond
+	// A missing block that is historyRounds below the quorum round is requested with its ancestors.
+	historyRounds = 8
 )
 
 // fetchTimer is obsolete if its block has arrived or has another fetchTime.
@@ -53,12 +56,18 @@ func (c *Core) scheduleFetch(missing *pendingBlock) {
 	}
 }
 
+// restartFetch asks the holders of a block once more, starting now.
+func (c *Core) restartFetch(missing *pendingBlock) {
+	missing.askedPeers, missing.retryCount = 0, 0
+	c.setFetchTime(missing, c.now.Monotonic+1)
+}
+
 // fetchMissingBlocks sends the requests that are due, batched by peer.
 func (c *Core) fetchMissingBlocks() {
-	var requests [record.OwnerCount][]record.BlockReference
+	var dueBlocks [record.OwnerCount][]*pendingBlock
 	for len(c.fetchQueue) > 0 {
 		timer := c.fetchQueue[0]
-		isObsolete := timer.missing.isFetchEnded || timer.missing.fetchTime != timer.time
+		isObsolete := !timer.missing.needsFetch() || timer.missing.fetchTime != timer.time
 		if !isObsolete && timer.time > c.now.Monotonic+1 {
 			c.wakeAt(timer.time)
 			break
@@ -68,24 +77,69 @@ func (c *Core) fetchMissingBlocks() {
 			continue
 		}
 		if seat, found := c.chooseFetchPeer(timer.missing); found {
-			requests[seat] = append(requests[seat], timer.missing.reference)
+			dueBlocks[seat] = append(dueBlocks[seat], timer.missing)
 		}
 	}
 	for seat := range c.connected.all() {
-		for references := range slices.Chunk(requests[seat], maxFetchReferences) {
-			c.stats.FetchRequests++
-			c.sendMessage(newSeatSet(seat), &Message{Kind: KindFetchRequest, references: references})
+		if len(dueBlocks[seat]) > 0 {
+			c.requestBlocks(seat, c.listFetchReferences(dueBlocks[seat]), c.findHistoryAuthors(dueBlocks[seat]))
 		}
 	}
 }
 
+func (c *Core) requestBlocks(seat record.Owner, references []record.BlockReference, historyAuthors seatSet) {
+	for chunk := range slices.Chunk(references, c.config.Limits.ResponseBlocks) {
+		c.stats.FetchRequests++
+		c.sendMessage(newSeatSet(seat), &Message{Kind: KindFetchRequest, references: chunk, historyAuthors: historyAuthors})
+	}
+}
+
+// findHistoryAuthors returns the authors of what may be a long private chain, which would otherwise
+// take a round trip for each block on the way down.
+func (c *Core) findHistoryAuthors(dueBlocks []*pendingBlock) (authors seatSet) {
+	for _, missing := range dueBlocks {
+		if missing.header == nil && missing.reference.Round+historyRounds <= c.dag.quorumRound {
+			authors.add(missing.reference.Author)
+			authors.add(missing.children[0].reference.Author)
+		}
+	}
+	return authors
+}
+
+// listFetchReferences returns dueBlocks, and then the nearest descendants that lack their payloads. Those
+// would otherwise take a round trip each on the way up.
+func (c *Core) listFetchReferences(dueBlocks []*pendingBlock) (references []record.BlockReference) {
+	for index := 0; index < len(dueBlocks); index++ {
+		entry := dueBlocks[index]
+		if entry.block == nil {
+			references = append(references, entry.reference)
+		}
+		for _, child := range entry.children {
+			if entry.header == nil || len(dueBlocks) >= c.config.Limits.ResponseBlocks {
+				break
+			}
+			if !slices.Contains(dueBlocks, child) {
+				dueBlocks = append(dueBlocks, child)
+			}
+		}
+	}
+	return references
+}
+
+// isFetchDeferred reports whether a range will bring the block sooner, or its payload would be dropped.
+func (c *Core) isFetchDeferred(missing *pendingBlock) bool {
+	if missing.header != nil {
+		return !c.canStorePayload(missing.reference, missing.holders)
+	}
+	return c.isBehind() && missing.reference.Round > c.dag.quorumRound && c.findFirstHeader(missing.reference) == nil
+}
+
 // chooseFetchPeer asks each holder once, in quick succession, and then all peers in turn, with
-// backoff. It sets the next fetch time.
+// backoff. Their responses also make them holders, which can prove a twin. It sets the next fetch time.
 func (c *Core) chooseFetchPeer(missing *pendingBlock) (seat record.Owner, found bool) {
 	now, timeout := c.now.Monotonic, c.pacer.getLeaderTimeout()
 	candidates := missing.holders & c.connected &^ missing.askedPeers
-	if c.isBehind() && missing.reference.Round > c.dag.quorumRound {
-		// Ranges bring this block faster.
+	if c.isFetchDeferred(missing) {
 		candidates = 0
 	} else if candidates == 0 {
 		candidates = c.connected
@@ -100,12 +154,28 @@ func (c *Core) chooseFetchPeer(missing *pendingBlock) (seat record.Owner, found 
 		c.setFetchTime(missing, now+timeout/2)
 		return seat, found
 	}
-	maxDoublings := maxUnprovenFetchDoublings
-	if missing.holders.hasHonestSeat() {
-		maxDoublings = maxHeldFetchDoublings
-	}
+	retryTime := &c.retryTimes[findSponsor(missing.reference.Author, missing.holders)]
+	*retryTime = max(*retryTime, now) + retrySpacing
 	// Retries are aligned to their interval, so that invented references share few requests.
-	interval := minFetchRetryInterval << min(missing.retryCount, maxDoublings)
-	c.setFetchTime(missing, (now + timeout + interval).Truncate(interval))
+	interval := minFetchRetryInterval << min(missing.retryCount, maxFetchDoublings)
+	c.setFetchTime(missing, (max(now+timeout, *retryTime) + interval).Truncate(interval))
 	return seat, found
+}
+
+// receiveFetchResponse asks source at once for what did not fit, if the rest was of use.
+func (c *Core) receiveFetchResponse(source record.Owner, response *Message) {
+	isUseful := false
+	for index, block := range response.Blocks {
+		entry := c.pending.byReference[block.Reference]
+		wasNeeded := entry != nil && entry.needsFetch()
+		c.receiveBlock(arrival{block: block, source: source, isSourcesFirst: response.twinMask>>index&1 == 0})
+		isUseful = isUseful || wasNeeded && !entry.needsFetch()
+	}
+	for _, reference := range response.references {
+		if omitted := c.pending.byReference[reference]; isUseful && omitted != nil && omitted.needsFetch() && omitted.holders.contains(source) {
+			c.stats.OmittedBlocks++
+			omitted.askedPeers.remove(source)
+			c.setFetchTime(omitted, c.now.Monotonic+1)
+		}
+	}
 }

@@ -136,6 +136,13 @@ func newDriver(t *testing.T, consortium *testconsortium.Consortium, owner record
 	return d
 }
 
+func setAuthorRate(bytesPerSecond int64) func(*Config) {
+	return func(config *Config) {
+		config.Limits = DefaultLimits
+		config.Limits.AuthorBytesPerSecond = bytesPerSecond
+	}
+}
+
 // start connects all peers. The seat does not resume, so it only follows the log.
 func (d *driver) start() *driver {
 	d.Start(Time{Monotonic: d.now})
@@ -184,7 +191,7 @@ func (d *driver) advance(elapsed time.Duration) {
 	}
 	envelopes := d.last.Messages
 	for _, read := range d.last.Reads {
-		envelope, err := read.Serve(d.readRound)
+		envelope, err := read.Serve(newMemoryStore(d.stored))
 		require.NoError(d.t, err)
 		envelopes = append(envelopes, envelope)
 	}
@@ -199,13 +206,33 @@ func (d *driver) advance(elapsed time.Duration) {
 	}
 }
 
-func (d *driver) readRound(round uint64) (encodings [][]byte, _ error) {
-	for _, block := range d.stored {
-		if block.Reference.Round == round {
-			encodings = append(encodings, block.Encoding)
-		}
+// memoryStore is a BlockStore. It holds each round's blocks in the order of their arrival, as the WAL does.
+type memoryStore map[uint64][]*Block
+
+func newMemoryStore(blocks []*Block) memoryStore {
+	store := memoryStore{}
+	store.appendBlocks(blocks)
+	return store
+}
+
+func (s memoryStore) appendBlocks(blocks []*Block) {
+	for _, block := range blocks {
+		s[block.Reference.Round] = append(s[block.Reference.Round], block)
 	}
-	return encodings, nil
+}
+
+func (s memoryStore) ListBlocks(round uint64) (references []record.BlockReference) {
+	for _, block := range s[round] {
+		references = append(references, block.Reference)
+	}
+	return references
+}
+
+func (s memoryStore) ReadBlock(reference record.BlockReference) ([]byte, error) {
+	if index := slices.Index(s.ListBlocks(reference.Round), reference); index >= 0 {
+		return s[reference.Round][index].Encoding, nil
+	}
+	return nil, nil
 }
 
 // takeSent returns the messages of kind that were sent since the last call, and forgets all others.

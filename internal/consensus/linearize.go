@@ -8,17 +8,7 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// payloadRetentionRounds is how long a delivered payload stays in memory for peers' fetches.
-const payloadRetentionRounds = 32
-
-// retainedPayload is a vertex whose block is released once the quorum round is above untilRound.
-type retainedPayload struct {
-	vertex     *vertex
-	untilRound uint64
-}
-
-// commitLeaders emits every decided round. Raising the GC round can resolve suspended blocks, which
-// can decide more, so it repeats until the DAG stands still.
+// commitLeaders emits every decided round.
 func (c *Core) commitLeaders() {
 	for c.isDAGChanged {
 		c.isDAGChanged = false
@@ -74,18 +64,9 @@ func (c *Core) deliverCommit(leaders []*vertex) {
 	position := &c.position
 	position.setLeader(leaders[0].reference)
 	history := c.dag.listHistory(leaders, func(parent *vertex) bool { return position.isDeliverable(parent.reference) })
-	slices.SortFunc(history, compareForDelivery)
-
-	commit := &Commit{Index: position.Index, Leader: position.Leader, Blocks: make([]*Block, 0, len(history))}
-	for _, delivered := range history {
-		if reference := delivered.reference; position.isDeliverable(reference) {
-			position.markDelivered(reference)
-			commit.Blocks = append(commit.Blocks, delivered.block)
-			for _, twin := range c.dag.getRound(reference.Round).vertices[reference.Author] {
-				c.retireVertex(twin)
-			}
-		}
-	}
+	sortForDelivery(history)
+	commit := &Commit{Index: position.Index, Leader: position.Leader, Blocks: c.deliverBlocks(history)}
+	c.markShared(leaders...)
 
 	parents := c.dag.appendPreviousRoundParents(make([]*vertex, 0, record.OwnerCount), leaders[0])
 	previousClockMs := position.ClockMs
@@ -93,6 +74,7 @@ func (c *Core) deliverCommit(leaders []*vertex) {
 	commit.ClockMs = position.ClockMs
 	commit.WallTimeMs = computeMedian(parents, func(parent *vertex) uint64 { return parent.Header.WallTimeMs })
 
+	previousGCRound := position.GCRound
 	position.advanceGCRound(uint64(c.config.Manifest.GCDepthRounds))
 	if intervalMs := uint64(c.config.Manifest.SnapshotIntervalMs); position.ClockMs/intervalMs != previousClockMs/intervalMs {
 		commit.Position = position.encode()
@@ -100,18 +82,44 @@ func (c *Core) deliverCommit(leaders []*vertex) {
 	c.output.Commits = append(c.output.Commits, commit)
 	c.output.Sync = true
 	c.pacer.addCommit()
-	c.collectGarbage()
+	c.dag.visitRounds(previousGCRound+1, position.GCRound, c.collectVertex)
+}
+
+// deliverBlocks returns the first block of each deliverable author and round in history. It leaves out
+// an author's payloads beyond twice what an honest one has undelivered, which bounds the commit's memory.
+func (c *Core) deliverBlocks(history []*vertex) []*Block {
+	blocks := make([]*Block, 0, len(history))
+	var payloadBytes [record.OwnerCount]int
+	for _, delivered := range history {
+		reference := delivered.reference
+		if !c.position.isDeliverable(reference) {
+			continue
+		}
+		c.position.markDelivered(reference)
+		if payloadBytes[reference.Author] += delivered.payloadBytes; payloadBytes[reference.Author] <= c.config.Limits.getAuthorBytes() {
+			blocks = append(blocks, delivered.getCommitBlock())
+			c.accounts.release(delivered)
+		} else {
+			c.stats.BlocksOverCommitLimit++
+			c.collectVertex(delivered)
+		}
+		for _, twin := range c.dag.getRound(reference.Round).vertices[reference.Author] {
+			c.retireVertex(twin)
+		}
+	}
+	return blocks
+}
+
+func sortForDelivery(vertices []*vertex) {
+	slices.SortFunc(vertices, func(first, second *vertex) int { return compareForDelivery(first.reference, second.reference) })
 }
 
 // compareForDelivery sorts by round, then by author starting at the round's first leader, then by digest.
-func compareForDelivery(first, second *vertex) int {
-	getRank := func(reference *record.BlockReference) record.Owner {
+func compareForDelivery(first, second record.BlockReference) int {
+	getRank := func(reference record.BlockReference) record.Owner {
 		return (reference.Author + record.OwnerCount - GetFirstLeader(reference.Round)) % record.OwnerCount
 	}
-	return cmp.Or(
-		cmp.Compare(first.reference.Round, second.reference.Round),
-		cmp.Compare(getRank(&first.reference), getRank(&second.reference)),
-		bytes.Compare(first.reference.Digest[:], second.reference.Digest[:]))
+	return cmp.Or(cmp.Compare(first.Round, second.Round), cmp.Compare(getRank(first), getRank(second)), bytes.Compare(first.Digest[:], second.Digest[:]))
 }
 
 // computeMedian returns a value between two honest ones, given five or more parents.
@@ -124,38 +132,15 @@ func computeMedian(parents []*vertex, getValue func(*vertex) uint64) uint64 {
 	return values[len(values)/2]
 }
 
-// retireVertex records that no later commit delivers retired.
-func (c *Core) retireVertex(retired *vertex) {
-	if retired.undelivered {
-		retired.undelivered = false
-		c.undeliveredBytes[retired.reference.Author] -= len(retired.block.Payload)
-		c.retainedPayloads = append(c.retainedPayloads, retainedPayload{retired, c.dag.quorumRound + payloadRetentionRounds})
+// collectVertex gives up the delivery of a block, unless it was delivered.
+func (c *Core) collectVertex(collected *vertex) {
+	if !collected.undelivered {
+		return
 	}
-}
-
-// collectGarbage brings the DAG and the pending blocks to the position's GC round.
-func (c *Core) collectGarbage() {
-	c.dag.collect(c.position.GCRound, func(removed *vertex) {
-		if !removed.undelivered {
-			return
-		}
-		c.stats.CollectedBlocks++
-		// A block collected during the replay was already collected, and proposed again, before the restart.
-		if payload := removed.block.Payload; removed.reference.Author == c.config.Owner && len(payload) > 0 && c.isStarted {
-			c.reproposals = append(c.reproposals, payload)
-		}
-		c.retireVertex(removed)
-	})
-	c.releasePayloads()
-	for _, block := range c.pending.collect(c.position.GCRound) {
-		c.acceptBlock(block)
+	c.stats.CollectedBlocks++
+	// A block collected during the replay was already collected, and proposed again, before the restart.
+	if collected.reference.Author == c.config.Owner && collected.payloadBytes > 0 && c.isStarted {
+		c.reproposals = append(c.reproposals, collected.block.Payload)
 	}
-}
-
-func (c *Core) releasePayloads() {
-	for len(c.retainedPayloads) > 0 && c.retainedPayloads[0].untilRound < c.dag.quorumRound {
-		c.retainedPayloads[0].vertex.block = nil
-		c.retainedPayloads[0].vertex = nil
-		c.retainedPayloads = c.retainedPayloads[1:]
-	}
+	c.retireVertex(collected)
 }

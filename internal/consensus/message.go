@@ -17,29 +17,30 @@ const (
 	KindProposal uint8 = iota + 1
 	// KindFetchRequest asks for the blocks with the given references.
 	KindFetchRequest
-	// KindFetchResponse carries the requested blocks that the sender holds, or blocks that it
-	// forwards unasked.
+	// KindFetchResponse carries blocks of the sender's DAG, which were requested or which it forwards unasked.
 	KindFetchResponse
 	// KindRangeRequest asks for all blocks from a round upward.
 	KindRangeRequest
-	// KindRangeResponse carries the blocks of as many rounds as fit, ascending.
+	// KindRangeResponse carries each author's first block in as many rounds as fit, ascending.
 	KindRangeResponse
 	// KindRecoveryQuery is a starting seat's question about its own past.
 	KindRecoveryQuery
 	// KindRecoveryAnswer answers KindRecoveryQuery.
 	KindRecoveryAnswer
+	// KindEquivocation carries the headers of two twins.
+	KindEquivocation
 
 	// FirstKind is the lowest kind.
 	FirstKind = KindProposal
 	// LastKind is the highest kind.
-	LastKind = KindRecoveryAnswer
+	LastKind = KindEquivocation
 )
 
 const (
 	// MaxMessageBytes limits the body of a message.
 	MaxMessageBytes = 12 << 20
 
-	maxMessageBlocks   = 4096
+	maxMessageBlocks   = 1024
 	maxFetchReferences = 64
 	// minParallelBlocks is the size from which a message's blocks are verified on several cores.
 	minParallelBlocks = 32
@@ -55,14 +56,20 @@ type Message struct {
 	relayAuthors seatSet
 	// firstStoredRound, in a proposal or range response, is the lowest round that the sender serves.
 	firstStoredRound uint64
-	references       []record.BlockReference
+	// baseRound, in a proposal, is the sender's base round.
+	baseRound uint64
+	// references are the blocks that a fetch request asks for, or that did not fit its response.
+	references []record.BlockReference
+	// historyAuthors, in a fetch request, asks also for the ancestors that paths of these authors reach.
+	historyAuthors seatSet
+	// twinMask, in a fetch response, has bit i set if a twin of block i entered the sender's DAG before it.
+	twinMask uint64
 	// firstRound is the first round of a range request, and identifies the request in its response.
 	firstRound uint64
-	// nextRound is the first round that a range response does not cover.
-	nextRound uint64
-	nonce     uint64
-	answer    answer
-	encodings [][]byte
+	twins      *equivocation
+	nonce      uint64
+	answer     answer
+	encodings  [][]byte
 }
 
 func (m *Message) code(c *codec.Codec) {
@@ -70,23 +77,32 @@ func (m *Message) code(c *codec.Codec) {
 	case KindProposal:
 		m.relayAuthors.code(c)
 		c.SafeInteger("first stored round", &m.firstStoredRound)
+		c.SafeInteger("base round", &m.baseRound)
 		m.codeBlocks(c, 1)
 	case KindFetchRequest:
 		codec.List(c, "references", &m.references, maxFetchReferences, (*record.BlockReference).Code)
+		m.historyAuthors.code(c)
 	case KindFetchResponse:
+		codec.List(c, "omitted references", &m.references, maxFetchReferences, (*record.BlockReference).Code)
+		c.Uint64(&m.twinMask)
 		m.codeBlocks(c, maxFetchReferences)
 	case KindRangeRequest:
 		c.SafeInteger("first round", &m.firstRound)
 	case KindRangeResponse:
 		c.SafeInteger("first stored round", &m.firstStoredRound)
 		c.SafeInteger("first round", &m.firstRound)
-		c.SafeInteger("next round", &m.nextRound)
 		m.codeBlocks(c, maxMessageBlocks)
 	case KindRecoveryQuery:
 		c.Uint64(&m.nonce)
 	case KindRecoveryAnswer:
 		c.Uint64(&m.nonce)
 		m.answer.code(c)
+	case KindEquivocation:
+		if c.Decoding() {
+			m.twins = new(equivocation)
+		}
+		m.twins[0].Code(c)
+		m.twins[1].Code(c)
 	default:
 		c.Failf("kind is outside the range %d to %d", FirstKind, LastKind)
 	}
@@ -107,11 +123,6 @@ func (m *Message) encode() []byte {
 	return codec.Append(make([]byte, 0, capacity), codec.Func(m.code))
 }
 
-// EncodeProposal returns the body of a KindProposal message that carries only block.
-func EncodeProposal(block *Block) []byte {
-	return (&Message{Kind: KindProposal, encodings: [][]byte{block.Encoding}}).encode()
-}
-
 // DecodeMessage decodes body and verifies every signature and digest in it. An error proves that the
 // sender is faulty. The message may alias body. It is safe for concurrent use.
 func DecodeMessage(m *manifest.Manifest, kind uint8, body []byte) (*Message, error) {
@@ -129,6 +140,9 @@ func decodeMessage(m *manifest.Manifest, kind uint8, body []byte, decoder blockD
 	}
 	if err == nil && kind == KindRecoveryAnswer {
 		err = message.answer.verify(m)
+	}
+	if err == nil && kind == KindEquivocation {
+		err = message.twins.verify(m)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("consensus message of kind %d: %w", kind, err)

@@ -55,7 +55,8 @@ func FuzzDecodeMessage(f *testing.F) {
 		{Kind: KindFetchRequest, references: b.listReferences(2, "bc")},
 		{Kind: KindFetchResponse, encodings: encodings},
 		{Kind: KindRangeRequest, firstRound: 1},
-		{Kind: KindRangeResponse, firstRound: 1, nextRound: 3, encodings: encodings},
+		{Kind: KindRangeResponse, firstRound: 1, encodings: encodings},
+		{Kind: KindEquivocation, twins: &equivocation{blocks[0].SignedBlockHeader, b.addBlock(1, 1, nil, nil).SignedBlockHeader}},
 		{Kind: KindRecoveryQuery, nonce: 3},
 		{Kind: KindRecoveryAnswer, nonce: 7, answer: answer{Answer: recovery.Answer{ProvenRound: 1}, newestHeader: &blocks[0].SignedBlockHeader}},
 	} {

@@ -21,17 +21,19 @@ type Output struct {
 	// SetRecovering asks to store and sync the recovering mark.
 	SetRecovering bool
 	// Append lists the blocks that entered the DAG, parents first, to be appended to the WAL. It
-	// holds neither replayed blocks nor duplicates, so it is also the list of payloads to prefetch.
+	// holds neither replayed blocks nor duplicates.
 	Append []*Block
+	// Prefetch lists the new blocks, replayed ones too, whose payloads a commit may deliver from memory.
+	Prefetch []*Block
 	// Sync asks to sync everything appended so far, by earlier outputs too.
 	Sync bool
 	// ClearRecovering asks to remove the recovering mark.
 	ClearRecovering bool
 	// Messages are to be sent. One may be dropped if the peer is disconnected or its queue is full.
 	Messages []Envelope
-	// Commits are to be applied, in order.
+	// Commits are to be applied, in order, each after its LoadPayloads.
 	Commits []*Commit
-	// Reads are peers' requests for blocks that only the WAL holds. They may be served on another
+	// Reads are responses with blocks that only the WAL holds. They may be served on another
 	// goroutine, and dropped if its queue is full.
 	Reads []Read
 	// Equivocations holds pairs of different headers with one author and round, at a bounded rate.
@@ -89,7 +91,13 @@ type Status struct {
 	ClockMs     uint64
 	// LeaderTimeout is the current limit on the wait for a leader.
 	LeaderTimeout time.Duration
-	Peers         [record.OwnerCount]PeerStatus
+	// BaseRound is the round above which the DAG holds the whole history of each of its blocks.
+	BaseRound uint64
+	// PendingBlocks counts the missing and suspended blocks.
+	PendingBlocks int
+	// PayloadBytes sums the payloads that the core holds in memory.
+	PayloadBytes int
+	Peers        [record.OwnerCount]PeerStatus
 }
 
 // PeerStatus describes one peer. The seat's own entry is connected and has its own round.
@@ -123,4 +131,20 @@ type Stats struct {
 	InstalledPositions uint64
 	FenceResumes       uint64
 	DiskResumes        uint64
+
+	// The remaining fields count how often each limit or exception took effect.
+	BlocksAboveCeiling     uint64
+	SponsoredTwins         uint64
+	ProvenTwins            uint64
+	DroppedTwins           uint64
+	PayloadsOverAccount    uint64 // dropped, since their sponsor's account was full
+	AccountOverrides       uint64 // payloads kept all the same, since the seat may need them
+	PayloadsOverSuspension uint64 // dropped until their parents are resolved
+	EvictedPayloads        uint64 // left memory before their delivery
+	BlocksOverCommitLimit  uint64
+	FloodRestrictions      uint64
+	FullBacklogs           uint64 // own blocks that were empty because of Limits.BacklogBytes
+	OmittedBlocks          uint64 // requested again, since they did not fit a response
+	HolderQueries          uint64
+	RangeTimeouts          uint64
 }

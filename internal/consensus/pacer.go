@@ -123,7 +123,7 @@ func (c *Core) isRoundDue(round uint64) bool {
 	}
 	leaders, shouldWait := c.findAwaitedLeaders(round - 1)
 	timeout := max(pacer.getLeaderTimeout(), pacer.stallTimeout)
-	if pacer.stallTimeout == 0 && !(c.dag.getAuthors(round-1) &^ c.getUnlinkedAuthors(round-1)).isQuorum() {
+	if pacer.stallTimeout == 0 && !(c.dag.getLinkableAuthors(round-1) &^ c.getUnlinkedAuthors(round-1)).isQuorum() {
 		timeout = min(unlinkedTimeoutFactor*timeout, maxLeaderTimeout)
 	}
 	if deadline := pacer.quorumTime + timeout; shouldWait && now < deadline {
@@ -180,7 +180,7 @@ func (c *Core) getRoundInterval(round uint64) time.Duration {
 // which leaders the wait is charged to.
 func (c *Core) findAwaitedLeaders(round uint64) (leaders seatSet, shouldWait bool) {
 	avoided := c.getAvoidedAuthors(round)
-	present := c.dag.getAuthors(round) &^ avoided
+	present := c.dag.getLinkableAuthors(round) &^ avoided
 	expected := c.getTimelyAuthors(round) &^ avoided &^ present
 	if expected == 0 || round == 0 {
 		return 0, false

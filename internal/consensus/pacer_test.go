@@ -253,13 +253,13 @@ func TestCollectedPayloadIsProposedAgain(t *testing.T) {
 
 func TestBacklogStopsNewRequests(t *testing.T) {
 	b := newBuilder(oneLeader)
-	d := newDriver(t, oneLeader, 0, func(config *Config) { config.AuthorBytesPerSecond = 1 << 40 }).start()
+	d := newDriver(t, oneLeader, 0, setAuthorRate(1 << 40)).start()
 	d.payloads = slices.Repeat([][]byte{make([]byte, MaxPayloadBytes)}, 20)
 	d.resume()
 	for range 14 {
 		d.follow(b, "bcdef", false)
 	}
-	require.Len(t, d.payloads, 20-backlogBytes/MaxPayloadBytes)
+	require.Len(t, d.payloads, 20-DefaultLimits.BacklogBytes/backlogDivisor/MaxPayloadBytes)
 }
 
 func TestTwoLiarsNeitherHastenNorStopTheLogClock(t *testing.T) {

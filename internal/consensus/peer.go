@@ -12,6 +12,7 @@ type peer struct {
 	// round is the highest round that the peer claims to have reached.
 	round            uint64
 	firstStoredRound uint64
+	baseRound        uint64
 	// relayAuthors are the authors whose blocks the peer asked us to relay.
 	relayAuthors seatSet
 	// newestHeader is the highest verified header of this author, from any source. It survives GC.
@@ -23,9 +24,6 @@ type peer struct {
 	authorBucket byteBucket
 	// overheadBucket is charged for serving the peer's requests, and for useless blocks that it sent.
 	overheadBucket byteBucket
-	// twinBucket is charged for the twins that the peer sent, which bounds a flood of twins that
-	// reference each other.
-	twinBucket byteBucket
 	// restrictedUntil is the end of a restriction of this author.
 	restrictedUntil time.Duration
 	// restriction is its duration.
@@ -73,11 +71,10 @@ func (p *peer) isThrottled(now time.Duration) bool {
 	return now < p.restrictedUntil || p.authorBucket.isInDebt(now)
 }
 
-func newPeer(authorBytesPerSecond int64) peer {
+func newPeer(limits *Limits) peer {
 	return peer{
-		authorBucket:   byteBucket{bytesPerSecond: authorBytesPerSecond, capacity: 250 * time.Millisecond},
-		overheadBucket: byteBucket{bytesPerSecond: 4 * max(authorBytesPerSecond, DefaultAuthorBytesPerSecond), capacity: 250 * time.Millisecond},
-		twinBucket:     byteBucket{bytesPerSecond: 4 << 20, capacity: 2 * time.Second},
+		authorBucket:   byteBucket{bytesPerSecond: limits.AuthorBytesPerSecond, capacity: 250 * time.Millisecond},
+		overheadBucket: byteBucket{bytesPerSecond: limits.OverheadBytesPerSecond, capacity: 250 * time.Millisecond},
 	}
 }
 

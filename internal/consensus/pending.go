@@ -8,67 +8,98 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// pendingBlock is a block that is not in the DAG yet: missing, if block is nil, or else suspended
-// until its parents are resolved.
+// pendingBlock is a block that is not in the DAG yet: missing, if header is nil, or else suspended
+// until its parents are resolved and its payload is at hand.
 type pendingBlock struct {
 	reference record.BlockReference
-	block     *Block
-	// source is the peer whose budget the suspended block counts against.
-	source          record.Owner
+	header    *record.SignedBlockHeader
+	// block is nil unless the payload is kept, which then counts against sponsor.
+	block   *Block
+	sponsor sponsor
+	// isStreamed means that the author sent it.
+	isStreamed      bool
 	unresolvedCount int
 	children        []*pendingBlock
-	// holders sent this block or a descendant. An honest one has it in its DAG.
-	holders seatSet
+	// holders signed or sent this block or a descendant. An honest one has it in its DAG.
+	holders    seatSet
+	isResolved bool
 
-	// The fetch of a missing block.
-	askedPeers   seatSet
-	lastPeer     record.Owner
-	retryCount   int
-	fetchTime    time.Duration
-	isFetchEnded bool
+	// The fetch of a block that is needed.
+	askedPeers seatSet
+	lastPeer   record.Owner
+	retryCount int
+	fetchTime  time.Duration
 }
 
-// pendingSet holds the pending blocks above gcRound.
+// needsFetch reports whether the block is missing, or lacks nothing but its payload.
+func (p *pendingBlock) needsFetch() bool {
+	return !p.isResolved && p.block == nil && p.unresolvedCount == 0
+}
+
+// authorRound names the blocks of one author in one round.
+type authorRound struct {
+	round  uint64
+	author record.Owner
+}
+
+func getAuthorRound(reference record.BlockReference) authorRound {
+	return authorRound{reference.Round, reference.Author}
+}
+
+// pendingSet holds the pending blocks above baseRound.
 type pendingSet struct {
-	gcRound     uint64
+	baseRound   uint64
 	byReference map[record.BlockReference]*pendingBlock
-	byRound     map[uint64][]*pendingBlock
-	// suspendedBytes is indexed by source.
-	suspendedBytes [record.OwnerCount]int
+	// firstHeaders holds one suspended header of an author and round, at least until the DAG has one.
+	firstHeaders map[authorRound]*record.SignedBlockHeader
+	// twinCounts counts the twins that were kept since the start, also those now in the DAG, by sponsor.
+	twinCounts     map[authorRound][sponsorCount]uint8
+	suspendedBytes [sponsorCount]int
 }
 
-func newPendingSet(gcRound uint64) *pendingSet {
-	return &pendingSet{gcRound: gcRound, byReference: map[record.BlockReference]*pendingBlock{}, byRound: map[uint64][]*pendingBlock{}}
+func newPendingSet(baseRound uint64) *pendingSet {
+	return &pendingSet{
+		baseRound: baseRound, byReference: map[record.BlockReference]*pendingBlock{},
+		firstHeaders: map[authorRound]*record.SignedBlockHeader{}, twinCounts: map[authorRound][sponsorCount]uint8{},
+	}
 }
-
-// computeMemoryCost bounds the number of small blocks too, and of the missing parents that they name.
-func computeMemoryCost(block *Block) int { return len(block.Encoding) + 16<<10 }
 
 func (s *pendingSet) getOrCreate(reference record.BlockReference) *pendingBlock {
 	entry := s.byReference[reference]
 	if entry == nil {
 		entry = &pendingBlock{reference: reference}
 		s.byReference[reference] = entry
-		s.byRound[reference.Round] = append(s.byRound[reference.Round], entry)
 	}
 	return entry
 }
 
-// findSuspended returns a suspended block of author in round, or nil.
-func (s *pendingSet) findSuspended(round uint64, author record.Owner) *Block {
-	for _, entry := range s.byRound[round] {
-		if entry.block != nil && entry.reference.Author == author {
-			return entry.block
-		}
-	}
-	return nil
+// findHeader returns a suspended header with the author and round of reference, or nil.
+func (s *pendingSet) findHeader(reference record.BlockReference) *record.SignedBlockHeader {
+	return s.firstHeaders[getAuthorRound(reference)]
 }
 
-// suspend stores block until all of unresolvedParents are resolved or collected.
-func (s *pendingSet) suspend(block *Block, source record.Owner, unresolvedParents []record.BlockReference) *pendingBlock {
+// addTwin counts a twin against account, unless that has maxCount with its author and round.
+func (s *pendingSet) addTwin(reference record.BlockReference, account sponsor, maxCount uint8) (isAdded bool) {
+	counts := s.twinCounts[getAuthorRound(reference)]
+	if counts[account] >= maxCount {
+		return false
+	}
+	counts[account]++
+	s.twinCounts[getAuthorRound(reference)] = counts
+	return true
+}
+
+// suspend keeps the header of block until all of unresolvedParents are resolved.
+func (s *pendingSet) suspend(block *Block, unresolvedParents []record.BlockReference) *pendingBlock {
 	entry := s.getOrCreate(block.Reference)
-	entry.block, entry.source, entry.unresolvedCount, entry.isFetchEnded = block, source, len(unresolvedParents), true
-	s.suspendedBytes[source] += computeMemoryCost(block)
+	if entry.header != nil {
+		return entry
+	}
+	// The header is copied, since a pointer into the block would keep the payload in memory.
+	entry.header, entry.unresolvedCount = new(block.SignedBlockHeader), len(unresolvedParents)
+	if s.findHeader(block.Reference) == nil {
+		s.firstHeaders[getAuthorRound(block.Reference)] = entry.header
+	}
 	for _, reference := range unresolvedParents {
 		parent := s.getOrCreate(reference)
 		parent.children = append(parent.children, entry)
@@ -76,67 +107,70 @@ func (s *pendingSet) suspend(block *Block, source record.Owner, unresolvedParent
 	return entry
 }
 
-// addHolders adds holders to entry and its pending ancestors, and passes each missing block that
-// gained a holder to onMissing.
-func (s *pendingSet) addHolders(entry *pendingBlock, holders seatSet, onMissing func(*pendingBlock)) {
+func (s *pendingSet) keepPayload(entry *pendingBlock, block *Block, account sponsor) {
+	entry.block, entry.sponsor = block, account
+	s.suspendedBytes[account] += len(block.Payload)
+}
+
+// addHolders is spreadHolders for an entry whose ancestors have all of its holders already.
+func (s *pendingSet) addHolders(entry *pendingBlock, holders seatSet, onNeeded func(*pendingBlock)) {
+	if holders&^entry.holders != 0 {
+		s.spreadHolders(entry, holders, onNeeded)
+	}
+}
+
+// spreadHolders adds holders to entry and its pending ancestors. It passes each block that gained a
+// holder and needs a fetch to onNeeded.
+func (s *pendingSet) spreadHolders(entry *pendingBlock, holders seatSet, onNeeded func(*pendingBlock)) {
+	update := func(updated *pendingBlock) (hasGained bool) {
+		hasGained = holders&^updated.holders != 0
+		if updated.holders |= holders; hasGained && updated.needsFetch() {
+			onNeeded(updated)
+		}
+		return hasGained
+	}
+	update(entry)
 	for stack := []*pendingBlock{entry}; len(stack) > 0; {
-		entry, stack = stack[len(stack)-1], stack[:len(stack)-1]
-		entry.holders |= holders
-		if entry.block == nil {
-			onMissing(entry)
+		if entry, stack = stack[len(stack)-1], stack[:len(stack)-1]; entry.header == nil {
 			continue
 		}
-		for _, reference := range entry.block.Header.Parents {
-			if parent := s.byReference[reference]; parent != nil && holders&^parent.holders != 0 {
-				parent.holders |= holders
+		for _, reference := range entry.header.Header.Parents {
+			if parent := s.byReference[reference]; parent != nil && update(parent) {
 				stack = append(stack, parent)
 			}
 		}
 	}
 }
 
-// resolve removes reference, and appends the blocks that waited for nothing else to ready. The
-// caller must add each of them to the DAG and resolve it in turn.
-func (s *pendingSet) resolve(reference record.BlockReference, ready []*Block) []*Block {
+// resolve removes reference, and appends the blocks that waited for no other parent to ready. The
+// caller must fetch each of them, or add it to the DAG and resolve it in turn.
+func (s *pendingSet) resolve(reference record.BlockReference, ready []*pendingBlock) []*pendingBlock {
 	entry := s.byReference[reference]
 	if entry == nil {
 		return ready
 	}
 	delete(s.byReference, reference)
-	if others := slices.DeleteFunc(s.byRound[reference.Round], func(other *pendingBlock) bool { return other == entry }); len(others) > 0 {
-		s.byRound[reference.Round] = others
-	} else {
-		delete(s.byRound, reference.Round)
-	}
+	delete(s.firstHeaders, getAuthorRound(reference))
 	if entry.block != nil {
-		s.suspendedBytes[entry.source] -= computeMemoryCost(entry.block)
+		s.suspendedBytes[entry.sponsor] -= len(entry.block.Payload)
 	}
 	for _, child := range entry.children {
-		if child.unresolvedCount--; child.unresolvedCount == 0 && child.reference.Round > s.gcRound {
-			ready = append(ready, child.block)
+		if child.unresolvedCount--; child.unresolvedCount == 0 && child.reference.Round > s.baseRound {
+			ready = append(ready, child)
 		}
 	}
-	entry.block, entry.children, entry.isFetchEnded = nil, nil, true
+	entry.block, entry.children, entry.isResolved = nil, nil, true
 	return ready
 }
 
-// collect raises the GC round and returns the blocks that this resolves, as resolve does.
-func (s *pendingSet) collect(gcRound uint64) (ready []*Block) {
-	var rounds []uint64
-	if gcRound-s.gcRound > uint64(len(s.byRound)) {
-		rounds = slices.DeleteFunc(slices.Sorted(maps.Keys(s.byRound)), func(round uint64) bool { return round > gcRound })
-	} else {
-		for round := s.gcRound + 1; round <= gcRound; round++ {
-			rounds = append(rounds, round)
-		}
-	}
-	s.gcRound = gcRound
-	for _, round := range rounds {
-		entries := s.byRound[round]
-		delete(s.byRound, round)
-		for _, entry := range entries {
-			ready = s.resolve(entry.reference, ready)
-		}
+// raiseBaseRound returns the blocks that the new base round makes ready, as resolve does.
+func (s *pendingSet) raiseBaseRound(baseRound uint64) (ready []*pendingBlock) {
+	s.baseRound = baseRound
+	maps.DeleteFunc(s.twinCounts, func(key authorRound, _ [sponsorCount]uint8) bool { return key.round <= baseRound })
+	references := slices.DeleteFunc(slices.Collect(maps.Keys(s.byReference)), func(reference record.BlockReference) bool { return reference.Round > baseRound })
+	slices.SortFunc(references, compareForDelivery)
+	for _, reference := range references {
+		ready = s.resolve(reference, ready)
 	}
 	return ready
 }

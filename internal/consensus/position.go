@@ -69,6 +69,11 @@ func (p *Position) isDeliverable(reference record.BlockReference) bool {
 		reference.Round > p.GCRound && !p.delivered[reference.Round-p.GCRound-1].contains(reference.Author)
 }
 
+// isDelivered reports whether reference is above GCRound, and a block with its round and author was delivered.
+func (p *Position) isDelivered(reference record.BlockReference) bool {
+	return reference.Round > p.GCRound && !p.isDeliverable(reference)
+}
+
 // setLeader starts the commit of leader.
 func (p *Position) setLeader(leader record.BlockReference) {
 	p.Index++

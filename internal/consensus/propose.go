@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"math"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
@@ -9,11 +8,10 @@ import (
 )
 
 const (
-	// Past either backlog limit, own blocks carry no new requests.
-	backlogBytes  = 8 << 20
-	backlogRounds = 64
-	// maxBacklogBytes is the own undelivered payload from which blocks are empty. Peers allow twice as much.
-	maxBacklogBytes = maxUndeliveredBytes / 2
+	// Own blocks carry no new requests from one part in backlogDivisor of Limits.BacklogBytes, or after
+	// backlogRounds without a commit.
+	backlogDivisor = 4
+	backlogRounds  = 64
 
 	// maxClockLeadMs is how far an own block's clock may be ahead of the log clock.
 	maxClockLeadMs = 2000
@@ -24,6 +22,7 @@ const (
 
 // proposeBlocks makes the own blocks that are due.
 func (c *Core) proposeBlocks() {
+	c.holderQuery.isAwaiting = false
 	if !c.recovery.IsResumed() || c.isBehind() {
 		return
 	}
@@ -33,7 +32,7 @@ func (c *Core) proposeBlocks() {
 		// never left out, since peers may still be waiting for this seat's block of it.
 		quorumRound := c.dag.quorumRound
 		round := max(c.recovery.GetOwnRound()+1, min(c.rule.decidedRound+waveRounds, quorumRound))
-		if round > quorumRound+1 || round == quorumRound+1 && !c.isRoundDue(round) {
+		if round > quorumRound+1 || !c.hasLinkableQuorum(round-1) || round == quorumRound+1 && !c.isRoundDue(round) {
 			return
 		}
 		if round > quorumRound && round > c.position.Leader.Round+stallRounds {
@@ -61,10 +60,8 @@ func (c *Core) proposeBlock(round uint64) {
 	block := NewBlock(c.config.Manifest, c.config.SigningKey, header, c.takePayload(round))
 	c.output.ClearRecovering = c.recovery.AddSignedRound(round) || c.output.ClearRecovering
 	c.output.Sync = true
-	c.acceptBlock(block)
-	for _, linked := range c.listUnsharedHistory(math.MaxInt, c.dag.vertices[block.Reference]) {
-		linked.isShared = true
-	}
+	c.acceptBlock(block, newSeatSet(c.config.Owner), false)
+	c.markShared(c.dag.findVertex(block.Reference))
 	c.ownBucket.charge(now, len(block.Encoding))
 	c.pacer.addProposal(now, &c.config)
 	c.stats.ProposedBlocks++
@@ -85,8 +82,12 @@ func (c *Core) readClockMs() uint64 {
 }
 
 func (c *Core) takePayload(round uint64) []byte {
-	undeliveredBytes := c.undeliveredBytes[c.config.Owner]
-	if undeliveredBytes >= maxBacklogBytes || c.ownBucket.isInDebt(c.now.Monotonic) {
+	limits := &c.config.Limits
+	if c.accounts.sumBytes(c.config.Owner) >= limits.BacklogBytes {
+		c.stats.FullBacklogs++
+		return nil
+	}
+	if c.ownBucket.isInDebt(c.now.Monotonic) {
 		return nil
 	}
 	if len(c.reproposals) > 0 {
@@ -97,7 +98,8 @@ func (c *Core) takePayload(round uint64) []byte {
 		return payload
 	}
 	c.hasPayload = false
-	return c.config.TakePayload(MaxPayloadBytes, undeliveredBytes >= backlogBytes || round > c.position.Leader.Round+backlogRounds)
+	isBacklogged := c.undeliveredBytes[c.config.Owner] >= limits.BacklogBytes/backlogDivisor || round > c.position.Leader.Round+backlogRounds
+	return c.config.TakePayload(limits.PayloadBytes, isBacklogged)
 }
 
 func (c *Core) sendProposal(recipients seatSet) {
@@ -106,6 +108,7 @@ func (c *Core) sendProposal(recipients seatSet) {
 			Kind:             KindProposal,
 			relayAuthors:     c.reputation.getRelayAuthors(c.dag.quorumRound),
 			firstStoredRound: c.firstStoredRound,
+			baseRound:        c.dag.baseRound,
 			encodings:        [][]byte{c.newestBlock.Encoding},
 		})
 	}
@@ -114,7 +117,7 @@ func (c *Core) sendProposal(recipients seatSet) {
 // retransmitProposal repeats the newest own block while no further one can follow it. That repairs
 // any loss, since a peer fetches the history of a block.
 func (c *Core) retransmitProposal() {
-	if c.newestBlock == nil || c.recovery.IsResumed() && c.dag.quorumRound >= c.newestBlock.Reference.Round {
+	if c.newestBlock == nil || c.recovery.IsResumed() && c.dag.quorumRound >= c.newestBlock.Reference.Round && !c.holderQuery.isAwaiting {
 		return
 	}
 	if now := c.now.Monotonic; now >= c.retransmitTime {

@@ -1,122 +1,81 @@
 package consensus
 
 import (
-	"fmt"
 	"slices"
 
-	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-const (
-	// A response ends after targetResponseBytes, and a range also after maxRangeRounds. No request is
-	// refused for its size: the peer asks again for the rest.
-	targetResponseBytes = 2 << 20
-	maxRangeRounds      = roundCeiling / 2
-)
+// fetchReadDivisor gives the charge for a fetch from the WAL, as a part of a full response. It is low
+// because a faulty seat can make an honest one ask for invented blocks. The caller paces the bytes of reads.
+const fetchReadDivisor = 8
 
-// Read is a peer's request for blocks that only the WAL holds.
-type Read struct {
-	Peer record.Owner
-
-	manifest *manifest.Manifest
-	// Own blocks above syncedRound may be in the WAL without being synced, so they are left out.
-	owner       record.Owner
-	syncedRound uint64
-	// response has the requested references, or else the requested first round.
-	response  Message
-	lastRound uint64
-}
-
-// Serve builds the response. readRound returns the Encoding of every WAL block of one round, or
-// none if it is pruned. Serve does not use the core, so it may run on any goroutine.
-func (r *Read) Serve(readRound func(round uint64) ([][]byte, error)) (Envelope, error) {
-	response := r.response
-	// byteCount is what was read, not what is sent, so that invented references cost no more than others.
-	byteCount := 0
-	appendRound := func(round uint64, isRequested func(record.BlockReference) bool) error {
-		encodings, err := readRound(round)
-		for _, encoding := range encodings {
-			block, err := DecodeStoredBlock(r.manifest, encoding)
-			if err != nil {
-				return err
-			}
-			isUnsynced := block.Reference.Author == r.owner && round > r.syncedRound
-			byteCount += len(encoding)
-			fits := byteCount < MaxMessageBytes-MaxBlockBytes && len(response.encodings) < maxMessageBlocks
-			if isRequested(block.Reference) && !isUnsynced && fits {
-				response.encodings = append(response.encodings, encoding)
-			}
-		}
-		return err
-	}
-	var err error
-	if response.Kind == KindRangeResponse {
-		for ; response.nextRound <= r.lastRound && byteCount < targetResponseBytes && err == nil; response.nextRound++ {
-			err = appendRound(response.nextRound, func(record.BlockReference) bool { return true })
-		}
-	}
-	for _, requested := range response.references {
-		if previousCount := len(response.encodings); byteCount < targetResponseBytes && err == nil {
-			err = appendRound(requested.Round, func(stored record.BlockReference) bool {
-				return stored == requested && len(response.encodings) == previousCount
-			})
-		}
-	}
-	if err != nil {
-		return Envelope{}, fmt.Errorf("reading blocks for seat %d: %w", r.Peer, err)
-	}
-	return Envelope{To: r.Peer, Kind: response.Kind, Body: response.encode()}, nil
-}
-
-// queueRead charges the peer for a full response, whose size is not known yet.
-func (c *Core) queueRead(source record.Owner, response Message, lastRound uint64) {
-	c.peers[source].overheadBucket.charge(c.now.Monotonic, targetResponseBytes)
-	c.output.Reads = append(c.output.Reads, Read{
-		Peer: source, manifest: c.config.Manifest, owner: c.config.Owner, syncedRound: c.recovery.GetOwnRound(),
-		response: response, lastRound: lastRound,
-	})
+func (c *Core) newRead(recipient record.Owner, response Message) Read {
+	return Read{Peer: recipient, owner: c.config.Owner, syncedRound: c.recovery.GetOwnRound(), maxBytes: c.config.Limits.ResponseBytes, response: response}
 }
 
 func (c *Core) serveRange(source record.Owner, firstRound uint64) {
-	response := Message{Kind: KindRangeResponse, firstStoredRound: c.firstStoredRound, firstRound: firstRound, nextRound: firstRound}
+	response := Message{Kind: KindRangeResponse, firstStoredRound: c.firstStoredRound, firstRound: firstRound}
 	if firstRound < c.firstStoredRound || firstRound > c.dag.getHighestRound() {
 		c.sendMessage(newSeatSet(source), &response)
 		return
 	}
-	c.queueRead(source, response, min(firstRound+maxRangeRounds-1, c.dag.getHighestRound()))
+	// The size of the response is not known yet.
+	c.peers[source].overheadBucket.charge(c.now.Monotonic, c.config.Limits.ResponseBytes)
+	read := c.newRead(source, response)
+	read.lastRound = min(firstRound+c.config.Limits.RoundCeiling/2-1, c.dag.getHighestRound())
+	c.output.Reads = append(c.output.Reads, read)
 }
 
-func (c *Core) serveFetch(source record.Owner, references []record.BlockReference) {
-	var encodings [][]byte
-	var stored []record.BlockReference
-	byteCount := 0
-	for _, reference := range references {
-		held := c.dag.vertices[reference]
-		switch {
-		case held != nil && held.block != nil && byteCount < targetResponseBytes:
-			encodings = append(encodings, held.block.Encoding)
-			byteCount += len(held.block.Encoding)
-		case c.dag.isResolved(reference) && reference.Round >= c.firstStoredRound && !slices.Contains(stored, reference):
-			stored = append(stored, reference)
+func (c *Core) serveFetch(source record.Owner, request *Message) {
+	var references []record.BlockReference
+	var held []*vertex
+	for _, reference := range request.references {
+		if c.dag.isResolved(reference) && reference.Round >= c.firstStoredRound {
+			references = append(references, reference)
+		}
+		if found := c.dag.findVertex(reference); found != nil {
+			held = append(held, found)
 		}
 	}
-	if len(encodings) > 0 {
-		c.peers[source].overheadBucket.charge(c.now.Monotonic, byteCount)
-		c.sendMessage(newSeatSet(source), &Message{Kind: KindFetchResponse, encodings: encodings})
-	}
-	if len(stored) > 0 {
-		c.queueRead(source, Message{Kind: KindFetchResponse, references: stored}, 0)
-	}
+	c.dag.listHistory(held, func(parent *vertex) bool {
+		isIncluded := request.historyAuthors.contains(parent.reference.Author) && len(references) < c.config.Limits.ResponseBlocks
+		if isIncluded {
+			references = append(references, parent.reference)
+		}
+		return isIncluded
+	})
+	c.peers[source].overheadBucket.charge(c.now.Monotonic, c.sendBlocks(newSeatSet(source), references))
 }
 
-// relayBlock forwards a block from its author's stream to the peers that asked for that author's
-// blocks. They then hold it before our block that links it, and need no fetch on the critical path.
-func (c *Core) relayBlock(block *Block) {
-	author := block.Reference.Author
+// sendBlocks sends a fetch response, from memory if that holds all of references, and returns its cost.
+func (c *Core) sendBlocks(recipients seatSet, references []record.BlockReference) (costBytes int) {
+	if len(references) == 0 {
+		return 0
+	}
+	response := Message{Kind: KindFetchResponse, references: references}
+	if !slices.ContainsFunc(references, func(reference record.BlockReference) bool {
+		held := c.dag.findVertex(reference)
+		return held == nil || held.block == nil
+	}) {
+		read := c.newRead(c.config.Owner, response)
+		_ = read.readBlocks(c.dag) // Reading from the DAG never fails.
+		c.sendMessage(recipients, &read.response)
+		return read.byteCount
+	}
+	for seat := range (recipients & c.connected).all() {
+		c.output.Reads = append(c.output.Reads, c.newRead(seat, response))
+	}
+	return c.config.Limits.ResponseBytes / fetchReadDivisor
+}
+
+// relayBlock forwards a block from its author's stream, once it is in the DAG, to the peers that asked for
+// that author's blocks. They then hold it before our block that links it, and need no fetch on the critical path.
+func (c *Core) relayBlock(reference record.BlockReference) {
+	author := reference.Author
 	recipients := c.selectPeers(func(other *peer) bool { return other.relayAuthors.contains(author) }) &^ newSeatSet(author)
 	if recipients != 0 && !c.isRestricted(author) {
 		c.stats.RelayedBlocks += uint64(recipients.count())
-		c.sendMessage(recipients, &Message{Kind: KindFetchResponse, encodings: [][]byte{block.Encoding}})
+		c.sendBlocks(recipients, []record.BlockReference{reference})
 	}
 }

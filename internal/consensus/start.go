@@ -56,8 +56,8 @@ func (a *answer) verify(m *manifest.Manifest) error {
 
 func (c *Core) answerQuery(source record.Owner, nonce uint64) {
 	result := answer{newestHeader: c.peers[source].newestHeader}
-	// The DAG holds the parents of its highest round, unless that is the first above the GC round.
-	if round := c.dag.getHighestRound(); round <= 1 || round > c.dag.gcRound+1 {
+	// The DAG holds the parents of its highest round, unless that is the first above the base round.
+	if round := c.dag.getHighestRound(); round <= 1 || round > c.dag.baseRound+1 {
 		result.ProvenRound = round
 		for author := range c.dag.getAuthors(max(round, 1) - 1).all() {
 			if len(result.proof) < record.Quorum {
@@ -78,7 +78,10 @@ func (c *Core) receiveAnswer(source record.Owner, message *Message) {
 	if header := message.answer.newestHeader; header != nil {
 		c.observeHeader(header)
 	}
-	c.peers[source].round = max(c.peers[source].round, message.answer.ProvenRound)
+	// A proven round may rest on blocks that no honest seat links, so it cannot show that the log is past the fence.
+	if c.recovery.IsAwaiting(source) {
+		c.peers[source].round = max(c.peers[source].round, message.answer.ProvenRound)
+	}
 	c.recovery.AddAnswer(source, message.answer.Answer)
 }
 
@@ -87,8 +90,10 @@ func (c *Core) advanceRecovery() {
 	if c.recovery.IsResumed() {
 		return
 	}
-	now, quorumRound := c.now.Monotonic, c.dag.quorumRound
-	if deadline := c.recovery.Advance(now, quorumRound, max(quorumRound+1, c.getFrontierRound())-1); deadline != 0 {
+	// Only a round that the seat can link, or that an honest peer has linked, lets it sign the next one.
+	now, logRound := c.now.Monotonic, max(c.dag.getUsableRound()+1, c.getFrontierRound())-1
+	quorumRound := min(c.dag.quorumRound, logRound)
+	if deadline := c.recovery.Advance(now, quorumRound, logRound); deadline != 0 {
 		c.wakeAt(deadline)
 	}
 	if c.recovery.IsResumed() {

@@ -48,13 +48,13 @@ func TestFloodsUseBoundedMemory(t *testing.T) {
 		d.stream(b.addInventedParents(1000+index<<30, 6, nil), b.addBlock(3, 5, b.listReferences(2, "bcdef"), nil))
 	}
 	require.Empty(t, d.pending.byReference, "blocks above the round ceiling are dropped")
-	require.Len(t, d.dag.vertices, 15, "twins that nothing links are dropped")
+	require.Len(t, d.stored, 15, "twins that nothing links are dropped")
 
 	payload := make([]byte, MaxPayloadBytes)
 	for round := range uint64(40) {
 		d.stream(b.addInventedParents(5+round, 6, payload))
 	}
-	require.InDelta(t, maxSuspendedBytes, d.pending.suspendedBytes[6], 2*MaxBlockBytes)
+	require.InDelta(t, DefaultLimits.SuspendedBytes, d.pending.suspendedBytes[6], 2*MaxBlockBytes)
 }
 
 func TestTwinIsReportedOnceAndFetchedWhenLinked(t *testing.T) {
@@ -72,7 +72,7 @@ func TestTwinIsReportedOnceAndFetchedWhenLinked(t *testing.T) {
 	require.Equal(t, []record.BlockReference{twin.Reference}, request.references)
 	d.receiveMessage(1, &Message{Kind: KindFetchResponse, encodings: [][]byte{twin.Encoding}})
 	d.advance(time.Second)
-	require.NotNil(t, d.dag.vertices[child.Reference])
+	require.NotNil(t, d.dag.findVertex(child.Reference))
 	require.Equal(t, "a1 b1 c1 d1 e1 f1", formatParents(d.getNewestProposal()), "an equivocator is not linked")
 }
 
@@ -167,7 +167,7 @@ func TestWithheldChainIsSentToAllBeforeItIsLinked(t *testing.T) {
 
 func TestAuthorAboveItsRateIsPausedAndNotLinked(t *testing.T) {
 	b := newBuilder(oneLeader)
-	d := newDriver(t, oneLeader, 0, func(config *Config) { config.AuthorBytesPerSecond = 1 << 20 }).start().resume()
+	d := newDriver(t, oneLeader, 0, setAuthorRate(1<<20)).start().resume()
 	d.stream(b.addRounds(1, 1, "bcdef")...)
 	d.stream(b.addBlock(1, 6, nil, make([]byte, MaxPayloadBytes)))
 	require.InDelta(t, d.now+750*time.Millisecond, d.last.PauseUntil[6], float64(time.Millisecond))
@@ -252,6 +252,9 @@ func TestBlockFreedByGCMovesTheRound(t *testing.T) {
 	}
 	d.stream(append(next, last...)...)
 	require.GreaterOrEqual(t, d.position.GCRound, invented.Round)
+	require.Equal(t, uint64(lastRound), d.GetStatus().QuorumRound, "a peer may lack the commit that raised the GC round")
+	d.SetBaseRound(d.position.GCRound)
+	d.advance(0)
 	require.Empty(t, d.pending.byReference)
 	require.Equal(t, uint64(lastRound+1), d.GetStatus().QuorumRound)
 	d.advance(idleHeartbeat)
@@ -263,6 +266,7 @@ func TestVotesForCollectedBlocksAreNotCounted(t *testing.T) {
 	d := newDriver(t, oneLeader, 0).start()
 	d.stream(b.addRounds(1, 28, "bcdef")...)
 	before, gcRound := d.GetStats(), d.position.GCRound
+	d.SetBaseRound(gcRound)
 	for round := gcRound - 1; round <= gcRound+2; round++ {
 		d.stream(b.addBlock(round, 6, b.listReferences(round-1, "bcdef"), nil))
 		require.Equal(t, round > gcRound, len(d.last.Append) == 1)
@@ -275,7 +279,7 @@ func TestVotesForCollectedBlocksAreNotCounted(t *testing.T) {
 func TestSeatFarBehindInstallsAPositionAndClosesTheGap(t *testing.T) {
 	b := newBuilder(oneLeader)
 	server, client := newDriver(t, oneLeader, 6).start(), newDriver(t, oneLeader, 0).start()
-	for round := uint64(1); round <= 3*roundCeiling; round++ {
+	for round := uint64(1); round <= 3*DefaultLimits.RoundCeiling; round++ {
 		server.stream(b.addRounds(round, round, "bcdef")...)
 	}
 	var snapshot *Commit
@@ -328,7 +332,7 @@ func TestDeliveredPayloadLeavesMemoryBeforeGC(t *testing.T) {
 		d.stream(b.addRounds(round, round, "bcdef")...)
 	}
 	old := b.named["c3"]
-	require.Nil(t, d.dag.vertices[old.Reference].block)
+	require.Nil(t, d.dag.findVertex(old.Reference).block)
 	d.receiveMessage(1, &Message{Kind: KindFetchRequest, references: []record.BlockReference{old.Reference}})
 	d.advance(0)
 	require.Len(t, d.last.Reads, 1)

@@ -49,6 +49,9 @@ func (e *Engine) applyCommit(commit *consensus.Commit) error {
 	if commit.Index != appliedIndex+1 {
 		return fmt.Errorf("commit %d follows commit %d", commit.Index, appliedIndex)
 	}
+	if err := commit.LoadPayloads(e.config.Manifest, walStore{e.wal}); err != nil {
+		return fmt.Errorf("commit %d: %w", commit.Index, err)
+	}
 	e.prefetcher.setAppliedRound(commit.Leader.Round)
 	e.prefetcher.finishBlocks(commit.Blocks)
 	if err := e.config.Application.ApplyCommit(commit); err != nil {

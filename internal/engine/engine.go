@@ -35,7 +35,6 @@ import (
 // Engine orders the payloads of one seat's Application. Its methods are safe for concurrent use.
 type Engine struct {
 	config    Config
-	start     consensus.Position
 	startTime time.Time // A whole second, which aligns the idle heartbeat with the other timers.
 	wal       *wal.WAL
 	timer     *precisetimer.Timer
@@ -50,7 +49,7 @@ type Engine struct {
 
 	// The application's calls set these without the lock, and then notify their goroutine.
 	payloadReady, jobsOpen, snapshotNeeded atomic.Bool
-	pruneRound                             atomic.Uint64
+	baseRound, pruneRound                  atomic.Uint64
 	stepSignal, pruneSignal                signal
 
 	appliedIndex, droppedMessages, invalidMessages atomic.Uint64
@@ -80,7 +79,7 @@ func New(config Config) (*Engine, error) {
 		return nil, err
 	}
 	e := &Engine{
-		config: config, start: start, startTime: precisetimer.TruncateToSecond(time.Now()),
+		config: config, startTime: precisetimer.TruncateToSecond(time.Now()),
 		outputs: newQueue[pendingOutput](), tasks: newQueue[applyTask](),
 		started: make(chan struct{}), stopped: make(chan struct{}), stepSignal: newSignal(), pruneSignal: newSignal(),
 	}
@@ -212,13 +211,23 @@ func (e *Engine) RestrictAuthor(author record.Owner, duration time.Duration) {
 	e.core.RestrictAuthor(author, duration)
 }
 
+// ReportSnapshot reports that the application has durably stored a final snapshot with position, and serves
+// it to peers. The core's memory grows until the next such report. It never blocks.
+func (e *Engine) ReportSnapshot(position []byte) error {
+	return storeGCRound(position, &e.baseRound, e.stepSignal)
+}
+
 // Prune lets the engine remove, in the background, the blocks that a start from position does not
 // need. The application's state at position, or a later one, must be durable.
 func (e *Engine) Prune(position []byte) error {
+	return storeGCRound(position, &e.pruneRound, e.pruneSignal)
+}
+
+func storeGCRound(position []byte, round *atomic.Uint64, changed signal) error {
 	decoded, err := consensus.DecodePosition(position)
 	if err == nil {
-		e.pruneRound.Store(decoded.GCRound)
-		e.pruneSignal.notify()
+		round.Store(decoded.GCRound)
+		changed.notify()
 	}
 	return err
 }

@@ -125,16 +125,20 @@ func sleepUnlessClosed(duration time.Duration, cancelled <-chan struct{}) {
 	}
 }
 
+func (e *Engine) hasRoomForResponse(owner record.Owner) bool {
+	return e.config.Peers.GetQueuedBytes(owner) <= maxQueuedResponseBytes
+}
+
 // serveReads answers one peer's requests for old blocks, at a bounded byte rate.
 func (e *Engine) serveReads(ctx context.Context, owner record.Owner) error {
 	byteRate := rate.NewLimiter(readBytesPerSecond, consensus.MaxMessageBytes)
 	for {
 		select {
 		case read := <-e.peers[owner].reads:
-			if e.config.Peers.GetQueuedBytes(owner) > maxQueuedResponseBytes {
+			if !e.hasRoomForResponse(owner) {
 				continue
 			}
-			response, err := read.Serve(e.readRound)
+			response, err := read.Serve(walStore{e.wal})
 			if err != nil {
 				return fmt.Errorf("reading old blocks for seat %d: %w", owner, err)
 			}

@@ -47,11 +47,8 @@ func (p *prefetcher) setAppliedRound(round uint64) {
 	}
 }
 
-// queueBlock never blocks. An empty payload is not worth waking a goroutine for.
+// queueBlock never blocks.
 func (p *prefetcher) queueBlock(block *consensus.Block) {
-	if len(block.Payload) == 0 {
-		return
-	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	select {

@@ -3,12 +3,10 @@ package engine
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/consensus"
-	"github.com/kaldmark-port/tallyport/internal/wal"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -58,6 +56,7 @@ func (e *Engine) advanceLocked(now consensus.Time) {
 		e.core.NotifyPayload()
 	}
 	e.core.SetJobsOpen(e.jobsOpen.Load())
+	e.core.SetBaseRound(e.baseRound.Load())
 	output := e.core.Advance(now)
 	for owner, until := range output.PauseUntil {
 		if until > now.Monotonic {
@@ -103,6 +102,8 @@ func (e *Engine) submitOutputLocked(output consensus.Output) bool {
 	}
 	for _, block := range output.Append {
 		e.wal.Append(block.Reference, block.Encoding)
+	}
+	for _, block := range output.Prefetch {
 		e.prefetcher.queueBlock(block)
 	}
 	if output.ClearRecovering {
@@ -142,11 +143,9 @@ func (e *Engine) replayWAL(ctx context.Context) error {
 		}
 		e.mutex.Lock()
 		for _, block := range blocks {
-			if round > e.start.GCRound {
-				e.prefetcher.queueBlock(block)
-			}
 			e.core.Replay(block)
 		}
+		e.core.SetBaseRound(e.baseRound.Load())
 		e.submitOutputLocked(e.core.Advance(e.readClocks()))
 		e.mutex.Unlock()
 		e.outputs.signal.notify()
@@ -169,25 +168,17 @@ func (e *Engine) replayWAL(ctx context.Context) error {
 	return nil
 }
 
-func (e *Engine) decodeRound(round uint64) ([]*consensus.Block, error) {
-	encodings, err := e.readRound(round)
-	blocks := make([]*consensus.Block, len(encodings))
-	for index := 0; index < len(blocks) && err == nil; index++ {
-		blocks[index], err = consensus.DecodeStoredBlock(e.config.Manifest, encodings[index])
-	}
-	return blocks, err
-}
-
-// readRound returns the encodings of the WAL's blocks of round.
-func (e *Engine) readRound(round uint64) ([][]byte, error) {
-	var encodings [][]byte
+func (e *Engine) decodeRound(round uint64) (blocks []*consensus.Block, _ error) {
 	for _, reference := range e.wal.ListBlocks(round) {
 		encoding, err := e.wal.ReadBlock(reference)
-		if err == nil {
-			encodings = append(encodings, encoding)
-		} else if !errors.Is(err, wal.ErrNotFound) {
+		if err != nil {
 			return nil, err
 		}
+		block, err := consensus.DecodeStoredBlock(e.config.Manifest, encoding)
+		if err != nil {
+			return nil, err
+		}
+		blocks = append(blocks, block)
 	}
-	return encodings, nil
+	return blocks, nil
 }

@@ -36,7 +36,9 @@ func (e *Engine) runWriter(ctx context.Context) error {
 
 func (e *Engine) releaseOutput(output *consensus.Output) {
 	for _, envelope := range output.Messages {
-		e.config.Peers.Send(envelope.To, envelope.Kind, envelope.Body)
+		if envelope.Kind != consensus.KindFetchResponse || e.hasRoomForResponse(envelope.To) {
+			e.config.Peers.Send(envelope.To, envelope.Kind, envelope.Body)
+		}
 	}
 	for _, commit := range output.Commits {
 		e.tasks.push(applyTask{commit: commit})

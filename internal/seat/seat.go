@@ -150,7 +150,8 @@ func (s *seat) connectParts() error {
 		Finalizer: finalizer.New(finalizer.Config{
 			Manifest: m, Owner: owner, SigningKey: s.config.SigningKey, Peers: s.peers, Ledger: s.ledger, Snapshots: s.snapshots,
 			SignedHeight: s.signedHeight, Publish: s.publishStep, ReportEvidence: s.evidence.ReportEvidence,
-			PruneWAL: func(position []byte) error { return s.engine.Prune(position) },
+			ReportSnapshot: func(position []byte) error { return s.engine.ReportSnapshot(position) },
+			PruneWAL:       func(position []byte) error { return s.engine.Prune(position) },
 		}),
 		Sync:            s.sync,
 		Signatures:      replica.NewSharedCheck(owner, pool, s.peers),

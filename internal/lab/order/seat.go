@@ -144,7 +144,7 @@ func (s *seat) storePositions(ctx context.Context) error {
 			if err := config.ReplaceFile(s.config.formatSeatPath(s.config.Owner, positionName), position, 0o600); err != nil {
 				return err
 			}
-			if err := s.engine.Prune(previous); err != nil {
+			if err := errors.Join(s.engine.ReportSnapshot(position), s.engine.Prune(previous)); err != nil {
 				return err
 			}
 			previous = position

@@ -85,8 +85,8 @@ func (d *disk) getSyncedRound(author record.Owner) (round uint64) {
 	return round
 }
 
-// listBlocks returns what the WAL replays: the unpruned blocks and each author's newest, by round.
-func (d *disk) listBlocks() (blocks []*consensus.Block) {
+// listReplayedBlocks returns what the WAL replays: the unpruned blocks and each author's newest, by round.
+func (d *disk) listReplayedBlocks() (blocks []*consensus.Block) {
 	var newestRounds [record.OwnerCount]uint64
 	for author := range record.Owner(record.OwnerCount) {
 		newestRounds[author] = d.getSyncedRound(author)
@@ -102,11 +102,22 @@ func (d *disk) listBlocks() (blocks []*consensus.Block) {
 	return blocks
 }
 
-func (d *disk) readRound(round uint64) (encodings [][]byte, _ error) {
+// ListBlocks implements consensus.BlockStore.
+func (d *disk) ListBlocks(round uint64) (references []record.BlockReference) {
 	for _, block := range d.blocksByRound[round] {
 		if round > d.prunedRound {
-			encodings = append(encodings, block.Encoding)
+			references = append(references, block.Reference)
 		}
 	}
-	return encodings, nil
+	return references
+}
+
+// ReadBlock implements consensus.BlockStore.
+func (d *disk) ReadBlock(reference record.BlockReference) ([]byte, error) {
+	for _, block := range d.blocksByRound[reference.Round] {
+		if block.Reference == reference && reference.Round > d.prunedRound {
+			return block.Encoding, nil
+		}
+	}
+	return nil, nil
 }

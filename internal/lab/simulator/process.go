@@ -63,7 +63,7 @@ func (n *node) start() {
 		TakePayload: p.application.takePayload, MinRoundDuration: s.minRoundDuration, BurstRounds: s.burstRounds,
 	})
 	requireNoError(err)
-	for _, block := range n.disk.listBlocks() {
+	for _, block := range n.disk.listReplayedBlocks() {
 		p.core.Replay(block)
 	}
 	p.core.Start(p.readClocks())
@@ -210,7 +210,7 @@ func (p *process) releaseOutput(output *consensus.Output) {
 	for _, read := range output.Reads {
 		// The engine serves reads later, when the WAL may hold unsynced blocks.
 		p.schedule(p.simulation.drawSyncDuration(), func() {
-			envelope, err := read.Serve(p.disk.readRound)
+			envelope, err := read.Serve(p.disk)
 			requireNoError(err)
 			p.sendEnvelope(envelope)
 		})

@@ -72,6 +72,7 @@ func (t *seat) applyCommit(commit *consensus.Commit) {
 		return
 	}
 	t.appliedIndex = commit.Index
+	requireNoError(commit.LoadPayloads(t.simulation.consortium.Manifest, t.disk))
 	for _, block := range commit.Blocks {
 		// Seats share decoded blocks, so each payload is verified once per run.
 		if block.Attachment == nil && len(block.Payload) > 0 {
@@ -169,7 +170,9 @@ func (t *seat) saveSnapshot(saved snapshot) {
 		return
 	}
 	t.disk.snapshot = saved
-	t.savedGCRounds = append(t.savedGCRounds, decodeSnapshotPosition(saved.body).GCRound)
+	gcRound := decodeSnapshotPosition(saved.body).GCRound
+	t.core.SetBaseRound(gcRound)
+	t.savedGCRounds = append(t.savedGCRounds, gcRound)
 	if len(t.savedGCRounds) > t.workload.retainedSnapshots {
 		t.disk.prunedRound, t.savedGCRounds = t.savedGCRounds[0], t.savedGCRounds[1:]
 		t.core.Prune(t.disk.prunedRound)

@@ -52,6 +52,8 @@ type Config struct {
 	Publish func(executor.Step)
 	// ReportEvidence takes proof of a peer's equivocation. It must not block.
 	ReportEvidence func(*record.Evidence)
+	// ReportSnapshot takes the consensus position of each snapshot that the seat computed and saved.
+	ReportSnapshot func(position []byte) error
 	// PruneWAL takes a consensus position below which the WAL is no longer needed.
 	PruneWAL func(position []byte) error
 }
@@ -141,6 +143,9 @@ func (f *Finalizer) Add(step executor.Step) error {
 		f.pending = append(f.pending, step)
 		f.collector.Add(now, step.Entry)
 	})
+	if step.SnapshotParts != nil && step.Entry.Checkpoint.Height <= f.lastStored.Height {
+		f.saver.queueReplayedSnapshot(step)
+	}
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 // retainedIntervals is the number of snapshot intervals that the WAL keeps below the saved snapshot.
@@ -25,13 +26,22 @@ type snapshotSaver struct {
 	positions   [][]byte // of the last saved snapshots, oldest first; guarded by mutex
 }
 
-// queueSnapshot replaces the snapshot that waits to be saved. One goroutine may call it.
+// queueSnapshot replaces the snapshot that waits to be saved. Calls must not overlap.
 func (s *snapshotSaver) queueSnapshot(step executor.Step) {
 	select {
 	case <-s.unsaved:
 	default:
 	}
 	s.unsaved <- step
+}
+
+// queueReplayedSnapshot takes a snapshot that was final, but not saved, before a restart. Peers that have
+// saved it may link blocks that this seat can accept only once it has, too.
+func (s *snapshotSaver) queueReplayedSnapshot(step executor.Step) {
+	if stored := s.config.Ledger.ReadCheckpoints(step.Entry.Checkpoint.Height, 1); len(stored) > 0 && stored[0].Checkpoint == step.Entry.Checkpoint {
+		step.Entry = &record.LedgerEntry{SignedCheckpoint: stored[0], Records: step.Entry.Records}
+		s.queueSnapshot(step)
+	}
 }
 
 func (s *snapshotSaver) run(ctx context.Context) error {
@@ -42,6 +52,10 @@ func (s *snapshotSaver) run(ctx context.Context) error {
 		case step := <-s.unsaved:
 			snapshot := &statesync.Snapshot{Entry: step.Entry, Body: bytes.Join(step.SnapshotParts, nil)}
 			if err := s.saveSnapshot(snapshot, s.config.Snapshots.SaveGradually); err != nil {
+				return err
+			}
+			position, _, _ := executor.SplitSnapshot(snapshot.Body) // saveSnapshot has checked it.
+			if err := s.config.ReportSnapshot(position); err != nil {
 				return err
 			}
 		}

@@ -1,0 +1,114 @@
+package consensus
+
+import "github.com/kaldmark-port/tallyport/record"
+
+// This file decides on whose account a block is stored.
+//
+// The holders of a block are the seats that signed it, signed a descendant, or sent either in a fetch
+// response. An honest holder has the block in its DAG. A block with three holders is proven: one of them
+// is honest, so it once fitted some honest seat's limits, and it counts against no seat. Any other block
+// counts against its sponsor: the holder that is not its author, or else the author. So a faulty seat can
+// charge an honest one only for blocks that the honest one stores itself.
+
+// sponsor is a seat, or provenSponsor.
+type sponsor uint8
+
+const (
+	provenSponsor sponsor = record.OwnerCount
+	sponsorCount          = record.OwnerCount + 1
+)
+
+const (
+	// maxSponsoredTwins is how many twins of one author and round a peer may sponsor. An honest peer
+	// sponsors one, and another if it has lost its disk meanwhile.
+	maxSponsoredTwins = 2
+	// maxProvenTwins is twice what the honest seats together accept from the faulty ones. It binds only
+	// below an honest holder's base round, where that holder has checked nothing.
+	maxProvenTwins = 2 * record.Quorum * (1 + record.MaxFaultyOwners*maxSponsoredTwins)
+	// twinCostFactor multiplies the bytes of a twin. Twins cannot be sent ahead of the block that links
+	// them, so their bytes delay a round.
+	twinCostFactor = 8
+	// stallDuration is the time without a new round after which payloads are stored beyond their accounts.
+	stallDuration = 2 * idleHeartbeat
+)
+
+func findSponsor(author record.Owner, holders seatSet) sponsor {
+	if holders.hasHonestSeat() {
+		return provenSponsor
+	}
+	return sponsor((holders | newSeatSet(author)).findNext(author))
+}
+
+// accounts holds the cost of the DAG's payloads that no commit has delivered, by author and sponsor.
+type accounts [record.OwnerCount][sponsorCount]int
+
+func (a *accounts) sumBytes(author record.Owner) (total int) {
+	for _, costBytes := range a[author] {
+		total += costBytes
+	}
+	return total
+}
+
+func (a *accounts) charge(stored *vertex, isTwin bool) {
+	stored.sponsor, stored.costBytes = findSponsor(stored.reference.Author, stored.holders), stored.payloadBytes
+	if isTwin {
+		stored.costBytes *= twinCostFactor
+	}
+	a[stored.reference.Author][stored.sponsor] += stored.costBytes
+}
+
+func (a *accounts) release(stored *vertex) {
+	a[stored.reference.Author][stored.sponsor] -= stored.costBytes
+	stored.costBytes = 0
+}
+
+// admitTwin reports whether a twin is kept, and counts it. Unless it is proven, it counts against the peer
+// that sent it, which must have it as its first block of that author and round. The author itself is proven
+// faulty, so its word counts only if the log may need it all the same. isAwaited means that a pending block links the twin.
+func (c *Core) admitTwin(arrived arrival, holders seatSet, isAwaited bool) bool {
+	reference := arrived.block.Reference
+	account, maxCount, counter := provenSponsor, uint8(maxProvenTwins), &c.stats.ProvenTwins
+	if !holders.hasHonestSeat() {
+		account, maxCount, counter = sponsor(arrived.source), 0, &c.stats.SponsoredTwins
+		isSponsored := arrived.isSourcesFirst
+		if arrived.source == reference.Author {
+			isSponsored = isAwaited || c.isStalled()
+		}
+		if isSponsored {
+			maxCount = maxSponsoredTwins
+		}
+	}
+	if !c.pending.addTwin(reference, account, maxCount) {
+		c.stats.DroppedTwins++
+		return false
+	}
+	*counter++
+	c.stats.Twins++
+	return true
+}
+
+// isAccountFull reports whether the account for author's blocks with holders takes no further payload.
+// Another sponsor has twice the author's own limit, from which an honest one stops linking that author.
+func (c *Core) isAccountFull(author record.Owner, holders seatSet) bool {
+	account, maxBytes := findSponsor(author, holders), c.config.Limits.getAuthorBytes()
+	if account != sponsor(author) {
+		maxBytes *= 2
+	}
+	return account != provenSponsor && c.accounts[author][account] > maxBytes
+}
+
+// canStorePayload reports whether a block's payload is worth its disk space now. The accounts only keep
+// junk out of a running log. They give way when the seat may need the block, since the number of blocks
+// in each round is bounded without them.
+func (c *Core) canStorePayload(reference record.BlockReference, holders seatSet) bool {
+	if !c.isAccountFull(reference.Author, holders) {
+		return true
+	}
+	isPassedRound := reference.Round >= c.dag.quorumRound && reference.Round < c.getFrontierRound()
+	return isPassedRound || c.isStalled()
+}
+
+// isStalled reports whether the rounds stand still although a quorum of seats is connected.
+func (c *Core) isStalled() bool {
+	return c.now.Monotonic >= c.usableRoundTime+stallDuration && (c.connected | newSeatSet(c.config.Owner)).isQuorum()
+}
