@@ -14,7 +14,7 @@ four verifications per seat. So a round is emitted when all its leaders are deci
 
 ## Measurements
 
-`BenchmarkCommitLatency` in the simulator (docs/consensus.md describes its environments): p50 / p99 in
+`BenchmarkCommitLatency` in the simulator (docs/simulator.md describes its environments): p50 / p99 in
 simulated ms, with two faulty seats. These runs precede the handling of twins and withheld chains in
 flat-tail.md, and the last column also precedes the median timeout.
 
