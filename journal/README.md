@@ -10,6 +10,7 @@ options that were built.
 | [architecture](architecture.md) | The main decisions, made before any code ran. |
 | [formats](formats.md) | One description for a layout's encoder and decoder, and who builds evidence. |
 | **Consensus** | |
+| [block-availability](block-availability.md) | Bounding memory without discarding what progress needs. |
 | [flat-tail](flat-tail.md) | What each mechanism gains for the commit tail with two faulty seats. |
 | [leaders-per-round](leaders-per-round.md) | The number of leaders, demoting late ones, and the minimum round time. |
 | [round-pacing](round-pacing.md) | The CPU cost of rounds against their latency. |

@@ -225,3 +225,125 @@ func TestTwinsUseBoundedMemoryWithoutAQuorum(t *testing.T) {
 	}
 	require.LessOrEqual(t, d.undeliveredBytes[attacker]>>20, 2*DefaultLimits.getAuthorBytes()>>20, "MiB of undelivered twins after %v", d.now)
 }
+
+// smallLimits bind at a few blocks of smallPayload.
+var (
+	smallPayload = make([]byte, 100)
+	smallLimits  = Limits{
+		PayloadBytes: 100, BacklogBytes: 200, SuspendedBytes: 200, ResidentBytes: 200, ResponseBytes: 2000, ResponseBlocks: 8,
+		RoundCeiling: 256, AuthorBytesPerSecond: 32 << 20, OverheadBytesPerSecond: 128 << 20,
+	}
+)
+
+func setSmallLimits(config *Config) { config.Limits = smallLimits }
+
+// addChain adds a block of g in each round, which links b to e and the one before it.
+func (b *dagBuilder) addChain(firstRound, lastRound uint64, payload []byte) (chain []*Block) {
+	previous := b.listReferences(firstRound-1, "f")[0]
+	for round := firstRound; round <= lastRound; round++ {
+		chain = append(chain, b.addBlock(round, 6, append(b.listReferences(round-1, "bcde"), previous), payload))
+		previous = chain[len(chain)-1].Reference
+	}
+	return chain
+}
+
+// Seat b alone holds a chain of g that exceeds every limit, and links it. The victim has a twin of each of its blocks.
+func TestHistoryOfAnHonestBlockPassesEveryLimit(t *testing.T) {
+	const lastRound = 14
+	b := newBuilder(oneLeader)
+	victim, holder := newDriver(t, oneLeader, 0, setSmallLimits).start(), newDriver(t, oneLeader, 1, setSmallLimits)
+	common := b.addRounds(1, lastRound, "bcdef")
+	victim.stream(slices.Concat(common, b.addChain(2, lastRound, smallPayload))...)
+	chain := b.addChain(2, lastRound, smallPayload)
+	linker := b.addBlock(lastRound+1, 1, append(b.listReferences(lastRound, "bcde"), chain[len(chain)-1].Reference), nil)
+	for _, block := range slices.Concat(common, chain, []*Block{linker}) {
+		holder.Replay(block)
+		holder.stored = append(holder.stored, block)
+	}
+	holder.start()
+
+	victim.stream(linker)
+	exchangeWith(victim, holder, newSeatSet(1), 5*time.Second)
+	require.Subset(t, victim.stored, append(chain, linker))
+	stats := victim.GetStats()
+	require.Len(t, chain, int(stats.SponsoredTwins))
+	for name, count := range map[string]uint64{
+		"over account": stats.PayloadsOverAccount, "overrides": stats.AccountOverrides, "over suspension": stats.PayloadsOverSuspension, "evicted": stats.EvictedPayloads,
+	} {
+		require.Positive(t, count, name)
+	}
+	require.LessOrEqual(t, victim.GetStatus().PayloadBytes, smallLimits.ResidentBytes+smallLimits.SuspendedBytes)
+}
+
+func TestTwoSeatsCannotAddMoreThanFiveBlocksToOneRound(t *testing.T) {
+	b := newBuilder(oneLeader)
+	d := newDriver(t, oneLeader, 0).start()
+	d.advance(stallDuration)
+	for index := range uint64(20) {
+		twin := b.addBlock(1, 6, nil, nil)
+		for _, source := range parseAuthors("fg") {
+			d.stream(b.addBlock(3+index, source, append(listInventedReferences(2+index), twin.Reference), nil))
+			d.receiveMessage(source, &Message{Kind: KindFetchResponse, encodings: [][]byte{twin.Encoding}})
+		}
+	}
+	d.advance(0)
+	require.Len(t, d.stored, 5)
+}
+
+// The seat got g's twin from f alone, so its other peers would never accept it on this seat's word.
+func TestChainWithATwinIsLinkedOnlyWithAQuorumOfHolders(t *testing.T) {
+	b := newBuilder(oneLeader)
+	d := newDriver(t, oneLeader, 0).start().resume()
+	d.follow(b, "bcdefg", true)
+	twin := b.addBlock(1, 6, nil, nil)
+	d.receiveMessage(5, &Message{Kind: KindFetchResponse, encodings: [][]byte{twin.Encoding}})
+	child := b.addBlock(2, 6, b.listReferences(1, "bcde", "g1'"), nil)
+	d.stream(child)
+	for _, author := range parseAuthors("bcd") {
+		d.stream(b.addBlock(2, author, b.listReferences(1, "abcde"), nil))
+	}
+	for _, holder := range parseAuthors("bcd") {
+		d.advance(2 * maxLeaderTimeout)
+		require.Equal(t, uint64(2), d.GetStatus().Round)
+		require.True(t, slices.ContainsFunc(d.takeSent(KindFetchRequest), func(request sentMessage) bool {
+			return request.to == holder && slices.Contains(request.references, child.Reference)
+		}))
+		d.receiveMessage(holder, &Message{Kind: KindFetchResponse, encodings: [][]byte{child.Encoding}})
+	}
+	d.advance(0)
+	d.advance(2 * maxLeaderTimeout)
+	require.Equal(t, "a2 b2 c2 d2 e1 f1 g2", formatParents(d.getNewestProposal()))
+}
+
+func TestCommitLoadsEvictedPayloadsAndIsLimitedForEachAuthor(t *testing.T) {
+	const lastRound = 10
+	b := newBuilder(oneLeader)
+	b.addRounds(1, lastRound, "bcdef")
+	chain := b.addChain(2, lastRound, smallPayload)
+	b.addRounds(lastRound+1, lastRound+1, "bcdefg")
+	b.addRounds(lastRound+2, lastRound+5, "bcdef")
+	d := newDriver(t, oneLeader, 0, setSmallLimits)
+	for _, block := range b.blocks {
+		d.Replay(block)
+	}
+	d.advance(0)
+	var delivered []*Block
+	for _, commit := range d.commits {
+		require.NoError(t, commit.LoadPayloads(oneLeader.Manifest, newMemoryStore(b.blocks)))
+		delivered = append(delivered, slices.DeleteFunc(commit.Blocks, func(block *Block) bool { return block.Reference.Author != 6 })...)
+	}
+	require.Equal(t, chain[:4], delivered)
+	require.Equal(t, uint64(len(chain)-2), d.GetStats().EvictedPayloads)
+}
+
+func TestParentBelowANewBaseRoundIsAvoidedUntilPeersHaveTheSnapshot(t *testing.T) {
+	b := newBuilder(oneLeader)
+	d := newDriver(t, oneLeader, 0).start()
+	d.stream(b.addRounds(1, 30, "bcdef")...)
+	d.SetBaseRound(d.position.GCRound)
+	invented := record.BlockReference{Round: d.position.GCRound, Author: 6}
+	d.stream(b.addBlock(30, 6, append(b.listReferences(29, "bcdef"), invented), nil))
+	require.Equal(t, newSeatSet(6), d.getAvoidedAuthors(30))
+	d.advance(settleDuration)
+	require.Zero(t, d.getAvoidedAuthors(30))
+}

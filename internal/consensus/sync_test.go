@@ -21,11 +21,16 @@ func (b *dagBuilder) addInventedParents(round uint64, author record.Owner, paylo
 
 // exchange lets server answer the client's requests, as whichever peer was asked, for duration.
 func exchange(client, server *driver, duration time.Duration) {
+	exchangeWith(client, server, allSeats, duration)
+}
+
+// exchangeWith is exchange for the requests to peers only.
+func exchangeWith(client, server *driver, peers seatSet, duration time.Duration) {
 	for deadline := client.now + duration; client.now < deadline; client.advance(5 * time.Millisecond) {
 		requests := client.sent
 		client.sent = nil
 		for _, request := range requests {
-			if request.Kind != KindFetchRequest && request.Kind != KindRangeRequest {
+			if request.Kind != KindFetchRequest && request.Kind != KindRangeRequest || !peers.contains(request.to) {
 				continue
 			}
 			server.sent = nil

@@ -1,0 +1,60 @@
+# Block availability
+
+## The problem
+
+Reviews of f4794be found five attacks on the log. Three halted it for good, one turned a disconnection of 5 s into over 5 minutes of outage,
+and one grew memory without a bound. `internal/consensus/availability_test.go` keeps them. Each used a byte limit that discarded something needed:
+a suspended block with its parent references, a block behind 11 MiB of its round, a twin beyond a rate. Only a commit freed those budgets, and
+the commit needed the block. Thousands of simulator seeds had passed, because none came within a thousandth of a limit.
+
+Raising a limit only moves the attack. The reason is general: a seat must give a faulty peer the same budget as an honest one, and may be forced to link
+what it took. Its peers must then take the sum on its word. So no assignment of fixed budgets to senders works.
+
+## Options
+
+All were worked through on paper, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Certify every block before it is linked (Narwhal) | Sound and simple, but a round then takes three message delays instead of one, also without faults. |
+| Move headers apart from payloads, and keep all headers | Two authors can link each other's twins in a binary tree, so headers alone are unbounded. It is part of the answer: a header outlives its payload. |
+| Accept twins at a rate | Unbounded during an outage, and a seat that was fed for an hour takes its peers an hour to follow. |
+| Echo and ready messages for whatever exceeds a small budget | The budgets and echoes are lost at a restart, so the proof needs new WAL entries. |
+| Validate only three rounds deep, and deliver a block only if five seats link it directly | The needed set is then at most about 70 headers, with no accounting. But the indirect rule must descend through blocks that only one honest seat has validated, so one lost disk halts the log; and a slow seat's blocks would rarely be delivered. |
+| Never link a known equivocator | A seat that returns finds no round with five honest blocks, and must link one to make its first. The log would halt exactly then. |
+| Make a block invalid if its history shows its parent's author to equivocate | Seats with different GC rounds see different histories, and would disagree on validity. |
+| **Count holders** | Chosen. |
+
+The chosen rule is the signature chain of Dolev and Strong, on signatures that the DAG already has. A block with three holders has an honest one and needs no
+budget. So only two levels need one: the author alone, and the author with one other seat. An honest seat can promise that it uses the second level for one block of each
+author and round. [The argument](../docs/availability.md) is in the docs.
+
+## Wrong guesses on the way
+
+- **A hard byte limit on what a seat links.** An honest author measures its backlog by its own commits, which can rest on blocks that no peer has seen. So it can look
+  over any fixed limit to them. The hard limit is therefore on the number of blocks. Bytes are bounded in memory by eviction and by the limit on a commit, and on disk only by accounts that give way in a stall.
+- **The GC round as the end of history.** A seat accepted a block with an invented parent below its GC round, and linked it. A peer needed the same commit first, and f4794be fetched the
+  deciding twins in ranges for that. With bounded twins that no longer works. Passing on the deciding headers needs a second direct rule and header-only WAL entries; accepting holes needs a commit rule that waits at them.
+  Ending history at the stored snapshot took a few lines, and keeps up to 10 s more of headers, about 30 MB at rounds of 2 ms (computed).
+- **Raising the base round when the snapshot is final,** before it is stored. After a power loss on all seats, nobody might be able to make it final again. The same thought found that a seat did not
+  save a snapshot whose checkpoint was already in its ledger when it replayed; it now does.
+- **An equivocator's own word is worth nothing.** That is enough for the promises, but seeds 15, 52, 54 and 68 of the simulator stopped: a wiped seat waited for a fence that the log could reach only with the blocks of a seat whose
+  key ran twice. That is three faults, yet f4794be survived it. The author may now sponsor two twins like any peer, if a block links them or the log stalls.
+
+## Catch-up
+
+The slow server stayed in use as long as the gap shrank at all. A threshold on speed would be one more constant to stay just above. Taking the peers in turn costs two timeouts for every four
+ranges. The seat now gives each peer an equal share of its *time*, which needs no judgement of the responses. In `TestSlowRangePeerIsReplaced` the next 100 commits take 490 ms, against over 5 minutes.
+
+## Cost
+
+`BenchmarkCommitLatency` with 7 leaders, p99 in simulated ms, before and after:
+
+| Two seats | `loopback` | `hosts` | `wan` |
+|---|---|---|---|
+| are correct, killed, slow or late | identical | identical | within 0.2% |
+| withhold blocks from three seats | 4.6, 5.4 | 17.5, 18.7 | 256, 273 |
+| release private chains | 5.6, 6.0 | 14.5, 15.2 | 274, 262 |
+| sign twins | 4.3, 4.3 | 10.6, 10.6 | 174, 175 |
+
+The loss under withholding is probably that a block is now relayed only once its parents are present.
