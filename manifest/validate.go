@@ -6,6 +6,7 @@ import (
 	"net"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/signature"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -48,6 +49,9 @@ func (d *Definition) validateOwners() error {
 				return fmt.Errorf("owner %s: key %s appears twice in the manifest", owner.Name, key)
 			}
 			keys[key] = true
+		}
+		if _, err := signature.NewStrictKey(owner.SeatTLSKey); err != nil {
+			return fmt.Errorf("owner %s: seat TLS key: %w", owner.Name, err)
 		}
 		if _, _, err := net.SplitHostPort(owner.SeatAddress); err != nil {
 			return fmt.Errorf("owner %s: seat address %q must be host:port", owner.Name, owner.SeatAddress)

@@ -1,5 +1,5 @@
 // The offline page. File content reaches the document only as text nodes.
-import { MAX_FILE_BYTES, VerificationError, encodeHex, requireCondition } from "../src/bytes.js";
+import { MAX_FILE_BYTES, VerificationError, encodeHex, escapeUnprintable, requireCondition } from "../src/bytes.js";
 import { parseManifest } from "../src/manifest.js";
 import { MAX_INPUT_BYTES, verifyConsortiumID, verifyProof } from "../src/proof.js";
 import { summarizeProof } from "../src/summary.js";
@@ -32,7 +32,7 @@ function createElement(tagName, ...children) {
  * @returns {View}
  */
 function createMessage(className, title, text) {
-  return { className, children: [createElement("h2", title), createElement("p", text)] };
+  return { className, children: [createElement("h2", title), createElement("p", escapeUnprintable(text))] };
 }
 
 /**
@@ -78,6 +78,9 @@ async function verifyFields() {
  */
 function describeError(error) {
   if (error instanceof VerificationError) return createMessage("invalid", "Not valid", error.message);
+  if (error instanceof DOMException && ["NotReadableError", "NotFoundError"].includes(error.name)) {
+    return createMessage("invalid", "Could not verify", "A file has changed or cannot be read. Choose it again.");
+  }
   const advice = "The files must be readable, and the browser must have Ed25519 in WebCrypto.";
   return createMessage("invalid", "Could not verify", `${error} ${advice}`);
 }
@@ -129,6 +132,10 @@ async function handleDrop(event) {
 }
 
 form.addEventListener("input", updateResult);
+// Chromium fires "cancel" when the same path is chosen again, although its content may have changed.
+form.addEventListener("cancel", updateResult);
+// Another window may have edited a chosen file.
+window.addEventListener("focus", updateResult);
 form.addEventListener("submit", (event) => event.preventDefault());
 document.getElementById("clear")?.addEventListener("click", () => {
   form.reset();

@@ -58,12 +58,12 @@ export function concatenateBytes(parts) {
 }
 
 /**
- * Escapes control, format and line-separator characters, which could otherwise drive a terminal or
- * reorder the surrounding text.
+ * Escapes control and invisible characters, which could otherwise drive a terminal, reorder the
+ * surrounding text, or make different texts look equal.
  * @param {string} text
  */
 export function escapeUnprintable(text) {
-  return text.replace(/[\p{C}\p{Zl}\p{Zp}]/gu, (character) =>
+  return text.replace(/(?! )[\p{C}\p{Z}\p{Default_Ignorable_Code_Point}]/gu, (character) =>
     character.replace(/[^]/g, (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`),
   );
 }

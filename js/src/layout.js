@@ -3,7 +3,7 @@ import { concatenateBytes } from "./bytes.js";
 
 const LAYOUT_VERSION = 1;
 
-export const TAGS = { manifest: 1, request: 3, outcome: 8, vote: 9, voteBatch: 10, checkpoint: 13, blockHeader: 14 };
+export const TAGS = { manifest: 1, approval: 2, request: 3, outcome: 8, vote: 9, voteBatch: 10, checkpoint: 13, blockHeader: 14 };
 
 /**
  * @param {number} tag

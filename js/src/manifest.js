@@ -1,16 +1,17 @@
-import { encodeHex, requireCondition } from "./bytes.js";
+import { MAX_FILE_BYTES, requireCondition } from "./bytes.js";
 import { TAGS, encodeLayout, encodeList, encodeText, encodeU16, encodeU32, encodeU8 } from "./layout.js";
+import { checkManifest } from "./manifestrules.js";
 import { computeDigest } from "./merkle.js";
 import { decodeNetwork } from "./network.js";
-import { decodeDigest, decodeName, decodeU16, decodeU32, decodeU8, decodeVersion } from "./schema.js";
-import { defineList, defineObject, defineString, defineText } from "./schema.js";
-import { hasPrimeOrder } from "./signature.js";
+import { decodeDigest, decodeName, decodeU16, decodeU32, decodeVersion } from "./schema.js";
+import { defineInteger, defineList, defineObject, defineString, defineText } from "./schema.js";
 import { parseTOML } from "./toml.js";
 
 /** @typedef {ReturnType<typeof decodeManifest>} ManifestFields */
 /** @typedef {ManifestFields & {id: import("./bytes.js").Bytes}} Manifest */
 
 export const OWNER_COUNT = 7;
+const MAX_RULES_VERSION = 2;
 
 const decodeManifestOwner = defineObject(
   {
@@ -18,14 +19,14 @@ const decodeManifestOwner = defineObject(
     root_key: decodeDigest,
     seat_signing_key: decodeDigest,
     seat_tls_key: decodeDigest,
-    seat_address: defineText(1024),
-    contracted_slots: decodeU32,
-    max_devices: decodeU32,
-    max_workers: decodeU16,
+    seat_address: defineText(MAX_FILE_BYTES),
+    contracted_slots: defineInteger(1, 1 << 20),
+    max_devices: defineInteger(1, 0xffffffff),
+    max_workers: defineInteger(1, 0xffff),
     worker_networks: defineList(255, decodeNetwork),
-    approval: defineString(/^([0-9a-f]{128})?$/, "128 lowercase hexadecimal digits"),
+    approval: defineString(/^[0-9a-f]{128}$/, "128 lowercase hexadecimal digits"),
   },
-  { seat_address: "", approval: "" },
+  { approval: "0".repeat(128) },
 );
 
 const decodeManifestKernel = defineObject(
@@ -33,7 +34,7 @@ const decodeManifestKernel = defineObject(
     name: decodeName,
     version: decodeU16,
     min_cost_ms: decodeU32,
-    max_cost_ms: decodeU32,
+    max_cost_ms: defineInteger(0, 10_000),
     max_input_bytes: decodeU32,
     input_cost_ms_per_mib: decodeU16,
   },
@@ -43,17 +44,17 @@ const decodeManifestKernel = defineObject(
 const decodeManifest = defineObject({
   format_version: decodeVersion,
   name: decodeName,
-  rules_version: decodeU16,
-  gc_depth_rounds: decodeU32,
-  leaders_per_round: decodeU8,
-  snapshot_interval_ms: decodeU32,
+  rules_version: defineInteger(1, MAX_RULES_VERSION),
+  gc_depth_rounds: defineInteger(16, 100_000),
+  leaders_per_round: defineInteger(1, OWNER_COUNT),
+  snapshot_interval_ms: defineInteger(100, 0xffffffff),
   owners: defineList(OWNER_COUNT, decodeManifestOwner),
   kernels: defineList(255, decodeManifestKernel),
 });
 
 /**
- * Parses a manifest's TOML file and computes its consortium ID. Approvals are not checked: the keys
- * that would check them are in the same file, so only the ID can establish trust.
+ * Parses a manifest's TOML file and computes its consortium ID. Only the ID can establish trust, since
+ * the keys that check the approvals are in the same file.
  * @param {Uint8Array} content
  * @returns {Promise<Manifest>}
  */
@@ -62,16 +63,9 @@ export async function parseManifest(content) {
   const { owners } = fields;
   const nameCount = new Set(owners.map((owner) => owner.name)).size;
   requireCondition(nameCount === OWNER_COUNT, `manifest has ${nameCount} distinct owners, expected ${OWNER_COUNT}`);
-  const seenKeys = new Set();
-  for (const owner of owners) {
-    for (const keyName of /** @type {const} */ (["root_key", "seat_signing_key", "seat_tls_key"])) {
-      const [key, label] = [owner[keyName], `manifest: ${keyName} of ${owner.name}`];
-      requireCondition(hasPrimeOrder(key), `${label} is not an Ed25519 key of prime order`);
-      requireCondition(!seenKeys.has(encodeHex(key)), `${label} repeats another key`);
-      seenKeys.add(encodeHex(key));
-    }
-  }
-  return { ...fields, id: await computeDigest(encodeManifest(fields)) };
+  const manifest = { ...fields, id: await computeDigest(encodeManifest(fields)) };
+  await checkManifest(manifest);
+  return manifest;
 }
 
 /** @param {ManifestFields} manifest */

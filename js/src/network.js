@@ -9,6 +9,8 @@ export function decodeNetwork(value, path) {
   const address = match && (parseIPv4(match[1]) ?? parseIPv6(match[1]));
   const prefixLength = Number(match?.[2]);
   requireCondition(address && prefixLength <= 8 * address.length, `${path} must be a network such as 10.1.0.0/16`);
+  const bits = address.map((byte) => byte.toString(2).padStart(8, "0")).join("");
+  requireCondition(!bits.includes("1", prefixLength), `${path} must be a network without host bits`);
   return [...address, prefixLength];
 }
 

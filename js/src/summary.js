@@ -60,11 +60,13 @@ function summarizeCertificate(certificate, isInputChecked) {
     return { verdict: "failed", title: "Valid proof that the job failed", proven, notProven, facts };
   }
   const input = isInputChecked ? "the bytes of your input file" : "the input with the SHA-256 below";
+  const parameters =
+    request.parameters === "" ? "its default parameters" : `the parameters "${escapeUnprintable(request.parameters)}"`;
   const isRejection = hasErrorKey(output);
   return {
     verdict: isRejection ? "rejected" : "certified",
     title: isRejection ? "Valid certificate: the kernel rejected the input" : "Valid certificate",
-    proven: `The kernel ${request.kernel} gives this output for ${input}, and the job has no other outcome.`,
+    proven: `The kernel ${request.kernel}, with ${parameters}, gives this output for ${input}, and the job has no other outcome.`,
     notProven,
     facts,
   };

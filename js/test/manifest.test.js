@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { decodeHex, encodeHex } from "../src/bytes.js";
 import { parseManifest } from "../src/index.js";
 import { decodeNetwork } from "../src/network.js";
 import { hasPrimeOrder } from "../src/signature.js";
-import { layouts, manifest, readVectorText } from "./fixture.js";
+import { REPOSITORY_DIRECTORY, layouts, manifest, readVectorText } from "./fixture.js";
 
 const manifestText = readVectorText("consortium.toml");
 const [firstKey, secondKey] = manifest.owners.map((owner) => encodeHex(owner.seat_signing_key));
@@ -20,9 +21,9 @@ test("edits of form and of unhashed values keep the consortium ID", async () => 
     manifestText.replaceAll("'", '"').replace('"test"', '"t\\u0065st"').trimEnd(),
     manifestText.replaceAll("['127.0.0.0/8']", "[ # loopback\n\t'127.0.0.0/8' , # only\n\n]"),
     manifestText.replaceAll("100000", "100_000").replaceAll("[[owners]]", "  [[ owners ]]").replaceAll(" = ", "="),
-    manifestText.replaceAll(/^name/gm, '"name"').replace("127.0.0.1:7000", "seat#1.example:443"),
+    manifestText.replaceAll(/^name/gm, '"name"').replace("127.0.0.1:7000", "seat-1.example:443"),
     manifestText.replaceAll(/^\w+ = 0$/gm, ""),
-    manifestText.replace("max_workers", `approval = '${"ab".repeat(64)}'\nmax_workers`),
+    manifestText.replace("max_workers", `approval = '${"00".repeat(64)}'\nmax_workers`),
   ];
   for (const text of editedTexts) assert.equal(await computeID(text), layouts.consortium_id);
   assert.notEqual(await computeID(manifestText.replace("256", "255")), layouts.consortium_id);
@@ -41,9 +42,10 @@ test("a malformed manifest gets an error that names the line or key", async () =
     ["name = 'test'", "", /manifest.name is missing/],
     ["format_version = 1", "format_version = 2", /format_version must be 1/],
     ["= 256", "= 2.5", /line 16: expected a decimal integer/],
-    ["= 256", "= 65536", /owners\[0\].max_workers must be an integer from 0 to 65535/],
+    ["= 256", "= 65536", /owners\[0\].max_workers must be an integer from 1 to 65535/],
     ["[[owners]]", "[owners]", /line 8: expected a TOML key or a \[\[table\]\] header/],
     ["0/8']", "0/8' '10.0.0.0/8']", /line 17: expected single-line strings separated by/],
+    ["127.0.0.1:7000", "seat#1.example:443", /seat_address of owner0 must be host:port/],
     ["0/8", "0/33", /worker_networks\[0\] must be a network/],
     ["'owner1'", "'owner0'", /6 distinct owners/],
     [firstKey, secondKey, /seat_signing_key of owner1 repeats another key/],
@@ -52,6 +54,14 @@ test("a malformed manifest gets an error that names the line or key", async () =
   ];
   for (const [original, replacement, message] of cases) {
     await assert.rejects(computeID(manifestText.replace(original, replacement)), { name: "VerificationError", message });
+  }
+});
+
+test("agrees with Go on which manifests are valid", async () => {
+  const edits = JSON.parse(readFileSync(`${REPOSITORY_DIRECTORY}internal/config/testdata/manifest-edits.json`, "utf8"));
+  for (const [pattern, replacement] of edits.valid) await computeID(manifestText.replace(RegExp(pattern), replacement));
+  for (const [pattern, replacement] of edits.invalid) {
+    await assert.rejects(computeID(manifestText.replace(RegExp(pattern), replacement)), { name: "VerificationError" }, replacement);
   }
 });
 

@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
-import { readFileSync, readdirSync } from "node:fs";
+import { mkdtempSync, readFileSync, readdirSync, rmSync, utimesSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { test } from "node:test";
 import { PAGE_URL, buildPage } from "../scripts/page.js";
 import { assertFitsPhone, openPage } from "./browser.js";
@@ -43,17 +45,51 @@ test("the page gives every vector's verdict from file://", async (t) => {
   assert.deepEqual(problems, []);
 });
 
+test("the page judges a file as it is now", async (t) => {
+  const directory = mkdtempSync(join(tmpdir(), "tallyport-js-"));
+  t.after(() => rmSync(directory, { recursive: true }));
+  const { page } = await openPage(t, PAGE_URL.href);
+  const session = await page.context().newCDPSession(page);
+  let modifiedTimeS = 1e9;
+  /** @type {(id: string, text: string) => void} */
+  const saveFile = (id, text) => {
+    writeFileSync(join(directory, id), text);
+    modifiedTimeS += 10;
+    utimesSync(join(directory, id), modifiedTimeS, modifiedTimeS);
+  };
+  /** @type {(id: string, text: string) => Promise<void>} Chromium itself selects the event, as after its file dialog. */
+  const chooseFile = async (id, text) => {
+    saveFile(id, text);
+    const { result } = await session.send("Runtime.evaluate", { expression: `document.getElementById("${id}")` });
+    await session.send("DOM.setFileInputFiles", { objectId: result.objectId, files: [join(directory, id)] });
+  };
+  const names = { manifest: "consortium.toml", proof: "valid/certificate.json", input: "input.csv" };
+  for (const [id, name] of Object.entries(names)) await chooseFile(id, readVectorText(name));
+  for (const [id, name] of Object.entries(names)) {
+    await readResult(page, /^Valid certificate$/);
+    await chooseFile(id, readVectorText(name).replaceAll("4", "5"));
+    await readResult(page, /^Not valid/);
+    await chooseFile(id, readVectorText(name));
+  }
+  await readResult(page, /^Valid certificate$/);
+  saveFile("input", "edited in another window");
+  await page.evaluate(() => window.dispatchEvent(new Event("focus")));
+  assert.match(await readResult(page, /^Could not verify/), /has changed/);
+});
+
 test("the page takes dropped files and states what is proven", async (t) => {
   const { page, problems } = await openPage(t, PAGE_URL.href);
   await dropVectors(page, ["input.csv", "valid/certificate.json", "consortium.toml"]);
   const text = await readResult(page, /^Valid certificate$/);
-  for (const expected of ['MSKU1234565 <Bjørnøya> "7"', "your file matches", "Not proven", layouts.consortium_id]) {
+  for (const expected of ['MSKU1234565 <Bjørnøya> "7"', "your file matches", 'parameters "min_c=2&max_c=8"', "Not proven", layouts.consortium_id]) {
     assert.ok(text.includes(expected), `${expected} is not in ${text}`);
   }
   await assertFitsPhone(page);
 
   await page.fill("#expected-id", "<img src=x>");
   assert.match(await readResult(page, /^Not valid/), /expected "<img src=x>"/);
+  await page.fill("#expected-id", "a\u202eb\u3164c\ufe0f");
+  assert.ok((await readResult(page, /^Not valid/)).includes(String.raw`a\u202eb\u3164c\ufe0f`));
   await page.fill("#expected-id", ` ${layouts.consortium_id} `);
   assert.match(await readResult(page, /^Valid/), /has the ID that you gave/);
   await dropVectors(page, ["layouts.json"]);

@@ -1,0 +1,30 @@
+// The rules on a manifest's values. They equal Go's: both run internal/config/testdata/manifest-edits.json.
+import { decodeHex, encodeHex, requireCondition } from "./bytes.js";
+import { TAGS, encodeLayout } from "./layout.js";
+import { hasPrimeOrder, isSignatureValid } from "./signature.js";
+
+/** @param {import("./manifest.js").Manifest} manifest */
+export async function checkManifest({ id, owners, kernels }) {
+  const seenKeys = new Set();
+  for (const owner of owners) {
+    for (const keyName of /** @type {const} */ (["root_key", "seat_signing_key", "seat_tls_key"])) {
+      const [key, label] = [owner[keyName], `manifest: ${keyName} of ${owner.name}`];
+      requireCondition(hasPrimeOrder(key), `${label} is not an Ed25519 key of prime order`);
+      requireCondition(!seenKeys.has(encodeHex(key)), `${label} repeats another key`);
+      seenKeys.add(encodeHex(key));
+    }
+    const port = Number(/^(?:[\w.%-]*|\[[\w.%:-]*\]):(\d+)$/.exec(owner.seat_address)?.[1]);
+    requireCondition(port >= 1 && port <= 65535, `manifest: seat_address of ${owner.name} must be host:port`);
+    requireCondition(owner.worker_networks.length > 0, `manifest: ${owner.name} has no worker network`);
+    const isUnsigned = /^0*$/.test(owner.approval);
+    requireCondition(
+      isUnsigned || (await isSignatureValid(owner.root_key, encodeLayout(TAGS.approval, id, []), decodeHex(owner.approval))),
+      `manifest: approval of ${owner.name} does not match; the manifest changed after it was signed`,
+    );
+  }
+  const kernelCount = new Set(kernels.map(({ name, version }) => `${name}/${version}`)).size;
+  requireCondition(kernelCount > 0 && kernelCount === kernels.length, "manifest must have a kernel, and no version twice");
+  for (const kernel of kernels) {
+    requireCondition(kernel.min_cost_ms <= kernel.max_cost_ms, `manifest: min_cost_ms of ${kernel.name} exceeds max_cost_ms`);
+  }
+}
