@@ -24,12 +24,13 @@ func newConsole(command *cobra.Command) *console {
 	return &console{command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()}
 }
 
-// escapeText writes every unprintable character but the line feed as a \u escape, which is also
+// escapeText writes every unprintable or invisible character but the line feed as a \u escape, which is also
 // valid inside a JSON string. That disarms terminal control sequences and bidirectional overrides.
 func escapeText(text string) string {
 	var escaped strings.Builder
 	for _, character := range text {
-		if character == '\n' || unicode.IsPrint(character) {
+		isInvisible := unicode.In(character, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector)
+		if character == '\n' || (unicode.IsPrint(character) && !isInvisible) {
 			escaped.WriteRune(character)
 			continue
 		}

@@ -16,6 +16,10 @@ func TestTableEscapesControlCharacters(t *testing.T) {
 	require.Equal(t, `reference  Größe \u001b[2J\u000d\u009b\u202e\udb40\udc41\u0009end\nstatus certified`+"\n", output.String())
 }
 
+func TestInvisibleLettersAndMarksAreEscaped(t *testing.T) {
+	require.Equal(t, `A\u034f\u3164\ufe0f\u200b\u00a0B`, escapeText("A\u034f\u3164\ufe0f\u200b\u00a0B"))
+}
+
 func TestEscapedJSONKeepsItsValue(t *testing.T) {
 	var output strings.Builder
 	require.NoError(t, (&console{stdout: &output}).printJSON(controlText))

@@ -135,11 +135,12 @@ func (o *jobFindOptions) run(ctx context.Context, out *console, s *session) erro
 }
 
 func (o *jobFindOptions) printJobs(out *console, s *session, states []*client.JobState) error {
-	reports, rows := []*jobReport{}, table{{"JOB", "ACCEPTED", "KERNEL", "STATUS", "OUTPUT"}}
+	reports, rows := []*jobReport{}, table{{"JOB", "ACCEPTED", "KERNEL", "VERSION", "COST MS", "PARAMETERS", "STATUS", "OUTPUT"}}
 	for _, state := range states {
 		report := newStateReport(s.manifest, state)
 		reports = append(reports, report)
-		rows.addRow(report.JobID, report.Assignment.Time, report.Kernel, report.Status, report.Reason+string(report.Output))
+		rows.addRow(report.JobID, report.Assignment.Time, report.Kernel, report.KernelVersion, report.CostMs, strconv.Quote(report.Parameters),
+			report.Status, report.Reason+string(report.Output))
 	}
 	if len(states) == int(o.limit) {
 		out.logf("the list stops at --limit %d; older jobs may exist", o.limit)

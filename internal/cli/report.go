@@ -34,15 +34,24 @@ type jobReport struct {
 	Reason       string `json:"reason,omitempty"`
 	RetryAfterMs int64  `json:"retry_after_ms,omitempty"`
 
-	Kernel      string            `json:"kernel,omitempty"`
-	Reference   string            `json:"reference,omitempty"`
-	InputSHA256 record.Digest     `json:"input_sha256,omitzero"`
-	Assignment  *assignmentReport `json:"assignment,omitempty"`
+	// requestReport is nil for a refusal.
+	*requestReport
+	Assignment *assignmentReport `json:"assignment,omitempty"`
 	// Height and Time are those of the outcome's checkpoint.
 	Height uint64 `json:"height,omitempty"`
 	Time   string `json:"time,omitempty"`
 
 	certificate *record.Certificate
+}
+
+// requestReport has everything that the output depends on, and the reference.
+type requestReport struct {
+	Kernel        string        `json:"kernel"`
+	KernelVersion uint16        `json:"kernel_version"`
+	CostMs        uint32        `json:"cost_ms"`
+	Parameters    string        `json:"parameters"`
+	Reference     string        `json:"reference,omitempty"`
+	InputSHA256   record.Digest `json:"input_sha256"`
 }
 
 // assignmentReport is the content of an ack, which is the same from every seat.
@@ -56,12 +65,13 @@ type assignmentReport struct {
 
 func newRequestReport(m *manifest.Manifest, request *record.Request) *jobReport {
 	return &jobReport{
-		JobID:       m.FormatJobID(request.JobID),
-		Status:      statusPending,
-		Owners:      []string{},
-		Kernel:      request.Kernel,
-		Reference:   request.Reference,
-		InputSHA256: request.InputDigest,
+		JobID:  m.FormatJobID(request.JobID),
+		Status: statusPending,
+		Owners: []string{},
+		requestReport: &requestReport{
+			Kernel: request.Kernel, KernelVersion: request.KernelVersion, CostMs: request.CostMs,
+			Parameters: request.Parameters, Reference: request.Reference, InputSHA256: request.InputDigest,
+		},
 	}
 }
 
@@ -125,12 +135,15 @@ func (r *jobReport) printReport(out *console, asJSON bool) error {
 	addField("job", r.JobID)
 	addField("status", r.Status)
 	addField("reason", r.Reason)
-	if r.Kernel != "" {
-		addField("kernel", r.Kernel)
+	if r.requestReport != nil {
+		addField("kernel", fmt.Sprintf("%s version %d, cost %d ms", r.Kernel, r.KernelVersion, r.CostMs))
+		if r.Parameters != "" {
+			addField("parameters", strconv.Quote(r.Parameters))
+		}
 		addField("input", "SHA-256 "+r.InputSHA256.String())
-	}
-	if r.Reference != "" {
-		addField("reference", strconv.Quote(r.Reference))
+		if r.Reference != "" {
+			addField("reference", strconv.Quote(r.Reference))
+		}
 	}
 	if a := r.Assignment; a != nil {
 		addField("assignment", fmt.Sprintf("height %d at %s, entry seat %s, replicas %v", a.Height, a.Time, a.EntrySeat, a.Replicas))

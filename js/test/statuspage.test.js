@@ -7,6 +7,9 @@ import { startCluster } from "./cluster.js";
 import { REPOSITORY_DIRECTORY } from "./fixture.js";
 
 const REFERENCE = '<img src="x"> & Bjørnøya';
+const CONTROL_TEXT = "  MSKU\u202e7654321\u202c\u200b\u3164";
+const ESCAPED_CONTROL_TEXT = String.raw`  MSKU\u202e7654321\u202c\u200b\u3164`;
+const PARAMETERS = "min_c=-50&max_c=50";
 
 test("the status page of a running cluster", { timeout: 300_000 }, async (t) => {
   const { directory, runTallyport, stopCluster } = await startCluster(t);
@@ -24,7 +27,8 @@ test("the status page of a running cluster", { timeout: 300_000 }, async (t) => 
   };
 
   await waitForText("#throughput-chart", "certified 0/s");
-  const jobArgs = ["--kernel", "cold-chain", "--reference", REFERENCE, join(REPOSITORY_DIRECTORY, "samples/reefer.csv")];
+  const jobArgs = ["--kernel", "cold-chain", "--parameters", PARAMETERS, "--reference", REFERENCE + CONTROL_TEXT];
+  jobArgs.push(join(REPOSITORY_DIRECTORY, "samples/reefer.csv"));
   const jobID = JSON.parse(runTallyport("submit", "--device", "cluster/device", "--json", ...jobArgs).stdout).job_id;
 
   await t.test("shows the seats and the history without a credential", async () => {
@@ -44,7 +48,8 @@ test("the status page of a running cluster", { timeout: 300_000 }, async (t) => 
     await waitForText("#timeline", "only the jobs of its own owner");
     await lookUpJob(getToken("owner0"), jobID);
     await waitForText("#timeline", /assignment.*(agrees.*){3}outcome +certified/);
-    assert.equal(await page.locator("#timeline bdi").innerText(), REFERENCE);
+    assert.deepEqual(await page.locator("#timeline bdi").allInnerTexts(), [PARAMETERS, REFERENCE + ESCAPED_CONTROL_TEXT]);
+    await waitForText("#timeline", /cold-chain version 1, cost 50 ms.*SHA-256 [0-9a-f]{64}/);
     await lookUpJob(readFileSync(join(ownerDirectory, "operator.token"), "utf8").trim(), "");
     await page.locator("#recent-jobs button", { hasText: `${jobID} certified` }).click();
     await waitForText("#timeline", "outcome");

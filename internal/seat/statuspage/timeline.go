@@ -23,11 +23,14 @@ const (
 
 // timeline is what the ledger holds about one job, in log order.
 type timeline struct {
-	JobID      string `json:"job_id"`
-	Kernel     string `json:"kernel"`
-	CostMs     uint32 `json:"cost_ms"`
-	InputBytes uint32 `json:"input_bytes"`
-	Reference  string `json:"reference"`
+	JobID         string        `json:"job_id"`
+	Kernel        string        `json:"kernel"`
+	KernelVersion uint16        `json:"kernel_version"`
+	Parameters    string        `json:"parameters"`
+	InputSHA256   record.Digest `json:"input_sha256"`
+	CostMs        uint32        `json:"cost_ms"`
+	InputBytes    uint32        `json:"input_bytes"`
+	Reference     string        `json:"reference"`
 	// TimeMs is the seats' wall time at the assignment.
 	TimeMs uint64  `json:"time_ms"`
 	Events []event `json:"events"`
@@ -74,6 +77,7 @@ func (p *Page) buildTimeline(ctx context.Context, job *ledger.Job) *timeline {
 	request := &assignment.Request
 	result := &timeline{
 		JobID: p.config.Manifest.FormatJobID(request.JobID), Kernel: request.Kernel, CostMs: request.CostMs,
+		KernelVersion: request.KernelVersion, Parameters: request.Parameters, InputSHA256: request.InputDigest,
 		InputBytes: request.InputBytes, Reference: request.Reference, TimeMs: assigned.WallTimeMs,
 	}
 	addEvent := func(inclusion record.Inclusion, next event) {

@@ -51,6 +51,16 @@ export function createBadge(tone, text) {
   return createElement(`span.badge.${tone}`, text);
 }
 
+/**
+ * Escapes control and invisible characters, which could reorder a user's text or hide a part of it.
+ * @param {string} text
+ */
+export function escapeUnprintable(text) {
+  return text.replace(/(?! )[\p{C}\p{Z}\p{Default_Ignorable_Code_Point}]/gu, (character) =>
+    character.replace(/[^]/g, (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`),
+  );
+}
+
 /** @param {number | string} value */
 export function formatNumber(value) {
   const number = Number(value);

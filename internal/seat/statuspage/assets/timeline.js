@@ -1,10 +1,10 @@
 // The parts of the page that need a credential. The token stays in its input field.
-import { createBadge, createElement, fetchJSON, formatNumber, formatTime, getElement, setContent } from "./dom.js";
+import { createBadge, createElement, escapeUnprintable, fetchJSON, formatNumber, formatTime, getElement, setContent } from "./dom.js";
 
 /**
  * @typedef {{kind: string, height: number, offset_ms: number, detail: string, workers?: string[], output?: string}} JobEvent
- * @typedef {{job_id: string, kernel: string, cost_ms: number, input_bytes: number, reference: string,
- *   time_ms: number, events: JobEvent[], incomplete: boolean}} Timeline
+ * @typedef {{job_id: string, kernel: string, kernel_version: number, cost_ms: number, parameters: string, input_bytes: number,
+ *   input_sha256: string, reference: string, time_ms: number, events: JobEvent[], incomplete: boolean}} Timeline
  * @typedef {{job_id: string, label: string}} RecentJob
  */
 
@@ -58,10 +58,14 @@ function showRecentJobs(jobs) {
 }
 
 /** @param {Timeline} timeline */
-function showTimeline({ job_id, kernel, cost_ms, input_bytes, reference, time_ms, events, incomplete }) {
-  const request = ` ${kernel}, cost ${cost_ms} ms, ${formatNumber(input_bytes)} bytes, assigned ${formatTime(time_ms)}`;
-  const heading = createElement("p", createElement("b", job_id), request);
-  if (reference !== "") heading.append(", reference ", createElement("bdi", reference));
+function showTimeline(timeline) {
+  const { job_id, kernel, kernel_version, cost_ms, parameters, reference, events, incomplete } = timeline;
+  const heading = createElement("p", createElement("b", job_id), ` ${kernel} version ${kernel_version}, cost ${cost_ms} ms`);
+  for (const [label, text] of Object.entries({ parameters, reference })) {
+    if (text !== "") heading.append(`, ${label} `, createElement("bdi", escapeUnprintable(text)));
+  }
+  heading.append(`, assigned ${formatTime(timeline.time_ms)}`);
+  heading.append(`, input of ${formatNumber(timeline.input_bytes)} bytes with SHA-256 ${timeline.input_sha256}`);
   const hasOutcome = events.some((event) => event.kind === "outcome");
   const note = incomplete ? "Events may be missing: the ledger has a gap, or the job spans too many heights." : "";
   const list = createElement("ol", ...events.map(createEventItem));
@@ -74,7 +78,7 @@ function createEventItem({ kind, height, offset_ms, detail, workers = [], output
   const description = createElement("span", createElement("b", kind), ` ${workers.join(", ")} `);
   if (detail !== "") description.append(kind === "assignment" ? createBadge("neutral", detail) : createDetailBadge(detail));
   if (kind === "extension") description.append(createElement("small", EXTENSION_CAUSES[detail] ?? ""));
-  if (output !== undefined) description.append(createElement("code", output));
+  if (output !== undefined) description.append(createElement("code", escapeUnprintable(output)));
   return createElement("li", time, description);
 }
 

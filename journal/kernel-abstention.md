@@ -1,0 +1,49 @@
+# Kernels: no answer rather than a wrong one
+
+## Problem
+
+A review of revision 1 gave `cold-chain` eight logs whose unit, zone, clock or column it overlooked, and three owners
+certified the wrong values. `damage-check` called every real photo damaged. A worker built with Go 1.27 decoded a JPEG
+that Go 1.26 rejects, so its honest vote was evidence against its owner.
+
+## cold-chain
+
+The common cause was that text which no pattern understood had no effect, so the default applied. Adding each missed
+spelling would leave that cause. The parser now collects *statements* about the unit and the zone, with broad patterns,
+and understands them with narrow ones. A statement that is seen but not understood, or that disagrees with another,
+rejects the log. A mere mention, such as an alarm limit in °F, can reject a log but never sets its unit.
+
+Two stricter options were set aside. Requiring a unit and a zone rejects `timestamp,value`, the plainest export there
+is. Converting zone names needs a zone database, which differs between machines and Go releases. So the defaults stay,
+and the output lists them under `assumed`.
+
+Guesses that were removed: a column named "temp" beat one with only a unit; a splice without an earlier interval used
+1 s; a last row with an unknown month was a footer; a serial number stood in for an unreadable time.
+
+Of 193 mechanical rewrites of four logs, none was misread. A log of 200,000 rows now takes 0.97 to 1.09 of its cost,
+against 0.85 to 0.95 (three runs each). The charge stays, because requests that are already signed carry the old cost.
+For the same reason, the color conversion of an Adobe RGB JPEG counts toward the memory limit but not toward the cost.
+
+## damage-check
+
+The score measures novelty, so no threshold on it separates a dent from a sky. The kernel now tests its model first:
+most pixels are near their column's median, the medians rise and fall in each eighth of the width, and the other pixels
+are mostly shaded like a dent. The thresholds follow from the generator's contrast, and were not tuned on the images below.
+
+| Images | Revision 1 | Revision 2 |
+|---|---|---|
+| 2,378 photos and drawings in Debian's `opencv-doc` and `mate-backgrounds` | 2,301 damaged, 77 intact | No verdict on any |
+| 600 generated walls (`-run JudgesGenerated -walls 300`) | Not run | 599 right, 1 without a verdict |
+
+The abstention is a rejection and not a result without `damaged`, which existing programs would read as false.
+
+## Agreement between builds
+
+- **JPEG layouts** are a fixed list. A pinned fork of the decoder (`kovidgoyal/imaging`) would remove the toolchain
+  from the result, but it starts goroutines on all cores and also lacks subsampled CMYK. That one layout has a small
+  decoder of our own, checked against files from libjpeg.
+- **Case folding** is ASCII only. `strings.EqualFold` follows the toolchain's Unicode tables, and a device chooses both
+  the column's name and the parameter that selects it.
+- **The self-test** runs one round of each kernel and takes 9 ms. Real jobs would take 50 ms each.
+- **The revision** is a field of the worker's status. A new ALPN name would also keep releases apart, but a worker of
+  revision 1 would then log only a TLS alert, whereas it prints a seat's refusal.
