@@ -11,18 +11,22 @@ import (
 
 // These patterns apply to the words of a column's name, joined by spaces.
 var (
-	timeNamePattern  = regexp.MustCompile(`\b(time|date|datum|zeit|uhrzeit|clock|hour|heure|hora|tijd|tid\b|klokke)`)
-	unitNamePattern  = regexp.MustCompile(`^((temp\w*|value|measurement|ch|channel) )?(units?|uom|scale|einheit)( of measure\w*)?$`)
+	timeNamePattern  = regexp.MustCompile(`\b(time|date|datum|zeit|uhrzeit|clock|hour|heure|h?ora\b|tijd|tid\b|klokke)`)
+	unitNamePattern  = regexp.MustCompile(`^((temp\w*|value|measurement|ch|channel|sensor|probe) )?(units?|uom|scale|einheit)( of measure\w*)?$`)
 	indexNamePattern = regexp.MustCompile(`^(|index|no|nr|number|id|row|record|sample|serial( no| number)?)$`)
 	// otherQuantityPattern matches a column that cannot hold a measured temperature.
 	otherQuantityPattern = regexp.MustCompile(`\b(set|target|alarm|limit|threshold|status|dew|hum|rh\b|feucht|lux|volt|batt|pressure|door|lat|lon|id\b|serial)`)
 	// plainTemperaturePattern matches a name that does not say which temperature it is.
 	plainTemperaturePattern = regexp.MustCompile(`^((temp\w*|deg\w*|grad|in|o|c|f|k|celsius|fahrenheit|kelvin|value|reading)\b ?)+$`)
-	sensorNamePattern       = regexp.MustCompile(`^(sensor|probe|channel|device|logger|container)( id| name| no| number)?$`)
+	// A column that matches cargoNamePattern holds a temperature without saying so. One that matches
+	// outsideNamePattern is selected only if no other holds numbers.
+	cargoNamePattern   = regexp.MustCompile(`\b(supply|return|cargo|pulp|usda)\b`)
+	outsideNamePattern = regexp.MustCompile(`\b(ambient|outside|outdoor|batt|board|cpu|condenser|compressor|evaporator)`)
+	sensorNamePattern  = regexp.MustCompile(`^(sensor|probe|channel|device|logger|container)( id| name| no| number)?$`)
 )
 
 var (
-	clockCellPattern    = regexp.MustCompile(`^\D{0,12}\d\d?([:h]\d|\.\d\d\.\d\d$| ?[AaPp]\.? ?[Mm]\b)`)
+	clockCellPattern    = regexp.MustCompile(`^\D{0,12}\d\d?([:h]\d|\.\d\d\.\d\d$|时|時| ?[AaPp]\.? ?[Mm]\b)`)
 	meridiemCellPattern = regexp.MustCompile(`^[AaPp]\.? ?[Mm]\.?$`)
 )
 
@@ -96,9 +100,11 @@ func (t *table) selectTemperatureColumn(firstRow []string, options Options) (err
 		// "Ambient temperature" may stand beside "Return air", which does not say that it is a temperature.
 		selected, byUnitRow := columns[0], findTemperatureColumns(t.labels, options)
 		isQualified := !matchName(plainTemperaturePattern, t.names[selected])
+		isOutside := matchName(outsideNamePattern, t.names[selected])
 		columns = append(columns, findColumns(t.labels, func(index int, label string) bool {
 			isRowNumber := (index == 0 && firstRow[0] == "1") || matchName(indexNamePattern, t.names[index])
-			isUnknown := isQualified && isNumber(getCell(firstRow, index)) && !isRowNumber && !matchName(otherQuantityPattern, label)
+			mayCompete := isOutside || ((isQualified || matchName(cargoNamePattern, label)) && !matchName(otherQuantityPattern, label))
+			isUnknown := mayCompete && isNumber(getCell(firstRow, index)) && !isRowNumber
 			_, hasUnit := slices.BinarySearch(byUnitRow, index)
 			return index != selected && (isUnknown || hasUnit)
 		})...)

@@ -19,9 +19,11 @@ var (
 	// scaledUnitPattern matches a column name such as "Temp (0.1 °C)" or "Temp x10".
 	scaledUnitPattern = regexp.MustCompile(`\b0[.,]0*1|[x*×/] ?10+\b|tenth|hundredth|milli|(deci|centi)(deg|c|k|\b)|\b[mcd]°`)
 	// unknownUnitPattern matches what may be a unit in a column name that has no known one.
-	unknownUnitPattern = regexp.MustCompile(`[(\[（°º˚%/,]|deg|grad|fah?re|rankine|\b(f|in|mv|ohms?|raw|adc|rh|hum\w*)\b`)
+	unknownUnitPattern = regexp.MustCompile(`[(\[（°º˚%/,]|deg|grad|fah?re|rankine|\b(of|r)$|\b(f|in|mv|ohms?|raw|adc|rh|hum\w*)\b`)
 	// unitRowPattern matches a metadata row that gives the unit, and not "Reefer unit: F".
 	unitRowPattern = regexp.MustCompile(`^\W*((temp[a-z]*|measurement)\W*)?(units?|scale|uom|einheit) ?[:=,;|\t]+ ?[^\s,;|]`)
+	// unitTopicPattern matches other text about a unit, or a title that names another quantity.
+	unitTopicPattern = regexp.MustCompile(`°|\bdegrees?\b|(temp[a-z]*|sensor|probe|channel|display|data|engineering) ?units?\b|\bunits? of\b|^\W*(relative )?(humidity|voltage|pressure)( log|\W*$)`)
 	// unitPhrasePattern matches a row such as "All temperatures in degrees F".
 	unitPhrasePattern = regexp.MustCompile(`^(\W*(all|temp[a-z]*|values|readings|units?|are|in|deg[a-z]*)\b)+\W*[a-z]+\W*$`)
 	// bareFahrenheitPattern matches an F that is a whole cell or value, or follows a number.
@@ -74,7 +76,8 @@ func (t *table) readNoteUnit(note location, maxRank rank) {
 			units[0] = ""
 		}
 		t.unit.addStatements(note, maxRank, units...)
-	case len(units) == 0 && isUnitRow, !slices.Contains(units, "f") && bareFahrenheitPattern.MatchString(note.text):
+	case len(units) == 0 && (isUnitRow || (maxRank == rankDeclaration && unitTopicPattern.MatchString(text))),
+		!slices.Contains(units, "f") && bareFahrenheitPattern.MatchString(note.text):
 		t.unit.addStatements(note, rankMention, "")
 	default:
 		t.unit.addStatements(note, rankMention, units...)

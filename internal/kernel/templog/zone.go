@@ -10,13 +10,15 @@ const zoneAbbreviations = `\b((A?[ECMPW]|AK|NZ|SA|[ABDGHIJKN])[SD]T|[CEW]ES?T|ME
 
 var (
 	// offsetPattern matches text that is meant as an offset from UTC.
-	offsetPattern = regexp.MustCompile(`\b(utc|gmt)( ?([-+−–\d]|plus|minus)[^)\],;|\t]*|\b)|[ ,;|\t(][-+]\d\d:?[034][05]\b|\+\d\d:?\d\d\b|-\d\d:\d\d\b`)
+	offsetPattern     = regexp.MustCompile(`\b(utc|gmt)( ?([-+−–\d]|plus|minus)[^)\],;|\t]*|\b)|[ ,;|\t(][-+]\d\d:?[034][05]\b|\+\d\d:?\d\d\b|-\d\d:\d\d\b`)
+	bareOffsetPattern = regexp.MustCompile(`[-+−] ?\d\d?\b`)
 	// zoneRowPattern matches the key of a metadata row that gives the zone.
-	zoneRowPattern = regexp.MustCompile(`time ?zone( offset)?|zeitzone|\btz\b|(utc|gmt|time) ?offset|offset (from|to) (utc|gmt)`)
+	zoneRowPattern = regexp.MustCompile(`time ?zone( offset)?|zeitzone|fuseau horaire|\btz\b|(utc|gmt|time) ?offset|offset (from|to) (utc|gmt)`)
 	// These match the name of a zone. It cannot be converted, because replicas share no zone database.
 	zoneAbbreviationPattern = regexp.MustCompile(zoneAbbreviations + `|(:\d\d( [AP]M)?|[Tt]ime(stamp)?) \(?([A-FH-Z][A-Z]{1,3}T)\b`)
 	zoneNamePattern         = regexp.MustCompile(
-		`local ?time|times? (\w+ )?local|(standard|summer|eastern|central|mountain|pacific) time|daylight|(orts|sommer)zeit|\b(africa|america|asia|atlantic|australia|europe|pacific|us|etc)/`)
+		`(^\W*|[,;|\t])(zone|offset) ?([:=,;|\t]|$)|` +
+			`local ?time|times? (\w+ )?local|(standard|summer|eastern|central|mountain|pacific) time|daylight|(orts|sommer)zeit|\b(africa|america|asia|atlantic|australia|europe|pacific|us|etc)/`)
 	// bracketPattern matches a remark in a column name, and timeFormatPattern one that gives only the format.
 	bracketPattern    = regexp.MustCompile(`[(\[][^)\]]*`)
 	timeFormatPattern = regexp.MustCompile(`^([^a-z+]|\b([ymdhsfjt]+|ts|am|pm|iso\d*|hours?)\b|\dh\b)*$`)
@@ -58,7 +60,8 @@ func findZones(label string) (zones []string) {
 // readColumnZone adds what the header of a time column says.
 func (t *table) readColumnZone(header location) {
 	zones, text := findZones(header.text), offsetPattern.ReplaceAllString(normalizeLabel(header.text), "")
-	isUnknown := hasWordPrefix(text, "local", "lokal") || zoneAbbreviationPattern.MatchString(strings.ToUpper(strings.Join(splitWords(header.text), " ")))
+	isUnknown := hasWordPrefix(text, "local", "lokal") || bareOffsetPattern.MatchString(text) ||
+		zoneAbbreviationPattern.MatchString(strings.ToUpper(strings.Join(splitWords(header.text), " ")))
 	for _, remark := range bracketPattern.FindAllString(text, -1) {
 		isUnknown = isUnknown || !timeFormatPattern.MatchString(remark) || strings.HasPrefix(remark[1:], "-")
 	}
