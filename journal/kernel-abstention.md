@@ -20,6 +20,9 @@ and the output lists them under `assumed`.
 Guesses that were removed: a column named "temp" beat one with only a unit; a splice without an earlier interval used
 1 s; a last row with an unknown month was a footer; a serial number stood in for an unreadable time.
 
+The first broad patterns were not broad enough: a second set of 39 logs, written afterwards, got a default or a wrong
+column in about 20. The patterns were then widened on that set. A header such as `Time Oslo` still gets UTC.
+
 Of 193 mechanical rewrites of four logs, none was misread. A log of 200,000 rows now takes 0.97 to 1.09 of its cost,
 against 0.85 to 0.95 (three runs each). The charge stays, because requests that are already signed carry the old cost.
 For the same reason, the color conversion of an Adobe RGB JPEG counts toward the memory limit but not toward the cost.
@@ -45,5 +48,5 @@ The abstention is a rejection and not a result without `damaged`, which existing
 - **Case folding** is ASCII only. `strings.EqualFold` follows the toolchain's Unicode tables, and a device chooses both
   the column's name and the parameter that selects it.
 - **The self-test** runs one round of each kernel and takes 9 ms. Real jobs would take 50 ms each.
-- **The revision** is a field of the worker's status. A new ALPN name would also keep releases apart, but a worker of
-  revision 1 would then log only a TLS alert, whereas it prints a seat's refusal.
+- **The revision** is a field of the worker's status, and the link's ALPN name ends in the rules version. With the name
+  alone, a released worker logged only a TLS alert and its seat nothing. So a seat also answers earlier names, with a refusal.

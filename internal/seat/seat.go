@@ -227,7 +227,7 @@ func (s *seat) runParts(ctx context.Context, listener, operatorListener net.List
 	server := transport.NewServer(s.config.TLSKey)
 	server.Handle(s.mesh.Protocol, s.mesh.Accept)
 	server.Handle(upgrade.Protocol, s.announcement.ServeConn)
-	server.Handle(dispatch.Protocol, application.Dispatcher.ServeConn)
+	application.Dispatcher.Register(server)
 	server.Handle(statesync.Protocol, statesync.NewServer(s.snapshots, s.ledger).ServeConn)
 	s.deviceAPI.Register(server)
 	operatorConfig := operator.Config{

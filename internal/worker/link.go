@@ -3,8 +3,6 @@ package worker
 import (
 	"context"
 	"errors"
-	"fmt"
-	"strings"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel"
@@ -63,7 +61,7 @@ func (w *worker) serveSeat(ctx context.Context, conn *transport.Conn) error {
 		}
 		switch message := message.(type) {
 		case *seatlink.Refusal:
-			return explainRefusal(message.Reason)
+			return errors.New(message.Reason)
 		case *seatlink.Peers:
 			select {
 			case w.peerLists <- message.Endpoints:
@@ -75,15 +73,6 @@ func (w *worker) serveSeat(ctx context.Context, conn *transport.Conn) error {
 			}
 		}
 	}
-}
-
-// explainRefusal adds the cause that a seat with kernel revision 1 cannot name: it only fails to
-// decode Status.KernelRevision.
-func explainRefusal(reason string) error {
-	if strings.HasSuffix(reason, "trailing bytes") {
-		return fmt.Errorf("the seat runs an earlier release, and gives no tasks to kernel revision %d; upgrade the seat (%s)", kernel.Revision, reason)
-	}
-	return errors.New(reason)
 }
 
 func (w *worker) sendStatusLocked(conn *transport.Conn) {

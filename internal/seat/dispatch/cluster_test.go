@@ -183,7 +183,7 @@ func (s *seat) start(listener net.Listener) {
 	dispatcher := dispatch.New(dispatch.Config{Manifest: consortium.Manifest, Owner: s.owner, Backend: s})
 	s.update(func(s *seat) { s.dispatcher, s.entries, s.votes, s.frozen = dispatcher, payload.Payload{}, nil, false })
 	server := transport.NewServer(consortium.TLSKeys[s.owner])
-	server.Handle(dispatch.Protocol, dispatcher.ServeConn)
+	dispatcher.Register(server)
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() { dispatcher.Run(ctx) })

@@ -160,14 +160,27 @@ func TestRefusalNamesItsCause(t *testing.T) {
 		{c.workers[1].Config.Key, valid, "not enrolled"},
 		{enrolledKey, &seatlink.Status{Address: "[::1]:9", Slots: 1}, "networks"},
 		{enrolledKey, &seatlink.Status{Address: valid.Address}, "slots"},
-		{enrolledKey, &seatlink.Status{Address: valid.Address, Slots: 1, KernelRevision: 1}, "kernel revisions differ: worker 0 has 1"},
-		{enrolledKey, &seatlink.Status{Address: valid.Address, Slots: 1, KernelRevision: kernel.Revision + 1}, "kernel revisions differ"},
+		{enrolledKey, &seatlink.Status{Address: valid.Address, Slots: 1, KernelRevision: 1}, "worker 0 has kernel revision 1"},
+		{enrolledKey, &seatlink.Status{Address: valid.Address, Slots: 1, KernelRevision: kernel.Revision + 1}, "must run the same release"},
 		{enrolledKey, &seatlink.Report{Kind: seatlink.ReportDecline}, "first message"},
 	} {
 		_, answer := dialSeat(t, c.seats[0], test.key, test.message)
 		require.IsType(t, new(seatlink.Refusal), answer)
 		require.Contains(t, answer.(*seatlink.Refusal).Reason, test.reason)
 	}
+}
+
+func TestWorkerOfTheFirstReleaseGetsARefusal(t *testing.T) {
+	c := startCluster(t, 1)
+	seatKey := consortium.Manifest.Owners[0].SeatTLSKey
+	conn, err := transport.Dial(t.Context(), transport.TCP{}, c.seats[0].address, "tallyport-worker/1", c.workers[0].Config.Key, seatKey)
+	require.NoError(t, err)
+	defer conn.Close()
+	seatlink.Send(conn, &seatlink.Status{Address: "127.0.0.1:9", Slots: 1}, 0)
+	answer, err := seatlink.ReceiveFromSeat(conn)
+	require.NoError(t, err)
+	require.IsType(t, new(seatlink.Refusal), answer)
+	require.Contains(t, answer.(*seatlink.Refusal).Reason, "the worker has rules version 1")
 }
 
 func TestWorkerReportsOnceAndOnlyOnItsTasks(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -23,7 +24,7 @@ const (
 	maxHoldsPerTask = 64
 )
 
-var errKernelRevision = errors.New("kernel revisions differ")
+var errOtherRelease = errors.New("worker and seat must run the same release")
 
 // allowance is what a worker may still report on one task.
 type allowance struct {
@@ -72,6 +73,18 @@ func (l *link) endTask(requestDigest record.Digest) {
 	delete(l.allowances, requestDigest)
 }
 
+// Register makes server accept workers, and tell those of earlier releases why they get no tasks.
+func (d *Dispatcher) Register(server *transport.Server) {
+	server.Handle(Protocol, d.ServeConn)
+	for rulesVersion := 1; rulesVersion < manifest.RulesVersion; rulesVersion++ {
+		server.Handle(seatlink.FormatProtocol(rulesVersion), func(ctx context.Context, conn *transport.Conn) {
+			_ = conn.SetReadDeadline(time.Now().Add(handshakeTimeout))
+			_, _ = seatlink.ReceiveFromWorker(conn) // An unread status would make the close reset the connection.
+			d.refuseConn(ctx, conn, fmt.Errorf("%w: the worker has rules version %d, the seat %d", errOtherRelease, rulesVersion, manifest.RulesVersion))
+		})
+	}
+}
+
 // ServeConn serves one worker until its connection closes. It is a transport.Handler.
 func (d *Dispatcher) ServeConn(ctx context.Context, conn *transport.Conn) {
 	l, err := d.openLink(conn)
@@ -95,7 +108,7 @@ func (d *Dispatcher) refuseConn(ctx context.Context, conn *transport.Conn, reaso
 	d.mutex.Lock()
 	d.stats.RefusedConnections++
 	d.mutex.Unlock()
-	if errors.Is(reason, errKernelRevision) {
+	if errors.Is(reason, errOtherRelease) {
 		d.refusalLog.Do(func() { d.config.Logger.Warn("worker refused", "address", conn.RemoteAddr(), "error", reason) })
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
@@ -145,7 +158,7 @@ func (d *Dispatcher) addLink(state *scheduler.Scheduler, l *link) error {
 	}
 	if revision := l.status.KernelRevision; revision != kernel.Revision {
 		// Its outputs would become votes that are evidence against this owner.
-		return fmt.Errorf("%w: worker %d has %d, the seat %d; install the same release on both", errKernelRevision, worker.Worker.Index, revision, kernel.Revision)
+		return fmt.Errorf("%w: worker %d has kernel revision %d, the seat %d", errOtherRelease, worker.Worker.Index, revision, kernel.Revision)
 	}
 	l.worker, l.pending.LoggedState = worker.Worker, worker.State
 	if previous := d.links[l.worker.Index]; previous != nil {

@@ -21,7 +21,10 @@ import (
 
 // Protocol is the link's ALPN name.
 // It ends in the rules version: a seat that signed the outputs of other kernels would earn evidence.
-var Protocol = fmt.Sprint("tallyport-worker/", manifest.RulesVersion)
+var Protocol = FormatProtocol(manifest.RulesVersion)
+
+// FormatProtocol returns the ALPN name that workers with rulesVersion dial.
+func FormatProtocol(rulesVersion int) string { return fmt.Sprint("tallyport-worker/", rulesVersion) }
 
 const (
 	// KeepaliveInterval is the same on both sides. A live side is silent for at most two intervals.
@@ -68,13 +71,7 @@ func (s *Status) Code(c *codec.Codec) {
 	c.Text("address", &s.Address, record.MaxAddressBytes)
 	c.Uint16(&s.Slots)
 	c.Bool(&s.Draining)
-	if c.Decoding() && !c.HasInput() { // The status of revision 1 ends here.
-		s.KernelRevision = 1
-	} else if c.Decoding() || s.KernelRevision != 1 {
-		if c.Uint16(&s.KernelRevision); s.KernelRevision == 1 {
-			c.Failf("kernel revision 1 must be omitted")
-		}
-	}
+	c.Uint16(&s.KernelRevision)
 }
 
 // ReportKind says which entry of the log a Report becomes.
