@@ -4,7 +4,7 @@ CLUSTER_PACKAGES := ./internal/e2e ./internal/lab/byzantine ./internal/lab/labcl
 FUZZ_TIME ?= 30s
 FUZZ_PACKAGES ?= ./...
 
-.PHONY: test test-planted test-race fuzz lint generate release
+.PHONY: test test-planted test-rules test-race fuzz lint generate release
 
 # Needs Go, Node.js 20 and Chromium. The cluster tests follow the real clock, so nothing runs beside them.
 test: js/node_modules
@@ -15,6 +15,10 @@ test: js/node_modules
 # Builds the simulator with each of several planted bugs, and requires its checkers to catch them.
 test-planted:
 	go test -timeout 30m ./internal/lab/simulator -run TestPlanted -planted
+
+# Requires the golden transcripts to be unchanged since their first commit, and to fire every rule of the scheduler.
+test-rules:
+	scripts/test-rules
 
 test-race:
 	go test -race -timeout 30m ./certificate/... ./client/... ./internal/engine/... ./internal/seat/... \

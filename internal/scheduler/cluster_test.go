@@ -32,11 +32,15 @@ type cluster struct {
 	round     uint64
 	clockMs   uint64
 	// silent seats author no blocks.
-	silent [record.OwnerCount]bool
+	silent    [record.OwnerCount]bool
+	observers []observer
 }
 
-func newCluster(tb testing.TB, workerCount, slots, deviceCount int) *cluster {
-	c := &cluster{tb: tb, height: 1, Consortium: testconsortium.New(func(definition *manifest.Definition) {
+// observer sees each commit after state has applied it.
+type observer func(m *manifest.Manifest, state *scheduler.Scheduler, commit scheduler.Commit, result *scheduler.Result)
+
+func newCluster(tb testing.TB, workerCount, slots, deviceCount int, observers ...observer) *cluster {
+	c := &cluster{tb: tb, height: 1, observers: observers, Consortium: testconsortium.New(func(definition *manifest.Definition) {
 		for index := range definition.Owners {
 			definition.Owners[index].ContractedSlots = uint32((workerCount + record.OwnerCount - 1) / record.OwnerCount * slots)
 		}
@@ -94,7 +98,11 @@ func (c *cluster) applyBlocks(stepMs uint64, blocks ...scheduler.Block) *schedul
 	for index := range blocks {
 		blocks[index].Round = c.round
 	}
-	result := c.scheduler.Apply(scheduler.Commit{Height: c.height, ClockMs: c.clockMs, Blocks: blocks})
+	commit := scheduler.Commit{Height: c.height, ClockMs: c.clockMs, Blocks: blocks}
+	result := c.scheduler.Apply(commit)
+	for _, observe := range c.observers {
+		observe(c.Manifest, c.scheduler, commit, result)
+	}
 	if len(result.Records) > 0 {
 		c.height++
 	}

@@ -100,7 +100,7 @@ func (r *scriptRunner) applyAndCheck(stepMs uint64, blocks ...scheduler.Block) {
 	restored, err := scheduler.Restore(r.Manifest, r.scheduler.AppendSnapshot(nil))
 	require.NoError(r.tb, err)
 	twin, height := *r.cluster, r.height
-	twin.scheduler = restored
+	twin.scheduler, twin.observers = restored, nil
 	result, twinResult := r.applyBlocks(stepMs, blocks...), twin.applyBlocks(stepMs, blocks...)
 	require.True(r.tb, bytes.Equal(encodeRecords(result.Records), encodeRecords(twinResult.Records)), "records differ after a restore")
 	require.True(r.tb, bytes.Equal(r.scheduler.AppendSnapshot(nil), restored.AppendSnapshot(nil)), "snapshots differ after a restore")
@@ -156,6 +156,23 @@ func (r *scriptRunner) checkRecord(item record.Record, height uint64) {
 	}
 }
 
+func runScript(c *cluster, script []byte) {
+	r := &scriptRunner{cluster: c, script: script, digests: []record.Digest{{}}, jobs: map[record.Digest]*checkedJob{}, heads: map[record.DeviceID]uint64{}}
+	for len(r.script) > 0 {
+		var blocks []scheduler.Block
+		for range r.drawBelow(4) {
+			blocks = append(blocks, r.drawBlock())
+		}
+		r.applyAndCheck([]uint64{0, 1, 5, 5, 20, 50, 100, 200, 400, 1500}[r.drawBelow(10)], blocks...)
+	}
+	r.applyAndCheck(scheduler.DeadlineMs)
+	require.Zero(c.tb, r.scheduler.GetOpenJobCount())
+	for _, owner := range r.scheduler.GetStatus().Owners {
+		require.Zero(c.tb, owner.RunCount)
+		require.Zero(c.tb, owner.OpenWork)
+	}
+}
+
 func FuzzApply(f *testing.F) {
 	random := rand.NewChaCha8([32]byte{})
 	for range 20 {
@@ -169,20 +186,7 @@ func FuzzApply(f *testing.F) {
 		c := *base
 		c.tb = t
 		c.scheduler, _ = scheduler.Restore(c.Manifest, snapshot)
-		r := &scriptRunner{cluster: &c, script: script, digests: []record.Digest{{}}, jobs: map[record.Digest]*checkedJob{}, heads: map[record.DeviceID]uint64{}}
-		for len(r.script) > 0 {
-			var blocks []scheduler.Block
-			for range r.drawBelow(4) {
-				blocks = append(blocks, r.drawBlock())
-			}
-			r.applyAndCheck([]uint64{0, 1, 5, 5, 20, 50, 100, 200, 400, 1500}[r.drawBelow(10)], blocks...)
-		}
-		r.applyAndCheck(scheduler.DeadlineMs)
-		require.Zero(t, r.scheduler.GetOpenJobCount())
-		for _, owner := range r.scheduler.GetStatus().Owners {
-			require.Zero(t, owner.RunCount)
-			require.Zero(t, owner.OpenWork)
-		}
+		runScript(&c, script)
 	})
 }
 

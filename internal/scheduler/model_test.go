@@ -60,6 +60,8 @@ type scenario struct {
 	seed     uint64
 	// onCommit, if set, sees every commit and its result.
 	onCommit func(*model, scheduler.Commit, *scheduler.Result)
+	// observers also see the commits that enroll the fleet.
+	observers []observer
 }
 
 type modelJob struct {
@@ -150,7 +152,7 @@ func runModel(tb testing.TB, s scenario) *report {
 }
 
 func newModel(tb testing.TB, s scenario) *model {
-	c := newCluster(tb, s.workerCount, s.slots, s.deviceCount)
+	c := newCluster(tb, s.workerCount, s.slots, s.deviceCount, s.observers...)
 	m := &model{
 		scenario: s, tb: tb, manifest: c.Manifest, scheduler: c.scheduler, height: c.height, random: rand.New(rand.NewPCG(1+s.seed, 2)),
 		events: map[int][]func(){}, byID: map[record.DeviceID]*modelDevice{}, jobs: map[record.Digest]*modelJob{},
@@ -287,6 +289,9 @@ func (m *model) commit() {
 	m.report.applyTime += time.Since(started)
 	if len(result.Records) > 0 {
 		m.height++
+	}
+	for _, observe := range m.observers {
+		observe(m.manifest, m.scheduler, commit, result)
 	}
 	if m.onCommit != nil {
 		m.onCommit(m, commit, result)

@@ -233,3 +233,34 @@ type Stats struct {
 func (s *Scheduler) GetStats() Stats {
 	return s.stats
 }
+
+// budgetRetryAfterMs is the retry-after of an entry seat that is out of budget.
+const budgetRetryAfterMs = 250
+
+// Pending is the work that an entry seat has accepted and the log has not yet ordered.
+type Pending struct {
+	// Owners is indexed by device owner.
+	Owners [record.OwnerCount]admission.Work
+	// Device is the part that belongs to the device under test.
+	Device admission.Work
+}
+
+// CheckAdmission is the entry seat's admission test for a job of device with work. It is slightly
+// stricter than the log's, to keep refusals out of the log.
+func (s *Scheduler) CheckAdmission(seat record.Owner, device record.DeviceID, work admission.Work, pending *Pending) (retryAfterMs uint32, admitted bool) {
+	if s.owners[seat].budget.isDrainedBy(device.Owner) {
+		return budgetRetryAfterMs, false
+	}
+	if work.JobCount == 0 {
+		return 0, true
+	}
+	query := admission.Query{Owner: device.Owner, Device: pending.Device, Pending: &pending.Owners}
+	if found := s.owners[device.Owner].directory.devices[device.Name]; found != nil {
+		query.Device = query.Device.Add(found.openWork)
+	}
+	var pendingJobCount int64
+	for _, pendingWork := range pending.Owners {
+		pendingJobCount += pendingWork.JobCount
+	}
+	return s.accounts.Check(s.getCapacity(device.Owner, pendingJobCount), query)
+}

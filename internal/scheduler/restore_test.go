@@ -8,6 +8,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -17,53 +18,31 @@ func encodeRecords(records []record.Record) []byte {
 	}))
 }
 
-// newRestoreCheck returns an onCommit that applies each commit to the previous commit's snapshot too.
-func newRestoreCheck(t *testing.T) func(*model, scheduler.Commit, *scheduler.Result) {
+// newRestoreCheck returns an observer that applies each commit to the previous commit's snapshot too.
+func newRestoreCheck(t *testing.T) observer {
 	var snapshot []byte
-	return func(m *model, commit scheduler.Commit, expected *scheduler.Result) {
-		if snapshot != nil {
-			restored, err := scheduler.Restore(m.manifest, snapshot)
-			require.NoError(t, err)
-			actual := restored.Apply(commit)
-			require.Equal(t, encodeRecords(expected.Records), encodeRecords(actual.Records))
-			require.Equal(t, expected, actual)
-			require.Equal(t, m.scheduler.GetStatus(), restored.GetStatus())
-			require.Equal(t, m.scheduler.AppendSnapshot(nil), restored.AppendSnapshot(nil))
+	return func(m *manifest.Manifest, state *scheduler.Scheduler, commit scheduler.Commit, expected *scheduler.Result) {
+		previous := snapshot
+		if snapshot = state.AppendSnapshot(make([]byte, 0, len(previous))); previous == nil {
+			return
 		}
-		snapshot = m.scheduler.AppendSnapshot(snapshot[:0])
+		restored, err := scheduler.Restore(m, previous)
+		require.NoError(t, err)
+		actual := restored.Apply(commit)
+		require.Equal(t, encodeRecords(expected.Records), encodeRecords(actual.Records))
+		require.Equal(t, expected, actual)
+		require.Equal(t, state.GetStatus(), restored.GetStatus())
+		require.Equal(t, snapshot, restored.AppendSnapshot(previous[:0]))
 	}
-}
-
-func TestRestoreWhileThrottled(t *testing.T) {
-	t.Parallel()
-	s := newSteadyScenario(14, 8, 3500, 90)
-	s.deviceCount = 70
-	s.faults = []fault{{behavior: floodJobs, owners: attackers[:1], fromMs: 2500, amount: 1, costMs: 250}}
-	checkRestore, throttled := newRestoreCheck(t), false
-	s.onCommit = func(m *model, commit scheduler.Commit, result *scheduler.Result) {
-		checkRestore(m, commit, result)
-		throttled = throttled || m.scheduler.GetStatus().Owners[attackers[0]].Throttled
-	}
-	requireAllCertified(t, runModel(t, s))
-	require.True(t, throttled)
 }
 
 func TestRestoreAtEveryCommit(t *testing.T) {
 	t.Parallel()
-	s := newSteadyScenario(14, 4, 3000, 50)
-	s.deviceCount, s.slowUploadMs, s.runNoise = 21, 40, 0.1
-	s.faults = []fault{
-		{behavior: withhold, owners: attackers, probability: 0.5},
-		{behavior: forge, owners: attackers, probability: 0.3, fromMs: 1500},
-		{behavior: declineLate, owners: attackers, probability: 0.2},
-		{behavior: floodPhantoms, owners: attackers[:1], amount: 1, costMs: 300, periodMs: 10_000, onMs: 10},
-		{behavior: killOwner, owners: []record.Owner{3}, fromMs: 2000},
-	}
-	s.onCommit = newRestoreCheck(t)
-	r := runModel(t, s)
-	requireAllCertified(t, r)
-	for _, reason := range []record.ExtensionReason{record.ReasonMismatch, record.ReasonDeclined, record.ReasonSeatSilent, record.ReasonOverdue, record.ReasonSuspect} {
-		require.Positive(t, r.stats.Extensions[reason], "no extension for reason %s", reason)
+	for name, runWorkload := range ruleWorkloads {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runWorkload(t, newRestoreCheck(t))
+		})
 	}
 }
 
@@ -84,4 +63,17 @@ func TestRestoreAfterStragglerProbeGivesTheSameRecords(t *testing.T) {
 
 	expected, actual := c.applyBlocks(5).Records, restored.applyBlocks(5).Records
 	require.Equal(t, len(expected), len(actual), "record count of the restored scheduler in the commit after the snapshot")
+}
+
+// Versions 1 and 2 differ only in the fields of a job.
+func TestRestoreConvertsVersion1OnlyWithoutJobs(t *testing.T) {
+	c := newCluster(t, 14, 2, 7)
+	snapshot := c.scheduler.AppendSnapshot(nil)
+	restored, err := scheduler.Restore(c.Manifest, append([]byte{1}, snapshot[1:]...))
+	require.NoError(t, err)
+	require.Equal(t, snapshot, restored.AppendSnapshot(nil))
+
+	c.startJob()
+	_, err = scheduler.Restore(c.Manifest, append([]byte{1}, c.scheduler.AppendSnapshot(nil)[1:]...))
+	require.ErrorIs(t, err, scheduler.ErrOpenJobs)
 }

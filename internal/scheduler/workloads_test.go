@@ -1,0 +1,195 @@
+package scheduler_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// ruleWorkloads together fire every rule. scripts/test-rules checks that by statement coverage.
+var ruleWorkloads = map[string]func(*testing.T, observer){
+	"attacks":         runAttacks,
+	"throttle":        runThrottle,
+	"stragglers":      runStragglers,
+	"surplus":         runSurplus,
+	"late-inputs":     runLateInputs,
+	"slow-fleet":      runSlowFleet,
+	"random":          runRandomEntries,
+	"invalid-entries": runInvalidEntries,
+	"declines":        runDeclines,
+	"small-fleet":     runSmallFleet,
+	"excuses":         runExcuses,
+}
+
+func runObserved(t *testing.T, s scenario, observe observer) *report {
+	s.observers = []observer{observe}
+	return runModel(t, s)
+}
+
+func runAttacks(t *testing.T, observe observer) {
+	s := newSteadyScenario(14, 4, 3000, 50)
+	s.deviceCount, s.slowUploadMs, s.runNoise = 21, 40, 0.1
+	s.faults = []fault{
+		{behavior: withhold, owners: attackers, probability: 0.5},
+		{behavior: forge, owners: attackers, probability: 0.3, fromMs: 1500},
+		{behavior: declineLate, owners: attackers, probability: 0.2},
+		{behavior: floodPhantoms, owners: attackers[:1], amount: 1, costMs: 300, periodMs: 10_000, onMs: 10},
+		{behavior: killOwner, owners: []record.Owner{3}, fromMs: 2000},
+	}
+	r := runObserved(t, s, observe)
+	requireAllCertified(t, r)
+	for _, reason := range []record.ExtensionReason{record.ReasonMismatch, record.ReasonDeclined, record.ReasonSeatSilent, record.ReasonOverdue, record.ReasonSuspect} {
+		require.Positive(t, r.stats.Extensions[reason], "no extension for reason %s", reason)
+	}
+}
+
+func runThrottle(t *testing.T, observe observer) {
+	s := newSteadyScenario(14, 8, 3500, 90)
+	s.deviceCount = 70
+	s.faults = []fault{{behavior: floodJobs, owners: attackers[:1], fromMs: 2500, amount: 1, costMs: 250}}
+	throttled := false
+	s.onCommit = func(m *model, _ scheduler.Commit, _ *scheduler.Result) {
+		throttled = throttled || m.scheduler.GetStatus().Owners[attackers[0]].Throttled
+	}
+	requireAllCertified(t, runObserved(t, s, observe))
+	require.True(t, throttled)
+}
+
+// runStragglers has enough workers for each owner to isolate a straggler, and to end a search early.
+func runStragglers(t *testing.T, observe observer) {
+	s := newSteadyScenario(56, 2, 8000, 110)
+	s.deviceCount, s.extra, s.runNoise = 70, 1, 0.05
+	s.faults = []fault{
+		{behavior: slowWorker, owners: []record.Owner{1}, amount: 4, untilMs: 5000},
+		{behavior: withhold, owners: attackers, fromMs: 3000, untilMs: 5000},
+		{behavior: stallLog, owners: []record.Owner{0}, fromMs: 6000, untilMs: 6500},
+	}
+	r := runObserved(t, s, observe)
+	requireAllCertified(t, r)
+	require.Positive(t, r.stats.Extensions[record.ReasonShadow])
+}
+
+func runSurplus(t *testing.T, observe observer) {
+	s := newSteadyScenario(21, 8, 9000, 80)
+	s.deviceCount = 70
+	s.faults = []fault{
+		{behavior: floodJobs, owners: attackers[:1], fromMs: 2500, untilMs: 5000, amount: 1, costMs: 250},
+		{behavior: withhold, owners: attackers[1:]},
+	}
+	r := runObserved(t, s, observe)
+	requireAllCertified(t, r)
+	for _, owner := range attackers {
+		require.Positive(t, r.stats.SurplusJobs[owner])
+	}
+}
+
+func runLateInputs(t *testing.T, observe observer) {
+	s := newSteadyScenario(14, 20, 8000, 100)
+	s.deviceCount = 70
+	s.faults = []fault{
+		{behavior: withholdInput, owners: attackers[:1], amount: 1500},
+		{behavior: floodPhantoms, owners: attackers[1:], fromMs: 4000, untilMs: 6000, amount: 1, costMs: 100, probability: 0.1},
+	}
+	requireAllCertified(t, runObserved(t, s, observe))
+}
+
+func runSmallFleet(t *testing.T, observe observer) {
+	s := newSteadyScenario(14, 2, 8000, 22)
+	s.deviceCount = 21
+	requireAllCertified(t, runObserved(t, s, observe))
+}
+
+func runSlowFleet(t *testing.T, observe observer) {
+	s := newSteadyScenario(14, 4, 10_000, 8)
+	s.deviceCount, s.coreCount = 70, 2
+	s.faults = []fault{{behavior: withhold, owners: attackers}}
+	r := runObserved(t, s, observe)
+	requireAllCertified(t, r)
+	require.Positive(t, r.refusalCount)
+}
+
+func runRandomEntries(t *testing.T, observe observer) {
+	script := make([]byte, 60_000)
+	_, _ = rand.NewChaCha8([32]byte{1}).Read(script) // Never fails.
+	c := newCluster(t, 14, 2, 7, observe)
+	runScript(c, script)
+	stats := c.scheduler.GetStats()
+	require.NotContains(t, stats.Outcomes[1:], uint64(0))
+	require.NotContains(t, stats.Extensions[1:], uint64(0))
+}
+
+func runInvalidEntries(t *testing.T, observe observer) {
+	c := newCluster(t, 14, 2, 7, observe)
+	unknown, unchained, unsigned := c.newRequest(0), c.newRequest(0), c.signRequest(1, c.newRequest(0))
+	unknown.JobID.Device.Name, unchained.PreviousDigest = "unknown", record.Digest{1}
+	c.submit(c.signRequest(0, unknown), c.signRequest(0, unchained))
+	c.submit(unsigned)
+
+	enrollments := []payload.Enrollment{
+		newEnrollment(1, record.RoleDevice, "foreign", deviceKey), newEnrollment(0, record.RoleReader, "reader", deviceKey),
+		c.newKeyChange(0, record.RoleDevice, "d0", record.PublicKey{}),
+	}
+	for index := range c.Manifest.Owners[0].MaxWorkers {
+		enrollments = append(enrollments, newEnrollment(0, record.RoleWorker, fmt.Sprint("extra", index), getWorkerKey(record.WorkerID{Index: 100 + index})))
+	}
+	c.apply(0, payload.Payload{Enrollments: enrollments, WorkerStatuses: []payload.WorkerStatus{newStatus(record.WorkerID{Owner: 1}, payload.WorkerUp, 1)}})
+	c.submit(c.signRequest(0, c.newRequest(0)))
+
+	evidence := record.Evidence{Kind: record.EvidenceConflictingVotes, Accused: 6}
+	for _, output := range [][]byte{correctOutput, forgedOutput} {
+		batch := c.NewVoteBatch(6, record.Vote{Worker: record.WorkerID{Owner: 6}, Output: output})
+		evidence.Votes = append(evidence.Votes, batch.ProveVote(c.Manifest.ID(), 0))
+	}
+	framed := evidence
+	framed.Accused = 0
+	// Each repetition costs its author budget, until all sections are deferred.
+	entries := payload.Payload{
+		Enrollments: enrollments[:1], WorkerStatuses: []payload.WorkerStatus{{}}, Votes: newUnsignedBatch(2, []record.Vote{{}}),
+		Holds: []payload.Hold{{}}, Submissions: []payload.Submission{unsigned}, Evidence: []record.Evidence{framed, evidence, evidence},
+	}
+	for range 15 {
+		c.applyBlocks(5, c.newBlock(2, entries), scheduler.Block{Author: 3, Payload: payload.Parse(c.Manifest, 3, malformedPayload)})
+	}
+	stats := c.scheduler.GetStats()
+	require.Positive(t, stats.Deferrals[2])
+	require.Positive(t, stats.JunkEntries[3])
+	require.EqualValues(t, 1, c.scheduler.GetStatus().Owners[6].EvidenceCount)
+}
+
+// runDeclines has every worker decline one job until its deadline, as if none had its kernel.
+func runDeclines(t *testing.T, observe observer) {
+	c := newCluster(t, 42, 2, 7, observe)
+	digest := c.startJob()
+	for step := 0; c.scheduler.GetOpenJobCount() > 0; step++ {
+		state, _ := c.scheduler.FindJob(digest)
+		var blocks []scheduler.Block
+		for _, id := range listWorkers(state.Replicas) {
+			entries := payload.Payload{
+				Declines: []payload.Decline{{RequestDigest: digest, Worker: id}}, Holds: []payload.Hold{{RequestDigest: digest, Cause: payload.HoldLacksKernel}},
+			}
+			if step == 200 {
+				entries.WorkerStatuses = []payload.WorkerStatus{newStatus(id, payload.WorkerDraining, 2)}
+			}
+			blocks = append(blocks, c.newBlock(id.Owner, entries))
+		}
+		c.applyBlocks(100, blocks...)
+	}
+	require.EqualValues(t, 1, c.scheduler.GetStats().Outcomes[record.StatusInvalidRequest])
+}
+
+// runExcuses has two seats fail after a suspect has begun to vote in time again.
+func runExcuses(t *testing.T, observe observer) {
+	s := newSteadyScenario(14, 16, 7000, 200)
+	s.deviceCount, s.getCostMs = 70, func(*rand.Rand) int { return 50 }
+	s.faults = []fault{
+		{behavior: withhold, owners: []record.Owner{1}, untilMs: 2500, probability: 0.15},
+		{behavior: killOwner, owners: attackers, fromMs: 3000, untilMs: 6000},
+	}
+	requireAllCertified(t, runObserved(t, s, observe))
+}
