@@ -160,6 +160,15 @@ func TestAncestorOutsideTheChainIsNotSigned(t *testing.T) {
 	require.Equal(t, []Send{{0, &Message{Signed: []record.SignedCheckpoint{chain[1].SignedCheckpoint}}}}, collector.TakeOutput().Sends)
 }
 
+func TestHeightOfEarlierRulesIsNotSignedAgain(t *testing.T) {
+	chain := buildChain(3)
+	collector := newSigningCollector(6)
+	collector.SetSignedHeight(1)
+	collector.SkipTo(chain[2].SignedCheckpoint)
+	collector.Receive(0, 0, &Message{RequestHeight: 1, Anchor: &chain[2].SignedCheckpoint, Ancestors: []record.Checkpoint{chain[1].Checkpoint, chain[0].Checkpoint}})
+	require.Equal(t, []Send{{0, newSignatureMessage(6, chain[1].Checkpoint)}}, collector.TakeOutput().Sends[1:])
+}
+
 func FuzzReceive(f *testing.F) {
 	chain := buildChain(3)
 	f.Add(codec.Append(nil, newSignatureMessage(1, chain[2].Checkpoint)))

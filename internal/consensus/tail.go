@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -17,17 +19,17 @@ type Tail struct {
 	position Position
 	// snapshotClockMs is the log clock of the next snapshot point.
 	snapshotClockMs uint64
-	// laterClocks holds the blocks whose clock has reached snapshotClockMs.
-	laterClocks  map[record.BlockReference]bool
+	// clocksMs holds the clock of each block up to activeRound.
+	clocksMs     map[record.BlockReference]uint64
 	highestRound uint64
-	// activeRound is the lowest round of a block whose commit would not be idle, or 0.
+	// activeRound is the lowest round of a block whose commit would not be idle or could not be replayed, or 0.
 	activeRound uint64
 }
 
 // NewTail returns the empty tail beyond position.
 func NewTail(m *manifest.Manifest, position Position) *Tail {
 	intervalMs := uint64(m.SnapshotIntervalMs)
-	return &Tail{position: position, snapshotClockMs: (position.ClockMs/intervalMs + 1) * intervalMs, laterClocks: map[record.BlockReference]bool{}}
+	return &Tail{position: position, snapshotClockMs: (position.ClockMs/intervalMs + 1) * intervalMs, clocksMs: map[record.BlockReference]uint64{}}
 }
 
 // AddBlock takes the blocks above the position's GC round, by ascending round. hasContent is whether
@@ -37,12 +39,15 @@ func (t *Tail) AddBlock(block *Block, hasContent bool) {
 	if t.activeRound != 0 {
 		return
 	}
-	if block.Header.ClockMs >= t.snapshotClockMs {
-		t.laterClocks[block.Reference] = true
-	}
-	if hasContent && t.position.isDeliverable(block.Reference) || t.reachesSnapshotClock(&block.Header) {
+	t.clocksMs[block.Reference] = block.Header.ClockMs
+	if hasContent && t.position.isDeliverable(block.Reference) || t.reachesSnapshotClock(&block.Header) || slices.ContainsFunc(block.Header.Parents, t.isMissing) {
 		t.activeRound = block.Header.Round
 	}
+}
+
+func (t *Tail) isMissing(parent record.BlockReference) bool {
+	_, held := t.clocksMs[parent]
+	return !held && parent.Round > t.position.GCRound
 }
 
 // reachesSnapshotClock reports whether a later commit with leader would have a median clock of at least snapshotClockMs.
@@ -51,7 +56,7 @@ func (t *Tail) reachesSnapshotClock(leader *record.BlockHeader) bool {
 	for _, parent := range leader.Parents {
 		switch {
 		case parent.Round != leader.Round-1:
-		case t.laterClocks[parent]:
+		case t.clocksMs[parent] >= t.snapshotClockMs:
 			laterCount++
 		default:
 			earlierCount++

@@ -58,6 +58,7 @@ func TestValuesReachTheirSeries(t *testing.T) {
 	snapshot.Scheduler.Outcomes[record.StatusDeadlineExceeded] = 3
 	snapshot.Scheduler.Extensions[record.ReasonMismatch] = 4
 	snapshot.Status.Owners[1].Standing[6].Score = 2.5
+	snapshot.Status.Build, snapshot.Status.RulesVersion = "v9", 9
 	snapshot.AckLatency.Observe(time.Millisecond)
 	values := gatherValues(t, snapshot)
 	for key, expected := range map[string]float64{
@@ -65,6 +66,7 @@ func TestValuesReachTheirSeries(t *testing.T) {
 		"extensions_total reason=mismatch":                       4,
 		"standing_score device_owner=owner1 worker_owner=owner6": 2.5,
 		"standing_score device_owner=owner6 worker_owner=owner1": 0,
+		"build_info build=v9 rules_version=9":                    1,
 		"phase phase=ready":                                      1,
 		"phase phase=stalled":                                    0,
 		"ack_latency_seconds":                                    1,
