@@ -1,8 +1,10 @@
 package labcli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -21,7 +23,7 @@ func newGenerateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "generate --profile P --output-directory D",
 		Short:   "Write a trace.csv, and a faults.json in which two owners misbehave",
-		Example: "  tallyport-lab generate --profile peak --rate 12000 --duration 120s --seed 1 --output-directory peak",
+		Example: "  tallyport-lab generate --profile port --rate 1750 --duration 60s --seed 1 --output-directory port",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return generateFiles(command.OutOrStdout(), directory, spec, behaviorNames)
@@ -31,12 +33,13 @@ func newGenerateCommand() *cobra.Command {
 		behaviorNames = append(behaviorNames, string(behavior))
 	}
 	flags := command.Flags()
-	addRequiredFlag(command, &spec.Profile, "profile", "peak, ceiling or full-size")
+	addRequiredFlag(command, &spec.Profile, "profile", "port, peak, ceiling or full-size")
 	addRequiredFlag(command, &directory, "output-directory", "directory for trace.csv and faults.json")
-	flags.Float64Var(&spec.RatePerSecond, "rate", 0, "mean jobs per second (default 12000 for peak, 50000 for ceiling, 20 for full-size)")
+	flags.Float64Var(&spec.RatePerSecond, "rate", 0, "mean jobs per second (default 12000 for port and peak, 50000 for ceiling, 20 for full-size)")
 	flags.DurationVar(&spec.Duration, "duration", 120*time.Second, "length of the trace")
 	flags.Uint64Var(&spec.Seed, "seed", 1, "seed of the trace and of the choice of Byzantine owners")
-	flags.IntVar(&spec.DeviceCount, "devices", workload.DefaultDeviceCount, "number of devices")
+	flags.IntVar(&spec.DeviceCount, "devices", 0, "number of devices (default 2.5 times the rate for port, otherwise 30000)")
+	flags.Float64Var(&spec.BusiestShare, "busiest-share", workload.DefaultBusiestShare, "owner 0's fraction of the jobs")
 	flags.StringSliceVar(&behaviorNames, "behaviors", behaviorNames, "behaviors of the two Byzantine owners")
 	return command
 }
@@ -48,7 +51,7 @@ func generateFiles(output io.Writer, directory string, spec workload.Spec, behav
 			return usageError{fmt.Errorf("behavior is %.40q, expected one of %q", name, faults.Behaviors)}
 		}
 	}
-	if err := spec.Validate(); err != nil {
+	if err := cmp.Or(workload.ValidateBusiestShare(spec.BusiestShare), spec.Validate()); err != nil {
 		return usageError{err}
 	}
 	tracePath, faultsPath, rowCount := filepath.Join(directory, "trace.csv"), filepath.Join(directory, "faults.json"), 0
@@ -57,6 +60,7 @@ func generateFiles(output io.Writer, directory string, spec workload.Spec, behav
 		return err
 	})
 	if err != nil {
+		_ = os.Remove(tracePath) // A truncated trace would pass for a shorter one.
 		return err
 	}
 	if err := history.WriteJSON(faultsPath, workload.GenerateFaults(spec.Seed, behaviors)); err != nil {

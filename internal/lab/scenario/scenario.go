@@ -62,7 +62,7 @@ func (s *Scenario) WriteFiles(directory string) (tracePath, faultsPath string, e
 	tracePath, faultsPath = filepath.Join(directory, "trace.csv"), filepath.Join(directory, "faults.json")
 	spec := workload.Spec{
 		Profile: s.profile, RatePerSecond: normalLoad * computeCapacity(s.Slots), Duration: s.duration,
-		Seed: uint64(crc32.ChecksumIEEE([]byte(s.Name))), DeviceCount: workload.DefaultDeviceCount, Surge: s.surge,
+		Seed: uint64(crc32.ChecksumIEEE([]byte(s.Name))), Surge: s.surge,
 	}
 	err = history.WriteFile(tracePath, func(file io.Writer) error {
 		_, err := workload.WriteTrace(file, spec)

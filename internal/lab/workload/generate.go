@@ -21,9 +21,13 @@ const (
 	// DefaultDeviceCount is the port's number of devices.
 	DefaultDeviceCount = 30_000
 	maxDeviceCount     = 3_000_000
+	// MinRealInputBytes is the size of the port's smallest input.
+	MinRealInputBytes = 200_000
 
-	// Owner 0 is the busiest.
-	busiestOwnerShare = 0.4
+	// DefaultBusiestShare is owner 0's fraction of the jobs.
+	DefaultBusiestShare = 0.4
+	// minBusiestShare is an equal share, rounded down.
+	minBusiestShare = 0.14
 	// One random second of every burstPeriodSeconds has burstFactor times the mean rate.
 	burstPeriodSeconds = 10
 	burstFactor        = 1.2
@@ -40,18 +44,25 @@ type distribution struct{ minimum, mean, maximum float64 }
 type profile struct {
 	defaultRate        float64
 	costMs, inputBytes distribution
+	// devicesPerJobRate, unless it is 0, makes the default device count that multiple of the rate.
+	devicesPerJobRate float64
+	// maxDeviceJobsPerSecond is 0 for no limit.
+	maxDeviceJobsPerSecond int
 }
 
 var (
-	portCostMs = distribution{kernel.MinCostMs, float64(MeanCost / time.Millisecond), kernel.MaxCostMs}
-	profiles   = map[string]profile{
-		"peak":      {12_000, portCostMs, distribution{1000, 4000, 25_000}},
-		"ceiling":   {50_000, distribution{}, distribution{1000, 1000, 1000}},
-		"full-size": {20, portCostMs, distribution{200_000, 800_000, 5_000_000}},
+	portCostMs     = distribution{kernel.MinCostMs, float64(MeanCost / time.Millisecond), kernel.MaxCostMs}
+	portInputBytes = distribution{MinRealInputBytes, 800_000, 5_000_000}
+	profiles       = map[string]profile{
+		// Each worker of the port stands for 50 jobs per second and 125 devices.
+		"port":      {defaultRate: 12_000, costMs: portCostMs, inputBytes: portInputBytes, devicesPerJobRate: 125.0 / 50, maxDeviceJobsPerSecond: 25},
+		"peak":      {defaultRate: 12_000, costMs: portCostMs, inputBytes: distribution{1000, 4000, 25_000}},
+		"ceiling":   {defaultRate: 50_000, inputBytes: distribution{1000, 1000, 1000}},
+		"full-size": {defaultRate: 20, costMs: portCostMs, inputBytes: portInputBytes},
 	}
 )
 
-// MeanCost is the mean cost of a job of the peak and full-size profiles.
+// MeanCost is the mean cost of a job of every profile but ceiling.
 const MeanCost = 250 * time.Millisecond
 
 // newSampler returns a function that draws integers from d.
@@ -87,7 +98,10 @@ type Spec struct {
 	RatePerSecond float64
 	Duration      time.Duration
 	Seed          uint64
-	DeviceCount   int
+	// DeviceCount is the number of devices to draw from. Zero selects the profile's.
+	DeviceCount int
+	// BusiestShare is owner 0's fraction of the jobs. Zero selects DefaultBusiestShare.
+	BusiestShare float64
 	// Surge adds jobs to the trace. Its zero value adds none.
 	Surge Surge
 }
@@ -100,10 +114,23 @@ type Surge struct {
 	Owner *record.Owner
 }
 
+// applyDefaults returns s with the values that its zero fields select.
+func (s Spec) applyDefaults() Spec {
+	selected := profiles[s.Profile]
+	s.RatePerSecond, s.BusiestShare = cmp.Or(s.RatePerSecond, selected.defaultRate), cmp.Or(s.BusiestShare, DefaultBusiestShare)
+	deviceCount := DefaultDeviceCount
+	if selected.devicesPerJobRate > 0 {
+		deviceCount = max(record.OwnerCount, int(math.Round(selected.devicesPerJobRate*s.RatePerSecond)))
+	}
+	s.DeviceCount = cmp.Or(s.DeviceCount, deviceCount)
+	return s
+}
+
 // Validate checks the spec.
 func (s Spec) Validate() error {
-	selected, known := profiles[s.Profile]
-	rowCount := cmp.Or(s.RatePerSecond, selected.defaultRate) * s.Duration.Seconds()
+	s = s.applyDefaults()
+	_, known := profiles[s.Profile]
+	rowCount := s.RatePerSecond * s.Duration.Seconds()
 	switch inRange := rowCount >= 1 && rowCount <= maxRowCount; {
 	case !known:
 		return fmt.Errorf("profile is %.40q, expected one of %q", s.Profile, slices.Sorted(maps.Keys(profiles)))
@@ -114,7 +141,15 @@ func (s Spec) Validate() error {
 	case s.DeviceCount < record.OwnerCount || s.DeviceCount > maxDeviceCount:
 		return fmt.Errorf("device count is %d, expected %d to %d", s.DeviceCount, record.OwnerCount, maxDeviceCount)
 	}
-	return nil
+	return ValidateBusiestShare(s.BusiestShare)
+}
+
+// ValidateBusiestShare requires a fraction of the jobs that makes its owner the busiest.
+func ValidateBusiestShare(share float64) error {
+	if share >= minBusiestShare && share <= 1 {
+		return nil
+	}
+	return fmt.Errorf("busiest share is %v, expected %v to 1", share, minBusiestShare)
 }
 
 // WriteTrace writes a trace.csv with exactly rate times duration rows, plus the surge's, and returns that
@@ -124,29 +159,35 @@ func WriteTrace(output io.Writer, spec Spec) (int, error) {
 	if err := spec.Validate(); err != nil {
 		return 0, err
 	}
+	spec = spec.applyDefaults()
 	selected, random := profiles[spec.Profile], rand.New(rand.NewPCG(spec.Seed, 1))
 	drawCostMs, drawInputBytes := selected.costMs.newSampler(random), selected.inputBytes.newSampler(random)
-	drawDevice := newDeviceSampler(random, spec.DeviceCount)
-	rowCount := int(math.Round(cmp.Or(spec.RatePerSecond, selected.defaultRate) * spec.Duration.Seconds()))
+	devices := newDeviceSampler(random, spec)
+	rowCount := int(math.Round(spec.RatePerSecond * spec.Duration.Seconds()))
 	writer := bufio.NewWriterSize(output, 1<<16)
 	fmt.Fprintln(writer, strings.Join(traceColumns, ","))
-	writeRow := func(offset time.Duration, owner *record.Owner) {
-		device := drawDevice()
-		if owner != nil {
-			device += int(*owner) - device%record.OwnerCount
+	writeRow := func(offset time.Duration, owner *record.Owner) error {
+		device, err := devices.assignDevice(offset.Truncate(time.Microsecond), owner)
+		if err != nil {
+			return err
 		}
-		fmt.Fprintf(writer, "%d.%03d,%d,%d,%s,%d,%d\n", offset.Milliseconds(), offset.Microseconds()%1000,
+		_, err = fmt.Fprintf(writer, "%d.%03d,%d,%d,%s,%d,%d\n", offset.Milliseconds(), offset.Microseconds()%1000,
 			device%record.OwnerCount, device, kernelNames[device/record.OwnerCount%len(kernelNames)], drawCostMs(), drawInputBytes())
+		return err
 	}
 	surge := spec.Surge
 	surgeOffsets := drawOffsets(random, int(math.Round(surge.RatePerSecond*surge.Duration.Seconds())), surge.Duration)
 	writtenCount := rowCount
 	for _, offset := range drawOffsets(random, rowCount, spec.Duration) {
 		for ; len(surgeOffsets) > 0 && surge.Start+surgeOffsets[0] <= offset; surgeOffsets = surgeOffsets[1:] {
-			writeRow(surge.Start+surgeOffsets[0], surge.Owner)
+			if err := writeRow(surge.Start+surgeOffsets[0], surge.Owner); err != nil {
+				return 0, err
+			}
 			writtenCount++
 		}
-		writeRow(offset, nil)
+		if err := writeRow(offset, nil); err != nil {
+			return 0, err
+		}
 	}
 	return writtenCount, writer.Flush()
 }
@@ -182,23 +223,6 @@ func drawOffsets(random *rand.Rand, rowCount int, duration time.Duration) []time
 func drawIndex(random *rand.Rand, cumulativeWeights []float64) int {
 	index, _ := slices.BinarySearch(cumulativeWeights, random.Float64()*cumulativeWeights[len(cumulativeWeights)-1])
 	return index
-}
-
-// newDeviceSampler draws an owner, and then one of its devices by Zipf's law with exponent 1. Device
-// d belongs to owner d mod 7, and has rank d div 7.
-func newDeviceSampler(random *rand.Rand, deviceCount int) func() int {
-	cumulativeWeights := []float64{1}
-	for rank := 1; rank*record.OwnerCount < deviceCount; rank++ {
-		cumulativeWeights = append(cumulativeWeights, cumulativeWeights[rank-1]+1/float64(rank+1))
-	}
-	return func() int {
-		owner := 0
-		if random.Float64() >= busiestOwnerShare {
-			owner = 1 + random.IntN(record.OwnerCount-1)
-		}
-		ownDeviceCount := (deviceCount - owner + record.OwnerCount - 1) / record.OwnerCount
-		return drawIndex(random, cumulativeWeights[:ownDeviceCount])*record.OwnerCount + owner
-	}
 }
 
 // GenerateFaults gives behaviors, for the whole trace, to two random owners other than the busiest.

@@ -76,6 +76,14 @@ func (t *Trace) GetDuration() time.Duration {
 	return t.Rows[len(t.Rows)-1].Offset.Truncate(time.Millisecond) + time.Millisecond
 }
 
+// SumInputBytes returns the size of all rows' inputs.
+func (t *Trace) SumInputBytes() (total int64) {
+	for index := range t.Rows {
+		total += int64(t.Rows[index].InputBytes)
+	}
+	return total
+}
+
 // LoadTrace reads a trace.csv whose costs must suit compute.
 func LoadTrace(path string, compute Compute) (*Trace, error) {
 	file, err := os.Open(path)

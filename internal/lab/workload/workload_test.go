@@ -3,6 +3,8 @@ package workload
 import (
 	"bytes"
 	"crypto/sha256"
+	"io"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -50,6 +52,37 @@ func TestPeakProfileIsUneven(t *testing.T) {
 	require.Equal(t, trace.Checksum, generateTrace(t, spec).Checksum)
 	spec.Seed++
 	require.NotEqual(t, trace.Checksum, generateTrace(t, spec).Checksum)
+}
+
+func TestPortProfileHasRealSizesAndLimitsEachDevice(t *testing.T) {
+	for busiestShare, expectedShare := range map[float64]float64{0: 0.4, 0.6: 0.6} {
+		trace := generateTrace(t, Spec{Profile: "port", RatePerSecond: 1750, Duration: 30 * time.Second, Seed: 3, BusiestShare: busiestShare})
+		require.Len(t, trace.Rows, 52_500)
+		offsetsByDevice, busiestCount := map[uint64][]time.Duration{}, 0.0
+		for _, row := range trace.Rows {
+			require.True(t, row.InputBytes >= 200_000 && row.InputBytes <= 5_000_000)
+			device := trace.Devices[row.Device].Index
+			if offsetsByDevice[device] = append(offsetsByDevice[device], row.Offset); row.Owner == 0 {
+				busiestCount++
+			}
+		}
+		require.InEpsilon(t, 800_000, trace.SumInputBytes()/52_500, 0.02)
+		require.InEpsilon(t, expectedShare, busiestCount/52_500, 0.02)
+		require.InDelta(t, 35*125-4, slices.Max(slices.Collect(maps.Keys(offsetsByDevice))), 3)
+		maxJobCount := 0
+		for _, offsets := range offsetsByDevice {
+			for first, offset := range offsets {
+				end, _ := slices.BinarySearch(offsets, offset+time.Second+1)
+				maxJobCount = max(maxJobCount, end-first)
+			}
+		}
+		require.Equal(t, 25, maxJobCount)
+	}
+}
+
+func TestPortProfileNeedsEnoughDevices(t *testing.T) {
+	_, err := WriteTrace(io.Discard, Spec{Profile: "port", RatePerSecond: 500, Duration: time.Second, DeviceCount: 7})
+	require.ErrorContains(t, err, "limit of 25 jobs per second")
 }
 
 func TestGeneratedFaultsSpareTheBusiestOwner(t *testing.T) {
