@@ -48,11 +48,13 @@ func (o *Options) applyDefaults() {
 		o.FS = vfs.Default
 	}
 	if o.Network == nil {
-		// A seat never computes for long without a system call, so it does not need the monitor thread
-		// to be woken by its sockets (journal/idle-cluster.md).
-		o.Network = rawsocket.Network{}
+		o.Network = GetDefaultNetwork()
 	}
 }
+
+// GetDefaultNetwork returns the default of Options.Network. A seat never computes for long without a system
+// call, so it does not need the monitor thread to be woken by its sockets (journal/idle-cluster.md).
+func GetDefaultNetwork() transport.Network { return rawsocket.Network{} }
 
 func applyWrapper[T any](part T, wrapper func(T) T) T {
 	if wrapper == nil {

@@ -51,6 +51,9 @@ type Options struct {
 	Abort <-chan struct{}
 }
 
+// GetDefaultNetwork returns the default of Options.Network.
+func GetDefaultNetwork() transport.Network { return transport.TCP{} }
+
 // InputFilter returns what to send to replica in place of input, or nil to send nothing. It must
 // neither modify nor retain input, and must not block.
 type InputFilter func(replica record.WorkerID, input []byte) []byte
@@ -136,7 +139,7 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 		options.SelfTest = runSelfTestOnce
 	}
 	if options.Network == nil {
-		options.Network = transport.TCP{}
+		options.Network = GetDefaultNetwork()
 	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)

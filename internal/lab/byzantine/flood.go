@@ -23,30 +23,53 @@ const (
 	floodJobsPerPoll = 20
 	// maxOpenFloodJobs bounds the jobs without an outcome, refused ones included.
 	maxOpenFloodJobs    = 4096
+	floodCostLevelCount = 6
 	floodInputBytes     = 1024
 	enrollRetryInterval = 100 * time.Millisecond
 )
 
-var errNoUpload = errors.New("a flooding device connects only to seats")
+var errExcludedAddress = errors.New("a flooding device does not connect to this address")
 
-// jobFlooder implements the part of flood that submits valid jobs and never uploads their inputs.
+// jobFlooder submits valid jobs through the SDK.
 type jobFlooder struct {
-	seat  *faultySeat
-	flood *behavior
+	seat         *faultySeat
+	flood        *behavior
+	devicePrefix string
+	jobsPerPoll  int64
+	// uploads is whether the devices can reach workers.
+	uploads bool
+	// createInput returns the input of the jobs whose cost is the kernel's highest, halved costLevel times.
+	createInput func(costLevel int) []byte
 }
 
-func newJobFlooder(s *faultySeat) jobFlooder { return jobFlooder{s, s.newBehavior(faults.Flood)} }
+// newJobFlooder implements the part of flood that submits jobs and never uploads their inputs.
+func newJobFlooder(s *faultySeat) jobFlooder {
+	return jobFlooder{
+		seat: s, flood: s.newBehavior(faults.Flood), devicePrefix: "flood", jobsPerPoll: floodJobsPerPoll,
+		createInput: func(int) []byte { return make([]byte, floodInputBytes) },
+	}
+}
+
+// listJobs returns a job of each cost level. Long jobs fill the cost limits, and short ones what remains of them.
+func (f jobFlooder) listJobs() (jobs []client.Job) {
+	kernel := &f.seat.Manifest.Kernels[0]
+	for costLevel := range floodCostLevelCount {
+		cost := time.Duration(max(kernel.MaxCostMs>>costLevel, kernel.MinCostMs)) * time.Millisecond
+		jobs = append(jobs, client.Job{Kernel: kernel.Name, Cost: cost, Input: f.createInput(costLevel)})
+	}
+	return jobs
+}
 
 func (f jobFlooder) run(ctx context.Context) {
 	if !f.flood.isConfigured() {
 		return
 	}
-	identities := f.seat.enrollDevices(ctx, "flood", floodDeviceCount)
+	identities, jobs := f.seat.enrollDevices(ctx, f.devicePrefix, floodDeviceCount), f.listJobs()
 	for precisetimer.SleepUnlessCanceled(ctx, pollInterval) {
 		if !f.flood.isActive() {
 			continue
 		}
-		if err := f.submitJobs(ctx, identities); err != nil {
+		if err := f.submitJobs(ctx, identities, jobs); err != nil {
 			f.seat.Logger.Error("the flood of jobs stopped", "error", err)
 			return
 		}
@@ -54,7 +77,7 @@ func (f jobFlooder) run(ctx context.Context) {
 }
 
 // submitJobs returns when the flood is no longer active. Closing the client ends its retries.
-func (f jobFlooder) submitJobs(ctx context.Context, identities []client.Identity) error {
+func (f jobFlooder) submitJobs(ctx context.Context, identities []client.Identity, jobs []client.Job) error {
 	flooder := client.New(f.seat.Manifest, client.Options{Dialer: f, ConnectionsPerSeat: 1})
 	defer flooder.Close()
 	devices := make([]*client.Device, len(identities))
@@ -65,23 +88,14 @@ func (f jobFlooder) submitJobs(ctx context.Context, identities []client.Identity
 		}
 	}
 	var openCount atomic.Int64
-	kernel := &f.seat.Manifest.Kernels[0]
-	job := client.Job{Kernel: kernel.Name, Input: make([]byte, floodInputBytes), Observer: func(observed client.Event) {
-		switch observed.Kind {
-		case client.EventAck:
-			f.flood.countVariant("acked_job")
-			f.seat.hasFloodAck.Store(true)
-		case client.EventOutcome, client.EventError:
-			openCount.Add(-1)
-		}
-	}}
+	observeEvent := func(observed client.Event) { f.countEvent(&observed, &openCount) }
 	for f.flood.isActive() && precisetimer.SleepUnlessCanceled(ctx, pollInterval) {
-		for range min(floodJobsPerPoll, maxOpenFloodJobs-openCount.Load()) {
+		for range min(f.jobsPerPoll, maxOpenFloodJobs-openCount.Load()) {
 			if f.flood.findFault(event{key: rand.Uint64()}) == nil {
 				continue
 			}
-			// Long jobs fill the cost limits, and short ones what remains of them.
-			job.Cost = time.Duration(max(kernel.MaxCostMs>>rand.IntN(6), kernel.MinCostMs)) * time.Millisecond
+			job := jobs[rand.IntN(len(jobs))]
+			job.Observer = observeEvent
 			if _, err := devices[rand.IntN(len(devices))].Start(job); err == nil {
 				openCount.Add(1)
 			}
@@ -90,15 +104,34 @@ func (f jobFlooder) submitJobs(ctx context.Context, identities []client.Identity
 	return nil
 }
 
-// Dial implements client.Dialer. It reaches no worker, and with a victim only the victim's seat.
+func (f jobFlooder) countEvent(observed *client.Event, openCount *atomic.Int64) {
+	switch observed.Kind {
+	case client.EventAck:
+		if f.flood.countVariant("acked_job"); !f.uploads {
+			f.seat.hasFloodAck.Store(true)
+		}
+	case client.EventOutcome:
+		if openCount.Add(-1); observed.Result.Status == record.StatusCertified {
+			f.flood.countVariant("certified_job")
+		}
+	case client.EventError:
+		openCount.Add(-1)
+	}
+}
+
+// Dial implements client.Dialer. With a victim, it reaches only the victim's seat.
 func (f jobFlooder) Dial(ctx context.Context, address string) (net.Conn, error) {
+	reachable := f.uploads
 	for owner := range record.Owner(record.OwnerCount) {
-		if f.seat.Manifest.Owners[owner].SeatAddress == address && f.flood.isAimedAt(owner) {
-			return transport.TCP{}.Dial(ctx, address)
+		if f.seat.Manifest.Owners[owner].SeatAddress == address {
+			reachable = f.flood.isAimedAt(owner)
 		}
 	}
+	if reachable {
+		return transport.TCP{}.Dial(ctx, address)
+	}
 	<-ctx.Done() // A dial that fails at once is repeated at once, on cores that honest processes share.
-	return nil, errNoUpload
+	return nil, errExcludedAddress
 }
 
 // enrollDevices enrolls count devices named prefix-N. It retries until that succeeds or ctx ends.

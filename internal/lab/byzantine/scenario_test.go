@@ -89,6 +89,11 @@ var scenarios = []scenario{
 		variants:  []string{"flood.bad_signature", "flood.unenrolled_devices", "flood.acked_job"},
 	},
 	{
+		name:      "flood with inputs",
+		behaviors: []faults.Behavior{faults.FloodWithInputs},
+		variants:  []string{"flood_with_inputs.acked_job", "flood_with_inputs.certified_job"},
+	},
+	{
 		name:      "wasted early runs",
 		behaviors: []faults.Behavior{faults.WasteEarlyRuns},
 		variants:  []string{"waste_early_runs.accepted_input"},
@@ -105,7 +110,7 @@ var scenarios = []scenario{
 	{
 		name: "all but floods, on and off",
 		behaviors: slices.DeleteFunc(slices.Clone(faults.Behaviors), func(behavior faults.Behavior) bool {
-			return behavior == faults.Flood || behavior == faults.WasteEarlyRuns
+			return behavior.IsFlood() || behavior == faults.WasteEarlyRuns
 		}),
 		template: faults.Fault{AtMs: 2000, DurationMs: new(1500.0), Probability: new(0.7)},
 		earlyBehaviors: []faults.Behavior{
@@ -139,7 +144,7 @@ func (s *scenario) checkReport(t *testing.T, report *check.Report) {
 	require.Empty(t, report.Violations)
 	require.Equal(t, traceDurationMs/jobIntervalMs, report.Offered)
 	require.Equal(t, report.HonestOffered, report.HonestCertified)
-	if !slices.Contains(s.behaviors, faults.Flood) {
+	if !slices.ContainsFunc(s.behaviors, faults.Behavior.IsFlood) {
 		require.Equal(t, report.Offered, report.Certified)
 	}
 	for _, behavior := range s.behaviors {
@@ -153,6 +158,9 @@ func (s *scenario) checkReport(t *testing.T, report *check.Report) {
 		if !slices.Contains(colluders, record.Owner(owner)) {
 			require.Empty(t, counts, "evidence against honest owner %d", owner)
 			continue
+		}
+		if slices.Contains(s.evidenceKinds, record.EvidenceForgedVote) {
+			require.Positive(t, report.ByWorkerOwner[owner].SuspectRows, "suspect rows of owner %d", owner)
 		}
 		for _, kind := range s.evidenceKinds {
 			require.Positive(t, counts[kind.String()], "%s against owner %d", kind, owner)

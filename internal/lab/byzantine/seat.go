@@ -67,7 +67,7 @@ func ConfigureSeat(ctx context.Context, labConfig Config, seatConfig *config.Sea
 		close(ready)
 	}
 	context.AfterFunc(ctx, peers.timer.Close)
-	for _, run := range []func(context.Context){peers.sendDelayedBlocks, statuses.run, junk.run, newJobFlooder(s).run, newRunWaster(s).run} {
+	for _, run := range []func(context.Context){peers.sendDelayedBlocks, statuses.run, junk.run, newJobFlooder(s).run, newInputFlooder(s).run, newRunWaster(s).run} {
 		runAfter(ctx, ready, run)
 	}
 	return nil

@@ -177,6 +177,20 @@ func TestReportFigures(t *testing.T) {
 	require.Equal(t, Second{Second: 1, Offered: 2, Acked: 1, Failed: 1, AddedP50Ms: new(50.0)}, report.Timeline[1])
 }
 
+func TestUsageByWorkerOwner(t *testing.T) {
+	r := newValidRun(t)
+	r.Layout.Slots, r.load.SuspectRows[2] = 5, 4
+	r.Layout.Nodes = append(r.Layout.Nodes, localcluster.Node{Role: localcluster.RoleWorker, Owner: 2, Index: 1})
+	for _, name := range []string{"worker:2:0", "worker:2:1", "worker:3:0"} {
+		r.Hosts[0].Nodes = append(r.Hosts[0].Nodes, history.Node{Name: name, Counters: map[string]uint64{
+			history.CounterSlotNs: 2.5e9, history.CounterSentBytes: 10, history.CounterReceivedBytes: 30,
+		}})
+	}
+	usages := r.judge(t, "").ByWorkerOwner
+	require.Equal(t, &WorkerOwnerUsage{Owner: 2, SlotUtilization: 0.25, SentBytes: 20, ReceivedBytes: 60, SuspectRows: 4, slotCount: 10}, usages[2])
+	require.Equal(t, &WorkerOwnerUsage{Owner: 6, slotCount: 5}, usages[6])
+}
+
 func TestMissingShardIsAnError(t *testing.T) {
 	r := newValidRun(t)
 	r.load.ShardCount = 2

@@ -81,12 +81,13 @@ type Report struct {
 	CPUSeconds        map[string]float64 `json:"cpu_s"`
 	PeakRSSBytes      map[string]uint64  `json:"peak_rss_bytes"`
 
-	Probes   map[string]int        `json:"probes"`
-	Evidence []map[string]int      `json:"evidence"`
-	Loads    []history.LoadSummary `json:"loads"`
-	ByOwner  map[int]OwnerTotals   `json:"by_owner"`
-	Timeline []Second              `json:"timeline"`
-	Seats    []SeatUsage           `json:"seats"`
+	Probes        map[string]int            `json:"probes"`
+	Evidence      []map[string]int          `json:"evidence"`
+	Loads         []history.LoadSummary     `json:"loads"`
+	ByOwner       map[int]OwnerTotals       `json:"by_owner"`
+	ByWorkerOwner map[int]*WorkerOwnerUsage `json:"by_worker_owner"`
+	Timeline      []Second                  `json:"timeline"`
+	Seats         []SeatUsage               `json:"seats"`
 }
 
 // maxPrintedViolations limits String.
@@ -114,7 +115,7 @@ func (r *Report) String() string {
 		addLine(role, "%.2f cores in all, peak RSS %d MiB", r.CPUSeconds[role]/r.DurationSeconds, r.PeakRSSBytes[role]>>20)
 	}
 	for shard, load := range r.Loads {
-		addLine(fmt.Sprint("shard ", shard), "send lag p99 %.2f ms, max %.2f ms; SDK %v", load.SendLagP99Ms, load.SendLagMaxMs, load.SDK)
+		addLine(fmt.Sprint("shard ", shard), "%s clients, send lag p99 %.2f ms, max %.2f ms; SDK %v", load.Clients, load.SendLagP99Ms, load.SendLagMaxMs, load.SDK)
 	}
 	if len(r.FaultCounts) > 0 {
 		addLine("faults", "%v", r.FaultCounts)

@@ -48,6 +48,7 @@ func (c *checker) measureNodes() {
 		r.CPUSeconds[roleLoad] += load.Summary.CPUSeconds
 		r.PeakRSSBytes[roleLoad] = max(r.PeakRSSBytes[roleLoad], load.Summary.PeakRSSBytes)
 	}
+	c.initializeWorkerOwners()
 	sums, runs, nodeCount := map[string]float64{}, map[runKey]time.Duration{}, 0
 	for _, host := range c.Hosts {
 		for _, measured := range host.Nodes {
@@ -68,10 +69,7 @@ func (c *checker) measureNodes() {
 		c.addNote("The measurements of %d of %d nodes were given, so runs, transfers, CPU time and fault counts are incomplete.", nodeCount, len(c.Layout.Nodes))
 		return
 	}
-	offeredBytes := 0.0
-	for _, row := range c.Trace.Rows {
-		offeredBytes += float64(row.InputBytes)
-	}
+	offeredBytes := float64(c.Trace.SumInputBytes())
 	r.RunsPerJob, r.TransfersPerJob = computeRatio(sums[history.CounterRuns], float64(r.Certified)), computeRatio(sums[history.CounterInputBytes], offeredBytes)
 	if r.Compute == workload.ComputeCPU {
 		c.measureKernels(runs)
@@ -86,7 +84,8 @@ func (c *checker) addNodeUsage(target faults.Target, measured *history.Node, run
 	for _, run := range measured.Runs {
 		runs[runKey{run.Device, run.Sequence, target.Owner}] = run.CPUTime
 	}
-	if role != roleSeat {
+	if role == roleWorker {
+		c.addWorkerUsage(target.Owner, measured)
 		return
 	}
 	usage := SeatUsage{Seat: int(target.Owner), CPUSeconds: cpuSeconds, PeakRSSBytes: peakRSSBytes, Samples: measured.Samples}

@@ -1,4 +1,4 @@
-// Package faultnet applies a process's isolate and delay faults to all its connections.
+// Package faultnet applies a process's isolate, delay and limit_link faults to all its connections.
 //
 // Isolation holds bytes instead of losing them, as TCP does across a silent partition. The other side
 // sees neither data nor a close until the fault ends. One difference remains: the kernel still
@@ -19,21 +19,25 @@ import (
 type Network struct {
 	inner    transport.Network
 	schedule *faults.Schedule
-	// enabled is false for a process without such faults, whose connections are then not wrapped.
-	enabled bool
+	// A connection gets a wrapper only if the process has a fault that needs it.
+	holdsBytes, limitsLink  bool
+	sendPacer, receivePacer pacer
 	// passesReads and passesWrites exempt one direction from isolation.
-	passesReads, passesWrites   bool
-	isolatedCount, delayedCount atomic.Uint64
+	passesReads, passesWrites                 bool
+	isolatedCount, delayedCount, limitedCount atomic.Uint64
 }
 
 // New wraps inner.
 func New(inner transport.Network, schedule *faults.Schedule) *Network {
-	return &Network{inner: inner, schedule: schedule, enabled: schedule.Contains(faults.Isolate) || schedule.Contains(faults.Delay)}
+	return &Network{
+		inner: inner, schedule: schedule,
+		holdsBytes: schedule.Contains(faults.Isolate) || schedule.Contains(faults.Delay), limitsLink: schedule.Contains(faults.LimitLink),
+	}
 }
 
 // GetCounts returns how many dials, reads and writes each action has affected.
 func (n *Network) GetCounts() map[faults.Action]uint64 {
-	return map[faults.Action]uint64{faults.Isolate: n.isolatedCount.Load(), faults.Delay: n.delayedCount.Load()}
+	return map[faults.Action]uint64{faults.Isolate: n.isolatedCount.Load(), faults.Delay: n.delayedCount.Load(), faults.LimitLink: n.limitedCount.Load()}
 }
 
 // Dial implements transport.Network.
@@ -46,25 +50,36 @@ func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
 
 // Listen implements transport.Network.
 func (n *Network) Listen(address string) (net.Listener, error) {
-	inner, err := n.inner.Listen(address)
+	return ListenAndWrap(n.inner, address, n.wrapConn)
+}
+
+// ListenAndWrap returns a listener of network that passes the results of each Accept through wrapConn.
+func ListenAndWrap(network transport.Network, address string, wrapConn func(net.Conn, error) (net.Conn, error)) (net.Listener, error) {
+	inner, err := network.Listen(address)
 	if err != nil {
 		return nil, err
 	}
-	return &listener{inner, n}, nil
+	return &listener{inner, wrapConn}, nil
 }
 
 type listener struct {
 	net.Listener
-	network *Network
+	wrapConn func(net.Conn, error) (net.Conn, error)
 }
 
-func (l *listener) Accept() (net.Conn, error) { return l.network.wrapConn(l.Listener.Accept()) }
+func (l *listener) Accept() (net.Conn, error) { return l.wrapConn(l.Listener.Accept()) }
 
-func (n *Network) wrapConn(inner net.Conn, err error) (net.Conn, error) {
-	if err != nil || !n.enabled {
-		return inner, err
+func (n *Network) wrapConn(socket net.Conn, err error) (net.Conn, error) {
+	if err != nil {
+		return nil, err
 	}
-	return newConn(inner, n), nil
+	if n.limitsLink {
+		socket = newLimitedConn(socket, n)
+	}
+	if n.holdsBytes {
+		socket = newConn(socket, n)
+	}
+	return socket, nil
 }
 
 func (n *Network) isIsolated() bool { return n.schedule.GetRemainingTime(faults.Isolate) > 0 }

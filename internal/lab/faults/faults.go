@@ -25,6 +25,8 @@ const (
 	Delay     Action = "delay"
 	Slow      Action = "slow"
 	Byzantine Action = "byzantine"
+	// LimitLink caps what each process of the target sends, and what it receives.
+	LimitLink Action = "limit_link"
 	// Partition silently cuts the links from the target's seat to some other seats.
 	Partition Action = "partition"
 )
@@ -44,38 +46,45 @@ type Behavior string
 
 // The behaviors.
 const (
-	ForgeOutput    Behavior = "forge_output"
-	WithholdOutput Behavior = "withhold_output"
-	DelayOutput    Behavior = "delay_output"
-	ReportIdle     Behavior = "report_idle"
-	ReportBusy     Behavior = "report_busy"
-	SteerToSelf    Behavior = "steer_to_self"
-	SteerToVictim  Behavior = "steer_to_victim"
-	WithholdInput  Behavior = "withhold_input"
-	CorruptInput   Behavior = "corrupt_input"
-	Equivocate     Behavior = "equivocate"
-	WithholdBlocks Behavior = "withhold_blocks"
-	DelayBlocks    Behavior = "delay_blocks"
-	Censor         Behavior = "censor"
-	LieToDevice    Behavior = "lie_to_device"
-	LieAboutTime   Behavior = "lie_about_time"
-	Flood          Behavior = "flood"
-	WasteEarlyRuns Behavior = "waste_early_runs"
+	ForgeOutput     Behavior = "forge_output"
+	WithholdOutput  Behavior = "withhold_output"
+	DelayOutput     Behavior = "delay_output"
+	ReportIdle      Behavior = "report_idle"
+	ReportBusy      Behavior = "report_busy"
+	SteerToSelf     Behavior = "steer_to_self"
+	SteerToVictim   Behavior = "steer_to_victim"
+	WithholdInput   Behavior = "withhold_input"
+	CorruptInput    Behavior = "corrupt_input"
+	Equivocate      Behavior = "equivocate"
+	WithholdBlocks  Behavior = "withhold_blocks"
+	DelayBlocks     Behavior = "delay_blocks"
+	Censor          Behavior = "censor"
+	LieToDevice     Behavior = "lie_to_device"
+	LieAboutTime    Behavior = "lie_about_time"
+	Flood           Behavior = "flood"
+	WasteEarlyRuns  Behavior = "waste_early_runs"
+	FloodWithInputs Behavior = "flood_with_inputs"
 )
 
 // Behaviors lists every Behavior.
 var Behaviors = []Behavior{
 	ForgeOutput, WithholdOutput, DelayOutput, ReportIdle, ReportBusy, SteerToSelf, SteerToVictim, WithholdInput,
-	CorruptInput, Equivocate, WithholdBlocks, DelayBlocks, Censor, LieToDevice, LieAboutTime, Flood, WasteEarlyRuns,
+	CorruptInput, Equivocate, WithholdBlocks, DelayBlocks, Censor, LieToDevice, LieAboutTime, Flood, FloodWithInputs, WasteEarlyRuns,
 }
 
+// IsFlood reports whether the owner's own devices may be refused because of the behavior.
+func (b Behavior) IsFlood() bool { return b == Flood || b == FloodWithInputs }
+
 var (
-	actions = []Action{Kill, Pause, Isolate, Delay, Slow, Byzantine, Partition}
+	actions = []Action{Kill, Pause, Isolate, Delay, Slow, Byzantine, Partition, LimitLink}
 	disks   = []Disk{DiskKeep, DiskEmpty, DiskStale}
 )
 
 // maxMs bounds every time in a fault, so that sums of them do not overflow.
 const maxMs = 1e10
+
+// minMbitPerSecond keeps the time that a limited link takes from overflowing.
+const minMbitPerSecond = 0.001
 
 // Fault is one entry of faults.json.
 type Fault struct {
@@ -89,6 +98,8 @@ type Fault struct {
 	// DelayMs belongs to Delay, and Factor to Slow.
 	DelayMs float64 `json:"delay_ms,omitempty"`
 	Factor  float64 `json:"factor,omitempty"`
+	// MbitPerSecond belongs to LimitLink.
+	MbitPerSecond float64 `json:"mbit_s,omitempty"`
 	// Behavior, Probability (nil means 1) and VictimOwner belong to Byzantine.
 	Behavior    Behavior      `json:"behavior,omitempty"`
 	Probability *float64      `json:"probability,omitempty"`
@@ -165,6 +176,8 @@ func (f *Fault) validate() error {
 		return fmt.Errorf("delay_ms is %v, expected a positive value exactly with action delay", f.DelayMs)
 	case f.Action == Slow && f.Factor < 1 || f.Action != Slow && f.Factor != 0:
 		return fmt.Errorf("factor is %v, expected at least 1 exactly with action slow", f.Factor)
+	case f.Action == LimitLink && f.MbitPerSecond < minMbitPerSecond || f.Action != LimitLink && f.MbitPerSecond != 0:
+		return fmt.Errorf("mbit_s is %v, expected at least %v exactly with action limit_link", f.MbitPerSecond, minMbitPerSecond)
 	case f.Action != Byzantine && (f.Behavior != "" || f.Probability != nil || f.VictimOwner != nil):
 		return fmt.Errorf("behavior, probability and victim_owner need action byzantine, not %s", f.Action)
 	case f.Action == Byzantine && !slices.Contains(Behaviors, f.Behavior):

@@ -50,6 +50,8 @@ func TestParseNamesTheMistake(t *testing.T) {
 		`"action": "pause", "target": "all", "disk": "empty"`:  "only with action kill",
 		`"action": "delay", "target": "all"`:                   "delay_ms is 0",
 		`"action": "slow", "target": "all", "factor": 0.5`:     "factor is 0.5",
+		`"action": "limit_link", "target": "all"`:              "mbit_s is 0",
+		`"action": "pause", "target": "all", "mbit_s": 100`:    "mbit_s is 100",
 		`"action": "byzantine", "target": "all"`:               `behavior is ""`,
 		`"action": "kill", "target": "all", "victim_owner": 1`: "need action byzantine",
 	} {

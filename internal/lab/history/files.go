@@ -124,19 +124,27 @@ func (l *Ledger) Write(directory string) error {
 	return WriteFile(path, func(output io.Writer) error { return writeCompressed(output, encodeLedger(l)) })
 }
 
-// ReadRecords reads every load, host and ledger digest at any depth under directories.
-func ReadRecords(trace *workload.Trace, directories ...string) (*Records, error) {
-	records := new(Records)
+// VisitFiles calls visit with each path at any depth under directories.
+func VisitFiles(directories []string, visit func(path string) error) error {
 	for _, directory := range directories {
 		err := filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
 			if err != nil {
 				return err
 			}
-			return records.addFile(path, trace)
+			return visit(path)
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
+	}
+	return nil
+}
+
+// ReadRecords reads every load, host and ledger digest at any depth under directories.
+func ReadRecords(trace *workload.Trace, directories ...string) (*Records, error) {
+	records := new(Records)
+	if err := VisitFiles(directories, func(path string) error { return records.addFile(path, trace) }); err != nil {
+		return nil, err
 	}
 	if len(records.Loads) == 0 {
 		return nil, fmt.Errorf("found no %s under %q", loadFileName, directories)

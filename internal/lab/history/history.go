@@ -92,6 +92,8 @@ type Load struct {
 	// Errors holds, by row, the SDK's errors that ended jobs. It is limited to the first 1,000.
 	Errors map[uint32]string `json:"errors"`
 	Probes []Probe           `json:"probes"`
+	// SuspectRows holds, by worker owner, the most rows of an honest seat's standing matrix that held it suspect at once.
+	SuspectRows [record.OwnerCount]int `json:"suspect_rows"`
 	// Summary goes into the report unchanged.
 	Summary LoadSummary `json:"summary"`
 
@@ -101,6 +103,8 @@ type Load struct {
 
 // LoadSummary shows whether the generator kept up.
 type LoadSummary struct {
+	// Clients is the mode of the shard's clients.
+	Clients      string  `json:"clients"`
 	CPUSeconds   float64 `json:"cpu_s"`
 	PeakRSSBytes uint64  `json:"peak_rss_bytes"`
 	// The send lag runs from a job's offset until the SDK has taken it.
@@ -116,6 +120,11 @@ const (
 	CounterPeakRSSBytes = "peak_rss_bytes"
 	CounterRuns         = "runs"
 	CounterInputBytes   = "input_bytes"
+	// CounterSentBytes and CounterReceivedBytes are the TCP payload of a worker.
+	CounterSentBytes     = "sent_bytes"
+	CounterReceivedBytes = "received_bytes"
+	// CounterSlotNs is the time for which runs held slots before the end of the trace.
+	CounterSlotNs = "slot_ns"
 )
 
 // Node is what one seat or worker measured, over all its restarts.

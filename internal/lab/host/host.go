@@ -19,6 +19,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
 	"github.com/kaldmark-port/tallyport/internal/lab/node"
+	"github.com/kaldmark-port/tallyport/internal/lab/transfer"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
 	"github.com/kaldmark-port/tallyport/internal/seat"
@@ -43,6 +44,8 @@ type Options struct {
 	Faults        []faults.Fault
 	TraceDuration time.Duration
 	Profile       bool
+	// TransferOnly runs no seat, and a bare receiver of package transfer in place of each worker.
+	TransferOnly bool
 	// StartTime is the instant of offset 0, or zero if SetStart will give it. If it has passed, the
 	// machine is rejoining a run, and Start does not wait for the cluster.
 	StartTime time.Time
@@ -69,6 +72,9 @@ func Start(ctx context.Context, layout *localcluster.Layout, options Options) (_
 		return nil, err
 	}
 	h := &Host{Options: options, state: GetState(options.OutputDirectory)}
+	if h.TransferOnly {
+		h.Faults = transfer.SelectFaults(h.Faults)
+	}
 	h.rejoined = !options.StartTime.IsZero() && time.Since(options.StartTime) > 0
 	if err := h.writePlan(layout); err != nil {
 		return nil, err
@@ -76,25 +82,33 @@ func Start(ctx context.Context, layout *localcluster.Layout, options Options) (_
 	if h.counters, err = h.state.OpenCounters(supervisorName); err != nil {
 		return nil, err
 	}
-	h.cluster, err = layout.Start(ctx, localcluster.Options{
-		Select: options.Select, NoWait: h.rejoined,
-		EditCommand: func(started localcluster.Node, command *exec.Cmd) {
-			command.Args = []string{command.Args[0], "node", string(h.state), started.GetName()}
-		},
-	})
+	h.cluster, err = layout.Start(ctx, localcluster.Options{Select: h.isSelected, NoWait: h.rejoined || h.TransferOnly, EditCommand: h.editCommand})
 	if err != nil {
 		return nil, err
 	}
 	return h, nil
 }
 
+func (h *Host) isSelected(candidate localcluster.Node) bool {
+	return (h.Select == nil || h.Select(candidate)) && (!h.TransferOnly || candidate.Role == localcluster.RoleWorker)
+}
+
+// editCommand leaves the runtime's defaults to a node that has its machine to itself, as in production.
+// Nodes that share a machine divide its threads as those of `tallyport dev` do.
+func (h *Host) editCommand(started localcluster.Node, command *exec.Cmd) {
+	command.Args = []string{command.Args[0], "node", string(h.state), started.GetName()}
+	if len(h.nodes) == 1 {
+		command.Env = os.Environ()
+	}
+}
+
 func (h *Host) writePlan(layout *localcluster.Layout) error {
-	plan := node.Plan{ClusterDirectory: layout.Directory, Faults: h.Faults, TraceDuration: h.TraceDuration}
+	plan := node.Plan{ClusterDirectory: layout.Directory, Faults: h.Faults, TraceDuration: h.TraceDuration, TransferOnly: h.TransferOnly}
 	if h.Profile {
 		plan.ProfileDirectory = filepath.Join(h.OutputDirectory, "profiles")
 	}
 	for _, candidate := range layout.Nodes {
-		if h.Select == nil || h.Select(candidate) {
+		if h.isSelected(candidate) {
 			h.nodes, plan.Names = append(h.nodes, &supervisedNode{Node: candidate}), append(plan.Names, candidate.GetName())
 		}
 	}

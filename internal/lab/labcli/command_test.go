@@ -30,6 +30,10 @@ func TestInvalidInvocations(t *testing.T) {
 	}{
 		{[]string{"run"}, 2, "required flag"},
 		{[]string{"generate", "--profile", "spike", "--output-directory", directory}, 2, `profile is "spike"`},
+		{[]string{"generate", "--profile", "port", "--busiest-share", "0", "--output-directory", directory}, 2, "busiest share is 0"},
+		{run("--clients", "shared"), 2, "expected per-device or gateway"},
+		{run("--clients", "gateway", "--uplink-mbit-s", "1"), 2, "excludes --clients gateway"},
+		{run("--device-rtt-ms", "NaN"), 2, "--device-rtt-ms is NaN"},
 		{run("--compute", "gpu"), 2, "expected timed or cpu"},
 		{run("--compute", "cpu"), 1, "line 2: cost_ms"},
 		{run("--slots", "0"), 1, "slot count is 0"},
@@ -88,17 +92,21 @@ func startHost(t *testing.T, arguments []string) *exec.Cmd {
 	return command
 }
 
-func TestSeparateMachinesWithRestartedHost(t *testing.T) {
+func reserveLoopbackHosts(t *testing.T) (formatHost func(index int) string) {
 	if runtime.GOOS != "linux" {
 		t.Skip("needs several loopback addresses, and nodes that die with their parent")
 	}
-	acquireClusterSlot(t)
 	reservation, err := localcluster.ReservePorts(1)
 	require.NoError(t, err)
-	defer reservation.Release()
+	t.Cleanup(reservation.Release)
 	// The reserved port makes the addresses unique among concurrent tests.
 	port := netip.MustParseAddrPort(reservation.Addresses[0]).Port()
-	formatHost := func(index int) string { return fmt.Sprintf("127.%d.%d.%d", port>>8, port&0xff, index+1) }
+	return func(index int) string { return fmt.Sprintf("127.%d.%d.%d", port>>8, port&0xff, index+1) }
+}
+
+func TestSeparateMachinesWithRestartedHost(t *testing.T) {
+	formatHost := reserveLoopbackHosts(t)
+	acquireClusterSlot(t)
 	trace, cluster, fetched := generateTrace(t, scenarioRate/3, 3), filepath.Join(t.TempDir(), "cluster"), t.TempDir()
 	faults := writeFile(t, "["+formatFault(200, 300, "pause", "seat:1")+"]")
 	requireSuccess(t, "prepare", "--seat-hosts", formatHost(0)+","+formatHost(1), "--worker-hosts", formatHost(1), "--workers", "7",

@@ -1,6 +1,8 @@
 package labcli
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -10,16 +12,23 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/host"
+	"github.com/kaldmark-port/tallyport/internal/lab/load"
+	"github.com/kaldmark-port/tallyport/internal/lab/node"
 	"github.com/kaldmark-port/tallyport/internal/lab/workload"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
 )
 
-func addSpecFlags(command *cobra.Command, spec *host.Spec) {
+func addFleetFlags(command *cobra.Command, spec *host.Spec) {
 	spec.Compute = workload.ComputeTimed
 	flags := command.Flags()
 	flags.IntVar(&spec.WorkerCount, "workers", 240, "workers of all owners")
 	flags.IntVar(&spec.Slots, "slots", 64, "slots of each worker")
 	flags.Var(&spec.Compute, "compute", "timed holds a slot for cost_ms; cpu runs the real kernels")
+}
+
+func addSpecFlags(command *cobra.Command, spec *host.Spec) {
+	addFleetFlags(command, spec)
+	flags := command.Flags()
 	flags.StringVar(&spec.Policy, "policy", "", "placement policy of all seats (default: the product's)")
 	flags.DurationVar(&spec.MinRoundTime, "min-round-duration", 0, "least time between a seat's blocks (default: the product's)")
 	flags.Uint8Var(&spec.LeadersPerRound, "leaders-per-round", 0, "leaders in each round (default: the product's)")
@@ -53,6 +62,33 @@ func (e *experiment) loadWithCluster(clusterDirectory string) (*localcluster.Lay
 	return layout, trace, list, err
 }
 
+// shardFlags places one load process among those that replay a trace against a running cluster.
+type shardFlags struct {
+	clusterDirectory string
+	index, count     int
+	start            startTime
+}
+
+func (f *shardFlags) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	addRequiredFlag(command, &f.clusterDirectory, "cluster-directory", "the cluster's directory, or a copy")
+	flags.IntVar(&f.index, "shard", 0, "this shard's index, from 0")
+	flags.IntVar(&f.count, "shards", 1, "number of shards")
+	flags.Var(&f.start, "start-time", "time of offset 0, in Unix seconds or RFC 3339 (default: after the warm-up)")
+}
+
+func (f *shardFlags) validate() error {
+	if start := f.start.value; start.IsZero() && f.count > 1 || !start.IsZero() && time.Until(start) <= 0 {
+		return usageError{errors.New("--start-time must be in the future, and is required if --shards is above 1")}
+	}
+	return nil
+}
+
+// getStart returns the instant of offset 0, for a shard that has just warmed up.
+func (f *shardFlags) getStart() time.Time {
+	return cmp.Or(f.start.value, time.Now().Add(node.StartNotice))
+}
+
 // startTime is a flag in Unix seconds or RFC 3339. Its value is on the monotonic clock, so a later
 // step of the wall clock does not move it.
 type startTime struct{ value time.Time }
@@ -70,6 +106,33 @@ func (s *startTime) Set(text string) error {
 	}
 	now := time.Now()
 	s.value = now.Add(instant.Sub(now))
+	return nil
+}
+
+// maxDeviceRoundTripMs leaves a job time for its round trips.
+const maxDeviceRoundTripMs = 5000
+
+// deviceFlags describes the devices' connections.
+type deviceFlags struct {
+	clientMode                       load.ClientMode
+	uplinkMbitPerSecond, roundTripMs float64
+}
+
+func (f *deviceFlags) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.Var(&f.clientMode, "clients", "one client for each device, or for each owner (default per-device if inputs average 200 KB or more, or with --uplink-mbit-s)")
+	flags.Float64Var(&f.roundTripMs, "device-rtt-ms", 0, "milliseconds added to the round trip between a device and any server")
+	addUplinkFlag(command, &f.uplinkMbitPerSecond)
+	command.PreRunE = func(*cobra.Command, []string) error { return f.validate() }
+}
+
+func (f *deviceFlags) validate() error {
+	if inRange := f.roundTripMs >= 0 && f.roundTripMs <= maxDeviceRoundTripMs; !inRange {
+		return usageError{fmt.Errorf("--device-rtt-ms is %v, expected 0 to %d", f.roundTripMs, maxDeviceRoundTripMs)}
+	}
+	if f.clientMode == load.ClientsGateway && f.uplinkMbitPerSecond > 0 {
+		return usageError{errors.New("--uplink-mbit-s limits each device's own connections, so it excludes --clients gateway")}
+	}
 	return nil
 }
 

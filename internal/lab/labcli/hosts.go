@@ -74,8 +74,8 @@ type machine struct {
 	start                                             startTime
 }
 
-func newHostCommand() *cobra.Command {
-	var m machine
+func newHostCommand(options host.Options) *cobra.Command {
+	m := machine{Options: options}
 	command := &cobra.Command{
 		Use:   "host --cluster-directory C --host ADDRESS --data-directory DATA --start-time T --duration 120s --output-directory D",
 		Short: "Run one machine's seats and workers under the fault schedule",

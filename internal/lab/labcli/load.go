@@ -2,7 +2,6 @@ package labcli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"runtime"
@@ -10,22 +9,22 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/load"
-	"github.com/kaldmark-port/tallyport/internal/lab/node"
 )
 
 // loadFlags holds the options of the load generator.
 type loadFlags struct {
+	deviceFlags
 	maxWarmUp                      time.Duration
-	uplinkMbitPerSecond            float64
 	directUpload, profile, compact bool
 }
 
 func (f *loadFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
-	flags.DurationVar(&f.maxWarmUp, "warm-up", time.Minute, "longest warm-up; it ends earlier once the workers are connected")
+	flags.DurationVar(&f.maxWarmUp, "warm-up", time.Minute, "longest warm-up; it ends earlier once the workers and devices are connected")
 	flags.BoolVar(&f.directUpload, "direct-upload", false, "send each input to all replicas instead of to the relay")
-	addUplinkFlag(command, &f.uplinkMbitPerSecond)
+	f.deviceFlags.addFlags(command)
 	flags.BoolVar(&f.profile, "cpu-profile", false, "write CPU and heap profiles to D/profiles")
 	flags.BoolVar(&f.compact, "compact", false, "write history.compact, 10 to 12 bytes per job, instead of history.jsonl")
 }
@@ -33,6 +32,7 @@ func (f *loadFlags) addFlags(command *cobra.Command) {
 // prepareGenerator enrolls the devices and warms up, and is done before start unless that is zero.
 func (f *loadFlags) prepareGenerator(ctx context.Context, options load.Options, outputDirectory string, start time.Time) (*load.Generator, error) {
 	options.DirectUpload, options.UplinkMbitPerSecond = f.directUpload, f.uplinkMbitPerSecond
+	options.ClientMode, options.DeviceRoundTrip = f.clientMode, faults.ConvertMs(f.roundTripMs)
 	if f.profile {
 		options.ProfileDirectory = filepath.Join(outputDirectory, "profiles")
 	}
@@ -64,9 +64,8 @@ func (f *loadFlags) prepareGenerator(ctx context.Context, options load.Options, 
 type shardLoad struct {
 	experiment
 	loadFlags
-	options          load.Options
-	clusterDirectory string
-	start            startTime
+	shard   shardFlags
+	options load.Options
 }
 
 func newLoadCommand() *cobra.Command {
@@ -86,32 +85,26 @@ func newLoadCommand() *cobra.Command {
 	}
 	s.experiment.addFlags(command, "directory for this shard's history")
 	s.loadFlags.addFlags(command)
-	flags := command.Flags()
-	addRequiredFlag(command, &s.clusterDirectory, "cluster-directory", "the cluster's directory, or a copy")
-	flags.IntVar(&s.options.Shard, "shard", 0, "this shard's index, from 0")
-	flags.IntVar(&s.options.ShardCount, "shards", 1, "number of shards")
-	flags.Var(&s.start, "start-time", "time of offset 0, in Unix seconds or RFC 3339 (default: after the warm-up)")
-	flags.StringVar(&s.options.DevicePrefix, "device-prefix", load.DefaultDevicePrefix, "start of the devices' names; change it for each replay on one cluster")
+	s.shard.addFlags(command)
+	command.Flags().StringVar(&s.options.DevicePrefix, "device-prefix", load.DefaultDevicePrefix, "start of the devices' names; change it for each replay on one cluster")
 	return command
 }
 
 func (s *shardLoad) replayShard(ctx context.Context) (err error) {
-	start := s.start.value
-	if start.IsZero() && s.options.ShardCount > 1 || !start.IsZero() && time.Until(start) <= 0 {
-		return usageError{errors.New("--start-time must be in the future, and is required if --shards is above 1")}
-	}
-	if s.options.Layout, s.options.Trace, s.options.Faults, err = s.loadWithCluster(s.clusterDirectory); err != nil {
+	if err := s.shard.validate(); err != nil {
 		return err
 	}
-	generator, err := s.prepareGenerator(ctx, s.options, s.outputDirectory, start)
+	s.options.Shard, s.options.ShardCount = s.shard.index, s.shard.count
+	if s.options.Layout, s.options.Trace, s.options.Faults, err = s.loadWithCluster(s.shard.clusterDirectory); err != nil {
+		return err
+	}
+	generator, err := s.prepareGenerator(ctx, s.options, s.outputDirectory, s.shard.start.value)
 	if err != nil {
 		return err
 	}
 	defer generator.Close()
-	if runtime.GC(); start.IsZero() {
-		start = time.Now().Add(node.StartNotice)
-	}
-	if err := generator.Replay(ctx, start); err != nil {
+	runtime.GC()
+	if err := generator.Replay(ctx, s.shard.getStart()); err != nil {
 		return err
 	}
 	recorded, err := generator.Finish(ctx)

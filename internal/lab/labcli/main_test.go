@@ -21,7 +21,7 @@ const traceHeader = "offset_ms,owner,device,kernel,cost_ms,input_bytes\n"
 
 // TestMain makes the test binary the lab's binary for the processes that the tests start.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && (os.Args[1] == "node" || os.Args[1] == "host") {
+	if len(os.Args) > 1 && (os.Args[1] == "node" || os.Args[1] == "host" || os.Args[1] == "transfer") {
 		os.Exit(labcli.Main(os.Args[1:], os.Stdout, os.Stderr))
 	}
 	os.Exit(clustertest.RunExclusively(m))
@@ -62,9 +62,13 @@ func generateTrace(t *testing.T, rate, seconds int) string {
 }
 
 func readReport(t *testing.T, directory string) *check.Report {
+	return decodeReport[check.Report](t, directory)
+}
+
+func decodeReport[Report any](t *testing.T, directory string) *Report {
 	content, err := os.ReadFile(filepath.Join(directory, "report.json"))
 	require.NoError(t, err)
-	report := new(check.Report)
+	report := new(Report)
 	require.NoError(t, json.Unmarshal(content, report))
 	return report
 }

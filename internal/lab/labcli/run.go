@@ -98,8 +98,8 @@ func (r *localRun) recordRun(ctx context.Context) (err error) {
 }
 
 // removeEarlierRun deletes only what a run wrote, which the plan marks.
-func (r *localRun) removeEarlierRun(clusterDirectory string) error {
-	state := host.GetState(r.outputDirectory)
+func (e *experiment) removeEarlierRun(clusterDirectory string) error {
+	state := host.GetState(e.outputDirectory)
 	if _, err := state.ReadPlan(); err != nil {
 		if _, err := os.Lstat(clusterDirectory); err == nil {
 			return fmt.Errorf("%s exists and is not from a run; delete it or choose another output directory", clusterDirectory)
@@ -107,10 +107,10 @@ func (r *localRun) removeEarlierRun(clusterDirectory string) error {
 		return nil
 	}
 	if localcluster.IsRunning(clusterDirectory) {
-		return fmt.Errorf("another run is using %s", r.outputDirectory)
+		return fmt.Errorf("another run is using %s", e.outputDirectory)
 	}
-	paths, err := filepath.Glob(filepath.Join(r.outputDirectory, "seat-?"+history.LedgerExtension))
-	paths = append(paths, clusterDirectory, string(state), filepath.Join(r.outputDirectory, "logs"), filepath.Join(r.outputDirectory, reportFileName))
+	paths, err := filepath.Glob(filepath.Join(e.outputDirectory, "seat-?"+history.LedgerExtension))
+	paths = append(paths, clusterDirectory, string(state), filepath.Join(e.outputDirectory, "logs"), filepath.Join(e.outputDirectory, reportFileName))
 	for _, path := range paths {
 		err = errors.Join(err, os.RemoveAll(path))
 	}

@@ -6,6 +6,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -17,26 +18,23 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
-	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
-	"github.com/kaldmark-port/tallyport/internal/lab/uplink"
 	"github.com/kaldmark-port/tallyport/internal/lab/workload"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
-	"github.com/kaldmark-port/tallyport/internal/transport"
-	"github.com/kaldmark-port/tallyport/internal/worker/rawsocket"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
 	// DefaultDevicePrefix starts the name of each device of a trace.
 	DefaultDevicePrefix = "d"
-	// jobsPerSecondPerConnection is the rate above which an owner's client opens another connection.
-	jobsPerSecondPerConnection = 4000
-	enrollmentBatchSize        = 20_000
-	enrollmentRetryDelay       = 200 * time.Millisecond
+	// maxInputMemoryBytes is far above the open inputs of a fleet that keeps up. Beyond it, jobs wait to be sent.
+	maxInputMemoryBytes  = 2 << 30
+	enrollmentBatchSize  = 20_000
+	enrollmentRetryDelay = 200 * time.Millisecond
 )
 
 // Options configures a Generator.
@@ -49,8 +47,12 @@ type Options struct {
 	Shard, ShardCount int
 	DevicePrefix      string
 	DirectUpload      bool
-	// UplinkMbitPerSecond, if not 0, gives each device a client of its own, which sends at most that much.
+	// ClientMode defaults to ClientsPerDevice with inputs of real size or an uplink limit, and otherwise to ClientsGateway.
+	ClientMode ClientMode
+	// UplinkMbitPerSecond, if not 0, limits what each device's own client sends.
 	UplinkMbitPerSecond float64
+	// DeviceRoundTrip is added to the round trip of each connection of a device or a gateway.
+	DeviceRoundTrip time.Duration
 	// ProfileDirectory, if set, receives this process's profiles.
 	ProfileDirectory string
 	Logger           *slog.Logger
@@ -59,8 +61,11 @@ type Options struct {
 // Generator replays one shard. Call Enroll, WarmUp, Replay and Finish in that order, and then Close.
 type Generator struct {
 	Options
-	inputs *workload.Inputs
-	// clients holds each owner's shared client, and then those of the devices with an uplink limit.
+	inputs         *workload.Inputs
+	meanInputBytes int64
+	// inputMemory bounds the bytes that were allocated for the inputs of open jobs.
+	inputMemory *semaphore.Weighted
+	// clients holds each owner's gateway, and then the devices' own clients.
 	clients []*client.Client
 	// connectionCounts holds each client's number of shards.
 	connectionCounts [record.OwnerCount]int
@@ -92,8 +97,9 @@ type Generator struct {
 
 // New allocates the history, and creates a key for each device.
 func New(options Options) (*Generator, error) {
-	if options.Shard < 0 || options.Shard >= options.ShardCount {
-		return nil, fmt.Errorf("shard is %d of %d, expected a value from 0 below the shard count", options.Shard, options.ShardCount)
+	rowIndexes, err := options.Trace.ListShardRows(options.Shard, options.ShardCount)
+	if err != nil {
+		return nil, err
 	}
 	trace, m := options.Trace, options.Layout.Manifest
 	g := &Generator{Options: options, inputs: workload.NewInputs(trace, workload.GetCompute(m)), devices: make([]*client.Device, len(trace.Devices))}
@@ -101,40 +107,21 @@ func New(options Options) (*Generator, error) {
 		FormatVersion: history.FormatVersion, ConsortiumID: m.ID().String(), TraceChecksum: trace.Checksum, Mask: history.FullMask,
 		Shard: options.Shard, ShardCount: options.ShardCount, DevicePrefix: options.DevicePrefix, Errors: map[uint32]string{},
 	}
-	var jobCounts [record.OwnerCount]float64
-	g.jobs = make([]history.Job, 0, len(trace.Rows)/options.ShardCount)
-	for index, row := range trace.Rows {
-		if int(row.Device)%options.ShardCount == options.Shard {
-			g.jobs = append(g.jobs, history.Job{Row: uint32(index)})
-			jobCounts[row.Owner]++
-		}
+	g.meanInputBytes, g.inputMemory = trace.SumInputBytes()/int64(len(trace.Rows)), semaphore.NewWeighted(maxInputMemoryBytes)
+	g.ClientMode = cmp.Or(g.ClientMode, g.selectDefaultClientMode())
+	g.load.Summary.Clients = string(g.ClientMode)
+	g.jobs = make([]history.Job, len(rowIndexes))
+	for index, rowIndex := range rowIndexes {
+		g.jobs[index].Row = rowIndex
 	}
 	g.outputHashes, g.sendLags = make([]uint64, len(g.jobs)), make([]time.Duration, len(g.jobs))
-	verifier := certificate.NewVerifier(m)
-	for owner := range record.OwnerCount {
-		rate := jobCounts[owner] / max(1, trace.GetDuration().Seconds())
-		g.connectionCounts[owner] = min(1+int(rate/jobsPerSecondPerConnection), runtime.GOMAXPROCS(0))
-		g.clients = append(g.clients, client.New(m, client.Options{
-			Dialer: rawsocket.Network{}, ConnectionsPerSeat: g.connectionCounts[owner], DirectUpload: options.DirectUpload, Verifier: verifier,
-		}))
-	}
+	g.createGateways()
 	g.prober = newProber(g)
 	if err := g.createDevices(); err != nil {
 		g.Close()
 		return nil, err
 	}
 	return g, nil
-}
-
-// assignClient returns the client for one more device of owner.
-func (g *Generator) assignClient(owner record.Owner) *client.Client {
-	if g.UplinkMbitPerSecond == 0 {
-		return g.clients[owner]
-	}
-	link := uplink.New(transport.TCP{}, g.UplinkMbitPerSecond)
-	own := client.New(g.Layout.Manifest, client.Options{Dialer: link, ConnectionsPerSeat: 1, DirectUpload: g.DirectUpload})
-	g.clients = append(g.clients, own)
-	return own
 }
 
 func createDevice(sdk *client.Client, id record.DeviceID, key ed25519.PrivateKey) (*client.Device, error) {

@@ -40,30 +40,45 @@ const (
 var outputSeed = maphash.MakeSeed()
 
 const (
-	minReplayThreads       = 9
-	jobsPerSecondPerThread = 1500
+	minReplayThreads             = 9
+	jobsPerSecondPerThread       = 1500
+	inputBytesPerSecondPerThread = 100e6
 )
+
+// computeThreadCount leaves out threads that would be idle. They spin, which takes cores from the nodes on the same machine.
+func (g *Generator) computeThreadCount() int {
+	rate := float64(len(g.jobs)) / max(1, g.Trace.GetDuration().Seconds())
+	busyCount := rate/jobsPerSecondPerThread + rate*float64(g.meanInputBytes)/inputBytesPerSecondPerThread
+	return min(max(minReplayThreads, int(busyCount)), runtime.GOMAXPROCS(0))
+}
 
 // Replay sends the jobs, with offset 0 at start, and returns after the last outcome.
 func (g *Generator) Replay(ctx context.Context, start time.Time) error {
 	g.start = start
-	// Idle threads spin, which takes cores from the nodes on the same machine.
-	threadCount := max(minReplayThreads, len(g.jobs)/max(1, int(g.Trace.GetDuration().Seconds()))/jobsPerSecondPerThread)
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(threadCount, runtime.GOMAXPROCS(0))))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(g.computeThreadCount()))
 	statsBefore, cpuBefore := g.sumStats(), counters.GetProcessCPUTime()
 	group, groupContext := errgroup.WithContext(ctx)
+	sendContext, stopSenders := context.WithCancel(groupContext)
 	for _, indexes := range g.divideJobs() {
-		group.Go(func() error { return g.sendJobs(groupContext, indexes) })
+		group.Go(func() error { return g.sendJobs(sendContext, indexes) })
 	}
 	if g.ProfileDirectory != "" {
 		group.Go(func() error {
 			return node.WriteProfiles(groupContext, g.ProfileDirectory, "load", start, g.Trace.GetDuration())
 		})
 	}
-	group.Go(func() error { return g.waitForOutcomes(groupContext) })
+	group.Go(func() error {
+		defer stopSenders()
+		return g.waitForOutcomes(groupContext)
+	})
 	probeContext, stopProbes := context.WithCancel(ctx)
 	var probes sync.WaitGroup
 	probes.Go(func() { g.prober.resubmitDuringRun(probeContext) })
+	for seat := range record.Owner(record.OwnerCount) {
+		if g.Shard == 0 && faults.IsHonest(g.Faults, seat) {
+			probes.Go(func() { g.pollStanding(probeContext, seat) })
+		}
+	}
 	err := group.Wait()
 	g.load.EndTime = time.Since(start)
 	stopProbes()
@@ -96,15 +111,11 @@ func (g *Generator) sumStats() map[string]uint64 {
 // divideJobs returns each sender's indexes into jobs. A device has one sender, which keeps its order.
 // A sender serves one of the SDK's shards, so that a wait for that shard's lock delays no other.
 func (g *Generator) divideJobs() map[int][]uint32 {
-	var inputBytes int64
-	for _, job := range g.jobs {
-		inputBytes += int64(g.Trace.Rows[job.Row].InputBytes)
-	}
 	senders := map[int][]uint32{}
 	for index, job := range g.jobs {
 		device := g.Trace.Rows[job.Row].Device
 		sender := g.deviceShards[device]
-		if inputBytes > maxInlineMeanBytes*int64(len(g.jobs)) {
+		if g.meanInputBytes > maxInlineMeanBytes {
 			sender = int(device) / g.ShardCount % (4 * runtime.GOMAXPROCS(0))
 		}
 		senders[sender] = append(senders[sender], uint32(index))
@@ -112,6 +123,7 @@ func (g *Generator) divideJobs() map[int][]uint32 {
 	return senders
 }
 
+// sendJobs leaves the remaining jobs unsent once ctx ends.
 func (g *Generator) sendJobs(ctx context.Context, indexes []uint32) error {
 	timer, err := precisetimer.New()
 	if err != nil {
@@ -121,6 +133,9 @@ func (g *Generator) sendJobs(ctx context.Context, indexes []uint32) error {
 	defer context.AfterFunc(ctx, timer.Close)()
 	for _, index := range indexes {
 		rowIndex := g.jobs[index].Row
+		if !g.reserveInputMemory(ctx, rowIndex) {
+			break
+		}
 		row, input := &g.Trace.Rows[rowIndex], g.inputs.GetInput(int(rowIndex))
 		if delay := row.Offset - time.Since(g.start); delay > 0 {
 			timer.Set(max(delay, minSenderSleep))
@@ -138,10 +153,16 @@ func (g *Generator) sendJobs(ctx context.Context, indexes []uint32) error {
 	return nil
 }
 
+// reserveInputMemory returns false if ctx has ended.
+func (g *Generator) reserveInputMemory(ctx context.Context, rowIndex uint32) bool {
+	byteCount := g.inputs.GetAllocatedBytes(int(rowIndex))
+	return ctx.Err() == nil && (byteCount == 0 || g.inputMemory.Acquire(ctx, byteCount) == nil)
+}
+
 // startJob retries while the device's outbox is full, which delays the sender's later jobs too.
 func (g *Generator) startJob(ctx context.Context, index uint32, job client.Job) error {
 	rowIndex := g.jobs[index].Row
-	for ctx.Err() == nil && !g.closed.Load() {
+	for ctx.Err() == nil {
 		_, err := g.devices[g.Trace.Rows[rowIndex].Device].Start(job)
 		if err == nil {
 			return nil
@@ -153,7 +174,7 @@ func (g *Generator) startJob(ctx context.Context, index uint32, job client.Job) 
 		g.observeEvent(index, &client.Event{Kind: client.EventRefusal})
 		node.SleepUntil(ctx, time.Now().Add(refusal.RetryAfter))
 	}
-	return ctx.Err()
+	return nil
 }
 
 // observeEvent runs on the SDK's goroutines, so it does little and never blocks.
@@ -179,11 +200,18 @@ func (g *Generator) observeEvent(index uint32, event *client.Event) {
 		job.OutcomeTime, job.Outcome, job.Status = now, history.ComputeFingerprint(id, outcome.Record, checkpoint), event.Result.Status
 		job.Voters, g.outputHashes[index] = listVoters(event.Result), maphash.Bytes(outputSeed, event.Result.Output)
 		g.recordProgress(checkpoint.Height)
-		g.endedCount.Add(1)
+		g.endJob(job)
 	case client.EventError:
 		g.recordError(job.Row, event.Err)
-		g.endedCount.Add(1)
+		g.endJob(job)
 	}
+}
+
+func (g *Generator) endJob(job *history.Job) {
+	if byteCount := g.inputs.GetAllocatedBytes(int(job.Row)); byteCount > 0 {
+		g.inputMemory.Release(byteCount)
+	}
+	g.endedCount.Add(1)
 }
 
 // listVoters does not rely on the SDK's own count of matching votes.

@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/lab/workload"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -19,42 +20,118 @@ const (
 	// warmUpJobsPerWorkerPair makes the warm-up outlast the workers' connecting to each other.
 	warmUpJobsPerWorkerPair = 2
 	minWarmUpJobCount       = 10 * record.OwnerCount
-	maxWarmUpConcurrency    = 256
-	warmUpCost              = 5 * time.Millisecond
-	warmUpJobTimeout        = 35 * time.Second
-	warmUpMargin            = 2 * time.Second
-	workerPollInterval      = 100 * time.Millisecond
+	// The seat chooses each job's relay, so a device needs more jobs than its owner has workers to meet most of them.
+	deviceRoundsPerRelay = 2
+	maxDeviceRounds      = 10
+	// All shards together have maxWarmUpConcurrency jobs open, but each may have minShardConcurrency.
+	maxWarmUpConcurrency = 256
+	minShardConcurrency  = 16
+	inlineWarmUpBytes    = 1000
+	warmUpCost           = 5 * time.Millisecond
+	warmUpJobTimeout     = 35 * time.Second
+	warmUpMargin         = 2 * time.Second
+	workerPollInterval   = 100 * time.Millisecond
 )
 
-// WarmUp waits until all workers are up, and then runs short jobs, in a closed loop, until their number
-// suits the fleet or maxDuration has passed. It starts no job shortly before ctx's
-// deadline. A real kernel rejects the inputs at once. WarmUp returns the number of jobs.
+// warmUp runs short jobs in a closed loop, to open connections. The owners take turns, with equal jobs, so
+// the seats learn nothing about the trace's shares, costs or sizes.
+type warmUp struct {
+	*Generator
+	stopTime time.Time
+	// inputs holds one input for each kind of upload connection that the trace uses.
+	inputs        [][]byte
+	finishedCount atomic.Int64
+}
+
+// WarmUp waits until all workers are up. It then connects the gateways, the workers and the devices' own
+// clients, for at most maxDuration. It starts no job shortly before ctx's deadline. A real kernel rejects
+// the inputs at once. WarmUp returns the number of jobs.
 func (g *Generator) WarmUp(ctx context.Context, maxDuration time.Duration) (int, error) {
 	if err := retryUntilDone(ctx, workerPollInterval, func() error { return g.requireWorkersUp(ctx) }); err != nil {
 		return 0, err
 	}
-	stopTime := time.Now().Add(maxDuration)
-	if deadline, found := ctx.Deadline(); found && deadline.Add(-warmUpMargin).Before(stopTime) {
-		stopTime = deadline.Add(-warmUpMargin)
+	w := &warmUp{Generator: g, stopTime: time.Now().Add(maxDuration), inputs: listWarmUpInputs(g.Trace)}
+	if deadline, found := ctx.Deadline(); found && deadline.Add(-warmUpMargin).Before(w.stopTime) {
+		w.stopTime = deadline.Add(-warmUpMargin)
+	}
+	for index, devices := range g.planWarmUpRounds() {
+		if err := w.runRound(ctx, index, devices); err != nil {
+			return 0, fmt.Errorf("warm-up job: %w", err)
+		}
+	}
+	return int(w.finishedCount.Load()), nil
+}
+
+func listWarmUpInputs(trace *workload.Trace) (inputs [][]byte) {
+	for _, inputBytes := range []uint32{inlineWarmUpBytes, upload.MaxInlineBytes + 1} {
+		if slices.ContainsFunc(trace.Rows, func(row workload.Row) bool {
+			return row.InputBytes > upload.MaxInlineBytes == (inputBytes > upload.MaxInlineBytes)
+		}) {
+			inputs = append(inputs, make([]byte, inputBytes))
+		}
+	}
+	return inputs
+}
+
+// planWarmUpRounds returns the device of each job of each round. The first round uses the gateways. In each
+// further round, every device with its own client has one job, and the gateways fill up the owners with fewer devices.
+func (g *Generator) planWarmUpRounds() [][]*client.Device {
+	var ownDevices [record.OwnerCount][]*client.Device
+	planRound := func(jobsPerOwner int) (devices []*client.Device) {
+		for index := range jobsPerOwner {
+			for owner, device := range g.warmUpDevices {
+				if index < len(ownDevices[owner]) {
+					device = ownDevices[owner][index]
+				}
+				devices = append(devices, device)
+			}
+		}
+		return devices
 	}
 	workerCount := len(g.Layout.ListWorkers())
 	jobCount := minWarmUpJobCount + min(warmUpJobsPerWorkerPair*workerCount*workerCount/2, 4*len(g.Trace.Rows))/g.ShardCount
-	concurrency := max(1, min(workerCount*g.Layout.Slots/(2*record.VoteQuorum), maxWarmUpConcurrency)/g.ShardCount)
-	var startedCount, finishedCount atomic.Int64
+	rounds := [][]*client.Device{planRound(jobCount / record.OwnerCount)}
+	if g.ClientMode == ClientsGateway {
+		return rounds
+	}
+	maxDeviceCount := 0
+	for index := g.Shard; index < len(g.devices); index += g.ShardCount {
+		owner := g.Trace.Devices[index].Owner
+		ownDevices[owner] = append(ownDevices[owner], g.devices[index])
+		maxDeviceCount = max(maxDeviceCount, len(ownDevices[owner]))
+	}
+	roundCount := min(deviceRoundsPerRelay*max(1, workerCount/record.OwnerCount), maxDeviceRounds)
+	return append(rounds, slices.Repeat([][]*client.Device{planRound(maxDeviceCount)}, roundCount)...)
+}
+
+// runRound stops only between two turns of all owners.
+func (w *warmUp) runRound(ctx context.Context, roundIndex int, devices []*client.Device) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for range concurrency {
+	halfFleetJobCount := len(w.Layout.ListWorkers()) * w.Layout.Slots / (2 * record.VoteQuorum)
+	group.SetLimit(max(1, min(halfFleetJobCount/w.ShardCount, max(maxWarmUpConcurrency/w.ShardCount, minShardConcurrency))))
+	for index, device := range devices {
+		if ctx.Err() != nil || index%record.OwnerCount == 0 && time.Now().After(w.stopTime) {
+			break
+		}
 		group.Go(func() error {
-			for int(startedCount.Add(1)) <= jobCount && time.Now().Before(stopTime) {
-				if err := g.runWarmUpJob(ctx); err != nil {
-					return fmt.Errorf("warm-up job: %w", err)
-				}
-				finishedCount.Add(1)
-			}
-			return nil
+			return w.runJob(ctx, device, w.inputs[(roundIndex+index/record.OwnerCount)%len(w.inputs)])
 		})
 	}
-	err := group.Wait()
-	return int(finishedCount.Load()), err
+	return group.Wait()
+}
+
+func (w *warmUp) runJob(ctx context.Context, device *client.Device, input []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, warmUpJobTimeout)
+	defer cancel()
+	kernel := &w.Layout.Manifest.Kernels[0]
+	result, err := device.Run(ctx, client.Job{Kernel: kernel.Name, Cost: max(warmUpCost, time.Duration(kernel.MinCostMs)*time.Millisecond), Input: input})
+	if err != nil {
+		return err
+	}
+	if w.finishedCount.Add(1); result.Status != record.StatusCertified {
+		return errors.New(result.Status.String())
+	}
+	return nil
 }
 
 func (g *Generator) requireWorkersUp(ctx context.Context) error {
@@ -70,18 +147,4 @@ func (g *Generator) requireWorkersUp(ctx context.Context) error {
 		return fmt.Errorf("%d of %d workers are up", upCount, expected)
 	}
 	return nil
-}
-
-// runWarmUpJob takes its size from a random row, since large inputs use connections of their own. It
-// takes that row's owner too, or the trace's start would look like a flood by its busiest owner.
-func (g *Generator) runWarmUpJob(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, warmUpJobTimeout)
-	defer cancel()
-	row, m := &g.Trace.Rows[rand.N(len(g.Trace.Rows))], g.Layout.Manifest
-	cost := max(warmUpCost, time.Duration(m.Kernels[0].MinCostMs)*time.Millisecond)
-	result, err := g.warmUpDevices[row.Owner].Run(ctx, client.Job{Kernel: m.Kernels[0].Name, Cost: cost, Input: make([]byte, min(row.InputBytes, upload.MaxInlineBytes+1))})
-	if err == nil && result.Status != record.StatusCertified {
-		err = errors.New(result.Status.String())
-	}
-	return err
 }

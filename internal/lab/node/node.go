@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -15,11 +14,8 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/counters"
 	"github.com/kaldmark-port/tallyport/internal/lab/faultnet"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
-	"github.com/kaldmark-port/tallyport/internal/lab/workload"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
-	"github.com/kaldmark-port/tallyport/internal/transport"
-	"github.com/kaldmark-port/tallyport/internal/worker/rawsocket"
 )
 
 // process holds what a seat and a worker have in common.
@@ -45,7 +41,7 @@ type process struct {
 
 // Run runs the node with name until ctx ends.
 func Run(ctx context.Context, state State, name string) (err error) {
-	p := &process{state: state, logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	p := &process{state: state}
 	if p.plan, err = state.ReadPlan(); err != nil {
 		return err
 	}
@@ -67,34 +63,14 @@ func Run(ctx context.Context, state State, name string) (err error) {
 	p.target = GetTarget(p.node)
 	p.schedule = faults.NewSchedule(p.plan.Faults, p.target, p.plan.TraceDuration)
 	p.startHandlers = append(p.startHandlers, p.schedule.SetStart)
-	p.network = faultnet.New(p.configureRuntime(), p.schedule)
-	for _, action := range []faults.Action{faults.Isolate, faults.Delay} {
-		if p.schedule.Contains(action) {
-			p.addMeter(counters.FaultPrefix+string(action), func() uint64 { return p.network.GetCounts()[action] })
-		}
+	p.configureNetwork()
+	if !p.isProfiled() {
+		runtime.MemProfileRate = 0 // The linker does the same to the product's binary, which has no profiler.
 	}
 	if p.node.Role == localcluster.RoleSeat {
 		return p.runSeat(ctx)
 	}
 	return p.runWorker(ctx)
-}
-
-// configureRuntime returns the node's network. A timed worker only waits, so it takes the worker's
-// settings for an accelerator: raw sockets, and one thread if the nodes outnumber the cores.
-func (p *process) configureRuntime() transport.Network {
-	if !p.isProfiled() {
-		runtime.MemProfileRate = 0 // In a young process, each sample faults in a page of the profiler's table.
-	}
-	if p.node.Role == localcluster.RoleSeat {
-		return rawsocket.Network{} // As in seat.Options.
-	}
-	if workload.GetCompute(p.layout.Manifest) != workload.ComputeTimed {
-		return transport.TCP{}
-	}
-	if len(p.plan.Names) > runtime.NumCPU() {
-		runtime.GOMAXPROCS(1)
-	}
-	return rawsocket.Network{}
 }
 
 // GetTarget returns the target that names node alone.

@@ -38,6 +38,8 @@ type Plan struct {
 	TraceDuration    time.Duration  `json:"trace_duration_ns"`
 	// ProfileDirectory, if set, receives CPU and heap profiles of each seat and of worker:0:0.
 	ProfileDirectory string `json:"profile_directory"`
+	// TransferOnly makes each worker a bare receiver of package transfer.
+	TransferOnly bool `json:"transfer_only"`
 	// Names lists the machine's nodes.
 	Names []string `json:"names"`
 }

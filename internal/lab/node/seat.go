@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"os"
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
@@ -17,6 +18,7 @@ func (p *process) runSeat(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p.logger = seatConfig.Log.NewLogger(os.Stderr)
 	options := seat.Options{Logger: p.logger, Network: p.network}
 	if slices.ContainsFunc(p.plan.Faults, func(fault faults.Fault) bool { return fault.Action == faults.Partition }) {
 		partitioned := faultnet.NewPartitioned(p.network, p.layout.Manifest, p.node.Owner, p.plan.Faults, p.plan.TraceDuration)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/counters"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
+	"github.com/kaldmark-port/tallyport/internal/lab/transfer"
 	"github.com/kaldmark-port/tallyport/internal/lab/workload"
 	"github.com/kaldmark-port/tallyport/internal/worker"
 )
@@ -21,6 +23,10 @@ func (p *process) runWorker(ctx context.Context) error {
 	workerConfig, err := config.LoadWorker(p.layout.GetConfigPath(p.node))
 	if err != nil {
 		return err
+	}
+	p.logger = workerConfig.Log.NewLogger(os.Stderr)
+	if p.plan.TransferOnly {
+		return p.runMonitored(ctx, func() error { return transfer.RunReceiver(ctx, p.layout, workerConfig, p.network) })
 	}
 	stats := new(worker.Counters)
 	p.addMeter(history.CounterRuns, func() uint64 { return stats.GetStats().RunsStarted })
@@ -33,12 +39,12 @@ func (p *process) runWorker(ctx context.Context) error {
 // runner is a kernel.Runner that applies slow faults.
 type runner struct {
 	*process
-	compute   workload.Compute
-	slowCount *atomic.Uint64
+	compute           workload.Compute
+	slowCount, slotNs *atomic.Uint64
 }
 
 func (p *process) newRunner() *runner {
-	r := &runner{process: p, compute: workload.GetCompute(p.layout.Manifest)}
+	r := &runner{process: p, compute: workload.GetCompute(p.layout.Manifest), slotNs: p.counters.Get(history.CounterSlotNs)}
 	if p.schedule.Contains(faults.Slow) {
 		r.slowCount = p.counters.Get(counters.FaultPrefix + string(faults.Slow))
 	}
@@ -48,6 +54,7 @@ func (p *process) newRunner() *runner {
 // Run implements kernel.Runner. The slow factor at the start of a run holds for all of it.
 func (r *runner) Run(ctx context.Context, job kernel.Job) (output []byte, err error) {
 	start, factor := time.Now(), r.schedule.GetSlowFactor()
+	defer r.countSlotTime(ctx, start)
 	if factor > 1 {
 		r.slowCount.Add(1)
 	}
@@ -60,6 +67,19 @@ func (r *runner) Run(ctx context.Context, job kernel.Job) (output []byte, err er
 		duration = time.Since(start) - work.GetSuspendedTime(ctx)
 	}
 	return output, r.holdSlot(ctx, start.Add(time.Duration(min(float64(duration)*factor, float64(time.Hour)))))
+}
+
+// countSlotTime counts the part of an ending run that lies within the trace, less its share of the run's suspensions.
+func (r *runner) countSlotTime(ctx context.Context, runStart time.Time) {
+	traceStart := r.start.Load()
+	if traceStart == nil {
+		return
+	}
+	startOffset, endOffset := runStart.Sub(*traceStart), time.Since(*traceStart)
+	if overlap := min(endOffset, r.plan.TraceDuration) - max(startOffset, 0); overlap > 0 {
+		suspendedShare := float64(work.GetSuspendedTime(ctx)) / float64(endOffset-startOffset)
+		r.slotNs.Add(uint64(float64(overlap) * max(0, 1-suspendedShare)))
+	}
 }
 
 // holdSlot waits until end, plus the time for which the run is suspended.

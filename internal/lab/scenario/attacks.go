@@ -79,7 +79,7 @@ func listAttacks() (scenarios []Scenario) {
 		hasLargeVariant := slices.Contains(attack.behaviors, faults.WithholdInput) || slices.Contains(attack.behaviors, faults.CorruptInput)
 		for _, timing := range listPatterns() {
 			current := newScenario(attack.name+"."+timing.name, timing.listFaults(attack.behaviors...))
-			if slices.Contains(attack.behaviors, faults.Flood) {
+			if slices.ContainsFunc(attack.behaviors, faults.Behavior.IsFlood) {
 				current.expectations = []expectation{expectRefusalsOnlyOf(colluders...)}
 			}
 			if timing.templates[0].Probability != nil && len(attack.behaviors) > 1 && slices.Contains(attack.behaviors, faults.Flood) {

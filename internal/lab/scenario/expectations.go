@@ -57,7 +57,7 @@ func expectNoViolation(report *check.Report) error {
 
 func (s *Scenario) expectAllCertified(report *check.Report) error {
 	offered, certified := report.Offered, report.Certified
-	if slices.ContainsFunc(s.Faults, func(fault faults.Fault) bool { return fault.Behavior == faults.Flood }) {
+	if slices.ContainsFunc(s.Faults, func(fault faults.Fault) bool { return fault.Behavior.IsFlood() }) {
 		offered, certified = report.HonestOffered, report.HonestCertified
 	}
 	if certified != offered {

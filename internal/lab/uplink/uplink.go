@@ -1,11 +1,12 @@
-// Package uplink limits and counts the bytes of one device's network link.
+// Package uplink limits, delays and counts the bytes of one device's network link.
 //
 // All connections of a Link share one token bucket, in turns of a packet or a millisecond of bytes.
-// Only what the device sends is limited. The link adds no delay, loss or buffer.
+// Only what the device sends is limited. A Link adds no delay, loss or buffer.
 package uplink
 
 import (
 	"context"
+	"io"
 	"net"
 	"sync/atomic"
 
@@ -69,19 +70,22 @@ func (c *conn) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-func (c *conn) Write(data []byte) (writtenBytes int, err error) {
+func (c *conn) Write(data []byte) (int, error) { return c.link.SendBytes(c.ctx, c.Conn, data) }
+
+// SendBytes writes data to output at the link's rate. It returns net.ErrClosed if ctx ends first.
+func (l *Link) SendBytes(ctx context.Context, output io.Writer, data []byte) (writtenBytes int, err error) {
 	for writtenBytes < len(data) && err == nil {
 		turn := data[writtenBytes:]
-		if c.link.limiter != nil {
-			turn = turn[:min(len(turn), c.link.turnBytes)]
-			if c.link.limiter.WaitN(c.ctx, len(turn)) != nil {
+		if l.limiter != nil {
+			turn = turn[:min(len(turn), l.turnBytes)]
+			if l.limiter.WaitN(ctx, len(turn)) != nil {
 				return writtenBytes, net.ErrClosed
 			}
 		}
 		var byteCount int
-		byteCount, err = c.Conn.Write(turn)
+		byteCount, err = output.Write(turn)
 		writtenBytes += byteCount
-		c.link.sentBytes.Add(int64(byteCount))
+		l.sentBytes.Add(int64(byteCount))
 	}
 	return writtenBytes, err
 }

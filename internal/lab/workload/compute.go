@@ -98,10 +98,18 @@ func NewInputs(trace *Trace, compute Compute) *Inputs {
 func (i *Inputs) GetInput(rowIndex int) []byte {
 	row := &i.trace.Rows[rowIndex]
 	window := i.randomBytes[rowIndex*inputStrideBytes:][:row.InputBytes:row.InputBytes]
-	if i.compute == ComputeTimed || row.InputBytes < sample.MinGeneratedBytes {
+	if i.GetAllocatedBytes(rowIndex) == 0 {
 		return window
 	}
 	return sample.Generate(row.GetKernel(), binary.BigEndian.Uint64(window), len(window))
+}
+
+// GetAllocatedBytes returns the size of a row's input if GetInput allocates it, and otherwise 0.
+func (i *Inputs) GetAllocatedBytes(rowIndex int) int64 {
+	if inputBytes := i.trace.Rows[rowIndex].InputBytes; i.compute != ComputeTimed && inputBytes >= sample.MinGeneratedBytes {
+		return int64(inputBytes)
+	}
+	return 0
 }
 
 // ComputeOutput returns the output that a row's certificate must have.

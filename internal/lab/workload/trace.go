@@ -84,6 +84,19 @@ func (t *Trace) SumInputBytes() (total int64) {
 	return total
 }
 
+// ListShardRows returns the indexes of the rows of the devices whose order of first use is shard modulo shardCount.
+func (t *Trace) ListShardRows(shard, shardCount int) (rowIndexes []uint32, err error) {
+	if shard < 0 || shard >= shardCount {
+		return nil, fmt.Errorf("shard is %d of %d, expected a value from 0 below the shard count", shard, shardCount)
+	}
+	for index := range t.Rows {
+		if int(t.Rows[index].Device)%shardCount == shard {
+			rowIndexes = append(rowIndexes, uint32(index))
+		}
+	}
+	return rowIndexes, nil
+}
+
 // LoadTrace reads a trace.csv whose costs must suit compute.
 func LoadTrace(path string, compute Compute) (*Trace, error) {
 	file, err := os.Open(path)

@@ -1,0 +1,78 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/lab/workload"
+	"github.com/kaldmark-port/tallyport/internal/localcluster"
+	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// createGenerator returns a generator for real kernels, whose clients have not connected.
+func createGenerator(t *testing.T, profile string, options Options) *Generator {
+	var file bytes.Buffer
+	_, err := workload.WriteTrace(&file, workload.Spec{Profile: profile, RatePerSecond: 100, Duration: time.Second, BusiestShare: 0.6})
+	require.NoError(t, err)
+	options.Trace, err = workload.ParseTrace(&file, workload.ComputeCPU)
+	require.NoError(t, err)
+	options.Layout = &localcluster.Layout{Manifest: testconsortium.New().Manifest, Nodes: make([]localcluster.Node, 3*record.OwnerCount)}
+	options.ShardCount, options.DevicePrefix = 1, DefaultDevicePrefix
+	g, err := New(options)
+	require.NoError(t, err)
+	t.Cleanup(g.Close)
+	return g
+}
+
+func TestClientModeFollowsTheFlagAndOtherwiseTheInputSizes(t *testing.T) {
+	for _, test := range []struct {
+		profile   string
+		options   Options
+		perDevice bool
+	}{
+		{"port", Options{}, true},
+		{"port", Options{ClientMode: ClientsGateway}, false},
+		{"peak", Options{}, false},
+		{"peak", Options{ClientMode: ClientsPerDevice}, true},
+		{"peak", Options{UplinkMbitPerSecond: 10}, true},
+	} {
+		g, expectedCount := createGenerator(t, test.profile, test.options), record.OwnerCount
+		if test.perDevice {
+			expectedCount += len(g.Trace.Devices)
+		}
+		require.Len(t, g.clients, expectedCount, "%+v", test)
+	}
+}
+
+func TestWarmUpHasEqualSharesAndIncludesEveryDevice(t *testing.T) {
+	g := createGenerator(t, "port", Options{})
+	jobs := slices.Concat(g.planWarmUpRounds()...)
+	require.Zero(t, len(jobs)%record.OwnerCount)
+	for index, device := range jobs {
+		require.EqualValues(t, index%record.OwnerCount, device.GetIdentity().Principal.Owner)
+	}
+	for _, device := range g.devices {
+		require.True(t, slices.Contains(jobs, device))
+	}
+	require.Equal(t, [][]byte{make([]byte, upload.MaxInlineBytes+1)}, listWarmUpInputs(g.Trace))
+}
+
+func TestSenderWaitsForInputMemory(t *testing.T) {
+	g := createGenerator(t, "port", Options{ClientMode: ClientsGateway})
+	g.inputMemory = semaphore.NewWeighted(int64(g.Trace.Rows[0].InputBytes+g.Trace.Rows[1].InputBytes) - 1)
+	require.True(t, g.reserveInputMemory(t.Context(), 0))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	require.False(t, g.reserveInputMemory(ctx, 1))
+	g.observeEvent(0, &client.Event{Kind: client.EventError, Err: client.ErrClosed})
+	require.True(t, g.reserveInputMemory(t.Context(), 1))
+}
