@@ -16,26 +16,31 @@ const confirmationRounds = 2
 // quorum of seats includes an honest one of those authors, which holds that history. So if the tails of a
 // quorum are idle, no seat at all has decided a later commit that has content or is a snapshot point.
 type Tail struct {
+	owner    record.Owner
 	position Position
 	// snapshotClockMs is the log clock of the next snapshot point.
 	snapshotClockMs uint64
 	// clocksMs holds the clock of each block up to activeRound.
-	clocksMs     map[record.BlockReference]uint64
-	highestRound uint64
+	clocksMs map[record.BlockReference]uint64
+	// highestRound is that of any block, and ownRound that of the owner's.
+	highestRound, ownRound uint64
 	// activeRound is the lowest round of a block whose commit would not be idle or could not be replayed, or 0.
 	activeRound uint64
 }
 
-// NewTail returns the empty tail beyond position.
-func NewTail(m *manifest.Manifest, position Position) *Tail {
+// NewTail returns the empty tail of owner's seat beyond position.
+func NewTail(m *manifest.Manifest, owner record.Owner, position Position) *Tail {
 	intervalMs := uint64(m.SnapshotIntervalMs)
-	return &Tail{position: position, snapshotClockMs: (position.ClockMs/intervalMs + 1) * intervalMs, clocksMs: map[record.BlockReference]uint64{}}
+	return &Tail{owner: owner, position: position, snapshotClockMs: (position.ClockMs/intervalMs + 1) * intervalMs, clocksMs: map[record.BlockReference]uint64{}}
 }
 
 // AddBlock takes the blocks above the position's GC round, by ascending round. hasContent is whether
 // the block's payload can result in a record.
 func (t *Tail) AddBlock(block *Block, hasContent bool) {
 	t.highestRound = block.Header.Round
+	if block.Reference.Author == t.owner {
+		t.ownRound = block.Header.Round
+	}
 	if t.activeRound != 0 {
 		return
 	}
@@ -69,6 +74,7 @@ func (t *Tail) reachesSnapshotClock(leader *record.BlockHeader) bool {
 func (t *Tail) GetHighestRound() uint64 { return t.highestRound }
 
 // IsIdle reports whether the seat can have confirmed only commits that have no content and are no snapshot point.
+// Blocks that it only received in later rounds do not change that.
 func (t *Tail) IsIdle() bool {
-	return t.activeRound == 0 || t.activeRound+confirmationRounds > t.highestRound
+	return t.activeRound == 0 || t.activeRound+confirmationRounds > t.ownRound
 }

@@ -26,12 +26,13 @@ func TestTailIsIdleUnlessAnActiveCommitCanBeConfirmed(t *testing.T) {
 		"undelivered content":        {contentRound: 2},
 		"confirmed content":          {contentRound: highestRound - 2},
 		"unconfirmed content":        {contentRound: highestRound - 1, idle: true},
+		"confirmed only by others":   {contentRound: highestRound - 2, missingRound: highestRound, idle: true},
 		"three fast clocks":          {laterRound: 1, laterCount: 3, idle: true},
 		"confirmed snapshot point":   {laterRound: highestRound - 3, laterCount: 4},
 		"unconfirmed snapshot point": {laterRound: highestRound - 2, laterCount: 7, idle: true},
 		"missing parent":             {missingRound: 3},
 	} {
-		tail := NewTail(m, position)
+		tail := NewTail(m, 0, position)
 		var parents []record.BlockReference
 		for round := uint64(1); round <= highestRound; round++ {
 			header := record.BlockHeader{Round: round, Parents: parents}

@@ -15,7 +15,7 @@ import (
 )
 
 // Remedy tells operators what to do when fewer than record.Quorum seats have settled on one height.
-const Remedy = "start the previous build on all seats, keep devices and enrollments away from them for 40 s, stop them all, and start this build again"
+const Remedy = "start the previous build, f4794be, on all seats, keep devices and enrollments away from them for 40 s, stop them all, and start this build again"
 
 // Directory is a locked data directory, and what it says about the seat's upgrade.
 type Directory struct {
@@ -24,6 +24,7 @@ type Directory struct {
 	// Obstacle is why the seat cannot vouch for Rules.BaseHeight, or nil.
 	Obstacle error
 
+	owner     record.Owner
 	wal       *wal.Inspector
 	snapshots *statesync.Store
 	marker    wal.Marker
@@ -41,7 +42,7 @@ func Inspect(snapshots *statesync.Store, walDirectory string, owner record.Owner
 	if err != nil {
 		return nil, err
 	}
-	d := &Directory{Rules: executor.Rules{Version: manifest.RulesVersion}, wal: inspector, snapshots: snapshots}
+	d := &Directory{Rules: executor.Rules{Version: manifest.RulesVersion}, owner: owner, wal: inspector, snapshots: snapshots}
 	if err := d.readFiles(markRecovering); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", snapshots.Directory, err), d.Close())
 	}
@@ -110,7 +111,7 @@ func (d *Directory) scanWAL(encodedPosition []byte, markRecovering bool) error {
 	if err != nil {
 		return err
 	}
-	tail := consensus.NewTail(d.snapshots.Manifest, position)
+	tail := consensus.NewTail(d.snapshots.Manifest, d.owner, position)
 	recovering, err := d.wal.ScanBlocks(position.GCRound, func(data []byte) error {
 		block, err := consensus.DecodeStoredBlock(d.snapshots.Manifest, data)
 		if err == nil {

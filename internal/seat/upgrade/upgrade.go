@@ -3,7 +3,7 @@
 // The block DAG and the WAL continue unchanged, so package recovery still prevents two blocks in one
 // round. What changes is the function from commits to checkpoints, above one snapshot: the base.
 //
-// A seat is settled on its snapshot if that has no jobs, and its whole WAL is idle beyond it
+// A seat is settled on its snapshot if that has no jobs, and its WAL is whole, and idle beyond it
 // (consensus.Tail). If record.Quorum seats are settled on one height, no seat has signed a higher checkpoint.
 //
 // Invariants:
