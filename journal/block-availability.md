@@ -41,6 +41,28 @@ author and round. [The argument](../docs/availability.md) is in the docs.
 - **An equivocator's own word is worth nothing.** That is enough for the promises, but seeds 15, 52, 54 and 68 of the simulator stopped: a wiped seat waited for a fence that the log could reach only with the blocks of a seat whose
   key ran twice. That is three faults, yet f4794be survived it. The author may now sponsor two twins like any peer, if a block links them or the log stalls.
 
+## The first independent attack
+
+A model that had written none of this read the code and the argument, and found six halts and a stall of 24 s. Each is now a test.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestPowerLossOfHoldersDoesNotHaltTheLog` | A response made its sender a holder before the block was synced. | The design change below |
+| `TestOwnBlockFromBeforeADiskLossDoesNotHaltTheLog` | A seat linked its own lost block, whose parent was no longer its first. | The same |
+| `TestProvenTwinsFromRestartedPeersDoNotHaltTheLog` | Restarts renewed allowances, until 52 twins exceeded the limit of 50. | The same |
+| `TestSeatCatchesUpAcrossALargeRoundWithoutALinkableQuorum` | Ranges started at a round that was present but not linkable. | They start above the quorum round. |
+| `TestFetchedSnapshotThatTheCoreHasPassedDoesNotHaltTheLog` | That snapshot did not raise the base round. | It does. |
+| `TestProvenRoundOfAStartingPeerDoesNotPassTheFence` | A claimed round counted as the log's progress. | Only signed blocks count. |
+| `TestInventedParentsDoNotDelayTheRetryOfAnHonestBlocksParent` | A retry waited in the faulty holder's queue. | It takes the shortest queue of its holders. |
+
+The first three share a cause: a needed header could still be refused for good, on evidence that a restart changes. The patches that were proposed (a sync before every response, a wider
+link rule, sponsors stored in the WAL) would each have closed one case. The design changed instead, so that progress no longer rests on that evidence: in a stall, each signer's allowance grows with the logarithm of the stall's
+duration. The argument now needs only that an honest seat has synced its own block's history. Holders and the link rule decide how soon a block is accepted, and no longer whether.
+The three attacks cost 0.7 to 1.2 s.
+
+Certifying payloads before ordering them was considered again. It would not have helped: all three findings concern headers, whose twins exist with empty payloads too. Only leaving the DAG
+for Simplex would remove those, at about 7 message delays for an ack instead of 5.5 and a full timeout for each slow leader.
+
 ## Catch-up
 
 The slow server stayed in use as long as the gap shrank at all. A threshold on speed would be one more constant to stay just above. Taking the peers in turn costs two timeouts for every four

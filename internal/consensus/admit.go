@@ -54,12 +54,12 @@ func (c *Core) restrictUndeliveredFlood(author record.Owner) {
 // admitBlock reports whether the block was new and is kept with its payload.
 func (c *Core) admitBlock(arrived arrival) bool {
 	block, reference := arrived.block, arrived.block.Reference
-	holders := newSeatSet(reference.Author)
+	holders := newSigner(reference.Author)
 	if !arrived.isInRange {
-		holders.add(arrived.source)
+		holders.all.add(arrived.source)
 	}
 	if c.dag.isResolved(reference) {
-		c.dag.addHolders(reference, holders)
+		c.dag.addHolders(reference, holders.all)
 		return false
 	}
 	entry := c.pending.byReference[reference]
@@ -75,14 +75,14 @@ func (c *Core) admitBlock(arrived arrival) bool {
 		return false
 	}
 	isStreamed := !arrived.isInRange && arrived.source == reference.Author
-	hasRoom := c.admitPayload(block, holders, len(unresolvedParents) > 0)
+	hasRoom := c.admitPayload(block, holders.all, len(unresolvedParents) > 0)
 	if hasRoom && len(unresolvedParents) == 0 {
-		c.acceptBlock(block, holders, isStreamed)
+		c.acceptBlock(block, holders.all, isStreamed)
 		return true
 	}
 	entry = c.pending.suspend(block, unresolvedParents)
 	if hasRoom {
-		c.pending.keepPayload(entry, block, findSponsor(reference.Author, holders))
+		c.pending.keepPayload(entry, block, findSponsor(reference.Author, holders.all))
 		entry.isStreamed = isStreamed
 	}
 	c.pending.spreadHolders(entry, holders, c.scheduleFetch)
@@ -91,7 +91,7 @@ func (c *Core) admitBlock(arrived arrival) bool {
 
 // admitHeader reports whether the seat keeps at least the header of a new block. isAwaited means that
 // a pending block links it. A header that is kept stays until the base round passes it.
-func (c *Core) admitHeader(arrived arrival, holders seatSet, isAwaited, lacksParents bool) bool {
+func (c *Core) admitHeader(arrived arrival, holders holderSet, isAwaited, lacksParents bool) bool {
 	reference := arrived.block.Reference
 	isTwin := c.detectEquivocation(arrived.block)
 	if reference.Round > c.dag.quorumRound+c.config.Limits.RoundCeiling {
@@ -162,7 +162,7 @@ func (c *Core) acceptResolved(ready []*pendingBlock) {
 			c.restartFetch(entry)
 			continue
 		}
-		c.addVertex(entry.block, entry.holders, entry.isStreamed)
+		c.addVertex(entry.block, entry.holders.all, entry.isStreamed)
 		ready = c.pending.resolve(entry.reference, ready)
 	}
 }

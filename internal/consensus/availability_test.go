@@ -275,19 +275,21 @@ func TestHistoryOfAnHonestBlockPassesEveryLimit(t *testing.T) {
 	require.LessOrEqual(t, victim.GetStatus().PayloadBytes, smallLimits.ResidentBytes+smallLimits.SuspendedBytes)
 }
 
-func TestTwoSeatsCannotAddMoreThanFiveBlocksToOneRound(t *testing.T) {
-	b := newBuilder(oneLeader)
-	d := newDriver(t, oneLeader, 0).start()
-	d.advance(stallDuration)
-	for index := range uint64(20) {
-		twin := b.addBlock(1, 6, nil, nil)
-		for _, source := range parseAuthors("fg") {
-			d.stream(b.addBlock(3+index, source, append(listInventedReferences(2+index), twin.Reference), nil))
-			d.receiveMessage(source, &Message{Kind: KindFetchResponse, encodings: [][]byte{twin.Encoding}})
+func TestTwoSeatsAddFiveBlocksToARoundAndTwoForEachDoublingOfAStall(t *testing.T) {
+	for duration, expectedCount := range map[time.Duration]int{0: 5, stallDuration: 7, 2 * stallDuration: 9, time.Hour: 31} {
+		b := newBuilder(oneLeader)
+		d := newDriver(t, oneLeader, 0).start()
+		d.advance(duration)
+		for index := range uint64(50) {
+			twin := b.addBlock(1, 6, nil, nil)
+			for _, source := range parseAuthors("fg") {
+				d.stream(b.addBlock(3+index, source, append(listInventedReferences(2+index), twin.Reference), nil))
+				d.receiveMessage(source, &Message{Kind: KindFetchResponse, encodings: [][]byte{twin.Encoding}})
+			}
 		}
+		d.advance(0)
+		require.Len(t, d.stored, expectedCount, "after %v without a round", duration)
 	}
-	d.advance(0)
-	require.Len(t, d.stored, 5)
 }
 
 // The seat got g's twin from f alone, so its other peers would never accept it on this seat's word.

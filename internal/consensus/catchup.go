@@ -56,7 +56,7 @@ func (c *Core) fetchRanges() {
 	if !state.isBlocked || state.blockedRound != usableRound {
 		state.blockedRound, state.blockedTime, state.timeoutCount = usableRound, now, 0
 	}
-	if !state.isAwaiting && usableRound >= state.firstRound {
+	if !state.isAwaiting && c.dag.quorumRound >= state.firstRound {
 		state.deadline = min(state.deadline, now)
 	}
 	if state.isBlocked = aheadPeers != 0; !state.isBlocked {
@@ -88,7 +88,7 @@ func (c *Core) getRangeRetryInterval() time.Duration {
 func (c *Core) requestRange(aheadPeers seatSet) {
 	now, state := c.now.Monotonic, &c.catchUp
 	state.spentTimes[state.peer] += max(state.deadline-state.requestTime, 0)
-	state.firstRound = c.usableRound + 1
+	state.firstRound = c.dag.quorumRound + 1
 	candidates := aheadPeers & c.selectPeers(func(other *peer) bool { return other.firstStoredRound <= state.firstRound })
 	c.checkSnapshotNeed(aheadPeers, aheadPeers&^candidates)
 	if state.isAwaiting = candidates != 0; !state.isAwaiting {

@@ -50,8 +50,8 @@ type Core struct {
 	reputation reputation
 	pending    *pendingSet
 	fetchQueue fetchQueue
-	// retryTimes holds the time of the last retry that is queued for each sponsor's missing blocks.
-	retryTimes  [sponsorCount]time.Duration
+	// retryTimes holds the time of the last retry that is queued for each holder's missing blocks.
+	retryTimes  [record.OwnerCount]time.Duration
 	holderQuery holderQuery
 	catchUp     catchUp
 
@@ -215,12 +215,16 @@ func (c *Core) SetMinRoundDuration(duration time.Duration) {
 	c.config.MinRoundDuration = min(max(duration, 0), idleHeartbeat)
 }
 
-// InstallPosition continues after a stored snapshot's position; it ignores one that is not ahead. The caller
-// discards commits, also later ones, whose Index is at most that of the position.
+// InstallPosition continues after a stored snapshot's position. One that is not ahead only raises the base
+// round. The caller discards commits, also later ones, whose Index is at most that of the position.
 func (c *Core) InstallPosition(encoding []byte) error {
 	position, err := DecodePosition(encoding)
-	if err != nil || position.Index <= c.position.Index {
+	if err != nil {
 		return err
+	}
+	if position.Index <= c.position.Index {
+		c.SetBaseRound(position.GCRound)
+		return nil
 	}
 	c.stats.InstalledPositions++
 	c.setPosition(position)

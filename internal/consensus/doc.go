@@ -16,8 +16,8 @@
 // Progress rests on availability: every honest seat can get the history of every honest block.
 //
 //   - The base round comes from a snapshot that any peer can install (dag.go).
-//   - No limit discards a header that an honest block's history needs (sponsor.go), and a seat links only
-//     such history (linkable.go).
+//   - Every limit on twins and payloads gives way in a stall (twins.go, sponsor.go), and a seat links
+//     only history that needs no long one (linkable.go).
 //   - A dropped payload is fetched again (fetch.go), and any stored block can be served (read.go).
 //
 // Everything else affects only speed and memory: when to propose (pacer.go), what to link (link.go,

@@ -11,8 +11,8 @@ import (
 const (
 	minFetchRetryInterval = 16 * time.Millisecond
 	maxFetchDoublings     = 4
-	// retrySpacing is the mean time between two retries for one sponsor. So invented parents cost the
-	// peers a bounded rate of requests, and delay no other sponsor's blocks.
+	// retrySpacing is the mean time between two retries for one holder. So invented parents cost the
+	// peers a bounded rate of requests, and delay no other holder's blocks.
 	retrySpacing = time.Millisecond
 	// A missing block that is historyRounds below the quorum round is requested with its ancestors.
 	historyRounds = 8
@@ -129,7 +129,7 @@ func (c *Core) listFetchReferences(dueBlocks []*pendingBlock) (references []reco
 // isFetchDeferred reports whether a range will bring the block sooner, or its payload would be dropped.
 func (c *Core) isFetchDeferred(missing *pendingBlock) bool {
 	if missing.header != nil {
-		return !c.canStorePayload(missing.reference, missing.holders)
+		return !c.canStorePayload(missing.reference, missing.holders.all)
 	}
 	return c.isBehind() && missing.reference.Round > c.dag.quorumRound && c.findFirstHeader(missing.reference) == nil
 }
@@ -138,7 +138,7 @@ func (c *Core) isFetchDeferred(missing *pendingBlock) bool {
 // backoff. Their responses also make them holders, which can prove a twin. It sets the next fetch time.
 func (c *Core) chooseFetchPeer(missing *pendingBlock) (seat record.Owner, found bool) {
 	now, timeout := c.now.Monotonic, c.pacer.getLeaderTimeout()
-	candidates := missing.holders & c.connected &^ missing.askedPeers
+	candidates := missing.holders.all & c.connected &^ missing.askedPeers
 	if c.isFetchDeferred(missing) {
 		candidates = 0
 	} else if candidates == 0 {
@@ -150,16 +150,26 @@ func (c *Core) chooseFetchPeer(missing *pendingBlock) (seat record.Owner, found 
 		missing.lastPeer = seat
 		missing.askedPeers.add(seat)
 	}
-	if found && missing.holders&c.connected&^missing.askedPeers != 0 {
+	if found && missing.holders.all&c.connected&^missing.askedPeers != 0 {
 		c.setFetchTime(missing, now+timeout/2)
 		return seat, found
 	}
-	retryTime := &c.retryTimes[findSponsor(missing.reference.Author, missing.holders)]
-	*retryTime = max(*retryTime, now) + retrySpacing
 	// Retries are aligned to their interval, so that invented references share few requests.
 	interval := minFetchRetryInterval << min(missing.retryCount, maxFetchDoublings)
-	c.setFetchTime(missing, (max(now+timeout, *retryTime) + interval).Truncate(interval))
+	c.setFetchTime(missing, (max(now+timeout, c.reserveRetry(missing.holders.all)) + interval).Truncate(interval))
 	return seat, found
+}
+
+// reserveRetry returns the time of the next retry of the holder that has the earliest one.
+func (c *Core) reserveRetry(holders seatSet) time.Duration {
+	earliest := c.config.Owner
+	for seat := range holders.all() {
+		if !holders.contains(earliest) || c.retryTimes[seat] < c.retryTimes[earliest] {
+			earliest = seat
+		}
+	}
+	c.retryTimes[earliest] = max(c.retryTimes[earliest], c.now.Monotonic) + retrySpacing
+	return c.retryTimes[earliest]
 }
 
 // receiveFetchResponse asks source at once for what did not fit, if the rest was of use.
@@ -172,7 +182,7 @@ func (c *Core) receiveFetchResponse(source record.Owner, response *Message) {
 		isUseful = isUseful || wasNeeded && !entry.needsFetch()
 	}
 	for _, reference := range response.references {
-		if omitted := c.pending.byReference[reference]; isUseful && omitted != nil && omitted.needsFetch() && omitted.holders.contains(source) {
+		if omitted := c.pending.byReference[reference]; isUseful && omitted != nil && omitted.needsFetch() && omitted.holders.all.contains(source) {
 			c.stats.OmittedBlocks++
 			omitted.askedPeers.remove(source)
 			c.setFetchTime(omitted, c.now.Monotonic+1)

@@ -136,6 +136,7 @@ type Stats struct {
 	BlocksAboveCeiling     uint64
 	SponsoredTwins         uint64
 	ProvenTwins            uint64
+	StallTwins             uint64
 	DroppedTwins           uint64
 	PayloadsOverAccount    uint64 // dropped, since their sponsor's account was full
 	AccountOverrides       uint64 // payloads kept all the same, since the seat may need them

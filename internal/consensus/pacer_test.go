@@ -253,7 +253,7 @@ func TestCollectedPayloadIsProposedAgain(t *testing.T) {
 
 func TestBacklogStopsNewRequests(t *testing.T) {
 	b := newBuilder(oneLeader)
-	d := newDriver(t, oneLeader, 0, setAuthorRate(1 << 40)).start()
+	d := newDriver(t, oneLeader, 0, setAuthorRate(1<<40)).start()
 	d.payloads = slices.Repeat([][]byte{make([]byte, MaxPayloadBytes)}, 20)
 	d.resume()
 	for range 14 {

@@ -90,9 +90,21 @@ func (c *Core) selectPeers(isSelected func(*peer) bool) (selected seatSet) {
 
 // getFrontierRound returns a round that at least one honest connected peer has reached.
 func (c *Core) getFrontierRound() uint64 {
+	return c.findHonestRound(func(other *peer) uint64 { return other.round })
+}
+
+func (p *peer) getSignedRound() uint64 {
+	if p.newestHeader == nil {
+		return 0
+	}
+	return p.newestHeader.Header.Round
+}
+
+// findHonestRound returns the highest value of getRound that at least one honest connected peer reaches.
+func (c *Core) findHonestRound(getRound func(*peer) uint64) uint64 {
 	var rounds [record.OwnerCount]uint64
 	for seat := range c.connected.all() {
-		rounds[seat] = c.peers[seat].round
+		rounds[seat] = getRound(&c.peers[seat])
 	}
 	slices.Sort(rounds[:])
 	return rounds[record.OwnerCount-1-record.MaxFaultyOwners]

@@ -21,7 +21,7 @@ type pendingBlock struct {
 	unresolvedCount int
 	children        []*pendingBlock
 	// holders signed or sent this block or a descendant. An honest one has it in its DAG.
-	holders    seatSet
+	holders    holderSet
 	isResolved bool
 
 	// The fetch of a block that is needed.
@@ -52,15 +52,15 @@ type pendingSet struct {
 	byReference map[record.BlockReference]*pendingBlock
 	// firstHeaders holds one suspended header of an author and round, at least until the DAG has one.
 	firstHeaders map[authorRound]*record.SignedBlockHeader
-	// twinCounts counts the twins that were kept since the start, also those now in the DAG, by sponsor.
-	twinCounts     map[authorRound][sponsorCount]uint8
+	// twinCounts also covers the twins that are now in the DAG.
+	twinCounts     map[authorRound]twinCounts
 	suspendedBytes [sponsorCount]int
 }
 
 func newPendingSet(baseRound uint64) *pendingSet {
 	return &pendingSet{
 		baseRound: baseRound, byReference: map[record.BlockReference]*pendingBlock{},
-		firstHeaders: map[authorRound]*record.SignedBlockHeader{}, twinCounts: map[authorRound][sponsorCount]uint8{},
+		firstHeaders: map[authorRound]*record.SignedBlockHeader{}, twinCounts: map[authorRound]twinCounts{},
 	}
 }
 
@@ -76,17 +76,6 @@ func (s *pendingSet) getOrCreate(reference record.BlockReference) *pendingBlock 
 // findHeader returns a suspended header with the author and round of reference, or nil.
 func (s *pendingSet) findHeader(reference record.BlockReference) *record.SignedBlockHeader {
 	return s.firstHeaders[getAuthorRound(reference)]
-}
-
-// addTwin counts a twin against account, unless that has maxCount with its author and round.
-func (s *pendingSet) addTwin(reference record.BlockReference, account sponsor, maxCount uint8) (isAdded bool) {
-	counts := s.twinCounts[getAuthorRound(reference)]
-	if counts[account] >= maxCount {
-		return false
-	}
-	counts[account]++
-	s.twinCounts[getAuthorRound(reference)] = counts
-	return true
 }
 
 // suspend keeps the header of block until all of unresolvedParents are resolved.
@@ -113,18 +102,17 @@ func (s *pendingSet) keepPayload(entry *pendingBlock, block *Block, account spon
 }
 
 // addHolders is spreadHolders for an entry whose ancestors have all of its holders already.
-func (s *pendingSet) addHolders(entry *pendingBlock, holders seatSet, onNeeded func(*pendingBlock)) {
-	if holders&^entry.holders != 0 {
+func (s *pendingSet) addHolders(entry *pendingBlock, holders holderSet, onNeeded func(*pendingBlock)) {
+	if merged := entry.holders; merged.add(holders) {
 		s.spreadHolders(entry, holders, onNeeded)
 	}
 }
 
 // spreadHolders adds holders to entry and its pending ancestors. It passes each block that gained a
 // holder and needs a fetch to onNeeded.
-func (s *pendingSet) spreadHolders(entry *pendingBlock, holders seatSet, onNeeded func(*pendingBlock)) {
+func (s *pendingSet) spreadHolders(entry *pendingBlock, holders holderSet, onNeeded func(*pendingBlock)) {
 	update := func(updated *pendingBlock) (hasGained bool) {
-		hasGained = holders&^updated.holders != 0
-		if updated.holders |= holders; hasGained && updated.needsFetch() {
+		if hasGained = updated.holders.add(holders); hasGained && updated.needsFetch() {
 			onNeeded(updated)
 		}
 		return hasGained
@@ -166,7 +154,7 @@ func (s *pendingSet) resolve(reference record.BlockReference, ready []*pendingBl
 // raiseBaseRound returns the blocks that the new base round makes ready, as resolve does.
 func (s *pendingSet) raiseBaseRound(baseRound uint64) (ready []*pendingBlock) {
 	s.baseRound = baseRound
-	maps.DeleteFunc(s.twinCounts, func(key authorRound, _ [sponsorCount]uint8) bool { return key.round <= baseRound })
+	maps.DeleteFunc(s.twinCounts, func(key authorRound, _ twinCounts) bool { return key.round <= baseRound })
 	references := slices.DeleteFunc(slices.Collect(maps.Keys(s.byReference)), func(reference record.BlockReference) bool { return reference.Round > baseRound })
 	slices.SortFunc(references, compareForDelivery)
 	for _, reference := range references {

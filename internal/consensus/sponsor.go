@@ -1,6 +1,10 @@
 package consensus
 
-import "github.com/kaldmark-port/tallyport/record"
+import (
+	"math/bits"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
 
 // This file decides on whose account a block is stored.
 //
@@ -9,6 +13,24 @@ import "github.com/kaldmark-port/tallyport/record"
 // is honest, so it once fitted some honest seat's limits, and it counts against no seat. Any other block
 // counts against its sponsor: the holder that is not its author, or else the author. So a faulty seat can
 // charge an honest one only for blocks that the honest one stores itself.
+
+// holderSet holds the holders of a block.
+type holderSet struct {
+	all seatSet
+	// signers signed the block or a descendant, so they have it in the history of a block of their own.
+	signers seatSet
+}
+
+func newSigner(author record.Owner) holderSet {
+	return holderSet{newSeatSet(author), newSeatSet(author)}
+}
+
+// add reports whether the set has grown.
+func (s *holderSet) add(other holderSet) bool {
+	previous := *s
+	*s = holderSet{s.all | other.all, s.signers | other.signers}
+	return *s != previous
+}
 
 // sponsor is a seat, or provenSponsor.
 type sponsor uint8
@@ -19,16 +41,10 @@ const (
 )
 
 const (
-	// maxSponsoredTwins is how many twins of one author and round a peer may sponsor. An honest peer
-	// sponsors one, and another if it has lost its disk meanwhile.
-	maxSponsoredTwins = 2
-	// maxProvenTwins is twice what the honest seats together accept from the faulty ones. It binds only
-	// below an honest holder's base round, where that holder has checked nothing.
-	maxProvenTwins = 2 * record.Quorum * (1 + record.MaxFaultyOwners*maxSponsoredTwins)
 	// twinCostFactor multiplies the bytes of a twin. Twins cannot be sent ahead of the block that links
 	// them, so their bytes delay a round.
 	twinCostFactor = 8
-	// stallDuration is the time without a new round after which payloads are stored beyond their accounts.
+	// stallDuration is the time without a new round after which the limits on twins and accounts give way.
 	stallDuration = 2 * idleHeartbeat
 )
 
@@ -62,31 +78,6 @@ func (a *accounts) release(stored *vertex) {
 	stored.costBytes = 0
 }
 
-// admitTwin reports whether a twin is kept, and counts it. Unless it is proven, it counts against the peer
-// that sent it, which must have it as its first block of that author and round. The author itself is proven
-// faulty, so its word counts only if the log may need it all the same. isAwaited means that a pending block links the twin.
-func (c *Core) admitTwin(arrived arrival, holders seatSet, isAwaited bool) bool {
-	reference := arrived.block.Reference
-	account, maxCount, counter := provenSponsor, uint8(maxProvenTwins), &c.stats.ProvenTwins
-	if !holders.hasHonestSeat() {
-		account, maxCount, counter = sponsor(arrived.source), 0, &c.stats.SponsoredTwins
-		isSponsored := arrived.isSourcesFirst
-		if arrived.source == reference.Author {
-			isSponsored = isAwaited || c.isStalled()
-		}
-		if isSponsored {
-			maxCount = maxSponsoredTwins
-		}
-	}
-	if !c.pending.addTwin(reference, account, maxCount) {
-		c.stats.DroppedTwins++
-		return false
-	}
-	*counter++
-	c.stats.Twins++
-	return true
-}
-
 // isAccountFull reports whether the account for author's blocks with holders takes no further payload.
 // Another sponsor has twice the author's own limit, from which an honest one stops linking that author.
 func (c *Core) isAccountFull(author record.Owner, holders seatSet) bool {
@@ -109,6 +100,12 @@ func (c *Core) canStorePayload(reference record.BlockReference, holders seatSet)
 }
 
 // isStalled reports whether the rounds stand still although a quorum of seats is connected.
-func (c *Core) isStalled() bool {
-	return c.now.Monotonic >= c.usableRoundTime+stallDuration && (c.connected | newSeatSet(c.config.Owner)).isQuorum()
+func (c *Core) isStalled() bool { return c.getStallLevel() > 0 }
+
+// getStallLevel returns 0 without a stall, 1 at its start, and 1 more each time that its duration doubles.
+func (c *Core) getStallLevel() int {
+	if !(c.connected | newSeatSet(c.config.Owner)).isQuorum() {
+		return 0
+	}
+	return bits.Len64(uint64((c.now.Monotonic - c.usableRoundTime) / stallDuration))
 }

@@ -78,10 +78,7 @@ func (c *Core) receiveAnswer(source record.Owner, message *Message) {
 	if header := message.answer.newestHeader; header != nil {
 		c.observeHeader(header)
 	}
-	// A proven round may rest on blocks that no honest seat links, so it cannot show that the log is past the fence.
-	if c.recovery.IsAwaiting(source) {
-		c.peers[source].round = max(c.peers[source].round, message.answer.ProvenRound)
-	}
+	c.peers[source].round = max(c.peers[source].round, message.answer.ProvenRound)
 	c.recovery.AddAnswer(source, message.answer.Answer)
 }
 
@@ -91,7 +88,7 @@ func (c *Core) advanceRecovery() {
 		return
 	}
 	// Only a round that the seat can link, or that an honest peer has linked, lets it sign the next one.
-	now, logRound := c.now.Monotonic, max(c.dag.getUsableRound()+1, c.getFrontierRound())-1
+	now, logRound := c.now.Monotonic, max(c.dag.getUsableRound()+1, c.findHonestRound((*peer).getSignedRound))-1
 	quorumRound := min(c.dag.quorumRound, logRound)
 	if deadline := c.recovery.Advance(now, quorumRound, logRound); deadline != 0 {
 		c.wakeAt(deadline)

@@ -63,6 +63,8 @@ type testSeat struct {
 	backlogged          atomic.Bool
 	snapshotCount       atomic.Int64
 	payloads            chan []byte
+	// snapshotGate blocks FetchSnapshot while a test holds it.
+	snapshotGate sync.RWMutex
 }
 
 // recordingPeers keeps the last proposal that a seat sent, and the messages of the seat kind that it got.
@@ -265,5 +267,7 @@ func (s *testSeat) FetchSnapshot(context.Context) ([]byte, error) {
 	if s.snapshotCount.Add(1) == 1 {
 		return nil, errors.New("no peer answered")
 	}
+	s.snapshotGate.RLock()
+	defer s.snapshotGate.RUnlock()
 	return s.cluster.getNewestPosition(), nil
 }

@@ -1,0 +1,59 @@
+package consensus
+
+import "github.com/kaldmark-port/tallyport/record"
+
+const (
+	// maxSponsoredTwins is how many twins of one author and round a peer may sponsor. An honest peer
+	// sponsors one, and another if it has lost its disk meanwhile.
+	maxSponsoredTwins = 2
+	// maxProvenTwins is twice what the honest seats together accept from the faulty ones between restarts.
+	// It is needed below an honest holder's base round, where that holder has checked nothing.
+	maxProvenTwins = 2 * record.Quorum * (1 + record.MaxFaultyOwners*maxSponsoredTwins)
+)
+
+// twinCounts counts the twins of one author and round that the seat has kept since its start.
+type twinCounts struct {
+	sponsored [sponsorCount]uint8
+	// stalled counts those kept only because of a stall, by signer.
+	stalled [record.OwnerCount]uint8
+}
+
+// admitTwin reports whether a twin is kept, and counts it. isAwaited means that a pending block links it.
+//
+// Unless it is proven, it counts against the peer that sent it, which must have it as its first block of
+// that author and round. The author itself is faulty, so its word counts only if the log may need it.
+//
+// No refusal is final. Restarts and lost disks change what peers hold, so in a stall each signer has a
+// further allowance, which grows until it covers the history of an honest signer's block.
+func (c *Core) admitTwin(arrived arrival, holders holderSet, isAwaited bool) bool {
+	key := getAuthorRound(arrived.block.Reference)
+	counts := c.pending.twinCounts[key]
+	takeAllowance := func(count *uint8, maxCount int, counter *uint64) bool {
+		if int(*count) >= maxCount {
+			return false
+		}
+		*count++
+		*counter++
+		c.stats.Twins++
+		c.pending.twinCounts[key] = counts
+		return true
+	}
+	isSponsored := arrived.isSourcesFirst
+	if arrived.source == key.author {
+		isSponsored = isAwaited || c.isStalled()
+	}
+	if holders.all.hasHonestSeat() {
+		if takeAllowance(&counts.sponsored[provenSponsor], maxProvenTwins, &c.stats.ProvenTwins) {
+			return true
+		}
+	} else if isSponsored && takeAllowance(&counts.sponsored[arrived.source], maxSponsoredTwins, &c.stats.SponsoredTwins) {
+		return true
+	}
+	for signer := range (holders.signers &^ newSeatSet(key.author)).all() {
+		if takeAllowance(&counts.stalled[signer], maxSponsoredTwins*c.getStallLevel(), &c.stats.StallTwins) {
+			return true
+		}
+	}
+	c.stats.DroppedTwins++
+	return false
+}
