@@ -9,6 +9,9 @@ options that were built.
 | **Design** | |
 | [architecture](architecture.md) | The main decisions, made before any code ran. |
 | [formats](formats.md) | One description for a layout's encoder and decoder, and who builds evidence. |
+| [upgrade](upgrade.md) | Changing the rules without a second signature for any height. |
+| [rule-transcripts](rule-transcripts.md) | Finding state that no snapshot holds, and changes that need a new rules version. |
+| [failure-labels](failure-labels.md) | Naming the cause of a failure without a new certificate format. |
 | **Consensus** | |
 | [block-availability](block-availability.md) | Bounding memory without discarding what progress needs. |
 | [flat-tail](flat-tail.md) | What each mechanism gains for the commit tail with two faulty seats. |

@@ -1,0 +1,71 @@
+# Upgrading the rules
+
+## The problem
+
+Builds with different schedulers all claimed rules version 1. Three seats of f4794be beside four of 6c68c49 stalled without a warning.
+Finishing that upgrade made seats replay their WALs under the other rules and sign pending heights again, which recorded evidence
+against three honest owners. The changelog's advice, to stop the load first, was checked by nothing.
+
+An idle log does not stand still. It makes a round every 250 ms and a checkpoint with a state digest every 10 s, and that digest depends
+on the build. Seats stop at different moments, and one may have been down for a day or have lost its disk.
+
+## Options
+
+Only the last was built. The others failed on paper.
+
+| Option | Why not |
+|---|---|
+| Start epoch 1 | Released verifiers accept only epoch 0, so every device would need the upgrade too. |
+| Discard the WAL and start a new DAG from the snapshot | A seat forgets its rounds, and would need a second recovery mechanism. |
+| Each seat converts its own snapshot at its start | A seat that stopped earlier converts an older state and signs a wrong checkpoint. If three convert and four cannot, neither build has a quorum, for good. |
+| Switch at a commit that holds five seats' markers | Seats must sign blocks before they know that the upgrade can succeed, and the commits before the switch need the old rules. Amendments can do this, since their old build will know where to stop. |
+| Announce first, and convert once five seats are settled on one height | Chosen. |
+
+## Why it is safe
+
+Every commit lies in the history of a leader that five authors confirmed two rounds later. Any five seats include an honest one of those,
+and its WAL holds that history. So a seat checks only its own WAL, up to two rounds below its newest block: no undelivered block has a submission,
+an enrollment or evidence, and no block's median clock reaches the next snapshot point. Its snapshot must have no jobs, so no old kernel's vote
+can meet a new one. If five seats pass on one height, **no seat at all** has signed a higher checkpoint. The check needs no scheduler and no commit rule.
+
+The other two seats therefore join with the first snapshot of the new rules. There is one exception: Byzantine seats can relay the new blocks to
+a seat that was left running, which then signs checkpoints under the old rules. It signs at most one for each round in its WAL beyond the base. It stores
+that bound, joins above it, and never signs at or below it. Its old kernels' votes cannot be taken back, so the steps say to stop every seat.
+
+The DAG and the WAL continue, so recovery prevents two blocks in one round as before. A seat's conversion is one atomic file, a WAL header that
+f4794be refuses. A new version of the snapshot *file* would not have worked: that build takes it for corruption and starts anyway.
+
+An announcement binds nobody, since its seat may go back to the old build. If one or two seats converted meanwhile, the other five go on and settle on a later
+height. The mesh's protocol name includes the base height, so those seats cannot connect, and after a restart they join by snapshot. If three converted, the old
+build has no quorum and signs nothing. The first version of the check used the highest round in the WAL. A seat that went back could then become unsettled
+just by receiving a block, and strand the three. The check now uses the seat's own newest block.
+
+## Mixed builds
+
+[`mixed-builds.py`](patches/mixed-builds.py) kills random groups of seats and workers 12 times and starts them with either build, after 15 ms to 4.5 s.
+It also submits jobs with the old CLI and wipes one seat. Then it follows the upgrade steps. Both builds have [a patch](patches/mixed-builds.patch)
+that logs each signed checkpoint and each block that a peer verified, and takes a snapshot every 2 s.
+
+| 40 seeds | |
+|---|---|
+| Heights and rounds signed, by seat | 59,346 |
+| Of those, with two digests | 0 |
+| Evidence records, or diverged seats | 0 |
+| Starts of the old build that a converted directory refused | 289 |
+| Runs that repeated the steps with the old build | 19, one of them twice |
+| Runs that ended with seven ready seats and a certified job | 40 |
+
+The first patch logged blocks when they were signed, and 6 of 8 runs showed a round twice. In each case the first block's digest was in no WAL: a stop had
+come between the signature and its sync, so the block was never sent.
+
+With unpatched binaries:
+
+| Order | Result |
+|---|---|
+| Four old seats, three new | No seat is ready, jobs are refused, and `status` shows both versions. |
+| Five new, two old | The five certify the old CLI's queued job, which the old verifier accepts. The two are named in the log, and join after their upgrade. |
+| An old worker with a new seat, and the reverse | No link, and the worker logs why. |
+| Old after new | It exits with `snapshot version is 2`. |
+| `dev` stopped directly after a job | The new build refuses with the steps, and the old build starts again. |
+| Data of 3f1d187 | Refused as a build before the first release. That build starts again. |
+| Settled data of 6c68c49 | It has f4794be's snapshot layout, and is upgraded like it. |
