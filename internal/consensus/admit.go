@@ -27,10 +27,10 @@ func (c *Core) receiveBlock(arrived arrival) {
 	switch {
 	case c.isRestricted(source) && c.isRestricted(author):
 		// Otherwise junk would bypass the restricted rate in ranges, as duplicates, or through a colluder.
-		c.peers[source].chargeAuthor(c.now.Monotonic, len(block.Encoding))
+		c.chargeAuthor(source, len(block.Encoding))
 	case arrived.isAwaitedRange:
 	case isKept:
-		c.peers[author].chargeAuthor(c.now.Monotonic, len(block.Encoding))
+		c.chargeAuthor(author, len(block.Encoding))
 		c.reputation.addArrival(author, source == author, c.dag.quorumRound)
 	default:
 		c.peers[source].overheadBucket.charge(c.now.Monotonic, len(block.Encoding)+messageCostBytes)
@@ -45,7 +45,11 @@ func (c *Core) restrictUndeliveredFlood(author record.Owner) {
 	if c.reputation.isEquivocator(author, c.dag.quorumRound) {
 		maxBytes /= equivocatorDivisor
 	}
-	if c.accounts.sumBytes(author) > maxBytes && !c.isRestricted(author) {
+	if c.accounts.sumBytes(author) <= maxBytes || c.isRestricted(author) {
+		return
+	}
+	// One block can release many suspended rounds, and what those deliver is no flood.
+	if c.commitLeaders(); c.accounts.sumBytes(author) > maxBytes {
 		c.stats.FloodRestrictions++
 		c.RestrictAuthor(author, max(c.peers[author].restriction, MinRestriction))
 	}

@@ -54,10 +54,13 @@ func (c *Core) isRestricted(seat record.Owner) bool {
 	return c.now.Monotonic < c.peers[seat].restrictedUntil
 }
 
-// chargeAuthor charges the peer for byteCount bytes of blocks that it signed. Exceeding the rate
+// chargeAuthor charges seat for byteCount bytes of blocks that it signed. Exceeding the rate
 // restarts a restriction, at whose end every seat would share the author's unlinked blocks with all.
-func (p *peer) chargeAuthor(now time.Duration, byteCount int) {
-	if now >= p.restrictedUntil {
+// The full rate applies while the log needs restricted peers: at the restricted one, repeated responses
+// could arrive faster than they are read.
+func (c *Core) chargeAuthor(seat record.Owner, byteCount int) {
+	p, now := &c.peers[seat], c.now.Monotonic
+	if now >= p.restrictedUntil || c.needsRestrictedPeers() {
 		p.authorBucket.charge(now, byteCount)
 		return
 	}
