@@ -50,14 +50,14 @@ type adversary struct {
 	// hidesRounds makes it tell starting seats that it has resumed and holds no block.
 	hidesRounds bool
 	// original and variant cache the last altered proposal, which goes to several seats.
-	original *consensus.Block
+	original record.BlockReference
 	variant  []byte
 	// heldProposals are those of BehaviorReleaseChain.
 	heldProposals []consensus.Envelope
 }
 
-func (a *adversary) isWithholdingFrom(recipient record.Owner) bool {
-	return a.behavior == BehaviorSilent || a.behavior == BehaviorWithhold && a.victims[recipient]
+func (a *adversary) isWithholdingFrom(s *simulation, recipient record.Owner) bool {
+	return s.coalition != nil && s.coalition.isSilent || a.behavior == BehaviorSilent || a.behavior == BehaviorWithhold && a.victims[recipient]
 }
 
 func (a *adversary) sendEnvelope(p *process, envelope consensus.Envelope) {
@@ -65,7 +65,7 @@ func (a *adversary) sendEnvelope(p *process, envelope consensus.Envelope) {
 	s.counters["Behavior"+string(a.behavior)]++
 	var delay time.Duration
 	switch {
-	case a.isWithholdingFrom(envelope.To):
+	case a.isWithholdingFrom(s, envelope.To), s.coalition != nil && s.coalition.dropsMessage(p.owner, envelope.Kind):
 		return
 	case a.behavior == BehaviorCorrupt && s.drawChance(0.3):
 		envelope.Body = slices.Clone(envelope.Body)
@@ -118,8 +118,8 @@ func (a *adversary) alterProposal(p *process, block *consensus.Block, envelope c
 	if a.behavior != BehaviorLieAboutTime && (a.behavior != BehaviorEquivocate && a.behavior != BehaviorFlood || !a.victims[envelope.To]) {
 		return envelope.Body
 	}
-	if a.original != block {
-		a.original = block
+	if a.original != block.Reference {
+		a.original = block.Reference
 		header, payload := a.alterBlock(s, block)
 		a.variant = consensus.EncodeProposal(consensus.NewBlock(s.consortium.Manifest, s.consortium.SigningKeys[p.owner], header, payload))
 	}
@@ -139,9 +139,7 @@ func (a *adversary) alterBlock(s *simulation, block *consensus.Block) (record.Bl
 	case BehaviorEquivocate:
 		header.WallTimeMs++
 		header.Parents = slices.DeleteFunc(header.Parents, func(parent record.BlockReference) bool { return parent.Round+1 != header.Round })
-		s.random.Shuffle(len(header.Parents), func(first, second int) {
-			header.Parents[first], header.Parents[second] = header.Parents[second], header.Parents[first]
-		})
+		shuffleElements(s, header.Parents)
 		header.Parents = header.Parents[:min(len(header.Parents), record.Quorum)]
 	default:
 		shiftRounds := drawElement[uint64](s, 0, 0, 1, 100, 1<<40)

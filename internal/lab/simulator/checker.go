@@ -32,6 +32,12 @@ const (
 	ConcernLogClock Concern = "log clock"
 	// ConcernProgress: after the faults end, every honest seat catches up and every job is certified.
 	ConcernProgress Concern = "progress"
+	// ConcernPayload: each delivered block has the payload that its header names.
+	ConcernPayload Concern = "delivered payload"
+	// ConcernMemory: an honest core's payloads and pending blocks stay within the bounds of bounds.go.
+	ConcernMemory Concern = "bounded memory"
+	// ConcernStorage: an honest seat stores a bounded number of blocks for each round that the log has reached.
+	ConcernStorage Concern = "bounded storage"
 	// ConcernPanic: nothing panics.
 	ConcernPanic Concern = "panic"
 )
@@ -52,7 +58,7 @@ type signingSlot struct {
 	number uint64
 }
 
-// checker judges what seats send, deliver and publish. It reads no seat's internal state.
+// checker judges what seats send, deliver and publish. Of a seat's internal state it reads only the core's status.
 type checker struct {
 	simulation *simulation
 	violations []Violation
@@ -113,6 +119,18 @@ func (c *checker) observeCommit(seat record.Owner, commit *consensus.Commit) {
 	const roundingMs = 100
 	if previous := c.commits[commit.Index-1]; previous != nil && commit.ClockMs < previous.ClockMs || commit.ClockMs > uint64(c.simulation.now.Milliseconds())+roundingMs {
 		c.addViolation(ConcernLogClock, "commit %d has log clock %d ms", commit.Index, commit.ClockMs)
+	}
+}
+
+// checkPayloads takes a commit that is about to be applied, and the result of its LoadPayloads.
+func (c *checker) checkPayloads(seat record.Owner, commit *consensus.Commit, loadError error) {
+	if loadError != nil {
+		c.addViolation(ConcernPayload, "commit %d of seat %d: %v", commit.Index, seat, loadError)
+	}
+	for _, block := range commit.Blocks {
+		if c.simulation.consortium.Manifest.ID().HashBody(record.TagBlockPayload, block.Payload) != block.Header.PayloadDigest {
+			c.addViolation(ConcernPayload, "commit %d of seat %d has a wrong payload of %d bytes in block %v", commit.Index, seat, len(block.Payload), block.Reference)
+		}
 	}
 }
 

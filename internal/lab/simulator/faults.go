@@ -90,6 +90,13 @@ func (f *faultInjector) isolateNode() bool {
 	return f.setPartition(func(sender, receiver *node) bool { return sender == isolated || blocksInbound && receiver == isolated })
 }
 
+// startOutage disconnects an honest node until the next partition, or the end of the fault phase.
+func (f *faultInjector) startOutage() {
+	isolated := drawElement(f.simulation, f.listHonestNodes()...)
+	f.network.setPartition(f.drawChance(0.5), func(sender, receiver *node) bool { return sender == isolated || receiver == isolated })
+	f.counters["Outages"]++
+}
+
 func (f *faultInjector) degradeNetwork() bool {
 	network := &f.network
 	network.lossProbability = drawElement(f.simulation, 0, 0.01, 0.1, 0.3)
@@ -227,7 +234,7 @@ func (f *faultInjector) stepWallClock() bool {
 func (f *faultInjector) changeBehaviors() (changed bool) {
 	for _, member := range f.nodes {
 		if faulty := member.adversary; faulty != nil {
-			*faulty = adversary{behavior: drawElement(f.simulation, allBehaviors...), hidesRounds: f.drawChance(0.5)}
+			*faulty = adversary{behavior: drawElement(f.simulation, f.behaviors...), hidesRounds: f.drawChance(0.5)}
 			for seat := range faulty.victims {
 				faulty.victims[seat] = f.drawChance(0.5)
 			}
@@ -267,6 +274,13 @@ func (f *faultInjector) endFaults() {
 		if !member.isHonest() && f.hasDiskFault() {
 			*member.adversary = adversary{behavior: BehaviorCorrect}
 		}
+	}
+	switch {
+	case f.coalition == nil:
+	case f.hasDiskFault():
+		f.coalition.restoreCores()
+	case f.coalition.hasOutage || f.drawChance(0.5):
+		f.coalition.endAttacks()
 	}
 }
 

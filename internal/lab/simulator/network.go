@@ -20,13 +20,20 @@ type network struct {
 	// With reorders unset, each link keeps the order of its messages, as TCP does.
 	reorders     bool
 	arrivalTimes [maxNodes][maxNodes]time.Duration
+	// byteDuration is the inverse of each link's bandwidth, and idleTimes is when it has sent all that is queued.
+	byteDuration time.Duration
+	idleTimes    [maxNodes][maxNodes]time.Duration
 
 	lossProbability      float64
 	duplicateProbability float64
 
 	// decoded caches DecodeMessage, whose result is immutable, by kind and body. It holds nil for an error.
-	decoded map[string]*consensus.Message
+	decoded  map[string]*consensus.Message
+	verified consensus.BlockCache
 }
+
+// maxDecodedMessages bounds the cache of decoded messages.
+const maxDecodedMessages = 256
 
 // setLatencies gives each pair of nodes a one-way latency from low to high.
 func (n *network) setLatencies(low, high time.Duration) {
@@ -39,14 +46,16 @@ func (n *network) setLatencies(low, high time.Duration) {
 }
 
 // send calls deliver in the process of each node of owner that the message reaches.
-func (n *network) send(sender *node, owner record.Owner, delay time.Duration, deliver func(*process)) {
+func (n *network) send(sender *node, owner record.Owner, byteCount int, delay time.Duration, deliver func(*process)) {
 	s := n.simulation
 	for _, receiver := range s.nodes {
 		if receiver.owner != owner || n.blocked[sender.index][receiver.index] || s.drawChance(n.lossProbability) {
 			continue
 		}
+		idleTime := &n.idleTimes[sender.index][receiver.index]
+		*idleTime = max(*idleTime, s.now) + time.Duration(byteCount)*n.byteDuration
 		for sendsCopy := true; sendsCopy; sendsCopy = s.drawChance(n.duplicateProbability) {
-			arrivalTime := s.now + delay + n.latencies[sender.index][receiver.index] + n.extraDelays[sender.index] +
+			arrivalTime := *idleTime + delay + n.latencies[sender.index][receiver.index] + n.extraDelays[sender.index] +
 				time.Duration(s.random.ExpFloat64()*float64(n.jitter))
 			if lastTime := &n.arrivalTimes[sender.index][receiver.index]; !n.reorders {
 				arrivalTime = max(arrivalTime, *lastTime)
@@ -67,13 +76,19 @@ func (n *network) decodeEnvelope(sender *node, envelope consensus.Envelope) *con
 	if isCached {
 		return message
 	}
-	message, err := consensus.DecodeMessage(n.simulation.consortium.Manifest, envelope.Kind, envelope.Body)
+	message, err := n.verified.DecodeMessage(n.simulation.consortium.Manifest, envelope.Kind, envelope.Body)
 	if err == nil {
 		for _, block := range message.Blocks {
 			n.simulation.checker.observeSentBlock(block)
+			if n.simulation.coalition != nil {
+				n.simulation.coalition.addBlock(block)
+			}
 		}
 	} else if sender.isHonest() {
 		requireNoError(err)
+	}
+	if len(n.decoded) == maxDecodedMessages {
+		clear(n.decoded)
 	}
 	n.decoded[key] = message
 	return message
@@ -81,7 +96,7 @@ func (n *network) decodeEnvelope(sender *node, envelope consensus.Envelope) *con
 
 func (n *network) sendEnvelope(sender *node, envelope consensus.Envelope, delay time.Duration) {
 	if message := n.decodeEnvelope(sender, envelope); message != nil {
-		n.send(sender, envelope.To, delay, func(receiver *process) { receiver.receive(sender.owner, message) })
+		n.send(sender, envelope.To, len(envelope.Body), delay, func(receiver *process) { receiver.receive(sender.owner, message) })
 	}
 }
 

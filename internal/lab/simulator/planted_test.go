@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"os"
@@ -18,40 +19,7 @@ var (
 	expectedConcerns = flag.String("expected-concerns", "", "the comma-separated concerns of TestExpectedViolations")
 )
 
-const maxPlantedSeeds = 2000
-
-// patch replaces the only occurrence of old in a file of the module.
-type patch struct{ file, old, new string }
-
-var plantedBugs = []struct {
-	name     string
-	concerns []Concern
-	patches  []patch
-}{
-	{"quorum 4", []Concern{ConcernAgreement, ConcernDurability}, []patch{
-		{"record/primitives.go", "Quorum = OwnerCount - MaxFaultyOwners", "Quorum = 4"},
-	}},
-	{"no sync before send", []Concern{ConcernDoubleSignature}, []patch{
-		{"internal/consensus/propose.go", "c.output.Sync = true", ""},
-	}},
-	{"no recovery fence", []Concern{ConcernDoubleSignature}, []patch{
-		{"internal/recovery/recovery.go", "t.fenceRound = max(t.fenceRound, answer.ProvenRound+1)", "_ = answer"},
-	}},
-	{"two votes from one owner counted", []Concern{ConcernDistinctOwners}, []patch{
-		{"internal/scheduler/vote.go", "return j.runs[owner].state == runPending", "return j.runs[owner].state == runVoted || j.runs[owner].state == runPending"},
-		{"internal/scheduler/vote.go", "s.stats.CountedVotes++", "repeatCount := countTrue(r.state == runVoted)"},
-		{"internal/scheduler/vote.go", "j.countVotesFor(r.outputIndex) == record.VoteQuorum", "j.countVotesFor(r.outputIndex)+repeatCount >= record.VoteQuorum"},
-	}},
-	{"no duplicate check", []Concern{ConcernOneOutcome, ConcernDeviceOrder}, []patch{
-		{"internal/scheduler/submit.go", "return Skip{Reason: SkipDuplicate, HeadSequence: device.Sequence}", ""},
-	}},
-	{"maximum instead of median clock", []Concern{ConcernLogClock}, []patch{
-		{"internal/consensus/linearize.go", "values[len(values)/2]", "values[len(values)-1]"},
-	}},
-	{"no snapshot request", []Concern{ConcernProgress}, []patch{
-		{"internal/consensus/catchup.go", "= true, now+snapshotInterval", "= false, now+snapshotInterval"},
-	}},
-}
+const maxPlantedSeeds = 5000
 
 // TestPlantedBugsAreCaught proves that every checker can fail. Each bug exists only in the overlay
 // of one build, so the product has no switch for it.
@@ -103,14 +71,15 @@ func TestExpectedViolations(t *testing.T) {
 	if *expectedConcerns == "" {
 		t.Skip("TestPlantedBugsAreCaught runs this test")
 	}
-	remaining := strings.Split(*expectedConcerns, ",")
-	for seed := uint64(1); len(remaining) > 0; seed++ {
-		require.LessOrEqual(t, seed, uint64(maxPlantedSeeds), "no seed violated %q", remaining)
-		for _, violation := range Run(seed).Violations {
-			if index := slices.Index(remaining, string(violation.Concern)); index >= 0 {
-				t.Logf("seed %d: %.160v", seed, violation)
-				remaining = slices.Delete(remaining, index, index+1)
+	concerns, firstSeeds := strings.Split(*expectedConcerns, ","), map[Concern]uint64{}
+	runSeeds(1, maxPlantedSeeds, func(seed uint64, result Result) bool {
+		for _, violation := range result.Violations {
+			if slices.Contains(concerns, string(violation.Concern)) {
+				firstSeeds[violation.Concern] = min(cmp.Or(firstSeeds[violation.Concern], seed), seed)
 			}
 		}
-	}
+		return len(firstSeeds) < len(concerns)
+	})
+	t.Logf("first failing seeds: %v", firstSeeds)
+	require.Len(t, firstSeeds, len(concerns), "violated concerns of %q", concerns)
 }

@@ -24,6 +24,8 @@ type node struct {
 	// adversary is nil for an honest owner.
 	adversary        *adversary
 	wallTimeOffsetMs int64
+	// gcRound is that of the last commit.
+	gcRound uint64
 	// crashesAfterSigning makes the node lose power between its next signature and that block's sync.
 	crashesAfterSigning bool
 }
@@ -45,6 +47,11 @@ type process struct {
 	// pauseTime is the end of a pause of the whole process, and readTimes that of each peer's stream.
 	pauseTime time.Duration
 	readTimes [record.OwnerCount]time.Duration
+	// unreadMessages and queuedReads are indexed by peer.
+	unreadMessages [record.OwnerCount][]*consensus.Message
+	queuedReads    [record.OwnerCount][]consensus.Read
+	// appendCounts counts the blocks that this process appended to the WAL.
+	appendCounts map[signingSlot]int
 	// timerTime is when the earliest timer fires, or 0.
 	timerTime time.Duration
 	// outputs wait for a sync, which is in progress whenever there are any.
@@ -53,17 +60,21 @@ type process struct {
 
 func (n *node) start() {
 	s := n.simulation
-	p := &process{node: n, startTime: s.now}
+	p := &process{node: n, startTime: s.now, appendCounts: map[signingSlot]int{}}
 	n.process = p
 	p.application = s.newApplication(p)
 	var err error
 	p.core, err = consensus.New(consensus.Config{
 		Manifest: s.consortium.Manifest, Owner: n.owner, SigningKey: s.consortium.SigningKeys[n.owner],
 		Position: p.application.getPosition(), Recovering: n.disk.isRecovering(), Nonce: s.random.Uint64(),
-		TakePayload: p.application.takePayload, MinRoundDuration: s.minRoundDuration, BurstRounds: s.burstRounds,
+		TakePayload: p.application.takePayload, MinRoundDuration: s.minRoundDuration, BurstRounds: s.burstRounds, Limits: s.limits,
 	})
 	requireNoError(err)
-	for _, block := range n.disk.listReplayedBlocks() {
+	blocks := n.disk.listReplayedBlocks()
+	for index, block := range blocks {
+		if index > 0 && blocks[index-1].Reference.Round != block.Reference.Round {
+			p.advance()
+		}
 		p.core.Replay(block)
 	}
 	p.core.Start(p.readClocks())
@@ -124,16 +135,35 @@ func (p *process) handleEvent(handle func()) {
 }
 
 func (p *process) receive(source record.Owner, message *consensus.Message) {
-	if remaining := p.readTimes[source] - p.simulation.now; remaining > 0 {
-		p.schedule(remaining, func() { p.receive(source, message) })
-		return
+	if faulty := p.simulation.coalition; faulty != nil && !p.isHonest() {
+		faulty.serveRequest(p.owner, source, message)
 	}
-	p.core.Receive(p.readClocks(), source, message)
+	if p.unreadMessages[source] = append(p.unreadMessages[source], message); len(p.unreadMessages[source]) == 1 {
+		p.readMessage(source)
+	}
+}
+
+// readMessage passes the first unread message of source to the core, unless that stream is paused, and
+// schedules the next read.
+func (p *process) readMessage(source record.Owner) {
+	unread, remaining := &p.unreadMessages[source], p.readTimes[source]-p.simulation.now
+	if remaining <= 0 {
+		p.core.Receive(p.readClocks(), source, (*unread)[0])
+		*unread = (*unread)[1:]
+	} else if p.isHonest() {
+		p.simulation.counters["StreamPauses"]++
+	}
+	if len(*unread) > 0 {
+		p.schedule(remaining, func() { p.readMessage(source) })
+	}
 }
 
 func (p *process) advance() {
 	s := p.simulation
 	output := p.core.Advance(p.readClocks())
+	if p.isHonest() {
+		s.checker.checkBounds(p, output.Append)
+	}
 	for peer, until := range output.PauseUntil {
 		p.readTimes[peer] = max(p.readTimes[peer], p.startTime+until)
 	}
@@ -205,15 +235,11 @@ func (p *process) releaseOutput(output *consensus.Output) {
 		if p.isHonest() {
 			p.simulation.checker.observeCommit(p.owner, commit)
 		}
+		p.gcRound = commit.Leader.Round - min(commit.Leader.Round, uint64(p.simulation.consortium.Manifest.GCDepthRounds))
 		p.application.applyCommit(commit)
 	}
 	for _, read := range output.Reads {
-		// The engine serves reads later, when the WAL may hold unsynced blocks.
-		p.schedule(p.simulation.drawSyncDuration(), func() {
-			envelope, err := read.Serve(p.disk)
-			requireNoError(err)
-			p.sendEnvelope(envelope)
-		})
+		p.queueRead(read)
 	}
 	for _, headers := range output.Equivocations {
 		p.application.reportEquivocation(headers)

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kaldmark-port/tallyport/internal/testconsortium"
-	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -46,7 +44,13 @@ func Run(seed uint64) (result Result) {
 	}
 
 	// A run enables only some kinds of fault, so that none of them always masks another.
-	faults := slices.DeleteFunc(slices.Clone(allFaults), func(fault) bool { return s.drawChance(0.4) })
+	omissionProbability := 0.4
+	if s.coalition != nil {
+		// Long chains need a log that runs for most of the time.
+		omissionProbability = drawElement(s, 0.4, 0.8, 0.9, 1)
+		s.coalition.startAttacks(injector)
+	}
+	faults := slices.DeleteFunc(slices.Clone(allFaults), func(fault) bool { return s.drawChance(omissionProbability) })
 	meanGap := drawElement(s, 60*time.Millisecond, 200*time.Millisecond, 400*time.Millisecond)
 	for s.runFor(s.drawDuration(30*time.Millisecond, 700*time.Millisecond)); s.now < faultPhaseDuration; s.runFor(s.drawDuration(0, 2*meanGap)) {
 		if len(faults) > 0 {
@@ -68,29 +72,6 @@ func Run(seed uint64) (result Result) {
 	return result
 }
 
-// drawConfiguration keeps the GC depth and the snapshot interval short, so that runs reach both.
-func (s *simulation) drawConfiguration() {
-	s.consortium = testconsortium.New(func(definition *manifest.Definition) {
-		definition.GCDepthRounds = drawElement[uint32](s, 16, 16, 24, 64)
-		definition.SnapshotIntervalMs = drawElement[uint32](s, 200, 400, 1000)
-		definition.LeadersPerRound = drawElement[uint8](s, 1, 2, 3, 7, 7, 7)
-	})
-	s.minRoundDuration = drawElement(s, 8*time.Millisecond, 15*time.Millisecond, 25*time.Millisecond)
-	maxSyncDuration := drawElement(s, time.Millisecond, 5*time.Millisecond, 20*time.Millisecond)
-	s.drawSyncDuration = func() time.Duration { return s.drawDuration(100*time.Microsecond, maxSyncDuration) }
-	s.network.setLatencies(100*time.Microsecond, drawElement(s, time.Millisecond, 10*time.Millisecond, 40*time.Millisecond))
-	s.network.jitter = time.Millisecond
-
-	hasTwins := s.drawChance(0.4)
-	for _, owner := range s.random.Perm(record.OwnerCount)[:drawElement(s, 0, 1, 2, 2, 2)] {
-		s.nodes[owner].adversary = new(adversary)
-		if hasTwins {
-			s.addNode(record.Owner(owner)).adversary = new(adversary)
-			s.counters["TwinNodes"]++
-		}
-	}
-}
-
 // requireConvergence runs until every job has an outcome, and then until every honest seat signs
 // blocks and has stored every entry that was final by then.
 func (s *simulation) requireConvergence(jobs *workload) {
@@ -109,9 +90,24 @@ func (s *simulation) requireConvergence(jobs *workload) {
 			return
 		}
 	}
+	if s.needsComposedAuthors() {
+		s.counters["RunsWithoutQuorum"]++
+		return
+	}
 	var states strings.Builder
+	fmt.Fprintf(&states, "\nlimits: %+v", s.limits)
 	for _, member := range s.nodes {
 		fmt.Fprintf(&states, "\nseat %d: ledger height %d, %+v, %+v", member.owner, member.disk.ledgerHeight, member.process.core.GetStatus(), member.adversary)
 	}
 	s.checker.addViolation(ConcernProgress, "%d jobs are open at final height %d%s", jobs.countOpenJobs(), len(s.checker.finalCheckpoints), &states)
+}
+
+// needsComposedAuthors reports whether a seat with a replaced disk waits for a fence that the other honest
+// seats cannot pass alone, while the faulty owners have composed blocks. Those owners then count as two
+// faults even with correct cores, since no seat has to accept the history of their blocks.
+func (s *simulation) needsComposedAuthors() bool {
+	return s.coalition != nil && s.coalition.composedCount > 0 && slices.ContainsFunc(s.listHonestNodes(), func(member *node) bool {
+		status := member.process.core.GetStatus()
+		return status.Recovering && !status.Resumed && (status.FenceRound == 0 || status.FenceRound >= s.findHighestHonestRound())
+	})
 }

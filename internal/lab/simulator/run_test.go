@@ -4,15 +4,18 @@ import (
 	"flag"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 )
 
+const quickSeedCount = 512
+
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
-	seedCount = flag.Uint64("seeds", 256, "the number of seeds of TestSeeds")
+	seedCount = flag.Uint64("seeds", quickSeedCount, "the number of seeds of TestSeeds")
 )
 
 // requiredCounters must be positive over the quick subset already, so that it reaches the rare paths.
@@ -20,30 +23,47 @@ var requiredCounters = []string{
 	"CertifiedJobs", "DirectCommits", "DirectSkips", "IndirectCommits", "IndirectSkips", "Twins", "CollectedBlocks",
 	"FenceResumes", "DiskResumes", "InstalledPositions", "StalledRounds", "FetchRequests", "RangeRequests", "RelayedBlocks", "SharedBlocks",
 	"LostWrites", "CrashesBeforeSync", "EmptyDisks", "StaleDisks", "PowerLosses", "WallClockSteps", "EvidenceRecords", "Restrictions",
+	// Each limit and each exception to one.
+	"BlocksAboveCeiling", "SponsoredTwins", "ProvenTwins", "StallTwins", "DroppedTwins", "PayloadsOverAccount", "AccountOverrides", "PayloadsOverSuspension",
+	"EvictedPayloads", "BlocksOverCommitLimit", "FloodRestrictions", "FullBacklogs", "OmittedBlocks", "HolderQueries", "RangeTimeouts",
+	"StreamPauses", "DroppedReads", "ReplayedSnapshots", "ReproposedPayloads", "DefaultLimits",
+	"ComposedBlocks", "ComposedResponses", "InventedParents", "Outages", "EndedCoalitions",
+}
+
+// runSeeds runs count seeds on all cores, and passes their results to handleResult one at a time. It starts
+// no further seed once that has returned false.
+func runSeeds(first, count uint64, handleResult func(seed uint64, result Result) bool) {
+	var mutex sync.Mutex
+	var isStopped atomic.Bool
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := first; seed < first+count && !isStopped.Load(); seed++ {
+		group.Go(func() error {
+			result := Run(seed)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if !handleResult(seed, result) {
+				isStopped.Store(true)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // No goroutine returns an error.
 }
 
 // TestSeeds stops at the first failures. Reproduce one with -first-seed=N -seeds=1.
 func TestSeeds(t *testing.T) {
 	total := Counters{}
-	var mutex sync.Mutex
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount && !t.Failed(); seed++ {
-		group.Go(func() error {
-			result := Run(seed)
-			for _, violation := range result.Violations {
-				t.Errorf("seed %d: %v", seed, violation)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			total.Add(result.Counters)
-			total["Seeds"]++
-			return nil
-		})
-	}
-	require.NoError(t, group.Wait())
+	runSeeds(*firstSeed, *seedCount, func(seed uint64, result Result) bool {
+		for _, violation := range result.Violations {
+			t.Errorf("seed %d: %v", seed, violation)
+		}
+		total.Add(result.Counters)
+		total["Seeds"]++
+		return !t.Failed()
+	})
 	t.Logf("\n%v", total)
-	if *seedCount >= 256 && !t.Failed() {
+	if *seedCount >= quickSeedCount && !t.Failed() {
 		for _, name := range requiredCounters {
 			require.Positive(t, total[name], name)
 		}

@@ -7,12 +7,15 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/checkpoint"
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/executor"
-	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-const tickInterval = 50 * time.Millisecond
+const (
+	tickInterval = 50 * time.Millisecond
+	// signedCheckpointBytes approximates the encoding of a checkpoint with five signatures.
+	signedCheckpointBytes = 512
+)
 
 // seat is the product's application: it executes commits, gathers checkpoint signatures and keeps snapshots.
 type seat struct {
@@ -27,6 +30,8 @@ type seat struct {
 	appliedIndex      uint64
 	// snapshotBodies holds, by height, the snapshots whose checkpoints are not final yet.
 	snapshotBodies map[uint64][]byte
+	// unsavedSnapshots are final and not durable yet. The first is being saved.
+	unsavedSnapshots []snapshot
 	// savedGCRounds are those of the saved snapshots that the WAL still covers, oldest first.
 	savedGCRounds []uint64
 	// reportTimes says when each vote or enrollment was last queued.
@@ -50,10 +55,6 @@ func newSeat(p *process, jobs *workload) *seat {
 
 func (t *seat) getPosition() []byte { return t.installedPosition }
 
-func (t *seat) takePayload(maxBytes int, backlogged bool) []byte {
-	return t.mempool.TakePayload(maxBytes, backlogged)
-}
-
 func (t *seat) runTimers() {
 	t.schedule(tickInterval, t.runTimers)
 	status := t.core.GetStatus()
@@ -72,14 +73,9 @@ func (t *seat) applyCommit(commit *consensus.Commit) {
 		return
 	}
 	t.appliedIndex = commit.Index
-	requireNoError(commit.LoadPayloads(t.simulation.consortium.Manifest, t.disk))
-	for _, block := range commit.Blocks {
-		// Seats share decoded blocks, so each payload is verified once per run.
-		if block.Attachment == nil && len(block.Payload) > 0 {
-			block.Attachment = payload.Parse(t.simulation.consortium.Manifest, block.Header.Author, block.Payload)
-		}
-	}
-	step := t.executor.Apply(commit)
+	err := commit.LoadPayloads(t.simulation.consortium.Manifest, t.disk)
+	t.simulation.checker.checkPayloads(t.owner, commit, err)
+	step := t.executor.Apply(t.simulation.removePadding(commit))
 	state := t.executor.GetScheduler()
 	t.mempool.ApplyResult(step.Result, state.GetBudget(t.owner))
 	t.core.SetJobsOpen(state.GetOpenJobCount() > 0)
@@ -90,7 +86,13 @@ func (t *seat) applyCommit(commit *consensus.Commit) {
 		t.simulation.checker.observeEntry(t.owner, step.Entry)
 	}
 	if step.SnapshotParts != nil {
-		t.snapshotBodies[step.Entry.Checkpoint.Height] = slices.Concat(step.SnapshotParts...)
+		height, body := step.Entry.Checkpoint.Height, slices.Concat(step.SnapshotParts...)
+		if stored := t.disk.ledger[height]; stored.Checkpoint == step.Entry.Checkpoint {
+			t.simulation.counters["ReplayedSnapshots"]++
+			t.queueSnapshot(snapshot{stored, body})
+		} else {
+			t.snapshotBodies[height] = body
+		}
 	}
 	t.collector.Add(t.simulation.now, step.Entry)
 	t.drainCollector()
@@ -137,10 +139,10 @@ func (t *seat) sendCheckpoints(peer record.Owner, message *checkpoint.Message) {
 	for index := range message.Signed {
 		s.checker.observeSentCheckpoint(&message.Signed[index])
 	}
-	if !t.isHonest() && t.adversary.isWithholdingFrom(peer) {
+	if !t.isHonest() && t.adversary.isWithholdingFrom(s, peer) {
 		return
 	}
-	s.network.send(t.node, peer, 0, func(receiver *process) {
+	s.network.send(t.node, peer, len(message.Signed)*signedCheckpointBytes, 0, func(receiver *process) {
 		target := receiver.application.(*seat)
 		target.collector.Receive(s.now, t.owner, message)
 		target.drainCollector()
@@ -153,59 +155,6 @@ func (t *seat) publishEntry(entry *record.LedgerEntry) {
 	t.simulation.checker.observeFinalEntry(entry)
 	if body := t.snapshotBodies[entry.Checkpoint.Height]; body != nil {
 		delete(t.snapshotBodies, entry.Checkpoint.Height)
-		t.saveSnapshot(snapshot{entry.SignedCheckpoint, body})
+		t.queueSnapshot(snapshot{entry.SignedCheckpoint, body})
 	}
-}
-
-func decodeSnapshotPosition(body []byte) consensus.Position {
-	encoding, _, err := executor.SplitSnapshot(body)
-	requireNoError(err)
-	position, err := consensus.DecodePosition(encoding)
-	requireNoError(err)
-	return position
-}
-
-func (t *seat) saveSnapshot(saved snapshot) {
-	if saved.checkpoint.Checkpoint.Height <= t.disk.snapshot.checkpoint.Checkpoint.Height {
-		return
-	}
-	t.disk.snapshot = saved
-	gcRound := decodeSnapshotPosition(saved.body).GCRound
-	t.core.SetBaseRound(gcRound)
-	t.savedGCRounds = append(t.savedGCRounds, gcRound)
-	if len(t.savedGCRounds) > t.workload.retainedSnapshots {
-		t.disk.prunedRound, t.savedGCRounds = t.savedGCRounds[0], t.savedGCRounds[1:]
-		t.core.Prune(t.disk.prunedRound)
-	}
-}
-
-func (t *seat) restoreSnapshot(restored snapshot) {
-	m := t.simulation.consortium.Manifest
-	requireNoError(executor.CheckSnapshot(m.ID(), &restored.checkpoint.Checkpoint, restored.body))
-	var err error
-	t.executor, t.installedPosition, err = executor.Restore(m, &restored.checkpoint.Checkpoint, restored.body)
-	requireNoError(err)
-	t.appliedIndex = decodeSnapshotPosition(restored.body).Index
-	t.collector.SkipTo(restored.checkpoint)
-}
-
-// fetchSnapshot takes the snapshot of a reachable honest peer, after a transfer time.
-func (t *seat) fetchSnapshot() {
-	s := t.simulation
-	var newest snapshot
-	for _, peer := range s.listHonestNodes() {
-		isReachable := peer.process != nil && !s.network.blocked[t.index][peer.index] && !s.network.blocked[peer.index][t.index]
-		if isReachable && peer.disk.snapshot.checkpoint.Checkpoint.Height > newest.checkpoint.Checkpoint.Height {
-			newest = peer.disk.snapshot
-		}
-	}
-	t.schedule(s.drawDuration(time.Millisecond, 50*time.Millisecond), func() {
-		if newest.checkpoint.Checkpoint.Height <= t.executor.GetHeight() {
-			return
-		}
-		t.restoreSnapshot(newest)
-		t.disk.appendCheckpoint(newest.checkpoint)
-		t.saveSnapshot(newest)
-		requireNoError(t.core.InstallPosition(t.installedPosition))
-	})
 }

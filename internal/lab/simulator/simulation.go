@@ -27,6 +27,13 @@ type simulation struct {
 	consortium       *testconsortium.Consortium
 	minRoundDuration time.Duration
 	burstRounds      int
+	limits           consensus.Limits
+	// paddingProbability is the share of the fault phase's own blocks that have the maximum size.
+	paddingProbability float64
+	// retainedSnapshots is the number of snapshots before the newest that a WAL still covers.
+	retainedSnapshots int
+	// maxSaveDuration limits the time in which a final snapshot becomes durable.
+	maxSaveDuration time.Duration
 	// drawSyncDuration returns the duration of one WAL sync.
 	drawSyncDuration func() time.Duration
 	// newApplication returns the application of a process that is starting.
@@ -36,6 +43,12 @@ type simulation struct {
 	nodes   []*node
 	network network
 	checker *checker
+	// behaviors are those that the faulty owners switch among.
+	behaviors []Behavior
+	// coalition is nil if the faulty owners act separately.
+	coalition *coalition
+	// unpaddedBlocks caches the blocks of removePadding.
+	unpaddedBlocks map[record.BlockReference]*consensus.Block
 	// counters includes a core's stats once its process has stopped.
 	counters Counters
 }
@@ -53,6 +66,7 @@ type application interface {
 func newSimulation(seed uint64) *simulation {
 	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), counters: Counters{}, burstRounds: int(seed / 32 % 2 * 16)}
 	s.network = network{simulation: s, decoded: map[string]*consensus.Message{}}
+	s.limits, s.unpaddedBlocks = consensus.DefaultLimits, map[record.BlockReference]*consensus.Block{}
 	s.checker = newChecker(s)
 	for owner := range record.Owner(record.OwnerCount) {
 		s.addNode(owner)
@@ -106,6 +120,10 @@ func (s *simulation) drawChance(probability float64) bool { return s.random.Floa
 
 func drawElement[T any](s *simulation, elements ...T) T {
 	return elements[s.random.IntN(len(elements))]
+}
+
+func shuffleElements[T any](s *simulation, elements []T) {
+	s.random.Shuffle(len(elements), func(first, second int) { elements[first], elements[second] = elements[second], elements[first] })
 }
 
 // listHonestNodes returns the nodes of the owners that follow the protocol.

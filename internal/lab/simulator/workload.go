@@ -22,8 +22,6 @@ const (
 type workload struct {
 	simulation *simulation
 	devices    []*device
-	// retainedSnapshots is the number of snapshots before the newest that a WAL still covers.
-	retainedSnapshots int
 }
 
 type device struct {
@@ -34,7 +32,7 @@ type device struct {
 }
 
 func newWorkload(s *simulation) *workload {
-	w := &workload{simulation: s, retainedSnapshots: 1 + s.random.IntN(2)}
+	w := &workload{simulation: s}
 	for index := range deviceCount {
 		name := fmt.Sprintf("device%d", index)
 		added := &device{id: record.DeviceID{Owner: drawElement(s, s.listHonestNodes()...).owner, Name: name}, key: testconsortium.DeriveKey(name)}
@@ -119,21 +117,30 @@ func (t *seat) isReportDue(digest record.Digest) bool {
 	return true
 }
 
+// listMissingEnrollments returns those of this owner's worker and devices that the log lacks.
+func (t *seat) listMissingEnrollments() (enrollments []payload.Enrollment) {
+	addIfMissing := func(role record.Role, name, keyName string) {
+		principal := record.Principal{Owner: t.owner, Role: role, Name: name}
+		if _, isEnrolled := t.executor.GetScheduler().FindPrincipalKey(principal); !isEnrolled {
+			key := record.GetPublicKey(testconsortium.DeriveKey(keyName))
+			enrollments = append(enrollments, payload.Enrollment{Enrollment: record.Enrollment{Principal: principal, Key: key}})
+		}
+	}
+	addIfMissing(record.RoleWorker, "worker", fmt.Sprintf("worker%d", t.owner))
+	for _, source := range t.workload.devices {
+		if source.id.Owner == t.owner {
+			addIfMissing(record.RoleDevice, source.id.Name, source.id.Name)
+		}
+	}
+	return enrollments
+}
+
 // reconcileOwner queues what the log lacks of this owner: enrollments, its worker's status and its votes.
 func (t *seat) reconcileOwner() {
 	state := t.executor.GetScheduler()
 	worker := record.WorkerID{Owner: t.owner}
-	if workers := state.ListWorkers(t.owner); (len(workers) == 0 || workers[0].State != payload.WorkerUp) && t.isReportDue(record.Digest{}) {
-		enrollments := []payload.Enrollment{{Enrollment: record.Enrollment{
-			Principal: record.Principal{Owner: t.owner, Role: record.RoleWorker, Name: "worker"},
-			Key:       record.GetPublicKey(testconsortium.DeriveKey(fmt.Sprintf("worker%d", t.owner))),
-		}}}
-		for _, source := range t.workload.devices {
-			if source.id.Owner == t.owner {
-				principal := record.Principal{Owner: t.owner, Role: record.RoleDevice, Name: source.id.Name}
-				enrollments = append(enrollments, payload.Enrollment{Enrollment: record.Enrollment{Principal: principal, Key: record.GetPublicKey(source.key)}})
-			}
-		}
+	enrollments := t.listMissingEnrollments()
+	if workers := state.ListWorkers(t.owner); (len(enrollments) > 0 || workers[0].State != payload.WorkerUp) && t.isReportDue(record.Digest{}) {
 		t.mempool.QueueEnrollments(enrollments)
 		t.mempool.QueueWorkerStatus(payload.WorkerStatus{Worker: worker, Address: "127.0.0.1:7100", Slots: workerSlots, State: payload.WorkerUp})
 	}
