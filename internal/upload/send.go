@@ -9,8 +9,13 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/transport"
 )
 
-// chunkTimeout closes a connection whose peer keeps talking but does not read.
-const chunkTimeout = 30 * time.Second
+const (
+	// chunkTimeout closes a connection whose peer keeps talking but does not read.
+	chunkTimeout = 30 * time.Second
+	// overtakingTimePerByte lets a small transfer overtake one of 5 MB for at most 0.5 s. Without a bound,
+	// a backlog of small inputs on a full link would starve a large one past its deadline.
+	overtakingTimePerByte = 100 * time.Nanosecond
+)
 
 // Transfer is an outgoing upload, push or pull.
 type Transfer struct {
@@ -18,6 +23,7 @@ type Transfer struct {
 	id         transferID
 	buffer     *Buffer // Nil unless the input is streamed. The transfer has one reference.
 	inputBytes int
+	startedAt  time.Duration // Since pool.startTime.
 	progress   func(receivedBytes int)
 	done       func(error)
 
@@ -56,7 +62,7 @@ func (s *session) startTransfer(transfer *Transfer, kind uint8, body []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastID = max(s.lastID+1, 1)
-	transfer.session, transfer.id = s, s.lastID
+	transfer.session, transfer.id, transfer.startedAt = s, s.lastID, time.Since(s.pool.startTime)
 	binary.BigEndian.PutUint32(body, uint32(transfer.id))
 	var err error
 	if len(s.outgoing) >= maxTransfers {
@@ -110,16 +116,21 @@ func (s *session) wakeSender() {
 	}
 }
 
-// selectTransferLocked returns the transfer with the fewest bytes left, among those with bytes to send.
+// getRankLocked orders transfers of about the same age by their bytes left, and others by age.
+func (t *Transfer) getRankLocked() time.Duration {
+	return t.startedAt + time.Duration(t.inputBytes-t.sentBytes)*overtakingTimePerByte
+}
+
+// selectTransferLocked returns the transfer with the lowest rank, among those with bytes to send.
 func (s *session) selectTransferLocked() *Transfer {
-	var shortest *Transfer
+	var first *Transfer
 	for _, t := range s.outgoing {
 		if t.accepted && t.sentBytes < len(t.buffer.GetBytes()) &&
-			(shortest == nil || t.inputBytes-t.sentBytes < shortest.inputBytes-shortest.sentBytes) {
-			shortest = t
+			(first == nil || t.getRankLocked() < first.getRankLocked()) {
+			first = t
 		}
 	}
-	return shortest
+	return first
 }
 
 // sendChunks writes straight from the transfers' buffers until none has bytes to send.
