@@ -25,6 +25,8 @@ const (
 	maxOpenFloodJobs    = 4096
 	floodCostLevelCount = 6
 	floodInputBytes     = 1024
+	// withheldInputBytes lets maxOpenFloodJobs fit into the 32 KiB that the SDK releases without any upload.
+	withheldInputBytes  = 8
 	enrollRetryInterval = 100 * time.Millisecond
 )
 
@@ -46,7 +48,7 @@ type jobFlooder struct {
 func newJobFlooder(s *faultySeat) jobFlooder {
 	return jobFlooder{
 		seat: s, flood: s.newBehavior(faults.Flood), devicePrefix: "flood", jobsPerPoll: floodJobsPerPoll,
-		createInput: func(int) []byte { return make([]byte, floodInputBytes) },
+		createInput: func(int) []byte { return make([]byte, withheldInputBytes) },
 	}
 }
 
