@@ -28,6 +28,8 @@ func (d *Device) changeOutbox(added *Handle, change func(*outbox) error) error {
 	if s.closed {
 		return ErrClosed
 	}
+	// A concurrent Retry of the same job may hold the claim.
+	wasClaimed := added != nil && d.directory != nil && d.directory.claimed[added.localID] != nil
 	var err error
 	if d.directory == nil {
 		d.addLocalState(stored)
@@ -39,10 +41,15 @@ func (d *Device) changeOutbox(added *Handle, change func(*outbox) error) error {
 	}
 	if err == nil {
 		d.adoptOutbox(stored, known, added)
-	} else if added != nil {
+	} else if added != nil && !wasClaimed {
 		d.directory.releaseEntry(added.localID)
 	}
 	return err
+}
+
+// refreshOutbox takes over the jobs of dead processes.
+func (d *Device) refreshOutbox() error {
+	return d.changeOutbox(nil, func(*outbox) error { return nil })
 }
 
 // addLocalState adds what this process knows and stored lacks: everything for an outbox in memory,
@@ -50,10 +57,7 @@ func (d *Device) changeOutbox(added *Handle, change func(*outbox) error) error {
 // shard's mutex.
 func (d *Device) addLocalState(stored *outbox) {
 	stored.head.raiseTo(d.head)
-	localIDs := make(map[uint64]bool, len(stored.entries))
-	for _, entry := range stored.entries {
-		localIDs[entry.localID] = true
-	}
+	localIDs := stored.listLocalIDs()
 	for _, h := range d.unacked {
 		// Another process drops a pinned entry from the directory when it is void.
 		if !localIDs[h.localID] && h.ack == nil && !h.ended && !h.foreign && (!h.pinned || d.directory == nil) {
@@ -88,21 +92,19 @@ func (d *Device) updateDirectory(change func(*outbox) error, inspect func(*outbo
 }
 
 // changeDirectory also adds to known a handle for each job of a dead process, which it claims, and
-// for each request of a live process that may still need sending.
+// for each job of a live process whose request or input may still need the uplink.
 func (d *Device) changeDirectory(change func(*outbox) error, known map[uint64]*Handle) (result *outbox, err error) {
 	err = d.updateDirectory(change, func(stored *outbox) {
 		result = stored
 		for _, entry := range stored.entries {
+			if added := known[entry.localID]; added != nil && added.retried {
+				_ = d.directory.removeFailed(entry.localID) // The job's end removes or replaces what is left.
+			}
 			if d.directory.claimed[entry.localID] != nil {
 				continue
 			}
-			h := d.newHandle(entry.request, nil, nil)
-			h.localID, h.pinned = entry.localID, entry.pinned
-			// An entry that cannot be claimed is still sent, so that it blocks no later one.
-			if h.resumed, _ = d.directory.claimEntry(entry.localID); h.resumed {
-				h.input = d.directory.readInput(entry)
-			}
-			if h.foreign = !h.resumed; h.resumed || entry.request.JobID.Sequence > stored.head.sequence {
+			h := d.loadHandle(entry)
+			if h.resumed || entry.request.JobID.Sequence > stored.head.sequence || h.load.getPendingBytes() > 0 {
 				known[entry.localID] = h
 			}
 		}
@@ -110,27 +112,113 @@ func (d *Device) changeDirectory(change func(*outbox) error, known map[uint64]*H
 	return result, err
 }
 
-// removeFromOutbox deletes the entry of an ended job. After a failure the entry stays, and the next
-// process finds the job's outcome again.
-func (d *Device) removeFromOutbox(localID uint64) {
-	defer d.lockOutbox()()
-	err := d.updateDirectory(func(stored *outbox) error {
-		stored.removeEntry(localID)
-		return nil
-	}, func(*outbox) { d.directory.releaseEntry(localID) })
-	if err != nil {
+// loadHandle returns a handle for an entry of another process.
+func (d *Device) loadHandle(entry outboxEntry) *Handle {
+	h := d.newHandle(entry.request, nil, nil)
+	current, answered := d.directory.readProgress(entry.localID)
+	h.localID, h.pinned, h.answered, h.mayHaveRun = entry.localID, entry.pinned, answered, answered
+	// An entry that cannot be claimed is still sent, so that it blocks no later one.
+	if h.resumed, _ = d.directory.claimEntry(entry.localID); h.resumed {
+		h.input = d.directory.readInput(entry.localID, entry.request)
+		h.load.exempt = !h.hasInput()
+		if current.confirmedBytes > 0 {
+			d.directory.writeProgress(entry.localID, progress{})
+		}
+	} else {
+		h.foreign, h.load.confirmedBytes = true, int(min(current.confirmedBytes, entry.request.InputBytes))
+		d.inheritRate(current)
+	}
+	return h
+}
+
+// queueStore makes the directory follow the progress or the end of h. The caller holds the shard's mutex.
+func (h *Handle) queueStore() {
+	d := h.device
+	if d.directory == nil || h.foreign || h.localID == 0 || d.shard.closed {
+		return
+	}
+	if d.changedJobs == nil {
+		d.changedJobs = map[*Handle]struct{}{}
+		d.shard.startGoroutine(func() {
+			defer d.lockOutbox()()
+			d.storeChangedJobs()
+		})
+	}
+	d.changedJobs[h] = struct{}{}
+}
+
+// storeChangedJobs is called with outboxLock held.
+func (d *Device) storeChangedJobs() {
+	var ended []*Handle
+	open := map[uint64]progress{}
+	d.shard.mutex.Lock()
+	for h := range d.changedJobs {
+		if h.ended && !errors.Is(h.failure, ErrClosed) {
+			ended = append(ended, h)
+		} else {
+			open[h.localID] = progress{uint32(h.load.confirmedBytes), uint64(d.getUplink().rate.getBytesPerSecond())}
+		}
+	}
+	d.changedJobs = nil
+	d.shard.mutex.Unlock()
+	for localID, current := range open {
+		d.directory.writeProgress(localID, current)
+	}
+	if len(ended) == 0 {
+		return
+	}
+	if err := d.removeFromOutbox(ended); err != nil {
 		d.shard.client.options.Logger.Warn("cannot remove an ended job from the outbox", "device", d.id.Name, "error", err)
 	}
+}
+
+// removeFromOutbox deletes the entries of ended jobs, and the inputs of the certified ones. After an error the
+// entries stay, and the next change of the outbox finds their outcomes again.
+func (d *Device) removeFromOutbox(ended []*Handle) error {
+	releaseEntries := func(*outbox) {
+		for _, h := range ended {
+			d.directory.releaseEntry(h.localID)
+		}
+	}
+	defer releaseEntries(nil)
+	var inputError error
+	err := d.updateDirectory(func(stored *outbox) error {
+		for _, h := range ended {
+			if err := h.disposeInput(); err != nil {
+				inputError = err
+			} else {
+				stored.removeEntry(h.localID)
+			}
+		}
+		return nil
+	}, releaseEntries)
+	return errors.Join(inputError, err)
+}
+
+func (h *Handle) disposeInput() error {
+	if h.failure == nil {
+		return h.device.directory.removeInput(h.localID)
+	}
+	return h.device.directory.keepInput(h.localID, &failure{*h.request, sanitizeText(h.failure.Error())})
 }
 
 // adoptOutbox makes d.unacked follow stored. known holds the handles of entries that may be new to
 // this process. The caller holds the shard's mutex.
 func (d *Device) adoptOutbox(stored *outbox, known map[uint64]*Handle, added *Handle) {
 	id, previous := d.shard.client.manifest.ID(), d.unacked
+	for localID, h := range d.foreignJobs {
+		switch replacement := known[localID]; {
+		case replacement == nil || h.ack == nil:
+		case replacement.foreign && *replacement.request == *h.request:
+			delete(known, localID)
+		default:
+			h.endVoid()
+		}
+	}
 	d.openCount += len(known)
 	for _, h := range previous {
-		if replacement := known[h.localID]; replacement != nil && replacement.resumed {
-			h.endVoid() // It was foreign, and its process has died since.
+		if replacement := known[h.localID]; replacement != nil && (!replacement.foreign || h.ended && *replacement.request != *h.request) {
+			h.endVoid() // Its process has died since, or it has failed and is retried.
 		} else {
 			if replacement != nil {
 				d.openCount--
@@ -179,7 +267,7 @@ func (h *Handle) replaceRequest(request *record.Request) {
 	s := h.device.shard
 	s.cancelWatches(h)
 	h.request, h.digest = request, s.client.manifest.ID().Hash(request)
-	h.hint, h.voidProof, h.archivedBy, h.unknownTo = nil, nil, 0, 0
+	h.hint, h.voidProof, h.archivedBy, h.unknownTo, h.mayHaveRun = nil, nil, 0, 0, false
 	h.emitEvent(Event{Kind: EventRenumbered})
 }
 
@@ -197,9 +285,9 @@ func (d *Device) startRebase(h *Handle) {
 	d.state = stateRebasing
 	d.setSentCount(0)
 	d.shard.cancelDeadline(&d.deadline)
-	request, proof := h.request, h.voidProof
+	request, proof, mayHaveRun := h.request, h.voidProof, h.mayHaveRun
 	d.shard.startGoroutine(func() {
-		err := d.rebaseChain(h, request, proof)
+		err := d.rebaseChain(h, request, proof, mayHaveRun)
 		d.shard.lock()
 		defer d.shard.unlock()
 		if d.state != stateRebasing || len(d.unacked) == 0 {
@@ -217,7 +305,7 @@ func (d *Device) startRebase(h *Handle) {
 
 // rebaseChain signs request and its successors again on the device's head. proof is the ack that voids
 // request, or nil if the seats said that they have archived the records in question.
-func (d *Device) rebaseChain(h *Handle, request *record.Request, proof *record.Ack) error {
+func (d *Device) rebaseChain(h *Handle, request *record.Request, proof *record.Ack, mayHaveRun bool) error {
 	c := d.shard.client
 	id, sequence := c.manifest.ID(), request.JobID.Sequence
 	ctx, cancel := c.withTimeout(c.ctx, rebaseTimeout)
@@ -232,10 +320,12 @@ func (d *Device) rebaseChain(h *Handle, request *record.Request, proof *record.A
 	case newest.sequence+1 < sequence || newest == head{sequence - 1, request.PreviousDigest}:
 		return errors.New("the seats report a head that this request continues")
 	default:
-		// A job that this process has just signed cannot be old enough for an archive.
-		archived = newest.digest == ownDigest || newest.sequence >= sequence && h.resumed
+		// Only the head's digest is left. A request below the head may be in the archive if a seat had it
+		// before this process began. Any other request runs, even at the risk of running twice.
+		archived = newest.sequence > sequence && mayHaveRun
 	}
 	err = d.changeOutbox(nil, func(stored *outbox) error {
+		archived = archived || proof == nil && stored.leadsTo(id, ownDigest, newest)
 		if stored.head.raiseTo(newest); !archived {
 			stored.rebaseRequests(id, ownDigest, newest)
 		}

@@ -36,6 +36,9 @@ func (h *Handle) applyAnswer(seat record.Owner, answer *deviceprotocol.Answer) {
 	if answer.Kind.IsFinal() {
 		s.forgetWatch(h, seat)
 	}
+	if answer.Kind != deviceprotocol.AnswerArchived {
+		h.markAnswered()
+	}
 	switch answer.Kind {
 	case deviceprotocol.AnswerAck, deviceprotocol.AnswerFullAck:
 		if h.ack == nil {
@@ -76,14 +79,14 @@ func (h *Handle) applyAnswer(seat record.Owner, answer *deviceprotocol.Answer) {
 // acceptAck starts the upload and the wait for the outcome.
 func (h *Handle) acceptAck(ack *record.Ack) {
 	h.ack, h.hint, h.voidProof, h.archivedBy, h.unauthorizedBy = ack, nil, nil, 0, 0
-	if h.foreign {
-		h.endJob(nil, ErrClosed) // No caller holds this handle.
-		return
-	}
 	h.device.shard.ackedJobs[h] = struct{}{}
 	h.emitEvent(Event{Kind: EventAck, Ack: ack})
 	fireSignal(&h.acked)
 	h.reviewEarlyUpload()
+	h.device.getUplink().recordAck(&h.load)
+	if h.foreign {
+		return // pollForeignJob follows its upload.
+	}
 	h.scheduleOutcomeTimeout()
 	h.startUpload()
 }

@@ -16,13 +16,18 @@ var sampleRequest = record.Request{JobID: record.JobID{Device: record.DeviceID{N
 // The checksum is added here, or the fuzzer would never reach the decoder.
 func FuzzOutboxState(f *testing.F) {
 	directory := newOutboxDirectory("", record.ConsortiumID{}, sampleRequest.JobID.Device)
-	f.Add(codec.Append([]byte{stateVersion}, &outbox{head{3, record.Digest{1}}, []outboxEntry{{7, true, &sampleRequest}}}))
-	f.Add([]byte{stateVersion + 1})
+	f.Add(codec.Append([]byte{fileVersion}, &outbox{head{3, record.Digest{1}}, []outboxEntry{{7, true, &sampleRequest}}}))
+	f.Add(codec.Append([]byte{fileVersion}, &progress{1, 2}))
+	f.Add(codec.Append([]byte{fileVersion}, &failure{sampleRequest, "no_agreement"}))
+	f.Add([]byte{fileVersion + 1})
 	f.Fuzz(func(t *testing.T, content []byte) {
 		checksum := directory.computeChecksum(content)
 		file := append(content[:len(content):len(content)], checksum[:]...)
-		if stored, err := directory.decodeState(file); err == nil && len(content) > 0 {
-			require.Equal(t, file, directory.encodeState(stored))
+		for _, value := range []codec.Value{new(outbox), new(progress), new(failure)} {
+			if found, err := directory.decodeFile(file, value); err == nil && len(content) > 0 {
+				require.True(t, found)
+				require.Equal(t, file, directory.encodeFile(value))
+			}
 		}
 	})
 }

@@ -39,6 +39,10 @@ type Device struct {
 	openCount    int
 	// resumed holds the jobs taken over from dead processes, until Resume returns them.
 	resumed []*Handle
+	// changedJobs wait for storeChangedJobs. It is nil unless a goroutine is about to call that.
+	changedJobs map[*Handle]struct{}
+	// foreignJobs holds the released jobs of other processes, by local ID. It is nil unless pollForeignJobs runs.
+	foreignJobs map[uint64]*Handle
 
 	state       sendState
 	seat        record.Owner
@@ -125,7 +129,7 @@ func (d *Device) Run(ctx context.Context, job Job) (*Result, error) {
 // Resume returns the jobs in the device's directory whose processes ended before their outcomes, and
 // gives them observer. Start continues such jobs too, but only Resume returns them, each once.
 func (d *Device) Resume(_ context.Context, observer func(Event)) ([]*Handle, error) {
-	if err := d.changeOutbox(nil, func(*outbox) error { return nil }); err != nil {
+	if err := d.refreshOutbox(); err != nil {
 		return nil, err
 	}
 	d.shard.lock()
@@ -181,8 +185,25 @@ func (d *Device) addJobInMemory(h *Handle) error {
 // addJob appends h to the outbox. If pinnedSequence is not 0, h must get exactly that sequence, and
 // the error is otherwise a *GapError, whose Expected may also be above it.
 func (d *Device) addJob(h *Handle, pinnedSequence uint64) error {
-	id := d.shard.client.manifest.ID()
 	h.localID, h.pinned = newLocalID(), pinnedSequence != 0
+	return d.appendJob(h, pinnedSequence)
+}
+
+// storeInput puts the input of a new entry into the device's directory, whose lock the caller holds.
+func (d *Device) storeInput(stored *outbox, h *Handle) error {
+	if d.directory == nil {
+		return nil
+	} else if !h.retried {
+		return d.directory.writeInput(h.localID, h.input)
+	} else if err := d.checkFailed(stored, h.localID); err != nil {
+		return err
+	}
+	return d.directory.restoreInput(h.localID)
+}
+
+// appendJob is addJob for a job that has its local ID.
+func (d *Device) appendJob(h *Handle, pinnedSequence uint64) error {
+	id := d.shard.client.manifest.ID()
 	err := d.changeOutbox(h, func(stored *outbox) error {
 		tip := stored.getTip(id)
 		if h.pinned && pinnedSequence != tip.sequence+1 {
@@ -195,17 +216,17 @@ func (d *Device) addJob(h *Handle, pinnedSequence uint64) error {
 		if len(stored.entries) >= maxMemoryJobs || d.directory != nil && (len(stored.entries) >= maxDirectoryJobs || inputBytes > maxDirectoryInputBytes) {
 			return errOutboxFull
 		}
-		stored.entries = append(stored.entries, outboxEntry{h.localID, h.pinned, tip.continueChain(id, *h.request)})
-		if d.directory == nil {
-			return nil
+		if err := d.storeInput(stored, h); err != nil {
+			return err
 		}
-		return d.directory.writeInput(h.localID, h.input)
+		stored.entries = append(stored.entries, outboxEntry{h.localID, h.pinned, tip.continueChain(id, *h.request)})
+		return nil
 	})
 	if !errors.Is(err, errOutboxFull) {
 		return err
 	}
 	// The jobs that fill the outbox may be waiting for a process to take them over.
-	if err := d.changeOutbox(nil, func(*outbox) error { return nil }); err != nil {
+	if err := d.refreshOutbox(); err != nil {
 		return err
 	}
 	d.shard.lock()

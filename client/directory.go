@@ -8,20 +8,24 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/codec"
-	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
 	outboxDirectoryName = "outbox"
 	stateFileName       = "state"
-	stateVersion        = 1
+	inputExtension      = ".input"
+	progressExtension   = ".progress"
+	// fileVersion is that of the state, progress and failure files.
+	fileVersion = 1
 	// lockTimeout bounds the wait for a process that is paused while it holds the directory's lock.
 	lockTimeout      = 20 * time.Second
 	lockPollInterval = 2 * time.Millisecond
@@ -29,16 +33,21 @@ const (
 
 // outboxDirectory stores an outbox that several processes share:
 //
-//	state          version (1) | outbox | SHA-256 (32) of the consortium ID, the device ID and the rest
-//	LOCALID.input  the input of each entry
+//	state             version (1) | outbox | SHA-256 (32) of the consortium ID, the device ID and the rest
+//	LOCALID.input     the input of each entry
+//	LOCALID.progress  version (1) | progress | SHA-256 (32), once a seat has answered the entry's request
 //
-// A process reads and changes these files only under a lock on the directory itself, and syncs a
+// A process changes the state and the inputs only under a lock on the directory itself, and syncs a
 // request and its input before it sends that request. It also locks the input file of each job that
-// it owns, so an entry whose input file is unlocked has lost its process.
+// it owns, so an entry whose input file is unlocked has lost its process. An input is deleted only for a
+// certificate, or by Device.Discard.
 //
 // Device.outboxLock guards an outboxDirectory.
 type outboxDirectory struct {
-	path string
+	files            fileSystem
+	path, failedPath string
+	// created is true once this process has made path durable.
+	created bool
 	// checksumPrefix keeps the state of another device or consortium from being used.
 	checksumPrefix []byte
 	// claimed holds the locked input files, by local ID.
@@ -48,6 +57,8 @@ type outboxDirectory struct {
 func newOutboxDirectory(deviceDirectory string, consortium record.ConsortiumID, device record.DeviceID) *outboxDirectory {
 	return &outboxDirectory{
 		path:           filepath.Join(deviceDirectory, outboxDirectoryName),
+		files:          osFileSystem{},
+		failedPath:     filepath.Join(deviceDirectory, failedDirectoryName),
 		checksumPrefix: codec.Append(consortium[:], &device),
 		claimed:        map[uint64]*os.File{},
 	}
@@ -66,8 +77,11 @@ func tryLock(file *os.File) (bool, error) {
 
 // lock creates the directory if necessary. Closing the result releases the lock.
 func (o *outboxDirectory) lock() (io.Closer, error) {
-	if err := o.createOutbox(); err != nil {
-		return nil, err
+	if _, err := os.Stat(o.path); err != nil || !o.created {
+		if err := createDirectory(o.files, o.path); err != nil {
+			return nil, err
+		}
+		o.created = true
 	}
 	file, err := os.Open(o.path)
 	if err != nil {
@@ -87,79 +101,106 @@ func (o *outboxDirectory) lock() (io.Closer, error) {
 	}
 }
 
-func (o *outboxDirectory) createOutbox() error {
-	if err := os.Mkdir(o.path, 0o700); errors.Is(err, fs.ErrExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	parent, err := os.Open(filepath.Dir(o.path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
-}
-
 func (o *outboxDirectory) computeChecksum(content []byte) [sha256.Size]byte {
 	return sha256.Sum256(append(o.checksumPrefix[:len(o.checksumPrefix):len(o.checksumPrefix)], content...))
 }
 
-// loadState treats a missing or corrupt file as an empty outbox: the log has the device's head.
+// loadState treats a missing or corrupt file as an empty outbox: the log has the device's head, and the
+// inputs are kept as orphans.
 func (o *outboxDirectory) loadState() (*outbox, error) {
-	content, err := os.ReadFile(filepath.Join(o.path, stateFileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	return o.decodeState(content)
+	stored := new(outbox)
+	_, err := o.loadFile(filepath.Join(o.path, stateFileName), stored)
+	return stored, err
 }
 
-func (o *outboxDirectory) decodeState(content []byte) (*outbox, error) {
-	stored, end := new(outbox), len(content)-sha256.Size
+// loadFile reads what encodeFile wrote. A file that is missing or fails its checksum is not found.
+func (o *outboxDirectory) loadFile(path string, value codec.Value) (found bool, err error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return false, ignoreError(err, fs.ErrNotExist)
+	}
+	if found, err = o.decodeFile(content, value); err != nil {
+		return false, fmt.Errorf("%s: %w", path, err)
+	}
+	return found, nil
+}
+
+func (o *outboxDirectory) decodeFile(content []byte, value codec.Value) (found bool, err error) {
+	end := len(content) - sha256.Size
 	if end < 1 || o.computeChecksum(content[:end]) != [sha256.Size]byte(content[end:]) {
-		return stored, nil
+		return false, nil
 	}
-	if content[0] != stateVersion {
-		return nil, fmt.Errorf("%s has version %d, but this program reads version %d", o.path, content[0], stateVersion)
+	if content[0] != fileVersion {
+		return false, fmt.Errorf("the file has version %d, but this program reads version %d", content[0], fileVersion)
 	}
-	if err := codec.Decode(content[1:end], stored); err != nil {
-		return nil, fmt.Errorf("%s: %w", o.path, err)
-	}
-	return stored, nil
+	return true, codec.Decode(content[1:end], value)
 }
 
-func (o *outboxDirectory) encodeState(stored *outbox) []byte {
-	content := codec.Append([]byte{stateVersion}, stored)
+func (o *outboxDirectory) encodeFile(value codec.Value) []byte {
+	content := codec.Append([]byte{fileVersion}, value)
 	checksum := o.computeChecksum(content)
 	return append(content, checksum[:]...)
 }
 
-// saveState stores the outbox, and removes the files that no entry needs, such as those of a
-// process that was killed while it wrote them.
+// saveState stores the outbox. It then moves the inputs that have no entry, and removes the other files
+// that no entry needs, such as those of a process that was killed while it wrote them.
 func (o *outboxDirectory) saveState(stored *outbox) error {
-	if err := config.ReplaceFile(filepath.Join(o.path, stateFileName), o.encodeState(stored), 0o600); err != nil {
+	if err := replaceFile(o.files, filepath.Join(o.path, stateFileName), o.encodeFile(stored)); err != nil {
 		return err
 	}
-	needed := map[string]bool{stateFileName: true}
-	for _, entry := range stored.entries {
-		needed[formatInputName(entry.localID)] = true
+	if err := o.files.SyncDirectory(o.path); err != nil {
+		return err
 	}
+	open, hasOrphans := stored.listLocalIDs(), false
 	files, _ := os.ReadDir(o.path) // What is not removed now is removed by the next call.
 	for _, file := range files {
-		if !needed[file.Name()] {
+		switch localID, extension := parseJobFileName(file.Name()); {
+		case open[localID] || file.Name() == stateFileName:
+		case extension == inputExtension:
+			hasOrphans = true
+		default:
 			_ = os.Remove(filepath.Join(o.path, file.Name()))
 		}
+	}
+	if hasOrphans {
+		o.keepOrphans(stored)
 	}
 	return nil
 }
 
-func formatInputName(localID uint64) string { return fmt.Sprintf("%016x.input", localID) }
+func formatLocalID(localID uint64) string { return fmt.Sprintf("%016x", localID) }
+
+func formatJobPath(directory string, localID uint64, extension string) string {
+	return filepath.Join(directory, formatLocalID(localID)+extension)
+}
+
+// parseJobFileName returns zero values unless name is a local ID, with or without an extension.
+func parseJobFileName(name string) (localID uint64, extension string) {
+	extension = filepath.Ext(name)
+	localID, _ = strconv.ParseUint(strings.TrimSuffix(name, extension), 16, 64)
+	if formatLocalID(localID)+extension != name {
+		return 0, ""
+	}
+	return localID, extension
+}
+
+// isAbandoned reports whether an input file exists that no process, this one included, has claimed. It needs no lock.
+func (o *outboxDirectory) isAbandoned(localID uint64) bool {
+	file, err := os.Open(formatJobPath(o.path, localID, inputExtension))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	locked, _ := tryLock(file)
+	return locked
+}
 
 // claimEntry reports whether this process now owns a job that it did not before.
 func (o *outboxDirectory) claimEntry(localID uint64) (bool, error) {
 	if o.claimed[localID] != nil {
 		return false, nil
 	}
-	file, err := os.OpenFile(filepath.Join(o.path, formatInputName(localID)), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(formatJobPath(o.path, localID, inputExtension), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return false, err
 	}
@@ -177,20 +218,26 @@ func (o *outboxDirectory) releaseEntry(localID uint64) {
 	}
 }
 
-// writeInput claims a new local ID and syncs its input.
+// writeInput syncs the input of a new local ID, and claims it.
 func (o *outboxDirectory) writeInput(localID uint64, input []byte) error {
-	if claimed, err := o.claimEntry(localID); !claimed {
-		return errors.Join(fmt.Errorf("cannot create the input file of a new job in %s", o.path), err)
+	if err := replaceFile(o.files, formatJobPath(o.path, localID, inputExtension), input); err != nil {
+		return err
 	}
-	_, err := o.claimed[localID].Write(input)
-	return errors.Join(err, o.claimed[localID].Sync())
+	return o.claimNewEntry(localID)
 }
 
-// readInput returns the input of a claimed entry, or nil if it is lost. The job then fails with
-// input_unavailable, unless the workers have the input already.
-func (o *outboxDirectory) readInput(entry outboxEntry) []byte {
-	input, err := io.ReadAll(io.NewSectionReader(o.claimed[entry.localID], 0, int64(entry.request.InputBytes)))
-	if err != nil || certificate.VerifyInput(entry.request, input) != nil {
+func (o *outboxDirectory) claimNewEntry(localID uint64) error {
+	if claimed, err := o.claimEntry(localID); !claimed {
+		return errors.Join(fmt.Errorf("cannot lock the input file of a new job in %s", o.path), err)
+	}
+	return nil
+}
+
+// readInput returns the input of an entry, or nil if it is lost. The job then fails with
+// input_unavailable, unless the workers have the input already. It needs no lock.
+func (o *outboxDirectory) readInput(localID uint64, request *record.Request) []byte {
+	input, err := os.ReadFile(formatJobPath(o.path, localID, inputExtension))
+	if err != nil || certificate.VerifyInput(request, input) != nil {
 		return nil
 	}
 	return input

@@ -251,7 +251,7 @@ func TestArchivedHeadIsTakenFromThreeSeats(t *testing.T) {
 func TestResumedJobThatWasArchivedDoesNotRunAgain(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		directory := f.createDirectory()
-		f.abandonJob(directory)
+		abandoned := f.abandonJob(directory)
 		old := f.copyDirectory(directory)
 		f.runProcess(directory)
 		f.Log.Prune()
@@ -261,6 +261,75 @@ func TestResumedJobThatWasArchivedDoesNotRunAgain(t *testing.T) {
 		require.NoError(t, err)
 		_, err = handles[0].Collect(f.newContext(time.Minute))
 		require.ErrorIs(t, err, client.ErrArchived)
+		requireFailedInputs(t, device, abandoned)
 		require.EqualValues(t, 3, f.runJob(device, f.newJob()).JobID.Sequence)
 	})
+}
+
+// A device that lost its state queues a job while offline, and a later process resumes it.
+func TestResumedJobThatNeverRanIsNotDropped(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory := t.TempDir()
+		identity, err := client.CreateIdentity(directory, f.Manifest, cameraPrincipal)
+		require.NoError(t, err)
+		f.Log.SetKey(identity.Principal, identity.GetPublicKey())
+		earlier, err := f.client.NewDevice(identity)
+		require.NoError(t, err)
+		f.runJob(earlier, f.newJob())
+		f.Log.Prune()
+
+		f.applyScenario(seatScenario{link: deviceapitest.Link{Down: true}}, 0, 1, 2, 3, 4, 5, 6)
+		offline := f.newClient(client.Options{})
+		device, err := offline.OpenDevice(t.Context(), directory)
+		require.NoError(t, err)
+		job := f.newJob()
+		_, err = device.Start(job)
+		require.NoError(t, err)
+		offline.Close()
+
+		f.applyScenario(seatScenario{}, 0, 1, 2, 3, 4, 5, 6)
+		device, err = f.newClient(client.Options{}).OpenDevice(t.Context(), directory)
+		require.NoError(t, err)
+		handles, err := device.Resume(t.Context(), nil)
+		require.NoError(t, err)
+		require.Len(t, handles, 1)
+		f.collectJob(handles[0], job)
+	})
+}
+
+// The restored directory's head is far behind, so the seats' head cannot show what became of its requests.
+func TestJobsQueuedOfflineOnAnOldCopyRunAfterPruning(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory := f.createDirectory()
+		f.runProcess(directory)
+		old := f.copyDirectory(directory)
+		for range 5 {
+			f.runProcess(directory)
+		}
+		f.Log.Prune()
+		jobs := f.queueOffline(old, 3, 1000)
+		_, device := f.openProcess(old)
+		for index, handle := range f.resumeJobs(device, len(jobs)) {
+			require.EqualValues(t, 7+index, f.collectJob(handle, jobs[index]).JobID.Sequence)
+		}
+	})
+}
+
+// queueOffline leaves count jobs in directory that no seat has seen.
+func (f *fixture) queueOffline(directory string, count, inputBytes int) (jobs []client.Job) {
+	f.applyScenario(seatScenario{link: deviceapitest.Link{Down: true}}, 0, 1, 2, 3, 4, 5, 6)
+	defer f.applyScenario(seatScenario{}, 0, 1, 2, 3, 4, 5, 6)
+	process, device := f.openProcess(directory)
+	defer process.Close()
+	for range count {
+		jobs = append(jobs, f.startJob(device, f.newJobOfSize(inputBytes)).job)
+	}
+	return jobs
+}
+
+func (f *fixture) resumeJobs(device *client.Device, expectedCount int) []*client.Handle {
+	handles, err := device.Resume(f.t.Context(), nil)
+	require.NoError(f.t, err)
+	require.Len(f.t, handles, expectedCount)
+	return handles
 }

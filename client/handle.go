@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -17,8 +18,9 @@ type Handle struct {
 	// localID identifies the job in its device's outbox, whatever its sequence.
 	localID uint64
 	// pinned marks a job that may not change its ID; resumed, one taken over from a dead process;
-	// foreign, one of a live process, which this one sends only so that its own can follow.
-	pinned, resumed, foreign bool
+	// foreign, one of a live process, which this one sends only so that its own can follow; retried, one
+	// whose input comes from the failed jobs.
+	pinned, resumed, foreign, retried bool
 
 	// The rest is guarded by the mutex of the device's shard.
 	observer func(Event)
@@ -34,23 +36,30 @@ type Handle struct {
 	voidProof                             *record.Ack
 	archivedBy, unknownTo, unauthorizedBy seatSet
 	refusalReported, wasSent              bool
+	// answered is true once a seat has had the request, and mayHaveRun if that was in an earlier process.
+	answered, mayHaveRun bool
+	// assisted marks a foreign job whose input this process uploads.
+	assisted bool
 
 	ack    *record.Ack
 	result *Result
 	// err may be set before ended: a request that a caller has lost must still enter the log.
 	err   error
 	ended bool
+	// failure is why the job ended without a certificate. It does not change once ended is true.
+	failure error
 	// acked and done are created on demand, and closed when WaitAck and Collect can return.
 	acked, done chan struct{}
 
 	collection collection
 	uploads    uploadState
+	load       inputLoad
 	deadline   deadline
 }
 
 func (d *Device) newHandle(request *record.Request, input []byte, observer func(Event)) *Handle {
 	h := &Handle{device: d, request: request, input: input, observer: observer}
-	h.deadline.target = h
+	h.deadline.target, h.load = h, inputLoad{device: d, inputBytes: int(request.InputBytes)}
 	return h
 }
 
@@ -59,6 +68,15 @@ func (h *Handle) GetJobID() record.JobID {
 	h.device.shard.mutex.Lock()
 	defer h.device.shard.mutex.Unlock()
 	return h.request.JobID
+}
+
+// GetName returns the job's StoredJob.Name.
+func (h *Handle) GetName() string { return formatLocalID(h.localID) }
+
+func (h *Handle) isCertified() bool {
+	h.device.shard.mutex.Lock()
+	defer h.device.shard.mutex.Unlock()
+	return h.ended && h.failure == nil
 }
 
 func (h *Handle) isDone() bool { return h.result != nil || h.err != nil }
@@ -140,7 +158,9 @@ func (h *Handle) describeRefusal(cause error) *RefusedError {
 	refusal := &RefusedError{JobID: h.request.JobID, RetryAfter: defaultRetryAfter, Reason: "no seat has answered", cause: cause}
 	last := h.device.lastRefusal
 	if last == nil && !h.wasSent {
-		last = refusalOfUnsent
+		if last = refusalOfBusyUplink; h.device.getSendWindow().isFull() {
+			last = refusalOfFullWindow
+		}
 	}
 	if last != nil {
 		refusal.RetryAfter, refusal.Reason = last.retryAfter, last.reason
@@ -185,13 +205,17 @@ func (h *Handle) endJob(result *Result, err error) {
 	}
 	h.resolveJob(result, err)
 	device := h.device
-	h.ended, h.input = true, nil
+	h.ended, h.input, h.failure = true, nil, err
+	if result != nil && result.Status != record.StatusCertified {
+		h.failure = errors.New(result.Status.String())
+	}
 	device.shard.cancelDeadline(&h.deadline)
 	device.shard.cancelWatches(h)
-	h.cancelUploads()
+	h.endUploads(h.failure == nil)
 	device.openCount--
 	delete(device.shard.ackedJobs, h)
-	if device.directory != nil && !h.foreign && h.localID != 0 {
-		device.shard.startGoroutine(func() { device.removeFromOutbox(h.localID) })
+	if device.foreignJobs[h.localID] == h {
+		delete(device.foreignJobs, h.localID)
 	}
+	h.queueStore()
 }

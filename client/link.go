@@ -243,6 +243,7 @@ func (l *link) findSubjects(subjects []subject, answers []deviceprotocol.Answer)
 func (l *link) applyAnswers(answers []deviceprotocol.Answer, subjects []subject) error {
 	l.shard.lock()
 	defer l.shard.unlock()
+	l.shard.heardAt = l.shard.now
 	for index := range answers {
 		answer := &answers[index]
 		h := l.jobs[answer.Tag]

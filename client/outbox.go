@@ -72,6 +72,24 @@ func (o *outbox) getTip(id record.ConsortiumID) head {
 	return head{newest.JobID.Sequence, id.Hash(newest)}
 }
 
+func (o *outbox) listLocalIDs() map[uint64]bool {
+	localIDs := make(map[uint64]bool, len(o.entries))
+	for _, entry := range o.entries {
+		localIDs[entry.localID] = true
+	}
+	return localIDs
+}
+
+// leadsTo reports whether the request with digest is newest, or precedes it through the entries.
+func (o *outbox) leadsTo(id record.ConsortiumID, digest record.Digest, newest head) bool {
+	for _, entry := range o.entries {
+		if digest != newest.digest && entry.request.PreviousDigest == digest {
+			digest = id.Hash(entry.request)
+		}
+	}
+	return digest == newest.digest
+}
+
 func (o *outbox) removeEntry(localID uint64) {
 	o.entries = slices.DeleteFunc(o.entries, func(entry outboxEntry) bool { return entry.localID == localID })
 }

@@ -23,6 +23,7 @@ func (d *Device) Resubmit(ctx context.Context, id record.JobID, job Job) (*Handl
 	if err != nil {
 		return nil, err
 	}
+	var voidName string
 	// The loop repeats only after the device's head has moved or was fetched. A few seats can show that
 	// there is no gap, but only a quorum that there is one.
 	for minSeatCounts := []int{record.VoteQuorum, record.Quorum}; ; {
@@ -34,10 +35,15 @@ func (d *Device) Resubmit(ctx context.Context, id record.JobID, job Job) (*Handl
 			if _, err = h.WaitAck(ctx); !errors.Is(err, errVoid) {
 				return h, err
 			}
+			voidName = h.GetName()
 		case !isGap:
 			return nil, err
 		case id.Sequence < gap.Expected:
-			return d.followOriginal(ctx, id, request, job)
+			h, err = d.followOriginal(ctx, id, request, job)
+			if err == nil && voidName != "" && h.isCertified() {
+				_ = d.Discard(voidName) // At worst the input stays among the failed jobs.
+			}
+			return h, err
 		case len(minSeatCounts) == 0:
 			return nil, err
 		default:
@@ -89,7 +95,7 @@ func (d *Device) followOriginal(ctx context.Context, id record.JobID, request *r
 
 // waitUntilUsed sends the outbox, if need be, until the log provably holds sequence.
 func (d *Device) waitUntilUsed(ctx context.Context, sequence uint64) error {
-	if err := d.changeOutbox(nil, func(*outbox) error { return nil }); err != nil {
+	if err := d.refreshOutbox(); err != nil {
 		return err
 	}
 	var pending *Handle

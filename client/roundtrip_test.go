@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,14 +19,20 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// linkPacketBytes is the unit in which the connections of a deviceLink take turns.
-const linkPacketBytes = 4096
+const (
+	// linkPacketBytes is the unit in which the connections of a deviceLink take turns.
+	linkPacketBytes = 4096
+	// A shorter write delays only later ones. HTTP/2 writes under a mutex, which stops the clock of testing/synctest.
+	minDelayedWriteBytes = 900
+)
 
 // deviceLink is a client.Dialer whose uplink rate and round trip can change under its connections.
 type deviceLink struct {
 	f         *fixture
 	limiter   *rate.Limiter
 	roundTrip atomic.Int64
+	// slowAddresses holds the workers that read about 20 KB/s.
+	slowAddresses sync.Map
 }
 
 func (f *fixture) newLink(mbitPerSecond float64, roundTrip time.Duration) *deviceLink {
@@ -62,17 +69,33 @@ func (l *deviceLink) Dial(ctx context.Context, address string) (net.Conn, error)
 	if err != nil {
 		return nil, err
 	}
-	return limitedSocket{socket, l}, nil
+	ctx, cancel := context.WithCancel(context.Background())
+	return limitedSocket{socket, l, address, ctx, cancel}, nil
 }
 
 type limitedSocket struct {
 	net.Conn
-	link *deviceLink
+	link    *deviceLink
+	address string
+	ctx     context.Context // Ends at Close.
+	cancel  context.CancelFunc
+}
+
+func (s limitedSocket) Close() error {
+	s.cancel()
+	return s.Conn.Close()
 }
 
 func (s limitedSocket) Write(data []byte) (writtenBytes int, err error) {
+	if len(data) < minDelayedWriteBytes {
+		s.link.limiter.ReserveN(time.Now(), len(data))
+		return s.Conn.Write(data)
+	}
 	for packet := range slices.Chunk(data, linkPacketBytes) {
-		if err = s.link.limiter.WaitN(s.link.f.t.Context(), len(packet)); err == nil {
+		if _, slow := s.link.slowAddresses.Load(s.address); slow {
+			precisetimer.SleepUnlessCanceled(s.ctx, time.Duration(len(packet))*time.Second/20_000)
+		}
+		if err = s.link.limiter.WaitN(s.ctx, len(packet)); err == nil {
 			_, err = s.Conn.Write(packet)
 		}
 		if err != nil {

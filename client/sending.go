@@ -112,6 +112,16 @@ func (d *Device) sendQueued(wasIdle bool) {
 
 func (d *Device) getSendWindow() *sendWindow { return &d.shard.windows[d.id.Owner] }
 
+func (d *Device) getUplink() *uplinkWindow { return &d.getSendWindow().uplink }
+
+// getNextRequest returns the job that the device would send in its turn, or nil.
+func (d *Device) getNextRequest() *Handle {
+	if (d.state == stateSending || d.state == stateQueued) && d.sentCount < min(len(d.unacked), d.window) {
+		return d.unacked[d.sentCount]
+	}
+	return nil
+}
+
 func (d *Device) setSentCount(count int) {
 	d.getSendWindow().sentCount += count - d.sentCount
 	d.sentCount = count
@@ -119,7 +129,7 @@ func (d *Device) setSentCount(count int) {
 
 func (d *Device) restartSending() {
 	d.attempt = attempt{}
-	if !d.unacked[0].wasSent && !d.getSendWindow().mayBypassQueue() {
+	if !d.getSendWindow().maySend(d.unacked[0], false) {
 		d.waitForTurn()
 		return
 	}
@@ -137,37 +147,46 @@ func (d *Device) waitForTurn() {
 // takeTurn sends up to turnSize requests that have waited for the sendWindow.
 func (d *Device) takeTurn() {
 	if d.state == stateQueued && len(d.unacked) > 0 {
-		seat, _ := d.shard.client.health.chooseSeat(&d.route, 0, true, d.shard.now)
+		seat, _ := d.shard.client.health.chooseSeat(&d.route, d.attempt.refusedBy, true, d.shard.now)
 		d.resendTo(seat)
 	}
 	d.sendRequests(d.sentCount + turnSize)
 }
 
 // resendTo sends all unacked requests, in order, to seat. Their subscriptions at other seats stay.
+// The oldest has passed maySend.
 func (d *Device) resendTo(seat record.Owner) {
 	d.state, d.seat, d.movedAt = stateSending, seat, d.shard.now
 	d.setSentCount(0)
 	d.attempt.tried = d.attempt.tried.withSeat(seat)
-	d.sendRequests(1)
+	d.sendNextRequest()
+	d.fillWindow()
 	d.scheduleAckTimeout()
 }
 
 func (d *Device) fillWindow() { d.sendRequests(0) }
 
-// sendRequests sends what the device's window allows. The first grantedCount requests do not wait for the
-// sendWindow. Nor does one that was sent before: it may be in the log, and then its job needs the input.
+// sendRequests sends what the device's window allows. The first grantedCount requests have their turn in the sendWindow.
 func (d *Device) sendRequests(grantedCount int) {
-	for ; d.state == stateSending && d.sentCount < min(len(d.unacked), d.window); d.setSentCount(d.sentCount + 1) {
-		h, shared := d.unacked[d.sentCount], d.getSendWindow()
-		if !h.wasSent && d.sentCount >= grantedCount && !shared.mayBypassQueue() {
+	for d.state == stateSending && d.getNextRequest() != nil {
+		if shared := d.getSendWindow(); !shared.maySend(d.unacked[d.sentCount], d.sentCount < grantedCount) {
 			shared.queueDevice(d)
 			return
 		}
-		if h.ack == nil && !h.ended {
-			h.hint, h.wasSent = nil, true
-			d.shard.subscribeJob(h, d.seat)
-		}
+		d.sendNextRequest()
 	}
+}
+
+func (d *Device) sendNextRequest() {
+	if h := d.unacked[d.sentCount]; h.ack == nil && !h.ended {
+		h.hint, h.wasSent = nil, true
+		d.getUplink().chargeLoad(&h.load)
+		if h.foreign {
+			d.watchForeignJob(h)
+		}
+		d.shard.subscribeJob(h, d.seat)
+	}
+	d.setSentCount(d.sentCount + 1)
 }
 
 // computeAckTimeout doubles with each timeout that two faulty seats cannot explain.
@@ -220,6 +239,9 @@ func (d *Device) failOver(reason string) {
 		s.scheduleDeadline(&d.deadline, current.refusalDueAt-s.now)
 		return
 	}
+	if current.refusedBy == 0 {
+		d.getUplink().setRate(0) // The link may be slower when it returns.
+	}
 	d.startBackoff()
 }
 
@@ -261,6 +283,10 @@ func (d *Device) endBackoff() {
 	mayRetry := current.holdsRetryToken || len(d.unacked) >= minBusyBacklog && s.client.health.takeToken(budgetBusyRetries, s.now)
 	if remaining := current.backoffStartedAt + maxRetryDelay - s.now; !mayRetry && remaining > 0 {
 		s.scheduleDeadline(&d.deadline, min(addJitter(2*budgetRecheckDelay), remaining))
+		return
+	}
+	if !d.getSendWindow().maySend(d.unacked[0], true) {
+		d.waitForTurn()
 		return
 	}
 	// The seats that refused are left out, so that two liars cannot hold a device back.

@@ -24,7 +24,9 @@ type shard struct {
 	// mutex guards the fields below, and the mutable fields of the shard's links, devices and handles.
 	mutex sync.Mutex
 	// now is the time at which lock was called.
-	now       time.Duration
+	now time.Duration
+	// heardAt is when a seat last sent answers.
+	heardAt   time.Duration
 	closed    bool
 	ackedJobs map[*Handle]struct{}
 	stats     Stats
@@ -53,6 +55,7 @@ func newShard(c *Client) *shard {
 	for seat := range record.Owner(record.OwnerCount) {
 		s.links[seat] = &link{shard: s, seat: seat, jobs: map[uint32]*Handle{}, wake: make(chan struct{}, 1)}
 		s.windows[seat] = sendWindow{shard: s, deadline: deadline{target: &s.windows[seat]}}
+		s.windows[seat].uplink = uplinkWindow{shard: s, deadline: deadline{target: &s.windows[seat].uplink}}
 	}
 	return s
 }

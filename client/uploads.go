@@ -44,9 +44,13 @@ type transfer struct {
 	endpoint  record.Endpoint
 	toRelay   bool
 	startedAt time.Duration
-	running   *upload.Transfer
+	// congestedAt is when other jobs were last seen to slow the transfer.
+	congestedAt time.Duration
+	running     *upload.Transfer
 	// receivedBytes is the last progress that the worker reported.
 	receivedBytes int
+	// streaming is false until the worker accepts the offer. An inline input has no offer.
+	streaming bool
 }
 
 // uploadState is the upload progress of one job.
@@ -84,7 +88,9 @@ func (h *Handle) startUpload() {
 		}
 		if len(h.input) <= maxHedgedInputBytes {
 			h.uploads.awaitingRelay = true
-			s.scheduleDeadline(&h.deadline, s.client.health.getUploadTimeout(len(h.input)))
+			// Other inputs may be ahead of this one on the uplink.
+			byteCount := min(max(h.device.getUplink().pendingBytes, len(h.input)), len(h.input)+minWindowBytes)
+			s.scheduleDeadline(&h.deadline, s.client.health.getUploadTimeout(byteCount))
 		}
 	}
 }
@@ -150,16 +156,20 @@ func (h *Handle) isTransferring(endpoint record.Endpoint) bool {
 	return slices.ContainsFunc(h.uploads.transfers, func(active *transfer) bool { return active.endpoint == endpoint })
 }
 
-// getTransferTime returns the age of active, less the round trips before a worker can confirm a byte.
+// getTransferTime returns the age of active since the uplink was last congested, less
+// the round trips before a worker can confirm a byte.
 func (h *Handle) getTransferTime(active *transfer) time.Duration {
 	s := h.device.shard
-	return s.now - active.startedAt - (coldRoundTrips+1)*s.client.roundTrip.get()
+	return s.now - max(active.startedAt, active.congestedAt) - (coldRoundTrips+1)*s.client.roundTrip.get()
 }
 
 // isStreamingToRelay reports whether a large input is on its way to the relay, fast enough for the
 // deadline. Then the outcome is not overdue, and a second transfer would take half of the uplink.
 func (h *Handle) isStreamingToRelay() bool {
 	return len(h.input) > maxHedgedInputBytes && slices.ContainsFunc(h.uploads.transfers, func(active *transfer) bool {
+		if h.device.getUplink().isCongested(&h.load) {
+			active.congestedAt = h.device.shard.now
+		}
 		extraTime := (maxRelayTransferTime - maxFirstTransferTime) / time.Duration(len(h.input)) * time.Duration(active.receivedBytes)
 		return active.toRelay && h.getTransferTime(active) < maxFirstTransferTime+extraTime
 	})
@@ -204,7 +214,7 @@ func (h *Handle) offerToNextReplica() {
 
 func (h *Handle) startTransfer(endpoint record.Endpoint, toRelay bool) {
 	s := h.device.shard
-	started := &transfer{endpoint: endpoint, toRelay: toRelay, startedAt: s.now}
+	started := &transfer{endpoint: endpoint, toRelay: toRelay, startedAt: s.now, streaming: len(h.input) <= upload.MaxInlineBytes}
 	h.uploads.transfers = append(h.uploads.transfers, started)
 	s.stats.Uploads++
 	request := upload.Request{
@@ -215,12 +225,41 @@ func (h *Handle) startTransfer(endpoint record.Endpoint, toRelay bool) {
 		request.Progress = func(receivedBytes int) { h.recordProgress(started, receivedBytes) }
 	}
 	started.running = s.client.uploader.Start(request, func(err error) { h.finishTransfer(started, err) })
+	h.updateLoad(0)
+}
+
+// updateLoad tells the uplinkWindow of a change to the transfers, one of which has just moved movedBytes.
+// Of concurrent transfers the slowest counts, since a Byzantine replica can confirm bytes that it never got.
+func (h *Handle) updateLoad(movedBytes int) {
+	confirmed, transferring := h.uploads.firstDuration != 0, len(h.uploads.transfers) > 0
+	if confirmed && h.load.getPendingBytes() == 0 {
+		return // Most re-offers move no bytes.
+	}
+	state := loadState{disputed: confirmed && transferring}
+	if confirmed || transferring {
+		state.confirmedBytes = h.load.inputBytes
+	}
+	for _, active := range h.uploads.transfers {
+		state.confirmedBytes, state.streaming = min(state.confirmedBytes, active.receivedBytes), state.streaming || active.streaming
+	}
+	if state.confirmedBytes != h.load.confirmedBytes {
+		h.queueStore()
+	}
+	h.device.getUplink().updateLoad(&h.load, state, movedBytes)
 }
 
 func (h *Handle) recordProgress(active *transfer, receivedBytes int) {
-	h.device.shard.mutex.Lock()
-	defer h.device.shard.mutex.Unlock()
-	active.receivedBytes = receivedBytes
+	h.device.shard.lock()
+	defer h.device.shard.unlock()
+	if !slices.Contains(h.uploads.transfers, active) {
+		return
+	}
+	// The last byte counts only with the worker's confirmation of the digest.
+	movedBytes := max(0, min(receivedBytes, len(h.input)-1)-active.receivedBytes)
+	if active.streaming = active.streaming || receivedBytes < len(h.input); active.streaming {
+		active.receivedBytes += movedBytes
+		h.updateLoad(movedBytes)
+	}
 	h.emitEvent(Event{Kind: EventUpload, UploadedBytes: receivedBytes, InputBytes: len(h.input)})
 }
 
@@ -240,6 +279,11 @@ func (h *Handle) finishTransfer(finished *transfer, err error) {
 		if h.ack != nil {
 			h.scheduleOutcomeTimeout()
 		}
+	}
+	if err == nil && finished.streaming {
+		h.updateLoad(len(h.input) - finished.receivedBytes)
+	} else {
+		h.updateLoad(0)
 	}
 	if finished.toRelay {
 		if state.relayHoldsInput = err == nil; err != nil {
@@ -282,7 +326,25 @@ func (h *Handle) judgeRelay() {
 	}
 }
 
+// endUploads frees the job's room on the uplink. A certificate shows that the whole input has moved, also
+// if a replica never confirmed it.
+func (h *Handle) endUploads(certified bool) {
+	uplink := h.device.getUplink()
+	if certified && h.load.streaming {
+		uplink.updateLoad(&h.load, loadState{confirmedBytes: h.load.inputBytes}, h.load.inputBytes)
+	}
+	uplink.removeLoad(&h.load)
+	h.load.exempt = true
+	h.cancelTransfers()
+}
+
+// cancelUploads discards the job's upload progress.
 func (h *Handle) cancelUploads() {
+	h.cancelTransfers()
+	h.updateLoad(0)
+}
+
+func (h *Handle) cancelTransfers() {
 	for _, active := range h.uploads.transfers {
 		active.running.Cancel()
 	}

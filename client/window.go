@@ -20,7 +20,11 @@ const (
 	refusalCheckInterval = 20 * time.Millisecond
 )
 
-var refusalOfUnsent = &hint{retryAfter: defaultRetryAfter, reason: "earlier jobs of this client still wait for their acks"}
+// The refusals of a job that waits in its outbox.
+var (
+	refusalOfFullWindow = &hint{retryAfter: defaultRetryAfter, reason: "earlier jobs of this client still wait for their acks"}
+	refusalOfBusyUplink = &hint{retryAfter: defaultRetryAfter, reason: "the uplink is busy with the inputs of earlier jobs"}
+)
 
 // sendWindow is shared by the devices of one owner in one shard. What exceeds it stays in their outboxes,
 // where it costs no signature and no time at a seat. Only proofs change its size (journal/overload.md).
@@ -32,6 +36,7 @@ type sendWindow struct {
 	// change only at an ack, so a stall of the log does not shrink the window.
 	ackCount            float64
 	ackDelay, decayedAt time.Duration
+	uplink              uplinkWindow
 	// devices wait for their turn.
 	devices []*Device
 	// unanswered starts at the oldest job without an ack or a refusal. deadline is when that is due one.
@@ -66,6 +71,12 @@ func (w *sendWindow) mayBypassQueue() bool {
 	return len(w.devices) == 0 && !w.isFull()
 }
 
+// maySend reports whether the request of h may be sent now. One that was sent before needs no turn: it
+// may be in the log, and then its job needs the input.
+func (w *sendWindow) maySend(h *Handle, hasTurn bool) bool {
+	return (hasTurn || h.wasSent || w.mayBypassQueue()) && w.uplink.hasRoomFor(&h.load)
+}
+
 func (w *sendWindow) queueDevice(d *Device) {
 	if !d.awaitsTurn {
 		d.awaitsTurn, w.devices = true, append(w.devices, d)
@@ -76,6 +87,9 @@ func (w *sendWindow) queueDevice(d *Device) {
 func (w *sendWindow) serveDevices() {
 	for len(w.devices) > 0 && !w.isFull() {
 		d := w.devices[0]
+		if next := d.getNextRequest(); next != nil && !w.uplink.hasRoomFor(&next.load) {
+			return
+		}
 		w.devices[0], w.devices, d.awaitsTurn = nil, w.devices[1:], false
 		d.takeTurn()
 	}

@@ -22,6 +22,7 @@ type job struct {
 	digest     record.Digest
 	holders    []record.Owner
 	voters     [record.VoteQuorum]record.Owner
+	expired    bool
 	// stored is what the ledger has of the job.
 	stored ledger.Job
 }
@@ -41,10 +42,10 @@ type Log struct {
 	// certificates holds each entry's certificates by record index, so that writers take no lock.
 	certificates sync.Map
 	jobsByDigest sync.Map
-	// inputMutex guards running, runDelay and the holders of all jobs.
+	// inputMutex guards running, the delays, and holders and expired of all jobs.
 	inputMutex sync.Mutex
 	running    map[int64][]*job
-	runDelay   time.Duration
+	runDelay, pullDelay time.Duration
 
 	mutex sync.RWMutex
 	// The rest is guarded by mutex.
@@ -57,6 +58,7 @@ type Log struct {
 	height          uint64
 	commitScheduled bool
 	stalled         bool
+	deadline        time.Duration
 	prunedHeight    uint64
 }
 
@@ -83,6 +85,26 @@ func (l *Log) SetRunDelay(delay time.Duration) {
 	l.inputMutex.Lock()
 	defer l.inputMutex.Unlock()
 	l.runDelay = delay
+}
+
+// SetPullDelay makes the other replicas get a directly uploaded input after delay. By default they never do.
+func (l *Log) SetPullDelay(delay time.Duration) {
+	l.inputMutex.Lock()
+	defer l.inputMutex.Unlock()
+	l.pullDelay = delay
+}
+
+// SetDeadline makes each job that is logged from now on fail unless its input arrives within deadline.
+func (l *Log) SetDeadline(deadline time.Duration) { l.applyChange(func() { l.deadline = deadline }) }
+
+func (l *Log) expireJob(current *job) {
+	l.inputMutex.Lock()
+	current.expired = len(current.holders) < record.VoteQuorum
+	l.inputMutex.Unlock()
+	if current.expired {
+		outcome := &record.Outcome{JobID: current.assignment.Request.JobID, RequestDigest: current.digest, Status: record.StatusInputUnavailable}
+		l.applyChange(func() { l.pending = append(l.pending, outcome) })
+	}
 }
 
 // SetKey enrolls principal, or revokes it with the zero key.
@@ -161,6 +183,9 @@ func (l *Log) admitRequest(seat record.Owner, request *record.Request, digest re
 	}
 	l.heads[device], l.jobs[request.JobID] = deviceHead{request.JobID.Sequence, digest}, added
 	l.jobsByDigest.Store(digest, added)
+	if l.deadline > 0 {
+		time.AfterFunc(l.deadline, func() { l.expireJob(added) })
+	}
 	l.pending = append(l.pending, added.assignment)
 	return intake.Verdict{Code: intake.Pending}
 }
@@ -176,10 +201,14 @@ func (l *Log) storeInput(owner record.Owner, offer *upload.Offer) error {
 	}
 	l.inputMutex.Lock()
 	defer l.inputMutex.Unlock()
+	if offer.NoForward && l.pullDelay > 0 {
+		pulled := &upload.Offer{RequestDigest: offer.RequestDigest, InputDigest: offer.InputDigest}
+		time.AfterFunc(l.pullDelay, func() { _ = l.storeInput(owner, pulled) })
+	}
 	for _, replica := range l.consortium.Workers {
 		holder := replica.Endpoint.Worker.Owner
 		receives := holder == owner || !offer.NoForward && slices.Contains(current.assignment.Replicas, replica.Endpoint)
-		if !receives || replica.Withholding.Load() || slices.Contains(current.holders, holder) {
+		if !receives || current.expired || replica.Withholding.Load() || slices.Contains(current.holders, holder) {
 			continue
 		}
 		if current.holders = append(current.holders, holder); len(current.holders) == record.VoteQuorum {

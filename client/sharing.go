@@ -1,0 +1,139 @@
+package client
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
+)
+
+// This file lets the processes of one directory share the uplink. Each writes the progress of its uploads,
+// and charges its uplinkWindow for the foreign jobs that precede its own until their inputs have moved.
+
+// The interval between two reads of foreign progress grows while nothing changes.
+const (
+	minForeignPollInterval = time.Millisecond
+	maxForeignPollInterval = 100 * time.Millisecond
+)
+
+// progress is the content of LOCALID.progress. The file is not synced: without it, the job is only sent again.
+type progress struct {
+	confirmedBytes uint32
+	// bytesPerSecond is the estimate of the job's process.
+	bytesPerSecond uint64
+}
+
+// Code lists the stored fields.
+func (p *progress) Code(c *codec.Codec) {
+	c.Uint32(&p.confirmedBytes)
+	c.Uint64(&p.bytesPerSecond)
+}
+
+// writeProgress overwrites the file without truncating it, which would make ext4 write it to the disk.
+func (o *outboxDirectory) writeProgress(localID uint64, current progress) {
+	if file, err := os.OpenFile(formatJobPath(o.path, localID, progressExtension), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		_, _ = file.Write(o.encodeFile(&current))
+		_ = file.Close()
+	}
+}
+
+// readProgress needs no lock.
+func (o *outboxDirectory) readProgress(localID uint64) (current progress, found bool) {
+	found, _ = o.loadFile(formatJobPath(o.path, localID, progressExtension), &current)
+	return current, found
+}
+
+// markAnswered notes that a seat has had the request, and so may log it. The caller holds the shard's mutex.
+func (h *Handle) markAnswered() {
+	if !h.answered {
+		h.answered = true
+		h.queueStore()
+	}
+}
+
+// inheritRate gives a process that has released nothing yet the estimate of a live one.
+func (d *Device) inheritRate(foreign progress) {
+	d.shard.mutex.Lock()
+	defer d.shard.mutex.Unlock()
+	if uplink := d.getUplink(); uplink.progressAt == 0 && len(uplink.loads) == 0 && foreign.bytesPerSecond != 0 {
+		uplink.setRate(float64(foreign.bytesPerSecond))
+	}
+}
+
+// watchForeignJob follows h, which is released, until it ends. The caller holds the shard's mutex.
+func (d *Device) watchForeignJob(h *Handle) {
+	if d.foreignJobs == nil {
+		d.foreignJobs = map[uint64]*Handle{}
+		d.shard.startGoroutine(d.pollForeignJobs)
+	}
+	d.foreignJobs[h.localID] = h
+}
+
+func (d *Device) pollForeignJobs() {
+	s := d.shard
+	for interval := minForeignPollInterval; precisetimer.SleepUnlessCanceled(s.client.ctx, interval); {
+		s.mutex.Lock()
+		jobs := slices.Collect(maps.Values(d.foreignJobs))
+		if len(jobs) == 0 {
+			d.foreignJobs = nil
+			s.mutex.Unlock()
+			return
+		}
+		s.mutex.Unlock()
+		interval = min(interval+interval/8, maxForeignPollInterval)
+		for _, h := range jobs {
+			if h.pollForeignJob() {
+				interval = minForeignPollInterval
+			}
+		}
+	}
+}
+
+// pollForeignJob reports whether the input of h has just finished moving. It takes over the job of a dead
+// process, and uploads the input of a paused one, since this process has started the job's deadline.
+func (h *Handle) pollForeignJob() (completed bool) {
+	d, s := h.device, h.device.shard
+	if d.directory.isAbandoned(h.localID) {
+		_ = d.refreshOutbox() // The next poll tries again.
+		return false
+	}
+	current, found := d.directory.readProgress(h.localID)
+	_, err := os.Stat(formatJobPath(d.directory.path, h.localID, inputExtension))
+	s.lock()
+	defer s.unlock()
+	if errors.Is(err, fs.ErrNotExist) {
+		current.confirmedBytes, found = h.request.InputBytes, true
+	}
+	switch uplink := d.getUplink(); {
+	case h.ended || h.assisted:
+	case found && int(current.confirmedBytes) != h.load.confirmedBytes:
+		uplink.updateLoad(&h.load, loadState{confirmedBytes: int(min(current.confirmedBytes, h.request.InputBytes))}, 0)
+		if uplink.streamingCount == 0 && current.bytesPerSecond != 0 {
+			uplink.setRate(float64(current.bytesPerSecond))
+		}
+		return h.load.getPendingBytes() == 0
+	case h.ack == nil:
+	case h.load.getPendingBytes() == 0:
+		h.endJob(nil, ErrClosed) // No caller holds this handle.
+	case uplink.isStalled(1) || h.load.exempt && h.load.confirmedBytes == 0:
+		h.assisted = true
+		s.startGoroutine(h.uploadForeignInput)
+	}
+	return false
+}
+
+func (h *Handle) uploadForeignInput() {
+	input := h.device.directory.readInput(h.localID, h.request) // An acked request never changes.
+	h.device.shard.lock()
+	defer h.device.shard.unlock()
+	if !h.ended {
+		h.input = input
+		h.scheduleOutcomeTimeout()
+		h.startUpload()
+	}
+}

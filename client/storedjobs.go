@@ -1,0 +1,146 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// StoredJob is a job whose input is in a device directory.
+type StoredJob struct {
+	// Name identifies the job in its directory. Unlike the job ID, it survives a renumbering and a retry.
+	Name string
+	// Request is nil if the directory lost it. Such a job cannot be retried: submit its input as a new one.
+	Request   *record.Request
+	InputPath string
+	// Failure is empty while the job is open. Otherwise it says why the job ended without a certificate.
+	Failure string
+}
+
+// inspectDirectory calls inspect under the directory's lock. It writes no state, so it works on a full
+// disk, and takes over no job.
+func (d *Device) inspectDirectory(inspect func(*outbox) error) error {
+	if d.directory == nil {
+		return fmt.Errorf("device %s has no directory, since it comes from NewDevice", d.id.Name)
+	}
+	defer d.lockOutbox()()
+	d.storeChangedJobs()
+	lock, err := d.directory.lock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	stored, err := d.directory.loadState()
+	if err != nil {
+		return err
+	}
+	d.directory.keepOrphans(stored)
+	return inspect(stored)
+}
+
+// ListOpenJobs returns the jobs in the outbox of the device's directory, of all processes, in submission order.
+func (d *Device) ListOpenJobs() (jobs []StoredJob, err error) {
+	err = d.inspectDirectory(func(stored *outbox) error {
+		for _, entry := range stored.entries {
+			jobs = append(jobs, StoredJob{Name: formatLocalID(entry.localID), Request: entry.request, InputPath: formatJobPath(d.directory.path, entry.localID, inputExtension)})
+		}
+		return nil
+	})
+	return jobs, err
+}
+
+// ListFailedJobs returns the jobs of the device's directory that ended without a certificate, by sequence.
+// They stay until Retry or Discard, and do not count toward the outbox's limits.
+func (d *Device) ListFailedJobs() (jobs []StoredJob, err error) {
+	err = d.inspectDirectory(func(stored *outbox) error {
+		localIDs, err := listInputsOutside(d.directory.failedPath, stored)
+		for _, localID := range localIDs {
+			job, loadError := d.describeFailedJob(localID)
+			jobs, err = append(jobs, job), cmp.Or(err, loadError)
+		}
+		return err
+	})
+	getSequence := func(job StoredJob) uint64 { return cmp.Or(job.Request, &record.Request{}).JobID.Sequence }
+	slices.SortStableFunc(jobs, func(first, second StoredJob) int { return cmp.Compare(getSequence(first), getSequence(second)) })
+	return jobs, err
+}
+
+func (d *Device) describeFailedJob(localID uint64) (StoredJob, error) {
+	job := StoredJob{
+		Name: formatLocalID(localID), InputPath: formatJobPath(d.directory.failedPath, localID, inputExtension),
+		Failure: "its request is lost or was never stored",
+	}
+	cause, err := d.directory.loadFailure(localID)
+	if cause != nil {
+		job.Request, job.Failure = &cause.request, cause.reason
+	}
+	return job, err
+}
+
+// checkFailed returns ErrNotFound unless localID is that of a failed job. The caller holds the directory's lock.
+func (d *Device) checkFailed(stored *outbox, localID uint64) error {
+	_, err := os.Stat(formatJobPath(d.directory.failedPath, localID, inputExtension))
+	if errors.Is(err, os.ErrNotExist) || stored.listLocalIDs()[localID] {
+		return fmt.Errorf("%w: %s has no job %s", ErrNotFound, d.directory.failedPath, formatLocalID(localID))
+	}
+	return err
+}
+
+// inspectFailedJob calls inspect with the local ID of the failed job name, under the directory's lock.
+func (d *Device) inspectFailedJob(name string, inspect func(localID uint64) error) error {
+	localID, _ := parseJobFileName(name)
+	if formatLocalID(localID) != name {
+		return fmt.Errorf("%w: the name %.80q is not 16 hexadecimal digits", ErrNotFound, name)
+	}
+	return d.inspectDirectory(func(stored *outbox) error {
+		if err := d.checkFailed(stored, localID); err != nil {
+			return err
+		}
+		return inspect(localID)
+	})
+}
+
+// GetFailedJob returns the failed job with name, or ErrNotFound.
+func (d *Device) GetFailedJob(name string) (job StoredJob, err error) {
+	err = d.inspectFailedJob(name, func(localID uint64) (err error) {
+		job, err = d.describeFailedJob(localID)
+		return err
+	})
+	return job, err
+}
+
+// Discard deletes the input of the failed job with name, or returns ErrNotFound.
+func (d *Device) Discard(name string) error {
+	return d.inspectFailedJob(name, d.directory.removeFailed)
+}
+
+// Retry moves the failed job with name back to the outbox. It gets the device's next sequence, and keeps
+// the rest of its request. The errors are ErrNotFound and those of Start, after which it is still failed.
+func (d *Device) Retry(name string, observer func(Event)) (*Handle, error) {
+	job, err := d.GetFailedJob(name)
+	if err != nil {
+		return nil, err
+	} else if job.Request == nil {
+		return nil, fmt.Errorf("%w: job %s has no request; submit %s as a new job", ErrInvalidJob, name, job.InputPath)
+	}
+	input, err := os.ReadFile(job.InputPath)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", ErrNotFound, err)
+	} else if err != nil {
+		return nil, err
+	} else if err := certificate.VerifyInput(job.Request, input); err != nil {
+		return nil, fmt.Errorf("%w: %s is corrupt: %w", ErrInvalidJob, job.InputPath, err)
+	}
+	h := d.newHandle(job.Request, input, observer)
+	h.localID, _ = parseJobFileName(name)
+	h.retried = true
+	if err := d.appendJob(h, 0); err != nil {
+		return nil, err
+	}
+	return h, nil
+}
