@@ -33,6 +33,8 @@ type jobReport struct {
 	// Reason explains a failure or a refusal.
 	Reason       string `json:"reason,omitempty"`
 	RetryAfterMs int64  `json:"retry_after_ms,omitempty"`
+	// InputPath is where the device's directory keeps the input of a failed job.
+	InputPath string `json:"input_path,omitempty"`
 
 	// requestReport is nil for a refusal.
 	*requestReport
@@ -105,9 +107,9 @@ func (r *jobReport) setOutcome(m *manifest.Manifest, proof *record.Certificate) 
 
 var failureExplanations = map[record.Status]string{
 	record.StatusInvalidRequest:   "the manifest does not allow its kernel, cost or input size, or the workers lack its kernel version",
-	record.StatusInputUnavailable: "its input did not reach the workers in time; check the uplink, and submit it as a new job",
-	record.StatusNoAgreement:      "no three owners computed the same output; submit it as a new job",
-	record.StatusDeadlineExceeded: "fewer than three owners finished in time; submit it as a new job",
+	record.StatusInputUnavailable: "its input did not reach the workers in time; check the uplink, and retry it as a new job",
+	record.StatusNoAgreement:      "no three owners computed the same output; retry it as a new job",
+	record.StatusDeadlineExceeded: "fewer than three owners finished in time; retry it as a new job",
 }
 
 // getOutcomeError returns the error that gives a failure or a rejection its exit code.

@@ -94,7 +94,7 @@ func newRootCommand() *cobra.Command {
 		root.AddCommand(commands...)
 	}
 	addSection("Development", newDemoCommand(), newDevCommand(), newSamplesCommand())
-	addSection("Jobs", newSubmitCommand(), newVerifyCommand(), newJobCommand(), newStatusCommand(), newTokenCommand())
+	addSection("Jobs", newSubmitCommand(), newOutboxCommand(), newVerifyCommand(), newJobCommand(), newStatusCommand(), newTokenCommand())
 	addSection("Operation", newOwnerCommand(), newManifestCommand(), newSeatCommand(), newWorkerCommand(),
 		newDeviceCommand(), newReaderCommand(), newLedgerCommand(), newAuditCommand())
 	root.AddCommand(newVersionCommand())

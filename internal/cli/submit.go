@@ -5,19 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/manifest"
-	"github.com/kaldmark-port/tallyport/record"
 )
 
 const submitHelp = `Submit INPUT ("-" for standard input), wait for the outcome, verify it and print it.
 
 A signed request stays in the device's outbox until its outcome is known. Every submit also finishes
-the jobs that an interrupted one left there; --resume does only that.
+the jobs that an interrupted one left there; --resume does only that. The input of a job that fails is
+kept for "tallyport outbox".
 
 With --job-id, the same kernel, parameters, reference and input return that job's outcome, and other
 content is a conflict.
@@ -26,23 +25,18 @@ Exit codes: 0 certified, 1 error, 2 usage, 3 the job failed, 4 conflict, 5 the k
 input, 75 refused until --timeout.`
 
 type submitOptions struct {
-	credentialFlags
+	deviceFlags
 	job        client.Job
 	jobID      string
 	outputPath string
-	timeout    time.Duration
-	asJSON     bool
 	resumeOnly bool
 }
 
 func newSubmitCommand() *cobra.Command {
 	var o submitOptions
-	command := newCommand("submit --manifest FILE --device DIR --kernel KERNEL INPUT", "Run a job and verify its certificate", o.validateArguments,
-		func(ctx context.Context, out *console, arguments []string) error {
-			return o.runSession(ctx, o.timeout, func(ctx context.Context, s *session) error { return o.run(ctx, out, s, arguments) })
-		})
+	command := newCommand("submit --manifest FILE --device DIR --kernel KERNEL INPUT", "Run a job and verify its certificate", o.validateArguments, o.run)
 	command.Long = submitHelp
-	o.registerFlags(command, "the device's `DIR`")
+	o.registerFlags(command, deviceFlagUsage)
 	flags := command.Flags()
 	flags.StringVar(&o.job.Kernel, "kernel", "", "the `KERNEL`: damage-check or plate-read for PNG or JPEG, cold-chain for CSV (required)")
 	flags.Var((*positiveDuration)(&o.job.Cost), "cost", "the compute budget, a `DURATION` such as 200ms (default: estimated from the input)")
@@ -51,8 +45,7 @@ func newSubmitCommand() *cobra.Command {
 	flags.StringVar(&o.jobID, "job-id", "", "submit under this `ID` (owner/device/sequence) instead of the next one")
 	flags.StringVar(&o.outputPath, "output", "", "write the certificate to `FILE`")
 	flags.BoolVar(&o.resumeOnly, "resume", false, "only finish the jobs in the outbox; takes no INPUT")
-	addTimeoutFlag(command, &o.timeout, time.Minute)
-	addJSONFlag(command, &o.asJSON)
+	o.registerWaitFlags(command)
 	command.MarkFlagsMutuallyExclusive("resume", "kernel")
 	command.MarkFlagsMutuallyExclusive("resume", "job-id")
 	command.MarkFlagsMutuallyExclusive("resume", "output")
@@ -71,37 +64,42 @@ func (o *submitOptions) validateArguments(_ *cobra.Command, arguments []string) 
 	return nil
 }
 
-func (o *submitOptions) run(ctx context.Context, out *console, s *session, arguments []string) (err error) {
-	if err := s.requireRole(record.RoleDevice); err != nil {
-		return err
-	}
-	if !o.resumeOnly {
+func (o *submitOptions) run(ctx context.Context, out *console, arguments []string) error {
+	readInput := func(s *session) (err error) {
+		if o.resumeOnly {
+			return nil
+		}
 		if err := o.checkOutputPath(o.outputPath, arguments[0]); err != nil {
 			return err
 		}
 		if o.job.Input, err = out.readInputFile(arguments[0], getMaxInputBytes(s.manifest)); err != nil {
 			return fmt.Errorf("read the input: %w", err)
 		}
+		return nil
 	}
-	device, err := s.OpenDevice(ctx, o.directory)
+	return o.runDeviceSession(ctx, out, readInput, o.runJobs)
+}
+
+func (o *submitOptions) runJobs(ctx context.Context, s *deviceSession) error {
+	resumed, err := s.device.Resume(ctx, s.observer)
 	if err != nil {
 		return err
 	}
-	observer := newProgressObserver(out, s.manifest)
-	resumed, err := device.Resume(ctx, observer)
-	if err != nil {
-		return err
+	if o.resumeOnly || len(resumed) > 0 {
+		s.out.logf("the outbox holds %d unfinished jobs", len(resumed))
 	}
 	if o.resumeOnly {
-		return o.collectResumed(ctx, out, s.manifest, resumed)
+		return s.finishOutbox(ctx, resumed, s.printOutcome)
 	}
-	o.job.Observer = observer
-	err = o.submitJob(ctx, out, s.manifest, device)
-	for _, handle := range resumed {
-		if report, _ := collectJob(ctx, s.manifest, handle); report != nil {
-			out.logf("resumed job %s from the outbox: %s", report.JobID, report.Status)
+	o.job.Observer = s.observer
+	err = o.submitJob(ctx, s)
+	// The exit code is that of the command's own job. The others stay in the directory unless they are certified.
+	_ = s.finishOutbox(ctx, resumed, func(report *jobReport, _ error) error {
+		if report != nil {
+			s.out.logf("resumed job %s from the outbox: %s", report.JobID, report.Status)
 		}
-	}
+		return nil
+	})
 	return err
 }
 
@@ -116,32 +114,26 @@ func (o *submitOptions) startJob(ctx context.Context, m *manifest.Manifest, devi
 	return device.Resubmit(ctx, id, o.job)
 }
 
-func (o *submitOptions) submitJob(ctx context.Context, out *console, m *manifest.Manifest, device *client.Device) error {
+func (o *submitOptions) submitJob(ctx context.Context, s *deviceSession) error {
 	var report *jobReport
-	handle, err := o.startJob(ctx, m, device)
+	m := s.manifest
+	handle, err := o.startJob(ctx, m, s.device)
 	if err != nil {
 		report, err = describeSubmitError(m, err)
+		failed, _ := s.device.ListFailedJobs() // A conflict may have ended a request that was already stored.
+		for _, kept := range failed {
+			if kept.Request != nil && m.FormatJobID(kept.Request.JobID) == o.jobID {
+				s.reportKeptInput(kept, nil)
+			}
+		}
 	} else {
-		report, err = collectJob(ctx, m, handle)
+		report, err = s.collectJob(ctx, handle)
 	}
 	if report == nil {
 		return err
 	}
 	report.JobID = cmp.Or(report.JobID, o.jobID)
-	return errors.Join(err, report.publishReport(out, m, o.outputPath, o.asJSON))
-}
-
-func (o *submitOptions) collectResumed(ctx context.Context, out *console, m *manifest.Manifest, handles []*client.Handle) error {
-	out.logf("the outbox holds %d unfinished jobs", len(handles))
-	var failures []error
-	for _, handle := range handles {
-		report, err := collectJob(ctx, m, handle)
-		if report != nil {
-			err = errors.Join(err, report.publishReport(out, m, "", o.asJSON))
-		}
-		failures = append(failures, err)
-	}
-	return errors.Join(failures...)
+	return errors.Join(err, report.publishReport(s.out, m, o.outputPath, o.asJSON))
 }
 
 // collectJob waits for the outcome. A refusal, a conflict or a timeout after the ack gives both a

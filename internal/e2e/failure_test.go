@@ -55,4 +55,7 @@ func TestKernelVersionThatNoWorkerHasIsAnInvalidRequest(t *testing.T) {
 	failed := c.submit("device", c.writeInput(1)).requireExitCode(t, 3)
 	require.Contains(t, failed.stdout, `"reason":"invalid_request"`)
 	require.Contains(t, failed.stderr, "the workers lack its kernel version")
+	keptPath := c.listOutbox("device")[0]["input_path"]
+	require.Contains(t, failed.stderr, "is kept as "+keptPath)
+	require.Contains(t, failed.stdout, `"input_path":"`+keptPath)
 }
