@@ -44,9 +44,7 @@ func (c *checker) measureNodes() {
 		r.FaultCounts[cmp.Or(string(fault.Behavior), string(fault.Action))] = 0
 	}
 	for _, load := range c.Loads {
-		r.Loads = append(r.Loads, load.Summary)
-		r.CPUSeconds[roleLoad] += load.Summary.CPUSeconds
-		r.PeakRSSBytes[roleLoad] = max(r.PeakRSSBytes[roleLoad], load.Summary.PeakRSSBytes)
+		c.addLoadUsage(load)
 	}
 	c.initializeWorkerOwners()
 	sums, runs, nodeCount := map[string]float64{}, map[runKey]time.Duration{}, 0
@@ -73,6 +71,16 @@ func (c *checker) measureNodes() {
 	r.RunsPerJob, r.TransfersPerJob = computeRatio(sums[history.CounterRuns], float64(r.Certified)), computeRatio(sums[history.CounterInputBytes], offeredBytes)
 	if r.Compute == workload.ComputeCPU {
 		c.measureKernels(runs)
+	}
+}
+
+func (c *checker) addLoadUsage(load *history.Load) {
+	r := &c.report
+	r.Loads = append(r.Loads, load.Summary)
+	r.CPUSeconds[roleLoad] += load.Summary.CPUSeconds
+	r.PeakRSSBytes[roleLoad] = max(r.PeakRSSBytes[roleLoad], load.Summary.PeakRSSBytes)
+	if count := load.Summary.ExhaustedDials; count > 0 {
+		c.addNote("Shard %d had no file descriptor or port for %d dials, so it may itself have delayed or failed jobs. Use more shards.", load.Shard, count)
 	}
 }
 

@@ -110,6 +110,8 @@ type LoadSummary struct {
 	// The send lag runs from a job's offset until the SDK has taken it.
 	SendLagP99Ms float64 `json:"send_lag_p99_ms"`
 	SendLagMaxMs float64 `json:"send_lag_max_ms"`
+	// ExhaustedDials counts the dials that failed because the process had no file descriptor or port left.
+	ExhaustedDials uint64 `json:"exhausted_dials"`
 	// SDK holds the sums of client.Stats over the trace.
 	SDK map[string]uint64 `json:"sdk"`
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/lab/uplink"
 	"github.com/kaldmark-port/tallyport/internal/lab/workload"
-	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -54,7 +53,7 @@ func (g *Generator) createGateways() {
 		jobCounts[g.Trace.Rows[job.Row].Owner]++
 	}
 	options := client.Options{
-		Dialer: uplink.AddRoundTrip(transport.TCP{}, g.DeviceRoundTrip), DirectUpload: g.DirectUpload, Verifier: certificate.NewVerifier(g.Layout.Manifest),
+		Dialer: uplink.AddRoundTrip(&g.network, g.DeviceRoundTrip), DirectUpload: g.DirectUpload, Verifier: certificate.NewVerifier(g.Layout.Manifest),
 	}
 	for owner, jobCount := range jobCounts {
 		rate := jobCount / max(1, g.Trace.GetDuration().Seconds())
@@ -69,7 +68,7 @@ func (g *Generator) assignClient(owner record.Owner) *client.Client {
 	if g.ClientMode == ClientsGateway {
 		return g.clients[owner]
 	}
-	network := uplink.AddRoundTrip(transport.TCP{}, g.DeviceRoundTrip)
+	network := uplink.AddRoundTrip(&g.network, g.DeviceRoundTrip)
 	if g.UplinkMbitPerSecond > 0 {
 		network = uplink.New(network, g.UplinkMbitPerSecond)
 	}

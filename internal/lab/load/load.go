@@ -19,12 +19,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
 	"github.com/kaldmark-port/tallyport/internal/lab/workload"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
+	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -65,6 +67,7 @@ type Generator struct {
 	meanInputBytes int64
 	// inputMemory bounds the bytes that were allocated for the inputs of open jobs.
 	inputMemory *semaphore.Weighted
+	network     sharedHost
 	// clients holds each owner's gateway, and then the devices' own clients.
 	clients []*client.Client
 	// connectionCounts holds each client's number of shards.
@@ -115,6 +118,14 @@ func New(options Options) (*Generator, error) {
 		g.jobs[index].Row = rowIndex
 	}
 	g.outputHashes, g.sendLags = make([]uint64, len(g.jobs)), make([]time.Duration, len(g.jobs))
+	var openFiles unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &openFiles); err != nil {
+		return nil, err
+	}
+	if err := g.checkOpenFileLimit(openFiles.Cur); err != nil {
+		return nil, err
+	}
+	g.network.Network = transport.TCP{}
 	g.createGateways()
 	g.prober = newProber(g)
 	if err := g.createDevices(); err != nil {

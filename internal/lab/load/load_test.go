@@ -3,7 +3,9 @@ package load
 import (
 	"bytes"
 	"context"
+	"net"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/workload"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -75,4 +78,30 @@ func TestSenderWaitsForInputMemory(t *testing.T) {
 	require.False(t, g.reserveInputMemory(ctx, 1))
 	g.observeEvent(0, &client.Event{Kind: client.EventError, Err: client.ErrClosed})
 	require.True(t, g.reserveInputMemory(t.Context(), 1))
+}
+
+func TestShardMustFitTheOpenFileLimit(t *testing.T) {
+	g := createGenerator(t, "port", Options{})
+	deviceCount := uint64(len(g.Trace.Devices))
+	require.NoError(t, g.checkOpenFileLimit(3*deviceCount))
+	require.ErrorContains(t, g.checkOpenFileLimit(2*deviceCount), "open files")
+	require.NoError(t, createGenerator(t, "peak", Options{}).checkOpenFileLimit(1))
+}
+
+type failingNetwork struct {
+	transport.Network
+	err error
+}
+
+func (n failingNetwork) Dial(context.Context, string) (net.Conn, error) {
+	return nil, &net.OpError{Op: "dial", Err: n.err}
+}
+
+func TestOnlyDialsWithoutADescriptorCountAsExhausted(t *testing.T) {
+	for cause, expectedCount := range map[error]uint64{syscall.EMFILE: 1, syscall.ECONNREFUSED: 0} {
+		network := sharedHost{Network: failingNetwork{err: cause}}
+		_, err := network.Dial(t.Context(), "")
+		require.ErrorIs(t, err, cause)
+		require.Equal(t, expectedCount, network.exhaustedDialCount.Load())
+	}
 }

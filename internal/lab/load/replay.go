@@ -56,6 +56,7 @@ func (g *Generator) computeThreadCount() int {
 func (g *Generator) Replay(ctx context.Context, start time.Time) error {
 	g.start = start
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(g.computeThreadCount()))
+	counters.ReadResidentBytes() // This opens its file while a descriptor is free.
 	statsBefore, cpuBefore := g.sumStats(), counters.GetProcessCPUTime()
 	group, groupContext := errgroup.WithContext(ctx)
 	sendContext, stopSenders := context.WithCancel(groupContext)
@@ -87,6 +88,7 @@ func (g *Generator) Replay(ctx context.Context, start time.Time) error {
 	summary := &g.load.Summary
 	summary.CPUSeconds, summary.SDK = (counters.GetProcessCPUTime() - cpuBefore).Seconds(), g.sumStats()
 	_, summary.PeakRSSBytes = counters.ReadResidentBytes()
+	summary.ExhaustedDials = g.network.exhaustedDialCount.Load()
 	for name, before := range statsBefore {
 		summary.SDK[name] -= before
 	}

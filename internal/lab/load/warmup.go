@@ -100,8 +100,14 @@ func (g *Generator) planWarmUpRounds() [][]*client.Device {
 		ownDevices[owner] = append(ownDevices[owner], g.devices[index])
 		maxDeviceCount = max(maxDeviceCount, len(ownDevices[owner]))
 	}
-	roundCount := min(deviceRoundsPerRelay*max(1, workerCount/record.OwnerCount), maxDeviceRounds)
-	return append(rounds, slices.Repeat([][]*client.Device{planRound(maxDeviceCount)}, roundCount)...)
+	return append(rounds, slices.Repeat([][]*client.Device{planRound(maxDeviceCount)}, g.countDeviceRounds())...)
+}
+
+// countRelays returns the number of workers of one owner.
+func (g *Generator) countRelays() int { return max(1, len(g.Layout.ListWorkers())/record.OwnerCount) }
+
+func (g *Generator) countDeviceRounds() int {
+	return min(deviceRoundsPerRelay*g.countRelays(), maxDeviceRounds)
 }
 
 // runRound stops only between two turns of all owners.
