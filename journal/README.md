@@ -50,6 +50,7 @@ options that were built.
 | [device-api](device-api.md) | One stream of canonical batches instead of a call for each job. |
 | [denials](denials.md) | When a read may say that something is absent, and the memory of a search. |
 | [device-connections](device-connections.md) | The cost of many open connections, and of cold ones. |
+| [connection-limits](connection-limits.md) | One bound on what anonymous clients hold, and which connection to evict. |
 | [sdk-failover](sdk-failover.md) | Failing over fast without multiplying the load. |
 | [sdk-outbox](sdk-outbox.md) | One device directory shared by many processes. |
 | [monitoring](monitoring.md) | Metrics without a cost on the hot path. |

@@ -28,6 +28,10 @@ func TestDemo(t *testing.T) {
 func startDev(ctx context.Context, t *testing.T, directory string, arguments ...string) (*backgroundProcess, map[string]localcluster.ProcessInfo) {
 	dev := startBackground(ctx, t, directory, append([]string{executable, "dev", "--directory", "."}, arguments...)...)
 	dev.waitForOutput(ctx, t, "ready")
+	return dev, readChildren(t, directory)
+}
+
+func readChildren(t *testing.T, directory string) map[string]localcluster.ProcessInfo {
 	content, err := os.ReadFile(filepath.Join(directory, "processes.json"))
 	require.NoError(t, err)
 	var infos []localcluster.ProcessInfo
@@ -36,7 +40,7 @@ func startDev(ctx context.Context, t *testing.T, directory string, arguments ...
 	for _, info := range infos {
 		children[info.Name] = info
 	}
-	return dev, children
+	return children
 }
 
 func waitUntilExited(ctx context.Context, t *testing.T, child localcluster.ProcessInfo) {

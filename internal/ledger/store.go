@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/descriptors"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -105,7 +106,7 @@ func openStore(parent directory, notify func()) (*store, error) {
 		DisableWAL:         true,
 		DisableTableStats:  true,
 		CacheSize:          pebbleCacheBytes,
-		MaxOpenFiles:       256,
+		MaxOpenFiles:       descriptors.GetBudget().IndexCount,
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
 		// Few, large flushes arrive. A deep level 0 costs a lookup little and saves most compactions.
 		L0CompactionThreshold: 16,

@@ -18,7 +18,7 @@ func (s *seat) takeMetricsSnapshot() *metrics.Snapshot {
 	snapshot := &metrics.Snapshot{
 		Status: s.getStatus(), Engine: s.engine.GetStats(), Mesh: s.mesh.GetStats(), Scheduler: s.getSchedulerStats(),
 		Intake: s.application.Intake.GetStats(), DeviceAPI: s.deviceAPI.GetStats(), Dispatch: s.application.Dispatcher.GetStats(),
-		Ledger: s.ledger.GetStats(), AckLatency: s.ackTimer.GetLatency(),
+		Ledger: s.ledger.GetStats(), AckLatency: s.ackTimer.GetLatency(), Connections: s.server.GetStats(),
 	}
 	if external, isExternal := s.policy.(*externalpolicy.Policy); isExternal {
 		snapshot.FallbackJobCount = external.GetFallbackJobCount()

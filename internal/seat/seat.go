@@ -55,6 +55,7 @@ type seat struct {
 	ledger      *ledger.Ledger
 	snapshots   *statesync.Store
 	sync        *statesync.Client
+	server      *transport.Server
 	mesh        *transport.Mesh
 	peers       transport.Peers
 	engine      *engine.Engine
@@ -129,6 +130,7 @@ func (s *seat) connectParts() error {
 	if s.policy, err = newPolicy(s.config.Placement, logger); err != nil {
 		return err
 	}
+	s.server = transport.NewServer(s.config.TLSKey)
 	s.mesh = transport.NewMesh(m, owner, s.config.TLSKey, s.options.Network, logger)
 	s.mesh.Protocol = transport.FormatMeshProtocol(s.announcement.BaseHeight)
 	s.peers = applyWrapper[transport.Peers](s.mesh, s.options.WrapPeers)
@@ -223,8 +225,7 @@ func (s *seat) openEngine() error {
 }
 
 func (s *seat) runParts(ctx context.Context, listener, operatorListener net.Listener) error {
-	application := s.application
-	server := transport.NewServer(s.config.TLSKey)
+	application, server := s.application, s.server
 	server.Handle(s.mesh.Protocol, s.mesh.Accept)
 	server.Handle(upgrade.Protocol, s.announcement.ServeConn)
 	application.Dispatcher.Register(server)
@@ -240,7 +241,7 @@ func (s *seat) runParts(ctx context.Context, listener, operatorListener net.List
 	group.Go(func() error { return s.engine.Run(ctx) })
 	group.Go(func() error { return application.Finalizer.Run(ctx) })
 	group.Go(func() error { return server.Serve(ctx, listener) })
-	group.Go(func() error { return operator.Serve(ctx, operatorListener, operatorConfig) })
+	group.Go(func() error { return server.ServePlainHTTP(ctx, operatorListener, operator.NewHandler(operatorConfig)) })
 	runBackfill := func(ctx context.Context) { application.Sync.RunBackfill(ctx, s.ledger) }
 	for _, run := range []func(context.Context){s.mesh.Run, application.Intake.Run, application.Dispatcher.Run, s.evidence.Run, runBackfill, s.runMonitor, s.reportRefusedPeers, s.statusPage.Run} {
 		group.Go(func() error {

@@ -64,7 +64,7 @@ func (s *seat) serveUpgrade(ctx context.Context, directory *upgrade.Directory) e
 	defer stopServing()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, listener) })
-	group.Go(func() error { return operator.Serve(ctx, operatorListener, operatorConfig) })
+	group.Go(func() error { return server.ServePlainHTTP(ctx, operatorListener, operator.NewHandler(operatorConfig)) })
 	group.Go(func() error {
 		defer stopServing()
 		return directory.Upgrade(ctx, s.sync)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,9 @@ const frameHeaderBytes = 5
 
 // keepaliveKind is reserved. Callers use kinds from 1.
 const keepaliveKind = 0
+
+// initialBodyBytes is the most that ReadIncrementally allocates before the first byte.
+const initialBodyBytes = 1 << 10
 
 // DefaultMaxQueuedBytes is the initial limit of a Conn's send queue.
 const DefaultMaxQueuedBytes = 4 << 20
@@ -80,6 +84,12 @@ func (c *Conn) GetPeerKey() (record.PublicKey, bool) {
 	return c.peerKey, c.peerKey != record.PublicKey{}
 }
 
+// GetLease returns the Lease of a Conn that a Server accepted, and otherwise nil.
+func (c *Conn) GetLease() *Lease {
+	lease, _ := c.socket.(*Lease)
+	return lease
+}
+
 // RemoteAddr returns the peer's network address.
 func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 
@@ -130,11 +140,29 @@ func (c *Conn) Receive(maxBodyBytes int) (kind uint8, body []byte, err error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	body = make([]byte, bodyBytes)
-	if err := c.ReceiveBody(body); err != nil {
+	if c.GetLease().IsAnonymous() {
+		body, err = ReadIncrementally(bodyBytes, c.ReceiveBody)
+	} else {
+		body = make([]byte, bodyBytes)
+		err = c.ReceiveBody(body)
+	}
+	if err != nil {
 		return 0, nil, err
 	}
 	return kind, body, nil
+}
+
+// ReadIncrementally returns declaredBytes from readFull, in a buffer that grows only as they arrive.
+func ReadIncrementally(declaredBytes int, readFull func([]byte) error) (body []byte, err error) {
+	for len(body) < declaredBytes {
+		grown := make([]byte, min(declaredBytes, max(2*len(body), initialBodyBytes)))
+		offset := copy(grown, body)
+		body = grown
+		if err := readFull(body[offset:]); err != nil {
+			return nil, err
+		}
+	}
+	return body, nil
 }
 
 // ReceiveHeader starts the next frame. The caller must then read exactly bodyBytes, with one or more
@@ -160,6 +188,16 @@ func (c *Conn) ReceiveBody(buffer []byte) error {
 		return c.closeWithError(err)
 	}
 	return nil
+}
+
+// ReceiveBodyUntilDeadline is ReceiveBody, except that the read deadline leaves the Conn open. The caller
+// can then remove the deadline, and continue after byteCount bytes.
+func (c *Conn) ReceiveBodyUntilDeadline(buffer []byte) (byteCount int, err error) {
+	byteCount, err = io.ReadFull((*countingReader)(c), buffer)
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		err = c.closeWithError(err)
+	}
+	return byteCount, err
 }
 
 // countingReader reads a Conn's stream and maintains its readCount.

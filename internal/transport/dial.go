@@ -16,6 +16,10 @@ const (
 	// connectInterval separates parallel connection attempts. The kernel repeats a lost SYN only
 	// after a second or more, which would delay the recovery from a silent partition.
 	connectInterval = 150 * time.Millisecond
+	// One attempt in longAttemptPeriod waits for a distant peer. The others end after shortAttemptTimeout,
+	// so that a silent peer takes at most 7 descriptors.
+	longAttemptPeriod   = 4
+	shortAttemptTimeout = 2 * connectInterval
 	// connectTimeout bounds the attempts of one Dial, and so their number.
 	connectTimeout   = 3 * time.Second
 	handshakeTimeout = 10 * time.Second
@@ -60,9 +64,17 @@ func Connect(ctx context.Context, network Network, address string) (net.Conn, er
 	ticker := time.NewTicker(connectInterval)
 	defer ticker.Stop()
 	results := make(chan result)
-	for {
+	for attemptIndex := 0; ; attemptIndex++ {
 		go func() {
-			socket, err := network.Dial(ctx, address)
+			attemptCtx, cancelAttempt := context.WithCancel(ctx)
+			defer cancelAttempt()
+			if attemptIndex%longAttemptPeriod != 0 {
+				defer time.AfterFunc(shortAttemptTimeout, cancelAttempt).Stop()
+			}
+			socket, err := network.Dial(attemptCtx, address)
+			if err != nil && attemptCtx.Err() != nil {
+				return
+			}
 			select {
 			case results <- result{socket, err}:
 			case <-ctx.Done():

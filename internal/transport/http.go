@@ -2,24 +2,88 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
 	"io"
 	"log"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
 // Limits of the HTTP side of a Server. Streaming calls rule out a timeout on whole requests.
 const (
-	maxHTTPConnections    = 60_000
 	maxHTTPHeaderBytes    = 16 << 10
 	httpReadHeaderTimeout = 10 * time.Second
-	httpIdleTimeout       = 5 * time.Minute
 	http2PingInterval     = 30 * time.Second
 	http2WriteTimeout     = 30 * time.Second
+	// maxHTTP2FrameBytes is the protocol's minimum, since net/http allocates a frame's declared length.
+	maxHTTP2FrameBytes = 16 << 10
+	// plainReadTimeout bounds a request and its body in ServePlainHTTP, which has no streaming calls.
+	plainReadTimeout = 30 * time.Second
 )
+
+// newHTTPServer returns a server for Leases, with or without TLS. It charges them for their open requests.
+// It has no IdleTimeout, whose timer would retain an HTTP/2 connection that closed with open streams: Go 1.26
+// restarts it after stopping it. The limiter evicts idle connections instead.
+func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			lease := GetLease(request.Context())
+			if !lease.addCharge(1, 0) {
+				panic(http.ErrAbortHandler) // A return could send status 200 before the socket closes.
+			}
+			defer lease.addCharge(-1, 0)
+			handler.ServeHTTP(writer, request)
+		}),
+		MaxHeaderBytes:    maxHTTPHeaderBytes,
+		ReadHeaderTimeout: httpReadHeaderTimeout,
+		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxHTTP2FrameBytes, SendPingTimeout: http2PingInterval, WriteByteTimeout: http2WriteTimeout},
+		ErrorLog:          log.New(io.Discard, "", 0), // Any client could fill the log.
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
+			if stream, isSecure := socket.(interface{ NetConn() net.Conn }); isSecure {
+				socket = stream.NetConn()
+			}
+			socket.(*Lease).addCharge(1, 0)
+			return context.WithValue(ctx, leaseKey{}, socket)
+		},
+	}
+}
+
+// ServePlainHTTP serves handler without TLS on a further listener, within the same limits as Serve.
+// It returns nil once ctx ends.
+func (s *Server) ServePlainHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	server := newHTTPServer(ctx, handler)
+	server.ReadTimeout = plainReadTimeout
+	defer server.Close()
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(limitedListener{listener, s.limiter}); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serving HTTP on %s: %w", listener.Addr(), err)
+	}
+	return nil
+}
+
+// http2Stream yields before each frame of an anonymous client, so that the handlers of its earlier requests
+// start and are charged. Otherwise net/http opens 250 requests on every ready connection before any handler runs.
+type http2Stream struct {
+	net.Conn
+	lease *Lease
+}
+
+func (s http2Stream) NetConn() net.Conn { return s.lease }
+
+func (s http2Stream) Read(buffer []byte) (int, error) {
+	if s.lease.IsAnonymous() {
+		if runtime.Gosched(); !s.lease.addCharge(0, 0) {
+			return 0, net.ErrClosed // TLS may still have frames in its buffer.
+		}
+	}
+	return s.Conn.Read(buffer)
+}
 
 // httpListener hands connections that completed their handshake to an http.Server.
 type httpListener struct {
@@ -27,7 +91,6 @@ type httpListener struct {
 	connections chan net.Conn
 	closed      chan struct{}
 	closeOnce   sync.Once
-	openCount   atomic.Int64
 }
 
 func newHTTPListener(address net.Addr) *httpListener {
@@ -36,36 +99,27 @@ func newHTTPListener(address net.Addr) *httpListener {
 
 // serveHTTP serves handler until ctx ends.
 func (l *httpListener) serveHTTP(ctx context.Context, handler http.Handler) {
-	server := &http.Server{
-		Handler:           handler,
-		MaxHeaderBytes:    maxHTTPHeaderBytes,
-		ReadHeaderTimeout: httpReadHeaderTimeout,
-		IdleTimeout:       httpIdleTimeout,
-		HTTP2:             &http.HTTP2Config{SendPingTimeout: http2PingInterval, WriteByteTimeout: http2WriteTimeout},
-		ErrorLog:          log.New(io.Discard, "", 0), // Any client could fill the log.
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnState: func(_ net.Conn, state http.ConnState) {
-			if state == http.StateClosed || state == http.StateHijacked {
-				l.openCount.Add(-1)
-			}
-		},
-	}
+	server := newHTTPServer(ctx, handler)
+	server.Protocols = new(http.Protocols)
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true) // net/http does not see the TLS inside an http2Stream.
 	context.AfterFunc(ctx, func() { _ = l.Close() })
 	_ = server.Serve(l) // Fails only once l is closed.
 	_ = server.Close()
 }
 
-// offerConnection reports whether the HTTP server took stream.
-func (l *httpListener) offerConnection(stream net.Conn) bool {
-	if l.openCount.Add(1) <= maxHTTPConnections {
-		select {
-		case l.connections <- stream:
-			return true
-		case <-l.closed:
-		}
+// offerConnection reports whether the HTTP server took secure.
+func (l *httpListener) offerConnection(secure *tls.Conn) bool {
+	var stream net.Conn = secure
+	if secure.ConnectionState().NegotiatedProtocol == "h2" {
+		stream = http2Stream{secure, secure.NetConn().(*Lease)}
 	}
-	l.openCount.Add(-1)
-	return false
+	select {
+	case l.connections <- stream:
+		return true
+	case <-l.closed:
+		return false
+	}
 }
 
 func (l *httpListener) Accept() (net.Conn, error) {

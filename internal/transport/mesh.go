@@ -113,6 +113,7 @@ func (m *Mesh) servePeer(ctx context.Context, peer record.Owner, conn *Conn) {
 	if !link.connectionRate.Allow() {
 		return
 	}
+	conn.GetLease().Authenticate(AccountExempt)
 	if previous := link.newest.Swap(conn); previous != nil {
 		_ = previous.Close()
 	}

@@ -5,6 +5,7 @@
 //     authority, host name or wall clock takes part.
 //   - Frames on one Conn arrive in order and without gaps, until the Conn closes.
 //   - Every queue has a limit in bytes, and every received frame a limit that the receiver chooses.
+//   - All connections that a Server accepts share its limits on descriptors and memory; see limiter.
 package transport
 
 import (

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"container/list"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -13,18 +12,21 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/descriptors"
 )
 
 const (
-	// maxPendingHandshakes bounds the memory of unauthenticated connections. A further one evicts
-	// the oldest, so that stalled handshakes cannot lock out new clients.
-	maxPendingHandshakes = 4096
+	// defaultMaxConnections bounds the authenticated connections, unless RLIMIT_NOFILE allows fewer.
+	defaultMaxConnections = 1 << 16
+	// maxClientCertificateBytes bounds a client's X.509 chain, whose parsed form can be 70 times as large.
+	maxClientCertificateBytes = 1 << 10
 	// acceptRetryDelay follows an Accept error, such as a lack of file descriptors.
 	acceptRetryDelay = 20 * time.Millisecond
 )
 
-// Handler serves one connection of a raw protocol. It must check conn.GetPeerKey itself. The server
-// closes conn when the handler returns or ctx ends.
+// Handler serves one connection of a raw protocol. It must check the client's credential itself, and then
+// call Lease.Authenticate. The server closes conn when the handler returns or ctx ends.
 type Handler func(ctx context.Context, conn *Conn)
 
 // Server serves several protocols on one port, selected by ALPN. Register them before Serve.
@@ -32,17 +34,37 @@ type Server struct {
 	config      *tls.Config
 	handlers    map[string]Handler
 	httpHandler http.Handler
-
-	mutex      sync.Mutex
-	handshakes list.List // Of net.Conn, oldest first. Guarded by mutex.
+	limiter     *limiter
 }
 
 // NewServer returns a server that proves ownKey.
 func NewServer(ownKey ed25519.PrivateKey) *Server {
 	config := newTLSConfig(ownKey)
 	config.ClientAuth = tls.RequestClientCert
-	return &Server{config: config, handlers: make(map[string]Handler)}
+	config.VerifyConnection = checkClientCertificateSize
+	server := &Server{config: config, handlers: make(map[string]Handler)}
+	server.SetMaxConnections(defaultMaxConnections)
+	return server
 }
+
+func checkClientCertificateSize(state tls.ConnectionState) error {
+	chainBytes := 0
+	for _, certificate := range state.PeerCertificates {
+		chainBytes += len(certificate.Raw)
+	}
+	if chainBytes > maxClientCertificateBytes {
+		return fmt.Errorf("client's X.509 chain has %d bytes, the limit is %d", chainBytes, maxClientCertificateBytes)
+	}
+	return nil
+}
+
+// SetMaxConnections bounds the authenticated connections. RLIMIT_NOFILE may allow fewer. Call it before Serve.
+func (s *Server) SetMaxConnections(maxCount int) {
+	s.limiter = newLimiter(descriptors.GetBudget().AcceptedCount, maxCount)
+}
+
+// GetStats returns the gauges and counters of the accepted connections.
+func (s *Server) GetStats() ConnectionStats { return s.limiter.getStats() }
 
 // Handle registers the handler of a raw protocol, whose name should end in a version.
 func (s *Server) Handle(protocol string, handler Handler) { s.handlers[protocol] = handler }
@@ -71,7 +93,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			group.Go(func() { s.serveSocket(ctx, socket, web, &group) })
+			lease := s.limiter.admitSocket(socket)
+			group.Go(func() { s.serveSocket(ctx, lease, web, &group) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -82,11 +105,12 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-func (s *Server) serveSocket(ctx context.Context, socket net.Conn, web *httpListener, group *sync.WaitGroup) {
+func (s *Server) serveSocket(ctx context.Context, socket *Lease, web *httpListener, group *sync.WaitGroup) {
 	stream := tls.Server(socket, s.config)
-	if err := s.runHandshake(ctx, stream); err != nil {
+	if err := runHandshake(ctx, stream); err != nil {
 		_ = socket.Close()
 	} else if handler := s.handlers[stream.ConnectionState().NegotiatedProtocol]; handler != nil {
+		ctx := context.WithValue(ctx, leaseKey{}, socket)
 		// The handshake grew this goroutine's stack; a new one stays small.
 		group.Go(func() { serveConn(ctx, newSecureConn(stream), func(conn *Conn) { handler(ctx, conn) }) })
 	} else if web == nil || !web.offerConnection(stream) {
@@ -94,18 +118,7 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn, web *httpList
 	}
 }
 
-func (s *Server) runHandshake(ctx context.Context, stream *tls.Conn) error {
-	s.mutex.Lock()
-	if s.handshakes.Len() >= maxPendingHandshakes {
-		_ = s.handshakes.Remove(s.handshakes.Front()).(net.Conn).Close()
-	}
-	element := s.handshakes.PushBack(stream.NetConn())
-	s.mutex.Unlock()
-	defer func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.handshakes.Remove(element)
-	}()
+func runHandshake(ctx context.Context, stream *tls.Conn) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	return stream.HandshakeContext(ctx)

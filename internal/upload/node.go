@@ -32,11 +32,7 @@ type NodeOptions struct {
 }
 
 // Node is a worker's end of the protocol: it receives inputs, and exchanges them with other workers.
-type Node struct {
-	pool *pool
-	// putCount is the number of HTTP uploads in progress.
-	putCount atomic.Int32
-}
+type Node struct{ pool *pool }
 
 // NewNode returns a Node without connections. The caller must Close it.
 func NewNode(options NodeOptions) *Node {
@@ -79,8 +75,7 @@ func (n *Node) PushInline(peer *record.Endpoint, requestDigest record.Digest, bu
 	if frame == nil {
 		frame = encodeInline(inputHeader{requestDigest: requestDigest}, buffer.data)
 	} else {
-		// Nothing reports the end of the write, so the reference stays and the array is never reused.
-		buffer.Retain()
+		buffer.isDetached.Store(true) // Nothing reports the end of the write.
 	}
 	n.pool.getSession(peer, false).sendUntracked(kindInline, frame)
 }

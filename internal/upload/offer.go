@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -22,10 +23,12 @@ type Offer struct {
 	RequestDigest record.Digest
 	// PeerKey is the sender's TLS key, or zero.
 	PeerKey record.PublicKey
-	// ConnectionID tells a Node's frame connections apart. It is zero for every HTTP upload.
-	ConnectionID uint64
-	InputBytes   int
-	NoForward    bool
+	// ConnectionKey tells a Node's connections apart. It is comparable.
+	ConnectionKey any
+	// Lease is that of the connection, for the Handler to authenticate.
+	Lease      *transport.Lease
+	InputBytes int
+	NoForward  bool
 	// Authorization is the device's signature over an Authorization, or zero.
 	Authorization record.Signature
 	// Inline is the whole input if it has at most MaxInlineBytes. Such an offer takes no Accept.
@@ -63,14 +66,15 @@ func (o *Offer) setInline(buffer *Buffer) {
 	o.InputDigest = sha256.Sum256(o.Inline.data)
 }
 
-// receiveChunk appends at most maxBytes to target, which readFull fills, and returns their count.
-func (o *Offer) receiveChunk(target *Buffer, maxBytes int, readFull func([]byte) error) (int, error) {
+// receiveChunk appends at most maxBytes to the target, which readFull fills. The caller has a reference to it.
+func (o *Offer) receiveChunk(maxBytes int, readFull func([]byte) error) error {
+	target := o.target
 	if !o.fast {
 		maxBytes = min(maxBytes, slowChunkBytes)
 	}
 	chunk, start := target.getUnfilled(min(maxBytes, receiveChunkBytes)), time.Now()
 	if err := readFull(chunk); err != nil {
-		return 0, err
+		return err
 	}
 	o.fast = time.Since(start) < slowChunkDuration
 	target.markFilled(len(chunk))
@@ -81,5 +85,5 @@ func (o *Offer) receiveChunk(target *Buffer, maxBytes int, readFull func([]byte)
 	if target.IsComplete() {
 		o.hash.Sum(o.InputDigest[:0])
 	}
-	return len(chunk), nil
+	return nil
 }

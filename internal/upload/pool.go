@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// maxSessions bounds a pool. A further session closes the least recently active one.
-	maxSessions = 4096
+	// maxSessions bounds a pool. A further session closes the least recently active one. It exceeds what a
+	// worker's transport.Server accepts plus two sessions for each peer, so no client can make it bind.
+	maxSessions = 1 << 14
 	// The dialing side expires a connection first, so that it never sends into one that is closing.
 	dialedIdleTimeout   = 4 * time.Minute
 	acceptedIdleTimeout = 5 * time.Minute
@@ -55,10 +56,9 @@ type pool struct {
 	group     sync.WaitGroup
 
 	// mutex is never taken under a session's mutex.
-	mutex            sync.Mutex
-	routes           map[route]*session    // Guarded by mutex.
-	sessions         map[*session]struct{} // Guarded by mutex.
-	lastConnectionID uint64                // Guarded by mutex.
+	mutex    sync.Mutex
+	routes   map[route]*session    // Guarded by mutex.
+	sessions map[*session]struct{} // Guarded by mutex.
 }
 
 func newPool(options ClientOptions) *pool {
@@ -105,6 +105,7 @@ func (p *pool) getSession(peer *record.Endpoint, bulk bool) *session {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if s := p.routes[route{peerKey: peer.TLSKey, bulk: bulk}]; s != nil {
+		s.lease.Authenticate(transport.Account(peer.Worker.Owner))
 		return s
 	}
 	dialRoute := route{peerKey: peer.TLSKey, address: peer.Address, bulk: bulk}
@@ -120,8 +121,7 @@ func (p *pool) getSession(peer *record.Endpoint, bulk bool) *session {
 }
 
 func (p *pool) addSessionLocked(r route, idleTimeout time.Duration) *session {
-	p.lastConnectionID++
-	s := &session{pool: p, route: r, connectionID: p.lastConnectionID, idleTimeout: idleTimeout}
+	s := &session{pool: p, route: r, idleTimeout: idleTimeout}
 	if p.ctx.Err() != nil {
 		s.err = ErrClosed
 		return s
@@ -174,6 +174,7 @@ func (p *pool) serveConn(conn *transport.Conn, bulk bool) {
 	peerKey, _ := conn.GetPeerKey()
 	p.mutex.Lock()
 	s := p.addSessionLocked(route{peerKey: peerKey, bulk: bulk}, acceptedIdleTimeout)
+	s.lease = conn.GetLease()
 	p.mutex.Unlock()
 	p.runSession(s, conn)
 }

@@ -9,14 +9,12 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/transport"
 )
 
-const (
-	// authorizationHeader carries Offer.Authorization in hexadecimal.
-	authorizationHeader = "Tallyport-Upload-Authorization"
-	// maxPuts bounds the HTTP uploads in progress.
-	maxPuts = 4096
-)
+// authorizationHeader carries Offer.Authorization in hexadecimal.
+const authorizationHeader = "Tallyport-Upload-Authorization"
 
 var errBrokenBody = errors.New("request body is incomplete")
 
@@ -45,14 +43,10 @@ func (p *putResponder) finishOffer(_ *Offer, err error) {
 // servePut serves PUT /v1/inputs/{digest}, for devices without the SDK.
 func (n *Node) servePut(response http.ResponseWriter, request *http.Request) {
 	responder := &putResponder{accepted: make(chan struct{}), finished: make(chan struct{})}
-	offer := &Offer{responder: responder}
+	lease := transport.GetLease(request.Context())
+	offer := &Offer{ConnectionKey: lease, Lease: lease, responder: responder}
 	if status, err := parsePut(request, offer); err != nil {
 		http.Error(response, err.Error(), status)
-		return
-	}
-	defer n.putCount.Add(-1)
-	if n.putCount.Add(1) > maxPuts {
-		writePutResult(response, ErrNoRoom)
 		return
 	}
 	controller := http.NewResponseController(response)
@@ -97,10 +91,12 @@ func parsePut(request *http.Request, offer *Offer) (int, error) {
 
 func (n *Node) receivePut(offer *Offer, responder *putResponder, readFull func([]byte) error) error {
 	if offer.InputBytes <= MaxInlineBytes {
-		buffer := newInlineBuffer(offer.InputBytes)
-		if err := readFull(buffer.data); err != nil {
+		input, err := transport.ReadIncrementally(offer.InputBytes, readFull)
+		if err != nil {
 			return err
 		}
+		buffer := newInlineBuffer(offer.InputBytes)
+		copy(buffer.data, input)
 		offer.setInline(buffer)
 	}
 	n.pool.handler.HandleOffer(offer)
@@ -118,7 +114,7 @@ func (n *Node) receivePut(offer *Offer, responder *putResponder, readFull func([
 			return responder.err
 		default:
 		}
-		if _, err := offer.receiveChunk(offer.target, receiveChunkBytes, readFull); err != nil {
+		if err := offer.receiveChunk(receiveChunkBytes, readFull); err != nil {
 			n.pool.handler.HandleInput(offer, err)
 			return err
 		}

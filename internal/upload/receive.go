@@ -2,7 +2,10 @@ package upload
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -10,6 +13,9 @@ import (
 
 // maxControlBytes is the size of the largest frame without input bytes, an offerMessage.
 const maxControlBytes = inputHeaderBytes + 4 + 64
+
+// discardChunkBytes is the buffer for the data frames of a transfer that has ended.
+const discardChunkBytes = 1 << 10
 
 // receiver is the state of a session's receiving goroutine.
 type receiver struct {
@@ -50,7 +56,8 @@ func (r *receiver) newOffer(header *inputHeader) *Offer {
 	return &Offer{
 		RequestDigest: header.requestDigest,
 		PeerKey:       r.route.peerKey,
-		ConnectionID:  r.connectionID,
+		ConnectionKey: r.session,
+		Lease:         r.lease,
 		NoForward:     header.noForward,
 		responder:     r.session,
 		id:            header.id,
@@ -61,8 +68,8 @@ func (r *receiver) receiveInline(bodyBytes int) error {
 	if bodyBytes < inputHeaderBytes || bodyBytes > inputHeaderBytes+MaxInlineBytes {
 		return fmt.Errorf("inline frame has %d bytes, expected %d to %d", bodyBytes, inputHeaderBytes, inputHeaderBytes+MaxInlineBytes)
 	}
-	buffer := newInlineBuffer(bodyBytes - inputHeaderBytes)
-	if err := r.conn.ReceiveBody(buffer.frame); err != nil {
+	buffer, err := r.receiveInlineBody(bodyBytes)
+	if err != nil {
 		return err
 	}
 	var header inputHeader
@@ -74,6 +81,18 @@ func (r *receiver) receiveInline(bodyBytes int) error {
 	r.pool.receivedBytes.Add(uint64(offer.InputBytes))
 	r.pool.handler.HandleOffer(offer)
 	return nil
+}
+
+// receiveInlineBody takes a buffer for an anonymous sender only once all bytes have arrived.
+func (r *receiver) receiveInlineBody(bodyBytes int) (buffer *Buffer, err error) {
+	var received []byte
+	if r.lease.IsAnonymous() {
+		if received, err = transport.ReadIncrementally(bodyBytes, r.conn.ReceiveBody); err != nil {
+			return nil, err
+		}
+	}
+	buffer = newInlineBuffer(bodyBytes - inputHeaderBytes)
+	return buffer, r.conn.ReceiveBody(buffer.frame[copy(buffer.frame, received):])
 }
 
 func (r *receiver) receiveControl(kind uint8, bodyBytes int) error {
@@ -177,34 +196,51 @@ func (r *receiver) receiveData(bodyBytes int) error {
 		r.mutex.Unlock()
 		return r.discardBody(bodyBytes)
 	}
-	target := offer.target
-	target.Retain()
+	r.filling = offer
+	offer.target.Retain()
 	r.mutex.Unlock()
-	defer target.Release()
-	if bodyBytes == 0 || len(target.getUnfilled(bodyBytes)) < bodyBytes {
-		return fmt.Errorf("data frame of %d bytes is empty or exceeds the offered %d bytes", bodyBytes, offer.InputBytes)
+	unreadBytes, err := r.fillTarget(offer, bodyBytes)
+	r.mutex.Lock()
+	isInterrupted := r.filling == nil
+	r.filling = nil
+	r.mutex.Unlock()
+	offer.target.Release()
+	if isInterrupted && (err == nil || errors.Is(err, os.ErrDeadlineExceeded)) {
+		_ = r.conn.SetReadDeadline(time.Time{}) // A closed conn fails the next read.
+		return r.discardBody(unreadBytes)
 	}
-	for bodyBytes > 0 {
-		byteCount, err := offer.receiveChunk(target, bodyBytes, r.conn.ReceiveBody)
-		if err != nil {
-			return err
-		}
-		bodyBytes -= byteCount
-		r.markHeard()
-	}
-	if target.IsComplete() {
+	if err == nil && offer.target.IsComplete() {
 		r.pool.handler.HandleInput(offer, nil)
 	}
-	return nil
+	return err
+}
+
+// fillTarget appends a data frame to the target of offer. finishOffer interrupts it with a read deadline.
+func (r *receiver) fillTarget(offer *Offer, bodyBytes int) (unreadBytes int, err error) {
+	if bodyBytes == 0 || len(offer.target.getUnfilled(bodyBytes)) < bodyBytes {
+		return 0, fmt.Errorf("data frame of %d bytes is empty or exceeds the offered %d bytes", bodyBytes, offer.InputBytes)
+	}
+	readFull := func(chunk []byte) error {
+		byteCount, err := r.conn.ReceiveBodyUntilDeadline(chunk)
+		bodyBytes -= byteCount
+		return err
+	}
+	for bodyBytes > 0 {
+		if err := offer.receiveChunk(bodyBytes, readFull); err != nil {
+			return bodyBytes, err
+		}
+		r.markHeard()
+	}
+	return 0, nil
 }
 
 func (r *receiver) discardBody(bodyBytes int) error {
-	scratch := NewBuffer(MaxInlineBytes)
-	defer scratch.Release()
-	for ; bodyBytes > 0; bodyBytes -= MaxInlineBytes {
-		if err := r.conn.ReceiveBody(scratch.getUnfilled(bodyBytes)); err != nil {
+	scratch := make([]byte, min(bodyBytes, discardChunkBytes))
+	for ; bodyBytes > 0; bodyBytes -= len(scratch) {
+		if err := r.conn.ReceiveBody(scratch[:min(bodyBytes, len(scratch))]); err != nil {
 			return err
 		}
+		r.heard.Store(true)
 	}
 	return nil
 }
@@ -231,6 +267,11 @@ func (s *session) finishOffer(offer *Offer, err error) {
 			return
 		}
 		delete(s.incoming, offer.id)
+	}
+	if s.filling == offer {
+		// Otherwise a sender that stops inside a frame would keep the target in memory.
+		s.filling = nil
+		_ = s.conn.SetReadDeadline(time.Now()) // It fails only if conn is closed, which also ends the read.
 	}
 	s.sendStatusLocked(offer.id, getStatusCode(err), 0)
 }

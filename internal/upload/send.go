@@ -158,7 +158,8 @@ func (s *session) sendChunks(conn *transport.Conn) {
 		err := conn.SendBlocking(ctx, kindData, chunk)
 		cancel()
 		if err != nil {
-			// conn may still read chunk, so the reference stays and the array is never reused.
+			transfer.buffer.isDetached.Store(true) // conn may still read chunk.
+			transfer.buffer.Release()
 			return
 		}
 		transfer.buffer.Release()

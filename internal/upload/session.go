@@ -29,10 +29,10 @@ type queuedFrame struct {
 
 // session multiplexes transfers on one connection. An idle session has one goroutine and no timer.
 type session struct {
-	pool         *pool
-	route        route
-	connectionID uint64
-	idleTimeout  time.Duration
+	pool        *pool
+	route       route
+	lease       *transport.Lease // Nil for a dialed connection.
+	idleTimeout time.Duration
 	// lastActive is the time.Duration from pool.startTime to the last frame in either direction.
 	lastActive atomic.Int64
 	// heard is set by each received frame and cleared by each tick.
@@ -46,6 +46,7 @@ type session struct {
 	lastID   transferID               // Of the newest outgoing transfer.
 	outgoing map[transferID]*Transfer // Transfers that wait for a final status.
 	incoming map[transferID]*Offer    // Offers that wait for Finish.
+	filling  *Offer                   // The offer into whose target the receiving goroutine reads.
 	sending  bool                     // Whether a goroutine runs sendChunks.
 	timer    *time.Timer              // Calls runTick.
 	ticking  bool                     // Whether timer is set.

@@ -26,7 +26,7 @@ type earlyOffers struct {
 	queue           list.List // Of earlyOffer, oldest first.
 	byDigest        map[record.Digest][]*list.Element
 	totalBytes      int
-	connectionBytes map[uint64]int // By upload.Offer.ConnectionID.
+	connectionBytes map[any]int // By upload.Offer.ConnectionKey.
 	// timer is set for the oldest offer's deadline, or earlier.
 	timer *time.Timer
 }
@@ -38,7 +38,7 @@ type earlyOffer struct {
 
 // add keeps offer. The caller holds lock, which expiry takes again.
 func (e *earlyOffers) add(offer *upload.Offer, lock sync.Locker) {
-	if e.connectionBytes[offer.ConnectionID] >= maxEarlyConnectionBytes {
+	if e.connectionBytes[offer.ConnectionKey] >= maxEarlyConnectionBytes {
 		offer.Finish(upload.ErrUnknownJob)
 		return
 	}
@@ -46,7 +46,7 @@ func (e *earlyOffers) add(offer *upload.Offer, lock sync.Locker) {
 		e.rejectOldest()
 	}
 	if e.byDigest == nil {
-		e.byDigest, e.connectionBytes = make(map[record.Digest][]*list.Element), make(map[uint64]int)
+		e.byDigest, e.connectionBytes = make(map[record.Digest][]*list.Element), make(map[any]int)
 	}
 	e.chargeOffer(offer, 1)
 	element := e.queue.PushBack(earlyOffer{offer, time.Now().Add(earlyOfferTimeout)})
@@ -67,8 +67,8 @@ func (e *earlyOffers) chargeOffer(offer *upload.Offer, sign int) {
 		byteCount += offer.InputBytes
 	}
 	e.totalBytes += sign * byteCount
-	if e.connectionBytes[offer.ConnectionID] += sign * byteCount; e.connectionBytes[offer.ConnectionID] == 0 {
-		delete(e.connectionBytes, offer.ConnectionID)
+	if e.connectionBytes[offer.ConnectionKey] += sign * byteCount; e.connectionBytes[offer.ConnectionKey] == 0 {
+		delete(e.connectionBytes, offer.ConnectionKey)
 	}
 }
 

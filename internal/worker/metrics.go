@@ -1,22 +1,16 @@
 package worker
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"net"
 	"net/http"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
-const metricsTimeout = 10 * time.Second
-
-// serveMetrics serves /metrics, /healthz and /readyz until ctx ends.
-func (w *worker) serveMetrics(ctx context.Context, listener net.Listener) error {
+// newMetricsHandler returns the handler of /metrics, /healthz and /readyz.
+func (w *worker) newMetricsHandler() http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), prometheus.CollectorFunc(w.collectMetrics))
 	mux := http.NewServeMux()
@@ -29,13 +23,7 @@ func (w *worker) serveMetrics(ctx context.Context, listener net.Listener) error 
 		}
 		fmt.Fprintln(response, "ready")
 	})
-	server := &http.Server{Handler: mux, ReadTimeout: metricsTimeout, WriteTimeout: metricsTimeout}
-	defer server.Close()
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return fmt.Errorf("serving metrics_address: %w", err)
-	}
-	return nil
+	return mux
 }
 
 func (w *worker) collectMetrics(metrics chan<- prometheus.Metric) {
@@ -55,6 +43,9 @@ func (w *worker) collectMetrics(metrics chan<- prometheus.Metric) {
 	add(gauge, "input_memory_bytes", "Bytes of stored and arriving inputs.", float64(stats.InputMemoryBytes))
 	add(gauge, "input_memory_limit_bytes", "Configured input memory.", float64(w.config.InputMemoryBytes))
 	add(gauge, "connections", "Upload connections to devices and workers.", float64(stats.Connections))
+	connections := w.server.GetStats()
+	add(counter, "anonymous_evictions_total", "Anonymous connections closed to make room.", float64(connections.AnonymousEvictions))
+	add(counter, "authenticated_evictions_total", "Authenticated connections closed to make room.", float64(connections.AuthenticatedEvictions))
 	add(counter, "runs_started_total", "Kernel runs started.", float64(stats.RunsStarted))
 	add(counter, "runs_completed_total", "Kernel runs that gave an output.", float64(stats.RunsCompleted))
 	add(counter, "runs_canceled_total", "Kernel runs stopped because the log no longer needed them.", float64(stats.RunsCanceled))

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/signature"
+	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/quota"
 	"github.com/kaldmark-port/tallyport/record"
@@ -28,6 +29,15 @@ type sender struct {
 	account quota.Account
 }
 
+// getConnectionAccount returns the account of the sender's connection. An unknown sender has shown the
+// request digest of an open job, which every owner knows, but nobody outside the consortium.
+func (s sender) getConnectionAccount() transport.Account {
+	if s.kind == senderAnonymous {
+		return transport.AccountShared
+	}
+	return transport.Account(s.account)
+}
+
 // reception is an accepted offer whose bytes are arriving. It has one reference to buffer.
 type reception struct {
 	sender sender
@@ -47,6 +57,11 @@ func (w *worker) HandleOffer(offer *upload.Offer) {
 		w.mutex.Lock()
 		t = w.tasks[offer.RequestDigest]
 	}
+	var from sender
+	if t != nil {
+		from = t.identifySender(offer, fromDevice)
+		offer.Lease.Authenticate(from.getConnectionAccount())
+	}
 	switch {
 	case t == nil && w.seat == nil:
 		offer.Finish(upload.ErrUnknownJob)
@@ -61,9 +76,9 @@ func (w *worker) HandleOffer(offer *upload.Offer) {
 		if offer.PeerKey == (record.PublicKey{}) {
 			w.holdLateInlineLocked(t)
 		}
-		offer.Finish(w.storeInputLocked(t, offer.Inline, offer.NoForward))
+		offer.Finish(w.storeInputLocked(t, offer.Inline, offer))
 	default:
-		w.acceptOfferLocked(t, offer, fromDevice)
+		w.acceptOfferLocked(t, offer, from)
 	}
 }
 
@@ -72,12 +87,20 @@ func (w *worker) verifyAuthorization(offer *upload.Offer, deviceKey record.Publi
 	return signature.VerifyDevice(deviceKey, w.config.Manifest.ID().AppendLayout(nil, &authorization), offer.Authorization)
 }
 
-func (w *worker) acceptOfferLocked(t *task, offer *upload.Offer, fromDevice bool) {
-	from, limit := sender{kind: senderAnonymous, account: quota.Anonymous}, maxAnonymousReceptions
+func (t *task) identifySender(offer *upload.Offer, fromDevice bool) sender {
 	if fromDevice {
-		from, limit = sender{kind: senderDevice, account: t.getAccount()}, 1
-	} else if peer := t.findPeer(offer.PeerKey); peer != nil {
-		from, limit = sender{kind: senderWorker, key: offer.PeerKey, account: quota.Account(peer.Worker.Owner)}, 1
+		return sender{kind: senderDevice, account: t.getAccount()}
+	}
+	if peer := t.findPeer(offer.PeerKey); peer != nil {
+		return sender{kind: senderWorker, key: offer.PeerKey, account: quota.Account(peer.Worker.Owner)}
+	}
+	return sender{kind: senderAnonymous, account: quota.Anonymous}
+}
+
+func (w *worker) acceptOfferLocked(t *task, offer *upload.Offer, from sender) {
+	limit := 1
+	if from.kind == senderAnonymous {
+		limit = maxAnonymousReceptions
 	}
 	same := slices.DeleteFunc(slices.Clone(t.receptions), func(r *reception) bool { return r.sender != from })
 	if len(same) >= limit {
@@ -124,25 +147,26 @@ func (w *worker) HandleInput(offer *upload.Offer, err error) {
 		w.finishReceptionLocked(t, r, err)
 		return
 	}
-	w.removeReceptionLocked(t, r)
-	if err = w.storeInputLocked(t, r.buffer, offer.NoForward); err != nil {
-		t.cancelPushes(r.buffer)
+	t.removeReception(r)
+	w.memory.Release(r.sender.account, t.getInputBytes())
+	if err = w.storeInputLocked(t, r.buffer, offer); err != nil {
+		w.memory.Acquire(r.sender.account, t.getInputBytes()) // It fits, since nothing else was charged.
+		w.finishReceptionLocked(t, r, err)
+		return
 	}
-	offer.Finish(err)
+	offer.Finish(nil)
 }
 
-// removeReceptionLocked passes the reference to r.buffer to the caller, uncharged.
-func (w *worker) removeReceptionLocked(t *task, r *reception) {
+func (t *task) removeReception(r *reception) {
 	t.receptions = slices.DeleteFunc(t.receptions, func(other *reception) bool { return other == r })
-	w.memory.Release(r.sender.account, t.getInputBytes())
 }
 
 // finishReceptionLocked discards r, and gives its sender result.
 func (w *worker) finishReceptionLocked(t *task, r *reception, result error) {
-	w.removeReceptionLocked(t, r)
+	t.removeReception(r)
 	r.offer.Finish(result)
 	t.cancelPushes(r.buffer)
-	r.buffer.Release()
+	w.releaseBufferLocked(r.buffer, r.sender.account, t.getInputBytes())
 }
 
 func (w *worker) finishReceptionsLocked(t *task, result error) {

@@ -1,20 +1,21 @@
 package worker
 
 import (
+	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/quota"
 )
 
-// storeInputLocked makes the verified buffer t's input, and takes over the caller's reference.
-func (w *worker) storeInputLocked(t *task, buffer *upload.Buffer, noForward bool) error {
+// storeInputLocked makes the verified buffer t's input. Unless it fails, it takes over the caller's reference.
+func (w *worker) storeInputLocked(t *task, buffer *upload.Buffer, offer *upload.Offer) error {
+	offer.Lease.Authenticate(transport.Account(t.getDeviceOwner())) // The input is an unsigned upload's credential.
 	if !w.acquireMemoryLocked(t.getAccount(), t.getInputBytes()) {
-		buffer.Release()
 		if t.needsInput() {
 			w.declineLocked(t)
 		}
 		return upload.ErrNoRoom
 	}
-	t.input, t.noForward = buffer, noForward
+	t.input, t.noForward = buffer, offer.NoForward
 	t.stopLateTimer()
 	w.stopPullsLocked(t)
 	w.finishReceptionsLocked(t, nil)
@@ -33,10 +34,22 @@ func (w *worker) dropInputLocked(t *task) {
 		return
 	}
 	t.cancelPushes(t.input)
-	t.input.Release()
+	w.releaseBufferLocked(t.input, t.getAccount(), t.getInputBytes())
 	t.input = nil
-	w.memory.Release(t.getAccount(), t.getInputBytes())
 	delete(w.evictable, t)
+}
+
+// releaseBufferLocked drops the worker's reference. account stays charged while a read, a write or a
+// kernel has another, since a peer can stall the first two.
+func (w *worker) releaseBufferLocked(buffer *upload.Buffer, account quota.Account, byteCount int) {
+	isFree := buffer.ReleaseOrNotify(func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.memory.Release(account, byteCount)
+	})
+	if isFree {
+		w.memory.Release(account, byteCount)
+	}
 }
 
 // markEvictableLocked notes that no run needs t's input. A relay's stays, for replicas yet to be added.

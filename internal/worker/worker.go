@@ -4,7 +4,7 @@
 //   - A kernel runs only on bytes whose size and SHA-256 are the request's.
 //   - A task takes memory only once a sender offers its input, and a slot only once it has the input.
 //   - Each sender of an input has a buffer of its own, charged to that sender's owner. The first
-//     verified transfer wins.
+//     verified transfer wins. A buffer is charged until its last reference is released.
 //   - An input is sent only to the job's replicas, at addresses from the own seat.
 //   - Nothing is durable. Outputs are kept until their job ends, to report them to a restarted seat.
 //
@@ -30,6 +30,9 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 	"github.com/kaldmark-port/tallyport/record"
 )
+
+// maxConnections bounds the accepted connections of devices and other workers.
+const maxConnections = 4096
 
 // Options holds a worker's dependencies. The zero value is the product.
 type Options struct {
@@ -62,6 +65,7 @@ type worker struct {
 	config *config.Worker
 	Options
 	publicKey record.PublicKey
+	server    *transport.Server
 	node      *upload.Node
 	peerLists chan []record.Endpoint
 	// runGroup counts the goroutines that hold a slot.
@@ -108,11 +112,9 @@ func Run(ctx context.Context, cfg *config.Worker, options Options) error {
 		if err != nil {
 			return fmt.Errorf("listening on metrics_address: %w", err)
 		}
-		group.Go(func() error { return w.serveMetrics(serveCtx, metricsListener) })
+		group.Go(func() error { return w.server.ServePlainHTTP(serveCtx, metricsListener, w.newMetricsHandler()) })
 	}
-	server := transport.NewServer(cfg.Key)
-	w.node.Register(server)
-	group.Go(func() error { return server.Serve(serveCtx, listener) })
+	group.Go(func() error { return w.server.Serve(serveCtx, listener) })
 	for _, maintain := range []func(context.Context){w.maintainSeatLink, w.maintainPeerConnections} {
 		group.Go(func() error {
 			maintain(serveCtx)
@@ -155,6 +157,7 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 		config:    cfg,
 		Options:   options,
 		publicKey: record.GetPublicKey(cfg.Key),
+		server:    transport.NewServer(cfg.Key),
 		peerLists: make(chan []record.Endpoint, 1),
 		tasks:     make(map[record.Digest]*task),
 		evictable: make(map[*task]struct{}),
@@ -168,6 +171,8 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 		Handler:       w,
 		ReceivedBytes: &options.Counters.inputBytesReceived,
 	})
+	w.server.SetMaxConnections(maxConnections)
+	w.node.Register(w.server)
 	options.Counters.worker.Store(w)
 	return w
 }

@@ -125,6 +125,7 @@ func newSeat(settings *seatConfig, output io.Writer) (*seat, error) {
 }
 
 func (s *seat) receiveRequests(ctx context.Context, conn *transport.Conn) {
+	conn.GetLease().Authenticate(transport.AccountExempt)
 	buffer := make([]byte, maxFrameBytes)
 	for {
 		_, bodyBytes, err := conn.ReceiveHeader(maxFrameBytes)

@@ -12,6 +12,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/internal/signature"
+	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -95,6 +96,7 @@ func (s *Server) authorizeCall(request *http.Request) (deviceprotocol.Query, err
 		s.limits.delayAfterFailures(request.Context(), request.RemoteAddr, 1)
 		return query, convertHintToError(convertVerdict(*failure))
 	}
+	transport.GetLease(request.Context()).Authenticate(transport.Account(query.Principal.Owner))
 	return query, nil
 }
 

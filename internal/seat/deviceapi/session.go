@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
+	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -68,6 +69,7 @@ type session struct {
 	ctx           context.Context
 	cancel        context.CancelFunc
 	remoteAddress string
+	lease         *transport.Lease
 	send          func([]deviceprotocol.Answer) error
 	goroutines    sync.WaitGroup
 
@@ -82,7 +84,7 @@ type session struct {
 }
 
 func (s *Server) newSession(ctx context.Context, remoteAddress string, send func([]deviceprotocol.Answer) error) *session {
-	current := &session{server: s, remoteAddress: remoteAddress, send: send, subscriptions: map[uint32]*subscription{}}
+	current := &session{server: s, remoteAddress: remoteAddress, lease: transport.GetLease(ctx), send: send, subscriptions: map[uint32]*subscription{}}
 	current.ctx, current.cancel = context.WithCancel(ctx)
 	current.progress.L = &s.mutex
 	return current
@@ -106,9 +108,22 @@ func (s *session) close() {
 	s.goroutines.Wait()
 }
 
+// authenticateConnection checks one signature for an anonymous connection. A verdict would come only after
+// the wait for the window, and a refusal says nothing about the signature.
+func (s *session) authenticateConnection(queries []deviceprotocol.Query) {
+	if !s.lease.IsAnonymous() {
+		return
+	}
+	index := slices.IndexFunc(queries, func(query deviceprotocol.Query) bool { return query.Kind != deviceprotocol.QueryCancel })
+	if index >= 0 && s.server.verifyQueries(&queries[index])[0] == nil {
+		s.lease.Authenticate(transport.AccountShared)
+	}
+}
+
 // queueQueries blocks while the client is too far ahead of its answers. It reports whether the
 // session is still open.
 func (s *session) queueQueries(queries ...deviceprotocol.Query) bool {
+	s.authenticateConnection(queries)
 	s.server.mutex.Lock()
 	defer s.server.mutex.Unlock()
 	for s.unansweredCount >= maxUnansweredQueries && !s.closed {
@@ -312,6 +327,10 @@ func (s *session) queueVerdicts(subscriptions []*subscription, verdicts []intake
 		default:
 			current.counted = true
 			*ownerCount++
+			// Every seat can replay the submissions that it has seen in a block.
+			if verdict.IsNew || !current.query.Kind.IsSubmit() {
+				s.lease.Authenticate(transport.Account(current.getOwner()))
+			}
 		}
 		s.queueEvent(event{subscription: current, verdict: verdict, first: true})
 	}

@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// maxOpenStreams bounds the streams of all connections together.
-	maxOpenStreams = 1 << 16
 	// writeTimeout bounds the write of one batch, and so how long a slow client pins ledger entries.
 	writeTimeout = 10 * time.Second
 	// idleTimeout ends a stream that has no subscription and has had no answer for this long.
@@ -108,10 +106,8 @@ func (s service) Exchange(ctx context.Context, stream *connect.BidiStream[device
 }
 
 func (s *Server) serveStream(ctx context.Context, stream batchStream) error {
+	s.openStreams.Add(1)
 	defer s.openStreams.Add(-1)
-	if s.openStreams.Add(1) > maxOpenStreams {
-		return newRefusal(limitRetryAfter, "the seat has too many open streams")
-	}
 	guard := &watchdog{abort: stream.abort}
 	guard.session = s.newSession(ctx, stream.remoteAddress, func(answers []deviceprotocol.Answer) error {
 		guard.setWriting(true)

@@ -92,6 +92,7 @@ func (d *Dispatcher) ServeConn(ctx context.Context, conn *transport.Conn) {
 		d.refuseConn(ctx, conn, err)
 		return
 	}
+	conn.GetLease().Authenticate(transport.AccountExempt)
 	d.config.Logger.Debug("worker connected", "worker", l.worker.Index, "address", conn.RemoteAddr())
 	conn.EnableKeepalive(seatlink.KeepaliveInterval, seatlink.SilenceTimeout)
 	err = d.receiveMessages(l)

@@ -279,5 +279,5 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, chec
 		submission.HeadStartMs = uint16(max(min(in.orderingTime, answerTimeout).Milliseconds(), 1))
 	}
 	in.unplaced = append(in.unplaced, submission)
-	return Verdict{Code: Pending}
+	return Verdict{Code: Pending, IsNew: true}
 }

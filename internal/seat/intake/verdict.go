@@ -30,4 +30,6 @@ type Verdict struct {
 	Sequence uint64
 	// Height is the log height that the seat had applied. It may not be final yet.
 	Height uint64
+	// IsNew marks the Pending verdict that admitted the request, as opposed to one on a copy of it.
+	IsNew bool
 }

@@ -25,15 +25,16 @@ const namePrefix = "tallyport_seat_"
 
 // Snapshot is the state of a seat's parts at one scrape.
 type Snapshot struct {
-	Status     *devicev1.Status
-	Engine     engine.Stats
-	Mesh       transport.MeshStats
-	Scheduler  scheduler.Stats
-	Intake     intake.Stats
-	DeviceAPI  deviceapi.Stats
-	Dispatch   dispatch.Stats
-	Ledger     ledger.Stats
-	AckLatency histogram.Histogram
+	Status      *devicev1.Status
+	Engine      engine.Stats
+	Connections transport.ConnectionStats
+	Mesh        transport.MeshStats
+	Scheduler   scheduler.Stats
+	Intake      intake.Stats
+	DeviceAPI   deviceapi.Stats
+	Dispatch    dispatch.Stats
+	Ledger      ledger.Stats
+	AckLatency  histogram.Histogram
 	// FallbackJobCount is zero without an external policy.
 	FallbackJobCount uint64
 	// Disk is zero if the file system does not report its size.
@@ -70,6 +71,7 @@ func collectSnapshot(out output, snapshot *Snapshot) {
 	collectOwners(out, snapshot)
 	collectJobs(out, snapshot)
 	collectDevices(out, snapshot)
+	collectConnections(out, &snapshot.Connections)
 	collectWorkers(out, &snapshot.Dispatch)
 	collectConsensus(out, snapshot)
 	collectStorage(out, snapshot)

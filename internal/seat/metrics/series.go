@@ -10,6 +10,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
+	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -97,6 +98,14 @@ func collectDevices(out output, snapshot *Snapshot) {
 	out.addCounter("device_refusals_total", "Answers that were a retry-after.", api.Refusals)
 	out.addCounter("device_unauthorized_total", "Answers that rejected a credential.", api.Unauthorized)
 	out.addCounter("device_slow_streams_total", "Streams closed because the client did not read.", api.SlowStreams)
+}
+
+func collectConnections(out output, stats *transport.ConnectionStats) {
+	out.addGauge("anonymous_connections", "Accepted connections that have shown no credential.", float64(stats.AnonymousCount))
+	out.addGauge("authenticated_connections", "Accepted connections that have shown a credential.", float64(stats.AuthenticatedCount))
+	out.addGauge("authenticated_connections_limit", "Most authenticated connections, given the limit on open files.", float64(stats.MaxAuthenticatedCount))
+	out.addCounter("anonymous_evictions_total", "Anonymous connections closed to make room.", stats.AnonymousEvictions)
+	out.addCounter("authenticated_evictions_total", "Authenticated connections closed to make room.", stats.AuthenticatedEvictions)
 }
 
 func collectWorkers(out output, stats *dispatch.Stats) {

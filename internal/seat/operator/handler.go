@@ -7,16 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -26,10 +25,7 @@ const (
 	archivePath     = "/v1/ledger/archive"
 	prunePath       = "/v1/ledger/prune"
 
-	maxBodyBytes   = 16 << 20
-	maxHeaderBytes = 16 << 10
-	readTimeout    = 30 * time.Second
-	idleTimeout    = 2 * time.Minute
+	maxBodyBytes = 16 << 20
 )
 
 // Config holds the dependencies of the endpoint.
@@ -52,23 +48,6 @@ type statusError struct {
 	error
 }
 
-// Serve serves the endpoint on listener until ctx ends, and then returns nil.
-func Serve(ctx context.Context, listener net.Listener, config Config) error {
-	server := &http.Server{
-		Handler:           NewHandler(config),
-		ReadHeaderTimeout: readTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    maxHeaderBytes,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
-	}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return fmt.Errorf("operator endpoint: %w", err)
-	}
-	return nil
-}
-
 // NewHandler returns the endpoint's handler.
 func NewHandler(config Config) http.Handler {
 	mux := http.NewServeMux()
@@ -89,6 +68,9 @@ func NewHandler(config Config) http.Handler {
 		if !config.isAllowedHost(request.Host) {
 			http.Error(writer, "Host header must be an IP address, localhost or the host of operator_address", http.StatusForbidden)
 			return
+		}
+		if HasToken(request, config.Token) {
+			transport.GetLease(request.Context()).Authenticate(transport.AccountExempt)
 		}
 		mux.ServeHTTP(writer, request)
 	})

@@ -55,6 +55,7 @@ func (s *Server) ServeConn(ctx context.Context, conn *transport.Conn) {
 	}
 	// Every chunk is charged in full, so that small requests are not free.
 	sendChunk := func(chunk []byte) error {
+		conn.GetLease().Authenticate(transport.AccountExempt) // The two mutexes bound the connections of peer.
 		if err := peer.limiter.WaitN(ctx, chunkBytes); err != nil {
 			return err
 		}

@@ -49,15 +49,15 @@ func Start(t testing.TB) *Consortium {
 	for owner := range record.Owner(record.OwnerCount) {
 		seat := &Seat{log: c.Log, owner: owner, Address: c.Manifest.Owners[owner].SeatAddress}
 		seat.API = deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Owner: owner, Backend: seat, Window: seat, Ledger: seatLedger{c.Log, seat}, RewriteAnswers: seat.rewriteAnswers})
-		server := transport.NewServer(c.TLSKeys[owner])
-		seat.API.Register(server)
-		serve(server, seat.Address)
+		seat.Server = transport.NewServer(c.TLSKeys[owner])
+		seat.API.Register(seat.Server)
+		serve(seat.Server, seat.Address)
 
 		key := testconsortium.DeriveKey(fmt.Sprint("worker ", owner))
 		worker := &Worker{log: c.Log, Endpoint: record.Endpoint{Worker: record.WorkerID{Owner: owner}, Address: fmt.Sprint("127.0.0.1:", 7100+int(owner)), TLSKey: record.GetPublicKey(key)}}
 		node := upload.NewNode(upload.NodeOptions{ClientOptions: upload.ClientOptions{Network: c.Network}, Key: key, Handler: worker, ReceivedBytes: &worker.ReceivedBytes})
 		t.Cleanup(node.Close)
-		server = transport.NewServer(key)
+		server := transport.NewServer(key)
 		node.Register(server)
 		serve(server, worker.Endpoint.Address)
 		c.Seats[owner], c.Workers[owner] = seat, worker
@@ -102,6 +102,7 @@ type Faults struct {
 // Seat implements deviceapi.Backend.
 type Seat struct {
 	API     *deviceapi.Server
+	Server  *transport.Server
 	Address string
 	log     *Log
 	owner   record.Owner
@@ -202,6 +203,7 @@ type Worker struct {
 
 // HandleOffer implements upload.Handler.
 func (w *Worker) HandleOffer(offer *upload.Offer) {
+	offer.Lease.Authenticate(transport.AccountShared)
 	if offer.Inline != nil {
 		w.HandleInput(offer, nil)
 	} else {

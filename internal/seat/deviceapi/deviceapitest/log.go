@@ -187,7 +187,7 @@ func (l *Log) admitRequest(seat record.Owner, request *record.Request, digest re
 		time.AfterFunc(l.deadline, func() { l.expireJob(added) })
 	}
 	l.pending = append(l.pending, added.assignment)
-	return intake.Verdict{Code: intake.Pending}
+	return intake.Verdict{Code: intake.Pending, IsNew: true}
 }
 
 // storeInput gives the input to owner's worker, or to all replicas if that worker forwards it.
