@@ -63,6 +63,17 @@ The three attacks cost 0.7 to 1.2 s.
 Certifying payloads before ordering them was considered again. It would not have helped: all three findings concern headers, whose twins exist with empty payloads too. Only leaving the DAG
 for Simplex would remove those, at about 7 message delays for an ack instead of 5.5 and a full timeout for each slow leader.
 
+## The second independent attack
+
+Another such reader found four faults in the changed design. None refuses a needed header for good.
+
+| Test | Finding | Fix |
+|---|---|---|
+| `TestSeatsWithAFullBacklogServeTheSeatThatTheyWaitFor` | A halt, older than this design. Two seats make blocks but sign no checkpoints while a fifth honest one is away. The others' appliers block, and their engines then dropped the returning seat's requests. | Requests are answered, and the replay ends, whatever the application does. A seat also stops making blocks at half the finalizer's capacity. |
+| `TestTwinsFromAStallDoNotCauseALongerStall` | Twins admitted in a stall of 17 s exceeded the fixed limit on proven ones, and caused one of 64 s, then 512 s. | That limit grows with the square of the doublings. |
+| `TestFullSponsorAccountDoesNotExcludeAnHonestSeat`, `...DoesNotStallEveryRound` | Twins counted eight times, to shorten the fetch of a twin chain. So 17 MiB could fill an honest sponsor's account. | Twins count once. All accounts are half as large instead. |
+| `TestPendingSnapshotAtAPrunedHeightIsReported` | A seat skipped a snapshot's height that three peers called pruned, so its base round stayed behind. | A seat serves its stored snapshot's signatures after a prune too. The test now has a real seat as the honest peer, where it had a fixed message. |
+
 ## Catch-up
 
 The slow server stayed in use as long as the gap shrank at all. A threshold on speed would be one more constant to stay just above. Taking the peers in turn costs two timeouts for every four

@@ -3,7 +3,7 @@ package consensus
 import "github.com/kaldmark-port/tallyport/record"
 
 // equivocatorDivisor lowers the undelivered payload from which an author that signed twins is restricted.
-const equivocatorDivisor = 32
+const equivocatorDivisor = 16
 
 // arrival is a verified block from a peer.
 type arrival struct {

@@ -334,7 +334,7 @@ func TestCommitLoadsEvictedPayloadsAndIsLimitedForEachAuthor(t *testing.T) {
 		require.NoError(t, commit.LoadPayloads(oneLeader.Manifest, newMemoryStore(b.blocks)))
 		delivered = append(delivered, slices.DeleteFunc(commit.Blocks, func(block *Block) bool { return block.Reference.Author != 6 })...)
 	}
-	require.Equal(t, chain[:4], delivered)
+	require.Equal(t, chain[:smallLimits.getCommitBytes()/len(smallPayload)], delivered)
 	require.Equal(t, uint64(len(chain)-2), d.GetStats().EvictedPayloads)
 }
 

@@ -60,6 +60,7 @@ type Core struct {
 
 	pacer             pacer
 	hasPayload        bool
+	isPaused          bool
 	hasOpenJobs       bool
 	unpacedUntilRound uint64
 	// reproposals holds the payloads of own blocks that were collected undelivered.
@@ -209,6 +210,9 @@ func (c *Core) NotifyPayload() { c.hasPayload = true }
 
 // SetJobsOpen selects the faster heartbeat.
 func (c *Core) SetJobsOpen(open bool) { c.hasOpenJobs = open }
+
+// SetPaused stops or continues the seat's own blocks. It still follows the log and serves its peers.
+func (c *Core) SetPaused(paused bool) { c.isPaused = paused }
 
 // SetMinRoundDuration replaces Config.MinRoundDuration, within its range.
 func (c *Core) SetMinRoundDuration(duration time.Duration) {

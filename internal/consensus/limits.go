@@ -26,7 +26,7 @@ type Limits struct {
 // DefaultLimits applies if Config.Limits is zero. No limit may exceed its default.
 var DefaultLimits = Limits{
 	PayloadBytes:           MaxPayloadBytes,
-	BacklogBytes:           32 << 20,
+	BacklogBytes:           16 << 20,
 	SuspendedBytes:         16 << 20,
 	ResidentBytes:          64 << 20,
 	ResponseBytes:          2 << 20,
@@ -36,9 +36,12 @@ var DefaultLimits = Limits{
 	OverheadBytesPerSecond: 128 << 20,
 }
 
-// getAuthorBytes returns the undelivered payload of one author that peers accept on its own word, and
-// that one commit delivers. An honest author stays at half of it.
+// getAuthorBytes returns the undelivered payload of one author that peers accept on its own word. An honest
+// author stays at half of it.
 func (l *Limits) getAuthorBytes() int { return 2 * l.BacklogBytes }
+
+// getCommitBytes returns the payload of one author that one commit delivers. It is a replicated rule.
+func (l *Limits) getCommitBytes() int { return 4 * l.BacklogBytes }
 
 func (l *Limits) validate() error {
 	isInRange := func(value, maxValue int) bool { return value > 0 && value <= maxValue }

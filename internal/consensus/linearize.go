@@ -86,7 +86,7 @@ func (c *Core) deliverCommit(leaders []*vertex) {
 }
 
 // deliverBlocks returns the first block of each deliverable author and round in history. It leaves out
-// an author's payloads beyond twice what an honest one has undelivered, which bounds the commit's memory.
+// an author's payloads far beyond what an honest one has undelivered, which bounds the commit's memory.
 func (c *Core) deliverBlocks(history []*vertex) []*Block {
 	blocks := make([]*Block, 0, len(history))
 	var payloadBytes [record.OwnerCount]int
@@ -96,7 +96,7 @@ func (c *Core) deliverBlocks(history []*vertex) []*Block {
 			continue
 		}
 		c.position.markDelivered(reference)
-		if payloadBytes[reference.Author] += delivered.payloadBytes; payloadBytes[reference.Author] <= c.config.Limits.getAuthorBytes() {
+		if payloadBytes[reference.Author] += delivered.payloadBytes; payloadBytes[reference.Author] <= c.config.Limits.getCommitBytes() {
 			blocks = append(blocks, delivered.getCommitBlock())
 			c.accounts.release(delivered)
 		} else {

@@ -25,7 +25,7 @@ func (c *Core) storePayload(added *vertex) {
 	}
 	// The first block of a delivered author and round is history that a snapshot covers.
 	if isTwin := c.dag.getFirst(reference.Round, author) != added; isTwin || !c.position.isDelivered(reference) {
-		c.accounts.charge(added, isTwin)
+		c.accounts.charge(added)
 	}
 	added.undelivered = true
 	c.undeliveredBytes[author] += added.payloadBytes

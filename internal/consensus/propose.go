@@ -10,7 +10,7 @@ import (
 const (
 	// Own blocks carry no new requests from one part in backlogDivisor of Limits.BacklogBytes, or after
 	// backlogRounds without a commit.
-	backlogDivisor = 4
+	backlogDivisor = 2
 	backlogRounds  = 64
 
 	// maxClockLeadMs is how far an own block's clock may be ahead of the log clock.
@@ -23,7 +23,7 @@ const (
 // proposeBlocks makes the own blocks that are due.
 func (c *Core) proposeBlocks() {
 	c.holderQuery.isAwaiting = false
-	if !c.recovery.IsResumed() || c.isBehind() {
+	if !c.recovery.IsResumed() || c.isBehind() || c.isPaused {
 		return
 	}
 	for {

@@ -40,13 +40,8 @@ const (
 	sponsorCount          = record.OwnerCount + 1
 )
 
-const (
-	// twinCostFactor multiplies the bytes of a twin. Twins cannot be sent ahead of the block that links
-	// them, so their bytes delay a round.
-	twinCostFactor = 8
-	// stallDuration is the time without a new round after which the limits on twins and accounts give way.
-	stallDuration = 2 * idleHeartbeat
-)
+// stallDuration is the time without a new round after which the limits on twins and accounts give way.
+const stallDuration = 2 * idleHeartbeat
 
 func findSponsor(author record.Owner, holders seatSet) sponsor {
 	if holders.hasHonestSeat() {
@@ -65,11 +60,8 @@ func (a *accounts) sumBytes(author record.Owner) (total int) {
 	return total
 }
 
-func (a *accounts) charge(stored *vertex, isTwin bool) {
+func (a *accounts) charge(stored *vertex) {
 	stored.sponsor, stored.costBytes = findSponsor(stored.reference.Author, stored.holders), stored.payloadBytes
-	if isTwin {
-		stored.costBytes *= twinCostFactor
-	}
 	a[stored.reference.Author][stored.sponsor] += stored.costBytes
 }
 

@@ -13,9 +13,9 @@ const (
 
 // twinCounts counts the twins of one author and round that the seat has kept since its start.
 type twinCounts struct {
-	sponsored [sponsorCount]uint8
+	sponsored [sponsorCount]uint32
 	// stalled counts those kept only because of a stall, by signer.
-	stalled [record.OwnerCount]uint8
+	stalled [record.OwnerCount]uint32
 }
 
 // admitTwin reports whether a twin is kept, and counts it. isAwaited means that a pending block links it.
@@ -28,7 +28,7 @@ type twinCounts struct {
 func (c *Core) admitTwin(arrived arrival, holders holderSet, isAwaited bool) bool {
 	key := getAuthorRound(arrived.block.Reference)
 	counts := c.pending.twinCounts[key]
-	takeAllowance := func(count *uint8, maxCount int, counter *uint64) bool {
+	takeAllowance := func(count *uint32, maxCount int, counter *uint64) bool {
 		if int(*count) >= maxCount {
 			return false
 		}
@@ -42,15 +42,17 @@ func (c *Core) admitTwin(arrived arrival, holders holderSet, isAwaited bool) boo
 	if arrived.source == key.author {
 		isSponsored = isAwaited || c.isStalled()
 	}
+	stallLevel := c.getStallLevel()
 	if holders.all.hasHonestSeat() {
-		if takeAllowance(&counts.sponsored[provenSponsor], maxProvenTwins, &c.stats.ProvenTwins) {
+		// This grows faster than what the honest seats together admit in a stall, so one stall causes no longer one.
+		if takeAllowance(&counts.sponsored[provenSponsor], maxProvenTwins*(1+stallLevel)*(1+stallLevel), &c.stats.ProvenTwins) {
 			return true
 		}
 	} else if isSponsored && takeAllowance(&counts.sponsored[arrived.source], maxSponsoredTwins, &c.stats.SponsoredTwins) {
 		return true
 	}
 	for signer := range (holders.signers &^ newSeatSet(key.author)).all() {
-		if takeAllowance(&counts.stalled[signer], maxSponsoredTwins*c.getStallLevel(), &c.stats.StallTwins) {
+		if takeAllowance(&counts.stalled[signer], maxSponsoredTwins*stallLevel, &c.stats.StallTwins) {
 			return true
 		}
 	}

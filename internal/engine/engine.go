@@ -10,6 +10,8 @@
 //   - Only the writer sends the core's messages and releases its commits, in the order of their
 //     creation and after the sync that the core asked for. A failed sync ends the writer.
 //   - The queues of the writer and the applier are bounded, because readers stop at a limit.
+//   - A blocked application stops neither the replay nor the answers to peers, since it may be waiting
+//     for a peer that needs them.
 //   - Whatever a peer sends or fails to read costs time only on the goroutines of that peer.
 package engine
 
@@ -41,16 +43,18 @@ type Engine struct {
 	closeOnce func() error
 	peers     [record.OwnerCount]peer
 	backlog   backlog
-	verified  consensus.BlockCache
-	outputs   *queue[pendingOutput] // For the writer.
-	tasks     *queue[applyTask]     // For the applier.
+	// writerBytes is the part of the backlog that waits for the disk.
+	writerBytes atomic.Int64
+	verified    consensus.BlockCache
+	outputs     *queue[pendingOutput] // For the writer.
+	tasks       *queue[applyTask]     // For the applier.
 	// started is closed after the replay, and stopped when Run is about to return.
 	started, stopped chan struct{}
 
 	// The application's calls set these without the lock, and then notify their goroutine.
-	payloadReady, jobsOpen, snapshotNeeded atomic.Bool
-	baseRound, pruneRound                  atomic.Uint64
-	stepSignal, pruneSignal                signal
+	payloadReady, jobsOpen, paused, snapshotNeeded atomic.Bool
+	baseRound, pruneRound                          atomic.Uint64
+	stepSignal, pruneSignal                        signal
 
 	appliedIndex, droppedMessages, invalidMessages atomic.Uint64
 
@@ -193,6 +197,13 @@ func (e *Engine) NotifyPayload() {
 // jobs. It never blocks.
 func (e *Engine) SetJobsOpen(open bool) {
 	if e.jobsOpen.Swap(open) != open {
+		e.stepSignal.notify()
+	}
+}
+
+// SetPaused is consensus.Core.SetPaused. It never blocks.
+func (e *Engine) SetPaused(paused bool) {
+	if e.paused.Swap(paused) != paused {
 		e.stepSignal.notify()
 	}
 }

@@ -76,12 +76,13 @@ func (e *Engine) setConnected(owner record.Owner, connected bool) {
 // receiveMessage runs on the goroutine that reads from the peer.
 func (e *Engine) receiveMessage(from record.Owner, kind uint8, body []byte) error {
 	sender := &e.peers[from]
-	if !e.hasRoom() && (sender.dropping || !e.waitForRoom()) {
+	switch {
+	case e.backlog.isFull() && e.canHandleWithoutApplier(kind):
+	case !e.hasRoom() && (sender.dropping || !e.waitForRoom()):
 		sender.dropping = true
 		e.droppedMessages.Add(1)
 		return nil
-	}
-	if sender.dropping {
+	case sender.dropping:
 		return errMessagesDropped // A new connection makes both cores repeat what matters.
 	}
 	message, err := e.verified.DecodeMessage(e.config.Manifest, kind, body)
@@ -96,13 +97,24 @@ func (e *Engine) receiveMessage(from record.Owner, kind uint8, body []byte) erro
 	return nil
 }
 
-func (e *Engine) hasRoom() bool {
+func (e *Engine) isStarted() bool {
 	select {
 	case <-e.started:
-		return !e.backlog.isFull()
+		return true
 	default:
 		return false
 	}
+}
+
+func (e *Engine) hasRoom() bool { return e.isStarted() && !e.backlog.isFull() }
+
+// canHandleWithoutApplier reports whether a message of kind adds no commit, and the writer has room for its answer.
+func (e *Engine) canHandleWithoutApplier(kind uint8) bool {
+	switch kind {
+	case consensus.KindFetchRequest, consensus.KindRangeRequest, consensus.KindRecoveryQuery, consensus.KindRecoveryAnswer:
+		return e.isStarted() && e.writerBytes.Load() <= maxBacklogBytes
+	}
+	return false
 }
 
 func (e *Engine) waitForRoom() bool {

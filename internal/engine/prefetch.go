@@ -58,6 +58,12 @@ func (p *prefetcher) queueBlock(block *consensus.Block) {
 	}
 }
 
+func (p *prefetcher) hasBlock(block *consensus.Block) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.calls[block] != nil
+}
+
 func (p *prefetcher) runAuthor(ctx context.Context, author record.Owner) error {
 	for {
 		select {

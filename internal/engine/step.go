@@ -2,12 +2,10 @@ package engine
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/consensus"
-	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
@@ -56,6 +54,7 @@ func (e *Engine) advanceLocked(now consensus.Time) {
 		e.core.NotifyPayload()
 	}
 	e.core.SetJobsOpen(e.jobsOpen.Load())
+	e.core.SetPaused(e.paused.Load())
 	e.core.SetBaseRound(e.baseRound.Load())
 	output := e.core.Advance(now)
 	for owner, until := range output.PauseUntil {
@@ -130,55 +129,7 @@ func (e *Engine) submitOutputLocked(output consensus.Output) bool {
 		queuedBytes += getCommitBytes(commit)
 	}
 	e.backlog.add(queuedBytes)
+	e.writerBytes.Add(pending.backlogBytes)
 	e.outputs.push(pending)
 	return true
-}
-
-// replayWAL feeds the WAL to the core, by ascending round and so parents first, and starts the core.
-func (e *Engine) replayWAL(ctx context.Context) error {
-	for _, round := range e.wal.ListRounds() {
-		blocks, err := e.decodeRound(round)
-		if err != nil {
-			return err
-		}
-		e.mutex.Lock()
-		for _, block := range blocks {
-			e.core.Replay(block)
-		}
-		e.core.SetBaseRound(e.baseRound.Load())
-		e.submitOutputLocked(e.core.Advance(e.readClocks()))
-		e.mutex.Unlock()
-		e.outputs.signal.notify()
-		if !e.backlog.waitForRoom(ctx.Done()) || ctx.Err() != nil {
-			return nil
-		}
-	}
-	e.mutex.Lock()
-	defer e.unlockAndNotifyWriter()
-	now := e.readClocks()
-	e.core.Start(now)
-	for owner := range record.Owner(record.OwnerCount) {
-		if e.peers[owner].connected {
-			e.core.SetConnected(owner, true)
-		}
-	}
-	e.running = true
-	close(e.started)
-	e.advanceLocked(now)
-	return nil
-}
-
-func (e *Engine) decodeRound(round uint64) (blocks []*consensus.Block, _ error) {
-	for _, reference := range e.wal.ListBlocks(round) {
-		encoding, err := e.wal.ReadBlock(reference)
-		if err != nil {
-			return nil, err
-		}
-		block, err := consensus.DecodeStoredBlock(e.config.Manifest, encoding)
-		if err != nil {
-			return nil, err
-		}
-		blocks = append(blocks, block)
-	}
-	return blocks, nil
 }

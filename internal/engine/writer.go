@@ -29,6 +29,7 @@ func (e *Engine) runWriter(ctx context.Context) error {
 			}
 			e.releaseOutput(&output.Output)
 			e.backlog.add(-output.backlogBytes)
+			e.writerBytes.Add(-output.backlogBytes)
 		}
 	}
 	return nil

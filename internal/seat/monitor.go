@@ -108,6 +108,7 @@ func (s *seat) checkPhase() (phase operator.Phase, checkpointWait time.Duration)
 		s.application.Finalizer.EnableSigning()
 	}
 	checkpointWait = s.application.Finalizer.Tick()
+	s.engine.SetPaused(s.application.Finalizer.IsHalfFull())
 	isStalled := checkpointWait > maxCheckpointWait || time.Since(s.application.GetLastCommitTime()) > maxCommitInterval
 	return s.monitor.computePhase(&status, s.application.GetLastCommitRound(), isStalled), checkpointWait
 }

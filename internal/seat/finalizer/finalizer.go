@@ -171,6 +171,19 @@ func (f *Finalizer) Install(snapshot *statesync.Snapshot) error {
 // EnableSigning ends the seat's start phase.
 func (f *Finalizer) EnableSigning() { f.runEvent(func(time.Duration) { f.collector.EnableSigning() }) }
 
+// IsHalfFull reports whether the entries that await signatures take half of what makes Add block. The seat
+// should then make no further block: a blocked seat stops following the log, and one that has just
+// started may need to follow it before it can sign.
+func (f *Finalizer) IsHalfFull() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	var totalWeight int64
+	for _, step := range f.pending {
+		totalWeight += getWeight(step.Entry)
+	}
+	return totalWeight >= maxPendingRecords/2
+}
+
 // Tick requests overdue signatures, and returns how long the oldest pending checkpoint has waited.
 func (f *Finalizer) Tick() (waited time.Duration) {
 	f.runEvent(func(now time.Duration) {
@@ -271,16 +284,26 @@ func (f *Finalizer) serveLedgerReads(ctx context.Context, peer record.Owner) err
 			return nil
 		case height := <-f.ledgerReads[peer]:
 			startedAt := time.Now()
-			message := checkpoint.Message{Signed: f.config.Ledger.ReadCheckpoints(height, checkpoint.MaxMessageCheckpoints)}
-			for _, pruned := range f.config.Ledger.ListPruned() {
-				if pruned.Contains(height) {
-					message.PrunedHeight = pruned.Last
-				}
-			}
+			message := f.readCheckpoints(height)
 			if len(message.Signed) > 0 || message.PrunedHeight != 0 {
 				f.config.Peers.Send(peer, KindCheckpoint, codec.Append(nil, &message))
 			}
 			time.Sleep(time.Since(startedAt))
 		}
 	}
+}
+
+// readCheckpoints never reports the stored snapshot's height as pruned. A peer that skipped it could not
+// store that snapshot, and so could not accept every block that this seat links.
+func (f *Finalizer) readCheckpoints(height uint64) checkpoint.Message {
+	message := checkpoint.Message{Signed: f.config.Ledger.ReadCheckpoints(height, checkpoint.MaxMessageCheckpoints)}
+	for _, pruned := range f.config.Ledger.ListPruned() {
+		if pruned.Contains(height) {
+			message.PrunedHeight = pruned.Last
+		}
+	}
+	if saved := f.saver.savedCheckpoint.Load(); saved != nil && height <= saved.Checkpoint.Height && saved.Checkpoint.Height <= message.PrunedHeight {
+		message.Signed, message.PrunedHeight = []record.SignedCheckpoint{*saved}, saved.Checkpoint.Height-1
+	}
+	return message
 }

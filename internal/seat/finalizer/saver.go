@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
@@ -20,6 +21,8 @@ type snapshotSaver struct {
 	config *Config
 	// unsaved holds the newest step with a snapshot that run has not taken.
 	unsaved chan executor.Step
+	// savedCheckpoint is that of the stored snapshot, or nil.
+	savedCheckpoint atomic.Pointer[record.SignedCheckpoint]
 
 	mutex       sync.Mutex
 	savedHeight uint64   // guarded by mutex
@@ -79,6 +82,7 @@ func (s *snapshotSaver) saveSnapshot(snapshot *statesync.Snapshot, save func(*st
 	if err != nil {
 		return fmt.Errorf("saving the snapshot at height %d: %w", height, err)
 	}
+	s.savedCheckpoint.Store(new(snapshot.Entry.SignedCheckpoint))
 	s.savedHeight, s.positions = height, append(s.positions, bytes.Clone(position))
 	if len(s.positions) <= retainedIntervals {
 		return nil

@@ -43,8 +43,8 @@ type Log struct {
 	certificates sync.Map
 	jobsByDigest sync.Map
 	// inputMutex guards running, the delays, and holders and expired of all jobs.
-	inputMutex sync.Mutex
-	running    map[int64][]*job
+	inputMutex          sync.Mutex
+	running             map[int64][]*job
 	runDelay, pullDelay time.Duration
 
 	mutex sync.RWMutex
