@@ -5,7 +5,7 @@
 //   - A wrapper changes nothing while its behavior has no active fault.
 //   - A fault applies to the owner of its target, in whichever process has the means. Only a target
 //     that is one worker narrows it, to that worker's votes, status and inputs.
-//   - Colluders exchange no messages. They derive each shared choice from the job or the round.
+//   - Colluders exchange only the blocks of a private chain. They derive each shared choice from the job or the round.
 //   - A counter grows only when a message really differs from the honest one.
 package byzantine
 

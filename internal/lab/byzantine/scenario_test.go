@@ -56,6 +56,9 @@ type scenario struct {
 	evidenceKinds []record.EvidenceKind
 }
 
+// availabilityBehaviors would suppress the messages in which other behaviors take effect.
+var availabilityBehaviors = []faults.Behavior{faults.PrivateChain, faults.LargeTwins, faults.InventParents, faults.ServeSlowly, faults.StaySilent}
+
 var scenarios = []scenario{
 	{
 		name:          "forgery",
@@ -99,6 +102,21 @@ var scenarios = []scenario{
 		variants:  []string{"waste_early_runs.accepted_input"},
 	},
 	{
+		name:      "private chains",
+		behaviors: []faults.Behavior{faults.PrivateChain},
+		variants:  []string{"private_chain.relayed"},
+	},
+	{
+		name:          "twins and invented parents",
+		behaviors:     []faults.Behavior{faults.LargeTwins, faults.InventParents, faults.StaySilent},
+		variants:      []string{"large_twins.twins", "invent_parents.suspended"},
+		evidenceKinds: []record.EvidenceKind{record.EvidenceConflictingBlocks},
+	},
+	{
+		name:      "slow serving",
+		behaviors: []faults.Behavior{faults.ServeSlowly, faults.WithholdBlocks},
+	},
+	{
 		name: "one victim",
 		behaviors: []faults.Behavior{
 			faults.ForgeOutput, faults.DelayOutput, faults.SteerToSelf, faults.SteerToVictim, faults.WithholdInput,
@@ -110,7 +128,7 @@ var scenarios = []scenario{
 	{
 		name: "all but floods, on and off",
 		behaviors: slices.DeleteFunc(slices.Clone(faults.Behaviors), func(behavior faults.Behavior) bool {
-			return behavior.IsFlood() || behavior == faults.WasteEarlyRuns
+			return behavior.IsFlood() || behavior == faults.WasteEarlyRuns || slices.Contains(availabilityBehaviors, behavior)
 		}),
 		template: faults.Fault{AtMs: 2000, DurationMs: new(1500.0), Probability: new(0.7)},
 		earlyBehaviors: []faults.Behavior{

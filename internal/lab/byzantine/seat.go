@@ -44,9 +44,11 @@ func ConfigureSeat(ctx context.Context, labConfig Config, seatConfig *config.Sea
 		return err
 	}
 	votes, statuses, junk := newVoteRewriter(s), newStatusRewriter(s), newJunkSource(s)
+	crafter := newBlockCrafter(s)
 	options.WrapPeers = func(inner transport.Peers) transport.Peers {
 		peers.Peers = inner
-		return peers
+		crafter.attachPeers(ctx, inner)
+		return newServingPeers(peers, crafter)
 	}
 	options.WrapDispatchBackend = func(inner dispatch.Backend) dispatch.Backend {
 		s.backend = inner
@@ -67,7 +69,7 @@ func ConfigureSeat(ctx context.Context, labConfig Config, seatConfig *config.Sea
 		close(ready)
 	}
 	context.AfterFunc(ctx, peers.timer.Close)
-	for _, run := range []func(context.Context){peers.sendDelayedBlocks, statuses.run, junk.run, newJobFlooder(s).run, newInputFlooder(s).run, newRunWaster(s).run} {
+	for _, run := range []func(context.Context){peers.sendDelayedBlocks, crafter.run, statuses.run, junk.run, newJobFlooder(s).run, newInputFlooder(s).run, newRunWaster(s).run} {
 		runAfter(ctx, ready, run)
 	}
 	return nil

@@ -64,12 +64,18 @@ const (
 	Flood           Behavior = "flood"
 	WasteEarlyRuns  Behavior = "waste_early_runs"
 	FloodWithInputs Behavior = "flood_with_inputs"
+	PrivateChain    Behavior = "private_chain"
+	LargeTwins      Behavior = "large_twins"
+	InventParents   Behavior = "invent_parents"
+	ServeSlowly     Behavior = "serve_slowly"
+	StaySilent      Behavior = "stay_silent"
 )
 
 // Behaviors lists every Behavior.
 var Behaviors = []Behavior{
 	ForgeOutput, WithholdOutput, DelayOutput, ReportIdle, ReportBusy, SteerToSelf, SteerToVictim, WithholdInput,
 	CorruptInput, Equivocate, WithholdBlocks, DelayBlocks, Censor, LieToDevice, LieAboutTime, Flood, FloodWithInputs, WasteEarlyRuns,
+	PrivateChain, LargeTwins, InventParents, ServeSlowly, StaySilent,
 }
 
 // IsFlood reports whether the owner's own devices may be refused because of the behavior.

@@ -89,6 +89,10 @@ func listAttacks() (scenarios []Scenario) {
 				// The victim's devices meet a liar only while their own seat is away.
 				current.Faults = append(current.Faults, repeatForSeats(faults.Fault{Action: faults.Kill}, victimOutageDuration, victimOwner)...)
 			}
+			if slices.Contains(attack.behaviors, faults.ServeSlowly) {
+				// A seat that lacks no block requests none.
+				current.Faults = append(current.Faults, constantPattern.listFaults(faults.WithholdBlocks)...)
+			}
 			if scenarios = append(scenarios, current); hasLargeVariant {
 				current.Name, current.profile, current.Slots = current.Name+".large", "full-size", largeInputSlots
 				scenarios = append(scenarios, current)

@@ -49,7 +49,7 @@ func newScenario(name string, list []faults.Fault, expectations ...expectation) 
 
 // List returns all scenarios.
 func List() []Scenario {
-	return slices.Concat(listOverloads(), listQuorumLosses(), listDiskLosses(), listSeatFaults(), listAttacks(), []Scenario{newScenario("fault-free", nil)})
+	return slices.Concat(listOverloads(), listQuorumLosses(), listDiskLosses(), listSeatFaults(), listAttacks(), listAvailabilityAttacks(), []Scenario{newScenario("fault-free", nil)})
 }
 
 // computeCapacity returns the jobs per second that fill every slot.
