@@ -90,3 +90,49 @@ A seat also dropped a finding in two cases. Each now has a test that failed befo
   keeps the newest finding for each accused owner and kind.
 
 Neither explains the failed test: no seat restarted in it, each of five honest seats proposes the evidence, and contradictions had a queue of their own.
+
+## Attacks on block availability
+
+The attacks that halted f4794be existed only as tests of the consensus core. `private_chain`, `large_twins`, `invent_parents`,
+`serve_slowly` and `stay_silent` run them on real processes. Their blocks are signed beside the engine, from the references on the
+wire, because the engine stops its own payloads at 32 MiB.
+
+`tallyport-lab run`, timed compute, `peak` at 90 jobs/s for 25 s, 14 workers of 32 slots, owners 2 and 5 Byzantine. The composed
+cases are the `availability` scenarios with shorter times. For f4794be, the same three files were copied into its source. The 32-core
+machine was shared, at load averages of 50 to 120, so latencies are rough. RSS and WAL are the peaks of the largest honest seat.
+Every run certified all jobs without a violation: on f4794be a halt ended once the trace did and the colluders served again.
+
+| Case | Build | `max_ack_gap_ms` | `honest_added_ms.p99` | RSS, MiB | WAL, MiB |
+|---|---|---|---|---|---|
+| No fault | new | 77 | 101 | 117 | 23 |
+| `large_twins` alone | new | 105 | 125 | 219 | 18 |
+| `invent_parents` alone | new | 69 | 82 | 273 | 29 |
+| `private_chain` of one owner, the other silent | new | 119 | 134 | 136 | 38 |
+| `private-chain` | new | 698; 1,253 | 1,070; 2,613 | 391; 484 | 232; 209 |
+| | f4794be | 21,669 | 24,972 | 773 | 262 |
+| `relayed-parents` | new | 103; 98 | 117; 195 | 251; 244 | 21; 17 |
+| | f4794be, 8 slots | 25,008 | 36,251 | 276 | 9 |
+| | f4794be |  |
+| `needed-twin`, 4 s without a quorum | new | 4,105 | 4,932 | 149 | 21 |
+| | f4794be | 14,984; 14,986 | 20,192; 19,768 | 254; 241 | 26; 27 |
+| `slow-catch-up`, 2 s of partition | new | 2,226; 2,434 | 2,522; 2,795 | 112; 119 | 17; 17 |
+| | f4794be | 2,420; 14,199; 2,100 | 2,903; 17,444; 2,507 | 83; 85; 95 | 14; 10; 19 |
+| `twins-without-quorum`, 17 s | new | 17,095 | 19,213 | 200 | 11, flat during the outage |
+| | f4794be | 17,442 | 18,465 | 751 | 95, growing by 5 MiB/s |
+
+On f4794be, `slow-catch-up` takes effect only if the returning seat's rotation is at a colluder when the first honest peer connects.
+
+**A relayed private chain is bounded, but not cheap.** In a run of 120 s, with an earlier version of the behavior, the colluder sent the
+victim 113 MiB/s throughout. The WAL stayed between 595 and 713 MiB in the second minute, and the honest seats peaked at 529 to 720 MiB.
+The longest gap was 838 ms, and the p99 rose to between 330 and 870 ms about every 10 s, which is the snapshot interval. The cause is inferred
+from the code, not traced: a snapshot frees the accounts, the victim takes another chain, and the colluder's empty block makes it share
+that chain with all. The kept blocks count against the rate of their author, whose stream is idle, and not of their sender.
+
+The first versions of three behaviors were too weak:
+
+- **Twins, each in a message with its child.** The first twins restricted their author, and the rest were not stored. Now all children and
+  twins share a message, and the last twins come again after the pause.
+- **One round for each range, after 230 ms.** No run of f4794be stalled. With 8 rounds, 200 ms and honest peers that reconnect in two steps, one of three did.
+- **Chains that wait for 174 rounds.** On 2 busy cores the test's 4 s ended first. A slow log now gets shorter chains.
+
+All three block behaviors at once were weaker than the chain alone (a gap of 45 ms), since the twins get both colluders restricted.

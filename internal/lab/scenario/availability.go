@@ -50,7 +50,7 @@ func listAvailabilityAttacks() (scenarios []Scenario) {
 	addScenario("needed-twin", returnTime, twinPause+maxResponseTime, isolation,
 		listByzantineFaults(faults.StaySilent, twinStart, returnTime, colluders[0]),
 		listByzantineFaults(faults.StaySilent, twinStart, twinStart+twinPause, colluders[1]),
-		listByzantineFaults(faults.LargeTwins, twinStart+500*time.Millisecond, twinStart+750*time.Millisecond, colluders[0]))
+		listByzantineFaults(faults.LargeTwins, twinStart+500*time.Millisecond, twinStart+1500*time.Millisecond, colluders[0]))
 	addScenario("twins-without-quorum", faultStart+seatFaultDuration, seatFaultDuration+maxResponseTime,
 		repeatForSeats(faults.Fault{Action: faults.Isolate}, seatFaultDuration, 0, 1, 3),
 		listByzantineFaults(faults.LargeTwins, faultStart+time.Second, faultStart+seatFaultDuration, colluders...))
