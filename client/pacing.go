@@ -20,6 +20,10 @@ const (
 	maxDrainTime = 10 * time.Second
 	// minWindowBytes takes 2 s on the slowest supported uplink, so it needs no measurement.
 	minWindowBytes = 32 << 10
+	// restartWindowBytes is what more than two inputs may total, beyond growthFactor times the bytes just
+	// confirmed, since the link may have slowed down while it was idle. It takes 16 s at 2 Mbit/s.
+	restartWindowBytes = 4_000_000
+	growthFactor       = 8
 	// minBusyTime bounds the window to 32 times the bytes measured, which a token bucket may have passed in a burst.
 	minBusyTime = targetQueueTime / 32
 	// minProgressTimeout exceeds the time between two progress reports on the slowest supported uplink.
@@ -93,6 +97,8 @@ type uplinkWindow struct {
 	pendingBytes, disputedBytes, streamingCount int
 	rate                                        rateEstimate
 	rateUpdatedAt                               time.Duration
+	// recentBytes is a moving sum of the bytes confirmed in the last queue time / growthFactor, busy or not.
+	recentBytes float64
 	// newestChargedAt and newestBytesPerSecond describe the newest load that has completed.
 	newestChargedAt      time.Duration
 	newestBytesPerSecond float64
@@ -149,6 +155,9 @@ func (w *uplinkWindow) fitsBytes(inputBytes int) bool {
 		return true
 	}
 	w.updateRate()
+	if len(w.loads) > 1 && float64(totalBytes-w.disputedBytes) > restartWindowBytes+growthFactor*w.recentBytes {
+		return false
+	}
 	// Confirmations are half a round trip old, and the new upload starts at least one and a half from now.
 	rate, drainTime := w.rate.getBytesPerSecond(), maxDrainTime+2*w.shard.client.roundTrip.get()
 	return float64(w.pendingBytes-w.disputedBytes) <= rate*w.getQueueTime().Seconds() && float64(totalBytes) <= rate*drainTime.Seconds()
@@ -156,8 +165,11 @@ func (w *uplinkWindow) fitsBytes(inputBytes int) bool {
 
 // updateRate precedes each use of the rate, and each change of streamingCount.
 func (w *uplinkWindow) updateRate() {
-	if elapsed := w.shard.now - w.rateUpdatedAt; elapsed > 0 && w.streamingCount > 0 {
-		w.rate.addBusyTime(elapsed, w.getQueueTime())
+	if elapsed := w.shard.now - w.rateUpdatedAt; elapsed > 0 {
+		w.recentBytes *= math.Exp(-growthFactor * elapsed.Seconds() / w.getQueueTime().Seconds())
+		if w.streamingCount > 0 {
+			w.rate.addBusyTime(elapsed, w.getQueueTime())
+		}
 	}
 	w.rateUpdatedAt = w.shard.now
 }
@@ -221,6 +233,7 @@ func (w *uplinkWindow) updateLoad(load *inputLoad, state loadState, movedBytes i
 	load.loadState = state
 	w.addToSums(load, 1)
 	if addedBytes > 0 {
+		w.recentBytes += float64(addedBytes)
 		w.rate.movedBytes += float64(min(addedBytes, movedBytes))
 		w.progressAt, w.probeCount, w.mayProbe = w.shard.now, 0, false
 	}

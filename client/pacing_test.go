@@ -111,6 +111,16 @@ func TestPacingFollowsTheUplinkRate(t *testing.T) {
 	}
 }
 
+func TestUplinkThatSlowsDownWhileIdleFailsNoJob(t *testing.T) {
+	runWithDeadline(t, func(_ *testing.T, f *fixture) {
+		link := f.newLink(1000, time.Millisecond)
+		device := f.newDevice(link.newClient(client.Options{}), 0, "camera")
+		f.finishLoad(f.startSizedLoad(repeatSizes(3, photoBytes), time.Second, device))
+		link.setRate(2)
+		f.finishLoad(f.startSizedLoad(repeatSizes(12, photoBytes), 0, device))
+	})
+}
+
 func TestUplinkThatReturnsSlowerAfterAnOutageFailsNoJob(t *testing.T) {
 	for name, outage := range map[string]deviceapitest.Link{"down": {Down: true}, "paused": {Paused: true}} {
 		t.Run(name, func(t *testing.T) {
