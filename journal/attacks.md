@@ -100,7 +100,8 @@ wire, because the engine stops its own payloads at 32 MiB.
 `tallyport-lab run`, timed compute, `peak` at 90 jobs/s for 25 s, 14 workers of 32 slots, owners 2 and 5 Byzantine. The composed
 cases are the `availability` scenarios with shorter times. For f4794be, the same three files were copied into its source. The 32-core
 machine was shared, at load averages of 50 to 120, so latencies are rough. RSS and WAL are the peaks of the largest honest seat.
-Every run certified all jobs without a violation: on f4794be a halt ended once the trace did and the colluders served again.
+The second `relayed-parents` run of f4794be never recovered: it certified 518 of 2,250 jobs, with 27 violations of P6. Its other
+halts ended when the colluders served again after the trace, or the slow catch-up did. All other runs certified every job without a violation.
 
 | Case | Build | `max_ack_gap_ms` | `honest_added_ms.p99` | RSS, MiB | WAL, MiB |
 |---|---|---|---|---|---|
@@ -112,7 +113,7 @@ Every run certified all jobs without a violation: on f4794be a halt ended once t
 | | f4794be | 21,669 | 24,972 | 773 | 262 |
 | `relayed-parents` | new | 103; 98 | 117; 195 | 251; 244 | 21; 17 |
 | | f4794be, 8 slots | 25,008 | 36,251 | 276 | 9 |
-| | f4794be |  |
+| | f4794be | 53,685, to the end | none | 254 | 5 |
 | `needed-twin`, 4 s without a quorum | new | 4,105 | 4,932 | 149 | 21 |
 | | f4794be | 14,984; 14,986 | 20,192; 19,768 | 254; 241 | 26; 27 |
 | `slow-catch-up`, 2 s of partition | new | 2,226; 2,434 | 2,522; 2,795 | 112; 119 | 17; 17 |
