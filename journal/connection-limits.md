@@ -44,6 +44,9 @@ and retry after 50 ms. It has three alternating runs, and f4794be stands for the
 | The oldest | No device is connected after 60 s: each is evicted before it can finish | 108 s once, and twice unfinished after 118 s; over 700,000 failed attempts |
 | The median by age, unless the oldest is 5 s old (chosen) | All are connected after 28 s | 8.1 to 9.7 s; 35,000 to 39,000 failed attempts |
 
+Ten clients also waited 2 s between their connection and their handshake, at a real seat whose anonymous limit was full. Beside 3,000 empty connections a second from
+another address, all ten got an answer. With the flood at their own address, all ten did at 800 a second, and none at 3,000.
+
 Two options were not built. Pausing `Accept` while the limit is full moves the queue to the kernel, where a flood displaces peers.
 A deadline for authentication would make idle clients, and workers that connect to their peers in advance, reconnect even when there is room.
 
