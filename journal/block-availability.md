@@ -74,6 +74,13 @@ Another such reader found four faults in the changed design. None refuses a need
 | `TestFullSponsorAccountDoesNotExcludeAnHonestSeat`, `...DoesNotStallEveryRound` | Twins counted eight times, to shorten the fetch of a twin chain. So 17 MiB could fill an honest sponsor's account. | Twins count once. All accounts are half as large instead. |
 | `TestPendingSnapshotAtAPrunedHeightIsReported` | A seat skipped a snapshot's height that three peers called pruned, so its base round stayed behind. | A seat serves its stored snapshot's signatures after a prune too. The test now has a real seat as the honest peer, where it had a fixed message. |
 
+## What a private chain still costs
+
+The lab's `private_chain` makes one honest seat link a chain as large as its accounts, once for each snapshot. With accounts of 64 and 128 MiB, the longest gap
+between acks was 0.7 to 1.3 s. With the halved ones it was 192 ms, and the honest p99 294 ms (14 workers, 90 jobs/s, 30 s, load average 70 on 32 cores).
+[Sharing a restricted author's blocks at only 4 MiB/s](patches/throttle-restricted-shares.patch) gave 223 and 255 ms in a simultaneous run, which is within the noise, so it was not kept.
+Never sharing them would let two seats keep an honest one unlinked: it could be led to link such a chain, and no peer would then link it.
+
 ## Catch-up
 
 The slow server stayed in use as long as the gap shrank at all. A threshold on speed would be one more constant to stay just above. Taking the peers in turn costs two timeouts for every four
