@@ -59,3 +59,19 @@ It stands before the seats and the device's relays, and the tests require that i
 | Twelve photos queued offline, round trip 100 ms | All certified in 58.8 s. The proxy carried 14.45 MB for 14.4 MB. |
 | `submit` of 250 KB from a new directory, round trip 1.1 s and 2 s | Certified in 10.8 s and 17.2 s. |
 | Nine `submit` commands on one directory, of which two were killed and one paused (run once, not a test) | All nine jobs certified in 48.8 s, for 43.2 s of link time. |
+
+## The cost on a fast link
+
+From a cold start at 25 jobs/s of 200 KB or 5 MB, on a simulated 2.5 Gbit/s, pacing changes nothing at a round trip of 3 ms.
+At 20 ms it delays the second to the sixth job by up to 86 ms, and no later one.
+
+The table has the honest owners' added p99 in ms from `tallyport-lab run`, alternating 8cd8cdc and the build with pacing. All their jobs were
+certified, without a refusal. The 32 cores had a load average of 38 to 115 from other work, so only large differences would show.
+
+| Trace | Without pacing | With pacing |
+|---|---|---|
+| `port`, 50 jobs/s for 10 s, 14 devices, 14 workers | 83, 100, 49 | 96, 80, 50 |
+| The same with `--device-rtt-ms 20` | 196, 215, 83 | 156, 232, 85 |
+| One device, 25 jobs/s for 4 s, half of them of 5 MB | 56, 64, 48 | 131, 55, 46 |
+| `peak`, 1,500 jobs/s for 10 s, 35 workers | 146, 123, 72 | 146, 37, 49 |
+| The same under the generated attack | 345, 92, 110 | 239, 232, 118 |
