@@ -58,15 +58,16 @@ func (c *coalition) drawGraphShape() graphShape {
 	shape := graphShape{
 		authors: authors[:drawElement(s, 1, 2)], alternates: s.drawChance(0.3),
 		roundCount: drawElement(s, 1, 1, 2, 4, 16, 40, 100), versionCount: drawElement(s, 1, 1, 2, 2, 3, 5, 16, 16, 120),
-		payloadBytes: drawElement(s, 0, 1, min(s.limits.PayloadBytes, maxPayloadBytes), maxPayloadBytes, maxPayloadBytes),
+		payloadBytes: drawElement(s, 0, min(s.limits.PayloadBytes, maxPayloadBytes), min(s.limits.PayloadBytes, maxPayloadBytes), maxPayloadBytes, maxPayloadBytes),
 		linksOwn:     s.drawChance(0.8), linksColluder: s.drawChance(0.6), mixesVersions: s.drawChance(0.5),
-		inventionProbability: drawElement(s, 0, 0, 0, 0.1, 1), inventsQuorum: s.drawChance(0.2),
+		inventionProbability: drawElement(s, 0, 0, 0, 0.1, 1), inventsQuorum: s.drawChance(0.3),
 	}
 	if c.hasLinker {
 		shape.authors = c.owners[:1]
 	}
 	if c.avoidsTwins {
-		shape.versionCount = 1
+		// The blocks that would be twins take further rounds.
+		shape.roundCount, shape.versionCount = min(shape.roundCount*shape.versionCount, maxAttackBlocks), 1
 	}
 	return shape
 }
@@ -85,8 +86,8 @@ func (c *coalition) drawAttack() *attack {
 	nextRound := next.getTargetStatus().QuorumRound + 1
 	pastRound := nextRound - min(nextRound-1, uint64(next.roundCount))
 	next.round = drawElement(c.simulation, nextRound, nextRound, nextRound+1, pastRound, pastRound, next.drawOldRound(nextRound))
-	if next.inventsQuorum && c.drawChance(0.3) {
-		next.round = nextRound + c.random.Uint64N(c.limits.RoundCeiling+2)
+	if next.inventsQuorum && c.drawChance(0.6) {
+		next.round = nextRound + c.random.Uint64N(c.limits.RoundCeiling/drawElement[uint64](c.simulation, 1, 4)+2)
 	}
 	return next
 }

@@ -38,6 +38,13 @@ var plantedBugs = []struct {
 		!isAwaited && c.undeliveredBytes[reference.Author] > limits.getAuthorBytes() ||
 		lacksParents && (usedBytes >= 2*limits.SuspendedBytes || !isAwaited && usedBytes >= limits.SuspendedBytes)`),
 	},
+	{"suspended blocks relayed", []Concern{ConcernProgress}, append(
+		limitBySource("lacksParents && !isAwaited && usedBytes >= limits.SuspendedBytes"),
+		patch{"internal/consensus/admit.go", "entry.isStreamed = isStreamed", `if isStreamed && !c.isRestricted(reference.Author) {
+			recipients := c.selectPeers(func(other *peer) bool { return other.relayAuthors.contains(reference.Author) })
+			c.sendMessage(recipients, &Message{Kind: KindFetchResponse, encodings: [][]byte{block.Encoding}})
+		}`},
+	)},
 	{"block behind large twins not served", []Concern{ConcernProgress}, []patch{
 		// The limit is 11 MiB by default.
 		{"internal/consensus/serve.go", "return Read{", "return Read{maxRoundBytes: 11 * c.config.Limits.PayloadBytes, "},

@@ -29,11 +29,13 @@ func (c *coalition) followBlock(honest *consensus.Block) {
 			break
 		}
 	}
-	if depth := uint64(c.consortium.Manifest.GCDepthRounds) + c.linkerGCOffset; c.linkerGCOffset > 0 && round > depth {
-		parents.replaceParent(c.inventReference(colluder, round-depth), round-1)
-	}
+	c.addParentNearGCRound(&parents, linker, round, c.linkerGCOffset)
 	block := c.signBlock(linker, round, parents, 0)
-	for _, recipient := range c.listHonestNodes() {
+	recipients := c.listHonestNodes()
+	if c.drawChance(0.03) {
+		recipients = c.drawHonestNodes()
+	}
+	for _, recipient := range recipients {
 		c.sendBlocks(linker, recipient.owner, consensus.KindProposal, 0, []*consensus.Block{block})
 	}
 }

@@ -35,6 +35,14 @@ func (c *coalition) inventReference(author record.Owner, round uint64) record.Bl
 	return reference
 }
 
+// addParentNearGCRound gives author's block of round an invented parent, offset rounds beyond the GC depth.
+// That is the GC round of a commit in the next few rounds. An offset of 0 adds none.
+func (c *coalition) addParentNearGCRound(parents *parentSet, author record.Owner, round, offset uint64) {
+	if depth := uint64(c.consortium.Manifest.GCDepthRounds) + offset; offset > 0 && round > depth {
+		parents.replaceParent(c.inventReference(c.getColluder(author), round-depth), round-1)
+	}
+}
+
 // chooseParents returns valid parents for a block of the attack's current round.
 func (a *attack) chooseParents(author record.Owner, version int) (parents parentSet) {
 	if a.round == 1 {
