@@ -34,12 +34,14 @@ var plantedBugs = []struct {
 	{"no snapshot request", []Concern{ConcernProgress}, []patch{
 		{"internal/consensus/catchup.go", "= true, now+snapshotInterval", "= false, now+snapshotInterval"},
 	}},
-	{"suspension limit drops needed blocks", []Concern{ConcernProgress}, limitBySource(`
+	{"suspension limit drops needed blocks", []Concern{ConcernProgress}, limitBySource("true", `
 		!isAwaited && c.undeliveredBytes[reference.Author] > limits.getAuthorBytes() ||
 		lacksParents && (usedBytes >= 2*limits.SuspendedBytes || !isAwaited && usedBytes >= limits.SuspendedBytes)`),
 	},
 	{"suspended blocks relayed", []Concern{ConcernProgress}, append(
-		limitBySource("lacksParents && !isAwaited && usedBytes >= limits.SuspendedBytes"),
+		// Only blocks of relayed authors count, so that no other way of filling the limit is taken for this bug.
+		limitBySource("!arrived.isInRange && !isStreamed && c.reputation.getRelayAuthors(0).contains(reference.Author)",
+			"lacksParents && !isAwaited && usedBytes >= limits.SuspendedBytes"),
 		patch{"internal/consensus/admit.go", "entry.isStreamed = isStreamed", `if isStreamed && !c.isRestricted(reference.Author) {
 			recipients := c.selectPeers(func(other *peer) bool { return other.relayAuthors.contains(reference.Author) })
 			c.sendMessage(recipients, &Message{Kind: KindFetchResponse, encodings: [][]byte{block.Encoding}})
@@ -90,12 +92,13 @@ var plantedBugs = []struct {
 }
 
 // limitBySource replaces the limits on payloads by one that drops a whole block if condition holds.
-// usedBytes counts the suspended payloads that the block's source sent.
-func limitBySource(condition string) []patch {
+// usedBytes counts the suspended payloads that the block's source sent, and for which isCounted held.
+func limitBySource(isCounted, condition string) []patch {
 	const file = "internal/consensus/admit.go"
 	return []patch{
 		{file, "c.admitPayload(block, holders.all, len(unresolvedParents) > 0)", "true"},
-		{file, "keepPayload(entry, block, findSponsor(reference.Author, holders.all))", "keepPayload(entry, block, sponsor(arrived.source))"},
+		{file, "c.pending.keepPayload(entry, block, findSponsor(reference.Author, holders.all))",
+			"account := provenSponsor; if " + isCounted + " { account = sponsor(arrived.source) }; c.pending.keepPayload(entry, block, account)"},
 		{file, "isFlood :=", "if limits, usedBytes := &c.config.Limits, c.pending.suspendedBytes[arrived.source]; " + condition + " { return false }\nisFlood :="},
 	}
 }

@@ -39,11 +39,16 @@ type coalition struct {
 }
 
 func newCoalition(s *simulation) *coalition {
-	return &coalition{
+	c := &coalition{
 		simulation: s, blocks: map[signingSlot][]*consensus.Block{},
 		avoidsTwins: s.drawChance(0.4), hasOutage: s.drawChance(0.4), hasLinker: s.drawChance(0.55),
 		linkerGCOffset: drawElement[uint64](s, 0, 0, 0, 0, 1, 2),
 	}
+	if c.hasOutage {
+		// Without a linker whose blocks are accepted at once, the log seldom outlasts the first attack.
+		c.hasLinker, c.linkerGCOffset = c.hasLinker || s.drawChance(0.6), 0
+	}
+	return c
 }
 
 func (c *coalition) findBlock(reference record.BlockReference) *consensus.Block {

@@ -48,6 +48,9 @@ func Run(seed uint64) (result Result) {
 	if s.coalition != nil {
 		// Long chains need a log that runs for most of the time.
 		omissionProbability = drawElement(s, 0.4, 0.8, 0.9, 1)
+		if s.coalition.hasOutage {
+			omissionProbability = min(omissionProbability+0.4, 1)
+		}
 		s.coalition.startAttacks(injector)
 	}
 	faults := slices.DeleteFunc(slices.Clone(allFaults), func(fault) bool { return s.drawChance(omissionProbability) })
