@@ -14,6 +14,7 @@ options that were built.
 | [failure-labels](failure-labels.md) | Naming the cause of a failure without a new certificate format. |
 | **Consensus** | |
 | [block-availability](block-availability.md) | Bounding memory without discarding what progress needs. |
+| [simulated-limits](simulated-limits.md) | Making random runs reach the limits, and what they found. |
 | [flat-tail](flat-tail.md) | What each mechanism gains for the commit tail with two faulty seats. |
 | [leaders-per-round](leaders-per-round.md) | The number of leaders, demoting late ones, and the minimum round time. |
 | [round-pacing](round-pacing.md) | The CPU cost of rounds against their latency. |

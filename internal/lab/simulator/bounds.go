@@ -17,10 +17,10 @@ const (
 	retentionRounds = 32 + 2
 )
 
-// computeMaxVersions returns the bound on the blocks of one faulty author and round that a process keeps
-// within uptime: the first, 50 proven twins, and two for each peer as a sponsor and at each doubling of a stall.
-func computeMaxVersions(uptime time.Duration) int {
-	return 1 + 50 + 2*peerCount*(1+bits.Len64(uint64(uptime/stallDuration)))
+// computeMaxVersions returns the bound on the blocks of one faulty author and round that a process keeps:
+// the first, 50 proven twins, and two for each peer as a sponsor and at each doubling of a stall.
+func computeMaxVersions(longestStall time.Duration) int {
+	return 1 + 50 + 2*peerCount*(1+bits.Len64(uint64(longestStall/stallDuration)))
 }
 
 // computeMaxPayloadBytes returns the bound on consensus.Status.PayloadBytes.
@@ -32,10 +32,25 @@ func computeMaxPayloadBytes(limits *consensus.Limits) int {
 	return peerCount*limits.ResidentBytes + suspendedBytes + ownBytes
 }
 
+// stallMeter gives an upper bound on a process's longest stall. A stall can span two quorum rounds, since
+// the core counts only a round that it can link.
+type stallMeter struct {
+	quorumRound                                  uint64
+	previousChangeTime, changeTime, longestStall time.Duration
+}
+
+func (m *stallMeter) addSample(uptime time.Duration, quorumRound uint64) (longestStall time.Duration) {
+	m.longestStall = max(m.longestStall, uptime-m.previousChangeTime)
+	if quorumRound != m.quorumRound {
+		m.quorumRound, m.previousChangeTime, m.changeTime = quorumRound, m.changeTime, uptime
+	}
+	return m.longestStall
+}
+
 // checkBounds takes an honest process after an Advance, and the blocks that this appended to the WAL.
 func (c *checker) checkBounds(p *process, appended []*consensus.Block) {
 	limits, status := &c.simulation.limits, p.core.GetStatus()
-	maxVersions := computeMaxVersions(c.simulation.now - p.startTime)
+	maxVersions := computeMaxVersions(p.stalls.addSample(c.simulation.now-p.startTime, status.QuorumRound))
 	for _, block := range appended {
 		slot := signingSlot{block.Reference.Author, block.Reference.Round}
 		if p.appendCounts[slot]++; p.appendCounts[slot] > maxVersions || slot.number > status.QuorumRound+1 {

@@ -52,6 +52,7 @@ type process struct {
 	queuedReads    [record.OwnerCount][]consensus.Read
 	// appendCounts counts the blocks that this process appended to the WAL.
 	appendCounts map[signingSlot]int
+	stalls       stallMeter
 	// timerTime is when the earliest timer fires, or 0.
 	timerTime time.Duration
 	// outputs wait for a sync, which is in progress whenever there are any.
