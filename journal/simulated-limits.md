@@ -50,3 +50,6 @@ The first 6,000 seeds had 16 failures.
 A later seed halted with a seat that was behind and requested an unlinkable round forever. A review had found that minutes earlier.
 
 Slow saves and long histories have a cost: 4,000 seeds installed 175 snapshots, where 6,000 had installed 939.
+
+The planted accounts that are never overridden failed at seed 87 while the core counted twins eight times. Without that weight, a minute of seeds on
+six cores no longer caught them, so that bug is not in the test either.

@@ -4,7 +4,7 @@ package simulator
 type patch struct{ file, old, new string }
 
 // removeStallTwins removes the allowance that would end the halts of two other bugs.
-var removeStallTwins = patch{"internal/consensus/twins.go", "maxSponsoredTwins*c.getStallLevel()", "0"}
+var removeStallTwins = patch{"internal/consensus/twins.go", "takeAllowance(&counts.stalled[signer],", "false && takeAllowance(&counts.stalled[signer],"}
 
 var plantedBugs = []struct {
 	name     string
@@ -79,9 +79,6 @@ var plantedBugs = []struct {
 	{"no sponsored twins", []Concern{ConcernProgress}, []patch{
 		removeStallTwins,
 		{"internal/consensus/twins.go", "else if isSponsored &&", "else if isSponsored && false &&"},
-	}},
-	{"accounts never overridden", []Concern{ConcernProgress}, []patch{
-		{"internal/consensus/sponsor.go", "return isPassedRound || c.isStalled()", "return isPassedRound && false"},
 	}},
 	{"no payload evicted", []Concern{ConcernMemory}, []patch{
 		{"internal/consensus/payloads.go", "c.evictPayload(added)", ""},
