@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"math/bits"
 	"slices"
 	"sort"
@@ -91,10 +92,13 @@ func (c *checker) checkDeadlines() {
 
 // checkAnswers requires an ack or a refusal for each row, and no job that the SDK gave up.
 func (c *checker) checkAnswers() {
+	messages := map[uint32]string{}
+	for _, load := range c.Loads {
+		maps.Copy(messages, load.Errors)
+	}
 	for index := range c.jobs {
 		job := &c.jobs[index]
-		load := c.Loads[int(c.Trace.Rows[index].Device)%len(c.Loads)]
-		if message, found := load.Errors[job.Row]; found {
+		if message, found := messages[job.Row]; found {
 			c.addViolation(P7, job, "the SDK ended the job with an error: %s", message)
 		} else if job.AckTime == 0 && job.RefusalCount == 0 {
 			c.addViolation(P7, job, "the job got neither an ack nor a refusal")

@@ -45,7 +45,7 @@ type Options struct {
 	Trace  *workload.Trace
 	// Faults says how long to wait, and which seats must answer after the run.
 	Faults []faults.Fault
-	// The generator replays the devices whose order of first use is Shard modulo ShardCount.
+	// The generator replays the devices whose index in Trace.Devices is Shard modulo ShardCount.
 	Shard, ShardCount int
 	DevicePrefix      string
 	DirectUpload      bool

@@ -40,7 +40,7 @@ type Options struct {
 	Trace  *workload.Trace
 	// Faults names the Byzantine owners, whose workers get no input.
 	Faults []faults.Fault
-	// The sender replays the devices whose order of first use is Shard modulo ShardCount.
+	// The sender replays the devices whose index in Trace.Devices is Shard modulo ShardCount.
 	Shard, ShardCount int
 	// UplinkMbitPerSecond, if not 0, limits what each device sends.
 	UplinkMbitPerSecond float64

@@ -4,6 +4,7 @@ package workload
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -63,7 +64,7 @@ func (d Device) GetID(prefix string) record.DeviceID {
 // Trace is a list of jobs in ascending order of offset. It has at least one row.
 type Trace struct {
 	Rows []Row
-	// Devices is in order of first use.
+	// Devices is in descending order of input bytes, so that shards that take them in turn get similar loads.
 	Devices []Device
 	// Checksum identifies the file's content.
 	Checksum uint32
@@ -84,7 +85,7 @@ func (t *Trace) SumInputBytes() (total int64) {
 	return total
 }
 
-// ListShardRows returns the indexes of the rows of the devices whose order of first use is shard modulo shardCount.
+// ListShardRows returns the indexes of the rows of the devices whose index in Devices is shard modulo shardCount.
 func (t *Trace) ListShardRows(shard, shardCount int) (rowIndexes []uint32, err error) {
 	if shard < 0 || shard >= shardCount {
 		return nil, fmt.Errorf("shard is %d of %d, expected a value from 0 below the shard count", shard, shardCount)
@@ -146,7 +147,26 @@ func ParseTrace(source io.Reader, compute Compute) (*Trace, error) {
 		return nil, errors.New("the trace has no job")
 	}
 	trace.Checksum = checksum.Sum32()
+	trace.sortDevices()
 	return trace, nil
+}
+
+// sortDevices reorders Devices, which is in order of first use, and ends the use of deviceIndexes.
+func (t *Trace) sortDevices() {
+	inputBytes, newIndexes := make([]int64, len(t.Devices)), make([]uint32, len(t.Devices))
+	for _, row := range t.Rows {
+		inputBytes[row.Device] += int64(row.InputBytes)
+	}
+	slices.SortStableFunc(t.Devices, func(a, b Device) int {
+		return cmp.Compare(inputBytes[t.deviceIndexes[b.Index]], inputBytes[t.deviceIndexes[a.Index]])
+	})
+	for index, device := range t.Devices {
+		newIndexes[t.deviceIndexes[device.Index]] = uint32(index)
+	}
+	for index := range t.Rows {
+		t.Rows[index].Device = newIndexes[t.Rows[index].Device]
+	}
+	t.deviceIndexes = nil
 }
 
 func (t *Trace) parseRow(fields []string, compute Compute) error {

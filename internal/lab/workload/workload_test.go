@@ -80,6 +80,16 @@ func TestPortProfileHasRealSizesAndLimitsEachDevice(t *testing.T) {
 	}
 }
 
+func TestShardsOfThePortHaveSimilarLoads(t *testing.T) {
+	const shardCount = 7
+	trace := generateTrace(t, Spec{Profile: "port", RatePerSecond: 1750, Duration: 20 * time.Second, Seed: 1})
+	for shard := range shardCount {
+		rowIndexes, err := trace.ListShardRows(shard, shardCount)
+		require.NoError(t, err)
+		require.InEpsilon(t, len(trace.Rows)/shardCount, len(rowIndexes), 0.08)
+	}
+}
+
 func TestPortProfileNeedsEnoughDevices(t *testing.T) {
 	_, err := WriteTrace(io.Discard, Spec{Profile: "port", RatePerSecond: 500, Duration: time.Second, DeviceCount: 7})
 	require.ErrorContains(t, err, "limit of 25 jobs per second")
