@@ -21,7 +21,15 @@ Guesses that were removed: a column named "temp" beat one with only a unit; a sp
 1 s; a last row with an unknown month was a footer; a serial number stood in for an unreadable time.
 
 The first broad patterns were not broad enough: a second set of 39 logs, written afterwards, got a default or a wrong
-column in about 20. The patterns were then widened on that set. A header such as `Time Oslo` still gets UTC.
+column in about 20. The patterns were then widened on that set.
+
+A third set of 148 model-labelled logs, written without reading the parser, had 23 wrong results, such as UTC for
+`Time Oslo`. No list of suspicious words is complete, so column names now pass an allowlist. That, a range for plausible
+readings and a few checks of clocks and status columns left 1 wrong result, and rejected none of the 44 right ones.
+A limit on the jump between readings was set aside, because dry ice makes a larger one than `-99` does in frozen cargo.
+On a fourth set of 36, aimed at the parser, wrong results fell from 20 to 7. Three of those took a row of units for the
+header, which is fixed. The others are the fault code `-40` and three zones in free text. An allowlist for metadata rows
+would reject every export with a title.
 
 Of 193 mechanical rewrites of four logs, none was misread. A log of 200,000 rows now takes 0.97 to 1.09 of its cost,
 against 0.85 to 0.95 (three runs each). The charge stays, because requests that are already signed carry the old cost.

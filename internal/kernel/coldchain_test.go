@@ -71,7 +71,7 @@ func TestColdChainOutputFitsWithManyExcursions(t *testing.T) {
 	for index := range 2000 {
 		fmt.Fprintf(&file, "%d,%s\n", 1_000_000_000+index*1_400_000, []string{"199.99", "-199.99"}[index%2])
 	}
-	output := analyzeLog(t, file.String(), "", 50)
+	output := analyzeLog(t, file.String(), "unit=c&min_c=-190&max_c=190", 50)
 	require.Contains(t, output, `"excursion_count":2000`)
 	require.Equal(t, 5, strings.Count(output, "peak_c"))
 }

@@ -44,7 +44,7 @@ func CountRequiredUnits(input []byte) int64 {
 
 // Run analyzes the temperature log in input, using the whole budget of meter.
 func Run(ctx context.Context, meter *work.Meter, options Options, input []byte) (Result, error) {
-	log, err := templog.Parse(ctx, input, options.log)
+	log, err := templog.Parse(ctx, input, templog.Options(options))
 	if err != nil {
 		return Result{}, err
 	}

@@ -56,9 +56,9 @@ func findExcursions(readings []templog.Reading, options Options) (count int, tot
 // findViolatedLimit returns the name of the limit that temperature violates, or "".
 func (o *Options) findViolatedLimit(temperature templog.Temperature) string {
 	switch {
-	case temperature < o.minimum:
+	case temperature < o.Minimum:
 		return "min_c"
-	case temperature > o.maximum:
+	case temperature > o.Maximum:
 		return "max_c"
 	default:
 		return ""

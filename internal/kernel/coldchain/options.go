@@ -13,10 +13,7 @@ import (
 var ParameterNames = []string{"min_c", "max_c", "unit", "time_zone", "date_order", "clock_steps", "time_column", "temperature_column"}
 
 // Options are the parsed parameters of a job.
-type Options struct {
-	minimum, maximum templog.Temperature
-	log              templog.Options
-}
+type Options templog.Options
 
 // ParseOptions validates parameters and applies the defaults. Errors are rejections.
 func ParseOptions(parameters url.Values) (Options, error) {
@@ -44,14 +41,16 @@ func ParseOptions(parameters url.Values) (Options, error) {
 		return Options{}, work.Rejectf(work.CodeInvalidParameters, "parameter time_zone is %s; expected UTC or an offset such as -05:00",
 			work.QuoteExcerpt(parameters.Get("time_zone")))
 	}
-	return Options{minimum: minimum, maximum: maximum, log: templog.Options{
+	return Options{
+		Minimum:           minimum,
+		Maximum:           maximum,
 		Unit:              parameters.Get("unit"),
 		TimeZone:          zone,
 		DateOrder:         parameters.Get("date_order"),
 		SpliceClockSteps:  parameters.Get("clock_steps") == "splice",
 		TimeColumn:        parameters.Get("time_column"),
 		TemperatureColumn: parameters.Get("temperature_column"),
-	}}, nil
+	}, nil
 }
 
 func parseLimit(parameters url.Values, name string, defaultValue templog.Temperature) (templog.Temperature, error) {

@@ -11,8 +11,9 @@ import (
 
 // These patterns apply to the words of a column's name, joined by spaces.
 var (
-	timeNamePattern  = regexp.MustCompile(`\b(time|date|datum|zeit|uhrzeit|clock|hour|heure|h?ora\b|tijd|tid\b|klokke)`)
-	unitNamePattern  = regexp.MustCompile(`^((temp\w*|value|measurement|ch|channel|sensor|probe) )?(units?|uom|scale|einheit)( of measure\w*)?$`)
+	timeNamePattern  = regexp.MustCompile(`\b(date|datum)|` + clockNamePattern.String())
+	clockNamePattern = regexp.MustCompile(`\b(time|zeit|uhrzeit|clock|hour|heure|h?ora\b|tijd|tid(\b|s)|klokke)`)
+	unitNamePattern  = regexp.MustCompile(`^((temp\w*|value|measurement|ch|channel|sensor|probe) )?(units?|uo ?m|scale|einheit)( of measure\w*)?$`)
 	indexNamePattern = regexp.MustCompile(`^(|index|no|nr|number|id|row|record|sample|serial( no| number)?)$`)
 	// otherQuantityPattern matches a column that cannot hold a measured temperature.
 	otherQuantityPattern = regexp.MustCompile(`\b(set|target|alarm|limit|threshold|status|dew|hum|rh\b|feucht|lux|volt|batt|pressure|door|lat|lon|id\b|serial)`)
@@ -32,6 +33,15 @@ var (
 
 func matchName(pattern *regexp.Regexp, name string) bool {
 	return pattern.MatchString(strings.Join(splitWords(name), " "))
+}
+
+// matchWholeName is matchName for a name whose other characters are digits or separators.
+func matchWholeName(pattern *regexp.Regexp, name string) bool {
+	return matchName(pattern, name) && !strings.ContainsFunc(name, func(character rune) bool { return character > '~' || character == '%' || character == '?' })
+}
+
+func isValueName(name string) bool {
+	return slices.Contains([]string{"value", "reading"}, toLowerASCII(name))
 }
 
 // findColumns returns the indexes of the cells that isMatch accepts.
@@ -61,7 +71,7 @@ func findTemperatureColumns(names []string, options Options) []int {
 		return name != "" && !hasWordPrefix(name, "set", "target", "alarm", "limit", "threshold", "status", "dew") && !matchName(unitNamePattern, name) &&
 			(hasWordPrefix(name, "temp") || (len(name) > 1 && len(findUnits(name)) > 0))
 	})
-	valueColumn := slices.IndexFunc(names, func(name string) bool { return slices.Contains([]string{"value", "reading"}, toLowerASCII(name)) })
+	valueColumn := slices.IndexFunc(names, isValueName)
 	if len(columns) > 0 || valueColumn < 0 {
 		return columns
 	}
@@ -88,8 +98,8 @@ func (t *table) selectColumns(firstRow []string, options Options) error {
 		t.unitColumns = []int{t.temperatureColumn + 1} // Each channel's unit follows its value.
 	}
 	const maxColumnCount = 16 // It bounds the work for each row.
-	if count := len(t.timeColumns) + len(t.unitColumns) + len(t.sensorColumns); count > maxColumnCount {
-		return work.Rejectf(work.CodeAmbiguousInput, "line %d: %d columns hold a time, a unit or a sensor; the limit is %d", t.headerLine, count, maxColumnCount)
+	if count := len(t.timeColumns) + len(t.unitColumns) + len(t.sensorColumns) + len(t.statusColumns); count > maxColumnCount {
+		return work.Rejectf(work.CodeAmbiguousInput, "line %d: %d columns hold a time, a unit, a sensor or a status; the limit is %d", t.headerLine, count, maxColumnCount)
 	}
 	return nil
 }
@@ -109,6 +119,7 @@ func (t *table) selectTemperatureColumn(firstRow []string, options Options) (err
 			return index != selected && (isUnknown || hasUnit)
 		})...)
 		t.sensorColumns = findColumns(t.names, func(index int, name string) bool { return index != selected && matchName(sensorNamePattern, name) })
+		t.statusColumns = findColumns(t.names, func(_ int, name string) bool { return hasWordPrefix(name, "status", "quality") })
 	}
 	t.temperatureColumn, err = t.selectOnly(columns, "temperature_column")
 	return err

@@ -34,9 +34,9 @@ type table struct {
 	// timeColumns holds the date, and then any columns with the time of day.
 	timeColumns       []int
 	temperatureColumn int
-	// unitColumns hold each row's unit. sensorColumns tell whose reading a row is.
-	unitColumns, sensorColumns []int
-	unit, zone                 usage
+	// unitColumns hold each row's unit. sensorColumns tell whose reading a row is, and statusColumns whether it is valid.
+	unitColumns, sensorColumns, statusColumns []int
+	unit, zone                                usage
 }
 
 // row is a nonblank record of the preamble, split at one delimiter.
@@ -84,7 +84,8 @@ func explainMissingTable(text []byte, options Options) error {
 	for _, delimiter := range delimiters {
 		rows := splitPreamble(text, delimiter)
 		for index, header := range rows {
-			if len(header.cells) < 2 || len(findTemperatureColumns(header.cells, options)) == 0 {
+			hasTimestamp := slices.ContainsFunc(rows[min(index+1, len(rows)-1)].cells, isTimestamp)
+			if hasTimestamp || len(header.cells) < 2 || len(findTemperatureColumns(header.cells, options)) == 0 {
 				continue
 			}
 			if index+1 == len(rows) {
@@ -135,7 +136,9 @@ func (t *table) findHeader(preamble []row, options Options) bool {
 		if preamble[index].isMalformed || slices.ContainsFunc(cells, func(cell string) bool { return isTimestamp(cell) || isNumber(cell) }) {
 			return false
 		}
-		if len(cells) >= 2 && len(findTemperatureColumns(cells, options)) > 0 {
+		isUnitRow := index > 0 && hasTimeName(preamble[index-1].cells) && !hasTimeName(cells) &&
+			slices.ContainsFunc(cells, func(cell string) bool { return parseUnit(strings.Trim(cell, "()[]")) != "" })
+		if len(cells) >= 2 && !isUnitRow && len(findTemperatureColumns(cells, options)) > 0 {
 			// A trailing delimiter adds no column. Counting it would hide an unquoted decimal comma.
 			t.names, t.headerLine, t.columnCount = cells, preamble[index].line, len(cells)
 			for cells[t.columnCount-1] == "" && t.columnCount > 2 {
@@ -149,6 +152,8 @@ func (t *table) findHeader(preamble []row, options Options) bool {
 	}
 	return false
 }
+
+func hasTimeName(cells []string) bool { return matchName(timeNamePattern, strings.Join(cells, " ")) }
 
 func isNumber(cell string) bool {
 	_, isValid := ParseTemperature(cell, "c")
@@ -173,7 +178,7 @@ func (t *table) readHeader(preamble []row, firstRow row, options Options) error 
 	if err := t.selectColumns(firstRow.cells, options); err != nil {
 		return err
 	}
-	t.readColumnUnit(location{t.headerLine, t.labels[t.temperatureColumn]})
+	t.readColumnUnit(location{t.headerLine, t.labels[t.temperatureColumn]}, preamble[0].line < t.headerLine)
 	for _, column := range t.timeColumns {
 		t.readColumnZone(location{t.headerLine, getCell(t.labels, column)})
 	}

@@ -1,7 +1,6 @@
 package templog
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -71,13 +70,15 @@ func orderReadings(readings []Reading, spliceClockSteps, mayBeLocalTime bool) (o
 	}
 	ordered = readings[:1]
 	previous := readings[0]
-	shiftMs, intervalMs, minStepMs := int64(0), int64(0), int64(math.MaxInt64)
+	const unsetClockStepMs = 365 * 24 * msPerHour // A clock that was never set starts years in the past.
+	shiftMs, intervalMs, minStepMs := int64(0), int64(0), int64(unsetClockStepMs)
 	for _, reading := range readings[1:] {
 		elapsedMs := reading.UnixMs - previous.UnixMs
 		switch {
 		case elapsedMs > 0:
 			intervalMs = elapsedMs
-		case elapsedMs == 0 && reading.Temperature == previous.Temperature:
+		case elapsedMs == 0 && reading.Temperature == previous.Temperature &&
+			(!mayBeLocalTime || intervalMs != msPerHour || !mayChangeDaylightSaving(reading.UnixMs)):
 			continue
 		case spliceClockSteps && (intervalMs == 0 || (elapsedMs == 0 && intervalMs != msPerHour)):
 			// Equal times are more likely truncated than stepped, and splicing would stretch the log.
@@ -101,7 +102,7 @@ func orderReadings(readings []Reading, spliceClockSteps, mayBeLocalTime bool) (o
 
 // checkForwardSteps rejects a gap that a step of the clock explains as well as missing readings do:
 // one that could undo a step back of minStepMs, or an extra hour early on a Sunday in a month in
-// which daylight-saving time starts.
+// which daylight-saving time starts or ends.
 func checkForwardSteps(readings []Reading, minStepMs int64, mayBeLocalTime bool) error {
 	getGapMs := func(index int) int64 {
 		index = min(max(index, 1), len(readings)-1)
@@ -112,7 +113,7 @@ func checkForwardSteps(readings []Reading, minStepMs int64, mayBeLocalTime bool)
 		remedy := ""
 		if excessMs >= minStepMs-minStepMs/10 {
 			remedy = "split the log there"
-		} else if mayBeLocalTime && max(excessMs-msPerHour, msPerHour-excessMs) <= msPerMinute && mayStartDaylightSaving(readings[index-1].UnixMs) {
+		} else if mayBeLocalTime && max(excessMs-msPerHour, msPerHour-excessMs) <= msPerMinute && mayChangeDaylightSaving(readings[index-1].UnixMs) {
 			remedy = "set time_zone if the offset is fixed, or export times with offsets"
 		}
 		if remedy != "" {
@@ -122,9 +123,10 @@ func checkForwardSteps(readings []Reading, minStepMs int64, mayBeLocalTime bool)
 	return nil
 }
 
-func mayStartDaylightSaving(localMs int64) bool {
+func mayChangeDaylightSaving(localMs int64) bool {
 	local := time.UnixMilli(localMs).UTC()
-	return local.Weekday() == time.Sunday && local.Hour() < 4 && slices.Contains([]time.Month{time.March, time.April, time.September, time.October}, local.Month())
+	return local.Weekday() == time.Sunday && local.Hour() < 4 &&
+		slices.Contains([]time.Month{time.March, time.April, time.September, time.October, time.November}, local.Month())
 }
 
 // isNewestFirst reports whether time decreases between most neighboring rows.

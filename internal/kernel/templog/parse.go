@@ -38,6 +38,8 @@ type Options struct {
 	SpliceClockSteps bool
 	// TimeColumn and TemperatureColumn select a column by name or by number from 1.
 	TimeColumn, TemperatureColumn string
+	// Minimum and Maximum are the allowed range. A reading near it is never taken for a fault code.
+	Minimum, Maximum Temperature
 }
 
 // Reading is one measurement.
@@ -91,7 +93,7 @@ func Parse(ctx context.Context, input []byte, options Options) (Log, error) {
 	if err != nil {
 		return Log{}, err
 	}
-	parser := rowParser{table: found, dateOrder: options.DateOrder, notes: map[string]bool{}}
+	parser := rowParser{table: found, options: options, notes: map[string]bool{}}
 	const minRowBytes = len("1772323200,4\n")
 	maxRowCount := min(bytes.Count(found.body, []byte("\n")), len(found.body)/minRowBytes) + 1
 	parser.readings = make([]Reading, 0, maxRowCount)
@@ -105,6 +107,9 @@ func Parse(ctx context.Context, input []byte, options Options) (Log, error) {
 func (p *rowParser) buildLog(options Options) (log Log, err error) {
 	if len(p.readings) == 0 {
 		return Log{}, work.Rejectf(work.CodeInvalidInput, "line %d: no row from here on has a temperature", p.firstLine)
+	}
+	if !p.hasCertainTime {
+		return Log{}, work.Rejectf(work.CodeAmbiguousInput, "line %d: %s can be Unix time or a date without separators", p.dates.first.line, work.QuoteExcerpt(p.dates.first.text))
 	}
 	log = Log{
 		MissingCount: p.missingCount, Unit: p.unit.used, TimeZone: p.zone.used,

@@ -22,14 +22,16 @@ var summaryLabelPattern = regexp.MustCompile(
 // rowParser collects the readings of a table in file order.
 type rowParser struct {
 	table
-	dateOrder string
+	options Options
 
 	readings     []Reading
 	dates        dateResolver
 	missingCount int
-	// hasZone and sensor are those of the first reading.
-	hasZone bool
-	sensor  string
+	// hasZone, sensor and status are those of the previous reading.
+	hasZone        bool
+	sensor, status string
+	// hasCertainTime is whether a reading so far has a timestamp that cannot be a compact date.
+	hasCertainTime bool
 	// zoneOffsetMs is the offset of the previous reading.
 	zoneOffsetMs int64
 
@@ -64,7 +66,7 @@ func (p *rowParser) parseRows(ctx context.Context) error {
 
 func (p *rowParser) parseRow(cells []string, line int) error {
 	timeCell := location{line, joinCells(cells, p.timeColumns)}
-	parsed, isValid := parseTimestamp(timeCell.text, p.dateOrder)
+	parsed, isValid := parseTimestamp(timeCell.text, p.options.DateOrder)
 	if !isValid || slices.ContainsFunc(p.timeColumns, func(column int) bool { return getCell(cells, column) == "" }) {
 		return p.parseNoteRow(cells, timeCell)
 	}
@@ -76,10 +78,16 @@ func (p *rowParser) parseRow(cells []string, line int) error {
 		p.missingCount++
 		return err
 	}
-	sensor := joinCells(cells, p.sensorColumns)
+	p.hasCertainTime = p.hasCertainTime || !mayBeCompactDate(timeCell.text)
+	sensor, status := joinCells(cells, p.sensorColumns), joinCells(cells, p.statusColumns)
 	if len(p.readings) == 0 {
-		p.hasZone, p.sensor = parsed.hasZone, sensor
+		p.hasZone, p.sensor, p.status = parsed.hasZone, sensor, status
 	}
+	if status != p.status && hasWordPrefix(status+" "+p.status, "fault", "err", "fail", "invalid", "bad") {
+		return work.Rejectf(work.CodeAmbiguousInput, "line %d: status %s follows status %s; set temperature_column if all readings are valid",
+			line, work.QuoteExcerpt(status), work.QuoteExcerpt(p.status))
+	}
+	p.status = status
 	if sensor != p.sensor {
 		return work.Rejectf(work.CodeAmbiguousInput, "line %d: sensor %s follows sensor %s; export one sensor, or set temperature_column to read all rows as one series",
 			line, work.QuoteExcerpt(sensor), work.QuoteExcerpt(p.sensor))
@@ -179,7 +187,14 @@ func (p *rowParser) parseTemperatureCell(cells []string, line int) (temperature 
 	if hundredths > maxTemperature {
 		return 0, false, rejectTemperature(line, text)
 	}
-	return Temperature(hundredths), hundredths >= -maxTemperature, nil // Lower values are fault codes, such as -999.
+	if hundredths < -maxTemperature { // A fault code, such as -999.
+		return 0, false, nil
+	}
+	if temperature = Temperature(hundredths); p.options.mayBeFaultCode(temperature) {
+		return 0, false, work.Rejectf(work.CodeAmbiguousInput, "line %d: %s may be a fault code: it is outside %s to %s degrees Celsius, and over %s degrees beyond min_c or max_c",
+			line, work.QuoteExcerpt(text), minCargoTemperature, maxCargoTemperature, limitMargin)
+	}
+	return temperature, true, nil
 }
 
 func rejectTemperature(line int, text string) error {

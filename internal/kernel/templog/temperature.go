@@ -13,6 +13,17 @@ type Temperature int32
 // thousands separator.
 const maxTemperature = 200_00
 
+// A reading is plausible within the range of ordinary cargo, or within limitMargin of the job's limits.
+const (
+	minCargoTemperature Temperature = -90_00
+	maxCargoTemperature Temperature = 80_00
+	limitMargin         Temperature = 15_00
+)
+
+func (o *Options) mayBeFaultCode(reading Temperature) bool {
+	return reading < min(minCargoTemperature, o.Minimum-limitMargin) || reading > max(maxCargoTemperature, o.Maximum+limitMargin)
+}
+
 // String returns the temperature in degrees Celsius, without trailing zeros.
 func (t Temperature) String() string {
 	sign := ""

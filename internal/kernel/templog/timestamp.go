@@ -79,7 +79,14 @@ func isUnixTime(text string) bool {
 	return isValid
 }
 
-// parseUnixTime accepts the years 2001 to 2096, which excludes compact dates such as 2026010108.
+// mayBeCompactDate reports whether text is Unix time and also a date such as 2026031308 or 2603130800.
+func mayBeCompactDate(text string) bool {
+	_, hourError := time.Parse("2006010215", text)
+	_, minuteError := time.Parse("0601021504", text)
+	return strings.HasPrefix(text, "2") && (hourError == nil || minuteError == nil)
+}
+
+// parseUnixTime accepts the years 2001 to 2096.
 func parseUnixTime(text string) (int64, bool) {
 	cursor := scanner{text: text}
 	value, digitCount := cursor.readNumber()

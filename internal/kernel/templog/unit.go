@@ -18,12 +18,13 @@ var (
 	unitSymbolPattern = regexp.MustCompile(`[(\[_°º˚*\x{fffd}] ?([CFKcfk])(?:$|[^A-Za-z0-9-])`)
 	// scaledUnitPattern matches a column name such as "Temp (0.1 °C)" or "Temp x10".
 	scaledUnitPattern = regexp.MustCompile(`\b0[.,]0*1|[x*×/] ?10+\b|tenth|hundredth|milli|(deci|centi)(deg|c|k|\b)|\b[mcd]°`)
-	// unknownUnitPattern matches what may be a unit in a column name that has no known one.
-	unknownUnitPattern = regexp.MustCompile(`[(\[（°º˚%/,]|deg|grad|fah?re|rankine|\b(of|r)$|\b(f|in|mv|ohms?|raw|adc|rh|hum\w*)\b`)
+	// knownTemperatureNamePattern matches a column name of which every word is known not to name a unit.
+	knownTemperatureNamePattern = regexp.MustCompile(`^((temp|temperatu(re?|ra|ur)|value|reading|actual|avg|average|mean|[abt]|type [jk]|` +
+		`ch|channel|probe|sensor|thermocouple|air|supply|return|cargo|product|pulp|usda|reefer|fridge|freezer|container|internal|external|ambient)( |$))*$`)
 	// unitRowPattern matches a metadata row that gives the unit, and not "Reefer unit: F".
 	unitRowPattern = regexp.MustCompile(`^\W*((temp[a-z]*|measurement)\W*)?(units?|scale|uom|einheit) ?[:=,;|\t]+ ?[^\s,;|]`)
-	// unitTopicPattern matches other text about a unit, or a title that names another quantity.
-	unitTopicPattern = regexp.MustCompile(`°|\bdegrees?\b|(temp[a-z]*|sensor|probe|channel|display|data|engineering) ?units?\b|\bunits? of\b|^\W*(relative )?(humidity|voltage|pressure)( log|\W*$)`)
+	// unitTopicPattern matches other text about a unit.
+	unitTopicPattern = regexp.MustCompile(`°|\bdegrees?\b|(temp[a-z]*|sensor|probe|channel|display|data|engineering) ?units?\b|\bunits? of\b`)
 	// unitPhrasePattern matches a row such as "All temperatures in degrees F".
 	unitPhrasePattern = regexp.MustCompile(`^(\W*(all|temp[a-z]*|values|readings|units?|are|in|deg[a-z]*)\b)+\W*[a-z]+\W*$`)
 	// bareFahrenheitPattern matches an F that is a whole cell or value, or follows a number.
@@ -58,9 +59,12 @@ func findUnits(label string) (units []string) {
 }
 
 // readColumnUnit adds what the header of the temperature column says.
-func (t *table) readColumnUnit(header location) {
+func (t *table) readColumnUnit(header location, hasPreamble bool) {
 	units, text := findUnits(header.text), normalizeLabel(header.text)
-	if scaledUnitPattern.MatchString(text) || (len(units) == 0 && unknownUnitPattern.MatchString(text)) {
+	// Any row above a column named "Value" may say that it holds another quantity.
+	lacksQuantity := hasPreamble && len(t.unit.statements) == 0 && isValueName(header.text)
+	isUnknown := lacksQuantity || !matchWholeName(knownTemperatureNamePattern, header.text)
+	if scaledUnitPattern.MatchString(text) || (len(units) == 0 && isUnknown) {
 		units = []string{""}
 	}
 	t.unit.addStatements(header, rankColumn, units...)

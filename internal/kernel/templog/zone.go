@@ -3,25 +3,26 @@ package templog
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 )
 
-const zoneAbbreviations = `\b((A?[ECMPW]|AK|NZ|SA|[ABDGHIJKN])[SD]T|[CEW]ES?T|MES?Z|SGT|HKT|MSK|BRT)\b`
-
 var (
 	// offsetPattern matches text that is meant as an offset from UTC.
-	offsetPattern     = regexp.MustCompile(`\b(utc|gmt)( ?([-+−–\d]|plus|minus)[^)\],;|\t]*|\b)|[ ,;|\t(][-+]\d\d:?[034][05]\b|\+\d\d:?\d\d\b|-\d\d:\d\d\b`)
-	bareOffsetPattern = regexp.MustCompile(`[-+−] ?\d\d?\b`)
+	offsetPattern = regexp.MustCompile(`\b(utc|gmt)( ?([-+−–\d]|plus|minus)[^)\],;|\t]*|\b)|[ ,;|\t(][-+]\d\d:?[034][05]\b|\+\d\d:?\d\d\b|-\d\d:\d\d\b`)
 	// zoneRowPattern matches the key of a metadata row that gives the zone.
 	zoneRowPattern = regexp.MustCompile(`time ?zone( offset)?|zeitzone|fuseau horaire|\btz\b|(utc|gmt|time) ?offset|offset (from|to) (utc|gmt)`)
 	// These match the name of a zone. It cannot be converted, because replicas share no zone database.
-	zoneAbbreviationPattern = regexp.MustCompile(zoneAbbreviations + `|(:\d\d( [AP]M)?|[Tt]ime(stamp)?) \(?([A-FH-Z][A-Z]{1,3}T)\b`)
-	zoneNamePattern         = regexp.MustCompile(
+	zoneAbbreviationPattern = regexp.MustCompile(
+		`\b((A?[ECMPW]|AK|NZ|SA|[ABDGHIJKN])[SD]T|[CEW]ES?T|MES?Z|SGT|HKT|MSK|BRT)\b|(:\d\d( [AP]M)?|[Tt]ime(stamp)?) \(?([A-FH-Z][A-Z]{1,3}T)\b`)
+	zoneNamePattern = regexp.MustCompile(
 		`(^\W*|[,;|\t])(zone|offset) ?([:=,;|\t]|$)|` +
 			`local ?time|times? (\w+ )?local|(standard|summer|eastern|central|mountain|pacific) time|daylight|(orts|sommer)zeit|\b(africa|america|asia|atlantic|australia|europe|pacific|us|etc)/`)
-	// bracketPattern matches a remark in a column name, and timeFormatPattern one that gives only the format.
-	bracketPattern    = regexp.MustCompile(`[(\[][^)\]]*`)
-	timeFormatPattern = regexp.MustCompile(`^([^a-z+]|\b([ymdhsfjt]+|ts|am|pm|iso\d*|hours?)\b|\dh\b)*$`)
+	// knownTimeNamePattern matches a column name of which every word is known not to name a zone.
+	knownTimeNamePattern = regexp.MustCompile(`^(([ymdhsfj]+|t+|z|ts|am|pm|iso|(date|time|stamp|log|sample|reading|record)+|` +
+		`datum|dato|fecha|(uhr)?zeit(punkt|stempel)?|clock|hours?|heure|h?ora|tijd|tid(spunkt)?|klokke(slett)?|` +
+		`created|recorded|logged|measured|measurement|event|gps|start|end|and|at|of|for|in|every|frequency|min)( |$))*$`)
+	bareOffsetPattern = regexp.MustCompile(`[-+] ?\d`)
 )
 
 // ParseZone returns the canonical form of an offset such as "GMT-6" or "+05:30", or "".
@@ -60,12 +61,7 @@ func findZones(label string) (zones []string) {
 // readColumnZone adds what the header of a time column says.
 func (t *table) readColumnZone(header location) {
 	zones, text := findZones(header.text), offsetPattern.ReplaceAllString(normalizeLabel(header.text), "")
-	isUnknown := hasWordPrefix(text, "local", "lokal") || bareOffsetPattern.MatchString(text) ||
-		zoneAbbreviationPattern.MatchString(strings.ToUpper(strings.Join(splitWords(header.text), " ")))
-	for _, remark := range bracketPattern.FindAllString(text, -1) {
-		isUnknown = isUnknown || !timeFormatPattern.MatchString(remark) || strings.HasPrefix(remark[1:], "-")
-	}
-	if isUnknown {
+	if !matchWholeName(knownTimeNamePattern, text) || bareOffsetPattern.MatchString(text) {
 		zones = []string{""}
 	}
 	t.zone.addStatements(header, rankColumn, zones...)
@@ -76,7 +72,15 @@ func (t *table) readNoteZone(note location, maxRank rank) {
 	text := normalizeLabel(note.text)
 	if key := zoneRowPattern.FindStringIndex(text); key != nil {
 		t.zone.addStatements(note, maxRank, ParseZone(strings.Trim(text[key[1]:], " :=,;|\t()\"")))
-	} else {
-		t.zone.addStatements(note, rankMention, findZones(note.text)...)
+		return
 	}
+	zones := findZones(note.text)
+	// Text about the clock that has no number cannot be a time or a duration, so it may name a zone.
+	isUnknown := slices.ContainsFunc(strings.Split(note.text, string(t.delimiter)), func(cell string) bool {
+		return matchName(clockNamePattern, cell) && !matchWholeName(knownTimeNamePattern, cell)
+	})
+	if isUnknown && len(zones) == 0 && note.line != t.headerLine && !strings.ContainsAny(text, digits) {
+		zones = []string{""}
+	}
+	t.zone.addStatements(note, rankMention, zones...)
 }
