@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -19,7 +20,10 @@ var (
 	expectedConcerns = flag.String("expected-concerns", "", "the comma-separated concerns of TestExpectedViolations")
 )
 
-const maxPlantedSeeds = 5000
+const maxPlantedSeeds = 2000
+
+// maxSeedsByBug replaces maxPlantedSeeds for the bugs that only a rare attack triggers.
+var maxSeedsByBug = map[string]int{"suspended blocks relayed": 5000, "slow range peer kept": 5000, "any awaited twin kept": 5000, "any twin linked": 5000}
 
 // TestPlantedBugsAreCaught proves that every checker can fail. Each bug exists only in the overlay
 // of one build, so the product has no switch for it.
@@ -35,7 +39,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				concerns = append(concerns, string(concern))
 			}
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, bug.patches), "-vet=off", "-v",
-				"-run", "TestExpectedViolations", ".", "-expected-concerns", strings.Join(concerns, ",")).CombinedOutput()
+				"-run", "TestExpectedViolations", ".", "-expected-concerns", strings.Join(concerns, ","),
+				"-seeds", strconv.Itoa(cmp.Or(maxSeedsByBug[bug.name], maxPlantedSeeds))).CombinedOutput()
 			require.NoError(t, err, "%s", output)
 			require.Contains(t, string(output), "--- PASS: TestExpectedViolations")
 			t.Logf("%s", output)
@@ -72,7 +77,7 @@ func TestExpectedViolations(t *testing.T) {
 		t.Skip("TestPlantedBugsAreCaught runs this test")
 	}
 	concerns, firstSeeds := strings.Split(*expectedConcerns, ","), map[Concern]uint64{}
-	runSeeds(1, maxPlantedSeeds, func(seed uint64, result Result) bool {
+	runSeeds(1, *seedCount, func(seed uint64, result Result) bool {
 		for _, violation := range result.Violations {
 			if slices.Contains(concerns, string(violation.Concern)) {
 				firstSeeds[violation.Concern] = min(cmp.Or(firstSeeds[violation.Concern], seed), seed)

@@ -64,6 +64,7 @@ func TestSeeds(t *testing.T) {
 	})
 	t.Logf("\n%v", total)
 	if *seedCount >= quickSeedCount && !t.Failed() {
+		require.LessOrEqual(t, total["RunsWithoutQuorum"], *seedCount/quickSeedCount, "runs whose progress was not checked")
 		for _, name := range requiredCounters {
 			require.Positive(t, total[name], name)
 		}

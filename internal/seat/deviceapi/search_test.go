@@ -107,6 +107,9 @@ func TestSearchesStayWithinTheLookupLimit(t *testing.T) {
 	}
 	calls.Wait()
 	require.Positive(t, successCount.Load())
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	require.Less(t, stats.HeapSys, uint64(1<<30), "peak heap size")
 }
 
 // observedLedger requires that searches do not overlap, and that their results retain no entries.
