@@ -1,7 +1,9 @@
 package manifest
 
 import (
+	"cmp"
 	"net/netip"
+	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/record"
@@ -19,8 +21,9 @@ const (
 )
 
 const (
-	maxKernels        = 255
-	maxWorkerNetworks = 255
+	maxKernels            = 255
+	maxWorkerNetworks     = 255
+	extendedLayoutVersion = 2
 )
 
 // Definition is the content of a manifest, before validation.
@@ -48,6 +51,8 @@ type Owner struct {
 	// SeatAddress is host:port. It is not hashed, so a seat can move; SeatTLSKey authenticates it.
 	SeatAddress     string
 	ContractedSlots uint32
+	// Share is the weight of the owner's devices when capacity is divided. Zero selects ContractedSlots.
+	Share uint32
 	// MaxDevices caps the owner's device and reader names, revoked ones included.
 	MaxDevices uint32
 	// MaxWorkers caps the owner's worker names, revoked ones included.
@@ -82,7 +87,33 @@ func (d *Definition) Code(c *codec.Codec) {
 		d.Owners[index].code(c)
 	}
 	codec.List(c, "kernels", &d.Kernels, maxKernels, (*Kernel).code)
+	if c.HasInput() || !c.Decoding() && d.GetLayoutVersion() == extendedLayoutVersion {
+		d.codeExtension(c)
+	}
 }
+
+// GetLayoutVersion returns 2 if the definition uses a field that version 1 lacks, and otherwise 1.
+func (d *Definition) GetLayoutVersion() int {
+	if slices.ContainsFunc(d.Owners[:], func(owner Owner) bool { return owner.Share != 0 }) {
+		return extendedLayoutVersion
+	}
+	return 1
+}
+
+// codeExtension codes the fields of version 2, which follow those of version 1.
+func (d *Definition) codeExtension(c *codec.Codec) {
+	version := uint8(extendedLayoutVersion)
+	codec.Enum(c, "manifest version", &version, extendedLayoutVersion, extendedLayoutVersion)
+	for index := range d.Owners {
+		c.Uint32(&d.Owners[index].Share)
+	}
+	if d.GetLayoutVersion() != extendedLayoutVersion {
+		c.Failf("manifest has version %d, but uses none of its fields", version)
+	}
+}
+
+// GetShare returns Share, or ContractedSlots if that is zero.
+func (o *Owner) GetShare() uint32 { return cmp.Or(o.Share, o.ContractedSlots) }
 
 func (o *Owner) code(c *codec.Codec) {
 	record.CodeName(c, "owner name", &o.Name)

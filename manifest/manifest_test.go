@@ -91,3 +91,11 @@ func FuzzJobIDHasOneTextForm(f *testing.F) {
 		}
 	})
 }
+
+func TestShareSelectsLayoutVersion2(t *testing.T) {
+	plain := testconsortium.New().Manifest
+	extended := testconsortium.New(func(definition *manifest.Definition) { definition.Owners[3].Share = 5 }).Manifest
+	require.Equal(t, []int{1, 2}, []int{plain.GetLayoutVersion(), extended.GetLayoutVersion()})
+	require.Equal(t, []uint32{64, 5}, []uint32{plain.Owners[3].GetShare(), extended.Owners[3].GetShare()})
+	require.NotEqual(t, plain.ID(), extended.ID())
+}

@@ -59,6 +59,9 @@ func (d *Definition) validateOwners() error {
 		if owner.ContractedSlots == 0 || owner.ContractedSlots > maxContractedSlots {
 			return fmt.Errorf("owner %s: contracted slots is %d, outside the range 1 to %d", owner.Name, owner.ContractedSlots, maxContractedSlots)
 		}
+		if owner.Share > maxContractedSlots {
+			return fmt.Errorf("owner %s: share is %d, above the limit of %d", owner.Name, owner.Share, maxContractedSlots)
+		}
 		if len(owner.WorkerNetworks) == 0 {
 			return fmt.Errorf("owner %s: at least one worker network is required", owner.Name)
 		}

@@ -156,9 +156,9 @@ func newManifestVerifyCommand() *cobra.Command {
 func printManifest(out *console, m *manifest.Manifest) {
 	out.printf("consortium %s, ID %s", m.Name, m.ID())
 	out.printf("rules_version %d, gc_depth_rounds %d, leaders_per_round %d, snapshot_interval_ms %d\n", m.RulesVersion, m.GCDepthRounds, m.LeadersPerRound, m.SnapshotIntervalMs)
-	owners := table{{"OWNER", "SEAT", "SLOTS", "MAX DEVICES", "MAX WORKERS", "WORKER NETWORKS", "APPROVED"}}
+	owners := table{{"OWNER", "SEAT", "SLOTS", "SHARE", "MAX DEVICES", "MAX WORKERS", "WORKER NETWORKS", "APPROVED"}}
 	for _, owner := range m.Owners {
-		owners.addRow(owner.Name, owner.SeatAddress, owner.ContractedSlots, owner.MaxDevices, owner.MaxWorkers, owner.WorkerNetworks, owner.Approval != record.Signature{})
+		owners.addRow(owner.Name, owner.SeatAddress, owner.ContractedSlots, owner.GetShare(), owner.MaxDevices, owner.MaxWorkers, owner.WorkerNetworks, owner.Approval != record.Signature{})
 	}
 	out.printTable(owners)
 	out.printf("")

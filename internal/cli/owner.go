@@ -42,6 +42,7 @@ func newOwnerInitCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&o.workerNetworks, "worker-network", nil, "a `CIDR` network of the owner's workers; repeatable (required)")
 	flags.Uint32Var(&o.owner.ContractedSlots, "slots", 0, "the slots that the owner contracts to provide (required)")
+	flags.Uint32Var(&o.owner.Share, "share", 0, "the weight of the owner's devices when capacity is divided (default --slots)")
 	flags.Uint32Var(&o.owner.MaxDevices, "max-devices", provision.DefaultMaxDevices, "cap on device and reader names, revoked ones included")
 	flags.Uint16Var(&o.owner.MaxWorkers, "max-workers", provision.DefaultMaxWorkers, "cap on worker names, revoked ones included")
 	flags.StringVar(&o.operatorAddress, "operator-address", config.DefaultOperatorAddress, "the `HOST:PORT` of the operator endpoint")

@@ -9,9 +9,6 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// manifestFormatVersion is the version of the manifest's TOML layout.
-const manifestFormatVersion = 1
-
 type manifestFile struct {
 	FormatVersion      int           `toml:"format_version"`
 	Name               string        `toml:"name"`
@@ -31,6 +28,7 @@ type ownerTable struct {
 	SeatTLSKey      record.PublicKey `toml:"seat_tls_key"`
 	SeatAddress     string           `toml:"seat_address"`
 	ContractedSlots uint32           `toml:"contracted_slots"`
+	Share           uint32           `toml:"share,omitzero"`
 	MaxDevices      uint32           `toml:"max_devices"`
 	MaxWorkers      uint16           `toml:"max_workers"`
 	WorkerNetworks  []netip.Prefix   `toml:"worker_networks"`
@@ -63,9 +61,6 @@ func ParseManifest(fileName string, content []byte) (*manifest.Manifest, error) 
 	if err != nil {
 		return nil, err
 	}
-	if file.FormatVersion != manifestFormatVersion {
-		d.checkKey("format_version", fmt.Errorf("expected %d, got %d", manifestFormatVersion, file.FormatVersion))
-	}
 	if len(file.Owners) != record.OwnerCount {
 		d.checkKey("owners", fmt.Errorf("expected %d [[owners]] tables, got %d", record.OwnerCount, len(file.Owners)))
 		return nil, d.getError()
@@ -85,6 +80,9 @@ func ParseManifest(fileName string, content []byte) (*manifest.Manifest, error) 
 	for index, table := range file.Kernels {
 		d.checkKey(fmt.Sprintf("kernels.%d.name", index), record.ValidateName(table.Name))
 		definition.Kernels = append(definition.Kernels, manifest.Kernel(table))
+	}
+	if expected := definition.GetLayoutVersion(); file.FormatVersion != expected {
+		d.checkKey("format_version", fmt.Errorf("expected %d, got %d", expected, file.FormatVersion))
 	}
 	if err := d.getError(); err != nil {
 		return nil, err
@@ -124,7 +122,7 @@ func requireNonzero[T comparable](value T) error {
 // WriteManifest replaces the file at path with m.
 func WriteManifest(path string, m *manifest.Manifest) error {
 	file := manifestFile{
-		FormatVersion:      manifestFormatVersion,
+		FormatVersion:      m.GetLayoutVersion(),
 		Name:               m.Name,
 		RulesVersion:       m.RulesVersion,
 		GCDepthRounds:      m.GCDepthRounds,

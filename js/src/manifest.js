@@ -3,7 +3,7 @@ import { TAGS, encodeLayout, encodeList, encodeText, encodeU16, encodeU32, encod
 import { checkManifest } from "./manifestrules.js";
 import { computeDigest } from "./merkle.js";
 import { decodeNetwork } from "./network.js";
-import { decodeDigest, decodeName, decodeU16, decodeU32, decodeVersion } from "./schema.js";
+import { decodeDigest, decodeName, decodeU16, decodeU32 } from "./schema.js";
 import { defineInteger, defineList, defineObject, defineString, defineText } from "./schema.js";
 import { parseTOML } from "./toml.js";
 
@@ -21,12 +21,13 @@ const decodeManifestOwner = defineObject(
     seat_tls_key: decodeDigest,
     seat_address: defineText(MAX_FILE_BYTES),
     contracted_slots: defineInteger(1, 1 << 20),
+    share: defineInteger(0, 1 << 20),
     max_devices: defineInteger(1, 0xffffffff),
     max_workers: defineInteger(1, 0xffff),
     worker_networks: defineList(255, decodeNetwork),
     approval: defineString(/^[0-9a-f]{128}$/, "128 lowercase hexadecimal digits"),
   },
-  { approval: "0".repeat(128) },
+  { share: 0, approval: "0".repeat(128) },
 );
 
 const decodeManifestKernel = defineObject(
@@ -42,7 +43,7 @@ const decodeManifestKernel = defineObject(
 );
 
 const decodeManifest = defineObject({
-  format_version: decodeVersion,
+  format_version: defineInteger(1, 2),
   name: decodeName,
   rules_version: defineInteger(1, MAX_RULES_VERSION),
   gc_depth_rounds: defineInteger(16, 100_000),
@@ -63,9 +64,24 @@ export async function parseManifest(content) {
   const { owners } = fields;
   const nameCount = new Set(owners.map((owner) => owner.name)).size;
   requireCondition(nameCount === OWNER_COUNT, `manifest has ${nameCount} distinct owners, expected ${OWNER_COUNT}`);
+  const version = getLayoutVersion(fields);
+  requireCondition(fields.format_version === version, `manifest.format_version must be ${version}`);
   const manifest = { ...fields, id: await computeDigest(encodeManifest(fields)) };
   await checkManifest(manifest);
   return manifest;
+}
+
+/** @param {ManifestFields} manifest */
+function getLayoutVersion({ owners }) {
+  return owners.some((owner) => owner.share !== 0) ? 2 : 1;
+}
+
+/**
+ * Encodes the fields of version 2, which follow those of version 1.
+ * @param {ManifestFields} manifest
+ */
+function encodeManifestExtension({ owners }) {
+  return [encodeU8(2), ...owners.map((owner) => encodeU32(owner.share))];
 }
 
 /** @param {ManifestFields} manifest */
@@ -94,6 +110,7 @@ export function encodeManifest(manifest) {
       encodeU32(kernel.max_input_bytes),
       encodeU16(kernel.input_cost_ms_per_mib),
     ]),
+    ...(getLayoutVersion(manifest) === 2 ? encodeManifestExtension(manifest) : []),
   ]);
 }
 
