@@ -53,6 +53,8 @@ func (job *Job) buildRequest(m *manifest.Manifest, device record.DeviceID) (*rec
 	}
 	switch {
 	case job.Cost == ZeroCost:
+	case job.Cost == 0 && selected.IsUserKernel():
+		request.CostMs = selected.MinCostMs // The manifest's formula adds the cost of the input's size.
 	case job.Cost == 0:
 		request.CostMs = min(max(kernel.EstimateCostMs(job.Kernel, job.Input), selected.MinCostMs), selected.MaxCostMs)
 	case job.Cost < 0 || job.Cost > time.Duration(selected.MaxCostMs)*time.Millisecond:

@@ -22,6 +22,7 @@ const (
 
 const (
 	maxKernels            = 255
+	maxKernelVectors      = 16
 	maxWorkerNetworks     = 255
 	extendedLayoutVersion = 2
 )
@@ -71,7 +72,18 @@ type Kernel struct {
 	MaxInputBytes uint32
 	// InputCostMsPerMiB is the slot time that a job takes beyond its compute budget.
 	InputCostMsPerMiB uint16
+
+	// Digest pins the files of a user's kernel, whose runs time out after MaxCostMs. For a built-in
+	// kernel, it and the fields below are zero.
+	Digest record.Digest
+	// MemoryMiB limits the resident memory of a kernel process with its descendants.
+	MemoryMiB uint32
+	// Vectors holds the digests of the known-answer vectors that must pass before a worker offers the kernel.
+	Vectors []record.Digest
 }
+
+// IsUserKernel reports whether k exists and is a program that the owners install.
+func (k *Kernel) IsUserKernel() bool { return k != nil && k.Digest != record.Digest{} }
 
 // Tag implements record.Layout.
 func (*Definition) Tag() record.Tag { return record.TagManifest }
@@ -94,7 +106,8 @@ func (d *Definition) Code(c *codec.Codec) {
 
 // GetLayoutVersion returns 2 if the definition uses a field that version 1 lacks, and otherwise 1.
 func (d *Definition) GetLayoutVersion() int {
-	if slices.ContainsFunc(d.Owners[:], func(owner Owner) bool { return owner.Share != 0 }) {
+	if slices.ContainsFunc(d.Owners[:], func(owner Owner) bool { return owner.Share != 0 }) ||
+		slices.ContainsFunc(d.Kernels, func(kernel Kernel) bool { return kernel.IsUserKernel() }) {
 		return extendedLayoutVersion
 	}
 	return 1
@@ -106,6 +119,9 @@ func (d *Definition) codeExtension(c *codec.Codec) {
 	codec.Enum(c, "manifest version", &version, extendedLayoutVersion, extendedLayoutVersion)
 	for index := range d.Owners {
 		c.Uint32(&d.Owners[index].Share)
+	}
+	for index := range d.Kernels {
+		d.Kernels[index].codeExtension(c)
 	}
 	if d.GetLayoutVersion() != extendedLayoutVersion {
 		c.Failf("manifest has version %d, but uses none of its fields", version)
@@ -145,4 +161,10 @@ func (k *Kernel) code(c *codec.Codec) {
 	c.Uint32(&k.MaxCostMs)
 	c.Uint32(&k.MaxInputBytes)
 	c.Uint16(&k.InputCostMsPerMiB)
+}
+
+func (k *Kernel) codeExtension(c *codec.Codec) {
+	k.Digest.Code(c)
+	c.Uint32(&k.MemoryMiB)
+	codec.List(c, "kernel vectors", &k.Vectors, maxKernelVectors, (*record.Digest).Code)
 }

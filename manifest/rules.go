@@ -30,7 +30,12 @@ func (d *Definition) ComputeCostMs(request *record.Request) (uint32, error) {
 	case request.CostMs < kernel.MinCostMs || request.CostMs > kernel.MaxCostMs:
 		return 0, fmt.Errorf("cost is %d ms, outside the range %d to %d ms of kernel %s", request.CostMs, kernel.MinCostMs, kernel.MaxCostMs, kernel.Name)
 	}
-	return request.CostMs + uint32(uint64(request.InputBytes)*uint64(kernel.InputCostMsPerMiB)>>20), nil
+	return request.CostMs + kernel.ComputeInputCostMs(request.InputBytes), nil
+}
+
+// ComputeInputCostMs returns the slot time that an input of inputBytes adds to a request's cost.
+func (k *Kernel) ComputeInputCostMs(inputBytes uint32) uint32 {
+	return uint32(uint64(inputBytes) * uint64(k.InputCostMsPerMiB) >> 20)
 }
 
 // ValidateWorkerAddress requires a canonical IP address and port inside the owner's worker

@@ -77,9 +77,22 @@ func (d *Definition) validateKernels() error {
 		if d.FindKernel(kernel.Name, kernel.Version) != &d.Kernels[index] {
 			return fmt.Errorf("kernel %s version %d appears twice", kernel.Name, kernel.Version)
 		}
-		if kernel.MinCostMs > kernel.MaxCostMs || kernel.MaxCostMs > maxCostMs {
-			return fmt.Errorf("kernel %s: cost range is %d to %d ms, but must be ascending and end at or below %d", kernel.Name, kernel.MinCostMs, kernel.MaxCostMs, maxCostMs)
+		if err := kernel.Validate(); err != nil {
+			return fmt.Errorf("kernel %s: %w", kernel.Name, err)
 		}
+	}
+	return nil
+}
+
+// Validate checks the kernel's costs and limits.
+func (k *Kernel) Validate() error {
+	switch {
+	case k.MinCostMs > k.MaxCostMs || k.MaxCostMs > maxCostMs:
+		return fmt.Errorf("cost range is %d to %d ms, but must be ascending and end at or below %d", k.MinCostMs, k.MaxCostMs, maxCostMs)
+	case k.IsUserKernel() != (k.MemoryMiB > 0) || k.IsUserKernel() != (len(k.Vectors) > 0):
+		return errors.New("digest, memory_mib and vectors must be set together")
+	case len(k.Vectors) > maxKernelVectors:
+		return fmt.Errorf("vector count is %d, above the limit of %d", len(k.Vectors), maxKernelVectors)
 	}
 	return nil
 }

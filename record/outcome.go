@@ -12,9 +12,21 @@ const (
 	StatusInputUnavailable
 	StatusNoAgreement
 	StatusDeadlineExceeded
+	// Only the job of a user's kernel ends with a status below, so verifiers that predate them can read all other outcomes.
+	StatusKernelUnavailable
+	StatusKernelCrashed
+	StatusKernelTimeout
+	StatusKernelMemoryExceeded
+	StatusKernelOutputInvalid
+
+	// LastStatus is the highest status.
+	LastStatus = StatusKernelOutputInvalid
 )
 
-var statusNames = []string{"certified", "invalid_request", "input_unavailable", "no_agreement", "deadline_exceeded"}
+var statusNames = []string{
+	"certified", "invalid_request", "input_unavailable", "no_agreement", "deadline_exceeded",
+	"kernel_unavailable", "kernel_crashed", "kernel_timeout", "kernel_memory_exceeded", "kernel_output_invalid",
+}
 
 // String returns the status's name.
 func (s Status) String() string { return formatEnum(s, statusNames) }
@@ -54,7 +66,7 @@ func (*Outcome) Tag() Tag { return TagOutcome }
 func (o *Outcome) Code(c *codec.Codec) {
 	o.JobID.Code(c)
 	o.RequestDigest.Code(c)
-	codec.Enum(c, "status", &o.Status, StatusCertified, StatusDeadlineExceeded)
+	codec.Enum(c, "status", &o.Status, StatusCertified, LastStatus)
 	c.Bytes("output", &o.Output, MaxOutputBytes)
 	codec.List(c, "vote references", &o.Votes, VoteQuorum, (*VoteReference).Code)
 }

@@ -108,8 +108,14 @@ func (r *jobReport) setOutcome(m *manifest.Manifest, proof *record.Certificate) 
 var failureExplanations = map[record.Status]string{
 	record.StatusInvalidRequest:   "the manifest does not allow its kernel, cost or input size, or the workers lack its kernel version",
 	record.StatusInputUnavailable: "its input did not reach the workers in time; check the uplink, and retry it as a new job",
-	record.StatusNoAgreement:      "no three owners computed the same output; retry it as a new job",
+	record.StatusNoAgreement:      "no three owners computed the same output, so the kernel may not be deterministic; retry it as a new job",
 	record.StatusDeadlineExceeded: "fewer than three owners finished in time; retry it as a new job",
+
+	record.StatusKernelUnavailable:    "fewer than three owners offer its kernel; each must install it in its workers' kernel_directory",
+	record.StatusKernelCrashed:        "the kernel process exited without a response; the workers' logs have its standard error",
+	record.StatusKernelTimeout:        "the kernel process did not respond within its timeout",
+	record.StatusKernelMemoryExceeded: "the kernel process exceeded its limit of memory or threads",
+	record.StatusKernelOutputInvalid:  "the kernel process printed too much, or something other than a response",
 }
 
 // getOutcomeError returns the error that gives a failure or a rejection its exit code.

@@ -43,6 +43,10 @@ type kernelTable struct {
 	MaxCostMs         uint32 `toml:"max_cost_ms"`
 	MaxInputBytes     uint32 `toml:"max_input_bytes"`
 	InputCostMsPerMiB uint16 `toml:"input_cost_ms_per_mib"`
+
+	Digest    record.Digest   `toml:"digest,omitzero"`
+	MemoryMiB uint32          `toml:"memory_mib,omitzero"`
+	Vectors   []record.Digest `toml:"vectors,omitempty,multiline"`
 }
 
 // LoadManifest reads and validates a manifest. It rejects an invalid approval, but not a missing one.

@@ -182,7 +182,7 @@ func (coder *answerCoder) codeExtension(proven *record.Proven[*record.Extension]
 
 func (coder *answerCoder) codeCertificate(certificate *record.Certificate, c *codec.Codec) {
 	codec.Pointer(c, "outcome", &certificate.Outcome.Record, func(outcome *record.Outcome, c *codec.Codec) {
-		codec.Enum(c, "status", &outcome.Status, record.StatusCertified, record.StatusDeadlineExceeded)
+		codec.Enum(c, "status", &outcome.Status, record.StatusCertified, record.LastStatus)
 		c.Bytes("output", &outcome.Output, record.MaxOutputBytes)
 		codec.List(c, "vote references", &outcome.Votes, record.VoteQuorum, (*record.VoteReference).Code)
 	})

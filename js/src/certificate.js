@@ -21,6 +21,11 @@ const STATUSES = /** @type {const} */ ([
   "input_unavailable",
   "no_agreement",
   "deadline_exceeded",
+  "kernel_unavailable",
+  "kernel_crashed",
+  "kernel_timeout",
+  "kernel_memory_exceeded",
+  "kernel_output_invalid",
 ]);
 
 export const decodeCertificate = defineObject({

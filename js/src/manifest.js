@@ -1,6 +1,6 @@
 import { MAX_FILE_BYTES, requireCondition } from "./bytes.js";
 import { TAGS, encodeLayout, encodeList, encodeText, encodeU16, encodeU32, encodeU8 } from "./layout.js";
-import { checkManifest } from "./manifestrules.js";
+import { checkManifest, isUserKernel } from "./manifestrules.js";
 import { computeDigest } from "./merkle.js";
 import { decodeNetwork } from "./network.js";
 import { decodeDigest, decodeName, decodeU16, decodeU32 } from "./schema.js";
@@ -38,8 +38,20 @@ const decodeManifestKernel = defineObject(
     max_cost_ms: defineInteger(0, 10_000),
     max_input_bytes: decodeU32,
     input_cost_ms_per_mib: decodeU16,
+    digest: decodeDigest,
+    memory_mib: decodeU32,
+    vectors: defineList(16, decodeDigest),
   },
-  { version: 0, min_cost_ms: 0, max_cost_ms: 0, max_input_bytes: 0, input_cost_ms_per_mib: 0 },
+  {
+    version: 0,
+    min_cost_ms: 0,
+    max_cost_ms: 0,
+    max_input_bytes: 0,
+    input_cost_ms_per_mib: 0,
+    digest: "0".repeat(64),
+    memory_mib: 0,
+    vectors: [],
+  },
 );
 
 const decodeManifest = defineObject({
@@ -72,16 +84,20 @@ export async function parseManifest(content) {
 }
 
 /** @param {ManifestFields} manifest */
-function getLayoutVersion({ owners }) {
-  return owners.some((owner) => owner.share !== 0) ? 2 : 1;
+function getLayoutVersion({ owners, kernels }) {
+  return owners.some((owner) => owner.share !== 0) || kernels.some(isUserKernel) ? 2 : 1;
 }
 
 /**
  * Encodes the fields of version 2, which follow those of version 1.
  * @param {ManifestFields} manifest
  */
-function encodeManifestExtension({ owners }) {
-  return [encodeU8(2), ...owners.map((owner) => encodeU32(owner.share))];
+function encodeManifestExtension({ owners, kernels }) {
+  return [
+    encodeU8(2),
+    ...owners.map((owner) => encodeU32(owner.share)),
+    ...kernels.flatMap((kernel) => [kernel.digest, encodeU32(kernel.memory_mib), encodeList(kernel.vectors, (vector) => [vector])]),
+  ];
 }
 
 /** @param {ManifestFields} manifest */

@@ -26,5 +26,14 @@ export async function checkManifest({ id, owners, kernels }) {
   requireCondition(kernelCount > 0 && kernelCount === kernels.length, "manifest must have a kernel, and no version twice");
   for (const kernel of kernels) {
     requireCondition(kernel.min_cost_ms <= kernel.max_cost_ms, `manifest: min_cost_ms of ${kernel.name} exceeds max_cost_ms`);
+    requireCondition(
+      [kernel.memory_mib, kernel.vectors.length].every((value) => value > 0 === isUserKernel(kernel)),
+      `manifest: digest, memory_mib and vectors of ${kernel.name} must be set together`,
+    );
   }
+}
+
+/** @param {{ digest: Uint8Array }} kernel */
+export function isUserKernel({ digest }) {
+  return digest.some((byte) => byte !== 0);
 }

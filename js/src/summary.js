@@ -15,6 +15,11 @@ const FAILURE_REASONS = {
   input_unavailable: "the input did not reach the workers",
   no_agreement: "no three owners agreed on an output",
   deadline_exceeded: "its deadline passed",
+  kernel_unavailable: "fewer than three owners offered its kernel",
+  kernel_crashed: "its kernel crashed",
+  kernel_timeout: "its kernel timed out",
+  kernel_memory_exceeded: "its kernel exceeded the memory limit",
+  kernel_output_invalid: "its kernel printed too much, or no valid response",
 };
 
 const OFFENSES = {
