@@ -22,7 +22,7 @@ test-rules:
 
 test-race:
 	go test -race -timeout 30m ./certificate/... ./client/... ./internal/engine/... ./internal/seat/... \
-		./internal/transport/... ./internal/upload/... ./internal/worker/...
+		./internal/transport/... ./internal/upload/... ./internal/userkernel/... ./internal/worker/...
 
 # Runs each Fuzz function for FUZZ_TIME. `make test` runs only their seed corpora.
 fuzz:

@@ -93,7 +93,7 @@ func newRootCommand() *cobra.Command {
 		}
 		root.AddCommand(commands...)
 	}
-	addSection("Development", newDemoCommand(), newDevCommand(), newSamplesCommand())
+	addSection("Development", newDemoCommand(), newDevCommand(), newSamplesCommand(), newKernelCommand())
 	addSection("Jobs", newSubmitCommand(), newOutboxCommand(), newVerifyCommand(), newJobCommand(), newStatusCommand(), newTokenCommand())
 	addSection("Operation", newOwnerCommand(), newManifestCommand(), newSeatCommand(), newWorkerCommand(),
 		newDeviceCommand(), newReaderCommand(), newLedgerCommand(), newAuditCommand())

@@ -19,17 +19,19 @@ const (
 
 // WorkerFile is the content of a worker's configuration file.
 type WorkerFile struct {
-	Manifest          string `toml:"manifest"`
-	Owner             string `toml:"owner"`
-	Name              string `toml:"name"`
-	KeyFile           string `toml:"key_file"`
-	AdvertisedAddress string `toml:"advertised_address"`
-	ListenAddress     string `toml:"listen_address,omitempty"`
-	SeatAddress       string `toml:"seat_address,omitempty"`
-	Slots             uint32 `toml:"slots,omitempty"`
-	InputMemoryMiB    uint32 `toml:"input_memory_mib,omitempty"`
-	MetricsAddress    string `toml:"metrics_address,omitempty"`
-	Log               Log    `toml:"log,omitzero"`
+	Manifest           string   `toml:"manifest"`
+	Owner              string   `toml:"owner"`
+	Name               string   `toml:"name"`
+	KeyFile            string   `toml:"key_file"`
+	AdvertisedAddress  string   `toml:"advertised_address"`
+	ListenAddress      string   `toml:"listen_address,omitempty"`
+	SeatAddress        string   `toml:"seat_address,omitempty"`
+	Slots              uint32   `toml:"slots,omitempty"`
+	InputMemoryMiB     uint32   `toml:"input_memory_mib,omitempty"`
+	MetricsAddress     string   `toml:"metrics_address,omitempty"`
+	KernelDirectory    string   `toml:"kernel_directory,omitempty"`
+	KernelAllowedPaths []string `toml:"kernel_allowed_paths,omitempty"`
+	Log                Log      `toml:"log,omitzero"`
 }
 
 // Worker is a worker's validated configuration, with its defaults applied and its files loaded.
@@ -48,6 +50,7 @@ type Worker struct {
 	InputMemoryBytes int64
 	// MetricsAddress is empty if the worker serves no metrics.
 	MetricsAddress string
+	Kernels        KernelHost
 	Log            Log
 }
 
@@ -76,6 +79,7 @@ func LoadWorker(path string) (*Worker, error) {
 		Slots:             cmp.Or(int(file.Slots), runtime.GOMAXPROCS(0)),
 		InputMemoryBytes:  int64(cmp.Or(file.InputMemoryMiB, defaultInputMemoryMiB)) << 20,
 		MetricsAddress:    file.MetricsAddress,
+		Kernels:           d.resolveKernelHost(&file),
 		Log:               file.Log,
 	}
 	d.checkKey("name", record.ValidateName(file.Name))

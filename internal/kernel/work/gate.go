@@ -13,6 +13,8 @@ type Gate struct {
 	resumed       chan struct{}
 	suspendedAt   time.Time
 	suspendedTime time.Duration
+	// suspended is nil unless NotifySuspension awaits the next Suspend.
+	suspended chan struct{}
 }
 
 type gateKey struct{}
@@ -27,6 +29,10 @@ func (g *Gate) Suspend() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.resumed, g.suspendedAt = make(chan struct{}), time.Now()
+	if g.suspended != nil {
+		close(g.suspended)
+		g.suspended = nil
+	}
 }
 
 // Resume lets a suspended run continue.
@@ -52,6 +58,24 @@ func Yield(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// NotifySuspension returns a channel that is closed once the run of ctx is suspended, for a run that blocks
+// instead of computing. Only the channel of the latest call is notified.
+func NotifySuspension(ctx context.Context) <-chan struct{} {
+	gate, found := ctx.Value(gateKey{}).(*Gate)
+	if !found {
+		return nil
+	}
+	gate.mutex.Lock()
+	defer gate.mutex.Unlock()
+	suspended := make(chan struct{})
+	if gate.resumed != nil {
+		close(suspended)
+	} else {
+		gate.suspended = suspended
+	}
+	return suspended
 }
 
 // GetSuspendedTime returns the total length of the ended suspensions of the run of ctx.

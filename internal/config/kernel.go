@@ -1,0 +1,72 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// KernelFile is the content of the kernel.toml of a user's kernel.
+type KernelFile struct {
+	Name              string         `toml:"name"`
+	Version           uint16         `toml:"version"`
+	Command           []string       `toml:"command"`
+	CostMs            uint32         `toml:"cost_ms"`
+	InputCostMsPerMiB uint16         `toml:"input_cost_ms_per_mib"`
+	TimeoutMs         uint32         `toml:"timeout_ms"`
+	MemoryMiB         uint32         `toml:"memory_mib"`
+	MaxInputBytes     uint32         `toml:"max_input_bytes"`
+	Vectors           []KernelVector `toml:"vectors"`
+}
+
+// KernelVector is a known answer of a user's kernel.
+type KernelVector struct {
+	// InputFile is inside the kernel's directory, and relative to it.
+	InputFile  string `toml:"input_file"`
+	Parameters string `toml:"parameters"`
+	Output     string `toml:"output"`
+}
+
+// LoadKernel reads and validates a kernel.toml, and applies its defaults.
+func LoadKernel(path string) (*KernelFile, error) {
+	file := &KernelFile{Version: 1, TimeoutMs: 5000, MemoryMiB: 512, MaxInputBytes: 16 << 20}
+	d, err := loadDocument(path, file)
+	if err != nil {
+		return nil, err
+	}
+	d.checkKey("name", record.ValidateName(file.Name))
+	d.checkKey("version", requireNonzero(file.Version))
+	d.checkKey("command", requireNonzero(len(file.Command)))
+	d.checkKey("cost_ms", requireNonzero(file.CostMs))
+	d.checkKey("memory_mib", requireNonzero(file.MemoryMiB))
+	if len(file.Vectors) == 0 {
+		d.checkKey("vectors", errors.New("at least one [[vectors]] table is required"))
+	}
+	for index, vector := range file.Vectors {
+		if !filepath.IsLocal(vector.InputFile) {
+			d.checkKey(fmt.Sprintf("vectors.%d.input_file", index), fmt.Errorf("expected a relative path inside the kernel's directory, got %q", vector.InputFile))
+		}
+	}
+	return file, d.getError()
+}
+
+// KernelHost is the part of a worker's configuration that concerns users' kernels. Its paths are absolute.
+type KernelHost struct {
+	// Directory has one subdirectory for each installed kernel. It need not exist.
+	Directory string
+	// AllowedPaths are accessible to kernel processes, besides their own and the system's directories.
+	AllowedPaths []string
+	// KeyPath is the worker's key file. A kernel process that could read it is not started.
+	KeyPath string
+}
+
+func (d *document) resolveKernelHost(file *WorkerFile) KernelHost {
+	host := KernelHost{Directory: d.resolvePath(cmp.Or(file.KernelDirectory, "kernels")), KeyPath: d.resolvePath(file.KeyFile)}
+	for _, path := range file.KernelAllowedPaths {
+		host.AllowedPaths = append(host.AllowedPaths, d.resolvePath(path))
+	}
+	return host
+}

@@ -1,0 +1,45 @@
+package payload
+
+import (
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// MaxKernelOffers is the most users' kernels that one worker offers.
+const MaxKernelOffers = 16
+
+const digestBytes = len(record.Digest{})
+
+// KernelOffers holds the digests of the users' kernels that a worker can run. They are concatenated in a string,
+// which makes the list immutable and comparable.
+type KernelOffers string
+
+// Add returns the offers with digest appended.
+func (k KernelOffers) Add(digest record.Digest) KernelOffers { return k + KernelOffers(digest[:]) }
+
+// Contains reports whether digest is offered.
+func (k KernelOffers) Contains(digest *record.Digest) bool {
+	for ; len(k) > 0; k = k[digestBytes:] {
+		if string(k[:digestBytes]) == string(digest[:]) {
+			return true
+		}
+	}
+	return false
+}
+
+// Code codes the offers as one byte string.
+func (k *KernelOffers) Code(c *codec.Codec) {
+	digests := []byte(*k)
+	if c.Bytes("kernel offers", &digests, MaxKernelOffers*digestBytes); len(digests)%digestBytes != 0 {
+		c.Failf("kernel offers have %d bytes, expected a multiple of %d", len(digests), digestBytes)
+	} else if c.Decoding() {
+		*k = KernelOffers(digests)
+	}
+}
+
+// CodeKernelFault codes a status with which a user's kernel can fail a run, or 0.
+func CodeKernelFault(c *codec.Codec, fault *record.Status) {
+	if codec.Enum(c, "kernel fault", fault, 0, record.LastStatus); *fault != 0 && *fault < record.StatusKernelCrashed {
+		c.Failf("status %s is not a kernel fault", *fault)
+	}
+}

@@ -1,0 +1,148 @@
+// Package userkernel runs users' kernels as child processes. docs/writing-a-kernel.md defines their protocol.
+//
+// Invariants:
+//   - A process starts only from files that are unchanged since they were hashed, and only in a sandbox.
+//   - A process serves one run at a time, and is stopped while it holds no slot.
+//   - An output is returned only for the request whose random ID it carries.
+//   - A process that fails a run is killed. The run is blamed only if it was that process's first.
+package userkernel
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/manifest"
+)
+
+// Bundle is the directory of a user's kernel, as it was when it was loaded.
+type Bundle struct {
+	// Kernel is the manifest entry that pins the bundle.
+	manifest.Kernel
+	// Directory is absolute.
+	Directory string
+	// KnownAnswers are in the order of Kernel.Vectors.
+	KnownAnswers []Vector
+	command      []string
+	files        []fileVersion
+}
+
+// Vector is a known answer with its input.
+type Vector struct {
+	config.KernelVector
+	Input []byte
+}
+
+// fileVersion detects a modification without reading the file.
+type fileVersion struct {
+	path                  string
+	mode                  fs.FileMode
+	sizeBytes, modifiedNs int64
+}
+
+// Load reads the kernel.toml and the vectors in directory, and hashes all of its files.
+func Load(directory string) (*Bundle, error) {
+	path := filepath.Join(directory, "kernel.toml")
+	file, err := config.LoadKernel(path)
+	if err != nil {
+		return nil, err
+	}
+	b := &Bundle{command: file.Command, Kernel: manifest.Kernel{
+		Name: file.Name, Version: file.Version, MinCostMs: file.CostMs, MaxCostMs: file.TimeoutMs,
+		MaxInputBytes: file.MaxInputBytes, InputCostMsPerMiB: file.InputCostMsPerMiB, MemoryMiB: file.MemoryMiB,
+	}}
+	if b.Directory, err = filepath.Abs(directory); err != nil {
+		return nil, err
+	}
+	if err := b.hashFiles(); err != nil {
+		return nil, err
+	}
+	for _, vector := range file.Vectors {
+		input, err := os.ReadFile(filepath.Join(directory, vector.InputFile))
+		if err != nil {
+			return nil, fmt.Errorf("%s: input_file: %w", path, err)
+		}
+		b.KnownAnswers = append(b.KnownAnswers, Vector{vector, input})
+		inputDigest, outputDigest := sha256.Sum256(input), sha256.Sum256([]byte(vector.Output))
+		b.Vectors = append(b.Vectors, sha256.Sum256(slices.Concat(inputDigest[:], outputDigest[:], []byte(vector.Parameters))))
+	}
+	if err := b.Validate(); err != nil {
+		return nil, fmt.Errorf("%s: check cost_ms, timeout_ms and vectors: %w", path, err)
+	}
+	return b, nil
+}
+
+// hashFiles sets the digest: the SHA-256 of what sha256sum prints for all files, sorted by path.
+func (b *Bundle) hashFiles() (err error) {
+	if b.files, err = listFiles(b.Directory); err != nil {
+		return err
+	}
+	var listing []byte
+	for _, version := range b.files {
+		file, err := os.Open(filepath.Join(b.Directory, version.path))
+		if err != nil {
+			return err
+		}
+		hash := sha256.New()
+		_, err = io.Copy(hash, file)
+		if err := errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+		listing = fmt.Appendf(listing, "%x  ./%s\n", hash.Sum(nil), version.path)
+	}
+	b.Digest = sha256.Sum256(listing)
+	return nil
+}
+
+func listFiles(directory string) (files []fileVersion, err error) {
+	err = fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		if !entry.Type().IsRegular() || strings.ContainsAny(path, "\r\n\\") {
+			return fmt.Errorf("%q must be a regular file, not a link, and its name must have no line break or backslash", filepath.Join(directory, path))
+		}
+		info, err := entry.Info()
+		if err == nil {
+			files = append(files, fileVersion{path, info.Mode(), info.Size(), info.ModTime().UnixNano()})
+		}
+		return err
+	})
+	slices.SortFunc(files, func(a, b fileVersion) int { return strings.Compare(a.path, b.path) })
+	return files, err
+}
+
+func (b *Bundle) isModified() bool {
+	files, err := listFiles(b.Directory)
+	return err != nil || !slices.Equal(files, b.files)
+}
+
+// CheckPin returns an error unless pinned, which may be nil, has the bundle's digest and only vectors of the bundle.
+func (b *Bundle) CheckPin(pinned *manifest.Kernel) error {
+	switch {
+	case !pinned.IsUserKernel():
+		return fmt.Errorf("the manifest does not have %s version %d as a user's kernel", b.Name, b.Version)
+	case pinned.Digest != b.Digest:
+		return fmt.Errorf("the files have digest %s, but the manifest pins %s version %d to %s", b.Digest, b.Name, b.Version, pinned.Digest)
+	}
+	for _, digest := range pinned.Vectors {
+		if !slices.Contains(b.Vectors, digest) {
+			return fmt.Errorf("kernel.toml lacks the manifest's vector %s", digest)
+		}
+	}
+	return nil
+}
+
+// PinBundles appends the bundles' entries to the kernels of definition.
+func PinBundles(definition *manifest.Definition, bundles []*Bundle) {
+	for _, bundle := range bundles {
+		definition.Kernels = append(slices.Clip(definition.Kernels), bundle.Kernel)
+	}
+}

@@ -1,0 +1,151 @@
+package userkernel
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+	"github.com/kaldmark-port/tallyport/internal/userkernel/sandbox"
+	"github.com/kaldmark-port/tallyport/manifest"
+)
+
+const (
+	// startTimeout is the time in which a new process must print readyLine.
+	startTimeout = 15 * time.Second
+	// launcherMemoryMiB suffices for the sandbox's launcher, which is the process until it executes the kernel.
+	launcherMemoryMiB = 128
+)
+
+// Pool keeps the processes of one kernel, and starts one whenever a run finds none idle. It is safe for concurrent use.
+type Pool struct {
+	bundle *Bundle
+	spec   sandbox.Spec
+
+	// mutex guards the fields below.
+	mutex    sync.Mutex
+	idle     []*process
+	isClosed bool
+	stats    Stats
+}
+
+// Stats holds a Pool's measurements.
+type Stats struct {
+	// StartDuration is how long the latest process took to become ready.
+	StartDuration     time.Duration
+	PeakResidentBytes int64
+	// RetriedFault is the latest fault of a reused process, after which the run was repeated on a new one.
+	RetriedFault error
+}
+
+// NewPool returns a Pool without processes. It never has more of them than it has had concurrent runs.
+func NewPool(bundle *Bundle, host config.KernelHost) *Pool {
+	return &Pool{
+		bundle: bundle,
+		spec:   sandbox.Spec{Command: bundle.command, Directory: bundle.Directory, AllowedPaths: host.AllowedPaths, SecretPath: host.KeyPath},
+	}
+}
+
+// Run returns the kernel's output, within the limits of entry. It obeys the work.Gate of ctx.
+// The error wraps a *Fault if the kernel is to blame.
+func (p *Pool) Run(ctx context.Context, entry *manifest.Kernel, parameters string, input []byte) ([]byte, error) {
+	if err := work.Yield(ctx); err != nil {
+		return nil, err
+	}
+	allowed := limits{time.Duration(entry.MaxCostMs) * time.Millisecond, entry.MemoryMiB}
+	if reused := p.takeIdleProcess(); reused != nil {
+		output, err := p.attemptRun(ctx, reused, allowed, parameters, input)
+		if GetFaultStatus(err) == 0 || ctx.Err() != nil {
+			return output, err
+		}
+		// An earlier job may have leaked the memory, corrupted the state or printed the excess.
+		p.updateStats(func(stats *Stats) { stats.RetriedFault = err })
+	}
+	started, err := p.startProcess(ctx, entry.MemoryMiB)
+	if err != nil {
+		return nil, err
+	}
+	return p.attemptRun(ctx, started, allowed, parameters, input)
+}
+
+// attemptRun sends one request to instance, and keeps it if it responds.
+func (p *Pool) attemptRun(ctx context.Context, instance *process, allowed limits, parameters string, input []byte) (output []byte, err error) {
+	err = instance.superviseTransfer(ctx, allowed, func() (err error) {
+		output, err = exchangeRequest(&instance.transfers, instance.group.Stdin, instance.stdout, parameters, input)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !p.keepIdleProcess(instance) {
+		instance.group.Close()
+	}
+	return output, nil
+}
+
+func (p *Pool) startProcess(ctx context.Context, memoryMiB uint32) (instance *process, err error) {
+	startTime, suspendedTime := time.Now(), work.GetSuspendedTime(ctx)
+	if p.bundle.isModified() {
+		return nil, fmt.Errorf("the files in %s changed after they were hashed", p.bundle.Directory)
+	}
+	instance = &process{pool: p}
+	if instance.group, err = sandbox.Start(p.spec, &instance.stderr); err != nil {
+		return nil, err
+	}
+	instance.stdout = bufio.NewReader(instance.group.Stdout)
+	allowed := limits{startTimeout, max(memoryMiB, launcherMemoryMiB)}
+	if err := instance.superviseTransfer(ctx, allowed, func() error { return readReadyLine(instance.stdout) }); err != nil {
+		return nil, fmt.Errorf("await the first line, %q: %w", readyLine, err)
+	}
+	p.updateStats(func(stats *Stats) {
+		stats.StartDuration = time.Since(startTime) - (work.GetSuspendedTime(ctx) - suspendedTime)
+	})
+	return instance, nil
+}
+
+// takeIdleProcess returns the process that ran last, or nil.
+func (p *Pool) takeIdleProcess() (instance *process) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if last := len(p.idle) - 1; last >= 0 {
+		instance, p.idle = p.idle[last], p.idle[:last]
+	}
+	return instance
+}
+
+// keepIdleProcess reports false if the pool is closed.
+func (p *Pool) keepIdleProcess(instance *process) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isClosed {
+		p.idle = append(p.idle, instance)
+	}
+	return !p.isClosed
+}
+
+// Close kills the idle processes. The others end with their runs.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	idle := p.idle
+	p.idle, p.isClosed = nil, true
+	p.mutex.Unlock()
+	for _, instance := range idle {
+		instance.group.Close()
+	}
+}
+
+// GetStats returns the measurements so far.
+func (p *Pool) GetStats() Stats {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.stats
+}
+
+func (p *Pool) updateStats(update func(*Stats)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	update(&p.stats)
+}

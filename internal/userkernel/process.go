@@ -1,0 +1,121 @@
+package userkernel
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+	"github.com/kaldmark-port/tallyport/internal/userkernel/sandbox"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// checkInterval spaces the checks of a running process's limits.
+	checkInterval  = 20 * time.Millisecond
+	maxThreadCount = 512
+)
+
+// process is one sandboxed instance of a kernel. One goroutine uses it at a time.
+type process struct {
+	pool   *Pool
+	group  *sandbox.Group
+	stdout *bufio.Reader
+	stderr stderrTail
+	// transfers counts the goroutines that use the pipes.
+	transfers sync.WaitGroup
+	checkedAt time.Time
+}
+
+// limits bound a process's start, or one of its runs.
+type limits struct {
+	// timeout excludes the time of suspensions.
+	timeout   time.Duration
+	memoryMiB uint32
+}
+
+// superviseTransfer lets the process execute until transfer, which uses its pipes, returns.
+// After an error the process is closed.
+func (p *process) superviseTransfer(ctx context.Context, allowed limits, transfer func() error) error {
+	result := make(chan error, 1)
+	p.stderr.byteCount.Store(0)
+	p.group.SendSignal(syscall.SIGCONT)
+	p.transfers.Go(func() { result <- transfer() })
+	err := p.awaitResult(ctx, allowed, result)
+	if err == nil {
+		p.group.SendSignal(syscall.SIGSTOP)
+		return nil
+	}
+	exitStatus := p.group.Close()
+	p.transfers.Wait()
+	if GetFaultStatus(err) == record.StatusKernelCrashed {
+		err = fmt.Errorf("%w (%s)", err, exitStatus)
+	}
+	if tail := bytes.TrimSpace(p.stderr.tail); len(tail) > 0 {
+		err = fmt.Errorf("%w; standard error ends with:\n%s", err, tail)
+	}
+	return err
+}
+
+func (p *process) awaitResult(ctx context.Context, allowed limits, result <-chan error) error {
+	ticker := time.NewTicker(checkInterval)
+	defer ticker.Stop()
+	deadline, canceled, suspended := time.Now().Add(allowed.timeout), ctx.Done(), work.NotifySuspension(ctx)
+	var abandoned <-chan time.Time
+	for {
+		select {
+		case err := <-result:
+			if err == nil && time.Since(p.checkedAt) >= checkInterval {
+				return p.checkUsage(allowed) // Runs that are shorter than checkInterval can leak too.
+			}
+			return err
+		case <-ticker.C:
+			if time.Now().After(deadline) {
+				return newFault(record.StatusKernelTimeout, "the process did not read its input and flush a line within %s", allowed.timeout)
+			}
+			if err := p.checkUsage(allowed); err != nil {
+				return err
+			}
+			if p.group.HasExited() {
+				p.group.SendSignal(syscall.SIGKILL) // Its descendants keep the pipes open.
+			}
+		case <-suspended:
+			remaining := time.Until(deadline)
+			if err := p.awaitResumption(ctx); err != nil {
+				return err
+			}
+			deadline, suspended = time.Now().Add(remaining), work.NotifySuspension(ctx)
+		case <-canceled:
+			// Finishing saves the process, which is worth about the time of starting another.
+			canceled, abandoned = nil, time.After(2*p.pool.GetStats().StartDuration)
+		case <-abandoned:
+			return ctx.Err()
+		}
+	}
+}
+
+func (p *process) checkUsage(allowed limits) error {
+	usage := p.group.MeasureUsage()
+	p.checkedAt = time.Now()
+	p.pool.updateStats(func(stats *Stats) { stats.PeakResidentBytes = max(stats.PeakResidentBytes, usage.ResidentBytes) })
+	switch {
+	case usage.ResidentBytes > int64(allowed.memoryMiB)<<20:
+		return newFault(record.StatusKernelMemoryExceeded, "%d MiB are resident, and memory_mib is %d", usage.ResidentBytes>>20, allowed.memoryMiB)
+	case usage.ThreadCount > maxThreadCount:
+		return newFault(record.StatusKernelMemoryExceeded, "%d threads and processes exceed the limit of %d", usage.ThreadCount, maxThreadCount)
+	case p.stderr.byteCount.Load() > maxStderrBytes:
+		return newFault(record.StatusKernelOutputInvalid, "standard error exceeds the limit of %d bytes for one run", maxStderrBytes)
+	}
+	return nil
+}
+
+// awaitResumption stops the process for as long as the run of ctx is suspended.
+func (p *process) awaitResumption(ctx context.Context) error {
+	p.group.SendSignal(syscall.SIGSTOP)
+	defer p.group.SendSignal(syscall.SIGCONT)
+	return work.Yield(ctx)
+}

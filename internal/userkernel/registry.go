@@ -1,0 +1,215 @@
+package userkernel
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/kernel"
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/manifest"
+)
+
+const (
+	// scanInterval is how soon a new, changed or deleted kernel is noticed.
+	scanInterval = 2 * time.Second
+	// retestInterval spaces the tests of an unchanged kernel that failed, whose engine may have been installed since.
+	retestInterval = 30 * time.Second
+)
+
+// Registry is the kernel.Runner of a worker. It offers each installed kernel whose vectors pass, also one that the
+// manifest lacks, so that no job fails directly after the amendment that adds or retires it.
+type Registry struct {
+	Host   config.KernelHost
+	Logger *slog.Logger
+	// FindPin returns the entry of the current manifest, or nil.
+	FindPin func(name string, version uint16) *manifest.Kernel
+	// ReportOffers is called, never concurrently, whenever the offers change.
+	ReportOffers func(payload.KernelOffers)
+
+	// mutex orders the changes of offered, whose slice is never modified.
+	mutex   sync.Mutex
+	offered atomic.Pointer[[]*Pool]
+}
+
+func (r *Registry) listPools() []*Pool {
+	if pools := r.offered.Load(); pools != nil {
+		return *pools
+	}
+	return nil
+}
+
+func (r *Registry) findPool(name string, version uint16) *Pool {
+	for _, pool := range r.listPools() {
+		if pool.bundle.Name == name && pool.bundle.Version == version {
+			return pool
+		}
+	}
+	return nil
+}
+
+// IsOffered reports whether a user's kernel with name and version is offered.
+func (r *Registry) IsOffered(name string, version uint16) bool {
+	return r.findPool(name, version) != nil
+}
+
+// Run implements kernel.Runner, for users' and built-in kernels.
+func (r *Registry) Run(ctx context.Context, job kernel.Job) ([]byte, error) {
+	switch pool, pinned := r.findPool(job.Kernel, job.Version), r.FindPin(job.Kernel, job.Version); {
+	case pool != nil && r.checkPin(pool.bundle) == nil:
+		return pool.Run(ctx, cmp.Or(pinned, &pool.bundle.Kernel), job.Parameters, job.Input)
+	case pinned.IsUserKernel():
+		return nil, fmt.Errorf("%w: %q version %d is not installed", kernel.ErrUnknownKernel, job.Kernel, job.Version)
+	}
+	return kernel.Builtin{}.Run(ctx, job)
+}
+
+// checkPin returns an error if the manifest has other content under the name and version of bundle.
+func (r *Registry) checkPin(bundle *Bundle) error {
+	if pinned := r.FindPin(bundle.Name, bundle.Version); pinned != nil {
+		return bundle.CheckPin(pinned)
+	}
+	return nil
+}
+
+// Serve follows the kernel directory until ctx ends, and then kills the idle processes. It closes tested once
+// each kernel that was installed at the start has been offered or has failed.
+func (r *Registry) Serve(ctx context.Context, tested chan<- struct{}) {
+	var maintainers, firstTests sync.WaitGroup
+	defer maintainers.Wait()
+	isMaintained := map[string]bool{}
+	maintain := func(directory string, reportTested func()) {
+		if !isMaintained[directory] {
+			isMaintained[directory] = true
+			maintainers.Go(func() { r.maintainKernel(ctx, directory, reportTested) })
+		}
+	}
+	directories, err := r.listDirectories()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		r.Logger.Error("cannot read kernel_directory", "error", err)
+	}
+	for _, directory := range directories {
+		firstTests.Add(1)
+		maintain(directory, sync.OnceFunc(firstTests.Done))
+	}
+	firstTests.Wait()
+	close(tested)
+	for awaitNextScan(ctx) {
+		directories, _ = r.listDirectories()
+		for _, directory := range directories {
+			maintain(directory, func() {})
+		}
+	}
+}
+
+// listDirectories omits hidden directories, in which a kernel can be staged.
+func (r *Registry) listDirectories() (directories []string, err error) {
+	entries, err := os.ReadDir(r.Host.Directory)
+	for _, entry := range entries {
+		if !entry.Type().IsRegular() && !strings.HasPrefix(entry.Name(), ".") {
+			directories = append(directories, filepath.Join(r.Host.Directory, entry.Name()))
+		}
+	}
+	return directories, err
+}
+
+// awaitNextScan reports false if ctx ends first.
+func awaitNextScan(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(scanInterval):
+		return true
+	}
+}
+
+// maintainKernel offers the kernel in directory whenever it is valid, until ctx ends.
+func (r *Registry) maintainKernel(ctx context.Context, directory string, reportTested func()) {
+	var loggedError string
+	for isServing := true; isServing; isServing = awaitNextScan(ctx) {
+		var pool *Pool
+		bundle, err := Load(directory)
+		if err == nil {
+			pool, err = r.offerBundle(ctx, bundle)
+		}
+		if err != nil && err.Error() != loggedError && ctx.Err() == nil {
+			loggedError = err.Error()
+			r.Logger.Error("kernel is not offered", "directory", directory, "error", err)
+		}
+		reportTested()
+		if pool != nil {
+			loggedError = ""
+			r.Logger.Info("kernel is offered", "directory", directory, "kernel", bundle.Name, "version", bundle.Version, "digest", bundle.Digest)
+			awaitChange(ctx, bundle, func() bool { return r.checkPin(bundle) != nil })
+			r.withdrawPool(pool)
+		} else if bundle != nil {
+			retestTime := time.Now().Add(retestInterval)
+			awaitChange(ctx, bundle, func() bool { return time.Now().After(retestTime) })
+		}
+	}
+}
+
+// awaitChange returns once ctx has ended, the files of bundle are modified, or isOutdated reports true.
+func awaitChange(ctx context.Context, bundle *Bundle, isOutdated func() bool) {
+	for awaitNextScan(ctx) {
+		if isOutdated() || bundle.isModified() {
+			return
+		}
+	}
+}
+
+func (r *Registry) offerBundle(ctx context.Context, bundle *Bundle) (*Pool, error) {
+	if err := r.checkPin(bundle); err != nil {
+		return nil, err
+	}
+	pool := NewPool(bundle, r.Host)
+	err := pool.checkVectors(ctx)
+	if err == nil {
+		err = r.addPool(pool)
+	}
+	if err != nil {
+		pool.Close()
+		return nil, err
+	}
+	return pool, nil
+}
+
+func (r *Registry) addPool(pool *Pool) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if other := r.findPool(pool.bundle.Name, pool.bundle.Version); other != nil {
+		return fmt.Errorf("%s has the same name and version", other.bundle.Directory)
+	}
+	if len(r.listPools()) == payload.MaxKernelOffers {
+		return fmt.Errorf("a worker offers at most %d kernels", payload.MaxKernelOffers)
+	}
+	r.setPoolsLocked(append(slices.Clip(r.listPools()), pool))
+	return nil
+}
+
+func (r *Registry) withdrawPool(pool *Pool) {
+	defer pool.Close()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.setPoolsLocked(slices.DeleteFunc(slices.Clone(r.listPools()), func(other *Pool) bool { return other == pool }))
+}
+
+func (r *Registry) setPoolsLocked(pools []*Pool) {
+	r.offered.Store(&pools)
+	var offers payload.KernelOffers
+	for _, pool := range pools {
+		offers = offers.Add(pool.bundle.Digest)
+	}
+	r.ReportOffers(offers)
+}

@@ -1,0 +1,32 @@
+package sandbox
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// pipeBytes saves context switches. Linux gives an unprivileged user 64 MiB for all pipes; see journal/user-kernels.md.
+const pipeBytes = 256 << 10
+
+func newLauncherCommand(encodedSpec string) (*exec.Cmd, error) {
+	if _, err := os.Stat("/proc/thread-self/children"); err != nil {
+		return nil, fmt.Errorf("users' kernels need Linux with CONFIG_PROC_CHILDREN: %w", err)
+	}
+	return &exec.Cmd{
+		Path: "/proc/self/exe", Args: []string{launcherName, encodedSpec},
+		SysProcAttr: &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL},
+	}, nil
+}
+
+// enlargePipe keeps the default size if the system refuses.
+func enlargePipe(pipe *os.File) { _, _ = unix.FcntlInt(pipe.Fd(), unix.F_SETPIPE_SZ, pipeBytes) }
+
+// HasExited reports whether the program has exited, although descendants may still hold its pipes.
+func (g *Group) HasExited() bool {
+	var info unix.Siginfo
+	return unix.Waitid(unix.P_PID, g.command.Process.Pid, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil) == nil && info.Signo != 0
+}

@@ -1,0 +1,91 @@
+package sandbox
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"syscall"
+
+	seccomp "github.com/elastic/go-seccomp-bpf"
+	"github.com/elastic/go-seccomp-bpf/arch"
+	"golang.org/x/sys/unix"
+)
+
+// launcherName is the argv[0] with which Start executes the running binary. Go runs no code between fork and
+// exec, so that copy confines itself and then executes the program.
+const launcherName = "tallyport-sandbox"
+
+const maxOpenFiles = 1024
+
+// deniedSystemCalls reach what Landlock does not cover: the network, other process groups, files' metadata, and
+// kernel objects that outlive the process.
+var deniedSystemCalls = []string{
+	"socket", "io_uring_setup", "setsid", "setpgid", "truncate",
+	"chmod", "fchmod", "fchmodat", "fchmodat2", "chown", "lchown", "fchown", "fchownat",
+	"setxattr", "lsetxattr", "fsetxattr", "setxattrat", "keyctl", "add_key", "shmget", "msgget", "semget",
+}
+
+// The restrictions apply to one thread, and init is locked to the main thread.
+func init() {
+	if len(os.Args) == 2 && os.Args[0] == launcherName {
+		fmt.Fprintln(os.Stderr, "sandbox:", launchProgram(os.Args[1]))
+		os.Exit(1)
+	}
+}
+
+// launchProgram returns only if it fails.
+func launchProgram(encodedSpec string) error {
+	var spec Spec
+	if err := json.Unmarshal([]byte(encodedSpec), &spec); err != nil {
+		return err
+	}
+	if err := limitProcess(); err != nil {
+		return fmt.Errorf("drop privileges: %w", err)
+	}
+	if err := restrictPaths(slices.Concat(systemPaths, spec.AllowedPaths, []string{"."})); err != nil {
+		return err
+	}
+	if err := restrictSystemCalls(); err != nil {
+		return fmt.Errorf("load the seccomp filter: %w", err)
+	}
+	if _, err := os.Open(spec.SecretPath); err == nil {
+		return fmt.Errorf("%s is inside a directory that kernels can read; move it", spec.SecretPath)
+	}
+	path, err := exec.LookPath(spec.Command[0])
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("execute %s: %w", path, syscall.Exec(path, spec.Command, os.Environ()))
+}
+
+func limitProcess() error {
+	var noCapabilities [2]unix.CapUserData
+	return errors.Join(
+		os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0),
+		unix.Setrlimit(unix.RLIMIT_CORE, &unix.Rlimit{}),
+		unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: maxOpenFiles, Max: maxOpenFiles}),
+		// Orphans remain descendants, so MeasureUsage finds them.
+		unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0),
+		// This also keeps exec from restoring the capabilities of user 0.
+		unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0),
+		unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &noCapabilities[0]),
+	)
+}
+
+func restrictSystemCalls() error {
+	architecture, err := arch.GetInfo("")
+	if err != nil {
+		return err
+	}
+	names := slices.DeleteFunc(slices.Clone(deniedSystemCalls), func(name string) bool {
+		_, exists := architecture.SyscallNames[name]
+		return !exists
+	})
+	return seccomp.LoadFilter(seccomp.Filter{Policy: seccomp.Policy{
+		DefaultAction: seccomp.ActionAllow,
+		Syscalls:      []seccomp.SyscallGroup{{Action: seccomp.ActionErrno, Names: names}},
+	}})
+}

@@ -1,0 +1,22 @@
+// Package sandbox runs a program as a confined process group. It needs Linux with Landlock, and no privileges.
+//
+// The program has no capabilities, no sockets and no inherited environment. It reads only its own and the
+// system's directories, writes no file, cannot trace a process outside the sandbox, and cannot leave its group.
+package sandbox
+
+// Spec describes a confined program.
+type Spec struct {
+	Command []string
+	// Directory is the working directory, and is readable.
+	Directory string
+	// AllowedPaths are readable too. One that is a character device is also writable.
+	AllowedPaths []string
+	// SecretPath, if set, must be unreadable in the sandbox, or the program is not executed.
+	SecretPath string
+}
+
+// Usage is the sum over a process and its descendants.
+type Usage struct {
+	ResidentBytes int64
+	ThreadCount   int
+}
