@@ -65,7 +65,7 @@ type OwnerStatus struct {
 	Standing []Standing `json:"standing"`
 	// EvidenceCount is the number of evidence records against this owner.
 	EvidenceCount uint64 `json:"evidence_count"`
-	// Throttled is true while this owner's devices get only their steady rate and the spare capacity.
+	// Throttled is true while this owner's new jobs are not guaranteed.
 	Throttled bool `json:"throttled"`
 }
 

@@ -41,20 +41,21 @@ type loadAwarePolicy struct {
 func (p *loadAwarePolicy) proposeJob(random *rand.Rand, view *View, job *Job, proposal *Proposal) {
 	switch current := &p.groups[job.DeviceOwner]; {
 	case job.InputBytes > maxGroupedInputBytes:
-		p.chooseWorkers(random, view, job.DeviceOwner, proposal)
+		p.chooseWorkers(random, view, job, proposal)
 	case current.addJob(view, job.DeviceOwner, proposal):
 		for _, id := range proposal.Replicas {
 			p.balancers[id.Owner].repeatWorker(&view.Owners[id.Owner], job.DeviceOwner, current.positions[id.Owner], int(id.Index))
 		}
 	default:
-		current.positions = p.chooseWorkers(random, view, job.DeviceOwner, proposal)
+		current.positions = p.chooseWorkers(random, view, job, proposal)
 		current.start(view, proposal)
 	}
 }
 
 // chooseWorkers takes the least utilized owners that are not suspect. On each it takes a worker near a
 // position that the relay determines, so a relay keeps few partners, and few connections.
-func (p *loadAwarePolicy) chooseWorkers(random *rand.Rand, view *View, deviceOwner record.Owner, proposal *Proposal) (positions [record.OwnerCount]int) {
+func (p *loadAwarePolicy) chooseWorkers(random *rand.Rand, view *View, job *Job, proposal *Proposal) (positions [record.OwnerCount]int) {
+	deviceOwner := job.DeviceOwner
 	own := &view.Owners[deviceOwner]
 	ownCount := max(len(own.Workers), 1)
 	p.relayPositions[deviceOwner] += positionStride + random.Uint32N(positionJitter)
@@ -63,6 +64,7 @@ func (p *loadAwarePolicy) chooseWorkers(random *rand.Rand, view *View, deviceOwn
 	proposal.RelayIndex = uint16(relayIndex)
 
 	ranks := rankOwners(random, view, deviceOwner)
+	preferFastOwners(view, job.CostMs, &ranks)
 	for len(proposal.Replicas) < cap(proposal.Replicas) {
 		best := record.Owner(0)
 		for owner := range record.Owner(record.OwnerCount) {

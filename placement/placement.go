@@ -62,12 +62,14 @@ type View struct {
 
 // OwnerView is one owner's part of a View.
 type OwnerView struct {
-	// Slots is the owner's share: the slots of its workers that are up, at most its contract. It is 0
+	// Slots is the slots of the owner's workers that are up, at most its contract. It is 0
 	// while the owner's seat is silent.
 	Slots uint32 `json:"slots"`
 	// RunCount is the number of assigned, unfinished runs on the owner's workers, or the number that
-	// its recently assigned cost implies if that is higher.
+	// its recently assigned cost implies if that is higher. Run counts leave out the runs that Seat's own jobs would preempt.
 	RunCount uint32 `json:"run_count"`
+	// SlowdownPercent is the mean run time of the owner's workers as a percentage of the cost, and at least 100.
+	SlowdownPercent uint32 `json:"slowdown_percent"`
 	// Suspects marks the worker owners that this owner's jobs should avoid.
 	Suspects [record.OwnerCount]bool `json:"suspects"`
 	// Workers is indexed by record.WorkerID.Index.

@@ -66,7 +66,7 @@ const (
 	ReasonWorkerDown
 	ReasonSeatSilent
 	ReasonOverdue
-	// ReasonSuspect replaces a replica whose owner became suspect.
+	// ReasonSuspect replaces a replica whose owner became suspect. Only rules version 1 gives it.
 	ReasonSuspect
 	// ReasonShadow lets a suspect owner run a job that does not wait for it.
 	ReasonShadow

@@ -18,10 +18,11 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// A payload has the second version, in which each hold ends with its cause, only if a cause is not zero.
+// A payload has the second version, in which each hold ends with its cause and each status with its slowdown, only
+// if one of those is not zero.
 const (
-	version           = 1
-	holdCausesVersion = 2
+	version         = 1
+	extendedVersion = 2
 )
 
 // Limits on the entries of one payload. Votes are limited by record.MaxBatchVotes.
@@ -36,7 +37,7 @@ const (
 )
 
 // MaxHoldMs limits Hold.DurationMs. The scheduler treats a longer duration as this one.
-const MaxHoldMs = 2000
+const MaxHoldMs = 20_000
 
 // Enrollment is a compare-and-set of a principal's key. A payload can be delivered late or twice,
 // and must not then undo a later enrollment or revocation.
@@ -86,7 +87,7 @@ func (d *Decline) Code(c *codec.Codec) {
 // HoldCause says why a worker has no output for a job.
 type HoldCause uint8
 
-// The causes. All but the first only select the label of a failure.
+// The causes. HoldHasInput and HoldLacksKernel only select the label of a failure.
 const (
 	// HoldAwaitsInput means that the worker waits for the input.
 	HoldAwaitsInput HoldCause = iota
@@ -94,31 +95,34 @@ const (
 	HoldHasInput
 	// HoldLacksKernel is the same, for a worker without the job's kernel version.
 	HoldLacksKernel
+	// HoldLateReplica means that Hold.Replica gets the input only now, through no fault of its own. That run's timers restart.
+	HoldLateReplica
 )
 
 // Code codes the cause as one byte.
 func (h *HoldCause) Code(c *codec.Codec) {
-	codec.Enum(c, "hold cause", h, HoldAwaitsInput, HoldLacksKernel)
+	codec.Enum(c, "hold cause", h, HoldAwaitsInput, HoldLateReplica)
 }
 
-// Hold says why the author's worker has no output for a job. No hold moves the deadline. The rest of this
-// comment describes HoldAwaitsInput.
+// Hold is a report on a job's input. None moves the deadline. HoldAwaitsInput and HoldLateReplica count only from the
+// device's owner.
 //
-// From the device's owner it means that the upload is under way. The job's hedge timer restarts as if its
-// input reached the replicas DurationMs from now. A later hold replaces an earlier one, so DurationMs 0
-// reports the end of the upload.
-//
-// From another owner it only takes that owner's run off its worker's load, and DurationMs is ignored.
+// With HoldAwaitsInput, the job's timers restart as if its input reached the relay DurationMs from now, and it is no
+// load. DurationMs 0 reports that the input is there. After that report or a vote, further ones are ignored.
 type Hold struct {
 	RequestDigest record.Digest
 	DurationMs    uint16
 	Cause         HoldCause
+	// Replica is present with HoldLateReplica.
+	Replica record.Owner
 }
 
 // Code lists the fields.
 func (h *Hold) Code(c *codec.Codec) {
 	h.codeWithoutCause(c)
-	h.Cause.Code(c)
+	if h.Cause.Code(c); h.Cause == HoldLateReplica {
+		h.Replica.Code(c)
+	}
 }
 
 func (h *Hold) codeWithoutCause(c *codec.Codec) {
@@ -152,16 +156,23 @@ func (s WorkerState) String() string {
 }
 
 // WorkerStatus is the author's report on one of its workers. With WorkerDown, the scheduler ignores
-// Address and Slots.
+// the other fields.
 type WorkerStatus struct {
 	Worker  record.WorkerID
 	Address string
 	Slots   uint16
 	State   WorkerState
+	// SlowdownPercent is the measured run time as a percentage of the cost. Any value up to 100 means no slowdown.
+	SlowdownPercent uint16
 }
 
 // Code lists the fields.
 func (w *WorkerStatus) Code(c *codec.Codec) {
+	w.codeWithoutSlowdown(c)
+	c.Uint16(&w.SlowdownPercent)
+}
+
+func (w *WorkerStatus) codeWithoutSlowdown(c *codec.Codec) {
 	w.Worker.Code(c)
 	c.Text("worker address", &w.Address, record.MaxAddressBytes)
 	c.Uint16(&w.Slots)
@@ -186,13 +197,13 @@ type Payload struct {
 // Code lists the fields.
 func (p *Payload) Code(c *codec.Codec) {
 	layoutVersion := p.getVersion()
-	codec.Enum(c, "payload version", &layoutVersion, version, holdCausesVersion)
-	codeHold := (*Hold).codeWithoutCause
-	if layoutVersion == holdCausesVersion {
-		codeHold = (*Hold).Code
+	codec.Enum(c, "payload version", &layoutVersion, version, extendedVersion)
+	codeHold, codeStatus := (*Hold).codeWithoutCause, (*WorkerStatus).codeWithoutSlowdown
+	if layoutVersion == extendedVersion {
+		codeHold, codeStatus = (*Hold).Code, (*WorkerStatus).Code
 	}
 	codec.List(c, "enrollments", &p.Enrollments, MaxEnrollments, (*Enrollment).Code)
-	codec.List(c, "worker statuses", &p.WorkerStatuses, MaxWorkerStatuses, (*WorkerStatus).Code)
+	codec.List(c, "worker statuses", &p.WorkerStatuses, MaxWorkerStatuses, codeStatus)
 	codec.Optional(c, "votes", &p.Votes, (*record.VoteBatch).Code)
 	codec.List(c, "declines", &p.Declines, MaxDeclines, (*Decline).Code)
 	codec.List(c, "holds", &p.Holds, MaxHolds, codeHold)
@@ -200,13 +211,14 @@ func (p *Payload) Code(c *codec.Codec) {
 	codec.List(c, "evidence", &p.Evidence, MaxEvidence, (*record.Evidence).Code)
 	codec.List(c, "attestations", &p.Attestations, MaxAttestations, (*Attestation).Code)
 	if expected := p.getVersion(); layoutVersion != expected {
-		c.Failf("payload version is %d, expected %d for its holds", layoutVersion, expected)
+		c.Failf("payload version is %d, expected %d for its holds and statuses", layoutVersion, expected)
 	}
 }
 
 func (p *Payload) getVersion() uint8 {
-	if slices.ContainsFunc(p.Holds, func(hold Hold) bool { return hold.Cause != HoldAwaitsInput }) {
-		return holdCausesVersion
+	if slices.ContainsFunc(p.Holds, func(hold Hold) bool { return hold.Cause != HoldAwaitsInput }) ||
+		slices.ContainsFunc(p.WorkerStatuses, func(status WorkerStatus) bool { return status.SlowdownPercent != 0 }) {
+		return extendedVersion
 	}
 	return version
 }

@@ -86,8 +86,7 @@ func TestWithheldVotesOnSharedCoresFailNoJob(t *testing.T) {
 	}
 }
 
-// On 4 cores the speed is measured before any run is late enough for the window to apply.
-func TestSlowdownWithoutWindowFailsNoJob(t *testing.T) {
+func TestWithheldVotesOnFourCoresFailNoJob(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{1, 15, 22, 33} {
 		s := newSteadyScenario(14, 4, 30_000, 16)
@@ -118,7 +117,7 @@ func TestColdSharedCoresFailNoLongJob(t *testing.T) {
 			s.coreCount, s.seed, s.getCostMs = coreCount, seed, func(*rand.Rand) int { return 2000 }
 			r := runModel(t, s)
 			require.Zero(t, r.failureCount)
-			require.Greater(t, r.certifiedCount, 40)
+			require.GreaterOrEqual(t, r.certifiedCount, min(r.offeredCount, 41))
 		}
 	}
 }
@@ -175,10 +174,10 @@ func TestJobsWithoutInputHideNoOtherJob(t *testing.T) {
 		r := runModel(t, s)
 		requireAllCertified(t, r)
 		require.Zero(t, r.refusalCount)
-		require.Zero(t, r.stats.Extensions[record.ReasonSuspect])
+		require.Zero(t, r.suspectRows)
 		require.LessOrEqual(t, r.getPercentileMs(99, fromMs), faultFreeMs*11/10)
-		for owner, isAbusive := range r.abusiveOwners {
-			require.Equal(t, slices.Contains(attackers, record.Owner(owner)), isAbusive, "owner %d", owner)
+		for owner, isPenalized := range r.penalizedOwners {
+			require.Equal(t, slices.Contains(attackers, record.Owner(owner)), isPenalized, "owner %d", owner)
 		}
 	}
 }

@@ -40,9 +40,14 @@ type cluster struct {
 type observer func(m *manifest.Manifest, state *scheduler.Scheduler, commit scheduler.Commit, result *scheduler.Result)
 
 func newCluster(tb testing.TB, workerCount, slots, deviceCount int, observers ...observer) *cluster {
+	return newClusterWithShares(tb, workerCount, slots, deviceCount, [record.OwnerCount]uint32{}, observers...)
+}
+
+func newClusterWithShares(tb testing.TB, workerCount, slots, deviceCount int, shares [record.OwnerCount]uint32, observers ...observer) *cluster {
 	c := &cluster{tb: tb, height: 1, observers: observers, Consortium: testconsortium.New(func(definition *manifest.Definition) {
 		for index := range definition.Owners {
 			definition.Owners[index].ContractedSlots = uint32((workerCount + record.OwnerCount - 1) / record.OwnerCount * slots)
+			definition.Owners[index].Share = shares[index]
 		}
 	})}
 	c.scheduler = scheduler.New(c.Manifest)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/budget"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -50,12 +51,11 @@ func (d *directory) add(added *principal) {
 
 // findKey returns the key of a principal that was ever enrolled. It is zero after a revocation.
 func (s *Scheduler) findKey(target record.Principal) (record.PublicKey, bool) {
-	owner := &s.owners[target.Owner]
 	if target.Role == record.RoleWorker {
-		if found := owner.fleet.byName[target.Name]; found != nil {
-			return found.endpoint.TLSKey, true
+		if found := s.fleet[target.Owner].ByName[target.Name]; found != nil {
+			return found.Endpoint.TLSKey, true
 		}
-	} else if found := owner.directory.getIndex(target.Role)[target.Name]; found != nil {
+	} else if found := s.directories[target.Owner].getIndex(target.Role)[target.Name]; found != nil {
 		return found.Key, true
 	}
 	return record.PublicKey{}, false
@@ -63,12 +63,11 @@ func (s *Scheduler) findKey(target record.Principal) (record.PublicKey, bool) {
 
 // findRevision returns the revision counter of target, or nil if target was never enrolled.
 func (s *Scheduler) findRevision(target record.Principal) *uint32 {
-	owner := &s.owners[target.Owner]
 	if target.Role == record.RoleWorker {
-		if found := owner.fleet.byName[target.Name]; found != nil {
-			return &found.revision
+		if found := s.fleet[target.Owner].ByName[target.Name]; found != nil {
+			return &found.Revision
 		}
-	} else if found := owner.directory.getIndex(target.Role)[target.Name]; found != nil {
+	} else if found := s.directories[target.Owner].getIndex(target.Role)[target.Name]; found != nil {
 		return &found.revision
 	}
 	return nil
@@ -86,26 +85,26 @@ func (s *Scheduler) GetRevision(target record.Principal) uint32 {
 // keeps the key passes and advances the revision, but yields no record.
 func (s *Scheduler) CheckEnrollment(enrollment *record.Enrollment) error {
 	target := enrollment.Principal
-	owner, contract := &s.owners[target.Owner], &s.manifest.Owners[target.Owner]
+	contract := &s.manifest.Owners[target.Owner]
 	_, known := s.findKey(target)
 	isWorker := target.Role == record.RoleWorker
-	switch holder := owner.fleet.byKey[enrollment.Key]; {
-	case isWorker && holder != nil && holder.name != target.Name:
-		return fmt.Errorf("key %s is already enrolled for worker %s", enrollment.Key, holder.name)
+	switch holder := s.fleet[target.Owner].ByKey[enrollment.Key]; {
+	case isWorker && holder != nil && holder.Name != target.Name:
+		return fmt.Errorf("key %s is already enrolled for worker %s", enrollment.Key, holder.Name)
 	case known:
 		return nil
 	case enrollment.Key == record.PublicKey{}:
 		return fmt.Errorf("cannot revoke %s %s: it was never enrolled", target.Role, target.Name)
-	case isWorker && len(owner.fleet.workers) >= int(contract.MaxWorkers):
+	case isWorker && len(s.fleet[target.Owner].Workers) >= int(contract.MaxWorkers):
 		return fmt.Errorf("owner %s has reached the manifest's limit of %d workers", contract.Name, contract.MaxWorkers)
-	case !isWorker && len(owner.directory.principals) >= int(contract.MaxDevices):
+	case !isWorker && len(s.directories[target.Owner].principals) >= int(contract.MaxDevices):
 		return fmt.Errorf("owner %s has reached the manifest's limit of %d devices and readers", contract.Name, contract.MaxDevices)
 	}
 	return nil
 }
 
 func (s *Scheduler) applyEnrollments(block *blockState) {
-	requests := &s.owners[block.Author].budget.requests
+	requests := &s.authors[block.Author].budget.Requests
 	for index, entry := range block.entries.Enrollments {
 		enrollment := entry.Enrollment
 		if !s.GetBudget(block.Author).Requests {
@@ -117,15 +116,15 @@ func (s *Scheduler) applyEnrollments(block *blockState) {
 			continue
 		}
 		if entry.Revision != s.GetRevision(enrollment.Principal) || s.CheckEnrollment(&enrollment) != nil {
-			requests.chargeUnits(ignoredEntryUnits)
+			requests.ChargeUnits(budget.IgnoredEntryUnits)
 			continue
 		}
 		if key, known := s.findKey(enrollment.Principal); key == enrollment.Key {
-			requests.chargeUnits(ignoredEntryUnits)
+			requests.ChargeUnits(budget.IgnoredEntryUnits)
 		} else {
-			requests.chargeUnits(1 + keyChangeUnits*countTrue(known))
+			requests.ChargeUnits(1 + budget.KeyChangeUnits*countTrue(known))
 			s.enrollPrincipal(&enrollment)
-			s.emitRecord(&enrollment)
+			s.output.emitRecord(&enrollment)
 		}
 		*s.findRevision(enrollment.Principal)++
 	}
@@ -133,13 +132,12 @@ func (s *Scheduler) applyEnrollments(block *blockState) {
 
 func (s *Scheduler) enrollPrincipal(enrollment *record.Enrollment) {
 	target := enrollment.Principal
-	owner := &s.owners[target.Owner]
 	if target.Role == record.RoleWorker {
 		// The holder of the previous key must not keep its runs.
-		s.stopWorker(owner.fleet.setKey(target, enrollment.Key))
-	} else if found := owner.directory.getIndex(target.Role)[target.Name]; found != nil {
+		s.stopWorker(s.fleet[target.Owner].SetKey(target, enrollment.Key))
+	} else if found := s.directories[target.Owner].getIndex(target.Role)[target.Name]; found != nil {
 		found.Key = enrollment.Key
 	} else {
-		owner.directory.add(&principal{Device: Device{Key: enrollment.Key}, name: target.Name, role: target.Role})
+		s.directories[target.Owner].add(&principal{Device: Device{Key: enrollment.Key}, name: target.Name, role: target.Role})
 	}
 }

@@ -1,6 +1,10 @@
 package scheduler
 
-import "github.com/kaldmark-port/tallyport/record"
+import (
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/budget"
+	"github.com/kaldmark-port/tallyport/record"
+)
 
 const (
 	// evidenceIntervalMs spaces the evidence records of one kind against one owner.
@@ -9,32 +13,46 @@ const (
 	contradictionIntervalMs = 1000
 )
 
+// accusations is the record of one accused owner.
+type accusations struct {
+	evidenceCount       uint64
+	nextEvidenceMs      [record.EvidenceConflictingCheckpoints + 1]int64
+	nextContradictionMs int64
+}
+
+func (a *accusations) codeEvidence(c *codec.Codec) {
+	c.Uint64(&a.evidenceCount)
+	for kind := range a.nextEvidenceMs {
+		c.Int64(&a.nextEvidenceMs[kind])
+	}
+}
+
 // NeedsEvidence reports whether the scheduler would record valid evidence of kind against accused now.
 func (s *Scheduler) NeedsEvidence(accused record.Owner, kind record.EvidenceKind) bool {
-	nextMs := &s.owners[accused].nextEvidenceMs
-	return int(kind) < len(nextMs) && s.clockMs >= nextMs[kind]
+	nextMs := &s.accusations[accused].nextEvidenceMs
+	return int(kind) < len(nextMs) && s.clock.nowMs >= nextMs[kind]
 }
 
 // reportContradiction handles a counted vote that differs from the certified output. The log itself
-// proves it, so standing changes in every row without waiting for an evidence record.
+// proves it, so reputation changes in every row without waiting for an evidence record.
 func (s *Scheduler) reportContradiction(j *job, accused record.Owner) {
-	s.stats.Contradictions++
-	s.accounts[accused].CountProvenFault()
-	for index := range s.owners {
-		s.owners[index].standing.ObserveForgery(accused)
+	s.output.stats.Contradictions++
+	s.accounts.Owners[accused].Penalize()
+	for index := range s.reputations {
+		s.reputations[index].ObserveForgery(accused)
 	}
-	owner := &s.owners[accused]
-	if s.clockMs >= owner.nextContradictionMs && s.NeedsEvidence(accused, record.EvidenceForgedVote) {
-		owner.nextContradictionMs = s.clockMs + contradictionIntervalMs
-		s.result.Contradictions = append(s.result.Contradictions, Contradiction{
-			Accused: accused, JobID: j.view.Request.JobID, RequestDigest: j.view.RequestDigest, VoteHeight: j.runs[accused].voteHeight,
+	owner := &s.accusations[accused]
+	if s.clock.nowMs >= owner.nextContradictionMs && s.NeedsEvidence(accused, record.EvidenceForgedVote) {
+		owner.nextContradictionMs = s.clock.nowMs + contradictionIntervalMs
+		s.output.Contradictions = append(s.output.Contradictions, Contradiction{
+			Accused: accused, JobID: j.Request.JobID, RequestDigest: j.view.RequestDigest, VoteHeight: j.runs[accused].voteHeight,
 		})
 	}
 }
 
-// applyEvidence records proofs. They do not affect standing, because anyone can replay an old one.
+// applyEvidence records proofs. They do not affect reputation, because anyone can replay an old one.
 func (s *Scheduler) applyEvidence(block *blockState) {
-	requests := &s.owners[block.Author].budget.requests
+	requests := &s.authors[block.Author].budget.Requests
 	for index := range block.entries.Evidence {
 		evidence := &block.entries.Evidence[index]
 		if !s.GetBudget(block.Author).Requests {
@@ -42,17 +60,17 @@ func (s *Scheduler) applyEvidence(block *blockState) {
 			return
 		}
 		if !s.NeedsEvidence(evidence.Accused, evidence.Kind) {
-			requests.chargeUnits(ignoredEntryUnits)
+			requests.ChargeUnits(budget.IgnoredEntryUnits)
 			continue
 		}
-		requests.chargeUnits(evidenceUnits)
+		requests.ChargeUnits(budget.EvidenceUnits)
 		if s.verifier.VerifyEvidence(evidence) != nil {
 			s.chargeJunk(block.Author, requests, 1)
 			continue
 		}
-		accused := &s.owners[evidence.Accused]
+		accused := &s.accusations[evidence.Accused]
 		accused.evidenceCount++
-		accused.nextEvidenceMs[evidence.Kind] = s.clockMs + evidenceIntervalMs
-		s.emitRecord(evidence)
+		accused.nextEvidenceMs[evidence.Kind] = s.clock.nowMs + evidenceIntervalMs
+		s.output.emitRecord(evidence)
 	}
 }

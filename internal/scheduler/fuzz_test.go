@@ -76,9 +76,10 @@ func (r *scriptRunner) drawBlock() scheduler.Block {
 	case 2:
 		entries.Declines = []payload.Decline{{RequestDigest: r.drawDigest(), Worker: id}}
 	case 3:
-		entries.Holds = []payload.Hold{{RequestDigest: r.drawDigest(), DurationMs: uint16(r.drawBelow(4) * 1000), Cause: payload.HoldCause(max(r.drawBelow(6)-3, 0))}}
+		entries.Holds = []payload.Hold{{RequestDigest: r.drawDigest(), DurationMs: uint16(r.drawBelow(4) * 1000), Cause: payload.HoldCause(max(r.drawBelow(7)-3, 0)), Replica: r.drawOwner()}}
 	case 4:
 		entries.WorkerStatuses = []payload.WorkerStatus{newStatus(id, payload.WorkerState(r.drawBelow(5)%3), r.drawBelow(4))}
+		entries.WorkerStatuses[0].SlowdownPercent = []uint16{0, 0, 150, 400, math.MaxUint16}[r.drawBelow(5)]
 	case 5:
 		key := []record.PublicKey{{}, getWorkerKey(id), {1}}[r.drawBelow(3)]
 		entries.Enrollments = []payload.Enrollment{r.newKeyChange(author, record.RoleWorker, fmt.Sprint("w", id.Index), key)}

@@ -63,7 +63,6 @@ func (tr *transcript) Code(c *codec.Codec) {
 		*last += difference
 		*value = *last
 	}
-	tr.definition.Code(c)
 	codec.List(c, "commits", &tr.commits, math.MaxInt32, func(commit *transcriptCommit, c *codec.Codec) {
 		codeDifference(&commit.clockMs, &lastClockMs)
 		codec.List(c, "blocks", &commit.blocks, math.MaxInt32, func(block *transcriptBlock, c *codec.Codec) {
@@ -74,6 +73,7 @@ func (tr *transcript) Code(c *codec.Codec) {
 		})
 	})
 	codec.List(c, "digests", &tr.digests, math.MaxInt32, (*record.Digest).Code)
+	tr.definition.Code(c) // It is last, since its own last fields are optional.
 }
 
 // addCommit is an observer.

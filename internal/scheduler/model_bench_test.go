@@ -11,7 +11,12 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-var attackers = []record.Owner{2, 5}
+var (
+	attackers = []record.Owner{2, 5}
+	// portShares match the traffic of the scenarios, in which owner 0 offers 40% of the jobs.
+	portShares  = [record.OwnerCount]uint32{4, 1, 1, 1, 1, 1, 1}
+	equalShares = [record.OwnerCount]uint32{}
+)
 
 // drawPeakCostMs is between 50 and 2,000 with a mean of 250.
 func drawPeakCostMs(random *rand.Rand) int {
@@ -24,7 +29,7 @@ func newPeakScenario(workerCount, durationMs int, burstFactor float64, faults ..
 	rate := 50 * float64(workerCount)
 	return scenario{
 		workerCount: workerCount, slots: 64, deviceCount: 125 * workerCount, durationMs: durationMs,
-		getCostMs: drawPeakCostMs, inputBytes: 8000, faults: faults,
+		getCostMs: drawPeakCostMs, shares: portShares, inputBytes: 8000, faults: faults,
 		getRate: func(nowMs int) float64 {
 			if nowMs/1000%10 == 7 {
 				return rate * burstFactor
@@ -82,8 +87,7 @@ func listAttacks(fromMs, scale int) []namedFaults {
 	return attacks
 }
 
-// listRampFaults returns a flood that grows by one job of costMs a millisecond every stepMs, which is too
-// slow for the throttle.
+// listRampFaults returns a flood that grows by one job of costMs a millisecond every stepMs.
 func listRampFaults(fromMs, stepMs, costMs int) (faults []fault) {
 	for step := 4; step >= 0; step-- {
 		faults = append(faults, fault{behavior: floodJobs, owners: attackers, fromMs: fromMs + step*stepMs, amount: step + 1, costMs: costMs})

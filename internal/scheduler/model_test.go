@@ -2,6 +2,7 @@ package scheduler_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/lab/randomscenario"
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 	"github.com/kaldmark-port/tallyport/manifest"
@@ -21,11 +24,17 @@ import (
 
 // The model runs the real scheduler and policies in simulated milliseconds, around modeled devices,
 // seats, workers and attackers. It omits signatures and consensus: a block is delivered by the first
-// commit at least logDelayMs after its entries were queued, so policies see views of that age.
+// commit at least logDelayMs after its entries were queued, so policies see views of that age. Runs start early, and
+// workers use the product's queue and speed meter. No honest part knows who attacks.
 const (
 	commitIntervalMs = 4
 	logDelayMs       = 10
 	uploadMs         = 6
+	// blockTransitMs after its proposal, the other seats have a block. A relay reports an input that takes over
+	// inputReportMs, and a seat reports its workers every statusIntervalMs.
+	blockTransitMs   = 3
+	inputReportMs    = 150
+	statusIntervalMs = 125
 	failoverMs       = 60
 	// Each seat stalls for up to maxStallMs about once in stallIntervalMs.
 	stallIntervalMs = 10_000
@@ -36,15 +45,22 @@ const (
 type scenario struct {
 	workerCount, slots, deviceCount int
 	durationMs                      int
+	// drainMs, if not 0, limits the time after durationMs in which the backlog may finish.
+	drainMs int
 	// getRate returns the jobs per second at a time; getCostMs draws a cost.
 	getRate    func(nowMs int) float64
 	getCostMs  func(*rand.Rand) int
 	inputBytes uint32
-	// slowUploadMs is added to each upload, during which the relay sends holds.
+	// arrivals are offered too.
+	arrivals []randomscenario.Arrival
+	// shares are equal, and slowdowns are 1, if they are zero.
+	shares    [record.OwnerCount]uint32
+	slowdowns [record.OwnerCount]float64
+	// slowUploadMs is added to each upload.
 	slowUploadMs int
-	// transferPercent of a job's cost is added to its upload, without holds.
+	// transferPercent of a job's cost is added to its upload.
 	transferPercent int
-	// getUploadMs, if set, draws a time that is added to each upload, without holds.
+	// getUploadMs, if set, draws a time that is added to each upload.
 	getUploadMs func(*rand.Rand) int
 	// warmUpMs is how long all owners offer equal shares of the jobs. Then owner 0 offers 40%.
 	warmUpMs int
@@ -71,8 +87,11 @@ type modelJob struct {
 	inputMs int
 	// relayDelayMs is added to inputMs for the replicas of other owners.
 	relayDelayMs int
+	isAssigned   bool
 	phantom      bool
-	status       record.Status
+	// earlyRuns started before the assignment.
+	earlyRuns []*modelRun
+	status    record.Status
 }
 
 type modelDevice struct {
@@ -98,7 +117,9 @@ type modelSeat struct {
 	intake         []*modelJob
 	queue          []*queuedPayload
 	stalledUntilMs int
-	down           bool
+	// earlyDebts is the spent credit for early tasks, by device owner.
+	earlyDebts [record.OwnerCount]int64
+	down       bool
 }
 
 type model struct {
@@ -125,7 +146,7 @@ type model struct {
 func runModel(tb testing.TB, s scenario) *report {
 	m := newModel(tb, s)
 	var owed float64
-	for ; m.nowMs < s.durationMs || len(m.jobs) > m.report.phantomCount && m.nowMs < s.durationMs+120_000; m.nowMs++ {
+	for ; m.nowMs < s.durationMs || len(m.jobs) > m.report.phantomCount && m.nowMs < s.durationMs+cmp.Or(s.drainMs, 120_000); m.nowMs++ {
 		for _, event := range m.events[m.nowMs] {
 			event()
 		}
@@ -139,7 +160,11 @@ func runModel(tb testing.TB, s scenario) *report {
 			}
 			m.offerJob(m.devices[owner][m.zipf.Uint64()], s.getCostMs(m.random), false)
 		}
+		for ; len(m.arrivals) > 0 && int(m.arrivals[0].OffsetMs) <= m.nowMs; m.arrivals = m.arrivals[1:] {
+			m.offerJob(m.devices[m.arrivals[0].Owner][m.random.IntN(s.deviceCount/record.OwnerCount)], m.arrivals[0].CostMs, false)
+		}
 		m.injectFaults()
+		m.runPeriodicTimers()
 		m.shareCores()
 		for seat := range record.Owner(record.OwnerCount) {
 			m.proposeJobs(seat)
@@ -152,7 +177,7 @@ func runModel(tb testing.TB, s scenario) *report {
 }
 
 func newModel(tb testing.TB, s scenario) *model {
-	c := newCluster(tb, s.workerCount, s.slots, s.deviceCount, s.observers...)
+	c := newClusterWithShares(tb, s.workerCount, s.slots, s.deviceCount, s.shares, s.observers...)
 	m := &model{
 		scenario: s, tb: tb, manifest: c.Manifest, scheduler: c.scheduler, height: c.height, random: rand.New(rand.NewPCG(1+s.seed, 2)),
 		events: map[int][]func(){}, byID: map[record.DeviceID]*modelDevice{}, jobs: map[record.Digest]*modelJob{},
@@ -164,7 +189,10 @@ func newModel(tb testing.TB, s scenario) *model {
 		m.seats[owner].policy, err = placement.New(s.policy, placement.Options{ExtraReplicas: s.extra})
 		require.NoError(tb, err)
 		for _, enrolled := range c.scheduler.ListWorkers(owner) {
-			m.workers[owner] = append(m.workers[owner], &modelWorker{id: enrolled.Worker, runs: map[record.Digest]*modelRun{}, queue: slots.New[*modelRun](s.slots)})
+			m.workers[owner] = append(m.workers[owner], &modelWorker{
+				id: enrolled.Worker, status: newStatus(enrolled.Worker, payload.WorkerUp, s.slots),
+				runs: map[record.Digest]*modelRun{}, queue: slots.New[*modelRun](s.slots),
+			})
 		}
 		for index := range s.deviceCount / record.OwnerCount {
 			device := &modelDevice{id: record.DeviceID{Owner: owner, Name: fmt.Sprint("d", index)}}
@@ -224,6 +252,7 @@ func (m *model) refuseDevice(device *modelDevice, retryAfterMs int) {
 	} else {
 		m.report.refusalCount++
 	}
+	m.report.ownerRefusalCounts[device.id.Owner]++
 	m.resendLater(device, retryAfterMs/2+m.random.IntN(retryAfterMs))
 }
 
@@ -264,9 +293,13 @@ func (m *model) proposeJobs(owner record.Owner) {
 	queued := m.openPayload(owner)
 	for index, j := range seat.intake {
 		m.steerProposal(owner, &proposals[index])
-		queued.entries.Submissions = append(queued.entries.Submissions, payload.Submission{
-			SignedRequest: record.SignedRequest{Request: j.request}, DeviceKey: deviceKey, Proposal: proposals[index],
-		})
+		submission := payload.Submission{SignedRequest: record.SignedRequest{Request: j.request}, DeviceKey: deviceKey, Proposal: proposals[index]}
+		if j.request.JobID.Device.Owner == owner {
+			submission.HeadStartMs = uint16(logDelayMs + m.slowLogMs)
+			m.startUpload(j)
+			m.scheduleEvent(m.nowMs+blockTransitMs+m.getBlockDelayMs(owner), func() { m.startEarly(j, &submission) })
+		}
+		queued.entries.Submissions = append(queued.entries.Submissions, submission)
 	}
 	queued.jobs, seat.intake = append(queued.jobs, seat.intake...), seat.intake[:0]
 }
@@ -292,6 +325,9 @@ func (m *model) commit() {
 	}
 	for _, observe := range m.observers {
 		observe(m.manifest, m.scheduler, commit, result)
+	}
+	if m.nowMs%100 == 0 {
+		m.report.countSuspectRows(m.scheduler.GetStatus())
 	}
 	if m.onCommit != nil {
 		m.onCommit(m, commit, result)
@@ -324,10 +360,22 @@ func (m *model) handleResult(result *scheduler.Result) {
 	for _, task := range result.NewTasks {
 		m.startTask(task)
 	}
+	for _, task := range result.NewTasks {
+		m.cancelEarlyRuns(task.RequestDigest)
+	}
+	for _, task := range result.UpdatedTasks {
+		if run := m.workers[task.Worker.Owner][task.Worker.Index].runs[task.RequestDigest]; run != nil {
+			if run.entry.Class = task.Class; task.Class == priority.Penalized {
+				run.worker.queue.SetClass(run, task.Class)
+				m.fillSlots(run.worker)
+			}
+		}
+	}
 	for _, task := range result.EndedTasks {
 		m.endTask(task)
 	}
 	for _, skip := range result.Skips {
+		m.cancelEarlyRuns(skip.RequestDigest)
 		if device := m.byID[skip.JobID.Device]; skip.Reason == scheduler.SkipRefused {
 			m.refuseDevice(device, int(skip.RetryAfterMs))
 		} else if skip.Reason == scheduler.SkipGap {
@@ -351,9 +399,24 @@ func (m *model) handleAssignment(assignment *record.Assignment) {
 		m.tb.Fatalf("job %v is logged out of order", assignment.Request.JobID)
 	}
 	device.outbox, device.sentCount = device.outbox[1:], max(device.sentCount-1, 0)
+	j.isAssigned = true
+	m.startUpload(j)
+	m.report.countTransfers(assignment, j.phantom)
+}
+
+// startUpload draws the time of the job's input, once. Only an honest delay is reported to the log.
+func (m *model) startUpload(j *modelJob) {
+	if j.inputMs != 0 {
+		return
+	}
+	device := m.byID[j.request.JobID.Device]
 	j.inputMs = m.nowMs + uploadMs + m.drawJitterMs() + m.slowUploadMs + int(j.request.CostMs)*m.transferPercent/100
 	if m.getUploadMs != nil {
 		j.inputMs += m.getUploadMs(m.random)
+	}
+	if reportMs := m.nowMs + inputReportMs; j.inputMs > reportMs {
+		m.sendHold(j, reportMs, payload.MaxHoldMs)
+		m.sendHold(j, j.inputMs, 0)
 	}
 	if f := m.findFault(withholdInput, device.id.Owner, nil); f != nil {
 		j.inputMs += int(j.request.CostMs) + f.amount
@@ -364,21 +427,12 @@ func (m *model) handleAssignment(assignment *record.Assignment) {
 	if f := m.findFault(bunchInputs, device.id.Owner, nil); f != nil {
 		j.inputMs += f.amount - m.nowMs%f.amount
 	}
-	if m.slowUploadMs > 0 {
-		m.sendHolds(j, m.nowMs+30)
-	}
-	m.report.countTransfers(assignment, j.phantom)
 }
 
-func (m *model) sendHolds(j *modelJob, atMs int) {
-	m.scheduleEvent(min(atMs, j.inputMs), func() {
-		hold := payload.Hold{RequestDigest: j.digest}
-		if m.nowMs < j.inputMs {
-			hold.DurationMs = 1000
-			m.sendHolds(j, m.nowMs+500)
-		}
+func (m *model) sendHold(j *modelJob, atMs int, durationMs uint16) {
+	m.scheduleEvent(atMs, func() {
 		entries := &m.openPayload(j.request.JobID.Device.Owner).entries
-		entries.Holds = append(entries.Holds, hold)
+		entries.Holds = append(entries.Holds, payload.Hold{RequestDigest: j.digest, DurationMs: durationMs})
 	})
 }
 

@@ -7,12 +7,19 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
 	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-const floodDeviceCount = 64
+const (
+	floodDeviceCount = 64
+	// earlyTaskPrice is that of the seat's dispatcher.
+	earlyTaskPrice = 16
+	// unscoredDelayMs on every vote keeps a score just below a penalty.
+	unscoredDelayMs = 6
+)
 
 type behavior int
 
@@ -43,6 +50,8 @@ const (
 	bunchInputs
 	// reportIdle drains every other worker, and claims the most slots for the rest.
 	reportIdle
+	// claimSlowdown reports a slowdown of amount percent, whatever the real one.
+	claimSlowdown
 
 	// These are not.
 	killOwner
@@ -51,6 +60,8 @@ const (
 	slowWorker
 	// stallLog, as a fault of owner 0, stops all commits.
 	stallLog
+	// slowSeat sends its blocks amount ms late.
+	slowSeat
 )
 
 // fault is one behavior of some owners from fromMs on.
@@ -68,8 +79,9 @@ type fault struct {
 	periodMs, onMs int
 	// probability is 1 if it is 0.
 	probability float64
-	// victimOnly limits the fault to the jobs of owner 0.
+	// victimOnly limits the fault to the jobs of victim.
 	victimOnly bool
+	victim     record.Owner
 	// sparesShadows behaves on shadow runs.
 	sparesShadows bool
 }
@@ -89,7 +101,7 @@ func (m *model) findFault(behavior behavior, owner record.Owner, run *modelRun) 
 		f := &m.faults[index]
 		if f.behavior != behavior || m.nowMs < f.fromMs || f.untilMs > 0 && m.nowMs >= f.untilMs || !slices.Contains(f.owners, owner) ||
 			f.periodMs > 0 && (m.nowMs-f.fromMs)%f.periodMs >= f.onMs ||
-			run != nil && (f.victimOnly && run.deviceOwner != 0 || f.sparesShadows && run.shadow) {
+			run != nil && (f.victimOnly && run.deviceOwner != f.victim || f.sparesShadows && run.shadow) {
 			continue
 		}
 		if f.probability == 0 || m.random.Float64() < f.probability {
@@ -130,17 +142,47 @@ func (m *model) injectFaults() {
 func (m *model) reportIdleWorkers(owner record.Owner) {
 	entries := &m.openPayload(owner).entries
 	for index, w := range m.workers[owner] {
-		status := newStatus(w.id, payload.WorkerUp, math.MaxUint16)
 		if index%2 == 1 {
-			status = newStatus(w.id, payload.WorkerDraining, m.slots)
+			w.status.State = payload.WorkerDraining
+		} else {
+			w.status.Slots = math.MaxUint16
 		}
-		entries.WorkerStatuses = append(entries.WorkerStatuses, status)
+		entries.WorkerStatuses = append(entries.WorkerStatuses, w.status)
+	}
+}
+
+// runPeriodicTimers stands for the timers of the workers and of their seats.
+func (m *model) runPeriodicTimers() {
+	for owner := range record.Owner(record.OwnerCount) {
+		if m.nowMs%statusIntervalMs != 0 || m.seats[owner].down {
+			continue
+		}
+		for deviceOwner, debt := range m.seats[owner].earlyDebts {
+			m.seats[owner].earlyDebts[deviceOwner] = max(debt-earlyTaskPrice, 0)
+		}
+		for _, w := range m.workers[owner] {
+			if m.nowMs%(4*statusIntervalMs) == 0 {
+				w.queue.UpdateSlowdown(m.getTime())
+				m.fillSlots(w)
+			}
+			percent := w.queue.GetSlowdownPercent()
+			if f := m.findFault(claimSlowdown, owner, nil); f != nil {
+				percent = uint16(f.amount)
+			}
+			if percent != w.status.SlowdownPercent {
+				w.status.SlowdownPercent = percent
+				entries := &m.openPayload(owner).entries
+				entries.WorkerStatuses = append(entries.WorkerStatuses, w.status)
+			}
+		}
 	}
 }
 
 func (m *model) getBlockDelayMs(owner record.Owner) int {
-	if f := m.findFault(delayBlocks, owner, nil); f != nil {
-		return f.amount
+	for _, behavior := range []behavior{delayBlocks, slowSeat} {
+		if f := m.findFault(behavior, owner, nil); f != nil {
+			return f.amount
+		}
 	}
 	return 0
 }
@@ -156,10 +198,13 @@ func (m *model) steerProposal(seat record.Owner, proposal *placement.Proposal) {
 type modelRun struct {
 	job         *modelJob
 	worker      *modelWorker
+	entry       slots.Entry[*modelRun]
 	deviceOwner record.Owner
 	shadow      bool
 	holdsSlot   bool
 	done        bool
+	// isEarly is true until the log assigns the run, and hasHeldVote if the run has finished before that.
+	isEarly, hasHeldVote bool
 	// startCount and startMs also change when a suspended run resumes.
 	startCount, startMs int
 	// remainingMs is the work left: now while cores are shared, and otherwise at startMs.
@@ -167,85 +212,125 @@ type modelRun struct {
 }
 
 type modelWorker struct {
-	id    record.WorkerID
-	runs  map[record.Digest]*modelRun
-	queue *slots.Queue[*modelRun]
+	id          record.WorkerID
+	status      payload.WorkerStatus
+	earlyCounts [record.OwnerCount]int
+	runs        map[record.Digest]*modelRun
+	queue       *slots.Queue[*modelRun]
 }
 
 func (m *model) getTime() time.Duration { return time.Duration(m.nowMs) * time.Millisecond }
 
-func (m *model) startTask(task scheduler.Task) {
-	if !task.Runs {
+func (m *model) startEarly(j *modelJob, submission *payload.Submission) {
+	for _, id := range submission.Proposal.Replicas {
+		task, predicted := m.scheduler.PredictTask(j.request.JobID.Device.Owner, id.Owner, submission, j.digest)
+		debt := &m.seats[id.Owner].earlyDebts[j.request.JobID.Device.Owner]
+		hasCredit := *debt < earlyTaskPrice*dispatch.ComputeEarlyTaskCredit(m.scheduler)
+		if predicted && hasCredit && !j.isAssigned && m.workers[id.Owner][task.Worker.Index].acceptsEarlyRun(j) {
+			*debt += earlyTaskPrice
+			run := m.addRun(j, task)
+			run.worker.earlyCounts[run.deviceOwner]++
+			run.isEarly, j.earlyRuns = true, append(j.earlyRuns, run)
+		}
+	}
+}
+
+// acceptsEarlyRun applies the dispatcher's limit on another owner's unconfirmed tasks.
+func (w *modelWorker) acceptsEarlyRun(j *modelJob) bool {
+	owner, slots := j.request.JobID.Device.Owner, int(w.status.Slots)
+	return w.runs[j.digest] == nil && (owner == w.id.Owner || w.earlyCounts[owner] < min(2+slots/8, slots))
+}
+
+// cancelEarlyRuns ends the job's early runs that the log has not assigned.
+func (m *model) cancelEarlyRuns(digest record.Digest) {
+	j := m.jobs[digest]
+	if j == nil {
 		return
 	}
-	j, w := m.jobs[task.RequestDigest], m.workers[task.Worker.Owner][task.Worker.Index]
-	run := &modelRun{job: j, worker: w, deviceOwner: j.request.JobID.Device.Owner}
-	run.shadow = j.inputMs > m.nowMs && slices.IndexFunc(task.Replicas, func(e record.Endpoint) bool { return e.Worker == w.id }) >= record.VoteQuorum
-	w.runs[j.digest] = run
-	inputMs, assignedAt := j.inputMs, m.getTime()-time.Duration(task.AgeMs)*time.Millisecond
-	if w.id.Owner != run.deviceOwner {
-		inputMs += j.relayDelayMs
+	for _, run := range j.earlyRuns {
+		run.worker.earlyCounts[run.deviceOwner]--
+		if run.isEarly {
+			m.endRun(run)
+		}
 	}
-	// An honest input that takes long is a stream, whose first bytes come in time.
-	lateMs := m.nowMs + int(slots.LateInputDelay.Milliseconds())
-	late := j.phantom || inputMs > lateMs && m.isByzantine(run.deviceOwner)
-	if late && !task.Background && w.id.Owner != run.deviceOwner {
-		m.scheduleEvent(lateMs, func() {
-			if !run.done && !m.seats[w.id.Owner].down {
-				entries := &m.openPayload(w.id.Owner).entries
-				entries.Holds = append(entries.Holds, payload.Hold{RequestDigest: j.digest})
-			}
-		})
+	j.earlyRuns = nil
+}
+
+func (m *model) startTask(task scheduler.Task) {
+	w := m.workers[task.Worker.Owner][task.Worker.Index]
+	switch run := w.runs[task.RequestDigest]; {
+	case !task.Runs:
+	case run == nil || !run.isEarly:
+		m.addRun(m.jobs[task.RequestDigest], task)
+	default:
+		run.isEarly, run.entry.Class = false, task.Class
+		debt := &m.seats[w.id.Owner].earlyDebts[run.deviceOwner]
+		*debt = max(*debt-earlyTaskPrice-1, 0)
+		w.queue.SetClass(run, task.Class)
+		m.fillSlots(w)
+		if run.hasHeldVote {
+			m.sendVote(run)
+		}
+	}
+}
+
+func (m *model) addRun(j *modelJob, task scheduler.Task) *modelRun {
+	w := m.workers[task.Worker.Owner][task.Worker.Index]
+	run := &modelRun{job: j, worker: w, deviceOwner: j.request.JobID.Device.Owner}
+	run.shadow = task.AgeMs == 0 && slices.IndexFunc(task.Replicas, func(e record.Endpoint) bool { return e.Worker == w.id }) >= record.VoteQuorum
+	w.runs[j.digest] = run
+	run.entry = slots.Entry[*modelRun]{
+		Run: run, Owner: run.deviceOwner, Class: task.Class, Share: task.Share,
+		Cost: time.Duration(j.request.CostMs) * time.Millisecond, AssignedAt: m.getTime() - time.Duration(task.AgeMs)*time.Millisecond,
 	}
 	if j.phantom {
-		return
+		return run
+	}
+	inputMs := j.inputMs
+	if w.id.Owner != run.deviceOwner {
+		inputMs += j.relayDelayMs
 	}
 	m.scheduleEvent(max(inputMs+2, m.nowMs+uploadMs)+m.drawJitterMs(), func() {
 		if m.findFault(voteInstantly, w.id.Owner, run) != nil {
 			m.sendVote(run)
 		} else if !run.done {
-			cost := time.Duration(j.request.CostMs) * time.Millisecond
-			w.queue.Push(slots.Entry[*modelRun]{Run: run, Owner: run.deviceOwner, Cost: cost, AssignedAt: assignedAt, ReadyAt: m.getTime(), Background: late || task.Background})
+			w.queue.Push(run.entry)
 			m.fillSlots(w)
 		}
 	})
+	return run
 }
 
 func (m *model) endTask(task scheduler.Task) {
-	w := m.workers[task.Worker.Owner][task.Worker.Index]
-	if run := w.runs[task.RequestDigest]; run != nil {
-		delete(w.runs, task.RequestDigest)
-		w.queue.Remove(run.deviceOwner, run)
-		m.stopRun(run)
+	if run := m.workers[task.Worker.Owner][task.Worker.Index].runs[task.RequestDigest]; run != nil {
+		m.endRun(run)
 	}
 }
 
-func (m *model) stopRun(run *modelRun) {
-	if run.holdsSlot && !run.done {
-		run.worker.queue.Release(run.deviceOwner, run)
-	}
+func (m *model) endRun(run *modelRun) {
+	delete(run.worker.runs, run.job.digest)
+	run.worker.queue.Remove(run)
 	run.done = true
 	m.fillSlots(run.worker)
 }
 
 func (m *model) fillSlots(w *modelWorker) {
-	for !m.seats[w.id.Owner].down {
-		if run, acquired := w.queue.Acquire(m.getTime()); acquired {
-			m.beginRun(run)
-		} else if run, found := w.queue.Preempt(); found {
-			run.holdsSlot = false
-			if m.coreCount == 0 {
-				run.remainingMs -= float64(m.nowMs - run.startMs)
-			}
-			m.running = slices.DeleteFunc(m.running, func(other *modelRun) bool { return other == run })
-		} else {
-			return
-		}
+	if !m.seats[w.id.Owner].down {
+		w.queue.Schedule(m.getTime(), m.beginRun, m.suspendRun)
 	}
+}
+
+func (m *model) suspendRun(run *modelRun) {
+	run.holdsSlot = false
+	if m.coreCount == 0 {
+		run.remainingMs -= float64(m.nowMs - run.startMs)
+	}
+	m.running = slices.DeleteFunc(m.running, func(other *modelRun) bool { return other == run })
 }
 
 func (m *model) drawRunMs(run *modelRun) float64 {
 	runMs, id := float64(run.job.request.CostMs)*(1+m.runNoise*m.random.NormFloat64()), run.worker.id
+	runMs *= max(m.slowdowns[id.Owner], 1)
 	if f := m.findFault(slowOwner, id.Owner, run); f != nil {
 		return runMs * float64(f.amount)
 	} else if f := m.findFault(slowWorker, id.Owner, run); f != nil && id.Index == 0 {
@@ -276,7 +361,7 @@ func (m *model) beginRun(run *modelRun) {
 func (m *model) shareCores() {
 	m.running = slices.DeleteFunc(m.running, func(run *modelRun) bool { return run.done })
 	progressMs := min(float64(m.coreCount)/float64(len(m.running)), 1)
-	for _, run := range m.running {
+	for _, run := range slices.Clone(m.running) {
 		if run.remainingMs -= progressMs; run.remainingMs <= 0 {
 			m.finishRun(run)
 		}
@@ -287,25 +372,28 @@ func (m *model) finishRun(run *modelRun) {
 	if run.done {
 		return
 	}
-	m.stopRun(run)
+	run.done = true
+	run.worker.queue.Complete(run, m.getTime())
+	run.worker.queue.UpdateSlowdown(m.getTime())
+	m.fillSlots(run.worker)
 	owner, delayMs := run.worker.id.Owner, m.drawJitterMs()
 	// An attacker knows the timers, and leaves room for its own jitter.
-	timing := m.scheduler.GetTiming(run.deviceOwner, int64(run.job.request.CostMs))
+	slackMs := m.scheduler.GetSlackMs(run.deviceOwner, int64(run.job.request.CostMs))
 	if m.findFault(withhold, owner, run) != nil {
 		return
 	} else if f := m.findFault(delayFixed, owner, run); f != nil {
 		delayMs += f.amount
 	} else if m.findFault(delayToSlack, owner, run) != nil {
-		delayMs = int(timing.SlackMs) - commitIntervalMs
+		delayMs = int(slackMs) - commitIntervalMs
 	} else if m.findFault(delayToSlow, owner, run) != nil {
-		delayMs = int(timing.SlowMs) - commitIntervalMs
+		delayMs = unscoredDelayMs
 	}
 	m.scheduleEvent(m.nowMs+delayMs, func() { m.sendVote(run) })
 }
 
 func (m *model) sendVote(run *modelRun) {
 	id := run.worker.id
-	if m.seats[id.Owner].down {
+	if run.hasHeldVote = run.isEarly; run.isEarly || m.seats[id.Owner].down {
 		return
 	}
 	queued := m.openPayload(id.Owner)

@@ -1,211 +1,141 @@
 package scheduler
 
 import (
-	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/priority"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// Candidates are compared by the delay that they are expected to add. These penalties order the
-// fallbacks, so that neither standing nor silence ever blocks a placement.
-const (
-	avoidedPenaltyMs = 500
-	retriedPenaltyMs = standing.LastResortPenaltyMs / 2
-	silentPenaltyMs  = 4 * standing.LastResortPenaltyMs
-)
-
-// longWaitMs is the predicted wait from which a queue counts as long.
-const longWaitMs = 100
-
-// utilizationScale is the utilization of an owner with as many runs as slots.
-const utilizationScale = 1 << 12
-
-// candidate is a worker with the delay that a run on it is expected to add.
-type candidate struct {
-	worker  *worker
-	delayMs int64
+// isEarlyStart reports whether workers may start author's submission before its commit. An author
+// speaks only for its own devices, whose keys it controls, so the signature need not be checked first.
+func isEarlyStart(author record.Owner, submission *payload.Submission) bool {
+	return submission.HeadStartMs != 0 && submission.Request.JobID.Device.Owner == author && len(submission.Proposal.Replicas) >= record.VoteQuorum
 }
 
-func (f *fleet) getUtilization() int64 { return f.getLoad() * utilizationScale / max(f.getSlots(), 1) }
+// getProposedRelay returns the worker that is the relay unless the proposal is repaired.
+func getProposedRelay(submission *payload.Submission) record.WorkerID {
+	deviceOwner := submission.Request.JobID.Device.Owner
+	for _, id := range submission.Proposal.Replicas {
+		if id.Owner == deviceOwner {
+			return id
+		}
+	}
+	return record.WorkerID{Owner: deviceOwner, Index: submission.Proposal.RelayIndex}
+}
+
+// assignedJob holds in one allocation what an assignment publishes.
+type assignedJob struct {
+	assignment record.Assignment
+	view       Job
+	replicas   [record.VoteQuorum]record.Endpoint
+}
+
+// newDemand describes the next job of the request's owner.
+func (t *tracker) newDemand(request *record.Request, costMs int64) fleet.Demand {
+	owner := request.JobID.Device.Owner
+	return fleet.Demand{
+		Request: request, DeviceOwner: owner, CostMs: costMs, Class: t.accounts.Owners[owner].GetClass(), PenaltiesMs: &t.reputations[owner].PenaltiesMs,
+	}
+}
+
+// assignJob starts an admitted job.
+func (t *tracker) assignJob(author record.Owner, submission *payload.Submission, digest record.Digest, device *principal, costMs int64) {
+	published := &assignedJob{assignment: record.Assignment{Request: submission.Request, EntrySeat: author}}
+	assignment := &published.assignment
+	t.lastSerial++
+	j := &job{
+		Demand: t.newDemand(&assignment.Request, costMs), view: &published.view, device: device, serial: t.lastSerial,
+		assignedMs: t.clock.nowMs, retryMs: neverMs,
+	}
+	j.outputs, j.Position, assignment.Replicas = j.outputStorage[:0], t.choosePosition(j, &submission.Proposal), published.replicas[:0]
+	isEarly := isEarlyStart(author, submission)
+	t.placeRuns(j, &submission.Proposal, isEarly, assignment)
+	assignment.Relay = t.chooseRelay(j, submission, isEarly)
+	published.view = Job{Request: j.Request, RequestDigest: digest, Relay: assignment.Relay, Replicas: assignment.Replicas}
+	t.output.emitRecord(assignment)
+	t.output.stats.Repairs += uint64(countTrue(assignment.Repaired))
+	t.output.stats.BestEffortJobs[j.DeviceOwner] += uint64(countTrue(j.Class != priority.Guaranteed))
+
+	t.accounts.Owners[j.DeviceOwner].ChargeJob(costMs)
+	t.reputations[j.DeviceOwner].CountJob()
+	t.refillHedgeBudget(j.DeviceOwner, j.getHedgePriceMicros()/jobsPerHedge)
+	t.countWork(j, 1)
+	t.addProbe(j)
+	j.wakeMs = t.computeWakeMs(j)
+	t.table.add(j)
+	j.view.forEachWorker(func(id record.WorkerID) { t.output.NewTasks = append(t.output.NewTasks, t.newTask(j, id)) })
+}
 
 // choosePosition returns the position of the proposed relay, or else scatters consecutive jobs.
-func (s *Scheduler) choosePosition(j *job, proposal *placement.Proposal) uint16 {
-	if count := len(s.owners[j.deviceOwner].fleet.workers); len(proposal.Replicas) > 0 && int(proposal.RelayIndex) < count {
+func (t *tracker) choosePosition(j *job, proposal *placement.Proposal) uint16 {
+	if count := len(t.fleet[j.DeviceOwner].Workers); len(proposal.Replicas) > 0 && int(proposal.RelayIndex) < count {
 		return uint16((int(proposal.RelayIndex)<<16 + count - 1) / count)
 	}
 	return uint16(j.serial * 0x9e3779b97f4a7c15 >> 48)
 }
 
-// findNearbyWorker searches owner's fleet from the job's position, and further on with each attempt.
-func (s *Scheduler) findNearbyWorker(j *job, owner record.Owner) *worker {
-	f := &s.owners[owner].fleet
-	start := uint64(j.position)*uint64(len(f.workers))>>16 + uint64(j.runs[owner].attemptCount)
-	if j.isSurplus() {
-		return s.findSpareWorker(owner, j.deviceOwner, start)
+// placeRuns starts the job's first runs: the proposed ones that stand, and the scheduler's own choice for the
+// rest. Admission has ensured that record.VoteQuorum owners have a worker.
+func (t *tracker) placeRuns(j *job, proposal *placement.Proposal, isEarly bool, assignment *record.Assignment) {
+	// A run that has started early loses that lead if it moves.
+	moveMs := addedRunDelayMs * int64(countTrue(isEarly))
+	start := func(w *fleet.Worker, delayMs int64) {
+		r := t.startRun(j, w, delayMs)
+		r.outlivesJob, j.predictedEndMs = r.waitMs == 0, max(j.predictedEndMs, r.getPredictedEndMs())
+		assignment.Replicas = append(assignment.Replicas, *w.Endpoint)
 	}
-	return s.findWorker(owner, j.deviceOwner, start)
-}
-
-// placeJob starts the job's first runs: the proposed ones that pass the checks, and the scheduler's
-// own choice for the rest. Admission has ensured that record.VoteQuorum owners have a worker.
-func (s *Scheduler) placeJob(j *job, proposal *placement.Proposal, early bool, assignment *record.Assignment) {
-	start := func(w *worker) {
-		r := s.startRun(j, w)
-		r.outlivesJob = !r.queued
-		assignment.Replicas = append(assignment.Replicas, *w.endpoint)
-	}
-	j.position = s.choosePosition(j, proposal)
-	meanUtilization := s.getMeanUtilization(j.deviceOwner)
 	for _, id := range proposal.Replicas[:min(len(proposal.Replicas), record.VoteQuorum+placement.MaxExtraReplicas)] {
-		w := s.checkReplica(j, id, early, meanUtilization)
-		if w != nil && len(assignment.Replicas) >= record.VoteQuorum && !s.hasSpareCapacity(w) {
-			w = nil
-		}
-		assignment.Repaired = assignment.Repaired || w == nil || w.endpoint.Worker != id
-		if w != nil {
-			start(w)
+		w := t.checkReplica(j, id, moveMs, len(assignment.Replicas) >= record.VoteQuorum)
+		isRepaired := w == nil || w.Endpoint.Worker != id
+		if assignment.Repaired = assignment.Repaired || isRepaired; w != nil {
+			start(w, moveMs*int64(countTrue(isRepaired)))
 		}
 	}
-	for range record.VoteQuorum - min(len(assignment.Replicas), record.VoteQuorum) {
+	for len(assignment.Replicas) < record.VoteQuorum {
 		assignment.Repaired = true
-		start(s.findCandidate(j, false).worker)
+		start(t.fleet.FindBest(&j.Demand, j.isUnassigned), moveMs)
 	}
-	assignment.Relay = s.chooseRelay(j, proposal)
 }
 
-// hasSpareCapacity limits extra replicas to slots that no job needs.
-func (s *Scheduler) hasSpareCapacity(w *worker) bool {
-	return w.hasFreeSlot() && s.owners[w.endpoint.Worker.Owner].fleet.getUtilization() < utilizationScale*7/8
-}
-
-// getMeanUtilization averages over the owners that deviceOwner's jobs normally use.
-func (s *Scheduler) getMeanUtilization(deviceOwner record.Owner) int64 {
-	var load, slots int64
-	for index := range record.Owner(record.OwnerCount) {
-		if owner := &s.owners[index]; owner.getUsableSlots() > 0 && !s.owners[deviceOwner].standing.IsSuspect(index) {
-			load += owner.fleet.getLoad()
-			slots += owner.fleet.getSlots()
-		}
-	}
-	return load * utilizationScale / max(slots, 1)
-}
-
-// checkReplica returns the proposed worker, a better worker of the same owner, or nil if another
-// owner should take the run. early is whether the proposed worker has probably started it.
-func (s *Scheduler) checkReplica(j *job, id record.WorkerID, early bool, meanUtilization int64) *worker {
-	if id.Owner >= record.OwnerCount || j.runs[id.Owner].state != runUnassigned {
+// checkReplica returns the proposed worker, an adequate worker of the same owner, or nil.
+func (t *tracker) checkReplica(j *job, id record.WorkerID, toleranceMs int64, isExtra bool) *fleet.Worker {
+	if id.Owner >= record.OwnerCount || !j.isUnassigned(id.Owner) {
 		return nil
 	}
-	owner := &s.owners[id.Owner]
-	if owner.getUsableSlots() == 0 || s.owners[j.deviceOwner].standing.IsSuspect(id.Owner) {
-		return nil
-	}
-	// An owner may fill its free slots with its own devices' jobs, since that saves a transfer.
-	f := &owner.fleet
-	own := id.Owner == j.deviceOwner
-	if isFarBeyond(f.getLoad(), f.getSlots(), meanUtilization) && (!own || f.getLoad() >= f.getSlots()) {
-		return nil
-	}
-	w := s.getWorker(id)
-	if j.isSurplus() && w != nil && f.hasUnevenSurplusQueue(w) {
-		return s.findSpareWorker(id.Owner, j.deviceOwner, uint64(id.Index))
-	}
-	if early && w != nil && w.acceptsEarlyRun(j.deviceOwner, s.clockMs) {
-		return w
-	}
-	if !w.isUsable(j.deviceOwner, s.clockMs) ||
-		!w.hasFreeSlot() && (f.freeWorkerCount > 0 || s.awaitsDeparture(w) || isFarBeyond(w.runCount, w.offeredSlots, f.runCount*utilizationScale/f.offeredSlots)) {
-		if w = s.findWorker(id.Owner, j.deviceOwner, uint64(id.Index)); w.isAvoided(j.deviceOwner, s.clockMs) {
+	w := t.fleet.FindWorker(id)
+	if !t.fleet.IsAdequate(w, &j.Demand, toleranceMs) {
+		if w = t.fleet.FindInGroup(id.Owner, &j.Demand); !t.fleet.IsAdequate(w, &j.Demand, 0) {
 			return nil
 		}
 	}
-	if waitMs := s.predictWaitMs(w, j.deviceOwner); waitMs > 0 {
-		otherMs := s.findCandidate(j, false).delayMs
-		if otherMs < waitMs/2 && (!own || !s.keepsOwnReplica(j, otherMs)) {
-			return nil
-		}
+	if isExtra && !t.hasSpareSlot(w) {
+		return nil
 	}
 	return w
 }
 
-// keepsOwnReplica reports whether saving a transfer is worth more than moving the run of the device's
-// owner to a shorter queue of otherMs. It is on a saturated fleet, unless suspects have lowered the
-// capacity: then the queues must stay level.
-func (s *Scheduler) keepsOwnReplica(j *job, otherMs int64) bool {
-	if s.owners[j.deviceOwner].standing.HasSuspect() {
-		return otherMs >= longWaitMs
-	}
-	return s.getFreeSlots() <= 0
+// hasSpareSlot limits extra replicas to slots that no job needs.
+func (t *tracker) hasSpareSlot(w *fleet.Worker) bool {
+	group := &t.fleet[w.GetOwner()]
+	return w.HasFreeSlot(priority.Penalized) && 8*group.CountRuns(priority.Penalized) < 7*group.GetUsableSlots()
 }
 
-// isFarBeyond reports whether load exceeds what slots carry at meanUtilization by more than a
-// quarter, an eighth of the slots and two runs.
-func isFarBeyond(load, slots, meanUtilization int64) bool {
-	return load > slots*meanUtilization*5/(4*utilizationScale)+slots/8+2
-}
-
-func (s *Scheduler) chooseRelay(j *job, proposal *placement.Proposal) *record.Endpoint {
-	owner := &s.owners[j.deviceOwner]
-	if j.runs[j.deviceOwner].state == runPending {
-		return s.getRunWorker(j, j.deviceOwner).endpoint
-	}
-	if owner.getUsableSlots() == 0 {
+// chooseRelay keeps a relay to which the device is already uploading, since a further transfer between workers costs
+// less than a second upload. Otherwise it prefers the replica of the device's owner. It returns nil if there is none.
+func (t *tracker) chooseRelay(j *job, submission *payload.Submission, isEarly bool) *record.Endpoint {
+	group, w := &t.fleet[j.DeviceOwner], t.fleet.FindWorker(getProposedRelay(submission))
+	switch own := &j.runs[j.DeviceOwner]; {
+	case isEarly && w.CanRelay():
+	case own.state == runPending:
+		w = own.worker
+	case group.GetUsableSlots() == 0:
 		return nil
-	}
-	w := s.getWorker(record.WorkerID{Owner: j.deviceOwner, Index: proposal.RelayIndex})
-	if len(proposal.Replicas) == 0 || !w.isUsable(j.deviceOwner, s.clockMs) {
-		w = s.findNearbyWorker(j, j.deviceOwner)
-	}
-	return w.endpoint
-}
-
-// findCandidate returns the best worker among the owners that the job has not asked, or, with
-// retry, whose run has ended without a vote. Its worker is nil if there is none.
-func (s *Scheduler) findCandidate(j *job, retry bool) candidate {
-	row := &s.owners[j.deviceOwner].standing
-	var penaltiesMs, ranks [record.OwnerCount]int64
-	for index := range record.Owner(record.OwnerCount) {
-		owner, state := &s.owners[index], j.runs[index].state
-		if owner.fleet.upCount == 0 || state != runUnassigned && (!retry || state != runEnded) {
-			ranks[index] = neverMs
-			continue
-		}
-		penaltiesMs[index] = row.GetPenaltyMs(index, j.costMs) +
-			silentPenaltyMs*int64(countTrue(owner.silent)) + retriedPenaltyMs*int64(countTrue(state == runEnded))
-		// Delay decides, then utilization. The device's owner wins while it has free slots.
-		utilization := min(owner.fleet.getUtilization(), 1<<20-1)
-		if index == j.deviceOwner && utilization < utilizationScale {
-			utilization = 0
-		}
-		ranks[index] = (penaltiesMs[index]+owner.fleet.predictWaitMs())<<20 + utilization
-	}
-	best := candidate{delayMs: neverMs}
-	for range record.OwnerCount {
-		index := findLowestRank(&ranks, j.serial)
-		if ranks[index] == neverMs || ranks[index]>>20 >= best.delayMs {
-			break
-		}
-		ranks[index] = neverMs
-		w := s.findNearbyWorker(j, record.Owner(index))
-		avoided := w.isAvoided(j.deviceOwner, s.clockMs)
-		delayMs := penaltiesMs[index] + s.predictWaitMs(w, j.deviceOwner) + avoidedPenaltyMs*int64(countTrue(avoided))
-		if delayMs < best.delayMs {
-			best = candidate{w, delayMs}
-		}
-		if !avoided && (w.hasFreeSlot() || s.owners[index].fleet.freeWorkerCount == 0) {
-			break
+	case len(submission.Proposal.Replicas) == 0 || !w.CanRelay():
+		if w = group.FindNear(j.Position, (*fleet.Worker).CanRelay); w == nil {
+			w = group.FindNear(j.Position, func(w *fleet.Worker) bool { return w.Slots > 0 })
 		}
 	}
-	return best
-}
-
-// findLowestRank breaks ties by an order that rotates with serial.
-func findLowestRank(ranks *[record.OwnerCount]int64, serial uint64) int {
-	lowest := int(serial % record.OwnerCount)
-	for offset, first := 1, lowest; offset < record.OwnerCount; offset++ {
-		if index := (first + offset) % record.OwnerCount; ranks[index] < ranks[lowest] {
-			lowest = index
-		}
-	}
-	return lowest
+	return w.Endpoint
 }

@@ -83,58 +83,28 @@ func TestAvoidedRelayStartsNoTask(t *testing.T) {
 	require.EqualValues(t, 1, findOnly[*record.Assignment](t, c.submit(submission).Records).Relay.Worker.Index)
 }
 
-func TestEarlyRunStaysInAShortQueue(t *testing.T) {
-	const slots = 12
-	for name, expectedCount := range map[string]int{"early": slots + slots/6, "after the ack": slots} {
-		c := newCluster(t, 14, slots, 7)
-		for index := range expectedCount + 1 {
-			// The other replicas rotate, so that only the first worker of owner 0 fills up.
-			submission := c.newEarlySubmission(0, record.Owner(1+index%3), record.Owner(4+index%3))
-			if name == "early" {
-				require.Equal(t, index < expectedCount, len(c.predictTasks(submission)) > 0, "job %d", index)
-			} else {
-				submission.HeadStartMs = 0
-			}
-			result := c.applyBlocks(0, c.newBlock(0, payload.Payload{Submissions: []payload.Submission{submission}}))
-			require.Equal(t, index == expectedCount, findOnly[*record.Assignment](t, result.Records).Repaired, "%s: job %d", name, index)
+// fillFirstWorker proposes the first worker of owner 0 until a proposal is repaired, and returns that assignment and the
+// number of jobs before it. The other replicas rotate, so that no other worker fills up.
+func (c *cluster) fillFirstWorker(headStartMs uint16) (*record.Assignment, int) {
+	for index := 0; ; index++ {
+		submission := c.newEarlySubmission(0, record.Owner(1+index%3), record.Owner(4+index%3))
+		submission.HeadStartMs = headStartMs
+		isPredicted := len(c.predictTasks(submission)) > 0
+		assignment := findOnly[*record.Assignment](c.tb, c.applyBlocks(0, c.newBlock(0, payload.Payload{Submissions: []payload.Submission{submission}})).Records)
+		require.Equal(c.tb, headStartMs > 0 && !assignment.Repaired, isPredicted, "job %d", index)
+		if assignment.Repaired {
+			return assignment, index
 		}
 	}
 }
 
-// The cost is 100 ms, and each worker has one slot.
-func TestEarlyRunIsBackdatedByItsHeadStart(t *testing.T) {
-	for name, test := range map[string]struct {
-		headStartMs         uint16
-		owners              []record.Owner
-		expectedDepartureMs int64
-	}{
-		"head start":           {30, []record.Owner{0, 1, 2}, 70},
-		"longer than the cost": {scheduler.EarlyStartTimeoutMs, []record.Owner{0, 1, 2}, 0},
-		"beyond the timeout":   {1000, []record.Owner{0, 1, 2}, 100},
-		"incomplete proposal":  {30, []record.Owner{0, 1}, 100},
-	} {
-		c := newCluster(t, 7, 1, 7)
-		submission := c.newEarlySubmission(test.owners...)
-		submission.HeadStartMs = test.headStartMs
-		c.submit(submission)
-		require.Equal(t, test.expectedDepartureMs, c.scheduler.PredictDepartureMs(record.WorkerID{Owner: 1}), name)
+// Runs of 100 ms leave 12 slots every 8 ms, so a short queue costs less than a move.
+func TestEarlyRunStaysInAShortQueue(t *testing.T) {
+	const slots = 12
+	for headStartMs, expectedCount := range []int{slots, slots + 7} {
+		_, jobCount := newCluster(t, 14, slots, 7).fillFirstWorker(uint16(headStartMs))
+		require.Equal(t, expectedCount, jobCount)
 	}
-}
-
-func TestRunWithoutHeadStartIsNotBackdated(t *testing.T) {
-	c := newCluster(t, 14, 1, 7)
-	submission := c.newEarlySubmission(0, 1, 2)
-	c.apply(0, payload.Payload{WorkerStatuses: []payload.WorkerStatus{newStatus(record.WorkerID{}, payload.WorkerDown, 1)}})
-	c.submit(submission)
-	require.EqualValues(t, 100, c.scheduler.PredictDepartureMs(record.WorkerID{Owner: 1}), "the device uploads again, to the new relay")
-
-	c = newCluster(t, 14, 6, 7)
-	for index := range record.Owner(7) {
-		submission = c.newEarlySubmission(0, 1+index%3, 4+index%3)
-		submission.HeadStartMs = 30
-		c.applyBlocks(0, c.newBlock(0, payload.Payload{Submissions: []payload.Submission{submission}}))
-	}
-	require.Equal(t, []int64{-30, -30, -30, -30, -30, -30, 70}, c.scheduler.ListRunStartsMs(record.WorkerID{}), "the last run queues")
 }
 
 func TestInvalidEarlyProposalIsRepaired(t *testing.T) {
@@ -152,13 +122,7 @@ func TestInvalidEarlyProposalIsRepaired(t *testing.T) {
 }
 
 func TestEarlyRelayStaysWhenItsRunMoves(t *testing.T) {
-	const slots = 12
-	c := newCluster(t, 14, slots, 7)
-	var assignment *record.Assignment
-	for index := range slots + slots/6 + 1 {
-		submission := c.newEarlySubmission(0, record.Owner(1+index%3), record.Owner(4+index%3))
-		assignment = findOnly[*record.Assignment](t, c.applyBlocks(0, c.newBlock(0, payload.Payload{Submissions: []payload.Submission{submission}})).Records)
-	}
-	require.NotEqual(t, record.WorkerID{}, assignment.Replicas[0].Worker)
+	assignment, _ := newCluster(t, 14, 12, 7).fillFirstWorker(1)
+	require.NotContains(t, listWorkers(assignment.Replicas), record.WorkerID{})
 	require.Equal(t, record.WorkerID{}, assignment.Relay.Worker)
 }

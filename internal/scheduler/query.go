@@ -5,15 +5,15 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/histogram"
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
-	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
-	"github.com/kaldmark-port/tallyport/placement"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 // FindDevice returns a device that was ever enrolled.
 func (s *Scheduler) FindDevice(id record.DeviceID) (Device, bool) {
-	if found := s.owners[id.Owner].directory.devices[id.Name]; found != nil {
+	if found := s.directories[id.Owner].devices[id.Name]; found != nil {
 		return found.Device, true
 	}
 	return Device{}, false
@@ -31,53 +31,57 @@ type Worker struct {
 	Name  string
 	State payload.WorkerState
 	Slots uint16
+	// SlowdownPercent is that of the last payload.WorkerStatus.
+	SlowdownPercent uint16
 	// RunCount is the number of assigned, unfinished runs.
 	RunCount int
 }
 
 // FindWorkerByKey returns owner's worker that is enrolled with key.
 func (s *Scheduler) FindWorkerByKey(owner record.Owner, key record.PublicKey) (Worker, bool) {
-	if found := s.owners[owner].fleet.byKey[key]; found != nil {
-		return found.getDescription(), true
+	if found := s.fleet[owner].ByKey[key]; found != nil {
+		return describeWorker(found), true
 	}
 	return Worker{}, false
 }
 
-func (w *worker) getDescription() Worker {
-	return Worker{Endpoint: *w.endpoint, Name: w.name, State: w.state, Slots: w.slots, RunCount: int(w.runCount)}
+func describeWorker(w *fleet.Worker) Worker {
+	return Worker{
+		Endpoint: *w.Endpoint, Name: w.Name, State: w.State, Slots: w.DeclaredSlots, SlowdownPercent: w.SlowdownPercent,
+		RunCount: int(w.Loads.SumThrough(priority.Penalized).RunCount),
+	}
 }
 
-// EstimateJobDelayMs returns how long jobs now wait for workers, in their queues or on shared cores.
-// Two liars raise it only while their jobs count as load.
+// EstimateJobDelayMs returns how long the jobs of the highest class in use now wait for workers, in their queues or on
+// shared cores. It is the median over the worker owners.
 func (s *Scheduler) EstimateJobDelayMs() int64 {
-	if s.GetOpenJobCount() == 0 {
-		return 0
+	loads, class := s.sumCapacity(s.GetOwnerSlots()).Loads, priority.Guaranteed
+	for class < priority.Penalized && loads[class].RunCount == 0 {
+		class++
 	}
-	var queueWaitsMs [record.OwnerCount]int64
-	var firstVoteDelayMs int64 // The least of any device owner that has one.
-	for index := range s.owners {
-		queueWaitsMs[index] = s.owners[index].fleet.predictWaitMs()
-		if delayMs := s.owners[index].standing.GetRecentDelayMs(); delayMs > 0 && (firstVoteDelayMs == 0 || delayMs < firstVoteDelayMs) {
-			firstVoteDelayMs = delayMs
-		}
+	var delaysMs [record.OwnerCount]int64
+	for index := range s.fleet {
+		capacity := s.fleet[index].GetCapacity()
+		meanCostMs := loads[class].CostMs / max(loads[class].RunCount, 1)
+		delaysMs[index] = capacity.EstimateWaitMs(class) + meanCostMs*(capacity.GetSlowdownPercent()-100)/100
 	}
-	slices.Sort(queueWaitsMs[:])
-	return max(queueWaitsMs[record.OwnerCount/2], firstVoteDelayMs)
+	slices.Sort(delaysMs[:])
+	return delaysMs[record.OwnerCount/2]
 }
 
-// GetAbusiveOwners marks the owners that are proven faulty, or are throttled while their jobs lack inputs.
-func (s *Scheduler) GetAbusiveOwners() (abusive [record.OwnerCount]bool) {
-	for owner := range abusive {
-		abusive[owner] = s.accounts[owner].HasProvenFault() || s.accounts[owner].IsThrottled() && s.accounts[owner].LacksInputs(s.owners[owner].certifiedRate.GetPerSecond())
+// GetPenalizedOwners marks the owners that were lately proven faulty, or flood the log with jobs that lack inputs.
+func (s *Scheduler) GetPenalizedOwners() (isPenalized [record.OwnerCount]bool) {
+	for index := range isPenalized {
+		isPenalized[index] = s.accounts.Owners[index].HasPenalty()
 	}
-	return abusive
+	return isPenalized
 }
 
 // ListWorkers returns owner's workers, by index.
 func (s *Scheduler) ListWorkers(owner record.Owner) []Worker {
-	workers := make([]Worker, len(s.owners[owner].fleet.workers))
-	for index, w := range s.owners[owner].fleet.workers {
-		workers[index] = w.getDescription()
+	workers := make([]Worker, len(s.fleet[owner].Workers))
+	for index, w := range s.fleet[owner].Workers {
+		workers[index] = describeWorker(w)
 	}
 	return workers
 }
@@ -85,10 +89,10 @@ func (s *Scheduler) ListWorkers(owner record.Owner) []Worker {
 // ListTasks returns the tasks of worker that have not ended, oldest first. It scans all open jobs.
 func (s *Scheduler) ListTasks(worker record.WorkerID) []Task {
 	var tasks []Task
-	for j := s.jobs.oldest; j != nil; j = j.next {
+	for j := s.jobs.table.oldest; j != nil; j = j.next {
 		relays := j.view.Relay != nil && j.view.Relay.Worker == worker
-		if j.isPendingOn(worker) || !j.ended && (relays || containsWorker(j.view.Replicas, worker)) {
-			tasks = append(tasks, s.newTask(j, worker))
+		if j.isPendingOn(worker) || !j.hasEnded && (relays || containsWorker(j.view.Replicas, worker)) {
+			tasks = append(tasks, s.jobs.newTask(j, worker))
 		}
 	}
 	return tasks
@@ -105,8 +109,8 @@ type JobState struct {
 
 // FindJob returns the job with requestDigest, if it has no outcome yet.
 func (s *Scheduler) FindJob(requestDigest record.Digest) (JobState, bool) {
-	j := s.jobs.byDigest[requestDigest]
-	if j == nil || j.ended {
+	j := s.jobs.table.byDigest[requestDigest]
+	if j == nil || j.hasEnded {
 		return JobState{}, false
 	}
 	state := JobState{Job: j.view, AssignedMs: uint64(j.assignedMs)}
@@ -119,35 +123,13 @@ func (s *Scheduler) FindJob(requestDigest record.Digest) (JobState, bool) {
 // AcceptsVote reports whether a vote of owner for requestDigest would count. Unlike FindJob, it
 // covers the runs that are judged after their job's outcome.
 func (s *Scheduler) AcceptsVote(requestDigest record.Digest, owner record.Owner) bool {
-	j := s.jobs.byDigest[requestDigest]
+	j := s.jobs.table.byDigest[requestDigest]
 	return j != nil && j.acceptsVote(owner)
 }
 
 // GetOpenJobCount returns the number of jobs with a pending timer, for which the log clock must run.
 func (s *Scheduler) GetOpenJobCount() int {
-	return s.jobs.getCount()
-}
-
-// FillView overwrites view with the current state for seat's policy, reusing its slices.
-func (s *Scheduler) FillView(seat record.Owner, view *placement.View) {
-	view.Seat = seat
-	for index := range s.owners {
-		owner, ownerView := &s.owners[index], &view.Owners[index]
-		ownerView.Slots, ownerView.RunCount = uint32(owner.getUsableSlots()), uint32(owner.fleet.getLoad())
-		for other := range record.Owner(record.OwnerCount) {
-			ownerView.Suspects[other] = owner.standing.IsSuspect(other)
-		}
-		ownerView.Workers = ownerView.Workers[:0]
-		for _, w := range owner.fleet.workers {
-			workerView := placement.WorkerView{Slots: uint32(w.offeredSlots), RunCount: uint32(w.runCount)}
-			if w.missCounts != [record.OwnerCount]uint8{} {
-				for deviceOwner := range record.Owner(record.OwnerCount) {
-					workerView.AvoidedBy[deviceOwner] = w.isAvoided(deviceOwner, s.clockMs)
-				}
-			}
-			ownerView.Workers = append(ownerView.Workers, workerView)
-		}
-	}
+	return s.jobs.table.getCount()
 }
 
 // Status summarizes the state for operators.
@@ -170,10 +152,10 @@ type OwnerStatus struct {
 	RunCount int
 	// OpenWork is that of the owner's devices.
 	OpenWork admission.Work
-	// Throttled is true while the owner's devices get only their steady rate and the spare capacity.
+	// Throttled is true while the owner's new jobs are not guaranteed.
 	Throttled  bool
 	SeatSilent bool
-	// ScoreMilli and Suspects are this device owner's row of the standing matrix. A miss adds 1,000.
+	// ScoreMilli and Suspects are this device owner's row of reputation. A score of 1,000 is a mean delay of 1 ms.
 	ScoreMilli [record.OwnerCount]int64
 	Suspects   [record.OwnerCount]bool
 	// EvidenceCount is the number of evidence records against the owner.
@@ -182,28 +164,32 @@ type OwnerStatus struct {
 
 // GetStatus returns a summary. Its cost does not depend on the number of devices or jobs.
 func (s *Scheduler) GetStatus() Status {
-	status := Status{ClockMs: uint64(s.clockMs)}
-	for index := range s.owners {
-		owner, ownerStatus := &s.owners[index], &status.Owners[index]
+	status := Status{ClockMs: uint64(s.clock.nowMs)}
+	for index := range status.Owners {
+		group, account, row, ownerStatus := &s.fleet[index], &s.accounts.Owners[index], &s.reputations[index], &status.Owners[index]
+		capacity := group.GetCapacity()
 		*ownerStatus = OwnerStatus{
-			DeviceCount: len(owner.directory.devices), WorkerCount: len(owner.fleet.workers), UpWorkerCount: owner.fleet.upCount,
-			Slots: int(owner.fleet.getSlots()), RunCount: int(owner.fleet.runCount), OpenWork: s.accounts[index].Open,
-			Throttled: s.accounts[index].IsThrottled(), SeatSilent: owner.silent, EvidenceCount: owner.evidenceCount,
+			DeviceCount: len(s.directories[index].devices), WorkerCount: len(group.Workers),
+			Slots: int(capacity.Slots), RunCount: int(capacity.Loads.SumThrough(priority.Penalized).RunCount), OpenWork: account.Open,
+			Throttled: account.GetClass() != priority.Guaranteed, SeatSilent: group.IsSilent, EvidenceCount: s.accusations[index].evidenceCount,
+		}
+		for _, w := range group.Workers {
+			ownerStatus.UpWorkerCount += countTrue(w.Slots > 0)
 		}
 		for other := range record.Owner(record.OwnerCount) {
-			ownerStatus.ScoreMilli[other], ownerStatus.Suspects[other] = owner.standing.GetScore(other), owner.standing.IsSuspect(other)
+			ownerStatus.ScoreMilli[other], ownerStatus.Suspects[other] = row.GetScoreMicros(other), row.IsSuspect(other)
 		}
 		status.OpenJobCount += int(ownerStatus.OpenWork.JobCount)
-		if slackMs := owner.standing.GetTiming(0).SlackMs; index == 0 || slackMs < status.SlackMs {
+		if slackMs := row.GetSlackMs(0); index == 0 || slackMs < status.SlackMs {
 			status.SlackMs = slackMs
 		}
 	}
 	return status
 }
 
-// GetTiming returns the timers that apply now to a run of costMs for a device of deviceOwner.
-func (s *Scheduler) GetTiming(deviceOwner record.Owner, costMs int64) standing.Timing {
-	return s.owners[deviceOwner].standing.GetTiming(costMs)
+// GetSlackMs returns the lateness from which a run of costMs for a device of deviceOwner is now overdue.
+func (s *Scheduler) GetSlackMs(deviceOwner record.Owner, costMs int64) int64 {
+	return s.reputations[deviceOwner].GetSlackMs(costMs)
 }
 
 // Stats counts events since New or Restore. They are not part of the snapshot.
@@ -223,15 +209,15 @@ type Stats struct {
 	// JunkEntries and Deferrals are indexed by author.
 	JunkEntries [record.OwnerCount]uint64
 	Deferrals   [record.OwnerCount]uint64
-	// SurplusJobs is indexed by device owner.
-	SurplusJobs [record.OwnerCount]uint64
+	// BestEffortJobs counts, by device owner, the jobs that were not guaranteed.
+	BestEffortJobs [record.OwnerCount]uint64
 	// JobDuration is the log time from assignment to outcome, of the jobs that could run.
 	JobDuration histogram.Histogram
 }
 
 // GetStats returns the counters.
 func (s *Scheduler) GetStats() Stats {
-	return s.stats
+	return s.output.stats
 }
 
 // budgetRetryAfterMs is the retry-after of an entry seat that is out of budget.
@@ -248,19 +234,15 @@ type Pending struct {
 // CheckAdmission is the entry seat's admission test for a job of device with work. It is slightly
 // stricter than the log's, to keep refusals out of the log.
 func (s *Scheduler) CheckAdmission(seat record.Owner, device record.DeviceID, work admission.Work, pending *Pending) (retryAfterMs uint32, admitted bool) {
-	if s.owners[seat].budget.isDrainedBy(device.Owner) {
+	if s.authors[seat].budget.IsDrainedBy(device.Owner) {
 		return budgetRetryAfterMs, false
 	}
 	if work.JobCount == 0 {
 		return 0, true
 	}
 	query := admission.Query{Owner: device.Owner, Device: pending.Device, Pending: &pending.Owners}
-	if found := s.owners[device.Owner].directory.devices[device.Name]; found != nil {
+	if found := s.directories[device.Owner].devices[device.Name]; found != nil {
 		query.Device = query.Device.Add(found.openWork)
 	}
-	var pendingJobCount int64
-	for _, pendingWork := range pending.Owners {
-		pendingJobCount += pendingWork.JobCount
-	}
-	return s.accounts.Check(s.getCapacity(device.Owner, pendingJobCount), query)
+	return s.checkQuota(query)
 }

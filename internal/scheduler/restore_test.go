@@ -1,6 +1,7 @@
 package scheduler_test
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,8 +54,8 @@ func TestRestoreAfterStragglerProbeGivesTheSameRecords(t *testing.T) {
 	for range 2 {
 		c.apply(1, payload.Payload{Declines: []payload.Decline{{RequestDigest: c.startJob(), Worker: straggler}}})
 	}
-	c.advanceClock(150) // The avoidance of 125 ms ends.
-	c.startJob()        // This commit probes the straggler, and is the snapshot point.
+	c.advanceClock(1000) // The avoidance ends.
+	c.startJob()         // This commit probes the straggler, and is the snapshot point.
 
 	restored := *c
 	var err error
@@ -65,15 +66,23 @@ func TestRestoreAfterStragglerProbeGivesTheSameRecords(t *testing.T) {
 	require.Equal(t, len(expected), len(actual), "record count of the restored scheduler in the commit after the snapshot")
 }
 
-// Versions 1 and 2 differ only in the fields of a job.
+// The released build wrote these snapshots of a cluster in which owner 1 had forged a vote.
 func TestRestoreConvertsVersion1OnlyWithoutJobs(t *testing.T) {
-	c := newCluster(t, 14, 2, 7)
-	snapshot := c.scheduler.AppendSnapshot(nil)
-	restored, err := scheduler.Restore(c.Manifest, append([]byte{1}, snapshot[1:]...))
+	c := newCluster(t, 14, 4, 7)
+	expectedWorkers := c.scheduler.ListWorkers(6)
+	snapshot, err := os.ReadFile("testdata/released/idle.snapshot")
 	require.NoError(t, err)
-	require.Equal(t, snapshot, restored.AppendSnapshot(nil))
+	c.scheduler, err = scheduler.Restore(c.Manifest, snapshot)
+	require.NoError(t, err)
+	require.Equal(t, expectedWorkers, c.scheduler.ListWorkers(6))
+	for _, owner := range c.scheduler.GetStatus().Owners {
+		require.Equal(t, [record.OwnerCount]bool{1: true}, owner.Suspects)
+	}
+	c.clockMs = c.scheduler.GetStatus().ClockMs
+	require.EqualValues(t, 2, findOnly[*record.Assignment](t, c.submit(c.signRequest(0, c.newRequest(0))).Records).Request.JobID.Sequence)
 
-	c.startJob()
-	_, err = scheduler.Restore(c.Manifest, append([]byte{1}, c.scheduler.AppendSnapshot(nil)[1:]...))
+	snapshot, err = os.ReadFile("testdata/released/open-job.snapshot")
+	require.NoError(t, err)
+	_, err = scheduler.Restore(c.Manifest, snapshot)
 	require.ErrorIs(t, err, scheduler.ErrOpenJobs)
 }

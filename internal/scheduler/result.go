@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -33,7 +34,8 @@ type Result struct {
 	// NewTasks may name a worker and job again: a relay that became a replica, or a worker that
 	// declined or went down and is asked once more.
 	NewTasks []Task
-	// UpdatedTasks are the earlier tasks of jobs that gained replicas.
+	// UpdatedTasks are the earlier tasks of jobs that gained replicas, and those whose class has changed. Unless
+	// it is priority.Penalized, the new class applies only to a run that still lacks its input.
 	UpdatedTasks []Task
 	// EndedTasks tell workers to stop a run and drop its input. Each worker that got a task gets
 	// its end, whether it has voted or not.
@@ -64,8 +66,9 @@ type Task struct {
 	// Runs is false if the worker only relays or serves the input: it is not a replica, or the log
 	// already has its owner's vote.
 	Runs bool
-	// Background is true if the run is not counted as load, and must give way to other runs.
-	Background bool
+	// Class and Share, the weight of the device's owner, decide which runs get the worker's slots.
+	Class priority.Class
+	Share uint32
 	// AgeMs is the log time since the job's assignment.
 	AgeMs uint16
 }

@@ -24,7 +24,7 @@ func requireAllCertified(t *testing.T, r *report) {
 
 func newSteadyScenario(workerCount, slots, durationMs int, rate float64) scenario {
 	return scenario{
-		workerCount: workerCount, slots: slots, deviceCount: 700, durationMs: durationMs, inputBytes: 8000,
+		workerCount: workerCount, slots: slots, deviceCount: 700, durationMs: durationMs, shares: portShares, inputBytes: 8000,
 		getCostMs: drawPeakCostMs, getRate: func(int) float64 { return rate },
 	}
 }

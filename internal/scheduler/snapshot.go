@@ -8,11 +8,12 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-const snapshotVersion = 2
+const snapshotVersion = manifest.RulesVersion
 
 // ErrOpenJobs reports a snapshot of an earlier version that has jobs. Only the earlier rules and kernels can finish them.
 var ErrOpenJobs = errors.New("snapshot of earlier rules has unfinished jobs")
@@ -36,26 +37,37 @@ func Restore(m *manifest.Manifest, snapshot []byte) (*Scheduler, error) {
 	if err = cmp.Or(jobsErr, err); err != nil {
 		return nil, fmt.Errorf("scheduler snapshot: %w", err)
 	}
-	s.updateCapacity()
+	s.updateDerivedState()
 	return s, nil
 }
 
 func encodeVersion(c *codec.Codec) { c.Uint8(new(uint8(snapshotVersion))) }
 
-func (s *Scheduler) codeHeader(c *codec.Codec) {
-	codeIntegers(c, &s.clockMs, &s.stepMs, &s.gapMs)
+func (s *Scheduler) codeCounters(c *codec.Codec) {
+	codeIntegers(c, &s.clock.nowMs, &s.clock.stepMs, &s.clock.gapMs)
 	c.Uint64(&s.highestRound)
-	c.Uint64(&s.jobSerial)
+	c.Uint64(&s.jobs.lastSerial)
+}
+
+func (s *Scheduler) codeHeader(c *codec.Codec) {
+	s.codeCounters(c)
 	s.accounts.Code(c)
 }
 
 // decode reads what the parts of ListSnapshotParts write.
 func (s *Scheduler) decode(c *codec.Codec) error {
 	var version uint8
-	codec.Enum(c, "snapshot version", &version, 1, snapshotVersion)
-	s.codeHeader(c)
-	for index := range s.owners {
-		s.owners[index].decode(c, record.Owner(index))
+	switch c.Uint8(&version); version {
+	case 1:
+		s.decodeVersion1(c)
+	case snapshotVersion:
+		s.codeHeader(c)
+		for owner := range record.Owner(record.OwnerCount) {
+			s.codeOwner(c, owner)
+			s.decodeMembers(c, owner, (*fleet.Worker).Code)
+		}
+	default:
+		c.Failf("snapshot version is %d, expected 1 or %d", version, snapshotVersion)
 	}
 	jobCount := c.Length("jobs", 0, math.MaxInt32)
 	if version < snapshotVersion && jobCount > 0 && c.Err() == nil {
@@ -76,46 +88,46 @@ func codeIntegers(c *codec.Codec, values ...*int64) {
 	}
 }
 
-func (o *ownerState) codeHeader(c *codec.Codec) {
-	o.budget.code(c)
-	c.Uint64(&o.lastRound)
-	c.Bool(&o.silent)
-	o.standing.Code(c)
-	o.certifiedRate.Code(c)
-	c.Bool(&o.lacksInputs)
-	codeIntegers(c, &o.lastBlockMs, &o.hedgeDebtMs, &o.rescueDebtMilli, &o.jobsSinceShadow, &o.nextContradictionMs, &o.fleet.assignedCostMs)
-	c.Uint64(&o.evidenceCount)
-	for kind := range o.nextEvidenceMs {
-		c.Int64(&o.nextEvidenceMs[kind])
+// codeOwner lists the owner's fields in every part, other than its principals and workers.
+func (s *Scheduler) codeOwner(c *codec.Codec, owner record.Owner) {
+	author, group, prober := &s.authors[owner], &s.fleet[owner], &s.jobs.probers[owner]
+	author.budget.Code(c)
+	c.Uint64(&author.lastRound)
+	codeIntegers(c, &author.lastBlockMs, &s.jobs.hedgeDebtsMicros[owner], &prober.jobCount, &s.accusations[owner].nextContradictionMs)
+	prober.lastOwner.Code(c)
+	s.accusations[owner].codeEvidence(c)
+	s.reputations[owner].Code(c)
+	c.Bool(&group.IsSilent)
+	for class := range group.AssignedCostsMs {
+		c.Int64(&group.AssignedCostsMs[class])
 	}
 }
 
-func codeWorkers(c *codec.Codec, workers *[]*worker) {
-	codec.List(c, "workers", workers, math.MaxUint16, func(w **worker, c *codec.Codec) {
-		codec.Pointer(c, "worker", w, (*worker).code)
+func codeWorkers(c *codec.Codec, workers *[]*fleet.Worker, codeWorker func(*fleet.Worker, *codec.Codec)) {
+	codec.List(c, "workers", workers, math.MaxUint16, func(w **fleet.Worker, c *codec.Codec) {
+		codec.Pointer(c, "worker", w, codeWorker)
 	})
 }
 
-func (o *ownerState) decode(c *codec.Codec, owner record.Owner) {
-	o.codeHeader(c)
+// decodeMembers reads the owner's principals and workers.
+func (s *Scheduler) decodeMembers(c *codec.Codec, owner record.Owner, codeWorker func(*fleet.Worker, *codec.Codec)) {
 	var principals []*principal
-	var workers []*worker
+	var workers []*fleet.Worker
 	codec.List(c, "principals", &principals, math.MaxInt32, func(p **principal, c *codec.Codec) {
 		codec.Pointer(c, "principal", p, (*principal).code)
 	})
-	codeWorkers(c, &workers)
+	codeWorkers(c, &workers, codeWorker)
 	if c.Err() != nil {
 		return
 	}
 	for _, restored := range principals {
-		o.directory.add(restored)
+		s.directories[owner].add(restored)
 	}
 	for index, restored := range workers {
-		if expected := (record.WorkerID{Owner: owner, Index: uint16(index)}); restored.endpoint.Worker != expected {
-			c.Failf("worker %v is at the position of worker %v", restored.endpoint.Worker, expected)
+		if expected := (record.WorkerID{Owner: owner, Index: uint16(index)}); restored.Endpoint.Worker != expected {
+			c.Failf("worker %v is at the position of worker %v", restored.Endpoint.Worker, expected)
 		}
-		o.fleet.add(restored)
-		o.fleet.setState(restored, restored.state, restored.slots)
+		s.fleet[owner].AddWorker(restored)
 	}
 }
 
@@ -130,33 +142,22 @@ func (p *principal) code(c *codec.Codec) {
 	}
 }
 
-func (w *worker) code(c *codec.Codec) {
-	codec.Pointer(c, "endpoint", &w.endpoint, (*record.Endpoint).Code)
-	c.Text("worker name", &w.name, record.MaxNameBytes)
-	c.Uint32(&w.revision)
-	codec.Enum(c, "worker state", &w.state, payload.WorkerDown, payload.WorkerDraining)
-	c.Uint16(&w.slots)
-	c.Fixed(w.missCounts[:])
-	for index := range w.avoidUntilMs {
-		c.Int64(&w.avoidUntilMs[index])
-	}
-}
-
 func (j *job) code(c *codec.Codec) {
 	j.view.Request.Code(c)
 	j.view.RequestDigest.Code(c)
 	codec.Optional(c, "relay", &j.view.Relay, (*record.Endpoint).Code)
 	codec.List(c, "replicas", &j.view.Replicas, record.OwnerCount*maxWorkersPerOwner, (*record.Endpoint).Code)
 	c.Uint64(&j.serial)
-	c.Uint16(&j.position)
-	codeIntegers(c, &j.costMs, &j.assignedMs, &j.inputReadyMs, &j.inputDueMs, &j.firstVoteMs, &j.allOwnersMs, &j.retryMs, &j.wakeMs)
-	codec.Enum(c, "input state", &j.input, inputExpected, inputMissing)
+	c.Uint16(&j.Position)
+	j.Class.Code(c)
+	codeIntegers(c, &j.CostMs, &j.assignedMs, &j.predictedEndMs, &j.firstVoteMs, &j.sharedDelayMs, &j.retryMs, &j.wakeMs)
 	codec.Enum(c, "shortage", &j.shortage, 0, record.ReasonAllOwners)
-	c.Bool(&j.ended)
-	codec.Enum(c, "job class", &j.class, classOrdinary, classExcess)
+	c.Bool(&j.isStalled)
+	c.Bool(&j.hasArrived)
+	c.Bool(&j.hasEnded)
 	for index := range j.runs {
 		j.runs[index].code(c)
-		j.holdCauses[index].Code(c)
+		codec.Enum(c, "hold cause", &j.holdCauses[index], 0, payload.HoldLacksKernel)
 	}
 	codec.List(c, "outputs", &j.outputs, record.OwnerCount, func(output *[]byte, c *codec.Codec) {
 		c.Bytes("output", output, record.MaxOutputBytes)
@@ -173,31 +174,33 @@ func (r *run) code(c *codec.Codec) {
 	}
 	c.Uint16(&r.workerIndex)
 	c.Uint8(&r.attemptCount)
-	codec.Enum(c, "late steps", &r.lateSteps, 0, maxLateSteps)
-	c.Bool(&r.awaited)
-	c.Bool(&r.shadow)
-	c.Bool(&r.outlivesJob)
-	c.Bool(&r.queued)
-	c.Bool(&r.lateInput)
+	codec.Enum(c, "score state", &r.score, scoreOpen, scoreSettled)
+	for _, flag := range []*bool{&r.isAwaited, &r.isProbe, &r.outlivesJob, &r.isLoad, &r.isExcused} {
+		c.Bool(flag)
+	}
 	codec.Enum(c, "output index", &r.outputIndex, 0, record.OwnerCount-1)
 	c.Uint64(&r.voteHeight)
-	c.Int64(&r.startMs)
+	codeIntegers(c, &r.readyMs, &r.waitMs, &r.runMs)
 }
 
-// restoreJob links a decoded job into the indexes and the derived load.
+// restoreJob links a decoded job into the indexes and the derived state.
 func (s *Scheduler) restoreJob(c *codec.Codec, j *job) {
 	id := j.view.Request.JobID
-	j.deviceOwner, j.device = id.Device.Owner, s.owners[id.Device.Owner].directory.devices[id.Device.Name]
-	if j.device == nil || s.jobs.byDigest[j.view.RequestDigest] != nil {
+	j.Request, j.DeviceOwner, j.PenaltiesMs = j.view.Request, id.Device.Owner, &s.reputations[id.Device.Owner].PenaltiesMs
+	if j.device = s.directories[j.DeviceOwner].devices[id.Device.Name]; j.device == nil || s.jobs.table.byDigest[j.view.RequestDigest] != nil {
 		c.Failf("job %s is listed twice, or its device is not enrolled", s.manifest.FormatJobID(id))
 		return
 	}
 	for owner := range record.Owner(record.OwnerCount) {
-		if j.acceptsVote(owner) && s.getWorker(record.WorkerID{Owner: owner, Index: j.runs[owner].workerIndex}) == nil {
-			c.Failf("job %s has a run on worker %d of owner %d, which is not enrolled", s.manifest.FormatJobID(id), j.runs[owner].workerIndex, owner)
+		r := &j.runs[owner]
+		if r.worker = s.fleet.FindWorker(record.WorkerID{Owner: owner, Index: r.workerIndex}); r.worker == nil && j.acceptsVote(owner) {
+			c.Failf("job %s has a run on worker %d of owner %d, which is not enrolled", s.manifest.FormatJobID(id), r.workerIndex, owner)
 			return
 		}
 	}
-	s.jobs.add(j)
-	s.countJob(j, 1)
+	s.jobs.table.add(j)
+	s.jobs.countWork(j, 1)
+	for r := range j.iteratePendingRuns {
+		s.jobs.countRun(j, r, 1)
+	}
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 // A part takes about 0.2 ms to encode.
@@ -17,13 +19,13 @@ const (
 // only read the state, so they may be encoded concurrently until the next Apply.
 func (s *Scheduler) ListSnapshotParts() []codec.Func {
 	parts := []codec.Func{encodeVersion, s.codeHeader}
-	for index := range s.owners {
-		owner := &s.owners[index]
-		parts = appendListParts(append(parts, owner.codeHeader), owner.directory.principals, principalsPerPart, (*principal).code)
-		parts = append(parts, func(c *codec.Codec) { codeWorkers(c, &owner.fleet.workers) })
+	for owner := range record.Owner(record.OwnerCount) {
+		parts = append(parts, func(c *codec.Codec) { s.codeOwner(c, owner) })
+		parts = appendListParts(parts, s.directories[owner].principals, principalsPerPart, (*principal).code)
+		parts = append(parts, func(c *codec.Codec) { codeWorkers(c, &s.fleet[owner].Workers, (*fleet.Worker).Code) })
 	}
-	jobs := make([]*job, 0, s.jobs.getCount())
-	for j := s.jobs.oldest; j != nil; j = j.next {
+	jobs := make([]*job, 0, s.jobs.table.getCount())
+	for j := s.jobs.table.oldest; j != nil; j = j.next {
 		jobs = append(jobs, j)
 	}
 	return appendListParts(parts, jobs, jobsPerPart, (*job).code)

@@ -9,57 +9,17 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-func (s *Scheduler) applyVotes(block *blockState) {
-	batch := block.entries.Votes
-	if batch == nil {
-		return
-	}
-	if !s.GetBudget(block.Author).Votes {
-		s.openDeferral(block).Votes = batch
-		return
-	}
-	votes := &s.owners[block.Author].budget.votes
-	votes.chargeUnits(signatureUnits + len(batch.Votes))
-	if !block.Payload.VerifyVotes() {
-		s.chargeJunk(block.Author, votes, max(len(batch.Votes), 1))
-		return
-	}
-	// A batch in which no vote counts stays out of the ledger.
-	recorded := false
-	for index := range batch.Votes {
-		vote := &batch.Votes[index]
-		j := s.jobs.byDigest[vote.RequestDigest]
-		if j == nil || !j.acceptsVote(block.Author) {
-			votes.chargeUnits(ignoredEntryUnits + len(vote.Output)/ignoredVoteBytesPerUnit)
-			s.stats.IgnoredVotes++
-			continue
-		}
-		if !recorded {
-			recorded = true
-			s.emitRecord(batch)
-		}
-		s.countVote(j, vote)
-	}
-}
-
-func (j *job) acceptsVote(owner record.Owner) bool {
-	return j.runs[owner].state == runPending || j.runs[owner].state == runEnded
-}
-
-func (s *Scheduler) countVote(j *job, vote *record.Vote) {
+func (t *tracker) countVote(j *job, vote *record.Vote) {
 	owner := vote.Worker.Owner
 	r := &j.runs[owner]
-	s.stats.CountedVotes++
-	s.markChanged(j)
-	if r.state == runPending {
-		s.judgeVote(j, owner)
-		s.closeRun(j, owner, runVoted)
-	}
-	if !j.hasVote() || j.input == inputUnconfirmed {
-		s.setInput(j, inputExpected)
-	}
+	t.output.stats.CountedVotes++
+	t.markChanged(j)
 	if !j.hasVote() {
-		j.firstVoteMs, j.inputDueMs = s.clockMs, neverMs
+		t.anchorTimers(j, r)
+	}
+	if r.state == runPending {
+		t.scoreVote(j, r)
+		t.closeRun(j, r, runVoted)
 	}
 	outputIndex := slices.IndexFunc(j.outputs, func(output []byte) bool { return bytes.Equal(output, vote.Output) })
 	if outputIndex < 0 {
@@ -67,15 +27,15 @@ func (s *Scheduler) countVote(j *job, vote *record.Vote) {
 		// A copy, so that the job does not keep the block's payload in memory.
 		j.outputs = append(j.outputs, append([]byte(nil), vote.Output...))
 	}
-	r.state, r.workerIndex, r.outputIndex, r.voteHeight = runVoted, vote.Worker.Index, uint8(outputIndex), s.height
+	r.state, r.workerIndex, r.outputIndex, r.voteHeight = runVoted, vote.Worker.Index, uint8(outputIndex), t.output.height
 	switch {
-	case j.ended:
+	case j.hasEnded:
 		if outputIndex != 0 {
-			s.reportContradiction(j, owner)
+			t.reportContradiction(j, owner)
 		}
 	case j.countVotesFor(r.outputIndex) == record.VoteQuorum:
-		s.certifyJob(j, r.outputIndex)
-	case len(j.outputs) > 1 && !r.shadow:
+		t.certifyJob(j, r.outputIndex)
+	case len(j.outputs) > 1 && !r.isProbe:
 		j.shortage = record.ReasonMismatch
 	}
 }
@@ -94,7 +54,7 @@ type certifiedOutcome struct {
 	votes   [record.VoteQuorum]record.VoteReference
 }
 
-func (s *Scheduler) certifyJob(j *job, outputIndex uint8) {
+func (t *tracker) certifyJob(j *job, outputIndex uint8) {
 	certified := &certifiedOutcome{outcome: record.Outcome{Status: record.StatusCertified, Output: j.outputs[outputIndex]}}
 	outcome := &certified.outcome
 	outcome.Votes = certified.votes[:0]
@@ -103,14 +63,12 @@ func (s *Scheduler) certifyJob(j *job, outputIndex uint8) {
 		case r.state == runVoted && r.outputIndex == outputIndex:
 			outcome.Votes = append(outcome.Votes, record.VoteReference{Worker: record.WorkerID{Owner: owner, Index: r.workerIndex}, Height: r.voteHeight})
 		case r.state == runVoted:
-			s.reportContradiction(j, owner)
+			t.reportContradiction(j, owner)
 		}
 	}
 	j.outputs = append(j.outputs[:0], outcome.Output)
-	s.owners[j.deviceOwner].certifiedRate.Add()
-	row := &s.owners[j.deviceOwner].standing
-	s.accounts[j.deviceOwner].CountCertified(j.costMs + row.GetOverheadMs()*100/row.GetSlowdownPercent())
-	s.endJob(j, outcome)
+	t.accounts.Owners[j.DeviceOwner].CountCertified(j.CostMs)
+	t.endJob(j, outcome)
 }
 
 // getFailureStatus labels a job that reached its deadline. A missing kernel takes the word of an honest owner.
@@ -131,30 +89,32 @@ func (j *job) getFailureStatus() record.Status {
 	return record.StatusInputUnavailable
 }
 
-// failJob ends a job at its deadline.
-func (s *Scheduler) failJob(j *job) {
-	account := &s.accounts[j.deviceOwner]
-	account.Failed = account.Failed.Add(j.getWork())
-	s.endJob(j, &record.Outcome{Status: j.getFailureStatus()})
+// failJob ends a job at its deadline. An owner with many jobs that never get an input loses its guarantee, so that its
+// further jobs do not even look like load to the others.
+func (t *tracker) failJob(j *job) {
+	status := j.getFailureStatus()
+	if account := &t.accounts.Owners[j.DeviceOwner]; status == record.StatusInputUnavailable && account.LacksInputs() {
+		account.Penalize()
+	}
+	t.endJob(j, &record.Outcome{Status: status})
 }
 
 // endJob emits the job's one outcome, and ends its tasks except for runs that are still to be judged.
-func (s *Scheduler) endJob(j *job, outcome *record.Outcome) {
-	outcome.JobID, outcome.RequestDigest = j.view.Request.JobID, j.view.RequestDigest
-	s.emitRecord(outcome)
-	s.stats.Outcomes[outcome.Status]++
-	s.stats.JobDuration.Observe(time.Duration(s.clockMs-j.assignedMs) * time.Millisecond)
-	for owner := range record.Owner(record.OwnerCount) {
-		r := &j.runs[owner]
-		if r.state == runPending && (!r.outlivesJob || r.lateSteps == maxLateSteps || outcome.Status != record.StatusCertified) {
-			s.closeRun(j, owner, runEnded)
+func (t *tracker) endJob(j *job, outcome *record.Outcome) {
+	outcome.JobID, outcome.RequestDigest = j.Request.JobID, j.view.RequestDigest
+	t.output.emitRecord(outcome)
+	t.output.stats.Outcomes[outcome.Status]++
+	t.output.stats.JobDuration.Observe(time.Duration(t.clock.nowMs-j.assignedMs) * time.Millisecond)
+	for r := range j.iteratePendingRuns {
+		if !r.outlivesJob || outcome.Status != record.StatusCertified {
+			t.closeRun(j, r, runEnded)
 		}
 	}
-	s.countWork(j, -1)
-	j.ended = true
+	t.countWork(j, -1)
+	j.hasEnded = true
 	j.view.forEachWorker(func(id record.WorkerID) {
 		if !j.isPendingOn(id) {
-			s.result.EndedTasks = append(s.result.EndedTasks, Task{Job: j.view, Worker: id})
+			t.output.EndedTasks = append(t.output.EndedTasks, Task{Job: j.view, Worker: id})
 		}
 	})
 }

@@ -1,11 +1,13 @@
 package scheduler_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -80,7 +82,7 @@ func TestShadowIsJudgedAfterTheOutcome(t *testing.T) {
 	c.vote(added.Worker.Owner, digest, correctOutput)
 
 	var shadows []*record.Extension
-	for range 99 {
+	for len(shadows) == 0 {
 		result := c.submit(c.signRequest(0, c.newRequest(0), listFirstWorkers(0, 1, 2)...))
 		digest, shadows = result.NewTasks[0].RequestDigest, append(shadows, filterRecords[*record.Extension](result.Records)...)
 		for _, replica := range findOnly[*record.Assignment](t, result.Records).Replicas {
@@ -117,8 +119,7 @@ func TestExtensionReasons(t *testing.T) {
 		record.ReasonOverdue: func(c *cluster, digest record.Digest) []record.Record {
 			c.vote(0, digest, correctOutput)
 			c.vote(1, digest, correctOutput)
-			timing := c.scheduler.GetTiming(0, 100)
-			require.Empty(t, c.advanceClock(int(timing.RunMs+timing.SlackMs)-20))
+			require.Empty(t, c.advanceClock(100+int(c.scheduler.GetSlackMs(0, 100))-20))
 			return c.advanceClock(20)
 		},
 	} {
@@ -140,52 +141,67 @@ func TestOwnerIsAskedAgainWhenNoOtherIsLeft(t *testing.T) {
 func TestHoldDelaysTheHedge(t *testing.T) {
 	c := newCluster(t, 14, 4, 7)
 	digest := c.startJob()
-	c.vote(0, digest, correctOutput)
 	c.apply(0, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, DurationMs: 2000}}})
 	require.Empty(t, c.advanceClock(1500))
 	c.apply(0, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest}}})
+	c.vote(0, digest, correctOutput)
 	// Only the device's own seat can delay the hedge.
 	c.apply(1, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, DurationMs: 2000}}})
-	require.Len(t, findOnly[*record.Extension](t, c.advanceClock(400)).Replicas, 2)
+	require.Len(t, findOnly[*record.Extension](t, c.advanceClock(200)).Replicas, 2)
 }
 
-func TestRunThatLacksItsInputIsNoLoad(t *testing.T) {
+func TestOnlyTheDeviceOwnerReportsOnTheInput(t *testing.T) {
 	c := newCluster(t, 14, 4, 7)
 	digest := c.startJob()
-	holds := payload.Payload{Holds: []payload.Hold{{RequestDigest: digest}}}
-	requireRunCounts := func(expected ...int) {
+	requireRunCountAfterHold := func(author record.Owner, durationMs uint16, expected int) {
 		t.Helper()
-		owners := c.scheduler.GetStatus().Owners
-		require.Equal(t, expected, []int{owners[0].RunCount, owners[1].RunCount, owners[2].RunCount, owners[3].RunCount})
+		c.apply(author, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, DurationMs: durationMs}}})
+		require.Equal(t, expected, c.scheduler.GetStatus().Owners[2].RunCount)
 	}
-	c.apply(3, holds)
-	requireRunCounts(1, 1, 1, 0)
-	c.apply(2, holds)
-	c.apply(2, holds)
-	requireRunCounts(1, 1, 0, 0)
-	// The device's owner cannot make it load again.
-	c.apply(0, holds)
-	c.vote(0, digest, correctOutput)
-	requireRunCounts(0, 1, 0, 0)
-	c.vote(2, digest, correctOutput)
-	requireRunCounts(0, 1, 0, 0)
+	requireRunCountAfterHold(2, payload.MaxHoldMs, 1)
+	requireRunCountAfterHold(0, payload.MaxHoldMs, 0)
+	requireRunCountAfterHold(2, 0, 0)
+	requireRunCountAfterHold(0, 0, 1)
+	// Without a vote the runs cease to be load, and the device's owner cannot make them load again.
+	c.advanceClock(300)
+	requireRunCountAfterHold(0, 0, 0)
 }
 
-func TestAddedReplicaInheritsALateInput(t *testing.T) {
-	for _, late := range []bool{false, true} {
+func TestVoteEndsTheWaitForAnInput(t *testing.T) {
+	c := newCluster(t, 14, 4, 7)
+	digest := c.startJob()
+	c.apply(0, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, DurationMs: payload.MaxHoldMs}}})
+	require.Empty(t, c.advanceClock(1000))
+	c.vote(1, digest, correctOutput)
+	require.Len(t, findOnly[*record.Extension](t, c.advanceClock(100)).Replicas, 2)
+}
+
+func TestLateReplicaIsExcusedOnce(t *testing.T) {
+	for author, isExcused := range map[record.Owner]bool{0: true, 2: false} {
 		c := newCluster(t, 14, 4, 7)
 		digest := c.startJob()
+		excuse := payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, Cause: payload.HoldLateReplica, Replica: 2}}}
 		c.vote(0, digest, correctOutput)
 		c.vote(1, digest, correctOutput)
-		if late {
-			c.apply(2, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest}}})
-		}
-		added := findOnly[*record.Extension](t, c.advanceClock(400)).Replicas[0].Worker
-		tasks := c.scheduler.ListTasks(added)
-		require.Len(t, tasks, 1)
-		require.Equal(t, late, tasks[0].Background)
-		require.Equal(t, late, c.scheduler.GetStatus().Owners[added.Owner].RunCount == 0)
+		c.advanceClock(100)
+		c.apply(author, excuse)
+		require.Equal(t, isExcused, len(c.advanceClock(100)) == 0)
+		c.apply(author, excuse)
+		c.advanceClock(50)
+		c.vote(2, digest, correctOutput)
+		require.Positive(t, c.scheduler.GetStatus().Owners[0].ScoreMilli[2], "lateness after the excuse counts")
 	}
+}
+
+// Faulty owner 2 reports a hold and withholds its vote. Two honest votes show that the input arrived in time.
+func TestFaultyReplicaHoldDoesNotMakeTheHedgeABackgroundRun(t *testing.T) {
+	c := newCluster(t, 28, 8, 7)
+	digest := c.startJob()
+	c.vote(0, digest, correctOutput)
+	c.vote(1, digest, correctOutput)
+	c.apply(2, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest}}})
+	added := findOnly[*record.Extension](t, c.advanceClock(150)).Replicas[0].Worker
+	require.Equal(t, priority.Guaranteed, c.scheduler.ListTasks(added)[0].Class)
 }
 
 func TestLongUploadGetsNoFurtherReplicas(t *testing.T) {
@@ -206,7 +222,8 @@ func TestCommitGapCountsAgainstNobody(t *testing.T) {
 	require.Empty(t, c.advanceClock(50))
 	c.vote(1, digest, correctOutput)
 	findOnly[*record.Outcome](t, c.vote(2, digest, correctOutput).Records)
-	require.Zero(t, c.scheduler.GetStatus().Owners[0].ScoreMilli)
+	scores := c.scheduler.GetStatus().Owners[0].ScoreMilli
+	require.Less(t, slices.Max(scores[:]), int64(1000), "only the 60 ms after the gap may count")
 }
 
 func TestDeadlineLabelsTheFailure(t *testing.T) {

@@ -3,6 +3,7 @@ package scheduler_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,16 +16,16 @@ import (
 // ruleWorkloads together fire every rule. scripts/test-rules checks that by statement coverage.
 var ruleWorkloads = map[string]func(*testing.T, observer){
 	"attacks":         runAttacks,
-	"throttle":        runThrottle,
+	"flood":           runFlood,
 	"stragglers":      runStragglers,
-	"surplus":         runSurplus,
+	"penalties":       runPenalties,
 	"late-inputs":     runLateInputs,
 	"slow-fleet":      runSlowFleet,
 	"random":          runRandomEntries,
 	"invalid-entries": runInvalidEntries,
 	"declines":        runDeclines,
 	"small-fleet":     runSmallFleet,
-	"excuses":         runExcuses,
+	"silent-seats":    runSilentSeats,
 }
 
 func runObserved(t *testing.T, s scenario, observe observer) *report {
@@ -44,12 +45,12 @@ func runAttacks(t *testing.T, observe observer) {
 	}
 	r := runObserved(t, s, observe)
 	requireAllCertified(t, r)
-	for _, reason := range []record.ExtensionReason{record.ReasonMismatch, record.ReasonDeclined, record.ReasonSeatSilent, record.ReasonOverdue, record.ReasonSuspect} {
+	for _, reason := range []record.ExtensionReason{record.ReasonMismatch, record.ReasonDeclined, record.ReasonSeatSilent, record.ReasonOverdue} {
 		require.Positive(t, r.stats.Extensions[reason], "no extension for reason %s", reason)
 	}
 }
 
-func runThrottle(t *testing.T, observe observer) {
+func runFlood(t *testing.T, observe observer) {
 	s := newSteadyScenario(14, 8, 3500, 90)
 	s.deviceCount = 70
 	s.faults = []fault{{behavior: floodJobs, owners: attackers[:1], fromMs: 2500, amount: 1, costMs: 250}}
@@ -75,17 +76,17 @@ func runStragglers(t *testing.T, observe observer) {
 	require.Positive(t, r.stats.Extensions[record.ReasonShadow])
 }
 
-func runSurplus(t *testing.T, observe observer) {
-	s := newSteadyScenario(21, 8, 9000, 80)
+func runPenalties(t *testing.T, observe observer) {
+	s := newSteadyScenario(14, 24, 4000, 250)
 	s.deviceCount = 70
 	s.faults = []fault{
-		{behavior: floodJobs, owners: attackers[:1], fromMs: 2500, untilMs: 5000, amount: 1, costMs: 250},
+		{behavior: floodJobs, owners: attackers[:1], fromMs: 2500, untilMs: 3500, amount: 1, costMs: 250},
 		{behavior: withhold, owners: attackers[1:]},
 	}
 	r := runObserved(t, s, observe)
 	requireAllCertified(t, r)
 	for _, owner := range attackers {
-		require.Positive(t, r.stats.SurplusJobs[owner])
+		require.Positive(t, r.stats.BestEffortJobs[owner])
 	}
 }
 
@@ -121,7 +122,7 @@ func runRandomEntries(t *testing.T, observe observer) {
 	runScript(c, script)
 	stats := c.scheduler.GetStats()
 	require.NotContains(t, stats.Outcomes[1:], uint64(0))
-	require.NotContains(t, stats.Extensions[1:], uint64(0))
+	require.NotContains(t, slices.Delete(stats.Extensions[:], int(record.ReasonSuspect), int(record.ReasonSuspect)+1)[1:], uint64(0))
 }
 
 func runInvalidEntries(t *testing.T, observe observer) {
@@ -183,8 +184,8 @@ func runDeclines(t *testing.T, observe observer) {
 	require.EqualValues(t, 1, c.scheduler.GetStats().Outcomes[record.StatusInvalidRequest])
 }
 
-// runExcuses has two seats fail after a suspect has begun to vote in time again.
-func runExcuses(t *testing.T, observe observer) {
+// runSilentSeats has two seats fail after a suspect has begun to vote in time again.
+func runSilentSeats(t *testing.T, observe observer) {
 	s := newSteadyScenario(14, 16, 7000, 200)
 	s.deviceCount, s.getCostMs = 70, func(*rand.Rand) int { return 50 }
 	s.faults = []fault{

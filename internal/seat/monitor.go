@@ -79,7 +79,7 @@ func (s *seat) runMonitor(ctx context.Context) {
 		s.application.State.ReadScheduler(func(state *scheduler.Scheduler) {
 			assignmentCount, openJobCount = state.GetStats().Assignments, state.GetOpenJobCount()
 			jobDelay = time.Duration(state.EstimateJobDelayMs()) * time.Millisecond
-			s.deviceAPI.SetAbusiveOwners(state.GetAbusiveOwners())
+			s.deviceAPI.SetPenalizedOwners(state.GetPenalizedOwners())
 		})
 		s.engine.SetMinRoundDuration(pacer.computeMinRound(s.config.MinRoundTime, time.Now(), assignmentCount, jobDelay))
 		hasWork := openJobCount > 0 || checkpointWait > 0

@@ -25,6 +25,7 @@ func (w *worker) scheduleCauseCheckLocked() {
 		defer w.mutex.Unlock()
 		w.isCauseCheckScheduled = false
 		w.reportCausesLocked()
+		w.reviewSlotsLocked()
 		w.scheduleCauseCheckLocked()
 	})
 }

@@ -118,7 +118,6 @@ func TestLateInlineInputRestartsTimers(t *testing.T) {
 	j.requireOutputs(fleet...)
 	require.Zero(t, fleet[0].waitForReport(j, seatlink.ReportHold).HoldMs)
 	require.Len(t, fleet[0].listReports(j, seatlink.ReportHold), 1)
-	require.Len(t, fleet[1].listReports(j, seatlink.ReportHold), 1, "another owner's replica reports once that it lacks the input")
 }
 
 func TestDeviceRepeatsBrokenUpload(t *testing.T) {

@@ -77,6 +77,7 @@ func (w *worker) serveSeat(ctx context.Context, conn *transport.Conn) error {
 
 func (w *worker) sendStatusLocked(conn *transport.Conn) {
 	status := seatlink.Status{Address: w.config.AdvertisedAddress, Slots: uint16(w.config.Slots), Draining: w.draining, KernelRevision: kernel.Revision}
+	status.SlowdownPercent = w.slots.GetSlowdownPercent()
 	seatlink.Send(conn, &status, 0)
 }
 

@@ -51,7 +51,6 @@ func (w *worker) collectMetrics(metrics chan<- prometheus.Metric) {
 	add(counter, "runs_canceled_total", "Kernel runs stopped because the log no longer needed them.", float64(stats.RunsCanceled))
 	add(counter, "runs_failed_total", "Kernel runs that gave an error or a panic.", float64(stats.RunsFailed))
 	add(counter, "suspensions_total", "Times that a background run gave its slot to another run.", float64(stats.Suspensions))
-	add(counter, "late_inputs_total", "Tasks whose input was overdue.", float64(stats.LateInputs))
 	add(counter, "declines_total", "Tasks declined.", float64(stats.Declines))
 	add(counter, "input_received_bytes_total", "Input bytes received, duplicate and corrupt ones included.", float64(stats.InputBytesReceived))
 	add(counter, "input_mismatches_total", "Transfers whose size or digest was not the request's.", float64(stats.Mismatches))

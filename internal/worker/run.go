@@ -32,42 +32,30 @@ func (w *worker) queueRunLocked(t *task) {
 	}
 }
 
-// demoteRunLocked makes t's run a background run. It may have started before its assignment.
-func (w *worker) demoteRunLocked(t *task) {
-	if t.background {
-		return
-	}
-	t.background = true
-	switch t.state {
-	case runQueued:
-		w.slots.Remove(t.getDeviceOwner(), t)
-		w.slots.Push(w.newEntry(t))
-	case runActive:
-		w.slots.Demote(w.newEntry(t))
-		w.startRunsLocked()
-	}
-}
-
 func (w *worker) newEntry(t *task) slots.Entry[*task] {
 	cost := time.Duration(t.Request.CostMs) * time.Millisecond
-	return slots.Entry[*task]{Run: t, Owner: t.getDeviceOwner(), Cost: cost, AssignedAt: t.assignedAt, ReadyAt: w.getUptime(), Background: t.background}
+	return slots.Entry[*task]{Run: t, Owner: t.getDeviceOwner(), Class: t.Class, Share: t.Share, Cost: cost, AssignedAt: t.assignedAt}
 }
 
 func (w *worker) getUptime() time.Duration { return time.Since(w.startedAt) }
 
-func (w *worker) startRunsLocked() {
-	for now := w.getUptime(); ; {
-		if t, acquired := w.slots.Acquire(now); acquired {
-			w.startRunLocked(t)
-		} else if t, found := w.slots.Preempt(); found {
-			t.state = runSuspended
-			t.gate.Suspend()
-			w.Counters.suspensions.Add(1)
-			w.Counters.activeRuns.Add(-1)
-		} else {
-			return
-		}
+// reviewSlotsLocked reports a change of speed, and starts the runs whose turn it is.
+func (w *worker) reviewSlotsLocked() {
+	if w.slots.UpdateSlowdown(w.getUptime()) && w.seat != nil {
+		w.sendStatusLocked(w.seat)
 	}
+	w.startRunsLocked()
+}
+
+func (w *worker) startRunsLocked() {
+	w.slots.Schedule(w.getUptime(), w.startRunLocked, w.suspendRunLocked)
+}
+
+func (w *worker) suspendRunLocked(t *task) {
+	t.state = runSuspended
+	t.gate.Suspend()
+	w.Counters.suspensions.Add(1)
+	w.Counters.activeRuns.Add(-1)
 }
 
 // startRunLocked starts or resumes the run of t, which has a slot.
@@ -97,7 +85,7 @@ func (w *worker) stopRunLocked(t *task) {
 	switch t.state {
 	case runQueued:
 		t.state = runNotStarted
-		w.slots.Remove(t.getDeviceOwner(), t)
+		w.slots.Remove(t)
 		w.markEvictableLocked(t)
 	case runActive, runSuspended:
 		t.cancelRun()
@@ -122,11 +110,13 @@ func (w *worker) runKernel(ctx context.Context, request *record.Request, input *
 func (w *worker) finishRun(ctx context.Context, t *task, output []byte, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if t.state == runSuspended {
-		w.slots.Remove(t.getDeviceOwner(), t)
-	} else {
+	if t.state != runSuspended {
 		w.Counters.activeRuns.Add(-1)
-		w.slots.Release(t.getDeviceOwner(), t)
+	}
+	if err == nil {
+		w.slots.Complete(t, w.getUptime())
+	} else {
+		w.slots.Remove(t)
 	}
 	t.cancelRun = nil
 	w.markEvictableLocked(t)
@@ -149,5 +139,5 @@ func (w *worker) finishRun(ctx context.Context, t *task, output []byte, err erro
 			go w.Logger.Error("kernel failed", "job", w.config.Manifest.FormatJobID(t.Request.JobID), "kernel", t.Request.Kernel, "failures", count, "error", err)
 		}
 	}
-	w.startRunsLocked()
+	w.reviewSlotsLocked()
 }

@@ -10,7 +10,7 @@ import (
 type Counters struct {
 	runsStarted, runsCompleted, runsCanceled, runsFailed    atomic.Uint64
 	inputBytesReceived, mismatches, declines, pushes, pulls atomic.Uint64
-	lateInputs, suspensions                                 atomic.Uint64
+	suspensions                                             atomic.Uint64
 	activeRuns                                              atomic.Int64
 	worker                                                  atomic.Pointer[worker]
 }
@@ -20,8 +20,8 @@ type Stats struct {
 	RunsStarted uint64
 	// RunsCompleted gave an output. RunsCanceled lost their job, and RunsFailed gave an error.
 	RunsCompleted, RunsCanceled, RunsFailed uint64
-	// LateInputs counts the tasks whose input was overdue, and Suspensions how often a background run gave up its slot.
-	LateInputs, Suspensions uint64
+	// Suspensions counts how often a run gave up its slot.
+	Suspensions uint64
 	// InputBytesReceived includes duplicate and corrupt transfers.
 	InputBytesReceived uint64
 	// Mismatches counts the transfers whose size or digest was not the request's.
@@ -46,7 +46,6 @@ func (c *Counters) GetStats() Stats {
 		RunsCompleted:      c.runsCompleted.Load(),
 		RunsCanceled:       c.runsCanceled.Load(),
 		RunsFailed:         c.runsFailed.Load(),
-		LateInputs:         c.lateInputs.Load(),
 		Suspensions:        c.suspensions.Load(),
 		InputBytesReceived: c.inputBytesReceived.Load(),
 		Mismatches:         c.mismatches.Load(),

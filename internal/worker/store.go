@@ -16,7 +16,6 @@ func (w *worker) storeInputLocked(t *task, buffer *upload.Buffer, offer *upload.
 		return upload.ErrNoRoom
 	}
 	t.input, t.noForward = buffer, offer.NoForward
-	t.stopLateTimer()
 	w.stopPullsLocked(t)
 	w.finishReceptionsLocked(t, nil)
 	w.forwardInputLocked(t)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/quota"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
@@ -35,10 +36,6 @@ type task struct {
 	inherited bool
 	// declined stops the pulls. The task still runs if its input arrives.
 	declined bool
-	// background is set for good by a late input, or by Task.Background.
-	background bool
-	// lateTimer is set while the task waits for its input.
-	lateTimer *time.Timer
 
 	// input is verified, and charged to the device's owner. The task has one reference.
 	input      *upload.Buffer
@@ -99,10 +96,12 @@ func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 	}
 	t.causeReported = t.causeReported && !inSnapshot
 	t.reorderPushes(message.Replicas)
-	t.Task = *message
-	if t.Background {
-		w.demoteRunLocked(t)
+	// The run may have started before its assignment, or before its owner lost its guarantee.
+	if t.Class != message.Class && (message.Assigned || message.Class == priority.Penalized) {
+		w.slots.SetClass(t, message.Class)
+		w.startRunsLocked()
 	}
+	t.Task = *message
 	if t.Assigned {
 		t.declined = false
 		if t.state == runFailed {
@@ -113,14 +112,12 @@ func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 	case !t.Runs:
 		w.stopRunLocked(t)
 		t.pull.stop()
-		t.stopLateTimer()
 	case t.state == runSucceeded && (inSnapshot || t.Assigned):
 		w.reportOutputLocked(t)
 	case t.declined && inSnapshot:
 		w.reportDeclineLocked(t)
 	case t.needsInput() && !t.declined:
 		w.startPullsLocked(t)
-		w.watchInputLocked(t)
 	}
 	w.forwardInputLocked(t)
 	w.queueRunLocked(t)
@@ -133,7 +130,6 @@ func (w *worker) endTaskLocked(t *task) {
 	w.stopRunLocked(t)
 	t.pull.stop()
 	t.hold.stop()
-	t.stopLateTimer()
 	w.finishReceptionsLocked(t, upload.ErrUnknownJob)
 	w.dropInputLocked(t)
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
-	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/reputation"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -21,14 +21,16 @@ const (
 	torsionInterval = time.Second
 	// delayPercent of a timer leaves room for the jitter of a commit.
 	delayPercent = 80
-	// maxRiskedScoreMilli is just below the lowest score that makes an owner suspect.
-	maxRiskedScoreMilli = 30 * standing.MissScore
+	// maxRiskedScoreMilli is just below the lowest score that can make placement avoid an owner.
+	maxRiskedScoreMilli = 1000 * reputation.ToleratedScoreMs * delayPercent / 100
+	// unscoredDelayMs keeps a score below that, even on every vote.
+	unscoredDelayMs = 5
 )
 
 // trackedTask is what the seat knows about an open task of an own worker.
 type trackedTask struct {
 	deviceOwner record.Owner
-	// delay is the most that the vote can be late without making this owner suspect.
+	// delay is the most that the vote can be late without a hedge or a penalty.
 	delay time.Duration
 }
 
@@ -70,8 +72,8 @@ func (r *voteRewriter) trackTasks(result *scheduler.Result) {
 		defer r.mutex.Unlock()
 		for _, task := range result.NewTasks {
 			if deviceOwner := task.Request.JobID.Device.Owner; task.Worker.Owner == r.seat.Owner {
-				timing := state.GetTiming(deviceOwner, int64(task.Request.CostMs))
-				delay := chooseVoteDelay(timing, status.Owners[deviceOwner].ScoreMilli[r.seat.Owner])
+				slackMs := state.GetSlackMs(deviceOwner, int64(task.Request.CostMs))
+				delay := chooseVoteDelay(slackMs, status.Owners[deviceOwner].ScoreMilli[r.seat.Owner])
 				r.tasks[taskKey{task.RequestDigest, task.Worker}] = trackedTask{deviceOwner, delay}
 			}
 		}
@@ -88,12 +90,12 @@ func (r *voteRewriter) isOwnForgery(item record.Record) bool {
 	})
 }
 
-// chooseVoteDelay stays under the hedge timer while the score allows it, and otherwise under the
-// lateness that is scored at all, which earns credit again.
-func chooseVoteDelay(timing standing.Timing, scoreMilli int64) time.Duration {
-	limitMs := timing.SlackMs
+// chooseVoteDelay stays under the hedge timer while the score allows it, and otherwise at a
+// lateness that lets the score fall again.
+func chooseVoteDelay(slackMs, scoreMilli int64) time.Duration {
+	limitMs := slackMs
 	if scoreMilli > maxRiskedScoreMilli {
-		limitMs = timing.SlowMs
+		limitMs = unscoredDelayMs
 	}
 	return time.Duration(limitMs) * time.Millisecond * delayPercent / 100
 }

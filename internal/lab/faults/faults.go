@@ -104,6 +104,8 @@ type Fault struct {
 	// DelayMs belongs to Delay, and Factor to Slow.
 	DelayMs float64 `json:"delay_ms,omitempty"`
 	Factor  float64 `json:"factor,omitempty"`
+	// Noise belongs to Slow. It is the relative standard deviation of Factor between runs.
+	Noise float64 `json:"noise,omitempty"`
 	// MbitPerSecond belongs to LimitLink.
 	MbitPerSecond float64 `json:"mbit_s,omitempty"`
 	// Behavior, Probability (nil means 1) and VictimOwner belong to Byzantine.
@@ -182,6 +184,8 @@ func (f *Fault) validate() error {
 		return fmt.Errorf("delay_ms is %v, expected a positive value exactly with action delay", f.DelayMs)
 	case f.Action == Slow && f.Factor < 1 || f.Action != Slow && f.Factor != 0:
 		return fmt.Errorf("factor is %v, expected at least 1 exactly with action slow", f.Factor)
+	case f.Noise < 0 || f.Noise > 1 || f.Noise != 0 && f.Action != Slow:
+		return fmt.Errorf("noise is %v, expected 0 to 1, and only with action slow", f.Noise)
 	case f.Action == LimitLink && f.MbitPerSecond < minMbitPerSecond || f.Action != LimitLink && f.MbitPerSecond != 0:
 		return fmt.Errorf("mbit_s is %v, expected at least %v exactly with action limit_link", f.MbitPerSecond, minMbitPerSecond)
 	case f.Action != Byzantine && (f.Behavior != "" || f.Probability != nil || f.VictimOwner != nil):

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"iter"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -65,7 +66,7 @@ func (s *Schedule) GetRemainingTime(action Action) (longest time.Duration) {
 func (s *Schedule) GetSlowFactor() float64 {
 	factor := 1.0
 	for fault := range s.ListActive(Slow) {
-		factor *= fault.Factor
+		factor *= fault.Factor * max(1+fault.Noise*rand.NormFloat64(), 0)
 	}
 	return factor
 }

@@ -24,6 +24,8 @@ type Spec struct {
 	Compute            workload.Compute
 	// MaxCostMs raises the kernels' limit for timed compute.
 	MaxCostMs uint32
+	// Shares are equal if they are zero.
+	Shares [record.OwnerCount]uint32
 	// Addresses is as in localcluster.Spec.
 	Addresses []string
 	// The zero values of the remaining fields select the product's defaults.
@@ -41,6 +43,9 @@ func Create(directory string, spec Spec) (*localcluster.Layout, error) {
 		WorkerCount: spec.WorkerCount, Slots: spec.Slots, Addresses: spec.Addresses,
 		EditManifest: func(definition *manifest.Definition) {
 			spec.Compute.EditManifest(definition, spec.MaxCostMs)
+			for owner, share := range spec.Shares {
+				definition.Owners[owner].Share = max(share, 1)
+			}
 			if spec.LeadersPerRound != 0 {
 				definition.LeadersPerRound = spec.LeadersPerRound
 			}

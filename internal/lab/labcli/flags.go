@@ -29,6 +29,7 @@ func addFleetFlags(command *cobra.Command, spec *host.Spec) {
 func addSpecFlags(command *cobra.Command, spec *host.Spec) {
 	addFleetFlags(command, spec)
 	flags := command.Flags()
+	flags.Var((*shareList)(&spec.Shares), "shares", "each owner's weight in the division of the fleet")
 	flags.StringVar(&spec.Policy, "policy", "", "placement policy of all seats (default: the product's)")
 	flags.DurationVar(&spec.MinRoundTime, "min-round-duration", 0, "least time between a seat's blocks (default: the product's)")
 	flags.Uint8Var(&spec.LeadersPerRound, "leaders-per-round", 0, "leaders in each round (default: the product's)")

@@ -164,16 +164,13 @@ func WriteTrace(output io.Writer, spec Spec) (int, error) {
 	drawCostMs, drawInputBytes := selected.costMs.newSampler(random), selected.inputBytes.newSampler(random)
 	devices := newDeviceSampler(random, spec)
 	rowCount := int(math.Round(spec.RatePerSecond * spec.Duration.Seconds()))
-	writer := bufio.NewWriterSize(output, 1<<16)
-	fmt.Fprintln(writer, strings.Join(traceColumns, ","))
+	writer := NewTraceWriter(output)
 	writeRow := func(offset time.Duration, owner *record.Owner) error {
 		device, err := devices.assignDevice(offset.Truncate(time.Microsecond), owner)
 		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(writer, "%d.%03d,%d,%d,%s,%d,%d\n", offset.Milliseconds(), offset.Microseconds()%1000,
-			device%record.OwnerCount, device, kernelNames[device/record.OwnerCount%len(kernelNames)], drawCostMs(), drawInputBytes())
-		return err
+		return writer.WriteRow(offset, device, drawCostMs(), drawInputBytes())
 	}
 	surge := spec.Surge
 	surgeOffsets := drawOffsets(random, int(math.Round(surge.RatePerSecond*surge.Duration.Seconds())), surge.Duration)
@@ -191,6 +188,26 @@ func WriteTrace(output io.Writer, spec Spec) (int, error) {
 	}
 	return writtenCount, writer.Flush()
 }
+
+// TraceWriter writes a trace.csv. The caller must flush it.
+type TraceWriter struct{ *bufio.Writer }
+
+// NewTraceWriter writes the header.
+func NewTraceWriter(output io.Writer) TraceWriter {
+	writer := bufio.NewWriterSize(output, 1<<16)
+	fmt.Fprintln(writer, strings.Join(traceColumns, ","))
+	return TraceWriter{writer}
+}
+
+// WriteRow writes one job. Its owner and kernel follow from device.
+func (w TraceWriter) WriteRow(offset time.Duration, device, costMs, inputBytes int) error {
+	_, err := fmt.Fprintf(w, "%d.%03d,%d,%d,%s,%d,%d\n", offset.Milliseconds(), offset.Microseconds()%1000,
+		device%record.OwnerCount, device, kernelNames[device/record.OwnerCount%len(kernelNames)], costMs, inputBytes)
+	return err
+}
+
+// NewPortInputSampler returns a function that draws the input sizes of the port profile.
+func NewPortInputSampler(random *rand.Rand) func() int { return portInputBytes.newSampler(random) }
 
 // drawOffsets returns rowCount ascending offsets below duration.
 func drawOffsets(random *rand.Rand, rowCount int, duration time.Duration) []time.Duration {

@@ -19,8 +19,8 @@ const (
 	// maxLookupCharge keeps a pause of the process from being charged to an owner in full. It is above
 	// the cost of a lookup that reads several large entries from disk.
 	maxLookupCharge = 100 * time.Millisecond
-	// abusiveLookupFactor multiplies the charges of an abusive owner. A flood's overdue jobs are read from disk.
-	abusiveLookupFactor = 10
+	// penalizedLookupFactor multiplies the charges of a penalized owner. A flood's overdue jobs are read from disk.
+	penalizedLookupFactor = 10
 
 	// Each connection may cause this many refusals of a signature a second without being delayed.
 	failuresPerSecond = 500
@@ -34,9 +34,9 @@ const (
 
 // limits holds the server's token buckets.
 type limits struct {
-	lookups   [record.OwnerCount]*rate.Limiter
-	isAbusive [record.OwnerCount]atomic.Bool
-	seed      maphash.Seed
+	lookups     [record.OwnerCount]*rate.Limiter
+	isPenalized [record.OwnerCount]atomic.Bool
+	seed        maphash.Seed
 	// searchTurns holds one semaphore of capacity 1 for each owner.
 	searchTurns [record.OwnerCount]chan struct{}
 
@@ -53,10 +53,10 @@ func newLimits() *limits {
 	return l
 }
 
-// SetAbusiveOwners selects the owners that get less time for ledger lookups.
-func (s *Server) SetAbusiveOwners(abusive [record.OwnerCount]bool) {
-	for owner, isAbusive := range abusive {
-		s.limits.isAbusive[owner].Store(isAbusive)
+// SetPenalizedOwners selects the owners that get less time for ledger lookups.
+func (s *Server) SetPenalizedOwners(penalized [record.OwnerCount]bool) {
+	for owner, isPenalized := range penalized {
+		s.limits.isPenalized[owner].Store(isPenalized)
 	}
 }
 
@@ -69,8 +69,8 @@ func (l *limits) runLookup(owner record.Owner, lookup func()) bool {
 	lookup()
 	end := time.Now()
 	charge := min(end.Sub(start), maxLookupCharge)
-	if l.isAbusive[owner].Load() {
-		charge *= abusiveLookupFactor
+	if l.isPenalized[owner].Load() {
+		charge *= penalizedLookupFactor
 	}
 	l.lookups[owner].ReserveN(end, int(charge.Microseconds())+1)
 	return true

@@ -10,10 +10,10 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-func TestAbusiveOwnerGetsATenthOfTheLookupTime(t *testing.T) {
+func TestPenalizedOwnerGetsATenthOfTheLookupTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &Server{limits: newLimits()}
-		s.SetAbusiveOwners([record.OwnerCount]bool{1: true})
+		s.SetPenalizedOwners([record.OwnerCount]bool{1: true})
 		// Each gets 2 s and then 0.5 s a second, for 10 s.
 		for owner, expectedCount := range []int{7000, 700} {
 			count := 0

@@ -102,7 +102,7 @@ func (e *earlyTasks) resumeOwners(result *scheduler.Result) {
 func (t *earlyTask) getDeviceOwner() record.Owner { return t.Request.JobID.Device.Owner }
 
 func (t *earlyTask) matches(task *scheduler.Task) bool {
-	return t.Runs == task.Runs && t.Background == task.Background && task.Relay != nil && *t.Relay == *task.Relay && slices.Equal(t.Replicas, task.Replicas)
+	return t.Runs == task.Runs && t.Class == task.Class && task.Relay != nil && *t.Relay == *task.Relay && slices.Equal(t.Replicas, task.Replicas)
 }
 
 // StartEarly sends the own workers the tasks that an uncommitted payload of author will probably give

@@ -192,11 +192,14 @@ func (d *Dispatcher) receiveMessages(l *link) error {
 		case *seatlink.Report:
 			d.handleReport(l, message)
 		case *seatlink.Status:
-			// A link has one change of status, so that a worker cannot use up its owner's budget.
+			// A link starts to drain once, and a new speed waits for the next tick, so that a worker cannot use up its owner's budget.
 			d.mutex.Lock()
-			l.status.Draining = l.status.Draining || message.Draining
+			startsDraining := message.Draining && !l.status.Draining
+			l.status.Draining, l.status.SlowdownPercent = l.status.Draining || message.Draining, message.SlowdownPercent
 			d.mutex.Unlock()
-			d.notifyChange()
+			if startsDraining {
+				d.notifyChange()
+			}
 		}
 	}
 }

@@ -43,7 +43,8 @@ func convertTask(keys deviceKeys, task *scheduler.Task, assigned bool) seatlink.
 		Replicas:      task.Replicas,
 		Runs:          task.Runs,
 		Assigned:      assigned,
-		Background:    task.Background,
+		Class:         task.Class,
+		Share:         task.Share,
 		AgeMs:         task.AgeMs,
 	}
 	if isStreamed(task) {

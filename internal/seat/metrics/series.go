@@ -40,10 +40,10 @@ func collectOwners(out output, snapshot *Snapshot) {
 		ownerOut.addGauge("contracted_slots", "Slots in the manifest.", float64(owner.ContractedSlots))
 		ownerOut.addGauge("open_runs", "Assigned, unfinished runs on the owner's workers.", float64(owner.OpenRuns))
 		ownerOut.addGauge("open_jobs", "Open jobs of the owner's devices.", float64(owner.OpenJobs))
-		ownerOut.addFlag("throttled", "1 while the owner's devices get only their steady rate and the spare capacity.", owner.Throttled)
+		ownerOut.addFlag("throttled", "1 while the owner's new jobs are not guaranteed.", owner.Throttled)
 		ownerOut.addGauge("evidence_records", "Evidence records against the owner in the whole log.", float64(owner.EvidenceCount))
 		ownerOut.addCounter("junk_entries_total", "Invalid entries in the owner's blocks.", snapshot.Scheduler.JunkEntries[index])
-		ownerOut.addCounter("surplus_jobs_total", "Jobs of the owner's devices that got only the slots that others left.", snapshot.Scheduler.SurplusJobs[index])
+		ownerOut.addCounter("surplus_jobs_total", "Jobs of the owner's devices that got only the slots that others left.", snapshot.Scheduler.BestEffortJobs[index])
 		ownerOut.addCounter("deferrals_total", "Deferrals of the owner's entries for exceeding its budget.", snapshot.Scheduler.Deferrals[index])
 		for workerOwner, standing := range owner.Standing {
 			cellOut := out.withLabel("device_owner", owner.Name).withLabel("worker_owner", owners[workerOwner].Name)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -62,6 +63,8 @@ type Status struct {
 	Draining bool
 	// KernelRevision is the worker's kernel.Revision.
 	KernelRevision uint16
+	// SlowdownPercent is payload.WorkerStatus.SlowdownPercent.
+	SlowdownPercent uint16
 }
 
 func (*Status) getKind() uint8 { return kindStatus }
@@ -72,6 +75,7 @@ func (s *Status) Code(c *codec.Codec) {
 	c.Uint16(&s.Slots)
 	c.Bool(&s.Draining)
 	c.Uint16(&s.KernelRevision)
+	c.Uint16(&s.SlowdownPercent)
 }
 
 // ReportKind says which entry of the log a Report becomes.
@@ -123,8 +127,9 @@ type Task struct {
 	Runs bool
 	// Assigned is true if the log has just asked for the run, which voids an earlier decline.
 	Assigned bool
-	// Background is true if the log does not count the run as load, so that it must give way to others.
-	Background bool
+	// Class and Share, the weight of the device's owner, decide which runs get the slots.
+	Class priority.Class
+	Share uint32
 	// AgeMs is the log time since the job's assignment.
 	AgeMs uint16
 }
@@ -138,7 +143,8 @@ func (t *Task) Code(c *codec.Codec) {
 	codec.List(c, "replicas", &t.Replicas, maxReplicas, (*record.Endpoint).Code)
 	c.Bool(&t.Runs)
 	c.Bool(&t.Assigned)
-	c.Bool(&t.Background)
+	t.Class.Code(c)
+	c.Uint32(&t.Share)
 	c.Uint16(&t.AgeMs)
 }
 

@@ -1,13 +1,8 @@
-// Package slots shares a worker's slots among device owners.
+// Package slots shares a worker's slots among device owners, and measures their speed.
 //
-// No slot idles while a run waits. A short queue is served in order of arrival, so that the busiest
-// owner does not take all of a burst's delay. In a longer one, a free slot goes to the waiting owner with
-// the fewest runs in progress, and among those to the one that was served least recently. One owner's
-// runs start in order.
-//
-// A *background* run has a late input, or is beyond its owner's rate. It uses only a slot that no other
-// run needs, and is suspended when one does (journal/background-runs.md). It is *promoted* to an
-// ordinary run if its owner has few of them, or before its job could miss the deadline.
+// No slot idles while a run waits. Runs of a higher priority.Class go first, and suspend those of a lower one. Within a
+// class, owners get slots in proportion to their shares, also by suspending each other's runs, and one owner's oldest
+// job goes first. A run becomes guaranteed before its job could miss the deadline. See journal/shares.md.
 package slots
 
 import (
@@ -15,207 +10,199 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// LateInputDelay is the time after its task at which an input is late, unless it is then arriving.
-const LateInputDelay = 150 * time.Millisecond
+// promotionAge is the age of a job from which its waiting runs are guaranteed.
+const promotionAge = 12 * time.Second
 
-// A background run is promoted backgroundWait after its input, but at a job age within these bounds. The log
-// does not count a promoted run as load, so a backlog must have time to drain first.
-const (
-	backgroundWait  = 5 * time.Second
-	minPromotionAge = 12 * time.Second
-	maxPromotionAge = 20 * time.Second
-)
-
-const (
-	// A short queue has at most one run for every slotsPerQueuedRun slots.
-	slotsPerQueuedRun = 6
-	// The runs of one owner that are promoted before their time take one slot in slotsPerPromotedSlot.
-	slotsPerPromotedSlot = 128
-)
-
-// GetShortQueueLength returns how many runs can wait for slotCount slots and still start in order of arrival.
-func GetShortQueueLength(slotCount int) int { return slotCount / slotsPerQueuedRun }
-
-// Entry is a run that waits for a slot or holds one.
+// Entry describes a run that has its input.
 type Entry[T comparable] struct {
 	Run   T
 	Owner record.Owner
+	Class priority.Class
+	// Share is Owner's weight. That of the latest entry applies to all of the owner's runs.
+	Share uint32
 	Cost  time.Duration
-	// AssignedAt is when the job was assigned, and ReadyAt when the run got its input, on the clock of Acquire.
-	AssignedAt, ReadyAt time.Duration
-	Background          bool
+	// AssignedAt is when the job was assigned, on the clock that the Queue's methods get.
+	AssignedAt time.Duration
 }
 
-// getDueAt returns the time from which the entry waits as an ordinary run.
-func (e *Entry[T]) getDueAt() time.Duration {
-	if !e.Background {
-		return e.ReadyAt
-	}
-	return e.AssignedAt + min(max(e.ReadyAt-e.AssignedAt+backgroundWait, minPromotionAge), maxPromotionAge)
+type entry[T comparable] struct {
+	Entry[T]
+	isRunning, isSuspended bool
+	// slotTime is the time for which the run held a slot before resumedAt.
+	slotTime, resumedAt time.Duration
 }
 
-func (e *Entry[T]) isBefore(other *Entry[T]) bool {
-	return cmp.Or(cmp.Compare(e.getDueAt(), other.getDueAt()), cmp.Compare(e.ReadyAt, other.ReadyAt)) < 0
-}
-
-// Queue holds the runs that wait for a slot. It is not safe for concurrent use.
-type Queue[T comparable] struct {
-	slotCount, freeCount int
-	startCount           uint64
-	owners               [record.OwnerCount]ownerQueue[T]
-	// suspended holds at most slotCount waiting runs, which keep their kernel's memory.
-	suspended map[T]struct{}
-}
-
+// ownerQueue holds one owner's runs of one class, each list sorted by AssignedAt.
 type ownerQueue[T comparable] struct {
-	waiting, waitingBackground, runningBackground entryList[T]
-	runningCount                                  int
-	// lastStart is the Queue's startCount at this owner's last start.
-	lastStart       uint64
-	nextPromotionAt time.Duration
+	waiting, running []*entry[T]
+}
+
+// Queue holds the runs that wait for a slot or hold one. It is not safe for concurrent use.
+type Queue[T comparable] struct {
+	slotCount, runningCount, suspendedCount int
+	entries                                 map[T]*entry[T]
+	classes                                 [priority.ClassCount][record.OwnerCount]ownerQueue[T]
+	shares                                  [record.OwnerCount]int64
+	// lastStarts holds the startCount at each owner's last start. It breaks ties.
+	startCount uint64
+	lastStarts [record.OwnerCount]uint64
+	speed      speedMeter
 }
 
 // New returns a Queue with slotCount free slots.
 func New[T comparable](slotCount int) *Queue[T] {
-	return &Queue[T]{slotCount: slotCount, freeCount: slotCount, suspended: map[T]struct{}{}}
+	return &Queue[T]{slotCount: slotCount, entries: map[T]*entry[T]{}}
 }
 
 // Push makes a run wait for a slot.
-func (q *Queue[T]) Push(entry Entry[T]) {
-	if owner := &q.owners[entry.Owner]; entry.Background {
-		owner.waitingBackground.insert(entry)
-	} else {
-		owner.waiting.insert(entry)
+func (q *Queue[T]) Push(added Entry[T]) {
+	e := &entry[T]{Entry: added}
+	q.entries[e.Run], q.shares[e.Owner] = e, int64(max(e.Share, 1))
+	q.linkEntry(e)
+}
+
+// SetClass changes the class of run, if the queue has it.
+func (q *Queue[T]) SetClass(run T, class priority.Class) {
+	if e := q.entries[run]; e != nil {
+		q.unlinkEntry(e)
+		e.Class = class
+		q.linkEntry(e)
 	}
 }
 
-// Remove withdraws a run that waits or is suspended.
-func (q *Queue[T]) Remove(owner record.Owner, run T) {
-	q.owners[owner].waiting.remove(run)
-	q.owners[owner].waitingBackground.remove(run)
-	delete(q.suspended, run)
+// Remove withdraws run, if the queue has it, and frees its slot.
+func (q *Queue[T]) Remove(run T) {
+	if e := q.entries[run]; e != nil {
+		q.unlinkEntry(e)
+		delete(q.entries, run)
+	}
 }
 
-// Acquire takes a slot for the next run, which starts or resumes, if a slot is free and a run waits.
-func (q *Queue[T]) Acquire(now time.Duration) (run T, acquired bool) {
-	var oldest, leastServed, leastServedBackground *ownerQueue[T]
-	waitingCount, promotesEarly := 0, q.allowsEarlyPromotion()
-	for index := range q.owners {
-		owner := &q.owners[index]
-		q.promoteRuns(owner, now, promotesEarly)
-		if len(owner.waiting) > 0 {
-			waitingCount += len(owner.waiting)
-			leastServed = pickLessServed(leastServed, owner)
-			if oldest == nil || owner.waiting[0].ReadyAt < oldest.waiting[0].ReadyAt {
-				oldest = owner
+// Complete is Remove for a run that has its output, whose time is then a sample of the worker's speed.
+func (q *Queue[T]) Complete(run T, now time.Duration) {
+	e := q.entries[run]
+	q.speed.addSample(now, e.getSlotTime(now), e.Cost)
+	q.Remove(run)
+}
+
+// Schedule gives the slots to the runs that should have them. It calls suspend for each run that loses its slot, and
+// start for each that gets one. Neither may call the Queue.
+func (q *Queue[T]) Schedule(now time.Duration, start, suspend func(T)) {
+	for len(q.entries) > q.runningCount {
+		q.promoteOldRuns(now)
+		next := q.findNextRun()
+		if q.runningCount == q.slotCount {
+			victim := q.findVictim(next, now)
+			if victim == nil {
+				return
 			}
-		} else if len(owner.waitingBackground) > 0 {
-			leastServedBackground = pickLessServed(leastServedBackground, owner)
+			q.setRunning(victim, false, now)
+			suspend(victim.Run)
+		}
+		q.setRunning(next, true, now)
+		q.startCount++
+		q.lastStarts[next.Owner] = q.startCount
+		start(next.Run)
+	}
+}
+
+func (q *Queue[T]) promoteOldRuns(now time.Duration) {
+	for class := priority.BestEffort; class < priority.ClassCount; class++ {
+		for owner := range record.OwnerCount {
+			for queue := &q.classes[class][owner]; len(queue.waiting) > 0 && queue.waiting[0].isOld(now); {
+				q.SetClass(queue.waiting[0].Run, priority.Guaranteed)
+			}
 		}
 	}
-	var next Entry[T]
-	switch {
-	case q.freeCount == 0 || waitingCount == 0 && leastServedBackground == nil:
-		return run, false
-	case waitingCount > GetShortQueueLength(q.slotCount):
-		next = leastServed.waiting.removeFirst()
-	case waitingCount > 0:
-		next = oldest.waiting.removeFirst()
-	default:
-		next = leastServedBackground.waitingBackground.removeFirst()
-		leastServedBackground.runningBackground.insert(next)
-	}
-	delete(q.suspended, next.Run)
-	q.freeCount--
-	q.startCount++
-	q.owners[next.Owner].runningCount++
-	q.owners[next.Owner].lastStart = q.startCount
-	return next.Run, true
 }
 
-// countWaitingRuns counts the ordinary runs that wait.
-func (q *Queue[T]) countWaitingRuns() (count int) {
-	for index := range q.owners {
-		count += len(q.owners[index].waiting)
-	}
-	return count
+// compareUsage compares the slots for each unit of share of two runs' owners, if a's had aExtra more and b's bExtra more.
+func (q *Queue[T]) compareUsage(a *entry[T], aExtra int, b *entry[T], bExtra int) int {
+	aCount, bCount := len(q.classes[a.Class][a.Owner].running)+aExtra, len(q.classes[b.Class][b.Owner].running)+bExtra
+	return cmp.Compare(int64(aCount)*q.shares[b.Owner], int64(bCount)*q.shares[a.Owner])
 }
 
-// allowsEarlyPromotion is false for a worker of a few slots, unless ordinary runs have a backlog. A promoted run
-// blocks a slot that the log counts as free, and there the next run would wait for much of its cost.
-func (q *Queue[T]) allowsEarlyPromotion() bool {
-	return GetShortQueueLength(q.slotCount) > 0 || q.freeCount > 0 && q.countWaitingRuns() > q.freeCount
-}
-
-func (q *Queue[T]) promoteRuns(owner *ownerQueue[T], now time.Duration, promotesEarly bool) {
-	for len(owner.waitingBackground) > 0 && (now >= owner.waitingBackground[0].getDueAt() || promotesEarly && now >= owner.nextPromotionAt) {
-		entry := owner.waitingBackground.removeFirst()
-		entry.Background = false
-		owner.waiting.insert(entry)
-		owner.nextPromotionAt = now + entry.Cost*slotsPerPromotedSlot/time.Duration(q.slotCount)
-	}
-}
-
-func pickLessServed[T comparable](best, candidate *ownerQueue[T]) *ownerQueue[T] {
-	if best == nil || cmp.Or(cmp.Compare(candidate.runningCount, best.runningCount), cmp.Compare(candidate.lastStart, best.lastStart)) < 0 {
-		return candidate
-	}
-	return best
-}
-
-// Preempt frees a slot for an ordinary run that has none, and returns the run that the caller must suspend:
-// the newest background run of the owner with the most. That run waits again.
-func (q *Queue[T]) Preempt() (run T, found bool) {
-	victim := &q.owners[0]
-	for index := range q.owners {
-		if owner := &q.owners[index]; len(owner.runningBackground) > len(victim.runningBackground) {
-			victim = owner
+// findNextRun returns the oldest waiting run of the owner with the least usage in the highest class. One must wait.
+func (q *Queue[T]) findNextRun() (next *entry[T]) {
+	for class := 0; next == nil; class++ {
+		for owner := range record.OwnerCount {
+			waiting := q.classes[class][owner].waiting
+			if len(waiting) > 0 && (next == nil || cmp.Or(q.compareUsage(waiting[0], 0, next, 0), cmp.Compare(q.lastStarts[owner], q.lastStarts[next.Owner])) < 0) {
+				next = waiting[0]
+			}
 		}
 	}
-	if q.countWaitingRuns() <= q.freeCount || len(victim.runningBackground) == 0 || len(q.suspended) == q.slotCount {
-		return run, false
+	return next
+}
+
+// findVictim returns the run that next may suspend, or nil: the newest of the owner with the most usage in the lowest
+// class. A suspended run keeps its kernel's memory, so there are at most two for each slot. The second is kept for
+// guaranteed runs, and for preemption across classes.
+func (q *Queue[T]) findVictim(next *entry[T], now time.Duration) (victim *entry[T]) {
+	for class := int(priority.Penalized); victim == nil && class >= int(next.Class); class-- {
+		for owner := range record.OwnerCount {
+			running := q.classes[class][owner].running
+			if len(running) == 0 {
+				continue
+			}
+			if newest := running[len(running)-1]; !newest.isOld(now) && (victim == nil || q.compareUsage(newest, -1, victim, -1) > 0) {
+				victim = newest
+			}
+		}
 	}
-	entry := victim.runningBackground[len(victim.runningBackground)-1]
-	q.Release(entry.Owner, entry.Run)
-	q.Push(entry)
-	q.suspended[entry.Run] = struct{}{}
-	return entry.Run, true
+	if victim == nil || victim.Class == next.Class && q.compareUsage(next, 1, victim, -1) > 0 {
+		return nil
+	}
+	if q.suspendedCount < q.slotCount || next.Class == priority.Guaranteed && victim.Class != next.Class && q.suspendedCount < 2*q.slotCount {
+		return victim
+	}
+	return nil
 }
 
-// Demote makes a run that holds a slot a background run.
-func (q *Queue[T]) Demote(entry Entry[T]) { q.owners[entry.Owner].runningBackground.insert(entry) }
-
-// Release frees the slot that Acquire took for a run of owner.
-func (q *Queue[T]) Release(owner record.Owner, run T) {
-	q.freeCount++
-	q.owners[owner].runningCount--
-	q.owners[owner].runningBackground.remove(run)
+func (q *Queue[T]) setRunning(e *entry[T], isRunning bool, now time.Duration) {
+	q.unlinkEntry(e)
+	e.slotTime, e.resumedAt = e.getSlotTime(now), now
+	e.isRunning, e.isSuspended = isRunning, !isRunning
+	q.linkEntry(e)
 }
 
-// entryList is sorted by Entry.isBefore.
-type entryList[T comparable] []Entry[T]
+// countEntry adds delta to the count of e's state, and returns the list for that state.
+func (q *Queue[T]) countEntry(e *entry[T], delta int) *[]*entry[T] {
+	queue := &q.classes[e.Class][e.Owner]
+	if e.isRunning {
+		q.runningCount += delta
+		return &queue.running
+	}
+	if e.isSuspended {
+		q.suspendedCount += delta
+	}
+	return &queue.waiting
+}
 
-func (l *entryList[T]) insert(entry Entry[T]) {
-	index := len(*l)
-	for index > 0 && entry.isBefore(&(*l)[index-1]) {
+func (q *Queue[T]) linkEntry(e *entry[T]) {
+	list := q.countEntry(e, 1)
+	index := len(*list)
+	for index > 0 && e.AssignedAt < (*list)[index-1].AssignedAt {
 		index--
 	}
-	*l = slices.Insert(*l, index, entry)
+	*list = slices.Insert(*list, index, e)
 }
 
-func (l *entryList[T]) removeFirst() (first Entry[T]) {
-	first, (*l)[0] = (*l)[0], first
-	if len(*l) == 1 {
-		*l = (*l)[:0] // Keeps the array, so that an uncontended Push allocates nothing.
-	} else {
-		*l = (*l)[1:]
+func (q *Queue[T]) unlinkEntry(e *entry[T]) {
+	list := q.countEntry(e, -1)
+	index := slices.Index(*list, e)
+	*list = slices.Delete(*list, index, index+1)
+}
+
+func (e *entry[T]) isOld(now time.Duration) bool { return now-e.AssignedAt >= promotionAge }
+
+func (e *entry[T]) getSlotTime(now time.Duration) time.Duration {
+	if e.isRunning {
+		return e.slotTime + now - e.resumedAt
 	}
-	return first
-}
-
-func (l *entryList[T]) remove(run T) {
-	*l = slices.DeleteFunc(*l, func(entry Entry[T]) bool { return entry.Run == run })
+	return e.slotTime
 }

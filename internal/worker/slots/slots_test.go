@@ -1,6 +1,7 @@
 package slots_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -8,98 +9,151 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 type run struct {
 	owner record.Owner
+	class priority.Class
 	id    int
 }
 
-// newEntry returns a timely run that became ready at its id.
-func newEntry(r run) slots.Entry[run] {
-	return slots.Entry[run]{Run: r, Owner: r.owner, ReadyAt: time.Duration(r.id)}
+// fixture does what a worker does, and tracks which runs hold a slot. Owner 0 has a share of 3, and the others of 1.
+type fixture struct {
+	*slots.Queue[run]
+	now                time.Duration
+	open               []run
+	lastID             int
+	running, suspended map[run]bool
 }
 
-func TestQueueIsWorkConservingAndFair(t *testing.T) {
+func newFixture(slotCount int) *fixture {
+	return &fixture{Queue: slots.New[run](slotCount), running: map[run]bool{}, suspended: map[run]bool{}}
+}
+
+func (f *fixture) scheduleRuns() {
+	f.Schedule(f.now, func(r run) {
+		f.running[r] = true
+		delete(f.suspended, r)
+	}, func(r run) {
+		f.suspended[r] = true
+		delete(f.running, r)
+	})
+}
+
+// pushRuns adds runs with a cost of 1 s, and returns the last.
+func (f *fixture) pushRuns(count int, owner record.Owner, class priority.Class) (last run) {
+	for range count {
+		f.lastID++
+		last = run{owner, class, f.lastID}
+		f.open = append(f.open, last)
+		f.Push(slots.Entry[run]{Run: last, Owner: owner, Class: class, Share: uint32(max(3-2*int(owner), 1)), Cost: time.Second, AssignedAt: f.now})
+		f.scheduleRuns()
+	}
+	return last
+}
+
+func (f *fixture) removeRun(r run) {
+	f.Remove(r)
+	f.open = slices.DeleteFunc(f.open, func(other run) bool { return other == r })
+	delete(f.running, r)
+	delete(f.suspended, r)
+	f.scheduleRuns()
+}
+
+func (f *fixture) countRunning() (counts [3]int) {
+	for r := range f.running {
+		counts[r.owner]++
+	}
+	return counts
+}
+
+func TestQueueIsWorkConservingAndOrderedByClass(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		slotCount := rapid.IntRange(1, 11).Draw(t, "slots")
-		queue := slots.New[run](slotCount)
-		var waiting, running []run
-		var runningCounts [record.OwnerCount]int
-		lastID := 0
-		removeAny := func(t *rapid.T, runs *[]run) run {
-			if len(*runs) == 0 {
-				t.Skip("no run")
-			}
-			index := rapid.IntRange(0, len(*runs)-1).Draw(t, "index")
-			removed := (*runs)[index]
-			*runs = slices.Delete(*runs, index, index+1)
-			return removed
-		}
+		slotCount := rapid.IntRange(1, 6).Draw(t, "slots")
+		f := newFixture(slotCount)
 		t.Repeat(map[string]func(*rapid.T){
 			"push": func(t *rapid.T) {
-				lastID++
-				next := run{record.Owner(rapid.IntRange(0, 2).Draw(t, "owner")), lastID}
-				waiting = append(waiting, next)
-				queue.Push(newEntry(next))
+				f.pushRuns(rapid.IntRange(1, 4).Draw(t, "count"), record.Owner(rapid.IntRange(0, 2).Draw(t, "owner")), priority.Class(rapid.IntRange(0, 2).Draw(t, "class")))
 			},
 			"remove": func(t *rapid.T) {
-				removed := removeAny(t, &waiting)
-				queue.Remove(removed.owner, removed)
-			},
-			"release": func(t *rapid.T) {
-				released := removeAny(t, &running)
-				runningCounts[released.owner]--
-				queue.Release(released.owner, released)
-			},
-			"acquire": func(t *rapid.T) {
-				next, acquired := queue.Acquire(0)
-				require.Equal(t, len(waiting) > 0 && len(running) < slotCount, acquired)
-				if !acquired {
-					return
+				if len(f.open) == 0 {
+					t.Skip("no run")
 				}
-				for _, other := range waiting {
-					require.LessOrEqual(t, runningCounts[next.owner], runningCounts[other.owner])
+				f.removeRun(rapid.SampledFrom(f.open).Draw(t, "run"))
+			},
+			"": func(t *rapid.T) {
+				require.Len(t, f.running, min(len(f.open), slotCount))
+				require.LessOrEqual(t, len(f.suspended), 2*slotCount)
+				for _, waiting := range f.open {
+					for running := range f.running {
+						require.True(t, f.running[waiting] || running.class <= waiting.class || len(f.suspended) >= slotCount, "%v waits for %v", waiting, running)
+					}
 				}
-				index := slices.IndexFunc(waiting, func(other run) bool { return other.owner == next.owner })
-				require.Equal(t, waiting[index], next)
-				waiting, running = slices.Delete(waiting, index, index+1), append(running, next)
-				runningCounts[next.owner]++
 			},
 		})
 	})
 }
 
-func TestOnlyAShortQueueIsServedInOrderOfArrival(t *testing.T) {
-	const slotCount = 18
-	queue := slots.New[run](slotCount)
-	for range slotCount {
-		queue.Push(newEntry(run{owner: 3}))
-		queue.Acquire(0)
-	}
-	for id, owner := range []record.Owner{3, 0, 5, 3, 1} {
-		queue.Push(newEntry(run{owner, id}))
-	}
-	var ids []int
-	for range 5 {
-		queue.Release(3, run{owner: 3})
-		next, _ := queue.Acquire(0)
-		ids = append(ids, next.id)
-	}
-	require.Equal(t, []int{1, 4, 0, 2, 3}, ids)
+func TestOwnersOfOneClassGetSlotsByWeight(t *testing.T) {
+	f := newFixture(10)
+	f.pushRuns(20, 1, priority.BestEffort)
+	require.Equal(t, [3]int{0, 10, 0}, f.countRunning())
+	f.pushRuns(20, 2, priority.BestEffort)
+	require.Equal(t, [3]int{0, 5, 5}, f.countRunning())
+	f.pushRuns(20, 0, priority.BestEffort)
+	require.Equal(t, 5, f.countRunning()[0], "10 runs are suspended")
+	f.removeRun(f.open[0])
+	f.removeRun(f.open[19])
+	require.Equal(t, [3]int{6, 2, 2}, f.countRunning())
+	f.pushRuns(10, 2, priority.Guaranteed)
+	require.Equal(t, [3]int{0, 0, 10}, f.countRunning())
 }
 
-func TestOwnersAlternateOnOneSlot(t *testing.T) {
-	queue := slots.New[run](1)
-	for id, owner := range []record.Owner{0, 0, 0, 3, 3, 5} {
-		queue.Push(newEntry(run{owner, id}))
+func TestOldRunBecomesGuaranteed(t *testing.T) {
+	for age, isPromoted := range map[time.Duration]bool{11 * time.Second: false, 12 * time.Second: true} {
+		f := newFixture(1)
+		first, penalized := f.pushRuns(1, 0, priority.Guaranteed), f.pushRuns(1, 1, priority.Penalized)
+		f.now = age
+		f.pushRuns(1, 0, priority.Guaranteed)
+		f.removeRun(first)
+		require.Equal(t, isPromoted, f.running[penalized])
 	}
-	var order []record.Owner
-	for next, acquired := queue.Acquire(0); acquired; next, acquired = queue.Acquire(0) {
-		order = append(order, next.owner)
-		queue.Release(next.owner, next)
+}
+
+func TestDemotedRunLosesItsSlot(t *testing.T) {
+	f := newFixture(1)
+	first, second := f.pushRuns(1, 0, priority.Guaranteed), f.pushRuns(1, 1, priority.Guaranteed)
+	f.SetClass(first, priority.BestEffort)
+	f.scheduleRuns()
+	require.Equal(t, []run{second}, slices.Collect(maps.Keys(f.running)))
+}
+
+func (f *fixture) completeRunAfter(r run, duration time.Duration) (hasChanged bool) {
+	f.now += duration
+	f.Complete(r, f.now)
+	f.removeRun(r)
+	return f.UpdateSlowdown(f.now)
+}
+
+func TestSlowdownCountsOnlyTimeInASlot(t *testing.T) {
+	f := newFixture(1)
+	preempted := f.pushRuns(1, 1, priority.BestEffort)
+	require.False(t, f.completeRunAfter(f.pushRuns(1, 0, priority.Guaranteed), time.Second))
+	require.False(t, f.completeRunAfter(preempted, time.Second))
+
+	slow := f.pushRuns(1, 0, priority.Guaranteed)
+	f.now += 4 * time.Second
+	require.True(t, f.UpdateSlowdown(f.now), "a slow run counts before it completes")
+	require.False(t, f.completeRunAfter(slow, 0))
+	for range 20 {
+		require.False(t, f.completeRunAfter(f.pushRuns(1, 2, priority.Guaranteed), time.Millisecond), "rejected inputs are no speed")
 	}
-	require.Equal(t, []record.Owner{0, 3, 5, 0, 3, 0}, order)
+	require.InDelta(t, 400, f.GetSlowdownPercent(), 30)
+
+	f.now += 10 * time.Second
+	require.True(t, f.completeRunAfter(f.pushRuns(1, 0, priority.Guaranteed), time.Second))
+	require.Zero(t, f.GetSlowdownPercent(), "one run corrects an idle worker")
 }

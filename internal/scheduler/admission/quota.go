@@ -1,0 +1,157 @@
+package admission
+
+import (
+	"github.com/kaldmark-port/tallyport/internal/priority"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// An owner's reserve, which is never lent, holds reserveMs of its share. A stalled job holds no slot, so its cost
+	// counts over stalledDivisor.
+	reserveMs      = 3000
+	stalledDivisor = 3
+	// Beyond it, an owner borrows while the fleet has less than poolMs of work for each slot. A run counts for at
+	// most maxCountedMs, so that long runs can fill the slots too.
+	poolMs       = 1500
+	maxCountedMs = 1000
+	// toleratedSlowdownPercent is the slowdown up to which the pool fills every slot. Slower slots probably share cores.
+	toleratedSlowdownPercent = 200
+	// inputBytesPerSlot bounds the open inputs, in a reserve and in the pool.
+	inputBytesPerSlot = 4 << 20
+	// baseJobCount, the slots and an owner's certified jobs per second bound its open jobs, which may have no cost.
+	baseJobCount = 4096
+	// A device holds at most deviceFactor times what remains free, so it never locks out its owner's other devices.
+	deviceFactor = 4
+	// An entry seat admits up to entryPercent of the limits, to leave room for what other seats admit meanwhile.
+	entryPercent = 88
+
+	// A fleet of at most smallOwnerSlots for each owner may be one machine, so its free slots prove nothing. It starts
+	// with slowStartCostMs of open cost, which takes two cores 16 s, and may open as much as it has lately certified.
+	smallOwnerSlots = 8
+	slowStartCostMs = 10_500
+	// The same holds for any fleet from a slowdown of oversubscribedPercent. A job then counts for at least
+	// minCostMsPerPercent for each percent beyond toleratedSlowdownPercent.
+	oversubscribedPercent = 800
+	minCostMsPerPercent   = 4
+)
+
+const (
+	minRetryAfterMs = 50
+	maxRetryAfterMs = 5000
+	// noCapacityRetryAfterMs applies while fewer than record.VoteQuorum owners have a worker.
+	noCapacityRetryAfterMs = 250
+)
+
+// Query is one admission test. It describes the work before the new job, so a job of any size fits an empty reserve.
+type Query struct {
+	Owner record.Owner
+	// Device is the device's open and pending work.
+	Device Work
+	// Loads holds the runs on the workers of Accounts.Capacity.
+	Loads fleet.Loads
+	// Pending is nil in the log. An entry seat passes its work that is not yet ordered, by device owner.
+	Pending *[record.OwnerCount]Work
+}
+
+func (q *Query) getPending(owner record.Owner) Work {
+	if q.Pending == nil {
+		return Work{}
+	}
+	return q.Pending[owner]
+}
+
+// hasRoom reports whether a device that holds deviceAmount of usedAmount may take more of limit.
+func (q *Query) hasRoom(deviceAmount, usedAmount, limit int64) bool {
+	if q.Pending != nil {
+		limit = limit * entryPercent / 100
+	}
+	return deviceAmount < deviceFactor*(limit-usedAmount)
+}
+
+// Check returns whether the next job of the query's device is admitted, or else when to retry.
+func (a *Accounts) Check(query *Query) (retryAfterMs uint32, admitted bool) {
+	if a.Capacity.OwnerSlots == 0 {
+		return noCapacityRetryAfterMs, false
+	}
+	account := &a.Owners[query.Owner]
+	open := account.Open.Add(query.getPending(query.Owner))
+	maxJobCount := baseJobCount + a.Capacity.Slots + account.certifiedJobCount/certifiedWindowSeconds
+	fitsReserve := query.hasRoom(query.Device.CostMs, open.CostMs-account.Stalled.CostMs*(stalledDivisor-1)/stalledDivisor, account.getReserveCostMs()) &&
+		query.hasRoom(query.Device.InputBytes, open.InputBytes, account.slots*inputBytesPerSlot)
+	if query.hasRoom(query.Device.JobCount, open.JobCount, maxJobCount) && (fitsReserve || a.canBorrow(query)) && a.fitsSlowStart(query) {
+		return 0, true
+	}
+	// In that time the owner's share serves a sixteenth of its backlog, and an idle fleet less than half.
+	return uint32(min(max(open.CostMs*1000/(16*account.rateMs), minRetryAfterMs), maxRetryAfterMs)), false
+}
+
+func (a *Account) getReserveCostMs() int64 { return max(a.rateMs*reserveMs/1000, minBurstCostMs/2) }
+
+// LacksInputs reports whether the owner's stalled jobs fill half its reserve, and exceed a third of its recently certified cost.
+func (a *Account) LacksInputs() bool {
+	return a.Stalled.CostMs > max(a.getReserveCostMs()/2, a.certifiedCostMs/3)
+}
+
+// canBorrow reports whether the pool has room for the query's owner and device.
+func (a *Accounts) canBorrow(query *Query) bool {
+	loads, inputBytes := query.Loads, int64(0)
+	for owner := range record.Owner(record.OwnerCount) {
+		account, pending := &a.Owners[owner], query.getPending(owner)
+		loads[account.getClassAfter(pending)].Add(convertWork(pending))
+		inputBytes += account.Open.InputBytes - account.Stalled.InputBytes + pending.InputBytes
+	}
+	account, pending := &a.Owners[query.Owner], query.getPending(query.Owner)
+	class, deviceMs, ownMs := account.getClassAfter(pending), countPoolMs(convertWork(query.Device)), countPoolMs(convertWork(account.Open.Add(pending)))
+	limitMs := a.Capacity.Slots * poolMs * toleratedSlowdownPercent / max(a.Capacity.SlowdownPercent, toleratedSlowdownPercent)
+	if account.LacksInputs() || !query.hasRoom(0, ownMs, 2*limitMs) || !query.hasRoom(query.Device.InputBytes, inputBytes, a.Capacity.Slots*inputBytesPerSlot) {
+		return false
+	}
+	// The job would preempt lower classes. A run of a higher one counts in full whatever its cost, because another will follow it.
+	limitMs -= (loads.SumThrough(class).RunCount - loads[class].RunCount) * maxCountedMs
+	if class == priority.Penalized {
+		return query.hasRoom(deviceMs, ownMs, limitMs/penalizedDivisor)
+	}
+	// Other owners' runs may lack their inputs. An owner whose own jobs hardly queue has shown that there is room.
+	servedMs := account.certifiedCostMs * record.VoteQuorum * poolMs / (1000 * certifiedWindowSeconds)
+	return query.hasRoom(deviceMs, countPoolMs(loads[class]), limitMs) || query.hasRoom(deviceMs, ownMs, servedMs)
+}
+
+// MayShareCores reports whether the slots are so slow that further runs probably slow down the others.
+func (c Capacity) MayShareCores() bool { return c.SlowdownPercent > toleratedSlowdownPercent }
+
+func convertWork(work Work) fleet.Load {
+	return fleet.Load{RunCount: work.JobCount * record.VoteQuorum, CostMs: work.CostMs * record.VoteQuorum}
+}
+
+func countPoolMs(load fleet.Load) int64 { return min(load.CostMs, load.RunCount*maxCountedMs) }
+
+// fitsSlowStart limits a fleet that may share cores to what it has lately certified. For an owner with little
+// open work, each other counts for at most a third of the limit, so that two of them cannot fill it.
+func (a *Accounts) fitsSlowStart(query *Query) bool {
+	if a.Capacity.OwnerSlots > smallOwnerSlots && a.Capacity.SlowdownPercent < oversubscribedPercent {
+		return true
+	}
+	var limitMs, openMs int64
+	for index := range a.Owners {
+		limitMs += a.Owners[index].certifiedCostMs
+	}
+	limitMs = max(limitMs, slowStartCostMs)
+	// On shared cores, even a short job slows a long one down, which must have time for a second run.
+	minCostMs := max(a.Capacity.SlowdownPercent-toleratedSlowdownPercent, 0) * minCostMsPerPercent
+	if a.Capacity.MayShareCores() {
+		limitMs /= 2
+	}
+	var costsMs [record.OwnerCount]int64
+	for owner := range record.Owner(record.OwnerCount) {
+		open := a.Owners[owner].Open.Add(query.getPending(owner))
+		costsMs[owner] = max(open.CostMs, open.JobCount*minCostMs)
+	}
+	for _, costMs := range costsMs {
+		if costsMs[query.Owner] < limitMs/record.OwnerCount {
+			costMs = min(costMs, limitMs/3)
+		}
+		openMs += costMs
+	}
+	return query.hasRoom(0, openMs, limitMs)
+}

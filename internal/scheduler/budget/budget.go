@@ -1,0 +1,89 @@
+// Package budget limits the work that one author's blocks cause at every seat.
+package budget
+
+import (
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Each author has two buckets, which refill at these rates and hold one second's worth.
+const (
+	requestUnitsPerMs = 200
+	voteUnitsPerMs    = 400
+	// maxSpentUnits bounds an author's debt to a few seconds.
+	maxSpentUnits = 800_000
+)
+
+// The prices of entries. One that has its effect costs 1 unless it is listed here.
+const (
+	IgnoredEntryUnits = 8
+	// IgnoredVoteBytesPerUnit prices the ledger space of a vote that does not count.
+	IgnoredVoteBytesPerUnit = 16
+	// SignatureUnits is the price of a section's first signature check.
+	SignatureUnits    = 4
+	KeyChangeUnits    = 50
+	WorkerStatusUnits = 20
+	// SweptJobsPerUnit prices the scan of all open jobs after a busy worker is reported down.
+	SweptJobsPerUnit = 4
+	EvidenceUnits    = 2000
+	JunkUnits        = 20_000
+	JunkEntryUnits   = 200
+)
+
+// An entry seat that is short of budget refuses the devices of an owner whose submissions the log
+// keeps skipping, so that they cannot spend the budget that other devices need.
+const (
+	skipDecayPerMs = 2
+	maxSkipCount   = 2000
+)
+
+// Bucket counts spent units. A section is taken whole while any budget is left, so a bucket can go into debt.
+type Bucket struct {
+	spentUnits int64
+}
+
+// ChargeUnits spends units.
+func (b *Bucket) ChargeUnits(units int) { b.spentUnits = min(b.spentUnits+int64(units), maxSpentUnits) }
+
+// Budget is that of one author.
+type Budget struct {
+	// Requests pays for submissions, enrollments and evidence; Votes for all other entries.
+	Requests, Votes Bucket
+	// skipCounts holds the recently skipped submissions of each device owner.
+	skipCounts [record.OwnerCount]int64
+}
+
+// Code lists the fields.
+func (b *Budget) Code(c *codec.Codec) {
+	c.Int64(&b.Requests.spentUnits)
+	c.Int64(&b.Votes.spentUnits)
+	for index := range b.skipCounts {
+		c.Int64(&b.skipCounts[index])
+	}
+}
+
+// RefillBuckets applies stepMs of log time.
+func (b *Budget) RefillBuckets(stepMs int64) {
+	b.Requests.spentUnits = max(b.Requests.spentUnits-stepMs*requestUnitsPerMs, 0)
+	b.Votes.spentUnits = max(b.Votes.spentUnits-stepMs*voteUnitsPerMs, 0)
+	for index := range b.skipCounts {
+		b.skipCounts[index] = max(b.skipCounts[index]-stepMs*skipDecayPerMs, 0)
+	}
+}
+
+// AllowsRequests reports whether Requests has units left.
+func (b *Budget) AllowsRequests() bool { return b.Requests.spentUnits < 1000*requestUnitsPerMs }
+
+// AllowsVotes reports whether Votes has units left.
+func (b *Budget) AllowsVotes() bool { return b.Votes.spentUnits < 1000*voteUnitsPerMs }
+
+// ChargeSkip charges for a submission of deviceOwner that started no job.
+func (b *Budget) ChargeSkip(deviceOwner record.Owner) {
+	b.Requests.ChargeUnits(IgnoredEntryUnits)
+	b.skipCounts[deviceOwner] = min(b.skipCounts[deviceOwner]+1, maxSkipCount)
+}
+
+// IsDrainedBy reports whether the author should refuse the devices of deviceOwner.
+func (b *Budget) IsDrainedBy(deviceOwner record.Owner) bool {
+	return b.Requests.spentUnits > 1000*requestUnitsPerMs/2 && b.skipCounts[deviceOwner] > maxSkipCount*3/4
+}

@@ -1,0 +1,78 @@
+package scheduler_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+func TestTailStaysFlatUnderPulses(t *testing.T) {
+	t.Parallel()
+	const workerCount, durationMs, fromMs, measuredMs = 70, 16_000, 2000, 4000
+	pulses := fault{behavior: floodJobs, owners: attackers, fromMs: measuredMs, amount: 6, costMs: 250, periodMs: 4000, onMs: 100}
+	for name, faults := range map[string][]fault{
+		"alone":    {pulses},
+		"withhold": {pulses, {behavior: withhold, owners: attackers, fromMs: fromMs}},
+		"silence":  {pulses, {behavior: killOwner, owners: attackers, fromMs: fromMs}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := runModel(t, newPeakScenario(workerCount, durationMs, 1.2, faults...))
+			requireAllCertified(t, r)
+			require.Zero(t, r.refusalCount)
+			require.LessOrEqual(t, r.getPercentileMs(99, measuredMs), 150)
+			for owner := range record.Owner(record.OwnerCount) {
+				require.Equal(t, owner == attackers[0] || owner == attackers[1], r.stats.BestEffortJobs[owner] > 0, "owner %d", owner)
+			}
+		})
+	}
+}
+
+func TestTailStaysFlatUnderAGrowingFlood(t *testing.T) {
+	t.Parallel()
+	const workerCount, durationMs, fromMs = 70, 60_000, 4000
+	r := runModel(t, newPeakScenario(workerCount, durationMs, 1.2, listRampFaults(fromMs, 6000, 90)...))
+	requireAllCertified(t, r)
+	require.Zero(t, r.refusalCount)
+	require.LessOrEqual(t, r.getPercentileMs(99, fromMs), 150)
+	require.Zero(t, r.stats.BestEffortJobs[0])
+	require.Equal(t, r.stats.Assignments, r.stats.Outcomes[record.StatusCertified], "the best-effort jobs are certified too")
+}
+
+// Slow seats keep many runs in transit.
+func TestOwnerWithASlowSeatIsNotRefused(t *testing.T) {
+	t.Parallel()
+	for _, delayMs := range []int{200, 900} {
+		s := newMatrixScenario(30_000, fault{behavior: delayBlocks, owners: []record.Owner{0, 3}, fromMs: 10_000, amount: delayMs})
+		s.getCostMs, s.getRate = func(*rand.Rand) int { return 1000 }, func(int) float64 { return 250 }
+		r := runModel(t, s)
+		requireAllCertified(t, r)
+		require.Zero(t, r.refusalCount+r.byzantineRefusalCount)
+	}
+}
+
+// The burst exceeds five owners' slots, unless the jobs of the other two give way.
+func TestJobsOfDistrustedOwnersGiveWayInABurst(t *testing.T) {
+	t.Parallel()
+	const workerCount, durationMs, measuredMs = 70, 10_000, 4000
+	faultFreeMs := runModel(t, newPeakScenario(workerCount, durationMs, 1.4)).getPercentileMs(99, measuredMs)
+	r := runModel(t, newPeakScenario(workerCount, durationMs, 1.4, fault{behavior: withhold, owners: attackers, fromMs: 2000}))
+	requireAllCertified(t, r)
+	require.Zero(t, r.stats.Outcomes[record.StatusDeadlineExceeded], "their own jobs are certified too")
+	require.LessOrEqual(t, r.getPercentileMs(99, measuredMs), faultFreeMs*3/2)
+}
+
+func TestTailStaysFlatAfterTheBusiestOwnerRestarts(t *testing.T) {
+	t.Parallel()
+	const workerCount, durationMs, restartMs = 70, 30_000, 13_000
+	faultFreeMs := runModel(t, newPeakScenario(workerCount, durationMs, 1.2)).getPercentileMs(99, restartMs)
+	r := runModel(t, newPeakScenario(workerCount, durationMs, 1.2,
+		fault{behavior: slowOwner, owners: []record.Owner{0}, fromMs: 9500, untilMs: 10_000, amount: 10},
+		fault{behavior: killOwner, owners: []record.Owner{0}, fromMs: 10_000, untilMs: restartMs}))
+	requireAllCertified(t, r)
+	require.Zero(t, r.refusalCount)
+	require.LessOrEqual(t, r.getPercentileMs(99, restartMs), faultFreeMs*3/2)
+}

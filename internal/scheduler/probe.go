@@ -1,0 +1,54 @@
+package scheduler
+
+import (
+	"github.com/kaldmark-port/tallyport/internal/priority"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// One job in probeInterval gets a probe. A job with a run that queues for over loadGraceMs counts as queuedJobWeight
+// jobs, so that workers return to use sooner while the fleet needs them.
+const (
+	probeInterval   = 96
+	queuedJobWeight = 8
+)
+
+// prober spaces one device owner's probes, and rotates them over the worker owners.
+type prober struct {
+	jobCount  int64
+	lastOwner record.Owner
+}
+
+// addProbe gives some jobs a further run, which they do not wait for, on a worker that placement avoids. That keeps its
+// owner's score, its late runs and its measured speed current.
+func (t *tracker) addProbe(j *job) {
+	p, weight := &t.probers[j.DeviceOwner], int64(1)
+	for r := range j.iteratePendingRuns {
+		if r.waitMs > loadGraceMs && j.Class != priority.Penalized {
+			weight = queuedJobWeight
+		}
+	}
+	if p.jobCount += weight; p.jobCount < probeInterval {
+		return
+	}
+	p.jobCount = 0
+	for range record.OwnerCount {
+		p.lastOwner = (p.lastOwner + 1) % record.OwnerCount
+		if w := t.findAvoidedWorker(j, p.lastOwner); w != nil {
+			r := t.startRun(j, w, addedRunDelayMs)
+			r.isAwaited, r.isProbe, r.outlivesJob = false, true, true
+			t.recordExtension(j, record.ReasonShadow, []record.Endpoint{*w.Endpoint})
+			return
+		}
+	}
+}
+
+func (t *tracker) findAvoidedWorker(j *job, owner record.Owner) *fleet.Worker {
+	if !j.isUnassigned(owner) || t.fleet[owner].IsSilent {
+		return nil
+	}
+	return t.fleet[owner].FindNear(j.Position, func(w *fleet.Worker) bool {
+		isSlowAndIdle := w.SlowdownPercent > 100 && w.PendingCount == 0
+		return w.Accepts(&j.Demand) && (j.PenaltiesMs[owner] > 0 || w.IsStraggler(j.DeviceOwner) || isSlowAndIdle)
+	})
+}

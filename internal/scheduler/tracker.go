@@ -1,0 +1,159 @@
+package scheduler
+
+import (
+	"math"
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/internal/priority"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/reputation"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// tracker takes each job from its assignment to its outcome. It keeps the open work, the load and the counts of overdue
+// runs in the other parts equal to what its jobs imply. It knows nothing of blocks, budgets or signatures.
+type tracker struct {
+	clock               *logClock
+	fleet               *fleet.Fleet
+	accounts            *admission.Accounts
+	reputations         *[record.OwnerCount]reputation.Row
+	output              *output
+	reportContradiction func(j *job, accused record.Owner)
+
+	table jobTable
+	// lastSerial counts assignments. It orders jobs, and seeds deterministic choices.
+	lastSerial uint64
+	// hedgeDebtsMicros and probers are indexed by device owner.
+	hedgeDebtsMicros [record.OwnerCount]int64
+	probers          [record.OwnerCount]prober
+
+	// No snapshot holds these two, so each commit must leave them empty. changedJobs need their replicas and timer
+	// reviewed. needsSweep is set when the state of a worker or seat may affect any open job.
+	changedJobs []*job
+	needsSweep  bool
+}
+
+func (t *tracker) newTask(j *job, id record.WorkerID) Task {
+	class := j.Class
+	if j.isPendingOn(id) && !j.runs[id.Owner].isLoad {
+		// Placement no longer sees this run, so it must not delay those that it does.
+		class = max(class, priority.BestEffort)
+	}
+	return Task{
+		Job: j.view, Worker: id, Runs: j.isPendingOn(id), Class: class, Share: uint32(t.accounts.Owners[j.DeviceOwner].Share),
+		AgeMs: uint16(min(t.clock.nowMs-j.assignedMs, DeadlineMs)),
+	}
+}
+
+// countRun adds a pending run to the derived state, or with sign -1 removes it.
+func (t *tracker) countRun(j *job, r *run, sign int64) {
+	r.worker.PendingCount += sign
+	if r.isLoad {
+		t.fleet.AddLoad(r.worker, j.Class, fleet.Load{RunCount: sign, CostMs: sign * j.CostMs})
+	}
+	if r.score == scoreOverdue {
+		t.reputations[j.DeviceOwner].CountOverdue(r.worker.GetOwner(), sign)
+	}
+}
+
+// updateRun changes the fields of a pending run on which derived state depends.
+func (t *tracker) updateRun(j *job, r *run, isLoad bool, score scoreState) {
+	t.countRun(j, r, -1)
+	r.isLoad, r.score = isLoad, score
+	t.countRun(j, r, 1)
+}
+
+// countWork adds the job to the open work unless it has ended, or with sign -1 removes it.
+func (t *tracker) countWork(j *job, sign int64) {
+	if j.hasEnded {
+		return
+	}
+	work, account := j.getWork().Multiply(sign), &t.accounts.Owners[j.DeviceOwner]
+	account.Open, j.device.openWork = account.Open.Add(work), j.device.openWork.Add(work)
+	if j.isStalled {
+		account.Stalled = account.Stalled.Add(work)
+	}
+}
+
+func (t *tracker) setStalled(j *job, isStalled bool) {
+	if isStalled != j.isStalled {
+		t.countWork(j, -1)
+		j.isStalled = isStalled
+		t.countWork(j, 1)
+	}
+}
+
+// startRun assigns the job to w, whose owner must have neither voted nor a pending run. The worker is expected to get
+// the input delayMs from now.
+func (t *tracker) startRun(j *job, w *fleet.Worker, delayMs int64) *run {
+	r := &j.runs[w.GetOwner()]
+	*r = run{
+		state: runPending, worker: w, workerIndex: w.Endpoint.Worker.Index, attemptCount: min(r.attemptCount, math.MaxUint8-1) + 1,
+		isAwaited: true, isLoad: !j.isStalled,
+		readyMs: t.clock.nowMs + delayMs, waitMs: w.EstimateWaitMs(j.Class), runMs: w.EstimateRunMs(j.CostMs),
+	}
+	if w.GetOwner() == j.DeviceOwner && r.waitMs > missGraceMs {
+		// An owner has far more runs in its own workers' queues than its weight serves, so this wait is an underestimate.
+		r.score = scoreSettled
+	}
+	t.countRun(j, r, 1)
+	t.fleet[w.GetOwner()].AssignedCostsMs[j.Class] += j.CostMs
+	t.output.stats.Runs++
+	return r
+}
+
+// closeRun takes a pending run to state.
+func (t *tracker) closeRun(j *job, r *run, state runState) {
+	t.countRun(j, r, -1)
+	r.state, r.isAwaited = state, false
+	if j.hasEnded {
+		t.output.EndedTasks = append(t.output.EndedTasks, Task{Job: j.view, Worker: r.worker.Endpoint.Worker})
+	}
+}
+
+// demotePenalizedJobs takes the guarantee from open jobs too, or an owner could fill the queues just before it loses it.
+func (t *tracker) demotePenalizedJobs() {
+	for j := t.table.oldest; j != nil; j = j.next {
+		if j.hasEnded || j.Class == priority.Penalized || t.accounts.Owners[j.DeviceOwner].GetClass() != priority.Penalized {
+			continue
+		}
+		for r := range j.iteratePendingRuns {
+			t.countRun(j, r, -1)
+		}
+		j.Class = priority.Penalized
+		for r := range j.iteratePendingRuns {
+			t.countRun(j, r, 1)
+			r.waitMs = max(r.waitMs, r.worker.EstimateWaitMs(j.Class))
+			t.output.UpdatedTasks = append(t.output.UpdatedTasks, t.newTask(j, r.worker.Endpoint.Worker))
+		}
+	}
+}
+
+// markChanged schedules a review of the job after the commit's timers.
+func (t *tracker) markChanged(j *job) {
+	if !j.isChanged {
+		j.isChanged = true
+		t.changedJobs = append(t.changedJobs, j)
+	}
+}
+
+// reviewChangedJobs removes finished jobs, and extends and reschedules the others.
+func (t *tracker) reviewChangedJobs() {
+	for _, j := range t.changedJobs {
+		j.isChanged = false
+		for r := range j.iteratePendingRuns {
+			if j.hasEnded && r.score == scoreSettled {
+				t.closeRun(j, r, runEnded)
+			}
+		}
+		if !j.hasEnded {
+			t.addMissingRuns(j)
+		} else if !j.hasPendingRun() {
+			t.table.remove(j)
+			continue
+		}
+		t.table.setTimer(j, t.computeWakeMs(j))
+	}
+	t.changedJobs = slices.Delete(t.changedJobs, 0, len(t.changedJobs))
+}

@@ -1,0 +1,48 @@
+package scheduler
+
+import (
+	"github.com/kaldmark-port/tallyport/placement"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// busyDelayMs is what owners add, in their links and in brief queues, once they are three quarters full.
+const busyDelayMs = 10
+
+// FillView overwrites view with the current state for seat's policy, reusing its slices. The run counts leave out
+// the runs that the next job of seat's own devices would preempt.
+func (s *Scheduler) FillView(seat record.Owner, view *placement.View) {
+	view.Seat = seat
+	class := s.accounts.Owners[seat].GetClass()
+	for owner := range record.Owner(record.OwnerCount) {
+		group, ownerView := &s.fleet[owner], &view.Owners[owner]
+		capacity := group.GetCapacity()
+		ownerView.Slots, ownerView.RunCount = uint32(group.GetUsableSlots()), uint32(group.CountRuns(class))
+		ownerView.SlowdownPercent, ownerView.Suspects = uint32(capacity.GetSlowdownPercent()), s.markAvoidedOwners(owner)
+		ownerView.Workers = ownerView.Workers[:0]
+		for _, w := range group.Workers {
+			workerView := placement.WorkerView{Slots: uint32(group.CountSlots(w)), RunCount: uint32(w.Loads.SumThrough(class).RunCount)}
+			isSlow := group.IsSlowOutlier(w)
+			for deviceOwner := range record.Owner(record.OwnerCount) {
+				workerView.AvoidedBy[deviceOwner] = isSlow || w.IsStraggler(deviceOwner)
+			}
+			ownerView.Workers = append(ownerView.Workers, workerView)
+		}
+	}
+}
+
+// markAvoidedOwners marks the worker owners whose penalty for deviceOwner exceeds the wait at the others.
+func (s *Scheduler) markAvoidedOwners(deviceOwner record.Owner) (isAvoided [record.OwnerCount]bool) {
+	penaltiesMs := &s.reputations[deviceOwner].PenaltiesMs
+	preferred := s.fleet.SumPreferredCapacity(penaltiesMs)
+	class := s.accounts.Owners[deviceOwner].GetClass()
+	toleratedMs := preferred.EstimateWaitMs(class)
+	if 4*preferred.Loads.SumThrough(class).RunCount > 3*preferred.Slots {
+		toleratedMs += busyDelayMs
+	}
+	for owner, penaltyMs := range penaltiesMs {
+		isAvoided[owner] = penaltyMs > toleratedMs
+	}
+	// Avoiding its own workers costs an owner a further transfer of each input.
+	isAvoided[deviceOwner] = penaltiesMs[deviceOwner] > toleratedMs+busyDelayMs
+	return isAvoided
+}
