@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -20,7 +21,8 @@ func (v *Verifier) VerifyVoteBatch(batch *record.VoteBatch) error {
 	return v.verifyVoteBatchHeader(&batch.SignedVoteBatchHeader)
 }
 
-// VerifyEntry checks every byte of a ledger entry against its checkpoint's signatures.
+// VerifyEntry checks every byte of a ledger entry against its checkpoint's signatures. An entry that ends
+// its epoch makes the next epoch known.
 func (v *Verifier) VerifyEntry(entry *record.LedgerEntry) error {
 	if err := v.VerifyCheckpoint(&entry.SignedCheckpoint); err != nil {
 		return err
@@ -34,6 +36,9 @@ func (v *Verifier) VerifyEntry(entry *record.LedgerEntry) error {
 				return fmt.Errorf("record %d: %w", index, err)
 			}
 		}
+	}
+	if entry.EndsEpoch() {
+		return v.AddEpochProof(entry.GetNextEpoch(), codec.Append(nil, entry.ProveEpoch(v.id)))
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -26,6 +27,13 @@ func (v *Verifier) VerifyEvidence(evidence *record.Evidence) error {
 	}
 	if len(evidence.Votes) != voteCount || len(evidence.Blocks) != blockCount || len(evidence.Checkpoints) != checkpointCount {
 		return fmt.Errorf("%s evidence must hold %d votes, %d blocks and %d checkpoints", evidence.Kind, voteCount, blockCount, checkpointCount)
+	}
+	if _, err := v.findEpoch(evidence.GetEpoch()); err != nil {
+		return err
+	}
+	// Honest votes of different epochs may differ, since an upgrade can change a kernel's output.
+	if slices.ContainsFunc(evidence.Votes, func(vote record.SignedVote) bool { return vote.Batch.Header.Epoch != evidence.GetEpoch() }) {
+		return errors.New("votes must be of one epoch")
 	}
 	return verify(evidence)
 }
@@ -67,8 +75,8 @@ func (v *Verifier) verifyConflictingBlocks(evidence *record.Evidence) error {
 	}
 	for index := range evidence.Blocks {
 		block := &evidence.Blocks[index]
-		if block.Header.Epoch != 0 || block.Header.Author != evidence.Accused || !v.manifest.VerifySeatSignature(evidence.Accused, &block.Header, block.Signature) {
-			return fmt.Errorf("block header %d is not signed by the accused in epoch 0", index)
+		if block.Header.Epoch != first.Epoch || block.Header.Author != evidence.Accused || !v.manifest.FindEpoch(first.Epoch).VerifySeatSignature(evidence.Accused, &block.Header, block.Signature) {
+			return fmt.Errorf("block header %d is not signed by the accused in epoch %d", index, first.Epoch)
 		}
 	}
 	return nil
@@ -81,9 +89,9 @@ func (v *Verifier) verifyConflictingCheckpoints(evidence *record.Evidence) error
 	}
 	for index := range evidence.Checkpoints {
 		signed := &evidence.Checkpoints[index]
-		if signed.Checkpoint.Epoch != 0 || len(signed.Signatures) != 1 || signed.Signatures[0].Seat != evidence.Accused ||
-			!v.manifest.VerifySeatSignature(evidence.Accused, &signed.Checkpoint, signed.Signatures[0].Signature) {
-			return fmt.Errorf("checkpoint %d is not signed by the accused alone in epoch 0", index)
+		if signed.Checkpoint.Epoch != first.Epoch || len(signed.Signatures) != 1 || signed.Signatures[0].Seat != evidence.Accused ||
+			!v.manifest.FindEpoch(first.Epoch).VerifySeatSignature(evidence.Accused, &signed.Checkpoint, signed.Signatures[0].Signature) {
+			return fmt.Errorf("checkpoint %d is not signed by the accused alone in epoch %d", index, first.Epoch)
 		}
 	}
 	return nil

@@ -32,8 +32,29 @@ type fileHeader struct {
 	ConsortiumID record.Digest `json:"consortium_id"`
 }
 
+// fileTrailer ends every file. It is empty in version 1, which is that of epoch 0.
+type fileTrailer struct {
+	EpochProofs []EncodedEpochProof `json:"epoch_proofs,omitempty"`
+}
+
+// amendedFileVersion is the version of a file of any later epoch.
+const amendedFileVersion = 2
+
+// newFileHeader returns the header of a file of m's epoch.
 func newFileHeader(m *manifest.Manifest, format string) fileHeader {
-	return fileHeader{Format: format, Version: record.Version, ConsortiumID: record.Digest(m.ID())}
+	header := fileHeader{Format: format, Version: record.Version, ConsortiumID: record.Digest(m.ID())}
+	if m.Epoch > 0 {
+		header.Version = amendedFileVersion
+	}
+	return header
+}
+
+// checkFileEpoch requires a file of epoch to have that epoch's version, and exactly the proofs that lead to it, which gave m.
+func checkFileEpoch(m *manifest.Manifest, header fileHeader, epoch uint32) error {
+	if m.Epoch != epoch || header != newFileHeader(m, header.Format) {
+		return fmt.Errorf("version is %d with %d epoch proofs, which does not match epoch %d", header.Version, m.Epoch, epoch)
+	}
+	return nil
 }
 
 func readFileHeader(data []byte) (header fileHeader, err error) {
@@ -71,8 +92,8 @@ func decodeFile(m *manifest.Manifest, format string, data []byte, file any) erro
 		return err
 	case header.Format != format:
 		return fmt.Errorf("format is %.80q, expected %q", header.Format, format)
-	case header.Version != record.Version:
-		return fmt.Errorf("version is %d, but this program reads version %d", header.Version, record.Version)
+	case header.Version != record.Version && header.Version != amendedFileVersion:
+		return fmt.Errorf("version is %d, but this program reads versions %d and %d", header.Version, record.Version, amendedFileVersion)
 	case header.ConsortiumID != record.Digest(m.ID()):
 		return fmt.Errorf("file is from consortium %s, but the manifest is of consortium %s", header.ConsortiumID, m.ID())
 	}

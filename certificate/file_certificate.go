@@ -21,6 +21,7 @@ type certificateJSON struct {
 	Votes      []countedVoteJSON `json:"votes"`
 	Outcome    pathJSON          `json:"outcome"`
 	Checkpoint checkpointJSON    `json:"checkpoint"`
+	fileTrailer
 }
 
 type requestJSON struct {
@@ -46,11 +47,15 @@ func Marshal(m *manifest.Manifest, certificate *record.Certificate) ([]byte, err
 	if !utf8.Valid(outcome.Output) || len(outcome.Votes) != len(certificate.Votes) {
 		return nil, errors.New("certificate must have a UTF-8 output and one vote for each vote reference")
 	}
+	if m = m.FindEpoch(certificate.GetEpoch()); m == nil {
+		return nil, UnknownEpochError{certificate.GetEpoch()}
+	}
 	file := certificateJSON{
-		fileHeader: newFileHeader(m, FormatCertificate),
-		JobID:      m.FormatJobID(request.JobID),
-		Status:     outcome.Status,
-		Output:     string(outcome.Output),
+		fileTrailer: fileTrailer{EncodeEpochProofs(m)},
+		fileHeader:  newFileHeader(m, FormatCertificate),
+		JobID:       m.FormatJobID(request.JobID),
+		Status:      outcome.Status,
+		Output:      string(outcome.Output),
 		Request: requestJSON{
 			request.PreviousDigest, request.Kernel, request.KernelVersion, request.CostMs, request.Parameters,
 			request.InputDigest, request.InputBytes, request.CaptureTimeMs, request.Reference,
@@ -65,11 +70,18 @@ func Marshal(m *manifest.Manifest, certificate *record.Certificate) ([]byte, err
 	return encodeFile(file)
 }
 
-// Unmarshal reads a certificate file of the consortium of m. The result is unverified: pass it to
-// Verifier.VerifyCertificate.
+// Unmarshal reads a certificate file of the consortium of m, and makes the epochs that it proves known to m.
+// The result is unverified: pass it to Verifier.VerifyCertificate.
 func Unmarshal(m *manifest.Manifest, data []byte) (*record.Certificate, error) {
 	var file certificateJSON
 	if err := decodeFile(m, FormatCertificate, data, &file); err != nil {
+		return nil, err
+	}
+	m, err := NewVerifier(m).AddEpochProofs(file.EpochProofs)
+	if err == nil {
+		err = checkFileEpoch(m, file.fileHeader, file.Checkpoint.Epoch)
+	}
+	if err != nil {
 		return nil, err
 	}
 	jobID, err := m.ParseJobID(file.JobID)

@@ -15,6 +15,7 @@ type evidenceJSON struct {
 	Votes       []evidenceVoteJSON  `json:"votes"`
 	Blocks      []blockJSON         `json:"blocks"`
 	Checkpoints []checkpointJSON    `json:"checkpoints"`
+	fileTrailer
 }
 
 type evidenceVoteJSON struct {
@@ -61,10 +62,14 @@ func (b blockJSON) convertHeader(owners *ownerResolver) record.SignedBlockHeader
 
 // MarshalEvidence returns the JSON file of verified evidence.
 func MarshalEvidence(m *manifest.Manifest, evidence *record.Evidence) ([]byte, error) {
+	if m = m.FindEpoch(evidence.GetEpoch()); m == nil {
+		return nil, UnknownEpochError{evidence.GetEpoch()}
+	}
 	return encodeFile(evidenceJSON{
-		fileHeader: newFileHeader(m, FormatEvidence),
-		Kind:       evidence.Kind,
-		Accused:    m.Owners[evidence.Accused].Name,
+		fileTrailer: fileTrailer{EncodeEpochProofs(m)},
+		fileHeader:  newFileHeader(m, FormatEvidence),
+		Kind:        evidence.Kind,
+		Accused:     m.Owners[evidence.Accused].Name,
 		Votes: convertList(evidence.Votes, func(signed record.SignedVote) evidenceVoteJSON {
 			return evidenceVoteJSON{signed.Vote.RequestDigest, append([]byte{}, signed.Vote.Output...), newVoteProofJSON(m, signed)}
 		}),
@@ -80,6 +85,10 @@ func UnmarshalEvidence(m *manifest.Manifest, data []byte) (*record.Evidence, err
 	if err := decodeFile(m, FormatEvidence, data, &file); err != nil {
 		return nil, err
 	}
+	m, err := NewVerifier(m).AddEpochProofs(file.EpochProofs)
+	if err != nil {
+		return nil, err
+	}
 	owners := &ownerResolver{manifest: m}
 	evidence := &record.Evidence{
 		Kind:    file.Kind,
@@ -90,7 +99,7 @@ func UnmarshalEvidence(m *manifest.Manifest, data []byte) (*record.Evidence, err
 		Blocks:      convertList(file.Blocks, func(block blockJSON) record.SignedBlockHeader { return block.convertHeader(owners) }),
 		Checkpoints: convertList(file.Checkpoints, func(checkpoint checkpointJSON) record.SignedCheckpoint { return checkpoint.convertCheckpoint(owners) }),
 	}
-	if err := errors.Join(owners.err, codec.Validate(evidence)); err != nil {
+	if err := errors.Join(owners.err, codec.Validate(evidence), checkFileEpoch(m, file.fileHeader, evidence.GetEpoch())); err != nil {
 		return nil, err
 	}
 	return evidence, nil

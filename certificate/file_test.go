@@ -15,15 +15,16 @@ import (
 )
 
 func verifyFile(data []byte) error {
-	verifier := certificate.NewVerifier(consortium.Manifest)
+	m := consortium.CopyFoundingManifest()
+	verifier := certificate.NewVerifier(m)
 	if format, _ := certificate.DetectFormat(data); format == certificate.FormatEvidence {
-		evidence, err := certificate.UnmarshalEvidence(consortium.Manifest, data)
+		evidence, err := certificate.UnmarshalEvidence(m, data)
 		if err != nil {
 			return err
 		}
 		return verifier.VerifyEvidence(evidence)
 	}
-	decoded, err := certificate.Unmarshal(consortium.Manifest, data)
+	decoded, err := certificate.Unmarshal(m, data)
 	if err != nil {
 		return err
 	}

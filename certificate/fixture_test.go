@@ -57,7 +57,7 @@ func certify(signer *testconsortium.Consortium, request record.Request, status r
 		outcome.Votes = append(outcome.Votes, record.VoteReference{Worker: vote.Vote.Worker, Height: 2})
 	}
 	filler := &record.Enrollment{Principal: record.Principal{Role: record.RoleReader, Name: "analyst"}}
-	entry := signer.NewEntry(signer.NewEntry(nil), filler, filler, outcome, &record.Assignment{Request: request}, filler)
+	entry := signer.NewEntry(signer.NewEntry(newEntryAt(signer.Manifest.GetBaseHeight())), filler, filler, outcome, &record.Assignment{Request: request}, filler)
 	return &record.Certificate{Request: request, Votes: votes, Outcome: record.Proven[*record.Outcome]{Record: outcome, Inclusion: entry.ProveRecord(id, 2)}}
 }
 

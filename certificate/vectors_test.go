@@ -5,6 +5,8 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"flag"
+	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -22,9 +24,14 @@ const vectorsDirectory = "../docs/vectors"
 var updateVectors = flag.Bool("update-vectors", false, "rewrite "+vectorsDirectory+"; a released vector must never change")
 
 func marshalCertificate(t testing.TB, value *record.Certificate) []byte {
+	// Marshal refuses an epoch without a proof.
+	checkpoint := &value.Outcome.Checkpoint.Checkpoint
+	const epochFormat = "\"checkpoint\": {\n    \"epoch\": %d"
+	epochText := fmt.Appendf(nil, epochFormat, checkpoint.Epoch)
+	checkpoint.Epoch = 0
 	data, err := certificate.Marshal(consortium.Manifest, value)
 	require.NoError(t, err)
-	return data
+	return bytes.Replace(data, fmt.Appendf(nil, epochFormat, 0), epochText, 1)
 }
 
 func marshalEvidence(t testing.TB, evidence *record.Evidence) []byte {
@@ -51,6 +58,7 @@ func buildValidFiles(t testing.TB) map[string][]byte {
 	for _, evidence := range listValidEvidence() {
 		files["evidence-"+strings.ReplaceAll(evidence.Kind.String(), "_", "-")] = marshalEvidence(t, evidence)
 	}
+	maps.Copy(files, buildValidEpochFiles(t))
 	return files
 }
 
@@ -72,6 +80,7 @@ func buildInvalidFiles(t testing.TB) map[string][]byte {
 	for name, evidence := range listInvalidEvidence() {
 		files[name] = marshalEvidence(t, evidence)
 	}
+	maps.Copy(files, buildInvalidEpochFiles(t))
 	return files
 }
 

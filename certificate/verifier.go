@@ -4,6 +4,7 @@ package certificate
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -14,7 +15,7 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// Verifier checks proofs against one manifest. It remembers recent valid signatures, because many
+// Verifier checks proofs against the known epochs of one manifest. It remembers recent valid signatures, because many
 // jobs share each one. It is safe for concurrent use.
 //
 // Its arguments must be within the limits of their layouts, as everything is that was decoded from
@@ -44,15 +45,11 @@ func NewVerifier(m *manifest.Manifest) *Verifier {
 	return &Verifier{manifest: m, id: m.ID()}
 }
 
+// GetManifest returns the manifest that v checks against.
+func (v *Verifier) GetManifest() *manifest.Manifest { return v.manifest }
+
 // GetConsortiumID returns the ID of the manifest that v checks against.
 func (v *Verifier) GetConsortiumID() record.ConsortiumID { return v.id }
-
-func checkEpoch(epoch uint32) error {
-	if epoch != 0 {
-		return fmt.Errorf("epoch is %d, but the manifest has keys for epoch 0 only", epoch)
-	}
-	return nil
-}
 
 // VerifyCheckpoint requires valid signatures of exactly record.Quorum seats, in ascending order.
 func (v *Verifier) VerifyCheckpoint(signed *record.SignedCheckpoint) error {
@@ -62,16 +59,20 @@ func (v *Verifier) VerifyCheckpoint(signed *record.SignedCheckpoint) error {
 	if len(signed.Signatures) != record.Quorum {
 		return fmt.Errorf("checkpoint has %d signatures, expected %d", len(signed.Signatures), record.Quorum)
 	}
+	m, err := v.findCheckpointEpoch(&signed.Checkpoint)
+	if err != nil {
+		return fmt.Errorf("checkpoint: %w", err)
+	}
 	key := checkpointKey{signed.Checkpoint, [record.Quorum]record.SeatSignature(signed.Signatures)}
 	return v.checkpoints.verifyOnce(key, func() error {
-		if err := errors.Join(codec.Validate(signed), checkEpoch(signed.Checkpoint.Epoch)); err != nil {
+		if err := codec.Validate(signed); err != nil {
 			return fmt.Errorf("checkpoint: %w", err)
 		}
 		for index, seatSignature := range signed.Signatures {
 			if index > 0 && seatSignature.Seat <= signed.Signatures[index-1].Seat {
 				return errors.New("checkpoint signatures must be from distinct seats, in the manifest's order")
 			}
-			if err := v.verifyCheckpointSignature(&signed.Checkpoint, seatSignature); err != nil {
+			if err := v.verifyCheckpointSignature(m, &signed.Checkpoint, seatSignature); err != nil {
 				return err
 			}
 		}
@@ -79,10 +80,10 @@ func (v *Verifier) VerifyCheckpoint(signed *record.SignedCheckpoint) error {
 	})
 }
 
-func (v *Verifier) verifyCheckpointSignature(checkpoint *record.Checkpoint, signature record.SeatSignature) error {
+func (v *Verifier) verifyCheckpointSignature(m *manifest.Manifest, checkpoint *record.Checkpoint, signature record.SeatSignature) error {
 	return v.checkpointSignatures.verifyOnce(checkpointSignatureKey{*checkpoint, signature}, func() error {
-		if !v.manifest.VerifySeatSignature(signature.Seat, checkpoint, signature.Signature) {
-			return fmt.Errorf("checkpoint signature of %s is invalid", v.manifest.Owners[signature.Seat].Name)
+		if !m.VerifySeatSignature(signature.Seat, checkpoint, signature.Signature) {
+			return fmt.Errorf("checkpoint signature of %s is invalid", m.Owners[signature.Seat].Name)
 		}
 		return nil
 	})
@@ -101,15 +102,25 @@ func (v *Verifier) VerifyRecord(item record.Record, inclusion *record.Inclusion)
 }
 
 func (v *Verifier) verifyVoteBatchHeader(signed *record.SignedVoteBatchHeader) error {
+	m, err := v.findEpoch(signed.Header.Epoch)
+	if err != nil {
+		return fmt.Errorf("vote batch: %w", err)
+	}
 	return v.voteBatches.verifyOnce(*signed, func() error {
-		if err := checkEpoch(signed.Header.Epoch); err != nil {
-			return fmt.Errorf("vote batch: %w", err)
-		}
-		if !v.manifest.VerifySeatSignature(signed.Header.Owner, &signed.Header, signed.Signature) {
-			return fmt.Errorf("vote batch signature of %s is invalid", v.manifest.Owners[signed.Header.Owner].Name)
+		if !m.VerifySeatSignature(signed.Header.Owner, &signed.Header, signed.Signature) {
+			return fmt.Errorf("vote batch signature of %s is invalid", m.Owners[signed.Header.Owner].Name)
 		}
 		return nil
 	})
+}
+
+// getVoterName names the owner of an unverified vote in errors.
+func (v *Verifier) getVoterName(signed *record.SignedVote) string {
+	m := v.manifest
+	if signed.Batch != nil {
+		m = cmp.Or(m.FindEpoch(signed.Batch.Header.Epoch), m)
+	}
+	return m.Owners[signed.Vote.Worker.Owner].Name
 }
 
 // VerifyVote checks that the owner of the vote's worker signed the vote.
@@ -119,7 +130,7 @@ func (v *Verifier) VerifyVote(signed *record.SignedVote) error {
 	}
 	header := &signed.Batch.Header
 	if !merkle.VerifyPath(header.VotesRoot, header.VoteCount, signed.Index, v.id.HashLeaf(&signed.Vote), signed.Path) {
-		return fmt.Errorf("vote of %s is not at index %d of its batch", v.manifest.Owners[header.Owner].Name, signed.Index)
+		return fmt.Errorf("vote of %s is not at index %d of its batch", v.getVoterName(signed), signed.Index)
 	}
 	return v.verifyVoteBatchHeader(signed.Batch)
 }
@@ -132,7 +143,7 @@ func (v *Verifier) verifyMatchingVotes(votes []record.SignedVote, requestDigest 
 	var voted [record.OwnerCount]bool
 	for index := range votes {
 		vote := &votes[index].Vote
-		name := v.manifest.Owners[vote.Worker.Owner].Name
+		name := v.getVoterName(&votes[index])
 		switch {
 		case voted[vote.Worker.Owner]:
 			return fmt.Errorf("two votes are from %s; votes must be from distinct owners", name)
@@ -171,7 +182,10 @@ func (v *Verifier) VerifyCertificate(certificate *record.Certificate) error {
 	} else if len(certificate.Votes) > 0 || len(outcome.Votes) > 0 || len(outcome.Output) > 0 {
 		return fmt.Errorf("outcome with status %s must have no output and no votes", outcome.Status)
 	}
-	return v.VerifyRecord(outcome, &certificate.Outcome.Inclusion)
+	if err := v.VerifyRecord(outcome, &certificate.Outcome.Inclusion); err != nil {
+		return err
+	}
+	return v.checkVoteKeys(certificate)
 }
 
 // VerifyInput checks that input is what request names.

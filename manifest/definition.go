@@ -30,8 +30,8 @@ const (
 // Definition is the content of a manifest, before validation.
 type Definition struct {
 	Name string
-	// RulesVersion is the version at the founding. An upgrade raises the version in force, which is
-	// replicated state, and leaves this field and the consortium ID unchanged.
+	// RulesVersion is the version at the epoch's start. Only in epoch 0 can the version in force be
+	// higher, after an upgrade with all seats stopped.
 	RulesVersion uint16
 	// GCDepthRounds is how far below a committed leader a block can still be delivered.
 	GCDepthRounds uint32
@@ -49,7 +49,7 @@ type Owner struct {
 	RootKey        record.PublicKey
 	SeatSigningKey record.PublicKey
 	SeatTLSKey     record.PublicKey
-	// SeatAddress is host:port. It is not hashed, so a seat can move; SeatTLSKey authenticates it.
+	// SeatAddress is host:port. The consortium ID does not cover it, but an amendment does.
 	SeatAddress     string
 	ContractedSlots uint32
 	// Share is the weight of the owner's devices when capacity is divided. Zero selects ContractedSlots.

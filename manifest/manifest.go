@@ -10,33 +10,55 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// Manifest is a validated Definition. It is immutable and safe for concurrent use.
+// Manifest is the validated Definition of one epoch. It is immutable and safe for concurrent use. It also
+// leads to the manifests of the other known epochs, whose list grows with each verified epoch proof.
 type Manifest struct {
 	Definition
-	id       record.ConsortiumID
-	seatKeys [record.OwnerCount]signature.StrictKey
+	// Epoch is 0 for the founding manifest. Each amendment adds 1.
+	Epoch uint32
+
+	id record.ConsortiumID
+	// digest is what the next amendment names as its predecessor.
+	digest             record.Digest
+	rootKeys, seatKeys [record.OwnerCount]signature.StrictKey
+	proof              *record.EpochProof
+	history            *history
+	superseded         chan struct{}
 }
 
-// New validates definition. It rejects an invalid approval, but not a missing one.
+// New validates the definition of a founding manifest. It rejects an invalid approval, but not a missing one.
 func New(definition Definition) (*Manifest, error) {
+	if definition.RulesVersion < 1 || definition.RulesVersion > RulesVersion {
+		return nil, fmt.Errorf("rules version is %d, but this program supports versions 1 to %d", definition.RulesVersion, RulesVersion)
+	}
 	if err := definition.validate(); err != nil {
 		return nil, err
 	}
 	// The manifest's own layout carries the zero ID, since it cannot contain its own digest.
-	m := &Manifest{Definition: definition, id: record.ConsortiumID(record.ConsortiumID{}.Hash(&definition))}
+	digest := record.ConsortiumID{}.Hash(&definition)
+	m := &Manifest{Definition: definition, id: record.ConsortiumID(digest), digest: digest, superseded: make(chan struct{})}
+	if err := m.parseKeys(); err != nil {
+		return nil, err
+	}
 	for index, owner := range definition.Owners {
-		rootKey, err := signature.NewStrictKey(owner.RootKey)
-		if err != nil {
-			return nil, fmt.Errorf("owner %s: root key: %w", owner.Name, err)
-		}
-		if m.seatKeys[index], err = signature.NewStrictKey(owner.SeatSigningKey); err != nil {
-			return nil, fmt.Errorf("owner %s: seat signing key: %w", owner.Name, err)
-		}
-		if owner.Approval != (record.Signature{}) && !rootKey.Verify(m.id.AppendLayout(nil, approval{}), owner.Approval) {
+		if owner.Approval != (record.Signature{}) && !m.rootKeys[index].Verify(m.id.AppendLayout(nil, approval{}), owner.Approval) {
 			return nil, fmt.Errorf("owner %s: approval does not match consortium ID %s; the manifest changed after it was signed", owner.Name, m.id)
 		}
 	}
+	m.history = newHistory(m)
 	return m, nil
+}
+
+func (m *Manifest) parseKeys() (err error) {
+	for index, owner := range m.Owners {
+		if m.rootKeys[index], err = signature.NewStrictKey(owner.RootKey); err != nil {
+			return fmt.Errorf("owner %s: root key: %w", owner.Name, err)
+		}
+		if m.seatKeys[index], err = signature.NewStrictKey(owner.SeatSigningKey); err != nil {
+			return fmt.Errorf("owner %s: seat signing key: %w", owner.Name, err)
+		}
+	}
+	return nil
 }
 
 // ID returns the consortium ID.
@@ -58,11 +80,16 @@ func (m *Manifest) SignApproval(rootKey ed25519.PrivateKey) record.Signature {
 	return m.id.Sign(rootKey, approval{})
 }
 
+// IsApprovedBy reports whether the root key of seat's owner has signed the founding manifest or amendment m.
+func (m *Manifest) IsApprovedBy(seat record.Owner) bool {
+	return m.Owners[seat].Approval != record.Signature{} || m.proof != nil && hasSigned(m.proof.Record.Signatures, m.Owners[seat].RootKey)
+}
+
 // ListMissingApprovals returns the names of the owners that have not signed the manifest.
 func (m *Manifest) ListMissingApprovals() []string {
 	var names []string
-	for _, owner := range m.Owners {
-		if owner.Approval == (record.Signature{}) {
+	for seat, owner := range m.Owners {
+		if !m.IsApprovedBy(record.Owner(seat)) {
 			names = append(names, owner.Name)
 		}
 	}

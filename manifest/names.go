@@ -30,11 +30,15 @@ func (d *Definition) FormatJobID(id record.JobID) string {
 
 // ParseJobID is the inverse of FormatJobID.
 func (d *Definition) ParseJobID(text string) (record.JobID, error) {
+	return parseJobID(text, d.FindOwner)
+}
+
+func parseJobID(text string, findOwner func(string) (record.Owner, error)) (record.JobID, error) {
 	parts := strings.SplitN(text, "/", 3)
 	if len(parts) != 3 {
 		return record.JobID{}, fmt.Errorf("job ID %.200q must have the form owner/device/sequence", text)
 	}
-	owner, err := d.FindOwner(parts[0])
+	owner, err := findOwner(parts[0])
 	if err == nil {
 		err = record.ValidateName(parts[1])
 	}

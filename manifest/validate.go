@@ -24,8 +24,6 @@ func (d *Definition) validate() error {
 		return err
 	}
 	switch {
-	case d.RulesVersion < 1 || d.RulesVersion > RulesVersion:
-		return fmt.Errorf("rules version is %d, but this program supports versions 1 to %d", d.RulesVersion, RulesVersion)
 	case d.GCDepthRounds < minGCDepthRounds || d.GCDepthRounds > maxGCDepthRounds:
 		return fmt.Errorf("GC depth is %d rounds, outside the range %d to %d", d.GCDepthRounds, minGCDepthRounds, maxGCDepthRounds)
 	case d.LeadersPerRound < 1 || d.LeadersPerRound > record.OwnerCount:
@@ -44,7 +42,7 @@ func (d *Definition) validateOwners() error {
 			return fmt.Errorf("owner name %s appears twice", owner.Name)
 		}
 		names[owner.Name] = true
-		for _, key := range []record.PublicKey{owner.RootKey, owner.SeatSigningKey, owner.SeatTLSKey} {
+		for _, key := range owner.ListKeys() {
 			if keys[key] {
 				return fmt.Errorf("owner %s: key %s appears twice in the manifest", owner.Name, key)
 			}

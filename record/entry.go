@@ -7,19 +7,20 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/merkle"
 )
 
-// Record is one item of the log: *Assignment, *Extension, *Outcome, *VoteBatch, *Enrollment or
-// *Evidence.
+// Record is one item of the log: *Assignment, *Extension, *Outcome, *VoteBatch, *Enrollment,
+// *Evidence or *SignedAmendment.
 type Record interface {
 	Layout
 	isRecord()
 }
 
-func (*Assignment) isRecord() {}
-func (*Extension) isRecord()  {}
-func (*Outcome) isRecord()    {}
-func (*VoteBatch) isRecord()  {}
-func (*Enrollment) isRecord() {}
-func (*Evidence) isRecord()   {}
+func (*Assignment) isRecord()      {}
+func (*Extension) isRecord()       {}
+func (*Outcome) isRecord()         {}
+func (*VoteBatch) isRecord()       {}
+func (*Enrollment) isRecord()      {}
+func (*Evidence) isRecord()        {}
+func (*SignedAmendment) isRecord() {}
 
 // CodeRecord codes a record's tag and then its fields.
 func CodeRecord(item *Record, c *codec.Codec) {
@@ -42,6 +43,8 @@ func CodeRecord(item *Record, c *codec.Codec) {
 			*item = new(Enrollment)
 		case TagEvidence:
 			*item = new(Evidence)
+		case TagSignedAmendment:
+			*item = new(SignedAmendment)
 		default:
 			c.Failf("tag %d is not a record type", tag)
 			return

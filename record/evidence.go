@@ -51,3 +51,16 @@ func (e *Evidence) Code(c *codec.Codec) {
 	codec.List(c, "evidence blocks", &e.Blocks, 2, (*SignedBlockHeader).Code)
 	codec.List(c, "evidence checkpoints", &e.Checkpoints, 2, (*SignedCheckpoint).Code)
 }
+
+// GetEpoch returns the epoch of the first statement. In valid evidence, all statements have that epoch.
+func (e *Evidence) GetEpoch() uint32 {
+	switch {
+	case len(e.Votes) > 0:
+		return e.Votes[0].Batch.Header.Epoch
+	case len(e.Blocks) > 0:
+		return e.Blocks[0].Header.Epoch
+	case len(e.Checkpoints) > 0:
+		return e.Checkpoints[0].Checkpoint.Epoch
+	}
+	return 0
+}

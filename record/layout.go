@@ -50,6 +50,8 @@ const (
 	TagBlockPayload
 	TagSnapshot
 	TagUploadAuthorization
+	TagAmendment
+	TagSignedAmendment
 )
 
 // Layout is a value that can be signed or hashed.

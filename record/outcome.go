@@ -78,3 +78,6 @@ type Certificate struct {
 	// Votes are in the order of the outcome's vote references.
 	Votes []SignedVote
 }
+
+// GetEpoch returns the epoch of the outcome, whose manifest names the certificate's owners.
+func (c *Certificate) GetEpoch() uint32 { return c.Outcome.Checkpoint.Checkpoint.Epoch }

@@ -72,10 +72,15 @@ type VoteBatch struct {
 	tree     merkle.Tree[Digest]
 }
 
-// NewVoteBatch signs at most MaxBatchVotes votes of owner's workers. It retains votes.
+// NewVoteBatch is NewEpochVoteBatch for epoch 0.
 func NewVoteBatch(id ConsortiumID, key ed25519.PrivateKey, owner Owner, votes []Vote) *VoteBatch {
+	return NewEpochVoteBatch(id, 0, key, owner, votes)
+}
+
+// NewEpochVoteBatch signs at most MaxBatchVotes votes of owner's workers. It retains votes.
+func NewEpochVoteBatch(id ConsortiumID, epoch uint32, key ed25519.PrivateKey, owner Owner, votes []Vote) *VoteBatch {
 	batch := &VoteBatch{Votes: votes}
-	batch.Header = VoteBatchHeader{Owner: owner, VoteCount: uint32(len(votes)), VotesRoot: batch.ComputeRoot(id)}
+	batch.Header = VoteBatchHeader{Epoch: epoch, Owner: owner, VoteCount: uint32(len(votes)), VotesRoot: batch.ComputeRoot(id)}
 	batch.Signature = id.Sign(key, &batch.Header)
 	return batch
 }

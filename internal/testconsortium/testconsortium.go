@@ -21,7 +21,9 @@ type Consortium struct {
 // DeriveKey returns the key whose seed is the SHA-256 of label.
 func DeriveKey(label string) ed25519.PrivateKey {
 	seed := sha256.Sum256([]byte(label))
-	return ed25519.NewKeyFromSeed(seed[:])
+	key := ed25519.NewKeyFromSeed(seed[:])
+	derivedKeys.Store(record.GetPublicKey(key), key)
+	return key
 }
 
 // New returns the same consortium on every call, after applying edits to its definition. Published
@@ -76,7 +78,7 @@ func (c *Consortium) SignCheckpoint(checkpoint record.Checkpoint) record.SignedC
 // NewEntry returns the final ledger entry that follows previous, or the first one if previous is nil.
 func (c *Consortium) NewEntry(previous *record.LedgerEntry, records ...record.Record) *record.LedgerEntry {
 	entry := &record.LedgerEntry{Records: records}
-	checkpoint := record.Checkpoint{Height: 1, RecordCount: uint32(len(records)), RecordsRoot: entry.ComputeRoot(c.Manifest.ID())}
+	checkpoint := record.Checkpoint{Epoch: c.Manifest.Epoch, Height: 1, RecordCount: uint32(len(records)), RecordsRoot: entry.ComputeRoot(c.Manifest.ID())}
 	if previous != nil {
 		checkpoint.Height = previous.Checkpoint.Height + 1
 		checkpoint.PreviousDigest = c.Manifest.ID().Hash(&previous.Checkpoint)
@@ -89,7 +91,7 @@ func (c *Consortium) NewEntry(previous *record.LedgerEntry, records ...record.Re
 
 // NewVoteBatch returns votes signed by owner.
 func (c *Consortium) NewVoteBatch(owner record.Owner, votes ...record.Vote) *record.VoteBatch {
-	return record.NewVoteBatch(c.Manifest.ID(), c.SigningKeys[owner], owner, votes)
+	return record.NewEpochVoteBatch(c.Manifest.ID(), c.Manifest.Epoch, c.SigningKeys[owner], owner, votes)
 }
 
 // SetFirstRulesVersion is an edit for New that gives the consortium of the published vectors.

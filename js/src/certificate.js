@@ -1,18 +1,15 @@
 import { areBytesEqual, concatenateBytes, encodeHex, requireCondition } from "./bytes.js";
 import { TAGS, encodeLayout, encodeList, encodeOutput, encodeText } from "./layout.js";
 import { encodeU16, encodeU32, encodeU53, encodeU8 } from "./layout.js";
-import { getOwnerIndex } from "./manifest.js";
-import { computeDigest, isPathValid } from "./merkle.js";
+import { computeDigest } from "./merkle.js";
 import { decodeDigest, decodeName, decodeU16, decodeU32, decodeU53, decodeVersion } from "./schema.js";
-import { defineEnum, defineInteger, defineList, defineObject, defineString, defineText } from "./schema.js";
+import { decodeEpochProofs, defineEnum, defineInteger, defineList, defineObject, defineString, defineText } from "./schema.js";
 import { MAX_OUTPUT_BYTES, VOTE_FIELDS, VOTE_QUORUM, countOwners, decodeCheckpoint, decodePath } from "./signed.js";
-import { encodeOwner, verifyCheckpointSignatures, verifyVote } from "./signed.js";
+import { encodeOwner, verifyRecord, verifyVote } from "./signed.js";
 
 /** @typedef {import("./bytes.js").Bytes} Bytes */
-/** @typedef {import("./manifest.js").Manifest} Manifest */
+/** @typedef {import("./epochs.js").Epoch} Manifest */
 /** @typedef {ReturnType<typeof decodeCertificate>} Certificate */
-
-const CHECKPOINT_QUORUM = 5;
 
 /** The statuses in the order of their codes, which start at 1. */
 const STATUSES = /** @type {const} */ ([
@@ -49,7 +46,8 @@ export const decodeCertificate = defineObject({
   votes: defineList(VOTE_QUORUM, defineObject({ ...VOTE_FIELDS, height: decodeU53 })),
   outcome: defineObject({ index: decodeU32, path: decodePath }),
   checkpoint: decodeCheckpoint,
-});
+  epoch_proofs: decodeEpochProofs,
+}, { epoch_proofs: [] });
 
 /**
  * @param {Manifest} manifest
@@ -113,16 +111,7 @@ export async function verifyCertificate(manifest, certificate) {
   const requestDigest = await computeDigest(encodeRequest(manifest, certificate));
   for (const vote of votes) await verifyVote(manifest, vote, requestDigest, new TextEncoder().encode(output));
 
-  const outcomeLayout = encodeOutcome(manifest, certificate, requestDigest);
-  const isLogged = await isPathValid(outcomeLayout, outcome, checkpoint.record_count, checkpoint.records_root);
-  requireCondition(isLogged, `the checkpoint at height ${checkpoint.height} does not contain this outcome`);
-
-  const seats = checkpoint.signatures.map(({ owner }) => getOwnerIndex(manifest, owner));
-  requireCondition(
-    seats.length === CHECKPOINT_QUORUM && seats.every((seat, index) => index === 0 || seats[index - 1] < seat),
-    `the checkpoint must have ${CHECKPOINT_QUORUM} signatures of distinct seats in the manifest's order`,
-  );
-  await verifyCheckpointSignatures(manifest, checkpoint);
+  await verifyRecord(manifest, encodeOutcome(manifest, certificate, requestDigest), outcome, checkpoint, "outcome");
 }
 
 /**

@@ -2,11 +2,11 @@ import { areBytesEqual, requireCondition } from "./bytes.js";
 import { TAGS, encodeLayout, encodeList, encodeU32, encodeU53 } from "./layout.js";
 import { OWNER_COUNT } from "./manifest.js";
 import { decodeDigest, decodeName, decodeSignature, decodeU53, decodeVersion } from "./schema.js";
-import { defineEnum, defineList, defineObject, defineString } from "./schema.js";
-import { MAX_OUTPUT_BYTES, VOTE_FIELDS, VOTE_QUORUM, countOwners, decodeCheckpoint, decodeEpoch } from "./signed.js";
+import { decodeEpochProofs, defineBase64, defineEnum, defineList, defineObject } from "./schema.js";
+import { MAX_OUTPUT_BYTES, VOTE_FIELDS, VOTE_QUORUM, countOwners, decodeCheckpoint, decodeEpoch, requireEpoch } from "./signed.js";
 import { encodeCheckpoint, encodeOwner, verifyCheckpointSignatures, verifySeatSignature, verifyVote } from "./signed.js";
 
-/** @typedef {import("./manifest.js").Manifest} Manifest */
+/** @typedef {import("./epochs.js").Epoch} Manifest */
 /** @typedef {ReturnType<typeof decodeEvidence>} Evidence */
 
 /** The list that each kind uses, that list's length, and the check of its elements. */
@@ -16,18 +16,6 @@ const EVIDENCE_RULES = /** @type {const} */ ({
   conflicting_blocks: { listName: "blocks", count: 2, verifyElements: verifyBlockEvidence },
   conflicting_checkpoints: { listName: "checkpoints", count: 2, verifyElements: verifyCheckpointEvidence },
 });
-
-const decodeBase64Text = defineString(
-  /^([A-Za-z0-9+/]{4})*([A-Za-z0-9+/][AQgw]==|[A-Za-z0-9+/]{2}[AEIMQUYcgkosw048]=)?$/,
-  "canonical padded base64",
-);
-
-/** @type {import("./schema.js").Decoder<import("./bytes.js").Bytes>} */
-function decodeBase64Output(value, path) {
-  const output = Uint8Array.from(atob(decodeBase64Text(value, path)), (character) => character.charCodeAt(0));
-  requireCondition(output.length <= MAX_OUTPUT_BYTES, `${path} must hold at most ${MAX_OUTPUT_BYTES} bytes`);
-  return output;
-}
 
 const decodeBlock = defineObject({
   epoch: decodeEpoch,
@@ -46,10 +34,11 @@ export const decodeEvidence = defineObject({
   consortium_id: decodeDigest,
   kind: defineEnum(["forged_vote", "conflicting_votes", "conflicting_blocks", "conflicting_checkpoints"]),
   accused: decodeName,
-  votes: defineList(4, defineObject({ ...VOTE_FIELDS, request_digest: decodeDigest, output_base64: decodeBase64Output })),
+  votes: defineList(4, defineObject({ ...VOTE_FIELDS, request_digest: decodeDigest, output_base64: defineBase64(MAX_OUTPUT_BYTES) })),
   blocks: defineList(2, decodeBlock),
   checkpoints: defineList(2, decodeCheckpoint),
-});
+  epoch_proofs: decodeEpochProofs,
+}, { epoch_proofs: [] });
 
 /**
  * @param {Manifest} manifest
@@ -61,6 +50,7 @@ export async function verifyEvidence(manifest, evidence) {
   const totalCount = evidence.votes.length + evidence.blocks.length + evidence.checkpoints.length;
   const hasExpectedElements = evidence[listName].length === count && totalCount === count;
   requireCondition(hasExpectedElements, `${evidence.kind} must have ${count} ${listName} and no other elements`);
+  for (const { epoch } of evidence[listName]) requireEpoch(manifest, epoch);
   await verifyElements(manifest, evidence);
 }
 

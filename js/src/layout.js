@@ -3,7 +3,18 @@ import { concatenateBytes } from "./bytes.js";
 
 const LAYOUT_VERSION = 1;
 
-export const TAGS = { manifest: 1, approval: 2, request: 3, outcome: 8, vote: 9, voteBatch: 10, checkpoint: 13, blockHeader: 14 };
+export const TAGS = {
+  manifest: 1,
+  approval: 2,
+  request: 3,
+  outcome: 8,
+  vote: 9,
+  voteBatch: 10,
+  checkpoint: 13,
+  blockHeader: 14,
+  amendment: 18,
+  signedAmendment: 19,
+};
 
 /**
  * @param {number} tag

@@ -131,7 +131,7 @@ export function encodeManifest(manifest) {
 }
 
 /**
- * @param {Manifest} manifest
+ * @param {{owners: {name: string}[]}} manifest
  * @param {string} name
  */
 export function getOwnerIndex(manifest, name) {

@@ -1,5 +1,6 @@
 import { areBytesEqual, encodeHex, quoteText, requireCondition } from "./bytes.js";
 import { decodeCertificate, verifyCertificate, verifyInput } from "./certificate.js";
+import { followEpochProofs } from "./epochs.js";
 import { decodeEvidence, verifyEvidence } from "./evidence.js";
 import { parseJSON } from "./json.js";
 
@@ -25,11 +26,14 @@ export async function verifyProof(manifest, content, input) {
     areBytesEqual(proof.consortium_id, manifest.id),
     `the file is of consortium ${encodeHex(proof.consortium_id)}, but the manifest's ID is ${encodeHex(manifest.id)}`,
   );
+  const isVersionValid = proof.version === 1 ? !(value instanceof Map && value.has("epoch_proofs")) : proof.epoch_proofs.length > 0;
+  requireCondition(isVersionValid, "version must be 1 in a file without epoch_proofs, and 2 in a file with some");
+  const epoch = await followEpochProofs(manifest, proof.epoch_proofs);
   if (proof.format === "tallyport-evidence") {
     requireCondition(input === undefined, "an input can be checked only against a certificate, and this is evidence");
-    await verifyEvidence(manifest, proof);
+    await verifyEvidence(epoch, proof);
   } else {
-    await verifyCertificate(manifest, proof);
+    await verifyCertificate(epoch, proof);
     if (input !== undefined) await verifyInput(proof, input);
   }
   return proof;

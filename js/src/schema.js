@@ -56,6 +56,22 @@ function defineHex(byteCount) {
 }
 
 /**
+ * @param {number} maxBytes
+ * @returns {Decoder<import("./bytes.js").Bytes>}
+ */
+export function defineBase64(maxBytes) {
+  const decodeCharacters = defineString(
+    /^([A-Za-z0-9+/]{4})*([A-Za-z0-9+/][AQgw]==|[A-Za-z0-9+/]{2}[AEIMQUYcgkosw048]=)?$/,
+    "canonical padded base64",
+  );
+  return (value, path) => {
+    const bytes = Uint8Array.from(atob(decodeCharacters(value, path)), (character) => character.charCodeAt(0));
+    requireCondition(bytes.length <= maxBytes, `${path} must hold at most ${maxBytes} bytes`);
+    return bytes;
+  };
+}
+
+/**
  * @template {string} const T
  * @param {readonly T[]} names
  * @returns {Decoder<T>}
@@ -107,7 +123,8 @@ export const decodeU8 = defineInteger(0, 0xff);
 export const decodeU16 = defineInteger(0, 0xffff);
 export const decodeU32 = defineInteger(0, 0xffffffff);
 export const decodeU53 = defineInteger(0, Number.MAX_SAFE_INTEGER);
-export const decodeVersion = defineInteger(1, 1);
+export const decodeVersion = defineInteger(1, 2);
+export const decodeEpochProofs = defineList(1024, defineBase64(64 << 10));
 export const decodeDigest = defineHex(32);
 export const decodeSignature = defineHex(64);
 export const decodeName = defineString(

@@ -39,6 +39,7 @@ export function summarizeProof(manifest, proof, { isInputChecked = false, isIDCh
   const summary =
     proof.format === "tallyport-evidence" ? summarizeEvidence(proof) : summarizeCertificate(proof, isInputChecked);
   summary.facts.push(["Consortium", manifest.name], ["Consortium ID", encodeHex(manifest.id)]);
+  if (proof.epoch_proofs.length > 0) summary.facts.push(["Amendments since the founding", String(proof.epoch_proofs.length)]);
   const idAdvice = isIDChecked
     ? "The manifest has the ID that you gave."
     : "Anyone can write a manifest, so compare its ID with one from a party that you trust.";

@@ -1,0 +1,104 @@
+package manifest
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// history holds the proven epochs of one consortium. It only grows.
+type history struct {
+	appendMutex sync.Mutex
+	// manifests is indexed by epoch. It is replaced under appendMutex.
+	manifests atomic.Pointer[[]*Manifest]
+}
+
+func newHistory(founding *Manifest) *history {
+	h := new(history)
+	h.manifests.Store(&[]*Manifest{founding})
+	return h
+}
+
+// ListEpochs returns the manifests of all known epochs, from the founding one. The caller must not modify the list.
+func (m *Manifest) ListEpochs() []*Manifest { return *m.history.manifests.Load() }
+
+// GetLatest returns the manifest of the newest known epoch.
+func (m *Manifest) GetLatest() *Manifest {
+	manifests := m.ListEpochs()
+	return manifests[len(manifests)-1]
+}
+
+// FindEpoch returns the manifest of epoch, or nil if no proof of it is known.
+func (m *Manifest) FindEpoch(epoch uint32) *Manifest {
+	if manifests := m.ListEpochs(); uint64(epoch) < uint64(len(manifests)) {
+		return manifests[epoch]
+	}
+	return nil
+}
+
+// Superseded returns a channel that is closed once the epoch after m's is known.
+func (m *Manifest) Superseded() <-chan struct{} { return m.superseded }
+
+// GetProof returns the proof of m's epoch. It is nil for epoch 0, and for a result of Amend.
+func (m *Manifest) GetProof() *record.EpochProof { return m.proof }
+
+// GetDigest returns the digest of the epoch's amendment, or the consortium ID in epoch 0.
+func (m *Manifest) GetDigest() record.Digest { return m.digest }
+
+// FindOwnerInAnyEpoch is FindOwner for present and former owners. A name only ever has one seat.
+func (m *Manifest) FindOwnerInAnyEpoch(name string) (owner record.Owner, err error) {
+	for _, known := range m.ListEpochs() {
+		if owner, err = known.FindOwner(name); err == nil {
+			break
+		}
+	}
+	return owner, err
+}
+
+// ParseJobIDInAnyEpoch is ParseJobID for the jobs of present and former owners.
+func (m *Manifest) ParseJobIDInAnyEpoch(text string) (record.JobID, error) {
+	return parseJobID(text, m.FindOwnerInAnyEpoch)
+}
+
+// GetBaseHeight returns the last height of the previous epoch, or 0.
+func (m *Manifest) GetBaseHeight() uint64 {
+	if m.proof == nil {
+		return 0
+	}
+	return m.proof.Checkpoint.Checkpoint.Height
+}
+
+// GetJoinEpoch returns the epoch since which the owner of seat in m has held it.
+func (m *Manifest) GetJoinEpoch(seat record.Owner) uint32 {
+	epoch := m.Epoch
+	for epoch > 0 && m.FindEpoch(epoch - 1).Owners[seat].Name == m.Owners[seat].Name {
+		epoch--
+	}
+	return epoch
+}
+
+// AppendEpoch makes the epoch of proof known to m and to every manifest that was derived from the same
+// call of New. It retains proof. Call it through certificate.Verifier.AddEpochProof, which supplies verifyRecord.
+func (m *Manifest) AppendEpoch(proof *record.EpochProof, verifyRecord func(record.Record, *record.Inclusion) error) error {
+	if err := verifyRecord(proof.Record, &proof.Inclusion); err != nil {
+		return err
+	}
+	previous := m.FindEpoch(proof.Checkpoint.Checkpoint.Epoch)
+	next, err := previous.Amend(proof.Record)
+	if err != nil {
+		return err
+	}
+	next.proof = proof
+	m.history.appendMutex.Lock()
+	defer m.history.appendMutex.Unlock()
+	if known := m.FindEpoch(next.Epoch); known == nil {
+		m.history.manifests.Store(new(append(slices.Clip(m.ListEpochs()), next)))
+		close(previous.superseded)
+	} else if known.digest != next.digest || known.proof.Checkpoint.Checkpoint != proof.Checkpoint.Checkpoint {
+		return fmt.Errorf("epoch %d already has another proof", next.Epoch)
+	}
+	return nil
+}
