@@ -62,7 +62,7 @@ type Options struct {
 	// inputs on an uplink as fast as the workers'. See journal/relay-or-direct.md.
 	DirectUpload bool
 	// Verifier lets the clients of one process check each seat signature once instead of once each.
-	// If it is nil or belongs to another consortium, the Client makes its own.
+	// If it is nil or was made from another manifest value, the Client makes its own.
 	Verifier *certificate.Verifier
 	// Logger gets a line when a seat is avoided or restored. The default discards it.
 	Logger *slog.Logger
@@ -108,6 +108,11 @@ type Client struct {
 
 	mutex   sync.Mutex
 	devices map[record.DeviceID]*Device // nil after Close; guarded by mutex
+	// epochDirectories are those of the devices. The list only grows, and is guarded by mutex.
+	epochDirectories []string
+	// unreachable holds the seats whose last dial failed. It is guarded by mutex, like nextUpdateAt.
+	unreachable  seatSet
+	nextUpdateAt time.Duration
 }
 
 // LoadManifest reads and validates a consortium's manifest file, a device's only trust anchor.
@@ -122,7 +127,7 @@ func New(m *manifest.Manifest, options Options) *Client {
 	if options.ConnectionsPerSeat <= 0 {
 		options.ConnectionsPerSeat = max(1, runtime.GOMAXPROCS(0)/8)
 	}
-	if options.Verifier == nil || options.Verifier.GetConsortiumID() != m.ID() {
+	if options.Verifier == nil || options.Verifier.GetManifest().FindEpoch(0) != m.FindEpoch(0) {
 		options.Verifier = certificate.NewVerifier(m)
 	}
 	c := &Client{
@@ -148,18 +153,19 @@ func (c *Client) newTransport(seat record.Owner) *http.Transport {
 	protocols.SetHTTP2(true)
 	return &http.Transport{
 		Protocols:           protocols,
-		TLSClientConfig:     transport.NewClientTLSConfig(nil, c.manifest.Owners[seat].SeatTLSKey),
+		TLSClientConfig:     c.newSeatTLSConfig(seat),
 		TLSHandshakeTimeout: handshakeTimeout,
 		IdleConnTimeout:     idleTimeout,
 		MaxConnsPerHost:     1,
 		DisableCompression:  true,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: handshakeTimeout, PingTimeout: readTimeout},
 		// A unary call's dial outlives the call, so Close must end the socket.
-		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
 			defer context.AfterFunc(c.ctx, cancel)()
-			socket, err := transport.Connect(ctx, c.network, address)
+			socket, err := transport.Connect(ctx, c.network, c.GetManifest().Owners[seat].SeatAddress)
+			c.recordDial(seat, err)
 			if err != nil {
 				return nil, err
 			}

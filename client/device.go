@@ -70,6 +70,7 @@ func (c *Client) OpenDevice(ctx context.Context, directory string) (*Device, err
 		return nil, err
 	}
 	d, err := c.addDevice(identity, stored)
+	c.addEpochDirectory(directory)
 	if err != nil || state.head.sequence > 0 || len(state.entries) > 0 {
 		return d, err
 	}
@@ -88,8 +89,9 @@ func (d *Device) GetIdentity() Identity { return d.identity }
 // an outcome or the Client is closed. The error is ErrInvalidJob, ErrClosed, a *RefusedError if the
 // outbox is full, or that of the device's directory.
 func (d *Device) Start(job Job) (*Handle, error) {
-	request, err := job.buildRequest(d.shard.client.manifest, d.id)
+	request, err := job.buildRequest(d.shard.client.GetManifest(), d.id)
 	if err != nil {
+		d.shard.client.startUpdate() // An amendment may allow the job.
 		return nil, err
 	}
 	h := d.newHandle(request, job.Input, job.Observer)
@@ -110,6 +112,7 @@ func (d *Device) Submit(ctx context.Context, job Job) (*Handle, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, &RefusedError{RetryAfter: defaultRetryAfter, Reason: "the timeout ended before the job was submitted", cause: err}
 	}
+	d.shard.client.FetchKernel(ctx, job)
 	h, err := d.Start(job)
 	if err == nil {
 		_, err = h.WaitAck(ctx)

@@ -24,7 +24,7 @@ type earlyUpload struct {
 func (h *Handle) startEarlyUpload(seat record.Owner, relay *record.Endpoint) {
 	s, tag := h.device.shard, h.watches[seat].tag
 	if h.ack != nil || seat != h.device.id.Owner || h.uploads.early != nil && h.uploads.early.tag == tag || !h.usesRelay() ||
-		s.client.manifest.Owners[seat].ValidateWorkerAddress(relay.Address) != nil {
+		s.client.GetManifest().Owners[seat].ValidateWorkerAddress(relay.Address) != nil {
 		return
 	}
 	s.client.roundTrip.addAnswer(s.now - h.watches[seat].sentAt)

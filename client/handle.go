@@ -22,6 +22,9 @@ type Handle struct {
 	// whose input comes from the failed jobs.
 	pinned, resumed, foreign, retried bool
 
+	// firstEpoch is the newest epoch that the client knew when the handle was made.
+	firstEpoch uint32
+
 	// The rest is guarded by the mutex of the device's shard.
 	observer func(Event)
 	input    []byte
@@ -36,6 +39,8 @@ type Handle struct {
 	voidProof                             *record.Ack
 	archivedBy, unknownTo, unauthorizedBy seatSet
 	refusalReported, wasSent              bool
+	// oldProofFrom holds the seats that sent a proof from before firstEpoch.
+	oldProofFrom seatSet
 	// answered is true once a seat has had the request, and mayHaveRun if that was in an earlier process.
 	answered, mayHaveRun bool
 	// assisted marks a foreign job whose input this process uploads.
@@ -58,7 +63,7 @@ type Handle struct {
 }
 
 func (d *Device) newHandle(request *record.Request, input []byte, observer func(Event)) *Handle {
-	h := &Handle{device: d, request: request, input: input, observer: observer}
+	h := &Handle{device: d, request: request, input: input, observer: observer, firstEpoch: d.shard.client.GetManifest().Epoch}
 	h.deadline.target, h.load = h, inputLoad{device: d, inputBytes: int(request.InputBytes)}
 	return h
 }

@@ -136,7 +136,7 @@ func (h *seatHealth) avoidSeat(seat record.Owner, cause error, now time.Duration
 		}
 		state.cause, state.changedAt = cause, now
 		state.scheduleTrial(now)
-		h.logger.Info("avoiding a seat", "seat", h.manifest.Owners[seat].Name, "cause", sanitizeText(cause.Error()))
+		h.logger.Info("avoiding a seat", "seat", h.manifest.GetLatest().Owners[seat].Name, "cause", sanitizeText(cause.Error()))
 	}
 	if errors.Is(cause, ErrInvalidProof) {
 		state.cause, state.nextTrialAt = cause, now+forgeryPenalty
@@ -188,7 +188,7 @@ func (h *seatHealth) recordAck(seat record.Owner, sentAt, now time.Duration, ent
 	}
 	if state.cause != nil && timely && sentAt > state.changedAt {
 		state.cause, state.strikes, state.changedAt = nil, maxStrikes-2, now
-		h.logger.Info("using a seat again", "seat", h.manifest.Owners[seat].Name)
+		h.logger.Info("using a seat again", "seat", h.manifest.GetLatest().Owners[seat].Name)
 	}
 }
 

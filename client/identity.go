@@ -10,9 +10,12 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -74,18 +77,22 @@ func CreateIdentity(directory string, m *manifest.Manifest, principal record.Pri
 	if err := validatePrincipal(principal); err != nil {
 		return Identity{}, err
 	}
-	content, err := json.MarshalIndent(identityFile{identityVersion, record.Digest(m.ID()), m.Owners[principal.Owner].Name, principal.Role, principal.Name}, "", "  ")
+	content, err := json.MarshalIndent(identityFile{identityVersion, record.Digest(m.ID()), m.GetLatest().Owners[principal.Owner].Name, principal.Role, principal.Name}, "", "  ")
 	if err = errors.Join(err, os.MkdirAll(directory, 0o700)); err != nil {
 		return Identity{}, err
 	}
 	key, err := config.CreateKey(filepath.Join(directory, keyFileName))
+	if err == nil {
+		err = config.WriteEpochFile(directory, m)
+	}
 	if err == nil {
 		err = config.ReplaceFile(filepath.Join(directory, identityFileName), append(content, '\n'), 0o644)
 	}
 	return Identity{principal, key}, err
 }
 
-// LoadIdentity reads the identity that CreateIdentity stored in directory.
+// LoadIdentity reads the identity that CreateIdentity stored in directory. It makes the epochs that
+// the directory has proofs of known to m.
 func LoadIdentity(directory string, m *manifest.Manifest) (Identity, error) {
 	path := filepath.Join(directory, identityFileName)
 	content, err := os.ReadFile(path)
@@ -94,9 +101,12 @@ func LoadIdentity(directory string, m *manifest.Manifest) (Identity, error) {
 	} else if err != nil {
 		return Identity{}, err
 	}
+	epochsErr := epochs.LoadFile(vfs.Default, directory, m)
 	principal, err := parseIdentityFile(content, m)
 	if err != nil {
-		return Identity{}, fmt.Errorf("%s: %w", path, err)
+		return Identity{}, errors.Join(fmt.Errorf("%s: %w", path, err), epochsErr)
+	} else if epochsErr != nil {
+		return Identity{}, fmt.Errorf("%w; delete that file, and the device fetches its content again", epochsErr)
 	}
 	key, err := config.LoadKey(filepath.Join(directory, keyFileName))
 	return Identity{principal, key}, err
@@ -115,7 +125,7 @@ func parseIdentityFile(content []byte, m *manifest.Manifest) (record.Principal, 
 	if file.ConsortiumID != record.Digest(m.ID()) {
 		return record.Principal{}, fmt.Errorf("the identity belongs to consortium %s, but the manifest is that of %s", file.ConsortiumID, m.ID())
 	}
-	owner, err := m.FindOwner(file.Owner)
+	owner, err := m.FindOwnerInAnyEpoch(file.Owner)
 	principal := record.Principal{Owner: owner, Role: file.Role, Name: file.Name}
 	return principal, errors.Join(err, validatePrincipal(principal))
 }

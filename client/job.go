@@ -121,7 +121,7 @@ func newResult(proof *record.Certificate) *Result {
 func (r *Result) ListOwners(m *manifest.Manifest) []string {
 	names := make([]string, len(r.Certificate.Votes))
 	for index := range names {
-		names[index] = m.Owners[r.Certificate.Votes[index].Vote.Worker.Owner].Name
+		names[index] = m.FindEpoch(r.Certificate.GetEpoch()).Owners[r.Certificate.Votes[index].Vote.Worker.Owner].Name
 	}
 	return names
 }

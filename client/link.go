@@ -101,8 +101,7 @@ func (l *link) runStream(ctx context.Context, delay time.Duration) error {
 	if !precisetimer.SleepUnlessCanceled(ctx, delay) {
 		return ctx.Err()
 	}
-	owner := &c.manifest.Owners[l.seat]
-	stream, err := transport.Dial(ctx, c.network, owner.SeatAddress, deviceprotocol.FrameProtocol, nil, owner.SeatTLSKey)
+	stream, err := c.dialSeat(ctx, l.seat)
 	if err != nil {
 		return err
 	}
@@ -114,7 +113,7 @@ func (l *link) runStream(ctx context.Context, delay time.Duration) error {
 	l.shard.mutex.Unlock()
 
 	var receiver sync.WaitGroup
-	receiver.Go(func() { cancel(l.receiveAnswers(stream)) })
+	receiver.Go(func() { cancel(l.receiveAnswers(ctx, stream)) })
 	cancel(l.sendQueries(ctx, stream))
 	receiver.Wait()
 	return context.Cause(ctx)
@@ -192,7 +191,8 @@ type subject struct {
 	digest  record.Digest
 }
 
-func (l *link) receiveAnswers(stream *transport.Conn) error {
+func (l *link) receiveAnswers(ctx context.Context, stream *transport.Conn) error {
+	seatKey, _ := stream.GetPeerKey()
 	var subjects []subject
 	for {
 		kind, message, err := stream.Receive(deviceprotocol.MaxResponseBytes)
@@ -206,23 +206,28 @@ func (l *link) receiveAnswers(stream *transport.Conn) error {
 			return fmt.Errorf("%w: answer batch: %w", ErrInvalidProof, err)
 		}
 		subjects = l.findSubjects(subjects[:0], answers)
-		if err := l.verifyAnswers(answers, subjects); err != nil {
+		if err := l.verifyAnswers(ctx, answers, subjects); err != nil {
 			return err
 		}
-		if err := l.applyAnswers(answers, subjects); err != nil {
+		if err := l.applyAnswers(answers, subjects, seatKey); err != nil {
 			return err
 		}
 	}
 }
 
-func (l *link) verifyAnswers(answers []deviceprotocol.Answer, subjects []subject) error {
+func (l *link) verifyAnswers(ctx context.Context, answers []deviceprotocol.Answer, subjects []subject) error {
+	known := l.shard.client.GetManifest()
 	errs := make([]error, len(answers))
 	runInChunks(len(answers), func(index int) {
 		if subjects[index].request != nil {
 			errs[index] = l.shard.client.verifyAnswer(&answers[index], subjects[index])
 		}
 	})
-	return cmp.Or(errs...)
+	err := cmp.Or(errs...)
+	if isUnknownEpoch(err) && l.shard.client.fetchEpochs(ctx, l.seat, known) {
+		return l.verifyAnswers(ctx, answers, subjects)
+	}
+	return err
 }
 
 func (l *link) findSubjects(subjects []subject, answers []deviceprotocol.Answer) []subject {
@@ -240,7 +245,7 @@ func (l *link) findSubjects(subjects []subject, answers []deviceprotocol.Answer)
 }
 
 // applyAnswers takes answers that verifyAnswer accepted for their subjects.
-func (l *link) applyAnswers(answers []deviceprotocol.Answer, subjects []subject) error {
+func (l *link) applyAnswers(answers []deviceprotocol.Answer, subjects []subject, seatKey record.PublicKey) error {
 	l.shard.lock()
 	defer l.shard.unlock()
 	l.shard.heardAt = l.shard.now
@@ -249,6 +254,9 @@ func (l *link) applyAnswers(answers []deviceprotocol.Answer, subjects []subject)
 		h := l.jobs[answer.Tag]
 		if h == nil || h.request != subjects[index].request {
 			continue
+		}
+		if err := l.screenOldProof(h, answer, seatKey); err != nil {
+			return err
 		}
 		if h.ack == nil && (answer.Kind == deviceprotocol.AnswerExtension || answer.Kind == deviceprotocol.AnswerOutcome) {
 			return fmt.Errorf("%w: the seat withheld an ack", ErrInvalidProof)
@@ -291,6 +299,6 @@ func (l *link) handleDisconnect(err error) {
 		}
 	}
 	for device := range affected {
-		device.failOver(fmt.Sprintf("seat %s: %s", s.client.manifest.Owners[l.seat].Name, sanitizeText(err.Error())))
+		device.failOver(fmt.Sprintf("seat %s: %s", s.client.GetManifest().Owners[l.seat].Name, sanitizeText(err.Error())))
 	}
 }

@@ -185,9 +185,13 @@ func (p *poll[T]) askSeat(ctx context.Context, c *Client, seat record.Owner, tim
 		ctx, call = connect.NewClientContext(ctx)
 		call.RequestHeader().Set("Authorization", "Bearer "+p.identity.FormatToken(c.manifest, seat))
 	}
+	known := c.GetManifest()
 	value, err := p.ask(ctx, c.readers[seat], isRepeat)
+	if isUnknownEpoch(err) && c.fetchEpochs(ctx, seat, known) {
+		value, err = p.ask(ctx, c.readers[seat], isRepeat)
+	}
 	if err != nil {
-		err = convertCallError(c.manifest.Owners[seat].Name, err)
+		err = convertCallError(c.GetManifest().Owners[seat].Name, err)
 	}
 	return reply[T]{seat, value, err}
 }

@@ -15,7 +15,7 @@ import (
 // job's; if by other content, the error is a *ConflictError. If id is the device's next unused ID,
 // job gets it. A later id gives a *GapError. Other errors are those of Submit and Client.GetJob.
 func (d *Device) Resubmit(ctx context.Context, id record.JobID, job Job) (*Handle, error) {
-	m := d.shard.client.manifest
+	m := d.shard.client.GetManifest()
 	if err := codec.Validate(&id); err != nil || id.Device != d.id || id.Sequence == 0 {
 		return nil, fmt.Errorf("%w: the job ID must be %s/%s/SEQUENCE, with a sequence from 1", ErrInvalidJob, m.Owners[d.id.Owner].Name, d.id.Name)
 	}

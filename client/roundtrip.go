@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/manifest"
@@ -87,9 +86,9 @@ func (s *shard) remeasureRoundTrip() {
 	}
 	c.roundTrip.remeasureAt = s.now + remeasureInterval
 	for seat, target := range s.links {
-		if owner := &c.manifest.Owners[seat]; target.connectedAt != 0 {
+		if target.connectedAt != 0 {
 			s.startGoroutine(func() {
-				if stream, err := transport.Dial(c.ctx, c.network, owner.SeatAddress, deviceprotocol.FrameProtocol, nil, owner.SeatTLSKey); err == nil {
+				if stream, err := c.dialSeat(c.ctx, record.Owner(seat)); err == nil {
 					_ = stream.Close()
 				}
 			})
@@ -118,7 +117,7 @@ type measuringNetwork struct {
 
 func (n measuringNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	socket, err := n.client.options.Dialer.Dial(ctx, address)
-	seat := slices.IndexFunc(n.client.manifest.Owners[:], func(owner manifest.Owner) bool { return owner.SeatAddress == address })
+	seat := slices.IndexFunc(n.client.GetManifest().Owners[:], func(owner manifest.Owner) bool { return owner.SeatAddress == address })
 	if err != nil || seat < 0 {
 		return socket, err
 	}

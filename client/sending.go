@@ -367,7 +367,7 @@ func (d *Device) failUnauthorized() {
 }
 
 func (d *Device) describeUnauthorized() error {
-	return fmt.Errorf("%w: device %s/%s is not enrolled with key %s, or is revoked", ErrUnauthorized, d.shard.client.manifest.Owners[d.id.Owner].Name, d.id.Name, d.identity.GetPublicKey())
+	return fmt.Errorf("%w: device %s/%s is not enrolled with key %s, or is revoked", ErrUnauthorized, d.shard.client.GetManifest().Owners[d.id.Owner].Name, d.id.Name, d.identity.GetPublicKey())
 }
 
 // handleAck takes the first verified ack of h, which seat delivered.

@@ -22,10 +22,12 @@ type Status struct {
 	Seat string `json:"seat"`
 	// Ready is true if that seat accepts new requests.
 	Ready bool `json:"ready"`
-	// Phase is "upgrading", "starting", "recovering", "catching_up", "stalled" or "ready".
+	// Phase is "upgrading", "joining", "starting", "recovering", "catching_up", "stalled" or "ready".
 	Phase string `json:"phase"`
 	// WaitingFor names the owners whose answers a starting or recovering seat waits for.
 	WaitingFor []string `json:"waiting_for"`
+	// Epoch counts the amendments since the founding.
+	Epoch uint32 `json:"epoch"`
 	// Height is that of the newest final checkpoint.
 	Height  uint64 `json:"height"`
 	Round   uint64 `json:"round"`
@@ -91,6 +93,7 @@ func (c *Client) GetSeatStatus(ctx context.Context, seat record.Owner) (*Status,
 }
 
 func (c *Client) fetchStatus(ctx context.Context, seats []record.Owner) (*Status, error) {
+	known := c.GetManifest()
 	question := poll[*devicev1.Status]{seats: seats}
 	question.ask = func(ctx context.Context, seat devicev1connect.DeviceServiceClient, _ bool) (*devicev1.Status, error) {
 		response, err := seat.GetStatus(ctx, new(devicev1.GetStatusRequest))
@@ -122,6 +125,9 @@ func (c *Client) fetchStatus(ctx context.Context, seats []record.Owner) (*Status
 		return cmp.Or(cmp.Compare(first.value.GetHeight(), second.value.GetHeight()), cmp.Compare(first.seat, second.seat))
 	})
 	median := replies[len(replies)/2]
+	if median.value.GetEpoch() > known.Epoch && c.fetchEpochs(ctx, median.seat, known) {
+		return c.fetchStatus(ctx, seats) // Seats may have moved.
+	}
 	status := c.convertStatus(median.seat, median.value)
 	for _, current := range replies {
 		owner := &status.Owners[current.seat]
@@ -142,11 +148,11 @@ func getElement[T any](list []*T, index int) *T {
 // convertStatus gives a seat's message the shape that the manifest implies, whatever the seat sent.
 func (c *Client) convertStatus(seat record.Owner, message *devicev1.Status) *Status {
 	status := &Status{
-		ConsortiumID: c.manifest.ID().String(), Seat: c.manifest.Owners[seat].Name, Ready: message.GetReady(), Phase: sanitizeText(message.GetPhase()),
-		WaitingFor: []string{}, Height: message.GetHeight(), Round: message.GetRound(), ClockMs: message.GetClockMs(),
+		ConsortiumID: c.manifest.ID().String(), Seat: c.GetManifest().Owners[seat].Name, Ready: message.GetReady(), Phase: sanitizeText(message.GetPhase()),
+		WaitingFor: []string{}, Epoch: message.GetEpoch(), Height: message.GetHeight(), Round: message.GetRound(), ClockMs: message.GetClockMs(),
 		MissingHeights: message.GetMissingHeights(), OpenJobs: message.GetOpenJobs(),
 	}
-	for index, owner := range c.manifest.Owners {
+	for index, owner := range c.GetManifest().Owners {
 		if slices.Contains(message.GetWaitingFor(), owner.Name) {
 			status.WaitingFor = append(status.WaitingFor, owner.Name)
 		}

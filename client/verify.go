@@ -54,7 +54,7 @@ func (c *Client) checkAckSubject(kind deviceprotocol.AnswerKind, logged, own *re
 // verifyJobProof decodes and verifies the proof of a unary response. Its request must pass isExpected.
 func (c *Client) verifyJobProof(proof []byte, isExpected func(*record.Request) bool) (_ *JobState, err error) {
 	defer func() {
-		if err != nil {
+		if err != nil && !isUnknownEpoch(err) {
 			c.invalidProofCount.Add(1)
 		}
 	}()

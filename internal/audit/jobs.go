@@ -78,6 +78,7 @@ func (t *jobTracker) addJobViolation(kind ViolationKind, height uint64, id recor
 
 func (t *jobTracker) applyEntry(entry *record.LedgerEntry) {
 	checkpoint := &entry.Checkpoint
+	t.manifest = t.manifest.FindEpoch(checkpoint.Epoch)
 	for _, item := range entry.Records {
 		switch item := item.(type) {
 		case *record.Assignment:
@@ -231,6 +232,8 @@ func (t *jobTracker) checkVotes(height uint64, outcome *record.Outcome, job *tra
 			t.addJobViolation(InvalidOutcome, height, outcome.JobID, "outcome names two votes of %s", name)
 		case job != nil && !job.assigned[owner]:
 			t.addJobViolation(InvalidOutcome, height, outcome.JobID, "outcome names a vote of %s, which is not assigned", name)
+		case t.isKeyRetired(reference):
+			t.addJobViolation(InvalidOutcome, height, outcome.JobID, "outcome names a vote under a retired key of the seat of %s", name)
 		case job == nil && reference.Height < t.runHeight:
 			// The vote precedes the run.
 		case !slices.Contains(votes, observedVote{reference, outputHash}):
@@ -238,4 +241,12 @@ func (t *jobTracker) checkVotes(height uint64, outcome *record.Outcome, job *tra
 		}
 		counted[owner] = true
 	}
+}
+
+func (t *jobTracker) isKeyRetired(vote record.VoteReference) bool {
+	m := t.manifest
+	for m.Epoch > 0 && vote.Height <= m.GetBaseHeight() {
+		m = m.FindEpoch(m.Epoch - 1)
+	}
+	return m.Owners[vote.Worker.Owner].SeatSigningKey != t.manifest.Owners[vote.Worker.Owner].SeatSigningKey
 }

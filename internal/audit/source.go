@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -51,9 +52,17 @@ func (s Source) getHeights() ledger.Range {
 	return ledger.Range{First: cmp.Or(s.Heights.First, ledger.AllHeights.First), Last: cmp.Or(s.Heights.Last, ledger.AllHeights.Last)}
 }
 
+// LoadEpochs makes the epochs that the directory has proofs of known to the manifest. Every audit starts with it.
+func (s Source) LoadEpochs() error {
+	return epochs.LoadFile(cmp.Or(s.FS, vfs.Default), s.Directory, s.Manifest)
+}
+
 func (s Source) openReader() (*ledger.Reader, error) {
 	if heights := s.getHeights(); heights.First > heights.Last {
 		return nil, fmt.Errorf("first height %d is above last height %d", heights.First, heights.Last)
+	}
+	if err := s.LoadEpochs(); err != nil {
+		return nil, err
 	}
 	return ledger.OpenReader(cmp.Or(s.FS, vfs.Default), s.Directory, s.Manifest)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -32,8 +33,9 @@ type OwnerUsage struct {
 	// UnpricedRuns are the counted runs that CountedCostMs omits, because their request was not read.
 	UnpricedRuns uint64 `json:"unpriced_runs"`
 
+	// ContractedSlots is the contract at the last height.
 	ContractedSlots uint32 `json:"contracted_slots"`
-	// ContractedCostMs is ContractedSlots times the elapsed log time.
+	// ContractedCostMs sums the contracted slots over the elapsed log time.
 	ContractedCostMs uint64 `json:"contracted_cost_ms"`
 	// Utilization is CountedCostMs over ContractedCostMs, or 0 if no time elapsed.
 	Utilization float64 `json:"utilization"`
@@ -51,14 +53,25 @@ func ComputeUsage(ctx context.Context, source Source) (*Usage, error) {
 	}
 	usage := a.usage
 	usage.Coverage = a.report.Coverage
-	for index, contract := range source.Manifest.Owners {
+	last := source.Manifest.FindEpoch(a.previous.Epoch)
+	for index, contract := range last.Owners {
+		if joined := last.FindEpoch(last.GetJoinEpoch(record.Owner(index))); joined.Epoch > a.firstEpoch {
+			return nil, fmt.Errorf("%s replaced another owner after height %d; compute the usage up to that height and above it separately", contract.Name, joined.GetBaseHeight())
+		}
 		owner := &usage.Owners[index]
 		owner.Name, owner.ContractedSlots = contract.Name, contract.ContractedSlots
-		if owner.ContractedCostMs = uint64(contract.ContractedSlots) * usage.ElapsedMs; owner.ContractedCostMs > 0 {
+		if owner.ContractedCostMs > 0 {
 			owner.Utilization = float64(owner.CountedCostMs) / float64(owner.ContractedCostMs)
 		}
 	}
 	return &usage, nil
+}
+
+func (u *Usage) addElapsedTime(m *manifest.Manifest, elapsedMs uint64) {
+	u.ElapsedMs += elapsedMs
+	for index := range u.Owners {
+		u.Owners[index].ContractedCostMs += uint64(m.Owners[index].ContractedSlots) * elapsedMs
+	}
 }
 
 func (u *Usage) addSubmission(job *trackedJob) {

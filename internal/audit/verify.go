@@ -20,6 +20,8 @@ type auditor struct {
 	// previous is the last valid checkpoint, or zero.
 	previous record.Checkpoint
 	absent   ledger.RangeSet
+	// firstEpoch is that of the first valid entry.
+	firstEpoch uint32
 }
 
 // Verify checks the source against every rule that ViolationKind lists. The ledger is valid if the
@@ -79,7 +81,7 @@ func (a *auditor) addAbsent(firstHeight, lastHeight uint64) {
 func (a *auditor) applyEntry(entry *record.LedgerEntry) {
 	checkpoint := &entry.Checkpoint
 	if a.report.EntryCount++; a.report.EntryCount == 1 {
-		a.report.Heights.First = checkpoint.Height
+		a.report.Heights.First, a.firstEpoch = checkpoint.Height, checkpoint.Epoch
 	}
 	a.report.Heights.Last = checkpoint.Height
 	if checkpoint.ClockMs < a.previous.ClockMs {
@@ -99,7 +101,7 @@ func (a *auditor) checkLink(checkpoint *record.Checkpoint) {
 	var expected record.Digest
 	if checkpoint.Height > 1 {
 		expected = a.manifest.ID().Hash(&a.previous)
-		a.usage.ElapsedMs += max(checkpoint.ClockMs, a.previous.ClockMs) - a.previous.ClockMs
+		a.usage.addElapsedTime(a.manifest.FindEpoch(checkpoint.Epoch), max(checkpoint.ClockMs, a.previous.ClockMs)-a.previous.ClockMs)
 	}
 	if checkpoint.PreviousDigest != expected {
 		a.report.addViolation(BrokenChain, checkpoint.Height, "previous checkpoint digest is %s, expected %s", checkpoint.PreviousDigest, expected)

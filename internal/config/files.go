@@ -11,6 +11,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/kaldmark-port/tallyport/internal/epochs"
+	"github.com/kaldmark-port/tallyport/manifest"
 )
 
 const (
@@ -105,4 +108,17 @@ func writeFile(path string, content []byte, mode fs.FileMode, publish func(tempo
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return directory.Sync()
+}
+
+// WriteEpochFile stores the known proofs in a directory that several processes may write to. It keeps
+// a file that is at least as long, since another process may know more epochs.
+func WriteEpochFile(directory string, m *manifest.Manifest) error {
+	if m.GetLatest().Epoch == 0 {
+		return nil
+	}
+	path, content := filepath.Join(directory, epochs.FileName), epochs.EncodeFile(m)
+	if info, err := os.Stat(path); err == nil && info.Size() >= int64(len(content)) {
+		return nil
+	}
+	return ReplaceFile(path, content, 0o644)
 }

@@ -57,13 +57,23 @@ type Answer struct {
 
 // GetHeight returns the checkpoint height of an ack or an outcome, and otherwise 0.
 func (a *Answer) GetHeight() uint64 {
-	switch {
-	case a.Ack != nil:
-		return a.Ack.Checkpoint.Checkpoint.Height
-	case a.Certificate != nil:
-		return a.Certificate.Outcome.Checkpoint.Checkpoint.Height
+	if checkpoint := a.GetCheckpoint(); checkpoint != nil && a.Extension == nil {
+		return checkpoint.Height
 	}
 	return 0
+}
+
+// GetCheckpoint returns the checkpoint of the answer's proof, or nil for a hint.
+func (a *Answer) GetCheckpoint() *record.Checkpoint {
+	switch {
+	case a.Ack != nil:
+		return &a.Ack.Checkpoint.Checkpoint
+	case a.Extension != nil:
+		return &a.Extension.Checkpoint.Checkpoint
+	case a.Certificate != nil:
+		return &a.Certificate.Outcome.Checkpoint.Checkpoint
+	}
+	return nil
 }
 
 // Restore fills in the fields that the encoding omits, from the subscription's request and its

@@ -21,7 +21,7 @@ const (
 // FormatToken returns owner/role/name/signature, where signature covers the principal's
 // record.ReadAuthorization for one seat.
 func FormatToken(m *manifest.Manifest, principal record.Principal, signature record.Signature) string {
-	return fmt.Sprintf("%s/%s/%s/%x", m.Owners[principal.Owner].Name, principal.Role, principal.Name, signature[:])
+	return fmt.Sprintf("%s/%s/%s/%x", m.GetLatest().Owners[principal.Owner].Name, principal.Role, principal.Name, signature[:])
 }
 
 // ParseToken is the inverse of FormatToken.
@@ -31,7 +31,7 @@ func ParseToken(m *manifest.Manifest, token string) (principal record.Principal,
 		return principal, signature, errors.New("token must have the form owner/role/name/signature")
 	}
 	principal.Name = parts[2]
-	principal.Owner, err = m.FindOwner(parts[0])
+	principal.Owner, err = m.FindOwnerInAnyEpoch(parts[0])
 	err = errors.Join(err, principal.Role.UnmarshalText([]byte(parts[1])), record.ValidateName(principal.Name), signature.UnmarshalText([]byte(parts[3])))
 	return principal, signature, err
 }

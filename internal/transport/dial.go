@@ -33,17 +33,27 @@ const (
 // Dial connects to the Server at address that holds peerKey, and selects the handler of protocol.
 // With a nil ownKey the client is anonymous. ctx bounds only the call, not the Conn.
 func Dial(ctx context.Context, network Network, address, protocol string, ownKey ed25519.PrivateKey, peerKey record.PublicKey) (*Conn, error) {
+	return dialWithConfig(ctx, network, address, protocol, NewClientTLSConfig(ownKey, peerKey))
+}
+
+// DialUnpinned is an anonymous Dial that accepts any server. It is only for data that carries its own proof.
+func DialUnpinned(ctx context.Context, network Network, address, protocol string) (*Conn, error) {
+	config := newTLSConfig(nil)
+	config.InsecureSkipVerify = true
+	return dialWithConfig(ctx, network, address, protocol, config)
+}
+
+func dialWithConfig(ctx context.Context, network Network, address, protocol string, config *tls.Config) (*Conn, error) {
 	socket, err := Connect(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	config := NewClientTLSConfig(ownKey, peerKey)
 	config.NextProtos = []string{protocol}
 	stream := tls.Client(socket, config)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if err = stream.HandshakeContext(ctx); isProtocolAlert(err) || err == nil && stream.ConnectionState().NegotiatedProtocol != protocol {
-		err = fmt.Errorf("%w %q; it runs another rules version, or has not finished its upgrade", ErrUnknownProtocol, protocol)
+		err = fmt.Errorf("%w %q; it runs another rules version or epoch, or has not finished its upgrade", ErrUnknownProtocol, protocol)
 	}
 	if err != nil {
 		_ = socket.Close()

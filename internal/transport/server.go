@@ -29,12 +29,15 @@ const (
 // call Lease.Authenticate. The server closes conn when the handler returns or ctx ends.
 type Handler func(ctx context.Context, conn *Conn)
 
-// Server serves several protocols on one port, selected by ALPN. Register them before Serve.
+// Server serves several protocols on one port, selected by ALPN. Its key and its raw protocols can change while it serves.
 type Server struct {
-	config      *tls.Config
-	handlers    map[string]Handler
 	httpHandler http.Handler
 	limiter     *limiter
+
+	mutex sync.Mutex
+	// config and handlers are replaced, never modified. They are guarded by mutex.
+	config   *tls.Config
+	handlers map[string]Handler
 }
 
 // NewServer returns a server that proves ownKey.
@@ -45,6 +48,22 @@ func NewServer(ownKey ed25519.PrivateKey) *Server {
 	server := &Server{config: config, handlers: make(map[string]Handler)}
 	server.SetMaxConnections(defaultMaxConnections)
 	return server
+}
+
+// applyChange lets change modify copies of s.config and s.handlers, which later handshakes use.
+func (s *Server) applyChange(change func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.config, s.handlers = s.config.Clone(), maps.Clone(s.handlers)
+	change()
+	if s.config.NextProtos = slices.Sorted(maps.Keys(s.handlers)); s.httpHandler != nil {
+		s.config.NextProtos = append(s.config.NextProtos, "h2", "http/1.1")
+	}
+}
+
+// SetKey makes later handshakes prove ownKey.
+func (s *Server) SetKey(ownKey ed25519.PrivateKey) {
+	s.applyChange(func() { s.config.Certificates = []tls.Certificate{wrapKey(ownKey)} })
 }
 
 func checkClientCertificateSize(state tls.ConnectionState) error {
@@ -67,10 +86,21 @@ func (s *Server) SetMaxConnections(maxCount int) {
 func (s *Server) GetStats() ConnectionStats { return s.limiter.getStats() }
 
 // Handle registers the handler of a raw protocol, whose name should end in a version.
-func (s *Server) Handle(protocol string, handler Handler) { s.handlers[protocol] = handler }
+func (s *Server) Handle(protocol string, handler Handler) {
+	s.applyChange(func() { s.handlers[protocol] = handler })
+}
 
-// HandleHTTP registers the handler of HTTP/2, HTTP/1.1 and clients without ALPN.
-func (s *Server) HandleHTTP(handler http.Handler) { s.httpHandler = handler }
+// HandleUntilDone is Handle for a protocol that is removed, and whose connections close, when lifetime ends.
+func (s *Server) HandleUntilDone(lifetime context.Context, protocol string, handler Handler) {
+	s.Handle(protocol, func(_ context.Context, conn *Conn) {
+		defer conn.closeOnCancel(lifetime)()
+		handler(lifetime, conn)
+	})
+	context.AfterFunc(lifetime, func() { s.applyChange(func() { delete(s.handlers, protocol) }) })
+}
+
+// HandleHTTP registers the handler of HTTP/2, HTTP/1.1 and clients without ALPN. Call it before Serve.
+func (s *Server) HandleHTTP(handler http.Handler) { s.applyChange(func() { s.httpHandler = handler }) }
 
 // Serve accepts connections until ctx ends, and then returns nil. It closes listener and every
 // connection, and waits for the raw handlers.
@@ -82,10 +112,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer listener.Close()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 
-	s.config.NextProtos = slices.Sorted(maps.Keys(s.handlers))
 	var web *httpListener
 	if s.httpHandler != nil {
-		s.config.NextProtos = append(s.config.NextProtos, "h2", "http/1.1")
 		web = newHTTPListener(listener.Addr())
 		group.Go(func() { web.serveHTTP(ctx, s.httpHandler) })
 	}
@@ -106,10 +134,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *Server) serveSocket(ctx context.Context, socket *Lease, web *httpListener, group *sync.WaitGroup) {
-	stream := tls.Server(socket, s.config)
+	s.mutex.Lock()
+	config, handlers := s.config, s.handlers
+	s.mutex.Unlock()
+	stream := tls.Server(socket, config)
 	if err := runHandshake(ctx, stream); err != nil {
 		_ = socket.Close()
-	} else if handler := s.handlers[stream.ConnectionState().NegotiatedProtocol]; handler != nil {
+	} else if handler := handlers[stream.ConnectionState().NegotiatedProtocol]; handler != nil {
 		ctx := context.WithValue(ctx, leaseKey{}, socket)
 		// The handshake grew this goroutine's stack; a new one stays small.
 		group.Go(func() { serveConn(ctx, newSecureConn(stream), func(conn *Conn) { handler(ctx, conn) }) })

@@ -21,13 +21,16 @@ var ErrWrongKey = errors.New("server's TLS key is not the pinned key")
 func NewClientTLSConfig(ownKey ed25519.PrivateKey, peerKey record.PublicKey) *tls.Config {
 	config := newTLSConfig(ownKey)
 	config.InsecureSkipVerify = true // VerifyConnection replaces the chain, name and expiry checks.
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if key, _ := GetPeerKey(&state); key != peerKey || key == (record.PublicKey{}) {
-			return fmt.Errorf("%w: got %s, expected %s", ErrWrongKey, key, peerKey)
-		}
-		return nil
-	}
+	config.VerifyConnection = func(state tls.ConnectionState) error { return CheckPeerKey(&state, peerKey) }
 	return config
+}
+
+// CheckPeerKey returns ErrWrongKey unless the other side of a handshake presented expected.
+func CheckPeerKey(state *tls.ConnectionState, expected record.PublicKey) error {
+	if key, _ := GetPeerKey(state); key != expected || key == (record.PublicKey{}) {
+		return fmt.Errorf("%w: got %s, expected %s", ErrWrongKey, key, expected)
+	}
+	return nil
 }
 
 // GetPeerKey returns the Ed25519 key that the other side of a handshake presented, if any.

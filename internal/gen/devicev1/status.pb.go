@@ -45,8 +45,10 @@ type Status struct {
 	// The height of the newest checkpoint that the seat has computed. It may not be final yet.
 	AppliedHeight uint64 `protobuf:"varint,20,opt,name=applied_height,json=appliedHeight,proto3" json:"applied_height,omitempty"`
 	// The version of the seat's program, and of the rules that it implements. Rules version 1 sends neither.
-	Build         string `protobuf:"bytes,12,opt,name=build,proto3" json:"build,omitempty"`
-	RulesVersion  uint32 `protobuf:"varint,13,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	Build        string `protobuf:"bytes,12,opt,name=build,proto3" json:"build,omitempty"`
+	RulesVersion uint32 `protobuf:"varint,13,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	// The number of amendments since the founding.
+	Epoch         uint32 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +177,13 @@ func (x *Status) GetBuild() string {
 func (x *Status) GetRulesVersion() uint32 {
 	if x != nil {
 		return x.RulesVersion
+	}
+	return 0
+}
+
+func (x *Status) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -394,7 +403,7 @@ var File_tallyport_device_v1_status_proto protoreflect.FileDescriptor
 
 const file_tallyport_device_v1_status_proto_rawDesc = "" +
 	"\n" +
-	" tallyport/device/v1/status.proto\x12\x13tallyport.device.v1\"\xb9\x03\n" +
+	" tallyport/device/v1/status.proto\x12\x13tallyport.device.v1\"\xcf\x03\n" +
 	"\x06Status\x12#\n" +
 	"\rconsortium_id\x18\x01 \x01(\tR\fconsortiumId\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\tR\x04seat\x12\x14\n" +
@@ -411,7 +420,8 @@ const file_tallyport_device_v1_status_proto_rawDesc = "" +
 	"\x06owners\x18\v \x03(\v2 .tallyport.device.v1.OwnerStatusR\x06owners\x12%\n" +
 	"\x0eapplied_height\x18\x14 \x01(\x04R\rappliedHeight\x12\x14\n" +
 	"\x05build\x18\f \x01(\tR\x05build\x12#\n" +
-	"\rrules_version\x18\r \x01(\rR\frulesVersion\"\xdb\x03\n" +
+	"\rrules_version\x18\r \x01(\rR\frulesVersion\x12\x14\n" +
+	"\x05epoch\x18( \x01(\rR\x05epoch\"\xdb\x03\n" +
 	"\vOwnerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12\x14\n" +

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/epochs"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file follows amendments. The client learns of one from a proof of a later epoch, from a seat's new
+// TLS key, or because more seats are unreachable than may be faulty.
+
+// minUpdateInterval separates the polls that failures start.
+const minUpdateInterval = 10 * time.Second
+
+var errRetiredKey = errors.New("the connection has a retired TLS key")
+
+// GetManifest returns the manifest of the newest epoch that the client knows.
+func (c *Client) GetManifest() *manifest.Manifest { return c.manifest.GetLatest() }
+
+// UpdateManifest asks all seats for the proofs of later epochs, and then returns GetManifest. The client
+// does that by itself whenever it needs to.
+func (c *Client) UpdateManifest(ctx context.Context) *manifest.Manifest {
+	c.getProofClient().PollSeats(ctx)
+	return c.GetManifest()
+}
+
+func (c *Client) getProofClient() epochs.Client {
+	return epochs.Client{Manifest: c.manifest, Network: c.network}
+}
+
+// startUpdate runs UpdateManifest in the background, unless it did so recently.
+func (c *Client) startUpdate() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now := c.getTime(); now >= c.nextUpdateAt && c.devices != nil {
+		c.nextUpdateAt = now + minUpdateInterval
+		c.goroutines.Go(func() { c.UpdateManifest(c.ctx) })
+	}
+}
+
+// recordDial starts an update if so many seats are unreachable that they may have moved.
+func (c *Client) recordDial(seat record.Owner, err error) {
+	c.mutex.Lock()
+	if c.unreachable = c.unreachable.withoutSeat(seat); err != nil {
+		c.unreachable = c.unreachable.withSeat(seat)
+	}
+	unreachableCount := c.unreachable.countSeats()
+	c.mutex.Unlock()
+	if err != nil && unreachableCount > record.MaxFaultyOwners {
+		c.startUpdate()
+	}
+}
+
+// fetchEpochs gets the proofs that seat has, and reports whether the newest epoch is then later than that of known.
+func (c *Client) fetchEpochs(ctx context.Context, seat record.Owner, known *manifest.Manifest) bool {
+	_, _ = c.getProofClient().ExchangeProofs(ctx, known.Owners[seat].SeatAddress) // The caller's own operation fails instead.
+	return c.GetManifest() != known
+}
+
+// dialSeat opens a stream to seat under its current TLS key.
+func (c *Client) dialSeat(ctx context.Context, seat record.Owner) (*transport.Conn, error) {
+	for {
+		m := c.GetManifest()
+		stream, err := transport.Dial(ctx, c.network, m.Owners[seat].SeatAddress, deviceprotocol.FrameProtocol, nil, m.Owners[seat].SeatTLSKey)
+		if !errors.Is(err, transport.ErrWrongKey) || !c.fetchEpochs(ctx, seat, m) {
+			c.recordDial(seat, err)
+			return stream, err
+		}
+	}
+}
+
+// newSeatTLSConfig is dialSeat's counterpart for HTTP.
+func (c *Client) newSeatTLSConfig(seat record.Owner) *tls.Config {
+	config := transport.NewClientTLSConfig(nil, record.PublicKey{})
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		for {
+			m := c.GetManifest()
+			if err := transport.CheckPeerKey(&state, m.Owners[seat].SeatTLSKey); err == nil || !c.fetchEpochs(c.ctx, seat, m) {
+				return err
+			}
+		}
+	}
+	return config
+}
+
+func isUnknownEpoch(err error) bool {
+	_, isUnknown := errors.AsType[certificate.UnknownEpochError](err)
+	return isUnknown
+}
+
+// screenOldProof turns a proof from an epoch that had ended before h began into a hint, since five retired keys
+// can forge one. The request may really be that old, so it passes once record.VoteQuorum current seats have sent one.
+// The caller holds the shard's mutex.
+func (l *link) screenOldProof(h *Handle, answer *deviceprotocol.Answer, seatKey record.PublicKey) error {
+	checkpoint := answer.GetCheckpoint()
+	if checkpoint == nil || checkpoint.Epoch >= h.firstEpoch {
+		return nil
+	} else if seatKey != l.shard.client.GetManifest().Owners[l.seat].SeatTLSKey {
+		return errRetiredKey
+	}
+	if h.oldProofFrom = h.oldProofFrom.withSeat(l.seat); h.oldProofFrom.countSeats() < record.VoteQuorum {
+		*answer = deviceprotocol.Answer{Kind: deviceprotocol.AnswerUnknown, Tag: answer.Tag}
+	}
+	return nil
+}
+
+// storeEpochs keeps the known proofs in the directories of devices, so that their next processes start from
+// them. It returns when the Client closes.
+func (c *Client) storeEpochs() {
+	for isClosed := false; !isClosed; {
+		isClosed = c.ctx.Err() != nil
+		m := c.GetManifest()
+		c.mutex.Lock()
+		directories := c.epochDirectories
+		c.mutex.Unlock()
+		for _, directory := range directories {
+			if err := config.WriteEpochFile(directory, m); err != nil {
+				c.options.Logger.Warn("storing the epoch proofs failed", "error", err)
+			}
+		}
+		select {
+		case <-c.ctx.Done():
+		case <-m.Superseded():
+		}
+	}
+}
+
+// addEpochDirectory starts storeEpochs with the first directory.
+func (c *Client) addEpochDirectory(directory string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.epochDirectories = append(c.epochDirectories, directory); len(c.epochDirectories) == 1 && c.devices != nil {
+		c.goroutines.Go(c.storeEpochs)
+	}
+}
+
+// FetchKernel is UpdateManifest if the client does not know the kernel of job, which an amendment may have added.
+func (c *Client) FetchKernel(ctx context.Context, job Job) {
+	if _, err := job.selectKernel(c.GetManifest()); err != nil {
+		c.UpdateManifest(ctx)
+	}
+}

@@ -1,0 +1,46 @@
+package epochs
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/internal/durable"
+	"github.com/kaldmark-port/tallyport/manifest"
+)
+
+// FileName is the name of the stored proofs in a data directory, a ledger, an archive or a device directory.
+const FileName = "epochs.json"
+
+// EncodeFile returns the content of a file with all the proofs that m knows.
+func EncodeFile(m *manifest.Manifest) []byte {
+	content, _ := json.MarshalIndent(certificate.EncodeEpochProofs(m.GetLatest()), "", "  ") // The type always encodes.
+	return append(content, '\n')
+}
+
+// SaveFile durably stores the proofs that m knows in directory, unless there is none. Calls for one directory must not overlap.
+func SaveFile(fileSystem vfs.FS, directory string, m *manifest.Manifest) error {
+	if m.GetLatest().Epoch == 0 {
+		return nil
+	}
+	if err := durable.CreateDirectory(fileSystem, directory, 0o700); err != nil {
+		return err
+	}
+	return durable.ReplaceFile(fileSystem, fileSystem.PathJoin(directory, FileName), bytes.NewReader(EncodeFile(m)))
+}
+
+// LoadFile verifies the proofs in directory, if it has any, and makes their epochs known to m.
+func LoadFile(fileSystem vfs.FS, directory string, m *manifest.Manifest) error {
+	var proofs []certificate.EncodedEpochProof
+	path := fileSystem.PathJoin(directory, FileName)
+	if _, err := durable.ReadJSON(fileSystem, path, &proofs); err != nil || len(proofs) <= int(m.GetLatest().Epoch) {
+		return err
+	}
+	if _, err := certificate.NewVerifier(m).AddEpochProofs(proofs); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
