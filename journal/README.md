@@ -44,6 +44,7 @@ options that were built.
 | **Workers and devices** | |
 | [kernels](kernels.md) | Deterministic work that takes a stated time. |
 | [kernel-abstention](kernel-abstention.md) | Rejecting what a kernel cannot judge, and keeping builds in agreement. |
+| [user-kernels](user-kernels.md) | Running users' programs, and keeping their faults from other jobs. |
 | [input-transfers](input-transfers.md) | The cost of a transfer, slow uplinks and re-offers. |
 | [relay-or-direct](relay-or-direct.md) | Uploading through a relay, against uploading to every replica. |
 | [upload-overlap](upload-overlap.md) | Uploading during ordering, against uploading after the ack. |

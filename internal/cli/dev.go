@@ -19,6 +19,7 @@ const clusterStartTimeout = 2 * time.Minute
 func newDevCommand() *cobra.Command {
 	var directory string
 	var spec localcluster.Spec
+	var kernelDirectories []string
 	command := newCommand("dev --directory DIR", "Run 7 seats and their workers on this machine", cobra.NoArgs,
 		func(ctx context.Context, out *console, _ []string) error { return runDev(ctx, out, directory, spec) })
 	command.Long = `Run 7 seats and their workers as separate processes on loopback, until SIGINT or SIGTERM.
@@ -31,13 +32,15 @@ A child that dies is not restarted. DIR holds every owner's keys, so use it for 
 	command.Flags().IntVar(&spec.WorkerCount, "workers", 0, "number of workers of all owners (default 14)")
 	command.Flags().IntVar(&spec.Slots, "slots", 0, "slots of each worker (default: cores divided by workers, at least 2)")
 	command.Flags().IntVar(&spec.BasePort, "base-port", 0, "first of 14 + workers consecutive ports (default: free ports)")
-	command.PreRunE = func(*cobra.Command, []string) error {
+	addKernelFlag(command, &kernelDirectories)
+	command.PreRunE = func(*cobra.Command, []string) (err error) {
 		for name, value := range map[string]int{"workers": spec.WorkerCount, "slots": spec.Slots, "base-port": spec.BasePort} {
 			if value <= 0 && command.Flags().Changed(name) {
 				return newUsageError("--%s must be positive, got %d", name, value)
 			}
 		}
-		return spec.Validate()
+		spec.Kernels, err = loadBundles(kernelDirectories)
+		return cmp.Or(err, spec.Validate())
 	}
 	return command
 }
@@ -90,6 +93,11 @@ func requireSameSpec(layout *localcluster.Layout, spec localcluster.Spec) error 
 	} {
 		if flag.requested != 0 && flag.requested != flag.fixed {
 			return newUsageError("%s was created with --%s %d; omit the flag, or choose a new directory", layout.Directory, flag.name, flag.fixed)
+		}
+	}
+	for _, bundle := range spec.Kernels {
+		if err := bundle.CheckPin(layout.Manifest.FindKernel(bundle.Name, bundle.Version)); err != nil {
+			return newUsageError("--kernel %s: %v; omit the flag, or choose a new --directory", bundle.Directory, err)
 		}
 	}
 	return nil

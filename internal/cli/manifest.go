@@ -13,6 +13,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/provision"
+	"github.com/kaldmark-port/tallyport/internal/userkernel"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -24,16 +25,18 @@ func newManifestCommand() *cobra.Command {
 
 func newManifestAssembleCommand() *cobra.Command {
 	var name, outputPath string
+	var kernelDirectories []string
 	command := newCommand("assemble --name NAME --output FILE OWNER_FILE...", "Build an unsigned manifest from the 7 owners' owner.toml files",
 		cobra.ExactArgs(record.OwnerCount), func(_ context.Context, out *console, ownerPaths []string) error {
-			return assembleManifest(out, name, outputPath, ownerPaths)
+			return assembleManifest(out, name, outputPath, ownerPaths, kernelDirectories)
 		})
 	addRequiredFlag(command, &name, "name", "the consortium's `NAME`")
 	addRequiredFlag(command, &outputPath, "output", "the manifest `FILE` to create")
+	addKernelFlag(command, &kernelDirectories)
 	return command
 }
 
-func assembleManifest(out *console, name, outputPath string, ownerPaths []string) (err error) {
+func assembleManifest(out *console, name, outputPath string, ownerPaths, kernelDirectories []string) (err error) {
 	if err := cmp.Or(wrapFlagError("name", record.ValidateName(name)), requireAbsent(outputPath)); err != nil {
 		return err
 	}
@@ -45,7 +48,13 @@ func assembleManifest(out *console, name, outputPath string, ownerPaths []string
 	}
 	// Sorting makes the consortium ID independent of the order of the arguments.
 	slices.SortFunc(owners[:], func(a, b manifest.Owner) int { return strings.Compare(a.Name, b.Name) })
-	m, err := manifest.New(provision.NewDefinition(name, owners))
+	bundles, err := loadBundles(kernelDirectories)
+	if err != nil {
+		return err
+	}
+	definition := provision.NewDefinition(name, owners)
+	userkernel.PinBundles(&definition, bundles)
+	m, err := manifest.New(definition)
 	if err != nil {
 		return err
 	}
@@ -167,6 +176,11 @@ func printManifest(out *console, m *manifest.Manifest) {
 		kernels.addRow(kernel.Name, kernel.Version, kernel.MinCostMs, kernel.MaxCostMs, kernel.MaxInputBytes, kernel.InputCostMsPerMiB)
 	}
 	out.printTable(kernels)
+	for _, kernel := range m.Kernels {
+		if kernel.IsUserKernel() {
+			out.printf("%s version %d has digest %s, memory_mib %d, vector count %d", kernel.Name, kernel.Version, kernel.Digest, kernel.MemoryMiB, len(kernel.Vectors))
+		}
+	}
 }
 
 func requireApprovals(m *manifest.Manifest) error {

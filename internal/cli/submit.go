@@ -38,7 +38,7 @@ func newSubmitCommand() *cobra.Command {
 	command.Long = submitHelp
 	o.registerFlags(command, deviceFlagUsage)
 	flags := command.Flags()
-	flags.StringVar(&o.job.Kernel, "kernel", "", "the `KERNEL`: damage-check or plate-read for PNG or JPEG, cold-chain for CSV (required)")
+	flags.StringVar(&o.job.Kernel, "kernel", "", "the `KERNEL`: damage-check or plate-read for PNG or JPEG, cold-chain for CSV, or another in the manifest (required)")
 	flags.Var((*positiveDuration)(&o.job.Cost), "cost", "the compute budget, a `DURATION` such as 200ms (default: estimated from the input)")
 	flags.StringVar(&o.job.Parameters, "parameters", "", "kernel parameters as a URL `QUERY`, such as min_c=2&max_c=8")
 	flags.StringVar(&o.job.Reference, "reference", "", "free `TEXT` to find the job by, such as a container number")

@@ -18,6 +18,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/provision"
 	"github.com/kaldmark-port/tallyport/internal/seat"
+	"github.com/kaldmark-port/tallyport/internal/userkernel"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -28,7 +29,8 @@ const (
 	// MaxWorkerCount keeps a cluster within the automatic port range.
 	MaxWorkerCount = 10_000
 
-	dataDirectoryName = provision.DataDirectoryName
+	dataDirectoryName   = provision.DataDirectoryName
+	kernelDirectoryName = "kernels"
 	// maxParallelWrites overlaps the syncs of many small files.
 	maxParallelWrites = 32
 )
@@ -44,6 +46,8 @@ type Spec struct {
 	// Addresses replaces the loopback addresses, in the same order: host:port for 7 seats, 7 operator
 	// endpoints and WorkerCount workers. Workers need IP addresses.
 	Addresses []string
+	// Kernels are pinned in the manifest, and copied into the kernel directory that all workers share.
+	Kernels []*userkernel.Bundle
 
 	// The edit functions change a file before it is written. They may be nil, and must be safe for
 	// concurrent use.
@@ -78,6 +82,11 @@ func Create(directory string, spec Spec) (*Layout, error) {
 	}
 	if err := spec.Validate(); err != nil {
 		return nil, err
+	}
+	for _, bundle := range spec.Kernels {
+		if relativePath, _ := filepath.Rel(bundle.Directory, directory); filepath.IsLocal(relativePath) {
+			return nil, fmt.Errorf("%s is inside the kernel directory %s, whose digest it would change; choose another", directory, bundle.Directory)
+		}
 	}
 	spec.WorkerCount = cmp.Or(spec.WorkerCount, DefaultWorkerCount)
 	spec.Slots = cmp.Or(spec.Slots, max(2, runtime.GOMAXPROCS(0)/spec.WorkerCount))
@@ -139,6 +148,10 @@ func (l *Layout) writeFiles(spec *Spec) error {
 		})
 	}
 	group.Go(l.writeCredentials)
+	for _, bundle := range spec.Kernels {
+		destination := filepath.Join(l.Directory, kernelDirectoryName, fmt.Sprint(bundle.Name, "-", bundle.Version))
+		group.Go(func() error { return os.CopyFS(destination, os.DirFS(bundle.Directory)) })
+	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
@@ -157,6 +170,7 @@ func (l *Layout) writeManifest(spec *Spec) (err error) {
 		}
 	}
 	definition := provision.NewDefinition("dev", owners)
+	userkernel.PinBundles(&definition, spec.Kernels)
 	if spec.EditManifest != nil {
 		spec.EditManifest(&definition)
 	}
@@ -232,6 +246,7 @@ func (l *Layout) writeWorker(node Node, spec *Spec) error {
 		KeyFile:           filepath.Base(l.getWorkerKeyPath(node)),
 		AdvertisedAddress: node.Address,
 		Slots:             uint32(l.Slots),
+		KernelDirectory:   "../../" + kernelDirectoryName,
 	}
 	if spec.EditWorker != nil {
 		spec.EditWorker(node, &file)

@@ -76,10 +76,17 @@ func (s *Submission) Code(c *codec.Codec) {
 type Decline struct {
 	RequestDigest record.Digest
 	Worker        record.WorkerID
+	// KernelFault is how a user's kernel failed the run, or 0.
+	KernelFault record.Status
 }
 
 // Code lists the fields.
 func (d *Decline) Code(c *codec.Codec) {
+	d.codeWithoutFault(c)
+	CodeKernelFault(c, &d.KernelFault)
+}
+
+func (d *Decline) codeWithoutFault(c *codec.Codec) {
 	d.RequestDigest.Code(c)
 	d.Worker.Code(c)
 }
@@ -164,12 +171,14 @@ type WorkerStatus struct {
 	State   WorkerState
 	// SlowdownPercent is the measured run time as a percentage of the cost. Any value up to 100 means no slowdown.
 	SlowdownPercent uint16
+	Kernels         KernelOffers
 }
 
 // Code lists the fields.
 func (w *WorkerStatus) Code(c *codec.Codec) {
 	w.codeWithoutSlowdown(c)
 	c.Uint16(&w.SlowdownPercent)
+	w.Kernels.Code(c)
 }
 
 func (w *WorkerStatus) codeWithoutSlowdown(c *codec.Codec) {
@@ -198,14 +207,14 @@ type Payload struct {
 func (p *Payload) Code(c *codec.Codec) {
 	layoutVersion := p.getVersion()
 	codec.Enum(c, "payload version", &layoutVersion, version, extendedVersion)
-	codeHold, codeStatus := (*Hold).codeWithoutCause, (*WorkerStatus).codeWithoutSlowdown
+	codeDecline, codeHold, codeStatus := (*Decline).codeWithoutFault, (*Hold).codeWithoutCause, (*WorkerStatus).codeWithoutSlowdown
 	if layoutVersion == extendedVersion {
-		codeHold, codeStatus = (*Hold).Code, (*WorkerStatus).Code
+		codeDecline, codeHold, codeStatus = (*Decline).Code, (*Hold).Code, (*WorkerStatus).Code
 	}
 	codec.List(c, "enrollments", &p.Enrollments, MaxEnrollments, (*Enrollment).Code)
 	codec.List(c, "worker statuses", &p.WorkerStatuses, MaxWorkerStatuses, codeStatus)
 	codec.Optional(c, "votes", &p.Votes, (*record.VoteBatch).Code)
-	codec.List(c, "declines", &p.Declines, MaxDeclines, (*Decline).Code)
+	codec.List(c, "declines", &p.Declines, MaxDeclines, codeDecline)
 	codec.List(c, "holds", &p.Holds, MaxHolds, codeHold)
 	codec.List(c, "submissions", &p.Submissions, MaxSubmissions, (*Submission).Code)
 	codec.List(c, "evidence", &p.Evidence, MaxEvidence, (*record.Evidence).Code)
@@ -217,7 +226,8 @@ func (p *Payload) Code(c *codec.Codec) {
 
 func (p *Payload) getVersion() uint8 {
 	if slices.ContainsFunc(p.Holds, func(hold Hold) bool { return hold.Cause != HoldAwaitsInput }) ||
-		slices.ContainsFunc(p.WorkerStatuses, func(status WorkerStatus) bool { return status.SlowdownPercent != 0 }) {
+		slices.ContainsFunc(p.WorkerStatuses, func(status WorkerStatus) bool { return status.SlowdownPercent != 0 || status.Kernels != "" }) ||
+		slices.ContainsFunc(p.Declines, func(decline Decline) bool { return decline.KernelFault != 0 }) {
 		return extendedVersion
 	}
 	return version

@@ -17,6 +17,9 @@ func (s *Scheduler) updateDerivedState() (hasNewPenalty bool) {
 	}
 	for index := range s.reputations {
 		s.reputations[index].Update(&isSilent)
+		for _, kernel := range s.jobs.userKernels {
+			kernel.reputations[index].Update(&isSilent)
+		}
 	}
 	for owner := range record.Owner(record.OwnerCount) {
 		rowCount := 0

@@ -44,11 +44,19 @@ func newCluster(tb testing.TB, workerCount, slots, deviceCount int, observers ..
 }
 
 func newClusterWithShares(tb testing.TB, workerCount, slots, deviceCount int, shares [record.OwnerCount]uint32, observers ...observer) *cluster {
+	return newEditedCluster(tb, workerCount, slots, deviceCount, func(definition *manifest.Definition) {
+		for index, share := range shares {
+			definition.Owners[index].Share = share
+		}
+	}, observers...)
+}
+
+func newEditedCluster(tb testing.TB, workerCount, slots, deviceCount int, edit func(*manifest.Definition), observers ...observer) *cluster {
 	c := &cluster{tb: tb, height: 1, observers: observers, Consortium: testconsortium.New(func(definition *manifest.Definition) {
 		for index := range definition.Owners {
 			definition.Owners[index].ContractedSlots = uint32((workerCount + record.OwnerCount - 1) / record.OwnerCount * slots)
-			definition.Owners[index].Share = shares[index]
 		}
+		edit(definition)
 	})}
 	c.scheduler = scheduler.New(c.Manifest)
 	for owner := range record.Owner(record.OwnerCount) {

@@ -37,6 +37,10 @@ func (s *Scheduler) NeedsEvidence(accused record.Owner, kind record.EvidenceKind
 // proves it, so reputation changes in every row without waiting for an evidence record.
 func (s *Scheduler) reportContradiction(j *job, accused record.Owner) {
 	s.output.stats.Contradictions++
+	if j.KernelDigest != nil {
+		j.reputation.ObserveForgery(accused) // The kernel may not be deterministic on this device's inputs.
+		return
+	}
 	s.accounts.Owners[accused].Penalize()
 	for index := range s.reputations {
 		s.reputations[index].ObserveForgery(accused)

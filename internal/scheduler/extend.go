@@ -119,7 +119,7 @@ func (t *tracker) findReplacement(j *job, isRetry bool) *fleet.Worker {
 	isExhausted := func(r *run) bool { return r.attemptCount >= maxWorkersPerOwner }
 	w = t.fleet.FindBest(&j.Demand, func(owner record.Owner) bool {
 		r := &j.runs[owner]
-		return r.state == runEnded && (!isExhausted(r) || r.worker.Accepts(&j.Demand))
+		return r.state == runEnded && r.kernelFault == 0 && (!isExhausted(r) || r.worker.Accepts(&j.Demand))
 	})
 	if w != nil && isExhausted(&j.runs[w.GetOwner()]) {
 		return j.runs[w.GetOwner()].worker
@@ -135,7 +135,7 @@ func (t *tracker) admitReplacement(j *job, w *fleet.Worker) bool {
 	}
 	if j.shortage == record.ReasonOverdue {
 		// A hedge that waits for over half of the job's cost and lateness is unlikely to finish first.
-		if t.reputations[j.DeviceOwner].IsCongested() || 2*t.fleet.EstimateDelayMs(w, &j.Demand) > max(t.clock.nowMs-j.predictedEndMs, 0)+j.CostMs {
+		if j.reputation.IsCongested() || 2*t.fleet.EstimateDelayMs(w, &j.Demand) > max(t.clock.nowMs-j.predictedEndMs, 0)+j.CostMs {
 			return false
 		}
 	} else if !j.isStalled {

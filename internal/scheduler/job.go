@@ -6,6 +6,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/reputation"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -45,6 +46,8 @@ type run struct {
 	isLoad bool
 	// isExcused is set by the report that the input came late through no fault of the worker, which counts once.
 	isExcused bool
+	// kernelFault is set by the decline of a run that a user's kernel failed. That owner is not asked again.
+	kernelFault record.Status
 	// outputIndex and voteHeight are set by the vote.
 	outputIndex uint8
 	voteHeight  uint64
@@ -61,6 +64,8 @@ type job struct {
 	device     *principal
 	serial     uint64
 	assignedMs int64
+	// reputation is the row that scores the runs.
+	reputation *reputation.Row
 
 	// isStalled is true while the job has no vote and a run that has ceased to be load.
 	isStalled bool

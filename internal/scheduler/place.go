@@ -33,21 +33,23 @@ type assignedJob struct {
 }
 
 // newDemand describes the next job of the request's owner.
-func (t *tracker) newDemand(request *record.Request, costMs int64) fleet.Demand {
+func (t *tracker) newDemand(request *record.Request, kernelDigest *record.Digest, costMs int64) fleet.Demand {
 	owner := request.JobID.Device.Owner
 	return fleet.Demand{
-		Request: request, DeviceOwner: owner, CostMs: costMs, Class: t.accounts.Owners[owner].GetClass(), PenaltiesMs: &t.reputations[owner].PenaltiesMs,
+		Request: request, DeviceOwner: owner, CostMs: costMs, Class: t.accounts.Owners[owner].GetClass(),
+		KernelDigest: kernelDigest, PenaltiesMs: &t.findReputation(owner, kernelDigest).PenaltiesMs,
 	}
 }
 
 // assignJob starts an admitted job.
-func (t *tracker) assignJob(author record.Owner, submission *payload.Submission, digest record.Digest, device *principal, costMs int64) {
+func (t *tracker) assignJob(author record.Owner, submission *payload.Submission, digest record.Digest, device *principal, kernelDigest *record.Digest, costMs int64) {
 	published := &assignedJob{assignment: record.Assignment{Request: submission.Request, EntrySeat: author}}
 	assignment := &published.assignment
 	t.lastSerial++
+	t.retainUserKernel(kernelDigest)
 	j := &job{
-		Demand: t.newDemand(&assignment.Request, costMs), view: &published.view, device: device, serial: t.lastSerial,
-		assignedMs: t.clock.nowMs, retryMs: neverMs,
+		Demand: t.newDemand(&assignment.Request, kernelDigest, costMs), view: &published.view, device: device, serial: t.lastSerial,
+		assignedMs: t.clock.nowMs, retryMs: neverMs, reputation: t.findReputation(assignment.Request.JobID.Device.Owner, kernelDigest),
 	}
 	j.outputs, j.Position, assignment.Replicas = j.outputStorage[:0], t.choosePosition(j, &submission.Proposal), published.replicas[:0]
 	isEarly := isEarlyStart(author, submission)
@@ -59,7 +61,7 @@ func (t *tracker) assignJob(author record.Owner, submission *payload.Submission,
 	t.output.stats.BestEffortJobs[j.DeviceOwner] += uint64(countTrue(j.Class != priority.Guaranteed))
 
 	t.accounts.Owners[j.DeviceOwner].ChargeJob(costMs)
-	t.reputations[j.DeviceOwner].CountJob()
+	j.reputation.CountJob()
 	t.refillHedgeBudget(j.DeviceOwner, j.getHedgePriceMicros()/jobsPerHedge)
 	t.countWork(j, 1)
 	t.addProbe(j)

@@ -41,7 +41,7 @@ func (s *Scheduler) PredictTask(author, workerOwner record.Owner, submission *pa
 	if _, admitted := s.checkQuota(admission.Query{Owner: author}); !admitted || s.accounts.Capacity.MayShareCores() {
 		return Task{}, false
 	}
-	demand := s.jobs.newDemand(request, work.CostMs)
+	demand := s.jobs.newDemand(request, s.findKernelDigest(request), work.CostMs)
 	task.Class, task.Share = demand.Class, uint32(s.accounts.Owners[author].Share)
 	task.Job = &Job{Request: request, RequestDigest: digest, Relay: relay.Endpoint, Replicas: make([]record.Endpoint, len(submission.Proposal.Replicas))}
 	var isProposed [record.OwnerCount]bool

@@ -31,8 +31,9 @@ type Worker struct {
 	Name  string
 	State payload.WorkerState
 	Slots uint16
-	// SlowdownPercent is that of the last payload.WorkerStatus.
+	// SlowdownPercent and Kernels are those of the last payload.WorkerStatus.
 	SlowdownPercent uint16
+	Kernels         payload.KernelOffers
 	// RunCount is the number of assigned, unfinished runs.
 	RunCount int
 }
@@ -48,7 +49,7 @@ func (s *Scheduler) FindWorkerByKey(owner record.Owner, key record.PublicKey) (W
 func describeWorker(w *fleet.Worker) Worker {
 	return Worker{
 		Endpoint: *w.Endpoint, Name: w.Name, State: w.State, Slots: w.DeclaredSlots, SlowdownPercent: w.SlowdownPercent,
-		RunCount: int(w.Loads.SumThrough(priority.Penalized).RunCount),
+		Kernels: w.Kernels, RunCount: int(w.Loads.SumThrough(priority.Penalized).RunCount),
 	}
 }
 
@@ -199,7 +200,7 @@ type Stats struct {
 	// Runs counts the replicas of assignments and extensions.
 	Runs uint64
 	// Outcomes is indexed by record.Status, Extensions by record.ExtensionReason, Skips by SkipReason.
-	Outcomes   [record.StatusDeadlineExceeded + 1]uint64
+	Outcomes   [record.LastStatus + 1]uint64
 	Extensions [record.ReasonAllOwners + 1]uint64
 	Skips      [SkipUnauthorized + 1]uint64
 	// CountedVotes and IgnoredVotes divide the votes of valid batches.

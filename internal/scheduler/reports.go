@@ -93,6 +93,9 @@ func (s *Scheduler) applyDeclinesAndHolds(block *blockState) {
 	s.authors[block.Author].budget.Votes.ChargeUnits(2 * (len(entries.Declines) + len(entries.Holds)))
 	for _, decline := range entries.Declines {
 		if j := s.jobs.table.byDigest[decline.RequestDigest]; j != nil && decline.Worker.Owner == block.Author && j.isPendingOn(decline.Worker) {
+			if j.KernelDigest != nil {
+				j.runs[block.Author].kernelFault = decline.KernelFault
+			}
 			s.jobs.abandonRun(j, &j.runs[block.Author], record.ReasonDeclined)
 		}
 	}

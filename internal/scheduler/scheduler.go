@@ -125,6 +125,7 @@ func (s *Scheduler) advanceClock(nowMs int64) {
 	s.accounts.AdvanceClock(stepMs, secondCount)
 	s.fleet.AdvanceClock(stepMs, secondCount)
 	s.jobs.refillHedgeBudgets(stepMs)
+	s.jobs.ageUserKernels(secondCount)
 	for index := range s.authors {
 		s.authors[index].budget.RefillBuckets(stepMs)
 		for range secondCount {

@@ -12,12 +12,12 @@ func (t *tracker) scoreVote(j *job, r *run) {
 		r.worker.CountTimelyRun(j.DeviceOwner)
 	}
 	durationMs := j.getExpectedDurationMs(r)
-	t.reputations[j.DeviceOwner].ObserveVote(r.worker.GetOwner(), durationMs, t.clock.getTimerMs()-r.readyMs-durationMs)
+	j.reputation.ObserveVote(r.worker.GetOwner(), durationMs, t.clock.getTimerMs()-r.readyMs-durationMs)
 }
 
 func (t *tracker) scoreMiss(j *job, r *run) {
 	if r.score != scoreSettled {
-		t.reputations[j.DeviceOwner].ObserveMiss(r.worker.GetOwner())
+		j.reputation.ObserveMiss(r.worker.GetOwner())
 		t.updateRun(j, r, r.isLoad, scoreSettled)
 	}
 }
@@ -26,7 +26,7 @@ func (t *tracker) scoreMiss(j *job, r *run) {
 // silent just before each due time for free.
 func (t *tracker) scoreLostTime(j *job, r *run) {
 	if r.score != scoreSettled && !j.isStalled {
-		t.reputations[j.DeviceOwner].ObserveDelay(r.worker.GetOwner(), t.clock.getTimerMs()-r.readyMs)
+		j.reputation.ObserveDelay(r.worker.GetOwner(), t.clock.getTimerMs()-r.readyMs)
 	}
 	t.updateRun(j, r, r.isLoad, scoreSettled)
 }
@@ -35,7 +35,7 @@ func (t *tracker) markOverdue(j *job, r *run) {
 	t.updateRun(j, r, r.isLoad, scoreOverdue)
 	r.outlivesJob = true
 	t.stopAwaiting(j, r, record.ReasonOverdue)
-	if r.waitMs == 0 { // Otherwise its start is only an estimate.
+	if r.waitMs == 0 && j.KernelDigest == nil { // Otherwise its start or its cost is only an estimate.
 		r.worker.CountLateRun(j.DeviceOwner)
 	}
 }
@@ -43,7 +43,9 @@ func (t *tracker) markOverdue(j *job, r *run) {
 // abandonRun ends a run that was declined or lost with its worker.
 func (t *tracker) abandonRun(j *job, r *run, reason record.ExtensionReason) {
 	if reason == record.ReasonDeclined {
-		r.worker.CountLateRun(j.DeviceOwner)
+		if r.kernelFault == 0 {
+			r.worker.CountLateRun(j.DeviceOwner)
+		}
 		if !j.isStalled && t.clock.getTimerMs() > r.getPredictedEndMs() {
 			t.scoreMiss(j, r) // It has cost the job as much as a withheld vote.
 		}

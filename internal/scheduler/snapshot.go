@@ -52,6 +52,7 @@ func (s *Scheduler) codeCounters(c *codec.Codec) {
 func (s *Scheduler) codeHeader(c *codec.Codec) {
 	s.codeCounters(c)
 	s.accounts.Code(c)
+	s.jobs.codeUserKernels(c)
 }
 
 // decode reads what the parts of ListSnapshotParts write.
@@ -147,6 +148,7 @@ func (j *job) code(c *codec.Codec) {
 	j.view.RequestDigest.Code(c)
 	codec.Optional(c, "relay", &j.view.Relay, (*record.Endpoint).Code)
 	codec.List(c, "replicas", &j.view.Replicas, record.OwnerCount*maxWorkersPerOwner, (*record.Endpoint).Code)
+	codec.Optional(c, "kernel digest", &j.KernelDigest, (*record.Digest).Code)
 	c.Uint64(&j.serial)
 	c.Uint16(&j.Position)
 	j.Class.Code(c)
@@ -180,13 +182,15 @@ func (r *run) code(c *codec.Codec) {
 	}
 	codec.Enum(c, "output index", &r.outputIndex, 0, record.OwnerCount-1)
 	c.Uint64(&r.voteHeight)
+	payload.CodeKernelFault(c, &r.kernelFault)
 	codeIntegers(c, &r.readyMs, &r.waitMs, &r.runMs)
 }
 
 // restoreJob links a decoded job into the indexes and the derived state.
 func (s *Scheduler) restoreJob(c *codec.Codec, j *job) {
 	id := j.view.Request.JobID
-	j.Request, j.DeviceOwner, j.PenaltiesMs = j.view.Request, id.Device.Owner, &s.reputations[id.Device.Owner].PenaltiesMs
+	j.reputation = s.jobs.findReputation(id.Device.Owner, j.KernelDigest)
+	j.Request, j.DeviceOwner, j.PenaltiesMs = j.view.Request, id.Device.Owner, &j.reputation.PenaltiesMs
 	if j.device = s.directories[j.DeviceOwner].devices[id.Device.Name]; j.device == nil || s.jobs.table.byDigest[j.view.RequestDigest] != nil {
 		c.Failf("job %s is listed twice, or its device is not enrolled", s.manifest.FormatJobID(id))
 		return

@@ -54,20 +54,32 @@ func (s *Scheduler) applySubmission(author record.Owner, submission *payload.Sub
 		return Skip{Reason: SkipWrongPrevious, HeadSequence: device.Sequence}
 	}
 	if work := MeasureWork(s.manifest, request); work.JobCount == 0 {
-		s.authors[author].budget.ChargeSkip(deviceOwner)
-		s.output.emitRecord(&record.Assignment{Request: *request, EntrySeat: author})
-		s.output.emitRecord(&record.Outcome{JobID: request.JobID, RequestDigest: digest, Status: record.StatusInvalidRequest})
-		s.output.stats.Outcomes[record.StatusInvalidRequest]++
+		s.failRequest(author, request, digest, record.StatusInvalidRequest)
 	} else {
 		query := admission.Query{Owner: deviceOwner, Device: device.openWork}
 		if retryAfterMs, admitted := s.checkQuota(query); !admitted {
 			return Skip{Reason: SkipRefused, RetryAfterMs: retryAfterMs, HeadSequence: device.Sequence}
 		}
-		s.jobs.assignJob(author, submission, digest, device, work.CostMs)
+		switch kernelDigest := s.findKernelDigest(request); {
+		case kernelDigest == nil || s.fleet.CountUsableOffers(kernelDigest) >= record.VoteQuorum:
+			s.jobs.assignJob(author, submission, digest, device, kernelDigest, work.CostMs)
+		case s.fleet.CountOffers(kernelDigest) >= record.VoteQuorum:
+			return Skip{Reason: SkipRefused, RetryAfterMs: offerRetryAfterMs, HeadSequence: device.Sequence}
+		default:
+			s.failRequest(author, request, digest, record.StatusKernelUnavailable)
+		}
 	}
 	s.output.stats.Assignments++
 	device.Sequence, device.Digest = request.JobID.Sequence, digest
 	return Skip{}
+}
+
+// failRequest logs a request that cannot run, together with its outcome.
+func (s *Scheduler) failRequest(author record.Owner, request *record.Request, digest record.Digest, status record.Status) {
+	s.authors[author].budget.ChargeSkip(request.JobID.Device.Owner)
+	s.output.emitRecord(&record.Assignment{Request: *request, EntrySeat: author})
+	s.output.emitRecord(&record.Outcome{JobID: request.JobID, RequestDigest: digest, Status: status})
+	s.output.stats.Outcomes[status]++
 }
 
 // MeasureWork returns what request adds to the open work, which is nothing if it cannot run.

@@ -27,6 +27,7 @@ type tracker struct {
 	// hedgeDebtsMicros and probers are indexed by device owner.
 	hedgeDebtsMicros [record.OwnerCount]int64
 	probers          [record.OwnerCount]prober
+	userKernels      []*userKernel
 
 	// No snapshot holds these two, so each commit must leave them empty. changedJobs need their replicas and timer
 	// reviewed. needsSweep is set when the state of a worker or seat may affect any open job.
@@ -53,7 +54,7 @@ func (t *tracker) countRun(j *job, r *run, sign int64) {
 		t.fleet.AddLoad(r.worker, j.Class, fleet.Load{RunCount: sign, CostMs: sign * j.CostMs})
 	}
 	if r.score == scoreOverdue {
-		t.reputations[j.DeviceOwner].CountOverdue(r.worker.GetOwner(), sign)
+		j.reputation.CountOverdue(r.worker.GetOwner(), sign)
 	}
 }
 
@@ -142,6 +143,7 @@ func (t *tracker) markChanged(j *job) {
 func (t *tracker) reviewChangedJobs() {
 	for _, j := range t.changedJobs {
 		j.isChanged = false
+		t.failWithoutPossibleQuorum(j)
 		for r := range j.iteratePendingRuns {
 			if j.hasEnded && r.score == scoreSettled {
 				t.closeRun(j, r, runEnded)

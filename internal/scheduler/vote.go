@@ -78,7 +78,9 @@ func (j *job) getFailureStatus() record.Status {
 	for _, cause := range j.holdCauses {
 		causeCounts[cause]++
 	}
-	switch {
+	switch fault, faultCount := j.findKernelFault(); {
+	case faultCount > record.MaxFaultyOwners:
+		return fault
 	case causeCounts[payload.HoldLacksKernel] > record.MaxFaultyOwners:
 		return record.StatusInvalidRequest
 	case len(j.outputs) > 1:

@@ -23,6 +23,7 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"slow-fleet":      runSlowFleet,
 	"random":          runRandomEntries,
 	"invalid-entries": runInvalidEntries,
+	"user-kernel":     runUserKernel,
 	"declines":        runDeclines,
 	"small-fleet":     runSmallFleet,
 	"silent-seats":    runSilentSeats,
@@ -121,7 +122,7 @@ func runRandomEntries(t *testing.T, observe observer) {
 	c := newCluster(t, 14, 2, 7, observe)
 	runScript(c, script)
 	stats := c.scheduler.GetStats()
-	require.NotContains(t, stats.Outcomes[1:], uint64(0))
+	require.NotContains(t, stats.Outcomes[1:record.StatusKernelUnavailable], uint64(0))
 	require.NotContains(t, slices.Delete(stats.Extensions[:], int(record.ReasonSuspect), int(record.ReasonSuspect)+1)[1:], uint64(0))
 }
 

@@ -59,9 +59,12 @@ func (r *Registry) findPool(name string, version uint16) *Pool {
 	return nil
 }
 
-// IsOffered reports whether a user's kernel with name and version is offered.
-func (r *Registry) IsOffered(name string, version uint16) bool {
-	return r.findPool(name, version) != nil
+// FindOffer returns the cost and limits of an offered kernel, or nil.
+func (r *Registry) FindOffer(name string, version uint16) *manifest.Kernel {
+	if pool := r.findPool(name, version); pool != nil {
+		return cmp.Or(r.FindPin(name, version), &pool.bundle.Kernel)
+	}
+	return nil
 }
 
 // Run implements kernel.Runner, for users' and built-in kernels.

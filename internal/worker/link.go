@@ -77,7 +77,8 @@ func (w *worker) serveSeat(ctx context.Context, conn *transport.Conn) error {
 
 func (w *worker) sendStatusLocked(conn *transport.Conn) {
 	status := seatlink.Status{Address: w.config.AdvertisedAddress, Slots: uint16(w.config.Slots), Draining: w.draining, KernelRevision: kernel.Revision}
-	status.SlowdownPercent = w.slots.GetSlowdownPercent()
+	status.SlowdownPercent, status.Kernels = w.slots.GetSlowdownPercent(), w.kernelOffers
+	w.sentKernelOffers = w.kernelOffers
 	seatlink.Send(conn, &status, 0)
 }
 
@@ -97,8 +98,8 @@ func (w *worker) applyUpdate(conn *transport.Conn, update *seatlink.Update) (off
 	if w.seat == nil {
 		w.seat = conn
 		w.Logger.Info("connected to the seat", "address", w.config.SeatAddress, "tasks", len(update.Tasks))
-		if w.draining {
-			w.sendStatusLocked(conn) // The drain may have begun after the first status.
+		if w.draining || w.kernelOffers != w.sentKernelOffers {
+			w.sendStatusLocked(conn) // Both may have changed after the first status.
 		}
 	}
 	if update.Snapshot {

@@ -10,6 +10,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/internal/userkernel"
 	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -74,6 +75,7 @@ func (w *worker) startRunLocked(t *task) {
 	w.Counters.runsStarted.Add(1)
 	w.runGroup.Go(func() {
 		defer cancel()
+		w.startOverrunWatch(ctx, t)
 		output, err := w.runKernel(ctx, request, input)
 		w.finishRun(ctx, t, output, err)
 	})
@@ -113,7 +115,8 @@ func (w *worker) finishRun(ctx context.Context, t *task, output []byte, err erro
 	if t.state != runSuspended {
 		w.Counters.activeRuns.Add(-1)
 	}
-	if err == nil {
+	// The cost of a user's kernel is only its author's estimate, so its runs do not measure the worker's speed.
+	if isUserKernel := w.endOverrunWatchLocked(t); err == nil && !isUserKernel {
 		w.slots.Complete(t, w.getUptime())
 	} else {
 		w.slots.Remove(t)
@@ -133,6 +136,7 @@ func (w *worker) finishRun(ctx context.Context, t *task, output []byte, err erro
 		w.queueRunLocked(t) // The log may have asked for the run again meanwhile.
 	default:
 		t.state, t.declined, t.lacksKernel = runFailed, false, errors.Is(err, kernel.ErrUnknownKernel)
+		t.kernelFault = userkernel.GetFaultStatus(err)
 		w.declineLocked(t)
 		// A device can make a kernel fail at will, so the log gets ever fewer of these lines.
 		if count := w.Counters.runsFailed.Add(1); count&(count-1) == 0 {

@@ -51,6 +51,8 @@ type task struct {
 	gate      work.Gate
 	output    []byte
 
+	// kernelFault is how a user's kernel failed the run, or 0.
+	kernelFault record.Status
 	// lacksKernel and causeReported serve reportCausesLocked.
 	lacksKernel, causeReported bool
 }
@@ -139,7 +141,7 @@ func (w *worker) reportOutputLocked(t *task) {
 }
 
 func (w *worker) reportDeclineLocked(t *task) {
-	w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportDecline, RequestDigest: t.RequestDigest})
+	w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportDecline, RequestDigest: t.RequestDigest, KernelFault: t.kernelFault})
 }
 
 // declineLocked lets the log move the run to another worker.

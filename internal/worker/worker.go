@@ -26,6 +26,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/internal/userkernel"
 	"github.com/kaldmark-port/tallyport/internal/worker/quota"
 	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 	"github.com/kaldmark-port/tallyport/record"
@@ -36,8 +37,8 @@ const maxConnections = 4096
 
 // Options holds a worker's dependencies. The zero value is the product.
 type Options struct {
-	// Runner defaults to kernel.Builtin. GetRequest works on the context that it gets. It must not use
-	// the job's input after it returns.
+	// Runner defaults to the built-in and the installed kernels. GetRequest works on the context that it gets.
+	// It must not use the job's input after it returns.
 	Runner kernel.Runner
 	// SelfTest defaults to kernel.RunSelfTest, once for each process.
 	SelfTest func() error
@@ -68,6 +69,7 @@ type worker struct {
 	server    *transport.Server
 	node      *upload.Node
 	peerLists chan []record.Endpoint
+	kernels   *userkernel.Registry
 	// runGroup counts the goroutines that hold a slot.
 	runGroup sync.WaitGroup
 
@@ -87,6 +89,11 @@ type worker struct {
 	startedAt time.Time
 	// isCauseCheckScheduled is whether the timer of scheduleCauseCheckLocked runs.
 	isCauseCheckScheduled bool
+	// sentKernelOffers are those of the last status.
+	kernelOffers, sentKernelOffers payload.KernelOffers
+	overrunWatches                 map[*task]*overrunWatch
+	// overrunCounts is keyed by kernel digest.
+	overrunCounts map[record.Digest]int
 	// pullPacers is indexed by device owner.
 	pullPacers [record.OwnerCount]pullPacer
 }
@@ -115,7 +122,7 @@ func Run(ctx context.Context, cfg *config.Worker, options Options) error {
 		group.Go(func() error { return w.server.ServePlainHTTP(serveCtx, metricsListener, w.newMetricsHandler()) })
 	}
 	group.Go(func() error { return w.server.Serve(serveCtx, listener) })
-	for _, maintain := range []func(context.Context){w.maintainSeatLink, w.maintainPeerConnections} {
+	for _, maintain := range []func(context.Context){w.maintainKernelsAndSeatLink, w.maintainPeerConnections} {
 		group.Go(func() error {
 			maintain(serveCtx)
 			return nil
@@ -134,9 +141,6 @@ func Run(ctx context.Context, cfg *config.Worker, options Options) error {
 var runSelfTestOnce = sync.OnceValue(kernel.RunSelfTest)
 
 func newWorker(cfg *config.Worker, options Options) *worker {
-	if options.Runner == nil {
-		options.Runner = kernel.Builtin{}
-	}
 	if options.SelfTest == nil {
 		options.SelfTest = runSelfTestOnce
 	}
@@ -173,6 +177,7 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 	})
 	w.server.SetMaxConnections(maxConnections)
 	w.node.Register(w.server)
+	w.createKernelRegistry()
 	options.Counters.worker.Store(w)
 	return w
 }

@@ -169,7 +169,7 @@ func (g *Group) SetKey(target record.Principal, key record.PublicKey) *Worker {
 // SetStatus applies the owner's report on w, other than its address.
 func (g *Group) SetStatus(w *Worker, status *payload.WorkerStatus) {
 	if w.State = status.State; status.State != payload.WorkerDown {
-		w.DeclaredSlots, w.SlowdownPercent = status.Slots, status.SlowdownPercent
+		w.DeclaredSlots, w.SlowdownPercent, w.Kernels = status.Slots, status.SlowdownPercent, status.Kernels
 	}
 	g.updateSlots(w)
 }

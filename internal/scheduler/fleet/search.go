@@ -25,6 +25,8 @@ type Demand struct {
 	// Position is where searches start, in 65,536ths of each group. Workers at similar positions are already
 	// connected, so replacing many runs causes no storm of TLS handshakes.
 	Position uint16
+	// KernelDigest is that of a user's kernel, and nil for a built-in one.
+	KernelDigest *record.Digest
 	// PenaltiesMs holds the delay that each worker owner's reputation predicts for DeviceOwner.
 	PenaltiesMs *[record.OwnerCount]int64
 }

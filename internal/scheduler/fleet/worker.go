@@ -19,10 +19,11 @@ type Worker struct {
 	Endpoint *record.Endpoint
 	Name     string
 	Revision uint32
-	// State, DeclaredSlots and SlowdownPercent are those of the owner's last report. Group.SetStatus sets them.
+	// State, DeclaredSlots, SlowdownPercent and Kernels are those of the owner's last report. Group.SetStatus sets them.
 	State           payload.WorkerState
 	DeclaredSlots   uint16
 	SlowdownPercent uint16
+	Kernels         payload.KernelOffers
 	// lateCounts is indexed by device owner, so that a lying device cannot disable a worker for others.
 	lateCounts [record.OwnerCount]uint8
 
@@ -46,6 +47,7 @@ func (w *Worker) CodeIdentity(c *codec.Codec) {
 func (w *Worker) Code(c *codec.Codec) {
 	w.CodeIdentity(c)
 	c.Uint16(&w.SlowdownPercent)
+	w.Kernels.Code(c)
 	c.Fixed(w.lateCounts[:])
 }
 
@@ -53,7 +55,9 @@ func (w *Worker) Code(c *codec.Codec) {
 func (w *Worker) GetOwner() record.Owner { return w.Endpoint.Worker.Owner }
 
 // Accepts reports whether w exists and can take a run of demand. Every placement of a run tests it.
-func (w *Worker) Accepts(_ *Demand) bool { return w != nil && w.Slots > 0 }
+func (w *Worker) Accepts(demand *Demand) bool {
+	return w != nil && w.Slots > 0 && (demand.KernelDigest == nil || w.Kernels.Contains(demand.KernelDigest))
+}
 
 // CanRelay reports whether w exists, is up, and is no straggler for its own owner's jobs.
 func (w *Worker) CanRelay() bool { return w != nil && w.Slots > 0 && !w.IsStraggler(w.GetOwner()) }

@@ -196,6 +196,7 @@ func (d *Dispatcher) receiveMessages(l *link) error {
 			d.mutex.Lock()
 			startsDraining := message.Draining && !l.status.Draining
 			l.status.Draining, l.status.SlowdownPercent = l.status.Draining || message.Draining, message.SlowdownPercent
+			l.status.Kernels = message.Kernels
 			d.mutex.Unlock()
 			if startsDraining {
 				d.notifyChange()
@@ -222,7 +223,7 @@ func (d *Dispatcher) queueReportLocked(l *link, report *seatlink.Report) {
 		d.stats.Votes++
 	case report.Kind == seatlink.ReportDecline && allowed.decline:
 		allowed.decline = false
-		d.declines[0] = payload.Decline{RequestDigest: report.RequestDigest, Worker: l.worker}
+		d.declines[0] = payload.Decline{RequestDigest: report.RequestDigest, Worker: l.worker, KernelFault: report.KernelFault}
 		d.config.Backend.QueueReports(nil, d.declines[:], nil)
 		d.stats.Declines++
 	case report.Kind == seatlink.ReportHold && allowed.takeHold(report.HoldCause):

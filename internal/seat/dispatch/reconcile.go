@@ -112,13 +112,14 @@ func (d *Dispatcher) reconcileWorkerLocked(worker *scheduler.Worker) {
 	actual := payload.WorkerStatus{Worker: worker.Worker}
 	if l != nil {
 		actual.Address, actual.Slots, actual.State = l.status.Address, l.status.Slots, payload.WorkerUp
-		actual.SlowdownPercent = l.status.SlowdownPercent
+		actual.SlowdownPercent, actual.Kernels = l.status.SlowdownPercent, l.status.Kernels
 		if l.status.Draining {
 			actual.State = payload.WorkerDraining
 		}
 	}
 	logged := actual.State == worker.State &&
-		(l == nil || actual.Address == worker.Address && actual.Slots == worker.Slots && actual.SlowdownPercent == worker.SlowdownPercent)
+		(l == nil || actual.Address == worker.Address && actual.Slots == worker.Slots &&
+			actual.SlowdownPercent == worker.SlowdownPercent && actual.Kernels == worker.Kernels)
 	switch {
 	case last == nil && logged:
 		d.reports[index] = &statusReport{status: actual, ageTicks: repeatTicks}

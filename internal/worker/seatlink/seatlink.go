@@ -65,6 +65,7 @@ type Status struct {
 	KernelRevision uint16
 	// SlowdownPercent is payload.WorkerStatus.SlowdownPercent.
 	SlowdownPercent uint16
+	Kernels         payload.KernelOffers
 }
 
 func (*Status) getKind() uint8 { return kindStatus }
@@ -76,6 +77,7 @@ func (s *Status) Code(c *codec.Codec) {
 	c.Bool(&s.Draining)
 	c.Uint16(&s.KernelRevision)
 	c.Uint16(&s.SlowdownPercent)
+	s.Kernels.Code(c)
 }
 
 // ReportKind says which entry of the log a Report becomes.
@@ -94,6 +96,8 @@ type Report struct {
 	RequestDigest record.Digest
 	// Output is present with ReportOutput.
 	Output []byte
+	// KernelFault is present with ReportDecline. See payload.Decline.
+	KernelFault record.Status
 	// HoldMs and HoldCause are present with ReportHold. See payload.Hold.
 	HoldMs    uint16
 	HoldCause payload.HoldCause
@@ -108,6 +112,8 @@ func (r *Report) Code(c *codec.Codec) {
 	switch r.Kind {
 	case ReportOutput:
 		c.Bytes("output", &r.Output, record.MaxOutputBytes)
+	case ReportDecline:
+		payload.CodeKernelFault(c, &r.KernelFault)
 	case ReportHold:
 		c.Uint16(&r.HoldMs)
 		r.HoldCause.Code(c)
