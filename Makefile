@@ -20,8 +20,9 @@ test-planted:
 test-rules:
 	scripts/test-rules
 
+# One sync of the skipped test's in-memory disk takes up to 10 s under the race detector.
 test-race:
-	go test -race -timeout 30m ./certificate/... ./client/... ./internal/engine/... ./internal/seat/... \
+	go test -race -timeout 30m -skip TestLargePrivateChainDoesNotHaltTheEngines ./certificate/... ./client/... ./internal/engine/... ./internal/seat/... \
 		./internal/transport/... ./internal/upload/... ./internal/userkernel/... ./internal/worker/...
 
 # Runs each Fuzz function for FUZZ_TIME. `make test` runs only their seed corpora.

@@ -82,3 +82,15 @@ run certified all 105,000 jobs without a violation, with 3.09 runs and 3.23 tran
 - Without any fault, the three owners with the most stolen machines were suspect in six or seven rows.
 - The busiest owner's workers sent 74 GB, and each other owner's about 20.
 - The load machines were at most 29% busy, with 410 MiB a process. The send lag's p99 was 3 to 8 on those with up to 11% steal, and 25 to 50 on the others.
+
+## The baseline
+
+The tag `port-baseline` is commit 09caa5e. The layout and the trace are those of the rehearsal, on other machines, with a client for each device. Each row is one run.
+
+| Run | p50 | p99 | p99.9 | Runs, transfers a job | Steal of the workers' machines: mean, max |
+|---|---|---|---|---|---|
+| Floor | 20 | 97 | 234 | | 7%, 45% |
+| Fault-free | 59 | 298 | 503 | 3.03, 3.04 | 9%, 47% |
+| The generated attack, honest jobs | 66 | 354 | 565 | 3.01, 3.04 | 7%, 46% |
+
+Both runs certified all 105,000 jobs, without a refusal or a violation. The longest gaps between acks were 33 and 100 ms.

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
-
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -66,8 +64,7 @@ func TestSeatsWithAFullBacklogServeTheSeatThatTheyWaitFor(t *testing.T) {
 				waitForBacklogs()
 			}
 			returned := c.startSeat(absentSeat, disk, nil)
-			assert.Eventually(t, func() bool { return returned.engine.GetStatus().AppliedIndex >= pendingIndex }, 2*time.Second, 5*time.Millisecond,
-				"seat %d applies commit %d", absentSeat, pendingIndex)
+			c.waitUntil("the returned seat applies the pending commit", func() bool { return returned.engine.GetStatus().AppliedIndex >= pendingIndex })
 		})
 	}
 }
