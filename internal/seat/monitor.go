@@ -39,6 +39,8 @@ type monitor struct {
 	// resumeRound is the quorum round at which the seat resumed, and at least 1; until then it is 0.
 	// Only the goroutine of runMonitor uses it, and the fields below.
 	resumeRound uint64
+	// replayedHeight is the height that the seat had applied when it first passed resumeRound.
+	replayedHeight *uint64
 	// intakeStats last changed at requestTime.
 	intakeStats intake.Stats
 	requestTime time.Time
@@ -110,7 +112,19 @@ func (s *seat) checkPhase() (phase operator.Phase, checkpointWait time.Duration)
 	checkpointWait = s.application.Finalizer.Tick()
 	s.engine.SetPaused(s.application.Finalizer.IsHalfFull())
 	isStalled := checkpointWait > maxCheckpointWait || time.Since(s.application.GetLastCommitTime()) > maxCommitInterval
-	return s.monitor.computePhase(&status, s.application.GetLastCommitRound(), isStalled), checkpointWait
+	phase = s.monitor.computePhase(&status, s.application.GetLastCommitRound(), isStalled)
+	if phase == operator.PhaseReady && !s.monitor.isLedgerCurrent(s.ledger.GetLastHeight(), s.application.State.GetHeight()) {
+		phase = operator.PhaseCatchingUp
+	}
+	return phase, checkpointWait
+}
+
+// isLedgerCurrent reports whether the heights that a restarted seat replayed have their signatures again.
+func (m *monitor) isLedgerCurrent(finalHeight, appliedHeight uint64) bool {
+	if m.replayedHeight == nil {
+		m.replayedHeight = new(appliedHeight)
+	}
+	return finalHeight >= *m.replayedHeight
 }
 
 // computePhase keeps a restarted seat catching up until it has applied a commit of the round at which it

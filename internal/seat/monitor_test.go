@@ -28,6 +28,13 @@ func TestRestartedSeatCatchesUpUntilItsResumeRound(t *testing.T) {
 	require.Equal(t, operator.PhaseStalled, m.computePhase(status, 100, true))
 }
 
+func TestLedgerIsCurrentAtTheReplayedHeight(t *testing.T) {
+	var m monitor
+	require.False(t, m.isLedgerCurrent(53, 102))
+	require.False(t, m.isLedgerCurrent(101, 104))
+	require.True(t, m.isLedgerCurrent(102, 106))
+}
+
 func TestMonitorSlowsDownOnlyWithoutRequestsOrWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var m monitor
