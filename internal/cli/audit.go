@@ -29,9 +29,13 @@ func newAuditCommand() *cobra.Command {
 func newAuditSubcommand(name, short string, run func(context.Context, *console, audit.Source) error) *cobra.Command {
 	var manifestPath string
 	var source audit.Source
+	start, end := timeFlag{}, timeFlag{includesDay: true}
 	command := newCommand(name+" --manifest FILE DIR", short, cobra.ExactArgs(1), func(ctx context.Context, out *console, arguments []string) (err error) {
 		if source.Heights.Last != 0 && source.Heights.Last < source.Heights.First {
 			return newUsageError("--last-height %d is below --first-height %d", source.Heights.Last, source.Heights.First)
+		}
+		if !end.value.IsZero() && !start.value.Before(end.value) {
+			return newUsageError("--to %s is not after --from %s", end.text, start.text)
 		}
 		if source.Manifest, err = config.LoadManifest(manifestPath); err != nil {
 			return err
@@ -39,6 +43,12 @@ func newAuditSubcommand(name, short string, run func(context.Context, *console, 
 		source.Directory = seat.GetLedgerDirectory(arguments[0])
 		if _, err := os.Stat(source.Directory); err != nil {
 			source.Directory = arguments[0]
+		}
+		if !start.value.IsZero() || !end.value.IsZero() {
+			if source.Heights, err = audit.FindHeights(ctx, source, start.value, end.value); err != nil {
+				return err
+			}
+			out.logf("the period covers heights %s", source.Heights)
 		}
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(auditGCPercent)
@@ -50,6 +60,8 @@ func newAuditSubcommand(name, short string, run func(context.Context, *console, 
 	addManifestFlag(command, &manifestPath)
 	command.Flags().Uint64Var(&source.Heights.First, "first-height", 0, "start at this `HEIGHT`")
 	command.Flags().Uint64Var(&source.Heights.Last, "last-height", 0, "end at this `HEIGHT`")
+	command.Flags().Var(&start, "from", "start at this `TIME`: a UTC date such as 2027-03-01, or 2027-03-01T06:00:00+01:00")
+	command.Flags().Var(&end, "to", "end before this `TIME`, or with this UTC date")
 	return command
 }
 

@@ -57,6 +57,32 @@ func (d *positiveDuration) Set(text string) error {
 	return nil
 }
 
+// timeFlag is a flag value that takes a UTC date, or an RFC 3339 time.
+type timeFlag struct {
+	// includesDay makes a date stand for its end instead of its start.
+	includesDay bool
+	text        string
+	value       time.Time
+}
+
+func (f *timeFlag) Type() string { return "time" }
+
+func (f *timeFlag) String() string { return f.text }
+
+func (f *timeFlag) Set(text string) error {
+	value, err := time.Parse(time.DateOnly, text)
+	if err != nil {
+		value, err = time.Parse(time.RFC3339, text)
+	} else if f.includesDay {
+		value = value.AddDate(0, 0, 1)
+	}
+	if err != nil {
+		return errors.New("expected a UTC date such as 2027-03-01, or a time with its zone such as 2027-03-01T06:00:00+01:00")
+	}
+	f.text, f.value = text, value
+	return nil
+}
+
 func addTimeoutFlag(command *cobra.Command, destination *time.Duration, defaultValue time.Duration) {
 	*destination = defaultValue
 	command.Flags().Var((*positiveDuration)(destination), "timeout", "give up after this `DURATION`")
