@@ -1,5 +1,6 @@
 // The offline page. File content reaches the document only as text nodes.
 import { MAX_FILE_BYTES, VerificationError, encodeHex, escapeUnprintable, requireCondition } from "../src/bytes.js";
+import { verifyInput } from "../src/certificate.js";
 import { parseManifest } from "../src/manifest.js";
 import { MAX_INPUT_BYTES, verifyConsortiumID, verifyProof } from "../src/proof.js";
 import { summarizeProof } from "../src/summary.js";
@@ -11,6 +12,13 @@ const resultSection = /** @type {HTMLElement} */ (document.getElementById("resul
 const [manifestField, proofField, inputField, expectedIDField] = ["manifest", "proof", "input", "expected-id"].map(
   (id) => /** @type {HTMLInputElement} */ (document.getElementById(id)),
 );
+
+const PROBLEMS = {
+  manifest: "is not a valid manifest.",
+  id: "is not the manifest of the consortium whose ID you gave.",
+  proof: "is not an unaltered certificate or evidence file of this consortium, so it proves nothing about any job or owner.",
+  input: "is not the file that this job ran on, although the certificate itself is valid.",
+};
 
 /** Counts updates, so that a slow verification cannot overwrite the result for newer files. */
 let updateCount = 0;
@@ -35,35 +43,69 @@ function createMessage(className, title, text) {
   return { className, children: [createElement("h2", title), createElement("p", escapeUnprintable(text))] };
 }
 
+/** @param {HTMLInputElement} field */
+function hasFile(field) {
+  return Boolean(field.files?.length);
+}
+
+/** @param {HTMLInputElement} field */
+function getFileName(field) {
+  return escapeUnprintable(field.files?.[0]?.name ?? "");
+}
+
+/** @param {boolean} isInputChecked */
+function describeValidFiles(isInputChecked) {
+  const sentence = `${getFileName(proofField)} is valid under ${getFileName(manifestField)}`;
+  if (isInputChecked) return `${sentence}, and ${getFileName(inputField)} is its job's input.`;
+  return hasFile(inputField) ? `${sentence}. ${getFileName(inputField)} was not checked, which takes a certificate.` : `${sentence}.`;
+}
+
 /**
  * @param {HTMLInputElement} field
  * @param {number} maxBytes
  */
 async function readField(field, maxBytes) {
-  const file = field.files?.[0];
-  if (!file) return undefined;
+  const [file] = field.files ?? [];
   requireCondition(file.size <= maxBytes, `${file.name} is larger than ${maxBytes} bytes`);
   return new Uint8Array(await file.arrayBuffer());
 }
 
+/** A VerificationError, with one plain sentence that names the file. */
+class FileError extends Error {}
+
+/**
+ * Returns the result of a check, or throws a FileError whose cause is the message of its VerificationError.
+ * @template T
+ * @param {HTMLInputElement} field
+ * @param {string} problem continues a sentence that starts with the file's name
+ * @param {() => T | Promise<T>} check
+ */
+async function checkFile(field, problem, check) {
+  try {
+    return await check();
+  } catch (error) {
+    throw error instanceof VerificationError ? new FileError(`${getFileName(field)} ${problem}`, { cause: error.message }) : error;
+  }
+}
+
 /** @returns {Promise<View>} */
 async function verifyFields() {
-  const manifestContent = await readField(manifestField, MAX_FILE_BYTES);
-  if (!manifestContent) return createMessage("", "Nothing verified yet", "Choose the consortium's manifest.");
-  const manifest = await parseManifest(manifestContent);
+  if (!hasFile(manifestField)) return createMessage("", "Nothing verified yet", "Choose the consortium's manifest.");
+  const manifest = await checkFile(manifestField, PROBLEMS.manifest, async () => parseManifest(await readField(manifestField, MAX_FILE_BYTES)));
   const isIDChecked = expectedIDField.value.trim() !== "";
-  if (isIDChecked) verifyConsortiumID(manifest, expectedIDField.value);
-  const proofContent = await readField(proofField, MAX_FILE_BYTES);
-  if (!proofContent) {
+  if (isIDChecked) await checkFile(manifestField, PROBLEMS.id, () => verifyConsortiumID(manifest, expectedIDField.value));
+  if (!hasFile(proofField)) {
     const text = `Choose a certificate or evidence file. The consortium ID of ${manifest.name} is ${encodeHex(manifest.id)}.`;
     return createMessage("", "Nothing verified yet", text);
   }
-  const input = await readField(inputField, MAX_INPUT_BYTES);
-  const proof = await verifyProof(manifest, proofContent, input);
-  const summary = summarizeProof(manifest, proof, { isInputChecked: input !== undefined, isIDChecked });
+  const proof = await checkFile(proofField, PROBLEMS.proof, async () => verifyProof(manifest, await readField(proofField, MAX_FILE_BYTES)));
+  const isInputChecked = hasFile(inputField) && proof.format === "tallyport-certificate";
+  if (isInputChecked) await checkFile(inputField, PROBLEMS.input, async () => verifyInput(proof, await readField(inputField, MAX_INPUT_BYTES)));
+  const summary = summarizeProof(manifest, proof, { isInputChecked, isIDChecked });
   const facts = summary.facts.flatMap(([label, value]) => [createElement("dt", label), createElement("dd", value)]);
   const children = [
     createElement("h2", summary.title),
+    createElement("p", describeValidFiles(isInputChecked)),
     createElement("p", createElement("b", "Proven: "), summary.proven),
     createElement("p", createElement("b", "Not proven: "), summary.notProven),
     createElement("p", createElement("b", "This rests on: "), summary.trust),
@@ -77,7 +119,11 @@ async function verifyFields() {
  * @returns {View}
  */
 function describeError(error) {
-  if (error instanceof VerificationError) return createMessage("invalid", "Not valid", error.message);
+  if (error instanceof FileError) {
+    const view = createMessage("invalid", "Not valid", error.message);
+    view.children.push(createElement("small", `The first check that failed: ${escapeUnprintable(String(error.cause))}`));
+    return view;
+  }
   if (error instanceof DOMException && ["NotReadableError", "NotFoundError"].includes(error.name)) {
     return createMessage("invalid", "Could not verify", "A file has changed or cannot be read. Choose it again.");
   }
@@ -99,7 +145,7 @@ async function updateResult() {
 }
 
 /**
- * Selects the field for a dropped file by its content.
+ * Selects the field for a file that was not dropped on one, by its content.
  * @param {File} file
  */
 async function selectField(file) {
@@ -113,7 +159,8 @@ async function handleDrop(event) {
   event.preventDefault();
   try {
     const files = Array.from(event.dataTransfer?.files ?? []);
-    const fields = await Promise.all(files.map(selectField));
+    const target = [manifestField, proofField, inputField].find((field) => field.parentElement?.contains(/** @type {Node} */ (event.target)));
+    const fields = target && files.length === 1 ? [target] : await Promise.all(files.map(selectField));
     if (new Set(fields).size < fields.length) {
       form.reset();
       updateCount++;

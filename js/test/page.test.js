@@ -20,12 +20,13 @@ async function readResult(page, title) {
 /**
  * @param {import("playwright-core").Page} page
  * @param {string[]} names of test vectors
+ * @param {string} [selector] of the element under the pointer
  */
-function dropVectors(page, names) {
-  return page.evaluate((texts) => {
+function dropVectors(page, names, selector = "body") {
+  return page.locator(selector).evaluate((target, texts) => {
     const dataTransfer = new DataTransfer();
     for (const text of texts) dataTransfer.items.add(new File([text], "download"));
-    document.body.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true }));
+    target.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true }));
   }, names.map(readVectorText));
 }
 
@@ -98,5 +99,26 @@ test("the page takes dropped files and states what is proven", async (t) => {
   await readResult(page, /^Nothing verified/);
   await dropVectors(page, ["valid/certificate.json", "invalid/two-votes.json"]);
   await readResult(page, /^Too many files/);
+  assert.deepEqual(problems, []);
+});
+
+test("the page names the file at fault before the detail", async (t) => {
+  const { page, problems } = await openPage(t, PAGE_URL.href);
+  const waitForSentence = (/** @type {RegExp} */ hasText) => page.locator("#result h2 + p", { hasText }).waitFor();
+  await page.setInputFiles("#manifest", getVectorPath("input.csv"));
+  await waitForSentence(/^input.csv is not a valid manifest/);
+  await page.setInputFiles("#manifest", getVectorPath("consortium.toml"));
+
+  await dropVectors(page, ["input.csv"], "label:has(#proof) b");
+  await waitForSentence(/^download is not an unaltered certificate/);
+  assert.equal(await page.inputValue("#input"), "");
+  await page.setInputFiles("#proof", getVectorPath("invalid/altered-reference.json"));
+  await waitForSentence(/^altered-reference.json is not .* proves nothing about any job or owner/);
+
+  await page.setInputFiles("#proof", getVectorPath("valid/certificate.json"));
+  await page.setInputFiles("#input", getVectorPath("layouts.json"));
+  await waitForSentence(/^layouts.json is not the file that this job ran on/);
+  await page.setInputFiles("#proof", getVectorPath("valid/evidence-forged-vote.json"));
+  assert.match(await readResult(page, /^Valid evidence/), /layouts.json was not checked/);
   assert.deepEqual(problems, []);
 });
