@@ -33,6 +33,8 @@ type jobReport struct {
 	// Reason explains a failure or a refusal.
 	Reason       string `json:"reason,omitempty"`
 	RetryAfterMs int64  `json:"retry_after_ms,omitempty"`
+	// InputFile is the argument of a submit with several inputs or --output-directory.
+	InputFile string `json:"input_file,omitempty"`
 	// InputPath is where the device's directory keeps the input of a failed job.
 	InputPath string `json:"input_path,omitempty"`
 
@@ -140,6 +142,7 @@ func (r *jobReport) printReport(out *console, asJSON bool) error {
 			rows.addRow(name, value)
 		}
 	}
+	addField("file", r.InputFile)
 	addField("job", r.JobID)
 	addField("status", r.Status)
 	addField("reason", r.Reason)

@@ -13,6 +13,7 @@ import (
 )
 
 const submitHelp = `Submit INPUT ("-" for standard input), wait for the outcome, verify it and print it.
+Several files become one job each, in that order, and the first that is not certified sets the exit code.
 
 A signed request stays in the device's outbox until its outcome is known. Every submit also finishes
 the jobs that an interrupted one left there; --resume does only that. The input of a job that fails is
@@ -30,11 +31,15 @@ type submitOptions struct {
 	jobID      string
 	outputPath string
 	resumeOnly bool
+
+	outputDirectory string
+	// batchPaths is nil for a single INPUT without outputDirectory.
+	batchPaths []string
 }
 
 func newSubmitCommand() *cobra.Command {
 	var o submitOptions
-	command := newCommand("submit --manifest FILE --device DIR --kernel KERNEL INPUT", "Run a job and verify its certificate", o.validateArguments, o.run)
+	command := newCommand("submit --manifest FILE --device DIR --kernel KERNEL INPUT...", "Run a job and verify its certificate", o.validateArguments, o.run)
 	command.Long = submitHelp
 	o.registerFlags(command, deviceFlagUsage)
 	flags := command.Flags()
@@ -44,11 +49,13 @@ func newSubmitCommand() *cobra.Command {
 	flags.StringVar(&o.job.Reference, "reference", "", "free `TEXT` to find the job by, such as a container number")
 	flags.StringVar(&o.jobID, "job-id", "", "submit under this `ID` (owner/device/sequence) instead of the next one")
 	flags.StringVar(&o.outputPath, "output", "", "write the certificate to `FILE`")
+	flags.StringVar(&o.outputDirectory, "output-directory", "", "write each certificate to `DIR`/NAME.json, where NAME is the input's file name")
 	flags.BoolVar(&o.resumeOnly, "resume", false, "only finish the jobs in the outbox; takes no INPUT")
 	o.registerWaitFlags(command)
 	command.MarkFlagsMutuallyExclusive("resume", "kernel")
 	command.MarkFlagsMutuallyExclusive("resume", "job-id")
-	command.MarkFlagsMutuallyExclusive("resume", "output")
+	command.MarkFlagsMutuallyExclusive("resume", "output", "output-directory")
+	command.MarkFlagsMutuallyExclusive("job-id", "output-directory")
 	return command
 }
 
@@ -56,8 +63,10 @@ func (o *submitOptions) validateArguments(_ *cobra.Command, arguments []string) 
 	switch {
 	case o.resumeOnly && len(arguments) > 0:
 		return errors.New("--resume takes no INPUT")
-	case !o.resumeOnly && len(arguments) != 1:
-		return fmt.Errorf("expected one INPUT file, got %d arguments", len(arguments))
+	case !o.resumeOnly && len(arguments) == 0:
+		return errors.New("expected one INPUT file or more")
+	case len(arguments) > 1 && (o.outputPath != "" || o.jobID != ""):
+		return fmt.Errorf("--output and --job-id take one INPUT, got %d; --output-directory writes several certificates", len(arguments))
 	case !o.resumeOnly && o.job.Kernel == "":
 		return errors.New("--kernel is required")
 	}
@@ -68,6 +77,10 @@ func (o *submitOptions) run(ctx context.Context, out *console, arguments []strin
 	readInput := func(s *session) (err error) {
 		if o.resumeOnly {
 			return nil
+		}
+		if len(arguments) > 1 || o.outputDirectory != "" {
+			o.batchPaths = arguments
+			return o.checkBatch(out, s, arguments)
 		}
 		if err := o.checkOutputPath(o.outputPath, arguments[0]); err != nil {
 			return err
@@ -92,7 +105,11 @@ func (o *submitOptions) runJobs(ctx context.Context, s *deviceSession) error {
 		return s.finishOutbox(ctx, resumed, s.printOutcome)
 	}
 	o.job.Observer = s.observer
-	err = o.submitJob(ctx, s)
+	if o.batchPaths != nil {
+		err = o.submitBatch(ctx, s, o.batchPaths)
+	} else {
+		err = o.submitJob(ctx, s)
+	}
 	// The exit code is that of the command's own job. The others stay in the directory unless they are certified.
 	_ = s.finishOutbox(ctx, resumed, func(report *jobReport, _ error) error {
 		if report != nil {
