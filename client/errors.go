@@ -21,6 +21,8 @@ var (
 	// ErrInconclusive reports a read that got neither a proof nor the same answer from five seats. It is
 	// wrapped in a *RefusedError or an *IncompleteError, and a later read may succeed.
 	ErrInconclusive = errors.New("cannot tell")
+	// ErrInputNotKept reports an input that none of its owner's workers has, by the word of that owner's seat.
+	ErrInputNotKept = errors.New("input is not kept")
 	// ErrInvalidProof reports an answer that failed verification.
 	ErrInvalidProof = errors.New("invalid proof")
 	// ErrClosed reports a call on, or a job of, a closed Client.

@@ -18,8 +18,8 @@ const clusterStartTimeout = 2 * time.Minute
 
 func newDevCommand() *cobra.Command {
 	var directory string
-	var spec localcluster.Spec
 	var kernelDirectories []string
+	spec := localcluster.Spec{EditWorker: localcluster.EnableKeptInputs}
 	command := newCommand("dev --directory DIR", "Run 7 seats and their workers on this machine", cobra.NoArgs,
 		func(ctx context.Context, out *console, _ []string) error { return runDev(ctx, out, directory, spec) })
 	command.Long = `Run 7 seats and their workers as separate processes on loopback, until SIGINT or SIGTERM.
@@ -27,6 +27,7 @@ func newDevCommand() *cobra.Command {
 DIR is created or reopened, and upgraded if an earlier release wrote it and was idle when it stopped.
 It holds the manifest (consortium.toml), an enrolled device (device/)
 and reader (reader/), the child processes (processes.json) and their output (logs/).
+Workers keep their owner's inputs for a week, for "tallyport job input".
 A child that dies is not restarted. DIR holds every owner's keys, so use it for development only.`
 	addRequiredFlag(command, &directory, "directory", "the cluster's `DIR`")
 	command.Flags().IntVar(&spec.WorkerCount, "workers", 0, "number of workers of all owners (default 14)")

@@ -21,7 +21,7 @@ const (
 )
 
 func newJobCommand() *cobra.Command {
-	return newGroup("job", "Fetch jobs by ID or by reference", newJobGetCommand(), newJobFindCommand())
+	return newGroup("job", "Fetch jobs by ID or by reference, and their inputs", newJobGetCommand(), newJobFindCommand(), newJobInputCommand())
 }
 
 func newStateReport(m *manifest.Manifest, state *client.JobState) *jobReport {
@@ -32,6 +32,29 @@ func newStateReport(m *manifest.Manifest, state *client.JobState) *jobReport {
 		report.Status = statusUnknown
 	}
 	return report
+}
+
+// requireOwnJob explains a denial that no enrollment would change.
+func (f *credentialFlags) requireOwnJob(s *session, id record.JobID) error {
+	if owner := s.identity.Principal.Owner; id.Device.Owner != owner {
+		return fmt.Errorf("not authorized: %s holds a credential of %s, which reads only that owner's jobs", f.directory, s.manifest.Owners[owner].Name)
+	}
+	return nil
+}
+
+func (f *credentialFlags) fetchJob(ctx context.Context, s *session, idText string, options client.ReadOptions) (*client.JobState, error) {
+	id, err := s.manifest.ParseJobID(idText)
+	if err != nil {
+		return nil, codedError{exitUsage, err}
+	}
+	state, err := s.GetJob(ctx, s.identity, id, options)
+	if denial := f.requireOwnJob(s, id); denial != nil && errors.Is(err, client.ErrUnauthorized) {
+		return nil, denial
+	}
+	if err != nil {
+		return nil, fmt.Errorf("get job %s: %w", idText, err)
+	}
+	return state, nil
 }
 
 type jobGetOptions struct {
@@ -59,10 +82,6 @@ func newJobGetCommand() *cobra.Command {
 }
 
 func (o *jobGetOptions) run(ctx context.Context, out *console, s *session, idText string) error {
-	id, err := s.manifest.ParseJobID(idText)
-	if err != nil {
-		return codedError{exitUsage, err}
-	}
 	if err := o.checkOutputPath(o.outputPath); err != nil {
 		return err
 	}
@@ -74,12 +93,9 @@ func (o *jobGetOptions) run(ctx context.Context, out *console, s *session, idTex
 		}
 		options.Seat = &seat
 	}
-	state, err := s.GetJob(ctx, s.identity, id, options)
-	if owner := s.identity.Principal.Owner; errors.Is(err, client.ErrUnauthorized) && id.Device.Owner != owner {
-		return fmt.Errorf("not authorized: %s holds a credential of %s, which reads only that owner's jobs", o.directory, s.manifest.Owners[owner].Name)
-	}
+	state, err := o.fetchJob(ctx, s, idText, options)
 	if err != nil {
-		return fmt.Errorf("get job %s: %w", idText, err)
+		return err
 	}
 	if err := newStateReport(s.manifest, state).publishReport(out, s.manifest, o.outputPath, o.asJSON); err != nil || !state.MayHaveOutcome {
 		return err

@@ -28,15 +28,15 @@ const (
 )
 
 func newDeviceCommand() *cobra.Command {
-	return newCredentialGroup(record.RoleDevice, "Create, enroll and revoke devices, which submit jobs")
+	return newCredentialGroup(record.RoleDevice, "Create, enroll, list and revoke devices, which submit jobs")
 }
 
 func newReaderCommand() *cobra.Command {
-	return newCredentialGroup(record.RoleReader, "Create, enroll and revoke readers, which search and fetch jobs")
+	return newCredentialGroup(record.RoleReader, "Create, enroll, list and revoke readers, which search and fetch jobs")
 }
 
 func newCredentialGroup(role record.Role, short string) *cobra.Command {
-	return newGroup(role.String(), short, newCredentialInitCommand(role), newEnrollCommand(role), newRevokeCommand(role))
+	return newGroup(role.String(), short, newCredentialInitCommand(role), newEnrollCommand(role), newListCommand(role), newRevokeCommand(role))
 }
 
 // initOptions are the flags that the init commands of devices, readers and workers share.

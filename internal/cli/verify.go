@@ -52,12 +52,9 @@ func (o *verifyOptions) run(_ context.Context, out *console, arguments []string)
 	if format == certificate.FormatEvidence {
 		return o.verifyEvidence(out, m, path, content)
 	}
-	proof, err := certificate.Unmarshal(m, content)
-	if err == nil {
-		err = certificate.NewVerifier(m).VerifyCertificate(proof)
-	}
+	proof, err := verifyCertificateFile(m, path, content)
 	if err != nil {
-		return fmt.Errorf("%s is invalid: %w", path, err)
+		return err
 	}
 	if err := o.verifyInput(out, m, &proof.Request); err != nil {
 		return err
@@ -68,6 +65,22 @@ func (o *verifyOptions) run(_ context.Context, out *console, arguments []string)
 		out.printf("valid certificate of consortium %s (%s)", m.Name, m.ID())
 	}
 	return report.publishReport(out, m, "", o.asJSON)
+}
+
+// newInvalidFileError keeps a detail that names an owner's signature from reading as that owner's fault.
+func newInvalidFileError(path string, detail error) error {
+	return fmt.Errorf("%s is invalid: it was altered, or is not of this consortium, and proves nothing about any owner\nDetail: %w", path, detail)
+}
+
+func verifyCertificateFile(m *manifest.Manifest, path string, content []byte) (*record.Certificate, error) {
+	proof, err := certificate.Unmarshal(m, content)
+	if err == nil {
+		err = certificate.NewVerifier(m).VerifyCertificate(proof)
+	}
+	if err != nil {
+		return nil, newInvalidFileError(path, err)
+	}
+	return proof, nil
 }
 
 func (o *verifyOptions) verifyInput(out *console, m *manifest.Manifest, request *record.Request) error {
@@ -100,7 +113,7 @@ func (o *verifyOptions) verifyEvidence(out *console, m *manifest.Manifest, path 
 		err = certificate.NewVerifier(m).VerifyEvidence(evidence)
 	}
 	if err != nil {
-		return fmt.Errorf("%s is invalid: %w", path, err)
+		return newInvalidFileError(path, err)
 	}
 	accused := m.Owners[evidence.Accused].Name
 	if o.asJSON {

@@ -20,8 +20,8 @@ const (
 )
 
 func newWorkerCommand() *cobra.Command {
-	return newGroup("worker", "Create, enroll, run and revoke workers",
-		newWorkerInitCommand(), newEnrollCommand(record.RoleWorker), newWorkerRunCommand(), newRevokeCommand(record.RoleWorker))
+	return newGroup("worker", "Create, enroll, run, list and revoke workers",
+		newWorkerInitCommand(), newEnrollCommand(record.RoleWorker), newWorkerRunCommand(), newListCommand(record.RoleWorker), newRevokeCommand(record.RoleWorker))
 }
 
 func newWorkerRunCommand() *cobra.Command {

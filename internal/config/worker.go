@@ -32,6 +32,8 @@ type WorkerFile struct {
 	KernelDirectory    string   `toml:"kernel_directory,omitempty"`
 	KernelAllowedPaths []string `toml:"kernel_allowed_paths,omitempty"`
 	Log                Log      `toml:"log,omitzero"`
+
+	KeptInputs KeptInputs `toml:"kept_inputs,omitzero"`
 }
 
 // Worker is a worker's validated configuration, with its defaults applied and its files loaded.
@@ -48,6 +50,7 @@ type Worker struct {
 	SeatAddress      string
 	Slots            int
 	InputMemoryBytes int64
+	KeptInputs       KeptInputs
 	// MetricsAddress is empty if the worker serves no metrics.
 	MetricsAddress string
 	Kernels        KernelHost
@@ -78,6 +81,7 @@ func LoadWorker(path string) (*Worker, error) {
 		SeatAddress:       cmp.Or(file.SeatAddress, m.Owners[owner].SeatAddress),
 		Slots:             cmp.Or(int(file.Slots), runtime.GOMAXPROCS(0)),
 		InputMemoryBytes:  int64(cmp.Or(file.InputMemoryMiB, defaultInputMemoryMiB)) << 20,
+		KeptInputs:        file.KeptInputs.load(d),
 		MetricsAddress:    file.MetricsAddress,
 		Kernels:           d.resolveKernelHost(&file),
 		Log:               file.Log,

@@ -97,6 +97,6 @@ func writeProofs(t *testing.T) string {
 
 // TestClusterScripts shares one cluster among scripts, each of which enrolls its own devices.
 func TestClusterScripts(t *testing.T) {
-	c := startCluster(t, localcluster.Spec{})
+	c := startCluster(t, localcluster.Spec{EditWorker: localcluster.EnableKeptInputs})
 	runScripts(t, "testdata/cluster", "CLUSTER="+c.Directory, "MANIFEST="+c.GetManifestPath())
 }

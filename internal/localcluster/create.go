@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -229,6 +230,11 @@ func (l *Layout) writeSeat(node Node, spec *Spec) error {
 		return err
 	}
 	return seat.Init(seatConfig)
+}
+
+// EnableKeptInputs is a Spec.EditWorker with limits that suit a developer's machine.
+func EnableKeptInputs(node Node, file *config.WorkerFile) {
+	file.KeptInputs = config.KeptInputs{Directory: node.getWorkerName() + "-inputs", Retention: config.Duration{Duration: 7 * 24 * time.Hour}, MaxMiB: 256}
 }
 
 func (l *Layout) getWorkerKeyPath(node Node) string {

@@ -165,11 +165,11 @@ func (s *seat) connectParts() error {
 	}
 	s.deviceAPI = deviceapi.New(deviceapi.Config{
 		Manifest: m, Owner: owner, Ledger: s.ledger, Window: &s.application.Intake.Window, Logger: logger, RewriteAnswers: s.options.RewriteAnswers,
-		Backend: applyWrapper[deviceapi.Backend](deviceBackend{state, s.application.Intake, s}, s.options.WrapDeviceBackend),
+		Backend: applyWrapper[deviceapi.Backend](deviceBackend{state, s.application.Intake, s}, s.options.WrapDeviceBackend), FetchInput: s.fetchInput,
 	})
 	s.statusPage = statuspage.New(statuspage.Config{
 		Manifest: m, Ledger: s.ledger, OperatorToken: s.config.OperatorToken, AuthorizeReader: s.deviceAPI.AuthorizeReader,
-		GetStatus: s.getStatus, GetCounters: s.getChartCounters,
+		GetStatus: s.getStatus, GetCounters: s.getChartCounters, Owner: owner, ListWorkers: state.ListWorkers, FetchTiming: s.newQueryClient().FetchTiming,
 	})
 	return nil
 }
@@ -188,9 +188,9 @@ func (s *seat) publishStep(step executor.Step) {
 	s.application.Intake.Window.MarkFinal(step.Entry.Checkpoint.Height)
 	s.ackTimer.MarkFinal(step.Entry.Checkpoint.Height)
 	s.evidence.ReportContradictions(step.Result.Contradictions)
+	s.statusPage.NotifyEntry(step.Entry)
 	for _, item := range step.Entry.Records {
 		if evidence, ok := item.(*record.Evidence); ok {
-			s.statusPage.NotifyEvidence()
 			s.options.Logger.Warn("the log recorded evidence of cheating", "accused", s.config.Manifest.Owners[evidence.Accused].Name,
 				"kind", evidence.Kind.String(), "height", step.Entry.Checkpoint.Height)
 		}
@@ -232,7 +232,7 @@ func (s *seat) runParts(ctx context.Context, listener, operatorListener net.List
 	server.Handle(statesync.Protocol, statesync.NewServer(s.snapshots, s.ledger).ServeConn)
 	s.deviceAPI.Register(server)
 	operatorConfig := operator.Config{
-		Owner: s.config.Owner, Address: s.config.OperatorAddress, Token: s.config.OperatorToken,
+		Owner: s.config.Owner, Address: s.config.OperatorAddress, Token: s.config.OperatorToken, ListPrincipals: s.listPrincipals,
 		Backend: operatorBackend{application.State, replica.NewEnroller(application.State, application.Mempool, s.ledger), s},
 		Ledger:  s.ledger, Gatherer: metrics.NewRegistry(s.takeMetricsSnapshot), StatusPage: s.statusPage, Logger: s.options.Logger,
 	}

@@ -30,6 +30,7 @@ func (w *worker) collectMetrics(metrics chan<- prometheus.Metric) {
 	add := func(valueType prometheus.ValueType, name, help string, value float64) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("tallyport_worker_"+name, help, nil, nil), valueType, value)
 	}
+	w.history.collectMetrics(add)
 	const counter, gauge = prometheus.CounterValue, prometheus.GaugeValue
 	stats := w.Counters.GetStats()
 	var ready float64

@@ -72,6 +72,7 @@ func (w *worker) startRunLocked(t *task) {
 	ctx, cancel := context.WithCancel(work.WithGate(context.WithValue(context.Background(), requestKey{}, request), &t.gate))
 	t.state, t.cancelRun = runActive, cancel
 	input.Retain()
+	t.stages.runStart = time.Now()
 	w.Counters.runsStarted.Add(1)
 	w.runGroup.Go(func() {
 		defer cancel()
@@ -126,6 +127,7 @@ func (w *worker) finishRun(ctx context.Context, t *task, output []byte, err erro
 	switch {
 	case err == nil:
 		t.state, t.output = runSucceeded, output
+		t.stages.runEnd = time.Now()
 		w.Counters.runsCompleted.Add(1)
 		if !t.ended {
 			w.reportOutputLocked(t)

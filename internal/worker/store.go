@@ -17,6 +17,7 @@ func (w *worker) storeInputLocked(t *task, buffer *upload.Buffer, offer *upload.
 	}
 	t.input, t.noForward = buffer, offer.NoForward
 	w.stopPullsLocked(t)
+	w.recordInputLocked(t)
 	w.finishReceptionsLocked(t, nil)
 	w.forwardInputLocked(t)
 	w.updateHoldLocked(t)

@@ -29,6 +29,7 @@ type task struct {
 	seatlink.Task
 	filter    InputFilter
 	createdAt time.Time
+	stages    stageTimes
 	// assignedAt is when the job was assigned, on the clock of worker.getUptime.
 	assignedAt time.Duration
 	ended      bool
@@ -127,6 +128,7 @@ func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 
 // endTaskLocked frees everything that t holds.
 func (w *worker) endTaskLocked(t *task) {
+	w.recordEndLocked(t)
 	t.ended = true
 	delete(w.tasks, t.RequestDigest)
 	w.stopRunLocked(t)

@@ -6,7 +6,7 @@
 //   - Each sender of an input has a buffer of its own, charged to that sender's owner. The first
 //     verified transfer wins. A buffer is charged until its last reference is released.
 //   - An input is sent only to the job's replicas, at addresses from the own seat.
-//   - Nothing is durable. Outputs are kept until their job ends, to report them to a restarted seat.
+//   - No job depends on the disk. Outputs are kept until their job ends, to report them to a restarted seat.
 //
 // One mutex guards all state. Nothing under it blocks, hashes or checks a signature.
 package worker
@@ -72,6 +72,7 @@ type worker struct {
 	kernels   *userkernel.Registry
 	// runGroup counts the goroutines that hold a slot.
 	runGroup sync.WaitGroup
+	history  history
 
 	mutex sync.Mutex
 	// seat is nil until a connection has brought its snapshot. It is guarded by mutex, like the fields
@@ -178,6 +179,7 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 	w.server.SetMaxConnections(maxConnections)
 	w.node.Register(w.server)
 	w.createKernelRegistry()
+	w.openHistory()
 	options.Counters.worker.Store(w)
 	return w
 }
@@ -192,6 +194,7 @@ func (w *worker) stop() {
 	w.mutex.Unlock()
 	w.node.Close()
 	w.runGroup.Wait()
+	w.history.close()
 }
 
 const (

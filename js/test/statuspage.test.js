@@ -50,6 +50,7 @@ test("the status page of a running cluster", { timeout: 300_000 }, async (t) => 
     await waitForText("#timeline", /assignment.*(agrees.*){3}outcome +certified/);
     assert.deepEqual(await page.locator("#timeline bdi").allInnerTexts(), [PARAMETERS, REFERENCE + ESCAPED_CONTROL_TEXT]);
     await waitForText("#timeline", /cold-chain version 1, cost 50 ms.*SHA-256 [0-9a-f]{64}/);
+    await waitForText("#timeline table", /owner0\/worker-0 \(relay\).*\d ms/);
     await lookUpJob(readFileSync(join(ownerDirectory, "operator.token"), "utf8").trim(), "");
     await page.locator("#recent-jobs button", { hasText: `${jobID} certified` }).click();
     await waitForText("#timeline", "outcome");
@@ -63,9 +64,17 @@ test("the status page of a running cluster", { timeout: 300_000 }, async (t) => 
     assert.match(metrics, /^tallyport_seat_disk_available_bytes [1-9]/m);
   });
 
+  await t.test("warns when two seats stop", async () => {
+    for (const { name, pid } of JSON.parse(readFileSync(join(directory, "cluster/processes.json"), "utf8"))) {
+      if (name === "seat:5" || name === "seat:6") process.kill(pid);
+    }
+    await waitForText("#banners", "no connection to owner5 and owner6. One more failure stops the log.");
+  });
+
   await t.test("marks the figures as old when the seat stops", async () => {
     await stopCluster();
     await waitForText("#banners", "The seat does not answer");
+    await waitForText("#identity .bad", "no answer");
   });
   assert.deepEqual(problems, []);
 });

@@ -760,6 +760,105 @@ func (x *FindJobsResponse) GetIncomplete() bool {
 	return false
 }
 
+// Both fields are those of the job's request.
+type GetInputRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In hexadecimal.
+	InputSha256   string `protobuf:"bytes,1,opt,name=input_sha256,json=inputSha256,proto3" json:"input_sha256,omitempty"`
+	InputBytes    uint32 `protobuf:"varint,2,opt,name=input_bytes,json=inputBytes,proto3" json:"input_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetInputRequest) Reset() {
+	*x = GetInputRequest{}
+	mi := &file_tallyport_device_v1_device_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetInputRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetInputRequest) ProtoMessage() {}
+
+func (x *GetInputRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyport_device_v1_device_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetInputRequest.ProtoReflect.Descriptor instead.
+func (*GetInputRequest) Descriptor() ([]byte, []int) {
+	return file_tallyport_device_v1_device_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GetInputRequest) GetInputSha256() string {
+	if x != nil {
+		return x.InputSha256
+	}
+	return ""
+}
+
+func (x *GetInputRequest) GetInputBytes() uint32 {
+	if x != nil {
+		return x.InputBytes
+	}
+	return 0
+}
+
+type GetInputResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The next bytes of the input.
+	Chunk         []byte `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetInputResponse) Reset() {
+	*x = GetInputResponse{}
+	mi := &file_tallyport_device_v1_device_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetInputResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetInputResponse) ProtoMessage() {}
+
+func (x *GetInputResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyport_device_v1_device_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetInputResponse.ProtoReflect.Descriptor instead.
+func (*GetInputResponse) Descriptor() ([]byte, []int) {
+	return file_tallyport_device_v1_device_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetInputResponse) GetChunk() []byte {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -768,7 +867,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tallyport_device_v1_device_proto_msgTypes[12]
+	mi := &file_tallyport_device_v1_device_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +879,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyport_device_v1_device_proto_msgTypes[12]
+	mi := &file_tallyport_device_v1_device_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +892,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tallyport_device_v1_device_proto_rawDescGZIP(), []int{12}
+	return file_tallyport_device_v1_device_proto_rawDescGZIP(), []int{14}
 }
 
 type GetStatusResponse struct {
@@ -805,7 +904,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tallyport_device_v1_device_proto_msgTypes[13]
+	mi := &file_tallyport_device_v1_device_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +916,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyport_device_v1_device_proto_msgTypes[13]
+	mi := &file_tallyport_device_v1_device_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +929,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tallyport_device_v1_device_proto_rawDescGZIP(), []int{13}
+	return file_tallyport_device_v1_device_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetStatusResponse) GetStatus() *Status {
@@ -893,16 +992,23 @@ const file_tallyport_device_v1_device_proto_rawDesc = "" +
 	"\rpruned_height\x18\x03 \x01(\x04R\fprunedHeight\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x04 \x01(\bR\n" +
-	"incomplete\"\x12\n" +
+	"incomplete\"U\n" +
+	"\x0fGetInputRequest\x12!\n" +
+	"\finput_sha256\x18\x01 \x01(\tR\vinputSha256\x12\x1f\n" +
+	"\vinput_bytes\x18\x02 \x01(\rR\n" +
+	"inputBytes\"(\n" +
+	"\x10GetInputResponse\x12\x14\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\x12\n" +
 	"\x10GetStatusRequest\"H\n" +
 	"\x11GetStatusResponse\x123\n" +
-	"\x06status\x18\x01 \x01(\v2\x1b.tallyport.device.v1.StatusR\x06status2\xaf\x04\n" +
+	"\x06status\x18\x01 \x01(\v2\x1b.tallyport.device.v1.StatusR\x06status2\x8a\x05\n" +
 	"\rDeviceService\x12[\n" +
 	"\bExchange\x12$.tallyport.device.v1.ExchangeRequest\x1a%.tallyport.device.v1.ExchangeResponse(\x010\x01\x12Q\n" +
 	"\x06Submit\x12\".tallyport.device.v1.SubmitRequest\x1a#.tallyport.device.v1.SubmitResponse\x12Q\n" +
 	"\x06GetJob\x12\".tallyport.device.v1.GetJobRequest\x1a#.tallyport.device.v1.GetJobResponse\x12f\n" +
 	"\rGetDeviceHead\x12).tallyport.device.v1.GetDeviceHeadRequest\x1a*.tallyport.device.v1.GetDeviceHeadResponse\x12W\n" +
-	"\bFindJobs\x12$.tallyport.device.v1.FindJobsRequest\x1a%.tallyport.device.v1.FindJobsResponse\x12Z\n" +
+	"\bFindJobs\x12$.tallyport.device.v1.FindJobsRequest\x1a%.tallyport.device.v1.FindJobsResponse\x12Y\n" +
+	"\bGetInput\x12$.tallyport.device.v1.GetInputRequest\x1a%.tallyport.device.v1.GetInputResponse0\x01\x12Z\n" +
 	"\tGetStatus\x12%.tallyport.device.v1.GetStatusRequest\x1a&.tallyport.device.v1.GetStatusResponseB:Z8github.com/kaldmark-port/tallyport/internal/gen/devicev1b\x06proto3"
 
 var (
@@ -917,7 +1023,7 @@ func file_tallyport_device_v1_device_proto_rawDescGZIP() []byte {
 	return file_tallyport_device_v1_device_proto_rawDescData
 }
 
-var file_tallyport_device_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tallyport_device_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tallyport_device_v1_device_proto_goTypes = []any{
 	(*ExchangeRequest)(nil),       // 0: tallyport.device.v1.ExchangeRequest
 	(*ExchangeResponse)(nil),      // 1: tallyport.device.v1.ExchangeResponse
@@ -931,9 +1037,11 @@ var file_tallyport_device_v1_device_proto_goTypes = []any{
 	(*GetDeviceHeadResponse)(nil), // 9: tallyport.device.v1.GetDeviceHeadResponse
 	(*FindJobsRequest)(nil),       // 10: tallyport.device.v1.FindJobsRequest
 	(*FindJobsResponse)(nil),      // 11: tallyport.device.v1.FindJobsResponse
-	(*GetStatusRequest)(nil),      // 12: tallyport.device.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 13: tallyport.device.v1.GetStatusResponse
-	(*Status)(nil),                // 14: tallyport.device.v1.Status
+	(*GetInputRequest)(nil),       // 12: tallyport.device.v1.GetInputRequest
+	(*GetInputResponse)(nil),      // 13: tallyport.device.v1.GetInputResponse
+	(*GetStatusRequest)(nil),      // 14: tallyport.device.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 15: tallyport.device.v1.GetStatusResponse
+	(*Status)(nil),                // 16: tallyport.device.v1.Status
 }
 var file_tallyport_device_v1_device_proto_depIdxs = []int32{
 	6,  // 0: tallyport.device.v1.SubmitResponse.job:type_name -> tallyport.device.v1.Job
@@ -942,21 +1050,23 @@ var file_tallyport_device_v1_device_proto_depIdxs = []int32{
 	7,  // 3: tallyport.device.v1.Job.replicas:type_name -> tallyport.device.v1.Worker
 	6,  // 4: tallyport.device.v1.GetDeviceHeadResponse.job:type_name -> tallyport.device.v1.Job
 	6,  // 5: tallyport.device.v1.FindJobsResponse.jobs:type_name -> tallyport.device.v1.Job
-	14, // 6: tallyport.device.v1.GetStatusResponse.status:type_name -> tallyport.device.v1.Status
+	16, // 6: tallyport.device.v1.GetStatusResponse.status:type_name -> tallyport.device.v1.Status
 	0,  // 7: tallyport.device.v1.DeviceService.Exchange:input_type -> tallyport.device.v1.ExchangeRequest
 	2,  // 8: tallyport.device.v1.DeviceService.Submit:input_type -> tallyport.device.v1.SubmitRequest
 	4,  // 9: tallyport.device.v1.DeviceService.GetJob:input_type -> tallyport.device.v1.GetJobRequest
 	8,  // 10: tallyport.device.v1.DeviceService.GetDeviceHead:input_type -> tallyport.device.v1.GetDeviceHeadRequest
 	10, // 11: tallyport.device.v1.DeviceService.FindJobs:input_type -> tallyport.device.v1.FindJobsRequest
-	12, // 12: tallyport.device.v1.DeviceService.GetStatus:input_type -> tallyport.device.v1.GetStatusRequest
-	1,  // 13: tallyport.device.v1.DeviceService.Exchange:output_type -> tallyport.device.v1.ExchangeResponse
-	3,  // 14: tallyport.device.v1.DeviceService.Submit:output_type -> tallyport.device.v1.SubmitResponse
-	5,  // 15: tallyport.device.v1.DeviceService.GetJob:output_type -> tallyport.device.v1.GetJobResponse
-	9,  // 16: tallyport.device.v1.DeviceService.GetDeviceHead:output_type -> tallyport.device.v1.GetDeviceHeadResponse
-	11, // 17: tallyport.device.v1.DeviceService.FindJobs:output_type -> tallyport.device.v1.FindJobsResponse
-	13, // 18: tallyport.device.v1.DeviceService.GetStatus:output_type -> tallyport.device.v1.GetStatusResponse
-	13, // [13:19] is the sub-list for method output_type
-	7,  // [7:13] is the sub-list for method input_type
+	12, // 12: tallyport.device.v1.DeviceService.GetInput:input_type -> tallyport.device.v1.GetInputRequest
+	14, // 13: tallyport.device.v1.DeviceService.GetStatus:input_type -> tallyport.device.v1.GetStatusRequest
+	1,  // 14: tallyport.device.v1.DeviceService.Exchange:output_type -> tallyport.device.v1.ExchangeResponse
+	3,  // 15: tallyport.device.v1.DeviceService.Submit:output_type -> tallyport.device.v1.SubmitResponse
+	5,  // 16: tallyport.device.v1.DeviceService.GetJob:output_type -> tallyport.device.v1.GetJobResponse
+	9,  // 17: tallyport.device.v1.DeviceService.GetDeviceHead:output_type -> tallyport.device.v1.GetDeviceHeadResponse
+	11, // 18: tallyport.device.v1.DeviceService.FindJobs:output_type -> tallyport.device.v1.FindJobsResponse
+	13, // 19: tallyport.device.v1.DeviceService.GetInput:output_type -> tallyport.device.v1.GetInputResponse
+	15, // 20: tallyport.device.v1.DeviceService.GetStatus:output_type -> tallyport.device.v1.GetStatusResponse
+	14, // [14:21] is the sub-list for method output_type
+	7,  // [7:14] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -974,7 +1084,7 @@ func file_tallyport_device_v1_device_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyport_device_v1_device_proto_rawDesc), len(file_tallyport_device_v1_device_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/kaldmark-port/tallyport/record"
@@ -40,12 +41,15 @@ type limits struct {
 	// searchTurns holds one semaphore of capacity 1 for each owner.
 	searchTurns [record.OwnerCount]chan struct{}
 
+	inputFetches *semaphore.Weighted
+	inputBytes   *rate.Limiter
+
 	mutex    sync.Mutex
 	failures [failureBucketCount]*rate.Limiter // created on first use; guarded by mutex
 }
 
 func newLimits() *limits {
-	l := &limits{seed: maphash.MakeSeed()}
+	l := &limits{seed: maphash.MakeSeed(), inputFetches: semaphore.NewWeighted(maxInputFetches), inputBytes: rate.NewLimiter(inputBytesPerSecond, inputChunkBytes)}
 	for owner := range l.lookups {
 		l.lookups[owner] = rate.NewLimiter(lookupMicrosecondsPerSecond, lookupBurstMicroseconds)
 		l.searchTurns[owner] = make(chan struct{}, 1)

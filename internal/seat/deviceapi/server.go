@@ -76,6 +76,8 @@ type Config struct {
 	Window  Window
 	Ledger  Ledger
 	Logger  *slog.Logger
+	// FetchInput asks the workers of Owner. Its error wraps keptinput.ErrNotKept if none has the input.
+	FetchInput func(ctx context.Context, digest record.Digest, inputBytes int) ([]byte, error)
 	// RewriteAnswers, if set, replaces each batch before it is written to a stream. It must not modify
 	// what the answers point to. Only tests and the lab set it.
 	RewriteAnswers func([]deviceprotocol.Answer) []deviceprotocol.Answer

@@ -12,12 +12,15 @@ import (
 	"strings"
 
 	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
 	// maxEntriesPerRequest keeps a request with the longest names below maxBodyBytes.
 	maxEntriesPerRequest = 50_000
 	maxErrorBytes        = 4096
+	// maxResponseBytes holds a list of a million principals.
+	maxResponseBytes = 256 << 20
 )
 
 // Client calls one seat's operator endpoint. It is safe for concurrent use.
@@ -40,6 +43,12 @@ func NewClient(address, token string) *Client {
 func (c *Client) GetStatus(ctx context.Context) (status Status, err error) {
 	err = c.callEndpoint(ctx, http.MethodGet, statusPath, nil, &status)
 	return status, err
+}
+
+// ListPrincipals returns the owner's principals of role, by name.
+func (c *Client) ListPrincipals(ctx context.Context, role record.Role) (principals []Principal, err error) {
+	err = c.callEndpoint(ctx, http.MethodGet, principalsPath+"?role="+role.String(), nil, &principals)
+	return principals, err
 }
 
 // Enroll returns when all of the request's entries are in the final log. It sends a long list in
@@ -90,7 +99,7 @@ func (c *Client) callEndpoint(ctx context.Context, method, path string, body, re
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
 		return fmt.Errorf("seat answered with status %d: %s", response.StatusCode, strings.TrimSpace(string(message)))
 	}
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxBodyBytes)).Decode(result); err != nil {
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxResponseBytes)).Decode(result); err != nil {
 		return fmt.Errorf("decode the response from %s: %w", c.address, err)
 	}
 	return nil

@@ -22,6 +22,7 @@ import (
 const (
 	statusPath      = "/v1/status"
 	enrollmentsPath = "/v1/enrollments"
+	principalsPath  = "/v1/principals"
 	archivePath     = "/v1/ledger/archive"
 	prunePath       = "/v1/ledger/prune"
 
@@ -37,6 +38,8 @@ type Config struct {
 	Backend  Backend
 	Ledger   Ledger
 	Gatherer prometheus.Gatherer
+	// ListPrincipals is called only while the seat is ready or stalled.
+	ListPrincipals func(record.Role) []Principal
 	// StatusPage serves every other GET request, and checks credentials itself. It may be nil.
 	StatusPage http.Handler
 	Logger     *slog.Logger
@@ -57,6 +60,7 @@ func NewHandler(config Config) http.Handler {
 	mux.HandleFunc("GET "+statusPath, func(writer http.ResponseWriter, _ *http.Request) {
 		WriteJSON(writer, config.Backend.GetStatus())
 	})
+	mux.Handle("GET "+principalsPath, requireToken(config.Token, config.servePrincipals))
 	mux.Handle("POST "+enrollmentsPath, newMutationHandler(config.Token, config.applyEnrollments))
 	mux.Handle("POST "+archivePath, newMutationHandler(config.Token, config.archiveLedger))
 	mux.Handle("POST "+prunePath, newMutationHandler(config.Token, config.pruneLedger))
@@ -96,14 +100,20 @@ func HasToken(request *http.Request, token string) bool {
 	return token != "" && subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+token)) == 1
 }
 
-// newMutationHandler checks the bearer token, decodes the JSON body and encodes the result of apply.
-func newMutationHandler[Request, Response any](token string, apply func(context.Context, *Request) (Response, error)) http.HandlerFunc {
+func requireToken(token string, serve http.HandlerFunc) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if !HasToken(request, token) {
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			http.Error(writer, "bearer token does not match the seat's operator_token_file", http.StatusUnauthorized)
 			return
 		}
+		serve(writer, request)
+	}
+}
+
+// newMutationHandler checks the bearer token, decodes the JSON body and encodes the result of apply.
+func newMutationHandler[Request, Response any](token string, apply func(context.Context, *Request) (Response, error)) http.HandlerFunc {
+	return requireToken(token, func(writer http.ResponseWriter, request *http.Request) {
 		var body Request
 		decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBodyBytes))
 		decoder.DisallowUnknownFields()
@@ -119,7 +129,7 @@ func newMutationHandler[Request, Response any](token string, apply func(context.
 		} else {
 			WriteJSON(writer, response)
 		}
-	}
+	})
 }
 
 // WriteJSON answers a request with value.

@@ -1,6 +1,6 @@
 // Package operator is a seat's HTTP endpoint for its owner's staff, and the client of that endpoint.
 //
-// Health, metrics and status need no credential. Every request that changes state needs the bearer
+// Health, metrics and status need no credential. Every other request needs the bearer
 // token. The endpoint has no TLS, so it belongs on loopback or behind a proxy.
 package operator
 

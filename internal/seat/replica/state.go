@@ -47,6 +47,12 @@ func (s *State) GetDeviceHead(id record.DeviceID) (uint64, record.Digest) {
 	return device.Sequence, device.Digest
 }
 
+// ListWorkers returns owner's workers, by index.
+func (s *State) ListWorkers(owner record.Owner) (workers []scheduler.Worker) {
+	s.ReadScheduler(func(state *scheduler.Scheduler) { workers = state.ListWorkers(owner) })
+	return workers
+}
+
 // GetPrincipalKey returns the key of principal, which is zero if it was revoked, and whether the
 // principal was ever enrolled.
 func (s *State) GetPrincipalKey(principal record.Principal) (key record.PublicKey, known bool) {

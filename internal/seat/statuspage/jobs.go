@@ -1,48 +1,90 @@
 package statuspage
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
+	"sync"
 
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-const (
-	// maxRecentHeights is how far back the list of recent jobs looks.
-	maxRecentHeights = 1000
-	// maxJobsPerLabel keeps the frequent certified jobs from displacing the unusual ones.
-	maxJobsPerLabel = 3
-)
+// maxJobsPerLabel keeps the frequent certified jobs from displacing the unusual ones.
+const maxJobsPerLabel = 3
 
 // recentJob is a job with the status of its outcome or the reason of its extension.
 type recentJob struct {
-	JobID string `json:"job_id"`
-	Label string `json:"label"`
+	JobID  string `json:"job_id"`
+	Label  string `json:"label"`
+	TimeMs uint64 `json:"time_ms"`
+
+	id     record.JobID
+	height uint64
+}
+
+// recentJobs holds the newest jobs of each device owner and label since the seat's start, however old they are.
+type recentJobs struct {
+	mutex  sync.Mutex
+	owners [record.OwnerCount]map[string]*[maxJobsPerLabel]recentJob // newest first; guarded by mutex
+}
+
+func (r *recentJobs) addLocked(checkpoint *record.Checkpoint, id record.JobID, label string) {
+	labels := &r.owners[id.Device.Owner]
+	if *labels == nil {
+		*labels = map[string]*[maxJobsPerLabel]recentJob{}
+	}
+	jobs := (*labels)[label]
+	if jobs == nil {
+		jobs = new([maxJobsPerLabel]recentJob)
+		(*labels)[label] = jobs
+	}
+	if jobs[0].id != id {
+		copy(jobs[1:], jobs[:])
+		jobs[0] = recentJob{Label: label, TimeMs: checkpoint.WallTimeMs, id: id, height: checkpoint.Height}
+	}
+}
+
+// NotifyEntry reports an entry that was appended to the ledger. It never waits for a request.
+func (p *Page) NotifyEntry(entry *record.LedgerEntry) {
+	p.recent.mutex.Lock()
+	defer p.recent.mutex.Unlock()
+	for _, item := range entry.Records {
+		switch item := item.(type) {
+		case *record.Outcome:
+			p.recent.addLocked(&entry.Checkpoint, item.JobID, item.Status.String())
+		case *record.Extension:
+			p.recent.addLocked(&entry.Checkpoint, item.JobID, item.Reason.String())
+		case *record.Evidence:
+			p.evidence.isStale.Store(true)
+		}
+	}
+}
+
+func (r *recentJobs) listJobs(mayRead readPermission) (listed []recentJob) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for owner, labels := range r.owners {
+		for _, jobs := range labels {
+			if mayRead(record.Owner(owner)) {
+				listed = append(listed, jobs[:]...)
+			}
+		}
+	}
+	return listed
 }
 
 // serveRecentJobs lists the newest jobs of each outcome status and extension reason.
-func (p *Page) serveRecentJobs(writer http.ResponseWriter, request *http.Request, mayRead readPermission) {
+func (p *Page) serveRecentJobs(writer http.ResponseWriter, _ *http.Request, mayRead readPermission) {
+	candidates := p.recent.listJobs(mayRead)
+	slices.SortStableFunc(candidates, func(a, b recentJob) int {
+		return cmp.Or(cmp.Compare(a.Label, b.Label), cmp.Compare(b.height, a.height))
+	})
 	jobs, labelCounts := []recentJob{}, map[string]int{}
-	addJob := func(jobID record.JobID, label string) {
-		if mayRead(jobID.Device.Owner) && labelCounts[label] < maxJobsPerLabel {
-			labelCounts[label]++
-			jobs = append(jobs, recentJob{p.config.Manifest.FormatJobID(jobID), label})
-		}
-	}
-	lastHeight := p.config.Ledger.GetLastHeight()
-	for depth := range min(lastHeight, maxRecentHeights) {
-		entry, err := p.config.Ledger.ReadEntry(lastHeight - depth)
-		if err != nil || request.Context().Err() != nil {
-			break // The list ends at a gap or a pruned height.
-		}
-		for _, item := range slices.Backward(entry.Records) {
-			switch item := item.(type) {
-			case *record.Outcome:
-				addJob(item.JobID, item.Status.String())
-			case *record.Extension:
-				addJob(item.JobID, item.Reason.String())
-			}
+	for _, job := range candidates {
+		if labelCounts[job.Label]++; job.height > 0 && labelCounts[job.Label] <= maxJobsPerLabel {
+			job.JobID = p.config.Manifest.FormatJobID(job.id)
+			jobs = append(jobs, job)
 		}
 	}
 	operator.WriteJSON(writer, jobs)

@@ -9,6 +9,7 @@
 package statuspage
 
 import (
+	"context"
 	"embed"
 	"encoding/json"
 	"io/fs"
@@ -19,7 +20,9 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
+	"github.com/kaldmark-port/tallyport/internal/worker/query"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -33,10 +36,14 @@ var embeddedFiles embed.FS
 // Config holds the page's dependencies. Its functions are called concurrently.
 type Config struct {
 	Manifest      *manifest.Manifest
+	Owner         record.Owner
 	Ledger        *ledger.Ledger
 	OperatorToken string
 	GetStatus     func() *devicev1.Status
 	GetCounters   func() Counters
+	ListWorkers   func(record.Owner) []scheduler.Worker
+	// FetchTiming asks a worker of Owner about its task for a request.
+	FetchTiming func(context.Context, record.Endpoint, record.Digest) (query.Timing, bool)
 	// AuthorizeReader returns the device or reader whose bearer token the request carries.
 	AuthorizeReader func(*http.Request) (record.Principal, error)
 }
@@ -47,6 +54,7 @@ type Page struct {
 	mux       *http.ServeMux
 	histories map[string]*history
 	evidence  evidenceCache
+	recent    recentJobs
 	jobReads  *semaphore.Weighted
 }
 

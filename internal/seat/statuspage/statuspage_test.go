@@ -15,7 +15,9 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/internal/worker/query"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -36,7 +38,11 @@ func newFixture(t *testing.T) *fixture {
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	return &fixture{t: t, consortium: consortium, Page: New(Config{
 		Manifest: consortium.Manifest, Ledger: store, OperatorToken: "operator",
-		GetStatus: func() *devicev1.Status { return &devicev1.Status{Seat: "owner0"} },
+		GetStatus:   func() *devicev1.Status { return &devicev1.Status{Seat: "owner0"} },
+		ListWorkers: func(record.Owner) []scheduler.Worker { return nil },
+		FetchTiming: func(context.Context, record.Endpoint, record.Digest) (query.Timing, bool) {
+			return query.Timing{InputMs: 7, QueueMs: 8, ComputeMs: 9, FinishedStageCount: 3}, true
+		},
 		AuthorizeReader: func(request *http.Request) (record.Principal, error) {
 			owner, err := consortium.Manifest.FindOwner(request.Header.Get("Authorization")[len("Bearer "):])
 			return record.Principal{Owner: owner}, err
@@ -47,6 +53,7 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) appendEntry(records ...record.Record) {
 	f.lastEntry = f.consortium.NewEntry(f.lastEntry, records...)
 	require.NoError(f.t, f.config.Ledger.Append(f.lastEntry))
+	f.NotifyEntry(f.lastEntry)
 }
 
 // appendForgedJob logs a job of owner2 at heights 1 to 3, for which owner5 forges the output, and
@@ -118,6 +125,10 @@ func TestJobsNeedACredentialOfTheirOwner(t *testing.T) {
 		{timelinePath + "0", "owner2", http.StatusNotFound, false},
 		{timelinePath, "", http.StatusUnauthorized, false},
 		{"/page/timeline?job_id=x", "owner2", http.StatusBadRequest, false},
+		{"/page/timeline?evidence=4-0", "owner2", http.StatusOK, true},
+		{"/page/timeline?evidence=4-0", "owner3", http.StatusForbidden, false},
+		{"/page/timeline?evidence=4-1", "owner2", http.StatusBadRequest, false},
+		{"/page/timeline?evidence=1-0", "owner2", http.StatusBadRequest, false},
 		{"/page/jobs", "operator", http.StatusOK, true},
 		{"/page/jobs", "owner2", http.StatusOK, true},
 		{"/page/jobs", "owner3", http.StatusOK, false},
@@ -133,17 +144,40 @@ func TestJobsNeedACredentialOfTheirOwner(t *testing.T) {
 	}
 }
 
+func TestAffectedJobStaysFindable(t *testing.T) {
+	f := newFixture(t)
+	evidence := f.appendForgedJob()
+	for sequence := range uint64(1100) {
+		f.appendEntry(&record.Outcome{JobID: record.JobID{Device: record.DeviceID{Owner: 2, Name: "other"}, Sequence: sequence + 1}, Status: record.StatusDeadlineExceeded})
+	}
+	f.appendEntry(evidence)
+	require.Contains(t, f.sendRequest("/page/overview?range=5m", "").Body.String(), `"job_key":"1104-0"`)
+	require.Contains(t, f.sendRequest("/page/timeline?evidence=1104-0", "owner2").Body.String(), `"job_id":"owner2/secret-device/1"`)
+	listed := f.sendRequest("/page/jobs", "owner2").Body.String()
+	require.Contains(t, listed, `"job_id":"owner2/secret-device/1","label":"mismatch"`)
+	require.Equal(t, maxJobsPerLabel, strings.Count(listed, "deadline_exceeded"))
+}
+
+func TestTimelineNamesWorkersAndTimesOnlyItsOwn(t *testing.T) {
+	f := newFixture(t)
+	f.config.Owner = 3
+	f.config.ListWorkers = func(record.Owner) []scheduler.Worker { return []scheduler.Worker{{Name: "gate-1"}} }
+	f.appendForgedJob()
+	body := f.sendRequest(timelinePath, "operator").Body.String()
+	require.Contains(t, body, `["owner0/gate-1","owner1/gate-1","owner5/gate-1"]`)
+	require.Contains(t, body, `"own_workers":[{"worker":"owner3/gate-1","timing":{"input_ms":7,"queue_ms":8,"compute_ms":9,"finished_stage_count":3}}]`)
+}
+
 func TestOverviewFollowsEvidence(t *testing.T) {
 	f := newFixture(t)
 	readOverview := func() string { return f.sendRequest("/page/overview?range=24h", "").Body.String() }
 	evidence := f.appendForgedJob()
 	require.Contains(t, readOverview(), `"evidence":[]`)
 	f.appendEntry(evidence)
-	f.NotifyEvidence()
 	require.Contains(t, readOverview(), `"evidence":[{"kind":"forged_vote","accused":"owner5","height":4,`)
 
 	require.NoError(t, f.config.Ledger.Close())
-	f.NotifyEvidence()
+	f.NotifyEntry(f.lastEntry)
 	require.Regexp(t, `"seat":"owner0".*"evidence_error":".*closed`, readOverview())
 }
 

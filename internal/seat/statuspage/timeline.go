@@ -34,6 +34,10 @@ type timeline struct {
 	// TimeMs is the seats' wall time at the assignment.
 	TimeMs uint64  `json:"time_ms"`
 	Events []event `json:"events"`
+	// Relay is empty if the job has none.
+	Relay string `json:"relay"`
+	// OwnWorkers lists the job's workers that belong to this seat's owner.
+	OwnWorkers []workerTiming `json:"own_workers"`
 	// Incomplete reports that events may be missing.
 	Incomplete bool `json:"incomplete"`
 }
@@ -54,6 +58,9 @@ type event struct {
 
 func (p *Page) serveTimeline(writer http.ResponseWriter, request *http.Request, mayRead readPermission) {
 	jobID, err := p.config.Manifest.ParseJobID(request.FormValue("job_id"))
+	if key := request.FormValue("evidence"); key != "" {
+		jobID, err = p.findEvidenceJob(key)
+	}
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
@@ -78,7 +85,10 @@ func (p *Page) buildTimeline(ctx context.Context, job *ledger.Job) *timeline {
 	result := &timeline{
 		JobID: p.config.Manifest.FormatJobID(request.JobID), Kernel: request.Kernel, CostMs: request.CostMs,
 		KernelVersion: request.KernelVersion, Parameters: request.Parameters, InputSHA256: request.InputDigest,
-		InputBytes: request.InputBytes, Reference: request.Reference, TimeMs: assigned.WallTimeMs,
+		InputBytes: request.InputBytes, Reference: request.Reference, TimeMs: assigned.WallTimeMs, OwnWorkers: p.fetchTimings(ctx, job),
+	}
+	if assignment.Relay != nil {
+		result.Relay = p.formatWorker(assignment.Relay.Worker)
 	}
 	addEvent := func(inclusion record.Inclusion, next event) {
 		checkpoint := &inclusion.Checkpoint.Checkpoint
@@ -153,6 +163,9 @@ func (p *Page) describeVote(job *ledger.Job, vote *record.Vote) event {
 func (p *Page) getOwnerName(owner record.Owner) string { return p.config.Manifest.Owners[owner].Name }
 
 func (p *Page) formatWorker(worker record.WorkerID) string {
+	if workers := p.config.ListWorkers(worker.Owner); int(worker.Index) < len(workers) {
+		return p.getOwnerName(worker.Owner) + "/" + workers[worker.Index].Name
+	}
 	return fmt.Sprintf("%s/%d", p.getOwnerName(worker.Owner), worker.Index)
 }
 

@@ -44,6 +44,8 @@ const (
 	DeviceServiceGetDeviceHeadProcedure = "/tallyport.device.v1.DeviceService/GetDeviceHead"
 	// DeviceServiceFindJobsProcedure is the fully-qualified name of the DeviceService's FindJobs RPC.
 	DeviceServiceFindJobsProcedure = "/tallyport.device.v1.DeviceService/FindJobs"
+	// DeviceServiceGetInputProcedure is the fully-qualified name of the DeviceService's GetInput RPC.
+	DeviceServiceGetInputProcedure = "/tallyport.device.v1.DeviceService/GetInput"
 	// DeviceServiceGetStatusProcedure is the fully-qualified name of the DeviceService's GetStatus RPC.
 	DeviceServiceGetStatusProcedure = "/tallyport.device.v1.DeviceService/GetStatus"
 )
@@ -61,6 +63,8 @@ type DeviceServiceClient interface {
 	GetDeviceHead(context.Context, *devicev1.GetDeviceHeadRequest) (*devicev1.GetDeviceHeadResponse, error)
 	// FindJobs lists the jobs of a reader's own owner that have a reference.
 	FindJobs(context.Context, *devicev1.FindJobsRequest) (*devicev1.FindJobsResponse, error)
+	// GetInput gives a reader of this seat's owner an input that the owner's workers have kept.
+	GetInput(context.Context, *devicev1.GetInputRequest) (*connect.ServerStreamForClient[devicev1.GetInputResponse], error)
 	// GetStatus returns this seat's view of the consortium. It needs no authorization.
 	GetStatus(context.Context, *devicev1.GetStatusRequest) (*devicev1.GetStatusResponse, error)
 }
@@ -106,6 +110,12 @@ func NewDeviceServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(deviceServiceMethods.ByName("FindJobs")),
 			connect.WithClientOptions(opts...),
 		),
+		getInput: connect.NewClient[devicev1.GetInputRequest, devicev1.GetInputResponse](
+			httpClient,
+			baseURL+DeviceServiceGetInputProcedure,
+			connect.WithSchema(deviceServiceMethods.ByName("GetInput")),
+			connect.WithClientOptions(opts...),
+		),
 		getStatus: connect.NewClient[devicev1.GetStatusRequest, devicev1.GetStatusResponse](
 			httpClient,
 			baseURL+DeviceServiceGetStatusProcedure,
@@ -122,6 +132,7 @@ type deviceServiceClient struct {
 	getJob        *connect.Client[devicev1.GetJobRequest, devicev1.GetJobResponse]
 	getDeviceHead *connect.Client[devicev1.GetDeviceHeadRequest, devicev1.GetDeviceHeadResponse]
 	findJobs      *connect.Client[devicev1.FindJobsRequest, devicev1.FindJobsResponse]
+	getInput      *connect.Client[devicev1.GetInputRequest, devicev1.GetInputResponse]
 	getStatus     *connect.Client[devicev1.GetStatusRequest, devicev1.GetStatusResponse]
 }
 
@@ -166,6 +177,11 @@ func (c *deviceServiceClient) FindJobs(ctx context.Context, req *devicev1.FindJo
 	return nil, err
 }
 
+// GetInput calls tallyport.device.v1.DeviceService.GetInput.
+func (c *deviceServiceClient) GetInput(ctx context.Context, req *devicev1.GetInputRequest) (*connect.ServerStreamForClient[devicev1.GetInputResponse], error) {
+	return c.getInput.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // GetStatus calls tallyport.device.v1.DeviceService.GetStatus.
 func (c *deviceServiceClient) GetStatus(ctx context.Context, req *devicev1.GetStatusRequest) (*devicev1.GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
@@ -188,6 +204,8 @@ type DeviceServiceHandler interface {
 	GetDeviceHead(context.Context, *devicev1.GetDeviceHeadRequest) (*devicev1.GetDeviceHeadResponse, error)
 	// FindJobs lists the jobs of a reader's own owner that have a reference.
 	FindJobs(context.Context, *devicev1.FindJobsRequest) (*devicev1.FindJobsResponse, error)
+	// GetInput gives a reader of this seat's owner an input that the owner's workers have kept.
+	GetInput(context.Context, *devicev1.GetInputRequest, *connect.ServerStream[devicev1.GetInputResponse]) error
 	// GetStatus returns this seat's view of the consortium. It needs no authorization.
 	GetStatus(context.Context, *devicev1.GetStatusRequest) (*devicev1.GetStatusResponse, error)
 }
@@ -229,6 +247,12 @@ func NewDeviceServiceHandler(svc DeviceServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(deviceServiceMethods.ByName("FindJobs")),
 		connect.WithHandlerOptions(opts...),
 	)
+	deviceServiceGetInputHandler := connect.NewServerStreamHandlerSimple(
+		DeviceServiceGetInputProcedure,
+		svc.GetInput,
+		connect.WithSchema(deviceServiceMethods.ByName("GetInput")),
+		connect.WithHandlerOptions(opts...),
+	)
 	deviceServiceGetStatusHandler := connect.NewUnaryHandlerSimple(
 		DeviceServiceGetStatusProcedure,
 		svc.GetStatus,
@@ -247,6 +271,8 @@ func NewDeviceServiceHandler(svc DeviceServiceHandler, opts ...connect.HandlerOp
 			deviceServiceGetDeviceHeadHandler.ServeHTTP(w, r)
 		case DeviceServiceFindJobsProcedure:
 			deviceServiceFindJobsHandler.ServeHTTP(w, r)
+		case DeviceServiceGetInputProcedure:
+			deviceServiceGetInputHandler.ServeHTTP(w, r)
 		case DeviceServiceGetStatusProcedure:
 			deviceServiceGetStatusHandler.ServeHTTP(w, r)
 		default:
@@ -276,6 +302,10 @@ func (UnimplementedDeviceServiceHandler) GetDeviceHead(context.Context, *devicev
 
 func (UnimplementedDeviceServiceHandler) FindJobs(context.Context, *devicev1.FindJobsRequest) (*devicev1.FindJobsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyport.device.v1.DeviceService.FindJobs is not implemented"))
+}
+
+func (UnimplementedDeviceServiceHandler) GetInput(context.Context, *devicev1.GetInputRequest, *connect.ServerStream[devicev1.GetInputResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("tallyport.device.v1.DeviceService.GetInput is not implemented"))
 }
 
 func (UnimplementedDeviceServiceHandler) GetStatus(context.Context, *devicev1.GetStatusRequest) (*devicev1.GetStatusResponse, error) {

@@ -48,7 +48,7 @@ func Start(t testing.TB) *Consortium {
 	}
 	for owner := range record.Owner(record.OwnerCount) {
 		seat := &Seat{log: c.Log, owner: owner, Address: c.Manifest.Owners[owner].SeatAddress}
-		seat.API = deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Owner: owner, Backend: seat, Window: seat, Ledger: seatLedger{c.Log, seat}, RewriteAnswers: seat.rewriteAnswers})
+		seat.API = deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Owner: owner, Backend: seat, Window: seat, Ledger: seatLedger{c.Log, seat}, RewriteAnswers: seat.rewriteAnswers, FetchInput: seat.fetchInput})
 		seat.Server = transport.NewServer(c.TLSKeys[owner])
 		seat.API.Register(seat.Server)
 		serve(seat.Server, seat.Address)
@@ -88,6 +88,8 @@ type Faults struct {
 	RewriteAnswers func([]deviceprotocol.Answer) []deviceprotocol.Answer
 	// StatedHead, if not 0, is the sequence that the seat claims for every device.
 	StatedHead uint64
+	// KeptInput is what the seat sends for any digest.
+	KeptInput []byte
 	// WindowFull makes every reservation fail at its deadline.
 	WindowFull bool
 	// CatchingUp makes the seat report that phase, and know no key.
@@ -221,3 +223,7 @@ func (w *Worker) HandleInput(offer *upload.Offer, err error) {
 
 // HandlePull implements upload.Handler.
 func (w *Worker) HandlePull(record.Digest, record.PublicKey) error { return upload.ErrNoInput }
+
+func (s *Seat) fetchInput(context.Context, record.Digest, int) ([]byte, error) {
+	return s.getFaults().KeptInput, nil
+}

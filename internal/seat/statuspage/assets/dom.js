@@ -79,10 +79,11 @@ export function formatTime(timeMs) {
  * Returns a response's JSON, or throws an error with the seat's message.
  * @param {string} path
  * @param {HeadersInit} [headers]
+ * @param {number} [timeoutMs]
  * @returns {Promise<unknown>}
  */
-export async function fetchJSON(path, headers) {
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+export async function fetchJSON(path, headers, timeoutMs = REQUEST_TIMEOUT_MS) {
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(timeoutMs) });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }

@@ -10,13 +10,14 @@ import { createBadge, createElement, createTable, formatNumber, formatTime, setC
  *   standing: Standing[]}} Owner
  * @typedef {{consortium_id: string, seat: string, ready: boolean, phase: string, waiting_for: string[],
  *   height: string, round: string, missing_heights: string, owners: Owner[]}} Status
- * @typedef {{kind: string, accused: string, height: number, time_ms: number}} Evidence
+ * @typedef {{kind: string, accused: string, height: number, time_ms: number, job_key?: string}} Evidence
  * @typedef {{consortium: string, status: Status, history: import("./chart.js").Point[],
  *   evidence: Evidence[] | null, evidence_error?: string}} Overview
  */
 
 /** A seat this far behind the quorum is shown as lagging. */
 const MAX_NORMAL_LAG_ROUNDS = 100;
+const QUORUM = 5;
 
 /** @param {Overview} overview */
 export function showOverview({ consortium, status, history, evidence, evidence_error }) {
@@ -30,9 +31,24 @@ export function showOverview({ consortium, status, history, evidence, evidence_e
   setContent("owners", createTable(headings, status.owners.map((owner) => createOwnerRow(owner, status.seat))));
   const standingRows = status.owners.map((owner) => [owner.name, ...owner.standing.map(createStandingCell)]);
   setContent("standing", createTable(["", ...status.owners.map((owner) => owner.name)], standingRows));
-  const evidenceRows = (evidence ?? []).map((row) => [row.accused, createBadge("bad", row.kind), formatNumber(row.height), formatTime(row.time_ms)]);
-  const evidenceTable = createTable(["Accused", "Kind", "Height", "Time"], evidenceRows);
+  const evidenceRows = (evidence ?? []).map(createEvidenceRow);
+  const evidenceTable = createTable(["Accused", "Kind", "Height", "Time", "Job"], evidenceRows);
   setContent("evidence", evidence_error ?? (evidenceRows.length > 0 ? evidenceTable : "This seat's ledger holds none."));
+}
+
+/** @param {Evidence} evidence */
+function createEvidenceRow({ accused, kind, height, time_ms, job_key }) {
+  const job = job_key ? Object.assign(createElement("button", "Show"), { value: job_key }) : "none";
+  return [accused, createBadge("bad", kind), formatNumber(height), formatTime(time_ms), job];
+}
+
+/** @param {Owner[]} owners */
+function describeDisconnectedSeats(owners) {
+  const names = owners.filter((owner) => !owner.connected).map((owner) => owner.name);
+  if (names.length === 0) return [];
+  const spareCount = owners.length - names.length - QUORUM;
+  const effect = ["One more failure stops the log.", "The log tolerates one more failure."][spareCount] ?? `The log needs ${QUORUM} seats.`;
+  return [`This seat has no connection to ${new Intl.ListFormat("en").format(names)}. ${effect}`];
 }
 
 /** @param {Status} status */
@@ -42,6 +58,7 @@ function listProblems({ ready, phase, waiting_for, missing_heights, owners }) {
   if (!ready) problems.push(`This seat accepts no jobs: its phase is ${phase}.`);
   if (waiting_for.length > 0) problems.push(`It waits for an answer from ${waiting_for.join(", ")}.`);
   if (Number(missing_heights) > 0) problems.push(`Its ledger has yet to backfill ${formatNumber(missing_heights)} heights.`);
+  problems.push(...describeDisconnectedSeats(owners));
   if (accusedNames.length > 0) problems.push(`The log holds proof of cheating by ${accusedNames.join(" and ")}.`);
   return problems;
 }

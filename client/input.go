@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// FetchInput returns the input of request, if the workers of reader's owner have kept it. It checks the
+// size and the digest, so take request from a verified ack or certificate. Its errors include
+// ErrInputNotKept, ErrUnauthorized, ErrInvalidProof, and a *RefusedError if ctx ends while the owner's
+// seat, or a worker that may have the input, does not answer.
+func (c *Client) FetchInput(ctx context.Context, reader Identity, request *record.Request) ([]byte, error) {
+	if err := reader.validate(); err != nil {
+		return nil, err
+	}
+	if reader.Principal.Owner != request.JobID.Device.Owner {
+		return nil, fmt.Errorf("%w: a reader may fetch only the inputs of its own owner", ErrUnauthorized)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	question := poll[[]byte]{identity: &reader, ask: func(ctx context.Context, seat devicev1connect.DeviceServiceClient, _ bool) ([]byte, error) {
+		return receiveInput(ctx, seat, request)
+	}}
+	refusal := &RefusedError{RetryAfter: unreachableRetryAfter, Reason: "the input did not arrive in time"}
+	for {
+		answer := question.askSeat(ctx, c, reader.Principal.Owner, math.MaxInt64, false)
+		switch {
+		case errors.Is(answer.err, ErrNotFound):
+			return nil, fmt.Errorf("%w: %s", ErrInputNotKept, getSeatText(answer.err))
+		case isAnswer(answer.err), errors.Is(answer.err, ErrInvalidProof):
+			return answer.value, answer.err
+		case ctx.Err() == nil && !errors.As(answer.err, &refusal):
+			refusal = &RefusedError{RetryAfter: unreachableRetryAfter, Reason: answer.err.Error()}
+		}
+		if !precisetimer.SleepUnlessCanceled(ctx, addJitter(max(refusal.RetryAfter, minRetryDelay))) {
+			if refusal.cause = ctx.Err(); c.ctx.Err() != nil {
+				return nil, ErrClosed
+			}
+			return nil, refusal
+		}
+	}
+}
+
+func receiveInput(ctx context.Context, seat devicev1connect.DeviceServiceClient, request *record.Request) ([]byte, error) {
+	stream, err := seat.GetInput(ctx, &devicev1.GetInputRequest{InputSha256: request.InputDigest.String(), InputBytes: request.InputBytes})
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	var input []byte
+	for len(input) <= int(request.InputBytes) && stream.Receive() {
+		input = append(input, stream.Msg().GetChunk()...)
+	}
+	if err := stream.Err(); err != nil {
+		return nil, err
+	}
+	if err := certificate.VerifyInput(request, input); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
+	}
+	return input, nil
+}

@@ -1,0 +1,58 @@
+package deviceapi
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/keptinput"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Kept inputs share the seat's link with consensus, so all readers together get a small part of it.
+const (
+	maxInputFetches     = 2
+	inputBytesPerSecond = 8 << 20
+	inputChunkBytes     = 64 << 10
+)
+
+// GetInput streams an input that the workers of this seat's owner have kept.
+func (s service) GetInput(ctx context.Context, message *devicev1.GetInputRequest, stream *connect.ServerStream[devicev1.GetInputResponse]) error {
+	query, err := s.authorizeCall(getCall(ctx).request)
+	if err != nil {
+		return err
+	}
+	if query.Principal.Role != record.RoleReader || query.Principal.Owner != s.config.Owner {
+		return newError(connect.CodePermissionDenied, "only a reader may fetch an input, and only from the seat of its own owner")
+	}
+	var digest record.Digest
+	if err := digest.UnmarshalText([]byte(message.GetInputSha256())); err != nil || message.GetInputBytes() == 0 && digest != sha256.Sum256(nil) {
+		return newError(connect.CodeInvalidArgument, "input_sha256 must have 64 lowercase hexadecimal digits, and input_bytes must be that input's size")
+	}
+	if !s.limits.inputFetches.TryAcquire(1) {
+		return newRefusal(limitRetryAfter, "the seat is sending other inputs")
+	}
+	defer s.limits.inputFetches.Release(1)
+	input, err := s.config.FetchInput(ctx, digest, int(message.GetInputBytes()))
+	if errors.Is(err, keptinput.ErrNotKept) {
+		return connect.NewError(connect.CodeNotFound, err)
+	} else if err != nil {
+		return newRefusal(time.Second, err.Error())
+	}
+	s.config.Logger.Info("sending a kept input", "reader", query.Principal.Name, "input_sha256", digest)
+	for chunk := range slices.Chunk(input, inputChunkBytes) {
+		if err := s.limits.inputBytes.WaitN(ctx, len(chunk)); err != nil {
+			return err
+		}
+		getCall(ctx).setDeadline(time.Now().Add(unaryTimeout))
+		if err := stream.Send(&devicev1.GetInputResponse{Chunk: chunk}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

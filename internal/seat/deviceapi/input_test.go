@@ -1,0 +1,39 @@
+package deviceapi_test
+
+import (
+	"crypto/sha256"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+func TestInputNeedsAReaderOfTheSeatsOwner(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.Seats[0].SetFaults(deviceapitest.Faults{KeptInput: testInput})
+		reader := f.enroll(0, record.RoleReader, "claims")
+		request := &devicev1.GetInputRequest{InputSha256: record.Digest(sha256.Sum256(testInput)).String(), InputBytes: uint32(len(testInput))}
+		for _, test := range []struct {
+			token string
+			code  connect.Code
+		}{
+			{f.formatToken(reader, 0), 0},
+			{f.formatToken(reader, 1), connect.CodeUnauthenticated}, // A rival's seat has seen this token.
+			{"", connect.CodeUnauthenticated},
+			{f.formatToken(f.device, 0), connect.CodePermissionDenied},
+			{f.formatToken(f.enroll(1, record.RoleReader, "rival"), 0), connect.CodePermissionDenied},
+		} {
+			stream, err := f.rpc.GetInput(f.newContext(test.token), request)
+			require.NoError(t, err)
+			require.Equal(t, test.code == 0, stream.Receive(), test.token)
+			if test.code != 0 {
+				require.Equal(t, test.code, connect.CodeOf(stream.Err()), test.token)
+			}
+			require.NoError(t, stream.Close())
+		}
+	})
+}

@@ -1,0 +1,23 @@
+package seat
+
+import (
+	"context"
+
+	"github.com/kaldmark-port/tallyport/internal/worker/query"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+func (s *seat) newQueryClient() query.Client {
+	return query.Client{Network: s.options.Network, TLSKey: s.config.TLSKey}
+}
+
+// fetchInput asks every own worker that ever ran and is not revoked, since a job's records may be pruned.
+func (s *seat) fetchInput(ctx context.Context, digest record.Digest, inputBytes int) ([]byte, error) {
+	var workers []query.Worker
+	for _, worker := range s.application.State.ListWorkers(s.config.Owner) {
+		if worker.Address != "" && worker.TLSKey != (record.PublicKey{}) {
+			workers = append(workers, query.Worker{Name: worker.Name, Endpoint: worker.Endpoint})
+		}
+	}
+	return s.newQueryClient().FetchInput(ctx, workers, digest, inputBytes)
+}

@@ -1,0 +1,87 @@
+package worker
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kaldmark-port/tallyport/internal/keptinput"
+	"github.com/kaldmark-port/tallyport/internal/worker/query"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// history is what outlasts a task, for the seat's queries: its timing, and an own device's input.
+type history struct {
+	// inputs is nil without kept_inputs.
+	inputs  *keptinput.Store
+	timings query.TimingLog
+	// notReceivedCount counts the tasks that ended before this worker, their relay, had the input.
+	notReceivedCount atomic.Uint64
+}
+
+// stageTimes holds when a task first had its input, and when its last run started and succeeded.
+type stageTimes struct{ input, runStart, runEnd time.Time }
+
+func (w *worker) openHistory() {
+	if w.config.KeptInputs.Directory != "" {
+		w.history.inputs = keptinput.New(vfs.Default, w.config.KeptInputs, w.Logger)
+	}
+	server := &query.Server{
+		Inputs: w.history.inputs, Timings: &w.history.timings,
+		GetSeatKey: func() record.PublicKey { return w.config.Manifest.Owners[w.config.Owner].SeatTLSKey },
+	}
+	w.server.Handle(query.Protocol, server.ServeConn)
+}
+
+func (h *history) close() {
+	if h.inputs != nil {
+		h.inputs.Close()
+	}
+}
+
+// recordInputLocked follows each arrival of t's verified input, from any sender.
+func (w *worker) recordInputLocked(t *task) {
+	if !t.stages.input.IsZero() {
+		return
+	}
+	t.stages.input = time.Now()
+	if w.history.inputs != nil && t.getDeviceOwner() == w.config.Owner {
+		t.input.Retain()
+		w.history.inputs.Keep(t.Request.InputDigest, t.input.GetBytes(), t.input.Release)
+	}
+}
+
+func (w *worker) recordEndLocked(t *task) {
+	if t.stages.input.IsZero() && t.isRelay(w.publicKey) {
+		w.history.notReceivedCount.Add(1)
+	}
+	var timing query.Timing
+	start, ends := t.createdAt, [...]time.Time{t.stages.input, t.stages.runStart, t.stages.runEnd}
+	for index, durationMs := range [...]*uint32{&timing.InputMs, &timing.QueueMs, &timing.ComputeMs} {
+		if ends[index].IsZero() {
+			if index == 0 || t.findReplica(w.publicKey) >= 0 {
+				*durationMs = uint32(time.Since(start).Milliseconds())
+			}
+			break
+		}
+		*durationMs, start = uint32(ends[index].Sub(start).Milliseconds()), ends[index]
+		timing.FinishedStageCount++
+	}
+	w.history.timings.Add(t.RequestDigest, timing)
+}
+
+func (h *history) collectMetrics(add func(valueType prometheus.ValueType, name, help string, value float64)) {
+	if h.inputs == nil {
+		return
+	}
+	const counter = prometheus.CounterValue
+	stats := h.inputs.GetStats()
+	add(prometheus.GaugeValue, "kept_inputs_bytes", "Size of the kept inputs on disk.", float64(stats.StoredBytes))
+	add(counter, "kept_inputs_total", "Inputs written to kept_inputs.directory.", float64(stats.KeptCount))
+	add(counter, "kept_inputs_evicted_bytes_total", "Bytes deleted for kept_inputs.max_mib before their retention time.", float64(stats.EvictedBytes))
+	add(counter, "kept_inputs_queue_full_total", "Inputs not kept because the disk was too slow.", float64(stats.QueueFullCount))
+	add(counter, "kept_inputs_write_errors_total", "Inputs not kept because of an error, such as a full disk.", float64(stats.WriteErrorCount))
+	add(counter, "kept_inputs_not_received_total", "Tasks that ended before this worker, their relay, had the input.", float64(h.notReceivedCount.Load()))
+}
