@@ -49,6 +49,7 @@ options that were built.
 | [relay-or-direct](relay-or-direct.md) | Uploading through a relay, against uploading to every replica. |
 | [upload-overlap](upload-overlap.md) | Uploading during ordering, against uploading after the ack. |
 | [worker-wake-ups](worker-wake-ups.md) | The context switches of mostly idle workers. |
+| [kept-inputs](kept-inputs.md) | Keeping photos for claims, without a disk on a job's path. |
 | [device-api](device-api.md) | One stream of canonical batches instead of a call for each job. |
 | [denials](denials.md) | When a read may say that something is absent, and the memory of a search. |
 | [device-connections](device-connections.md) | The cost of many open connections, and of cold ones. |

@@ -16,7 +16,7 @@ const [manifestField, proofField, inputField, expectedIDField] = ["manifest", "p
 const PROBLEMS = {
   manifest: "is not a valid manifest.",
   id: "is not the manifest of the consortium whose ID you gave.",
-  proof: "is not an unaltered certificate or evidence file of this consortium, so it proves nothing about any job or owner.",
+  proof: "was altered, or is not a certificate or evidence file of this consortium. It proves nothing about any job or owner.",
   input: "is not the file that this job ran on, although the certificate itself is valid.",
 };
 

@@ -110,10 +110,10 @@ test("the page names the file at fault before the detail", async (t) => {
   await page.setInputFiles("#manifest", getVectorPath("consortium.toml"));
 
   await dropVectors(page, ["input.csv"], "label:has(#proof) b");
-  await waitForSentence(/^download is not an unaltered certificate/);
+  await waitForSentence(/^download was altered, or is not a certificate/);
   assert.equal(await page.inputValue("#input"), "");
   await page.setInputFiles("#proof", getVectorPath("invalid/altered-reference.json"));
-  await waitForSentence(/^altered-reference.json is not .* proves nothing about any job or owner/);
+  await waitForSentence(/^altered-reference.json was altered.* proves nothing about any job or owner/);
 
   await page.setInputFiles("#proof", getVectorPath("valid/certificate.json"));
   await page.setInputFiles("#input", getVectorPath("layouts.json"));

@@ -73,12 +73,22 @@ func convertHintToError(hint deviceprotocol.Answer) error {
 	case deviceprotocol.AnswerUnauthorized:
 		return newError(connect.CodeUnauthenticated, "%s", hint.Reason)
 	case deviceprotocol.AnswerGap:
-		return newError(connect.CodeFailedPrecondition, "earlier requests are missing: the expected sequence is %d", hint.Sequence)
+		return newChainError(hint.Sequence, "earlier requests are missing: the expected sequence is %d", hint.Sequence)
 	case deviceprotocol.AnswerWrongPrevious:
-		return newError(connect.CodeFailedPrecondition, "the previous digest is not that of sequence %d; GetDeviceHead returns that request with its proof", hint.Ack.Record.Request.JobID.Sequence)
+		headSequence := hint.Ack.Record.Request.JobID.Sequence
+		return newChainError(headSequence+1, "the previous digest is not that of sequence %d; GetDeviceHead returns that request with its proof", headSequence)
 	case deviceprotocol.AnswerArchived:
 		return newError(connect.CodeOutOfRange, "the job ID is used, and this seat has archived its records")
 	default:
 		return newRefusal(staleRetryAfter, "this seat does not have the records yet; ask another seat")
 	}
+}
+
+// expectedSequenceHeader lets a client tell a gap from a wrong previous digest.
+const expectedSequenceHeader = "Tallyport-Expected-Sequence"
+
+func newChainError(expectedSequence uint64, format string, arguments ...any) error {
+	err := connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(format, arguments...))
+	err.Meta().Set(expectedSequenceHeader, strconv.FormatUint(expectedSequence, 10))
+	return err
 }
