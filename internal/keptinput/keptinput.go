@@ -36,7 +36,7 @@ const (
 )
 
 // ErrNotKept reports an input of which there is no intact copy.
-var ErrNotKept = errors.New("no intact copy")
+var ErrNotKept = errors.New("no worker has a copy")
 
 // Stats holds a Store's counters since New, and its size.
 type Stats struct {

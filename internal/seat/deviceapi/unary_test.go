@@ -106,6 +106,12 @@ func TestUnarySubmitAnswersEachCase(t *testing.T) {
 			require.Equal(t, query == other, response.GetConflict())
 			require.Equal(t, "first", response.GetJob().GetReference())
 		}
+		for _, query := range []deviceprotocol.Query{afterOther, f.buildSubmission(afterOther.Request, "")} {
+			var failure *connect.Error
+			_, err := f.submit(query)
+			require.ErrorAs(t, err, &failure)
+			require.Equal(t, "2", failure.Meta().Get("Tallyport-Expected-Sequence"))
+		}
 		for expected, query := range map[string]deviceprotocol.Query{
 			"failed_precondition: the previous digest":  afterOther,
 			"failed_precondition: earlier requests are": f.buildSubmission(afterOther.Request, ""),

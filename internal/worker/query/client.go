@@ -100,7 +100,7 @@ func (c Client) FetchInput(ctx context.Context, workers []Worker, digest record.
 	case err != nil:
 		return nil, fmt.Errorf("%d of the owner's %d workers may have the input but did not answer, such as %w", failureCount.Load(), len(workers), err)
 	case keeperCount.Load() == 0:
-		return nil, fmt.Errorf("%w: none of the owner's %d workers has kept_inputs in its configuration", keptinput.ErrNotKept, len(workers))
+		return nil, fmt.Errorf("%w, because none of the owner's %d workers has kept_inputs in its configuration", keptinput.ErrNotKept, len(workers))
 	}
-	return nil, fmt.Errorf("%w: it has expired, or was never stored; %d of the owner's %d workers keep inputs", keptinput.ErrNotKept, keeperCount.Load(), len(workers))
+	return nil, fmt.Errorf("%w, so it has expired, is corrupt or was never stored; %d of the owner's %d workers keep inputs", keptinput.ErrNotKept, keeperCount.Load(), len(workers))
 }
