@@ -30,7 +30,7 @@ func (w *worker) openHistory() {
 	}
 	server := &query.Server{
 		Inputs: w.history.inputs, Timings: &w.history.timings,
-		GetSeatKey: func() record.PublicKey { return w.config.Manifest.Owners[w.config.Owner].SeatTLSKey },
+		GetSeatKey: func() record.PublicKey { return w.config.Manifest.GetLatest().Owners[w.config.Owner].SeatTLSKey },
 	}
 	w.server.Handle(query.Protocol, server.ServeConn)
 }
