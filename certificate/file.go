@@ -92,8 +92,8 @@ func decodeFile(m *manifest.Manifest, format string, data []byte, file any) erro
 		return err
 	case header.Format != format:
 		return fmt.Errorf("format is %.80q, expected %q", header.Format, format)
-	case header.Version != record.Version && header.Version != amendedFileVersion:
-		return fmt.Errorf("version is %d, but this program reads versions %d and %d", header.Version, record.Version, amendedFileVersion)
+	case header.Version < record.Version || header.Version > jobEvidenceVersion:
+		return fmt.Errorf("version is %d, but this program reads versions %d to %d", header.Version, record.Version, jobEvidenceVersion)
 	case header.ConsortiumID != record.Digest(m.ID()):
 		return fmt.Errorf("file is from consortium %s, but the manifest is of consortium %s", header.ConsortiumID, m.ID())
 	}

@@ -56,13 +56,10 @@ func Marshal(m *manifest.Manifest, certificate *record.Certificate) ([]byte, err
 		JobID:       m.FormatJobID(request.JobID),
 		Status:      outcome.Status,
 		Output:      string(outcome.Output),
-		Request: requestJSON{
-			request.PreviousDigest, request.Kernel, request.KernelVersion, request.CostMs, request.Parameters,
-			request.InputDigest, request.InputBytes, request.CaptureTimeMs, request.Reference,
-		},
-		Votes:      make([]countedVoteJSON, len(certificate.Votes)),
-		Outcome:    newPathJSON(certificate.Outcome.Index, certificate.Outcome.Path),
-		Checkpoint: newCheckpointJSON(m, *certificate.Outcome.Checkpoint),
+		Request:     newRequestJSON(request),
+		Votes:       make([]countedVoteJSON, len(certificate.Votes)),
+		Outcome:     newPathJSON(certificate.Outcome.Index, certificate.Outcome.Path),
+		Checkpoint:  newCheckpointJSON(m, *certificate.Outcome.Checkpoint),
 	}
 	for index, vote := range certificate.Votes {
 		file.Votes[index] = countedVoteJSON{newVoteProofJSON(m, vote), outcome.Votes[index].Height}
@@ -88,12 +85,7 @@ func Unmarshal(m *manifest.Manifest, data []byte) (*record.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	fields := file.Request
-	certificate := &record.Certificate{Request: record.Request{
-		JobID: jobID, PreviousDigest: fields.PreviousDigest, Kernel: fields.Kernel, KernelVersion: fields.KernelVersion,
-		CostMs: fields.CostMs, Parameters: fields.Parameters, InputDigest: fields.InputDigest, InputBytes: fields.InputBytes,
-		CaptureTimeMs: fields.CaptureTimeMs, Reference: fields.Reference,
-	}}
+	certificate := &record.Certificate{Request: file.Request.convertRequest(jobID)}
 	if err := codec.Validate(&certificate.Request); err != nil {
 		return nil, err
 	}

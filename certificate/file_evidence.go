@@ -12,6 +12,7 @@ type evidenceJSON struct {
 	fileHeader
 	Kind        record.EvidenceKind `json:"kind"`
 	Accused     string              `json:"accused"`
+	Job         *jobJSON            `json:"job,omitempty"`
 	Votes       []evidenceVoteJSON  `json:"votes"`
 	Blocks      []blockJSON         `json:"blocks"`
 	Checkpoints []checkpointJSON    `json:"checkpoints"`
@@ -62,10 +63,15 @@ func (b blockJSON) convertHeader(owners *ownerResolver) record.SignedBlockHeader
 
 // MarshalEvidence returns the JSON file of verified evidence.
 func MarshalEvidence(m *manifest.Manifest, evidence *record.Evidence) ([]byte, error) {
+	return MarshalJobEvidence(m, evidence, nil)
+}
+
+// MarshalJobEvidence is MarshalEvidence with the request that the votes are for, which may be nil.
+func MarshalJobEvidence(m *manifest.Manifest, evidence *record.Evidence, request *record.Request) ([]byte, error) {
 	if m = m.FindEpoch(evidence.GetEpoch()); m == nil {
 		return nil, UnknownEpochError{evidence.GetEpoch()}
 	}
-	return encodeFile(evidenceJSON{
+	file := evidenceJSON{
 		fileTrailer: fileTrailer{EncodeEpochProofs(m)},
 		fileHeader:  newFileHeader(m, FormatEvidence),
 		Kind:        evidence.Kind,
@@ -75,19 +81,35 @@ func MarshalEvidence(m *manifest.Manifest, evidence *record.Evidence) ([]byte, e
 		}),
 		Blocks:      convertList(evidence.Blocks, func(signed record.SignedBlockHeader) blockJSON { return newBlockJSON(m, signed) }),
 		Checkpoints: convertList(evidence.Checkpoints, func(signed record.SignedCheckpoint) checkpointJSON { return newCheckpointJSON(m, signed) }),
-	})
+	}
+	if request != nil {
+		file.Version, file.Job = jobEvidenceVersion, &jobJSON{m.FormatJobID(request.JobID), newRequestJSON(request)}
+	}
+	return encodeFile(file)
 }
 
 // UnmarshalEvidence reads an evidence file of the consortium of m. The result is unverified: pass it
 // to Verifier.VerifyEvidence.
 func UnmarshalEvidence(m *manifest.Manifest, data []byte) (*record.Evidence, error) {
+	evidence, _, err := UnmarshalJobEvidence(m, data)
+	return evidence, err
+}
+
+// UnmarshalJobEvidence is UnmarshalEvidence, and also returns the request that the votes are for, if the file has it.
+func UnmarshalJobEvidence(m *manifest.Manifest, data []byte) (*record.Evidence, *record.Request, error) {
 	var file evidenceJSON
 	if err := decodeFile(m, FormatEvidence, data, &file); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	m, err := NewVerifier(m).AddEpochProofs(file.EpochProofs)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
+	}
+	request, err := file.parseJob(m)
+	if err != nil {
+		return nil, nil, err
+	} else if request != nil {
+		file.fileHeader = newFileHeader(m, FormatEvidence) // The remaining rules are those of a file without a job.
 	}
 	owners := &ownerResolver{manifest: m}
 	evidence := &record.Evidence{
@@ -100,7 +122,7 @@ func UnmarshalEvidence(m *manifest.Manifest, data []byte) (*record.Evidence, err
 		Checkpoints: convertList(file.Checkpoints, func(checkpoint checkpointJSON) record.SignedCheckpoint { return checkpoint.convertCheckpoint(owners) }),
 	}
 	if err := errors.Join(owners.err, codec.Validate(evidence), checkFileEpoch(m, file.fileHeader, evidence.GetEpoch())); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return evidence, nil
+	return evidence, request, nil
 }

@@ -40,6 +40,12 @@ func marshalEvidence(t testing.TB, evidence *record.Evidence) []byte {
 	return data
 }
 
+func marshalJobEvidence(t testing.TB, evidenceIndex int, sequence uint64) []byte {
+	data, err := certificate.MarshalJobEvidence(consortium.Manifest, listValidEvidence()[evidenceIndex], new(newRequest(sequence)))
+	require.NoError(t, err)
+	return data
+}
+
 // buildUnicodeFile returns a certificate whose reference has U+FFFD, written as replacement, and the
 // escapes that resemble an unpaired surrogate: a pair, and a backslash before "ud800".
 func buildUnicodeFile(t testing.TB, replacement string) []byte {
@@ -55,6 +61,7 @@ func buildValidFiles(t testing.TB) map[string][]byte {
 		"unicode-reference": buildUnicodeFile(t, "\uFFFD"),
 		"failure":           marshalCertificate(t, certify(consortium, newRequest(43), record.StatusInputUnavailable, nil)),
 	}
+	files["evidence-with-job"] = marshalJobEvidence(t, 0, 42)
 	for _, evidence := range listValidEvidence() {
 		files["evidence-"+strings.ReplaceAll(evidence.Kind.String(), "_", "-")] = marshalEvidence(t, evidence)
 	}
@@ -77,6 +84,10 @@ func buildInvalidFiles(t testing.TB) map[string][]byte {
 	for name, invalid := range listInvalidCertificates() {
 		files[name] = marshalCertificate(t, invalid.certificate)
 	}
+	files["evidence-with-another-job"] = marshalJobEvidence(t, 0, 43)
+	files["evidence-blocks-with-job"] = marshalJobEvidence(t, 2, 42)
+	files["evidence-version-1-with-job"] = bytes.Replace(marshalJobEvidence(t, 0, 42), []byte(`"version": 3`), []byte(`"version": 1`), 1)
+	files["certificate-of-version-3"] = bytes.Replace(valid, []byte(`"version": 1`), []byte(`"version": 3`), 1)
 	for name, evidence := range listInvalidEvidence() {
 		files[name] = marshalEvidence(t, evidence)
 	}

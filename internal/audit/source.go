@@ -138,3 +138,19 @@ func ExportEvidence(ctx context.Context, source Source, export func(height uint6
 	}
 	return firstErr
 }
+
+// FindEvidenceRequest returns the request that the votes of the evidence at height are for, or nil if it has
+// no votes or the directory lacks that request. It also reads below the source's heights.
+func FindEvidenceRequest(ctx context.Context, source Source, height uint64, evidence *record.Evidence) *record.Request {
+	if len(evidence.Votes) == 0 {
+		return nil
+	}
+	reader, err := source.openReader()
+	if err != nil {
+		return nil
+	}
+	readRange := func(heights ledger.Range) iter.Seq2[*record.LedgerEntry, error] {
+		return reader.ReadEntries(ctx, heights, nil)
+	}
+	return ledger.FindRequest(source.Manifest.ID(), readRange, height, evidence.Votes[0].Vote.RequestDigest)
+}

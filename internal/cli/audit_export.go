@@ -30,7 +30,7 @@ func exportEvidence(ctx context.Context, out *console, source audit.Source, outp
 	}
 	var fileCount, indexAtHeight, previousHeight uint64
 	err := audit.ExportEvidence(ctx, source, func(height uint64, evidence *record.Evidence) error {
-		content, err := certificate.MarshalEvidence(source.Manifest, evidence)
+		content, err := certificate.MarshalJobEvidence(source.Manifest, evidence, audit.FindEvidenceRequest(ctx, source, height, evidence))
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -108,18 +109,41 @@ func (o *verifyOptions) verifyEvidence(out *console, m *manifest.Manifest, path 
 	if o.inputPath != "" {
 		return errors.New("--input applies to certificates, but the file holds evidence")
 	}
-	evidence, err := certificate.UnmarshalEvidence(m, content)
+	evidence, request, err := certificate.UnmarshalJobEvidence(m, content)
 	if err == nil {
 		err = certificate.NewVerifier(m).VerifyEvidence(evidence)
 	}
 	if err != nil {
 		return newInvalidFileError(path, err)
 	}
-	accused := m.Owners[evidence.Accused].Name
-	if o.asJSON {
-		return out.printJSON(map[string]any{"kind": evidence.Kind, "accused": accused})
+	return printEvidence(out, m.FindEpoch(evidence.GetEpoch()), evidence, request, o.asJSON)
+}
+
+// printEvidence accepts a nil request.
+func printEvidence(out *console, m *manifest.Manifest, evidence *record.Evidence, request *record.Request, asJSON bool) error {
+	fields, rows := map[string]any{}, table{}
+	addField := func(name string, value any) {
+		fields[name] = value
+		rows.addRow(name, value)
+	}
+	addField("accused", m.Owners[evidence.Accused].Name)
+	addField("kind", evidence.Kind)
+	if request != nil {
+		addField("job_id", m.FormatJobID(request.JobID))
+		addField("kernel", request.Kernel)
+		fields["reference"] = request.Reference
+		rows.addRow("reference", strconv.Quote(request.Reference))
+	}
+	if len(evidence.Votes) > 0 {
+		addField("request_digest", evidence.Votes[0].Vote.RequestDigest)
+	}
+	if asJSON {
+		return out.printJSON(fields)
+	}
+	for _, signed := range evidence.Votes {
+		rows.addRow("output of "+m.Owners[signed.Vote.Worker.Owner].Name, fmt.Sprintf("%#q", signed.Vote.Output))
 	}
 	out.printf("valid evidence of consortium %s (%s)", m.Name, m.ID())
-	out.printTable(table{{"accused", accused}, {"kind", evidence.Kind}})
+	out.printTable(rows)
 	return nil
 }

@@ -25,13 +25,8 @@ const STATUSES = /** @type {const} */ ([
   "kernel_output_invalid",
 ]);
 
-export const decodeCertificate = defineObject({
-  format: defineEnum(["tallyport-certificate"]),
-  version: decodeVersion,
-  consortium_id: decodeDigest,
+export const JOB_FIELDS = {
   job_id: defineString(/^[^/]+\/[^/]+\/[1-9][0-9]*$/, "owner/device/sequence"),
-  status: defineEnum(STATUSES),
-  output: defineText(MAX_OUTPUT_BYTES),
   request: defineObject({
     previous_digest: decodeDigest,
     kernel: decodeName,
@@ -43,6 +38,15 @@ export const decodeCertificate = defineObject({
     capture_time_ms: decodeU53,
     reference: defineText(128),
   }),
+};
+
+export const decodeCertificate = defineObject({
+  format: defineEnum(["tallyport-certificate"]),
+  version: decodeVersion,
+  consortium_id: decodeDigest,
+  ...JOB_FIELDS,
+  status: defineEnum(STATUSES),
+  output: defineText(MAX_OUTPUT_BYTES),
   votes: defineList(VOTE_QUORUM, defineObject({ ...VOTE_FIELDS, height: decodeU53 })),
   outcome: defineObject({ index: decodeU32, path: decodePath }),
   checkpoint: decodeCheckpoint,
@@ -64,7 +68,7 @@ function encodeJobID(manifest, jobID) {
 
 /**
  * @param {Manifest} manifest
- * @param {Certificate} certificate
+ * @param {Pick<Certificate, "job_id" | "request">} job
  */
 export function encodeRequest(manifest, { job_id, request }) {
   return encodeLayout(TAGS.request, manifest.id, [

@@ -1,7 +1,9 @@
 import { areBytesEqual, requireCondition } from "./bytes.js";
+import { JOB_FIELDS, encodeRequest } from "./certificate.js";
 import { TAGS, encodeLayout, encodeList, encodeU32, encodeU53 } from "./layout.js";
 import { OWNER_COUNT } from "./manifest.js";
-import { decodeDigest, decodeName, decodeSignature, decodeU53, decodeVersion } from "./schema.js";
+import { computeDigest } from "./merkle.js";
+import { decodeDigest, decodeName, decodeSignature, decodeU53, defineInteger } from "./schema.js";
 import { decodeEpochProofs, defineBase64, defineEnum, defineList, defineObject } from "./schema.js";
 import { MAX_OUTPUT_BYTES, VOTE_FIELDS, VOTE_QUORUM, countOwners, decodeCheckpoint, decodeEpoch, requireEpoch } from "./signed.js";
 import { encodeCheckpoint, encodeOwner, verifyCheckpointSignatures, verifySeatSignature, verifyVote } from "./signed.js";
@@ -28,17 +30,27 @@ const decodeBlock = defineObject({
   signature: decodeSignature,
 });
 
+/** The version of a file that names its job, in any epoch. */
+const JOB_EVIDENCE_VERSION = 3;
+const ABSENT_JOB = Symbol();
+
+/** @param {unknown} value @param {string} path */
+function decodeOptionalJob(value, path) {
+  return value === ABSENT_JOB ? undefined : defineObject(JOB_FIELDS)(value, path);
+}
+
 export const decodeEvidence = defineObject({
   format: defineEnum(["tallyport-evidence"]),
-  version: decodeVersion,
+  version: defineInteger(1, JOB_EVIDENCE_VERSION),
   consortium_id: decodeDigest,
   kind: defineEnum(["forged_vote", "conflicting_votes", "conflicting_blocks", "conflicting_checkpoints"]),
   accused: decodeName,
+  job: decodeOptionalJob,
   votes: defineList(4, defineObject({ ...VOTE_FIELDS, request_digest: decodeDigest, output_base64: defineBase64(MAX_OUTPUT_BYTES) })),
   blocks: defineList(2, decodeBlock),
   checkpoints: defineList(2, decodeCheckpoint),
   epoch_proofs: decodeEpochProofs,
-}, { epoch_proofs: [] });
+}, { epoch_proofs: [], job: ABSENT_JOB });
 
 /**
  * @param {Manifest} manifest
@@ -52,6 +64,11 @@ export async function verifyEvidence(manifest, evidence) {
   requireCondition(hasExpectedElements, `${evidence.kind} must have ${count} ${listName} and no other elements`);
   for (const { epoch } of evidence[listName]) requireEpoch(manifest, epoch);
   await verifyElements(manifest, evidence);
+  const { job, version, votes } = evidence;
+  requireCondition((version === JOB_EVIDENCE_VERSION) === (job !== undefined), `a file must have a job exactly if its version is ${JOB_EVIDENCE_VERSION}`);
+  if (job === undefined) return;
+  const requestDigest = await computeDigest(encodeRequest(manifest, job));
+  requireCondition(votes.length > 0 && areBytesEqual(requestDigest, votes[0].request_digest), "the votes are not for the file's job");
 }
 
 /**

@@ -26,7 +26,7 @@ export async function verifyProof(manifest, content, input) {
     areBytesEqual(proof.consortium_id, manifest.id),
     `the file is of consortium ${encodeHex(proof.consortium_id)}, but the manifest's ID is ${encodeHex(manifest.id)}`,
   );
-  const isVersionValid = proof.version === 1 ? !(value instanceof Map && value.has("epoch_proofs")) : proof.epoch_proofs.length > 0;
+  const isVersionValid = value instanceof Map && value.has("epoch_proofs") ? proof.version > 1 && proof.epoch_proofs.length > 0 : proof.version !== 2;
   requireCondition(isVersionValid, "version must be 1 in a file without epoch_proofs, and 2 in a file with some");
   const epoch = await followEpochProofs(manifest, proof.epoch_proofs);
   if (proof.format === "tallyport-evidence") {

@@ -105,9 +105,11 @@ function listCertificateFacts({ job_id, status, output, request, votes, checkpoi
  * @param {import("./evidence.js").Evidence} evidence
  * @returns {Summary}
  */
-function summarizeEvidence({ kind, accused, votes, blocks, checkpoints }) {
+function summarizeEvidence({ kind, accused, job, votes, blocks, checkpoints }) {
   /** @type {Summary["facts"]} */
   const facts = [["Kind", kind]];
+  if (job) facts.push(["Job", job.job_id], ["Kernel", job.request.kernel]);
+  if (job?.request.reference) facts.push(["Claimed reference", job.request.reference]);
   if (votes.length > 0) facts.push(["Request digest", encodeHex(votes[0].request_digest)]);
   for (const vote of votes) facts.push([`Output of ${vote.owner}`, new TextDecoder().decode(vote.output_base64)]);
   if (blocks.length > 0) facts.push(["Round", String(blocks[0].round)]);
