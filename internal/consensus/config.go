@@ -39,7 +39,20 @@ type Config struct {
 	BurstRounds int
 	// Limits is DefaultLimits if it is zero.
 	Limits Limits
-	// EditHeader, if not nil, may change the clocks and parents of each own block before it is signed.
-	// It is for tests and the lab. It must keep the header valid, and neither block nor call the core.
-	EditHeader func(*record.BlockHeader)
+	// WrapSigner, if not nil, wraps the signer of own blocks. It is for tests and the lab. The result may change a header's
+	// clocks and parents. It must keep the header valid, and neither block nor call the core.
+	WrapSigner func(Signer) Signer
+}
+
+// Signer makes an own block.
+type Signer func(header record.BlockHeader, payload []byte) *Block
+
+func (c *Config) newSigner() Signer {
+	sign := func(header record.BlockHeader, payload []byte) *Block {
+		return NewBlock(c.Manifest, c.SigningKey, header, payload)
+	}
+	if c.WrapSigner == nil {
+		return sign
+	}
+	return c.WrapSigner(sign)
 }

@@ -54,10 +54,7 @@ func (c *Core) proposeBlock(round uint64) {
 		WallTimeMs: min(c.now.WallTimeMs, codec.MaxSafeInteger),
 		Parents:    c.chooseParents(round),
 	}
-	if c.config.EditHeader != nil {
-		c.config.EditHeader(&header)
-	}
-	block := NewBlock(c.config.Manifest, c.config.SigningKey, header, c.takePayload(round))
+	block := c.config.newSigner()(header, c.takePayload(round))
 	c.output.ClearRecovering = c.recovery.AddSignedRound(round) || c.output.ClearRecovering
 	c.output.Sync = true
 	c.acceptBlock(block, newSeatSet(c.config.Owner), false)

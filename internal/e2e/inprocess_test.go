@@ -149,7 +149,12 @@ func TestWallClockStepsNeitherStopNorExpireJobs(t *testing.T) {
 	device, _ := c.enrollDevice(0, "camera")
 	var offsetMs atomic.Int64
 	for owner := range record.Owner(3) {
-		c.runSeatInProcess(owner, seat.Options{EditBlockHeader: func(header *record.BlockHeader) { header.WallTimeMs += uint64(offsetMs.Load()) }})
+		c.runSeatInProcess(owner, seat.Options{WrapSigner: func(sign consensus.Signer) consensus.Signer {
+			return func(header record.BlockHeader, payload []byte) *consensus.Block {
+				header.WallTimeMs += uint64(offsetMs.Load())
+				return sign(header, payload)
+			}
+		}})
 	}
 	require.NoError(t, c.Kill("seat:5", "seat:6"))
 	for _, steppedMs := range []int64{yearMs, -yearMs} {

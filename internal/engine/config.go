@@ -54,7 +54,7 @@ type Config struct {
 	MinRoundDuration time.Duration
 	// BurstRounds is consensus.Config.BurstRounds.
 	BurstRounds int
-	// EditHeader is consensus.Config.EditHeader.
-	EditHeader func(*record.BlockHeader)
+	// WrapSigner is consensus.Config.WrapSigner.
+	WrapSigner func(consensus.Signer) consensus.Signer
 	Logger     *slog.Logger
 }

@@ -140,7 +140,7 @@ func (e *Engine) buildCoreConfig() consensus.Config {
 		},
 		MinRoundDuration: e.config.MinRoundDuration,
 		BurstRounds:      e.config.BurstRounds,
-		EditHeader:       e.config.EditHeader,
+		WrapSigner:       e.config.WrapSigner,
 	}
 }
 

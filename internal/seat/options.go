@@ -5,15 +5,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/engine"
-	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
+	"github.com/kaldmark-port/tallyport/internal/seat/replica"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/worker/rawsocket"
 	"github.com/kaldmark-port/tallyport/placement"
-	"github.com/kaldmark-port/tallyport/record"
 )
 
 // Options adjust a run of a seat. The zero value runs the product.
@@ -31,11 +30,10 @@ type Options struct {
 	WrapPolicy          func(placement.Policy) placement.Policy
 	WrapApplication     func(engine.Application) engine.Application
 	WrapDeviceBackend   func(deviceapi.Backend) deviceapi.Backend
-	RewriteAnswers      func([]deviceprotocol.Answer) []deviceprotocol.Answer
+	WrapAnswerWriter    func(deviceapi.AnswerWriter) deviceapi.AnswerWriter
 	WrapDispatchBackend func(dispatch.Backend) dispatch.Backend
-	EditBlockHeader     func(*record.BlockHeader)
-	// InterceptResult is replica.Application.InterceptResult.
-	InterceptResult func(*scheduler.Result)
+	WrapSigner          func(consensus.Signer) consensus.Signer
+	WrapApplier         func(replica.Applier) replica.Applier
 	// InspectEngine gets the engine before any part runs.
 	InspectEngine func(*engine.Engine)
 }

@@ -155,16 +155,16 @@ func (s *seat) connectParts() error {
 			ReportSnapshot: func(position []byte) error { return s.engine.ReportSnapshot(position) },
 			PruneWAL:       func(position []byte) error { return s.engine.Prune(position) },
 		}),
-		Sync:            s.sync,
-		Signatures:      replica.NewSharedCheck(owner, pool, s.peers),
-		ReportEvidence:  s.evidence.ReportEvidence,
-		AnnounceRelays:  func(jobs []*scheduler.Job) { s.deviceAPI.AnnounceRelays(jobs) },
-		RestrictAuthor:  func(author record.Owner, duration time.Duration) { s.engine.RestrictAuthor(author, duration) },
-		SetJobsOpen:     func(open bool) { s.engine.SetJobsOpen(open) },
-		InterceptResult: s.options.InterceptResult,
+		Sync:           s.sync,
+		Signatures:     replica.NewSharedCheck(owner, pool, s.peers),
+		ReportEvidence: s.evidence.ReportEvidence,
+		AnnounceRelays: func(jobs []*scheduler.Job) { s.deviceAPI.AnnounceRelays(jobs) },
+		RestrictAuthor: func(author record.Owner, duration time.Duration) { s.engine.RestrictAuthor(author, duration) },
+		SetJobsOpen:    func(open bool) { s.engine.SetJobsOpen(open) },
+		Applier:        applyWrapper[replica.Applier](state.Apply, s.options.WrapApplier),
 	}
 	s.deviceAPI = deviceapi.New(deviceapi.Config{
-		Manifest: m, Owner: owner, Ledger: s.ledger, Window: &s.application.Intake.Window, Logger: logger, RewriteAnswers: s.options.RewriteAnswers,
+		Manifest: m, Owner: owner, Ledger: s.ledger, Window: &s.application.Intake.Window, Logger: logger, WrapAnswerWriter: s.options.WrapAnswerWriter,
 		Backend: applyWrapper[deviceapi.Backend](deviceBackend{state, s.application.Intake, s}, s.options.WrapDeviceBackend), FetchInput: s.fetchInput,
 	})
 	s.statusPage = statuspage.New(statuspage.Config{
@@ -205,7 +205,7 @@ func (s *seat) openEngine() error {
 		Application:    applyWrapper[engine.Application](s.application, s.options.WrapApplication),
 		MarkRecovering: s.options.MarkRecovering, Logger: s.options.Logger,
 		MinRoundDuration: s.config.MinRoundTime, BurstRounds: consensus.JobBurstRounds,
-		EditHeader: s.options.EditBlockHeader,
+		WrapSigner: s.options.WrapSigner,
 	}
 	snapshot, err := s.snapshots.Load()
 	if errors.Is(err, statesync.ErrInvalidSnapshot) {

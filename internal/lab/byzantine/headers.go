@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -18,6 +19,13 @@ type headerEditor struct {
 
 func newHeaderEditor(s *faultySeat) headerEditor {
 	return headerEditor{lieAboutTime: s.newBehavior(faults.LieAboutTime), censor: s.newBehavior(faults.Censor)}
+}
+
+func (e headerEditor) wrapSigner(sign consensus.Signer) consensus.Signer {
+	return func(header record.BlockHeader, payload []byte) *consensus.Block {
+		e.editHeader(&header)
+		return sign(header, payload)
+	}
 }
 
 func (e headerEditor) editHeader(header *record.BlockHeader) {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/engine"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat"
@@ -57,12 +58,16 @@ func ConfigureSeat(ctx context.Context, labConfig Config, seatConfig *config.Sea
 	options.WrapApplication = func(inner engine.Application) engine.Application { return faultyApplication{inner, s, junk} }
 	options.WrapPolicy = func(inner placement.Policy) placement.Policy { return newSteeringPolicy(s, inner) }
 	options.WrapDeviceBackend = func(inner deviceapi.Backend) deviceapi.Backend { return newCensoringBackend(s, inner) }
-	options.RewriteAnswers = newAnswerForger(s).rewriteAnswers
-	options.EditBlockHeader = newHeaderEditor(s).editHeader
-	options.InterceptResult = func(result *scheduler.Result) {
-		votes.trackTasks(result)
-		result.Deferrals = slices.DeleteFunc(result.Deferrals, isDeferredJunk)
+	forger := newAnswerForger(s)
+	options.WrapAnswerWriter = func(write deviceapi.AnswerWriter) deviceapi.AnswerWriter {
+		return func(send func([]byte) error, answers deviceprotocol.AnswerBatch) error {
+			if answers = forger.rewriteAnswers(answers); len(answers) == 0 {
+				return nil
+			}
+			return write(send, answers)
+		}
 	}
+	options.WrapSigner, options.WrapApplier = newHeaderEditor(s).wrapSigner, votes.wrapApplier
 	ready := make(chan struct{})
 	options.InspectEngine = func(opened *engine.Engine) {
 		s.engine = opened

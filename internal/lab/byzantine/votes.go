@@ -8,10 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/reputation"
+	"github.com/kaldmark-port/tallyport/internal/seat/replica"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -55,6 +58,15 @@ func newVoteRewriter(s *faultySeat) *voteRewriter {
 	return &voteRewriter{
 		seat: s, tasks: map[taskKey]trackedTask{},
 		forge: s.newBehavior(faults.ForgeOutput), withhold: s.newBehavior(faults.WithholdOutput), delay: s.newBehavior(faults.DelayOutput),
+	}
+}
+
+func (r *voteRewriter) wrapApplier(apply replica.Applier) replica.Applier {
+	return func(commit *consensus.Commit) executor.Step {
+		step := apply(commit)
+		r.trackTasks(step.Result)
+		step.Result.Deferrals = slices.DeleteFunc(step.Result.Deferrals, isDeferredJunk)
+		return step
 	}
 }
 

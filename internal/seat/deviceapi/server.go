@@ -78,9 +78,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// FetchInput asks the workers of Owner. Its error wraps keptinput.ErrNotKept if none has the input.
 	FetchInput func(ctx context.Context, digest record.Digest, inputBytes int) ([]byte, error)
-	// RewriteAnswers, if set, replaces each batch before it is written to a stream. It must not modify
-	// what the answers point to. Only tests and the lab set it.
-	RewriteAnswers func([]deviceprotocol.Answer) []deviceprotocol.Answer
+	// WrapAnswerWriter, if set, wraps the writer of all streams. Only tests and the lab set it.
+	WrapAnswerWriter func(AnswerWriter) AnswerWriter
 }
 
 // Stats is a snapshot of the server's gauges and counters.
@@ -96,9 +95,10 @@ type Stats struct {
 
 // Server is the http.Handler of the device API. It is safe for concurrent use.
 type Server struct {
-	config Config
-	mux    *http.ServeMux
-	limits *limits
+	writeAnswers AnswerWriter
+	config       Config
+	mux          *http.ServeMux
+	limits       *limits
 	// enrollmentCounts advances whenever a key of that owner may have changed.
 	enrollmentCounts [record.OwnerCount]atomic.Uint64
 	openStreams      atomic.Int64
@@ -118,6 +118,9 @@ func New(config Config) *Server {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{config: config, mux: http.NewServeMux(), limits: newLimits(), subscriptions: map[record.JobID]*subscription{}}
+	if s.writeAnswers = writeAnswers; config.WrapAnswerWriter != nil {
+		s.writeAnswers = config.WrapAnswerWriter(writeAnswers)
+	}
 	// Proofs are hashes and signatures, which do not compress.
 	path, handler := devicev1connect.NewDeviceServiceHandler(service{s}, connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
 	s.mux.Handle(path, handler)

@@ -134,12 +134,10 @@ func (s *Server) serveStream(ctx context.Context, stream batchStream) error {
 	}
 }
 
-func (s *Server) writeAnswers(send func([]byte) error, answers deviceprotocol.AnswerBatch) error {
-	if s.config.RewriteAnswers != nil {
-		if answers = s.config.RewriteAnswers(answers); len(answers) == 0 {
-			return nil
-		}
-	}
+// AnswerWriter encodes answers and passes them to send. It must not modify what they point to.
+type AnswerWriter func(send func([]byte) error, answers deviceprotocol.AnswerBatch) error
+
+func writeAnswers(send func([]byte) error, answers deviceprotocol.AnswerBatch) error {
 	buffer := answerBufferPool.Get().(*[]byte)
 	*buffer = codec.Append((*buffer)[:0], &answers)
 	if err := send(*buffer); err != nil {

@@ -44,9 +44,8 @@ type Application struct {
 	SetJobsOpen func(bool)
 	// RestrictAuthor slows down a peer that floods the log.
 	RestrictAuthor func(record.Owner, time.Duration)
-	// InterceptResult, if not nil, gets each result before the other parts, without a lock. It is for
-	// tests and the lab, and must not change the records.
-	InterceptResult func(*scheduler.Result)
+	// Applier is State.Apply, or a wrapper of it that leaves the records unchanged.
+	Applier Applier
 
 	taskStage, checkpointStage stage
 
@@ -120,10 +119,7 @@ func (a *Application) ApplyCommit(commit *consensus.Commit) error {
 		delivered[index] = payload.Attestation{Author: block.Header.Author, PayloadDigest: block.Header.PayloadDigest}
 	}
 	a.Signatures.FinishChecks(commit.Leader.Round, delivered)
-	step := a.State.apply(commit)
-	if a.InterceptResult != nil {
-		a.InterceptResult(step.Result)
-	}
+	step := a.Applier(commit)
 	a.prefetch.addCommit(commit)
 	stats := a.State.executor.GetScheduler().GetStats()
 	a.waste.addCommit(commit, step.Result.Deferrals, &stats.JunkEntries, a.restrictAuthor)

@@ -37,7 +37,7 @@ func TestRevocationOutlastsAnAbandonedEnrollment(t *testing.T) {
 		return pool.TakePayload(consensus.MaxPayloadBytes, false)
 	}
 	deliverPayload := func(encoded []byte) {
-		if step := state.apply(&consensus.Commit{Blocks: []*consensus.Block{{Payload: encoded}}}); step.Entry != nil {
+		if step := state.Apply(&consensus.Commit{Blocks: []*consensus.Block{{Payload: encoded}}}); step.Entry != nil {
 			step.Entry.SignedCheckpoint = consortium.SignCheckpoint(step.Entry.Checkpoint)
 			require.NoError(t, stored.Append(step.Entry))
 		}

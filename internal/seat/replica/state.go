@@ -62,7 +62,11 @@ func (s *State) GetPrincipalKey(principal record.Principal) (key record.PublicKe
 
 // apply and replace run on one goroutine, which therefore reads without the lock. The step's
 // entry still needs Executor.CompleteCheckpoint.
-func (s *State) apply(commit *consensus.Commit) executor.Step {
+// Applier advances the replicated state by one commit.
+type Applier func(*consensus.Commit) executor.Step
+
+// Apply is an Applier.
+func (s *State) Apply(commit *consensus.Commit) executor.Step {
 	s.mutex.Lock()
 	step := s.executor.UpdateState(commit)
 	s.mutex.Unlock()

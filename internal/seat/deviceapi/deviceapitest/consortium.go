@@ -48,7 +48,7 @@ func Start(t testing.TB) *Consortium {
 	}
 	for owner := range record.Owner(record.OwnerCount) {
 		seat := &Seat{log: c.Log, owner: owner, Address: c.Manifest.Owners[owner].SeatAddress}
-		seat.API = deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Owner: owner, Backend: seat, Window: seat, Ledger: seatLedger{c.Log, seat}, RewriteAnswers: seat.rewriteAnswers, FetchInput: seat.fetchInput})
+		seat.API = deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Owner: owner, Backend: seat, Window: seat, Ledger: seatLedger{c.Log, seat}, WrapAnswerWriter: seat.wrapAnswerWriter, FetchInput: seat.fetchInput})
 		seat.Server = transport.NewServer(c.TLSKeys[owner])
 		seat.API.Register(seat.Server)
 		serve(seat.Server, seat.Address)
@@ -84,7 +84,7 @@ type Faults struct {
 	Verdict intake.Verdict
 	// VerdictDelay is the time between logging a submission and returning its verdict.
 	VerdictDelay time.Duration
-	// RewriteAnswers is deviceapi.Config.RewriteAnswers.
+	// RewriteAnswers replaces each batch before it is written to a stream.
 	RewriteAnswers func([]deviceprotocol.Answer) []deviceprotocol.Answer
 	// StatedHead, if not 0, is the sequence that the seat claims for every device.
 	StatedHead uint64
@@ -123,11 +123,15 @@ func (s *Seat) getFaults() Faults {
 	return Faults{}
 }
 
-func (s *Seat) rewriteAnswers(answers []deviceprotocol.Answer) []deviceprotocol.Answer {
-	if rewrite := s.getFaults().RewriteAnswers; rewrite != nil {
-		return rewrite(answers)
+func (s *Seat) wrapAnswerWriter(write deviceapi.AnswerWriter) deviceapi.AnswerWriter {
+	return func(send func([]byte) error, answers deviceprotocol.AnswerBatch) error {
+		if rewrite := s.getFaults().RewriteAnswers; rewrite != nil {
+			if answers = rewrite(answers); len(answers) == 0 {
+				return nil
+			}
+		}
+		return write(send, answers)
 	}
-	return answers
 }
 
 // Reserve implements deviceapi.Window.
