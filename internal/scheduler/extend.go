@@ -84,9 +84,6 @@ func (t *tracker) addMissingRuns(j *job) {
 		}
 	} else if j.shortage != 0 {
 		missingCount = j.countMissingRuns()
-		if missingCount > 0 && j.shortage == record.ReasonOverdue && t.clock.nowMs+3*t.estimateTypicalRunMs(j) > j.assignedMs+DeadlineMs {
-			missingCount = max(missingCount, record.MaxFaultyOwners) // There may be no time to replace a hedge.
-		}
 	}
 	isRetry := j.retryMs <= timerMs
 	var added []record.Endpoint

@@ -105,6 +105,23 @@ func TestDelayedSeatDoesNotDisplaceASuspect(t *testing.T) {
 	})
 }
 
+func TestVotingWithoutComputingAttractsNoWork(t *testing.T) {
+	t.Parallel()
+	s := newPeakScenario(21, 10_000, 1.2, fault{behavior: voteInstantly, owners: attackers})
+	r := runModel(t, s)
+	requireAllCertified(t, r)
+	// Only the honest owners start runs. With equal shares of the runs, they would start 2.14 for each job.
+	require.Greater(t, r.getRunsPerJob(), 1.9)
+}
+
+// Each job of the attackers has its own owner's vote, and all its other runs are overdue.
+func TestWithheldRelaysWasteFewRuns(t *testing.T) {
+	t.Parallel()
+	r := runModel(t, newPeakScenario(14, 60_000, 1.2, fault{behavior: withholdRelay, owners: attackers, amount: 1500}))
+	requireAllCertified(t, r)
+	require.Less(t, r.getRunsPerJob(), 3.1)
+}
+
 func TestFourSlotsForEachCore(t *testing.T) {
 	t.Parallel()
 	for _, slots := range []int{2, 8} {

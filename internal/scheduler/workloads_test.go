@@ -15,6 +15,7 @@ import (
 
 // ruleWorkloads together fire every rule. scripts/test-rules checks that by statement coverage.
 var ruleWorkloads = map[string]func(*testing.T, observer){
+	"deadlines":       runDeadlines,
 	"attacks":         runAttacks,
 	"flood":           runFlood,
 	"stragglers":      runStragglers,
@@ -183,6 +184,35 @@ func runDeclines(t *testing.T, observe observer) {
 		c.applyBlocks(100, blocks...)
 	}
 	require.EqualValues(t, 1, c.scheduler.GetStats().Outcomes[record.StatusInvalidRequest])
+}
+
+// runDeadlines has every worker slow down while jobs lack their inputs or some of their votes.
+func runDeadlines(t *testing.T, observe observer) {
+	c := newCluster(t, 7, 40, 7, observe)
+	var digests []record.Digest
+	for range 3 {
+		digests = append(digests, c.startJob())
+	}
+	for range 16 {
+		request := c.newRequest(1)
+		request.CostMs = 2000
+		c.submit(c.signRequest(0, request))
+	}
+	for _, digest := range digests {
+		c.vote(0, digest, correctOutput)
+	}
+	c.advanceClock(3000)
+	lastDigest := c.submit(c.signRequest(0, c.newRequest(2), listFirstWorkers(0, 1, 2, 3)...)).NewTasks[0].RequestDigest
+	for owner := range record.Owner(record.OwnerCount) {
+		status := newStatus(record.WorkerID{Owner: owner}, payload.WorkerUp, 40)
+		status.SlowdownPercent = 20_000
+		c.apply(owner, payload.Payload{WorkerStatuses: []payload.WorkerStatus{status}})
+		c.vote(owner%record.VoteQuorum, lastDigest, correctOutput)
+	}
+	for c.scheduler.GetOpenJobCount() > 0 {
+		c.applyBlocks(100)
+	}
+	require.Equal(t, [record.OwnerCount]bool{1: true}, c.scheduler.GetPenalizedOwners())
 }
 
 // runSilentSeats has two seats fail after a suspect has begun to vote in time again.

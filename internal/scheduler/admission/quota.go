@@ -112,9 +112,7 @@ func (a *Accounts) canBorrow(query *Query) bool {
 	if class == priority.Penalized {
 		return query.hasRoom(deviceMs, ownMs, limitMs/penalizedDivisor)
 	}
-	// Other owners' runs may lack their inputs. An owner whose own jobs hardly queue has shown that there is room.
-	servedMs := account.certifiedCostMs * record.VoteQuorum * poolMs / (1000 * certifiedWindowSeconds)
-	return query.hasRoom(deviceMs, countPoolMs(loads[class]), limitMs) || query.hasRoom(deviceMs, ownMs, servedMs)
+	return query.hasRoom(deviceMs, countPoolMs(loads[class]), limitMs)
 }
 
 // MayShareCores reports whether the slots are so slow that further runs probably slow down the others.
