@@ -38,6 +38,7 @@ options that were built.
 | [stale-load](stale-load.md) | Balancing workers from an old view, and the other causes of the attacked tail. |
 | [job-groups](job-groups.md) | Giving consecutive jobs the same workers, to share wake-ups. |
 | [early-start](early-start.md) | Running a job while its request is being ordered. |
+| [shares](shares.md) | Replacing learned rates by agreed shares, measured speed and one score. |
 | [admission](admission.md) | Bounding open work without refusing the busiest honest owner. |
 | [background-runs](background-runs.md) | Late inputs, pulses and ramps: work that gives way to honest jobs. |
 | [overload](overload.md) | Leveling off instead of collapsing above the seats' capacity. |

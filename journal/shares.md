@@ -1,0 +1,74 @@
+# Agreed shares, measured speed and one score
+
+## Problem
+
+The scheduler had gained a rule for each traffic pattern that was tried, and learned each owner's entitlement from its past traffic. An owner whose batch
+started before the others kept the fleet (their p99 was 13 s in the model), and a slow owner was suspect like a forger.
+
+| | Before | After |
+|---|---:|---:|
+| Replicated mechanisms | 30 | 17 |
+| Named constants in the golden list | 130 | 73 |
+| Lines of `internal/scheduler` without tests | 4,554 | 3,820 |
+| Methods of `Scheduler` | 120 | 57 |
+
+The 17 are the share and its class, the penalized class, reserve and pool, slow start, unloading of late runs, input reports, declared speed, repair, the wait estimate, the floor
+on load, slack, the hedge budget, the backstop, the score with its probes, stragglers, silence with the gap clock, and author budgets. Several have special cases, listed under Ablations.
+
+## Choices
+
+- **An owner beyond its share has only best-effort jobs.** Dividing unused share in the log would need estimates of demand. Workers divide it by weight for free,
+  and the guaranteed class then holds only owners that are within their shares.
+- **A third class.** With equal shares the busiest honest owner is best-effort, and must not compete equally with owners that withhold their capacity.
+- **The worker measures its speed.** The log cannot tell run time from queueing, preemption or a late input. The worker can, and a lie gains nothing: a worker that claims to be
+  fast is late, and one that claims to be slow gets no work. Measuring in the log was considered and not built.
+- **A score is a mean delay, not a sum.** A seat that is always 40 ms late then never overtakes one that withholds now and then. Overdue runs count at once
+  but provisionally, so a stall is avoided and then forgotten.
+
+## Ablations
+
+Each rule was removed alone at cf67807, and the model's tests were run once. Figures are p99 in ms against the test's limit, unless stated.
+
+| Removed | Effect |
+|---|---|
+| The bucket of a share | Pulses stay guaranteed, but no latency limit failed: weights and the backlog rule cover those tests. Kept, since it defines a share. |
+| Best-effort by backlog | 3,085 open jobs in an overload, limit 2,351 |
+| The penalized class | 80,757 against 500, under withholding and flooding |
+| Demotion of open jobs | 1,869 against 500, with equal shares |
+| The pool | The busiest owner is refused 185 times with long jobs |
+| Slow start | 83 jobs fail at four slots for each core |
+| Unloading of late runs | 533 against 351 |
+| An unloaded run is best-effort | 511 against 352 |
+| Declared speed | 15 to 59 jobs fail on shared cores; 575 against 352 |
+| Repair for a queue | 14 runs on a worker of 4 slots while others are free |
+| Stragglers | 672 against 500 |
+| Overdue runs in the penalty | 364 against 354 |
+| Learned slack | More than 6% of jobs are hedged under 15% noise |
+| Probes | 2,982 against 500 |
+| A new wait estimate at the due time | 3 jobs fail at four slots for each core |
+| Not scoring an owner's own queued runs | Utilization falls below 95% in an overload |
+| Preemption within a class | 53 against 52, which is noise. Kept for bursts within a share; its gain is not shown. |
+| The floor on load; the hedge budget | None. Both stay as bounds on what a Byzantine owner can attract or waste; their gain is not shown. |
+| Borrowing by an owner's own throughput | 20 misses in 381 scenarios, with and without. **Dropped** in 095e2a8. |
+| Two hedges when time is short | None. **Dropped** in 095e2a8. |
+
+## What failed
+
+- **Hedging all runs of a worker after several late ones.** When links were full, most workers qualified, and hedges cut the throughput to a third.
+- **Provisional scores in the ranking of suspects.** A burst of overdue honest runs released two withholders: p99 1,186 ms.
+- **Asking every owner for a penalized job.** Such runs are old enough to be promoted at once, and doubled the honest workers' load for seconds.
+- **Calling a job stalled although it has a vote.** Withheld votes then closed the pool to their victim: 138 refusals in one scenario.
+- **Capping every other owner's part of the slow start.** Owners that arrived one after another opened 2.5 times the limit, and jobs failed.
+- **The least loaded of four workers in a repair.** It favors a worker that overstates its slots: 341 to 409 ms against 317 to 363 for the first free one.
+- A model without the dispatcher's credit for early tasks showed 10.7 runs a job in an overload. That was the model's fault.
+
+## What remains
+
+The 2,000 scenarios of `docs/performance.md` ran at cf67807, on seeds that no tuning had seen. The tests tolerate 15% of misses, and no failed job.
+
+- Isolation misses 55 of 1,000, 39 of them on workers of 2 or 4 slots. The likely cause is the other owners' guaranteed bursts, which are large for such a fleet. The worst ratio is 7.6.
+- Work conservation misses 42 of 1,000, 24 with refusals, and the worst ratio is 17. In those that were traced, long jobs met the start of an attack, or a flood without inputs looked like load
+  and closed the pool until its runs were overdue.
+- A job that is running when trusted owners begin to withhold needs a second run. That is about 0.3 s of jobs, which decides the p99 of a run under 30 s.
+- An honest owner that is suspect is penalized like a withholder, and can then be starved by a flood until its score falls.
+- Several tests of the model pass by a few percent, and flipped during tuning with unrelated changes.
