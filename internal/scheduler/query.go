@@ -8,6 +8,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/reputation"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -179,6 +180,9 @@ func (s *Scheduler) GetStatus() Status {
 		}
 		for other := range record.Owner(record.OwnerCount) {
 			ownerStatus.ScoreMilli[other], ownerStatus.Suspects[other] = row.GetScoreMicros(other), row.IsSuspect(other)
+			if s.fleet[other].IsSilent { // The rules do not rank a silent owner, but silence must not hide its score from operators.
+				ownerStatus.Suspects[other] = row.GetScoreMicros(other) > 1000*reputation.SuspectScoreMs
+			}
 		}
 		status.OpenJobCount += int(ownerStatus.OpenWork.JobCount)
 		if slackMs := row.GetSlackMs(0); index == 0 || slackMs < status.SlackMs {

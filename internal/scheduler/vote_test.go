@@ -71,6 +71,10 @@ func TestMismatchFillsToFiveAndYieldsEvidence(t *testing.T) {
 	require.False(t, c.scheduler.NeedsEvidence(1, record.EvidenceForgedVote))
 	status := c.scheduler.GetStatus()
 	require.Equal(t, []uint64{0, 1}, []uint64{status.Owners[0].EvidenceCount, status.Owners[1].EvidenceCount})
+
+	c.silent[1] = true
+	c.advanceClock(200)
+	require.True(t, c.scheduler.GetStatus().Owners[0].Suspects[1], "a forger stays suspect while its seat is silent")
 }
 
 func TestShadowIsJudgedAfterTheOutcome(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxLateMs caps the delay of a late vote. It is below suspectScoreMs.
+	// maxLateMs caps the delay of a late vote. It is below SuspectScoreMs.
 	maxLateMs = 400
 	// missMs is the delay of a vote that never comes.
 	missMs = 4000
@@ -25,9 +25,9 @@ const (
 	forgeryScoreMs = 10_000_000
 
 	// An owner has a penalty once its score exceeds twice the median by ToleratedScoreMs, and is suspect once it
-	// does so by suspectScoreMs.
+	// does so by SuspectScoreMs.
 	ToleratedScoreMs = 2
-	suspectScoreMs   = 500
+	SuspectScoreMs   = 500
 
 	// The average spans as many runs as the row has jobs in windowMs, which an owner gets in about twice that time. So
 	// one stall of an honest seat weighs the same at any job rate.
@@ -146,7 +146,7 @@ func (r *Row) Update(isSilent *[record.OwnerCount]bool) {
 	slices.Sort(spreads[:])
 	r.spreadPermille = spreads[record.OwnerCount/2]
 	for _, worst := range findWorst(&scoresMs) {
-		if worst.excessMs > suspectScoreMs {
+		if worst.excessMs > SuspectScoreMs {
 			r.pairs[worst.owner].isSuspect, r.PenaltiesMs[worst.owner] = true, worst.excessMs
 			penaltyCount++
 		}
@@ -156,7 +156,7 @@ func (r *Row) Update(isSilent *[record.OwnerCount]bool) {
 		scoresMs[owner] += r.pairs[owner].overdueCount * r.getMissScoreMicros() / 2000
 	}
 	for _, worst := range findWorst(&scoresMs) {
-		if r.PenaltiesMs[worst.owner] == 0 && (worst.excessMs > suspectScoreMs && penaltyCount < record.MaxFaultyOwners ||
+		if r.PenaltiesMs[worst.owner] == 0 && (worst.excessMs > SuspectScoreMs && penaltyCount < record.MaxFaultyOwners ||
 			worst.excessMs > ToleratedScoreMs && penaltyCount+silentCount < record.MaxFaultyOwners) {
 			r.PenaltiesMs[worst.owner] = 1 + worst.excessMs/2 // The score overstates a short delay.
 			penaltyCount++
