@@ -62,6 +62,28 @@ Each rule was removed alone at cf67807, and the model's tests were run once. Fig
 - **The least loaded of four workers in a repair.** It favors a worker that overstates its slots: 341 to 409 ms against 317 to 363 for the first free one.
 - A model without the dispatcher's credit for early tasks showed 10.7 runs a job in an overload. That was the model's fault.
 
+## Real processes
+
+One run each, so none meets the rule of three alternating runs. Most shared a machine with other cases, each on its own cores. Figures are the honest p99 in ms, or the subject's.
+
+| Case, seed, duration, cores | 09caa5e | After |
+|---|---|---|
+| `flood` 11, 25 s, 12 | 31,263; 18,790 refusals of owner 0; 3.77 runs | 764; no refusal; 3.19 runs, the flood's included |
+| `flood` 21, 60 s, 32 that were not idle | not run | 1,986, and 586 for owner 0; 3.18 runs, or 3.12 with the flood's jobs in the denominator. On 16 cores it did not end within 85 s. |
+| `speeds` 11, 25 s, 8 | 28% in time; every honest owner but one was suspect | 99.4% in time |
+| `delayed-seat` 11, 20 s, 8 | 15,370, and 476 with two killed | 999, and 1,136 with two killed |
+| `delayed-seat` 21, 30 s, 16 | not run | 378 and 314 |
+| `isolation` 5002, 15 s, 9 | not run | 1,545 against 234; four honest owners were suspect in one or two rows |
+| The same on 32 | not run | 32 against 26 |
+
+- **The flood misses its targets** of 500 ms and 3.05 runs, which the model meets with steady arrivals (124 ms, 3.03). The trace's bursts reach 108% of the honest slots. That the small
+  owners suffered more than owner 0 suggests promoted runs of the flood, as in the model above, but it was not traced.
+- The runs on 8 and 9 cores had fewer cores than the same cases used when given more. Shares do not isolate the CPU that transfers and seats take. Whether that also
+  explains the 1,136 ms with two killed, which is worse than before, was not traced.
+- With a seat delayed by 40 ms and two owners absent, that seat is in every quorum. In a run of 12 s the acks' p98 was about 90 ms, and the jobs' 112 to 142 ms after the first second.
+  The model, which delays only that seat's blocks, has a p99 of about 110. That floor was not lowered.
+- With real kernels, seats took 13 to 14% of the CPU time of 7 cores, so 90% was out of reach there. No larger machine was tried, and 09caa5e gave no result in the time allowed.
+
 ## What remains
 
 The 2,000 scenarios of `docs/performance.md` ran at cf67807, on seeds that no tuning had seen. The tests tolerate 15% of misses, and no failed job.

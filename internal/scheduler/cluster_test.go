@@ -39,8 +39,8 @@ type cluster struct {
 // observer sees each commit after state has applied it.
 type observer func(m *manifest.Manifest, state *scheduler.Scheduler, commit scheduler.Commit, result *scheduler.Result)
 
-func newCluster(tb testing.TB, workerCount, slots, deviceCount int, observers ...observer) *cluster {
-	return newClusterWithShares(tb, workerCount, slots, deviceCount, [record.OwnerCount]uint32{}, observers...)
+func newCluster(tb testing.TB, workerCount, slots int, observers ...observer) *cluster {
+	return newClusterWithShares(tb, workerCount, slots, record.OwnerCount, [record.OwnerCount]uint32{}, observers...)
 }
 
 func newClusterWithShares(tb testing.TB, workerCount, slots, deviceCount int, shares [record.OwnerCount]uint32, observers ...observer) *cluster {

@@ -181,7 +181,7 @@ func FuzzApply(f *testing.F) {
 		_, _ = random.Read(script)
 		f.Add(script)
 	}
-	base := newCluster(f, 14, 2, 7)
+	base := newCluster(f, 14, 2)
 	snapshot := base.scheduler.AppendSnapshot(nil)
 	f.Fuzz(func(t *testing.T, script []byte) {
 		c := *base
@@ -193,7 +193,7 @@ func FuzzApply(f *testing.F) {
 
 // FuzzApplyPayload skips the signature checks, so that mutated entries reach the state machine.
 func FuzzApplyPayload(f *testing.F) {
-	c := newCluster(f, 14, 2, 7)
+	c := newCluster(f, 14, 2)
 	digest := c.startJob()
 	f.Add((&payload.Payload{
 		Enrollments:    []payload.Enrollment{newEnrollment(0, record.RoleReader, "reader", deviceKey)},
@@ -221,7 +221,7 @@ func FuzzApplyPayload(f *testing.F) {
 }
 
 func FuzzRestore(f *testing.F) {
-	c := newCluster(f, 7, 2, 7)
+	c := newCluster(f, 7, 2)
 	c.vote(1, c.startJob(), correctOutput)
 	snapshot := c.scheduler.AppendSnapshot(nil)
 	f.Add(snapshot)

@@ -29,7 +29,7 @@ func (c *cluster) predictTasks(submission payload.Submission) (tasks []scheduler
 }
 
 func TestPredictedTasksEqualTheAssignedOnes(t *testing.T) {
-	c := newCluster(t, 14, 8, 7)
+	c := newCluster(t, 14, 8)
 	for _, owners := range [][]record.Owner{{0, 1, 2}, {5, 0, 3}, {4, 5, 6}, {0, 2, 4, 6}} {
 		submission := c.newEarlySubmission(owners...)
 		submission.Proposal.RelayIndex = 1
@@ -39,7 +39,7 @@ func TestPredictedTasksEqualTheAssignedOnes(t *testing.T) {
 }
 
 func TestDoubtfulSubmissionStartsNoTask(t *testing.T) {
-	c := newCluster(t, 14, 8, 7)
+	c := newCluster(t, 14, 8)
 	c.apply(0, payload.Payload{WorkerStatuses: []payload.WorkerStatus{newStatus(record.WorkerID{Index: 1}, payload.WorkerDraining, 8)}})
 	c.apply(4, payload.Payload{WorkerStatuses: []payload.WorkerStatus{newStatus(record.WorkerID{Owner: 4}, payload.WorkerDown, 8)}})
 	c.startJob()
@@ -65,7 +65,7 @@ func TestDoubtfulSubmissionStartsNoTask(t *testing.T) {
 }
 
 func TestSmallWorkerOfABusyOwnerStartsNoTask(t *testing.T) {
-	c := newCluster(t, 7, 4, 7)
+	c := newCluster(t, 7, 4)
 	for runCount := range 4 {
 		submission := c.newEarlySubmission(0, 1, 2)
 		require.Equal(t, runCount < 3, len(c.predictTasks(submission)) > 0, "%d runs", runCount)
@@ -74,7 +74,7 @@ func TestSmallWorkerOfABusyOwnerStartsNoTask(t *testing.T) {
 }
 
 func TestAvoidedRelayStartsNoTask(t *testing.T) {
-	c := newCluster(t, 14, 8, 7)
+	c := newCluster(t, 14, 8)
 	for _, digest := range []record.Digest{c.startJob(), c.startJob()} {
 		c.apply(0, payload.Payload{Declines: []payload.Decline{{RequestDigest: digest}}})
 	}
@@ -102,13 +102,13 @@ func (c *cluster) fillFirstWorker(headStartMs uint16) (*record.Assignment, int) 
 func TestEarlyRunStaysInAShortQueue(t *testing.T) {
 	const slots = 12
 	for headStartMs, expectedCount := range []int{slots, slots + 7} {
-		_, jobCount := newCluster(t, 14, slots, 7).fillFirstWorker(uint16(headStartMs))
+		_, jobCount := newCluster(t, 14, slots).fillFirstWorker(uint16(headStartMs))
 		require.Equal(t, expectedCount, jobCount)
 	}
 }
 
 func TestInvalidEarlyProposalIsRepaired(t *testing.T) {
-	c := newCluster(t, 14, 8, 7)
+	c := newCluster(t, 14, 8)
 	r := &scriptRunner{cluster: c, jobs: map[record.Digest]*checkedJob{}, heads: map[record.DeviceID]uint64{}}
 	for _, headStartMs := range []uint16{1, 20, scheduler.EarlyStartTimeoutMs, math.MaxInt16 + 1, math.MaxUint16} {
 		for _, owners := range [][]record.Owner{{0, 0, 0}, {1, 1, 2}, {0, 1, record.OwnerCount}, {255, 254, 253}, {0, 1, 2, 3, 4, 5, 6}} {
@@ -122,7 +122,7 @@ func TestInvalidEarlyProposalIsRepaired(t *testing.T) {
 }
 
 func TestEarlyRelayStaysWhenItsRunMoves(t *testing.T) {
-	assignment, _ := newCluster(t, 14, 12, 7).fillFirstWorker(1)
+	assignment, _ := newCluster(t, 14, 12).fillFirstWorker(1)
 	require.NotContains(t, listWorkers(assignment.Replicas), record.WorkerID{})
 	require.Equal(t, record.WorkerID{}, assignment.Relay.Worker)
 }

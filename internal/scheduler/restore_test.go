@@ -49,7 +49,7 @@ func TestRestoreAtEveryCommit(t *testing.T) {
 
 // A submission that probes a straggler must leave no work for the next commit, since no snapshot would hold it.
 func TestRestoreAfterStragglerProbeGivesTheSameRecords(t *testing.T) {
-	c := newCluster(t, 28, 8, 7)
+	c := newCluster(t, 28, 8)
 	straggler := record.WorkerID{Owner: 1}
 	for range 2 {
 		c.apply(1, payload.Payload{Declines: []payload.Decline{{RequestDigest: c.startJob(), Worker: straggler}}})
@@ -68,7 +68,7 @@ func TestRestoreAfterStragglerProbeGivesTheSameRecords(t *testing.T) {
 
 // The released build wrote these snapshots of a cluster in which owner 1 had forged a vote.
 func TestRestoreConvertsVersion1OnlyWithoutJobs(t *testing.T) {
-	c := newCluster(t, 14, 4, 7)
+	c := newCluster(t, 14, 4)
 	expectedWorkers := c.scheduler.ListWorkers(6)
 	snapshot, err := os.ReadFile("testdata/released/idle.snapshot")
 	require.NoError(t, err)

@@ -11,7 +11,7 @@ import (
 )
 
 func TestRequestChain(t *testing.T) {
-	c := newCluster(t, 14, 4, 7)
+	c := newCluster(t, 14, 4)
 	first := c.newRequest(0)
 	c.submit(c.signRequest(0, first))
 	for name, test := range map[string]struct {
@@ -43,7 +43,7 @@ func TestRequestChain(t *testing.T) {
 }
 
 func TestInvalidRequestTakesItsSequence(t *testing.T) {
-	c := newCluster(t, 14, 4, 7)
+	c := newCluster(t, 14, 4)
 	request := c.newRequest(0)
 	request.Kernel = "unknown"
 	result := c.submit(c.signRequest(0, request))
@@ -54,7 +54,7 @@ func TestInvalidRequestTakesItsSequence(t *testing.T) {
 }
 
 func TestEnrollmentKeepsTheChain(t *testing.T) {
-	c := newCluster(t, 14, 4, 7)
+	c := newCluster(t, 14, 4)
 	c.startJob()
 	revocation := c.newKeyChange(0, record.RoleDevice, "d0", record.PublicKey{})
 	require.Empty(t, c.apply(1, payload.Payload{Enrollments: []payload.Enrollment{revocation}}).Records, "another owner cannot revoke")
@@ -68,7 +68,7 @@ func TestEnrollmentKeepsTheChain(t *testing.T) {
 
 func TestLateEnrollmentDoesNotUndoARevocation(t *testing.T) {
 	for role, name := range map[record.Role]string{record.RoleDevice: "d0", record.RoleWorker: "w0"} {
-		c := newCluster(t, 14, 4, 7)
+		c := newCluster(t, 14, 4)
 		applyEnrollment := func(enrollment payload.Enrollment) []record.Record {
 			return c.apply(0, payload.Payload{Enrollments: []payload.Enrollment{enrollment}}).Records
 		}
@@ -90,7 +90,7 @@ func TestLateEnrollmentDoesNotUndoARevocation(t *testing.T) {
 }
 
 func TestWorkerEnrollmentAndStatus(t *testing.T) {
-	c := newCluster(t, 14, 4, 7)
+	c := newCluster(t, 14, 4)
 	id := record.WorkerID{Owner: 1}
 	copied := newEnrollment(1, record.RoleWorker, "copy", getWorkerKey(id))
 	require.ErrorContains(t, c.scheduler.CheckEnrollment(&copied.Enrollment), "already enrolled for worker w0")
@@ -122,7 +122,7 @@ func TestProposalIsRepaired(t *testing.T) {
 		"down worker":    {{Owner: 0}, {Owner: 1}, down},
 		"seven replicas": listFirstWorkers(3, 3, 4, 4, 5, 5, 6),
 	} {
-		c := newCluster(t, 14, 4, 7)
+		c := newCluster(t, 14, 4)
 		c.apply(3, payload.Payload{WorkerStatuses: []payload.WorkerStatus{newStatus(down, payload.WorkerDown, 0)}})
 		assignment := findOnly[*record.Assignment](t, c.submit(c.signRequest(0, c.newRequest(0), replicas...)).Records)
 		require.True(t, assignment.Repaired, name)
@@ -138,7 +138,7 @@ func TestProposalIsRepaired(t *testing.T) {
 }
 
 func TestNoRunQueuesWhileAnotherWorkerIsFree(t *testing.T) {
-	c := newCluster(t, 14, 4, 7)
+	c := newCluster(t, 14, 4)
 	for range 14 * 4 * 3 / 4 / record.VoteQuorum {
 		c.submit(c.signRequest(0, c.newRequest(0), listFirstWorkers(1, 2, 3)...))
 	}
@@ -150,7 +150,7 @@ func TestNoRunQueuesWhileAnotherWorkerIsFree(t *testing.T) {
 }
 
 func TestExtraReplicasNeedSpareSlots(t *testing.T) {
-	c := newCluster(t, 7, 1, 7)
+	c := newCluster(t, 7, 1)
 	for _, expectedCount := range []int{5, 3} {
 		result := c.submit(c.signRequest(0, c.newRequest(0), listFirstWorkers(0, 1, 2, 3, 4, 5, 6)...))
 		require.Len(t, findOnly[*record.Assignment](t, result.Records).Replicas, expectedCount)
@@ -158,7 +158,7 @@ func TestExtraReplicasNeedSpareSlots(t *testing.T) {
 }
 
 func TestRefusalWithoutThreeOwners(t *testing.T) {
-	c := newCluster(t, 2, 4, 7)
+	c := newCluster(t, 2, 4)
 	skip := c.submit(c.signRequest(0, c.newRequest(0))).Skips[0]
 	require.Equal(t, scheduler.SkipRefused, skip.Reason)
 	require.Positive(t, skip.RetryAfterMs)
@@ -166,7 +166,7 @@ func TestRefusalWithoutThreeOwners(t *testing.T) {
 }
 
 func TestJunkExhaustsOnlyItsAuthorsRequestBudget(t *testing.T) {
-	c := newCluster(t, 14, 4, 7)
+	c := newCluster(t, 14, 4)
 	digest := c.startJob()
 	valid := c.signRequest(1, c.newRequest(1))
 	// A request that was signed for another entry seat spoils the whole payload.
@@ -189,7 +189,7 @@ func TestJunkExhaustsOnlyItsAuthorsRequestBudget(t *testing.T) {
 }
 
 func TestEntrySeatRefusesTheOwnerThatDrainsItsBudget(t *testing.T) {
-	c := newCluster(t, 14, 4, 7)
+	c := newCluster(t, 14, 4)
 	gap := c.newRequest(5)
 	gap.JobID.Sequence = 9
 	entries := &payload.Payload{Submissions: make([]payload.Submission, payload.MaxSubmissions)}
@@ -208,7 +208,7 @@ func TestEntrySeatRefusesTheOwnerThatDrainsItsBudget(t *testing.T) {
 }
 
 func TestLogTakesTheBatchThatTheEntrySeatAdmitted(t *testing.T) {
-	c := newCluster(t, 7, 4, 7)
+	c := newCluster(t, 7, 4)
 	request, pending := c.newRequest(0), new(scheduler.Pending)
 	request.CostMs = 1000
 	work := scheduler.MeasureWork(c.Manifest, &request)

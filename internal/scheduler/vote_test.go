@@ -13,7 +13,7 @@ import (
 )
 
 func TestThirdMatchingVoteCertifies(t *testing.T) {
-	c := newCluster(t, 14, 4, 7)
+	c := newCluster(t, 14, 4)
 	digest := c.startJob()
 	require.True(t, c.scheduler.ListTasks(record.WorkerID{Owner: 1})[0].Runs)
 	firstHeight := c.height
@@ -38,7 +38,7 @@ func TestThirdMatchingVoteCertifies(t *testing.T) {
 }
 
 func TestMismatchFillsToFiveAndYieldsEvidence(t *testing.T) {
-	c := newCluster(t, 14, 4, 7)
+	c := newCluster(t, 14, 4)
 	digest := c.startJob()
 	forgedHeight := c.height
 	batches := []*record.VoteBatch{findOnly[*record.VoteBatch](t, c.vote(1, digest, forgedOutput).Records)}
@@ -78,7 +78,7 @@ func TestMismatchFillsToFiveAndYieldsEvidence(t *testing.T) {
 }
 
 func TestShadowIsJudgedAfterTheOutcome(t *testing.T) {
-	c := newCluster(t, 14, 4, 7)
+	c := newCluster(t, 14, 4)
 	digest := c.startJob()
 	c.vote(1, digest, forgedOutput)
 	added := findOnly[*record.Extension](t, c.vote(0, digest, correctOutput).Records).Replicas[0]
@@ -127,7 +127,7 @@ func TestExtensionReasons(t *testing.T) {
 			return c.advanceClock(20)
 		},
 	} {
-		c := newCluster(t, 14, 4, 7)
+		c := newCluster(t, 14, 4)
 		extension := findOnly[*record.Extension](t, trigger(c, c.startJob()))
 		require.Equal(t, expected, extension.Reason)
 		require.Len(t, extension.Replicas, 1)
@@ -136,14 +136,14 @@ func TestExtensionReasons(t *testing.T) {
 }
 
 func TestOwnerIsAskedAgainWhenNoOtherIsLeft(t *testing.T) {
-	c := newCluster(t, 3, 4, 7)
+	c := newCluster(t, 3, 4)
 	digest := c.startJob()
 	require.Empty(t, c.apply(2, payload.Payload{Declines: []payload.Decline{{RequestDigest: digest, Worker: record.WorkerID{Owner: 2}}}}).Records)
 	require.Equal(t, listFirstWorkers(2), listWorkers(findOnly[*record.Extension](t, c.advanceClock(100)).Replicas))
 }
 
 func TestHoldDelaysTheHedge(t *testing.T) {
-	c := newCluster(t, 14, 4, 7)
+	c := newCluster(t, 14, 4)
 	digest := c.startJob()
 	c.apply(0, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, DurationMs: 2000}}})
 	require.Empty(t, c.advanceClock(1500))
@@ -155,7 +155,7 @@ func TestHoldDelaysTheHedge(t *testing.T) {
 }
 
 func TestOnlyTheDeviceOwnerReportsOnTheInput(t *testing.T) {
-	c := newCluster(t, 14, 4, 7)
+	c := newCluster(t, 14, 4)
 	digest := c.startJob()
 	requireRunCountAfterHold := func(author record.Owner, durationMs uint16, expected int) {
 		t.Helper()
@@ -172,7 +172,7 @@ func TestOnlyTheDeviceOwnerReportsOnTheInput(t *testing.T) {
 }
 
 func TestVoteEndsTheWaitForAnInput(t *testing.T) {
-	c := newCluster(t, 14, 4, 7)
+	c := newCluster(t, 14, 4)
 	digest := c.startJob()
 	c.apply(0, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, DurationMs: payload.MaxHoldMs}}})
 	require.Empty(t, c.advanceClock(1000))
@@ -182,7 +182,7 @@ func TestVoteEndsTheWaitForAnInput(t *testing.T) {
 
 func TestLateReplicaIsExcusedOnce(t *testing.T) {
 	for author, isExcused := range map[record.Owner]bool{0: true, 2: false} {
-		c := newCluster(t, 14, 4, 7)
+		c := newCluster(t, 14, 4)
 		digest := c.startJob()
 		excuse := payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, Cause: payload.HoldLateReplica, Replica: 2}}}
 		c.vote(0, digest, correctOutput)
@@ -199,7 +199,7 @@ func TestLateReplicaIsExcusedOnce(t *testing.T) {
 
 // Faulty owner 2 reports a hold and withholds its vote. Two honest votes show that the input arrived in time.
 func TestFaultyReplicaHoldDoesNotMakeTheHedgeABackgroundRun(t *testing.T) {
-	c := newCluster(t, 28, 8, 7)
+	c := newCluster(t, 28, 8)
 	digest := c.startJob()
 	c.vote(0, digest, correctOutput)
 	c.vote(1, digest, correctOutput)
@@ -209,7 +209,7 @@ func TestFaultyReplicaHoldDoesNotMakeTheHedgeABackgroundRun(t *testing.T) {
 }
 
 func TestLongUploadGetsNoFurtherReplicas(t *testing.T) {
-	c := newCluster(t, 14, 4, 7)
+	c := newCluster(t, 14, 4)
 	digest := c.startJob()
 	for range 16 {
 		c.apply(0, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, DurationMs: 2000}}})
@@ -219,7 +219,7 @@ func TestLongUploadGetsNoFurtherReplicas(t *testing.T) {
 }
 
 func TestCommitGapCountsAgainstNobody(t *testing.T) {
-	c := newCluster(t, 14, 4, 7)
+	c := newCluster(t, 14, 4)
 	digest := c.startJob()
 	c.vote(0, digest, correctOutput)
 	require.Empty(t, c.applyBlocks(1900).Records)
@@ -236,7 +236,7 @@ func TestDeadlineLabelsTheFailure(t *testing.T) {
 		record.StatusDeadlineExceeded: {correctOutput, correctOutput},
 		record.StatusNoAgreement:      {correctOutput, forgedOutput},
 	} {
-		c := newCluster(t, 14, 4, 7)
+		c := newCluster(t, 14, 4)
 		digest, assignedMs := c.startJob(), c.clockMs
 		for owner, output := range outputs {
 			c.vote(record.Owner(owner), digest, output)
@@ -266,7 +266,7 @@ func TestHoldCausesLabelAFailureWithoutVotes(t *testing.T) {
 		"two owners lack the kernel": {payload.HoldLacksKernel, []record.Owner{1, 2, 2}, record.StatusDeadlineExceeded},
 		"no worker has the kernel":   {payload.HoldLacksKernel, []record.Owner{0, 1, 2}, record.StatusInvalidRequest},
 	} {
-		c := newCluster(t, 14, 4, 7)
+		c := newCluster(t, 14, 4)
 		digest := c.startJob()
 		for _, author := range test.authors {
 			c.apply(author, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, Cause: test.cause}}})
@@ -276,7 +276,7 @@ func TestHoldCausesLabelAFailureWithoutVotes(t *testing.T) {
 }
 
 func TestVotesApplyBeforeTheDeadline(t *testing.T) {
-	c := newCluster(t, 14, 4, 7)
+	c := newCluster(t, 14, 4)
 	digest := c.startJob()
 	c.vote(0, digest, correctOutput)
 	c.vote(1, digest, correctOutput)

@@ -120,7 +120,7 @@ func runSlowFleet(t *testing.T, observe observer) {
 func runRandomEntries(t *testing.T, observe observer) {
 	script := make([]byte, 60_000)
 	_, _ = rand.NewChaCha8([32]byte{1}).Read(script) // Never fails.
-	c := newCluster(t, 14, 2, 7, observe)
+	c := newCluster(t, 14, 2, observe)
 	runScript(c, script)
 	stats := c.scheduler.GetStats()
 	require.NotContains(t, stats.Outcomes[1:record.StatusKernelUnavailable], uint64(0))
@@ -128,7 +128,7 @@ func runRandomEntries(t *testing.T, observe observer) {
 }
 
 func runInvalidEntries(t *testing.T, observe observer) {
-	c := newCluster(t, 14, 2, 7, observe)
+	c := newCluster(t, 14, 2, observe)
 	unknown, unchained, unsigned := c.newRequest(0), c.newRequest(0), c.signRequest(1, c.newRequest(0))
 	unknown.JobID.Device.Name, unchained.PreviousDigest = "unknown", record.Digest{1}
 	c.submit(c.signRequest(0, unknown), c.signRequest(0, unchained))
@@ -167,7 +167,7 @@ func runInvalidEntries(t *testing.T, observe observer) {
 
 // runDeclines has every worker decline one job until its deadline, as if none had its kernel.
 func runDeclines(t *testing.T, observe observer) {
-	c := newCluster(t, 42, 2, 7, observe)
+	c := newCluster(t, 42, 2, observe)
 	digest := c.startJob()
 	for step := 0; c.scheduler.GetOpenJobCount() > 0; step++ {
 		state, _ := c.scheduler.FindJob(digest)
@@ -188,7 +188,7 @@ func runDeclines(t *testing.T, observe observer) {
 
 // runDeadlines has every worker slow down while jobs lack their inputs or some of their votes.
 func runDeadlines(t *testing.T, observe observer) {
-	c := newCluster(t, 7, 40, 7, observe)
+	c := newCluster(t, 7, 40, observe)
 	var digests []record.Digest
 	for range 3 {
 		digests = append(digests, c.startJob())

@@ -24,10 +24,10 @@ const (
 	// forgeryScoreMs takes minutes to decay.
 	forgeryScoreMs = 10_000_000
 
-	// An owner has a penalty once its score exceeds twice the median by ToleratedScoreMs, and is suspect once it
-	// does so by SuspectScoreMs.
+	// ToleratedScoreMs is the excess of a score over twice the median beyond which its owner has a penalty.
 	ToleratedScoreMs = 2
-	SuspectScoreMs   = 500
+	// SuspectScoreMs is the excess beyond which it is suspect.
+	SuspectScoreMs = 500
 
 	// The average spans as many runs as the row has jobs in windowMs, which an owner gets in about twice that time. So
 	// one stall of an honest seat weighs the same at any job rate.

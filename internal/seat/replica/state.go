@@ -60,12 +60,11 @@ func (s *State) GetPrincipalKey(principal record.Principal) (key record.PublicKe
 	return key, known
 }
 
-// apply and replace run on one goroutine, which therefore reads without the lock. The step's
-// entry still needs Executor.CompleteCheckpoint.
 // Applier advances the replicated state by one commit.
 type Applier func(*consensus.Commit) executor.Step
 
-// Apply is an Applier.
+// Apply and replace run on one goroutine, which therefore reads without the lock. The step's
+// entry still needs Executor.CompleteCheckpoint.
 func (s *State) Apply(commit *consensus.Commit) executor.Step {
 	s.mutex.Lock()
 	step := s.executor.UpdateState(commit)
