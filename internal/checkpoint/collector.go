@@ -7,6 +7,8 @@
 //   - A liar may show its signature to one device alone, so a seat asks until it has a quorum for
 //     every height, whatever it has heard of later heights. It skips a height only with a snapshot, or
 //     if an honest seat has that height in its archive.
+//   - A seat signs an epoch's last checkpoint only once all earlier ones are final and durable in its ledger.
+//     So when that checkpoint is final, no key of the epoch is needed again.
 package checkpoint
 
 import (
@@ -51,6 +53,8 @@ type Output struct {
 	// Final holds entries with their signatures, in order of height.
 	Final    []*record.LedgerEntry
 	Evidence []*record.Evidence
+	// SyncLedger asks the caller to make every final entry durable, and then to call SignLastCheckpoint.
+	SyncLedger bool
 	// Err reports that a quorum signed another checkpoint than this seat computed. The seat must stop.
 	Err error
 }
@@ -69,6 +73,11 @@ type Collector struct {
 	tallies map[uint64]*tally
 	// base is the checkpoint of the snapshot that the seat continued from. It may be nil.
 	base *record.SignedCheckpoint
+	// lastHeight is that of the entry that ends the epoch, or 0. isSyncRequested is whether Output.SyncLedger was set for it.
+	lastHeight      uint64
+	isSyncRequested bool
+	// provenLast is the value of AddLastCheckpoint, or nil.
+	provenLast *record.SignedCheckpoint
 	// signedHeight is the value of SetSignedHeight.
 	signedHeight uint64
 	// prunedHeights holds each peer's last Message.PrunedHeight.
@@ -156,6 +165,11 @@ func (c *Collector) Add(now time.Duration, entry *record.LedgerEntry) {
 	c.computedHeight = height
 	current := c.getTally(height)
 	current.entry, current.addedAt = entry, now
+	if entry.EndsEpoch() {
+		if c.lastHeight = height; c.provenLast != nil {
+			c.addSignatures(c.provenLast)
+		}
+	}
 	if c.signing {
 		c.signPending(current)
 	}
@@ -174,7 +188,28 @@ func (c *Collector) signCheckpoint(checkpoint record.Checkpoint) record.SignedCh
 	return record.SignedCheckpoint{Checkpoint: checkpoint, Signatures: []record.SeatSignature{{Seat: c.self, Signature: signature}}}
 }
 
+// SignLastCheckpoint answers Output.SyncLedger.
+func (c *Collector) SignLastCheckpoint() {
+	if current := c.tallies[c.lastHeight]; current != nil {
+		c.broadcastSignature(current)
+		c.finalizeEntries()
+	}
+}
+
+// AddLastCheckpoint takes the checkpoint of a verified proof of the next epoch, however far ahead it is.
+func (c *Collector) AddLastCheckpoint(signed *record.SignedCheckpoint) {
+	c.provenLast = signed
+	c.addSignatures(signed)
+	c.finalizeEntries()
+}
+
 func (c *Collector) signPending(current *tally) {
+	if !current.entry.EndsEpoch() {
+		c.broadcastSignature(current)
+	}
+}
+
+func (c *Collector) broadcastSignature(current *tally) {
 	signed := c.signCheckpoint(current.entry.Checkpoint)
 	current.signed[c.self] = &signed
 	c.output.Broadcasts = append(c.output.Broadcasts, &Message{Signed: []record.SignedCheckpoint{signed}})
@@ -186,6 +221,9 @@ func (c *Collector) finalizeEntries() {
 		current := c.tallies[c.finalHeight+1]
 		signed, found := current.findQuorum()
 		if !found {
+			if c.signing && c.lastHeight == c.finalHeight+1 && !c.isSyncRequested {
+				c.isSyncRequested, c.output.SyncLedger = true, true
+			}
 			return
 		}
 		if computed := &current.entry.Checkpoint; signed.Checkpoint != *computed {
@@ -225,7 +263,7 @@ func (c *Collector) Receive(now time.Duration, peer record.Owner, message *Messa
 // addSignatures stores the signatures that are of use, and reports false for an invalid one.
 func (c *Collector) addSignatures(signed *record.SignedCheckpoint) bool {
 	checkpoint := &signed.Checkpoint
-	if checkpoint.Epoch != 0 || checkpoint.Height <= c.finalHeight || checkpoint.Height > c.finalHeight+MaxPendingHeights {
+	if checkpoint.Epoch != c.manifest.Epoch || checkpoint.Height <= c.finalHeight || checkpoint.Height > c.finalHeight+MaxPendingHeights {
 		return true
 	}
 	current := c.getTally(checkpoint.Height)

@@ -76,7 +76,7 @@ func (c *Collector) signAncestors(peer record.Owner, request *Message) bool {
 			return false
 		}
 		expectedDigest = ancestor.PreviousDigest
-		if ancestor.Height > c.signedHeight && ancestor.Height <= c.base.Checkpoint.Height {
+		if ancestor.Epoch == c.manifest.Epoch && ancestor.Height > c.signedHeight && ancestor.Height <= c.base.Checkpoint.Height {
 			signed = append(signed, c.signCheckpoint(ancestor))
 		}
 	}

@@ -44,6 +44,9 @@ func newAuditSubcommand(name, short string, run func(context.Context, *console, 
 		if _, err := os.Stat(source.Directory); err != nil {
 			source.Directory = arguments[0]
 		}
+		if err := source.LoadEpochs(); err != nil {
+			return err
+		}
 		if !start.value.IsZero() || !end.value.IsZero() {
 			if source.Heights, err = audit.FindHeights(ctx, source, start.value, end.value); err != nil {
 				return err

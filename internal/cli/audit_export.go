@@ -37,7 +37,7 @@ func exportEvidence(ctx context.Context, out *console, source audit.Source, outp
 		if indexAtHeight++; height != previousHeight {
 			indexAtHeight, previousHeight = 0, height
 		}
-		name := fmt.Sprintf("%012d-%d-%s-%s.json", height, indexAtHeight, source.Manifest.Owners[evidence.Accused].Name, evidence.Kind)
+		name := fmt.Sprintf("%012d-%d-%s-%s.json", height, indexAtHeight, source.Manifest.FindEpoch(evidence.GetEpoch()).Owners[evidence.Accused].Name, evidence.Kind)
 		path := filepath.Join(outputDirectory, name)
 		if err := writeOutputFile(path, content); err != nil {
 			return err
@@ -59,7 +59,7 @@ func newAuditCertificatesCommand() *cobra.Command {
 				return newUsageError("--job-id or --reference is required")
 			}
 			if jobID != "" {
-				if filter.JobID, err = source.Manifest.ParseJobID(jobID); err != nil {
+				if filter.JobID, err = source.Manifest.ParseJobIDInAnyEpoch(jobID); err != nil {
 					return wrapFlagError("job-id", err)
 				}
 			}
@@ -78,7 +78,7 @@ func exportCertificates(ctx context.Context, out *console, source audit.Source, 
 	fileCount := 0
 	err := audit.ExportCertificates(ctx, source, filter, func(proof *record.Certificate) error {
 		// No name has a plus sign, so different IDs give different files.
-		path := filepath.Join(outputDirectory, strings.ReplaceAll(source.Manifest.FormatJobID(proof.Request.JobID), "/", "+")+".json")
+		path := filepath.Join(outputDirectory, strings.ReplaceAll(source.Manifest.FindEpoch(proof.GetEpoch()).FormatJobID(proof.Request.JobID), "/", "+")+".json")
 		if err := writeCertificate(path, source.Manifest, proof); err != nil {
 			return err
 		}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 )
@@ -20,7 +19,7 @@ func newArchiveCommand(name, short, verb string, run func(context.Context, *oper
 	var configPath, directory string
 	var asJSON bool
 	command := newCommand(name+" --config FILE --directory DIR", short, cobra.NoArgs, func(ctx context.Context, out *console, _ []string) error {
-		seatConfig, err := config.LoadSeat(configPath)
+		seatConfig, err := loadSeatConfig(ctx, configPath)
 		if err != nil {
 			return err
 		}

@@ -19,8 +19,9 @@ import (
 )
 
 func newManifestCommand() *cobra.Command {
-	return newGroup("manifest", "Assemble, sign and verify a consortium's manifest",
-		newManifestAssembleCommand(), newManifestSignCommand(), newManifestMergeCommand(), newManifestVerifyCommand())
+	return newGroup("manifest", "Assemble, sign, verify and amend a consortium's manifest",
+		newManifestAssembleCommand(), newManifestSignCommand(), newManifestMergeCommand(), newManifestVerifyCommand(),
+		newManifestAmendCommand(), newManifestShowCommand(), newManifestSubmitCommand())
 }
 
 func newManifestAssembleCommand() *cobra.Command {
@@ -74,13 +75,18 @@ func writeManifest(out *console, path string, m *manifest.Manifest) error {
 }
 
 func newManifestSignCommand() *cobra.Command {
-	var manifestPath, directory, rootKeyPath string
-	command := newCommand("sign --manifest FILE --directory DIR", "Check an owner's entry in the manifest and add its approval", cobra.NoArgs,
+	var manifestPath, draftPath, directory, rootKeyPath string
+	command := newCommand("sign --manifest FILE --directory DIR [--amendment FILE]", "Check an owner's entry in the manifest or an amendment, and add its approval", cobra.NoArgs,
 		func(_ context.Context, out *console, _ []string) error {
-			return signManifest(out, manifestPath, filepath.Join(directory, ownerFileName), cmp.Or(rootKeyPath, filepath.Join(directory, provision.RootKeyFileName)))
+			rootKeyPath = cmp.Or(rootKeyPath, filepath.Join(directory, provision.RootKeyFileName))
+			if draftPath != "" {
+				return signAmendment(out, manifestPath, draftPath, directory, rootKeyPath)
+			}
+			return signManifest(out, manifestPath, filepath.Join(directory, ownerFileName), rootKeyPath)
 		})
 	addManifestFlag(command, &manifestPath)
 	addRequiredFlag(command, &directory, "directory", "the `DIR` that \"owner init\" created")
+	command.Flags().StringVar(&draftPath, "amendment", "", "sign this amendment `FILE` instead of the manifest")
 	command.Flags().StringVar(&rootKeyPath, "root-key", "", "the root key `FILE` (default DIR/root.key)")
 	return command
 }
@@ -166,8 +172,8 @@ func printManifest(out *console, m *manifest.Manifest) {
 	out.printf("consortium %s, ID %s", m.Name, m.ID())
 	out.printf("rules_version %d, gc_depth_rounds %d, leaders_per_round %d, snapshot_interval_ms %d\n", m.RulesVersion, m.GCDepthRounds, m.LeadersPerRound, m.SnapshotIntervalMs)
 	owners := table{{"OWNER", "SEAT", "SLOTS", "SHARE", "MAX DEVICES", "MAX WORKERS", "WORKER NETWORKS", "APPROVED"}}
-	for _, owner := range m.Owners {
-		owners.addRow(owner.Name, owner.SeatAddress, owner.ContractedSlots, owner.GetShare(), owner.MaxDevices, owner.MaxWorkers, owner.WorkerNetworks, owner.Approval != record.Signature{})
+	for seat, owner := range m.Owners {
+		owners.addRow(owner.Name, owner.SeatAddress, owner.ContractedSlots, owner.GetShare(), owner.MaxDevices, owner.MaxWorkers, owner.WorkerNetworks, m.IsApprovedBy(record.Owner(seat)))
 	}
 	out.printTable(owners)
 	out.printf("")

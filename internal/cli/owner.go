@@ -16,13 +16,13 @@ import (
 
 // File names in an owner's directory.
 const (
-	ownerFileName    = "owner.toml"
+	ownerFileName    = provision.OwnerFileName
 	seatFileName     = "seat.toml"
 	manifestFileName = "consortium.toml"
 )
 
 func newOwnerCommand() *cobra.Command {
-	return newGroup("owner", "Create an owner's keys", newOwnerInitCommand())
+	return newGroup("owner", "Create and rotate an owner's keys", newOwnerInitCommand(), newOwnerRotateCommand())
 }
 
 type ownerInitOptions struct {
@@ -30,6 +30,7 @@ type ownerInitOptions struct {
 	owner           manifest.Owner
 	workerNetworks  []string
 	operatorAddress string
+	replacedName    string
 }
 
 func newOwnerInitCommand() *cobra.Command {
@@ -46,6 +47,7 @@ func newOwnerInitCommand() *cobra.Command {
 	flags.Uint32Var(&o.owner.MaxDevices, "max-devices", provision.DefaultMaxDevices, "cap on device and reader names, revoked ones included")
 	flags.Uint16Var(&o.owner.MaxWorkers, "max-workers", provision.DefaultMaxWorkers, "cap on worker names, revoked ones included")
 	flags.StringVar(&o.operatorAddress, "operator-address", config.DefaultOperatorAddress, "the `HOST:PORT` of the operator endpoint")
+	flags.StringVar(&o.replacedName, "replaces", "", "the `OWNER` of a running consortium whose seat this one takes")
 	markRequired(command, "worker-network")
 	markRequired(command, "slots")
 	return command
@@ -80,11 +82,11 @@ func (o *ownerInitOptions) run(_ context.Context, out *console, _ []string) erro
 		return err
 	}
 	seatFile := provision.NewSeatFile(manifestFileName, o.owner.Name)
-	seatFile.OperatorAddress = o.operatorAddress
+	seatFile.OperatorAddress, seatFile.Replaces = o.operatorAddress, o.replacedName
 	if err := errors.Join(seatFile.Write(seatPath), config.WriteOwner(ownerPath, o.owner)); err != nil {
 		return err
 	}
 	out.printf("created owner %s in %s", o.owner.Name, o.directory)
-	out.printf("Send only %s to whoever runs \"tallyport manifest assemble\".", ownerPath)
+	out.printf("Send only %s to whoever runs \"tallyport manifest assemble\" or \"tallyport manifest amend\".", ownerPath)
 	return nil
 }

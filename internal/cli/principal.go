@@ -51,10 +51,14 @@ func (o *initOptions) registerFlags(command *cobra.Command, role record.Role) {
 	addRequiredFlag(command, &o.name, "name", fmt.Sprintf("the %s's `NAME`, unique within its owner", role))
 }
 
-func (o *initOptions) load(role record.Role) (*manifest.Manifest, record.Principal, error) {
+func (o *initOptions) load(ctx context.Context, role record.Role) (*manifest.Manifest, record.Principal, error) {
 	m, err := config.LoadManifest(o.manifestPath)
 	if err != nil {
 		return nil, record.Principal{}, err
+	}
+	if _, err := parseOwner(m, o.ownerName); err != nil {
+		pollSeats(ctx, m) // The owner may have joined by an amendment.
+		m = m.GetLatest()
 	}
 	owner, err := parseOwner(m, o.ownerName)
 	return m, record.Principal{Owner: owner, Role: role, Name: o.name}, errors.Join(err, wrapFlagError("name", record.ValidateName(o.name)))
@@ -69,8 +73,8 @@ func printNewKey(out *console, principal record.Principal, key record.PublicKey)
 func newCredentialInitCommand(role record.Role) *cobra.Command {
 	var o initOptions
 	command := newCommand("init --directory DIR --manifest FILE --owner OWNER --name NAME", fmt.Sprintf("Create a %s's key and print the public key", role), cobra.NoArgs,
-		func(_ context.Context, out *console, _ []string) error {
-			m, principal, err := o.load(role)
+		func(ctx context.Context, out *console, _ []string) error {
+			m, principal, err := o.load(ctx, role)
 			if err != nil {
 				return err
 			}
@@ -128,7 +132,7 @@ func (o *enrollOptions) run(ctx context.Context, out *console, _ []string) (err 
 	if o.request.Entries, err = o.readEntries(out); err != nil {
 		return err
 	}
-	seatConfig, err := config.LoadSeat(o.configPath)
+	seatConfig, err := loadSeatConfig(ctx, o.configPath)
 	if err != nil {
 		return err
 	}
@@ -150,7 +154,7 @@ func (o *enrollOptions) run(ctx context.Context, out *console, _ []string) (err 
 	if o.request.Revoke {
 		verb = "revoked"
 	}
-	out.printf("%ss of %s: %d %s, %d unchanged", o.request.Role, seatConfig.Manifest.Owners[seatConfig.Owner].Name, response.Changed, verb, response.Unchanged)
+	out.printf("%ss of %s: %d %s, %d unchanged", o.request.Role, seatConfig.OwnerName, response.Changed, verb, response.Unchanged)
 	return nil
 }
 

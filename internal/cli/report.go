@@ -82,6 +82,7 @@ func newRequestReport(m *manifest.Manifest, request *record.Request) *jobReport 
 // newAckReport describes a job that is in the log, without its outcome.
 func newAckReport(m *manifest.Manifest, ack *record.Ack) *jobReport {
 	assignment, checkpoint := ack.Record, &ack.Checkpoint.Checkpoint
+	m = m.FindEpoch(checkpoint.Epoch)
 	report := newRequestReport(m, &assignment.Request)
 	report.Assignment = &assignmentReport{checkpoint.Height, formatWallTime(checkpoint.WallTimeMs), m.Owners[assignment.EntrySeat].Name, []string{}}
 	for _, replica := range assignment.Replicas {
@@ -103,7 +104,7 @@ func (r *jobReport) setOutcome(m *manifest.Manifest, proof *record.Certificate) 
 		r.Output, _ = json.Marshal(outcome.Output) // Bytes always encode, as a base64 string.
 	}
 	for _, vote := range outcome.Votes {
-		r.Owners = append(r.Owners, m.Owners[vote.Worker.Owner].Name)
+		r.Owners = append(r.Owners, m.FindEpoch(checkpoint.Epoch).Owners[vote.Worker.Owner].Name)
 	}
 }
 

@@ -36,20 +36,21 @@ that forgets what it signed counts as a liar. After the first start, use "tallyp
 It runs the seat until the seat has signed again and its ledger has no gap, and then exits. The seat
 no longer trusts its disk, so it needs answers from 5 running seats. If the seat is already running,
 the command only prints its progress.`
-	return newGroup("seat", "Initialize, run and recover a seat", initCommand, newSeatSubcommand("run", "Run a seat", runSeat), recoverCommand)
+	return newGroup("seat", "Initialize, run, recover and upgrade a seat", initCommand, newSeatSubcommand("run", "Run a seat", runSeat), recoverCommand,
+		newSeatSubcommand("stage", "Rehearse an upgrade to this binary, and make the seat switch to it when an amendment says so", stageBinary))
 }
 
 func newSeatSubcommand(name, short string, run func(context.Context, *console, *config.Seat) error) *cobra.Command {
 	var configPath string
 	command := newCommand(name+" --config FILE", short, cobra.NoArgs, func(ctx context.Context, out *console, _ []string) error {
-		seatConfig, err := config.LoadSeat(configPath)
+		seatConfig, err := loadSeatConfig(ctx, configPath)
 		if err != nil {
 			return err
 		}
-		if err := requireApprovals(seatConfig.Manifest); err != nil {
+		if err := requireApprovals(seatConfig.Manifest.FindEpoch(0)); err != nil {
 			return err
 		}
-		return run(ctx, out, seatConfig)
+		return executeStagedBinary(run(ctx, out, seatConfig))
 	})
 	addSeatConfigFlag(command, &configPath)
 	return command
@@ -64,6 +65,9 @@ func runSeat(ctx context.Context, out *console, seatConfig *config.Seat) error {
 }
 
 func initSeat(ctx context.Context, out *console, seatConfig *config.Seat) error {
+	if _, err := seatConfig.Manifest.FindOwnerInAnyEpoch(seatConfig.OwnerName); err != nil {
+		return initJoiningSeat(ctx, out, seatConfig)
+	}
 	liveSeats := listLiveSeats(ctx, seatConfig.Manifest)
 	if len(liveSeats) > 0 {
 		return fmt.Errorf("the log is already live, according to the seats of %s; join it with \"tallyport seat recover\"", strings.Join(liveSeats, ", "))
@@ -95,7 +99,7 @@ func listLiveSeats(ctx context.Context, m *manifest.Manifest) (names []string) {
 	group.Wait()
 	for owner, isLive := range live {
 		if isLive {
-			names = append(names, m.Owners[owner].Name)
+			names = append(names, m.GetLatest().Owners[owner].Name)
 		}
 	}
 	return names
@@ -105,7 +109,7 @@ func getSeatStatus(ctx context.Context, seatConfig *config.Seat) (operator.Statu
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	status, err := newOperatorClient(seatConfig).GetStatus(ctx)
-	if expected := seatConfig.Manifest.Owners[seatConfig.Owner].Name; err == nil && status.Owner != expected {
+	if expected := seatConfig.OwnerName; err == nil && status.Owner != expected {
 		err = fmt.Errorf("operator_address belongs to the seat of %s, expected %s", status.Owner, expected)
 	}
 	return status, err

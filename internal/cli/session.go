@@ -31,7 +31,7 @@ func (f *credentialFlags) load() (*manifest.Manifest, client.Identity, error) {
 		return nil, client.Identity{}, err
 	}
 	identity, err := client.LoadIdentity(f.directory, m)
-	return m, identity, err
+	return m.GetLatest(), identity, err
 }
 
 // session is a client with a credential.

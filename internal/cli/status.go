@@ -61,7 +61,7 @@ func printStatus(out *console, status *client.Status) {
 	}
 	out.printf("%d of %d seats answered; the log needs %d", reachableCount, record.OwnerCount, record.Quorum)
 	if len(rulesVersions) > 1 {
-		out.printf("the seats have different rules versions, and refuse each other; see the upgrade steps in docs/operations.md")
+		out.printf("the seats have different rules versions, and refuse each other; see the upgrade steps in docs/upgrades.md")
 	}
 	out.printf("height %d, round %d, %d open jobs, as the seat of %s reports without proof\n", status.Height, status.Round, status.OpenJobs, status.Seat)
 	out.printTable(rows)

@@ -85,7 +85,8 @@ func (o *submitOptions) run(ctx context.Context, out *console, arguments []strin
 		if err := o.checkOutputPath(o.outputPath, arguments[0]); err != nil {
 			return err
 		}
-		if o.job.Input, err = out.readInputFile(arguments[0], getMaxInputBytes(s.manifest)); err != nil {
+		s.FetchKernel(ctx, o.job)
+		if o.job.Input, err = out.readInputFile(arguments[0], getMaxInputBytes(s.GetManifest())); err != nil {
 			return fmt.Errorf("read the input: %w", err)
 		}
 		return nil

@@ -57,6 +57,7 @@ func (o *verifyOptions) run(_ context.Context, out *console, arguments []string)
 	if err != nil {
 		return err
 	}
+	m = m.FindEpoch(proof.GetEpoch())
 	if err := o.verifyInput(out, m, &proof.Request); err != nil {
 		return err
 	}

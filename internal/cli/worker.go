@@ -28,7 +28,7 @@ func newWorkerRunCommand() *cobra.Command {
 	var configPath string
 	command := newCommand("run --config FILE", "Run a worker; SIGTERM drains it", cobra.NoArgs,
 		func(ctx context.Context, out *console, _ []string) error {
-			workerConfig, err := config.LoadWorker(configPath)
+			workerConfig, err := loadAmendedConfig(ctx, configPath, config.Loader.LoadWorker)
 			if err != nil {
 				return err
 			}
@@ -47,7 +47,7 @@ func newWorkerInitCommand() *cobra.Command {
 	var file config.WorkerFile
 	command := newCommand("init --directory DIR --manifest FILE --owner OWNER --name NAME --address IP:PORT",
 		"Create a worker's key and configuration, and print the public key", cobra.NoArgs,
-		func(_ context.Context, out *console, _ []string) error { return initWorker(out, &o, file) })
+		func(ctx context.Context, out *console, _ []string) error { return initWorker(ctx, out, &o, file) })
 	o.registerFlags(command, record.RoleWorker)
 	addRequiredFlag(command, &file.AdvertisedAddress, "address", "the `IP:PORT` at which devices and other workers reach the worker")
 	command.Flags().Uint32Var(&file.Slots, "slots", 0, "jobs that run at once (default: the number of cores)")
@@ -66,12 +66,15 @@ func copyManifest(path string, m *manifest.Manifest) error {
 	return config.WriteManifest(path, m)
 }
 
-func initWorker(out *console, o *initOptions, file config.WorkerFile) error {
-	m, principal, err := o.load(record.RoleWorker)
+func initWorker(ctx context.Context, out *console, o *initOptions, file config.WorkerFile) error {
+	m, principal, err := o.load(ctx, record.RoleWorker)
 	if err != nil {
 		return err
 	}
-	owner, configPath := &m.Owners[principal.Owner], filepath.Join(o.directory, workerFileName)
+	if m.Owners[principal.Owner].ValidateWorkerAddress(file.AdvertisedAddress) != nil {
+		pollSeats(ctx, m) // An amendment may have added the network.
+	}
+	owner, configPath := &m.GetLatest().Owners[principal.Owner], filepath.Join(o.directory, workerFileName)
 	if err := errors.Join(wrapFlagError("address", owner.ValidateWorkerAddress(file.AdvertisedAddress)), requireAbsent(configPath)); err != nil {
 		return err
 	}

@@ -66,11 +66,17 @@ func Validate(value Value) error {
 
 // Decode fills the zero value from the whole of data. Decoded byte strings alias data.
 func Decode(data []byte, value Value) error {
-	final := run(Codec{input: data, decoding: true}, value)
-	if final.err == nil && !final.input.Empty() {
-		return fmt.Errorf("%d trailing bytes", len(final.input))
+	rest, err := DecodePrefix(data, value)
+	if len(rest) > 0 {
+		return fmt.Errorf("%d trailing bytes", len(rest))
 	}
-	return final.err
+	return err
+}
+
+// DecodePrefix is Decode for a value that further bytes may follow. It returns those, or none after an error.
+func DecodePrefix(data []byte, value Value) (rest []byte, err error) {
+	final := run(Codec{input: data, decoding: true}, value)
+	return final.input, final.err
 }
 
 // Decoding reports whether this pass fills the value.

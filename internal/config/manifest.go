@@ -10,7 +10,12 @@ import (
 )
 
 type manifestFile struct {
-	FormatVersion      int           `toml:"format_version"`
+	FormatVersion int `toml:"format_version"`
+	definitionFile
+}
+
+// definitionFile holds the keys that a manifest and an amendment share.
+type definitionFile struct {
 	Name               string        `toml:"name"`
 	RulesVersion       uint16        `toml:"rules_version"`
 	GCDepthRounds      uint32        `toml:"gc_depth_rounds"`
@@ -65,9 +70,25 @@ func ParseManifest(fileName string, content []byte) (*manifest.Manifest, error) 
 	if err != nil {
 		return nil, err
 	}
+	definition := file.convertDefinition(d)
+	if expected := definition.GetLayoutVersion(); file.FormatVersion != expected {
+		d.checkKey("format_version", fmt.Errorf("expected %d, got %d", expected, file.FormatVersion))
+	}
+	if err := d.getError(); err != nil {
+		return nil, err
+	}
+	m, err := manifest.New(definition)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", fileName, err)
+	}
+	return m, nil
+}
+
+// convertDefinition reports its errors to d.
+func (file *definitionFile) convertDefinition(d *document) manifest.Definition {
 	if len(file.Owners) != record.OwnerCount {
 		d.checkKey("owners", fmt.Errorf("expected %d [[owners]] tables, got %d", record.OwnerCount, len(file.Owners)))
-		return nil, d.getError()
+		return manifest.Definition{}
 	}
 	d.checkKey("name", record.ValidateName(file.Name))
 	definition := manifest.Definition{
@@ -85,17 +106,7 @@ func ParseManifest(fileName string, content []byte) (*manifest.Manifest, error) 
 		d.checkKey(fmt.Sprintf("kernels.%d.name", index), record.ValidateName(table.Name))
 		definition.Kernels = append(definition.Kernels, manifest.Kernel(table))
 	}
-	if expected := definition.GetLayoutVersion(); file.FormatVersion != expected {
-		d.checkKey("format_version", fmt.Errorf("expected %d, got %d", expected, file.FormatVersion))
-	}
-	if err := d.getError(); err != nil {
-		return nil, err
-	}
-	m, err := manifest.New(definition)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", fileName, err)
-	}
-	return m, nil
+	return definition
 }
 
 // validate reports the errors that have a line. manifest.New applies the remaining rules.
@@ -123,10 +134,14 @@ func requireNonzero[T comparable](value T) error {
 	return nil
 }
 
-// WriteManifest replaces the file at path with m.
+// WriteManifest replaces the file at path with the founding manifest of m.
 func WriteManifest(path string, m *manifest.Manifest) error {
-	file := manifestFile{
-		FormatVersion:      m.GetLayoutVersion(),
+	founding := &m.FindEpoch(0).Definition
+	return writeDocument(path, manifestFile{founding.GetLayoutVersion(), newDefinitionFile(founding)})
+}
+
+func newDefinitionFile(m *manifest.Definition) definitionFile {
+	file := definitionFile{
 		Name:               m.Name,
 		RulesVersion:       m.RulesVersion,
 		GCDepthRounds:      m.GCDepthRounds,
@@ -139,7 +154,7 @@ func WriteManifest(path string, m *manifest.Manifest) error {
 	for _, kernel := range m.Kernels {
 		file.Kernels = append(file.Kernels, kernelTable(kernel))
 	}
-	return writeDocument(path, file)
+	return file
 }
 
 // LoadOwner reads an owner's public description: the keys of one [[owners]] table of a manifest.

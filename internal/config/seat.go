@@ -6,8 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
@@ -29,6 +33,7 @@ const (
 type SeatFile struct {
 	Manifest          string    `toml:"manifest"`
 	Owner             string    `toml:"owner"`
+	Replaces          string    `toml:"replaces,omitempty"`
 	SigningKeyFile    string    `toml:"signing_key_file"`
 	TLSKeyFile        string    `toml:"tls_key_file"`
 	DataDirectory     string    `toml:"data_directory"`
@@ -55,8 +60,10 @@ type Placement struct {
 
 // Seat is a seat's validated configuration, with its defaults applied and its files loaded.
 type Seat struct {
-	Manifest   *manifest.Manifest
-	Owner      record.Owner
+	Manifest *manifest.Manifest
+	Owner    record.Owner
+	// OwnerName differs from the name in Manifest before the owner has joined, and after it has left.
+	OwnerName  string
 	SigningKey ed25519.PrivateKey
 	TLSKey     ed25519.PrivateKey
 	// DataDirectory is an absolute path.
@@ -68,19 +75,28 @@ type Seat struct {
 	MinRoundTime time.Duration
 	Placement    Placement
 	Log          Log
+
+	signingKeyPath, tlsKeyPath string
+	listensOnSeatAddress       bool
 }
 
 // Write replaces the file at path.
 func (f *SeatFile) Write(path string) error { return writeDocument(path, f) }
 
 // LoadSeat reads a seat's configuration file and the files that it names.
-func LoadSeat(path string) (*Seat, error) {
+func LoadSeat(path string) (*Seat, error) { return Loader{}.LoadSeat(path) }
+
+// LoadSeat is the function LoadSeat with l.FetchEpochs.
+func (l Loader) LoadSeat(path string) (*Seat, error) {
 	var file SeatFile
 	d, err := loadDocument(path, &file)
 	if err != nil {
 		return nil, err
 	}
-	m, owner, err := d.loadMembership(file.Manifest, file.Owner)
+	m, owner, err := d.loadMembership(file.Manifest, cmp.Or(file.Replaces, file.Owner), func(m *manifest.Manifest) {
+		_ = epochs.LoadFile(vfs.Default, d.resolvePath(file.DataDirectory), m) // The seat reports a damaged file.
+		l.fetchEpochs(m)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -88,15 +104,19 @@ func LoadSeat(path string) (*Seat, error) {
 	seat := &Seat{
 		Manifest:        m,
 		Owner:           owner,
-		SigningKey:      file.loadSeatKey(d, "signing_key_file", file.SigningKeyFile, member.SeatSigningKey),
-		TLSKey:          file.loadSeatKey(d, "tls_key_file", file.TLSKeyFile, member.SeatTLSKey),
+		OwnerName:       file.Owner,
+		SigningKey:      file.loadSeatKey(d, "signing_key_file", file.SigningKeyFile, m, func(o *manifest.Owner) record.PublicKey { return o.SeatSigningKey }),
+		TLSKey:          file.loadSeatKey(d, "tls_key_file", file.TLSKeyFile, m, func(o *manifest.Owner) record.PublicKey { return o.SeatTLSKey }),
 		DataDirectory:   d.resolvePath(file.DataDirectory),
 		ListenAddress:   cmp.Or(file.ListenAddress, member.SeatAddress),
 		OperatorAddress: cmp.Or(file.OperatorAddress, DefaultOperatorAddress),
 		MinRoundTime:    cmp.Or(file.MinRoundTime.Duration, defaultMinRoundTime),
 		Placement:       file.Placement,
 		Log:             file.Log,
+
+		signingKeyPath: d.resolvePath(file.SigningKeyFile), tlsKeyPath: d.resolvePath(file.TLSKeyFile), listensOnSeatAddress: file.ListenAddress == "",
 	}
+	d.requireKey("owner", file.Owner)
 	d.requireKey("data_directory", file.DataDirectory)
 	d.checkKey("listen_address", ValidateAddress(seat.ListenAddress))
 	d.checkKey("operator_address", ValidateAddress(seat.OperatorAddress))
@@ -114,14 +134,21 @@ func LoadSeat(path string) (*Seat, error) {
 	return seat, nil
 }
 
-// loadSeatKey requires the key at path to match the manifest and to outlive the data directory.
-func (f *SeatFile) loadSeatKey(d *document, key, path string, expected record.PublicKey) ed25519.PrivateKey {
+// loadSeatKey requires the key at path to outlive the data directory, and to be the owner's in some epoch,
+// unless the owner has yet to join.
+func (f *SeatFile) loadSeatKey(d *document, key, path string, m *manifest.Manifest, getKey func(*manifest.Owner) record.PublicKey) ed25519.PrivateKey {
 	privateKey := d.loadKey(key, path)
 	if privateKey == nil {
 		return nil
 	}
-	if actual := record.GetPublicKey(privateKey); actual != expected {
-		d.checkKey(key, fmt.Errorf("public key is %s, but the manifest lists %s for owner %s", actual, expected, f.Owner))
+	var listed []record.PublicKey
+	for _, known := range m.ListEpochs() {
+		if owner, err := known.FindOwner(f.Owner); err == nil {
+			listed = append(listed, getKey(&known.Owners[owner]))
+		}
+	}
+	if actual := record.GetPublicKey(privateKey); len(listed) > 0 && !slices.Contains(listed, actual) {
+		d.checkKey(key, fmt.Errorf("public key is %s, but the manifest lists %s for owner %s", actual, listed[len(listed)-1], f.Owner))
 	}
 	relative, err := filepath.Rel(d.resolvePath(f.DataDirectory), d.resolvePath(path))
 	if f.DataDirectory != "" && err == nil && filepath.IsLocal(relative) {

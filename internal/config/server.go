@@ -47,8 +47,20 @@ func ValidateAddress(address string) error {
 	return nil
 }
 
-// loadMembership returns the values of the keys manifest and owner.
-func (d *document) loadMembership(manifestPath, ownerName string) (*manifest.Manifest, record.Owner, error) {
+// Loader reads the configuration of a seat or worker that may rest on amendments.
+type Loader struct {
+	// FetchEpochs, unless nil, makes further epochs known to the manifest before the file is checked against it.
+	FetchEpochs func(*manifest.Manifest)
+}
+
+func (l Loader) fetchEpochs(m *manifest.Manifest) {
+	if l.FetchEpochs != nil {
+		l.FetchEpochs(m)
+	}
+}
+
+// loadMembership returns the values of the keys manifest and owner. The manifest is the newest after addEpochs.
+func (d *document) loadMembership(manifestPath, ownerName string, addEpochs func(*manifest.Manifest)) (*manifest.Manifest, record.Owner, error) {
 	hasManifest, hasOwner := d.requireKey("manifest", manifestPath), d.requireKey("owner", ownerName)
 	if !hasManifest || !hasOwner {
 		return nil, 0, d.getError()
@@ -57,9 +69,10 @@ func (d *document) loadMembership(manifestPath, ownerName string) (*manifest.Man
 	if !d.checkKey("manifest", err) {
 		return nil, 0, d.getError()
 	}
-	owner, err := m.FindOwner(ownerName)
+	addEpochs(m)
+	owner, err := m.FindOwnerInAnyEpoch(ownerName)
 	d.checkKey("owner", err)
-	return m, owner, d.getError()
+	return m.GetLatest(), owner, d.getError()
 }
 
 // loadKey returns the private key at path, which is the value of key, or nil after an error.

@@ -55,19 +55,33 @@ type Worker struct {
 	MetricsAddress string
 	Kernels        KernelHost
 	Log            Log
+
+	// followsSeat is true if SeatAddress is the manifest's.
+	followsSeat bool
 }
 
 // Write replaces the file at path.
 func (f *WorkerFile) Write(path string) error { return writeDocument(path, f) }
 
 // LoadWorker reads a worker's configuration file and the files that it names.
-func LoadWorker(path string) (*Worker, error) {
+func LoadWorker(path string) (*Worker, error) { return Loader{}.LoadWorker(path) }
+
+// GetSeatAddress returns where the worker dials its seat in the newest known epoch.
+func (w *Worker) GetSeatAddress() string {
+	if w.followsSeat {
+		return w.Manifest.GetLatest().Owners[w.Owner].SeatAddress
+	}
+	return w.SeatAddress
+}
+
+// LoadWorker is the function LoadWorker with l.FetchEpochs.
+func (l Loader) LoadWorker(path string) (*Worker, error) {
 	var file WorkerFile
 	d, err := loadDocument(path, &file)
 	if err != nil {
 		return nil, err
 	}
-	m, owner, err := d.loadMembership(file.Manifest, file.Owner)
+	m, owner, err := d.loadMembership(file.Manifest, file.Owner, l.fetchEpochs)
 	if err != nil {
 		return nil, err
 	}
@@ -85,6 +99,7 @@ func LoadWorker(path string) (*Worker, error) {
 		MetricsAddress:    file.MetricsAddress,
 		Kernels:           d.resolveKernelHost(&file),
 		Log:               file.Log,
+		followsSeat:       file.SeatAddress == "",
 	}
 	d.checkKey("name", record.ValidateName(file.Name))
 	if d.checkKey("advertised_address", m.Owners[owner].ValidateWorkerAddress(file.AdvertisedAddress)) {

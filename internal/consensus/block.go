@@ -58,7 +58,7 @@ func DecodeStoredBlock(m *manifest.Manifest, encoding []byte) (*Block, error) {
 	if err := codec.Decode(encoding, codec.Func(block.code)); err != nil {
 		return nil, fmt.Errorf("decoding block: %w", err)
 	}
-	if err := validateHeader(&block.Header); err != nil {
+	if err := validateHeader(m.Epoch, &block.Header); err != nil {
 		return nil, fmt.Errorf("block of seat %d in round %d: %w", block.Header.Author, block.Header.Round, err)
 	}
 	block.Reference = computeReference(m, &block.Header)
@@ -97,16 +97,16 @@ func computeReference(m *manifest.Manifest, header *record.BlockHeader) record.B
 }
 
 func verifyHeader(m *manifest.Manifest, signed *record.SignedBlockHeader) error {
-	if !m.VerifySeatSignature(signed.Header.Author, &signed.Header, signed.Signature) {
+	if signed.Header.Epoch != m.Epoch || !m.VerifySeatSignature(signed.Header.Author, &signed.Header, signed.Signature) {
 		return fmt.Errorf("block of seat %d in round %d: invalid signature", signed.Header.Author, signed.Header.Round)
 	}
 	return nil
 }
 
 // validateHeader applies the validity rules that need no other block. Round 1 has no parents.
-func validateHeader(header *record.BlockHeader) error {
-	if header.Epoch != 0 || header.Round == 0 {
-		return fmt.Errorf("expected epoch 0 and a positive round, got epoch %d", header.Epoch)
+func validateHeader(epoch uint32, header *record.BlockHeader) error {
+	if header.Epoch != epoch || header.Round == 0 {
+		return fmt.Errorf("expected epoch %d and a positive round, got epoch %d", epoch, header.Epoch)
 	}
 	var authors, previousRoundAuthors seatSet
 	for _, parent := range header.Parents {

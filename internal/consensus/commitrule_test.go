@@ -116,7 +116,7 @@ func TestDrawnDAGs(t *testing.T) {
 			drawDAG(b, test.drawing)
 			d := newDriver(t, b.consortium, 0)
 			for _, block := range b.blocks {
-				require.NoError(t, validateHeader(&block.Header), b.getName(block.Reference))
+				require.NoError(t, validateHeader(0, &block.Header), b.getName(block.Reference))
 				d.Replay(block)
 				d.advance(0)
 			}

@@ -24,6 +24,9 @@ type Config struct {
 	// Recovering must be set if the WAL was missing or corrupt, or carries the recovering mark. The
 	// caller has already synced that mark.
 	Recovering bool
+	// IsFirstStart asserts that no earlier process had SigningKey in this epoch. The core then signs
+	// without asking its peers.
+	IsFirstStart bool
 	// Nonce must differ at each start, so that no answer to an earlier process counts.
 	Nonce uint64
 	// TakePayload returns the payload of the next own block, of at most maxBytes, or nil. If

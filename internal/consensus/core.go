@@ -109,6 +109,9 @@ func New(config Config) (*Core, error) {
 	c.setPosition(position)
 	// Own blocks up to the GC round may have been pruned, and the seat never signs those rounds.
 	c.recovery.AddDiskRound(position.GCRound)
+	if config.IsFirstStart {
+		c.recovery.SetFirstStart()
+	}
 	return c, nil
 }
 

@@ -45,6 +45,12 @@ func DecodePosition(encoding []byte) (Position, error) {
 	return position, nil
 }
 
+// EncodeEpochStart returns the position from which the DAG of the next epoch starts, after the commit last.
+// The commit index and the log clock continue, and the rounds start again at 1.
+func EncodeEpochStart(last *Commit) []byte {
+	return (&Position{Index: last.Index, ClockMs: last.ClockMs}).encode()
+}
+
 func (p *Position) encode() []byte { return codec.Append(nil, codec.Func(p.code)) }
 
 func (p *Position) code(c *codec.Codec) {

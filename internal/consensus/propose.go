@@ -48,6 +48,7 @@ func (c *Core) proposeBlock(round uint64) {
 	now := c.now.Monotonic
 	c.shareOverdueBlocks(round - 1)
 	header := record.BlockHeader{
+		Epoch:      c.config.Manifest.Epoch,
 		Round:      round,
 		Author:     c.config.Owner,
 		ClockMs:    c.readClockMs(),

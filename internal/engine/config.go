@@ -50,6 +50,8 @@ type Config struct {
 	Application Application
 	// MarkRecovering distrusts the WAL even if it is whole, as after a restore from a backup.
 	MarkRecovering bool
+	// IsFirstStart is consensus.Config.IsFirstStart.
+	IsFirstStart bool
 	// MinRoundDuration is consensus.Config.MinRoundDuration. Zero selects the default.
 	MinRoundDuration time.Duration
 	// BurstRounds is consensus.Config.BurstRounds.

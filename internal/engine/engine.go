@@ -129,12 +129,13 @@ func openWAL(config Config) (*wal.WAL, error) {
 
 func (e *Engine) buildCoreConfig() consensus.Config {
 	return consensus.Config{
-		Manifest:   e.config.Manifest,
-		Owner:      e.config.Owner,
-		SigningKey: e.config.SigningKey,
-		Position:   e.config.Position,
-		Recovering: e.wal.IsRecovering(),
-		Nonce:      rand.Uint64(), // The runtime seeds it from the operating system.
+		Manifest:     e.config.Manifest,
+		Owner:        e.config.Owner,
+		SigningKey:   e.config.SigningKey,
+		Position:     e.config.Position,
+		Recovering:   e.wal.IsRecovering(),
+		IsFirstStart: e.config.IsFirstStart,
+		Nonce:        rand.Uint64(), // The runtime seeds it from the operating system.
 		TakePayload: func(maxBytes int, backlogged bool) []byte {
 			return e.config.Application.TakePayload(maxBytes, backlogged || e.backlog.isHigh())
 		},

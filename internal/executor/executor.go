@@ -4,13 +4,16 @@
 // A commit takes a height only if it has records or is a snapshot point, so an idle log barely
 // grows. A snapshot's body is
 //
-//	+-----------------+--------------------+---------+-------+-----------------+
-//	| position length | consensus position | version | rules | scheduler state |
-//	|        4        |        ...         |    1    |  18   |       ...       |
-//	+-----------------+--------------------+---------+-------+-----------------+
+//	+-----------------+--------------------+---------+-------+------------+-----------------+
+//	| position length | consensus position | version | rules | amendments | scheduler state |
+//	|        4        |        ...         |    1    |  18   |    ...     |       ...       |
+//	+-----------------+--------------------+---------+-------+------------+-----------------+
 //
-// and the checkpoint of the same commit holds its digest. A body of version 1 has neither version nor
-// rules; its scheduler state starts with the byte 1.
+// and the checkpoint of the same commit holds its digest. A body of version 1 has only the position and
+// the scheduler state, which starts with the byte 1.
+//
+// An epoch ends with the commit whose last record is an amendment. That commit's snapshot holds the first
+// state and position of the next epoch.
 package executor
 
 import (
@@ -34,6 +37,11 @@ type Executor struct {
 	height    uint64
 	// checkpointDigest is that of the last complete checkpoint.
 	checkpointDigest record.Digest
+
+	amendments amendmentState
+	// next is the manifest of the accepted amendment, or nil.
+	next     *manifest.Manifest
+	hasEnded bool
 }
 
 // Step is what one commit produced.
@@ -69,12 +77,12 @@ func SplitSnapshot(snapshot []byte) (position, state []byte, err error) {
 }
 
 // Restore returns the state at checkpoint, and the position from which consensus continues. The
-// caller must have checked snapshot with CheckSnapshot. A snapshot of earlier rules is converted and becomes
-// the base, which is safe only once a quorum has settled on it (package upgrade).
+// caller must have checked snapshot with CheckSnapshot. m is the manifest of the next height. A snapshot of earlier rules is
+// converted and becomes the base, which is safe only at an epoch's end, or once a quorum has settled on it (package upgrade).
 func Restore(m *manifest.Manifest, checkpoint *record.Checkpoint, snapshot []byte) (*Executor, []byte, error) {
-	position, rules, encodedState, err := ParseSnapshot(snapshot)
+	position, header, encodedState, err := parseBody(snapshot)
 	if err == nil {
-		rules, err = rules.convert(checkpoint.Height, position)
+		header.rules, err = header.rules.convert(checkpoint.Height, position)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -83,7 +91,15 @@ func Restore(m *manifest.Manifest, checkpoint *record.Checkpoint, snapshot []byt
 	if err != nil {
 		return nil, nil, fmt.Errorf("restoring the scheduler at height %d: %w", checkpoint.Height, err)
 	}
-	return &Executor{manifest: m, scheduler: state, rules: rules, height: checkpoint.Height, checkpointDigest: m.ID().Hash(checkpoint)}, position, nil
+	e := &Executor{manifest: m, scheduler: state, rules: header.rules, amendments: header.amendments, height: checkpoint.Height, checkpointDigest: m.ID().Hash(checkpoint)}
+	if accepted := e.amendments.accepted; accepted != nil {
+		next, err := m.Amend(accepted)
+		if err != nil {
+			return nil, nil, fmt.Errorf("restoring the accepted amendment at height %d: %w", checkpoint.Height, err)
+		}
+		e.setNextManifest(next)
+	}
+	return e, position, nil
 }
 
 // GetRules returns the rules in force.
@@ -107,20 +123,26 @@ func (e *Executor) Apply(commit *consensus.Commit) Step {
 
 // UpdateState is the first part of Apply, and the only one that needs exclusive access.
 func (e *Executor) UpdateState(commit *consensus.Commit) Step {
+	if e.hasEnded {
+		return Step{Result: new(scheduler.Result)}
+	}
 	blocks := make([]scheduler.Block, len(commit.Blocks))
 	for index, block := range commit.Blocks {
 		parsed, _ := block.Attachment.(*payload.Parsed)
-		if parsed == nil && len(block.Payload) > 0 {
+		if e.applyAmendment(commit, block) {
+			parsed = nil
+		} else if parsed == nil && len(block.Payload) > 0 {
 			parsed = payload.Parse(e.manifest, block.Header.Author, block.Payload)
 		}
 		blocks[index] = scheduler.Block{Author: block.Header.Author, Round: block.Header.Round, Payload: parsed}
 	}
 	step := Step{Result: e.scheduler.Apply(scheduler.Commit{Height: e.height + 1, ClockMs: commit.ClockMs, Blocks: blocks})}
+	e.endEpochIfReady(step.Result)
 	if len(step.Result.Records) > 0 || commit.Position != nil {
 		e.height++
 		step.Entry = &record.LedgerEntry{Records: step.Result.Records}
 		step.Entry.Checkpoint = record.Checkpoint{
-			Height: e.height, ClockMs: commit.ClockMs, WallTimeMs: commit.WallTimeMs, RecordCount: uint32(len(step.Result.Records)),
+			Epoch: e.manifest.Epoch, Height: e.height, ClockMs: commit.ClockMs, WallTimeMs: commit.WallTimeMs, RecordCount: uint32(len(step.Result.Records)),
 		}
 	}
 	return step
@@ -128,8 +150,12 @@ func (e *Executor) UpdateState(commit *consensus.Commit) Step {
 
 // AddSnapshot is the second part of Apply. Queries may run meanwhile.
 func (e *Executor) AddSnapshot(commit *consensus.Commit, step *Step) {
-	if commit.Position != nil {
-		step.SnapshotParts, step.Entry.Checkpoint.StateDigest = e.encodeSnapshot(commit.Position)
+	position := commit.Position
+	if e.hasEnded {
+		position = consensus.EncodeEpochStart(commit)
+	}
+	if position != nil && step.Entry != nil {
+		step.SnapshotParts, step.Entry.Checkpoint.StateDigest = e.encodeSnapshot(position)
 	}
 }
 

@@ -9,10 +9,10 @@ import (
 	"github.com/kaldmark-port/tallyport/manifest"
 )
 
+// A snapshot body has the rules from version 2, and the amendments from version 3.
 const (
-	bodyVersion = 2
-	// rulesBytes includes bodyVersion.
-	rulesBytes = 1 + 2 + 8 + 8
+	rulesBodyVersion = 2
+	bodyVersion      = 3
 )
 
 // Rules is the part of the replicated state that says which rules are in force, and since when.
@@ -23,23 +23,36 @@ type Rules struct {
 	BaseHeight, BaseRound uint64
 }
 
-func (r *Rules) code(c *codec.Codec) {
-	version := uint8(bodyVersion)
-	codec.Enum(c, "snapshot body version", &version, bodyVersion, bodyVersion)
-	c.Uint16(&r.Version)
-	c.Uint64(&r.BaseHeight)
-	c.Uint64(&r.BaseRound)
+// bodyHeader lies between a snapshot's position and its scheduler state.
+type bodyHeader struct {
+	version    uint8
+	rules      Rules
+	amendments amendmentState
+}
+
+func (h *bodyHeader) Code(c *codec.Codec) {
+	codec.Enum(c, "snapshot body version", &h.version, rulesBodyVersion, bodyVersion)
+	c.Uint16(&h.rules.Version)
+	c.Uint64(&h.rules.BaseHeight)
+	c.Uint64(&h.rules.BaseRound)
+	if h.version == bodyVersion {
+		h.amendments.Code(c)
+	}
 }
 
 // ParseSnapshot returns the parts of a snapshot body of any version, with the rules under which it was taken.
 func ParseSnapshot(snapshot []byte) (position []byte, rules Rules, schedulerState []byte, err error) {
+	position, header, schedulerState, err := parseBody(snapshot)
+	return position, header.rules, schedulerState, err
+}
+
+func parseBody(snapshot []byte) (position []byte, header bodyHeader, schedulerState []byte, err error) {
 	position, rest, err := SplitSnapshot(snapshot)
 	if err != nil || bytes.HasPrefix(rest, []byte{1}) {
-		return position, Rules{Version: 1}, rest, err
+		return position, bodyHeader{rules: Rules{Version: 1}}, rest, err
 	}
-	end := min(rulesBytes, len(rest))
-	err = codec.Decode(rest[:end], codec.Func(rules.code))
-	return position, rules, rest[end:], err
+	schedulerState, err = codec.DecodePrefix(rest, &header)
+	return position, header, schedulerState, err
 }
 
 // convert returns the rules with which this program continues from a snapshot at height and position.

@@ -29,7 +29,7 @@ func (emptySnapshot) Code(*codec.Codec) {}
 func (e *Executor) encodeSnapshot(position []byte) (parts [][]byte, digest record.Digest) {
 	encoders := []func() []byte{func() []byte {
 		header := append(binary.BigEndian.AppendUint32(nil, uint32(len(position))), position...)
-		return codec.Append(header, codec.Func(e.rules.code))
+		return codec.Append(header, &bodyHeader{bodyVersion, e.rules, e.amendments})
 	}}
 	for _, part := range e.scheduler.ListSnapshotParts() {
 		encoders = append(encoders, sync.OnceValue(func() []byte { return encodePart(part) }))

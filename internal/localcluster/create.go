@@ -169,6 +169,9 @@ func (l *Layout) writeManifest(spec *Spec) (err error) {
 		if rootKeys[owner], err = provision.CreateOwnerKeys(l.getOwnerDirectory(owner), &owners[owner]); err != nil {
 			return err
 		}
+		if err := config.WriteOwner(filepath.Join(l.getOwnerDirectory(owner), provision.OwnerFileName), owners[owner]); err != nil {
+			return err
+		}
 	}
 	definition := provision.NewDefinition("dev", owners)
 	userkernel.PinBundles(&definition, spec.Kernels)

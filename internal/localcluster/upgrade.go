@@ -20,7 +20,7 @@ func (l *Layout) CheckUpgrade() error {
 	var states []string
 	for _, node := range l.Nodes[:record.OwnerCount] {
 		seatConfig, err := config.LoadSeat(l.GetConfigPath(node))
-		if err != nil {
+		if err != nil || seatConfig.Manifest.Epoch > 0 {
 			return err
 		}
 		directory, err := seat.InspectDirectory(seatConfig, seat.Options{})

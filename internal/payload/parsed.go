@@ -85,7 +85,7 @@ func (p *Parsed) VerifyVotes() bool {
 
 func (p *Parsed) verifyVoteBatch(batch *record.VoteBatch) bool {
 	header := &batch.Header
-	if header.Epoch != 0 || header.Owner != p.author || len(batch.Votes) == 0 || int(header.VoteCount) != len(batch.Votes) {
+	if header.Epoch != p.manifest.Epoch || header.Owner != p.author || len(batch.Votes) == 0 || int(header.VoteCount) != len(batch.Votes) {
 		return false
 	}
 	for index := range batch.Votes {

@@ -23,6 +23,7 @@ const (
 // File names in an owner's directory.
 const (
 	RootKeyFileName   = "root.key"
+	OwnerFileName     = "owner.toml"
 	DataDirectoryName = "data"
 
 	signingKeyFileName = "seat-signing.key"
@@ -46,6 +47,34 @@ func CreateOwnerKeys(directory string, owner *manifest.Owner) (ed25519.PrivateKe
 		privateKeys, *publicKeys[index] = append(privateKeys, key), record.GetPublicKey(key)
 	}
 	return privateKeys[0], config.CreateToken(filepath.Join(directory, tokenFileName))
+}
+
+// ListKeyPaths returns the paths of an owner's keys, in the order of manifest.Owner.ListKeys.
+func ListKeyPaths(directory, rootKeyPath string) []string {
+	return []string{rootKeyPath, filepath.Join(directory, signingKeyFileName), filepath.Join(directory, tlsKeyFileName)}
+}
+
+// CreateNextKeys writes successors of the seat keys, and perhaps of the root key, and sets them in owner. It
+// writes nothing if one of them exists, since a signed amendment may list that.
+func CreateNextKeys(directory string, owner *manifest.Owner, includesRoot bool) error {
+	publicKeys := []*record.PublicKey{&owner.RootKey, &owner.SeatSigningKey, &owner.SeatTLSKey}
+	paths := ListKeyPaths(directory, filepath.Join(directory, RootKeyFileName))
+	if !includesRoot {
+		publicKeys, paths = publicKeys[1:], paths[1:]
+	}
+	for _, path := range paths {
+		if _, err := os.Stat(path + config.NextKeySuffix); err == nil {
+			return fmt.Errorf("%s%s exists; move it over its predecessor if an amendment has enacted it, and otherwise delete it", path, config.NextKeySuffix)
+		}
+	}
+	for index, path := range paths {
+		key, err := config.CreateKey(path + config.NextKeySuffix)
+		if err != nil {
+			return err
+		}
+		*publicKeys[index] = record.GetPublicKey(key)
+	}
+	return nil
 }
 
 // NewSeatFile returns the configuration of a seat in the directory that CreateOwnerKeys wrote.

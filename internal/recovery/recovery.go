@@ -56,10 +56,11 @@ type Answer struct {
 type Tracker struct {
 	diskRound uint64
 	// ownRound is the highest round in which the seat is known to have signed.
-	ownRound uint64
-	marked   bool
-	resumed  bool
-	answers  [record.OwnerCount]Answer
+	ownRound     uint64
+	marked       bool
+	resumed      bool
+	isFirstStart bool
+	answers      [record.OwnerCount]Answer
 
 	hasFence   bool
 	fenceRound uint64
@@ -70,6 +71,9 @@ type Tracker struct {
 
 // NewTracker returns the tracker of a seat that has just started. marked is its recovering mark.
 func NewTracker(marked bool) *Tracker { return &Tracker{marked: marked} }
+
+// SetFirstStart records that the seat has provably signed no block of this DAG, so it needs no answer.
+func (t *Tracker) SetFirstStart() { t.isFirstStart = true }
 
 // AddDiskRound records that the disk accounts for the seat's blocks up to round.
 func (t *Tracker) AddDiskRound(round uint64) {
@@ -112,7 +116,7 @@ func (t *Tracker) countAnswers(minState State) (count int) {
 // own DAG, and logRound the highest known to have one anywhere. It returns the time at which it must
 // be called again, or 0 if only an event can resume the seat.
 func (t *Tracker) Advance(now time.Duration, quorumRound, logRound uint64) (deadline time.Duration) {
-	if t.resumed {
+	if t.resumed = t.resumed || t.isFirstStart && !t.marked; t.resumed {
 		return 0
 	}
 	if t.hasFence && quorumRound >= t.fenceRound {

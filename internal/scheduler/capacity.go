@@ -60,6 +60,9 @@ func (s *Scheduler) sumCapacity(ownerSlots int64) (sum fleet.Capacity) {
 }
 
 func (s *Scheduler) checkQuota(query admission.Query) (retryAfterMs uint32, admitted bool) {
+	if slices.Contains(s.departingOwners, query.Owner) {
+		return departureRetryAfterMs, false
+	}
 	query.Loads = s.sumCapacity(s.GetOwnerSlots()).Loads
 	return s.accounts.Check(&query)
 }

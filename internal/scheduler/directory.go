@@ -20,17 +20,20 @@ type Device struct {
 // principal is a device or a reader. A reader's chain stays empty.
 type principal struct {
 	Device
-	name     string
-	role     record.Role
-	revision uint32
-	openWork admission.Work
+	name       string
+	role       record.Role
+	revision   uint32
+	isReserved bool
+	openWork   admission.Work
 }
 
-// directory holds one owner's devices and readers. Nothing is ever removed from it.
+// directory holds one owner's devices and readers. No device is ever removed from it.
 type directory struct {
 	// principals is in order of first enrollment, which is the snapshot's order.
 	principals       []*principal
 	devices, readers map[string]*principal
+	// The first reservedCount principals are devices of former owners, whose job IDs must stay unique.
+	reservedCount int64
 }
 
 func newDirectory() directory {
@@ -45,6 +48,7 @@ func (d *directory) getIndex(role record.Role) map[string]*principal {
 }
 
 func (d *directory) add(added *principal) {
+	added.isReserved = int64(len(d.principals)) < d.reservedCount
 	d.principals = append(d.principals, added)
 	d.getIndex(added.role)[added.name] = added
 }
@@ -91,13 +95,15 @@ func (s *Scheduler) CheckEnrollment(enrollment *record.Enrollment) error {
 	switch holder := s.fleet[target.Owner].ByKey[enrollment.Key]; {
 	case isWorker && holder != nil && holder.Name != target.Name:
 		return fmt.Errorf("key %s is already enrolled for worker %s", enrollment.Key, holder.Name)
+	case s.isReserved(target):
+		return fmt.Errorf("device name %s belonged to a former owner of this seat; choose another", target.Name)
 	case known:
 		return nil
 	case enrollment.Key == record.PublicKey{}:
 		return fmt.Errorf("cannot revoke %s %s: it was never enrolled", target.Role, target.Name)
 	case isWorker && len(s.fleet[target.Owner].Workers) >= int(contract.MaxWorkers):
 		return fmt.Errorf("owner %s has reached the manifest's limit of %d workers", contract.Name, contract.MaxWorkers)
-	case !isWorker && len(s.directories[target.Owner].principals) >= int(contract.MaxDevices):
+	case !isWorker && len(s.directories[target.Owner].principals) >= int(contract.MaxDevices)+int(s.directories[target.Owner].reservedCount):
 		return fmt.Errorf("owner %s has reached the manifest's limit of %d devices and readers", contract.Name, contract.MaxDevices)
 	}
 	return nil

@@ -63,7 +63,8 @@ func (s *Scheduler) applyEvidence(block *blockState) {
 			s.openDeferral(block).Evidence = block.entries.Evidence[index:]
 			return
 		}
-		if !s.NeedsEvidence(evidence.Accused, evidence.Kind) {
+		// Retired keys may have leaked since, and only some seats know the keys of later epochs.
+		if evidence.GetEpoch() != s.manifest.Epoch || !s.NeedsEvidence(evidence.Accused, evidence.Kind) {
 			requests.ChargeUnits(budget.IgnoredEntryUnits)
 			continue
 		}

@@ -10,7 +10,7 @@ import (
 func (s *Scheduler) ListDevices(owner record.Owner, role record.Role) iter.Seq2[string, Device] {
 	return func(yield func(string, Device) bool) {
 		for _, listed := range s.directories[owner].principals {
-			if listed.role == role && !yield(listed.name, listed.Device) {
+			if listed.role == role && !listed.isReserved && !yield(listed.name, listed.Device) {
 				return
 			}
 		}

@@ -20,8 +20,11 @@ func (s *Scheduler) FindDevice(id record.DeviceID) (Device, bool) {
 	return Device{}, false
 }
 
-// FindPrincipalKey returns the key of a principal that was ever enrolled. It is zero if revoked.
+// FindPrincipalKey returns the key of a principal that its owner ever enrolled. It is zero if revoked.
 func (s *Scheduler) FindPrincipalKey(principal record.Principal) (record.PublicKey, bool) {
+	if s.isReserved(principal) {
+		return record.PublicKey{}, false
+	}
 	return s.findKey(principal)
 }
 

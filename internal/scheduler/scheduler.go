@@ -46,6 +46,9 @@ type Scheduler struct {
 	// isExcluded marks the worker owners that accounts.Capacity leaves out.
 	isExcluded [record.OwnerCount]bool
 
+	// departingOwners are those that an accepted amendment replaces.
+	departingOwners []record.Owner
+
 	output output
 	// blocks is empty outside Apply.
 	blocks []blockState

@@ -98,6 +98,7 @@ func (s *Scheduler) codeOwner(c *codec.Codec, owner record.Owner) {
 	prober.lastOwner.Code(c)
 	s.accusations[owner].codeEvidence(c)
 	s.reputations[owner].Code(c)
+	c.Int64(&s.directories[owner].reservedCount)
 	c.Bool(&group.IsSilent)
 	for class := range group.AssignedCostsMs {
 		c.Int64(&group.AssignedCostsMs[class])

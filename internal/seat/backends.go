@@ -1,7 +1,12 @@
 package seat
 
 import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kaldmark-port/tallyport/internal/buildinfo"
+	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
@@ -34,7 +39,7 @@ type operatorBackend struct {
 
 func (b operatorBackend) GetStatus() operator.Status {
 	status := convertOperatorStatus(b.seat.getStatus())
-	status.WorkersConnected = b.seat.application.Dispatcher.GetStats().ConnectedWorkers
+	status.WorkersConnected = b.seat.dispatcher.GetStats().ConnectedWorkers
 	return status
 }
 
@@ -42,7 +47,7 @@ func convertOperatorStatus(public *devicev1.Status) operator.Status {
 	status := operator.Status{
 		Owner: public.Seat, Phase: operator.Phase(public.Phase), WaitingFor: public.WaitingFor, Round: public.Round,
 		Height: public.Height, MissingHeights: public.MissingHeights, OpenJobs: int(public.OpenJobs),
-		AppliedHeight: public.AppliedHeight, Build: public.Build, RulesVersion: public.RulesVersion,
+		AppliedHeight: public.AppliedHeight, Build: public.Build, RulesVersion: public.RulesVersion, Epoch: public.Epoch,
 	}
 	for _, owner := range public.Owners {
 		status.WorkersUp += int(owner.WorkersUp)
@@ -55,26 +60,27 @@ func convertOperatorStatus(public *devicev1.Status) operator.Status {
 
 // newStatus returns the part of the status that needs no state.
 func (s *seat) newStatus(phase operator.Phase) *devicev1.Status {
-	m := s.config.Manifest
 	return &devicev1.Status{
-		ConsortiumId: m.ID().String(), Seat: m.Owners[s.config.Owner].Name, Ready: phase == operator.PhaseReady, Phase: string(phase),
+		ConsortiumId: s.config.Manifest.ID().String(), Seat: s.config.OwnerName, Ready: phase == operator.PhaseReady, Phase: string(phase),
 		Build: buildinfo.GetVersion(), RulesVersion: manifest.RulesVersion,
 	}
 }
 
 // getStatus returns this seat's view of the consortium.
 func (s *seat) getStatus() *devicev1.Status {
-	m, phase, engineStatus := s.config.Manifest, s.monitor.getPhase(), s.engine.GetStatus()
+	run := s.epoch.Load()
+	m, phase, engineStatus := run.config.Manifest, s.monitor.getPhase(), run.engine.GetStatus()
 	var log scheduler.Status
 	status := s.newStatus(phase)
-	s.application.State.ReadLog(func(state *scheduler.Scheduler, height uint64) { log, status.AppliedHeight = state.GetStatus(), height })
+	status.Epoch = m.Epoch
+	s.state.ReadLog(func(state *scheduler.Scheduler, height uint64) { log, status.AppliedHeight = state.GetStatus(), height })
 	status.Height, status.Round, status.ClockMs = s.ledger.GetLastHeight(), engineStatus.Round, log.ClockMs
 	status.MissingHeights, status.OpenJobs = ledger.RangeSet(s.ledger.ListGaps()).CountHeights(), uint64(log.OpenJobCount)
 	for index := range record.Owner(record.OwnerCount) {
 		peer := engineStatus.Peers[index]
 		owner := convertOwnerStatus(&log.Owners[index])
 		owner.Name, owner.ContractedSlots = m.Owners[index].Name, m.Owners[index].ContractedSlots
-		owner.Connected, owner.Round = s.mesh.IsConnected(index), peer.Round
+		owner.Connected, owner.Round = run.mesh.IsConnected(index), peer.Round
 		if index == s.config.Owner {
 			owner.Connected, owner.Round = true, engineStatus.Round
 		} else if peer.Awaited {
@@ -96,4 +102,18 @@ func convertOwnerStatus(owner *scheduler.OwnerStatus) *devicev1.OwnerStatus {
 		status.Standing = append(status.Standing, &devicev1.Standing{Score: float64(scoreMilli) / 1000, Suspect: owner.Suspects[index]})
 	}
 	return status
+}
+
+// operatorLedger adds the epoch proofs to each archive, without which its entries do not verify.
+type operatorLedger struct {
+	*ledger.Ledger
+	seat *seat
+}
+
+func (l operatorLedger) Archive(ctx context.Context, fs vfs.FS, path string) (ledger.Summary, error) {
+	summary, err := l.Ledger.Archive(ctx, fs, path)
+	if err == nil {
+		err = config.WriteEpochFile(path, l.seat.config.Manifest)
+	}
+	return summary, err
 }

@@ -21,7 +21,7 @@ func GetLedgerDirectory(dataDirectory string) string { return filepath.Join(data
 // GetWALDirectory returns where the seat with dataDirectory keeps its WAL.
 func GetWALDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "wal") }
 
-// Init creates the empty, trusted data directory of a seat. It is only for the consortium's first start: a
+// Init creates the empty, trusted data directory of a seat. It is only for keys that have signed nothing: a
 // seat that lost its disk must start without it, so that it recovers instead of signing twice.
 func Init(seatConfig *config.Seat) error {
 	entries, err := os.ReadDir(seatConfig.DataDirectory)
@@ -33,7 +33,11 @@ func Init(seatConfig *config.Seat) error {
 			return fmt.Errorf("data directory %s is not empty: it contains %q", seatConfig.DataDirectory, entry.Name())
 		}
 	}
-	return engine.Init(vfs.Default, GetWALDirectory(seatConfig.DataDirectory), seatConfig.Manifest, seatConfig.Owner)
+	if err := engine.Init(vfs.Default, GetWALDirectory(seatConfig.DataDirectory), seatConfig.Manifest, seatConfig.Owner); err != nil {
+		return err
+	}
+	directory := &dataDirectory{fs: vfs.Default, path: seatConfig.DataDirectory}
+	return errors.Join(directory.raiseSignedEpoch(0), directory.storeProofs(seatConfig.Manifest))
 }
 
 func newSnapshotStore(fileSystem vfs.FS, seatConfig *config.Seat) *statesync.Store {

@@ -10,14 +10,15 @@ import (
 )
 
 func (s *seat) getSchedulerStats() (stats scheduler.Stats) {
-	s.application.State.ReadScheduler(func(state *scheduler.Scheduler) { stats = state.GetStats() })
+	s.state.ReadScheduler(func(state *scheduler.Scheduler) { stats = state.GetStats() })
 	return stats
 }
 
 func (s *seat) takeMetricsSnapshot() *metrics.Snapshot {
+	run := s.epoch.Load()
 	snapshot := &metrics.Snapshot{
-		Status: s.getStatus(), Engine: s.engine.GetStats(), Mesh: s.mesh.GetStats(), Scheduler: s.getSchedulerStats(),
-		Intake: s.application.Intake.GetStats(), DeviceAPI: s.deviceAPI.GetStats(), Dispatch: s.application.Dispatcher.GetStats(),
+		Status: s.getStatus(), Engine: run.engine.GetStats(), Mesh: run.mesh.GetStats(), Scheduler: s.getSchedulerStats(),
+		Intake: s.intake.GetStats(), DeviceAPI: s.deviceAPI.GetStats(), Dispatch: s.dispatcher.GetStats(),
 		Ledger: s.ledger.GetStats(), AckLatency: s.ackTimer.GetLatency(), Connections: s.server.GetStats(),
 	}
 	if external, isExternal := s.policy.(*externalpolicy.Policy); isExternal {

@@ -44,6 +44,9 @@ type monitor struct {
 	// intakeStats last changed at requestTime.
 	intakeStats intake.Stats
 	requestTime time.Time
+	// switchDeadline is when a seat that was ready ceases to be, unless the new epoch has a commit. It is zero after either.
+	switchDeadline time.Time
+	pacer          roundPacer
 }
 
 func (m *monitor) getPhase() operator.Phase {
@@ -54,38 +57,41 @@ func (m *monitor) getPhase() operator.Phase {
 }
 
 // runMonitor drives the seat's timers and follows its phase, until ctx ends.
-func (s *seat) runMonitor(ctx context.Context) {
+func (s *seat) runMonitor(ctx context.Context, run *epochRun) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var pacer roundPacer
-	for workersAdmitted := false; ; {
+	s.monitor.resumeRound, s.monitor.replayedHeight, s.monitor.switchDeadline = 0, nil, time.Time{}
+	if run.isSeamless {
+		s.monitor.switchDeadline = time.Now().Add(maxCheckpointWait)
+	}
+	for workersAdmitted := run.isSeamless; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
 		}
-		phase, checkpointWait := s.checkPhase()
+		phase, checkpointWait := s.checkPhase(run)
 		if phase == operator.PhaseReady && !workersAdmitted {
-			s.application.Dispatcher.Resync()
+			s.dispatcher.Resync()
 			workersAdmitted = true
 		}
 		if phase != s.monitor.getPhase() {
-			s.application.Intake.SetOutage(outageReasons[phase])
+			s.intake.SetOutage(outageReasons[phase])
 			s.monitor.phase.Store(&phase)
 			s.options.Logger.Info("seat phase changed", "phase", phase, "height", s.ledger.GetLastHeight())
 		}
-		s.application.Intake.RefuseExpired(s.ledger.GetLastHeight())
+		s.intake.RefuseExpired(s.ledger.GetLastHeight())
 		var assignmentCount uint64
 		var openJobCount int
 		var jobDelay time.Duration
-		s.application.State.ReadScheduler(func(state *scheduler.Scheduler) {
+		s.state.ReadScheduler(func(state *scheduler.Scheduler) {
 			assignmentCount, openJobCount = state.GetStats().Assignments, state.GetOpenJobCount()
 			jobDelay = time.Duration(state.EstimateJobDelayMs()) * time.Millisecond
 			s.deviceAPI.SetPenalizedOwners(state.GetPenalizedOwners())
 		})
-		s.engine.SetMinRoundDuration(pacer.computeMinRound(s.config.MinRoundTime, time.Now(), assignmentCount, jobDelay))
+		run.engine.SetMinRoundDuration(s.monitor.pacer.computeMinRound(s.config.MinRoundTime, time.Now(), assignmentCount, jobDelay))
 		hasWork := openJobCount > 0 || checkpointWait > 0
-		timer.Reset(s.monitor.computeDelay(time.Now(), s.application.Intake.GetStats(), hasWork))
+		timer.Reset(s.monitor.computeDelay(time.Now(), s.intake.GetStats(), hasWork))
 	}
 }
 
@@ -95,7 +101,7 @@ func (m *monitor) computeDelay(now time.Time, intakeStats intake.Stats, hasWork 
 		m.intakeStats, m.requestTime = intakeStats, now
 	}
 	switch {
-	case m.getPhase() != operator.PhaseReady:
+	case m.getPhase() != operator.PhaseReady || !m.switchDeadline.IsZero():
 		return unreadyMonitorInterval
 	case hasWork || now.Sub(m.requestTime) < minIdleTime:
 		return readyMonitorInterval
@@ -104,18 +110,22 @@ func (m *monitor) computeDelay(now time.Time, intakeStats intake.Stats, hasWork 
 	}
 }
 
-func (s *seat) checkPhase() (phase operator.Phase, checkpointWait time.Duration) {
-	status := s.engine.GetStatus()
+func (s *seat) checkPhase(run *epochRun) (phase operator.Phase, checkpointWait time.Duration) {
+	status := run.engine.GetStatus()
 	if status.Resumed {
-		s.application.Finalizer.EnableSigning()
+		run.application.Finalizer.EnableSigning()
 	}
-	checkpointWait = s.application.Finalizer.Tick()
-	s.engine.SetPaused(s.application.Finalizer.IsHalfFull())
-	isStalled := checkpointWait > maxCheckpointWait || time.Since(s.application.GetLastCommitTime()) > maxCommitInterval
-	phase = s.monitor.computePhase(&status, s.application.GetLastCommitRound(), isStalled)
-	if phase == operator.PhaseReady && !s.monitor.isLedgerCurrent(s.ledger.GetLastHeight(), s.application.State.GetHeight()) {
+	checkpointWait = run.application.Finalizer.Tick()
+	run.engine.SetPaused(run.application.Finalizer.IsHalfFull())
+	isStalled := checkpointWait > maxCheckpointWait || time.Since(run.application.GetLastCommitTime()) > maxCommitInterval
+	phase = s.monitor.computePhase(&status, run.application.GetLastCommitRound(), isStalled)
+	if phase == operator.PhaseReady && !s.monitor.isLedgerCurrent(s.ledger.GetLastHeight(), s.state.GetHeight()) {
 		phase = operator.PhaseCatchingUp
 	}
+	if phase != operator.PhaseReady && time.Now().Before(s.monitor.switchDeadline) {
+		return operator.PhaseReady, checkpointWait
+	}
+	s.monitor.switchDeadline = time.Time{}
 	return phase, checkpointWait
 }
 

@@ -12,7 +12,7 @@ var workerStateNames = map[payload.WorkerState]string{payload.WorkerUp: "up", pa
 // listPrincipals returns those of the seat's owner.
 func (s *seat) listPrincipals(role record.Role) (principals []operator.Principal) {
 	if role == record.RoleWorker {
-		for _, worker := range s.application.State.ListWorkers(s.config.Owner) {
+		for _, worker := range s.state.ListWorkers(s.config.Owner) {
 			principals = append(principals, operator.Principal{
 				Entry: operator.Entry{Name: worker.Name, Key: worker.TLSKey},
 				State: workerStateNames[worker.State], Address: worker.Address, Slots: worker.Slots, OpenRuns: worker.RunCount,
@@ -20,7 +20,7 @@ func (s *seat) listPrincipals(role record.Role) (principals []operator.Principal
 		}
 		return principals
 	}
-	s.application.State.ReadScheduler(func(state *scheduler.Scheduler) {
+	s.state.ReadScheduler(func(state *scheduler.Scheduler) {
 		for name, device := range state.ListDevices(s.config.Owner, role) {
 			principals = append(principals, operator.Principal{Entry: operator.Entry{Name: name, Key: device.Key}, State: "enrolled", LastSequence: device.Sequence})
 		}

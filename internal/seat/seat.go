@@ -8,7 +8,6 @@
 package seat
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,20 +15,19 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
-	"github.com/kaldmark-port/tallyport/internal/consensus"
-	"github.com/kaldmark-port/tallyport/internal/engine"
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/internal/externalpolicy"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
-	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
-	"github.com/kaldmark-port/tallyport/internal/seat/finalizer"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
 	"github.com/kaldmark-port/tallyport/internal/seat/metrics"
@@ -43,52 +41,78 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// seat holds the parts. No field changes once they run.
+// seat holds the parts that outlive an epoch. Once they run, only its atomic fields change.
 type seat struct {
-	config  *config.Seat
-	options Options
+	config    *config.Seat
+	options   Options
+	directory *dataDirectory
+	proofs    epochs.Client
 	// announcement and signedHeight result from upgradeDirectory.
 	announcement upgrade.Announcement
 	signedHeight uint64
 
-	policy      placement.Policy
-	ledger      *ledger.Ledger
-	snapshots   *statesync.Store
-	sync        *statesync.Client
-	server      *transport.Server
-	mesh        *transport.Mesh
-	peers       transport.Peers
-	engine      *engine.Engine
-	application *replica.Application
-	evidence    *replica.EvidenceProposer
-	deviceAPI   *deviceapi.Server
-	statusPage  *statuspage.Page
-	ackTimer    metrics.AckTimer
-	monitor     monitor
+	epoch atomic.Pointer[epochRun]
+	// isDistrusted gives each WAL that the seat opens the recovering mark, until confirmEpoch clears it.
+	isDistrusted atomic.Bool
+	// precedesNextEpoch is true once this process is known to be older than each epoch that it enters.
+	precedesNextEpoch atomic.Bool
+
+	policy        placement.Policy
+	ledger        *ledger.Ledger
+	snapshots     *statesync.Store
+	server        *transport.Server
+	state         *replica.State
+	mempool       *mempool.Mempool
+	intake        *intake.Intake
+	dispatcher    *dispatch.Dispatcher
+	evidence      *replica.EvidenceProposer
+	deviceAPI     *deviceapi.Server
+	statusPage    *statuspage.Page
+	ackTimer      metrics.AckTimer
+	monitor       monitor
+	amendmentRate *rate.Limiter
 }
 
-// Run runs a seat until ctx ends, and then returns nil. It returns an error if the seat cannot
-// start, if a write fails, or if its log differs from the quorum's.
-func Run(ctx context.Context, seatConfig *config.Seat, options Options) (err error) {
+// Run runs a seat until ctx ends, and then returns nil. It returns an error if the seat cannot start, if a write
+// fails, if its log differs from the quorum's, or at an epoch that it cannot run. That error may be a *SwitchError.
+func Run(ctx context.Context, seatConfig *config.Seat, options Options) error {
 	options.applyDefaults()
 	if os.Getenv("GOGC") == "" {
 		startGCTuning()
 	}
-	s := &seat{
-		config: seatConfig, options: options, snapshots: newSnapshotStore(options.FS, seatConfig),
-		sync: &statesync.Client{Manifest: seatConfig.Manifest, Owner: seatConfig.Owner, TLSKey: seatConfig.TLSKey, Network: options.Network, Logger: options.Logger},
+	directory := &dataDirectory{fs: options.FS, path: seatConfig.DataDirectory}
+	if err := directory.loadProofs(seatConfig.Manifest); err != nil {
+		options.Logger.Warn("stored epoch proofs are damaged", "error", err)
 	}
-	if err := s.upgradeDirectory(ctx); err != nil {
-		return ignoreCancellation(ctx, err)
+	for {
+		s := &seat{
+			config: seatConfig, options: options, directory: directory, snapshots: newSnapshotStore(options.FS, seatConfig),
+			proofs:        epochs.Client{Manifest: seatConfig.Manifest, Network: options.Network},
+			amendmentRate: rate.NewLimiter(rate.Every(2*executor.AmendmentIntervalMs*time.Millisecond), 1),
+		}
+		s.isDistrusted.Store(options.MarkRecovering)
+		if err := s.runFromDisk(ctx); !errors.Is(err, errNotRunnable) {
+			return ignoreCancellation(ctx, err)
+		}
 	}
-	listener, operatorListener, err := s.openListeners()
+}
+
+func (s *seat) runFromDisk(ctx context.Context) (err error) {
+	epochConfig, snapshot, err := s.findStart(ctx)
+	if err != nil {
+		return err
+	}
+	listener, err := s.openListener(epochConfig)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
+	operatorListener, err := s.openOperatorListener()
+	if err != nil {
+		return err
+	}
 	defer operatorListener.Close()
-
-	s.ledger, err = ledger.Open(options.FS, GetLedgerDirectory(seatConfig.DataDirectory), seatConfig.Manifest, ledger.Options{Logger: options.Logger})
+	s.ledger, err = ledger.Open(s.options.FS, GetLedgerDirectory(s.config.DataDirectory), s.config.Manifest, ledger.Options{Logger: s.options.Logger})
 	if err != nil {
 		return fmt.Errorf("opening the ledger: %w", err)
 	}
@@ -97,79 +121,60 @@ func Run(ctx context.Context, seatConfig *config.Seat, options Options) (err err
 			err = closeErr
 		}
 	}()
-	if err := s.connectParts(); err != nil {
+	if err := s.connectParts(epochConfig); err != nil {
 		return err
 	}
-	if err := s.openEngine(); err != nil {
+	if err := s.openEpoch(epochConfig, snapshot, false); err != nil {
 		return err
 	}
-	return ignoreCancellation(ctx, s.runParts(ctx, listener, operatorListener))
+	return s.runParts(ctx, listener, operatorListener)
 }
 
-func ignoreCancellation(ctx context.Context, err error) error {
-	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
-		return nil
+func (s *seat) openListener(epochConfig *config.Seat) (net.Listener, error) {
+	listener, err := s.options.Network.Listen(epochConfig.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen_address: %w", err)
 	}
-	return err
+	return listener, nil
 }
 
-func (s *seat) openListeners() (listener, operatorListener net.Listener, err error) {
-	if listener, err = s.options.Network.Listen(s.config.ListenAddress); err != nil {
-		return nil, nil, fmt.Errorf("listen_address: %w", err)
+func (s *seat) openOperatorListener() (net.Listener, error) {
+	listener, err := net.Listen("tcp", s.config.OperatorAddress)
+	if err != nil {
+		return nil, fmt.Errorf("operator_address: %w", err)
 	}
-	if operatorListener, err = net.Listen("tcp", s.config.OperatorAddress); err != nil {
-		return nil, nil, errors.Join(fmt.Errorf("operator_address: %w", err), listener.Close())
-	}
-	return listener, operatorListener, nil
+	return listener, nil
 }
 
-// connectParts builds every part but the engine. The closures break the cycles between the parts.
-func (s *seat) connectParts() error {
-	m, owner, logger := s.config.Manifest, s.config.Owner, s.options.Logger
+// connectParts builds the parts that outlive an epoch. The closures break the cycles between the parts.
+func (s *seat) connectParts(epochConfig *config.Seat) error {
+	m, owner, logger := epochConfig.Manifest, s.config.Owner, s.options.Logger
 	var err error
 	if s.policy, err = newPolicy(s.config.Placement, logger); err != nil {
 		return err
 	}
-	s.server = transport.NewServer(s.config.TLSKey)
-	s.mesh = transport.NewMesh(m, owner, s.config.TLSKey, s.options.Network, logger)
-	s.mesh.Protocol = transport.FormatMeshProtocol(s.announcement.BaseHeight)
-	s.peers = applyWrapper[transport.Peers](s.mesh, s.options.WrapPeers)
-	state := replica.NewState(m)
-	pool := mempool.New(m, owner, s.config.SigningKey, func() { s.engine.NotifyPayload() })
-	s.evidence = replica.NewEvidenceProposer(m, state, pool, s.ledger, logger)
-
-	s.application = &replica.Application{
-		Manifest: m, Owner: owner, Logger: logger, State: state, Mempool: pool,
-		Intake: intake.New(intake.Config{
-			Manifest: m, Seat: owner, Policy: applyWrapper(s.policy, s.options.WrapPolicy), Logger: logger,
-			ReadLog: state.ReadLog, Queue: pool.QueueSubmissions, ReportLogged: s.ackTimer.AddLogged,
-			Notify: func(jobID record.JobID, verdict intake.Verdict) { s.deviceAPI.Notify(jobID, verdict) },
-		}),
-		Dispatcher: dispatch.New(dispatch.Config{
-			Manifest: m, Owner: owner, Logger: logger,
-			Backend: applyWrapper[dispatch.Backend](dispatchBackend{state, pool}, s.options.WrapDispatchBackend),
-		}),
-		Finalizer: finalizer.New(finalizer.Config{
-			Manifest: m, Owner: owner, SigningKey: s.config.SigningKey, Peers: s.peers, Ledger: s.ledger, Snapshots: s.snapshots,
-			SignedHeight: s.signedHeight, Publish: s.publishStep, ReportEvidence: s.evidence.ReportEvidence,
-			ReportSnapshot: func(position []byte) error { return s.engine.ReportSnapshot(position) },
-			PruneWAL:       func(position []byte) error { return s.engine.Prune(position) },
-		}),
-		Sync:           s.sync,
-		Signatures:     replica.NewSharedCheck(owner, pool, s.peers),
-		ReportEvidence: s.evidence.ReportEvidence,
-		AnnounceRelays: func(jobs []*scheduler.Job) { s.deviceAPI.AnnounceRelays(jobs) },
-		RestrictAuthor: func(author record.Owner, duration time.Duration) { s.engine.RestrictAuthor(author, duration) },
-		SetJobsOpen:    func(open bool) { s.engine.SetJobsOpen(open) },
-		Applier:        applyWrapper[replica.Applier](state.Apply, s.options.WrapApplier),
-	}
+	s.server = transport.NewServer(epochConfig.TLSKey)
+	s.state = replica.NewState(m)
+	s.mempool = mempool.New(m, owner, epochConfig.SigningKey, func() { s.epoch.Load().engine.NotifyPayload() })
+	s.evidence = replica.NewEvidenceProposer(m, s.state, s.mempool, s.ledger, logger)
+	s.intake = intake.New(intake.Config{
+		Manifest: m, Seat: owner, Policy: applyWrapper(s.policy, s.options.WrapPolicy), Logger: logger,
+		ReadLog: s.state.ReadLog, Queue: s.mempool.QueueSubmissions, ReportLogged: s.ackTimer.AddLogged,
+		Notify: func(jobID record.JobID, verdict intake.Verdict) { s.deviceAPI.Notify(jobID, verdict) },
+	})
+	s.dispatcher = dispatch.New(dispatch.Config{
+		Manifest: m, Owner: owner, Logger: logger,
+		Backend: applyWrapper[dispatch.Backend](dispatchBackend{s.state, s.mempool}, s.options.WrapDispatchBackend),
+	})
 	s.deviceAPI = deviceapi.New(deviceapi.Config{
-		Manifest: m, Owner: owner, Ledger: s.ledger, Window: &s.application.Intake.Window, Logger: logger, WrapAnswerWriter: s.options.WrapAnswerWriter,
-		Backend: applyWrapper[deviceapi.Backend](deviceBackend{state, s.application.Intake, s}, s.options.WrapDeviceBackend), FetchInput: s.fetchInput,
+		Manifest: m, Owner: owner, Ledger: s.ledger, Window: &s.intake.Window, Logger: logger, WrapAnswerWriter: s.options.WrapAnswerWriter,
+		Backend:          applyWrapper[deviceapi.Backend](deviceBackend{s.state, s.intake, s}, s.options.WrapDeviceBackend),
+		IsDeviceReserved: s.state.IsDeviceReserved,
+		FetchInput:       s.fetchInput,
 	})
 	s.statusPage = statuspage.New(statuspage.Config{
 		Manifest: m, Ledger: s.ledger, OperatorToken: s.config.OperatorToken, AuthorizeReader: s.deviceAPI.AuthorizeReader,
-		GetStatus: s.getStatus, GetCounters: s.getChartCounters, Owner: owner, ListWorkers: state.ListWorkers, FetchTiming: s.newQueryClient().FetchTiming,
+		GetStatus: s.getStatus, GetCounters: s.getChartCounters, Owner: owner, ListWorkers: s.state.ListWorkers, FetchTiming: s.fetchTiming,
 	})
 	return nil
 }
@@ -185,69 +190,40 @@ func newPolicy(settings config.Placement, logger *slog.Logger) (placement.Policy
 
 func (s *seat) publishStep(step executor.Step) {
 	s.deviceAPI.Publish(step.Entry)
-	s.application.Intake.Window.MarkFinal(step.Entry.Checkpoint.Height)
+	s.intake.Window.MarkFinal(step.Entry.Checkpoint.Height)
 	s.ackTimer.MarkFinal(step.Entry.Checkpoint.Height)
 	s.evidence.ReportContradictions(step.Result.Contradictions)
 	s.statusPage.NotifyEntry(step.Entry)
 	for _, item := range step.Entry.Records {
 		if evidence, ok := item.(*record.Evidence); ok {
-			s.options.Logger.Warn("the log recorded evidence of cheating", "accused", s.config.Manifest.Owners[evidence.Accused].Name,
+			s.options.Logger.Warn("the log recorded evidence of cheating", "accused", s.config.Manifest.FindEpoch(evidence.GetEpoch()).Owners[evidence.Accused].Name,
 				"kind", evidence.Kind.String(), "height", step.Entry.Checkpoint.Height)
 		}
 	}
 }
 
-// openEngine loads the stored snapshot and opens the WAL behind it.
-func (s *seat) openEngine() error {
-	engineConfig := engine.Config{
-		Manifest: s.config.Manifest, Owner: s.config.Owner, SigningKey: s.config.SigningKey,
-		FS: s.options.FS, Directory: GetWALDirectory(s.config.DataDirectory), Peers: s.peers,
-		Application:    applyWrapper[engine.Application](s.application, s.options.WrapApplication),
-		MarkRecovering: s.options.MarkRecovering, Logger: s.options.Logger,
-		MinRoundDuration: s.config.MinRoundTime, BurstRounds: consensus.JobBurstRounds,
-		WrapSigner: s.options.WrapSigner,
-	}
-	snapshot, err := s.snapshots.Load()
-	if errors.Is(err, statesync.ErrInvalidSnapshot) {
-		s.options.Logger.Warn("the stored snapshot is corrupt; the seat recovers from its peers", "error", err)
-		engineConfig.MarkRecovering, err = true, nil
-	} else if snapshot != nil {
-		engineConfig.Position, err = s.application.InstallSnapshot(snapshot)
-	}
-	if err != nil {
-		return fmt.Errorf("loading the snapshot: %w", err)
-	}
-	s.engine, err = engine.New(engineConfig)
-	if err == nil && s.options.InspectEngine != nil {
-		s.options.InspectEngine(s.engine)
-	}
-	return err
-}
-
 func (s *seat) runParts(ctx context.Context, listener, operatorListener net.Listener) error {
-	application, server := s.application, s.server
-	server.Handle(s.mesh.Protocol, s.mesh.Accept)
-	server.Handle(upgrade.Protocol, s.announcement.ServeConn)
-	application.Dispatcher.Register(server)
+	server := s.server
+	s.dispatcher.Register(server)
 	server.Handle(statesync.Protocol, statesync.NewServer(s.snapshots, s.ledger).ServeConn)
+	server.Handle(epochs.Protocol, s.serveProofs)
+	server.Handle(upgrade.Protocol, func(ctx context.Context, conn *transport.Conn) {
+		s.getAnnouncement(s.epoch.Load().config.Manifest).ServeConn(ctx, conn)
+	})
 	s.deviceAPI.Register(server)
 	operatorConfig := operator.Config{
 		Owner: s.config.Owner, Address: s.config.OperatorAddress, Token: s.config.OperatorToken, ListPrincipals: s.listPrincipals,
-		Backend: operatorBackend{application.State, replica.NewEnroller(application.State, application.Mempool, s.ledger), s},
-		Ledger:  s.ledger, Gatherer: metrics.NewRegistry(s.takeMetricsSnapshot), StatusPage: s.statusPage, Logger: s.options.Logger,
+		Backend: operatorBackend{s.state, replica.NewEnroller(s.state, s.mempool, s.ledger), s}, ProposeAmendment: s.proposeAmendment,
+		Ledger: operatorLedger{s.ledger, s}, Gatherer: metrics.NewRegistry(s.takeMetricsSnapshot), StatusPage: s.statusPage, Logger: s.options.Logger,
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.engine.Run(ctx) })
-	group.Go(func() error { return application.Finalizer.Run(ctx) })
-	group.Go(func() error { return server.Serve(ctx, listener) })
-	group.Go(func() error { return server.ServePlainHTTP(ctx, operatorListener, operator.NewHandler(operatorConfig)) })
-	runBackfill := func(ctx context.Context) { application.Sync.RunBackfill(ctx, s.ledger) }
-	for _, run := range []func(context.Context){s.mesh.Run, application.Intake.Run, application.Dispatcher.Run, s.evidence.Run, runBackfill, s.runMonitor, s.reportRefusedPeers, s.statusPage.Run} {
-		group.Go(func() error {
-			run(ctx)
-			return nil
-		})
-	}
-	return cmp.Or(group.Wait(), application.WaitForStages())
+	startTasks(ctx, group,
+		func(ctx context.Context) error { return s.runEpochs(ctx, group) },
+		func(ctx context.Context) error { return server.Serve(ctx, listener) },
+		func(ctx context.Context) error {
+			return server.ServePlainHTTP(ctx, operatorListener, operator.NewHandler(operatorConfig))
+		},
+		adaptTask(s.intake.Run), adaptTask(s.dispatcher.Run), adaptTask(s.evidence.Run), adaptTask(s.statusPage.Run))
+	return group.Wait()
 }

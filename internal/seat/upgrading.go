@@ -1,6 +1,7 @@
 package seat
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -9,42 +10,47 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/seat/metrics"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/internal/seat/upgrade"
 	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 // maxStatusRequestBytes leaves room for an empty message in any encoding.
 const maxStatusRequestBytes = 1 << 10
 
-// upgradeDirectory returns once the data directory has this program's rules.
-func (s *seat) upgradeDirectory(ctx context.Context) error {
-	directory, err := InspectDirectory(s.config, s.options)
+// upgradeDirectory returns once a data directory of epoch 0 has this program's rules.
+func (s *seat) upgradeDirectory(ctx context.Context, epochConfig *config.Seat) (isConverted bool, err error) {
+	directory, err := InspectDirectory(epochConfig, s.options)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer directory.Close()
-	if !directory.IsUpgraded() {
-		if err := s.serveUpgrade(ctx, directory); err != nil {
-			return err
+	if isConverted = !directory.IsUpgraded(); isConverted {
+		if err := s.serveUpgrade(ctx, epochConfig, directory); err != nil {
+			return false, err
 		}
 		s.options.Logger.Info("upgraded the data directory", "rules_version", directory.Rules.Version, "base_height", directory.Rules.BaseHeight)
 	}
 	s.announcement, s.signedHeight = directory.GetAnnouncement(), directory.GetSignedHeight()
-	return nil
+	return isConverted, nil
 }
 
 // serveUpgrade runs directory.Upgrade, and meanwhile serves only the seat's announcement, status and metrics.
-func (s *seat) serveUpgrade(ctx context.Context, directory *upgrade.Directory) error {
-	listener, operatorListener, err := s.openListeners()
+// It fails if epoch 0 has ended, since the seat then needs a snapshot of a later one.
+func (s *seat) serveUpgrade(ctx context.Context, epochConfig *config.Seat, directory *upgrade.Directory) error {
+	listener, err := s.openListener(epochConfig)
 	if err != nil {
 		return err
 	}
+	defer listener.Close()
 	backend := upgradingBackend{s.newStatus(operator.PhaseUpgrading)}
 	backend.status.Height = directory.Rules.BaseHeight
 	mux, procedure := http.NewServeMux(), devicev1connect.DeviceServiceGetStatusProcedure
@@ -52,31 +58,60 @@ func (s *seat) serveUpgrade(ctx context.Context, directory *upgrade.Directory) e
 	mux.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
 		http.Error(writer, errUpgrading.Error(), http.StatusServiceUnavailable)
 	})
-	server := transport.NewServer(s.config.TLSKey)
+	server := transport.NewServer(epochConfig.TLSKey)
 	server.Handle(upgrade.Protocol, directory.GetAnnouncement().ServeConn)
 	server.HandleHTTP(mux)
-	operatorConfig := operator.Config{
-		Owner: s.config.Owner, Address: s.config.OperatorAddress, Token: s.config.OperatorToken, Backend: backend, Ledger: backend,
-		Gatherer: metrics.NewStatusRegistry(backend.status), Logger: s.options.Logger,
+	return s.serveStatusDuring(ctx, epochConfig.Manifest, server, backend.status,
+		func(ctx context.Context) error { return directory.Upgrade(ctx, s.newSyncClient(epochConfig)) },
+		func(ctx context.Context) error { return server.Serve(ctx, listener) },
+		func(ctx context.Context) error {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-epochConfig.Manifest.Superseded():
+				return errOtherRules
+			}
+		})
+}
+
+// serveStatusDuring runs main for a seat that has no state yet. Meanwhile it runs others, follows the epochs
+// after that of m, and serves status on the operator endpoint.
+func (s *seat) serveStatusDuring(ctx context.Context, m *manifest.Manifest, server *transport.Server, status *devicev1.Status, main task, others ...task) error {
+	listener, err := s.openOperatorListener()
+	if err != nil {
+		return err
 	}
-
-	ctx, stopServing := context.WithCancel(ctx)
-	defer stopServing()
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return server.Serve(ctx, listener) })
-	group.Go(func() error { return server.ServePlainHTTP(ctx, operatorListener, operator.NewHandler(operatorConfig)) })
-	group.Go(func() error {
-		defer stopServing()
-		return directory.Upgrade(ctx, s.sync)
+	defer listener.Close()
+	backend := upgradingBackend{status}
+	handler := operator.NewHandler(operator.Config{
+		Owner: s.config.Owner, Address: s.config.OperatorAddress, Token: s.config.OperatorToken, Backend: backend, Ledger: backend,
+		Gatherer: metrics.NewStatusRegistry(status), Logger: s.options.Logger,
 	})
-	return group.Wait()
+	group, ctx := errgroup.WithContext(ctx)
+	stopServing := startTasks(ctx, group, append(others,
+		func(ctx context.Context) error { return server.ServePlainHTTP(ctx, listener, handler) },
+		adaptTask(func(ctx context.Context) { s.exchangeProofs(ctx, m, func(record.Owner) bool { return false }) }))...)
+	err = main(ctx)
+	stopServing()
+	return cmp.Or(group.Wait(), err)
 }
 
-func (s *seat) reportRefusedPeers(ctx context.Context) {
-	upgrade.ReportRefusedPeers(ctx, s.sync, s.announcement, s.mesh.IsConnected)
+// getAnnouncement returns what the seat says about its rules in the epoch of m.
+func (s *seat) getAnnouncement(m *manifest.Manifest) upgrade.Announcement {
+	if m.Epoch == 0 {
+		return s.announcement
+	}
+	return upgrade.Announcement{RulesVersion: m.RulesVersion, Settled: true, BaseHeight: m.GetBaseHeight()}
 }
 
-var errUpgrading = errors.New("the seat is upgrading; its log says what it waits for")
+func (s *seat) reportRefusedPeers(ctx context.Context, run *epochRun) {
+	// Peers enter an epoch at slightly different times.
+	if m := run.config.Manifest; m.Epoch == 0 || precisetimer.SleepUnlessCanceled(ctx, 2*lingerDuration) {
+		upgrade.ReportRefusedPeers(ctx, run.application.Sync, s.getAnnouncement(m), run.mesh.IsConnected)
+	}
+}
+
+var errUpgrading = errors.New("the seat is upgrading or joining; its log says what it waits for")
 
 // upgradingBackend implements operator.Backend and operator.Ledger without any state.
 type upgradingBackend struct{ status *devicev1.Status }

@@ -8,16 +8,21 @@ import (
 )
 
 func (s *seat) newQueryClient() query.Client {
-	return query.Client{Network: s.options.Network, TLSKey: s.config.TLSKey}
+	return query.Client{Network: s.options.Network, TLSKey: s.epoch.Load().config.TLSKey}
 }
 
 // fetchInput asks every own worker that ever ran and is not revoked, since a job's records may be pruned.
 func (s *seat) fetchInput(ctx context.Context, digest record.Digest, inputBytes int) ([]byte, error) {
 	var workers []query.Worker
-	for _, worker := range s.application.State.ListWorkers(s.config.Owner) {
+	for _, worker := range s.state.ListWorkers(s.config.Owner) {
 		if worker.Address != "" && worker.TLSKey != (record.PublicKey{}) {
 			workers = append(workers, query.Worker{Name: worker.Name, Endpoint: worker.Endpoint})
 		}
 	}
 	return s.newQueryClient().FetchInput(ctx, workers, digest, inputBytes)
+}
+
+// fetchTiming makes a client for each call, since an amendment can change the TLS key.
+func (s *seat) fetchTiming(ctx context.Context, worker record.Endpoint, requestDigest record.Digest) (timing query.Timing, found bool) {
+	return s.newQueryClient().FetchTiming(ctx, worker, requestDigest)
 }

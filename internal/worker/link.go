@@ -28,13 +28,15 @@ func (w *worker) maintainSeatLink(ctx context.Context) {
 	logFailure := func(err error) {
 		if now := time.Now(); now.After(nextLogTime) && ctx.Err() == nil {
 			nextLogTime = now.Add(failureLogInterval)
-			w.Logger.Warn("no link to the seat", "address", w.config.SeatAddress, "error", err)
+			w.Logger.Warn("no link to the seat", "address", w.config.GetSeatAddress(), "error", err)
 		}
 	}
-	seatKey := w.config.Manifest.Owners[w.config.Owner].SeatTLSKey
+	w.requestEpochs() // The manifest file may name a retired key.
 	dial := func(ctx context.Context) (*transport.Conn, error) {
-		conn, err := transport.Dial(ctx, w.Network, w.config.SeatAddress, seatlink.Protocol, w.config.Key, seatKey)
+		seatKey := w.config.Manifest.GetLatest().Owners[w.config.Owner].SeatTLSKey
+		conn, err := transport.Dial(ctx, w.Network, w.config.GetSeatAddress(), seatlink.Protocol, w.config.Key, seatKey)
 		if err != nil {
+			w.requestEpochs()
 			logFailure(err)
 		}
 		return conn, err
@@ -68,6 +70,9 @@ func (w *worker) serveSeat(ctx context.Context, conn *transport.Conn) error {
 			case <-ctx.Done():
 			}
 		case *seatlink.Update:
+			if message.Epoch > w.config.Manifest.GetLatest().Epoch {
+				w.requestEpochs()
+			}
 			for _, offer := range w.applyUpdate(conn, message) {
 				w.HandleOffer(offer)
 			}
@@ -97,7 +102,7 @@ func (w *worker) applyUpdate(conn *transport.Conn, update *seatlink.Update) (off
 	w.loggedState = update.LoggedState
 	if w.seat == nil {
 		w.seat = conn
-		w.Logger.Info("connected to the seat", "address", w.config.SeatAddress, "tasks", len(update.Tasks))
+		w.Logger.Info("connected to the seat", "address", w.config.GetSeatAddress(), "tasks", len(update.Tasks))
 		if w.draining || w.kernelOffers != w.sentKernelOffers {
 			w.sendStatusLocked(conn) // Both may have changed after the first status.
 		}

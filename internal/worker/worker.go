@@ -65,11 +65,12 @@ type InputFilter func(replica record.WorkerID, input []byte) []byte
 type worker struct {
 	config *config.Worker
 	Options
-	publicKey record.PublicKey
-	server    *transport.Server
-	node      *upload.Node
-	peerLists chan []record.Endpoint
-	kernels   *userkernel.Registry
+	publicKey     record.PublicKey
+	server        *transport.Server
+	node          *upload.Node
+	peerLists     chan []record.Endpoint
+	kernels       *userkernel.Registry
+	epochRequests chan struct{}
 	// runGroup counts the goroutines that hold a slot.
 	runGroup sync.WaitGroup
 	history  history
@@ -123,7 +124,7 @@ func Run(ctx context.Context, cfg *config.Worker, options Options) error {
 		group.Go(func() error { return w.server.ServePlainHTTP(serveCtx, metricsListener, w.newMetricsHandler()) })
 	}
 	group.Go(func() error { return w.server.Serve(serveCtx, listener) })
-	for _, maintain := range []func(context.Context){w.maintainKernelsAndSeatLink, w.maintainPeerConnections} {
+	for _, maintain := range []func(context.Context){w.maintainKernelsAndSeatLink, w.maintainPeerConnections, w.followEpochs} {
 		group.Go(func() error {
 			maintain(serveCtx)
 			return nil
@@ -159,16 +160,17 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 		maxInputBytes = max(maxInputBytes, definition.MaxInputBytes)
 	}
 	w := &worker{
-		config:    cfg,
-		Options:   options,
-		publicKey: record.GetPublicKey(cfg.Key),
-		server:    transport.NewServer(cfg.Key),
-		peerLists: make(chan []record.Endpoint, 1),
-		tasks:     make(map[record.Digest]*task),
-		evictable: make(map[*task]struct{}),
-		memory:    quota.New(cfg.InputMemoryBytes, int64(maxInputBytes)),
-		startedAt: time.Now(),
-		slots:     slots.New[*task](cfg.Slots),
+		config:        cfg,
+		Options:       options,
+		publicKey:     record.GetPublicKey(cfg.Key),
+		server:        transport.NewServer(cfg.Key),
+		peerLists:     make(chan []record.Endpoint, 1),
+		epochRequests: make(chan struct{}, 1),
+		tasks:         make(map[record.Digest]*task),
+		evictable:     make(map[*task]struct{}),
+		memory:        quota.New(cfg.InputMemoryBytes, int64(maxInputBytes)),
+		startedAt:     time.Now(),
+		slots:         slots.New[*task](cfg.Slots),
 	}
 	w.node = upload.NewNode(upload.NodeOptions{
 		ClientOptions: upload.ClientOptions{Network: options.Network},

@@ -121,7 +121,7 @@ func (a *adversary) alterProposal(p *process, block *consensus.Block, envelope c
 	if a.original != block.Reference {
 		a.original = block.Reference
 		header, payload := a.alterBlock(s, block)
-		a.variant = consensus.EncodeProposal(consensus.NewBlock(s.consortium.Manifest, s.consortium.SigningKeys[p.owner], header, payload))
+		a.variant = consensus.EncodeProposal(consensus.NewBlock(p.consortium.Manifest, p.consortium.SigningKeys[p.owner], header, payload))
 	}
 	if a.behavior != BehaviorFlood {
 		return a.variant

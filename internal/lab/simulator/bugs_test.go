@@ -6,11 +6,29 @@ type patch struct{ file, old, new string }
 // removeStallTwins removes the allowance that would end the halts of two other bugs.
 var removeStallTwins = patch{"internal/consensus/twins.go", "takeAllowance(&counts.stalled[signer],", "false && takeAllowance(&counts.stalled[signer],"}
 
-var plantedBugs = []struct {
+type plantedBug struct {
 	name     string
 	concerns []Concern
 	patches  []patch
-}{
+}
+
+// plantedEpochBugs need runs with amendments.
+var plantedEpochBugs = []plantedBug{
+	{"votes of retired keys kept", []Concern{ConcernDistinctOwners}, []patch{
+		{"internal/scheduler/epoch.go", "s.jobs.dropVotes(owner, slices.Contains(s.departingOwners, owner))", ""},
+	}},
+	{"evidence of retired keys recorded", []Concern{ConcernDoubleSignature}, []patch{
+		{"internal/scheduler/evidence.go", "evidence.GetEpoch() != s.manifest.Epoch || ", ""},
+	}},
+	{"last checkpoint signed at once", []Concern{ConcernDurability}, []patch{
+		{"internal/checkpoint/collector.go", "if !current.entry.EndsEpoch() {", "{"},
+	}},
+	{"every new epoch is a first start", []Concern{ConcernDoubleSignature}, []patch{
+		{"internal/consensus/core.go", "if config.IsFirstStart {", "if config.Manifest.Epoch > 0 {"},
+	}},
+}
+
+var plantedBugs = []plantedBug{
 	{"quorum 4", []Concern{ConcernAgreement, ConcernDurability}, []patch{
 		{"record/primitives.go", "Quorum = OwnerCount - MaxFaultyOwners", "Quorum = 4"},
 	}},

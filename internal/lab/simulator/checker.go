@@ -26,7 +26,7 @@ const (
 	ConcernOneOutcome Concern = "one outcome per job"
 	// ConcernDeviceOrder: each device's assignments form its chain, without gap or repetition.
 	ConcernDeviceOrder Concern = "device order"
-	// ConcernDistinctOwners: a certified output is right, and rests on logged votes of three owners.
+	// ConcernDistinctOwners: a certified output is right, and rests on logged votes of three owners, under current keys.
 	ConcernDistinctOwners Concern = "three distinct owners"
 	// ConcernLogClock: the log clock never goes back, and never runs ahead of real time.
 	ConcernLogClock Concern = "log clock"
@@ -38,6 +38,8 @@ const (
 	ConcernMemory Concern = "bounded memory"
 	// ConcernStorage: an honest seat stores a bounded number of blocks for each round that the log has reached.
 	ConcernStorage Concern = "bounded storage"
+	// ConcernRetiredKey: no block under a retired key is valid. Other concerns cover its votes and checkpoints.
+	ConcernRetiredKey Concern = "retired key"
 	// ConcernPanic: nothing panics.
 	ConcernPanic Concern = "panic"
 )
@@ -70,14 +72,16 @@ type checker struct {
 	// computedCheckpoints and finalCheckpoints are by height.
 	computedCheckpoints map[uint64]record.Checkpoint
 	finalCheckpoints    map[uint64]record.Checkpoint
-	jobs                jobChecker
+	// syncedHeights holds the heights at which an honest seat has synced its ledger before an epoch's end.
+	syncedHeights map[uint64]bool
+	jobs          jobChecker
 }
 
 func newChecker(s *simulation) *checker {
 	c := &checker{
 		simulation: s, commits: map[uint64]*consensus.Commit{}, deliveredBlocks: map[signingSlot]bool{},
 		sentBlocks: map[signingSlot]record.Digest{}, sentCheckpoints: map[signingSlot]record.Checkpoint{},
-		computedCheckpoints: map[uint64]record.Checkpoint{}, finalCheckpoints: map[uint64]record.Checkpoint{},
+		computedCheckpoints: map[uint64]record.Checkpoint{}, finalCheckpoints: map[uint64]record.Checkpoint{}, syncedHeights: map[uint64]bool{},
 	}
 	c.jobs = newJobChecker(c)
 	return c
@@ -98,8 +102,9 @@ func conflictsWithFirst[K, V comparable](values map[K]V, key K, value V) bool {
 	return isKnown && first != value
 }
 
-func (c *checker) observeCommit(seat record.Owner, commit *consensus.Commit) {
-	if first := c.commits[commit.Index]; first != nil {
+func (c *checker) observeCommit(seat record.Owner, epoch uint32, commit *consensus.Commit) {
+	index := qualifyByEpoch(epoch, commit.Index)
+	if first := c.commits[index]; first != nil {
 		isSameBlock := func(first, second *consensus.Block) bool { return first.Reference == second.Reference }
 		if first.Leader != commit.Leader || first.ClockMs != commit.ClockMs || first.WallTimeMs != commit.WallTimeMs ||
 			!slices.Equal(first.Position, commit.Position) || !slices.EqualFunc(first.Blocks, commit.Blocks, isSameBlock) {
@@ -107,9 +112,9 @@ func (c *checker) observeCommit(seat record.Owner, commit *consensus.Commit) {
 		}
 		return
 	}
-	c.commits[commit.Index] = commit
+	c.commits[index] = commit
 	for _, block := range commit.Blocks {
-		slot := signingSlot{block.Reference.Author, block.Reference.Round}
+		slot := signingSlot{block.Reference.Author, qualifyByEpoch(epoch, block.Reference.Round)}
 		if c.deliveredBlocks[slot] {
 			c.addViolation(ConcernAgreement, "commit %d delivers a second block of seat %d in round %d", commit.Index, slot.seat, slot.number)
 		}
@@ -117,7 +122,7 @@ func (c *checker) observeCommit(seat record.Owner, commit *consensus.Commit) {
 	}
 	// Each restart can round a seat's clock up by a millisecond.
 	const roundingMs = 100
-	if previous := c.commits[commit.Index-1]; previous != nil && commit.ClockMs < previous.ClockMs || commit.ClockMs > uint64(c.simulation.now.Milliseconds())+roundingMs {
+	if previous := c.commits[index-1]; previous != nil && commit.ClockMs < previous.ClockMs || commit.ClockMs > uint64(c.simulation.now.Milliseconds())+roundingMs {
 		c.addViolation(ConcernLogClock, "commit %d has log clock %d ms", commit.Index, commit.ClockMs)
 	}
 }
@@ -136,7 +141,7 @@ func (c *checker) checkPayloads(seat record.Owner, commit *consensus.Commit, loa
 
 func (c *checker) observeSentBlock(block *consensus.Block) {
 	reference := block.Reference
-	if c.simulation.nodes[reference.Author].isHonest() && conflictsWithFirst(c.sentBlocks, signingSlot{reference.Author, reference.Round}, reference.Digest) {
+	if c.simulation.nodes[reference.Author].isHonest() && conflictsWithFirst(c.sentBlocks, signingSlot{reference.Author, qualifyByEpoch(block.Header.Epoch, reference.Round)}, reference.Digest) {
 		c.addViolation(ConcernDoubleSignature, "seat %d sent two blocks for round %d", reference.Author, reference.Round)
 	}
 }
@@ -165,6 +170,9 @@ func (c *checker) observeFinalEntry(entry *record.LedgerEntry) {
 	height := entry.Checkpoint.Height
 	if _, isKnown := c.finalCheckpoints[height]; !isKnown {
 		c.jobs.observeEntry(entry)
+		if entry.EndsEpoch() {
+			c.checkEpochEnd(entry)
+		}
 	}
 	if conflictsWithFirst(c.finalCheckpoints, height, entry.Checkpoint) {
 		c.addViolation(ConcernDurability, "two different entries became final at height %d", height)

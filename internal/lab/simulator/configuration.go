@@ -54,6 +54,9 @@ func (s *simulation) drawLimits() consensus.Limits {
 		return defaults
 	}
 	payloadBytes := drawElement(s, 2<<10, 4<<10, maxPayloadBytes)
+	if s.hasAmendments {
+		payloadBytes = maxPayloadBytes // An amendment must fit.
+	}
 	return consensus.Limits{
 		PayloadBytes:           payloadBytes,
 		BacklogBytes:           payloadBytes * drawElement(s, 2, 4, 8, 32),
@@ -70,7 +73,7 @@ func (s *simulation) drawLimits() consensus.Limits {
 func (s *simulation) drawFaultyOwners() {
 	faultyCount, hasTwins := drawElement(s, 0, 1, 2, 2, 2), s.drawChance(0.4)
 	s.behaviors = allBehaviors
-	if s.drawChance(0.5) {
+	if !s.hasAmendments && s.drawChance(0.5) {
 		s.coalition, faultyCount = newCoalition(s), record.MaxFaultyOwners
 		// Seats avoid a known equivocator, so most coalitions have cores that do not expose them.
 		if s.drawChance(0.8) {

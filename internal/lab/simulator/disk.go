@@ -19,6 +19,8 @@ type walWrite struct {
 type snapshot struct {
 	checkpoint record.SignedCheckpoint
 	body       []byte
+	// epoch is the one that continues from the snapshot.
+	epoch uint32
 }
 
 // disk is a seat's data directory. The zero value is the trusted one of a new consortium.
@@ -29,10 +31,16 @@ type disk struct {
 	blocksByRound map[uint64][]*consensus.Block
 	prunedRound   uint64
 
-	// ledger holds final checkpoints by height. It is synced up to the snapshot's height.
+	// ledger holds final checkpoints by height. It is synced up to the snapshot's height, and to syncedHeight.
 	ledger       map[uint64]record.SignedCheckpoint
 	ledgerHeight uint64
+	syncedHeight uint64
 	snapshot     snapshot
+
+	// walEpoch is the epoch of writes, and provenEpoch the newest whose proof the disk holds.
+	walEpoch, provenEpoch uint32
+	// isUnconfirmed is set while the seat may have signed blocks of an epoch after walEpoch.
+	isUnconfirmed bool
 }
 
 func (d *disk) appendWrite(write walWrite) {
@@ -58,7 +66,8 @@ func (d *disk) appendCheckpoint(signed record.SignedCheckpoint) {
 // copyPrefix returns the disk as it would be if only the first writeCount WAL writes, and the ledger up
 // to ledgerHeight, had reached it.
 func (d *disk) copyPrefix(writeCount int, ledgerHeight uint64) *disk {
-	result := &disk{syncedCount: writeCount, prunedRound: d.prunedRound, snapshot: d.snapshot, ledger: maps.Clone(d.ledger), ledgerHeight: ledgerHeight}
+	result := &disk{syncedCount: writeCount, prunedRound: d.prunedRound, snapshot: d.snapshot, ledger: maps.Clone(d.ledger), ledgerHeight: ledgerHeight, syncedHeight: d.syncedHeight}
+	result.walEpoch, result.provenEpoch, result.isUnconfirmed = d.walEpoch, d.provenEpoch, d.isUnconfirmed
 	for _, write := range d.writes[:writeCount] {
 		result.appendWrite(write)
 	}

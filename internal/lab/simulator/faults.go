@@ -159,7 +159,8 @@ func (f *faultInjector) crashAllNodes() bool {
 func (f *faultInjector) isRecovering(member *node) bool {
 	stored := member.disk
 	synced := disk{writes: stored.writes[:stored.syncedCount]}
-	return synced.isRecovering() || stored.isRecovering() || stored.getSyncedRound(member.owner) < max(f.diskFaultRounds[member.index], 1)
+	return synced.isRecovering() || stored.isRecovering() || f.hasAmendments && stored.isUnconfirmed ||
+		qualifyByEpoch(stored.walEpoch, stored.getSyncedRound(member.owner)) < max(f.diskFaultRounds[member.index], 1)
 }
 
 // countRecoveringNodes returns the number of nodes that need a fence, and whether one has a stale disk.
@@ -174,7 +175,7 @@ func (f *faultInjector) countRecoveringNodes() (count int, hasStale bool) {
 }
 
 func (f *faultInjector) replaceDisk(target *node, replacement *disk, isStale bool) {
-	f.diskFaultRounds[target.index], f.isStale[target.index] = target.disk.getSyncedRound(target.owner)+1, isStale
+	f.diskFaultRounds[target.index], f.isStale[target.index] = qualifyByEpoch(target.disk.walEpoch, target.disk.getSyncedRound(target.owner))+1, isStale
 	target.crashProcess()
 	target.disk, f.backups[target.index] = replacement, nil
 	f.scheduleRestart(target)
@@ -185,7 +186,7 @@ func (f *faultInjector) wipeDisk() bool {
 	if count, hasStale := f.countRecoveringNodes(); target == nil || count >= maxDiskFaults || hasStale {
 		return false
 	}
-	f.replaceDisk(target, &disk{writes: []walWrite{{recovering: true}}, syncedCount: 1}, false)
+	f.replaceDisk(target, &disk{writes: []walWrite{{recovering: true}}, syncedCount: 1, isUnconfirmed: true}, false)
 	return true
 }
 
@@ -208,8 +209,11 @@ func (f *faultInjector) restoreBackup() bool {
 	if backup.snapshot.body != nil {
 		backupRound = max(backupRound, decodeSnapshotPosition(backup.snapshot.body).GCRound)
 	}
+	if backup.walEpoch != target.disk.walEpoch {
+		backupRound = 0
+	}
 	for _, peer := range f.listHonestNodes() {
-		if peer != target && peer.disk.getSyncedRound(target.owner) > backupRound {
+		if peer != target && peer.disk.walEpoch == target.disk.walEpoch && peer.disk.getSyncedRound(target.owner) > backupRound {
 			witnessCount++
 		}
 	}

@@ -27,7 +27,7 @@ type network struct {
 	lossProbability      float64
 	duplicateProbability float64
 
-	// decoded caches DecodeMessage, whose result is immutable, by kind and body. It holds nil for an error.
+	// decoded caches DecodeMessage, whose result is immutable, by epoch, kind and body. It holds nil for an error.
 	decoded  map[string]*consensus.Message
 	verified consensus.BlockCache
 }
@@ -47,7 +47,7 @@ func (n *network) setLatencies(low, high time.Duration) {
 
 // send calls deliver in the process of each node of owner that the message reaches.
 func (n *network) send(sender *node, owner record.Owner, byteCount int, delay time.Duration, deliver func(*process)) {
-	s := n.simulation
+	s, epoch := n.simulation, sender.disk.walEpoch
 	for _, receiver := range s.nodes {
 		if receiver.owner != owner || n.blocked[sender.index][receiver.index] || s.drawChance(n.lossProbability) {
 			continue
@@ -62,7 +62,7 @@ func (n *network) send(sender *node, owner record.Owner, byteCount int, delay ti
 				*lastTime = arrivalTime
 			}
 			s.schedule(arrivalTime-s.now, func() {
-				if target := receiver.process; target != nil {
+				if target := receiver.process; target != nil && receiver.disk.walEpoch == epoch {
 					target.handleEvent(func() { deliver(target) })
 				}
 			})
@@ -71,12 +71,12 @@ func (n *network) send(sender *node, owner record.Owner, byteCount int, delay ti
 }
 
 func (n *network) decodeEnvelope(sender *node, envelope consensus.Envelope) *consensus.Message {
-	key := string(rune(envelope.Kind)) + string(envelope.Body)
+	key := string(rune(sender.disk.walEpoch)) + string(rune(envelope.Kind)) + string(envelope.Body)
 	message, isCached := n.decoded[key]
 	if isCached {
 		return message
 	}
-	message, err := n.verified.DecodeMessage(n.simulation.consortium.Manifest, envelope.Kind, envelope.Body)
+	message, err := n.verified.DecodeMessage(n.simulation.consortium.Manifest.FindEpoch(sender.disk.walEpoch), envelope.Kind, envelope.Body)
 	if err == nil {
 		for _, block := range message.Blocks {
 			n.simulation.checker.observeSentBlock(block)
@@ -102,7 +102,7 @@ func (n *network) sendEnvelope(sender *node, envelope consensus.Envelope, delay 
 
 // notifyConnection tells receiver's process that its connection to peer was made or lost.
 func (n *network) notifyConnection(receiver, peer *node, connected bool) {
-	if target := receiver.process; target != nil && receiver.owner != peer.owner {
+	if target := receiver.process; target != nil && receiver.owner != peer.owner && (!connected || receiver.disk.walEpoch == peer.disk.walEpoch) {
 		target.schedule(n.latencies[peer.index][receiver.index], func() { target.core.SetConnected(peer.owner, connected) })
 	}
 }

@@ -39,7 +39,7 @@ func (s *simulation) removePadding(commit *consensus.Commit) *consensus.Commit {
 		if unpadded == nil {
 			unpadded = new(*block)
 			if unpadded.Payload = bytes.TrimLeft(block.Payload, paddingCharacter); len(unpadded.Payload) > 0 {
-				unpadded.Attachment = payload.Parse(s.consortium.Manifest, block.Header.Author, unpadded.Payload)
+				unpadded.Attachment = payload.Parse(s.consortium.Manifest.FindEpoch(block.Header.Epoch), block.Header.Author, unpadded.Payload)
 			}
 			s.unpaddedBlocks[block.Reference] = unpadded
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 var (
 	plantsBugs       = flag.Bool("planted", false, "run TestPlantedBugsAreCaught, which builds the simulator once per bug")
 	expectedConcerns = flag.String("expected-concerns", "", "the comma-separated concerns of TestExpectedViolations")
+	usesAmendments   = flag.Bool("amendments", false, "make TestExpectedViolations cross epochs")
 )
 
 const maxPlantedSeeds = 2000
@@ -31,7 +33,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*plantsBugs {
 		t.Skip("needs -planted")
 	}
-	for _, bug := range plantedBugs {
+	for index, bug := range slices.Concat(plantedBugs, plantedEpochBugs) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			var concerns []string
@@ -39,7 +41,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				concerns = append(concerns, string(concern))
 			}
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, bug.patches), "-vet=off", "-v",
-				"-run", "TestExpectedViolations", ".", "-expected-concerns", strings.Join(concerns, ","),
+				"-run", "TestExpectedViolations", ".", "-expected-concerns", strings.Join(concerns, ","), fmt.Sprint("-amendments=", index >= len(plantedBugs)),
 				"-seeds", strconv.Itoa(cmp.Or(maxSeedsByBug[bug.name], maxPlantedSeeds))).CombinedOutput()
 			require.NoError(t, err, "%s", output)
 			require.Contains(t, string(output), "--- PASS: TestExpectedViolations")
@@ -77,7 +79,11 @@ func TestExpectedViolations(t *testing.T) {
 		t.Skip("TestPlantedBugsAreCaught runs this test")
 	}
 	concerns, firstSeeds := strings.Split(*expectedConcerns, ","), map[Concern]uint64{}
-	runSeeds(1, *seedCount, func(seed uint64, result Result) bool {
+	run := Run
+	if *usesAmendments {
+		run = RunWithAmendments
+	}
+	runSeeds(run, 1, *seedCount, func(seed uint64, result Result) bool {
 		for _, violation := range result.Violations {
 			if slices.Contains(concerns, string(violation.Concern)) {
 				firstSeeds[violation.Concern] = min(cmp.Or(firstSeeds[violation.Concern], seed), seed)

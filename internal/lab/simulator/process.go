@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -26,6 +27,8 @@ type node struct {
 	wallTimeOffsetMs int64
 	// gcRound is that of the last commit.
 	gcRound uint64
+	// joinEpoch is the first epoch that the node ran for its present owner.
+	joinEpoch uint32
 	// crashesAfterSigning makes the node lose power between its next signature and that block's sync.
 	crashesAfterSigning bool
 }
@@ -41,6 +44,11 @@ func (n *node) isHonest() bool { return n.adversary == nil }
 // process is one run of a seat. It does the engine's work: it carries out the core's outputs in order.
 type process struct {
 	*node
+	// consortium has the manifest and keys of the process's epoch.
+	consortium *testconsortium.Consortium
+	// precedesNextEpoch is that of package seat.
+	precedesNextEpoch bool
+
 	core        *consensus.Core
 	application application
 	startTime   time.Duration
@@ -59,14 +67,17 @@ type process struct {
 	outputs []consensus.Output
 }
 
-func (n *node) start() {
+func (n *node) start() { n.startProcess(false) }
+
+func (n *node) startProcess(isFirstStart bool) {
 	s := n.simulation
+	n.prepareWAL()
 	p := &process{node: n, startTime: s.now, appendCounts: map[signingSlot]int{}}
-	n.process = p
+	n.process, p.consortium, p.precedesNextEpoch = p, s.getEpoch(n.disk.walEpoch), isFirstStart
 	p.application = s.newApplication(p)
 	var err error
 	p.core, err = consensus.New(consensus.Config{
-		Manifest: s.consortium.Manifest, Owner: n.owner, SigningKey: s.consortium.SigningKeys[n.owner],
+		Manifest: p.consortium.Manifest, Owner: n.owner, SigningKey: p.consortium.SigningKeys[n.owner], IsFirstStart: isFirstStart,
 		Position: p.application.getPosition(), Recovering: n.disk.isRecovering(), Nonce: s.random.Uint64(),
 		TakePayload: p.application.takePayload, MinRoundDuration: s.minRoundDuration, BurstRounds: s.burstRounds, Limits: s.limits,
 	})
@@ -95,7 +106,7 @@ func (n *node) stop() {
 func (n *node) crashProcess() {
 	s, old := n.simulation, n.disk
 	n.stop()
-	writeCount, ledgerHeight := old.syncedCount, old.snapshot.checkpoint.Checkpoint.Height
+	writeCount, ledgerHeight := old.syncedCount, max(old.snapshot.checkpoint.Checkpoint.Height, old.syncedHeight)
 	if s.drawChance(0.5) {
 		writeCount += s.random.IntN(len(old.writes) - writeCount + 1)
 		ledgerHeight += s.random.Uint64N(old.ledgerHeight - ledgerHeight + 1)
@@ -234,7 +245,7 @@ func (p *process) releaseOutput(output *consensus.Output) {
 	}
 	for _, commit := range output.Commits {
 		if p.isHonest() {
-			p.simulation.checker.observeCommit(p.owner, commit)
+			p.simulation.checker.observeCommit(p.owner, p.consortium.Manifest.Epoch, commit)
 		}
 		p.gcRound = commit.Leader.Round - min(commit.Leader.Round, uint64(p.simulation.consortium.Manifest.GCDepthRounds))
 		p.application.applyCommit(commit)

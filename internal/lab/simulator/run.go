@@ -26,8 +26,14 @@ type Result struct {
 }
 
 // Run simulates one seed. It is safe for concurrent use.
-func Run(seed uint64) (result Result) {
+func Run(seed uint64) Result { return runSeed(seed, false) }
+
+// RunWithAmendments is Run for a consortium that crosses epochs during the faults.
+func RunWithAmendments(seed uint64) Result { return runSeed(seed, true) }
+
+func runSeed(seed uint64, hasAmendments bool) (result Result) {
 	s := newSimulation(seed)
+	s.hasAmendments = hasAmendments
 	defer func() {
 		if value := recover(); value != nil {
 			s.checker.addViolation(ConcernPanic, "%v\n%s", value, debug.Stack())
@@ -37,6 +43,9 @@ func Run(seed uint64) (result Result) {
 	s.drawConfiguration()
 	jobs := newWorkload(s)
 	s.newApplication = func(p *process) application { return newSeat(p, jobs) }
+	if hasAmendments {
+		jobs.proposeAmendments()
+	}
 	injector := &faultInjector{simulation: s}
 	injector.changeBehaviors()
 	for _, member := range s.nodes {
@@ -80,12 +89,12 @@ func Run(seed uint64) (result Result) {
 func (s *simulation) requireConvergence(jobs *workload) {
 	var targetHeight uint64
 	for deadline := s.now + convergenceTimeout; s.now < deadline; s.runFor(20 * time.Millisecond) {
-		if targetHeight == 0 && jobs.countOpenJobs() == 0 {
+		if targetHeight == 0 && jobs.countOpenJobs() == 0 && (!s.hasAmendments || s.consortium.Manifest.GetLatest().Epoch > 0) {
 			targetHeight = uint64(len(s.checker.finalCheckpoints))
 		}
 		if targetHeight != 0 && !slices.ContainsFunc(s.listHonestNodes(), func(member *node) bool {
 			status := member.process.core.GetStatus()
-			return !status.CaughtUp || status.Recovering || member.disk.ledgerHeight < targetHeight
+			return !status.CaughtUp || status.Recovering || member.disk.ledgerHeight < targetHeight || member.disk.walEpoch < s.consortium.Manifest.GetLatest().Epoch
 		}) {
 			return
 		}
@@ -100,7 +109,7 @@ func (s *simulation) requireConvergence(jobs *workload) {
 	var states strings.Builder
 	fmt.Fprintf(&states, "\nlimits: %+v", s.limits)
 	for _, member := range s.nodes {
-		fmt.Fprintf(&states, "\nseat %d: ledger height %d, %+v, %+v", member.owner, member.disk.ledgerHeight, member.process.core.GetStatus(), member.adversary)
+		fmt.Fprintf(&states, "\nseat %d: epoch %d, ledger height %d, %+v, %+v", member.owner, member.disk.walEpoch, member.disk.ledgerHeight, member.process.core.GetStatus(), member.adversary)
 	}
 	s.checker.addViolation(ConcernProgress, "%d jobs are open at final height %d%s", jobs.countOpenJobs(), len(s.checker.finalCheckpoints), &states)
 }

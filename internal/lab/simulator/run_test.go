@@ -32,14 +32,14 @@ var requiredCounters = []string{
 
 // runSeeds runs count seeds on all cores, and passes their results to handleResult one at a time. It starts
 // no further seed once that has returned false.
-func runSeeds(first, count uint64, handleResult func(seed uint64, result Result) bool) {
+func runSeeds(run func(uint64) Result, first, count uint64, handleResult func(seed uint64, result Result) bool) {
 	var mutex sync.Mutex
 	var isStopped atomic.Bool
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := first; seed < first+count && !isStopped.Load(); seed++ {
 		group.Go(func() error {
-			result := Run(seed)
+			result := run(seed)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if !handleResult(seed, result) {
@@ -52,9 +52,19 @@ func runSeeds(first, count uint64, handleResult func(seed uint64, result Result)
 }
 
 // TestSeeds stops at the first failures. Reproduce one with -first-seed=N -seeds=1.
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { checkSeeds(t, Run, *seedCount, requiredCounters) }
+
+// TestAmendmentSeeds runs a quarter as many seeds.
+func TestAmendmentSeeds(t *testing.T) {
+	checkSeeds(t, RunWithAmendments, (*seedCount+3)/4, []string{
+		"EnactedAmendments", "TrustedEpochStarts", "MarkedEpochStarts", "FetchedEpochs", "Newcomers", "RetiredKeySignatures",
+		"CertifiedJobs", "Crashes", "PowerLosses", "EmptyDisks", "StaleDisks", "TwinNodes", "Twins",
+	})
+}
+
+func checkSeeds(t *testing.T, run func(uint64) Result, count uint64, requiredCounters []string) {
 	total := Counters{}
-	runSeeds(*firstSeed, *seedCount, func(seed uint64, result Result) bool {
+	runSeeds(run, *firstSeed, count, func(seed uint64, result Result) bool {
 		for _, violation := range result.Violations {
 			t.Errorf("seed %d: %v", seed, violation)
 		}

@@ -36,10 +36,13 @@ type seat struct {
 	savedGCRounds []uint64
 	// reportTimes says when each vote or enrollment was last queued.
 	reportTimes map[record.Digest]time.Duration
+	// The rest is for the crossing of epochs. Each field is 0 until its event.
+	resumeRound, commitRound    uint64
+	confirmationTime, proofTime time.Duration
 }
 
 func newSeat(p *process, jobs *workload) *seat {
-	consortium := p.simulation.consortium
+	consortium := p.consortium
 	m, key := consortium.Manifest, consortium.SigningKeys[p.owner]
 	t := &seat{
 		process: p, workload: jobs, executor: executor.New(m), collector: checkpoint.NewCollector(m, p.owner, key, p.disk.ledgerHeight),
@@ -64,16 +67,21 @@ func (t *seat) runTimers() {
 	if status.CaughtUp {
 		t.reconcileOwner()
 	}
+	t.confirmEpoch(&status)
+	t.followPeers()
+	if !t.isHonest() && t.consortium.Manifest.Epoch > 0 {
+		t.signWithRetiredKey()
+	}
 	t.collector.Tick(t.simulation.now)
 	t.drainCollector()
 }
 
 func (t *seat) applyCommit(commit *consensus.Commit) {
-	if commit.Index <= t.appliedIndex {
+	if commit.Index <= t.appliedIndex || t.executor.HasEnded() {
 		return
 	}
-	t.appliedIndex = commit.Index
-	err := commit.LoadPayloads(t.simulation.consortium.Manifest, t.disk)
+	t.appliedIndex, t.commitRound = commit.Index, commit.Leader.Round
+	err := commit.LoadPayloads(t.consortium.Manifest, t.disk)
 	t.simulation.checker.checkPayloads(t.owner, commit, err)
 	step := t.executor.Apply(t.simulation.removePadding(commit))
 	state := t.executor.GetScheduler()
@@ -89,7 +97,7 @@ func (t *seat) applyCommit(commit *consensus.Commit) {
 		height, body := step.Entry.Checkpoint.Height, slices.Concat(step.SnapshotParts...)
 		if stored := t.disk.ledger[height]; stored.Checkpoint == step.Entry.Checkpoint {
 			t.simulation.counters["ReplayedSnapshots"]++
-			t.queueSnapshot(snapshot{stored, body})
+			t.queueSnapshot(snapshot{stored, body, step.Entry.GetNextEpoch()})
 		} else {
 			t.snapshotBodies[height] = body
 		}
@@ -132,6 +140,13 @@ func (t *seat) drainCollector() {
 	for _, entry := range output.Final {
 		t.publishEntry(entry)
 	}
+	if output.SyncLedger {
+		if t.disk.syncedHeight = t.disk.ledgerHeight; t.isHonest() {
+			t.simulation.checker.syncedHeights[t.disk.ledgerHeight] = true
+		}
+		t.collector.SignLastCheckpoint()
+		t.drainCollector()
+	}
 }
 
 func (t *seat) sendCheckpoints(peer record.Owner, message *checkpoint.Message) {
@@ -139,6 +154,11 @@ func (t *seat) sendCheckpoints(peer record.Owner, message *checkpoint.Message) {
 	for index := range message.Signed {
 		s.checker.observeSentCheckpoint(&message.Signed[index])
 	}
+	t.deliverCheckpoints(peer, message)
+}
+
+func (t *seat) deliverCheckpoints(peer record.Owner, message *checkpoint.Message) {
+	s := t.simulation
 	if !t.isHonest() && t.adversary.isWithholdingFrom(s, peer) {
 		return
 	}
@@ -155,6 +175,6 @@ func (t *seat) publishEntry(entry *record.LedgerEntry) {
 	t.simulation.checker.observeFinalEntry(entry)
 	if body := t.snapshotBodies[entry.Checkpoint.Height]; body != nil {
 		delete(t.snapshotBodies, entry.Checkpoint.Height)
-		t.queueSnapshot(snapshot{entry.SignedCheckpoint, body})
+		t.queueSnapshot(snapshot{entry.SignedCheckpoint, body, entry.GetNextEpoch()})
 	}
 }

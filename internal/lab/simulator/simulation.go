@@ -45,6 +45,8 @@ type simulation struct {
 	checker *checker
 	// behaviors are those that the faulty owners switch among.
 	behaviors []Behavior
+	// hasAmendments rules out a coalition, whose blocks are all of epoch 0.
+	hasAmendments bool
 	// coalition is nil if the faulty owners act separately.
 	coalition *coalition
 	// unpaddedBlocks caches the blocks of removePadding.

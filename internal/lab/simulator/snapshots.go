@@ -17,7 +17,10 @@ func decodeSnapshotPosition(body []byte) consensus.Position {
 
 // queueSnapshot saves a final snapshot after the one that is being saved. It replaces any other that waits.
 func (t *seat) queueSnapshot(final snapshot) {
-	if t.unsavedSnapshots = append(t.unsavedSnapshots[:min(len(t.unsavedSnapshots), 1)], final); len(t.unsavedSnapshots) == 1 {
+	if final.epoch > t.disk.walEpoch {
+		t.disk.provenEpoch = max(t.disk.provenEpoch, final.epoch)
+		t.enterEpoch(final)
+	} else if t.unsavedSnapshots = append(t.unsavedSnapshots[:min(len(t.unsavedSnapshots), 1)], final); len(t.unsavedSnapshots) == 1 {
 		t.startSave()
 	}
 }
@@ -46,7 +49,7 @@ func (t *seat) saveSnapshot(saved snapshot) {
 }
 
 func (t *seat) restoreSnapshot(restored snapshot) {
-	m := t.simulation.consortium.Manifest
+	m := t.consortium.Manifest
 	requireNoError(executor.CheckSnapshot(m.ID(), &restored.checkpoint.Checkpoint, restored.body))
 	var err error
 	t.executor, t.installedPosition, err = executor.Restore(m, &restored.checkpoint.Checkpoint, restored.body)
@@ -60,13 +63,12 @@ func (t *seat) fetchSnapshot() {
 	s := t.simulation
 	var newest snapshot
 	for _, peer := range s.listHonestNodes() {
-		isReachable := peer.process != nil && !s.network.blocked[t.index][peer.index] && !s.network.blocked[peer.index][t.index]
-		if isReachable && peer.disk.snapshot.checkpoint.Checkpoint.Height > newest.checkpoint.Checkpoint.Height {
+		if t.canReach(peer) && peer.disk.snapshot.checkpoint.Checkpoint.Height > newest.checkpoint.Checkpoint.Height {
 			newest = peer.disk.snapshot
 		}
 	}
 	t.schedule(s.drawDuration(time.Millisecond, 50*time.Millisecond), func() {
-		if newest.checkpoint.Checkpoint.Height <= t.executor.GetHeight() {
+		if newest.checkpoint.Checkpoint.Height <= t.executor.GetHeight() || newest.epoch != t.disk.walEpoch {
 			return
 		}
 		t.restoreSnapshot(newest)
@@ -74,4 +76,9 @@ func (t *seat) fetchSnapshot() {
 		t.saveSnapshot(newest)
 		requireNoError(t.core.InstallPosition(t.installedPosition))
 	})
+}
+
+func (n *node) canReach(peer *node) bool {
+	blocked := &n.simulation.network.blocked
+	return peer.process != nil && !blocked[n.index][peer.index] && !blocked[peer.index][n.index]
 }

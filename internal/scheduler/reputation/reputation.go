@@ -181,3 +181,6 @@ func findWorst(scoresMs *[record.OwnerCount]int64) (worst [record.MaxFaultyOwner
 	}
 	return worst
 }
+
+// ResetOwner forgets a worker owner that has no overdue run.
+func (r *Row) ResetOwner(owner record.Owner) { r.pairs[owner] = pair{} }

@@ -81,6 +81,11 @@ func (s *Server) explainInvalidSignature(isReady bool, principal record.Principa
 	return &verdictNotEnrolled
 }
 
+// MayRead reports whether principal may read the jobs of device. An owner inherits none from its predecessor.
+func (s *Server) MayRead(principal record.Principal, device record.DeviceID) bool {
+	return principal.Owner == device.Owner && (s.config.IsDeviceReserved == nil || !s.config.IsDeviceReserved(device))
+}
+
 // authorizeCall checks the bearer token of a unary call, and returns a QueryCollect that carries it.
 func (s *Server) authorizeCall(request *http.Request) (deviceprotocol.Query, error) {
 	query := deviceprotocol.Query{Kind: deviceprotocol.QueryCollect}

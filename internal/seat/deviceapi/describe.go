@@ -12,27 +12,28 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 // describeJob returns the proofs of job, with their readable summary.
 func (s *Server) describeJob(job *ledger.Job) *devicev1.Job {
-	m, assignment := s.config.Manifest, job.Ack.Record
+	m, assignment := s.config.Manifest.FindEpoch(job.Ack.Checkpoint.Checkpoint.Epoch), job.Ack.Record
 	described := &devicev1.Job{
 		JobId:         m.FormatJobID(assignment.Request.JobID),
 		Status:        "open",
 		RequestDigest: m.ID().Hash(&assignment.Request).String(),
 		Kernel:        assignment.Request.Kernel,
 		Reference:     assignment.Request.Reference,
-		Replicas:      s.describeWorkers(assignment.Replicas...),
+		Replicas:      describeWorkers(m, assignment.Replicas...),
 	}
 	if assignment.Relay != nil {
-		described.Relay = s.describeWorkers(*assignment.Relay)[0]
+		described.Relay = describeWorkers(m, *assignment.Relay)[0]
 	}
 	proof := deviceprotocol.AnswerBatch{{Kind: deviceprotocol.AnswerFullAck, Ack: job.Ack}}
 	for index := range min(len(job.Extensions), deviceprotocol.MaxBatchAnswers-2) {
 		extension := &job.Extensions[index]
-		described.Replicas = append(described.Replicas, s.describeWorkers(extension.Record.Replicas...)...)
+		described.Replicas = append(described.Replicas, describeWorkers(m, extension.Record.Replicas...)...)
 		proof = append(proof, deviceprotocol.Answer{Kind: deviceprotocol.AnswerExtension, Extension: extension})
 	}
 	if job.Certificate != nil {
@@ -44,10 +45,10 @@ func (s *Server) describeJob(job *ledger.Job) *devicev1.Job {
 	return described
 }
 
-func (s *Server) describeWorkers(endpoints ...record.Endpoint) []*devicev1.Worker {
+func describeWorkers(m *manifest.Manifest, endpoints ...record.Endpoint) []*devicev1.Worker {
 	workers := make([]*devicev1.Worker, len(endpoints))
 	for index, endpoint := range endpoints {
-		owner := s.config.Manifest.Owners[endpoint.Worker.Owner].Name
+		owner := m.Owners[endpoint.Worker.Owner].Name
 		workers[index] = &devicev1.Worker{Owner: owner, Index: uint32(endpoint.Worker.Index), Address: endpoint.Address, TlsKey: endpoint.TLSKey.String()}
 	}
 	return workers

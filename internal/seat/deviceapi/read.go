@@ -56,10 +56,10 @@ func (s *Server) readJob(ctx context.Context, jobID string, wait time.Duration) 
 	if err != nil {
 		return nil, err
 	}
-	if query.JobID, err = s.config.Manifest.ParseJobID(jobID); err != nil {
+	if query.JobID, err = s.config.Manifest.ParseJobIDInAnyEpoch(jobID); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	if query.JobID.Device.Owner != query.Principal.Owner {
+	if !s.MayRead(query.Principal, query.JobID.Device) {
 		return nil, newError(connect.CodePermissionDenied, "%s", verdictOtherOwner.Reason)
 	}
 	if wait > 0 {
@@ -86,7 +86,7 @@ func (s *Server) findCurrentJob(ctx context.Context, id record.JobID) (*ledger.J
 		if !wasReady {
 			return nil, newRefusal(staleRetryAfter, reasonNotReady)
 		}
-		return nil, newError(connect.CodeNotFound, "job %s is not in this seat's log; the device's next sequence is %d", s.config.Manifest.FormatJobID(id), headSequence+1)
+		return nil, newError(connect.CodeNotFound, "job %s is not in this seat's log; the device's next sequence is %d", s.config.Manifest.GetLatest().FormatJobID(id), headSequence+1)
 	}
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
 		return nil, convertHintToError(s.explainLookupError(err))
@@ -110,11 +110,11 @@ func (s service) GetDeviceHead(ctx context.Context, message *devicev1.GetDeviceH
 	if err != nil {
 		return nil, err
 	}
-	id, err := s.config.Manifest.ParseJobID(message.GetDevice() + "/1")
+	id, err := s.config.Manifest.ParseJobIDInAnyEpoch(message.GetDevice() + "/1")
 	if err != nil {
 		return nil, newError(connect.CodeInvalidArgument, "device %.200q must have the form owner/device, with an owner of the manifest", message.GetDevice())
 	}
-	if id.Device.Owner != query.Principal.Owner {
+	if !s.MayRead(query.Principal, id.Device) {
 		return nil, newError(connect.CodePermissionDenied, "%s", verdictOtherOwner.Reason)
 	}
 	// A stalled seat has applied all that it signed, and a device may queue jobs on its head during an outage.

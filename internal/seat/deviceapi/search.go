@@ -83,6 +83,8 @@ func (s *Server) searchLedger(ctx context.Context, owner record.Owner, reference
 	if err != nil {
 		return nil, err
 	}
+	joinEpoch := s.config.Manifest.GetLatest().GetJoinEpoch(owner)
+	acks = slices.DeleteFunc(acks, func(ack *record.Ack) bool { return ack.Checkpoint.Checkpoint.Epoch < joinEpoch })
 	response, listBytes := new(devicev1.FindJobsResponse), 0
 	var oldestHeight uint64 // It stays 0 unless the list is truncated.
 	for index, ack := range acks {

@@ -78,6 +78,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// FetchInput asks the workers of Owner. Its error wraps keptinput.ErrNotKept if none has the input.
 	FetchInput func(ctx context.Context, digest record.Digest, inputBytes int) ([]byte, error)
+	// IsDeviceReserved, unless nil, reports whether a device belonged to a former owner of its seat.
+	IsDeviceReserved func(record.DeviceID) bool
 	// WrapAnswerWriter, if set, wraps the writer of all streams. Only tests and the lab set it.
 	WrapAnswerWriter func(AnswerWriter) AnswerWriter
 }
@@ -109,6 +111,7 @@ type Server struct {
 	subscriptions   map[record.JobID]*subscription
 	ownerCounts     [record.OwnerCount]int64 // authorized subscriptions; guarded by mutex
 	publishedHeight uint64                   // guarded by mutex
+	publishedEpoch  uint32                   // guarded by mutex
 	stats           Stats                    // guarded by mutex
 }
 
@@ -133,13 +136,13 @@ func New(config Config) *Server {
 func (s *Server) Publish(entry *record.LedgerEntry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if entry.Checkpoint.Height != s.publishedHeight+1 {
-		// The skipped heights may hold enrollments.
+	if entry.Checkpoint.Height != s.publishedHeight+1 || entry.Checkpoint.Epoch != s.publishedEpoch {
+		// The skipped heights may hold enrollments, and an amendment may have replaced an owner.
 		for owner := range s.enrollmentCounts {
 			s.enrollmentCounts[owner].Add(1)
 		}
 	}
-	s.publishedHeight = entry.Checkpoint.Height
+	s.publishedHeight, s.publishedEpoch = entry.Checkpoint.Height, entry.Checkpoint.Epoch
 	for index, item := range entry.Records {
 		var first *subscription
 		switch item := item.(type) {

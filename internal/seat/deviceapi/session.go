@@ -302,7 +302,7 @@ func (s *session) checkCollections(collections []*subscription) []intake.Verdict
 		switch query := queries[index]; {
 		case failure != nil:
 			verdicts[index] = *failure
-		case query.Principal.Owner != query.JobID.Device.Owner:
+		case !s.server.MayRead(query.Principal, query.JobID.Device):
 			verdicts[index] = verdictOtherOwner
 		default:
 			verdicts[index] = intake.Verdict{Code: intake.Logged, Height: query.AckHeight}

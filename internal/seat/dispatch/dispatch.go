@@ -197,6 +197,7 @@ func (d *Dispatcher) sendSnapshotLocked(state *scheduler.Scheduler, l *link) {
 func (d *Dispatcher) flushLocked(l *link) {
 	const typicalTaskBytes = 512
 	update := &l.pending
+	update.Epoch = d.config.Manifest.GetLatest().Epoch
 	seatlink.Send(l.conn, update, 16+typicalTaskBytes*len(update.Tasks)+len(record.Digest{})*len(update.Ended))
 	d.stats.Updates++
 	d.stats.Tasks += uint64(len(update.Tasks))

@@ -11,7 +11,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
-	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -76,11 +75,11 @@ func (l *link) endTask(requestDigest record.Digest) {
 // Register makes server accept workers, and tell those of earlier releases why they get no tasks.
 func (d *Dispatcher) Register(server *transport.Server) {
 	server.Handle(Protocol, d.ServeConn)
-	for rulesVersion := 1; rulesVersion < manifest.RulesVersion; rulesVersion++ {
-		server.Handle(seatlink.FormatProtocol(rulesVersion), func(ctx context.Context, conn *transport.Conn) {
+	for version := 1; version < seatlink.Version; version++ {
+		server.Handle(seatlink.FormatProtocol(version), func(ctx context.Context, conn *transport.Conn) {
 			_ = conn.SetReadDeadline(time.Now().Add(handshakeTimeout))
 			_, _ = seatlink.ReceiveFromWorker(conn) // An unread status would make the close reset the connection.
-			d.refuseConn(ctx, conn, fmt.Errorf("%w: the worker has rules version %d, the seat %d", errOtherRelease, rulesVersion, manifest.RulesVersion))
+			d.refuseConn(ctx, conn, fmt.Errorf("%w: the worker has rules version %d, and the seat needs at least %d", errOtherRelease, version, seatlink.Version))
 		})
 	}
 }
@@ -144,7 +143,7 @@ func (d *Dispatcher) validateStatus(status *seatlink.Status) error {
 	if status.Slots == 0 {
 		return errors.New("slots must be at least 1")
 	}
-	return d.config.Manifest.Owners[d.config.Owner].ValidateWorkerAddress(status.Address)
+	return d.config.Manifest.GetLatest().Owners[d.config.Owner].ValidateWorkerAddress(status.Address)
 }
 
 func (d *Dispatcher) addLink(state *scheduler.Scheduler, l *link) error {

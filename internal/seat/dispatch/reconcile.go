@@ -96,8 +96,8 @@ func (d *Dispatcher) reconcileWorkers(state *scheduler.Scheduler) {
 func (d *Dispatcher) reconcileWorkerLocked(worker *scheduler.Worker) {
 	index := worker.Worker.Index
 	l, last := d.links[index], d.reports[index]
-	if l != nil && l.key != worker.TLSKey {
-		d.config.Logger.Warn("worker's key was revoked or replaced", "worker", worker.Name)
+	if l != nil && (l.key != worker.TLSKey || d.validateStatus(&l.status) != nil) {
+		d.config.Logger.Warn("worker's key was revoked or replaced, or its address is no longer allowed", "worker", worker.Name)
 		_ = l.conn.Close()
 		delete(d.links, index)
 		l = nil
@@ -105,7 +105,7 @@ func (d *Dispatcher) reconcileWorkerLocked(worker *scheduler.Worker) {
 	if l == nil && last == nil && d.graceTicks > 0 {
 		return
 	}
-	if l != nil && l.pending.LoggedState != worker.State {
+	if l != nil && (l.pending.LoggedState != worker.State || l.pending.Epoch != d.config.Manifest.GetLatest().Epoch) {
 		l.pending.LoggedState = worker.State
 		d.flushLocked(l)
 	}

@@ -56,6 +56,9 @@ type Config struct {
 	ReportSnapshot func(position []byte) error
 	// PruneWAL takes a consensus position below which the WAL is no longer needed.
 	PruneWAL func(position []byte) error
+	// EndEpoch takes the epoch's last snapshot once it is final and published. The finalizer does not save
+	// that one, and writes nothing afterwards. It must not block.
+	EndEpoch func(*statesync.Snapshot)
 }
 
 // Finalizer is safe for concurrent use.
@@ -66,7 +69,8 @@ type Finalizer struct {
 	// lifetime ends when Run returns, which releases those who wait for capacity.
 	lifetime context.Context
 	stop     context.CancelFunc
-	// final never blocks a sender, since capacity admits no more steps than it holds.
+	// final never blocks a sender, since capacity admits no more steps than it holds. A step without an
+	// entry stands for checkpoint.Output.SyncLedger.
 	final       chan executor.Step
 	failure     chan error
 	ledgerReads [record.OwnerCount]chan uint64
@@ -83,7 +87,7 @@ type Finalizer struct {
 func New(config Config) *Finalizer {
 	f := &Finalizer{
 		config: config, startedAt: time.Now(), capacity: semaphore.NewWeighted(maxPendingRecords),
-		final: make(chan executor.Step, checkpoint.MaxPendingHeights), failure: make(chan error, 1),
+		final: make(chan executor.Step, checkpoint.MaxPendingHeights+1), failure: make(chan error, 1),
 		collector: checkpoint.NewCollector(config.Manifest, config.Owner, config.SigningKey, config.Ledger.GetLastHeight()),
 	}
 	f.collector.SetSignedHeight(config.SignedHeight)
@@ -184,6 +188,11 @@ func (f *Finalizer) IsHalfFull() bool {
 	return totalWeight >= maxPendingRecords/2
 }
 
+// AddLastCheckpoint is checkpoint.Collector.AddLastCheckpoint.
+func (f *Finalizer) AddLastCheckpoint(signed *record.SignedCheckpoint) {
+	f.runEvent(func(time.Duration) { f.collector.AddLastCheckpoint(signed) })
+}
+
 // Tick requests overdue signatures, and returns how long the oldest pending checkpoint has waited.
 func (f *Finalizer) Tick() (waited time.Duration) {
 	f.runEvent(func(now time.Duration) {
@@ -227,6 +236,9 @@ func (f *Finalizer) runEvent(event func(now time.Duration)) {
 		f.final <- f.takePending()
 	}
 	f.dropSkipped(f.collector.GetFinalHeight())
+	if output.SyncLedger {
+		f.final <- executor.Step{}
+	}
 	f.mutex.Unlock()
 
 	for _, message := range output.Broadcasts {
@@ -263,16 +275,30 @@ func (f *Finalizer) publishEntries(ctx context.Context) error {
 		case <-f.config.Ledger.Failed():
 			return f.config.Ledger.Err()
 		case step := <-f.final:
-			if err := f.config.Ledger.Append(step.Entry); err != nil {
+			if err := f.handleFinalStep(step); err != nil {
 				return err
 			}
-			f.config.Publish(step)
-			if step.SnapshotParts != nil {
-				f.saver.queueSnapshot(step)
-			}
-			f.capacity.Release(getWeight(step.Entry))
 		}
 	}
+}
+
+func (f *Finalizer) handleFinalStep(step executor.Step) error {
+	if step.Entry == nil {
+		err := f.config.Ledger.Sync()
+		if err == nil {
+			f.runEvent(func(time.Duration) { f.collector.SignLastCheckpoint() })
+		}
+		return err
+	}
+	if err := f.config.Ledger.Append(step.Entry); err != nil {
+		return err
+	}
+	f.config.Publish(step)
+	if step.SnapshotParts != nil {
+		f.saver.queueSnapshot(step)
+	}
+	f.capacity.Release(getWeight(step.Entry))
+	return nil
 }
 
 // serveLedgerReads sends peer the final checkpoints that it asks for. Resting for as long as each

@@ -54,6 +54,10 @@ func (s *snapshotSaver) run(ctx context.Context) error {
 			return nil
 		case step := <-s.unsaved:
 			snapshot := &statesync.Snapshot{Entry: step.Entry, Body: bytes.Join(step.SnapshotParts, nil)}
+			if step.Entry.EndsEpoch() {
+				s.config.EndEpoch(snapshot)
+				return nil
+			}
 			if err := s.saveSnapshot(snapshot, s.config.Snapshots.SaveGradually); err != nil {
 				return err
 			}

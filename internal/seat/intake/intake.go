@@ -178,7 +178,7 @@ func (in *Intake) prepareCredentials(requests []Request) []credential {
 			if now.Before(in.atCapacityUntil[jobID.Device.Owner]) {
 				chain := in.chains.devices[jobID.Device]
 				if tipSequence, _ := chain.getTip(head); jobID.Sequence > max(tipSequence, head.Sequence) {
-					current.retryAfterMs = in.checkAdmission(state, jobID.Device, scheduler.MeasureWork(in.config.Manifest, request), chain)
+					current.retryAfterMs = in.checkAdmission(state, jobID.Device, scheduler.MeasureWork(in.config.Manifest.GetLatest(), request), chain)
 				}
 			}
 			if current.retryAfterMs == 0 {
@@ -265,7 +265,7 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, chec
 		return newRefusal(briefRetryAfter, "too many requests of this owner are being ordered")
 	}
 
-	work := scheduler.MeasureWork(in.config.Manifest, request)
+	work := scheduler.MeasureWork(in.config.Manifest.GetLatest(), request)
 	if retryAfterMs := in.checkAdmission(state, jobID.Device, work, chain); retryAfterMs != 0 {
 		in.atCapacityUntil[jobID.Device.Owner] = now.Add(capacityMemory)
 		return refuseAtCapacity(retryAfterMs)

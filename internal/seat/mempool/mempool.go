@@ -32,16 +32,21 @@ type Submission struct {
 
 // Mempool is safe for concurrent use.
 type Mempool struct {
-	manifest *manifest.Manifest
-	owner    record.Owner
-	key      ed25519.PrivateKey
-	notify   func()
+	owner  record.Owner
+	notify func()
 
 	mutex   sync.Mutex
 	queues  queues           // guarded by mutex
 	budget  scheduler.Budget // guarded by mutex
 	built   *payload.Parsed  // the last payload; guarded by mutex
 	encoded []byte           // the bytes of built; guarded by mutex
+	// manifest and key are those of the current epoch. They are guarded by mutex, like the fields below.
+	manifest *manifest.Manifest
+	key      ed25519.PrivateKey
+	// undelivered holds the payloads in flight, oldest first.
+	undelivered [][]byte
+	// amendment is the payload of a queued amendment, or nil.
+	amendment []byte
 }
 
 // New returns the mempool of owner's seat, which signs vote batches with key. It calls notify,
@@ -132,6 +137,13 @@ func (p *Mempool) ApplyResult(result *scheduler.Result, budget scheduler.Budget)
 // backlogged it takes no new requests. One goroutine at a time may call it.
 func (p *Mempool) TakePayload(maxBytes int, backlogged bool) []byte {
 	p.mutex.Lock()
+	if amendment := p.amendment; amendment != nil && len(amendment) <= maxBytes {
+		p.amendment = nil
+		p.mutex.Unlock()
+		p.notify()
+		return amendment
+	}
+	m, key := p.manifest, p.key
 	allowed := scheduler.Budget{Votes: p.budget.Votes, Requests: p.budget.Requests && !backlogged}
 	if !p.queues.hasEntries(allowed) {
 		p.mutex.Unlock()
@@ -141,11 +153,12 @@ func (p *Mempool) TakePayload(maxBytes int, backlogged bool) []byte {
 	remaining := p.queues.hasEntries(p.budget)
 	p.mutex.Unlock()
 
-	entries, requestDigests := taken.buildPayload(p.manifest.ID(), p.owner, p.key)
+	entries, requestDigests := taken.buildPayload(m, p.owner, key)
 	encoded := entries.Append(make([]byte, 0, sizeBytes))
 
 	p.mutex.Lock()
-	p.built, p.encoded = payload.NewVerified(p.manifest, p.owner, entries, requestDigests), encoded
+	p.built, p.encoded = payload.NewVerified(m, p.owner, entries, requestDigests), encoded
+	p.undelivered = append(p.undelivered[max(len(p.undelivered)+1-maxUndeliveredPayloads, 0):], encoded)
 	p.mutex.Unlock()
 	if remaining {
 		p.notify()

@@ -7,6 +7,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -81,14 +82,14 @@ func takeFront[T any, P interface {
 }
 
 // buildPayload signs the votes, and returns the payload with the digest of each submission.
-func (q *queues) buildPayload(id record.ConsortiumID, owner record.Owner, key ed25519.PrivateKey) (*payload.Payload, []record.Digest) {
+func (q *queues) buildPayload(m *manifest.Manifest, owner record.Owner, key ed25519.PrivateKey) (*payload.Payload, []record.Digest) {
 	entries := &payload.Payload{
 		Enrollments: q.enrollments, WorkerStatuses: q.statuses, Declines: q.declines, Holds: q.holds, Evidence: q.evidence,
 		Attestations: q.attestations,
 		Submissions:  make([]payload.Submission, len(q.submissions)),
 	}
 	if len(q.votes) > 0 {
-		entries.Votes = record.NewVoteBatch(id, key, owner, q.votes)
+		entries.Votes = record.NewEpochVoteBatch(m.ID(), m.Epoch, key, owner, q.votes)
 	}
 	requestDigests := make([]record.Digest, len(q.submissions))
 	for index := range q.submissions {

@@ -40,6 +40,8 @@ type Config struct {
 	Gatherer prometheus.Gatherer
 	// ListPrincipals is called only while the seat is ready or stalled.
 	ListPrincipals func(record.Role) []Principal
+	// ProposeAmendment is called only while the seat is ready.
+	ProposeAmendment func(context.Context, *record.SignedAmendment) error
 	// StatusPage serves every other GET request, and checks credentials itself. It may be nil.
 	StatusPage http.Handler
 	Logger     *slog.Logger
@@ -64,6 +66,7 @@ func NewHandler(config Config) http.Handler {
 	mux.Handle("POST "+enrollmentsPath, newMutationHandler(config.Token, config.applyEnrollments))
 	mux.Handle("POST "+archivePath, newMutationHandler(config.Token, config.archiveLedger))
 	mux.Handle("POST "+prunePath, newMutationHandler(config.Token, config.pruneLedger))
+	mux.Handle("POST "+amendmentsPath, newMutationHandler(config.Token, config.proposeAmendment))
 	if config.StatusPage != nil {
 		mux.Handle("GET /", config.StatusPage)
 	}

@@ -30,6 +30,8 @@ type Phase string
 const (
 	// PhaseUpgrading means that the seat waits for its peers before it converts data of earlier rules.
 	PhaseUpgrading Phase = "upgrading"
+	// PhaseJoining means that the seat waits for an epoch that has its owner and its build's rules.
+	PhaseJoining Phase = "joining"
 	// PhaseStarting means that the seat is asking its peers what it may have signed.
 	PhaseStarting Phase = "starting"
 	// PhaseRecovering is PhaseStarting after the loss of the data directory.
@@ -48,6 +50,7 @@ type Status struct {
 	Phase        Phase  `json:"phase"`
 	Build        string `json:"build"`
 	RulesVersion uint32 `json:"rules_version"`
+	Epoch        uint32 `json:"epoch"`
 	// WaitingFor names the owners whose seats have not yet given a usable answer at start-up.
 	WaitingFor []string `json:"waiting_for"`
 	Round      uint64   `json:"round"`

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -24,7 +25,7 @@ import (
 // minConcurrentPayloadBytes is the size from which a payload's signatures are worth a goroutine of their own.
 const minConcurrentPayloadBytes = 16 << 10
 
-// Application implements engine.Application. Set every exported field before its first use.
+// Application implements engine.Application for one epoch. Set every exported field before its first use.
 type Application struct {
 	Manifest   *manifest.Manifest
 	Owner      record.Owner
@@ -54,6 +55,8 @@ type Application struct {
 	// committedAt is the time of the last commit, or nil.
 	committedAt atomic.Pointer[time.Time]
 	commitRound atomic.Uint64
+	// hasEnded is set by the epoch's last commit. The shared parts then belong to the next epoch's Application.
+	hasEnded atomic.Bool
 }
 
 // GetLastCommitRound returns the leader round of the last applied commit, or 0.
@@ -69,13 +72,16 @@ func (a *Application) GetLastCommitTime() time.Time {
 
 // TakePayload implements engine.Application.
 func (a *Application) TakePayload(maxBytes int, backlogged bool) []byte {
+	if a.hasEnded.Load() {
+		return nil
+	}
 	return a.Mempool.TakePayload(maxBytes, backlogged)
 }
 
 // PrefetchPayload implements engine.Application. It starts runs and checks signatures while the block
 // is being ordered, so that the commit finds the results ready.
 func (a *Application) PrefetchPayload(block *consensus.Block) {
-	if len(block.Payload) == 0 {
+	if len(block.Payload) == 0 || a.hasEnded.Load() {
 		return
 	}
 	author := block.Header.Author
@@ -114,12 +120,19 @@ func (a *Application) startEarly(author record.Owner, parsed *payload.Parsed) {
 // ApplyCommit implements engine.Application. The scheduler's one goroutine bounds the log's rate, so the
 // checkpoint and the tasks of a commit are made while the scheduler applies the next.
 func (a *Application) ApplyCommit(commit *consensus.Commit) error {
+	if a.hasEnded.Load() {
+		return nil
+	}
 	delivered := make([]payload.Attestation, len(commit.Blocks))
 	for index, block := range commit.Blocks {
 		delivered[index] = payload.Attestation{Author: block.Header.Author, PayloadDigest: block.Header.PayloadDigest}
+		if block.Header.Author == a.Owner && len(block.Payload) > 0 {
+			a.Mempool.MarkDelivered(block.Payload)
+		}
 	}
 	a.Signatures.FinishChecks(commit.Leader.Round, delivered)
 	step := a.Applier(commit)
+	a.hasEnded.Store(a.State.executor.HasEnded())
 	a.prefetch.addCommit(commit)
 	stats := a.State.executor.GetScheduler().GetStats()
 	a.waste.addCommit(commit, step.Result.Deferrals, &stats.JunkEntries, a.restrictAuthor)
@@ -177,6 +190,8 @@ func (a *Application) FetchSnapshot(ctx context.Context) ([]byte, error) {
 	snapshot, err := a.Sync.FetchSnapshot(ctx, a.State.GetHeight())
 	if err != nil {
 		return nil, err
+	} else if snapshot.GetEpoch() != a.Manifest.Epoch || a.hasEnded.Load() {
+		return nil, fmt.Errorf("epoch %d has ended", a.Manifest.Epoch)
 	}
 	position, err := a.InstallSnapshot(snapshot)
 	if err == nil {

@@ -4,6 +4,7 @@ package replica
 
 import (
 	"sync"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/executor"
@@ -58,6 +59,20 @@ func (s *State) ListWorkers(owner record.Owner) (workers []scheduler.Worker) {
 func (s *State) GetPrincipalKey(principal record.Principal) (key record.PublicKey, known bool) {
 	s.ReadScheduler(func(state *scheduler.Scheduler) { key, known = state.FindPrincipalKey(principal) })
 	return key, known
+}
+
+// IsDeviceReserved reports whether id names a device of a former owner.
+func (s *State) IsDeviceReserved(id record.DeviceID) (isReserved bool) {
+	s.ReadScheduler(func(state *scheduler.Scheduler) { isReserved = state.IsDeviceReserved(id) })
+	return isReserved
+}
+
+// CheckAmendment returns why the log would ignore signed at now, or nil.
+func (s *State) CheckAmendment(signed *record.SignedAmendment, now time.Time) error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	_, err := s.executor.CheckAmendment(signed, uint64(now.UnixMilli()))
+	return err
 }
 
 // Applier advances the replicated state by one commit.

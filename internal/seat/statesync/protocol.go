@@ -8,12 +8,11 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/transport"
-	"github.com/kaldmark-port/tallyport/manifest"
 )
 
 // Protocol is the ALPN name. A connection carries one request, then chunks, then an end frame.
-// The name ends in the rules version, so that seats with different rules exchange no state.
-var Protocol = fmt.Sprint("tallyport-sync/", manifest.RulesVersion)
+// It does not depend on the rules version, so that a seat can fetch the snapshot with which its staged binary starts.
+const Protocol = "tallyport-sync/2"
 
 // The frame kinds.
 const (

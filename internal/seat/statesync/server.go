@@ -44,7 +44,7 @@ func NewServer(store *Store, seatLedger *ledger.Ledger) *Server {
 // turns to another seat.
 func (s *Server) ServeConn(ctx context.Context, conn *transport.Conn) {
 	key, _ := conn.GetPeerKey()
-	index := slices.IndexFunc(s.store.Manifest.Owners[:], func(owner manifest.Owner) bool { return owner.SeatTLSKey == key })
+	index := slices.IndexFunc(s.store.Manifest.GetLatest().Owners[:], func(owner manifest.Owner) bool { return owner.SeatTLSKey == key })
 	if index < 0 {
 		return
 	}

@@ -48,6 +48,14 @@ type Snapshot struct {
 	Body  []byte
 }
 
+// GetEpoch returns the epoch that continues from the snapshot. A nil snapshot stands for genesis.
+func (s *Snapshot) GetEpoch() uint32 {
+	if s == nil {
+		return 0
+	}
+	return s.Entry.GetNextEpoch()
+}
+
 // Code lists the fields of the file.
 func (s *Snapshot) Code(c *codec.Codec) {
 	magic, version := snapshotMagic, uint8(snapshotVersion)

@@ -55,7 +55,7 @@ func (p *Page) listEvidence() ([]evidenceRow, error) {
 	cache.loadedAt, cache.rows = time.Now(), make([]evidenceRow, len(records))
 	for index, proven := range records {
 		checkpoint := &proven.Checkpoint.Checkpoint
-		cache.rows[index] = evidenceRow{proven.Record.Kind.String(), p.getOwnerName(proven.Record.Accused), checkpoint.Height, checkpoint.WallTimeMs, ""}
+		cache.rows[index] = evidenceRow{proven.Record.Kind.String(), p.getOwnerName(checkpoint.Epoch, proven.Record.Accused), checkpoint.Height, checkpoint.WallTimeMs, ""}
 		if len(proven.Record.Votes) > 0 {
 			cache.rows[index].JobKey = fmt.Sprintf(jobKeyFormat, checkpoint.Height, proven.Index)
 		}

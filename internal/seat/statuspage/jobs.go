@@ -21,6 +21,7 @@ type recentJob struct {
 
 	id     record.JobID
 	height uint64
+	epoch  uint32
 }
 
 // recentJobs holds the newest jobs of each device owner and label since the seat's start, however old they are.
@@ -41,7 +42,7 @@ func (r *recentJobs) addLocked(checkpoint *record.Checkpoint, id record.JobID, l
 	}
 	if jobs[0].id != id {
 		copy(jobs[1:], jobs[:])
-		jobs[0] = recentJob{Label: label, TimeMs: checkpoint.WallTimeMs, id: id, height: checkpoint.Height}
+		jobs[0] = recentJob{Label: label, TimeMs: checkpoint.WallTimeMs, id: id, height: checkpoint.Height, epoch: checkpoint.Epoch}
 	}
 }
 
@@ -66,8 +67,10 @@ func (r *recentJobs) listJobs(mayRead readPermission) (listed []recentJob) {
 	defer r.mutex.Unlock()
 	for owner, labels := range r.owners {
 		for _, jobs := range labels {
-			if mayRead(record.Owner(owner)) {
-				listed = append(listed, jobs[:]...)
+			for _, job := range jobs {
+				if mayRead(record.Owner(owner), job.epoch) {
+					listed = append(listed, job)
+				}
 			}
 		}
 	}
@@ -83,7 +86,7 @@ func (p *Page) serveRecentJobs(writer http.ResponseWriter, _ *http.Request, mayR
 	jobs, labelCounts := []recentJob{}, map[string]int{}
 	for _, job := range candidates {
 		if labelCounts[job.Label]++; job.height > 0 && labelCounts[job.Label] <= maxJobsPerLabel {
-			job.JobID = p.config.Manifest.FormatJobID(job.id)
+			job.JobID = p.config.Manifest.FindEpoch(job.epoch).FormatJobID(job.id)
 			jobs = append(jobs, job)
 		}
 	}

@@ -103,13 +103,13 @@ func (p *Page) serveOverview(writer http.ResponseWriter, request *http.Request) 
 	operator.WriteJSON(writer, answer)
 }
 
-// readPermission reports whether a credential opens the jobs of a device owner.
-type readPermission func(record.Owner) bool
+// readPermission reports whether a credential opens the jobs that a device owner had in an epoch.
+type readPermission func(owner record.Owner, epoch uint32) bool
 
 // requireCredential calls serve, one request at a time, if the bearer token is valid.
 func (p *Page) requireCredential(serve func(http.ResponseWriter, *http.Request, readPermission)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		mayRead := func(record.Owner) bool { return true }
+		mayRead := func(record.Owner, uint32) bool { return true }
 		if !operator.HasToken(request, p.config.OperatorToken) {
 			principal, err := p.config.AuthorizeReader(request)
 			if err != nil {
@@ -117,7 +117,8 @@ func (p *Page) requireCredential(serve func(http.ResponseWriter, *http.Request, 
 				http.Error(writer, "the token is neither this seat's operator token nor a valid reader token for this seat", http.StatusUnauthorized)
 				return
 			}
-			mayRead = func(owner record.Owner) bool { return owner == principal.Owner }
+			joinEpoch := p.config.Manifest.GetLatest().GetJoinEpoch(principal.Owner)
+			mayRead = func(owner record.Owner, epoch uint32) bool { return owner == principal.Owner && epoch >= joinEpoch }
 		}
 		if p.jobReads.Acquire(request.Context(), 1) == nil {
 			defer p.jobReads.Release(1)

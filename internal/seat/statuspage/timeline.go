@@ -57,7 +57,7 @@ type event struct {
 }
 
 func (p *Page) serveTimeline(writer http.ResponseWriter, request *http.Request, mayRead readPermission) {
-	jobID, err := p.config.Manifest.ParseJobID(request.FormValue("job_id"))
+	jobID, err := p.config.Manifest.ParseJobIDInAnyEpoch(request.FormValue("job_id"))
 	if key := request.FormValue("evidence"); key != "" {
 		jobID, err = p.findEvidenceJob(key)
 	}
@@ -65,8 +65,9 @@ func (p *Page) serveTimeline(writer http.ResponseWriter, request *http.Request, 
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	if !mayRead(jobID.Device.Owner) {
-		http.Error(writer, "a device or reader may read only the jobs of its own owner", http.StatusForbidden)
+	const otherOwnerMessage = "a device or reader may read only the jobs of its own owner"
+	if !mayRead(jobID.Device.Owner, p.config.Manifest.GetLatest().Epoch) {
+		http.Error(writer, otherOwnerMessage, http.StatusForbidden)
 		return
 	}
 	switch job, err := p.config.Ledger.FindJob(jobID); {
@@ -74,6 +75,8 @@ func (p *Page) serveTimeline(writer http.ResponseWriter, request *http.Request, 
 		http.Error(writer, "this seat's ledger lacks the job: the ID is unused, archived, or not yet backfilled", http.StatusNotFound)
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
+	case !mayRead(jobID.Device.Owner, job.Ack.Checkpoint.Checkpoint.Epoch):
+		http.Error(writer, otherOwnerMessage, http.StatusForbidden)
 	default:
 		operator.WriteJSON(writer, p.buildTimeline(request.Context(), job))
 	}
@@ -83,21 +86,21 @@ func (p *Page) buildTimeline(ctx context.Context, job *ledger.Job) *timeline {
 	assignment, assigned := job.Ack.Record, &job.Ack.Checkpoint.Checkpoint
 	request := &assignment.Request
 	result := &timeline{
-		JobID: p.config.Manifest.FormatJobID(request.JobID), Kernel: request.Kernel, CostMs: request.CostMs,
+		JobID: p.config.Manifest.FindEpoch(assigned.Epoch).FormatJobID(request.JobID), Kernel: request.Kernel, CostMs: request.CostMs,
 		KernelVersion: request.KernelVersion, Parameters: request.Parameters, InputSHA256: request.InputDigest,
 		InputBytes: request.InputBytes, Reference: request.Reference, TimeMs: assigned.WallTimeMs, OwnWorkers: p.fetchTimings(ctx, job),
 	}
 	if assignment.Relay != nil {
-		result.Relay = p.formatWorker(assignment.Relay.Worker)
+		result.Relay = p.formatWorker(assigned.Epoch, assignment.Relay.Worker)
 	}
 	addEvent := func(inclusion record.Inclusion, next event) {
 		checkpoint := &inclusion.Checkpoint.Checkpoint
 		next.Height, next.OffsetMs, next.recordIndex = checkpoint.Height, checkpoint.ClockMs-assigned.ClockMs, inclusion.Index
 		result.Events = append(result.Events, next)
 	}
-	addEvent(job.Ack.Inclusion, event{Kind: "assignment", Detail: "entered at " + p.getOwnerName(assignment.EntrySeat), Workers: p.formatReplicas(assignment.Replicas)})
+	addEvent(job.Ack.Inclusion, event{Kind: "assignment", Detail: "entered at " + p.getOwnerName(assigned.Epoch, assignment.EntrySeat), Workers: p.formatReplicas(assigned.Epoch, assignment.Replicas)})
 	for _, extension := range job.Extensions {
-		addEvent(extension.Inclusion, event{Kind: "extension", Detail: extension.Record.Reason.String(), Workers: p.formatReplicas(extension.Record.Replicas)})
+		addEvent(extension.Inclusion, event{Kind: "extension", Detail: extension.Record.Reason.String(), Workers: p.formatReplicas(extension.Checkpoint.Checkpoint.Epoch, extension.Record.Replicas)})
 	}
 	if job.Certificate != nil {
 		outcome := job.Certificate.Outcome
@@ -105,7 +108,7 @@ func (p *Page) buildTimeline(ctx context.Context, job *ledger.Job) *timeline {
 	}
 	votes, isComplete := p.findVotes(ctx, job)
 	for _, vote := range votes {
-		addEvent(vote.inclusion, p.describeVote(job, vote.Vote))
+		addEvent(vote.inclusion, p.describeVote(job, vote))
 	}
 	result.Incomplete = job.Incomplete || !isComplete
 	slices.SortFunc(result.Events, func(a, b event) int {
@@ -148,8 +151,8 @@ func (p *Page) findVotes(ctx context.Context, job *ledger.Job) (votes []loggedVo
 }
 
 // describeVote leaves out an output that the outcome's event shows.
-func (p *Page) describeVote(job *ledger.Job, vote *record.Vote) event {
-	described := event{Kind: "vote", Workers: []string{p.formatWorker(vote.Worker)}, Output: string(vote.Output)}
+func (p *Page) describeVote(job *ledger.Job, vote loggedVote) event {
+	described := event{Kind: "vote", Workers: []string{p.formatWorker(vote.inclusion.Checkpoint.Checkpoint.Epoch, vote.Worker)}, Output: string(vote.Output)}
 	if job.Certificate == nil || job.Certificate.Outcome.Record.Status != record.StatusCertified {
 		return described
 	}
@@ -160,18 +163,20 @@ func (p *Page) describeVote(job *ledger.Job, vote *record.Vote) event {
 	return described
 }
 
-func (p *Page) getOwnerName(owner record.Owner) string { return p.config.Manifest.Owners[owner].Name }
-
-func (p *Page) formatWorker(worker record.WorkerID) string {
-	if workers := p.config.ListWorkers(worker.Owner); int(worker.Index) < len(workers) {
-		return p.getOwnerName(worker.Owner) + "/" + workers[worker.Index].Name
-	}
-	return fmt.Sprintf("%s/%d", p.getOwnerName(worker.Owner), worker.Index)
+func (p *Page) getOwnerName(epoch uint32, owner record.Owner) string {
+	return p.config.Manifest.FindEpoch(epoch).Owners[owner].Name
 }
 
-func (p *Page) formatReplicas(replicas []record.Endpoint) (names []string) {
+func (p *Page) formatWorker(epoch uint32, worker record.WorkerID) string {
+	if workers := p.config.ListWorkers(worker.Owner); int(worker.Index) < len(workers) && epoch >= p.config.Manifest.GetLatest().GetJoinEpoch(worker.Owner) {
+		return p.getOwnerName(epoch, worker.Owner) + "/" + workers[worker.Index].Name
+	}
+	return fmt.Sprintf("%s/%d", p.getOwnerName(epoch, worker.Owner), worker.Index)
+}
+
+func (p *Page) formatReplicas(epoch uint32, replicas []record.Endpoint) (names []string) {
 	for _, replica := range replicas {
-		names = append(names, p.formatWorker(replica.Worker))
+		names = append(names, p.formatWorker(epoch, replica.Worker))
 	}
 	return names
 }

@@ -46,7 +46,7 @@ func (p *Page) fetchTimings(ctx context.Context, job *ledger.Job) []workerTiming
 	timings := make([]workerTiming, len(endpoints))
 	var queries sync.WaitGroup
 	for index, endpoint := range endpoints {
-		timings[index].Worker = p.formatWorker(endpoint.Worker)
+		timings[index].Worker = p.formatWorker(p.config.Manifest.GetLatest().Epoch, endpoint.Worker)
 		queries.Go(func() {
 			if timing, found := p.config.FetchTiming(ctx, endpoint, requestDigest); found {
 				timings[index].Timing = &timing

@@ -16,16 +16,18 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/transport"
-	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// Protocol is the link's ALPN name.
-// It ends in the rules version: a seat that signed the outputs of other kernels would earn evidence.
-var Protocol = FormatProtocol(manifest.RulesVersion)
+// Version is the rules version in which the messages last changed. Across later ones, workers upgrade in their own time.
+// Status.KernelRevision keeps a seat from signing the outputs of other kernels.
+const Version = 6
 
-// FormatProtocol returns the ALPN name that workers with rulesVersion dial.
-func FormatProtocol(rulesVersion int) string { return fmt.Sprint("tallyport-worker/", rulesVersion) }
+// Protocol is the link's ALPN name.
+var Protocol = FormatProtocol(Version)
+
+// FormatProtocol returns the ALPN name that workers with version dial.
+func FormatProtocol(version int) string { return fmt.Sprint("tallyport-worker/", version) }
 
 const (
 	// KeepaliveInterval is the same on both sides. A live side is silent for at most two intervals.
@@ -160,7 +162,9 @@ type Update struct {
 	Snapshot bool
 	// LoggedState is the log's view of the worker. Unless it is up, no new task follows.
 	LoggedState payload.WorkerState
-	Tasks       []Task
+	// Epoch is the newest one that the seat can prove.
+	Epoch uint32
+	Tasks []Task
 	// Ended lists the request digests of jobs that have an outcome. It applies after Tasks.
 	Ended []record.Digest
 }
@@ -170,6 +174,7 @@ func (*Update) getKind() uint8 { return kindUpdate }
 // Code lists the fields.
 func (u *Update) Code(c *codec.Codec) {
 	c.Bool(&u.Snapshot)
+	c.Uint32(&u.Epoch)
 	codec.Enum(c, "logged state", &u.LoggedState, payload.WorkerDown, payload.WorkerDraining)
 	codec.List(c, "tasks", &u.Tasks, maxUpdateTasks, (*Task).Code)
 	codec.List(c, "ended tasks", &u.Ended, maxUpdateTasks, (*record.Digest).Code)

@@ -1,0 +1,195 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/epochs"
+	"github.com/kaldmark-port/tallyport/internal/provision"
+	"github.com/kaldmark-port/tallyport/internal/userkernel"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	defaultAmendmentLifetime = 14 * 24 * time.Hour
+	// enactTimeout covers the open jobs of a replaced owner, which end first.
+	enactTimeout = time.Minute
+	// proposeInterval separates the proposals of one amendment, since a seat can lose a queued one.
+	proposeInterval = 5 * time.Second
+)
+
+type amendOptions struct {
+	manifestPath, outputPath, replacedName string
+	ownerPaths                             []string
+	addedKernelDirectories, retiredKernels []string
+	rulesVersion                           uint16
+	lifetime                               time.Duration
+}
+
+func newManifestAmendCommand() *cobra.Command {
+	var o amendOptions
+	command := newCommand("amend --manifest FILE --output FILE", "Draft an amendment from the manifest in force", cobra.NoArgs, o.run)
+	command.Long = `Ask the seats for the manifest in force, and write the next epoch's as an unsigned draft.
+The flags change keys, members, kernels and the rules version. To change contracts, shares or addresses,
+edit the draft before anyone signs it.`
+	addManifestFlag(command, &o.manifestPath)
+	addRequiredFlag(command, &o.outputPath, "output", "the amendment `FILE` to create")
+	flags := command.Flags()
+	flags.StringArrayVar(&o.ownerPaths, "owner-file", nil, "take an owner's keys from its owner.toml `FILE`; repeatable")
+	flags.StringVar(&o.replacedName, "replace", "", "give the seat of this `OWNER` to the new owner in --owner-file")
+	flags.StringArrayVar(&o.addedKernelDirectories, "add-kernel", nil, "add the kernel version in `DIR`; repeatable")
+	flags.StringArrayVar(&o.retiredKernels, "retire-kernel", nil, "remove the kernel `NAME/VERSION`; repeatable")
+	flags.Uint16Var(&o.rulesVersion, "rules-version", 0, "switch to the staged binaries with this rules version")
+	flags.DurationVar(&o.lifetime, "expires-in", defaultAmendmentLifetime, "how long the draft can be enacted")
+	return command
+}
+
+func (o *amendOptions) run(ctx context.Context, out *console, _ []string) error {
+	if err := requireAbsent(o.outputPath); err != nil {
+		return err
+	}
+	m, hellos, err := fetchManifest(ctx, o.manifestPath)
+	if err != nil {
+		return err
+	} else if len(hellos) < record.Quorum {
+		return fmt.Errorf("%d seats answered, but it takes %d to know the manifest in force", len(hellos), record.Quorum)
+	}
+	definition := m.Definition
+	definition.RulesVersion = cmp.Or(o.rulesVersion, max(m.RulesVersion, findRulesInForce(hellos)))
+	for _, path := range o.ownerPaths {
+		if err := o.applyOwnerFile(m, &definition, path); err != nil {
+			return err
+		}
+	}
+	if o.replacedName != "" && len(m.ListReplacedSeats(&definition)) == 0 {
+		return newUsageError("--replace needs an --owner-file with a new name")
+	}
+	if definition.Kernels, err = o.changeKernels(m.Kernels); err != nil {
+		return err
+	}
+	draft, err := config.NewDraft(m, definition, time.Now().Add(o.lifetime).Truncate(time.Second))
+	if err != nil {
+		return err
+	}
+	return writeDraft(out, o.outputPath, draft)
+}
+
+// findRulesInForce returns a rules version that two faulty seats cannot move.
+func findRulesInForce(hellos map[record.Owner]epochs.Hello) uint16 {
+	var versions [record.OwnerCount]uint16
+	for seat, hello := range hellos {
+		versions[seat] = hello.RulesVersion
+	}
+	slices.Sort(versions[:])
+	return versions[record.OwnerCount-record.VoteQuorum]
+}
+
+func (o *amendOptions) applyOwnerFile(m *manifest.Manifest, definition *manifest.Definition, path string) error {
+	owner, err := config.LoadOwner(path)
+	if err != nil {
+		return err
+	}
+	if seat, err := m.FindOwner(owner.Name); err == nil {
+		entry := &definition.Owners[seat]
+		entry.RootKey, entry.SeatSigningKey, entry.SeatTLSKey = owner.RootKey, owner.SeatSigningKey, owner.SeatTLSKey
+		return nil
+	} else if o.replacedName == "" {
+		return newUsageError("%s describes the new owner %s; name its predecessor with --replace", path, owner.Name)
+	}
+	seat, err := definition.FindOwner(o.replacedName)
+	if err == nil {
+		definition.Owners[seat] = owner
+	}
+	return wrapFlagError("replace", err)
+}
+
+func (o *amendOptions) changeKernels(previous []manifest.Kernel) ([]manifest.Kernel, error) {
+	kernels := slices.Clone(previous)
+	for _, retired := range o.retiredKernels {
+		index := slices.IndexFunc(kernels, func(k manifest.Kernel) bool { return fmt.Sprintf("%s/%d", k.Name, k.Version) == retired })
+		if index < 0 {
+			return nil, newUsageError("--retire-kernel %q is not the NAME/VERSION of a kernel in the manifest", retired)
+		}
+		kernels = slices.Delete(kernels, index, index+1)
+	}
+	for _, directory := range o.addedKernelDirectories {
+		bundle, err := userkernel.Load(directory)
+		if err != nil {
+			return nil, err
+		}
+		kernels = append(kernels, bundle.Kernel)
+	}
+	return kernels, nil
+}
+
+func writeDraft(out *console, path string, draft *config.Draft) error {
+	if err := draft.Write(path); err != nil {
+		return err
+	}
+	out.printf("wrote %s", path)
+	printDraft(out, draft)
+	return nil
+}
+
+func printDraft(out *console, draft *config.Draft) {
+	out.printf("amendment %s for epoch %d, expires %s", draft.Next.GetDigest(), draft.Next.Epoch, draft.GetExpiry().Format(time.RFC3339))
+	out.printf("%s", cmp.Or(strings.Join(draft.ListChanges(), "\n"), "it changes nothing"))
+	if err := draft.Previous.RequireSigners(draft.Next, draft.Signatures); err != nil {
+		out.printf("%v", err)
+	} else {
+		out.printf(`amendment has all the signatures that it needs; enact it with "tallyport manifest submit"`)
+	}
+}
+
+func loadDraft(manifestPath, draftPath string) (*config.Draft, error) {
+	m, err := config.LoadManifest(manifestPath)
+	if err != nil {
+		return nil, err
+	}
+	return config.LoadDraft(draftPath, m)
+}
+
+// signAmendment signs with the owner's present root key, if it is a member, and with each of its new keys. It
+// signs nothing unless the owner has all of them, so no drafter can list a key of its own under this owner's name.
+func signAmendment(out *console, manifestPath, draftPath, directory, rootKeyPath string) error {
+	draft, err := loadDraft(manifestPath, draftPath)
+	if err != nil {
+		return err
+	}
+	owner, err := config.LoadOwner(filepath.Join(directory, ownerFileName))
+	if err != nil {
+		return err
+	}
+	keyPaths := map[record.PublicKey]string{}
+	if seat, err := draft.Previous.FindOwner(owner.Name); err == nil {
+		keyPaths[draft.Previous.Owners[seat].RootKey] = rootKeyPath
+	}
+	if seat, err := draft.Next.FindOwner(owner.Name); err == nil {
+		for index, key := range draft.Next.Owners[seat].ListKeys() {
+			if key != draft.Previous.Owners[seat].ListKeys()[index] {
+				keyPaths[key] = provision.ListKeyPaths(directory, rootKeyPath)[index]
+			}
+		}
+	} else if len(keyPaths) == 0 {
+		return err
+	}
+	for _, publicKey := range slices.SortedFunc(maps.Keys(keyPaths), func(a, b record.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
+		key, err := config.FindKey(keyPaths[publicKey], publicKey)
+		if err != nil {
+			return fmt.Errorf("nothing was signed, since %s lacks a key that the amendment lists for it: %w", owner.Name, err)
+		}
+		draft.AddSignature(record.KeySignature{Key: publicKey, Signature: draft.Next.ID().Sign(key, &draft.Amendment)})
+	}
+	return writeDraft(out, draftPath, draft)
+}

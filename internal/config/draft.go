@@ -1,0 +1,143 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// draftFile is an amendment as owners edit, read and sign it. It has the proofs of all earlier epochs, so that
+// an owner can sign offline with only the founding manifest.
+type draftFile struct {
+	Expires time.Time `toml:"expires"`
+	definitionFile
+	Signatures []signatureTable `toml:"signatures,omitempty"`
+	Previous   previousTable    `toml:"previous"`
+}
+
+// signatureTable converts to and from record.KeySignature.
+type signatureTable struct {
+	Key       record.PublicKey `toml:"key"`
+	Signature record.Signature `toml:"signature"`
+}
+
+type previousTable struct {
+	Digest      record.Digest                   `toml:"digest"`
+	EpochProofs []certificate.EncodedEpochProof `toml:"epoch_proofs,omitempty,multiline"`
+}
+
+// Draft is a valid amendment whose signatures are valid, but perhaps too few.
+type Draft struct {
+	record.SignedAmendment
+	// Previous is the manifest that the amendment follows, and Next the one that it proposes.
+	Previous, Next *manifest.Manifest
+}
+
+// NewDraft returns the unsigned amendment from previous to definition.
+func NewDraft(previous *manifest.Manifest, definition manifest.Definition, expiry time.Time) (draft *Draft, err error) {
+	draft = &Draft{Previous: previous}
+	if draft.Amendment, err = previous.NewAmendment(definition, expiry); err == nil {
+		draft.Next, err = previous.ParseAmendment(&draft.Amendment)
+	}
+	return draft, err
+}
+
+// GetExpiry returns the time after which the log does not accept the draft.
+func (d *Draft) GetExpiry() time.Time { return time.UnixMilli(int64(d.Amendment.ExpiryTimeMs)).UTC() }
+
+// AddSignature adds a signature, unless the draft has one of that key or has no use for one.
+func (d *Draft) AddSignature(added record.KeySignature) {
+	if slices.ContainsFunc(d.Signatures, func(existing record.KeySignature) bool { return existing.Key == added.Key }) {
+		return
+	}
+	for seat, previous := range d.Previous.Owners {
+		if added.Key == previous.RootKey || slices.Contains(d.Next.Owners[seat].ListKeys(), added.Key) {
+			d.Signatures = append(d.Signatures, added)
+		}
+	}
+}
+
+// LoadDraft reads an amendment of the consortium of m, and makes the epochs before it known to m.
+func LoadDraft(path string, m *manifest.Manifest) (*Draft, error) {
+	var file draftFile
+	d, err := loadDocument(path, &file)
+	if err != nil {
+		return nil, err
+	}
+	definition := file.convertDefinition(d)
+	d.checkKey("expires", requireNonzero(file.Expires))
+	previous, err := certificate.NewVerifier(m).AddEpochProofs(file.Previous.EpochProofs)
+	if d.checkKey("previous.epoch_proofs", err) && previous.GetDigest() != file.Previous.Digest {
+		d.checkKey("previous.digest", fmt.Errorf("amendment does not follow epoch %d of consortium %s", previous.Epoch, m.ID()))
+	}
+	if err := d.getError(); err != nil {
+		return nil, err
+	}
+	draft, err := NewDraft(previous, definition, file.Expires)
+	if err == nil {
+		for _, table := range file.Signatures {
+			draft.AddSignature(record.KeySignature(table))
+		}
+		err = m.VerifyAmendmentSignatures(&draft.SignedAmendment)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return draft, nil
+}
+
+// Write replaces the file at path.
+func (d *Draft) Write(path string) error {
+	file := draftFile{
+		Expires: d.GetExpiry(), definitionFile: newDefinitionFile(&d.Next.Definition),
+		Previous: previousTable{d.Previous.GetDigest(), certificate.EncodeEpochProofs(d.Previous)},
+	}
+	for _, signature := range d.Signatures {
+		file.Signatures = append(file.Signatures, signatureTable(signature))
+	}
+	return writeDocument(path, file)
+}
+
+// ListChanges returns a line that starts with "-" for each value that the draft removes, and with "+" for each that it adds.
+func (d *Draft) ListChanges() (changes []string) {
+	before, after := listValues(&d.Previous.Definition), listValues(&d.Next.Definition)
+	addDifference := func(sign string, values, others []string) {
+		for _, value := range values {
+			if !slices.Contains(others, value) {
+				changes = append(changes, sign+value)
+			}
+		}
+	}
+	addDifference("- ", before, after)
+	addDifference("+ ", after, before)
+	return changes
+}
+
+// listValues returns each key of the definition's file on one line, after the name of its table.
+func listValues(definition *manifest.Definition) (values []string) {
+	addTable := func(label string, table any) {
+		var text strings.Builder
+		_ = toml.NewEncoder(&text).SetTablesInline(true).Encode(table) // These types always encode.
+		for line := range strings.Lines(text.String()) {
+			values = append(values, label+strings.TrimSpace(line))
+		}
+	}
+	file := newDefinitionFile(definition)
+	for _, owner := range file.Owners {
+		owner.Approval = record.Signature{}
+		addTable(fmt.Sprintf("owner %s: ", owner.Name), owner)
+	}
+	for _, kernel := range file.Kernels {
+		addTable(fmt.Sprintf("kernel %s version %d: ", kernel.Name, kernel.Version), kernel)
+	}
+	file.Owners, file.Kernels = nil, nil
+	addTable("", file)
+	return values
+}

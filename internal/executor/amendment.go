@@ -1,0 +1,97 @@
+package executor
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// AmendmentIntervalMs is the log time that each proposed amendment costs its author. Beyond
+	// amendmentBurstMs of debt, an amendment is junk, and none of its signatures is checked.
+	AmendmentIntervalMs = 500
+	amendmentBurstMs    = 16 * AmendmentIntervalMs
+	// maxProofBytes bounds the proofs of all earlier epochs, so that they fit a certificate file in base64.
+	maxProofBytes = certificate.MaxFileBytes*3/4 - 2*record.MaxEpochProofBytes
+)
+
+// ErrAccepted reports an amendment that the log has already accepted.
+var ErrAccepted = errors.New("the log has already accepted this amendment")
+
+// amendmentState is the replicated state on the end of the epoch.
+type amendmentState struct {
+	// accepted is the epoch's first valid amendment, or nil.
+	accepted *record.SignedAmendment
+	// paidUntilMs is the log time up to which each author has spent its allowance.
+	paidUntilMs [record.OwnerCount]uint64
+}
+
+func (a *amendmentState) Code(c *codec.Codec) {
+	codec.Optional(c, "accepted amendment", &a.accepted, (*record.SignedAmendment).Code)
+	for index := range a.paidUntilMs {
+		c.Uint64(&a.paidUntilMs[index])
+	}
+}
+
+// HasEnded reports whether a commit has ended the epoch. Apply ignores all later ones. The next epoch
+// starts with Restore, from that commit's snapshot.
+func (e *Executor) HasEnded() bool { return e.hasEnded }
+
+// CheckAmendment returns the manifest of signed, or why a commit with wallTimeMs would ignore it.
+func (e *Executor) CheckAmendment(signed *record.SignedAmendment, wallTimeMs uint64) (*manifest.Manifest, error) {
+	switch id, amendment := e.manifest.ID(), &signed.Amendment; {
+	case e.next != nil && e.next.GetDigest() == id.Hash(amendment):
+		return nil, ErrAccepted
+	case e.next != nil:
+		return nil, fmt.Errorf("the log has accepted another amendment for epoch %d", e.next.Epoch)
+	case wallTimeMs > amendment.ExpiryTimeMs:
+		return nil, fmt.Errorf("amendment expired at %s", time.UnixMilli(int64(amendment.ExpiryTimeMs)).UTC().Format(time.RFC3339))
+	}
+	next, err := e.manifest.Amend(signed)
+	if err != nil {
+		return nil, err
+	}
+	if next.RulesVersion < e.rules.Version {
+		return nil, fmt.Errorf("rules version is %d, below the version %d that is in force", next.RulesVersion, e.rules.Version)
+	}
+	if proofBytes := len(slices.Concat(certificate.EncodeEpochProofs(e.manifest)...)); proofBytes > maxProofBytes {
+		return nil, fmt.Errorf("earlier amendments have %d bytes, above the limit of %d for a certificate file", proofBytes, maxProofBytes)
+	}
+	return next, nil
+}
+
+// applyAmendment reports whether block proposes an amendment within its author's allowance.
+func (e *Executor) applyAmendment(commit *consensus.Commit, block *consensus.Block) bool {
+	signed, paidUntilMs := payload.DecodeAmendment(block.Payload), &e.amendments.paidUntilMs[block.Header.Author]
+	if signed == nil || *paidUntilMs >= commit.ClockMs+amendmentBurstMs {
+		return false
+	}
+	*paidUntilMs = max(*paidUntilMs, commit.ClockMs) + AmendmentIntervalMs
+	if next, err := e.CheckAmendment(signed, commit.WallTimeMs); err == nil {
+		e.amendments.accepted = signed
+		e.setNextManifest(next)
+	}
+	return true
+}
+
+func (e *Executor) setNextManifest(next *manifest.Manifest) {
+	e.next = next
+	e.scheduler.PrepareEpoch(next)
+}
+
+// endEpochIfReady adds the end of the epoch to the result of the commit that the scheduler has just applied.
+func (e *Executor) endEpochIfReady(result *scheduler.Result) {
+	if e.next != nil && e.scheduler.EndEpoch(e.next, result) {
+		result.Records = append(result.Records, e.amendments.accepted)
+		e.amendments.accepted, e.hasEnded = nil, true
+	}
+}

@@ -1,0 +1,134 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/reputation"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file takes the state across an amendment.
+
+// departureRetryAfterMs is the retry-after for the devices of an owner that is being replaced.
+const departureRetryAfterMs = 5000
+
+// PrepareEpoch takes the manifest of an accepted amendment. From then on, no job of an owner that it replaces
+// is admitted. No snapshot holds that, so the caller repeats the call after Restore.
+func (s *Scheduler) PrepareEpoch(next *manifest.Manifest) {
+	s.departingOwners = s.manifest.ListReplacedSeats(&next.Definition)
+}
+
+// EndEpoch changes the state to that of next, and extends result, which must be that of the last Apply. It
+// does nothing and returns false while an owner that next replaces has open jobs.
+func (s *Scheduler) EndEpoch(next *manifest.Manifest, result *Result) bool {
+	if slices.ContainsFunc(s.departingOwners, func(owner record.Owner) bool { return s.accounts.Owners[owner].Open.JobCount > 0 }) {
+		return false
+	}
+	s.output.Result = result
+	for owner := range record.Owner(record.OwnerCount) {
+		// New rules may change a kernel's output, which would turn an honest vote into a contradiction.
+		if next.Owners[owner].SeatSigningKey != s.manifest.Owners[owner].SeatSigningKey || next.RulesVersion != manifest.RulesVersion {
+			s.jobs.dropVotes(owner, slices.Contains(s.departingOwners, owner))
+		}
+		for _, w := range s.fleet[owner].Workers {
+			if next.Owners[owner].ValidateWorkerAddress(w.Endpoint.Address) != nil {
+				s.stopWorker(w)
+			}
+		}
+		s.authors[owner].lastRound = 0
+	}
+	for _, owner := range s.departingOwners {
+		s.resetOwner(owner)
+	}
+	s.highestRound, s.departingOwners = 0, nil
+	s.setManifest(next)
+	s.jobs.sweepRuns()
+	s.jobs.reviewChangedJobs()
+	s.updateDerivedState()
+	s.output.Result = nil
+	return true
+}
+
+// resetOwner leaves nothing of an owner without jobs and runs, except its devices' names and chain heads.
+func (s *Scheduler) resetOwner(owner record.Owner) {
+	devices := slices.DeleteFunc(s.directories[owner].principals, func(p *principal) bool { return p.role != record.RoleDevice })
+	s.directories[owner] = newDirectory()
+	s.directories[owner].reservedCount = int64(len(devices))
+	for _, device := range devices {
+		device.Key = record.PublicKey{}
+		s.directories[owner].add(device)
+	}
+	s.authors[owner], s.accusations[owner], s.accounts.Owners[owner] = author{}, accusations{}, admission.Account{}
+	s.fleet[owner], s.jobs.hedgeDebtsMicros[owner] = fleet.Group{}, 0
+	resetReputation(&s.reputations, owner)
+	for _, kernel := range s.jobs.userKernels {
+		resetReputation(&kernel.reputations, owner)
+	}
+}
+
+func resetReputation(rows *[record.OwnerCount]reputation.Row, owner record.Owner) {
+	rows[owner] = reputation.Row{}
+	for index := range rows {
+		rows[index].ResetOwner(owner)
+	}
+}
+
+// IsDeviceReserved reports whether id names a device of a former owner.
+func (s *Scheduler) IsDeviceReserved(id record.DeviceID) bool {
+	device := s.directories[id.Owner].devices[id.Name]
+	return device != nil && device.isReserved
+}
+
+func (s *Scheduler) isReserved(target record.Principal) bool {
+	return target.Role == record.RoleDevice && s.IsDeviceReserved(record.DeviceID{Owner: target.Owner, Name: target.Name})
+}
+
+// dropVotes removes owner's votes from the open jobs. An owner that stays runs those jobs again. One that
+// departs loses its other runs too, and other owners take over.
+func (t *tracker) dropVotes(owner record.Owner, isDeparting bool) {
+	for j := t.table.oldest; j != nil; j = j.next {
+		r := &j.runs[owner]
+		if r.state == runUnassigned || r.state != runVoted && !isDeparting && !j.hasEnded {
+			continue
+		}
+		t.markChanged(j)
+		id, attemptCount := record.WorkerID{Owner: owner, Index: r.workerIndex}, r.attemptCount
+		t.removeRun(j, r)
+		if w := t.fleet.FindWorker(id); !isDeparting && !j.hasEnded && containsWorker(j.view.Replicas, id) && w.Accepts(&j.Demand) {
+			t.startRun(j, w, 0).attemptCount = attemptCount
+			t.output.NewTasks = append(t.output.NewTasks, t.newTask(j, id))
+		} else if !j.hasEnded {
+			t.removeReplicas(j, owner)
+		}
+	}
+}
+
+// removeRun makes r unassigned, and removes an output that only its vote supported.
+func (t *tracker) removeRun(j *job, r *run) {
+	if r.state == runPending {
+		t.closeRun(j, r, runEnded)
+	} else if removed := r.outputIndex; r.state == runVoted && !j.hasEnded && j.countVotesFor(removed) == 1 {
+		j.outputs = slices.Delete(j.outputs, int(removed), int(removed)+1)
+		for index := range j.runs {
+			j.runs[index].outputIndex -= uint8(countTrue(j.runs[index].outputIndex > removed))
+		}
+	}
+	*r = run{}
+}
+
+// removeReplicas ends the tasks of owner's replicas, and makes the job look for another owner.
+func (t *tracker) removeReplicas(j *job, owner record.Owner) {
+	view := *j.view
+	view.Replicas = nil
+	for _, replica := range j.view.Replicas {
+		if replica.Worker.Owner != owner {
+			view.Replicas = append(view.Replicas, replica)
+		} else if view.Relay == nil || view.Relay.Worker != replica.Worker {
+			t.output.EndedTasks = append(t.output.EndedTasks, Task{Job: j.view, Worker: replica.Worker})
+		}
+	}
+	j.view, j.shortage, j.holdCauses[owner] = &view, record.ReasonWorkerDown, 0
+}

@@ -1,0 +1,69 @@
+package seat
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/durable"
+	"github.com/kaldmark-port/tallyport/internal/executor"
+	"github.com/kaldmark-port/tallyport/manifest"
+)
+
+const stagedFileName = "staged.json"
+
+// StagedBinary is the build that an owner has chosen for the next rules version.
+type StagedBinary struct {
+	RulesVersion uint16 `json:"rules_version"`
+	Path         string `json:"path"`
+}
+
+// SwitchError asks the caller of Run to replace this process by the staged binary.
+type SwitchError struct{ StagedBinary }
+
+// Error implements error.
+func (e *SwitchError) Error() string {
+	return fmt.Sprintf("rules version %d is in force; start the staged binary %s", e.RulesVersion, e.Path)
+}
+
+// Stage rehearses the conversion of the stored snapshot to this program's rules, and returns its height. It
+// then records binaryPath, which must be this program, as the staged binary. The seat may be running.
+func Stage(seatConfig *config.Seat, binaryPath string) (uint64, error) {
+	snapshot, err := newSnapshotStore(vfs.Default, seatConfig).Load()
+	if snapshot == nil {
+		return 0, cmp.Or(err, fmt.Errorf("data directory %s has no snapshot to rehearse with; run the seat until it has one", seatConfig.DataDirectory))
+	}
+	m := seatConfig.Manifest.FindEpoch(snapshot.GetEpoch())
+	if _, _, err := executor.Restore(m, &snapshot.Entry.Checkpoint, snapshot.Body); err != nil {
+		return 0, fmt.Errorf("this build cannot convert the seat's state, and was not staged: %w", err)
+	}
+	if _, rules, _, _ := executor.ParseSnapshot(snapshot.Body); rules.Version == manifest.RulesVersion {
+		return 0, fmt.Errorf("rules version %d of this build is already in force; run this command with the new binary, or just restart the seat with this one", rules.Version)
+	}
+	staged := StagedBinary{manifest.RulesVersion, binaryPath}
+	return snapshot.Entry.Checkpoint.Height, durable.WriteJSON(vfs.Default, filepath.Join(seatConfig.DataDirectory, stagedFileName), staged)
+}
+
+// readStagedBinary returns the zero value unless a binary with later rules than this program's is staged.
+func (d *dataDirectory) readStagedBinary() (staged StagedBinary, err error) {
+	if _, err := durable.ReadJSON(d.fs, filepath.Join(d.path, stagedFileName), &staged); err != nil || staged.RulesVersion <= manifest.RulesVersion {
+		return StagedBinary{}, err
+	}
+	return staged, nil
+}
+
+// switchBinary returns the error with which the seat stops at an epoch of later rules.
+func (s *seat) switchBinary(ctx context.Context, m *manifest.Manifest, cause error) error {
+	staged, err := s.directory.readStagedBinary()
+	if staged.RulesVersion >= m.RulesVersion && staged.RulesVersion <= m.GetLatest().RulesVersion {
+		s.options.Logger.Info("switching to the staged binary", "path", staged.Path, "rules_version", staged.RulesVersion)
+		return &SwitchError{staged}
+	}
+	cause = fmt.Errorf("%w; no such binary is staged, so start the seat with a build of rules version %d", cause, m.GetLatest().RulesVersion)
+	return s.stopAfterHandover(ctx, errors.Join(cause, err))
+}
