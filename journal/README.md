@@ -9,6 +9,7 @@ options that were built.
 | **Design** | |
 | [architecture](architecture.md) | The main decisions, made before any code ran. |
 | [formats](formats.md) | One description for a layout's encoder and decoder, and who builds evidence. |
+| [epochs](epochs.md) | Changing keys, members and rules while the log runs. |
 | [upgrade](upgrade.md) | Changing the rules without a second signature for any height. |
 | [rule-transcripts](rule-transcripts.md) | Finding state that no snapshot holds, and changes that need a new rules version. |
 | [failure-labels](failure-labels.md) | Naming the cause of a failure without a new certificate format. |

@@ -21,8 +21,9 @@ type testOwner struct {
 	name      string
 	directory string
 	// workerAddress is where the owner's one worker listens.
-	workerAddress string
-	seat          *backgroundProcess
+	workerAddress   string
+	workerDirectory string
+	seat, worker    *backgroundProcess
 }
 
 // run executes a command line, whose arguments have no spaces, in the owner's directory.
@@ -92,7 +93,8 @@ func (o *testOwner) startWorker() {
 	o.run(0, "worker enroll --config seat.toml --name rack-1 --public-key %s", key)
 	movedDirectory := filepath.Join(o.t.TempDir(), "worker")
 	require.NoError(o.t, os.Rename(filepath.Join(o.directory, "worker"), movedDirectory))
-	o.start("worker run --config " + filepath.Join(movedDirectory, "worker.toml"))
+	o.workerDirectory = movedDirectory
+	o.worker = o.start("worker run --config " + filepath.Join(movedDirectory, "worker.toml"))
 }
 
 func TestSevenOwnersSetUpOperateAndRecover(t *testing.T) {

@@ -1,0 +1,45 @@
+# Crossing epochs
+
+## The problem
+
+A leaked seat key, a cheating member, a new contract or new rules each meant a new consortium, and enrolling every device again. An amendment
+may pause acks for 1 s, and an upgrade for 5 s. Neither may weaken the arguments for consensus and block availability, which assume one set of keys.
+
+## Options
+
+Only the chosen ones were built. The others failed on paper.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| The DAG | A new DAG and WAL from the last snapshot. | Continuing it. Seats learn of the last commit in different rounds, so a block's validity would depend on a commit, and availability must not. |
+| The last checkpoint | Sign it only after all earlier ones are final and synced. | Signing at once. Two liars can then complete the last checkpoint, withhold earlier signatures, and leave outcomes that no key can ever sign. Markers in the log would fix that too, for another pass through it. |
+| The seat | Rebuild only the engine, the mesh and the finalizer. | Restarting everything, as an upgrade must. Every device would reconnect and fail over at once. |
+| The state | Always restore it from the snapshot. | Keeping it in memory is faster, but a second path that could diverge. |
+| The first block | Sign at once if the process is older than the epoch. | The usual start takes 400 ms. Always signing at once makes a wiped or restarted seat sign twins. |
+| Manifests | Immutable, with a shared list of proven epochs. | A separate chain type would break programs that pass their founding manifest to `certificate.Marshal`. |
+| A departing owner's jobs | Refuse new ones, and wait for the open ones. | Failing them breaks the promise to an honest owner that leaves. |
+
+## Wrong guesses
+
+- A WAL without the recovering mark seemed to prove that its seat had signed nothing in the next epoch. But a seat can enter that epoch first, lose its disk,
+  and recover in the old one from peers that have not switched. Hence the `signed-epoch` file.
+- Dropping only retired keys' votes seemed enough. New rules can change a kernel's output, which would make honest votes contradict each other.
+  So an upgrade drops all votes, and evidence must be of one epoch.
+- A device cannot simply reject every proof of an older epoch, since a resumed job may really be that old. Three current seats can vouch for one.
+
+## Measurements
+
+All ran on one shared 32-core machine. [`measure-amendments.sh`](patches/measure-amendments.sh) replayed 22 s of `peak` at 1,500 jobs/s on 35 workers, with timed compute.
+Each run certified all 33,000 jobs without a refusal.
+
+| Amendments | Longest gap between acks | Load average |
+|---|---|---|
+| 4, on an earlier build; the last came after the load | 105 ms | 36 |
+| 4 | 143 ms | 36 |
+| 0 | 38 ms | 39 |
+
+`TestStagedUpgradeUnderLoad` with [a patch](patches/measure-ack-gaps.patch) keeps 12 jobs open, with one seat down and one unstaged. The switch of binaries paused
+acks for 585, 1,645 and 858 ms, at a load average of 39. Its plain amendment took 614 ms once, and less than 150 ms twice. The seats had then just started,
+which probably made them take the 400 ms start.
+
+The simulator passed seeds 1 to 5,000 with amendments, on an earlier version of the scheduler.
