@@ -157,3 +157,24 @@ func TestSlowdownCountsOnlyTimeInASlot(t *testing.T) {
 	require.True(t, f.completeRunAfter(f.pushRuns(1, 0, priority.Guaranteed), time.Second))
 	require.Zero(t, f.GetSlowdownPercent(), "one run corrects an idle worker")
 }
+
+// listServiceOrder completes the runs of a queue with one slot, and returns their IDs in that order.
+func (f *fixture) listServiceOrder() (ids []int) {
+	for len(f.running) > 0 {
+		next := slices.Collect(maps.Keys(f.running))[0]
+		ids = append(ids, next.id)
+		f.completeRunAfter(next, time.Second)
+	}
+	return ids
+}
+
+func TestOwnersAlternateOnOneSlot(t *testing.T) {
+	for _, class := range []priority.Class{priority.BestEffort, priority.Guaranteed} {
+		f := newFixture(1)
+		for _, owner := range []record.Owner{1, 1, 1, 3, 3, 5} {
+			f.now += time.Millisecond
+			f.pushRuns(1, owner, class)
+		}
+		require.Equal(t, []int{1, 4, 6, 2, 5, 3}, f.listServiceOrder(), "class %v", class)
+	}
+}
