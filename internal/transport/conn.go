@@ -46,8 +46,9 @@ var (
 // Conn is a stream of frames. Its methods are safe for concurrent use, except that only one
 // goroutine may receive. An idle Conn has no goroutine and no buffer beyond those of TLS.
 type Conn struct {
-	stream  net.Conn // Carries the frames.
-	socket  net.Conn // Beneath stream. Closing it never blocks, unlike closing TLS.
+	stream  net.Conn        // Carries the frames.
+	socket  net.Conn        // Beneath stream. Closing it never blocks, unlike closing TLS.
+	batcher *batchingSocket // Between stream and socket. Without TLS it is unused.
 	peerKey record.PublicKey
 	done    chan struct{}
 
@@ -68,14 +69,14 @@ type Conn struct {
 
 // NewConn frames an unencrypted stream, such as one end of net.Pipe in a test.
 func NewConn(stream net.Conn, peerKey record.PublicKey) *Conn {
-	return &Conn{stream: stream, socket: stream, peerKey: peerKey, done: make(chan struct{}), maxQueuedBytes: DefaultMaxQueuedBytes}
+	return &Conn{stream: stream, socket: stream, batcher: new(batchingSocket), peerKey: peerKey, done: make(chan struct{}), maxQueuedBytes: DefaultMaxQueuedBytes}
 }
 
 func newSecureConn(stream *tls.Conn) *Conn {
 	state := stream.ConnectionState()
 	peerKey, _ := GetPeerKey(&state)
 	conn := NewConn(stream, peerKey)
-	conn.socket = stream.NetConn()
+	conn.socket, conn.batcher = getSocket(stream), stream.NetConn().(*batchingSocket)
 	return conn
 }
 
@@ -206,6 +207,7 @@ type countingReader Conn
 func (r *countingReader) Read(buffer []byte) (int, error) {
 	r.readCount.Add(1)
 	defer r.readCount.Add(1)
+	r.batcher.readsAhead = len(buffer) >= minBatchedBytes
 	return r.stream.Read(buffer)
 }
 

@@ -45,8 +45,11 @@ func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
 		ErrorLog:          log.New(io.Discard, "", 0), // Any client could fill the log.
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
-			if stream, isSecure := socket.(interface{ NetConn() net.Conn }); isSecure {
-				socket = stream.NetConn()
+			switch stream := socket.(type) {
+			case *tls.Conn:
+				socket = getSocket(stream)
+			case http2Stream:
+				socket = stream.lease
 			}
 			socket.(*Lease).addCharge(1, 0)
 			return context.WithValue(ctx, leaseKey{}, socket)
@@ -73,8 +76,6 @@ type http2Stream struct {
 	net.Conn
 	lease *Lease
 }
-
-func (s http2Stream) NetConn() net.Conn { return s.lease }
 
 func (s http2Stream) Read(buffer []byte) (int, error) {
 	if s.lease.IsAnonymous() {
@@ -112,7 +113,7 @@ func (l *httpListener) serveHTTP(ctx context.Context, handler http.Handler) {
 func (l *httpListener) offerConnection(secure *tls.Conn) bool {
 	var stream net.Conn = secure
 	if secure.ConnectionState().NegotiatedProtocol == "h2" {
-		stream = http2Stream{secure, secure.NetConn().(*Lease)}
+		stream = http2Stream{secure, getSocket(secure).(*Lease)}
 	}
 	select {
 	case l.connections <- stream:

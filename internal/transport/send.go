@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"slices"
 	"sync"
 )
 
@@ -139,7 +140,24 @@ func (c *Conn) swapBatch(written []frame) []frame {
 }
 
 // writeBatch closes the Conn if a write fails.
-func (c *Conn) writeBatch(batch []frame) error {
+func (c *Conn) writeBatch(batch []frame) (err error) {
+	if slices.ContainsFunc(batch, func(next frame) bool { return len(next.body) >= minBatchedBytes }) {
+		err = c.batcher.batchWrites(func() error { return c.writeFrames(batch) })
+	} else {
+		err = c.writeFrames(batch)
+	}
+	if err != nil {
+		return c.closeWithError(err)
+	}
+	for _, next := range batch {
+		if next.written != nil {
+			close(next.written)
+		}
+	}
+	return nil
+}
+
+func (c *Conn) writeFrames(batch []frame) error {
 	writer := writerPool.Get().(*bufio.Writer)
 	writer.Reset(c.stream)
 	defer writerPool.Put(writer)
@@ -149,13 +167,5 @@ func (c *Conn) writeBatch(batch []frame) error {
 		_, _ = writer.Write(binary.BigEndian.AppendUint32(append(writer.AvailableBuffer(), next.kind), uint32(len(next.body))))
 		_, _ = writer.Write(next.body)
 	}
-	if err := writer.Flush(); err != nil {
-		return c.closeWithError(err)
-	}
-	for _, next := range batch {
-		if next.written != nil {
-			close(next.written)
-		}
-	}
-	return nil
+	return writer.Flush()
 }
