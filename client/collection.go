@@ -46,7 +46,7 @@ func (h *Handle) applyAnswer(seat record.Owner, answer *deviceprotocol.Answer) {
 		}
 		return
 	case deviceprotocol.AnswerRelay:
-		h.startEarlyUpload(seat, answer.Relay)
+		h.handleAnnouncement(seat, answer.Relay)
 		return
 	case deviceprotocol.AnswerExtension:
 		h.addReplicas(answer.Extension)

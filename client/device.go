@@ -20,6 +20,7 @@ type Device struct {
 	identity Identity
 	id       record.DeviceID
 	route    route
+	home     homeState
 
 	// outboxLock serializes changeOutbox and guards directory. It is taken before the shard's mutex.
 	outboxLock chan struct{}

@@ -58,8 +58,12 @@ type Handle struct {
 
 	collection collection
 	uploads    uploadState
-	load       inputLoad
-	deadline   deadline
+	// statedHome is the home that the last submission to the own seat named, and hasRelay whether that seat has
+	// answered it with a relay. hasUsedHome keeps a resubmission from uploading at once again.
+	statedHome            *record.Endpoint
+	hasRelay, hasUsedHome bool
+	load                  inputLoad
+	deadline              deadline
 }
 
 func (d *Device) newHandle(request *record.Request, input []byte, observer func(Event)) *Handle {

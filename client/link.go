@@ -13,6 +13,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -39,6 +40,7 @@ type outgoingQuery struct {
 	request   *record.Request
 	digest    record.Digest
 	ackHeight uint64
+	uplink    placement.Uplink
 }
 
 // link is one shard's stream to one seat. It connects when it has a query. When the stream ends, so
@@ -175,8 +177,8 @@ func runInChunks(count int, process func(index int)) {
 func (l *link) signQuery(outgoing *outgoingQuery) deviceprotocol.Query {
 	query := deviceprotocol.Query{Kind: outgoing.kind, Tag: outgoing.tag}
 	switch m := l.shard.client.manifest; outgoing.kind {
-	case deviceprotocol.QuerySubmit, deviceprotocol.QuerySubmitEarly:
-		query.Request = outgoing.request
+	case deviceprotocol.QuerySubmit, deviceprotocol.QuerySubmitFromHome:
+		query.Request, query.Uplink = outgoing.request, outgoing.uplink
 		query.Signature = m.ID().Sign(outgoing.device.identity.Key, &record.Submission{RequestDigest: outgoing.digest, EntrySeat: l.seat})
 	case deviceprotocol.QueryCollect:
 		query.JobID, query.AckHeight, query.Principal = outgoing.request.JobID, outgoing.ackHeight, outgoing.device.identity.Principal

@@ -330,6 +330,11 @@ func (d *Device) checkSilence() {
 func (d *Device) handleHint(received *hint) {
 	current, health := &d.attempt, d.shard.client.health
 	switch received.kind {
+	case deviceprotocol.AnswerLinksFull:
+		// Another seat would admit the job onto the same links.
+		d.resumeWindow, d.lastRefusal = max(d.resumeWindow, min(d.window, probeWindow)), received
+		d.startBackoff()
+		return
 	case deviceprotocol.AnswerRefused:
 		// One of record.VoteQuorum refusals is honest. The owner's other devices then need not probe.
 		var overloadedUntil time.Duration
@@ -460,6 +465,13 @@ func (d *Device) handleRejection(h *Handle, seat record.Owner, answer *devicepro
 	switch answer.Kind {
 	case deviceprotocol.AnswerConflict, deviceprotocol.AnswerWrongPrevious:
 		h.voidProof = answer.Ack
+	case deviceprotocol.AnswerRefused, deviceprotocol.AnswerLinksFull:
+		if seat != d.id.Owner {
+			received.kind = deviceprotocol.AnswerRefused
+		} else {
+			d.home.waitsUntil = d.shard.now + refusalMemory
+			h.cancelUploads()
+		}
 	case deviceprotocol.AnswerGap:
 		received.reason = fmt.Sprintf("the seat expects sequence %d", answer.Sequence)
 	case deviceprotocol.AnswerArchived, deviceprotocol.AnswerUnknown:

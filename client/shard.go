@@ -136,7 +136,8 @@ func (s *shard) subscribeJob(h *Handle, seat record.Owner) {
 		s.stats.Collections++
 	} else {
 		if seat == h.device.id.Owner && h.usesRelay() {
-			query.kind = deviceprotocol.QuerySubmitEarly
+			query.kind, query.uplink = deviceprotocol.QuerySubmitFromHome, h.describeUplink()
+			defer h.startHomeUpload()
 		}
 		s.stats.Submissions++
 		if target.awaitingSince == 0 {

@@ -49,6 +49,8 @@ type OwnerStatus struct {
 	// Build and RulesVersion are its own answer too. A seat with rules version 1 does not name its build.
 	Build        string `json:"build"`
 	RulesVersion uint32 `json:"rules_version"`
+	// WorkerLinks is its own answer too.
+	WorkerLinks []WorkerLink `json:"worker_links"`
 	// Connected is true if the seat whose view this is has a connection to this owner's seat.
 	Connected bool `json:"connected"`
 	// Round is that of this owner's newest block, which is LagRounds behind the newest of all.
@@ -132,6 +134,7 @@ func (c *Client) fetchStatus(ctx context.Context, seats []record.Owner) (*Status
 	for _, current := range replies {
 		owner := &status.Owners[current.seat]
 		owner.Reachable, owner.Phase, owner.Height = true, sanitizeText(current.value.GetPhase()), current.value.GetHeight()
+		owner.WorkerLinks = convertWorkerLinks(current.value.GetWorkerLinks(), int(c.manifest.Owners[current.seat].MaxWorkers))
 		owner.Build, owner.RulesVersion = sanitizeText(current.value.GetBuild()), max(current.value.GetRulesVersion(), 1)
 	}
 	return status, nil

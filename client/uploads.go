@@ -84,7 +84,7 @@ func (h *Handle) startUpload() {
 		h.uploadDirectly()
 	default:
 		if h.uploads.early == nil {
-			h.startTransfer(*assignment.Relay, true)
+			h.startTransfer(*assignment.Relay, true, upload.StartOnAccept)
 		}
 		if len(h.input) <= maxHedgedInputBytes {
 			h.uploads.awaitingRelay = true
@@ -134,9 +134,19 @@ func (h *Handle) addReplicas(extension *record.Proven[*record.Extension]) {
 		// cheap or no other worker has the input.
 		cheap := len(h.input) <= maxHedgedInputBytes || h.uploads.firstDuration == 0 && len(h.uploads.transfers) == 0
 		if h.uploads.sentDirectly && cheap && !h.isTransferring(endpoint) {
-			h.startTransfer(endpoint, false)
+			h.startTransfer(endpoint, false, upload.StartOnAccept)
 		}
 	}
+	// The lost worker may be the relay, whose silence the transfer would notice only after its stall timeout.
+	if reason := extension.Record.Reason; (reason == record.ReasonWorkerDown || reason == record.ReasonSeatSilent) && h.mayBypassRelay() {
+		h.uploadDirectly()
+	}
+}
+
+// mayBypassRelay reports whether offers to all replicas cost little: the uplink is fast, or the relay has
+// confirmed nothing. A replica that holds the input takes no bytes.
+func (h *Handle) mayBypassRelay() bool {
+	return h.hasInput() && !h.foreign && (h.hasFastUplink() || h.load.confirmedBytes == 0)
 }
 
 // uploadDirectly sends the input to all replicas at once, the first time that it is called.
@@ -145,9 +155,13 @@ func (h *Handle) uploadDirectly() {
 		return
 	}
 	h.uploads.sentDirectly = true
+	mode := upload.StartOnAccept
+	if h.ack.Record.Relay == nil || !h.usesRelay() {
+		mode = upload.StartOnCredit // No replica can have the input yet.
+	}
 	for _, known := range h.listReplicas() {
 		if !h.isTransferring(known.endpoint) {
-			h.startTransfer(known.endpoint, false)
+			h.startTransfer(known.endpoint, false, mode)
 		}
 	}
 }
@@ -205,26 +219,27 @@ func (h *Handle) offerToNextReplica() {
 		known := &state.replicas[index]
 		if !known.offeredInRound && !known.holdsInput && known.transferCount < maxTransfers && !h.isTransferring(known.endpoint) {
 			known.offeredInRound = true
-			h.startTransfer(known.endpoint, false)
+			h.startTransfer(known.endpoint, false, upload.StartOnAccept)
 			return
 		}
 	}
 	state.reoffering = false
 }
 
-func (h *Handle) startTransfer(endpoint record.Endpoint, toRelay bool) {
+func (h *Handle) startTransfer(endpoint record.Endpoint, toRelay bool, mode upload.StartMode) {
 	s := h.device.shard
 	started := &transfer{endpoint: endpoint, toRelay: toRelay, startedAt: s.now, streaming: len(h.input) <= upload.MaxInlineBytes}
 	h.uploads.transfers = append(h.uploads.transfers, started)
 	s.stats.Uploads++
 	request := upload.Request{
 		Worker: endpoint, RequestDigest: h.digest, Input: h.input, Consortium: s.client.manifest.ID(),
-		DeviceKey: h.device.identity.Key, NoForward: !toRelay,
+		DeviceKey: h.device.identity.Key, NoForward: !toRelay, Mode: mode,
 	}
 	if len(h.input) > upload.MaxInlineBytes {
 		request.Progress = func(receivedBytes int) { h.recordProgress(started, receivedBytes) }
 	}
 	started.running = s.client.uploader.Start(request, func(err error) { h.finishTransfer(started, err) })
+	started.streaming = started.streaming || started.running.IsOnCredit()
 	h.updateLoad(0)
 }
 
@@ -287,7 +302,7 @@ func (h *Handle) finishTransfer(finished *transfer, err error) {
 	}
 	if finished.toRelay {
 		if state.relayHoldsInput = err == nil; err != nil {
-			h.handleRelayFailure()
+			h.handleRelayFailure(finished.endpoint, err)
 		}
 	} else if known := h.findReplica(finished.endpoint); err == nil {
 		known.holdsInput = true
@@ -306,9 +321,18 @@ func (h *Handle) isCostlyFailure(err error) bool {
 	return !errors.Is(err, upload.ErrUnreachable) && !errors.Is(err, upload.ErrUnknownJob) && !errors.Is(err, upload.ErrNoRoom)
 }
 
-func (h *Handle) handleRelayFailure() {
+func (h *Handle) handleRelayFailure(relay record.Endpoint, err error) {
+	isEarlyRejection := h.uploads.early != nil && (errors.Is(err, upload.ErrUnknownJob) || errors.Is(err, upload.ErrNoRoom))
+	if home := &h.device.home; home.worker != nil && *home.worker == relay && !isEarlyRejection {
+		home.worker = nil
+	}
 	if h.ack == nil {
 		h.cancelUploads() // The ack starts the upload again.
+		return
+	}
+	if isEarlyRejection {
+		h.uploads.early = nil
+		h.startTransfer(relay, true, upload.StartOnAccept)
 		return
 	}
 	if h.uploads.awaitingRelay {

@@ -49,6 +49,9 @@ options that were built.
 | [user-kernels](user-kernels.md) | Running users' programs, and keeping their faults from other jobs. |
 | [input-transfers](input-transfers.md) | The cost of a transfer, slow uplinks and re-offers. |
 | [relay-or-direct](relay-or-direct.md) | Uploading through a relay, against uploading to every replica. |
+| [bytes-in-flight](bytes-in-flight.md) | Placing and admitting by the load of links. |
+| [forwarding](forwarding.md) | Passing an input through its replicas, and what a forwarder can do. |
+| [home-worker](home-worker.md) | Uploading at once to a home, within a credit. |
 | [upload-overlap](upload-overlap.md) | Uploading during ordering, against uploading after the ack. |
 | [worker-wake-ups](worker-wake-ups.md) | The context switches of mostly idle workers. |
 | [kept-inputs](kept-inputs.md) | Keeping photos for claims, without a disk on a job's path. |

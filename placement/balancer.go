@@ -1,6 +1,6 @@
 package placement
 
-import "github.com/kaldmark-port/tallyport/record"
+import "math"
 
 const (
 	// windowWorkers is the number of usable workers around a position that share its runs.
@@ -11,6 +11,12 @@ const (
 	lightUtilization = fullUtilization * 2 / 3
 	// runCredit is what one run costs its worker.
 	runCredit = 1 << 16
+
+	// The workers within delayFactor times the lowest delay of their window, plus delayToleranceMs, share its runs.
+	delayFactor      = 1.25
+	delayToleranceMs = 2
+	// fullWorkerDelayMs is added to the link delay of a worker without a free slot.
+	fullWorkerDelayMs = 100
 )
 
 // balancer spreads runs over one owner's workers by smooth weighted round-robin. The view is a pass
@@ -21,48 +27,62 @@ type balancer struct {
 	credits []int64
 }
 
-// chooseWorker returns a worker near position. If none is usable, it returns position and false.
-func (b *balancer) chooseWorker(owner *OwnerView, deviceOwner record.Owner, position int) (int, bool) {
-	index, credit, found := b.grantCredit(owner, deviceOwner, position)
-	if found {
-		b.credits[index] -= credit
-	}
-	return index, found
+// window holds the workers of one owner that suit a job: those near a position whose links are about the least loaded.
+type window struct {
+	// indexes and delaysMs list the workers from the position outward.
+	indexes  []int
+	delaysMs []float64
+	// linkDelayMs is the link delay of the best worker, or infinite if there is none.
+	linkDelayMs float64
 }
 
-// repeatWorker charges the worker at index for a further run near position.
-func (b *balancer) repeatWorker(owner *OwnerView, deviceOwner record.Owner, position, index int) {
-	_, credit, _ := b.grantCredit(owner, deviceOwner, position)
-	b.credits[index] -= credit
-}
-
-// grantCredit divides one run's credit among the workers near position, and returns the one that then has most.
-func (b *balancer) grantCredit(owner *OwnerView, deviceOwner record.Owner, position int) (best int, grantedCredit int64, found bool) {
-	b.credits = append(b.credits, make([]int64, max(len(owner.Workers)-len(b.credits), 0))...)
-	mean := computeUtilization(owner.RunCount, owner.Slots)
-	var indexes [windowWorkers]int
-	var weights [windowWorkers]int64
-	count, weightSum := 0, int64(0)
-	for step := 0; step < len(owner.Workers) && count < windowWorkers; step++ {
+func (w *window) fill(owner *OwnerView, job *Job, position int, isForRelay bool) {
+	w.indexes, w.delaysMs, w.linkDelayMs = w.indexes[:0], w.delaysMs[:0], math.Inf(1)
+	lowestMs := math.Inf(1)
+	for step := 0; step < len(owner.Workers) && len(w.indexes) < windowWorkers; step++ {
 		// The offsets are 0, -1, 1, -2, 2 and so on.
 		index := (len(owner.Workers) + position + (step+1)/2*(1-step%2*2)) % len(owner.Workers)
 		worker := &owner.Workers[index]
-		if !worker.isUsable(deviceOwner) {
+		if !worker.isUsable(job.DeviceOwner) || isForRelay && worker.Unreachable {
 			continue
 		}
+		linkDelayMs, slotDelayMs := worker.estimateDelayMs(job), 0.0
+		if worker.RunCount >= worker.Slots {
+			slotDelayMs = fullWorkerDelayMs
+		}
+		if w.indexes, w.delaysMs = append(w.indexes, index), append(w.delaysMs, linkDelayMs); linkDelayMs+slotDelayMs < lowestMs {
+			lowestMs, w.linkDelayMs = linkDelayMs+slotDelayMs, linkDelayMs
+		}
+	}
+	kept := w.indexes[:0]
+	for rank, index := range w.indexes {
+		if w.delaysMs[rank] <= delayFactor*w.linkDelayMs+delayToleranceMs {
+			kept = append(kept, index)
+		}
+	}
+	w.indexes = kept
+}
+
+// chooseWorker divides one run's credit among the workers of candidates, and charges it to the one that then has most.
+func (b *balancer) chooseWorker(owner *OwnerView, candidates *window) (best int, found bool) {
+	if len(candidates.indexes) == 0 {
+		return 0, false
+	}
+	b.credits = append(b.credits, make([]int64, max(len(owner.Workers)-len(b.credits), 0))...)
+	mean := computeUtilization(owner.RunCount, owner.Slots)
+	var weights [windowWorkers]int64
+	var weightSum, grantedCredit int64
+	for rank, index := range candidates.indexes {
+		worker := &owner.Workers[index]
 		utilization := computeUtilization(worker.RunCount, worker.Slots)
 		if max(mean, utilization) < lightUtilization {
-			return index, 0, true
+			return index, true
 		}
-		indexes[count], weights[count] = index, int64(worker.Slots)*max(mean+weightRange-utilization, 1)
-		weightSum += weights[count]
-		count++
+		weights[rank] = int64(worker.Slots) * max(mean+weightRange-utilization, 1)
+		weightSum += weights[rank]
 	}
-	if count == 0 {
-		return position, 0, false
-	}
-	best = indexes[0]
-	for rank, index := range indexes[:count] {
+	best = candidates.indexes[0]
+	for rank, index := range candidates.indexes {
 		credit := runCredit * weights[rank] / weightSum
 		b.credits[index] += credit
 		grantedCredit += credit
@@ -70,5 +90,6 @@ func (b *balancer) grantCredit(owner *OwnerView, deviceOwner record.Owner, posit
 			best = index
 		}
 	}
-	return best, grantedCredit, true
+	b.credits[best] -= grantedCredit
+	return best, true
 }

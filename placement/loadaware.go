@@ -3,6 +3,7 @@ package placement
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -18,10 +19,8 @@ const (
 	ownUtilization = fullUtilization * 7 / 8
 	ownMargin      = fullUtilization / 16
 
-	// Steps of the golden ratio return to a relay only after most others, unlike random choices. The
-	// jitter keeps two seats from moving in step.
-	positionStride = 0x9e3779b9 - positionJitter/2
-	positionJitter = 1 << 25
+	// rankPerDelayMs weighs the delay of an owner's best link against its utilization.
+	rankPerDelayMs = fullUtilization / 128
 
 	unusable = math.MaxInt64
 )
@@ -30,62 +29,68 @@ func computeUtilization(runCount, slots uint32) int64 {
 	return int64(runCount) * fullUtilization / int64(max(slots, 1))
 }
 
-// loadAwarePolicy has a balancer for each worker owner, and a group for each device owner.
+// loadAwarePolicy has a balancer for each worker owner.
 type loadAwarePolicy struct {
 	balancers [record.OwnerCount]balancer
-	groups    [record.OwnerCount]group
 	// relayPositions holds each device owner's last position in its fleet, as a fraction of 2^32.
 	relayPositions [record.OwnerCount]uint32
+	// windows, by worker owner, and relayWindow are those of the current job.
+	windows     [record.OwnerCount]window
+	relayWindow window
 }
 
+// proposeJob takes the owners with the most room in their slots and links that are not suspect.
 func (p *loadAwarePolicy) proposeJob(random *rand.Rand, view *View, job *Job, proposal *Proposal) {
-	switch current := &p.groups[job.DeviceOwner]; {
-	case job.InputBytes > maxGroupedInputBytes:
-		p.chooseWorkers(random, view, job, proposal)
-	case current.addJob(view, job.DeviceOwner, proposal):
-		for _, id := range proposal.Replicas {
-			p.balancers[id.Owner].repeatWorker(&view.Owners[id.Owner], job.DeviceOwner, current.positions[id.Owner], int(id.Index))
-		}
-	default:
-		current.positions = p.chooseWorkers(random, view, job, proposal)
-		current.start(view, proposal)
-	}
-}
-
-// chooseWorkers takes the least utilized owners that are not suspect. On each it takes a worker near a
-// position that the relay determines, so a relay keeps few partners, and few connections.
-func (p *loadAwarePolicy) chooseWorkers(random *rand.Rand, view *View, job *Job, proposal *Proposal) (positions [record.OwnerCount]int) {
-	deviceOwner := job.DeviceOwner
-	own := &view.Owners[deviceOwner]
-	ownCount := max(len(own.Workers), 1)
-	p.relayPositions[deviceOwner] += positionStride + random.Uint32N(positionJitter)
-	positions[deviceOwner] = int(uint64(p.relayPositions[deviceOwner]) * uint64(ownCount) >> 32)
-	relayIndex, hasRelay := p.balancers[deviceOwner].chooseWorker(own, deviceOwner, positions[deviceOwner])
-	proposal.RelayIndex = uint16(relayIndex)
-
-	ranks := rankOwners(random, view, deviceOwner)
+	own := &view.Owners[job.DeviceOwner]
+	relayIndex, hasRelay := p.chooseRelay(random, own, job)
+	ranks := rankOwners(random, view, job.DeviceOwner)
 	preferFastOwners(view, job.CostMs, &ranks)
+	directMs := p.rankLinks(random, view, job, relayIndex, &ranks)
+	if proposal.RelayIndex = uint16(relayIndex); !hasRelay || isRelayTooSlow(&own.Workers[relayIndex], job, directMs) {
+		hasRelay, proposal.RelayIndex = false, NoRelay
+	}
+	// A replica of the device's owner is the relay, so a home without a free slot only relays.
+	if !hasRelay || job.Uplink.HasHome && !canRunAtRelay(own, &own.Workers[relayIndex], job) {
+		ranks[job.DeviceOwner] = max(ranks[job.DeviceOwner], unusable-1)
+	}
 	for len(proposal.Replicas) < cap(proposal.Replicas) {
-		best := record.Owner(0)
-		for owner := range record.Owner(record.OwnerCount) {
-			if ranks[owner] < ranks[best] {
-				best = owner
-			}
-		}
+		best := record.Owner(slices.Index(ranks[:], slices.Min(ranks[:])))
 		if ranks[best] == unusable {
 			break
 		}
 		ranks[best] = unusable
-		index, found := relayIndex, hasRelay
-		if owner := &view.Owners[best]; best != deviceOwner {
-			positions[best] = choosePosition(random, relayIndex, ownCount, len(owner.Workers))
-			index, found = p.balancers[best].chooseWorker(owner, deviceOwner, positions[best])
+		index, found := relayIndex, true
+		if best != job.DeviceOwner || !hasRelay {
+			index, found = p.balancers[best].chooseWorker(&view.Owners[best], &p.windows[best])
 		}
 		if found {
 			proposal.Replicas = append(proposal.Replicas, record.WorkerID{Owner: best, Index: uint16(index)})
 		}
 	}
-	return positions
+}
+
+// rankLinks fills each owner's window near a position that the relay determines, so that a relay keeps few
+// partners and warm connections. It adds the other owners' link delays to ranks, and returns the third lowest.
+func (p *loadAwarePolicy) rankLinks(random *rand.Rand, view *View, job *Job, relayIndex int, ranks *[record.OwnerCount]int64) (directMs float64) {
+	var delaysMs [record.OwnerCount]float64
+	for index := range record.Owner(record.OwnerCount) {
+		if delaysMs[index] = math.Inf(1); ranks[index] == unusable {
+			continue
+		}
+		owner, candidates := &view.Owners[index], &p.windows[index]
+		candidates.fill(owner, job, choosePosition(random, relayIndex, max(len(view.Owners[job.DeviceOwner].Workers), 1), len(owner.Workers)), false)
+		if index != job.DeviceOwner {
+			delaysMs[index] = candidates.linkDelayMs
+		}
+	}
+	lowestMs := slices.Min(delaysMs[:])
+	for index, delayMs := range delaysMs {
+		if !math.IsInf(delayMs, 1) {
+			ranks[index] += int64((delayMs - lowestMs) * rankPerDelayMs)
+		}
+	}
+	slices.Sort(delaysMs[:])
+	return delaysMs[record.VoteQuorum-1]
 }
 
 // choosePosition scales relayIndex from a fleet of ownCount workers to one of workerCount. In a fleet that

@@ -8,6 +8,7 @@ package placement
 
 import (
 	"context"
+	"math"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/record"
@@ -30,7 +31,31 @@ type Job struct {
 	// CostMs is the slot time of one run.
 	CostMs     uint32 `json:"cost_ms"`
 	InputBytes uint32 `json:"input_bytes"`
+	// Uplink is zero unless the device has described it to the seat of its own owner.
+	Uplink Uplink `json:"uplink"`
 }
+
+// Uplink is what a device says about its way to the workers.
+type Uplink struct {
+	// HomeIndex, if HasHome, is the worker of the device's owner to which it is already uploading. Any other
+	// relay costs the device a further upload, and becomes its home.
+	HasHome     bool   `json:"has_home"`
+	HomeIndex   uint16 `json:"home_index"`
+	RoundTripMs uint16 `json:"round_trip_ms"`
+	// IsFast is whether the device could soon upload the input to every replica itself.
+	IsFast bool `json:"is_fast"`
+}
+
+// Code lists the fields.
+func (u *Uplink) Code(c *codec.Codec) {
+	c.Bool(&u.HasHome)
+	c.Uint16(&u.HomeIndex)
+	c.Uint16(&u.RoundTripMs)
+	c.Bool(&u.IsFast)
+}
+
+// NoRelay is the Proposal.RelayIndex that makes the device upload to the replicas.
+const NoRelay = math.MaxUint16
 
 // NewJob describes request to a policy.
 func NewJob(request *record.Request) Job {
@@ -39,11 +64,12 @@ func NewJob(request *record.Request) Job {
 
 // Proposal names the workers for one job. The zero value leaves the choice to the scheduler.
 type Proposal struct {
-	// RelayIndex is a worker of the device's owner. It is ignored if that owner has a replica, which
-	// then is the relay.
+	// RelayIndex is a worker of the device's owner, or NoRelay. A worker is ignored
+	// if that owner has a replica, which then is the relay.
 	RelayIndex uint16 `json:"relay_index"`
 	// Replicas are record.VoteQuorum workers of distinct owners. Up to MaxExtraReplicas further ones
-	// are extra replicas, which the scheduler grants only on owners that have slots to spare.
+	// are extra replicas, which the scheduler grants only on owners that have slots to spare. The relay
+	// prefers the first one of another owner as the forwarder.
 	Replicas []record.WorkerID `json:"replicas"`
 }
 
@@ -84,6 +110,20 @@ type WorkerView struct {
 	RunCount uint32 `json:"run_count"`
 	// AvoidedBy marks the device owners whose recent runs on this worker were late.
 	AvoidedBy [record.OwnerCount]bool `json:"avoided_by"`
+	// BytesInFlight counts the inputs of the asking seat's owner that are on their way to the worker. They
+	// move at LinkBytesPerSecond, which is 0 if unknown. Both are that seat's own measurements.
+	BytesInFlight      uint64 `json:"bytes_in_flight"`
+	LinkBytesPerSecond uint64 `json:"link_bytes_per_s"`
+	// Unreachable marks a worker of the asking seat that devices cannot reach. It can still be a replica.
+	Unreachable bool `json:"unreachable"`
+}
+
+// estimateDelayMs returns the time until the input of job would have crossed the worker's link.
+func (w *WorkerView) estimateDelayMs(job *Job) float64 {
+	if w.LinkBytesPerSecond == 0 {
+		return 0
+	}
+	return 1000 * float64(w.BytesInFlight+uint64(job.InputBytes)) / float64(w.LinkBytesPerSecond)
 }
 
 func (w *WorkerView) isUsable(deviceOwner record.Owner) bool {

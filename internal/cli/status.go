@@ -17,7 +17,7 @@ import (
 func newStatusCommand() *cobra.Command {
 	var manifestPath string
 	var timeout time.Duration
-	var asJSON bool
+	var asJSON, listsLinks bool
 	command := newCommand("status --manifest FILE", "Print the seats, log height, workers, load and standing", cobra.NoArgs,
 		func(ctx context.Context, out *console, _ []string) error {
 			m, err := config.LoadManifest(manifestPath)
@@ -36,11 +36,13 @@ func newStatusCommand() *cobra.Command {
 				return out.printJSON(status)
 			}
 			printStatus(out, status)
+			printWorkerLinks(out, status, listsLinks)
 			return nil
 		})
 	addManifestFlag(command, &manifestPath)
 	addTimeoutFlag(command, &timeout, readTimeout)
 	addJSONFlag(command, &asJSON)
+	command.Flags().BoolVar(&listsLinks, "links", false, "list the link load of every worker, not only of those that are slow, unreachable or down")
 	return command
 }
 

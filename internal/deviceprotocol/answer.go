@@ -37,6 +37,8 @@ const (
 	AnswerUnknown
 	// AnswerRelay has the Relay that the ack of a QuerySubmitEarly will probably name.
 	AnswerRelay
+	// AnswerLinksFull is AnswerRefused because the links of the seat's own workers are full, which no other seat can see.
+	AnswerLinksFull
 )
 
 // IsFinal reports whether an answer of this kind ends its subscription.
@@ -139,7 +141,7 @@ type answerCoder struct {
 }
 
 func (coder *answerCoder) codeAnswer(a *Answer, c *codec.Codec) {
-	codec.Enum(c, "answer kind", &a.Kind, AnswerAck, AnswerRelay)
+	codec.Enum(c, "answer kind", &a.Kind, AnswerAck, AnswerLinksFull)
 	c.Uint32(&a.Tag)
 	switch a.Kind {
 	case AnswerAck:
@@ -156,7 +158,7 @@ func (coder *answerCoder) codeAnswer(a *Answer, c *codec.Codec) {
 		codec.Pointer(c, "extension", &a.Extension, coder.codeExtension)
 	case AnswerOutcome:
 		codec.Pointer(c, "certificate", &a.Certificate, coder.codeCertificate)
-	case AnswerRefused:
+	case AnswerRefused, AnswerLinksFull:
 		c.Uint32(&a.RetryAfterMs)
 		c.Text("reason", &a.Reason, MaxReasonBytes)
 	case AnswerRelay:

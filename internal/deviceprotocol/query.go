@@ -8,6 +8,7 @@ package deviceprotocol
 
 import (
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -40,10 +41,15 @@ const (
 	QueryCancel
 	// QuerySubmitEarly is QuerySubmit from a device that uploads as soon as it gets an AnswerRelay.
 	QuerySubmitEarly
+	// QuerySubmitFromHome is QuerySubmitEarly with an Uplink. It may also get AnswerLinksFull.
+	QuerySubmitFromHome
 )
 
 // IsSubmit reports whether a query of this kind offers a request.
-func (k QueryKind) IsSubmit() bool { return k == QuerySubmit || k == QuerySubmitEarly }
+func (k QueryKind) IsSubmit() bool { return k == QuerySubmit || k.UploadsEarly() }
+
+// UploadsEarly reports whether the sender of a query of this kind uploads before the ack.
+func (k QueryKind) UploadsEarly() bool { return k == QuerySubmitEarly || k == QuerySubmitFromHome }
 
 // Query is one item from a client. Reusing the Tag of an open subscription replaces it.
 type Query struct {
@@ -51,6 +57,8 @@ type Query struct {
 	Tag  uint32
 	// Request is set if Kind.IsSubmit.
 	Request *record.Request
+	// Uplink is set for QuerySubmitFromHome.
+	Uplink placement.Uplink
 	// JobID, AckHeight and Principal are set for QueryCollect. AckHeight is the checkpoint height of
 	// the ack that the client holds, or 0 to get the ack too.
 	JobID     record.JobID
@@ -61,12 +69,15 @@ type Query struct {
 }
 
 func (q *Query) code(c *codec.Codec) {
-	codec.Enum(c, "query kind", &q.Kind, QuerySubmit, QuerySubmitEarly)
+	codec.Enum(c, "query kind", &q.Kind, QuerySubmit, QuerySubmitFromHome)
 	c.Uint32(&q.Tag)
 	switch q.Kind {
-	case QuerySubmit, QuerySubmitEarly:
+	case QuerySubmit, QuerySubmitEarly, QuerySubmitFromHome:
 		codec.Pointer(c, "request", &q.Request, (*record.Request).Code)
 		q.Signature.Code(c)
+		if q.Kind == QuerySubmitFromHome {
+			q.Uplink.Code(c)
+		}
 	case QueryCollect:
 		q.JobID.Code(c)
 		c.SafeInteger("ack height", &q.AckHeight)

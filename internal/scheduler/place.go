@@ -18,7 +18,7 @@ func isEarlyStart(author record.Owner, submission *payload.Submission) bool {
 func getProposedRelay(submission *payload.Submission) record.WorkerID {
 	deviceOwner := submission.Request.JobID.Device.Owner
 	for _, id := range submission.Proposal.Replicas {
-		if id.Owner == deviceOwner {
+		if id.Owner == deviceOwner && submission.Proposal.RelayIndex != placement.NoRelay {
 			return id
 		}
 	}
@@ -54,7 +54,7 @@ func (t *tracker) assignJob(author record.Owner, submission *payload.Submission,
 	j.outputs, j.Position, assignment.Replicas = j.outputStorage[:0], t.choosePosition(j, &submission.Proposal), published.replicas[:0]
 	isEarly := isEarlyStart(author, submission)
 	t.placeRuns(j, &submission.Proposal, isEarly, assignment)
-	assignment.Relay = t.chooseRelay(j, submission, isEarly)
+	assignment.Relay = t.chooseRelay(j, author, submission)
 	published.view = Job{Request: j.Request, RequestDigest: digest, Relay: assignment.Relay, Replicas: assignment.Replicas}
 	t.output.emitRecord(assignment)
 	t.output.stats.Repairs += uint64(countTrue(assignment.Repaired))
@@ -125,11 +125,14 @@ func (t *tracker) hasSpareSlot(w *fleet.Worker) bool {
 }
 
 // chooseRelay keeps a relay to which the device is already uploading, since a further transfer between workers costs
-// less than a second upload. Otherwise it prefers the replica of the device's owner. It returns nil if there is none.
-func (t *tracker) chooseRelay(j *job, submission *payload.Submission, isEarly bool) *record.Endpoint {
+// less than a second upload. Otherwise it prefers the replica of the device's owner. It returns nil if there is none,
+// or if that owner itself asks for none.
+func (t *tracker) chooseRelay(j *job, author record.Owner, submission *payload.Submission) *record.Endpoint {
 	group, w := &t.fleet[j.DeviceOwner], t.fleet.FindWorker(getProposedRelay(submission))
 	switch own := &j.runs[j.DeviceOwner]; {
-	case isEarly && w.CanRelay():
+	case submission.Proposal.RelayIndex == placement.NoRelay && author == j.DeviceOwner:
+		return nil
+	case isEarlyStart(author, submission) && w.CanRelay():
 	case own.state == runPending:
 		w = own.worker
 	case group.GetUsableSlots() == 0:

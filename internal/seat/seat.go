@@ -35,6 +35,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat/replica"
 	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
 	"github.com/kaldmark-port/tallyport/internal/seat/statuspage"
+	"github.com/kaldmark-port/tallyport/internal/seat/traffic"
 	"github.com/kaldmark-port/tallyport/internal/seat/upgrade"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/placement"
@@ -157,13 +158,14 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 	s.state = replica.NewState(m)
 	s.mempool = mempool.New(m, owner, epochConfig.SigningKey, func() { s.epoch.Load().engine.NotifyPayload() })
 	s.evidence = replica.NewEvidenceProposer(m, s.state, s.mempool, s.ledger, logger)
+	links := traffic.New(owner, logger)
 	s.intake = intake.New(intake.Config{
-		Manifest: m, Seat: owner, Policy: applyWrapper(s.policy, s.options.WrapPolicy), Logger: logger,
+		Manifest: m, Seat: owner, Policy: applyWrapper(s.policy, s.options.WrapPolicy), Logger: logger, Traffic: links,
 		ReadLog: s.state.ReadLog, Queue: s.mempool.QueueSubmissions, ReportLogged: s.ackTimer.AddLogged,
 		Notify: func(jobID record.JobID, verdict intake.Verdict) { s.deviceAPI.Notify(jobID, verdict) },
 	})
 	s.dispatcher = dispatch.New(dispatch.Config{
-		Manifest: m, Owner: owner, Logger: logger,
+		Manifest: m, Owner: owner, Logger: logger, Traffic: links,
 		Backend: applyWrapper[dispatch.Backend](dispatchBackend{s.state, s.mempool}, s.options.WrapDispatchBackend),
 	})
 	s.deviceAPI = deviceapi.New(deviceapi.Config{

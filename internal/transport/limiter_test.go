@@ -131,6 +131,6 @@ func TestLargeClientCertificateChainIsRefused(t *testing.T) {
 	config.NextProtos, config.Certificates[0].Certificate = []string{"key/1"}, slices.Repeat(config.Certificates[0].Certificate, 10)
 	stream, err := tls.Dial("tcp", startServer(t), config)
 	require.NoError(t, err)
-	_, _, err = newSecureConn(stream).Receive(32)
+	_, _, err = NewConn(stream, record.PublicKey{}).Receive(32)
 	require.Error(t, err)
 }

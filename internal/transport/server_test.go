@@ -73,7 +73,7 @@ func TestHandshakeFailures(t *testing.T) {
 	config.NextProtos, config.Certificates[0].PrivateKey = []string{"key/1"}, clientKey
 	stream, err := tls.Dial("tcp", address, config)
 	require.NoError(t, err)
-	_, _, err = newSecureConn(stream).Receive(32)
+	_, _, err = NewConn(stream, record.PublicKey{}).Receive(32)
 	require.ErrorContains(t, err, "remote error")
 }
 

@@ -113,6 +113,9 @@ func (b *Buffer) getUnfilled(limit int) []byte {
 	return unfilled[:min(limit, len(unfilled))]
 }
 
+// Append adds data, which must fit, to the bytes that have arrived.
+func (b *Buffer) Append(data []byte) { b.markFilled(copy(b.getUnfilled(len(data)), data)) }
+
 // markFilled publishes byteCount more bytes to the senders.
 func (b *Buffer) markFilled(byteCount int) {
 	b.filledBytes.Add(int64(byteCount))

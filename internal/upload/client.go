@@ -49,6 +49,8 @@ type Request struct {
 	Consortium record.ConsortiumID
 	// NoForward stops a relay from forwarding, for a device that uploads to every replica itself.
 	NoForward bool
+	// Mode should be StartOnCredit unless the worker may already hold the input.
+	Mode StartMode
 	// Progress, if not nil, gets the number of bytes that the worker has received. It must not block.
 	Progress func(receivedBytes int)
 }
@@ -62,13 +64,13 @@ func (c *Client) Start(request Request, done func(error)) *Transfer {
 		c.pool.getSession(&request.Worker, false).startTransfer(transfer, kindInline, encodeInline(header, request.Input))
 		return transfer
 	}
-	offer := offerMessage{inputHeader: header, inputBytes: uint32(len(request.Input))}
+	offer := offerMessage{inputHeader: header}
 	if request.DeviceKey != nil {
 		authorization := Authorization{RequestDigest: request.RequestDigest, WorkerKey: request.Worker.TLSKey}
 		offer.authorization = request.Consortium.Sign(request.DeviceKey, &authorization)
 	}
 	transfer.buffer = WrapBuffer(request.Input)
-	c.pool.getSession(&request.Worker, true).startTransfer(transfer, kindOffer, encodeMessage(&offer))
+	c.pool.getSession(&request.Worker, true).startStream(transfer, streamMessage{offerMessage: offer, mode: request.Mode})
 	return transfer
 }
 

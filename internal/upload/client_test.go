@@ -65,6 +65,8 @@ func (r *receiver) HandleInput(offer *upload.Offer, err error) {
 
 func (*receiver) HandlePull(record.Digest, record.PublicKey) error { return upload.ErrNoInput }
 
+func (*receiver) HandleReceipt(record.Digest, record.PublicKey, bool) {}
+
 func (r *receiver) newRequest(inputBytes int) upload.Request {
 	input := workertest.GenerateInput(inputBytes)
 	return upload.Request{Worker: r.Endpoint, RequestDigest: sha256.Sum256(input), Input: input}
@@ -158,11 +160,11 @@ func TestCancelReachesReceiver(t *testing.T) {
 func TestIdleStreamDelaysNoOtherAndWorkersShareConnections(t *testing.T) {
 	t.Parallel()
 	left, right := startReceiver(t, "left"), startReceiver(t, "right")
-	left.PushStream(&right.Endpoint, record.Digest{}, upload.NewBuffer(1<<20), func(error) {})
+	left.StartPush(upload.Push{Peer: &right.Endpoint, RequestDigest: record.Digest{}, Input: upload.NewBuffer(1 << 20)}, func(error) {})
 	workertest.WaitUntil(t, "connection is open", func() bool { return right.GetConnectionCount() == 1 })
 	for _, pair := range [][2]*receiver{{left, right}, {right, left}} {
 		request, result := pair[1].newRequest(2<<20), make(chan error, 1)
-		pair[0].PushStream(&request.Worker, request.RequestDigest, upload.WrapBuffer(request.Input), func(err error) { result <- err })
+		pair[0].StartPush(upload.Push{Peer: &request.Worker, RequestDigest: request.RequestDigest, Input: upload.WrapBuffer(request.Input)}, func(err error) { result <- err })
 		require.NoError(t, <-result)
 		require.EqualValues(t, 1, pair[1].storedCount.Load())
 	}

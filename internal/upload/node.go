@@ -19,6 +19,8 @@ type Handler interface {
 	HandleInput(offer *Offer, err error)
 	// HandlePull starts a push to the worker with peerKey, or returns ErrUnknownJob or ErrNoInput.
 	HandlePull(requestDigest record.Digest, peerKey record.PublicKey) error
+	// HandleReceipt takes what the worker with peerKey passed to Node.SendReceipt.
+	HandleReceipt(requestDigest record.Digest, peerKey record.PublicKey, isVerified bool)
 }
 
 // NodeOptions configures a Node.
@@ -56,37 +58,59 @@ func (n *Node) Register(server *transport.Server) {
 // GetConnectionCount returns the number of frame connections, open or being dialed.
 func (n *Node) GetConnectionCount() int { return n.pool.getSessionCount() }
 
-// KeepConnected dials peer if there is no connection for inline inputs and pulls, and otherwise keeps
-// that from expiring. It reports whether a dial is in progress.
+// GetSentBytes returns the input bytes sent so far.
+func (n *Node) GetSentBytes() uint64 { return n.pool.sentBytes.Load() }
+
+// KeepConnected dials those of the two connections to peer that are missing, and keeps the others from
+// expiring. It reports whether a dial is in progress.
 func (n *Node) KeepConnected(peer *record.Endpoint) (dialing bool) {
-	s := n.pool.getSession(peer, false)
-	if s.getIdleTime() >= 2*KeepConnectedInterval {
-		s.sendUntracked(kindCancel, encodeMessage(new(transferID))) // No offer has the ID zero.
+	for _, bulk := range [...]bool{false, true} {
+		s := n.pool.getSession(peer, bulk)
+		if s.getIdleTime() >= 2*KeepConnectedInterval {
+			s.sendUntracked(kindCancel, encodeMessage(new(transferID))) // No offer has the ID zero.
+		}
+		s.mutex.Lock()
+		dialing = dialing || s.conn == nil
+		s.mutex.Unlock()
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.conn == nil
+	return dialing
 }
 
-// PushInline sends a complete inline buffer to peer. It asks for no status, which halves the system
-// calls; a receiver that misses the input pulls it.
-func (n *Node) PushInline(peer *record.Endpoint, requestDigest record.Digest, buffer *Buffer) {
-	frame := buffer.frame
-	if frame == nil {
-		frame = encodeInline(inputHeader{requestDigest: requestDigest}, buffer.data)
-	} else {
-		buffer.isDetached.Store(true) // Nothing reports the end of the write.
-	}
-	n.pool.getSession(peer, false).sendUntracked(kindInline, frame)
+// Push describes a transfer to another worker.
+type Push struct {
+	Peer          *record.Endpoint
+	RequestDigest record.Digest
+	// Input may still be arriving, unless it is inline.
+	Input *Buffer
+	// Mode and ForwardTo reach the Offer of an input that is not inline.
+	Mode      StartMode
+	ForwardTo []record.WorkerID
 }
 
-// PushStream sends a buffer that is not inline to peer, as it fills. done is called as by Client.Start.
-func (n *Node) PushStream(peer *record.Endpoint, requestDigest record.Digest, buffer *Buffer, done func(error)) *Transfer {
-	buffer.Retain()
-	transfer := &Transfer{buffer: buffer, inputBytes: len(buffer.data), done: done}
-	offer := offerMessage{inputHeader: inputHeader{requestDigest: requestDigest}, inputBytes: uint32(len(buffer.data))}
-	n.pool.getSession(peer, true).startTransfer(transfer, kindOffer, encodeMessage(&offer))
+// StartPush calls done as Client.Start does. For an inline input it instead returns nil and asks for no
+// status, which halves the system calls. A receiver that misses such an input pulls it.
+func (n *Node) StartPush(push Push, done func(error)) *Transfer {
+	header, input := inputHeader{requestDigest: push.RequestDigest}, push.Input
+	s := n.pool.getSession(push.Peer, !input.IsInline())
+	if input.IsInline() {
+		frame := input.frame
+		if frame == nil {
+			frame = encodeInline(header, input.data)
+		}
+		input.isDetached.Store(true) // Nothing reports the end of the write.
+		s.sendUntracked(kindInline, frame)
+		n.pool.sentBytes.Add(uint64(len(input.data)))
+		return nil
+	}
+	input.Retain()
+	transfer := &Transfer{buffer: input, inputBytes: len(input.data), done: done}
+	s.startStream(transfer, streamMessage{offerMessage{inputHeader: header}, push.Mode, push.ForwardTo})
 	return transfer
+}
+
+// SendReceipt tells relay whether the input that another replica forwarded was the request's. It may be lost.
+func (n *Node) SendReceipt(relay *record.Endpoint, requestDigest record.Digest, isVerified bool) {
+	n.pool.getSession(relay, false).sendUntracked(kindReceipt, encodeMessage(&receiptMessage{requestDigest, isVerified}))
 }
 
 // Pull asks holder to push an input. done gets nil if the holder has begun to, as by Client.Start.

@@ -29,6 +29,11 @@ type Offer struct {
 	Lease      *transport.Lease
 	InputBytes int
 	NoForward  bool
+	// Mode is StartOnCredit if data follows at once. HandleOffer must then call Accept or Prefetch
+	// before it returns, or the transfer ends with ErrNoRoom.
+	Mode StartMode
+	// ForwardTo lists the replicas to which the sender asks this worker to forward the input.
+	ForwardTo []record.WorkerID
 	// Authorization is the device's signature over an Authorization, or zero.
 	Authorization record.Signature
 	// Inline is the whole input if it has at most MaxInlineBytes. Such an offer takes no Accept.
@@ -37,11 +42,13 @@ type Offer struct {
 	// InputDigest is the SHA-256 of the received bytes, once all have arrived.
 	InputDigest record.Digest
 
-	responder responder
-	id        transferID
-	target    *Buffer   // Set by Accept. Guarded by the responder's lock.
-	hash      hash.Hash // Owned by the receiving goroutine, like fast.
-	fast      bool      // Whether the last chunk took less than slowChunkDuration.
+	responder  responder
+	id         transferID
+	target     *Buffer // Set by Accept or Prefetch. Guarded by the responder's lock, like isAccepted.
+	isAccepted bool
+	stream     *session  // Nil unless the offer came as kindStream.
+	hash       hash.Hash // Owned by the receiving goroutine, like fast.
+	fast       bool      // Whether the last chunk took less than slowChunkDuration.
 }
 
 // responder is the connection that an Offer came from.
@@ -50,9 +57,36 @@ type responder interface {
 	finishOffer(offer *Offer, err error)
 }
 
-// Accept lets the sender stream into target, which must be an empty Buffer for InputBytes. The caller
-// keeps its reference until Finish or Handler.HandleInput. False means that the sender is gone.
+// Accept lets the sender stream into target, a Buffer for InputBytes that is empty, or the one that Prefetch
+// got. With StartAtOffset it may hold any proper prefix. The caller keeps its reference until Finish or
+// Handler.HandleInput. False means that the sender is gone.
 func (o *Offer) Accept(target *Buffer) bool { return o.responder.acceptOffer(o, target) }
+
+// Prefetch is Accept for a StartOnCredit offer, except that the transfer keeps its part of the sender's credit.
+func (o *Offer) Prefetch(target *Buffer) bool {
+	o.stream.mutex.Lock()
+	defer o.stream.mutex.Unlock()
+	return o.stream.setTargetLocked(o, target)
+}
+
+// GrantCredit gives the offer's connection CreditBytes at the expense of owner, if its sender can use credit.
+func (o *Offer) GrantCredit(owner record.Owner) {
+	if s := o.stream; s != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if !s.hasGrantedCredit {
+			s.sendControlLocked(kindCredit, encodeMessage(new(creditMessage(CreditBytes))))
+		}
+		s.hasGrantedCredit, s.creditOwner = true, owner
+	}
+}
+
+// GetCreditOwner returns the argument of the connection's last GrantCredit. Mode must be StartOnCredit.
+func (o *Offer) GetCreditOwner() record.Owner {
+	o.stream.mutex.Lock()
+	defer o.stream.mutex.Unlock()
+	return o.stream.creditOwner
+}
 
 // Finish ends the transfer at any stage. err is nil if the worker holds the input, and otherwise
 // ErrUnknownJob, ErrNoRoom, ErrMismatch or ErrSuperseded.
@@ -77,10 +111,11 @@ func (o *Offer) receiveChunk(maxBytes int, readFull func([]byte) error) error {
 		return err
 	}
 	o.fast = time.Since(start) < slowChunkDuration
-	target.markFilled(len(chunk))
 	if o.hash == nil {
 		o.hash = sha256.New()
+		o.hash.Write(target.GetBytes()) // A resumed transfer starts with a prefix.
 	}
+	target.markFilled(len(chunk))
 	o.hash.Write(chunk)
 	if target.IsComplete() {
 		o.hash.Sum(o.InputDigest[:0])

@@ -50,6 +50,7 @@ type pool struct {
 	handler       Handler
 	receivedBytes *atomic.Uint64
 
+	sentBytes atomic.Uint64
 	startTime time.Time
 	ctx       context.Context // Ends at close.
 	cancel    context.CancelFunc

@@ -11,8 +11,8 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/transport"
 )
 
-// maxControlBytes is the size of the largest frame without input bytes, an offerMessage.
-const maxControlBytes = inputHeaderBytes + 4 + 64
+// maxControlBytes bounds the frames without input bytes, of which a streamMessage is the largest.
+const maxControlBytes = 160
 
 // discardChunkBytes is the buffer for the data frames of a transfer that has ended.
 const discardChunkBytes = 1 << 10
@@ -37,8 +37,8 @@ func (s *session) receiveFrames(conn *transport.Conn) error {
 		}
 		s.markHeard()
 		switch {
-		case kind != kindStatus && s.pool.handler == nil:
-			err = fmt.Errorf("expected a status frame, got kind %d", kind)
+		case kind != kindStatus && kind != kindCredit && s.pool.handler == nil:
+			err = fmt.Errorf("expected a status or credit frame, got kind %d", kind)
 		case kind == kindInline:
 			err = r.receiveInline(bodyBytes)
 		case kind == kindData:
@@ -104,8 +104,12 @@ func (r *receiver) receiveControl(kind uint8, bodyBytes int) error {
 		return err
 	}
 	switch kind {
-	case kindOffer:
-		return r.handleOffer(body)
+	case kindOffer, kindStream:
+		return r.handleOffer(kind, body)
+	case kindCredit:
+		return r.handleCredit(body)
+	case kindReceipt:
+		return r.handleReceipt(body)
 	case kindSelect:
 		return codec.Decode(body, &r.selected)
 	case kindCancel:
@@ -123,13 +127,18 @@ func (r *receiver) receiveControl(kind uint8, bodyBytes int) error {
 	}
 }
 
-func (r *receiver) handleOffer(body []byte) error {
-	var message offerMessage
-	if err := codec.Decode(body, &message); err != nil {
+func (r *receiver) handleOffer(kind uint8, body []byte) error {
+	var message streamMessage
+	layout, stream := codec.Value(&message), r.session
+	if kind == kindOffer {
+		layout, stream = &message.offerMessage, nil
+	}
+	if err := codec.Decode(body, layout); err != nil {
 		return err
 	}
 	offer := r.newOffer(&message.inputHeader)
 	offer.InputBytes, offer.Authorization = int(message.inputBytes), message.authorization
+	offer.Mode, offer.ForwardTo, offer.stream = message.mode, message.forwardTo, stream
 	if offer.InputBytes <= MaxInlineBytes {
 		return fmt.Errorf("offer of %d bytes, expected more than %d", message.inputBytes, MaxInlineBytes)
 	}
@@ -137,6 +146,32 @@ func (r *receiver) handleOffer(body []byte) error {
 		return err
 	}
 	r.pool.handler.HandleOffer(offer)
+	r.mutex.Lock()
+	losesData := offer.Mode == StartOnCredit && offer.target == nil
+	r.mutex.Unlock()
+	if losesData {
+		offer.Finish(ErrNoRoom)
+	}
+	return nil
+}
+
+func (r *receiver) handleCredit(body []byte) error {
+	var credit creditMessage
+	if err := codec.Decode(body, &credit); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.creditBytes = int(credit)
+	return nil
+}
+
+func (r *receiver) handleReceipt(body []byte) error {
+	var receipt receiptMessage
+	if err := codec.Decode(body, &receipt); err != nil {
+		return err
+	}
+	r.pool.handler.HandleReceipt(receipt.requestDigest, r.route.peerKey, receipt.isVerified)
 	return nil
 }
 
@@ -150,6 +185,8 @@ func (s *session) addOffer(offer *Offer) error {
 		return fmt.Errorf("offer has transfer ID %d, which is zero or in use", offer.id)
 	case len(s.incoming) >= maxTransfers:
 		return fmt.Errorf("more than %d open offers", maxTransfers)
+	case offer.Mode == StartOnCredit && !s.hasGrantedCredit:
+		return fmt.Errorf("transfer %d uses credit, but the connection has none", offer.id)
 	case s.incoming == nil:
 		s.incoming = make(map[transferID]*Offer)
 	}
@@ -245,15 +282,22 @@ func (r *receiver) discardBody(bodyBytes int) error {
 	return nil
 }
 
+// setTargetLocked reports whether offer is still open.
+func (s *session) setTargetLocked(offer *Offer, target *Buffer) bool {
+	isOpen := s.incoming[offer.id] == offer
+	if isOpen && offer.target == nil {
+		offer.target = target
+	}
+	return isOpen
+}
+
 func (s *session) acceptOffer(offer *Offer, target *Buffer) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.incoming[offer.id] != offer {
-		return false
+	if offer.isAccepted = s.setTargetLocked(offer, target); offer.isAccepted {
+		s.sendStatusLocked(offer.id, statusReceiving, len(target.GetBytes()))
 	}
-	offer.target = target
-	s.sendStatusLocked(offer.id, statusReceiving, 0)
-	return true
+	return offer.isAccepted
 }
 
 func (s *session) finishOffer(offer *Offer, err error) {

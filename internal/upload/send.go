@@ -27,8 +27,20 @@ type Transfer struct {
 	progress   func(receivedBytes int)
 	done       func(error)
 
+	mode StartMode // Constant once the transfer has started.
+
 	accepted  bool // Guarded by session.mutex.
 	sentBytes int  // Guarded by session.mutex.
+}
+
+// IsOnCredit reports whether the transfer sends its data without waiting for the receiver.
+func (t *Transfer) IsOnCredit() bool { return t.mode == StartOnCredit }
+
+// returnCreditLocked is called at each status, and at Cancel.
+func (t *Transfer) returnCreditLocked() {
+	if t.IsOnCredit() && !t.accepted {
+		t.session.usedCreditBytes -= t.inputBytes
+	}
 }
 
 // Cancel stops the transfer. Its done function is not called, unless the transfer has already ended.
@@ -40,6 +52,7 @@ func (t *Transfer) Cancel() {
 		return
 	}
 	delete(s.outgoing, t.id)
+	t.returnCreditLocked()
 	if t.buffer != nil {
 		s.sendControlLocked(kindCancel, encodeMessage(&t.id))
 		t.buffer.Release()
@@ -57,6 +70,20 @@ func (t *Transfer) finish(err error) {
 	t.done(err)
 }
 
+// startStream offers the buffer of transfer with message, whose mode it may lower.
+func (s *session) startStream(transfer *Transfer, message streamMessage) {
+	s.mutex.Lock()
+	if message.mode == StartOnCredit && s.usedCreditBytes+transfer.inputBytes > s.creditBytes {
+		message.mode = StartOnAccept
+	} else if message.mode == StartOnCredit {
+		s.usedCreditBytes += transfer.inputBytes
+	}
+	s.mutex.Unlock()
+	transfer.mode, message.inputBytes = message.mode, uint32(transfer.inputBytes)
+	s.startTransfer(transfer, kindStream, encodeMessage(&message))
+	s.wakeSender()
+}
+
 // startTransfer sends the first frame of transfer, after writing the transfer ID into its first bytes.
 func (s *session) startTransfer(transfer *Transfer, kind uint8, body []byte) {
 	s.mutex.Lock()
@@ -71,6 +98,7 @@ func (s *session) startTransfer(transfer *Transfer, kind uint8, body []byte) {
 		err = s.sendLocked(kind, body)
 	}
 	if err != nil {
+		transfer.returnCreditLocked()
 		go transfer.finish(err)
 		return
 	}
@@ -91,11 +119,15 @@ func (s *session) handleStatus(status *statusMessage) {
 		s.mutex.Unlock()
 		return
 	}
+	transfer.returnCreditLocked()
 	if status.code != statusReceiving {
 		delete(s.outgoing, status.id)
 		s.mutex.Unlock()
 		transfer.finish(statusErrors[status.code])
 		return
+	}
+	if transfer.mode == StartAtOffset && !transfer.accepted {
+		transfer.sentBytes = int(min(int64(status.receivedBytes), int64(transfer.inputBytes)))
 	}
 	transfer.accepted = transfer.buffer != nil
 	receivedBytes := int(min(int64(status.receivedBytes), int64(transfer.sentBytes)))
@@ -125,7 +157,7 @@ func (t *Transfer) getRankLocked() time.Duration {
 func (s *session) selectTransferLocked() *Transfer {
 	var first *Transfer
 	for _, t := range s.outgoing {
-		if t.accepted && t.sentBytes < len(t.buffer.GetBytes()) &&
+		if (t.accepted || t.IsOnCredit()) && t.sentBytes < len(t.buffer.GetBytes()) &&
 			(first == nil || t.getRankLocked() < first.getRankLocked()) {
 			first = t
 		}
@@ -151,6 +183,7 @@ func (s *session) sendChunks(conn *transport.Conn) {
 		chunk := transfer.buffer.GetBytes()[transfer.sentBytes:]
 		chunk = chunk[:min(len(chunk), maxFrameBytes)]
 		transfer.sentBytes += len(chunk)
+		s.pool.sentBytes.Add(uint64(len(chunk)))
 		transfer.buffer.Retain()
 		s.mutex.Unlock()
 

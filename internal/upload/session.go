@@ -51,6 +51,12 @@ type session struct {
 	timer    *time.Timer              // Calls runTick.
 	ticking  bool                     // Whether timer is set.
 	silence  time.Duration            // Since the last frame, while there were transfers.
+
+	// creditBytes is the peer's grant, and usedCreditBytes the part that outgoing transfers hold.
+	creditBytes, usedCreditBytes int
+	// hasGrantedCredit and creditOwner are set by Offer.GrantCredit.
+	hasGrantedCredit bool
+	creditOwner      record.Owner
 }
 
 func (s *session) markActive() { s.lastActive.Store(int64(time.Since(s.pool.startTime))) }
@@ -144,7 +150,7 @@ func (s *session) runTick() {
 	if s.ticking = !stalled && len(s.outgoing)+len(s.backlog)+len(s.incoming) > 0; s.ticking {
 		s.timer.Reset(tickInterval)
 		for id, offer := range s.incoming {
-			if offer.target != nil {
+			if offer.isAccepted {
 				s.sendStatusLocked(id, statusReceiving, len(offer.target.GetBytes()))
 			}
 		}

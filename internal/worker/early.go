@@ -2,10 +2,11 @@ package worker
 
 import (
 	"container/list"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/internal/worker/quota"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -19,97 +20,117 @@ const (
 	maxEarlyConnectionBytes = maxEarlyBytes / 16
 )
 
-// earlyOffers holds the offers that arrived before their task, because the own seat applied the commit
-// later than others. When it is full the oldest goes, since an honest offer waits for milliseconds.
-// It is guarded by worker.mutex.
+// earlyOffers holds the offers that arrived before their task. When it is full the oldest goes, since an
+// honest offer waits for milliseconds. It is guarded by worker.mutex.
 type earlyOffers struct {
-	queue           list.List // Of earlyOffer, oldest first.
-	byDigest        map[record.Digest][]*list.Element
-	totalBytes      int
-	connectionBytes map[any]int // By upload.Offer.ConnectionKey.
+	queue      list.List // Of earlyOffer, oldest first.
+	byDigest   map[record.Digest][]*reception
+	totalBytes int
+	charges    map[any]earlyCharge // By upload.Offer.ConnectionKey.
 	// timer is set for the oldest offer's deadline, or earlier.
 	timer *time.Timer
 }
 
 type earlyOffer struct {
-	*upload.Offer
+	*reception
 	deadline time.Time
 }
 
-// add keeps offer. The caller holds lock, which expiry takes again.
-func (e *earlyOffers) add(offer *upload.Offer, lock sync.Locker) {
-	if e.connectionBytes[offer.ConnectionKey] >= maxEarlyConnectionBytes {
-		offer.Finish(upload.ErrUnknownJob)
+// earlyCharge is what the waiting offers of one connection hold. Inputs on credit are also in the input memory.
+type earlyCharge struct{ queuedBytes, creditBytes int }
+
+// addEarlyOfferLocked keeps r until its task comes. An input on credit arrives meanwhile.
+func (w *worker) addEarlyOfferLocked(r *reception) {
+	e, offer := &w.early, r.offer
+	charge := e.charges[offer.ConnectionKey]
+	if w.seat == nil || charge.queuedBytes >= maxEarlyConnectionBytes {
+		w.finishReceptionLocked(r, upload.ErrUnknownJob)
 		return
 	}
+	if offer.Mode == upload.StartOnCredit && r.buffer == nil {
+		isCovered := offer.InputBytes <= upload.CreditBytes-charge.creditBytes
+		if !isCovered || !w.allocateBufferLocked(r, quota.Account(offer.GetCreditOwner())) || !offer.Prefetch(r.buffer) {
+			w.finishReceptionLocked(r, upload.ErrNoRoom)
+			return
+		}
+	}
 	for e.totalBytes >= maxEarlyBytes {
-		e.rejectOldest()
+		w.rejectOldestOfferLocked()
 	}
 	if e.byDigest == nil {
-		e.byDigest, e.connectionBytes = make(map[record.Digest][]*list.Element), make(map[any]int)
+		e.byDigest, e.charges = make(map[record.Digest][]*reception), make(map[any]earlyCharge)
 	}
 	e.chargeOffer(offer, 1)
-	element := e.queue.PushBack(earlyOffer{offer, time.Now().Add(earlyOfferTimeout)})
-	e.byDigest[offer.RequestDigest] = append(e.byDigest[offer.RequestDigest], element)
+	r.earlyElement = e.queue.PushBack(earlyOffer{r, time.Now().Add(earlyOfferTimeout)})
+	e.byDigest[offer.RequestDigest] = append(e.byDigest[offer.RequestDigest], r)
 	if e.timer == nil {
-		e.timer = time.AfterFunc(earlyOfferTimeout, func() {
-			lock.Lock()
-			defer lock.Unlock()
-			e.rejectExpired()
-		})
+		e.timer = time.AfterFunc(earlyOfferTimeout, w.rejectExpiredOffers)
 	}
 }
 
 // chargeOffer adds sign times the size of offer to the totals.
 func (e *earlyOffers) chargeOffer(offer *upload.Offer, sign int) {
-	byteCount := earlyOfferBytes
+	charge, queuedBytes := e.charges[offer.ConnectionKey], earlyOfferBytes
 	if offer.Inline != nil {
-		byteCount += offer.InputBytes
+		queuedBytes += offer.InputBytes
+	} else if offer.Mode == upload.StartOnCredit {
+		charge.creditBytes += sign * offer.InputBytes
 	}
-	e.totalBytes += sign * byteCount
-	if e.connectionBytes[offer.ConnectionKey] += sign * byteCount; e.connectionBytes[offer.ConnectionKey] == 0 {
-		delete(e.connectionBytes, offer.ConnectionKey)
+	e.totalBytes += sign * queuedBytes
+	if charge.queuedBytes += sign * queuedBytes; charge.queuedBytes == 0 {
+		delete(e.charges, offer.ConnectionKey)
+	} else {
+		e.charges[offer.ConnectionKey] = charge
 	}
 }
 
-func (e *earlyOffers) removeElement(element *list.Element) *upload.Offer {
-	offer := e.queue.Remove(element).(earlyOffer).Offer
-	e.chargeOffer(offer, -1)
-	return offer
+// remove does nothing unless r is waiting.
+func (e *earlyOffers) remove(r *reception) {
+	if r.earlyElement == nil {
+		return
+	}
+	e.queue.Remove(r.earlyElement)
+	e.chargeOffer(r.offer, -1)
+	r.earlyElement = nil
+	digest := r.offer.RequestDigest
+	switch same := e.byDigest[digest]; {
+	case len(same) == 1:
+		delete(e.byDigest, digest)
+	case same[0] == r:
+		same[0], e.byDigest[digest] = nil, same[1:]
+	default:
+		e.byDigest[digest] = slices.DeleteFunc(same, func(other *reception) bool { return other == r })
+	}
 }
 
 // appendAndRemove moves the offers for requestDigest to offers.
-func (e *earlyOffers) appendAndRemove(offers []*upload.Offer, requestDigest record.Digest) []*upload.Offer {
-	for _, element := range e.byDigest[requestDigest] {
-		offers = append(offers, e.removeElement(element))
+func (e *earlyOffers) appendAndRemove(offers []*reception, requestDigest record.Digest) []*reception {
+	for len(e.byDigest[requestDigest]) > 0 {
+		offers = append(offers, e.byDigest[requestDigest][0])
+		e.remove(offers[len(offers)-1])
 	}
-	delete(e.byDigest, requestDigest)
 	return offers
 }
 
-func (e *earlyOffers) rejectOldest() {
-	offer := e.removeElement(e.queue.Front())
-	if rest := e.byDigest[offer.RequestDigest][1:]; len(rest) > 0 {
-		e.byDigest[offer.RequestDigest] = rest
-	} else {
-		delete(e.byDigest, offer.RequestDigest)
-	}
-	offer.Finish(upload.ErrUnknownJob)
+func (w *worker) rejectOldestOfferLocked() {
+	w.finishReceptionLocked(w.early.queue.Front().Value.(earlyOffer).reception, upload.ErrUnknownJob)
 }
 
-func (e *earlyOffers) rejectExpired() {
-	for e.queue.Len() > 0 {
-		if remaining := time.Until(e.queue.Front().Value.(earlyOffer).deadline); remaining > 0 {
-			e.timer.Reset(remaining)
+func (w *worker) rejectExpiredOffers() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for w.early.queue.Len() > 0 {
+		if remaining := time.Until(w.early.queue.Front().Value.(earlyOffer).deadline); remaining > 0 {
+			w.early.timer.Reset(remaining)
 			return
 		}
-		e.rejectOldest()
+		w.rejectOldestOfferLocked()
 	}
-	e.timer = nil
+	w.early.timer = nil
 }
 
-func (e *earlyOffers) rejectAll() {
-	for e.queue.Len() > 0 {
-		e.rejectOldest()
+func (w *worker) rejectEarlyOffersLocked() {
+	for w.early.queue.Len() > 0 {
+		w.rejectOldestOfferLocked()
 	}
 }

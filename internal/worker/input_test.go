@@ -11,7 +11,6 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/internal/upload"
-	"github.com/kaldmark-port/tallyport/internal/worker"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/internal/worker/workertest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -27,8 +26,9 @@ func (p *peer) HandleOffer(offer *upload.Offer) {
 	p.offerCount.Add(1)
 	offer.Finish(upload.ErrNoRoom)
 }
-func (*peer) HandleInput(*upload.Offer, error)                 {}
-func (*peer) HandlePull(record.Digest, record.PublicKey) error { return upload.ErrNoInput }
+func (*peer) HandleInput(*upload.Offer, error)                    {}
+func (*peer) HandleReceipt(record.Digest, record.PublicKey, bool) {}
+func (*peer) HandlePull(record.Digest, record.PublicKey) error    { return upload.ErrNoInput }
 
 func newPeer(t *testing.T, key ed25519.PrivateKey) *peer {
 	p := new(peer)
@@ -47,7 +47,7 @@ func (p *peer) pullInput(j *job, holder *member) error {
 // startStalledPush offers the job's input and never sends a byte.
 func (p *peer) startStalledPush(j *job, target *member) <-chan error {
 	result := make(chan error, 1)
-	p.PushStream(&target.Endpoint, j.RequestDigest, upload.NewBuffer(len(j.input)), func(err error) { result <- err })
+	p.StartPush(upload.Push{Peer: &target.Endpoint, RequestDigest: j.RequestDigest, Input: upload.NewBuffer(len(j.input))}, func(err error) { result <- err })
 	return result
 }
 
@@ -84,7 +84,7 @@ func TestRelayThatIsNoReplicaRunsNothing(t *testing.T) {
 	})
 }
 
-func TestRelayStreamsAndHoldsDuringSlowUpload(t *testing.T) {
+func TestChainStreamsDuringSlowUpload(t *testing.T) {
 	t.Parallel()
 	fleet, d := startFleet(t, 3), newDevice(t)
 	j := newJob(0, streamedBytes, fleet[0], fleet...).assignTo(fleet...)
@@ -92,17 +92,17 @@ func TestRelayStreamsAndHoldsDuringSlowUpload(t *testing.T) {
 	request := j.newUpload(fleet[0])
 	request.Progress = func(receivedBytes int) { progress.Store(int64(receivedBytes)) }
 	result := d.startPausedUpload(request)
-	workertest.WaitUntil(t, "replicas have a part, the device has progress and the hold is repeated", func() bool {
+	workertest.WaitUntil(t, "replicas have a part, the device has progress and the log knows", func() bool {
 		return fleet[1].GetStats().InputBytesReceived > 0 && fleet[2].GetStats().InputBytesReceived > 0 &&
-			progress.Load() > 0 && len(fleet[0].listReports(j, seatlink.ReportHold)) > 1
+			progress.Load() > 0 && len(fleet[0].listReports(j, seatlink.ReportHold)) > 0
 	})
 	require.Less(t, progress.Load(), int64(streamedBytes/2))
-	require.EqualValues(t, 1000, fleet[0].waitForReport(j, seatlink.ReportHold).HoldMs)
+	require.EqualValues(t, 20_000, fleet[0].waitForReport(j, seatlink.ReportHold).HoldMs)
 	d.Resume()
 	require.NoError(t, <-result)
 	require.EqualValues(t, streamedBytes, progress.Load())
 	j.requireOutputs(fleet...)
-	workertest.WaitUntil(t, "hold has ended", func() bool {
+	workertest.WaitUntil(t, "arrival is reported", func() bool {
 		holds := fleet[0].listReports(j, seatlink.ReportHold)
 		return holds[len(holds)-1].HoldMs == 0
 	})
@@ -116,8 +116,21 @@ func TestLateInlineInputRestartsTimers(t *testing.T) {
 	workertest.WaitUntil(t, "replica has pulled twice, which takes 450 ms", func() bool { return fleet[1].GetStats().Pulls > 1 })
 	d.requireUpload(j, fleet[0])
 	j.requireOutputs(fleet...)
-	require.Zero(t, fleet[0].waitForReport(j, seatlink.ReportHold).HoldMs)
+	reports := fleet[0].listReports(j, seatlink.ReportHold)
+	require.Len(t, reports, 2)
+	require.Zero(t, reports[1].HoldMs)
+	require.Empty(t, fleet[1].listReports(j, seatlink.ReportHold), "only the device's owner reports on an input")
+}
+
+func TestOfferWithoutBytesIsALateInput(t *testing.T) {
+	t.Parallel()
+	fleet := startFleet(t, 2)
+	j := newJob(0, upload.MaxInlineBytes+1, fleet[0], fleet...).assignTo(fleet...)
+	newPeer(t, testconsortium.DeriveKey("unknown")).startStalledPush(j, fleet[0])
+	fleet[0].waitForMemory(len(j.input))
+	require.EqualValues(t, 20_000, fleet[0].waitForReport(j, seatlink.ReportHold).HoldMs)
 	require.Len(t, fleet[0].listReports(j, seatlink.ReportHold), 1)
+	require.Zero(t, fleet[0].GetStats().ActiveRuns)
 }
 
 func TestDeviceRepeatsBrokenUpload(t *testing.T) {
@@ -165,7 +178,8 @@ func TestRepairedTaskIsPushedOnlyToItsNewReplica(t *testing.T) {
 		fleet[2].Network.PauseAfter(0)
 		newDevice(t).requireUpload(j, fleet[0])
 		j.requireOutputs(fleet[1])
-		pushCount := fleet[0].GetStats().Pushes
+		const pushCount = uint64(2)
+		workertest.WaitUntil(t, "relay feeds the paused replica", func() bool { return fleet[0].GetStats().Pushes == pushCount })
 		// The new replica has no task yet, so it cannot have pulled. The paused one changes its index.
 		j.Replicas = []record.Endpoint{fleet[0].Endpoint, fleet[2].Endpoint, fleet[3].Endpoint}
 		fleet[0].sendTask(j, true)
@@ -189,18 +203,11 @@ func TestAddedReplicaPullsAfterRelayDied(t *testing.T) {
 }
 
 func TestOneDirectUploadReachesAllDespiteLyingRelay(t *testing.T) {
-	filters := map[string]worker.InputFilter{
-		"withhold": func(record.WorkerID, []byte) []byte { return nil },
-		"corrupt":  func(_ record.WorkerID, input []byte) []byte { return corruptInput(input) },
-	}
+	filters := map[string]inputFilter{"withhold": withholdInput, "corrupt": corruptInput}
 	runForBothSizes(t, func(t *testing.T, inputBytes int) {
 		for name, filter := range filters {
-			fleet := startFleet(t, 3, func(index int, m *member) {
-				if index == 0 {
-					m.Options.FilterInput = func(*record.Request) worker.InputFilter { return filter }
-				}
-			})
-			j, d := newJob(0, inputBytes, fleet[0], fleet...).assignTo(fleet...), newDevice(t)
+			fleet, j := startFleetWithLiar(t, 0, inputBytes, filter)
+			d := newDevice(t)
 			d.requireUpload(j, fleet[0])
 			workertest.WaitUntil(t, name+" took effect", func() bool {
 				stats := fleet[1].GetStats()

@@ -3,11 +3,11 @@ package worker
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/transport"
-	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -33,8 +33,7 @@ func (w *worker) maintainSeatLink(ctx context.Context) {
 	}
 	w.requestEpochs() // The manifest file may name a retired key.
 	dial := func(ctx context.Context) (*transport.Conn, error) {
-		seatKey := w.config.Manifest.GetLatest().Owners[w.config.Owner].SeatTLSKey
-		conn, err := transport.Dial(ctx, w.Network, w.config.GetSeatAddress(), seatlink.Protocol, w.config.Key, seatKey)
+		conn, err := w.dialSeat(ctx, seatlink.Protocol)
 		if err != nil {
 			w.requestEpochs()
 			logFailure(err)
@@ -42,6 +41,16 @@ func (w *worker) maintainSeatLink(ctx context.Context) {
 		return conn, err
 	}
 	transport.MaintainConnection(ctx, dial, func(conn *transport.Conn) { logFailure(w.serveSeat(ctx, conn)) })
+}
+
+func (w *worker) dialSeat(ctx context.Context, protocol string) (*transport.Conn, error) {
+	return transport.Dial(ctx, w.Network, w.config.GetSeatAddress(), protocol, w.config.Key, w.config.Manifest.GetLatest().Owners[w.config.Owner].SeatTLSKey)
+}
+
+// echoProbes keeps the connection for probes until ctx ends.
+func (w *worker) echoProbes(ctx context.Context) {
+	dial := func(ctx context.Context) (*transport.Conn, error) { return w.dialSeat(ctx, seatlink.ProbeProtocol) }
+	transport.MaintainConnection(ctx, dial, func(conn *transport.Conn) { seatlink.ReceiveProbes(conn, func() { seatlink.SendProbe(conn) }) })
 }
 
 func (w *worker) serveSeat(ctx context.Context, conn *transport.Conn) error {
@@ -54,8 +63,13 @@ func (w *worker) serveSeat(ctx context.Context, conn *transport.Conn) error {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.seat = nil
-		w.early.rejectAll()
+		w.rejectEarlyOffersLocked()
 	}()
+	var echoes sync.WaitGroup
+	defer echoes.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	startEchoes := sync.OnceFunc(func() { echoes.Go(func() { w.echoProbes(ctx) }) })
 	for {
 		message, err := seatlink.ReceiveFromSeat(conn)
 		if err != nil {
@@ -73,15 +87,16 @@ func (w *worker) serveSeat(ctx context.Context, conn *transport.Conn) error {
 			if message.Epoch > w.config.Manifest.GetLatest().Epoch {
 				w.requestEpochs()
 			}
-			for _, offer := range w.applyUpdate(conn, message) {
-				w.HandleOffer(offer)
+			startEchoes()
+			for _, r := range w.applyUpdate(conn, message) {
+				w.claimReception(r)
 			}
 		}
 	}
 }
 
 func (w *worker) sendStatusLocked(conn *transport.Conn) {
-	status := seatlink.Status{Address: w.config.AdvertisedAddress, Slots: uint16(w.config.Slots), Draining: w.draining, KernelRevision: kernel.Revision}
+	status := seatlink.Status{Address: w.config.AdvertisedAddress, Slots: uint16(w.config.Slots), Draining: w.draining, KernelRevision: kernel.Revision, ProcessID: w.processID}
 	status.SlowdownPercent, status.Kernels = w.slots.GetSlowdownPercent(), w.kernelOffers
 	w.sentKernelOffers = w.kernelOffers
 	seatlink.Send(conn, &status, 0)
@@ -96,10 +111,11 @@ func (w *worker) sendReportLocked(report seatlink.Report) {
 }
 
 // applyUpdate returns the offers that were waiting for the update's tasks.
-func (w *worker) applyUpdate(conn *transport.Conn, update *seatlink.Update) (offers []*upload.Offer) {
+func (w *worker) applyUpdate(conn *transport.Conn, update *seatlink.Update) (offers []*reception) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.loggedState = update.LoggedState
+	w.setLinkStateLocked(update.LinkState)
 	if w.seat == nil {
 		w.seat = conn
 		w.Logger.Info("connected to the seat", "address", w.config.GetSeatAddress(), "tasks", len(update.Tasks))

@@ -18,7 +18,7 @@ func (w *worker) newMetricsHandler() http.Handler {
 	mux.HandleFunc("GET /healthz", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
 	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
 		if !w.Counters.GetStats().Ready {
-			http.Error(response, "the worker is draining, has no link to its seat, or is not yet up in the log", http.StatusServiceUnavailable)
+			http.Error(response, "the worker is draining, has no link to its seat, is not yet up in the log, or is slow or unreachable", http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(response, "ready")
@@ -37,7 +37,7 @@ func (w *worker) collectMetrics(metrics chan<- prometheus.Metric) {
 	if stats.Ready {
 		ready = 1
 	}
-	add(gauge, "ready", "1 if the worker has a link to its seat, is up in the log and is not draining.", ready)
+	add(gauge, "ready", "1 if the worker has a link to its seat, is up in the log, is not draining, and is neither slow nor unreachable.", ready)
 	add(gauge, "slots", "Configured slots.", float64(w.config.Slots))
 	add(gauge, "active_runs", "Slots in use.", float64(stats.ActiveRuns))
 	add(gauge, "open_tasks", "Tasks whose job has no outcome yet.", float64(stats.OpenTasks))
@@ -52,6 +52,8 @@ func (w *worker) collectMetrics(metrics chan<- prometheus.Metric) {
 	add(counter, "runs_canceled_total", "Kernel runs stopped because the log no longer needed them.", float64(stats.RunsCanceled))
 	add(counter, "runs_failed_total", "Kernel runs that gave an error or a panic.", float64(stats.RunsFailed))
 	add(counter, "suspensions_total", "Times that a background run gave its slot to another run.", float64(stats.Suspensions))
+	add(counter, "chain_failures_total", "Replicas that this relay fed itself after a forwarder failed.", float64(stats.ChainFailures))
+	add(counter, "input_sent_bytes_total", "Input bytes sent to other workers.", float64(stats.InputBytesSent))
 	add(counter, "declines_total", "Tasks declined.", float64(stats.Declines))
 	add(counter, "input_received_bytes_total", "Input bytes received, duplicate and corrupt ones included.", float64(stats.InputBytesReceived))
 	add(counter, "input_mismatches_total", "Transfers whose size or digest was not the request's.", float64(stats.Mismatches))

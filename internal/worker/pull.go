@@ -121,7 +121,7 @@ func (w *worker) pullInput(t *task) {
 	}
 	count := t.pull.count
 	w.Counters.pulls.Add(1)
-	w.node.Pull(holders[(count-1)%len(holders)], t.RequestDigest, func(err error) {
+	w.sender.Pull(holders[(count-1)%len(holders)], t.RequestDigest, func(err error) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		if t.pull.count == count && count < len(holders) && (t.pull.urgent && err != nil || errors.Is(err, upload.ErrUnreachable)) {

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"container/list"
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/signature"
@@ -38,17 +39,33 @@ func (s sender) getConnectionAccount() transport.Account {
 	return transport.Account(s.account)
 }
 
-// reception is an accepted offer whose bytes are arriving. It has one reference to buffer.
+// reception is an offer that has not ended.
 type reception struct {
+	offer *upload.Offer
+	// task and sender are set once a task has claimed the offer.
+	task   *task
 	sender sender
-	offer  *upload.Offer
-	buffer *upload.Buffer
+	// buffer is nil until bytes may arrive. The reception has one reference, and account is charged for it.
+	buffer  *upload.Buffer
+	account quota.Account
+	// earlyElement is set while the offer waits in earlyOffers.
+	earlyElement *list.Element
+	// isComplete is whether all bytes have arrived and are hashed.
+	isComplete, isFinished bool
+}
+
+func (t *task) isFromRelay(r *reception) bool {
+	return r.sender.kind == senderWorker && t.isRelay(r.sender.key)
 }
 
 // HandleOffer implements upload.Handler.
-func (w *worker) HandleOffer(offer *upload.Offer) {
+func (w *worker) HandleOffer(offer *upload.Offer) { w.claimReception(&reception{offer: offer}) }
+
+// claimReception gives r to its task, or makes it wait for that.
+func (w *worker) claimReception(r *reception) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	offer := r.offer
 	t, fromDevice := w.tasks[offer.RequestDigest], false
 	if t != nil && t.DeviceKey != nil && offer.Authorization != (record.Signature{}) {
 		deviceKey := *t.DeviceKey
@@ -57,28 +74,14 @@ func (w *worker) HandleOffer(offer *upload.Offer) {
 		w.mutex.Lock()
 		t = w.tasks[offer.RequestDigest]
 	}
-	var from sender
-	if t != nil {
-		from = t.identifySender(offer, fromDevice)
-		offer.Lease.Authenticate(from.getConnectionAccount())
-	}
 	switch {
-	case t == nil && w.seat == nil:
-		offer.Finish(upload.ErrUnknownJob)
+	case r.isFinished:
 	case t == nil:
-		w.early.add(offer, &w.mutex)
-	case offer.InputBytes != t.getInputBytes() || offer.Inline != nil && offer.InputDigest != t.Request.InputDigest:
-		w.Counters.mismatches.Add(1)
-		offer.Finish(upload.ErrMismatch)
-	case t.input != nil:
-		offer.Finish(nil)
-	case offer.Inline != nil:
-		if offer.PeerKey == (record.PublicKey{}) {
-			w.holdLateInlineLocked(t)
-		}
-		offer.Finish(w.storeInputLocked(t, offer.Inline, offer))
+		w.addEarlyOfferLocked(r)
 	default:
-		w.acceptOfferLocked(t, offer, from)
+		r.task, r.sender = t, t.identifySender(offer, fromDevice)
+		w.trustSenderLocked(r)
+		w.answerOfferLocked(t, r)
 	}
 }
 
@@ -97,80 +100,150 @@ func (t *task) identifySender(offer *upload.Offer, fromDevice bool) sender {
 	return sender{kind: senderAnonymous, account: quota.Anonymous}
 }
 
-func (w *worker) acceptOfferLocked(t *task, offer *upload.Offer, from sender) {
+// trustSenderLocked gives the connection of r what its sender's identity entitles it to.
+func (w *worker) trustSenderLocked(r *reception) {
+	r.offer.Lease.Authenticate(r.sender.getConnectionAccount())
+	if r.sender.kind != senderAnonymous {
+		r.offer.GrantCredit(record.Owner(r.sender.account))
+	}
+	if r.sender.kind != senderWorker {
+		w.traffic.next.DeviceOffers++
+	} else if r.task.isFromRelay(r) {
+		r.task.forwardTo = r.offer.ForwardTo
+	}
+}
+
+func (w *worker) answerOfferLocked(t *task, r *reception) {
+	switch offer := r.offer; {
+	case offer.InputBytes != t.getInputBytes() || offer.Inline != nil && offer.InputDigest != t.Request.InputDigest:
+		w.Counters.mismatches.Add(1)
+		w.finishReceptionLocked(r, upload.ErrMismatch)
+	case t.input != nil:
+		w.finishReceptionLocked(r, nil)
+	case offer.Inline != nil:
+		offer.Finish(w.storeInputLocked(t, offer.Inline, offer))
+	case r.isComplete:
+		w.verifyReceptionLocked(r)
+	default:
+		w.acceptOfferLocked(t, r)
+	}
+	w.forwardInputLocked(t)
+}
+
+// allocateBufferLocked reports whether account has the memory for the input of r.
+func (w *worker) allocateBufferLocked(r *reception, account quota.Account) bool {
+	if !w.acquireMemoryLocked(account, r.offer.InputBytes) {
+		return false
+	}
+	r.buffer, r.account = upload.NewBuffer(r.offer.InputBytes), account
+	w.receptions[r.offer] = r
+	return true
+}
+
+func (w *worker) acceptOfferLocked(t *task, r *reception) {
 	limit := 1
-	if from.kind == senderAnonymous {
+	if r.sender.kind == senderAnonymous {
 		limit = maxAnonymousReceptions
 	}
-	same := slices.DeleteFunc(slices.Clone(t.receptions), func(r *reception) bool { return r.sender != from })
+	same := slices.DeleteFunc(slices.Clone(t.receptions), func(other *reception) bool { return other.sender != r.sender })
 	if len(same) >= limit {
-		w.finishReceptionLocked(t, same[0], upload.ErrSuperseded)
+		w.finishReceptionLocked(same[0], upload.ErrSuperseded)
 	}
-	if !w.acquireMemoryLocked(from.account, offer.InputBytes) {
-		offer.Finish(upload.ErrNoRoom)
+	if r.buffer == nil && !w.allocateBufferLocked(r, r.sender.account) {
+		w.finishReceptionLocked(r, upload.ErrNoRoom)
 		// Only the device's own owner can cause a decline, or a liar could cause one for any job.
-		if from.account == t.getAccount() && t.needsInput() {
+		if r.sender.account == t.getAccount() && t.needsInput() {
 			w.declineLocked(t)
 		}
 		return
 	}
-	r := &reception{sender: from, offer: offer, buffer: upload.NewBuffer(offer.InputBytes)}
+	if r.offer.Mode == upload.StartAtOffset && t.isFromRelay(r) && !t.hasResumed {
+		w.resumeReceptionLocked(t, r)
+	}
 	t.receptions = append(t.receptions, r)
-	if !offer.Accept(r.buffer) {
-		w.finishReceptionLocked(t, r, upload.ErrUnknownJob)
-		return
+	if !r.offer.Accept(r.buffer) {
+		w.finishReceptionLocked(r, upload.ErrUnknownJob)
 	}
-	if from.kind != senderWorker {
-		w.startHoldsLocked(t)
+}
+
+// resumeReceptionLocked ends the transfer from a forwarder, and starts r with its bytes.
+func (w *worker) resumeReceptionLocked(t *task, r *reception) {
+	if index := slices.IndexFunc(t.receptions, func(other *reception) bool { return other.sender.kind == senderWorker }); index >= 0 {
+		prefix := t.receptions[index].buffer.GetBytes()
+		r.buffer.Append(prefix[:min(len(prefix), t.getInputBytes()-1)])
+		t.hasResumed = true
+		w.finishReceptionLocked(t.receptions[index], upload.ErrSuperseded)
 	}
-	w.forwardInputLocked(t)
 }
 
 // HandleInput implements upload.Handler.
 func (w *worker) HandleInput(offer *upload.Offer, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	t := w.tasks[offer.RequestDigest]
-	if t == nil {
-		return
+	switch r := w.receptions[offer]; {
+	case r == nil:
+	case err != nil:
+		w.finishReceptionLocked(r, err)
+	case r.task == nil:
+		r.isComplete = true
+	default:
+		w.verifyReceptionLocked(r)
 	}
-	index := slices.IndexFunc(t.receptions, func(r *reception) bool { return r.offer == offer })
-	if index < 0 {
-		return
-	}
-	r := t.receptions[index]
-	if err == nil && offer.InputDigest != t.Request.InputDigest {
-		w.Counters.mismatches.Add(1)
-		err = upload.ErrMismatch
-	}
-	if err != nil {
-		w.finishReceptionLocked(t, r, err)
-		return
-	}
-	t.removeReception(r)
-	w.memory.Release(r.sender.account, t.getInputBytes())
-	if err = w.storeInputLocked(t, r.buffer, offer); err != nil {
-		w.memory.Acquire(r.sender.account, t.getInputBytes()) // It fits, since nothing else was charged.
-		w.finishReceptionLocked(t, r, err)
-		return
-	}
-	offer.Finish(nil)
 }
 
-func (t *task) removeReception(r *reception) {
-	t.receptions = slices.DeleteFunc(t.receptions, func(other *reception) bool { return other == r })
+// verifyReceptionLocked ends r, which is complete, and stores its bytes if they are the request's.
+func (w *worker) verifyReceptionLocked(r *reception) {
+	t := r.task
+	isVerified := r.offer.InputDigest == t.Request.InputDigest
+	if r.sender.kind == senderWorker && t.Relay != nil && !t.isFromRelay(r) && !t.isRelay(w.publicKey) {
+		w.sender.SendReceipt(t.Relay, t.RequestDigest, isVerified)
+	}
+	if !isVerified {
+		w.Counters.mismatches.Add(1)
+		w.finishReceptionLocked(r, upload.ErrMismatch)
+		return
+	}
+	w.removeReceptionLocked(r)
+	w.memory.Release(r.account, t.getInputBytes())
+	if err := w.storeInputLocked(t, r.buffer, r.offer); err != nil {
+		w.memory.Acquire(r.account, t.getInputBytes()) // It fits, since nothing else was charged.
+		w.discardBufferLocked(r)
+		r.offer.Finish(err)
+		return
+	}
+	r.offer.Finish(nil)
+}
+
+func (w *worker) removeReceptionLocked(r *reception) {
+	r.isFinished = true
+	delete(w.receptions, r.offer)
+	w.early.remove(r)
+	if t := r.task; t != nil {
+		t.receptions = slices.DeleteFunc(t.receptions, func(other *reception) bool { return other == r })
+	}
+}
+
+func (w *worker) discardBufferLocked(r *reception) {
+	if r.task != nil {
+		w.cancelPushesLocked(r.task, r.buffer)
+	}
+	w.releaseBufferLocked(r.buffer, r.account, r.offer.InputBytes)
 }
 
 // finishReceptionLocked discards r, and gives its sender result.
-func (w *worker) finishReceptionLocked(t *task, r *reception, result error) {
-	t.removeReception(r)
+func (w *worker) finishReceptionLocked(r *reception, result error) {
+	if r.isFinished {
+		return
+	}
+	w.removeReceptionLocked(r)
 	r.offer.Finish(result)
-	t.cancelPushes(r.buffer)
-	w.releaseBufferLocked(r.buffer, r.sender.account, t.getInputBytes())
+	if r.buffer != nil {
+		w.discardBufferLocked(r)
+	}
 }
 
 func (w *worker) finishReceptionsLocked(t *task, result error) {
 	for len(t.receptions) > 0 {
-		w.finishReceptionLocked(t, t.receptions[0], result)
+		w.finishReceptionLocked(t.receptions[0], result)
 	}
 }

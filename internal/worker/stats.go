@@ -4,13 +4,14 @@ import (
 	"sync/atomic"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 )
 
 // Counters collects one worker's statistics. The zero value is ready for Options.Counters.
 type Counters struct {
 	runsStarted, runsCompleted, runsCanceled, runsFailed    atomic.Uint64
 	inputBytesReceived, mismatches, declines, pushes, pulls atomic.Uint64
-	suspensions                                             atomic.Uint64
+	chainFailures, suspensions                              atomic.Uint64
 	activeRuns                                              atomic.Int64
 	worker                                                  atomic.Pointer[worker]
 }
@@ -22,6 +23,9 @@ type Stats struct {
 	RunsCompleted, RunsCanceled, RunsFailed uint64
 	// Suspensions counts how often a run gave up its slot.
 	Suspensions uint64
+	// ChainFailures counts the replicas that this relay fed itself, because they did not confirm a forwarded input in time.
+	ChainFailures  uint64
+	InputBytesSent uint64
 	// InputBytesReceived includes duplicate and corrupt transfers.
 	InputBytesReceived uint64
 	// Mismatches counts the transfers whose size or digest was not the request's.
@@ -30,7 +34,7 @@ type Stats struct {
 	// Pushes and Pulls count what this worker sent.
 	Pushes, Pulls uint64
 
-	// Ready is whether the worker has a link to its seat, is up in the log and is not draining.
+	// Ready is whether the worker has a link to its seat, is up in the log, is not draining, and is neither slow nor unreachable.
 	Ready            bool
 	OpenTasks        int
 	ActiveRuns       int
@@ -46,6 +50,7 @@ func (c *Counters) GetStats() Stats {
 		RunsCompleted:      c.runsCompleted.Load(),
 		RunsCanceled:       c.runsCanceled.Load(),
 		RunsFailed:         c.runsFailed.Load(),
+		ChainFailures:      c.chainFailures.Load(),
 		Suspensions:        c.suspensions.Load(),
 		InputBytesReceived: c.inputBytesReceived.Load(),
 		Mismatches:         c.mismatches.Load(),
@@ -55,10 +60,10 @@ func (c *Counters) GetStats() Stats {
 		ActiveRuns:         int(c.activeRuns.Load()),
 	}
 	if w := c.worker.Load(); w != nil {
-		stats.Connections = w.node.GetConnectionCount()
+		stats.Connections, stats.InputBytesSent = w.node.GetConnectionCount(), w.node.GetSentBytes()
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		stats.Ready = w.seat != nil && w.loggedState == payload.WorkerUp && !w.draining
+		stats.Ready = w.seat != nil && w.loggedState == payload.WorkerUp && !w.draining && w.linkState == seatlink.LinkHealthy
 		stats.OpenTasks, stats.InputMemoryBytes = len(w.tasks), w.memory.GetUsedBytes()
 	}
 	return stats

@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"time"
+
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/quota"
@@ -15,12 +17,15 @@ func (w *worker) storeInputLocked(t *task, buffer *upload.Buffer, offer *upload.
 		}
 		return upload.ErrNoRoom
 	}
-	t.input, t.noForward = buffer, offer.NoForward
+	t.input, t.noForward, t.storedAt = buffer, offer.NoForward, time.Now()
 	w.stopPullsLocked(t)
 	w.recordInputLocked(t)
 	w.finishReceptionsLocked(t, nil)
 	w.forwardInputLocked(t)
-	w.updateHoldLocked(t)
+	if t.isRelay(w.publicKey) {
+		w.reportArrivalLocked(t)
+		w.watchChainLocked(t)
+	}
 	if t.Runs && t.state == runNotStarted {
 		w.queueRunLocked(t)
 	} else {
@@ -33,7 +38,7 @@ func (w *worker) dropInputLocked(t *task) {
 	if t.input == nil {
 		return
 	}
-	t.cancelPushes(t.input)
+	w.cancelPushesLocked(t, t.input)
 	w.releaseBufferLocked(t.input, t.getAccount(), t.getInputBytes())
 	t.input = nil
 	delete(w.evictable, t)

@@ -27,7 +27,6 @@ const (
 // task is this worker's part in one job. Its fields are guarded by worker.mutex.
 type task struct {
 	seatlink.Task
-	filter    InputFilter
 	createdAt time.Time
 	stages    stageTimes
 	// assignedAt is when the job was assigned, on the clock of worker.getUptime.
@@ -37,15 +36,16 @@ type task struct {
 	inherited bool
 	// declined stops the pulls. The task still runs if its input arrives.
 	declined bool
+	// isReportedPending is whether the log was told that this relay lacks the input.
+	isReportedPending bool
 
 	// input is verified, and charged to the device's owner. The task has one reference.
 	input      *upload.Buffer
 	receptions []*reception
-	pushes     []push
-	// noForward is whether the device uploads to the replicas itself.
-	noForward bool
-	pull      pullState
-	hold      holdState
+	// hasResumed bounds the copying that a relay can cause.
+	hasResumed bool
+	forwarding
+	pull pullState
 
 	state     runState
 	cancelRun context.CancelFunc // Set while the state is runActive or runSuspended.
@@ -54,7 +54,7 @@ type task struct {
 
 	// kernelFault is how a user's kernel failed the run, or 0.
 	kernelFault record.Status
-	// lacksKernel and causeReported serve reportCausesLocked.
+	// lacksKernel and causeReported serve reportCauseLocked.
 	lacksKernel, causeReported bool
 }
 
@@ -91,20 +91,22 @@ func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 	if t == nil {
 		t = &task{createdAt: time.Now(), inherited: !w.hasConnected}
 		t.assignedAt = t.createdAt.Sub(w.startedAt) - time.Duration(message.AgeMs)*time.Millisecond
-		if w.FilterInput != nil {
-			t.filter = w.FilterInput(message.Request)
-		}
 		w.tasks[message.RequestDigest] = t
-		w.scheduleCauseCheckLocked()
+		w.scheduleHeartbeatLocked()
 	}
-	t.causeReported = t.causeReported && !inSnapshot
-	t.reorderPushes(message.Replicas)
+	if inSnapshot {
+		t.causeReported = false
+	}
+	if len(t.Replicas) > 0 && len(message.Replicas) > len(t.Replicas) {
+		w.deferAddedReplicasLocked(t)
+	}
 	// The run may have started before its assignment, or before its owner lost its guarantee.
 	if t.Class != message.Class && (message.Assigned || message.Class == priority.Penalized) {
 		w.slots.SetClass(t, message.Class)
 		w.startRunsLocked()
 	}
 	t.Task = *message
+	w.dropStalePushesLocked(t)
 	if t.Assigned {
 		t.declined = false
 		if t.state == runFailed {
@@ -133,7 +135,6 @@ func (w *worker) endTaskLocked(t *task) {
 	delete(w.tasks, t.RequestDigest)
 	w.stopRunLocked(t)
 	t.pull.stop()
-	t.hold.stop()
 	w.finishReceptionsLocked(t, upload.ErrUnknownJob)
 	w.dropInputLocked(t)
 }

@@ -6,6 +6,7 @@
 //   - Each sender of an input has a buffer of its own, charged to that sender's owner. The first
 //     verified transfer wins. A buffer is charged until its last reference is released.
 //   - An input is sent only to the job's replicas, at addresses from the own seat.
+//   - Another owner's worker may forward an input, but the relay feeds each replica that does not confirm it in time.
 //   - No job depends on the disk. Outputs are kept until their job ends, to report them to a restarted seat.
 //
 // One mutex guards all state. Nothing under it blocks, hashes or checks a signature.
@@ -15,11 +16,14 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"golang.org/x/time/rate"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/kernel"
@@ -27,7 +31,9 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/userkernel"
+	"github.com/kaldmark-port/tallyport/internal/worker/chain"
 	"github.com/kaldmark-port/tallyport/internal/worker/quota"
+	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -46,9 +52,9 @@ type Options struct {
 	Network transport.Network
 	// Logger defaults to one that discards.
 	Logger *slog.Logger
-	// FilterInput, if not nil, is called once for each task and must not block. A result that is not
-	// nil stands between that task's input and the other workers.
-	FilterInput func(*record.Request) InputFilter
+	// WrapSender and WrapUploadHandler wrap the two sides of the upload protocol, for tests and the lab.
+	WrapSender        func(Sender) Sender
+	WrapUploadHandler func(upload.Handler) upload.Handler
 	// Counters, if not nil, lets the caller read the worker's statistics.
 	Counters *Counters
 	// Abort, if it is closed, ends the worker without draining.
@@ -58,9 +64,18 @@ type Options struct {
 // GetDefaultNetwork returns the default of Options.Network.
 func GetDefaultNetwork() transport.Network { return transport.TCP{} }
 
-// InputFilter returns what to send to replica in place of input, or nil to send nothing. It must
-// neither modify nor retain input, and must not block.
-type InputFilter func(replica record.WorkerID, input []byte) []byte
+// Sender is what a worker sends to other workers. Its methods are those of upload.Node, and must not block.
+type Sender interface {
+	StartPush(request *record.Request, push upload.Push, done func(error)) *upload.Transfer
+	Pull(holder *record.Endpoint, requestDigest record.Digest, done func(error)) *upload.Transfer
+	SendReceipt(relay *record.Endpoint, requestDigest record.Digest, isVerified bool)
+}
+
+type nodeSender struct{ *upload.Node }
+
+func (s nodeSender) StartPush(_ *record.Request, push upload.Push, done func(error)) *upload.Transfer {
+	return s.Node.StartPush(push, done)
+}
 
 type worker struct {
 	config *config.Worker
@@ -71,6 +86,8 @@ type worker struct {
 	peerLists     chan []record.Endpoint
 	kernels       *userkernel.Registry
 	epochRequests chan struct{}
+	sender        Sender
+	processID     uint64
 	// runGroup counts the goroutines that hold a slot.
 	runGroup sync.WaitGroup
 	history  history
@@ -84,13 +101,17 @@ type worker struct {
 	draining     bool
 	tasks        map[record.Digest]*task
 	// evictable holds the tasks that keep their input only to answer pulls.
-	evictable map[*task]struct{}
-	early     earlyOffers
-	memory    *quota.Quota
-	slots     *slots.Queue[*task]
-	startedAt time.Time
-	// isCauseCheckScheduled is whether the timer of scheduleCauseCheckLocked runs.
-	isCauseCheckScheduled bool
+	evictable  map[*task]struct{}
+	early      earlyOffers
+	memory     *quota.Quota
+	slots      *slots.Queue[*task]
+	startedAt  time.Time
+	receptions map[*upload.Offer]*reception
+	traffic    trafficReporter
+	linkState  seatlink.LinkState
+	chains     chain.Planner
+	// pullBudgets is indexed by device owner, and then by the pulling worker's owner.
+	pullBudgets [record.OwnerCount][record.OwnerCount]*rate.Limiter
 	// sentKernelOffers are those of the last status.
 	kernelOffers, sentKernelOffers payload.KernelOffers
 	overrunWatches                 map[*task]*overrunWatch
@@ -171,19 +192,32 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 		memory:        quota.New(cfg.InputMemoryBytes, int64(maxInputBytes)),
 		startedAt:     time.Now(),
 		slots:         slots.New[*task](cfg.Slots),
+		receptions:    make(map[*upload.Offer]*reception),
+		processID:     rand.Uint64(),
 	}
-	w.node = upload.NewNode(upload.NodeOptions{
-		ClientOptions: upload.ClientOptions{Network: options.Network},
-		Key:           cfg.Key,
-		Handler:       w,
-		ReceivedBytes: &options.Counters.inputBytesReceived,
-	})
-	w.server.SetMaxConnections(maxConnections)
-	w.node.Register(w.server)
+	w.createNode()
 	w.createKernelRegistry()
 	w.openHistory()
 	options.Counters.worker.Store(w)
 	return w
+}
+
+func (w *worker) createNode() {
+	handler := upload.Handler(w)
+	if w.WrapUploadHandler != nil {
+		handler = w.WrapUploadHandler(handler)
+	}
+	w.node = upload.NewNode(upload.NodeOptions{
+		ClientOptions: upload.ClientOptions{Network: w.Network},
+		Key:           w.config.Key,
+		Handler:       handler,
+		ReceivedBytes: &w.Counters.inputBytesReceived,
+	})
+	if w.sender = (nodeSender{w.node}); w.WrapSender != nil {
+		w.sender = w.WrapSender(w.sender)
+	}
+	w.server.SetMaxConnections(maxConnections)
+	w.node.Register(w.server)
 }
 
 // stop ends every task, and waits for the kernels to return.
@@ -192,7 +226,7 @@ func (w *worker) stop() {
 	for _, t := range w.tasks {
 		w.endTaskLocked(t)
 	}
-	w.early.rejectAll()
+	w.rejectEarlyOffersLocked()
 	w.mutex.Unlock()
 	w.node.Close()
 	w.runGroup.Wait()

@@ -48,7 +48,9 @@ type Status struct {
 	Build        string `protobuf:"bytes,12,opt,name=build,proto3" json:"build,omitempty"`
 	RulesVersion uint32 `protobuf:"varint,13,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
 	// The number of amendments since the founding.
-	Epoch         uint32 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint32 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The network links of the answering seat's own workers, by worker index. Revoked workers are left out.
+	WorkerLinks   []*WorkerLink `protobuf:"bytes,30,rep,name=worker_links,json=workerLinks,proto3" json:"worker_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +190,102 @@ func (x *Status) GetEpoch() uint32 {
 	return 0
 }
 
+func (x *Status) GetWorkerLinks() []*WorkerLink {
+	if x != nil {
+		return x.WorkerLinks
+	}
+	return nil
+}
+
+// WorkerLink describes one worker's network link, as its own seat measures it.
+type WorkerLink struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker string                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	// "healthy", "slow", "unreachable" or "down".
+	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// Input bytes over about the last second.
+	ReceivedBytesPerS uint64 `protobuf:"varint,3,opt,name=received_bytes_per_s,json=receivedBytesPerS,proto3" json:"received_bytes_per_s,omitempty"`
+	SentBytesPerS     uint64 `protobuf:"varint,4,opt,name=sent_bytes_per_s,json=sentBytesPerS,proto3" json:"sent_bytes_per_s,omitempty"`
+	// The size of the inputs that are on their way to the worker.
+	BytesInFlight uint64 `protobuf:"varint,5,opt,name=bytes_in_flight,json=bytesInFlight,proto3" json:"bytes_in_flight,omitempty"`
+	// The time of the seat's last probe, which moves 256 KiB in each direction.
+	ProbeUs       uint64 `protobuf:"varint,6,opt,name=probe_us,json=probeUs,proto3" json:"probe_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerLink) Reset() {
+	*x = WorkerLink{}
+	mi := &file_tallyport_device_v1_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerLink) ProtoMessage() {}
+
+func (x *WorkerLink) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyport_device_v1_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerLink.ProtoReflect.Descriptor instead.
+func (*WorkerLink) Descriptor() ([]byte, []int) {
+	return file_tallyport_device_v1_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WorkerLink) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *WorkerLink) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *WorkerLink) GetReceivedBytesPerS() uint64 {
+	if x != nil {
+		return x.ReceivedBytesPerS
+	}
+	return 0
+}
+
+func (x *WorkerLink) GetSentBytesPerS() uint64 {
+	if x != nil {
+		return x.SentBytesPerS
+	}
+	return 0
+}
+
+func (x *WorkerLink) GetBytesInFlight() uint64 {
+	if x != nil {
+		return x.BytesInFlight
+	}
+	return 0
+}
+
+func (x *WorkerLink) GetProbeUs() uint64 {
+	if x != nil {
+		return x.ProbeUs
+	}
+	return 0
+}
+
 // OwnerStatus describes one owner's seat, workers and devices.
 type OwnerStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -219,7 +317,7 @@ type OwnerStatus struct {
 
 func (x *OwnerStatus) Reset() {
 	*x = OwnerStatus{}
-	mi := &file_tallyport_device_v1_status_proto_msgTypes[1]
+	mi := &file_tallyport_device_v1_status_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +329,7 @@ func (x *OwnerStatus) String() string {
 func (*OwnerStatus) ProtoMessage() {}
 
 func (x *OwnerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyport_device_v1_status_proto_msgTypes[1]
+	mi := &file_tallyport_device_v1_status_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +342,7 @@ func (x *OwnerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerStatus.ProtoReflect.Descriptor instead.
 func (*OwnerStatus) Descriptor() ([]byte, []int) {
-	return file_tallyport_device_v1_status_proto_rawDescGZIP(), []int{1}
+	return file_tallyport_device_v1_status_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OwnerStatus) GetName() string {
@@ -357,7 +455,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tallyport_device_v1_status_proto_msgTypes[2]
+	mi := &file_tallyport_device_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +467,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyport_device_v1_status_proto_msgTypes[2]
+	mi := &file_tallyport_device_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +480,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tallyport_device_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_tallyport_device_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Standing) GetScore() float64 {
@@ -403,7 +501,7 @@ var File_tallyport_device_v1_status_proto protoreflect.FileDescriptor
 
 const file_tallyport_device_v1_status_proto_rawDesc = "" +
 	"\n" +
-	" tallyport/device/v1/status.proto\x12\x13tallyport.device.v1\"\xcf\x03\n" +
+	" tallyport/device/v1/status.proto\x12\x13tallyport.device.v1\"\x93\x04\n" +
 	"\x06Status\x12#\n" +
 	"\rconsortium_id\x18\x01 \x01(\tR\fconsortiumId\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\tR\x04seat\x12\x14\n" +
@@ -421,7 +519,16 @@ const file_tallyport_device_v1_status_proto_rawDesc = "" +
 	"\x0eapplied_height\x18\x14 \x01(\x04R\rappliedHeight\x12\x14\n" +
 	"\x05build\x18\f \x01(\tR\x05build\x12#\n" +
 	"\rrules_version\x18\r \x01(\rR\frulesVersion\x12\x14\n" +
-	"\x05epoch\x18( \x01(\rR\x05epoch\"\xdb\x03\n" +
+	"\x05epoch\x18( \x01(\rR\x05epoch\x12B\n" +
+	"\fworker_links\x18\x1e \x03(\v2\x1f.tallyport.device.v1.WorkerLinkR\vworkerLinks\"\xd7\x01\n" +
+	"\n" +
+	"WorkerLink\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12/\n" +
+	"\x14received_bytes_per_s\x18\x03 \x01(\x04R\x11receivedBytesPerS\x12'\n" +
+	"\x10sent_bytes_per_s\x18\x04 \x01(\x04R\rsentBytesPerS\x12&\n" +
+	"\x0fbytes_in_flight\x18\x05 \x01(\x04R\rbytesInFlight\x12\x19\n" +
+	"\bprobe_us\x18\x06 \x01(\x04R\aprobeUs\"\xdb\x03\n" +
 	"\vOwnerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12\x14\n" +
@@ -457,20 +564,22 @@ func file_tallyport_device_v1_status_proto_rawDescGZIP() []byte {
 	return file_tallyport_device_v1_status_proto_rawDescData
 }
 
-var file_tallyport_device_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_tallyport_device_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_tallyport_device_v1_status_proto_goTypes = []any{
 	(*Status)(nil),      // 0: tallyport.device.v1.Status
-	(*OwnerStatus)(nil), // 1: tallyport.device.v1.OwnerStatus
-	(*Standing)(nil),    // 2: tallyport.device.v1.Standing
+	(*WorkerLink)(nil),  // 1: tallyport.device.v1.WorkerLink
+	(*OwnerStatus)(nil), // 2: tallyport.device.v1.OwnerStatus
+	(*Standing)(nil),    // 3: tallyport.device.v1.Standing
 }
 var file_tallyport_device_v1_status_proto_depIdxs = []int32{
-	1, // 0: tallyport.device.v1.Status.owners:type_name -> tallyport.device.v1.OwnerStatus
-	2, // 1: tallyport.device.v1.OwnerStatus.standing:type_name -> tallyport.device.v1.Standing
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: tallyport.device.v1.Status.owners:type_name -> tallyport.device.v1.OwnerStatus
+	1, // 1: tallyport.device.v1.Status.worker_links:type_name -> tallyport.device.v1.WorkerLink
+	3, // 2: tallyport.device.v1.OwnerStatus.standing:type_name -> tallyport.device.v1.Standing
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_tallyport_device_v1_status_proto_init() }
@@ -484,7 +593,7 @@ func file_tallyport_device_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyport_device_v1_status_proto_rawDesc), len(file_tallyport_device_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

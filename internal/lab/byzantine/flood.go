@@ -39,7 +39,8 @@ type jobFlooder struct {
 	devicePrefix string
 	jobsPerPoll  int64
 	// uploads is whether the devices can reach workers.
-	uploads bool
+	uploads       bool
+	usesLeastCost bool
 	// createInput returns the input of the jobs whose cost is the kernel's highest, halved costLevel times.
 	createInput func(costLevel int) []byte
 }
@@ -57,6 +58,9 @@ func (f jobFlooder) listJobs() (jobs []client.Job) {
 	kernel := &f.seat.Manifest.Kernels[0]
 	for costLevel := range floodCostLevelCount {
 		cost := time.Duration(max(kernel.MaxCostMs>>costLevel, kernel.MinCostMs)) * time.Millisecond
+		if f.usesLeastCost {
+			cost = time.Duration(max(kernel.MinCostMs, 1)) * time.Millisecond
+		}
 		jobs = append(jobs, client.Job{Kernel: kernel.Name, Cost: cost, Input: f.createInput(costLevel)})
 	}
 	return jobs

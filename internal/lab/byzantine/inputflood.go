@@ -16,3 +16,12 @@ func newInputFlooder(s *faultySeat) jobFlooder {
 		},
 	}
 }
+
+// newLinkFlooder implements flood_links. Its jobs take the most bytes for each slot.
+func newLinkFlooder(s *faultySeat) jobFlooder {
+	const inputBytes = 5_000_000
+	return jobFlooder{
+		seat: s, flood: s.newBehavior(faults.FloodLinks), devicePrefix: "link-flood", jobsPerPoll: 2, uploads: true, usesLeastCost: true,
+		createInput: func(int) []byte { return make([]byte, inputBytes) },
+	}
+}

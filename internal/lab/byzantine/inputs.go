@@ -2,37 +2,126 @@ package byzantine
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
+	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// ConfigureWorker adds withhold_input and corrupt_input to options, if the worker's owner has them.
-// The seat carries out every other behavior, since it signs for its workers.
+const (
+	// A tampered transfer copies its source every copyInterval, for at most maxCopyDuration.
+	copyInterval    = 2 * time.Millisecond
+	maxCopyDuration = 5 * time.Second
+	// trickleBytes in each copyInterval is 2 MB/s, which no stall timeout notices.
+	trickleBytes = 4 << 10
+	// frame_replica holds the last byte for up to maxFramingDelay, so some delays are just under any usual timeout.
+	maxFramingDelay = 60 * time.Millisecond
+	// pullsPerInput is what a worker serves one replica at most.
+	pullsPerInput = 4
+	pullInterval  = 15 * time.Millisecond
+)
+
+// ConfigureWorker adds the behaviors on inputs to options, if the worker's owner has any. The seat
+// carries out every other behavior, since it signs for its workers.
 func ConfigureWorker(config Config, options *worker.Options) {
-	withhold, corrupt := config.newBehavior(faults.WithholdInput), config.newBehavior(faults.CorruptInput)
-	if !withhold.isConfigured() && !corrupt.isConfigured() {
+	s := &faultySender{
+		self:     &record.WorkerID{Owner: config.Process.Owner, Index: uint16(config.Process.WorkerIndex)},
+		withhold: config.newBehavior(faults.WithholdInput), corrupt: config.newBehavior(faults.CorruptInput),
+		trickle: config.newBehavior(faults.TrickleInput), frame: config.newBehavior(faults.FrameReplica), pull: config.newBehavior(faults.PullInputs),
+	}
+	if !slices.ContainsFunc([]*behavior{s.withhold, s.corrupt, s.trickle, s.frame, s.pull}, (*behavior).isConfigured) {
 		return
 	}
-	self := &record.WorkerID{Owner: config.Process.Owner, Index: uint16(config.Process.WorkerIndex)}
-	options.FilterInput = func(request *record.Request) worker.InputFilter {
-		key, deviceOwner := getJobKey(request.InputDigest), request.JobID.Device.Owner
-		if job := (event{key: key, worker: self}); withhold.findFault(job) == nil && corrupt.findFault(job) == nil {
-			return nil // A filter would turn off the streaming relay.
+	options.WrapSender = func(inner worker.Sender) worker.Sender {
+		s.Sender = inner
+		return s
+	}
+	options.WrapUploadHandler = func(inner upload.Handler) upload.Handler { return &pullingHandler{Handler: inner, sender: s} }
+}
+
+// faultySender implements the behaviors of a relay or forwarder.
+type faultySender struct {
+	worker.Sender
+	self                                    *record.WorkerID
+	withhold, corrupt, trickle, frame, pull *behavior
+	// pulledDigests holds the request digests of the recent calls of startPulls.
+	pulledDigests sync.Map
+}
+
+// selectBehavior returns one of the behaviors that apply to push, or nil.
+func (s *faultySender) selectBehavior(request *record.Request, push *upload.Push) *behavior {
+	transfer := event{key: getJobKey(request.InputDigest), affectedOwners: []record.Owner{request.JobID.Device.Owner, push.Peer.Worker.Owner}, worker: s.self}
+	candidates := []*behavior{s.withhold, s.corrupt}
+	if !push.Input.IsInline() {
+		candidates = append(candidates, s.trickle, s.frame)
+	}
+	if candidates = slices.DeleteFunc(candidates, func(b *behavior) bool { return b.findFault(transfer) == nil }); len(candidates) == 0 {
+		return nil
+	}
+	return candidates[transfer.key%uint64(len(candidates))]
+}
+
+// StartPush implements worker.Sender.
+func (s *faultySender) StartPush(request *record.Request, push upload.Push, done func(error)) *upload.Transfer {
+	selected, source := s.selectBehavior(request, &push), push.Input
+	if selected == nil {
+		return s.Sender.StartPush(request, push, done)
+	}
+	selected.countEffect()
+	if source.IsInline() {
+		if selected == s.withhold {
+			return nil
 		}
-		return func(replica record.WorkerID, input []byte) []byte {
-			transfer := event{key: key, affectedOwners: []record.Owner{deviceOwner, replica.Owner}, worker: self}
-			withholds, corrupts := withhold.findFault(transfer) != nil, corrupt.findFault(transfer) != nil
-			switch {
-			case withholds && (!corrupts || key%2 == 0):
-				withhold.countEffect()
-				return nil
-			case corrupts:
-				corrupt.countEffect()
-				return corruptInput(input)
+		push.Input = upload.WrapBuffer(corruptInput(source.GetBytes()))
+		return s.Sender.StartPush(request, push, done)
+	}
+	push.Input = upload.NewBuffer(int(request.InputBytes))
+	copier := &inputCopier{source: source, target: push.Input, inputBytes: int(request.InputBytes), stepBytes: int(request.InputBytes), corrupts: selected == s.corrupt}
+	transfer := s.Sender.StartPush(request, push, func(err error) {
+		copier.isDone.Store(true)
+		done(err)
+	})
+	switch selected {
+	case s.withhold:
+		push.Input.Release() // The offer stays open, and no byte follows.
+		return transfer
+	case s.trickle:
+		copier.stepBytes = trickleBytes
+	case s.frame:
+		copier.lastByteDelay = time.Duration(s.frame.drawFraction(getJobKey(push.RequestDigest)) * float64(maxFramingDelay))
+	}
+	source.Retain()
+	go copier.run()
+	return transfer
+}
+
+// inputCopier fills target from source as that arrives. It has a reference to each.
+type inputCopier struct {
+	source, target        *upload.Buffer
+	inputBytes, stepBytes int
+	lastByteDelay         time.Duration
+	corrupts              bool
+	isDone                atomic.Bool
+}
+
+func (c *inputCopier) run() {
+	defer c.source.Release()
+	defer c.target.Release()
+	last := c.inputBytes - 1
+	for start := time.Now(); !c.isDone.Load() && time.Since(start) < maxCopyDuration; time.Sleep(copyInterval) {
+		arrived, copiedBytes := c.source.GetBytes(), len(c.target.GetBytes())
+		c.target.Append(arrived[copiedBytes:min(len(arrived), copiedBytes+c.stepBytes, last)])
+		if len(arrived) > last && len(c.target.GetBytes()) == last {
+			time.Sleep(c.lastByteDelay)
+			if arrived = arrived[last:]; c.corrupts {
+				arrived = corruptInput(arrived)
 			}
-			return input
+			c.target.Append(arrived)
+			return
 		}
 	}
 }
@@ -45,4 +134,69 @@ func corruptInput(input []byte) []byte {
 	corrupted := slices.Clone(input)
 	corrupted[len(corrupted)-1] ^= 1
 	return corrupted
+}
+
+func (s *faultySender) pullsInput(requestDigest record.Digest, relayOwners ...record.Owner) bool {
+	return s.pull.findFault(event{key: getJobKey(requestDigest), affectedOwners: relayOwners, worker: s.self}) != nil
+}
+
+// SendReceipt implements worker.Sender. With pull_inputs, it accuses an honest forwarder, and pulls from the relay.
+func (s *faultySender) SendReceipt(relay *record.Endpoint, requestDigest record.Digest, isVerified bool) {
+	if !s.pullsInput(requestDigest, relay.Worker.Owner) {
+		s.Sender.SendReceipt(relay, requestDigest, isVerified)
+		return
+	}
+	s.pull.countVariant("false_complaint")
+	s.startPulls(*relay, requestDigest)
+	s.Sender.SendReceipt(relay, requestDigest, false)
+}
+
+// startPulls asks holder for every copy of an input that it might serve.
+func (s *faultySender) startPulls(holder record.Endpoint, requestDigest record.Digest) {
+	if _, isPulling := s.pulledDigests.LoadOrStore(requestDigest, true); isPulling {
+		return
+	}
+	go func() {
+		defer s.pulledDigests.Delete(requestDigest)
+		for range pullsPerInput {
+			time.Sleep(pullInterval)
+			s.Pull(&holder, requestDigest, func(error) {})
+		}
+		time.Sleep(maxCopyDuration)
+	}()
+}
+
+// pullingHandler is the receiving side of pull_inputs. It takes the copies that an honest worker would turn down.
+type pullingHandler struct {
+	upload.Handler
+	sender *faultySender
+	copies sync.Map // From *upload.Offer to *upload.Buffer.
+}
+
+// HandleOffer implements upload.Handler.
+func (h *pullingHandler) HandleOffer(offer *upload.Offer) {
+	if _, isCopy := h.sender.pulledDigests.Load(offer.RequestDigest); !isCopy || offer.Inline != nil {
+		h.Handler.HandleOffer(offer)
+		return
+	}
+	h.sender.pull.countVariant("copy")
+	buffer := upload.NewBuffer(offer.InputBytes)
+	h.copies.Store(offer, buffer)
+	offer.Accept(buffer)
+}
+
+// HandleInput implements upload.Handler.
+func (h *pullingHandler) HandleInput(offer *upload.Offer, err error) {
+	if buffer, isCopy := h.copies.LoadAndDelete(offer); isCopy {
+		offer.Finish(nil)
+		buffer.(*upload.Buffer).Release()
+		return
+	}
+	h.Handler.HandleInput(offer, err)
+	if err == nil && offer.Mode == upload.StartOnCredit && offer.PeerKey != (record.PublicKey{}) {
+		// The sender's key selects the open connection, so the address is not needed.
+		if holder := (record.Endpoint{Worker: record.WorkerID{Owner: offer.GetCreditOwner()}, TLSKey: offer.PeerKey}); h.sender.pullsInput(offer.RequestDigest, holder.Worker.Owner) {
+			h.sender.startPulls(holder, offer.RequestDigest)
+		}
+	}
 }

@@ -78,6 +78,17 @@ var scenarios = []scenario{
 		inputBytes: 200_000,
 	},
 	{
+		name:       "forwarding",
+		behaviors:  []faults.Behavior{faults.TrickleInput, faults.FrameReplica, faults.PullInputs},
+		inputBytes: 200_000,
+		variants:   []string{"pull_inputs.false_complaint", "pull_inputs.copy"},
+	},
+	{
+		name:      "flood of the links",
+		behaviors: []faults.Behavior{faults.FloodLinks},
+		variants:  []string{"flood_links.acked_job"},
+	},
+	{
 		name:      "lies to devices",
 		behaviors: []faults.Behavior{faults.LieToDevice, faults.WithholdBlocks, faults.ReportBusy, faults.SteerToVictim},
 	},
@@ -128,7 +139,7 @@ var scenarios = []scenario{
 	{
 		name: "all but floods, on and off",
 		behaviors: slices.DeleteFunc(slices.Clone(faults.Behaviors), func(behavior faults.Behavior) bool {
-			return behavior.IsFlood() || behavior == faults.WasteEarlyRuns || slices.Contains(availabilityBehaviors, behavior)
+			return behavior.IsFlood() || behavior.NeedsStreamedInputs() || behavior == faults.WasteEarlyRuns || slices.Contains(availabilityBehaviors, behavior)
 		}),
 		template: faults.Fault{AtMs: 2000, DurationMs: new(1500.0), Probability: new(0.7)},
 		earlyBehaviors: []faults.Behavior{

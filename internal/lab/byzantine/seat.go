@@ -74,7 +74,7 @@ func ConfigureSeat(ctx context.Context, labConfig Config, seatConfig *config.Sea
 		close(ready)
 	}
 	context.AfterFunc(ctx, peers.timer.Close)
-	for _, run := range []func(context.Context){peers.sendDelayedBlocks, crafter.run, statuses.run, junk.run, newJobFlooder(s).run, newInputFlooder(s).run, newRunWaster(s).run} {
+	for _, run := range []func(context.Context){peers.sendDelayedBlocks, crafter.run, statuses.run, junk.run, newJobFlooder(s).run, newInputFlooder(s).run, newLinkFlooder(s).run, newRunWaster(s).run} {
 		runAfter(ctx, ready, run)
 	}
 	return nil

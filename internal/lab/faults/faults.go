@@ -69,6 +69,10 @@ const (
 	InventParents   Behavior = "invent_parents"
 	ServeSlowly     Behavior = "serve_slowly"
 	StaySilent      Behavior = "stay_silent"
+	FloodLinks      Behavior = "flood_links"
+	TrickleInput    Behavior = "trickle_input"
+	FrameReplica    Behavior = "frame_replica"
+	PullInputs      Behavior = "pull_inputs"
 )
 
 // Behaviors lists every Behavior.
@@ -76,10 +80,16 @@ var Behaviors = []Behavior{
 	ForgeOutput, WithholdOutput, DelayOutput, ReportIdle, ReportBusy, SteerToSelf, SteerToVictim, WithholdInput,
 	CorruptInput, Equivocate, WithholdBlocks, DelayBlocks, Censor, LieToDevice, LieAboutTime, Flood, FloodWithInputs, WasteEarlyRuns,
 	PrivateChain, LargeTwins, InventParents, ServeSlowly, StaySilent,
+	FloodLinks, TrickleInput, FrameReplica, PullInputs,
 }
 
 // IsFlood reports whether the owner's own devices may be refused because of the behavior.
-func (b Behavior) IsFlood() bool { return b == Flood || b == FloodWithInputs }
+func (b Behavior) IsFlood() bool { return b == Flood || b == FloodWithInputs || b == FloodLinks }
+
+// NeedsStreamedInputs reports whether the behavior has no effect on inputs that travel in one frame.
+func (b Behavior) NeedsStreamedInputs() bool {
+	return b == TrickleInput || b == FrameReplica || b == PullInputs
+}
 
 var (
 	actions = []Action{Kill, Pause, Isolate, Delay, Slow, Byzantine, Partition, LimitLink}

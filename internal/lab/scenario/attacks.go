@@ -93,6 +93,9 @@ func listAttacks() (scenarios []Scenario) {
 				// A seat that lacks no block requests none.
 				current.Faults = append(current.Faults, constantPattern.listFaults(faults.WithholdBlocks)...)
 			}
+			if slices.ContainsFunc(attack.behaviors, faults.Behavior.NeedsStreamedInputs) {
+				current.profile, current.Slots = "full-size", largeInputSlots
+			}
 			if scenarios = append(scenarios, current); hasLargeVariant {
 				current.Name, current.profile, current.Slots = current.Name+".large", "full-size", largeInputSlots
 				scenarios = append(scenarios, current)

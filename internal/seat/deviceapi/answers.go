@@ -93,7 +93,11 @@ func (b *answerBuilder) addVerdict(to *subscription, verdict *intake.Verdict) {
 	case intake.WrongPrevious:
 		b.addAnswer(to, b.proveHead(record.JobID{Device: to.query.JobID.Device, Sequence: verdict.Sequence}, verdict.Height))
 	default:
-		b.addAnswer(to, convertVerdict(*verdict))
+		answer := convertVerdict(*verdict)
+		if verdict.AreLinksFull && to.query.Kind == deviceprotocol.QuerySubmitFromHome {
+			answer.Kind = deviceprotocol.AnswerLinksFull
+		}
+		b.addAnswer(to, answer)
 	}
 }
 

@@ -178,7 +178,7 @@ func (s *Server) AnnounceRelays(jobs []*scheduler.Job) {
 	defer s.mutex.Unlock()
 	for _, job := range jobs {
 		for current := s.subscriptions[job.Request.JobID]; current != nil; current = current.next {
-			if current.query.Kind == deviceprotocol.QuerySubmitEarly {
+			if current.query.Kind.UploadsEarly() {
 				current.session.queueEvent(event{subscription: current, relay: job.Relay})
 			}
 		}

@@ -207,7 +207,7 @@ func (s *session) runChecker() {
 		for _, query := range s.queries {
 			s.removeSubscription(s.subscriptions[query.Tag])
 			switch query.Kind {
-			case deviceprotocol.QuerySubmit, deviceprotocol.QuerySubmitEarly:
+			case deviceprotocol.QuerySubmit, deviceprotocol.QuerySubmitEarly, deviceprotocol.QuerySubmitFromHome:
 				submissions = append(submissions, s.addSubscription(query))
 			case deviceprotocol.QueryCollect:
 				collections = append(collections, s.addSubscription(query))
@@ -283,7 +283,7 @@ func (s *session) checkSubmissions(submissions []*subscription) []intake.Verdict
 	requests := make([]intake.Request, len(submissions))
 	for index, current := range submissions {
 		requests[index].SignedRequest = record.SignedRequest{Request: *current.query.Request, Signature: current.query.Signature}
-		requests[index].UploadsEarly = current.query.Kind == deviceprotocol.QuerySubmitEarly
+		requests[index].UploadsEarly, requests[index].Uplink = current.query.Kind.UploadsEarly(), current.query.Uplink
 	}
 	return s.server.config.Backend.Submit(requests)
 }

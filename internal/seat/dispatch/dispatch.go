@@ -21,6 +21,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/seat/traffic"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -46,6 +47,8 @@ type Config struct {
 	Backend  Backend
 	// Logger defaults to one that discards.
 	Logger *slog.Logger
+	// Traffic takes the workers' reports on their links. It defaults to a new one.
+	Traffic *traffic.Tracker
 }
 
 // Stats is a snapshot of a Dispatcher's counters.
@@ -53,7 +56,7 @@ type Stats struct {
 	// ConnectedWorkers is a gauge. All other fields only grow.
 	ConnectedWorkers int
 	Connections      uint64
-	// RefusedConnections had a key that is not enrolled or an invalid status, or came before Resync.
+	// RefusedConnections had a key that is not enrolled or is in use, or an invalid status, or came before Resync.
 	RefusedConnections uint64
 	// Updates counts the frames that carried Tasks and ends of tasks.
 	Updates  uint64
@@ -66,6 +69,8 @@ type Stats struct {
 	// DroppedReports were repeated, or came after the end of their job.
 	DroppedReports uint64
 	WorkerStatuses uint64
+	// Silences counts the times that a worker with tasks missed its heartbeats.
+	Silences uint64
 }
 
 // Dispatcher is safe for concurrent use.
@@ -86,6 +91,8 @@ type Dispatcher struct {
 	urgentLinks []*link
 	// graceTicks counts down the time in which workers may connect before they are reported down.
 	graceTicks int
+	// longestGapTicks is the decaying maximum of the links' gapTicks.
+	longestGapTicks float64
 	// votes, declines and holds are scratch space for Backend.QueueReports.
 	votes    [1]record.Vote
 	declines [1]payload.Decline
@@ -97,6 +104,9 @@ type Dispatcher struct {
 func New(config Config) *Dispatcher {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.Traffic == nil {
+		config.Traffic = traffic.New(config.Owner, config.Logger)
 	}
 	return &Dispatcher{
 		config: config, changed: make(chan struct{}, 1), links: make(map[uint16]*link), reports: make(map[uint16]*statusReport),

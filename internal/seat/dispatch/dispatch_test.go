@@ -201,7 +201,7 @@ func TestWorkerReportsOnceAndOnlyOnItsTasks(t *testing.T) {
 	} {
 		seatlink.Send(conn, &report, 0)
 	}
-	workertest.WaitUntil(t, "reports are dropped", func() bool { return s.getDispatcher().GetStats().DroppedReports == 4 })
+	workertest.WaitUntil(t, "reports are dropped", func() bool { return s.getDispatcher().GetStats().DroppedReports == 5 })
 	s.update(func(s *seat) {
 		require.Equal(t, []record.Vote{{RequestDigest: requestDigest, Worker: w.Worker, Output: []byte("first")}}, s.votes)
 	})
@@ -210,6 +210,22 @@ func TestWorkerReportsOnceAndOnlyOnItsTasks(t *testing.T) {
 func TestWorkersConnectToEachOtherBeforeAnyJob(t *testing.T) {
 	c := startCluster(t, record.OwnerCount)
 	for _, w := range c.workers {
-		c.waitUntil("a worker has one connection to each other", func() bool { return w.GetStats().Connections == record.OwnerCount-1 })
+		c.waitUntil("a worker has both connections to each other", func() bool { return w.GetStats().Connections == 2*(record.OwnerCount-1) })
 	}
+}
+
+func TestSecondWorkerWithOneKeyIsRefusedUntilTheFirstStops(t *testing.T) {
+	c := startCluster(t, 3)
+	first, dispatcher := c.workers[0], c.seats[0].getDispatcher()
+	_, answer := dialSeat(t, c.seats[0], first.Config.Key, &workerStatus)
+	require.Contains(t, answer.(*seatlink.Refusal).Reason, "another running worker has the same key: w0")
+
+	second := workertest.NewWorker(t, consortium.Manifest, first.Worker, c.seats[0].address)
+	second.Start(t)
+	workertest.WaitUntil(t, "second worker has dialed again", func() bool { return dispatcher.GetStats().RefusedConnections > 3 })
+	c.requireCertified(c.submitJob(100_000))
+	require.EqualValues(t, 1, dispatcher.GetStats().Connections)
+	require.False(t, second.GetStats().Ready)
+	first.Kill()
+	workertest.WaitUntil(t, "second worker has taken over", func() bool { return second.GetStats().Ready })
 }

@@ -118,6 +118,9 @@ func (d *Dispatcher) StartEarly(author record.Owner, parsed *payload.Parsed) (st
 	var credit int64
 	d.config.Backend.ReadScheduler(func(state *scheduler.Scheduler) {
 		maxCount := ComputeEarlyTaskCredit(state)
+		if author == d.config.Owner {
+			maxCount *= slotsPerEarlyTask // This seat has checked the requests, and their uploads have begun.
+		}
 		for index := 0; index < len(digests) && int64(len(tasks)) < maxCount; index++ {
 			if task, predicted := state.PredictTask(author, d.config.Owner, &entries.Submissions[index], digests[index]); predicted {
 				tasks = append(tasks, task)

@@ -236,7 +236,7 @@ func TestOneWorkerGetsFewUnconfirmedTasksOfARival(t *testing.T) {
 	f, submissions := newEarlyFixture(t), newSubmissions(1, 100)
 	require.Len(t, f.startEarly(1, submissions...), workerTaskCount)
 	require.Len(t, f.startEarly(2, newSubmissions(2, 100)...), workerTaskCount)
-	require.Len(t, f.startEarly(0, newSubmissions(0, 100)...), creditTaskCount, "the own seat is not limited")
+	require.Len(t, f.startEarly(0, newSubmissions(0, 100)...), 2*int(workerStatus.Slots), "the own seat is limited only by its slots")
 	f.connectWorker()
 	require.Empty(t, f.startEarly(1, submissions...), "the tasks outlast the link")
 	f.commitSubmissions(1, submissions[:2]...)

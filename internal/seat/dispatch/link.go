@@ -19,11 +19,14 @@ const (
 	maxQueuedBytes = 32 << 20
 	// handshakeTimeout bounds the wait for a worker's first status, and for a refusal to be written.
 	handshakeTimeout = 5 * time.Second
-	// maxHoldsPerTask covers an upload that lasts until the job's deadline.
-	maxHoldsPerTask = 64
+	// maxHoldsPerTask covers a relay's two reports on the upload, and one on each replica.
+	maxHoldsPerTask = 2 + record.OwnerCount
 )
 
-var errOtherRelease = errors.New("worker and seat must run the same release")
+var (
+	errOtherRelease = errors.New("worker and seat must run the same release")
+	errKeyInUse     = errors.New("another running worker has the same key")
+)
 
 // allowance is what a worker may still report on one task.
 type allowance struct {
@@ -32,7 +35,7 @@ type allowance struct {
 }
 
 func (a *allowance) takeHold(cause payload.HoldCause) (taken bool) {
-	if cause != payload.HoldAwaitsInput {
+	if cause == payload.HoldHasInput || cause == payload.HoldLacksKernel {
 		taken, a.cause = a.cause, false
 	} else if taken = a.holdCount > 0; taken {
 		a.holdCount--
@@ -46,7 +49,8 @@ type link struct {
 	key    record.PublicKey
 	worker record.WorkerID
 	status seatlink.Status
-	peers  seatlink.Peers // The last that was sent.
+	liveness
+	peers seatlink.Peers // The last that was sent.
 
 	allowances map[record.Digest]allowance // By request digest, for each open task.
 	pending    seatlink.Update
@@ -59,7 +63,7 @@ type link struct {
 func (l *link) addTask(keys deviceKeys, task *scheduler.Task, assigned bool) {
 	l.pending.Tasks = append(l.pending.Tasks, convertTask(keys, task, assigned))
 	if _, known := l.allowances[task.RequestDigest]; assigned || !known {
-		allowed := allowance{vote: task.Runs, decline: task.Runs, cause: true, holdCount: 1}
+		allowed := allowance{vote: task.Runs, decline: task.Runs, cause: true}
 		if task.Request.JobID.Device.Owner == l.worker.Owner {
 			allowed.holdCount = maxHoldsPerTask
 		}
@@ -75,6 +79,7 @@ func (l *link) endTask(requestDigest record.Digest) {
 // Register makes server accept workers, and tell those of earlier releases why they get no tasks.
 func (d *Dispatcher) Register(server *transport.Server) {
 	server.Handle(Protocol, d.ServeConn)
+	server.Handle(seatlink.ProbeProtocol, d.serveProbes)
 	for version := 1; version < seatlink.Version; version++ {
 		server.Handle(seatlink.FormatProtocol(version), func(ctx context.Context, conn *transport.Conn) {
 			_ = conn.SetReadDeadline(time.Now().Add(handshakeTimeout))
@@ -108,7 +113,7 @@ func (d *Dispatcher) refuseConn(ctx context.Context, conn *transport.Conn, reaso
 	d.mutex.Lock()
 	d.stats.RefusedConnections++
 	d.mutex.Unlock()
-	if errors.Is(reason, errOtherRelease) {
+	if errors.Is(reason, errOtherRelease) || errors.Is(reason, errKeyInUse) {
 		d.refusalLog.Do(func() { d.config.Logger.Warn("worker refused", "address", conn.RemoteAddr(), "error", reason) })
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
@@ -162,9 +167,15 @@ func (d *Dispatcher) addLink(state *scheduler.Scheduler, l *link) error {
 	}
 	l.worker, l.pending.LoggedState = worker.Worker, worker.State
 	if previous := d.links[l.worker.Index]; previous != nil {
+		// The connection of a process that has died times out, and the new one dials again.
+		if previous.key == l.key && previous.status.ProcessID != l.status.ProcessID {
+			return fmt.Errorf("%w: %s is connected from %s", errKeyInUse, worker.Name, previous.conn.RemoteAddr())
+		}
 		_ = previous.conn.Close()
+		d.deleteLinkLocked(previous)
 	}
 	d.links[l.worker.Index] = l
+	d.config.Traffic.AddWorker(l.worker.Index, worker.Name)
 	d.stats.Connections++
 	d.sendSnapshotLocked(state, l)
 	d.reconcileWorkerLocked(&worker)
@@ -176,7 +187,7 @@ func (d *Dispatcher) removeLink(l *link) (draining, removed bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if removed = d.links[l.worker.Index] == l; removed {
-		delete(d.links, l.worker.Index)
+		d.deleteLinkLocked(l)
 	}
 	return l.status.Draining, removed
 }
@@ -187,28 +198,38 @@ func (d *Dispatcher) receiveMessages(l *link) error {
 		if err != nil {
 			return err
 		}
-		switch message := message.(type) {
-		case *seatlink.Report:
-			d.handleReport(l, message)
-		case *seatlink.Status:
-			// A link starts to drain once, and a new speed waits for the next tick, so that a worker cannot use up its owner's budget.
-			d.mutex.Lock()
-			startsDraining := message.Draining && !l.status.Draining
-			l.status.Draining, l.status.SlowdownPercent = l.status.Draining || message.Draining, message.SlowdownPercent
-			l.status.Kernels = message.Kernels
-			d.mutex.Unlock()
-			if startsDraining {
-				d.notifyChange()
-			}
-		}
+		d.handleMessage(l, message)
 	}
 }
 
-func (d *Dispatcher) handleReport(l *link, report *seatlink.Report) {
+func (d *Dispatcher) deleteLinkLocked(l *link) {
+	delete(d.links, l.worker.Index)
+	d.setProbeConnLocked(l, nil)
+	d.config.Traffic.RemoveWorker(l.worker.Index)
+}
+
+func (d *Dispatcher) handleMessage(l *link, message seatlink.Message) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if !d.holdEarlyReportLocked(l, report) {
-		d.queueReportLocked(l, report)
+	if d.links[l.worker.Index] != l {
+		return // The worker repeats its reports on its next link.
+	}
+	d.markHeardLocked(l)
+	switch message := message.(type) {
+	case *seatlink.Report:
+		if !d.holdEarlyReportLocked(l, message) {
+			d.queueReportLocked(l, message)
+		}
+	case *seatlink.Traffic:
+		l.hasHeartbeat = true
+		d.config.Traffic.ApplyReport(l.worker.Index, message)
+	case *seatlink.Status:
+		// A link starts to drain once, and a new speed waits for the next tick, so that a worker cannot use up its owner's budget.
+		l.status.SlowdownPercent, l.status.Kernels = message.SlowdownPercent, message.Kernels
+		if message.Draining && !l.status.Draining {
+			l.status.Draining = true
+			d.notifyChange()
+		}
 	}
 }
 
@@ -226,7 +247,7 @@ func (d *Dispatcher) queueReportLocked(l *link, report *seatlink.Report) {
 		d.config.Backend.QueueReports(nil, d.declines[:], nil)
 		d.stats.Declines++
 	case report.Kind == seatlink.ReportHold && allowed.takeHold(report.HoldCause):
-		d.holds[0] = payload.Hold{RequestDigest: report.RequestDigest, DurationMs: report.HoldMs, Cause: report.HoldCause}
+		d.holds[0] = payload.Hold{RequestDigest: report.RequestDigest, DurationMs: report.HoldMs, Cause: report.HoldCause, Replica: report.Replica}
 		d.config.Backend.QueueReports(nil, nil, d.holds[:])
 		d.stats.Holds++
 	default:

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
@@ -29,6 +30,9 @@ type statusReport struct {
 
 // Run keeps the log's view of the workers equal to the state of their links, until ctx ends.
 func (d *Dispatcher) Run(ctx context.Context) {
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	monitor.Go(func() { d.monitorLinks(ctx) })
 	timer := time.NewTimer(tickInterval)
 	defer timer.Stop()
 	for tickCount := 0; ; {
@@ -99,26 +103,27 @@ func (d *Dispatcher) reconcileWorkerLocked(worker *scheduler.Worker) {
 	if l != nil && (l.key != worker.TLSKey || d.validateStatus(&l.status) != nil) {
 		d.config.Logger.Warn("worker's key was revoked or replaced, or its address is no longer allowed", "worker", worker.Name)
 		_ = l.conn.Close()
-		delete(d.links, index)
+		d.deleteLinkLocked(l)
 		l = nil
 	}
 	if l == nil && last == nil && d.graceTicks > 0 {
 		return
 	}
-	if l != nil && (l.pending.LoggedState != worker.State || l.pending.Epoch != d.config.Manifest.GetLatest().Epoch) {
-		l.pending.LoggedState = worker.State
+	linkState := d.config.Traffic.GetLinkStatus(index).State
+	if l != nil && (l.pending.LoggedState != worker.State || l.pending.LinkState != linkState || l.pending.Epoch != d.config.Manifest.GetLatest().Epoch) {
+		l.pending.LoggedState, l.pending.LinkState = worker.State, linkState
 		d.flushLocked(l)
 	}
 	actual := payload.WorkerStatus{Worker: worker.Worker}
-	if l != nil {
+	if l != nil && !l.isSilent {
 		actual.Address, actual.Slots, actual.State = l.status.Address, l.status.Slots, payload.WorkerUp
 		actual.SlowdownPercent, actual.Kernels = l.status.SlowdownPercent, l.status.Kernels
-		if l.status.Draining {
+		if l.status.Draining || linkState == seatlink.LinkSlow {
 			actual.State = payload.WorkerDraining
 		}
 	}
 	logged := actual.State == worker.State &&
-		(l == nil || actual.Address == worker.Address && actual.Slots == worker.Slots &&
+		(actual.State == payload.WorkerDown || actual.Address == worker.Address && actual.Slots == worker.Slots &&
 			actual.SlowdownPercent == worker.SlowdownPercent && actual.Kernels == worker.Kernels)
 	switch {
 	case last == nil && logged:

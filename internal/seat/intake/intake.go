@@ -18,6 +18,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
+	"github.com/kaldmark-port/tallyport/internal/seat/traffic"
 	"github.com/kaldmark-port/tallyport/internal/signature"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/placement"
@@ -34,6 +35,8 @@ const (
 	outageRetryAfter = 500 * time.Millisecond
 	// briefRetryAfter is for a refusal whose cause ends within a few commits.
 	briefRetryAfter = 50 * time.Millisecond
+	// linksRetryAfter lets full links drain by half at most.
+	linksRetryAfter = 300 * time.Millisecond
 	// capacityMemory is how long a refusal for lack of capacity makes further ones likely.
 	capacityMemory = time.Second
 	// maxOwnerPending bounds the unordered requests of one device owner, which admission alone does
@@ -47,6 +50,8 @@ type Config struct {
 	Seat     record.Owner
 	Policy   placement.Policy
 	Logger   *slog.Logger
+	// Traffic admits inputs and describes the links to Policy. It defaults to one that knows no worker.
+	Traffic *traffic.Tracker
 	// ReadLog calls read, under a shared lock, with the scheduler and the height that it has reached.
 	ReadLog func(read func(state *scheduler.Scheduler, height uint64))
 	// Queue takes placed submissions. It must copy the slice.
@@ -75,12 +80,13 @@ type Intake struct {
 	Window Window
 
 	// mutex is taken before the lock of Config.ReadLog.
-	mutex    sync.Mutex
-	outage   string               // why new requests are refused, or empty; guarded by mutex
-	chains   chainSet             // guarded by mutex
-	waiting  []*waitingRequest    // oldest first; guarded by mutex
-	unplaced []mempool.Submission // guarded by mutex
-	stats    Stats                // guarded by mutex
+	mutex        sync.Mutex
+	outage       string               // why new requests are refused, or empty; guarded by mutex
+	chains       chainSet             // guarded by mutex
+	waiting      []*waitingRequest    // oldest first; guarded by mutex
+	unplaced     []mempool.Submission // guarded by mutex
+	unplacedJobs []placement.Job      // one for each of unplaced; guarded by mutex
+	stats        Stats                // guarded by mutex
 	// atCapacityUntil is how long each device owner's requests get the admission test before their
 	// signature check. Guarded by mutex.
 	atCapacityUntil [record.OwnerCount]time.Time
@@ -90,6 +96,9 @@ type Intake struct {
 
 // New returns an Intake. Call Run to place what it admits.
 func New(config Config) *Intake {
+	if config.Traffic == nil {
+		config.Traffic = traffic.New(config.Seat, config.Logger)
+	}
 	return &Intake{config: config, wakePlacer: make(chan struct{}, 1), Window: Window{seat: config.Seat, isBypassed: true}, outage: "the seat is starting", chains: newChainSet()}
 }
 
@@ -115,6 +124,7 @@ type Request struct {
 	record.SignedRequest
 	// UploadsEarly is whether the device sends its input before the ack, once it knows the relay.
 	UploadsEarly bool
+	Uplink       placement.Uplink
 }
 
 // credential is the outcome of a request's signature check.
@@ -230,6 +240,8 @@ func refuseAtCapacity(retryAfterMs uint32) Verdict {
 
 var verdictNotEnrolled = Verdict{Code: Unauthorized, Reason: "the device is not enrolled with this key, or is revoked"}
 
+var verdictLinksFull = Verdict{Code: Refused, RetryAfter: linksRetryAfter, Reason: "the workers' network links are full", AreLinksFull: true}
+
 func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, checked *credential, now time.Time, height uint64) Verdict {
 	request := &signed.Request
 	jobID := request.JobID
@@ -270,14 +282,25 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, chec
 		in.atCapacityUntil[jobID.Device.Owner] = now.Add(capacityMemory)
 		return refuseAtCapacity(retryAfterMs)
 	}
+	if !in.config.Traffic.Admit(request) {
+		return verdictLinksFull
+	}
 	waiting := &waitingRequest{jobID: jobID, digest: checked.requestDigest, previousDigest: request.PreviousDigest, work: work, receivedAt: now}
 	in.chains.extendChain(waiting)
 	in.waiting = append(in.waiting, waiting)
+	in.addUnplaced(signed, checked)
+	return Verdict{Code: Pending, IsNew: true}
+}
+
+func (in *Intake) addUnplaced(signed *Request, checked *credential) {
+	job := placement.NewJob(&signed.Request)
+	if job.DeviceOwner == in.config.Seat {
+		job.Uplink = signed.Uplink
+	}
 	submission := mempool.Submission{RequestDigest: checked.requestDigest}
 	submission.SignedRequest, submission.DeviceKey = signed.SignedRequest, checked.deviceKey
 	if signed.UploadsEarly {
 		submission.HeadStartMs = uint16(max(min(in.orderingTime, answerTimeout).Milliseconds(), 1))
 	}
-	in.unplaced = append(in.unplaced, submission)
-	return Verdict{Code: Pending, IsNew: true}
+	in.unplaced, in.unplacedJobs = append(in.unplaced, submission), append(in.unplacedJobs, job)
 }

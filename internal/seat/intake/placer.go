@@ -3,11 +3,13 @@ package intake
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
 	"github.com/kaldmark-port/tallyport/placement"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 // Run places admitted requests until ctx ends. What arrives during one call of the policy forms the
@@ -24,18 +26,17 @@ func (in *Intake) Run(ctx context.Context) {
 		}
 		in.mutex.Lock()
 		batch, in.unplaced = in.unplaced, batch[:0]
+		jobs, in.unplacedJobs = in.unplacedJobs, jobs[:0]
 		in.mutex.Unlock()
 		if len(batch) == 0 {
 			continue
 		}
-		jobs = jobs[:0]
-		for index := range batch {
-			jobs = append(jobs, placement.NewJob(&batch[index].Request))
-		}
 		in.config.ReadLog(func(state *scheduler.Scheduler, _ uint64) { state.FillView(in.config.Seat, &view) })
+		in.config.Traffic.FillView(&view)
 		if err := in.setProposals(ctx, &view, jobs, batch); err != nil {
 			in.countPolicyError(err)
 		}
+		in.config.Traffic.AddJobs(batch)
 		in.config.Queue(batch)
 	}
 }
@@ -53,7 +54,7 @@ func (in *Intake) setProposals(ctx context.Context, view *placement.View, jobs [
 		if err := codec.Validate(&proposals[index]); err != nil {
 			return fmt.Errorf("proposal %d: %w", index, err)
 		}
-		batch[index].Proposal = proposals[index]
+		batch[index].Proposal = placement.Proposal{RelayIndex: selectRelay(&jobs[index], &proposals[index]), Replicas: proposals[index].Replicas}
 	}
 	return nil
 }
@@ -66,4 +67,13 @@ func (in *Intake) countPolicyError(err error) {
 	if count&(count-1) == 0 {
 		in.config.Logger.Warn("placement policy failed; the scheduler places these jobs", "error", err, "failure_count", count)
 	}
+}
+
+// selectRelay applies the rule of placement.Proposal.RelayIndex.
+func selectRelay(job *placement.Job, proposal *placement.Proposal) uint16 {
+	index := slices.IndexFunc(proposal.Replicas, func(id record.WorkerID) bool { return id.Owner == job.DeviceOwner })
+	if index < 0 || proposal.RelayIndex == placement.NoRelay {
+		return proposal.RelayIndex
+	}
+	return proposal.Replicas[index].Index
 }

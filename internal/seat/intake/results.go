@@ -10,6 +10,7 @@ import (
 // ApplyResult updates the chains after the commit that brought the log to height, and passes on the
 // scheduler's verdicts on this seat's submissions.
 func (in *Intake) ApplyResult(result *scheduler.Result, height uint64) {
+	in.config.Traffic.ApplyResult(result)
 	var skips []scheduler.Skip
 	in.mutex.Lock()
 	for _, item := range result.Records {
@@ -72,6 +73,9 @@ func (in *Intake) RefuseExpired(finalHeight uint64) {
 				break
 			}
 			in.chains.truncateChain(request.jobID, request.digest)
+			if request.loggedHeight == 0 {
+				in.config.Traffic.RemoveJob(request.digest)
+			}
 			expired = append(expired, request.jobID)
 		}
 		in.waiting[0], in.waiting = nil, in.waiting[1:]

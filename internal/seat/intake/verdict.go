@@ -32,4 +32,6 @@ type Verdict struct {
 	Height uint64
 	// IsNew marks the Pending verdict that admitted the request, as opposed to one on a copy of it.
 	IsNew bool
+	// AreLinksFull marks the refusal of an input for which the workers' links have no room.
+	AreLinksFull bool
 }

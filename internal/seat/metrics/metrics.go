@@ -2,7 +2,7 @@
 //
 // The parts count in plain structs under the locks that they hold anyway. A scrape copies those
 // structs into a Snapshot and converts it, so Prometheus costs nothing between scrapes. Label values
-// come only from the manifest and from fixed lists, so the number of series is constant.
+// come only from the manifest, fixed lists and the own workers' names, so the number of series is bounded.
 package metrics
 
 import (
@@ -73,6 +73,7 @@ func collectSnapshot(out output, snapshot *Snapshot) {
 	collectDevices(out, snapshot)
 	collectConnections(out, &snapshot.Connections)
 	collectWorkers(out, &snapshot.Dispatch)
+	collectWorkerLinks(out, snapshot.Status.WorkerLinks)
 	collectConsensus(out, snapshot)
 	collectStorage(out, snapshot)
 }

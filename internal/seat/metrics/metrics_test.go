@@ -18,7 +18,7 @@ import (
 )
 
 func newSnapshot() *Snapshot {
-	snapshot := &Snapshot{Status: &devicev1.Status{Seat: "owner0", Phase: "ready"}, Disk: vfs.DiskUsage{TotalBytes: 1}}
+	snapshot := &Snapshot{Status: &devicev1.Status{WorkerLinks: []*devicev1.WorkerLink{{Worker: "w0", State: "slow"}}, Seat: "owner0", Phase: "ready"}, Disk: vfs.DiskUsage{TotalBytes: 1}}
 	for index := range record.OwnerCount {
 		owner := &devicev1.OwnerStatus{Name: fmt.Sprint("owner", index)}
 		for range record.OwnerCount {

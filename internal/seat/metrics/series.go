@@ -11,6 +11,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -112,12 +113,27 @@ func collectWorkers(out output, stats *dispatch.Stats) {
 	out.addGauge("workers_connected", "Workers with a connection to this seat.", float64(stats.ConnectedWorkers))
 	out.addCounter("worker_connections_total", "Worker connections that were established.", stats.Connections)
 	out.addCounter("worker_refused_connections_total", "Worker connections that were refused.", stats.RefusedConnections)
+	out.addCounter("worker_silences_total", "Times that a worker with tasks missed its heartbeats.", stats.Silences)
 	out.addCounter("worker_tasks_total", "Tasks sent to workers.", stats.Tasks)
 	out.addCounter("worker_early_tasks_total", "Tasks sent before their assignment.", stats.EarlyTasks)
 	out.addCounter("worker_canceled_early_tasks_total", "Early tasks that were canceled without an assignment.", stats.CanceledEarlyTasks)
 	out.addCounters("worker_reports_total", "Reports of workers.", "kind", map[string]uint64{
 		"vote": stats.Votes, "decline": stats.Declines, "hold": stats.Holds, "status": stats.WorkerStatuses, "dropped": stats.DroppedReports,
 	})
+}
+
+func collectWorkerLinks(out output, links []*devicev1.WorkerLink) {
+	for _, link := range links {
+		linkOut := out.withLabel("worker", link.Worker)
+		for state := range seatlink.LinkDown + 1 {
+			linkOut.withLabel("state", state.String()).addFlag("worker_link_state", "1 for the current state of the worker's link.", link.State == state.String())
+		}
+		for direction, rate := range map[string]uint64{"received": link.ReceivedBytesPerS, "sent": link.SentBytesPerS} {
+			linkOut.withLabel("direction", direction).addGauge("worker_link_bytes_per_second", "Input bytes on the worker's link.", float64(rate))
+		}
+		linkOut.addGauge("worker_link_in_flight_bytes", "Size of the inputs that are on their way to the worker.", float64(link.BytesInFlight))
+		linkOut.addGauge("worker_link_probe_seconds", "Time of the last probe of the worker's link.", float64(link.ProbeUs)/1e6)
+	}
 }
 
 func collectConsensus(out output, snapshot *Snapshot) {

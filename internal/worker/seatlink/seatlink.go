@@ -2,7 +2,7 @@
 //
 // The worker dials, both sides prove their TLS keys, and the worker sends its Status. The seat answers
 // with a Refusal, or with an Update that holds a snapshot of the worker's tasks. After that the seat
-// sends Updates and Peers, and the worker Reports and changes of its Status.
+// sends Updates and Peers, and the worker Reports, Traffic and changes of its Status.
 //
 // Nothing is acknowledged. Each connection starts from a snapshot, and the worker answers a snapshot
 // by reporting again whatever the log still lacks.
@@ -21,7 +21,7 @@ import (
 
 // Version is the rules version in which the messages last changed. Across later ones, workers upgrade in their own time.
 // Status.KernelRevision keeps a seat from signing the outputs of other kernels.
-const Version = 6
+const Version = 7
 
 // Protocol is the link's ALPN name.
 var Protocol = FormatProtocol(Version)
@@ -41,18 +41,19 @@ const (
 	maxUpdateTasks  = 1 << 22
 	maxReplicas     = 1<<16 - 1
 	maxRefusalBytes = 512
-	maxReportBytes  = 2 * record.MaxOutputBytes
+	maxReportBytes  = 128 << 10 // Holds a full Traffic.
 )
 
 const (
 	kindStatus uint8 = iota + 1
 	kindReport
+	kindTraffic
 	kindUpdate
 	kindPeers
 	kindRefusal
 )
 
-// Message is a *Status or *Report from the worker, or an *Update, *Peers or *Refusal from the seat.
+// Message is a *Status, *Report or *Traffic from the worker, or an *Update, *Peers or *Refusal from the seat.
 type Message interface {
 	codec.Value
 	getKind() uint8
@@ -68,6 +69,8 @@ type Status struct {
 	// SlowdownPercent is payload.WorkerStatus.SlowdownPercent.
 	SlowdownPercent uint16
 	Kernels         payload.KernelOffers
+	// ProcessID is random, and tells two processes with one key apart.
+	ProcessID uint64
 }
 
 func (*Status) getKind() uint8 { return kindStatus }
@@ -80,6 +83,7 @@ func (s *Status) Code(c *codec.Codec) {
 	c.Uint16(&s.KernelRevision)
 	c.Uint16(&s.SlowdownPercent)
 	s.Kernels.Code(c)
+	c.Uint64(&s.ProcessID)
 }
 
 // ReportKind says which entry of the log a Report becomes.
@@ -100,9 +104,10 @@ type Report struct {
 	Output []byte
 	// KernelFault is present with ReportDecline. See payload.Decline.
 	KernelFault record.Status
-	// HoldMs and HoldCause are present with ReportHold. See payload.Hold.
+	// HoldMs, HoldCause and Replica are present with ReportHold. See payload.Hold.
 	HoldMs    uint16
 	HoldCause payload.HoldCause
+	Replica   record.Owner
 }
 
 func (*Report) getKind() uint8 { return kindReport }
@@ -119,6 +124,7 @@ func (r *Report) Code(c *codec.Codec) {
 	case ReportHold:
 		c.Uint16(&r.HoldMs)
 		r.HoldCause.Code(c)
+		r.Replica.Code(c)
 	}
 }
 
@@ -164,7 +170,9 @@ type Update struct {
 	LoggedState payload.WorkerState
 	// Epoch is the newest one that the seat can prove.
 	Epoch uint32
-	Tasks []Task
+	// LinkState is the seat's verdict on the worker's network link.
+	LinkState LinkState
+	Tasks     []Task
 	// Ended lists the request digests of jobs that have an outcome. It applies after Tasks.
 	Ended []record.Digest
 }
@@ -176,6 +184,7 @@ func (u *Update) Code(c *codec.Codec) {
 	c.Bool(&u.Snapshot)
 	c.Uint32(&u.Epoch)
 	codec.Enum(c, "logged state", &u.LoggedState, payload.WorkerDown, payload.WorkerDraining)
+	codec.Enum(c, "link state", &u.LinkState, LinkHealthy, LinkDown)
 	codec.List(c, "tasks", &u.Tasks, maxUpdateTasks, (*Task).Code)
 	codec.List(c, "ended tasks", &u.Ended, maxUpdateTasks, (*record.Digest).Code)
 }
@@ -212,12 +221,12 @@ func Send(conn *transport.Conn, message Message, sizeHintBytes int) {
 	}
 }
 
-// ReceiveFromWorker returns the next *Status or *Report.
+// ReceiveFromWorker returns the worker's next message.
 func ReceiveFromWorker(conn *transport.Conn) (Message, error) {
-	return receiveMessage(conn, maxReportBytes, kindStatus, kindReport)
+	return receiveMessage(conn, maxReportBytes, kindStatus, kindTraffic)
 }
 
-// ReceiveFromSeat returns the next *Update, *Peers or *Refusal.
+// ReceiveFromSeat returns the seat's next message.
 func ReceiveFromSeat(conn *transport.Conn) (Message, error) {
 	return receiveMessage(conn, maxUpdateBytes, kindUpdate, kindRefusal)
 }
@@ -240,6 +249,8 @@ func decodeMessage(kind uint8, body []byte) (Message, error) {
 		message = new(Status)
 	case kindReport:
 		message = new(Report)
+	case kindTraffic:
+		message = new(Traffic)
 	case kindUpdate:
 		message = new(Update)
 	case kindPeers:

@@ -5,6 +5,7 @@ package deviceapitest
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -213,6 +214,7 @@ func (w *Worker) HandleOffer(offer *upload.Offer) {
 	if offer.Inline != nil {
 		w.HandleInput(offer, nil)
 	} else {
+		offer.GrantCredit(w.Endpoint.Worker.Owner)
 		offer.Accept(upload.NewBuffer(offer.InputBytes))
 	}
 }
@@ -220,13 +222,26 @@ func (w *Worker) HandleOffer(offer *upload.Offer) {
 // HandleInput implements upload.Handler.
 func (w *Worker) HandleInput(offer *upload.Offer, err error) {
 	if err == nil && !w.Withholding.Load() {
-		err = w.log.storeInput(w.Endpoint.Worker.Owner, offer)
+		w.storeInput(offer, time.Now().Add(500*time.Millisecond))
+	} else {
+		offer.Finish(err)
 	}
-	offer.Finish(err)
+}
+
+// storeInput waits until deadline for the job, as a real worker waits for its task.
+func (w *Worker) storeInput(offer *upload.Offer, deadline time.Time) {
+	if err := w.log.storeInput(w.Endpoint.Worker.Owner, offer); errors.Is(err, upload.ErrUnknownJob) && time.Now().Before(deadline) {
+		time.AfterFunc(time.Millisecond, func() { w.storeInput(offer, deadline) })
+	} else {
+		offer.Finish(err)
+	}
 }
 
 // HandlePull implements upload.Handler.
 func (w *Worker) HandlePull(record.Digest, record.PublicKey) error { return upload.ErrNoInput }
+
+// HandleReceipt implements upload.Handler.
+func (*Worker) HandleReceipt(record.Digest, record.PublicKey, bool) {}
 
 func (s *Seat) fetchInput(context.Context, record.Digest, int) ([]byte, error) {
 	return s.getFaults().KeptInput, nil

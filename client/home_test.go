@@ -1,0 +1,65 @@
+package client_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
+	"github.com/kaldmark-port/tallyport/internal/seat/intake"
+)
+
+// countUploadsBeforeAck runs a job, and returns the uploads that started while no seat had answered, and in all.
+func (f *fixture) countUploadsBeforeAck(device *client.Device) [2]uint64 {
+	before := f.client.GetStats().Uploads
+	f.Log.SetStalled(true)
+	tracked := f.startJob(device, f.newJobOfSize(200_000))
+	synctest.Wait()
+	earlyCount := f.client.GetStats().Uploads - before
+	f.Log.SetStalled(false)
+	f.collectJob(tracked.handle, tracked.job)
+	return [2]uint64{earlyCount, f.client.GetStats().Uploads - before}
+}
+
+func TestDeviceUploadsToItsHomeAtOnce(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		device := f.newDevice(f.client, 0, "camera")
+		require.Equal(t, [2]uint64{0, 1}, f.countUploadsBeforeAck(device))
+		require.Equal(t, [2]uint64{1, 1}, f.countUploadsBeforeAck(device))
+		require.EqualValues(t, 400_000, f.Workers[0].ReceivedBytes.Load())
+
+		f.Network.SetLink(f.Workers[0].Endpoint.Address, deviceapitest.Link{Down: true})
+		f.Log.SetPullDelay(time.Millisecond)
+		f.runJob(device, f.newJobOfSize(200_000))
+	})
+}
+
+func TestAnotherOwnersSeatCannotNameAHome(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		device := f.newDevice(f.client, 0, "camera")
+		f.Seats[0].SetFaults(faults{Verdict: intake.Verdict{Code: intake.Pending}})
+		f.runJob(device, f.newJobOfSize(200_000))
+		f.Seats[0].SetFaults(faults{})
+		require.Equal(t, [2]uint64{0, 1}, f.countUploadsBeforeAck(device))
+	})
+}
+
+func TestFullLinksOfTheOwnOwnerMakeADeviceWait(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		device := f.newDevice(f.client, 0, "camera")
+		f.runJob(device, f.newJobOfSize(200_000))
+		f.Seats[0].SetFaults(faults{Verdict: intake.Verdict{Code: intake.Refused, RetryAfter: 300 * time.Millisecond, AreLinksFull: true}})
+		tracked := f.startJob(device, f.newJobOfSize(200_000))
+		time.Sleep(5 * time.Second)
+		refusals, _ := tracked.listEvents(client.EventRefusal)
+		require.NotEmpty(t, refusals)
+		stats := f.client.GetStats()
+		require.Equal(t, []uint64{1, 0, 2}, []uint64{stats.Acks, stats.Failovers, stats.Uploads})
+		f.Seats[0].SetFaults(faults{})
+		f.collectJob(tracked.handle, tracked.job)
+		require.Equal(t, [2]uint64{0, 1}, f.countUploadsBeforeAck(device), "a device that was just refused waits for its seat")
+	})
+}

@@ -1,0 +1,24 @@
+package seat
+
+import (
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// listWorkerLinks describes the links of the own workers that are not revoked.
+func (s *seat) listWorkerLinks() (links []*devicev1.WorkerLink) {
+	var workers []scheduler.Worker
+	s.state.ReadScheduler(func(state *scheduler.Scheduler) { workers = state.ListWorkers(s.config.Owner) })
+	for _, worker := range workers {
+		if worker.TLSKey == (record.PublicKey{}) {
+			continue
+		}
+		link := s.dispatcher.GetLinkStatus(worker.Worker.Index)
+		links = append(links, &devicev1.WorkerLink{
+			Worker: worker.Name, State: link.State.String(), ReceivedBytesPerS: link.ReceivedBytesPerSecond, SentBytesPerS: link.SentBytesPerSecond,
+			BytesInFlight: link.BytesInFlight, ProbeUs: uint64(link.ProbeDuration.Microseconds()),
+		})
+	}
+	return links
+}

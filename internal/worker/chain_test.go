@@ -1,0 +1,129 @@
+package worker_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/internal/worker"
+	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
+	"github.com/kaldmark-port/tallyport/internal/worker/workertest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// inputFilter returns what a Byzantine worker sends in place of input. A shorter result is never completed.
+type inputFilter func(input []byte) []byte
+
+func withholdInput([]byte) []byte { return nil }
+
+// filteringSender sends content in place of every input.
+type filteringSender struct {
+	worker.Sender
+	content []byte
+}
+
+func (s *filteringSender) StartPush(request *record.Request, push upload.Push, done func(error)) *upload.Transfer {
+	push.Input = upload.NewBuffer(int(request.InputBytes))
+	if push.Input.Append(s.content); push.Input.IsInline() && !push.Input.IsComplete() {
+		return nil
+	}
+	return s.Sender.StartPush(request, push, done)
+}
+
+// startFleetWithLiar assigns a job to three workers, of which the first is its relay.
+func startFleetWithLiar(t *testing.T, liarIndex, inputBytes int, filter inputFilter) ([]*member, *job) {
+	j := newJob(0, inputBytes, nil)
+	fleet := startFleet(t, 3, func(index int, m *member) {
+		if j.Replicas = append(j.Replicas, m.Endpoint); index == liarIndex {
+			m.Options.WrapSender = func(inner worker.Sender) worker.Sender { return &filteringSender{inner, filter(j.input)} }
+		}
+	})
+	j.Relay = &fleet[0].Endpoint
+	return fleet, j.assignTo(fleet...)
+}
+
+func TestRelayFeedsOnlyTheForwarder(t *testing.T) {
+	t.Parallel()
+	for _, firstReplica := range []int{0, 1} {
+		fleet, d := startFleet(t, firstReplica+3), newDevice(t)
+		j := newJob(0, streamedBytes, fleet[0], fleet[firstReplica:]...).assignTo(fleet...)
+		result := d.startPausedUpload(j.newUpload(fleet[0]))
+		for _, m := range fleet {
+			workertest.WaitUntil(t, "worker has a part", func() bool { return m.GetStats().InputBytesReceived > 0 })
+		}
+		require.EqualValues(t, 1, fleet[0].GetStats().Pushes)
+		require.EqualValues(t, len(fleet)-2, fleet[1].GetStats().Pushes)
+		d.Resume()
+		require.NoError(t, <-result)
+		j.requireOutputs(fleet[firstReplica:]...)
+	}
+}
+
+func TestRelayBypassesFaultyForwarderAndExcusesTheReceiver(t *testing.T) {
+	t.Parallel()
+	for name, filter := range map[string]inputFilter{
+		"offer without bytes": withholdInput,
+		"corrupt last byte":   corruptInput,
+		"missing last byte":   func(input []byte) []byte { return input[:len(input)-1] },
+		"corrupt half":        func(input []byte) []byte { return corruptInput(input[:len(input)/2]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			fleet, j := startFleetWithLiar(t, 1, streamedBytes, filter)
+			newDevice(t).requireUpload(j, fleet[0])
+			j.requireOutputs(fleet...)
+			require.EqualValues(t, 1, fleet[0].GetStats().ChainFailures)
+			for _, report := range fleet[0].listReports(j, seatlink.ReportHold) {
+				if report.HoldCause == payload.HoldLateReplica {
+					require.EqualValues(t, 2, report.Replica)
+					return
+				}
+			}
+			require.Equal(t, "corrupt last byte", name, "only a complaint can precede the end of the upload, and then needs no excuse")
+		})
+	}
+}
+
+func TestBypassResumesAfterTheForwardedPrefix(t *testing.T) {
+	t.Parallel()
+	const prefixBytes = 2 << 20
+	fleet, j := startFleetWithLiar(t, 1, streamedBytes, func(input []byte) []byte { return input[:prefixBytes] })
+	d := newDevice(t)
+	d.startPausedUpload(j.newUpload(fleet[0]))
+	workertest.WaitUntil(t, "prefix has arrived", func() bool { return fleet[2].GetStats().InputBytesReceived == prefixBytes })
+	d.Resume()
+	j.requireOutputs(fleet...)
+	require.Less(t, fleet[2].GetStats().InputBytesReceived, uint64(streamedBytes+prefixBytes/4))
+}
+
+func TestOnlyTheRelayCanMakeAReplicaForward(t *testing.T) {
+	t.Parallel()
+	fleet := startFleet(t, 4)
+	j := newJob(0, streamedBytes, fleet[0], fleet[:3]...).assignTo(fleet[1])
+	for _, test := range []struct{ sender, target, expectedPushes int }{{2, 0, 0}, {0, 3, 0}, {0, 2, 1}} {
+		result := make(chan error, 1)
+		push := upload.Push{Peer: &fleet[1].Endpoint, RequestDigest: j.RequestDigest, Input: upload.WrapBuffer(j.input), ForwardTo: []record.WorkerID{fleet[test.target].Endpoint.Worker}}
+		newPeer(t, fleet[test.sender].Config.Key).StartPush(push, func(err error) { result <- err })
+		require.NoError(t, <-result)
+		require.EqualValues(t, test.expectedPushes, fleet[1].GetStats().Pushes, "%+v", test)
+	}
+}
+
+func TestPullsOfOneOwnerExhaustOnlyItsOwnBudget(t *testing.T) {
+	t.Parallel()
+	const inputBytes = 16 << 20
+	fleet, d := startFleet(t, 3), newDevice(t)
+	greedy, honest := newPeer(t, fleet[1].Config.Key), newPeer(t, fleet[2].Config.Key)
+	var jobs []*job
+	for range 6 {
+		jobs = append(jobs, newJob(0, inputBytes, nil, fleet...).assignTo(fleet[0]))
+		d.requireUpload(jobs[len(jobs)-1], fleet[0])
+	}
+	for _, j := range jobs[:4] {
+		require.NoError(t, greedy.pullInput(j, fleet[0]))
+	}
+	require.ErrorIs(t, errors.Join(greedy.pullInput(jobs[4], fleet[0]), greedy.pullInput(jobs[5], fleet[0])), upload.ErrNoInput)
+	require.NoError(t, honest.pullInput(jobs[5], fleet[0]))
+}

@@ -1,0 +1,35 @@
+# Placing and admitting by bytes in flight
+
+## Problem
+
+With inputs of real size the system was good while every link had headroom. One machine of 35 at 1 Gbit/s took the p99 from 136 to
+2,270 ms, and the log needed 22 s to avoid it, because it saw links only through late votes. Beyond the links' capacity, jobs were
+accepted and then failed. A bare TLS sender that chose by its bytes in flight stayed at 83 to 117 ms.
+
+## What a seat can measure
+
+| Signal | Verdict |
+|---|---|
+| Bytes that the log has assigned to a worker | Not built. A Byzantine owner could make any honest link look full with jobs that it never uploads. |
+| Bytes in flight alone, as the floor does | Not enough. A link at 100 Mbit/s looks best whenever it has drained, so each seat keeps one job on it. That is about 1% of all jobs, which is the p99. And 500 devices at 1 Mbit/s have 400 MB in flight on an idle link. |
+| The time of a device's upload | Not built. It cannot tell a slow worker from a slow device, and most devices send too rarely to have a history. |
+| A probe of 256 KiB that the worker echoes | **Chosen for own workers.** It does not depend on devices, and a link recovers without a job being risked. |
+| The *lag* from the relay's last byte to the replica's confirmation | **Chosen for other owners' workers.** A slow device adds nothing to it. Only direct transfers count, or a forwarder could frame its receiver. |
+
+Each sample is divided by the bytes in flight, which gives a time per byte. Bytes that wait for slow devices raise the one factor
+and lower the other, so their product stays the link's real delay, and one formula serves placement and admission.
+
+A refused device normally asks two more seats, which cannot see its owner's links and would admit the job onto them. So the own seat's
+refusal has its own answer kind, which the SDK obeys. Other seats bound the overdue bytes that entered through them.
+
+## What went wrong beyond the links' capacity
+
+`port` at 300 jobs/s on 14 workers of one busy machine, with every process limited to 200 Mbit/s, which carries 146 jobs/s. One run of 8 s
+each, with a draft of the scheduler. No job failed in any, but only 35 to 85 were certified in each second.
+
+| Step | Transfers a job | Finding |
+|---|---:|---|
+| A queue of 1 s on each relay | 5.3 | Jobs were a second overdue, so devices uploaded again. |
+| 250 ms, and a chain timeout that grows with queueing | 5.2 | The backlog had only moved to the forwarders, where no probe sees it. |
+| Admission also by the replicas' lags; hedges get their input later | 4.6 | Probes shared the seat link, so heartbeats and tasks waited behind them for hundreds of milliseconds. |
+| Probes on their own connection | 4.6 | A wrong guess: that was not the cause. The scheduler took most workers for unresponsive, hedged every run and repaired every proposal. That rule was removed. |
