@@ -39,8 +39,8 @@ var plantedBugs = []plantedBug{
 		{"internal/recovery/recovery.go", "t.fenceRound = max(t.fenceRound, answer.ProvenRound+1)", "_ = answer"},
 	}},
 	{"two votes from one owner counted", []Concern{ConcernDistinctOwners}, []patch{
-		{"internal/scheduler/vote.go", "return j.runs[owner].state == runPending", "return j.runs[owner].state == runVoted || j.runs[owner].state == runPending"},
-		{"internal/scheduler/vote.go", "s.stats.CountedVotes++", "repeatCount := countTrue(r.state == runVoted)"},
+		{"internal/scheduler/job.go", "return j.runs[owner].state == runPending", "return j.runs[owner].state == runVoted || j.runs[owner].state == runPending"},
+		{"internal/scheduler/vote.go", "t.output.stats.CountedVotes++", "repeatCount := countTrue(r.state == runVoted)"},
 		{"internal/scheduler/vote.go", "j.countVotesFor(r.outputIndex) == record.VoteQuorum", "j.countVotesFor(r.outputIndex)+repeatCount >= record.VoteQuorum"},
 	}},
 	{"no duplicate check", []Concern{ConcernOneOutcome, ConcernDeviceOrder}, []patch{
