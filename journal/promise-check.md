@@ -227,3 +227,19 @@ The `deadline_exceeded` jobs were accepted shortly before or after every process
 and several of these jobs got their replicas on all owners only 20 s after the assignment, which was too late on such a fleet. This is
 outside the promise. A later limit on the slack removed most such failures in the scheduler's model
 ([admission.md](admission.md#shared-cores)); this recording was not repeated.
+
+## Large inputs, the new data path and amendments
+
+A model that wrote none of it recorded `tallyport dev` (14 workers, 6 shared cores) through the SDK. 21 devices, each with its own client, sent logs of 200 KB to 5 MB.
+Two more processes shared a device directory, and were killed every 0.5 to 4 s. The recorder verified each proof with its own encoding and Merkle code, compared four
+fields of each output with the input, resubmitted one job in eight, and finally read each of the 21 devices' jobs from all seven seats. Each ledger was audited.
+
+The checker judged P1 to P7, failed jobs, denials of acked jobs, and that a directory keeps each input without a certificate. It caught each of 8 altered events.
+Revocation, searches, users' kernels and power loss were not checked.
+
+| Faults | Jobs at b8d14ca, 15 a second | At b5188de, 11 a second | Longest ack to outcome |
+|---|---:|---:|---:|
+| Two and three seats killed and paused; workers killed, paused and wiped; two seats wiped; a key rotation; every process killed twice, once with two disks wiped | 1,233 | 910 | 7.6 s |
+| Five key rotations: with that seat or others down or paused, and directly before every process was killed | 948 | 658 | 5.0 s |
+
+Every accepted job was certified, and there was no violation. Only b5188de has the new data path, and its two runs shared the cores.
