@@ -66,6 +66,7 @@ options that were built.
 | **Measurements and checks** | |
 | [baseline](baseline.md) | The commit that later versions are compared with. |
 | [port-baseline](port-baseline.md) | Measuring with real inputs and a client for each device, the floor, and the first figures. |
+| [first-release-figures](first-release-figures.md) | The peak, the ceiling, consensus alone and the footprint at f4794be. |
 | [peak-latency](peak-latency.md) | The peak on one machine: the roofline, and what each change gained. |
 | [lab](lab.md) | The load generator and the checker. |
 | [attacks](attacks.md) | How the Byzantine behaviors are built, and what they cost. |

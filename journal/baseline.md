@@ -11,4 +11,4 @@ Its first figures:
 | `go test ./client -bench BenchmarkJobs` (the SDK against a fake log with real proofs) | 19,000 to 31,000 jobs/s on a machine with a load average of 12 to 70 |
 | `tallyport demo` | 2.5 s for the cluster's start, three jobs and its stop |
 
-[The performance page](../docs/performance.md#against-the-baseline) compares it with the current version.
+[The performance page](first-release-figures.md#against-the-baseline) compares it with the current version.

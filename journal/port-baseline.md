@@ -94,3 +94,18 @@ The tag `port-baseline` is commit 09caa5e. The layout and the trace are those of
 | The generated attack, honest jobs | 66 | 354 | 565 | 3.01, 3.04 | 7%, 46% |
 
 Both runs certified all 105,000 jobs, without a refusal or a violation. The longest gaps between acks were 33 and 100 ms.
+
+## After the new data path and scheduler
+
+Commit d55b81a, with shares 4,1,1,1,1,1,1, on another set of machines. Each row is one run. These machines were much quieter, so the gain over the baseline is
+overstated: the p99 went from 3.1 and 3.6 times the floor's to 2.6, and from 201 and 257 ms above it to 68. The two versions were not alternated.
+
+| Run | p50 | p99 | p99.9 | Steal of the workers' machines: mean, max | Target |
+|---|---|---|---|---|---|
+| Floor | 12 | 43 | 165 | 1%, 6% | |
+| Fault-free | 35 | 111 | 205 | 4%, 15% | The floor plus 40: missed |
+| The generated attack, honest jobs | 34 | 111 | 235 | 2%, 19% | 150, for the worst mix, which was not run |
+
+The two p99 are equal by chance. An earlier set of five runs was lost with its machines.
+
+One regression is known. With 64 slots and jobs of 100 ms, `TestLogTakesTheBatchThatTheEntrySeatAdmitted` has the entry seat admit 1,577 jobs, of which the log refuses 1,064. At the baseline it took all.
