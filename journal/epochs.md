@@ -43,3 +43,14 @@ acks for 585, 1,645 and 858 ms, at a load average of 39. Its plain amendment too
 which probably made them take the 400 ms start.
 
 The simulator passed seeds 1 to 5,000 with amendments, on an earlier version of the scheduler.
+
+## Limits that a review found
+
+Each has a failing test in [`retired-keys-tests.patch`](patches/retired-keys-tests.patch).
+
+- Five retired seat keys and a signed draft that was never enacted prove a false next epoch. If the draft keeps those keys, both verifiers accept certificates of that epoch.
+- The same keys can prove the enacted amendment at another height. A verifier that learns that proof first rejects the real one, and the epoch's real certificates.
+- `GetJob` and `FindJobs` accept a proof of an ended epoch from one seat. Requiring three would weaken P1, which needs only one seat that has not pruned the job.
+- A rotation keeps the enrollments that the retired key made. Dropping them would change the rules, and revoke the owner's real devices too.
+
+[`epoch-crash-tests.patch`](patches/epoch-crash-tests.patch) kills all seats at an epoch's end, and deletes data directories.
