@@ -98,8 +98,8 @@ func isUnknownEpoch(err error) bool {
 }
 
 // screenOldProof turns a proof from an epoch that had ended before h began into a hint, since five retired keys
-// can forge one. The request may really be that old, so it passes once record.VoteQuorum current seats have sent one.
-// The caller holds the shard's mutex.
+// can forge one. The request may really be that old, so it passes once record.VoteQuorum current seats have sent a
+// proof with the same checkpoint. The caller holds the shard's mutex.
 func (l *link) screenOldProof(h *Handle, answer *deviceprotocol.Answer, seatKey record.PublicKey) error {
 	checkpoint := answer.GetCheckpoint()
 	if checkpoint == nil || checkpoint.Epoch >= h.firstEpoch {
@@ -107,7 +107,11 @@ func (l *link) screenOldProof(h *Handle, answer *deviceprotocol.Answer, seatKey 
 	} else if seatKey != l.shard.client.GetManifest().Owners[l.seat].SeatTLSKey {
 		return errRetiredKey
 	}
-	if h.oldProofFrom = h.oldProofFrom.withSeat(l.seat); h.oldProofFrom.countSeats() < record.VoteQuorum {
+	if h.oldProofFrom == nil {
+		h.oldProofFrom = map[record.Checkpoint]seatSet{}
+	}
+	senders := h.oldProofFrom[*checkpoint].withSeat(l.seat)
+	if h.oldProofFrom[*checkpoint] = senders; senders.countSeats() < record.VoteQuorum {
 		*answer = deviceprotocol.Answer{Kind: deviceprotocol.AnswerUnknown, Tag: answer.Tag}
 	}
 	return nil

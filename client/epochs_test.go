@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,5 +37,44 @@ func TestProofOfAnEndedEpochNeedsThreeSeats(t *testing.T) {
 
 		f.Seats[record.MaxFaultyOwners].SetFaults(deviceapitest.Faults{})
 		f.collectJob(handle, job)
+	})
+}
+
+// forgeCertificate returns a certificate of request with the output "forged", under the keys of epoch 0.
+func (f *fixture) forgeCertificate(request record.Request) *record.Certificate {
+	id := f.Manifest.ID()
+	outcome := &record.Outcome{JobID: request.JobID, RequestDigest: id.Hash(&request), Status: record.StatusCertified, Output: []byte("forged")}
+	forged := &record.Certificate{Request: request}
+	for owner := range record.Owner(record.VoteQuorum) {
+		vote := record.Vote{RequestDigest: outcome.RequestDigest, Worker: record.WorkerID{Owner: owner}, Output: outcome.Output}
+		forged.Votes = append(forged.Votes, f.NewVoteBatch(owner, vote).ProveVote(id, 0))
+		outcome.Votes = append(outcome.Votes, record.VoteReference{Worker: vote.Worker, Height: 1})
+	}
+	forged.Outcome = record.Proven[*record.Outcome]{Record: outcome, Inclusion: f.NewEntry(nil, outcome).ProveRecord(id, 0)}
+	return forged
+}
+
+func TestOldAckOfThreeSeatsDoesNotConfirmAForgedOutcome(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		// The third seat that sends the ack is the only Byzantine one.
+		var byzantineSeat atomic.Pointer[deviceapitest.Seat]
+		var ackCount atomic.Int32
+		for _, seat := range f.Seats {
+			var hasAcked atomic.Bool
+			seat.SetFaults(deviceapitest.Faults{RewriteAnswers: func(answers []deviceprotocol.Answer) []deviceprotocol.Answer {
+				for index, answer := range answers {
+					if answer.Ack != nil && !hasAcked.Swap(true) && ackCount.Add(1) == record.VoteQuorum {
+						byzantineSeat.Store(seat)
+					}
+					if answer.Kind == deviceprotocol.AnswerOutcome && byzantineSeat.Load() == seat {
+						logged, _ := f.Log.FindJob(record.JobID{Device: record.DeviceID{Name: "camera"}, Sequence: 1})
+						answers[index].Certificate = f.forgeCertificate(logged.Ack.Record.Request)
+					}
+				}
+				return answers
+			}})
+		}
+		f.runJob(f.newDevice(f.newAmendedClient(), 0, "camera"), f.newJob())
+		require.NotNil(t, byzantineSeat.Load())
 	})
 }

@@ -39,8 +39,8 @@ type Handle struct {
 	voidProof                             *record.Ack
 	archivedBy, unknownTo, unauthorizedBy seatSet
 	refusalReported, wasSent              bool
-	// oldProofFrom holds the seats that sent a proof from before firstEpoch.
-	oldProofFrom seatSet
+	// oldProofFrom maps each checkpoint from before firstEpoch to the seats that sent a proof with it.
+	oldProofFrom map[record.Checkpoint]seatSet
 	// answered is true once a seat has had the request, and mayHaveRun if that was in an earlier process.
 	answered, mayHaveRun bool
 	// assisted marks a foreign job whose input this process uploads.
