@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -28,6 +29,7 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"declines":        runDeclines,
 	"small-fleet":     runSmallFleet,
 	"silent-seats":    runSilentSeats,
+	"direct-upload":   runDirectUpload,
 }
 
 func runObserved(t *testing.T, s scenario, observe observer) *report {
@@ -224,4 +226,16 @@ func runSilentSeats(t *testing.T, observe observer) {
 		{behavior: killOwner, owners: attackers, fromMs: 3000, untilMs: 6000},
 	}
 	requireAllCertified(t, runObserved(t, s, observe))
+}
+
+// runDirectUpload has two seats propose no relay. Only that of the device's owner may.
+func runDirectUpload(t *testing.T, observe observer) {
+	c := newCluster(t, 14, 2, observe)
+	for deviceOwner := range record.Owner(2) {
+		const entrySeat = 0
+		submission := c.signRequest(entrySeat, c.newRequest(deviceOwner), listFirstWorkers(0, 1, 2)...)
+		submission.Proposal.RelayIndex = placement.NoRelay
+		assignment := findOnly[*record.Assignment](t, c.submit(submission).Records)
+		require.Equal(t, deviceOwner == entrySeat, assignment.Relay == nil, "device owner %d", deviceOwner)
+	}
 }
