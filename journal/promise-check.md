@@ -243,3 +243,12 @@ Revocation, searches, users' kernels and power loss were not checked.
 | Five key rotations: with that seat or others down or paused, and directly before every process was killed | 948 | 658 | 5.0 s |
 
 Every accepted job was certified, and there was no violation. Only b5188de has the new data path, and its two runs shared the cores.
+These runs reached capacity: refused jobs waited up to 53 s for their acks.
+
+Two more runs at b5188de shared the cores too. Every job was certified, without a violation.
+
+- 388 jobs, with one owner's workers paused for 32 s, and then all workers killed for 30 s.
+- The lab's `port` profile: 7,200 jobs in 90 s, with two Byzantine owners, links limited to 20 to 1,000 Mbit/s, isolation and kills.
+  The honest added p99 was 5.2 s, which includes outages of the quorum.
+
+No job failed in any run, so the inputs of killed processes were checked, but the move to `failed/` was not.
