@@ -47,7 +47,7 @@ func (o *enactOptions) run(ctx context.Context, out *console, paths []string) er
 	}
 	m, epoch := seatConfig.Manifest, draft.Next.Epoch
 	for proposalTime := (time.Time{}); ; precisetimer.SleepUnlessCanceled(ctx, seatPollInterval) {
-		hellos := pollSeats(ctx, m)
+		hellos := epochs.PollSeats(ctx, m)
 		if enacted := m.FindEpoch(epoch); enacted != nil {
 			return reportEnactment(out, enacted, draft)
 		} else if ctx.Err() != nil {

@@ -14,15 +14,9 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/provision"
 	"github.com/kaldmark-port/tallyport/internal/seat"
-	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
-
-// pollSeats makes the epochs that the seats can prove known to m.
-func pollSeats(ctx context.Context, m *manifest.Manifest) map[record.Owner]epochs.Hello {
-	return epochs.Client{Manifest: m, Network: transport.TCP{}}.PollSeats(ctx)
-}
 
 // fetchManifest returns the newest manifest that the seats can prove from the founding one at path.
 func fetchManifest(ctx context.Context, path string) (*manifest.Manifest, map[record.Owner]epochs.Hello, error) {
@@ -30,20 +24,12 @@ func fetchManifest(ctx context.Context, path string) (*manifest.Manifest, map[re
 	if err != nil {
 		return nil, nil, err
 	}
-	hellos := pollSeats(ctx, m)
+	hellos := epochs.PollSeats(ctx, m)
 	return m.GetLatest(), hellos, nil
 }
 
-// loadAmendedConfig asks the seats for amendments only if the file does not load without them.
-func loadAmendedConfig[T any](ctx context.Context, path string, load func(config.Loader, string) (*T, error)) (*T, error) {
-	if loaded, err := load(config.Loader{}, path); err == nil {
-		return loaded, nil
-	}
-	return load(config.Loader{FetchEpochs: func(m *manifest.Manifest) { pollSeats(ctx, m) }}, path)
-}
-
 func loadSeatConfig(ctx context.Context, path string) (*config.Seat, error) {
-	return loadAmendedConfig(ctx, path, config.Loader.LoadSeat)
+	return config.LoadAmended(ctx, path, config.Loader.LoadSeat)
 }
 
 func newManifestShowCommand() *cobra.Command {
@@ -138,7 +124,7 @@ func executeStagedBinary(runErr error) error {
 // initJoiningSeat creates the data directory of an owner whose amendment is not enacted, so that its keys have signed nothing.
 func initJoiningSeat(ctx context.Context, out *console, seatConfig *config.Seat) error {
 	m := seatConfig.Manifest
-	if answerCount := len(pollSeats(ctx, m)); answerCount < record.Quorum {
+	if answerCount := len(epochs.PollSeats(ctx, m)); answerCount < record.Quorum {
 		return fmt.Errorf("%d seats answered, but it takes %d to know that %s has not joined yet", answerCount, record.Quorum, seatConfig.OwnerName)
 	} else if _, err := m.FindOwnerInAnyEpoch(seatConfig.OwnerName); err == nil {
 		return fmt.Errorf("%s has already joined, so its keys may have signed; use \"tallyport seat recover\"", seatConfig.OwnerName)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -57,7 +58,7 @@ func (o *initOptions) load(ctx context.Context, role record.Role) (*manifest.Man
 		return nil, record.Principal{}, err
 	}
 	if _, err := parseOwner(m, o.ownerName); err != nil {
-		pollSeats(ctx, m) // The owner may have joined by an amendment.
+		epochs.PollSeats(ctx, m) // The owner may have joined by an amendment.
 		m = m.GetLatest()
 	}
 	owner, err := parseOwner(m, o.ownerName)

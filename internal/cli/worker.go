@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/worker"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -28,7 +29,7 @@ func newWorkerRunCommand() *cobra.Command {
 	var configPath string
 	command := newCommand("run --config FILE", "Run a worker; SIGTERM drains it", cobra.NoArgs,
 		func(ctx context.Context, out *console, _ []string) error {
-			workerConfig, err := loadAmendedConfig(ctx, configPath, config.Loader.LoadWorker)
+			workerConfig, err := config.LoadAmended(ctx, configPath, config.Loader.LoadWorker)
 			if err != nil {
 				return err
 			}
@@ -72,7 +73,7 @@ func initWorker(ctx context.Context, out *console, o *initOptions, file config.W
 		return err
 	}
 	if m.Owners[principal.Owner].ValidateWorkerAddress(file.AdvertisedAddress) != nil {
-		pollSeats(ctx, m) // An amendment may have added the network.
+		epochs.PollSeats(ctx, m) // An amendment may have added the network.
 	}
 	owner, configPath := &m.GetLatest().Owners[principal.Owner], filepath.Join(o.directory, workerFileName)
 	if err := errors.Join(wrapFlagError("address", owner.ValidateWorkerAddress(file.AdvertisedAddress)), requireAbsent(configPath)); err != nil {

@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"regexp"
 	"strconv"
 
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -83,4 +85,12 @@ func (d *document) loadKey(key, path string) ed25519.PrivateKey {
 	privateKey, err := LoadKey(d.resolvePath(path))
 	d.checkKey(key, err)
 	return privateKey
+}
+
+// LoadAmended calls load, and asks the seats for amendments only if the file does not load without them.
+func LoadAmended[T any](ctx context.Context, path string, load func(Loader, string) (*T, error)) (*T, error) {
+	if loaded, err := load(Loader{}, path); err == nil {
+		return loaded, nil
+	}
+	return load(Loader{FetchEpochs: func(m *manifest.Manifest) { epochs.PollSeats(ctx, m) }}, path)
 }

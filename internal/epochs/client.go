@@ -61,6 +61,11 @@ func (c Client) PollSeats(ctx context.Context) map[record.Owner]Hello {
 	}
 }
 
+// PollSeats is Client.PollSeats for m over TCP.
+func PollSeats(ctx context.Context, m *manifest.Manifest) map[record.Owner]Hello {
+	return Client{Manifest: m, Network: transport.TCP{}}.PollSeats(ctx)
+}
+
 // pollAddresses also tries the founding manifest's addresses, which a user can edit if all seats have moved.
 func (c Client) pollAddresses(ctx context.Context, latest *manifest.Manifest) map[record.PublicKey]Hello {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)

@@ -127,7 +127,7 @@ func (l *Layout) assignAddresses(spec *Spec) (err error) {
 }
 
 func (l *Layout) writeFiles(spec *Spec) error {
-	for _, path := range []string{l.GetManifestPath(), l.getOwnerDirectory(0), l.GetCredentialDirectory(record.RoleDevice)} {
+	for _, path := range []string{l.GetManifestPath(), l.GetOwnerDirectory(0), l.GetCredentialDirectory(record.RoleDevice)} {
 		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 			return cmp.Or(err, fmt.Errorf("%s exists, but %s is not a complete cluster directory; delete it or choose another", path, l.Directory))
 		}
@@ -166,10 +166,10 @@ func (l *Layout) writeManifest(spec *Spec) (err error) {
 		if owners[owner], err = l.describeOwner(owner); err != nil {
 			return err
 		}
-		if rootKeys[owner], err = provision.CreateOwnerKeys(l.getOwnerDirectory(owner), &owners[owner]); err != nil {
+		if rootKeys[owner], err = provision.CreateOwnerKeys(l.GetOwnerDirectory(owner), &owners[owner]); err != nil {
 			return err
 		}
-		if err := config.WriteOwner(filepath.Join(l.getOwnerDirectory(owner), provision.OwnerFileName), owners[owner]); err != nil {
+		if err := config.WriteOwner(filepath.Join(l.GetOwnerDirectory(owner), provision.OwnerFileName), owners[owner]); err != nil {
 			return err
 		}
 	}
@@ -241,7 +241,7 @@ func EnableKeptInputs(node Node, file *config.WorkerFile) {
 }
 
 func (l *Layout) getWorkerKeyPath(node Node) string {
-	return filepath.Join(l.getOwnerDirectory(node.Owner), node.getWorkerName()+".key")
+	return filepath.Join(l.GetOwnerDirectory(node.Owner), node.getWorkerName()+".key")
 }
 
 func (l *Layout) writeWorker(node Node, spec *Spec) error {

@@ -23,7 +23,7 @@ func (l *Layout) writeCredentials() error {
 
 // enrollCredentials acts only at the first start, so that a later revocation or new key persists.
 func (l *Layout) enrollCredentials(ctx context.Context) error {
-	markerPath := filepath.Join(l.getOwnerDirectory(0), "credentials-enrolled")
+	markerPath := filepath.Join(l.GetOwnerDirectory(0), "credentials-enrolled")
 	if _, err := os.Stat(markerPath); err == nil {
 		return nil
 	}

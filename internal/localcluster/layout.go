@@ -14,6 +14,7 @@
 package localcluster
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -21,6 +22,7 @@ import (
 	"strings"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -112,21 +114,22 @@ func (l *Layout) GetCredentialDirectory(role record.Role) string {
 	return filepath.Join(l.Directory, role.String())
 }
 
-func (l *Layout) getOwnerDirectory(owner record.Owner) string {
+// GetOwnerDirectory returns the directory with owner's keys and configuration files.
+func (l *Layout) GetOwnerDirectory(owner record.Owner) string {
 	return filepath.Join(l.Directory, "owners", fmt.Sprint(owner))
 }
 
 // GetDataDirectory returns the data directory of owner's seat.
 func (l *Layout) GetDataDirectory(owner record.Owner) string {
-	return filepath.Join(l.getOwnerDirectory(owner), dataDirectoryName)
+	return filepath.Join(l.GetOwnerDirectory(owner), dataDirectoryName)
 }
 
 // GetConfigPath returns the path of node's configuration file.
 func (l *Layout) GetConfigPath(node Node) string {
 	if node.Role == RoleSeat {
-		return filepath.Join(l.getOwnerDirectory(node.Owner), "seat.toml")
+		return filepath.Join(l.GetOwnerDirectory(node.Owner), "seat.toml")
 	}
-	return filepath.Join(l.getOwnerDirectory(node.Owner), node.getWorkerName()+".toml")
+	return filepath.Join(l.GetOwnerDirectory(node.Owner), node.getWorkerName()+".toml")
 }
 
 // GetLogPath returns the file to which node's standard output and standard error are appended.
@@ -134,9 +137,20 @@ func (l *Layout) GetLogPath(node Node) string {
 	return filepath.Join(l.Directory, "logs", strings.ReplaceAll(node.GetName(), ":", "-")+".log")
 }
 
+// FetchManifest returns the newest manifest that the running seats can prove.
+func (l *Layout) FetchManifest(ctx context.Context) *manifest.Manifest {
+	epochs.PollSeats(ctx, l.Manifest)
+	return l.Manifest.GetLatest()
+}
+
+// LoadSeatConfig reads the configuration of owner's seat as `tallyport seat run` does.
+func (l *Layout) LoadSeatConfig(owner record.Owner) (*config.Seat, error) {
+	return config.LoadAmended(context.Background(), l.GetConfigPath(l.Nodes[owner]), config.Loader.LoadSeat)
+}
+
 // NewOperatorClient returns a client of the operator endpoint of owner's seat.
 func (l *Layout) NewOperatorClient(owner record.Owner) (*operator.Client, error) {
-	seat, err := config.LoadSeat(l.GetConfigPath(l.Nodes[owner]))
+	seat, err := l.LoadSeatConfig(owner)
 	if err != nil {
 		return nil, err
 	}

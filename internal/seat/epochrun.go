@@ -47,6 +47,9 @@ type epochRun struct {
 func (s *seat) newEpochRun(epochConfig *config.Seat) *epochRun {
 	m, owner, logger := epochConfig.Manifest, epochConfig.Owner, s.options.Logger
 	run := &epochRun{config: epochConfig, computed: make(chan *statesync.Snapshot, 1), fetched: make(chan *statesync.Snapshot, 1)}
+	if s.options.InspectEpoch != nil {
+		s.options.InspectEpoch(epochConfig)
+	}
 	run.mesh = transport.NewMesh(m, owner, epochConfig.TLSKey, s.options.Network, logger)
 	run.mesh.Protocol = transport.FormatMeshProtocol(s.getAnnouncement(m).BaseHeight)
 	run.peers = applyWrapper[transport.Peers](run.mesh, s.options.WrapPeers)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/engine"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
@@ -34,7 +35,9 @@ type Options struct {
 	WrapDispatchBackend func(dispatch.Backend) dispatch.Backend
 	WrapSigner          func(consensus.Signer) consensus.Signer
 	WrapApplier         func(replica.Applier) replica.Applier
-	// InspectEngine gets the engine before any part runs.
+	// InspectEpoch gets each epoch's configuration before its parts are built.
+	InspectEpoch func(*config.Seat)
+	// InspectEngine gets each epoch's engine before it runs.
 	InspectEngine func(*engine.Engine)
 }
 

@@ -169,7 +169,7 @@ func (f *answerForger) forgeFailure(truth *answer) (answer, bool) {
 	entry := &record.LedgerEntry{Records: []record.Record{outcome}}
 	entry.Checkpoint = genuine.Checkpoint
 	entry.Checkpoint.RecordCount, entry.Checkpoint.RecordsRoot = 1, entry.ComputeRoot(id)
-	signature := id.Sign(f.seat.SigningKey, &entry.Checkpoint)
+	signature := id.Sign(f.seat.epochConfig.Load().SigningKey, &entry.Checkpoint)
 	for seat := range record.Owner(record.Quorum) {
 		entry.Signatures = append(entry.Signatures, record.SeatSignature{Seat: seat, Signature: signature})
 	}

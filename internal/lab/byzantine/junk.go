@@ -63,7 +63,7 @@ func (j *junkSource) run(ctx context.Context) {
 	j.payloads.Store(&payloads)
 	for precisetimer.SleepUnlessCanceled(ctx, pollInterval) {
 		if j.flood.isActive() {
-			j.seat.engine.NotifyPayload()
+			j.seat.engine.Load().NotifyPayload()
 		}
 	}
 }
@@ -127,7 +127,7 @@ func (j *junkSource) signVotes() *record.VoteBatch {
 		binary.BigEndian.PutUint64(template.RequestDigest[:], uint64(index))
 		votes[index] = template
 	}
-	return record.NewVoteBatch(j.seat.Manifest.ID(), j.seat.SigningKey, j.seat.Owner, votes)
+	return signVotes(j.seat.epochConfig.Load(), votes)
 }
 
 // isDeferredJunk selects the deferrals that the seat must not queue again, or its mempool would grow

@@ -31,9 +31,21 @@ const (
 )
 
 type delayedBlock struct {
+	peers    transport.Peers
 	to       record.Owner
 	body     []byte
 	sendTime time.Time
+}
+
+// blockDelayer sends the late blocks of all epochs.
+type blockDelayer struct {
+	timer *precisetimer.Timer
+	queue chan delayedBlock
+}
+
+func newBlockDelayer() (*blockDelayer, error) {
+	timer, err := precisetimer.New()
+	return &blockDelayer{timer, make(chan delayedBlock, maxDelayedBlocks)}, err
 }
 
 // faultyPeers implements equivocate, withhold_blocks and delay_blocks.
@@ -41,8 +53,7 @@ type faultyPeers struct {
 	transport.Peers
 	seat                        *faultySeat
 	equivocate, withhold, delay *behavior
-	timer                       *precisetimer.Timer
-	delayed                     chan delayedBlock
+	delayer                     *blockDelayer
 
 	mutex sync.Mutex
 	// proposal describes the body that is being sent to each peer in turn. It is guarded by mutex.
@@ -60,12 +71,11 @@ type proposal struct {
 	sendTime time.Time
 }
 
-func newFaultyPeers(s *faultySeat) (*faultyPeers, error) {
-	timer, err := precisetimer.New()
+func newFaultyPeers(s *faultySeat, inner transport.Peers, delayer *blockDelayer) *faultyPeers {
 	return &faultyPeers{
-		seat: s, timer: timer, delayed: make(chan delayedBlock, maxDelayedBlocks),
+		Peers: inner, seat: s, delayer: delayer,
 		equivocate: s.newBehavior(faults.Equivocate), withhold: s.newBehavior(faults.WithholdBlocks), delay: s.newBehavior(faults.DelayBlocks),
-	}, err
+	}
 }
 
 // Send implements transport.Peers. Colluders get the honest messages.
@@ -120,11 +130,11 @@ func (p *faultyPeers) sendProposal(to record.Owner, body []byte) {
 		return
 	}
 	if current.sendTime.IsZero() {
-		current.sendTime = time.Now().Add(p.seat.engine.GetStatus().LeaderTimeout * blockDelayPercent / 100)
+		current.sendTime = time.Now().Add(p.seat.engine.Load().GetStatus().LeaderTimeout * blockDelayPercent / 100)
 	}
 	p.delay.countEffect()
 	select {
-	case p.delayed <- delayedBlock{to, body, current.sendTime}:
+	case p.delayer.queue <- delayedBlock{p.Peers, to, body, current.sendTime}:
 	default:
 	}
 }
@@ -148,17 +158,17 @@ func (p *faultyPeers) isFavored(peer record.Owner, phase uint64) bool {
 }
 
 // sendDelayedBlocks returns when ctx ends, which also closes the timer.
-func (p *faultyPeers) sendDelayedBlocks(ctx context.Context) {
+func (d *blockDelayer) sendDelayedBlocks(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case block := <-p.delayed:
+		case block := <-d.queue:
 			if remaining := time.Until(block.sendTime); remaining > 0 {
-				p.timer.Set(remaining)
-				p.timer.Wait()
+				d.timer.Set(remaining)
+				d.timer.Wait()
 			}
-			p.Peers.Send(block.to, consensus.KindProposal, block.body)
+			block.peers.Send(block.to, consensus.KindProposal, block.body)
 		}
 	}
 }

@@ -20,13 +20,19 @@ import (
 // maxInjectedPayloads bounds the crafted payloads that wait for a block.
 const maxInjectedPayloads = 4
 
-// faultySeat is what the wrappers of one seat share.
+// faultySeat is a seat with the manifest and the keys of one epoch.
 type faultySeat struct {
 	*Config
 	*config.Seat
+	*seatState
+}
+
+// seatState is what the wrappers of one seat share in all epochs.
+type seatState struct {
 	colluders, honestOwners []record.Owner
-	// engine and backend are set before any part of the seat runs.
-	engine           *engine.Engine
+	// epochConfig and engine belong to the current epoch. They and backend are set before any part of the seat runs.
+	epochConfig      atomic.Pointer[config.Seat]
+	engine           atomic.Pointer[engine.Engine]
 	backend          dispatch.Backend
 	injectedPayloads chan []byte
 	// hasFloodAck is whether a flooding device has had an ack.
@@ -36,20 +42,26 @@ type faultySeat struct {
 // ConfigureSeat adds the behaviors of the seat's owner to options, if it has any. The goroutines that
 // it starts end with ctx.
 func ConfigureSeat(ctx context.Context, labConfig Config, seatConfig *config.Seat, options *seat.Options) error {
-	s := &faultySeat{Config: &labConfig, Seat: seatConfig, injectedPayloads: make(chan []byte, maxInjectedPayloads)}
+	s := &faultySeat{Config: &labConfig, Seat: seatConfig, seatState: &seatState{injectedPayloads: make(chan []byte, maxInjectedPayloads)}}
 	if s.colluders, s.honestOwners = labConfig.listOwners(); !slices.Contains(s.colluders, s.Owner) {
 		return nil
 	}
-	peers, err := newFaultyPeers(s)
+	delayer, err := newBlockDelayer()
 	if err != nil {
 		return err
 	}
 	votes, statuses, junk := newVoteRewriter(s), newStatusRewriter(s), newJunkSource(s)
-	crafter := newBlockCrafter(s)
+	ready, stopCrafter := make(chan struct{}), func() {}
+	options.InspectEpoch = s.epochConfig.Store
 	options.WrapPeers = func(inner transport.Peers) transport.Peers {
-		peers.Peers = inner
-		crafter.attachPeers(ctx, inner)
-		return newServingPeers(peers, crafter)
+		stopCrafter()
+		epochContext, cancel := context.WithCancel(ctx)
+		stopCrafter = cancel
+		epochSeat := &faultySeat{s.Config, s.epochConfig.Load(), s.seatState}
+		crafter := newBlockCrafter(epochSeat)
+		crafter.attachPeers(epochContext, inner)
+		runAfter(epochContext, ready, crafter.run)
+		return newServingPeers(newFaultyPeers(epochSeat, inner, delayer), crafter)
 	}
 	options.WrapDispatchBackend = func(inner dispatch.Backend) dispatch.Backend {
 		s.backend = inner
@@ -68,13 +80,13 @@ func ConfigureSeat(ctx context.Context, labConfig Config, seatConfig *config.Sea
 		}
 	}
 	options.WrapSigner, options.WrapApplier = newHeaderEditor(s).wrapSigner, votes.wrapApplier
-	ready := make(chan struct{})
 	options.InspectEngine = func(opened *engine.Engine) {
-		s.engine = opened
-		close(ready)
+		if s.engine.Swap(opened) == nil {
+			close(ready)
+		}
 	}
-	context.AfterFunc(ctx, peers.timer.Close)
-	for _, run := range []func(context.Context){peers.sendDelayedBlocks, crafter.run, statuses.run, junk.run, newJobFlooder(s).run, newInputFlooder(s).run, newLinkFlooder(s).run, newRunWaster(s).run} {
+	context.AfterFunc(ctx, delayer.timer.Close)
+	for _, run := range []func(context.Context){delayer.sendDelayedBlocks, statuses.run, junk.run, newJobFlooder(s).run, newInputFlooder(s).run, newLinkFlooder(s).run, newRunWaster(s).run} {
 		runAfter(ctx, ready, run)
 	}
 	return nil
@@ -84,7 +96,7 @@ func ConfigureSeat(ctx context.Context, labConfig Config, seatConfig *config.Sea
 func (s *faultySeat) injectPayload(encoded []byte) bool {
 	select {
 	case s.injectedPayloads <- encoded:
-		s.engine.NotifyPayload()
+		s.engine.Load().NotifyPayload()
 		return true
 	default:
 		return false
@@ -122,7 +134,7 @@ func (a faultyApplication) TakePayload(maxBytes int, backlogged bool) []byte {
 	if crafted == nil {
 		return a.Application.TakePayload(maxBytes, backlogged)
 	}
-	a.seat.engine.NotifyPayload() // The real entries still wait.
+	a.seat.engine.Load().NotifyPayload() // The real entries still wait.
 	return crafted
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
@@ -165,6 +166,10 @@ func forgeOutput(requestDigest record.Digest) []byte {
 	return fmt.Appendf(nil, `{"forged":"%x"}`, requestDigest[:8])
 }
 
+func signVotes(signer *config.Seat, votes []record.Vote) *record.VoteBatch {
+	return record.NewEpochVoteBatch(signer.Manifest.ID(), signer.Manifest.Epoch, signer.SigningKey, signer.Owner, votes)
+}
+
 // injectTorsionVote sends the true vote ahead of the forged one, under a signature that only a
 // cofactored verifier accepts. A seat that counted it would issue a certificate that devices reject.
 func (r *voteRewriter) injectTorsionVote(vote record.Vote) {
@@ -174,9 +179,9 @@ func (r *voteRewriter) injectTorsionVote(vote record.Vote) {
 		return
 	}
 	r.torsionTime = time.Now()
-	id := r.seat.Manifest.ID()
-	batch := record.NewVoteBatch(id, r.seat.SigningKey, r.seat.Owner, []record.Vote{vote})
-	batch.Signature = testconsortium.SignWithTorsion(r.seat.SigningKey, id.AppendLayout(nil, &batch.Header))
+	id, signer := r.seat.Manifest.ID(), r.seat.epochConfig.Load()
+	batch := signVotes(signer, []record.Vote{vote})
+	batch.Signature = testconsortium.SignWithTorsion(signer.SigningKey, id.AppendLayout(nil, &batch.Header))
 	if r.seat.injectPayload((&payload.Payload{Votes: batch}).Append(nil)) {
 		r.forge.countVariant("torsion")
 	}

@@ -35,6 +35,8 @@ const (
 	NoHonestEvidence Promise = "no_honest_evidence"
 	// NoCrash is that no node exits unless a fault kills it.
 	NoCrash Promise = "no_crash"
+	// AmendmentsEnacted is that the log enacts one amendment for each rotate_keys fault.
+	AmendmentsEnacted Promise = "amendments_enacted"
 )
 
 // maxListedViolations bounds the violations of each promise that a report lists. It counts all.
@@ -89,6 +91,7 @@ func Judge(input Input) (*Report, error) {
 	}
 	c.measureJobs()
 	c.measureNodes()
+	c.checkAmendments()
 	return &c.report, nil
 }
 

@@ -109,3 +109,23 @@ func (c *checker) checkEvidence() {
 		}
 	}
 }
+
+// checkAmendments also sets the fault count of rotate_keys.
+func (c *checker) checkAmendments() {
+	var expectedCount, enactedCount uint64
+	for _, fault := range c.Faults {
+		if fault.Action == faults.RotateKeys {
+			expectedCount++
+		}
+	}
+	if expectedCount == 0 {
+		return
+	}
+	for _, digest := range c.Ledgers {
+		enactedCount = max(enactedCount, digest.AmendmentCount)
+	}
+	c.report.FaultCounts[string(faults.RotateKeys)] = enactedCount
+	if enactedCount != expectedCount {
+		c.addViolation(AmendmentsEnacted, nil, "the ledgers hold %d amendments, expected %d", enactedCount, expectedCount)
+	}
+}

@@ -29,6 +29,8 @@ const (
 	LimitLink Action = "limit_link"
 	// Partition silently cuts the links from the target's seat to some other seats.
 	Partition Action = "partition"
+	// RotateKeys enacts an amendment that replaces the signing key and the TLS key of the target's seat.
+	RotateKeys Action = "rotate_keys"
 )
 
 // Disk is what a killed seat restarts with.
@@ -92,7 +94,7 @@ func (b Behavior) NeedsStreamedInputs() bool {
 }
 
 var (
-	actions = []Action{Kill, Pause, Isolate, Delay, Slow, Byzantine, Partition, LimitLink}
+	actions = []Action{Kill, Pause, Isolate, Delay, Slow, Byzantine, Partition, LimitLink, RotateKeys}
 	disks   = []Disk{DiskKeep, DiskEmpty, DiskStale}
 )
 
@@ -135,7 +137,9 @@ func ConvertMs(milliseconds float64) time.Duration {
 // GetInterval returns the offsets from the start of the trace between which the fault is active.
 func (f *Fault) GetInterval(traceDuration time.Duration) (start, end time.Duration) {
 	start = ConvertMs(f.AtMs)
-	if f.DurationMs == nil {
+	if f.Action == RotateKeys {
+		return start, start
+	} else if f.DurationMs == nil {
 		return start, max(start, traceDuration)
 	}
 	return start, start + ConvertMs(*f.DurationMs)
@@ -204,6 +208,8 @@ func (f *Fault) validate() error {
 		return fmt.Errorf("behavior is %.40q, expected one of %q", f.Behavior, Behaviors)
 	case f.Probability != nil && (*f.Probability < 0 || *f.Probability > 1):
 		return fmt.Errorf("probability is %v, expected 0 to 1", *f.Probability)
+	case f.Action == RotateKeys && (f.Target.Kind != TargetSeat || f.DurationMs != nil):
+		return fmt.Errorf("action rotate_keys needs a target seat:O and no duration_ms; target is %s", f.Target)
 	case f.VictimOwner != nil && *f.VictimOwner >= record.OwnerCount:
 		return fmt.Errorf("victim_owner is %d, expected 0 to %d", *f.VictimOwner, record.OwnerCount-1)
 	}

@@ -44,3 +44,14 @@ func ListRecoveredSeats(list []Fault, offset, traceDuration time.Duration) (seat
 	}
 	return seats
 }
+
+// ListRotationOffsets returns the offsets of the RotateKeys faults of owner's seat, ascending.
+func ListRotationOffsets(list []Fault, owner record.Owner) (offsets []time.Duration) {
+	for _, fault := range list {
+		if fault.Action == RotateKeys && fault.Target.Owner == owner {
+			offsets = append(offsets, ConvertMs(fault.AtMs))
+		}
+	}
+	slices.Sort(offsets)
+	return offsets
+}

@@ -29,6 +29,8 @@ type Ledger struct {
 	Mask Fingerprint
 	// Evidence counts the evidence records by accused owner and kind.
 	Evidence [record.OwnerCount]map[string]int
+	// AmendmentCount counts the enacted amendments.
+	AmendmentCount uint64
 	// Violations are the audit's.
 	Violations []audit.Violation
 	JobCount   uint64
@@ -92,6 +94,8 @@ func (l *Ledger) addEntry(id record.ConsortiumID, entry *record.LedgerEntry) {
 			if job := l.addJob(item.JobID); job != nil {
 				job.Outcome = ComputeFingerprint(id, item, checkpoint)
 			}
+		case *record.SignedAmendment:
+			l.AmendmentCount++
 		case *record.Evidence:
 			if l.Evidence[item.Accused] == nil {
 				l.Evidence[item.Accused] = map[string]int{}

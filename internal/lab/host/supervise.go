@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/lab/counters"
@@ -55,9 +56,18 @@ func (h *Host) CopyStaleDisks() error {
 	return nil
 }
 
-// Supervise applies the kill and pause faults and records crashes, until ctx ends. On a machine that
+// Supervise applies the kill, pause and rotate_keys faults and records crashes, until ctx ends. On a machine that
 // rejoins a run, it applies the faults that are active, and repeats none that began earlier.
 func (h *Host) Supervise(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var rotations sync.WaitGroup
+	defer rotations.Wait()
+	defer cancel()
+	for _, current := range h.nodes {
+		if current.Role == localcluster.RoleSeat {
+			rotations.Go(func() { h.rotateKeys(ctx, current.Owner) })
+		}
+	}
 	transitions := faults.ListTransitions(h.Faults, h.TraceDuration)
 	if now := time.Since(h.StartTime); h.rejoined {
 		index, _ := slices.BinarySearch(transitions, now)

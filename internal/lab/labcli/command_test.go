@@ -108,7 +108,7 @@ func TestSeparateMachinesWithRestartedHost(t *testing.T) {
 	formatHost := reserveLoopbackHosts(t)
 	acquireClusterSlot(t)
 	trace, cluster, fetched := generateTrace(t, scenarioRate/3, 3), filepath.Join(t.TempDir(), "cluster"), t.TempDir()
-	faults := writeFile(t, "["+formatFault(200, 300, "pause", "seat:1")+"]")
+	faults := writeFile(t, "["+formatFault(200, 300, "pause", "seat:1")+","+formatRotation(0, 2)+"]")
 	requireSuccess(t, "prepare", "--seat-hosts", formatHost(0)+","+formatHost(1), "--worker-hosts", formatHost(1), "--workers", "7",
 		"--min-round-duration", "15ms", "--output-directory", cluster)
 
@@ -144,5 +144,5 @@ func TestSeparateMachinesWithRestartedHost(t *testing.T) {
 	report := readReport(t, fetched)
 	require.Empty(t, report.Notes)
 	require.Equal(t, report.Offered, report.Certified)
-	require.EqualValues(t, 1, report.FaultCounts["pause"])
+	require.Subset(t, report.FaultCounts, map[string]uint64{"pause": 1, "rotate_keys": 1})
 }

@@ -84,6 +84,21 @@ func TestStaleSeatWithOverlappingWorkerFaults(t *testing.T) {
 	require.Positive(t, report.FaultCounts["isolate"])
 }
 
+func formatRotation(atMs, seat int) string {
+	return fmt.Sprintf(`{"at_ms":%d,"action":"rotate_keys","target":"seat:%d"}`, atMs, seat)
+}
+
+// The two rotations compete for epoch 1. Seat 2 then loses the proofs of its new keys, and seat 5 equivocates under its own.
+func TestKeyRotationsWithWipedSeatAndEquivocation(t *testing.T) {
+	acquireClusterSlot(t)
+	report, _ := runScenario(t, generateTrace(t, scenarioRate/3, 10), []string{
+		formatRotation(200, 2), formatRotation(200, 5), formatFault(6000, 100, "kill", "seat:2", `"disk":"empty"`),
+		formatFault(6000, 4000, "byzantine", "owner:5", `"behavior":"equivocate"`),
+	})
+	require.EqualValues(t, 2, report.FaultCounts["rotate_keys"])
+	require.NotEmpty(t, report.Evidence)
+}
+
 // writeBurstTrace offers burstCount jobs of 1 s in the first second, from burstOwners, among short
 // jobs of all owners that go on for 4 s.
 func writeBurstTrace(t *testing.T, burstCount int, burstOwners []int) string {

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -66,8 +67,13 @@ func newProber(g *Generator) *prober {
 	p := &prober{generator: g, stride: uint32(stride), acked: make(chan sampledJob, len(g.jobs)/stride+1), verifier: certificate.NewVerifier(m)}
 	p.reader = client.New(m, client.Options{ConnectionsPerSeat: 1})
 	for seat := range p.transports {
+		tlsConfig := transport.NewClientTLSConfig(nil, record.PublicKey{})
+		// The devices' clients share m, and add each new epoch to it.
+		tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
+			return transport.CheckPeerKey(&state, m.GetLatest().Owners[seat].SeatTLSKey)
+		}
 		p.transports[seat] = &http.Transport{
-			ForceAttemptHTTP2: true, TLSHandshakeTimeout: probeTimeout, TLSClientConfig: transport.NewClientTLSConfig(nil, m.Owners[seat].SeatTLSKey),
+			ForceAttemptHTTP2: true, TLSHandshakeTimeout: probeTimeout, TLSClientConfig: tlsConfig,
 			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 				return transport.Connect(ctx, transport.TCP{}, address)
 			},
@@ -182,6 +188,7 @@ func (p *prober) probeAfterRun(ctx context.Context) []history.Probe {
 	ended := slices.DeleteFunc(p.sample, func(job sampledJob) bool { return g.jobs[job.index].Status == 0 })
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
+	p.reader.UpdateManifest(ctx)
 	var seats sync.WaitGroup
 	for _, seat := range faults.ListRecoveredSeats(g.Faults, g.load.EndTime, g.Trace.GetDuration()) {
 		seats.Go(func() { p.probeSeat(ctx, seat, ended) })

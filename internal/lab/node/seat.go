@@ -5,7 +5,6 @@ import (
 	"os"
 	"slices"
 
-	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/lab/byzantine"
 	"github.com/kaldmark-port/tallyport/internal/lab/counters"
 	"github.com/kaldmark-port/tallyport/internal/lab/faultnet"
@@ -14,7 +13,7 @@ import (
 )
 
 func (p *process) runSeat(ctx context.Context) error {
-	seatConfig, err := config.LoadSeat(p.layout.GetConfigPath(p.node))
+	seatConfig, err := p.layout.LoadSeatConfig(p.node.Owner)
 	if err != nil {
 		return err
 	}
