@@ -113,9 +113,14 @@ func (h *Handle) scheduleOutcomeTimeout() {
 }
 
 // judgeSeats learns from an outcome that seat delivered, to a subscription from sentAt.
+//
+// A prompt answer to a collection is no latency sample: its time shows when the client asked, not when
+// the job ended. Otherwise each timeout that a withholding seat causes would lengthen the next one.
 func (h *Handle) judgeSeats(seat record.Owner, sentAt time.Duration, proof *record.Certificate) {
 	s, health := h.device.shard, h.device.shard.client.health
-	if h.collection.overdueCount > 0 && sentAt == h.collection.lastAskedAt && s.now-sentAt < health.getAckTimeout(seat, s.now)/timeoutFactor {
+	wasStored := h.collection.asked.contains(seat) && s.now-sentAt < health.getAckTimeout(seat, s.now)/timeoutFactor
+	switch {
+	case wasStored && h.collection.overdueCount > 0 && sentAt == h.collection.lastAskedAt:
 		// The seats that were asked earlier withheld the outcome or lag, unless it is new.
 		suspected := h.listWatchedSeats()
 		for _, other := range s.links {
@@ -124,7 +129,7 @@ func (h *Handle) judgeSeats(seat record.Owner, sentAt time.Duration, proof *reco
 			}
 		}
 		s.strikeSeats(suspected)
-	} else if proof.Outcome.Record.Status == record.StatusCertified && !h.resumed {
+	case !wasStored && proof.Outcome.Record.Status == record.StatusCertified && !h.resumed:
 		health.recordLatency(&health.outcomeDelay, s.now-h.collection.dueAt, s.now)
 	}
 }

@@ -325,6 +325,18 @@ func TestSeatThatWithholdsOutcomesIsAvoidedWithoutLoad(t *testing.T) {
 	})
 }
 
+// The seat acks in time, so each trial restores it, and it withholds the outcomes of another batch of jobs.
+func TestWithheldOutcomesDoNotRaiseTheOutcomeTimeout(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		devices := f.newDevices(12)
+		f.finishLoad(f.startLoad(devices, 30, 4*time.Millisecond))
+		f.Seats[0].SetFaults(rewriteKind(deviceprotocol.AnswerOutcome, func(answer) []answer { return nil }))
+		added := f.finishLoad(f.startLoad(devices, 350, 4*time.Millisecond))
+		beforeFirstTrial, duringTrials := slices.Max(added[:50]), slices.Max(added[50:])
+		require.InDelta(t, beforeFirstTrial.Seconds(), duringTrials.Seconds(), deviceapitest.CommitDelay.Seconds())
+	})
+}
+
 // After the stall, the seats that were asked about overdue jobs deliver a moment before the own seat.
 func TestStallOfTheLogDoesNotCountAgainstTheOwnSeat(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
