@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - Entries become final in order of height, and only with a checkpoint that this seat computed.
-//   - A seat signs a checkpoint only if it computed it, or if a hash chain links it to a final one.
+//   - A seat signs a checkpoint only if it computed it, or if a hash chain links it to a final one of its epoch.
 //   - A liar may show its signature to one device alone, so a seat asks until it has a quorum for
 //     every height, whatever it has heard of later heights. It skips a height only with a snapshot, or
 //     if an honest seat has that height in its archive.
@@ -69,6 +69,8 @@ type Collector struct {
 	signing        bool
 	finalHeight    uint64
 	computedHeight uint64
+	// appliedHeight is that of the seat's state. It is below finalHeight during a replay.
+	appliedHeight uint64
 	// tallies has the heights in (finalHeight, finalHeight+MaxPendingHeights] that have any content.
 	tallies map[uint64]*tally
 	// base is the checkpoint of the snapshot that the seat continued from. It may be nil.
@@ -135,7 +137,7 @@ func (c *Collector) SetSignedHeight(height uint64) { c.signedHeight = height }
 
 // SkipTo continues after a verified snapshot's checkpoint, and drops the entries up to it.
 func (c *Collector) SkipTo(base record.SignedCheckpoint) {
-	c.base = &base
+	c.base, c.appliedHeight = &base, base.Checkpoint.Height
 	c.skipThrough(base.Checkpoint.Height)
 }
 
@@ -156,7 +158,7 @@ func (c *Collector) skipThrough(height uint64) {
 // is already final, as after a restart. The collector sets the entry's signatures.
 func (c *Collector) Add(now time.Duration, entry *record.LedgerEntry) {
 	height := entry.Checkpoint.Height
-	if height <= c.computedHeight {
+	if c.appliedHeight = height; height <= c.computedHeight {
 		return
 	}
 	if height != c.computedHeight+1 {

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -158,6 +160,27 @@ func TestAncestorOutsideTheChainIsNotSigned(t *testing.T) {
 	forged.RecordCount++
 	collector.Receive(0, 0, &Message{RequestHeight: 1, Anchor: &chain[1].SignedCheckpoint, Ancestors: []record.Checkpoint{forged}})
 	require.Equal(t, []Send{{0, &Message{Signed: []record.SignedCheckpoint{chain[1].SignedCheckpoint}}}}, collector.TakeOutput().Sends)
+}
+
+// Five leaked keys of epoch 0 sign an anchor whose previous digest is that of a forged checkpoint of epoch 1.
+func TestAncestorOfAnAnchorWithRetiredKeysIsNotSigned(t *testing.T) {
+	retired := testconsortium.New()
+	var rotations []func(*manifest.Definition)
+	for seat := range record.Owner(record.OwnerCount) {
+		rotations = append(rotations, testconsortium.RotateSeatKeys(seat, fmt.Sprint("rotated ", seat)))
+	}
+	first := retired.NewEntry(nil)
+	current, last := retired.Enact(first, rotations...)
+	base := current.NewEntry(last).SignedCheckpoint
+	collector := NewCollector(current.Manifest, 6, current.SigningKeys[6], 0)
+	collector.EnableSigning()
+	collector.SkipTo(base)
+
+	forged, anchor := base.Checkpoint, first.Checkpoint
+	forged.RecordCount++
+	anchor.PreviousDigest = current.Manifest.ID().Hash(&forged)
+	collector.Receive(0, 0, &Message{RequestHeight: 1, Anchor: new(retired.SignCheckpoint(anchor)), Ancestors: []record.Checkpoint{forged}})
+	require.Equal(t, []Send{{0, &Message{Signed: []record.SignedCheckpoint{base}}}}, collector.TakeOutput().Sends)
 }
 
 func TestHeightOfEarlierRulesIsNotSignedAgain(t *testing.T) {

@@ -57,16 +57,17 @@ func (c *Collector) answerRequest(peer record.Owner, request *Message) bool {
 		}
 	}
 	c.sendSigned(peer, own)
-	if c.base == nil || first > c.base.Checkpoint.Height {
-		return true
+	if c.base != nil && first <= c.base.Checkpoint.Height {
+		c.sendSigned(peer, []record.SignedCheckpoint{*c.base})
 	}
-	c.sendSigned(peer, []record.SignedCheckpoint{*c.base})
-	return !c.signing || request.Anchor == nil || c.signAncestors(peer, request)
+	return !c.signing || first > c.finalHeight || request.Anchor == nil || c.signAncestors(peer, request)
 }
 
-// signAncestors signs the checkpoints that a hash chain links to the request's anchor.
+// signAncestors signs the checkpoints that a hash chain links to the request's anchor. The ledger may
+// lack any height up to finalHeight: a snapshot skipped it, or it was pruned.
 func (c *Collector) signAncestors(peer record.Owner, request *Message) bool {
-	if c.verifier.VerifyCheckpoint(request.Anchor) != nil {
+	// The keys of an earlier epoch may have leaked.
+	if request.Anchor.Checkpoint.Epoch != c.manifest.Epoch || c.verifier.VerifyCheckpoint(request.Anchor) != nil {
 		return false
 	}
 	var signed []record.SignedCheckpoint
@@ -76,7 +77,7 @@ func (c *Collector) signAncestors(peer record.Owner, request *Message) bool {
 			return false
 		}
 		expectedDigest = ancestor.PreviousDigest
-		if ancestor.Epoch == c.manifest.Epoch && ancestor.Height > c.signedHeight && ancestor.Height <= c.base.Checkpoint.Height {
+		if ancestor.Epoch == c.manifest.Epoch && ancestor.Height > c.signedHeight && ancestor.Height <= min(c.finalHeight, c.appliedHeight) {
 			signed = append(signed, c.signCheckpoint(ancestor))
 		}
 	}

@@ -142,9 +142,9 @@ func (f *Finalizer) Add(step executor.Step) error {
 	f.runEvent(func(now time.Duration) {
 		if step.Entry.Checkpoint.Height <= f.collector.GetFinalHeight() {
 			f.capacity.Release(getWeight(step.Entry))
-			return
+		} else {
+			f.pending = append(f.pending, step)
 		}
-		f.pending = append(f.pending, step)
 		f.collector.Add(now, step.Entry)
 	})
 	if step.SnapshotParts != nil && step.Entry.Checkpoint.Height <= f.lastStored.Height {
