@@ -74,6 +74,8 @@ func (s *seat) watchForNextEpoch(ctx context.Context, run *epochRun) error {
 // fetchLaterSnapshot waits for an epoch after that of m in which the owner holds the seat, and returns a
 // snapshot of the newest one. It fails if the owner was replaced, or lacks a key.
 func (s *seat) fetchLaterSnapshot(ctx context.Context, m *manifest.Manifest) (*statesync.Snapshot, error) {
+	// One client serves all attempts in an epoch, since its size limit grows over several of them.
+	var client *statesync.Client
 	for ; ctx.Err() == nil; precisetimer.SleepUnlessCanceled(ctx, proofInterval/2) {
 		latest := m.GetLatest()
 		if _, err := latest.FindOwnerInAnyEpoch(s.config.OwnerName); latest == m || err != nil {
@@ -83,7 +85,10 @@ func (s *seat) fetchLaterSnapshot(ctx context.Context, m *manifest.Manifest) (*s
 		if err != nil {
 			return nil, s.stopAfterHandover(ctx, err)
 		}
-		if snapshot, _ := s.newSyncClient(latestConfig).FetchSnapshot(ctx, latest.GetBaseHeight()-1); snapshot != nil {
+		if client == nil || client.Manifest != latest {
+			client = s.newSyncClient(latestConfig)
+		}
+		if snapshot, _ := client.FetchSnapshot(ctx, latest.GetBaseHeight()-1); snapshot != nil {
 			return snapshot, nil
 		}
 	}
