@@ -26,6 +26,9 @@ const (
 	// GracePeriod is how long a seat with enough answers waits for further answers, or for the log
 	// to move toward its fence, before it resumes from its disk.
 	GracePeriod = 400 * time.Millisecond
+	// catchUpTimeout replaces GracePeriod once a peer has passed the fence. The seat may be unable to
+	// follow that peer until it stores a snapshot, whose checkpoints may need its own signatures.
+	catchUpTimeout = 5 * time.Second
 
 	fenceAnswerCount = record.Quorum
 	diskAnswerCount  = record.Quorum - 1
@@ -64,9 +67,11 @@ type Tracker struct {
 
 	hasFence   bool
 	fenceRound uint64
-	logRound   uint64
-	// graceDeadline is 0 until diskAnswerCount answers count.
-	graceDeadline time.Duration
+	// quorumRound and logRound are the highest arguments of Advance in the grace period.
+	quorumRound, logRound uint64
+	// The grace period starts when diskAnswerCount answers count, and again at each progress toward the fence.
+	isInGracePeriod bool
+	graceStartTime  time.Duration
 }
 
 // NewTracker returns the tracker of a seat that has just started. marked is its recovering mark.
@@ -123,16 +128,19 @@ func (t *Tracker) Advance(now time.Duration, quorumRound, logRound uint64) (dead
 		t.resumed, t.ownRound = true, max(t.ownRound, t.fenceRound)
 		return 0
 	}
-	isFenceReachable := t.hasFence && logRound >= t.fenceRound
-	if t.marked || isFenceReachable || t.countAnswers(StateStarting) < diskAnswerCount {
+	if t.marked || t.countAnswers(StateStarting) < diskAnswerCount {
 		return 0
 	}
-	if t.graceDeadline == 0 || t.hasFence && logRound > t.logRound {
-		t.graceDeadline = now + GracePeriod
+	timeout, hasProgress := GracePeriod, t.hasFence && logRound > t.logRound
+	if t.hasFence && max(t.logRound, logRound) >= t.fenceRound {
+		timeout, hasProgress = catchUpTimeout, hasProgress || quorumRound > t.quorumRound
 	}
-	t.logRound = logRound
-	if now < t.graceDeadline {
-		return t.graceDeadline
+	if !t.isInGracePeriod || hasProgress {
+		t.isInGracePeriod, t.graceStartTime = true, now
+	}
+	t.quorumRound, t.logRound = max(t.quorumRound, quorumRound), max(t.logRound, logRound)
+	if deadline = t.graceStartTime + timeout; now < deadline {
+		return deadline
 	}
 	t.resumed, t.hasFence, t.fenceRound = true, false, 0
 	return 0
