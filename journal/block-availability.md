@@ -74,6 +74,28 @@ Another such reader found four faults in the changed design. None refuses a need
 | `TestFullSponsorAccountDoesNotExcludeAnHonestSeat`, `...DoesNotStallEveryRound` | Twins counted eight times, to shorten the fetch of a twin chain. So 17 MiB could fill an honest sponsor's account. | Twins count once. All accounts are half as large instead. |
 | `TestPendingSnapshotAtAPrunedHeightIsReported` | A seat skipped a snapshot's height that three peers called pruned, so its base round stayed behind. | A seat serves its stored snapshot's signatures after a prune too. The test now has a real seat as the honest peer, where it had a fixed message. |
 
+## The third independent attack
+
+A third such reader reviewed those fixes and the epoch switch, and found eight faults. Each test failed before its fix.
+
+| Test | Finding | Fix |
+|---|---|---|
+| `TestAncestorOfAnAnchorWithRetiredKeysIsNotSigned` | An anchor under five leaked keys of an earlier epoch made a seat sign a forged checkpoint of the current one. | An anchor must be of the current epoch. |
+| `TestHeightInALedgerGapIsSignedAfterItsReplay` | A halt. After a crash during a snapshot's install, a seat never signed the heights in its ledger's gap. | It signs any ancestor that its state covers. |
+| `TestFenceThatNeedsTheSeatsOwnSignaturesDoesNotHaltTheLog` | A halt. The fence needed a block, the block a snapshot, the snapshot the seat's signatures, and those the fence. | A whole disk resumes after 5 s without progress. |
+| `TestSeatDecidesTheLastCommitOfPausedSeats` | A halt, caused by the second attack's pause. Four seats waited for a signature on a commit that the fifth could decide only after further rounds. | A pause allows 32 rounds for each doubling. |
+| `TestSeatThatMissedTheLastProposalsCatchesUpWithPausedSeats` | A halt from the same cause. Paused seats sent nothing, so a peer that had dropped their proposals did not know that it lagged. | They retransmit. |
+| `TestDAGIsBoundedWhileNoSnapshotBecomesFinal` | The pause counted heights. An idle log takes 11 hours for 4,096 of them, and an ended epoch has none. | The core also pauses by its unsaved positions. |
+| `TestFetchTimersAreBoundedInARunningLog` | A leak in a healthy log. 2,500 invented parents a second queued behind 1,000 retries a second, and their timers outlived the base round. | The base round removes them. |
+| `TestLaterEpochsSnapshotAboveTheInitialSizeLimitIsFetched` | Each attempt to join an epoch started at the limit of 16 MiB again. | The attempts share a client. |
+
+Three halts share a cause: the argument covered blocks, and assumed that checkpoint signatures follow. Two options were rejected on paper. Letting a starting seat sign
+checkpoints would break the cycle at the fence, but a seat must catch up before it votes. A pause that only slows the rounds down would still fill the finalizer, in about an hour at one round a second.
+
+Reading found no fault in the commit rule with twins and demotions, the limits on a response's size, reads that race a prune, the recovering mark, or `signed-epoch`.
+Two suspicions have no test. A retry can share a request with twins that the seat refuses again, which may fill each response. And a seat that installs a snapshot drops
+its entries that lack signatures; if all three honest signers of a height do so in turn, no honest ledger gets that entry.
+
 ## What a private chain still costs
 
 The lab's `private_chain` makes one honest seat link a chain as large as its accounts, once for each snapshot. With accounts of 64 and 128 MiB, the longest gap

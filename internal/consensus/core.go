@@ -59,8 +59,8 @@ type Core struct {
 	queryTime time.Duration
 
 	pacer             pacer
+	pause             pause
 	hasPayload        bool
-	isPaused          bool
 	hasOpenJobs       bool
 	unpacedUntilRound uint64
 	// reproposals holds the payloads of own blocks that were collected undelivered.
@@ -214,9 +214,6 @@ func (c *Core) NotifyPayload() { c.hasPayload = true }
 // SetJobsOpen selects the faster heartbeat.
 func (c *Core) SetJobsOpen(open bool) { c.hasOpenJobs = open }
 
-// SetPaused stops or continues the seat's own blocks. It still follows the log and serves its peers.
-func (c *Core) SetPaused(paused bool) { c.isPaused = paused }
-
 // SetMinRoundDuration replaces Config.MinRoundDuration, within its range.
 func (c *Core) SetMinRoundDuration(duration time.Duration) {
 	c.config.MinRoundDuration = min(max(duration, 0), idleHeartbeat)
@@ -272,6 +269,8 @@ func (c *Core) raiseBaseRound(baseRound uint64) {
 	c.dag.visitRounds(0, baseRound, c.accounts.release)
 	c.dag.raiseBaseRound(baseRound)
 	c.acceptResolved(c.pending.raiseBaseRound(baseRound))
+	c.removeObsoleteTimers()
+	c.pause.raiseBaseRound(baseRound)
 }
 
 // Prune reports that the WAL may no longer hold the blocks at or below gcRound. It implies SetBaseRound.

@@ -18,10 +18,14 @@ const (
 	historyRounds = 8
 )
 
-// fetchTimer is obsolete if its block has arrived or has another fetchTime.
 type fetchTimer struct {
 	time    time.Duration
 	missing *pendingBlock
+}
+
+// isObsolete reports whether the block has arrived, is no longer needed or has another fetchTime.
+func (t fetchTimer) isObsolete() bool {
+	return !t.missing.needsFetch() || t.missing.fetchTime != t.time
 }
 
 // fetchQueue is a min-heap by time.
@@ -40,6 +44,22 @@ func (q *fetchQueue) Pop() any {
 func (c *Core) setFetchTime(missing *pendingBlock, fetchTime time.Duration) {
 	missing.fetchTime = fetchTime
 	heap.Push(&c.fetchQueue, fetchTimer{fetchTime, missing})
+}
+
+// removeObsoleteTimers also releases the retries that those timers reserved. Invented parents can come faster
+// than they are retried, so their timers would otherwise lie ever further ahead, and never leave the queue.
+func (c *Core) removeObsoleteTimers() {
+	c.fetchQueue = slices.DeleteFunc(c.fetchQueue, fetchTimer.isObsolete)
+	heap.Init(&c.fetchQueue)
+	var reservedDurations [record.OwnerCount]time.Duration
+	for _, timer := range c.fetchQueue {
+		for seat := range timer.missing.holders.all.all() {
+			reservedDurations[seat] += retrySpacing
+		}
+	}
+	for seat, duration := range reservedDurations {
+		c.retryTimes[seat] = min(c.retryTimes[seat], c.now.Monotonic+duration)
+	}
 }
 
 // scheduleFetch is called when a missing block gains a holder. A block of the current rounds is
@@ -67,7 +87,7 @@ func (c *Core) fetchMissingBlocks() {
 	var dueBlocks [record.OwnerCount][]*pendingBlock
 	for len(c.fetchQueue) > 0 {
 		timer := c.fetchQueue[0]
-		isObsolete := !timer.missing.needsFetch() || timer.missing.fetchTime != timer.time
+		isObsolete := timer.isObsolete()
 		if !isObsolete && timer.time > c.now.Monotonic+1 {
 			c.wakeAt(timer.time)
 			break

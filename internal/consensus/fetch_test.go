@@ -54,3 +54,25 @@ func TestInventedParentsDoNotDelayTheRetryOfAnHonestBlocksParent(t *testing.T) {
 		})
 	}
 }
+
+// One faulty seat names invented parents faster than they are retried. The other names a few, so that
+// a live timer always precedes the timers of the blocks that the base round has passed.
+func TestFetchTimersAreBoundedInARunningLog(t *testing.T) {
+	const victim, inventor, colluder = 0, 5, 6
+	n := newTestNetwork(t, 2*time.Millisecond)
+	n.stopped = newSeatSet(inventor) | newSeatSet(colluder)
+	seat := n.seats[victim]
+	for round := seat.dag.quorumRound; len(seat.gcRounds) == 0; n.runFor(networkStep) {
+		for ; round <= seat.dag.quorumRound; round++ {
+			author := record.Owner(inventor)
+			if round%500 == 0 {
+				author = colluder
+			}
+			n.sendBlocks(author, victim, KindProposal, n.signBlock(round, author, listInventedReferences(round-1), nil))
+		}
+	}
+	n.runFor(time.Second)
+	pendingCount := seat.GetStatus().PendingBlocks
+	require.LessOrEqual(t, len(seat.fetchQueue), pendingCount)
+	require.LessOrEqual(t, seat.retryTimes[inventor]-n.now, time.Duration(pendingCount)*retrySpacing)
+}

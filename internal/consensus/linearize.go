@@ -78,6 +78,9 @@ func (c *Core) deliverCommit(leaders []*vertex) {
 	position.advanceGCRound(uint64(c.config.Manifest.GCDepthRounds))
 	if intervalMs := uint64(c.config.Manifest.SnapshotIntervalMs); position.ClockMs/intervalMs != previousClockMs/intervalMs {
 		commit.Position = position.encode()
+		if position.GCRound > c.dag.baseRound {
+			c.pause.unsavedPositions = append(c.pause.unsavedPositions, unsavedPosition{position.GCRound, position.ClockMs})
+		}
 	}
 	c.output.Commits = append(c.output.Commits, commit)
 	c.output.Sync = true

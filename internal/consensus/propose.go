@@ -23,7 +23,8 @@ const (
 // proposeBlocks makes the own blocks that are due.
 func (c *Core) proposeBlocks() {
 	c.holderQuery.isAwaiting = false
-	if !c.recovery.IsResumed() || c.isBehind() || c.isPaused {
+	c.pause.updateState(c.now.Monotonic)
+	if !c.recovery.IsResumed() || c.isBehind() {
 		return
 	}
 	for {
@@ -32,12 +33,18 @@ func (c *Core) proposeBlocks() {
 		// never left out, since peers may still be waiting for this seat's block of it.
 		quorumRound := c.dag.quorumRound
 		round := max(c.recovery.GetOwnRound()+1, min(c.rule.decidedRound+waveRounds, quorumRound))
-		if round > quorumRound+1 || !c.hasLinkableQuorum(round-1) || round == quorumRound+1 && !c.isRoundDue(round) {
+		if round > quorumRound+1 || !c.hasLinkableQuorum(round-1) {
 			return
 		}
-		if round > quorumRound && round > c.position.Leader.Round+stallRounds {
-			c.stats.StalledRounds++
-			c.pacer.addStalledRound()
+		if round > quorumRound {
+			if !c.pause.allowsRound(c.now.Monotonic) || !c.isRoundDue(round) {
+				return
+			}
+			c.pause.roundCount++
+			if round > c.position.Leader.Round+stallRounds {
+				c.stats.StalledRounds++
+				c.pacer.addStalledRound()
+			}
 		}
 		c.proposeBlock(round)
 		c.commitLeaders()
@@ -97,7 +104,7 @@ func (c *Core) takePayload(round uint64) []byte {
 	}
 	c.hasPayload = false
 	isBacklogged := c.undeliveredBytes[c.config.Owner] >= limits.BacklogBytes/backlogDivisor || round > c.position.Leader.Round+backlogRounds
-	return c.config.TakePayload(limits.PayloadBytes, isBacklogged)
+	return c.config.TakePayload(limits.PayloadBytes, isBacklogged || c.pause.isActive)
 }
 
 func (c *Core) sendProposal(recipients seatSet) {
@@ -115,7 +122,7 @@ func (c *Core) sendProposal(recipients seatSet) {
 // retransmitProposal repeats the newest own block while no further one can follow it. That repairs
 // any loss, since a peer fetches the history of a block.
 func (c *Core) retransmitProposal() {
-	if c.newestBlock == nil || c.recovery.IsResumed() && c.dag.quorumRound >= c.newestBlock.Reference.Round && !c.holderQuery.isAwaiting {
+	if c.newestBlock == nil || c.recovery.IsResumed() && c.dag.quorumRound >= c.newestBlock.Reference.Round && !c.holderQuery.isAwaiting && !c.pause.isActive {
 		return
 	}
 	if now := c.now.Monotonic; now >= c.retransmitTime {

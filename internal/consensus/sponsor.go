@@ -1,10 +1,6 @@
 package consensus
 
-import (
-	"math/bits"
-
-	"github.com/kaldmark-port/tallyport/record"
-)
+import "github.com/kaldmark-port/tallyport/record"
 
 // This file decides on whose account a block is stored.
 //
@@ -99,5 +95,5 @@ func (c *Core) getStallLevel() int {
 	if !(c.connected | newSeatSet(c.config.Owner)).isQuorum() {
 		return 0
 	}
-	return bits.Len64(uint64((c.now.Monotonic - c.usableRoundTime) / stallDuration))
+	return countDoublings(c.now.Monotonic-c.usableRoundTime, stallDuration)
 }
