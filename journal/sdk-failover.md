@@ -72,3 +72,20 @@ a flooding seat, and that seat refuses: 1 to 36 honest jobs in a run. Such a ref
 
 The first two versions reported it at the last ack timeout before that time, and `three-seats.pause` failed with first answers after 2,064 and 2,083 ms. With a timer of its own, the
 latest first answer was 1,201 to 1,209 ms in seven runs with three paused seats. Without the change it was 1,039 to 1,542 ms in five.
+
+## Withheld outcomes raised their own timeout
+
+`TestBadSeatsCostLittleAndAreUsedAgainLater/withheld_outcome` sometimes exceeded its limit of 300 ms. A trace of each outcome showed a feedback loop. When a seat is
+avoided, its jobs collect from other seats at once, and each of those outcomes counted as a latency sample, although its time was the wait at the withholding seat. One batch
+raised the estimate to about the previous timeout. A timely ack then restored the seat, and the next batch did the same: 10, 32 and 68 ms in one run. A job whose second
+seat also withheld waited for two such timeouts.
+
+A prompt answer to a collection is now no sample.
+
+| Version | Runs | Worst job's added latency | Runs over 300 ms |
+|---|---|---|---|
+| Before | 300 | 81 to 360 ms | 5 |
+| After | 1,020 | 59 to 109 ms | 0 |
+
+Restoring such a seat only after it delivers an outcome was considered and not built: a Byzantine seat can serve the trial and withhold afterwards. A seat that delivers each
+outcome just before the timeout can presumably still raise it to its cap of 1 s. That was not measured.
