@@ -33,3 +33,16 @@ each, with a draft of the scheduler. No job failed in any, but only 35 to 85 wer
 | 250 ms, and a chain timeout that grows with queueing | 5.2 | The backlog had only moved to the forwarders, where no probe sees it. |
 | Admission also by the replicas' lags; hedges get their input later | 4.6 | Probes shared the seat link, so heartbeats and tasks waited behind them for hundreds of milliseconds. |
 | Probes on their own connection | 4.6 | A wrong guess: that was not the cause. The scheduler took most workers for unresponsive, hedged every run and repaired every proposal. That rule was removed. |
+
+[A further attempt](patches/shorter-link-queues.patch) cut the queue to 80 ms, let the chain timeout follow the high lags, and charged a chain's
+lag to both parties. At 250 jobs/s it certified 78 to 81 a second, against 61 to 81 without it. It was rejected, since it also refuses
+jobs that only wait for slow devices. Holding a job in the log until its replicas had the input gained nothing. Pulling only from a
+relay that claims to be sending let a lying relay block the job.
+
+## Moving the runs of a slow link
+
+A slow worker drained, so the inputs on its link stayed there. It is now down, which moves its runs and makes devices upload to the replicas.
+Three probes on a full link take long, so one overdue probe suffices. Its time is divided by the bytes that moved meanwhile, or a busy link would look slow.
+
+With `port` at 400 jobs/s on 21 workers of one machine, one of the busiest owner's dropped to 100 Mbit/s. In three alternating pairs of runs, the worst
+second's p99 fell from 843, 395 and 2,112 ms to 381, 366 and 460. The two changes were not measured apart.
