@@ -46,3 +46,6 @@ Three probes on a full link take long, so one overdue probe suffices. Its time i
 
 With `port` at 400 jobs/s on 21 workers of one machine, one of the busiest owner's dropped to 100 Mbit/s. In three alternating pairs of runs, the worst
 second's p99 fell from 843, 395 and 2,112 ms to 381, 366 and 460. The two changes were not measured apart.
+
+Moving the runs of a slow worker is not in the product. The real-cluster tests have not run with it, and it adds transfers under
+overload. [The patch](patches/move-runs-from-slow-links.patch) has its code.

@@ -115,11 +115,10 @@ func (d *Dispatcher) reconcileWorkerLocked(worker *scheduler.Worker) {
 		d.flushLocked(l)
 	}
 	actual := payload.WorkerStatus{Worker: worker.Worker}
-	// A slow worker is down, so that its runs move, and its devices upload to the replicas.
-	if l != nil && !l.isSilent && linkState != seatlink.LinkSlow {
+	if l != nil && !l.isSilent {
 		actual.Address, actual.Slots, actual.State = l.status.Address, l.status.Slots, payload.WorkerUp
 		actual.SlowdownPercent, actual.Kernels = l.status.SlowdownPercent, l.status.Kernels
-		if l.status.Draining {
+		if l.status.Draining || linkState == seatlink.LinkSlow {
 			actual.State = payload.WorkerDraining
 		}
 	}
