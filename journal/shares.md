@@ -102,3 +102,20 @@ has 7,686 honest refusals, and one flood gives a p99 of 488 ms against a limit o
 
 The ported unit tests of admission have three looser limits: 9 s of open work instead of 8.5, 2.7 GiB of inputs instead of 2, and a quarter instead of a fifth for a penalized owner.
 `TestEntrySeatRefusesBeforeTheLog` fails and was not restored. The probable cause is that `canBorrow` counts all of an entry seat's pending work in one class.
+
+## The borrowed class
+
+With equal shares, the busiest honest owner shared the best-effort class, its pool and its wait estimate with every flood. So leaving the division of unused share
+to the workers was a wrong choice. It needs no estimate of demand either: a second bucket for each owner drains as in an ideal weighted fair server, and an owner whose
+bucket stays short has *borrowed* jobs, which rank between the other two classes. Entry seats now split their pending jobs among the classes as the log will, and
+`TestEntrySeatRefusesBeforeTheLog` is restored. The two changes were measured only together.
+
+Six of the ten tests now run with both share settings. `TestTailStaysFlatUnderAGrowingFlood` was not repeated with equal shares. Three still fail with them:
+
+| Test, limit | Chosen | A higher class takes at most all slots from the pool | Also a burst of 6 s, and half the borrowing limit | A burst of 2 s, a third of that limit, and a smaller second bucket |
+|---|---:|---:|---:|---:|
+| Pulses alone and with silence, p99 150 ms | 244, 515 | 244, 515 | 228, 534 | 231, 668 |
+| Commit gap, no refusal | 652 (96 before) | 286 | 161 | 401 |
+| Three times the capacity, 2,351 open jobs | 2,968 | 2,983 | 2,777 | 2,765 |
+
+No variant passed a further test, so none was kept. The random scenarios were not repeated beyond the 20 seeds of each test.

@@ -9,7 +9,9 @@ type Class uint8
 const (
 	// Guaranteed work is within its device owner's share.
 	Guaranteed Class = iota
-	// BestEffort work is beyond that share.
+	// Borrowed work is beyond that share, but within the owner's part of what the others leave unused.
+	Borrowed
+	// BestEffort work is beyond both.
 	BestEffort
 	// Penalized work is that of an owner that has lost its guarantee.
 	Penalized

@@ -164,20 +164,21 @@ func TestCommitGapThrottlesNoOwner(t *testing.T) {
 
 // The flooding owners' other devices upload, so placement must count those runs.
 func TestJobsWithoutInputHideNoOtherJob(t *testing.T) {
-	t.Parallel()
-	const durationMs, fromMs = 30_000, 3000
-	for seed := range uint64(4) {
-		s := newMatrixScenario(durationMs)
-		s.seed = seed
-		faultFreeMs := runModel(t, s).getPercentileMs(99, fromMs)
-		s.faults = []fault{{behavior: floodPhantoms, owners: attackers, fromMs: fromMs, amount: 2}}
-		r := runModel(t, s)
-		requireAllCertified(t, r)
-		require.Zero(t, r.refusalCount)
-		require.Zero(t, r.suspectRows)
-		require.LessOrEqual(t, r.getPercentileMs(99, fromMs), faultFreeMs*11/10)
-		for owner, isPenalized := range r.penalizedOwners {
-			require.Equal(t, slices.Contains(attackers, record.Owner(owner)), isPenalized, "owner %d", owner)
+	forEachShares(t, func(t *testing.T, shares [record.OwnerCount]uint32) {
+		const durationMs, fromMs = 30_000, 3000
+		for seed := range uint64(4) {
+			s := newMatrixScenario(durationMs)
+			s.seed = seed
+			faultFreeMs := runWithShares(t, shares, s).getPercentileMs(99, fromMs)
+			s.faults = []fault{{behavior: floodPhantoms, owners: attackers, fromMs: fromMs, amount: 2}}
+			r := runWithShares(t, shares, s)
+			requireAllCertified(t, r)
+			require.Zero(t, r.refusalCount)
+			require.Zero(t, r.suspectRows)
+			require.LessOrEqual(t, r.getPercentileMs(99, fromMs), faultFreeMs*11/10)
+			for owner, isPenalized := range r.penalizedOwners {
+				require.Equal(t, slices.Contains(attackers, record.Owner(owner)), isPenalized, "owner %d", owner)
+			}
 		}
-	}
+	})
 }

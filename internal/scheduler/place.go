@@ -58,7 +58,7 @@ func (t *tracker) assignJob(author record.Owner, submission *payload.Submission,
 	published.view = Job{Request: j.Request, RequestDigest: digest, Relay: assignment.Relay, Replicas: assignment.Replicas}
 	t.output.emitRecord(assignment)
 	t.output.stats.Repairs += uint64(countTrue(assignment.Repaired))
-	t.output.stats.BestEffortJobs[j.DeviceOwner] += uint64(countTrue(j.Class != priority.Guaranteed))
+	t.output.stats.BestEffortJobs[j.DeviceOwner] += uint64(countTrue(j.Class >= priority.BestEffort))
 
 	t.accounts.Owners[j.DeviceOwner].ChargeJob(costMs)
 	j.reputation.CountJob()

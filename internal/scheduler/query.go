@@ -176,7 +176,7 @@ func (s *Scheduler) GetStatus() Status {
 		*ownerStatus = OwnerStatus{
 			DeviceCount: len(s.directories[index].devices), WorkerCount: len(group.Workers),
 			Slots: int(capacity.Slots), RunCount: int(capacity.Loads.SumThrough(priority.Penalized).RunCount), OpenWork: account.Open,
-			Throttled: account.GetClass() != priority.Guaranteed, SeatSilent: group.IsSilent, EvidenceCount: s.accusations[index].evidenceCount,
+			Throttled: account.GetClass() >= priority.BestEffort, SeatSilent: group.IsSilent, EvidenceCount: s.accusations[index].evidenceCount,
 		}
 		for _, w := range group.Workers {
 			ownerStatus.UpWorkerCount += countTrue(w.Slots > 0)

@@ -46,24 +46,25 @@ func TestFaultFreePeak(t *testing.T) {
 }
 
 func TestTailStaysFlatUnderAttack(t *testing.T) {
-	t.Parallel()
-	// The runs are too short to dilute an attack's onset, so the tail is measured from 1 s after it.
-	const workerCount, durationMs, fromMs, measuredMs = 21, 7000, 1500, 4000
-	faultFreeMs := runModel(t, newPeakScenario(workerCount, durationMs, 1.2)).getPercentileMs(99, measuredMs)
-	for _, attack := range listAttacks(fromMs, 1) {
-		t.Run(attack.name, func(t *testing.T) {
-			t.Parallel()
-			s := newPeakScenario(workerCount, durationMs, 1.2, attack.faults...)
-			if attack.name == "slow_worker_and_withhold" {
-				// In the small fleet, losing one more worker would exceed the capacity that is left.
-				s = newPeakScenario(4*workerCount, durationMs, 1.2, attack.faults...)
-			}
-			r := runModel(t, s)
-			requireAllCertified(t, r)
-			require.Zero(t, r.refusalCount)
-			require.LessOrEqual(t, r.getPercentileMs(99, measuredMs), faultFreeMs*3/2)
-		})
-	}
+	forEachShares(t, func(t *testing.T, shares [record.OwnerCount]uint32) {
+		// The runs are too short to dilute an attack's onset, so the tail is measured from 1 s after it.
+		const workerCount, durationMs, fromMs, measuredMs = 21, 7000, 1500, 4000
+		faultFreeMs := runWithShares(t, shares, newPeakScenario(workerCount, durationMs, 1.2)).getPercentileMs(99, measuredMs)
+		for _, attack := range listAttacks(fromMs, 1) {
+			t.Run(attack.name, func(t *testing.T) {
+				t.Parallel()
+				s := newPeakScenario(workerCount, durationMs, 1.2, attack.faults...)
+				if attack.name == "slow_worker_and_withhold" {
+					// In the small fleet, losing one more worker would exceed the capacity that is left.
+					s = newPeakScenario(4*workerCount, durationMs, 1.2, attack.faults...)
+				}
+				r := runWithShares(t, shares, s)
+				requireAllCertified(t, r)
+				require.Zero(t, r.refusalCount)
+				require.LessOrEqual(t, r.getPercentileMs(99, measuredMs), faultFreeMs*3/2)
+			})
+		}
+	})
 }
 
 func TestThreeTimesCapacity(t *testing.T) {
@@ -96,35 +97,37 @@ func TestThreeTimesCapacity(t *testing.T) {
 }
 
 func TestFloodRefusesOnlyItsOwner(t *testing.T) {
-	t.Parallel()
-	r := runModel(t, newPeakScenario(21, 10_000, 1.2, fault{behavior: floodJobs, owners: attackers[:1], fromMs: 1000, amount: 3, costMs: 250}))
-	requireAllCertified(t, r)
-	require.Zero(t, r.refusalCount)
-	require.LessOrEqual(t, r.getPercentileMs(50, 0), 100)
+	forEachShares(t, func(t *testing.T, shares [record.OwnerCount]uint32) {
+		r := runWithShares(t, shares, newPeakScenario(21, 10_000, 1.2, fault{behavior: floodJobs, owners: attackers[:1], fromMs: 1000, amount: 3, costMs: 250}))
+		requireAllCertified(t, r)
+		require.Zero(t, r.refusalCount)
+		require.LessOrEqual(t, r.getPercentileMs(50, 0), 100)
+	})
 }
 
 func TestTailStaysFlatUnderFloodsThatUpload(t *testing.T) {
-	t.Parallel()
-	const workerCount, durationMs, fromMs, measuredMs = 21, 14_000, 2500, 7000
-	faultFreeMs := runModel(t, newPeakScenario(workerCount, durationMs, 1.2)).getPercentileMs(99, measuredMs)
-	for _, floodCount := range []int{1, 2} {
-		for _, costMs := range []int{50, 250, 2000} {
-			t.Run(fmt.Sprintf("%d_owners_%d_ms", floodCount, costMs), func(t *testing.T) {
-				t.Parallel()
-				flood := fault{behavior: floodJobs, owners: attackers[:floodCount], fromMs: fromMs, amount: 8, costMs: costMs}
-				r := runModel(t, newPeakScenario(workerCount, durationMs, 1.2, flood))
-				requireAllCertified(t, r)
-				require.Zero(t, r.refusalCount)
-				require.LessOrEqual(t, r.getPercentileMs(99, measuredMs), faultFreeMs*3/2)
-				// Jobs of 2 s finish in waves, so one second says little.
-				seconds, certifiedMs := r.certifiedCostMs[measuredMs/1000:13], 0
-				for _, secondMs := range seconds {
-					certifiedMs += secondMs
-				}
-				require.Greater(t, certifiedMs*record.VoteQuorum, len(seconds)*workerCount*64*750, "the flood may use free slots")
-			})
+	forEachShares(t, func(t *testing.T, shares [record.OwnerCount]uint32) {
+		const workerCount, durationMs, fromMs, measuredMs = 21, 14_000, 2500, 7000
+		faultFreeMs := runWithShares(t, shares, newPeakScenario(workerCount, durationMs, 1.2)).getPercentileMs(99, measuredMs)
+		for _, floodCount := range []int{1, 2} {
+			for _, costMs := range []int{50, 250, 2000} {
+				t.Run(fmt.Sprintf("%d_owners_%d_ms", floodCount, costMs), func(t *testing.T) {
+					t.Parallel()
+					flood := fault{behavior: floodJobs, owners: attackers[:floodCount], fromMs: fromMs, amount: 8, costMs: costMs}
+					r := runWithShares(t, shares, newPeakScenario(workerCount, durationMs, 1.2, flood))
+					requireAllCertified(t, r)
+					require.Zero(t, r.refusalCount)
+					require.LessOrEqual(t, r.getPercentileMs(99, measuredMs), faultFreeMs*3/2)
+					// Jobs of 2 s finish in waves, so one second says little.
+					seconds, certifiedMs := r.certifiedCostMs[measuredMs/1000:13], 0
+					for _, secondMs := range seconds {
+						certifiedMs += secondMs
+					}
+					require.Greater(t, certifiedMs*record.VoteQuorum, len(seconds)*workerCount*64*750, "the flood may use free slots")
+				})
+			}
 		}
-	}
+	})
 }
 
 func TestSteadyHighLoadIsNotRefused(t *testing.T) {

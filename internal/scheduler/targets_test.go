@@ -21,22 +21,28 @@ func forEachShares(t *testing.T, test func(t *testing.T, shares [record.OwnerCou
 	}
 }
 
+func runWithShares(t *testing.T, shares [record.OwnerCount]uint32, s scenario) *report {
+	s.shares = shares
+	return runModel(t, s)
+}
+
 // One owner offers 1,000 jobs/s (68% of capacity). The others' load rises from 6% to 60% between 60 and 120 s.
 // The honest tail from 140 s on must not depend on whether that owner started before or after the rise.
 func TestFloodThatPrecedesTheHonestLoad(t *testing.T) {
-	t.Parallel()
-	for _, fromMs := range []int{130_000, 20_000} {
-		s := newSteadyScenario(70, 16, 180_000, 0)
-		s.deviceCount = 7000
-		s.getRate = func(nowMs int) float64 {
-			return min(max(float64(nowMs-60_000)/60_000, 0.1), 1) * 0.6 * computeCapacity(70, 16)
+	forEachShares(t, func(t *testing.T, shares [record.OwnerCount]uint32) {
+		for _, fromMs := range []int{130_000, 20_000} {
+			s := newSteadyScenario(70, 16, 180_000, 0)
+			s.deviceCount = 7000
+			s.getRate = func(nowMs int) float64 {
+				return min(max(float64(nowMs-60_000)/60_000, 0.1), 1) * 0.6 * computeCapacity(70, 16)
+			}
+			s.faults = []fault{{behavior: floodJobs, owners: attackers[:1], fromMs: fromMs, amount: 1, costMs: 250}}
+			r := runWithShares(t, shares, s)
+			requireAllCertified(t, r)
+			require.Zero(t, r.refusalCount)
+			require.LessOrEqual(t, r.getPercentileMs(99, 140_000), 150)
 		}
-		s.faults = []fault{{behavior: floodJobs, owners: attackers[:1], fromMs: fromMs, amount: 1, costMs: 250}}
-		r := runModel(t, s)
-		requireAllCertified(t, r)
-		require.Zero(t, r.refusalCount)
-		require.LessOrEqual(t, r.getPercentileMs(99, 140_000), 150)
-	}
+	})
 }
 
 // The honest owners offer 80% of a scenario's rate.

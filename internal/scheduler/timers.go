@@ -120,7 +120,7 @@ func (t *tracker) checkRun(j *job, r *run, timerMs int64) {
 	if j.getUnloadMs(r) <= timerMs {
 		t.updateRun(j, r, false, r.score)
 		t.setStalled(j, !j.hasVote())
-		if j.Class == priority.Guaranteed {
+		if j.Class < priority.BestEffort {
 			t.output.UpdatedTasks = append(t.output.UpdatedTasks, t.newTask(j, r.worker.Endpoint.Worker))
 		}
 	}

@@ -135,6 +135,9 @@ func runInvalidEntries(t *testing.T, observe observer) {
 	unknown.JobID.Device.Name, unchained.PreviousDigest = "unknown", record.Digest{1}
 	c.submit(c.signRequest(0, unknown), c.signRequest(0, unchained))
 	c.submit(unsigned)
+	gapped := c.newRequest(0)
+	gapped.JobID.Sequence++
+	c.submit(c.signRequest(0, gapped))
 
 	enrollments := []payload.Enrollment{
 		newEnrollment(1, record.RoleDevice, "foreign", deviceKey), newEnrollment(0, record.RoleReader, "reader", deviceKey),

@@ -33,7 +33,9 @@ type Account struct {
 	Stalled Work
 
 	// backlogMicros is a leaky bucket of admitted cost, which drains at rateMs.
-	backlogMicros                      int64
+	backlogMicros int64
+	// fairBacklogMicros is the same for the rate of computeFairRatesMs. It is the owner's queue in an ideal weighted fair server.
+	fairBacklogMicros                  int64
 	certifiedJobCount, certifiedCostMs int64
 	// penaltyMs is the remaining time of a penalty.
 	penaltyMs int64
@@ -60,6 +62,7 @@ func (a *Accounts) Code(c *codec.Codec) {
 	for index := range a.Owners {
 		account := &a.Owners[index]
 		c.Int64(&account.backlogMicros)
+		c.Int64(&account.fairBacklogMicros)
 		c.Int64(&account.certifiedJobCount)
 		c.Int64(&account.certifiedCostMs)
 		c.Int64(&account.penaltyMs)
@@ -68,9 +71,11 @@ func (a *Accounts) Code(c *codec.Codec) {
 
 // AdvanceClock applies stepMs of log time, in which secondCount seconds have begun.
 func (a *Accounts) AdvanceClock(stepMs, secondCount int64) {
+	fairRatesMs := a.computeFairRatesMs(stepMs)
 	for index := range a.Owners {
 		account := &a.Owners[index]
 		account.backlogMicros = max(account.backlogMicros-account.rateMs*stepMs, 0)
+		account.fairBacklogMicros = max(account.fairBacklogMicros-fairRatesMs[index]*stepMs, 0)
 		account.penaltyMs = max(account.penaltyMs-stepMs, 0)
 		for range secondCount {
 			account.certifiedJobCount -= account.certifiedJobCount / certifiedWindowSeconds

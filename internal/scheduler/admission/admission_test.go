@@ -96,3 +96,12 @@ func TestPenaltyExpires(t *testing.T) {
 	f.updateRates()
 	require.Equal(t, expected, f.fillQuota(0, job, false))
 }
+
+func TestEntrySeatRefusesBeforeTheLog(t *testing.T) {
+	for _, costMs := range []int64{0, 50, 250, 2000} {
+		work := admission.Work{JobCount: 1, CostMs: costMs, InputBytes: 1000}
+		full := newFixture().fillQuota(0, work, false)
+		_, admitted := newFixture().Check(&admission.Query{Pending: &[record.OwnerCount]admission.Work{full.Subtract(work)}})
+		require.False(t, admitted, "%d jobs of %d ms", full.JobCount, costMs)
+	}
+}

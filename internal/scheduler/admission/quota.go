@@ -98,7 +98,7 @@ func (a *Accounts) canBorrow(query *Query) bool {
 	loads, inputBytes := query.Loads, int64(0)
 	for owner := range record.Owner(record.OwnerCount) {
 		account, pending := &a.Owners[owner], query.getPending(owner)
-		loads[account.getClassAfter(pending)].Add(convertWork(pending))
+		account.addPendingLoads(&loads, pending)
 		inputBytes += account.Open.InputBytes - account.Stalled.InputBytes + pending.InputBytes
 	}
 	account, pending := &a.Owners[query.Owner], query.getPending(query.Owner)

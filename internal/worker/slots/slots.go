@@ -111,7 +111,7 @@ func (q *Queue[T]) Schedule(now time.Duration, start, suspend func(T)) {
 }
 
 func (q *Queue[T]) promoteOldRuns(now time.Duration) {
-	for class := priority.BestEffort; class < priority.ClassCount; class++ {
+	for class := priority.Guaranteed + 1; class < priority.ClassCount; class++ {
 		for owner := range record.OwnerCount {
 			for queue := &q.classes[class][owner]; len(queue.waiting) > 0 && queue.waiting[0].isOld(now); {
 				q.SetClass(queue.waiting[0].Run, priority.Guaranteed)
@@ -141,7 +141,7 @@ func (q *Queue[T]) findNextRun() (next *entry[T]) {
 
 // findVictim returns the run that next may suspend, or nil: the newest of the owner with the most usage in the lowest
 // class. A suspended run keeps its kernel's memory, so there are at most two for each slot. The second is kept for
-// guaranteed runs, and for preemption across classes.
+// guaranteed and borrowed runs that preempt a lower class.
 func (q *Queue[T]) findVictim(next *entry[T], now time.Duration) (victim *entry[T]) {
 	for class := int(priority.Penalized); victim == nil && class >= int(next.Class); class-- {
 		for owner := range record.OwnerCount {
@@ -157,7 +157,7 @@ func (q *Queue[T]) findVictim(next *entry[T], now time.Duration) (victim *entry[
 	if victim == nil || victim.Class == next.Class && q.compareUsage(next, 1, victim, -1) > 0 {
 		return nil
 	}
-	if q.suspendedCount < q.slotCount || next.Class == priority.Guaranteed && victim.Class != next.Class && q.suspendedCount < 2*q.slotCount {
+	if q.suspendedCount < q.slotCount || next.Class < priority.BestEffort && victim.Class != next.Class && q.suspendedCount < 2*q.slotCount {
 		return victim
 	}
 	return nil
