@@ -179,12 +179,15 @@ func TestRepairedTaskIsPushedOnlyToItsNewReplica(t *testing.T) {
 		newDevice(t).requireUpload(j, fleet[0])
 		j.requireOutputs(fleet[1])
 		const pushCount = uint64(2)
-		workertest.WaitUntil(t, "relay feeds the paused replica", func() bool { return fleet[0].GetStats().Pushes == pushCount })
+		workertest.WaitUntil(t, "relay feeds the paused replica", func() bool { return fleet[0].GetStats().Pushes >= pushCount })
 		// The new replica has no task yet, so it cannot have pulled. The paused one changes its index.
 		j.Replicas = []record.Endpoint{fleet[0].Endpoint, fleet[2].Endpoint, fleet[3].Endpoint}
 		fleet[0].sendTask(j, true)
 		workertest.WaitUntil(t, "relay has dialed", func() bool { return fleet[3].GetStats().Connections > 0 })
-		require.Equal(t, pushCount+1, fleet[0].GetStats().Pushes)
+		// On a slow machine the running replica pulls before its push arrives, and each answer counts as a push.
+		totalCount := fleet[0].GetStats().Pushes
+		require.GreaterOrEqual(t, totalCount, pushCount+1)
+		require.LessOrEqual(t, totalCount, pushCount+1+fleet[1].GetStats().Pulls)
 		fleet[2].Network.Resume()
 		j.assignTo(fleet[3]).requireOutputs(fleet[2], fleet[3])
 	})
