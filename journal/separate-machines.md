@@ -216,3 +216,29 @@ and another restarted with an empty disk at minute 17. All 21.6 million jobs wer
 | Restart with 10.8 million jobs in the ledger, until ready | 2.9 s | 5 |
 | Restart with an empty disk, until ready | 5.6 s | 15 |
 | Backfill of 12.2 million jobs, 3.3 GiB, under load | 4 minutes | |
+
+## Faults with real-size inputs
+
+`port` at 1,750 jobs/s for 15 s on 7 seat, 35 worker and 7 load machines, with timed compute and shares 4,1,1,1,1,1,1. Each row is one run, in which
+every honest job was certified. The first set of machines ran rules 7 and seed 1, the second rules 8 and seed 2.
+
+| Set | Case | Honest p50 / p99, ms | Floor | Workers' steal: mean, max |
+|---|---|---|---|---|
+| 1 | No faults | 36 / 78 | 12 / 41 | 3%, 20% |
+| 1 | 3,200 jobs/s, 256 slots | 44 / 135 | 17 / 53 | 4%, 31% |
+| 1 | Device round trip of 30 ms | 74 / 548 | 44 / 89 | 6%, 36%; one load machine 53% |
+| 2 | No faults | 52 / 161 | 20 / 109 | 9%, 37% |
+| 2 | The generated attack | 56 / 263 | | 6%, 22% |
+| 2 | Two other owners killed | 52 / 150 | | 6%, 31% |
+| 2 | One worker drops to 1,000 Mbit/s | 68 / 359 | | 12%, 41% |
+| 2 | One worker drops to 100 Mbit/s | 47 / 148; maximum 8,969 | | 9%, 34% |
+| 2 | One owner has 60% of the jobs | 75 / 207 | | 8%, 40% |
+| 2 | A worker, then a seat, is cut off | Worst second's p99: 423, then 719 | | 8%, 39% |
+
+Open findings:
+
+- Ten attacks at once, with both floods, gave no report. One load process had ended 3,259 of 3,982 jobs 5 s after the trace, and was then
+  stopped. The rest may have been the attackers' own jobs.
+- A run with direct uploads stalled in its warm-up. Eight more runs on that set never started, at least one because fresh seats met
+  the previous run's seats under the same keys. Leave some seconds between runs.
+- Under attack, and once without it, seats reported workers as unreachable for devices.
