@@ -2,9 +2,9 @@
 //
 // An empty byte string is the empty payload. Any other has this layout:
 //
-//	+---------+-------------+----------+-------+----------+-------+-------------+----------+--------------+
-//	| version | enrollments | statuses | votes | declines | holds | submissions | evidence | attestations |
-//	+---------+-------------+----------+-------+----------+-------+-------------+----------+--------------+
+//	+---------+-------------+----------+-------+----------+---------------+-------------+----------+--------------+
+//	| version | enrollments | statuses | votes | declines | input reports | submissions | evidence | attestations |
+//	+---------+-------------+----------+-------+----------+---------------+-------------+----------+--------------+
 //
 // Every check in this package depends on the payload, its author and the manifest alone, never on
 // the log's state, so it may run on any goroutine ahead of the commit.
@@ -18,7 +18,7 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// A payload has the second version, in which each hold ends with its cause and each status with its slowdown, only
+// A payload has the second version, in which each input report ends with its state and each status with its slowdown, only
 // if one of those is not zero.
 const (
 	version         = 1
@@ -30,14 +30,14 @@ const (
 	MaxEnrollments    = 4096
 	MaxWorkerStatuses = 1024
 	MaxDeclines       = 16384
-	MaxHolds          = 16384
+	MaxInputReports   = 16384
 	MaxSubmissions    = 2048
 	MaxEvidence       = 4
 	MaxAttestations   = 32
 )
 
-// MaxHoldMs limits Hold.DurationMs. The scheduler treats a longer duration as this one.
-const MaxHoldMs = 20_000
+// MaxInputPendingMs limits InputReport.DurationMs. The scheduler treats a longer duration as this one.
+const MaxInputPendingMs = 20_000
 
 // Enrollment is a compare-and-set of a principal's key. A payload can be delivered late or twice,
 // and must not then undo a later enrollment or revocation.
@@ -91,50 +91,50 @@ func (d *Decline) codeWithoutFault(c *codec.Codec) {
 	d.Worker.Code(c)
 }
 
-// HoldCause says why a worker has no output for a job.
-type HoldCause uint8
+// InputState says why a worker has no output for a job.
+type InputState uint8
 
-// The causes. HoldHasInput and HoldLacksKernel only select the label of a failure.
+// The input states. InputPresent and InputPresentWithoutKernel only select the label of a failure.
 const (
-	// HoldAwaitsInput means that the worker waits for the input.
-	HoldAwaitsInput HoldCause = iota
-	// HoldHasInput means that the worker has the input of a job that is close to its deadline.
-	HoldHasInput
-	// HoldLacksKernel is the same, for a worker without the job's kernel version.
-	HoldLacksKernel
-	// HoldLateReplica means that Hold.Replica gets the input only now, through no fault of its own. That run's timers restart.
-	HoldLateReplica
+	// InputPending means that the worker waits for the input.
+	InputPending InputState = iota
+	// InputPresent means that the worker has the input of a job that is close to its deadline.
+	InputPresent
+	// InputPresentWithoutKernel is the same, for a worker without the job's kernel version.
+	InputPresentWithoutKernel
+	// InputLateAtReplica means that InputReport.Replica gets the input only now, through no fault of its own. That run's timers restart.
+	InputLateAtReplica
 )
 
-// Code codes the cause as one byte.
-func (h *HoldCause) Code(c *codec.Codec) {
-	codec.Enum(c, "hold cause", h, HoldAwaitsInput, HoldLateReplica)
+// Code codes the state as one byte.
+func (s *InputState) Code(c *codec.Codec) {
+	codec.Enum(c, "input state", s, InputPending, InputLateAtReplica)
 }
 
-// Hold is a report on a job's input. None moves the deadline. HoldAwaitsInput and HoldLateReplica count only from the
+// InputReport is a report on a job's input. None moves the deadline. InputPending and InputLateAtReplica count only from the
 // device's owner.
 //
-// With HoldAwaitsInput, the job's timers restart as if its input reached the relay DurationMs from now, and it is no
+// With InputPending, the job's timers restart as if its input reached the relay DurationMs from now, and it is no
 // load. DurationMs 0 reports that the input is there. After that report or a vote, further ones are ignored.
-type Hold struct {
+type InputReport struct {
 	RequestDigest record.Digest
 	DurationMs    uint16
-	Cause         HoldCause
-	// Replica is present with HoldLateReplica.
+	State         InputState
+	// Replica is present with InputLateAtReplica.
 	Replica record.Owner
 }
 
 // Code lists the fields.
-func (h *Hold) Code(c *codec.Codec) {
-	h.codeWithoutCause(c)
-	if h.Cause.Code(c); h.Cause == HoldLateReplica {
-		h.Replica.Code(c)
+func (r *InputReport) Code(c *codec.Codec) {
+	r.codeWithoutState(c)
+	if r.State.Code(c); r.State == InputLateAtReplica {
+		r.Replica.Code(c)
 	}
 }
 
-func (h *Hold) codeWithoutCause(c *codec.Codec) {
-	h.RequestDigest.Code(c)
-	c.Uint16(&h.DurationMs)
+func (r *InputReport) codeWithoutState(c *codec.Codec) {
+	r.RequestDigest.Code(c)
+	c.Uint16(&r.DurationMs)
 }
 
 // WorkerState says whether a worker takes work.
@@ -194,11 +194,11 @@ type Payload struct {
 	Enrollments    []Enrollment
 	WorkerStatuses []WorkerStatus
 	// Votes is nil, or a batch that the author signed.
-	Votes       *record.VoteBatch
-	Declines    []Decline
-	Holds       []Hold
-	Submissions []Submission
-	Evidence    []record.Evidence
+	Votes        *record.VoteBatch
+	Declines     []Decline
+	InputReports []InputReport
+	Submissions  []Submission
+	Evidence     []record.Evidence
 	// Attestations are no entries: the scheduler ignores them, and they alone make no payload.
 	Attestations []Attestation
 }
@@ -207,25 +207,25 @@ type Payload struct {
 func (p *Payload) Code(c *codec.Codec) {
 	layoutVersion := p.getVersion()
 	codec.Enum(c, "payload version", &layoutVersion, version, extendedVersion)
-	codeDecline, codeHold, codeStatus := (*Decline).codeWithoutFault, (*Hold).codeWithoutCause, (*WorkerStatus).codeWithoutSlowdown
+	codeDecline, codeInputReport, codeStatus := (*Decline).codeWithoutFault, (*InputReport).codeWithoutState, (*WorkerStatus).codeWithoutSlowdown
 	if layoutVersion == extendedVersion {
-		codeDecline, codeHold, codeStatus = (*Decline).Code, (*Hold).Code, (*WorkerStatus).Code
+		codeDecline, codeInputReport, codeStatus = (*Decline).Code, (*InputReport).Code, (*WorkerStatus).Code
 	}
 	codec.List(c, "enrollments", &p.Enrollments, MaxEnrollments, (*Enrollment).Code)
 	codec.List(c, "worker statuses", &p.WorkerStatuses, MaxWorkerStatuses, codeStatus)
 	codec.Optional(c, "votes", &p.Votes, (*record.VoteBatch).Code)
 	codec.List(c, "declines", &p.Declines, MaxDeclines, codeDecline)
-	codec.List(c, "holds", &p.Holds, MaxHolds, codeHold)
+	codec.List(c, "input reports", &p.InputReports, MaxInputReports, codeInputReport)
 	codec.List(c, "submissions", &p.Submissions, MaxSubmissions, (*Submission).Code)
 	codec.List(c, "evidence", &p.Evidence, MaxEvidence, (*record.Evidence).Code)
 	codec.List(c, "attestations", &p.Attestations, MaxAttestations, (*Attestation).Code)
 	if expected := p.getVersion(); layoutVersion != expected {
-		c.Failf("payload version is %d, expected %d for its holds and statuses", layoutVersion, expected)
+		c.Failf("payload version is %d, expected %d for its input reports and statuses", layoutVersion, expected)
 	}
 }
 
 func (p *Payload) getVersion() uint8 {
-	if slices.ContainsFunc(p.Holds, func(hold Hold) bool { return hold.Cause != HoldAwaitsInput }) ||
+	if slices.ContainsFunc(p.InputReports, func(report InputReport) bool { return report.State != InputPending }) ||
 		slices.ContainsFunc(p.WorkerStatuses, func(status WorkerStatus) bool { return status.SlowdownPercent != 0 || status.Kernels != "" }) ||
 		slices.ContainsFunc(p.Declines, func(decline Decline) bool { return decline.KernelFault != 0 }) {
 		return extendedVersion
@@ -235,7 +235,7 @@ func (p *Payload) getVersion() uint8 {
 
 // IsEmpty reports whether the payload has no entry.
 func (p *Payload) IsEmpty() bool {
-	return p.Votes == nil && len(p.Enrollments)+len(p.WorkerStatuses)+len(p.Declines)+len(p.Holds)+len(p.Submissions)+len(p.Evidence) == 0
+	return p.Votes == nil && len(p.Enrollments)+len(p.WorkerStatuses)+len(p.Declines)+len(p.InputReports)+len(p.Submissions)+len(p.Evidence) == 0
 }
 
 // Append appends the payload's encoding to buffer, which is nothing for an empty payload. It panics

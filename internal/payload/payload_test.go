@@ -22,7 +22,7 @@ func newPayload(submissionCount int) *payload.Payload {
 		WorkerStatuses: []payload.WorkerStatus{{Worker: worker, Address: "127.0.0.1:1", Slots: 4, State: payload.WorkerUp}},
 		Votes:          consortium.NewVoteBatch(author, record.Vote{Worker: worker, Output: []byte("{}")}),
 		Declines:       []payload.Decline{{Worker: worker}},
-		Holds:          []payload.Hold{{DurationMs: 500}},
+		InputReports:   []payload.InputReport{{DurationMs: 500}},
 		Evidence:       []record.Evidence{{Kind: record.EvidenceConflictingBlocks}},
 	}
 	for index := range submissionCount {
@@ -76,7 +76,7 @@ func TestVerifyVotes(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	f.Add(newPayload(2).Append(nil))
-	f.Add((&payload.Payload{Holds: []payload.Hold{{}, {Cause: payload.HoldHasInput}}}).Append(nil))
+	f.Add((&payload.Payload{InputReports: []payload.InputReport{{}, {State: payload.InputPresent}}}).Append(nil))
 	f.Add(append([]byte{2}, (&payload.Payload{Declines: []payload.Decline{{}}}).Append(nil)[1:]...))
 	f.Add([]byte{2})
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -33,7 +33,7 @@ func (c *sharedCheck) addSubmissions(round uint64, submissionCount int, forged b
 }
 
 func (c *sharedCheck) addAttestation(round uint64, attestation payload.Attestation, attesters ...record.Owner) {
-	entries := payload.Payload{Holds: []payload.Hold{{}}, Attestations: []payload.Attestation{attestation}}
+	entries := payload.Payload{InputReports: []payload.InputReport{{}}, Attestations: []payload.Attestation{attestation}}
 	for _, attester := range attesters {
 		c.AddBlock(&record.BlockHeader{Author: attester, Round: round}, payload.Parse(consortium.Manifest, attester, entries.Append(nil)))
 	}

@@ -62,7 +62,7 @@ func (s *Scheduler) updateSilence() {
 type Budget struct {
 	// Requests covers submissions, enrollments and evidence.
 	Requests bool
-	// Votes covers votes, declines, holds and worker statuses.
+	// Votes covers votes, declines, input reports and worker statuses.
 	Votes bool
 }
 

@@ -130,5 +130,5 @@ func (t *tracker) removeReplicas(j *job, owner record.Owner) {
 			t.output.EndedTasks = append(t.output.EndedTasks, Task{Job: j.view, Worker: replica.Worker})
 		}
 	}
-	j.view, j.shortage, j.holdCauses[owner] = &view, record.ReasonWorkerDown, 0
+	j.view, j.shortage, j.inputStates[owner] = &view, record.ReasonWorkerDown, 0
 }

@@ -76,7 +76,7 @@ func (r *scriptRunner) drawBlock() scheduler.Block {
 	case 2:
 		entries.Declines = []payload.Decline{{RequestDigest: r.drawDigest(), Worker: id}}
 	case 3:
-		entries.Holds = []payload.Hold{{RequestDigest: r.drawDigest(), DurationMs: uint16(r.drawBelow(4) * 1000), Cause: payload.HoldCause(max(r.drawBelow(7)-3, 0)), Replica: r.drawOwner()}}
+		entries.InputReports = []payload.InputReport{{RequestDigest: r.drawDigest(), DurationMs: uint16(r.drawBelow(4) * 1000), State: payload.InputState(max(r.drawBelow(7)-3, 0)), Replica: r.drawOwner()}}
 	case 4:
 		entries.WorkerStatuses = []payload.WorkerStatus{newStatus(id, payload.WorkerState(r.drawBelow(5)%3), r.drawBelow(4))}
 		entries.WorkerStatuses[0].SlowdownPercent = []uint16{0, 0, 150, 400, math.MaxUint16}[r.drawBelow(5)]
@@ -200,7 +200,7 @@ func FuzzApplyPayload(f *testing.F) {
 		WorkerStatuses: []payload.WorkerStatus{newStatus(record.WorkerID{}, payload.WorkerDraining, 1)},
 		Votes:          c.NewVoteBatch(0, record.Vote{RequestDigest: digest, Output: correctOutput}),
 		Declines:       []payload.Decline{{RequestDigest: digest}},
-		Holds:          []payload.Hold{{RequestDigest: digest, DurationMs: 100}},
+		InputReports:   []payload.InputReport{{RequestDigest: digest, DurationMs: 100}},
 		Submissions:    []payload.Submission{c.newEarlySubmission(0, 1, 2)},
 		Evidence:       []record.Evidence{{Kind: record.EvidenceConflictingBlocks, Blocks: make([]record.SignedBlockHeader, 2)}},
 	}).Append(nil))

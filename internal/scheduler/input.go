@@ -5,21 +5,21 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// applyHold takes a report on the job's input. Only the device's owner can change timers, load or scores with one, and
+// applyInputReport takes a report on the job's input. Only the device's owner can change timers, load or scores with one, and
 // only those of its own job and row. Other owners' reports only label a failure.
-func (t *tracker) applyHold(j *job, author record.Owner, hold payload.Hold) {
+func (t *tracker) applyInputReport(j *job, author record.Owner, report payload.InputReport) {
 	switch {
-	case hold.Cause == payload.HoldHasInput || hold.Cause == payload.HoldLacksKernel:
+	case report.State == payload.InputPresent || report.State == payload.InputPresentWithoutKernel:
 		if author == j.DeviceOwner || !j.isUnassigned(author) {
-			j.holdCauses[author] = max(j.holdCauses[author], hold.Cause)
+			j.inputStates[author] = max(j.inputStates[author], report.State)
 		}
 	case author != j.DeviceOwner:
-	case hold.Cause == payload.HoldLateReplica:
-		if r := &j.runs[hold.Replica]; r.state == runPending {
+	case report.State == payload.InputLateAtReplica:
+		if r := &j.runs[report.Replica]; r.state == runPending {
 			t.excuseRun(j, r)
 		}
 	case !j.hasVote() && !j.hasArrived:
-		t.expectInput(j, min(int64(hold.DurationMs), payload.MaxHoldMs))
+		t.expectInput(j, min(int64(report.DurationMs), payload.MaxInputPendingMs))
 	}
 }
 

@@ -81,9 +81,9 @@ type job struct {
 	shortage record.ExtensionReason
 	retryMs  int64
 
-	// holdCauses and runs are indexed by worker owner.
-	holdCauses [record.OwnerCount]payload.HoldCause
-	runs       [record.OwnerCount]run
+	// inputStates and runs are indexed by worker owner.
+	inputStates [record.OwnerCount]payload.InputState
+	runs        [record.OwnerCount]run
 	// outputs holds the distinct outputs. After a certified outcome, the first is the certified one.
 	outputs       [][]byte
 	outputStorage [1][]byte

@@ -415,8 +415,8 @@ func (m *model) startUpload(j *modelJob) {
 		j.inputMs += m.getUploadMs(m.random)
 	}
 	if reportMs := m.nowMs + inputReportMs; j.inputMs > reportMs {
-		m.sendHold(j, reportMs, payload.MaxHoldMs)
-		m.sendHold(j, j.inputMs, 0)
+		m.sendInputReport(j, reportMs, payload.MaxInputPendingMs)
+		m.sendInputReport(j, j.inputMs, 0)
 	}
 	if f := m.findFault(withholdInput, device.id.Owner, nil); f != nil {
 		j.inputMs += int(j.request.CostMs) + f.amount
@@ -429,10 +429,10 @@ func (m *model) startUpload(j *modelJob) {
 	}
 }
 
-func (m *model) sendHold(j *modelJob, atMs int, durationMs uint16) {
+func (m *model) sendInputReport(j *modelJob, atMs int, durationMs uint16) {
 	m.scheduleEvent(atMs, func() {
 		entries := &m.openPayload(j.request.JobID.Device.Owner).entries
-		entries.Holds = append(entries.Holds, payload.Hold{RequestDigest: j.digest, DurationMs: durationMs})
+		entries.InputReports = append(entries.InputReports, payload.InputReport{RequestDigest: j.digest, DurationMs: durationMs})
 	})
 }
 

@@ -80,17 +80,17 @@ func (s *Scheduler) applyVotes(block *blockState) {
 	}
 }
 
-func (s *Scheduler) applyDeclinesAndHolds(block *blockState) {
+func (s *Scheduler) applyDeclinesAndInputReports(block *blockState) {
 	entries := block.entries
-	if len(entries.Declines)+len(entries.Holds) == 0 {
+	if len(entries.Declines)+len(entries.InputReports) == 0 {
 		return
 	}
 	if !s.GetBudget(block.Author).Votes {
 		deferred := s.openDeferral(block)
-		deferred.Declines, deferred.Holds = entries.Declines, entries.Holds
+		deferred.Declines, deferred.InputReports = entries.Declines, entries.InputReports
 		return
 	}
-	s.authors[block.Author].budget.Votes.ChargeUnits(2 * (len(entries.Declines) + len(entries.Holds)))
+	s.authors[block.Author].budget.Votes.ChargeUnits(2 * (len(entries.Declines) + len(entries.InputReports)))
 	for _, decline := range entries.Declines {
 		if j := s.jobs.table.byDigest[decline.RequestDigest]; j != nil && decline.Worker.Owner == block.Author && j.isPendingOn(decline.Worker) {
 			if j.KernelDigest != nil {
@@ -99,9 +99,9 @@ func (s *Scheduler) applyDeclinesAndHolds(block *blockState) {
 			s.jobs.abandonRun(j, &j.runs[block.Author], record.ReasonDeclined)
 		}
 	}
-	for _, hold := range entries.Holds {
-		if j := s.jobs.table.byDigest[hold.RequestDigest]; j != nil {
-			s.jobs.applyHold(j, block.Author, hold)
+	for _, report := range entries.InputReports {
+		if j := s.jobs.table.byDigest[report.RequestDigest]; j != nil {
+			s.jobs.applyInputReport(j, block.Author, report)
 		}
 	}
 }

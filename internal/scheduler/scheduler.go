@@ -99,7 +99,7 @@ func (s *Scheduler) Apply(commit Commit) *Result {
 	s.forEachBlock((*Scheduler).applyWorkerStatuses)
 	s.updateSilence()
 	s.forEachBlock((*Scheduler).applyVotes)
-	s.forEachBlock((*Scheduler).applyDeclinesAndHolds)
+	s.forEachBlock((*Scheduler).applyDeclinesAndInputReports)
 	s.jobs.runTimers()
 	s.jobs.sweepRuns()
 	s.fleet.ReleaseCommonStragglers()

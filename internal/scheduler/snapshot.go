@@ -160,7 +160,7 @@ func (j *job) code(c *codec.Codec) {
 	c.Bool(&j.hasEnded)
 	for index := range j.runs {
 		j.runs[index].code(c)
-		codec.Enum(c, "hold cause", &j.holdCauses[index], 0, payload.HoldLacksKernel)
+		codec.Enum(c, "input state", &j.inputStates[index], 0, payload.InputPresentWithoutKernel)
 	}
 	codec.List(c, "outputs", &j.outputs, record.OwnerCount, func(output *[]byte, c *codec.Codec) {
 		c.Bytes("output", output, record.MaxOutputBytes)

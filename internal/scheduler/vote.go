@@ -74,18 +74,18 @@ func (t *tracker) certifyJob(j *job, outputIndex uint8) {
 // getFailureStatus labels a job that reached its deadline. A missing kernel takes the word of an honest owner.
 // The input's arrival does not, since any replica could also claim it with a vote.
 func (j *job) getFailureStatus() record.Status {
-	var causeCounts [payload.HoldLacksKernel + 1]int
-	for _, cause := range j.holdCauses {
+	var causeCounts [payload.InputPresentWithoutKernel + 1]int
+	for _, cause := range j.inputStates {
 		causeCounts[cause]++
 	}
 	switch fault, faultCount := j.findKernelFault(); {
 	case faultCount > record.MaxFaultyOwners:
 		return fault
-	case causeCounts[payload.HoldLacksKernel] > record.MaxFaultyOwners:
+	case causeCounts[payload.InputPresentWithoutKernel] > record.MaxFaultyOwners:
 		return record.StatusInvalidRequest
 	case len(j.outputs) > 1:
 		return record.StatusNoAgreement
-	case j.hasVote() || causeCounts[payload.HoldAwaitsInput] < record.OwnerCount:
+	case j.hasVote() || causeCounts[payload.InputPending] < record.OwnerCount:
 		return record.StatusDeadlineExceeded
 	}
 	return record.StatusInputUnavailable

@@ -142,39 +142,39 @@ func TestOwnerIsAskedAgainWhenNoOtherIsLeft(t *testing.T) {
 	require.Equal(t, listFirstWorkers(2), listWorkers(findOnly[*record.Extension](t, c.advanceClock(100)).Replicas))
 }
 
-func TestHoldDelaysTheHedge(t *testing.T) {
+func TestPendingInputDelaysTheHedge(t *testing.T) {
 	c := newCluster(t, 14, 4)
 	digest := c.startJob()
-	c.apply(0, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, DurationMs: 2000}}})
+	c.apply(0, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest, DurationMs: 2000}}})
 	require.Empty(t, c.advanceClock(1500))
-	c.apply(0, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest}}})
+	c.apply(0, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest}}})
 	c.vote(0, digest, correctOutput)
 	// Only the device's own seat can delay the hedge.
-	c.apply(1, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, DurationMs: 2000}}})
+	c.apply(1, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest, DurationMs: 2000}}})
 	require.Len(t, findOnly[*record.Extension](t, c.advanceClock(200)).Replicas, 2)
 }
 
 func TestOnlyTheDeviceOwnerReportsOnTheInput(t *testing.T) {
 	c := newCluster(t, 14, 4)
 	digest := c.startJob()
-	requireRunCountAfterHold := func(author record.Owner, durationMs uint16, expected int) {
+	requireRunCountAfterInputReport := func(author record.Owner, durationMs uint16, expected int) {
 		t.Helper()
-		c.apply(author, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, DurationMs: durationMs}}})
+		c.apply(author, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest, DurationMs: durationMs}}})
 		require.Equal(t, expected, c.scheduler.GetStatus().Owners[2].RunCount)
 	}
-	requireRunCountAfterHold(2, payload.MaxHoldMs, 1)
-	requireRunCountAfterHold(0, payload.MaxHoldMs, 0)
-	requireRunCountAfterHold(2, 0, 0)
-	requireRunCountAfterHold(0, 0, 1)
+	requireRunCountAfterInputReport(2, payload.MaxInputPendingMs, 1)
+	requireRunCountAfterInputReport(0, payload.MaxInputPendingMs, 0)
+	requireRunCountAfterInputReport(2, 0, 0)
+	requireRunCountAfterInputReport(0, 0, 1)
 	// Without a vote the runs cease to be load, and the device's owner cannot make them load again.
 	c.advanceClock(300)
-	requireRunCountAfterHold(0, 0, 0)
+	requireRunCountAfterInputReport(0, 0, 0)
 }
 
 func TestVoteEndsTheWaitForAnInput(t *testing.T) {
 	c := newCluster(t, 14, 4)
 	digest := c.startJob()
-	c.apply(0, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, DurationMs: payload.MaxHoldMs}}})
+	c.apply(0, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest, DurationMs: payload.MaxInputPendingMs}}})
 	require.Empty(t, c.advanceClock(1000))
 	c.vote(1, digest, correctOutput)
 	require.Len(t, findOnly[*record.Extension](t, c.advanceClock(100)).Replicas, 2)
@@ -184,7 +184,7 @@ func TestLateReplicaIsExcusedOnce(t *testing.T) {
 	for author, isExcused := range map[record.Owner]bool{0: true, 2: false} {
 		c := newCluster(t, 14, 4)
 		digest := c.startJob()
-		excuse := payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, Cause: payload.HoldLateReplica, Replica: 2}}}
+		excuse := payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest, State: payload.InputLateAtReplica, Replica: 2}}}
 		c.vote(0, digest, correctOutput)
 		c.vote(1, digest, correctOutput)
 		c.advanceClock(100)
@@ -197,13 +197,13 @@ func TestLateReplicaIsExcusedOnce(t *testing.T) {
 	}
 }
 
-// Faulty owner 2 reports a hold and withholds its vote. Two honest votes show that the input arrived in time.
-func TestFaultyReplicaHoldDoesNotMakeTheHedgeABackgroundRun(t *testing.T) {
+// Faulty owner 2 reports a pending input and withholds its vote. Two honest votes show that the input arrived in time.
+func TestFaultyReplicaInputReportDoesNotMakeTheHedgeABackgroundRun(t *testing.T) {
 	c := newCluster(t, 28, 8)
 	digest := c.startJob()
 	c.vote(0, digest, correctOutput)
 	c.vote(1, digest, correctOutput)
-	c.apply(2, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest}}})
+	c.apply(2, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest}}})
 	added := findOnly[*record.Extension](t, c.advanceClock(150)).Replicas[0].Worker
 	require.Equal(t, priority.Guaranteed, c.scheduler.ListTasks(added)[0].Class)
 }
@@ -212,7 +212,7 @@ func TestLongUploadGetsNoFurtherReplicas(t *testing.T) {
 	c := newCluster(t, 14, 4)
 	digest := c.startJob()
 	for range 16 {
-		c.apply(0, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, DurationMs: 2000}}})
+		c.apply(0, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest, DurationMs: 2000}}})
 		require.Empty(t, c.advanceClock(1000))
 	}
 	require.Equal(t, record.ReasonAllOwners, findOnly[*record.Extension](t, c.advanceClock(4500)).Reason)
@@ -254,22 +254,22 @@ func TestDeadlineLabelsTheFailure(t *testing.T) {
 	}
 }
 
-func TestHoldCausesLabelAFailureWithoutVotes(t *testing.T) {
+func TestInputStatesLabelAFailureWithoutVotes(t *testing.T) {
 	for name, test := range map[string]struct {
-		cause    payload.HoldCause
+		cause    payload.InputState
 		authors  []record.Owner
 		expected record.Status
 	}{
-		"late input":                 {payload.HoldAwaitsInput, []record.Owner{0, 1, 2}, record.StatusInputUnavailable},
-		"slow run":                   {payload.HoldHasInput, []record.Owner{1}, record.StatusDeadlineExceeded},
-		"owners without a task":      {payload.HoldLacksKernel, []record.Owner{4, 5, 6}, record.StatusInputUnavailable},
-		"two owners lack the kernel": {payload.HoldLacksKernel, []record.Owner{1, 2, 2}, record.StatusDeadlineExceeded},
-		"no worker has the kernel":   {payload.HoldLacksKernel, []record.Owner{0, 1, 2}, record.StatusInvalidRequest},
+		"late input":                 {payload.InputPending, []record.Owner{0, 1, 2}, record.StatusInputUnavailable},
+		"slow run":                   {payload.InputPresent, []record.Owner{1}, record.StatusDeadlineExceeded},
+		"owners without a task":      {payload.InputPresentWithoutKernel, []record.Owner{4, 5, 6}, record.StatusInputUnavailable},
+		"two owners lack the kernel": {payload.InputPresentWithoutKernel, []record.Owner{1, 2, 2}, record.StatusDeadlineExceeded},
+		"no worker has the kernel":   {payload.InputPresentWithoutKernel, []record.Owner{0, 1, 2}, record.StatusInvalidRequest},
 	} {
 		c := newCluster(t, 14, 4)
 		digest := c.startJob()
 		for _, author := range test.authors {
-			c.apply(author, payload.Payload{Holds: []payload.Hold{{RequestDigest: digest, Cause: test.cause}}})
+			c.apply(author, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest, State: test.cause}}})
 		}
 		require.Equal(t, test.expected, findOnly[*record.Outcome](t, c.applyBlocks(scheduler.DeadlineMs).Records).Status, name)
 	}

@@ -159,7 +159,7 @@ func runInvalidEntries(t *testing.T, observe observer) {
 	// Each repetition costs its author budget, until all sections are deferred.
 	entries := payload.Payload{
 		Enrollments: enrollments[:1], WorkerStatuses: []payload.WorkerStatus{{}}, Votes: newUnsignedBatch(2, []record.Vote{{}}),
-		Holds: []payload.Hold{{}}, Submissions: []payload.Submission{unsigned}, Evidence: []record.Evidence{framed, evidence, evidence},
+		InputReports: []payload.InputReport{{}}, Submissions: []payload.Submission{unsigned}, Evidence: []record.Evidence{framed, evidence, evidence},
 	}
 	for range 15 {
 		c.applyBlocks(5, c.newBlock(2, entries), scheduler.Block{Author: 3, Payload: payload.Parse(c.Manifest, 3, malformedPayload)})
@@ -179,7 +179,7 @@ func runDeclines(t *testing.T, observe observer) {
 		var blocks []scheduler.Block
 		for _, id := range listWorkers(state.Replicas) {
 			entries := payload.Payload{
-				Declines: []payload.Decline{{RequestDigest: digest, Worker: id}}, Holds: []payload.Hold{{RequestDigest: digest, Cause: payload.HoldLacksKernel}},
+				Declines: []payload.Decline{{RequestDigest: digest, Worker: id}}, InputReports: []payload.InputReport{{RequestDigest: digest, State: payload.InputPresentWithoutKernel}},
 			}
 			if step == 200 {
 				entries.WorkerStatuses = []payload.WorkerStatus{newStatus(id, payload.WorkerDraining, 2)}

@@ -21,7 +21,7 @@ func TestSlowRunReportsItsInputBeforeTheDeadline(t *testing.T) {
 	withoutInput.assignTo(m)
 	d.requireUpload(slow.assignTo(m), m)
 	hasCause := func(j *job) bool {
-		return slices.ContainsFunc(m.listReports(j, seatlink.ReportHold), func(r seatlink.Report) bool { return r.HoldCause == payload.HoldHasInput })
+		return slices.ContainsFunc(m.listReports(j, seatlink.ReportInput), func(r seatlink.Report) bool { return r.InputState == payload.InputPresent })
 	}
 	for range 2 {
 		workertest.WaitUntil(t, "worker has reported its input", func() bool { return hasCause(slow) })

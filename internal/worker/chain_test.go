@@ -75,8 +75,8 @@ func TestRelayBypassesFaultyForwarderAndExcusesTheReceiver(t *testing.T) {
 			newDevice(t).requireUpload(j, fleet[0])
 			j.requireOutputs(fleet...)
 			require.EqualValues(t, 1, fleet[0].GetStats().ChainFailures)
-			for _, report := range fleet[0].listReports(j, seatlink.ReportHold) {
-				if report.HoldCause == payload.HoldLateReplica {
+			for _, report := range fleet[0].listReports(j, seatlink.ReportInput) {
+				if report.InputState == payload.InputLateAtReplica {
 					require.EqualValues(t, 2, report.Replica)
 					return
 				}

@@ -94,19 +94,19 @@ func TestChainStreamsDuringSlowUpload(t *testing.T) {
 	result := d.startPausedUpload(request)
 	workertest.WaitUntil(t, "replicas have a part, the device has progress and the log knows", func() bool {
 		return fleet[1].GetStats().InputBytesReceived > 0 && fleet[2].GetStats().InputBytesReceived > 0 &&
-			progress.Load() > 0 && len(fleet[0].listReports(j, seatlink.ReportHold)) > 0
+			progress.Load() > 0 && len(fleet[0].listReports(j, seatlink.ReportInput)) > 0
 	})
 	require.Less(t, progress.Load(), int64(streamedBytes/2))
-	require.EqualValues(t, 20_000, fleet[0].waitForReport(j, seatlink.ReportHold).HoldMs)
+	require.EqualValues(t, 20_000, fleet[0].waitForReport(j, seatlink.ReportInput).PendingMs)
 	d.Resume()
 	require.NoError(t, <-result)
 	require.EqualValues(t, streamedBytes, progress.Load())
 	j.requireOutputs(fleet...)
 	workertest.WaitUntil(t, "arrival is reported", func() bool {
-		holds := fleet[0].listReports(j, seatlink.ReportHold)
-		return holds[len(holds)-1].HoldMs == 0
+		inputReports := fleet[0].listReports(j, seatlink.ReportInput)
+		return inputReports[len(inputReports)-1].PendingMs == 0
 	})
-	require.Empty(t, fleet[1].listReports(j, seatlink.ReportHold))
+	require.Empty(t, fleet[1].listReports(j, seatlink.ReportInput))
 }
 
 func TestLateInlineInputRestartsTimers(t *testing.T) {
@@ -116,10 +116,10 @@ func TestLateInlineInputRestartsTimers(t *testing.T) {
 	workertest.WaitUntil(t, "replica has pulled twice, which takes 450 ms", func() bool { return fleet[1].GetStats().Pulls > 1 })
 	d.requireUpload(j, fleet[0])
 	j.requireOutputs(fleet...)
-	reports := fleet[0].listReports(j, seatlink.ReportHold)
+	reports := fleet[0].listReports(j, seatlink.ReportInput)
 	require.Len(t, reports, 2)
-	require.Zero(t, reports[1].HoldMs)
-	require.Empty(t, fleet[1].listReports(j, seatlink.ReportHold), "only the device's owner reports on an input")
+	require.Zero(t, reports[1].PendingMs)
+	require.Empty(t, fleet[1].listReports(j, seatlink.ReportInput), "only the device's owner reports on an input")
 }
 
 func TestOfferWithoutBytesIsALateInput(t *testing.T) {
@@ -128,8 +128,8 @@ func TestOfferWithoutBytesIsALateInput(t *testing.T) {
 	j := newJob(0, upload.MaxInlineBytes+1, fleet[0], fleet...).assignTo(fleet...)
 	newPeer(t, testconsortium.DeriveKey("unknown")).startStalledPush(j, fleet[0])
 	fleet[0].waitForMemory(len(j.input))
-	require.EqualValues(t, 20_000, fleet[0].waitForReport(j, seatlink.ReportHold).HoldMs)
-	require.Len(t, fleet[0].listReports(j, seatlink.ReportHold), 1)
+	require.EqualValues(t, 20_000, fleet[0].waitForReport(j, seatlink.ReportInput).PendingMs)
+	require.Len(t, fleet[0].listReports(j, seatlink.ReportInput), 1)
 	require.Zero(t, fleet[0].GetStats().ActiveRuns)
 }
 

@@ -26,7 +26,7 @@ func (w *worker) reportInputLocked(t *task) {
 		w.reportCauseLocked(t)
 	case age >= pendingReportAge && t.input == nil && !t.isReportedPending && !t.inherited && t.isRelay(w.publicKey):
 		t.isReportedPending = true
-		w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportHold, RequestDigest: t.RequestDigest, HoldMs: maxPendingMs})
+		w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportInput, RequestDigest: t.RequestDigest, PendingMs: maxPendingMs})
 	}
 }
 
@@ -34,9 +34,9 @@ func (w *worker) reportCauseLocked(t *task) {
 	if hadInput := t.input != nil || t.state == runFailed; t.causeReported || !hadInput || t.state == runSucceeded {
 		return
 	}
-	report := seatlink.Report{Kind: seatlink.ReportHold, RequestDigest: t.RequestDigest, HoldCause: payload.HoldHasInput}
+	report := seatlink.Report{Kind: seatlink.ReportInput, RequestDigest: t.RequestDigest, InputState: payload.InputPresent}
 	if t.lacksKernel {
-		report.HoldCause = payload.HoldLacksKernel
+		report.InputState = payload.InputPresentWithoutKernel
 	}
 	t.causeReported = true
 	w.sendReportLocked(report)
@@ -46,7 +46,7 @@ func (w *worker) reportCauseLocked(t *task) {
 func (w *worker) reportArrivalLocked(t *task) {
 	if t.isReportedPending {
 		t.isReportedPending = false
-		w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportHold, RequestDigest: t.RequestDigest})
+		w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportInput, RequestDigest: t.RequestDigest})
 	}
 	if !t.input.IsInline() {
 		w.traffic.next.Arrivals = append(w.traffic.next.Arrivals, t.RequestDigest)
@@ -57,6 +57,6 @@ func (w *worker) reportArrivalLocked(t *task) {
 // reportLateReplicaLocked restarts the timer of the run of owner, which the relay only now begins to feed.
 func (w *worker) reportLateReplicaLocked(t *task, owner record.Owner) {
 	if t.input != nil {
-		w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportHold, RequestDigest: t.RequestDigest, HoldCause: payload.HoldLateReplica, Replica: owner})
+		w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportInput, RequestDigest: t.RequestDigest, InputState: payload.InputLateAtReplica, Replica: owner})
 	}
 }

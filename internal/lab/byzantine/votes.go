@@ -114,12 +114,12 @@ func chooseVoteDelay(slackMs, scoreMilli int64) time.Duration {
 }
 
 // QueueReports implements dispatch.Backend.
-func (r *voteRewriter) QueueReports(votes []record.Vote, declines []payload.Decline, holds []payload.Hold) {
+func (r *voteRewriter) QueueReports(votes []record.Vote, declines []payload.Decline, inputReports []payload.InputReport) {
 	for _, vote := range votes {
 		r.rewriteVote(vote)
 	}
-	if len(declines)+len(holds) > 0 {
-		r.seat.backend.QueueReports(nil, declines, holds)
+	if len(declines)+len(inputReports) > 0 {
+		r.seat.backend.QueueReports(nil, declines, inputReports)
 	}
 }
 

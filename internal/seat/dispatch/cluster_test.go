@@ -239,11 +239,11 @@ func (s *seat) ReadScheduler(read func(*scheduler.Scheduler)) {
 	read(s.cluster.scheduler)
 }
 
-func (s *seat) QueueReports(votes []record.Vote, declines []payload.Decline, holds []payload.Hold) {
+func (s *seat) QueueReports(votes []record.Vote, declines []payload.Decline, inputReports []payload.InputReport) {
 	s.update(func(s *seat) {
 		s.votes = append(s.votes, votes...)
 		s.entries.Declines = append(s.entries.Declines, declines...)
-		s.entries.Holds = append(s.entries.Holds, holds...)
+		s.entries.InputReports = append(s.entries.InputReports, inputReports...)
 	})
 }
 

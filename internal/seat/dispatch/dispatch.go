@@ -35,7 +35,7 @@ type Backend interface {
 	// ReadScheduler calls read under a shared lock.
 	ReadScheduler(read func(*scheduler.Scheduler))
 	// QueueReports queues entries for the next block. It may retain the outputs, but not the slices.
-	QueueReports(votes []record.Vote, declines []payload.Decline, holds []payload.Hold)
+	QueueReports(votes []record.Vote, declines []payload.Decline, inputReports []payload.InputReport)
 	// QueueWorkerStatus queues status for the next block. It may replace a queued one of that worker.
 	QueueWorkerStatus(status payload.WorkerStatus)
 }
@@ -59,11 +59,11 @@ type Stats struct {
 	// RefusedConnections had a key that is not enrolled or is in use, or an invalid status, or came before Resync.
 	RefusedConnections uint64
 	// Updates counts the frames that carried Tasks and ends of tasks.
-	Updates  uint64
-	Tasks    uint64
-	Votes    uint64
-	Declines uint64
-	Holds    uint64
+	Updates      uint64
+	Tasks        uint64
+	Votes        uint64
+	Declines     uint64
+	InputReports uint64
 	// EarlyTasks were sent before their assignment, and CanceledEarlyTasks of those were ended before it.
 	EarlyTasks, CanceledEarlyTasks uint64
 	// DroppedReports were repeated, or came after the end of their job.
@@ -94,10 +94,10 @@ type Dispatcher struct {
 	// longestGapTicks is the decaying maximum of the links' gapTicks.
 	longestGapTicks float64
 	// votes, declines and holds are scratch space for Backend.QueueReports.
-	votes    [1]record.Vote
-	declines [1]payload.Decline
-	holds    [1]payload.Hold
-	stats    Stats
+	votes        [1]record.Vote
+	declines     [1]payload.Decline
+	inputReports [1]payload.InputReport
+	stats        Stats
 }
 
 // New returns a Dispatcher that refuses workers until the first Resync.

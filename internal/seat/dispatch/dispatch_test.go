@@ -193,8 +193,8 @@ func TestWorkerReportsOnceAndOnlyOnItsTasks(t *testing.T) {
 	require.Equal(t, requestDigest, answer.(*seatlink.Update).Tasks[0].RequestDigest)
 	for _, report := range []seatlink.Report{
 		{Kind: seatlink.ReportOutput, RequestDigest: record.Digest{1}},
-		{Kind: seatlink.ReportHold, RequestDigest: requestDigest},
-		{Kind: seatlink.ReportHold, RequestDigest: requestDigest, HoldMs: 1000},
+		{Kind: seatlink.ReportInput, RequestDigest: requestDigest},
+		{Kind: seatlink.ReportInput, RequestDigest: requestDigest, PendingMs: 1000},
 		{Kind: seatlink.ReportOutput, RequestDigest: requestDigest, Output: []byte("first")},
 		{Kind: seatlink.ReportOutput, RequestDigest: requestDigest, Output: []byte("second")},
 		{Kind: seatlink.ReportDecline, RequestDigest: requestDigest},

@@ -234,7 +234,7 @@ func (d *Dispatcher) advanceEarlyTickLocked() {
 func (d *Dispatcher) holdEarlyReportLocked(l *link, report *seatlink.Report) bool {
 	early := d.early.byDigest[report.RequestDigest]
 	held := early != nil && early.link == l
-	if held && len(early.reports) < maxHoldsPerTask {
+	if held && len(early.reports) < maxInputReportsPerTask {
 		early.reports = append(early.reports, report)
 	}
 	return held

@@ -80,7 +80,7 @@ func (f *earlyFixture) sendReports(requestDigest record.Digest, kinds ...seatlin
 
 func (f *earlyFixture) countReports() uint64 {
 	stats := f.dispatcher.GetStats()
-	return stats.Votes + stats.Declines + stats.Holds
+	return stats.Votes + stats.Declines + stats.InputReports
 }
 
 // newSubmissions returns the first count requests of deviceOwner's device, for the first workers of owners 0 to 2.
@@ -116,7 +116,7 @@ func (f *earlyFixture) stopFirstWorker(owner record.Owner) {
 }
 
 func TestEarlyTaskIsSentOnceAndItsReportsWaitForTheAssignment(t *testing.T) {
-	for name, kind := range map[string]seatlink.ReportKind{"output": seatlink.ReportOutput, "decline": seatlink.ReportDecline, "hold": seatlink.ReportHold} {
+	for name, kind := range map[string]seatlink.ReportKind{"output": seatlink.ReportOutput, "decline": seatlink.ReportDecline, "input": seatlink.ReportInput} {
 		t.Run(name, func(t *testing.T) {
 			f, submission := newEarlyFixture(t), newSubmissions(0, 1)[0]
 			task := f.startTask(submission)
@@ -197,7 +197,7 @@ func TestSnapshotKeepsEarlyTaskAndItsReports(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f, submission := newEarlyFixture(t), newSubmissions(0, 1)[0]
 			task := f.startTask(submission)
-			f.sendReports(task.RequestDigest, seatlink.ReportHold)
+			f.sendReports(task.RequestDigest, seatlink.ReportInput)
 			snapshot := getSnapshot(f)
 			require.True(t, snapshot.Snapshot)
 			task.Assigned = false

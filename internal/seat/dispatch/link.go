@@ -19,8 +19,8 @@ const (
 	maxQueuedBytes = 32 << 20
 	// handshakeTimeout bounds the wait for a worker's first status, and for a refusal to be written.
 	handshakeTimeout = 5 * time.Second
-	// maxHoldsPerTask covers a relay's two reports on the upload, and one on each replica.
-	maxHoldsPerTask = 2 + record.OwnerCount
+	// maxInputReportsPerTask covers a relay's two reports on the upload, and one on each replica.
+	maxInputReportsPerTask = 2 + record.OwnerCount
 )
 
 var (
@@ -31,14 +31,14 @@ var (
 // allowance is what a worker may still report on one task.
 type allowance struct {
 	vote, decline, cause bool
-	holdCount            uint8
+	inputReportCount     uint8
 }
 
-func (a *allowance) takeHold(cause payload.HoldCause) (taken bool) {
-	if cause == payload.HoldHasInput || cause == payload.HoldLacksKernel {
+func (a *allowance) takeInputReport(state payload.InputState) (taken bool) {
+	if state == payload.InputPresent || state == payload.InputPresentWithoutKernel {
 		taken, a.cause = a.cause, false
-	} else if taken = a.holdCount > 0; taken {
-		a.holdCount--
+	} else if taken = a.inputReportCount > 0; taken {
+		a.inputReportCount--
 	}
 	return taken
 }
@@ -65,7 +65,7 @@ func (l *link) addTask(keys deviceKeys, task *scheduler.Task, assigned bool) {
 	if _, known := l.allowances[task.RequestDigest]; assigned || !known {
 		allowed := allowance{vote: task.Runs, decline: task.Runs, cause: true}
 		if task.Request.JobID.Device.Owner == l.worker.Owner {
-			allowed.holdCount = maxHoldsPerTask
+			allowed.inputReportCount = maxInputReportsPerTask
 		}
 		l.allowances[task.RequestDigest] = allowed
 	}
@@ -246,10 +246,10 @@ func (d *Dispatcher) queueReportLocked(l *link, report *seatlink.Report) {
 		d.declines[0] = payload.Decline{RequestDigest: report.RequestDigest, Worker: l.worker, KernelFault: report.KernelFault}
 		d.config.Backend.QueueReports(nil, d.declines[:], nil)
 		d.stats.Declines++
-	case report.Kind == seatlink.ReportHold && allowed.takeHold(report.HoldCause):
-		d.holds[0] = payload.Hold{RequestDigest: report.RequestDigest, DurationMs: report.HoldMs, Cause: report.HoldCause, Replica: report.Replica}
-		d.config.Backend.QueueReports(nil, nil, d.holds[:])
-		d.stats.Holds++
+	case report.Kind == seatlink.ReportInput && allowed.takeInputReport(report.InputState):
+		d.inputReports[0] = payload.InputReport{RequestDigest: report.RequestDigest, DurationMs: report.PendingMs, State: report.InputState, Replica: report.Replica}
+		d.config.Backend.QueueReports(nil, nil, d.inputReports[:])
+		d.stats.InputReports++
 	default:
 		d.stats.DroppedReports++
 		return

@@ -72,11 +72,11 @@ func appendBounded[T any](queue, entries []T, limit int) []T {
 }
 
 // QueueReports copies what the seat's workers reported. It retains the votes' outputs.
-func (p *Mempool) QueueReports(votes []record.Vote, declines []payload.Decline, holds []payload.Hold) {
+func (p *Mempool) QueueReports(votes []record.Vote, declines []payload.Decline, inputReports []payload.InputReport) {
 	p.applyChange(func(q *queues) {
 		q.votes = appendBounded(q.votes, votes, maxQueuedReports)
 		q.declines = appendBounded(q.declines, declines, maxQueuedReports)
-		q.holds = appendBounded(q.holds, holds, maxQueuedReports)
+		q.inputReports = appendBounded(q.inputReports, inputReports, maxQueuedReports)
 	})
 }
 

@@ -19,7 +19,7 @@ type queues struct {
 	statuses     []payload.WorkerStatus
 	votes        []record.Vote
 	declines     []payload.Decline
-	holds        []payload.Hold
+	inputReports []payload.InputReport
 	enrollments  []payload.Enrollment
 	evidence     []record.Evidence
 	submissions  []Submission
@@ -30,7 +30,7 @@ type queues struct {
 }
 
 func (q *queues) hasEntries(allowed scheduler.Budget) bool {
-	return allowed.Votes && len(q.statuses)+len(q.votes)+len(q.declines)+len(q.holds) > 0 ||
+	return allowed.Votes && len(q.statuses)+len(q.votes)+len(q.declines)+len(q.inputReports) > 0 ||
 		allowed.Requests && len(q.enrollments)+len(q.evidence)+len(q.submissions) > 0
 }
 
@@ -55,7 +55,7 @@ func (q *queues) takeEntries(allowed scheduler.Budget, maxBytes int) (taken queu
 		taken.statuses = takeFront(&q.statuses, payload.MaxWorkerStatuses, fits)
 		taken.votes = takeFront(&q.votes, record.MaxBatchVotes, fits)
 		taken.declines = takeFront(&q.declines, payload.MaxDeclines, fits)
-		taken.holds = takeFront(&q.holds, payload.MaxHolds, fits)
+		taken.inputReports = takeFront(&q.inputReports, payload.MaxInputReports, fits)
 	}
 	if allowed.Requests {
 		taken.evidence = takeFront(&q.evidence, payload.MaxEvidence, fits)
@@ -84,7 +84,7 @@ func takeFront[T any, P interface {
 // buildPayload signs the votes, and returns the payload with the digest of each submission.
 func (q *queues) buildPayload(m *manifest.Manifest, owner record.Owner, key ed25519.PrivateKey) (*payload.Payload, []record.Digest) {
 	entries := &payload.Payload{
-		Enrollments: q.enrollments, WorkerStatuses: q.statuses, Declines: q.declines, Holds: q.holds, Evidence: q.evidence,
+		Enrollments: q.enrollments, WorkerStatuses: q.statuses, Declines: q.declines, InputReports: q.inputReports, Evidence: q.evidence,
 		Attestations: q.attestations,
 		Submissions:  make([]payload.Submission, len(q.submissions)),
 	}
@@ -114,7 +114,7 @@ func (q *queues) prependEntries(id record.ConsortiumID, entries *payload.Payload
 	}
 	q.submissions = append(submissions, q.submissions...)
 	q.declines = slices.Concat(entries.Declines, q.declines)
-	q.holds = slices.Concat(entries.Holds, q.holds)
+	q.inputReports = slices.Concat(entries.InputReports, q.inputReports)
 	q.enrollments = slices.Concat(entries.Enrollments, q.enrollments)
 	q.evidence = slices.Concat(entries.Evidence, q.evidence)
 }

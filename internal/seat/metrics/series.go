@@ -118,7 +118,7 @@ func collectWorkers(out output, stats *dispatch.Stats) {
 	out.addCounter("worker_early_tasks_total", "Tasks sent before their assignment.", stats.EarlyTasks)
 	out.addCounter("worker_canceled_early_tasks_total", "Early tasks that were canceled without an assignment.", stats.CanceledEarlyTasks)
 	out.addCounters("worker_reports_total", "Reports of workers.", "kind", map[string]uint64{
-		"vote": stats.Votes, "decline": stats.Declines, "hold": stats.Holds, "status": stats.WorkerStatuses, "dropped": stats.DroppedReports,
+		"vote": stats.Votes, "decline": stats.Declines, "hold": stats.InputReports, "status": stats.WorkerStatuses, "dropped": stats.DroppedReports,
 	})
 }
 

@@ -41,7 +41,7 @@ const (
 	maxUpdateTasks  = 1 << 22
 	maxReplicas     = 1<<16 - 1
 	maxRefusalBytes = 512
-	maxReportBytes  = 128 << 10 // Holds a full Traffic.
+	maxReportBytes  = 128 << 10 // InputReports a full Traffic.
 )
 
 const (
@@ -93,7 +93,7 @@ type ReportKind uint8
 const (
 	ReportOutput ReportKind = iota + 1
 	ReportDecline
-	ReportHold
+	ReportInput
 )
 
 // Report is a worker's statement on one task.
@@ -104,26 +104,26 @@ type Report struct {
 	Output []byte
 	// KernelFault is present with ReportDecline. See payload.Decline.
 	KernelFault record.Status
-	// HoldMs, HoldCause and Replica are present with ReportHold. See payload.Hold.
-	HoldMs    uint16
-	HoldCause payload.HoldCause
-	Replica   record.Owner
+	// PendingMs, InputState and Replica are present with ReportInput. See payload.InputReport.
+	PendingMs  uint16
+	InputState payload.InputState
+	Replica    record.Owner
 }
 
 func (*Report) getKind() uint8 { return kindReport }
 
 // Code lists the fields.
 func (r *Report) Code(c *codec.Codec) {
-	codec.Enum(c, "report kind", &r.Kind, ReportOutput, ReportHold)
+	codec.Enum(c, "report kind", &r.Kind, ReportOutput, ReportInput)
 	r.RequestDigest.Code(c)
 	switch r.Kind {
 	case ReportOutput:
 		c.Bytes("output", &r.Output, record.MaxOutputBytes)
 	case ReportDecline:
 		payload.CodeKernelFault(c, &r.KernelFault)
-	case ReportHold:
-		c.Uint16(&r.HoldMs)
-		r.HoldCause.Code(c)
+	case ReportInput:
+		c.Uint16(&r.PendingMs)
+		r.InputState.Code(c)
 		r.Replica.Code(c)
 	}
 }

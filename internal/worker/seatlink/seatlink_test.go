@@ -20,7 +20,7 @@ func listMessages() []Message {
 		&Status{Address: endpoint.Address, Slots: 8, Draining: true},
 		&Report{Kind: ReportOutput, Output: make([]byte, record.MaxOutputBytes)},
 		&Report{Kind: ReportDecline},
-		&Report{Kind: ReportHold, HoldMs: 500},
+		&Report{Kind: ReportInput, PendingMs: 500},
 		&Update{Snapshot: true, LoggedState: payload.WorkerUp, Tasks: []Task{task}, Ended: []record.Digest{{2}}},
 		&Peers{Endpoints: []record.Endpoint{{Address: "192.0.2.1:7000"}}},
 		&Refusal{Reason: "not enrolled"},
