@@ -21,3 +21,10 @@ uploaded bytes leaving a seventh of the machines, and in every bad run only that
 `transfer`), `HALVES` (in `transfer` only), `NOHOME` and `NOLINKS`. Direct upload is the SDK's `DirectUpload`. They have not been compared on
 separate machines. The chain was chosen on earlier bare TLS runs on 35 worker machines: at 2,500 inputs/s its p99 was 74 ms against 165 with a
 relay that feeds both, and with one machine at 1 Gbit/s 83 against 117.
+
+## Workers falsely named unreachable
+
+Seats named healthy workers as unreachable for devices. With the generated attack (`port`, 150 jobs/s, 21 workers of one machine), the seats of both
+steering owners named all their workers, and no other seat named any. A seat expected the device's offer at the relay that it had *proposed*, but the
+device uploads to the relay that the log *assigns*. So three repaired proposals in a row sufficed, which an honest seat also has while the log avoids one of
+its workers, or when a rival's copy of a request is ordered first. The seat now takes the relay from the log. A worker also counts an offer whose task has ended.

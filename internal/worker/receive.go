@@ -52,6 +52,8 @@ type reception struct {
 	earlyElement *list.Element
 	// isComplete is whether all bytes have arrived and are hashed.
 	isComplete, isFinished bool
+	// isCounted is whether the offer is in DeviceOffers, which it is also if its task has ended.
+	isCounted bool
 }
 
 func (t *task) isFromRelay(r *reception) bool {
@@ -66,6 +68,10 @@ func (w *worker) claimReception(r *reception) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	offer := r.offer
+	if offer.PeerKey == (record.PublicKey{}) && !r.isCounted {
+		r.isCounted = true
+		w.traffic.next.DeviceOffers++
+	}
 	t, fromDevice := w.tasks[offer.RequestDigest], false
 	if t != nil && t.DeviceKey != nil && offer.Authorization != (record.Signature{}) {
 		deviceKey := *t.DeviceKey
@@ -106,9 +112,7 @@ func (w *worker) trustSenderLocked(r *reception) {
 	if r.sender.kind != senderAnonymous {
 		r.offer.GrantCredit(record.Owner(r.sender.account))
 	}
-	if r.sender.kind != senderWorker {
-		w.traffic.next.DeviceOffers++
-	} else if r.task.isFromRelay(r) {
+	if r.task.isFromRelay(r) {
 		r.task.forwardTo = r.offer.ForwardTo
 	}
 }

@@ -45,8 +45,10 @@ type job struct {
 	relay               *link
 	replicas            []*link
 	placedAt, arrivedAt time.Time
-	// expectsOffer is whether the device will contact relay, however it uploads.
-	expectsOffer bool
+	// usesRelay is whether the device has said that it uploads to the relay.
+	usesRelay bool
+	// offerTarget is the relay that the log has assigned, if the device will contact that, however it uploads.
+	offerTarget *link
 }
 
 func getTrackedBytes(request *record.Request) int64 {
@@ -98,14 +100,10 @@ func (t *Tracker) AddJobs(submissions []mempool.Submission) {
 func (t *Tracker) findJobLinks(j *job, submission *mempool.Submission) {
 	proposal := &submission.Proposal
 	if relay := t.findLink(record.WorkerID{Owner: t.owner, Index: proposal.RelayIndex}); relay != nil && relay.own != nil && len(proposal.Replicas) > 0 {
-		j.relay, j.expectsOffer, relay.own.isTrialDue = relay, submission.HeadStartMs != 0, false
+		j.relay, j.usesRelay, relay.own.isTrialDue = relay, submission.HeadStartMs != 0, false
 	}
 	for _, id := range proposal.Replicas {
-		switch replica := t.findLink(id); {
-		case replica == nil:
-		case replica == j.relay:
-			j.expectsOffer = true
-		case j.byteCount > 0:
+		if replica := t.findLink(id); replica != nil && replica != j.relay && j.byteCount > 0 {
 			j.replicas = append(j.replicas, replica)
 		}
 	}
@@ -133,6 +131,9 @@ func (t *Tracker) ApplyResult(result *scheduler.Result) {
 		if skip.Author == t.owner {
 			t.removeJob(skip.RequestDigest)
 		}
+	}
+	for index := range result.NewTasks {
+		t.expectOffer(&result.NewTasks[index])
 	}
 	for _, item := range result.Records {
 		outcome, isOutcome := item.(*record.Outcome)

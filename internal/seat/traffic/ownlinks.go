@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -89,13 +90,25 @@ func (o *ownLink) addCounts(report *seatlink.Traffic) {
 	}
 }
 
-// checkOffer follows the certificate of j, which shows that its device was able to upload.
-func (j *job) checkOffer() {
-	if !j.expectsOffer || j.relay.own == nil || !j.relay.own.offeredAt.Before(j.placedAt) {
+// expectOffer takes a task of the log. The proposal does not show where the device uploads, since the log may
+// have repaired it, or taken the request from another seat. A later task, which has an age, is a hedge.
+func (t *Tracker) expectOffer(task *scheduler.Task) {
+	if task.Worker.Owner != t.owner || task.Relay == nil || task.Relay.Worker != task.Worker || task.AgeMs != 0 {
 		return
 	}
-	if j.relay.own.missedOfferCount++; j.relay.own.missedOfferCount == 1 {
-		j.relay.own.firstMissAt = time.Now()
+	if j := t.jobs[task.RequestDigest]; j != nil && (j.usesRelay || task.Runs) {
+		j.offerTarget = t.findLink(task.Worker)
+	}
+}
+
+// checkOffer follows the certificate of j, which shows that its device was able to upload.
+func (j *job) checkOffer() {
+	if j.offerTarget == nil || j.offerTarget.own == nil || !j.offerTarget.own.offeredAt.Before(j.placedAt) {
+		return
+	}
+	o := j.offerTarget.own
+	if o.missedOfferCount++; o.missedOfferCount == 1 {
+		o.firstMissAt = time.Now()
 	}
 }
 

@@ -96,6 +96,12 @@ func (f *fixture) admitUntilRefused(deviceOwner record.Owner) (digests []record.
 	return digests
 }
 
+// assignRelay applies the commit that makes the own worker with index the relay and a replica of a job.
+func (f *fixture) assignRelay(digest record.Digest, index uint16) {
+	relay := &record.Endpoint{Worker: record.WorkerID{Index: index}}
+	f.ApplyResult(&scheduler.Result{NewTasks: []scheduler.Task{{Job: &scheduler.Job{RequestDigest: digest, Relay: relay}, Worker: relay.Worker, Runs: true}}})
+}
+
 func (f *fixture) certifyJobs(digests ...record.Digest) {
 	for _, digest := range digests {
 		f.ApplyResult(&scheduler.Result{Records: []record.Record{&record.Outcome{RequestDigest: digest, Status: record.StatusCertified}}})
@@ -207,6 +213,7 @@ func TestRelayThatNoDeviceContactsIsUnreachable(t *testing.T) {
 		isAvoided := func() bool { return f.getView().Owners[0].Workers[1].Unreachable }
 		for count := range uint16(3 * workerCount) {
 			digest, _ := f.admitJob(0, count%workerCount)
+			f.assignRelay(digest, count%workerCount)
 			f.ApplyReport(0, &seatlink.Traffic{DeviceOffers: 1})
 			if count%workerCount != 2 { // The devices of the third worker's jobs have gone away.
 				f.certifyJobs(digest)
@@ -223,5 +230,20 @@ func TestRelayThatNoDeviceContactsIsUnreachable(t *testing.T) {
 		require.True(t, isAvoided())
 		f.ApplyReport(1, &seatlink.Traffic{DeviceOffers: 1})
 		require.False(t, isAvoided())
+	})
+}
+
+func TestOnlyTheAssignedRelayCanMissAnOffer(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for count := range uint16(10) {
+			digest, _ := f.admitJob(0, 0)
+			f.assignRelay(digest, 1+count%2) // The log has repaired the proposal, or taken that of a rival.
+			f.ApplyReport(1, &seatlink.Traffic{DeviceOffers: 1})
+			f.certifyJobs(digest)
+		}
+		f.runFor(time.Second)
+		for index, expected := range []seatlink.LinkState{seatlink.LinkHealthy, seatlink.LinkHealthy, seatlink.LinkUnreachable} {
+			require.Equal(t, expected, f.GetLinkStatus(uint16(index)).State, "worker %d", index)
+		}
 	})
 }
