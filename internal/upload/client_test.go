@@ -24,15 +24,15 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 type receiver struct {
 	*upload.Node
 	record.Endpoint
-	network       workertest.Network
+	network       *workertest.Network
 	receivedBytes atomic.Uint64
 	storedCount   atomic.Int64
 	brokenCount   atomic.Int64
 }
 
 func startReceiver(tb testing.TB, name string) *receiver {
-	r, key := new(receiver), testconsortium.DeriveKey(name)
-	r.Node = upload.NewNode(upload.NodeOptions{Key: key, Handler: r, ReceivedBytes: &r.receivedBytes})
+	r, key := &receiver{network: workertest.NewNetwork(tb)}, testconsortium.DeriveKey(name)
+	r.Node = upload.NewNode(upload.NodeOptions{ClientOptions: upload.ClientOptions{Network: workertest.GetNetwork(tb)}, Key: key, Handler: r, ReceivedBytes: &r.receivedBytes})
 	listener, err := r.network.Listen("127.0.0.1:0")
 	require.NoError(tb, err)
 	r.Endpoint = record.Endpoint{Address: listener.Addr().String(), TLSKey: record.GetPublicKey(key)}
@@ -79,94 +79,100 @@ func newClient(t *testing.T, network transport.Network, stallTimeout time.Durati
 }
 
 func TestConcurrentUploadsShareTwoConnections(t *testing.T) {
-	t.Parallel()
-	r, client := startReceiver(t, "worker"), newClient(t, nil, workertest.Timeout)
-	var group errgroup.Group
-	totalBytes := 0
-	for index := range 200 {
-		request := r.newRequest(index * index * 10)
-		totalBytes += len(request.Input)
-		group.Go(func() error { return client.Upload(t.Context(), request) })
-	}
-	require.NoError(t, group.Wait())
-	require.EqualValues(t, 200, r.storedCount.Load())
-	require.EqualValues(t, totalBytes, r.receivedBytes.Load())
-	require.Equal(t, 2, r.GetConnectionCount())
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		r, client := startReceiver(t, "worker"), newClient(t, workertest.GetNetwork(t), workertest.Timeout)
+		var group errgroup.Group
+		totalBytes := 0
+		for index := range 200 {
+			request := r.newRequest(index * index * 10)
+			totalBytes += len(request.Input)
+			group.Go(func() error { return client.Upload(t.Context(), request) })
+		}
+		require.NoError(t, group.Wait())
+		require.EqualValues(t, 200, r.storedCount.Load())
+		require.EqualValues(t, totalBytes, r.receivedBytes.Load())
+		require.Equal(t, 2, r.GetConnectionCount())
+	})
 }
 
 func TestDeadWorkerAndWrongKeyAreUnreachable(t *testing.T) {
-	t.Parallel()
-	r, client := startReceiver(t, "worker"), newClient(t, nil, workertest.Timeout)
-	request := r.newRequest(100)
-	request.Worker.TLSKey[0]++
-	err := client.Upload(t.Context(), request)
-	require.ErrorIs(t, err, upload.ErrUnreachable)
-	require.ErrorIs(t, err, transport.ErrWrongKey)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		r, client := startReceiver(t, "worker"), newClient(t, workertest.GetNetwork(t), workertest.Timeout)
+		request := r.newRequest(100)
+		request.Worker.TLSKey[0]++
+		err := client.Upload(t.Context(), request)
+		require.ErrorIs(t, err, upload.ErrUnreachable)
+		require.ErrorIs(t, err, transport.ErrWrongKey)
 
-	require.NoError(t, client.Upload(t.Context(), r.newRequest(100)))
-	r.Close()
-	require.ErrorIs(t, client.Upload(t.Context(), r.newRequest(100)), upload.ErrUnreachable)
+		require.NoError(t, client.Upload(t.Context(), r.newRequest(100)))
+		r.Close()
+		require.ErrorIs(t, client.Upload(t.Context(), r.newRequest(100)), upload.ErrUnreachable)
+	})
 }
 
 func TestSilentWorkerStallsAndRecovers(t *testing.T) {
-	t.Parallel()
-	r, client := startReceiver(t, "worker"), newClient(t, nil, 0)
-	waitUntilUploaded := func() {
-		workertest.WaitUntil(t, "upload succeeds", func() bool { return client.Upload(t.Context(), r.newRequest(100)) == nil })
-	}
-	waitUntilUploaded()
-	r.network.PauseAfter(0)
-	// The first fails on the open connection, and the others in the handshakes of new ones.
-	for _, inputBytes := range []int{100, 100, 100, 100_000} {
-		require.ErrorIs(t, client.Upload(t.Context(), r.newRequest(inputBytes)), upload.ErrStalled)
-	}
-	r.network.Resume()
-	waitUntilUploaded()
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		r, client := startReceiver(t, "worker"), newClient(t, workertest.GetNetwork(t), 0)
+		waitUntilUploaded := func() {
+			workertest.WaitUntil(t, "upload succeeds", func() bool { return client.Upload(t.Context(), r.newRequest(100)) == nil })
+		}
+		waitUntilUploaded()
+		r.network.PauseAfter(0)
+		// The first fails on the open connection, and the others in the handshakes of new ones.
+		for _, inputBytes := range []int{100, 100, 100, 100_000} {
+			require.ErrorIs(t, client.Upload(t.Context(), r.newRequest(inputBytes)), upload.ErrStalled)
+		}
+		r.network.Resume()
+		waitUntilUploaded()
+	})
 }
 
 func TestStolenKeyAtSilentAddressDelaysNothing(t *testing.T) {
-	t.Parallel()
-	r, client := startReceiver(t, "worker"), newClient(t, nil, 10*workertest.Timeout)
-	misdirected := r.newRequest(100)
-	misdirected.Worker.Address = workertest.Listen(t).Addr().String()
-	result := make(chan error, 1)
-	client.Start(misdirected, func(err error) { result <- err })
-	require.NoError(t, client.Upload(t.Context(), r.newRequest(100)))
-	require.Empty(t, result)
-	client.Close()
-	require.ErrorIs(t, <-result, upload.ErrClosed)
-	require.ErrorIs(t, client.Upload(t.Context(), r.newRequest(100)), upload.ErrClosed)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		r, client := startReceiver(t, "worker"), newClient(t, workertest.GetNetwork(t), 10*workertest.Timeout)
+		misdirected := r.newRequest(100)
+		misdirected.Worker.Address = workertest.Listen(t).Addr().String()
+		result := make(chan error, 1)
+		client.Start(misdirected, func(err error) { result <- err })
+		require.NoError(t, client.Upload(t.Context(), r.newRequest(100)))
+		require.Empty(t, result)
+		client.Close()
+		require.ErrorIs(t, <-result, upload.ErrClosed)
+		require.ErrorIs(t, client.Upload(t.Context(), r.newRequest(100)), upload.ErrClosed)
+	})
 }
 
 func TestCancelReachesReceiver(t *testing.T) {
-	t.Parallel()
-	var network workertest.Network
-	r, client := startReceiver(t, "worker"), newClient(t, &network, workertest.Timeout)
-	network.PauseAfter(1 << 20)
-	ctx, cancel := context.WithCancel(t.Context())
-	request := r.newRequest(4 << 20)
-	request.Progress = func(receivedBytes int) {
-		if receivedBytes > 0 {
-			cancel()
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		network := workertest.NewNetwork(t)
+		r, client := startReceiver(t, "worker"), newClient(t, network, workertest.Timeout)
+		network.PauseAfter(1 << 20)
+		ctx, cancel := context.WithCancel(t.Context())
+		request := r.newRequest(4 << 20)
+		request.Progress = func(receivedBytes int) {
+			if receivedBytes > 0 {
+				cancel()
+			}
 		}
-	}
-	require.ErrorIs(t, client.Upload(ctx, request), context.Canceled)
-	network.Resume()
-	require.NoError(t, client.Upload(t.Context(), r.newRequest(1<<20)))
-	require.EqualValues(t, 1, r.brokenCount.Load())
-	require.Equal(t, 1, r.GetConnectionCount())
+		require.ErrorIs(t, client.Upload(ctx, request), context.Canceled)
+		network.Resume()
+		require.NoError(t, client.Upload(t.Context(), r.newRequest(1<<20)))
+		require.EqualValues(t, 1, r.brokenCount.Load())
+		require.Equal(t, 1, r.GetConnectionCount())
+	})
 }
 
 func TestIdleStreamDelaysNoOtherAndWorkersShareConnections(t *testing.T) {
-	t.Parallel()
-	left, right := startReceiver(t, "left"), startReceiver(t, "right")
-	left.StartPush(upload.Push{Peer: &right.Endpoint, RequestDigest: record.Digest{}, Input: upload.NewBuffer(1 << 20)}, func(error) {})
-	workertest.WaitUntil(t, "connection is open", func() bool { return right.GetConnectionCount() == 1 })
-	for _, pair := range [][2]*receiver{{left, right}, {right, left}} {
-		request, result := pair[1].newRequest(2<<20), make(chan error, 1)
-		pair[0].StartPush(upload.Push{Peer: &request.Worker, RequestDigest: request.RequestDigest, Input: upload.WrapBuffer(request.Input)}, func(err error) { result <- err })
-		require.NoError(t, <-result)
-		require.EqualValues(t, 1, pair[1].storedCount.Load())
-	}
-	require.Equal(t, 1, left.GetConnectionCount())
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		left, right := startReceiver(t, "left"), startReceiver(t, "right")
+		left.StartPush(upload.Push{Peer: &right.Endpoint, RequestDigest: record.Digest{}, Input: upload.NewBuffer(1 << 20)}, func(error) {})
+		workertest.WaitUntil(t, "connection is open", func() bool { return right.GetConnectionCount() == 1 })
+		for _, pair := range [][2]*receiver{{left, right}, {right, left}} {
+			request, result := pair[1].newRequest(2<<20), make(chan error, 1)
+			pair[0].StartPush(upload.Push{Peer: &request.Worker, RequestDigest: request.RequestDigest, Input: upload.WrapBuffer(request.Input)}, func(err error) { result <- err })
+			require.NoError(t, <-result)
+			require.EqualValues(t, 1, pair[1].storedCount.Load())
+		}
+		require.Equal(t, 1, left.GetConnectionCount())
+	})
 }

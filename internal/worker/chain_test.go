@@ -46,20 +46,21 @@ func startFleetWithLiar(t *testing.T, liarIndex, inputBytes int, filter inputFil
 }
 
 func TestRelayFeedsOnlyTheForwarder(t *testing.T) {
-	t.Parallel()
-	for _, firstReplica := range []int{0, 1} {
-		fleet, d := startFleet(t, firstReplica+3), newDevice(t)
-		j := newJob(0, streamedBytes, fleet[0], fleet[firstReplica:]...).assignTo(fleet...)
-		result := d.startPausedUpload(j.newUpload(fleet[0]))
-		for _, m := range fleet {
-			workertest.WaitUntil(t, "worker has a part", func() bool { return m.GetStats().InputBytesReceived > 0 })
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		for _, firstReplica := range []int{0, 1} {
+			fleet, d := startFleet(t, firstReplica+3), newDevice(t)
+			j := newJob(0, streamedBytes, fleet[0], fleet[firstReplica:]...).assignTo(fleet...)
+			result := d.startPausedUpload(j.newUpload(fleet[0]))
+			for _, m := range fleet {
+				workertest.WaitUntil(t, "worker has a part", func() bool { return m.GetStats().InputBytesReceived > 0 })
+			}
+			require.EqualValues(t, 1, fleet[0].GetStats().Pushes)
+			require.EqualValues(t, len(fleet)-2, fleet[1].GetStats().Pushes)
+			d.Resume()
+			require.NoError(t, <-result)
+			j.requireOutputs(fleet[firstReplica:]...)
 		}
-		require.EqualValues(t, 1, fleet[0].GetStats().Pushes)
-		require.EqualValues(t, len(fleet)-2, fleet[1].GetStats().Pushes)
-		d.Resume()
-		require.NoError(t, <-result)
-		j.requireOutputs(fleet[firstReplica:]...)
-	}
+	})
 }
 
 func TestRelayBypassesFaultyForwarderAndExcusesTheReceiver(t *testing.T) {
@@ -70,7 +71,7 @@ func TestRelayBypassesFaultyForwarderAndExcusesTheReceiver(t *testing.T) {
 		"missing last byte":   func(input []byte) []byte { return input[:len(input)-1] },
 		"corrupt half":        func(input []byte) []byte { return corruptInput(input[:len(input)/2]) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		workertest.RunSubtestInFakeTime(t, name, func(t *testing.T) {
 			fleet, j := startFleetWithLiar(t, 1, streamedBytes, filter)
 			newDevice(t).requireUpload(j, fleet[0])
 			j.requireOutputs(fleet...)
@@ -87,43 +88,46 @@ func TestRelayBypassesFaultyForwarderAndExcusesTheReceiver(t *testing.T) {
 }
 
 func TestBypassResumesAfterTheForwardedPrefix(t *testing.T) {
-	t.Parallel()
-	const prefixBytes = 2 << 20
-	fleet, j := startFleetWithLiar(t, 1, streamedBytes, func(input []byte) []byte { return input[:prefixBytes] })
-	d := newDevice(t)
-	d.startPausedUpload(j.newUpload(fleet[0]))
-	workertest.WaitUntil(t, "prefix has arrived", func() bool { return fleet[2].GetStats().InputBytesReceived == prefixBytes })
-	d.Resume()
-	j.requireOutputs(fleet...)
-	require.Less(t, fleet[2].GetStats().InputBytesReceived, uint64(streamedBytes+prefixBytes/4))
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		const prefixBytes = 2 << 20
+		fleet, j := startFleetWithLiar(t, 1, streamedBytes, func(input []byte) []byte { return input[:prefixBytes] })
+		d := newDevice(t)
+		d.startPausedUpload(j.newUpload(fleet[0]))
+		workertest.WaitUntil(t, "prefix has arrived", func() bool { return fleet[2].GetStats().InputBytesReceived == prefixBytes })
+		d.Resume()
+		j.requireOutputs(fleet...)
+		require.Less(t, fleet[2].GetStats().InputBytesReceived, uint64(streamedBytes+prefixBytes/4))
+	})
 }
 
 func TestOnlyTheRelayCanMakeAReplicaForward(t *testing.T) {
-	t.Parallel()
-	fleet := startFleet(t, 4)
-	j := newJob(0, streamedBytes, fleet[0], fleet[:3]...).assignTo(fleet[1])
-	for _, test := range []struct{ sender, target, expectedPushes int }{{2, 0, 0}, {0, 3, 0}, {0, 2, 1}} {
-		result := make(chan error, 1)
-		push := upload.Push{Peer: &fleet[1].Endpoint, RequestDigest: j.RequestDigest, Input: upload.WrapBuffer(j.input), ForwardTo: []record.WorkerID{fleet[test.target].Endpoint.Worker}}
-		newPeer(t, fleet[test.sender].Config.Key).StartPush(push, func(err error) { result <- err })
-		require.NoError(t, <-result)
-		require.EqualValues(t, test.expectedPushes, fleet[1].GetStats().Pushes, "%+v", test)
-	}
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		fleet := startFleet(t, 4)
+		j := newJob(0, streamedBytes, fleet[0], fleet[:3]...).assignTo(fleet[1])
+		for _, test := range []struct{ sender, target, expectedPushes int }{{2, 0, 0}, {0, 3, 0}, {0, 2, 1}} {
+			result := make(chan error, 1)
+			push := upload.Push{Peer: &fleet[1].Endpoint, RequestDigest: j.RequestDigest, Input: upload.WrapBuffer(j.input), ForwardTo: []record.WorkerID{fleet[test.target].Endpoint.Worker}}
+			newPeer(t, fleet[test.sender].Config.Key).StartPush(push, func(err error) { result <- err })
+			require.NoError(t, <-result)
+			require.EqualValues(t, test.expectedPushes, fleet[1].GetStats().Pushes, "%+v", test)
+		}
+	})
 }
 
 func TestPullsOfOneOwnerExhaustOnlyItsOwnBudget(t *testing.T) {
-	t.Parallel()
-	const inputBytes = 16 << 20
-	fleet, d := startFleet(t, 3), newDevice(t)
-	greedy, honest := newPeer(t, fleet[1].Config.Key), newPeer(t, fleet[2].Config.Key)
-	var jobs []*job
-	for range 6 {
-		jobs = append(jobs, newJob(0, inputBytes, nil, fleet...).assignTo(fleet[0]))
-		d.requireUpload(jobs[len(jobs)-1], fleet[0])
-	}
-	for _, j := range jobs[:4] {
-		require.NoError(t, greedy.pullInput(j, fleet[0]))
-	}
-	require.ErrorIs(t, errors.Join(greedy.pullInput(jobs[4], fleet[0]), greedy.pullInput(jobs[5], fleet[0])), upload.ErrNoInput)
-	require.NoError(t, honest.pullInput(jobs[5], fleet[0]))
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		const inputBytes = 16 << 20
+		fleet, d := startFleet(t, 3), newDevice(t)
+		greedy, honest := newPeer(t, fleet[1].Config.Key), newPeer(t, fleet[2].Config.Key)
+		var jobs []*job
+		for range 6 {
+			jobs = append(jobs, newJob(0, inputBytes, nil, fleet...).assignTo(fleet[0]))
+			d.requireUpload(jobs[len(jobs)-1], fleet[0])
+		}
+		for _, j := range jobs[:4] {
+			require.NoError(t, greedy.pullInput(j, fleet[0]))
+		}
+		require.ErrorIs(t, errors.Join(greedy.pullInput(jobs[4], fleet[0]), greedy.pullInput(jobs[5], fleet[0])), upload.ErrNoInput)
+		require.NoError(t, honest.pullInput(jobs[5], fleet[0]))
+	})
 }

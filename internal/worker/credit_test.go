@@ -17,39 +17,41 @@ func (d *device) startOnCredit(j *job, target *member) (*upload.Transfer, <-chan
 }
 
 func TestCreditLetsAnInputArriveBeforeItsTask(t *testing.T) {
-	t.Parallel()
-	const inputBytes = 100_000
-	m, d := startFleet(t, 1)[0], newDevice(t)
-	d.requireUpload(newJob(0, inputBytes, m, m).assignTo(m), m)
-	j := newJob(0, inputBytes, m, m)
-	_, result := d.startOnCredit(j, m)
-	workertest.WaitUntil(t, "input has arrived", func() bool { return m.GetStats().InputBytesReceived == 2*inputBytes })
-	j.assignTo(m)
-	require.NoError(t, <-result)
-	j.requireOutputs(m)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		const inputBytes = 100_000
+		m, d := startFleet(t, 1)[0], newDevice(t)
+		d.requireUpload(newJob(0, inputBytes, m, m).assignTo(m), m)
+		j := newJob(0, inputBytes, m, m)
+		_, result := d.startOnCredit(j, m)
+		workertest.WaitUntil(t, "input has arrived", func() bool { return m.GetStats().InputBytesReceived == 2*inputBytes })
+		j.assignTo(m)
+		require.NoError(t, <-result)
+		j.requireOutputs(m)
+	})
 }
 
 func TestCreditNeedsASignatureAndIsBounded(t *testing.T) {
-	t.Parallel()
-	m, d := startFleet(t, 1)[0], newDevice(t)
-	known := newJob(0, streamedBytes, m, m).assignTo(m)
-	unsigned := known.newUpload(m)
-	unsigned.DeviceKey = nil
-	require.NoError(t, d.Upload(t.Context(), unsigned))
-	transfer, result := d.startOnCredit(known, m)
-	require.False(t, transfer.IsOnCredit())
-	require.NoError(t, <-result)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		m, d := startFleet(t, 1)[0], newDevice(t)
+		known := newJob(0, streamedBytes, m, m).assignTo(m)
+		unsigned := known.newUpload(m)
+		unsigned.DeviceKey = nil
+		require.NoError(t, d.Upload(t.Context(), unsigned))
+		transfer, result := d.startOnCredit(known, m)
+		require.False(t, transfer.IsOnCredit())
+		require.NoError(t, <-result)
 
-	for range 2 {
-		var results []<-chan error
-		for index, j := range []*job{newJob(0, streamedBytes, m, m), newJob(0, streamedBytes, m, m), newJob(0, streamedBytes, m, m)} {
-			transfer, result := d.startOnCredit(j, m)
-			require.Equal(t, index < upload.CreditBytes/streamedBytes, transfer.IsOnCredit())
-			results = append(results, result)
+		for range 2 {
+			var results []<-chan error
+			for index, j := range []*job{newJob(0, streamedBytes, m, m), newJob(0, streamedBytes, m, m), newJob(0, streamedBytes, m, m)} {
+				transfer, result := d.startOnCredit(j, m)
+				require.Equal(t, index < upload.CreditBytes/streamedBytes, transfer.IsOnCredit())
+				results = append(results, result)
+			}
+			for _, result := range results {
+				require.ErrorIs(t, <-result, upload.ErrUnknownJob)
+			}
+			m.waitForMemory(streamedBytes)
 		}
-		for _, result := range results {
-			require.ErrorIs(t, <-result, upload.ErrUnknownJob)
-		}
-		m.waitForMemory(streamedBytes)
-	}
+	})
 }

@@ -33,14 +33,11 @@ var (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// runForBothSizes runs test with an inline and with a streamed input.
+// runForBothSizes runs test with an inline and with a streamed input, in fake time.
 func runForBothSizes(t *testing.T, test func(t *testing.T, inputBytes int)) {
 	t.Parallel()
 	for name, inputBytes := range map[string]int{"inline": inlineBytes, "streamed": streamedBytes} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t, inputBytes)
-		})
+		workertest.RunSubtestInFakeTime(t, name, func(t *testing.T) { test(t, inputBytes) })
 	}
 }
 
@@ -222,13 +219,13 @@ func (j *job) newUpload(target *member) upload.Request {
 // device is an upload client whose writes a test can pause.
 type device struct {
 	*upload.Client
-	workertest.Network
+	*workertest.Network
 	tb testing.TB
 }
 
 func newDevice(tb testing.TB) *device {
-	d := &device{tb: tb}
-	d.Client = upload.NewClient(upload.ClientOptions{Network: &d.Network, StallTimeout: workertest.Timeout})
+	d := &device{Network: workertest.NewNetwork(tb), tb: tb}
+	d.Client = upload.NewClient(upload.ClientOptions{Network: d.Network, StallTimeout: workertest.Timeout})
 	tb.Cleanup(d.Close)
 	return d
 }

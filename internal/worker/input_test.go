@@ -32,7 +32,7 @@ func (*peer) HandlePull(record.Digest, record.PublicKey) error    { return uploa
 
 func newPeer(t *testing.T, key ed25519.PrivateKey) *peer {
 	p := new(peer)
-	options := upload.ClientOptions{StallTimeout: workertest.Timeout}
+	options := upload.ClientOptions{Network: workertest.GetNetwork(t), StallTimeout: workertest.Timeout}
 	p.Node = upload.NewNode(upload.NodeOptions{ClientOptions: options, Key: key, Handler: p, ReceivedBytes: new(atomic.Uint64)})
 	t.Cleanup(p.Close)
 	return p
@@ -58,20 +58,21 @@ func corruptInput(input []byte) []byte {
 }
 
 func TestRelayForwardsEverySize(t *testing.T) {
-	t.Parallel()
-	fleet, d := startFleet(t, 3), newDevice(t)
-	for _, inputBytes := range []int{0, 1, upload.MaxInlineBytes, upload.MaxInlineBytes + 1, 256 << 10, 16 << 20} {
-		j := newJob(0, inputBytes, fleet[0], fleet...).assignTo(fleet...)
-		d.requireUpload(j, fleet[0])
-		j.requireOutputs(fleet...)
-		d.requireUpload(j, fleet[0])
-		for _, m := range fleet {
-			m.endTask(j)
-			workertest.WaitUntil(t, "task has ended", func() bool { return m.GetStats().OpenTasks == 0 })
-			m.waitForMemory(0)
-			require.Len(t, m.listReports(j, seatlink.ReportOutput), 1)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		fleet, d := startFleet(t, 3), newDevice(t)
+		for _, inputBytes := range []int{0, 1, upload.MaxInlineBytes, upload.MaxInlineBytes + 1, 256 << 10, 16 << 20} {
+			j := newJob(0, inputBytes, fleet[0], fleet...).assignTo(fleet...)
+			d.requireUpload(j, fleet[0])
+			j.requireOutputs(fleet...)
+			d.requireUpload(j, fleet[0])
+			for _, m := range fleet {
+				m.endTask(j)
+				workertest.WaitUntil(t, "task has ended", func() bool { return m.GetStats().OpenTasks == 0 })
+				m.waitForMemory(0)
+				require.Len(t, m.listReports(j, seatlink.ReportOutput), 1)
+			}
 		}
-	}
+	})
 }
 
 func TestRelayThatIsNoReplicaRunsNothing(t *testing.T) {
@@ -85,63 +86,67 @@ func TestRelayThatIsNoReplicaRunsNothing(t *testing.T) {
 }
 
 func TestChainStreamsDuringSlowUpload(t *testing.T) {
-	t.Parallel()
-	fleet, d := startFleet(t, 3), newDevice(t)
-	j := newJob(0, streamedBytes, fleet[0], fleet...).assignTo(fleet...)
-	var progress atomic.Int64
-	request := j.newUpload(fleet[0])
-	request.Progress = func(receivedBytes int) { progress.Store(int64(receivedBytes)) }
-	result := d.startPausedUpload(request)
-	workertest.WaitUntil(t, "replicas have a part, the device has progress and the log knows", func() bool {
-		return fleet[1].GetStats().InputBytesReceived > 0 && fleet[2].GetStats().InputBytesReceived > 0 &&
-			progress.Load() > 0 && len(fleet[0].listReports(j, seatlink.ReportInput)) > 0
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		fleet, d := startFleet(t, 3), newDevice(t)
+		j := newJob(0, streamedBytes, fleet[0], fleet...).assignTo(fleet...)
+		var progress atomic.Int64
+		request := j.newUpload(fleet[0])
+		request.Progress = func(receivedBytes int) { progress.Store(int64(receivedBytes)) }
+		result := d.startPausedUpload(request)
+		workertest.WaitUntil(t, "replicas have a part, the device has progress and the log knows", func() bool {
+			return fleet[1].GetStats().InputBytesReceived > 0 && fleet[2].GetStats().InputBytesReceived > 0 &&
+				progress.Load() > 0 && len(fleet[0].listReports(j, seatlink.ReportInput)) > 0
+		})
+		require.Less(t, progress.Load(), int64(streamedBytes/2))
+		require.EqualValues(t, 20_000, fleet[0].waitForReport(j, seatlink.ReportInput).PendingMs)
+		d.Resume()
+		require.NoError(t, <-result)
+		require.EqualValues(t, streamedBytes, progress.Load())
+		j.requireOutputs(fleet...)
+		workertest.WaitUntil(t, "arrival is reported", func() bool {
+			inputReports := fleet[0].listReports(j, seatlink.ReportInput)
+			return inputReports[len(inputReports)-1].PendingMs == 0
+		})
+		require.Empty(t, fleet[1].listReports(j, seatlink.ReportInput))
 	})
-	require.Less(t, progress.Load(), int64(streamedBytes/2))
-	require.EqualValues(t, 20_000, fleet[0].waitForReport(j, seatlink.ReportInput).PendingMs)
-	d.Resume()
-	require.NoError(t, <-result)
-	require.EqualValues(t, streamedBytes, progress.Load())
-	j.requireOutputs(fleet...)
-	workertest.WaitUntil(t, "arrival is reported", func() bool {
-		inputReports := fleet[0].listReports(j, seatlink.ReportInput)
-		return inputReports[len(inputReports)-1].PendingMs == 0
-	})
-	require.Empty(t, fleet[1].listReports(j, seatlink.ReportInput))
 }
 
 func TestLateInlineInputRestartsTimers(t *testing.T) {
-	t.Parallel()
-	fleet, d := startFleet(t, 3), newDevice(t)
-	j := newJob(0, upload.MaxInlineBytes, fleet[0], fleet...).assignTo(fleet...)
-	workertest.WaitUntil(t, "replica has pulled twice, which takes 450 ms", func() bool { return fleet[1].GetStats().Pulls > 1 })
-	d.requireUpload(j, fleet[0])
-	j.requireOutputs(fleet...)
-	reports := fleet[0].listReports(j, seatlink.ReportInput)
-	require.Len(t, reports, 2)
-	require.Zero(t, reports[1].PendingMs)
-	require.Empty(t, fleet[1].listReports(j, seatlink.ReportInput), "only the device's owner reports on an input")
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		fleet, d := startFleet(t, 3), newDevice(t)
+		j := newJob(0, upload.MaxInlineBytes, fleet[0], fleet...).assignTo(fleet...)
+		workertest.WaitUntil(t, "replica has pulled twice, which takes 450 ms", func() bool { return fleet[1].GetStats().Pulls > 1 })
+		d.requireUpload(j, fleet[0])
+		j.requireOutputs(fleet...)
+		reports := fleet[0].listReports(j, seatlink.ReportInput)
+		require.Len(t, reports, 2)
+		require.Zero(t, reports[1].PendingMs)
+		require.Empty(t, fleet[1].listReports(j, seatlink.ReportInput), "only the device's owner reports on an input")
+	})
 }
 
 func TestOfferWithoutBytesIsALateInput(t *testing.T) {
-	t.Parallel()
-	fleet := startFleet(t, 2)
-	j := newJob(0, upload.MaxInlineBytes+1, fleet[0], fleet...).assignTo(fleet...)
-	newPeer(t, testconsortium.DeriveKey("unknown")).startStalledPush(j, fleet[0])
-	fleet[0].waitForMemory(len(j.input))
-	require.EqualValues(t, 20_000, fleet[0].waitForReport(j, seatlink.ReportInput).PendingMs)
-	require.Len(t, fleet[0].listReports(j, seatlink.ReportInput), 1)
-	require.Zero(t, fleet[0].GetStats().ActiveRuns)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		fleet := startFleet(t, 2)
+		j := newJob(0, upload.MaxInlineBytes+1, fleet[0], fleet...).assignTo(fleet...)
+		newPeer(t, testconsortium.DeriveKey("unknown")).startStalledPush(j, fleet[0])
+		fleet[0].waitForMemory(len(j.input))
+		require.EqualValues(t, 20_000, fleet[0].waitForReport(j, seatlink.ReportInput).PendingMs)
+		require.Len(t, fleet[0].listReports(j, seatlink.ReportInput), 1)
+		require.Zero(t, fleet[0].GetStats().ActiveRuns)
+	})
 }
 
 func TestDeviceRepeatsBrokenUpload(t *testing.T) {
-	t.Parallel()
-	fleet := startFleet(t, 3)
-	j := newJob(0, streamedBytes, fleet[0], fleet...).assignTo(fleet...)
-	first := newDevice(t).startPausedUpload(j.newUpload(fleet[0]))
-	fleet[1].waitForMemory(streamedBytes)
-	newDevice(t).requireUpload(j, fleet[0])
-	require.ErrorIs(t, <-first, upload.ErrSuperseded)
-	j.requireOutputs(fleet...)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		fleet := startFleet(t, 3)
+		j := newJob(0, streamedBytes, fleet[0], fleet...).assignTo(fleet...)
+		first := newDevice(t).startPausedUpload(j.newUpload(fleet[0]))
+		fleet[1].waitForMemory(streamedBytes)
+		newDevice(t).requireUpload(j, fleet[0])
+		require.ErrorIs(t, <-first, upload.ErrSuperseded)
+		j.requireOutputs(fleet...)
+	})
 }
 
 func TestPausedAndDeadReplicasDelayNoOther(t *testing.T) {
@@ -179,15 +184,12 @@ func TestRepairedTaskIsPushedOnlyToItsNewReplica(t *testing.T) {
 		newDevice(t).requireUpload(j, fleet[0])
 		j.requireOutputs(fleet[1])
 		const pushCount = uint64(2)
-		workertest.WaitUntil(t, "relay feeds the paused replica", func() bool { return fleet[0].GetStats().Pushes >= pushCount })
+		workertest.WaitUntil(t, "relay feeds the paused replica", func() bool { return fleet[0].GetStats().Pushes == pushCount })
 		// The new replica has no task yet, so it cannot have pulled. The paused one changes its index.
 		j.Replicas = []record.Endpoint{fleet[0].Endpoint, fleet[2].Endpoint, fleet[3].Endpoint}
 		fleet[0].sendTask(j, true)
 		workertest.WaitUntil(t, "relay has dialed", func() bool { return fleet[3].GetStats().Connections > 0 })
-		// On a slow machine the running replica pulls before its push arrives, and each answer counts as a push.
-		totalCount := fleet[0].GetStats().Pushes
-		require.GreaterOrEqual(t, totalCount, pushCount+1)
-		require.LessOrEqual(t, totalCount, pushCount+1+fleet[1].GetStats().Pulls)
+		require.Equal(t, pushCount+1, fleet[0].GetStats().Pushes)
 		fleet[2].Network.Resume()
 		j.assignTo(fleet[3]).requireOutputs(fleet[2], fleet[3])
 	})
@@ -242,33 +244,34 @@ func TestWrongBytesNeverRun(t *testing.T) {
 }
 
 func TestStalledTransfersOfLiarsLeaveHonestOneAlone(t *testing.T) {
-	t.Parallel()
-	fleet, d := startFleet(t, 3), newDevice(t)
-	j := newJob(0, streamedBytes, fleet[0], fleet...).assignTo(fleet[:2]...)
-	fleet[2].Kill()
-	liar, unenrolled := newPeer(t, fleet[2].Config.Key), newPeer(t, testconsortium.DeriveKey("unenrolled"))
-	stalled := liar.startStalledPush(j, fleet[1])
-	fleet[1].waitForMemory(streamedBytes)
-	honest := d.startPausedUpload(j.newUpload(fleet[0]))
-	fleet[1].waitForMemory(2 * streamedBytes)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		fleet, d := startFleet(t, 3), newDevice(t)
+		j := newJob(0, streamedBytes, fleet[0], fleet...).assignTo(fleet[:2]...)
+		fleet[2].Kill()
+		liar, unenrolled := newPeer(t, fleet[2].Config.Key), newPeer(t, testconsortium.DeriveKey("unenrolled"))
+		stalled := liar.startStalledPush(j, fleet[1])
+		fleet[1].waitForMemory(streamedBytes)
+		honest := d.startPausedUpload(j.newUpload(fleet[0]))
+		fleet[1].waitForMemory(2 * streamedBytes)
 
-	// Unknown senders displace only each other, with a forged signature too.
-	first := unenrolled.startStalledPush(j, fleet[0])
-	fleet[0].waitForMemory(2 * streamedBytes)
-	for range 8 {
-		forged := j.newUpload(fleet[0])
-		forged.DeviceKey = testconsortium.DeriveKey("forger")
-		newDevice(t).startPausedUpload(forged)
-	}
-	require.ErrorIs(t, <-first, upload.ErrSuperseded)
-	fleet[0].waitForMemory(5 * streamedBytes)
+		// Unknown senders displace only each other, with a forged signature too.
+		first := unenrolled.startStalledPush(j, fleet[0])
+		fleet[0].waitForMemory(2 * streamedBytes)
+		for range 8 {
+			forged := j.newUpload(fleet[0])
+			forged.DeviceKey = testconsortium.DeriveKey("forger")
+			newDevice(t).startPausedUpload(forged)
+		}
+		require.ErrorIs(t, <-first, upload.ErrSuperseded)
+		fleet[0].waitForMemory(5 * streamedBytes)
 
-	d.Resume()
-	require.NoError(t, <-honest)
-	j.requireOutputs(fleet[:2]...)
-	require.NoError(t, <-stalled)
-	fleet[0].waitForMemory(streamedBytes)
-	fleet[1].waitForMemory(streamedBytes)
+		d.Resume()
+		require.NoError(t, <-honest)
+		j.requireOutputs(fleet[:2]...)
+		require.NoError(t, <-stalled)
+		fleet[0].waitForMemory(streamedBytes)
+		fleet[1].waitForMemory(streamedBytes)
+	})
 }
 
 func TestOnlyReplicasAreServed(t *testing.T) {
@@ -300,48 +303,50 @@ func TestNoForwardLeavesReplicasToDevice(t *testing.T) {
 }
 
 func TestUploadWaitsForItsTask(t *testing.T) {
-	t.Parallel()
-	m, d := startFleet(t, 1)[0], newDevice(t)
-	j, unassigned := newJob(0, inlineBytes, m, m), newJob(0, streamedBytes, m, m)
-	result := make(chan error, 1)
-	d.Start(j.newUpload(m), func(err error) { result <- err })
-	workertest.WaitUntil(t, "input has arrived", func() bool { return m.GetStats().InputBytesReceived == inlineBytes })
-	j.assignTo(m)
-	require.NoError(t, <-result)
-	j.requireOutputs(m)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		m, d := startFleet(t, 1)[0], newDevice(t)
+		j, unassigned := newJob(0, inlineBytes, m, m), newJob(0, streamedBytes, m, m)
+		result := make(chan error, 1)
+		d.Start(j.newUpload(m), func(err error) { result <- err })
+		workertest.WaitUntil(t, "input has arrived", func() bool { return m.GetStats().InputBytesReceived == inlineBytes })
+		j.assignTo(m)
+		require.NoError(t, <-result)
+		j.requireOutputs(m)
 
-	require.ErrorIs(t, d.Upload(t.Context(), unassigned.newUpload(m)), upload.ErrUnknownJob)
-	require.ErrorIs(t, d.Upload(t.Context(), newJob(0, inlineBytes, m, m).newUpload(m)), upload.ErrUnknownJob)
-	require.EqualValues(t, 2*inlineBytes, m.GetStats().InputBytesReceived, "a streamed input is not sent before its task")
+		require.ErrorIs(t, d.Upload(t.Context(), unassigned.newUpload(m)), upload.ErrUnknownJob)
+		require.ErrorIs(t, d.Upload(t.Context(), newJob(0, inlineBytes, m, m).newUpload(m)), upload.ErrUnknownJob)
+		require.EqualValues(t, 2*inlineBytes, m.GetStats().InputBytesReceived, "a streamed input is not sent before its task")
+	})
 }
 
 func TestFloodTakesOnlyItsOwnMemory(t *testing.T) {
-	t.Parallel()
-	const mebibyte, flooder = 1 << 20, record.Owner(6)
-	// Each reserve has 1 MiB, and 24 MiB are shared.
-	m := startFleet(t, 1, func(_ int, m *member) { m.Config.InputMemoryBytes = 32 * mebibyte })[0]
-	for range 100 {
-		newJob(flooder, mebibyte/8, nil, m).assignTo(m)
-	}
-	require.Zero(t, m.GetStats().InputMemoryBytes)
-	var stalled []*job
-	for count := range 5 {
-		stalled = append(stalled, newJob(flooder, 5*mebibyte, nil, m).assignTo(m))
-		newDevice(t).startPausedUpload(stalled[count].newUpload(m))
-		m.waitForMemory((count + 1) * 5 * mebibyte)
-	}
-	d, excess := newDevice(t), newJob(flooder, inlineBytes, nil, m).assignTo(m)
-	require.ErrorIs(t, d.Upload(t.Context(), excess.newUpload(m)), upload.ErrNoRoom)
-	m.waitForReport(excess, seatlink.ReportDecline)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		const mebibyte, flooder = 1 << 20, record.Owner(6)
+		// Each reserve has 1 MiB, and 24 MiB are shared.
+		m := startFleet(t, 1, func(_ int, m *member) { m.Config.InputMemoryBytes = 32 * mebibyte })[0]
+		for range 100 {
+			newJob(flooder, mebibyte/8, nil, m).assignTo(m)
+		}
+		require.Zero(t, m.GetStats().InputMemoryBytes)
+		var stalled []*job
+		for count := range 5 {
+			stalled = append(stalled, newJob(flooder, 5*mebibyte, nil, m).assignTo(m))
+			newDevice(t).startPausedUpload(stalled[count].newUpload(m))
+			m.waitForMemory((count + 1) * 5 * mebibyte)
+		}
+		d, excess := newDevice(t), newJob(flooder, inlineBytes, nil, m).assignTo(m)
+		require.ErrorIs(t, d.Upload(t.Context(), excess.newUpload(m)), upload.ErrNoRoom)
+		m.waitForReport(excess, seatlink.ReportDecline)
 
-	// The reserve holds one of these, so each evicts the finished one before it.
-	for range 3 {
-		honest := newJob(1, mebibyte, nil, m).assignTo(m)
-		d.requireUpload(honest, m)
-		honest.requireOutputs(m)
-	}
-	m.endTask(stalled[0])
-	m.waitForMemory(21 * mebibyte)
-	d.requireUpload(excess, m)
-	excess.requireOutputs(m)
+		// The reserve holds one of these, so each evicts the finished one before it.
+		for range 3 {
+			honest := newJob(1, mebibyte, nil, m).assignTo(m)
+			d.requireUpload(honest, m)
+			honest.requireOutputs(m)
+		}
+		m.endTask(stalled[0])
+		m.waitForMemory(21 * mebibyte)
+		d.requireUpload(excess, m)
+		excess.requireOutputs(m)
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -46,74 +47,78 @@ func submitJob(d *device, deviceOwner record.Owner, m *member) *job {
 }
 
 func TestBacklogOfOneOwnerDoesNotDelayAnother(t *testing.T) {
-	t.Parallel()
-	m, started, release := startGatedWorker(t)
-	d := newDevice(t)
-	for range 10 {
-		submitJob(d, 6, m)
-	}
-	honest := submitJob(d, 1, m)
-	require.EqualValues(t, 6, (<-started).JobID.Device.Owner)
-	require.EqualValues(t, 1, m.GetStats().RunsStarted)
-	release <- struct{}{}
-	require.Equal(t, honest.Request, <-started)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		m, started, release := startGatedWorker(t)
+		d := newDevice(t)
+		for range 10 {
+			submitJob(d, 6, m)
+		}
+		honest := submitJob(d, 1, m)
+		require.EqualValues(t, 6, (<-started).JobID.Device.Owner)
+		require.EqualValues(t, 1, m.GetStats().RunsStarted)
+		release <- struct{}{}
+		require.Equal(t, honest.Request, <-started)
+	})
 }
 
 func TestEndOfJobCancelsItsRun(t *testing.T) {
-	t.Parallel()
-	m, started, _ := startGatedWorker(t)
-	d := newDevice(t)
-	active, queued, next := submitJob(d, 0, m), submitJob(d, 0, m), submitJob(d, 0, m)
-	require.Equal(t, active.Request, <-started)
-	m.endTask(queued)
-	m.endTask(active)
-	require.Equal(t, next.Request, <-started)
-	stats := m.GetStats()
-	require.EqualValues(t, 1, stats.RunsCanceled)
-	require.Zero(t, stats.Declines)
-	m.waitForMemory(inlineBytes)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		m, started, _ := startGatedWorker(t)
+		d := newDevice(t)
+		active, queued, next := submitJob(d, 0, m), submitJob(d, 0, m), submitJob(d, 0, m)
+		require.Equal(t, active.Request, <-started)
+		m.endTask(queued)
+		m.endTask(active)
+		require.Equal(t, next.Request, <-started)
+		stats := m.GetStats()
+		require.EqualValues(t, 1, stats.RunsCanceled)
+		require.Zero(t, stats.Declines)
+		m.waitForMemory(inlineBytes)
+	})
 }
 
 func TestKernelFailureGivesDecline(t *testing.T) {
-	t.Parallel()
-	failures := []func() ([]byte, error){
-		func() ([]byte, error) { panic("index out of range") },
-		func() ([]byte, error) { return nil, errors.New("accelerator is offline") },
-		func() ([]byte, error) { return make([]byte, record.MaxOutputBytes+1), nil },
-	}
-	var runCount atomic.Int32
-	m := startFleet(t, 1, func(_ int, m *member) {
-		m.Config.Slots = 1
-		m.Options.Runner = workertest.RunnerFunc(func(ctx context.Context, job kernel.Job) ([]byte, error) {
-			if index := int(runCount.Add(1)) - 1; index < len(failures) {
-				return failures[index]()
-			}
-			return workertest.HashInput(ctx, job)
-		})
-	})[0]
-	var j *job
-	for range failures {
-		j = submitJob(newDevice(t), 0, m)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		failures := []func() ([]byte, error){
+			func() ([]byte, error) { panic("index out of range") },
+			func() ([]byte, error) { return nil, errors.New("accelerator is offline") },
+			func() ([]byte, error) { return make([]byte, record.MaxOutputBytes+1), nil },
+		}
+		var runCount atomic.Int32
+		m := startFleet(t, 1, func(_ int, m *member) {
+			m.Config.Slots = 1
+			m.Options.Runner = workertest.RunnerFunc(func(ctx context.Context, job kernel.Job) ([]byte, error) {
+				if index := int(runCount.Add(1)) - 1; index < len(failures) {
+					return failures[index]()
+				}
+				return workertest.HashInput(ctx, job)
+			})
+		})[0]
+		var j *job
+		for range failures {
+			j = submitJob(newDevice(t), 0, m)
+			m.waitForReport(j, seatlink.ReportDecline)
+		}
+		m.restartSeat()
 		m.waitForReport(j, seatlink.ReportDecline)
-	}
-	m.restartSeat()
-	m.waitForReport(j, seatlink.ReportDecline)
-	require.EqualValues(t, len(failures), runCount.Load())
-	m.sendTask(j, true)
-	j.requireOutputs(m)
+		require.EqualValues(t, len(failures), runCount.Load())
+		m.sendTask(j, true)
+		j.requireOutputs(m)
+	})
 }
 
 func TestOutputIsReportedAgainAfterSeatRestart(t *testing.T) {
-	t.Parallel()
-	m, d := startFleet(t, 1)[0], newDevice(t)
-	open, ended := submitJob(d, 0, m), submitJob(d, 0, m)
-	open.requireOutputs(m)
-	ended.requireOutputs(m)
-	m.restartSeat(ended)
-	open.requireOutputs(m)
-	m.waitForMemory(inlineBytes)
-	require.Empty(t, m.listReports(ended, seatlink.ReportOutput))
-	require.EqualValues(t, 2, m.GetStats().RunsStarted)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		m, d := startFleet(t, 1)[0], newDevice(t)
+		open, ended := submitJob(d, 0, m), submitJob(d, 0, m)
+		open.requireOutputs(m)
+		ended.requireOutputs(m)
+		m.restartSeat(ended)
+		open.requireOutputs(m)
+		m.waitForMemory(inlineBytes)
+		require.Empty(t, m.listReports(ended, seatlink.ReportOutput))
+		require.EqualValues(t, 2, m.GetStats().RunsStarted)
+	})
 }
 
 func TestRestartedWorkerPullsOrDeclines(t *testing.T) {
@@ -135,32 +140,34 @@ func TestRestartedWorkerPullsOrDeclines(t *testing.T) {
 }
 
 func TestDrainFinishesOpenTasks(t *testing.T) {
-	t.Parallel()
-	m, started, release := startGatedWorker(t)
-	j := newJob(0, inlineBytes, m, m).assignTo(m)
-	stopped := m.Drain()
-	workertest.WaitUntil(t, "worker is not ready", func() bool { return !m.GetStats().Ready })
-	newDevice(t).requireUpload(j, m)
-	<-started
-	release <- struct{}{}
-	j.requireOutputs(m)
-	select {
-	case <-stopped:
-		t.Fatal("worker stopped before its job had an outcome")
-	default:
-	}
-	m.endTask(j)
-	<-stopped
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		m, started, release := startGatedWorker(t)
+		j := newJob(0, inlineBytes, m, m).assignTo(m)
+		stopped := m.Drain()
+		workertest.WaitUntil(t, "worker is not ready", func() bool { return !m.GetStats().Ready })
+		newDevice(t).requireUpload(j, m)
+		<-started
+		release <- struct{}{}
+		j.requireOutputs(m)
+		select {
+		case <-stopped:
+			t.Fatal("worker stopped before its job had an outcome")
+		default:
+		}
+		m.endTask(j)
+		<-stopped
+	})
 }
 
 func TestDrainWithoutSeatEnds(t *testing.T) {
-	t.Parallel()
-	m, started, _ := startGatedWorker(t)
-	submitJob(newDevice(t), 0, m)
-	<-started
-	m.Network.PauseAfter(0)
-	<-m.Drain()
-	require.EqualValues(t, 1, m.GetStats().RunsCanceled)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		m, started, _ := startGatedWorker(t)
+		submitJob(newDevice(t), 0, m)
+		<-started
+		m.Network.PauseAfter(0)
+		<-m.Drain()
+		require.EqualValues(t, 1, m.GetStats().RunsCanceled)
+	})
 }
 
 func TestRunReportsPortInUse(t *testing.T) {
@@ -184,6 +191,9 @@ func TestPut(t *testing.T) {
 		for _, http2 := range []bool{false, true} {
 			client := &http.Client{Transport: &http.Transport{
 				TLSClientConfig: transport.NewClientTLSConfig(nil, fleet[0].TLSKey), ForceAttemptHTTP2: http2, ExpectContinueTimeout: workertest.Timeout,
+				DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+					return workertest.GetNetwork(t).Dial(ctx, address)
+				},
 			}}
 			defer client.CloseIdleConnections()
 			put := func(path string, body io.Reader, authorization string) int {

@@ -70,9 +70,8 @@ func newCluster(t *testing.T) *cluster {
 
 // startCluster returns once the workers are up, after applying edits to each.
 func startCluster(t *testing.T, ownerCount int, edits ...func(*workertest.Worker)) *cluster {
-	t.Parallel()
 	c := newCluster(t)
-	c.client = upload.NewClient(upload.ClientOptions{StallTimeout: workertest.Timeout})
+	c.client = upload.NewClient(upload.ClientOptions{Network: workertest.GetNetwork(t), StallTimeout: workertest.Timeout})
 	t.Cleanup(c.client.Close)
 	for owner := range record.Owner(ownerCount) {
 		listener := workertest.Listen(t)
@@ -196,7 +195,7 @@ func (s *seat) start(listener net.Listener) {
 
 // restart starts a stopped seat on its address.
 func (s *seat) restart() *dispatch.Dispatcher {
-	listener, err := net.Listen("tcp", s.address)
+	listener, err := workertest.GetNetwork(s.cluster.t).Listen(s.address)
 	require.NoError(s.cluster.t, err)
 	s.start(listener)
 	return s.getDispatcher()

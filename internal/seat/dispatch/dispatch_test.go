@@ -32,14 +32,16 @@ func runUntilCanceled(ctx context.Context, _ kernel.Job) ([]byte, error) {
 }
 
 func TestJobsAreCertifiedAndForgotten(t *testing.T) {
-	c := startCluster(t, 3)
-	for _, inputBytes := range []int{1000, 25_000, 2_000_000} {
-		c.requireCertified(c.submitJob(inputBytes))
-	}
-	for index, w := range c.workers {
-		workertest.WaitUntil(t, "tasks have ended", func() bool { return w.GetStats().OpenTasks == 0 })
-		require.EqualValues(t, 3, c.seats[index].getDispatcher().GetStats().Votes)
-	}
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		for _, inputBytes := range []int{1000, 25_000, 2_000_000} {
+			c.requireCertified(c.submitJob(inputBytes))
+		}
+		for index, w := range c.workers {
+			workertest.WaitUntil(t, "tasks have ended", func() bool { return w.GetStats().OpenTasks == 0 })
+			require.EqualValues(t, 3, c.seats[index].getDispatcher().GetStats().Votes)
+		}
+	})
 }
 
 func TestRunMovesToAnotherOwner(t *testing.T) {
@@ -47,7 +49,7 @@ func TestRunMovesToAnotherOwner(t *testing.T) {
 		"killed":  (*workertest.Worker).Kill,
 		"cut off": func(w *workertest.Worker) { w.Network.PauseAfter(0) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		workertest.RunSubtestInFakeTime(t, name, func(t *testing.T) {
 			c := startCluster(t, 4, replaceRunner(runUntilCanceled))
 			requestDigest := c.submitJob(100_000)
 			workertest.WaitUntil(t, "run has started", func() bool { return c.workers[2].GetStats().ActiveRuns == 1 })
@@ -66,78 +68,90 @@ func TestRunMovesToAnotherOwner(t *testing.T) {
 }
 
 func TestDeclineMovesRun(t *testing.T) {
-	c := startCluster(t, 4, replaceRunner(func(context.Context, kernel.Job) ([]byte, error) { return nil, errors.New("offline") }))
-	require.ElementsMatch(t, []record.Owner{0, 1, 3}, c.requireCertified(c.submitJob(1000)))
-	require.EqualValues(t, 1, c.seats[2].getDispatcher().GetStats().Declines)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startCluster(t, 4, replaceRunner(func(context.Context, kernel.Job) ([]byte, error) { return nil, errors.New("offline") }))
+		require.ElementsMatch(t, []record.Owner{0, 1, 3}, c.requireCertified(c.submitJob(1000)))
+		require.EqualValues(t, 1, c.seats[2].getDispatcher().GetStats().Declines)
+	})
 }
 
 func TestVoteSurvivesSeatRestart(t *testing.T) {
-	c := startCluster(t, 3)
-	s := c.seats[2]
-	s.update(func(s *seat) { s.frozen = true })
-	requestDigest := c.submitJob(1000)
-	workertest.WaitUntil(t, "seat has the vote", func() bool { return s.getDispatcher().GetStats().Votes == 1 })
-	s.stop()
-	dispatcher := s.restart()
-	workertest.WaitUntil(t, "worker is refused before Resync", func() bool { return dispatcher.GetStats().RefusedConnections > 0 })
-	dispatcher.Resync()
-	c.requireCertified(requestDigest)
-	require.EqualValues(t, 1, c.workers[2].GetStats().RunsStarted)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		s := c.seats[2]
+		s.update(func(s *seat) { s.frozen = true })
+		requestDigest := c.submitJob(1000)
+		workertest.WaitUntil(t, "seat has the vote", func() bool { return s.getDispatcher().GetStats().Votes == 1 })
+		s.stop()
+		dispatcher := s.restart()
+		workertest.WaitUntil(t, "worker is refused before Resync", func() bool { return dispatcher.GetStats().RefusedConnections > 0 })
+		dispatcher.Resync()
+		c.requireCertified(requestDigest)
+		require.EqualValues(t, 1, c.workers[2].GetStats().RunsStarted)
+	})
 }
 
 func TestWorkerThatDiedWithItsSeatGoesDown(t *testing.T) {
-	c := startCluster(t, 1)
-	c.seats[0].stop()
-	c.workers[0].Kill()
-	c.waitForState(0, payload.WorkerUp)
-	c.seats[0].restart().Resync()
-	c.waitForState(0, payload.WorkerDown)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		c.seats[0].stop()
+		c.workers[0].Kill()
+		c.waitForState(0, payload.WorkerUp)
+		c.seats[0].restart().Resync()
+		c.waitForState(0, payload.WorkerDown)
+	})
 }
 
 func TestLostStatusIsQueuedAgain(t *testing.T) {
-	c := startCluster(t, 1)
-	s := c.seats[0]
-	s.update(func(s *seat) { s.frozen = true })
-	c.workers[0].Kill()
-	workertest.WaitUntil(t, "status is queued and lost", func() (lost bool) {
-		s.update(func(s *seat) {
-			if lost = len(s.entries.WorkerStatuses) > 0; lost {
-				s.entries, s.frozen = payload.Payload{}, false
-			}
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		s := c.seats[0]
+		s.update(func(s *seat) { s.frozen = true })
+		c.workers[0].Kill()
+		workertest.WaitUntil(t, "status is queued and lost", func() (lost bool) {
+			s.update(func(s *seat) {
+				if lost = len(s.entries.WorkerStatuses) > 0; lost {
+					s.entries, s.frozen = payload.Payload{}, false
+				}
+			})
+			return lost
 		})
-		return lost
+		c.waitForState(0, payload.WorkerDown)
 	})
-	c.waitForState(0, payload.WorkerDown)
 }
 
 func TestDrainFailsNoJob(t *testing.T) {
-	release := make(chan struct{})
-	c := startCluster(t, 4, replaceRunner(func(ctx context.Context, job kernel.Job) ([]byte, error) {
-		<-release
-		return workertest.HashInput(ctx, job)
-	}))
-	before := c.submitJob(1000)
-	stopped := c.workers[2].Drain()
-	c.waitForState(2, payload.WorkerDraining)
-	require.ElementsMatch(t, []record.Owner{0, 1, 3}, c.requireCertified(c.submitJob(1000)))
-	close(release)
-	require.ElementsMatch(t, []record.Owner{0, 1, 2}, c.requireCertified(before))
-	<-stopped
-	c.waitForState(2, payload.WorkerDown)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		release := make(chan struct{})
+		c := startCluster(t, 4, replaceRunner(func(ctx context.Context, job kernel.Job) ([]byte, error) {
+			<-release
+			return workertest.HashInput(ctx, job)
+		}))
+		before := c.submitJob(1000)
+		stopped := c.workers[2].Drain()
+		c.waitForState(2, payload.WorkerDraining)
+		require.ElementsMatch(t, []record.Owner{0, 1, 3}, c.requireCertified(c.submitJob(1000)))
+		close(release)
+		require.ElementsMatch(t, []record.Owner{0, 1, 2}, c.requireCertified(before))
+		<-stopped
+		c.waitForState(2, payload.WorkerDown)
+	})
 }
 
 func TestRevokedWorkerLosesItsLink(t *testing.T) {
-	c := startCluster(t, 1)
-	c.seats[0].enrollKey(record.RoleWorker, c.workers[0].Config.Name, record.PublicKey{})
-	workertest.WaitUntil(t, "worker is refused", func() bool {
-		stats := c.seats[0].getDispatcher().GetStats()
-		return stats.ConnectedWorkers == 0 && !c.workers[0].GetStats().Ready
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		c.seats[0].enrollKey(record.RoleWorker, c.workers[0].Config.Name, record.PublicKey{})
+		workertest.WaitUntil(t, "worker is refused", func() bool {
+			stats := c.seats[0].getDispatcher().GetStats()
+			return stats.ConnectedWorkers == 0 && !c.workers[0].GetStats().Ready
+		})
 	})
 }
 
 // dialSeat sends status with key, and returns the seat's answer.
 func dialSeat(t *testing.T, s *seat, key ed25519.PrivateKey, status seatlink.Message) (*transport.Conn, seatlink.Message) {
-	conn, err := transport.Dial(t.Context(), transport.TCP{}, s.address, dispatch.Protocol, key, consortium.Manifest.Owners[s.owner].SeatTLSKey)
+	conn, err := transport.Dial(t.Context(), workertest.GetNetwork(t), s.address, dispatch.Protocol, key, consortium.Manifest.Owners[s.owner].SeatTLSKey)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	conn.EnableKeepalive(seatlink.KeepaliveInterval, 0)
@@ -148,84 +162,94 @@ func dialSeat(t *testing.T, s *seat, key ed25519.PrivateKey, status seatlink.Mes
 }
 
 func TestRefusalNamesItsCause(t *testing.T) {
-	c := startCluster(t, 2)
-	enrolledKey, valid := c.workers[0].Config.Key, &seatlink.Status{Address: "127.0.0.1:9", Slots: 1, KernelRevision: kernel.Revision}
-	for _, test := range []struct {
-		key     ed25519.PrivateKey
-		message seatlink.Message
-		reason  string
-	}{
-		{nil, valid, "not enrolled"},
-		{deviceKey, valid, "not enrolled"},
-		{c.workers[1].Config.Key, valid, "not enrolled"},
-		{enrolledKey, &seatlink.Status{Address: "[::1]:9", Slots: 1}, "networks"},
-		{enrolledKey, &seatlink.Status{Address: valid.Address}, "slots"},
-		{enrolledKey, &seatlink.Status{Address: valid.Address, Slots: 1, KernelRevision: 1}, "worker 0 has kernel revision 1"},
-		{enrolledKey, &seatlink.Status{Address: valid.Address, Slots: 1, KernelRevision: kernel.Revision + 1}, "must run the same release"},
-		{enrolledKey, &seatlink.Report{Kind: seatlink.ReportDecline}, "first message"},
-	} {
-		_, answer := dialSeat(t, c.seats[0], test.key, test.message)
-		require.IsType(t, new(seatlink.Refusal), answer)
-		require.Contains(t, answer.(*seatlink.Refusal).Reason, test.reason)
-	}
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startCluster(t, 2)
+		enrolledKey, valid := c.workers[0].Config.Key, &seatlink.Status{Address: "127.0.0.1:9", Slots: 1, KernelRevision: kernel.Revision}
+		for _, test := range []struct {
+			key     ed25519.PrivateKey
+			message seatlink.Message
+			reason  string
+		}{
+			{nil, valid, "not enrolled"},
+			{deviceKey, valid, "not enrolled"},
+			{c.workers[1].Config.Key, valid, "not enrolled"},
+			{enrolledKey, &seatlink.Status{Address: "[::1]:9", Slots: 1}, "networks"},
+			{enrolledKey, &seatlink.Status{Address: valid.Address}, "slots"},
+			{enrolledKey, &seatlink.Status{Address: valid.Address, Slots: 1, KernelRevision: 1}, "worker 0 has kernel revision 1"},
+			{enrolledKey, &seatlink.Status{Address: valid.Address, Slots: 1, KernelRevision: kernel.Revision + 1}, "must run the same release"},
+			{enrolledKey, &seatlink.Report{Kind: seatlink.ReportDecline}, "first message"},
+		} {
+			_, answer := dialSeat(t, c.seats[0], test.key, test.message)
+			require.IsType(t, new(seatlink.Refusal), answer)
+			require.Contains(t, answer.(*seatlink.Refusal).Reason, test.reason)
+		}
+	})
 }
 
 func TestWorkerOfTheFirstReleaseGetsARefusal(t *testing.T) {
-	c := startCluster(t, 1)
-	seatKey := consortium.Manifest.Owners[0].SeatTLSKey
-	conn, err := transport.Dial(t.Context(), transport.TCP{}, c.seats[0].address, "tallyport-worker/1", c.workers[0].Config.Key, seatKey)
-	require.NoError(t, err)
-	defer conn.Close()
-	seatlink.Send(conn, &seatlink.Status{Address: "127.0.0.1:9", Slots: 1}, 0)
-	answer, err := seatlink.ReceiveFromSeat(conn)
-	require.NoError(t, err)
-	require.IsType(t, new(seatlink.Refusal), answer)
-	require.Contains(t, answer.(*seatlink.Refusal).Reason, "the worker has rules version 1")
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		seatKey := consortium.Manifest.Owners[0].SeatTLSKey
+		conn, err := transport.Dial(t.Context(), workertest.GetNetwork(t), c.seats[0].address, "tallyport-worker/1", c.workers[0].Config.Key, seatKey)
+		require.NoError(t, err)
+		defer conn.Close()
+		seatlink.Send(conn, &seatlink.Status{Address: "127.0.0.1:9", Slots: 1}, 0)
+		answer, err := seatlink.ReceiveFromSeat(conn)
+		require.NoError(t, err)
+		require.IsType(t, new(seatlink.Refusal), answer)
+		require.Contains(t, answer.(*seatlink.Refusal).Reason, "the worker has rules version 1")
+	})
 }
 
 func TestWorkerReportsOnceAndOnlyOnItsTasks(t *testing.T) {
-	c := startCluster(t, 3, replaceRunner(runUntilCanceled))
-	requestDigest := c.submitJob(1000)
-	s, w := c.seats[2], c.workers[2]
-	s.update(func(s *seat) { s.frozen = true })
-	w.Kill()
-	conn, answer := dialSeat(t, s, w.Config.Key, &seatlink.Status{Address: w.Address, Slots: 4, KernelRevision: kernel.Revision})
-	require.Equal(t, requestDigest, answer.(*seatlink.Update).Tasks[0].RequestDigest)
-	for _, report := range []seatlink.Report{
-		{Kind: seatlink.ReportOutput, RequestDigest: record.Digest{1}},
-		{Kind: seatlink.ReportInput, RequestDigest: requestDigest},
-		{Kind: seatlink.ReportInput, RequestDigest: requestDigest, PendingMs: 1000},
-		{Kind: seatlink.ReportOutput, RequestDigest: requestDigest, Output: []byte("first")},
-		{Kind: seatlink.ReportOutput, RequestDigest: requestDigest, Output: []byte("second")},
-		{Kind: seatlink.ReportDecline, RequestDigest: requestDigest},
-	} {
-		seatlink.Send(conn, &report, 0)
-	}
-	workertest.WaitUntil(t, "reports are dropped", func() bool { return s.getDispatcher().GetStats().DroppedReports == 5 })
-	s.update(func(s *seat) {
-		require.Equal(t, []record.Vote{{RequestDigest: requestDigest, Worker: w.Worker, Output: []byte("first")}}, s.votes)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startCluster(t, 3, replaceRunner(runUntilCanceled))
+		requestDigest := c.submitJob(1000)
+		s, w := c.seats[2], c.workers[2]
+		s.update(func(s *seat) { s.frozen = true })
+		w.Kill()
+		conn, answer := dialSeat(t, s, w.Config.Key, &seatlink.Status{Address: w.Address, Slots: 4, KernelRevision: kernel.Revision})
+		require.Equal(t, requestDigest, answer.(*seatlink.Update).Tasks[0].RequestDigest)
+		for _, report := range []seatlink.Report{
+			{Kind: seatlink.ReportOutput, RequestDigest: record.Digest{1}},
+			{Kind: seatlink.ReportInput, RequestDigest: requestDigest},
+			{Kind: seatlink.ReportInput, RequestDigest: requestDigest, PendingMs: 1000},
+			{Kind: seatlink.ReportOutput, RequestDigest: requestDigest, Output: []byte("first")},
+			{Kind: seatlink.ReportOutput, RequestDigest: requestDigest, Output: []byte("second")},
+			{Kind: seatlink.ReportDecline, RequestDigest: requestDigest},
+		} {
+			seatlink.Send(conn, &report, 0)
+		}
+		workertest.WaitUntil(t, "reports are dropped", func() bool { return s.getDispatcher().GetStats().DroppedReports == 5 })
+		s.update(func(s *seat) {
+			require.Equal(t, []record.Vote{{RequestDigest: requestDigest, Worker: w.Worker, Output: []byte("first")}}, s.votes)
+		})
 	})
 }
 
 func TestWorkersConnectToEachOtherBeforeAnyJob(t *testing.T) {
-	c := startCluster(t, record.OwnerCount)
-	for _, w := range c.workers {
-		c.waitUntil("a worker has both connections to each other", func() bool { return w.GetStats().Connections == 2*(record.OwnerCount-1) })
-	}
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startCluster(t, record.OwnerCount)
+		for _, w := range c.workers {
+			c.waitUntil("a worker has both connections to each other", func() bool { return w.GetStats().Connections == 2*(record.OwnerCount-1) })
+		}
+	})
 }
 
 func TestSecondWorkerWithOneKeyIsRefusedUntilTheFirstStops(t *testing.T) {
-	c := startCluster(t, 3)
-	first, dispatcher := c.workers[0], c.seats[0].getDispatcher()
-	_, answer := dialSeat(t, c.seats[0], first.Config.Key, &workerStatus)
-	require.Contains(t, answer.(*seatlink.Refusal).Reason, "another running worker has the same key: w0")
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		first, dispatcher := c.workers[0], c.seats[0].getDispatcher()
+		_, answer := dialSeat(t, c.seats[0], first.Config.Key, &workerStatus)
+		require.Contains(t, answer.(*seatlink.Refusal).Reason, "another running worker has the same key: w0")
 
-	second := workertest.NewWorker(t, consortium.Manifest, first.Worker, c.seats[0].address)
-	second.Start(t)
-	workertest.WaitUntil(t, "second worker has dialed again", func() bool { return dispatcher.GetStats().RefusedConnections > 3 })
-	c.requireCertified(c.submitJob(100_000))
-	require.EqualValues(t, 1, dispatcher.GetStats().Connections)
-	require.False(t, second.GetStats().Ready)
-	first.Kill()
-	workertest.WaitUntil(t, "second worker has taken over", func() bool { return second.GetStats().Ready })
+		second := workertest.NewWorker(t, consortium.Manifest, first.Worker, c.seats[0].address)
+		second.Start(t)
+		workertest.WaitUntil(t, "second worker has dialed again", func() bool { return dispatcher.GetStats().RefusedConnections > 3 })
+		c.requireCertified(c.submitJob(100_000))
+		require.EqualValues(t, 1, dispatcher.GetStats().Connections)
+		require.False(t, second.GetStats().Ready)
+		first.Kill()
+		workertest.WaitUntil(t, "second worker has taken over", func() bool { return second.GetStats().Ready })
+	})
 }

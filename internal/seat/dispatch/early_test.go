@@ -32,7 +32,6 @@ type earlyFixture struct {
 }
 
 func newEarlyFixture(t *testing.T) *earlyFixture {
-	t.Parallel()
 	c := newCluster(t)
 	for owner := range record.Owner(4) {
 		s := &seat{cluster: c, owner: owner}
@@ -117,7 +116,7 @@ func (f *earlyFixture) stopFirstWorker(owner record.Owner) {
 
 func TestEarlyTaskIsSentOnceAndItsReportsWaitForTheAssignment(t *testing.T) {
 	for name, kind := range map[string]seatlink.ReportKind{"output": seatlink.ReportOutput, "decline": seatlink.ReportDecline, "input": seatlink.ReportInput} {
-		t.Run(name, func(t *testing.T) {
+		workertest.RunSubtestInFakeTime(t, name, func(t *testing.T) {
 			f, submission := newEarlyFixture(t), newSubmissions(0, 1)[0]
 			task := f.startTask(submission)
 			require.True(t, task.Runs)
@@ -136,16 +135,18 @@ func TestEarlyTaskIsSentOnceAndItsReportsWaitForTheAssignment(t *testing.T) {
 }
 
 func TestRepairOfAnotherReplicaUpdatesEarlyTask(t *testing.T) {
-	f, submission := newEarlyFixture(t), newSubmissions(0, 1)[0]
-	task := f.startTask(submission)
-	f.sendReports(task.RequestDigest, seatlink.ReportOutput)
-	f.stopFirstWorker(2)
-	f.commitSubmissions(0, submission)
-	update := f.receiveUpdate()
-	require.Empty(t, update.Ended)
-	require.Equal(t, record.WorkerID{Owner: 2, Index: 1}, update.Tasks[0].Replicas[2].Worker)
-	f.sendReports(task.RequestDigest, seatlink.ReportOutput)
-	require.EqualValues(t, 1, f.countReports())
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		f, submission := newEarlyFixture(t), newSubmissions(0, 1)[0]
+		task := f.startTask(submission)
+		f.sendReports(task.RequestDigest, seatlink.ReportOutput)
+		f.stopFirstWorker(2)
+		f.commitSubmissions(0, submission)
+		update := f.receiveUpdate()
+		require.Empty(t, update.Ended)
+		require.Equal(t, record.WorkerID{Owner: 2, Index: 1}, update.Tasks[0].Replicas[2].Worker)
+		f.sendReports(task.RequestDigest, seatlink.ReportOutput)
+		require.EqualValues(t, 1, f.countReports())
+	})
 }
 
 func TestUnassignedEarlyTaskIsCanceled(t *testing.T) {
@@ -168,7 +169,7 @@ func TestUnassignedEarlyTaskIsCanceled(t *testing.T) {
 			require.Equal(f.t, scheduler.EarlyStartTimeoutMs*time.Millisecond, age)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		workertest.RunSubtestInFakeTime(t, name, func(t *testing.T) {
 			f := newEarlyFixture(t)
 			for range 100 {
 				f.dispatcher.AdvanceTick() // Until the seat is idle.
@@ -194,7 +195,7 @@ var snapshotCauses = map[string]func(*earlyFixture) *seatlink.Update{
 
 func TestSnapshotKeepsEarlyTaskAndItsReports(t *testing.T) {
 	for name, getSnapshot := range snapshotCauses {
-		t.Run(name, func(t *testing.T) {
+		workertest.RunSubtestInFakeTime(t, name, func(t *testing.T) {
 			f, submission := newEarlyFixture(t), newSubmissions(0, 1)[0]
 			task := f.startTask(submission)
 			f.sendReports(task.RequestDigest, seatlink.ReportInput)
@@ -213,7 +214,7 @@ func TestSnapshotKeepsEarlyTaskAndItsReports(t *testing.T) {
 
 func TestEarlyTaskThatASnapshotShowsAssignedDoesNotTimeOut(t *testing.T) {
 	for name, getSnapshot := range snapshotCauses {
-		t.Run(name, func(t *testing.T) {
+		workertest.RunSubtestInFakeTime(t, name, func(t *testing.T) {
 			f, submission := newEarlyFixture(t), newSubmissions(0, 1)[0]
 			task := f.startTask(submission)
 			// The seat skips this commit, as when it installs a peer's snapshot.
@@ -232,29 +233,33 @@ func TestEarlyTaskThatASnapshotShowsAssignedDoesNotTimeOut(t *testing.T) {
 }
 
 func TestOneWorkerGetsFewUnconfirmedTasksOfARival(t *testing.T) {
-	const workerTaskCount = 6
-	f, submissions := newEarlyFixture(t), newSubmissions(1, 100)
-	require.Len(t, f.startEarly(1, submissions...), workerTaskCount)
-	require.Len(t, f.startEarly(2, newSubmissions(2, 100)...), workerTaskCount)
-	require.Len(t, f.startEarly(0, newSubmissions(0, 100)...), 2*int(workerStatus.Slots), "the own seat is limited only by its slots")
-	f.connectWorker()
-	require.Empty(t, f.startEarly(1, submissions...), "the tasks outlast the link")
-	f.commitSubmissions(1, submissions[:2]...)
-	require.Len(t, f.startEarly(1, submissions...), 2)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		const workerTaskCount = 6
+		f, submissions := newEarlyFixture(t), newSubmissions(1, 100)
+		require.Len(t, f.startEarly(1, submissions...), workerTaskCount)
+		require.Len(t, f.startEarly(2, newSubmissions(2, 100)...), workerTaskCount)
+		require.Len(t, f.startEarly(0, newSubmissions(0, 100)...), 2*int(workerStatus.Slots), "the own seat is limited only by its slots")
+		f.connectWorker()
+		require.Empty(t, f.startEarly(1, submissions...), "the tasks outlast the link")
+		f.commitSubmissions(1, submissions[:2]...)
+		require.Len(t, f.startEarly(1, submissions...), 2)
+	})
 }
 
 func TestTimeoutSuspendsAnAuthorUntilTheLogAssignsItsRequest(t *testing.T) {
-	f, submissions := newEarlyFixture(t), newSubmissions(1, 3)
-	require.Len(t, f.startEarly(1, submissions[0]), 1)
-	for range 100 {
-		f.dispatcher.AdvanceTick()
-	}
-	require.Empty(t, f.startEarly(1, submissions[1]))
-	require.Len(t, f.startEarly(2, newSubmissions(2, 1)...), 1)
-	f.commitSubmissions(2, submissions[0])
-	require.Empty(t, f.startEarly(1, submissions[1]), "another seat logged the request")
-	f.commitSubmissions(1, submissions[1])
-	require.Len(t, f.startEarly(1, submissions[2]), 1)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		f, submissions := newEarlyFixture(t), newSubmissions(1, 3)
+		require.Len(t, f.startEarly(1, submissions[0]), 1)
+		for range 100 {
+			f.dispatcher.AdvanceTick()
+		}
+		require.Empty(t, f.startEarly(1, submissions[1]))
+		require.Len(t, f.startEarly(2, newSubmissions(2, 1)...), 1)
+		f.commitSubmissions(2, submissions[0])
+		require.Empty(t, f.startEarly(1, submissions[1]), "another seat logged the request")
+		f.commitSubmissions(1, submissions[1])
+		require.Len(t, f.startEarly(1, submissions[2]), 1)
+	})
 }
 
 // spreadSubmissions proposes the two workers of owner 0 in turn.
@@ -266,29 +271,31 @@ func spreadSubmissions(submissions []payload.Submission) []payload.Submission {
 }
 
 func TestCreditBoundsEachAuthorsUnconfirmedTasks(t *testing.T) {
-	f, submissions := newEarlyFixture(t), spreadSubmissions(newSubmissions(1, 100))
-	dialSeat(t, f.seat, testconsortium.DeriveKey(fmt.Sprint(record.WorkerID{Index: 1})), &workerStatus)
-	require.Empty(t, f.startEarly(2, submissions...), "the device is another owner's")
-	require.Len(t, f.startEarly(1, submissions...), creditTaskCount)
-	f.dispatcher.AdvanceTick()
-	require.Empty(t, f.startEarly(1, submissions...), "open tasks hold their credit")
-	require.Len(t, f.startEarly(2, spreadSubmissions(newSubmissions(2, 100))...), creditTaskCount)
-
-	f.commitSubmissions(1, submissions[:creditTaskCount]...)
-	require.Len(t, f.startEarly(1, submissions...), creditTaskCount, "confirmed tasks return their credit")
-
-	// Without its predecessors, each of these requests is skipped.
-	skipped := submissions[creditTaskCount+1:]
-	f.commitSubmissions(1, skipped...)
-	require.Empty(t, f.startEarly(1, skipped...), "canceled tasks do not")
-	for range 3 {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		f, submissions := newEarlyFixture(t), spreadSubmissions(newSubmissions(1, 100))
+		dialSeat(t, f.seat, testconsortium.DeriveKey(fmt.Sprint(record.WorkerID{Index: 1})), &workerStatus)
+		require.Empty(t, f.startEarly(2, submissions...), "the device is another owner's")
+		require.Len(t, f.startEarly(1, submissions...), creditTaskCount)
 		f.dispatcher.AdvanceTick()
-		require.Len(t, f.startEarly(1, skipped...), 1)
+		require.Empty(t, f.startEarly(1, submissions...), "open tasks hold their credit")
+		require.Len(t, f.startEarly(2, spreadSubmissions(newSubmissions(2, 100))...), creditTaskCount)
+
+		f.commitSubmissions(1, submissions[:creditTaskCount]...)
+		require.Len(t, f.startEarly(1, submissions...), creditTaskCount, "confirmed tasks return their credit")
+
+		// Without its predecessors, each of these requests is skipped.
+		skipped := submissions[creditTaskCount+1:]
 		f.commitSubmissions(1, skipped...)
-	}
-	for range 3 * creditTaskCount {
-		f.dispatcher.AdvanceTick()
-	}
-	f.commitSubmissions(1, submissions[creditTaskCount]) // Its task has timed out, which suspended the author.
-	require.Len(t, f.startEarly(1, skipped...), creditTaskCount)
+		require.Empty(t, f.startEarly(1, skipped...), "canceled tasks do not")
+		for range 3 {
+			f.dispatcher.AdvanceTick()
+			require.Len(t, f.startEarly(1, skipped...), 1)
+			f.commitSubmissions(1, skipped...)
+		}
+		for range 3 * creditTaskCount {
+			f.dispatcher.AdvanceTick()
+		}
+		f.commitSubmissions(1, submissions[creditTaskCount]) // Its task has timed out, which suspended the author.
+		require.Len(t, f.startEarly(1, skipped...), creditTaskCount)
+	})
 }

@@ -6,21 +6,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
+	"github.com/kaldmark-port/tallyport/internal/worker/workertest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 func TestSilenceTimeoutIsShortAndGrowsAfterAFalseAlarm(t *testing.T) {
-	f := newEarlyFixture(t)
-	countTicksUntilDown := func() (tickCount int) {
-		seatlink.Send(f.conn, new(seatlink.Traffic), 0)
-		f.sendReports(record.Digest{})
-		for ; f.dispatcher.GetLinkStatus(0).State != seatlink.LinkDown && tickCount < 100; tickCount++ {
-			f.dispatcher.CheckLinks()
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		f := newEarlyFixture(t)
+		countTicksUntilDown := func() (tickCount int) {
+			seatlink.Send(f.conn, new(seatlink.Traffic), 0)
+			f.sendReports(record.Digest{})
+			for ; f.dispatcher.GetLinkStatus(0).State != seatlink.LinkDown && tickCount < 100; tickCount++ {
+				f.dispatcher.CheckLinks()
+			}
+			return tickCount
 		}
-		return tickCount
-	}
-	require.Equal(t, 100, countTicksUntilDown(), "a worker without tasks sends no heartbeat")
-	f.startEarly(0, newSubmissions(0, 1)...)
-	require.Equal(t, 7, countTicksUntilDown())
-	require.Equal(t, 14, countTicksUntilDown())
+		require.Equal(t, 100, countTicksUntilDown(), "a worker without tasks sends no heartbeat")
+		f.startEarly(0, newSubmissions(0, 1)...)
+		require.Equal(t, 7, countTicksUntilDown())
+		require.Equal(t, 14, countTicksUntilDown())
+	})
 }

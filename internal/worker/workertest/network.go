@@ -5,13 +5,15 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"testing"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/transport"
 )
 
-// Network is TCP whose writes a test can stop. The zero value passes everything.
+// Network is a network whose writes a test can stop.
 type Network struct {
+	inner transport.Network
 	// listener, if not nil, is the result of the first Listen.
 	listener net.Listener
 
@@ -19,6 +21,9 @@ type Network struct {
 	// limitBytes, if not zero, is the value of writtenBytes from which writes block.
 	limitBytes atomic.Int64
 }
+
+// NewNetwork wraps GetNetwork(tb).
+func NewNetwork(tb testing.TB) *Network { return &Network{inner: GetNetwork(tb)} }
 
 // PauseAfter blocks all writes once byteCount more bytes are written.
 func (n *Network) PauseAfter(byteCount int) {
@@ -30,13 +35,13 @@ func (n *Network) Resume() { n.limitBytes.Store(0) }
 
 // Dial implements transport.Network.
 func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return n.wrapConn(transport.TCP{}.Dial(ctx, address))
+	return n.wrapConn(n.inner.Dial(ctx, address))
 }
 
 // Listen implements transport.Network.
 func (n *Network) Listen(address string) (listener net.Listener, err error) {
 	if listener, n.listener = n.listener, nil; listener == nil {
-		listener, err = transport.TCP{}.Listen(address)
+		listener, err = n.inner.Listen(address)
 	}
 	return &pausableListener{listener, n}, err
 }

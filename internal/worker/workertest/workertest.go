@@ -1,4 +1,4 @@
-// Package workertest runs workers inside a test process, on loopback with real TLS.
+// Package workertest runs workers inside a test process, with real TLS.
 package workertest
 
 import (
@@ -33,7 +33,7 @@ func WaitUntil(tb testing.TB, description string, condition func() bool) {
 
 // Listen returns a loopback listener that closes when the test ends.
 func Listen(tb testing.TB) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := GetNetwork(tb).Listen("127.0.0.1:0")
 	require.NoError(tb, err)
 	tb.Cleanup(func() { _ = listener.Close() })
 	return listener
@@ -92,7 +92,7 @@ func DeriveWorkerKey(id record.WorkerID) ed25519.PrivateKey {
 
 // NewWorker returns a worker with a bound port, which does not yet run.
 func NewWorker(tb testing.TB, m *manifest.Manifest, id record.WorkerID, seatAddress string) *Worker {
-	key, network := DeriveWorkerKey(id), &Network{listener: Listen(tb)}
+	key, network := DeriveWorkerKey(id), &Network{inner: GetNetwork(tb), listener: Listen(tb)}
 	address := network.listener.Addr().String()
 	return &Worker{
 		Endpoint: record.Endpoint{Worker: id, Address: address, TLSKey: record.GetPublicKey(key)},

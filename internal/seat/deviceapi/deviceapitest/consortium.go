@@ -19,6 +19,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/internal/testnetwork"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/record"
@@ -27,7 +28,7 @@ import (
 // Consortium is a running fake. Its exported fields do not change.
 type Consortium struct {
 	*testconsortium.Consortium
-	Network *Network
+	Network *testnetwork.Network
 	Log     *Log
 	Seats   [record.OwnerCount]*Seat
 	Workers [record.OwnerCount]*Worker
@@ -35,7 +36,7 @@ type Consortium struct {
 
 // Start runs a consortium until the test ends.
 func Start(t testing.TB) *Consortium {
-	c := &Consortium{Consortium: testconsortium.New(), Network: newNetwork()}
+	c := &Consortium{Consortium: testconsortium.New(), Network: testnetwork.New()}
 	c.Log = newLog(c)
 	ctx, cancel := context.WithCancel(context.Background())
 	var servers sync.WaitGroup
@@ -246,3 +247,6 @@ func (*Worker) HandleReceipt(record.Digest, record.PublicKey, bool) {}
 func (s *Seat) fetchInput(context.Context, record.Digest, int) ([]byte, error) {
 	return s.getFaults().KeptInput, nil
 }
+
+// Link is the argument of Consortium.Network.SetLink.
+type Link = testnetwork.Link

@@ -1,9 +1,11 @@
-package deviceapitest
+// Package testnetwork is a network in memory, for tests that run under testing/synctest.
+package testnetwork
 
 import (
 	"context"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -28,9 +30,11 @@ type Network struct {
 	listeners map[string]*listener
 	links     map[string]Link
 	pipes     map[string][]*pipe
+	lastPort  uint16
 }
 
-func newNetwork() *Network {
+// New returns a Network without listeners.
+func New() *Network {
 	return &Network{listeners: map[string]*listener{}, links: map[string]Link{}, pipes: map[string][]*pipe{}}
 }
 
@@ -47,11 +51,17 @@ func (n *Network) SetLink(address string, link Link) {
 	}
 }
 
-// Listen implements transport.Network.
+// Listen implements transport.Network. It replaces port 0 by one that it has not chosen before.
 func (n *Network) Listen(address string) (net.Listener, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.listeners[address] = &listener{accepted: make(chan net.Conn, 1024), closed: make(chan struct{})}
+	parsed, _ := netip.ParseAddrPort(address) // A host name gives the zero value.
+	if parsed.IsValid() && parsed.Port() == 0 {
+		n.lastPort++
+		parsed = netip.AddrPortFrom(parsed.Addr(), n.lastPort)
+		address = parsed.String()
+	}
+	n.listeners[address] = &listener{network: n, address: parsed, accepted: make(chan net.Conn, 1024), closed: make(chan struct{})}
 	return n.listeners[address], nil
 }
 
@@ -60,7 +70,7 @@ func (n *Network) Dial(_ context.Context, address string) (net.Conn, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	target := n.listeners[address]
-	if target == nil || n.links[address].Down || len(target.accepted) == cap(target.accepted) {
+	if target == nil || target.isClosed || n.links[address].Down || len(target.accepted) == cap(target.accepted) {
 		return nil, syscall.ECONNREFUSED
 	}
 	upstream, downstream := &pipe{changed: sync.Cond{L: &n.mutex}}, &pipe{changed: sync.Cond{L: &n.mutex}}
@@ -70,9 +80,11 @@ func (n *Network) Dial(_ context.Context, address string) (net.Conn, error) {
 }
 
 type listener struct {
-	accepted  chan net.Conn
-	closed    chan struct{}
-	closeOnce sync.Once
+	network  *Network
+	address  netip.AddrPort
+	accepted chan net.Conn
+	closed   chan struct{}
+	isClosed bool // Guarded by network.mutex.
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -84,12 +96,25 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 }
 
+// Close also closes the connections that were not accepted.
 func (l *listener) Close() error {
-	l.closeOnce.Do(func() { close(l.closed) })
-	return nil
+	l.network.mutex.Lock()
+	if !l.isClosed {
+		l.isClosed = true
+		close(l.closed)
+	}
+	l.network.mutex.Unlock()
+	for {
+		select {
+		case pending := <-l.accepted:
+			_ = pending.Close()
+		default:
+			return nil
+		}
+	}
 }
 
-func (l *listener) Addr() net.Addr { return new(net.TCPAddr) }
+func (l *listener) Addr() net.Addr { return net.TCPAddrFromAddrPort(l.address) }
 
 type segment struct {
 	data      []byte
@@ -129,7 +154,7 @@ func (c *conn) Read(buffer []byte) (int, error) {
 		case !now.Before(segments[0].arrivalAt):
 			count := copy(buffer, segments[0].data)
 			if segments[0].data = segments[0].data[count:]; len(segments[0].data) == 0 {
-				c.input.segments = segments[1:]
+				segments[0], c.input.segments = segment{}, segments[1:]
 			}
 			return count, nil
 		case wakeAt.IsZero() || segments[0].arrivalAt.Before(wakeAt):
