@@ -28,3 +28,6 @@ Seats named healthy workers as unreachable for devices. With the generated attac
 steering owners named all their workers, and no other seat named any. A seat expected the device's offer at the relay that it had *proposed*, but the
 device uploads to the relay that the log *assigns*. So three repaired proposals in a row sufficed, which an honest seat also has while the log avoids one of
 its workers, or when a rival's copy of a request is ordered first. The seat now takes the relay from the log. A worker also counts an offer whose task has ended.
+
+That was not all: two of four further runs each named one worker of an honest owner. An upload to a device's home can be reported before the seat has placed
+its job, and only later offers counted. Offers of the preceding 500 ms, for which a worker keeps them, now count too.

@@ -35,6 +35,8 @@ const (
 	maxMissedOffers = 3
 	unreachableTime = 500 * time.Millisecond
 	trialInterval   = 10 * time.Second
+	// An upload to a device's home can precede its request. After maxOfferLead the worker has rejected it.
+	maxOfferLead = 500 * time.Millisecond
 )
 
 // ownLink is the state of a connected worker.
@@ -103,7 +105,7 @@ func (t *Tracker) expectOffer(task *scheduler.Task) {
 
 // checkOffer follows the certificate of j, which shows that its device was able to upload.
 func (j *job) checkOffer() {
-	if j.offerTarget == nil || j.offerTarget.own == nil || !j.offerTarget.own.offeredAt.Before(j.placedAt) {
+	if j.offerTarget == nil || j.offerTarget.own == nil || !j.offerTarget.own.offeredAt.Before(j.placedAt.Add(-maxOfferLead)) {
 		return
 	}
 	o := j.offerTarget.own

@@ -247,3 +247,18 @@ func TestOnlyTheAssignedRelayCanMissAnOffer(t *testing.T) {
 		}
 	})
 }
+
+func TestOffersThatPrecedeTheirRequestsAreNotMissed(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const jobCount = 5
+		f.ApplyReport(0, &seatlink.Traffic{DeviceOffers: jobCount})
+		f.runFor(100 * time.Millisecond)
+		for range jobCount {
+			digest, _ := f.admitJob(0, 0)
+			f.assignRelay(digest, 0)
+			f.certifyJobs(digest)
+		}
+		f.runFor(time.Second)
+		require.Equal(t, seatlink.LinkHealthy, f.GetLinkStatus(0).State)
+	})
+}
