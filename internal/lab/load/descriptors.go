@@ -11,7 +11,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/record"
 )
+
+const openFilesAdvice = "raise `ulimit -n`, divide the devices among more `load` shards, or pass --clients gateway"
 
 // sharedHost is the network of all clients of one process. Real devices would not share its limits on
 // open files and ports, so it counts the dials that these make fail.
@@ -28,16 +31,40 @@ func (h *sharedHost) Dial(ctx context.Context, address string) (net.Conn, error)
 	return socket, err
 }
 
-// checkOpenFileLimit rejects a shard whose warm-up is expected to open more than maxOpenFiles connections.
+// checkExhaustion returns an error once a dial has failed for lack of a file descriptor or port.
+func (h *sharedHost) checkExhaustion() error {
+	if count := h.exhaustedDialCount.Load(); count > 0 {
+		return fmt.Errorf("%d dials failed because this process has no file descriptor or port left; %s", count, openFilesAdvice)
+	}
+	return nil
+}
+
+// checkOpenFileLimit rejects a shard that is expected to open more than maxOpenFiles connections.
 func (g *Generator) checkOpenFileLimit(maxOpenFiles uint64) error {
 	if g.ClientMode != ClientsPerDevice {
 		return nil
 	}
-	relayCount, deviceCount := float64(g.countRelays()), len(g.Trace.Devices)/g.ShardCount
-	usedRelayCount := relayCount * (1 - math.Pow(1-1/relayCount, float64(g.countDeviceRounds())))
-	if connectionCount := uint64(float64(deviceCount) * (1 + usedRelayCount)); connectionCount > maxOpenFiles {
-		return fmt.Errorf("%d devices with their own clients need about %d open files, above the limit of %d; "+
-			"raise `ulimit -n`, divide them among more `load` shards, or pass --clients gateway", deviceCount, connectionCount, maxOpenFiles)
+	jobCounts := make([]int, len(g.Trace.Devices))
+	for _, job := range g.jobs {
+		jobCounts[g.Trace.Rows[job.Row].Device]++
+	}
+	deviceCount, connectionCount := 0, 0.0
+	for index := g.Shard; index < len(jobCounts); index += g.ShardCount {
+		deviceCount++
+		connectionCount += 1 + g.estimateWorkerConnections(jobCounts[index])
+	}
+	if uint64(connectionCount) > maxOpenFiles {
+		return fmt.Errorf("%d devices with their own clients need about %.0f open files, above the limit of %d; %s",
+			deviceCount, connectionCount, maxOpenFiles, openFilesAdvice)
 	}
 	return nil
+}
+
+// estimateWorkerConnections returns the number of workers that a device with jobCount jobs in the trace connects to.
+func (g *Generator) estimateWorkerConnections(jobCount int) float64 {
+	workerCount, drawCount := g.countRelays(), g.countDeviceRounds()
+	if g.DirectUpload {
+		workerCount, drawCount = len(g.Layout.ListWorkers()), record.VoteQuorum*(drawCount+jobCount)
+	}
+	return float64(workerCount) * (1 - math.Pow(1-1/float64(workerCount), float64(drawCount)))
 }

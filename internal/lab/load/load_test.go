@@ -88,6 +88,13 @@ func TestShardMustFitTheOpenFileLimit(t *testing.T) {
 	require.NoError(t, createGenerator(t, "peak", Options{}).checkOpenFileLimit(1))
 }
 
+func TestDirectUploadsNeedAnOpenFileForEachWorker(t *testing.T) {
+	g := createGenerator(t, "port", Options{DirectUpload: true})
+	deviceCount, workerCount := uint64(len(g.Trace.Devices)), uint64(len(g.Layout.ListWorkers()))
+	require.NoError(t, g.checkOpenFileLimit((1+workerCount)*deviceCount))
+	require.ErrorContains(t, g.checkOpenFileLimit(workerCount/2*deviceCount), "open files")
+}
+
 type failingNetwork struct {
 	transport.Network
 	err error
@@ -103,5 +110,6 @@ func TestOnlyDialsWithoutADescriptorCountAsExhausted(t *testing.T) {
 		_, err := network.Dial(t.Context(), "")
 		require.ErrorIs(t, err, cause)
 		require.Equal(t, expectedCount, network.exhaustedDialCount.Load())
+		require.Equal(t, expectedCount > 0, network.checkExhaustion() != nil)
 	}
 }

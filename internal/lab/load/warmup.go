@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,8 +57,9 @@ func (g *Generator) WarmUp(ctx context.Context, maxDuration time.Duration) (int,
 	}
 	for index, devices := range g.planWarmUpRounds() {
 		if err := w.runRound(ctx, index, devices); err != nil {
-			return 0, fmt.Errorf("warm-up job: %w", err)
+			return 0, fmt.Errorf("warm-up round %d, after %d jobs: %w", index, w.finishedCount.Load(), cmp.Or(g.network.checkExhaustion(), err))
 		}
+		g.Logger.Info("finished a warm-up round", "round", index, "jobs", w.finishedCount.Load())
 	}
 	return int(w.finishedCount.Load()), nil
 }
@@ -131,7 +133,7 @@ func (w *warmUp) runJob(ctx context.Context, device *client.Device, input []byte
 	defer cancel()
 	kernel := &w.Layout.Manifest.Kernels[0]
 	result, err := device.Run(ctx, client.Job{Kernel: kernel.Name, Cost: max(warmUpCost, time.Duration(kernel.MinCostMs)*time.Millisecond), Input: input})
-	if err != nil {
+	if err := cmp.Or(err, w.network.checkExhaustion()); err != nil {
 		return err
 	}
 	if w.finishedCount.Add(1); result.Status != record.StatusCertified {
