@@ -38,8 +38,11 @@ import (
 const (
 	// handshakeTimeout bounds the TLS handshake with a seat.
 	handshakeTimeout = 10 * time.Second
-	// idleTimeout closes a connection to a seat that has had no subscription for this long.
-	idleTimeout = time.Minute
+	// streamIdleTimeout closes a stream that has had no subscription for this long. It is below the seat's own
+	// timeout, and far above the interval between the jobs of the port's least active devices.
+	streamIdleTimeout = 4 * time.Minute
+	// readIdleTimeout closes a connection for unary reads, which costs a seat three times as much memory.
+	readIdleTimeout = time.Minute
 	// maxConcurrentReads bounds the unary reads that one Client has in flight at each seat.
 	maxConcurrentReads = 64
 )
@@ -155,7 +158,7 @@ func (c *Client) newTransport(seat record.Owner) *http.Transport {
 		Protocols:           protocols,
 		TLSClientConfig:     c.newSeatTLSConfig(seat),
 		TLSHandshakeTimeout: handshakeTimeout,
-		IdleConnTimeout:     idleTimeout,
+		IdleConnTimeout:     readIdleTimeout,
 		MaxConnsPerHost:     1,
 		DisableCompression:  true,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: handshakeTimeout, PingTimeout: readTimeout},

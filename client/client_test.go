@@ -174,7 +174,7 @@ func TestIdleStreamClosesAndReopens(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		device := f.newDevice(f.client, 0, "camera")
 		f.runJob(device, f.newJob())
-		time.Sleep(100 * time.Second)
+		time.Sleep(4*time.Minute + time.Second)
 		require.Zero(t, f.Seats[0].API.GetStats().OpenStreams)
 		require.Equal(t, record.Owner(0), f.getEntrySeat(f.startJob(device, f.newJob())))
 	})

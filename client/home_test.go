@@ -63,3 +63,20 @@ func TestFullLinksOfTheOwnOwnerMakeADeviceWait(t *testing.T) {
 		require.Equal(t, [2]uint64{0, 1}, f.countUploadsBeforeAck(device), "a device that was just refused waits for its seat")
 	})
 }
+
+func TestRoundTripsOfAJobAfterIdleTime(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	// New connections add TCP, TLS and the offer. Those to the seat and to the home open at the same time.
+	for idleTime, expectedRoundTrips := range map[time.Duration]int{time.Second: 1, 3 * time.Minute: 1, 10 * time.Minute: 4} {
+		t.Run(idleTime.String(), func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				device := f.newDevice(f.newLink(10_000, roundTrip).newClient(client.Options{}), 0, "camera")
+				f.runJob(device, f.newJobOfSize(200_000))
+				time.Sleep(idleTime)
+				startedAt := time.Now()
+				f.runJob(device, f.newJobOfSize(200_000))
+				require.Equal(t, expectedRoundTrips, int((time.Since(startedAt)-testCost)/roundTrip))
+			})
+		})
+	}
+}

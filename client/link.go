@@ -22,6 +22,8 @@ const (
 	redialDelay = 50 * time.Millisecond
 	// chunkSize is the number of items that one goroutine signs or verifies, about 0.5 ms of work.
 	chunkSize = 32
+	// idleTickLimit is the number of checks in streamIdleTimeout.
+	idleTickLimit = 8
 	// maxQueuedQueries breaks a stream whose seat has stopped reading.
 	maxQueuedQueries = 1 << 18
 )
@@ -122,20 +124,21 @@ func (l *link) runStream(ctx context.Context, delay time.Duration) error {
 }
 
 func (l *link) sendQueries(ctx context.Context, stream *transport.Conn) error {
-	idleTicker := time.NewTicker(idleTimeout / 2)
+	idleTicker := time.NewTicker(streamIdleTimeout / idleTickLimit)
 	defer idleTicker.Stop()
 	var pending []outgoingQuery
 	var buffer []byte
-	for idle := false; ; {
+	for idleTickCount := 0; ; {
 		l.shard.mutex.Lock()
 		pending, l.queue = l.queue, pending[:0]
 		// A query that was replaced or answered elsewhere while it waited is not worth a signature.
 		pending = slices.DeleteFunc(pending, func(query outgoingQuery) bool {
 			return query.kind != deviceprotocol.QueryCancel && l.jobs[query.tag] == nil
 		})
-		unused := len(l.jobs) == 0 && len(pending) == 0
+		if len(l.jobs) > 0 || len(pending) > 0 {
+			idleTickCount = 0
+		}
 		l.shard.mutex.Unlock()
-		idle = idle && unused
 		for chunk := range slices.Chunk(pending, deviceprotocol.MaxBatchQueries) {
 			batch := make(deviceprotocol.QueryBatch, len(chunk))
 			runInChunks(len(chunk), func(index int) { batch[index] = l.signQuery(&chunk[index]) })
@@ -150,10 +153,9 @@ func (l *link) sendQueries(ctx context.Context, stream *transport.Conn) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-idleTicker.C:
-			if idle {
+			if idleTickCount++; idleTickCount == idleTickLimit {
 				return errIdle
 			}
-			idle = true
 		}
 	}
 }

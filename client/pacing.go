@@ -30,6 +30,8 @@ const (
 	minProgressTimeout = 2 * time.Second
 	// maxProbeDoublings makes the longest interval between two probes about one deadline.
 	maxProbeDoublings = 3
+	// maxRateAge is the idle time after which the measured rate is discarded.
+	maxRateAge = time.Minute
 	// loadReviewInterval is how often a full window looks for loads that do not occupy the uplink.
 	loadReviewInterval = 100 * time.Millisecond
 )
@@ -185,7 +187,7 @@ func (w *uplinkWindow) chargeLoad(load *inputLoad) {
 		return
 	}
 	if len(w.loads) == 0 {
-		if w.shard.now-w.progressAt > idleTimeout {
+		if w.shard.now-w.progressAt > maxRateAge {
 			w.setRate(0) // The link may have changed.
 		}
 		w.progressAt = w.shard.now

@@ -62,7 +62,8 @@ func TestDeviceKeepsItsHomeUnlessAMoveGains(t *testing.T) {
 	}{
 		"short queue":                {func(home *placement.WorkerView) { home.BytesInFlight = 1_000_000 }, 1, 0, 0},
 		"long queue":                 {func(home *placement.WorkerView) { home.BytesInFlight = 8_000_000 }, 1, 300, 300},
-		"long queue, distant device": {func(home *placement.WorkerView) { home.BytesInFlight = 8_000_000 }, 100, 5, 40},
+		"long queue, distant device": {func(home *placement.WorkerView) { home.BytesInFlight = 8_000_000 }, 100, 1, 10},
+		"full slots, distant device": {func(home *placement.WorkerView) { home.RunCount = slots }, 100, 0, 2},
 		"no free slot":               {func(home *placement.WorkerView) { home.RunCount = slots }, 1, 5, 40},
 		"down":                       {func(home *placement.WorkerView) { home.Slots = 0 }, 2000, 300, 300},
 		"unreachable":                {func(home *placement.WorkerView) { home.Unreachable = true }, 2000, 300, 300},

@@ -13,8 +13,8 @@ const (
 	moveFactor     = 1.5
 	moveMarginMs   = 5
 	moveRoundTrips = 3
-	// One job in rebalanceInterval ignores the round trips, and leaves a home without a free slot. So a lasting
-	// imbalance is corrected, mostly by moving the busiest devices.
+	// One job in rebalanceInterval counts only a random part of the round trips, and leaves a home without a free slot if
+	// that is below moveMarginMs. So a lasting imbalance is corrected, mostly by moving the busiest and nearest devices.
 	rebalanceInterval = 16
 
 	// A device uploads to the replicas itself if its relay would take directFactor times as long as they, plus directMarginMs.
@@ -53,12 +53,13 @@ func keepsHome(random *rand.Rand, own *OwnerView, job *Job) bool {
 	if !home.canRelay() || home.AvoidedBy[job.DeviceOwner] {
 		return false
 	}
-	delayMs, marginMs := home.estimateDelayMs(job), float64(moveMarginMs)
-	if random.IntN(rebalanceInterval) != 0 {
-		marginMs += moveRoundTrips * float64(job.Uplink.RoundTripMs)
-	} else if !canRunAtRelay(own, home, job) {
-		return false
+	moveCostMs := moveRoundTrips * float64(job.Uplink.RoundTripMs)
+	if random.IntN(rebalanceInterval) == 0 {
+		if moveCostMs *= random.Float64(); moveCostMs < moveMarginMs && !canRunAtRelay(own, home, job) {
+			return false
+		}
 	}
+	delayMs, marginMs := home.estimateDelayMs(job), moveMarginMs+moveCostMs
 	for index := 0; index < len(own.Workers) && delayMs > marginMs; index++ {
 		other := &own.Workers[index]
 		if !other.Unreachable && other.isUsable(job.DeviceOwner) && delayMs > moveFactor*other.estimateDelayMs(job)+marginMs {

@@ -22,7 +22,7 @@ const (
 	// writeTimeout bounds the write of one batch, and so how long a slow client pins ledger entries.
 	writeTimeout = 10 * time.Second
 	// idleTimeout ends a stream that has no subscription and has had no answer for this long.
-	idleTimeout = 2 * time.Minute
+	idleTimeout = 5 * time.Minute
 	// unaryTimeout bounds a whole unary call, from its request body to its last response byte.
 	unaryTimeout = 2 * maxWait
 )

@@ -174,7 +174,7 @@ func TestInvalidFrameOrIdleTimeClosesConnection(t *testing.T) {
 		"unknown kind":    {deviceprotocol.FrameBatch + 1, []byte{0, 0}, 0},
 		"malformed batch": {deviceprotocol.FrameBatch, []byte{0, 1, 9}, 0},
 		"oversized batch": {deviceprotocol.FrameBatch, make([]byte, deviceprotocol.MaxQueryBatchBytes+1), 0},
-		"idle":            {deviceprotocol.FrameBatch, []byte{0, 0}, 2 * time.Minute},
+		"idle":            {deviceprotocol.FrameBatch, []byte{0, 0}, 5 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
@@ -226,7 +226,7 @@ func TestIdleStreamIsClosed(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.openStream()
 		f.openStream().sendQueries(f.buildSubmission(nil, ""))
-		time.Sleep(3 * time.Minute)
+		time.Sleep(6 * time.Minute)
 		require.EqualValues(t, 1, f.Seats[0].API.GetStats().OpenStreams)
 	})
 }
