@@ -47,5 +47,11 @@ Three probes on a full link take long, so one overdue probe suffices. Its time i
 With `port` at 400 jobs/s on 21 workers of one machine, one of the busiest owner's dropped to 100 Mbit/s. In three alternating pairs of runs, the worst
 second's p99 fell from 843, 395 and 2,112 ms to 381, 366 and 460. The two changes were not measured apart.
 
-Moving the runs of a slow worker is not in the product. The real-cluster tests have not run with it, and it adds transfers under
-overload. [The patch](patches/move-runs-from-slow-links.patch) has its code.
+At 150 and 250 jobs/s, on 7 busy cores, four further pairs had these slowest jobs without and with it. On separate machines a worker carries about five times as much.
+
+| The link drops to | 100 Mbit/s | 100 | 30 | 10 |
+|---|---|---|---|---|
+| Slowest job, ms | 597, 679 | 3,605, 793 | 4,875, 1,870 | 6,026, 528 |
+
+It was first kept out of the product, for fear of further transfers under overload. With every worker dropping to 150 Mbit/s, one pair had 3.87 transfers
+a job without it and 3.77 with it, although seats named a worker slow six times instead of twice.

@@ -115,10 +115,11 @@ func (d *Dispatcher) reconcileWorkerLocked(worker *scheduler.Worker) {
 		d.flushLocked(l)
 	}
 	actual := payload.WorkerStatus{Worker: worker.Worker}
-	if l != nil && !l.isSilent {
+	// A slow worker is down, so that its runs move, and its devices upload to the replicas.
+	if l != nil && !l.isSilent && linkState != seatlink.LinkSlow {
 		actual.Address, actual.Slots, actual.State = l.status.Address, l.status.Slots, payload.WorkerUp
 		actual.SlowdownPercent, actual.Kernels = l.status.SlowdownPercent, l.status.Kernels
-		if l.status.Draining || linkState == seatlink.LinkSlow {
+		if l.status.Draining {
 			actual.State = payload.WorkerDraining
 		}
 	}

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,7 +25,10 @@ const (
 	// slowProbeInterval applies to a link that is slow, or seemed so, and gets no input.
 	slowProbeInterval = 500 * time.Millisecond
 
-	// A link is slow once all its samples exceed slowFactor times those of its owner's median other link, and
+	// A probe that is open for overdueProbeTime gives a sample before it ends, which is long enough to count alone.
+	overdueProbeTime = 120 * time.Millisecond
+
+	// A link is slow once all its capacitySamples exceed slowFactor times those of its owner's median other link, and
 	// minSlowSecondsPerByte, which is 320 Mbit/s. It recovers once they all are below recoveryFactor of that bound.
 	slowFactor            = 4
 	minSlowSecondsPerByte = 25e-9
@@ -39,11 +43,25 @@ const (
 	maxOfferLead = 500 * time.Millisecond
 )
 
+// sampleWindow holds the last samples, newest first. A missing one is 0.
+type sampleWindow [3]float64
+
+func (w *sampleWindow) addSample(sample float64) { *w = sampleWindow{sample, w[0], w[1]} }
+
+func (w sampleWindow) getMedian() float64 {
+	slices.Sort(w[:])
+	return w[1]
+}
+
 // ownLink is the state of a connected worker.
 type ownLink struct {
 	name string
-	// samples holds the time per byte of the last probes, newest first.
-	samples [3]float64
+	// samples holds the time of the last probes per byte in flight.
+	samples sampleWindow
+	// capacitySamples divides the same times by the bytes that the link moved meanwhile, so load does not raise them.
+	capacitySamples sampleWindow
+	// probeReceivedBytes and probeSentBytes have moved since probedAt.
+	probeReceivedBytes, probeSentBytes uint64
 	// probedAt is when the last probe was sent, and probedBytes were in flight then.
 	probedAt            time.Time
 	probedBytes         int64
@@ -87,6 +105,8 @@ func (t *Tracker) RemoveWorker(index uint16) {
 func (o *ownLink) addCounts(report *seatlink.Traffic) {
 	o.receivedBytes += float64(report.ReceivedBytes)
 	o.sentBytes += float64(report.SentBytes)
+	o.probeReceivedBytes += report.ReceivedBytes
+	o.probeSentBytes += report.SentBytes
 	if o.incomingBytes = report.IncomingBytes; report.DeviceOffers > 0 {
 		o.offeredAt, o.missedOfferCount, o.isUnreachable = time.Now(), 0, false
 	}
@@ -118,6 +138,11 @@ func (t *Tracker) advanceOwnLink(l *link, elapsed time.Duration, meanWeight floa
 	o, now := l.own, t.advancedAt
 	o.receivedBytes, o.sentBytes = o.receivedBytes*meanWeight, o.sentBytes*meanWeight
 	o.byteSeconds += max(float64(l.bytesInFlight), float64(o.incomingBytes)) * elapsed.Seconds()
+	wasSeatPaused := elapsed > overdueProbeTime/3
+	if o.isProbing && !o.isSlow && !wasSeatPaused && now.Sub(o.probedAt) > overdueProbeTime && o.probeReceivedBytes > 0 {
+		sample := o.computeCapacitySample(now)
+		t.judgeSpeed(o, sample, sample)
+	}
 	if o.isProbing && now.Sub(o.probedAt) > slowFactor*max(o.probeDuration, minProbeSpacing) {
 		l.secondsPerByte = max(l.secondsPerByte, l.computeProbeSample(now))
 	} else if (o.isSlow || l.secondsPerByte > minSlowSecondsPerByte) && now.Sub(o.probedAt) > slowProbeInterval {
@@ -152,6 +177,7 @@ func (t *Tracker) StartProbe() (index uint16, isDue bool) {
 	t.nextProbeAt = now.Add(max(spacing, minProbeSpacing))
 	o := selected.own
 	o.isProbing, o.probedAt, o.probedBytes, o.byteSeconds = true, now, selected.bytesInFlight, 0
+	o.probeReceivedBytes, o.probeSentBytes = 0, 0
 	return index, true
 }
 
@@ -159,6 +185,10 @@ func (t *Tracker) StartProbe() (index uint16, isDue bool) {
 // wait for slow devices do not delay a probe, so they lower the sample as they raise the bytes in flight.
 func (l *link) computeProbeSample(now time.Time) float64 {
 	return max(now.Sub(l.own.probedAt), time.Millisecond).Seconds() / float64((l.own.probedBytes+l.bytesInFlight)/2+latencyBytes)
+}
+
+func (o *ownLink) computeCapacitySample(now time.Time) float64 {
+	return max(now.Sub(o.probedAt), time.Millisecond).Seconds() / float64(max(o.probeReceivedBytes, o.probeSentBytes)+latencyBytes)
 }
 
 // FinishProbe takes the echo of the connected worker with index.
@@ -171,15 +201,14 @@ func (t *Tracker) FinishProbe(index uint16) {
 		return
 	}
 	o.isProbing, o.probeDuration = false, now.Sub(o.probedAt)
-	o.samples = [...]float64{sample, o.samples[0], o.samples[1]}
-	sorted := slices.Sorted(slices.Values(o.samples[:]))
-	if sorted[1] > 0 {
-		l.secondsPerByte = sorted[1]
-	}
-	if sample > minSlowSecondsPerByte && sorted[0] <= minSlowSecondsPerByte {
+	o.samples.addSample(sample)
+	o.capacitySamples.addSample(o.computeCapacitySample(now))
+	l.secondsPerByte = cmp.Or(o.samples.getMedian(), l.secondsPerByte)
+	lowest := slices.Min(o.capacitySamples[:])
+	if o.capacitySamples[0] > minSlowSecondsPerByte && lowest <= minSlowSecondsPerByte {
 		o.byteSeconds += float64(len(t.links[t.owner])) * probeByteSeconds // The next probe confirms or refutes it.
 	}
-	t.judgeSpeed(o, sorted[0], sorted[len(sorted)-1])
+	t.judgeSpeed(o, lowest, slices.Max(o.capacitySamples[:]))
 }
 
 // judgeSpeed compares the lowest and highest samples of o with the other links. At most a third of them are slow.
@@ -192,7 +221,7 @@ func (t *Tracker) judgeSpeed(o *ownLink, lowest, highest float64) {
 		case l.own.isSlow:
 			slowCount++
 		case l.own.samples[0] > 0 && l.isUsable:
-			others = append(others, max(l.secondsPerByte, l.own.samples[0]/slowFactor))
+			others = append(others, max(l.own.capacitySamples.getMedian(), l.own.capacitySamples[0]/slowFactor))
 		}
 	}
 	slices.Sort(others)

@@ -163,6 +163,24 @@ func TestSlowLinkIsNamedAndRecoversWithoutJobs(t *testing.T) {
 	})
 }
 
+func TestOverdueProbeMarksASlowLinkButNotABusyOne(t *testing.T) {
+	for mbitPerSecond, expected := range map[uint64]seatlink.LinkState{100: seatlink.LinkSlow, 1000: seatlink.LinkHealthy} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			time.Sleep(time.Second)
+			f.Advance()
+			index, isDue := f.StartProbe()
+			require.True(t, isDue)
+			const ticksPerSecond = 50
+			for range ticksPerSecond / 5 {
+				time.Sleep(time.Second / ticksPerSecond)
+				f.ApplyReport(index, &seatlink.Traffic{ReceivedBytes: mbitPerSecond * 1e6 / 8 / ticksPerSecond})
+				f.Advance()
+			}
+			require.Equal(t, expected, f.GetLinkStatus(index).State)
+		})
+	}
+}
+
 func TestAdmissionFollowsTheLinksAndNotTheDevices(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		first := f.admitUntilRefused(0)
