@@ -20,9 +20,10 @@ test-planted:
 test-rules:
 	scripts/test-rules
 
-# One sync of the skipped test's in-memory disk takes up to 10 s under the race detector.
+# The skipped test moves too many bytes for the race detector. By default the detector remaps its shadow memory for
+# each large allocation, and in a virtual machine the page faults then cost more than the tests.
 test-race:
-	go test -race -timeout 30m -skip TestLargePrivateChainDoesNotHaltTheEngines ./certificate/... ./client/... ./internal/engine/... ./internal/seat/... \
+	GORACE=clear_shadow_mmap_threshold=4000000000 go test -race -timeout 30m -skip TestLargePrivateChainDoesNotHaltTheEngines ./certificate/... ./client/... ./internal/engine/... ./internal/seat/... \
 		./internal/transport/... ./internal/upload/... ./internal/userkernel/... ./internal/worker/...
 
 # Runs each Fuzz function for FUZZ_TIME. `make test` runs only their seed corpora.

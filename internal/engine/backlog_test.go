@@ -45,9 +45,12 @@ func TestSeatsWithAFullBacklogServeTheSeatThatTheyWaitFor(t *testing.T) {
 			}
 			waitForBacklogs := func() {
 				for _, owner := range waitingSeats {
-					c.waitUntil("the backlog holds the blocks, or is full", func() bool {
-						return c.seats[owner].engine.GetStats().BacklogBytes > min(int64(test.blockCount)<<20, maxBacklogBytes)
-					})
+					// The timeout applies to each block, since their total time depends on the machine's speed.
+					for count := range int64(test.blockCount) {
+						c.waitUntil("the backlog holds the next block, or is full", func() bool {
+							return c.seats[owner].engine.GetStats().BacklogBytes > min((count+1)<<20, maxBacklogBytes)
+						})
+					}
 				}
 				time.Sleep(200 * time.Millisecond)
 			}
