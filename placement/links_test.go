@@ -87,3 +87,19 @@ func TestOnlyAFastDeviceBypassesFullRelays(t *testing.T) {
 		}
 	}
 }
+
+func TestLoadAwareSparesTheOwnerWhoseRelaysTakeMostUploads(t *testing.T) {
+	var replicaCounts [record.OwnerCount]int
+	for _, proposal := range proposeWithUplink(t, placement.Uplink{}, func(view *placement.View) {
+		for owner := range view.Owners {
+			view.Owners[owner].RelayBytesPerSecond = gigabit
+		}
+		view.Owners[3].RelayBytesPerSecond = 4 * gigabit
+	}) {
+		for _, replica := range proposal.Replicas {
+			replicaCounts[replica.Owner]++
+		}
+	}
+	require.Zero(t, replicaCounts[3])
+	require.Equal(t, 300, replicaCounts[0], "the own replica is the relay, and adds no transfer")
+}

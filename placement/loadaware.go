@@ -21,6 +21,8 @@ const (
 
 	// rankPerDelayMs weighs the delay of an owner's best link against its utilization.
 	rankPerDelayMs = fullUtilization / 128
+	// relayLoadRank is added for an owner whose own devices' uploads alone load its links as much as the fleet's mean link is loaded.
+	relayLoadRank = fullUtilization / 4
 
 	unusable = math.MaxInt64
 )
@@ -45,6 +47,7 @@ func (p *loadAwarePolicy) proposeJob(random *rand.Rand, view *View, job *Job, pr
 	relayIndex, hasRelay := p.chooseRelay(random, own, job)
 	ranks := rankOwners(random, view, job.DeviceOwner)
 	preferFastOwners(view, job.CostMs, &ranks)
+	rankRelayLoads(view, job, &ranks)
 	directMs := p.rankLinks(random, view, job, relayIndex, &ranks)
 	if proposal.RelayIndex = uint16(relayIndex); !hasRelay || isRelayTooSlow(&own.Workers[relayIndex], job, directMs) {
 		hasRelay, proposal.RelayIndex = false, NoRelay
@@ -91,6 +94,22 @@ func (p *loadAwarePolicy) rankLinks(random *rand.Rand, view *View, job *Job, rel
 	}
 	slices.Sort(delaysMs[:])
 	return delaysMs[record.VoteQuorum-1]
+}
+
+// rankRelayLoads moves the replicas of other owners' jobs away from the owners whose links carry the most uploads.
+// Link delays show that load only once it queues, and each seat has few samples of them.
+func rankRelayLoads(view *View, job *Job, ranks *[record.OwnerCount]int64) {
+	var totalBytes, totalSlots float64
+	for index := range view.Owners {
+		totalBytes += float64(view.Owners[index].RelayBytesPerSecond)
+		totalSlots += float64(view.Owners[index].Slots)
+	}
+	for index := range record.Owner(record.OwnerCount) {
+		if owner := &view.Owners[index]; index != job.DeviceOwner && ranks[index] != unusable && owner.RelayBytesPerSecond > 0 {
+			meanBytes := record.VoteQuorum * totalBytes * float64(owner.Slots) / totalSlots
+			ranks[index] += int64(relayLoadRank * min(float64(owner.RelayBytesPerSecond)/meanBytes, 1))
+		}
+	}
 }
 
 // choosePosition scales relayIndex from a fleet of ownCount workers to one of workerCount. In a fleet that

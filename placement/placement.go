@@ -96,6 +96,8 @@ type OwnerView struct {
 	RunCount uint32 `json:"run_count"`
 	// SlowdownPercent is the mean run time of the owner's workers as a percentage of the cost, and at least 100.
 	SlowdownPercent uint32 `json:"slowdown_percent"`
+	// RelayBytesPerSecond is the recent rate of the inputs above 32 KiB that the log has assigned to this owner's relays.
+	RelayBytesPerSecond uint64 `json:"relay_bytes_per_s"`
 	// Suspects marks the worker owners that this owner's jobs should avoid.
 	Suspects [record.OwnerCount]bool `json:"suspects"`
 	// Workers is indexed by record.WorkerID.Index.

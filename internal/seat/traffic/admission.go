@@ -1,7 +1,6 @@
 package traffic
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/record"
@@ -13,8 +12,6 @@ const (
 	targetQueueTime = 250 * time.Millisecond
 	minQueueBytes   = 4 << 20
 	maxQueueTime    = time.Second
-	// queuedLag is the lag from which an input counts as queued on its way to a replica.
-	queuedLag = 150 * time.Millisecond
 	// The overdue inputs of one owner may have minOverdueBytes, or what it completes in overdueFactor times averagingPeriod.
 	minOverdueBytes = 32 << 20
 	overdueFactor   = 2
@@ -40,7 +37,7 @@ func (t *Tracker) Admit(request *record.Request) bool {
 	if float64(totals.overdueBytes) > max(minOverdueBytes, overdueFactor*totals.recentBytes) {
 		return false
 	}
-	if deviceOwner == t.owner && (t.areRelaysFull(totals.unplacedBytes) || t.areReplicasFull()) {
+	if deviceOwner == t.owner && (t.areRelaysFull(totals.unplacedBytes) || t.isWindowFull(totals.unplacedBytes)) {
 		return false
 	}
 	totals.unplacedBytes += byteCount
@@ -52,7 +49,7 @@ func (t *Tracker) areRelaysFull(unplacedBytes int64) bool {
 	var roomBytes float64
 	hasRelay := false
 	for _, l := range t.links[t.owner] {
-		if l.own != nil && l.isUsable && !l.own.isUnreachable {
+		if l.canRelay() {
 			hasRelay = true
 			secondsPerByte := max(l.secondsPerByte, l.own.samples[0])
 			limitBytes := min(max(targetQueueTime.Seconds()/secondsPerByte, minQueueBytes), maxQueueTime.Seconds()/secondsPerByte)
@@ -60,37 +57,4 @@ func (t *Tracker) areRelaysFull(unplacedBytes int64) bool {
 		}
 	}
 	return hasRelay && float64(unplacedBytes) >= roomBytes
-}
-
-// backlog describes the inputs that have reached their relays, but not yet one owner's replicas.
-type backlog struct {
-	// baseLag follows the lowest recent lags, which distance causes and not load.
-	baseLag time.Duration
-	// queuedCount counts the inputs that lagged by queuedLag more than that, at the last Advance.
-	queuedCount int
-}
-
-func (b *backlog) addLag(lag time.Duration) { b.baseLag = min(lag, b.baseLag+(lag-b.baseLag)/32) }
-
-func (b *backlog) countInput(lag time.Duration) {
-	if lag > min(queuedLag+2*b.baseLag, maxQueueTime) {
-		b.queuedCount++
-	}
-}
-
-// areReplicasFull reports whether most other owners have a queued input for each of their workers.
-func (t *Tracker) areReplicasFull() bool {
-	fullCount := 0
-	for owner, links := range t.links {
-		surplus := t.backlogs[owner].queuedCount
-		for index := 0; index < len(links) && surplus >= 0; index++ {
-			if links[index].isUsable {
-				surplus--
-			}
-		}
-		if surplus >= 0 && record.Owner(owner) != t.owner {
-			fullCount++
-		}
-	}
-	return fullCount > record.OwnerCount/2 && slices.ContainsFunc(t.backlogs[:], func(b backlog) bool { return b.queuedCount > 0 })
 }

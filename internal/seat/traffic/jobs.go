@@ -63,6 +63,9 @@ func (t *Tracker) chargeJob(j *job, sign int64) {
 	if j.relay != nil && j.phase <= phaseUploading {
 		j.relay.bytesInFlight += sign * j.byteCount
 	}
+	if j.relay != nil && (j.phase <= phaseUploading || j.phase == phaseForwarding && len(j.replicas) > 0) {
+		t.window.transitBytes += sign * j.byteCount
+	}
 	if j.phase == phaseOverdue {
 		t.admissions[j.deviceOwner].overdueBytes += sign * j.byteCount
 	}
@@ -136,6 +139,9 @@ func (t *Tracker) ApplyResult(result *scheduler.Result) {
 		t.expectOffer(&result.NewTasks[index])
 	}
 	for _, item := range result.Records {
+		if assignment, isAssignment := item.(*record.Assignment); isAssignment && assignment.Relay != nil {
+			t.relayedBytes[assignment.Relay.Worker.Owner] += float64(getTrackedBytes(&assignment.Request))
+		}
 		outcome, isOutcome := item.(*record.Outcome)
 		if !isOutcome {
 			continue
@@ -150,7 +156,7 @@ func (t *Tracker) ApplyResult(result *scheduler.Result) {
 	}
 }
 
-func (t *Tracker) advanceJobs(now time.Time) {
+func (t *Tracker) advanceJobs(now time.Time, elapsed time.Duration) {
 	for requestDigest, j := range t.jobs {
 		switch age := now.Sub(j.placedAt); {
 		case age > maxJobAge:
@@ -161,7 +167,7 @@ func (t *Tracker) advanceJobs(now time.Time) {
 			t.setPhase(j, phaseOverdue)
 		case j.phase == phaseForwarding && (j.relay == nil || j.relay.isUsable):
 			for _, replica := range j.replicas {
-				t.backlogs[replica.owner].countInput(now.Sub(j.arrivedAt))
+				t.window.lags[replica.owner].waitSeconds += min(elapsed, now.Sub(j.arrivedAt)).Seconds()
 			}
 		}
 	}
@@ -183,9 +189,7 @@ func (t *Tracker) ApplyReport(index uint16, report *seatlink.Traffic) {
 		if replica != nil && replica.own == nil {
 			replica.addDelivery(&delivery)
 		}
-		if delivery.Result == seatlink.DeliveryDirect {
-			t.backlogs[delivery.Replica.Owner].addLag(delivery.GetLag())
-		}
+		t.window.lags[delivery.Replica.Owner].addDelivery(&delivery)
 		if j := t.jobs[delivery.RequestDigest]; j != nil {
 			t.chargeJob(j, -1)
 			j.replicas = slices.DeleteFunc(j.replicas, func(l *link) bool { return l == replica })

@@ -55,8 +55,10 @@ type Tracker struct {
 	links      [record.OwnerCount][]*link // By worker index. Guarded by mutex, like the fields below.
 	jobs       map[record.Digest]*job
 	admissions [record.OwnerCount]admission // By device owner.
-	backlogs   [record.OwnerCount]backlog   // By worker owner.
-	advancedAt time.Time
+	window     window
+	// relayedBytes holds the inputs that the log has assigned to each owner's relays in about the last averagingPeriod.
+	relayedBytes [record.OwnerCount]float64
+	advancedAt   time.Time
 	// nextProbeAt spaces the probes of all links.
 	nextProbeAt time.Time
 }
@@ -87,6 +89,7 @@ func (t *Tracker) FillView(view *placement.View) {
 	defer t.mutex.Unlock()
 	for owner := range record.Owner(record.OwnerCount) {
 		ownerView := &view.Owners[owner]
+		ownerView.RelayBytesPerSecond = uint64(t.relayedBytes[owner] / averagingPeriod.Seconds())
 		for index := range ownerView.Workers {
 			worker, l := &ownerView.Workers[index], t.getLink(record.WorkerID{Owner: owner, Index: uint16(index)})
 			l.isUsable = worker.Slots > 0 && ownerView.Slots > 0
@@ -107,7 +110,7 @@ func (t *Tracker) Advance() {
 	meanWeight, lagWeight := math.Exp(-elapsed.Seconds()/averagingPeriod.Seconds()), math.Exp2(-elapsed.Seconds()/lagHalfLife.Seconds())
 	for owner, links := range t.links {
 		t.admissions[owner].recentBytes *= meanWeight
-		t.backlogs[owner].queuedCount = 0
+		t.relayedBytes[owner] *= meanWeight
 		for _, l := range links {
 			l.meanBytesInFlight = meanWeight*l.meanBytesInFlight + (1-meanWeight)*float64(l.bytesInFlight)
 			if l.own != nil {
@@ -117,7 +120,8 @@ func (t *Tracker) Advance() {
 			}
 		}
 	}
-	t.advanceJobs(now)
+	t.advanceJobs(now, elapsed)
+	t.advanceWindow(elapsed)
 }
 
 // HasJobs reports whether a job that entered at this seat is open.

@@ -29,13 +29,15 @@ type fixture struct {
 	*traffic.Tracker
 	t        *testing.T
 	jobCount uint32
+	// replicaOwners holds the other owners of each admitted job.
+	replicaOwners map[record.Digest][]record.Owner
 	// probeDurations holds how long each own worker takes to echo.
 	probeDurations [workerCount]time.Duration
 }
 
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{Tracker: traffic.New(0, slog.New(slog.DiscardHandler)), t: t}
+		f := &fixture{Tracker: traffic.New(0, slog.New(slog.DiscardHandler)), t: t, replicaOwners: make(map[record.Digest][]record.Owner)}
 		for index := range uint16(workerCount) {
 			f.probeDurations[index] = healthyProbe
 			f.AddWorker(index, "worker")
@@ -80,6 +82,7 @@ func (f *fixture) admitJob(deviceOwner record.Owner, index uint16) (digest recor
 	submission.Proposal = placement.Proposal{RelayIndex: index, Replicas: []record.WorkerID{{Index: index}, {Owner: other, Index: index}, {Owner: other + 1, Index: index}}}
 	if isAdmitted = f.Admit(&submission.Request); isAdmitted {
 		f.AddJobs([]mempool.Submission{submission})
+		f.replicaOwners[submission.RequestDigest] = []record.Owner{other, other + 1}
 	}
 	return submission.RequestDigest, isAdmitted
 }
