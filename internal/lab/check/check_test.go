@@ -159,6 +159,7 @@ func TestReportFigures(t *testing.T) {
 		measured := history.Node{Name: current.GetName(), Counters: map[string]uint64{history.CounterCPUNs: 1e8, "fault:delay": 1}}
 		if current.Role == localcluster.RoleWorker {
 			measured.Counters[history.CounterRuns], measured.Counters[history.CounterInputBytes] = 1, 2000
+			measured.Counters[history.CounterOwnerRunsPrefix+"1"], measured.Counters[history.CounterOwnerRunsPrefix+"2"] = 2, 5
 			measured.Runs = []history.Run{{Device: "d5", Sequence: 1, CPUTime: 105 * time.Millisecond}}
 		}
 		r.Hosts[0].Nodes = append(r.Hosts[0].Nodes, measured)
@@ -172,6 +173,7 @@ func TestReportFigures(t *testing.T) {
 	require.Nil(t, report.AddedMs.P99)
 	require.Equal(t, report.Totals, report.ByOwner[1].Totals)
 	require.Equal(t, []float64{3.5, 3.5}, []float64{*report.RunsPerJob, *report.TransfersPerJob})
+	require.Equal(t, 7.0, *report.HonestRunsPerJob, "the runs of owner 2's jobs do not count")
 	require.InDelta(t, 3*0.105/1.4, *report.KernelCPUShare, 1e-9)
 	require.Equal(t, map[string]uint64{"delay": 14, "forge_output": 0}, report.FaultCounts)
 	require.Equal(t, Second{Second: 1, Offered: 2, Acked: 1, Failed: 1, AddedP50Ms: new(50.0)}, report.Timeline[1])

@@ -73,6 +73,7 @@ type Report struct {
 	MaxFirstAnswerMs float64 `json:"max_first_answer_ms"`
 
 	RunsPerJob        *float64           `json:"runs_per_job"`
+	HonestRunsPerJob  *float64           `json:"honest_runs_per_job"`
 	TransfersPerJob   *float64           `json:"transfers_per_job"`
 	KernelCPUShare    *float64           `json:"kernel_cpu_share"`
 	KernelCPUPerCost  *float64           `json:"kernel_cpu_per_cost"`
@@ -109,8 +110,8 @@ func (r *Report) String() string {
 	addLine("ack", "%s; longest gap %.0f ms", r.AckMs, r.MaxAckGapMs)
 	addLine("added", "%s", r.AddedMs)
 	addLine("honest added", "%s", r.HonestAddedMs)
-	addLine("per job", "runs %s, transfers %s, ledger bytes %s; %s compute, kernel CPU share %s",
-		formatRatio(r.RunsPerJob), formatRatio(r.TransfersPerJob), formatRatio(r.LedgerBytesPerJob), r.Compute, formatRatio(r.KernelCPUShare))
+	addLine("per job", "runs %s (honest %s), transfers %s, ledger bytes %s; %s compute, kernel CPU share %s",
+		formatRatio(r.RunsPerJob), formatRatio(r.HonestRunsPerJob), formatRatio(r.TransfersPerJob), formatRatio(r.LedgerBytesPerJob), r.Compute, formatRatio(r.KernelCPUShare))
 	for _, role := range roles {
 		addLine(role, "%.2f cores in all, peak RSS %d MiB", r.CPUSeconds[role]/r.DurationSeconds, r.PeakRSSBytes[role]>>20)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -69,6 +70,13 @@ func (c *checker) measureNodes() {
 	}
 	offeredBytes := float64(c.Trace.SumInputBytes())
 	r.RunsPerJob, r.TransfersPerJob = computeRatio(sums[history.CounterRuns], float64(r.Certified)), computeRatio(sums[history.CounterInputBytes], offeredBytes)
+	var honestRunCount float64
+	for owner, isHonest := range c.honest {
+		if isHonest {
+			honestRunCount += sums[history.CounterOwnerRunsPrefix+strconv.Itoa(owner)]
+		}
+	}
+	r.HonestRunsPerJob = computeRatio(honestRunCount, float64(r.HonestCertified))
 	if r.Compute == workload.ComputeCPU {
 		c.measureKernels(runs)
 	}

@@ -122,6 +122,8 @@ const (
 	CounterPeakRSSBytes = "peak_rss_bytes"
 	CounterRuns         = "runs"
 	CounterInputBytes   = "input_bytes"
+	// CounterOwnerRunsPrefix, followed by a device owner's index, counts the runs of that owner's jobs.
+	CounterOwnerRunsPrefix = "runs_of_owner_"
 	// CounterSentBytes and CounterReceivedBytes are the TCP payload of a worker.
 	CounterSentBytes     = "sent_bytes"
 	CounterReceivedBytes = "received_bytes"

@@ -53,6 +53,7 @@ func TestRealKernelsWithUnusualTrace(t *testing.T) {
 	report, directory := runScenario(t, trace, nil, "--compute", "cpu", "--workers", "9", "--slots", "1", "--cpu-profile")
 	require.Equal(t, 5, report.Certified)
 	require.GreaterOrEqual(t, *report.RunsPerJob, 3.0)
+	require.GreaterOrEqual(t, *report.HonestRunsPerJob, 3.0)
 	require.GreaterOrEqual(t, *report.TransfersPerJob, 3.0)
 	require.Positive(t, *report.KernelCPUShare)
 	require.Less(t, *report.KernelCPUShare, 1.0)

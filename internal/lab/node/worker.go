@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/transfer"
 	"github.com/kaldmark-port/tallyport/internal/lab/workload"
 	"github.com/kaldmark-port/tallyport/internal/worker"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 func (p *process) runWorker(ctx context.Context) error {
@@ -41,10 +43,15 @@ type runner struct {
 	*process
 	compute           workload.Compute
 	slowCount, slotNs *atomic.Uint64
+	// runCounts is indexed by device owner.
+	runCounts [record.OwnerCount]atomic.Uint64
 }
 
 func (p *process) newRunner() *runner {
 	r := &runner{process: p, compute: workload.GetCompute(p.layout.Manifest), slotNs: p.counters.Get(history.CounterSlotNs)}
+	for owner := range r.runCounts {
+		p.addMeter(history.CounterOwnerRunsPrefix+strconv.Itoa(owner), r.runCounts[owner].Load)
+	}
 	if p.schedule.Contains(faults.Slow) {
 		r.slowCount = p.counters.Get(counters.FaultPrefix + string(faults.Slow))
 	}
@@ -55,6 +62,9 @@ func (p *process) newRunner() *runner {
 func (r *runner) Run(ctx context.Context, job kernel.Job) (output []byte, err error) {
 	start, factor := time.Now(), r.schedule.GetSlowFactor()
 	defer r.countSlotTime(ctx, start)
+	if request := worker.GetRequest(ctx); request != nil {
+		r.runCounts[request.JobID.Device.Owner].Add(1)
+	}
 	if factor > 1 {
 		r.slowCount.Add(1)
 	}
