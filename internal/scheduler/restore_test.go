@@ -1,6 +1,7 @@
 package scheduler_test
 
 import (
+	"flag"
 	"os"
 	"testing"
 
@@ -9,9 +10,12 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
+
+var recordRelease = flag.Bool("record-release", false, "record the snapshot from which the next release must continue")
 
 func encodeRecords(records []record.Record) []byte {
 	return codec.Append(nil, codec.Func(func(c *codec.Codec) {
@@ -85,4 +89,46 @@ func TestRestoreConvertsVersion1OnlyWithoutJobs(t *testing.T) {
 	require.NoError(t, err)
 	_, err = scheduler.Restore(c.Manifest, snapshot)
 	require.ErrorIs(t, err, scheduler.ErrOpenJobs)
+}
+
+// upgradeSnapshotPath holds the last snapshot before a staged upgrade, as the newest release writes it.
+const upgradeSnapshotPath = "testdata/released/staged-upgrade.snapshot"
+
+// writeUpgradeSnapshot ends the epoch of c with three open jobs, of which the first two have votes.
+func writeUpgradeSnapshot(t *testing.T, c *cluster) {
+	digests := []record.Digest{c.startJob(), c.startJob(), c.startJob()}
+	c.vote(0, digests[0], forgedOutput)
+	c.vote(1, digests[0], forgedOutput)
+	c.vote(2, digests[1], forgedOutput)
+	next, err := c.Manifest.Amend(testconsortium.Draft(c.Manifest, func(d *manifest.Definition) { d.RulesVersion = manifest.RulesVersion + 1 }))
+	require.NoError(t, err)
+	c.scheduler.PrepareEpoch(next)
+	require.True(t, c.scheduler.EndEpoch(next, c.applyBlocks(5)))
+	require.NoError(t, os.WriteFile(upgradeSnapshotPath, c.scheduler.AppendSnapshot(nil), 0o644))
+}
+
+func TestOpenJobsOfThePreviousReleaseEnd(t *testing.T) {
+	if *recordRelease {
+		writeUpgradeSnapshot(t, newCluster(t, 14, 4))
+	}
+	c := newCluster(t, 14, 4)
+	snapshot, err := os.ReadFile(upgradeSnapshotPath)
+	require.NoError(t, err)
+	c.scheduler, err = scheduler.Restore(c.Manifest, snapshot)
+	require.NoError(t, err, "a field that is new since version %d must be decoded only from its own version on", snapshot[0])
+	c.clockMs = c.scheduler.GetStatus().ClockMs
+	tasks := c.scheduler.ListTasks(record.WorkerID{})
+	require.Len(t, tasks, 3)
+
+	// The votes from before the upgrade had another output, and are cast again.
+	for _, task := range tasks[:2] {
+		for owner := range record.Owner(record.VoteQuorum - 1) {
+			require.Empty(t, filterRecords[*record.Outcome](c.vote(owner, task.RequestDigest, correctOutput).Records))
+		}
+		outcome := findOnly[*record.Outcome](t, c.vote(2, task.RequestDigest, correctOutput).Records)
+		require.Equal(t, correctOutput, outcome.Output)
+	}
+	require.Equal(t, tasks[2].RequestDigest, findOnly[*record.Outcome](t, c.advanceClock(30_000)).RequestDigest)
+	require.Zero(t, c.scheduler.GetOpenJobCount())
+	require.EqualValues(t, 4, findOnly[*record.Assignment](t, c.submit(c.signRequest(0, c.newRequest(0))).Records).Request.JobID.Sequence)
 }

@@ -13,10 +13,15 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-const snapshotVersion = manifest.RulesVersion
+const (
+	snapshotVersion = manifest.RulesVersion
+	// minSnapshotVersion is the oldest version that Restore reads with its jobs, as a staged upgrade requires. A
+	// field that a later version adds must be decoded only from that version on.
+	minSnapshotVersion = 8
+)
 
-// ErrOpenJobs reports a snapshot of an earlier version that has jobs. Only the earlier rules and kernels can finish them.
-var ErrOpenJobs = errors.New("snapshot of earlier rules has unfinished jobs")
+// ErrOpenJobs reports a snapshot of version 1 that has jobs. Only that version's rules and kernels can finish them.
+var ErrOpenJobs = errors.New("snapshot of rules version 1 has unfinished jobs")
 
 // AppendSnapshot appends the canonical encoding of the state to buffer. Principals, workers and jobs
 // are in log order. Indexes and load are left out, since Restore derives them.
@@ -28,8 +33,8 @@ func (s *Scheduler) AppendSnapshot(buffer []byte) []byte {
 }
 
 // Restore is the inverse of AppendSnapshot. It does not retain snapshot. It checks only the structure,
-// so the caller must first compare the snapshot's digest with a final checkpoint. It also reads a
-// snapshot of version 1 that has no jobs.
+// so the caller must first compare the snapshot's digest with a final checkpoint. It also reads the
+// versions from minSnapshotVersion, and a snapshot of version 1 that has no jobs.
 func Restore(m *manifest.Manifest, snapshot []byte) (*Scheduler, error) {
 	s := New(m)
 	var jobsErr error
@@ -58,20 +63,20 @@ func (s *Scheduler) codeHeader(c *codec.Codec) {
 // decode reads what the parts of ListSnapshotParts write.
 func (s *Scheduler) decode(c *codec.Codec) error {
 	var version uint8
-	switch c.Uint8(&version); version {
-	case 1:
+	switch c.Uint8(&version); {
+	case version == 1:
 		s.decodeVersion1(c)
-	case snapshotVersion:
+	case version >= minSnapshotVersion && version <= snapshotVersion:
 		s.codeHeader(c)
 		for owner := range record.Owner(record.OwnerCount) {
 			s.codeOwner(c, owner)
 			s.decodeMembers(c, owner, (*fleet.Worker).Code)
 		}
 	default:
-		c.Failf("snapshot version is %d, expected 1 or %d", version, snapshotVersion)
+		c.Failf("snapshot version is %d, expected 1, or %d to %d", version, minSnapshotVersion, snapshotVersion)
 	}
 	jobCount := c.Length("jobs", 0, math.MaxInt32)
-	if version < snapshotVersion && jobCount > 0 && c.Err() == nil {
+	if version == 1 && jobCount > 0 && c.Err() == nil {
 		return ErrOpenJobs
 	}
 	for index := 0; index < jobCount && c.Err() == nil; index++ {

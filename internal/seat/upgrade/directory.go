@@ -94,9 +94,9 @@ func (d *Directory) readSnapshot() ([]byte, error) {
 	}
 	d.isCurrent = stored.Version == manifest.RulesVersion
 	switch restored, _, err := executor.Restore(d.snapshots.Manifest, &snapshot.Entry.Checkpoint, snapshot.Body); {
-	case err == nil:
+	case err == nil && (d.isCurrent || restored.GetScheduler().GetOpenJobCount() == 0):
 		d.Rules = restored.GetRules()
-	case errors.Is(err, scheduler.ErrOpenJobs):
+	case err == nil, errors.Is(err, scheduler.ErrOpenJobs): // Jobs continue under new rules only from an epoch's end.
 		d.Obstacle = fmt.Errorf("the snapshot at height %d has unfinished jobs", snapshot.Entry.Checkpoint.Height)
 	case stored.Version < manifest.RulesVersion:
 		return nil, fmt.Errorf("it was written by a build before the first release (f4794be), and cannot be upgraded; keep that build, or found a new consortium: %w", err)
@@ -137,7 +137,7 @@ func (d *Directory) scanWAL(encodedPosition []byte, markRecovering bool) error {
 // canCauseRecords reports whether a payload can result in a record while no job is open.
 func canCauseRecords(data []byte) bool {
 	entries, err := payload.Decode(data)
-	return err == nil && len(entries.Submissions)+len(entries.Enrollments)+len(entries.Evidence) > 0
+	return err == nil && len(entries.Submissions)+len(entries.Enrollments)+len(entries.Evidence) > 0 || payload.DecodeAmendment(data) != nil
 }
 
 // computeSignedHeight bounds the heights that the seat signed under earlier rules, given the base that a

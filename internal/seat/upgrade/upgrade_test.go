@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -174,6 +175,21 @@ func TestSeatWithAnUntrustedDiskIsNotSettled(t *testing.T) {
 	restored, err := upgrade.Inspect(f.newStore(f.copyDisk(settledSeat)), "/data/wal", settledSeat, true)
 	require.NoError(t, err)
 	require.False(t, restored.GetAnnouncement().Settled)
+}
+
+// A staged upgrade restores such a snapshot, but only because the log has stopped at the epoch's end.
+func TestSnapshotOfEarlierRulesWithJobsIsNotSettled(t *testing.T) {
+	f := newFixture(t)
+	schedulerState, err := os.ReadFile("../../scheduler/testdata/released/staged-upgrade.snapshot")
+	require.NoError(t, err)
+	base := f.loadBase().Body
+	_, state, err := executor.SplitSnapshot(base)
+	require.NoError(t, err)
+	// The header has body version 2, the previous rules version, and no base.
+	header := append([]byte{2, 0, manifest.RulesVersion - 1}, make([]byte, 16)...)
+	disk := f.copyDisk(settledSeat)
+	require.NoError(t, f.newStore(disk).Save(f.signSnapshot(f.settled.BaseHeight, slices.Concat(base[:len(base)-len(state)], header, schedulerState))))
+	require.ErrorContains(t, f.inspectDisk(disk, settledSeat).Obstacle, "has unfinished jobs")
 }
 
 func TestJoinSurvivesPowerLossAtEveryOperation(t *testing.T) {
