@@ -118,3 +118,24 @@ func FuzzEpochProof(f *testing.F) {
 		require.Equal(t, bytes.Equal(data, valid), certificate.NewVerifier(e[0].Manifest).AddEpochProof(1, data) == nil)
 	})
 }
+
+// Five seat keys of epoch 0 can prove any draft that the owners signed, at any height. Only the first proof counts.
+func TestStoredEpochProofsExcludeForgedOnes(t *testing.T) {
+	e := newEpochs()
+	retired := testconsortium.WrapManifest(e[0].CopyFoundingManifest())
+	unusedDraft, _ := retired.Enact(newEntryAt(2))
+	otherHeight := e[0].NewEntry(newEntryAt(1<<40), e[1].Manifest.GetProof().Record).ProveEpoch(e[0].Manifest.ID())
+	enactedProofs := certificate.EncodeEpochProofs(e[1].Manifest)
+	for _, forged := range []*record.EpochProof{unusedDraft.Manifest.GetProof(), otherHeight} {
+		informed := certificate.NewVerifier(e[0].CopyFoundingManifest())
+		_, err := informed.AddEpochProofs(enactedProofs)
+		require.NoError(t, err)
+		require.Error(t, informed.AddEpochProof(1, codec.Append(nil, forged)))
+		require.NoError(t, informed.VerifyCertificate(certify(e[1], newRequest(42), record.StatusCertified, signVotes(e[1], newRequest(42), 0, 2, 5))))
+
+		uninformed := certificate.NewVerifier(e[0].CopyFoundingManifest())
+		require.NoError(t, uninformed.AddEpochProof(1, codec.Append(nil, forged)))
+		_, err = uninformed.AddEpochProofs(enactedProofs)
+		require.ErrorContains(t, err, "epoch 1 already has another proof")
+	}
+}

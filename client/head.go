@@ -75,7 +75,7 @@ func (c *Client) newHeadPoll(identity Identity, device record.DeviceID) *poll[st
 			return stated, err
 		}
 		logged := &state.Ack.Record.Request
-		return statedHead{head{logged.JobID.Sequence, c.manifest.ID().Hash(logged)}, true}, nil
+		return statedHead{head{logged.JobID.Sequence, c.manifest.ID().Hash(logged)}, !isForgeable(c.manifest, &state.Ack.Checkpoint.Checkpoint)}, nil
 	}
 	return question
 }

@@ -76,6 +76,8 @@ type poll[T any] struct {
 	isFinal func(T) bool
 	// prefersFirstSeat asks that seat alone, until it replies or for one ack timeout.
 	prefersFirstSeat bool
+	// screenReplies, if set, returns the replies as the caller may rely on them. It does not modify its argument.
+	screenReplies func([]reply[T]) []reply[T]
 }
 
 // run asks each seat repeatedly, at its own pace, and returns the seats' latest replies. After each
@@ -105,14 +107,21 @@ func (p *poll[T]) run(ctx context.Context, c *Client, assess func([]reply[T]) ti
 			p.repeatCalls(ctx, c, seat, arrivals)
 		})
 	}
-	replies := p.gatherReplies(ctx, arrivals, askOthers, assess)
+	var screened []reply[T]
+	p.gatherReplies(ctx, arrivals, askOthers, func(replies []reply[T]) time.Duration {
+		if screened = replies; p.screenReplies != nil {
+			screened = p.screenReplies(replies)
+		}
+		return assess(screened)
+	})
 	if c.ctx.Err() != nil {
 		return nil, ErrClosed
 	}
-	return replies, nil
+	return screened, nil
 }
 
-func (p *poll[T]) gatherReplies(ctx context.Context, arrivals <-chan reply[T], askOthers chan struct{}, assess func([]reply[T]) time.Duration) (replies []reply[T]) {
+func (p *poll[T]) gatherReplies(ctx context.Context, arrivals <-chan reply[T], askOthers chan struct{}, assess func([]reply[T]) time.Duration) {
+	var replies []reply[T]
 	var graceEnded <-chan time.Time
 	for grace := unlimitedGrace; ; fireSignal(&askOthers) {
 		select {
@@ -123,16 +132,16 @@ func (p *poll[T]) gatherReplies(ctx context.Context, arrivals <-chan reply[T], a
 				replies[index] = arrived
 			}
 		case <-graceEnded:
-			return replies
+			return
 		case <-ctx.Done():
-			return replies
+			return
 		}
 		previous := grace
 		switch grace = assess(replies); {
 		case grace == unlimitedGrace:
 			graceEnded = nil
 		case grace == noGrace, len(replies) == len(p.seats) && !slices.ContainsFunc(replies, p.isProvisional):
-			return replies
+			return
 		case grace != previous:
 			graceEnded = time.After(grace)
 		}
@@ -272,7 +281,7 @@ func (p *poll[T]) explainReplies(ctx context.Context, replies []reply[T]) error 
 			refusal.RetryAfter, detail = seatRefusal.RetryAfter, "; "+seatRefusal.Reason
 		} else if isAnswer(current.err) {
 			answerCount++
-		} else if detail == "" {
+		} else if detail == "" || errors.Is(current.err, errUnconfirmed) {
 			detail = "; " + current.err.Error()
 		}
 	}

@@ -41,7 +41,8 @@ type ReadOptions struct {
 
 // GetJob fetches and verifies a job of identity's owner. Its errors are ErrNotFound, ErrArchived and
 // ErrUnauthorized, each from five seats, and a *RefusedError that wraps ErrInconclusive if ctx ends
-// first. With options.Seat, that seat's answer suffices, and ErrInvalidProof can occur.
+// first. A job of an epoch with three or more retired keys needs three seats.
+// With options.Seat, that seat's answer suffices, and ErrInvalidProof can occur.
 func (c *Client) GetJob(ctx context.Context, identity Identity, id record.JobID, options ReadOptions) (*JobState, error) {
 	return c.fetchJob(ctx, identity, id, options, false)
 }
@@ -89,12 +90,12 @@ func (c *Client) newJobPoll(identity Identity, id record.JobID, options ReadOpti
 	if err := codec.Validate(&id); err != nil {
 		return nil, fmt.Errorf("job ID: %w", err)
 	}
-	question := &poll[*JobState]{seats: c.listSeats(identity.Principal.Owner), identity: &identity, prefersFirstSeat: true}
+	question := &poll[*JobState]{seats: c.listSeats(identity.Principal.Owner), identity: &identity, prefersFirstSeat: true, screenReplies: c.screenJobReplies}
 	if options.Seat != nil {
 		if err := codec.Validate(options.Seat); err != nil {
 			return nil, fmt.Errorf("seat: %w", err)
 		}
-		question.seats = []record.Owner{*options.Seat}
+		question.seats, question.screenReplies = []record.Owner{*options.Seat}, nil
 	}
 	question.isFinal = func(state *JobState) bool { return !options.Wait && !state.MayHaveOutcome }
 	question.ask = func(ctx context.Context, seat devicev1connect.DeviceServiceClient, isRepeat bool) (*JobState, error) {

@@ -44,13 +44,15 @@ which probably made them take the 400 ms start.
 
 The simulator passed seeds 1 to 5,000 with amendments, on an earlier version of the scheduler.
 
-## Limits that a review found
+## Retired keys
 
-Each has a failing test in [`retired-keys-tests.patch`](patches/retired-keys-tests.patch).
+A review found four problems, each with a failing test in [`retired-keys-tests.patch`](patches/retired-keys-tests.patch). The first three need five keys of an ended epoch.
 
-- Five retired seat keys and a signed draft that was never enacted prove a false next epoch. If the draft keeps those keys, both verifiers accept certificates of that epoch.
-- The same keys can prove the enacted amendment at another height. A verifier that learns that proof first rejects the real one, and the epoch's real certificates.
-- `GetJob` and `FindJobs` accept a proof of an ended epoch from one seat. Requiring three would weaken P1, which needs only one seat that has not pruned the job.
-- A rotation keeps the enrollments that the retired key made. Dropping them would change the rules, and revoke the owner's real devices too.
+| Finding | Result |
+|---|---|
+| `GetJob` and `FindJobs` accepted a proof of an ended epoch from one seat. So did the query for a device's head. | Fixed: three seats must send each checkpoint of an epoch with three or more retired keys. Applying that to every ended epoch, as the review's test does, would hide the jobs that only one owner has not pruned after any amendment. With two retired keys and two liars, a forgery still lacks its fifth signature. |
+| A signed draft that was never enacted proves a false next epoch, and both verifiers accept its certificates. | Documented. A verifier with only the founding manifest has nothing that tells the two proofs apart. Checking the draft's expiry fails, since the forger signs the checkpoint's time. |
+| The enacted amendment can be proven at another height. A process that learns that proof first rejects the real one. | Documented, with a stored `epochs.json` as the remedy. Keeping both proofs would make an epoch's base height mutable, on which snapshots and the mesh's protocol name depend. A signature of the new keys on the proof would help only if five of them are new. |
+| A rotation keeps the enrollments that the leaked key made. | Documented, and `owner rotate-keys` says so. The log cannot tell those from the owner's own, so dropping them would revoke all its devices. |
 
 [`epoch-crash-tests.patch`](patches/epoch-crash-tests.patch) kills all seats at an epoch's end, and deletes data directories.

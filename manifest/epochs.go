@@ -98,7 +98,7 @@ func (m *Manifest) AppendEpoch(proof *record.EpochProof, verifyRecord func(recor
 		m.history.manifests.Store(new(append(slices.Clip(m.ListEpochs()), next)))
 		close(previous.superseded)
 	} else if known.digest != next.digest || known.proof.Checkpoint.Checkpoint != proof.Checkpoint.Checkpoint {
-		return fmt.Errorf("epoch %d already has another proof", next.Epoch)
+		return fmt.Errorf("epoch %d already has another proof, so seat keys of epoch %d have forged one; take epochs.json from a seat that you trust", next.Epoch, previous.Epoch)
 	}
 	return nil
 }
