@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -48,6 +49,13 @@ func TestOwnersRotateKeysAndMoveASeatUnderLoad(t *testing.T) {
 	rotating.startSeat(executable)
 	p.waitForSeats(2, rotating)
 
+	// An empty data directory can get its epoch proofs from a trusted seat, instead of the first that answers.
+	sleeper.seat.kill()
+	require.NoError(t, errors.Join(os.RemoveAll(sleeper.getPath("data")), os.Mkdir(sleeper.getPath("data"), 0o700)))
+	drafter.sendFile("data/epochs.json", sleeper, "data/epochs.json")
+	sleeper.startSeat(executable)
+	p.waitForSeats(2, sleeper)
+
 	require.Equal(t, rotating.name+"/gate/2", rotating.submitJob("gate", "new.json").JobID)
 	require.FileExists(t, rotating.getPath("gate/epochs.json"))
 	require.Contains(t, rotating.readFile("new.json"), `"epoch": 2`)
@@ -56,6 +64,9 @@ func TestOwnersRotateKeysAndMoveASeatUnderLoad(t *testing.T) {
 	for _, name := range []string{"old.json", "fetched.json", "new.json"} {
 		rotating.run(0, "verify --manifest consortium.toml --input input.csv %s", name)
 	}
+	require.NotContains(t, rotating.verifyInJavaScript("old.json"), "Amendments")
+	require.Contains(t, rotating.verifyInJavaScript("fetched.json"), rotating.name+"/gate/1")
+	require.Regexp(t, `Amendments since the founding +2`, rotating.verifyInJavaScript("new.json"))
 	require.Contains(t, drafter.run(0, "status --manifest consortium.toml --json").stdout, `"contracted_slots":3`)
 	p.finishLoad(wiped)
 	require.NoError(t, os.Mkdir(drafter.getPath("archive"), 0o700))
@@ -115,6 +126,8 @@ func TestOwnersReplaceAMemberUnderLoad(t *testing.T) {
 	expelled.sendFile("old.json", newcomer, "old.json")
 	require.Equal(t, oldJobID, newcomer.run(0, "verify --manifest consortium.toml --json old.json").parseJob(t).JobID)
 	require.Equal(t, "rail/crane/1", newcomer.run(0, "verify --manifest consortium.toml --json new.json").parseJob(t).JobID)
+	require.Contains(t, newcomer.verifyInJavaScript("old.json"), oldJobID)
+	require.Contains(t, newcomer.verifyInJavaScript("new.json"), "rail/crane/1")
 	p.finishLoad(newcomer)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -96,6 +97,15 @@ func (o *testOwner) submitJob(device, certificateName string) jobOutput {
 	o.t.Helper()
 	o.writeFile("input.csv", newJob(1).Input)
 	return o.run(0, "submit --manifest consortium.toml --device %s --kernel cold-chain --reference box --json --output %s input.csv", device, certificateName).parseJob(o.t)
+}
+
+// verifyInJavaScript returns the report on a valid certificate of input.csv, given only the founding manifest.
+func (o *testOwner) verifyInJavaScript(certificateName string) string {
+	o.t.Helper()
+	output, err := exec.CommandContext(o.ctx, "node", "../../js/cli.js",
+		"--manifest", o.getPath("consortium.toml"), "--input", o.getPath("input.csv"), o.getPath(certificateName)).CombinedOutput()
+	require.NoError(o.t, err, "%s", output)
+	return string(output)
 }
 
 // startLoad keeps several jobs of a new device of owner open, until finishLoad.

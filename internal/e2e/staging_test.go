@@ -144,6 +144,7 @@ func runStagedUpgrade(t *testing.T, nextBinary string, epoch uint32) {
 	// The workers, the SDK and this command are still of the earlier build.
 	drafter.submitJob("gate", "new.json")
 	drafter.run(0, "verify --manifest consortium.toml new.json")
+	drafter.verifyInJavaScript("new.json")
 	rejected := drafter.run(3, "submit --manifest consortium.toml --device gate --kernel cold-chain --reference %s --json input.csv", legacyReference)
 	require.Contains(t, rejected.stdout, record.StatusInvalidRequest.String())
 	for seat := range record.Owner(record.OwnerCount) {

@@ -90,6 +90,7 @@ func accuseOwner(r *run) { r.Ledgers[0].Evidence[2] = map[string]int{"forged_vot
 
 const (
 	twoSeatsAway = `{"at_ms":0,"duration_ms":20000,"action":"kill","target":"seat:0"},{"at_ms":0,"duration_ms":20000,"action":"pause","target":"owner:1"}`
+	rotateSeat2  = `{"at_ms":0,"action":"rotate_keys","target":"seat:2"}`
 	liarOwner2   = `{"at_ms":0,"action":"byzantine","behavior":"forge_output","target":"owner:2"}`
 )
 
@@ -134,6 +135,9 @@ func TestEachCheckFindsItsPlantedViolation(t *testing.T) {
 		"evidence against an honest": {accuseOwner, "", NoHonestEvidence},
 		"evidence against a liar":    {accuseOwner, liarOwner2, ""},
 		"crash":                      {func(r *run) { r.Hosts[0].Crashes = []string{"seat:1 ended"} }, "", NoCrash},
+		"enacted amendment":          {func(r *run) { r.Ledgers[3].AmendmentCount = 1 }, rotateSeat2, ""},
+		"missing amendment":          {func(*run) {}, rotateSeat2, AmendmentsEnacted},
+		"amendment enacted twice":    {func(r *run) { r.Ledgers[3].AmendmentCount = 2 }, rotateSeat2, AmendmentsEnacted},
 		"jobs out of order": {func(r *run) {
 			r.jobs[1], r.jobs[2] = r.jobs[2], r.jobs[1]
 			r.jobs[1].Row, r.jobs[2].Row = 1, 2
