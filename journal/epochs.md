@@ -55,4 +55,8 @@ A review found four problems, each with a failing test in [`retired-keys-tests.p
 | The enacted amendment can be proven at another height. A process that learns that proof first rejects the real one. | Documented, with a stored `epochs.json` as the remedy. Keeping both proofs would make an epoch's base height mutable, on which snapshots and the mesh's protocol name depend. A signature of the new keys on the proof would help only if five of them are new. |
 | A rotation keeps the enrollments that the leaked key made. | Documented, and `owner rotate-keys` says so. The log cannot tell those from the owner's own, so dropping them would revoke all its devices. |
 
+Writing "the old key can change nothing more" exposed a fifth problem. The log defers the entries of an author that exceeds its budget, and the seat proposes them again,
+without knowing who signed that block. So a leaked key could fill the real seat's queues with votes and enrollments, which the new key then signed. A seat that had any of those deferred
+now drops both queues when its key changes. Its real votes in them are lost too, which other replicas cover, and an `enroll` in progress fails and must be repeated.
+
 [`epoch-crash-tests.patch`](patches/epoch-crash-tests.patch) kills all seats at an epoch's end, and deletes data directories.

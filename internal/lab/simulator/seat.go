@@ -85,7 +85,7 @@ func (t *seat) applyCommit(commit *consensus.Commit) {
 	t.simulation.checker.checkPayloads(t.owner, commit, err)
 	step := t.executor.Apply(t.simulation.removePadding(commit))
 	state := t.executor.GetScheduler()
-	t.mempool.ApplyResult(step.Result, state.GetBudget(t.owner))
+	t.mempool.ApplyResult(t.consortium.Manifest, step.Result, state.GetBudget(t.owner))
 	t.core.SetJobsOpen(state.GetOpenJobCount() > 0)
 	if step.Entry == nil {
 		return

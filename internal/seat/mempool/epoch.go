@@ -30,7 +30,8 @@ func (p *Mempool) MarkDelivered(encoded []byte) {
 }
 
 // StartEpoch makes later payloads those of m's epoch, with votes signed by key. It queues the entries again
-// that were in flight when the previous epoch ended.
+// that were in flight when the previous epoch ended. A new key never signs the votes or enrollments that
+// a block under the retired key has brought into the queues.
 func (p *Mempool) StartEpoch(m *manifest.Manifest, key ed25519.PrivateKey) {
 	p.applyChange(func(q *queues) {
 		for _, encoded := range slices.Backward(p.undelivered) {
@@ -38,6 +39,14 @@ func (p *Mempool) StartEpoch(m *manifest.Manifest, key ed25519.PrivateKey) {
 				q.prependEntries(m.ID(), entries)
 			}
 		}
+		if p.mayHoldForgeries && !p.hasSameKey(m) {
+			q.votes, q.enrollments, p.mayHoldForgeries = nil, nil, false
+		}
 		p.manifest, p.key, p.undelivered, p.amendment, p.built, p.encoded = m, key, nil, nil, nil, nil
 	})
+}
+
+// hasSameKey reports whether the seat's signing key in m is the current one. The caller holds the mutex.
+func (p *Mempool) hasSameKey(m *manifest.Manifest) bool {
+	return m.Owners[p.owner].SeatSigningKey == p.manifest.Owners[p.owner].SeatSigningKey
 }

@@ -47,6 +47,9 @@ type Mempool struct {
 	undelivered [][]byte
 	// amendment is the payload of a queued amendment, or nil.
 	amendment []byte
+	// mayHoldForgeries is true once the log has deferred votes or enrollments under key. Whoever else has
+	// that key may have proposed them.
+	mayHoldForgeries bool
 }
 
 // New returns the mempool of owner's seat, which signs vote batches with key. It calls notify,
@@ -120,15 +123,21 @@ func (p *Mempool) QueueAttestation(attestation payload.Attestation) {
 	})
 }
 
-// ApplyResult takes the seat's budget after a commit, and queues the seat's deferred entries again,
+// ApplyResult takes the seat's budget after a commit of m's epoch, and queues the seat's deferred entries again,
 // ahead of newer ones.
-func (p *Mempool) ApplyResult(result *scheduler.Result, budget scheduler.Budget) {
+func (p *Mempool) ApplyResult(m *manifest.Manifest, result *scheduler.Result, budget scheduler.Budget) {
 	p.applyChange(func(q *queues) {
 		p.budget = budget
 		for _, deferral := range slices.Backward(result.Deferrals) {
-			if deferral.Author == p.owner {
-				q.prependEntries(p.manifest.ID(), deferral.Entries)
+			if deferral.Author != p.owner {
+				continue
 			}
+			entries := *deferral.Entries
+			if !p.hasSameKey(m) {
+				entries.Votes, entries.Enrollments = nil, nil
+			}
+			p.mayHoldForgeries = p.mayHoldForgeries || entries.Votes != nil || len(entries.Enrollments) > 0
+			q.prependEntries(p.manifest.ID(), &entries)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -60,9 +61,9 @@ func TestRequestsWaitForBacklogAndBudget(t *testing.T) {
 	pool.QueueSubmissions([]Submission{newSubmission(1)})
 	pool.QueueReports(nil, []payload.Decline{{}}, nil)
 	require.Equal(t, &payload.Payload{Declines: []payload.Decline{{}}}, takeEntries(t, pool, true))
-	pool.ApplyResult(&scheduler.Result{}, scheduler.Budget{Votes: true})
+	pool.ApplyResult(consortium.Manifest, &scheduler.Result{}, scheduler.Budget{Votes: true})
 	require.True(t, takeEntries(t, pool, false).IsEmpty())
-	pool.ApplyResult(&scheduler.Result{}, fullBudget)
+	pool.ApplyResult(consortium.Manifest, &scheduler.Result{}, fullBudget)
 	require.Len(t, takeEntries(t, pool, false).Submissions, 1)
 }
 
@@ -71,7 +72,7 @@ func TestDeferredEntriesComeFirstButYieldToANewerStatus(t *testing.T) {
 	pool.QueueSubmissions([]Submission{newSubmission(2)})
 	pool.QueueWorkerStatus(payload.WorkerStatus{State: payload.WorkerUp})
 	pool.QueueWorkerStatus(payload.WorkerStatus{State: payload.WorkerDraining})
-	pool.ApplyResult(&scheduler.Result{Deferrals: []scheduler.Deferral{
+	pool.ApplyResult(consortium.Manifest, &scheduler.Result{Deferrals: []scheduler.Deferral{
 		{Author: 0, Entries: &payload.Payload{Submissions: []payload.Submission{newSubmission(1).Submission}, WorkerStatuses: []payload.WorkerStatus{{State: payload.WorkerDown}}}},
 		{Author: 1, Entries: &payload.Payload{Submissions: []payload.Submission{newSubmission(9).Submission}}},
 	}}, fullBudget)
@@ -87,4 +88,47 @@ func TestOnlyTheBuiltBytesCountAsVerified(t *testing.T) {
 	encoded := pool.TakePayload(maxBytes, false)
 	require.NotNil(t, pool.FindOwnPayload(encoded))
 	require.Nil(t, pool.FindOwnPayload(encoded[1:]))
+}
+
+// The holder of a leaked key can exceed its owner's budget, so that the log defers its entries to the real seat.
+func TestNewKeySignsNoEntryThatWasDeferredUnderTheRetiredKey(t *testing.T) {
+	deferred := &scheduler.Result{Deferrals: []scheduler.Deferral{{Entries: &payload.Payload{
+		Votes:       consortium.NewVoteBatch(0, record.Vote{Output: []byte("forged")}),
+		Enrollments: []payload.Enrollment{{Enrollment: record.Enrollment{Principal: record.Principal{Role: record.RoleReader, Name: "forged"}}}},
+		Submissions: []payload.Submission{newSubmission(1).Submission},
+	}}}}
+	startEpoch := func(pool *Mempool, edits ...func(*manifest.Definition)) {
+		next, _ := testconsortium.New().Enact(nil, edits...)
+		pool.StartEpoch(next.Manifest, next.SigningKeys[0])
+	}
+	rotate := func(pool *Mempool) { startEpoch(pool, testconsortium.RotateSeatKeys(0, "rotated")) }
+	keepKey := func(pool *Mempool) { startEpoch(pool, testconsortium.RotateSeatKeys(1, "rotated")) }
+	applyDeferral := func(pool *Mempool) { pool.ApplyResult(consortium.Manifest, deferred, fullBudget) }
+	propose := func(pool *Mempool) { pool.TakePayload(maxBytes, false) }
+	queueOwnEntries := func(pool *Mempool) {
+		pool.queues.prependEntries(consortium.Manifest.ID(), deferred.Deferrals[0].Entries)
+	}
+	for name, test := range map[string]struct {
+		steps  []func(*Mempool)
+		isKept bool
+	}{
+		"queued":                       {[]func(*Mempool){applyDeferral, rotate}, false},
+		"in flight":                    {[]func(*Mempool){applyDeferral, propose, rotate}, false},
+		"queued for two epochs":        {[]func(*Mempool){applyDeferral, keepKey, rotate}, false},
+		"result after the epoch's end": {[]func(*Mempool){rotate, applyDeferral}, false},
+		"same key":                     {[]func(*Mempool){applyDeferral, propose, keepKey}, true},
+		"no deferral":                  {[]func(*Mempool){queueOwnEntries, propose, rotate}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pool := newMempool(new(int))
+			for _, step := range test.steps {
+				step(pool)
+			}
+			entries, err := payload.Decode(pool.TakePayload(maxBytes, false))
+			require.NoError(t, err)
+			require.Len(t, entries.Submissions, 1)
+			require.Equal(t, test.isKept, entries.Votes != nil, "votes")
+			require.Equal(t, test.isKept, len(entries.Enrollments) > 0, "enrollments")
+		})
+	}
 }

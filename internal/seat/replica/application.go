@@ -174,7 +174,7 @@ func (a *Application) prepareFollower(result *scheduler.Result) func() {
 	a.SetJobsOpen(state.GetOpenJobCount() > 0 || !ownBudget.Requests || !ownBudget.Votes)
 	return func() {
 		a.Intake.ApplyResult(result, height)
-		a.Mempool.ApplyResult(result, ownBudget)
+		a.Mempool.ApplyResult(a.Manifest, result, ownBudget)
 	}
 }
 
