@@ -94,8 +94,23 @@ func (h *Handle) adoptRelay(relay *record.Endpoint) {
 	}
 }
 
+// isUplinkBusy reports whether other inputs will fill the uplink until an upload could follow the ack. An early
+// upload then gains nothing, and what it has put into send buffers is wasted if the job is refused or moved.
+func (h *Handle) isUplinkBusy() bool {
+	uplink := h.device.getUplink()
+	otherBytes := uplink.pendingBytes - uplink.disputedBytes
+	if h.load.position != 0 {
+		otherBytes -= h.load.getPendingBytes()
+	}
+	rate, setupTime := uplink.rate.getBytesPerSecond(), maxEarlyUploadAge+2*h.device.shard.client.roundTrip.get()
+	return uplink.streamingCount > 0 && rate > 0 && float64(otherBytes) > rate*setupTime.Seconds()
+}
+
 func (h *Handle) startEarlyUpload(relay record.Endpoint, headStart time.Duration) {
 	h.cancelUploads()
+	if len(h.input) > upload.MaxInlineBytes && h.isUplinkBusy() {
+		return
+	}
 	h.uploads.early = &earlyUpload{relay: relay, tag: h.watches[h.device.id.Owner].tag, expiresAt: h.device.shard.now + maxEarlyUploadAge + headStart}
 	h.startTransfer(relay, true, upload.StartOnCredit)
 }

@@ -37,6 +37,22 @@ func TestDeviceUploadsToItsHomeAtOnce(t *testing.T) {
 	})
 }
 
+func TestUploadBehindABusyUplinkWaitsForItsAck(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		c := f.newLink(2, 100*time.Millisecond).newClient(client.Options{})
+		device := f.newDevice(c, 0, "camera")
+		jobs := f.startSizedLoad(repeatSizes(2, 1_200_000), 0, device)
+		time.Sleep(2 * time.Second)
+		f.Log.SetStalled(true)
+		time.Sleep(5 * time.Second)
+		stats := c.GetStats()
+		require.Greater(t, stats.Submissions, uint64(1))
+		require.Equal(t, []uint64{1, 1}, []uint64{stats.Acks, stats.Uploads})
+		f.Log.SetStalled(false)
+		f.finishLoad(jobs)
+	})
+}
+
 func TestAnotherOwnersSeatCannotNameAHome(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		device := f.newDevice(f.client, 0, "camera")

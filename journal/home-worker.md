@@ -15,3 +15,17 @@ A connection gets its credit with its first authorized upload. A ticket from the
 round trip of four on a new connection, and needs a secret between seat and worker. It was not built.
 
 The gain has not been measured on separate machines. `NOHOME` in [the patch](patches/data-path-variants.patch) gives each job its own relay.
+
+## No early upload behind a busy uplink
+
+A backlog of seven photos of 1.2 MB, sent through a proxy of 2 Mbit/s on a starved machine, sometimes moved one photo twice. The first guess
+was a push between workers through the proxy. A trace showed an early upload that was canceled after 0.15 s, because the seat had moved the
+home or refused the job. The whole photo was in send buffers by then, behind the previous one. Such an upload gains nothing, so it now
+waits for its ack. With four clusters on two cores, runs with a repeated input:
+
+| Variant | Runs |
+|---|---|
+| Before | 7 of 7 |
+| The device's owner has one worker, so no home moves | 9 of 12 |
+| No early upload behind a busy uplink | 2 of 8 |
+| Both (chosen) | 0 of 8 |

@@ -84,10 +84,12 @@ func (p *linkProxy) copyWithDelay(destination, source net.Conn) {
 	}
 }
 
-// startRemoteCluster puts the proxy before the seats of remoteManifestName, and before the relays of owner 0.
+// startRemoteCluster puts the proxy before the seats of remoteManifestName, and before the relay of owner 0.
+// That owner has one worker. On a busy machine the seat would take one of two for slow or silent, and the device
+// would then rightly upload to the other as well.
 func startRemoteCluster(t *testing.T, mbitPerSecond float64, roundTrip time.Duration) (*testCluster, *linkProxy) {
 	proxy := &linkProxy{Link: uplink.New(transport.TCP{}, mbitPerSecond), roundTrip: roundTrip}
-	c := startCluster(t, localcluster.Spec{EditWorker: func(node localcluster.Node, file *config.WorkerFile) {
+	c := startCluster(t, localcluster.Spec{WorkerCount: record.OwnerCount, EditWorker: func(node localcluster.Node, file *config.WorkerFile) {
 		if node.Owner == 0 {
 			file.ListenAddress, file.AdvertisedAddress = node.Address, proxy.listen(t, node.Address)
 		}
