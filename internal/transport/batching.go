@@ -23,7 +23,8 @@ var (
 // It holds a buffer only during a large frame, since a server has thousands of idle connections.
 type batchingSocket struct {
 	net.Conn
-	// readsAhead and reader belong to the receiving goroutine. reader is nil unless it holds bytes.
+	// records, readsAhead and reader belong to the receiving goroutine. reader is nil unless it holds bytes.
+	records    recordReader
 	readsAhead bool
 	reader     *bufio.Reader
 
@@ -32,16 +33,20 @@ type batchingSocket struct {
 	writer     *bufio.Writer // Nil outside batchWrites. Guarded by writeMutex.
 }
 
+func newBatchingSocket(socket net.Conn) *batchingSocket {
+	return &batchingSocket{Conn: socket, records: newRecordReader(socket)}
+}
+
 // getSocket returns the socket that stream was created over.
 func getSocket(stream *tls.Conn) net.Conn { return stream.NetConn().(*batchingSocket).Conn }
 
 func (s *batchingSocket) Read(buffer []byte) (int, error) {
 	if s.reader == nil {
 		if !s.readsAhead {
-			return s.Conn.Read(buffer)
+			return s.records.Read(buffer)
 		}
 		s.reader = socketReaderPool.Get().(*bufio.Reader)
-		s.reader.Reset(s.Conn)
+		s.reader.Reset(&s.records)
 	}
 	byteCount, err := s.reader.Read(buffer)
 	if s.reader.Buffered() == 0 {

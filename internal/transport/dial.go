@@ -49,7 +49,7 @@ func dialWithConfig(ctx context.Context, network Network, address, protocol stri
 		return nil, err
 	}
 	config.NextProtos = []string{protocol}
-	stream := tls.Client(&batchingSocket{Conn: socket}, config)
+	stream := tls.Client(newBatchingSocket(socket), config)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if err = stream.HandshakeContext(ctx); isProtocolAlert(err) || err == nil && stream.ConnectionState().NegotiatedProtocol != protocol {

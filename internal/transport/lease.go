@@ -77,6 +77,9 @@ func (l *Lease) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+// NetConn implements Wrapper.
+func (l *Lease) NetConn() net.Conn { return l.Conn }
+
 // Close closes the socket and releases its charge.
 func (l *Lease) Close() error {
 	err := net.ErrClosed

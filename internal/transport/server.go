@@ -137,7 +137,7 @@ func (s *Server) serveSocket(ctx context.Context, socket *Lease, web *httpListen
 	s.mutex.Lock()
 	config, handlers := s.config, s.handlers
 	s.mutex.Unlock()
-	stream := tls.Server(&batchingSocket{Conn: socket}, config)
+	stream := tls.Server(newBatchingSocket(socket), config)
 	if err := runHandshake(ctx, stream); err != nil {
 		_ = socket.Close()
 	} else if handler := handlers[stream.ConnectionState().NegotiatedProtocol]; handler != nil {

@@ -39,6 +39,9 @@ func newConn(inner net.Conn, network *Network) *conn {
 	return c
 }
 
+// NetConn implements transport.Wrapper.
+func (c *conn) NetConn() net.Conn { return c.Conn }
+
 func (c *conn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	if !c.network.passesReads {

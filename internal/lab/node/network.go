@@ -57,6 +57,9 @@ type countedConn struct {
 	network *countedNetwork
 }
 
+// NetConn implements transport.Wrapper.
+func (c *countedConn) NetConn() net.Conn { return c.Conn }
+
 func (c *countedConn) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
 	c.network.receivedBytes.Add(uint64(byteCount))
