@@ -167,7 +167,6 @@ func (s *session) selectTransferLocked() *Transfer {
 
 // sendChunks writes straight from the transfers' buffers until none has bytes to send.
 func (s *session) sendChunks(conn *transport.Conn) {
-	var selected *Transfer
 	for {
 		s.mutex.Lock()
 		transfer := s.selectTransferLocked()
@@ -176,8 +175,8 @@ func (s *session) sendChunks(conn *transport.Conn) {
 			s.mutex.Unlock()
 			return
 		}
-		if transfer != selected {
-			selected = transfer
+		if transfer.id != s.selectedID {
+			s.selectedID = transfer.id
 			s.sendControlLocked(kindSelect, encodeMessage(&transfer.id))
 		}
 		chunk := transfer.buffer.GetBytes()[transfer.sentBytes:]

@@ -38,19 +38,20 @@ type session struct {
 	// heard is set by each received frame and cleared by each tick.
 	heard atomic.Bool
 
-	mutex    sync.Mutex
-	conn     *transport.Conn          // Nil while dialing. Guarded by mutex, like the fields below.
-	backlog  []queuedFrame            // Frames that wait for conn.
-	err      error                    // Why new transfers fail: the session is closed, or its dial stalled.
-	closed   bool                     // Whether close has run.
-	lastID   transferID               // Of the newest outgoing transfer.
-	outgoing map[transferID]*Transfer // Transfers that wait for a final status.
-	incoming map[transferID]*Offer    // Offers that wait for Finish.
-	filling  *Offer                   // The offer into whose target the receiving goroutine reads.
-	sending  bool                     // Whether a goroutine runs sendChunks.
-	timer    *time.Timer              // Calls runTick.
-	ticking  bool                     // Whether timer is set.
-	silence  time.Duration            // Since the last frame, while there were transfers.
+	mutex      sync.Mutex
+	conn       *transport.Conn          // Nil while dialing. Guarded by mutex, like the fields below.
+	backlog    []queuedFrame            // Frames that wait for conn.
+	err        error                    // Why new transfers fail: the session is closed, or its dial stalled.
+	closed     bool                     // Whether close has run.
+	lastID     transferID               // Of the newest outgoing transfer.
+	selectedID transferID               // Of the last kindSelect frame that was sent.
+	outgoing   map[transferID]*Transfer // Transfers that wait for a final status.
+	incoming   map[transferID]*Offer    // Offers that wait for Finish.
+	filling    *Offer                   // The offer into whose target the receiving goroutine reads.
+	sending    bool                     // Whether a goroutine runs sendChunks.
+	timer      *time.Timer              // Calls runTick.
+	ticking    bool                     // Whether timer is set.
+	silence    time.Duration            // Since the last frame, while there were transfers.
 
 	// creditBytes is the peer's grant, and usedCreditBytes the part that outgoing transfers hold.
 	creditBytes, usedCreditBytes int
