@@ -257,6 +257,9 @@ while header := stdin.readline().split():
 			_, _ = rand.Read(input)
 			var durations []time.Duration
 			for b.Loop() {
+				b.StopTimer()
+				time.Sleep(checkInterval) // As in service, the run finds its process idle and ends with a check of its usage.
+				b.StartTimer()
 				startTime := time.Now()
 				_, err := pool.Run(ctx, &bundle.Kernel, "", input)
 				require.NoError(b, err)

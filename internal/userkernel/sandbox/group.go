@@ -9,7 +9,19 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sync/semaphore"
 )
+
+// A large pipe takes most inputs in one write, so the program wakes once. Only maxLargePipes groups at a time get one,
+// since Linux gives an unprivileged user 64 MiB for all pipes; see journal/user-kernels.md.
+const (
+	pipeBytes      = 256 << 10
+	largePipeBytes = 1 << 20
+	maxLargePipes  = 16
+)
+
+var largePipes = semaphore.NewWeighted(maxLargePipes)
 
 // environment is the same on every worker. A run has one slot, so numerical libraries get one thread.
 var environment = []string{"PATH=/usr/local/bin:/usr/bin:/bin", "LC_ALL=C.UTF-8", "TZ=UTC", "OMP_NUM_THREADS=1", "OMP_THREAD_LIMIT=1"}
@@ -17,9 +29,10 @@ var environment = []string{"PATH=/usr/local/bin:/usr/bin:/bin", "LC_ALL=C.UTF-8"
 // Group is a confined program with its descendants. Only Close reaps the program, so no signal can reach a
 // process that reuses its ID.
 type Group struct {
-	Stdin   io.Writer
-	Stdout  io.Reader
-	command *exec.Cmd
+	Stdin        io.Writer
+	Stdout       io.Reader
+	command      *exec.Cmd
+	hasLargePipe bool
 }
 
 // Start executes spec. If the confinement fails, the process writes the cause to stderr and exits.
@@ -37,11 +50,22 @@ func Start(spec Spec, stderr io.Writer) (*Group, error) {
 	if g.Stdin, err = command.StdinPipe(); err != nil {
 		return nil, err
 	}
-	enlargePipe(command.Stdin.(*os.File))
 	if g.Stdout, err = command.StdoutPipe(); err != nil {
 		return nil, err
 	}
-	return g, command.Start()
+	if err := command.Start(); err != nil {
+		return nil, err
+	}
+	g.enlargeStdin()
+	return g, nil
+}
+
+func (g *Group) enlargeStdin() {
+	pipe := g.Stdin.(syscall.Conn)
+	resizePipe(pipe, pipeBytes)
+	if g.hasLargePipe = largePipes.TryAcquire(1); g.hasLargePipe {
+		resizePipe(pipe, largePipeBytes)
+	}
 }
 
 // SendSignal signals every process that is left in the group.
@@ -51,6 +75,9 @@ func (g *Group) SendSignal(signal syscall.Signal) { _ = syscall.Kill(-g.command.
 func (g *Group) Close() *os.ProcessState {
 	g.SendSignal(syscall.SIGKILL)
 	_ = g.command.Wait() // The error repeats ProcessState.
+	if g.hasLargePipe {
+		largePipes.Release(1)
+	}
 	return g.command.ProcessState
 }
 

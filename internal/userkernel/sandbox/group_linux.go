@@ -9,9 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// pipeBytes saves context switches. Linux gives an unprivileged user 64 MiB for all pipes; see journal/user-kernels.md.
-const pipeBytes = 256 << 10
-
 func newLauncherCommand(encodedSpec string) (*exec.Cmd, error) {
 	if _, err := os.Stat("/proc/thread-self/children"); err != nil {
 		return nil, fmt.Errorf("users' kernels need Linux with CONFIG_PROC_CHILDREN: %w", err)
@@ -22,8 +19,12 @@ func newLauncherCommand(encodedSpec string) (*exec.Cmd, error) {
 	}, nil
 }
 
-// enlargePipe keeps the default size if the system refuses.
-func enlargePipe(pipe *os.File) { _, _ = unix.FcntlInt(pipe.Fd(), unix.F_SETPIPE_SZ, pipeBytes) }
+// resizePipe keeps the previous size if the system refuses.
+func resizePipe(pipe syscall.Conn, sizeBytes int) {
+	if descriptor, err := pipe.SyscallConn(); err == nil {
+		_ = descriptor.Control(func(number uintptr) { _, _ = unix.FcntlInt(number, unix.F_SETPIPE_SZ, sizeBytes) })
+	}
+}
 
 // HasExited reports whether the program has exited, although descendants may still hold its pipes.
 func (g *Group) HasExited() bool {

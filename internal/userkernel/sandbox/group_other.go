@@ -4,15 +4,15 @@ package sandbox
 
 import (
 	"errors"
-	"os"
 	"os/exec"
+	"syscall"
 )
 
 func newLauncherCommand(string) (*exec.Cmd, error) {
 	return nil, errors.New("users' kernels need Linux")
 }
 
-func enlargePipe(*os.File) {}
+func resizePipe(syscall.Conn, int) {}
 
 // HasExited reports true, since no program starts on this system.
 func (*Group) HasExited() bool { return true }
