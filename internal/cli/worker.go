@@ -33,6 +33,7 @@ func newWorkerRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			worker.AddNetworkThread(workerConfig.Slots)
 			return worker.Run(ctx, workerConfig, worker.Options{Logger: workerConfig.Log.NewLogger(out.stderr)})
 		})
 	command.Long = `Run a worker.

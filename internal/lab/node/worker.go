@@ -30,6 +30,7 @@ func (p *process) runWorker(ctx context.Context) error {
 	if p.plan.TransferOnly {
 		return p.runMonitored(ctx, func() error { return transfer.RunReceiver(ctx, p.layout, workerConfig, p.network) })
 	}
+	worker.AddNetworkThread(workerConfig.Slots)
 	stats := new(worker.Counters)
 	p.addMeter(history.CounterRuns, func() uint64 { return stats.GetStats().RunsStarted })
 	p.addMeter(history.CounterInputBytes, func() uint64 { return stats.GetStats().InputBytesReceived })
