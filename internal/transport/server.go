@@ -109,8 +109,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer listener.Close()
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	// A second Close would not wait for the first, and the caller may listen on the address again at once.
+	closeListener := sync.OnceFunc(func() { _ = listener.Close() })
+	defer closeListener()
+	context.AfterFunc(ctx, closeListener)
 
 	var web *httpListener
 	if s.httpHandler != nil {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,6 +27,31 @@ func listenOnLoopback(t *testing.T) net.Listener {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener
+}
+
+// lateClosingListener is like a TCP listener whose first Close wakes Accept, and is descheduled before it frees the port.
+type lateClosingListener struct {
+	*httpListener
+	isClosing, isPortFree atomic.Bool
+}
+
+func (l *lateClosingListener) Close() error {
+	if !l.isClosing.Swap(true) {
+		_ = l.httpListener.Close()
+		time.Sleep(20 * time.Millisecond)
+		l.isPortFree.Store(true)
+	}
+	return nil
+}
+
+func TestPortIsFreeWhenServeReturns(t *testing.T) {
+	listener := &lateClosingListener{httpListener: newHTTPListener(nil)}
+	ctx, cancel := context.WithCancel(t.Context())
+	server, result := NewServer(serverKey), make(chan error)
+	go func() { result <- server.Serve(ctx, listener) }()
+	cancel()
+	require.NoError(t, <-result)
+	require.True(t, listener.isPortFree.Load())
 }
 
 // runUntilCleanup runs function in a goroutine that the end of the test cancels and waits for.
