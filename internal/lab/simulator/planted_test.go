@@ -40,7 +40,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			for _, concern := range bug.concerns {
 				concerns = append(concerns, string(concern))
 			}
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, bug.patches), "-vet=off", "-v",
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, bug.patches), "-vet=off", "-v", "-timeout=30m",
 				"-run", "TestExpectedViolations", ".", "-expected-concerns", strings.Join(concerns, ","), fmt.Sprint("-amendments=", index >= len(plantedBugs)),
 				"-seeds", strconv.Itoa(cmp.Or(maxSeedsByBug[bug.name], maxPlantedSeeds))).CombinedOutput()
 			require.NoError(t, err, "%s", output)
