@@ -55,3 +55,10 @@ At 150 and 250 jobs/s, on 7 busy cores, four further pairs had these slowest job
 
 It was first kept out of the product, for fear of further transfers under overload. With every worker dropping to 150 Mbit/s, one pair had 3.87 transfers
 a job without it and 3.77 with it, although seats named a worker slow six times instead of twice.
+
+## A slow link that was never probed again
+
+With 1,000 workers, 31 were still out of service a minute after the start. Their first probes had met machines that were busy starting processes.
+A seat probes the link with the most byte-seconds, and a slow link, which gets no input, was held at exactly the threshold. So any fleet whose
+other links were always due a probe starved it. Five workers a seat had hidden that. Such a link now accrues byte-seconds like one with 2 MiB in
+flight, and a fast probe is confirmed at once.

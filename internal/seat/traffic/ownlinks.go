@@ -22,8 +22,9 @@ const (
 	probeSpacingFactor = 4
 	minProbeSpacing    = 40 * time.Millisecond
 	maxProbeSpacing    = 2 * time.Second
-	// slowProbeInterval applies to a link that is slow, or seemed so, and gets no input.
-	slowProbeInterval = 500 * time.Millisecond
+	// A link that is slow, or seemed so, gets no input. It counts as carrying avoidedLinkBytes, so that it is due a
+	// probe every 500 ms, and busier links can delay that probe but not starve it.
+	avoidedLinkBytes = 2 * probeByteSeconds
 
 	// A probe that is open for overdueProbeTime gives a sample before it ends, which is long enough to count alone.
 	overdueProbeTime = 120 * time.Millisecond
@@ -137,7 +138,11 @@ func (j *job) checkOffer() {
 func (t *Tracker) advanceOwnLink(l *link, elapsed time.Duration, meanWeight float64) {
 	o, now := l.own, t.advancedAt
 	o.receivedBytes, o.sentBytes = o.receivedBytes*meanWeight, o.sentBytes*meanWeight
-	o.byteSeconds += max(float64(l.bytesInFlight), float64(o.incomingBytes)) * elapsed.Seconds()
+	bytesInFlight := max(float64(l.bytesInFlight), float64(o.incomingBytes))
+	if o.isSlow || l.secondsPerByte > minSlowSecondsPerByte {
+		bytesInFlight = max(bytesInFlight, avoidedLinkBytes)
+	}
+	o.byteSeconds += bytesInFlight * elapsed.Seconds()
 	wasSeatPaused := elapsed > overdueProbeTime/3
 	if o.isProbing && !o.isSlow && !wasSeatPaused && now.Sub(o.probedAt) > overdueProbeTime && o.probeReceivedBytes > 0 {
 		sample := o.computeCapacitySample(now)
@@ -145,8 +150,6 @@ func (t *Tracker) advanceOwnLink(l *link, elapsed time.Duration, meanWeight floa
 	}
 	if o.isProbing && now.Sub(o.probedAt) > slowFactor*max(o.probeDuration, minProbeSpacing) {
 		l.secondsPerByte = max(l.secondsPerByte, l.computeProbeSample(now))
-	} else if (o.isSlow || l.secondsPerByte > minSlowSecondsPerByte) && now.Sub(o.probedAt) > slowProbeInterval {
-		o.byteSeconds = max(o.byteSeconds, probeByteSeconds)
 	}
 	if !o.isUnreachable && o.missedOfferCount >= maxMissedOffers && now.Sub(o.firstMissAt) >= unreachableTime {
 		o.isUnreachable, o.trialAt = true, now
@@ -205,10 +208,12 @@ func (t *Tracker) FinishProbe(index uint16) {
 	o.capacitySamples.addSample(o.computeCapacitySample(now))
 	l.secondsPerByte = cmp.Or(o.samples.getMedian(), l.secondsPerByte)
 	lowest := slices.Min(o.capacitySamples[:])
-	if o.capacitySamples[0] > minSlowSecondsPerByte && lowest <= minSlowSecondsPerByte {
+	t.judgeSpeed(o, lowest, slices.Max(o.capacitySamples[:]))
+	hasSlowedDown := o.capacitySamples[0] > minSlowSecondsPerByte && lowest <= minSlowSecondsPerByte
+	hasRecovered := o.isSlow && o.capacitySamples[0] <= recoveryFactor*minSlowSecondsPerByte
+	if hasSlowedDown || hasRecovered {
 		o.byteSeconds += float64(len(t.links[t.owner])) * probeByteSeconds // The next probe confirms or refutes it.
 	}
-	t.judgeSpeed(o, lowest, slices.Max(o.capacitySamples[:]))
 }
 
 // judgeSpeed compares the lowest and highest samples of o with the other links. At most a third of them are slow.
