@@ -102,9 +102,22 @@ func (c *Core) fetchMissingBlocks() {
 	}
 	for seat := range c.connected.all() {
 		if len(dueBlocks[seat]) > 0 {
+			sortSignedFirst(dueBlocks[seat], seat)
 			c.requestBlocks(seat, c.listFetchReferences(dueBlocks[seat]), c.findHistoryAuthors(dueBlocks[seat]))
 		}
 	}
+}
+
+// sortSignedFirst moves the blocks in the history of seat's own blocks to the front. A response ends at its size
+// limit, and the other blocks may be twins that are refused each time.
+func sortSignedFirst(dueBlocks []*pendingBlock, seat record.Owner) {
+	getRank := func(missing *pendingBlock) int {
+		if missing.holders.signers.contains(seat) {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(dueBlocks, func(first, second *pendingBlock) int { return getRank(first) - getRank(second) })
 }
 
 func (c *Core) requestBlocks(seat record.Owner, references []record.BlockReference, historyAuthors seatSet) {

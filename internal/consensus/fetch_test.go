@@ -76,3 +76,56 @@ func TestFetchTimersAreBoundedInARunningLog(t *testing.T) {
 	require.LessOrEqual(t, len(seat.fetchQueue), pendingCount)
 	require.LessOrEqual(t, seat.retryTimes[inventor]-n.now, time.Duration(pendingCount)*retrySpacing)
 }
+
+// A faulty seat names large twins that only the linker holds, and that the others refuse from it each time.
+// The first request for a block that the linker has linked is lost, so its retries share requests with those twins.
+func TestRefusedTwinsDoNotFillTheResponsesToARetry(t *testing.T) {
+	const linker, attacker, colluder, twinCount = 1, 5, 6, 48
+	const victims, faulty seatSet = 0b0011101, 0b1100000
+	n := newTestNetwork(t, 50*time.Millisecond)
+	n.stopped = faulty
+	firstRound := n.seats[linker].dag.quorumRound + 5
+	n.runFor((2*twinCount + 10) * 50 * time.Millisecond)
+
+	var firsts, twins, children []*Block
+	for round := firstRound; len(twins) < twinCount; round += 2 {
+		parents := n.listStoredReferences(linker, round-1)
+		twin := n.signBlock(round, attacker, parents, make([]byte, MaxPayloadBytes))
+		firsts, twins = append(firsts, n.signBlock(round, attacker, parents, nil)), append(twins, twin)
+		children = append(children, n.signBlock(round+1, attacker, append(n.listStoredReferences(linker, round), twin.Reference), nil))
+	}
+	for recipient := range (allSeats &^ faulty).all() {
+		n.sendBlocks(attacker, recipient, KindFetchResponse, firsts...)
+	}
+	n.runUntilSent(attacker, allSeats&^faulty)
+	for _, twin := range twins {
+		n.sendBlocks(colluder, linker, KindFetchResponse, twin)
+	}
+	n.runUntilSent(colluder, newSeatSet(linker))
+	for _, child := range children {
+		for victim := range victims.all() {
+			n.sendBlocks(attacker, victim, KindProposal, child)
+		}
+		n.runFor(32 * time.Millisecond)
+	}
+
+	round := n.seats[linker].dag.quorumRound
+	lateBlock := n.signBlock(round, colluder, n.listStoredReferences(linker, round-1), nil)
+	n.sendBlocks(colluder, linker, KindFetchResponse, lateBlock)
+	n.runUntilLinked(linker, lateBlock)
+	n.runFor(networkStep)
+	n.stopSeats(faulty)
+	n.setConnected(linker, false)
+	n.runFor(time.Second)
+	n.setConnected(linker, true)
+
+	startTime := n.now
+	for victim := range victims.all() {
+		for n.seats[victim].dag.findVertex(lateBlock.Reference) == nil {
+			require.Less(t, n.now-startTime, 2*time.Second, "time until seat %d has the linked block", victim)
+			n.runFor(networkStep)
+		}
+		require.Positive(t, n.seats[victim].stats.DroppedTwins)
+	}
+	n.requireProgress(time.Minute)
+}
