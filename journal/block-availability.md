@@ -93,8 +93,23 @@ Three halts share a cause: the argument covered blocks, and assumed that checkpo
 checkpoints would break the cycle at the fence, but a seat must catch up before it votes. A pause that only slows the rounds down would still fill the finalizer, in about an hour at one round a second.
 
 Reading found no fault in the commit rule with twins and demotions, the limits on a response's size, reads that race a prune, the recovering mark, or `signed-epoch`.
-Two suspicions have no test. A retry can share a request with twins that the seat refuses again, which may fill each response. And a seat that installs a snapshot drops
-its entries that lack signatures; if all three honest signers of a height do so in turn, no honest ledger gets that entry.
+It left two suspicions without a test, about retries and about snapshot installs. Both were right.
+
+## The fourth independent attack
+
+A fourth reader took those suspicions and the third attack's fixes. Each test failed before its fix.
+
+| Test | Finding | Fix |
+|---|---|---|
+| `TestSnapshotInstallsLoseNoAckedEntry` | **A loss of acked entries.** With one seat down, two liars give their signatures only to devices. Each other seat in turn lags across a snapshot, installs it from the liars, and drops its entries that lack signatures. | A seat signs a snapshot only once its ledger is durable through the previous one ([options](checkpoints-and-snapshots.md#entries-that-a-snapshot-install-drops)). |
+| `TestAnchorDescendsAcrossLostSignatures` | **A halt.** An answer repeated a seat's signatures only for the 255 lowest pending heights, but a seat that skipped heights signs them from the top down. If each of the four others had missed over 32 heights' signatures in between, no anchor descended. | An answer also repeats the signatures for the request's ancestors. |
+| `TestRefusedTwinsDoNotFillTheResponsesToARetry` | A stall of 9.3 s in simulated time, with 48 twins of 1 MiB that one honest seat holds and the others refuse. Two of them filled each response to a retry. | A request starts with the blocks in the history of the asked seat's own blocks. The block then arrives after 108 ms. |
+
+Two other fixes for the stall were rejected on paper. Asking again at once for whatever a response omitted would let a faulty holder keep a block's requests to itself.
+Ordering by the number of refusals still needs one pass over all twins.
+
+The simulator could find neither of the first two: its seats fetch snapshots only from honest peers. Reading found no fault in the resume after 5 s, the pause, the removal of
+fetch timers, the anchor's epoch or the shared size limit.
 
 ## What a private chain still costs
 

@@ -15,6 +15,26 @@ five signatures for it, and the ledger, which is written in order, stops.
 The stuck seat sends its lowest checkpoint that has a quorum, with the 32 before it, and repeats downward. The first
 version sent 255, which would let a liar make a seat sign for about 4 ms under the collector's lock at every request.
 
+## Entries that a snapshot install drops
+
+Signing ancestors helps only while some honest seat still has the entry. A seat that installs a snapshot drops its entries that lack
+signatures, and two liars could make one snapshot after another final without any honest seat having stored the first.
+`TestSnapshotInstallsLoseNoAckedEntry` lost acked entries that way. Only the chosen option was built.
+
+| Option | Verdict |
+|---|---|
+| Keep the unsigned entries across the install | They need a file of their own, and the hash chain down to them may be spread over several seats. |
+| Install only what three peers have stored | One of the three may be an honest seat that installed it from the liars. |
+| Sign a snapshot only when all earlier heights are final and synced, as at an epoch's end | Gives three copies, but puts an exchange of signatures and a sync on the ack path every 10 s. |
+| Sign a snapshot only when the ledger is durable through the previous snapshot | Chosen. That sync has normally been done 10 s earlier, when the previous snapshot was saved. |
+
+The honest signers of two consecutive snapshots share a seat, since each set has three of five. That seat computed the first
+snapshot's interval, and could not drop it before a later snapshot was final. So it has stored that interval.
+
+The first version would have added a halt. An idle or paused log has no heights but snapshots, so seats that wait for a signature
+no longer get an anchor from later heights. A seat that is asked for a height that its ledger lacks therefore sends its last final checkpoint
+(`TestRequestForAHeightInALedgerGapGetsAnAnchor`).
+
 ## The state digest is computed in line
 
 Hashing a snapshot in the background needs a rule for which later checkpoint carries the digest, and a snapshot that

@@ -9,6 +9,8 @@
 //     if an honest seat has that height in its archive.
 //   - A seat signs an epoch's last checkpoint only once all earlier ones are final and durable in its ledger.
 //     So when that checkpoint is final, no key of the epoch is needed again.
+//   - A seat signs a snapshot's checkpoint only once its ledger is durable through the previous snapshot. A seat
+//     drops the entries that it signed only for a later snapshot, so one honest signer has stored them by then.
 package checkpoint
 
 import (
@@ -39,7 +41,7 @@ type Send struct {
 }
 
 // LedgerRead asks the caller to send Peer a Message whose Signed list holds the final checkpoints
-// that its ledger has from Height upward, or else its PrunedHeight. The caller may drop it.
+// that its ledger has from Height upward, or else its last one and any PrunedHeight. The caller may drop it.
 type LedgerRead struct {
 	Peer   record.Owner
 	Height uint64
@@ -53,8 +55,8 @@ type Output struct {
 	// Final holds entries with their signatures, in order of height.
 	Final    []*record.LedgerEntry
 	Evidence []*record.Evidence
-	// SyncLedger asks the caller to make every final entry durable, and then to call SignLastCheckpoint.
-	SyncLedger bool
+	// SyncHeight, unless zero, asks the caller to make every final entry durable, and then to pass it to SetSyncedHeight.
+	SyncHeight uint64
 	// Err reports that a quorum signed another checkpoint than this seat computed. The seat must stop.
 	Err error
 }
@@ -75,9 +77,12 @@ type Collector struct {
 	tallies map[uint64]*tally
 	// base is the checkpoint of the snapshot that the seat continued from. It may be nil.
 	base *record.SignedCheckpoint
-	// lastHeight is that of the entry that ends the epoch, or 0. isSyncRequested is whether Output.SyncLedger was set for it.
-	lastHeight      uint64
-	isSyncRequested bool
+	// snapshotHeight is that of the newest entry with a snapshot that was added since the last SkipTo, or 0.
+	snapshotHeight uint64
+	// syncedHeight is the highest argument of SetSyncedHeight, and requestedSyncHeight the last Output.SyncHeight.
+	syncedHeight, requestedSyncHeight uint64
+	// unsignedHeights lists, in ascending order, the pending heights that wait for their tally's minSyncedHeight.
+	unsignedHeights []uint64
 	// provenLast is the value of AddLastCheckpoint, or nil.
 	provenLast *record.SignedCheckpoint
 	// signedHeight is the value of SetSignedHeight.
@@ -137,7 +142,7 @@ func (c *Collector) SetSignedHeight(height uint64) { c.signedHeight = height }
 
 // SkipTo continues after a verified snapshot's checkpoint, and drops the entries up to it.
 func (c *Collector) SkipTo(base record.SignedCheckpoint) {
-	c.base, c.appliedHeight = &base, base.Checkpoint.Height
+	c.base, c.appliedHeight, c.snapshotHeight = &base, base.Checkpoint.Height, 0
 	c.skipThrough(base.Checkpoint.Height)
 }
 
@@ -157,7 +162,10 @@ func (c *Collector) skipThrough(height uint64) {
 // Add takes the next computed entry, whose deciding blocks must be durable. It ignores an entry that
 // is already final, as after a restart. The collector sets the entry's signatures.
 func (c *Collector) Add(now time.Duration, entry *record.LedgerEntry) {
-	height := entry.Checkpoint.Height
+	height, minSyncedHeight := entry.Checkpoint.Height, uint64(0)
+	if entry.Checkpoint.StateDigest != (record.Digest{}) {
+		minSyncedHeight, c.snapshotHeight = c.snapshotHeight, height
+	}
 	if c.appliedHeight = height; height <= c.computedHeight {
 		return
 	}
@@ -166,9 +174,10 @@ func (c *Collector) Add(now time.Duration, entry *record.LedgerEntry) {
 	}
 	c.computedHeight = height
 	current := c.getTally(height)
-	current.entry, current.addedAt = entry, now
+	current.entry, current.addedAt, current.minSyncedHeight = entry, now, minSyncedHeight
 	if entry.EndsEpoch() {
-		if c.lastHeight = height; c.provenLast != nil {
+		current.minSyncedHeight = height - 1
+		if c.provenLast != nil {
 			c.addSignatures(c.provenLast)
 		}
 	}
@@ -190,12 +199,16 @@ func (c *Collector) signCheckpoint(checkpoint record.Checkpoint) record.SignedCh
 	return record.SignedCheckpoint{Checkpoint: checkpoint, Signatures: []record.SeatSignature{{Seat: c.self, Signature: signature}}}
 }
 
-// SignLastCheckpoint answers Output.SyncLedger.
-func (c *Collector) SignLastCheckpoint() {
-	if current := c.tallies[c.lastHeight]; current != nil {
-		c.broadcastSignature(current)
-		c.finalizeEntries()
+// SetSyncedHeight reports that the final entries up to height are durable. A caller that reports each
+// snapshot's height unasked keeps the sync for the next snapshot off the ack path.
+func (c *Collector) SetSyncedHeight(height uint64) {
+	c.syncedHeight = max(c.syncedHeight, height)
+	unsignedHeights := c.unsignedHeights
+	c.unsignedHeights = nil
+	for _, unsignedHeight := range unsignedHeights {
+		c.signPending(c.tallies[unsignedHeight])
 	}
+	c.finalizeEntries()
 }
 
 // AddLastCheckpoint takes the checkpoint of a verified proof of the next epoch, however far ahead it is.
@@ -206,26 +219,32 @@ func (c *Collector) AddLastCheckpoint(signed *record.SignedCheckpoint) {
 }
 
 func (c *Collector) signPending(current *tally) {
-	if !current.entry.EndsEpoch() {
-		c.broadcastSignature(current)
+	if current.minSyncedHeight > c.syncedHeight {
+		c.unsignedHeights = append(c.unsignedHeights, current.entry.Checkpoint.Height)
+		return
 	}
-}
-
-func (c *Collector) broadcastSignature(current *tally) {
 	signed := c.signCheckpoint(current.entry.Checkpoint)
 	current.signed[c.self] = &signed
 	c.output.Broadcasts = append(c.output.Broadcasts, &Message{Signed: []record.SignedCheckpoint{signed}})
 }
 
+// requestSync asks for the sync that the lowest unsigned height waits for, unless a request is open.
+func (c *Collector) requestSync() {
+	for len(c.unsignedHeights) > 0 && c.unsignedHeights[0] <= c.finalHeight {
+		c.unsignedHeights = c.unsignedHeights[1:]
+	}
+	if len(c.unsignedHeights) > 0 && c.tallies[c.unsignedHeights[0]].minSyncedHeight <= c.finalHeight && c.requestedSyncHeight <= c.syncedHeight {
+		c.requestedSyncHeight, c.output.SyncHeight = c.finalHeight, c.finalHeight
+	}
+}
+
 // finalizeEntries emits the entries that have a quorum, up to the first that has none.
 func (c *Collector) finalizeEntries() {
+	defer c.requestSync()
 	for c.finalHeight < c.computedHeight {
 		current := c.tallies[c.finalHeight+1]
 		signed, found := current.findQuorum()
 		if !found {
-			if c.signing && c.lastHeight == c.finalHeight+1 && !c.isSyncRequested {
-				c.isSyncRequested, c.output.SyncLedger = true, true
-			}
 			return
 		}
 		if computed := &current.entry.Checkpoint; signed.Checkpoint != *computed {

@@ -57,10 +57,23 @@ func (c *Collector) answerRequest(peer record.Owner, request *Message) bool {
 		}
 	}
 	c.sendSigned(peer, own)
+	c.resendAncestorSignatures(peer, request)
 	if c.base != nil && first <= c.base.Checkpoint.Height {
 		c.sendSigned(peer, []record.SignedCheckpoint{*c.base})
 	}
 	return !c.signing || first > c.finalHeight || request.Anchor == nil || c.signAncestors(peer, request)
+}
+
+// resendAncestorSignatures repeats this seat's signatures for the pending heights among the request's ancestors.
+// The peer's anchor descends only to a height with a quorum, which may be far above the requested one.
+func (c *Collector) resendAncestorSignatures(peer record.Owner, request *Message) {
+	var own []record.SignedCheckpoint
+	for _, ancestor := range request.Ancestors {
+		if current := c.tallies[ancestor.Height]; current != nil && current.signed[c.self] != nil {
+			own = append(own, *current.signed[c.self])
+		}
+	}
+	c.sendSigned(peer, own)
 }
 
 // signAncestors signs the checkpoints that a hash chain links to the request's anchor. The ledger may

@@ -11,6 +11,8 @@ type tally struct {
 	// entry is nil until this seat has computed the height.
 	entry   *record.LedgerEntry
 	addedAt time.Duration
+	// minSyncedHeight is the height through which the ledger must be durable before this seat signs the entry.
+	minSyncedHeight uint64
 	// signed holds one checkpoint per seat, with that seat's signature alone.
 	signed      [record.OwnerCount]*record.SignedCheckpoint
 	equivocated [record.OwnerCount]bool

@@ -21,7 +21,7 @@ var plantedEpochBugs = []plantedBug{
 		{"internal/scheduler/evidence.go", "evidence.GetEpoch() != s.manifest.Epoch || ", ""},
 	}},
 	{"last checkpoint signed at once", []Concern{ConcernDurability}, []patch{
-		{"internal/checkpoint/collector.go", "if !current.entry.EndsEpoch() {", "{"},
+		{"internal/checkpoint/collector.go", "current.minSyncedHeight = height - 1", ""},
 	}},
 	{"every new epoch is a first start", []Concern{ConcernDoubleSignature}, []patch{
 		{"internal/consensus/core.go", "if config.IsFirstStart {", "if config.Manifest.Epoch > 0 {"},

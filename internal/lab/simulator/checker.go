@@ -72,7 +72,7 @@ type checker struct {
 	// computedCheckpoints and finalCheckpoints are by height.
 	computedCheckpoints map[uint64]record.Checkpoint
 	finalCheckpoints    map[uint64]record.Checkpoint
-	// syncedHeights holds the heights at which an honest seat has synced its ledger before an epoch's end.
+	// syncedHeights holds the heights at which an honest seat has synced its ledger.
 	syncedHeights map[uint64]bool
 	jobs          jobChecker
 }

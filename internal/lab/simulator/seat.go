@@ -132,6 +132,9 @@ func (t *seat) drainCollector() {
 		for height := read.Height; t.disk.ledger[height].Signatures != nil && len(message.Signed) < checkpoint.MaxMessageCheckpoints; height++ {
 			message.Signed = append(message.Signed, t.disk.ledger[height])
 		}
+		if last := t.disk.ledger[t.disk.ledgerHeight]; len(message.Signed) == 0 && last.Signatures != nil {
+			message.Signed = append(message.Signed, last)
+		}
 		t.sendCheckpoints(read.Peer, message)
 	}
 	for _, evidence := range output.Evidence {
@@ -140,13 +143,18 @@ func (t *seat) drainCollector() {
 	for _, entry := range output.Final {
 		t.publishEntry(entry)
 	}
-	if output.SyncLedger {
-		if t.disk.syncedHeight = t.disk.ledgerHeight; t.isHonest() {
-			t.simulation.checker.syncedHeights[t.disk.ledgerHeight] = true
-		}
-		t.collector.SignLastCheckpoint()
-		t.drainCollector()
+	if output.SyncHeight != 0 {
+		t.disk.syncedHeight = t.disk.ledgerHeight
+		t.reportSync(output.SyncHeight)
 	}
+}
+
+func (t *seat) reportSync(height uint64) {
+	if t.isHonest() {
+		t.simulation.checker.syncedHeights[height] = true
+	}
+	t.collector.SetSyncedHeight(height)
+	t.drainCollector()
 }
 
 func (t *seat) sendCheckpoints(peer record.Owner, message *checkpoint.Message) {

@@ -29,9 +29,11 @@ func (t *seat) startSave() {
 	t.schedule(t.simulation.drawDuration(0, t.simulation.maxSaveDuration), func() {
 		t.saveSnapshot(t.unsavedSnapshots[0])
 		t.core.SetBaseRound(decodeSnapshotPosition(t.unsavedSnapshots[0].body).GCRound)
+		savedHeight := t.unsavedSnapshots[0].checkpoint.Checkpoint.Height
 		if t.unsavedSnapshots = t.unsavedSnapshots[1:]; len(t.unsavedSnapshots) > 0 {
 			t.startSave()
 		}
+		t.reportSync(savedHeight)
 	})
 }
 

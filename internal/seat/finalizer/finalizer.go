@@ -61,6 +61,12 @@ type Config struct {
 	EndEpoch func(*statesync.Snapshot)
 }
 
+// finalTask is a final step, or else a checkpoint.Output.SyncHeight.
+type finalTask struct {
+	step       executor.Step
+	syncHeight uint64
+}
+
 // Finalizer is safe for concurrent use.
 type Finalizer struct {
 	config    Config
@@ -69,9 +75,8 @@ type Finalizer struct {
 	// lifetime ends when Run returns, which releases those who wait for capacity.
 	lifetime context.Context
 	stop     context.CancelFunc
-	// final never blocks a sender, since capacity admits no more steps than it holds. A step without an
-	// entry stands for checkpoint.Output.SyncLedger.
-	final       chan executor.Step
+	// final never blocks a sender, since capacity admits no more steps than it holds, and at most two syncs wait in it.
+	final       chan finalTask
 	failure     chan error
 	ledgerReads [record.OwnerCount]chan uint64
 	saver       snapshotSaver
@@ -87,7 +92,7 @@ type Finalizer struct {
 func New(config Config) *Finalizer {
 	f := &Finalizer{
 		config: config, startedAt: time.Now(), capacity: semaphore.NewWeighted(maxPendingRecords),
-		final: make(chan executor.Step, checkpoint.MaxPendingHeights+1), failure: make(chan error, 1),
+		final: make(chan finalTask, checkpoint.MaxPendingHeights+2), failure: make(chan error, 1),
 		collector: checkpoint.NewCollector(config.Manifest, config.Owner, config.SigningKey, config.Ledger.GetLastHeight()),
 	}
 	f.collector.SetSignedHeight(config.SignedHeight)
@@ -95,7 +100,7 @@ func New(config Config) *Finalizer {
 		f.lastStored = stored[0].Checkpoint
 	}
 	f.lifetime, f.stop = context.WithCancel(context.Background())
-	f.saver = snapshotSaver{config: &f.config, unsaved: make(chan executor.Step, 1)}
+	f.saver = snapshotSaver{config: &f.config, unsaved: make(chan executor.Step, 1), reportSync: f.reportSync}
 	for peer := range f.ledgerReads {
 		f.ledgerReads[peer] = make(chan uint64, 1)
 	}
@@ -233,11 +238,11 @@ func (f *Finalizer) runEvent(event func(now time.Duration)) {
 	output := f.collector.TakeOutput()
 	for _, entry := range output.Final {
 		f.dropSkipped(entry.Checkpoint.Height - 1)
-		f.final <- f.takePending()
+		f.final <- finalTask{step: f.takePending()}
 	}
 	f.dropSkipped(f.collector.GetFinalHeight())
-	if output.SyncLedger {
-		f.final <- executor.Step{}
+	if output.SyncHeight != 0 {
+		f.final <- finalTask{syncHeight: output.SyncHeight}
 	}
 	f.mutex.Unlock()
 
@@ -274,19 +279,24 @@ func (f *Finalizer) publishEntries(ctx context.Context) error {
 			return err
 		case <-f.config.Ledger.Failed():
 			return f.config.Ledger.Err()
-		case step := <-f.final:
-			if err := f.handleFinalStep(step); err != nil {
+		case task := <-f.final:
+			if err := f.handleFinalTask(task); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-func (f *Finalizer) handleFinalStep(step executor.Step) error {
+func (f *Finalizer) reportSync(height uint64) {
+	f.runEvent(func(time.Duration) { f.collector.SetSyncedHeight(height) })
+}
+
+func (f *Finalizer) handleFinalTask(task finalTask) error {
+	step := task.step
 	if step.Entry == nil {
 		err := f.config.Ledger.Sync()
 		if err == nil {
-			f.runEvent(func(time.Duration) { f.collector.SignLastCheckpoint() })
+			f.reportSync(task.syncHeight)
 		}
 		return err
 	}
@@ -330,6 +340,10 @@ func (f *Finalizer) readCheckpoints(height uint64) checkpoint.Message {
 	}
 	if saved := f.saver.savedCheckpoint.Load(); saved != nil && height <= saved.Checkpoint.Height && saved.Checkpoint.Height <= message.PrunedHeight {
 		message.Signed, message.PrunedHeight = []record.SignedCheckpoint{*saved}, saved.Checkpoint.Height-1
+	}
+	// This seat signs a height that its ledger lacks only below an anchor, and the peer may have none.
+	if len(message.Signed) == 0 {
+		message.Signed = f.config.Ledger.ReadCheckpoints(f.config.Ledger.GetLastHeight(), 1)
 	}
 	return message
 }

@@ -3,6 +3,7 @@ package finalizer_test
 import (
 	"context"
 	"io"
+	"sync"
 	"testing"
 	"time"
 
@@ -57,4 +58,30 @@ func TestHeightInALedgerGapIsSignedAfterItsReplay(t *testing.T) {
 	expected := consortium.SignCheckpoint(skipped.Entry.Checkpoint)
 	expected.Signatures = expected.Signatures[:1]
 	require.Contains(t, sent, expected)
+}
+
+// In an idle log the only later heights are snapshots, which the peer does not sign before it has stored this
+// one. So its anchor must come from this seat's ledger.
+func TestRequestForAHeightInALedgerGapGetsAnAnchor(t *testing.T) {
+	consortium := testconsortium.New()
+	stored, err := ledger.Open(vfs.NewMem(), "ledger", consortium.Manifest, ledger.Options{})
+	require.NoError(t, err)
+	defer stored.Close()
+	fetched := consortium.NewEntry(consortium.NewEntry(nil))
+	require.NoError(t, stored.Append(fetched))
+	peers := &stubPeers{sent: make(chan []byte, 1)}
+	restarted := finalizer.New(finalizer.Config{Manifest: consortium.Manifest, Peers: peers, Ledger: stored})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() { _ = restarted.Run(ctx) })
+
+	require.NoError(t, peers.handler(1, codec.Append(nil, &checkpoint.Message{RequestHeight: 1})))
+	select {
+	case body := <-peers.sent:
+		require.Equal(t, codec.Append(nil, &checkpoint.Message{Signed: []record.SignedCheckpoint{fetched.SignedCheckpoint}}), body)
+	case <-ctx.Done():
+		require.Fail(t, "the request got no answer")
+	}
 }

@@ -19,6 +19,8 @@ const retainedIntervals = 2
 // snapshotSaver saves final snapshots off the ack path.
 type snapshotSaver struct {
 	config *Config
+	// reportSync takes the height of a snapshot once the ledger is synced through it.
+	reportSync func(height uint64)
 	// unsaved holds the newest step with a snapshot that run has not taken.
 	unsaved chan executor.Step
 	// savedCheckpoint is that of the stored snapshot, or nil.
@@ -81,6 +83,7 @@ func (s *snapshotSaver) saveSnapshot(snapshot *statesync.Snapshot, save func(*st
 		err = s.config.Ledger.Sync()
 	}
 	if err == nil {
+		s.reportSync(height)
 		err = save(snapshot)
 	}
 	if err != nil {

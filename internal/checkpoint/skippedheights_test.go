@@ -1,0 +1,195 @@
+package checkpoint
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// testNetwork connects five honest seats. The two faulty ones get every broadcast, and send nothing.
+type testNetwork struct {
+	now        time.Duration
+	collectors [record.Quorum]*Collector
+	ledgers    [record.Quorum]map[uint64]record.SignedCheckpoint
+	// isAbsent seats send and receive nothing.
+	isAbsent [record.Quorum]bool
+	// signers has the seats that have broadcast a signature for each height.
+	signers map[uint64]map[int]bool
+}
+
+func newTestNetwork() *testNetwork {
+	n := &testNetwork{signers: map[uint64]map[int]bool{}}
+	for seat := range n.collectors {
+		n.collectors[seat], n.ledgers[seat] = newSigningCollector(record.Owner(seat)), map[uint64]record.SignedCheckpoint{}
+	}
+	return n
+}
+
+// buildSnapshotChain is buildChain with a snapshot at each multiple of intervalHeights.
+func buildSnapshotChain(count, intervalHeights int) (chain []*record.LedgerEntry) {
+	for previous := (*record.LedgerEntry)(nil); len(chain) < count; chain = append(chain, previous) {
+		if previous = consortium.NewEntry(previous); (len(chain)+1)%intervalHeights == 0 {
+			previous.Checkpoint.StateDigest[0] = 1
+			previous.SignedCheckpoint = consortium.SignCheckpoint(previous.Checkpoint)
+		}
+	}
+	return chain
+}
+
+func (n *testNetwork) addEntries(seat int, entries []*record.LedgerEntry) {
+	for _, entry := range entries {
+		n.collectors[seat].Add(n.now, copyUnsigned(entry))
+	}
+	n.handleOutput(seat)
+}
+
+func (n *testNetwork) installSnapshot(seat int, entry *record.LedgerEntry) {
+	n.collectors[seat].SkipTo(entry.SignedCheckpoint)
+	n.ledgers[seat][entry.Checkpoint.Height] = entry.SignedCheckpoint
+}
+
+func (n *testNetwork) handleOutput(seat int) {
+	output := n.collectors[seat].TakeOutput()
+	for _, entry := range output.Final {
+		n.ledgers[seat][entry.Checkpoint.Height] = entry.SignedCheckpoint
+	}
+	if output.SyncHeight != 0 {
+		n.collectors[seat].SetSyncedHeight(output.SyncHeight)
+	}
+	for _, message := range output.Broadcasts {
+		for _, signed := range message.Signed {
+			if n.signers[signed.Checkpoint.Height] == nil {
+				n.signers[signed.Checkpoint.Height] = map[int]bool{}
+			}
+			n.signers[signed.Checkpoint.Height][seat] = true
+		}
+		for peer := range record.Owner(len(n.collectors)) {
+			output.Sends = append(output.Sends, Send{peer, message})
+		}
+	}
+	for _, read := range output.LedgerReads {
+		message := new(Message)
+		for height := read.Height; n.ledgers[seat][height].Signatures != nil && len(message.Signed) < MaxMessageCheckpoints; height++ {
+			message.Signed = append(message.Signed, n.ledgers[seat][height])
+		}
+		output.Sends = append(output.Sends, Send{read.Peer, message})
+	}
+	for _, send := range output.Sends {
+		if int(send.Peer) != seat && !n.isAbsent[seat] && !n.isAbsent[send.Peer] {
+			n.collectors[send.Peer].Receive(n.now, record.Owner(seat), send.Message)
+		}
+	}
+}
+
+func (n *testNetwork) runFor(duration time.Duration) {
+	for deadline := n.now + duration; n.now < deadline; n.now += requestInterval / 2 {
+		for seat, collector := range n.collectors {
+			collector.Tick(n.now)
+			n.handleOutput(seat)
+		}
+	}
+}
+
+// canFaultySeatsFinalize reports whether height is final with the signatures of the two faulty seats.
+func (n *testNetwork) canFaultySeatsFinalize(height uint64) bool {
+	return len(n.signers[height]) >= record.Quorum-record.MaxFaultyOwners
+}
+
+// Seat 4 is down, and the faulty seats give their signatures only to devices. Each other seat in turn is
+// disconnected across a snapshot, and then installs that snapshot from the faulty seats if they can make it final.
+func TestSnapshotInstallsLoseNoAckedEntry(t *testing.T) {
+	const intervalHeights, absentSeat = 10, 4
+	n, chain := newTestNetwork(), buildSnapshotChain(absentSeat*intervalHeights, intervalHeights)
+	n.isAbsent[absentSeat] = true
+	var newestSnapshot *record.LedgerEntry
+	for laggingSeat := range absentSeat {
+		entries := chain[laggingSeat*intervalHeights:][:intervalHeights]
+		for seat := range absentSeat {
+			if seat != laggingSeat {
+				n.addEntries(seat, entries)
+			}
+		}
+		if snapshot := entries[intervalHeights-1]; n.canFaultySeatsFinalize(snapshot.Checkpoint.Height) {
+			newestSnapshot = snapshot
+			n.installSnapshot(laggingSeat, snapshot)
+		} else {
+			n.addEntries(laggingSeat, entries)
+		}
+		n.runFor(time.Second)
+	}
+	require.True(t, n.canFaultySeatsFinalize(1))
+
+	n.isAbsent[absentSeat] = false
+	n.installSnapshot(absentSeat, newestSnapshot)
+	n.addEntries(absentSeat, chain[newestSnapshot.Checkpoint.Height:])
+	n.runFor(10 * time.Second)
+	for height := uint64(1); height <= uint64(len(chain)); height++ {
+		isStored := false
+		for _, ledger := range n.ledgers {
+			isStored = isStored || ledger[height].Signatures != nil
+		}
+		require.True(t, isStored, "no honest ledger has height %d", height)
+	}
+}
+
+func TestSnapshotIsSignedOnlyAfterThePreviousOneIsSynced(t *testing.T) {
+	chain := buildSnapshotChain(4, 2)
+	signature := newSignatureMessage(6, chain[3].Checkpoint)
+	newCollector := func() *Collector {
+		collector := newSigningCollector(6)
+		for _, entry := range chain[:3] {
+			collector.Add(0, copyUnsigned(entry))
+			collector.Receive(0, 0, &Message{Signed: []record.SignedCheckpoint{entry.SignedCheckpoint}})
+		}
+		require.Zero(t, collector.TakeOutput().SyncHeight)
+		return collector
+	}
+
+	synced := newCollector()
+	synced.SetSyncedHeight(2)
+	synced.Add(0, copyUnsigned(chain[3]))
+	require.Equal(t, Output{Broadcasts: []*Message{signature}}, synced.TakeOutput())
+
+	unsynced := newCollector()
+	unsynced.Add(0, copyUnsigned(chain[3]))
+	unsynced.Receive(0, 0, &Message{RequestHeight: 4})
+	require.Equal(t, Output{SyncHeight: 3}, unsynced.TakeOutput())
+	unsynced.SetSyncedHeight(3)
+	require.Equal(t, Output{Broadcasts: []*Message{signature}}, unsynced.TakeOutput())
+}
+
+// Four seats wait for seat 4, which skips their heights with a snapshot from the faulty seats. Each of the four has
+// missed some of the others' signatures in a disconnection, above the heights that one answer covers.
+func TestAnchorDescendsAcrossLostSignatures(t *testing.T) {
+	const absentSeat, lostHeights = 4, maxAncestors + 1
+	const heightCount = MaxMessageCheckpoints + absentSeat*lostHeights + 1
+	n, chain := newTestNetwork(), buildSnapshotChain(heightCount, heightCount)
+	n.isAbsent[absentSeat] = true
+	for seat := range absentSeat {
+		n.addEntries(seat, chain[:MaxMessageCheckpoints])
+	}
+	for disconnectedSeat := range absentSeat {
+		entries := chain[MaxMessageCheckpoints+disconnectedSeat*lostHeights:][:lostHeights]
+		n.isAbsent[disconnectedSeat] = true
+		for seat := range absentSeat {
+			if seat != disconnectedSeat {
+				n.addEntries(seat, entries)
+			}
+		}
+		n.isAbsent[disconnectedSeat] = false
+		n.addEntries(disconnectedSeat, entries)
+	}
+	for seat := range absentSeat {
+		n.addEntries(seat, chain[heightCount-1:])
+	}
+
+	n.isAbsent[absentSeat] = false
+	n.installSnapshot(absentSeat, chain[heightCount-1])
+	n.runFor(10 * time.Second)
+	for seat, collector := range n.collectors {
+		require.EqualValues(t, heightCount, collector.GetFinalHeight(), "final height of seat %d", seat)
+	}
+}
