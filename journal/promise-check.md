@@ -252,3 +252,26 @@ Two more runs at b5188de shared the cores too. Every job was certified, without 
   The honest added p99 was 5.2 s, which includes outages of the quorum.
 
 No job failed in any run, so the inputs of killed processes were checked, but the move to `failed/` was not.
+
+## Large inputs on separate machines
+
+A model that wrote none of the product wrote another recorder and checker. 47 clients of all owners send 30 jobs a second, of 200 KB to 5 MB with timed compute, for 90 s. Five devices
+each have two clients that race for their sequences. The recorder resubmits one job in five (with the same content, with other content, or before the ack), reads and searches a sample, revokes
+ten devices, and finally reads every job from each honest seat with a new client.
+
+The checker has its own code for the encoding, Merkle paths and epoch proofs, and regenerates each input for the expected output. It judges P1 to P7, failed jobs, denials, revocation,
+the chains of checkpoints and of requests, and evidence. It caught each of 33 single mutations in each record, under the expected promise. Device directories, users' kernels and pruning were not checked.
+
+Two owners forge outputs, lie to devices, equivocate and corrupt inputs in every run.
+
+| Commit | Machines | Other faults | Jobs, all certified | Longest first answer | Longest ack to outcome | Result |
+|---|---|---|---:|---:|---:|---|
+| 630fe39 | 1, beside 5 jobs/s of the lab | Three seats isolated, a partition, every process killed, a seat wiped, two key rotations | 2,671 | 1.8 s | 11.4 s | Clean |
+| a70063f | 15, beside 200 jobs/s of the lab | Withheld inputs and blocks, two partitions, power loss of all seats and workers, of one seat and of one owner's workers, three key rotations | 2,693 | 1.3 s | 20.1 s | Clean |
+
+The times include outages. At a70063f, 304 jobs were open across an amendment, and none of the 258 jobs that were submitted without a quorum was acked before its return. That fleet was near its
+capacity, and **a refused job of an honest owner waited up to 43 s for its ack**, which no promise limits. The lab's 18,000 jobs were certified too.
+
+The checker's first version reported "connection refused" from a killed seat as a violation of P4. A read of one seat that fails in transport now counts as no answer.
+
+None of these runs could have found the [loss of acked entries](block-availability.md#the-fourth-independent-attack) that reading found: no behavior of the lab withholds checkpoint signatures from seats while it shows them to devices.
