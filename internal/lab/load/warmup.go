@@ -32,6 +32,7 @@ const (
 	warmUpJobTimeout     = 35 * time.Second
 	warmUpMargin         = 2 * time.Second
 	workerPollInterval   = 100 * time.Millisecond
+	workerSettleTime     = 5 * time.Second
 )
 
 // warmUp runs short jobs in a closed loop, to open connections. The owners take turns, with equal jobs, so
@@ -44,11 +45,11 @@ type warmUp struct {
 	finishedCount atomic.Int64
 }
 
-// WarmUp waits until all workers are up. It then connects the gateways, the workers and the devices' own
+// WarmUp waits for the workers. It then connects the gateways, the workers and the devices' own
 // clients, for at most maxDuration. It starts no job shortly before ctx's deadline. A real kernel rejects
 // the inputs at once. WarmUp returns the number of jobs.
 func (g *Generator) WarmUp(ctx context.Context, maxDuration time.Duration) (int, error) {
-	if err := retryUntilDone(ctx, workerPollInterval, func() error { return g.requireWorkersUp(ctx) }); err != nil {
+	if err := g.waitForWorkers(ctx); err != nil {
 		return 0, err
 	}
 	w := &warmUp{Generator: g, stopTime: time.Now().Add(maxDuration), inputs: listWarmUpInputs(g.Trace)}
@@ -142,17 +143,29 @@ func (w *warmUp) runJob(ctx context.Context, device *client.Device, input []byte
 	return nil
 }
 
-func (g *Generator) requireWorkersUp(ctx context.Context) error {
-	status, err := g.clients[0].GetSeatStatus(ctx, 0)
-	if err != nil {
-		return err
-	}
-	upCount := 0
-	for _, owner := range status.Owners {
-		upCount += int(owner.WorkersUp)
-	}
-	if expected := len(g.Layout.ListWorkers()); upCount < expected {
-		return fmt.Errorf("%d of %d workers are up", upCount, expected)
-	}
-	return nil
+// waitForWorkers returns once all workers are up, or two thirds are and no more have come for workerSettleTime.
+// The seats take a worker with a slow link out of service, and that belongs to the measurement.
+func (g *Generator) waitForWorkers(ctx context.Context) error {
+	expected, maxUpCount, increasedAt := len(g.Layout.ListWorkers()), 0, time.Now()
+	return retryUntilDone(ctx, workerPollInterval, func() error {
+		status, err := g.clients[0].GetSeatStatus(ctx, 0)
+		if err != nil {
+			return err
+		}
+		upCount := 0
+		for _, owner := range status.Owners {
+			upCount += int(owner.WorkersUp)
+		}
+		if upCount > maxUpCount {
+			maxUpCount, increasedAt = upCount, time.Now()
+		}
+		if upCount >= expected {
+			return nil
+		}
+		if 3*upCount < 2*expected || time.Since(increasedAt) < workerSettleTime {
+			return fmt.Errorf("%d of %d workers are up", upCount, expected)
+		}
+		g.Logger.Warn("starting the warm-up without some workers", "up", upCount, "workers", expected)
+		return nil
+	})
 }
