@@ -155,7 +155,9 @@ func (d *Device) storeChangedJobs() {
 		}
 	}
 	d.changedJobs = nil
+	home := d.home.worker
 	d.shard.mutex.Unlock()
+	d.directory.saveHome(home)
 	for localID, current := range open {
 		d.directory.writeProgress(localID, current)
 	}

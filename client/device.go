@@ -72,8 +72,12 @@ func (c *Client) OpenDevice(ctx context.Context, directory string) (*Device, err
 	}
 	d, err := c.addDevice(identity, stored)
 	c.addEpochDirectory(directory)
-	if err != nil || state.head.sequence > 0 || len(state.entries) > 0 {
-		return d, err
+	if err != nil {
+		return nil, err
+	}
+	d.restoreHome(stored.loadHome())
+	if state.head.sequence > 0 || len(state.entries) > 0 {
+		return d, nil
 	}
 	ctx, cancel := c.withTimeout(ctx, initialSyncTimeout)
 	defer cancel()

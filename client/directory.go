@@ -22,9 +22,10 @@ import (
 const (
 	outboxDirectoryName = "outbox"
 	stateFileName       = "state"
+	homeFileName        = "home"
 	inputExtension      = ".input"
 	progressExtension   = ".progress"
-	// fileVersion is that of the state, progress and failure files.
+	// fileVersion is that of the state, home, progress and failure files.
 	fileVersion = 1
 	// lockTimeout bounds the wait for a process that is paused while it holds the directory's lock.
 	lockTimeout      = 20 * time.Second
@@ -46,12 +47,16 @@ const (
 type outboxDirectory struct {
 	files            fileSystem
 	path, failedPath string
+	// homePath is beside the outbox, and holds version (1) | endpoint | SHA-256 (32).
+	homePath string
 	// created is true once this process has made path durable.
 	created bool
 	// checksumPrefix keeps the state of another device or consortium from being used.
 	checksumPrefix []byte
 	// claimed holds the locked input files, by local ID.
 	claimed map[uint64]*os.File
+	// storedHome is what this process last read from the home file, or wrote to it.
+	storedHome record.Endpoint
 }
 
 func newOutboxDirectory(deviceDirectory string, consortium record.ConsortiumID, device record.DeviceID) *outboxDirectory {
@@ -59,6 +64,7 @@ func newOutboxDirectory(deviceDirectory string, consortium record.ConsortiumID, 
 		path:           filepath.Join(deviceDirectory, outboxDirectoryName),
 		files:          osFileSystem{},
 		failedPath:     filepath.Join(deviceDirectory, failedDirectoryName),
+		homePath:       filepath.Join(deviceDirectory, homeFileName),
 		checksumPrefix: codec.Append(consortium[:], &device),
 		claimed:        map[uint64]*os.File{},
 	}
@@ -140,6 +146,33 @@ func (o *outboxDirectory) encodeFile(value codec.Value) []byte {
 	content := codec.Append([]byte{fileVersion}, value)
 	checksum := o.computeChecksum(content)
 	return append(content, checksum[:]...)
+}
+
+// writeUnsyncedFile stores a value that may be lost. It does not truncate the file to 0, which would make ext4 write it to the disk.
+func (o *outboxDirectory) writeUnsyncedFile(path string, value codec.Value) {
+	if file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		byteCount, _ := file.Write(o.encodeFile(value))
+		_ = file.Truncate(int64(byteCount))
+		_ = file.Close()
+	}
+}
+
+// loadHome returns the home worker of the previous process, or nil.
+func (o *outboxDirectory) loadHome() *record.Endpoint {
+	home := new(record.Endpoint)
+	if found, err := o.loadFile(o.homePath, home); found && err == nil {
+		o.storedHome = *home
+		return home
+	}
+	return nil
+}
+
+// saveHome does nothing if home is nil or unchanged.
+func (o *outboxDirectory) saveHome(home *record.Endpoint) {
+	if home != nil && *home != o.storedHome {
+		o.storedHome = *home
+		o.writeUnsyncedFile(o.homePath, home)
+	}
 }
 
 // saveState stores the outbox. It then moves the inputs that have no entry, and removes the other files

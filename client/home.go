@@ -10,7 +10,8 @@ import (
 )
 
 // This file starts a job's upload before its ack: at once to the device's home worker, or else to the relay that
-// the own seat announces (journal/home-worker.md). Its methods are called with the shard's mutex held.
+// the own seat announces (journal/home-worker.md). Its methods are called with the shard's mutex held,
+// unless they take it.
 
 const (
 	// maxEarlyUploadAge is below the time for which a relay keeps an input whose job has no assignment.
@@ -38,6 +39,15 @@ type earlyUpload struct {
 	tag uint32
 	// expiresAt is when an ack no longer shows that the relay has kept the input.
 	expiresAt time.Duration
+}
+
+// restoreHome takes the home of an earlier process, or nil. An amendment may have excluded its address since.
+func (d *Device) restoreHome(worker *record.Endpoint) {
+	d.shard.mutex.Lock()
+	defer d.shard.mutex.Unlock()
+	if worker != nil && d.shard.client.GetManifest().Owners[d.id.Owner].ValidateWorkerAddress(worker.Address) == nil {
+		d.home.worker = worker
+	}
 }
 
 // describeUplink returns what the own seat needs to choose the job's relay.

@@ -1,6 +1,9 @@
 package client_test
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -95,4 +98,26 @@ func TestRoundTripsOfAJobAfterIdleTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNextProcessUploadsToTheStoredHome(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory := f.createDirectory()
+		countUploadsOfProcess := func() [2]uint64 {
+			process, device := f.openProcess(directory)
+			defer process.Close()
+			f.client = process
+			return f.countUploadsBeforeAck(device)
+		}
+		require.Equal(t, [2]uint64{0, 1}, countUploadsOfProcess())
+		require.Equal(t, [2]uint64{1, 1}, countUploadsOfProcess())
+
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "home"), bytes.Repeat([]byte("corrupt"), 100), 0o600))
+		require.Equal(t, [2]uint64{0, 1}, countUploadsOfProcess())
+		require.Equal(t, [2]uint64{1, 1}, countUploadsOfProcess())
+
+		f.Network.SetLink(f.Workers[cameraPrincipal.Owner].Endpoint.Address, deviceapitest.Link{Down: true})
+		f.Log.SetPullDelay(time.Millisecond)
+		f.runProcess(directory)
+	})
 }

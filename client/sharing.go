@@ -34,12 +34,8 @@ func (p *progress) Code(c *codec.Codec) {
 	c.Uint64(&p.bytesPerSecond)
 }
 
-// writeProgress overwrites the file without truncating it, which would make ext4 write it to the disk.
 func (o *outboxDirectory) writeProgress(localID uint64, current progress) {
-	if file, err := os.OpenFile(formatJobPath(o.path, localID, progressExtension), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-		_, _ = file.Write(o.encodeFile(&current))
-		_ = file.Close()
-	}
+	o.writeUnsyncedFile(formatJobPath(o.path, localID, progressExtension), &current)
 }
 
 // readProgress needs no lock.
