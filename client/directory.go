@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -178,9 +179,13 @@ func (o *outboxDirectory) saveHome(home *record.Endpoint) {
 // saveState stores the outbox. It then moves the inputs that have no entry, and removes the other files
 // that no entry needs, such as those of a process that was killed while it wrote them.
 func (o *outboxDirectory) saveState(stored *outbox) error {
-	if err := replaceFile(o.files, filepath.Join(o.path, stateFileName), o.encodeFile(stored)); err != nil {
-		return err
+	path, content := filepath.Join(o.path, stateFileName), o.encodeFile(stored)
+	if previous, _ := os.ReadFile(path); !bytes.Equal(previous, content) {
+		if err := replaceFile(o.files, path, content); err != nil {
+			return err
+		}
 	}
+	// The writer of an unchanged file has synced it, but may have been killed before it synced the directory.
 	if err := o.files.SyncDirectory(o.path); err != nil {
 		return err
 	}

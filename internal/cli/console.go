@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -12,6 +13,8 @@ import (
 	"unicode/utf16"
 
 	"github.com/spf13/cobra"
+
+	"github.com/kaldmark-port/tallyport/internal/kernel"
 )
 
 // console holds a command's standard streams.
@@ -83,7 +86,8 @@ func formatWallTime(unixMs uint64) string {
 
 // readInputFile returns the content of path, or of standard input if path is "-".
 func (c *console) readInputFile(path string, maxBytes int64) ([]byte, error) {
-	source := c.stdin
+	// Growing a buffer costs several times as much as reading, and unused capacity is never paged in.
+	source, expectedBytes := c.stdin, min(maxBytes, kernel.MaxInputBytes)
 	if path != "-" {
 		file, err := os.Open(path)
 		if err != nil {
@@ -91,10 +95,14 @@ func (c *console) readInputFile(path string, maxBytes int64) ([]byte, error) {
 		}
 		defer file.Close()
 		source = file
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			expectedBytes = min(maxBytes, info.Size())
+		}
 	}
-	content, err := io.ReadAll(io.LimitReader(source, maxBytes+1))
-	if err == nil && int64(len(content)) > maxBytes {
+	content := bytes.NewBuffer(make([]byte, 0, expectedBytes+bytes.MinRead))
+	byteCount, err := content.ReadFrom(io.LimitReader(source, maxBytes+1))
+	if err == nil && byteCount > maxBytes {
 		return nil, fmt.Errorf("%s is larger than the limit of %d bytes", path, maxBytes)
 	}
-	return content, err
+	return content.Bytes(), err
 }
