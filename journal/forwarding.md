@@ -15,6 +15,25 @@ uploaded bytes leaving a seventh of the machines, and in every bad run only that
 - Failures count by role. The usual rule, feeding both parties after a complaint, lets two owners double the relay's traffic for most jobs.
   Making the accused forwarder the last in the chain costs nothing.
 
+## A forwarder just below the timeout
+
+Only a missed timeout counted, so a forwarder could delay every input by almost that long, and no score of its own rose. On 35 worker machines the five input
+attacks gave an honest p99 of 181 ms with the chain, and 155 with a relay that feeds both (one run each). Late receipts now count in part, a failure weighs
+twice as much, and rates halve in 30 s instead of 10.
+
+The figures come from a model of one relay, not from a cluster: 15 s, 20 seeds, and log-normal lags of which 3% miss the timeout. `runChains` in the package's
+tests is the same model. Each cell is the percentage of jobs whose honest receiver was delayed, at 35 and 140 jobs/s.
+
+| Two owners | Before | Now | Now, with a bound that grows with the median rate |
+|---|---|---|---|
+| Forward at 95% of the timeout | 25.1, 25.5 | 2.1, 0.6 | 3.8, 1.3 |
+| Withhold | 2.5, 0.8 | 1.9, 0.5 | 3.1, 1.0 |
+| Withhold, and accuse their forwarders | 5.4, 1.4 | 3.2, 0.9 | 26.0, 26.5 |
+| Withhold 15% of the inputs | 3.1, 2.1 | 2.0, 1.1 | 3.2, 3.0 |
+
+The last column was meant to keep the chain under overload, but accusers can raise the median. The change costs a second copy for 0 to 2% of the jobs without faults.
+A forwarder can still use 60% of the timeout unnoticed. Two pairs of runs with `frame_replica` on one busy machine showed no difference beyond their noise.
+
 ## Alternatives
 
 [The patch](patches/data-path-variants.patch) adds switches by environment variable: `FANOUT` (the relay feeds all, in the product and in

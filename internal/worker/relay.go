@@ -44,6 +44,14 @@ func (t *task) findPush(key record.PublicKey) *push {
 	return nil
 }
 
+// getLag returns for how long this worker has had the input that p carries, or 0.
+func (t *task) getLag(p *push) time.Duration {
+	if t.input == nil {
+		return 0
+	}
+	return min(time.Since(t.storedAt), time.Since(p.startedAt))
+}
+
 func (t *task) addPush(replica record.Endpoint) *push {
 	t.pushes = append(t.pushes, &push{replica: replica})
 	return t.pushes[len(t.pushes)-1]
@@ -216,7 +224,7 @@ func (t *task) awaitsReceipt() bool {
 func (w *worker) bypassForwarderLocked(t *task) {
 	for _, p := range t.pushes {
 		if p.forwarder != nil {
-			w.chains.RecordResult(p.forwarder.replica.Worker.Owner, p.replica.Worker.Owner, false)
+			w.chains.RecordFailure(p.forwarder.replica.Worker.Owner, p.replica.Worker.Owner)
 			w.Counters.chainFailures.Add(1)
 			w.reportLateReplicaLocked(t, p.replica.Worker.Owner)
 			w.startPushLocked(t, p, upload.Push{Input: p.source, Mode: upload.StartAtOffset})
@@ -235,7 +243,7 @@ func (w *worker) HandleReceipt(requestDigest record.Digest, peerKey record.Publi
 	switch p := t.findPush(peerKey); {
 	case p == nil || p.forwarder == nil:
 	case isVerified:
-		w.chains.RecordResult(p.forwarder.replica.Worker.Owner, p.replica.Worker.Owner, true)
+		w.chains.RecordReceipt(p.forwarder.replica.Worker.Owner, p.replica.Worker.Owner, t.getInputBytes(), t.getLag(p))
 		w.endPushLocked(t, p, nil)
 	default:
 		w.bypassForwarderLocked(t)

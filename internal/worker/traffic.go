@@ -74,10 +74,7 @@ func (w *worker) sendTrafficLocked() {
 
 // reportDeliveryLocked reports the end of a relay's push, which err describes.
 func (w *worker) reportDeliveryLocked(t *task, p *push, err error) {
-	var lag time.Duration
-	if t.input != nil {
-		lag = min(time.Since(t.storedAt), time.Since(p.startedAt))
-	}
+	lag := t.getLag(p)
 	delivery := seatlink.Delivery{RequestDigest: t.RequestDigest, Replica: p.replica.Worker, LagMicroseconds: uint32(lag.Microseconds())}
 	switch {
 	case errors.Is(err, upload.ErrUnreachable) || errors.Is(err, upload.ErrStalled):

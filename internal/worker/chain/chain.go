@@ -29,8 +29,12 @@ const (
 
 	// A chain is used while its owners' failure rates exceed the median owner's by less than maxExcessFailureRate in sum.
 	maxExcessFailureRate = 0.2
-	failureWeight        = 1.0 / 16
-	failureHalfLife      = 10 * time.Second
+	risingFailureWeight  = 1.0 / 8
+	fallingFailureWeight = 1.0 / 16
+	failureHalfLife      = 30 * time.Second
+	// A receipt after promptFraction of the timeout counts as part of a failure. Otherwise a forwarder could delay
+	// every input by almost the timeout, at no cost to itself.
+	promptFraction = 0.6
 )
 
 // byOwner holds one value for each worker owner.
@@ -67,14 +71,21 @@ func (p *Planner) ComputeTimeout(inputBytes int) time.Duration {
 	return min(minTimeout+time.Duration(factor*float64(computeLag(usual, inputBytes))), maxTimeout)
 }
 
-// RecordResult takes whether a worker of receiver confirmed in time what a worker of forwarder had to send it.
-func (p *Planner) RecordResult(forwarder, receiver record.Owner, isConfirmed bool) {
-	sample := 1.0
-	if isConfirmed {
-		sample = 0
+// RecordReceipt takes the time by which a worker of receiver, fed by one of forwarder, had an input later than the relay.
+func (p *Planner) RecordReceipt(forwarder, receiver record.Owner, inputBytes int, lag time.Duration) {
+	fraction := float64(lag) / float64(p.ComputeTimeout(inputBytes))
+	p.addFailureSample(forwarder, receiver, min(max(fraction-promptFraction, 0)/(1-promptFraction), 1))
+}
+
+// RecordFailure notes that a worker of receiver did not confirm in time what a worker of forwarder had to send it.
+func (p *Planner) RecordFailure(forwarder, receiver record.Owner) {
+	p.addFailureSample(forwarder, receiver, 1)
+}
+
+func (p *Planner) addFailureSample(forwarder, receiver record.Owner, sample float64) {
+	for _, rate := range [...]*float64{&p.forwarderFailureRates[forwarder], &p.receiverFailureRates[receiver]} {
+		*rate += max(risingFailureWeight*(sample-*rate), fallingFailureWeight*(sample-*rate))
 	}
-	p.forwarderFailureRates[forwarder] += failureWeight * (sample - p.forwarderFailureRates[forwarder])
-	p.receiverFailureRates[receiver] += failureWeight * (sample - p.receiverFailureRates[receiver])
 }
 
 // SelectForwarder returns the index of the first of owners that should forward to all the others, or -1.
