@@ -26,6 +26,9 @@ Only the chosen ones were built. The others failed on paper.
 - Dropping only retired keys' votes seemed enough. New rules can change a kernel's output, which would make honest votes contradict each other.
   So an upgrade drops all votes, and evidence must be of one epoch.
 - A device cannot simply reject every proof of an older epoch, since a resumed job may really be that old. Three current seats can vouch for one.
+- The upgrade test's second build raised only the rules version, and kept the snapshot's version. That hid that `scheduler.Restore` refused every earlier version but 1,
+  so no real next build could have been staged. It now reads a range of versions, and a recorded snapshot with open jobs holds later builds to that.
+  The conversion with all seats stopped had relied on that refusal, and now checks for jobs itself.
 
 ## Measurements
 
@@ -38,9 +41,20 @@ Each run certified all 33,000 jobs without a refusal.
 | 4 | 143 ms | 36 |
 | 0 | 38 ms | 39 |
 
-`TestStagedUpgradeUnderLoad` with [a patch](patches/measure-ack-gaps.patch) keeps 12 jobs open, with one seat down and one unstaged. The switch of binaries paused
+A later series used `peak` at 100 jobs/s on 7 workers, on three cores that other programs also used, at a load average of 150 to 210. Runs with and without amendments
+alternated, and each certified all 2,200 jobs. The longest gaps were 703, 561 and 884 ms with four rotations, and 109, 115 and 112 ms with none.
+
+`TestStagedUpgradeUnderLoad` first kept the snapshot layout. With 12 open jobs, one seat down and one unstaged, the switch of binaries paused
 acks for 585, 1,645 and 858 ms, at a load average of 39. Its plain amendment took 614 ms once, and less than 150 ms twice. The seats had then just started,
 which probably made them take the 400 ms start.
+
+With a changed layout, and [a patch](patches/measure-ack-gaps.patch) that starts three jobs every 400 ms, the test ran ten times on those three busy cores. Each gap includes up to 400 ms between jobs.
+Gaps of up to 1.2 s also occurred without a switch, and one plain amendment fell into such a gap.
+
+| Upgrade from | Gap between acks at the switch |
+|---|---|
+| Epoch 0 | 2,397, 2,205, 2,454, 1,213 and 2,448 ms |
+| Epoch 1 | 1,912, 1,115, 1,528, 1,375 and 2,036 ms |
 
 The simulator passed seeds 1 to 5,000 with amendments, on an earlier version of the scheduler.
 
