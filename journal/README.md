@@ -47,7 +47,7 @@ options that were built.
 | [kernels](kernels.md) | Deterministic work that takes a stated time. |
 | [kernel-abstention](kernel-abstention.md) | Rejecting what a kernel cannot judge, and keeping builds in agreement. |
 | [user-kernels](user-kernels.md) | Running users' programs, and keeping their faults from other jobs. |
-| [input-transfers](input-transfers.md) | The cost of a transfer, slow uplinks and re-offers. |
+| [input-transfers](input-transfers.md) | The cost and roofline of a transfer, slow uplinks and re-offers. |
 | [relay-or-direct](relay-or-direct.md) | Uploading through a relay, against uploading to every replica. |
 | [bytes-in-flight](bytes-in-flight.md) | Placing and admitting by the load of links. |
 | [forwarding](forwarding.md) | Passing an input through its replicas, and what a forwarder can do. |

@@ -107,3 +107,75 @@ workers of 8 slots, on 4 busy cores. Every job was certified, with 3.00 to 3.01 
 | Both (chosen) | 3,033 | 3.18 | 1 |
 
 The budget bounds a gateway's burst before the estimate has risen. At this rate it never ran out.
+
+## The roofline of a job
+
+All figures below are from 3 cores of a 32-core AMD EPYC virtual machine that other work saturated. That makes each
+operation about 1.5 times slower, and single runs differ by 20%. Ratios and counts are more reliable than times.
+
+`go test -run '^$' -bench Roofline ./internal/transport`, three runs, for 800 KB:
+
+| Operation | CPU, ms | Times a job |
+|---|---|---|
+| SHA-256 | 0.57 to 0.60 | 3, and once on the device |
+| AES-GCM, encrypt | 0.24 to 0.31 | 3 |
+| AES-GCM, decrypt | 0.25 to 0.30 | 3 |
+| Loopback TCP, both ends | 0.17 to 0.18 | 3 |
+| A copy within the cache | 0.02 | 0 needed, 12 made |
+| **Sum, without the device's hash** | **3.7 to 4.1** | |
+| `BenchmarkJob`, in turn with these runs | 6.8 to 7.3 | |
+
+So a job takes 1.7 to 2.0 times its roofline. Its profile has hashing and encryption at 45 to 51%, the operating system at 23 to 27%, and copies at 7 to 9%.
+The rest is spread over tasks, reports, the signature of the upload and the runtime. On credit no hop waits for a round trip, and the three hops overlap in chunks of 64 KiB.
+
+The wrong guess was that the remainder is in this code's frames and buffers. Each of these was built alone. The figure is all CPU time over
+that of hashing and encryption, in three alternating runs of `BenchmarkJob/800000` under `perf`:
+
+| Change | Ratio | Result |
+|---|---|---|
+| None | 1.97, 2.16, 2.23 | |
+| Socket buffers of 258 KiB instead of 129 | 1.99, 2.14, 2.22 | No gain |
+| Read ahead from 2 KiB instead of 32 | 2.00, 2.04, 2.13 | Within the noise |
+| No timeout for each data frame, as a bound for a cheaper one | 2.04, 2.04, 2.06 | Within the noise; 95 of 515 allocations |
+| Chunks of 256 KiB instead of 64 | 1.87, 1.97, 2.00 | Perhaps 8%. Not kept: on a gigabit link each hop would wait 1.6 ms longer |
+
+A worker in a lab run of `port` allocated 37 MB of input buffers for about 550 MB of inputs, from a cold start, so the pool works. Go's AES-GCM does not use the processor's wide
+AES instructions, and `crypto/tls` forces the 12 copies unless each record takes a system call. TLS in the kernel would address both, but this kernel lacks it, so it was not tried.
+
+Of the tuning for small inputs, job groups and the workers' rules for late inputs are gone. The inline frame remains, as part of the released protocol. Holds became
+input reports, which a slow uplink, a failed forwarder and the label of a failure still need.
+
+## What loopback hid
+
+Two larger costs showed only with [a device and three workers as separate processes](patches/chain-benchmark.patch), which pass inputs of 800 KB and do nothing else. Each cell has three alternating runs.
+
+**A wake-up for each packet.** The device had a link of 100 Mbit/s and an MTU of 1,500, and sent one input at a time. TLS can use no part of a record, so the receiver now sets
+`SO_RCVLOWAT` to the bytes that the current record lacks.
+
+| Version, each adding to the last | Relay's CPU for one input, ms | Relay's reads | Context switches, all four |
+|---|---|---|---|
+| Before | 28.6, 30.0, 30.5 | 727 to 816 | 1,249 to 1,389 |
+| A low-water mark for each record | 14.3, 15.1, 16.6 | 130 to 132 | 523 to 541 |
+| A select frame only when the transfer changes | 15.1, 16.0, 16.5 | 130 | 492 to 518 |
+
+Without the limit on the link, neither changes anything: 11.1 to 12.2 ms for all four processes in every version. A worker that receives many inputs at once shares its wake-ups, and will gain less.
+[A mark of a whole chunk](patches/chunk-low-water-mark.patch) gave 87 reads and a tenth less CPU in two runs. It was not kept, since it needs the frame's length beneath TLS.
+Raw system calls alone gave 18.9 ms instead of 30.8 in one run, and [stay off](worker-wake-ups.md).
+
+**No thread for the network.** A worker's default was one slot and one Go thread for each core. With all slots busy, a socket was read only when the runtime preempted a kernel.
+Workers that shared a machine had a further thread, so no run on one machine showed it. Here each worker had one core, and a loop as its kernel:
+
+| Workers | Mean time from the device to the last worker, ms |
+|---|---|
+| Idle | 10.0, 10.5, 10.7 |
+| Busy, as before | 88, 89, 95 |
+| **Busy, with one more thread** | 20, 22, 23 |
+| With two more | 20, 22, 23 |
+| With one more, and the kernel's thread at a `nice` value 10 higher | 11.1, 11.6, 12.2 |
+
+The last was not kept. Any other process on the machine would then displace kernels, and the garbage collector must wait for their threads.
+
+## The load generator's hashing
+
+Devices of one load process share 4 goroutines for each thread, which hash their inputs. A replay of the queueing alone, for `port` at 1,750 jobs/s and 1.3 GB/s of hashing,
+delays 0.9% of the jobs with seven processes of 8 cores and 3.5% with a single process. The p99 is at most 0.6 ms. With a goroutine for each device it is 0.4% and 0 ms, so the sharing stays.

@@ -1,5 +1,7 @@
 # Groups of jobs
 
+Groups were removed in b5188de, since no real input is small enough for them.
+
 ## Problem
 
 The peak keeps 24 to 26 of 32 cores busy, and on a slow host its bursts saturate them. The profiles are flat, but a job takes nine wake-ups of workers and as many

@@ -17,6 +17,21 @@ Shared memory would save one of two copies, but a shell script cannot use it. So
 | 1 MiB | 0.49, 0.57, 0.41 | 0.9 to 1.4 |
 
 1 MiB is faster, but Linux shrinks an unprivileged user's new pipes once all hold 64 MiB, which 64 slots would reach.
+So a worker's first 16 processes get 1 MiB, and further ones 256 KiB.
+
+That benchmark ran back to back, which was the wrong model: in service a run finds its process asleep and its caches cold. It now idles for 20 ms before each run.
+Three alternating runs each, on 3 cores of a saturated machine:
+
+| Runs | Pipe size | Median in ms | p99 in ms |
+|---|---|---|---|
+| Back to back | 256 KiB | 0.28 to 0.34 | 0.66 to 3.8 |
+| | 1 MiB | 0.24 to 0.30 | 0.42 to 0.56 |
+| After 20 ms | 256 KiB | 1.37 to 1.47 | 4.9 to 7.6 |
+| | 1 MiB | 1.23 to 1.36 | 4.7 to 6.2 |
+
+So on that machine the target is missed. Interleaved with such runs, a bare write and read on the same pipes took 0.80 to 0.86 ms, with a p99 of 4.0 to 4.9. Of the remaining 0.45 ms,
+the check of the process's memory takes 0.13 to 0.23, and only a run shorter than 20 ms waits for it. Stopping the process between runs costs nothing measurable.
+`vmsplice` would save a copy, and was not built: a kernel could keep the pages, and later read another job's input from them.
 
 ## Confinement
 
