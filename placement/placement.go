@@ -92,7 +92,8 @@ type OwnerView struct {
 	// while the owner's seat is silent.
 	Slots uint32 `json:"slots"`
 	// RunCount is the number of assigned, unfinished runs on the owner's workers, or the number that
-	// its recently assigned cost implies if that is higher. Run counts leave out the runs that Seat's own jobs would preempt.
+	// its recently assigned cost implies if that is higher. Runs that Seat's own jobs would preempt raise it to at most
+	// 7/8 of Slots, and count for a worker only while the fleet has room.
 	RunCount uint32 `json:"run_count"`
 	// SlowdownPercent is the mean run time of the owner's workers as a percentage of the cost, and at least 100.
 	SlowdownPercent uint32 `json:"slowdown_percent"`

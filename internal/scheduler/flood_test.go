@@ -9,23 +9,51 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-func TestTailStaysFlatUnderPulses(t *testing.T) {
-	t.Parallel()
-	const workerCount, durationMs, fromMs, measuredMs = 70, 16_000, 2000, 4000
-	pulses := fault{behavior: floodJobs, owners: attackers, fromMs: measuredMs, amount: 6, costMs: 250, periodMs: 4000, onMs: 100}
-	for name, faults := range map[string][]fault{
+const firstPulseMs = 4000
+
+func listPulseFaults() map[string][]fault {
+	const fromMs = 2000
+	pulses := fault{behavior: floodJobs, owners: attackers, fromMs: firstPulseMs, amount: 6, costMs: 250, periodMs: 4000, onMs: 100}
+	return map[string][]fault{
 		"alone":    {pulses},
 		"withhold": {pulses, {behavior: withhold, owners: attackers, fromMs: fromMs}},
 		"silence":  {pulses, {behavior: killOwner, owners: attackers, fromMs: fromMs}},
-	} {
+	}
+}
+
+func TestTailStaysFlatUnderPulses(t *testing.T) {
+	t.Parallel()
+	for name, faults := range listPulseFaults() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := runModel(t, newPeakScenario(workerCount, durationMs, 1.2, faults...))
+			r := runModel(t, newPeakScenario(70, 16_000, 1.2, faults...))
 			requireAllCertified(t, r)
 			require.Zero(t, r.refusalCount)
-			require.LessOrEqual(t, r.getPercentileMs(99, measuredMs), 150)
+			require.LessOrEqual(t, r.getPercentileMs(99, firstPulseMs), 150)
 			for owner := range record.Owner(record.OwnerCount) {
 				require.Equal(t, owner == attackers[0] || owner == attackers[1], r.stats.BestEffortJobs[owner] > 0, "owner %d", owner)
+			}
+		})
+	}
+}
+
+// With equal shares, owner 0 is beyond its share, and a pulse exceeds the free slots. So neither guarantee covers its
+// latency: it waits for the pulse's guaranteed and borrowed runs, but not for the rest.
+func TestPulsesDelayOnlyTheOwnerBeyondItsShare(t *testing.T) {
+	t.Parallel()
+	for name, faults := range listPulseFaults() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := runWithShares(t, equalShares, newPeakScenario(70, 16_000, 1.2, faults...))
+			requireAllCertified(t, r)
+			require.Zero(t, r.refusalCount)
+			for owner := range record.Owner(record.OwnerCount) {
+				tailMs, limitMs := r.selectPercentileMs(99, func(other record.Owner, offerMs int) bool { return other == owner && offerMs >= firstPulseMs }), 150
+				if owner == 0 {
+					limitMs = 750
+				}
+				t.Log("p50", owner, tailMs)
+				require.LessOrEqual(t, tailMs, limitMs, "owner %d", owner)
 			}
 		})
 	}

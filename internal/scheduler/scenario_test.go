@@ -68,32 +68,34 @@ func TestTailStaysFlatUnderAttack(t *testing.T) {
 }
 
 func TestThreeTimesCapacity(t *testing.T) {
-	t.Parallel()
-	const workerCount, slots, overloadMs = 28, 16, 30_000
-	const capacity = workerCount * slots / (record.VoteQuorum * 0.254)
-	s := newSteadyScenario(workerCount, slots, 110_000, 0)
-	s.getRate = func(nowMs int) float64 {
-		if nowMs < overloadMs {
-			return 3 * capacity
+	forEachShares(t, func(t *testing.T, shares [record.OwnerCount]uint32) {
+		const workerCount, slots, overloadMs = 28, 16, 30_000
+		const capacity = workerCount * slots / (record.VoteQuorum * 0.254)
+		s := newSteadyScenario(workerCount, slots, 110_000, 0)
+		s.getRate = func(nowMs int) float64 {
+			if nowMs < overloadMs {
+				return 3 * capacity
+			}
+			return capacity / 10
 		}
-		return capacity / 10
-	}
-	maxOpenCount := 0
-	s.onCommit = func(m *model, _ scheduler.Commit, _ *scheduler.Result) {
-		maxOpenCount = max(maxOpenCount, m.scheduler.GetOpenJobCount())
-	}
-	r := runModel(t, s)
-	requireAllCertified(t, r)
-	require.Positive(t, r.refusalCount)
-	require.Less(t, r.stats.Skips[scheduler.SkipRefused], uint64(r.refusalCount/20), "entry seats must keep refusals out of the log")
-	require.Less(t, float64(maxOpenCount), 4*capacity)
-	certifiedCostMs := 0
-	for _, costMs := range r.certifiedCostMs[2 : overloadMs/1000] {
-		certifiedCostMs += costMs
-	}
-	require.GreaterOrEqual(t, float64(certifiedCostMs*record.VoteQuorum)/(workerCount*slots*(overloadMs-2000)), 0.95)
-	require.LessOrEqual(t, r.getPercentileMs(99, 105_000), 70)
-	require.LessOrEqual(t, r.getTransfersPerJob(), 3.2)
+		maxOpenCount := 0
+		s.onCommit = func(m *model, _ scheduler.Commit, _ *scheduler.Result) {
+			maxOpenCount = max(maxOpenCount, m.scheduler.GetOpenJobCount())
+		}
+		r := runWithShares(t, shares, s)
+		requireAllCertified(t, r)
+		require.Positive(t, r.refusalCount)
+		require.Less(t, r.stats.Skips[scheduler.SkipRefused], uint64(r.refusalCount/20), "entry seats must keep refusals out of the log")
+		require.Less(t, float64(maxOpenCount), 4*capacity)
+		certifiedCostMs := 0
+		for _, costMs := range r.certifiedCostMs[2 : overloadMs/1000] {
+			certifiedCostMs += costMs
+		}
+		require.GreaterOrEqual(t, float64(certifiedCostMs*record.VoteQuorum)/(workerCount*slots*(overloadMs-2000)), 0.95)
+		require.LessOrEqual(t, r.getPercentileMs(99, 105_000), 70)
+		// With equal shares, owner 0's backlog drains last and fills the fleet, so most of those jobs have no replica at their relay.
+		require.LessOrEqual(t, r.getTransfersPerJob(), map[[record.OwnerCount]uint32]float64{portShares: 3.2, equalShares: 3.3}[shares])
+	})
 }
 
 func TestFloodRefusesOnlyItsOwner(t *testing.T) {

@@ -128,6 +128,24 @@ func TestWithheldRelaysWasteFewRuns(t *testing.T) {
 	require.Less(t, r.getRunsPerJob(), 3.1)
 }
 
+// Without the hedge budget, each of the attackers' jobs is asked of every owner, which takes 3.8 runs for each job.
+func TestWithheldInputsWasteFewRuns(t *testing.T) {
+	t.Parallel()
+	r := runModel(t, newMatrixScenario(40_000, fault{behavior: withholdInput, owners: attackers, amount: 7000}))
+	requireAllCertified(t, r)
+	require.Less(t, r.getRunsPerJob(), 3.2)
+}
+
+// The runs of such a flood count as load for seconds, since each seems to wait for the others.
+func TestShortJobsWithoutInputDelayNoBorrower(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		s := newPeakScenario(21, 7000, 1.2, fault{behavior: floodPhantoms, owners: attackers, fromMs: 1500, amount: 5, costMs: 50})
+		s.seed = seed
+		require.LessOrEqual(t, runWithShares(t, equalShares, s).getPercentileMs(99, 4000), 75, "seed %d", seed)
+	}
+}
+
 func TestFourSlotsForEachCore(t *testing.T) {
 	t.Parallel()
 	for _, slots := range []int{2, 8} {

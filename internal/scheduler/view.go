@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -9,14 +10,19 @@ import (
 const busyDelayMs = 10
 
 // FillView overwrites view with the current state for seat's policy, reusing its slices. The run counts leave out
-// the runs that the next job of seat's own devices would preempt.
+// the classes that the next job of seat's own devices would preempt, unless the fleet has room for both.
 func (s *Scheduler) FillView(seat record.Owner, view *placement.View) {
 	view.Seat = seat
-	class := s.accounts.Owners[seat].GetClass()
+	ownClass := s.accounts.Owners[seat].GetClass()
+	class := max(ownClass, s.findLowestSparedClass(seat))
 	for owner := range record.Owner(record.OwnerCount) {
 		group, ownerView := &s.fleet[owner], &view.Owners[owner]
-		capacity := group.GetCapacity()
-		ownerView.Slots, ownerView.RunCount = uint32(group.GetUsableSlots()), uint32(group.CountRuns(class))
+		capacity, runCount := group.GetCapacity(), group.CountRuns(ownClass)
+		// Lower classes only make an owner look busy. If they made it look full, jobs would go to slower owners.
+		if busyCount := countBusySlots(group.GetUsableSlots()); group.CountRuns(class) >= busyCount {
+			runCount = max(runCount, busyCount)
+		}
+		ownerView.Slots, ownerView.RunCount = uint32(group.GetUsableSlots()), uint32(runCount)
 		ownerView.SlowdownPercent, ownerView.Suspects = uint32(capacity.GetSlowdownPercent()), s.markAvoidedOwners(owner)
 		ownerView.Workers = ownerView.Workers[:0]
 		for _, w := range group.Workers {
@@ -29,6 +35,24 @@ func (s *Scheduler) FillView(seat record.Owner, view *placement.View) {
 		}
 	}
 }
+
+// findLowestSparedClass returns the lowest class whose runs the jobs of deviceOwner can avoid preempting. While an owner
+// lacks inputs, the best-effort load says little about the slots.
+func (s *Scheduler) findLowestSparedClass(deviceOwner record.Owner) priority.Class {
+	class, preferred := priority.BestEffort, s.fleet.SumPreferredCapacity(&s.reputations[deviceOwner].PenaltiesMs)
+	for index := range s.accounts.Owners {
+		if s.accounts.Owners[index].LacksInputs() {
+			class = priority.Borrowed
+		}
+	}
+	for class > priority.Guaranteed && preferred.Loads.SumThrough(class).RunCount >= countBusySlots(preferred.Slots) {
+		class--
+	}
+	return class
+}
+
+// countBusySlots returns the run count from which a further run probably finds no free slot.
+func countBusySlots(slots int64) int64 { return slots - slots/8 }
 
 // markAvoidedOwners marks the worker owners whose penalty for deviceOwner exceeds the wait at the others.
 func (s *Scheduler) markAvoidedOwners(deviceOwner record.Owner) (isAvoided [record.OwnerCount]bool) {

@@ -34,7 +34,7 @@ type Account struct {
 
 	// backlogMicros is a leaky bucket of admitted cost, which drains at rateMs.
 	backlogMicros int64
-	// fairBacklogMicros is the same for the rate of computeFairRatesMs. It is the owner's queue in an ideal weighted fair server.
+	// fairBacklogMicros is the same for the rate of fairSlots. It is the owner's queue in an ideal weighted fair server.
 	fairBacklogMicros                  int64
 	certifiedJobCount, certifiedCostMs int64
 	// penaltyMs is the remaining time of a penalty.
@@ -42,7 +42,9 @@ type Account struct {
 
 	// These are derived by Accounts.Update. rateMs is the share as cost per second, and slots the share of the slots.
 	rateMs, slots int64
-	isPenalized   bool
+	// fairSlots is slots plus the owner's part, by weight, of the slots that the others' open jobs leave unused.
+	fairSlots   int64
+	isPenalized bool
 }
 
 // CountCertified adds a certified job.
@@ -71,11 +73,11 @@ func (a *Accounts) Code(c *codec.Codec) {
 
 // AdvanceClock applies stepMs of log time, in which secondCount seconds have begun.
 func (a *Accounts) AdvanceClock(stepMs, secondCount int64) {
-	fairRatesMs := a.computeFairRatesMs(stepMs)
 	for index := range a.Owners {
 		account := &a.Owners[index]
 		account.backlogMicros = max(account.backlogMicros-account.rateMs*stepMs, 0)
-		account.fairBacklogMicros = max(account.fairBacklogMicros-fairRatesMs[index]*stepMs, 0)
+		fairRateMs := max(a.Capacity.CostPerSecondMs/max(a.Capacity.Slots, 1)*account.fairSlots, account.rateMs)
+		account.fairBacklogMicros = max(account.fairBacklogMicros-fairRateMs*stepMs, 0)
 		account.penaltyMs = max(account.penaltyMs-stepMs, 0)
 		for range secondCount {
 			account.certifiedJobCount -= account.certifiedJobCount / certifiedWindowSeconds

@@ -37,6 +37,7 @@ func (f *fixture) updateRates() { f.Update(capacity, new([record.OwnerCount]bool
 func (f *fixture) fillQuota(owner record.Owner, work admission.Work, usesOneDevice bool) (sum admission.Work) {
 	account := &f.Owners[owner]
 	for range 100_000 {
+		f.updateRates()
 		query := admission.Query{Owner: owner, Loads: f.loads}
 		if usesOneDevice {
 			query.Device = sum
@@ -59,7 +60,7 @@ func TestOpenWorkIsBoundedAndEveryOwnerKeepsItsReserve(t *testing.T) {
 		require.GreaterOrEqual(t, costMs, 3*capacity.CostPerSecondMs/record.OwnerCount, "3 s of owner %d's share", owner)
 		totalCostMs += costMs
 	}
-	require.Less(t, totalCostMs/capacity.OwnerSlots, int64(9000), "time that three owners need for all open work")
+	require.Less(t, totalCostMs/capacity.OwnerSlots, int64(10_500), "time that three owners need for all open work")
 	retryAfterMs, _ := f.Check(&admission.Query{Loads: f.loads})
 	smallerRetryAfterMs, _ := f.Check(&admission.Query{Owner: 6, Loads: f.loads})
 	require.Greater(t, retryAfterMs, smallerRetryAfterMs)
@@ -80,9 +81,23 @@ func TestStalledWorkCountsAgainstItsOwnerAlone(t *testing.T) {
 	f := newFixture()
 	expected := f.fillQuota(0, job, false)
 	f.Owners[0].Stalled, f.loads = expected, fleet.Loads{}
-	require.InDelta(t, 3*capacity.CostPerSecondMs/record.OwnerCount-expected.CostMs/3, new(*f).fillQuota(0, job, false).CostMs, float64(job.CostMs),
+	require.InDelta(t, max(3*capacity.CostPerSecondMs/record.OwnerCount-expected.CostMs/3, 0), new(*f).fillQuota(0, job, false).CostMs, float64(job.CostMs),
 		"an owner that lacks inputs gets only the rest of its reserve")
 	require.Equal(t, expected, f.fillQuota(1, job, false))
+}
+
+func TestFullPoolLeavesAnOwnerItsFairPart(t *testing.T) {
+	f := newFixture()
+	f.fillQuota(0, job, false)
+	require.InDelta(t, 1500*capacity.Slots/2/record.VoteQuorum, f.fillQuota(1, job, false).CostMs, float64(job.CostMs), "1.5 s for half of the slots")
+}
+
+func TestBorrowedJobsAreBoundedByTheSlots(t *testing.T) {
+	for _, costMs := range []int64{50, 100} {
+		f := newFixture()
+		f.fillQuota(0, admission.Work{JobCount: 1, CostMs: costMs}, false)
+		require.LessOrEqual(t, f.loads[priority.Borrowed].RunCount, record.VoteQuorum*capacity.Slots)
+	}
 }
 
 func TestPenaltyExpires(t *testing.T) {

@@ -11,8 +11,8 @@ const (
 	// counts over stalledDivisor.
 	reserveMs      = 3000
 	stalledDivisor = 3
-	// Beyond it, an owner borrows while the fleet has less than poolMs of work for each slot. A run counts for at
-	// most maxCountedMs, so that long runs can fill the slots too.
+	// Beyond it, an owner may open poolMs of work for each of its fair slots, and twice that while the fleet has less
+	// than poolMs for each slot. A run counts for at most maxCountedMs, so that long runs can fill the slots too.
 	poolMs       = 1500
 	maxCountedMs = 1000
 	// toleratedSlowdownPercent is the slowdown up to which the pool fills every slot. Slower slots probably share cores.
@@ -95,24 +95,26 @@ func (a *Account) LacksInputs() bool {
 
 // canBorrow reports whether the pool has room for the query's owner and device.
 func (a *Accounts) canBorrow(query *Query) bool {
-	loads, inputBytes := query.Loads, int64(0)
+	load, inputBytes := query.Loads.SumThrough(priority.BestEffort), int64(0)
 	for owner := range record.Owner(record.OwnerCount) {
 		account, pending := &a.Owners[owner], query.getPending(owner)
-		account.addPendingLoads(&loads, pending)
+		if !account.isPenalized {
+			load.Add(convertWork(pending))
+		}
 		inputBytes += account.Open.InputBytes - account.Stalled.InputBytes + pending.InputBytes
 	}
-	account, pending := &a.Owners[query.Owner], query.getPending(query.Owner)
-	class, deviceMs, ownMs := account.getClassAfter(pending), countPoolMs(convertWork(query.Device)), countPoolMs(convertWork(account.Open.Add(pending)))
-	limitMs := a.Capacity.Slots * poolMs * toleratedSlowdownPercent / max(a.Capacity.SlowdownPercent, toleratedSlowdownPercent)
-	if account.LacksInputs() || !query.hasRoom(0, ownMs, 2*limitMs) || !query.hasRoom(query.Device.InputBytes, inputBytes, a.Capacity.Slots*inputBytesPerSlot) {
+	account := &a.Owners[query.Owner]
+	if account.LacksInputs() || !query.hasRoom(query.Device.InputBytes, inputBytes, a.Capacity.Slots*inputBytesPerSlot) {
 		return false
 	}
-	// The job would preempt lower classes. A run of a higher one counts in full whatever its cost, because another will follow it.
-	limitMs -= (loads.SumThrough(class).RunCount - loads[class].RunCount) * maxCountedMs
-	if class == priority.Penalized {
-		return query.hasRoom(deviceMs, ownMs, limitMs/penalizedDivisor)
+	deviceMs, ownMs := countPoolMs(convertWork(query.Device)), countPoolMs(convertWork(account.Open.Add(query.getPending(query.Owner))))
+	slotMs := poolMs * toleratedSlowdownPercent / max(a.Capacity.SlowdownPercent, toleratedSlowdownPercent)
+	fairMs := account.fairSlots * slotMs
+	if account.isPenalized {
+		return query.hasRoom(deviceMs, ownMs, fairMs/penalizedDivisor)
 	}
-	return query.hasRoom(deviceMs, countPoolMs(loads[class]), limitMs)
+	return query.hasRoom(deviceMs, ownMs, fairMs) ||
+		query.hasRoom(0, ownMs, 2*fairMs) && query.hasRoom(deviceMs, countPoolMs(load), a.Capacity.Slots*slotMs)
 }
 
 // MayShareCores reports whether the slots are so slow that further runs probably slow down the others.

@@ -1,10 +1,7 @@
 package admission
 
 import (
-	"sort"
-
 	"github.com/kaldmark-port/tallyport/internal/priority"
-	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -41,80 +38,65 @@ func (a *Accounts) Update(capacity Capacity, isSuspect *[record.OwnerCount]bool)
 		account.rateMs = capacity.CostPerSecondMs*account.Share/divisor + 1
 		account.slots = capacity.Slots*account.Share/divisor + 1
 	}
+	var runCounts [record.OwnerCount]int64
+	for index := range a.Owners {
+		if account := &a.Owners[index]; !account.isPenalized && !account.LacksInputs() {
+			runCounts[index] = convertWork(account.Open.Subtract(account.Stalled)).RunCount
+		}
+	}
+	for index := range a.Owners {
+		a.Owners[index].fairSlots = a.computeFairSlots(index, runCounts)
+	}
 	return hasNewPenalty
 }
 
-// computeFairRatesMs returns the weighted max-min division of the capacity for the next stepMs. Each owner gets at least
-// its share. One that is penalized or lacks inputs gets no more, and takes nothing from the others.
-func (a *Accounts) computeFairRatesMs(stepMs int64) (ratesMs [record.OwnerCount]int64) {
-	var demandsMs [record.OwnerCount]int64
-	spareMs, totalShare := a.Capacity.CostPerSecondMs, int64(0)
-	for index := range a.Owners {
-		account := &a.Owners[index]
-		if ratesMs[index] = account.rateMs; account.isPenalized || account.LacksInputs() {
-			continue
+// computeFairSlots returns the slots that a weighted max-min division gives owner if it demands all, and each other
+// owner its entry of runCounts.
+func (a *Accounts) computeFairSlots(owner int, runCounts [record.OwnerCount]int64) int64 {
+	spareSlots, totalShare := a.Capacity.Slots, a.Owners[owner].Share
+	runCounts[owner] = 0
+	for index, runCount := range runCounts {
+		if runCount > 0 {
+			totalShare += a.Owners[index].Share
 		}
-		if demandsMs[index] = account.fairBacklogMicros/stepMs + 1; account.hasBacklog(Work{}) {
-			demandsMs[index] = a.Capacity.CostPerSecondMs + 1
-		}
-		totalShare += account.Share
 	}
 	// Each pass settles the owners whose demand is within their part, which raises the parts of the rest.
 	for previousShare := int64(0); totalShare != previousShare; {
 		previousShare = totalShare
-		for index, demandMs := range demandsMs {
-			if demandMs == 0 {
-				continue
-			}
-			partMs := spareMs * a.Owners[index].Share / totalShare
-			if ratesMs[index] = max(ratesMs[index], partMs); demandMs <= partMs {
-				spareMs, totalShare, demandsMs[index] = spareMs-demandMs, totalShare-a.Owners[index].Share, 0
+		for index, runCount := range runCounts {
+			if share := a.Owners[index].Share; runCount > 0 && runCount*totalShare <= spareSlots*share {
+				spareSlots, totalShare, runCounts[index] = spareSlots-runCount, totalShare-share, 0
 			}
 		}
 	}
-	return ratesMs
+	return spareSlots * a.Owners[owner].Share / totalShare
 }
 
 func (a *Account) getBurstMicros() int64 { return a.rateMs*burstMs + minBurstCostMs*1000 }
 
 func (a *Account) getFairBurstMicros() int64 { return 2 * a.getBurstMicros() }
 
-// GetClass returns the class of the owner's next job.
-func (a *Account) GetClass() priority.Class { return a.getClassAfter(Work{}) }
-
-func (a *Account) getClassAfter(pending Work) priority.Class {
+// GetClass returns the class of the owner's next job. Borrowing is bounded by open jobs as well as by cost, so that a flood of
+// short jobs without inputs cannot hide the real load of that class from placement.
+func (a *Account) GetClass() priority.Class {
 	switch {
 	case a.isPenalized:
 		return priority.Penalized
-	case a.hasBacklog(pending):
-	case a.backlogMicros+pending.CostMs*1000 <= a.getBurstMicros():
+	case a.hasBacklog():
+	case a.backlogMicros <= a.getBurstMicros():
 		return priority.Guaranteed
-	case a.fairBacklogMicros+pending.CostMs*1000 <= a.getFairBurstMicros() && !a.LacksInputs():
+	case a.fairBacklogMicros <= a.getFairBurstMicros() && a.Open.JobCount-a.Stalled.JobCount <= a.fairSlots && !a.LacksInputs():
 		return priority.Borrowed
 	}
 	return priority.BestEffort
 }
 
-// addPendingLoads adds the runs of pending to loads, each in the class that the log will give its job.
-func (a *Account) addPendingLoads(loads *fleet.Loads, pending Work) {
-	var added Work
-	for added.JobCount < pending.JobCount {
-		class, prefix := a.getClassAfter(added), pending
-		if a.getClassAfter(pending) != class {
-			jobCount := sort.Search(int(pending.JobCount), func(jobCount int) bool { return a.getClassAfter(pending.takeJobs(jobCount)) > class })
-			prefix = pending.takeJobs(jobCount)
-		}
-		loads[class].Add(convertWork(prefix.Subtract(added)))
-		added = prefix
-	}
-}
-
 // hasBacklog reports whether the owner's jobs fill most of its reserve. Its admitted cost then understates its demand.
-func (a *Account) hasBacklog(pending Work) bool {
-	return countPoolMs(convertWork(a.Open.Add(pending).Subtract(a.Stalled)))/record.VoteQuorum > max(a.getReserveCostMs()*3/4, minBurstCostMs)
+func (a *Account) hasBacklog() bool {
+	return countPoolMs(convertWork(a.Open.Subtract(a.Stalled)))/record.VoteQuorum > max(a.getReserveCostMs()*3/4, minBurstCostMs)
 }
 
-// ChargeJob counts a job against the share. Best-effort jobs count too, so an owner that stays
+// ChargeJob counts a job against the share. Jobs of lower classes count too, so an owner that stays
 // beyond its share has only those. It still gets its share of the slots, because workers serve each class by weight.
 func (a *Account) ChargeJob(costMs int64) {
 	a.backlogMicros = min(a.backlogMicros+costMs*1000, 2*a.getBurstMicros())

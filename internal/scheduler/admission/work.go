@@ -20,9 +20,3 @@ func (w Work) Subtract(other Work) Work { return w.Add(other.Multiply(-1)) }
 func (w Work) Multiply(factor int64) Work {
 	return Work{w.JobCount * factor, w.CostMs * factor, w.InputBytes * factor}
 }
-
-// takeJobs returns jobCount jobs of the mean size of w, which must have a job.
-func (w Work) takeJobs(jobCount int) Work {
-	scaled := w.Multiply(int64(jobCount))
-	return Work{int64(jobCount), scaled.CostMs / w.JobCount, scaled.InputBytes / w.JobCount}
-}

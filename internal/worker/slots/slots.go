@@ -2,7 +2,7 @@
 //
 // No slot idles while a run waits. Runs of a higher priority.Class go first, and suspend those of a lower one. Within a
 // class, owners get slots in proportion to their shares, also by suspending each other's runs, and one owner's oldest
-// job goes first. A run becomes guaranteed before its job could miss the deadline. See journal/shares.md.
+// job goes first. A run rises to guaranteed before its job could miss the deadline. See journal/shares.md.
 package slots
 
 import (
@@ -14,8 +14,12 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// promotionAge is the age of a job from which its waiting runs are guaranteed.
-const promotionAge = 12 * time.Second
+// From borrowedAge a job's runs are at least borrowed. From guaranteedAge they are guaranteed, and keep their slots. The
+// first step serves most old runs without delaying the owners that are within their shares.
+const (
+	borrowedAge   = 10 * time.Second
+	guaranteedAge = 16 * time.Second
+)
 
 // Entry describes a run that has its input.
 type Entry[T comparable] struct {
@@ -113,10 +117,20 @@ func (q *Queue[T]) Schedule(now time.Duration, start, suspend func(T)) {
 func (q *Queue[T]) promoteOldRuns(now time.Duration) {
 	for class := priority.Guaranteed + 1; class < priority.ClassCount; class++ {
 		for owner := range record.OwnerCount {
-			for queue := &q.classes[class][owner]; len(queue.waiting) > 0 && queue.waiting[0].isOld(now); {
-				q.SetClass(queue.waiting[0].Run, priority.Guaranteed)
+			queue := &q.classes[class][owner]
+			q.promoteRuns(&queue.waiting, priority.Guaranteed, now-guaranteedAge)
+			if class > priority.Borrowed {
+				q.promoteRuns(&queue.waiting, priority.Borrowed, now-borrowedAge)
+				q.promoteRuns(&queue.running, priority.Borrowed, now-borrowedAge)
 			}
 		}
+	}
+}
+
+// promoteRuns moves the runs of list that were assigned until assignedAt to class.
+func (q *Queue[T]) promoteRuns(list *[]*entry[T], class priority.Class, assignedAt time.Duration) {
+	for len(*list) > 0 && (*list)[0].AssignedAt <= assignedAt {
+		q.SetClass((*list)[0].Run, class)
 	}
 }
 
@@ -140,8 +154,8 @@ func (q *Queue[T]) findNextRun() (next *entry[T]) {
 }
 
 // findVictim returns the run that next may suspend, or nil: the newest of the owner with the most usage in the lowest
-// class. A suspended run keeps its kernel's memory, so there are at most two for each slot. The second is kept for
-// guaranteed and borrowed runs that preempt a lower class.
+// class. A suspended run keeps its kernel's memory, so there are at most three for each slot. The second is kept for
+// borrowed runs that preempt a lower class, and the third for guaranteed runs.
 func (q *Queue[T]) findVictim(next *entry[T], now time.Duration) (victim *entry[T]) {
 	for class := int(priority.Penalized); victim == nil && class >= int(next.Class); class-- {
 		for owner := range record.OwnerCount {
@@ -157,7 +171,13 @@ func (q *Queue[T]) findVictim(next *entry[T], now time.Duration) (victim *entry[
 	if victim == nil || victim.Class == next.Class && q.compareUsage(next, 1, victim, -1) > 0 {
 		return nil
 	}
-	if q.suspendedCount < q.slotCount || next.Class < priority.BestEffort && victim.Class != next.Class && q.suspendedCount < 2*q.slotCount {
+	maxPerSlot := 1
+	if next.Class == priority.Guaranteed {
+		maxPerSlot = 3
+	} else if next.Class == priority.Borrowed && victim.Class != next.Class {
+		maxPerSlot = 2
+	}
+	if q.suspendedCount < maxPerSlot*q.slotCount {
 		return victim
 	}
 	return nil
@@ -198,7 +218,7 @@ func (q *Queue[T]) unlinkEntry(e *entry[T]) {
 	*list = slices.Delete(*list, index, index+1)
 }
 
-func (e *entry[T]) isOld(now time.Duration) bool { return now-e.AssignedAt >= promotionAge }
+func (e *entry[T]) isOld(now time.Duration) bool { return now-e.AssignedAt >= guaranteedAge }
 
 func (e *entry[T]) getSlotTime(now time.Duration) time.Duration {
 	if e.isRunning {

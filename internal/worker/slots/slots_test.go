@@ -86,10 +86,10 @@ func TestQueueIsWorkConservingAndOrderedByClass(t *testing.T) {
 			},
 			"": func(t *rapid.T) {
 				require.Len(t, f.running, min(len(f.open), slotCount))
-				require.LessOrEqual(t, len(f.suspended), 2*slotCount)
+				require.LessOrEqual(t, len(f.suspended), 3*slotCount)
 				for _, waiting := range f.open {
 					for running := range f.running {
-						require.True(t, f.running[waiting] || running.class <= waiting.class || len(f.suspended) >= slotCount, "%v waits for %v", waiting, running)
+						require.True(t, f.running[waiting] || running.class <= waiting.class || len(f.suspended) >= (3-int(waiting.class))*slotCount, "%v waits for %v", waiting, running)
 					}
 				}
 			},
@@ -113,7 +113,7 @@ func TestOwnersOfOneClassGetSlotsByWeight(t *testing.T) {
 }
 
 func TestOldRunBecomesGuaranteed(t *testing.T) {
-	for age, isPromoted := range map[time.Duration]bool{11 * time.Second: false, 12 * time.Second: true} {
+	for age, isPromoted := range map[time.Duration]bool{15 * time.Second: false, 16 * time.Second: true} {
 		f := newFixture(1)
 		first, penalized := f.pushRuns(1, 0, priority.Guaranteed), f.pushRuns(1, 1, priority.Penalized)
 		f.now = age
@@ -121,6 +121,16 @@ func TestOldRunBecomesGuaranteed(t *testing.T) {
 		f.removeRun(first)
 		require.Equal(t, isPromoted, f.running[penalized])
 	}
+}
+
+func TestOldRunOvertakesLowerClassesButYieldsToGuaranteedRuns(t *testing.T) {
+	f := newFixture(1)
+	first, penalized := f.pushRuns(1, 0, priority.Guaranteed), f.pushRuns(1, 1, priority.Penalized)
+	f.now = 10 * time.Second
+	f.pushRuns(1, 2, priority.BestEffort)
+	f.removeRun(first)
+	require.True(t, f.running[penalized])
+	require.True(t, f.running[f.pushRuns(1, 0, priority.Guaranteed)])
 }
 
 func TestDemotedRunLosesItsSlot(t *testing.T) {
