@@ -137,3 +137,37 @@ The first versions of three behaviors were too weak:
 - **Chains that wait for 174 rounds.** On 2 busy cores the test's 4 s ended first. A slow log now gets shorter chains.
 
 All three block behaviors at once were weaker than the chain alone (a gap of 45 ms), since the twins get both colluders restricted.
+
+## The worst mix with real-size inputs
+
+`port` at 150 jobs/s for 10 s, 21 workers of 64 slots, shares 4,1,1,1,1,1,1 and rounds of at least 10 ms, on 7 cores of a machine with a load average near 200.
+The floods saturate those cores, so the last column repeats some mixes at 80 jobs/s with every worker limited to 300 Mbit/s. Each figure is one run, in which every honest job was certified.
+
+| Owners 2 and 5 | Honest p99, ms | Runs a job: all, honest | P99 with limited links |
+|---|---:|---|---:|
+| Killed | 146 | 3.00, 3.000 | 248 |
+| The five input attacks, `delay_output`, `delay_blocks`, `report_idle` | 198 | 3.17, 3.012 | |
+| `waste_early_runs` | 269 | 3.08, 3.025 | |
+| `flood` | 353 | 3.02, 3.016 | |
+| `flood_links`, `steer_to_victim`, `pull_inputs`, `delay_blocks` | 673 | 3.66, 3.025 | 588 |
+| `flood_links` | 870 | 3.81, 3.030 | 570 |
+| The five, `withhold_output`, `delay_blocks`, `flood_links`, for 1.5 s in every 4 | 1,010 | 3.33, 3.058 | |
+| `flood_with_inputs` | 1,079 | 8.14, 3.029 | |
+| `flood_links`, `flood_with_inputs`, `pull_inputs`, `frame_replica`, `delay_output`, `delay_blocks` | 4,218 | 5.92, 3.086 | 1,032 |
+
+- **Floods of bytes are the worst, and the target of 1.25 times is missed.** Shares divide slots, but nothing divides a worker's link or the CPU time that receives.
+  A window for each owner at the receiver was considered and not built: without the link's capacity, it would bind only once the tail is lost.
+- **Junk disarms a mix.** With `flood`, both seats soon count as silent, and their other attacks get few jobs. The jobs that stay open after the trace are their own.
+- **The extra runs are on the attackers' own jobs.** Their relay votes and withholds, so the other replicas are overdue. Under the five input attacks that was 392 of 435
+  added runs. [A hedge budget in proportion to the share](patches/hedge-budget-by-share.patch) gave 3.14 runs a job twice, against 3.20 and 3.17, with 16 slots. It was rejected, since
+  it also takes three quarters of a small honest owner's budget. The report now has `honest_runs_per_job`.
+- **A wrong guess: the chain causes the slowest jobs.** In a trace of the five input attacks, the four slowest honest jobs had two Byzantine replicas in the first second, of which one
+  never voted. The hedge then adds the job's cost once more. In the next two, a bypass added 107 and 33 ms.
+
+## Links that collapse
+
+One worker's link at 1 Mbit/s for 37 s, at 60 jobs/s, failed no job, and the slowest took 315 ms. With all three workers of the busiest owner at 2 Mbit/s, 4 of 2,400 jobs
+ended as `input_unavailable`. No link is slow beside the others, and a device with two uploads takes its own uplink for the cause, so it never turns to the replicas.
+A device whose uplink falls from 100 to 2 Mbit/s [loses jobs too](pacing.md), which still reproduces: a second of inputs in flight cannot arrive within the deadline.
+
+Neither is fixed. An absolute bound for a slow link would stop every worker of a consortium whose links are all slow. A direct upload on suspicion costs a really slow uplink more jobs.
