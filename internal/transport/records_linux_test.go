@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 func encodeRecord(bodyBytes int) []byte {
@@ -77,4 +80,15 @@ func TestRecordsInSmallSegmentsArrive(t *testing.T) {
 			require.Equal(t, expected, received)
 		}
 	}
+}
+
+func TestUnsentBytesAreLimitedBeneathAWrapper(t *testing.T) {
+	const expectedBytes = 128 << 10
+	sender, _ := connectSockets(t)
+	NewConn(&Lease{Conn: sender}, record.PublicKey{}).LimitUnsentBytes(expectedBytes)
+	require.NoError(t, findDescriptor(sender).Control(func(number uintptr) {
+		byteCount, err := unix.GetsockoptInt(int(number), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT)
+		require.NoError(t, err)
+		require.Equal(t, expectedBytes, byteCount)
+	}))
 }

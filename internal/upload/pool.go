@@ -31,6 +31,8 @@ const (
 	clientQueueBytes    = 16 << 20
 	peerQueueBytes      = 1 << 20
 	anonymousQueueBytes = 256 << 10
+	// clientUnsentBytes bounds what a Client's socket still sends of a canceled upload (journal/home-worker.md).
+	clientUnsentBytes = 128 << 10
 )
 
 // route selects a session. Anyone can enroll another worker's public key, so a session that is still
@@ -188,6 +190,7 @@ func (p *pool) runSession(s *session, conn *transport.Conn) {
 	switch {
 	case p.handler == nil:
 		conn.SetMaxQueuedBytes(clientQueueBytes)
+		conn.LimitUnsentBytes(clientUnsentBytes)
 	case authenticated:
 		conn.SetMaxQueuedBytes(peerQueueBytes)
 	default:
