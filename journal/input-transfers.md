@@ -110,8 +110,8 @@ The budget bounds a gateway's burst before the estimate has risen. At this rate 
 
 ## The roofline of a job
 
-All figures below are from 3 cores of a 32-core AMD EPYC virtual machine that other work saturated. That makes each
-operation about 1.5 times slower, and single runs differ by 20%. Ratios and counts are more reliable than times.
+All figures below are from 3 cores of a 32-core AMD EPYC virtual machine that other work saturated. On the idle machine
+`BenchmarkJob` took 5.1 ms of CPU for 800 KB. Single runs differ by 20%. Ratios and counts are more reliable than times.
 
 `go test -run '^$' -bench Roofline ./internal/transport`, three runs, for 800 KB:
 

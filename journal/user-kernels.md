@@ -31,6 +31,7 @@ Three alternating runs each, on 3 cores of a saturated machine:
 
 So on that machine the target is missed. Interleaved with such runs, a bare write and read on the same pipes took 0.80 to 0.86 ms, with a p99 of 4.0 to 4.9. Of the remaining 0.45 ms,
 the check of the process's memory takes 0.13 to 0.23, and only a run shorter than 20 ms waits for it. Stopping the process between runs costs nothing measurable.
+Writing the input before any goroutine starts gained 0.06 to 0.07 ms in three runs, which does not pay for a second, non-blocking write path.
 `vmsplice` would save a copy, and was not built: a kernel could keep the pages, and later read another job's input from them.
 
 ## Confinement
