@@ -104,6 +104,7 @@ A fourth reader took those suspicions and the third attack's fixes. Each test fa
 | `TestSnapshotInstallsLoseNoAckedEntry` | **A loss of acked entries.** With one seat down, two liars give their signatures only to devices. Each other seat in turn lags across a snapshot, installs it from the liars, and drops its entries that lack signatures. | A seat signs a snapshot only once its ledger is durable through the previous one ([options](checkpoints-and-snapshots.md#entries-that-a-snapshot-install-drops)). |
 | `TestAnchorDescendsAcrossLostSignatures` | **A halt.** An answer repeated a seat's signatures only for the 255 lowest pending heights, but a seat that skipped heights signs them from the top down. If each of the four others had missed over 32 heights' signatures in between, no anchor descended. | An answer also repeats the signatures for the request's ancestors. |
 | `TestRefusedTwinsDoNotFillTheResponsesToARetry` | A stall of 9.3 s in simulated time, with 48 twins of 1 MiB that one honest seat holds and the others refuse. Two of them filled each response to a retry. | A request starts with the blocks in the history of the asked seat's own blocks. The block then arrives after 108 ms. |
+| `TestLargeSnapshotOfALaterEpochIsFetchedFromTwoPeers` | A halt that the docs listed as remaining. After a member's replacement only two honest seats may have the epoch's first snapshot, and the limit of 16 MiB doubled only for three. | While that fetch fails, one peer can double the limit, after 5 s and then ever more rarely. |
 
 Two other fixes for the stall were rejected on paper. Asking again at once for whatever a response omitted would let a faulty holder keep a block's requests to itself.
 Ordering by the number of refusals still needs one pass over all twins.

@@ -25,6 +25,9 @@ const (
 	replayTimeout = 500 * time.Millisecond
 	// confirmationDuration gives each reachable peer several exchanges in which to show a later epoch.
 	confirmationDuration = 4 * proofInterval
+	// minSizeLimitDelay is how long the fetch of a later epoch's snapshot must fail before one peer can double
+	// its size limit. The delay doubles each time. Only two honest seats of that epoch may have the snapshot.
+	minSizeLimitDelay = 5 * time.Second
 )
 
 // exchangeProofs exchanges epoch proofs with each peer that may be in another epoch than that of m, until ctx ends.
@@ -76,6 +79,8 @@ func (s *seat) watchForNextEpoch(ctx context.Context, run *epochRun) error {
 func (s *seat) fetchLaterSnapshot(ctx context.Context, m *manifest.Manifest) (*statesync.Snapshot, error) {
 	// One client serves all attempts in an epoch, since its size limit grows over several of them.
 	var client *statesync.Client
+	var raiseTime time.Time
+	var raiseDelay time.Duration
 	for ; ctx.Err() == nil; precisetimer.SleepUnlessCanceled(ctx, proofInterval/2) {
 		latest := m.GetLatest()
 		if _, err := latest.FindOwnerInAnyEpoch(s.config.OwnerName); latest == m || err != nil {
@@ -86,7 +91,10 @@ func (s *seat) fetchLaterSnapshot(ctx context.Context, m *manifest.Manifest) (*s
 			return nil, s.stopAfterHandover(ctx, err)
 		}
 		if client == nil || client.Manifest != latest {
-			client = s.newSyncClient(latestConfig)
+			client, raiseTime, raiseDelay = s.newSyncClient(latestConfig), time.Now(), minSizeLimitDelay
+		} else if time.Since(raiseTime) >= raiseDelay {
+			client.RaiseSnapshotLimit()
+			raiseTime, raiseDelay = time.Now(), 2*raiseDelay
 		}
 		if snapshot, _ := client.FetchSnapshot(ctx, latest.GetBaseHeight()-1); snapshot != nil {
 			return snapshot, nil

@@ -21,6 +21,15 @@ import (
 
 // Three seats serve the snapshot. The size limit doubles only once all of them have exceeded it, so no single attempt succeeds.
 func TestLaterEpochsSnapshotAboveTheInitialSizeLimitIsFetched(t *testing.T) {
+	requireLargeSnapshotFetch(t, record.VoteQuorum)
+}
+
+// One of the three honest seats that signed the epoch's last checkpoint was replaced, and the faulty seats are silent.
+func TestLargeSnapshotOfALaterEpochIsFetchedFromTwoPeers(t *testing.T) {
+	requireLargeSnapshotFetch(t, record.VoteQuorum-1)
+}
+
+func requireLargeSnapshotFetch(t *testing.T, serverCount int) {
 	const snapshotBytes = 16 << 20
 	var listeners [record.OwnerCount]net.Listener
 	founding := testconsortium.New(func(definition *manifest.Definition) {
@@ -45,7 +54,7 @@ func TestLaterEpochsSnapshotAboveTheInitialSizeLimitIsFetched(t *testing.T) {
 	defer cancel()
 	for owner, listener := range listeners {
 		server := transport.NewServer(next.TLSKeys[owner])
-		if owner <= record.VoteQuorum {
+		if owner <= serverCount {
 			server.Handle(statesync.Protocol, statesync.NewServer(store, nil).ServeConn)
 		}
 		servers.Go(func() { _ = server.Serve(ctx, listener) })

@@ -84,6 +84,10 @@ func (c *Client) FetchSnapshot(ctx context.Context, aboveHeight uint64) (*Snapsh
 	return nil, fmt.Errorf("no peer sent a valid snapshot above height %d", aboveHeight)
 }
 
+// RaiseSnapshotLimit doubles the size limit of a snapshot if any peer has exceeded it. That peer may be a liar,
+// so the caller must know that the snapshot exists, and must call ever more rarely.
+func (c *Client) RaiseSnapshotLimit() { c.snapshotLimit.doubleIfExceeded() }
+
 func (c *Client) fetchNewestSnapshot(ctx context.Context, aboveHeight uint64) *Snapshot {
 	var downloads sync.WaitGroup
 	defer downloads.Wait()

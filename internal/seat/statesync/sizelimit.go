@@ -24,6 +24,15 @@ func (l *sizeLimit) getBytes() int {
 	return initialLimitBytes << l.doublingCount
 }
 
+// doubleIfExceeded doubles the limit on the word of any one peer.
+func (l *sizeLimit) doubleIfExceeded() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.exceededBy != 0 {
+		l.doublingCount, l.exceededBy = l.doublingCount+1, 0
+	}
+}
+
 // markExceeded records that peer sent more than limitBytes, an earlier result of getBytes.
 func (l *sizeLimit) markExceeded(peer record.Owner, limitBytes int) {
 	l.mutex.Lock()
