@@ -260,7 +260,7 @@ each have two clients that race for their sequences. The recorder resubmits one 
 ten devices, and finally reads every job from each honest seat with a new client.
 
 The checker has its own code for the encoding, Merkle paths and epoch proofs, and regenerates each input for the expected output. It judges P1 to P7, failed jobs, denials, revocation,
-the chains of checkpoints and of requests, and evidence. It caught each of 33 single mutations in each record, under the expected promise. Device directories, users' kernels and pruning were not checked.
+the chains of checkpoints and of requests, and evidence. It caught each of 33 single mutations in each of the first two records, under the expected promise. Device directories, users' kernels and pruning were not checked.
 
 Two owners forge outputs, lie to devices, equivocate and corrupt inputs in every run.
 
@@ -268,6 +268,7 @@ Two owners forge outputs, lie to devices, equivocate and corrupt inputs in every
 |---|---|---|---:|---:|---:|---|
 | 630fe39 | 1, beside 5 jobs/s of the lab | Three seats isolated, a partition, every process killed, a seat wiped, two key rotations | 2,671 | 1.8 s | 11.4 s | Clean |
 | a70063f | 15, beside 200 jobs/s of the lab | Withheld inputs and blocks, two partitions, power loss of all seats and workers, of one seat and of one owner's workers, three key rotations | 2,693 | 1.3 s | 20.1 s | Clean |
+| d94adff | 1, as in the first row | The same as there | 2,729 | 1.8 s | 10.5 s | Clean |
 
 The times include outages. At a70063f, 304 jobs were open across an amendment, and none of the 258 jobs that were submitted without a quorum was acked before its return. That fleet was near its
 capacity, and **a refused job of an honest owner waited up to 43 s for its ack**, which no promise limits. The lab's 18,000 jobs were certified too.
@@ -275,3 +276,12 @@ capacity, and **a refused job of an honest owner waited up to 43 s for its ack**
 The checker's first version reported "connection refused" from a killed seat as a violation of P4. A read of one seat that fails in transport now counts as no answer.
 
 None of these runs could have found the [loss of acked entries](block-availability.md#the-fourth-independent-attack) that reading found: no behavior of the lab withholds checkpoint signatures from seats while it shows them to devices.
+
+The same model read the changes for reads under retired keys, for deferred entries after a rotation, and for snapshots of the previous release, and found no fault. It judged these changed tests by reading only.
+
+| Test | Verdict |
+|---|---|
+| `TestStagedUpgradeUnderLoad`, `TestOwnersRotateKeysAndMoveASeatUnderLoad` | Stricter. |
+| `TestEachSeatWipedInTurn` | As strict within the fault model, which the old timing left on slow machines. It no longer implies that a recovery takes under 4 s, which is no promise. |
+| `TestFailuresSwapTheRolesAndThenEndTheChain` | As strict for the new weight. |
+| `TestOpenWorkIsBoundedAndEveryOwnerKeepsItsReserve` | **Weaker:** 10.5 s of open work instead of 9, as the new rule admits. That is still below half of a job's deadline. |
