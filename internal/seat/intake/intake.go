@@ -35,8 +35,6 @@ const (
 	outageRetryAfter = 500 * time.Millisecond
 	// briefRetryAfter is for a refusal whose cause ends within a few commits.
 	briefRetryAfter = 50 * time.Millisecond
-	// linksRetryAfter lets full links drain by half at most.
-	linksRetryAfter = 300 * time.Millisecond
 	// capacityMemory is how long a refusal for lack of capacity makes further ones likely.
 	capacityMemory = time.Second
 	// maxOwnerPending bounds the unordered requests of one device owner, which admission alone does
@@ -240,8 +238,6 @@ func refuseAtCapacity(retryAfterMs uint32) Verdict {
 
 var verdictNotEnrolled = Verdict{Code: Unauthorized, Reason: "the device is not enrolled with this key, or is revoked"}
 
-var verdictLinksFull = Verdict{Code: Refused, RetryAfter: linksRetryAfter, Reason: "the workers' network links are full", AreLinksFull: true}
-
 func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, checked *credential, now time.Time, height uint64) Verdict {
 	request := &signed.Request
 	jobID := request.JobID
@@ -283,7 +279,7 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, chec
 		return refuseAtCapacity(retryAfterMs)
 	}
 	if !in.config.Traffic.Admit(request) {
-		return verdictLinksFull
+		return Verdict{Code: Refused, RetryAfter: in.config.Traffic.GetRetryAfter(jobID.Device.Owner), Reason: "the workers' network links are full", AreLinksFull: true}
 	}
 	waiting := &waitingRequest{jobID: jobID, digest: checked.requestDigest, previousDigest: request.PreviousDigest, work: work, receivedAt: now}
 	in.chains.extendChain(waiting)

@@ -15,6 +15,9 @@ const (
 	// The overdue inputs of one owner may have minOverdueBytes, or what it completes in overdueFactor times averagingPeriod.
 	minOverdueBytes = 32 << 20
 	overdueFactor   = 2
+	// The retry-after is minRetryAfter for each refusal per admitted job.
+	minRetryAfter = 50 * time.Millisecond
+	maxRetryAfter = time.Second
 )
 
 // admission holds one device owner's totals.
@@ -23,6 +26,8 @@ type admission struct {
 	unplacedBytes, overdueBytes int64
 	// recentBytes were certified in about the last averagingPeriod.
 	recentBytes float64
+	// admittedCount and refusedCount cover the same period.
+	admittedCount, refusedCount float64
 }
 
 // Admit reports whether the links have room for the input of request. If so, AddJobs must get the request.
@@ -34,14 +39,24 @@ func (t *Tracker) Admit(request *record.Request) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	totals := &t.admissions[deviceOwner]
-	if float64(totals.overdueBytes) > max(minOverdueBytes, overdueFactor*totals.recentBytes) {
+	if float64(totals.overdueBytes) > max(minOverdueBytes, overdueFactor*totals.recentBytes) ||
+		deviceOwner == t.owner && (t.areRelaysFull(totals.unplacedBytes) || t.isWindowFull(totals.unplacedBytes)) {
+		totals.refusedCount++
 		return false
 	}
-	if deviceOwner == t.owner && (t.areRelaysFull(totals.unplacedBytes) || t.isWindowFull(totals.unplacedBytes)) {
-		return false
-	}
+	totals.admittedCount++
 	totals.unplacedBytes += byteCount
 	return true
+}
+
+// GetRetryAfter returns how long a device of owner should wait after Admit has refused it. The few devices that
+// a burst has displaced return at once, and a large backlog costs the seat few signature checks.
+func (t *Tracker) GetRetryAfter(owner record.Owner) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	totals := &t.admissions[owner]
+	retryAfter := time.Duration(float64(minRetryAfter) * totals.refusedCount / max(totals.admittedCount, 1))
+	return min(max(retryAfter, minRetryAfter), maxRetryAfter)
 }
 
 // areRelaysFull reports whether the own workers' links have no room beyond unplacedBytes.

@@ -5,8 +5,8 @@
 // journal/bytes-in-flight.md has the reasons.
 //
 // Invariants:
-//   - Every figure comes from this owner's seat and workers, and no other owner's job is charged to a link.
-//     So a Byzantine owner can distort only the picture of its own links.
+//   - Every figure of a link comes from this owner's seat and workers, and no other owner's job is charged to it.
+//     So a Byzantine owner can distort only the picture of its own links, and the upload rate of its own relays.
 //   - A device's slow uplink makes no link look slow.
 //   - Nothing here is replicated. A restarted seat starts from defaults.
 package traffic
@@ -31,6 +31,8 @@ const (
 	lagHalfLife = 2 * time.Second
 	// averagingPeriod is the time constant of the mean bytes in flight, and of the byte rates.
 	averagingPeriod = time.Second
+	// relayedPeriod is long enough that owners with equal rates of a few jobs a second look about equal.
+	relayedPeriod = 4 * time.Second
 )
 
 // link describes one worker's link.
@@ -56,7 +58,7 @@ type Tracker struct {
 	jobs       map[record.Digest]*job
 	admissions [record.OwnerCount]admission // By device owner.
 	window     window
-	// relayedBytes holds the inputs that the log has assigned to each owner's relays in about the last averagingPeriod.
+	// relayedBytes holds the inputs that the log has assigned to each owner's relays in about the last relayedPeriod.
 	relayedBytes [record.OwnerCount]float64
 	advancedAt   time.Time
 	// nextProbeAt spaces the probes of all links.
@@ -89,7 +91,7 @@ func (t *Tracker) FillView(view *placement.View) {
 	defer t.mutex.Unlock()
 	for owner := range record.Owner(record.OwnerCount) {
 		ownerView := &view.Owners[owner]
-		ownerView.RelayBytesPerSecond = uint64(t.relayedBytes[owner] / averagingPeriod.Seconds())
+		ownerView.RelayBytesPerSecond = uint64(t.relayedBytes[owner] / relayedPeriod.Seconds())
 		for index := range ownerView.Workers {
 			worker, l := &ownerView.Workers[index], t.getLink(record.WorkerID{Owner: owner, Index: uint16(index)})
 			l.isUsable = worker.Slots > 0 && ownerView.Slots > 0
@@ -109,8 +111,11 @@ func (t *Tracker) Advance() {
 	t.advancedAt = now
 	meanWeight, lagWeight := math.Exp(-elapsed.Seconds()/averagingPeriod.Seconds()), math.Exp2(-elapsed.Seconds()/lagHalfLife.Seconds())
 	for owner, links := range t.links {
-		t.admissions[owner].recentBytes *= meanWeight
-		t.relayedBytes[owner] *= meanWeight
+		totals := &t.admissions[owner]
+		totals.recentBytes *= meanWeight
+		totals.admittedCount *= meanWeight
+		totals.refusedCount *= meanWeight
+		t.relayedBytes[owner] *= math.Exp(-elapsed.Seconds() / relayedPeriod.Seconds())
 		for _, l := range links {
 			l.meanBytesInFlight = meanWeight*l.meanBytesInFlight + (1-meanWeight)*float64(l.bytesInFlight)
 			if l.own != nil {

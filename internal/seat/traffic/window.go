@@ -17,6 +17,8 @@ const (
 	minWindowBytes = 1 << 20
 	// Below minWindowLoad times targetQueueTime no link queues, and the window admits any burst.
 	minWindowLoad = 0.25
+	// maxTargetFactor bounds the queue that a Byzantine owner can cause with jobs that it never uploads.
+	maxTargetFactor = 1.4
 	// probesPerInput scales the delay of a probe to that of an upload, which shares the link for longer.
 	probesPerInput = 2
 	// windowPeriod is the time constant of the window's means, and basePeriod that with which a base delay rises.
@@ -80,8 +82,15 @@ func (w *window) getQueueSeconds() float64 {
 func (t *Tracker) isWindowFull(unplacedBytes int64) bool {
 	w := &t.window
 	relayCount, relaySeconds := t.measureRelays()
-	load := (probesPerInput*max(relaySeconds-w.baseRelaySeconds, 0) + w.getQueueSeconds()) / targetQueueTime.Seconds()
+	load := (probesPerInput*max(relaySeconds-w.baseRelaySeconds, 0) + w.getQueueSeconds()) / t.computeTargetSeconds()
 	return relayCount > 0 && load >= minWindowLoad && float64(w.transitBytes+unplacedBytes) >= float64(relayCount*minWindowBytes)+w.meanTransitBytes/load
+}
+
+// computeTargetSeconds lengthens targetQueueTime for an owner that uploads less than the busiest one, so
+// that the owners which fill the links are refused first.
+func (t *Tracker) computeTargetSeconds() float64 {
+	factor := slices.Max(t.relayedBytes[:]) / max(t.relayedBytes[t.owner], 1)
+	return targetQueueTime.Seconds() * min(max(factor, 1), maxTargetFactor)
 }
 
 // measureRelays returns the number of own workers that can relay, and the lowest of their links' delays.

@@ -64,12 +64,48 @@ func TestTwoOwnersThatConfirmNothingCauseNoRefusal(t *testing.T) {
 func TestViewHasTheRateOfEachOwnersRelays(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		assignment := &record.Assignment{Request: record.Request{InputBytes: inputBytes}, Relay: &record.Endpoint{Worker: record.WorkerID{Owner: 4}}}
-		for range 250 {
+		for range 1000 {
 			time.Sleep(20 * time.Millisecond)
 			f.Advance()
 			f.ApplyResult(&scheduler.Result{Records: []record.Record{assignment}})
 		}
 		require.InEpsilon(t, 50*inputBytes, f.getView().Owners[4].RelayBytesPerSecond, 0.05)
 		require.Zero(t, f.getView().Owners[3].RelayBytesPerSecond)
+	})
+}
+
+func TestOwnerThatUploadsLessThanTheOthersIsRefusedLater(t *testing.T) {
+	countAdmitted := func(busiestOwner record.Owner) (admittedCount int) {
+		runWithFixture(t, func(_ *testing.T, f *fixture) {
+			var digests []record.Digest
+			for range 30 {
+				digest, _ := f.admitJob(0, 0)
+				digests = append(digests, digest)
+			}
+			f.ApplyReport(0, &seatlink.Traffic{Arrivals: digests})
+			f.runFor(100 * time.Millisecond)
+			for _, digest := range digests[:20] {
+				f.deliverInput(digest, f.replicaOwners[digest]...)
+			}
+			relay := &record.Endpoint{Worker: record.WorkerID{Owner: busiestOwner}}
+			f.ApplyResult(&scheduler.Result{Records: []record.Record{&record.Assignment{Request: record.Request{InputBytes: inputBytes}, Relay: relay}}})
+			admittedCount = len(f.admitUntilRefused(0))
+		})
+		return admittedCount
+	}
+	require.Greater(t, countAdmitted(4), countAdmitted(0))
+}
+
+func TestRetryAfterGrowsWithTheBacklogOfOneOwner(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		admittedCount := len(f.admitUntilRefused(0))
+		require.Equal(t, 50*time.Millisecond, f.GetRetryAfter(0))
+		for range 10 * admittedCount {
+			f.admitJob(0, 0)
+		}
+		require.InEpsilon(t, 500*time.Millisecond, f.GetRetryAfter(0), 0.01)
+		require.Equal(t, 50*time.Millisecond, f.GetRetryAfter(1))
+		f.runFor(10 * time.Second)
+		require.Equal(t, 50*time.Millisecond, f.GetRetryAfter(0))
 	})
 }
