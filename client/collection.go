@@ -192,6 +192,7 @@ func (h *Handle) handleDeadline() {
 		return
 	}
 	if h.isStreamingToRelay() {
+		h.reviewPathProbe()
 		h.scheduleOutcomeTimeout()
 		return
 	}

@@ -104,6 +104,8 @@ type uplinkWindow struct {
 	// newestChargedAt and newestBytesPerSecond describe the newest load that has completed.
 	newestChargedAt      time.Duration
 	newestBytesPerSecond float64
+	// peakBytesPerSecond is the highest rate at the end of a load since a path probe last found the uplink slow.
+	peakBytesPerSecond float64
 	// progressAt is when a load was last acked or advanced. Without progress, one further request may
 	// test whether the fault is one worker's. probeCount counts these since the last confirmed byte.
 	progressAt time.Duration
@@ -240,6 +242,7 @@ func (w *uplinkWindow) updateLoad(load *inputLoad, state loadState, movedBytes i
 		w.progressAt, w.probeCount, w.mayProbe = w.shard.now, 0, false
 	}
 	if load.getPendingBytes() == 0 {
+		w.peakBytesPerSecond = max(w.peakBytesPerSecond, w.rate.getBytesPerSecond())
 		if load.chargedAt >= w.newestChargedAt {
 			w.newestChargedAt, w.newestBytesPerSecond = load.chargedAt, load.getBytesPerSecond(w.shard.now)
 		}

@@ -67,6 +67,8 @@ type uploadState struct {
 	firstReofferAt time.Duration
 	// early is nil unless the upload to the relay began before the ack.
 	early *earlyUpload
+	// pathProbe is nil until a transfer to a replica has raced a slow one to the relay.
+	pathProbe *transfer
 }
 
 func (h *Handle) hasInput() bool { return len(h.input) == int(h.request.InputBytes) }
@@ -178,9 +180,9 @@ func (h *Handle) getTransferTime(active *transfer) time.Duration {
 }
 
 // isStreamingToRelay reports whether a large input is on its way to the relay, fast enough for the
-// deadline. Then the outcome is not overdue, and a second transfer would take half of the uplink.
+// deadline, and no other worker has it. Then the outcome is not overdue, and a second transfer would take half of the uplink.
 func (h *Handle) isStreamingToRelay() bool {
-	return len(h.input) > maxHedgedInputBytes && slices.ContainsFunc(h.uploads.transfers, func(active *transfer) bool {
+	return len(h.input) > maxHedgedInputBytes && h.uploads.firstDuration == 0 && slices.ContainsFunc(h.uploads.transfers, func(active *transfer) bool {
 		if h.device.getUplink().isCongested(&h.load) {
 			active.congestedAt = h.device.shard.now
 		}
@@ -306,6 +308,9 @@ func (h *Handle) finishTransfer(finished *transfer, err error) {
 		}
 	} else if known := h.findReplica(finished.endpoint); err == nil {
 		known.holdsInput = true
+		if finished == state.pathProbe && !state.relayHoldsInput {
+			h.bypassSlowRelay()
+		}
 	} else if h.isCostlyFailure(err) {
 		known.transferCount++
 	}

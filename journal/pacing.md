@@ -75,3 +75,14 @@ certified, without a refusal. The 32 cores had a load average of 38 to 115 from 
 | One device, 25 jobs/s for 4 s, half of them of 5 MB | 56, 64, 48 | 131, 55, 46 |
 | `peak`, 1,500 jobs/s for 10 s, 35 workers | 146, 123, 72 | 146, 37, 49 |
 | The same under the generated attack | 345, 92, 110 | 239, 232, 118 |
+
+## A slow path is not a slow uplink
+
+At 8,000 jobs/s on 35 worker machines, about twice their capacity, 5 of 96,000 accepted jobs failed. The first guess was that two stalls had used up each replica's
+attempts. A trace of every slow job's transfers in a second run showed otherwise: a connection to a saturated relay trickled for 12 to 18 s, and
+replicas then took the same input in 20 ms. The device had taken the trickle for its own uplink's rate, and several jobs on that connection for congestion.
+None failed in the traced run, so this is the probable cause of the five.
+
+Only a second path can tell the two apart. A transfer that is four times slower than the device's best now races one replica for a second. A lost
+race resets that best rate, so an uplink that really slows down pays once. The peak first came from each load's own speed, which small inputs inflate.
+The transfer to the relay continues after a won race, since a Byzantine replica can confirm bytes that it never got.
