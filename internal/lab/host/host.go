@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -59,6 +60,8 @@ type Host struct {
 	nodes    []*supervisedNode
 	counters *counters.File
 	rejoined bool
+	// pendingOffset is the time.Duration of the first transition that Supervise has not applied.
+	pendingOffset atomic.Int64
 }
 
 // GetState returns the nodes' state directory under outputDirectory.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -14,18 +15,26 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/node"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
+	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 )
 
 const (
 	crashPollInterval = 250 * time.Millisecond
 	// pauseSettleTime lets the system calls of a paused process return.
 	pauseSettleTime = 50 * time.Millisecond
+	// maxRecoveringSeats is the most seats with lost disks from which the log continues.
+	maxRecoveringSeats = 2
+	// maxWipeDelay bounds the wait for a recovery, so that one that hangs still breaks a promise.
+	maxWipeDelay         = 20 * time.Second
+	recoveryPollInterval = 50 * time.Millisecond
 )
 
 // supervisedNode is a node with the state that the supervisor gave it.
 type supervisedNode struct {
 	localcluster.Node
 	killed, paused, crashed bool
+	// isRecovering is set when the seat loses its disk, and cleared when its status shows the recovery.
+	isRecovering bool
 }
 
 func (h *Host) getStalePath(seat *supervisedNode, faultIndex int) string {
@@ -74,6 +83,11 @@ func (h *Host) Supervise(ctx context.Context) error {
 		transitions = slices.Insert(transitions[index:], 0, now)
 	}
 	for {
+		if len(transitions) == 0 {
+			h.pendingOffset.Store(math.MaxInt64)
+		} else {
+			h.pendingOffset.Store(int64(transitions[0]))
+		}
 		wakeTime := time.Now().Add(crashPollInterval)
 		isTransition := len(transitions) > 0 && h.StartTime.Add(transitions[0]).Before(wakeTime)
 		if isTransition {
@@ -84,12 +98,57 @@ func (h *Host) Supervise(ctx context.Context) error {
 			return err
 		}
 		if isTransition {
+			h.delayWipe(ctx, transitions[0])
 			if err := h.applyTransition(transitions[0]); err != nil {
 				return err
 			}
 			transitions = transitions[1:]
 		}
 	}
+}
+
+// WaitForDueFaults returns once Supervise has applied the transitions that are due now, or ctx has ended.
+func (h *Host) WaitForDueFaults(ctx context.Context) {
+	for offset := time.Since(h.StartTime); time.Duration(h.pendingOffset.Load()) <= offset && ctx.Err() == nil; {
+		time.Sleep(recoveryPollInterval)
+	}
+}
+
+// delayWipe waits before a kill with an empty disk at offset, while maxRecoveringSeats of this machine's seats are
+// still recovering. On a slow machine a schedule that wipes seats in turn would otherwise exceed the fault model.
+func (h *Host) delayWipe(ctx context.Context, offset time.Duration) {
+	isWipe := func(fault faults.Fault) bool {
+		return fault.Disk == faults.DiskEmpty && faults.ConvertMs(fault.AtMs) == offset
+	}
+	if !slices.ContainsFunc(h.Faults, isWipe) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxWipeDelay)
+	defer cancel()
+	if h.isRecoveryLimitReached(ctx) {
+		h.countFault("kill.delayed", 1)
+	}
+	for ctx.Err() == nil && h.isRecoveryLimitReached(ctx) {
+		time.Sleep(recoveryPollInterval)
+	}
+}
+
+// isRecoveryLimitReached ignores the seats that cannot recover before a later transition.
+func (h *Host) isRecoveryLimitReached(ctx context.Context) bool {
+	recoveringCount := 0
+	for _, seat := range h.nodes {
+		if !seat.isRecovering || seat.killed || seat.paused || seat.crashed {
+			continue
+		}
+		if client, err := h.cluster.NewOperatorClient(seat.Owner); err == nil {
+			status, err := client.GetStatus(ctx)
+			seat.isRecovering = err != nil || !slices.Contains([]operator.Phase{operator.PhaseCatchingUp, operator.PhaseStalled, operator.PhaseReady}, status.Phase)
+		}
+		if seat.isRecovering {
+			recoveringCount++
+		}
+	}
+	return recoveringCount >= maxRecoveringSeats
 }
 
 func (h *Host) recordCrashes() error {
@@ -169,7 +228,7 @@ func (h *Host) replaceDisks(offset time.Duration) error {
 			if err == nil && fault.Disk == faults.DiskStale {
 				err = os.Rename(h.getStalePath(seat, faultIndex), directory)
 			} else if err == nil {
-				err = os.Mkdir(directory, 0o700)
+				err, seat.isRecovering = os.Mkdir(directory, 0o700), true
 			}
 			if err != nil {
 				return err

@@ -147,7 +147,7 @@ func (r *localRun) runCluster(ctx context.Context) error {
 	group.Go(func() error { return machine.Supervise(superviseContext) })
 	group.Go(func() error {
 		defer stopSupervising()
-		return r.replayTrace(ctx, generator, machine.StartTime)
+		return r.replayTrace(ctx, generator, machine)
 	})
 	if err := group.Wait(); err != nil {
 		return err
@@ -167,10 +167,11 @@ func (r *localRun) logStatusPage() {
 }
 
 // replayTrace reads the nodes' measurements before the probes add to them.
-func (r *localRun) replayTrace(ctx context.Context, generator *load.Generator, start time.Time) error {
-	if err := generator.Replay(ctx, start); err != nil {
+func (r *localRun) replayTrace(ctx context.Context, generator *load.Generator, machine *host.Host) error {
+	if err := generator.Replay(ctx, machine.StartTime); err != nil {
 		return err
 	}
+	machine.WaitForDueFaults(ctx)
 	time.Sleep(2 * node.FlushInterval)
 	measured, err := host.ReadMeasurements(r.outputDirectory)
 	if err != nil {
