@@ -131,8 +131,9 @@ func (t *tracker) admitReplacement(j *job, w *fleet.Worker) bool {
 		return false // An honest replica is probably still running. A new one would finish later, and slow it down.
 	}
 	if j.shortage == record.ReasonOverdue {
-		// A hedge that waits for over half of the job's cost and lateness is unlikely to finish first.
-		if j.reputation.IsCongested() || 2*t.fleet.EstimateDelayMs(w, &j.Demand) > max(t.clock.nowMs-j.predictedEndMs, 0)+j.CostMs {
+		// A hedge that a queue or a slow worker delays by over half of the job's cost and lateness is unlikely to finish first.
+		delayMs := t.fleet.EstimateDelayMs(w, &j.Demand) + w.EstimateRunMs(j.CostMs) - j.CostMs
+		if j.reputation.IsCongested() || 2*delayMs > max(t.clock.nowMs-j.predictedEndMs, 0)+j.CostMs {
 			return false
 		}
 	} else if !j.isStalled {

@@ -146,6 +146,16 @@ func TestShortJobsWithoutInputDelayNoBorrower(t *testing.T) {
 	}
 }
 
+// The operating system divides shared cores unevenly. A hedge takes a whole slow run there, and slows the others.
+func TestNoisySharedCoresAreRarelyHedged(t *testing.T) {
+	t.Parallel()
+	s := newSteadyScenario(14, 2, 60_000, 1.5*computeCapacity(7, 1))
+	s.coreCount, s.runNoise = 7, 0.25
+	r := runModel(t, s)
+	requireAllCertified(t, r)
+	require.LessOrEqual(t, r.getRunsPerJob(), 3.05)
+}
+
 func TestFourSlotsForEachCore(t *testing.T) {
 	t.Parallel()
 	for _, slots := range []int{2, 8} {

@@ -29,6 +29,8 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"declines":        runDeclines,
 	"small-fleet":     runSmallFleet,
 	"silent-seats":    runSilentSeats,
+	"early-input":     runEarlyInput,
+	"large-inputs":    runLargeInputs,
 	"direct-upload":   runDirectUpload,
 }
 
@@ -232,6 +234,32 @@ func runSilentSeats(t *testing.T, observe observer) {
 }
 
 // runDirectUpload has two seats propose no relay. Only that of the device's owner may.
+// runEarlyInput has a vote before the time at which the device's owner expected the input.
+func runEarlyInput(t *testing.T, observe observer) {
+	c := newCluster(t, 14, 2, observe)
+	digest := c.startJob()
+	c.apply(0, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest, DurationMs: payload.MaxInputPendingMs}}})
+	state, _ := c.scheduler.FindJob(digest)
+	for _, replica := range state.Replicas {
+		c.vote(replica.Worker.Owner, digest, correctOutput)
+	}
+	require.EqualValues(t, 1, c.scheduler.GetStats().Outcomes[record.StatusCertified])
+}
+
+// runLargeInputs fills the pool's input bytes before its slots.
+func runLargeInputs(t *testing.T, observe observer) {
+	c := newCluster(t, 14, 2, observe)
+	for range 40 {
+		request := c.newRequest(0)
+		request.InputBytes = 5 << 20
+		if result := c.submit(c.signRequest(0, request)); len(result.Skips) > 0 {
+			require.Equal(t, scheduler.SkipRefused, result.Skips[0].Reason)
+			return
+		}
+	}
+	t.Fatal("40 jobs of 5 MiB were admitted on 28 slots")
+}
+
 func runDirectUpload(t *testing.T, observe observer) {
 	c := newCluster(t, 14, 2, observe)
 	for deviceOwner := range record.Owner(2) {
