@@ -34,6 +34,10 @@ func (p steeringPolicy) Propose(ctx context.Context, view *placement.View, jobs 
 		for _, replica := range proposal.Replicas {
 			job.affectedOwners = append(job.affectedOwners, replica.Owner)
 		}
+		if victimFault != nil {
+			// The job is bound for the victim, even once the honest policy avoids that overloaded owner.
+			job.affectedOwners = append(job.affectedOwners, p.toVictim.getVictim(victimFault))
+		}
 		if p.toSelf.findFault(job) != nil && (victimFault == nil || job.key%2 == 0) {
 			proposal.Replicas = p.listColluderWorkers(view)
 			p.toSelf.countEffect()
