@@ -63,3 +63,21 @@ A profile of `audit verify` has 54% in Ed25519 checks. Two ways to avoid them we
   signature that is wrong, and the certificates built from that entry would be invalid.
 
 The audit runs at about 30,000 jobs per CPU second, and `--first-height` limits it to what is new.
+
+## One job through each interface
+
+`tallyport-lab devices --jobs 20 --devices 0 --input-bytes N` on 5 cores of a busy machine, without compute. 630fe39 and the new build alternated
+three times; 16 MiB ran once, with 10 jobs. Cells are the range of the runs' p50 in ms. Only `submit` changed.
+
+| Input | Warm SDK | New `Client` | HTTP | `submit` before | After | Its CPU ms before | After |
+|---|---|---|---|---|---|---|---|
+| 1 KB | 24–28 | 29–33 | 30–33 | 57–86 | 51–57 | 37–40 | 37–41 |
+| 800 KB | 32–35 | 36–41 | 42–55 | 58–103 | 61–91 | 45–69 | 45–57 |
+| 5 MB | 47–53 | 46–59 | 54–64 | 130–145 | 99–101 | 121–161 | 70–74 |
+| 16 MiB | 87 | 96 | 130 | 321 | 192 | 390 | 165 |
+
+The worst gap was `submit` with a large input. `io.ReadAll` and the garbage collections that it caused took over 40% of its profile, so it now reads into one buffer.
+It also no longer rewrites an unchanged outbox state, and [connects to its stored home](home-worker.md#the-tail-of-a-distant-device) together with its seat.
+Neither shows above the noise on loopback. `GOGC=800` saved a further 4 to 8 ms of 110 at 5 MB, and was not adopted.
+
+What remains is the start of the process, about 15 ms, and the synced copy of the input in the outbox.

@@ -86,3 +86,16 @@ None failed in the traced run, so this is the probable cause of the five.
 Only a second path can tell the two apart. A transfer that is four times slower than the device's best now races one replica for a second. A lost
 race resets that best rate, so an uplink that really slows down pays once. The peak first came from each load's own speed, which small inputs inflate.
 The transfer to the relay continues after a won race, since a Byzantine replica can confirm bytes that it never got.
+
+## Slow uplinks against the floor
+
+`port` for 20 s on 14 workers, with `--uplink-mbit-s` and `--device-rtt-ms 30`, on 5 cores of a busy machine. Every job was certified, with one
+upload. These links have no loss and no congestion window.
+
+| Uplink | Jobs/s | Added p50 / p99, ms | `transfer` |
+|---|---|---|---|
+| 100 Mbit/s | 40 | 108 / 379, 109 / 397, 103 / 408 | 77 / 328, 77 / 329, 77 / 330 |
+| 20 Mbit/s | 10 | 296 / 979, 295 / 998, 309 / 993 | 277 / 1056, 276 / 1052, 276 / 1051 |
+| 5 Mbit/s | 3 | 1174 / 5736 | 1227 / 5763 |
+
+A job can beat the floor, probably because the SDK sends a device's inputs one after another, and `transfer` sends them at the same time.

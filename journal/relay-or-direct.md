@@ -39,3 +39,9 @@ replica for a fifth of the jobs, and made 3.2 transfers a job against 3.
 The relay. Direct upload saves about 5 ms at 800 KB and 16 ms at 5 MB on loopback, and takes 1.7 to 3
 times as long for 200 KB or more at 100 Mbit/s or less. The option's comment first recommended it for small
 inputs, where no gain is measurable. It pays for large inputs on an uplink as fast as the workers' own.
+
+## Open files
+
+With direct uploads a device soon has a connection to every worker: 689 devices held 16,300 descriptors after a warm-up on 35 workers. Under a limit of
+4,096, the lab's check, which counted only relays, let that run start, and its warm-up waited 30 s for jobs that could not upload. The check now counts them.
+Whether that caused [the stall on separate machines](separate-machines.md#faults-with-real-size-inputs) is unknown: a later warm-up there took 10 s without the change.
