@@ -20,6 +20,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/internal/testnetwork"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -40,6 +41,8 @@ type cluster struct {
 	consortium *testconsortium.Consortium
 	seats      [record.OwnerCount]*testSeat
 	sockets    [record.OwnerCount]*os.File // Keep the ports across restarts.
+	// memoryNetwork replaces sockets in a test under testing/synctest.
+	memoryNetwork *testnetwork.Network
 
 	mutex        sync.Mutex                         // Guards the fields below.
 	commits      map[uint64][]record.BlockReference // By index.
@@ -84,9 +87,16 @@ func (p *recordingPeers) Send(to record.Owner, kind uint8, body []byte) {
 func startCluster(t *testing.T) *cluster { return startClusterWithSnapshotInterval(t, 200) }
 
 func startClusterWithSnapshotInterval(t *testing.T, snapshotIntervalMs uint32) *cluster {
-	c := &cluster{t: t, commits: make(map[uint64][]record.BlockReference), payloadIndex: make(map[string]uint64)}
+	return startClusterOnNetwork(t, snapshotIntervalMs, nil)
+}
+
+func startClusterOnNetwork(t *testing.T, snapshotIntervalMs uint32, memoryNetwork *testnetwork.Network) *cluster {
+	c := &cluster{t: t, memoryNetwork: memoryNetwork, commits: make(map[uint64][]record.BlockReference), payloadIndex: make(map[string]uint64)}
 	c.consortium = testconsortium.New(func(definition *manifest.Definition) {
 		definition.GCDepthRounds, definition.SnapshotIntervalMs = 50, snapshotIntervalMs
+		if memoryNetwork != nil {
+			return
+		}
 		for owner := range c.sockets {
 			listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 			require.NoError(t, err)
@@ -105,10 +115,47 @@ func startClusterWithSnapshotInterval(t *testing.T, snapshotIntervalMs uint32) *
 	return c
 }
 
+func (c *cluster) openNetwork(owner record.Owner) (transport.Network, net.Listener) {
+	if c.memoryNetwork != nil {
+		listener, err := c.memoryNetwork.Listen(c.consortium.Manifest.Owners[owner].SeatAddress)
+		require.NoError(c.t, err)
+		return c.memoryNetwork, listener
+	}
+	listener, err := net.FileListener(c.sockets[owner])
+	require.NoError(c.t, err)
+	return transport.TCP{}, listener
+}
+
+// runtimeTimer follows the clock of testing/synctest.
+type runtimeTimer struct {
+	*time.Timer
+	ctx   context.Context
+	close context.CancelFunc
+}
+
+func newRuntimeTimer() *runtimeTimer {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &runtimeTimer{time.NewTimer(time.Hour), ctx, cancel}
+}
+
+func (t *runtimeTimer) Set(delay time.Duration) { t.Reset(delay) }
+
+func (t *runtimeTimer) Close() { t.close() }
+
+func (t *runtimeTimer) Wait() bool {
+	select {
+	case <-t.C:
+		return true
+	case <-t.ctx.Done():
+		return false
+	}
+}
+
 func (c *cluster) startSeat(owner record.Owner, disk *vfs.MemFS, position []byte) *testSeat {
 	m, logger := c.consortium.Manifest, slog.New(slog.DiscardHandler)
 	seat := &testSeat{cluster: c, disk: disk, exited: make(chan struct{}), payloads: make(chan []byte, 1000)}
-	mesh := transport.NewMesh(m, owner, c.consortium.TLSKeys[owner], transport.TCP{}, logger)
+	network, listener := c.openNetwork(owner)
+	mesh := transport.NewMesh(m, owner, c.consortium.TLSKeys[owner], network, logger)
 	seat.peers = &recordingPeers{Mesh: mesh, seatFrame: make(chan []byte, 1000)}
 	mesh.Handle(transport.FirstSeatKind, func(_ record.Owner, body []byte) error {
 		seat.peers.seatFrame <- body
@@ -121,8 +168,10 @@ func (c *cluster) startSeat(owner record.Owner, disk *vfs.MemFS, position []byte
 		Position: position, Application: seat, MinRoundDuration: 5 * time.Millisecond, Logger: logger,
 	})
 	require.NoError(c.t, err)
-	listener, err := net.FileListener(c.sockets[owner])
-	require.NoError(c.t, err)
+	if c.memoryNetwork != nil {
+		seat.engine.timer.Close()
+		seat.engine.timer = newRuntimeTimer()
+	}
 	server := transport.NewServer(c.consortium.TLSKeys[owner])
 	server.Handle(transport.MeshProtocol, mesh.Accept)
 

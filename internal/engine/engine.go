@@ -34,12 +34,19 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+// timer is a precisetimer.Timer, except in a test under testing/synctest.
+type timer interface {
+	Set(delay time.Duration)
+	Wait() bool
+	Close()
+}
+
 // Engine orders the payloads of one seat's Application. Its methods are safe for concurrent use.
 type Engine struct {
 	config    Config
 	startTime time.Time // A whole second, which aligns the idle heartbeat with the other timers.
 	wal       *wal.WAL
-	timer     *precisetimer.Timer
+	timer     timer
 	closeOnce func() error
 	peers     [record.OwnerCount]peer
 	backlog   backlog

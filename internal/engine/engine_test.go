@@ -2,11 +2,13 @@ package engine
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/internal/testnetwork"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/wal"
 	"github.com/kaldmark-port/tallyport/record"
@@ -149,17 +151,20 @@ func TestFaultyPeersDoNotStopTheOthers(t *testing.T) {
 	c.waitUntil("the invalid message is counted", func() bool { return c.seats[2].engine.GetStats().InvalidMessages == 1 })
 }
 
+// On the real clock a busy machine makes peers late, and each block that the seat relays to them takes a sync.
 func TestIdleRoundTakesOneSync(t *testing.T) {
-	c := startClusterWithSnapshotInterval(t, 1_000_000)
-	seat := c.seats[0].engine
-	waitForCommits := func(commitCount uint64) Stats {
-		lastIndex := seat.GetStatus().AppliedIndex + commitCount
-		c.waitUntil("seat 0 applies empty commits", func() bool { return seat.GetStatus().AppliedIndex >= lastIndex })
-		return seat.GetStats()
-	}
-	before, after := waitForCommits(4), waitForCommits(8)
-	roundCount := after.ProposedBlocks - before.ProposedBlocks
-	require.Less(t, after.WAL.SyncCount-before.WAL.SyncCount, roundCount*3/2)
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOnNetwork(t, 1_000_000, testnetwork.New())
+		seat := c.seats[0].engine
+		waitForCommits := func(commitCount uint64) Stats {
+			lastIndex := seat.GetStatus().AppliedIndex + commitCount
+			c.waitUntil("seat 0 applies empty commits", func() bool { return seat.GetStatus().AppliedIndex >= lastIndex })
+			return seat.GetStats()
+		}
+		before, after := waitForCommits(4), waitForCommits(8)
+		roundCount := after.ProposedBlocks - before.ProposedBlocks
+		require.Less(t, after.WAL.SyncCount-before.WAL.SyncCount, roundCount*3/2)
+	})
 }
 
 func TestInitRefusesAnExistingWAL(t *testing.T) {
