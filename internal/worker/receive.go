@@ -3,11 +3,13 @@ package worker
 import (
 	"container/list"
 	"slices"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/signature"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/quota"
+	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -41,7 +43,8 @@ func (s sender) getConnectionAccount() transport.Account {
 
 // reception is an offer that has not ended.
 type reception struct {
-	offer *upload.Offer
+	offer     *upload.Offer
+	offeredAt time.Time
 	// task and sender are set once a task has claimed the offer.
 	task   *task
 	sender sender
@@ -61,7 +64,9 @@ func (t *task) isFromRelay(r *reception) bool {
 }
 
 // HandleOffer implements upload.Handler.
-func (w *worker) HandleOffer(offer *upload.Offer) { w.claimReception(&reception{offer: offer}) }
+func (w *worker) HandleOffer(offer *upload.Offer) {
+	w.claimReception(&reception{offer: offer, offeredAt: time.Now()})
+}
 
 // claimReception gives r to its task, or makes it wait for that.
 func (w *worker) claimReception(r *reception) {
@@ -128,6 +133,8 @@ func (w *worker) answerOfferLocked(t *task, r *reception) {
 		offer.Finish(w.storeInputLocked(t, offer.Inline, offer))
 	case r.isComplete:
 		w.verifyReceptionLocked(r)
+	case w.linkState == seatlink.LinkSlow && offer.IsDeviceStream():
+		w.finishReceptionLocked(r, upload.ErrNoRoom)
 	default:
 		w.acceptOfferLocked(t, r)
 	}

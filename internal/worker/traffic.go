@@ -91,5 +91,20 @@ func (w *worker) setLinkStateLocked(state seatlink.LinkState) {
 	if state == seatlink.LinkUnreachable && w.linkState != state {
 		go w.Logger.Warn("devices cannot reach this worker; check advertised_address and the firewall", "address", w.config.AdvertisedAddress)
 	}
+	if state == seatlink.LinkSlow && w.linkState != state {
+		w.abortUploadsLocked()
+	}
 	w.linkState = state
+}
+
+// abortUploadsLocked makes devices upload to the replicas, since they cannot tell a slow worker from a slow uplink.
+// It closes their connections, because a status would not remove the bytes that are queued on the link.
+func (w *worker) abortUploadsLocked() {
+	// An older upload began while the link was healthy. So its device is slow, and could not repeat it in time.
+	const maxAge = 2 * time.Second
+	for offer, r := range w.receptions {
+		if offer.IsDeviceStream() && !r.isComplete && time.Since(r.offeredAt) < maxAge {
+			go offer.CloseConnection()
+		}
+	}
 }
