@@ -56,6 +56,18 @@ At 150 and 250 jobs/s, on 7 busy cores, four further pairs had these slowest job
 It was first kept out of the product, for fear of further transfers under overload. With every worker dropping to 150 Mbit/s, one pair had 3.87 transfers
 a job without it and 3.77 with it, although seats named a worker slow six times instead of twice.
 
+On 35 worker machines, ten jobs still took 2.3 to 8.6 s after a drop to 100 Mbit/s. A device leaves its relay only at an extension, which a job lacks if its relay is no replica,
+and only if it has measured a fast uplink. It cannot decide alone, since a slow worker looks like a slow uplink. So the slow worker now closes its devices' recent uploads.
+With 200 jobs/s, 80% of them from one owner whose workers have 12 slots and so often only relay, five alternating pairs on one busy machine had these slowest jobs:
+
+| The link drops to | Without, ms | With, ms |
+|---|---|---|
+| 30 Mbit/s | 995; 3,112 | 752; 590 |
+| 10 Mbit/s | 4,200; 4,189; 4,144 | 552; 2,326; 1,592 |
+
+Two pairs with 64 slots went the other way: 592 and 898 ms without it, 1,522 and 1,860 with it. In the last, the link was never named slow. The two traced jobs above a second
+had reached the slow relay whole, and waited for their device's next offer. That case remains.
+
 ## A slow link that was never probed again
 
 With 1,000 workers, 31 were still out of service a minute after the start. Their first probes had met machines that were busy starting processes.
