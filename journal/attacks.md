@@ -170,4 +170,6 @@ One worker's link at 1 Mbit/s for 37 s, at 60 jobs/s, failed no job, and the slo
 ended as `input_unavailable`. No link is slow beside the others, and a device with two uploads takes its own uplink for the cause, so it never turns to the replicas.
 A device whose uplink falls from 100 to 2 Mbit/s [loses jobs too](pacing.md), which still reproduces: a second of inputs in flight cannot arrive within the deadline.
 
-Neither is fixed. An absolute bound for a slow link would stop every worker of a consortium whose links are all slow. A direct upload on suspicion costs a really slow uplink more jobs.
+The second is not fixed. For the first, an absolute bound for a slow link was rejected, since it would stop every worker of a consortium whose links are all slow.
+The SDK now races a replica against a relay that trickles, and a slow worker aborts its uploads. With both, three such runs failed no job, and the longest time from an ack
+to its outcome was 8.8 s. Refused jobs waited for up to 32 s, and each run named one of the three workers unreachable.
