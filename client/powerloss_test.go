@@ -168,13 +168,13 @@ func TestPowerLossAtEveryWriteLosesNoInput(t *testing.T) {
 		synctest.Wait()
 		mustRun = true
 		disk.afterChange()
-		for range 2 {
+		for _, isWithheld := range []bool{true, false} {
 			f.collectFailure(handle)
+			f.setAllWithholding(isWithheld)
 			var err error
 			handle, err = device.Retry(handle.GetName(), nil)
 			require.NoError(t, err)
 		}
-		f.setAllWithholding(false)
 		synctest.Wait()
 		mustRun = false
 		expected := []record.Digest{f.collectJob(handle, job).Certificate.Request.InputDigest}
