@@ -70,11 +70,12 @@ func meetsProperty(t *testing.T, drawn *randomscenario.Scenario, maxRatio float6
 // checkProperty requires that no honest job fails in any scenario. It tolerates a few that miss the bound on latency or
 // refusals, for the reasons in journal/shares.md.
 func checkProperty(t *testing.T, property randomscenario.Property, maxRatio float64) {
-	const maxMissPercent = 15
+	// About 4% miss. The further miss allows for the variance of a few seeds.
+	const maxMissPercent = 6
 	t.Parallel()
 	var missCount atomic.Uint64
 	t.Cleanup(func() {
-		require.LessOrEqual(t, missCount.Load(), *seedCount*maxMissPercent/100, "misses in %d scenarios", *seedCount)
+		require.LessOrEqual(t, missCount.Load(), *seedCount*maxMissPercent/100+1, "misses in %d scenarios", *seedCount)
 	})
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
