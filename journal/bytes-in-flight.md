@@ -39,6 +39,61 @@ lag to both parties. At 250 jobs/s it certified 78 to 81 a second, against 61 to
 jobs that only wait for slow devices. Holding a job in the log until its replicas had the input gained nothing. Pulling only from a
 relay that claims to be sending let a lying relay block the job.
 
+## A window over the whole path
+
+All runs here are `port` on 14 workers of 64 slots, on 7 cores of a busy machine. Unless stated otherwise, every worker has 200 Mbit/s. Rates leave out the first 3 s.
+
+**Roofline.** The links carry 14 × 25 MB/s / 2.4 MB = 146 jobs/s. The busiest owner's two relays take 62 uploads a second, which is 156 jobs/s at
+its 40%, but only if they carry no other owner's replica. `transfer` reaches 125.
+
+**Cause.** A log of every reception at 260 jobs/s, which certified 68, showed a queue and not one faulty rule. Inputs reached their replicas after 1 to 3 s, so every timeout fired.
+
+| Transfers a job beyond a chain's | Before | With the window |
+|---|---:|---:|
+| The device uploads again, to a replica of the assignment | 0.41 | below 0.04 |
+| Hedges, fed by the relay or the device; half of them too late | 0.52 | below 0.04 |
+| The relay bypasses the forwarder, counted with the prefix that it resumes | 0.23 | below 0.04 |
+| Uploads to a home that were canceled or expired, after a refusal or a move | 0.28 | 0.13 |
+
+The rule on the replicas' lags waited for about 20 late inputs at each of seven seats, and neither rule saw the whole path. A fixed window of 3 or 6 MiB for each
+owner, from admission to the last replica, gave 91 and 99 jobs/s at 3.15 transfers. The product [sizes it by delay](../docs/workers.md#overload), after FAST TCP.
+The lag is summed waiting time over deliveries, since a seat has few samples and a waiting input must count before it ends.
+
+Three alternating pairs of runs each. No job failed in any.
+
+| Case | Figure | Before | After |
+|---|---|---|---|
+| 250 jobs/s for 60 s | Certified a second | 82, 86, 85 | 115, 112, 117 |
+| | Transfers a job | 3.99, 3.87, 3.92 | 3.39, 3.49, 3.42 |
+| 450 jobs/s for 15 s, no link limit, workers on 2 cores | Certified a second | 96, 108, 115 | 138, 170, 135 |
+| 150 jobs/s, no link limit | p99, ms | 138, 166, 197 | 138, 190, 174 |
+| 100 jobs/s; the floor's p99 is 386 | p99, ms | 1,913, 1,549, 1,436 | 2,386, 2,852, 1,580 |
+| | Refusals | 27, 16, 60 | 251, 700, 291 |
+| 50 jobs/s and two owners with `flood_links` | Honest p50, ms | 242, 214, 203 | 183, 188, 186 |
+| | Honest p99, ms | 1,212, 1,254, 1,110 | 1,859, 1,202, 958 |
+
+**The cost** is in the row of 100 jobs/s. There the busiest owner's links are about 85% full, and the window refuses its bursts instead of queueing them.
+The delay does not tell an owner's own queue, which harms nobody else, from a shared one. Most remaining extra transfers under overload are in the first 5 s, before the means have settled.
+
+The parts were compared in only one to three runs each, and runs vary by about 10 jobs/s.
+
+| Change | Result | Kept |
+|---|---|---|
+| A target of 150, 250, 300 or 500 ms | 116, 114, 114 and 94 jobs/s at 260. With 150 ms and 1.5 MiB a relay, 790 refusals at 100 jobs/s, against 296 with 300 ms. | 250 ms |
+| Replicas avoid the owner whose relays take the most | At 100 jobs/s its links carry 42 MB/s instead of 45. No gain in latency was measurable. The rate comes from the log, since a liar can thereby repel work only from itself. | Yes |
+| A longer target for owners that upload less | With the first window, `flood_links` cost honest owners up to 141 refusals. A factor of up to 2 left 0 to 83, but 93 to 109 jobs/s under overload. | Up to 1.4 |
+| A retry-after that follows the backlog, instead of 300 ms | Within the noise. It is meant for short bursts, and for thousands of refused devices. | Yes |
+
+## Floods on shared links
+
+At 50 jobs/s the honest p50 and p99 are 86 and 439 ms. Two owners with `flood_links` take them to about 185 and 1,200. **This is not solved.** The window makes a flooder's seat back off first,
+but a Byzantine seat can ignore it. Nor do classes help: jobs of the least cost and 5 MB are within their owner's share of the slots, and so guaranteed.
+
+[An attempt](patches/heavy-owners-yield.patch) paused a worker's reads from an owner that used twice as much of its link as the third, while other transfers progressed. TCP then enforces it.
+With `YIELD_MS=10`, the honest p50 was 160, 170 and 196 ms against 201, 189 and 215, and the p99 was within the noise. Pausing forwarded transfers too gained nothing more.
+It was rejected. A flooder is bounded by its own links, and so takes no more of an honest link than the busiest owner does near capacity. Without any attack, at 100 jobs/s,
+that owner's p50 rose from 428 to 931 ms in one pair of runs; a second pair was too noisy to tell. A real bound needs agreed shares of the links, and connections of their own for inputs beyond them.
+
 ## Moving the runs of a slow link
 
 A slow worker drained, so the inputs on its link stayed there. It is now down, which moves its runs and makes devices upload to the replicas.
