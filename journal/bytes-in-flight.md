@@ -64,7 +64,7 @@ Three alternating pairs of runs each. No job failed in any.
 | Case | Figure | Before | After |
 |---|---|---|---|
 | 250 jobs/s for 60 s | Certified a second | 82, 86, 85 | 115, 112, 117 |
-| | Transfers a job | 3.99, 3.87, 3.92 | 3.39, 3.49, 3.42 |
+| | Transfers a job, with the backlog after the trace and its link limit have ended | 3.99, 3.87, 3.92 | 3.39, 3.49, 3.42 |
 | 450 jobs/s for 15 s, no link limit, workers on 2 cores | Certified a second | 96, 108, 115 | 138, 170, 135 |
 | 150 jobs/s, no link limit | p99, ms | 138, 166, 197 | 138, 190, 174 |
 | 100 jobs/s; the floor's p99 is 386 | p99, ms | 1,913, 1,549, 1,436 | 2,386, 2,852, 1,580 |
@@ -73,7 +73,7 @@ Three alternating pairs of runs each. No job failed in any.
 | | Honest p99, ms | 1,212, 1,254, 1,110 | 1,859, 1,202, 958 |
 
 **The cost** is in the row of 100 jobs/s. There the busiest owner's links are about 85% full, and the window refuses its bursts instead of queueing them.
-The delay does not tell an owner's own queue, which harms nobody else, from a shared one. Most remaining extra transfers under overload are in the first 5 s, before the means have settled.
+The delay does not tell an owner's own queue, which harms nobody else, from a shared one. After a step to twice the capacity, the rate needs about 5 s to settle.
 
 The parts were compared in only one to three runs each, and runs vary by about 10 jobs/s.
 
