@@ -190,3 +190,14 @@ So there are still 17 mechanisms, and 74 constants. That halves the issue's 146 
 
 With 28 slots on 5 cores, real kernels took 3.51 and 3.53 runs a job. Nearly all were hedges, started when a run was about a quarter late, on a worker that needed four times the cost. A hedge's
 slowdown now counts as its delay, and the same trace took 3.07. The model had missed it, since its shared cores were divided exactly.
+
+### On real processes
+
+`docs/performance.md` has seeds 41 and 42, on 5 cores with inputs of a sixteenth of the real size. These runs are not there:
+
+- With real-size inputs, `flood` saturated the 5 cores: a p99 of 24.6 s. With 16 slots a worker and a quarter of the rate it was 10.8 s, and 9.5 s before these changes, with the slots 99% busy. The probable cause, not traced, is
+  that the floods' first bursts and reserves do not shrink with the fleet.
+- `flood` 32, 40 s: 854 ms and 3.07 runs. In every run, the tail is the first seconds of the attack and the seconds in which the honest load alone exceeds the slots. In this one, the busiest owner's p99 was 415 ms, and the other honest owners' 885 to 1,051.
+- `conservation` 6001 drew no attack: 73 ms against 69. In `isolation` 6002 the subject had only 92 jobs, and 601 ms against 6,238. The latter were jobs of 2 s that met the start of withholding.
+- With real kernels, the seats took 16 to 17% of the CPU time, and a run 1.14 to 1.22 times its cost. So 90% of the cores was out of reach, while the workers wasted only 5 to 6% of their own time.
+  The script's figure for the window after 5 s varied from 40 to 76%, since a window of 10 s or less holds few long jobs.
