@@ -105,6 +105,7 @@ Confined workers take a tenth less CPU, and seem to suffer less from steal. Unde
 - On a small fleet, an honest owner's random bursts can be surplus. With 28 workers of 2 slots at 73% and three traces, the p99 was 780 to 1,328 ms against 1,088 to 1,336 before,
   but the maximum 1.4 to 5.5 s against 1.5 to 2.5. A least burst of 24 s of cost gave maxima of 1.5 to 3.9 s, and 195 ms instead of under 150 for silent liars' pulses on 70 workers. It was not kept.
 - A surplus run is invisible to placement, so an owner's surplus jobs can queue on one worker while another is free.
+  3fead3d later balanced them in the scheduler. [A patch](patches/surplus-in-view.patch) has the option that was not kept, and has no recorded figures: showing those runs to the policy of a seat whose own jobs are surplus.
 - A lying replica can report an input as late, which makes the job's replacement a background run. In the model, with one seed, the honest p99 rose from 58 to 63 ms and the p99.9
   from 111 to 258 ms, or from 1.4 to 5.2 s with a third owner killed. No lab behavior does that.
 - A relay can trickle a large input, which is then never late.
