@@ -96,6 +96,8 @@ save about a tenth of the CPU there, and let liars delay commits. It was not bui
 
 ## What remains
 
+- Beside one owner's overload, the other owners' acks took up to about half a second with the seats on one machine. On separate machines their added p99 was 0.8 to 3.1 s,
+  and two of six owners got some refusals.
 - After a shortage of CPU, the small owners catch up first. The busiest one then catches up alone, which the [throttle](admission.md) took for a flood in two of three
   runs with 2.5 s of shortage at 10,000/s. The p99 still recovered in the same second as without the windows. [The throttle now allows for that](background-runs.md#an-owner-that-catches-up).
 - If the log's delay exceeds 250 ms for another reason than load, such as round trips of 100 ms between seats, each owner gets at most 256 / (*d* − 250 ms) jobs a second.
