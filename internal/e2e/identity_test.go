@@ -97,7 +97,7 @@ func TestSeatsWithDifferentPoliciesAgree(t *testing.T) {
 	require.GreaterOrEqual(t, earlyTaskCount, record.VoteQuorum, "runs start before their assignment")
 }
 
-// readCounter returns the value of a metric without labels at seat.
+// readCounter returns the value of a metric at seat. name includes the labels.
 func (c *testCluster) readCounter(seat record.Owner, name string) (value int) {
 	request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, "http://"+c.OperatorAddresses[seat]+"/metrics", nil)
 	require.NoError(c.t, err)

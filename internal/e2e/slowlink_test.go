@@ -104,12 +104,19 @@ func startRemoteCluster(t *testing.T, mbitPerSecond float64, roundTrip time.Dura
 	return c, proxy
 }
 
-// requireSentOnce shows that no input has bypassed the proxy, and that none was repeated.
-func (p *linkProxy) requireSentOnce(t *testing.T, inputBytes int) {
-	sentBytes, _ := p.GetByteCounts()
-	t.Logf("the proxy carried %d bytes for %d bytes of input", sentBytes, inputBytes)
-	require.Greater(t, int(sentBytes), inputBytes)
-	require.Less(t, int(sentBytes), inputBytes+240_000)
+// requireSentOnce shows that no input was repeated, and that none has bypassed the proxy without a cause. A starved
+// worker or seat is one: the device then uploads to the replicas, which have no proxy.
+func (c *testCluster) requireSentOnce(proxy *linkProxy, inputBytes int) {
+	sentBytes, _ := proxy.GetByteCounts()
+	outageCount := 0
+	for _, name := range []string{"worker_silences_total", `extensions_total{reason="worker_down"}`, `extensions_total{reason="seat_silent"}`} {
+		outageCount += c.readCounter(0, "tallyport_seat_"+name)
+	}
+	c.t.Logf("the proxy carried %d bytes for %d bytes of input, with %d reported outages", sentBytes, inputBytes, outageCount)
+	require.Less(c.t, int(sentBytes), inputBytes+240_000)
+	if outageCount == 0 {
+		require.Greater(c.t, int(sentBytes), inputBytes)
+	}
 }
 
 func (c *testCluster) writePhoto(seed uint64, sizeBytes int) (path string, inputBytes int) {
@@ -137,7 +144,7 @@ func TestBacklogIsCertifiedThroughASlowLink(t *testing.T) {
 	t.Logf("%d photos took %s", *backlogPhotoCount, time.Since(startedAt))
 	require.Equal(t, *backlogPhotoCount, strings.Count(resumed.stdout, `"status":"certified"`))
 	require.Contains(t, resumed.stderr, "the outbox holds "+strconv.Itoa(*backlogPhotoCount))
-	proxy.requireSentOnce(t, totalBytes)
+	c.requireSentOnce(proxy, totalBytes)
 }
 
 func TestCommandsWorkAtALongRoundTrip(t *testing.T) {
@@ -149,7 +156,7 @@ func TestCommandsWorkAtALongRoundTrip(t *testing.T) {
 			startedAt := time.Now()
 			id := c.runRemoteCommand("submit", "--device", "device", "--kernel", kernel.DamageCheck, "--reference", "MSKU1234565", path).requireExitCode(t, 0).parseJob(t).JobID
 			t.Logf("submit took %s", time.Since(startedAt))
-			proxy.requireSentOnce(t, inputBytes)
+			c.requireSentOnce(proxy, inputBytes)
 			reads := [][]string{{"job", "get", "--device", "device", id}, {"job", "find", "--device", "reader", "--reference", "MSKU1234565"}, {"status"}}
 			for index, result := range runConcurrently(len(reads), func(index int) commandResult { return c.runRemoteCommand(reads[index]...) }) {
 				require.Contains(t, result.requireExitCode(t, 0).stdout, []string{id, id, `"ready":true`}[index])
