@@ -61,6 +61,8 @@ func TestSeatCatchesUpAfterAllPeersPruned(t *testing.T) {
 		runLedgerCommand("prune", seat)
 	}
 	require.NoError(t, c.Restart("seat:6"))
+	// If the next job were final first, its checkpoint could be an anchor, below which the peers sign again.
+	require.NoError(t, c.WaitUntilReady(c.ctx))
 	c.fetchJob(identity, c.runJob(device, 2).JobID, 6)
 
 	status, err := c.client.GetSeatStatus(c.ctx, 6)
