@@ -31,7 +31,8 @@ func (e *Engine) runApplier(ctx context.Context) error {
 			}
 			batch[index] = applyTask{}
 		}
-		if e.snapshotNeeded.Load() {
+		// The seat may have signed the replayed commits, and must not drop their entries for a snapshot among them.
+		if e.snapshotNeeded.Load() && e.appliedIndex.Load() >= e.replayedIndex.Load() {
 			if err := e.installSnapshot(ctx); err != nil {
 				return err
 			}

@@ -64,6 +64,8 @@ type Engine struct {
 	stepSignal, pruneSignal                        signal
 
 	appliedIndex, droppedMessages, invalidMessages atomic.Uint64
+	// replayedIndex is that of the last commit that the WAL yielded at the start.
+	replayedIndex atomic.Uint64
 
 	mutex         sync.Mutex
 	core          *consensus.Core // Guarded by mutex, like the fields below.

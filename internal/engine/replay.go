@@ -36,6 +36,7 @@ func (e *Engine) replayWAL(ctx context.Context) error {
 	defer e.unlockAndNotifyWriter()
 	now := e.readClocks()
 	e.core.Start(now)
+	e.replayedIndex.Store(e.core.GetStatus().CommitIndex)
 	for owner := range record.Owner(record.OwnerCount) {
 		if e.peers[owner].connected {
 			e.core.SetConnected(owner, true)
