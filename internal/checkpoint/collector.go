@@ -11,6 +11,7 @@
 //     So when that checkpoint is final, no key of the epoch is needed again.
 //   - A seat signs a snapshot's checkpoint only once its ledger is durable through the previous snapshot. A seat
 //     drops the entries that it signed only for a later snapshot, so one honest signer has stored them by then.
+//     A snapshot below one that has a quorum needs no such wait.
 package checkpoint
 
 import (
@@ -223,6 +224,10 @@ func (c *Collector) signPending(current *tally) {
 		c.unsignedHeights = append(c.unsignedHeights, current.entry.Checkpoint.Height)
 		return
 	}
+	c.broadcastSignature(current)
+}
+
+func (c *Collector) broadcastSignature(current *tally) {
 	signed := c.signCheckpoint(current.entry.Checkpoint)
 	current.signed[c.self] = &signed
 	c.output.Broadcasts = append(c.output.Broadcasts, &Message{Signed: []record.SignedCheckpoint{signed}})

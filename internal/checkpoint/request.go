@@ -14,9 +14,25 @@ func (c *Collector) Tick(now time.Duration) {
 		return
 	}
 	c.nextRequestAt = now + requestInterval
+	c.signSupersededSnapshots()
 	request := &Message{RequestHeight: c.finalHeight + 1}
 	request.Anchor, request.Ancestors = c.findAnchor()
 	c.output.Broadcasts = append(c.output.Broadcasts, request)
+}
+
+// signSupersededSnapshots signs the unsigned snapshots below one that has a quorum, since an honest seat has stored
+// their entries. An idle log has no other heights, so no anchor could otherwise descend past maxAncestors of them.
+func (c *Collector) signSupersededSnapshots() {
+	for index, height := range slices.Backward(c.unsignedHeights) {
+		if _, found := c.tallies[height].findQuorum(); found {
+			for _, supersededHeight := range c.unsignedHeights[:index] {
+				c.broadcastSignature(c.tallies[supersededHeight])
+			}
+			c.unsignedHeights = c.unsignedHeights[index:]
+			c.finalizeEntries()
+			return
+		}
+	}
 }
 
 // findAnchor returns the lowest pending checkpoint that has a quorum, and those just below it.

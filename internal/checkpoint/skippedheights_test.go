@@ -193,3 +193,14 @@ func TestAnchorDescendsAcrossLostSignatures(t *testing.T) {
 		require.EqualValues(t, heightCount, collector.GetFinalHeight(), "final height of seat %d", seat)
 	}
 }
+
+// No ledger has height 1, as after the loss of its only copy. Every later height is a snapshot, as in an idle log.
+func TestAnchorDescendsAcrossConsecutiveSnapshots(t *testing.T) {
+	n, chain := newTestNetwork(), buildSnapshotChain(maxAncestors+3, 1)
+	for seat := 1; seat < record.Quorum; seat++ {
+		n.installSnapshot(seat, chain[len(chain)-1])
+	}
+	n.addEntries(0, chain)
+	n.runFor(time.Minute)
+	require.EqualValues(t, len(chain), n.collectors[0].GetFinalHeight())
+}
