@@ -78,7 +78,9 @@ func (t *seat) followPeers() {
 	}
 	if t.isReplacedBy(newest.epoch) && informedCount > record.MaxFaultyOwners {
 		s.counters["Newcomers"]++
-		t.disk, t.joinEpoch, t.precedesNextEpoch = &disk{provenEpoch: newest.epoch, walEpoch: epoch}, newest.epoch, false
+		// A newcomer runs no epoch without a snapshot, also if it crashes before enterEpoch ends.
+		t.disk, t.joinEpoch, t.precedesNextEpoch = &disk{provenEpoch: newest.epoch, walEpoch: epoch, snapshot: newest}, newest.epoch, false
+		t.disk.appendCheckpoint(newest.checkpoint)
 		t.enterEpoch(newest)
 	} else if s.now >= t.proofTime+replayTimeout {
 		s.counters["FetchedEpochs"]++

@@ -103,7 +103,14 @@ func (n *network) sendEnvelope(sender *node, envelope consensus.Envelope, delay 
 // notifyConnection tells receiver's process that its connection to peer was made or lost.
 func (n *network) notifyConnection(receiver, peer *node, connected bool) {
 	if target := receiver.process; target != nil && receiver.owner != peer.owner && (!connected || receiver.disk.walEpoch == peer.disk.walEpoch) {
-		target.schedule(n.latencies[peer.index][receiver.index], func() { target.core.SetConnected(peer.owner, connected) })
+		// An extended pause reorders a process's events, but the product's mesh reports these in order.
+		order := n.simulation.eventCount
+		target.schedule(n.latencies[peer.index][receiver.index], func() {
+			if lastOrder := &target.connectionOrders[peer.index]; order >= *lastOrder {
+				*lastOrder = order
+				target.core.SetConnected(peer.owner, connected)
+			}
+		})
 	}
 }
 

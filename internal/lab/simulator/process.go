@@ -58,6 +58,8 @@ type process struct {
 	// unreadMessages and queuedReads are indexed by peer.
 	unreadMessages [record.OwnerCount][]*consensus.Message
 	queuedReads    [record.OwnerCount][]consensus.Read
+	// connectionOrders holds, by node index, the order of the newest connection event that the core got.
+	connectionOrders [maxNodes]uint64
 	// appendCounts counts the blocks that this process appended to the WAL.
 	appendCounts map[signingSlot]int
 	stalls       stallMeter
