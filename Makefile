@@ -20,11 +20,15 @@ test-planted:
 test-rules:
 	scripts/test-rules
 
-# The skipped test moves too many bytes for the race detector. By default the detector remaps its shadow memory for
-# each large allocation, and in a virtual machine the page faults then cost more than the tests.
+# By default the race detector remaps its shadow memory for each large allocation, and in a virtual machine the page
+# faults then cost more than the tests. Under testing/synctest, Go 1.26's detector can crash if two threads start an
+# expired timer at once, so those packages get one thread. Its happens-before analysis needs no more.
+# Of the skipped tests, the first moves too many bytes, and the second uses testing/synctest.
+test-race: export GORACE := clear_shadow_mmap_threshold=4000000000
 test-race:
-	GORACE=clear_shadow_mmap_threshold=4000000000 go test -race -timeout 30m -skip TestLargePrivateChainDoesNotHaltTheEngines ./certificate/... ./client/... ./internal/engine/... ./internal/seat/... \
-		./internal/transport/... ./internal/upload/... ./internal/userkernel/... ./internal/worker/...
+	go test -race -timeout 30m -cpu 1 -parallel 1 ./client/... ./internal/seat/... ./internal/transport/... ./internal/upload/... ./internal/worker/...
+	go test -race -timeout 30m -skip 'TestLargePrivateChainDoesNotHaltTheEngines|TestIdleRoundTakesOneSync' \
+		./certificate/... ./internal/engine/... ./internal/userkernel/...
 
 # Runs each Fuzz function for FUZZ_TIME. `make test` runs only their seed corpora.
 fuzz:
