@@ -112,6 +112,18 @@ Ordering by the number of refusals still needs one pass over all twins.
 The simulator could find neither of the first two: its seats fetch snapshots only from honest peers. Reading found no fault in the resume after 5 s, the pause, the removal of
 fetch timers, the anchor's epoch or the shared size limit.
 
+## The fifth independent attack
+
+Another reader took the fourth's fixes, and found three faults in the rule that a seat signs a snapshot only once its ledger holds the previous one.
+
+| Finding | Outcome |
+|---|---|
+| A restarted seat could fetch a snapshot between two batches of its WAL replay, install one that it had signed, and drop acked entries. | Fixed in 06b411a: no fetch before the replay is applied. |
+| A seat that waited for a height that no ledger held could not move its anchor past 32 snapshots, which halted the log after a lost disk with two silent seats. | Fixed in b22171f. |
+| With two seats silent, one that has just caught up delays the next snapshot and the acks behind it: 0.35, 0.95 and 1.75 simulated seconds at 500, 2,000 and 4,000 heights an interval. | Not fixed. |
+
+Nobody else has read those two fixes. Before them, 17,339 new seeds and 10,980 with amendments ran. Two failed, both from errors in the simulator's models, which d56eb21 corrects.
+
 ## What a private chain still costs
 
 The lab's `private_chain` makes one honest seat link a chain as large as its accounts, once for each snapshot. With accounts of 64 and 128 MiB, the longest gap

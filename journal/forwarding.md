@@ -37,9 +37,24 @@ A forwarder can still use 60% of the timeout unnoticed. Two pairs of runs with `
 ## Alternatives
 
 [The patch](patches/data-path-variants.patch) adds switches by environment variable: `FANOUT` (the relay feeds all, in the product and in
-`transfer`), `HALVES` (in `transfer` only), `NOHOME` and `NOLINKS`. Direct upload is the SDK's `DirectUpload`. They have not been compared on
-separate machines. The chain was chosen on earlier bare TLS runs on 35 worker machines: at 2,500 inputs/s its p99 was 74 ms against 165 with a
+`transfer`), `HALVES` (in `transfer` only), `NOHOME` and `NOLINKS`. Direct upload is the SDK's `DirectUpload`. The chain was chosen on bare TLS runs on 35 worker machines: at 2,500 inputs/s its p99 was 74 ms against 165 with a
 relay that feeds both, and with one machine at 1 Gbit/s 83 against 117.
+
+The variants then ran on one set of such machines at 630fe39, with 1 to 4% steal. Each cell is one run of 15 s: honest p50 / p99 in ms.
+
+| Design | 1,750 jobs/s | Five input attacks | One owner has 60% | One worker at 1 Gbit/s | Bare TLS | Bare TLS, 4,000/s |
+|---|---|---|---|---|---|---|
+| Chain and home worker | 41 / 122 | 54 / 181 | 49 / 184 | 45 / 124 | 19 / 72 | 37 / 158 |
+| The relay feeds all | 40 / 133 | 49 / 155 | 48 / 266 | | 17 / 74 | 31 / 157 |
+| A relay for each job | 45 / 115 | 54 / 163 | | | | |
+| Exchanged halves | | | | | 18 / 65 | 37 / 200 |
+| Placement that ignores links | | | | 45 / 871 | | |
+| Direct upload, on other machines at ac0bbcc | 869 / 12,179 | | | | | |
+
+- Placement by bytes in flight is the one large gain. Most other differences are within the noise between runs.
+- The chain pays only with a dominant owner, and costs a little under attack. Halves gained nothing over it in bare TLS, so they were not built into the product, or attacked.
+- The home worker gains 4 ms at the median, and a round trip for a distant device. Its moves cost the tail 7 ms and 0.07 transfers a job, and have since been made rarer.
+- Direct upload triples what devices send. That saturated the seven load machines, so the row says little about devices with uplinks of their own.
 
 ## Workers falsely named unreachable
 

@@ -109,3 +109,11 @@ overstated: the p99 went from 3.1 and 3.6 times the floor's to 2.6, and from 201
 The two p99 are equal by chance. An earlier set of five runs was lost with its machines.
 
 One regression is known. With 64 slots and jobs of 100 ms, `TestLogTakesTheBatchThatTheEntrySeatAdmitted` has the entry seat admit 1,577 jobs, of which the log refuses 1,064. At the baseline it took all.
+
+## Alternating with the baseline
+
+The generated attack for 15 s on one set of machines, with three new seeds and 2 to 8% steal. Honest p50 / p99 in ms:
+
+| 09caa5e | ac0bbcc |
+|---|---|
+| 122 / 629, 81 / 359, 102 / 473 | 77 / 393, 60 / 248, 92 / 417 |

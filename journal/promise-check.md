@@ -269,6 +269,7 @@ Two owners forge outputs, lie to devices, equivocate and corrupt inputs in every
 | 630fe39 | 1, beside 5 jobs/s of the lab | Three seats isolated, a partition, every process killed, a seat wiped, two key rotations | 2,671 | 1.8 s | 11.4 s | Clean |
 | a70063f | 15, beside 200 jobs/s of the lab | Withheld inputs and blocks, two partitions, power loss of all seats and workers, of one seat and of one owner's workers, three key rotations | 2,693 | 1.3 s | 20.1 s | Clean |
 | d94adff | 1, as in the first row | The same as there | 2,729 | 1.8 s | 10.5 s | Clean |
+| 3ebe433 | 15 larger ones, as at a70063f | The same as there | 2,761 | 1.3 s | 14.3 s | Clean |
 
 The times include outages. At a70063f, 304 jobs were open across an amendment, and none of the 258 jobs that were submitted without a quorum was acked before its return. That fleet was near its
 capacity, and **a refused job of an honest owner waited up to 43 s for its ack**, which no promise limits. The lab's 18,000 jobs were certified too.

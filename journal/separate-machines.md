@@ -242,3 +242,30 @@ Open findings:
 - A run with direct uploads stalled in its warm-up. Eight more runs on that set never started, at least one because fresh seats met
   the previous run's seats under the same keys. Leave some seconds between runs.
 - Under attack, and once without it, seats reported workers as unreachable for devices.
+
+## The port against its targets
+
+[The performance page](../docs/performance.md) has the figures. The whole port and set 1 ran 3ebe433. Set 2 ran 7784ce4, which lacks two fixes of snapshot recovery, set 3 ac0bbcc, and `peak` 0765809.
+
+| Target | Verdict | Limit |
+|---|---|---|
+| No faults: the floor plus 40 ms | Missed in four of five pairs: plus 33, 57 and 48, and on noisier machines 80 and 72 | The median is 30 to 40 ms above the floor's: the votes still pass through the log. The tail is mostly the busiest owner's inputs above 1 MB |
+| The worst attack: 150 ms, and 1.25 times the run with those owners killed | Missed: 303 to 395 ms. The ratio was 0.6 to 1.0 for byte floods, and about 1.2 for the one generated attack of that set | The generated attack is worse than any flood. With five seats left each round waits for the slowest, and the other two owners' devices upload three copies |
+| A slow link: 1.5 times, normal within 1 s | Met in the p99. At 100 Mbit/s the slowest jobs took 1.0 to 1.3 s | Inputs that are already at the slow relay |
+| One owner has 60%: 1.5 times | Met | |
+| A cut-off machine: worst second 500 ms | Met for a worker, missed for the busiest owner's seat | Its devices each find out by a timeout, and then have no relay |
+| Highest rate: 85% of the floor's | Missed. It is between 2,600 and 3,000. The floor's was below 4,000 on these machines, and above it on quieter ones | The floor uploads to any worker, a device only to its owner's |
+| Twice that rate: 90% certified, no failure | The rate is met. **56 accepted jobs failed** | Not known; see below |
+| Round trip of 30 ms: p50 of the floor plus 30 | Missed: plus 32, 32 and 49 | As without it. No round trip of the device is left to remove |
+| Real kernels: 1.5 times, share 0.93 | 2.03, 1.14 and 1.27 times; 0.926, and 0.931 at 630fe39 | The attack also got 29 to 288 honest jobs refused |
+| The whole port: 150 ms | Missed: 949 ms. All jobs were certified | The ack alone had a p99 of 320 to 440 ms for most honest owners, and one waited behind refusals. Not traced |
+| `peak` at 50,000 jobs/s: 250 ms | Missed: 32,600 jobs/s | Seats' machines were 61% busy, and the goroutine that applies commits 57%. The honest slots were 82% booked before any transit. We did not separate these |
+
+What went wrong in the measurements:
+
+- The whole port's floor did not start: its 240 workers had 20 s to connect to each other, and needed more. There was no machine time for another attempt. One floor of set 1 failed in the same way.
+- Set 2 lost seat 0's files, so no ledger lists its jobs. Its runs and transfers come from the workers' counters, which are complete.
+- The first run with 1,000 workers found [slow links that were never probed again](bytes-in-flight.md#a-slow-link-that-was-never-probed-again). At 25,000 jobs/s the warm-up still began without a few workers.
+- The rate, overload, uplink and `peak` rows have one run each. A seat's power loss was run only in the [promise check](promise-check.md#large-inputs-on-separate-machines).
+
+The [path probe](pacing.md#a-slow-path-is-not-a-slow-uplink) did not end the failures under overload. The 56 were spread over all owners and the whole minute, and 14 sampled ones failed 25 s after their ack.

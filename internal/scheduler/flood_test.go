@@ -52,7 +52,6 @@ func TestPulsesDelayOnlyTheOwnerBeyondItsShare(t *testing.T) {
 				if owner == 0 {
 					limitMs = 750
 				}
-				t.Log("p50", owner, tailMs)
 				require.LessOrEqual(t, tailMs, limitMs, "owner %d", owner)
 			}
 		})
