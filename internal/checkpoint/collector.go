@@ -11,7 +11,7 @@
 //     So when that checkpoint is final, no key of the epoch is needed again.
 //   - A seat signs a snapshot's checkpoint only once its ledger is durable through the previous snapshot. A seat
 //     drops the entries that it signed only for a later snapshot, so one honest signer has stored them by then.
-//     A snapshot below one that has a quorum needs no such wait.
+//     A snapshot below one that an honest seat has signed is already final, and needs no such wait.
 package checkpoint
 
 import (
@@ -42,7 +42,7 @@ type Send struct {
 }
 
 // LedgerRead asks the caller to send Peer a Message whose Signed list holds the final checkpoints
-// that its ledger has from Height upward, or else its last one and any PrunedHeight. The caller may drop it.
+// that its ledger has from Height upward, or else its newest one and any PrunedHeight. The caller may drop it.
 type LedgerRead struct {
 	Peer   record.Owner
 	Height uint64

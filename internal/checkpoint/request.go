@@ -20,11 +20,12 @@ func (c *Collector) Tick(now time.Duration) {
 	c.output.Broadcasts = append(c.output.Broadcasts, request)
 }
 
-// signSupersededSnapshots signs the unsigned snapshots below one that has a quorum, since an honest seat has stored
-// their entries. An idle log has no other heights, so no anchor could otherwise descend past maxAncestors of them.
+// signSupersededSnapshots signs the unsigned snapshots below one that an honest seat has signed, since they are
+// already final. An idle log has no other heights, so no anchor could otherwise descend past maxAncestors of them.
+// It must not wait for that snapshot's quorum, which may need this seat's signature.
 func (c *Collector) signSupersededSnapshots() {
 	for index, height := range slices.Backward(c.unsignedHeights) {
-		if _, found := c.tallies[height].findQuorum(); found {
+		if current := c.tallies[height]; current.countSignatures(&current.entry.Checkpoint) > record.MaxFaultyOwners {
 			for _, supersededHeight := range c.unsignedHeights[:index] {
 				c.broadcastSignature(c.tallies[supersededHeight])
 			}

@@ -9,11 +9,15 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// testNetwork connects five honest seats. The two faulty ones get every broadcast, and send nothing.
+// seatDisk holds the heights that survive a power loss. The seat serves no ledger entry up to prunedHeight.
+type seatDisk struct{ syncedHeight, snapshotHeight, walHeight, prunedHeight uint64 }
+
+// testNetwork connects five honest seats. The two faulty ones get every broadcast, and answer no request.
 type testNetwork struct {
 	now        time.Duration
 	collectors [record.Quorum]*Collector
 	ledgers    [record.Quorum]map[uint64]record.SignedCheckpoint
+	disks      [record.Quorum]seatDisk
 	// isAbsent seats send and receive nothing.
 	isAbsent [record.Quorum]bool
 	// signers has the seats that have broadcast a signature for each height.
@@ -29,9 +33,13 @@ func newTestNetwork() *testNetwork {
 }
 
 // buildSnapshotChain is buildChain with a snapshot at each multiple of intervalHeights.
-func buildSnapshotChain(count, intervalHeights int) (chain []*record.LedgerEntry) {
+func buildSnapshotChain(count, intervalHeights int) []*record.LedgerEntry {
+	return buildMixedChain(count, func(height int) bool { return height%intervalHeights == 0 })
+}
+
+func buildMixedChain(count int, isSnapshot func(height int) bool) (chain []*record.LedgerEntry) {
 	for previous := (*record.LedgerEntry)(nil); len(chain) < count; chain = append(chain, previous) {
-		if previous = consortium.NewEntry(previous); (len(chain)+1)%intervalHeights == 0 {
+		if previous = consortium.NewEntry(previous); isSnapshot(len(chain) + 1) {
 			previous.Checkpoint.StateDigest[0] = 1
 			previous.SignedCheckpoint = consortium.SignCheckpoint(previous.Checkpoint)
 		}
@@ -49,6 +57,47 @@ func (n *testNetwork) addEntries(seat int, entries []*record.LedgerEntry) {
 func (n *testNetwork) installSnapshot(seat int, entry *record.LedgerEntry) {
 	n.collectors[seat].SkipTo(entry.SignedCheckpoint)
 	n.ledgers[seat][entry.Checkpoint.Height] = entry.SignedCheckpoint
+}
+
+func (n *testNetwork) getLastHeight(seat int) (lastHeight uint64) {
+	for height := range n.ledgers[seat] {
+		lastHeight = max(lastHeight, height)
+	}
+	return lastHeight
+}
+
+// readCheckpoints models the finalizer's answer to a LedgerRead.
+func (n *testNetwork) readCheckpoints(seat int, height uint64) *Message {
+	message := new(Message)
+	for next := height; next <= n.disks[seat].prunedHeight && n.ledgers[seat][next].Signatures != nil; next++ {
+		message.PrunedHeight = next
+	}
+	for ; message.PrunedHeight == 0 && n.ledgers[seat][height].Signatures != nil && len(message.Signed) < MaxMessageCheckpoints; height++ {
+		message.Signed = append(message.Signed, n.ledgers[seat][height])
+	}
+	savedHeight := n.disks[seat].snapshotHeight
+	if height <= savedHeight && savedHeight <= message.PrunedHeight {
+		message.Signed, message.PrunedHeight = []record.SignedCheckpoint{n.ledgers[seat][savedHeight]}, savedHeight-1
+	}
+	if lastHeight := n.getLastHeight(seat); len(message.Signed) == 0 && lastHeight > n.disks[seat].prunedHeight {
+		message.Signed = append(message.Signed, n.ledgers[seat][lastHeight])
+	}
+	if len(message.Signed) == 0 && savedHeight > 0 {
+		message.Signed = append(message.Signed, n.ledgers[seat][savedHeight])
+	}
+	return message
+}
+
+func (n *testNetwork) sendFromFaultySeat(seat int, message *Message) {
+	n.collectors[seat].Receive(n.now, record.OwnerCount-1, message)
+	n.handleOutput(seat)
+}
+
+// sendQuorumFromFaultySeat does nothing unless the faulty seats can make entry final.
+func (n *testNetwork) sendQuorumFromFaultySeat(seat int, entry *record.LedgerEntry) {
+	if n.canFaultySeatsFinalize(entry.Checkpoint.Height) {
+		n.sendFromFaultySeat(seat, &Message{Signed: []record.SignedCheckpoint{entry.SignedCheckpoint}})
+	}
 }
 
 func (n *testNetwork) handleOutput(seat int) {
@@ -71,11 +120,7 @@ func (n *testNetwork) handleOutput(seat int) {
 		}
 	}
 	for _, read := range output.LedgerReads {
-		message := new(Message)
-		for height := read.Height; n.ledgers[seat][height].Signatures != nil && len(message.Signed) < MaxMessageCheckpoints; height++ {
-			message.Signed = append(message.Signed, n.ledgers[seat][height])
-		}
-		output.Sends = append(output.Sends, Send{read.Peer, message})
+		output.Sends = append(output.Sends, Send{read.Peer, n.readCheckpoints(seat, read.Height)})
 	}
 	for _, send := range output.Sends {
 		if int(send.Peer) != seat && !n.isAbsent[seat] && !n.isAbsent[send.Peer] {
@@ -203,4 +248,51 @@ func TestAnchorDescendsAcrossConsecutiveSnapshots(t *testing.T) {
 	n.addEntries(0, chain)
 	n.runFor(time.Minute)
 	require.EqualValues(t, len(chain), n.collectors[0].GetFinalHeight())
+}
+
+// The faulty seats relay blocks, but no signatures, to the disconnected seat 0. Seats 1 and 2 prune height 1, and
+// seats 3 and 4 skip it, so no seat has installed a snapshot. The log is then idle, up to one last job.
+func TestAnchorWithoutASnapshotDescendsAcrossConsecutiveSnapshots(t *testing.T) {
+	const heightCount = maxAncestors + 3
+	n, chain := newTestNetwork(), buildMixedChain(heightCount, func(height int) bool { return height > 1 && height < heightCount })
+	n.isAbsent[0] = true
+	n.addEntries(0, chain)
+	for _, seat := range []int{1, 2} {
+		n.addEntries(seat, chain[:1])
+	}
+	for _, seat := range []int{1, 2} {
+		n.sendQuorumFromFaultySeat(seat, chain[0])
+		n.disks[seat].prunedHeight = 1
+	}
+	for _, seat := range []int{3, 4} {
+		n.addEntries(seat, chain[:1])
+		n.sendFromFaultySeat(seat, &Message{PrunedHeight: 1})
+	}
+	n.runFor(time.Second)
+	for index := 1; index < heightCount; index++ {
+		for seat := 1; seat < record.Quorum; seat++ {
+			n.addEntries(seat, chain[index:][:1])
+		}
+		n.runFor(requestInterval)
+		for seat := 1; seat < record.Quorum; seat++ {
+			n.sendQuorumFromFaultySeat(seat, chain[index])
+			require.EqualValues(t, index+1, n.collectors[seat].GetFinalHeight(), "final height of seat %d", seat)
+		}
+	}
+
+	n.isAbsent[0] = false
+	n.runFor(time.Minute)
+	require.EqualValues(t, heightCount, n.collectors[0].GetFinalHeight(), "final height of seat 0")
+}
+
+func TestTwoSignaturesSupersedeNoSnapshot(t *testing.T) {
+	n, chain := newTestNetwork(), buildSnapshotChain(3, 1)
+	n.addEntries(0, chain)
+	for _, signer := range []record.Owner{6, 5, 4} {
+		require.Empty(t, n.signers[2], "signers of height 2 before the signature of seat %d", signer)
+		n.sendFromFaultySeat(0, newSignatureMessage(signer, chain[2].Checkpoint))
+		n.runFor(time.Second)
+	}
+	require.NotEmpty(t, n.signers[2])
+	require.Empty(t, n.signers[3])
 }
