@@ -57,6 +57,9 @@ var (
 type Options struct {
 	// Logger receives reports of repairs. Nil discards them.
 	Logger *slog.Logger
+	// GetSnapshotHeight, unless nil, returns the height of the seat's stored snapshot. Prune keeps the entry of a
+	// later one, since the seat needs its signatures to store that snapshot, and no peer may have them.
+	GetSnapshotHeight func() uint64
 }
 
 // limits holds the sizes that tests reduce. journal/ledger-storage.md explains the defaults.
@@ -92,6 +95,7 @@ type Ledger struct {
 	directory  directory
 	verifier   *certificate.Verifier
 	logger     *slog.Logger
+	options    Options
 	limits     limits
 	fileLock   io.Closer
 	index      *index
@@ -138,6 +142,7 @@ func openWithLimits(fs vfs.FS, path string, m *manifest.Manifest, options Option
 		directory: directory{fs, path, m.ID()},
 		verifier:  certificate.NewVerifier(m),
 		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		options:   options,
 		limits:    limits,
 		queued:    make(chan struct{}, 1),
 		stopped:   make(chan struct{}),

@@ -99,7 +99,7 @@ func (l *Ledger) Prune(ctx context.Context, archiveFS vfs.FS, path string, throu
 	return summary, err
 }
 
-// findLastSettledHeight returns the highest height at and below which no stored job is open.
+// findLastSettledHeight returns the highest height at and below which no stored job is open, and no snapshot unsaved.
 func (l *Ledger) findLastSettledHeight() (uint64, error) {
 	settled := l.GetLastHeight()
 	ended := map[record.JobID]bool{}
@@ -112,6 +112,9 @@ func (l *Ledger) findLastSettledHeight() (uint64, error) {
 			continue
 		} else if err != nil {
 			return 0, err
+		}
+		if l.isUnsavedSnapshot(&entry.Checkpoint) {
+			settled = height - 1
 		}
 		if newestClockMs = max(newestClockMs, entry.Checkpoint.ClockMs); entry.Checkpoint.ClockMs+MaxJobAgeMs < newestClockMs {
 			break
@@ -129,6 +132,10 @@ func (l *Ledger) findLastSettledHeight() (uint64, error) {
 		}
 	}
 	return settled, nil
+}
+
+func (l *Ledger) isUnsavedSnapshot(checkpoint *record.Checkpoint) bool {
+	return checkpoint.StateDigest != (record.Digest{}) && l.options.GetSnapshotHeight != nil && checkpoint.Height > l.options.GetSnapshotHeight()
 }
 
 // deleteSegments records gaps and the segments' heights as pruned before it deletes a file, so that a

@@ -113,7 +113,9 @@ func (s *seat) runFromDisk(ctx context.Context) (err error) {
 		return err
 	}
 	defer operatorListener.Close()
-	s.ledger, err = ledger.Open(s.options.FS, GetLedgerDirectory(s.config.DataDirectory), s.config.Manifest, ledger.Options{Logger: s.options.Logger})
+	s.ledger, err = ledger.Open(s.options.FS, GetLedgerDirectory(s.config.DataDirectory), s.config.Manifest, ledger.Options{
+		Logger: s.options.Logger, GetSnapshotHeight: func() uint64 { return s.epoch.Load().application.Finalizer.GetSnapshotHeight() },
+	})
 	if err != nil {
 		return fmt.Errorf("opening the ledger: %w", err)
 	}

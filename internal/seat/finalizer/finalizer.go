@@ -177,6 +177,14 @@ func (f *Finalizer) Install(snapshot *statesync.Snapshot) error {
 	return err
 }
 
+// GetSnapshotHeight returns the height of the stored snapshot, or 0.
+func (f *Finalizer) GetSnapshotHeight() uint64 {
+	if saved := f.saver.savedCheckpoint.Load(); saved != nil {
+		return saved.Checkpoint.Height
+	}
+	return 0
+}
+
 // EnableSigning ends the seat's start phase.
 func (f *Finalizer) EnableSigning() { f.runEvent(func(time.Duration) { f.collector.EnableSigning() }) }
 
@@ -338,12 +346,16 @@ func (f *Finalizer) readCheckpoints(height uint64) checkpoint.Message {
 			message.PrunedHeight = pruned.Last
 		}
 	}
-	if saved := f.saver.savedCheckpoint.Load(); saved != nil && height <= saved.Checkpoint.Height && saved.Checkpoint.Height <= message.PrunedHeight {
+	saved := f.saver.savedCheckpoint.Load()
+	if saved != nil && height <= saved.Checkpoint.Height && saved.Checkpoint.Height <= message.PrunedHeight {
 		message.Signed, message.PrunedHeight = []record.SignedCheckpoint{*saved}, saved.Checkpoint.Height-1
 	}
 	// This seat signs a height that its ledger lacks only below an anchor, and the peer may have none.
 	if len(message.Signed) == 0 {
 		message.Signed = f.config.Ledger.ReadCheckpoints(f.config.Ledger.GetLastHeight(), 1)
+	}
+	if len(message.Signed) == 0 && saved != nil {
+		message.Signed = []record.SignedCheckpoint{*saved} // The ledger's last entry is pruned.
 	}
 	return message
 }

@@ -83,3 +83,54 @@ func TestPendingSnapshotAtAPrunedHeightIsReported(t *testing.T) {
 	require.NoError(t, peers.handler(1, <-holderPeers.sent))
 	require.ErrorIs(t, seat.Run(ctx), io.EOF, "ReportSnapshot was not called")
 }
+
+// The seat crashed after the entry of a fetched snapshot reached its ledger, and its operator prunes before and after
+// it catches up. No other honest seat has that snapshot's quorum, and none signs a later snapshot without it.
+func TestPruningKeepsTheNewestSnapshotsQuorum(t *testing.T) {
+	consortium, fs, archive := testconsortium.New(), vfs.NewMem(), vfs.NewMem()
+	m, peers := consortium.Manifest, &stubPeers{sent: make(chan []byte, 100)}
+	var restarted *finalizer.Finalizer
+	stored, err := ledger.Open(fs, "ledger", m, ledger.Options{GetSnapshotHeight: func() uint64 { return restarted.GetSnapshotHeight() }})
+	require.NoError(t, err)
+	defer stored.Close()
+	state := executor.New(m)
+	skipped := state.Apply(&consensus.Commit{Index: 1, Position: []byte("first")})
+	step := state.Apply(&consensus.Commit{Index: 2, Position: []byte("second")})
+	signed := consortium.SignCheckpoint(step.Entry.Checkpoint)
+	require.NoError(t, stored.Append(&record.LedgerEntry{SignedCheckpoint: signed}))
+	saved := make(chan struct{})
+	restarted = finalizer.New(finalizer.Config{
+		Manifest: m, Peers: peers, Ledger: stored, Snapshots: &statesync.Store{FS: fs, Directory: "ledger", Manifest: m},
+		ReportSnapshot: func([]byte) error {
+			close(saved)
+			return nil
+		},
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() { _ = restarted.Run(ctx) })
+
+	require.NoError(t, stored.Seal())
+	_, err = stored.Archive(ctx, archive, "archive")
+	require.NoError(t, err)
+	pruneAndRequireQuorum := func(peer record.Owner) {
+		_, err := stored.Prune(ctx, archive, "archive", 0)
+		require.NoError(t, err)
+		require.NoError(t, peers.handler(peer, codec.Append(nil, &checkpoint.Message{RequestHeight: 1})))
+		select {
+		case body := <-peers.sent:
+			require.Equal(t, codec.Append(nil, &checkpoint.Message{Signed: []record.SignedCheckpoint{signed}}), body)
+		case <-ctx.Done():
+			require.Fail(t, "no response", "request of peer %d", peer)
+		}
+	}
+	pruneAndRequireQuorum(1)
+
+	require.NoError(t, restarted.Add(skipped))
+	require.NoError(t, restarted.Add(step))
+	<-saved
+	pruneAndRequireQuorum(2)
+	require.NotEmpty(t, stored.ListPruned(), "pruned heights after the save")
+}
