@@ -1,6 +1,8 @@
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 BUF := go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 CLUSTER_PACKAGES := ./internal/e2e ./internal/lab/byzantine ./internal/lab/labcli ./internal/lab/order
+RACE_PACKAGES := ./certificate/... ./client/... ./internal/executor/... ./internal/seat/... ./internal/transport/... \
+	./internal/upload/... ./internal/userkernel/... ./internal/worker/...
 FUZZ_TIME ?= 30s
 FUZZ_PACKAGES ?= ./...
 
@@ -22,13 +24,16 @@ test-rules:
 
 # By default the race detector remaps its shadow memory for each large allocation, and in a virtual machine the page
 # faults then cost more than the tests. Under testing/synctest, Go 1.26's detector can crash if two threads start an
-# expired timer at once, so those packages get one thread. Its happens-before analysis needs no more.
-# Of the skipped tests, the first moves too many bytes, and the second uses testing/synctest.
+# expired timer at once, so only those tests get one thread. LARGE_TEST moves too many bytes for the detector.
 test-race: export GORACE := clear_shadow_mmap_threshold=4000000000
+test-race: LARGE_TEST := TestLargePrivateChainDoesNotHaltTheEngines
+test-race: FAKE_TIME_ENGINE_TESTS := TestIdleRoundTakesOneSync|TestPrefetchesStayNearTheApplier
+test-race: FAKE_TIME_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' $(RACE_PACKAGES) | awk '/ .*(synctest|workertest)/ { print $$1 }')
 test-race:
-	go test -race -timeout 30m -cpu 1 -parallel 1 ./client/... ./internal/seat/... ./internal/transport/... ./internal/upload/... ./internal/worker/...
-	go test -race -timeout 30m -skip 'TestLargePrivateChainDoesNotHaltTheEngines|TestIdleRoundTakesOneSync' \
-		./certificate/... ./internal/engine/... ./internal/userkernel/...
+	go test -race -timeout 30m -cpu 1 -parallel 1 $(FAKE_TIME_PACKAGES)
+	go test -race -timeout 30m -cpu 1 -parallel 1 -run '$(FAKE_TIME_ENGINE_TESTS)' ./internal/engine
+	go test -race -timeout 30m -skip '$(LARGE_TEST)|$(FAKE_TIME_ENGINE_TESTS)' ./internal/engine/... \
+		$(filter-out $(FAKE_TIME_PACKAGES),$(shell go list $(RACE_PACKAGES)))
 
 # Runs each Fuzz function for FUZZ_TIME. `make test` runs only their seed corpora.
 fuzz:
