@@ -48,6 +48,11 @@ func TestArchivedIDNeverRunsAgain(t *testing.T) {
 // The peers' WALs still hold the blocks that the seat missed, so it takes no snapshot. It computes
 // checkpoints whose signatures no peer has any more.
 func TestSeatCatchesUpAfterAllPeersPruned(t *testing.T) {
+	t.Run("idle", func(t *testing.T) { checkCatchUpAfterPruning(t, true) })
+	t.Run("during a job", func(t *testing.T) { checkCatchUpAfterPruning(t, false) })
+}
+
+func checkCatchUpAfterPruning(t *testing.T, isIdle bool) {
 	c := startCluster(t, localcluster.Spec{})
 	runLedgerCommand := func(name string, seat localcluster.Node) {
 		runCommand(c.ctx, c.Directory, "ledger", name, "--config", c.GetConfigPath(seat), "--directory", "archive").requireExitCode(t, 0)
@@ -61,13 +66,19 @@ func TestSeatCatchesUpAfterAllPeersPruned(t *testing.T) {
 		runLedgerCommand("prune", seat)
 	}
 	require.NoError(t, c.Restart("seat:6"))
-	// If the next job were final first, its checkpoint could be an anchor, below which the peers sign again.
-	require.NoError(t, c.WaitUntilReady(c.ctx))
+	if isIdle {
+		require.NoError(t, c.WaitUntilReady(c.ctx))
+	}
 	c.fetchJob(identity, c.runJob(device, 2).JobID, 6)
 
 	status, err := c.client.GetSeatStatus(c.ctx, 6)
 	require.NoError(t, err)
-	require.Positive(t, status.MissingHeights)
+	if isIdle {
+		require.Positive(t, status.MissingHeights)
+	} else if status.MissingHeights == 0 {
+		// The job's checkpoint was an anchor, below which the peers signed again.
+		c.fetchJob(identity, prunedID, 6)
+	}
 	runLedgerCommand("prune", c.Nodes[6])
 	status, err = c.client.GetSeatStatus(c.ctx, 6)
 	require.NoError(t, err)
