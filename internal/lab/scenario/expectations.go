@@ -79,6 +79,14 @@ func (s *Scenario) expectFaultEffects(report *check.Report) error {
 	return nil
 }
 
+// expectNoDelayedWipe bounds the time of a recovery, since the lab delays a wipe while two seats recover.
+func expectNoDelayedWipe(report *check.Report) error {
+	if count := report.FaultCounts["kill.delayed"]; count > 0 {
+		return fmt.Errorf("kill.delayed is %d, expected 0", count)
+	}
+	return nil
+}
+
 func expectAtMost(key string, valueMs float64, limit time.Duration) error {
 	if valueMs > convertToMs(limit) {
 		return fmt.Errorf("%s is %.0f, expected at most %d", key, valueMs, limit.Milliseconds())

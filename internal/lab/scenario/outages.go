@@ -87,7 +87,7 @@ func listDiskLosses() []Scenario {
 		wipe.Disk = faults.DiskEmpty
 		wipes = append(wipes, wipe)
 	}
-	wipeEach := newScenario("wipe-each-seat", wipes)
+	wipeEach := newScenario("wipe-each-seat", wipes, expectNoDelayedWipe)
 	wipeEach.duration = faultStart + record.OwnerCount*wipeInterval
 	restore := repeatForSeats(faults.Fault{Action: faults.Kill, Disk: faults.DiskStale}, 2*time.Second, 3)
 	return []Scenario{

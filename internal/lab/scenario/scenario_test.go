@@ -116,6 +116,7 @@ func TestEachExpectationCanFail(t *testing.T) {
 		{"three-seats.kill", "max_first_answer_ms", func(r *check.Report) { r.MaxFirstAnswerMs = 2001 }},
 		{"three-seats.kill", "without a quorum", editSeconds(69, 70, func(s *check.Second) { s.Acked = 1 })},
 		{"three-seats.kill", "quorum's return", editSeconds(70, 72, func(s *check.Second) { s.Acked = 0 })},
+		{"wipe-each-seat", "kill.delayed", func(r *check.Report) { r.FaultCounts["kill.delayed"] = 1 }},
 		{"overload", "refusals is 0", func(r *check.Report) { r.Refusals = 0 }},
 		{"overload", "peak_rss_bytes", func(r *check.Report) { r.PeakRSSBytes["seat"] = 2 << 30 }},
 		{"overload", "during the surge", editSeconds(10, 14, func(s *check.Second) { s.Certified = 0 })},
