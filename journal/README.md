@@ -73,4 +73,5 @@ options that were built.
 | [scenario-matrix](scenario-matrix.md) | The results of the full-size fault scenarios. |
 | [separate-machines](separate-machines.md) | Power loss, partitions and speed with a machine for each seat. |
 | [promise-check](promise-check.md) | The independent check of the promises. |
+| [changed-tests](changed-tests.md) | Whether eight changes left the tests as strict as before. |
 | [command-timing](command-timing.md) | Each command's time on a small ledger and on 10 million jobs. |

@@ -122,7 +122,34 @@ Another reader took the fourth's fixes, and found three faults in the rule that 
 | A seat that waited for a height that no ledger held could not move its anchor past 32 snapshots, which halted the log after a lost disk with two silent seats. | Fixed in b22171f. |
 | With two seats silent, one that has just caught up delays the next snapshot and the acks behind it: 0.35, 0.95 and 1.75 simulated seconds at 500, 2,000 and 4,000 heights an interval. | Not fixed. |
 
-Nobody else has read those two fixes. Before them, 17,339 new seeds and 10,980 with amendments ran. Two failed, both from errors in the simulator's models, which d56eb21 corrects.
+Before those two fixes, 17,339 new seeds and 10,980 with amendments ran. Two failed, both from errors in the simulator's models, which d56eb21 corrects.
+
+## The sixth independent attack
+
+A model that wrote neither read 06b411a and b22171f. It found no loss and no wrong signature, but three halts. Each needs two faulty seats, an idle log, and a prune of
+heights whose signatures honest peers still lack. Each test failed before its fix, and nobody else has read these fixes.
+
+| Test | Finding | Fix |
+|---|---|---|
+| `TestAnchorWithoutASnapshotDescendsAcrossConsecutiveSnapshots` | b22171f waited for a later snapshot's quorum, which peers send if they have installed one. If they had skipped pruned heights instead, that quorum needed the waiting seat's own signature. | Three signatures suffice. One is honest, so every earlier snapshot is already final. |
+| `TestPruningKeepsTheNewestSnapshotsQuorum`, first request | The only honest seat with a snapshot's quorum crashed and pruned before it saved that snapshot. Its peers then signed no later one. | A prune keeps the entry of an unsaved snapshot. |
+| The same, second request | A seat crashed during an install, caught up by blocks and pruned its whole ledger. It answered a request for a height in its gap with no anchor. | It sends the saved snapshot's checkpoint. |
+
+Reading found the first and the third. `TestRandomSnapshotFaults` found the second. It runs five collectors with crashes, prunes and a wipe, and its faulty seats supply any snapshot that
+three honest seats have signed. Its first model lacked the saved checkpoint in a response, which caused most of its first failures.
+
+| Check | Result |
+|---|---|
+| `TestRandomSnapshotFaults` with `-fault-seeds 5000`, after the fixes | All pass. |
+| 400 of its seeds without ed56fcc's wait, or with a model that installs before the replay | 12 and 13 lose an entry. Without b22171f none fails, so only scripted tests cover long idle logs. |
+| 13,600 new simulator seeds and 3,400 with amendments, after the fixes | All pass, 2 of them without a quorum. The simulator prunes no ledger, so it reaches none of these halts. |
+| 06b411a assumes that a replay yields every commit that the seat had applied | A temporary assertion held at 23,953 starts in 1,875 further seeds, in which faulty seats also served their snapshots. |
+
+d56eb21 hides no fault. Both of its seeds fail without it and pass with it. The mesh reports a peer's connection and disconnection under one lock, so in order.
+A seat takes its epoch from its stored snapshot, and a newcomer without one waits in `findStart`.
+
+One suspicion has no test. A seat whose finalizer is full installs no snapshot. If only two peers report its lowest height as pruned, and the other honest ones have a gap there,
+every anchor may lie above the heights that it can compute.
 
 ## What a private chain still costs
 
