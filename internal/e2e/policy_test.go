@@ -7,12 +7,14 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
 	"github.com/kaldmark-port/tallyport/record"
@@ -24,15 +26,52 @@ func startPolicyServer(t *testing.T, handler http.HandlerFunc) string {
 	return server.Listener.Addr().String()
 }
 
+// policyCluster has one device, of policyDeviceOwner.
+type policyCluster struct {
+	*testCluster
+	device   *client.Device
+	identity client.Identity
+	jobCount uint64
+}
+
+const policyDeviceOwner record.Owner = 6
+
 // startPolicyCluster gives every seat the same external policy, so that failover cannot avoid it.
-func startPolicyCluster(t *testing.T, address string, timeBudget time.Duration) (runJob func(seed uint64) *record.Assignment) {
+func startPolicyCluster(t *testing.T, address string, timeBudget time.Duration) *policyCluster {
 	c := startCluster(t, localcluster.Spec{EditSeat: func(_ localcluster.Node, file *config.SeatFile) {
 		file.Placement = config.Placement{Policy: config.ExternalPolicy, ExternalAddress: address, TimeBudget: config.Duration{Duration: timeBudget}}
 	}})
-	device, identity := c.enrollDevice(6, "camera")
-	return func(seed uint64) *record.Assignment {
-		return c.fetchJob(identity, c.runJob(device, seed).JobID, 6).Ack.Record
+	device, identity := c.enrollDevice(policyDeviceOwner, "camera")
+	return &policyCluster{testCluster: c, device: device, identity: identity}
+}
+
+// placeJob requires the next job's certificate, and returns its assignment.
+func (c *policyCluster) placeJob() *record.Assignment {
+	c.jobCount++
+	return c.fetchJob(c.identity, c.runJob(c.device, c.jobCount).JobID, policyDeviceOwner).Ack.Record
+}
+
+func (c *policyCluster) countFallbackJobs() (jobCount int) {
+	for seat := range record.Owner(record.OwnerCount) {
+		jobCount += c.readCounter(seat, "tallyport_seat_policy_fallback_jobs_total")
 	}
+	return jobCount
+}
+
+// requireBuiltInPlacement requires that the built-in policy proposes every job, and that such a proposal stands.
+// It prefers the device's owner, but rightly omits it while that owner's seat is silent or its link is slow.
+func (c *policyCluster) requireBuiltInPlacement() {
+	const maxJobCount = 20
+	for range maxJobCount {
+		previousCount := c.countFallbackJobs()
+		assignment := c.placeJob()
+		require.Greater(c.t, c.countFallbackJobs(), previousCount)
+		if !assignment.Repaired && slices.Contains(listReplicaOwners(assignment), policyDeviceOwner) {
+			return
+		}
+		c.t.Logf("assignment: %+v", *assignment)
+	}
+	c.t.Fatalf("none of %d jobs has an unrepaired assignment with a replica of owner %d", maxJobCount, policyDeviceOwner)
 }
 
 func listReplicaOwners(assignment *record.Assignment) (owners []record.Owner) {
@@ -50,18 +89,19 @@ func TestExamplePolicyPlacesJobsUntilItCrashes(t *testing.T) {
 	var address string
 	_, err = fmt.Fscanf(bufio.NewReader(output), "listening on %s", &address)
 	require.NoError(t, err)
-	runJob := startPolicyCluster(t, address, time.Second)
+	c := startPolicyCluster(t, address, time.Second)
 
 	// The example takes the first three idle owners. The built-in policy would include the device's own.
-	require.Equal(t, []record.Owner{0, 1, 2}, listReplicaOwners(runJob(1)))
+	require.Equal(t, []record.Owner{0, 1, 2}, listReplicaOwners(c.placeJob()))
+	require.Zero(t, c.countFallbackJobs())
 	require.NoError(t, example.Process.Kill())
 	require.Error(t, example.Wait())
-	require.Contains(t, listReplicaOwners(runJob(2)), record.Owner(6))
+	c.requireBuiltInPlacement()
 }
 
 func TestSlowPolicyGivesWayToTheBuiltInOne(t *testing.T) {
 	address := startPolicyServer(t, func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
-	require.Contains(t, listReplicaOwners(startPolicyCluster(t, address, 5*time.Millisecond)(1)), record.Owner(6))
+	startPolicyCluster(t, address, 5*time.Millisecond).requireBuiltInPlacement()
 }
 
 func TestLyingPolicyIsRepaired(t *testing.T) {
@@ -69,7 +109,7 @@ func TestLyingPolicyIsRepaired(t *testing.T) {
 		replicas := strings.Repeat(`{"owner": 3, "index": 0},`, 2) + `{"owner": 3, "index": 60000}`
 		_, _ = io.WriteString(writer, `{"proposals": [{"relay_index": 60000, "replicas": [`+replicas+`]}]}`)
 	})
-	assignment := startPolicyCluster(t, address, time.Second)(1)
+	assignment := startPolicyCluster(t, address, time.Second).placeJob()
 	require.True(t, assignment.Repaired)
 	owners := map[record.Owner]bool{}
 	for _, owner := range listReplicaOwners(assignment) {
