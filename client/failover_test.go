@@ -383,3 +383,20 @@ func TestOwnSeatThatDeliversOtherProofsGetsTwiceTheTimeout(t *testing.T) {
 	require.Greater(t, delivering, silent*3/2)
 	require.Less(t, delivering, silent*2)
 }
+
+// The jobs span the first strikes, several trials and the replacement of the silent connection.
+func TestOnlyTheFirstJobWaitsForASilentSeat(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		devices := f.newDevices(1)
+		f.finishLoad(f.startLoad(devices, 3, 500*time.Millisecond))
+		f.applyScenario(seatScenario{link: deviceapitest.Link{Paused: true}}, 0)
+		added := f.finishLoad(f.startLoad(devices, 40, 500*time.Millisecond))
+		require.LessOrEqual(t, slices.Max(added[1:]), 3*deviceapitest.CommitDelay)
+		require.Less(t, f.client.GetStats().Submissions, uint64(43+12))
+
+		f.applyScenario(seatScenario{}, 0)
+		jobs := f.startLoad(devices, 20, 500*time.Millisecond)
+		f.finishLoad(jobs)
+		require.Zero(t, f.getEntrySeat(jobs[len(jobs)-1]))
+	})
+}

@@ -64,11 +64,11 @@ func (h *Handle) hasFastUplink() bool {
 	return float64(record.VoteQuorum*len(h.input)) < h.device.getUplink().rate.getBytesPerSecond()*fastUplinkTime.Seconds()
 }
 
-// startHomeUpload follows the submission to the own seat, unless a slow handshake would make that too late for the home.
+// startHomeUpload follows the submission to the own seat, unless silence or a slow handshake would make that too late for the home.
 func (h *Handle) startHomeUpload() {
 	s, home := h.device.shard, &h.device.home
-	roundTrip := s.client.roundTrip.get()
-	isTimely := s.links[h.device.id.Owner].connectedAt != 0 || coldRoundTrips*roundTrip < maxEarlyUploadAge
+	roundTrip, own := s.client.roundTrip.get(), s.links[h.device.id.Owner]
+	isTimely := !own.isUnresponsive && (own.connectedAt != 0 || coldRoundTrips*roundTrip < maxEarlyUploadAge)
 	if home.worker != nil && home.moveSurplus < maxMoveSurplus && s.now >= home.waitsUntil && isTimely && !h.hasUsedHome {
 		h.hasUsedHome = true
 		h.startEarlyUpload(*home.worker, roundTrip)

@@ -63,6 +63,9 @@ type link struct {
 	redialAt    time.Duration
 	// awaitingSince is when the first submission since the seat's last message was queued, or 0.
 	awaitingSince time.Duration
+	// isUnresponsive is set when the seat has sent nothing from a submission until another seat's ack of it,
+	// and cleared by its next message or handshake.
+	isUnresponsive bool
 	// provenHeight is the highest checkpoint that the seat has delivered, and provenAt when it first did.
 	provenHeight uint64
 	provenAt     time.Duration
@@ -113,7 +116,7 @@ func (l *link) runStream(ctx context.Context, delay time.Duration) error {
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { _ = stream.Close() })
 	l.shard.mutex.Lock()
-	l.connectedAt = max(c.getTime(), 1)
+	l.connectedAt, l.isUnresponsive = max(c.getTime(), 1), false
 	l.shard.mutex.Unlock()
 
 	var receiver sync.WaitGroup
@@ -237,7 +240,7 @@ func (l *link) verifyAnswers(ctx context.Context, answers []deviceprotocol.Answe
 func (l *link) findSubjects(subjects []subject, answers []deviceprotocol.Answer) []subject {
 	l.shard.mutex.Lock()
 	defer l.shard.mutex.Unlock()
-	l.awaitingSince = 0
+	l.awaitingSince, l.isUnresponsive = 0, false
 	for index := range answers {
 		var current subject
 		if h := l.jobs[answers[index].Tag]; h != nil {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
@@ -162,6 +163,29 @@ func (d *Device) resendTo(seat record.Owner) {
 	d.sendNextRequest()
 	d.fillWindow()
 	d.scheduleAckTimeout()
+	d.skipUnresponsiveSeat()
+}
+
+// skipUnresponsiveSeat fails over without a timeout, since an earlier request has already waited for one. The
+// seat keeps the requests, so that its answer shows when it is back.
+func (d *Device) skipUnresponsiveSeat() {
+	s := d.shard
+	if !s.links[d.seat].isUnresponsive {
+		return
+	}
+	if slices.ContainsFunc(s.links[:], func(other *link) bool { return !other.isUnresponsive && !d.attempt.tried.contains(other.seat) }) {
+		d.attempt.suspected = d.attempt.suspected.withSeat(d.seat)
+		d.failOver("the seat is unresponsive")
+	}
+}
+
+// markUnresponsiveSeats follows the ack of h, which is the oldest unacked request.
+func (d *Device) markUnresponsiveSeats(h *Handle) {
+	for _, target := range d.shard.links {
+		if d.attempt.suspected.contains(target.seat) && target.awaitingSince != 0 && target.awaitingSince <= h.watches[target.seat].sentAt {
+			target.isUnresponsive = true
+		}
+	}
 }
 
 func (d *Device) fillWindow() { d.sendRequests(0) }
@@ -384,6 +408,7 @@ func (d *Device) handleAck(h *Handle, seat record.Owner, ack *record.Ack) {
 	}
 	d.getSendWindow().addAck(s.now - sentAt)
 	if d.attempt.suspected != 0 && h == d.unacked[0] {
+		d.markUnresponsiveSeats(h)
 		// A censor that passes on the ack of a request that another seat logged has not served it.
 		server, suspected := seat, d.attempt.suspected
 		if entry := ack.Record.EntrySeat; h.watches[entry].tag != 0 && !suspected.contains(entry) {
