@@ -219,7 +219,7 @@ func TestFailingRelayLeadsToDirectUpload(t *testing.T) {
 				scenario.breakRelay(f)
 				tracked := f.startJob(device, f.newJob())
 				f.getEntrySeat(tracked)
-				f.Log.AddReplica(tracked.handle.GetJobID(), 5)
+				f.Log.AddReplica(tracked.handle.GetJobID(), 5, record.ReasonOverdue)
 				require.Less(t, f.finishLoad([]*trackedJob{tracked})[0], scenario.maxDelay)
 			})
 		})
@@ -235,11 +235,11 @@ func TestReplicaThatNeverVotesGetsInputOnce(t *testing.T) {
 		require.EqualValues(t, inputBytes, f.Workers[1].ReceivedBytes.Load())
 
 		// An extension that names the worker again shows that it has declined.
-		f.Log.AddReplica(tracked.handle.GetJobID(), 1)
+		f.Log.AddReplica(tracked.handle.GetJobID(), 1, record.ReasonOverdue)
 		time.Sleep(10 * time.Second)
 		require.EqualValues(t, 2*inputBytes, f.Workers[1].ReceivedBytes.Load())
 
-		f.Log.AddReplica(tracked.handle.GetJobID(), 6)
+		f.Log.AddReplica(tracked.handle.GetJobID(), 6, record.ReasonOverdue)
 		require.Equal(t, []string{"owner0", "owner2", "owner6"}, f.collectJob(tracked.handle, tracked.job).ListOwners(f.Manifest))
 	})
 }

@@ -192,7 +192,7 @@ func (h *Handle) handleDeadline() {
 		return
 	}
 	if h.isStreamingToRelay() {
-		h.reviewPathProbe()
+		h.startPathProbe()
 		h.scheduleOutcomeTimeout()
 		return
 	}

@@ -193,7 +193,7 @@ func TestSearchReportsAListThatExceedsOneResponse(t *testing.T) {
 		const jobCount, extensionCount = 30, 500
 		_, reader := f.runReferencedJobs(jobCount)
 		for index := range uint64(jobCount * extensionCount) {
-			f.Log.AddReplica(newCameraJobID(1+index%jobCount), 6)
+			f.Log.AddReplica(newCameraJobID(1+index%jobCount), 6, record.ReasonOverdue)
 		}
 		states, err := f.client.FindJobs(t.Context(), reader, testReference, 0)
 		require.NotEmpty(t, states)

@@ -104,8 +104,9 @@ type uplinkWindow struct {
 	// newestChargedAt and newestBytesPerSecond describe the newest load that has completed.
 	newestChargedAt      time.Duration
 	newestBytesPerSecond float64
-	// peakBytesPerSecond is the highest rate at the end of a load since a path probe last found the uplink slow.
-	peakBytesPerSecond float64
+	// maxBytesPerSecond is the highest rate at the end of a load, and peakBytesPerSecond the highest since a
+	// replica last lost a race against a relay.
+	maxBytesPerSecond, peakBytesPerSecond float64
 	// progressAt is when a load was last acked or advanced. Without progress, one further request may
 	// test whether the fault is one worker's. probeCount counts these since the last confirmed byte.
 	progressAt time.Duration
@@ -120,6 +121,13 @@ func (w *uplinkWindow) getSetupTime() time.Duration {
 }
 
 func (w *uplinkWindow) getQueueTime() time.Duration { return targetQueueTime + w.getSetupTime() }
+
+// isRateMeasured reports whether the uplink has been busy for so long that the rate is its own, and not
+// that of a few short transfers, which is only a lower bound.
+func (w *uplinkWindow) isRateMeasured() bool {
+	w.updateRate()
+	return w.rate.busySeconds > w.getQueueTime().Seconds()/2
+}
 
 // isStalled reports whether no load has progressed for factor progress timeouts.
 func (w *uplinkWindow) isStalled(factor float64) bool {
@@ -243,6 +251,7 @@ func (w *uplinkWindow) updateLoad(load *inputLoad, state loadState, movedBytes i
 	}
 	if load.getPendingBytes() == 0 {
 		w.peakBytesPerSecond = max(w.peakBytesPerSecond, w.rate.getBytesPerSecond())
+		w.maxBytesPerSecond = max(w.maxBytesPerSecond, w.peakBytesPerSecond)
 		if load.chargedAt >= w.newestChargedAt {
 			w.newestChargedAt, w.newestBytesPerSecond = load.chargedAt, load.getBytesPerSecond(w.shard.now)
 		}

@@ -5,31 +5,78 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
-// This file tells a slow path to the relay from a slow uplink, which the relay's progress reports cannot. Its
-// methods are called with the shard's mutex held. See journal/pacing.md.
+// This file tells a slow connection or path to the relay from a slow uplink, which the relay's progress reports
+// cannot. Its methods are called with the shard's mutex held. See journal/pacing.md.
 
 const (
 	// A transfer to the relay is probed once it has taken minProbedTime, and probeSlowdown times as long as all
 	// pending inputs would at the uplink's peak rate.
 	minProbedTime = 2 * time.Second
 	probeSlowdown = 4
-	// pathProbeTimeout bounds what a probe takes from an uplink that really has slowed down.
-	pathProbeTimeout = time.Second
+	// minRaceTime is how long a transfer to a replica runs beside one to the relay before they are compared.
+	minRaceTime = time.Second
+	// maxInputDelay, from the ack, leaves 3 s of the job's deadline for the forwarding, the runs and the votes.
+	maxInputDelay = 22 * time.Second
 )
 
-// reviewPathProbe follows each deadline at which the input is still streaming to the relay. It sends the input
-// to one other replica, once, and cancels that transfer if it is slow too.
-func (h *Handle) reviewPathProbe() {
-	s, state, uplink := h.device.shard, &h.uploads, h.device.getUplink()
-	if probe := state.pathProbe; probe != nil {
-		if slices.Contains(state.transfers, probe) && s.now-probe.startedAt >= pathProbeTimeout+uplink.getSetupTime() {
-			probe.running.Cancel()
-			state.transfers = slices.DeleteFunc(state.transfers, func(active *transfer) bool { return active == probe })
-			uplink.peakBytesPerSecond = 0
-			h.updateLoad(0)
+// relayRace is where the comparison of a transfer to a replica with toRelay began.
+type relayRace struct {
+	toRelay   *transfer
+	startedAt time.Duration
+	// relayBytes counts all inputs on the relay's connection, since toRelay may wait behind others.
+	relayBytes   int64
+	replicaBytes int
+}
+
+// reviewRaces follows each progress report of toRelay. The replicas need record.VoteQuorum copies and the relay
+// one, so it cancels each transfer to a replica that is neither that much faster nor that much nearer to its end.
+func (h *Handle) reviewRaces(toRelay *transfer) {
+	state, uplink, now := &h.uploads, h.device.getUplink(), h.device.shard.now
+	if state.firstDuration != 0 || len(state.transfers) == 1 {
+		return
+	}
+	relayBytes := toRelay.running.GetConnectionProgress().MovedBytes
+	state.transfers = slices.DeleteFunc(state.transfers, func(active *transfer) bool {
+		race := &active.race
+		if race.toRelay != toRelay {
+			*race = relayRace{toRelay: toRelay, startedAt: now, relayBytes: relayBytes, replicaBytes: active.receivedBytes}
 		}
+		isFaster := int64(active.receivedBytes-race.replicaBytes) >= record.VoteQuorum*(relayBytes-race.relayBytes)
+		isNearer := record.VoteQuorum*(len(h.input)-active.receivedBytes) <= len(h.input)-toRelay.receivedBytes
+		if active == toRelay || now-race.startedAt < minRaceTime+uplink.getSetupTime() || isFaster || isNearer {
+			return false
+		}
+		active.running.Cancel()
+		state.raceLostAt, state.sentDirectly, uplink.peakBytesPerSecond = now, false, 0
+		return true
+	})
+	h.updateLoad(0)
+}
+
+// reviewConnection follows each progress report of toRelay, and resumes it on a new connection if it would be
+// late although the uplink has been much faster. On a congested path, one TCP connection can stay at a tenth of the
+// others' rate for longer than a deadline. The intervals double, since the uplink itself may have slowed down.
+func (h *Handle) reviewConnection(toRelay *transfer) {
+	state, uplink, now := &h.uploads, h.device.getUplink(), h.device.shard.now
+	interval, remaining := (minProbedTime+uplink.getSetupTime())<<state.replacementCount, state.dueAt-now
+	if now-toRelay.startedAt < interval || remaining <= uplink.getSetupTime() {
+		return
+	}
+	progress := toRelay.running.GetConnectionProgress()
+	if rate := progress.GetMaxBytesPerSecond(); rate*remaining.Seconds() < float64(progress.PendingBytes) && probeSlowdown*rate < uplink.maxBytesPerSecond {
+		state.replacementCount++
+		toRelay.running.ReplaceConnection()
+	}
+}
+
+// startPathProbe follows each deadline at which the input is still streaming to the relay. If that is slow, it
+// sends the input to one other replica, once.
+func (h *Handle) startPathProbe() {
+	s, state, uplink := h.device.shard, &h.uploads, h.device.getUplink()
+	if state.pathProbe != nil {
 		return
 	}
 	toRelay := state.transfers[0]

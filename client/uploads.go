@@ -51,6 +51,9 @@ type transfer struct {
 	receivedBytes int
 	// streaming is false until the worker accepts the offer. An inline input has no offer.
 	streaming bool
+	// isResumed is true if the worker's first report has the bytes of an earlier transfer.
+	isResumed bool
+	race      relayRace
 }
 
 // uploadState is the upload progress of one job.
@@ -69,6 +72,11 @@ type uploadState struct {
 	early *earlyUpload
 	// pathProbe is nil until a transfer to a replica has raced a slow one to the relay.
 	pathProbe *transfer
+	// raceLostAt is when a transfer to a replica was last canceled in favor of the relay, or 0.
+	raceLostAt time.Duration
+	// dueAt is when the relay should have the input, and replacementCount how often its connection was too slow for that.
+	dueAt            time.Duration
+	replacementCount int
 }
 
 func (h *Handle) hasInput() bool { return len(h.input) == int(h.request.InputBytes) }
@@ -80,6 +88,7 @@ func (h *Handle) usesRelay() bool {
 
 func (h *Handle) startUpload() {
 	s, assignment := h.device.shard, h.ack.Record
+	h.uploads.dueAt = s.now + maxInputDelay
 	switch {
 	case !h.hasInput() || len(assignment.Replicas) == 0 || h.uploads.relayHoldsInput:
 	case assignment.Relay == nil || !h.usesRelay():
@@ -104,9 +113,19 @@ func (h *Handle) hedgeUpload() {
 	}
 }
 
+// needsRelay reports whether one transfer of a large input to the relay could still replace those to the replicas.
+func (h *Handle) needsRelay() bool {
+	return len(h.input) > maxHedgedInputBytes && h.uploads.firstDuration == 0 && h.ack.Record.Relay != nil && h.usesRelay()
+}
+
+// listReplicas starts with the relay if the job needs that, and it is no replica.
 func (h *Handle) listReplicas() []replica {
 	if h.uploads.replicas == nil {
-		for _, endpoint := range h.ack.Record.Replicas {
+		endpoints := h.ack.Record.Replicas
+		if relay := h.ack.Record.Relay; h.needsRelay() && !slices.Contains(endpoints, *relay) {
+			endpoints = append([]record.Endpoint{*relay}, endpoints...)
+		}
+		for _, endpoint := range endpoints {
 			holdsInput := h.uploads.relayHoldsInput && endpoint == *h.ack.Record.Relay
 			h.uploads.replicas = append(h.uploads.replicas, replica{endpoint: endpoint, holdsInput: holdsInput})
 		}
@@ -136,7 +155,7 @@ func (h *Handle) addReplicas(extension *record.Proven[*record.Extension]) {
 		// cheap or no other worker has the input.
 		cheap := len(h.input) <= maxHedgedInputBytes || h.uploads.firstDuration == 0 && len(h.uploads.transfers) == 0
 		if h.uploads.sentDirectly && cheap && !h.isTransferring(endpoint) {
-			h.startTransfer(endpoint, false, upload.StartOnAccept)
+			h.offerInput(endpoint, upload.StartOnAccept)
 		}
 	}
 	// The lost worker may be the relay, whose silence the transfer would notice only after its stall timeout.
@@ -145,10 +164,11 @@ func (h *Handle) addReplicas(extension *record.Proven[*record.Extension]) {
 	}
 }
 
-// mayBypassRelay reports whether offers to all replicas cost little: the uplink is fast, or the relay has
-// confirmed nothing. A replica that holds the input takes no bytes.
+// mayBypassRelay reports whether offers to all replicas cost little: the uplink is fast, or nothing shows
+// that it is slow. A replica that holds the input takes no bytes.
 func (h *Handle) mayBypassRelay() bool {
-	return h.hasInput() && !h.foreign && (h.hasFastUplink() || h.load.confirmedBytes == 0)
+	mayBeFast := h.load.confirmedBytes == 0 && !h.device.getUplink().isRateMeasured()
+	return h.hasInput() && !h.foreign && (h.hasFastUplink() || mayBeFast)
 }
 
 // uploadDirectly sends the input to all replicas at once, the first time that it is called.
@@ -163,7 +183,7 @@ func (h *Handle) uploadDirectly() {
 	}
 	for _, known := range h.listReplicas() {
 		if !h.isTransferring(known.endpoint) {
-			h.startTransfer(known.endpoint, false, mode)
+			h.offerInput(known.endpoint, mode)
 		}
 	}
 }
@@ -217,20 +237,32 @@ func (h *Handle) offerToNextReplica() {
 	if count := len(state.transfers); count > 0 && h.getTransferTime(state.transfers[count-1]) < stallTimeout {
 		return
 	}
+	if state.raceLostAt != 0 && len(state.transfers) > 0 && h.device.shard.now-state.raceLostAt < stallTimeout {
+		return
+	}
 	for index := range state.replicas {
 		known := &state.replicas[index]
 		if !known.offeredInRound && !known.holdsInput && known.transferCount < maxTransfers && !h.isTransferring(known.endpoint) {
 			known.offeredInRound = true
-			h.startTransfer(known.endpoint, false, upload.StartOnAccept)
+			h.offerInput(known.endpoint, upload.StartOnAccept)
 			return
 		}
 	}
 	state.reoffering = false
 }
 
+// offerInput starts a transfer to an element of listReplicas. One to the relay resumes the previous one.
+func (h *Handle) offerInput(endpoint record.Endpoint, mode upload.StartMode) {
+	toRelay := h.needsRelay() && endpoint == *h.ack.Record.Relay
+	if toRelay {
+		mode = upload.StartAtOffset
+	}
+	h.startTransfer(endpoint, toRelay, mode)
+}
+
 func (h *Handle) startTransfer(endpoint record.Endpoint, toRelay bool, mode upload.StartMode) {
 	s := h.device.shard
-	started := &transfer{endpoint: endpoint, toRelay: toRelay, startedAt: s.now, streaming: len(h.input) <= upload.MaxInlineBytes}
+	started := &transfer{endpoint: endpoint, toRelay: toRelay, startedAt: s.now, streaming: len(h.input) <= upload.MaxInlineBytes, isResumed: mode == upload.StartAtOffset}
 	h.uploads.transfers = append(h.uploads.transfers, started)
 	s.stats.Uploads++
 	request := upload.Request{
@@ -273,9 +305,16 @@ func (h *Handle) recordProgress(active *transfer, receivedBytes int) {
 	}
 	// The last byte counts only with the worker's confirmation of the digest.
 	movedBytes := max(0, min(receivedBytes, len(h.input)-1)-active.receivedBytes)
+	isPrefix := active.isResumed && !active.streaming
 	if active.streaming = active.streaming || receivedBytes < len(h.input); active.streaming {
-		active.receivedBytes += movedBytes
+		if active.receivedBytes += movedBytes; isPrefix {
+			movedBytes = 0
+		}
 		h.updateLoad(movedBytes)
+	}
+	if active.toRelay && receivedBytes < len(h.input) && h.ack != nil {
+		h.reviewRaces(active)
+		h.reviewConnection(active)
 	}
 	h.emitEvent(Event{Kind: EventUpload, UploadedBytes: receivedBytes, InputBytes: len(h.input)})
 }
@@ -302,19 +341,29 @@ func (h *Handle) finishTransfer(finished *transfer, err error) {
 	} else {
 		h.updateLoad(0)
 	}
+	if state.replicas != nil {
+		h.updateReplica(finished, err)
+	}
 	if finished.toRelay {
 		if state.relayHoldsInput = err == nil; err != nil {
 			h.handleRelayFailure(finished.endpoint, err)
 		}
-	} else if known := h.findReplica(finished.endpoint); err == nil {
-		known.holdsInput = true
-		if finished == state.pathProbe && !state.relayHoldsInput {
-			h.bypassSlowRelay()
-		}
-	} else if h.isCostlyFailure(err) {
-		known.transferCount++
+	} else if err == nil && finished == state.pathProbe && !state.relayHoldsInput {
+		h.bypassSlowRelay()
 	}
 	h.offerToNextReplica()
+}
+
+// updateReplica takes the result of finished. A stall costs nothing at the relay, which keeps the received bytes.
+func (h *Handle) updateReplica(finished *transfer, err error) {
+	switch known := h.findReplica(finished.endpoint); {
+	case known == nil:
+	case err == nil:
+		known.holdsInput = true
+	case finished.toRelay && errors.Is(err, upload.ErrStalled):
+	case h.isCostlyFailure(err):
+		known.transferCount++
+	}
 }
 
 // isCostlyFailure reports whether a transfer that ended with err counts toward maxTransfers. A small
@@ -323,21 +372,21 @@ func (h *Handle) isCostlyFailure(err error) bool {
 	if errors.Is(err, upload.ErrStalled) {
 		return len(h.input) > upload.MaxInlineBytes && !errors.Is(err, upload.ErrNotConnected)
 	}
-	return !errors.Is(err, upload.ErrUnreachable) && !errors.Is(err, upload.ErrUnknownJob) && !errors.Is(err, upload.ErrNoRoom)
+	return !errors.Is(err, upload.ErrUnreachable) && !errors.Is(err, upload.ErrUnknownJob) && !errors.Is(err, upload.ErrNoRoom) && !errors.Is(err, upload.ErrReplaced)
 }
 
 func (h *Handle) handleRelayFailure(relay record.Endpoint, err error) {
 	isEarlyRejection := h.uploads.early != nil && (errors.Is(err, upload.ErrUnknownJob) || errors.Is(err, upload.ErrNoRoom))
-	if home := &h.device.home; home.worker != nil && *home.worker == relay && !isEarlyRejection {
+	isRelayUsable := isEarlyRejection || errors.Is(err, upload.ErrReplaced)
+	if home := &h.device.home; home.worker != nil && *home.worker == relay && !isRelayUsable {
 		home.worker = nil
 	}
 	if h.ack == nil {
 		h.cancelUploads() // The ack starts the upload again.
 		return
 	}
-	if isEarlyRejection {
-		h.uploads.early = nil
-		h.startTransfer(relay, true, upload.StartOnAccept)
+	if h.uploads.early = nil; isRelayUsable {
+		h.startTransfer(relay, true, upload.StartAtOffset)
 		return
 	}
 	if h.uploads.awaitingRelay {

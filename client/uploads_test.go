@@ -57,15 +57,10 @@ func TestStalledWorkersGetInputAfterTheyResume(t *testing.T) {
 	for _, inputBytes := range []int{1000, 100_000} {
 		t.Run(fmt.Sprint(inputBytes), func(t *testing.T) {
 			runWithFixture(t, func(_ *testing.T, f *fixture) {
-				setLinks := func(link deviceapitest.Link) {
-					for _, worker := range f.Workers {
-						f.Network.SetLink(worker.Endpoint.Address, link)
-					}
-				}
-				setLinks(deviceapitest.Link{Paused: true})
+				f.setWorkerLinks(deviceapitest.Link{Paused: true})
 				tracked := f.startJob(f.newDevice(f.client, 0, "camera"), f.newJobOfSize(inputBytes))
 				time.Sleep(8 * time.Second)
-				setLinks(deviceapitest.Link{})
+				f.setWorkerLinks(deviceapitest.Link{})
 				f.collectJob(tracked.handle, tracked.job)
 			})
 		})

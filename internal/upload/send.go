@@ -29,8 +29,59 @@ type Transfer struct {
 
 	mode StartMode // Constant once the transfer has started.
 
-	accepted  bool // Guarded by session.mutex.
-	sentBytes int  // Guarded by session.mutex.
+	// The rest is guarded by session.mutex.
+	accepted                  bool
+	sentBytes, confirmedBytes int
+	// initialConnectionBytes is session.confirmedBytes at acceptedAt.
+	acceptedAt             time.Duration
+	initialConnectionBytes int64
+}
+
+// ConnectionProgress describes all transfers on the connection of an accepted Transfer, which may wait behind others.
+type ConnectionProgress struct {
+	// MovedBytes were confirmed in the Elapsed time since the transfer was accepted.
+	MovedBytes int64
+	Elapsed    time.Duration
+	// PendingBytes are the unconfirmed ones of the transfer and of all older ones.
+	PendingBytes int64
+}
+
+// GetMaxBytesPerSecond bounds the rate from above, since the receiver confirms only whole chunks.
+func (p ConnectionProgress) GetMaxBytesPerSecond() float64 {
+	return float64(p.MovedBytes+receiveChunkBytes) / max(p.Elapsed, 1).Seconds()
+}
+
+// GetConnectionProgress may be called once the receiver has reported progress on t.
+func (t *Transfer) GetConnectionProgress() ConnectionProgress {
+	s := t.session
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	progress := ConnectionProgress{MovedBytes: s.confirmedBytes - t.initialConnectionBytes, Elapsed: time.Since(s.pool.startTime) - t.acceptedAt}
+	for _, other := range s.outgoing {
+		if other.startedAt <= t.startedAt {
+			progress.PendingBytes += int64(other.inputBytes - other.confirmedBytes)
+		}
+	}
+	return progress
+}
+
+// ReplaceConnection fails all transfers on the connection of t with ErrReplaced, on another goroutine.
+// The next transfer dials.
+func (t *Transfer) ReplaceConnection() { go t.session.close(ErrReplaced) }
+
+func (t *Transfer) markAcceptedLocked(status *statusMessage) {
+	t.accepted, t.acceptedAt, t.initialConnectionBytes = true, time.Since(t.session.pool.startTime), t.session.confirmedBytes
+	if t.mode == StartAtOffset {
+		t.sentBytes = int(min(int64(status.receivedBytes), int64(t.inputBytes)))
+		t.confirmedBytes = t.sentBytes
+	}
+}
+
+func (t *Transfer) confirmBytesLocked(receivedBytes int) {
+	if receivedBytes > t.confirmedBytes {
+		t.session.confirmedBytes += int64(receivedBytes - t.confirmedBytes)
+		t.confirmedBytes = receivedBytes
+	}
 }
 
 // IsOnCredit reports whether the transfer sends its data without waiting for the receiver.
@@ -121,16 +172,19 @@ func (s *session) handleStatus(status *statusMessage) {
 	}
 	transfer.returnCreditLocked()
 	if status.code != statusReceiving {
+		if statusErrors[status.code] == nil {
+			transfer.confirmBytesLocked(transfer.sentBytes)
+		}
 		delete(s.outgoing, status.id)
 		s.mutex.Unlock()
 		transfer.finish(statusErrors[status.code])
 		return
 	}
-	if transfer.mode == StartAtOffset && !transfer.accepted {
-		transfer.sentBytes = int(min(int64(status.receivedBytes), int64(transfer.inputBytes)))
+	if !transfer.accepted && transfer.buffer != nil {
+		transfer.markAcceptedLocked(status)
 	}
-	transfer.accepted = transfer.buffer != nil
 	receivedBytes := int(min(int64(status.receivedBytes), int64(transfer.sentBytes)))
+	transfer.confirmBytesLocked(receivedBytes)
 	s.mutex.Unlock()
 	s.wakeSender()
 	if transfer.progress != nil {

@@ -2,6 +2,8 @@ package upload
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +55,8 @@ type session struct {
 	ticking    bool                     // Whether timer is set.
 	silence    time.Duration            // Since the last frame, while there were transfers.
 
+	// confirmedBytes counts the bytes of outgoing transfers that have crossed this connection.
+	confirmedBytes int64
 	// creditBytes is the peer's grant, and usedCreditBytes the part that outgoing transfers hold.
 	creditBytes, usedCreditBytes int
 	// hasGrantedCredit and creditOwner are set by Offer.GrantCredit.
@@ -206,8 +210,9 @@ func (s *session) failTransfers(cause error) {
 	outgoing, incoming := s.outgoing, s.incoming
 	s.err, s.outgoing, s.incoming, s.backlog = cause, nil, nil, nil
 	s.mutex.Unlock()
-	for _, transfer := range outgoing {
-		transfer.finish(cause)
+	// Callers that start their transfers again keep their order.
+	for _, id := range slices.Sorted(maps.Keys(outgoing)) {
+		outgoing[id].finish(cause)
 	}
 	for _, offer := range incoming {
 		if offer.target != nil {

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"container/list"
+	"errors"
 	"slices"
 	"time"
 
@@ -13,8 +14,12 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// maxAnonymousReceptions bounds a task's streams from unknown senders. Each known sender has one.
-const maxAnonymousReceptions = 4
+const (
+	// maxAnonymousReceptions bounds a task's streams from unknown senders. Each known sender has one.
+	maxAnonymousReceptions = 4
+	// maxDeviceResumptions bounds how often a device can make its relay copy and forward a prefix again.
+	maxDeviceResumptions = 12
+)
 
 type senderKind uint8
 
@@ -55,6 +60,9 @@ type reception struct {
 	earlyElement *list.Element
 	// isComplete is whether all bytes have arrived and are hashed.
 	isComplete, isFinished bool
+	// isSuspended is whether the device's connection broke. The bytes stay until it resumes, another transfer
+	// completes or the task ends.
+	isSuspended bool
 	// isCounted is whether the offer is in DeviceOffers, which it is also if its task has ended.
 	isCounted bool
 }
@@ -157,7 +165,13 @@ func (w *worker) acceptOfferLocked(t *task, r *reception) {
 		limit = maxAnonymousReceptions
 	}
 	same := slices.DeleteFunc(slices.Clone(t.receptions), func(other *reception) bool { return other.sender != r.sender })
+	var prefix []byte
 	if len(same) >= limit {
+		if r.offer.Mode == upload.StartAtOffset && w.isResumableLocked(same[0]) {
+			t.deviceResumptionCount++
+			r.offeredAt = same[0].offeredAt
+			prefix = slices.Clone(same[0].buffer.GetBytes()) // The account may have room for only one buffer.
+		}
 		w.finishReceptionLocked(same[0], upload.ErrSuperseded)
 	}
 	if r.buffer == nil && !w.allocateBufferLocked(r, r.sender.account) {
@@ -168,7 +182,9 @@ func (w *worker) acceptOfferLocked(t *task, r *reception) {
 		}
 		return
 	}
-	if r.offer.Mode == upload.StartAtOffset && t.isFromRelay(r) && !t.hasResumed {
+	if prefix != nil {
+		r.appendPrefix(prefix)
+	} else if r.offer.Mode == upload.StartAtOffset && t.isFromRelay(r) && !t.hasResumed {
 		w.resumeReceptionLocked(t, r)
 	}
 	t.receptions = append(t.receptions, r)
@@ -177,11 +193,21 @@ func (w *worker) acceptOfferLocked(t *task, r *reception) {
 	}
 }
 
+// appendPrefix leaves at least one byte for the sender, since only a data frame completes a transfer.
+func (r *reception) appendPrefix(prefix []byte) {
+	r.buffer.Append(prefix[:min(len(prefix), r.offer.InputBytes-1)])
+}
+
+// isResumableLocked reports whether the device may continue r in a later transfer.
+func (w *worker) isResumableLocked(r *reception) bool {
+	return r.sender.kind == senderDevice && r.offer.IsDeviceStream() && r.task.isRelay(w.publicKey) &&
+		len(r.buffer.GetBytes()) > 0 && r.task.deviceResumptionCount < maxDeviceResumptions
+}
+
 // resumeReceptionLocked ends the transfer from a forwarder, and starts r with its bytes.
 func (w *worker) resumeReceptionLocked(t *task, r *reception) {
 	if index := slices.IndexFunc(t.receptions, func(other *reception) bool { return other.sender.kind == senderWorker }); index >= 0 {
-		prefix := t.receptions[index].buffer.GetBytes()
-		r.buffer.Append(prefix[:min(len(prefix), t.getInputBytes()-1)])
+		r.appendPrefix(t.receptions[index].buffer.GetBytes())
 		t.hasResumed = true
 		w.finishReceptionLocked(t.receptions[index], upload.ErrSuperseded)
 	}
@@ -193,6 +219,9 @@ func (w *worker) HandleInput(offer *upload.Offer, err error) {
 	defer w.mutex.Unlock()
 	switch r := w.receptions[offer]; {
 	case r == nil:
+	case errors.Is(err, upload.ErrUnreachable) && w.isResumableLocked(r):
+		r.isSuspended = true
+		w.cancelPushesLocked(r.task, r.buffer)
 	case err != nil:
 		w.finishReceptionLocked(r, err)
 	case r.task == nil:

@@ -63,7 +63,7 @@ func (t *task) findSource() (source *upload.Buffer, noForward bool) {
 		return t.input, t.noForward
 	}
 	for _, r := range t.receptions {
-		if r.sender.kind == senderDevice || t.isFromRelay(r) {
+		if r.sender.kind == senderDevice && !r.isSuspended || t.isFromRelay(r) {
 			return r.buffer, r.offer.NoForward
 		}
 	}

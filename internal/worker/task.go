@@ -43,7 +43,8 @@ type task struct {
 	input      *upload.Buffer
 	receptions []*reception
 	// hasResumed bounds the copying that a relay can cause.
-	hasResumed bool
+	hasResumed            bool
+	deviceResumptionCount int
 	forwarding
 	pull pullState
 

@@ -62,7 +62,7 @@ func (w *worker) sendTrafficLocked() {
 	next.ReceivedBytes, next.SentBytes = receivedBytes-w.traffic.receivedBytes, sentBytes-w.traffic.sentBytes
 	w.traffic.receivedBytes, w.traffic.sentBytes = receivedBytes, sentBytes
 	for offer, r := range w.receptions {
-		if r.task != nil {
+		if r.task != nil && !r.isSuspended {
 			next.IncomingBytes += uint64(offer.InputBytes)
 		}
 	}

@@ -23,7 +23,7 @@ func TestStreamAnswersEachCase(t *testing.T) {
 		stream, first := f.openStream(), f.buildSubmission(nil, "first")
 		stream.sendQueries(first)
 		stream.requireKinds(deviceprotocol.AnswerAck)
-		f.Log.AddReplica(first.Request.JobID, 6)
+		f.Log.AddReplica(first.Request.JobID, 6, record.ReasonOverdue)
 		stream.requireKinds(deviceprotocol.AnswerExtension)
 		f.requireSubscriptionCount(1)
 		f.uploadInput(first.Request)

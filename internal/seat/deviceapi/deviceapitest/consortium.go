@@ -207,6 +207,8 @@ type Worker struct {
 	// Withholding makes the worker confirm inputs, and neither run nor forward them.
 	Withholding atomic.Bool
 	log         *Log
+	// partialInputs maps a request digest to the *upload.Buffer of its newest unfinished transfer to a relay.
+	partialInputs sync.Map
 }
 
 // HandleOffer implements upload.Handler.
@@ -216,12 +218,29 @@ func (w *Worker) HandleOffer(offer *upload.Offer) {
 		w.HandleInput(offer, nil)
 	} else {
 		offer.GrantCredit(w.Endpoint.Worker.Owner)
-		offer.Accept(upload.NewBuffer(offer.InputBytes))
+		offer.Accept(w.createBuffer(offer))
 	}
+}
+
+// createBuffer resumes an earlier transfer as a real relay does.
+func (w *Worker) createBuffer(offer *upload.Offer) *upload.Buffer {
+	buffer := upload.NewBuffer(offer.InputBytes)
+	if offer.NoForward {
+		return buffer
+	}
+	earlier, _ := w.partialInputs.Swap(offer.RequestDigest, buffer)
+	if partial, found := earlier.(*upload.Buffer); found && offer.Mode == upload.StartAtOffset {
+		prefix := partial.GetBytes()
+		buffer.Append(prefix[:min(len(prefix), offer.InputBytes-1)])
+	}
+	return buffer
 }
 
 // HandleInput implements upload.Handler.
 func (w *Worker) HandleInput(offer *upload.Offer, err error) {
+	if err == nil {
+		w.partialInputs.Delete(offer.RequestDigest)
+	}
 	if err == nil && !w.Withholding.Load() {
 		w.storeInput(offer, time.Now().Add(500*time.Millisecond))
 	} else {

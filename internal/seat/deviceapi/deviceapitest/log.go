@@ -118,10 +118,10 @@ func (l *Log) SetKey(principal record.Principal, key record.PublicKey) {
 func (l *Log) Prune() { l.applyChange(func() { l.prunedHeight = l.height }) }
 
 // AddReplica extends a job to owner's worker.
-func (l *Log) AddReplica(id record.JobID, owner record.Owner) {
+func (l *Log) AddReplica(id record.JobID, owner record.Owner, reason record.ExtensionReason) {
 	l.applyChange(func() {
 		replicas := []record.Endpoint{l.consortium.Workers[owner].Endpoint}
-		l.pending = append(l.pending, &record.Extension{JobID: id, RequestDigest: l.jobs[id].digest, Reason: record.ReasonOverdue, Replicas: replicas})
+		l.pending = append(l.pending, &record.Extension{JobID: id, RequestDigest: l.jobs[id].digest, Reason: reason, Replicas: replicas})
 	})
 }
 

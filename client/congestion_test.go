@@ -1,0 +1,81 @@
+package client_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// A congested link carries largeInputBytes in 12 s, so only one copy meets the deadline.
+const (
+	congestedMbitPerSecond = 2
+	largeInputBytes        = 3_000_000
+)
+
+// newCongestedDevice returns a device that has run one job of photoBytes before its link slowed down.
+func (f *fixture) newCongestedDevice() (*deviceLink, *client.Device) {
+	link := f.newLink(100, 0)
+	f.client = link.newClient(client.Options{})
+	device := f.newDevice(f.client, 0, "camera")
+	f.runJob(device, f.newJobOfSize(photoBytes))
+	link.setRate(congestedMbitPerSecond)
+	return link, device
+}
+
+func (f *fixture) setWorkerLinks(link deviceapitest.Link) {
+	for _, worker := range f.Workers {
+		f.Network.SetLink(worker.Endpoint.Address, link)
+	}
+}
+
+func TestUploadResumesAfterEachInterruption(t *testing.T) {
+	for name, outage := range map[string]deviceapitest.Link{"reset": {Down: true}, "silence": {Paused: true}} {
+		t.Run(name, func(t *testing.T) {
+			runWithDeadline(t, func(t *testing.T, f *fixture) {
+				_, device := f.newCongestedDevice()
+				jobs := f.startSizedLoad([]int{largeInputBytes}, 0, device)
+				for range 2 {
+					time.Sleep(6 * time.Second)
+					f.setWorkerLinks(outage)
+					time.Sleep(1600 * time.Millisecond)
+					f.setWorkerLinks(deviceapitest.Link{})
+				}
+				t.Logf("added latency: %s", f.finishLoad(jobs))
+			})
+		})
+	}
+}
+
+func TestTricklingConnectionIsReplaced(t *testing.T) {
+	for _, sizes := range [][]int{{largeInputBytes}, repeatSizes(3, largeInputBytes/3)} {
+		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
+			runWithDeadline(t, func(t *testing.T, f *fixture) {
+				link, device := f.newCongestedDevice()
+				jobs := f.startSizedLoad(sizes, 0, device)
+				time.Sleep(time.Second)
+				link.slowSocketCount.Store(link.socketCount.Load())
+				added := f.finishLoad(jobs)
+				t.Logf("added latency: %s", added)
+				require.Less(t, slices.Max(added), computeLinkTime(sizes, congestedMbitPerSecond)*3/2)
+			})
+		})
+	}
+}
+
+func TestLostReplicaDoesNotSplitAQueuedUploadOnASlowUplink(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		f.client = f.newLink(congestedMbitPerSecond, 0).newClient(client.Options{})
+		jobs := f.startSizedLoad(repeatSizes(2, photoBytes), 0, f.newDevices(1)...)
+		f.getEntrySeat(jobs[1])
+		f.Log.AddReplica(jobs[1].handle.GetJobID(), 3, record.ReasonWorkerDown)
+		t.Logf("added latency: %s", f.finishLoad(jobs))
+		require.EqualValues(t, len(jobs), f.client.GetStats().Uploads)
+	})
+}
