@@ -79,3 +79,18 @@ func TestLostReplicaDoesNotSplitAQueuedUploadOnASlowUplink(t *testing.T) {
 		require.EqualValues(t, len(jobs), f.client.GetStats().Uploads)
 	})
 }
+
+func TestReoffersThatTheRelayForwardsDoNotCountAgainstIt(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		device := f.newDevice(f.client, 0, "camera")
+		for range 10 {
+			f.setWorkerLinks(deviceapitest.Link{Down: true})
+			jobs := f.startSizedLoad([]int{100_000}, 500*time.Millisecond, device)
+			f.setWorkerLinks(deviceapitest.Link{})
+			f.finishLoad(jobs)
+		}
+		expectedCount := f.client.GetStats().Uploads + 1
+		f.runJob(device, f.newJobOfSize(100_000))
+		require.Equal(t, expectedCount, f.client.GetStats().Uploads)
+	})
+}

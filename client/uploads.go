@@ -347,6 +347,8 @@ func (h *Handle) finishTransfer(finished *transfer, err error) {
 	if finished.toRelay {
 		if state.relayHoldsInput = err == nil; err != nil {
 			h.handleRelayFailure(finished.endpoint, err)
+		} else {
+			state.firstReofferAt = 0 // Earlier re-offers do not show that the relay withholds inputs.
 		}
 	} else if err == nil && finished == state.pathProbe && !state.relayHoldsInput {
 		h.bypassSlowRelay()
