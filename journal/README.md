@@ -61,7 +61,7 @@ options that were built.
 | [connection-limits](connection-limits.md) | One bound on what anonymous clients hold, and which connection to evict. |
 | [sdk-failover](sdk-failover.md) | Failing over fast without multiplying the load. |
 | [sdk-outbox](sdk-outbox.md) | One device directory shared by many processes, and the inputs of failed jobs. |
-| [pacing](pacing.md) | Starting a deadline only when the input can meet it, and timeouts at a long round trip. |
+| [pacing](pacing.md) | Starting a deadline only when the input can meet it, timeouts at a long round trip, and uploads on a congested link. |
 | [monitoring](monitoring.md) | Metrics without a cost on the hot path. |
 | **Measurements and checks** | |
 | [baseline](baseline.md) | The commit that later versions are compared with. |

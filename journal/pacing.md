@@ -99,3 +99,62 @@ upload. These links have no loss and no congestion window.
 | 5 Mbit/s | 3 | 1174 / 5736 | 1227 / 5763 |
 
 A job can beat the floor, probably because the SDK sends a device's inputs one after another, and `transfer` sends them at the same time.
+
+## Many devices on one congested link
+
+At twice the sustainable rate on separate machines, 56 of 360,000 accepted jobs still failed. In three traced failures of another run, the device's connections to
+all workers stalled or trickled, its dials timed out after 1.75 s, and its peak rate was 0.5 to 1.7 MB/s.
+
+Three network namespaces gave the same symptoms: `tallyport-lab host` with 7 workers of 128 slots and `--min-round-duration 20ms`, a router with
+`tbf rate 192mbit burst 256k`, and `tallyport-lab load`. The trace, `generate --profile port --rate 60 --duration 20s --devices N`, offers 1,200 jobs at twice
+the link's rate. Whether the separate machines failed for this reason is **not confirmed**.
+
+A trace of every transfer showed:
+
+- **Single connections starve.** In one sample of `ss` on a similar link, BBR's median rate estimate was about 300 KB/s, and a seventh of the connections had 12 to 47 KB/s. The uploads of
+  failed jobs stayed at such rates for the whole deadline, while a new connection of the same device was often many times faster.
+- The path probe had to complete in 1 s, which no transfer does on a full link. Jobs behind the slow one counted as congested, and were never offered again.
+- After a stall or a reset, the device sent three copies from the first byte, and told the relay not to forward its one.
+- Any `worker_down` extension split an upload that had no confirmed byte, such as one that waited behind another, into as many as eight transfers. With too few cores
+  the seats often took workers for slow, and the link then carried up to twice the inputs' bytes.
+
+Each pair of runs ran at the same time, in namespaces of its own, on 8 cores with up to 45% steal. Times run from the ack to the outcome.
+
+| Devices, congestion control, queue | Failed, before | After | p99 before, s | After | Link bytes for each input byte, before | After |
+|---|---|---|---|---|---|---|
+| 48, BBR, 600 KB | 4, 4, 2 | 0, 0, 0 | 21.1, 21.0, 18.1 | 13.1, 11.9, 13.1 | 1.42, 1.41, 1.38 | 1.31, 1.34, 1.32 |
+| The same with 14 workers | 7 | 0 | 19.9 | 11.0 | 1.22 | 1.17 |
+| 150, BBR, 2.4 MB | 30 | 0 | 25.0 | 18.5 | 1.49 | 1.26 |
+| 48, CUBIC, 2.4 MB | 0 | 0 | 5.9 | 7.1 | 1.09 | 1.10 |
+| 150, CUBIC, 2.4 MB | 0 | 0 | 10.6 | 11.8 | 1.12 | 1.12 |
+
+Every option below also lets the relay forward a repeated upload, cancels slower transfers to replicas, and lets no extension split an upload on a measured slow uplink. The columns in fake time are the tests in `client/congestion_test.go`, at 2 Mbit/s. The last column is the first row above.
+
+| Option | Two resets | Two silences | A trickling connection | A lost replica | Failed of 1,200 |
+|---|---|---|---|---|---|
+| Before | Fails | Fails | Fails | 23.1 s | 2 to 6 in five runs |
+| Keep a silent connection for 10 s ([patch](patches/keep-stalled-uploads.patch)) | Fails | 15.2 s | Fails | 9.6 s | 6 |
+| Resume at the relay | Not run | Not run | Not run | Not run | 2, 6 |
+| Also replace a connection that would be late (chosen) | 17 to 22 s | 17 to 22 s | 15.1 s | 9.6 s | 0 in five runs |
+
+So the replacement ends the failures, and resuming makes it cheap. The rule on extensions made no difference in one pair of runs with 14 workers; its gain is the lost replica's column.
+
+Wrong guesses:
+
+- That restarts from the first byte lose the jobs. Nearly all stalls came before the first confirmed byte, and lost nothing.
+- That the dial timeout must grow. Dials rarely timed out unless the machine lacked CPU, and such a dial continues anyway.
+- That the peak rate shows the path's. A warm-up input of 32 KiB over `minBusyTime` reads as 1.05 MB/s on any faster link.
+- The first replacement rule looked only at the deadline. It replaced connections that need 19 s on a dedicated link, whose rate it underestimated. It now takes the upper bound of the
+  rate, and needs an uplink that has been four times as fast. So a client's first upload is never replaced.
+
+The cost elsewhere, with [the change for silent seats](sdk-failover.md#a-seat-that-is-silently-cut-off), in alternating runs:
+
+| Case | Before | After |
+|---|---|---|
+| `port` at 100 jobs/s for 10 s on 14 workers, added p99 in ms | 81, 83, 81, 68, 81, 78 | 86, 95, 89, 73, 72, 67 |
+| `scripts/measure-uplink 10 4000,200000,800000,5000000 1 2 4500`, ms for 5 MB; 8 uploads each | 4,013, 4,021, 4,019 | 4,017, 4,021, 4,024 |
+| 1.2 MB at 1 Mbit/s and a round trip of 2 s, one run; one upload a job | 21,245 | 21,248 |
+
+What remains: each client always releases one input, so enough devices on one link leave each less than its input needs. With 150 devices the slowest job took 24.7 s.
+A device cannot tell that from a slow link of its own, on which waiting gains nothing. A seat sees all of its owner's late inputs, and could refuse jobs. That was not built.
+Uploads without a relay still start again from the first byte.

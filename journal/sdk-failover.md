@@ -89,3 +89,35 @@ A prompt answer to a collection is now no sample.
 
 Restoring such a seat only after it delivers an outcome was considered and not built: a Byzantine seat can serve the trial and withhold afterwards. A seat that delivers each
 outcome just before the timeout can presumably still raise it to its cap of 1 s. That was not measured.
+
+## A seat that is silently cut off
+
+On separate machines, with a client for each device, the worst second's p99 was 820 to 1,538 ms when the busiest owner's seat was cut off. The target is 500. The lab shows the same with
+`port` at 100 jobs/s for 10 s, 14 workers, and `isolate` on `seat:0` from second 4. A trace of each job gave these parts:
+
+| Part | Time | Avoidable in the SDK |
+|---|---|---|
+| A run on that owner's workers cannot vote, and starts again elsewhere | The time that it had run, plus about 100 ms | No |
+| A device's first ack timeout | Median 230 to 460 ms, at a median ack of 20 to 70 ms | In part; see below |
+| The same timeout for the second and third strike, and at every trial | Once each, or twice if the connection was replaced | Yes |
+| A handshake with another seat, and its ack | About 20 to 90 ms | Little |
+| Three direct uploads with their handshakes, on loopback | About 10 to 80 ms | No |
+
+**The first part alone exceeds the target.** We computed it from a `port` trace of 1,750 jobs/s for 40 times of the cut, with no detection time and no other latency. If the owner runs
+all of its own jobs and a third of the others, the worst second's p99 is 419 to 811 ms, with a median of 594. With only its own jobs it is 260 to 652.
+Removing that needs a fourth replica from the start, or workers that vote through another seat.
+
+Now a seat that has sent nothing, while another acked the request, gets later requests together with the next seat. Three alternating runs on 8 cores of a noisy machine, in ms:
+
+| Version | Worst second's p99 | Worst of the last two seconds | p99 of the run | Failed uploads | Submissions |
+|---|---|---|---|---|---|
+| Before | 1,153, 1,052, 1,029 | 994, 945, 1,029 | 893, 804, 695 | 123, 121, 104 | 1,179, 1,176, 1,194 |
+| No second wait for a silent seat (chosen) | 638, 594, 663 | 168, 133, 339 | 422, 377, 531 | 7, 8, 9 | 1,131, 1,134, 1,151 |
+| Also as little as half the timeout until the seat's first answer ([patch](patches/first-answer-timeout.patch)) | 746, 606, 662 | 297, 224, 466 | 560, 261, 399 | 11, 7, 7 | 1,128, 1,135, 1,148 |
+
+In the last two rows the worst second is the one before the cut, which has the lost runs. So the shorter timeout gains nothing there, and it was not kept: its effect under overload,
+when a seat announces fewer relays, is unknown. No version failed over in a run without faults. With gateways, `peak` at 500 jobs/s and the generated attack, there were 64, 53 and 66 failovers
+before, and 58, 60 and 57 after. By reasoning, a device can return to its seat one trial later, which is at most 4 s.
+
+The wrong guess was that the timeouts were long because the first sample includes a handshake. That sample is like the next ones. All come from the warm-up's closed loop, and an estimate
+falls by only 1% a sample, so a device that rarely submits keeps the timeout of its last busy period. A faster fall would not help the devices that have had no job since.

@@ -269,3 +269,4 @@ What went wrong in the measurements:
 - The rate, overload, uplink and `peak` rows have one run each. A seat's power loss was run only in the [promise check](promise-check.md#large-inputs-on-separate-machines).
 
 The [path probe](pacing.md#a-slow-path-is-not-a-slow-uplink) did not end the failures under overload. The 56 were spread over all owners and the whole minute, and 14 sampled ones failed 25 s after their ack.
+[A congested link on one machine](pacing.md#many-devices-on-one-congested-link) later gave the same symptoms.
