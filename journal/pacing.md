@@ -125,6 +125,7 @@ Each pair of runs ran at the same time, in namespaces of its own, on 8 cores wit
 | 48, BBR, 600 KB | 4, 4, 2 | 0, 0, 0 | 21.1, 21.0, 18.1 | 13.1, 11.9, 13.1 | 1.42, 1.41, 1.38 | 1.31, 1.34, 1.32 |
 | The same with 14 workers | 7 | 0 | 19.9 | 11.0 | 1.22 | 1.17 |
 | 150, BBR, 2.4 MB | 30 | 0 | 25.0 | 18.5 | 1.49 | 1.26 |
+| 600, BBR, 2.4 MB, and 1,800 jobs in 30 s | 425 | **183** | 25.1 | 25.1 | 1.47 | 1.35 |
 | 48, CUBIC, 2.4 MB | 0 | 0 | 5.9 | 7.1 | 1.09 | 1.10 |
 | 150, CUBIC, 2.4 MB | 0 | 0 | 10.6 | 11.8 | 1.12 | 1.12 |
 
@@ -134,10 +135,10 @@ Every option below also lets the relay forward a repeated upload, cancels slower
 |---|---|---|---|---|---|
 | Before | Fails | Fails | Fails | 23.1 s | 2 to 6 in five runs |
 | Keep a silent connection for 10 s ([patch](patches/keep-stalled-uploads.patch)) | Fails | 15.2 s | Fails | 9.6 s | 6 |
-| Resume at the relay | Not run | Not run | Not run | Not run | 2, 6 |
+| Resume at the relay | 17 to 21 s | 17 to 21 s | Fails | 9.6 s | 2, 6 |
 | Also replace a connection that would be late (chosen) | 17 to 22 s | 17 to 22 s | 15.1 s | 9.6 s | 0 in five runs |
 
-So the replacement ends the failures, and resuming makes it cheap. The rule on extensions made no difference in one pair of runs with 14 workers; its gain is the lost replica's column.
+So the replacement ends these failures, and resuming makes it cheap. The rule on extensions made no difference in one pair of runs with 14 workers; its gain is the lost replica's column.
 
 Wrong guesses:
 
@@ -155,6 +156,6 @@ The cost elsewhere, with [the change for silent seats](sdk-failover.md#a-seat-th
 | `scripts/measure-uplink 10 4000,200000,800000,5000000 1 2 4500`, ms for 5 MB; 8 uploads each | 4,013, 4,021, 4,019 | 4,017, 4,021, 4,024 |
 | 1.2 MB at 1 Mbit/s and a round trip of 2 s, one run; one upload a job | 21,245 | 21,248 |
 
-What remains: each client always releases one input, so enough devices on one link leave each less than its input needs. With 150 devices the slowest job took 24.7 s.
+What remains: each client always releases one input, so enough devices on one link leave each less than its input needs. With 150 devices the slowest job took 24.7 s. With 600, an equal share is 40 KB/s, and a tenth of the jobs still fail.
 A device cannot tell that from a slow link of its own, on which waiting gains nothing. A seat sees all of its owner's late inputs, and could refuse jobs. That was not built.
 Uploads without a relay still start again from the first byte.
