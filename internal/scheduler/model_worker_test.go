@@ -238,8 +238,9 @@ func (m *model) startEarly(j *modelJob, submission *payload.Submission) {
 	for _, id := range submission.Proposal.Replicas {
 		task, predicted := m.scheduler.PredictTask(j.request.JobID.Device.Owner, id.Owner, submission, j.digest)
 		debt := &m.seats[id.Owner].earlyDebts[j.request.JobID.Device.Owner]
-		hasCredit := *debt < earlyTaskPrice*dispatch.ComputeEarlyTaskCredit(m.scheduler)
-		if predicted && hasCredit && !j.isAssigned && m.workers[id.Owner][task.Worker.Index].acceptsEarlyRun(j) {
+		limits := dispatch.ComputeEarlyTaskLimits(m.scheduler, j.request.JobID.Device.Owner, id.Owner)
+		hasCredit := *debt < earlyTaskPrice*limits.CreditTaskCount
+		if predicted && hasCredit && !j.isAssigned && m.workers[id.Owner][task.Worker.Index].acceptsEarlyRun(j, limits) {
 			*debt += earlyTaskPrice
 			run := m.addRun(j, task)
 			run.worker.earlyCounts[run.deviceOwner]++
@@ -249,9 +250,8 @@ func (m *model) startEarly(j *modelJob, submission *payload.Submission) {
 }
 
 // acceptsEarlyRun applies the dispatcher's limit on another owner's unconfirmed tasks.
-func (w *modelWorker) acceptsEarlyRun(j *modelJob) bool {
-	owner, slots := j.request.JobID.Device.Owner, int(w.status.Slots)
-	return w.runs[j.digest] == nil && (owner == w.id.Owner || w.earlyCounts[owner] < min(2+slots/8, slots))
+func (w *modelWorker) acceptsEarlyRun(j *modelJob, limits dispatch.EarlyTaskLimits) bool {
+	return w.runs[j.digest] == nil && limits.HasWorkerRoom(int(w.status.Slots), w.earlyCounts[j.request.JobID.Device.Owner])
 }
 
 // cancelEarlyRuns ends the job's early runs that the log has not assigned.

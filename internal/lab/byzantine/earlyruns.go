@@ -51,7 +51,7 @@ func (w runWaster) sendBurst(victim record.Owner, template *payload.Submission, 
 	var targets []record.Endpoint
 	var taskCount int64
 	w.seat.backend.ReadScheduler(func(state *scheduler.Scheduler) {
-		targets, taskCount = w.listTargets(state, victim), dispatch.ComputeEarlyTaskCredit(state)
+		targets, taskCount = w.listTargets(state, victim), dispatch.ComputeEarlyTaskLimits(state, w.seat.Owner, victim).CreditTaskCount
 	})
 	if len(targets) < record.VoteQuorum {
 		return 0

@@ -30,9 +30,33 @@ const (
 // EarlyTaskRefillInterval is the time in which a busy seat returns the credit for one canceled task.
 const EarlyTaskRefillInterval = tickInterval
 
-// ComputeEarlyTaskCredit returns the number of tasks that a full credit pays for.
-func ComputeEarlyTaskCredit(state *scheduler.Scheduler) int64 {
-	return max(state.GetOwnerSlots()/slotsPerEarlyTask, minEarlyTasks)
+// EarlyTaskLimits bounds one device owner's unconfirmed tasks at one seat. A share above the mean multiplies the
+// slots that the limits count, since its owner has that many more jobs in ordering (journal/attack-tail.md).
+type EarlyTaskLimits struct {
+	// CreditTaskCount is the number of tasks that a full credit pays for.
+	CreditTaskCount int64
+	sharePercent    int64
+	isOwnSeat       bool
+}
+
+// ComputeEarlyTaskLimits returns the limits of deviceOwner at the seat of workerOwner.
+func ComputeEarlyTaskLimits(state *scheduler.Scheduler, deviceOwner, workerOwner record.Owner) EarlyTaskLimits {
+	if deviceOwner == workerOwner {
+		// This seat has checked the requests, and their uploads have begun.
+		return EarlyTaskLimits{CreditTaskCount: max(state.GetOwnerSlots(), slotsPerEarlyTask*minEarlyTasks), isOwnSeat: true}
+	}
+	limits := EarlyTaskLimits{sharePercent: max(state.ComputeSharePercent(deviceOwner), 100)}
+	limits.CreditTaskCount = max(limits.countTasks(state.GetOwnerSlots()), minEarlyTasks)
+	return limits
+}
+
+func (l EarlyTaskLimits) countTasks(slotCount int64) int64 {
+	return slotCount * l.sharePercent / (100 * slotsPerEarlyTask)
+}
+
+// HasWorkerRoom reports whether a worker of slotCount slots that has taskCount unconfirmed tasks may get another.
+func (l EarlyTaskLimits) HasWorkerRoom(slotCount, taskCount int) bool {
+	return l.isOwnSeat || taskCount < min(minWorkerEarlyTasks+int(l.countTasks(int64(slotCount))), slotCount)
 }
 
 // earlyTask is a task that was sent before its assignment.
@@ -81,10 +105,8 @@ func (e *earlyTasks) confirmTask(early *earlyTask, assigned *scheduler.Task) {
 }
 
 // hasRoom reports whether the worker of l may get another task of deviceOwner.
-func (e *earlyTasks) hasRoom(l *link, deviceOwner record.Owner) bool {
-	slots := int(l.status.Slots)
-	maxCount := min(minWorkerEarlyTasks+slots/slotsPerEarlyTask, slots)
-	return !l.status.Draining && (deviceOwner == l.worker.Owner || e.counts[earlyCountKey{l.worker.Index, deviceOwner}] < maxCount)
+func (e *earlyTasks) hasRoom(l *link, deviceOwner record.Owner, limits EarlyTaskLimits) bool {
+	return !l.status.Draining && limits.HasWorkerRoom(int(l.status.Slots), e.counts[earlyCountKey{l.worker.Index, deviceOwner}])
 }
 
 // resumeOwners ends the suspension of the seats whose requests result assigns.
@@ -115,25 +137,23 @@ func (d *Dispatcher) StartEarly(author record.Owner, parsed *payload.Parsed) (st
 	entries, _ := parsed.GetPayload() // It has digests, so it is valid.
 	var tasks []scheduler.Task
 	var keys deviceKeys
-	var credit int64
+	var limits EarlyTaskLimits
 	d.config.Backend.ReadScheduler(func(state *scheduler.Scheduler) {
-		maxCount := ComputeEarlyTaskCredit(state)
-		if author == d.config.Owner {
-			maxCount *= slotsPerEarlyTask // This seat has checked the requests, and their uploads have begun.
-		}
-		for index := 0; index < len(digests) && int64(len(tasks)) < maxCount; index++ {
+		limits = ComputeEarlyTaskLimits(state, author, d.config.Owner)
+		for index := 0; index < len(digests) && int64(len(tasks)) < limits.CreditTaskCount; index++ {
 			if task, predicted := state.PredictTask(author, d.config.Owner, &entries.Submissions[index], digests[index]); predicted {
 				tasks = append(tasks, task)
 			}
 		}
-		keys, credit = findDeviceKeys(state, tasks), earlyTaskPrice*maxCount
+		keys = findDeviceKeys(state, tasks)
 	})
+	credit := earlyTaskPrice * limits.CreditTaskCount
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for index := 0; index < len(tasks) && !d.early.isSuspended[author] && d.early.debts[author]+earlyTaskPrice <= credit; index++ {
 		task := &tasks[index]
 		l := d.findLinkLocked(task.Worker)
-		if l == nil || !d.early.hasRoom(l, author) || d.early.byDigest[task.RequestDigest] != nil {
+		if l == nil || !d.early.hasRoom(l, author, limits) || d.early.byDigest[task.RequestDigest] != nil {
 			continue
 		}
 		// Since the prediction, the log may have assigned another seat's copy of the request.
