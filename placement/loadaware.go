@@ -39,13 +39,14 @@ type loadAwarePolicy struct {
 	// windows, by worker owner, and relayWindow are those of the current job.
 	windows     [record.OwnerCount]window
 	relayWindow window
+	damper      damper
 }
 
 // proposeJob takes the owners with the most room in their slots and links that are not suspect.
 func (p *loadAwarePolicy) proposeJob(random *rand.Rand, view *View, job *Job, proposal *Proposal) {
 	own := &view.Owners[job.DeviceOwner]
 	relayIndex, hasRelay := p.chooseRelay(random, own, job)
-	ranks := rankOwners(random, view, job.DeviceOwner)
+	ranks := p.rankOwners(random, view, job.DeviceOwner)
 	preferFastOwners(view, job.CostMs, &ranks)
 	rankRelayLoads(view, job, &ranks)
 	directMs := p.rankLinks(random, view, job, relayIndex, &ranks)
@@ -70,6 +71,7 @@ func (p *loadAwarePolicy) proposeJob(random *rand.Rand, view *View, job *Job, pr
 			proposal.Replicas = append(proposal.Replicas, record.WorkerID{Owner: best, Index: uint16(index)})
 		}
 	}
+	p.damper.addProposal(view, job, proposal)
 }
 
 // rankLinks fills each owner's window near a position that the relay determines, so that a relay keeps few
@@ -122,7 +124,7 @@ func choosePosition(random *rand.Rand, relayIndex, ownCount, workerCount int) in
 }
 
 // rankOwners gives the lowest rank to the owner that should take the first replica.
-func rankOwners(random *rand.Rand, view *View, deviceOwner record.Owner) (ranks [record.OwnerCount]int64) {
+func (p *loadAwarePolicy) rankOwners(random *rand.Rand, view *View, deviceOwner record.Owner) (ranks [record.OwnerCount]int64) {
 	noise := random.Uint64()
 	for index := range view.Owners {
 		owner := &view.Owners[index]
@@ -131,7 +133,7 @@ func rankOwners(random *rand.Rand, view *View, deviceOwner record.Owner) (ranks 
 		case owner.Slots == 0 || view.Owners[deviceOwner].Suspects[index]:
 			ranks[index] = unusable
 		case index != int(deviceOwner):
-			ranks[index] = utilization + int64(noise>>(8*index)%ownerNoise) - ownerNoise/2
+			ranks[index] = utilization + p.damper.getRank(record.Owner(index)) + int64(noise>>(8*index)%ownerNoise) - ownerNoise/2
 		case utilization >= ownUtilization:
 			// In a deep queue the margin grows with the queue.
 			ranks[index] = utilization - ownMargin - max(utilization-fullUtilization, 0)/4

@@ -21,3 +21,10 @@ func TestOwnerWithALargeShareStartsEarlyOnASlowLog(t *testing.T) {
 	requireAllCertified(t, r)
 	require.Less(t, r.getPercentileMs(99, 0), r.getPercentileMs(50, 0)+slowLogMs*2/3)
 }
+
+func TestStaleViewsOverfillNoOwner(t *testing.T) {
+	t.Parallel()
+	r := runModel(t, newSlowLogScenario(130))
+	requireAllCertified(t, r)
+	require.Less(t, r.stats.Repairs, r.stats.Assignments/40)
+}
