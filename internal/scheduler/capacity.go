@@ -8,6 +8,19 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+// applyStanding updates the derived state, and applies its changes to the open jobs.
+func (s *Scheduler) applyStanding() {
+	wasExcluded := s.isExcluded
+	if s.updateDerivedState() {
+		s.jobs.demotePenalizedJobs()
+	}
+	for owner := range record.Owner(record.OwnerCount) {
+		if s.isExcluded[owner] && !wasExcluded[owner] {
+			s.jobs.hedgeSuspectRuns(owner)
+		}
+	}
+}
+
 // updateDerivedState turns scores into penalties and suspects, and divides the remaining owners' capacity into shares.
 // An owner loses its guarantee if most rows, and so two honest ones, hold it suspect.
 func (s *Scheduler) updateDerivedState() (hasNewPenalty bool) {
@@ -15,7 +28,9 @@ func (s *Scheduler) updateDerivedState() (hasNewPenalty bool) {
 	for index := range s.fleet {
 		isSilent[index] = s.fleet[index].IsSilent
 	}
+	isForger := s.jobs.disputes.markForgers()
 	for index := range s.reputations {
+		s.reputations[index].IsForger = isForger
 		s.reputations[index].Update(&isSilent)
 		for _, kernel := range s.jobs.userKernels {
 			kernel.reputations[index].Update(&isSilent)

@@ -96,7 +96,9 @@ func (t *tracker) dropVotes(owner record.Owner, isDeparting bool) {
 		}
 		t.markChanged(j)
 		id, attemptCount := record.WorkerID{Owner: owner, Index: r.workerIndex}, r.attemptCount
+		t.disputes.countJob(j, -1)
 		t.removeRun(j, r)
+		t.disputes.countJob(j, 1)
 		if w := t.fleet.FindWorker(id); !isDeparting && !j.hasEnded && containsWorker(j.view.Replicas, id) && w.Accepts(&j.Demand) {
 			t.startRun(j, w, 0).attemptCount = attemptCount
 			t.output.NewTasks = append(t.output.NewTasks, t.newTask(j, id))

@@ -42,12 +42,22 @@ func (t *tracker) refillHedgeBudgets(stepMs int64) {
 
 // stopAwaiting makes the job look for a replacement of a run that stays assigned.
 func (t *tracker) stopAwaiting(j *job, r *run, reason record.ExtensionReason) {
-	// A reason that needs no hedge budget stays in force.
-	if r.isAwaited && (j.shortage == 0 || j.shortage == record.ReasonOverdue) {
+	// A reason that needs no hedge budget stays in force, and replaces that of a hedge that has not started.
+	if r.isAwaited && j.shortage == 0 || !r.isProbe && j.shortage == record.ReasonOverdue {
 		j.shortage = reason
 	}
 	r.isAwaited = false
 	t.markChanged(j)
+}
+
+// hedgeSuspectRuns makes the open jobs stop waiting for owner, if their row holds it suspect. Each would otherwise
+// start its replacement only after the run's whole duration. The runs are still scored by their own timers.
+func (t *tracker) hedgeSuspectRuns(owner record.Owner) {
+	for j := t.table.oldest; j != nil; j = j.next {
+		if r := &j.runs[owner]; r.isAwaited && j.reputation.IsSuspect(owner) {
+			t.stopAwaiting(j, r, record.ReasonOverdue)
+		}
+	}
 }
 
 // countMissingRuns returns how many more runs the job needs if all awaited runs vote correctly. An

@@ -103,9 +103,7 @@ func (s *Scheduler) Apply(commit Commit) *Result {
 	s.jobs.runTimers()
 	s.jobs.sweepRuns()
 	s.fleet.ReleaseCommonStragglers()
-	if s.updateDerivedState() {
-		s.jobs.demotePenalizedJobs()
-	}
+	s.applyStanding()
 	s.jobs.reviewChangedJobs()
 	s.forEachBlock((*Scheduler).applySubmissions)
 	s.forEachBlock((*Scheduler).applyEvidence)

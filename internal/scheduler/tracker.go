@@ -21,7 +21,8 @@ type tracker struct {
 	output              *output
 	reportContradiction func(j *job, accused record.Owner)
 
-	table jobTable
+	table    jobTable
+	disputes disputeCounts
 	// lastSerial counts assignments. It orders jobs, and seeds deterministic choices.
 	lastSerial uint64
 	// hedgeDebtsMicros and probers are indexed by device owner.
@@ -65,11 +66,12 @@ func (t *tracker) updateRun(j *job, r *run, isLoad bool, score scoreState) {
 	t.countRun(j, r, 1)
 }
 
-// countWork adds the job to the open work unless it has ended, or with sign -1 removes it.
+// countWork adds the job to the open work and the disputes unless it has ended, or with sign -1 removes it.
 func (t *tracker) countWork(j *job, sign int64) {
 	if j.hasEnded {
 		return
 	}
+	t.disputes.countJob(j, sign)
 	work, account := j.getWork().Multiply(sign), &t.accounts.Owners[j.DeviceOwner]
 	account.Open, j.device.openWork = account.Open.Add(work), j.device.openWork.Add(work)
 	if j.isStalled {

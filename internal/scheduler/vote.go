@@ -17,6 +17,7 @@ func (t *tracker) countVote(j *job, vote *record.Vote) {
 	if !j.hasVote() {
 		t.anchorTimers(j, r)
 	}
+	t.disputes.countJob(j, -1)
 	if r.state == runPending {
 		t.scoreVote(j, r)
 		t.closeRun(j, r, runVoted)
@@ -28,6 +29,7 @@ func (t *tracker) countVote(j *job, vote *record.Vote) {
 		j.outputs = append(j.outputs, append([]byte(nil), vote.Output...))
 	}
 	r.state, r.workerIndex, r.outputIndex, r.voteHeight = runVoted, vote.Worker.Index, uint8(outputIndex), t.output.height
+	t.disputes.countJob(j, 1)
 	switch {
 	case j.hasEnded:
 		if outputIndex != 0 {
@@ -66,9 +68,9 @@ func (t *tracker) certifyJob(j *job, outputIndex uint8) {
 			t.reportContradiction(j, owner)
 		}
 	}
-	j.outputs = append(j.outputs[:0], outcome.Output)
 	t.accounts.Owners[j.DeviceOwner].CountCertified(j.CostMs)
 	t.endJob(j, outcome)
+	j.outputs = append(j.outputs[:0], outcome.Output)
 }
 
 // getFailureStatus labels a job that reached its deadline. A missing kernel takes the word of an honest owner.

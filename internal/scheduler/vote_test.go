@@ -77,6 +77,41 @@ func TestMismatchFillsToFiveAndYieldsEvidence(t *testing.T) {
 	require.True(t, c.scheduler.GetStatus().Owners[0].Suspects[1], "a forger stays suspect while its seat is silent")
 }
 
+// startJobOn assigns a job of owner 0 to the first workers of owners.
+func (c *cluster) startJobOn(owners ...record.Owner) record.Digest {
+	return c.submit(c.signRequest(0, c.newRequest(0), listFirstWorkers(owners...)...)).NewTasks[0].RequestDigest
+}
+
+func TestOwnerThatDiffersFromThreeIsReplacedBeforeAnyCertificate(t *testing.T) {
+	c := newCluster(t, 14, 16)
+	waiting := c.startJob()
+	var result *scheduler.Result
+	for _, other := range []record.Owner{2, 2, 3, 4} {
+		digest := c.startJobOn(0, 1, other)
+		c.vote(1, digest, forgedOutput)
+		require.Zero(t, c.scheduler.GetStatus().Owners[0].Suspects, "two Byzantine owners can differ from an honest one")
+		result = c.vote(other, digest, correctOutput)
+	}
+	for _, row := range c.scheduler.GetStatus().Owners {
+		require.Equal(t, [record.OwnerCount]bool{1: true}, row.Suspects)
+	}
+	hedges := slices.DeleteFunc(filterRecords[*record.Extension](result.Records), func(e *record.Extension) bool { return e.RequestDigest != waiting })
+	require.Len(t, hedges, 1)
+	require.Equal(t, record.ReasonOverdue, hedges[0].Reason)
+	require.Len(t, hedges[0].Replicas, 1)
+	require.True(t, c.scheduler.AcceptsVote(waiting, 1), "a suspect's vote counts")
+}
+
+func TestJobWithoutAgreementMakesNobodySuspect(t *testing.T) {
+	c := newCluster(t, 14, 16)
+	digest := c.startJob()
+	for voteCount := range record.OwnerCount {
+		state, _ := c.scheduler.FindJob(digest)
+		c.vote(state.Replicas[voteCount].Worker.Owner, digest, []byte{byte(voteCount)})
+		require.Zero(t, c.scheduler.GetStatus().Owners[0].Suspects)
+	}
+}
+
 func TestShadowIsJudgedAfterTheOutcome(t *testing.T) {
 	c := newCluster(t, 14, 4)
 	digest := c.startJob()

@@ -53,6 +53,9 @@ type Row struct {
 	// jobCount and previousJobCount are those of the current and the previous second.
 	jobCount, previousJobCount int64
 
+	// IsForger marks the owners that the open jobs' votes show to have forged. Update counts them with the highest score.
+	IsForger [record.OwnerCount]bool
+
 	// PenaltiesMs holds, by worker owner, how much queueing elsewhere is better than a run there. Update derives it.
 	PenaltiesMs    [record.OwnerCount]int64
 	spreadPermille int64
@@ -139,6 +142,8 @@ func (r *Row) Update(isSilent *[record.OwnerCount]bool) {
 		p := &r.pairs[owner]
 		if spreads[owner], p.isSuspect, r.PenaltiesMs[owner] = p.spreadPermille, false, 0; isSilent[owner] {
 			silentCount++
+		} else if r.IsForger[owner] {
+			scoresMs[owner] = forgeryScoreMs
 		} else {
 			scoresMs[owner] = p.scoreMicros / 1000
 		}
