@@ -69,6 +69,7 @@ options that were built.
 | [first-release-figures](first-release-figures.md) | The peak, the ceiling, consensus alone and the footprint at f4794be. |
 | [peak-latency](peak-latency.md) | The peak on one machine: the roofline, and what each change gained. |
 | [lab](lab.md) | The load generator and the checker. |
+| [attack-tail](attack-tail.md) | What causes the tail under the generated attack: its onset, missed early starts and full links. |
 | [attacks](attacks.md) | How the Byzantine behaviors are built, and what they cost. |
 | [scenario-matrix](scenario-matrix.md) | The results of the full-size fault scenarios. |
 | [separate-machines](separate-machines.md) | Power loss, partitions and speed with a machine for each seat. |

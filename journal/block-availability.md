@@ -127,7 +127,7 @@ Before those two fixes, 17,339 new seeds and 10,980 with amendments ran. Two fai
 ## The sixth independent attack
 
 A model that wrote neither read 06b411a and b22171f. It found no loss and no wrong signature, but three halts. Each needs two faulty seats, an idle log, and a prune of
-heights whose signatures honest peers still lack. Each test failed before its fix, and nobody else has read these fixes.
+heights whose signatures honest peers still lack. Each test failed before its fix. Another model read the fixes, without tests of its own, and found no fault.
 
 | Test | Finding | Fix |
 |---|---|---|

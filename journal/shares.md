@@ -191,6 +191,22 @@ So there are still 17 mechanisms, and 74 constants. That halves the issue's 146 
 With 28 slots on 5 cores, real kernels took 3.51 and 3.53 runs a job. Nearly all were hedges, started when a run was about a quarter late, on a worker that needed four times the cost. A hedge's
 slowdown now counts as its delay, and the same trace took 3.07. The model had missed it, since its shared cores were divided exactly.
 
+### A limit that ended itself
+
+One run of `oversubscribed` on 32 cores **failed 24 of 1,920 accepted jobs**, after three without a failure. Its host had withheld almost half of the CPU time, so there were far more than four slots for each real core.
+Acks came in bursts of 120 to 170, about every 12 s. The limit on open cost applied from a slowdown of 8. It drained the fleet, which lowered the slowdown, which ended the limit.
+
+The limit now lasts until the slowdown is back at 2, which takes one bit of state and no constant. Applying it from 2 was not tried: two owners' reports could then throttle a fleet that is merely slow.
+
+`full-size` at 64 jobs/s for 12 s, on 14 workers of 10 slots and 10 cores, alternating on three seeds:
+
+| | Failed, of 768 | Runs a job | Longest ack to outcome, s | Seconds until the last outcome |
+|---|---|---|---|---|
+| Before | 47, 10, 16 | 4.41, 3.96, 4.05 | 25, 25, 25 | 83, 78, 73 |
+| After | 0, 0, 0 | 3.52, 3.30, 3.47 | 19, 15, 15 | 80, 79, 71 |
+
+The price is more retries: five times the refusals in the model, and 12 to 31% more CPU at the seats. The first burst, before any slowdown is measured, is still bounded only by the declared slots.
+
 ### On real processes
 
 `docs/performance.md` has seeds 41 and 42, on 5 cores with inputs of a sixteenth of the real size. These runs are not there:

@@ -55,6 +55,7 @@ func (t *tracker) stopAwaiting(j *job, r *run, reason record.ExtensionReason) {
 func (t *tracker) hedgeSuspectRuns(owner record.Owner) {
 	for j := t.table.oldest; j != nil; j = j.next {
 		if r := &j.runs[owner]; r.isAwaited && j.reputation.IsSuspect(owner) {
+			r.outlivesJob = true
 			t.stopAwaiting(j, r, record.ReasonOverdue)
 		}
 	}

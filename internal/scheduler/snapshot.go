@@ -54,9 +54,11 @@ func (s *Scheduler) codeCounters(c *codec.Codec) {
 	c.Uint64(&s.jobs.lastSerial)
 }
 
-func (s *Scheduler) codeHeader(c *codec.Codec) {
+func (s *Scheduler) encodeHeader(c *codec.Codec) { s.codeHeader(c, snapshotVersion) }
+
+func (s *Scheduler) codeHeader(c *codec.Codec, version uint8) {
 	s.codeCounters(c)
-	s.accounts.Code(c)
+	s.accounts.Code(c, version)
 	s.jobs.codeUserKernels(c)
 }
 
@@ -67,7 +69,7 @@ func (s *Scheduler) decode(c *codec.Codec) error {
 	case version == 1:
 		s.decodeVersion1(c)
 	case version >= minSnapshotVersion && version <= snapshotVersion:
-		s.codeHeader(c)
+		s.codeHeader(c, version)
 		for owner := range record.Owner(record.OwnerCount) {
 			s.codeOwner(c, owner)
 			s.decodeMembers(c, owner, (*fleet.Worker).Code)

@@ -168,3 +168,11 @@ func TestFourSlotsForEachCore(t *testing.T) {
 		}
 	}
 }
+
+// Such a fleet becomes faster as its open work drains, which must not admit another burst.
+func TestFourteenSlotsForEachCore(t *testing.T) {
+	t.Parallel()
+	s := newSteadyScenario(14, 10, 30_000, 64)
+	s.coreCount, s.runNoise, s.drainMs = 10, 0.25, 180_000
+	requireAllCertified(t, runModel(t, s))
+}

@@ -23,6 +23,7 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"penalties":       runPenalties,
 	"late-inputs":     runLateInputs,
 	"slow-fleet":      runSlowFleet,
+	"oversubscribed":  runOversubscribed,
 	"random":          runRandomEntries,
 	"invalid-entries": runInvalidEntries,
 	"user-kernel":     runUserKernel,
@@ -116,6 +117,15 @@ func runSlowFleet(t *testing.T, observe observer) {
 	s := newSteadyScenario(14, 4, 10_000, 8)
 	s.deviceCount, s.coreCount = 70, 2
 	s.faults = []fault{{behavior: withhold, owners: attackers}}
+	r := runObserved(t, s, observe)
+	requireAllCertified(t, r)
+	require.Positive(t, r.refusalCount)
+}
+
+// runOversubscribed stays limited to its certified cost after its slowdown has fallen below the value that began the limit.
+func runOversubscribed(t *testing.T, observe observer) {
+	s := newSteadyScenario(14, 10, 4000, 64)
+	s.deviceCount, s.coreCount, s.drainMs = 70, 10, 30_000
 	r := runObserved(t, s, observe)
 	requireAllCertified(t, r)
 	require.Positive(t, r.refusalCount)

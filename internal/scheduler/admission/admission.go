@@ -57,10 +57,15 @@ func (a *Account) CountCertified(costMs int64) {
 type Accounts struct {
 	Owners   [record.OwnerCount]Account
 	Capacity Capacity
+	// isOversubscribed lasts while the fleet may share cores, since the limit on open cost itself lowers the slowdown.
+	isOversubscribed bool
 }
 
-// Code lists the fields that follow neither from the open jobs nor from Update.
-func (a *Accounts) Code(c *codec.Codec) {
+// Code lists the fields of a snapshot version that follow neither from the open jobs nor from Update alone.
+func (a *Accounts) Code(c *codec.Codec, version uint8) {
+	if version >= 12 {
+		c.Bool(&a.isOversubscribed)
+	}
 	for index := range a.Owners {
 		account := &a.Owners[index]
 		c.Int64(&account.backlogMicros)

@@ -30,8 +30,8 @@ const (
 	// with slowStartCostMs of open cost, which takes two cores 16 s, and may open as much as it has lately certified.
 	smallOwnerSlots = 8
 	slowStartCostMs = 10_500
-	// The same holds for any fleet from a slowdown of oversubscribedPercent. A job then counts for at least
-	// minCostMsPerPercent for each percent beyond toleratedSlowdownPercent.
+	// The same holds for any fleet from a slowdown of oversubscribedPercent until toleratedSlowdownPercent.
+	// A job then counts for at least minCostMsPerPercent for each percent beyond the latter.
 	oversubscribedPercent = 800
 	minCostMsPerPercent   = 4
 )
@@ -129,7 +129,7 @@ func countPoolMs(load fleet.Load) int64 { return min(load.CostMs, load.RunCount*
 // fitsSlowStart limits a fleet that may share cores to what it has lately certified. For an owner with little
 // open work, each other counts for at most a third of the limit, so that two of them cannot fill it.
 func (a *Accounts) fitsSlowStart(query *Query) bool {
-	if a.Capacity.OwnerSlots > smallOwnerSlots && a.Capacity.SlowdownPercent < oversubscribedPercent {
+	if a.Capacity.OwnerSlots > smallOwnerSlots && !a.isOversubscribed {
 		return true
 	}
 	var limitMs, openMs int64

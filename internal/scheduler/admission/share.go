@@ -20,6 +20,7 @@ const (
 // withhold their part of the fleet. It reports whether an owner has just lost its guarantee.
 func (a *Accounts) Update(capacity Capacity, isSuspect *[record.OwnerCount]bool) (hasNewPenalty bool) {
 	a.Capacity = capacity
+	a.isOversubscribed = capacity.SlowdownPercent >= oversubscribedPercent || a.isOversubscribed && capacity.MayShareCores()
 	var totalShare, guaranteedShare int64
 	for index := range a.Owners {
 		account := &a.Owners[index]
