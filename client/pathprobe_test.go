@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 )
 
 func TestTricklingRelayIsBypassed(t *testing.T) {
@@ -21,6 +22,29 @@ func TestTricklingRelayIsBypassed(t *testing.T) {
 				start := time.Now()
 				f.finishLoad(f.startSizedLoad(repeatSizes(jobCount, photoBytes), 0, device))
 				require.Less(t, time.Since(start), 5*time.Second)
+			})
+		})
+	}
+}
+
+func TestTricklingRelayIsBypassedWithoutASuccessfulProbe(t *testing.T) {
+	for name, test := range map[string]struct {
+		mbitPerSecond float64
+		probedLink    deviceapitest.Link
+	}{
+		"slow uplink":              {mbitPerSecond: 2},
+		"probed replica is down":   {1000, deviceapitest.Link{Down: true}},
+		"probed replica is silent": {1000, deviceapitest.Link{Paused: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithDeadline(t, func(_ *testing.T, f *fixture) {
+				link := f.newLink(test.mbitPerSecond, time.Millisecond)
+				device := f.newDevice(link.newClient(client.Options{}), 0, "camera")
+				f.runJob(device, f.newJobOfSize(photoBytes))
+				link.slowAddresses.Store(f.Workers[0].Endpoint.Address, true)
+				f.Network.SetLink(f.Workers[1].Endpoint.Address, test.probedLink)
+				f.Log.SetPullDelay(500 * time.Millisecond)
+				f.runJob(device, f.newJobOfSize(photoBytes))
 			})
 		})
 	}

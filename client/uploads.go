@@ -44,9 +44,9 @@ type transfer struct {
 	endpoint  record.Endpoint
 	toRelay   bool
 	startedAt time.Duration
-	// congestedAt is when other jobs were last seen to slow the transfer.
-	congestedAt time.Duration
-	running     *upload.Transfer
+	// timedSince is when the transfer began on its first connection, or other jobs were last seen to slow it.
+	timedSince time.Duration
+	running    *upload.Transfer
 	// receivedBytes is the last progress that the worker reported.
 	receivedBytes int
 	// streaming is false until the worker accepts the offer. An inline input has no offer.
@@ -196,7 +196,7 @@ func (h *Handle) isTransferring(endpoint record.Endpoint) bool {
 // the round trips before a worker can confirm a byte.
 func (h *Handle) getTransferTime(active *transfer) time.Duration {
 	s := h.device.shard
-	return s.now - max(active.startedAt, active.congestedAt) - (coldRoundTrips+1)*s.client.roundTrip.get()
+	return s.now - active.timedSince - (coldRoundTrips+1)*s.client.roundTrip.get()
 }
 
 // isStreamingToRelay reports whether a large input is on its way to the relay, fast enough for the
@@ -204,7 +204,7 @@ func (h *Handle) getTransferTime(active *transfer) time.Duration {
 func (h *Handle) isStreamingToRelay() bool {
 	return len(h.input) > maxHedgedInputBytes && h.uploads.firstDuration == 0 && slices.ContainsFunc(h.uploads.transfers, func(active *transfer) bool {
 		if h.device.getUplink().isCongested(&h.load) {
-			active.congestedAt = h.device.shard.now
+			active.timedSince = h.device.shard.now
 		}
 		extraTime := (maxRelayTransferTime - maxFirstTransferTime) / time.Duration(len(h.input)) * time.Duration(active.receivedBytes)
 		return active.toRelay && h.getTransferTime(active) < maxFirstTransferTime+extraTime
@@ -262,7 +262,10 @@ func (h *Handle) offerInput(endpoint record.Endpoint, mode upload.StartMode) {
 
 func (h *Handle) startTransfer(endpoint record.Endpoint, toRelay bool, mode upload.StartMode) {
 	s := h.device.shard
-	started := &transfer{endpoint: endpoint, toRelay: toRelay, startedAt: s.now, streaming: len(h.input) <= upload.MaxInlineBytes, isResumed: mode == upload.StartAtOffset}
+	started := &transfer{
+		endpoint: endpoint, toRelay: toRelay, startedAt: s.now, timedSince: s.now,
+		streaming: len(h.input) <= upload.MaxInlineBytes, isResumed: mode == upload.StartAtOffset,
+	}
 	h.uploads.transfers = append(h.uploads.transfers, started)
 	s.stats.Uploads++
 	request := upload.Request{
@@ -346,7 +349,7 @@ func (h *Handle) finishTransfer(finished *transfer, err error) {
 	}
 	if finished.toRelay {
 		if state.relayHoldsInput = err == nil; err != nil {
-			h.handleRelayFailure(finished.endpoint, err)
+			h.handleRelayFailure(finished, err)
 		} else {
 			state.firstReofferAt = 0 // Earlier re-offers do not show that the relay withholds inputs.
 		}
@@ -377,10 +380,10 @@ func (h *Handle) isCostlyFailure(err error) bool {
 	return !errors.Is(err, upload.ErrUnreachable) && !errors.Is(err, upload.ErrUnknownJob) && !errors.Is(err, upload.ErrNoRoom) && !errors.Is(err, upload.ErrReplaced)
 }
 
-func (h *Handle) handleRelayFailure(relay record.Endpoint, err error) {
+func (h *Handle) handleRelayFailure(failed *transfer, err error) {
 	isEarlyRejection := h.uploads.early != nil && (errors.Is(err, upload.ErrUnknownJob) || errors.Is(err, upload.ErrNoRoom))
 	isRelayUsable := isEarlyRejection || errors.Is(err, upload.ErrReplaced)
-	if home := &h.device.home; home.worker != nil && *home.worker == relay && !isRelayUsable {
+	if home := &h.device.home; home.worker != nil && *home.worker == failed.endpoint && !isRelayUsable {
 		home.worker = nil
 	}
 	if h.ack == nil {
@@ -388,7 +391,9 @@ func (h *Handle) handleRelayFailure(relay record.Endpoint, err error) {
 		return
 	}
 	if h.uploads.early = nil; isRelayUsable {
-		h.startTransfer(relay, true, upload.StartAtOffset)
+		h.startTransfer(failed.endpoint, true, upload.StartAtOffset)
+		// The relay itself may be slow, so a new connection must not postpone the offers to the replicas.
+		h.uploads.transfers[len(h.uploads.transfers)-1].timedSince = failed.timedSince
 		return
 	}
 	if h.uploads.awaitingRelay {
