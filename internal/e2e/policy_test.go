@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,19 +58,19 @@ func (c *policyCluster) countFallbackJobs() (jobCount int) {
 }
 
 // requireBuiltInPlacement requires that the built-in policy proposes every job, and that such a proposal stands.
-// It prefers the device's owner, but rightly omits it while that owner's seat is silent or its link is slow.
+// The log rightly repairs some, such as one that names a silent seat's worker.
 func (c *policyCluster) requireBuiltInPlacement() {
 	const maxJobCount = 20
 	for range maxJobCount {
 		previousCount := c.countFallbackJobs()
 		assignment := c.placeJob()
 		require.Greater(c.t, c.countFallbackJobs(), previousCount)
-		if !assignment.Repaired && slices.Contains(listReplicaOwners(assignment), policyDeviceOwner) {
+		if !assignment.Repaired {
 			return
 		}
 		c.t.Logf("assignment: %+v", *assignment)
 	}
-	c.t.Fatalf("none of %d jobs has an unrepaired assignment with a replica of owner %d", maxJobCount, policyDeviceOwner)
+	c.t.Fatalf("none of %d jobs has an unrepaired assignment", maxJobCount)
 }
 
 func listReplicaOwners(assignment *record.Assignment) (owners []record.Owner) {
@@ -91,7 +90,7 @@ func TestExamplePolicyPlacesJobsUntilItCrashes(t *testing.T) {
 	require.NoError(t, err)
 	c := startPolicyCluster(t, address, time.Second)
 
-	// The example takes the first three idle owners. The built-in policy would include the device's own.
+	// The example takes the first three idle owners.
 	require.Equal(t, []record.Owner{0, 1, 2}, listReplicaOwners(c.placeJob()))
 	require.Zero(t, c.countFallbackJobs())
 	require.NoError(t, example.Process.Kill())
