@@ -6,7 +6,7 @@ On [separate machines](separate-machines.md#the-port-against-its-targets) the ho
 The whole port had 949 ms in 120 s, and 4,353 refusals that mostly hit one honest owner. Neither had been traced.
 
 Times are in ms. Real processes ran on 12 cores of a shared AMD EPYC virtual machine, with shares 4,1,1,1,1,1,1 and 82% of the honest slots booked. A temporary build logged each job's
-admission, early tasks, assignment, extensions and votes, and each run's input, start and end. Nothing here ran on separate machines.
+admission, early tasks, assignment, extensions and votes, and each run's input, start and end. Only [the final figures](#review-and-final-figures) are from separate machines.
 
 ## Causes
 
@@ -105,6 +105,23 @@ admits them. A first version gave 665 to 918 and no honest refusal, but it kept 
 - **Runs in transit make the fleet look full, so jobs are refused or queue.** Under attack, the p99 of the wait for a slot was 0 with 5 ms of `delay`, except in one starved run, and 54 with 20 ms. The look of a full worker costs through repairs.
 - **Probes, withheld inputs or `delay_blocks` keep costing.** The forgers' junk votes get both seats restricted within the first second. In a run of 70 s, no job of the slowest percent had a Byzantine replica after that second.
 - **The worker without power caused the refusals.** Cutting off one of the busiest owner's four workers for 14 s caused none.
+
+## Review and final figures
+
+A model that wrote none of this found two faults, which rules version 12 corrects. A seat that fell silent again turned denied hedges into extensions that need no budget: 150 runs for 150 jobs.
+And a suspect's hedged run could end with its job, unscored; that correction has no test of its own.
+
+The generated attack with real-size inputs for 15 s, alternating 81fcb2f with dd7945b on three seeds:
+
+| Machines | Build | Honest p50 | Honest p99 | Ack p50 | Steal, % |
+|---|---|---|---|---|---|
+| One of 32 cores: 700 jobs/s, 14 workers, 2 ms of `delay` on each seat | Old | 52, 38, 37 | 629, 144, 210 | 37, 26, 25 | 12, 0, 0 |
+| | New | 38, 37, 37 | 62, 59, 55 | 26, 26, 25 | 0, 0, 0 |
+| 49 separate ones: 1,750 jobs/s, 35 workers | Old | 77, 70, 68 | 298, 262, 316 | 41, 41, 29 | Worst honest seat: 24, 21, 23 |
+| | New | 101, 106, 115 | 240, 280, 359 | 59, 64, 66 | 36, 40, 42 |
+
+**The separate machines show no gain, and a worse median.** Most of the difference is in the ack. Each round waits for the slowest of five seats, and the new build's runs had
+nearly twice the steal there. On the quiet machine the medians are equal, so steal is the probable cause, but no run on quiet separate machines confirms that.
 
 ## What remains
 

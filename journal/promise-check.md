@@ -286,3 +286,12 @@ The same model read the changes for reads under retired keys, for deferred entri
 | `TestEachSeatWipedInTurn` | As strict within the fault model, which the old timing left on slow machines. It no longer implies that a recovery takes under 4 s, which is no promise. |
 | `TestFailuresSwapTheRolesAndThenEndTheChain` | As strict for the new weight. |
 | `TestOpenWorkIsBoundedAndEveryOwnerKeepsItsReserve` | **Weaker:** 10.5 s of open work instead of 9, as the new rule admits. That is still below half of a job's deadline. |
+
+## With rules version 12
+
+Another model that wrote none of the product wrote a new recorder and checker, which caught each of 44 single mutations. At dd7945b they ran on 15 machines, beside 100 jobs/s of the lab, with inputs of 200 KB to 5 MB.
+Two owners forged outputs, lied to devices, equivocated, delayed blocks, and corrupted and withheld inputs. The other faults were a partition without a quorum and one with five seats, a power loss of all seats and
+workers, another of one honest seat, and three key rotations.
+
+The run was clean. All 2,753 recorded jobs and the lab's 9,000 were certified, and 200 recorded ones were open across an amendment. The longest first answer took 1.3 s. The longest time from an ack to its
+outcome was 27.0 s, of which 23.0 s had a quorum. That is near the deadline, on machines of two cores.

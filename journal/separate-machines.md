@@ -245,7 +245,8 @@ Open findings:
 
 ## The port against its targets
 
-[The performance page](../docs/performance.md) has the figures. The whole port and set 1 ran 3ebe433. Set 2 ran 7784ce4, which lacks two fixes of snapshot recovery, set 3 ac0bbcc, and `peak` 0765809.
+[The performance page](../docs/performance.md) has the figures. The whole port ran 3ebe433, as did a set with p99s of 84 and 97 ms for the floor, 164, 169 and 199 without faults, and 303, 395 and 323 under attack.
+The verdicts below use that set. The page's set 1 ran dd7945b on noisier machines, and [misses the first two targets too](attack-tail.md#review-and-final-figures). Set 2 ran 7784ce4, which lacks two fixes of snapshot recovery, set 3 ac0bbcc, and `peak` 0765809.
 
 | Target | Verdict | Limit |
 |---|---|---|

@@ -209,7 +209,33 @@ The price is more retries: five times the refusals in the model, and 12 to 31% m
 
 ### On real processes
 
-`docs/performance.md` has seeds 41 and 42, on 5 cores with inputs of a sixteenth of the real size. These runs are not there:
+[The performance page](../docs/performance.md#scheduling) has rules version 12 on 32 idle cores, before [two corrections of hedges](attack-tail.md#review-and-final-figures). The same seeds, alternating `port-baseline` with rules version 10:
+
+| Case | `port-baseline` | Rules version 10 |
+|---|---|---|
+| `flood`: p99 in ms; refusals of the busiest owner | 23,828, 5,412, 12,414; 1,548 to 8,434 | 3,257, 693, 543; none |
+| `speeds`: p99; runs a job | 1,015, 994, 1,027; 3.13 to 3.21 | 824, 739, 732; 3.04 |
+| `oversubscribed`: certified a second | 28.0, 28.8, 28.7 | 29.2, 28.0, 30.6 |
+
+`flood` misses its 500 ms and 3.05 runs. `oversubscribed` misses 90% of the hardware, and failed one job with version 12. Five repeats of that seed failed none, but their slowest job took
+19 and 21 s with version 10, and 19 to 23 s with version 12. The deadline is 25 s, so that margin is too small. The slowest were the small owners' jobs, of any cost; we did not trace them.
+
+Earlier runs had too few cores, which probably explains their miss of `delayed-seat`:
+
+`DURATION=D scripts/measure-scheduling CASE SEED` ran on 5 cores of a busy AMD EPYC virtual machine, which the seats, the workers and the load shared.
+The timed cases have 7 workers of 64 slots, with `INPUT_DIVISOR=16 ROUND_DURATION=10ms`: **their inputs are a sixteenth of the real size**. The last row has real kernels and inputs
+on 14 workers, with `ROUND_DURATION=20ms`. Each figure is one run, in the order of the seeds.
+
+| Case, seeds, duration | Result |
+|---|---|
+| `isolation` 6001, 15 s | The others saturate the fleet. The subject has no refusal, and a p99 of 678 ms against 495. |
+| `conservation` 6002, 15 s | Two owners withhold and flood. The subject has no refusal, and a p99 of 274 ms against 225. |
+| `flood` 41, 42; 30 s | Two owners withhold and flood at 90% honest load. All jobs are certified, with a p99 of 1,000 and 841 ms, or 444 and 549 after the first 5 s. Runs a job are 3.10 and 3.09. |
+| `speeds` 41, 42; 25 s | At 85% of the capacity of owners that differ twofold, 99.97% and 99.89% of jobs take at most 2.5 times their cost plus 500 ms. Only the two withholders are suspect. |
+| `delayed-seat` 41, 42; 20 s | A p99 of 849 and 704 ms, against 459 and 356 with the two Byzantine owners killed. After the first 5 s it is 288 and 200, against 470 and 328. The first run refused the busiest owner 9 times. |
+| `oversubscribed` 41, 42; 15 s; `overloaded` 41, 42; 10 s | No job fails, at 3.04 to 3.07 runs a job. The cores are 96 to 99% busy, and certified runs take 94 to 95% of the workers' CPU time. That is 77 to 79% of the workers' and seats' together, or 60 to 66% of the cores by declared cost. |
+
+Other runs on those cores:
 
 - With real-size inputs, `flood` saturated the 5 cores: a p99 of 24.6 s. With 16 slots a worker and a quarter of the rate it was 10.8 s, and 9.5 s before these changes, with the slots 99% busy. The probable cause, not traced, is
   that the floods' first bursts and reserves do not shrink with the fleet.
