@@ -25,3 +25,8 @@ It found no product fault behind any of them. [The promise check](promise-check.
 
 `TestEachSeatWipedInTurn` and the slow-link tests follow the real clock, so their old limits would assert on speed. In fake time, `TestSlowUplinkCarriesEachInputOnce` and
 `TestLongRoundTripCostsNoResends` still require exactly one upload for each job, against mock seats and workers.
+
+## The fallback tests
+
+`make test` on 2 cores took 26 minutes at 81fcb2f, and failed only `TestExamplePolicyPlacesJobsUntilItCrashes`, before the JavaScript tests. It took a replica on the device's owner as the proof of a fallback, which is only
+the policy's preference. Each job must now raise the fallback counter. Another model judged that weaker, since the `random` policy also passes, and added `TestExternalPolicyFallsBackToTheLoadAwareOne`.

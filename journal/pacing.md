@@ -159,3 +159,6 @@ The cost elsewhere, with [the change for silent seats](sdk-failover.md#a-seat-th
 What remains: each client always releases one input, so enough devices on one link leave each less than its input needs. With 150 devices the slowest job took 24.7 s. With 600, an equal share is 40 KB/s, and a tenth of the jobs still fail.
 A device cannot tell that from a slow link of its own, on which waiting gains nothing. A seat sees all of its owner's late inputs, and could refuse jobs. That was not built.
 Uploads without a relay still start again from the first byte.
+
+A review then found that each replaced connection restarted the wait before the offers to the replicas, so a trickling relay could fail a job that had succeeded before. 9fca575 corrects that.
+With it, the 48 devices again had no failure in three runs, but **the 150 devices had 4** in one run. Needless replacements also cost up to 2.4 s after an uplink slows down, so an upload that needs 22 s can now fail.
