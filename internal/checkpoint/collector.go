@@ -42,7 +42,7 @@ type Send struct {
 }
 
 // LedgerRead asks the caller to send Peer a Message whose Signed list holds the final checkpoints
-// that its ledger has from Height upward, or else its newest one and any PrunedHeight. The caller may drop it.
+// that its ledger has from Height upward, or else the result of AnswerAbsentHeight. The caller may drop it.
 type LedgerRead struct {
 	Peer   record.Owner
 	Height uint64
@@ -76,6 +76,8 @@ type Collector struct {
 	appliedHeight uint64
 	// tallies has the heights in (finalHeight, finalHeight+MaxPendingHeights] that have any content.
 	tallies map[uint64]*tally
+	// recentCheckpoints holds the computed checkpoints above the newest final snapshot, in ascending order.
+	recentCheckpoints []record.Checkpoint
 	// base is the checkpoint of the snapshot that the seat continued from. It may be nil.
 	base *record.SignedCheckpoint
 	// snapshotHeight is that of the newest entry with a snapshot that was added since the last SkipTo, or 0.
@@ -144,6 +146,7 @@ func (c *Collector) SetSignedHeight(height uint64) { c.signedHeight = height }
 // SkipTo continues after a verified snapshot's checkpoint, and drops the entries up to it.
 func (c *Collector) SkipTo(base record.SignedCheckpoint) {
 	c.base, c.appliedHeight, c.snapshotHeight = &base, base.Checkpoint.Height, 0
+	c.recentCheckpoints = nil
 	c.skipThrough(base.Checkpoint.Height)
 }
 
@@ -167,6 +170,7 @@ func (c *Collector) Add(now time.Duration, entry *record.LedgerEntry) {
 	if entry.Checkpoint.StateDigest != (record.Digest{}) {
 		minSyncedHeight, c.snapshotHeight = c.snapshotHeight, height
 	}
+	c.recentCheckpoints = append(c.recentCheckpoints, entry.Checkpoint)
 	if c.appliedHeight = height; height <= c.computedHeight {
 		return
 	}
@@ -186,6 +190,10 @@ func (c *Collector) Add(now time.Duration, entry *record.LedgerEntry) {
 		c.signPending(current)
 	}
 	c.finalizeEntries()
+}
+
+func hasSnapshot(checkpoint *record.Checkpoint) bool {
+	return checkpoint.StateDigest != record.Digest{}
 }
 
 func (c *Collector) getTally(height uint64) *tally {
@@ -261,6 +269,9 @@ func (c *Collector) finalizeEntries() {
 		c.output.Final = append(c.output.Final, current.entry)
 		c.finalHeight++
 		delete(c.tallies, c.finalHeight)
+		if hasSnapshot(&signed.Checkpoint) {
+			c.recentCheckpoints = c.listRecentCheckpoints(c.finalHeight + 1)
+		}
 	}
 }
 

@@ -23,7 +23,7 @@ type Message struct {
 	Anchor    *record.SignedCheckpoint
 	Ancestors []record.Checkpoint
 	// PrunedHeight, unless zero, answers a request: the sender has archived and pruned every height
-	// from the requested one to this one.
+	// from the requested one to this one, which is below its stored snapshot.
 	PrunedHeight uint64
 }
 

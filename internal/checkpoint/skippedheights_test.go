@@ -68,24 +68,24 @@ func (n *testNetwork) getLastHeight(seat int) (lastHeight uint64) {
 
 // readCheckpoints models the finalizer's answer to a LedgerRead.
 func (n *testNetwork) readCheckpoints(seat int, height uint64) *Message {
-	message := new(Message)
-	for next := height; next <= n.disks[seat].prunedHeight && n.ledgers[seat][next].Signatures != nil; next++ {
-		message.PrunedHeight = next
+	ledger, disk, message := n.ledgers[seat], n.disks[seat], new(Message)
+	for next := height; height > disk.prunedHeight && ledger[next].Signatures != nil && len(message.Signed) < MaxMessageCheckpoints; next++ {
+		message.Signed = append(message.Signed, ledger[next])
 	}
-	for ; message.PrunedHeight == 0 && n.ledgers[seat][height].Signatures != nil && len(message.Signed) < MaxMessageCheckpoints; height++ {
-		message.Signed = append(message.Signed, n.ledgers[seat][height])
+	if len(message.Signed) > 0 {
+		return message
 	}
-	savedHeight := n.disks[seat].snapshotHeight
-	if height <= savedHeight && savedHeight <= message.PrunedHeight {
-		message.Signed, message.PrunedHeight = []record.SignedCheckpoint{n.ledgers[seat][savedHeight]}, savedHeight-1
+	absence := Absence{Height: height}
+	for next := height; next <= disk.prunedHeight && ledger[next].Signatures != nil; next++ {
+		absence.PrunedHeight = next
 	}
-	if lastHeight := n.getLastHeight(seat); len(message.Signed) == 0 && lastHeight > n.disks[seat].prunedHeight {
-		message.Signed = append(message.Signed, n.ledgers[seat][lastHeight])
+	if disk.snapshotHeight > 0 {
+		absence.Snapshot = new(ledger[disk.snapshotHeight])
 	}
-	if len(message.Signed) == 0 && savedHeight > 0 {
-		message.Signed = append(message.Signed, n.ledgers[seat][savedHeight])
+	if lastHeight := n.getLastHeight(seat); lastHeight > disk.prunedHeight {
+		absence.Last = new(ledger[lastHeight])
 	}
-	return message
+	return n.collectors[seat].AnswerAbsentHeight(absence)
 }
 
 func (n *testNetwork) sendFromFaultySeat(seat int, message *Message) {
@@ -266,6 +266,9 @@ func TestAnchorWithoutASnapshotDescendsAcrossConsecutiveSnapshots(t *testing.T) 
 	}
 	for _, seat := range []int{3, 4} {
 		n.addEntries(seat, chain[:1])
+		for _, pruningSeat := range []record.Owner{1, 2} {
+			n.collectors[seat].Receive(n.now, pruningSeat, &Message{PrunedHeight: 1})
+		}
 		n.sendFromFaultySeat(seat, &Message{PrunedHeight: 1})
 	}
 	n.runFor(time.Second)

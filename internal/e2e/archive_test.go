@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
+	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -48,12 +50,17 @@ func TestArchivedIDNeverRunsAgain(t *testing.T) {
 // The peers' WALs still hold the blocks that the seat missed, so it takes no snapshot. It computes
 // checkpoints whose signatures no peer has any more.
 func TestSeatCatchesUpAfterAllPeersPruned(t *testing.T) {
-	t.Run("idle", func(t *testing.T) { checkCatchUpAfterPruning(t, true) })
-	t.Run("during a job", func(t *testing.T) { checkCatchUpAfterPruning(t, false) })
+	t.Run("idle", func(t *testing.T) { checkCatchUpAfterPruning(t, true, false) })
+	t.Run("idle, below a snapshot", func(t *testing.T) { checkCatchUpAfterPruning(t, true, true) })
+	t.Run("during a job", func(t *testing.T) { checkCatchUpAfterPruning(t, false, false) })
 }
 
-func checkCatchUpAfterPruning(t *testing.T, isIdle bool) {
-	c := startCluster(t, localcluster.Spec{})
+func checkCatchUpAfterPruning(t *testing.T, isIdle, isBelowSnapshot bool) {
+	var spec localcluster.Spec
+	if isBelowSnapshot {
+		spec = frequentSnapshots
+	}
+	c := startCluster(t, spec)
 	runLedgerCommand := func(name string, seat localcluster.Node) {
 		runCommand(c.ctx, c.Directory, "ledger", name, "--config", c.GetConfigPath(seat), "--directory", "archive").requireExitCode(t, 0)
 	}
@@ -62,6 +69,11 @@ func checkCatchUpAfterPruning(t *testing.T, isIdle bool) {
 	prunedID := c.runJob(device, 1).JobID
 	for _, seat := range c.Nodes[:6] {
 		c.fetchJob(identity, prunedID, seat.Owner)
+	}
+	if isBelowSnapshot {
+		c.waitForNextSnapshot(c.Nodes[:6])
+	}
+	for _, seat := range c.Nodes[:6] {
 		runLedgerCommand("archive", seat)
 		runLedgerCommand("prune", seat)
 	}
@@ -73,14 +85,30 @@ func checkCatchUpAfterPruning(t *testing.T, isIdle bool) {
 
 	status, err := c.client.GetSeatStatus(c.ctx, 6)
 	require.NoError(t, err)
-	if isIdle {
+	if isBelowSnapshot {
 		require.Positive(t, status.MissingHeights)
 	} else if status.MissingHeights == 0 {
-		// The job's checkpoint was an anchor, below which the peers signed again.
+		// No snapshot had followed the pruned heights, so the peers signed them again.
 		c.fetchJob(identity, prunedID, 6)
 	}
 	runLedgerCommand("prune", c.Nodes[6])
 	status, err = c.client.GetSeatStatus(c.ctx, 6)
 	require.NoError(t, err)
 	require.Zero(t, status.MissingHeights)
+}
+
+// waitForNextSnapshot waits until each of seats has stored a snapshot above the present final height.
+func (c *testCluster) waitForNextSnapshot(seats []localcluster.Node) {
+	status, err := c.client.GetSeatStatus(c.ctx, seats[0].Owner)
+	require.NoError(c.t, err)
+	for _, seat := range seats {
+		store := statesync.Store{FS: vfs.Default, Directory: c.GetDataDirectory(seat.Owner), Manifest: c.Manifest}
+		waitUntil(c.ctx, c.t, func() error {
+			snapshot, err := store.Load()
+			if err == nil && (snapshot == nil || snapshot.Entry.Checkpoint.Height <= status.Height) {
+				return fmt.Errorf("seat %d has no snapshot above height %d", seat.Owner, status.Height)
+			}
+			return err
+		})
+	}
 }

@@ -329,33 +329,28 @@ func (f *Finalizer) serveLedgerReads(ctx context.Context, peer record.Owner) err
 		case height := <-f.ledgerReads[peer]:
 			startedAt := time.Now()
 			message := f.readCheckpoints(height)
-			if len(message.Signed) > 0 || message.PrunedHeight != 0 {
-				f.config.Peers.Send(peer, KindCheckpoint, codec.Append(nil, &message))
+			if len(message.Signed) > 0 {
+				f.config.Peers.Send(peer, KindCheckpoint, codec.Append(nil, message))
 			}
 			time.Sleep(time.Since(startedAt))
 		}
 	}
 }
 
-// readCheckpoints never reports the stored snapshot's height as pruned. A peer that skipped it could not
-// store that snapshot, and so could not accept every block that this seat links.
-func (f *Finalizer) readCheckpoints(height uint64) checkpoint.Message {
-	message := checkpoint.Message{Signed: f.config.Ledger.ReadCheckpoints(height, checkpoint.MaxMessageCheckpoints)}
+func (f *Finalizer) readCheckpoints(height uint64) *checkpoint.Message {
+	if stored := f.config.Ledger.ReadCheckpoints(height, checkpoint.MaxMessageCheckpoints); len(stored) > 0 {
+		return &checkpoint.Message{Signed: stored}
+	}
+	absence := checkpoint.Absence{Height: height, Snapshot: f.saver.savedCheckpoint.Load()}
 	for _, pruned := range f.config.Ledger.ListPruned() {
 		if pruned.Contains(height) {
-			message.PrunedHeight = pruned.Last
+			absence.PrunedHeight = pruned.Last
 		}
 	}
-	saved := f.saver.savedCheckpoint.Load()
-	if saved != nil && height <= saved.Checkpoint.Height && saved.Checkpoint.Height <= message.PrunedHeight {
-		message.Signed, message.PrunedHeight = []record.SignedCheckpoint{*saved}, saved.Checkpoint.Height-1
+	if last := f.config.Ledger.ReadCheckpoints(f.config.Ledger.GetLastHeight(), 1); len(last) > 0 {
+		absence.Last = &last[0]
 	}
-	// This seat signs a height that its ledger lacks only below an anchor, and the peer may have none.
-	if len(message.Signed) == 0 {
-		message.Signed = f.config.Ledger.ReadCheckpoints(f.config.Ledger.GetLastHeight(), 1)
-	}
-	if len(message.Signed) == 0 && saved != nil {
-		message.Signed = []record.SignedCheckpoint{*saved} // The ledger's last entry is pruned.
-	}
-	return message
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.collector.AnswerAbsentHeight(absence)
 }
