@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,10 +32,11 @@ func (l *Ledger) openArchive(fs vfs.FS, path string) (directory, error) {
 	if _, err := fs.Stat(path); err != nil {
 		return archive, fmt.Errorf("archive directory: %w", err)
 	}
-	if _, err := fs.Stat(archive.joinPath(lockFileName)); err == nil {
+	isLedger, err := archive.isLedger()
+	if isLedger {
 		return archive, fmt.Errorf("%s has a %s file, so it is a ledger directory; an archive needs its own directory", path, lockFileName)
 	}
-	return archive, nil
+	return archive, err
 }
 
 // findSealedSegment returns the first sealed segment that ends at or above height.
@@ -53,7 +55,7 @@ func (l *Ledger) findSealedSegment(height uint64) (segment, bool) {
 // The copy may be longer: a restored or truncated segment keeps its name.
 func (d directory) verifySegment(expected segment) error {
 	loaded, err := d.loadSegment(expected.name)
-	if err != nil {
+	if err := cmp.Or(err, loaded.readErr); err != nil {
 		return err
 	}
 	if !loaded.sealed || loaded.marker != expected.marker || loaded.heights.First != expected.heights.First || loaded.heights.Last < expected.heights.Last {
@@ -115,16 +117,15 @@ func (l *Ledger) Archive(ctx context.Context, fs vfs.FS, path string) (Summary, 
 }
 
 func (l *Ledger) archiveSegment(archive directory, source segment) error {
-	if err := l.persistCopy(archive, source); !errors.Is(err, errCorrupt) {
+	if err := l.persistCopy(archive, source); !errors.Is(err, errCorrupt) || errors.Is(err, errUnreadable) {
 		return err
-	}
-	if existing, err := archive.loadSegment(source.name); err == nil && existing.heights.Last > source.heights.Last {
-		lost := Range{source.heights.Last + 1, existing.heights.Last}
-		return fmt.Errorf("the archive's copy is corrupt, but replacing it would lose heights %s; move it out of the archive, keep it, and archive again", lost)
 	}
 	if err := l.directory.verifySegment(source); errors.Is(err, errCorrupt) {
 		return errors.Join(fmt.Errorf("%w; archive again after the seat has backfilled the lost heights", err), l.repairSegment(source))
 	} else if err != nil {
+		return err
+	}
+	if err := archive.prepareReplacement(source); err != nil {
 		return err
 	}
 	file, err := l.directory.openSegment(source.name)
@@ -136,6 +137,23 @@ func (l *Ledger) archiveSegment(archive directory, source segment) error {
 		return err
 	}
 	return l.persistCopy(archive, source)
+}
+
+// prepareReplacement fails unless source can overwrite the archive's invalid copy without a loss.
+func (d directory) prepareReplacement(source segment) error {
+	existing, err := d.loadSegment(source.name)
+	switch err = cmp.Or(err, existing.readErr); {
+	case errors.Is(err, os.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case existing.heights.Last > source.heights.Last:
+		lost := Range{source.heights.Last + 1, existing.heights.Last}
+		return fmt.Errorf("the archive's copy is corrupt, but replacing it would lose heights %s; move it out of the archive, keep it, and archive again", lost)
+	case existing.bytes > source.bytes:
+		return d.quarantineSegment(source.name)
+	}
+	return nil
 }
 
 // findArchivedHeights returns those of heights that are in the archive's sealed segments, which it

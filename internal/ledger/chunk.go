@@ -26,11 +26,20 @@ type chunkBuilder struct {
 	body    []byte
 }
 
-func (b *chunkBuilder) addEntry(entry *record.LedgerEntry) {
+func (b *chunkBuilder) extendHeights(height uint64) {
 	if len(b.raw) == 0 {
-		b.heights.First = entry.Checkpoint.Height
+		b.heights.First = height
 	}
-	b.heights.Last = entry.Checkpoint.Height
+	b.heights.Last = height
+}
+
+func (b *chunkBuilder) addEncodedEntry(height uint64, encoded []byte) {
+	b.extendHeights(height)
+	b.raw = append(binary.BigEndian.AppendUint32(b.raw, uint32(len(encoded))), encoded...)
+}
+
+func (b *chunkBuilder) addEntry(entry *record.LedgerEntry) {
+	b.extendHeights(entry.Checkpoint.Height)
 	start := len(b.raw) + lengthBytes
 	b.raw = codec.Append(append(b.raw, 0, 0, 0, 0), entry)
 	binary.BigEndian.PutUint32(b.raw[start-lengthBytes:], uint32(len(b.raw)-start))

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"errors"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,6 +23,15 @@ type directory struct {
 func (d directory) joinPath(name string) string { return d.fs.PathJoin(d.path, name) }
 
 func (d directory) syncNames() error { return durable.SyncDirectory(d.fs, d.path) }
+
+// isLedger tells a ledger directory from an archive.
+func (d directory) isLedger() (bool, error) {
+	_, err := d.fs.Stat(d.joinPath(lockFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
 
 // ensureExists lets the group read, so that another user can audit or copy an archive.
 func (d directory) ensureExists() error { return durable.CreateDirectory(d.fs, d.path, 0o750) }

@@ -32,6 +32,8 @@ var (
 
 	// errCorrupt marks bytes that are absent, unreadable or different from what was written.
 	errCorrupt = errors.New("corrupt data")
+	// errUnreadable is an errCorrupt that an I/O error causes. The bytes may be intact, so they are never deleted or overwritten.
+	errUnreadable = fmt.Errorf("unreadable or %w", errCorrupt)
 )
 
 // marker is a segment's random identity. It starts each chunk, so that a scan can find the next

@@ -16,6 +16,7 @@
 //     unindexed set, for which lookups wait. So a lookup misses no stored record.
 //   - A stored entry stays in memory until its chunk is written.
 //   - Every byte that is read is checksummed. A corrupt chunk becomes a gap.
+//   - Bytes that could not be read are deleted or overwritten only if their heights have a verified copy.
 //   - After a failed write or sync, nothing more is written.
 //
 // Lock order: archiveMutex, writeMutex, the index's locks, mutex, a cache's mutex.
@@ -172,9 +173,12 @@ func openWithLimits(fs vfs.FS, path string, m *manifest.Manifest, options Option
 
 func (l *Ledger) loadState() (err error) {
 	l.pruned, err = l.directory.readPruned()
-	if errors.Is(err, errCorrupt) {
+	switch {
+	case errors.Is(err, errUnreadable):
+		return fmt.Errorf("%w; if that persists, delete the file, and prune again with the archive", err)
+	case errors.Is(err, errCorrupt):
 		l.logger.Warn("the list of pruned ledger heights is corrupt; they become a gap", "error", err)
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
 	l.lastHeight = l.pruned.getLast()

@@ -9,9 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// quarantineSuffix is added to the name of a segment that was replaced by its valid chunks.
-const quarantineSuffix = ".corrupt"
-
 // recoverSegments brings the directory to a state in which all segments are sealed and disjoint.
 func (l *Ledger) recoverSegments() error {
 	segments, err := l.directory.loadSegments()
@@ -34,10 +31,11 @@ func (l *Ledger) recoverSegments() error {
 			return err
 		}
 	}
-	for _, suspect := range suspects {
-		if err := l.salvageSegment(suspect); err != nil {
-			return err
-		}
+	if err := l.salvageSuspects(suspects); err != nil {
+		return err
+	}
+	if err := l.restoreQuarantinedEntries(); err != nil {
+		return err
 	}
 	// After a process crash, a file can be visible although its name is not yet durable.
 	return l.directory.syncNames()
@@ -69,7 +67,36 @@ func (l *Ledger) sealTornSegment(torn segment) error {
 	return nil
 }
 
-// salvageSegment replaces suspect with sealed copies of its valid chunks that no other segment
+// salvageSuspects first verifies the published segments that suspects overlap, since a suspect may hold the
+// only valid copy of their heights.
+func (l *Ledger) salvageSuspects(suspects []segment) error {
+	var heights RangeSet
+	for _, suspect := range suspects {
+		heights = heights.Add(suspect.heights)
+	}
+	for _, published := range slices.Clone(l.segments) {
+		if heights.overlaps(published.heights) {
+			if err := l.salvageIfCorrupt(published); err != nil {
+				return err
+			}
+		}
+	}
+	for _, suspect := range suspects {
+		if err := l.salvageSegment(suspect); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) salvageIfCorrupt(published segment) error {
+	if err := l.directory.verifySegment(published); !errors.Is(err, errCorrupt) {
+		return err
+	}
+	return l.salvageSegment(published)
+}
+
+// salvageSegment replaces suspect with sealed copies of its valid entries that no other segment
 // holds. The heights of its other chunks become a gap. A crash in between leaves overlapping
 // segments, which the next recovery passes here again. The caller holds writeMutex.
 func (l *Ledger) salvageSegment(suspect segment) error {
@@ -82,10 +109,18 @@ func (l *Ledger) salvageSegment(suspect segment) error {
 	others := l.stored.Subtract(released...)
 	l.mutex.RUnlock()
 
-	copies, err := l.copyValidChunks(suspect, others)
+	copies, err := l.copyValidEntries(suspect, others)
+	lost := RangeSet{suspect.heights}.Subtract(others...)
+	for _, copied := range copies {
+		lost = lost.Subtract(copied.heights)
+	}
 	if err == nil {
-		path := l.directory.joinPath(suspect.name)
-		if err = l.directory.fs.Rename(path, path+quarantineSuffix); err == nil || errors.Is(err, fs.ErrNotExist) {
+		if suspect.corrupt || len(lost) > 0 {
+			err = l.directory.quarantineSegment(suspect.name)
+		} else {
+			err = l.directory.fs.Remove(l.directory.joinPath(suspect.name))
+		}
+		if err == nil || errors.Is(err, fs.ErrNotExist) {
 			err = l.directory.syncNames()
 		}
 	}
@@ -105,7 +140,8 @@ func (l *Ledger) salvageSegment(suspect segment) error {
 	return nil
 }
 
-func (l *Ledger) copyValidChunks(suspect segment, skipped RangeSet) (copies []segment, err error) {
+// copyValidEntries returns sealed, unpublished segments with the readable entries of suspect outside skipped.
+func (l *Ledger) copyValidEntries(suspect segment, skipped RangeSet) (copies []segment, err error) {
 	file, err := l.directory.openSegment(suspect.name)
 	if errors.Is(err, errCorrupt) {
 		return nil, nil
@@ -113,7 +149,10 @@ func (l *Ledger) copyValidChunks(suspect segment, skipped RangeSet) (copies []se
 		return nil, err
 	}
 	defer file.Close()
-	locations, err := file.scanChunks(suspect.marker)
+	locations, err := file.readFooter(suspect.marker)
+	if errors.Is(err, errCorrupt) {
+		locations, err = file.scanChunks(suspect.marker)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -123,12 +162,13 @@ func (l *Ledger) copyValidChunks(suspect segment, skipped RangeSet) (copies []se
 		}
 	}}
 	for _, location := range locations {
-		if skipped.overlaps(location.heights) {
+		heights := RangeSet{location.heights}.Subtract(skipped...)
+		if len(heights) == 0 {
 			continue
 		}
 		chunk, err := file.readChunk(location, suspect.marker)
 		if err == nil {
-			err = writer.writeChunk(chunk)
+			err = writer.writeChunkParts(chunk, heights)
 		}
 		if err != nil && !errors.Is(err, errCorrupt) {
 			return nil, errors.Join(err, writer.closeFile())
@@ -154,6 +194,6 @@ func (l *Ledger) repairSegment(suspect segment) error {
 		if !found || current.name != suspect.name {
 			return nil
 		}
-		return l.salvageSegment(current)
+		return l.salvageIfCorrupt(current)
 	})
 }

@@ -31,8 +31,15 @@ type segment struct {
 	sealed  bool
 	// chunks is nil in a sealed segment, whose footer is read on demand to keep memory flat.
 	chunks []chunkLocation
-	// corrupt is true if the header is invalid, or a valid chunk follows invalid bytes.
+	// corrupt is true if the header is invalid, a valid chunk follows invalid bytes, or readErr is set.
 	corrupt bool
+	// readErr is an errUnreadable that loadSegment met. The file may then hold more than heights.
+	readErr error
+}
+
+// hasInvalidTail reports whether s ends in neither a footer nor a valid chunk.
+func (s segment) hasInvalidTail() bool {
+	return !s.sealed && (len(s.chunks) == 0 || s.chunks[len(s.chunks)-1].getEnd() < s.bytes)
 }
 
 func formatSegmentName(firstHeight uint64, segmentMarker marker) string {
@@ -41,7 +48,10 @@ func formatSegmentName(firstHeight uint64, segmentMarker marker) string {
 
 // classifyReadError marks the errors that mean lost data, as opposed to a lack of resources or rights.
 func classifyReadError(err error) error {
-	for _, cause := range []error{io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, syscall.EIO} {
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %w", errUnreadable, err)
+	}
+	for _, cause := range []error{io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist} {
 		if errors.Is(err, cause) {
 			return fmt.Errorf("%w: %w", errCorrupt, err)
 		}
@@ -53,32 +63,37 @@ func classifyReadError(err error) error {
 type segmentFile struct {
 	vfs.File
 	size int64
+	// readErr is the last errUnreadable of readBytes.
+	readErr error
 }
 
-func (d directory) openSegment(name string) (segmentFile, error) {
+func (d directory) openSegment(name string) (*segmentFile, error) {
 	file, err := d.fs.Open(d.joinPath(name))
 	if err != nil {
-		return segmentFile{}, classifyReadError(err)
+		return nil, classifyReadError(err)
 	}
 	info, err := file.Stat()
 	if err != nil {
-		return segmentFile{}, errors.Join(classifyReadError(err), file.Close())
+		return nil, errors.Join(classifyReadError(err), file.Close())
 	}
-	return segmentFile{file, info.Size()}, nil
+	return &segmentFile{File: file, size: info.Size()}, nil
 }
 
-func (f segmentFile) readBytes(offset, length int64) ([]byte, error) {
+func (f *segmentFile) readBytes(offset, length int64) ([]byte, error) {
 	if offset < 0 || offset+length > f.size {
 		return nil, fmt.Errorf("%w: %d bytes at offset %d are outside the file", errCorrupt, length, offset)
 	}
 	data := make([]byte, length)
 	if count, err := f.ReadAt(data, offset); count < len(data) {
-		return nil, classifyReadError(err)
+		if err = classifyReadError(err); errors.Is(err, errUnreadable) {
+			f.readErr = err
+		}
+		return nil, err
 	}
 	return data, nil
 }
 
-func (f segmentFile) readHeader() (header segmentHeader, err error) {
+func (f *segmentFile) readHeader() (header segmentHeader, err error) {
 	data, err := f.readBytes(0, segmentHeaderBytes)
 	if err == nil {
 		err = decodeChecksummed(data, &header)
@@ -86,7 +101,7 @@ func (f segmentFile) readHeader() (header segmentHeader, err error) {
 	return header, err
 }
 
-func (f segmentFile) readFooter(expected marker) ([]chunkLocation, error) {
+func (f *segmentFile) readFooter(expected marker) ([]chunkLocation, error) {
 	data, err := f.readBytes(f.size-footerLengthBytes, footerLengthBytes)
 	if err != nil {
 		return nil, err
@@ -107,7 +122,7 @@ func (f segmentFile) readFooter(expected marker) ([]chunkLocation, error) {
 }
 
 // readChunkAt reads the chunk that starts at offset and checks its checksums.
-func (f segmentFile) readChunkAt(offset int64, expected marker) (chunk storedChunk, err error) {
+func (f *segmentFile) readChunkAt(offset int64, expected marker) (chunk storedChunk, err error) {
 	data, err := f.readBytes(offset, chunkHeaderBytes)
 	if err == nil {
 		err = decodeChecksummed(data, &chunk.header)
@@ -124,7 +139,7 @@ func (f segmentFile) readChunkAt(offset int64, expected marker) (chunk storedChu
 	return chunk, nil
 }
 
-func (f segmentFile) readChunk(location chunkLocation, expected marker) (storedChunk, error) {
+func (f *segmentFile) readChunk(location chunkLocation, expected marker) (storedChunk, error) {
 	chunk, err := f.readChunkAt(location.offset, expected)
 	if err == nil && chunk.header.getHeights() != location.heights {
 		err = fmt.Errorf("%w: chunk at offset %d holds heights %s, expected %s", errCorrupt, location.offset, chunk.header.getHeights(), location.heights)
@@ -133,7 +148,7 @@ func (f segmentFile) readChunk(location chunkLocation, expected marker) (storedC
 }
 
 // findMarker returns the first offset at or after start that holds expected, or the file's size.
-func (f segmentFile) findMarker(start int64, expected marker) (int64, error) {
+func (f *segmentFile) findMarker(start int64, expected marker) (int64, error) {
 	for ; start+markerBytes <= f.size; start += scanWindowBytes {
 		window, err := f.readBytes(start, min(scanWindowBytes+markerBytes-1, f.size-start))
 		if err != nil && !errors.Is(err, errCorrupt) {
@@ -147,7 +162,7 @@ func (f segmentFile) findMarker(start int64, expected marker) (int64, error) {
 }
 
 // scanChunks returns the valid chunks in ascending order of height, without using the footer.
-func (f segmentFile) scanChunks(expected marker) (chunks []chunkLocation, err error) {
+func (f *segmentFile) scanChunks(expected marker) (chunks []chunkLocation, err error) {
 	var lastHeight uint64
 	for offset := int64(segmentHeaderBytes); offset < f.size && len(chunks) < maxSegmentChunks; {
 		chunk, err := f.readChunkAt(offset, expected)
@@ -166,7 +181,7 @@ func (f segmentFile) scanChunks(expected marker) (chunks []chunkLocation, err er
 	return chunks, nil
 }
 
-func (f segmentFile) listChunks(s segment) ([]chunkLocation, error) {
+func (f *segmentFile) listChunks(s segment) ([]chunkLocation, error) {
 	if !s.sealed {
 		return s.chunks, nil
 	}
@@ -175,19 +190,23 @@ func (f segmentFile) listChunks(s segment) ([]chunkLocation, error) {
 
 // loadSegment reads the header and the footer of a segment, or scans it if either is invalid.
 func (d directory) loadSegment(name string) (segment, error) {
+	// The name repeats the header's marker. Without a valid one, the scan finds no chunk.
+	loaded := segment{name: name}
+	_, text, _ := strings.Cut(name, "-")
+	decoded, _ := hex.DecodeString(text)
+	copy(loaded.marker[:], decoded)
 	file, err := d.openSegment(name)
-	if err != nil {
+	if errors.Is(err, errUnreadable) {
+		loaded.corrupt, loaded.readErr = true, err
+		return loaded, nil
+	} else if err != nil {
 		return segment{}, err
 	}
 	defer file.Close()
-	loaded := segment{name: name, bytes: file.size}
+	loaded.bytes = file.size
 	header, err := file.readHeader()
 	switch {
 	case errors.Is(err, errCorrupt):
-		// The name repeats the marker. Without a valid one, the scan finds no chunk.
-		_, text, _ := strings.Cut(strings.TrimSuffix(name, segmentSuffix), "-")
-		decoded, _ := hex.DecodeString(text)
-		copy(loaded.marker[:], decoded)
 		loaded.corrupt = file.size > segmentHeaderBytes
 	case err != nil:
 		return segment{}, err
@@ -209,6 +228,7 @@ func (d directory) loadSegment(name string) (segment, error) {
 		loaded.heights = getChunkHeights(loaded.chunks)
 		loaded.corrupt = loaded.corrupt || !areConsecutive(loaded.chunks)
 	}
+	loaded.corrupt, loaded.readErr = loaded.corrupt || file.readErr != nil, file.readErr
 	return loaded, err
 }
 
@@ -240,9 +260,8 @@ func (d directory) loadSegments() ([]segment, error) {
 			continue
 		}
 		loaded, err := d.loadSegment(name)
-		if errors.Is(err, errCorrupt) {
-			// The file was pruned after the listing, or cannot be opened because of an I/O error.
-			continue
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // The file was pruned after the listing.
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", d.joinPath(name), err)

@@ -60,7 +60,8 @@ func (report pebbleLogger) Fatalf(format string, arguments ...any) {
 	report(fmt.Errorf(format, arguments...))
 }
 
-// storeFS reports a failed sync of a directory instead of returning it, because Pebble would panic.
+// storeFS reports a failed sync of a directory instead of returning it, because Pebble would panic. It also
+// reports an I/O error of a read as corruption, since Pebble's errors do not tell it from a failed write.
 type storeFS struct {
 	vfs.FS
 	report func(error)
@@ -84,6 +85,37 @@ func (d storeDirectory) Sync() error {
 		d.report(err)
 	}
 	return nil
+}
+
+type storeFile struct {
+	vfs.File
+	fs *storeFS
+}
+
+func (fs *storeFS) reportReadError(err error) error {
+	if classified := classifyReadError(err); errors.Is(classified, errUnreadable) {
+		fs.report(classified)
+		return classified
+	}
+	return err
+}
+
+func (fs *storeFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, options...)
+	if err != nil {
+		return nil, fs.reportReadError(err)
+	}
+	return storeFile{file, fs}, nil
+}
+
+func (f storeFile) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(data, offset)
+	return count, f.fs.reportReadError(err)
+}
+
+func (f storeFile) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	return info, f.fs.reportReadError(err)
 }
 
 func isCorruption(err error) bool { return errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -70,6 +71,26 @@ func (w *segmentWriter) writeChunk(chunk storedChunk) error {
 	w.current.heights.Last = heights.Last
 	w.current.chunks = append(w.current.chunks, location)
 	w.publish(w.current)
+	return nil
+}
+
+// writeChunkParts writes the entries of chunk at heights. Seats end their chunks at different heights.
+func (w *segmentWriter) writeChunkParts(chunk storedChunk, heights RangeSet) error {
+	if heights[0] == chunk.header.getHeights() {
+		return w.writeChunk(chunk)
+	}
+	raw, err := chunk.decompress()
+	if err != nil {
+		return fmt.Errorf("%w: %w", errCorrupt, err)
+	}
+	for _, part := range heights {
+		for height := part.First; height <= part.Last; height++ {
+			w.builder.addEncodedEntry(height, raw.getEncodedEntry(height))
+		}
+		if err := w.flushChunk(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// archivePeerLedger archives the test log of a seat that ends a chunk after every entriesPerChunk entries.
+func archivePeerLedger(t *testing.T, archiveFS vfs.FS, entriesPerChunk int) {
+	peer := openLedger(t, vfs.NewMem())
+	for index, entry := range getTestLog() {
+		if require.NoError(t, peer.Append(entry)); (index+1)%entriesPerChunk == 0 {
+			require.NoError(t, peer.Sync())
+		}
+	}
+	require.NoError(t, peer.Seal())
+	_, err := peer.Archive(t.Context(), archiveFS, archivePath)
+	require.NoError(t, errors.Join(err, peer.Close()))
+}
+
+func TestRestoreKeepsEveryHeightOfOverlappingSegments(t *testing.T) {
+	t.Parallel()
+	writeOwnPart := func(t *testing.T, disk vfs.FS) {
+		l := openLedger(t, disk)
+		appendEntries(t, l, getTestLog()[:31])
+		appendEntries(t, l, getTestLog()[57:59])
+		appendEntries(t, l, getTestLog()[101:])
+		require.NoError(t, l.Close())
+	}
+	for name, prepare := range map[string]func(*testing.T, vfs.FS){
+		"own segments":   writeOwnPart,
+		"shared archive": func(t *testing.T, disk vfs.FS) { archivePeerLedger(t, disk, 3); archivePeerLedger(t, disk, 4) },
+		"corrupt own segments": func(t *testing.T, disk vfs.FS) {
+			writeOwnPart(t, disk)
+			for _, path := range listFiles(t, disk, ledgerPath, segmentSuffix) {
+				invertByte(t, disk, path, 500)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := vfs.NewMem()
+			prepare(t, disk)
+			archivePeerLedger(t, disk, 5)
+			_, err := vfs.Clone(disk, disk, archivePath, ledgerPath)
+			require.NoError(t, err)
+			for range 2 {
+				l := openLedger(t, disk)
+				requireTestLog(t, l)
+				require.NoError(t, l.Close())
+			}
+			if name != "corrupt own segments" {
+				require.Empty(t, listFiles(t, disk, ledgerPath, quarantineSuffix))
+			}
+		})
+	}
+}
