@@ -41,15 +41,18 @@ type certificateBuilder struct {
 
 // ExportCertificates calls export with the verified certificate of each job that filter selects, in
 // the order of their outcomes. It exports all that is valid, and then returns the first corruption or
-// invalid certificate, or names a job whose outcome is absent. It uses no index: a search by ID ends at
-// that job's outcome, and any other reads every entry.
+// invalid certificate, or names absent heights, or a job whose outcome is absent. It uses no index: a search
+// by ID ends at that job's outcome, and any other reads every entry.
 func ExportCertificates(ctx context.Context, source Source, filter JobFilter, export func(*record.Certificate) error) error {
+	reader, err := source.openReader()
+	if err != nil {
+		return err
+	}
 	builder := certificateBuilder{source.Manifest, filter, map[record.Digest]*selectedJob{}}
 	verifier := certificate.NewVerifier(source.Manifest)
 	var firstErr error
-	empty := true
-	for entry, err := range ReadEntries(ctx, source) {
-		if empty = false; err != nil {
+	for entry, err := range source.readAllEntries(ctx, reader, nil) {
+		if err != nil {
 			firstErr = cmp.Or(firstErr, err)
 			continue
 		}
@@ -62,9 +65,6 @@ func ExportCertificates(ctx context.Context, source Source, filter JobFilter, ex
 				return nil
 			}
 		}
-	}
-	if empty {
-		return source.newEmptyError()
 	}
 	return cmp.Or(firstErr, builder.getOpenJobError())
 }

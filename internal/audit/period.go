@@ -29,7 +29,12 @@ func FindHeights(ctx context.Context, source Source, start, end time.Time) (ledg
 	if err == nil && lastEarlier < heights.First {
 		err = fmt.Errorf("%s holds no ledger entry of that period", source.Directory)
 	}
-	return ledger.Range{First: heights.First, Last: max(lastEarlier+1, firstLater) - 1}, err
+	if firstLater > 0 {
+		heights.Last = firstLater - 1
+	} else if source.Heights.Last == 0 {
+		heights.Last = reader.GetLastHeight()
+	}
+	return heights, err
 }
 
 // bisectHeights returns the last stored height before limit, or heights.First-1, and the first other one, or 0.
@@ -40,7 +45,7 @@ func bisectHeights(ctx context.Context, reader *ledger.Reader, heights ledger.Ra
 		heights.Last = upper.First - 1
 		for entry, err := range reader.ReadEntries(ctx, upper, nil) {
 			if _, isCorrupt := errors.AsType[*ledger.CorruptionError](err); isCorrupt {
-				return 0, 0, fmt.Errorf("%w; select heights instead of times", err)
+				continue // The audit reports it, if the period may include it.
 			} else if err != nil {
 				return 0, 0, err
 			}

@@ -50,10 +50,10 @@ func (v Violation) String() string {
 type Coverage struct {
 	// Heights runs from the first valid entry to the last.
 	Heights ledger.Range `json:"heights"`
-	// Gaps and Pruned hold the requested heights, up to the last one read, that have no valid entry.
+	// Gaps and Pruned hold the requested heights that have no valid entry.
 	Gaps   []ledger.Range `json:"gaps"`
 	Pruned []ledger.Range `json:"pruned"`
-	// Complete is true if the entries run from height 1 without interruption.
+	// Complete is true if the entries run from height 1 to the end of the requested heights without interruption.
 	Complete bool `json:"complete"`
 	// Notes says, in sentences, what was not covered.
 	Notes []string `json:"notes"`
@@ -87,10 +87,10 @@ func (r *Report) addViolation(kind ViolationKind, height uint64, format string, 
 }
 
 // setCoverage classifies absent, the requested heights without a valid entry.
-func (r *Report) setCoverage(absent ledger.RangeSet, pruned []ledger.Range) {
+func (r *Report) setCoverage(absent ledger.RangeSet, pruned []ledger.Range, isTruncated bool) {
 	r.Gaps = append([]ledger.Range{}, absent.Subtract(pruned...)...)
 	r.Pruned = append([]ledger.Range{}, absent.Intersect(pruned...)...)
-	r.Complete = r.Heights.First == 1 && len(absent) == 0
+	r.Complete = r.Heights.First == 1 && len(absent) == 0 && !isTruncated
 	r.Notes = []string{}
 	addNote := func(applies bool, format string, arguments ...any) {
 		if applies {

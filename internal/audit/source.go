@@ -48,8 +48,46 @@ func (s Source) readEntries(ctx context.Context, reader *ledger.Reader, check fu
 	}
 }
 
+// readAllEntries is readEntries, and ends with an error if the source lacks one of its heights.
+func (s Source) readAllEntries(ctx context.Context, reader *ledger.Reader, check func(*record.LedgerEntry) error) iter.Seq2[*record.LedgerEntry, error] {
+	return func(yield func(*record.LedgerEntry, error) bool) {
+		var found ledger.RangeSet
+		for entry, err := range s.readEntries(ctx, reader, check) {
+			if entry != nil {
+				found = appendHeight(found, entry.Checkpoint.Height)
+			}
+			if !yield(entry, err) {
+				return
+			}
+		}
+		if len(found) == 0 {
+			yield(nil, s.newEmptyError())
+		} else if absent := s.listAbsent(reader, found); len(absent) > 0 {
+			yield(nil, fmt.Errorf("%s lacks heights %v, so the export may be incomplete; add their segments, or select a range without them", s.Directory, absent))
+		}
+	}
+}
+
+// appendHeight adds height, which is above all of heights, in place.
+func appendHeight(heights ledger.RangeSet, height uint64) ledger.RangeSet {
+	if last := len(heights) - 1; last >= 0 && heights[last].Last+1 == height {
+		heights[last].Last = height
+		return heights
+	}
+	return append(heights, ledger.Range{First: height, Last: height})
+}
+
+// listAbsent returns the source's heights that are not in found. Without a limit they end with the directory's last height.
+func (s Source) listAbsent(reader *ledger.Reader, found ledger.RangeSet) ledger.RangeSet {
+	expected := s.getHeights()
+	if s.Heights.Last == 0 {
+		expected.Last = reader.GetLastHeight()
+	}
+	return ledger.RangeSet{expected}.Subtract(found...)
+}
+
 func (s Source) getHeights() ledger.Range {
-	return ledger.Range{First: cmp.Or(s.Heights.First, ledger.AllHeights.First), Last: cmp.Or(s.Heights.Last, ledger.AllHeights.Last)}
+	return ledger.Range{First: cmp.Or(s.Heights.First, ledger.AllHeights.First), Last: min(cmp.Or(s.Heights.Last, ledger.AllHeights.Last), ledger.AllHeights.Last)}
 }
 
 // LoadEpochs makes the epochs that the directory has proofs of known to the manifest. Every audit starts with it.
@@ -102,7 +140,7 @@ func verifyEntry(verifier *certificate.Verifier, entry *record.LedgerEntry) erro
 }
 
 // ExportEvidence calls export with each evidence record, in log order, after verifying it and its
-// entry. It exports all that is valid, and then returns the first corruption or invalid entry.
+// entry. It exports all that is valid, and then returns the first corruption or invalid entry, or names absent heights.
 func ExportEvidence(ctx context.Context, source Source, export func(height uint64, evidence *record.Evidence) error) error {
 	reader, err := source.openReader()
 	if err != nil {
@@ -119,9 +157,8 @@ func ExportEvidence(ctx context.Context, source Source, export func(height uint6
 		return nil
 	}
 	var firstErr error
-	empty := true
-	for entry, err := range source.readEntries(ctx, reader, check) {
-		if empty = false; err != nil {
+	for entry, err := range source.readAllEntries(ctx, reader, check) {
+		if err != nil {
 			firstErr = cmp.Or(firstErr, err)
 			continue
 		}
@@ -132,9 +169,6 @@ func ExportEvidence(ctx context.Context, source Source, export func(height uint6
 				}
 			}
 		}
-	}
-	if empty {
-		return source.newEmptyError()
 	}
 	return firstErr
 }

@@ -19,7 +19,6 @@ type auditor struct {
 	jobs     jobTracker
 	// previous is the last valid checkpoint, or zero.
 	previous record.Checkpoint
-	absent   ledger.RangeSet
 	// firstEpoch is that of the first valid entry.
 	firstEpoch uint32
 }
@@ -44,38 +43,28 @@ func runAudit(ctx context.Context, source Source) (*auditor, error) {
 	a.jobs = newJobTracker(source.Manifest, &a.report, &a.usage)
 	verifier := certificate.NewVerifier(source.Manifest)
 	check := func(entry *record.LedgerEntry) error { return verifyEntry(verifier, entry) }
-	// nextHeight follows the last valid entry. lastHeight includes invalid and corrupt ones.
-	nextHeight, lastHeight := source.getHeights().First, uint64(0)
+	var validHeights ledger.RangeSet
 	for entry, err := range source.readEntries(ctx, reader, check) {
 		if corruption, ok := errors.AsType[*ledger.CorruptionError](err); ok {
 			a.report.addViolation(CorruptData, corruption.Heights.First, "%v", err)
-			lastHeight = max(lastHeight, corruption.Heights.Last)
 			continue
 		} else if entry == nil {
 			return nil, err
 		}
 		height := entry.Checkpoint.Height
-		if lastHeight = max(lastHeight, height); err != nil {
+		if err != nil {
 			a.report.addViolation(InvalidEntry, height, "%v", err)
 			continue
 		}
-		a.addAbsent(nextHeight, height-1)
 		a.applyEntry(entry)
-		nextHeight = height + 1
+		validHeights = appendHeight(validHeights, height)
 	}
 	if a.report.EntryCount == 0 && a.report.ViolationCount == 0 {
 		return nil, source.newEmptyError()
 	}
-	a.addAbsent(nextHeight, lastHeight)
 	a.jobs.endRun(&a.previous)
-	a.report.setCoverage(a.absent, reader.ListPruned())
+	a.report.setCoverage(source.listAbsent(reader, validHeights), reader.ListPruned(), reader.IsTruncated())
 	return a, nil
-}
-
-func (a *auditor) addAbsent(firstHeight, lastHeight uint64) {
-	if firstHeight <= lastHeight {
-		a.absent = append(a.absent, ledger.Range{First: firstHeight, Last: lastHeight})
-	}
 }
 
 func (a *auditor) applyEntry(entry *record.LedgerEntry) {

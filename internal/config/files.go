@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -111,13 +112,17 @@ func writeFile(path string, content []byte, mode fs.FileMode, publish func(tempo
 }
 
 // WriteEpochFile stores the known proofs in a directory that several processes may write to. It keeps
-// a file that is at least as long, since another process may know more epochs.
+// a valid file with at least as many, since another process may know more epochs.
 func WriteEpochFile(directory string, m *manifest.Manifest) error {
 	if m.GetLatest().Epoch == 0 {
 		return nil
 	}
 	path, content := filepath.Join(directory, epochs.FileName), epochs.EncodeFile(m)
-	if info, err := os.Stat(path); err == nil && info.Size() >= int64(len(content)) {
+	existing, err := os.ReadFile(path)
+	if bytes.Equal(existing, content) || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if proven, err := epochs.VerifyFile(existing, m); err == nil && proven.Epoch >= m.GetLatest().Epoch {
 		return nil
 	}
 	return ReplaceFile(path, content, 0o644)

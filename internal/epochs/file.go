@@ -44,3 +44,16 @@ func LoadFile(fileSystem vfs.FS, directory string, m *manifest.Manifest) error {
 	}
 	return nil
 }
+
+// VerifyFile returns the newest manifest that the content of a file proves by itself, from the founding manifest of m.
+func VerifyFile(content []byte, m *manifest.Manifest) (*manifest.Manifest, error) {
+	var proofs []certificate.EncodedEpochProof
+	if err := json.Unmarshal(content, &proofs); err != nil {
+		return nil, err
+	}
+	founding, err := manifest.New(m.FindEpoch(0).Definition)
+	if err != nil {
+		return nil, err
+	}
+	return certificate.NewVerifier(founding).AddEpochProofs(proofs)
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kaldmark-port/tallyport/internal/durable"
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 )
 
 // Summary describes the segments that Archive or Prune handled.
@@ -156,24 +157,38 @@ func (d directory) prepareReplacement(source segment) error {
 	return nil
 }
 
-// findArchivedHeights returns those of heights that are in the archive's sealed segments, which it
-// verifies and makes durable.
-func (l *Ledger) findArchivedHeights(ctx context.Context, archive directory, heights RangeSet) (found RangeSet, err error) {
-	if len(heights) == 0 {
-		return nil, nil
-	}
-	segments, err := archive.loadSegments()
-	if err != nil {
-		return nil, err
-	}
-	for _, candidate := range segments {
-		if !candidate.sealed || !heights.Subtract(found...).overlaps(candidate.heights) {
+// findArchivedHeights returns those of heights that are in copies, which it verifies and makes durable.
+func (l *Ledger) findArchivedHeights(ctx context.Context, copies *Reader, heights RangeSet) (found RangeSet, err error) {
+	for _, candidate := range copies.segments {
+		if !heights.Subtract(found...).overlaps(candidate.heights) {
 			continue
 		}
-		if err := errors.Join(l.persistCopy(archive, candidate), ctx.Err()); err != nil {
-			return nil, fmt.Errorf("segment %s of archive %s: %w", candidate.name, archive.path, err)
+		if err := errors.Join(l.persistCopy(copies.directory, candidate), ctx.Err()); err != nil {
+			return nil, fmt.Errorf("segment %s of archive %s: %w", candidate.name, copies.directory.path, err)
 		}
 		found = found.Add(heights.Intersect(candidate.heights)...)
 	}
 	return found, nil
+}
+
+// persistEpochFile verifies that the archive proves the keys of epoch, and makes those proofs durable.
+func (l *Ledger) persistEpochFile(archive directory, epoch uint32) error {
+	if epoch == 0 {
+		return nil
+	}
+	file, err := archive.openSegment(epochs.FileName)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	content, err := file.readBytes(0, file.size)
+	if err != nil {
+		return err
+	}
+	if proven, err := epochs.VerifyFile(content, l.manifest); err != nil {
+		return err
+	} else if proven.Epoch < epoch {
+		return fmt.Errorf("the proofs end at epoch %d, expected %d", proven.Epoch, epoch)
+	}
+	return durable.SyncPath(archive.fs, archive.joinPath(epochs.FileName))
 }

@@ -122,7 +122,7 @@ func BenchmarkLargeLedger(b *testing.B) {
 	b.Run("reference", func(b *testing.B) {
 		reportLatencies(b, func() error {
 			request := &requests[rand.IntN(len(requests))]
-			acks, err := l.FindByReference(request.JobID.Device.Owner, request.Reference, 100)
+			acks, _, err := l.FindByReference(request.JobID.Device.Owner, request.Reference, 100)
 			require.NotEmpty(b, acks)
 			return err
 		})

@@ -94,6 +94,7 @@ var defaultLimits = limits{
 // and records that they pass or receive.
 type Ledger struct {
 	directory  directory
+	manifest   *manifest.Manifest
 	verifier   *certificate.Verifier
 	logger     *slog.Logger
 	options    Options
@@ -141,6 +142,7 @@ func Open(fs vfs.FS, path string, m *manifest.Manifest, options Options) (*Ledge
 func openWithLimits(fs vfs.FS, path string, m *manifest.Manifest, options Options, limits limits) (*Ledger, error) {
 	l := &Ledger{
 		directory: directory{fs, path, m.ID()},
+		manifest:  m,
 		verifier:  certificate.NewVerifier(m),
 		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		options:   options,

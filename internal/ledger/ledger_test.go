@@ -101,7 +101,7 @@ func TestFindByReferenceReturnsNewestJobsOfOneOwner(t *testing.T) {
 	}
 	require.Greater(t, len(expected), 5)
 	for limit := 1; limit <= len(expected)+1; limit++ {
-		acks, err := l.FindByReference(1, reference, limit)
+		acks, _, err := l.FindByReference(1, reference, limit)
 		require.NoError(t, err)
 		var actual []record.JobID
 		for _, ack := range acks {
@@ -111,7 +111,7 @@ func TestFindByReferenceReturnsNewestJobsOfOneOwner(t *testing.T) {
 		require.Equal(t, expected[:min(limit, len(expected))], actual)
 	}
 	for _, text := range []string{"", reference[:5], reference + "0", strings.Repeat("x", 300)} {
-		acks, err := l.FindByReference(1, text, 10)
+		acks, _, err := l.FindByReference(1, text, 10)
 		require.NoError(t, err)
 		require.Empty(t, acks)
 	}

@@ -85,7 +85,7 @@ type jobRecords struct {
 	extensions          []recordPosition
 	// pruned is true if the index refers to a pruned record of the job.
 	pruned bool
-	// gaps holds the heights that were in a gap at the start or the end of the search.
+	// gaps holds the heights that were in a gap at the start or the end of the search, or when it read them.
 	gaps RangeSet
 }
 
@@ -122,6 +122,16 @@ func (r *jobRecords) getLifetime() Range {
 	return lifetime
 }
 
+// readEntryOrAddGap is ReadEntry, and adds a missing height to gaps. The read itself can open a gap, and a
+// backfill can close it before the search ends.
+func (l *Ledger) readEntryOrAddGap(height uint64, gaps *RangeSet) (*record.LedgerEntry, error) {
+	entry, err := l.ReadEntry(height)
+	if errors.Is(err, ErrMissing) {
+		*gaps = gaps.Add(Range{height, height})
+	}
+	return entry, err
+}
+
 // findJobRecords returns the records of a job whose assignment is stored.
 func (l *Ledger) findJobRecords(id record.JobID) (records jobRecords, err error) {
 	gaps := RangeSet(l.ListGaps())
@@ -133,7 +143,7 @@ func (l *Ledger) findJobRecords(id record.JobID) (records jobRecords, err error)
 		evaluate: func(heights []uint64) (Range, error) {
 			records = jobRecords{}
 			for _, height := range heights {
-				entry, err := l.ReadEntry(height)
+				entry, err := l.readEntryOrAddGap(height, &gaps)
 				if err == nil {
 					records.addEntry(entry, id)
 				} else if !errors.Is(err, ErrNotFound) {
@@ -185,12 +195,15 @@ func (l *Ledger) FindJob(id record.JobID) (*Job, error) {
 	return job, nil
 }
 
-// findNewest returns the newest limit stored records of type R that have the searched term and match.
-func findNewest[R record.Record](l *Ledger, searched term, limit int, match func(R) bool) (found []*record.Proven[R], err error) {
+// findNewest returns the newest limit stored records of type R that have the searched term and match,
+// and the gaps that it could not search.
+func findNewest[R record.Record](l *Ledger, searched term, limit int, match func(R) bool) (found []*record.Proven[R], gaps RangeSet, err error) {
 	if limit <= 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
-	stored := l.getStored()
+	l.mutex.RLock()
+	stored, gaps := l.stored, l.listGapsLocked()
+	l.mutex.RUnlock()
 	matchRecord := func(item record.Record) bool {
 		typed, ok := item.(R)
 		return ok && match(typed)
@@ -203,7 +216,7 @@ func findNewest[R record.Record](l *Ledger, searched term, limit int, match func
 		evaluate: func(heights []uint64) (Range, error) {
 			found = nil
 			for _, height := range slices.Backward(heights) {
-				entry, err := l.ReadEntry(height)
+				entry, err := l.readEntryOrAddGap(height, &gaps)
 				if errors.Is(err, ErrNotFound) {
 					continue
 				} else if err != nil {
@@ -221,16 +234,16 @@ func findNewest[R record.Record](l *Ledger, searched term, limit int, match func
 		},
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return found, nil
+	return found, gaps, nil
 }
 
 // FindByReference returns the acks of the newest limit stored jobs of deviceOwner whose reference is
-// exactly text, newest first. The empty text matches nothing.
-func (l *Ledger) FindByReference(deviceOwner record.Owner, text string, limit int) ([]*record.Ack, error) {
+// exactly text, newest first, and the gaps that it could not search. The empty text matches nothing.
+func (l *Ledger) FindByReference(deviceOwner record.Owner, text string, limit int) ([]*record.Ack, []Range, error) {
 	if text == "" || len(text) > record.MaxReferenceBytes {
-		return nil, nil
+		return nil, nil, nil
 	}
 	return findNewest(l, hashReferenceTerm(deviceOwner, text), limit, func(assignment *record.Assignment) bool {
 		return assignment.Request.JobID.Device.Owner == deviceOwner && assignment.Request.Reference == text
@@ -239,5 +252,6 @@ func (l *Ledger) FindByReference(deviceOwner record.Owner, text string, limit in
 
 // ListEvidence returns the newest limit stored evidence records, newest first.
 func (l *Ledger) ListEvidence(limit int) ([]*record.Proven[*record.Evidence], error) {
-	return findNewest(l, evidenceTerm, limit, func(*record.Evidence) bool { return true })
+	found, _, err := findNewest(l, evidenceTerm, limit, func(*record.Evidence) bool { return true })
+	return found, err
 }

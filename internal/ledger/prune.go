@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,14 +12,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
-	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
 	prunedFileName     = "PRUNED"
 	maxPrunedFileBytes = 16 * maxStoredRanges
-	// MaxJobAgeMs is the log time within which every job ends (promise P6).
-	MaxJobAgeMs = 30_000
 )
 
 type prunedFile struct {
@@ -54,8 +52,9 @@ func (d directory) readPruned() (RangeSet, error) {
 
 // Prune deletes the sealed segments that end at or below throughHeight, with their index keys. It
 // first reads and syncs their copies in the archive at path, and deletes nothing if that fails for one.
-// It keeps the segments from the assignment of the oldest open job on, which that job's certificate
-// needs. With throughHeight 0 it prunes the segments up to the first one that the archive lacks.
+// It keeps the heights from the assignment of the oldest job whose outcome the archive lacks on, so that either
+// the ledger or the archive gives each certificate.
+// With throughHeight 0 it prunes the segments up to the first one that the archive lacks.
 // The heights of a gap become pruned too if the archive holds them, since no peer may have them.
 func (l *Ledger) Prune(ctx context.Context, archiveFS vfs.FS, path string, throughHeight uint64) (Summary, error) {
 	l.archiveMutex.Lock()
@@ -64,26 +63,13 @@ func (l *Ledger) Prune(ctx context.Context, archiveFS vfs.FS, path string, throu
 	if err != nil {
 		return Summary{}, err
 	}
-	lastHeight, err := l.findLastSettledHeight()
-	if err != nil {
-		return Summary{}, err
-	}
-	if throughHeight > 0 {
-		lastHeight = min(lastHeight, throughHeight)
-	}
-	gaps, err := l.findArchivedHeights(ctx, archive, RangeSet(l.ListGaps()).Subtract(Range{lastHeight + 1, AllHeights.Last}))
+	segments, gaps, err := l.selectPrunable(ctx, archive, throughHeight)
 	if err != nil {
 		return Summary{}, err
 	}
 	summary := Summary{Heights: gaps}
 	names := map[string]bool{}
-	for next, found := l.findSealedSegment(1); found && next.heights.Last <= lastHeight; next, found = l.findSealedSegment(next.heights.Last + 1) {
-		err := errors.Join(l.persistCopy(archive, next), ctx.Err())
-		if throughHeight == 0 && len(summary.Heights) > 0 && errors.Is(err, fs.ErrNotExist) {
-			break
-		} else if err != nil {
-			return Summary{}, fmt.Errorf("archive %s has no valid copy of segment %s (heights %s); archive first: %w", path, next.name, next.heights, err)
-		}
+	for _, next := range segments {
 		summary.addSegment(next)
 		names[next.name] = true
 	}
@@ -99,43 +85,38 @@ func (l *Ledger) Prune(ctx context.Context, archiveFS vfs.FS, path string, throu
 	return summary, err
 }
 
-// findLastSettledHeight returns the highest height at and below which no stored job is open, and no snapshot unsaved.
-func (l *Ledger) findLastSettledHeight() (uint64, error) {
-	settled := l.GetLastHeight()
-	ended := map[record.JobID]bool{}
-	var newestClockMs uint64
-	for height := settled; height > 0; height-- {
-		entry, err := l.ReadEntry(height)
-		if errors.Is(err, ErrNotFound) {
-			// A job below the absent heights may be open, so continue at the next stored height.
-			height = l.getStored().Subtract(Range{height, AllHeights.Last}).getLast() + 1
-			continue
-		} else if err != nil {
-			return 0, err
-		}
-		if l.isUnsavedSnapshot(&entry.Checkpoint) {
-			settled = height - 1
-		}
-		if newestClockMs = max(newestClockMs, entry.Checkpoint.ClockMs); entry.Checkpoint.ClockMs+MaxJobAgeMs < newestClockMs {
-			break
-		}
-		for _, item := range slices.Backward(entry.Records) {
-			switch item := item.(type) {
-			case *record.Outcome:
-				ended[item.JobID] = true
-			case *record.Assignment:
-				if !ended[item.Request.JobID] {
-					settled = height - 1
-				}
-				delete(ended, item.Request.JobID)
-			}
-		}
+// selectPrunable returns the segments and gaps that Prune removes.
+func (l *Ledger) selectPrunable(ctx context.Context, archive directory, throughHeight uint64) (segments []segment, gaps RangeSet, err error) {
+	copies, err := newReader(archive)
+	if err != nil {
+		return nil, nil, err
 	}
-	return settled, nil
-}
-
-func (l *Ledger) isUnsavedSnapshot(checkpoint *record.Checkpoint) bool {
-	return checkpoint.StateDigest != (record.Digest{}) && l.options.GetSnapshotHeight != nil && checkpoint.Height > l.options.GetSnapshotHeight()
+	copies.segments = slices.DeleteFunc(copies.segments, func(listed segment) bool { return !listed.sealed })
+	lastHeight := cmp.Or(throughHeight, AllHeights.Last)
+	if gaps, err = l.findArchivedHeights(ctx, copies, RangeSet(l.ListGaps()).Intersect(Range{1, min(lastHeight, AllHeights.Last)})); err != nil {
+		return nil, nil, err
+	}
+	// An archive that holds nothing of this ledger is a mistake, and one that holds pruned heights a repetition.
+	pruned, candidates := RangeSet(l.ListPruned()), gaps
+	isRepeated := slices.ContainsFunc(copies.segments, func(listed segment) bool { return pruned.overlaps(listed.heights) })
+	for next, found := l.findSealedSegment(1); found && next.heights.Last <= lastHeight; next, found = l.findSealedSegment(next.heights.Last + 1) {
+		err := errors.Join(l.persistCopy(archive, next), ctx.Err())
+		if throughHeight == 0 && (isRepeated || len(candidates) > 0) && errors.Is(err, fs.ErrNotExist) {
+			break
+		} else if err != nil {
+			return nil, nil, fmt.Errorf("archive %s has no valid copy of segment %s (heights %s); archive first: %w", archive.path, next.name, next.heights, err)
+		}
+		segments, candidates = append(segments, next), candidates.Add(next.heights)
+	}
+	var kept RangeSet
+	for index, heights := range candidates {
+		settledHeight, err := l.findLastSettledHeight(ctx, copies, candidates[:index+1])
+		if err != nil {
+			return nil, nil, err
+		}
+		kept = kept.Add(Range{settledHeight + 1, heights.Last})
+	}
+	return slices.DeleteFunc(segments, func(next segment) bool { return kept.overlaps(next.heights) }), gaps.Subtract(kept...), nil
 }
 
 // deleteSegments records gaps and the segments' heights as pruned before it deletes a file, so that a

@@ -74,7 +74,7 @@ func TestReadErrorsLoseNoPrunedHeight(t *testing.T) {
 	tiny, disk := newTinySegment(t), vfs.NewCrashableMem()
 	writeFile(t, disk, tiny.path, tiny.data)
 	l := openLedger(t, disk)
-	require.NoError(t, errors.Join(archiveAndPrune(t, l, disk), l.Close()))
+	require.NoError(t, errors.Join(archiveAndPrune(t, l, disk, archivePath), l.Close()))
 	injectAtEveryRead(t, disk, func(_ *vfs.MemFS, failing vfs.FS) {
 		if l, err := Open(failing, ledgerPath, consortium.Manifest, Options{}); err == nil {
 			require.NoError(t, l.Close())
@@ -83,9 +83,9 @@ func TestReadErrorsLoseNoPrunedHeight(t *testing.T) {
 	})
 }
 
-func archiveAndPrune(t *testing.T, l *Ledger, archiveFS vfs.FS) error {
-	_, archiveErr := l.Archive(t.Context(), archiveFS, archivePath)
-	_, pruneErr := l.Prune(t.Context(), archiveFS, archivePath, 0)
+func archiveAndPrune(t *testing.T, l *Ledger, archiveFS vfs.FS, path string) error {
+	_, archiveErr := l.Archive(t.Context(), archiveFS, path)
+	_, pruneErr := l.Prune(t.Context(), archiveFS, path, 0)
 	return errors.Join(archiveErr, pruneErr)
 }
 
@@ -97,7 +97,7 @@ func TestReadErrorsReplaceNoLongerCopy(t *testing.T) {
 	writeFile(t, disk, tiny.path, tiny.data[:tiny.chunks[1].getEnd()])
 	injectAtEveryRead(t, disk, func(intact *vfs.MemFS, failing vfs.FS) {
 		l := openLedger(t, intact)
-		_ = archiveAndPrune(t, l, failing)
+		_ = archiveAndPrune(t, l, failing, archivePath)
 		require.NoError(t, l.Close())
 		require.Equal(t, tiny.data, readFile(t, intact, copyPath))
 	})

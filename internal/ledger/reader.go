@@ -26,12 +26,14 @@ type Reader struct {
 	directory directory
 	segments  []segment
 	pruned    RangeSet
+	// isLedger is false for an archive, in which no segment is being written.
+	isLedger bool
 }
 
 // CorruptionError reports stored bytes that cannot be read or decoded.
 type CorruptionError struct {
 	Segment string
-	// Heights is zero if the corruption hides no known height.
+	// Heights is zero if the corrupt bytes hold no known height. Another segment may have a valid copy.
 	Heights Range
 	Err     error
 }
@@ -43,10 +45,20 @@ func (e *CorruptionError) Unwrap() error { return e.Err }
 
 // OpenReader lists the segments in path. A Reader holds no open file between calls.
 func OpenReader(fs vfs.FS, path string, m *manifest.Manifest) (*Reader, error) {
-	r := &Reader{directory: directory{fs, path, m.ID()}}
-	var err error
-	if r.segments, err = r.directory.loadSegments(); err != nil {
+	r, err := newReader(directory{fs, path, m.ID()})
+	if err != nil {
 		return nil, fmt.Errorf("reading ledger %s: %w", path, err)
+	}
+	return r, nil
+}
+
+func newReader(source directory) (r *Reader, err error) {
+	r = &Reader{directory: source}
+	if r.segments, err = source.loadSegments(); err != nil {
+		return nil, err
+	}
+	if r.isLedger, err = source.isLedger(); err != nil {
+		return nil, err
 	}
 	slices.SortStableFunc(r.segments, func(a, b segment) int { return cmp.Compare(a.heights.First, b.heights.First) })
 	// As in Open, the heights of a corrupt list count as a gap.
@@ -69,6 +81,18 @@ func (r *Reader) ListUnsealed() (names []string) {
 	}
 	return names
 }
+
+// GetLastHeight returns the highest stored or pruned height, or 0.
+func (r *Reader) GetLastHeight() uint64 {
+	lastHeight := r.pruned.getLast()
+	for _, listed := range r.segments {
+		lastHeight = max(lastHeight, listed.heights.Last)
+	}
+	return lastHeight
+}
+
+// IsTruncated reports whether a segment of an archive has lost its end, and may have had heights above GetLastHeight.
+func (r *Reader) IsTruncated() bool { return !r.isLedger && len(r.ListUnsealed()) > 0 }
 
 // readTask is one chunk, or one error, on its way through ReadEntries.
 type readTask struct {
@@ -154,60 +178,4 @@ func (t *readTask) yieldResults(yield func(*record.LedgerEntry, error) bool) boo
 	}
 	_, resumable := errors.AsType[*CorruptionError](t.err)
 	return t.err == nil || yield(nil, t.err) && resumable
-}
-
-// listTasks reads the chunks within heights. Where segments overlap, as in an archive that several
-// seats share, each height comes from the first one.
-func (r *Reader) listTasks(heights Range) iter.Seq[*readTask] {
-	return func(yield func(*readTask) bool) {
-		for _, listed := range r.segments {
-			if listed.heights != (Range{}) && !(RangeSet{listed.heights}).overlaps(heights) {
-				continue
-			}
-			if !r.listSegmentTasks(listed, &heights, yield) {
-				return
-			}
-		}
-	}
-}
-
-// listSegmentTasks advances remaining.First past each chunk that it reads.
-func (r *Reader) listSegmentTasks(listed segment, remaining *Range, yield func(*readTask) bool) bool {
-	yieldError := func(heights Range, err error) bool {
-		if errors.Is(err, errCorrupt) {
-			err = &CorruptionError{listed.name, heights, err}
-		}
-		return yield(&readTask{err: err})
-	}
-	if listed.corrupt && !yieldError(Range{}, fmt.Errorf("%w in the header or between chunks", errCorrupt)) {
-		return false
-	}
-	file, err := r.directory.openSegment(listed.name)
-	if err != nil {
-		// The seat may have pruned or repaired the segment, so its absence is not corruption.
-		return yield(&readTask{err: fmt.Errorf("segment %s changed during the read; try again: %w", listed.name, err)})
-	}
-	defer file.Close()
-	locations, err := file.listChunks(listed)
-	if err != nil {
-		return yieldError(listed.heights, err)
-	}
-	for _, location := range locations {
-		heights := Range{max(location.heights.First, remaining.First), min(location.heights.Last, remaining.Last)}
-		if heights.First > heights.Last {
-			continue
-		}
-		chunk, err := file.readChunk(location, listed.marker)
-		if err != nil {
-			if !yieldError(heights, err) {
-				return false
-			}
-			continue
-		}
-		remaining.First = heights.Last + 1
-		if !yield(&readTask{segmentName: listed.name, chunk: chunk, heights: heights, weight: min(int64(chunk.header.rawBytes), maxReadAheadBytes)}) {
-			return false
-		}
-	}
-	return true
 }

@@ -78,8 +78,7 @@ func (s *Server) searchInTurn(ctx context.Context, owner record.Owner, reference
 // searchLedger lists the stored jobs, and states which others the list may lack.
 func (s *Server) searchLedger(ctx context.Context, owner record.Owner, reference string, limit int) (*devicev1.FindJobsResponse, error) {
 	stored := s.config.Ledger
-	earlierGaps := stored.ListGaps()
-	acks, err := stored.FindByReference(owner, reference, limit+1)
+	acks, earlierGaps, err := stored.FindByReference(owner, reference, limit+1)
 	if err != nil {
 		return nil, err
 	}

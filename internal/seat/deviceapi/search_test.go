@@ -1,9 +1,12 @@
 package deviceapi_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -120,14 +123,14 @@ type observedLedger struct {
 	searchCount atomic.Int32
 }
 
-func (l *observedLedger) FindByReference(owner record.Owner, reference string, limit int) ([]*record.Ack, error) {
+func (l *observedLedger) FindByReference(owner record.Owner, reference string, limit int) ([]*record.Ack, []ledger.Range, error) {
 	defer l.searchCount.Add(-1)
 	assert.EqualValues(l.t, 1, l.searchCount.Add(1))
-	acks, err := l.Ledger.FindByReference(owner, reference, limit)
+	acks, gaps, err := l.Ledger.FindByReference(owner, reference, limit)
 	retainedBytes := measureHeapBytes() - l.baseBytes
 	l.t.Logf("%d acks and the caches retain %d MiB", len(acks), retainedBytes>>20)
 	assert.Less(l.t, retainedBytes, int64(64<<20))
-	return acks, err
+	return acks, gaps, err
 }
 
 func measureHeapBytes() int64 {
@@ -163,4 +166,30 @@ func TestSearchStatesTruncationAndPrunedHeight(t *testing.T) {
 	_, err = stored.Prune(t.Context(), disk, "archive", 0)
 	require.NoError(t, err)
 	require.Equal(t, stored.GetLastHeight(), search(0).GetPrunedHeight())
+}
+
+// refilledLedger closes its gaps as soon as a search has read the entries.
+type refilledLedger struct {
+	*ledger.Ledger
+	entries []*record.LedgerEntry
+}
+
+func (l refilledLedger) FindByReference(owner record.Owner, reference string, limit int) ([]*record.Ack, []ledger.Range, error) {
+	acks, gaps, err := l.Ledger.FindByReference(owner, reference, limit)
+	return acks, gaps, errors.Join(err, l.Backfill(l.entries))
+}
+
+func TestSearchFlagsAGapThatOpensAndClosesWhileItRuns(t *testing.T) {
+	c, directory := testconsortium.New(), t.TempDir()
+	entries := slices.Collect(ledgertest.GenerateEntries(c, ledgertest.Options{JobCount: 30, MaxCostMs: 60}))
+	request := entries[0].Records[0].(*record.Assignment).Request
+	stored, err := ledger.Open(vfs.Default, directory, c.Manifest, ledger.Options{})
+	require.NoError(t, err)
+	defer stored.Close()
+	require.NoError(t, stored.Backfill(entries))
+	paths, err := filepath.Glob(filepath.Join(directory, "*.segment"))
+	require.NoError(t, errors.Join(err, os.Remove(paths[0])))
+	server := deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Backend: readerBackend{status: &devicev1.Status{Ready: true}}, Ledger: refilledLedger{stored, entries}})
+	response := newServerCall(c, server, request.JobID.Device.Owner)(devicev1connect.DeviceServiceFindJobsProcedure, `{"allowIncomplete":true,"reference":"`+request.Reference+`"}`)
+	require.JSONEq(t, `{"incomplete":true}`, response.Body.String())
 }

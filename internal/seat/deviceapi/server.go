@@ -63,7 +63,7 @@ type Ledger interface {
 	ListGaps() []ledger.Range
 	ListPruned() []ledger.Range
 	FindJob(id record.JobID) (*ledger.Job, error)
-	FindByReference(owner record.Owner, reference string, limit int) ([]*record.Ack, error)
+	FindByReference(owner record.Owner, reference string, limit int) ([]*record.Ack, []ledger.Range, error)
 	ProveOutcome(entry *record.LedgerEntry, recordIndex int) (*record.Certificate, error)
 }
 

@@ -30,9 +30,9 @@ func (l seatLedger) FindJob(id record.JobID) (*ledger.Job, error) {
 	return job, err
 }
 
-func (l seatLedger) FindByReference(owner record.Owner, reference string, limit int) ([]*record.Ack, error) {
+func (l seatLedger) FindByReference(owner record.Owner, reference string, limit int) ([]*record.Ack, []ledger.Range, error) {
 	if faults := l.seat.getFaults(); faults.LacksJobs || faults.ClaimsPruned {
-		return nil, nil
+		return nil, nil, nil
 	}
 	return l.Log.FindByReference(owner, reference, limit)
 }

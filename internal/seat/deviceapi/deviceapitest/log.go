@@ -333,7 +333,7 @@ func (l *Log) FindJob(id record.JobID) (*ledger.Job, error) {
 }
 
 // FindByReference implements deviceapi.Ledger.
-func (l *Log) FindByReference(owner record.Owner, reference string, limit int) (acks []*record.Ack, _ error) {
+func (l *Log) FindByReference(owner record.Owner, reference string, limit int) (acks []*record.Ack, _ []ledger.Range, _ error) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	for id, current := range l.jobs {
@@ -344,7 +344,7 @@ func (l *Log) FindByReference(owner record.Owner, reference string, limit int) (
 	slices.SortFunc(acks, func(a, b *record.Ack) int {
 		return cmp.Or(cmp.Compare(b.Checkpoint.Checkpoint.Height, a.Checkpoint.Checkpoint.Height), cmp.Compare(b.Index, a.Index))
 	})
-	return acks[:min(len(acks), limit)], nil
+	return acks[:min(len(acks), limit)], nil, nil
 }
 
 // ProveOutcome implements deviceapi.Ledger.
