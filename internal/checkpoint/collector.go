@@ -5,13 +5,11 @@
 //   - Entries become final in order of height, and only with a checkpoint that this seat computed.
 //   - A seat signs a checkpoint only if it computed it, or if a hash chain links it to a final one of its epoch.
 //   - A liar may show its signature to one device alone, so a seat asks until it has a quorum for
-//     every height, whatever it has heard of later heights. It skips a height only with a snapshot, or
-//     if an honest seat has that height in its archive.
-//   - A seat signs an epoch's last checkpoint only once all earlier ones are final and durable in its ledger.
-//     So when that checkpoint is final, no key of the epoch is needed again.
-//   - A seat signs a snapshot's checkpoint only once its ledger is durable through the previous snapshot. A seat
-//     drops the entries that it signed only for a later snapshot, so one honest signer has stored them by then.
-//     A snapshot below one that an honest seat has signed is already final, and needs no such wait.
+//     every height, whatever it has heard of later heights. It skips a height only below a final snapshot.
+//   - A seat signs a snapshot's checkpoint only once all earlier ones are final and durable in its ledger. So before
+//     any seat can skip a height, three honest seats have stored it. A snapshot below one that an honest seat has
+//     signed is already final, and needs no such wait.
+//   - An epoch's last checkpoint is a snapshot's. So when it is final, no key of the epoch is needed again.
 package checkpoint
 
 import (
@@ -80,8 +78,6 @@ type Collector struct {
 	recentCheckpoints []record.Checkpoint
 	// base is the checkpoint of the snapshot that the seat continued from. It may be nil.
 	base *record.SignedCheckpoint
-	// snapshotHeight is that of the newest entry with a snapshot that was added since the last SkipTo, or 0.
-	snapshotHeight uint64
 	// syncedHeight is the highest argument of SetSyncedHeight, and requestedSyncHeight the last Output.SyncHeight.
 	syncedHeight, requestedSyncHeight uint64
 	// unsignedHeights lists, in ascending order, the pending heights that wait for their tally's minSyncedHeight.
@@ -145,8 +141,7 @@ func (c *Collector) SetSignedHeight(height uint64) { c.signedHeight = height }
 
 // SkipTo continues after a verified snapshot's checkpoint, and drops the entries up to it.
 func (c *Collector) SkipTo(base record.SignedCheckpoint) {
-	c.base, c.appliedHeight, c.snapshotHeight = &base, base.Checkpoint.Height, 0
-	c.recentCheckpoints = nil
+	c.base, c.appliedHeight, c.recentCheckpoints = &base, base.Checkpoint.Height, nil
 	c.skipThrough(base.Checkpoint.Height)
 }
 
@@ -166,10 +161,7 @@ func (c *Collector) skipThrough(height uint64) {
 // Add takes the next computed entry, whose deciding blocks must be durable. It ignores an entry that
 // is already final, as after a restart. The collector sets the entry's signatures.
 func (c *Collector) Add(now time.Duration, entry *record.LedgerEntry) {
-	height, minSyncedHeight := entry.Checkpoint.Height, uint64(0)
-	if entry.Checkpoint.StateDigest != (record.Digest{}) {
-		minSyncedHeight, c.snapshotHeight = c.snapshotHeight, height
-	}
+	height := entry.Checkpoint.Height
 	c.recentCheckpoints = append(c.recentCheckpoints, entry.Checkpoint)
 	if c.appliedHeight = height; height <= c.computedHeight {
 		return
@@ -179,8 +171,8 @@ func (c *Collector) Add(now time.Duration, entry *record.LedgerEntry) {
 	}
 	c.computedHeight = height
 	current := c.getTally(height)
-	current.entry, current.addedAt, current.minSyncedHeight = entry, now, minSyncedHeight
-	if entry.EndsEpoch() {
+	current.entry, current.addedAt = entry, now
+	if hasSnapshot(&entry.Checkpoint) || entry.EndsEpoch() {
 		current.minSyncedHeight = height - 1
 		if c.provenLast != nil {
 			c.addSignatures(c.provenLast)
@@ -209,7 +201,7 @@ func (c *Collector) signCheckpoint(checkpoint record.Checkpoint) record.SignedCh
 }
 
 // SetSyncedHeight reports that the final entries up to height are durable. A caller that reports each
-// snapshot's height unasked keeps the sync for the next snapshot off the ack path.
+// snapshot's height unasked saves an idle log a second sync.
 func (c *Collector) SetSyncedHeight(height uint64) {
 	c.syncedHeight = max(c.syncedHeight, height)
 	unsignedHeights := c.unsignedHeights

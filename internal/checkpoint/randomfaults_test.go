@@ -149,7 +149,7 @@ func (r *faultRun) injectFaults(wipesDisk bool) {
 	}
 }
 
-// Each odd seed also wipes one disk. That third fault may destroy an entry's only copy, but must not halt the log.
+// Each odd seed also wipes one disk. That third fault must neither lose an entry nor halt the log.
 func TestRandomSnapshotFaults(t *testing.T) {
 	for seed := range *faultSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -168,14 +168,17 @@ func TestRandomSnapshotFaults(t *testing.T) {
 				r.saveSnapshot(seat)
 			}
 			r.runFor(time.Minute)
-			stored := map[uint64]record.SignedCheckpoint{}
+			copyCounts, minCopyCount := make([]int, len(chain)), record.Quorum-record.MaxFaultyOwners
 			for seat, collector := range r.collectors {
 				require.EqualValues(t, len(chain), collector.GetFinalHeight(), "final height of seat %d", seat)
-				maps.Copy(stored, r.ledgers[seat])
+				for height := range r.ledgers[seat] {
+					copyCounts[height-1]++
+				}
 			}
-			if !wipesDisk {
-				require.Zero(t, len(chain)-len(stored), "heights that no honest ledger or archive has")
+			if wipesDisk {
+				minCopyCount--
 			}
+			require.GreaterOrEqual(t, slices.Min(copyCounts), minCopyCount, "copies of each height in honest ledgers and archives: %v", copyCounts)
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -143,13 +144,24 @@ func (n *testNetwork) canFaultySeatsFinalize(height uint64) bool {
 	return len(n.signers[height]) >= record.Quorum-record.MaxFaultyOwners
 }
 
+// catchUp installs the newest snapshot among entries that the faulty seats can make final, and adds the later entries.
+func (n *testNetwork) catchUp(seat int, entries []*record.LedgerEntry) {
+	for index, entry := range slices.Backward(entries) {
+		if hasSnapshot(&entry.Checkpoint) && n.canFaultySeatsFinalize(entry.Checkpoint.Height) {
+			n.installSnapshot(seat, entry)
+			entries = entries[index+1:]
+			break
+		}
+	}
+	n.addEntries(seat, entries)
+}
+
 // Seat 4 is down, and the faulty seats give their signatures only to devices. Each other seat in turn is
 // disconnected across a snapshot, and then installs that snapshot from the faulty seats if they can make it final.
 func TestSnapshotInstallsLoseNoAckedEntry(t *testing.T) {
 	const intervalHeights, absentSeat = 10, 4
 	n, chain := newTestNetwork(), buildSnapshotChain(absentSeat*intervalHeights, intervalHeights)
 	n.isAbsent[absentSeat] = true
-	var newestSnapshot *record.LedgerEntry
 	for laggingSeat := range absentSeat {
 		entries := chain[laggingSeat*intervalHeights:][:intervalHeights]
 		for seat := range absentSeat {
@@ -157,19 +169,13 @@ func TestSnapshotInstallsLoseNoAckedEntry(t *testing.T) {
 				n.addEntries(seat, entries)
 			}
 		}
-		if snapshot := entries[intervalHeights-1]; n.canFaultySeatsFinalize(snapshot.Checkpoint.Height) {
-			newestSnapshot = snapshot
-			n.installSnapshot(laggingSeat, snapshot)
-		} else {
-			n.addEntries(laggingSeat, entries)
-		}
+		n.catchUp(laggingSeat, entries)
 		n.runFor(time.Second)
 	}
 	require.True(t, n.canFaultySeatsFinalize(1))
 
 	n.isAbsent[absentSeat] = false
-	n.installSnapshot(absentSeat, newestSnapshot)
-	n.addEntries(absentSeat, chain[newestSnapshot.Checkpoint.Height:])
+	n.catchUp(absentSeat, chain)
 	n.runFor(10 * time.Second)
 	for height := uint64(1); height <= uint64(len(chain)); height++ {
 		isStored := false
@@ -180,30 +186,50 @@ func TestSnapshotInstallsLoseNoAckedEntry(t *testing.T) {
 	}
 }
 
-func TestSnapshotIsSignedOnlyAfterThePreviousOneIsSynced(t *testing.T) {
-	chain := buildSnapshotChain(4, 2)
-	signature := newSignatureMessage(6, chain[3].Checkpoint)
-	newCollector := func() *Collector {
-		collector := newSigningCollector(6)
-		for _, entry := range chain[:3] {
-			collector.Add(0, copyUnsigned(entry))
-			collector.Receive(0, 0, &Message{Signed: []record.SignedCheckpoint{entry.SignedCheckpoint}})
+// The honest seats are disconnected from each other, and the faulty ones give their signatures only to seat 0.
+// Every other seat installs a snapshot from them as soon as they can make one final.
+func TestSkippedEntriesHaveThreeHonestCopies(t *testing.T) {
+	const intervalHeights = 10
+	n, chain := newTestNetwork(), buildSnapshotChain(2*intervalHeights, intervalHeights)
+	n.isAbsent = [record.Quorum]bool{true, true, true, true, true}
+	for interval, seats := range [][]int{{0, 1, 2, 3, 4}, {0, 3, 4, 1, 2}} {
+		entries := chain[interval*intervalHeights:][:intervalHeights]
+		for _, seat := range seats {
+			n.catchUp(seat, entries)
+			n.runFor(requestInterval)
 		}
-		require.Zero(t, collector.TakeOutput().SyncHeight)
-		return collector
+		for _, entry := range entries {
+			n.sendQuorumFromFaultySeat(0, entry)
+		}
+		n.runFor(time.Second)
 	}
+	require.Positive(t, n.collectors[0].GetFinalHeight())
 
-	synced := newCollector()
-	synced.SetSyncedHeight(2)
-	synced.Add(0, copyUnsigned(chain[3]))
-	require.Equal(t, Output{Broadcasts: []*Message{signature}}, synced.TakeOutput())
+	clear(n.isAbsent[:])
+	n.runFor(10 * time.Second)
+	for _, entry := range chain {
+		copyCount := 0
+		for _, ledger := range n.ledgers {
+			copyCount += min(len(ledger[entry.Checkpoint.Height].Signatures), 1)
+		}
+		require.GreaterOrEqual(t, copyCount, record.Quorum-record.MaxFaultyOwners, "honest copies of height %d", entry.Checkpoint.Height)
+	}
+}
 
-	unsynced := newCollector()
-	unsynced.Add(0, copyUnsigned(chain[3]))
-	unsynced.Receive(0, 0, &Message{RequestHeight: 4})
-	require.Equal(t, Output{SyncHeight: 3}, unsynced.TakeOutput())
-	unsynced.SetSyncedHeight(3)
-	require.Equal(t, Output{Broadcasts: []*Message{signature}}, unsynced.TakeOutput())
+func TestSnapshotIsSignedOnlyAfterAllEarlierHeightsAreSynced(t *testing.T) {
+	chain, collector := buildSnapshotChain(3, 3), newSigningCollector(6)
+	for _, entry := range chain {
+		collector.Add(0, copyUnsigned(entry))
+	}
+	require.Len(t, collector.TakeOutput().Broadcasts, 2)
+	for index, expectedSyncHeight := range []uint64{0, 2} {
+		collector.Receive(0, 0, &Message{Signed: []record.SignedCheckpoint{chain[index].SignedCheckpoint}})
+		collector.Receive(0, record.Owner(index), &Message{RequestHeight: 3})
+		output := collector.TakeOutput()
+		require.Equal(t, Output{Final: output.Final, SyncHeight: expectedSyncHeight}, output)
+	}
+	collector.SetSyncedHeight(2)
+	require.Equal(t, Output{Broadcasts: []*Message{newSignatureMessage(6, chain[2].Checkpoint)}}, collector.TakeOutput())
 }
 
 // Four seats wait for seat 4, which skips their heights with a snapshot from the faulty seats. Each of the four has

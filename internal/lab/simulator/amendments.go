@@ -84,9 +84,6 @@ func (c *checker) checkEpochEnd(entry *record.LedgerEntry) {
 	m := c.simulation.consortium.Manifest.FindEpoch(entry.Checkpoint.Epoch)
 	requireNoError(certificate.NewVerifier(m).VerifyEntry(entry))
 	c.simulation.counters["EnactedAmendments"]++
-	if previous := entry.Checkpoint.Height - 1; previous > m.GetBaseHeight() && !c.syncedHeights[previous] {
-		c.addViolation(ConcernDurability, "epoch %d ended before any honest seat had stored height %d", m.Epoch, previous)
-	}
 	next := m.FindEpoch(m.Epoch + 1)
 	for vote := range c.jobs.votes {
 		if seat := vote.reference.Worker.Owner; next.Owners[seat].SeatSigningKey != m.Owners[seat].SeatSigningKey {

@@ -20,7 +20,8 @@ const (
 	// ConcernDoubleSignature: no honest seat sends two blocks for a round or two checkpoints for a
 	// height, and the log holds no evidence against one.
 	ConcernDoubleSignature Concern = "double signature"
-	// ConcernDurability: an entry that was ever final is what every honest seat computes from then on.
+	// ConcernDurability: an entry that was ever final is what every honest seat computes from then on, and
+	// three honest seats have stored it before a snapshot can replace it.
 	ConcernDurability Concern = "acked data survives"
 	// ConcernOneOutcome: an assigned job has at most one outcome, and no other job has any.
 	ConcernOneOutcome Concern = "one outcome per job"
@@ -72,16 +73,16 @@ type checker struct {
 	// computedCheckpoints and finalCheckpoints are by height.
 	computedCheckpoints map[uint64]record.Checkpoint
 	finalCheckpoints    map[uint64]record.Checkpoint
-	// syncedHeights holds the heights at which an honest seat has synced its ledger.
-	syncedHeights map[uint64]bool
-	jobs          jobChecker
+	// syncingSeats lists, by height, the honest seats that have synced their ledgers at that height.
+	syncingSeats map[uint64][]record.Owner
+	jobs         jobChecker
 }
 
 func newChecker(s *simulation) *checker {
 	c := &checker{
 		simulation: s, commits: map[uint64]*consensus.Commit{}, deliveredBlocks: map[signingSlot]bool{},
 		sentBlocks: map[signingSlot]record.Digest{}, sentCheckpoints: map[signingSlot]record.Checkpoint{},
-		computedCheckpoints: map[uint64]record.Checkpoint{}, finalCheckpoints: map[uint64]record.Checkpoint{}, syncedHeights: map[uint64]bool{},
+		computedCheckpoints: map[uint64]record.Checkpoint{}, finalCheckpoints: map[uint64]record.Checkpoint{}, syncingSeats: map[uint64][]record.Owner{},
 	}
 	c.jobs = newJobChecker(c)
 	return c
@@ -170,6 +171,10 @@ func (c *checker) observeFinalEntry(entry *record.LedgerEntry) {
 	height := entry.Checkpoint.Height
 	if _, isKnown := c.finalCheckpoints[height]; !isKnown {
 		c.jobs.observeEntry(entry)
+		baseHeight := c.simulation.consortium.Manifest.FindEpoch(entry.Checkpoint.Epoch).GetBaseHeight()
+		if entry.Checkpoint.StateDigest != (record.Digest{}) && height-1 > baseHeight && len(c.syncingSeats[height-1]) <= record.MaxFaultyOwners {
+			c.addViolation(ConcernDurability, "the snapshot at height %d is final, but only the honest seats %v have synced the previous height", height, c.syncingSeats[height-1])
+		}
 		if entry.EndsEpoch() {
 			c.checkEpochEnd(entry)
 		}

@@ -150,8 +150,8 @@ func (t *seat) drainCollector() {
 }
 
 func (t *seat) reportSync(height uint64) {
-	if t.isHonest() {
-		t.simulation.checker.syncedHeights[height] = true
+	if seats := t.simulation.checker.syncingSeats; t.isHonest() && !slices.Contains(seats[height], t.owner) {
+		seats[height] = append(seats[height], t.owner)
 	}
 	t.collector.SetSyncedHeight(height)
 	t.drainCollector()
