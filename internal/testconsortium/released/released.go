@@ -1,5 +1,6 @@
-// Package released gives tests a consortium that the released build f4794be wrote.
-// scripts/write-released-consortium made it, and lists its content. Its keys are for tests only.
+// Package released gives tests the consortia that the released builds wrote. Their keys are for tests only.
+// scripts/write-released-consortium made that of f4794be, and scripts/write-amended-consortium that of 06d8b20.
+// Each script lists the content.
 package released
 
 import (
@@ -11,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -19,22 +21,49 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
 )
 
-//go:embed f4794be.tar.zst
-var archive []byte
+var (
+	//go:embed f4794be.tar.zst
+	firstArchive []byte
+	//go:embed 06d8b20.tar.zst
+	amendedArchive []byte
+)
 
-// Extract writes the consortium into a temporary directory, and moves its nodes to free ports.
+// Variant selects the state in which the consortium of 06d8b20 stopped.
+type Variant string
+
+// The variants.
+const (
+	IdleInEpoch0 Variant = "variants/epoch-0"
+	IdleInEpoch1 Variant = "."
+	BusyInEpoch1 Variant = "variants/busy"
+)
+
+// Extract writes the consortium of f4794be into a temporary directory, and moves its nodes to free ports.
 func Extract(tb testing.TB) *localcluster.Layout {
-	directory := tb.TempDir()
-	require.NoError(tb, extractFiles(directory))
-	layout, err := localcluster.Open(directory)
+	layout := extractLayout(tb, firstArchive, ".")
+	return replaceAddresses(tb, layout, layout.Nodes)
+}
+
+// ExtractAmended is Extract for 06d8b20. An amendment has signed its seats' addresses, so the call waits
+// until no other test on this machine uses them.
+func ExtractAmended(tb testing.TB, variant Variant) *localcluster.Layout {
+	lock, err := os.OpenFile(filepath.Join(os.TempDir(), "tallyport-amended-consortium.lock"), os.O_CREATE|os.O_RDONLY, 0o644)
 	require.NoError(tb, err)
-	replaceAddresses(tb, layout)
-	layout, err = localcluster.Open(directory)
+	tb.Cleanup(func() { require.NoError(tb, lock.Close()) })
+	require.NoError(tb, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	layout := extractLayout(tb, amendedArchive, string(variant))
+	return replaceAddresses(tb, layout, layout.ListWorkers())
+}
+
+func extractLayout(tb testing.TB, archive []byte, subdirectory string) *localcluster.Layout {
+	directory := tb.TempDir()
+	require.NoError(tb, extractFiles(archive, directory))
+	layout, err := localcluster.Open(filepath.Join(directory, subdirectory))
 	require.NoError(tb, err)
 	return layout
 }
 
-func extractFiles(directory string) error {
+func extractFiles(archive []byte, directory string) error {
 	decoder, err := zstd.NewReader(bytes.NewReader(archive))
 	if err != nil {
 		return err
@@ -60,9 +89,9 @@ func extractFiles(directory string) error {
 }
 
 // replaceAddresses edits only the manifest's unhashed addresses and the configuration.
-func replaceAddresses(tb testing.TB, layout *localcluster.Layout) {
+func replaceAddresses(tb testing.TB, layout *localcluster.Layout, nodes []localcluster.Node) *localcluster.Layout {
 	addresses, paths := layout.OperatorAddresses[:], []string{layout.GetManifestPath(), filepath.Join(layout.Directory, "cluster.json")}
-	for _, node := range layout.Nodes {
+	for _, node := range nodes {
 		addresses, paths = append(addresses, node.Address), append(paths, layout.GetConfigPath(node))
 	}
 	reservation, err := localcluster.ReservePorts(len(addresses))
@@ -77,4 +106,7 @@ func replaceAddresses(tb testing.TB, layout *localcluster.Layout) {
 		require.NoError(tb, err)
 		require.NoError(tb, os.WriteFile(path, []byte(strings.NewReplacer(pairs...).Replace(string(content))), 0))
 	}
+	layout, err = localcluster.Open(layout.Directory)
+	require.NoError(tb, err)
+	return layout
 }
