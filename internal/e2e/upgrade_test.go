@@ -142,3 +142,15 @@ func TestFourSettledSeatsChangeNothing(t *testing.T) {
 	require.NoError(t, cluster.WaitUntilReady(u.ctx))
 	u.requireSuccess("submit", "--device", "device", "--resume")
 }
+
+func TestFilesOfTheAmendedReleaseOpen(t *testing.T) {
+	u := &upgradeTest{ctx: beginClusterTest(t), t: t, Layout: released.ExtractAmended(t, released.IdleInEpoch1)}
+	for sequence := 1; sequence <= releasedJobCount; sequence++ {
+		u.requireSuccess("verify", "--input", fmt.Sprint("inputs/", sequence), fmt.Sprintf("certificates/%d.json", sequence))
+	}
+	require.Contains(t, u.requireSuccess("audit", "verify", u.GetDataDirectory(0)).stdout, "5 (4 certified, 1 failed, 0 open)")
+	require.Contains(t, u.requireSuccess("audit", "verify", "archive").stdout, "4 (4 certified, 0 failed, 0 open)")
+	for _, node := range u.Nodes[:record.OwnerCount] {
+		runCommand(u.ctx, u.Directory, "seat", "stage", "--config", u.GetConfigPath(node)).requireExitCode(t, 0)
+	}
+}

@@ -17,7 +17,7 @@ const (
 	snapshotVersion = manifest.RulesVersion
 	// minSnapshotVersion is the oldest version that Restore reads with its jobs, as a staged upgrade requires. A
 	// field that a later version adds must be decoded only from that version on.
-	minSnapshotVersion = 8
+	minSnapshotVersion = 12
 )
 
 // ErrOpenJobs reports a snapshot of version 1 that has jobs. Only that version's rules and kernels can finish them.
@@ -54,11 +54,9 @@ func (s *Scheduler) codeCounters(c *codec.Codec) {
 	c.Uint64(&s.jobs.lastSerial)
 }
 
-func (s *Scheduler) encodeHeader(c *codec.Codec) { s.codeHeader(c, snapshotVersion) }
-
-func (s *Scheduler) codeHeader(c *codec.Codec, version uint8) {
+func (s *Scheduler) codeHeader(c *codec.Codec) {
 	s.codeCounters(c)
-	s.accounts.Code(c, version)
+	s.accounts.Code(c)
 	s.jobs.codeUserKernels(c)
 }
 
@@ -69,7 +67,7 @@ func (s *Scheduler) decode(c *codec.Codec) error {
 	case version == 1:
 		s.decodeVersion1(c)
 	case version >= minSnapshotVersion && version <= snapshotVersion:
-		s.codeHeader(c, version)
+		s.codeHeader(c)
 		for owner := range record.Owner(record.OwnerCount) {
 			s.codeOwner(c, owner)
 			s.decodeMembers(c, owner, (*fleet.Worker).Code)

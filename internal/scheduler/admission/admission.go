@@ -61,11 +61,9 @@ type Accounts struct {
 	isOversubscribed bool
 }
 
-// Code lists the fields of a snapshot version that follow neither from the open jobs nor from Update alone.
-func (a *Accounts) Code(c *codec.Codec, version uint8) {
-	if version >= 12 {
-		c.Bool(&a.isOversubscribed)
-	}
+// Code lists the fields that follow neither from the open jobs nor from Update alone.
+func (a *Accounts) Code(c *codec.Codec) {
+	c.Bool(&a.isOversubscribed)
 	for index := range a.Owners {
 		account := &a.Owners[index]
 		c.Int64(&account.backlogMicros)
