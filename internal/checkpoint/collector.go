@@ -29,6 +29,9 @@ const (
 
 	// requestInterval is the time that a checkpoint waits for signatures before each request.
 	requestInterval = 100 * time.Millisecond
+	// skipTimeout is how long a checkpoint waits for signatures before the seat skips to a final snapshot that it
+	// has not computed. Peers that still have the signatures supply MaxPendingHeights of them sooner.
+	skipTimeout = 5 * time.Second
 	// penaltyDuration is how long a peer is ignored after it sent an invalid proof.
 	penaltyDuration = time.Second
 )
@@ -76,14 +79,14 @@ type Collector struct {
 	tallies map[uint64]*tally
 	// recentCheckpoints holds the computed checkpoints above the newest final snapshot, in ascending order.
 	recentCheckpoints []record.Checkpoint
-	// base is the checkpoint of the snapshot that the seat continued from. It may be nil.
+	// base is the checkpoint of the newest snapshot that the seat has skipped to. It may be nil.
 	base *record.SignedCheckpoint
 	// syncedHeight is the highest argument of SetSyncedHeight, and requestedSyncHeight the last Output.SyncHeight.
 	syncedHeight, requestedSyncHeight uint64
 	// unsignedHeights lists, in ascending order, the pending heights that wait for their tally's minSyncedHeight.
 	unsignedHeights []uint64
-	// provenLast is the value of AddLastCheckpoint, or nil.
-	provenLast *record.SignedCheckpoint
+	// provenSnapshot is the newest final snapshot checkpoint that came before the seat had computed it, or nil.
+	provenSnapshot *record.SignedCheckpoint
 	// signedHeight is the value of SetSignedHeight.
 	signedHeight uint64
 	// prunedHeights holds each peer's last Message.PrunedHeight.
@@ -92,6 +95,7 @@ type Collector struct {
 	nextRequestAt time.Duration
 	ignoredUntil  [record.OwnerCount]time.Duration
 	nextAnswerAt  [record.OwnerCount]time.Duration
+	readLimiters  [record.OwnerCount]readLimiter
 
 	output Output
 }
@@ -141,7 +145,10 @@ func (c *Collector) SetSignedHeight(height uint64) { c.signedHeight = height }
 
 // SkipTo continues after a verified snapshot's checkpoint, and drops the entries up to it.
 func (c *Collector) SkipTo(base record.SignedCheckpoint) {
-	c.base, c.appliedHeight, c.recentCheckpoints = &base, base.Checkpoint.Height, nil
+	if c.base == nil || base.Checkpoint.Height > c.base.Checkpoint.Height {
+		c.base = &base
+	}
+	c.appliedHeight, c.recentCheckpoints = base.Checkpoint.Height, nil
 	c.skipThrough(base.Checkpoint.Height)
 }
 
@@ -174,8 +181,8 @@ func (c *Collector) Add(now time.Duration, entry *record.LedgerEntry) {
 	current.entry, current.addedAt = entry, now
 	if hasSnapshot(&entry.Checkpoint) || entry.EndsEpoch() {
 		current.minSyncedHeight = height - 1
-		if c.provenLast != nil {
-			c.addSignatures(c.provenLast)
+		if c.provenSnapshot != nil {
+			c.addSignatures(c.provenSnapshot)
 		}
 	}
 	if c.signing {
@@ -214,7 +221,7 @@ func (c *Collector) SetSyncedHeight(height uint64) {
 
 // AddLastCheckpoint takes the checkpoint of a verified proof of the next epoch, however far ahead it is.
 func (c *Collector) AddLastCheckpoint(signed *record.SignedCheckpoint) {
-	c.provenLast = signed
+	c.provenSnapshot = signed
 	c.addSignatures(signed)
 	c.finalizeEntries()
 }
@@ -272,13 +279,17 @@ func (c *Collector) Receive(now time.Duration, peer record.Owner, message *Messa
 	if now < c.ignoredUntil[peer] {
 		return
 	}
-	valid := true
+	valid, previousFinalHeight := true, c.finalHeight
 	for index := 0; valid && index < len(message.Signed); index++ {
-		valid = c.addSignatures(&message.Signed[index])
+		valid = c.addSignatures(&message.Signed[index]) && c.addProvenSnapshot(&message.Signed[index])
 	}
 	c.finalizeEntries()
+	c.continueRequest(peer, message, previousFinalHeight)
 	if message.PrunedHeight != 0 {
 		c.addPrunedHeight(peer, message.PrunedHeight)
+	}
+	if height := message.RequestHeight; valid && height != 0 && height <= c.finalHeight && c.readLimiters[peer].admitRead(now, height) {
+		c.output.LedgerReads = append(c.output.LedgerReads, LedgerRead{peer, height})
 	}
 	if valid && message.RequestHeight != 0 && now >= c.nextAnswerAt[peer] {
 		c.nextAnswerAt[peer] = now + requestInterval/2

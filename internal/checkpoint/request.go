@@ -14,10 +14,23 @@ func (c *Collector) Tick(now time.Duration) {
 		return
 	}
 	c.nextRequestAt = now + requestInterval
+	if now >= addedAt+skipTimeout {
+		c.skipToProvenSnapshot()
+	}
 	c.signSupersededSnapshots()
 	request := &Message{RequestHeight: c.finalHeight + 1}
 	request.Anchor, request.Ancestors = c.findAnchor()
 	c.output.Broadcasts = append(c.output.Broadcasts, request)
+}
+
+// continueRequest asks peer for the next heights at once, if its answer was full and not behind those of other peers.
+func (c *Collector) continueRequest(peer record.Owner, answer *Message, previousFinalHeight uint64) {
+	if len(answer.Signed) < MaxMessageCheckpoints || c.finalHeight == c.computedHeight {
+		return
+	}
+	if lastHeight := answer.Signed[MaxMessageCheckpoints-1].Checkpoint.Height; previousFinalHeight <= lastHeight && lastHeight <= c.finalHeight {
+		c.output.Sends = append(c.output.Sends, Send{peer, &Message{RequestHeight: c.finalHeight + 1}})
+	}
 }
 
 // signSupersededSnapshots signs the unsigned snapshots below one that an honest seat has signed, since they are
@@ -52,21 +65,9 @@ func (c *Collector) findAnchor() (*record.SignedCheckpoint, []record.Checkpoint)
 	return nil, nil
 }
 
-// addPrunedHeight skips the heights that more than record.MaxFaultyOwners peers have pruned. Their
-// signatures may exist only in archives, so waiting for them could stall this seat forever.
-func (c *Collector) addPrunedHeight(peer record.Owner, height uint64) {
-	c.prunedHeights[peer] = height
-	sorted := c.prunedHeights
-	slices.Sort(sorted[:])
-	c.skipThrough(sorted[record.OwnerCount-1-record.MaxFaultyOwners])
-}
-
 // answerRequest sends peer what this seat has or may sign, and reports false for an invalid anchor.
 func (c *Collector) answerRequest(peer record.Owner, request *Message) bool {
 	first := request.RequestHeight
-	if first <= c.finalHeight {
-		c.output.LedgerReads = append(c.output.LedgerReads, LedgerRead{peer, first})
-	}
 	var own []record.SignedCheckpoint
 	for height := max(first, c.finalHeight+1); height <= c.computedHeight && len(own) < MaxMessageCheckpoints; height++ {
 		if signed := c.tallies[height].signed[c.self]; signed != nil {

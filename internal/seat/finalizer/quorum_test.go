@@ -2,6 +2,7 @@ package finalizer_test
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/checkpoint"
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
@@ -141,6 +143,43 @@ func TestEpochEndsAfterItsOnlySignaturesWerePruned(t *testing.T) {
 				require.True(t, q.seats[index].hasEnded.Load(), "seat %d has ended the epoch after %d seats pruned", index, pruningCount)
 				require.Empty(t, q.seats[index].ledger.ListGaps(), "gaps of seat %d after %d seats pruned", index, pruningCount)
 			}
+		})
+	}
+}
+
+// buildUnsignedChain returns count entries. Only the last one has a snapshot and signatures.
+func (q *testQuorum) buildUnsignedChain(count int) (chain []*record.LedgerEntry) {
+	var previousDigest record.Digest
+	for index := range count {
+		entry := new(record.LedgerEntry)
+		entry.Checkpoint = record.Checkpoint{Height: uint64(index + 1), PreviousDigest: previousDigest}
+		previousDigest, chain = q.consortium.Manifest.ID().Hash(&entry.Checkpoint), append(chain, entry)
+	}
+	last := chain[count-1]
+	last.Checkpoint.StateDigest[0] = 1
+	last.SignedCheckpoint = q.consortium.SignCheckpoint(last.Checkpoint)
+	return chain
+}
+
+// Seat 0 replays more heights than its finalizer holds. No peer's ledger has them, and none claims to have pruned them.
+func TestFullFinalizerContinuesAtAFinalSnapshot(t *testing.T) {
+	for _, excessCount := range []int{1, 200} {
+		synctest.Test(t, func(t *testing.T) {
+			q := newTestQuorum(t)
+			chain := q.buildUnsignedChain(checkpoint.MaxPendingHeights + excessCount)
+			snapshot := &statesync.Snapshot{Entry: chain[len(chain)-1], Body: slices.Concat(q.computeSnapshotStep().SnapshotParts...)}
+			next := q.consortium.NewEntry(snapshot.Entry)
+			q.startFinalizers()
+			for index := 1; index < record.Quorum; index++ {
+				require.NoError(t, q.seats[index].finalizer.Install(snapshot))
+				q.seats[index].addEntries([]*record.LedgerEntry{next})
+			}
+			go q.seats[0].addEntries(append(chain, next))
+			q.runFor(10 * time.Second)
+			for index := range q.seats {
+				require.Equal(t, next.Checkpoint.Height, q.seats[index].ledger.GetLastHeight(), "final height of seat %d", index)
+			}
+			require.Equal(t, snapshot.Entry.Checkpoint.Height, q.seats[0].finalizer.GetSnapshotHeight())
 		})
 	}
 }
