@@ -122,11 +122,9 @@ func (b upgradingBackend) serveStatus(context.Context, *devicev1.GetStatusReques
 
 func (b upgradingBackend) GetStatus() operator.Status { return convertOperatorStatus(b.status) }
 
-func (upgradingBackend) GetPrincipalKey(record.Principal) (record.PublicKey, bool) {
-	return record.PublicKey{}, false
+func (upgradingBackend) Enroll(context.Context, []record.Enrollment, operator.KeyCheck) error {
+	return errUpgrading
 }
-
-func (upgradingBackend) Enroll(context.Context, []record.Enrollment) error { return errUpgrading }
 
 func (upgradingBackend) Seal() error { return errUpgrading }
 

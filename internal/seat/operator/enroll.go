@@ -50,20 +50,24 @@ func (c *Config) applyEnrollments(ctx context.Context, request *EnrollRequest) (
 	for index, entry := range request.Entries {
 		principal := record.Principal{Owner: c.Owner, Role: request.Role, Name: entry.Name}
 		enrollments[index] = record.Enrollment{Principal: principal, Key: entry.Key}
-		switch key, known := c.Backend.GetPrincipalKey(principal); {
-		case !known && request.Revoke:
-			return response, fmt.Errorf("%s %s is not enrolled", request.Role, entry.Name)
-		case known && key == entry.Key:
-			response.Unchanged++
-		case known && !request.Revoke && !request.Replace:
-			return response, fmt.Errorf("%s %s is revoked or has another key; re-key it with --replace (\"replace\" in JSON)", request.Role, entry.Name)
-		default:
-			response.Changed++
-		}
 	}
-	if err := c.Backend.Enroll(ctx, enrollments); err != nil {
+	changedNames := map[string]bool{}
+	err = c.Backend.Enroll(ctx, enrollments, func(enrollment record.Enrollment, currentKey record.PublicKey, known bool) error {
+		switch name := enrollment.Principal.Name; {
+		case !known && request.Revoke:
+			return fmt.Errorf("%s %s is not enrolled", request.Role, name)
+		case known && currentKey == enrollment.Key:
+		case known && !request.Revoke && !request.Replace:
+			return fmt.Errorf("%s %s is revoked or has another key; re-key it with --replace (\"replace\" in JSON)", request.Role, name)
+		default:
+			changedNames[name] = true
+		}
+		return nil
+	})
+	if err != nil {
 		return response, err
 	}
+	response = EnrollResponse{Changed: len(changedNames), Unchanged: len(enrollments) - len(changedNames)}
 	if response.Changed > 0 {
 		c.Logger.Info("enrollments are final", "role", request.Role, "count", response.Changed, "revoke", request.Revoke)
 	}

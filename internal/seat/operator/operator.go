@@ -14,14 +14,16 @@ import (
 type Backend interface {
 	// GetStatus must not block, even while the seat is starting or recovering.
 	GetStatus() Status
-	// GetPrincipalKey returns the current key of principal, which is zero if it was revoked, and
-	// whether the principal was ever enrolled.
-	GetPrincipalKey(principal record.Principal) (key record.PublicKey, known bool)
 	// Enroll returns when every enrollment is in effect in the final log, also those that change
 	// nothing. All are of the seat's owner, with distinct principals and valid or zero keys. It
-	// returns an error if the scheduler skips one, as it does above the owner's cap.
-	Enroll(ctx context.Context, enrollments []record.Enrollment) error
+	// returns an error if the scheduler skips one, as it does above the owner's cap. An enrollment
+	// replaces only a key that checkKey has accepted.
+	Enroll(ctx context.Context, enrollments []record.Enrollment, checkKey KeyCheck) error
 }
+
+// KeyCheck returns why enrollment must not replace currentKey, or nil. currentKey is zero if the principal
+// is revoked, and known is whether it was ever enrolled.
+type KeyCheck func(enrollment record.Enrollment, currentKey record.PublicKey, known bool) error
 
 // Phase is a seat's progress toward serving devices.
 type Phase string

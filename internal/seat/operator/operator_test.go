@@ -32,12 +32,13 @@ type fakeBackend struct {
 
 func (b *fakeBackend) GetStatus() operator.Status { return operator.Status{Phase: b.phase} }
 
-func (b *fakeBackend) GetPrincipalKey(principal record.Principal) (record.PublicKey, bool) {
-	key, known := b.keys[principal]
-	return key, known
-}
-
-func (b *fakeBackend) Enroll(_ context.Context, enrollments []record.Enrollment) error {
+func (b *fakeBackend) Enroll(_ context.Context, enrollments []record.Enrollment, checkKey operator.KeyCheck) error {
+	for _, enrollment := range enrollments {
+		key, known := b.keys[enrollment.Principal]
+		if err := checkKey(enrollment, key, known); err != nil {
+			return err
+		}
+	}
 	for _, enrollment := range enrollments {
 		b.keys[enrollment.Principal] = enrollment.Key
 	}

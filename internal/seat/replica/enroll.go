@@ -11,6 +11,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
+	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -39,8 +40,9 @@ func NewEnroller(state *State, pool *mempool.Mempool, seatLedger *ledger.Ledger)
 }
 
 // Enroll returns when every enrollment is in effect in the final log, where none of an earlier call can
-// replace it. Their principals must be distinct.
-func (e *Enroller) Enroll(ctx context.Context, enrollments []record.Enrollment) error {
+// replace it. Their principals must be distinct. checkKey gets each key that an enrollment is about to replace,
+// and its error ends the call.
+func (e *Enroller) Enroll(ctx context.Context, enrollments []record.Enrollment, checkKey operator.KeyCheck) error {
 	select {
 	case e.turn <- struct{}{}:
 		defer func() { <-e.turn }()
@@ -49,7 +51,11 @@ func (e *Enroller) Enroll(ctx context.Context, enrollments []record.Enrollment) 
 	}
 	ticker := time.NewTicker(enrollPollInterval)
 	defer ticker.Stop()
-	remaining, height := e.queueEnrollments(enrollments), uint64(0)
+	remaining, err := e.queueEnrollments(enrollments, checkKey)
+	if err != nil {
+		return err
+	}
+	var height uint64
 	for progressAt := time.Now(); len(remaining) > 0 || e.ledger.GetLastHeight() < height; {
 		select {
 		case <-ticker.C:
@@ -60,31 +66,39 @@ func (e *Enroller) Enroll(ctx context.Context, enrollments []record.Enrollment) 
 		if count > 0 {
 			remaining, height, progressAt = remaining[count:], appliedHeight, time.Now()
 		}
+		effectiveCount := len(enrollments) - len(remaining)
 		if errors.Is(err, errSuperseded) {
-			remaining, err = e.queueEnrollments(enrollments[len(enrollments)-len(remaining):]), nil
+			remaining, err = e.queueEnrollments(enrollments[effectiveCount:], checkKey)
 		}
 		if err == nil && time.Since(progressAt) > enrollTimeout {
 			err = fmt.Errorf("the log confirmed nothing for %s", enrollTimeout)
 		}
 		if err != nil {
-			return fmt.Errorf("%d of %d enrollments took effect: %w", len(enrollments)-len(remaining), len(enrollments), err)
+			return fmt.Errorf("%d of %d enrollments took effect: %w", effectiveCount, len(enrollments), err)
 		}
 	}
 	return nil
 }
 
-// queueEnrollments queues each enrollment with its principal's current revision.
-func (e *Enroller) queueEnrollments(enrollments []record.Enrollment) []payload.Enrollment {
-	entries := make([]payload.Enrollment, 0, len(enrollments))
+// queueEnrollments queues all enrollments, or none if checkKey fails. Each has the revision of the key that
+// was checked, so the log ignores it once that key has changed.
+func (e *Enroller) queueEnrollments(enrollments []record.Enrollment, checkKey operator.KeyCheck) (entries []payload.Enrollment, err error) {
 	for chunk := range slices.Chunk(enrollments, enrollScanLimit) {
 		e.state.ReadScheduler(func(state *scheduler.Scheduler) {
 			for _, enrollment := range chunk {
+				key, known := state.FindPrincipalKey(enrollment.Principal)
+				if err = checkKey(enrollment, key, known); err != nil {
+					return
+				}
 				entries = append(entries, payload.Enrollment{Enrollment: enrollment, Revision: state.GetRevision(enrollment.Principal)})
 			}
 		})
+		if err != nil {
+			return nil, err
+		}
 	}
 	e.mempool.QueueEnrollments(entries)
-	return entries
+	return entries, nil
 }
 
 // countEffective returns how many leading enrollments are in effect as of height. The error says why

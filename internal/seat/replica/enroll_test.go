@@ -26,7 +26,10 @@ func TestRevocationOutlastsAnAbandonedEnrollment(t *testing.T) {
 	enroller, results := NewEnroller(state, pool, stored), make(chan error, 1)
 
 	startEnrollment := func(ctx context.Context, key record.PublicKey) {
-		go func() { results <- enroller.Enroll(ctx, []record.Enrollment{{Principal: principal, Key: key}}) }()
+		acceptKey := func(record.Enrollment, record.PublicKey, bool) error { return nil }
+		go func() {
+			results <- enroller.Enroll(ctx, []record.Enrollment{{Principal: principal, Key: key}}, acceptKey)
+		}()
 	}
 	takePayload := func() []byte {
 		select {
