@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -9,127 +11,144 @@ import (
 
 // This file keeps a device's handles in step with its outbox, which other processes may change too.
 
-// changeOutbox applies change to the device's outbox, stores the result, and only then sends it.
-// added is the handle of an entry that change appends, or nil. If change fails, nothing changes.
+// changeOutbox applies change to the device's outbox, stores the result, and only then sends it. added is the
+// handle of an entry that change appends, or nil. change may run more than once. After an error other than
+// errNotSynced, nothing has changed.
 func (d *Device) changeOutbox(added *Handle, change func(*outbox) error) error {
 	defer d.lockOutbox()()
-	known := map[uint64]*Handle{}
-	if added != nil {
-		known[added.localID] = added
-	}
-	s, stored := d.shard, new(outbox)
-	s.lock()
-	defer s.unlock()
-	if s.closed {
-		return ErrClosed
-	}
-	// A concurrent Retry of the same job may hold the claim.
-	wasClaimed := added != nil && d.directory != nil && d.directory.claimed[added.localID] != nil
-	var err error
-	if d.directory == nil {
-		d.addLocalState(stored)
-		err = change(stored)
-	} else {
-		s.unlock()
-		stored, err = d.changeDirectory(change, known)
-		s.lock()
-	}
-	if err == nil {
-		d.adoptOutbox(stored, known, added)
-	} else if added != nil && !wasClaimed {
-		d.directory.releaseEntry(added.localID)
-	}
-	return err
+	return d.applyChange(added, change, false)
 }
 
 // refreshOutbox takes over the jobs of dead processes.
-func (d *Device) refreshOutbox() error {
-	return d.changeOutbox(nil, func(*outbox) error { return nil })
-}
+func (d *Device) refreshOutbox() error { return d.changeOutbox(nil, nil) }
 
-// addLocalState adds what this process knows and stored lacks: everything for an outbox in memory,
-// and otherwise its newest ack, and its requests if the state file was lost. The caller holds the
-// shard's mutex.
-func (d *Device) addLocalState(stored *outbox) {
-	stored.head.raiseTo(d.head)
-	localIDs := stored.listLocalIDs()
-	for _, h := range d.unacked {
-		// Another process drops a pinned entry from the directory when it is void.
-		if !localIDs[h.localID] && h.ack == nil && !h.ended && !h.foreign && (!h.pinned || d.directory == nil) {
-			stored.entries = append(stored.entries, outboxEntry{h.localID, h.pinned, h.request})
+// applyChange is changeOutbox for a caller that holds outboxLock. With failsOnReadError, it takes over
+// no job unless it can read the files of all. Otherwise those jobs must not block later ones.
+func (d *Device) applyChange(added *Handle, change func(*outbox) error, failsOnReadError bool) (err error) {
+	s, stored := d.shard, new(outbox)
+	var loaded []*Handle
+	s.lock()
+	defer s.unlock()
+	switch {
+	case s.closed:
+		return ErrClosed
+	case d.directory != nil:
+		s.unlock()
+		stored, loaded, err = d.changeDirectory(added, change, failsOnReadError)
+		s.lock()
+	case change == nil:
+		return nil
+	default:
+		d.mergeLocalState(stored, d.copyLocalState())
+		err = change(stored)
+	}
+	if errors.Is(err, errNotSynced) {
+		for _, h := range d.unacked {
+			h.needsSync = true
 		}
-	}
-}
-
-// updateDirectory changes and saves the stored outbox, then calls inspect, all under the directory's
-// lock. The caller holds outboxLock, but not the shard's mutex.
-func (d *Device) updateDirectory(change func(*outbox) error, inspect func(*outbox)) error {
-	lock, err := d.directory.lock()
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	stored, err := d.directory.loadState()
-	if err != nil {
-		return err
-	}
-	d.shard.mutex.Lock()
-	d.addLocalState(stored)
-	d.shard.mutex.Unlock()
-	if err := change(stored); err != nil {
-		return err
-	}
-	if err := d.directory.saveState(stored); err != nil {
-		return err
-	}
-	inspect(stored)
-	return nil
-}
-
-// changeDirectory also adds to known a handle for each job of a dead process, which it claims, and
-// for each job of a live process whose request or input may still need the uplink.
-func (d *Device) changeDirectory(change func(*outbox) error, known map[uint64]*Handle) (result *outbox, err error) {
-	err = d.updateDirectory(change, func(stored *outbox) {
-		result = stored
-		for _, entry := range stored.entries {
-			if added := known[entry.localID]; added != nil && added.retried {
-				_ = d.directory.removeFailed(entry.localID) // The job's end removes or replaces what is left.
-			}
-			if d.directory.claimed[entry.localID] != nil {
-				continue
-			}
-			h := d.loadHandle(entry)
-			if h.resumed || entry.request.JobID.Sequence > stored.head.sequence || h.load.getPendingBytes() > 0 {
-				known[entry.localID] = h
-			}
+		if added != nil {
+			added.needsSync = true
 		}
+	} else if err != nil {
+		return err
+	}
+	d.adoptOutbox(stored, loaded, added)
+	return err
+}
+
+// changeDirectory returns the changed outbox, and the handles of other processes' jobs in it.
+func (d *Device) changeDirectory(added *Handle, change func(*outbox) error, failsOnReadError bool) (*outbox, []*Handle, error) {
+	wasStored := added == nil || added.isStored
+	stored, err := d.updateDirectory(change)
+	if !wasStored && added.isStored {
+		d.finishStoringInput(added, err)
+	}
+	if ignoreError(err, errNotSynced) != nil {
+		return nil, nil, err
+	}
+	d.directory.removeLeftovers(stored)
+	loaded, readError := d.loadHandles(stored)
+	if readError != nil && failsOnReadError {
+		for _, h := range loaded {
+			d.directory.releaseEntry(h.localID)
+		}
+		return nil, nil, readError
+	}
+	return stored, loaded, err
+}
+
+// updateDirectory changes and saves the stored outbox. If change is nil, it writes only to restore lost entries.
+// The caller holds outboxLock, but not the shard's mutex.
+func (d *Device) updateDirectory(change func(*outbox) error) (stored *outbox, _ error) {
+	err := d.directory.runTransaction(func(current *transaction) (err error) {
+		if stored, err = d.directory.loadState(); err != nil {
+			return err
+		}
+		previous, entryCount := d.directory.encodeFile(stored), len(stored.entries)
+		d.shard.mutex.Lock()
+		local := d.copyLocalState()
+		d.shard.mutex.Unlock()
+		d.mergeLocalState(stored, local)
+		if change != nil {
+			err = change(stored)
+		}
+		content := d.directory.encodeFile(stored)
+		if err != nil || change == nil && len(stored.entries) == entryCount || bytes.Equal(content, previous) {
+			return err
+		}
+		if err = current.commit(content); err == nil {
+			d.shard.mutex.Lock()
+			d.ackedDigests = d.ackedDigests[len(local.ackedDigests):]
+			d.shard.mutex.Unlock()
+		}
+		return err
 	})
-	return result, err
+	return stored, err
 }
 
-// loadHandle returns a handle for an entry of another process.
-func (d *Device) loadHandle(entry outboxEntry) *Handle {
-	h := d.newHandle(entry.request, nil, nil)
-	current, answered := d.directory.readProgress(entry.localID)
-	h.localID, h.pinned, h.answered, h.mayHaveRun = entry.localID, entry.pinned, answered, answered
-	// An entry that cannot be claimed is still sent, so that it blocks no later one.
-	if h.resumed, _ = d.directory.claimEntry(entry.localID); h.resumed {
-		h.input = d.directory.readInput(entry.localID, entry.request)
-		h.load.exempt = !h.hasInput()
-		if current.confirmedBytes > 0 {
-			d.directory.writeProgress(entry.localID, progress{})
-		}
-	} else {
-		h.foreign, h.load.confirmedBytes = true, int(min(current.confirmedBytes, entry.request.InputBytes))
-		d.inheritRate(current)
+// localState is a copy of what a process knows about its outbox.
+type localState struct {
+	outbox
+	ackedDigests []record.Digest
+	// ownIDs holds the entries that only this process removes. Another drops a pinned one when it is void.
+	ownIDs map[uint64]bool
+}
+
+// copyLocalState is called with the shard's mutex held.
+func (d *Device) copyLocalState() *localState {
+	local := &localState{outbox: outbox{head: d.head}, ackedDigests: slices.Clone(d.ackedDigests), ownIDs: map[uint64]bool{}}
+	for _, h := range d.unacked {
+		local.entries = append(local.entries, outboxEntry{h.localID, h.pinned, h.request, h.ack != nil, h.lostPrevious})
+		local.ownIDs[h.localID] = h.ack == nil && !h.ended && !h.foreign && (!h.pinned || d.directory == nil)
 	}
-	return h
+	return local
+}
+
+// mergeLocalState adds what this process knows and stored lacks: everything for an outbox in memory, and
+// otherwise its acks, and, if the state file was lost, its requests with the open ones that they continue.
+func (d *Device) mergeLocalState(stored *outbox, local *localState) {
+	id, storedIDs := d.shard.client.manifest.ID(), stored.listLocalIDs()
+	stored.head.raiseTo(local.head)
+	local.markLogged(id, nil)
+	var lost []outboxEntry
+	for _, entry := range slices.Backward(local.entries) {
+		if !storedIDs[entry.localID] && (local.ownIDs[entry.localID] ||
+			d.directory != nil && len(lost) > 0 && lost[len(lost)-1].getPrevious() == entry.computeHead(id) && !d.directory.isInputAbsent(entry.localID)) {
+			lost = append(lost, entry)
+		}
+	}
+	if slices.Reverse(lost); len(lost) > 0 {
+		// The entries after their predecessor were added since the loss.
+		index := slices.IndexFunc(stored.entries, func(entry outboxEntry) bool { return entry.computeHead(id) == lost[0].getPrevious() })
+		stored.entries = slices.Insert(stored.entries, index+1, lost...)
+	}
+	stored.markLogged(id, local.ackedDigests)
 }
 
 // queueStore makes the directory follow the progress or the end of h. The caller holds the shard's mutex.
 func (h *Handle) queueStore() {
 	d := h.device
-	if d.directory == nil || h.foreign || h.localID == 0 || d.shard.closed {
+	if d.directory == nil || h.foreign || !h.isStored || h.isReplaced || d.shard.closed {
 		return
 	}
 	if d.changedJobs == nil {
@@ -144,13 +163,16 @@ func (h *Handle) queueStore() {
 
 // storeChangedJobs is called with outboxLock held.
 func (d *Device) storeChangedJobs() {
-	var ended []*Handle
+	var releasedIDs []uint64
 	open := map[uint64]progress{}
 	d.shard.mutex.Lock()
 	for h := range d.changedJobs {
-		if h.ended && !errors.Is(h.failure, ErrClosed) {
-			ended = append(ended, h)
-		} else {
+		switch {
+		case errors.Is(h.failure, ErrUnauthorized):
+			releasedIDs = append(releasedIDs, h.localID) // The job has an outcome, which the device can fetch once it is enrolled.
+		case h.ended && !errors.Is(h.failure, ErrClosed):
+			d.endedJobs = append(d.endedJobs, h)
+		default:
 			open[h.localID] = progress{uint32(h.load.confirmedBytes), uint64(d.getUplink().rate.getBytesPerSecond())}
 		}
 	}
@@ -161,35 +183,43 @@ func (d *Device) storeChangedJobs() {
 	for localID, current := range open {
 		d.directory.writeProgress(localID, current)
 	}
-	if len(ended) == 0 {
+	for _, localID := range releasedIDs {
+		d.directory.releaseEntry(localID)
+	}
+	if len(d.endedJobs) == 0 {
 		return
 	}
-	if err := d.removeFromOutbox(ended); err != nil {
-		d.shard.client.options.Logger.Warn("cannot remove an ended job from the outbox", "device", d.id.Name, "error", err)
+	if d.removalError = d.removeEndedJobs(); d.removalError != nil {
+		d.shard.client.options.Logger.Warn("cannot remove an ended job from the outbox", "device", d.id.Name, "error", d.removalError)
 	}
 }
 
-// removeFromOutbox deletes the entries of ended jobs, and the inputs of the certified ones. After an error the
-// entries stay, and the next change of the outbox finds their outcomes again.
-func (d *Device) removeFromOutbox(ended []*Handle) error {
-	releaseEntries := func(*outbox) {
-		for _, h := range ended {
-			d.directory.releaseEntry(h.localID)
+// removeEndedJobs deletes the entries of endedJobs, and the inputs of the certified ones. After an error the
+// jobs stay there for the next call. If none succeeds, the next process finds their outcomes again.
+func (d *Device) removeEndedJobs() error {
+	var disposed, remaining []*Handle
+	var inputError error
+	for _, h := range d.endedJobs {
+		if err := h.disposeInput(); err != nil {
+			remaining, inputError = append(remaining, h), err
+		} else {
+			disposed = append(disposed, h)
 		}
 	}
-	defer releaseEntries(nil)
-	var inputError error
-	err := d.updateDirectory(func(stored *outbox) error {
-		for _, h := range ended {
-			if err := h.disposeInput(); err != nil {
-				inputError = err
-			} else {
-				stored.removeEntry(h.localID)
-			}
+	stored, err := d.updateDirectory(func(stored *outbox) error {
+		for _, h := range disposed {
+			stored.removeEntry(h.localID)
 		}
 		return nil
-	}, releaseEntries)
-	return errors.Join(inputError, err)
+	})
+	if err == nil {
+		for _, h := range disposed {
+			d.directory.releaseEntry(h.localID)
+		}
+		d.endedJobs = remaining
+		d.directory.removeLeftovers(stored)
+	}
+	return cmp.Or(inputError, err)
 }
 
 func (h *Handle) disposeInput() error {
@@ -199,10 +229,13 @@ func (h *Handle) disposeInput() error {
 	return h.device.directory.keepInput(h.localID, &failure{*h.request, sanitizeText(h.failure.Error())})
 }
 
-// adoptOutbox makes d.unacked follow stored. known holds the handles of entries that may be new to
-// this process. The caller holds the shard's mutex.
-func (d *Device) adoptOutbox(stored *outbox, known map[uint64]*Handle, added *Handle) {
-	id, previous := d.shard.client.manifest.ID(), d.unacked
+// mergeHandles returns, by local ID, the unacked handles and those of loaded that are new or replace one.
+// The caller holds the shard's mutex.
+func (d *Device) mergeHandles(loaded []*Handle) map[uint64]*Handle {
+	known := map[uint64]*Handle{}
+	for _, h := range loaded {
+		known[h.localID] = h
+	}
 	for localID, h := range d.foreignJobs {
 		switch replacement := known[localID]; {
 		case replacement == nil || h.ack == nil:
@@ -213,8 +246,9 @@ func (d *Device) adoptOutbox(stored *outbox, known map[uint64]*Handle, added *Ha
 		}
 	}
 	d.openCount += len(known)
-	for _, h := range previous {
+	for _, h := range d.unacked {
 		if replacement := known[h.localID]; replacement != nil && (!replacement.foreign || h.ended && *replacement.request != *h.request) {
+			replacement.mayHaveRun = replacement.mayHaveRun && (h.mayHaveRun || h.ended)
 			h.endVoid() // Its process has died since, or it has failed and is retried.
 		} else {
 			if replacement != nil {
@@ -223,6 +257,16 @@ func (d *Device) adoptOutbox(stored *outbox, known map[uint64]*Handle, added *Ha
 			known[h.localID] = h
 		}
 	}
+	return known
+}
+
+// adoptOutbox makes d.unacked follow stored. loaded and added are the handles of entries that may be new to
+// this process. The caller holds the shard's mutex.
+func (d *Device) adoptOutbox(stored *outbox, loaded []*Handle, added *Handle) {
+	if added != nil {
+		loaded = append(loaded, added)
+	}
+	id, previous, known := d.shard.client.manifest.ID(), d.unacked, d.mergeHandles(loaded)
 	d.unacked = nil
 	renumbered := false
 	for _, entry := range stored.entries {
@@ -231,10 +275,10 @@ func (d *Device) adoptOutbox(stored *outbox, known map[uint64]*Handle, added *Ha
 		if h == nil || h.ack != nil || h.ended {
 			continue
 		}
-		if h.digest == (record.Digest{}) {
+		if h.lostPrevious = entry.lostPrevious; h.digest == (record.Digest{}) {
 			h.request, h.digest = entry.request, id.Hash(entry.request)
-			if h.resumed && len(d.resumed) < maxDirectoryJobs {
-				d.resumed = append(d.resumed, h)
+			if h != added {
+				d.addResumed(h)
 			}
 		} else if *h.request != *entry.request {
 			h.replaceRequest(entry.request)
@@ -261,17 +305,26 @@ func (d *Device) adoptOutbox(stored *outbox, known map[uint64]*Handle, added *Ha
 }
 
 func (h *Handle) replaceRequest(request *record.Request) {
-	s := h.device.shard
-	s.cancelWatches(h)
-	h.request, h.digest = request, s.client.manifest.ID().Hash(request)
-	h.hint, h.voidProof, h.archivedBy, h.unknownTo, h.mayHaveRun = nil, nil, 0, 0, false
+	h.resetAnswers()
+	h.request, h.digest = request, h.device.shard.client.manifest.ID().Hash(request)
 	h.emitEvent(Event{Kind: EventRenumbered})
 }
 
-// endVoid ends a job whose entry has left the outbox.
+// resetAnswers discards the subscriptions of a request that has left the outbox, and what the seats said about it.
+func (h *Handle) resetAnswers() {
+	h.device.shard.cancelWatches(h)
+	h.hint, h.voidProof, h.archivedBy, h.unknownTo, h.gapBy, h.mayHaveRun = nil, nil, 0, 0, 0, false
+}
+
+// endVoid handles an unacked job whose entry has left the outbox.
 func (h *Handle) endVoid() {
-	if !h.resumed {
-		h.observer = nil // Resubmit reports what became of the job ID.
+	switch {
+	case h.ended:
+	case h.device.shard.closed:
+		h.endJob(nil, ErrClosed)
+	case h.pinned && !h.foreign:
+		h.startResubmission()
+	default:
+		h.endJob(nil, errVoid)
 	}
-	h.endJob(nil, errVoid)
 }

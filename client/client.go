@@ -5,8 +5,10 @@
 //     changes only where and when the client asks next. The exception is a denial, such as "archived" or
 //     "unauthorized", which record.Quorum seats must give.
 //   - A device signs at most one request under each job ID until that request is provably void, and
-//     keeps sending it until then, also after its caller has given up.
-//   - A device's unacked requests go to one seat at a time, in order.
+//     keeps sending it until then, also after its caller has given up. A request whose predecessor is lost moves
+//     to a lower ID, which excludes its former one.
+//   - Each seat gets a device's unacked requests in order. New ones go to one seat; after a failover the
+//     earlier seats keep theirs, and may still answer.
 //   - A job has no goroutine and no timer. Each shard has one lock, one timer and one stream per seat,
 //     and signs, verifies, does I/O and calls observers outside that lock.
 package client
@@ -268,6 +270,9 @@ func (c *Client) shutDown() {
 	c.uploader.Close()
 	c.goroutines.Wait()
 	for _, device := range devices {
+		unlock := device.lockOutbox()
 		device.directory.close()
+		device.endedJobs = nil // Their claims have ended.
+		unlock()
 	}
 }

@@ -16,16 +16,22 @@ var sampleRequest = record.Request{JobID: record.JobID{Device: record.DeviceID{N
 // The checksum is added here, or the fuzzer would never reach the decoder.
 func FuzzOutboxState(f *testing.F) {
 	directory := newOutboxDirectory("", record.ConsortiumID{}, sampleRequest.JobID.Device)
-	f.Add(codec.Append([]byte{fileVersion}, &outbox{head{3, record.Digest{1}}, []outboxEntry{{7, true, &sampleRequest}}}))
+	state := &outbox{head{3, record.Digest{1}}, []outboxEntry{{7, true, &sampleRequest, true, head{2, record.Digest{2}}}}}
+	f.Add(codec.Append([]byte{stateVersion}, state))
+	f.Add(codec.Append([]byte{fileVersion}, (*outboxVersion1)(state)))
+	f.Add(codec.Append([]byte{fileVersion}, &unsentMarker{1, 2}))
 	f.Add(codec.Append([]byte{fileVersion}, &progress{1, 2}))
 	f.Add(codec.Append([]byte{fileVersion}, &failure{sampleRequest, "no_agreement"}))
 	f.Add([]byte{fileVersion + 1})
 	f.Fuzz(func(t *testing.T, content []byte) {
 		checksum := directory.computeChecksum(content)
 		file := append(content[:len(content):len(content)], checksum[:]...)
-		for _, value := range []codec.Value{new(outbox), new(progress), new(failure)} {
+		for _, value := range []codec.Value{new(outbox), new(progress), new(failure), new(unsentMarker)} {
 			if found, err := directory.decodeFile(file, value); err == nil && len(content) > 0 {
 				require.True(t, found)
+				if state, isState := value.(*outbox); isState && content[0] == fileVersion {
+					value = (*outboxVersion1)(state)
+				}
 				require.Equal(t, file, directory.encodeFile(value))
 			}
 		}

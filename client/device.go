@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,14 +23,21 @@ type Device struct {
 	route    route
 	home     homeState
 
-	// outboxLock serializes changeOutbox and guards directory. It is taken before the shard's mutex.
+	// outboxLock serializes changeOutbox and guards the next three fields. It is taken before the shard's mutex.
 	outboxLock chan struct{}
 	// directory is nil if the outbox is in memory only.
 	directory *outboxDirectory
+	// endedJobs are still in the directory's outbox because of removalError.
+	endedJobs    []*Handle
+	removalError error
 
 	// The rest is guarded by the shard's mutex.
 	// head is the newest request known to be in the log, and tip the one that the next must continue.
 	head, tip head
+	// ackedDigests holds the requests that were acked since this process last stored the directory's state.
+	ackedDigests []record.Digest
+	// syncError is the last result of syncUnacked.
+	syncError error
 	// unacked starts at the oldest request without an ack. Its first sentCount went to seat.
 	unacked           []*Handle
 	sentCount, window int
@@ -92,7 +100,8 @@ func (d *Device) GetIdentity() Identity { return d.identity }
 // Start gives job the device's next sequence and returns without waiting for the network. From then
 // on the Client submits, uploads and collects the job, through refusals and failovers, until it has
 // an outcome or the Client is closed. The error is ErrInvalidJob, ErrClosed, a *RefusedError if the
-// outbox is full, or that of the device's directory.
+// outbox is full, or that of the device's directory. The job exists if and only if the handle is not nil:
+// if the directory can neither sync nor remove it, the handle comes with a *RefusedError that names the job.
 func (d *Device) Start(job Job) (*Handle, error) {
 	request, err := job.buildRequest(d.shard.client.GetManifest(), d.id)
 	if err != nil {
@@ -100,12 +109,10 @@ func (d *Device) Start(job Job) (*Handle, error) {
 		return nil, err
 	}
 	h := d.newHandle(request, job.Input, job.Observer)
-	if d.directory != nil {
-		err = d.addJob(h, 0)
-	} else {
-		err = d.addJobInMemory(h)
+	if h.localID, h.isAwaited = newLocalID(), true; d.directory != nil {
+		return d.addJob(h)
 	}
-	if err != nil {
+	if err := d.addJobInMemory(h); err != nil {
 		return nil, err
 	}
 	return h, nil
@@ -119,7 +126,7 @@ func (d *Device) Submit(ctx context.Context, job Job) (*Handle, error) {
 	}
 	d.shard.client.FetchKernel(ctx, job)
 	h, err := d.Start(job)
-	if err == nil {
+	if h != nil {
 		_, err = h.WaitAck(ctx)
 	}
 	return h, err
@@ -134,16 +141,23 @@ func (d *Device) Run(ctx context.Context, job Job) (*Result, error) {
 	return h.Collect(ctx)
 }
 
-// Resume returns the jobs in the device's directory whose processes ended before their outcomes, and
-// gives them observer. Start continues such jobs too, but only Resume returns them, each once.
+// Resume returns the jobs whose processes ended before their outcomes, or whose handles ended with
+// ErrUnauthorized, and gives them observer. Start continues such jobs too, but only Resume returns them, each once.
+// After an error, such as that of an unreadable input, it has taken over no job.
 func (d *Device) Resume(_ context.Context, observer func(Event)) ([]*Handle, error) {
-	if err := d.refreshOutbox(); err != nil {
+	defer d.lockOutbox()()
+	if d.directory != nil {
+		d.storeChangedJobs()
+	}
+	if err := ignoreError(d.applyChange(nil, nil, true), errNotSynced); err != nil {
 		return nil, err
 	}
 	d.shard.lock()
 	defer d.shard.unlock()
+	d.dropUnauthorizedHandles()
 	handles := d.resumed
 	d.resumed = nil
+	d.awaitHandles(handles...)
 	for _, h := range handles {
 		if !h.isDone() {
 			h.observer = observer
@@ -182,7 +196,10 @@ func (d *Device) addJobInMemory(h *Handle) error {
 	if d.openCount >= maxMemoryJobs {
 		return d.refuseFullOutbox()
 	}
-	h.localID, h.request = newLocalID(), d.tip.continueChain(s.client.manifest.ID(), *h.request)
+	if len(d.unacked) == 0 {
+		d.tip = d.head
+	}
+	h.request = d.tip.continueChain(s.client.manifest.ID(), *h.request)
 	h.digest = d.tip.digest
 	d.openCount++
 	d.appendUnacked(h)
@@ -190,56 +207,94 @@ func (d *Device) addJobInMemory(h *Handle) error {
 	return nil
 }
 
-// addJob appends h to the outbox. If pinnedSequence is not 0, h must get exactly that sequence, and
-// the error is otherwise a *GapError, whose Expected may also be above it.
-func (d *Device) addJob(h *Handle, pinnedSequence uint64) error {
-	h.localID, h.pinned = newLocalID(), pinnedSequence != 0
-	return d.appendJob(h, pinnedSequence)
-}
-
-// storeInput puts the input of a new entry into the device's directory, whose lock the caller holds.
-func (d *Device) storeInput(stored *outbox, h *Handle) error {
-	if d.directory == nil {
-		return nil
-	} else if !h.retried {
-		return d.directory.writeInput(h.localID, h.input)
-	} else if err := d.checkFailed(stored, h.localID); err != nil {
-		return err
+// addJob appends h, which is not pinned, to the outbox of a directory, and has the results of Start.
+func (d *Device) addJob(h *Handle) (*Handle, error) {
+	if err := d.appendJob(h, 0); errors.Is(err, errNotSynced) {
+		return h, &RefusedError{JobID: h.GetJobID(), RetryAfter: defaultRetryAfter, Reason: err.Error(), cause: err}
+	} else if err != nil {
+		return nil, err
 	}
-	return d.directory.restoreInput(h.localID)
+	return h, nil
 }
 
-// appendJob is addJob for a job that has its local ID.
-func (d *Device) appendJob(h *Handle, pinnedSequence uint64) error {
-	id := d.shard.client.manifest.ID()
-	err := d.changeOutbox(h, func(stored *outbox) error {
-		tip := stored.getTip(id)
-		if h.pinned && pinnedSequence != tip.sequence+1 {
-			return &GapError{JobID: record.JobID{Device: d.id, Sequence: pinnedSequence}, Expected: tip.sequence + 1}
-		}
-		inputBytes := len(h.input)
-		for _, entry := range stored.entries {
-			inputBytes += int(entry.request.InputBytes)
-		}
-		if len(stored.entries) >= maxMemoryJobs || d.directory != nil && (len(stored.entries) >= maxDirectoryJobs || inputBytes > maxDirectoryInputBytes) {
-			return errOutboxFull
-		}
-		if err := d.storeInput(stored, h); err != nil {
+// storeInput claims a new entry, and puts its input into the device's directory. The caller holds outboxLock.
+func (d *Device) storeInput(stored *outbox, h *Handle) error {
+	o := d.directory
+	if h.retried {
+		if err := d.checkFailed(stored, h.localID); err != nil {
 			return err
 		}
-		stored.entries = append(stored.entries, outboxEntry{h.localID, h.pinned, tip.continueChain(id, *h.request)})
+	}
+	if o == nil || h.isStored {
 		return nil
-	})
+	}
+	var err error
+	if h.isStored, err = o.claimEntry(h.localID, true); !h.isStored {
+		return cmp.Or(err, o.describeMissingJob(h.localID))
+	} else if h.retried {
+		return o.restoreInput(h.localID)
+	}
+	err = replaceFile(o.files, formatJobPath(o.path, h.localID, inputExtension), h.input)
+	if h.needsSync = !d.shard.isConnected(); h.needsSync {
+		o.markUnsent(h.localID)
+	}
+	return err
+}
+
+// finishStoringInput completes or undoes storeInput, after a transaction that ended with err. What it cannot
+// remove is removed at the job's end, or kept as a failed job.
+func (d *Device) finishStoringInput(h *Handle, err error) {
+	switch o := d.directory; {
+	case err == nil && h.retried:
+		_ = o.removeFailed(h.localID)
+	case ignoreError(err, errNotSynced) != nil:
+		if h.isStored = false; !h.retried {
+			_ = o.files.Remove(formatJobPath(o.path, h.localID, inputExtension))
+		}
+		o.releaseEntry(h.localID)
+	}
+}
+
+// appendJob appends h to the outbox. If h is pinned, it must get exactly pinnedSequence, and
+// the error is otherwise a *GapError, whose Expected may also be at or above it.
+func (d *Device) appendJob(h *Handle, pinnedSequence uint64) error {
+	defer d.lockOutbox()()
+	if len(d.endedJobs) > 0 {
+		d.storeChangedJobs()
+	}
+	err := d.applyChange(h, func(stored *outbox) error { return d.appendEntry(stored, h, pinnedSequence) }, false)
 	if !errors.Is(err, errOutboxFull) {
 		return err
 	}
 	// The jobs that fill the outbox may be waiting for a process to take them over.
-	if err := d.refreshOutbox(); err != nil {
+	if err := ignoreError(d.applyChange(nil, nil, false), errNotSynced); err != nil {
 		return err
 	}
 	d.shard.lock()
 	defer d.shard.unlock()
 	return d.refuseFullOutbox()
+}
+
+func (d *Device) appendEntry(stored *outbox, h *Handle, pinnedSequence uint64) error {
+	id := d.shard.client.manifest.ID()
+	tip := stored.getTip(id)
+	if h.pinned && (pinnedSequence != tip.sequence+1 || pinnedSequence <= stored.head.sequence) {
+		return &GapError{JobID: record.JobID{Device: d.id, Sequence: pinnedSequence}, Expected: max(tip.sequence, stored.head.sequence) + 1}
+	} else if h.validationError != nil {
+		return h.validationError
+	}
+	inputBytes := int(h.request.InputBytes)
+	for _, entry := range stored.entries {
+		inputBytes += int(entry.request.InputBytes)
+	}
+	if len(stored.entries) >= maxMemoryJobs || d.directory != nil && (len(stored.entries) >= maxDirectoryJobs || inputBytes > maxDirectoryInputBytes) {
+		return errOutboxFull
+	}
+	if err := d.storeInput(stored, h); err != nil {
+		return err
+	}
+	stored.entries = append(stored.entries, outboxEntry{localID: h.localID, pinned: h.pinned, request: tip.continueChain(id, *h.request)})
+	return nil
 }
 
 // SyncHead moves the device to its newest request in the log, so that its next job follows that one.
@@ -253,6 +308,7 @@ func (d *Device) syncHead(ctx context.Context, minSeatCount int) error {
 	}
 	return d.changeOutbox(nil, func(stored *outbox) error {
 		stored.head.raiseTo(newest)
+		stored.markLogged(d.shard.client.manifest.ID(), nil)
 		return nil
 	})
 }

@@ -1,19 +1,15 @@
 package client
 
 import (
-	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/codec"
@@ -26,11 +22,9 @@ const (
 	homeFileName        = "home"
 	inputExtension      = ".input"
 	progressExtension   = ".progress"
-	// fileVersion is that of the state, home, progress and failure files.
-	fileVersion = 1
-	// lockTimeout bounds the wait for a process that is paused while it holds the directory's lock.
-	lockTimeout      = 20 * time.Second
-	lockPollInterval = 2 * time.Millisecond
+	// fileVersion is that of the home, progress, unsent and failure files, and of the state of releases up to 06d8b20.
+	fileVersion  = 1
+	stateVersion = 2
 )
 
 // outboxDirectory stores an outbox that several processes share:
@@ -38,11 +32,11 @@ const (
 //	state             version (1) | outbox | SHA-256 (32) of the consortium ID, the device ID and the rest
 //	LOCALID.input     the input of each entry
 //	LOCALID.progress  version (1) | progress | SHA-256 (32), once a seat has answered the entry's request
+//	LOCALID.unsent    version (1) | unsentMarker | SHA-256 (32), until the request is sent
 //
-// A process changes the state and the inputs only under a lock on the directory itself, and syncs a
-// request and its input before it sends that request. It also locks the input file of each job that
-// it owns, so an entry whose input file is unlocked has lost its process. An input is deleted only for a
-// certificate, or by Device.Discard.
+// A process changes the state only in a transaction, and a job's input only under its claim. It syncs a
+// request and its input before it sends that request. An entry without a claim has lost its process.
+// The input of a job is deleted only for a certificate, or by Device.Discard.
 //
 // Device.outboxLock guards an outboxDirectory.
 type outboxDirectory struct {
@@ -54,8 +48,12 @@ type outboxDirectory struct {
 	created bool
 	// checksumPrefix keeps the state of another device or consortium from being used.
 	checksumPrefix []byte
-	// claimed holds the locked input files, by local ID.
-	claimed map[uint64]*os.File
+	// claimed holds the local IDs that are locked in claimsFile, which is nil before the first claim.
+	claimed    map[uint64]bool
+	claimsPath string
+	claimsFile *os.File
+	// isLockStalled is true from a timeout of the directory's flock until this process next gets it.
+	isLockStalled bool
 	// storedHome is what this process last read from the home file, or wrote to it.
 	storedHome record.Endpoint
 }
@@ -67,46 +65,12 @@ func newOutboxDirectory(deviceDirectory string, consortium record.ConsortiumID, 
 		failedPath:     filepath.Join(deviceDirectory, failedDirectoryName),
 		homePath:       filepath.Join(deviceDirectory, homeFileName),
 		checksumPrefix: codec.Append(consortium[:], &device),
-		claimed:        map[uint64]*os.File{},
+		claimed:        map[uint64]bool{},
+		claimsPath:     filepath.Join(deviceDirectory, claimsFileName),
 	}
 }
 
-// tryLock reports whether it got the exclusive lock of file, which lasts until file is closed.
-func tryLock(file *os.File) (bool, error) {
-	err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-	if errors.Is(err, unix.EWOULDBLOCK) || errors.Is(err, unix.EINTR) {
-		return false, nil
-	} else if err != nil {
-		return false, fmt.Errorf("lock %s: %w", file.Name(), err)
-	}
-	return true, nil
-}
-
-// lock creates the directory if necessary. Closing the result releases the lock.
-func (o *outboxDirectory) lock() (io.Closer, error) {
-	if _, err := os.Stat(o.path); err != nil || !o.created {
-		if err := createDirectory(o.files, o.path); err != nil {
-			return nil, err
-		}
-		o.created = true
-	}
-	file, err := os.Open(o.path)
-	if err != nil {
-		return nil, err
-	}
-	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(addJitter(lockPollInterval)) {
-		locked, err := tryLock(file)
-		if locked {
-			return file, nil
-		}
-		if err == nil && time.Now().After(deadline) {
-			err = fmt.Errorf("another process has held the lock on %s for %s; resume or stop that process", o.path, lockTimeout)
-		}
-		if err != nil {
-			return nil, errors.Join(err, file.Close())
-		}
-	}
-}
+func (o *outboxDirectory) getStatePath() string { return filepath.Join(o.path, stateFileName) }
 
 func (o *outboxDirectory) computeChecksum(content []byte) [sha256.Size]byte {
 	return sha256.Sum256(append(o.checksumPrefix[:len(o.checksumPrefix):len(o.checksumPrefix)], content...))
@@ -116,13 +80,13 @@ func (o *outboxDirectory) computeChecksum(content []byte) [sha256.Size]byte {
 // inputs are kept as orphans.
 func (o *outboxDirectory) loadState() (*outbox, error) {
 	stored := new(outbox)
-	_, err := o.loadFile(filepath.Join(o.path, stateFileName), stored)
+	_, err := o.loadFile(o.getStatePath(), stored)
 	return stored, err
 }
 
 // loadFile reads what encodeFile wrote. A file that is missing or fails its checksum is not found.
 func (o *outboxDirectory) loadFile(path string, value codec.Value) (found bool, err error) {
-	content, err := os.ReadFile(path)
+	content, err := o.files.ReadFile(path)
 	if err != nil {
 		return false, ignoreError(err, fs.ErrNotExist)
 	}
@@ -137,14 +101,24 @@ func (o *outboxDirectory) decodeFile(content []byte, value codec.Value) (found b
 	if end < 1 || o.computeChecksum(content[:end]) != [sha256.Size]byte(content[end:]) {
 		return false, nil
 	}
-	if content[0] != fileVersion {
-		return false, fmt.Errorf("the file has version %d, but this program reads version %d", content[0], fileVersion)
+	if state, isState := value.(*outbox); isState && content[0] == fileVersion {
+		value = (*outboxVersion1)(state)
+	}
+	if expected := getFileVersion(value); content[0] != expected {
+		return false, fmt.Errorf("the file has version %d, but this program reads version %d", content[0], expected)
 	}
 	return true, codec.Decode(content[1:end], value)
 }
 
+func getFileVersion(value codec.Value) byte {
+	if _, isState := value.(*outbox); isState {
+		return stateVersion
+	}
+	return fileVersion
+}
+
 func (o *outboxDirectory) encodeFile(value codec.Value) []byte {
-	content := codec.Append([]byte{fileVersion}, value)
+	content := codec.Append([]byte{getFileVersion(value)}, value)
 	checksum := o.computeChecksum(content)
 	return append(content, checksum[:]...)
 }
@@ -176,34 +150,32 @@ func (o *outboxDirectory) saveHome(home *record.Endpoint) {
 	}
 }
 
-// saveState stores the outbox. It then moves the inputs that have no entry, and removes the other files
-// that no entry needs, such as those of a process that was killed while it wrote them.
-func (o *outboxDirectory) saveState(stored *outbox) error {
-	path, content := filepath.Join(o.path, stateFileName), o.encodeFile(stored)
-	if previous, _ := os.ReadFile(path); !bytes.Equal(previous, content) {
-		if err := replaceFile(o.files, path, content); err != nil {
-			return err
-		}
-	}
-	// The writer of an unchanged file has synced it, but may have been killed before it synced the directory.
-	if err := o.files.SyncDirectory(o.path); err != nil {
-		return err
-	}
-	open, hasOrphans := stored.listLocalIDs(), false
-	files, _ := os.ReadDir(o.path) // What is not removed now is removed by the next call.
+// removeLeftovers moves the inputs that have no entry in stored, and removes the other files that no job needs,
+// such as those of a process that was killed while it wrote them. What it cannot remove stays for the next call.
+func (o *outboxDirectory) removeLeftovers(stored *outbox) {
+	open := stored.listLocalIDs()
+	files, _ := o.files.ReadDirectory(o.path)
 	for _, file := range files {
 		switch localID, extension := parseJobFileName(file.Name()); {
-		case open[localID] || file.Name() == stateFileName:
+		case open[localID] || file.Name() == stateFileName || strings.HasPrefix(file.Name(), stagingPrefix):
 		case extension == inputExtension:
-			hasOrphans = true
-		default:
+			_ = o.runIfNotOpen(localID, func() error { return o.keepInput(localID, nil) })
+		case localID == 0 || o.isUnclaimed(localID):
 			_ = os.Remove(filepath.Join(o.path, file.Name()))
 		}
 	}
-	if hasOrphans {
-		o.keepOrphans(stored)
+}
+
+// runIfNotOpen calls change under the claim of localID. It returns ErrNotFound if that job has a process or an entry.
+func (o *outboxDirectory) runIfNotOpen(localID uint64, change func() error) error {
+	if isClaimed, err := o.claimEntry(localID, false); !isClaimed {
+		return cmp.Or(err, o.describeMissingJob(localID))
 	}
-	return nil
+	defer o.releaseEntry(localID)
+	if current, err := o.loadState(); err != nil || current.listLocalIDs()[localID] {
+		return cmp.Or(err, o.describeMissingJob(localID))
+	}
+	return change()
 }
 
 func formatLocalID(localID uint64) string { return fmt.Sprintf("%016x", localID) }
@@ -222,70 +194,18 @@ func parseJobFileName(name string) (localID uint64, extension string) {
 	return localID, extension
 }
 
-// isAbandoned reports whether an input file exists that no process, this one included, has claimed. It needs no lock.
-func (o *outboxDirectory) isAbandoned(localID uint64) bool {
-	file, err := os.Open(formatJobPath(o.path, localID, inputExtension))
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	locked, _ := tryLock(file)
-	return locked
+// isInputAbsent is false after any other error. It needs no lock.
+func (o *outboxDirectory) isInputAbsent(localID uint64) bool {
+	_, err := os.Stat(formatJobPath(o.path, localID, inputExtension))
+	return errors.Is(err, fs.ErrNotExist)
 }
 
-// claimEntry reports whether this process now owns a job that it did not before.
-func (o *outboxDirectory) claimEntry(localID uint64) (bool, error) {
-	if o.claimed[localID] != nil {
-		return false, nil
-	}
-	file, err := os.OpenFile(formatJobPath(o.path, localID, inputExtension), os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return false, err
-	}
-	if locked, err := tryLock(file); !locked {
-		return false, errors.Join(err, file.Close())
-	}
-	o.claimed[localID] = file
-	return true, nil
-}
-
-func (o *outboxDirectory) releaseEntry(localID uint64) {
-	if o != nil && o.claimed[localID] != nil {
-		_ = o.claimed[localID].Close() // Its content was synced when it was written.
-		delete(o.claimed, localID)
-	}
-}
-
-// writeInput syncs the input of a new local ID, and claims it.
-func (o *outboxDirectory) writeInput(localID uint64, input []byte) error {
-	if err := replaceFile(o.files, formatJobPath(o.path, localID, inputExtension), input); err != nil {
-		return err
-	}
-	return o.claimNewEntry(localID)
-}
-
-func (o *outboxDirectory) claimNewEntry(localID uint64) error {
-	if claimed, err := o.claimEntry(localID); !claimed {
-		return errors.Join(fmt.Errorf("cannot lock the input file of a new job in %s", o.path), err)
-	}
-	return nil
-}
-
-// readInput returns the input of an entry, or nil if it is lost. The job then fails with
+// readInput returns the input of an entry, or nil if it is absent or corrupt. The job then fails with
 // input_unavailable, unless the workers have the input already. It needs no lock.
-func (o *outboxDirectory) readInput(localID uint64, request *record.Request) []byte {
-	input, err := os.ReadFile(formatJobPath(o.path, localID, inputExtension))
+func (o *outboxDirectory) readInput(localID uint64, request *record.Request) ([]byte, error) {
+	input, err := o.files.ReadFile(formatJobPath(o.path, localID, inputExtension))
 	if err != nil || certificate.VerifyInput(request, input) != nil {
-		return nil
+		return nil, ignoreError(err, fs.ErrNotExist)
 	}
-	return input
-}
-
-// close releases the jobs of this process. It accepts nil, as releaseEntry does.
-func (o *outboxDirectory) close() {
-	if o != nil {
-		for localID := range o.claimed {
-			o.releaseEntry(localID)
-		}
-	}
+	return input, nil
 }

@@ -28,8 +28,8 @@ var (
 	// ErrClosed reports a call on, or a job of, a closed Client.
 	ErrClosed = errors.New("client is closed")
 
-	// errVoid ends a job with a fixed ID whose request can no longer enter the log.
-	errVoid = errors.New("another request took this job ID or an earlier one")
+	// errVoid ends a job whose request can no longer enter the log, and that cannot run under another ID.
+	errVoid = fmt.Errorf("%w: another request took its job ID or an earlier one, and its input is lost", ErrInvalidJob)
 )
 
 // RefusedError means "not yet". If JobID is set, the request stays in the device's outbox and the

@@ -2,8 +2,8 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
-	"os"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/record"
@@ -16,7 +16,7 @@ import (
 //
 // An input moves between the two directories as a hard link that is synced before the state changes.
 // While the state lists a local ID, its files here do not count. So the state's rename is the only commit
-// point, and a job is never both open and failed. The caller of these methods holds the directory's lock.
+// point, and a job is never both open and failed. A method that changes a job's files needs its claim.
 
 const (
 	failedDirectoryName = "failed"
@@ -57,15 +57,8 @@ func (o *outboxDirectory) keepInput(localID uint64, cause *failure) error {
 	return o.files.Remove(inputPath)
 }
 
-// keepOrphans moves the inputs that have neither an entry nor a process: the state was lost, or Start was
-// interrupted. What it cannot move stays for the next call.
-func (o *outboxDirectory) keepOrphans(stored *outbox) {
-	localIDs, _ := listInputsOutside(o.path, stored)
-	for _, localID := range localIDs {
-		if o.isAbandoned(localID) {
-			_ = o.keepInput(localID, nil)
-		}
-	}
+func (o *outboxDirectory) describeMissingJob(localID uint64) error {
+	return fmt.Errorf("%w: %s has no job %s", ErrNotFound, o.failedPath, formatLocalID(localID))
 }
 
 // loadFailure returns nil if the request is lost.
@@ -77,16 +70,13 @@ func (o *outboxDirectory) loadFailure(localID uint64) (*failure, error) {
 	return cause, nil
 }
 
-// restoreInput links a failed job's input into the outbox, and claims it.
+// restoreInput links a failed job's input into the outbox.
 func (o *outboxDirectory) restoreInput(localID uint64) error {
 	err := ignoreError(o.files.Link(formatJobPath(o.failedPath, localID, inputExtension), formatJobPath(o.path, localID, inputExtension)), fs.ErrExist)
-	if err == nil {
-		err = o.files.SyncDirectory(o.path)
-	}
 	if err != nil {
 		return err
 	}
-	return o.claimNewEntry(localID)
+	return o.files.SyncDirectory(o.path)
 }
 
 // removeFailed returns fs.ErrNotExist if there is no such failed job.
@@ -105,9 +95,9 @@ func (o *outboxDirectory) removeInput(localID uint64) error {
 	return ignoreError(o.files.Remove(formatJobPath(o.path, localID, inputExtension)), fs.ErrNotExist)
 }
 
-// listInputsOutside returns the local IDs of the input files in directory that stored does not list.
-func listInputsOutside(directory string, stored *outbox) (localIDs []uint64, _ error) {
-	files, err := os.ReadDir(directory)
+// listFailedInputs returns the local IDs of the failed jobs, which stored does not list.
+func (o *outboxDirectory) listFailedInputs(stored *outbox) (localIDs []uint64, _ error) {
+	files, err := o.files.ReadDirectory(o.failedPath)
 	open := stored.listLocalIDs()
 	for _, file := range files {
 		if localID, extension := parseJobFileName(file.Name()); extension == inputExtension && !open[localID] {

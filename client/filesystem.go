@@ -5,10 +5,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
-// fileSystem has the calls that change a device directory, so that a test can cut the power after each.
+// fileSystem has the calls on a device directory that a test can fail, or cut the power after.
 type fileSystem interface {
+	ReadFile(path string) ([]byte, error)
+	ReadDirectory(path string) ([]os.DirEntry, error)
 	// WriteFile creates or truncates a file and syncs its content, but not its directory entry.
 	WriteFile(path string, content []byte) error
 	Rename(oldPath, newPath string) error
@@ -28,6 +31,9 @@ func (osFileSystem) WriteFile(path string, content []byte) error {
 	_, err = file.Write(content)
 	return errors.Join(err, file.Sync(), file.Close())
 }
+
+func (osFileSystem) ReadFile(path string) ([]byte, error)             { return os.ReadFile(path) }
+func (osFileSystem) ReadDirectory(path string) ([]os.DirEntry, error) { return os.ReadDir(path) }
 
 func (osFileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 func (osFileSystem) Link(oldPath, newPath string) error   { return os.Link(oldPath, newPath) }
@@ -50,9 +56,9 @@ func ignoreError(err, expected error) error {
 	return err
 }
 
-// replaceFile sets the content of path atomically. The caller holds the directory's lock, and syncs the directory.
+// replaceFile sets the content of a job's file atomically. The caller holds the job's claim, and syncs the directory.
 func replaceFile(files fileSystem, path string, content []byte) error {
-	temporaryPath := filepath.Join(filepath.Dir(path), ".tmp")
+	temporaryPath := strings.TrimSuffix(path, filepath.Ext(path)) + ".tmp"
 	err := files.WriteFile(temporaryPath, content)
 	if err != nil {
 		_ = files.Remove(temporaryPath) // It may not exist.

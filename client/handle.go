@@ -21,6 +21,12 @@ type Handle struct {
 	// foreign, one of a live process, which this one sends only so that its own can follow; retried, one
 	// whose input comes from the failed jobs.
 	pinned, resumed, foreign, retried bool
+	// isStored is true if the job has a claim and an input in the device's directory.
+	isStored bool
+	// hasKernelVersion is true if the caller of Resubmit named the version. validationError, unless it is nil, is why
+	// that job can only be an existing one.
+	hasKernelVersion bool
+	validationError  error
 
 	// firstEpoch is the newest epoch that the client knew when the handle was made.
 	firstEpoch uint32
@@ -36,21 +42,28 @@ type Handle struct {
 	// hint is an unproven answer that waits until the job is its device's oldest unacked one.
 	hint *hint
 	// voidProof is the ack of another request that excludes this one from the log.
-	voidProof                             *record.Ack
-	archivedBy, unknownTo, unauthorizedBy seatSet
-	refusalReported, wasSent              bool
+	voidProof                                    *record.Ack
+	archivedBy, unknownTo, unauthorizedBy, gapBy seatSet
+	refusalReported, wasSent                     bool
 	// oldProofFrom maps each checkpoint from before firstEpoch to the seats that sent a proof with it.
 	oldProofFrom map[record.Checkpoint]seatSet
-	// answered is true once a seat has had the request, and mayHaveRun if that was in an earlier process.
+	// answered is true once a seat has answered the request, and mayHaveRun if an earlier process may have sent it.
 	answered, mayHaveRun bool
+	// needsSync keeps the request from being sent before Device.syncUnacked.
+	needsSync bool
+	// isInputUnread is true while the stored input gives a read error.
+	isInputUnread bool
+	// isAwaited is true once a caller has the handle, and isReplaced once another handle continues its job.
+	isAwaited, isReplaced bool
+	// lostPrevious is that of the job's outboxEntry.
+	lostPrevious head
 	// assisted marks a foreign job whose input this process uploads.
 	assisted bool
 
 	ack    *record.Ack
 	result *Result
-	// err may be set before ended: a request that a caller has lost must still enter the log.
-	err   error
-	ended bool
+	err    error
+	ended  bool
 	// failure is why the job ended without a certificate. It does not change once ended is true.
 	failure error
 	// acked and done are created on demand, and closed when WaitAck and Collect can return.
@@ -81,12 +94,6 @@ func (h *Handle) GetJobID() record.JobID {
 
 // GetName returns the job's StoredJob.Name.
 func (h *Handle) GetName() string { return formatLocalID(h.localID) }
-
-func (h *Handle) isCertified() bool {
-	h.device.shard.mutex.Lock()
-	defer h.device.shard.mutex.Unlock()
-	return h.ended && h.failure == nil
-}
 
 func (h *Handle) isDone() bool { return h.result != nil || h.err != nil }
 
@@ -174,6 +181,9 @@ func (h *Handle) describeRefusal(cause error) *RefusedError {
 	if last != nil {
 		refusal.RetryAfter, refusal.Reason = last.retryAfter, last.reason
 	}
+	if err := h.device.syncError; err != nil && h.needsSync {
+		refusal.Reason = "cannot sync the outbox: " + err.Error()
+	}
 	return refusal
 }
 
@@ -191,11 +201,8 @@ func (h *Handle) reportRefusal() {
 	}
 }
 
-// resolveJob gives the caller either result or err, unless the caller already has one.
+// resolveJob gives the caller either result or err.
 func (h *Handle) resolveJob(result *Result, err error) {
-	if h.isDone() {
-		return
-	}
 	h.result, h.err = result, err
 	if result != nil {
 		h.emitEvent(Event{Kind: EventOutcome, Result: result})

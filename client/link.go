@@ -43,6 +43,7 @@ type outgoingQuery struct {
 	digest    record.Digest
 	ackHeight uint64
 	uplink    placement.Uplink
+	needsSync bool
 }
 
 // link is one shard's stream to one seat. It connects when it has a query. When the stream ends, so
@@ -142,6 +143,7 @@ func (l *link) sendQueries(ctx context.Context, stream *transport.Conn) error {
 			idleTickCount = 0
 		}
 		l.shard.mutex.Unlock()
+		pending = syncQueries(pending)
 		for chunk := range slices.Chunk(pending, deviceprotocol.MaxBatchQueries) {
 			batch := make(deviceprotocol.QueryBatch, len(chunk))
 			runInChunks(len(chunk), func(index int) { batch[index] = l.signQuery(&chunk[index]) })

@@ -39,6 +39,31 @@ type outboxEntry struct {
 	localID uint64
 	pinned  bool
 	request *record.Request
+	// isLogged is true once the request is known to be in the log, or may be in an archive. A sequence at or
+	// below the head does not show that: the request may be void.
+	isLogged bool
+	// lostPrevious, unless it is zero, is the lost request that this one continued until a gap renumbered it. A
+	// seat may still log both.
+	lostPrevious head
+}
+
+func (h *head) code(c *codec.Codec) {
+	c.SafeInteger("head sequence", &h.sequence)
+	h.digest.Code(c)
+}
+
+func (e *outboxEntry) codeVersion1(c *codec.Codec) {
+	c.Uint64(&e.localID)
+	c.Bool(&e.pinned)
+	codec.Pointer(c, "request", &e.request, (*record.Request).Code)
+}
+
+func (e *outboxEntry) getPrevious() head {
+	return head{e.request.JobID.Sequence - 1, e.request.PreviousDigest}
+}
+
+func (e *outboxEntry) computeHead(id record.ConsortiumID) head {
+	return head{e.request.JobID.Sequence, id.Hash(e.request)}
 }
 
 // outbox is a device's newest proven request and its open jobs, in submission order.
@@ -49,27 +74,32 @@ type outbox struct {
 
 // Code lists the stored fields.
 func (o *outbox) Code(c *codec.Codec) {
-	c.SafeInteger("head sequence", &o.head.sequence)
-	o.head.digest.Code(c)
+	o.head.code(c)
 	codec.List(c, "outbox entries", &o.entries, maxMemoryJobs, func(entry *outboxEntry, c *codec.Codec) {
-		c.Uint64(&entry.localID)
-		c.Bool(&entry.pinned)
-		codec.Pointer(c, "request", &entry.request, (*record.Request).Code)
+		entry.codeVersion1(c)
+		c.Bool(&entry.isLogged)
+		entry.lostPrevious.code(c)
 	})
 }
 
-// getTip returns the request that the next one must continue.
+// outboxVersion1 decodes the state of releases up to 06d8b20.
+type outboxVersion1 outbox
+
+// Code lists the stored fields.
+func (o *outboxVersion1) Code(c *codec.Codec) {
+	o.head.code(c)
+	codec.List(c, "outbox entries", &o.entries, maxMemoryJobs, (*outboxEntry).codeVersion1)
+}
+
+// getTip returns the request that the next one must continue. That is the last one that may still be renumbered,
+// whatever the head is, so that no job enters the log before an earlier one.
 func (o *outbox) getTip(id record.ConsortiumID) head {
-	var newest *record.Request
-	for _, entry := range o.entries {
-		if newest == nil || entry.request.JobID.Sequence >= newest.JobID.Sequence {
-			newest = entry.request
+	for _, entry := range slices.Backward(o.entries) {
+		if !entry.isLogged {
+			return entry.computeHead(id)
 		}
 	}
-	if newest == nil || newest.JobID.Sequence <= o.head.sequence {
-		return o.head
-	}
-	return head{newest.JobID.Sequence, id.Hash(newest)}
+	return o.head
 }
 
 func (o *outbox) listLocalIDs() map[uint64]bool {
@@ -80,41 +110,62 @@ func (o *outbox) listLocalIDs() map[uint64]bool {
 	return localIDs
 }
 
-// leadsTo reports whether the request with digest is newest, or precedes it through the entries.
-func (o *outbox) leadsTo(id record.ConsortiumID, digest record.Digest, newest head) bool {
-	for _, entry := range o.entries {
-		if digest != newest.digest && entry.request.PreviousDigest == digest {
-			digest = id.Hash(entry.request)
+// markLogged marks the entries whose requests are the head, are among acked, or precede a marked one.
+func (o *outbox) markLogged(id record.ConsortiumID, acked []record.Digest) {
+	logged := map[record.Digest]bool{o.head.digest: true}
+	for _, digest := range acked {
+		logged[digest] = true
+	}
+	for index := range slices.Backward(o.entries) {
+		if entry := &o.entries[index]; entry.isLogged || logged[id.Hash(entry.request)] {
+			entry.isLogged, logged[entry.request.PreviousDigest] = true, true
 		}
 	}
-	return digest == newest.digest
+}
+
+// findRequest returns the index of the entry with request, or -1.
+func (o *outbox) findRequest(request *record.Request) int {
+	return slices.IndexFunc(o.entries, func(entry outboxEntry) bool { return *entry.request == *request })
 }
 
 func (o *outbox) removeEntry(localID uint64) {
 	o.entries = slices.DeleteFunc(o.entries, func(entry outboxEntry) bool { return entry.localID == localID })
 }
 
-// rebaseRequests moves the request with voidDigest, and all that continue it, to the end of the chain, after
-// raising the head to proven. Pinned ones are dropped. If another process has already moved that
-// request, only the head changes.
-func (o *outbox) rebaseRequests(id record.ConsortiumID, voidDigest record.Digest, proven head) {
-	o.head.raiseTo(proven)
-	voidDigests := map[record.Digest]bool{voidDigest: true}
-	var moved []outboxEntry
-	o.entries = slices.DeleteFunc(o.entries, func(entry outboxEntry) bool {
-		digest := id.Hash(entry.request)
-		if digest != voidDigest && !voidDigests[entry.request.PreviousDigest] {
+// removeChain removes and returns the entry at index, and all that continue it.
+func (o *outbox) removeChain(id record.ConsortiumID, index int) []outboxEntry {
+	removed := []outboxEntry{o.entries[index]}
+	removedHeads := map[head]bool{removed[0].computeHead(id): true}
+	o.entries = slices.DeleteFunc(slices.Delete(o.entries, index, index+1), func(entry outboxEntry) bool {
+		if !removedHeads[entry.getPrevious()] {
 			return false
 		}
-		voidDigests[digest] = true
-		if !entry.pinned {
-			moved = append(moved, entry)
-		}
+		removed, removedHeads[entry.computeHead(id)] = append(removed, entry), true
 		return true
 	})
-	tip := o.getTip(id)
-	for _, entry := range moved {
-		entry.request = tip.continueChain(id, *entry.request)
-		o.entries = append(o.entries, entry)
+	return removed
+}
+
+// rebaseRequests renumbers the entry at index, and all that continue it, so that they follow the head and the
+// entries that continue the head. It drops those for which isDropped is true.
+func (o *outbox) rebaseRequests(id record.ConsortiumID, index int, isDropped func(outboxEntry) bool) {
+	moved := o.removeChain(id, index)
+	tip, hasGap := o.head, moved[0].getPrevious().sequence > o.head.sequence
+	for otherIndex, entry := range o.entries {
+		if entry.getPrevious() == tip {
+			tip, index = entry.computeHead(id), max(index, otherIndex+1)
+		}
 	}
+	moved = slices.DeleteFunc(moved, isDropped)
+	for movedIndex := range moved {
+		switch entry := &moved[movedIndex]; {
+		case hasGap && entry.lostPrevious.sequence == 0:
+			entry.lostPrevious = entry.getPrevious()
+		case !hasGap && entry.lostPrevious.sequence != 0 && entry.lostPrevious.sequence <= tip.sequence:
+			// The former request may be in the log by now, so only a proof against it permits another ID.
+			tip, entry.lostPrevious = entry.lostPrevious, head{}
+		}
+		moved[movedIndex].request, moved[movedIndex].isLogged = tip.continueChain(id, *moved[movedIndex].request), false
+	}
+	o.entries = slices.Insert(o.entries, min(index, len(o.entries)), moved...)
 }

@@ -13,15 +13,16 @@ import (
 // rebaseTimeout bounds the search for the newest head after a conflict.
 const rebaseTimeout = 3 * time.Second
 
-// startRebase handles the oldest unacked job h, whose request is void or archived. The caller holds
+// startRebase handles the oldest unacked job h, whose request is void, archived or behind a gap. The caller holds
 // the shard's mutex.
 func (d *Device) startRebase(h *Handle) {
 	d.state = stateRebasing
 	d.setSentCount(0)
 	d.shard.cancelDeadline(&d.deadline)
-	request, proof, mayHaveRun := h.request, h.voidProof, h.mayHaveRun
+	cause := rebaseCause{h.request, h.voidProof, h.isArchived(), h.mayHaveRun}
+	h.gapBy = 0
 	d.shard.startGoroutine(func() {
-		err := d.rebaseChain(h, request, proof, mayHaveRun)
+		err := d.rebaseChain(h, cause)
 		d.shard.lock()
 		defer d.shard.unlock()
 		if d.state != stateRebasing || len(d.unacked) == 0 {
@@ -37,31 +38,51 @@ func (d *Device) startRebase(h *Handle) {
 	})
 }
 
-// rebaseChain signs request and its successors again on the device's head. proof is the ack that voids
-// request, or nil if the seats said that they have archived the records in question.
-func (d *Device) rebaseChain(h *Handle, request *record.Request, proof *record.Ack, mayHaveRun bool) error {
+// rebaseCause is why request gets no ack. Without a proof or isArchived, a quorum has reported a gap before it.
+type rebaseCause struct {
+	request *record.Request
+	// proof is the ack that voids request, or nil.
+	proof                  *record.Ack
+	isArchived, mayHaveRun bool
+}
+
+// fetchRebaseHead returns the device's head, if that is consistent with cause.
+func (d *Device) fetchRebaseHead(cause rebaseCause) (head, error) {
 	c := d.shard.client
-	id, sequence := c.manifest.ID(), request.JobID.Sequence
 	ctx, cancel := c.withTimeout(c.ctx, rebaseTimeout)
 	defer cancel()
 	newest, err := c.fetchHead(ctx, d.identity, d.id)
-	ownDigest, archived := id.Hash(request), false
-	switch {
-	case proof != nil:
-		newest.raiseTo(head{proof.Record.Request.JobID.Sequence, id.Hash(&proof.Record.Request)})
+	switch previous := (head{cause.request.JobID.Sequence - 1, cause.request.PreviousDigest}); {
+	case cause.proof != nil:
+		newest.raiseTo(head{cause.proof.Record.Request.JobID.Sequence, c.manifest.ID().Hash(&cause.proof.Record.Request)})
 	case err != nil:
-		return err
-	case newest.sequence+1 < sequence || newest == head{sequence - 1, request.PreviousDigest}:
-		return errors.New("the seats report a head that this request continues")
-	default:
-		// Only the head's digest is left. A request below the head may be in the archive if a seat had it
-		// before this process began. Any other request runs, even at the risk of running twice.
-		archived = newest.sequence > sequence && mayHaveRun
+		return newest, err
+	case cause.isArchived && (newest.sequence < previous.sequence || newest == previous), !cause.isArchived && newest.sequence >= previous.sequence:
+		return newest, errors.New("the seats report a head that this request continues")
 	}
+	return newest, nil
+}
+
+// rebaseChain signs the request of h and its successors again on the device's head, unless it may have run.
+func (d *Device) rebaseChain(h *Handle, cause rebaseCause) error {
+	newest, err := d.fetchRebaseHead(cause)
+	if err != nil {
+		return err
+	}
+	id, archived := d.shard.client.manifest.ID(), false
 	err = d.changeOutbox(nil, func(stored *outbox) error {
-		archived = archived || proof == nil && stored.leadsTo(id, ownDigest, newest)
-		if stored.head.raiseTo(newest); !archived {
-			stored.rebaseRequests(id, ownDigest, newest)
+		stored.head.raiseTo(newest)
+		stored.markLogged(id, nil)
+		index, sequence := stored.findRequest(cause.request), cause.request.JobID.Sequence
+		// Of archived requests only the head's digest is left. One below the head may be among them if a seat
+		// had it before this process began.
+		archived = index >= 0 && cause.proof == nil && cause.isArchived && (stored.entries[index].isLogged || newest.sequence > sequence && cause.mayHaveRun)
+		switch isGap := cause.proof == nil && !cause.isArchived; {
+		case archived:
+			stored.entries[index].isLogged = true
+		case index < 0, isGap && stored.head.sequence+1 >= sequence: // Another process has moved the request, or closed the gap.
+		default:
+			stored.rebaseRequests(id, index, d.isDroppedIfVoid)
 		}
 		return nil
 	})
@@ -73,4 +94,14 @@ func (d *Device) rebaseChain(h *Handle, request *record.Request, proof *record.A
 		}
 	}
 	return err
+}
+
+// isDroppedIfVoid reports whether entry may not get another ID. One without an input cannot run, and may be a
+// finished job in an old copy of the state. The caller holds outboxLock.
+func (d *Device) isDroppedIfVoid(entry outboxEntry) bool {
+	if entry.pinned || d.directory == nil || !d.directory.isInputAbsent(entry.localID) {
+		return entry.pinned
+	}
+	hasFirstSender, err := d.directory.isLocked(entry.localID, firstSenderByte)
+	return err == nil && !hasFirstSender
 }

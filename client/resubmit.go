@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -14,69 +16,106 @@ import (
 // If id is used by a job with the same kernel, parameters, input and reference, the handle is that
 // job's; if by other content, the error is a *ConflictError. If id is the device's next unused ID,
 // job gets it. A later id gives a *GapError. Other errors are those of Submit and Client.GetJob.
+// A handle that comes with a *RefusedError ends in one of the same ways.
 func (d *Device) Resubmit(ctx context.Context, id record.JobID, job Job) (*Handle, error) {
-	m := d.shard.client.GetManifest()
+	c := d.shard.client
 	if err := codec.Validate(&id); err != nil || id.Device != d.id || id.Sequence == 0 {
-		return nil, fmt.Errorf("%w: the job ID must be %s/%s/SEQUENCE, with a sequence from 1", ErrInvalidJob, m.Owners[d.id.Owner].Name, d.id.Name)
+		return nil, fmt.Errorf("%w: the job ID must be %s/%s/SEQUENCE, with a sequence from 1", ErrInvalidJob, c.GetManifest().Owners[d.id.Owner].Name, d.id.Name)
 	}
-	request, err := job.buildRequest(m, d.id)
-	if err != nil {
+	c.FetchKernel(ctx, job)
+	m := c.GetManifest()
+	request, validationError := job.buildRequest(m, d.id)
+	for epoch := m.Epoch; request == nil && epoch > 0; epoch-- {
+		request, _ = job.buildRequest(m.FindEpoch(epoch-1), d.id) // The original may be that old.
+	}
+	if request == nil {
+		return nil, validationError
+	}
+	request.JobID = id
+	h := d.newHandle(request, job.Input, job.Observer)
+	h.localID, h.pinned, h.isAwaited, h.hasKernelVersion, h.validationError = newLocalID(), true, true, job.KernelVersion != 0, validationError
+	if err := d.submitPinnedJob(ctx, h, id); err != nil {
 		return nil, err
 	}
-	var voidName string
-	// The loop repeats only after the device's head has moved or was fetched. A few seats can show that
-	// there is no gap, but only a quorum that there is one.
+	_, err := h.WaitAck(ctx)
+	if errors.Is(err, ErrArchived) && d.directory != nil {
+		_ = d.Discard(h.GetName()) // The call started no job, and a retry could repeat the original. At worst the input stays.
+	}
+	if errors.Is(err, ErrArchived) || errors.As(err, new(*ConflictError)) || errors.As(err, new(*GapError)) {
+		return nil, err
+	}
+	return h, err
+}
+
+// submitPinnedJob appends h to the outbox if id is the next unused ID, or makes it follow the job that has id.
+func (d *Device) submitPinnedJob(ctx context.Context, h *Handle, id record.JobID) error {
+	// The loop repeats only after a request has left the unacked ones, or the head was fetched. A few seats can
+	// show that an ID is used, but only a quorum that it is not.
 	for minSeatCounts := []int{record.VoteQuorum, record.Quorum}; ; {
-		h := d.newHandle(request, job.Input, job.Observer)
-		err := d.addJob(h, id.Sequence)
+		err := d.appendJob(h, id.Sequence)
 		gap, isGap := errors.AsType[*GapError](err)
+		if !isGap && !errors.Is(err, ErrInvalidJob) {
+			return ignoreError(err, errNotSynced)
+		}
+		hasWaited, waitError := d.waitForPendingRequest(ctx, id.Sequence)
 		switch {
-		case err == nil:
-			if _, err = h.WaitAck(ctx); !errors.Is(err, errVoid) {
-				return h, err
-			}
-			voidName = h.GetName()
-		case !isGap:
-			return nil, err
-		case id.Sequence < gap.Expected:
-			h, err = d.followOriginal(ctx, id, request, job)
-			if err == nil && voidName != "" && h.isCertified() {
-				_ = d.Discard(voidName) // At worst the input stays among the failed jobs.
-			}
-			return h, err
+		case waitError != nil:
+			return waitError
+		case hasWaited:
+		case isGap && id.Sequence < gap.Expected:
+			return d.followOriginal(ctx, h, id)
 		case len(minSeatCounts) == 0:
-			return nil, err
+			return err
 		default:
 			if err := d.syncHead(ctx, minSeatCounts[0]); err != nil {
-				return nil, err
+				return err
 			}
 			minSeatCounts = minSeatCounts[1:]
 		}
 	}
 }
 
-// followOriginal compares request with the one that has id, and returns a handle of that job.
-func (d *Device) followOriginal(ctx context.Context, id record.JobID, request *record.Request, job Job) (*Handle, error) {
-	if err := d.waitUntilUsed(ctx, id.Sequence); err != nil {
-		return nil, err
+// waitForPendingRequest waits for one request on which the use of sequence depends: one that has that sequence, or
+// that may be renumbered to it. It reports whether there was any.
+func (d *Device) waitForPendingRequest(ctx context.Context, sequence uint64) (bool, error) {
+	if err := d.refreshOutbox(); err != nil {
+		return false, err
 	}
+	d.shard.lock()
+	index := slices.IndexFunc(d.unacked, func(h *Handle) bool {
+		return h.ack == nil && !h.ended && (h.request.JobID.Sequence == sequence || h.request.JobID.Sequence <= d.head.sequence)
+	})
+	if index < 0 || sequence <= d.head.sequence {
+		d.shard.unlock()
+		return false, nil
+	}
+	pending := d.unacked[index]
+	d.awaitHandles(pending)
+	d.shard.unlock()
+	_, err := pending.WaitAck(ctx)
+	if _, isRefused := errors.AsType[*RefusedError](err); !isRefused && !errors.Is(err, ErrUnauthorized) {
+		err = nil // Any other error concerns only the pending job.
+	}
+	return true, err
+}
+
+// followOriginal compares the request of h with the one that has id, and makes h a handle of that job.
+func (d *Device) followOriginal(ctx context.Context, h *Handle, id record.JobID) error {
 	c := d.shard.client
 	state, err := c.fetchJob(ctx, d.identity, id, ReadOptions{}, true)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	original := &state.Ack.Record.Request
-	if original.Kernel != request.Kernel || job.KernelVersion != 0 && original.KernelVersion != job.KernelVersion ||
-		original.Parameters != request.Parameters || original.InputDigest != request.InputDigest || original.Reference != request.Reference {
-		return nil, &ConflictError{JobID: id, Original: state.Ack}
-	}
-	h := d.newHandle(original, job.Input, job.Observer)
-	h.digest, h.resumed = c.manifest.ID().Hash(original), true
 	d.shard.lock()
 	defer d.shard.unlock()
-	if d.shard.closed {
-		return nil, ErrClosed
+	original, request := &state.Ack.Record.Request, h.request
+	if original.Kernel != request.Kernel || h.hasKernelVersion && original.KernelVersion != request.KernelVersion ||
+		original.Parameters != request.Parameters || original.InputDigest != request.InputDigest || original.Reference != request.Reference {
+		return &ConflictError{JobID: id, Original: state.Ack}
+	} else if d.shard.closed {
+		return ErrClosed
 	}
+	h.request, h.digest, h.resumed = original, c.manifest.ID().Hash(original), true
 	d.openCount++
 	if state.Result != nil {
 		h.input = nil
@@ -84,33 +123,37 @@ func (d *Device) followOriginal(ctx context.Context, id record.JobID, request *r
 	h.acceptAck(state.Ack)
 	if state.Result != nil {
 		h.endJob(state.Result, nil)
-		return h, nil
+		return nil
 	}
 	for index := range state.Extensions {
 		h.addReplicas(&state.Extensions[index])
 	}
 	h.collectElsewhere()
-	return h, nil
+	return nil
 }
 
-// waitUntilUsed sends the outbox, if need be, until the log provably holds sequence.
-func (d *Device) waitUntilUsed(ctx context.Context, sequence uint64) error {
-	if err := d.refreshOutbox(); err != nil {
-		return err
-	}
-	var pending *Handle
-	d.shard.mutex.Lock()
-	for _, h := range d.unacked {
-		if h.request.JobID.Sequence == sequence && sequence > d.head.sequence {
-			pending = h
+// startResubmission takes h, whose pinned request has left the outbox, through submitPinnedJob again. The caller
+// holds the shard's mutex. Until that ends, h is in no list of its device, and does not count as open.
+func (h *Handle) startResubmission() {
+	d, s, id := h.device, h.device.shard, h.request.JobID
+	h.resetAnswers()
+	h.cancelUploads()
+	d.getUplink().removeLoad(&h.load)
+	h.digest = record.Digest{}
+	d.openCount--
+	s.startGoroutine(func() {
+		err := d.submitPinnedJob(s.client.ctx, h, id)
+		for errors.As(err, new(*RefusedError)) && precisetimer.SleepUnlessCanceled(s.client.ctx, addJitter(defaultRetryAfter)) {
+			err = d.submitPinnedJob(s.client.ctx, h, id)
 		}
-	}
-	d.shard.mutex.Unlock()
-	if pending == nil {
-		return nil
-	}
-	if _, err := pending.WaitAck(ctx); !errors.Is(err, errVoid) {
-		return err
-	}
-	return nil
+		if err == nil {
+			return
+		} else if s.client.ctx.Err() != nil {
+			err = ErrClosed
+		}
+		s.lock()
+		defer s.unlock()
+		d.openCount++
+		h.endJob(nil, err)
+	})
 }

@@ -54,7 +54,7 @@ const (
 	stateBackoff
 	// stateRebasing waits for the device's proven head.
 	stateRebasing
-	// stateUnauthorized waits for the next job.
+	// stateUnauthorized waits for the next call, or for the deadline.
 	stateUnauthorized
 )
 
@@ -294,7 +294,7 @@ func (d *Device) reportRefusal() {
 }
 
 func (d *Device) handleDeadline() {
-	if d.state == stateBackoff {
+	if d.state == stateBackoff || d.state == stateUnauthorized {
 		d.endBackoff()
 	} else {
 		d.handleAckTimeout()
@@ -382,23 +382,6 @@ func (d *Device) handleHint(received *hint) {
 	d.failOver(received.reason)
 }
 
-// failUnauthorized resolves the unacked jobs. Their requests stay, because a seat may yet log them.
-func (d *Device) failUnauthorized() {
-	d.state = stateUnauthorized
-	d.setSentCount(0)
-	d.shard.cancelDeadline(&d.deadline)
-	err := d.describeUnauthorized()
-	for _, h := range d.unacked {
-		if h.ack == nil {
-			h.resolveJob(nil, err)
-		}
-	}
-}
-
-func (d *Device) describeUnauthorized() error {
-	return fmt.Errorf("%w: device %s/%s is not enrolled with key %s, or is revoked", ErrUnauthorized, d.shard.client.GetManifest().Owners[d.id.Owner].Name, d.id.Name, d.identity.GetPublicKey())
-}
-
 // handleAck takes the first verified ack of h, which seat delivered.
 func (d *Device) handleAck(h *Handle, seat record.Owner, ack *record.Ack) {
 	s, sentAt := d.shard, h.watches[seat].sentAt
@@ -430,6 +413,9 @@ func (d *Device) handleAck(h *Handle, seat record.Owner, ack *record.Ack) {
 		}
 	}
 	d.head.raiseTo(head{h.request.JobID.Sequence, h.digest})
+	if d.directory != nil {
+		d.ackedDigests = append(d.ackedDigests, h.digest)
+	}
 	d.window, d.resumeWindow = min(max(d.window+1, d.resumeWindow), maxWindow), 0
 	h.acceptAck(ack)
 	if h == d.unacked[0] {
@@ -470,7 +456,7 @@ func (d *Device) examineOldest() {
 	h := d.unacked[0]
 	switch received := h.hint; {
 	case d.state == stateRebasing:
-	case h.voidProof != nil || h.isArchived():
+	case h.voidProof != nil || h.isArchived() || h.gapBy.countSeats() >= record.Quorum:
 		d.startRebase(h)
 	case received != nil && d.isSendingTo(received.seat):
 		h.hint = nil
@@ -498,6 +484,9 @@ func (d *Device) handleRejection(h *Handle, seat record.Owner, answer *devicepro
 			h.cancelUploads()
 		}
 	case deviceprotocol.AnswerGap:
+		if h == d.unacked[0] {
+			h.gapBy = h.gapBy.withSeat(seat)
+		}
 		received.reason = fmt.Sprintf("the seat expects sequence %d", answer.Sequence)
 	case deviceprotocol.AnswerArchived, deviceprotocol.AnswerUnknown:
 		received.reason = "the seat does not have the device's records"

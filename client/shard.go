@@ -130,7 +130,7 @@ func (s *shard) subscribeJob(h *Handle, seat record.Owner) {
 		target.lastTag++
 	}
 	h.watches[seat], target.jobs[target.lastTag] = watch{target.lastTag, s.now}, h
-	query := outgoingQuery{kind: deviceprotocol.QuerySubmit, tag: target.lastTag, device: h.device, request: h.request, digest: h.digest}
+	query := outgoingQuery{kind: deviceprotocol.QuerySubmit, tag: target.lastTag, device: h.device, request: h.request, digest: h.digest, needsSync: h.needsSync && h.ack == nil}
 	if h.ack != nil {
 		query.kind, query.ackHeight = deviceprotocol.QueryCollect, h.ack.Checkpoint.Checkpoint.Height
 		s.stats.Collections++

@@ -1,10 +1,7 @@
 package client
 
 import (
-	"errors"
-	"io/fs"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -94,15 +91,15 @@ func (d *Device) pollForeignJobs() {
 // process, and uploads the input of a paused one, since this process has started the job's deadline.
 func (h *Handle) pollForeignJob() (completed bool) {
 	d, s := h.device, h.device.shard
-	if d.directory.isAbandoned(h.localID) {
+	isInputAbsent := d.directory.isInputAbsent(h.localID)
+	if !isInputAbsent && d.directory.isUnclaimed(h.localID) {
 		_ = d.refreshOutbox() // The next poll tries again.
 		return false
 	}
 	current, found := d.directory.readProgress(h.localID)
-	_, err := os.Stat(formatJobPath(d.directory.path, h.localID, inputExtension))
 	s.lock()
 	defer s.unlock()
-	if errors.Is(err, fs.ErrNotExist) {
+	if isInputAbsent {
 		current.confirmedBytes, found = h.request.InputBytes, true
 	}
 	switch uplink := d.getUplink(); {
@@ -118,18 +115,7 @@ func (h *Handle) pollForeignJob() (completed bool) {
 		h.endJob(nil, ErrClosed) // No caller holds this handle.
 	case uplink.isStalled(1) || h.load.exempt && h.load.confirmedBytes == 0:
 		h.assisted = true
-		s.startGoroutine(h.uploadForeignInput)
+		s.startGoroutine(h.reloadInput)
 	}
 	return false
-}
-
-func (h *Handle) uploadForeignInput() {
-	input := h.device.directory.readInput(h.localID, h.request) // An acked request never changes.
-	h.device.shard.lock()
-	defer h.device.shard.unlock()
-	if !h.ended {
-		h.input = input
-		h.scheduleOutcomeTimeout()
-		h.startUpload()
-	}
 }

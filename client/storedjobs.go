@@ -22,7 +22,7 @@ type StoredJob struct {
 	Failure string
 }
 
-// inspectDirectory calls inspect under the directory's lock. It writes no state, so it works on a full
+// inspectDirectory calls inspect with the stored outbox. It writes no state, so it works on a full
 // disk, and takes over no job.
 func (d *Device) inspectDirectory(inspect func(*outbox) error) error {
 	if d.directory == nil {
@@ -30,16 +30,11 @@ func (d *Device) inspectDirectory(inspect func(*outbox) error) error {
 	}
 	defer d.lockOutbox()()
 	d.storeChangedJobs()
-	lock, err := d.directory.lock()
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
 	stored, err := d.directory.loadState()
 	if err != nil {
 		return err
 	}
-	d.directory.keepOrphans(stored)
+	d.directory.removeLeftovers(stored)
 	return inspect(stored)
 }
 
@@ -58,7 +53,7 @@ func (d *Device) ListOpenJobs() (jobs []StoredJob, err error) {
 // They stay until Retry or Discard, and do not count toward the outbox's limits.
 func (d *Device) ListFailedJobs() (jobs []StoredJob, err error) {
 	err = d.inspectDirectory(func(stored *outbox) error {
-		localIDs, err := listInputsOutside(d.directory.failedPath, stored)
+		localIDs, err := d.directory.listFailedInputs(stored)
 		for _, localID := range localIDs {
 			job, loadError := d.describeFailedJob(localID)
 			jobs, err = append(jobs, job), cmp.Or(err, loadError)
@@ -82,16 +77,19 @@ func (d *Device) describeFailedJob(localID uint64) (StoredJob, error) {
 	return job, err
 }
 
-// checkFailed returns ErrNotFound unless localID is that of a failed job. The caller holds the directory's lock.
+// checkFailed returns ErrNotFound unless localID is that of a failed job. The caller holds outboxLock.
 func (d *Device) checkFailed(stored *outbox, localID uint64) error {
+	if slices.ContainsFunc(d.endedJobs, func(h *Handle) bool { return h.localID == localID && h.failure != nil }) {
+		return fmt.Errorf("job %s has failed, but stays in the outbox: %w", formatLocalID(localID), d.removalError)
+	}
 	_, err := os.Stat(formatJobPath(d.directory.failedPath, localID, inputExtension))
 	if errors.Is(err, os.ErrNotExist) || stored.listLocalIDs()[localID] {
-		return fmt.Errorf("%w: %s has no job %s", ErrNotFound, d.directory.failedPath, formatLocalID(localID))
+		return d.directory.describeMissingJob(localID)
 	}
 	return err
 }
 
-// inspectFailedJob calls inspect with the local ID of the failed job name, under the directory's lock.
+// inspectFailedJob calls inspect with the local ID of the failed job name, under outboxLock.
 func (d *Device) inspectFailedJob(name string, inspect func(localID uint64) error) error {
 	localID, _ := parseJobFileName(name)
 	if formatLocalID(localID) != name {
@@ -116,11 +114,13 @@ func (d *Device) GetFailedJob(name string) (job StoredJob, err error) {
 
 // Discard deletes the input of the failed job with name, or returns ErrNotFound.
 func (d *Device) Discard(name string) error {
-	return d.inspectFailedJob(name, d.directory.removeFailed)
+	return d.inspectFailedJob(name, func(localID uint64) error {
+		return d.directory.runIfNotOpen(localID, func() error { return d.directory.removeFailed(localID) })
+	})
 }
 
 // Retry moves the failed job with name back to the outbox. It gets the device's next sequence, and keeps
-// the rest of its request. The errors are ErrNotFound and those of Start, after which it is still failed.
+// the rest of its request. The errors are ErrNotFound and those of Start. Without a handle, it is still failed.
 func (d *Device) Retry(name string, observer func(Event)) (*Handle, error) {
 	job, err := d.GetFailedJob(name)
 	if err != nil {
@@ -128,7 +128,7 @@ func (d *Device) Retry(name string, observer func(Event)) (*Handle, error) {
 	} else if job.Request == nil {
 		return nil, fmt.Errorf("%w: job %s has no request; submit %s as a new job", ErrInvalidJob, name, job.InputPath)
 	}
-	input, err := os.ReadFile(job.InputPath)
+	input, err := d.directory.files.ReadFile(job.InputPath)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %w", ErrNotFound, err)
 	} else if err != nil {
@@ -138,9 +138,6 @@ func (d *Device) Retry(name string, observer func(Event)) (*Handle, error) {
 	}
 	h := d.newHandle(job.Request, input, observer)
 	h.localID, _ = parseJobFileName(name)
-	h.retried = true
-	if err := d.appendJob(h, 0); err != nil {
-		return nil, err
-	}
-	return h, nil
+	h.retried, h.isAwaited = true, true
+	return d.addJob(h)
 }

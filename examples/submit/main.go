@@ -52,7 +52,7 @@ func runJobs(manifestPath, deviceDirectory, kernel string, inputPaths []string, 
 		if err != nil {
 			return err
 		}
-		if handles[index], err = device.Start(client.Job{Kernel: kernel, Input: input}); err != nil {
+		if handles[index], err = device.Start(client.Job{Kernel: kernel, Input: input}); handles[index] == nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}

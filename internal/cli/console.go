@@ -2,11 +2,13 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"os"
 	"strings"
+	"sync/atomic"
 	"text/tabwriter"
 	"time"
 	"unicode"
@@ -21,10 +23,12 @@ import (
 type console struct {
 	stdin          io.Reader
 	stdout, stderr io.Writer
+	// writeError is the first error of printf or printTable.
+	writeError atomic.Pointer[error]
 }
 
 func newConsole(command *cobra.Command) *console {
-	return &console{command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()}
+	return &console{stdin: command.InOrStdin(), stdout: command.OutOrStdout(), stderr: command.ErrOrStderr()}
 }
 
 // escapeText writes every unprintable or invisible character but the line feed as a \u escape, which is also
@@ -46,7 +50,13 @@ func escapeText(text string) string {
 
 // printf writes one line of a result.
 func (c *console) printf(format string, arguments ...any) {
-	fmt.Fprintln(c.stdout, escapeText(fmt.Sprintf(format, arguments...)))
+	c.writeResult(escapeText(fmt.Sprintf(format, arguments...)) + "\n")
+}
+
+func (c *console) writeResult(text string) {
+	if _, err := io.WriteString(c.stdout, text); err != nil {
+		c.writeError.CompareAndSwap(nil, &err)
+	}
 }
 
 // logf writes one line of progress or diagnosis.
@@ -69,7 +79,8 @@ type table [][]any
 func (t *table) addRow(cells ...any) { *t = append(*t, cells) }
 
 func (c *console) printTable(rows table) {
-	writer := tabwriter.NewWriter(c.stdout, 0, 0, 2, ' ', 0)
+	var text strings.Builder
+	writer := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	for _, row := range rows {
 		cells := make([]string, len(row))
 		for index, cell := range row {
@@ -78,6 +89,7 @@ func (c *console) printTable(rows table) {
 		fmt.Fprintln(writer, strings.Join(cells, "\t"))
 	}
 	writer.Flush()
+	c.writeResult(text.String())
 }
 
 func formatWallTime(unixMs uint64) string {
@@ -105,4 +117,21 @@ func (c *console) readInputFile(path string, maxBytes int64) ([]byte, error) {
 		return nil, fmt.Errorf("%s is larger than the limit of %d bytes", path, maxBytes)
 	}
 	return content.Bytes(), err
+}
+
+// readInputFileContext is readInputFile that returns when ctx ends, since a pipe may stall. The read is then abandoned.
+func (c *console) readInputFileContext(ctx context.Context, path string, maxBytes int64) ([]byte, error) {
+	var content []byte
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		content, err = c.readInputFile(path, maxBytes)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return content, err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("%s did not end in time: %w", path, ctx.Err())
+	}
 }

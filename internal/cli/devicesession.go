@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -40,22 +41,24 @@ type deviceSession struct {
 	out      *console
 	device   *client.Device
 	observer func(client.Event)
+	// collectedNames holds the jobs that have had their report.
+	collectedNames map[string]bool
 }
 
 // newAction returns an action that calls run with a new deviceSession.
 func (f *deviceFlags) newAction(run func(ctx context.Context, s *deviceSession, arguments []string) error) action {
 	return func(ctx context.Context, out *console, arguments []string) error {
-		return f.runDeviceSession(ctx, out, func(*session) error { return nil }, func(ctx context.Context, s *deviceSession) error { return run(ctx, s, arguments) })
+		return f.runDeviceSession(ctx, out, func(context.Context, *session) error { return nil }, func(ctx context.Context, s *deviceSession) error { return run(ctx, s, arguments) })
 	}
 }
 
 // runDeviceSession calls prepare, opens the device, which may use the network, and calls run.
-func (f *deviceFlags) runDeviceSession(ctx context.Context, out *console, prepare func(*session) error, run func(context.Context, *deviceSession) error) error {
+func (f *deviceFlags) runDeviceSession(ctx context.Context, out *console, prepare func(context.Context, *session) error, run func(context.Context, *deviceSession) error) error {
 	return f.runSession(ctx, cmp.Or(f.timeout, math.MaxInt64), func(ctx context.Context, s *session) error {
 		if err := s.requireRole(record.RoleDevice); err != nil {
 			return err
 		}
-		if err := prepare(s); err != nil {
+		if err := prepare(ctx, s); err != nil {
 			return err
 		}
 		device, err := s.OpenDevice(ctx, f.directory)
@@ -70,28 +73,37 @@ func (f *deviceFlags) runDeviceSession(ctx context.Context, out *console, prepar
 				cancel()
 			}()
 		}
-		return run(ctx, &deviceSession{s, f, out, device, newProgressObserver(out, s.manifest)})
+		return run(ctx, &deviceSession{s, f, out, device, newProgressObserver(out, s.manifest), map[string]bool{}})
 	})
 }
 
-// waitForOutboxStall returns once the same job has been the oldest open one for outboxStallTimeout, or ctx ends.
+// waitForOutboxStall returns once no job has left the outbox for outboxStallTimeout, or ctx ends.
 func waitForOutboxStall(ctx context.Context, device *client.Device) {
-	oldestName, advancedAt := "", time.Now()
-	for time.Since(advancedAt) < outboxStallTimeout && precisetimer.SleepUnlessCanceled(ctx, time.Second) {
-		if open, _ := device.ListOpenJobs(); len(open) > 0 && open[0].Name != oldestName { // An error is no advance.
-			oldestName, advancedAt = open[0].Name, time.Now().Add(-time.Second)
+	var previous []client.StoredJob
+	for advancedAt := time.Now(); time.Since(advancedAt) < outboxStallTimeout && precisetimer.SleepUnlessCanceled(ctx, time.Second); {
+		open, err := device.ListOpenJobs()
+		if err != nil {
+			continue // An error is no advance.
 		}
+		isPrefix := slices.EqualFunc(previous, open[:min(len(open), len(previous))], func(first, second client.StoredJob) bool { return first.Name == second.Name })
+		if !isPrefix || len(previous) == 0 && len(open) > 0 {
+			advancedAt = time.Now().Add(-time.Second)
+		}
+		previous = open
 	}
 }
 
 // collectJob waits for the outcome, and says where the input is if the job has failed.
 func (s *deviceSession) collectJob(ctx context.Context, handle *client.Handle) (*jobReport, error) {
+	s.collectedNames[handle.GetName()] = true
 	report, err := collectJob(ctx, s.manifest, handle)
 	if report != nil && report.Status != statusFailed {
 		return report, err
 	}
 	if kept, lookupError := s.device.GetFailedJob(handle.GetName()); lookupError == nil {
 		s.reportKeptInput(kept, report)
+	} else if !errors.Is(lookupError, client.ErrNotFound) {
+		s.out.logf("%v", lookupError)
 	}
 	return report, err
 }
@@ -117,13 +129,13 @@ func (s *deviceSession) printOutcome(report *jobReport, err error) error {
 func (s *deviceSession) finishOutbox(ctx context.Context, handles []*client.Handle, handleOutcome func(*jobReport, error) error) (joined error) {
 	for {
 		for _, handle := range handles {
-			joined = errors.Join(joined, handleOutcome(s.collectJob(ctx, handle)))
+			joined = errors.Join(joined, setDefaultExitCode(handleOutcome(s.collectJob(ctx, handle)), exitError))
 		}
 		if open, err := s.device.ListOpenJobs(); len(open) == 0 || ctx.Err() != nil {
 			return errors.Join(joined, err)
 		}
-		var err error
-		if handles, err = s.device.Resume(ctx, s.observer); len(handles) == 0 {
+		resumed, err := s.device.Resume(ctx, s.observer)
+		if handles = slices.DeleteFunc(resumed, func(handle *client.Handle) bool { return s.collectedNames[handle.GetName()] }); len(handles) == 0 {
 			return errors.Join(joined, err)
 		}
 	}

@@ -67,7 +67,7 @@ func (o *jobInputOptions) loadRequest(ctx context.Context, out *console, s *sess
 		}
 		return &state.Ack.Record.Request, nil
 	}
-	content, err := out.readInputFile(o.certificatePath, certificate.MaxFileBytes)
+	content, err := out.readInputFileContext(ctx, o.certificatePath, certificate.MaxFileBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -118,15 +118,18 @@ func retryJobs(ctx context.Context, s *deviceSession, failed []client.StoredJob)
 	handles, err := s.device.Resume(ctx, s.observer)
 	for index := 0; index < len(failed) && err == nil; index++ {
 		var handle *client.Handle
-		if handle, err = s.device.Retry(failed[index].Name, s.observer); err == nil {
-			handles = append(handles, handle)
+		if handle, err = s.device.Retry(failed[index].Name, s.observer); handle != nil {
+			handles, err = append(handles, handle), nil
 		} else if errors.Is(err, client.ErrInvalidJob) {
 			skipped, err = errors.Join(skipped, err), nil
 		} else {
 			err = fmt.Errorf("%d jobs were not retried: %w", len(failed)-index, err)
 		}
 	}
-	return errors.Join(skipped, err, s.finishOutbox(ctx, handles, s.printOutcome))
+	if errors.As(err, new(*client.RefusedError)) {
+		err = codedError{exitRefused, err}
+	}
+	return errors.Join(setDefaultExitCode(skipped, exitError), setDefaultExitCode(err, exitError), s.finishOutbox(ctx, handles, s.printOutcome))
 }
 
 func newOutboxDiscardCommand() *cobra.Command {

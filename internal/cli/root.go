@@ -43,6 +43,16 @@ type codedError struct {
 	error
 }
 
+func (e codedError) Unwrap() error { return e.error }
+
+// setDefaultExitCode gives err code, unless it is nil or carries one.
+func setDefaultExitCode(err error, code int) error {
+	if _, coded := errors.AsType[codedError](err); err != nil && !coded {
+		return codedError{code, err}
+	}
+	return err
+}
+
 func newUsageError(format string, arguments ...any) error {
 	return codedError{exitUsage, fmt.Errorf(format, arguments...)}
 }
@@ -58,11 +68,12 @@ func newCommand(use, short string, validateArguments cobra.PositionalArgs, run a
 		Short: short,
 		Args:  validateArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			err := run(command.Context(), newConsole(command), arguments)
-			if _, coded := errors.AsType[codedError](err); err != nil && !coded {
-				return codedError{exitError, err}
+			out := newConsole(command)
+			err := run(command.Context(), out, arguments)
+			if writeError := out.writeError.Load(); writeError != nil {
+				err = errors.Join(codedError{exitError, fmt.Errorf("the result was not printed: %w", *writeError)}, err)
 			}
-			return err
+			return setDefaultExitCode(err, exitError)
 		},
 	}
 }

@@ -61,7 +61,7 @@ func (f *credentialFlags) runSession(ctx context.Context, timeout time.Duration,
 	defer cancel()
 	err = run(ctx, s)
 	if _, refused := errors.AsType[*client.RefusedError](err); refused {
-		return codedError{exitRefused, err}
+		return setDefaultExitCode(err, exitRefused)
 	}
 	if errors.Is(err, client.ErrArchived) {
 		return fmt.Errorf("%w\n\"tallyport audit certificates\" exports its certificate from an owner's archive", err)

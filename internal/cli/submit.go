@@ -74,19 +74,19 @@ func (o *submitOptions) validateArguments(_ *cobra.Command, arguments []string) 
 }
 
 func (o *submitOptions) run(ctx context.Context, out *console, arguments []string) error {
-	readInput := func(s *session) (err error) {
+	readInput := func(ctx context.Context, s *session) (err error) {
 		if o.resumeOnly {
 			return nil
 		}
+		s.FetchKernel(ctx, o.job)
 		if len(arguments) > 1 || o.outputDirectory != "" {
 			o.batchPaths = arguments
-			return o.checkBatch(out, s, arguments)
+			return o.checkBatch(ctx, out, s, arguments)
 		}
 		if err := o.checkOutputPath(o.outputPath, arguments[0]); err != nil {
 			return err
 		}
-		s.FetchKernel(ctx, o.job)
-		if o.job.Input, err = out.readInputFile(arguments[0], getMaxInputBytes(s.GetManifest())); err != nil {
+		if o.job.Input, err = out.readInputFileContext(ctx, arguments[0], getMaxInputBytes(s.GetManifest())); err != nil {
 			return fmt.Errorf("read the input: %w", err)
 		}
 		return nil
@@ -96,8 +96,10 @@ func (o *submitOptions) run(ctx context.Context, out *console, arguments []strin
 
 func (o *submitOptions) runJobs(ctx context.Context, s *deviceSession) error {
 	resumed, err := s.device.Resume(ctx, s.observer)
-	if err != nil {
+	if err != nil && o.resumeOnly {
 		return err
+	} else if err != nil {
+		s.out.logf("cannot resume the outbox: %v", err) // Start fails too, unless that concerns only earlier jobs.
 	}
 	if o.resumeOnly || len(resumed) > 0 {
 		s.out.logf("the outbox holds %d unfinished jobs", len(resumed))
@@ -136,7 +138,7 @@ func (o *submitOptions) submitJob(ctx context.Context, s *deviceSession) error {
 	var report *jobReport
 	m := s.manifest
 	handle, err := o.startJob(ctx, m, s.device)
-	if err != nil {
+	if handle == nil {
 		report, err = describeSubmitError(m, err)
 		failed, _ := s.device.ListFailedJobs() // A conflict may have ended a request that was already stored.
 		for _, kept := range failed {

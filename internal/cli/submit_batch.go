@@ -22,7 +22,7 @@ func (o *submitOptions) getCertificatePath(inputPath string) string {
 }
 
 // checkBatch rejects a mistyped or oversized file before any job starts.
-func (o *submitOptions) checkBatch(out *console, s *session, inputPaths []string) error {
+func (o *submitOptions) checkBatch(ctx context.Context, out *console, s *session, inputPaths []string) error {
 	if o.outputDirectory != "" {
 		if err := os.MkdirAll(o.outputDirectory, 0o755); err != nil {
 			return fmt.Errorf("--output-directory: %w", err)
@@ -33,7 +33,7 @@ func (o *submitOptions) checkBatch(out *console, s *session, inputPaths []string
 		if info, err := os.Stat(path); path == "-" || err == nil && !info.Mode().IsRegular() {
 			return newUsageError("%s is not a regular file, as each INPUT must be if there are several or with --output-directory", path)
 		}
-		if _, err := out.readInputFile(path, getMaxInputBytes(s.manifest)); err != nil {
+		if _, err := out.readInputFileContext(ctx, path, getMaxInputBytes(s.GetManifest())); err != nil {
 			return fmt.Errorf("read the input: %w; no job was submitted", err)
 		}
 		certificatePath := o.getCertificatePath(path)
@@ -51,15 +51,17 @@ func (o *submitOptions) checkBatch(out *console, s *session, inputPaths []string
 // submitBatch runs one job for each path, and prints the outcomes in that order.
 func (o *submitOptions) submitBatch(ctx context.Context, s *deviceSession, inputPaths []string) (joined error) {
 	var open []*client.Handle
+	var startError error
 	for index, path := range inputPaths {
-		var startError error
+		if errors.As(startError, new(*client.RefusedError)) {
+			startError = nil // Each outcome makes room in a full outbox.
+		}
 		for startError == nil && len(open) < min(maxOpenBatchJobs, len(inputPaths)-index) {
 			var handle *client.Handle
-			if handle, startError = o.startFileJob(ctx, s, inputPaths[index+len(open)]); startError == nil {
-				open = append(open, handle)
+			if handle, startError = o.startFileJob(ctx, s, inputPaths[index+len(open)]); handle != nil {
+				open, startError = append(open, handle), nil
 			}
 		}
-		// An error counts only without open jobs, because each outcome makes room in a full outbox.
 		if len(open) == 0 {
 			_, startError = describeSubmitError(s.manifest, startError)
 			return errors.Join(joined, fmt.Errorf("%s and the %d inputs after it were not submitted: %w", path, len(inputPaths)-index-1, startError))
@@ -72,7 +74,7 @@ func (o *submitOptions) submitBatch(ctx context.Context, s *deviceSession, input
 			err = errors.Join(err, report.publishReport(s.out, s.manifest, o.getCertificatePath(path), o.asJSON))
 		}
 		if err != nil {
-			joined = errors.Join(joined, fmt.Errorf("%s: %w", path, err))
+			joined = errors.Join(joined, fmt.Errorf("%s: %w", path, setDefaultExitCode(err, exitError)))
 		}
 	}
 	return joined
@@ -83,7 +85,7 @@ func (o *submitOptions) startFileJob(ctx context.Context, s *deviceSession, path
 		return nil, ctx.Err()
 	}
 	job := o.job
-	if job.Input, err = s.out.readInputFile(path, getMaxInputBytes(s.manifest)); err != nil {
+	if job.Input, err = s.out.readInputFileContext(ctx, path, getMaxInputBytes(s.GetManifest())); err != nil {
 		return nil, err
 	}
 	return s.device.Start(job)

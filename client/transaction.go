@@ -1,0 +1,176 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// This file changes the state file atomically, without ever depending on another process.
+//
+// A transaction creates its staging file, deletes those of all others, and only then reads the state. It commits
+// by renaming its staging file. So of two concurrent ones, either the second reads what the first has committed, or
+// the first cannot commit. The flock on the directory only makes processes take turns instead of aborting each other.
+
+const (
+	stagingPrefix = ".staging-"
+	// lockTimeout is how long one transaction may delay another. It doubles each time that the waiting one was aborted.
+	lockTimeout      = time.Second
+	lockPollInterval = 2 * time.Millisecond
+	maxAttemptCount  = 8
+)
+
+var (
+	errAborted = errors.New("another process has aborted this change of the outbox")
+	// errNotSynced wraps the error of a commit that is visible to other processes, but may not be durable.
+	errNotSynced = errors.New("the outbox is changed but not synced")
+)
+
+// transaction is one attempt to change the state file.
+type transaction struct {
+	directory *outboxDirectory
+	lock      *os.File
+	// staging is nil if its creation failed with stagingError. The transaction can then only read, as on a full disk.
+	staging      *os.File
+	stagingError error
+}
+
+// runTransaction calls run until no other process aborts it.
+func (o *outboxDirectory) runTransaction(run func(*transaction) error) (err error) {
+	for attemptIndex := range maxAttemptCount {
+		current := &transaction{directory: o}
+		if err = current.begin(lockTimeout << attemptIndex); err == nil {
+			err = run(current)
+		}
+		current.end()
+		if !errors.Is(err, errAborted) {
+			break
+		}
+	}
+	return err
+}
+
+func (t *transaction) begin(timeout time.Duration) (err error) {
+	o := t.directory
+	if _, err := os.Stat(o.path); err != nil || !o.created {
+		if err := createDirectory(o.files, o.path); err != nil {
+			return err
+		}
+		o.created = true
+	}
+	if t.lock, err = os.Open(o.path); err != nil {
+		return err
+	}
+	if err := t.waitForLock(timeout); err != nil {
+		return err
+	}
+	t.staging, t.stagingError = os.OpenFile(filepath.Join(o.path, stagingPrefix+formatLocalID(newLocalID())), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	// The second pass finds the backup of a transaction that has committed during the first.
+	return errors.Join(t.abortOthers(), t.abortOthers())
+}
+
+// waitForLock also returns, without the lock, if its holder seems to be stopped.
+func (t *transaction) waitForLock(timeout time.Duration) error {
+	o := t.directory
+	var previousPaths []string
+	for checkAt, isFirstCheck := time.Now(), true; ; time.Sleep(addJitter(lockPollInterval)) {
+		if err := unix.Flock(int(t.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
+			o.isLockStalled = false
+			return nil
+		} else if !errors.Is(err, unix.EWOULDBLOCK) && !errors.Is(err, unix.EINTR) {
+			return fmt.Errorf("lock %s: %w", o.path, err)
+		}
+		isDue := !time.Now().Before(checkAt)
+		if !isDue && !o.isLockStalled {
+			continue
+		}
+		paths, err := t.listOtherStagingPaths()
+		if err != nil || o.isLockStalled && len(paths) == 0 {
+			return err
+		} else if isDue && !isFirstCheck && slices.Equal(paths, previousPaths) {
+			o.isLockStalled = true
+			return nil
+		} else if isDue {
+			previousPaths, checkAt, isFirstCheck = paths, time.Now().Add(timeout), false
+		}
+	}
+}
+
+func (t *transaction) listOtherStagingPaths() (paths []string, _ error) {
+	files, err := t.directory.files.ReadDirectory(t.directory.path)
+	for _, file := range files {
+		if strings.HasPrefix(file.Name(), stagingPrefix) && (t.staging == nil || file.Name() != filepath.Base(t.staging.Name())) {
+			paths = append(paths, filepath.Join(t.directory.path, file.Name()))
+		}
+	}
+	return paths, err
+}
+
+func (t *transaction) abortOthers() error {
+	paths, err := t.listOtherStagingPaths()
+	for _, path := range paths {
+		err = errors.Join(err, ignoreError(os.Remove(path), fs.ErrNotExist))
+	}
+	return err
+}
+
+func (t *transaction) getBackupPath() string { return t.staging.Name() + ".backup" }
+
+// commit makes content the durable state. After an error other than errNotSynced, the state is unchanged.
+func (t *transaction) commit(content []byte) error {
+	o := t.directory
+	if err := t.stageContent(content); err != nil {
+		return err
+	}
+	if err := o.files.Rename(t.staging.Name(), o.getStatePath()); errors.Is(err, fs.ErrNotExist) {
+		return errAborted
+	} else if err != nil {
+		return err
+	}
+	err := o.files.SyncDirectory(o.path)
+	if err == nil {
+		return nil
+	}
+	// A process deletes the backup before it acts on the new state.
+	if o.files.Rename(t.getBackupPath(), o.getStatePath()) != nil {
+		return fmt.Errorf("%w: %w", errNotSynced, err)
+	}
+	_ = o.files.SyncDirectory(o.path) // The first error is reported.
+	return err
+}
+
+// stageContent writes the staging file, and links the state to the backup, so that a rollback needs no write.
+func (t *transaction) stageContent(content []byte) error {
+	if t.staging == nil {
+		return t.stagingError
+	}
+	if err := t.directory.files.WriteFile(t.staging.Name(), content); err != nil {
+		return err
+	}
+	err := os.Link(t.directory.getStatePath(), t.getBackupPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		err = os.WriteFile(t.getBackupPath(), nil, 0o600) // An empty state file counts as absent.
+	}
+	var status unix.Stat_t
+	if err = errors.Join(err, unix.Fstat(int(t.staging.Fd()), &status)); err == nil && status.Nlink == 0 {
+		return errAborted // WriteFile has created the path again.
+	}
+	return err
+}
+
+// end releases what begin got. The next transaction deletes the files that it fails to.
+func (t *transaction) end() {
+	if t.staging != nil {
+		_ = errors.Join(os.Remove(t.staging.Name()), os.Remove(t.getBackupPath()), t.staging.Close())
+	}
+	if t.lock != nil {
+		_ = t.lock.Close()
+	}
+}

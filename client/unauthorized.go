@@ -1,0 +1,73 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// This file keeps the jobs of a device that is not enrolled. ErrUnauthorized ends a handle, but not its job.
+// The methods are called with the shard's mutex held.
+
+// failUnauthorized follows a quorum's denial of the oldest unacked request. The requests stay, under new
+// handles, because a seat may yet log them.
+func (d *Device) failUnauthorized() {
+	s, err := d.shard, d.describeUnauthorized()
+	d.state, d.window, d.resumeWindow = stateUnauthorized, 1, max(d.resumeWindow, d.window)
+	d.attempt = attempt{backoffStartedAt: s.now + maxRetryDelay}
+	d.setSentCount(0)
+	s.scheduleDeadline(&d.deadline, addJitter(maxRetryDelay))
+	for index, h := range d.unacked {
+		if h.ack == nil && !h.ended && h.isAwaited {
+			d.unacked[index] = h.replaceHandle(err)
+		}
+	}
+}
+
+// replaceHandle ends h with err, and returns a handle that continues its job.
+func (h *Handle) replaceHandle(err error) *Handle {
+	d := h.device
+	next := d.newHandle(h.request, h.input, nil)
+	next.localID, next.digest, next.queuedAt, next.firstEpoch = h.localID, h.digest, h.queuedAt, h.firstEpoch
+	next.pinned, next.foreign, next.resumed, next.isStored, next.hasKernelVersion = h.pinned, h.foreign, !h.foreign, true, h.hasKernelVersion
+	next.answered, next.mayHaveRun, next.needsSync, next.isInputUnread, next.refusalReported = h.answered, h.mayHaveRun, h.needsSync, h.isInputUnread, true
+	h.isReplaced = true
+	h.endJob(nil, err)
+	d.openCount++
+	d.addResumed(next)
+	return next
+}
+
+// addResumed keeps h for Resume, if it is resumed.
+func (d *Device) addResumed(h *Handle) {
+	if !h.resumed {
+		return
+	}
+	if h.isInputUnread {
+		d.shard.startGoroutine(h.reloadInput)
+	}
+	if len(d.resumed) >= maxDirectoryJobs {
+		d.dropUnauthorizedHandles()
+	}
+	if len(d.resumed) < max(maxDirectoryJobs, d.openCount) {
+		d.resumed = append(d.resumed, h)
+	}
+}
+
+func (d *Device) dropUnauthorizedHandles() {
+	d.resumed = slices.DeleteFunc(d.resumed, func(h *Handle) bool { return errors.Is(h.err, ErrUnauthorized) })
+}
+
+// awaitHandles gives handles a caller, who gets ErrUnauthorized only from denials that arrive after this call.
+func (d *Device) awaitHandles(handles ...*Handle) {
+	for _, h := range handles {
+		h.isAwaited, h.unauthorizedBy = true, 0
+	}
+	if len(d.unacked) > 0 && (d.state == stateUnauthorized || d.state == stateSending && d.attempt.unauthorizedBy != 0) {
+		d.restartSending()
+	}
+}
+
+func (d *Device) describeUnauthorized() error {
+	return fmt.Errorf("%w: device %s/%s is not enrolled with key %s, or is revoked", ErrUnauthorized, d.shard.client.GetManifest().Owners[d.id.Owner].Name, d.id.Name, d.identity.GetPublicKey())
+}

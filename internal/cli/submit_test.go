@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
+	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+var cameraPrincipal = record.Principal{Role: record.RoleDevice, Name: "camera"}
+
+// runWithDeviceSession runs test in fake time, with a session whose standard output is a *strings.Builder.
+func runWithDeviceSession(t *testing.T, test func(*testing.T, *deviceapitest.Consortium, *deviceSession)) {
+	synctest.Test(t, func(t *testing.T) {
+		consortium, directory := deviceapitest.Start(t), t.TempDir()
+		identity, err := client.CreateIdentity(directory, consortium.Manifest, cameraPrincipal)
+		require.NoError(t, err)
+		consortium.Log.SetKey(cameraPrincipal, identity.GetPublicKey())
+		s := &session{client.New(consortium.Manifest, client.Options{Dialer: consortium.Network}), consortium.Manifest, identity}
+		defer s.Close()
+		device, err := s.OpenDevice(t.Context(), directory)
+		require.NoError(t, err)
+		out := &console{stdout: new(strings.Builder), stderr: io.Discard}
+		test(t, consortium, &deviceSession{s, &deviceFlags{asJSON: true}, out, device, nil, map[string]bool{}})
+	})
+}
+
+func requireExitCode(t *testing.T, expected int, err error) {
+	t.Helper()
+	coded, _ := errors.AsType[codedError](err)
+	require.Equal(t, expected, coded.code, err)
+}
+
+func TestPendingJobSetsTheExitCodeBeforeALaterRefusal(t *testing.T) {
+	runWithDeviceSession(t, func(t *testing.T, consortium *deviceapitest.Consortium, s *deviceSession) {
+		path := filepath.Join(t.TempDir(), "input")
+		require.NoError(t, os.WriteFile(path, make([]byte, 100_000), 0o600))
+		consortium.Network.SetLink(consortium.Workers[0].Endpoint.Address, deviceapitest.Link{Paused: true})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := (&submitOptions{job: client.Job{Kernel: "cold-chain"}}).submitBatch(ctx, s, []string{path, path})
+		require.Regexp(t, "(?s)has no outcome yet.*was refused", err.Error())
+		requireExitCode(t, exitError, err)
+	})
+}
+
+func TestOutboxDoesNotStallWhileLaterJobsEnd(t *testing.T) {
+	runWithDeviceSession(t, func(t *testing.T, consortium *deviceapitest.Consortium, s *deviceSession) {
+		job, stalledAt := client.Job{Kernel: "cold-chain", Input: []byte("input")}, make(chan time.Time, 1)
+		consortium.Log.SetRunDelay(time.Hour)
+		_, err := s.device.Start(job)
+		require.NoError(t, err)
+		go func() {
+			waitForOutboxStall(t.Context(), s.device)
+			stalledAt <- time.Now()
+		}()
+		time.Sleep(time.Second)
+		consortium.Log.SetRunDelay(outboxStallTimeout / 2)
+		for range 3 {
+			_, err := s.device.Run(t.Context(), job)
+			require.NoError(t, err)
+		}
+		require.WithinDuration(t, time.Now().Add(outboxStallTimeout), <-stalledAt, 2*time.Second)
+	})
+}
+
+func TestJobThatStaysInTheOutboxIsReportedOnce(t *testing.T) {
+	runWithDeviceSession(t, func(t *testing.T, consortium *deviceapitest.Consortium, s *deviceSession) {
+		handle, err := s.device.Submit(t.Context(), client.Job{Kernel: "cold-chain", Cost: time.Second})
+		require.NoError(t, err)
+		consortium.Log.SetKey(cameraPrincipal, record.PublicKey{})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		err = s.finishOutbox(ctx, []*client.Handle{handle}, s.printOutcome)
+		require.Equal(t, 1, strings.Count(err.Error(), "is revoked"), err)
+	})
+}
+
+func TestFailedWriteOfAResultIsAnError(t *testing.T) {
+	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer full.Close()
+	for _, printResult := range []func(*console){func(out *console) { out.printf("result") }, func(out *console) { out.printTable(table{{"result"}}) }} {
+		command := newCommand("print", "", cobra.NoArgs, func(_ context.Context, out *console, _ []string) error {
+			printResult(out)
+			return nil
+		})
+		command.SetOut(full)
+		requireExitCode(t, exitError, command.RunE(command, nil))
+	}
+}
+
+func TestTimeoutCoversStandardInput(t *testing.T) {
+	m, directory := testconsortium.New().Manifest, t.TempDir()
+	manifestPath := filepath.Join(directory, "consortium.toml")
+	_, err := client.CreateIdentity(directory, m, cameraPrincipal)
+	require.NoError(t, errors.Join(err, config.WriteManifest(manifestPath, m)))
+	reader, writer := io.Pipe()
+	defer writer.Close()
+	defer time.AfterFunc(20*time.Second, func() { writer.CloseWithError(errors.New("the command ignored --timeout")) }).Stop()
+	command := newSubmitCommand()
+	command.SetIn(reader)
+	command.SilenceErrors, command.SilenceUsage = true, true
+	command.SetArgs([]string{"--manifest", manifestPath, "--device", directory, "--kernel", "cold-chain", "--timeout", "1ns", "-"})
+	require.ErrorIs(t, command.ExecuteContext(t.Context()), context.DeadlineExceeded)
+}
