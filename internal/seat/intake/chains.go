@@ -19,6 +19,8 @@ type waitingRequest struct {
 	// skipped is true once the scheduler has skipped this request or one before it in its chain. The
 	// scheduler's verdict then answers the sender.
 	skipped bool
+	// code is that of the latest verdict on an admitted request, and 0 for a resent one.
+	code Code
 }
 
 // chain holds one device's admitted requests that the log has not ordered. Their sequences are

@@ -64,6 +64,8 @@ type Config struct {
 // Stats counts the verdicts since the start, by Code. Refused includes the requests that got no room in the Window.
 type Stats struct {
 	Verdicts [Unauthorized + 1]uint64
+	// Admitted counts the new requests. Verdicts counts each later: as Pending once it is final, or else by its later verdict.
+	Admitted uint64
 	// Expired counts the requests that were refused after answerTimeout.
 	Expired uint64
 	// PolicyErrors counts the batches that the scheduler placed because the policy failed.
@@ -160,7 +162,11 @@ func (in *Intake) Submit(requests []Request) []Verdict {
 			}
 			verdict.Height = height
 			verdicts[index] = verdict
-			in.stats.Verdicts[verdict.Code]++
+			if verdict.IsNew {
+				in.stats.Admitted++
+			} else {
+				in.stats.Verdicts[verdict.Code]++
+			}
 		}
 	})
 	in.Window.setUnordered(in.chains.ownerCounts)
@@ -236,6 +242,15 @@ func refuseAtCapacity(retryAfterMs uint32) Verdict {
 	return newRefusal(time.Duration(retryAfterMs)*time.Millisecond, "the workers that are up have no capacity for this job")
 }
 
+// rejectPreviousDigest answers a request that does not continue the head. A device without a head has
+// no record that could prove that.
+func rejectPreviousDigest(headSequence uint64) Verdict {
+	if headSequence == 0 {
+		return Verdict{Code: Gap, Sequence: 1}
+	}
+	return Verdict{Code: WrongPrevious, Sequence: headSequence}
+}
+
 var verdictNotEnrolled = Verdict{Code: Unauthorized, Reason: "the device is not enrolled with this key, or is revoked"}
 
 func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, checked *credential, now time.Time, height uint64) Verdict {
@@ -246,7 +261,8 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, chec
 	switch {
 	case authorized && jobID.Sequence != 0 && jobID.Sequence <= head.Sequence:
 		in.waiting = append(in.waiting, &waitingRequest{jobID: jobID, receivedAt: now, loggedHeight: height})
-		return Verdict{Code: Logged}
+		_, isOpen := state.FindJob(checked.requestDigest)
+		return Verdict{Code: Logged, IsOpen: isOpen}
 	case in.outage != "":
 		// This seat's state may be stale, so it does not call a device unauthorized either.
 		return newRefusal(outageRetryAfter, in.outage)
@@ -266,7 +282,7 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, chec
 	case jobID.Sequence <= tipSequence:
 		return Verdict{Code: Pending}
 	case request.PreviousDigest != tipDigest && tipSequence == head.Sequence:
-		return Verdict{Code: WrongPrevious, Sequence: head.Sequence}
+		return rejectPreviousDigest(head.Sequence)
 	case request.PreviousDigest != tipDigest:
 		return newRefusal(briefRetryAfter, "another request of this device is being ordered")
 	case in.chains.ownerCounts[jobID.Device.Owner] >= maxOwnerPending:
@@ -281,7 +297,7 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, chec
 	if !in.config.Traffic.Admit(request) {
 		return Verdict{Code: Refused, RetryAfter: in.config.Traffic.GetRetryAfter(jobID.Device.Owner), Reason: "the workers' network links are full", AreLinksFull: true}
 	}
-	waiting := &waitingRequest{jobID: jobID, digest: checked.requestDigest, previousDigest: request.PreviousDigest, work: work, receivedAt: now}
+	waiting := &waitingRequest{jobID: jobID, digest: checked.requestDigest, previousDigest: request.PreviousDigest, work: work, receivedAt: now, code: Pending}
 	in.chains.extendChain(waiting)
 	in.waiting = append(in.waiting, waiting)
 	in.addUnplaced(signed, checked)

@@ -229,3 +229,28 @@ func TestFailingPolicyDoesNotLoseAJob(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstRequestWithAPreviousDigestGetsTheExpectedSequence(t *testing.T) {
+	runHarness(t, nil, func(t *testing.T, h *harness) {
+		first, id := signChain(1, "", 0), consortium.Manifest.ID()
+		first[0].Request.PreviousDigest = record.Digest{1}
+		first[0].Signature = id.Sign(deviceKey, &record.Submission{RequestDigest: id.Hash(&first[0].Request)})
+		require.Equal(t, []Verdict{{Code: Gap, Sequence: 1, Height: h.height}}, h.Submit(first))
+		require.Equal(t, Verdict{Code: Gap, Sequence: 1}, convertSkip(scheduler.Skip{Reason: scheduler.SkipWrongPrevious}))
+	})
+}
+
+func TestEachRequestIsCountedByItsLastVerdict(t *testing.T) {
+	runHarness(t, nil, func(t *testing.T, h *harness) {
+		chain := signChain(2, "", 0)
+		require.Equal(t, []Code{Pending}, h.submit(chain[0]))
+		h.commitMempool()
+		require.Equal(t, []Code{Pending}, h.submit(chain[1]))
+		skip := scheduler.Skip{Reason: scheduler.SkipRefused, JobID: chain[1].Request.JobID, RequestDigest: consortium.Manifest.ID().Hash(&chain[1].Request)}
+		h.ApplyResult(&scheduler.Result{Skips: []scheduler.Skip{skip}}, h.height)
+		require.Equal(t, []Code{Pending}, h.submit(chain[1]))
+		time.Sleep(2 * answerTimeout)
+		h.RefuseExpired(h.height)
+		require.Equal(t, [Unauthorized + 1]uint64{Pending: 1, Refused: 2}, h.GetStats().Verdicts)
+	})
+}

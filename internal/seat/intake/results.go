@@ -23,7 +23,7 @@ func (in *Intake) ApplyResult(result *scheduler.Result, height uint64) {
 			continue
 		}
 		for _, request := range in.chains.truncateChain(skip.JobID, skip.RequestDigest) {
-			request.skipped = true
+			request.skipped, request.code = true, convertSkip(skip).Code
 		}
 		skips = append(skips, skip)
 	}
@@ -50,7 +50,7 @@ func convertSkip(skip scheduler.Skip) Verdict {
 	case scheduler.SkipGap:
 		return Verdict{Code: Gap, Sequence: skip.HeadSequence + 1}
 	case scheduler.SkipWrongPrevious:
-		return Verdict{Code: WrongPrevious, Sequence: skip.HeadSequence}
+		return rejectPreviousDigest(skip.HeadSequence)
 	default:
 		return verdictNotEnrolled
 	}
@@ -68,6 +68,7 @@ func (in *Intake) RefuseExpired(finalHeight uint64) {
 	cutoff := time.Now().Add(-timeout)
 	for len(in.waiting) > 0 {
 		request := in.waiting[0]
+		code := request.code
 		if final := request.loggedHeight != 0 && request.loggedHeight <= finalHeight; !final && !request.skipped {
 			if request.receivedAt.After(cutoff) {
 				break
@@ -76,7 +77,10 @@ func (in *Intake) RefuseExpired(finalHeight uint64) {
 			if request.loggedHeight == 0 {
 				in.config.Traffic.RemoveJob(request.digest)
 			}
-			expired = append(expired, request.jobID)
+			expired, code = append(expired, request.jobID), Refused
+		}
+		if request.code != 0 {
+			in.stats.Verdicts[code]++
 		}
 		in.waiting[0], in.waiting = nil, in.waiting[1:]
 	}
