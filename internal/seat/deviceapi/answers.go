@@ -11,9 +11,6 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// errLookupLimit reports an owner that has used up its time for ledger lookups.
-var errLookupLimit = errors.New("this owner's reads are above the rate limit")
-
 var answerNotFinal = convertVerdict(intake.Verdict{Code: intake.Refused, RetryAfter: limitRetryAfter, Reason: "this seat cannot tell yet, because its newest records await the signatures of a quorum"})
 
 // answerBuilder turns the events of one session into answers. It holds no lock.
@@ -22,11 +19,28 @@ type answerBuilder struct {
 	answers []deviceprotocol.Answer
 	// lookupCount counts the calls of findJob.
 	lookupCount int
+	// lastCheck and lastFailure cache recheckSignature, since a principal's collections repeat one signature.
+	lastCheck   signatureCheck
+	lastFailure *intake.Verdict
 }
 
-func (b *answerBuilder) findJob(id record.JobID) (*ledger.Job, error) {
+// signatureCheck is a credential at one value of its owner's enrollment count.
+type signatureCheck struct {
+	credential
+	enrollmentCount uint64
+}
+
+// findJob charges the lookup according to who can have sent the query of to.
+func (b *answerBuilder) findJob(to *subscription, id record.JobID) (*ledger.Job, error) {
 	b.lookupCount++
-	return b.server.findJob(id)
+	switch {
+	case to.isAdmitted:
+		return b.server.findAckedJob(id) // Admission has bounded these.
+	case to.query.Kind.IsSubmit():
+		return b.server.findJob(id, b.server.limits.lookups[id.Device.Owner].selectResubmissionBudget(to.query.Signature, to.isJobOpen))
+	default:
+		return b.server.findJob(id, budgetReads)
+	}
 }
 
 func (b *answerBuilder) addAnswer(to *subscription, answer deviceprotocol.Answer) {
@@ -50,11 +64,13 @@ func (b *answerBuilder) addEvent(current *event) {
 	case !to.authorized && current.verdict != nil:
 		to.earlyVerdict = current.verdict
 	case !to.authorized:
-		to.missedRecord = true
+		to.earlyEvents = append(to.earlyEvents, *current)
 	case !b.recheckSignature(to):
-	case current.verdict == nil:
+	case current.skippedHeight != 0:
+		b.addSkippedRecords(to, current.skippedHeight)
+	case current.entry != nil:
 		b.addRecord(to, current.entry, current.recordIndex)
-	case !to.acked:
+	case current.verdict != nil && !to.acked:
 		b.addVerdict(to, current.verdict)
 	}
 }
@@ -63,8 +79,11 @@ func (b *answerBuilder) addEvent(current *event) {
 func (b *answerBuilder) recheckSignature(to *subscription) bool {
 	if count := b.server.enrollmentCounts[to.query.JobID.Device.Owner].Load(); count != to.enrollmentCount {
 		to.enrollmentCount = count
-		if failure := b.server.verifyQueries(&to.query)[0]; failure != nil {
-			b.addAnswer(to, convertVerdict(*failure))
+		if check := (signatureCheck{getCredential(&to.query), count}); check != b.lastCheck {
+			b.lastCheck, b.lastFailure = check, b.server.verifyQueries(&to.query)[0]
+		}
+		if b.lastFailure != nil {
+			b.addAnswer(to, convertVerdict(*b.lastFailure))
 		}
 	}
 	return !to.ended
@@ -75,11 +94,12 @@ func (b *answerBuilder) addFirstVerdict(to *subscription, verdict *intake.Verdic
 	if to.authorized && !b.recheckSignature(to) {
 		return
 	}
-	if verdict.Code == intake.Pending && to.missedRecord {
-		b.addStoredJob(to, 0)
-		return
-	}
+	to.isAdmitted, to.isJobOpen = verdict.IsNew, verdict.IsOpen || verdict.Code == intake.Pending
 	b.addVerdict(to, verdict)
+	for index := range to.earlyEvents {
+		b.addEvent(&to.earlyEvents[index])
+	}
+	to.earlyEvents = nil
 	if to.earlyVerdict != nil && !to.acked {
 		b.addVerdict(to, to.earlyVerdict)
 	}
@@ -91,7 +111,7 @@ func (b *answerBuilder) addVerdict(to *subscription, verdict *intake.Verdict) {
 	case intake.Logged:
 		b.addStoredJob(to, verdict.Height)
 	case intake.WrongPrevious:
-		b.addAnswer(to, b.proveHead(record.JobID{Device: to.query.JobID.Device, Sequence: verdict.Sequence}, verdict.Height))
+		b.addAnswer(to, b.proveHead(to, record.JobID{Device: to.query.JobID.Device, Sequence: verdict.Sequence}, verdict.Height))
 	default:
 		answer := convertVerdict(*verdict)
 		if verdict.AreLinksFull && to.query.Kind == deviceprotocol.QuerySubmitFromHome {
@@ -102,9 +122,9 @@ func (b *answerBuilder) addVerdict(to *subscription, verdict *intake.Verdict) {
 }
 
 // proveHead answers a request that does not continue head, which was applied at or below appliedHeight.
-func (b *answerBuilder) proveHead(head record.JobID, appliedHeight uint64) deviceprotocol.Answer {
+func (b *answerBuilder) proveHead(to *subscription, head record.JobID, appliedHeight uint64) deviceprotocol.Answer {
 	lastHeight := b.server.config.Ledger.GetLastHeight()
-	switch job, err := b.findJob(head); {
+	switch job, err := b.findJob(to, head); {
 	case err == nil:
 		return deviceprotocol.Answer{Kind: deviceprotocol.AnswerWrongPrevious, Ack: job.Ack}
 	case lastHeight < appliedHeight:
@@ -118,21 +138,42 @@ func (b *answerBuilder) proveHead(head record.JobID, appliedHeight uint64) devic
 // sequence is used, or 0 if it may be unused.
 func (b *answerBuilder) addStoredJob(to *subscription, loggedHeight uint64) {
 	lastHeight := b.server.config.Ledger.GetLastHeight()
-	job, err := b.findJob(to.query.JobID)
-	if err != nil {
-		if publishedLater := errors.Is(err, ledger.ErrNotFound) && (loggedHeight == 0 || lastHeight < loggedHeight); !publishedLater {
-			b.addAnswer(to, b.server.explainLookupError(err))
+	job, err := b.findJob(to, to.query.JobID)
+	if errors.Is(err, ledger.ErrNotFound) && (loggedHeight == 0 || lastHeight < loggedHeight) {
+		// A used sequence awaits finality, or else it is pruned or in a gap.
+		if !to.acked && b.server.isSequenceUsed(to.query.JobID) {
+			b.server.deferLookup(to, max(b.server.config.Backend.GetStatus().GetAppliedHeight(), 1))
 		}
+		return
+	} else if err != nil {
+		b.addAnswer(to, b.server.explainLookupError(err))
 		return
 	}
 	b.addAck(to, job.Ack)
 	for index := range job.Extensions {
-		b.addAnswer(to, deviceprotocol.Answer{Kind: deviceprotocol.AnswerExtension, Extension: &job.Extensions[index]})
+		b.addExtension(to, &job.Extensions[index])
 	}
 	if job.Certificate != nil {
 		b.addAnswer(to, deviceprotocol.Answer{Kind: deviceprotocol.AnswerOutcome, Certificate: job.Certificate})
 	} else if job.Incomplete {
 		b.addAnswer(to, deviceprotocol.Answer{Kind: deviceprotocol.AnswerUnknown})
+	}
+}
+
+// addSkippedRecords answers from the ledger, since the heights up to skippedHeight are never published.
+func (b *answerBuilder) addSkippedRecords(to *subscription, skippedHeight uint64) {
+	if to.acked {
+		b.addStoredJob(to, max(to.query.AckHeight, skippedHeight))
+	} else if b.server.isSequenceUsed(to.query.JobID) {
+		b.addStoredJob(to, 0)
+	}
+}
+
+// addExtension omits an extension that both a lookup and Publish have delivered.
+func (b *answerBuilder) addExtension(to *subscription, extension *record.Proven[*record.Extension]) {
+	if height := extension.Checkpoint.Checkpoint.Height; height > to.extensionHeight || height == to.extensionHeight && extension.Index > to.extensionIndex {
+		to.extensionHeight, to.extensionIndex = height, extension.Index
+		b.addAnswer(to, deviceprotocol.Answer{Kind: deviceprotocol.AnswerExtension, Extension: extension})
 	}
 }
 
@@ -162,8 +203,7 @@ func (b *answerBuilder) addRecord(to *subscription, entry *record.LedgerEntry, i
 		return
 	}
 	if extension, ok := entry.Records[index].(*record.Extension); ok {
-		proven := &record.Proven[*record.Extension]{Record: extension, Inclusion: entry.ProveRecord(id, index)}
-		b.addAnswer(to, deviceprotocol.Answer{Kind: deviceprotocol.AnswerExtension, Extension: proven})
+		b.addExtension(to, &record.Proven[*record.Extension]{Record: extension, Inclusion: entry.ProveRecord(id, index)})
 		return
 	}
 	certificate, err := b.server.config.Ledger.ProveOutcome(entry, index)
@@ -174,11 +214,23 @@ func (b *answerBuilder) addRecord(to *subscription, entry *record.LedgerEntry, i
 	b.addAnswer(to, deviceprotocol.Answer{Kind: deviceprotocol.AnswerOutcome, Certificate: certificate})
 }
 
-// findJob looks up a job within its owner's rate limit. A job that it returns has an ack.
-func (s *Server) findJob(id record.JobID) (job *ledger.Job, err error) {
-	if !s.limits.runLookup(id.Device.Owner, func() { job, err = s.config.Ledger.FindJob(id) }) {
-		return nil, errLookupLimit
-	}
+func (s *Server) isSequenceUsed(id record.JobID) bool {
+	headSequence, _ := s.config.Backend.GetDeviceHead(id.Device)
+	return id.Sequence != 0 && id.Sequence <= headSequence
+}
+
+// findJob is findAckedJob within a budget of the job's owner.
+func (s *Server) findJob(id record.JobID, budget lookupBudget) (job *ledger.Job, err error) {
+	err = s.limits.lookups[id.Device.Owner].runLookup(budget, func() error {
+		job, err = s.findAckedJob(id)
+		return err
+	})
+	return job, err
+}
+
+// findAckedJob returns a stored job, which has an ack.
+func (s *Server) findAckedJob(id record.JobID) (*ledger.Job, error) {
+	job, err := s.config.Ledger.FindJob(id)
 	if err == nil && job.Ack == nil {
 		return nil, ledger.ErrMissing
 	}

@@ -25,6 +25,17 @@ var (
 	verdictNotReady    = intake.Verdict{Code: intake.Refused, RetryAfter: staleRetryAfter, Reason: reasonNotReady}
 )
 
+// credential is the part of a query that its authorization depends on.
+type credential struct {
+	principal record.Principal
+	signature record.Signature
+	request   *record.Request
+}
+
+func getCredential(query *deviceprotocol.Query) credential {
+	return credential{query.Principal, query.Signature, query.Request}
+}
+
 // describeSignature returns who must have signed query, and the signed message.
 func (s *Server) describeSignature(query *deviceprotocol.Query) (record.Principal, []byte) {
 	id := s.config.Manifest.ID()
@@ -39,16 +50,11 @@ func (s *Server) describeSignature(query *deviceprotocol.Query) (record.Principa
 // verifyQueries returns nil for each query that the current key of a device or reader signed, and the
 // verdict on each other one.
 func (s *Server) verifyQueries(queries ...*deviceprotocol.Query) []*intake.Verdict {
-	type credential struct {
-		principal record.Principal
-		signature record.Signature
-		request   *record.Request
-	}
 	batch := signature.NewDeviceBatch(len(queries))
 	batchIndexes := make(map[credential]int) // A device's queries in one batch repeat one signature.
 	keys := make(map[record.Principal]record.PublicKey)
 	for _, query := range queries {
-		current := credential{query.Principal, query.Signature, query.Request}
+		current := getCredential(query)
 		if _, found := batchIndexes[current]; found {
 			continue
 		}
@@ -65,7 +71,7 @@ func (s *Server) verifyQueries(queries ...*deviceprotocol.Query) []*intake.Verdi
 	isReady := sync.OnceValue(func() bool { return s.config.Backend.GetStatus().GetReady() })
 	failures := make([]*intake.Verdict, len(queries))
 	for index, query := range queries {
-		if batchIndex, found := batchIndexes[credential{query.Principal, query.Signature, query.Request}]; !found || !batchResults[batchIndex] {
+		if batchIndex, found := batchIndexes[getCredential(query)]; !found || !batchResults[batchIndex] {
 			principal, _ := s.describeSignature(query)
 			failures[index] = s.explainInvalidSignature(isReady(), principal, keys[principal])
 		}

@@ -38,10 +38,15 @@ func (s service) GetInput(ctx context.Context, message *devicev1.GetInputRequest
 		return newRefusal(limitRetryAfter, "the seat is sending other inputs")
 	}
 	defer s.limits.inputFetches.Release(1)
+	// A seat that is behind the log may not know the worker that has the input.
+	wasReady := s.config.Backend.GetStatus().GetReady()
 	input, err := s.config.FetchInput(ctx, digest, int(message.GetInputBytes()))
-	if errors.Is(err, keptinput.ErrNotKept) {
+	switch {
+	case errors.Is(err, keptinput.ErrNotKept) && !wasReady:
+		return newRefusal(staleRetryAfter, reasonNotReady)
+	case errors.Is(err, keptinput.ErrNotKept):
 		return connect.NewError(connect.CodeNotFound, err)
-	} else if err != nil {
+	case err != nil:
 		return newRefusal(time.Second, err.Error())
 	}
 	s.config.Logger.Info("sending a kept input", "reader", query.Principal.Name, "input_sha256", digest)
@@ -49,7 +54,7 @@ func (s service) GetInput(ctx context.Context, message *devicev1.GetInputRequest
 		if err := s.limits.inputBytes.WaitN(ctx, len(chunk)); err != nil {
 			return err
 		}
-		getCall(ctx).setDeadline(time.Now().Add(unaryTimeout))
+		getCall(ctx).setDeadline(time.Now().Add(writeTimeout))
 		if err := stream.Send(&devicev1.GetInputResponse{Chunk: chunk}); err != nil {
 			return err
 		}

@@ -3,11 +3,13 @@ package deviceapi_test
 import (
 	"crypto/sha256"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/keptinput"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -35,5 +37,37 @@ func TestInputNeedsAReaderOfTheSeatsOwner(t *testing.T) {
 			}
 			require.NoError(t, stream.Close())
 		}
+	})
+}
+
+// receiveFirstChunk leaves the rest of the stream unread.
+func (f *fixture) receiveFirstChunk(reader signer) error {
+	request := &devicev1.GetInputRequest{InputSha256: record.Digest{1}.String(), InputBytes: 1}
+	stream, err := f.rpc.GetInput(f.newContext(f.formatToken(reader, 0)), request)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = stream.Close() })
+	stream.Receive()
+	return stream.Err()
+}
+
+func TestOnlyAReadySeatDeniesAKeptInput(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		reader := f.enroll(0, record.RoleReader, "claims")
+		for isStalled, expected := range map[bool]connect.Code{false: connect.CodeNotFound, true: connect.CodeUnavailable} {
+			f.Seats[0].SetFaults(deviceapitest.Faults{InputError: keptinput.ErrNotKept, Stalled: isStalled})
+			require.Equal(t, expected, connect.CodeOf(f.receiveFirstChunk(reader)))
+		}
+	})
+}
+
+func TestUnreadInputsBlockOthersOnlyForTheWriteTimeout(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		reader := f.enroll(0, record.RoleReader, "claims")
+		f.Seats[0].SetFaults(deviceapitest.Faults{KeptInput: make([]byte, 1<<20)})
+		require.NoError(t, f.receiveFirstChunk(reader))
+		require.NoError(t, f.receiveFirstChunk(reader))
+		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(f.receiveFirstChunk(reader)))
+		time.Sleep(11 * time.Second)
+		require.NoError(t, f.receiveFirstChunk(reader))
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"hash/maphash"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -14,15 +13,6 @@ import (
 )
 
 const (
-	// Each owner's principals may spend this much time a second in ledger lookups.
-	lookupMicrosecondsPerSecond = 500_000
-	lookupBurstMicroseconds     = 2_000_000
-	// maxLookupCharge keeps a pause of the process from being charged to an owner in full. It is above
-	// the cost of a lookup that reads several large entries from disk.
-	maxLookupCharge = 100 * time.Millisecond
-	// penalizedLookupFactor multiplies the charges of a penalized owner. A flood's overdue jobs are read from disk.
-	penalizedLookupFactor = 10
-
 	// Each connection may cause this many refusals of a signature a second without being delayed.
 	failuresPerSecond = 500
 	failureBurst      = 4096
@@ -35,9 +25,8 @@ const (
 
 // limits holds the server's token buckets.
 type limits struct {
-	lookups     [record.OwnerCount]*rate.Limiter
-	isPenalized [record.OwnerCount]atomic.Bool
-	seed        maphash.Seed
+	lookups [record.OwnerCount]*lookupLimits
+	seed    maphash.Seed
 	// searchTurns holds one semaphore of capacity 1 for each owner.
 	searchTurns [record.OwnerCount]chan struct{}
 
@@ -51,33 +40,10 @@ type limits struct {
 func newLimits() *limits {
 	l := &limits{seed: maphash.MakeSeed(), inputFetches: semaphore.NewWeighted(maxInputFetches), inputBytes: rate.NewLimiter(inputBytesPerSecond, inputChunkBytes)}
 	for owner := range l.lookups {
-		l.lookups[owner] = rate.NewLimiter(lookupMicrosecondsPerSecond, lookupBurstMicroseconds)
+		l.lookups[owner] = newLookupLimits()
 		l.searchTurns[owner] = make(chan struct{}, 1)
 	}
 	return l
-}
-
-// SetPenalizedOwners selects the owners that get less time for ledger lookups.
-func (s *Server) SetPenalizedOwners(penalized [record.OwnerCount]bool) {
-	for owner, isPenalized := range penalized {
-		s.limits.isPenalized[owner].Store(isPenalized)
-	}
-}
-
-// runLookup calls lookup and charges its duration to owner, unless owner has no time left.
-func (l *limits) runLookup(owner record.Owner, lookup func()) bool {
-	start := time.Now()
-	if l.lookups[owner].TokensAt(start) <= 0 {
-		return false
-	}
-	lookup()
-	end := time.Now()
-	charge := min(end.Sub(start), maxLookupCharge)
-	if l.isPenalized[owner].Load() {
-		charge *= penalizedLookupFactor
-	}
-	l.lookups[owner].ReserveN(end, int(charge.Microseconds())+1)
-	return true
 }
 
 // delayAfterFailures blocks while the connection from address is above its rate of failed

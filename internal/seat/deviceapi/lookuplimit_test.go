@@ -18,7 +18,7 @@ func TestPenalizedOwnerGetsATenthOfTheLookupTime(t *testing.T) {
 		for owner, expectedCount := range []int{7000, 700} {
 			count := 0
 			for range 10_000 {
-				if s.limits.runLookup(record.Owner(owner), func() { time.Sleep(time.Millisecond) }) {
+				if s.limits.lookups[owner].runLookup(budgetReads, func() error { time.Sleep(time.Millisecond); return nil }) == nil {
 					count++
 				} else {
 					time.Sleep(time.Millisecond)

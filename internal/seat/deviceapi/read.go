@@ -63,11 +63,16 @@ func (s *Server) readJob(ctx context.Context, jobID string, wait time.Duration) 
 		return nil, newError(connect.CodePermissionDenied, "%s", verdictOtherOwner.Reason)
 	}
 	if wait > 0 {
-		answers := s.waitForAnswers(ctx, query, wait, wait)
+		waitContext, cancel := context.WithTimeout(ctx, wait)
+		defer cancel()
+		answers := s.waitForAnswers(waitContext, query, wait, wait)
 		if last := len(answers) - 1; last >= 0 && answers[last].Kind == deviceprotocol.AnswerOutcome {
 			return assembleJob(answers), nil
 		} else if last >= 0 && answers[last].Kind.IsFinal() {
 			return nil, convertHintToError(answers[last])
+		}
+		if _, err := s.authorizeCall(getCall(ctx).request); err != nil {
+			return nil, err // The key changed during the wait.
 		}
 	}
 	return s.findCurrentJob(ctx, query.JobID)
@@ -76,7 +81,7 @@ func (s *Server) readJob(ctx context.Context, jobID string, wait time.Duration) 
 // findCurrentJob returns a job or the error of a unary call. A job without a certificate is Incomplete
 // unless this seat has signed no outcome for it.
 func (s *Server) findCurrentJob(ctx context.Context, id record.JobID) (*ledger.Job, error) {
-	job, err := s.findJob(id)
+	job, err := s.findJob(id, budgetReads)
 	if err == nil && job.Certificate != nil {
 		return job, nil
 	}
@@ -92,7 +97,7 @@ func (s *Server) findCurrentJob(ctx context.Context, id record.JobID) (*ledger.J
 		return nil, convertHintToError(s.explainLookupError(err))
 	}
 	refusal := s.waitForFinality(ctx)
-	switch job, err = s.findJob(id); {
+	switch job, err = s.findJob(id, budgetReads); {
 	case err != nil && refusal != nil:
 		return nil, refusal
 	case err != nil:

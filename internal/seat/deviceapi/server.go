@@ -2,7 +2,8 @@
 //
 // Every call that waits for the log is a session with subscriptions. Invariants:
 //   - A subscription is registered before its query is checked, and the seat appends an entry to the
-//     ledger before it calls Publish. So each record is either published to it or found by its lookup.
+//     ledger before it calls Publish. So each record is either published to it or found by its lookup,
+//     which is repeated when the seat skips heights.
 //   - A subscription receives no record until a signature has authorized it, and none after the key
 //     of that signature was replaced or revoked.
 //   - Publish and Notify only append to queues. A session's own goroutine builds and writes proofs.
@@ -29,12 +30,8 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-const (
-	// maxOwnerSubscriptions bounds the authorized subscriptions to one device owner's jobs.
-	maxOwnerSubscriptions = 1 << 17
-	// maxRequestBytes leaves room for the envelope around a query batch.
-	maxRequestBytes = deviceprotocol.MaxQueryBatchBytes + 64
-)
+// maxRequestBytes leaves room for the envelope around a query batch.
+const maxRequestBytes = deviceprotocol.MaxQueryBatchBytes + 64
 
 // Backend is what the API needs from the seat. Its methods are called concurrently.
 type Backend interface {
@@ -108,11 +105,18 @@ type Server struct {
 	// mutex also guards the queues and tables of every session.
 	mutex sync.Mutex
 	// subscriptions holds the first of each job's linked subscriptions. Guarded by mutex.
-	subscriptions   map[record.JobID]*subscription
-	ownerCounts     [record.OwnerCount]int64 // authorized subscriptions; guarded by mutex
-	publishedHeight uint64                   // guarded by mutex
-	publishedEpoch  uint32                   // guarded by mutex
-	stats           Stats                    // guarded by mutex
+	subscriptions map[record.JobID]*subscription
+	// ownerCounts counts the authorized collections and the admitted requests. resubmissionCount counts the
+	// other submissions, which anybody may have sent. Guarded by mutex.
+	ownerCounts       [record.OwnerCount]int64
+	resubmissionCount int64
+	// collections holds the authorized collections by their signer. Guarded by mutex.
+	collections map[record.Principal]map[*subscription]struct{}
+	// deferredLookups holds the applied heights whose finality subscriptions await. Guarded by mutex.
+	deferredLookups map[*subscription]uint64
+	publishedHeight uint64 // guarded by mutex
+	publishedEpoch  uint32 // guarded by mutex
+	stats           Stats  // guarded by mutex
 }
 
 // New returns a Server. It starts no goroutine.
@@ -121,6 +125,7 @@ func New(config Config) *Server {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{config: config, mux: http.NewServeMux(), limits: newLimits(), subscriptions: map[record.JobID]*subscription{}}
+	s.collections, s.deferredLookups = map[record.Principal]map[*subscription]struct{}{}, map[*subscription]uint64{}
 	if s.writeAnswers = writeAnswers; config.WrapAnswerWriter != nil {
 		s.writeAnswers = config.WrapAnswerWriter(writeAnswers)
 	}
@@ -132,17 +137,14 @@ func New(config Config) *Server {
 }
 
 // Publish queues the records of a final entry for their subscribers. The entry must already be in
-// the ledger. It never waits for a client.
+// the ledger, and may be that of an installed snapshot. It never waits for a client.
 func (s *Server) Publish(entry *record.LedgerEntry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if entry.Checkpoint.Height != s.publishedHeight+1 || entry.Checkpoint.Epoch != s.publishedEpoch {
-		// The skipped heights may hold enrollments, and an amendment may have replaced an owner.
-		for owner := range s.enrollmentCounts {
-			s.enrollmentCounts[owner].Add(1)
-		}
+	if entry.Checkpoint.Height <= s.publishedHeight {
+		return
 	}
-	s.publishedHeight, s.publishedEpoch = entry.Checkpoint.Height, entry.Checkpoint.Epoch
+	s.advanceToCheckpoint(&entry.Checkpoint)
 	for index, item := range entry.Records {
 		var first *subscription
 		switch item := item.(type) {
@@ -154,11 +156,13 @@ func (s *Server) Publish(entry *record.LedgerEntry) {
 			first = s.subscriptions[item.JobID]
 		case *record.Enrollment:
 			s.enrollmentCounts[item.Principal.Owner].Add(1)
+			s.queueKeyChecks(item.Principal)
 		}
 		for current := first; current != nil; current = current.next {
 			current.session.queueEvent(event{subscription: current, entry: entry, recordIndex: index})
 		}
 	}
+	s.queueDeferredLookups()
 }
 
 // Notify passes a later verdict to those who submitted jobID and have no ack yet.
@@ -190,7 +194,7 @@ func (s *Server) GetStats() Stats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stats := s.stats
-	stats.OpenStreams = s.openStreams.Load()
+	stats.OpenStreams, stats.OpenSubscriptions = s.openStreams.Load(), s.resubmissionCount
 	for _, count := range s.ownerCounts {
 		stats.OpenSubscriptions += count
 	}

@@ -33,33 +33,17 @@ type receivedQuery struct {
 	receivedAt time.Time
 }
 
-// subscription is one query that has not had its final answer.
-type subscription struct {
-	session    *session
-	query      deviceprotocol.Query
-	receivedAt time.Time
-
-	// Guarded by Server.mutex.
-	previous, next      *subscription
-	registered, counted bool
-
-	// Only the session's writer uses the rest, once the subscription is registered.
-	enrollmentCount          uint64 // of the owner, from before the signature was checked
-	authorized, acked, ended bool
-	// missedRecord and earlyVerdict keep what arrived before the first verdict.
-	missedRecord bool
-	earlyVerdict *intake.Verdict
-}
-
-// event is a verdict on a subscription, or the probable relay or a record of its job.
+// event is a verdict on a subscription, the probable relay or a record of its job, or a notice of skipped
+// heights. An event with none of these only causes a check of the subscription's key.
 type event struct {
 	subscription *subscription
 	verdict      *intake.Verdict
 	// first marks the verdict on the query itself, as opposed to a later one.
-	first       bool
-	relay       *record.Endpoint
-	entry       *record.LedgerEntry
-	recordIndex int
+	first         bool
+	skippedHeight uint64
+	relay         *record.Endpoint
+	entry         *record.LedgerEntry
+	recordIndex   int
 }
 
 // session holds the subscriptions of one stream or unary call. Its checker and its writer are
@@ -157,45 +141,6 @@ func (s *session) queueEvent(next event) {
 		s.writing = true
 		s.goroutines.Go(s.runWriter)
 	}
-}
-
-// addSubscription is called with Server.mutex held.
-func (s *session) addSubscription(received receivedQuery) *subscription {
-	server, query := s.server, received.Query
-	if query.Kind.IsSubmit() {
-		query.JobID = query.Request.JobID
-	}
-	added := &subscription{session: s, query: query, receivedAt: received.receivedAt, registered: true, acked: query.AckHeight != 0, next: server.subscriptions[query.JobID]}
-	added.enrollmentCount = server.enrollmentCounts[query.JobID.Device.Owner].Load()
-	if added.next != nil {
-		added.next.previous = added
-	}
-	server.subscriptions[query.JobID], s.subscriptions[query.Tag] = added, added
-	return added
-}
-
-// removeSubscription is called with Server.mutex held.
-func (s *session) removeSubscription(removed *subscription) {
-	if removed == nil || !removed.registered {
-		return
-	}
-	server, jobID := s.server, removed.query.JobID
-	switch {
-	case removed.previous != nil:
-		removed.previous.next = removed.next
-	case removed.next != nil:
-		server.subscriptions[jobID] = removed.next
-	default:
-		delete(server.subscriptions, jobID)
-	}
-	if removed.next != nil {
-		removed.next.previous = removed.previous
-	}
-	if removed.counted {
-		server.ownerCounts[jobID.Device.Owner]--
-	}
-	delete(s.subscriptions, removed.query.Tag)
-	removed.previous, removed.next, removed.registered = nil, nil, false
 }
 
 // runChecker takes all queued queries at once, so that signature batches grow with the load.
@@ -317,20 +262,16 @@ func (s *session) queueVerdicts(subscriptions []*subscription, verdicts []intake
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	for index, current := range subscriptions {
-		verdict, ownerCount := &verdicts[index], &server.ownerCounts[current.query.JobID.Device.Owner]
+		verdict := &verdicts[index]
 		switch {
 		case verdict.Code == intake.Unauthorized:
 			failureCount++
 		case verdict.Code == intake.Refused || !current.registered:
-		case *ownerCount >= maxOwnerSubscriptions:
-			*verdict = intake.Verdict{Code: intake.Refused, RetryAfter: limitRetryAfter, Reason: "this owner has too many subscriptions"}
-		default:
-			current.counted = true
-			*ownerCount++
+		case !server.countSubscription(current, verdict.IsNew):
+			*verdict = verdictTooManySubscriptions
+		case verdict.IsNew || !current.query.Kind.IsSubmit():
 			// Every seat can replay the submissions that it has seen in a block.
-			if verdict.IsNew || !current.query.Kind.IsSubmit() {
-				s.lease.Authenticate(transport.Account(current.getOwner()))
-			}
+			s.lease.Authenticate(transport.Account(current.getOwner()))
 		}
 		s.queueEvent(event{subscription: current, verdict: verdict, first: true})
 	}

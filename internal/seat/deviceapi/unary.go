@@ -79,9 +79,12 @@ func (s service) Submit(ctx context.Context, message *devicev1.SubmitRequest) (*
 	switch first := answers[0]; first.Kind {
 	case deviceprotocol.AnswerAck, deviceprotocol.AnswerConflict:
 		return &devicev1.SubmitResponse{Conflict: first.Kind == deviceprotocol.AnswerConflict, Job: s.describeJob(assembleJob(answers))}, nil
-	default:
-		return nil, convertHintToError(first)
+	case deviceprotocol.AnswerGap:
+		if first.Sequence == 1 && query.Request.JobID.Sequence == 1 {
+			return nil, newChainError(1, "the previous digest of sequence 1 must be zero")
+		}
 	}
+	return nil, convertHintToError(answers[0])
 }
 
 // assembleJob collects the proofs among answers, the first of which has an ack.

@@ -86,12 +86,18 @@ type Faults struct {
 	Verdict intake.Verdict
 	// VerdictDelay is the time between logging a submission and returning its verdict.
 	VerdictDelay time.Duration
+	// LookupDelay is the duration of each lookup of a job.
+	LookupDelay time.Duration
 	// RewriteAnswers replaces each batch before it is written to a stream.
 	RewriteAnswers func([]deviceprotocol.Answer) []deviceprotocol.Answer
 	// StatedHead, if not 0, is the sequence that the seat claims for every device.
 	StatedHead uint64
 	// KeptInput is what the seat sends for any digest.
 	KeptInput []byte
+	// InputError is the result of every fetch of a kept input.
+	InputError error
+	// SkipsEntries keeps new entries from the seat's subscriptions, as the installation of a snapshot does.
+	SkipsEntries bool
 	// WindowFull makes every reservation fail at its deadline.
 	WindowFull bool
 	// CatchingUp makes the seat report that phase, and know no key.
@@ -192,11 +198,11 @@ func (s *Seat) GetStatus() *devicev1.Status {
 	if s.getFaults().CatchingUp {
 		return &devicev1.Status{Phase: "catching_up", WaitingFor: []string{"owner1", "\x1b[2J"}}
 	}
-	if s.getFaults().Stalled {
-		return &devicev1.Status{Phase: "stalled"}
-	}
 	s.log.mutex.RLock()
 	defer s.log.mutex.RUnlock()
+	if s.getFaults().Stalled {
+		return &devicev1.Status{Phase: "stalled", AppliedHeight: s.log.getAppliedHeightLocked()}
+	}
 	return &devicev1.Status{Ready: true, Phase: "ready", Height: s.log.height, AppliedHeight: s.log.getAppliedHeightLocked(), Owners: []*devicev1.OwnerStatus{{WorkersUp: 1}}}
 }
 
@@ -264,7 +270,7 @@ func (w *Worker) HandlePull(record.Digest, record.PublicKey) error { return uplo
 func (*Worker) HandleReceipt(record.Digest, record.PublicKey, bool) {}
 
 func (s *Seat) fetchInput(context.Context, record.Digest, int) ([]byte, error) {
-	return s.getFaults().KeptInput, nil
+	return s.getFaults().KeptInput, s.getFaults().InputError
 }
 
 // Link is the argument of Consortium.Network.SetLink.

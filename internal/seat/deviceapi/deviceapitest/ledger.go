@@ -1,6 +1,8 @@
 package deviceapitest
 
 import (
+	"time"
+
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -20,6 +22,7 @@ func (l seatLedger) ListPruned() []ledger.Range {
 
 func (l seatLedger) FindJob(id record.JobID) (*ledger.Job, error) {
 	faults := l.seat.getFaults()
+	time.Sleep(faults.LookupDelay)
 	if faults.LacksJobs || faults.ClaimsPruned {
 		return nil, ledger.ErrNotFound
 	}

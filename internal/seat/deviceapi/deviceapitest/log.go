@@ -248,7 +248,9 @@ func (l *Log) commitRecords() {
 	entry := l.appendEntry()
 	l.mutex.Unlock()
 	for _, seat := range l.consortium.Seats {
-		seat.API.Publish(entry)
+		if !seat.getFaults().SkipsEntries {
+			seat.API.Publish(entry)
+		}
 	}
 }
 

@@ -1,0 +1,117 @@
+package deviceapi
+
+import (
+	"errors"
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// lookupBudget selects which of an owner's token buckets pays for a ledger lookup. Every seat can replay
+// the submissions that it has seen in a block, so a resubmission never spends the time of the owner's reads.
+type lookupBudget int
+
+const (
+	// budgetReads is for a read authorization, which only this seat sees.
+	budgetReads lookupBudget = iota
+	// budgetOpenJobs and budgetEndedJobs are for the first uses of a submission's signature. A signature is
+	// valid at one seat, so a device that fails over has one that no rival has used.
+	budgetOpenJobs
+	budgetEndedJobs
+	// budgetRepeats is for the uses of a signature beyond maxSignatureUses.
+	budgetRepeats
+	budgetCount
+)
+
+var lookupMicrosecondsPerSecond = [budgetCount]rate.Limit{budgetReads: 500_000, budgetOpenJobs: 500_000, budgetEndedJobs: 250_000, budgetRepeats: 50_000}
+
+const (
+	lookupBurstMicroseconds = 2_000_000
+	// maxLookupDebtMicroseconds bounds what concurrent lookups that waited for the same cause take from the future.
+	maxLookupDebtMicroseconds = 1_000_000
+	// maxLookupCharge keeps a pause of the process from being charged to an owner in full. It is above
+	// the cost of a lookup that reads several large entries from disk.
+	maxLookupCharge = 100 * time.Millisecond
+	// penalizedLookupFactor multiplies the charges of a penalized owner. A flood's overdue jobs are read from disk.
+	penalizedLookupFactor = 10
+
+	// The uses of an owner's signatures are counted anew after signatureCountPeriod, or at maxCountedSignatures.
+	maxSignatureUses     = 4
+	signatureCountPeriod = 10 * time.Second
+	maxCountedSignatures = 1 << 16
+)
+
+// errLookupLimit reports an owner that has used up its time for ledger lookups.
+var errLookupLimit = errors.New("this owner's reads are above the rate limit")
+
+// lookupLimits bounds the time of the ledger lookups for one owner's jobs.
+type lookupLimits struct {
+	buckets     [budgetCount]*rate.Limiter
+	isPenalized atomic.Bool
+	seed        maphash.Seed
+
+	// mutex also makes each charge atomic.
+	mutex          sync.Mutex
+	signatureUses  map[uint64]int // by the signature's hash; guarded by mutex
+	countStartTime time.Time      // guarded by mutex
+}
+
+func newLookupLimits() *lookupLimits {
+	l := &lookupLimits{seed: maphash.MakeSeed()}
+	for budget, limit := range lookupMicrosecondsPerSecond {
+		l.buckets[budget] = rate.NewLimiter(limit, lookupBurstMicroseconds)
+	}
+	return l
+}
+
+// SetPenalizedOwners selects the owners that get less time for ledger lookups.
+func (s *Server) SetPenalizedOwners(penalized [record.OwnerCount]bool) {
+	for owner, isPenalized := range penalized {
+		s.limits.lookups[owner].isPenalized.Store(isPenalized)
+	}
+}
+
+// selectResubmissionBudget counts one use of a submission's signature, and returns who pays for its lookup.
+func (l *lookupLimits) selectResubmissionBudget(signature record.Signature, isJobOpen bool) lookupBudget {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Since(l.countStartTime) >= signatureCountPeriod || len(l.signatureUses) >= maxCountedSignatures {
+		l.signatureUses, l.countStartTime = map[uint64]int{}, time.Now()
+	}
+	key := maphash.Bytes(l.seed, signature[:])
+	switch l.signatureUses[key]++; {
+	case l.signatureUses[key] > maxSignatureUses:
+		return budgetRepeats
+	case isJobOpen:
+		return budgetOpenJobs
+	default:
+		return budgetEndedJobs
+	}
+}
+
+// runLookup calls lookup and charges its duration to budget. It returns errLookupLimit if that has no time left.
+func (l *lookupLimits) runLookup(budget lookupBudget, lookup func() error) error {
+	bucket, start := l.buckets[budget], time.Now()
+	if bucket.TokensAt(start) <= 0 {
+		return errLookupLimit
+	}
+	err := lookup()
+	if errors.Is(err, ledger.ErrIndexing) {
+		return err // The lookup only waited.
+	}
+	charge := min(time.Since(start), maxLookupCharge)
+	if l.isPenalized.Load() {
+		charge *= penalizedLookupFactor
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Now()
+	bucket.ReserveN(now, min(int(charge.Microseconds())+1, int(bucket.TokensAt(now))+maxLookupDebtMicroseconds))
+	return err
+}
