@@ -24,9 +24,9 @@ const (
 // Version names the interface of the built-in kernels in a request.
 const Version = 1
 
-// Revision names their implementation, and is the last key of every output. It is the rules version
-// in which an output last changed. A seat refuses a worker with another Revision.
-const Revision = 2
+// Revision names their implementation, and is the last key of every output. It changes only
+// together with the rules version. A seat refuses a worker with another Revision.
+const Revision = 3
 
 // Limits of a job.
 const (

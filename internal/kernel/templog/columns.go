@@ -14,7 +14,7 @@ var (
 	timeNamePattern  = regexp.MustCompile(`\b(date|datum)|` + clockNamePattern.String())
 	clockNamePattern = regexp.MustCompile(`\b(time|zeit|uhrzeit|clock|hour|heure|h?ora\b|tijd|tid(\b|s)|klokke)`)
 	unitNamePattern  = regexp.MustCompile(`^((temp\w*|value|measurement|ch|channel|sensor|probe) )?(units?|uo ?m|scale|einheit)( of measure\w*)?$`)
-	indexNamePattern = regexp.MustCompile(`^(|index|no|nr|number|id|row|record|sample|serial( no| number)?)$`)
+	indexNamePattern = regexp.MustCompile(`^(|index|no|nr|number|id|row|record|sample|serial( no| number)?|(reading|measurement) (no|nr|number|id)|seconds|minutes)$`)
 	// otherQuantityPattern matches a column that cannot hold a measured temperature.
 	otherQuantityPattern = regexp.MustCompile(`\b(set|target|alarm|limit|threshold|status|dew|hum|rh\b|feucht|lux|volt|batt|pressure|door|lat|lon|id\b|serial)`)
 	// plainTemperaturePattern matches a name that does not say which temperature it is.
@@ -23,12 +23,6 @@ var (
 	// outsideNamePattern is selected only if no other holds numbers.
 	cargoNamePattern   = regexp.MustCompile(`\b(supply|return|cargo|pulp|usda)\b`)
 	outsideNamePattern = regexp.MustCompile(`\b(ambient|outside|outdoor|batt|board|cpu|condenser|compressor|evaporator)`)
-	sensorNamePattern  = regexp.MustCompile(`^(sensor|probe|channel|device|logger|container)( id| name| no| number)?$`)
-)
-
-var (
-	clockCellPattern    = regexp.MustCompile(`^\D{0,12}\d\d?([:h]\d|\.\d\d\.\d\d$|时|時| ?[AaPp]\.? ?[Mm]\b)`)
-	meridiemCellPattern = regexp.MustCompile(`^[AaPp]\.? ?[Mm]\.?$`)
 )
 
 func matchName(pattern *regexp.Regexp, name string) bool {
@@ -37,7 +31,7 @@ func matchName(pattern *regexp.Regexp, name string) bool {
 
 // matchWholeName is matchName for a name whose other characters are digits or separators.
 func matchWholeName(pattern *regexp.Regexp, name string) bool {
-	return matchName(pattern, name) && !strings.ContainsFunc(name, func(character rune) bool { return character > '~' || character == '%' || character == '?' })
+	return matchName(pattern, name) && !strings.ContainsFunc(name, func(character rune) bool { return foldLetter(character) > '~' || character == '%' || character == '?' })
 }
 
 func isValueName(name string) bool {
@@ -68,8 +62,8 @@ func findTemperatureColumns(names []string, options Options) []int {
 		return findNamedColumns(names, options.TemperatureColumn)
 	}
 	columns := findColumns(names, func(_ int, name string) bool {
-		return name != "" && !hasWordPrefix(name, "set", "target", "alarm", "limit", "threshold", "status", "dew") && !matchName(unitNamePattern, name) &&
-			(hasWordPrefix(name, "temp") || (len(name) > 1 && len(findUnits(name)) > 0))
+		return (hasWordPrefix(name, "temp") || (len(name) > 1 && len(findUnits(name)) > 0)) &&
+			!unmeasuredWords.matchAny(splitWords(name)) && !matchName(unitNamePattern, name)
 	})
 	valueColumn := slices.IndexFunc(names, isValueName)
 	if len(columns) > 0 || valueColumn < 0 {
@@ -98,8 +92,8 @@ func (t *table) selectColumns(firstRow []string, options Options) error {
 		t.unitColumns = []int{t.temperatureColumn + 1} // Each channel's unit follows its value.
 	}
 	const maxColumnCount = 16 // It bounds the work for each row.
-	if count := len(t.timeColumns) + len(t.unitColumns) + len(t.sensorColumns) + len(t.statusColumns); count > maxColumnCount {
-		return work.Rejectf(work.CodeAmbiguousInput, "line %d: %d columns hold a time, a unit, a sensor or a status; the limit is %d", t.headerLine, count, maxColumnCount)
+	if count := len(t.timeColumns) + len(t.unitColumns); count > maxColumnCount {
+		return work.Rejectf(work.CodeAmbiguousInput, "line %d: %d columns hold a time or a unit; the limit is %d", t.headerLine, count, maxColumnCount)
 	}
 	return nil
 }
@@ -114,48 +108,18 @@ func (t *table) selectTemperatureColumn(firstRow []string, options Options) (err
 		columns = append(columns, findColumns(t.labels, func(index int, label string) bool {
 			isRowNumber := (index == 0 && firstRow[0] == "1") || matchName(indexNamePattern, t.names[index])
 			mayCompete := isOutside || ((isQualified || matchName(cargoNamePattern, label)) && !matchName(otherQuantityPattern, label))
-			isUnknown := mayCompete && isNumber(getCell(firstRow, index)) && !isRowNumber
+			role, _ := classifyColumn(t.names[index], label)
+			// A column without a first value may get one later, or belong to a probe that has failed.
+			cell, mayBeProbe := getCell(firstRow, index), role == roleUnknown || role == roleSeries
+			lacksValue := mayBeProbe && (isOutside || matchName(cargoNamePattern, label)) && (isMissingValue(cell) || isQuantity(cell))
+			isUnknown := mayCompete && ((isNumber(cell) && (mayBeProbe || isOutside)) || lacksValue) && !isRowNumber
+			isUnknown = isUnknown || (role == roleSeries && isDecimal(cell))
 			_, hasUnit := slices.BinarySearch(byUnitRow, index)
 			return index != selected && (isUnknown || hasUnit)
 		})...)
-		t.sensorColumns = findColumns(t.names, func(index int, name string) bool { return index != selected && matchName(sensorNamePattern, name) })
-		t.statusColumns = findColumns(t.names, func(_ int, name string) bool { return hasWordPrefix(name, "status", "quality") })
 	}
 	t.temperatureColumn, err = t.selectOnly(columns, "temperature_column")
 	return err
-}
-
-// selectTimeColumns selects the date and, if that has no time of day, the columns that complete it.
-func (t *table) selectTimeColumns(firstRow []string, options Options) error {
-	dateColumn, err := t.selectOnly(t.findDateColumns(firstRow, options), "time_column")
-	if t.timeColumns = []int{dateColumn}; err != nil || strings.Contains(firstRow[dateColumn], ":") || isUnixTime(firstRow[dateColumn]) {
-		return err
-	}
-	// A second or malformed clock cell makes the joined text invalid, so no time of day is dropped.
-	t.timeColumns = append(t.timeColumns, findColumns(firstRow, func(index int, cell string) bool {
-		name := getCell(t.names, index)
-		return !isTimestamp(cell) && !hasWordPrefix(name, "elapsed", "duration", "interval", "zone", "timezone", "zeitzone", "offset", "alarm") &&
-			(matchName(timeNamePattern, name) || clockCellPattern.MatchString(cell) || meridiemCellPattern.MatchString(cell))
-	})...)
-	return nil
-}
-
-// findDateColumns returns the columns that hold a timestamp in firstRow. A 10-digit serial number
-// also parses as Unix time, so it counts only if its column, or none, has a time-like name.
-func (t *table) findDateColumns(firstRow []string, options Options) []int {
-	if options.TimeColumn != "" {
-		return findNamedColumns(t.names[:min(len(t.names), len(firstRow))], options.TimeColumn)
-	}
-	isTimeName := func(name string) bool { return matchName(timeNamePattern, name) }
-	if named := findColumns(firstRow, func(index int, cell string) bool { return isTimestamp(cell) && isTimeName(getCell(t.names, index)) }); len(named) > 0 {
-		return named
-	}
-	timeNamed := slices.IndexFunc(t.names, isTimeName)
-	others := findColumns(firstRow, func(_ int, cell string) bool { return isTimestamp(cell) && (timeNamed < 0 || !isUnixTime(cell)) })
-	if len(others) == 0 && timeNamed < len(firstRow) {
-		return []int{timeNamed} // Its first cell gets the rejection.
-	}
-	return others
 }
 
 func (t *table) selectOnly(columns []int, parameter string) (int, error) {

@@ -2,6 +2,7 @@ package templog
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 
@@ -34,9 +35,15 @@ type table struct {
 	// timeColumns holds the date, and then any columns with the time of day.
 	timeColumns       []int
 	temperatureColumn int
-	// unitColumns hold each row's unit. sensorColumns tell whose reading a row is, and statusColumns whether it is valid.
-	unitColumns, sensorColumns, statusColumns []int
-	unit, zone                                usage
+	// dateHasClock is whether the first date cell has a time of day.
+	dateHasClock bool
+	// unitColumns hold each row's unit.
+	unitColumns []int
+	// timedNotes holds, by label, the rows outside the table that have a time and a value.
+	timedNotes map[string]string
+	// notes holds the rows without a reading that are accounted for, and may repeat.
+	notes      map[string]bool
+	unit, zone usage
 }
 
 // row is a nonblank record of the preamble, split at one delimiter.
@@ -44,6 +51,8 @@ type row struct {
 	cells        []string
 	line, offset int
 	isMalformed  bool
+	// isEvent is whether the row is only a text such as "Door closed".
+	isEvent bool
 }
 
 // findTable looks for the first row with a timestamp that directly follows a header naming a
@@ -56,7 +65,7 @@ func findTable(text []byte, options Options) (table, error) {
 			if len(data.cells) < 2 || !slices.ContainsFunc(data.cells, isTimestamp) {
 				continue
 			}
-			found := table{delimiter: delimiter, body: text[data.offset:], firstLine: data.line, columnCount: len(data.cells)}
+			found := table{delimiter: delimiter, body: text[data.offset:], firstLine: data.line, columnCount: len(data.cells), notes: map[string]bool{}, timedNotes: map[string]string{}}
 			found.unit.setting = setting{parameter: "unit", choices: "c, f or k", option: options.Unit, defaultValue: "c"}
 			found.zone.setting = setting{parameter: "time_zone", choices: "UTC or an offset such as -05:00", option: options.TimeZone, defaultValue: "UTC"}
 			if found.findHeader(rows[:index], options) {
@@ -115,12 +124,18 @@ func splitPreamble(text []byte, delimiter rune) []row {
 			} else {
 				cells = []string{string(line)}
 			}
-			rows = append(rows, row{cells: cells, line: lineNumber, offset: offset, isMalformed: err != nil})
+			rows = append(rows, row{cells: cells, line: lineNumber, offset: offset, isMalformed: err != nil, isEvent: isEventRow(cells)})
 		}
 		lineNumber += bytes.Count(text[offset:end], []byte("\n"))
 		offset = end
 	}
 	return rows
+}
+
+func isEventRow(cells []string) bool {
+	const maxEventBytes = 80
+	return cmp.Or(cells[1:]...) == "" && len(cells[0]) <= maxEventBytes && !strings.ContainsAny(cells[0], digits+delimiters) &&
+		classifyText(splitWords(cells[0])) >= textEvent
 }
 
 func isTimestamp(cell string) bool {
@@ -131,6 +146,7 @@ func isTimestamp(cell string) bool {
 // findHeader looks for the row of column names among the last rows of preamble. A row between it
 // and the data must not hold a number: that would be a data row with a malformed timestamp.
 func (t *table) findHeader(preamble []row, options Options) bool {
+	preamble = slices.DeleteFunc(slices.Clone(preamble), func(other row) bool { return other.isEvent })
 	for index := len(preamble) - 1; index >= max(0, len(preamble)-maxHeaderRows); index-- {
 		cells := preamble[index].cells
 		if preamble[index].isMalformed || slices.ContainsFunc(cells, func(cell string) bool { return isTimestamp(cell) || isNumber(cell) }) {
@@ -160,17 +176,12 @@ func isNumber(cell string) bool {
 	return isValid
 }
 
-// readHeader selects the columns, and collects what the rows up to firstRow say about the unit and the zone.
+// readHeader selects the columns, and accounts for the rows before firstRow.
 func (t *table) readHeader(preamble []row, firstRow row, options Options) error {
 	t.labels = slices.Clone(t.names)
 	for _, header := range preamble {
-		maxRank := rankDeclaration
-		if header.line == t.headerLine {
-			maxRank = rankMention
-		}
-		t.readNote(location{header.line, strings.Join(header.cells, string(t.delimiter))}, maxRank)
-		for index := range t.labels {
-			if cell := getCell(header.cells, index); header.line > t.headerLine && len(header.cells) > 1 && cell != "" {
+		for index, cell := range header.cells[:min(len(header.cells), len(t.labels))] {
+			if t.isLabelRow(header) && cell != "" {
 				t.labels[index] += " (" + cell + ")"
 			}
 		}
@@ -178,21 +189,40 @@ func (t *table) readHeader(preamble []row, firstRow row, options Options) error 
 	if err := t.selectColumns(firstRow.cells, options); err != nil {
 		return err
 	}
+	if err := t.readPreamble(preamble, firstRow, options); err != nil {
+		return err
+	}
 	t.readColumnUnit(location{t.headerLine, t.labels[t.temperatureColumn]}, preamble[0].line < t.headerLine)
 	for _, column := range t.timeColumns {
 		t.readColumnZone(location{t.headerLine, getCell(t.labels, column)})
 	}
-	// A column of any name may hold each row's unit or zone.
-	const maxColumnCount, maxCellBytes = 256, 40
-	for index, cell := range firstRow.cells[:min(len(firstRow.cells), maxColumnCount)] {
-		if len(cell) <= maxCellBytes && !slices.Contains(t.timeColumns, index) {
-			t.readNote(location{firstRow.line, cell}, rankMention)
-		}
-	}
 	return nil
 }
 
-func (t *table) readNote(note location, maxRank rank) {
-	t.readNoteUnit(note, maxRank)
-	t.readNoteZone(note, maxRank)
+// isLabelRow reports whether a row of the preamble continues the header, as a row of units does.
+func (t *table) isLabelRow(other row) bool {
+	return other.line > t.headerLine && len(other.cells) > 1 && !other.isEvent
+}
+
+func (t *table) readPreamble(preamble []row, firstRow row, options Options) error {
+	followsHeader := false
+	for _, current := range preamble {
+		source := location{current.line, strings.Join(current.cells, string(t.delimiter))}
+		if slices.Equal(current.cells, t.names) || t.isLabelRow(current) {
+			followsHeader, t.notes[source.text] = true, true
+			t.readNote(source, rankMention)
+			if strings.Contains(source.text, "\n") && parseNote(source).mayBeReading() {
+				return rejectStrayReading(source)
+			}
+			if current.line > t.headerLine && zoneRowPattern.MatchString(normalizeLabel(current.cells[0])) {
+				t.readNote(source, rankConstraint)
+			}
+		} else if err := t.readPreambleRow(current.cells, source, followsHeader, options); err != nil {
+			return err
+		}
+		if err := checkDateFormat(source, getCell(firstRow.cells, t.timeColumns[0]), options.DateOrder); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,8 +1,10 @@
 package templog
 
 import (
+	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 const digits = "0123456789"
@@ -26,23 +28,55 @@ func hasWordPrefix(label string, prefixes ...string) bool {
 	})
 }
 
-// splitWords returns the lowercase ASCII words of label. It also splits camelCase.
+const lastLatinLetter = 0x24f
+
+// isWordLetter uses fixed ranges, because Unicode's tables differ between Go releases.
+func isWordLetter(character rune) bool {
+	if character < utf8.RuneSelf {
+		return isLetter(byte(character))
+	}
+	return (character >= 'À' && character <= lastLatinLetter && character != '×' && character != '÷') ||
+		(character >= 0x300 && character < 0x2000) || (character >= 0x3040 && character < 0xd800)
+}
+
+// foldLetter returns ASCII and Cyrillic letters in lowercase. An accented Latin letter becomes an
+// underscore, and so does U+FFFD, which stands for one in a file with a legacy encoding.
+func foldLetter(character rune) rune {
+	switch {
+	case (character >= 'A' && character <= 'Z') || (character >= 'А' && character <= 'Я'):
+		return character + 0x20
+	case (character >= 'À' && character <= lastLatinLetter) || character == utf8.RuneError:
+		return '_'
+	default:
+		return character
+	}
+}
+
+// splitWords returns the words of label, folded by foldLetter. It also splits camelCase.
 func splitWords(label string) []string {
 	var words []string
-	label = unitSymbolReplacer.Replace(label)
-	for start := 0; start < len(label); {
-		end := start
-		for ; end < len(label) && isLetter(label[end]); end++ {
-			if end > start && label[end] < 'a' && label[end-1] >= 'a' {
-				break
-			}
+	var word []byte
+	previous := ' '
+	for _, character := range normalizeDegreeSigns(label) + " " {
+		isInWord := isWordLetter(character) || character == utf8.RuneError
+		if len(word) > 0 && (!isInWord || (character >= 'A' && character <= 'Z' && previous >= 'a' && previous <= 'z')) {
+			words, word = append(words, string(word)), word[:0]
 		}
-		if end > start {
-			words = append(words, toLowerASCII(label[start:end]))
+		if previous = character; isInWord {
+			word = utf8.AppendRune(word, foldLetter(character))
 		}
-		start = max(end, start+1)
 	}
 	return words
+}
+
+// legacyDegreePattern matches U+FFFD where it stands for a degree sign, and not for a letter as in "Prüf".
+var legacyDegreePattern = regexp.MustCompile(`(^|[^A-Za-z]|\b[Tt]|(?i:temp[a-z]*))\x{fffd}( ?[CFKcfk]\b)|([a-z])\x{fffd}([CFK]\b)`)
+
+func normalizeDegreeSigns(label string) string {
+	if strings.Contains(label, "\ufffd") {
+		label = legacyDegreePattern.ReplaceAllString(label, "${1}${3}°${2}${4}")
+	}
+	return unitSymbolReplacer.Replace(label)
 }
 
 var unitSymbolReplacer = strings.NewReplacer("℃", "°C", "℉", "°F")

@@ -78,7 +78,7 @@ func orderReadings(readings []Reading, spliceClockSteps, mayBeLocalTime bool) (o
 		case elapsedMs > 0:
 			intervalMs = elapsedMs
 		case elapsedMs == 0 && reading.Temperature == previous.Temperature &&
-			(!mayBeLocalTime || intervalMs != msPerHour || !mayChangeDaylightSaving(reading.UnixMs)):
+			(!mayBeLocalTime || intervalMs != msPerHour || !mayChangeDaylightSaving(time.UnixMilli(reading.UnixMs).UTC())):
 			continue
 		case spliceClockSteps && (intervalMs == 0 || (elapsedMs == 0 && intervalMs != msPerHour)):
 			// Equal times are more likely truncated than stepped, and splicing would stretch the log.
@@ -101,8 +101,7 @@ func orderReadings(readings []Reading, spliceClockSteps, mayBeLocalTime bool) (o
 }
 
 // checkForwardSteps rejects a gap that a step of the clock explains as well as missing readings do:
-// one that could undo a step back of minStepMs, or an extra hour early on a Sunday in a month in
-// which daylight-saving time starts or ends.
+// one that could undo a step back of minStepMs, or a change of daylight-saving time.
 func checkForwardSteps(readings []Reading, minStepMs int64, mayBeLocalTime bool) error {
 	getGapMs := func(index int) int64 {
 		index = min(max(index, 1), len(readings)-1)
@@ -113,20 +112,14 @@ func checkForwardSteps(readings []Reading, minStepMs int64, mayBeLocalTime bool)
 		remedy := ""
 		if excessMs >= minStepMs-minStepMs/10 {
 			remedy = "split the log there"
-		} else if mayBeLocalTime && max(excessMs-msPerHour, msPerHour-excessMs) <= msPerMinute && mayChangeDaylightSaving(readings[index-1].UnixMs) {
+		} else if mayBeLocalTime && mayHideDaylightSaving(readings[index-1].UnixMs, getGapMs(index), getGapMs(index-1), getGapMs(index+1)) {
 			remedy = "set time_zone if the offset is fixed, or export times with offsets"
 		}
 		if remedy != "" {
-			return work.Rejectf(work.CodeAmbiguousInput, "line %d: the gap of %d s may be a clock that steps forward; %s", readings[index].line, getGapMs(index)/1000, remedy)
+			return work.Rejectf(work.CodeAmbiguousInput, "line %d: the gap of %d s may be a clock that steps forward or back; %s", readings[index].line, getGapMs(index)/1000, remedy)
 		}
 	}
 	return nil
-}
-
-func mayChangeDaylightSaving(localMs int64) bool {
-	local := time.UnixMilli(localMs).UTC()
-	return local.Weekday() == time.Sunday && local.Hour() < 4 &&
-		slices.Contains([]time.Month{time.March, time.April, time.September, time.October, time.November}, local.Month())
 }
 
 // isNewestFirst reports whether time decreases between most neighboring rows.

@@ -4,7 +4,10 @@ package templog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/binary"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -24,6 +27,10 @@ const (
 	unitsPerKiB  = 2700
 	// A timestamp with a time of day costs more than Unix time.
 	unitsPerColon = 80
+	// Each cell of an extra column is checked.
+	unitsPerExtraCell    = 40
+	unitsPerQuote        = 6
+	unitsPerNonASCIIByte = 15
 )
 
 // Options resolve what a file leaves open. The zero value infers all that is unambiguous.
@@ -68,11 +75,20 @@ type Log struct {
 // CountParseUnits returns the work that Parse needs for input.
 func CountParseUnits(input []byte) int64 {
 	countByte := func(value byte) int64 { return int64(bytes.Count(input, []byte{value})) }
-	units := unitsPerFile + int64(len(input))*unitsPerKiB/1024 + max(countByte('\n'), countByte('\r'))*unitsPerLine
+	lineCount, cellCount := max(countByte('\n'), countByte('\r')), int64(0)
 	for _, delimiter := range []byte(delimiters) {
-		units += countByte(delimiter) * unitsPerCell
+		cellCount += countByte(delimiter)
 	}
-	return units + countByte(':')*unitsPerColon
+	return unitsPerFile + int64(len(input))*unitsPerKiB/1024 + lineCount*unitsPerLine + cellCount*unitsPerCell +
+		max(0, cellCount-2*lineCount)*unitsPerExtraCell + countByte(':')*unitsPerColon +
+		countByte('"')*unitsPerQuote + countNonASCIIBytes(input)*unitsPerNonASCIIByte
+}
+
+func countNonASCIIBytes(input []byte) (count int64) {
+	for ; len(input) >= 8; input = input[8:] {
+		count += int64(bits.OnesCount64(binary.LittleEndian.Uint64(input) & 0x8080808080808080))
+	}
+	return count
 }
 
 // textBuffers holds decoded text between runs. A Log keeps no reference to it.
@@ -93,7 +109,7 @@ func Parse(ctx context.Context, input []byte, options Options) (Log, error) {
 	if err != nil {
 		return Log{}, err
 	}
-	parser := rowParser{table: found, options: options, notes: map[string]bool{}}
+	parser := rowParser{table: found, options: options, extraColumns: found.listExtraColumns(), textClasses: map[string]textClass{}}
 	const minRowBytes = len("1772323200,4\n")
 	maxRowCount := min(bytes.Count(found.body, []byte("\n")), len(found.body)/minRowBytes) + 1
 	parser.readings = make([]Reading, 0, maxRowCount)
@@ -117,6 +133,9 @@ func (p *rowParser) buildLog(options Options) (log Log, err error) {
 	}
 	for _, applied := range []*usage{&p.unit, &p.zone} {
 		// Later rows may have added statements.
+		if err := applied.checkAgreement(applied.cellValues); err != nil {
+			return Log{}, err
+		}
 		if _, isAssumed, err := applied.resolveValue(); applied.fallback != "" && err != nil {
 			return Log{}, err
 		} else if applied.fallback != "" && isAssumed {
@@ -124,6 +143,9 @@ func (p *rowParser) buildLog(options Options) (log Log, err error) {
 		}
 	}
 	if err := p.dates.resolveOrder(p.readings); err != nil {
+		return Log{}, err
+	}
+	if err := cmp.Or(p.checkUnixTime(), p.checkInterleaving(), options.checkFaultCodes(p.readings)); err != nil {
 		return Log{}, err
 	}
 	log.Readings, log.ClockStepCount, err = orderReadings(p.readings, options.SpliceClockSteps, slices.Contains(log.Assumed, p.zone.parameter))

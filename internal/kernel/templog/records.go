@@ -63,6 +63,11 @@ func (r *recordReader) readRecord() ([]string, error) {
 		}
 		isBlank := true
 		for index, cell := range cells {
+			if strings.Contains(cell, "\n") && r.mayEncloseRow(cell) {
+				line, _ := r.csv.FieldPos(index)
+				return nil, work.Rejectf(work.CodeAmbiguousInput, "line %d: the quoted cell %s spans lines and may enclose readings; remove stray quotation marks",
+					r.lineOffset+line, work.QuoteExcerpt(cell))
+			}
 			cells[index] = strings.TrimSpace(cell)
 			isBlank = isBlank && cells[index] == ""
 		}
@@ -72,6 +77,18 @@ func (r *recordReader) readRecord() ([]string, error) {
 			return cells, nil
 		}
 	}
+}
+
+// mayEncloseRow reports whether a line of cell has the form of a row, as those between two ditto marks do.
+func (r *recordReader) mayEncloseRow(cell string) bool {
+	for line := range strings.Lines(cell) {
+		for part := range strings.SplitSeq(line, string(r.csv.Comma)) {
+			if value := strings.Trim(part, " \"\r\n"); part != line && (isQuantity(value) || isTimestamp(value)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (r *recordReader) convertError(err error) error {

@@ -5,19 +5,11 @@ import (
 	"context"
 	"errors"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 )
-
-// maxNoteBytes bounds the distinct event and footer rows, whose patterns cost more than their charge.
-const maxNoteBytes = 16 << 10
-
-// summaryLabelPattern matches the label of a footer row that may have a number in the temperature column.
-var summaryLabelPattern = regexp.MustCompile(
-	`\b(min|max|av|mean|median|mittel|durchschnitt|total|sum|count|samples|readings|records|rows|points|std|standard|mkt|high|low|limit|serial|interval)`)
 
 // rowParser collects the readings of a table in file order.
 type rowParser struct {
@@ -27,9 +19,8 @@ type rowParser struct {
 	readings     []Reading
 	dates        dateResolver
 	missingCount int
-	// hasZone, sensor and status are those of the previous reading.
-	hasZone        bool
-	sensor, status string
+	// hasZone is whether the first reading has its own zone, and hasClock whether any so far has a time of day.
+	hasZone, hasClock bool
 	// hasCertainTime is whether a reading so far has a timestamp that cannot be a compact date.
 	hasCertainTime bool
 	// zoneOffsetMs is the offset of the previous reading.
@@ -38,8 +29,18 @@ type rowParser struct {
 	// footerError is the rejection of a row without a timestamp, which applies only if a data row
 	// follows. Otherwise the row is a footer, such as "Average;4,2".
 	footerError error
-	notes       map[string]bool
 	noteBytes   int
+
+	extraColumns []extraColumn
+	// previousCells is the last row that checkExtraCells saw, and checkedRowCount the number of such rows.
+	previousCells   []string
+	checkedRowCount int
+	// startsPage is whether the header was repeated since that row.
+	startsPage bool
+	// textClasses caches readCellText, for cellTextBytes of text. textKey is its buffer.
+	textClasses   map[string]textClass
+	cellTextBytes int
+	textKey       []byte
 }
 
 func (p *rowParser) parseRows(ctx context.Context) error {
@@ -56,6 +57,7 @@ func (p *rowParser) parseRows(ctx context.Context) error {
 			return err
 		}
 		if slices.Equal(cells, p.names) { // Paginated exports repeat the header.
+			p.startsPage = true
 			continue
 		}
 		if err := p.parseRow(cells, reader.line); err != nil {
@@ -66,31 +68,31 @@ func (p *rowParser) parseRows(ctx context.Context) error {
 
 func (p *rowParser) parseRow(cells []string, line int) error {
 	timeCell := location{line, joinCells(cells, p.timeColumns)}
-	parsed, isValid := parseTimestamp(timeCell.text, p.options.DateOrder)
-	if !isValid || slices.ContainsFunc(p.timeColumns, func(column int) bool { return getCell(cells, column) == "" }) {
+	parsed, isValid := p.parseTimeCells(cells, timeCell.text)
+	if !isValid {
 		return p.parseNoteRow(cells, timeCell)
 	}
 	if err := cmp.Or(p.footerError, p.checkCellCount(cells, line)); err != nil {
 		return err
 	}
 	temperature, isPresent, err := p.parseTemperatureCell(cells, line)
-	if err != nil || !isPresent {
-		p.missingCount++
+	if err != nil {
 		return err
 	}
+	if !isPresent {
+		p.missingCount++
+		return p.checkEventCells(cells, line)
+	}
 	p.hasCertainTime = p.hasCertainTime || !mayBeCompactDate(timeCell.text)
-	sensor, status := joinCells(cells, p.sensorColumns), joinCells(cells, p.statusColumns)
+	p.hasClock = p.hasClock || p.dateHasClock || strings.Contains(timeCell.text, ":")
 	if len(p.readings) == 0 {
-		p.hasZone, p.sensor, p.status = parsed.hasZone, sensor, status
+		p.hasZone = parsed.hasZone
 	}
-	if status != p.status && hasWordPrefix(status+" "+p.status, "fault", "err", "fail", "invalid", "bad") {
-		return work.Rejectf(work.CodeAmbiguousInput, "line %d: status %s follows status %s; set temperature_column if all readings are valid",
-			line, work.QuoteExcerpt(status), work.QuoteExcerpt(p.status))
-	}
-	p.status = status
-	if sensor != p.sensor {
-		return work.Rejectf(work.CodeAmbiguousInput, "line %d: sensor %s follows sensor %s; export one sensor, or set temperature_column to read all rows as one series",
-			line, work.QuoteExcerpt(sensor), work.QuoteExcerpt(p.sensor))
+	if len(cells)+len(p.extraColumns) > 2 && !slices.Equal(cells, p.previousCells) {
+		if err := cmp.Or(p.checkDecimalComma(cells, line), p.checkExtraCells(cells, line, temperature)); err != nil {
+			return err
+		}
+		p.previousCells = append(p.previousCells[:0], cells...)
 	}
 	if err := p.selectZone(parsed, timeCell); err != nil {
 		return err
@@ -107,6 +109,9 @@ func (p *rowParser) selectZone(parsed timestamp, cell location) error {
 		return work.Rejectf(work.CodeAmbiguousInput, "line %d: timestamp %s mixes times with and without a time zone", cell.line, work.QuoteExcerpt(cell.text))
 	case parsed.hasZone && (len(p.readings) == 0 || parsed.offsetMs != p.zoneOffsetMs):
 		p.zoneOffsetMs = parsed.offsetMs
+		if !isUnixTime(cell.text) {
+			p.zone.addCellValue(cell, formatZone(parsed.offsetMs))
+		}
 		_, err := p.zone.selectValue(formatZone(parsed.offsetMs))
 		return err
 	case len(p.readings) == 0:
@@ -114,31 +119,6 @@ func (p *rowParser) selectZone(parsed timestamp, cell location) error {
 		p.zoneOffsetMs, _ = readZone(&scanner{text: zone})
 		return err
 	}
-	return nil
-}
-
-// parseNoteRow handles a row without a valid timestamp: an event such as "(Door opened)", a footer,
-// or a reading whose time is not understood.
-func (p *rowParser) parseNoteRow(cells []string, timeCell location) error {
-	note := location{timeCell.line, strings.Join(cells, string(p.delimiter))}
-	if p.notes[note.text] {
-		return nil
-	}
-	if p.noteBytes += len(note.text); p.noteBytes > maxNoteBytes {
-		return rejectTimestamp(timeCell)
-	}
-	p.notes[note.text] = true
-	label := cmp.Or(timeCell.text, cmp.Or(cells...))
-	hasReading := isNumber(getCell(cells, p.temperatureColumn))
-	if isDigit(label[0]) || (hasReading && !matchName(summaryLabelPattern, label)) {
-		return rejectTimestamp(timeCell)
-	}
-	mayChangeRows := strings.ContainsAny(note.text, digits) || len(findUnits(note.text))+len(findZones(note.text)) > 0 ||
-		hasWordPrefix(note.text, "unit", "zone", "temp") || matchName(timeNamePattern, note.text)
-	if mayChangeRows && p.footerError == nil {
-		p.footerError = rejectTimestamp(location{note.line, label})
-	}
-	p.readNote(note, rankMention)
 	return nil
 }
 
@@ -177,8 +157,8 @@ func (p *rowParser) parseTemperatureCell(cells []string, line int) (temperature 
 			}
 		}
 	}
-	if unit != "" && unit != p.unit.used && p.unit.used != "mixed" {
-		p.unit.addStatements(location{line, text + " " + joinCells(cells, p.unitColumns)}, rankMention, unit)
+	if unit != "" && unit != p.unit.used {
+		p.unit.addCellValue(location{line, cmp.Or(joinCells(cells, p.unitColumns), text)}, unit)
 	}
 	if unit, err = p.unit.selectValue(unit); err != nil {
 		return 0, false, err

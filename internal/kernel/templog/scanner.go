@@ -2,6 +2,9 @@ package templog
 
 import "strings"
 
+// maxValueBytes bounds the text of a time, a temperature or a unit, and so the work for one cell.
+const maxValueBytes = 80
+
 // scanner consumes the text of one cell from the left.
 type scanner struct{ text string }
 

@@ -13,17 +13,6 @@ type Temperature int32
 // thousands separator.
 const maxTemperature = 200_00
 
-// A reading is plausible within the range of ordinary cargo, or within limitMargin of the job's limits.
-const (
-	minCargoTemperature Temperature = -90_00
-	maxCargoTemperature Temperature = 80_00
-	limitMargin         Temperature = 15_00
-)
-
-func (o *Options) mayBeFaultCode(reading Temperature) bool {
-	return reading < min(minCargoTemperature, o.Minimum-limitMargin) || reading > max(maxCargoTemperature, o.Maximum+limitMargin)
-}
-
 // String returns the temperature in degrees Celsius, without trailing zeros.
 func (t Temperature) String() string {
 	sign := ""
@@ -50,6 +39,9 @@ const quantityScale = 1_000_000
 
 // parseQuantity parses a number with an optional unit suffix.
 func parseQuantity(text string) (value int64, unit string, isValid bool) {
+	if len(text) > maxValueBytes {
+		return 0, "", false
+	}
 	cursor := scanner{text: strings.TrimSpace(text)}
 	isNegative := cursor.skipSign()
 	whole, wholeDigits := cursor.readNumber()
@@ -111,4 +103,18 @@ func isMissingValue(text string) bool {
 	default:
 		return false
 	}
+}
+
+func isQuantity(text string) bool {
+	_, _, isValid := parseQuantity(text)
+	return isValid
+}
+
+// isDecimal reports whether text is a quantity with a fraction.
+func isDecimal(text string) bool { return isQuantity(text) && strings.ContainsAny(text, ".,") }
+
+// isInteger reports whether text consists of 1 to 18 digits.
+func isInteger(text string) bool {
+	_, digitCount := (&scanner{text: text[:min(len(text), 18)]}).readNumber()
+	return digitCount > 0 && digitCount == len(text)
 }

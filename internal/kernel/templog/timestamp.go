@@ -2,6 +2,7 @@ package templog
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"time"
 )
@@ -34,6 +35,9 @@ type dateField struct{ value, digitCount int }
 // parseTimestamp parses Unix seconds or milliseconds, or a date with an optional zone and an
 // optional time of day before or after it.
 func parseTimestamp(text, dateOrder string) (timestamp, bool) {
+	if len(text) > maxValueBytes {
+		return timestamp{}, false
+	}
 	if unixMs, isUnixTime := parseUnixTime(text); isUnixTime {
 		return timestamp{localMs: [...]int64{unixMs, unixMs, unixMs}, hasZone: true}, true
 	}
@@ -65,14 +69,22 @@ func parseTimestamp(text, dateOrder string) (timestamp, bool) {
 		return timestamp{}, false
 	}
 	parsed := timestamp{resolveDate(fields, hasDots, dateOrder), offsetMs, hasZone}
-	isValid = false
-	for index, dateMs := range parsed.localMs {
-		if dateMs != invalidTime {
-			parsed.localMs[index], isValid = dateMs+clockMs, true
-		}
-	}
+	isValid = parsed.addClock(clockMs)
 	return parsed, isValid
 }
+
+// addClock adds clockMs under each valid interpretation, and reports whether there is one.
+func (t *timestamp) addClock(clockMs int64) (isValid bool) {
+	for index, dateMs := range t.localMs {
+		if dateMs != invalidTime {
+			t.localMs[index], isValid = dateMs+clockMs, true
+		}
+	}
+	return isValid
+}
+
+// getClockMs returns the time of day, which is the same under each valid interpretation.
+func (t *timestamp) getClockMs() int64 { return slices.Max(t.localMs[:]) % msPerDay }
 
 func isUnixTime(text string) bool {
 	_, isValid := parseUnixTime(text)
@@ -81,9 +93,12 @@ func isUnixTime(text string) bool {
 
 // mayBeCompactDate reports whether text is Unix time and also a date such as 2026031308 or 2603130800.
 func mayBeCompactDate(text string) bool {
+	if len(text) != len("2006010215") || text[0] != '2' {
+		return false
+	}
 	_, hourError := time.Parse("2006010215", text)
 	_, minuteError := time.Parse("0601021504", text)
-	return strings.HasPrefix(text, "2") && (hourError == nil || minuteError == nil)
+	return hourError == nil || minuteError == nil
 }
 
 // parseUnixTime accepts the years 2001 to 2096.

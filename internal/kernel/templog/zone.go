@@ -20,7 +20,7 @@ var (
 			`local ?time|times? (\w+ )?local|(standard|summer|eastern|central|mountain|pacific) time|daylight|(orts|sommer)zeit|\b(africa|america|asia|atlantic|australia|europe|pacific|us|etc)/`)
 	// knownTimeNamePattern matches a column name of which every word is known not to name a zone.
 	knownTimeNamePattern = regexp.MustCompile(`^(([ymdhsfj]+|t+|z|ts|am|pm|iso|(date|time|stamp|log|sample|reading|record)+|` +
-		`datum|dato|fecha|(uhr)?zeit(punkt|stempel)?|clock|hours?|heure|h?ora|tijd|tid(spunkt)?|klokke(slett)?|` +
+		`datum|dato|data|fecha|horodatage|et|y|e|und|og|och|en|(uhr)?zeit(punkt|stempel)?|clock|hours?|heure|h?ora|tijd|tid(spunkt)?|klokke(slett)?|` +
 		`created|recorded|logged|measured|measurement|event|gps|start|end|and|at|of|for|in|every|frequency|min)( |$))*$`)
 	bareOffsetPattern = regexp.MustCompile(`[-+] ?\d`)
 )
@@ -62,6 +62,9 @@ func findZones(label string) (zones []string) {
 func (t *table) readColumnZone(header location) {
 	zones, text := findZones(header.text), offsetPattern.ReplaceAllString(normalizeLabel(header.text), "")
 	if !matchWholeName(knownTimeNamePattern, text) || bareOffsetPattern.MatchString(text) {
+		if !bareOffsetPattern.MatchString(text) {
+			t.zone.addStatements(header, rankConstraint, zones...)
+		}
 		zones = []string{""}
 	}
 	t.zone.addStatements(header, rankColumn, zones...)
@@ -82,5 +85,9 @@ func (t *table) readNoteZone(note location, maxRank rank) {
 	if isUnknown && len(zones) == 0 && note.line != t.headerLine && !strings.ContainsAny(text, digits) {
 		zones = []string{""}
 	}
-	t.zone.addStatements(note, rankMention, zones...)
+	// A zone beside a time may be that of this time alone.
+	if len(zones) > 0 && timePattern.MatchString(text) {
+		maxRank = rankMention
+	}
+	t.zone.addStatements(note, min(maxRank, rankConstraint), zones...)
 }

@@ -1,0 +1,117 @@
+package templog_test
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// defects change a log so that a naive reading of it is wrong. One that clears expected requires a rejection.
+var defects = map[string]func(*generatedLog){
+	"readings before a repeated header": func(l *generatedLog) {
+		header := l.formatRows(l.header)[0]
+		l.preamble = choose(l.Rand, nil, []string{header, "Logger started", "Probe connected", "Door closed"},
+			[]string{header, "0000-00-00 00:00:00|4.0"}, []string{"t|v"}, []string{header, "a", "b", "c", "d"})
+		l.preamble, l.rows = append(l.preamble, l.formatRows(l.rows[:4]...)...), l.rows[4:]
+	},
+	"appended export in another layout": func(l *generatedLog) {
+		prefix, delimiter := choose(l.Rand, "CSQU3054383", "Logger 2", "Maxi Foods", "Report A", "Probe", "Start", "High"), choose(l.Rand, "|", ";", "\t", " ")
+		for _, row := range l.rows[2:] {
+			l.footer = append(l.footer, prefix+delimiter+strings.Join(row, delimiter))
+		}
+		l.rows = l.rows[:2]
+	},
+	"last times are lost": func(l *generatedLog) {
+		text := choose(l.Rand, "Not available", "NaT", "Low battery", "Minute 5", "RTC", "?", "#VALUE!", "########", "Logger reset", "Counter overflow", "Alarm")
+		for _, row := range l.rows[2:] {
+			row[0] = text
+		}
+	},
+	"ambient column beside a probe without a first value": func(l *generatedLog) {
+		l.header[1], l.expected = choose(l.Rand, "Ambient temperature", "Outside temp", "Außentemperatur", "Room temp")+" (°C)", nil
+		l.appendColumn(choose(l.Rand, "Return air", "Probe 1", "Core", "Ware", "T2"), func(index int) string {
+			return []string{choose(l.Rand, "", "NaN", "--", "ERR", "-999"), "12.0", "13.0"}[min(index, 2)]
+		})
+	},
+	"two sensors": func(l *generatedLog) {
+		names, runLength := choose(l.Rand, []string{"A", "B"}, []string{"1", "2"}, []string{"front", "rear"}, []string{"1000234", "1000235"}), choose(l.Rand, 1, 4)
+		name := choose(l.Rand, "Serial Number", "Logger S/N", "deviceid", "Reefer ID", "Probe position", "Messstelle", "ID", "Source", "", "Hylla", "位置")
+		l.insertColumn(l.IntN(2), name, func(index int) string { return names[index/runLength%2] })
+		l.expected = nil
+	},
+	"fault status": func(l *generatedLog) {
+		faultIndex := l.invalidateReading("0.0")
+		usual, fault := choose(l.Rand, "OK", "", "0"), choose(l.Rand, "Sensor open", "Disconnected", "Not valid", "SENSORERROR", "E3", "*", "4", "Open", "NOK", "Probe alarm", "vika", "断线")
+		l.appendColumn(choose(l.Rand, l.status, l.remark, "Flag", "Code", "Tila", "Q"), func(index int) string {
+			if index == faultIndex {
+				return fault
+			}
+			return usual
+		})
+	},
+	"fault event": func(l *generatedLog) {
+		l.rows = slices.Insert(l.rows, l.invalidateReading("0.0"), []string{choose(l.Rand, "Probe removed", "Sensor disconnected", "Anturi irti", "Ice bath")})
+	},
+	"fault code": func(l *generatedLog) {
+		l.invalidateReading(choose(l.Rand, "-40", "-40.0", "-55", "-88.8", "70", "-127", "-999", "65.5"))
+	},
+	"time of day in another column": func(l *generatedLog) {
+		layouts := choose(l.Rand, []string{"2006-01-02 00:00:00", "15:04:05"}, []string{"2006-01-02 03:04", "PM"}, []string{"2006-01-02 00:00", "1504"})
+		l.insertColumn(1, choose(l.Rand, "Time", "AM/PM", "Kello", ""), func(index int) string {
+			instant := l.start.Add(time.Duration(index) * 10 * time.Minute)
+			l.rows[index][0] = instant.Format(layouts[0])
+			return instant.Format(layouts[1])
+		})
+	},
+	"contradicting units": func(l *generatedLog) {
+		l.header[1], l.expected = "Temp (°C)", nil
+		if l.IntN(2) == 0 {
+			l.appendColumn(choose(l.Rand, "Unit", "Display unit", "Enhet"), func(index int) string { return []string{"°C", "°F"}[min(index, 1)] })
+		} else {
+			*choose(l.Rand, &l.preamble, &l.footer) = []string{choose(l.Rand, "Unit|°F", "Alle Werte in °F", "Values in tenths of a degree", "单位|华氏")}
+		}
+	},
+	"contradicting zones": func(l *generatedLog) {
+		l.header[0], l.expected = "Time (UTC)", nil
+		if l.IntN(2) == 0 {
+			l.appendColumn(choose(l.Rand, "Zone", "tz", "Fuso"), func(int) string { return "UTC+2" })
+		} else {
+			*choose(l.Rand, &l.preamble, &l.footer) = []string{choose(l.Rand, "Time zone|UTC+2", "All times are GMT-5")}
+		}
+	},
+	"unit or zone in other words": func(l *generatedLog) {
+		l.header[1], l.expected = "Temp", nil
+		*choose(l.Rand, &l.preamble, &l.footer) = []string{choose(l.Rand, "Fuso orario|Roma", "Zona horaria: Madrid", "Kaikki ajat Suomen aikaa", "时区|北京",
+			"Saat dilimi|+3", "Clock is 2 hours ahead", "Единица|Фаренгейт", "Values use the US customary scale", "Időzóna|Budapest", "Logger clock|ship")}
+	},
+	"ditto marks": func(l *generatedLog) {
+		marks := map[int]string{l.IntN(3): `"`, 3 + l.IntN(3): `"`}
+		l.insertColumn(l.IntN(3), l.remark, func(index int) string { return marks[index] })
+	},
+	"unquoted decimal comma": func(l *generatedLog) {
+		l.delimiter, l.header = ",", append(l.header, choose(l.Rand, l.remark, l.status, l.humidity, "Alarm", "Operator", "Extra"))
+		suffix := choose(l.Rand, "", ",")
+		for _, row := range l.rows {
+			row[1] = strings.Replace(row[1], ".", ",", 1) + suffix
+		}
+	},
+	"daylight-saving step": func(l *generatedLog) {
+		step := time.Date(2026, time.March, choose(l.Rand, 8, 27, 29), l.IntN(4), 0, 0, 0, time.UTC)
+		interval, shift := choose(l.Rand, 10*time.Minute, time.Hour, 4*time.Hour, 12*time.Hour), time.Hour
+		if l.IntN(3) == 0 {
+			step, shift = time.Date(2026, time.October, 25, 3, 0, 0, 0, time.UTC), -time.Hour
+		}
+		for index, row := range l.rows {
+			row[0] = step.Add(time.Duration(index-3)*interval + time.Duration(min(index/3, 1))*shift).Format(time.DateTime)
+		}
+		l.expected = nil
+	},
+	"counter instead of a time": func(l *generatedLog) {
+		l.header[0], l.expected = choose(l.Rand, "Counter", "Record", "Ticks", "Run time", "Timer", "Time (ms)", "Zähler", ""), nil
+		first := 1_000_000_000 + l.IntN(900_000_000)
+		for index, row := range l.rows {
+			row[0] = strconv.Itoa(first + index)
+		}
+	},
+}

@@ -1,0 +1,181 @@
+package templog
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+)
+
+// maxNoteBytes bounds the distinct event and footer rows, whose patterns cost more than their charge.
+const maxNoteBytes = 16 << 10
+
+var (
+	// timePattern matches what may be a date, a time of day or Unix time, valid or not.
+	timePattern = regexp.MustCompile(`\d{1,4}[-/.]\w{1,3}[-/.]\d{2,4}|(^|[^-+\d:])\d\d?[:h]\d\d(:\d\d(\.\d+)?)?( ?[AaPp][Mm]|Z| UTC)?|\b\d{10,14}\b`)
+	// signedNumberPattern matches what may be an offset from UTC.
+	signedNumberPattern = regexp.MustCompile(`(\+|(^|[ (])[-−]) ?\d`)
+	// decimalPattern matches a decimal number in running text.
+	decimalPattern = regexp.MustCompile(`(^|[ =:])[-+−]?\d{1,3}[.,]\d+($|[^.\d])|=-?\d|\d ?°`)
+)
+
+// note is a row that is not a reading: a title, metadata, an event or a summary. It is split at every
+// delimiter, because it may belong to another export in the same file.
+type note struct {
+	location
+	words []string
+	// label holds the words of the first cell that has any.
+	label []string
+	// hasValue is whether the row has a number that may be a temperature.
+	hasTime, hasValue bool
+	// hasUnlabeledValue is whether such a number does not follow a cell with a word.
+	hasUnlabeledValue bool
+}
+
+func parseNote(source location) note {
+	text := timePattern.ReplaceAllString(source.text, ",@,")
+	parsed := note{location: source, words: splitWords(text), hasTime: text != source.text}
+	followsLabel := false
+	for cell := range strings.FieldsFuncSeq(text, func(character rune) bool { return strings.ContainsRune(delimiters+"\"\n", character) }) {
+		if isQuantity(cell) {
+			parsed.hasValue, parsed.hasUnlabeledValue = true, parsed.hasUnlabeledValue || !followsLabel
+			continue
+		}
+		words := splitWords(cell)
+		if followsLabel = len(words) > 0; len(parsed.label) == 0 {
+			parsed.label = words
+		}
+	}
+	parsed.hasValue = parsed.hasValue || (parsed.hasTime && decimalPattern.MatchString(text))
+	return parsed
+}
+
+func (n note) isSummary() bool {
+	return statisticWords.matchAny(n.label) && summaryWords.matchAll(n.label)
+}
+
+// mayBeReading reports whether the row has a time and a value that its label does not explain.
+func (n note) mayBeReading() bool {
+	isMetadata := periodWords.matchAny(n.words) && metadataWords.matchAny(n.label) && !n.hasUnlabeledValue
+	return n.hasTime && n.hasValue && !n.isSummary() && !isMetadata
+}
+
+// checkNote rejects a row outside the table that may be a reading, or that may invalidate readings.
+func (t *table) checkNote(row note, options Options) error {
+	if row.hasTime && row.hasValue {
+		// A summary has one row for each label, and a series has many.
+		label := strings.Join(row.label, " ")
+		if row.mayBeReading() || cmp.Or(t.timedNotes[label], row.text) != row.text {
+			return rejectStrayReading(row.location)
+		}
+		t.timedNotes[label] = row.text
+	}
+	_, value := splitKeyValue(row.text)
+	isVerdict := verdictWords.matchAll(row.words)
+	if options.TemperatureColumn == "" && value != "0" && !isVerdict && reportsFault(row.words) {
+		return rejectValidity(row.location)
+	}
+	return nil
+}
+
+// readPreambleRow accounts for a row above the first reading. followsHeader is whether a copy of the header precedes it.
+func (t *table) readPreambleRow(cells []string, source location, followsHeader bool, options Options) error {
+	row := parseNote(source)
+	timeCell := getCell(cells, t.timeColumns[0])
+	fitsTable := followsHeader || len(row.label) == 0 || isTimestamp(timeCell) || (timeCell != "" && isMissingTime(timeCell))
+	if fitsTable && isQuantity(getCell(cells, t.temperatureColumn)) && !row.isSummary() {
+		return rejectStrayReading(source)
+	}
+	t.readNote(source, rankDeclaration)
+	t.readUnknownMetadata(row)
+	return t.checkNote(row, options)
+}
+
+func isMissingTime(cell string) bool {
+	return isMissingValue(cell) || slices.Contains([]string{"nat", "none", "not", "unknown", "unset"}, getCell(splitWords(cell), 0))
+}
+
+// parseNoteRow handles a row without a valid timestamp: an event such as "(Door opened)", a footer,
+// or a reading whose time is not understood.
+func (p *rowParser) parseNoteRow(cells []string, timeCell location) error {
+	source := location{timeCell.line, strings.Join(cells, string(p.delimiter))}
+	if p.notes[source.text] {
+		return nil
+	}
+	if p.noteBytes += len(source.text); p.noteBytes > maxNoteBytes {
+		return rejectTimestamp(timeCell)
+	}
+	p.notes[source.text] = true
+	row, label := parseNote(source), cmp.Or(timeCell.text, cmp.Or(cells...))
+	isMetadata := !isQuantity(getCell(cells, p.temperatureColumn)) && metadataWords.matchAny(row.label)
+	if isDigit(label[0]) || (row.hasValue && !row.isSummary() && !isMetadata) {
+		return rejectTimestamp(timeCell)
+	}
+	mayChangeRows := strings.ContainsAny(row.text, digits) || len(findUnits(row.text))+len(findZones(row.text)) > 0 ||
+		hasWordPrefix(row.text, "unit", "zone", "temp") || matchName(timeNamePattern, row.text)
+	if mayChangeRows {
+		p.footerError = cmp.Or(p.footerError, rejectTimestamp(location{row.line, label}))
+	} else if p.options.TemperatureColumn == "" && classifyText(row.words) < textEvent {
+		p.footerError = cmp.Or(p.footerError, rejectValidity(source))
+	}
+	p.readNote(source, rankConstraint)
+	p.readUnknownMetadata(row)
+	return p.checkNote(row, p.options)
+}
+
+func (t *table) readNote(note location, maxRank rank) {
+	t.readNoteUnit(note, maxRank)
+	t.readNoteZone(note, maxRank)
+}
+
+// readUnknownMetadata rules out the default unit and zone if row may give them in words that are not understood.
+func (t *table) readUnknownMetadata(row note) {
+	key, value := splitKeyValue(row.text)
+	keyWords := splitWords(key)
+	isKnown := len(row.words) == 0 || metadataWords.matchAny(keyWords) || eventWords.matchAny(keyWords) || deniesFault(row.words)
+	if value == "" {
+		isKnown = isKnown || isProperName(key)
+	} else {
+		isKnown = isKnown || isDecimal(value) || (strings.ContainsAny(value, digits) && !signedNumberPattern.MatchString(value))
+	}
+	namesUnit, namesZone := len(findUnits(row.text)) > 0, len(findZones(row.text)) > 0 || zoneRowPattern.MatchString(normalizeLabel(row.text))
+	isAboutUnit := unitWords.matchAny(row.words)
+	isAboutClock := zoneWords.matchAny(row.words) || (matchName(clockNamePattern, row.text) && !durationWords.matchAny(row.words))
+	isUnknown := !isKnown && !namesUnit && !namesZone && !isAboutUnit && !isAboutClock
+	if isUnknown || (isAboutUnit && !namesUnit) {
+		t.unit.addStatements(row.location, rankUnknown, "")
+	}
+	if isUnknown || (isAboutClock && !namesZone && !row.hasTime && !dateFormatPattern.MatchString(toLowerASCII(row.text))) {
+		t.zone.addStatements(row.location, rankUnknown, "")
+	}
+}
+
+// splitKeyValue splits a row such as "Model: X1". The value of a title is empty.
+func splitKeyValue(text string) (key, value string) {
+	const separators = delimiters + ":=："
+	text = strings.Trim(text, separators+" ")
+	if index := strings.IndexAny(text, separators); index >= 0 {
+		return text[:index], strings.TrimLeft(text[index:], separators+" ")
+	}
+	return text, ""
+}
+
+// isProperName reports whether no word of text starts with a lowercase or non-Latin letter.
+func isProperName(text string) bool {
+	return !slices.ContainsFunc(strings.Fields(text), func(word string) bool {
+		first := []rune(word)[0]
+		return (first >= 'a' && first <= 'z') || (first > lastLatinLetter && isWordLetter(first))
+	})
+}
+
+func rejectStrayReading(row location) error {
+	return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s may be a reading outside the table; put all readings below one header",
+		row.line, work.QuoteExcerpt(row.text))
+}
+
+func rejectValidity(text location) error {
+	return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s may mark readings as invalid; set temperature_column if all readings are valid",
+		text.line, work.QuoteExcerpt(text.text))
+}
