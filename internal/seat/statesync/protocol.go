@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -27,8 +28,9 @@ const (
 const (
 	chunkBytes      = 1 << 20
 	maxRequestBytes = 16
-	// frameTimeout bounds the wait for each frame.
-	frameTimeout = 5 * time.Second
+	// progressTimeout bounds the wait for a frame's header, and for each pieceBytes of its body.
+	progressTimeout = 5 * time.Second
+	pieceBytes      = 8 << 10
 )
 
 type heightRange ledger.Range
@@ -38,15 +40,32 @@ func (r *heightRange) Code(c *codec.Codec) {
 	c.SafeInteger("last height", &r.Last)
 }
 
+// progressHandler takes the part of a frame's body that has arrived, of which addedBytes are new.
+type progressHandler func(prefix []byte, addedBytes int) error
+
+func ignoreProgress([]byte, int) error { return nil }
+
 func receiveFrame(conn *transport.Conn, maxBodyBytes int) (uint8, []byte, error) {
-	if err := conn.SetReadDeadline(time.Now().Add(frameTimeout)); err != nil {
+	return receiveFrameInPieces(conn, maxBodyBytes, ignoreProgress)
+}
+
+func receiveFrameInPieces(conn *transport.Conn, maxBodyBytes int, handleProgress progressHandler) (uint8, []byte, error) {
+	if err := conn.SetReadDeadline(time.Now().Add(progressTimeout)); err != nil {
 		return 0, nil, err
 	}
-	return conn.Receive(maxBodyBytes)
+	kind, bodyBytes, err := conn.ReceiveHeader(maxBodyBytes)
+	body := make([]byte, bodyBytes)
+	for offset := 0; err == nil && offset < bodyBytes; offset += pieceBytes {
+		end := min(offset+pieceBytes, bodyBytes)
+		if err = cmp.Or(conn.SetReadDeadline(time.Now().Add(progressTimeout)), conn.ReceiveBody(body[offset:end])); err == nil {
+			err = handleProgress(body[:end], end-offset)
+		}
+	}
+	return kind, body, err
 }
 
 func sendFrame(ctx context.Context, conn *transport.Conn, kind uint8, body []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, frameTimeout)
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(1+len(body)/pieceBytes)*progressTimeout)
 	defer cancel()
 	if err := conn.SendBlocking(ctx, kind, body); err != nil {
 		return fmt.Errorf("sending a frame of %d bytes: %w", len(body), err)

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
@@ -26,9 +26,20 @@ type Server struct {
 }
 
 type peerState struct {
-	limiter *rate.Limiter
-	// snapshotMutex and entriesMutex each admit one request of the peer at a time.
-	snapshotMutex, entriesMutex sync.Mutex
+	limiter                   *rate.Limiter
+	snapshotSlot, entriesSlot requestSlot
+}
+
+// requestSlot holds a peer's one request of a kind. A peer on a slow link may take minutes to read a chunk, so a
+// request whose connection has failed silently ends only when the next one replaces it.
+type requestSlot struct {
+	cancel atomic.Pointer[context.CancelFunc]
+}
+
+func (s *requestSlot) replaceRequest(cancel context.CancelFunc) {
+	if previous := s.cancel.Swap(&cancel); previous != nil {
+		(*previous)()
+	}
 }
 
 // NewServer returns a server of what store and seatLedger hold.
@@ -50,27 +61,32 @@ func (s *Server) ServeConn(ctx context.Context, conn *transport.Conn) {
 	}
 	peer := &s.peers[index]
 	kind, body, err := receiveFrame(conn, maxRequestBytes)
-	if err != nil {
-		return
-	}
-	// Every chunk is charged in full, so that small requests are not free.
-	sendChunk := func(chunk []byte) error {
-		conn.GetLease().Authenticate(transport.AccountExempt) // The two mutexes bound the connections of peer.
-		if err := peer.limiter.WaitN(ctx, chunkBytes); err != nil {
-			return err
-		}
-		return sendFrame(ctx, conn, kindChunk, chunk)
-	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var heights heightRange
 	switch {
-	case kind == kindSnapshotRequest && peer.snapshotMutex.TryLock():
-		err = s.store.readChunks(sendChunk)
-		peer.snapshotMutex.Unlock()
-	case kind == kindEntriesRequest && codec.Decode(body, &heights) == nil && peer.entriesMutex.TryLock():
-		err = s.sendEntries(ledger.Range(heights), sendChunk)
-		peer.entriesMutex.Unlock()
+	case err == nil && kind == kindSnapshotRequest:
+		peer.snapshotSlot.replaceRequest(cancel)
+	case err == nil && kind == kindEntriesRequest && codec.Decode(body, &heights) == nil:
+		peer.entriesSlot.replaceRequest(cancel)
 	default:
 		return
+	}
+	conn.GetLease().Authenticate(transport.AccountExempt) // The two slots bound the connections of peer.
+	// Every chunk is charged in full before it is read, so that small or replaced requests are not free.
+	if peer.limiter.WaitN(ctx, chunkBytes) != nil {
+		return
+	}
+	sendChunk := func(chunk []byte) error {
+		if err := sendFrame(ctx, conn, kindChunk, chunk); err != nil || len(chunk) < chunkBytes {
+			return err
+		}
+		return peer.limiter.WaitN(ctx, chunkBytes)
+	}
+	if kind == kindSnapshotRequest {
+		err = s.store.readChunks(sendChunk)
+	} else {
+		err = s.sendEntries(ledger.Range(heights), sendChunk)
 	}
 	if err == nil {
 		_ = sendFrame(ctx, conn, kindEnd, nil) // The client treats a missing end as a failure.

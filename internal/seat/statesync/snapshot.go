@@ -58,13 +58,35 @@ func (s *Snapshot) GetEpoch() uint32 {
 
 // Code lists the fields of the file.
 func (s *Snapshot) Code(c *codec.Codec) {
+	codeSnapshotHeader(c)
+	codec.Pointer(c, "entry", &s.Entry, (*record.LedgerEntry).Code)
+	c.Bytes("body", &s.Body, maxSnapshotBytes)
+}
+
+func codeSnapshotHeader(c *codec.Codec) {
 	magic, version := snapshotMagic, uint8(snapshotVersion)
 	if c.Fixed(magic[:]); magic != snapshotMagic {
 		c.Failf("magic is %q, expected %q", magic[:], snapshotMagic[:])
 	}
 	codec.Enum(c, "snapshot version", &version, snapshotVersion, snapshotVersion)
-	codec.Pointer(c, "entry", &s.Entry, (*record.LedgerEntry).Code)
-	c.Bytes("body", &s.Body, maxSnapshotBytes)
+}
+
+// verifySnapshotHeight returns the height of the final checkpoint at the start of a snapshot file.
+func verifySnapshotHeight(m *manifest.Manifest, prefix []byte) (uint64, error) {
+	var signed record.SignedCheckpoint
+	_, err := codec.DecodePrefix(prefix, codec.Func(func(c *codec.Codec) {
+		codeSnapshotHeader(c)
+		if signed.Code(c); signed.Checkpoint.StateDigest == (record.Digest{}) {
+			c.Failf("the checkpoint has no state digest")
+		}
+	}))
+	if err == nil {
+		err = certificate.NewVerifier(m).VerifyCheckpoint(&signed)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
+	}
+	return signed.Checkpoint.Height, nil
 }
 
 func decodeSnapshot(m *manifest.Manifest, data []byte) (*Snapshot, error) {

@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -49,11 +49,15 @@ func openLedger(t *testing.T, entries ...*record.LedgerEntry) *ledger.Ledger {
 
 // startPeers serves handlers[i] as seat i + 1, and returns the client of seat 0.
 func startPeers(t *testing.T, handlers [record.OwnerCount - 1]transport.Handler) *Client {
+	return startPeersOnNetwork(t, transport.TCP{}, handlers)
+}
+
+func startPeersOnNetwork(t *testing.T, network transport.Network, handlers [record.OwnerCount - 1]transport.Handler) *Client {
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
 	withAddresses := testconsortium.New(func(definition *manifest.Definition) {
 		for index, handler := range handlers {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			listener, err := network.Listen("127.0.0.1:0")
 			require.NoError(t, err)
 			definition.Owners[index+1].SeatAddress = listener.Addr().String()
 			server := transport.NewServer(consortium.TLSKeys[index+1])
@@ -61,7 +65,7 @@ func startPeers(t *testing.T, handlers [record.OwnerCount - 1]transport.Handler)
 			servers.Go(func() { _ = server.Serve(t.Context(), listener) })
 		}
 	})
-	return &Client{Manifest: withAddresses.Manifest, TLSKey: consortium.TLSKeys[0], Network: transport.TCP{}, Logger: slog.New(slog.DiscardHandler)}
+	return &Client{Manifest: withAddresses.Manifest, TLSKey: consortium.TLSKeys[0], Network: network, Logger: slog.New(slog.DiscardHandler)}
 }
 
 func serveSilence(ctx context.Context, _ *transport.Conn) { <-ctx.Done() }
@@ -115,7 +119,7 @@ func TestFetchTakesTheNewestGenuineSnapshot(t *testing.T) {
 	require.Equal(t, newest.Body, fetched.Body)
 
 	client.TLSKey = testconsortium.DeriveKey("not a seat")
-	_, err = client.downloadSnapshot(t.Context(), 1)
+	_, err = client.downloadSnapshot(t.Context(), &download{peer: 1})
 	require.Error(t, err)
 }
 
@@ -138,7 +142,7 @@ func TestThreeOutdatedSnapshotsDoNotHideANewerOne(t *testing.T) {
 	}
 	serveNewer := func(ctx context.Context, conn *transport.Conn) {
 		outdatedAnswers.Wait()
-		time.Sleep(snapshotStagger)
+		time.Sleep(100 * time.Millisecond)
 		NewServer(newerStore, nil).ServeConn(ctx, conn)
 	}
 	client := startPeers(t, [...]transport.Handler{serveOutdated, serveOutdated, serveOutdated, serveNewer, serveNewer, serveNewer})
@@ -148,21 +152,21 @@ func TestThreeOutdatedSnapshotsDoNotHideANewerOne(t *testing.T) {
 }
 
 func TestSizeLimitGrowsOnlyForThreePeers(t *testing.T) {
+	large := newSnapshot(10, initialLimitBytes)
 	serveEndlessData := func(ctx context.Context, conn *transport.Conn) {
-		for chunk := make([]byte, chunkBytes); sendFrame(ctx, conn, kindChunk, chunk) == nil; {
+		for chunk := codec.Append(nil, large)[:chunkBytes]; sendFrame(ctx, conn, kindChunk, chunk) == nil; {
 			continue
 		}
 	}
-	large := newSnapshot(10, initialLimitBytes)
 	// Each peer has its own server, which admits one request of this client at a time.
 	store := newStore(t, large)
 	serve := func() transport.Handler { return NewServer(store, nil).ServeConn }
 	client := startPeers(t, [...]transport.Handler{serveEndlessData, serveEndlessData, serve(), serve(), serve(), serve()})
 	for _, peer := range []record.Owner{1, 2, 1, 2, 3} {
-		_, err := client.downloadSnapshot(t.Context(), peer)
+		_, err := client.downloadSnapshot(t.Context(), &download{peer: peer})
 		require.ErrorContains(t, err, fmt.Sprintf("limit of %d bytes", initialLimitBytes))
 	}
-	fetched, err := client.downloadSnapshot(t.Context(), 4)
+	fetched, err := client.downloadSnapshot(t.Context(), &download{peer: 4})
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(large.Body, fetched.Body))
 }
@@ -193,4 +197,40 @@ func FuzzDecodePeerData(f *testing.F) {
 			require.Equal(t, data, encoded)
 		}
 	})
+}
+
+// The seat reaches only two peers, and has raised the size limit on their word.
+func TestUnprovenSnapshotIsNotBuffered(t *testing.T) {
+	genuine := codec.Append(nil, newSnapshot(10, maxUnprovenBytes))
+	serveFile := func(isForged bool) transport.Handler {
+		return func(ctx context.Context, conn *transport.Conn) {
+			_, _, _ = receiveFrame(conn, maxRequestBytes)
+			for chunk := range slices.Chunk(genuine, chunkBytes) {
+				if isForged && len(chunk) < chunkBytes {
+					chunk = make([]byte, len(chunk))
+				}
+				_ = sendFrame(ctx, conn, kindChunk, chunk)
+			}
+			_ = sendFrame(ctx, conn, kindEnd, nil)
+		}
+	}
+	client := startPeers(t, [...]transport.Handler{serveFile(true), serveFile(false), serveSilence, serveSilence, serveSilence, serveSilence})
+	for client.snapshotLimit.getBytes() < len(genuine) {
+		_, err := client.downloadSnapshot(t.Context(), &download{peer: 1})
+		require.ErrorContains(t, err, "above the current limit")
+		client.RaiseSnapshotLimit()
+	}
+	_, err := client.downloadSnapshot(t.Context(), &download{peer: 1})
+	require.ErrorIs(t, err, ErrInvalidSnapshot)
+	file := partialFile{maxBufferBytes: client.snapshotLimit.getBufferBytes()}
+	for chunk := range slices.Chunk(genuine, chunkBytes) {
+		require.NoError(t, file.addChunk(chunk))
+		require.Zero(t, len(file.data), "buffered bytes")
+	}
+
+	_, err = client.downloadSnapshot(t.Context(), &download{peer: 2})
+	require.ErrorContains(t, err, "is proven")
+	fetched, err := client.downloadSnapshot(t.Context(), &download{peer: 2})
+	require.NoError(t, err)
+	require.Len(t, fetched.Body, maxUnprovenBytes)
 }
