@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math"
 	"strings"
 	"sync"
@@ -61,7 +62,9 @@ func newOperatorClient(seatConfig *config.Seat) *operator.Client {
 }
 
 func runSeat(ctx context.Context, out *console, seatConfig *config.Seat) error {
-	return seat.Run(ctx, seatConfig, seat.Options{Logger: seatConfig.Log.NewLogger(out.stderr)})
+	return runWithLogger(out, seatConfig.Log, func(logger *slog.Logger) error {
+		return seat.Run(ctx, seatConfig, seat.Options{Logger: logger})
+	})
 }
 
 func initSeat(ctx context.Context, out *console, seatConfig *config.Seat) error {
@@ -124,7 +127,9 @@ func recoverSeat(ctx context.Context, out *console, seatConfig *config.Seat) err
 	defer stopSeat()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return seat.Run(ctx, seatConfig, seat.Options{Logger: seatConfig.Log.NewLogger(out.stderr), MarkRecovering: true})
+		return runWithLogger(out, seatConfig.Log, func(logger *slog.Logger) error {
+			return seat.Run(ctx, seatConfig, seat.Options{Logger: logger, MarkRecovering: true})
+		})
 	})
 	group.Go(func() error {
 		defer stopSeat()

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -34,7 +35,9 @@ func newWorkerRunCommand() *cobra.Command {
 				return err
 			}
 			worker.AddNetworkThread(workerConfig.Slots)
-			return worker.Run(ctx, workerConfig, worker.Options{Logger: workerConfig.Log.NewLogger(out.stderr)})
+			return runWithLogger(out, workerConfig.Log, func(logger *slog.Logger) error {
+				return worker.Run(ctx, workerConfig, worker.Options{Logger: logger})
+			})
 		})
 	command.Long = `Run a worker.
 
