@@ -126,9 +126,8 @@ func (r *jobReport) getOutcomeError() error {
 	if r.Status == statusFailed {
 		return codedError{exitJobFailed, fmt.Errorf("job %s failed with %s: %s", r.JobID, r.Reason, failureExplanations[r.certificate.Outcome.Record.Status])}
 	}
-	var fields map[string]json.RawMessage
-	if json.Unmarshal(r.Output, &fields) == nil && fields["error"] != nil {
-		return codedError{exitRejected, fmt.Errorf("kernel %s rejected the input of job %s: %s", r.Kernel, r.JobID, fields["error"])}
+	if rejection := record.FindRejection(r.Output); rejection != nil {
+		return codedError{exitRejected, fmt.Errorf("kernel %s rejected the input of job %s: %s", r.Kernel, r.JobID, rejection)}
 	}
 	return nil
 }

@@ -12,12 +12,13 @@ const resultSection = /** @type {HTMLElement} */ (document.getElementById("resul
 const [manifestField, proofField, inputField, expectedIDField] = ["manifest", "proof", "input", "expected-id"].map(
   (id) => /** @type {HTMLInputElement} */ (document.getElementById(id)),
 );
+const fileFields = [manifestField, proofField, inputField];
 
 const PROBLEMS = {
   manifest: "is not a valid manifest.",
   id: "is not the manifest of the consortium whose ID you gave.",
   proof: "was altered, or is not a certificate or evidence file of this consortium. It proves nothing about any job or owner.",
-  input: "is not the file that this job ran on, although the certificate itself is valid.",
+  input: "is not the file that this job ran on.",
 };
 
 /** Counts updates, so that a slow verification cannot overwrite the result for newer files. */
@@ -100,7 +101,8 @@ async function verifyFields() {
   }
   const proof = await checkFile(proofField, PROBLEMS.proof, async () => verifyProof(manifest, await readField(proofField, MAX_FILE_BYTES)));
   const isInputChecked = hasFile(inputField) && proof.format === "tallyport-certificate";
-  if (isInputChecked) await checkFile(inputField, PROBLEMS.input, async () => verifyInput(proof, await readField(inputField, MAX_INPUT_BYTES)));
+  const inputProblem = `${PROBLEMS.input} The certificate in ${getFileName(proofField)} is valid.`;
+  if (isInputChecked) await checkFile(inputField, inputProblem, async () => verifyInput(proof, await readField(inputField, MAX_INPUT_BYTES)));
   const summary = summarizeProof(manifest, proof, { isInputChecked, isIDChecked });
   const facts = summary.facts.flatMap(([label, value]) => [createElement("dt", label), createElement("dd", value)]);
   const children = [
@@ -150,7 +152,7 @@ async function updateResult() {
  */
 async function selectField(file) {
   const text = await file.slice(0, MAX_FILE_BYTES).text();
-  if (/"tallyport-(certificate|evidence)"/.test(text)) return proofField;
+  if (/"tallyport-(certificate|evidence)"|"(checkpoint|accused)"\s*:/.test(text)) return proofField;
   return text.includes("seat_signing_key") ? manifestField : inputField;
 }
 
@@ -159,10 +161,10 @@ async function handleDrop(event) {
   event.preventDefault();
   try {
     const files = Array.from(event.dataTransfer?.files ?? []);
-    const target = [manifestField, proofField, inputField].find((field) => field.parentElement?.contains(/** @type {Node} */ (event.target)));
+    const target = fileFields.find((field) => field.parentElement?.contains(/** @type {Node} */ (event.target)));
     const fields = target && files.length === 1 ? [target] : await Promise.all(files.map(selectField));
     if (new Set(fields).size < fields.length) {
-      form.reset();
+      for (const field of fileFields) field.value = "";
       updateCount++;
       showView(createMessage("invalid", "Too many files", "Drop at most one manifest, one proof file and one input."));
       return;

@@ -67,7 +67,7 @@ function summarizeCertificate(certificate, isInputChecked) {
   }
   const input = isInputChecked ? "the bytes of your input file" : "the input with the SHA-256 below";
   const parameters =
-    request.parameters === "" ? "its default parameters" : `the parameters "${escapeUnprintable(request.parameters)}"`;
+    request.parameters === "" ? "its default parameters" : `the parameters ${escapeUnprintable(JSON.stringify(request.parameters))}`;
   const isRejection = hasErrorKey(output);
   return {
     verdict: isRejection ? "rejected" : "certified",
@@ -89,10 +89,10 @@ function listCertificateFacts({ job_id, status, output, request, votes, checkpoi
     ["Status", status],
     ["Output", output],
     ["Kernel", `${request.kernel} version ${request.kernel_version}, cost ${request.cost_ms} ms`],
-    ["Parameters", request.parameters],
+    ["Parameters", escapeBackslashes(request.parameters)],
     ["Input", `${request.input_bytes} bytes; ${isInputChecked ? "your file matches" : "no file was compared"}`],
     ["Input SHA-256", encodeHex(request.input_sha256)],
-    ["Claimed reference", request.reference],
+    ["Claimed reference", escapeBackslashes(request.reference)],
     ["Claimed capture time", request.capture_time_ms === 0 ? "" : formatTime(request.capture_time_ms)],
     ["Computed by", votes.map((vote) => vote.owner).join(", ")],
     ["Logged", `at height ${checkpoint.height}, ${formatTime(checkpoint.wall_time_ms)} by the seats' clocks`],
@@ -109,9 +109,9 @@ function summarizeEvidence({ kind, accused, job, votes, blocks, checkpoints }) {
   /** @type {Summary["facts"]} */
   const facts = [["Kind", kind]];
   if (job) facts.push(["Job", job.job_id], ["Kernel", job.request.kernel]);
-  if (job?.request.reference) facts.push(["Claimed reference", job.request.reference]);
+  if (job?.request.reference) facts.push(["Claimed reference", escapeBackslashes(job.request.reference)]);
   if (votes.length > 0) facts.push(["Request digest", encodeHex(votes[0].request_digest)]);
-  for (const vote of votes) facts.push([`Output of ${vote.owner}`, new TextDecoder().decode(vote.output_base64)]);
+  for (const vote of votes) facts.push([`Output of ${vote.owner}`, formatVoteOutput(vote.output_base64)]);
   if (blocks.length > 0) facts.push(["Round", String(blocks[0].round)]);
   if (checkpoints.length > 0) facts.push(["Height", String(checkpoints[0].height)]);
   return {
@@ -121,6 +121,26 @@ function summarizeEvidence({ kind, accused, job, votes, blocks, checkpoints }) {
     notProven: "Intent: faulty hardware or a stolen key produces the same signatures.",
     facts,
   };
+}
+
+/**
+ * Doubles the backslashes that could be read as part of an escaped character or byte.
+ * @param {string} text
+ */
+function escapeBackslashes(text) {
+  return text.replace(/\\+(?=u[0-9a-f]{4}|x[0-9a-f]{2}|[^ -~])/g, "$&$&");
+}
+
+/**
+ * Returns different texts for different outputs.
+ * @param {Uint8Array} output
+ */
+function formatVoteOutput(output) {
+  try {
+    return escapeBackslashes(new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(output));
+  } catch {
+    return encodeHex(output).replace(/../g, "\\x$&");
+  }
 }
 
 /** @param {string} output */

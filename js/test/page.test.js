@@ -23,11 +23,20 @@ async function readResult(page, title) {
  * @param {string} [selector] of the element under the pointer
  */
 function dropVectors(page, names, selector = "body") {
+  return dropTexts(page, names.map(readVectorText), selector);
+}
+
+/**
+ * @param {import("playwright-core").Page} page
+ * @param {string[]} contents of the files
+ * @param {string} selector of the element under the pointer
+ */
+function dropTexts(page, contents, selector) {
   return page.locator(selector).evaluate((target, texts) => {
     const dataTransfer = new DataTransfer();
     for (const text of texts) dataTransfer.items.add(new File([text], "download"));
     target.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true }));
-  }, names.map(readVectorText));
+  }, contents);
 }
 
 test("verifier.html is current", () => {
@@ -121,4 +130,22 @@ test("the page names the file at fault before the detail", async (t) => {
   await page.setInputFiles("#proof", getVectorPath("valid/evidence-forged-vote.json"));
   assert.match(await readResult(page, /^Valid evidence/), /layouts.json was not checked/);
   assert.deepEqual(problems, []);
+});
+
+test("a refused drop keeps the trusted consortium ID", async (t) => {
+  const { page } = await openPage(t, PAGE_URL.href);
+  const names = ["input.csv", "valid/certificate.json", "consortium.toml"];
+  await page.fill("#expected-id", "0".repeat(64));
+  await dropVectors(page, [...names, "layouts.json"]);
+  await readResult(page, /^Too many files/);
+  await dropVectors(page, names);
+  assert.match(await readResult(page, /^(Not valid|Valid)/), /is not the manifest of the consortium whose ID you gave/);
+});
+
+test("a dropped certificate with an edited format is not taken for the input", async (t) => {
+  const { page } = await openPage(t, PAGE_URL.href);
+  await dropVectors(page, ["valid/certificate.json", "consortium.toml"]);
+  await readResult(page, /^Valid certificate$/);
+  await dropTexts(page, [readVectorText("valid/certificate.json").replace("tallyport-certificate", "edited")], "body");
+  assert.match(await readResult(page, /^Not valid/), /is not a certificate/);
 });

@@ -129,3 +129,20 @@ test("the summary escapes control characters and accepts any capture time", () =
   assert.equal(facts["Claimed reference"], "a\\u001b[2J\\u000a\\u202eø");
   assert.equal(facts["Claimed capture time"], "9007199254740991 ms after 1970");
 });
+
+test("a summary shows different references and outputs differently", async () => {
+  const certificate = await verifyText(certificateText);
+  assert.ok(certificate.format === "tallyport-certificate");
+  const references = ["\u202e", String.raw`\u202e`, "\\\u202e", String.raw`\\u202e`].map((reference) => {
+    const { facts } = summarizeProof(manifest, { ...certificate, request: { ...certificate.request, reference } });
+    return new Map(facts).get("Claimed reference");
+  });
+  assert.equal(new Set(references).size, 4);
+
+  const evidence = await verifyText(readVectorText("valid/evidence-forged-vote.json"));
+  assert.ok(evidence.format === "tallyport-evidence");
+  const outputs = [[0x31], [0xef, 0xbb, 0xbf, 0x31], [0xfe], [0xff]];
+  const votes = evidence.votes.map((vote, index) => ({ ...vote, output_base64: Uint8Array.from(outputs[index]) }));
+  const shown = summarizeProof(manifest, { ...evidence, votes }).facts.filter(([label]) => label.startsWith("Output of"));
+  assert.equal(new Set(shown.map(([, value]) => value)).size, 4);
+});

@@ -7,8 +7,8 @@ import { startCluster } from "./cluster.js";
 import { REPOSITORY_DIRECTORY } from "./fixture.js";
 
 const REFERENCE = '<img src="x"> & Bjørnøya';
-const CONTROL_TEXT = "  MSKU\u202e7654321\u202c\u200b\u3164";
-const ESCAPED_CONTROL_TEXT = String.raw`  MSKU\u202e7654321\u202c\u200b\u3164`;
+const CONTROL_TEXT = "  MSKU\u202e7654321\u202c\u200b\u3164\\u202e";
+const QUOTED_REFERENCE = String.raw`"<img src=\"x\"> & Bjørnøya  MSKU\u202e7654321\u202c\u200b\u3164\\u202e"`;
 const PARAMETERS = "min_c=-50&max_c=50";
 
 test("the status page of a running cluster", { timeout: 300_000 }, async (t) => {
@@ -48,7 +48,7 @@ test("the status page of a running cluster", { timeout: 300_000 }, async (t) => 
     await waitForText("#timeline", "only the jobs of its own owner");
     await lookUpJob(getToken("owner0"), jobID);
     await waitForText("#timeline", /assignment.*(agrees.*){3}outcome +certified/);
-    assert.deepEqual(await page.locator("#timeline bdi").allInnerTexts(), [PARAMETERS, REFERENCE + ESCAPED_CONTROL_TEXT]);
+    assert.deepEqual(await page.locator("#timeline bdi").allInnerTexts(), [`"${PARAMETERS}"`, QUOTED_REFERENCE]);
     await waitForText("#timeline", /cold-chain version 1, cost 50 ms.*SHA-256 [0-9a-f]{64}/);
     await waitForText("#timeline table", /owner0\/worker-0 \(relay\).*\d ms/);
     await lookUpJob(readFileSync(join(ownerDirectory, "operator.token"), "utf8").trim(), "");
@@ -62,6 +62,38 @@ test("the status page of a running cluster", { timeout: 300_000 }, async (t) => 
     assert.match(metrics, /^tallyport_seat_outcomes_total\{status="certified"\} 1$/m);
     assert.match(metrics, /^tallyport_seat_job_duration_seconds_count 1$/m);
     assert.match(metrics, /^tallyport_seat_disk_available_bytes [1-9]/m);
+  });
+
+  await t.test("shows a rejection as such", async () => {
+    const { stdout } = runTallyport("submit", "--device", "cluster/device", "--json", "--kernel", "plate-read", ...jobArgs.slice(-1));
+    await lookUpJob(getToken("owner0"), JSON.parse(stdout).job_id);
+    await waitForText("#timeline", /plate-read.*outcome/);
+    assert.match(await page.locator("#timeline").innerText(), /outcome\s+rejected/);
+  });
+
+  await t.test("dates an open job's state, and shows no previous job during a lookup", async () => {
+    await page.route("**/page/timeline*", async (route) => {
+      const timeline = await (await route.fetch()).json();
+      const shownDuringLookup = await page.locator("#timeline").innerText();
+      await route.fulfill({ json: { ...timeline, reference: shownDuringLookup, events: timeline.events.slice(0, 1) } });
+    });
+    await lookUpJob(getToken("owner0"), jobID);
+    await waitForText("#timeline", "still open");
+    assert.match(await page.locator("#timeline").innerText(), /reference "Waiting for the seat\."[^]*was still open at \d{4}-/);
+  });
+
+  await t.test("counts a silent seat as failed, and points to the archive for pruned evidence", async () => {
+    await page.route("**/page/overview*", async (route) => {
+      const overview = await (await route.fetch()).json();
+      Object.assign(overview.status.owners[5], { lag_rounds: "5000", evidence_count: "1" });
+      overview.status.owners[6].connected = false;
+      await route.fulfill({ json: overview });
+    });
+    await waitForText("#banners", "no connection to owner6");
+    const text = await page.locator("body").innerText();
+    await page.unrouteAll({ behavior: "wait" });
+    assert.match(text, /owner5 is connected.*One more failure stops the log/);
+    assert.match(text, /ledger holds none.*archive/);
   });
 
   await t.test("warns when two seats stop", async () => {

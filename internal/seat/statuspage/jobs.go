@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -53,7 +52,7 @@ func (p *Page) NotifyEntry(entry *record.LedgerEntry) {
 	for _, item := range entry.Records {
 		switch item := item.(type) {
 		case *record.Outcome:
-			p.recent.addLocked(&entry.Checkpoint, item.JobID, item.Status.String())
+			p.recent.addLocked(&entry.Checkpoint, item.JobID, describeOutcome(item))
 		case *record.Extension:
 			p.recent.addLocked(&entry.Checkpoint, item.JobID, item.Reason.String())
 		case *record.Evidence:
@@ -78,7 +77,7 @@ func (r *recentJobs) listJobs(mayRead readPermission) (listed []recentJob) {
 }
 
 // serveRecentJobs lists the newest jobs of each outcome status and extension reason.
-func (p *Page) serveRecentJobs(writer http.ResponseWriter, _ *http.Request, mayRead readPermission) {
+func (p *Page) serveRecentJobs(_ *http.Request, mayRead readPermission) (any, int, error) {
 	candidates := p.recent.listJobs(mayRead)
 	slices.SortStableFunc(candidates, func(a, b recentJob) int {
 		return cmp.Or(cmp.Compare(a.Label, b.Label), cmp.Compare(b.height, a.height))
@@ -90,5 +89,5 @@ func (p *Page) serveRecentJobs(writer http.ResponseWriter, _ *http.Request, mayR
 			jobs = append(jobs, job)
 		}
 	}
-	operator.WriteJSON(writer, jobs)
+	return jobs, http.StatusOK, nil
 }

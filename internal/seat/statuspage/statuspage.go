@@ -106,8 +106,11 @@ func (p *Page) serveOverview(writer http.ResponseWriter, request *http.Request) 
 // readPermission reports whether a credential opens the jobs that a device owner had in an epoch.
 type readPermission func(owner record.Owner, epoch uint32) bool
 
-// requireCredential calls serve, one request at a time, if the bearer token is valid.
-func (p *Page) requireCredential(serve func(http.ResponseWriter, *http.Request, readPermission)) http.HandlerFunc {
+// jobRead returns the value to send as JSON, or an error with its HTTP status.
+type jobRead func(*http.Request, readPermission) (answer any, status int, err error)
+
+// requireCredential serves read, one request at a time, if the bearer token is valid. The next one need not wait for a slow client.
+func (p *Page) requireCredential(read jobRead) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		mayRead := func(record.Owner, uint32) bool { return true }
 		if !operator.HasToken(request, p.config.OperatorToken) {
@@ -120,9 +123,18 @@ func (p *Page) requireCredential(serve func(http.ResponseWriter, *http.Request, 
 			joinEpoch := p.config.Manifest.GetLatest().GetJoinEpoch(principal.Owner)
 			mayRead = func(owner record.Owner, epoch uint32) bool { return owner == principal.Owner && epoch >= joinEpoch }
 		}
-		if p.jobReads.Acquire(request.Context(), 1) == nil {
-			defer p.jobReads.Release(1)
-			serve(writer, request, mayRead)
+		if answer, status, err := p.readInTurn(read, request, mayRead); err != nil {
+			http.Error(writer, err.Error(), status)
+		} else {
+			operator.WriteJSON(writer, answer)
 		}
 	}
+}
+
+func (p *Page) readInTurn(read jobRead, request *http.Request, mayRead readPermission) (any, int, error) {
+	if err := p.jobReads.Acquire(request.Context(), 1); err != nil {
+		return nil, http.StatusServiceUnavailable, err
+	}
+	defer p.jobReads.Release(1)
+	return read(request, mayRead)
 }

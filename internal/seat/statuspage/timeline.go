@@ -8,9 +8,9 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/kaldmark-port/tallyport/internal/ledger"
-	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -56,30 +56,43 @@ type event struct {
 	recordIndex uint32
 }
 
-func (p *Page) serveTimeline(writer http.ResponseWriter, request *http.Request, mayRead readPermission) {
-	jobID, err := p.config.Manifest.ParseJobIDInAnyEpoch(request.FormValue("job_id"))
-	if key := request.FormValue("evidence"); key != "" {
-		jobID, err = p.findEvidenceJob(key)
+var (
+	errOtherOwner = errors.New("a device or reader may read only the jobs of its own owner")
+	errJobAbsent  = errors.New("this seat's ledger lacks the job: the ID is unused, archived, or not yet backfilled")
+)
+
+func (p *Page) serveTimeline(request *http.Request, mayRead readPermission) (any, int, error) {
+	idText, evidenceKey := request.FormValue("job_id"), request.FormValue("evidence")
+	jobID, err := p.config.Manifest.ParseJobIDInAnyEpoch(idText)
+	if evidenceKey != "" {
+		jobID, err = p.findEvidenceJob(evidenceKey)
 	}
 	if err != nil {
-		http.Error(writer, err.Error(), http.StatusBadRequest)
-		return
+		return nil, http.StatusBadRequest, err
 	}
-	const otherOwnerMessage = "a device or reader may read only the jobs of its own owner"
 	if !mayRead(jobID.Device.Owner, p.config.Manifest.GetLatest().Epoch) {
-		http.Error(writer, otherOwnerMessage, http.StatusForbidden)
-		return
+		return nil, http.StatusForbidden, errOtherOwner
 	}
 	switch job, err := p.config.Ledger.FindJob(jobID); {
 	case errors.Is(err, ledger.ErrNotFound):
-		http.Error(writer, "this seat's ledger lacks the job: the ID is unused, archived, or not yet backfilled", http.StatusNotFound)
+		return nil, http.StatusNotFound, errJobAbsent
 	case err != nil:
-		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return nil, http.StatusInternalServerError, err
 	case !mayRead(jobID.Device.Owner, job.Ack.Checkpoint.Checkpoint.Epoch):
-		http.Error(writer, otherOwnerMessage, http.StatusForbidden)
+		return nil, http.StatusForbidden, errOtherOwner
+	case evidenceKey == "" && !strings.HasPrefix(idText, p.getOwnerName(job.Ack.Checkpoint.Checkpoint.Epoch, jobID.Device.Owner)+"/"):
+		return nil, http.StatusNotFound, errJobAbsent // The job is that of another holder of the seat.
 	default:
-		operator.WriteJSON(writer, p.buildTimeline(request.Context(), job))
+		return p.buildTimeline(request.Context(), job), http.StatusOK, nil
 	}
+}
+
+// describeOutcome returns the status, or "rejected" for a certified rejection of the input.
+func describeOutcome(outcome *record.Outcome) string {
+	if record.FindRejection(outcome.Output) != nil {
+		return "rejected"
+	}
+	return outcome.Status.String()
 }
 
 func (p *Page) buildTimeline(ctx context.Context, job *ledger.Job) *timeline {
@@ -104,7 +117,7 @@ func (p *Page) buildTimeline(ctx context.Context, job *ledger.Job) *timeline {
 	}
 	if job.Certificate != nil {
 		outcome := job.Certificate.Outcome
-		addEvent(outcome.Inclusion, event{Kind: "outcome", Detail: outcome.Record.Status.String(), Output: string(outcome.Record.Output)})
+		addEvent(outcome.Inclusion, event{Kind: "outcome", Detail: describeOutcome(outcome.Record), Output: string(outcome.Record.Output)})
 	}
 	votes, isComplete := p.findVotes(ctx, job)
 	for _, vote := range votes {

@@ -33,7 +33,18 @@ export function showOverview({ consortium, status, history, evidence, evidence_e
   setContent("standing", createTable(["", ...status.owners.map((owner) => owner.name)], standingRows));
   const evidenceRows = (evidence ?? []).map(createEvidenceRow);
   const evidenceTable = createTable(["Accused", "Kind", "Height", "Time", "Job"], evidenceRows);
-  setContent("evidence", evidence_error ?? (evidenceRows.length > 0 ? evidenceTable : "This seat's ledger holds none."));
+  setContent("evidence", evidence_error ?? (evidenceRows.length > 0 ? evidenceTable : describeAbsentEvidence(status.owners)));
+}
+
+/** @param {Owner[]} owners */
+function describeAbsentEvidence(owners) {
+  const isLogged = owners.some((owner) => Number(owner.evidence_count) > 0);
+  return `This seat's ledger holds none.${isLogged ? " The log's proofs are at heights that this seat has pruned or lacks: export them from an archive." : ""}`;
+}
+
+/** @param {Owner} owner */
+function isLagging({ connected, lag_rounds }) {
+  return connected && Number(lag_rounds) > MAX_NORMAL_LAG_ROUNDS;
 }
 
 /** @param {Evidence} evidence */
@@ -45,10 +56,13 @@ function createEvidenceRow({ accused, kind, height, time_ms, job_key }) {
 /** @param {Owner[]} owners */
 function describeDisconnectedSeats(owners) {
   const names = owners.filter((owner) => !owner.connected).map((owner) => owner.name);
-  if (names.length === 0) return [];
-  const spareCount = owners.length - names.length - QUORUM;
+  const laggingNames = owners.filter(isLagging).map((owner) => owner.name);
+  const causes = laggingNames.map((name) => `The seat of ${name} is connected, but far behind.`);
+  if (names.length > 0) causes.push(`This seat has no connection to ${new Intl.ListFormat("en").format(names)}.`);
+  if (causes.length === 0) return [];
+  const spareCount = owners.length - names.length - laggingNames.length - QUORUM;
   const effect = ["One more failure stops the log.", "The log tolerates one more failure."][spareCount] ?? `The log needs ${QUORUM} seats.`;
-  return [`This seat has no connection to ${new Intl.ListFormat("en").format(names)}. ${effect}`];
+  return [[...causes, effect].join(" ")];
 }
 
 /** @param {Status} status */
@@ -103,10 +117,10 @@ function createOwnerRow(owner, ownName) {
  * @param {Owner} owner
  * @param {string} ownName
  */
-function createSeatBadge({ name, connected, lag_rounds }, ownName) {
-  if (!connected) return createBadge("bad", "disconnected");
-  if (Number(lag_rounds) > MAX_NORMAL_LAG_ROUNDS) return createBadge("warning", "lagging");
-  return createBadge("good", name === ownName ? "this seat" : "connected");
+function createSeatBadge(owner, ownName) {
+  if (!owner.connected) return createBadge("bad", "disconnected");
+  if (isLagging(owner)) return createBadge("warning", "lagging");
+  return createBadge("good", owner.name === ownName ? "this seat" : "connected");
 }
 
 /** @param {Standing} standing */

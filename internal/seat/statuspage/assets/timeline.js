@@ -36,6 +36,7 @@ export async function lookUpJob(evidenceKey) {
   if (!tokenField.reportValidity()) return;
   const lookupNumber = ++lookupCount;
   const jobID = jobIDField.value.trim();
+  setContent("timeline", createElement("p", "Waiting for the seat."));
   try {
     const isList = jobID === "" && !evidenceKey;
     const path = isList ? "page/jobs" : `page/timeline?${new URLSearchParams(evidenceKey ? { evidence: evidenceKey } : { job_id: jobID })}`;
@@ -71,15 +72,16 @@ function showTimeline(timeline) {
   const { job_id, kernel, kernel_version, cost_ms, parameters, reference, events, incomplete } = timeline;
   const heading = createElement("p", createElement("b", job_id), ` ${kernel} version ${kernel_version}, cost ${cost_ms} ms`);
   for (const [label, text] of Object.entries({ parameters, reference })) {
-    if (text !== "") heading.append(`, ${label} `, createElement("bdi", escapeUnprintable(text)));
+    if (text !== "") heading.append(`, ${label} `, createElement("bdi", escapeUnprintable(JSON.stringify(text))));
   }
   heading.append(`, assigned ${formatTime(timeline.time_ms)}`);
   heading.append(`, input of ${formatNumber(timeline.input_bytes)} bytes with SHA-256 ${timeline.input_sha256}`);
   if (timeline.relay !== "") heading.append(`, relay ${timeline.relay}`);
   const hasOutcome = events.some((event) => event.kind === "outcome");
   const note = incomplete ? "Events may be missing: the ledger has a gap, or the job spans too many heights." : "";
+  const openNote = hasOutcome ? "" : `The job was still open at ${formatTime(Date.now())}. Select Show to read it again.`;
   const list = createElement("ol", ...events.map(createEventItem));
-  setContent("timeline", heading, list, createElement("p", note || (hasOutcome ? "" : "The job is still open.")), ...describeTimings(timeline));
+  setContent("timeline", heading, list, createElement("p", note || openNote), ...describeTimings(timeline));
 }
 
 /** @param {Timeline} timeline */
@@ -112,5 +114,5 @@ function createEventItem({ kind, height, offset_ms, detail, workers = [], output
 /** @param {string} detail a status, an extension's reason, or a vote's relation to the outcome */
 function createDetailBadge(detail) {
   if (detail === "certified" || detail === "agrees") return createBadge("good", detail);
-  return createBadge(detail in EXTENSION_CAUSES ? "warning" : "bad", detail);
+  return createBadge(detail === "rejected" || detail in EXTENSION_CAUSES ? "warning" : "bad", detail);
 }
