@@ -3,7 +3,6 @@ package manifest
 
 import (
 	"crypto/ed25519"
-	"fmt"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/signature"
@@ -29,7 +28,7 @@ type Manifest struct {
 // New validates the definition of a founding manifest. It rejects an invalid approval, but not a missing one.
 func New(definition Definition) (*Manifest, error) {
 	if definition.RulesVersion < 1 || definition.RulesVersion > RulesVersion {
-		return nil, fmt.Errorf("rules version is %d, but this program supports versions 1 to %d", definition.RulesVersion, RulesVersion)
+		return nil, newValueError("rules_version", "rules version is %d, but this program supports versions 1 to %d", definition.RulesVersion, RulesVersion)
 	}
 	if err := definition.validate(); err != nil {
 		return nil, err
@@ -42,7 +41,7 @@ func New(definition Definition) (*Manifest, error) {
 	}
 	for index, owner := range definition.Owners {
 		if owner.Approval != (record.Signature{}) && !m.rootKeys[index].Verify(m.id.AppendLayout(nil, approval{}), owner.Approval) {
-			return nil, fmt.Errorf("owner %s: approval does not match consortium ID %s; the manifest changed after it was signed", owner.Name, m.id)
+			return nil, m.newOwnerError(index, "approval", "approval does not match consortium ID %s; the manifest changed after it was signed", m.id)
 		}
 	}
 	m.history = newHistory(m)
@@ -52,10 +51,10 @@ func New(definition Definition) (*Manifest, error) {
 func (m *Manifest) parseKeys() (err error) {
 	for index, owner := range m.Owners {
 		if m.rootKeys[index], err = signature.NewStrictKey(owner.RootKey); err != nil {
-			return fmt.Errorf("owner %s: root key: %w", owner.Name, err)
+			return m.newOwnerError(index, "root_key", "root key: %w", err)
 		}
 		if m.seatKeys[index], err = signature.NewStrictKey(owner.SeatSigningKey); err != nil {
-			return fmt.Errorf("owner %s: seat signing key: %w", owner.Name, err)
+			return m.newOwnerError(index, "seat_signing_key", "seat signing key: %w", err)
 		}
 	}
 	return nil

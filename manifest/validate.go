@@ -19,17 +19,37 @@ const (
 	maxCostMs = 10_000
 )
 
+// ValueError reports one invalid value of a definition.
+type ValueError struct {
+	// Key locates the value in a manifest file, as in "owners.2.share".
+	Key string
+	Err error
+}
+
+func (e *ValueError) Error() string { return e.Err.Error() }
+
+// Unwrap returns the cause.
+func (e *ValueError) Unwrap() error { return e.Err }
+
+func newValueError(key, format string, arguments ...any) error {
+	return &ValueError{key, fmt.Errorf(format, arguments...)}
+}
+
+func (d *Definition) newOwnerError(index int, key, format string, arguments ...any) error {
+	return newValueError(fmt.Sprintf("owners.%d.%s", index, key), "owner %s: %w", d.Owners[index].Name, fmt.Errorf(format, arguments...))
+}
+
 func (d *Definition) validate() error {
 	if err := codec.Validate(d); err != nil {
 		return err
 	}
 	switch {
 	case d.GCDepthRounds < minGCDepthRounds || d.GCDepthRounds > maxGCDepthRounds:
-		return fmt.Errorf("GC depth is %d rounds, outside the range %d to %d", d.GCDepthRounds, minGCDepthRounds, maxGCDepthRounds)
+		return newValueError("gc_depth_rounds", "GC depth is %d rounds, outside the range %d to %d", d.GCDepthRounds, minGCDepthRounds, maxGCDepthRounds)
 	case d.LeadersPerRound < 1 || d.LeadersPerRound > record.OwnerCount:
-		return fmt.Errorf("leaders per round is %d, outside the range 1 to %d", d.LeadersPerRound, record.OwnerCount)
+		return newValueError("leaders_per_round", "leaders per round is %d, outside the range 1 to %d", d.LeadersPerRound, record.OwnerCount)
 	case d.SnapshotIntervalMs < minSnapshotIntervalMs:
-		return fmt.Errorf("snapshot interval is %d ms, below the minimum of %d", d.SnapshotIntervalMs, minSnapshotIntervalMs)
+		return newValueError("snapshot_interval_ms", "snapshot interval is %d ms, below the minimum of %d", d.SnapshotIntervalMs, minSnapshotIntervalMs)
 	}
 	return errors.Join(d.validateOwners(), d.validateKernels())
 }
@@ -37,31 +57,31 @@ func (d *Definition) validate() error {
 func (d *Definition) validateOwners() error {
 	names := map[string]bool{}
 	keys := map[record.PublicKey]bool{}
-	for _, owner := range d.Owners {
+	for index, owner := range d.Owners {
 		if names[owner.Name] {
-			return fmt.Errorf("owner name %s appears twice", owner.Name)
+			return newValueError(fmt.Sprintf("owners.%d.name", index), "owner name %s appears twice", owner.Name)
 		}
 		names[owner.Name] = true
-		for _, key := range owner.ListKeys() {
+		for keyIndex, key := range owner.ListKeys() {
 			if keys[key] {
-				return fmt.Errorf("owner %s: key %s appears twice in the manifest", owner.Name, key)
+				return d.newOwnerError(index, []string{"root_key", "seat_signing_key", "seat_tls_key"}[keyIndex], "key %s appears twice in the manifest", key)
 			}
 			keys[key] = true
 		}
 		if _, err := signature.NewStrictKey(owner.SeatTLSKey); err != nil {
-			return fmt.Errorf("owner %s: seat TLS key: %w", owner.Name, err)
+			return d.newOwnerError(index, "seat_tls_key", "seat TLS key: %w", err)
 		}
 		if _, _, err := net.SplitHostPort(owner.SeatAddress); err != nil {
-			return fmt.Errorf("owner %s: seat address %q must be host:port", owner.Name, owner.SeatAddress)
+			return d.newOwnerError(index, "seat_address", "seat address %q must be host:port", owner.SeatAddress)
 		}
 		if owner.ContractedSlots == 0 || owner.ContractedSlots > maxContractedSlots {
-			return fmt.Errorf("owner %s: contracted slots is %d, outside the range 1 to %d", owner.Name, owner.ContractedSlots, maxContractedSlots)
+			return d.newOwnerError(index, "contracted_slots", "contracted slots is %d, outside the range 1 to %d", owner.ContractedSlots, maxContractedSlots)
 		}
 		if owner.Share > maxContractedSlots {
-			return fmt.Errorf("owner %s: share is %d, above the limit of %d", owner.Name, owner.Share, maxContractedSlots)
+			return d.newOwnerError(index, "share", "share is %d, above the limit of %d", owner.Share, maxContractedSlots)
 		}
 		if len(owner.WorkerNetworks) == 0 {
-			return fmt.Errorf("owner %s: at least one worker network is required", owner.Name)
+			return d.newOwnerError(index, "worker_networks", "at least one worker network is required")
 		}
 	}
 	return nil
@@ -73,24 +93,24 @@ func (d *Definition) validateKernels() error {
 	}
 	for index, kernel := range d.Kernels {
 		if d.FindKernel(kernel.Name, kernel.Version) != &d.Kernels[index] {
-			return fmt.Errorf("kernel %s version %d appears twice", kernel.Name, kernel.Version)
+			return newValueError(fmt.Sprintf("kernels.%d.version", index), "kernel %s version %d appears twice", kernel.Name, kernel.Version)
 		}
-		if err := kernel.Validate(); err != nil {
-			return fmt.Errorf("kernel %s: %w", kernel.Name, err)
+		if invalid, ok := errors.AsType[*ValueError](kernel.Validate()); ok {
+			return newValueError(fmt.Sprintf("kernels.%d.%s", index, invalid.Key), "kernel %s: %w", kernel.Name, invalid.Err)
 		}
 	}
 	return nil
 }
 
-// Validate checks the kernel's costs and limits.
+// Validate checks the kernel's costs and limits. The error is a *ValueError.
 func (k *Kernel) Validate() error {
 	switch {
 	case k.MinCostMs > k.MaxCostMs || k.MaxCostMs > maxCostMs:
-		return fmt.Errorf("cost range is %d to %d ms, but must be ascending and end at or below %d", k.MinCostMs, k.MaxCostMs, maxCostMs)
+		return newValueError("max_cost_ms", "cost range is %d to %d ms, but must be ascending and end at or below %d", k.MinCostMs, k.MaxCostMs, maxCostMs)
 	case k.IsUserKernel() != (k.MemoryMiB > 0) || k.IsUserKernel() != (len(k.Vectors) > 0):
-		return errors.New("digest, memory_mib and vectors must be set together")
+		return newValueError("digest", "digest, memory_mib and vectors must be set together")
 	case len(k.Vectors) > maxKernelVectors:
-		return fmt.Errorf("vector count is %d, above the limit of %d", len(k.Vectors), maxKernelVectors)
+		return newValueError("vectors", "vector count is %d, above the limit of %d", len(k.Vectors), maxKernelVectors)
 	}
 	return nil
 }

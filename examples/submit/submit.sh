@@ -57,11 +57,17 @@ ack=$(call_method Submit "{\"request\": \"$(convert_to_base64 "$request")\", \"s
 jq '.job.proof = "..."' <<<"$ack" >&2
 jq -e '.conflict != true' <<<"$ack" >/dev/null
 
-# 5. The input, to the relay, under an upload authorization (tag 17, hexadecimal 11).
-relay_key=$(jq -er .job.relay.tlsKey <<<"$ack")
-call_pinned "$relay_key" --upload-file "$input" \
-  -H "Tallyport-Upload-Authorization: $(sign_layout 11 "$request_digest$relay_key")" \
-  "https://$(jq -r .job.relay.address <<<"$ack")/v1/inputs/$request_digest" >&2
+# 5. The input, under an upload authorization (tag 17, hexadecimal 11): to the relay, or else to the replicas.
+# upload_input FILTER sends it to each worker that this jq filter selects, and fails if none takes it.
+upload_input() {
+  local status=1 key address
+  while read -r key address; do
+    call_pinned "$key" --upload-file "$input" -H "Tallyport-Upload-Authorization: $(sign_layout 11 "$request_digest$key")" \
+      "https://$address/v1/inputs/$request_digest" >&2 && status=0
+  done < <(jq -r "$1 | .tlsKey + \" \" + .address" <<<"$ack")
+  return $status
+}
+upload_input '.job.relay // empty' || upload_input '.job.replicas[]?' || echo "no worker took the input" >&2
 
 # 6. The certificate.
 call_seat "v1/certificates/$owner/$name/$sequence?wait_ms=30000"

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -185,11 +186,19 @@ func signAmendment(out *console, manifestPath, draftPath, directory, rootKeyPath
 		return err
 	}
 	for _, publicKey := range slices.SortedFunc(maps.Keys(keyPaths), func(a, b record.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
-		key, err := config.FindKey(keyPaths[publicKey], publicKey)
+		key, err := findOwnerKey(directory, keyPaths[publicKey], publicKey)
 		if err != nil {
 			return fmt.Errorf("nothing was signed, since %s lacks a key that the amendment lists for it: %w", owner.Name, err)
 		}
 		draft.AddSignature(record.KeySignature{Key: publicKey, Signature: draft.Next.ID().Sign(key, &draft.Amendment)})
 	}
 	return writeDraft(out, draftPath, draft)
+}
+
+// findOwnerKey also finds the new root key that rotate-keys wrote into directory while the present one is elsewhere.
+func findOwnerKey(directory, path string, publicKey record.PublicKey) (ed25519.PrivateKey, error) {
+	if key, err := config.FindKey(filepath.Join(directory, provision.RootKeyFileName), publicKey); err == nil {
+		return key, nil
+	}
+	return config.FindKey(path, publicKey)
 }

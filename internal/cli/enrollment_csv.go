@@ -10,6 +10,7 @@ import (
 	"unicode"
 
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
+	"github.com/kaldmark-port/tallyport/internal/signature"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -81,7 +82,7 @@ func findHeader(text string, needsKeys bool) (csvColumns, error) {
 
 // parseEnrollmentCSV returns the rows below the header, with their keys if needsKeys is set. It skips
 // empty rows, repeated headers and exact duplicates, and ignores other columns.
-func parseEnrollmentCSV(text string, needsKeys bool) ([]operator.Entry, error) {
+func parseEnrollmentCSV(text string, role record.Role, needsKeys bool) ([]operator.Entry, error) {
 	text = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n").Replace(text)
 	columns, err := findHeader(text, needsKeys)
 	if err != nil {
@@ -94,12 +95,12 @@ func parseEnrollmentCSV(text string, needsKeys bool) ([]operator.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	return columns.readEntries(reader, slices.Clone(header), needsKeys)
+	return columns.readEntries(reader, slices.Clone(header), role, needsKeys)
 }
 
-func (c csvColumns) readEntries(reader *csv.Reader, header []string, needsKeys bool) ([]operator.Entry, error) {
+func (c csvColumns) readEntries(reader *csv.Reader, header []string, role record.Role, needsKeys bool) ([]operator.Entry, error) {
 	var entries []operator.Entry
-	keys := map[string]record.PublicKey{}
+	keys, names := map[string]record.PublicKey{}, map[record.PublicKey]string{}
 	for {
 		row, err := reader.Read()
 		switch {
@@ -116,13 +117,15 @@ func (c csvColumns) readEntries(reader *csv.Reader, header []string, needsKeys b
 		earlierKey, repeated := keys[entry.Name]
 		if err == nil && repeated && earlierKey != entry.Key {
 			err = fmt.Errorf("name %s appears earlier with another key", entry.Name)
+		} else if earlierName := names[entry.Key]; err == nil && needsKeys && role == record.RoleWorker && !repeated && earlierName != "" {
+			err = fmt.Errorf("worker %s has the key of worker %s", entry.Name, earlierName)
 		}
 		if err != nil {
 			line, _ := reader.FieldPos(0)
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
 		if !repeated {
-			entries, keys[entry.Name] = append(entries, entry), entry.Key
+			entries, keys[entry.Name], names[entry.Key] = append(entries, entry), entry.Key, entry.Name
 		}
 	}
 }
@@ -144,6 +147,9 @@ func (c csvColumns) parseRow(row []string, needsKeys bool) (entry operator.Entry
 func parsePublicKey(text string) (key record.PublicKey, err error) {
 	if key.UnmarshalText([]byte(strings.ToLower(text))) != nil {
 		return key, fmt.Errorf("public key must be 64 hexadecimal digits, got %.140q", text)
+	}
+	if err := signature.ValidateKey(key); err != nil {
+		return key, fmt.Errorf("public key %s: %w", key, err)
 	}
 	return key, nil
 }

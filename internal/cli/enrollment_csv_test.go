@@ -7,12 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
+	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 var (
-	firstKey     = record.PublicKey{0xab, 1}
-	secondKey    = record.PublicKey{0xcd, 2}
+	firstKey     = record.GetPublicKey(testconsortium.DeriveKey("first"))
+	secondKey    = record.GetPublicKey(testconsortium.DeriveKey("second"))
 	insertKeys   = strings.NewReplacer("$1", firstKey.String(), "$2", secondKey.String(), "$U", strings.ToUpper(secondKey.String())).Replace
 	validCSVText = map[string]string{
 		"clean":             "name,public_key\ncam-1,$1\n007,$2\n",
@@ -29,11 +30,11 @@ var (
 
 func TestParseEnrollmentCSV(t *testing.T) {
 	for name, text := range validCSVText {
-		entries, err := parseEnrollmentCSV(insertKeys(text), true)
+		entries, err := parseEnrollmentCSV(insertKeys(text), record.RoleWorker, true)
 		require.NoError(t, err, name)
 		require.Equal(t, []operator.Entry{{Name: "cam-1", Key: firstKey}, {Name: "007", Key: secondKey}}, entries, name)
 
-		entries, err = parseEnrollmentCSV(insertKeys(text), false)
+		entries, err = parseEnrollmentCSV(insertKeys(text), record.RoleWorker, false)
 		require.NoError(t, err, name)
 		require.Equal(t, []operator.Entry{{Name: "cam-1"}, {Name: "007"}}, entries, name)
 	}
@@ -41,16 +42,18 @@ func TestParseEnrollmentCSV(t *testing.T) {
 
 func TestParseEnrollmentCSVErrors(t *testing.T) {
 	for text, expected := range map[string]string{
-		"":                                  "no header row",
-		"cam-1,$1\n":                        "no header row",
-		"name,public_key\n\n":               "no rows follow the header in line 1",
-		"title\n\nname,key\ncam 1,$1\n":     `line 4: name "cam 1" must be`,
-		"name,key\ncam-1,$1\ncam-2\n":       `line 3: public key must be 64 hexadecimal digits, got ""`,
-		"name,key\ncam-1,1.2E+63\n":         `line 2: public key must be 64 hexadecimal digits, got "1.2E+63"`,
-		"name,key\ncam-1,$1\n\ncam-1,$2\n":  "line 4: name cam-1 appears earlier with another key",
-		"name,key,note\ncam-1,$1,\"x\nb,$2": "line 2",
+		"":                                 "no header row",
+		"cam-1,$1\n":                       "no header row",
+		"name,public_key\n\n":              "no rows follow the header in line 1",
+		"title\n\nname,key\ncam 1,$1\n":    `line 4: name "cam 1" must be`,
+		"name,key\ncam-1,$1\ncam-2\n":      `line 3: public key must be 64 hexadecimal digits, got ""`,
+		"name,key\ncam-1,1.2E+63\n":        `line 2: public key must be 64 hexadecimal digits, got "1.2E+63"`,
+		"name,key\ncam-1,$1\n\ncam-1,$2\n": "line 4: name cam-1 appears earlier with another key",
+		"name,key\ncam-1,02" + strings.Repeat("0", 62): "line 2: public key",
+		"name,key\ncam-1,$1\ncam-2,$1\n":               "line 3: worker cam-2 has the key of worker cam-1",
+		"name,key,note\ncam-1,$1,\"x\nb,$2":            "line 2",
 	} {
-		_, err := parseEnrollmentCSV(insertKeys(text), true)
+		_, err := parseEnrollmentCSV(insertKeys(text), record.RoleWorker, true)
 		require.ErrorContains(t, err, expected, text)
 	}
 }
@@ -60,7 +63,7 @@ func FuzzParseEnrollmentCSV(f *testing.F) {
 		f.Add(insertKeys(text), true)
 	}
 	f.Fuzz(func(t *testing.T, text string, needsKeys bool) {
-		entries, err := parseEnrollmentCSV(text, needsKeys)
+		entries, err := parseEnrollmentCSV(text, record.RoleWorker, needsKeys)
 		require.Equal(t, err == nil, len(entries) > 0)
 		names := map[string]bool{}
 		for _, entry := range entries {

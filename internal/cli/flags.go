@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -21,6 +23,17 @@ func addRequiredFlag(command *cobra.Command, destination *string, name, usage st
 
 func markRequired(command *cobra.Command, name string) {
 	_ = command.MarkFlagRequired(name) // It fails only for an undefined flag.
+}
+
+// rejectEmptyFlags keeps an unset shell variable from acting like an absent flag, which can skip a check or make a
+// second job. The flags of free text may be empty.
+func rejectEmptyFlags(command *cobra.Command, _ []string) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if flag.Value.Type() == "string" && flag.Value.String() == "" && !slices.Contains([]string{"parameters", "reference"}, flag.Name) {
+			err = errors.Join(err, fmt.Errorf("--%s is empty", flag.Name))
+		}
+	})
+	return err
 }
 
 func addManifestFlag(command *cobra.Command, destination *string) {

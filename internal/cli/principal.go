@@ -11,11 +11,13 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/durable"
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/manifest"
@@ -173,7 +175,7 @@ func (o *enrollOptions) readEntries(out *console) (entries []operator.Entry, err
 		return nil, err
 	}
 	if content, err = io.ReadAll(config.NewTextReader(bytes.NewReader(content))); err == nil {
-		entries, err = parseEnrollmentCSV(string(content), needsKeys)
+		entries, err = parseEnrollmentCSV(string(content), o.request.Role, needsKeys)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", o.csvPath, err)
@@ -183,6 +185,9 @@ func (o *enrollOptions) readEntries(out *console) (entries []operator.Entry, err
 
 // createCredentials sets the key of every entry to that of its credential directory.
 func (o *enrollOptions) createCredentials(seatConfig *config.Seat) error {
+	if err := durable.CreateDirectory(vfs.Default, o.createDirectory, 0o700); err != nil {
+		return err
+	}
 	var group errgroup.Group
 	group.SetLimit(maxParallelCreations)
 	for index := range o.request.Entries {
@@ -193,17 +198,29 @@ func (o *enrollOptions) createCredentials(seatConfig *config.Seat) error {
 			return err
 		})
 	}
-	return group.Wait()
+	return errors.Join(group.Wait(), durable.SyncDirectory(vfs.Default, o.createDirectory))
+}
+
+// createCredential creates directory whole or not at all, so that an interrupted command can be repeated.
+func createCredential(directory string, m *manifest.Manifest, principal record.Principal) error {
+	temporaryDirectory, err := os.MkdirTemp(filepath.Dir(directory), ".tmp-*")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(temporaryDirectory)
+	if _, err := client.CreateIdentity(temporaryDirectory, m, principal); err != nil {
+		return err
+	}
+	return os.Rename(temporaryDirectory, directory)
 }
 
 func loadOrCreateCredential(directory string, m *manifest.Manifest, principal record.Principal) (record.PublicKey, error) {
-	var identity client.Identity
-	_, err := os.Stat(directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		identity, err = client.CreateIdentity(directory, m, principal)
-	} else {
-		identity, err = client.LoadIdentity(directory, m)
+	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+		if err := createCredential(directory, m, principal); err != nil {
+			return record.PublicKey{}, err
+		}
 	}
+	identity, err := client.LoadIdentity(directory, m)
 	if err != nil {
 		return record.PublicKey{}, err
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -17,7 +16,7 @@ func newListCommand(role record.Role) *cobra.Command {
 	var asJSON bool
 	command := newCommand("list --config FILE", fmt.Sprintf("List the owner's enrolled and revoked %ss", role), cobra.NoArgs,
 		func(ctx context.Context, out *console, _ []string) error {
-			seatConfig, err := config.LoadSeat(configPath)
+			seatConfig, err := loadSeatConfig(ctx, configPath)
 			if err != nil {
 				return err
 			}

@@ -14,6 +14,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/kaldmark-port/tallyport/internal/config"
 )
 
 // Exit codes.
@@ -66,7 +68,7 @@ func newCommand(use, short string, validateArguments cobra.PositionalArgs, run a
 	return &cobra.Command{
 		Use:   use,
 		Short: short,
-		Args:  validateArguments,
+		Args:  cobra.MatchAll(validateArguments, rejectEmptyFlags),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			out := newConsole(command)
 			err := run(command.Context(), out, arguments)
@@ -129,6 +131,11 @@ func Run(arguments []string) int {
 		code = coded.code
 	}
 	out := newConsole(root)
+	if isServer := command.Name() == "run"; isServer {
+		queue := newLogQueue(out.stderr, config.Log{})
+		defer queue.Close()
+		out.stderr = queue
+	}
 	// Cobra indents its suggestions with a tab, which logf would escape.
 	out.logf("tallyport: %s", strings.ReplaceAll(strings.TrimSpace(err.Error()), "\n\t", "\n  "))
 	if code == exitUsage {

@@ -16,8 +16,9 @@ import (
 
 type verifyOptions struct {
 	manifestPath string
-	inputPath    string
-	asJSON       bool
+	// inputPath is nil without the flag.
+	inputPath *string
+	asJSON    bool
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -28,7 +29,10 @@ func newVerifyCommand() *cobra.Command {
 Exit codes: 0 valid, 1 invalid, 3 valid proof that the job failed, 5 valid proof that the kernel
 rejected the input.`
 	addManifestFlag(command, &o.manifestPath)
-	command.Flags().StringVar(&o.inputPath, "input", "", "also check that the job's input is this `FILE`")
+	command.Flags().Func("input", "also check that the job's input is this `FILE`", func(path string) error {
+		o.inputPath = &path
+		return nil
+	})
 	addJSONFlag(command, &o.asJSON)
 	return command
 }
@@ -86,10 +90,10 @@ func verifyCertificateFile(m *manifest.Manifest, path string, content []byte) (*
 }
 
 func (o *verifyOptions) verifyInput(out *console, m *manifest.Manifest, request *record.Request) error {
-	if o.inputPath == "" {
+	if o.inputPath == nil {
 		return nil
 	}
-	input, err := out.readInputFile(o.inputPath, max(int64(request.InputBytes), getMaxInputBytes(m)))
+	input, err := out.readInputFile(*o.inputPath, max(int64(request.InputBytes), getMaxInputBytes(m)))
 	if err != nil {
 		return fmt.Errorf("read --input: %w", err)
 	}
@@ -107,7 +111,7 @@ func getMaxInputBytes(m *manifest.Manifest) (maxBytes int64) {
 }
 
 func (o *verifyOptions) verifyEvidence(out *console, m *manifest.Manifest, path string, content []byte) error {
-	if o.inputPath != "" {
+	if o.inputPath != nil {
 		return errors.New("--input applies to certificates, but the file holds evidence")
 	}
 	evidence, request, err := certificate.UnmarshalJobEvidence(m, content)

@@ -110,7 +110,11 @@ func TestSeatErrorsNameLineAndKey(t *testing.T) {
 		`node.toml:3: signing_key_file: key file must be outside`: replace(`"data"`, `"."`),
 		`node.toml: data_directory: required key is missing`:      replace(`data_directory = "data"`, ""),
 		`node.toml:1: manifest: read the manifest`:                replace("consortium.toml", "absent.toml"),
-		`node.toml:7: `: seatText + "owner = \"owner2\"",
+		`node.toml:7: unknown key "OWNER"`:                        seatText + `OWNER = "owner2"`,
+		`node.toml:7: unknown key "log.Format"`:                   seatText + `log = {Format = "json"}`,
+		`node.toml:7: placement.policy: placement policy`:         seatText + `placement.policy = "load_aware"`,
+		`node.toml:8: placement.time_budget: `:                    seatText + "[placement]\ntime_budget = 5\nextra_replicas = 1",
+		`node.toml:7: `:                                           seatText + "owner = \"owner2\"",
 	} {
 		_, err := config.LoadSeat(writeText(t, directory, text))
 		require.ErrorContains(t, err, expected)

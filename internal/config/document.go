@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
-	"github.com/pelletier/go-toml/v2/unstable"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -61,8 +60,9 @@ func readTextFile(path string) ([]byte, error) {
 type document struct {
 	path string
 	// lines maps a dotted key, such as "owners.2.name", to its line number.
-	lines    map[string]int
-	failures []error
+	lines       map[string]int
+	expressions []expression
+	failures    []error
 }
 
 func loadDocument(path string, destination any) (*document, error) {
@@ -74,12 +74,18 @@ func loadDocument(path string, destination any) (*document, error) {
 }
 
 func decodeDocument(path string, content []byte, destination any) (*document, error) {
-	d := &document{path: path, lines: indexKeyLines(content)}
-	err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(destination)
+	d := &document{path: path, lines: map[string]int{}}
+	if d.indexKeys(content); len(d.failures) > 0 {
+		return nil, d.getError()
+	}
+	decode := func(text []byte) error {
+		return toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(destination)
+	}
+	err := decode(content)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		for _, item := range unknown.Errors {
 			line, _ := item.Position()
-			d.failures = append(d.failures, fmt.Errorf("%s:%d: unknown key %.80q; docs/configuration.md lists the keys", path, line, strings.Join(item.Key(), ".")))
+			d.addUnknownKey(strings.Join(item.Key(), "."), line)
 		}
 		return nil, d.getError()
 	}
@@ -88,7 +94,9 @@ func decodeDocument(path string, content []byte, destination any) (*document, er
 		return nil, fmt.Errorf("%s:%d: %s%s", path, line, formatKeyPrefix(invalid.Key()), strings.TrimPrefix(invalid.Error(), "toml: "))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		// The decoder gives no position if a type with a text form rejects a number or a boolean.
+		d.checkKey(d.findFailingKey(content, decode), err)
+		return nil, d.getError()
 	}
 	return d, nil
 }
@@ -100,45 +108,13 @@ func formatKeyPrefix(key toml.Key) string {
 	return strings.Join(key, ".") + ": "
 }
 
-// indexKeyLines returns the line of each table and key, up to the first syntax error.
-func indexKeyLines(content []byte) map[string]int {
-	lines, tableCounts := map[string]int{}, map[string]int{}
-	var parser unstable.Parser
-	parser.Reset(content)
-	prefix, line, offset := "", 1, 0
-	for parser.NextExpression() {
-		expression := parser.Expression()
-		var parts []string
-		for keys := expression.Key(); keys.Next(); {
-			parts = append(parts, string(keys.Node().Data))
-			keyOffset := max(offset, int(keys.Node().Raw.Offset))
-			line += bytes.Count(content[offset:keyOffset], []byte("\n"))
-			offset = keyOffset
-		}
-		key := strings.Join(parts, ".")
-		switch expression.Kind {
-		case unstable.KeyValue:
-			key = prefix + key
-		case unstable.ArrayTable:
-			tableCounts[key]++
-			key += "." + strconv.Itoa(tableCounts[key]-1)
-			prefix = key + "."
-		default:
-			prefix = key + "."
-		}
-		lines[key] = line
-	}
-	return lines
-}
-
 // checkKey records err against key, and reports whether err is nil.
 func (d *document) checkKey(key string, err error) bool {
 	if err == nil {
 		return true
 	}
 	location := d.path
-	table := key[:max(0, strings.LastIndex(key, "."))]
-	if line := max(d.lines[key], d.lines[table]); line > 0 {
+	if line := d.findLine(key); line > 0 {
 		location += ":" + strconv.Itoa(line)
 	}
 	d.failures = append(d.failures, fmt.Errorf("%s: %s: %w", location, key, err))

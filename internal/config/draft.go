@@ -88,7 +88,7 @@ func LoadDraft(path string, m *manifest.Manifest) (*Draft, error) {
 		err = m.VerifyAmendmentSignatures(&draft.SignedAmendment)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, d.locateManifestError(err)
 	}
 	return draft, nil
 }

@@ -79,9 +79,18 @@ func ParseManifest(fileName string, content []byte) (*manifest.Manifest, error) 
 	}
 	m, err := manifest.New(definition)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", fileName, err)
+		return nil, d.locateManifestError(err)
 	}
 	return m, nil
+}
+
+// locateManifestError adds the file to an error of package manifest, and the line and key if it concerns one value.
+func (d *document) locateManifestError(err error) error {
+	if invalid, ok := errors.AsType[*manifest.ValueError](err); ok {
+		d.checkKey(invalid.Key, invalid)
+		return d.getError()
+	}
+	return fmt.Errorf("%s: %w", d.path, err)
 }
 
 // convertDefinition reports its errors to d.

@@ -1,7 +1,9 @@
 package config_test
 
 import (
+	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"regexp"
 	"slices"
@@ -29,5 +31,18 @@ func TestManifestValidityAgreesWithJavaScript(t *testing.T) {
 			_, err := config.ParseManifest("edited", slices.Concat(original[:match[0]], []byte(edit[1]), original[match[1]:]))
 			assert.Equal(t, verdict == "valid", err == nil, "%q: %v", edit, err)
 		}
+	}
+}
+
+func TestManifestErrorsNameLineAndKey(t *testing.T) {
+	original, err := os.ReadFile("../../docs/vectors/consortium.toml")
+	require.NoError(t, err)
+	for key, value := range map[string]string{
+		"rules_version": "0", "gc_depth_rounds": "5", "leaders_per_round": "9", "snapshot_interval_ms": "1", "contracted_slots": "9999999",
+		"max_cost_ms": "20000", "worker_networks": "[]", "root_key": fmt.Sprintf("'02%062d'", 0), "seat_tls_key": fmt.Sprintf("'02%062d'", 0),
+	} {
+		match := regexp.MustCompile(key + " = .*").FindIndex(original)
+		_, err := config.ParseManifest("edited", slices.Concat(original[:match[0]], []byte(key+" = "+value), original[match[1]:]))
+		assert.Regexp(t, fmt.Sprintf(`^edited:%d: \S*%s: `, bytes.Count(original[:match[0]], []byte("\n"))+1, key), err)
 	}
 }

@@ -162,6 +162,9 @@ func (p *Placement) validate(d *document) {
 	if p.ExtraReplicas < 0 || p.ExtraReplicas > placement.MaxExtraReplicas {
 		d.checkKey("placement.extra_replicas", fmt.Errorf("value %d is outside the range 0 to %d", p.ExtraReplicas, placement.MaxExtraReplicas))
 	}
+	if _, err := placement.New(p.Policy, placement.Options{}); p.Policy != ExternalPolicy {
+		d.checkKey("placement.policy", err)
+	}
 	if p.Policy == ExternalPolicy {
 		d.checkKey("placement.external_address", ValidateAddress(p.ExternalAddress))
 	} else if p.ExternalAddress != "" {
