@@ -141,13 +141,7 @@ func (c *Conn) Receive(maxBodyBytes int) (kind uint8, body []byte, err error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	if c.GetLease().IsAnonymous() {
-		body, err = ReadIncrementally(bodyBytes, c.ReceiveBody)
-	} else {
-		body = make([]byte, bodyBytes)
-		err = c.ReceiveBody(body)
-	}
-	if err != nil {
+	if body, err = c.GetLease().ReadMessage(bodyBytes, c.ReceiveBody); err != nil {
 		return 0, nil, err
 	}
 	return kind, body, nil

@@ -37,7 +37,15 @@ func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
 				panic(http.ErrAbortHandler) // A return could send status 200 before the socket closes.
 			}
 			defer lease.addCharge(-1, 0)
+			headerBytes := measureHeader(request)
+			lease.AddHeldBytes(headerBytes)
+			defer lease.AddHeldBytes(-headerBytes)
 			handler.ServeHTTP(writer, request)
+			if request.ProtoMajor == 2 {
+				// Otherwise a response that the client does not take would wait without a charge.
+				_ = request.Body.Close()
+				_ = http.NewResponseController(writer).Flush()
+			}
 		}),
 		MaxHeaderBytes:    maxHTTPHeaderBytes,
 		ReadHeaderTimeout: httpReadHeaderTimeout,
@@ -55,6 +63,18 @@ func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
 			return context.WithValue(ctx, leaseKey{}, socket)
 		},
 	}
+}
+
+// measureHeader estimates the memory of a request's header, which HPACK can encode in far fewer bytes.
+func measureHeader(request *http.Request) int {
+	const fieldOverheadBytes = 80
+	headerBytes := len(request.Method) + len(request.Host) + len(request.RequestURI)
+	for name, values := range request.Header {
+		for _, value := range values {
+			headerBytes += fieldOverheadBytes + len(name) + len(value)
+		}
+	}
+	return headerBytes + len(request.Trailer)*fieldOverheadBytes
 }
 
 // ServePlainHTTP serves handler without TLS on a further listener, within the same limits as Serve.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -15,21 +16,27 @@ const (
 	maxAnonymousBytes = 128 << 20
 	// unitBytes is the charge for a connection, for its HTTP state, and for each open HTTP request.
 	unitBytes = 32 << 10
+	// baseBytes is the charge for a connection with one HTTP request. A charge beyond it is the connection's excess.
+	baseBytes = 3 * unitBytes
+	// maxAccountsBytes bounds the charges of all authenticated connections, maxAccountBytes those of one
+	// Account, and maxAccountExcessBytes their excess.
+	maxAccountsBytes      = 2 << 30
+	maxAccountBytes       = 1 << 30
+	maxAccountExcessBytes = 384 << 20
+	// heapOverhead converts live bytes to resident ones, at the garbage collector's default setting.
+	heapOverhead = 2
+	// heldStepBytes is the resolution of the charge for held bytes. Within a step, a change takes no lock.
+	heldStepBytes = 4 << 10
+	// largeReadBytes is above the buffer that TLS needs for its handshake.
+	largeReadBytes = 8 << 10
 	// receivedByteCharge covers a buffer that grows by doubling, and the decoded form of its bytes.
 	receivedByteCharge = 4
-	// rankStepBytes is the resolution at which anonymous charges are compared. A device authenticates below it.
-	rankStepBytes = 256 << 10
-	// authenticationPeriod is how long a device on the slowest supported link may take to authenticate.
-	authenticationPeriod = 5 * time.Second
-
-	// evictionSampleSize is the number of an account's connections among which the least recently active is evicted.
-	evictionSampleSize = 64
 )
 
 // limiter bounds the descriptors and memory of accepted connections. It admits every connection, and
 // evicts others to make room. Invariants:
 //   - An anonymous connection evicts only anonymous ones.
-//   - An authenticated connection is evicted only while its Account has the highest charge.
+//   - An authenticated connection is evicted only while its Account has the highest charge, or is above its own limit.
 //   - Authenticated connections leave descriptors for anonymous ones, which every client starts as.
 //
 // journal/connection-limits.md gives the reasons.
@@ -54,6 +61,9 @@ type limiter struct {
 type group struct {
 	leases       map[*Lease]struct{}
 	chargedBytes int64
+	// largeLeases are the leases with an excess, whose sum is excessBytes.
+	largeLeases map[*Lease]struct{}
+	excessBytes int64
 }
 
 // ConnectionStats describes the connections that a Server has accepted.
@@ -67,7 +77,7 @@ type ConnectionStats struct {
 
 func newLimiter(socketCount, maxAuthenticatedCount int) *limiter {
 	return &limiter{
-		maxAuthenticatedBytes: int64(maxAuthenticatedCount) * 3 * unitBytes, // One HTTP request on each connection.
+		maxAuthenticatedBytes: min(int64(maxAuthenticatedCount)*baseBytes, maxAccountsBytes),
 		maxAuthenticatedCount: min(maxAuthenticatedCount, socketCount-min(socketCount/4, maxAnonymousBytes/unitBytes)),
 		descriptors:           make(chan struct{}, socketCount),
 		sources:               make(map[netip.Prefix]*group),
@@ -120,7 +130,7 @@ func (l *limiter) addLocked(lease *Lease, account Account) {
 		l.stats.AuthenticatedCount++
 	}
 	if lease.group.leases == nil {
-		lease.group.leases = make(map[*Lease]struct{})
+		lease.group.leases, lease.group.largeLeases = make(map[*Lease]struct{}), make(map[*Lease]struct{})
 	}
 	lease.group.leases[lease] = struct{}{}
 	l.updateChargeLocked(lease)
@@ -148,8 +158,15 @@ func (l *limiter) removeLocked(lease *Lease) bool {
 
 func (l *limiter) setChargeLocked(lease *Lease, chargedBytes int64) {
 	deltaBytes := chargedBytes - lease.chargedBytes
+	lease.group.excessBytes -= lease.getExcessLocked()
 	lease.chargedBytes = chargedBytes
 	lease.group.chargedBytes += deltaBytes
+	lease.group.excessBytes += lease.getExcessLocked()
+	if chargedBytes > baseBytes {
+		lease.group.largeLeases[lease] = struct{}{}
+	} else {
+		delete(lease.group.largeLeases, lease)
+	}
 	if lease.IsAnonymous() {
 		l.stats.AnonymousBytes += deltaBytes
 	} else {
@@ -160,63 +177,52 @@ func (l *limiter) setChargeLocked(lease *Lease, chargedBytes int64) {
 // updateChargeLocked charges lease for what it now holds, and evicts until every limit is met.
 func (l *limiter) updateChargeLocked(lease *Lease) {
 	l.setChargeLocked(lease, lease.computeChargeLocked())
+	if account := lease.group; Account(lease.account.Load()) < AccountExempt {
+		for account.excessBytes > maxAccountExcessBytes {
+			l.evictLocked(account.selectLargest(account == &l.accounts[AccountShared]))
+		}
+		for account.chargedBytes > maxAccountBytes {
+			l.evictLocked(account.selectInactive())
+		}
+	}
 	for l.stats.AuthenticatedCount > l.maxAuthenticatedCount || l.accountsBytes > l.maxAuthenticatedBytes {
-		victim := l.selectAuthenticatedLocked()
-		if victim == nil {
+		largest := slices.MaxFunc(l.accounts[:AccountExempt], func(a, b group) int { return cmp.Compare(a.chargedBytes, b.chargedBytes) })
+		if len(largest.leases) == 0 {
 			break
 		}
-		l.stats.AuthenticatedEvictions++
-		l.evictLocked(victim)
+		l.evictLocked(largest.selectInactive())
 	}
 	for len(l.anonymous)+l.stats.AuthenticatedCount > cap(l.descriptors) || l.stats.AnonymousBytes > maxAnonymousBytes {
-		l.stats.AnonymousEvictions++
 		l.evictLocked(l.selectAnonymousLocked())
 	}
 }
 
 func (l *limiter) evictLocked(victim *Lease) {
+	if victim.IsAnonymous() {
+		l.stats.AnonymousEvictions++
+	} else {
+		l.stats.AuthenticatedEvictions++
+	}
 	l.removeLocked(victim)
 	go victim.Close() // It waits for the socket's reader to be scheduled.
 }
 
-// selectAnonymousLocked considers the connections with the highest charge, of the sources with the highest
-// charge. It returns the oldest if that has had time to authenticate, and otherwise the median by age. So
-// at any arrival rate the older half can finish, and a new connection outlasts half as many arrivals as fit.
-func (l *limiter) selectAnonymousLocked() *Lease {
-	candidates := append(l.candidates, l.anonymous[0])
-	for _, lease := range l.anonymous[1:] {
-		order := cmp.Or(
-			cmp.Compare(lease.group.chargedBytes/rankStepBytes, candidates[0].group.chargedBytes/rankStepBytes),
-			cmp.Compare(lease.chargedBytes/rankStepBytes, candidates[0].chargedBytes/rankStepBytes))
-		if order > 0 {
-			candidates = slices.Delete(candidates, 0, len(candidates))
-		}
-		if order >= 0 {
-			candidates = append(candidates, lease)
+// recheckCredentials calls each isRevoked without the lock.
+func (l *limiter) recheckCredentials(account Account) {
+	l.mutex.Lock()
+	checks := make(map[*Lease]func() bool, len(l.accounts[account].leases))
+	for lease := range l.accounts[account].leases {
+		checks[lease] = lease.isRevoked
+	}
+	l.mutex.Unlock()
+	maps.DeleteFunc(checks, func(_ *Lease, isRevoked func() bool) bool { return isRevoked == nil || !isRevoked() })
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for lease := range checks {
+		if l.removeLocked(lease) {
+			l.addLocked(lease, AccountShared)
 		}
 	}
-	victim := candidates[0]
-	if time.Since(victim.acceptedAt) < authenticationPeriod {
-		victim = candidates[(len(candidates)-1)/2]
-	}
-	l.candidates = slices.Delete(candidates, 0, len(candidates))
-	return victim
-}
-
-// selectAuthenticatedLocked returns a long inactive connection of the account with the highest charge,
-// or nil if only AccountExempt has any.
-func (l *limiter) selectAuthenticatedLocked() (victim *Lease) {
-	largest := slices.MaxFunc(l.accounts[:AccountExempt], func(a, b group) int { return cmp.Compare(a.chargedBytes, b.chargedBytes) })
-	sampleCount := 0
-	for lease := range largest.leases { // The iteration starts at a random element.
-		if victim == nil || lease.lastActive.Load() < victim.lastActive.Load() {
-			victim = lease
-		}
-		if sampleCount++; sampleCount == evictionSampleSize {
-			break
-		}
-	}
-	return victim
 }
 
 func (l *limiter) getStats() ConnectionStats {

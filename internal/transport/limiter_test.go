@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -26,6 +28,7 @@ func (s fakeSocket) RemoteAddr() net.Addr {
 	return &net.TCPAddr{IP: net.IPv4(10, byte(s.source>>16), byte(s.source>>8), byte(s.source))}
 }
 func (fakeSocket) Read(buffer []byte) (int, error) { return len(buffer), nil }
+func (fakeSocket) Write(data []byte) (int, error)  { return len(data), nil }
 func (fakeSocket) Close() error                    { return nil }
 
 func admitSockets(l *limiter, source, count int, account Account) (leases []*Lease) {
@@ -133,4 +136,32 @@ func TestLargeClientCertificateChainIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	_, _, err = NewConn(stream, record.PublicKey{}).Receive(32)
 	require.Error(t, err)
+}
+
+func TestEmptyConnectionsEvictNoClientThatIsInItsHandshake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLimiter(500, defaultMaxConnections)
+		admitSockets(l, 1, 500, accountAnonymous)
+		client := admitSockets(l, 1, 1, accountAnonymous)[0]
+		_, _ = client.Write([]byte("server hello"))
+		admitSockets(l, 1, 600, accountAnonymous)
+		require.Equal(t, 1, countOpen(client))
+	})
+}
+
+func TestClientThatDelaysItsHandshakeSurvivesEmptyConnections(t *testing.T) {
+	l := newLimiter(500, defaultMaxConnections)
+	admitSockets(l, 1, 500, accountAnonymous)
+	client := admitSockets(l, 1, 1, accountAnonymous)[0]
+	admitSockets(l, 1, 600, accountAnonymous)
+	var violation error
+	if countOpen(client) == 0 {
+		violation = errors.New("600 empty connections from its address evicted a client before its first byte")
+	}
+	knownbug.ExpectFailure(t, "K18", violation)
+}
+
+func TestOneOwnerCannotTakeAllMemory(t *testing.T) {
+	l := newLimiter(1<<20, defaultMaxConnections)
+	require.Equal(t, 32_768, countOpen(admitSockets(l, 1, 40_000, 0)...))
 }

@@ -85,6 +85,9 @@ func (s *Server) SetMaxConnections(maxCount int) {
 // GetStats returns the gauges and counters of the accepted connections.
 func (s *Server) GetStats() ConnectionStats { return s.limiter.getStats() }
 
+// RecheckCredentials moves the connections of account whose credential is revoked to AccountShared.
+func (s *Server) RecheckCredentials(account Account) { s.limiter.recheckCredentials(account) }
+
 // Handle registers the handler of a raw protocol, whose name should end in a version.
 func (s *Server) Handle(protocol string, handler Handler) {
 	s.applyChange(func() { s.handlers[protocol] = handler })

@@ -18,7 +18,8 @@ type answerBuilder struct {
 	server  *Server
 	answers []deviceprotocol.Answer
 	// lookupCount counts the calls of findJob.
-	lookupCount int
+	lookupCount                     int
+	refusalCount, unauthorizedCount uint64
 	// lastCheck and lastFailure cache recheckSignature, since a principal's collections repeat one signature.
 	lastCheck   signatureCheck
 	lastFailure *intake.Verdict
@@ -48,6 +49,12 @@ func (b *answerBuilder) addAnswer(to *subscription, answer deviceprotocol.Answer
 		answer.Tag = to.query.Tag
 		b.answers = append(b.answers, answer)
 		to.ended = answer.Kind.IsFinal()
+		switch answer.Kind {
+		case deviceprotocol.AnswerRefused:
+			b.refusalCount++
+		case deviceprotocol.AnswerUnauthorized:
+			b.unauthorizedCount++
+		}
 	}
 }
 

@@ -36,13 +36,19 @@ func getCredential(query *deviceprotocol.Query) credential {
 	return credential{query.Principal, query.Signature, query.Request}
 }
 
+func getSigner(query *deviceprotocol.Query) record.Principal {
+	if !query.Kind.IsSubmit() {
+		return query.Principal
+	}
+	device := query.Request.JobID.Device
+	return record.Principal{Owner: device.Owner, Role: record.RoleDevice, Name: device.Name}
+}
+
 // describeSignature returns who must have signed query, and the signed message.
 func (s *Server) describeSignature(query *deviceprotocol.Query) (record.Principal, []byte) {
 	id := s.config.Manifest.ID()
 	if query.Kind.IsSubmit() {
-		device := query.Request.JobID.Device
-		principal := record.Principal{Owner: device.Owner, Role: record.RoleDevice, Name: device.Name}
-		return principal, id.AppendLayout(nil, &record.Submission{RequestDigest: id.Hash(query.Request), EntrySeat: s.config.Owner})
+		return getSigner(query), id.AppendLayout(nil, &record.Submission{RequestDigest: id.Hash(query.Request), EntrySeat: s.config.Owner})
 	}
 	return query.Principal, id.AppendLayout(nil, &record.ReadAuthorization{Principal: query.Principal, Seat: s.config.Owner})
 }
@@ -104,10 +110,10 @@ func (s *Server) authorizeCall(request *http.Request) (deviceprotocol.Query, err
 		return query, connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("bearer token: %w", err))
 	}
 	if failure := s.verifyQueries(&query)[0]; failure != nil {
-		s.limits.delayAfterFailures(request.Context(), request.RemoteAddr, 1)
+		transport.GetLease(request.Context()).DelayAfterFailures(request.Context(), 1)
 		return query, convertHintToError(convertVerdict(*failure))
 	}
-	transport.GetLease(request.Context()).Authenticate(transport.Account(query.Principal.Owner))
+	s.authenticateLease(transport.GetLease(request.Context()), query.Principal)
 	return query, nil
 }
 

@@ -101,6 +101,7 @@ type Server struct {
 	// enrollmentCounts advances whenever a key of that owner may have changed.
 	enrollmentCounts [record.OwnerCount]atomic.Uint64
 	openStreams      atomic.Int64
+	connections      connectionChecker
 
 	// mutex also guards the queues and tables of every session.
 	mutex sync.Mutex
@@ -130,7 +131,7 @@ func New(config Config) *Server {
 		s.writeAnswers = config.WrapAnswerWriter(writeAnswers)
 	}
 	// Proofs are hashes and signatures, which do not compress.
-	path, handler := devicev1connect.NewDeviceServiceHandler(service{s}, connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
+	path, handler := devicev1connect.NewDeviceServiceHandler(service{s}, newCodecOption(), connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
 	s.mux.Handle(path, handler)
 	s.mux.HandleFunc("GET /v1/certificates/{job...}", s.serveCertificate)
 	return s
@@ -155,7 +156,7 @@ func (s *Server) Publish(entry *record.LedgerEntry) {
 		case *record.Outcome:
 			first = s.subscriptions[item.JobID]
 		case *record.Enrollment:
-			s.enrollmentCounts[item.Principal.Owner].Add(1)
+			s.handleKeyChange(item.Principal.Owner)
 			s.queueKeyChecks(item.Principal)
 		}
 		for current := first; current != nil; current = current.next {

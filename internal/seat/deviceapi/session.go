@@ -23,6 +23,12 @@ const (
 	maxWindowWait = 700 * time.Millisecond
 	// maxReservation is a session's turn in a full window. A larger batch of signatures gains little.
 	maxReservation = 256
+	// maxRecordDelay bounds how long a published record waits for a slow client, since it retains its whole entry.
+	maxRecordDelay = 30 * time.Second
+
+	// queryBytes is the live memory of a query with its subscription, eventBytes that of a queued event, and
+	// tableSlotBytes what a session's table keeps of a subscription that has ended.
+	queryBytes, eventBytes, tableSlotBytes = 1 << 10, 96, 40
 )
 
 var verdictOverloaded = intake.Verdict{Code: intake.Refused, RetryAfter: staleRetryAfter, Reason: "the seats are overloaded"}
@@ -49,13 +55,14 @@ type event struct {
 // session holds the subscriptions of one stream or unary call. Its checker and its writer are
 // goroutines that run only while their queues are not empty.
 type session struct {
-	server        *Server
-	ctx           context.Context
-	cancel        context.CancelFunc
-	remoteAddress string
-	lease         *transport.Lease
-	send          func([]deviceprotocol.Answer) error
-	goroutines    sync.WaitGroup
+	server *Server
+	ctx    context.Context
+	cancel context.CancelFunc
+	lease  *transport.Lease
+	send   func([]deviceprotocol.Answer) error
+	// abort, unless nil, resets the stream.
+	abort      func()
+	goroutines sync.WaitGroup
 
 	// Guarded by Server.mutex.
 	subscriptions     map[uint32]*subscription
@@ -65,10 +72,14 @@ type session struct {
 	checking, writing bool
 	closed            bool
 	progress          sync.Cond // signals a change of unansweredCount or closed
+	// firstRecordTime is when the first published record in events was queued, or zero.
+	firstRecordTime time.Time
+	// takenEventCount counts the events that the writer holds.
+	takenEventCount, peakSubscriptionCount, chargedBytes int
 }
 
-func (s *Server) newSession(ctx context.Context, remoteAddress string, send func([]deviceprotocol.Answer) error) *session {
-	current := &session{server: s, remoteAddress: remoteAddress, lease: transport.GetLease(ctx), send: send, subscriptions: map[uint32]*subscription{}}
+func (s *Server) newSession(ctx context.Context, send func([]deviceprotocol.Answer) error) *session {
+	current := &session{server: s, lease: transport.GetLease(ctx), send: send, subscriptions: map[uint32]*subscription{}}
 	current.ctx, current.cancel = context.WithCancel(ctx)
 	current.progress.L = &s.mutex
 	return current
@@ -84,12 +95,21 @@ func (s *session) stop() {
 	s.progress.Broadcast()
 }
 
+// updateCharge charges the connection for what the session holds. The caller holds Server.mutex.
+func (s *session) updateCharge() {
+	s.peakSubscriptionCount = max(s.peakSubscriptionCount, len(s.subscriptions))
+	heldBytes := (len(s.subscriptions)+s.unansweredCount)*queryBytes + (len(s.events)+s.takenEventCount)*eventBytes + s.peakSubscriptionCount*tableSlotBytes
+	s.lease.AddHeldBytes(heldBytes - s.chargedBytes)
+	s.chargedBytes = heldBytes
+}
+
 // close stops the session and waits until send is no longer called.
 func (s *session) close() {
 	s.server.mutex.Lock()
 	s.stop()
 	s.server.mutex.Unlock()
 	s.goroutines.Wait()
+	s.lease.AddHeldBytes(-s.chargedBytes)
 }
 
 // authenticateConnection checks one signature for an anonymous connection. A verdict would come only after
@@ -124,6 +144,7 @@ func (s *session) queueQueries(queries ...deviceprotocol.Query) bool {
 		}
 	}
 	s.unansweredCount += len(queries)
+	s.updateCharge()
 	if !s.checking {
 		s.checking = true
 		s.goroutines.Go(s.runChecker)
@@ -137,6 +158,9 @@ func (s *session) queueEvent(next event) {
 		return
 	}
 	s.events = append(s.events, next)
+	if next.entry != nil && s.firstRecordTime.IsZero() {
+		s.firstRecordTime = time.Now()
+	}
 	if !s.writing {
 		s.writing = true
 		s.goroutines.Go(s.runWriter)
@@ -167,10 +191,11 @@ func (s *session) runChecker() {
 		s.server.mutex.Unlock()
 		failureCount := s.queueVerdicts(collections, s.checkCollections(collections))
 		failureCount += s.admitSubmissions(submissions)
-		s.server.limits.delayAfterFailures(s.ctx, s.remoteAddress, failureCount)
+		s.lease.DelayAfterFailures(s.ctx, failureCount)
 		s.server.mutex.Lock()
 	}
 	s.checking = false
+	s.updateCharge()
 }
 
 func (s *subscription) getOwner() record.Owner { return s.query.JobID.Device.Owner }
@@ -259,6 +284,13 @@ func (s *session) checkCollections(collections []*subscription) []intake.Verdict
 // queueVerdicts hands the subscriptions to the writer, and returns how many are unauthorized.
 func (s *session) queueVerdicts(subscriptions []*subscription, verdicts []intake.Verdict) (failureCount int) {
 	server := s.server
+	for index, current := range subscriptions {
+		// Every seat can replay the submissions that it has seen in a block.
+		if verdicts[index].IsNew || verdicts[index].Code == intake.Logged && !current.query.Kind.IsSubmit() {
+			server.authenticateLease(s.lease, getSigner(&current.query))
+			break
+		}
+	}
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	for index, current := range subscriptions {
@@ -269,9 +301,6 @@ func (s *session) queueVerdicts(subscriptions []*subscription, verdicts []intake
 		case verdict.Code == intake.Refused || !current.registered:
 		case !server.countSubscription(current, verdict.IsNew):
 			*verdict = verdictTooManySubscriptions
-		case verdict.IsNew || !current.query.Kind.IsSubmit():
-			// Every seat can replay the submissions that it has seen in a block.
-			s.lease.Authenticate(transport.Account(current.getOwner()))
 		}
 		s.queueEvent(event{subscription: current, verdict: verdict, first: true})
 	}
@@ -282,13 +311,28 @@ func (s *session) runWriter() {
 	s.server.mutex.Lock()
 	defer s.server.mutex.Unlock()
 	for len(s.events) > 0 {
-		events := s.events
-		s.events = nil
+		events, firstRecordTime := s.events, s.firstRecordTime
+		s.events, s.firstRecordTime, s.takenEventCount = nil, time.Time{}, len(events)
+		for index := range events {
+			events[index].subscription.isKeyCheckQueued = false
+		}
 		for len(events) > 0 && !s.closed {
+			s.updateCharge()
 			events = events[s.answerEvents(events):]
+			s.stopIfSlow(cmp.Or(firstRecordTime, s.firstRecordTime))
 		}
 	}
-	s.writing = false
+	s.writing, s.takenEventCount = false, 0
+	s.updateCharge()
+}
+
+// stopIfSlow resets a stream that has held a published record since recordTime for too long. The caller holds Server.mutex.
+func (s *session) stopIfSlow(recordTime time.Time) {
+	if s.abort != nil && !s.closed && !recordTime.IsZero() && time.Since(recordTime) > maxRecordDelay {
+		s.server.stats.SlowStreams++
+		s.stop()
+		s.goroutines.Go(s.abort)
+	}
 }
 
 // answerEvents writes the answers to the first events, and returns how many it took. It is called with
@@ -301,7 +345,7 @@ func (s *session) answerEvents(events []event) (count int) {
 	}
 	err := s.sendAnswers(builder.answers)
 	s.server.mutex.Lock()
-	s.retireEvents(events[:count], builder.answers)
+	s.retireEvents(events[:count], &builder)
 	if err != nil {
 		s.stop()
 	}
@@ -318,7 +362,7 @@ func (s *session) sendAnswers(answers []deviceprotocol.Answer) error {
 }
 
 // retireEvents is called with Server.mutex held, after the events' answers were written.
-func (s *session) retireEvents(events []event, answers []deviceprotocol.Answer) {
+func (s *session) retireEvents(events []event, builder *answerBuilder) {
 	for _, current := range events {
 		if current.first {
 			s.unansweredCount--
@@ -329,13 +373,7 @@ func (s *session) retireEvents(events []event, answers []deviceprotocol.Answer) 
 	}
 	s.progress.Broadcast()
 	stats := &s.server.stats
-	stats.Answers += uint64(len(answers))
-	for index := range answers {
-		switch answers[index].Kind {
-		case deviceprotocol.AnswerRefused:
-			stats.Refusals++
-		case deviceprotocol.AnswerUnauthorized:
-			stats.Unauthorized++
-		}
-	}
+	stats.Answers += uint64(len(builder.answers))
+	stats.Refusals += builder.refusalCount
+	stats.Unauthorized += builder.unauthorizedCount
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"sync"
 	"time"
 
@@ -14,44 +13,15 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
-	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 )
 
 const (
-	// writeTimeout bounds the write of one batch, and so how long a slow client pins ledger entries.
+	// writeTimeout bounds the write of one batch.
 	writeTimeout = 10 * time.Second
 	// idleTimeout ends a stream that has no subscription and has had no answer for this long.
 	idleTimeout = 5 * time.Minute
-	// unaryTimeout bounds a whole unary call, from its request body to its last response byte.
-	unaryTimeout = 2 * maxWait
 )
-
-// call is the HTTP exchange behind an RPC.
-type call struct {
-	writer  http.ResponseWriter
-	request *http.Request
-}
-
-type callKey struct{}
-
-func getCall(ctx context.Context) call { return ctx.Value(callKey{}).(call) }
-
-// setDeadline bounds the reads and writes of the call, also those in progress.
-func (c call) setDeadline(deadline time.Time) {
-	controller := http.NewResponseController(c.writer)
-	// Both fail only if the connection is already closed.
-	_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline)
-}
-
-// ServeHTTP implements http.Handler.
-func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	current := call{writer, request}
-	if request.URL.Path != devicev1connect.DeviceServiceExchangeProcedure {
-		current.setDeadline(time.Now().Add(unaryTimeout))
-	}
-	s.mux.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callKey{}, current)))
-}
 
 // service implements devicev1connect.DeviceServiceHandler.
 type service struct{ *Server }
@@ -60,8 +30,7 @@ var answerBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // batchStream carries encoded batches, over HTTP/2 or as frames.
 type batchStream struct {
-	remoteAddress string
-	receive       func() ([]byte, error)
+	receive func() ([]byte, error)
 	// send must not retain its argument, unless it fails.
 	send func([]byte) error
 	// abort makes both fail.
@@ -70,6 +39,7 @@ type batchStream struct {
 
 // Register makes server accept HTTP calls and streams of frames.
 func (s *Server) Register(server *transport.Server) {
+	s.connections.server.Store(server)
 	server.HandleHTTP(s)
 	server.Handle(deviceprotocol.FrameProtocol, s.serveFrames)
 }
@@ -78,7 +48,6 @@ func (s *Server) Register(server *transport.Server) {
 func (s *Server) serveFrames(ctx context.Context, conn *transport.Conn) {
 	// A frame cannot carry the error. The client sees the connection close, and fails over.
 	_ = s.serveStream(ctx, batchStream{
-		remoteAddress: conn.RemoteAddr().String(),
 		receive: func() ([]byte, error) {
 			kind, body, err := conn.Receive(deviceprotocol.MaxQueryBatchBytes)
 			if err == nil && kind != deviceprotocol.FrameBatch {
@@ -94,9 +63,12 @@ func (s *Server) serveFrames(ctx context.Context, conn *transport.Conn) {
 // Exchange runs one session until the client closes its side of the stream.
 func (s service) Exchange(ctx context.Context, stream *connect.BidiStream[devicev1.ExchangeRequest, devicev1.ExchangeResponse]) error {
 	current := getCall(ctx)
+	current.setExchanging(true)
+	defer current.setExchanging(false)
 	return s.serveStream(ctx, batchStream{
-		remoteAddress: current.request.RemoteAddr,
 		receive: func() ([]byte, error) {
+			current.bufferEnvelope()
+			defer current.releaseBuffer()
 			message, err := stream.Receive()
 			return message.GetQueries(), err
 		},
@@ -109,11 +81,18 @@ func (s *Server) serveStream(ctx context.Context, stream batchStream) error {
 	s.openStreams.Add(1)
 	defer s.openStreams.Add(-1)
 	guard := &watchdog{abort: stream.abort}
-	guard.session = s.newSession(ctx, stream.remoteAddress, func(answers []deviceprotocol.Answer) error {
+	guard.session = s.newSession(ctx, func(answers []deviceprotocol.Answer) error {
 		guard.setWriting(true)
 		defer guard.setWriting(false)
-		return s.writeAnswers(stream.send, answers)
+		return s.writeAnswers(func(message []byte) error {
+			// The layers below copy the message.
+			heldBytes := cap(message) + 3*len(message)
+			guard.session.lease.AddHeldBytes(heldBytes)
+			defer guard.session.lease.AddHeldBytes(-heldBytes)
+			return stream.send(message)
+		}, answers)
 	})
+	guard.session.abort = stream.abort
 	guard.setWriting(false)
 	defer guard.stop()
 	defer guard.session.close()
@@ -134,12 +113,13 @@ func (s *Server) serveStream(ctx context.Context, stream batchStream) error {
 	}
 }
 
-// AnswerWriter encodes answers and passes them to send. It must not modify what they point to.
+// AnswerWriter encodes answers and passes them to send. It may clear answers, but must not modify what they point to.
 type AnswerWriter func(send func([]byte) error, answers deviceprotocol.AnswerBatch) error
 
 func writeAnswers(send func([]byte) error, answers deviceprotocol.AnswerBatch) error {
 	buffer := answerBufferPool.Get().(*[]byte)
 	*buffer = codec.Append((*buffer)[:0], &answers)
+	clear(answers) // They retain ledger entries, and send may block.
 	if err := send(*buffer); err != nil {
 		return err
 	}

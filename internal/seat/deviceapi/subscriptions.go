@@ -124,8 +124,8 @@ func (s *Server) advanceToCheckpoint(checkpoint *record.Checkpoint) {
 	hasSkipped := checkpoint.Height > s.publishedHeight+1
 	if hasSkipped || checkpoint.Epoch != s.publishedEpoch {
 		// The skipped heights may hold enrollments, and an amendment may have replaced an owner.
-		for owner := range s.enrollmentCounts {
-			s.enrollmentCounts[owner].Add(1)
+		for owner := range record.Owner(record.OwnerCount) {
+			s.handleKeyChange(owner)
 		}
 		for principal := range s.collections {
 			s.queueKeyChecks(principal)

@@ -29,7 +29,7 @@ const (
 func (s *Server) waitForAnswers(ctx context.Context, query deviceprotocol.Query, ackTimeout, outcomeTimeout time.Duration) []deviceprotocol.Answer {
 	batches := make(chan []deviceprotocol.Answer)
 	var current *session
-	current = s.newSession(ctx, getCall(ctx).request.RemoteAddr, func(answers []deviceprotocol.Answer) error {
+	current = s.newSession(ctx, func(answers []deviceprotocol.Answer) error {
 		select {
 		case batches <- answers:
 			return nil
