@@ -116,10 +116,21 @@ func executeStagedBinary(runErr error) error {
 	if !isSwitch {
 		return runErr
 	}
-	if ownPath, _ := os.Executable(); ownPath == staged.Path {
+	if isOwnExecutable(staged.Path) {
 		return fmt.Errorf("%w: that file now has rules version %d", runErr, manifest.RulesVersion)
 	}
 	return fmt.Errorf("%w: %w", runErr, syscall.Exec(staged.Path, append([]string{staged.Path}, os.Args[1:]...), os.Environ()))
+}
+
+// isOwnExecutable compares files, not paths, since a newer binary may have replaced this one at its path.
+func isOwnExecutable(path string) bool {
+	own, ownErr := os.Stat("/proc/self/exe")
+	if ownErr != nil {
+		ownPath, _ := os.Executable() // An error gives an empty path.
+		return ownPath == path
+	}
+	other, err := os.Stat(path)
+	return err == nil && os.SameFile(own, other)
 }
 
 // initJoiningSeat creates the data directory of an owner whose amendment is not enacted, so that its keys have signed nothing.

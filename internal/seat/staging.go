@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,11 +43,24 @@ func Stage(seatConfig *config.Seat, binaryPath string) (uint64, error) {
 	if _, _, err := executor.Restore(m, &snapshot.Entry.Checkpoint, snapshot.Body); err != nil {
 		return 0, fmt.Errorf("this build cannot convert the seat's state, and was not staged: %w", err)
 	}
-	if _, rules, _, _ := executor.ParseSnapshot(snapshot.Body); rules.Version == manifest.RulesVersion {
-		return 0, fmt.Errorf("rules version %d of this build is already in force; run this command with the new binary, or just restart the seat with this one", rules.Version)
+	if _, rules, _, _ := executor.ParseSnapshot(snapshot.Body); max(rules.Version, m.RulesVersion) >= manifest.RulesVersion {
+		return 0, fmt.Errorf("this build has rules version %d, and version %d is already in force; run this command with a binary of later rules, "+
+			"or just restart the seat with one of the same rules", manifest.RulesVersion, max(rules.Version, m.RulesVersion))
 	}
-	staged := StagedBinary{manifest.RulesVersion, binaryPath}
+	staged := StagedBinary{manifest.RulesVersion, formatStagedPath(binaryPath)}
 	return snapshot.Entry.Checkpoint.Height, durable.WriteJSON(vfs.Default, filepath.Join(seatConfig.DataDirectory, stagedFileName), staged)
+}
+
+// formatStagedPath returns an equivalent but different path if a process still runs a file that path named before.
+// A seat of 06d8b20 refuses to execute a staged path that equals its own.
+func formatStagedPath(path string) string {
+	links, _ := filepath.Glob("/proc/[0-9]*/exe") // The pattern is valid.
+	for _, link := range links {
+		if target, _ := os.Readlink(link); target == path+" (deleted)" {
+			return filepath.Dir(path) + "/./" + filepath.Base(path)
+		}
+	}
+	return path
 }
 
 // readStagedBinary returns the zero value unless a binary with later rules than this program's is staged.
@@ -64,6 +78,6 @@ func (s *seat) switchBinary(ctx context.Context, m *manifest.Manifest, cause err
 		s.options.Logger.Info("switching to the staged binary", "path", staged.Path, "rules_version", staged.RulesVersion)
 		return &SwitchError{staged}
 	}
-	cause = fmt.Errorf("%w; no such binary is staged, so start the seat with a build of rules version %d", cause, m.GetLatest().RulesVersion)
-	return s.stopAfterHandover(ctx, errors.Join(cause, err))
+	err = cmp.Or(err, errors.New("no such binary is staged"))
+	return s.stopAfterHandover(ctx, fmt.Errorf("%w; %w, so start the seat with a build of rules version %d", cause, err, m.GetLatest().RulesVersion))
 }
