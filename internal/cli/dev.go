@@ -24,7 +24,7 @@ func newDevCommand() *cobra.Command {
 		func(ctx context.Context, out *console, _ []string) error { return runDev(ctx, out, directory, spec) })
 	command.Long = `Run 7 seats and their workers as separate processes on loopback, until SIGINT or SIGTERM.
 
-DIR is created or reopened, and upgraded if an earlier release wrote it and was idle when it stopped.
+DIR is created or reopened, and upgraded if an earlier release wrote it.
 It holds the manifest (consortium.toml), an enrolled device (device/)
 and reader (reader/), the child processes (processes.json) and their output (logs/).
 Workers keep their owner's inputs for a week, for "tallyport job input".
@@ -51,7 +51,9 @@ func runDev(ctx context.Context, out *console, directory string, spec localclust
 	if errors.Is(err, fs.ErrNotExist) {
 		layout, err = localcluster.Create(directory, spec)
 	} else if err == nil {
-		err = cmp.Or(requireSameSpec(layout, spec), layout.CheckUpgrade())
+		if err = requireSameSpec(layout, spec); err == nil {
+			err = layout.PrepareUpgrade(ctx)
+		}
 	}
 	if err != nil {
 		return err

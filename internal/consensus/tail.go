@@ -22,8 +22,10 @@ type Tail struct {
 	snapshotClockMs uint64
 	// clocksMs holds the clock of each block up to activeRound.
 	clocksMs map[record.BlockReference]uint64
-	// highestRound is that of any block, and ownRound that of the owner's.
-	highestRound, ownRound uint64
+	// highestRound is that of any block, ownRound that of the owner's, and quorumRound that of a quorum's.
+	highestRound, ownRound, quorumRound uint64
+	// authors have a block in highestRound.
+	authors seatSet
 	// activeRound is the lowest round of a block whose commit would not be idle or could not be replayed, or 0.
 	activeRound uint64
 }
@@ -37,7 +39,12 @@ func NewTail(m *manifest.Manifest, owner record.Owner, position Position) *Tail 
 // AddBlock takes the blocks above the position's GC round, by ascending round. hasContent is whether
 // the block's payload can result in a record.
 func (t *Tail) AddBlock(block *Block, hasContent bool) {
-	t.highestRound = block.Header.Round
+	if block.Header.Round != t.highestRound {
+		t.highestRound, t.authors = block.Header.Round, 0
+	}
+	if t.authors.add(block.Reference.Author); t.authors.isQuorum() {
+		t.quorumRound = t.highestRound
+	}
 	if block.Reference.Author == t.owner {
 		t.ownRound = block.Header.Round
 	}
@@ -70,8 +77,15 @@ func (t *Tail) reachesSnapshotClock(leader *record.BlockHeader) bool {
 	return leader.Round > t.position.Leader.Round && laterCount > 0 && laterCount >= earlierCount
 }
 
-// GetHighestRound returns the round of the last block, or 0.
-func (t *Tail) GetHighestRound() uint64 { return t.highestRound }
+// CountActiveCommits bounds the commits with a leader above aboveRound that this seat can have decided, and
+// that have content or are a snapshot point. A round has at most one commit.
+func (t *Tail) CountActiveCommits(aboveRound uint64) uint64 {
+	firstRound := max(t.activeRound, aboveRound+1)
+	if t.activeRound == 0 || firstRound+confirmationRounds > t.quorumRound {
+		return 0
+	}
+	return t.quorumRound - confirmationRounds - firstRound + 1
+}
 
 // IsIdle reports whether the seat can have confirmed only commits that have no content and are no snapshot point.
 // Blocks that it only received in later rounds do not change that.

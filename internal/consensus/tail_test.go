@@ -20,17 +20,19 @@ func TestTailIsIdleUnlessAnActiveCommitCanBeConfirmed(t *testing.T) {
 		laterRound uint64
 		laterCount record.Owner
 		idle       bool
+		// activeCount is the expected result of CountActiveCommits.
+		activeCount uint64
 	}{
 		"heartbeats":                 {idle: true},
 		"delivered content":          {contentRound: 1, idle: true},
-		"undelivered content":        {contentRound: 2},
-		"confirmed content":          {contentRound: highestRound - 2},
+		"undelivered content":        {contentRound: 2, activeCount: 6},
+		"confirmed content":          {contentRound: highestRound - 2, activeCount: 1},
 		"unconfirmed content":        {contentRound: highestRound - 1, idle: true},
-		"confirmed only by others":   {contentRound: highestRound - 2, missingRound: highestRound, idle: true},
+		"confirmed only by others":   {contentRound: highestRound - 2, missingRound: highestRound, idle: true, activeCount: 1},
 		"three fast clocks":          {laterRound: 1, laterCount: 3, idle: true},
-		"confirmed snapshot point":   {laterRound: highestRound - 3, laterCount: 4},
+		"confirmed snapshot point":   {laterRound: highestRound - 3, laterCount: 4, activeCount: 1},
 		"unconfirmed snapshot point": {laterRound: highestRound - 2, laterCount: 7, idle: true},
-		"missing parent":             {missingRound: 3},
+		"missing parent":             {missingRound: 3, activeCount: 5},
 	} {
 		tail := NewTail(m, 0, position)
 		var parents []record.BlockReference
@@ -48,5 +50,6 @@ func TestTailIsIdleUnlessAnActiveCommitCanBeConfirmed(t *testing.T) {
 			}
 		}
 		require.Equal(t, test.idle, tail.IsIdle(), name)
+		require.Equal(t, test.activeCount, tail.CountActiveCommits(position.Leader.Round), name)
 	}
 }

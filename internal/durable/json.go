@@ -5,10 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// ErrInvalidContent reports a file that was read without an I/O error, but whose content is damaged.
+var ErrInvalidContent = errors.New("invalid content")
 
 // WriteJSON is ReplaceFile with the JSON encoding of value.
 func WriteJSON(fs vfs.FS, path string, value any) error {
@@ -28,8 +32,12 @@ func ReadJSON(fs vfs.FS, path string, value any) (found bool, err error) {
 		return false, err
 	}
 	defer file.Close()
-	if err := json.NewDecoder(file).Decode(value); err != nil {
+	content, err := io.ReadAll(file)
+	if err != nil {
 		return false, fmt.Errorf("%s: %w", path, err)
+	}
+	if err := json.NewDecoder(bytes.NewReader(content)).Decode(value); err != nil {
+		return false, fmt.Errorf("%s: %w: %w", path, ErrInvalidContent, err)
 	}
 	return true, nil
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -35,6 +36,15 @@ type upgradeTest struct {
 
 func beginUpgradeTest(t *testing.T) *upgradeTest {
 	return &upgradeTest{ctx: beginClusterTest(t), t: t, Layout: released.Extract(t)}
+}
+
+// beginAmendedTest starts the timeout only once the consortium's addresses are free.
+func beginAmendedTest(t *testing.T, variant released.Variant) *upgradeTest {
+	beginClusterTest(t)
+	layout := released.ExtractAmended(t, variant)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	return &upgradeTest{ctx: ctx, t: t, Layout: layout}
 }
 
 func (u *upgradeTest) requireSuccess(arguments ...string) commandResult {
@@ -144,7 +154,7 @@ func TestFourSettledSeatsChangeNothing(t *testing.T) {
 }
 
 func TestFilesOfTheAmendedReleaseOpen(t *testing.T) {
-	u := &upgradeTest{ctx: beginClusterTest(t), t: t, Layout: released.ExtractAmended(t, released.IdleInEpoch1)}
+	u := beginAmendedTest(t, released.IdleInEpoch1)
 	for sequence := 1; sequence <= releasedJobCount; sequence++ {
 		u.requireSuccess("verify", "--input", fmt.Sprint("inputs/", sequence), fmt.Sprintf("certificates/%d.json", sequence))
 	}
@@ -153,4 +163,45 @@ func TestFilesOfTheAmendedReleaseOpen(t *testing.T) {
 	for _, node := range u.Nodes[:record.OwnerCount] {
 		runCommand(u.ctx, u.Directory, "seat", "stage", "--config", u.GetConfigPath(node)).requireExitCode(t, 0)
 	}
+}
+
+func TestDevUpgradesTheAmendedRelease(t *testing.T) {
+	for variant, expectedJobs := range map[released.Variant]string{
+		released.IdleInEpoch0: "4 (4 certified, 0 failed, 0 open)",
+		released.IdleInEpoch1: "7 (6 certified, 1 failed, 0 open)",
+		released.BusyInEpoch1: "9 (8 certified, 1 failed, 0 open)",
+	} {
+		t.Run(string(variant), func(t *testing.T) {
+			u := beginAmendedTest(t, variant)
+			dev, _ := startDev(u.ctx, t, u.Directory)
+			if variant == released.BusyInEpoch1 {
+				u.requireSuccess("submit", "--device", "device", "--kernel", "cold-chain", "--reference", "MSKU1234565", "--job-id", "owner0/device/7", "inputs/7")
+				u.requireSuccess("submit", "--device", "late", "--kernel", "cold-chain", "inputs/1")
+				runCommand(u.ctx, u.Directory, "job", "get", "--manifest", "consortium.toml", "--device", "reader", "owner0/device/1").requireExitCode(t, 1)
+			}
+			u.requireSuccess("submit", "--device", "device", "--resume")
+			u.requireSuccess("submit", "--device", "device", "--kernel", "plate-read", "--output", "new.json", "inputs/2")
+			u.requireSuccess("verify", "--input", "inputs/2", "new.json")
+			u.requireSuccess("job", "get", "--device", "device", "--output", "old.json", "owner0/device/3")
+			u.requireSuccess("verify", "--input", "inputs/3", "old.json")
+			require.NoError(t, dev.Process.Signal(syscall.SIGTERM))
+			require.NoError(t, dev.Wait())
+			report := u.requireSuccess("audit", "verify", u.GetDataDirectory(0)).stdout
+			require.Contains(t, report, expectedJobs)
+			require.Regexp(t, `evidence +0`, report)
+		})
+	}
+}
+
+// With the ledgers of the idle variant, the busy one is what a kill directly after its jobs leaves.
+func TestDevKeepsADirectoryWhoseLedgersLackConfirmedJobs(t *testing.T) {
+	u := beginAmendedTest(t, released.BusyInEpoch1)
+	for owner := range record.Owner(record.OwnerCount) {
+		path := seat.GetLedgerDirectory(u.GetDataDirectory(owner))
+		require.NoError(t, os.RemoveAll(path))
+		require.NoError(t, os.Rename(strings.Replace(path, string(released.BusyInEpoch1), "", 1), path))
+	}
+	expected := u.hashDataFiles()
+	require.Regexp(t, "no ledger holds its result.*previous build", runCommand(u.ctx, u.Directory, "dev", "--directory", ".").requireExitCode(t, 1).stderr)
+	require.Equal(t, expected, u.hashDataFiles())
 }

@@ -32,7 +32,8 @@ func SaveFile(fileSystem vfs.FS, directory string, m *manifest.Manifest) error {
 	return durable.ReplaceFile(fileSystem, fileSystem.PathJoin(directory, FileName), bytes.NewReader(EncodeFile(m)))
 }
 
-// LoadFile verifies the proofs in directory, if it has any, and makes their epochs known to m.
+// LoadFile verifies the proofs in directory, if it has any, and makes their epochs known to m. Any error
+// other than durable.ErrInvalidContent is an I/O error.
 func LoadFile(fileSystem vfs.FS, directory string, m *manifest.Manifest) error {
 	var proofs []certificate.EncodedEpochProof
 	path := fileSystem.PathJoin(directory, FileName)
@@ -40,7 +41,7 @@ func LoadFile(fileSystem vfs.FS, directory string, m *manifest.Manifest) error {
 		return err
 	}
 	if _, err := certificate.NewVerifier(m).AddEpochProofs(proofs); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %w: %w", path, durable.ErrInvalidContent, err)
 	}
 	return nil
 }

@@ -1,8 +1,10 @@
 package seat
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,10 +12,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/durable"
 	"github.com/kaldmark-port/tallyport/internal/engine"
 	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
 	"github.com/kaldmark-port/tallyport/internal/seat/upgrade"
+	"github.com/kaldmark-port/tallyport/internal/wal"
 )
+
+// lockFileName is the lock of a data directory, and also that of its ledger.
+const lockFileName = "LOCK"
 
 // GetLedgerDirectory returns where the seat with dataDirectory keeps its ledger.
 func GetLedgerDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "ledger") }
@@ -29,7 +36,7 @@ func Init(seatConfig *config.Seat) error {
 		return err
 	}
 	for _, entry := range entries {
-		if entry.Name() != "lost+found" {
+		if entry.Name() != "lost+found" && entry.Name() != lockFileName {
 			return fmt.Errorf("data directory %s is not empty: it contains %q", seatConfig.DataDirectory, entry.Name())
 		}
 	}
@@ -38,6 +45,33 @@ func Init(seatConfig *config.Seat) error {
 	}
 	directory := &dataDirectory{fs: vfs.Default, path: seatConfig.DataDirectory}
 	return errors.Join(directory.raiseSignedEpoch(0), directory.storeProofs(seatConfig.Manifest))
+}
+
+// lockFor excludes other processes from the directory. It fails without a change if the directory belongs to
+// another seat than that of seatConfig, or is in use.
+func (d *dataDirectory) lockFor(seatConfig *config.Seat) (io.Closer, error) {
+	paths, err := d.listLaterWALs()
+	for _, path := range append(paths, d.getWALPath(0)) {
+		err = cmp.Or(err, wal.CheckIdentity(d.fs, path, wal.Identity{Consortium: seatConfig.Manifest.ID(), Owner: seatConfig.Owner}))
+	}
+	if err == nil {
+		err = durable.CreateDirectory(d.fs, d.path, 0o700)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("data directory %s: %w", d.path, err)
+	}
+	// A seat of an earlier release holds only the locks of its ledger and its WAL.
+	lock, err := d.fs.Lock(filepath.Join(GetLedgerDirectory(d.path), lockFileName))
+	if err == nil {
+		err = lock.Close()
+	}
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		lock, err = d.fs.Lock(filepath.Join(d.path, lockFileName))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("locking the data directory %s, which another process may be using: %w", d.path, err)
+	}
+	return lock, nil
 }
 
 func newSnapshotStore(fileSystem vfs.FS, seatConfig *config.Seat) *statesync.Store {

@@ -3,9 +3,13 @@ package seat
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,6 +36,8 @@ type dataDirectory struct {
 	mutex sync.Mutex
 	// storedEpoch is that of the newest proof that this process has stored. It is guarded by mutex.
 	storedEpoch uint32
+	// signedEpoch is the durable content of signedEpochFileName, or nil. Its changes must not overlap.
+	signedEpoch atomic.Pointer[uint32]
 }
 
 func (d *dataDirectory) getWALPath(epoch uint32) string {
@@ -41,9 +47,38 @@ func (d *dataDirectory) getWALPath(epoch uint32) string {
 	return filepath.Join(d.path, fmt.Sprint(epochWALPrefix, epoch))
 }
 
-// loadProofs reads both copies of the proofs, so that either can replace the other.
-func (d *dataDirectory) loadProofs(m *manifest.Manifest) error {
-	return errors.Join(epochs.LoadFile(d.fs, d.path, m), epochs.LoadFile(d.fs, GetLedgerDirectory(d.path), m))
+// listLaterWALs returns the paths of the stored WALs of the epochs after 0.
+func (d *dataDirectory) listLaterWALs() (paths []string, err error) {
+	names, err := d.fs.List(d.path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	for _, name := range names {
+		if suffix, found := strings.CutPrefix(name, epochWALPrefix); found {
+			if _, err := strconv.ParseUint(suffix, 10, 32); err == nil {
+				paths = append(paths, filepath.Join(d.path, name))
+			}
+		}
+	}
+	return paths, err
+}
+
+// loadEpochFiles reads the signed epoch, and both copies of the proofs, so that either can replace the other.
+// A damaged file counts as absent. An unreadable one is an error, since the seat would overwrite it.
+func (d *dataDirectory) loadEpochFiles(m *manifest.Manifest, logger *slog.Logger) error {
+	var signedEpoch *uint32
+	found, signedEpochErr := durable.ReadJSON(d.fs, filepath.Join(d.path, signedEpochFileName), &signedEpoch)
+	if found {
+		d.signedEpoch.Store(signedEpoch)
+	}
+	for _, err := range []error{signedEpochErr, epochs.LoadFile(d.fs, d.path, m), epochs.LoadFile(d.fs, GetLedgerDirectory(d.path), m)} {
+		if errors.Is(err, durable.ErrInvalidContent) {
+			logger.Warn("a stored epoch file is damaged, and is ignored", "error", err)
+		} else if err != nil {
+			return fmt.Errorf("reading the data directory: %w", err)
+		}
+	}
+	return nil
 }
 
 // storeProofs makes the known proofs durable. The copy in the ledger's directory serves audits.
@@ -59,20 +94,19 @@ func (d *dataDirectory) storeProofs(m *manifest.Manifest) error {
 	return nil
 }
 
-// readSignedEpoch treats a damaged file as absent.
-func (d *dataDirectory) readSignedEpoch() (epoch uint32, found bool) {
-	found, _ = durable.ReadJSON(d.fs, filepath.Join(d.path, signedEpochFileName), &epoch)
-	return epoch, found
-}
-
 func (d *dataDirectory) raiseSignedEpoch(epoch uint32) error {
-	if stored, found := d.readSignedEpoch(); found && stored >= epoch {
+	if stored := d.signedEpoch.Load(); stored != nil && *stored >= epoch {
 		return nil
 	}
-	return durable.WriteJSON(d.fs, filepath.Join(d.path, signedEpochFileName), epoch)
+	err := durable.WriteJSON(d.fs, filepath.Join(d.path, signedEpochFileName), epoch)
+	if err == nil {
+		d.signedEpoch.Store(&epoch)
+	}
+	return err
 }
 
 func (d *dataDirectory) removeSignedEpoch() error {
+	d.signedEpoch.Store(nil)
 	if err := d.fs.Remove(filepath.Join(d.path, signedEpochFileName)); errors.Is(err, os.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -84,7 +118,7 @@ func (d *dataDirectory) removeSignedEpoch() error {
 // prepareWAL creates a trusted WAL for the epoch of m if the seat has signed nothing in that epoch. Otherwise
 // the engine opens the existing WAL, or creates one with the recovering mark.
 func (d *dataDirectory) prepareWAL(m *manifest.Manifest, owner record.Owner) (isNew bool, err error) {
-	if signedEpoch, found := d.readSignedEpoch(); !found || signedEpoch >= m.Epoch {
+	if signedEpoch := d.signedEpoch.Load(); signedEpoch == nil || *signedEpoch >= m.Epoch {
 		return false, nil
 	}
 	err = engine.Init(d.fs, d.getWALPath(m.Epoch), m, owner)

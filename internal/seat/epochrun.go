@@ -115,8 +115,11 @@ func (s *seat) openEpoch(epochConfig *config.Seat, snapshot *statesync.Snapshot,
 
 // runEpochs runs the current epoch and then each later one, on the goroutines of group, until ctx ends.
 func (s *seat) runEpochs(ctx context.Context, group *errgroup.Group) error {
+	// retired is closed once the engines of all earlier epochs have stopped.
+	retired := make(chan struct{})
+	close(retired)
 	for {
-		run := s.epoch.Load()
+		run, earlierRetired := s.epoch.Load(), retired
 		stopConsensus := s.startConsensus(ctx, group, run)
 		stopControl := startTasks(ctx, group,
 			func(ctx context.Context) error { return s.confirmEpoch(ctx, run) },
@@ -125,7 +128,7 @@ func (s *seat) runEpochs(ctx context.Context, group *errgroup.Group) error {
 			adaptTask(func(ctx context.Context) { s.exchangeProofs(ctx, run.config.Manifest, run.mesh.IsConnected) }),
 			adaptTask(func(ctx context.Context) { run.application.Sync.RunBackfill(ctx, s.ledger) }),
 			adaptTask(func(ctx context.Context) { s.reportRefusedPeers(ctx, run) }),
-			adaptTask(func(ctx context.Context) { s.removeRetiredFiles(ctx, run.config) }))
+			adaptTask(func(ctx context.Context) { s.removeRetiredFiles(ctx, run.config, earlierRetired) }))
 		var snapshot *statesync.Snapshot
 		isComputed := false
 		select {
@@ -133,7 +136,7 @@ func (s *seat) runEpochs(ctx context.Context, group *errgroup.Group) error {
 			return nil
 		case snapshot = <-run.computed:
 			isComputed = true
-			time.AfterFunc(lingerDuration, stopConsensus)
+			retired = stopAfterLinger(stopConsensus, earlierRetired)
 		case snapshot = <-run.fetched:
 			stopConsensus()
 		}
@@ -142,6 +145,17 @@ func (s *seat) runEpochs(ctx context.Context, group *errgroup.Group) error {
 			return err
 		}
 	}
+}
+
+// stopAfterLinger returns a channel that is closed once stopConsensus has returned and earlierRetired is closed.
+func stopAfterLinger(stopConsensus func(), earlierRetired <-chan struct{}) chan struct{} {
+	retired := make(chan struct{})
+	time.AfterFunc(lingerDuration, func() {
+		stopConsensus()
+		<-earlierRetired
+		close(retired)
+	})
+	return retired
 }
 
 func (s *seat) startConsensus(ctx context.Context, group *errgroup.Group, run *epochRun) (stop func()) {
@@ -190,15 +204,20 @@ func (s *seat) enterEpoch(ctx context.Context, group *errgroup.Group, snapshot *
 	return nil
 }
 
-// removeRetiredFiles destroys the retired keys, and then the WALs of the earlier epochs.
-func (s *seat) removeRetiredFiles(ctx context.Context, epochConfig *config.Seat) {
+// removeRetiredFiles destroys the retired keys, and the WALs of the earlier epochs once retired is closed.
+func (s *seat) removeRetiredFiles(ctx context.Context, epochConfig *config.Seat, retired <-chan struct{}) {
 	if epochConfig.Manifest.Epoch == 0 {
 		return
 	}
 	if err := epochConfig.DestroyRetiredKeys(); err != nil {
 		s.options.Logger.Warn("a retired key is still on disk; move each new key file over its predecessor", "error", err)
 	}
-	if precisetimer.SleepUnlessCanceled(ctx, 2*lingerDuration) {
+	select {
+	case <-ctx.Done():
+	case <-retired:
+	}
+	// The delay keeps the removal's syncs away from the epoch's first rounds.
+	if precisetimer.SleepUnlessCanceled(ctx, lingerDuration) {
 		if err := s.directory.removeEarlierWALs(epochConfig.Manifest, epochConfig.Owner); err != nil {
 			s.options.Logger.Warn("removing the WAL of an earlier epoch failed", "error", err)
 		}

@@ -122,6 +122,9 @@ func (s *seat) checkPhase(run *epochRun) (phase operator.Phase, checkpointWait t
 	if phase == operator.PhaseReady && !s.monitor.isLedgerCurrent(s.ledger.GetLastHeight(), s.state.GetHeight()) {
 		phase = operator.PhaseCatchingUp
 	}
+	if phase == operator.PhaseReady && s.directory.signedEpoch.Load() == nil {
+		phase = operator.PhaseCatchingUp // A seat that stopped now would have to recover again in the next epoch.
+	}
 	if phase != operator.PhaseReady && time.Now().Before(s.monitor.switchDeadline) {
 		return operator.PhaseReady, checkpointWait
 	}

@@ -48,9 +48,10 @@ type seat struct {
 	options   Options
 	directory *dataDirectory
 	proofs    epochs.Client
-	// announcement and signedHeight result from upgradeDirectory.
-	announcement upgrade.Announcement
-	signedHeight uint64
+	// announcement, signedHeight and predatesEpochs result from upgradeDirectory.
+	predatesEpochs bool
+	announcement   upgrade.Announcement
+	signedHeight   uint64
 
 	epoch atomic.Pointer[epochRun]
 	// isDistrusted gives each WAL that the seat opens the recovering mark, until confirmEpoch clears it.
@@ -82,8 +83,13 @@ func Run(ctx context.Context, seatConfig *config.Seat, options Options) error {
 		startGCTuning()
 	}
 	directory := &dataDirectory{fs: options.FS, path: seatConfig.DataDirectory}
-	if err := directory.loadProofs(seatConfig.Manifest); err != nil {
-		options.Logger.Warn("stored epoch proofs are damaged", "error", err)
+	lock, err := directory.lockFor(seatConfig)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := directory.loadEpochFiles(seatConfig.Manifest, options.Logger); err != nil {
+		return err
 	}
 	for {
 		s := &seat{
@@ -99,11 +105,7 @@ func Run(ctx context.Context, seatConfig *config.Seat, options Options) error {
 }
 
 func (s *seat) runFromDisk(ctx context.Context) (err error) {
-	epochConfig, snapshot, err := s.findStart(ctx)
-	if err != nil {
-		return err
-	}
-	listener, err := s.openListener(epochConfig)
+	epochConfig, snapshot, listener, err := s.findStart(ctx)
 	if err != nil {
 		return err
 	}
@@ -113,11 +115,8 @@ func (s *seat) runFromDisk(ctx context.Context) (err error) {
 		return err
 	}
 	defer operatorListener.Close()
-	s.ledger, err = ledger.Open(s.options.FS, GetLedgerDirectory(s.config.DataDirectory), s.config.Manifest, ledger.Options{
-		Logger: s.options.Logger, GetSnapshotHeight: func() uint64 { return s.epoch.Load().application.Finalizer.GetSnapshotHeight() },
-	})
-	if err != nil {
-		return fmt.Errorf("opening the ledger: %w", err)
+	if s.ledger, err = s.openLedger(); err != nil {
+		return err
 	}
 	defer func() {
 		if closeErr := s.ledger.Close(); err == nil {
@@ -133,10 +132,22 @@ func (s *seat) runFromDisk(ctx context.Context) (err error) {
 	return s.runParts(ctx, listener, operatorListener)
 }
 
+func (s *seat) openLedger() (*ledger.Ledger, error) {
+	opened, err := ledger.Open(s.options.FS, GetLedgerDirectory(s.config.DataDirectory), s.config.Manifest, ledger.Options{
+		Logger: s.options.Logger, GetSnapshotHeight: func() uint64 { return s.epoch.Load().application.Finalizer.GetSnapshotHeight() },
+	})
+	if err != nil {
+		return nil, fmt.Errorf("opening the ledger: %w", err)
+	}
+	return opened, nil
+}
+
+var errListenAddress = errors.New("listen_address")
+
 func (s *seat) openListener(epochConfig *config.Seat) (net.Listener, error) {
 	listener, err := s.options.Network.Listen(epochConfig.ListenAddress)
 	if err != nil {
-		return nil, fmt.Errorf("listen_address: %w", err)
+		return nil, fmt.Errorf("%w: %w", errListenAddress, err)
 	}
 	return listener, nil
 }
@@ -211,9 +222,11 @@ func (s *seat) runParts(ctx context.Context, listener, operatorListener net.List
 	s.dispatcher.Register(server)
 	server.Handle(statesync.Protocol, statesync.NewServer(s.snapshots, s.ledger).ServeConn)
 	server.Handle(epochs.Protocol, s.serveProofs)
-	server.Handle(upgrade.Protocol, func(ctx context.Context, conn *transport.Conn) {
-		s.getAnnouncement(s.epoch.Load().config.Manifest).ServeConn(ctx, conn)
-	})
+	for _, protocol := range []string{upgrade.Protocol, upgrade.ConvertedProtocol} {
+		server.Handle(protocol, func(ctx context.Context, conn *transport.Conn) {
+			s.getAnnouncement(s.epoch.Load().config.Manifest).ServeConn(ctx, conn)
+		})
+	}
 	s.deviceAPI.Register(server)
 	operatorConfig := operator.Config{
 		Owner: s.config.Owner, Address: s.config.OperatorAddress, Token: s.config.OperatorToken, ListPrincipals: s.listPrincipals,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
@@ -24,13 +25,13 @@ func (s *seat) selectEpoch(m *manifest.Manifest) (*config.Seat, error) {
 	return epochConfig, err
 }
 
-// findStart returns the stored snapshot, which is nil at genesis, and the configuration of its epoch. If this
-// process cannot run that epoch, but may be able to run a later one, it first waits for a snapshot of that.
-func (s *seat) findStart(ctx context.Context) (*config.Seat, *statesync.Snapshot, error) {
+// findStart returns the stored snapshot, which is nil at genesis, and the configuration and listener of its epoch.
+// If this process cannot run that epoch, but may be able to run a later one, it first waits for a snapshot of that.
+func (s *seat) findStart(ctx context.Context) (*config.Seat, *statesync.Snapshot, net.Listener, error) {
 	for {
 		snapshot, err := s.loadSnapshot()
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 		m := s.config.Manifest.FindEpoch(snapshot.GetEpoch())
 		epochConfig, obstacle := s.selectEpoch(m)
@@ -38,23 +39,34 @@ func (s *seat) findStart(ctx context.Context) (*config.Seat, *statesync.Snapshot
 			var isConverted bool
 			if isConverted, obstacle = s.upgradeDirectory(ctx, epochConfig); isConverted {
 				continue
-			} else if obstacle != nil && !s.findsLaterEpoch(ctx, m) {
-				return nil, nil, obstacle
+			} else if obstacle != nil && !errors.Is(obstacle, errOtherRules) && !errors.Is(obstacle, errListenAddress) {
+				return nil, nil, nil, obstacle
 			}
 		}
-		switch _, notJoinedErr := m.FindOwnerInAnyEpoch(s.config.OwnerName); {
-		case obstacle == nil:
-			return epochConfig, snapshot, nil
-		case errors.Is(obstacle, errOtherRules) && m.RulesVersion > manifest.RulesVersion:
-			return nil, nil, s.switchBinary(ctx, m, obstacle)
-		case !errors.Is(obstacle, errOtherRules) && notJoinedErr == nil && m == m.GetLatest():
-			return nil, nil, s.stopAfterHandover(ctx, obstacle)
+		if obstacle == nil {
+			var listener net.Listener
+			if listener, obstacle = s.openListener(epochConfig); obstacle == nil {
+				return epochConfig, snapshot, listener, nil
+			}
 		}
-		s.options.Logger.Warn("the seat waits for a later epoch, and signs nothing", "cause", obstacle)
-		if err := s.joinLaterEpoch(ctx, m); err != nil {
-			return nil, nil, err
+		if err := s.leaveEpoch(ctx, m, obstacle); err != nil {
+			return nil, nil, nil, err
 		}
 	}
+}
+
+// leaveEpoch joins an epoch after that of m, which obstacle keeps this process from running, or returns why the seat must stop.
+func (s *seat) leaveEpoch(ctx context.Context, m *manifest.Manifest, obstacle error) error {
+	switch _, notJoinedErr := m.FindOwnerInAnyEpoch(s.config.OwnerName); {
+	case errors.Is(obstacle, errListenAddress) && !s.hasMovedSince(ctx, m):
+		return obstacle
+	case errors.Is(obstacle, errOtherRules) && m.RulesVersion > manifest.RulesVersion:
+		return s.switchBinary(ctx, m, obstacle)
+	case !errors.Is(obstacle, errOtherRules) && notJoinedErr == nil && m == m.GetLatest():
+		return s.stopAfterHandover(ctx, obstacle)
+	}
+	s.options.Logger.Warn("the seat waits for a later epoch, and signs nothing", "cause", obstacle)
+	return s.joinLaterEpoch(ctx, m)
 }
 
 func (s *seat) loadSnapshot() (*statesync.Snapshot, error) {
@@ -78,17 +90,19 @@ func (s *seat) storeSnapshot(snapshot *statesync.Snapshot) error {
 	return s.snapshots.Save(snapshot)
 }
 
-func (s *seat) findsLaterEpoch(ctx context.Context, m *manifest.Manifest) bool {
-	if m == m.GetLatest() {
-		s.proofs.PollSeats(ctx)
-	}
-	return m != m.GetLatest()
+// hasMovedSince asks the other seats whether an amendment after the epoch of m has changed this seat's address.
+func (s *seat) hasMovedSince(ctx context.Context, m *manifest.Manifest) bool {
+	s.proofs.PollSeats(ctx)
+	return m.Owners[s.config.Owner].SeatAddress != m.GetLatest().Owners[s.config.Owner].SeatAddress
 }
 
 // joinLaterEpoch stores a snapshot of an epoch after that of m. Meanwhile only the operator endpoint is open.
 func (s *seat) joinLaterEpoch(ctx context.Context, m *manifest.Manifest) error {
 	return s.serveStatusDuring(ctx, m, transport.NewServer(s.config.TLSKey), s.newStatus(operator.PhaseJoining), func(ctx context.Context) error {
 		snapshot, err := s.fetchLaterSnapshot(ctx, m)
+		if err == nil {
+			err = s.createSignedEpoch()
+		}
 		if err != nil {
 			return err
 		}

@@ -126,14 +126,19 @@ func (w *WAL) openSegment(number uint64, scan *scanState) error {
 	if count, err := file.ReadAt(scan.content, 0); count < len(scan.content) {
 		return fmt.Errorf("reading %s: %w", path, err)
 	}
-	switch header := &opened.segmentHeader; {
-	case !decodeHeader(scan.content, segmentHeaderBytes, header) || string(header.magic[:]) != segmentMagic || header.number != number:
+	return w.directory.decodeSegmentHeader(number, scan.content, &opened.segmentHeader)
+}
+
+// decodeSegmentHeader requires content to start with the header of this WAL's segment number.
+func (d *directory) decodeSegmentHeader(number uint64, content []byte, header *segmentHeader) error {
+	switch path := d.formatPath(number, segmentSuffix); {
+	case !decodeHeader(content, segmentHeaderBytes, header) || string(header.magic[:]) != segmentMagic || header.number != number:
 		return fmt.Errorf("%w: %s has a damaged header", ErrCorrupt, path)
 	case header.version != formatVersion:
 		return fmt.Errorf("%s has format version %d, but this program reads version %d", path, header.version, formatVersion)
-	case header.identity != w.directory.identity:
+	case header.identity != d.identity:
 		return fmt.Errorf("%s belongs to seat %d of consortium %s, not to seat %d of consortium %s; check the data directory",
-			path, header.identity.Owner, header.identity.Consortium, w.directory.identity.Owner, w.directory.identity.Consortium)
+			path, header.identity.Owner, header.identity.Consortium, d.identity.Owner, d.identity.Consortium)
 	}
 	return nil
 }

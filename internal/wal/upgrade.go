@@ -50,21 +50,25 @@ func Inspect(fileSystem vfs.FS, path string, identity Identity) (*Inspector, err
 	return &Inspector{d, lock}, nil
 }
 
-// ReadMarker returns the zero Marker if there is none.
+// ReadMarker returns the zero Marker if there is none, and ErrCorrupt if it is damaged.
 func (i *Inspector) ReadMarker() (marker Marker, err error) {
-	path := i.directory.formatPath(markerNumber, segmentSuffix)
-	file, err := i.directory.fs.Open(path)
+	content, err := i.directory.readSection(markerNumber, segmentHeaderBytes, markerBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		return marker, nil
-	} else if err != nil {
-		return marker, err
-	}
-	defer file.Close()
-	content, err := io.ReadAll(io.NewSectionReader(file, segmentHeaderBytes, markerBytes))
-	if err == nil && !decodeHeader(content, markerBytes, &marker) {
-		err = fmt.Errorf("%w: %s is damaged; delete %s, and the seat recovers from its peers", ErrCorrupt, path, i.directory.path)
+	} else if err == nil && !decodeHeader(content, markerBytes, &marker) {
+		return Marker{}, fmt.Errorf("%w: the upgrade marker in %s is damaged", ErrCorrupt, i.directory.path)
 	}
 	return marker, err
+}
+
+// readSection returns up to sizeBytes at offset of segment number.
+func (d *directory) readSection(number uint64, offset, sizeBytes int64) ([]byte, error) {
+	file, err := d.fs.Open(d.formatPath(number, segmentSuffix))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.NewSectionReader(file, offset, sizeBytes))
 }
 
 // WriteMarker stores marker atomically and durably.

@@ -15,7 +15,7 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-var phases = []operator.Phase{operator.PhaseUpgrading, operator.PhaseStarting, operator.PhaseRecovering, operator.PhaseCatchingUp, operator.PhaseStalled, operator.PhaseReady}
+var phases = []operator.Phase{operator.PhaseUpgrading, operator.PhaseJoining, operator.PhaseStarting, operator.PhaseRecovering, operator.PhaseCatchingUp, operator.PhaseStalled, operator.PhaseReady}
 
 func collectStatus(out output, status *devicev1.Status) {
 	out.withLabel("owner", status.Seat).withLabel("consortium_id", status.ConsortiumId).addGauge("info", "Always 1. The labels identify the seat.", 1)

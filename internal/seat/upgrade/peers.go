@@ -19,6 +19,9 @@ import (
 // all rules from version 2 on.
 const Protocol = "tallyport-rules/1"
 
+// ConvertedProtocol is Protocol for a seat that has converted the base which it announces. No other seat serves it.
+const ConvertedProtocol = "tallyport-converted/1"
+
 const (
 	kindAnnouncement     = 1
 	maxAnnouncementBytes = 64
@@ -60,6 +63,11 @@ func (d *Directory) GetAnnouncement() Announcement {
 	return Announcement{RulesVersion: d.Rules.Version, Settled: d.Obstacle == nil, BaseHeight: d.Rules.BaseHeight}
 }
 
+// ServeAnnouncement sends the seat's newest announcement. It may run concurrently with Upgrade.
+func (d *Directory) ServeAnnouncement(ctx context.Context, conn *transport.Conn) {
+	d.published.Load().ServeConn(ctx, conn)
+}
+
 // ServeConn is the transport.Handler of Protocol. It needs no credential.
 func (a Announcement) ServeConn(ctx context.Context, conn *transport.Conn) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
@@ -70,11 +78,11 @@ func (a Announcement) ServeConn(ctx context.Context, conn *transport.Conn) {
 }
 
 // queryPeer returns the zero Announcement after a failure.
-func queryPeer(ctx context.Context, peers *statesync.Client, peer record.Owner) (announcement Announcement) {
+func queryPeer(ctx context.Context, peers *statesync.Client, protocol string, peer record.Owner) (announcement Announcement) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	owner := &peers.Manifest.Owners[peer]
-	conn, err := transport.Dial(ctx, peers.Network, owner.SeatAddress, Protocol, peers.TLSKey, owner.SeatTLSKey)
+	conn, err := transport.Dial(ctx, peers.Network, owner.SeatAddress, protocol, peers.TLSKey, owner.SeatTLSKey)
 	if errors.Is(err, transport.ErrUnknownProtocol) {
 		return Announcement{RulesVersion: 1}
 	} else if err != nil {
@@ -88,11 +96,11 @@ func queryPeer(ctx context.Context, peers *statesync.Client, peer record.Owner) 
 }
 
 // queryPeers asks, in parallel, the other seats that isSkipped does not select.
-func queryPeers(ctx context.Context, peers *statesync.Client, isSkipped func(record.Owner) bool) (answers [record.OwnerCount]Announcement) {
+func queryPeers(ctx context.Context, peers *statesync.Client, protocol string, isSkipped func(record.Owner) bool) (answers [record.OwnerCount]Announcement) {
 	var group sync.WaitGroup
 	for peer := range record.Owner(record.OwnerCount) {
 		if peer != peers.Owner && !isSkipped(peer) {
-			group.Go(func() { answers[peer] = queryPeer(ctx, peers, peer) })
+			group.Go(func() { answers[peer] = queryPeer(ctx, peers, protocol, peer) })
 		}
 	}
 	group.Wait()
@@ -103,7 +111,7 @@ func queryPeers(ctx context.Context, peers *statesync.Client, isSkipped func(rec
 // refuses such a peer during the TLS handshake, before it knows who that is.
 func ReportRefusedPeers(ctx context.Context, peers *statesync.Client, own Announcement, isConnected func(record.Owner) bool) {
 	for ; ctx.Err() == nil; precisetimer.SleepUnlessCanceled(ctx, precisetimer.ComputeAlignedDelay(logInterval)) {
-		for peer, answer := range queryPeers(ctx, peers, isConnected) {
+		for peer, answer := range queryPeers(ctx, peers, Protocol, isConnected) {
 			if answer.RulesVersion != 0 && answer.RulesVersion != own.RulesVersion || answer.Settled && answer != own {
 				peers.Logger.Warn("refusing a seat with other rules; its owner must restart it with a build of the rules in force",
 					"peer", peers.Manifest.Owners[peer].Name, "peer_state", answer.String(), "rules_version", own.RulesVersion, "base_height", own.BaseHeight)

@@ -1,16 +1,17 @@
-// Package upgrade takes a seat from earlier rules to those of this program, before it signs anything.
+// Package upgrade takes a seat from the rules of f4794be to those of this program, before it signs anything.
 //
 // The block DAG and the WAL continue unchanged, so package recovery still prevents two blocks in one
 // round. What changes is the function from commits to checkpoints, above one snapshot: the base.
 //
-// A seat is settled on its snapshot if that has no jobs, and its WAL is whole, and idle beyond it
-// (consensus.Tail). If record.Quorum seats are settled on one height, no seat has signed a higher checkpoint.
+// A seat is settled on the newest snapshot that it has or a peer serves, if that has no jobs, and its WAL is whole, and
+// idle beyond it (consensus.Tail). If record.Quorum seats are settled on one height, no seat has signed a higher checkpoint.
 //
 // Invariants:
-//   - A seat converts its own snapshot only after a quorum, itself included, has announced that base.
+//   - A seat converts a base only if its WAL is whole and shows that it has signed no higher checkpoint, and only
+//     after a quorum has announced that base, or an honest seat has converted it.
 //   - Any other seat joins with a final snapshot of the new rules, above every height that it can have signed.
 //   - Until then it writes nothing, so the previous build can start again.
-//   - Each of its writes is atomic, and each makes the previous build exit at its start.
+//   - Each of its writes is atomic, and it signs only after the one that makes the previous build exit at its start.
 //   - Only seats with equal rules and base connect (transport.FormatMeshProtocol).
 package upgrade
 
@@ -41,18 +42,20 @@ const (
 func (d *Directory) Upgrade(ctx context.Context, peers *statesync.Client) error {
 	logRate := rate.Sometimes{Interval: logInterval}
 	var loggedAnswers [record.OwnerCount]Announcement
+	baseJoinTime := time.Now().Add(d.BaseJoinDelay)
 	for delay := minRetryDelay; !d.isCurrent; delay = min(2*delay, maxRetryDelay) {
-		answers, own := queryPeers(ctx, peers, func(record.Owner) bool { return false }), d.GetAnnouncement()
+		answers := queryPeers(ctx, peers, Protocol, func(record.Owner) bool { return false })
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if answers[peers.Owner] = own; HasQuorum(answers, own) {
-			return d.writeMarker(own.BaseHeight)
+		if answers[peers.Owner] = d.GetAnnouncement(); HasQuorum(answers, answers[peers.Owner]) {
+			break
 		}
-		if err := d.fetchSnapshot(ctx, peers); err != nil {
+		mayJoinBase := !time.Now().Before(baseJoinTime)
+		if err := d.fetchSnapshot(ctx, peers, mayJoinBase); err != nil {
 			return err
 		}
-		if d.isCurrent {
+		if d.isCurrent || (mayJoinBase || d.HasConverted()) && d.canJoinBase(ctx, peers, answers) {
 			break
 		}
 		if answers != loggedAnswers {
@@ -61,30 +64,53 @@ func (d *Directory) Upgrade(ctx context.Context, peers *statesync.Client) error 
 		logRate.Do(func() { d.logProgress(peers, answers) })
 		precisetimer.SleepUnlessCanceled(ctx, delay)
 	}
-	return d.writeMarker(d.computeSignedHeight(d.Rules))
+	return d.writeFiles()
+}
+
+// canJoinBase reports whether an honest seat has converted this seat's base, and this seat has signed nothing else above it.
+func (d *Directory) canJoinBase(ctx context.Context, peers *statesync.Client, answers [record.OwnerCount]Announcement) bool {
+	if !d.HasConverted() && (d.distrustCause != nil || d.Rules.BaseHeight != d.height || d.computeSignedHeight(d.Rules) > d.height) {
+		return false
+	}
+	own := d.GetAnnouncement()
+	own.Settled = true
+	conversions := queryPeers(ctx, peers, ConvertedProtocol, func(peer record.Owner) bool { return answers[peer] != own })
+	if d.HasConverted() {
+		conversions[peers.Owner] = own
+	}
+	return countAnswers(conversions, own) > record.MaxFaultyOwners
+}
+
+func countAnswers(answers [record.OwnerCount]Announcement, expected Announcement) int {
+	return len(slices.DeleteFunc(answers[:], func(answer Announcement) bool { return answer != expected }))
 }
 
 // HasQuorum reports whether record.Quorum of answers are settled on the base of candidate.
 func HasQuorum(answers [record.OwnerCount]Announcement, candidate Announcement) bool {
-	matching := slices.DeleteFunc(answers[:], func(answer Announcement) bool { return answer != candidate })
-	return candidate.Settled && len(matching) >= record.Quorum
+	return candidate.Settled && countAnswers(answers, candidate) >= record.Quorum
 }
 
-// fetchSnapshot stores the peers' snapshot and sets d.isCurrent, if the seat can join with it.
-func (d *Directory) fetchSnapshot(ctx context.Context, peers *statesync.Client) error {
-	snapshot, _ := peers.FetchSnapshot(ctx, 0) // It fails until a peer has converted.
-	if snapshot == nil {
+// fetchSnapshot takes the peers' snapshot if it is a newer base, or if the seat can join with it. It stores nothing.
+func (d *Directory) fetchSnapshot(ctx context.Context, peers *statesync.Client, mayJoinBase bool) error {
+	snapshot, _ := peers.FetchSnapshot(ctx, d.height) // It fails while no peer runs the log or has converted.
+	if snapshot == nil || snapshot.GetEpoch() > 0 {
 		return nil
 	}
 	_, rules, _, err := executor.ParseSnapshot(snapshot.Body)
-	if err != nil || rules.Version != manifest.RulesVersion {
-		return err
+	switch {
+	case err != nil:
+	case rules.Version == FirstRulesVersion && mayJoinBase && !d.isMarked():
+		d.fetched = snapshot
+		_, err = d.useSnapshot(snapshot)
+		if err == nil {
+			d.published.Store(new(d.GetAnnouncement()))
+		}
+	case rules.Version == manifest.RulesVersion:
+		if d.joinHeight = d.computeSignedHeight(rules); snapshot.Entry.Checkpoint.Height >= d.joinHeight {
+			d.Rules, d.isCurrent, d.height, d.fetched = rules, true, snapshot.Entry.Checkpoint.Height, snapshot
+		}
 	}
-	if d.joinHeight = d.computeSignedHeight(rules); snapshot.Entry.Checkpoint.Height < d.joinHeight {
-		return nil
-	}
-	d.Rules, d.Obstacle, d.isCurrent = rules, nil, true
-	return d.snapshots.Save(snapshot)
+	return err
 }
 
 func (d *Directory) logProgress(peers *statesync.Client, answers [record.OwnerCount]Announcement) {

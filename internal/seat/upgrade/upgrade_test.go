@@ -82,10 +82,16 @@ func (f *fixture) newClient(owner record.Owner) *statesync.Client {
 }
 
 func (f *fixture) servePeer(owner record.Owner, protocol string, handler transport.Handler) {
+	f.serveProtocols(owner, map[string]transport.Handler{protocol: handler})
+}
+
+func (f *fixture) serveProtocols(owner record.Owner, handlers map[string]transport.Handler) {
 	listener, err := net.Listen("tcp", f.Nodes[owner].Address)
 	require.NoError(f.t, err)
 	server := transport.NewServer(f.seats[owner].TLSKey)
-	server.Handle(protocol, handler)
+	for protocol, handler := range handlers {
+		server.Handle(protocol, handler)
+	}
 	var group sync.WaitGroup
 	f.t.Cleanup(group.Wait)
 	group.Go(func() { _ = server.Serve(f.t.Context(), listener) })
