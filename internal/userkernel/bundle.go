@@ -3,7 +3,7 @@
 // Invariants:
 //   - A process starts only from files that are unchanged since they were hashed, and only in a sandbox.
 //   - A process serves one run at a time, and is stopped while it holds no slot.
-//   - An output is returned only for the request whose random ID it carries.
+//   - An output is returned only for the request whose random ID it carries, and only if the files are still unchanged.
 //   - A process that fails a run is killed. The run is blamed only if it was that process's first.
 package userkernel
 
@@ -12,11 +12,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
+	"sync/atomic"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/manifest"
@@ -32,6 +31,7 @@ type Bundle struct {
 	KnownAnswers []Vector
 	command      []string
 	files        []fileVersion
+	wasModified  atomic.Bool
 }
 
 // Vector is a known answer with its input.
@@ -40,29 +40,28 @@ type Vector struct {
 	Input []byte
 }
 
-// fileVersion detects a modification without reading the file.
-type fileVersion struct {
-	path                  string
-	mode                  fs.FileMode
-	sizeBytes, modifiedNs int64
-}
-
 // Load reads the kernel.toml and the vectors in directory, and hashes all of its files.
 func Load(directory string) (*Bundle, error) {
 	path := filepath.Join(directory, "kernel.toml")
+	absoluteDirectory, err := filepath.Abs(directory)
+	if err == nil {
+		_, err = os.Stat(path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// The hash comes first, so that isModified covers every later read.
+	b := &Bundle{Directory: absoluteDirectory}
+	if err := b.hashFiles(); err != nil {
+		return nil, err
+	}
 	file, err := config.LoadKernel(path)
 	if err != nil {
 		return nil, err
 	}
-	b := &Bundle{command: file.Command, Kernel: manifest.Kernel{
-		Name: file.Name, Version: file.Version, MinCostMs: file.CostMs, MaxCostMs: file.TimeoutMs,
+	b.command, b.Kernel = file.Command, manifest.Kernel{
+		Name: file.Name, Version: file.Version, MinCostMs: file.CostMs, MaxCostMs: file.TimeoutMs, Digest: b.Digest,
 		MaxInputBytes: file.MaxInputBytes, InputCostMsPerMiB: file.InputCostMsPerMiB, MemoryMiB: file.MemoryMiB,
-	}}
-	if b.Directory, err = filepath.Abs(directory); err != nil {
-		return nil, err
-	}
-	if err := b.hashFiles(); err != nil {
-		return nil, err
 	}
 	for _, vector := range file.Vectors {
 		input, err := os.ReadFile(filepath.Join(directory, vector.InputFile))
@@ -86,6 +85,9 @@ func (b *Bundle) hashFiles() (err error) {
 	}
 	var listing []byte
 	for _, version := range b.files {
+		if version.awaitNextTimeStep(); version.isDirectory {
+			continue
+		}
 		file, err := os.Open(filepath.Join(b.Directory, version.path))
 		if err != nil {
 			return err
@@ -99,29 +101,6 @@ func (b *Bundle) hashFiles() (err error) {
 	}
 	b.Digest = sha256.Sum256(listing)
 	return nil
-}
-
-func listFiles(directory string) (files []fileVersion, err error) {
-	err = fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		if !entry.Type().IsRegular() || strings.ContainsAny(path, "\r\n\\") {
-			return fmt.Errorf("%q must be a regular file, not a link, and its name must have no line break or backslash", filepath.Join(directory, path))
-		}
-		info, err := entry.Info()
-		if err == nil {
-			files = append(files, fileVersion{path, info.Mode(), info.Size(), info.ModTime().UnixNano()})
-		}
-		return err
-	})
-	slices.SortFunc(files, func(a, b fileVersion) int { return strings.Compare(a.path, b.path) })
-	return files, err
-}
-
-func (b *Bundle) isModified() bool {
-	files, err := listFiles(b.Directory)
-	return err != nil || !slices.Equal(files, b.files)
 }
 
 // CheckPin returns an error unless pinned, which may be nil, has the bundle's digest and only vectors of the bundle.

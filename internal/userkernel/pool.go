@@ -52,6 +52,15 @@ func NewPool(bundle *Bundle, host config.KernelHost) *Pool {
 // Run returns the kernel's output, within the limits of entry. It obeys the work.Gate of ctx.
 // The error wraps a *Fault if the kernel is to blame.
 func (p *Pool) Run(ctx context.Context, entry *manifest.Kernel, parameters string, input []byte) ([]byte, error) {
+	output, err := p.runWithRetry(ctx, entry, parameters, input)
+	// A process can open a file at any time.
+	if err := p.bundle.requireUnmodified(); err != nil {
+		return nil, err
+	}
+	return output, err
+}
+
+func (p *Pool) runWithRetry(ctx context.Context, entry *manifest.Kernel, parameters string, input []byte) ([]byte, error) {
 	if err := work.Yield(ctx); err != nil {
 		return nil, err
 	}
@@ -88,8 +97,8 @@ func (p *Pool) attemptRun(ctx context.Context, instance *process, allowed limits
 
 func (p *Pool) startProcess(ctx context.Context, memoryMiB uint32) (instance *process, err error) {
 	startTime, suspendedTime := time.Now(), work.GetSuspendedTime(ctx)
-	if p.bundle.isModified() {
-		return nil, fmt.Errorf("the files in %s changed after they were hashed", p.bundle.Directory)
+	if err := p.bundle.requireUnmodified(); err != nil {
+		return nil, err
 	}
 	instance = &process{pool: p}
 	if instance.group, err = sandbox.Start(p.spec, &instance.stderr); err != nil {

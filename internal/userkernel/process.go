@@ -16,7 +16,9 @@ import (
 
 const (
 	// checkInterval spaces the checks of a running process's limits.
-	checkInterval  = 20 * time.Millisecond
+	checkInterval = 20 * time.Millisecond
+	// maxTickCharge is the most that one interval between checks counts toward a timeout. A longer one is a pause of the host.
+	maxTickCharge  = 250 * time.Millisecond
 	maxThreadCount = 512
 )
 
@@ -33,7 +35,7 @@ type process struct {
 
 // limits bound a process's start, or one of its runs.
 type limits struct {
-	// timeout excludes the time of suspensions.
+	// timeout excludes the time of suspensions, and of pauses of the host.
 	timeout   time.Duration
 	memoryMiB uint32
 }
@@ -64,17 +66,17 @@ func (p *process) superviseTransfer(ctx context.Context, allowed limits, transfe
 func (p *process) awaitResult(ctx context.Context, allowed limits, result <-chan error) error {
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
-	deadline, canceled, suspended := time.Now().Add(allowed.timeout), ctx.Done(), work.NotifySuspension(ctx)
+	remaining, chargedAt, canceled, suspended := allowed.timeout, time.Now(), ctx.Done(), work.NotifySuspension(ctx)
 	var abandoned <-chan time.Time
 	for {
 		select {
 		case err := <-result:
-			if err == nil && time.Since(p.checkedAt) >= checkInterval {
-				return p.checkUsage(allowed) // Runs that are shorter than checkInterval can leak too.
+			if err != nil {
+				return err
 			}
-			return err
+			return p.checkFinishedRun(allowed)
 		case <-ticker.C:
-			if time.Now().After(deadline) {
+			if remaining, chargedAt = remaining-min(time.Since(chargedAt), maxTickCharge), time.Now(); remaining < 0 {
 				return newFault(record.StatusKernelTimeout, "the process did not read its input and flush a line within %s", allowed.timeout)
 			}
 			if err := p.checkUsage(allowed); err != nil {
@@ -84,11 +86,11 @@ func (p *process) awaitResult(ctx context.Context, allowed limits, result <-chan
 				p.group.SendSignal(syscall.SIGKILL) // Its descendants keep the pipes open.
 			}
 		case <-suspended:
-			remaining := time.Until(deadline)
+			remaining -= min(time.Since(chargedAt), maxTickCharge)
 			if err := p.awaitResumption(ctx); err != nil {
 				return err
 			}
-			deadline, suspended = time.Now().Add(remaining), work.NotifySuspension(ctx)
+			chargedAt, suspended = time.Now(), work.NotifySuspension(ctx)
 		case <-canceled:
 			// Finishing saves the process, which is worth about the time of starting another.
 			canceled, abandoned = nil, time.After(2*p.pool.GetStats().StartDuration)
@@ -107,7 +109,19 @@ func (p *process) checkUsage(allowed limits) error {
 		return newFault(record.StatusKernelMemoryExceeded, "%d MiB are resident, and memory_mib is %d", usage.ResidentBytes>>20, allowed.memoryMiB)
 	case usage.ThreadCount > maxThreadCount:
 		return newFault(record.StatusKernelMemoryExceeded, "%d threads and processes exceed the limit of %d", usage.ThreadCount, maxThreadCount)
-	case p.stderr.byteCount.Load() > maxStderrBytes:
+	}
+	return p.checkStderr()
+}
+
+func (p *process) checkFinishedRun(allowed limits) error {
+	if p.group.FlushStderr(); time.Since(p.checkedAt) >= checkInterval {
+		return p.checkUsage(allowed) // Runs that are shorter than checkInterval can leak too.
+	}
+	return p.checkStderr()
+}
+
+func (p *process) checkStderr() error {
+	if p.stderr.byteCount.Load() > maxStderrBytes {
 		return newFault(record.StatusKernelOutputInvalid, "standard error exceeds the limit of %d bytes for one run", maxStderrBytes)
 	}
 	return nil

@@ -19,6 +19,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
@@ -27,6 +28,8 @@ const (
 	// retestInterval spaces the tests of an unchanged kernel that failed, whose engine may have been installed since.
 	retestInterval = 30 * time.Second
 )
+
+var errOfferConflict = errors.New("conflict with another offer")
 
 // Registry is the kernel.Runner of a worker. It offers each installed kernel whose vectors pass, also one that the
 // manifest lacks, so that no job fails directly after the amendment that adds or retires it.
@@ -50,13 +53,14 @@ func (r *Registry) listPools() []*Pool {
 	return nil
 }
 
-func (r *Registry) findPool(name string, version uint16) *Pool {
+// findPool prefers, among the copies of a kernel, one that was not found modified.
+func (r *Registry) findPool(name string, version uint16) (found *Pool) {
 	for _, pool := range r.listPools() {
-		if pool.bundle.Name == name && pool.bundle.Version == version {
-			return pool
+		if pool.bundle.Name == name && pool.bundle.Version == version && (found == nil || found.bundle.wasModified.Load()) {
+			found = pool
 		}
 	}
-	return nil
+	return found
 }
 
 // FindOffer returns the cost and limits of an offered kernel, or nil.
@@ -71,7 +75,11 @@ func (r *Registry) FindOffer(name string, version uint16) *manifest.Kernel {
 func (r *Registry) Run(ctx context.Context, job kernel.Job) ([]byte, error) {
 	switch pool, pinned := r.findPool(job.Kernel, job.Version), r.FindPin(job.Kernel, job.Version); {
 	case pool != nil && r.checkPin(pool.bundle) == nil:
-		return pool.Run(ctx, cmp.Or(pinned, &pool.bundle.Kernel), job.Parameters, job.Input)
+		output, err := pool.Run(ctx, cmp.Or(pinned, &pool.bundle.Kernel), job.Parameters, job.Input)
+		if other := r.findPool(job.Kernel, job.Version); errors.Is(err, errModified) && other != nil && !other.bundle.wasModified.Load() {
+			return r.Run(ctx, job)
+		}
+		return output, err
 	case pinned.IsUserKernel():
 		return nil, fmt.Errorf("%w: %q version %d is not installed", kernel.ErrUnknownKernel, job.Kernel, job.Version)
 	}
@@ -140,25 +148,37 @@ func awaitNextScan(ctx context.Context) bool {
 // maintainKernel offers the kernel in directory whenever it is valid, until ctx ends.
 func (r *Registry) maintainKernel(ctx context.Context, directory string, reportTested func()) {
 	var loggedError string
-	for isServing := true; isServing; isServing = awaitNextScan(ctx) {
-		var pool *Pool
+	var pool *Pool
+	defer func() { r.withdrawPool(pool) }()
+	defer reportTested()
+	for ctx.Err() == nil {
 		bundle, err := Load(directory)
+		previous, offersBefore := pool, r.offered.Load()
+		// Files that were only touched, linked or installed again stay offered during their test.
+		if pool = nil; previous != nil && (err != nil || bundle.Digest != previous.bundle.Digest) {
+			r.withdrawPool(previous)
+			previous = nil
+		}
 		if err == nil {
 			pool, err = r.offerBundle(ctx, bundle)
 		}
+		r.withdrawPool(previous)
 		if err != nil && err.Error() != loggedError && ctx.Err() == nil {
 			loggedError = err.Error()
 			r.Logger.Error("kernel is not offered", "directory", directory, "error", err)
 		}
-		reportTested()
-		if pool != nil {
+		switch reportTested(); {
+		case pool != nil:
 			loggedError = ""
 			r.Logger.Info("kernel is offered", "directory", directory, "kernel", bundle.Name, "version", bundle.Version, "digest", bundle.Digest)
 			awaitChange(ctx, bundle, func() bool { return r.checkPin(bundle) != nil })
-			r.withdrawPool(pool)
-		} else if bundle != nil {
+		case bundle != nil:
 			retestTime := time.Now().Add(retestInterval)
-			awaitChange(ctx, bundle, func() bool { return time.Now().After(retestTime) })
+			awaitChange(ctx, bundle, func() bool {
+				return time.Now().After(retestTime) || errors.Is(err, errOfferConflict) && r.offered.Load() != offersBefore
+			})
+		default:
+			awaitNextScan(ctx)
 		}
 	}
 }
@@ -191,17 +211,20 @@ func (r *Registry) offerBundle(ctx context.Context, bundle *Bundle) (*Pool, erro
 func (r *Registry) addPool(pool *Pool) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if other := r.findPool(pool.bundle.Name, pool.bundle.Version); other != nil {
-		return fmt.Errorf("%s has the same name and version", other.bundle.Directory)
-	}
-	if len(r.listPools()) == payload.MaxKernelOffers {
-		return fmt.Errorf("a worker offers at most %d kernels", payload.MaxKernelOffers)
+	if other := r.findPool(pool.bundle.Name, pool.bundle.Version); other != nil && other.bundle.Digest != pool.bundle.Digest {
+		return fmt.Errorf("%w: %s has the same name and version", errOfferConflict, other.bundle.Directory)
+	} else if other == nil && len(listDigests(r.listPools())) == payload.MaxKernelOffers {
+		return fmt.Errorf("%w: a worker offers at most %d kernels", errOfferConflict, payload.MaxKernelOffers)
 	}
 	r.setPoolsLocked(append(slices.Clip(r.listPools()), pool))
 	return nil
 }
 
+// withdrawPool ignores a nil pool.
 func (r *Registry) withdrawPool(pool *Pool) {
+	if pool == nil {
+		return
+	}
 	defer pool.Close()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -211,8 +234,18 @@ func (r *Registry) withdrawPool(pool *Pool) {
 func (r *Registry) setPoolsLocked(pools []*Pool) {
 	r.offered.Store(&pools)
 	var offers payload.KernelOffers
-	for _, pool := range pools {
-		offers = offers.Add(pool.bundle.Digest)
+	for _, digest := range listDigests(pools) {
+		offers = offers.Add(digest)
 	}
 	r.ReportOffers(offers)
+}
+
+// listDigests lists a kernel once, however many directories hold a copy of it.
+func listDigests(pools []*Pool) (digests []record.Digest) {
+	for _, pool := range pools {
+		if !slices.Contains(digests, pool.bundle.Digest) {
+			digests = append(digests, pool.bundle.Digest)
+		}
+	}
+	return digests
 }

@@ -78,3 +78,19 @@ func TestDigestEqualsThatOfTheDocumentedCommand(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, bundle.Digest.String()+"  -\n", string(output))
 }
+
+func TestMovedKernelStaysAvailable(t *testing.T) {
+	for _, removedName := range []string{"first", "second"} {
+		directory := t.TempDir()
+		installShellKernel(t, filepath.Join(directory, "first"))
+		bundle := installShellKernel(t, filepath.Join(directory, "second"))
+		registry, reports := startRegistry(t, directory, bundle.Kernel)
+		for len(reports) > 0 {
+			<-reports
+		}
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, removedName)))
+		_, err := registry.Run(t.Context(), shellJob)
+		require.NoError(t, err)
+		require.True(t, (<-reports).Contains(&bundle.Digest))
+	}
+}

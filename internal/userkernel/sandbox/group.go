@@ -2,12 +2,9 @@ package sandbox
 
 import (
 	"encoding/json"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
-	"strconv"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sync/semaphore"
@@ -33,6 +30,9 @@ type Group struct {
 	Stdout       io.Reader
 	command      *exec.Cmd
 	hasLargePipe bool
+	stderr       *stderrCopier
+	// killPipe is never written. Linux kills the group when it closes, as it does when this process ends.
+	killPipe *os.File
 }
 
 // Start executes spec. If the confinement fails, the process writes the cause to stderr and exits.
@@ -45,20 +45,44 @@ func Start(spec Spec, stderr io.Writer) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
-	command.Dir, command.Env, command.Stderr = spec.Directory, environment, stderr
-	g := &Group{command: command}
-	if g.Stdin, err = command.StdinPipe(); err != nil {
+	copier, stderrWriter, err := startStderrCopier(stderr)
+	if err != nil {
 		return nil, err
 	}
-	if g.Stdout, err = command.StdoutPipe(); err != nil {
-		return nil, err
-	}
-	if err := command.Start(); err != nil {
+	command.Dir, command.Env, command.Stderr = spec.Directory, environment, stderrWriter
+	g := &Group{command: command, stderr: copier}
+	err = g.startCommand()
+	if _ = stderrWriter.Close(); err != nil {
+		g.closePipes()
 		return nil, err
 	}
 	g.enlargeStdin()
 	return g, nil
 }
+
+func (g *Group) startCommand() error {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	g.command.ExtraFiles, g.killPipe = []*os.File{reader}, writer
+	if g.Stdin, err = g.command.StdinPipe(); err != nil {
+		return err
+	}
+	if g.Stdout, err = g.command.StdoutPipe(); err != nil {
+		return err
+	}
+	return g.command.Start()
+}
+
+func (g *Group) closePipes() {
+	_ = g.killPipe.Close()
+	g.stderr.close()
+}
+
+// FlushStderr returns once the stderr of Start has received everything that the group has written.
+func (g *Group) FlushStderr() { g.stderr.flush() }
 
 func (g *Group) enlargeStdin() {
 	pipe := g.Stdin.(syscall.Conn)
@@ -75,26 +99,9 @@ func (g *Group) SendSignal(signal syscall.Signal) { _ = syscall.Kill(-g.command.
 func (g *Group) Close() *os.ProcessState {
 	g.SendSignal(syscall.SIGKILL)
 	_ = g.command.Wait() // The error repeats ProcessState.
+	g.closePipes()
 	if g.hasLargePipe {
 		largePipes.Release(1)
 	}
 	return g.command.ProcessState
-}
-
-// MeasureUsage reads the group's current usage from /proc. It omits a process that exits meanwhile.
-func (g *Group) MeasureUsage() (usage Usage) {
-	for pending := []string{strconv.Itoa(g.command.Process.Pid)}; len(pending) > 0; pending = pending[1:] {
-		directory := "/proc/" + pending[0]
-		var virtualPages, residentPages int64
-		pageCounts, _ := os.ReadFile(directory + "/statm")
-		_, _ = fmt.Sscan(string(pageCounts), &virtualPages, &residentPages)
-		usage.ResidentBytes += residentPages * int64(os.Getpagesize())
-		threads, _ := os.ReadDir(directory + "/task")
-		usage.ThreadCount += len(threads)
-		for _, thread := range threads {
-			children, _ := os.ReadFile(directory + "/task/" + thread.Name() + "/children")
-			pending = append(pending, strings.Fields(string(children))...)
-		}
-	}
-	return usage
 }

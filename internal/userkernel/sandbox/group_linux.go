@@ -15,7 +15,7 @@ func newLauncherCommand(encodedSpec string) (*exec.Cmd, error) {
 	}
 	return &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{launcherName, encodedSpec},
-		SysProcAttr: &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL},
+		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
 	}, nil
 }
 

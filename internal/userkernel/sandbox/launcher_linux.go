@@ -18,14 +18,29 @@ import (
 // exec, so that copy confines itself and then executes the program.
 const launcherName = "tallyport-sandbox"
 
-const maxOpenFiles = 1024
+const (
+	maxOpenFiles = 1024
+	// The launcher inherits the other end of Group.killPipe, and moves it above the descriptors that scripts redirect.
+	inheritedKillDescriptor, killDescriptor = 3, maxOpenFiles / 2
+	// ioctlSetAttributes is FS_IOC_FSSETXATTR.
+	ioctlSetAttributes = 0x401c5820
+)
 
 // deniedSystemCalls reach what Landlock does not cover: the network, other process groups, files' metadata, and
 // kernel objects that outlive the process.
 var deniedSystemCalls = []string{
-	"socket", "io_uring_setup", "setsid", "setpgid", "truncate",
-	"chmod", "fchmod", "fchmodat", "fchmodat2", "chown", "lchown", "fchown", "fchownat",
-	"setxattr", "lsetxattr", "fsetxattr", "setxattrat", "keyctl", "add_key", "shmget", "msgget", "semget",
+	"socket", "bind", "connect", "io_uring_setup", "setsid", "setpgid", "truncate",
+	"chmod", "fchmod", "fchmodat", "fchmodat2", "chown", "lchown", "fchown", "fchownat", "utime", "utimes", "utimensat", "futimesat",
+	"setxattr", "lsetxattr", "fsetxattr", "setxattrat", "removexattr", "lremovexattr", "fremovexattr", "removexattrat", "file_setattr",
+	"keyctl", "add_key", "request_key", "shmget", "shmat", "shmctl", "msgget", "msgsnd", "msgrcv", "msgctl",
+	"semget", "semop", "semtimedop", "semctl", "mq_open", "mq_unlink",
+}
+
+// deniedArguments leave the stream socket pairs that runtimes use as pipes. A datagram pair could send to any address.
+var deniedArguments = []seccomp.NameWithConditions{
+	{Name: "socketpair", Conditions: []seccomp.Condition{{Argument: 1, Operation: seccomp.BitsSet, Value: unix.SOCK_DGRAM}}},
+	{Name: "ioctl", Conditions: []seccomp.Condition{{Argument: 1, Operation: seccomp.Equal, Value: unix.FS_IOC_SETFLAGS}}},
+	{Name: "ioctl", Conditions: []seccomp.Condition{{Argument: 1, Operation: seccomp.Equal, Value: ioctlSetAttributes}}},
 }
 
 // The restrictions apply to one thread, and init is locked to the main thread.
@@ -41,6 +56,9 @@ func launchProgram(encodedSpec string) error {
 	var spec Spec
 	if err := json.Unmarshal([]byte(encodedSpec), &spec); err != nil {
 		return err
+	}
+	if err := killGroupOnPipeClose(); err != nil {
+		return fmt.Errorf("tie the process group to the worker: %w", err)
 	}
 	if err := limitProcess(); err != nil {
 		return fmt.Errorf("drop privileges: %w", err)
@@ -59,6 +77,17 @@ func launchProgram(encodedSpec string) error {
 		return err
 	}
 	return fmt.Errorf("execute %s: %w", path, syscall.Exec(path, spec.Command, os.Environ()))
+}
+
+// killGroupOnPipeClose makes SIGKILL the group's signal for events on Group.killPipe. A parent-death signal would not reach descendants.
+func killGroupOnPipeClose() error {
+	err := errors.Join(unix.Dup3(inheritedKillDescriptor, killDescriptor, 0), unix.Close(inheritedKillDescriptor))
+	for _, setting := range [][2]int{{unix.F_SETOWN, -os.Getpid()}, {unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}} {
+		if err == nil {
+			_, err = unix.FcntlInt(killDescriptor, setting[0], setting[1])
+		}
+	}
+	return err
 }
 
 func limitProcess() error {
@@ -86,6 +115,6 @@ func restrictSystemCalls() error {
 	})
 	return seccomp.LoadFilter(seccomp.Filter{Policy: seccomp.Policy{
 		DefaultAction: seccomp.ActionAllow,
-		Syscalls:      []seccomp.SyscallGroup{{Action: seccomp.ActionErrno, Names: names}},
+		Syscalls:      []seccomp.SyscallGroup{{Action: seccomp.ActionErrno, Names: names, NamesWithCondtions: deniedArguments}},
 	}})
 }

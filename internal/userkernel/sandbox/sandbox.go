@@ -17,6 +17,7 @@ type Spec struct {
 
 // Usage is the sum over a process and its descendants.
 type Usage struct {
+	// ResidentBytes includes the open files of memfd_create.
 	ResidentBytes int64
 	ThreadCount   int
 }

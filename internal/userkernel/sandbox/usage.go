@@ -1,0 +1,55 @@
+package sandbox
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+// statBlockBytes is the unit of a file's allocated blocks.
+const statBlockBytes = 512
+
+// MeasureUsage reads the group's current usage from /proc. It omits a process that exits meanwhile.
+func (g *Group) MeasureUsage() (usage Usage) {
+	var mappedSharedBytes, memoryFileBytes int64
+	countedInodes := map[uint64]bool{}
+	for pending := []string{strconv.Itoa(g.command.Process.Pid)}; len(pending) > 0; pending = pending[1:] {
+		directory := "/proc/" + pending[0]
+		status, _ := os.ReadFile(directory + "/status")
+		usage.ResidentBytes += parseStatusBytes(status, "VmRSS")
+		mappedSharedBytes += parseStatusBytes(status, "RssShmem")
+		memoryFileBytes += measureMemoryFiles(directory, countedInodes)
+		threads, _ := os.ReadDir(directory + "/task")
+		usage.ThreadCount += len(threads)
+		for _, thread := range threads {
+			children, _ := os.ReadFile(directory + "/task/" + thread.Name() + "/children")
+			pending = append(pending, strings.Fields(string(children))...)
+		}
+	}
+	// The mapped pages of a memory file are already counted.
+	usage.ResidentBytes += max(0, memoryFileBytes-mappedSharedBytes)
+	return usage
+}
+
+func parseStatusBytes(status []byte, field string) int64 {
+	var kibibytes int64
+	_, value, _ := strings.Cut(string(status), "\n"+field+":")
+	_, _ = fmt.Sscan(value, &kibibytes)
+	return kibibytes << 10
+}
+
+// measureMemoryFiles returns the size of the open memfd_create files of a process, and adds them to countedInodes.
+func measureMemoryFiles(processDirectory string, countedInodes map[uint64]bool) (sizeBytes int64) {
+	descriptors, _ := os.ReadDir(processDirectory + "/fd")
+	for _, descriptor := range descriptors {
+		path := processDirectory + "/fd/" + descriptor.Name()
+		var status syscall.Stat_t
+		if target, _ := os.Readlink(path); strings.HasPrefix(target, "/memfd:") && syscall.Stat(path, &status) == nil && !countedInodes[status.Ino] {
+			countedInodes[status.Ino] = true
+			sizeBytes += status.Blocks * statBlockBytes
+		}
+	}
+	return sizeBytes
+}
