@@ -313,7 +313,7 @@ func (h *Handle) replaceRequest(request *record.Request) {
 // resetAnswers discards the subscriptions of a request that has left the outbox, and what the seats said about it.
 func (h *Handle) resetAnswers() {
 	h.device.shard.cancelWatches(h)
-	h.hint, h.voidProof, h.archivedBy, h.unknownTo, h.gapBy, h.mayHaveRun = nil, nil, 0, 0, 0, false
+	h.hint, h.voidProof, h.archivedBy, h.unknownTo, h.gapBy, h.provenBy, h.mayHaveRun = nil, nil, 0, 0, 0, 0, false
 }
 
 // endVoid handles an unacked job whose entry has left the outbox.

@@ -25,11 +25,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/config"
-	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
@@ -110,14 +107,16 @@ type Client struct {
 
 	invalidProofCount atomic.Uint64
 	roundTrip         roundTripEstimate
+	// epochValidUntil is the time from which confirmEpoch waits for a poll.
+	epochValidUntil atomic.Int64
 
 	mutex   sync.Mutex
 	devices map[record.DeviceID]*Device // nil after Close; guarded by mutex
 	// epochDirectories are those of the devices. The list only grows, and is guarded by mutex.
 	epochDirectories []string
-	// unreachable holds the seats whose last dial failed. It is guarded by mutex, like nextUpdateAt.
-	unreachable  seatSet
-	nextUpdateAt time.Duration
+	// unreachable holds the seats whose last dial failed. It is guarded by mutex, like lastEpochPoll.
+	unreachable   seatSet
+	lastEpochPoll *epochPoll
 }
 
 // LoadManifest reads and validates a consortium's manifest file, a device's only trust anchor.
@@ -144,7 +143,7 @@ func New(m *manifest.Manifest, options Options) *Client {
 	c.uploader = upload.NewClient(upload.ClientOptions{Network: c.network})
 	c.health = &seatHealth{manifest: m, logger: options.Logger, roundTrip: &c.roundTrip}
 	for seat := range record.Owner(record.OwnerCount) {
-		c.readers[seat] = c.newServiceClient(seat, c.newTransport(seat))
+		c.readers[seat] = newServiceClient(m.Owners[seat].SeatAddress, c.newTransport(seat))
 		c.readSlots[seat] = make(chan struct{}, maxConcurrentReads)
 	}
 	for range options.ConnectionsPerSeat {
@@ -157,13 +156,14 @@ func (c *Client) newTransport(seat record.Owner) *http.Transport {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP2(true)
 	return &http.Transport{
-		Protocols:           protocols,
-		TLSClientConfig:     c.newSeatTLSConfig(seat),
-		TLSHandshakeTimeout: handshakeTimeout,
-		IdleConnTimeout:     readIdleTimeout,
-		MaxConnsPerHost:     1,
-		DisableCompression:  true,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: handshakeTimeout, PingTimeout: readTimeout},
+		Protocols:              protocols,
+		TLSClientConfig:        c.newSeatTLSConfig(seat),
+		TLSHandshakeTimeout:    handshakeTimeout,
+		IdleConnTimeout:        readIdleTimeout,
+		MaxConnsPerHost:        1,
+		MaxResponseHeaderBytes: maxHeaderBytes,
+		DisableCompression:     true,
+		HTTP2:                  &http.HTTP2Config{SendPingTimeout: handshakeTimeout, PingTimeout: readTimeout},
 		// A unary call's dial outlives the call, so Close must end the socket.
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			ctx, cancel := context.WithCancel(ctx)
@@ -188,18 +188,6 @@ type ownedSocket struct {
 func (s *ownedSocket) Close() error {
 	s.release()
 	return s.Conn.Close()
-}
-
-// roundTripClient follows no redirect, so a seat cannot point the client at another address.
-type roundTripClient struct{ http.RoundTripper }
-
-func (c roundTripClient) Do(request *http.Request) (*http.Response, error) {
-	return c.RoundTrip(request)
-}
-
-func (c *Client) newServiceClient(seat record.Owner, connection http.RoundTripper) devicev1connect.DeviceServiceClient {
-	return devicev1connect.NewDeviceServiceClient(roundTripClient{connection}, "https://"+c.manifest.Owners[seat].SeatAddress,
-		connect.WithReadMaxBytes(deviceprotocol.MaxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
 }
 
 // getTime returns the monotonic time since New.

@@ -62,6 +62,7 @@ func (h *Handle) applyAnswer(seat record.Owner, answer *deviceprotocol.Answer) {
 		h.unknownTo = h.unknownTo.withSeat(seat)
 	case deviceprotocol.AnswerUnauthorized:
 		h.unauthorizedBy = h.unauthorizedBy.withSeat(seat)
+		h.undeniedCount--
 	}
 	switch {
 	case h.ack == nil:

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"time"
 
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/config"
@@ -16,10 +15,7 @@ import (
 )
 
 // This file follows amendments. The client learns of one from a proof of a later epoch, from a seat's new
-// TLS key, or because more seats are unreachable than may be faulty.
-
-// minUpdateInterval separates the polls that failures start.
-const minUpdateInterval = 10 * time.Second
+// TLS key, or from an epochPoll.
 
 var errRetiredKey = errors.New("the connection has a retired TLS key")
 
@@ -37,16 +33,6 @@ func (c *Client) getProofClient() epochs.Client {
 	return epochs.Client{Manifest: c.manifest, Network: c.network}
 }
 
-// startUpdate runs UpdateManifest in the background, unless it did so recently.
-func (c *Client) startUpdate() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if now := c.getTime(); now >= c.nextUpdateAt && c.devices != nil {
-		c.nextUpdateAt = now + minUpdateInterval
-		c.goroutines.Go(func() { c.UpdateManifest(c.ctx) })
-	}
-}
-
 // recordDial starts an update if so many seats are unreachable that they may have moved.
 func (c *Client) recordDial(seat record.Owner, err error) {
 	c.mutex.Lock()
@@ -58,6 +44,12 @@ func (c *Client) recordDial(seat record.Owner, err error) {
 	if err != nil && unreachableCount > record.MaxFaultyOwners {
 		c.startUpdate()
 	}
+}
+
+func (c *Client) isUnreachable(seat record.Owner) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.unreachable.contains(seat)
 }
 
 // fetchEpochs gets the proofs that seat has, and reports whether the newest epoch is then later than that of known.
@@ -97,21 +89,30 @@ func isUnknownEpoch(err error) bool {
 	return isUnknown
 }
 
-// screenOldProof turns a proof from an epoch that had ended before h began into a hint, since five retired keys
-// can forge one. The request may really be that old, so it passes once record.VoteQuorum current seats have sent a
-// proof with the same checkpoint. The caller holds the shard's mutex.
+// screenOldProof turns a proof of an ended epoch into a hint if retired keys can forge it, or if that epoch had
+// ended before the job began. The request may really be that old, so it passes once record.VoteQuorum current seats
+// have sent a proof with the same checkpoint. One that is not forgeable also passes once the other seats of a
+// quorum lack the records. The caller holds the shard's mutex.
 func (l *link) screenOldProof(h *Handle, answer *deviceprotocol.Answer, seatKey record.PublicKey) error {
-	checkpoint := answer.GetCheckpoint()
-	if checkpoint == nil || checkpoint.Epoch >= h.firstEpoch {
+	checkpoint, m := answer.GetCheckpoint(), l.shard.client.GetManifest()
+	if checkpoint == nil || checkpoint.Epoch == m.Epoch {
 		return nil
-	} else if seatKey != l.shard.client.GetManifest().Owners[l.seat].SeatTLSKey {
+	}
+	mayBeForged := isForgeable(m, checkpoint)
+	if !mayBeForged && (checkpoint.Epoch >= h.firstEpoch || h.resumed || h.mayHaveRun) {
+		return nil
+	} else if seatKey != m.Owners[l.seat].SeatTLSKey {
 		return errRetiredKey
 	}
 	if h.oldProofFrom == nil {
 		h.oldProofFrom = map[record.Checkpoint]seatSet{}
 	}
 	senders := h.oldProofFrom[*checkpoint].withSeat(l.seat)
-	if h.oldProofFrom[*checkpoint] = senders; senders.countSeats() < record.VoteQuorum {
+	h.oldProofFrom[*checkpoint] = senders
+	if answer.Kind != deviceprotocol.AnswerConflict && answer.Kind != deviceprotocol.AnswerWrongPrevious {
+		h.provenBy = h.provenBy.withSeat(l.seat)
+	}
+	if senders.countSeats() < record.VoteQuorum && (mayBeForged || (senders|h.archivedBy|h.unknownTo).countSeats() < record.Quorum) {
 		*answer = deviceprotocol.Answer{Kind: deviceprotocol.AnswerUnknown, Tag: answer.Tag}
 	}
 	return nil
@@ -144,12 +145,5 @@ func (c *Client) addEpochDirectory(directory string) {
 	defer c.mutex.Unlock()
 	if c.epochDirectories = append(c.epochDirectories, directory); len(c.epochDirectories) == 1 && c.devices != nil {
 		c.goroutines.Go(c.storeEpochs)
-	}
-}
-
-// FetchKernel is UpdateManifest if the client does not know the kernel of job, which an amendment may have added.
-func (c *Client) FetchKernel(ctx context.Context, job Job) {
-	if _, err := job.selectKernel(c.GetManifest()); err != nil {
-		c.UpdateManifest(ctx)
 	}
 }

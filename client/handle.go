@@ -37,18 +37,22 @@ type Handle struct {
 	request  *record.Request // replaced, never modified
 	digest   record.Digest
 	watches  [record.OwnerCount]watch
-	// queuedAt is when the job first waited for its ack.
-	queuedAt time.Duration
+	// queuedAt is when the job first waited for its ack. firstSentAt is 0 until it is sent.
+	queuedAt, firstSentAt time.Duration
 	// hint is an unproven answer that waits until the job is its device's oldest unacked one.
 	hint *hint
 	// voidProof is the ack of another request that excludes this one from the log.
 	voidProof                                    *record.Ack
 	archivedBy, unknownTo, unauthorizedBy, gapBy seatSet
-	refusalReported, wasSent                     bool
+	refusalReported, awaitsResend                bool
 	// oldProofFrom maps each checkpoint from before firstEpoch to the seats that sent a proof with it.
 	oldProofFrom map[record.Checkpoint]seatSet
+	// provenBy holds those of these seats whose proofs were of this request. They do not deny it.
+	provenBy seatSet
 	// answered is true once a seat has answered the request, and mayHaveRun if an earlier process may have sent it.
 	answered, mayHaveRun bool
+	// undeniedCount counts the submissions that have left this process, less those that a seat called unauthorized.
+	undeniedCount int
 	// needsSync keeps the request from being sent before Device.syncUnacked.
 	needsSync bool
 	// isInputUnread is true while the stored input gives a read error.
@@ -119,7 +123,7 @@ func fireSignal(signal *chan struct{}) {
 	}
 }
 
-// Done returns a channel that is closed once Collect returns without waiting.
+// Done returns a channel that is closed once the job has ended.
 func (h *Handle) Done() <-chan struct{} {
 	h.device.shard.mutex.Lock()
 	defer h.device.shard.mutex.Unlock()
@@ -151,9 +155,11 @@ func (h *Handle) WaitAck(ctx context.Context) (*record.Ack, error) {
 
 // Collect returns the verified outcome, which may be an explicit failure: check Result.Status. If
 // ctx ends first, the job carries on, and the error is a *RefusedError if it has no ack yet.
+// In a shared directory it also waits for the inputs of the earlier jobs that this process has sent.
 func (h *Handle) Collect(ctx context.Context) (*Result, error) {
 	select {
 	case <-h.Done():
+		h.waitForForeignInputs(ctx)
 	case <-ctx.Done():
 	}
 	h.device.shard.mutex.Lock()
@@ -164,7 +170,7 @@ func (h *Handle) Collect(ctx context.Context) (*Result, error) {
 	case h.ack == nil:
 		return nil, h.describeRefusal(ctx.Err())
 	default:
-		return nil, fmt.Errorf("job %s is acked but has no outcome yet: %w", h.device.shard.client.manifest.FormatJobID(h.request.JobID), ctx.Err())
+		return nil, fmt.Errorf("job %s is acked but has no outcome yet: %w", h.device.shard.client.GetManifest().FormatJobID(h.request.JobID), ctx.Err())
 	}
 }
 
@@ -173,7 +179,7 @@ func (h *Handle) Collect(ctx context.Context) (*Result, error) {
 func (h *Handle) describeRefusal(cause error) *RefusedError {
 	refusal := &RefusedError{JobID: h.request.JobID, RetryAfter: defaultRetryAfter, Reason: "no seat has answered", cause: cause}
 	last := h.device.lastRefusal
-	if last == nil && !h.wasSent {
+	if last == nil && h.firstSentAt == 0 {
 		if last = refusalOfBusyUplink; h.device.getSendWindow().isFull() {
 			last = refusalOfFullWindow
 		}

@@ -11,8 +11,9 @@ import (
 
 // statedHead is one seat's answer about a device's head.
 type statedHead struct {
-	head   head
-	proven bool
+	head head
+	// checkpoint is that of the proof, or nil.
+	checkpoint *record.Checkpoint
 }
 
 // fetchHead returns a head that no request acked before the call is above. With an error, it returns the
@@ -28,7 +29,7 @@ func (c *Client) pollHead(ctx context.Context, identity Identity, device record.
 	var newest head
 	var seatCount int
 	replies, err := question.run(ctx, c, func(replies []reply[statedHead]) time.Duration {
-		switch seatCount = raiseToStatedHeads(&newest, listValues(replies)); {
+		switch seatCount = c.raiseToStatedHeads(&newest, listValues(replies)); {
 		case seatCount >= record.Quorum:
 			return quorumGrace
 		case seatCount >= minSeatCount:
@@ -43,10 +44,10 @@ func (c *Client) pollHead(ctx context.Context, identity Identity, device record.
 }
 
 // raiseToStatedHeads raises newest to each of heads that is in the log, and counts those not above the result.
-func raiseToStatedHeads(newest *head, heads []statedHead) (seatCount int) {
+func (c *Client) raiseToStatedHeads(newest *head, heads []statedHead) (seatCount int) {
 	counts := map[head]int{}
 	for _, stated := range heads {
-		if counts[stated.head]++; stated.proven || counts[stated.head] >= record.VoteQuorum {
+		if counts[stated.head]++; stated.checkpoint != nil && !isForgeable(c.manifest, stated.checkpoint) || counts[stated.head] >= record.VoteQuorum {
 			newest.raiseTo(stated.head)
 		}
 	}
@@ -59,7 +60,7 @@ func raiseToStatedHeads(newest *head, heads []statedHead) (seatCount int) {
 }
 
 func (c *Client) newHeadPoll(identity Identity, device record.DeviceID) *poll[statedHead] {
-	request := &devicev1.GetDeviceHeadRequest{Device: c.manifest.Owners[device.Owner].Name + "/" + device.Name}
+	request := &devicev1.GetDeviceHeadRequest{Device: c.GetManifest().Owners[device.Owner].Name + "/" + device.Name}
 	question := &poll[statedHead]{seats: c.listSeats(device.Owner), identity: &identity}
 	question.ask = func(ctx context.Context, seat devicev1connect.DeviceServiceClient, _ bool) (stated statedHead, err error) {
 		response, err := seat.GetDeviceHead(ctx, request)
@@ -75,7 +76,7 @@ func (c *Client) newHeadPoll(identity Identity, device record.DeviceID) *poll[st
 			return stated, err
 		}
 		logged := &state.Ack.Record.Request
-		return statedHead{head{logged.JobID.Sequence, c.manifest.ID().Hash(logged)}, !isForgeable(c.manifest, &state.Ack.Checkpoint.Checkpoint)}, nil
+		return statedHead{head{logged.JobID.Sequence, c.manifest.ID().Hash(logged)}, &state.Ack.Checkpoint.Checkpoint}, nil
 	}
 	return question
 }

@@ -118,7 +118,7 @@ func (h *Handle) isUplinkBusy() bool {
 
 func (h *Handle) startEarlyUpload(relay record.Endpoint, headStart time.Duration) {
 	h.cancelUploads()
-	if len(h.input) > upload.MaxInlineBytes && h.isUplinkBusy() {
+	if len(h.input) > upload.MaxInlineBytes && h.isUplinkBusy() || h.mayBePartlyUploaded() {
 		return
 	}
 	h.uploads.early = &earlyUpload{relay: relay, tag: h.watches[h.device.id.Owner].tag, expiresAt: h.device.shard.now + maxEarlyUploadAge + headStart}

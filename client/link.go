@@ -109,6 +109,7 @@ func (l *link) runStream(ctx context.Context, delay time.Duration) error {
 	if !precisetimer.SleepUnlessCanceled(ctx, delay) {
 		return ctx.Err()
 	}
+	c.refreshEpoch()
 	stream, err := c.dialSeat(ctx, l.seat)
 	if err != nil {
 		return err
@@ -139,6 +140,11 @@ func (l *link) sendQueries(ctx context.Context, stream *transport.Conn) error {
 		pending = slices.DeleteFunc(pending, func(query outgoingQuery) bool {
 			return query.kind != deviceprotocol.QueryCancel && l.jobs[query.tag] == nil
 		})
+		for _, query := range pending {
+			if query.kind != deviceprotocol.QueryCancel {
+				l.jobs[query.tag].undeniedCount++
+			}
+		}
 		if len(l.jobs) > 0 || len(pending) > 0 {
 			idleTickCount = 0
 		}
@@ -215,6 +221,11 @@ func (l *link) receiveAnswers(ctx context.Context, stream *transport.Conn) error
 			return fmt.Errorf("%w: answer batch: %w", ErrInvalidProof, err)
 		}
 		subjects = l.findSubjects(subjects[:0], answers)
+		if slices.ContainsFunc(answers, func(answer deviceprotocol.Answer) bool { return answer.GetCheckpoint() != nil }) {
+			if err := l.shard.client.confirmEpoch(ctx); err != nil {
+				return err
+			}
+		}
 		if err := l.verifyAnswers(ctx, answers, subjects); err != nil {
 			return err
 		}

@@ -24,6 +24,8 @@ const (
 	// confirmed, since the link may have slowed down while it was idle. It takes 16 s at 2 Mbit/s.
 	restartWindowBytes = 4_000_000
 	growthFactor       = 8
+	// leadTimeMargin covers the variation of the time to an ack.
+	leadTimeMargin = 100 * time.Millisecond
 	// minBusyTime bounds the window to 32 times the bytes measured, which a token bucket may have passed in a burst.
 	minBusyTime = targetQueueTime / 32
 	// minProgressTimeout exceeds the time between two progress reports on the slowest supported uplink.
@@ -99,6 +101,8 @@ type uplinkWindow struct {
 	pendingBytes, disputedBytes, streamingCount int
 	rate                                        rateEstimate
 	rateUpdatedAt                               time.Duration
+	// ackDelay is a moving average of the time from sending a request to its ack.
+	ackDelay time.Duration
 	// recentBytes is a moving sum of the bytes confirmed in the last queue time / growthFactor, busy or not.
 	recentBytes float64
 	// newestChargedAt and newestBytesPerSecond describe the newest load that has completed.
@@ -122,11 +126,34 @@ func (w *uplinkWindow) getSetupTime() time.Duration {
 
 func (w *uplinkWindow) getQueueTime() time.Duration { return targetQueueTime + w.getSetupTime() }
 
+// getLeadTime returns how long before the link is free a request must leave, with a margin.
+func (w *uplinkWindow) getLeadTime() time.Duration {
+	return leadTimeMargin + 2*w.ackDelay + w.getSetupTime()
+}
+
 // isRateMeasured reports whether the uplink has been busy for so long that the rate is its own, and not
 // that of a few short transfers, which is only a lower bound.
 func (w *uplinkWindow) isRateMeasured() bool {
 	w.updateRate()
 	return w.rate.busySeconds > w.getQueueTime().Seconds()/2
+}
+
+// sumQueuedBytes returns the pending bytes that wait for the link. A load that a later one has passed waits for its worker.
+func (w *uplinkWindow) sumQueuedBytes() (total int) {
+	for _, load := range w.loads {
+		if !load.disputed && load.chargedAt >= w.newestChargedAt {
+			total += load.getPendingBytes()
+		}
+	}
+	return total
+}
+
+// sumInputBytes includes the confirmed bytes of the charged loads.
+func (w *uplinkWindow) sumInputBytes() (total int) {
+	for _, load := range w.loads {
+		total += load.inputBytes
+	}
+	return total
 }
 
 // isStalled reports whether no load has progressed for factor progress timeouts.
@@ -168,6 +195,10 @@ func (w *uplinkWindow) fitsBytes(inputBytes int) bool {
 	}
 	w.updateRate()
 	if len(w.loads) > 1 && float64(totalBytes-w.disputedBytes) > restartWindowBytes+growthFactor*w.recentBytes {
+		return false
+	}
+	// Beyond restartWindowBytes, only what keeps the link busy until this upload starts depends on its speed.
+	if totalBytes > restartWindowBytes && w.rate.busySeconds >= minBusyTime.Seconds() && float64(w.sumQueuedBytes()) > w.rate.getBytesPerSecond()*w.getLeadTime().Seconds() {
 		return false
 	}
 	// Confirmations are half a round trip old, and the new upload starts at least one and a half from now.

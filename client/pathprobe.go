@@ -18,8 +18,11 @@ const (
 	probeSlowdown = 4
 	// minRaceTime is how long a transfer to a replica runs beside one to the relay before they are compared.
 	minRaceTime = time.Second
-	// maxInputDelay, from the ack, leaves 3 s of the job's deadline for the forwarding, the runs and the votes.
-	maxInputDelay = 22 * time.Second
+	// maxInputDelay, from the ack and less the job's cost, leaves 1 s of its deadline for the forwarding and the votes.
+	maxInputDelay = 24 * time.Second
+	// An upload counts as late if it seems to need lateFactor times the time left, since early estimates are too
+	// low. For one that really is late, that ratio grows without a bound.
+	lateFactor = 1.5
 )
 
 // relayRace is where the comparison of a transfer to a replica with toRelay began.
@@ -66,7 +69,7 @@ func (h *Handle) reviewConnection(toRelay *transfer) {
 		return
 	}
 	progress := toRelay.running.GetConnectionProgress()
-	if rate := progress.GetMaxBytesPerSecond(); rate*remaining.Seconds() < float64(progress.PendingBytes) && probeSlowdown*rate < uplink.maxBytesPerSecond {
+	if rate := progress.GetMaxBytesPerSecond(); lateFactor*rate*remaining.Seconds() < float64(progress.PendingBytes) && probeSlowdown*rate < uplink.maxBytesPerSecond {
 		state.replacementCount++
 		toRelay.running.ReplaceConnection()
 	}
@@ -83,6 +86,11 @@ func (h *Handle) startPathProbe() {
 	elapsed := s.now - toRelay.startedAt - uplink.getSetupTime()
 	dueBytes := uplink.pendingBytes + toRelay.receivedBytes
 	if len(state.transfers) > 1 || elapsed < minProbedTime || uplink.peakBytesPerSecond*elapsed.Seconds() < probeSlowdown*float64(dueBytes) {
+		return
+	}
+	// A probe would make an upload late that has little time to spare.
+	requiredSeconds := elapsed.Seconds() * float64(len(h.input)-toRelay.receivedBytes) / float64(max(toRelay.receivedBytes, 1))
+	if ratio := requiredSeconds / (state.dueAt - s.now).Seconds(); ratio > 0.5 && ratio < lateFactor {
 		return
 	}
 	for _, known := range h.listReplicas() {

@@ -194,15 +194,32 @@ func (p *poll[T]) askSeat(ctx context.Context, c *Client, seat record.Owner, tim
 		ctx, call = connect.NewClientContext(ctx)
 		call.RequestHeader().Set("Authorization", "Bearer "+p.identity.FormatToken(c.manifest, seat))
 	}
-	known := c.GetManifest()
-	value, err := p.ask(ctx, c.readers[seat], isRepeat)
-	if isUnknownEpoch(err) && c.fetchEpochs(ctx, seat, known) {
-		value, err = p.ask(ctx, c.readers[seat], isRepeat)
-	}
+	value, err := p.askUnderNewestEpoch(ctx, c, seat, isRepeat)
 	if err != nil {
 		err = convertCallError(c.GetManifest().Owners[seat].Name, err)
 	}
 	return reply[T]{seat, value, err}
+}
+
+// askUnderNewestEpoch repeats a call that an amendment may have failed. A call without an identity returns no proof.
+func (p *poll[T]) askUnderNewestEpoch(ctx context.Context, c *Client, seat record.Owner, isRepeat bool) (T, error) {
+	known := c.GetManifest()
+	if p.identity != nil {
+		c.refreshEpoch()
+	}
+	value, err := p.ask(ctx, c.readers[seat], isRepeat)
+	if isUnknownEpoch(err) {
+		c.fetchEpochs(ctx, seat, known)
+	} else if !isAnswer(err) && c.isUnreachable(seat) {
+		c.startUpdate().waitUntilDone(ctx) // The seat may have moved.
+	}
+	if !isAnswer(err) && c.GetManifest() != known {
+		value, err = p.ask(ctx, c.readers[seat], isRepeat)
+	}
+	if err == nil && p.identity != nil {
+		err = c.confirmEpoch(ctx)
+	}
+	return value, err
 }
 
 // convertCallError returns this package's error for a failed call to seat.

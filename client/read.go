@@ -80,7 +80,7 @@ func (c *Client) fetchJob(ctx context.Context, identity Identity, id record.JobI
 	case best == nil, errors.Is(err, ErrArchived), errors.Is(err, ErrUnauthorized):
 		return nil, err
 	case options.Wait:
-		return nil, &RefusedError{RetryAfter: minRetryDelay, Reason: "the seats show no outcome of job " + c.manifest.FormatJobID(id) + " yet", cause: ctx.Err()}
+		return nil, &RefusedError{RetryAfter: minRetryDelay, Reason: "the seats show no outcome of job " + c.GetManifest().FormatJobID(id) + " yet", cause: ctx.Err()}
 	}
 	best.MayHaveOutcome = countOutcomeDenials(replies) < question.getQuorum()
 	return best, nil
@@ -99,7 +99,7 @@ func (c *Client) newJobPoll(identity Identity, id record.JobID, options ReadOpti
 	}
 	question.isFinal = func(state *JobState) bool { return !options.Wait && !state.MayHaveOutcome }
 	question.ask = func(ctx context.Context, seat devicev1connect.DeviceServiceClient, isRepeat bool) (*JobState, error) {
-		request := &devicev1.GetJobRequest{JobId: c.manifest.FormatJobID(id)}
+		request := &devicev1.GetJobRequest{JobId: c.GetManifest().FormatJobID(id)}
 		if isRepeat && options.Wait {
 			request.WaitMs = uint32(longPollTime.Milliseconds())
 		}

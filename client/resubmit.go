@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
@@ -115,10 +116,10 @@ func (d *Device) followOriginal(ctx context.Context, h *Handle, id record.JobID)
 	} else if d.shard.closed {
 		return ErrClosed
 	}
-	h.request, h.digest, h.resumed = original, c.manifest.ID().Hash(original), true
+	h.request, h.digest, h.resumed, h.answered = original, c.manifest.ID().Hash(original), true, true
 	d.openCount++
-	if state.Result != nil {
-		h.input = nil
+	if state.Result != nil || d.hasUploader(h.digest) {
+		h.input, h.load.exempt = nil, true
 	}
 	h.acceptAck(state.Ack)
 	if state.Result != nil {
@@ -130,6 +131,14 @@ func (d *Device) followOriginal(ctx context.Context, h *Handle, id record.JobID)
 	}
 	h.collectElsewhere()
 	return nil
+}
+
+// hasUploader reports whether another handle uploads the input of the request with digest, or follows a process
+// that does. The caller holds the shard's mutex.
+func (d *Device) hasUploader(digest record.Digest) bool {
+	return slices.ContainsFunc(slices.AppendSeq(slices.Clone(d.unacked), maps.Keys(d.shard.ackedJobs)), func(h *Handle) bool {
+		return h.digest == digest && !h.ended && (h.foreign || h.hasInput())
+	})
 }
 
 // startResubmission takes h, whose pinned request has left the outbox, through submitPinnedJob again. The caller

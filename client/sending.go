@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -203,7 +204,7 @@ func (d *Device) sendRequests(grantedCount int) {
 
 func (d *Device) sendNextRequest() {
 	if h := d.unacked[d.sentCount]; h.ack == nil && !h.ended {
-		h.hint, h.wasSent = nil, true
+		h.hint, h.firstSentAt = nil, cmp.Or(h.firstSentAt, d.shard.now+1)
 		d.getUplink().chargeLoad(&h.load)
 		if h.foreign {
 			d.watchForeignJob(h)
@@ -467,7 +468,7 @@ func (d *Device) examineOldest() {
 // isArchived reports whether a quorum lacks the records that would answer the request of h, and an honest
 // seat among them has pruned them. The others may have lost their disks since.
 func (h *Handle) isArchived() bool {
-	return h.archivedBy.countSeats() >= record.VoteQuorum && (h.archivedBy|h.unknownTo).countSeats() >= record.Quorum
+	return h.archivedBy.countSeats() >= record.VoteQuorum && (h.archivedBy|h.unknownTo&^h.provenBy).countSeats() >= record.Quorum
 }
 
 // handleRejection takes a final answer that did not ack h.

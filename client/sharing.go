@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"time"
@@ -114,8 +115,40 @@ func (h *Handle) pollForeignJob() (completed bool) {
 	case h.load.getPendingBytes() == 0:
 		h.endJob(nil, ErrClosed) // No caller holds this handle.
 	case uplink.isStalled(1) || h.load.exempt && h.load.confirmedBytes == 0:
-		h.assisted = true
-		s.startGoroutine(h.reloadInput)
+		h.startAssisting()
 	}
 	return false
+}
+
+// startAssisting uploads the input of a foreign job. The caller holds the shard's mutex.
+func (h *Handle) startAssisting() {
+	if !h.assisted {
+		h.assisted = true
+		h.device.shard.startGoroutine(h.reloadInput)
+	}
+}
+
+// waitForForeignInputs keeps a process from exiting before the inputs of the foreign jobs that precede h have
+// moved. It has started their deadlines, and their own processes may be stopped.
+func (h *Handle) waitForForeignInputs(ctx context.Context) {
+	for h.assistEarlierJobs() {
+		if !precisetimer.SleepUnlessCanceled(ctx, maxForeignPollInterval/10) {
+			return
+		}
+	}
+}
+
+// assistEarlierJobs reports whether any has pending bytes. It uploads the inputs that have not begun to move
+// although h, which was logged later, has ended.
+func (h *Handle) assistEarlierJobs() (isPending bool) {
+	h.device.shard.mutex.Lock()
+	defer h.device.shard.mutex.Unlock()
+	for _, other := range h.device.foreignJobs {
+		if other.ack != nil && other.request.JobID.Sequence < h.request.JobID.Sequence && other.load.getPendingBytes() > 0 {
+			if isPending = true; other.load.confirmedBytes == 0 {
+				other.startAssisting()
+			}
+		}
+	}
+	return isPending
 }

@@ -134,7 +134,7 @@ func (c *Client) fetchStatus(ctx context.Context, seats []record.Owner) (*Status
 	for _, current := range replies {
 		owner := &status.Owners[current.seat]
 		owner.Reachable, owner.Phase, owner.Height = true, sanitizeText(current.value.GetPhase()), current.value.GetHeight()
-		owner.WorkerLinks = convertWorkerLinks(current.value.GetWorkerLinks(), int(c.manifest.Owners[current.seat].MaxWorkers))
+		owner.WorkerLinks = convertWorkerLinks(current.value.GetWorkerLinks(), int(c.GetManifest().Owners[current.seat].MaxWorkers))
 		owner.Build, owner.RulesVersion = sanitizeText(current.value.GetBuild()), max(current.value.GetRulesVersion(), 1)
 	}
 	return status, nil

@@ -22,6 +22,9 @@ func (d *Device) failUnauthorized() {
 			d.unacked[index] = h.replaceHandle(err)
 		}
 	}
+	if oldest := d.unacked[0]; d.directory != nil && !oldest.mayHaveRun && !oldest.foreign && oldest.undeniedCount == 0 {
+		d.restoreUnsentMarkers()
+	}
 }
 
 // replaceHandle ends h with err, and returns a handle that continues its job.
@@ -31,7 +34,7 @@ func (h *Handle) replaceHandle(err error) *Handle {
 	next.localID, next.digest, next.queuedAt, next.firstEpoch = h.localID, h.digest, h.queuedAt, h.firstEpoch
 	next.pinned, next.foreign, next.resumed, next.isStored, next.hasKernelVersion = h.pinned, h.foreign, !h.foreign, true, h.hasKernelVersion
 	next.answered, next.mayHaveRun, next.needsSync, next.isInputUnread, next.refusalReported = h.answered, h.mayHaveRun, h.needsSync, h.isInputUnread, true
-	h.isReplaced = true
+	next.undeniedCount, next.lostPrevious, h.isReplaced = h.undeniedCount, h.lostPrevious, true
 	h.endJob(nil, err)
 	d.openCount++
 	d.addResumed(next)

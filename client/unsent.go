@@ -69,7 +69,7 @@ func syncQueries(queries []outgoingQuery) []outgoingQuery {
 func (d *Device) syncUnacked() (err error) {
 	defer d.lockOutbox()()
 	d.shard.mutex.Lock()
-	unsynced := slices.DeleteFunc(slices.Clone(d.unacked), func(h *Handle) bool { return !h.needsSync })
+	unsynced := listUnsynced(d.unacked)
 	d.shard.mutex.Unlock()
 	if len(unsynced) == 0 {
 		return nil
@@ -88,4 +88,26 @@ func (d *Device) syncUnacked() (err error) {
 		h.needsSync = err != nil
 	}
 	return err
+}
+
+func listUnsynced(handles []*Handle) []*Handle {
+	return slices.DeleteFunc(slices.Clone(handles), func(h *Handle) bool { return !h.needsSync })
+}
+
+// restoreUnsentMarkers follows the denial of every submission of the oldest unacked request, so that none of them
+// is in the log. The caller holds the shard's mutex.
+func (d *Device) restoreUnsentMarkers() {
+	denied := slices.DeleteFunc(slices.Clone(d.unacked), func(h *Handle) bool { return h.mayHaveRun || h.ack != nil })
+	for _, h := range denied {
+		h.needsSync = true
+	}
+	d.shard.startGoroutine(func() {
+		defer d.lockOutbox()()
+		d.shard.mutex.Lock()
+		denied = slices.DeleteFunc(listUnsynced(denied), func(h *Handle) bool { return h.isReplaced })
+		d.shard.mutex.Unlock()
+		for _, h := range denied {
+			d.directory.markUnsent(h.localID)
+		}
+	})
 }

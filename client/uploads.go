@@ -64,6 +64,8 @@ type uploadState struct {
 	// awaitingRelay is true while the job's deadline is that of a hedged upload to the relay.
 	awaitingRelay, sentDirectly, reoffering bool
 	relayHoldsInput                         bool
+	// isSerial is true from the failure of the relay until a replica confirms the input, if that goes to one at a time.
+	isSerial bool
 	// firstDuration is how long the first confirmed transfer took, or 0.
 	firstDuration time.Duration
 	// firstReofferAt is when the first round of re-offers began, or 0.
@@ -86,15 +88,22 @@ func (h *Handle) usesRelay() bool {
 	return h.hasInput() && !s.client.options.DirectUpload && !s.client.health.isRelayBypassed(h.device.id.Owner, s.now)
 }
 
+// mayBePartlyUploaded reports whether another process or handle may have left a prefix of the input at the relay.
+func (h *Handle) mayBePartlyUploaded() bool {
+	return (h.mayHaveRun || h.foreign || h.resumed && h.answered) && len(h.input) > upload.MaxInlineBytes
+}
+
 func (h *Handle) startUpload() {
 	s, assignment := h.device.shard, h.ack.Record
-	h.uploads.dueAt = s.now + maxInputDelay
+	h.uploads.dueAt = s.now + maxInputDelay - time.Duration(h.request.CostMs)*time.Millisecond
 	switch {
 	case !h.hasInput() || len(assignment.Replicas) == 0 || h.uploads.relayHoldsInput:
 	case assignment.Relay == nil || !h.usesRelay():
 		h.uploadDirectly()
 	default:
-		if h.uploads.early == nil {
+		if h.uploads.early == nil && h.mayBePartlyUploaded() {
+			h.startTransfer(*assignment.Relay, true, upload.StartAtOffset)
+		} else if h.uploads.early == nil {
 			h.startTransfer(*assignment.Relay, true, upload.StartOnAccept)
 		}
 		if len(h.input) <= maxHedgedInputBytes {
@@ -171,7 +180,16 @@ func (h *Handle) mayBypassRelay() bool {
 	return h.hasInput() && !h.foreign && (h.hasFastUplink() || mayBeFast)
 }
 
-// uploadDirectly sends the input to all replicas at once, the first time that it is called.
+// lacksTimeForCopies reports whether record.VoteQuorum copies of the pending inputs, which probably have the same
+// relay, would take more than half of the time that the job has left.
+func (h *Handle) lacksTimeForCopies() bool {
+	uplink := h.device.getUplink()
+	return len(h.input) > maxHedgedInputBytes && uplink.isRateMeasured() &&
+		float64(record.VoteQuorum*max(uplink.sumInputBytes(), len(h.input))) > uplink.rate.getBytesPerSecond()*(h.uploads.dueAt-h.device.shard.now).Seconds()/2
+}
+
+// uploadDirectly sends the input to the replicas, the first time that it is called. On a slow uplink one
+// replica gets it first, from which the others pull it.
 func (h *Handle) uploadDirectly() {
 	if h.uploads.sentDirectly {
 		return
@@ -181,9 +199,16 @@ func (h *Handle) uploadDirectly() {
 	if h.ack.Record.Relay == nil || !h.usesRelay() {
 		mode = upload.StartOnCredit // No replica can have the input yet.
 	}
-	for _, known := range h.listReplicas() {
+	h.uploads.isSerial = !h.device.shard.client.options.DirectUpload && h.lacksTimeForCopies()
+	for index, known := range h.listReplicas() {
 		if !h.isTransferring(known.endpoint) {
 			h.offerInput(known.endpoint, mode)
+		}
+		if h.uploads.isSerial {
+			h.uploads.replicas[index].offeredInRound, h.uploads.reoffering = true, true
+			if relay := h.ack.Record.Relay; relay == nil || known.endpoint != *relay {
+				return
+			}
 		}
 	}
 }
@@ -334,6 +359,7 @@ func (h *Handle) finishTransfer(finished *transfer, err error) {
 		s.stats.FailedUploads++
 	} else if state.firstDuration == 0 {
 		state.firstDuration, state.awaitingRelay = max(s.now-finished.startedAt, 1), false
+		state.reoffering, state.isSerial = state.reoffering && !state.isSerial, false
 		s.client.health.recordUpload(len(h.input), state.firstDuration, s.now)
 		if h.ack != nil {
 			h.scheduleOutcomeTimeout()
@@ -381,6 +407,10 @@ func (h *Handle) isCostlyFailure(err error) bool {
 }
 
 func (h *Handle) handleRelayFailure(failed *transfer, err error) {
+	if h.ack != nil && errors.Is(err, upload.ErrSuperseded) {
+		h.collection.dueAt = h.device.shard.now + maxFirstTransferTime // Another client continues the upload, and a re-offer would end that.
+		return
+	}
 	isEarlyRejection := h.uploads.early != nil && (errors.Is(err, upload.ErrUnknownJob) || errors.Is(err, upload.ErrNoRoom))
 	isRelayUsable := isEarlyRejection || errors.Is(err, upload.ErrReplaced)
 	if home := &h.device.home; home.worker != nil && *home.worker == failed.endpoint && !isRelayUsable {

@@ -2,6 +2,8 @@ package client
 
 import (
 	"math"
+	"slices"
+	"sort"
 	"time"
 )
 
@@ -32,13 +34,16 @@ type sendWindow struct {
 	shard *shard
 	// sentCount is the sum of the devices' sentCount.
 	sentCount int
-	// ackCount is a moving average of the acks in targetAckDelay, and ackDelay one of their delay. They
-	// change only at an ack, so a stall of the log does not shrink the window.
-	ackCount            float64
-	ackDelay, decayedAt time.Duration
-	uplink              uplinkWindow
+	// ackCount is a moving average of the acks in targetAckDelay. It
+	// changes only at an ack, so a stall of the log does not shrink the window.
+	ackCount  float64
+	decayedAt time.Duration
+	uplink    uplinkWindow
 	// devices wait for their turn.
 	devices []*Device
+	// resends holds the jobs that wait for the uplink although they were sent before, by firstSentAt. They may be
+	// in the log, so they precede all devices.
+	resends []*Handle
 	// unanswered starts at the oldest job without an ack or a refusal. deadline is when that is due one.
 	unanswered []*Handle
 	deadline   deadline
@@ -51,14 +56,14 @@ func (w *sendWindow) isFull() bool { return w.sentCount >= minSendWindow+int(w.a
 
 // addAck takes an ack that came delay after its request was sent.
 func (w *sendWindow) addAck(delay time.Duration) {
-	w.ackDelay += (min(delay, w.shard.getRefusalDelay()) - w.ackDelay) / 16
+	w.uplink.ackDelay += (min(delay, w.shard.getRefusalDelay()) - w.uplink.ackDelay) / 16
 	w.updateAckCount(1)
 }
 
 // updateAckCount averages over twice the delay if that is long, since a whole window can be acked in one burst.
 func (w *sendWindow) updateAckCount(addedCount float64) {
 	target := targetAckDelay + w.shard.client.roundTrip.get()
-	now, period := w.shard.now, max(2*w.ackDelay, target).Seconds()
+	now, period := w.shard.now, max(2*w.uplink.ackDelay, target).Seconds()
 	w.ackCount = w.ackCount*math.Exp(-(now-w.decayedAt).Seconds()/period) + addedCount*target.Seconds()/period
 	w.decayedAt = now
 }
@@ -68,24 +73,34 @@ func (w *sendWindow) mayBypassQueue() bool {
 	if w.sentCount == 0 {
 		w.updateAckCount(0) // The acks before an idle time say nothing about the present.
 	}
-	return len(w.devices) == 0 && !w.isFull()
+	return len(w.devices) == 0 && len(w.resends) == 0 && !w.isFull()
 }
 
 // maySend reports whether the request of h may be sent now. One that was sent before needs no turn: it
 // may be in the log, and then its job needs the input.
 func (w *sendWindow) maySend(h *Handle, hasTurn bool) bool {
-	return (hasTurn || h.wasSent || w.mayBypassQueue()) && w.uplink.hasRoomFor(&h.load)
+	if h.firstSentAt == 0 {
+		return (hasTurn && len(w.resends) == 0 || w.mayBypassQueue()) && w.uplink.hasRoomFor(&h.load)
+	}
+	return !h.load.needsRoom() || (len(w.resends) == 0 || h.firstSentAt <= w.resends[0].firstSentAt) && w.uplink.hasRoomFor(&h.load)
 }
 
+// queueDevice makes d wait until it may send its next request.
 func (w *sendWindow) queueDevice(d *Device) {
-	if !d.awaitsTurn {
-		d.awaitsTurn, w.devices = true, append(w.devices, d)
+	switch h := d.getNextRequest(); {
+	case h == nil || h.firstSentAt == 0:
+		if !d.awaitsTurn {
+			d.awaitsTurn, w.devices = true, append(w.devices, d)
+		}
+	case !h.awaitsResend:
+		index := sort.Search(len(w.resends), func(index int) bool { return w.resends[index].firstSentAt > h.firstSentAt })
+		h.awaitsResend, w.resends = true, slices.Insert(w.resends, index, h)
 	}
 }
 
-// serveDevices gives the free room to the waiting devices in turn.
+// serveDevices gives the free room to the resends, and then to the waiting devices in turn.
 func (w *sendWindow) serveDevices() {
-	for len(w.devices) > 0 && !w.isFull() {
+	for w.serveResends() && len(w.devices) > 0 && !w.isFull() {
 		d := w.devices[0]
 		if next := d.getNextRequest(); next != nil && !w.uplink.hasRoomFor(&next.load) {
 			return
@@ -93,6 +108,23 @@ func (w *sendWindow) serveDevices() {
 		w.devices[0], w.devices, d.awaitsTurn = nil, w.devices[1:], false
 		d.takeTurn()
 	}
+}
+
+// serveResends reports whether none is left.
+func (w *sendWindow) serveResends() bool {
+	for len(w.resends) > 0 {
+		h := w.resends[0]
+		isNext := h.device.getNextRequest() == h
+		if isNext && !w.uplink.hasRoomFor(&h.load) {
+			return false
+		}
+		if w.resends[0], w.resends, h.awaitsResend = nil, w.resends[1:], false; isNext {
+			h.device.takeTurn()
+		} else {
+			w.queueDevice(h.device)
+		}
+	}
+	return true
 }
 
 // watchAck makes sure that h gets an ack or a refusal within maxRefusalDelay, wherever it waits.

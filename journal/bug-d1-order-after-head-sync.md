@@ -16,3 +16,5 @@ another process's ack raises it too, and `Resubmit` needs it for a true `*GapErr
 and passed seeds 0 to 1,499.
 
 **Cost.** The state file has version 2, which earlier releases refuse.
+
+A later tester showed the same overtaking after `ErrArchived` (N2-7).

@@ -19,3 +19,5 @@ request is sent and the read is repeated until the job ends.
 `TestRandomCallsAndFaultsKeepOrderAndRunEachJobOnce`.
 
 **Cost.** One link and one unlink for each change of the state.
+
+A later tester showed the read error (N2-9) and the case of `Retry` (N2-10).

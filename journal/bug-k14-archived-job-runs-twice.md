@@ -21,3 +21,5 @@ no record, so only an archive can tell the two apart.
 
 **Cost.** One more directory sync before the first request of a connection. In an old copy, a job that never ran may end as archived, and needs
 `Retry`.
+
+A later tester showed the same causes without a lost write (N2-1, N2-4), and the failed job of `Resubmit` (N2-8).

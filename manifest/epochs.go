@@ -22,6 +22,18 @@ func newHistory(founding *Manifest) *history {
 	return h
 }
 
+// Fork returns a copy of m with its own copy of the known epochs. An epoch that is added to one is not added to the other.
+func (m *Manifest) Fork() *Manifest {
+	forked, manifests := new(history), slices.Clone(m.ListEpochs())
+	for index, original := range manifests {
+		manifests[index] = new(*original)
+		manifests[index].history = forked
+	}
+	manifests[len(manifests)-1].superseded = make(chan struct{})
+	forked.manifests.Store(&manifests)
+	return manifests[m.Epoch]
+}
+
 // ListEpochs returns the manifests of all known epochs, from the founding one. The caller must not modify the list.
 func (m *Manifest) ListEpochs() []*Manifest { return *m.history.manifests.Load() }
 

@@ -119,8 +119,11 @@ func (c *console) readInputFile(path string, maxBytes int64) ([]byte, error) {
 	return content.Bytes(), err
 }
 
-// readInputFileContext is readInputFile that returns when ctx ends, since a pipe may stall. The read is then abandoned.
+// readInputFileContext is readInputFile that abandons the read of a pipe, which may stall, when ctx ends.
 func (c *console) readInputFileContext(ctx context.Context, path string, maxBytes int64) ([]byte, error) {
+	if info, err := os.Stat(path); path != "-" && (err != nil || info.Mode().IsRegular()) {
+		return c.readInputFile(path, maxBytes)
+	}
 	var content []byte
 	result := make(chan error, 1)
 	go func() {

@@ -131,7 +131,8 @@ func (s *deviceSession) finishOutbox(ctx context.Context, handles []*client.Hand
 		for _, handle := range handles {
 			joined = errors.Join(joined, setDefaultExitCode(handleOutcome(s.collectJob(ctx, handle)), exitError))
 		}
-		if open, err := s.device.ListOpenJobs(); len(open) == 0 || ctx.Err() != nil {
+		open, err := s.device.ListOpenJobs()
+		if !slices.ContainsFunc(open, func(job client.StoredJob) bool { return !s.collectedNames[job.Name] }) || ctx.Err() != nil {
 			return errors.Join(joined, err)
 		}
 		resumed, err := s.device.Resume(ctx, s.observer)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -57,6 +58,14 @@ func (f *credentialFlags) fetchJob(ctx context.Context, s *session, idText strin
 	return state, nil
 }
 
+// resolveOwner is parseOwner that asks the seats about an unknown name, which may be a newcomer's.
+func resolveOwner(ctx context.Context, m *manifest.Manifest, text string) (record.Owner, error) {
+	if _, err := parseOwner(m.GetLatest(), text); err != nil {
+		epochs.PollSeats(ctx, m)
+	}
+	return parseOwner(m.GetLatest(), text)
+}
+
 type jobGetOptions struct {
 	credentialFlags
 	seatName   string
@@ -87,7 +96,7 @@ func (o *jobGetOptions) run(ctx context.Context, out *console, s *session, idTex
 	}
 	options := client.ReadOptions{Wait: o.wait || o.outputPath != ""}
 	if o.seatName != "" {
-		seat, err := parseOwner(s.manifest, o.seatName)
+		seat, err := resolveOwner(ctx, s.manifest, o.seatName)
 		if err != nil {
 			return err
 		}
@@ -174,14 +183,14 @@ func newTokenCommand() *cobra.Command {
 	var credential credentialFlags
 	var seatName string
 	command := newCommand("token --manifest FILE --device DIR", "Print the bearer token with which an HTTP client reads jobs from one seat", cobra.NoArgs,
-		func(_ context.Context, out *console, _ []string) error {
+		func(ctx context.Context, out *console, _ []string) error {
 			m, identity, err := credential.load()
 			if err != nil {
 				return err
 			}
 			seat := identity.Principal.Owner
 			if seatName != "" {
-				if seat, err = parseOwner(m, seatName); err != nil {
+				if seat, err = resolveOwner(ctx, m, seatName); err != nil {
 					return err
 				}
 			}

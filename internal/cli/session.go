@@ -60,6 +60,7 @@ func (f *credentialFlags) runSession(ctx context.Context, timeout time.Duration,
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err = run(ctx, s)
+	_ = config.WriteEpochFile(f.directory, m) // The directory of a reader may be read-only.
 	if _, refused := errors.AsType[*client.RefusedError](err); refused {
 		return setDefaultExitCode(err, exitRefused)
 	}

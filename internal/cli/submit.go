@@ -86,7 +86,11 @@ func (o *submitOptions) run(ctx context.Context, out *console, arguments []strin
 		if err := o.checkOutputPath(o.outputPath, arguments[0]); err != nil {
 			return err
 		}
-		if o.job.Input, err = out.readInputFileContext(ctx, arguments[0], getMaxInputBytes(s.GetManifest())); err != nil {
+		var maxBytes int64
+		for _, m := range s.manifest.ListEpochs() { // The kernel of --job-id may be retired.
+			maxBytes = max(maxBytes, getMaxInputBytes(m))
+		}
+		if o.job.Input, err = out.readInputFileContext(ctx, arguments[0], maxBytes); err != nil {
 			return fmt.Errorf("read the input: %w", err)
 		}
 		return nil

@@ -30,10 +30,13 @@ func (o *submitOptions) checkBatch(ctx context.Context, out *console, s *session
 	}
 	sources := map[string]string{}
 	for _, path := range inputPaths {
+		if ctx.Err() != nil {
+			return fmt.Errorf("read the inputs: %w; no job was submitted", ctx.Err())
+		}
 		if info, err := os.Stat(path); path == "-" || err == nil && !info.Mode().IsRegular() {
 			return newUsageError("%s is not a regular file, as each INPUT must be if there are several or with --output-directory", path)
 		}
-		if _, err := out.readInputFileContext(ctx, path, getMaxInputBytes(s.GetManifest())); err != nil {
+		if _, err := out.readInputFile(path, getMaxInputBytes(s.GetManifest())); err != nil {
 			return fmt.Errorf("read the input: %w; no job was submitted", err)
 		}
 		certificatePath := o.getCertificatePath(path)
@@ -85,7 +88,7 @@ func (o *submitOptions) startFileJob(ctx context.Context, s *deviceSession, path
 		return nil, ctx.Err()
 	}
 	job := o.job
-	if job.Input, err = s.out.readInputFileContext(ctx, path, getMaxInputBytes(s.GetManifest())); err != nil {
+	if job.Input, err = s.out.readInputFile(path, getMaxInputBytes(s.GetManifest())); err != nil {
 		return nil, err
 	}
 	return s.device.Start(job)

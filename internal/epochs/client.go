@@ -2,19 +2,11 @@ package epochs
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
-)
-
-const (
-	// pollTimeout bounds one round of PollSeats. It covers three round trips of 2 s.
-	pollTimeout = 8 * time.Second
-	// quorumGrace is how long a round waits for further seats after record.Quorum have answered.
-	quorumGrace = 300 * time.Millisecond
 )
 
 // Client exchanges the epoch proofs of Manifest with seats.
@@ -29,67 +21,78 @@ type Answer struct {
 	Key record.PublicKey
 }
 
-// ExchangeProofs exchanges proofs with whichever server has address.
-func (c Client) ExchangeProofs(ctx context.Context, address string) (answer Answer, err error) {
+// exchange is the result of one connection.
+type exchange struct {
+	Answer
+	// address is empty for an accepted connection.
+	address string
+	// offered is a fork of the client's manifest with the peer's valid proofs, also after an error.
+	offered *manifest.Manifest
+	err     error
+}
+
+func (c Client) dialAndExchange(ctx context.Context, address string) exchange {
+	result := exchange{address: address, offered: c.Manifest.Fork()}
 	conn, err := transport.DialUnpinned(ctx, c.Network, address, Protocol)
-	if err != nil {
-		return answer, err
+	if result.err = err; err != nil {
+		return result
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	answer.Key, _ = conn.GetPeerKey()
-	answer.Hello, err = ExchangeProofs(ctx, conn, c.Manifest, Hello{})
-	return answer, err
+	result.Key, _ = conn.GetPeerKey()
+	result.Hello, result.err = ExchangeProofs(ctx, conn, result.offered, Hello{})
+	return result
+}
+
+// ExchangeProofs exchanges proofs with whichever server has address. It asks the seats before it adopts a new one.
+func (c Client) ExchangeProofs(ctx context.Context, address string) (Answer, error) {
+	result := c.dialAndExchange(ctx, address)
+	c.reviewOffer(ctx, result)
+	return result.Answer, result.err
+}
+
+// ServeProofs is ExchangeProofs for an accepted connection, which it closes.
+func (c Client) ServeProofs(ctx context.Context, conn *transport.Conn, own Hello) {
+	result := exchange{offered: c.Manifest.Fork()}
+	result.Hello, result.err = ExchangeProofs(ctx, conn, result.offered, own)
+	_ = conn.Close()
+	c.reviewOffer(ctx, result)
+}
+
+func (c Client) reviewOffer(ctx context.Context, result exchange) {
+	if result.offered.GetLatest().Epoch > c.Manifest.GetLatest().Epoch {
+		c.newPoll(0, result).run(ctx)
+	}
 }
 
 // PollSeats exchanges proofs with all seats, until that yields no further epoch. It returns the Hello of
 // each seat of the newest epoch that answered under its TLS key.
 func (c Client) PollSeats(ctx context.Context) map[record.Owner]Hello {
-	for {
-		latest := c.Manifest.GetLatest()
-		answers := c.pollAddresses(ctx, latest)
-		if latest != c.Manifest.GetLatest() {
-			continue
-		}
-		hellos := map[record.Owner]Hello{}
-		for seat, owner := range latest.Owners {
-			if hello, found := answers[owner.SeatTLSKey]; found {
-				hellos[record.Owner(seat)] = hello
+	return c.pollUntilLatest(ctx, quorumGrace)
+}
+
+// PollQuorum is PollSeats that waits for no more than record.Quorum seats.
+func (c Client) PollQuorum(ctx context.Context) map[record.Owner]Hello {
+	return c.pollUntilLatest(ctx, 0)
+}
+
+func (c Client) pollUntilLatest(ctx context.Context, grace time.Duration) map[record.Owner]Hello {
+	current := c.newPoll(grace)
+	for current.run(ctx); current.known != c.Manifest.GetLatest(); current.run(ctx) {
+		current = c.newPoll(grace)
+	}
+	hellos := map[record.Owner]Hello{}
+	for seat, owner := range current.known.Owners {
+		for _, result := range current.exchanges {
+			if result.err == nil && result.Key == owner.SeatTLSKey {
+				hellos[record.Owner(seat)] = result.Hello
 			}
 		}
-		return hellos
 	}
+	return hellos
 }
 
 // PollSeats is Client.PollSeats for m over TCP.
 func PollSeats(ctx context.Context, m *manifest.Manifest) map[record.Owner]Hello {
 	return Client{Manifest: m, Network: transport.TCP{}}.PollSeats(ctx)
-}
-
-// pollAddresses also tries the founding manifest's addresses, which a user can edit if all seats have moved.
-func (c Client) pollAddresses(ctx context.Context, latest *manifest.Manifest) map[record.PublicKey]Hello {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	addresses := map[string]bool{}
-	for seat, owner := range latest.Owners {
-		addresses[owner.SeatAddress], addresses[latest.FindEpoch(0).Owners[seat].SeatAddress] = true, true
-	}
-	var group sync.WaitGroup
-	var mutex sync.Mutex
-	answers := map[record.PublicKey]Hello{}
-	for address := range addresses {
-		group.Go(func() {
-			answer, err := c.ExchangeProofs(ctx, address)
-			if err != nil {
-				return
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			if answers[answer.Key] = answer.Hello; len(answers) == record.Quorum {
-				time.AfterFunc(quorumGrace, cancel)
-			}
-		})
-	}
-	group.Wait()
-	return answers
 }

@@ -1,6 +1,6 @@
 // Package epochs moves epoch proofs between processes, and stores them.
 //
-// A proof verifies against the founding manifest, so its source needs no trust, and no connection here has a
+// A proof verifies against the founding manifest, and is compared with those of the other seats. No connection here has a
 // pinned key: all the keys that a process knows may be retired. Both sides of a connection send a Hello,
 // and then the side with the later epoch sends the proofs that the other lacks.
 package epochs
@@ -46,7 +46,8 @@ func (h *Hello) Code(c *codec.Codec) {
 	c.Uint16(&h.StagedRulesVersion)
 }
 
-// ExchangeProofs runs either side of the protocol, and returns the peer's Hello. It sets own.Epoch.
+// ExchangeProofs runs either side of the protocol, and returns the peer's Hello. It sets own.Epoch. It adds
+// every valid proof to m, which should be a fork.
 func ExchangeProofs(ctx context.Context, conn *transport.Conn, m *manifest.Manifest, own Hello) (peer Hello, err error) {
 	own.Epoch = m.GetLatest().Epoch
 	if err := conn.Send(kindHello, codec.Append(nil, &own)); err != nil {

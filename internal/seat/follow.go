@@ -51,7 +51,7 @@ func (s *seat) exchangeProofs(ctx context.Context, m *manifest.Manifest, isConne
 // serveProofs is the transport.Handler of epochs.Protocol. It needs no credential.
 func (s *seat) serveProofs(ctx context.Context, conn *transport.Conn) {
 	staged, _ := s.directory.readStagedBinary() // An unreadable file stages nothing.
-	_, _ = epochs.ExchangeProofs(ctx, conn, s.config.Manifest, epochs.Hello{RulesVersion: manifest.RulesVersion, StagedRulesVersion: staged.RulesVersion})
+	s.proofs.ServeProofs(ctx, conn, epochs.Hello{RulesVersion: manifest.RulesVersion, StagedRulesVersion: staged.RulesVersion})
 }
 
 // watchForNextEpoch handles a proof of the epoch's end that came from a peer. The seat goes on computing,

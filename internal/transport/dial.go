@@ -40,6 +40,7 @@ func Dial(ctx context.Context, network Network, address, protocol string, ownKey
 func DialUnpinned(ctx context.Context, network Network, address, protocol string) (*Conn, error) {
 	config := newTLSConfig(nil)
 	config.InsecureSkipVerify = true
+	config.CurvePreferences = []tls.CurveID{tls.X25519} // The data is public, and a hybrid key share adds 1.2 KB for each seat.
 	return dialWithConfig(ctx, network, address, protocol, config)
 }
 

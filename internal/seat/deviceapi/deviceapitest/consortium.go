@@ -3,6 +3,7 @@
 package deviceapitest
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
@@ -22,6 +24,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/testnetwork"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -53,6 +56,7 @@ func Start(t testing.TB) *Consortium {
 		seat.API = deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Owner: owner, Backend: seat, Window: seat, Ledger: seatLedger{c.Log, seat}, WrapAnswerWriter: seat.wrapAnswerWriter, FetchInput: seat.fetchInput})
 		seat.Server = transport.NewServer(c.TLSKeys[owner])
 		seat.API.Register(seat.Server)
+		seat.Server.Handle(epochs.Protocol, seat.serveProofs)
 		serve(seat.Server, seat.Address)
 
 		key := testconsortium.DeriveKey(fmt.Sprint("worker ", owner))
@@ -92,6 +96,8 @@ type Faults struct {
 	RewriteAnswers func([]deviceprotocol.Answer) []deviceprotocol.Answer
 	// StatedHead, if not 0, is the sequence that the seat claims for every device.
 	StatedHead uint64
+	// EpochProofs, if set, has the epoch proofs that the seat offers.
+	EpochProofs *manifest.Manifest
 	// KeptInput is what the seat sends for any digest.
 	KeptInput []byte
 	// InputError is the result of every fetch of a kept input.
@@ -129,6 +135,11 @@ func (s *Seat) getFaults() Faults {
 		return *faults
 	}
 	return Faults{}
+}
+
+// serveProofs discards the peer's proofs.
+func (s *Seat) serveProofs(ctx context.Context, conn *transport.Conn) {
+	_, _ = epochs.ExchangeProofs(ctx, conn, cmp.Or(s.getFaults().EpochProofs, s.log.consortium.Manifest).Fork(), epochs.Hello{})
 }
 
 func (s *Seat) wrapAnswerWriter(write deviceapi.AnswerWriter) deviceapi.AnswerWriter {

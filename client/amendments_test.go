@@ -1,0 +1,168 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
+	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// amendManifest returns the fixture's manifest after one amendment for each of edits. The seats go on signing in epoch 0.
+func amendManifest(edits ...func(*manifest.Definition)) *manifest.Manifest {
+	current := testconsortium.New()
+	for index, edit := range edits {
+		current, _ = current.Enact(&record.LedgerEntry{SignedCheckpoint: record.SignedCheckpoint{Checkpoint: record.Checkpoint{Height: uint64(index+1) << 20}}}, edit)
+	}
+	return current.Manifest
+}
+
+func (f *fixture) newClientOf(m *manifest.Manifest, dialer client.Dialer) *client.Client {
+	created := client.New(m, client.Options{Dialer: dialer})
+	f.t.Cleanup(created.Close)
+	return created
+}
+
+func retireAllSigningKeys(d *manifest.Definition) {
+	for seat := range d.Owners {
+		d.Owners[seat].SeatSigningKey = record.GetPublicKey(testconsortium.DeriveKey(fmt.Sprint("rotated ", seat)))
+	}
+}
+
+func TestFreshReaderRejectsOneSeatsForgeryUnderRetiredKeys(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		job := f.newJob()
+		job.Reference = "box"
+		id, reader := f.runJob(f.newDevice(f.client, 0, "camera"), job).JobID, f.enroll(0, record.RoleReader, "analyst")
+		honest := faults{LacksJobs: true, EpochProofs: amendManifest(retireAllSigningKeys)}
+		f.applyScenario(seatScenario{faults: honest, link: deviceapitest.Link{Delay: 100 * time.Millisecond}}, 1, 2, 3, 4, 5, 6)
+		_, err := f.newClientOf(f.CopyFoundingManifest(), f.Network).GetJob(f.newContext(time.Minute), reader, id, client.ReadOptions{})
+		require.ErrorIs(t, err, client.ErrNotFound)
+		states, err := f.newClientOf(f.CopyFoundingManifest(), f.Network).FindJobs(f.newContext(time.Minute), reader, job.Reference, 0)
+		require.NoError(t, err)
+		require.Empty(t, states)
+	})
+}
+
+func TestFreshDeviceRejectsOneSeatsForgeryUnderRetiredKeys(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.applyScenario(seatScenario{faults: faults{EpochProofs: amendManifest(retireAllSigningKeys)}, link: deviceapitest.Link{Delay: 100 * time.Millisecond}}, 1, 2, 3, 4, 5, 6)
+		f.Seats[0].SetFaults(faults{RewriteAnswers: func(answers []deviceprotocol.Answer) []deviceprotocol.Answer {
+			for index, answer := range answers {
+				if answer.Kind == deviceprotocol.AnswerOutcome {
+					logged, _ := f.Log.FindJob(record.JobID{Device: record.DeviceID{Name: "camera"}, Sequence: 1})
+					answers[index].Certificate = f.forgeCertificate(logged.Ack.Record.Request)
+				}
+			}
+			return answers
+		}})
+		f.runJob(f.newDevice(f.newClientOf(f.CopyFoundingManifest(), f.Network), 0, "camera"), f.newJob())
+	})
+}
+
+func TestResumedJobOfAnEndedEpochIsNotArchivedWhileSeatsProveIt(t *testing.T) {
+	for holderCount, edit := range map[int]func(*manifest.Definition){2: func(*manifest.Definition) {}, 3: retireAllSigningKeys} {
+		t.Run(fmt.Sprint(holderCount), func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				directory := f.createDirectory()
+				job := f.abandonJob(directory)
+				old := f.copyDirectory(directory)
+				f.runProcess(directory)
+				f.applyScenario(seatScenario{faults: faults{ClaimsPruned: true}}, 3, 4, 5, 6)
+				f.applyScenario(seatScenario{link: deviceapitest.Link{Down: holderCount == 2}}, 0)
+				for range 10 { // Each device asks the seats in a random order.
+					device, err := f.newClientOf(amendManifest(edit), f.Network).OpenDevice(t.Context(), f.copyDirectory(old))
+					require.NoError(t, err)
+					f.collectJob(f.resumeJobs(device, 1)[0], job)
+				}
+			})
+		})
+	}
+}
+
+type dialerFunc func(context.Context, string) (net.Conn, error)
+
+func (d dialerFunc) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return d(ctx, address)
+}
+
+// moveSeats returns a dialer for which the first count seats answer only at the addresses of an amendment.
+func (f *fixture) moveSeats(count int, seatFaults faults) client.Dialer {
+	formatAddress := func(seat int) string { return fmt.Sprint("127.0.0.1:", 7200+seat) }
+	seatFaults.EpochProofs = amendManifest(func(d *manifest.Definition) {
+		for seat := range count {
+			d.Owners[seat].SeatAddress = formatAddress(seat)
+		}
+	})
+	f.applyScenario(seatScenario{faults: seatFaults}, 0, 1, 2, 3, 4, 5, 6)
+	return dialerFunc(func(ctx context.Context, address string) (net.Conn, error) {
+		for index, seat := range f.Seats[:count] {
+			if address == seat.Address {
+				return nil, syscall.ECONNREFUSED
+			} else if address == formatAddress(index) {
+				return f.Network.Dial(ctx, seat.Address)
+			}
+		}
+		return f.Network.Dial(ctx, address)
+	})
+}
+
+func TestReadsFollowMovedSeats(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		job := f.newJob()
+		job.Reference = "box"
+		result, reader := f.runJob(f.newDevice(f.client, 0, "camera"), job), f.enroll(0, record.RoleReader, "analyst")
+		for _, movedCount := range []int{3, 1} {
+			dialer := f.moveSeats(movedCount, faults{KeptInput: job.Input})
+			_, searchError := f.newClientOf(f.CopyFoundingManifest(), dialer).FindJobs(f.newContext(time.Minute), reader, job.Reference, 0)
+			_, inputError := f.newClientOf(f.CopyFoundingManifest(), dialer).FetchInput(f.newContext(time.Minute), reader, &result.Certificate.Request)
+			_, jobError := f.newClientOf(f.CopyFoundingManifest(), dialer).GetJob(f.newContext(time.Minute), reader, result.JobID, client.ReadOptions{Seat: new(record.Owner(0))})
+			require.Equal(t, make([]error, 3), []error{searchError, inputError, jobError})
+		}
+	})
+}
+
+func TestFirstJobUsesAnAddedKernelVersion(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		device := f.newDevice(f.newClientOf(f.CopyFoundingManifest(), f.Network), 0, "camera")
+		var edits []func(*manifest.Definition)
+		for version := uint16(1); version <= 2; version++ {
+			edits = append(edits, func(d *manifest.Definition) {
+				added := d.Kernels[0]
+				added.Name, added.Version, added.Digest, added.MemoryMiB, added.Vectors = "word-count", version, record.Digest{byte(version)}, 64, []record.Digest{{1}}
+				d.Kernels = append(d.Kernels, added)
+			})
+			f.applyScenario(seatScenario{faults: faults{EpochProofs: amendManifest(edits...)}}, 0, 1, 2, 3, 4, 5, 6)
+			time.Sleep(time.Second)
+			job := f.newJob()
+			job.Kernel = "word-count"
+			require.Equal(t, version, f.runJob(device, job).Certificate.Request.KernelVersion)
+		}
+	})
+}
+
+func TestResubmitReturnsTheOriginalOfARetiredKernel(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		job := f.newJob()
+		f.runJob(f.newCamera(), job)
+		amended := amendManifest(func(d *manifest.Definition) {
+			d.Kernels = slices.DeleteFunc(d.Kernels, func(kernel manifest.Kernel) bool { return kernel.Name == job.Kernel })
+		})
+		device := f.newDevice(f.newClientOf(amended, f.Network), cameraPrincipal.Owner, cameraPrincipal.Name)
+		f.resubmitJob(device, 1, job)
+		_, err := device.Resubmit(f.newContext(time.Minute), newCameraJobID(2), job)
+		require.ErrorIs(t, err, client.ErrInvalidJob)
+		f.requireCameraHead(1)
+	})
+}

@@ -1,0 +1,103 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file asks all seats for the newest epoch. One seat cannot show that there is no later one, and until the
+// client knows which keys are retired, it would accept their forgeries.
+
+const (
+	// epochPollTimeout, plus coldRoundTrips, is how long a caller waits for a poll that lacks a quorum.
+	epochPollTimeout = time.Second
+	// No proof is used unless a poll began within maxEpochAge. A busy client repeats it earlier, and so never waits.
+	maxEpochAge = 10 * time.Minute
+	// maxKernelAge replaces maxEpochAge for the choice of a kernel's version.
+	maxKernelAge = time.Second
+	// minUpdateInterval separates the polls that failures start.
+	minUpdateInterval = 10 * time.Second
+)
+
+// epochPoll is one run of epochs.Client.PollQuorum.
+type epochPoll struct {
+	startedAt time.Duration
+	// wait ends with the poll, or after epochPollTimeout.
+	wait context.Context
+}
+
+// startEpochPoll returns the poll that runs, or that began within maxAge, or else a new one.
+func (c *Client) startEpochPoll(maxAge time.Duration) *epochPoll {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.getTime()
+	if last := c.lastEpochPoll; last != nil && (last.wait.Err() == nil || now-last.startedAt < maxAge) {
+		return last
+	} else if c.devices == nil {
+		return &epochPoll{wait: c.ctx}
+	}
+	wait, endWait := c.withTimeout(c.ctx, epochPollTimeout)
+	started := &epochPoll{startedAt: now, wait: wait}
+	c.lastEpochPoll = started
+	c.goroutines.Go(func() {
+		defer endWait()
+		if len(c.getProofClient().PollQuorum(c.ctx)) >= record.Quorum {
+			c.epochValidUntil.Store(int64(now + maxEpochAge))
+		}
+	})
+	return started
+}
+
+// waitUntilDone reports whether the wait ended before ctx.
+func (p *epochPoll) waitUntilDone(ctx context.Context) bool {
+	select {
+	case <-p.wait.Done():
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// refreshEpoch starts a poll if confirmEpoch would soon have to wait for one.
+func (c *Client) refreshEpoch() {
+	if c.getTime()+maxEpochAge/2 > time.Duration(c.epochValidUntil.Load()) {
+		c.startEpochPoll(minUpdateInterval)
+	}
+}
+
+// confirmEpoch precedes the use of a seat's answer. Its error is that of ctx.
+func (c *Client) confirmEpoch(ctx context.Context) error {
+	c.refreshEpoch()
+	if c.getTime() < time.Duration(c.epochValidUntil.Load()) {
+		return nil
+	}
+	// An older poll may have failed only because the link was down.
+	if !c.startEpochPoll(epochPollTimeout).waitUntilDone(ctx) {
+		return ctx.Err()
+	}
+	c.epochValidUntil.Store(int64(c.getTime() + maxEpochAge))
+	return nil
+}
+
+// startUpdate polls the seats in the background, unless the client did so recently.
+func (c *Client) startUpdate() *epochPoll { return c.startEpochPoll(minUpdateInterval) }
+
+// FetchKernel asks the seats for amendments if one may have added the kernel of job, or the version that it
+// should use. It uses at most half of the time that ctx has left for a kernel that the client knows.
+func (c *Client) FetchKernel(ctx context.Context, job Job) {
+	selected, err := job.selectKernel(c.GetManifest())
+	if err != nil {
+		c.UpdateManifest(ctx)
+		return
+	} else if job.KernelVersion != 0 || !selected.IsUserKernel() {
+		return
+	}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	c.startEpochPoll(maxKernelAge).waitUntilDone(ctx)
+}

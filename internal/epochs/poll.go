@@ -1,0 +1,152 @@
+package epochs
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Five retired keys can forge a proof, and a process never replaces one that it has adopted. So it first
+// compares those of all seats that answer.
+
+const (
+	// pollTimeout bounds one poll. It covers three round trips of 2 s.
+	pollTimeout = 8 * time.Second
+	// quorumGrace is how long PollSeats waits for further seats after record.Quorum have answered.
+	quorumGrace = 300 * time.Millisecond
+	// objectionTimeout, plus the time that a new proof took to arrive, is how long other seats have to contradict it.
+	objectionTimeout = time.Second
+)
+
+// poll is one round of exchanges with all known addresses.
+type poll struct {
+	client Client
+	// known is the newest epoch at the start.
+	known *manifest.Manifest
+	// grace is how long the poll lasts after record.Quorum seats have answered without a new proof.
+	grace time.Duration
+	// seats maps each dialed address to its seat.
+	seats     map[string]record.Owner
+	exchanges []exchange
+}
+
+func (c Client) newPoll(grace time.Duration, exchanges ...exchange) *poll {
+	return &poll{c, c.Manifest.GetLatest(), grace, map[string]record.Owner{}, exchanges}
+}
+
+// run also tries the founding manifest's addresses, which a user can edit if all seats have moved, and those in new proofs.
+func (p *poll) run(parent context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithTimeout(parent, pollTimeout)
+	defer cancel()
+	results, pendingCount, startTime := make(chan exchange), 0, time.Now()
+	dialSeats := func(m *manifest.Manifest) {
+		for seat, owner := range m.Owners {
+			if _, isDialed := p.seats[owner.SeatAddress]; !isDialed {
+				p.seats[owner.SeatAddress] = record.Owner(seat)
+				pendingCount++
+				group.Go(func() { results <- p.client.dialAndExchange(ctx, owner.SeatAddress) })
+			}
+		}
+	}
+	dialSeats(p.known)
+	dialSeats(p.known.FindEpoch(0))
+	timer, endTime := time.AfterFunc(pollTimeout, cancel), pollTimeout
+	defer timer.Stop()
+	for {
+		for _, current := range p.exchanges {
+			dialSeats(current.offered.GetLatest())
+		}
+		if pendingCount == 0 {
+			break
+		}
+		endTime = p.computeEndTime(time.Since(startTime), endTime)
+		timer.Reset(endTime - time.Since(startTime))
+		p.exchanges = append(p.exchanges, <-results)
+		pendingCount--
+	}
+	if !errors.Is(parent.Err(), context.Canceled) {
+		p.adoptProofs()
+	}
+}
+
+// computeEndTime returns when the poll stops waiting. All three times count from its start.
+func (p *poll) computeEndTime(now, previous time.Duration) time.Duration {
+	answerCount := p.countSeats(func(current exchange) bool { return current.err == nil })
+	hasOffer, isConfirmed, isDisputed := false, true, false
+	for candidates := p.listCandidates(p.known); len(candidates) > 0; candidates = p.listCandidates(candidates[0].manifest) {
+		if hasOffer = true; candidates[0].seatCount < record.VoteQuorum && !hasEpoch(p.known, candidates[0].manifest) {
+			isConfirmed, isDisputed = false, isDisputed || len(candidates) > 1
+		}
+	}
+	switch {
+	case !hasOffer && answerCount >= record.Quorum:
+		return min(previous, now+p.grace)
+	case !hasOffer:
+		return previous
+	case isConfirmed:
+		return now
+	case isDisputed:
+		return pollTimeout
+	case answerCount >= record.Quorum:
+		return min(previous, now+quorumGrace)
+	}
+	return min(previous, 2*now+objectionTimeout)
+}
+
+// countSeats counts the seats, not the addresses, with a matching exchange.
+func (p *poll) countSeats(isMatch func(exchange) bool) int {
+	seats := map[record.Owner]bool{}
+	for _, current := range p.exchanges {
+		if seat, isSeat := p.seats[current.address]; isSeat && isMatch(current) {
+			seats[seat] = true
+		}
+	}
+	return len(seats)
+}
+
+// candidate is an offered epoch.
+type candidate struct {
+	manifest  *manifest.Manifest
+	seatCount int
+}
+
+// hasEpoch reports whether the history of m has the proof of other's epoch, under any signatures.
+func hasEpoch(m, other *manifest.Manifest) bool {
+	own := m.FindEpoch(other.Epoch)
+	return own != nil && own.GetDigest() == other.GetDigest() && (own.Epoch == 0 || own.GetProof().Checkpoint.Checkpoint == other.GetProof().Checkpoint.Checkpoint)
+}
+
+// listCandidates returns the offered successors of previous, that of the most seats first.
+func (p *poll) listCandidates(previous *manifest.Manifest) (candidates []candidate) {
+	for _, current := range p.exchanges {
+		next := current.offered.FindEpoch(previous.Epoch + 1)
+		if next != nil && hasEpoch(next, previous) && !slices.ContainsFunc(candidates, func(listed candidate) bool { return hasEpoch(listed.manifest, next) }) {
+			candidates = append(candidates, candidate{next, p.countSeats(func(other exchange) bool { return hasEpoch(other.offered, next) })})
+		}
+	}
+	slices.SortFunc(candidates, func(first, second candidate) int { return second.seatCount - first.seatCount })
+	return candidates
+}
+
+// adoptProofs adds each next proof that no peer contradicts, or that an honest seat has, and more seats than any other.
+func (p *poll) adoptProofs() {
+	for {
+		latest := p.client.Manifest.GetLatest()
+		candidates := p.listCandidates(latest)
+		if len(candidates) == 0 || len(candidates) > 1 && candidates[0].seatCount <= max(record.MaxFaultyOwners, candidates[1].seatCount) {
+			return
+		}
+		if certificate.NewVerifier(latest).AddEpochProof(latest.Epoch+1, codec.Append(nil, candidates[0].manifest.GetProof())) != nil {
+			return // Another goroutine has added another proof.
+		}
+	}
+}
