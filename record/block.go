@@ -27,7 +27,7 @@ type BlockHeader struct {
 	// WallTimeMs is the author's Unix time.
 	WallTimeMs uint64
 	Parents    []BlockReference
-	// PayloadDigest is HashBody(TagBlockPayload, payload).
+	// PayloadDigest is HashBody(TagBlockPayload, payload), or under a manifest with rules version 1 its bitwise complement.
 	PayloadDigest Digest
 }
 

@@ -39,6 +39,9 @@ func (b *Block) code(c *codec.Codec) {
 // NewBlock sets the payload digest of header and signs it. It does not retain payload.
 func NewBlock(m *manifest.Manifest, key ed25519.PrivateKey, header record.BlockHeader, payload []byte) *Block {
 	header.PayloadDigest = m.ID().HashBody(record.TagBlockPayload, payload)
+	if isFirstReleaseEpoch(m) {
+		header.PayloadDigest = invertDigest(header.PayloadDigest)
+	}
 	block := &Block{
 		SignedBlockHeader: record.SignedBlockHeader{Header: header, Signature: m.ID().Sign(key, &header)},
 		Payload:           payload,
@@ -86,10 +89,22 @@ func verifyBlock(m *manifest.Manifest, block *Block) error {
 }
 
 func verifyPayload(m *manifest.Manifest, block *Block) error {
-	if m.ID().HashBody(record.TagBlockPayload, block.Payload) != block.Header.PayloadDigest {
+	digest := m.ID().HashBody(record.TagBlockPayload, block.Payload)
+	if signed := block.Header.PayloadDigest; signed != digest && (!isFirstReleaseEpoch(m) || signed != invertDigest(digest)) {
 		return fmt.Errorf("block of seat %d in round %d: payload does not match its digest", block.Header.Author, block.Header.Round)
 	}
 	return nil
+}
+
+// isFirstReleaseEpoch reports whether a seat of f4794be may still run in the epoch of m. It must reject every
+// block of this program: it would otherwise follow the log, and vote with the outputs of its earlier kernels.
+func isFirstReleaseEpoch(m *manifest.Manifest) bool { return m.Epoch == 0 && m.RulesVersion == 1 }
+
+func invertDigest(digest record.Digest) record.Digest {
+	for index := range digest {
+		digest[index] = ^digest[index]
+	}
+	return digest
 }
 
 func computeReference(m *manifest.Manifest, header *record.BlockHeader) record.BlockReference {
