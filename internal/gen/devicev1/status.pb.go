@@ -29,7 +29,7 @@ type Status struct {
 	Seat string `protobuf:"bytes,2,opt,name=seat,proto3" json:"seat,omitempty"`
 	// Whether the seat accepts new requests.
 	Ready bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
-	// "upgrading", "starting", "recovering", "catching_up", "stalled" or "ready".
+	// "upgrading", "joining", "starting", "recovering", "catching_up", "stalled" or "ready".
 	Phase string `protobuf:"bytes,4,opt,name=phase,proto3" json:"phase,omitempty"`
 	// The owners whose answers a starting or recovering seat waits for.
 	WaitingFor []string `protobuf:"bytes,5,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
