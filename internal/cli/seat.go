@@ -2,26 +2,26 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/seat"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
-	"github.com/kaldmark-port/tallyport/manifest"
-	"github.com/kaldmark-port/tallyport/record"
+	"github.com/kaldmark-port/tallyport/internal/transport"
 )
 
 const (
 	probeTimeout     = 3 * time.Second
+	keyProofTimeout  = 30 * time.Second
 	seatPollInterval = 250 * time.Millisecond
 )
 
@@ -45,6 +45,10 @@ func newSeatSubcommand(name, short string, run func(context.Context, *console, *
 	var configPath string
 	command := newCommand(name+" --config FILE", short, cobra.NoArgs, func(ctx context.Context, out *console, _ []string) error {
 		seatConfig, err := loadSeatConfig(ctx, configPath)
+		if errors.Is(err, config.ErrUnprovenKey) && (name == "run" || name == "recover") {
+			out.logf("waiting up to %s for another seat: %v", keyProofTimeout, err)
+			seatConfig, err = waitForKeyProof(ctx, configPath)
+		}
 		if err != nil {
 			return err
 		}
@@ -55,6 +59,18 @@ func newSeatSubcommand(name, short string, run func(context.Context, *console, *
 	})
 	addSeatConfigFlag(command, &configPath)
 	return command
+}
+
+// waitForKeyProof lets a wiped seat with rotated keys start before its peers.
+func waitForKeyProof(ctx context.Context, configPath string) (*config.Seat, error) {
+	ctx, cancel := context.WithTimeout(ctx, keyProofTimeout)
+	defer cancel()
+	for {
+		seatConfig, err := loadSeatConfig(ctx, configPath)
+		if !errors.Is(err, config.ErrUnprovenKey) || !precisetimer.SleepUnlessCanceled(ctx, seatPollInterval) {
+			return seatConfig, err
+		}
+	}
 }
 
 func newOperatorClient(seatConfig *config.Seat) *operator.Client {
@@ -71,11 +87,7 @@ func initSeat(ctx context.Context, out *console, seatConfig *config.Seat) error 
 	if _, err := seatConfig.Manifest.FindOwnerInAnyEpoch(seatConfig.OwnerName); err != nil {
 		return initJoiningSeat(ctx, out, seatConfig)
 	}
-	liveSeats := listLiveSeats(ctx, seatConfig.Manifest)
-	if len(liveSeats) > 0 {
-		return fmt.Errorf("the log is already live, according to the seats of %s; join it with \"tallyport seat recover\"", strings.Join(liveSeats, ", "))
-	}
-	if err := ctx.Err(); err != nil {
+	if err := requireUnstartedLog(ctx, seatConfig.Manifest, transport.TCP{}); err != nil {
 		return err
 	}
 	if err := seat.Init(seatConfig); err != nil {
@@ -83,29 +95,6 @@ func initSeat(ctx context.Context, out *console, seatConfig *config.Seat) error 
 	}
 	out.printf("initialized %s for consortium %s; no reachable seat reports a live log", seatConfig.DataDirectory, seatConfig.Manifest.ID())
 	return nil
-}
-
-// listLiveSeats returns the owners whose seats answer that the log has begun.
-func listLiveSeats(ctx context.Context, m *manifest.Manifest) (names []string) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	statusClient := client.New(m, client.Options{})
-	defer statusClient.Close()
-	var live [record.OwnerCount]bool
-	var group sync.WaitGroup
-	for owner := range record.Owner(record.OwnerCount) {
-		group.Go(func() {
-			status, err := statusClient.GetSeatStatus(ctx, owner)
-			live[owner] = err == nil && (status.Round > 0 || status.Height > 0)
-		})
-	}
-	group.Wait()
-	for owner, isLive := range live {
-		if isLive {
-			names = append(names, m.GetLatest().Owners[owner].Name)
-		}
-	}
-	return names
 }
 
 func getSeatStatus(ctx context.Context, seatConfig *config.Seat) (operator.Status, error) {

@@ -34,6 +34,8 @@ func newWorkerRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			// The next start then needs no seat. A read-only directory only forgoes that.
+			_ = config.WriteEpochFile(filepath.Dir(configPath), workerConfig.Manifest)
 			worker.AddNetworkThread(workerConfig.Slots)
 			return runWithLogger(out, workerConfig.Log, func(logger *slog.Logger) error {
 				return worker.Run(ctx, workerConfig, worker.Options{Logger: logger})
@@ -87,6 +89,9 @@ func initWorker(ctx context.Context, out *console, o *initOptions, file config.W
 		return err
 	}
 	if err := copyManifest(filepath.Join(o.directory, manifestFileName), m); err != nil {
+		return err
+	}
+	if err := config.WriteEpochFile(o.directory, m); err != nil {
 		return err
 	}
 	key, err := config.CreateKey(filepath.Join(o.directory, workerKeyFileName))

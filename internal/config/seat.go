@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -28,6 +29,9 @@ const (
 	defaultMinRoundTime = 2 * time.Millisecond
 	maxMinRoundTime     = 100 * time.Millisecond
 )
+
+// ErrUnprovenKey reports a seat key that no known epoch lists, while the data directory with its proofs is lost.
+var ErrUnprovenKey = errors.New("if an amendment enacted this key, another seat must be reachable to prove that")
 
 // SeatFile is the content of a seat's configuration file.
 type SeatFile struct {
@@ -95,7 +99,7 @@ func (l Loader) LoadSeat(path string) (*Seat, error) {
 	}
 	m, owner, err := d.loadMembership(file.Manifest, cmp.Or(file.Replaces, file.Owner), func(m *manifest.Manifest) {
 		_ = epochs.LoadFile(vfs.Default, d.resolvePath(file.DataDirectory), m) // The seat reports a damaged file.
-		l.fetchEpochs(m)
+		l.fetchEpochs(m, "")
 	})
 	if err != nil {
 		return nil, err
@@ -148,7 +152,11 @@ func (f *SeatFile) loadSeatKey(d *document, key, path string, m *manifest.Manife
 		}
 	}
 	if actual := record.GetPublicKey(privateKey); len(listed) > 0 && !slices.Contains(listed, actual) {
-		d.checkKey(key, fmt.Errorf("public key is %s, but the manifest lists %s for owner %s", actual, listed[len(listed)-1], f.Owner))
+		err := fmt.Errorf("public key is %s, but the manifest lists %s for owner %s", actual, listed[len(listed)-1], f.Owner)
+		if _, statErr := os.Stat(filepath.Join(d.resolvePath(f.DataDirectory), "wal")); errors.Is(statErr, os.ErrNotExist) {
+			err = fmt.Errorf("%w; %w", err, ErrUnprovenKey)
+		}
+		d.checkKey(key, err)
 	}
 	relative, err := filepath.Rel(d.resolvePath(f.DataDirectory), d.resolvePath(path))
 	if f.DataDirectory != "" && err == nil && filepath.IsLocal(relative) {

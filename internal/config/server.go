@@ -10,8 +10,10 @@ import (
 	"net"
 	"regexp"
 	"strconv"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/epochs"
+	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -52,12 +54,13 @@ func ValidateAddress(address string) error {
 // Loader reads the configuration of a seat or worker that may rest on amendments.
 type Loader struct {
 	// FetchEpochs, unless nil, makes further epochs known to the manifest before the file is checked against it.
-	FetchEpochs func(*manifest.Manifest)
+	// ownSeatAddress, unless empty, is a further address to ask.
+	FetchEpochs func(m *manifest.Manifest, ownSeatAddress string)
 }
 
-func (l Loader) fetchEpochs(m *manifest.Manifest) {
+func (l Loader) fetchEpochs(m *manifest.Manifest, ownSeatAddress string) {
 	if l.FetchEpochs != nil {
-		l.FetchEpochs(m)
+		l.FetchEpochs(m, ownSeatAddress)
 	}
 }
 
@@ -87,10 +90,20 @@ func (d *document) loadKey(key, path string) ed25519.PrivateKey {
 	return privateKey
 }
 
+const ownSeatTimeout = 8 * time.Second
+
 // LoadAmended calls load, and asks the seats for amendments only if the file does not load without them.
 func LoadAmended[T any](ctx context.Context, path string, load func(Loader, string) (*T, error)) (*T, error) {
 	if loaded, err := load(Loader{}, path); err == nil {
 		return loaded, nil
 	}
-	return load(Loader{FetchEpochs: func(m *manifest.Manifest) { epochs.PollSeats(ctx, m) }}, path)
+	return load(Loader{FetchEpochs: func(m *manifest.Manifest, ownSeatAddress string) {
+		client := epochs.Client{Manifest: m, Network: transport.TCP{}}
+		if ownSeatAddress != "" {
+			ownContext, cancel := context.WithTimeout(ctx, ownSeatTimeout)
+			defer cancel()
+			_, _ = client.ExchangeProofs(ownContext, ownSeatAddress) // The other seats may answer instead.
+		}
+		client.PollSeats(ctx)
+	}}, path)
 }

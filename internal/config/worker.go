@@ -5,8 +5,12 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"math"
+	"path/filepath"
 	"runtime"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -81,7 +85,10 @@ func (l Loader) LoadWorker(path string) (*Worker, error) {
 	if err != nil {
 		return nil, err
 	}
-	m, owner, err := d.loadMembership(file.Manifest, file.Owner, l.fetchEpochs)
+	m, owner, err := d.loadMembership(file.Manifest, file.Owner, func(m *manifest.Manifest) {
+		_ = epochs.LoadFile(vfs.Default, filepath.Dir(path), m) // The seats have the same proofs.
+		l.fetchEpochs(m, file.SeatAddress)
+	})
 	if err != nil {
 		return nil, err
 	}
