@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,10 +33,10 @@ var nextRulesEdits = map[string][2]string{
 	"internal/scheduler/snapshot.go":      {"if j.code(c); ", "if version == snapshotVersion { c.Uint64(&j.serial) }\nif j.code(c); "},
 }
 
-// buildNextRules builds the binary with nextRulesEdits.
-func buildNextRules(t *testing.T) string {
+// buildNextRules builds the binary with edits.
+func buildNextRules(t *testing.T, edits map[string][2]string) string {
 	directory, replacements := t.TempDir(), map[string]string{}
-	for name, texts := range nextRulesEdits {
+	for name, texts := range edits {
 		path, err := filepath.Abs(filepath.Join("..", "..", name))
 		require.NoError(t, err)
 		source, err := os.ReadFile(path)
@@ -93,7 +94,7 @@ func (p *testPort) startOpenJob(owner *testOwner) (collect func() *client.Result
 }
 
 func TestStagedUpgradeUnderLoad(t *testing.T) {
-	nextBinary := buildNextRules(t)
+	nextBinary := buildNextRules(t, nextRulesEdits)
 	// A data directory of epoch 0 also has the conversion with all seats stopped, which must not interfere.
 	for epoch := range uint32(2) {
 		t.Run(fmt.Sprint("from epoch ", epoch), func(t *testing.T) { runStagedUpgrade(t, nextBinary, epoch) })
@@ -153,4 +154,47 @@ func runStagedUpgrade(t *testing.T, nextBinary string, epoch uint32) {
 		require.EqualValues(t, manifest.RulesVersion+1, status.Owners[seat].RulesVersion)
 	}
 	p.finishLoad(down)
+}
+
+// The new seats refuse the old workers, and the new binary replaces the running one at its path.
+func TestUpgradeThatReplacesAllWorkersFailsNoJob(t *testing.T) {
+	nextBinary := buildNextRules(t, map[string][2]string{
+		"manifest/definition.go":               nextRulesEdits["manifest/definition.go"],
+		"internal/worker/seatlink/seatlink.go": {"const Version = ", "const Version = 1 + "},
+	})
+	p := startPort(beginClusterTest(t), t)
+	drafter, installedPath := p.owners[0], p.owners[0].getPath("tallyport")
+	installBinary := func(path string) {
+		require.NoError(t, exec.CommandContext(p.ctx, "install", path, installedPath).Run())
+	}
+	installBinary(executable)
+	drafter.seat.kill()
+	drafter.startSeat(installedPath)
+	p.waitForSeats(0, p.owners...)
+	for _, owner := range p.owners[:3] {
+		p.startLoad(owner)
+	}
+	// An epoch's end gives each seat a snapshot to rehearse with.
+	drafter.run(0, "manifest amend --manifest consortium.toml --output empty.toml")
+	drafter.enactAmendment("empty.toml", p.owners[:5]...)
+	p.waitForSeats(1, p.owners...)
+	installBinary(nextBinary)
+	for _, owner := range p.owners {
+		require.NoError(t, startBackground(p.ctx, t, owner.directory, installedPath, "seat", "stage", "--config", "seat.toml").Wait())
+	}
+	// Only a seat of 06d8b20 needs the path to differ from its own.
+	drafter.editFile("data/staged.json", "/./", "/")
+	drafter.run(0, "manifest amend --manifest consortium.toml --rules-version %d --output rules.toml", manifest.RulesVersion+1)
+	drafter.collectSignatures("rules.toml", p.owners[:5]...)
+	p.waitForJobs()
+	for _, owner := range p.owners {
+		require.NoError(t, owner.worker.Process.Signal(syscall.SIGTERM))
+	}
+	for _, owner := range p.owners {
+		require.NoError(t, owner.worker.Wait())
+		owner.worker = startBackground(p.ctx, t, owner.worker.Dir, append([]string{nextBinary}, owner.worker.Args[1:]...)...)
+	}
+	drafter.run(0, "manifest submit --config seat.toml rules.toml")
+	p.waitForSeats(2, p.owners...)
+	p.finishLoad(drafter)
 }

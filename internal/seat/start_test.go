@@ -36,17 +36,11 @@ func loadConfig(t *testing.T, layout *localcluster.Layout, owner record.Owner) *
 	return seatConfig
 }
 
-// startSeat runs a seat in this process, until stop or the end of the test.
-func startSeat(t *testing.T, seatConfig *config.Seat, options seat.Options) (stop func()) {
-	ctx, cancel := context.WithCancel(t.Context())
+// startSeat runs a seat in this process, until the end of the test.
+func startSeat(t *testing.T, seatConfig *config.Seat) {
 	var group sync.WaitGroup
-	group.Go(func() { assert.NoError(t, seat.Run(ctx, seatConfig, options)) })
-	stop = func() {
-		cancel()
-		group.Wait()
-	}
-	t.Cleanup(stop)
-	return stop
+	group.Go(func() { assert.NoError(t, seat.Run(t.Context(), seatConfig, seat.Options{})) })
+	t.Cleanup(group.Wait)
 }
 
 // waitForPhase returns the first phase that the seat reports.
@@ -94,7 +88,7 @@ func TestDirectoryOfAnotherSeatOrProcessIsRefused(t *testing.T) {
 		foreign.DataDirectory = layout.GetDataDirectory(0)
 		require.ErrorContains(t, requireRefusedStart(t, foreign, ""), "belongs to seat 0")
 	}
-	startSeat(t, loadConfig(t, layout, 0), seat.Options{})
+	startSeat(t, loadConfig(t, layout, 0))
 	waitForPhase(t, loadConfig(t, layout, 0))
 	require.ErrorContains(t, requireRefusedStart(t, loadConfig(t, layout, 0), ""), "another process may be using")
 }
@@ -111,7 +105,7 @@ func readOperatorPath(t *testing.T, seatConfig *config.Seat, path string) string
 
 func TestEarlyBinaryWaitsForTheAmendmentAndSaysSo(t *testing.T) {
 	seatConfig := loadConfig(t, released.ExtractAmended(t, released.IdleInEpoch0), 0)
-	startSeat(t, seatConfig, seat.Options{})
+	startSeat(t, seatConfig)
 	require.Equal(t, operator.PhaseJoining, waitForPhase(t, seatConfig))
 	_, err := net.Dial("tcp", seatConfig.ListenAddress)
 	require.ErrorIs(t, err, syscall.ECONNREFUSED, "the seat announces nothing to its peers")
@@ -121,7 +115,7 @@ func TestEarlyBinaryWaitsForTheAmendmentAndSaysSo(t *testing.T) {
 
 func TestUpgradingSeatRefusesWithRetryAfter(t *testing.T) {
 	seatConfig := loadConfig(t, released.Extract(t), 0)
-	startSeat(t, seatConfig, seat.Options{})
+	startSeat(t, seatConfig)
 	require.Equal(t, operator.PhaseUpgrading, waitForPhase(t, seatConfig))
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+seatConfig.ListenAddress+devicev1connect.DeviceServiceSubmitProcedure, strings.NewReader("{}"))
 	require.NoError(t, err)
