@@ -275,8 +275,8 @@ func TestHistoryOfAnHonestBlockPassesEveryLimit(t *testing.T) {
 	require.LessOrEqual(t, victim.GetStatus().PayloadBytes, smallLimits.ResidentBytes+smallLimits.SuspendedBytes)
 }
 
-func TestTwoSeatsAddFiveBlocksToARoundAndTwoForEachDoublingOfAStall(t *testing.T) {
-	for duration, expectedCount := range map[time.Duration]int{0: 5, stallDuration: 7, 2 * stallDuration: 9, time.Hour: 31} {
+func TestTwoSeatsAddFiveBlocksToARoundAndThreeForEachDoublingOfAStall(t *testing.T) {
+	for duration, expectedCount := range map[time.Duration]int{0: 5, stallDuration: 8, 2 * stallDuration: 11, time.Hour: 44} {
 		b := newBuilder(oneLeader)
 		d := newDriver(t, oneLeader, 0).start()
 		d.advance(duration)

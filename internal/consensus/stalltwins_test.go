@@ -94,3 +94,29 @@ func TestTwinsFromAStallDoNotCauseALongerStall(t *testing.T) {
 		})
 	}
 }
+
+// While one honest seat is wiped, two faulty ones use up their allowances for the next rounds with twins that no seat
+// can accept. They then follow the protocol, and the log needs their blocks to reach the wiped seat's fence.
+func TestWipedSeatRecoversAfterEquivocatorsTurnCorrect(t *testing.T) {
+	const wipedSeat = 0
+	faulty := allSeats &^ stallHonestSeats
+	n := newTestNetwork(t, 8*time.Millisecond)
+	n.stopSeats(newSeatSet(wipedSeat))
+	n.stopped |= faulty
+	n.runFor(time.Second)
+	for author := range faulty.all() {
+		for index := range uint64(40) {
+			round := n.seats[author].newestBlock.Reference.Round + 1 + index%4
+			twin := n.signBlock(round, author, listInventedReferences(round-1), []byte{byte(index)})
+			for recipient := range stallHonestSeats.all() {
+				n.sendBlocks(author, recipient, KindFetchResponse, twin)
+			}
+		}
+	}
+	n.runFor(100 * time.Millisecond)
+
+	n.stopped = 0
+	n.wipeSeats(newSeatSet(wipedSeat))
+	n.requireProgress(10 * time.Second)
+	require.False(t, n.seats[wipedSeat].GetStatus().Recovering)
+}

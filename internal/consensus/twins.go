@@ -24,7 +24,8 @@ type twinCounts struct {
 // that author and round. The author itself is faulty, so its word counts only if the log may need it.
 //
 // No refusal is final. Restarts and lost disks change what peers hold, so in a stall each signer has a
-// further allowance, which grows until it covers the history of an honest signer's block.
+// further allowance, which grows until it covers the history of an honest signer's block. The author has a smaller one for
+// the twins that it sends itself: it may be correct again, and a wiped seat's fence may need its blocks.
 func (c *Core) admitTwin(arrived arrival, holders holderSet, isAwaited bool) bool {
 	key := getAuthorRound(arrived.block.Reference)
 	counts := c.pending.twinCounts[key]
@@ -55,6 +56,9 @@ func (c *Core) admitTwin(arrived arrival, holders holderSet, isAwaited bool) boo
 		if takeAllowance(&counts.stalled[signer], maxSponsoredTwins*stallLevel, &c.stats.StallTwins) {
 			return true
 		}
+	}
+	if arrived.source == key.author && takeAllowance(&counts.stalled[key.author], stallLevel, &c.stats.StallTwins) {
+		return true
 	}
 	c.stats.DroppedTwins++
 	return false

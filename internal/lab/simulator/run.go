@@ -102,24 +102,10 @@ func (s *simulation) requireConvergence(jobs *workload) {
 			return
 		}
 	}
-	if s.needsComposedAuthors() {
-		s.counters["RunsWithoutQuorum"]++
-		return
-	}
 	var states strings.Builder
 	fmt.Fprintf(&states, "\nlimits: %+v", s.limits)
 	for _, member := range s.nodes {
 		fmt.Fprintf(&states, "\nseat %d: epoch %d, ledger height %d, %+v, %+v", member.owner, member.disk.walEpoch, member.disk.ledgerHeight, member.process.core.GetStatus(), member.adversary)
 	}
 	s.checker.addViolation(ConcernProgress, "%d jobs are open at final height %d%s", jobs.countOpenJobs(), len(s.checker.finalCheckpoints), &states)
-}
-
-// needsComposedAuthors reports whether a seat with a replaced disk waits for a fence that the other honest
-// seats cannot pass alone, while the faulty owners have composed blocks. Those owners then count as two
-// faults even with correct cores, since no seat has to accept the history of their blocks.
-func (s *simulation) needsComposedAuthors() bool {
-	return s.coalition != nil && s.coalition.composedCount > 0 && slices.ContainsFunc(s.listHonestNodes(), func(member *node) bool {
-		status := member.process.core.GetStatus()
-		return status.Recovering && !status.Resumed && (status.FenceRound == 0 || status.FenceRound >= s.findHighestHonestRound())
-	})
 }

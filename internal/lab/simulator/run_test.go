@@ -74,7 +74,6 @@ func checkSeeds(t *testing.T, run func(uint64) Result, count uint64, requiredCou
 	})
 	t.Logf("\n%v", total)
 	if *seedCount >= quickSeedCount && !t.Failed() {
-		require.LessOrEqual(t, total["RunsWithoutQuorum"], *seedCount/quickSeedCount, "runs whose progress was not checked")
 		for _, name := range requiredCounters {
 			require.Positive(t, total[name], name)
 		}
