@@ -15,6 +15,8 @@ timeout for sending a chunk, the 5 s left to the last two peers of a fetch, and 
 - A slow link looks like a slow liar. So a second download runs for 1 s now and then, and continues only if it is twice as fast.
 - The timeout for a snapshot that at most two peers offer, and that of a backfill turn, double when they expire without progress.
 
+The seat then also had to [catch up by blocks](bug-range-copies-on-slow-link.md) on that link.
+
 A first version kept the second download on a link of 32 KiB/s, because it counted the first one's handshake as time without bytes.
 
 **Tests.** In fake time: `TestSnapshotIsFetchedOverASlowLink` down to 32 KiB/s, `TestBackfillCompletesOverASlowLink` and `TestSlowPeersDelayASnapshotFetchOnlyBriefly`.

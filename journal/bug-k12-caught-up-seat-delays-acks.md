@@ -11,8 +11,8 @@ it gives only once the earlier heights are final.
 heights in a burst, and 20 answers a second in the long run, as before. What remains is the 100 ms before the first request, a round trip for each 255 heights, and
 the time to verify the signatures.
 
-A peer also repeats one answer ever more rarely, up to once a second. Six answers of about 120 KB every 100 ms would fill a slow link.
+A peer also repeats an answer only after 8 ms for each of its heights. Six answers of about 120 KB every 100 ms would fill a slow link.
 
 **Tests.** `TestSeatThatCaughtUpDelaysASnapshotByOneRequest`: 2,000 heights take 0.11 simulated seconds, where the review measured 0.95. `TestLedgerReadsOfOnePeerAreBounded`.
 
-**Cost.** An answer that is lost during a long wait is repeated up to 1 s later.
+**Cost.** A full answer that is lost in a disconnection is repeated 2 s later.

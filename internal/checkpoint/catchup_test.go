@@ -43,7 +43,7 @@ func TestLedgerReadsOfOnePeerAreBounded(t *testing.T) {
 		}
 		return readCount
 	}
-	require.InDelta(t, 15, countReads(0), 1, "reads for a repeated request, whose answer may be on a slow link")
+	require.Equal(t, 5, countReads(0), "reads for a repeated request, whose answer may be on a slow link")
 	require.Equal(t, 200, countReads(1), "reads of overlapping heights")
 	require.InDelta(t, 200+MaxPendingHeights/MaxMessageCheckpoints, countReads(MaxMessageCheckpoints), 2, "reads of consecutive heights")
 }

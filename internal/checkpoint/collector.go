@@ -288,7 +288,7 @@ func (c *Collector) Receive(now time.Duration, peer record.Owner, message *Messa
 	if message.PrunedHeight != 0 {
 		c.addPrunedHeight(peer, message.PrunedHeight)
 	}
-	if height := message.RequestHeight; valid && height != 0 && height <= c.finalHeight && c.readLimiters[peer].admitRead(now, height) {
+	if height := message.RequestHeight; valid && height != 0 && height <= c.finalHeight && c.readLimiters[peer].admitRead(now, height, c.finalHeight) {
 		c.output.LedgerReads = append(c.output.LedgerReads, LedgerRead{peer, height})
 	}
 	if valid && message.RequestHeight != 0 && now >= c.nextAnswerAt[peer] {

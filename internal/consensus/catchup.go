@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/record"
@@ -13,6 +14,8 @@ const (
 	minRangeRetryInterval = 100 * time.Millisecond
 	minRangeTimeout       = 250 * time.Millisecond
 	maxRangeDoublings     = 3
+	// maxRangeTimeout bounds the timeout on a slow link.
+	maxRangeTimeout = 30 * time.Second
 	// snapshotInterval is the time between two NeedSnapshot outputs, and how long a blocked seat waits
 	// before it believes a single peer that has pruned.
 	snapshotInterval = 500 * time.Millisecond
@@ -32,12 +35,34 @@ type catchUp struct {
 	timeoutCount int
 	// spentTimes is how much more time each peer's requests have taken than those of the last peer.
 	spentTimes [record.OwnerCount]time.Duration
+	// requests holds the last request to each peer since the seat fell behind.
+	requests [record.OwnerCount]rangeRequest
 
 	// blockedTime is since when a peer has been above usable round blockedRound.
 	isBlocked    bool
 	blockedRound uint64
 	blockedTime  time.Duration
 	snapshotTime time.Duration
+}
+
+type rangeRequest struct {
+	// firstRound is 0 once the response has come, also a late one.
+	firstRound uint64
+	time       time.Duration
+	// duration is the time that the peer's last response took.
+	duration time.Duration
+}
+
+// getResponseDuration returns a time that some honest peer's response has taken, or has exceeded already.
+func (u *catchUp) getResponseDuration(now time.Duration) time.Duration {
+	var durations [record.OwnerCount]time.Duration
+	for seat, request := range u.requests {
+		if durations[seat] = request.duration; request.firstRound != 0 {
+			durations[seat] = max(request.duration, now-request.time)
+		}
+	}
+	slices.Sort(durations[:])
+	return durations[record.OwnerCount-1-record.MaxFaultyOwners]
 }
 
 func (c *Core) isBehind() bool {
@@ -60,6 +85,7 @@ func (c *Core) fetchRanges() {
 		state.deadline = min(state.deadline, now)
 	}
 	if state.isBlocked = aheadPeers != 0; !state.isBlocked {
+		clear(state.requests[:])
 		return
 	}
 	if state.isAwaiting && !c.connected.contains(state.peer) {
@@ -102,7 +128,10 @@ func (c *Core) requestRange(aheadPeers seatSet) {
 	}
 	state.choosePeer(candidates)
 	state.requestTime = now
-	state.deadline = now + (minRangeTimeout+c.pacer.getLeaderTimeout())<<min(state.timeoutCount, maxRangeDoublings)
+	// On a slow link, each timeout adds a copy of the range, which delays all later ones.
+	timeout := (minRangeTimeout + c.pacer.getLeaderTimeout()) << min(state.timeoutCount, maxRangeDoublings)
+	state.deadline = now + min(max(timeout, 2*state.getResponseDuration(now)), maxRangeTimeout)
+	state.requests[state.peer].firstRound, state.requests[state.peer].time = state.firstRound, now
 	c.stats.RangeRequests++
 	c.sendMessage(newSeatSet(state.peer), &Message{Kind: KindRangeRequest, firstRound: state.firstRound})
 }
@@ -135,6 +164,9 @@ func (c *Core) checkSnapshotNeed(aheadPeers, prunedPeers seatSet) {
 func (c *Core) receiveRange(source record.Owner, response *Message) {
 	state := &c.catchUp
 	c.peers[source].firstStoredRound = response.firstStoredRound
+	if request := &state.requests[source]; request.firstRound != 0 && request.firstRound == response.firstRound {
+		*request = rangeRequest{duration: c.now.Monotonic - request.time}
+	}
 	isAwaited := state.isAwaiting && source == state.peer && response.firstRound == state.firstRound
 	for _, block := range response.Blocks {
 		c.receiveBlock(arrival{block: block, source: source, isInRange: true, isAwaitedRange: isAwaited})

@@ -36,6 +36,7 @@ type Core struct {
 	residentBytes    [record.OwnerCount]int
 	retainedPayloads []retainedPayload
 	accounts         accounts
+	isDiskLow        bool
 	// baseSettleTime is settleDuration after the seat's own snapshot last raised the base round.
 	baseSettleTime time.Duration
 	// usableRoundTime is when the usable round became usableRound.
@@ -66,8 +67,8 @@ type Core struct {
 	// reproposals holds the payloads of own blocks that were collected undelivered.
 	reproposals [][]byte
 	// ownBucket keeps own blocks well inside the rate that peers allow.
-	ownBucket     byteBucket
-	clockOffsetMs int64
+	ownBucket byteBucket
+	clock     blockClock
 
 	newestBlock        *Block
 	retransmitTime     time.Duration
@@ -140,7 +141,7 @@ func (c *Core) Start(now Time) {
 	c.now = now
 	c.commitLeaders()
 	c.isStarted, c.usableRoundTime = true, now.Monotonic
-	c.clockOffsetMs = int64(c.position.ClockMs) - now.Monotonic.Milliseconds()
+	c.clock.offsetMs = int64(c.position.ClockMs) - now.Monotonic.Milliseconds()
 }
 
 // Receive handles a message from an authenticated peer, after Start.
@@ -201,6 +202,7 @@ func (c *Core) SetConnected(seat record.Owner, connected bool) {
 	}
 	if !connected {
 		c.connected.remove(seat)
+		c.catchUp.requests[seat] = rangeRequest{}
 		return
 	}
 	c.connected.add(seat)
@@ -232,7 +234,7 @@ func (c *Core) InstallPosition(encoding []byte) error {
 	}
 	c.stats.InstalledPositions++
 	c.setPosition(position)
-	c.catchUp = catchUp{peer: c.catchUp.peer, spentTimes: c.catchUp.spentTimes, snapshotTime: c.now.Monotonic + snapshotInterval}
+	c.catchUp = catchUp{peer: c.catchUp.peer, spentTimes: c.catchUp.spentTimes, requests: c.catchUp.requests, snapshotTime: c.now.Monotonic + snapshotInterval}
 	return nil
 }
 

@@ -10,7 +10,9 @@ import (
 // peer is what the core knows about another seat.
 type peer struct {
 	// round is the highest round that the peer claims to have reached.
-	round            uint64
+	round uint64
+	// requestedRound is the first round of the peer's last range request.
+	requestedRound   uint64
 	firstStoredRound uint64
 	baseRound        uint64
 	// relayAuthors are the authors whose blocks the peer asked us to relay.

@@ -13,9 +13,6 @@ const (
 	backlogDivisor = 2
 	backlogRounds  = 64
 
-	// maxClockLeadMs is how far an own block's clock may be ahead of the log clock.
-	maxClockLeadMs = 2000
-
 	minRetransmitInterval = 100 * time.Millisecond
 	maxRetransmitInterval = 500 * time.Millisecond
 )
@@ -58,7 +55,7 @@ func (c *Core) proposeBlock(round uint64) {
 		Epoch:      c.config.Manifest.Epoch,
 		Round:      round,
 		Author:     c.config.Owner,
-		ClockMs:    c.readClockMs(),
+		ClockMs:    c.clock.readClockMs(now, round, c.position.ClockMs),
 		WallTimeMs: min(c.now.WallTimeMs, codec.MaxSafeInteger),
 		Parents:    c.chooseParents(round),
 	}
@@ -74,16 +71,15 @@ func (c *Core) proposeBlock(round uint64) {
 	c.newestBlock = block
 	c.retransmitInterval = max(minRetransmitInterval, 2*c.pacer.getLeaderTimeout())
 	c.retransmitTime = now + c.retransmitInterval
-	c.sendProposal(allSeats)
+	c.sendProposal(c.selectRecipients(round))
 }
 
-// readClockMs returns the monotonic clock plus an offset, which it first resets if the sum is outside
-// [log clock, log clock + maxClockLeadMs]. So time lost in an outage is never made up.
-func (c *Core) readClockMs() uint64 {
-	monotonicMs, agreedMs := c.now.Monotonic.Milliseconds(), int64(c.position.ClockMs)
-	clockMs := min(max(monotonicMs+c.clockOffsetMs, agreedMs), agreedMs+maxClockLeadMs)
-	c.clockOffsetMs = clockMs - monotonicMs
-	return uint64(clockMs)
+// selectRecipients leaves out the peers that would drop a block of round, even after their next range. They
+// get one in behindRounds, and each retransmission, from which they learn how far they are behind.
+func (c *Core) selectRecipients(round uint64) seatSet {
+	return c.selectPeers(func(other *peer) bool {
+		return round%behindRounds == 0 || round <= max(other.round, other.requestedRound)+c.config.Limits.RoundCeiling*3/2
+	})
 }
 
 func (c *Core) takePayload(round uint64) []byte {

@@ -15,6 +15,7 @@ func (c *Core) newRead(recipient record.Owner, response Message) Read {
 }
 
 func (c *Core) serveRange(source record.Owner, firstRound uint64) {
+	c.peers[source].requestedRound = firstRound
 	response := Message{Kind: KindRangeResponse, firstStoredRound: c.firstStoredRound, firstRound: firstRound}
 	if firstRound < c.firstStoredRound || firstRound > c.dag.getHighestRound() {
 		c.sendMessage(newSeatSet(source), &response)
@@ -71,9 +72,12 @@ func (c *Core) sendBlocks(recipients seatSet, references []record.BlockReference
 
 // relayBlock forwards a block from its author's stream, once it is in the DAG, to the peers that asked for
 // that author's blocks. They then hold it before our block that links it, and need no fetch on the critical path.
+// A peer that is behind gets none, since its link may be full.
 func (c *Core) relayBlock(reference record.BlockReference) {
 	author := reference.Author
-	recipients := c.selectPeers(func(other *peer) bool { return other.relayAuthors.contains(author) }) &^ newSeatSet(author)
+	recipients := c.selectPeers(func(other *peer) bool {
+		return other.relayAuthors.contains(author) && other.round+behindRounds >= reference.Round
+	}) &^ newSeatSet(author)
 	if recipients != 0 && !c.isRestricted(author) {
 		c.stats.RelayedBlocks += uint64(recipients.count())
 		c.sendBlocks(recipients, []record.BlockReference{reference})
