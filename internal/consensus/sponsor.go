@@ -39,6 +39,9 @@ const (
 // stallDuration is the time without a new round after which the limits on twins and accounts give way.
 const stallDuration = 2 * idleHeartbeat
 
+// lowDiskFactor exceeds what two faulty seats can make an honest one link outside a stall.
+const lowDiskFactor = 4
+
 func findSponsor(author record.Owner, holders seatSet) sponsor {
 	if holders.hasHonestSeat() {
 		return provenSponsor
@@ -76,10 +79,17 @@ func (c *Core) isAccountFull(author record.Owner, holders seatSet) bool {
 	return account != provenSponsor && c.accounts[author][account] > maxBytes
 }
 
+// SetDiskLow says whether the WAL's disk is nearly full. The seat then stores at most lowDiskFactor times an author's
+// limit, on all accounts together. It may lack a block that it needs as a result, but a full disk would stop it.
+func (c *Core) SetDiskLow(isLow bool) { c.isDiskLow = isLow }
+
 // canStorePayload reports whether a block's payload is worth its disk space now. The accounts only keep
 // junk out of a running log. They give way when the seat may need the block, since the number of blocks
 // in each round is bounded without them.
 func (c *Core) canStorePayload(reference record.BlockReference, holders seatSet) bool {
+	if c.isDiskLow && c.accounts.sumBytes(reference.Author) >= lowDiskFactor*c.config.Limits.getAuthorBytes() {
+		return false
+	}
 	if !c.isAccountFull(reference.Author, holders) {
 		return true
 	}

@@ -61,14 +61,22 @@ type testSeat struct {
 	exited  chan struct{}
 
 	// syncGate and applyGate block syncs and ApplyCommit while a test holds them.
-	syncGate, applyGate sync.RWMutex
-	diskFailed          atomic.Bool
-	backlogged          atomic.Bool
-	snapshotCount       atomic.Int64
-	payloads            chan []byte
+	syncGate      sync.RWMutex
+	applyGate     channelMutex
+	diskFailed    atomic.Bool
+	isDiskLow     atomic.Bool
+	backlogged    atomic.Bool
+	snapshotCount atomic.Int64
+	payloads      chan []byte
 	// snapshotGate blocks FetchSnapshot while a test holds it.
 	snapshotGate sync.RWMutex
 }
+
+// channelMutex lets the clock of testing/synctest advance while a goroutine waits for it, unlike sync.Mutex.
+type channelMutex chan struct{}
+
+func (m channelMutex) Lock()   { m <- struct{}{} }
+func (m channelMutex) Unlock() { <-m }
 
 // recordingPeers keeps the last proposal that a seat sent, and the messages of the seat kind that it got.
 type recordingPeers struct {
@@ -153,7 +161,7 @@ func (t *runtimeTimer) Wait() bool {
 
 func (c *cluster) startSeat(owner record.Owner, disk *vfs.MemFS, position []byte) *testSeat {
 	m, logger := c.consortium.Manifest, slog.New(slog.DiscardHandler)
-	seat := &testSeat{cluster: c, disk: disk, exited: make(chan struct{}), payloads: make(chan []byte, 1000)}
+	seat := &testSeat{cluster: c, disk: disk, exited: make(chan struct{}), payloads: make(chan []byte, 1000), applyGate: make(channelMutex, 1)}
 	network, listener := c.openNetwork(owner)
 	mesh := transport.NewMesh(m, owner, c.consortium.TLSKeys[owner], network, logger)
 	seat.peers = &recordingPeers{Mesh: mesh, seatFrame: make(chan []byte, 1000)}
@@ -164,7 +172,7 @@ func (c *cluster) startSeat(owner record.Owner, disk *vfs.MemFS, position []byte
 	var err error
 	seat.engine, err = New(Config{
 		Manifest: m, Owner: owner, SigningKey: c.consortium.SigningKeys[owner], Peers: seat.peers,
-		FS: errorfs.Wrap(disk, errorfs.InjectorFunc(seat.injectDiskFault)), Directory: walDirectory,
+		FS: errorfs.Wrap(sizedFS{disk, seat}, errorfs.InjectorFunc(seat.injectDiskFault)), Directory: walDirectory,
 		Position: position, Application: seat, MinRoundDuration: 5 * time.Millisecond, Logger: logger,
 	})
 	require.NoError(c.t, err)
@@ -283,8 +291,8 @@ func (s *testSeat) PrefetchPayload(block *consensus.Block) {
 }
 
 func (s *testSeat) ApplyCommit(commit *consensus.Commit) error {
-	s.applyGate.RLock()
-	defer s.applyGate.RUnlock()
+	s.applyGate.Lock()
+	defer s.applyGate.Unlock()
 	c := s.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

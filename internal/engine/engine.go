@@ -55,6 +55,7 @@ type Engine struct {
 	verified    consensus.BlockCache
 	outputs     *queue[pendingOutput] // For the writer.
 	tasks       *queue[applyTask]     // For the applier.
+	diskSpace   diskSpace
 	// started is closed after the replay, and stopped when Run is about to return.
 	started, stopped chan struct{}
 

@@ -55,6 +55,7 @@ func (e *Engine) advanceLocked(now consensus.Time) {
 	}
 	e.core.SetJobsOpen(e.jobsOpen.Load())
 	e.core.SetPaused(e.paused.Load())
+	e.core.SetDiskLow(e.diskSpace.isLow.Load())
 	e.core.SetBaseRound(e.baseRound.Load())
 	output := e.core.Advance(now)
 	for owner, until := range output.PauseUntil {

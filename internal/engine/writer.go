@@ -28,6 +28,7 @@ func (e *Engine) runWriter(ctx context.Context) error {
 				synced = true
 			}
 			e.releaseOutput(&output.Output)
+			e.diskSpace.addWrite(&e.config, output.backlogBytes)
 			e.backlog.add(-output.backlogBytes)
 			e.writerBytes.Add(-output.backlogBytes)
 		}
