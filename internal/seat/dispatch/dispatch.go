@@ -127,6 +127,11 @@ func (d *Dispatcher) GetStats() Stats {
 // Publish sends the own workers their part of result, in one frame each. Call it after each Apply, in
 // order, without holding the scheduler's lock. It never blocks on a worker.
 func (d *Dispatcher) Publish(result *scheduler.Result) {
+	for _, item := range result.Records {
+		if enrollment, ok := item.(*record.Enrollment); ok && enrollment.Principal.Owner == d.config.Owner && enrollment.Principal.Role == record.RoleWorker {
+			d.notifyChange()
+		}
+	}
 	if len(result.NewTasks)+len(result.UpdatedTasks)+len(result.EndedTasks)+len(result.Skips) == 0 {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -146,6 +147,19 @@ func TestRevokedWorkerLosesItsLink(t *testing.T) {
 			stats := c.seats[0].getDispatcher().GetStats()
 			return stats.ConnectedWorkers == 0 && !c.workers[0].GetStats().Ready
 		})
+	})
+}
+
+func TestRevokedWorkerLosesItsLinkBeforeTheNextTick(t *testing.T) {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startCluster(t, record.OwnerCount)
+		for index, s := range c.seats {
+			time.Sleep(3*time.Second + 17*time.Millisecond)
+			require.Equal(t, 1, s.getDispatcher().GetStats().ConnectedWorkers)
+			s.enrollKey(record.RoleWorker, c.workers[index].Config.Name, record.PublicKey{})
+			time.Sleep(20 * time.Millisecond)
+			require.Zero(t, s.getDispatcher().GetStats().ConnectedWorkers)
+		}
 	})
 }
 
