@@ -195,6 +195,9 @@ func (c *Conn) ReceiveBodyUntilDeadline(buffer []byte) (byteCount int, err error
 	return byteCount, err
 }
 
+// GetReadCount returns a count that changes whenever a receiving call gets bytes.
+func (c *Conn) GetReadCount() uint64 { return c.readCount.Load() / 2 }
+
 // countingReader reads a Conn's stream and maintains its readCount.
 type countingReader Conn
 

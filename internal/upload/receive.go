@@ -35,7 +35,7 @@ func (s *session) receiveFrames(conn *transport.Conn) error {
 		if err != nil {
 			return err
 		}
-		s.markHeard()
+		s.startFrame()
 		switch {
 		case kind != kindStatus && kind != kindCredit && s.pool.handler == nil:
 			err = fmt.Errorf("expected a status or credit frame, got kind %d", kind)
@@ -46,7 +46,7 @@ func (s *session) receiveFrames(conn *transport.Conn) error {
 		default:
 			err = r.receiveControl(kind, bodyBytes)
 		}
-		if err != nil {
+		if s.isInFrame.Store(false); err != nil {
 			return err
 		}
 	}

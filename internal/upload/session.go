@@ -18,7 +18,7 @@ const (
 	tickInterval = 250 * time.Millisecond
 	// dialRoundTrips, for TCP and TLS, is the longest silence of a healthy peer.
 	dialRoundTrips = 2
-	// senderTimeout is how long a sender with accepted offers may be silent.
+	// senderTimeout is how long a sender with accepted offers, or inside a frame, may be silent.
 	senderTimeout = 10 * time.Second
 	// maxTransfers bounds a session's transfers in each direction, and its backlog.
 	maxTransfers = 4096
@@ -39,6 +39,8 @@ type session struct {
 	lastActive atomic.Int64
 	// heard is set by each received frame and cleared by each tick.
 	heard atomic.Bool
+	// isInFrame is set while the receiving goroutine handles a frame.
+	isInFrame atomic.Bool
 
 	mutex      sync.Mutex
 	conn       *transport.Conn          // Nil while dialing. Guarded by mutex, like the fields below.
@@ -50,11 +52,14 @@ type session struct {
 	outgoing   map[transferID]*Transfer // Transfers that wait for a final status.
 	incoming   map[transferID]*Offer    // Offers that wait for Finish.
 	filling    *Offer                   // The offer into whose target the receiving goroutine reads.
+	readCount  uint64                   // Of conn, at the last tick or the start of the ticks.
 	sending    bool                     // Whether a goroutine runs sendChunks.
 	timer      *time.Timer              // Calls runTick.
 	ticking    bool                     // Whether timer is set.
 	silence    time.Duration            // Since the last frame, while there were transfers.
 
+	// ticksForFrame is true if startFrame set timer. A new transfer then restarts it.
+	ticksForFrame bool
 	// confirmedBytes counts the bytes of outgoing transfers that have crossed this connection.
 	confirmedBytes int64
 	// creditBytes is the peer's grant, and usedCreditBytes the part that outgoing transfers hold.
@@ -131,12 +136,33 @@ func (s *session) sendStatusLocked(id transferID, code statusCode, receivedBytes
 	s.sendControlLocked(kindStatus, encodeMessage(&statusMessage{id: id, code: code, receivedBytes: uint32(receivedBytes)}))
 }
 
+// takeHeardLocked reports whether the peer has sent a frame since the last call. Without open transfers, which
+// must advance by whole chunks, a part of a frame counts too.
+func (s *session) takeHeardLocked() bool {
+	previousCount := s.readCount
+	if s.conn != nil {
+		s.readCount = s.conn.GetReadCount()
+	}
+	return s.heard.Swap(false) || s.isInFrame.Load() && len(s.outgoing) == 0 && len(s.incoming) == 0 && s.readCount != previousCount
+}
+
+// startFrame starts the silence check for the body of a frame.
+func (s *session) startFrame() {
+	s.markHeard()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isInFrame.Store(true); !s.closed && !s.ticking {
+		s.startTickingLocked()
+		s.ticksForFrame = true
+	}
+}
+
 func (s *session) startTickingLocked() {
-	if s.ticking {
+	if s.ticking && !s.ticksForFrame {
 		return
 	}
-	s.ticking, s.silence = true, 0
-	s.heard.Store(false)
+	s.ticking, s.ticksForFrame, s.silence = true, false, 0
+	s.takeHeardLocked()
 	if s.timer == nil {
 		s.timer = time.AfterFunc(tickInterval, s.runTick)
 	} else {
@@ -147,12 +173,12 @@ func (s *session) startTickingLocked() {
 // runTick reports the progress of incoming transfers and detects a silent peer.
 func (s *session) runTick() {
 	s.mutex.Lock()
-	if s.silence += tickInterval; s.heard.Swap(false) {
+	if s.silence += tickInterval; s.takeHeardLocked() {
 		s.silence = 0
 	}
 	silence, dialing := s.silence, s.conn == nil
-	stalled := len(s.outgoing)+len(s.backlog) > 0 && s.isStalledLocked() || len(s.incoming) > 0 && silence >= senderTimeout
-	if s.ticking = !stalled && len(s.outgoing)+len(s.backlog)+len(s.incoming) > 0; s.ticking {
+	stalled := len(s.outgoing)+len(s.backlog) > 0 && s.isStalledLocked() || (len(s.incoming) > 0 || s.isInFrame.Load()) && silence >= senderTimeout
+	if s.ticking = !stalled && (len(s.outgoing)+len(s.backlog)+len(s.incoming) > 0 || s.isInFrame.Load()); s.ticking {
 		s.timer.Reset(tickInterval)
 		for id, offer := range s.incoming {
 			if offer.isAccepted {

@@ -124,6 +124,23 @@ func TestSilentSenderAndIdleConnectionExpire(t *testing.T) {
 	})
 }
 
+func TestSenderThatIsSilentInsideAFrameExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, _ := newTestNode(t)
+		for _, kind := range []uint8{kindInline, kindData, kindOffer} {
+			sender, closed := connectPipe(node)
+			for _, part := range [][]byte{{kind, 0, 0, 0, 100}, {0}, {0}} {
+				time.Sleep(senderTimeout - time.Second + time.Millisecond)
+				_, err := sender.Write(part)
+				require.NoError(t, err)
+			}
+			start := time.Now()
+			<-closed
+			require.InDelta(t, senderTimeout, time.Since(start), float64(tickInterval))
+		}
+	})
+}
+
 func TestExcessConnectionClosesLeastActive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, _ := newTestNode(t)
