@@ -89,7 +89,6 @@ func (s *Scheduler) GetRevision(target record.Principal) uint32 {
 // keeps the key passes and advances the revision, but yields no record.
 func (s *Scheduler) CheckEnrollment(enrollment *record.Enrollment) error {
 	target := enrollment.Principal
-	contract := &s.manifest.Owners[target.Owner]
 	_, known := s.findKey(target)
 	isWorker := target.Role == record.RoleWorker
 	switch holder := s.fleet[target.Owner].ByKey[enrollment.Key]; {
@@ -101,10 +100,18 @@ func (s *Scheduler) CheckEnrollment(enrollment *record.Enrollment) error {
 		return nil
 	case enrollment.Key == record.PublicKey{}:
 		return fmt.Errorf("cannot revoke %s %s: it was never enrolled", target.Role, target.Name)
-	case isWorker && len(s.fleet[target.Owner].Workers) >= int(contract.MaxWorkers):
-		return fmt.Errorf("owner %s has reached the manifest's limit of %d workers", contract.Name, contract.MaxWorkers)
-	case !isWorker && len(s.directories[target.Owner].principals) >= int(contract.MaxDevices)+int(s.directories[target.Owner].reservedCount):
-		return fmt.Errorf("owner %s has reached the manifest's limit of %d devices and readers", contract.Name, contract.MaxDevices)
+	}
+	return s.CheckNewNames(target.Owner, target.Role, 1)
+}
+
+// CheckNewNames returns an error if nameCount further principals of role exceed a limit of owner.
+func (s *Scheduler) CheckNewNames(owner record.Owner, role record.Role, nameCount int) error {
+	contract, directory := &s.manifest.Owners[owner], &s.directories[owner]
+	switch isWorker := role == record.RoleWorker; {
+	case isWorker && len(s.fleet[owner].Workers)+nameCount > int(contract.MaxWorkers):
+		return fmt.Errorf("owner %s would exceed the manifest's limit of %d workers", contract.Name, contract.MaxWorkers)
+	case !isWorker && len(directory.principals)+nameCount > int(contract.MaxDevices)+int(directory.reservedCount):
+		return fmt.Errorf("owner %s would exceed the manifest's limit of %d devices and readers", contract.Name, contract.MaxDevices)
 	}
 	return nil
 }

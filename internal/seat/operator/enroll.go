@@ -94,6 +94,15 @@ func (r *EnrollRequest) validate() error {
 	if r.Revoke {
 		return nil
 	}
+	if r.Role == record.RoleWorker {
+		holders := make(map[record.PublicKey]string, len(r.Entries))
+		for _, entry := range r.Entries {
+			if holder, found := holders[entry.Key]; found {
+				return fmt.Errorf("workers %s and %s have the same key; each worker needs its own", holder, entry.Name)
+			}
+			holders[entry.Key] = entry.Name
+		}
+	}
 	return validateKeys(r.Entries)
 }
 

@@ -40,8 +40,8 @@ func NewEnroller(state *State, pool *mempool.Mempool, seatLedger *ledger.Ledger)
 }
 
 // Enroll returns when every enrollment is in effect in the final log, where none of an earlier call can
-// replace it. Their principals must be distinct. checkKey gets each key that an enrollment is about to replace,
-// and its error ends the call.
+// replace it. Their principals must be distinct, and of one role. checkKey gets each key that an enrollment
+// is about to replace, and its error ends the call.
 func (e *Enroller) Enroll(ctx context.Context, enrollments []record.Enrollment, checkKey operator.KeyCheck) error {
 	select {
 	case e.turn <- struct{}{}:
@@ -80,14 +80,23 @@ func (e *Enroller) Enroll(ctx context.Context, enrollments []record.Enrollment, 
 	return nil
 }
 
-// queueEnrollments queues all enrollments, or none if checkKey fails. Each has the revision of the key that
-// was checked, so the log ignores it once that key has changed.
+// queueEnrollments queues all enrollments, or none if checkKey or the log would reject one. Each has the revision
+// of the key that was checked, so the log ignores it once that key has changed.
 func (e *Enroller) queueEnrollments(enrollments []record.Enrollment, checkKey operator.KeyCheck) (entries []payload.Enrollment, err error) {
+	newNameCount := 0
 	for chunk := range slices.Chunk(enrollments, enrollScanLimit) {
 		e.state.ReadScheduler(func(state *scheduler.Scheduler) {
 			for _, enrollment := range chunk {
 				key, known := state.FindPrincipalKey(enrollment.Principal)
 				if err = checkKey(enrollment, key, known); err != nil {
+					return
+				}
+				if err = state.CheckEnrollment(&enrollment); err == nil && !known {
+					newNameCount++
+					err = state.CheckNewNames(enrollment.Principal.Owner, enrollment.Principal.Role, newNameCount)
+				}
+				if err != nil {
+					err = fmt.Errorf("%s %s: %w", enrollment.Principal.Role, enrollment.Principal.Name, err)
 					return
 				}
 				entries = append(entries, payload.Enrollment{Enrollment: enrollment, Revision: state.GetRevision(enrollment.Principal)})
