@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/record"
@@ -80,6 +81,18 @@ func TestReadOnlyRoutes(t *testing.T) {
 	backend.phase = operator.PhaseRecovering
 	requireResponse("http://localhost/readyz", http.StatusServiceUnavailable, "recovering")
 	requireResponse("http://localhost/healthz", http.StatusOK, "ok")
+}
+
+func TestReadinessWithoutWorkers(t *testing.T) {
+	handler, backend := newHandler()
+	require.Zero(t, backend.GetStatus().WorkersUp)
+	recorder := httptest.NewRecorder()
+	handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "http://localhost/readyz", nil))
+	var violation error
+	if recorder.Code != http.StatusServiceUnavailable {
+		violation = fmt.Errorf("/readyz is %d although no worker is up", recorder.Code)
+	}
+	knownbug.ExpectFailure(t, "L9", violation)
 }
 
 func TestEnrollReplaceRevoke(t *testing.T) {
