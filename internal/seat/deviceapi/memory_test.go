@@ -56,7 +56,7 @@ func TestIncompleteMessagesAreChargedToTheirOwner(t *testing.T) {
 
 func TestUnreadAnswersAreChargedToTheirOwner(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		const maxCount = 250
+		const maxCount = 400
 		f.Seats[0].SetFaults(deviceapitest.Faults{RewriteAnswers: func([]deviceprotocol.Answer) []deviceprotocol.Answer {
 			<-t.Context().Done()
 			return nil

@@ -26,9 +26,10 @@ const (
 	// maxRecordDelay bounds how long a published record waits for a slow client, since it retains its whole entry.
 	maxRecordDelay = 30 * time.Second
 
-	// queryBytes is the live memory of a query with its subscription, eventBytes that of a queued event, and
-	// tableSlotBytes what a session's table keeps of a subscription that has ended.
-	queryBytes, eventBytes, tableSlotBytes = 1 << 10, 96, 40
+	// The live memory of a subscription and of its request, without their texts, and of a queued event.
+	subscriptionBytes, requestBytes, eventBytes = 512, 192, 96
+	// tableSlotBytes is what a session's table keeps of a subscription that has ended.
+	tableSlotBytes = 40
 )
 
 var verdictOverloaded = intake.Verdict{Code: intake.Refused, RetryAfter: staleRetryAfter, Reason: "the seats are overloaded"}
@@ -75,7 +76,7 @@ type session struct {
 	// firstRecordTime is when the first published record in events was queued, or zero.
 	firstRecordTime time.Time
 	// takenEventCount counts the events that the writer holds.
-	takenEventCount, peakSubscriptionCount, chargedBytes int
+	takenEventCount, peakSubscriptionCount, maxQueryBytes, chargedBytes int
 }
 
 func (s *Server) newSession(ctx context.Context, send func([]deviceprotocol.Answer) error) *session {
@@ -95,10 +96,17 @@ func (s *session) stop() {
 	s.progress.Broadcast()
 }
 
+func measureQuery(query *deviceprotocol.Query) int {
+	if request := query.Request; request != nil {
+		return subscriptionBytes + requestBytes + len(request.JobID.Device.Name) + len(request.Kernel) + len(request.Parameters) + len(request.Reference)
+	}
+	return subscriptionBytes + len(query.JobID.Device.Name) + len(query.Principal.Name)
+}
+
 // updateCharge charges the connection for what the session holds. The caller holds Server.mutex.
 func (s *session) updateCharge() {
 	s.peakSubscriptionCount = max(s.peakSubscriptionCount, len(s.subscriptions))
-	heldBytes := (len(s.subscriptions)+s.unansweredCount)*queryBytes + (len(s.events)+s.takenEventCount)*eventBytes + s.peakSubscriptionCount*tableSlotBytes
+	heldBytes := max(len(s.subscriptions)+len(s.queries), s.unansweredCount)*s.maxQueryBytes + (len(s.events)+s.takenEventCount)*eventBytes + s.peakSubscriptionCount*tableSlotBytes
 	s.lease.AddHeldBytes(heldBytes - s.chargedBytes)
 	s.chargedBytes = heldBytes
 }
@@ -139,6 +147,7 @@ func (s *session) queueQueries(queries ...deviceprotocol.Query) bool {
 	now := time.Now()
 	for _, query := range queries {
 		s.queries = append(s.queries, receivedQuery{query, now})
+		s.maxQueryBytes = max(s.maxQueryBytes, measureQuery(&query))
 		if query.Kind == deviceprotocol.QueryCancel {
 			s.removeSubscription(s.subscriptions[query.Tag]) // It may be waiting for the window.
 		}
