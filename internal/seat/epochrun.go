@@ -65,7 +65,7 @@ func (s *seat) newEpochRun(epochConfig *config.Seat) *epochRun {
 		Sync:           s.newSyncClient(epochConfig),
 		Signatures:     replica.NewSharedCheck(owner, s.mempool, run.peers),
 		ReportEvidence: s.evidence.ReportEvidence,
-		AnnounceRelays: s.deviceAPI.AnnounceRelays,
+		AnnounceRelays: s.deviceAPI.AnnounceRelays, PublishSnapshotEntry: s.deviceAPI.Publish,
 		RestrictAuthor: func(author record.Owner, duration time.Duration) { run.engine.RestrictAuthor(author, duration) },
 		SetJobsOpen:    func(open bool) { run.engine.SetJobsOpen(open) },
 		Applier:        applyWrapper[replica.Applier](s.state.Apply, s.options.WrapApplier),

@@ -41,6 +41,8 @@ type Application struct {
 	ReportEvidence func(*record.Evidence)
 	// AnnounceRelays takes the jobs of own devices whose relays are ready before the ack. It must not block.
 	AnnounceRelays func([]*scheduler.Job)
+	// PublishSnapshotEntry takes the entry of an installed snapshot, once it is in the ledger. It must not block.
+	PublishSnapshotEntry func(*record.LedgerEntry)
 	// SetJobsOpen reports whether timers need the log clock.
 	SetJobsOpen func(bool)
 	// RestrictAuthor slows down a peer that floods the log.
@@ -216,5 +218,6 @@ func (a *Application) InstallSnapshot(snapshot *statesync.Snapshot) ([]byte, err
 	if err := a.Finalizer.Install(snapshot); err != nil {
 		return nil, err
 	}
+	a.PublishSnapshotEntry(snapshot.Entry)
 	return position, nil
 }
