@@ -84,7 +84,7 @@ func collectJobs(out output, snapshot *Snapshot) {
 
 func collectDevices(out output, snapshot *Snapshot) {
 	verdicts, api := &snapshot.Intake.Verdicts, &snapshot.DeviceAPI
-	out.addCounters("requests_total", "Requests that entered at this seat, by first verdict.", "verdict", map[string]uint64{
+	out.addCounters("requests_total", "Requests that entered at this seat, by verdict. A new one counts as pending once it is acked.", "verdict", map[string]uint64{
 		"pending": verdicts[intake.Pending], "logged": verdicts[intake.Logged], "refused": verdicts[intake.Refused],
 		"gap": verdicts[intake.Gap], "wrong_previous": verdicts[intake.WrongPrevious], "unauthorized": verdicts[intake.Unauthorized],
 	})
