@@ -15,6 +15,8 @@ type Status struct {
 	AppliedIndex uint64
 	// FetchingSnapshot reports that the seat waits for Application.FetchSnapshot.
 	FetchingSnapshot bool
+	// Replayed reports that the application has every commit that the WAL yielded at the start.
+	Replayed bool
 }
 
 // Stats holds counters since New, and the size of the backlog.
@@ -33,6 +35,7 @@ func (e *Engine) GetStatus() Status {
 	defer e.mutex.Unlock()
 	status := Status{Status: e.core.GetStatus(), AppliedIndex: e.appliedIndex.Load(), FetchingSnapshot: e.snapshotNeeded.Load()}
 	status.CaughtUp = status.CaughtUp && e.running && !status.FetchingSnapshot && status.CommitIndex <= status.AppliedIndex+maxApplyLagCommits
+	status.Replayed = e.running && status.AppliedIndex >= e.replayedIndex.Load()
 	return status
 }
 

@@ -36,6 +36,7 @@ var outageReasons = map[operator.Phase]string{
 // monitor holds the seat's phase. The zero value is operator.PhaseStarting.
 type monitor struct {
 	phase atomic.Pointer[operator.Phase]
+	keys  keyGate
 	// resumeRound is the quorum round at which the seat resumed, and at least 1; until then it is 0.
 	// Only the goroutine of runMonitor uses it, and the fields below.
 	resumeRound uint64
@@ -74,6 +75,9 @@ func (s *seat) runMonitor(ctx context.Context, run *epochRun) {
 		if phase == operator.PhaseReady && !workersAdmitted {
 			s.dispatcher.Resync()
 			workersAdmitted = true
+		}
+		if !s.monitor.keys.hasCaughtUp {
+			s.monitor.keys.applyProgress(s.getStartProgress(run, phase), time.Now())
 		}
 		if phase != s.monitor.getPhase() {
 			s.intake.SetOutage(outageReasons[phase])

@@ -1,0 +1,73 @@
+package seat
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/seat/intake"
+	"github.com/kaldmark-port/tallyport/internal/seat/operator"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// isolationTimeout is how long a restarted seat must lack a quorum before it serves proofs, as a stalled seat does.
+const isolationTimeout = 3 * time.Second
+
+var verdictStaleKeys = intake.Verdict{Code: intake.Refused, RetryAfter: 500 * time.Millisecond, Reason: "the seat has yet to catch up with the log"}
+
+// keyGate keeps a seat that has just started from accepting a key whose revocation it has yet to apply.
+type keyGate struct {
+	isOpen atomic.Bool
+	// Only the goroutine of runMonitor uses the rest.
+	hasCaughtUp, hasLostState bool
+	isolationTime             time.Time
+}
+
+// startProgress is what a keyGate needs to know of the seat.
+type startProgress struct {
+	phase operator.Phase
+	// lacksKnownRecords is true while the seat's own files, or the proof of a later epoch, are ahead of its state.
+	lacksKnownRecords bool
+	hasQuorum         bool
+}
+
+func (g *keyGate) applyProgress(progress startProgress, now time.Time) {
+	g.hasCaughtUp = g.hasCaughtUp || progress.phase == operator.PhaseReady || progress.phase == operator.PhaseStalled
+	g.hasLostState = g.hasLostState || progress.phase == operator.PhaseRecovering
+	if g.isolationTime.IsZero() || g.hasLostState || progress.lacksKnownRecords || progress.hasQuorum {
+		g.isolationTime = now
+	}
+	g.isOpen.Store(g.hasCaughtUp || now.Sub(g.isolationTime) >= isolationTimeout)
+}
+
+func (s *seat) getStartProgress(run *epochRun, phase operator.Phase) startProgress {
+	m, seatCount := run.config.Manifest, 0
+	for owner := range record.Owner(record.OwnerCount) {
+		if owner == s.config.Owner || run.mesh.IsConnected(owner) {
+			seatCount++
+		}
+	}
+	return startProgress{
+		phase: phase, hasQuorum: seatCount >= record.Quorum,
+		lacksKnownRecords: !run.engine.GetStatus().Replayed || s.state.GetHeight() < s.ledger.GetLastHeight() || m.GetLatest() != m,
+	}
+}
+
+// GetPrincipalKey knows no key while the gate is closed. The seat is not ready then, so the API refuses the read.
+func (b deviceBackend) GetPrincipalKey(principal record.Principal) (record.PublicKey, bool) {
+	if !b.seat.monitor.keys.isOpen.Load() {
+		return record.PublicKey{}, false
+	}
+	return b.State.GetPrincipalKey(principal)
+}
+
+// Submit refuses a logged request too while the gate is closed, since its signature authorizes a read.
+func (b deviceBackend) Submit(requests []intake.Request) []intake.Verdict {
+	wasOpen := b.seat.monitor.keys.isOpen.Load()
+	verdicts := b.Intake.Submit(requests)
+	for index := range verdicts {
+		if !wasOpen && verdicts[index].Code == intake.Logged {
+			verdicts[index] = verdictStaleKeys
+		}
+	}
+	return verdicts
+}
