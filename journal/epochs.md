@@ -73,4 +73,4 @@ Writing "the old key can change nothing more" exposed a fifth problem. The log d
 without knowing who signed that block. So a leaked key could fill the real seat's queues with votes and enrollments, which the new key then signed. A seat that had any of those deferred
 now drops both queues when its key changes. Its real votes in them are lost too, which other replicas cover, and an `enroll` in progress fails and must be repeated.
 
-[`epoch-crash-tests.patch`](patches/epoch-crash-tests.patch) kills all seats at an epoch's end, and deletes data directories.
+`internal/e2e/epochcrash_test.go` kills all seats at an epoch's end, and deletes data directories.
