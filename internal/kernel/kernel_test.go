@@ -125,6 +125,16 @@ func TestCostsOfRevision1Suffice(t *testing.T) {
 	}
 }
 
+func TestCostsOfRevision2Suffice(t *testing.T) {
+	t.Parallel()
+	photo, _ := sample.DrawContainer(1, 2000, 1500, 2)
+	sample.AddNoise(photo, 1, 40)
+	log := "Time;Temp;Unit;Humidity;Serial;Status\n" + strings.Repeat(`"13.03.2026 08:00";"4,5";"°C";"80";"A1";"OK"`+"\n", 100_000)
+	for _, job := range []kernel.Job{newJob(kernel.DamageCheck, 78, sample.EncodePNG(photo)), newJob(kernel.ColdChain, 69, []byte(log))} {
+		assert.LessOrEqual(t, kernel.EstimateCostMs(job.Kernel, job.Input), job.CostMs, job.Kernel)
+	}
+}
+
 func TestInputBeyondMaximumCostIsRejected(t *testing.T) {
 	t.Parallel()
 	input := []byte(strings.Repeat("\n", kernel.MaxInputBytes))

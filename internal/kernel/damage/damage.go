@@ -70,7 +70,7 @@ func Run(ctx context.Context, meter *work.Meter, header raster.Header, input []b
 	}
 	padded := resamplePlane(plane)
 	edges := computeEdgeMap(padded)
-	wall, err := inspectScene(padded, edges)
+	wall, err := inspectScene(padded, edges, plane.Width)
 	if err != nil {
 		return Result{}, err
 	}

@@ -1,7 +1,7 @@
 package damage
 
 import (
-	"slices"
+	"image"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/raster"
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
@@ -18,57 +18,116 @@ const (
 	// maxIntactForeignCount bounds their number in an image without a damaged cell.
 	maxIntactForeignCount = 32
 
-	// Each of stripCount vertical strips must have minFlankCount rises and falls of minFlankContrast.
-	stripCount, minFlankCount, minFlankContrast = 8, 2, 16
+	// A cell shows an object if it has minObjectCount such pixels, or one that is farther beyond
+	// maxWallDeviation than noiseFactor times the mean distance.
+	minObjectCount, noiseFactor = 8, 4
 
 	// A dent's surface has a Sobel magnitude in this range. Paint and sky are below it, and their outlines above.
 	minShading, maxShading = 24, 160
+	// maxCurvature bounds the second difference over two pixels on that surface. Blurred lettering exceeds it.
+	maxCurvature = 14
+	// minSmoothPercent of a dent's pixels are within both bounds.
+	minSmoothPercent = 20
 )
 
-// scene counts the pixels that do not belong to a corrugated wall, and those of them that are shaded like a dent.
-type scene struct{ foreignCount, shadedCount int }
+// cellCounts counts the pixels that do not belong to a corrugated wall.
+type cellCounts struct {
+	foreign int
+	// shaded pixels have the gradient of a dent's surface, and smooth ones also its curvature.
+	shaded, smooth int
+	maxDeviation   int
+}
+
+func (c *cellCounts) add(other cellCounts) {
+	*c = cellCounts{c.foreign + other.foreign, c.shaded + other.shaded, c.smooth + other.smooth, max(c.maxDeviation, other.maxDeviation)}
+}
+
+type scene struct {
+	cells [cellCount]cellCounts
+	// maxNoiseDeviation is the largest deviation that the image's noise explains.
+	maxNoiseDeviation int
+}
 
 // inspectScene rejects an image unless a wall with vertical corrugations fills it. padded has a
-// border of one pixel around the map, and edges is its edge map.
-func inspectScene(padded raster.Plane, edges []int16) (scene, error) {
+// border of one pixel around the map, edges is its edge map, and planeWidth the width of its source.
+func inspectScene(padded raster.Plane, edges []int16, planeWidth int) (*scene, error) {
 	var found scene
-	var profile [mapWidth]int
-	deviationSum := 0
-	for x := range profile {
+	var wall profile
+	deviationSum, foreignCount := 0, 0
+	for x := range wall {
 		var column [mapHeight]uint8
 		for y := range column {
 			column[y] = padded.Row(y + 1)[x+1]
 		}
-		profile[x] = computeMedian(column[:])
+		wall[x] = computeMedian(column[:])
 		for y, luminance := range column {
-			if deviation := max(int(luminance)-profile[x], profile[x]-int(luminance)); deviation <= maxWallDeviation {
+			if deviation := max(int(luminance)-wall[x], wall[x]-int(luminance)); deviation <= maxWallDeviation {
 				deviationSum += deviation
-				continue
-			}
-			found.foreignCount++
-			if edge := edges[y*mapWidth+x]; edge >= minShading && edge <= maxShading {
-				found.shadedCount++
+			} else {
+				foreignCount++
+				found.cells[y/cellSide*columnCount+x/cellSide].add(classifyForeignPixel(padded, edges, x, y, deviation))
 			}
 		}
 	}
-	isWall := 100*found.foreignCount <= maxForeignPercent*len(edges) && deviationSum <= maxMeanWallDeviation*len(edges)
-	for strip := range slices.Chunk(profile[:], mapWidth/stripCount) {
-		isWall = isWall && countFlanks(strip) >= minFlankCount
-	}
-	if !isWall {
-		return scene{}, work.Rejectf(work.CodeUnsupportedScene,
+	if 100*foreignCount > maxForeignPercent*len(edges) || deviationSum > maxMeanWallDeviation*len(edges) || !wall.isCorrugated(planeWidth) {
+		return nil, work.Rejectf(work.CodeUnsupportedScene,
 			"no verdict: the image is not filled by an evenly lit wall with vertical corrugations, seen from the front")
 	}
-	return found, nil
+	found.maxNoiseDeviation = maxWallDeviation + noiseFactor*deviationSum/len(edges)
+	return &found, nil
 }
 
-// checkVerdict rejects the image unless the verdict explains its foreign pixels.
-func (s scene) checkVerdict(isDamaged bool) error {
-	if (isDamaged && 2*s.shadedCount > s.foreignCount) || (!isDamaged && s.foreignCount <= maxIntactForeignCount) {
+func classifyForeignPixel(padded raster.Plane, edges []int16, x, y, deviation int) cellCounts {
+	counts := cellCounts{foreign: 1, maxDeviation: deviation}
+	if edge := edges[y*mapWidth+x]; edge < minShading || edge > maxShading {
+		return counts
+	}
+	getLuminance := func(x, y int) int {
+		return int(padded.Row(min(max(y, 0), mapHeight-1) + 1)[min(max(x, 0), mapWidth-1)+1])
+	}
+	counts.shaded, counts.smooth = 1, 1
+	for _, step := range [...]image.Point{{1, 0}, {2, 0}, {0, 1}, {0, 2}} {
+		curvature := getLuminance(x-step.X, y-step.Y) + getLuminance(x+step.X, y+step.Y) - 2*getLuminance(x, y)
+		if max(curvature, -curvature) > maxCurvature {
+			counts.smooth = 0
+		}
+	}
+	return counts
+}
+
+// checkVerdict rejects the image unless the verdict explains each object in it. It clears the objects' cells.
+func (s *scene) checkVerdict(isDamaged bool) error {
+	var total cellCounts
+	for _, counts := range s.cells {
+		total.add(counts)
+	}
+	isExplained := (isDamaged && 2*total.shaded > total.foreign) || (!isDamaged && total.foreign <= maxIntactForeignCount)
+	for cell := range s.cells {
+		if object := s.extractObject(cell%columnCount, cell/columnCount); object.foreign > 0 {
+			isExplained = isExplained && isDamaged && 2*object.shaded > object.foreign && 100*object.smooth >= minSmoothPercent*object.foreign
+		}
+	}
+	if isExplained {
 		return nil
 	}
 	return work.Rejectf(work.CodeUnsupportedScene,
 		"no verdict: part of the image is neither intact wall nor a dent, and may be lettering, another object or other damage")
+}
+
+// extractObject clears the cells with an object that are connected to (column, row), and returns their sum.
+func (s *scene) extractObject(column, row int) (object cellCounts) {
+	if column < 0 || column >= columnCount || row < 0 || row >= rowCount {
+		return object
+	}
+	counts := &s.cells[row*columnCount+column]
+	if counts.foreign < minObjectCount && counts.maxDeviation <= s.maxNoiseDeviation {
+		return object
+	}
+	object, *counts = *counts, cellCounts{}
+	for neighbor := range 9 {
+		object.add(s.extractObject(column+neighbor%3-1, row+neighbor/3-1))
+	}
+	return object
 }
 
 func computeMedian(luminances []uint8) int {
@@ -81,18 +140,4 @@ func computeMedian(luminances []uint8) int {
 		median++
 	}
 	return median
-}
-
-// countFlanks returns the number of alternating rises and falls of at least minFlankContrast in profile.
-func countFlanks(profile []int) (flankCount int) {
-	lowest, highest, direction := profile[0], profile[0], 0
-	for _, luminance := range profile {
-		lowest, highest = min(lowest, luminance), max(highest, luminance)
-		if direction <= 0 && luminance-lowest >= minFlankContrast {
-			flankCount, direction, highest = flankCount+1, 1, luminance
-		} else if direction >= 0 && highest-luminance >= minFlankContrast {
-			flankCount, direction, lowest = flankCount+1, -1, luminance
-		}
-	}
-	return flankCount
 }

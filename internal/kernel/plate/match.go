@@ -95,21 +95,32 @@ func samplePatch(plane raster.Plane, window image.Rectangle, class uint8) (sampl
 // alignGlyph moves the sides of box by fractions of a font cell to minimize the distance to the
 // nearest template. Thresholding locates a side only to the nearest pixel, and noise displaces it.
 func alignGlyph(meter *work.Meter, plane raster.Plane, box image.Rectangle, class uint8) (image.Rectangle, match) {
-	window := image.Rectangle{Min: box.Min.Mul(1 << raster.FractionBits), Max: box.Max.Mul(1 << raster.FractionBits)}
+	window := scaleRectangle(box, raster.FractionBits)
 	best := matchWindow(meter, plane, window, class)
 	meter.Charge(unitsPerMatch)
 	if best.distance > 3*maxDistance || best.distance < maxDistance/8 {
 		return window, best
 	}
 	step := window.Dy() / font.Height / 4
-	for move := range 16 {
-		moved := window
-		sides := [...]*int{&moved.Min.X, &moved.Max.X, &moved.Min.Y, &moved.Max.Y}
-		*sides[move/2%4] += step * (1 - 2*(move%2))
+	for move := range 2 * sideMoveCount {
+		moved := moveSide(window, move, step)
 		if candidate := matchWindow(meter, plane, moved, class); candidate.distance < best.distance {
 			window, best = moved, candidate
 		}
 		meter.Charge(unitsPerMatch)
 	}
 	return window, best
+}
+
+// sideMoveCount is the number of distinct moves of moveSide.
+const sideMoveCount = 8
+
+func moveSide(window image.Rectangle, move, step int) image.Rectangle {
+	sides := [...]*int{&window.Min.X, &window.Max.X, &window.Min.Y, &window.Max.Y}
+	*sides[move/2%4] += step * (1 - 2*(move%2))
+	return window
+}
+
+func scaleRectangle(box image.Rectangle, shift int) image.Rectangle {
+	return image.Rectangle{Min: box.Min.Mul(1 << shift), Max: box.Max.Mul(1 << shift)}
 }

@@ -53,11 +53,14 @@ func Run(ctx context.Context, meter *work.Meter, header raster.Header, input []b
 		return Result{}, err
 	}
 	meter.Charge(header.DecodeUnits)
-	candidates, err := findCandidates(ctx, meter, plane)
+	candidates, layers, err := findCandidates(ctx, meter, plane)
 	if err != nil {
 		return Result{}, err
 	}
-	line, reason := selectCandidate(candidates)
+	line, reason := selectCandidate(candidates, layers)
+	if reason == "" {
+		reason = verifyLine(meter, plane, line)
+	}
 	if reason != "" {
 		hitRate, roundCount, err := measureGlyphHitRate(ctx, meter, plane)
 		return Result{

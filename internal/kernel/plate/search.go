@@ -3,6 +3,7 @@ package plate
 import (
 	"context"
 	"image"
+	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/font"
 	"github.com/kaldmark-port/tallyport/internal/kernel/raster"
@@ -15,7 +16,10 @@ const maxAlignedGlyphs = 128
 // candidate is a line of glyphs at one level of the resolution pyramid.
 type candidate struct {
 	plane raster.Plane
+	level int
 	class uint8
+	// contrast is the range of luminance in bounds.
+	contrast int
 	// bounds and glyphHeight are in the pixels of the finest level.
 	bounds      image.Rectangle
 	glyphHeight int
@@ -28,24 +32,24 @@ type candidate struct {
 // findCandidates searches every resolution for dark and for light lines. Coarse levels average
 // out noise and bring large glyphs within the reach of the local threshold. They come first, so
 // that fine texture cannot exhaust maxAlignedGlyphs before them.
-func findCandidates(ctx context.Context, meter *work.Meter, finest raster.Plane) ([]candidate, error) {
+func findCandidates(ctx context.Context, meter *work.Meter, finest raster.Plane) (candidates []candidate, layers []layer, err error) {
 	pyramid := []raster.Plane{finest}
 	for plane := finest; plane.Height >= 2*font.Height && plane.Width >= 2*minGlyphCount*font.Width; {
 		plane = plane.Halve()
 		pyramid = append(pyramid, plane)
 	}
-	var candidates []candidate
 	alignedCount := 0
 	for level := len(pyramid) - 1; level >= 0; level-- {
 		for class, components := range findComponents(meter, classifyPixels(meter, pyramid[level])) {
 			if err := work.Yield(ctx); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
+			layers = append(layers, layer{pyramid[level], level, components})
 			for _, line := range groupLines(components) {
 				bounds := computeBounds(line)
 				found := candidate{
 					plane: pyramid[level], class: uint8(class), glyphCount: len(line), glyphHeight: line[0].Dy() << level,
-					bounds: image.Rectangle{Min: bounds.Min.Mul(1 << level), Max: bounds.Max.Mul(1 << level)},
+					level: level, bounds: scaleRectangle(bounds, level), contrast: measureContrast(pyramid[level], bounds),
 				}
 				if len(line) <= maxGlyphCount && alignedCount+len(line) <= maxAlignedGlyphs && isComplete(line, components) {
 					alignedCount += found.recognizeGlyphs(meter, line)
@@ -54,7 +58,7 @@ func findCandidates(ctx context.Context, meter *work.Meter, finest raster.Plane)
 			}
 		}
 	}
-	return candidates, nil
+	return candidates, layers, nil
 }
 
 // recognizeGlyphs sets c.text if it recognizes all of line. It returns the number of glyphs tried.
@@ -73,7 +77,7 @@ func (c *candidate) recognizeGlyphs(meter *work.Meter, line []image.Rectangle) i
 }
 
 // selectCandidate returns the longest recognized line, or the reason why there is no reliable one.
-func selectCandidate(candidates []candidate) (best candidate, reason string) {
+func selectCandidate(candidates []candidate, layers []layer) (best candidate, reason string) {
 	for _, found := range candidates {
 		if found.text != "" && len(found.text) >= len(best.text) {
 			best = found
@@ -91,6 +95,10 @@ func selectCandidate(candidates []candidate) (best candidate, reason string) {
 		if len(other.text) == len(best.text) && other.text != best.text {
 			return candidate{}, "the image has more than one reading"
 		}
+	}
+	recognized := slices.DeleteFunc(slices.Clone(candidates), func(found candidate) bool { return found.text == "" })
+	if hasStrokeBand(best, recognized) || slices.ContainsFunc(layers, func(other layer) bool { return other.hasUnreadRival(best, recognized) }) {
+		return candidate{}, "another line, which may be the longest, is not recognizable"
 	}
 	return best, ""
 }

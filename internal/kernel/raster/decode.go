@@ -3,6 +3,7 @@ package raster
 import (
 	"bytes"
 	"context"
+	"errors"
 	"image"
 	"image/jpeg"
 	"image/png"
@@ -19,6 +20,9 @@ func (h Header) Decode(ctx context.Context, input []byte, maxSide int) (Plane, e
 	if ctx.Err() != nil {
 		return Plane{}, ctx.Err()
 	}
+	if _, isRejection := errors.AsType[*work.Rejection](err); isRejection {
+		return Plane{}, err
+	}
 	if err != nil {
 		return Plane{}, rejectCorrupt(h.format)
 	}
@@ -32,9 +36,12 @@ func (h Header) Decode(ctx context.Context, input []byte, maxSide int) (Plane, e
 func (h Header) decodeImage(ctx context.Context, input []byte) (image.Image, error) {
 	switch {
 	case h.format == formatPNG:
+		if err := checkPNGBlocks(ctx, input, h.DecodeUnits); err != nil {
+			return nil, err
+		}
 		return png.Decode(&cancelableReader{ctx, bytes.NewReader(input)})
-	case h.isSubsampledCMYK:
-		return decodeSubsampledCMYK(ctx, input)
+	case h.needsFallbackDecoder:
+		return decodeJPEG(ctx, input)
 	default: // The file's own Huffman tables replace the default ones.
 		start := strings.NewReader(jpegSignature[:2] + defaultHuffmanSegment)
 		return jpeg.Decode(&cancelableReader{ctx, io.MultiReader(start, bytes.NewReader(input[2:]))})

@@ -22,10 +22,11 @@ type Header struct {
 	// DecodeUnits is the work that Decode needs.
 	DecodeUnits int64
 
-	format           string
-	orientation      int
-	decodedBytes     int64
-	isSubsampledCMYK bool
+	format       string
+	orientation  int
+	decodedBytes int64
+	// needsFallbackDecoder selects jpegDecoder instead of image/jpeg.
+	needsFallbackDecoder bool
 }
 
 // Inspect reads the structure of input without decompressing it. Errors are rejections.

@@ -25,6 +25,7 @@ const (
 	unitsPerJPEGProgressiveBlock = 38   // One visit by one progressive scan.
 	unitsPerJPEGRefinedBlock     = 72   // Added for a successive-approximation scan of AC coefficients.
 	unitsPerJPEGKibipixel        = 1000 // Reduction of the luminance plane.
+	unitsPerJPEGFallbackBlock    = 600  // Added for the inverse DCT of jpegDecoder.
 	unitsPerJPEGConvertedPixel   = 15   // Color conversion of RGB and CMYK files.
 )
 
@@ -42,14 +43,18 @@ var (
 
 // jpegInspector accumulates the cost of a JPEG file's segments.
 type jpegInspector struct {
-	header         Header
-	isProgressive  bool
-	componentCount int
+	header           Header
+	isProgressive    bool
+	isSubsampledCMYK bool
+	componentCount   int
 	// mayBeRGB is set by a component ID or an Adobe segment that can make image/jpeg allocate an RGBA image.
-	mayBeRGB  bool
-	scanCount int
+	mayBeRGB            bool
+	isConversionCharged bool
+	scanCount           int
 	// blockCounts is indexed by component ID.
-	blockCounts [256]int64
+	blockCounts          [256]int64
+	mcuCount, blockCount int64
+	hasRestartInterval   bool
 }
 
 func inspectJPEG(input []byte) (Header, error) {
@@ -57,12 +62,20 @@ func inspectJPEG(input []byte) (Header, error) {
 	if err := visitSegments(input, i.inspectSegment); err != nil {
 		return Header{}, err
 	}
-	if i.scanCount == 0 || (i.header.isSubsampledCMYK && i.scanCount > 1) {
+	if i.scanCount == 0 {
 		return Header{}, rejectCorrupt(formatJPEG)
 	}
+	var extraUnits int64
 	if i.componentCount == 4 || (i.componentCount == 3 && i.mayBeRGB) {
 		i.header.decodedBytes += int64(i.header.Width*i.header.Height) * 4
+		if !i.isConversionCharged {
+			extraUnits = int64(i.header.Width*i.header.Height) * unitsPerJPEGConvertedPixel
+		}
 	}
+	if i.header.needsFallbackDecoder = i.header.needsFallbackDecoder || i.isSubsampledCMYK; i.header.needsFallbackDecoder {
+		extraUnits += i.blockCount * unitsPerJPEGFallbackBlock
+	}
+	i.header.DecodeUnits = work.CombineUnits(i.header.DecodeUnits, extraUnits)
 	return i.header, nil
 }
 
@@ -87,7 +100,9 @@ func (i *jpegInspector) inspectSegment(segment jpegSegment) error {
 	case markerAdobe:
 		transform, isAdobe := segment.parseAdobeTransform()
 		i.mayBeRGB = i.mayBeRGB || (isAdobe && transform == 0)
-	case markerRestartInterval, markerComment, markerEndOfImage:
+	case markerRestartInterval:
+		i.hasRestartInterval = string(segment.body) != "\x00\x00"
+	case markerComment, markerEndOfImage:
 	default:
 		if segment.marker < markerFirstApplication || segment.marker > markerLastApplication {
 			return rejectCorrupt(formatJPEG)
@@ -109,8 +124,8 @@ func (i *jpegInspector) inspectFrame(segment []byte) error {
 	for component := range slices.Chunk(components, 3) {
 		layout = append(layout, component[1])
 	}
-	i.componentCount, i.header.isSubsampledCMYK = len(layout), slices.Contains(subsampledCMYKLayouts, string(layout))
-	if bitDepth := segment[0]; bitDepth != 8 || (!i.header.isSubsampledCMYK && !slices.Contains(standardLayouts, string(layout))) {
+	i.componentCount, i.isSubsampledCMYK = len(layout), slices.Contains(subsampledCMYKLayouts, string(layout))
+	if bitDepth := segment[0]; bitDepth != 8 || (!i.isSubsampledCMYK && !slices.Contains(standardLayouts, string(layout))) {
 		return rejectCorrupt(formatJPEG)
 	}
 	horizontalFactor, verticalFactor := int(layout[0]>>4), int(layout[0]&0xf)
@@ -130,8 +145,9 @@ func (i *jpegInspector) inspectFrame(segment []byte) error {
 		i.header.decodedBytes *= 5 // Every sample also has a 32-bit coefficient.
 		i.header.DecodeUnits += blockCount * unitsPerJPEGBlock
 	}
+	i.mcuCount, i.blockCount = mcuCount, blockCount
 	if len(components) > 3*3 || components[0] == 'R' {
-		i.mayBeRGB = true
+		i.mayBeRGB, i.isConversionCharged = true, true
 		i.header.DecodeUnits += pixelCount * unitsPerJPEGConvertedPixel
 	}
 	return nil
@@ -143,6 +159,10 @@ func (i *jpegInspector) inspectScan(segment []byte) error {
 	}
 	if i.scanCount++; i.scanCount > MaxJPEGScans {
 		return work.Rejectf(work.CodeInputTooLarge, "JPEG image has more than %d scans", MaxJPEGScans)
+	}
+	// image/jpeg counts a restart interval in the MCUs of an interleaved scan, even where each block is an MCU.
+	if i.hasRestartInterval && i.componentCount > 1 && segment[0] == 1 && i.blockCounts[segment[1]] > i.mcuCount {
+		i.header.needsFallbackDecoder = true
 	}
 	unitsPerBlock := int64(unitsPerJPEGBlock)
 	if i.isProgressive {

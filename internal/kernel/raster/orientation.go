@@ -12,10 +12,10 @@ const (
 	exifEntryBytes             = 12
 )
 
-// parseOrientation returns the EXIF orientation (1 to 8) in an APP1 segment, or 0 if it has none.
+// parseOrientation returns the EXIF orientation (1 to 8) in an APP1 segment or an eXIf chunk, or 0 if it has none.
 func parseOrientation(segment []byte) int {
-	tiff, isEXIF := bytes.CutPrefix(segment, []byte("Exif\x00\x00"))
-	if !isEXIF || len(tiff) < 8 {
+	tiff := bytes.TrimPrefix(segment, []byte("Exif\x00\x00"))
+	if len(tiff) < 8 || (string(tiff[:2]) != "II" && string(tiff[:2]) != "MM") {
 		return 0
 	}
 	var order binary.ByteOrder = binary.BigEndian

@@ -1,6 +1,12 @@
 package raster
 
-import "encoding/binary"
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+
+	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+)
 
 const (
 	formatPNG    = "PNG"
@@ -15,11 +21,13 @@ const (
 // Work units of PNG decoding.
 const (
 	unitsPerPNGChunk         = 120
+	unitsPerPNGOtherChunk    = 1800    // image/png allocates a buffer to skip a chunk.
 	unitsPerPNGKiB           = 60      // Copy and CRC of any chunk.
 	unitsPerPNGCompressedKiB = 19_000  // Huffman decoding.
 	unitsPerPNGLiteralKiB    = 11_000  // Huffman decoding of incompressible data, per output byte.
 	unitsPerPNGExcessKiB     = 200_000 // Compressed data beyond the output's size: empty blocks and their tables.
 	unitsPerPNGUnfilteredKiB = 3100    // Match copies, Adler-32 and row filters.
+	unitsPerPNGExpandedPixel = 14      // A transparent gray value turns each pixel into RGBA.
 	unitsPerPNGKibipixel     = 2200    // Unpacking and reduction to luminance.
 )
 
@@ -40,24 +48,26 @@ func inspectPNG(input []byte) (Header, error) {
 		return Header{}, err
 	}
 
-	var chunkCount int64
+	var chunkCount, extraUnits int64
 	stream := deflateCounter{storedBytesLeft: 2} // The zlib header precedes the first block.
 	isSingleChannel := pngChannelCounts[colorType] == 1
-	for chunkType := ""; chunkType != "IEND"; chunkCount++ {
-		if len(chunks) < pngChunkOverheadBytes {
-			return Header{}, rejectTruncated(formatPNG)
+	fileBytes, orientation := int64(len(pngSignature)), 0
+	err := visitChunks(input, func(chunkType string, body []byte) {
+		chunkCount, fileBytes = chunkCount+1, fileBytes+pngChunkOverheadBytes+int64(len(body))
+		if chunkType != "IHDR" && chunkType != "IDAT" && chunkType != "IEND" {
+			extraUnits += unitsPerPNGOtherChunk
 		}
-		length := int64(binary.BigEndian.Uint32(chunks))
-		if length > int64(len(chunks)-pngChunkOverheadBytes) {
-			return Header{}, rejectTruncated(formatPNG)
-		}
-		switch chunkType = string(chunks[4:8]); chunkType {
+		switch chunkType {
 		case "IDAT":
-			stream.countBytes(chunks[8 : 8+length])
+			stream.countBytes(body)
 		case "tRNS":
 			isSingleChannel = false
+		case "eXIf":
+			orientation = cmp.Or(orientation, parseOrientation(body))
 		}
-		chunks = chunks[pngChunkOverheadBytes+length:]
+	})
+	if err != nil {
+		return Header{}, err
 	}
 
 	pixelCount := width * height
@@ -67,15 +77,49 @@ func inspectPNG(input []byte) (Header, error) {
 	}
 	unfilteredBytes := pixelCount * pngChannelCounts[colorType] * bitDepth / 8
 	units := countInflateUnits(stream.compressedBytes, unfilteredBytes) + unfilteredBytes*unitsPerPNGUnfilteredKiB +
-		pixelCount*unitsPerPNGKibipixel + int64(len(input)-len(chunks))*unitsPerPNGKiB
+		pixelCount*unitsPerPNGKibipixel + fileBytes*unitsPerPNGKiB
+	if colorType == 0 && !isSingleChannel {
+		extraUnits += pixelCount * unitsPerPNGExpandedPixel
+	}
 	if isInterlaced {
 		decodedBytes *= 2
 		units += pixelCount * unitsPerPNGKibipixel * 2
 	}
 	return Header{
-		Width: int(width), Height: int(height), format: formatPNG, decodedBytes: decodedBytes,
-		DecodeUnits: units/1024 + chunkCount*unitsPerPNGChunk,
+		Width: int(width), Height: int(height), format: formatPNG, decodedBytes: decodedBytes, orientation: orientation,
+		DecodeUnits: work.CombineUnits(units/1024+chunkCount*unitsPerPNGChunk, extraUnits),
 	}, nil
+}
+
+// visitChunks calls visit for each chunk of a PNG file, up to and including IEND.
+func visitChunks(input []byte, visit func(chunkType string, body []byte)) error {
+	for chunks, chunkType := input[len(pngSignature):], ""; chunkType != "IEND"; {
+		if len(chunks) < pngChunkOverheadBytes {
+			return rejectTruncated(formatPNG)
+		}
+		length := int64(binary.BigEndian.Uint32(chunks))
+		if length > int64(len(chunks)-pngChunkOverheadBytes) {
+			return rejectTruncated(formatPNG)
+		}
+		chunkType = string(chunks[4:8])
+		visit(chunkType, chunks[8:8+length])
+		chunks = chunks[pngChunkOverheadBytes+length:]
+	}
+	return nil
+}
+
+// checkPNGBlocks limits the work for DEFLATE blocks, which no charge can cover: counting them takes a pass over all the data.
+func checkPNGBlocks(ctx context.Context, input []byte, decodeUnits int64) error {
+	var stream []byte
+	err := visitChunks(input, func(chunkType string, body []byte) {
+		if chunkType == "IDAT" {
+			stream = append(stream, body...)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return checkDeflateBlocks(ctx, stream, 20*work.UnitsPerMs+2*decodeUnits)
 }
 
 // countInflateUnits returns 1024 times the work of Huffman decoding.

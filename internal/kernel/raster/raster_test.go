@@ -109,6 +109,8 @@ func FuzzDecodeJPEG(f *testing.F) {
 	f.Add(readFixture(f, "cmyk.jpg"))
 	f.Add(readFixture(f, "../selftest/decode/cmyk-22111111.jpg"))
 	f.Add(readFixture(f, "../selftest/decode/cmyk-21111111-restart.jpg"))
+	f.Add(readFixture(f, "../selftest/decode/ycbcr-221111-progressive-restart.jpg"))
+	f.Add(readFixture(f, "../selftest/decode/ycbcr-411111-separate-scans-restart.jpg"))
 	exif := []byte("\xff\xe1\x00\x1eExif\x00\x00MM\x00\x2a\x00\x00\x00\x08\x00\x01\x01\x12\x00\x03\x00\x00\x00\x01\x00\x06\x00\x00")
 	f.Add(slices.Insert(sample.EncodeJPEG(sample.DrawPlate("A", 1), 50), 2, exif...))
 	f.Fuzz(checkDecode)

@@ -79,9 +79,9 @@ func CountParseUnits(input []byte) int64 {
 	for _, delimiter := range []byte(delimiters) {
 		cellCount += countByte(delimiter)
 	}
-	return unitsPerFile + int64(len(input))*unitsPerKiB/1024 + lineCount*unitsPerLine + cellCount*unitsPerCell +
-		max(0, cellCount-2*lineCount)*unitsPerExtraCell + countByte(':')*unitsPerColon +
-		countByte('"')*unitsPerQuote + countNonASCIIBytes(input)*unitsPerNonASCIIByte
+	return work.CombineUnits(
+		unitsPerFile+int64(len(input))*unitsPerKiB/1024+lineCount*unitsPerLine+cellCount*unitsPerCell+countByte(':')*unitsPerColon,
+		max(0, cellCount-lineCount)*unitsPerExtraCell+countByte('"')*unitsPerQuote+countNonASCIIBytes(input)*unitsPerNonASCIIByte)
 }
 
 func countNonASCIIBytes(input []byte) (count int64) {

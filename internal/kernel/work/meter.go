@@ -9,6 +9,10 @@ import "context"
 // kernel revision.
 const UnitsPerMs = 1_000_000
 
+// CombineUnits returns the charge for decoding. The cost that released SDKs compute covers baseUnits alone, and
+// must keep sufficing for ordinary inputs. So extraUnits count only as far as the work would exceed 3 times the charge.
+func CombineUnits(baseUnits, extraUnits int64) int64 { return max(baseUnits, (baseUnits+extraUnits)/3) }
+
 const (
 	checksumSeed       = 0xcbf29ce484222325
 	checksumMultiplier = 0x9e3779b97f4a7c15

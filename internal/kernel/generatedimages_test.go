@@ -1,0 +1,277 @@
+package kernel_test
+
+import (
+	"flag"
+	"fmt"
+	"image"
+	"image/color"
+	"image/draw"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/kernel/damage"
+	"github.com/kaldmark-port/tallyport/internal/kernel/font"
+	"github.com/kaldmark-port/tallyport/internal/kernel/plate"
+	"github.com/kaldmark-port/tallyport/internal/kernel/raster"
+	"github.com/kaldmark-port/tallyport/internal/kernel/sample"
+	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+)
+
+var imageCount = flag.Int("images", 100, "number of generated images of each kind")
+
+func fillBox(picture *image.Gray, box image.Rectangle, luminance int) {
+	draw.Draw(picture, box, image.NewUniform(color.Gray{Y: uint8(luminance)}), image.Point{}, draw.Src)
+}
+
+// encodePhoto returns picture as a PNG, or as a JPEG with noise of less than maxNoise.
+func encodePhoto(random *rand.Rand, picture *image.Gray, maxNoise int) []byte {
+	if random.IntN(2) == 0 {
+		return sample.EncodePNG(picture)
+	}
+	sample.AddNoise(picture, random.Uint64(), random.IntN(maxNoise))
+	return sample.EncodeJPEG(picture, 60+random.IntN(36))
+}
+
+// checkGeneratedImages requires that no image gets a wrong result, and that minPercent get the right one.
+// runCase returns an empty actual value for a rejection.
+func checkGeneratedImages(t *testing.T, name string, minPercent int, runCase func(*testing.T, *rand.Rand) (expected, actual string)) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		var wrong []string
+		var rejectedSeeds []int
+		for seed := range *imageCount {
+			if expected, actual := runCase(t, rand.New(rand.NewPCG(uint64(seed), 1))); actual == "" {
+				rejectedSeeds = append(rejectedSeeds, seed)
+			} else if actual != expected {
+				wrong = append(wrong, fmt.Sprintf("seed %d: %s for %s", seed, actual, expected))
+			}
+		}
+		t.Logf("%s: %d wrong and %d rejected of %d", name, len(wrong), len(rejectedSeeds), *imageCount)
+		assert.Empty(t, wrong)
+		assert.LessOrEqual(t, 100*len(rejectedSeeds), (100-minPercent)**imageCount, "rejected seeds: %v", rejectedSeeds)
+	})
+}
+
+// generatedPlate is a plate with one character selected for a defect.
+type generatedPlate struct {
+	*rand.Rand
+	picture         *image.Gray
+	text            string
+	cellSize, index int
+	box             image.Rectangle
+}
+
+func generatePlate(random *rand.Rand) *generatedPlate {
+	text := []byte(sample.GenerateContainerNumber(random.Uint64()))
+	if random.IntN(2) == 0 {
+		text = make([]byte, 5+random.IntN(10))
+		for index := range text {
+			text[index] = font.Alphabet[random.IntN(len(font.Alphabet))]
+		}
+	}
+	p := &generatedPlate{Rand: random, text: string(text), cellSize: 2 + random.IntN(8), index: random.IntN(len(text))}
+	p.picture = sample.DrawPlate(p.text, p.cellSize)
+	p.box = image.Rect((3+6*p.index)*p.cellSize, 3*p.cellSize, (8+6*p.index)*p.cellSize, 10*p.cellSize)
+	return p
+}
+
+// showsOtherText reports whether less than half a cell distinguishes the picture from an intact plate with another text.
+func (p *generatedPlate) showsOtherText() bool {
+	return slices.ContainsFunc([]byte(font.Alphabet+" "), func(character byte) bool {
+		other, difference := sample.DrawPlate(string(character), p.cellSize), 0
+		for offset := range p.box.Dx() * p.box.Dy() {
+			x, y := offset%p.box.Dx(), p.box.Min.Y+offset/p.box.Dx()
+			delta := int(p.picture.GrayAt(p.box.Min.X+x, y).Y) - int(other.GrayAt(3*p.cellSize+x, y).Y)
+			difference += max(delta, -delta)
+		}
+		return character != p.text[p.index] && 2*difference < (225-30)*p.cellSize*p.cellSize
+	})
+}
+
+func (p *generatedPlate) coverPart(luminance int) {
+	getPoint := func() image.Point {
+		area := p.box.Inset(-p.cellSize)
+		return area.Min.Add(image.Pt(p.IntN(area.Dx()+1), p.IntN(area.Dy()+1)))
+	}
+	fillBox(p.picture, image.Rectangle{Min: getPoint(), Max: getPoint()}.Canon(), luminance)
+}
+
+func (p *generatedPlate) addLine(text string) {
+	height := p.picture.Rect.Dy()
+	both := image.NewGray(image.Rect(0, 0, p.picture.Rect.Dx(), 2*height))
+	fillBox(both, both.Rect, 225)
+	copyImage(copyImage(both, p.picture, image.Point{}), sample.DrawPlate(text, p.cellSize), image.Pt(0, height))
+	p.picture = both
+}
+
+// rotate turns the plate by up to 4 degrees and enlarges it, in front of a background of any luminance.
+func (p *generatedPlate) rotate() {
+	source := raster.Plane{Width: p.picture.Rect.Dx(), Height: p.picture.Rect.Dy(), Pixels: p.picture.Pix}
+	sine, cosine := math.Sincos((p.Float64()*8 - 4) * math.Pi / 180)
+	scale, rotated := 1+p.Float64()/2, image.NewGray(image.Rect(0, 0, source.Width*8/5, source.Height*3))
+	fillBox(rotated, rotated.Rect, []int{225, p.IntN(256)}[p.IntN(2)])
+	for offset := range rotated.Pix {
+		x, y := float64(offset%rotated.Stride-rotated.Stride/2)/scale, float64(offset/rotated.Stride-rotated.Rect.Dy()/2)/scale
+		sourceX, sourceY := x*cosine-y*sine+float64(source.Width)/2, x*sine+y*cosine+float64(source.Height)/2
+		if image.Pt(int(sourceX), int(sourceY)).In(p.picture.Rect) {
+			rotated.Pix[offset] = uint8(source.Interpolate(int(sourceX*256), int(sourceY*256)))
+		}
+	}
+	p.picture = rotated
+}
+
+func (p *generatedPlate) read(t *testing.T) string {
+	input := encodePhoto(p.Rand, p.picture, 20)
+	header, err := raster.Inspect(input)
+	require.NoError(t, err)
+	result, err := plate.Run(t.Context(), work.NewMeter(0), header, input)
+	require.NoError(t, err)
+	return result.Text
+}
+
+func TestIntactPlatesAreRead(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*generatedPlate){
+		"plain":       func(*generatedPlate) {},
+		"scaled":      func(p *generatedPlate) { p.picture = scaleImage(p.picture, 200/p.cellSize+1+p.IntN(150)) },
+		"rotated":     (*generatedPlate).rotate,
+		"noisy":       func(p *generatedPlate) { sample.AddNoise(p.picture, p.Uint64(), p.IntN(60)) },
+		"second line": func(p *generatedPlate) { p.addLine("22G1") },
+		"space or hyphen": func(p *generatedPlate) {
+			p.picture = sample.DrawPlate(p.text[:p.index]+" "+p.text[p.index:], p.cellSize)
+			fillBox(p.picture, image.Rect(p.box.Min.X+p.cellSize, 6*p.cellSize, p.box.Max.X-p.cellSize, (6+p.IntN(2))*p.cellSize), 30)
+		},
+		"on a wall": func(p *generatedPlate) {
+			wall, _ := sample.DrawContainer(p.Uint64(), 900, 400, p.IntN(3))
+			copyImage(wall, p.picture, image.Pt(p.IntN(900-p.picture.Rect.Dx()), p.IntN(250)))
+			p.picture = wall
+		},
+	} {
+		minPercent := 97
+		if name == "on a wall" { // Beside a small plate, the wall can be taken for a covered character.
+			minPercent = 80
+		}
+		checkGeneratedImages(t, name, minPercent, func(t *testing.T, random *rand.Rand) (expected, actual string) {
+			generated := generatePlate(random)
+			change(generated)
+			return generated.text, generated.read(t)
+		})
+	}
+}
+
+func TestDefectivePlatesAreNeverMisread(t *testing.T) {
+	t.Parallel()
+	for name, addDefect := range map[string]func(*generatedPlate){
+		"erased part":  func(p *generatedPlate) { p.coverPart(225) },
+		"covered part": func(p *generatedPlate) { p.coverPart(p.IntN(256)) },
+		"erased side": func(p *generatedPlate) {
+			shift := []image.Point{{p.IntN(2*p.box.Dx()) - p.box.Dx(), 0}, {0, p.IntN(2*p.box.Dy()) - p.box.Dy()}}[p.IntN(2)]
+			fillBox(p.picture, p.box.Add(shift).Intersect(p.box), 225)
+		},
+		"faded": func(p *generatedPlate) {
+			faded := p.box.Add(image.Pt(0, p.IntN(2)*p.IntN(p.box.Dy())))
+			draw.DrawMask(p.picture, faded, image.NewUniform(color.Gray{Y: 225}), image.Point{},
+				image.NewUniform(color.Alpha{A: uint8(40 + p.IntN(180))}), image.Point{}, draw.Over)
+		},
+		"scratch above a shorter line": func(p *generatedPlate) {
+			y := p.box.Min.Y + p.IntN(p.box.Dy())
+			fillBox(p.picture, image.Rect(p.box.Min.X, y, p.box.Max.X+p.IntN(p.picture.Rect.Dx()), y+p.cellSize), []int{30, 225}[p.IntN(2)])
+			p.addLine("22G1")
+		},
+	} {
+		checkGeneratedImages(t, name, 0, func(t *testing.T, random *rand.Rand) (expected, actual string) {
+			for {
+				generated := generatePlate(random)
+				if addDefect(generated); generated.showsOtherText() {
+					continue
+				}
+				if random.IntN(4) == 0 {
+					generated.rotate()
+				}
+				return generated.text, generated.read(t)
+			}
+		})
+	}
+}
+
+func judgeWall(t *testing.T, random *rand.Rand, wall *image.Gray) string {
+	input := encodePhoto(random, wall, 7)
+	header, err := raster.Inspect(input)
+	require.NoError(t, err)
+	meter := work.NewMeter(10)
+	meter.Charge(-header.DecodeUnits)
+	result, err := damage.Run(t.Context(), meter, header, input)
+	if err != nil {
+		require.ErrorContains(t, err, "no verdict")
+		return ""
+	}
+	return fmt.Sprint("damaged ", result.Damaged)
+}
+
+func generateWall(random *rand.Rand, dentCount int) *image.Gray {
+	width := 200 + random.IntN(1000)
+	wall, _ := sample.DrawContainer(random.Uint64(), width, width*(50+random.IntN(50))/100, dentCount)
+	return wall
+}
+
+func TestOrdinaryWallsAreJudged(t *testing.T) {
+	t.Parallel()
+	checkGeneratedImages(t, "sample wall", 98, func(t *testing.T, random *rand.Rand) (expected, actual string) {
+		dentCount := random.IntN(4)
+		return fmt.Sprint("damaged ", dentCount > 0), judgeWall(t, random, generateWall(random, dentCount))
+	})
+	checkGeneratedImages(t, "other corrugation", 95, func(t *testing.T, random *rand.Rand) (expected, actual string) {
+		wall := generateWall(random, 0)
+		periodCount, phase, steepness := 12+28*random.Float64(), random.Float64(), 1+2*random.Float64()
+		base, amplitude, slope := 90+80*random.Float64(), 14+26*random.Float64(), 20*random.Float64()
+		for x := range wall.Stride {
+			position := float64(x) / float64(wall.Stride)
+			wave := min(max(steepness*math.Sin(2*math.Pi*(position*periodCount+phase)), -1), 1)
+			fillBox(wall, image.Rect(x, 0, x+1, wall.Rect.Dy()), int(base+amplitude*wave+slope*position))
+		}
+		return "damaged false", judgeWall(t, random, wall)
+	})
+}
+
+func TestWallsWithOtherObjectsGetNoVerdict(t *testing.T) {
+	t.Parallel()
+	for name, addObject := range map[string]func(random *rand.Rand, wall *image.Gray, x, y, luminance int){
+		"full-height cut": func(random *rand.Rand, wall *image.Gray, x, _, luminance int) {
+			fillBox(wall, image.Rect(x, 0, x+2+random.IntN(1<<random.IntN(7)), wall.Rect.Dy()), luminance)
+		},
+		"short cut": func(random *rand.Rand, wall *image.Gray, x, y, luminance int) {
+			sine, cosine := math.Sincos(random.Float64() * math.Pi / 2)
+			width := 2 + random.IntN(8)
+			for step := range 15 + random.IntN(1<<random.IntN(9)) {
+				fillBox(wall, image.Rect(x, y, x+width, y+width).Add(image.Pt(int(cosine*float64(step)), int(sine*float64(step)))), luminance)
+			}
+		},
+		"label": func(random *rand.Rand, wall *image.Gray, x, y, luminance int) {
+			fillBox(wall, image.Rect(x, y, x+8+random.IntN(60), y+8+random.IntN(60)), luminance)
+		},
+		"lettering": func(random *rand.Rand, wall *image.Gray, x, y, luminance int) {
+			text := sample.DrawPlate(sample.GenerateContainerNumber(random.Uint64())[random.IntN(8):], 1+random.IntN(6))
+			for offset, value := range text.Pix {
+				if value == 30 {
+					wall.SetGray(x+offset%text.Stride, y+offset/text.Stride, color.Gray{Y: uint8(luminance)})
+				}
+			}
+		},
+		"barcode": func(random *rand.Rand, wall *image.Gray, _, _, luminance int) {
+			for x, index := 0, 0; x < wall.Stride; x, index = x+(1+random.IntN(3))*wall.Stride/100, index+1 {
+				fillBox(wall, image.Rect(x, 0, x+wall.Stride/25, wall.Rect.Dy()), []int{luminance, 140}[index%2])
+			}
+		},
+	} {
+		checkGeneratedImages(t, name, 0, func(t *testing.T, random *rand.Rand) (expected, actual string) {
+			wall := generateWall(random, 0)
+			addObject(random, wall, random.IntN(wall.Stride-40), random.IntN(wall.Rect.Dy()-40), (235+random.IntN(80))%256)
+			return "no verdict", judgeWall(t, random, wall)
+		})
+	}
+}
