@@ -16,12 +16,16 @@ import (
 
 // JobFilter selects the jobs that match each of its nonzero fields.
 type JobFilter struct {
-	JobID     record.JobID
+	JobID record.JobID
+	// OwnerName tells the successive holders of a seat apart, which JobID does not.
+	OwnerName string
 	Reference string
 }
 
-func (f JobFilter) matchesRequest(request *record.Request) bool {
-	return (f.JobID == record.JobID{} || request.JobID == f.JobID) && (f.Reference == "" || request.Reference == f.Reference)
+// matchesRequest takes the manifest of the request's epoch, or nil if that is unknown.
+func (f JobFilter) matchesRequest(m *manifest.Manifest, request *record.Request) bool {
+	isOwner := f.OwnerName == "" || m == nil || m.Owners[request.JobID.Device.Owner].Name == f.OwnerName
+	return isOwner && (f.JobID == record.JobID{} || request.JobID == f.JobID) && (f.Reference == "" || request.Reference == f.Reference)
 }
 
 // selectedJob is a job whose assignment was read, and whose outcome was not.
@@ -75,7 +79,7 @@ func (b *certificateBuilder) applyEntry(entry *record.LedgerEntry) (certificates
 	for _, item := range entry.Records {
 		switch item := item.(type) {
 		case *record.Assignment:
-			if b.filter.matchesRequest(&item.Request) {
+			if b.filter.matchesRequest(b.manifest.FindEpoch(entry.Checkpoint.Epoch), &item.Request) {
 				b.open[id.Hash(&item.Request)] = &selectedJob{item.Request, map[uint64][]record.SignedVote{}}
 			}
 		case *record.VoteBatch:

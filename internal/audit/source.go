@@ -99,10 +99,12 @@ func (s Source) openReader() (*ledger.Reader, error) {
 	if heights := s.getHeights(); heights.First > heights.Last {
 		return nil, fmt.Errorf("first height %d is above last height %d", heights.First, heights.Last)
 	}
-	if err := s.LoadEpochs(); err != nil {
+	reader, err := ledger.OpenReader(cmp.Or(s.FS, vfs.Default), s.Directory, s.Manifest)
+	if err != nil {
 		return nil, err
 	}
-	return ledger.OpenReader(cmp.Or(s.FS, vfs.Default), s.Directory, s.Manifest)
+	// A running seat stores an epoch's proof before its entries, so this order finds a proof for each listed entry.
+	return reader, s.LoadEpochs()
 }
 
 func (s Source) newEmptyError() error {

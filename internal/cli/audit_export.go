@@ -62,6 +62,7 @@ func newAuditCertificatesCommand() *cobra.Command {
 				if filter.JobID, err = source.Manifest.ParseJobIDInAnyEpoch(jobID); err != nil {
 					return wrapFlagError("job-id", err)
 				}
+				filter.OwnerName, _, _ = strings.Cut(jobID, "/")
 			}
 			return exportCertificates(ctx, out, source, filter, outputDirectory)
 		})

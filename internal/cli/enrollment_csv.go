@@ -32,6 +32,8 @@ type csvColumns struct {
 	delimiter           rune
 	headerLine          int
 	nameIndex, keyIndex int
+	// lines holds all lines of the file.
+	lines []string
 }
 
 func newCSVReader(text string, delimiter rune) *csv.Reader {
@@ -65,7 +67,7 @@ func findHeader(text string, needsKeys bool) (csvColumns, error) {
 		bestCellCount := 0
 		for _, delimiter := range csvDelimiters {
 			row, _ := newCSVReader(line, delimiter).Read() // A line that does not parse is a title.
-			columns := csvColumns{delimiter, lineNumber, findColumn(row, nameTitles), findColumn(row, keyTitles)}
+			columns := csvColumns{delimiter, lineNumber, findColumn(row, nameTitles), findColumn(row, keyTitles), nil}
 			if columns.nameIndex >= 0 && (columns.keyIndex >= 0 || !needsKeys) && len(row) > bestCellCount {
 				best, bestCellCount = columns, len(row)
 			}
@@ -88,6 +90,10 @@ func parseEnrollmentCSV(text string, role record.Role, needsKeys bool) ([]operat
 	if err != nil {
 		return nil, err
 	}
+	columns.lines = strings.Split(text, "\n")
+	if err := columns.checkTitleRows(needsKeys); err != nil {
+		return nil, err
+	}
 	// Empty lines replace the title rows, so that the reader's line numbers stay right.
 	body := strings.Repeat("\n", columns.headerLine-1) + strings.SplitN(text, "\n", columns.headerLine)[columns.headerLine-1]
 	reader := newCSVReader(body, columns.delimiter)
@@ -96,6 +102,30 @@ func parseEnrollmentCSV(text string, role record.Role, needsKeys bool) ([]operat
 		return nil, err
 	}
 	return columns.readEntries(reader, slices.Clone(header), role, needsKeys)
+}
+
+// checkTitleRows rejects a row above the header that could be an entry, as in a file that was sorted with its header.
+func (c csvColumns) checkTitleRows(needsKeys bool) error {
+	for index, line := range c.lines[:c.headerLine-1] {
+		row, _ := newCSVReader(line, c.delimiter).Read()
+		if entry, err := c.parseRow(row, needsKeys); err == nil {
+			return fmt.Errorf("line %d: %s may be an entry or a title; move it below the header in line %d, or delete it", index+1, entry.Name, c.headerLine)
+		}
+	}
+	return nil
+}
+
+// checkQuotedLines rejects a row whose quoted cell encloses the line of another entry, as two ditto marks do.
+func (c csvColumns) checkQuotedLines(row []string, firstLine int) error {
+	own, _ := c.parseRow(row, false)
+	breakCount := strings.Count(strings.Join(row, ""), "\n")
+	for index, line := range c.lines[firstLine-1 : firstLine+breakCount] {
+		cells := strings.Split(line, string(c.delimiter))
+		if entry, err := c.parseRow(cells, false); breakCount > 0 && err == nil && len(cells) > 1 && entry.Name != own.Name {
+			return fmt.Errorf("line %d: %s may be an entry, but is inside a quoted cell; remove the quotation marks or the line break", firstLine+index, entry.Name)
+		}
+	}
+	return nil
 }
 
 func (c csvColumns) readEntries(reader *csv.Reader, header []string, role record.Role, needsKeys bool) ([]operator.Entry, error) {
@@ -113,6 +143,10 @@ func (c csvColumns) readEntries(reader *csv.Reader, header []string, role record
 		case strings.TrimSpace(strings.Join(row, "")) == "" || slices.Equal(row, header):
 			continue
 		}
+		line, _ := reader.FieldPos(0)
+		if err := c.checkQuotedLines(row, line); err != nil {
+			return nil, err
+		}
 		entry, err := c.parseRow(row, needsKeys)
 		earlierKey, repeated := keys[entry.Name]
 		if err == nil && repeated && earlierKey != entry.Key {
@@ -121,7 +155,6 @@ func (c csvColumns) readEntries(reader *csv.Reader, header []string, role record
 			err = fmt.Errorf("worker %s has the key of worker %s", entry.Name, earlierName)
 		}
 		if err != nil {
-			line, _ := reader.FieldPos(0)
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
 		if !repeated {

@@ -58,6 +58,19 @@ func TestParseEnrollmentCSVErrors(t *testing.T) {
 	}
 }
 
+func TestNoRowIsSkippedAsATitleOrInsideQuotes(t *testing.T) {
+	for text, expected := range map[string]string{
+		"cam-1,$1\nname,key\nyard-1,$2\n":                 "line 1: ",
+		"name,key,note\ncam-1,$1,\"\ncam-2,$2,\"\n":       "line 3: ",
+		"title;\nnote;name;key\n\";cam-1;$1\n\";cam-2;$2": "line 3: ",
+	} {
+		for _, needsKeys := range []bool{true, false} {
+			_, err := parseEnrollmentCSV(insertKeys(text), record.RoleDevice, needsKeys)
+			require.ErrorContains(t, err, expected, text)
+		}
+	}
+}
+
 func FuzzParseEnrollmentCSV(f *testing.F) {
 	for _, text := range validCSVText {
 		f.Add(insertKeys(text), true)

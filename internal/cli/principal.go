@@ -6,29 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/config"
-	"github.com/kaldmark-port/tallyport/internal/durable"
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-const (
-	enrollTimeout = 5 * time.Minute
-	// maxParallelCreations overlaps the syncs of many new credential directories.
-	maxParallelCreations = 32
-)
+const enrollTimeout = 5 * time.Minute
 
 func newDeviceCommand() *cobra.Command {
 	return newCredentialGroup(record.RoleDevice, "Create, enroll, list and revoke devices, which submit jobs")
@@ -149,7 +139,7 @@ func (o *enrollOptions) run(ctx context.Context, out *console, _ []string) (err 
 	if _, err := waitForSeat(ctx, out, seatConfig, probeTimeout, isReady); err != nil {
 		return err
 	}
-	response, err := newOperatorClient(seatConfig).Enroll(ctx, o.request)
+	response, err := o.sendRequest(ctx, out, newOperatorClient(seatConfig))
 	if err != nil {
 		return fmt.Errorf("%w\n%d of %d entries are confirmed; repeating the command is safe", err, response.Changed+response.Unchanged, len(o.request.Entries))
 	}
@@ -181,51 +171,4 @@ func (o *enrollOptions) readEntries(out *console) (entries []operator.Entry, err
 		return nil, fmt.Errorf("%s: %w", o.csvPath, err)
 	}
 	return entries, nil
-}
-
-// createCredentials sets the key of every entry to that of its credential directory.
-func (o *enrollOptions) createCredentials(seatConfig *config.Seat) error {
-	if err := durable.CreateDirectory(vfs.Default, o.createDirectory, 0o700); err != nil {
-		return err
-	}
-	var group errgroup.Group
-	group.SetLimit(maxParallelCreations)
-	for index := range o.request.Entries {
-		group.Go(func() (err error) {
-			entry := &o.request.Entries[index]
-			principal := record.Principal{Owner: seatConfig.Owner, Role: o.request.Role, Name: entry.Name}
-			entry.Key, err = loadOrCreateCredential(filepath.Join(o.createDirectory, entry.Name), seatConfig.Manifest, principal)
-			return err
-		})
-	}
-	return errors.Join(group.Wait(), durable.SyncDirectory(vfs.Default, o.createDirectory))
-}
-
-// createCredential creates directory whole or not at all, so that an interrupted command can be repeated.
-func createCredential(directory string, m *manifest.Manifest, principal record.Principal) error {
-	temporaryDirectory, err := os.MkdirTemp(filepath.Dir(directory), ".tmp-*")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(temporaryDirectory)
-	if _, err := client.CreateIdentity(temporaryDirectory, m, principal); err != nil {
-		return err
-	}
-	return os.Rename(temporaryDirectory, directory)
-}
-
-func loadOrCreateCredential(directory string, m *manifest.Manifest, principal record.Principal) (record.PublicKey, error) {
-	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
-		if err := createCredential(directory, m, principal); err != nil {
-			return record.PublicKey{}, err
-		}
-	}
-	identity, err := client.LoadIdentity(directory, m)
-	if err != nil {
-		return record.PublicKey{}, err
-	}
-	if identity.Principal != principal {
-		return record.PublicKey{}, fmt.Errorf("%s holds the credential of another owner, role or name", directory)
-	}
-	return identity.GetPublicKey(), nil
 }

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/durable"
+	"github.com/kaldmark-port/tallyport/internal/seat/operator"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// maxParallelCreations overlaps the syncs of many new credential directories.
+	maxParallelCreations = 32
+	// unenrolledFileName marks a credential of --create-in until its enrollment is confirmed.
+	unenrolledFileName = "unenrolled"
+)
+
+// createCredentials sets the key of every entry to that of its credential directory.
+func (o *enrollOptions) createCredentials(seatConfig *config.Seat) error {
+	if err := durable.CreateDirectory(vfs.Default, o.createDirectory, 0o700); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(maxParallelCreations)
+	for index := range o.request.Entries {
+		group.Go(func() (err error) {
+			entry := &o.request.Entries[index]
+			principal := record.Principal{Owner: seatConfig.Owner, Role: o.request.Role, Name: entry.Name}
+			entry.Key, err = loadOrCreateCredential(filepath.Join(o.createDirectory, entry.Name), seatConfig.Manifest, principal)
+			return err
+		})
+	}
+	return errors.Join(group.Wait(), durable.SyncDirectory(vfs.Default, o.createDirectory))
+}
+
+// createCredential creates directory whole or not at all, so that an interrupted command can be repeated.
+func createCredential(directory string, m *manifest.Manifest, principal record.Principal) error {
+	temporaryDirectory, err := os.MkdirTemp(filepath.Dir(directory), ".tmp-*")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(temporaryDirectory)
+	if _, err := client.CreateIdentity(temporaryDirectory, m, principal); err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(temporaryDirectory, unenrolledFileName), nil, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(temporaryDirectory, directory)
+}
+
+func loadOrCreateCredential(directory string, m *manifest.Manifest, principal record.Principal) (record.PublicKey, error) {
+	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+		if err := createCredential(directory, m, principal); err != nil {
+			return record.PublicKey{}, err
+		}
+	}
+	identity, err := client.LoadIdentity(directory, m)
+	if err != nil {
+		return record.PublicKey{}, err
+	}
+	if identity.Principal != principal {
+		return record.PublicKey{}, fmt.Errorf("%s holds the credential of another owner, role or name", directory)
+	}
+	return identity.GetPublicKey(), nil
+}
+
+// sendRequest applies --replace to a credential of --create-in only if it was never enrolled. Any other may be
+// the leaked key that the operator means to replace.
+func (o *enrollOptions) sendRequest(ctx context.Context, out *console, seatClient *operator.Client) (operator.EnrollResponse, error) {
+	if o.createDirectory == "" {
+		return seatClient.Enroll(ctx, o.request)
+	}
+	reused := operator.EnrollRequest{Role: o.request.Role}
+	var created []operator.Entry
+	var markerPaths []string
+	for _, entry := range o.request.Entries {
+		path := filepath.Join(o.createDirectory, entry.Name, unenrolledFileName)
+		if _, err := os.Stat(path); err == nil {
+			created, markerPaths = append(created, entry), append(markerPaths, path)
+		} else {
+			reused.Entries = append(reused.Entries, entry)
+		}
+	}
+	var reusedCounts operator.EnrollResponse
+	request := o.request
+	if request.Replace && len(reused.Entries) > 0 {
+		out.logf("%s holds earlier keys of %d names, to which --replace does not apply; for new keys, use another directory", o.createDirectory, len(reused.Entries))
+		var err error
+		if reusedCounts, err = seatClient.Enroll(ctx, reused); err != nil || len(markerPaths) == 0 {
+			return reusedCounts, err
+		}
+		request.Entries = created
+	}
+	counts, err := seatClient.Enroll(ctx, request)
+	for _, path := range markerPaths {
+		if err == nil {
+			err = os.RemoveAll(path)
+		}
+	}
+	return operator.EnrollResponse{Changed: counts.Changed + reusedCounts.Changed, Unchanged: counts.Unchanged + reusedCounts.Unchanged}, err
+}
