@@ -10,3 +10,4 @@ Found by a model that wrote none of the code.
 - **Same mistake elsewhere.** Connect waits for a message or a write with a pooled buffer of up to 8 MiB, so it gets only complete messages, and encodes into new buffers. net/http kept an unread response and an unread body after the handler's charge had ended. Connections shared 1,024 buckets for invalid signatures, so a rival could delay an honest gateway; each has its own.
 - **Tests.** `TestIncompleteMessagesAreChargedToTheirOwner`, `TestOneOwnerCannotTakeAllMemory`, `TestRevokedKeysConnectionsLeaveTheOwnersAccount`, `TestHeldBytesEvictNeitherSmallConnectionsNorANewGateway`.
 - **Cost.** At one seat, one owner can keep at most 32,768 SDK connections or about 10,900 HTTP connections with a request, instead of 65,536. All owners together can keep twice that. Each HTTP message is copied once more.
+- **Remaining, from reading.** A replay of a request that the log has refused is new to intake, and so puts the rival's connection into that owner's account. Many such connections could evict that owner's gateway.

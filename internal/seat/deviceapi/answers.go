@@ -73,8 +73,8 @@ func (b *answerBuilder) addEvent(current *event) {
 	case !to.authorized:
 		to.earlyEvents = append(to.earlyEvents, *current)
 	case !b.recheckSignature(to):
-	case current.skippedHeight != 0:
-		b.addSkippedRecords(to, current.skippedHeight)
+	case current.hasSkipped:
+		b.addSkippedRecords(to)
 	case current.entry != nil:
 		b.addRecord(to, current.entry, current.recordIndex)
 	case current.verdict != nil && !to.acked:
@@ -167,9 +167,13 @@ func (b *answerBuilder) addStoredJob(to *subscription, loggedHeight uint64) {
 	}
 }
 
-// addSkippedRecords answers from the ledger, since the heights up to skippedHeight are never published.
-func (b *answerBuilder) addSkippedRecords(to *subscription, skippedHeight uint64) {
-	if to.acked {
+// addSkippedRecords answers from the ledger, if the seat has skipped heights since the subscription last looked.
+func (b *answerBuilder) addSkippedRecords(to *subscription) {
+	skippedHeight := b.server.skippedHeight.Load()
+	if skippedHeight == to.skippedHeight {
+		return
+	}
+	if to.skippedHeight = skippedHeight; to.acked {
 		b.addStoredJob(to, max(to.query.AckHeight, skippedHeight))
 	} else if b.server.isSequenceUsed(to.query.JobID) {
 		b.addStoredJob(to, 0)
@@ -209,6 +213,7 @@ func (b *answerBuilder) addRecord(to *subscription, entry *record.LedgerEntry, i
 		b.addStoredJob(to, entry.Checkpoint.Height)
 		return
 	}
+	b.addSkippedRecords(to)
 	if extension, ok := entry.Records[index].(*record.Extension); ok {
 		b.addExtension(to, &record.Proven[*record.Extension]{Record: extension, Inclusion: entry.ProveRecord(id, index)})
 		return

@@ -75,13 +75,13 @@ func (s *Server) readJob(ctx context.Context, jobID string, wait time.Duration) 
 			return nil, err // The key changed during the wait.
 		}
 	}
-	return s.findCurrentJob(ctx, query.JobID)
+	return s.findCurrentJob(ctx, query.JobID, budgetReads)
 }
 
 // findCurrentJob returns a job or the error of a unary call. A job without a certificate is Incomplete
 // unless this seat has signed no outcome for it.
-func (s *Server) findCurrentJob(ctx context.Context, id record.JobID) (*ledger.Job, error) {
-	job, err := s.findJob(id, budgetReads)
+func (s *Server) findCurrentJob(ctx context.Context, id record.JobID, budget lookupBudget) (*ledger.Job, error) {
+	job, err := s.findJob(id, budget)
 	if err == nil && job.Certificate != nil {
 		return job, nil
 	}
@@ -97,7 +97,7 @@ func (s *Server) findCurrentJob(ctx context.Context, id record.JobID) (*ledger.J
 		return nil, convertHintToError(s.explainLookupError(err))
 	}
 	refusal := s.waitForFinality(ctx)
-	switch job, err = s.findJob(id, budgetReads); {
+	switch job, err = s.findJob(id, budget); {
 	case err != nil && refusal != nil:
 		return nil, refusal
 	case err != nil:
@@ -129,7 +129,7 @@ func (s service) GetDeviceHead(ctx context.Context, message *devicev1.GetDeviceH
 	sequence, digest := s.config.Backend.GetDeviceHead(id.Device)
 	response := &devicev1.GetDeviceHeadResponse{Sequence: sequence, RequestDigest: digest.String()}
 	if id.Sequence = sequence; sequence > 0 {
-		if job, err := s.findCurrentJob(ctx, id); err == nil {
+		if job, err := s.findCurrentJob(ctx, id, budgetReads); err == nil {
 			response.Job = s.describeJob(job)
 		}
 	}

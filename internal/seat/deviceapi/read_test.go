@@ -104,3 +104,23 @@ func TestSeatThatBecomesReadyDuringAReadDeniesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestConflictReportsTheStatusOfTheLoggedJob(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		logged := f.buildSubmission(nil, "")
+		_, err := f.submit(logged)
+		require.NoError(t, err)
+		requireStatus := func(expected string) {
+			response, err := f.submit(f.buildSubmission(nil, "other"))
+			require.NoError(t, err)
+			require.True(t, response.GetConflict())
+			require.Equal(t, expected, response.GetJob().GetStatus())
+		}
+		requireStatus("open")
+		f.uploadInput(logged.Request)
+		time.Sleep(time.Second)
+		requireStatus("certified")
+		f.Seats[0].SetFaults(deviceapitest.Faults{Stalled: true, LacksOutcomes: true})
+		requireStatus("")
+	})
+}

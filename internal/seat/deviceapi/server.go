@@ -102,6 +102,8 @@ type Server struct {
 	enrollmentCounts [record.OwnerCount]atomic.Uint64
 	openStreams      atomic.Int64
 	connections      connectionChecker
+	// skippedHeight is the newest height that was never published.
+	skippedHeight atomic.Uint64
 
 	// mutex also guards the queues and tables of every session.
 	mutex sync.Mutex

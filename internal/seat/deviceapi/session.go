@@ -46,11 +46,11 @@ type event struct {
 	subscription *subscription
 	verdict      *intake.Verdict
 	// first marks the verdict on the query itself, as opposed to a later one.
-	first         bool
-	skippedHeight uint64
-	relay         *record.Endpoint
-	entry         *record.LedgerEntry
-	recordIndex   int
+	first       bool
+	hasSkipped  bool
+	relay       *record.Endpoint
+	entry       *record.LedgerEntry
+	recordIndex int
 }
 
 // session holds the subscriptions of one stream or unary call. Its checker and its writer are

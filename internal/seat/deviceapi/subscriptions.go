@@ -1,9 +1,11 @@
 package deviceapi
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -13,6 +15,9 @@ const (
 	maxOwnerSubscriptions = 1 << 17
 	// minPrincipalCollections are open to each device or reader, whatever the others of its owner hold.
 	minPrincipalCollections = 1024
+	// backfillTimeout is how long subscriptions wait for skipped heights before they end as unknown.
+	backfillTimeout      = 10 * time.Second
+	backfillPollInterval = 100 * time.Millisecond
 )
 
 var verdictTooManySubscriptions = intake.Verdict{Code: intake.Refused, RetryAfter: limitRetryAfter, Reason: "this owner has too many subscriptions"}
@@ -34,6 +39,7 @@ type subscription struct {
 	// isAdmitted and isJobOpen describe the first verdict on a submission.
 	isAdmitted, isJobOpen bool
 	enrollmentCount       uint64 // of the owner, from before the signature was checked
+	skippedHeight         uint64 // Server.skippedHeight at the registration, or at the last addSkippedRecords
 	// extensionHeight and extensionIndex locate the last extension that was sent.
 	extensionHeight uint64
 	extensionIndex  uint32
@@ -50,6 +56,7 @@ func (s *session) addSubscription(received receivedQuery) *subscription {
 	}
 	added := &subscription{session: s, query: query, receivedAt: received.receivedAt, registered: true, acked: query.AckHeight != 0, next: server.subscriptions[query.JobID]}
 	added.enrollmentCount = server.enrollmentCounts[query.JobID.Device.Owner].Load()
+	added.skippedHeight = server.skippedHeight.Load()
 	if added.next != nil {
 		added.next.previous = added
 	}
@@ -132,13 +139,27 @@ func (s *Server) advanceToCheckpoint(checkpoint *record.Checkpoint) {
 		}
 	}
 	if hasSkipped {
-		for _, first := range s.subscriptions {
-			for current := first; current != nil; current = current.next {
-				current.session.queueEvent(event{subscription: current, skippedHeight: checkpoint.Height - 1})
-			}
-		}
+		s.skippedHeight.Store(checkpoint.Height - 1)
+	}
+	if hasSkipped && len(s.subscriptions) > 0 {
+		go s.notifyAfterBackfill(s.publishedHeight+1, time.Now().Add(backfillTimeout))
 	}
 	s.publishedHeight, s.publishedEpoch = checkpoint.Height, checkpoint.Epoch
+}
+
+// notifyAfterBackfill tells every subscription of the skipped heights, once the ledger has all from firstHeight on, or at deadline.
+func (s *Server) notifyAfterBackfill(firstHeight uint64, deadline time.Time) {
+	if time.Now().Before(deadline) && slices.ContainsFunc(s.config.Ledger.ListGaps(), func(gap ledger.Range) bool { return gap.Last >= firstHeight }) {
+		time.AfterFunc(backfillPollInterval, func() { s.notifyAfterBackfill(firstHeight, deadline) })
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, first := range s.subscriptions {
+		for current := first; current != nil; current = current.next {
+			current.session.queueEvent(event{subscription: current, hasSkipped: true})
+		}
+	}
 }
 
 // deferLookup repeats the lookup of a subscription without an ack once loggedHeight is final.

@@ -133,6 +133,28 @@ func TestSubscriptionsGetTheRecordsOfSkippedHeights(t *testing.T) {
 	})
 }
 
+func TestSubscriptionWaitsForTheBackfillUntilATimeout(t *testing.T) {
+	for backfillDuration, expected := range map[time.Duration]deviceprotocol.AnswerKind{5 * time.Second: deviceprotocol.AnswerOutcome, time.Minute: deviceprotocol.AnswerUnknown} {
+		t.Run(backfillDuration.String(), func(t *testing.T) {
+			runWithFixture(t, func(_ *testing.T, f *fixture) {
+				opened, submission := f.openStream(), f.buildSubmission(nil, "")
+				opened.sendQueries(submission)
+				opened.requireKinds(deviceprotocol.AnswerAck)
+				f.Seats[0].SetFaults(deviceapitest.Faults{SkipsEntries: true})
+				f.uploadInput(submission.Request)
+				time.Sleep(time.Second)
+				f.Seats[0].SetFaults(deviceapitest.Faults{HasGap: true})
+				f.enroll(1, record.RoleDevice, "other")
+				time.Sleep(backfillDuration)
+				f.Seats[0].SetFaults(deviceapitest.Faults{})
+				time.Sleep(time.Second)
+				f.requireSubscriptionCount(0)
+				opened.requireKinds(expected)
+			})
+		})
+	}
+}
+
 func TestSubscriptionToAPrunedJobEnds(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		opened, submission := f.openStream(), f.buildSubmission(nil, "")

@@ -78,13 +78,30 @@ func (s service) Submit(ctx context.Context, message *devicev1.SubmitRequest) (*
 	}
 	switch first := answers[0]; first.Kind {
 	case deviceprotocol.AnswerAck, deviceprotocol.AnswerConflict:
-		return &devicev1.SubmitResponse{Conflict: first.Kind == deviceprotocol.AnswerConflict, Job: s.describeJob(assembleJob(answers))}, nil
+		return &devicev1.SubmitResponse{Conflict: first.Kind == deviceprotocol.AnswerConflict, Job: s.describeSubmittedJob(ctx, &query, answers)}, nil
 	case deviceprotocol.AnswerGap:
 		if first.Sequence == 1 && query.Request.JobID.Sequence == 1 {
 			return nil, newChainError(1, "the previous digest of sequence 1 must be zero")
 		}
 	}
 	return nil, convertHintToError(answers[0])
+}
+
+// describeSubmittedJob describes the job that holds the ID of query. It omits the status if the seat cannot
+// tell whether that job has ended.
+func (s *Server) describeSubmittedJob(ctx context.Context, query *deviceprotocol.Query, answers []deviceprotocol.Answer) *devicev1.Job {
+	job := assembleJob(answers)
+	job.Incomplete = job.Certificate == nil && (answers[len(answers)-1].Kind.IsFinal() || !s.config.Backend.GetStatus().GetReady())
+	if id := query.Request.JobID; answers[0].Kind == deviceprotocol.AnswerConflict {
+		if current, err := s.findCurrentJob(ctx, id, s.limits.lookups[id.Device.Owner].selectResubmissionBudget(query.Signature, false)); err == nil {
+			job = current
+		}
+	}
+	described := s.describeJob(job)
+	if job.Incomplete {
+		described.Status = ""
+	}
+	return described
 }
 
 // assembleJob collects the proofs among answers, the first of which has an ack.

@@ -104,6 +104,8 @@ type Faults struct {
 	InputError error
 	// SkipsEntries keeps new entries from the seat's subscriptions, as the installation of a snapshot does.
 	SkipsEntries bool
+	// HasGap puts every height of the seat's ledger into a gap.
+	HasGap bool
 	// WindowFull makes every reservation fail at its deadline.
 	WindowFull bool
 	// CatchingUp makes the seat report that phase, and know no key.

@@ -13,6 +13,13 @@ type seatLedger struct {
 	seat *Seat
 }
 
+func (l seatLedger) ListGaps() []ledger.Range {
+	if l.seat.getFaults().HasGap {
+		return []ledger.Range{{First: 1, Last: l.GetLastHeight()}}
+	}
+	return nil
+}
+
 func (l seatLedger) ListPruned() []ledger.Range {
 	if l.seat.getFaults().ClaimsPruned {
 		return []ledger.Range{{First: 1, Last: l.GetLastHeight()}}
@@ -23,6 +30,9 @@ func (l seatLedger) ListPruned() []ledger.Range {
 func (l seatLedger) FindJob(id record.JobID) (*ledger.Job, error) {
 	faults := l.seat.getFaults()
 	time.Sleep(faults.LookupDelay)
+	if faults.HasGap {
+		return nil, ledger.ErrMissing
+	}
 	if faults.LacksJobs || faults.ClaimsPruned {
 		return nil, ledger.ErrNotFound
 	}

@@ -1,8 +1,8 @@
-# Lookup debt: concurrent slow lookups locked an owner's reads out for minutes
+# N2-13: concurrent slow lookups locked an owner's reads out for minutes
 
 State: fixed
 
-A lead from a model that wrote none of the code. It was reproduced in a test, not on a real seat.
+A lead from a model that wrote none of the code. Another such model confirmed it on a real seat.
 
 - **Symptom.** After 200 concurrent lookups that each waited 2 s, as they do during an index rebuild, the owner's bucket was 18 s in debt, which takes 36 s to repay.
 - **Cause.** Each lookup was admitted while the bucket had tokens, and charged 100 ms afterwards, without a lower bound.
