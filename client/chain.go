@@ -148,7 +148,7 @@ func (d *Device) mergeLocalState(stored *outbox, local *localState) {
 // queueStore makes the directory follow the progress or the end of h. The caller holds the shard's mutex.
 func (h *Handle) queueStore() {
 	d := h.device
-	if d.directory == nil || h.foreign || !h.isStored || h.isReplaced || d.shard.closed {
+	if d.directory == nil || h.foreign || !h.isStored || d.shard.closed {
 		return
 	}
 	if d.changedJobs == nil {
@@ -168,6 +168,7 @@ func (d *Device) storeChangedJobs() {
 	d.shard.mutex.Lock()
 	for h := range d.changedJobs {
 		switch {
+		case h.isReplaced:
 		case errors.Is(h.failure, ErrUnauthorized):
 			releasedIDs = append(releasedIDs, h.localID) // The job has an outcome, which the device can fetch once it is enrolled.
 		case h.ended && !errors.Is(h.failure, ErrClosed):

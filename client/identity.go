@@ -105,6 +105,8 @@ func LoadIdentity(directory string, m *manifest.Manifest) (Identity, error) {
 	principal, err := parseIdentityFile(content, m)
 	if err != nil {
 		return Identity{}, errors.Join(fmt.Errorf("%s: %w", path, err), epochsErr)
+	} else if errors.As(epochsErr, new(*fs.PathError)) {
+		return Identity{}, epochsErr
 	} else if epochsErr != nil {
 		return Identity{}, fmt.Errorf("%w; delete that file, and the device fetches its content again", epochsErr)
 	}

@@ -499,3 +499,57 @@ func TestFailedJobIsResumedOnceOnAFullDisk(t *testing.T) {
 		requireFailedInputs(t, device, job)
 	})
 }
+
+func TestGapBelowTheProvenHeadIsARefusal(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		device := f.newCamera()
+		f.runJob(device, f.newJob())
+		f.applyScenario(seatScenario{faults: faults{LacksJobs: true, Verdict: intake.Verdict{Code: intake.Gap, Sequence: 1}}, link: deviceapitest.Link{Delay: time.Millisecond}}, 0, 1, 2, 3, 4, 5, 6)
+		handle, err := device.Submit(f.newContext(5*time.Second), f.newJob())
+		require.ErrorContains(t, err, "the seats expect sequence 1")
+		require.EqualValues(t, 2, handle.GetJobID().Sequence)
+	})
+}
+
+func TestResumeRepeatsAFailedReadOfAnInput(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		directory := f.createDirectory()
+		job := f.abandonJob(directory)
+		_, device := f.openProcess(directory)
+		var hasFailed atomic.Bool
+		hookFileSystem(device, func(operation, path string) error {
+			if operation == "read" && filepath.Ext(path) == ".input" && !hasFailed.Swap(true) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		f.collectJob(f.resumeJobs(device, 1)[0], job)
+	})
+}
+
+// A slow listing delays the write of the job's progress until after the denial.
+func TestUnauthorizedRequestKeepsItsClaim(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		_, device := f.openProcess(f.createDirectory())
+		f.runJob(device, f.newJob())
+		f.Log.SetKey(cameraPrincipal, record.PublicKey{})
+		f.applyScenario(seatScenario{link: deviceapitest.Link{Delay: 5 * time.Millisecond}}, 0, 1, 2, 3, 4, 5, 6)
+		f.startJob(device, f.newJob())
+		hookFileSystem(device, func(string, string) error {
+			time.Sleep(time.Second)
+			return nil
+		})
+		requireFailedInputs(t, device)
+		f.resumeJobs(device, 1)
+	})
+}
+
+func TestUnreadableEpochFileIsNotCalledCorrupt(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory := f.createDirectory()
+		require.NoError(t, os.Mkdir(filepath.Join(directory, "epochs.json"), 0o700))
+		_, err := client.LoadIdentity(directory, f.Manifest)
+		require.ErrorIs(t, err, syscall.EISDIR)
+		require.NotContains(t, err.Error(), "delete")
+	})
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
@@ -80,7 +81,9 @@ func (d *Device) rebaseChain(h *Handle, cause rebaseCause) error {
 		switch isGap := cause.proof == nil && !cause.isArchived; {
 		case archived:
 			stored.entries[index].isLogged = true
-		case index < 0, isGap && stored.head.sequence+1 >= sequence: // Another process has moved the request, or closed the gap.
+		case index < 0: // Another process has moved the request.
+		case isGap && stored.head.sequence+1 >= sequence:
+			return fmt.Errorf("the seats expect sequence %d, but sequence %d is proven", newest.sequence+1, stored.head.sequence)
 		default:
 			stored.rebaseRequests(id, index, d.isDroppedIfVoid)
 		}

@@ -10,8 +10,11 @@ import (
 // This file makes handles for the jobs of a directory's other processes. Its methods are called with
 // outboxLock held, but not the shard's mutex, unless they say otherwise.
 
-// rereadInterval separates the attempts to read an input.
-const rereadInterval = 250 * time.Millisecond
+const (
+	// An input is read up to maxReadAttemptCount times at once, and after that at each rereadInterval.
+	maxReadAttemptCount = 3
+	rereadInterval      = 250 * time.Millisecond
+)
 
 // loadHandles returns a handle for each job of a dead process, which it claims, and for each job of a live
 // process whose request or input may still need the uplink. The handles are usable despite an error.
@@ -49,7 +52,11 @@ func (d *Device) loadHandle(entry outboxEntry) (*Handle, error) {
 		d.inheritRate(current)
 		return h, errors.Join(markerError, err, lockError)
 	}
-	h.input, err = o.readInput(entry.localID, entry.request)
+	for range maxReadAttemptCount {
+		if h.input, err = o.readInput(entry.localID, entry.request); err == nil {
+			break
+		}
+	}
 	h.isStored, h.isInputUnread, h.load.exempt = true, err != nil, !h.hasInput()
 	if current.confirmedBytes > 0 {
 		o.writeProgress(entry.localID, progress{})

@@ -12,7 +12,7 @@ outbox, and started the file again.
 may have read the new state, `Start` returns the handle with a `*RefusedError`, and the request waits for a successful sync. A batch repeats `Start`
 only after a full outbox.
 
-A read error of an input was also taken for its loss, and the job was sent and failed. `Resume` now returns that error. If a new job must follow, the
+A read error of an input was also taken for its loss, and the job was sent and failed. `Resume` now returns an error that recurs. If a new job must follow, the
 request is sent and the read is repeated until the job ends.
 
 **Tests.** `TestFailedSyncStartsNoJob`, `TestJobThatCannotBeRolledBackWaitsForItsSync`, `TestUnreadableInputIsNotLost`,
