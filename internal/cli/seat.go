@@ -35,8 +35,8 @@ that forgets what it signed counts as a liar. After the first start, use "tallyp
 	recoverCommand.Long = `Rebuild a lost, corrupt or restored data directory from the other seats, and print the progress.
 
 It runs the seat until the seat has signed again and its ledger has no gap, and then exits. The seat
-no longer trusts its disk, so it needs answers from 5 running seats. If the seat is already running,
-the command only prints its progress.`
+no longer trusts its disk, so it needs answers from 5 seats that are not recovering themselves.
+If the seat is already running, the command only prints its progress.`
 	return newGroup("seat", "Initialize, run, recover and upgrade a seat", initCommand, newSeatSubcommand("run", "Run a seat", runSeat), recoverCommand,
 		newSeatSubcommand("stage", "Rehearse an upgrade to this binary, and make the seat switch to it when an amendment says so", stageBinary))
 }
