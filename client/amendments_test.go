@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -164,5 +166,33 @@ func TestResubmitReturnsTheOriginalOfARetiredKernel(t *testing.T) {
 		_, err := device.Resubmit(f.newContext(time.Minute), newCameraJobID(2), job)
 		require.ErrorIs(t, err, client.ErrInvalidJob)
 		f.requireCameraHead(1)
+	})
+}
+
+func TestFirstJobUsesRaisedLimits(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		setLimits := func(maxInputBytes, maxCostMs uint32) func(*manifest.Definition) {
+			return func(d *manifest.Definition) {
+				for index := range d.Kernels {
+					d.Kernels[index].MaxInputBytes, d.Kernels[index].MaxCostMs = maxInputBytes, maxCostMs
+				}
+			}
+		}
+		f.applyScenario(seatScenario{faults: faults{EpochProofs: amendManifest(setLimits(100, 500), setLimits(200, 1000))}}, 0, 1, 2, 3, 4, 5, 6)
+		for index, job := range []client.Job{f.newJobOfSize(200), {Kernel: "cold-chain", Cost: time.Second}} {
+			f.runJob(f.newDevice(f.newClientOf(amendManifest(setLimits(100, 500)), f.Network), 0, fmt.Sprint("camera-", index)), job)
+		}
+	})
+}
+
+func TestNewcomersDeviceOpensWithoutItsEpochProofs(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory, amended := t.TempDir(), amendManifest(testconsortium.ReplaceOwner(cameraPrincipal.Owner, "rail"))
+		_, err := client.CreateIdentity(directory, amended, cameraPrincipal)
+		require.NoError(t, err)
+		require.NoError(t, os.Remove(filepath.Join(directory, "epochs.json")))
+		f.applyScenario(seatScenario{faults: faults{EpochProofs: amended}}, 0, 1, 2, 3, 4, 5, 6)
+		_, err = f.newClientOf(f.CopyFoundingManifest(), f.Network).OpenDevice(t.Context(), directory)
+		require.NoError(t, err)
 	})
 }

@@ -70,6 +70,9 @@ func (c *Client) NewDevice(identity Identity) (*Device, error) { return c.addDev
 // asks the seats for the device's head, for at most 2 s and three round trips.
 func (c *Client) OpenDevice(ctx context.Context, directory string) (*Device, error) {
 	identity, err := LoadIdentity(directory, c.manifest)
+	if errors.Is(err, ErrUnknownOwner) {
+		identity, err = LoadIdentity(directory, c.UpdateManifest(ctx))
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -85,10 +85,10 @@ func (c *Client) confirmEpoch(ctx context.Context) error {
 func (c *Client) startUpdate() *epochPoll { return c.startEpochPoll(minUpdateInterval) }
 
 // FetchKernel asks the seats for amendments if one may have added the kernel of job, or the version that it
-// should use. It uses at most half of the time that ctx has left for a kernel that the client knows.
+// should use, or raised a limit that it exceeds. For a job that is valid already, it uses at most half of the time that ctx has left.
 func (c *Client) FetchKernel(ctx context.Context, job Job) {
 	selected, err := job.selectKernel(c.GetManifest())
-	if err != nil {
+	if err != nil || job.exceedsLimits(selected) {
 		c.UpdateManifest(ctx)
 		return
 	} else if job.KernelVersion != 0 || !selected.IsUserKernel() {

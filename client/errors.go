@@ -25,6 +25,8 @@ var (
 	ErrInputNotKept = errors.New("input is not kept")
 	// ErrInvalidProof reports an answer that failed verification.
 	ErrInvalidProof = errors.New("invalid proof")
+	// ErrUnknownOwner reports a directory whose owner is in no known epoch. Call Client.UpdateManifest, and load it again.
+	ErrUnknownOwner = errors.New("unknown owner")
 	// ErrClosed reports a call on, or a job of, a closed Client.
 	ErrClosed = errors.New("client is closed")
 

@@ -103,7 +103,7 @@ func LoadIdentity(directory string, m *manifest.Manifest) (Identity, error) {
 	}
 	epochsErr := epochs.LoadFile(vfs.Default, directory, m)
 	principal, err := parseIdentityFile(content, m)
-	if err != nil {
+	if err != nil && (epochsErr == nil || !errors.Is(err, ErrUnknownOwner)) {
 		return Identity{}, errors.Join(fmt.Errorf("%s: %w", path, err), epochsErr)
 	} else if errors.As(epochsErr, new(*fs.PathError)) {
 		return Identity{}, epochsErr
@@ -128,6 +128,9 @@ func parseIdentityFile(content []byte, m *manifest.Manifest) (record.Principal, 
 		return record.Principal{}, fmt.Errorf("the identity belongs to consortium %s, but the manifest is that of %s", file.ConsortiumID, m.ID())
 	}
 	owner, err := m.FindOwnerInAnyEpoch(file.Owner)
+	if err != nil {
+		return record.Principal{}, fmt.Errorf("%w: %w", ErrUnknownOwner, err)
+	}
 	principal := record.Principal{Owner: owner, Role: file.Role, Name: file.Name}
-	return principal, errors.Join(err, validatePrincipal(principal))
+	return principal, validatePrincipal(principal)
 }

@@ -79,6 +79,12 @@ func (job *Job) buildRequest(m *manifest.Manifest, device record.DeviceID) (*rec
 	return request, nil
 }
 
+// exceedsLimits reports whether the input size or the explicit cost of job is outside the range of selected.
+func (job *Job) exceedsLimits(selected *manifest.Kernel) bool {
+	return uint64(len(job.Input)) > uint64(selected.MaxInputBytes) || job.Cost > time.Duration(selected.MaxCostMs)*time.Millisecond ||
+		job.Cost != 0 && max(job.Cost, 0) < time.Duration(selected.MinCostMs)*time.Millisecond
+}
+
 func (job *Job) selectKernel(m *manifest.Manifest) (*manifest.Kernel, error) {
 	var selected *manifest.Kernel
 	for index := range m.Kernels {

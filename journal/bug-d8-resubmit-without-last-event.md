@@ -13,3 +13,6 @@ the call's documented errors.
 **Tests.** `TestHandleOfRefusedResubmitEndsLikeTheCall`.
 
 **Cost.** None.
+
+A related lead was real too. `submit --job-id` with the printed ID of a job that is then renumbered reported a conflict, whose advice made a
+second job. It now follows that job (`TestJobIDFinishesAJobThatIsThenRenumbered`).

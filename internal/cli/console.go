@@ -96,6 +96,10 @@ func formatWallTime(unixMs uint64) string {
 	return time.UnixMilli(int64(unixMs)).UTC().Format("2006-01-02T15:04:05.000Z")
 }
 
+func newSizeLimitError(path string, maxBytes int64) error {
+	return fmt.Errorf("%s is larger than the limit of %d bytes", path, maxBytes)
+}
+
 // readInputFile returns the content of path, or of standard input if path is "-".
 func (c *console) readInputFile(path string, maxBytes int64) ([]byte, error) {
 	// Growing a buffer costs several times as much as reading, and unused capacity is never paged in.
@@ -114,7 +118,7 @@ func (c *console) readInputFile(path string, maxBytes int64) ([]byte, error) {
 	content := bytes.NewBuffer(make([]byte, 0, expectedBytes+bytes.MinRead))
 	byteCount, err := content.ReadFrom(io.LimitReader(source, maxBytes+1))
 	if err == nil && byteCount > maxBytes {
-		return nil, fmt.Errorf("%s is larger than the limit of %d bytes", path, maxBytes)
+		return nil, newSizeLimitError(path, maxBytes)
 	}
 	return content.Bytes(), err
 }

@@ -184,7 +184,7 @@ func newTokenCommand() *cobra.Command {
 	var seatName string
 	command := newCommand("token --manifest FILE --device DIR", "Print the bearer token with which an HTTP client reads jobs from one seat", cobra.NoArgs,
 		func(ctx context.Context, out *console, _ []string) error {
-			m, identity, err := credential.load()
+			m, identity, err := credential.load(ctx)
 			if err != nil {
 				return err
 			}

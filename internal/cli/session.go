@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -25,12 +26,16 @@ func (f *credentialFlags) registerFlags(command *cobra.Command, usage string) {
 	addRequiredFlag(command, &f.directory, "device", usage)
 }
 
-func (f *credentialFlags) load() (*manifest.Manifest, client.Identity, error) {
+func (f *credentialFlags) load(ctx context.Context) (*manifest.Manifest, client.Identity, error) {
 	m, err := config.LoadManifest(f.manifestPath)
 	if err != nil {
 		return nil, client.Identity{}, err
 	}
 	identity, err := client.LoadIdentity(f.directory, m)
+	if errors.Is(err, client.ErrUnknownOwner) {
+		epochs.PollSeats(ctx, m)
+		identity, err = client.LoadIdentity(f.directory, m)
+	}
 	return m.GetLatest(), identity, err
 }
 
@@ -51,14 +56,14 @@ func (s *session) requireRole(expected record.Role) error {
 
 // runSession calls run with a new session, and a context that ends after timeout.
 func (f *credentialFlags) runSession(ctx context.Context, timeout time.Duration, run func(context.Context, *session) error) error {
-	m, identity, err := f.load()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	m, identity, err := f.load(ctx)
 	if err != nil {
 		return err
 	}
 	s := &session{client.New(m, client.Options{}), m, identity}
 	defer s.Close()
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	err = run(ctx, s)
 	_ = config.WriteEpochFile(f.directory, m) // The directory of a reader may be read-only.
 	if _, refused := errors.AsType[*client.RefusedError](err); refused {

@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/manifest"
 )
 
@@ -35,6 +38,8 @@ type submitOptions struct {
 	outputDirectory string
 	// batchPaths is nil for a single INPUT without outputDirectory.
 	batchPaths []string
+	// minUncheckedBytes is the input size from which readJobInput calls FetchKernel again.
+	minUncheckedBytes int
 }
 
 func newSubmitCommand() *cobra.Command {
@@ -78,7 +83,6 @@ func (o *submitOptions) run(ctx context.Context, out *console, arguments []strin
 		if o.resumeOnly {
 			return nil
 		}
-		s.FetchKernel(ctx, o.job)
 		if len(arguments) > 1 || o.outputDirectory != "" {
 			o.batchPaths = arguments
 			return o.checkBatch(ctx, out, s, arguments)
@@ -86,11 +90,7 @@ func (o *submitOptions) run(ctx context.Context, out *console, arguments []strin
 		if err := o.checkOutputPath(o.outputPath, arguments[0]); err != nil {
 			return err
 		}
-		var maxBytes int64
-		for _, m := range s.manifest.ListEpochs() { // The kernel of --job-id may be retired.
-			maxBytes = max(maxBytes, getMaxInputBytes(m))
-		}
-		if o.job.Input, err = out.readInputFileContext(ctx, arguments[0], maxBytes); err != nil {
+		if o.job.Input, err = o.readJobInput(ctx, out, s, arguments[0]); err != nil {
 			return fmt.Errorf("read the input: %w", err)
 		}
 		return nil
@@ -98,7 +98,37 @@ func (o *submitOptions) run(ctx context.Context, out *console, arguments []strin
 	return o.runDeviceSession(ctx, out, readInput, o.runJobs)
 }
 
+// readJobInput also fetches the amendments on which the job depends.
+func (o *submitOptions) readJobInput(ctx context.Context, out *console, s *session, path string) (_ []byte, err error) {
+	job := o.job
+	if job.Input, err = out.readInputFileContext(ctx, path, max(kernel.MaxInputBytes, getMaxInputBytes(s.GetManifest()))); err != nil {
+		return nil, err
+	}
+	if len(job.Input) >= o.minUncheckedBytes {
+		s.FetchKernel(ctx, job)
+		o.minUncheckedBytes = len(job.Input) + 1
+	}
+	// With --job-id, an earlier epoch's limit may apply.
+	if maxBytes := getMaxInputBytes(s.GetManifest()); int64(len(job.Input)) > maxBytes && o.jobID == "" {
+		return nil, newSizeLimitError(path, maxBytes)
+	}
+	return job.Input, nil
+}
+
+// findOpenJobName returns the name of the job in the outbox that has the command's job ID and content, or "".
+func (o *submitOptions) findOpenJobName(s *deviceSession) string {
+	open, _ := s.device.ListOpenJobs() // Resume reports the error.
+	for _, job := range open {
+		if r := job.Request; s.manifest.FormatJobID(r.JobID) == o.jobID && r.Kernel == o.job.Kernel && r.Parameters == o.job.Parameters &&
+			r.Reference == o.job.Reference && certificate.VerifyInput(r, o.job.Input) == nil {
+			return job.Name
+		}
+	}
+	return ""
+}
+
 func (o *submitOptions) runJobs(ctx context.Context, s *deviceSession) error {
+	openName := o.findOpenJobName(s)
 	resumed, err := s.device.Resume(ctx, s.observer)
 	if err != nil && o.resumeOnly {
 		return err
@@ -115,7 +145,11 @@ func (o *submitOptions) runJobs(ctx context.Context, s *deviceSession) error {
 	if o.batchPaths != nil {
 		err = o.submitBatch(ctx, s, o.batchPaths)
 	} else {
-		err = o.submitJob(ctx, s)
+		var open *client.Handle
+		if index := slices.IndexFunc(resumed, func(handle *client.Handle) bool { return handle.GetName() == openName }); index >= 0 {
+			open = resumed[index]
+		}
+		err = o.submitJob(ctx, s, open)
 	}
 	// The exit code is that of the command's own job. The others stay in the directory unless they are certified.
 	_ = s.finishOutbox(ctx, resumed, func(report *jobReport, _ error) error {
@@ -138,10 +172,14 @@ func (o *submitOptions) startJob(ctx context.Context, m *manifest.Manifest, devi
 	return device.Resubmit(ctx, id, o.job)
 }
 
-func (o *submitOptions) submitJob(ctx context.Context, s *deviceSession) error {
+// submitJob follows open, the resumed job that had the command's ID and content, or nil, if a conflict renumbers that.
+func (o *submitOptions) submitJob(ctx context.Context, s *deviceSession, open *client.Handle) error {
 	var report *jobReport
 	m := s.manifest
 	handle, err := o.startJob(ctx, m, s.device)
+	if errors.As(err, new(*client.ConflictError)) {
+		handle = open
+	}
 	if handle == nil {
 		report, err = describeSubmitError(m, err)
 		failed, _ := s.device.ListFailedJobs() // A conflict may have ended a request that was already stored.

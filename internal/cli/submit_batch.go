@@ -36,7 +36,7 @@ func (o *submitOptions) checkBatch(ctx context.Context, out *console, s *session
 		if info, err := os.Stat(path); path == "-" || err == nil && !info.Mode().IsRegular() {
 			return newUsageError("%s is not a regular file, as each INPUT must be if there are several or with --output-directory", path)
 		}
-		if _, err := out.readInputFile(path, getMaxInputBytes(s.GetManifest())); err != nil {
+		if _, err := o.readJobInput(ctx, out, s, path); err != nil {
 			return fmt.Errorf("read the input: %w; no job was submitted", err)
 		}
 		certificatePath := o.getCertificatePath(path)

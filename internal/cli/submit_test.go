@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/internal/testnetwork"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -35,7 +37,7 @@ func runWithDeviceSession(t *testing.T, test func(*testing.T, *deviceapitest.Con
 		device, err := s.OpenDevice(t.Context(), directory)
 		require.NoError(t, err)
 		out := &console{stdout: new(strings.Builder), stderr: io.Discard}
-		test(t, consortium, &deviceSession{s, &deviceFlags{asJSON: true}, out, device, nil, map[string]bool{}})
+		test(t, consortium, &deviceSession{s, &deviceFlags{credentialFlags: credentialFlags{directory: directory}, asJSON: true}, out, device, nil, map[string]bool{}})
 	})
 }
 
@@ -117,4 +119,25 @@ func TestTimeoutCoversStandardInput(t *testing.T) {
 	command.SilenceErrors, command.SilenceUsage = true, true
 	command.SetArgs([]string{"--manifest", manifestPath, "--device", directory, "--kernel", "cold-chain", "--timeout", "1ns", "-"})
 	require.ErrorIs(t, command.ExecuteContext(t.Context()), context.DeadlineExceeded)
+}
+
+func TestJobIDFinishesAJobThatIsThenRenumbered(t *testing.T) {
+	runWithDeviceSession(t, func(t *testing.T, consortium *deviceapitest.Consortium, s *deviceSession) {
+		job := client.Job{Kernel: "cold-chain", Input: []byte("input")}
+		offline := client.New(consortium.Manifest, client.Options{Dialer: testnetwork.New()})
+		device, err := offline.OpenDevice(t.Context(), s.directory)
+		require.NoError(t, err)
+		_, err = device.Start(job)
+		require.NoError(t, err)
+		offline.Close()
+		gateway := client.New(consortium.Manifest, client.Options{Dialer: consortium.Network})
+		defer gateway.Close()
+		device, err = gateway.NewDevice(s.identity)
+		require.NoError(t, err)
+		_, err = device.Run(t.Context(), client.Job{Kernel: "cold-chain"})
+		require.NoError(t, err)
+
+		require.NoError(t, (&submitOptions{job: job, jobID: "owner0/camera/1"}).runJobs(t.Context(), s))
+		require.Contains(t, fmt.Sprint(s.out.stdout), "owner0/camera/2")
+	})
 }
