@@ -27,6 +27,24 @@ func (k KernelOffers) Contains(digest *record.Digest) bool {
 	return false
 }
 
+// AddPending returns the offers with an entry for a kernel that the worker is still testing. That entry is the
+// complement of digest, which is no kernel's digest.
+func (k KernelOffers) AddPending(digest record.Digest) KernelOffers {
+	return k.Add(complementDigest(digest))
+}
+
+// ContainsPending reports whether AddPending got digest.
+func (k KernelOffers) ContainsPending(digest *record.Digest) bool {
+	return k.Contains(new(complementDigest(*digest)))
+}
+
+func complementDigest(digest record.Digest) record.Digest {
+	for index := range digest {
+		digest[index] = ^digest[index]
+	}
+	return digest
+}
+
 // Code codes the offers as one byte string.
 func (k *KernelOffers) Code(c *codec.Codec) {
 	digests := []byte(*k)
