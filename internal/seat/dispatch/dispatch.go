@@ -178,15 +178,23 @@ func (d *Dispatcher) flushUrgentLocked() {
 	d.urgentLinks = slices.Delete(d.urgentLinks, 0, len(d.urgentLinks))
 }
 
-// Resync sends every worker a snapshot of its tasks. Call it when the seat has caught up, and after
-// it has installed a snapshot, without holding the scheduler's lock.
+// Resync admits workers, and calls ResendTasks. Call it only when the seat has caught up: a worker drops the input of
+// each task that the seat's state lacks.
 func (d *Dispatcher) Resync() {
+	d.mutex.Lock()
+	if !d.synced {
+		d.synced, d.graceTicks = true, reconnectGraceTicks
+	}
+	d.mutex.Unlock()
+	d.ResendTasks()
+}
+
+// ResendTasks sends every connected worker a snapshot of its tasks. Call it after the seat has installed a snapshot,
+// without holding the scheduler's lock.
+func (d *Dispatcher) ResendTasks() {
 	d.config.Backend.ReadScheduler(func(state *scheduler.Scheduler) {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		if !d.synced {
-			d.synced, d.graceTicks = true, reconnectGraceTicks
-		}
 		for _, l := range d.links {
 			d.sendSnapshotLocked(state, l)
 		}

@@ -92,6 +92,26 @@ func TestVoteSurvivesSeatRestart(t *testing.T) {
 	})
 }
 
+func TestSnapshotOfASeatThatHasNotCaughtUpEndsNoTask(t *testing.T) {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startCluster(t, 3, replaceRunner(runUntilCanceled))
+		stale := startCluster(t, 3)
+		c.submitJob(1000)
+		s := c.seats[0]
+		s.stop()
+		// The restarted seat has the same workers, but a state without the job.
+		recovering := &seat{cluster: stale, owner: s.owner, address: s.address}
+		recovering.restart().ResendTasks()
+		time.Sleep(time.Second)
+		recovering.stop()
+		s.restart().Resync()
+		time.Sleep(100 * time.Millisecond)
+		require.Zero(t, recovering.getDispatcher().GetStats().Connections)
+		require.EqualValues(t, 1000, c.workers[0].GetStats().InputMemoryBytes)
+		require.Zero(t, c.workers[0].GetStats().Pulls)
+	})
+}
+
 func TestWorkerThatDiedWithItsSeatGoesDown(t *testing.T) {
 	workertest.RunInFakeTime(t, func(t *testing.T) {
 		c := startCluster(t, 1)

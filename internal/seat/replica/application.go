@@ -199,7 +199,7 @@ func (a *Application) FetchSnapshot(ctx context.Context) ([]byte, error) {
 	if err == nil {
 		a.Logger.Info("installed a snapshot from peers", "height", snapshot.Entry.Checkpoint.Height, "size_bytes", len(snapshot.Body))
 		a.prepareFollower(&scheduler.Result{})()
-		a.Dispatcher.Resync()
+		a.Dispatcher.ResendTasks()
 	}
 	return position, err
 }
