@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,17 +35,26 @@ const (
 type bucket struct {
 	endTime     time.Time
 	storedBytes int64
+	// createdAt and writtenAt have monotonic readings. For a bucket that open found, both start as directory.openedAt.
+	createdAt, writtenAt time.Time
+	// hasNewInput is whether the bucket has taken an input since open.
+	hasNewInput bool
 }
 
-// directory is used by one goroutine, except for its counters, listBuckets and readFile.
+// directory is used by one goroutine, except for its counters, renameMutex, listBuckets and readFile.
 type directory struct {
-	fs        vfs.FS
-	path      string
-	retention time.Duration
-	maxBytes  int64
+	fs            vfs.FS
+	path          string
+	retention     time.Duration
+	maxBytes      int64
+	readWallClock func() time.Time
+	// renameMutex keeps the names from listBuckets valid.
+	renameMutex sync.RWMutex
 
-	lock    io.Closer // Nil until open succeeds.
-	buckets []*bucket // Oldest first.
+	// openedAt has a monotonic reading, and openedWallTime is the wall clock's time then.
+	openedAt, openedWallTime time.Time
+	lock                     io.Closer // Nil until open succeeds.
+	buckets                  []*bucket // Oldest first.
 
 	storedBytes  atomic.Int64
 	evictedBytes atomic.Uint64
@@ -106,11 +116,14 @@ func (d *directory) open() error {
 	if err != nil {
 		return errors.Join(err, lock.Close())
 	}
+	d.openedAt, d.openedWallTime = time.Now(), d.readWallClock().UTC()
 	for index, b := range buckets {
+		b.createdAt, b.writtenAt = d.openedAt, d.openedAt
 		b.storedBytes = d.measureBucket(b, index == len(buckets)-1)
 		d.storedBytes.Add(b.storedBytes)
 	}
 	d.lock, d.buckets = lock, buckets
+	d.shortenBuckets()
 	return nil
 }
 
@@ -144,7 +157,7 @@ func (d *directory) makeRoom(addedBytes int64) error {
 	}
 	for len(d.buckets) > 0 {
 		oldest := d.buckets[0]
-		isExpired := time.Since(oldest.endTime) >= d.retention
+		isExpired := d.isExpired(oldest)
 		if !isExpired && d.storedBytes.Load()+addedBytes <= d.maxBytes {
 			break
 		}
@@ -161,10 +174,11 @@ func (d *directory) makeRoom(addedBytes int64) error {
 
 // selectBucket returns the bucket for an input that arrives now.
 func (d *directory) selectBucket() *bucket {
-	next := &bucket{endTime: time.Now().Add(d.retention / bucketDivisor).UTC().Truncate(time.Millisecond)}
+	wallTime := d.readWallClock().UTC()
+	next := &bucket{endTime: wallTime.Add(d.getBucketSpan()).Truncate(time.Millisecond), createdAt: time.Now()}
 	if len(d.buckets) > 0 {
 		newest := d.buckets[len(d.buckets)-1]
-		if time.Now().Before(newest.endTime) && newest.storedBytes < d.maxBytes/bucketDivisor {
+		if wallTime.Before(newest.endTime) && time.Since(newest.createdAt) < d.getBucketSpan() && newest.storedBytes < d.maxBytes/bucketDivisor {
 			return newest
 		}
 		_ = d.writeFile(newest, sizeFileName, strconv.AppendInt(nil, newest.storedBytes, 10)) // It only shortens open.
@@ -185,6 +199,7 @@ func (d *directory) writeInput(digest record.Digest, content []byte) error {
 		return err
 	}
 	target := d.selectBucket()
+	target.writtenAt, target.hasNewInput = time.Now(), true
 	if existing, err := d.readFile(target, digest.String()); err == nil && bytes.Equal(existing, content) {
 		return nil
 	}

@@ -4,6 +4,7 @@
 //   - Keep never blocks, and the caller's buffer is released without waiting for the disk.
 //   - Each input that is passed to Keep is written or counted as dropped, unless the process ends first.
 //   - Memory does not grow with the number of stored inputs.
+//   - A step of the wall clock while the Store is open expires no input.
 //   - Nothing is synced, so Read returns only bytes that have the requested digest.
 package keptinput
 
@@ -15,6 +16,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,9 +51,9 @@ type Stats struct {
 }
 
 type queuedInput struct {
-	digest  record.Digest
-	content []byte
-	release func()
+	digest record.Digest
+	// getCopy returns the content. Its first call copies that, and releases the caller's.
+	getCopy func() []byte
 }
 
 // Store is one directory of inputs. It is safe for concurrent use.
@@ -60,9 +62,11 @@ type Store struct {
 	logLimiter rate.Sometimes
 	directory  directory
 	// An input passes through borrowed and then copied. queuedBytes keeps both from filling.
-	borrowed, copied chan queuedInput
+	borrowed, copied chan *queuedInput
 	queuedBytes      atomic.Int64
 	closed           chan struct{}
+	// queued maps a digest to its newest *queuedInput, until that is written or dropped.
+	queued sync.Map
 
 	keptCount, queueFullCount, writeErrorCount atomic.Uint64
 }
@@ -72,8 +76,8 @@ type Store struct {
 func New(fileSystem vfs.FS, settings config.KeptInputs, logger *slog.Logger) *Store {
 	s := &Store{
 		logger: logger, logLimiter: rate.Sometimes{Interval: time.Minute}, closed: make(chan struct{}),
-		directory: directory{fs: fileSystem, path: settings.Directory, retention: settings.Retention.Duration, maxBytes: int64(settings.MaxMiB) << 20},
-		borrowed:  make(chan queuedInput, maxQueuedInputs), copied: make(chan queuedInput, maxQueuedInputs),
+		directory: directory{fs: fileSystem, path: settings.Directory, retention: settings.Retention.Duration, maxBytes: int64(settings.MaxMiB) << 20, readWallClock: time.Now},
+		borrowed:  make(chan *queuedInput, maxQueuedInputs), copied: make(chan *queuedInput, maxQueuedInputs),
 	}
 	go s.copyInputs()
 	go s.writeInputs()
@@ -92,15 +96,20 @@ func (s *Store) Keep(digest record.Digest, content []byte, release func()) {
 		release()
 		return
 	}
-	s.borrowed <- queuedInput{digest, content, release}
+	input := &queuedInput{digest, sync.OnceValue(func() []byte {
+		defer release()
+		return bytes.Clone(content)
+	})}
+	s.queued.Store(digest, input)
+	s.borrowed <- input
 }
 
 // copyInputs keeps a slow disk from holding the input memory that jobs need.
 func (s *Store) copyInputs() {
 	defer close(s.copied)
 	for input := range s.borrowed {
-		s.copied <- queuedInput{digest: input.digest, content: bytes.Clone(input.content)}
-		input.release()
+		input.getCopy()
+		s.copied <- input
 	}
 }
 
@@ -118,13 +127,14 @@ func (s *Store) writeInputs() {
 			if !isOpen {
 				return
 			}
-			if err := s.directory.writeInput(input.digest, input.content); err != nil {
+			if err := s.directory.writeInput(input.digest, input.getCopy()); err != nil {
 				s.writeErrorCount.Add(1)
 				s.logError(err)
 			} else {
 				s.keptCount.Add(1)
 			}
-			s.queuedBytes.Add(-computeQueueCharge(input.content))
+			s.queued.CompareAndDelete(input.digest, input)
+			s.queuedBytes.Add(-computeQueueCharge(input.getCopy()))
 		}
 	}
 }
@@ -137,8 +147,13 @@ func (s *Store) logError(err error) {
 	}
 }
 
-// Read returns the input with digest, ErrNotKept, or an error of the disk.
+// Read returns the input with digest, ErrNotKept, or an error of the disk. The caller must not modify the input.
 func (s *Store) Read(digest record.Digest) ([]byte, error) {
+	if input, isQueued := s.queued.Load(digest); isQueued {
+		return input.(*queuedInput).getCopy(), nil
+	}
+	s.directory.renameMutex.RLock()
+	defer s.directory.renameMutex.RUnlock()
 	buckets, failure := s.directory.listBuckets()
 	for _, listed := range slices.Backward(buckets) {
 		content, err := s.directory.readFile(listed, digest.String())

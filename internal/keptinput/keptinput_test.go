@@ -125,6 +125,39 @@ func TestStalledDiskHoldsNoBufferOfTheCaller(t *testing.T) {
 	})
 }
 
+func TestInputThatWaitsForTheDiskIsServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resume := make(chan struct{})
+		s := newStore(faultyFS{vfs.NewMem(), func() error { <-resume; return nil }})
+		defer s.Close()
+		defer close(resume)
+		for seed := range 3 {
+			keepInput(s, seed)
+			requireKept(t, s, seed, true)
+		}
+		requireKept(t, s, 3, false)
+	})
+}
+
+func TestShortenedRetentionAppliesAcrossRestarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := vfs.NewMem()
+		s := New(fileSystem, config.KeptInputs{Directory: "inputs", Retention: config.Duration{Duration: 1000 * retention}, MaxMiB: 8}, slog.Default())
+		keepInput(s, 1)
+		s.Close()
+		s = newStore(fileSystem)
+		keepInput(s, 2)
+		requireKept(t, s, 1, true)
+		s.Close()
+		time.Sleep(retention)
+		s = newStore(fileSystem)
+		defer s.Close()
+		time.Sleep(retention/bucketDivisor + expiryInterval)
+		requireKept(t, s, 1, false)
+		requireKept(t, s, 2, false)
+	})
+}
+
 func TestFullDiskIsCountedAndRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var failure error = syscall.ENOSPC
