@@ -43,6 +43,14 @@ type route struct {
 	bulk    bool
 }
 
+// origin identifies the sessions that one side has dialed for the same purpose.
+type origin struct {
+	peerKey        record.PublicKey
+	bulk, isDialed bool
+}
+
+func (r route) getOrigin() origin { return origin{r.peerKey, r.bulk, r.address != ""} }
+
 // pool holds the sessions of a Client or Node.
 type pool struct {
 	network      transport.Network
@@ -62,15 +70,19 @@ type pool struct {
 	mutex    sync.Mutex
 	routes   map[route]*session    // Guarded by mutex.
 	sessions map[*session]struct{} // Guarded by mutex.
+	// provenSessions holds the connected sessions whose peer has proven a key. It is guarded by mutex, like peerKeys.
+	provenSessions map[origin]*session
+	peerKeys       peerKeys
 }
 
 func newPool(options ClientOptions) *pool {
 	p := &pool{
-		network:      options.Network,
-		stallTimeout: cmp.Or(options.StallTimeout, DefaultStallTimeout),
-		startTime:    time.Now(),
-		routes:       make(map[route]*session),
-		sessions:     make(map[*session]struct{}),
+		network:        options.Network,
+		stallTimeout:   cmp.Or(options.StallTimeout, DefaultStallTimeout),
+		startTime:      time.Now(),
+		routes:         make(map[route]*session),
+		sessions:       make(map[*session]struct{}),
+		provenSessions: make(map[origin]*session),
 	}
 	if p.network == nil {
 		p.network = transport.TCP{}
@@ -107,6 +119,9 @@ func (p *pool) getSessionCount() int {
 func (p *pool) getSession(peer *record.Endpoint, bulk bool) *session {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.handler != nil {
+		p.closeRetiredSessionsLocked(peer)
+	}
 	if s := p.routes[route{peerKey: peer.TLSKey, bulk: bulk}]; s != nil {
 		s.lease.Authenticate(transport.Account(peer.Worker.Owner))
 		return s
@@ -133,12 +148,30 @@ func (p *pool) addSessionLocked(r route, idleTimeout time.Duration) *session {
 		oldest := slices.MinFunc(slices.Collect(maps.Keys(p.sessions)), func(a, b *session) int {
 			return cmp.Compare(a.lastActive.Load(), b.lastActive.Load())
 		})
-		p.removeSessionLocked(oldest)
-		p.group.Go(func() { oldest.close(fmt.Errorf("%w: more than %d connections", ErrUnreachable, maxSessions)) })
+		p.evictSessionLocked(oldest, fmt.Errorf("%w: more than %d connections", ErrUnreachable, maxSessions))
 	}
 	s.markActive()
 	p.sessions[s] = struct{}{}
 	return s
+}
+
+// evictSessionLocked closes s on another goroutine, since that runs callbacks.
+func (p *pool) evictSessionLocked(s *session, cause error) {
+	p.removeSessionLocked(s)
+	p.group.Go(func() { s.close(cause) })
+}
+
+// closeRetiredSessionsLocked closes the sessions to a key that the worker of peer has replaced.
+func (p *pool) closeRetiredSessionsLocked(peer *record.Endpoint) {
+	retiredKey, isRetired := p.peerKeys.recordUse(peer)
+	if !isRetired || p.ctx.Err() != nil {
+		return
+	}
+	for s := range p.sessions {
+		if s.route.peerKey == retiredKey && s.route.getOrigin().isDialed {
+			p.evictSessionLocked(s, fmt.Errorf("%w: the worker's key was replaced", ErrUnreachable))
+		}
+	}
 }
 
 func (p *pool) removeSession(s *session) {
@@ -149,6 +182,9 @@ func (p *pool) removeSession(s *session) {
 
 func (p *pool) removeSessionLocked(s *session) {
 	delete(p.sessions, s)
+	if p.provenSessions[s.route.getOrigin()] == s {
+		delete(p.provenSessions, s.route.getOrigin())
+	}
 	for _, r := range [...]route{s.route, {peerKey: s.route.peerKey, bulk: s.route.bulk}} {
 		if p.routes[r] == s {
 			delete(p.routes, r)
@@ -182,8 +218,8 @@ func (p *pool) serveConn(conn *transport.Conn, bulk bool) {
 	p.runSession(s, conn)
 }
 
-// runSession serves conn until it closes. The newest connection of a peer takes over its route,
-// since a peer dials only if it has given up on the earlier one.
+// runSession serves conn until it closes. The newest connection of a peer takes over its route, and closes
+// the earlier one of its origin, since a side dials only if it has given up on that.
 func (p *pool) runSession(s *session, conn *transport.Conn) {
 	defer conn.Close()
 	_, authenticated := conn.GetPeerKey()
@@ -200,7 +236,11 @@ func (p *pool) runSession(s *session, conn *transport.Conn) {
 		return
 	}
 	p.mutex.Lock()
-	if _, open := p.sessions[s]; open && authenticated {
+	if _, open := p.sessions[s]; open && authenticated && p.ctx.Err() == nil {
+		if earlier := p.provenSessions[s.route.getOrigin()]; earlier != nil {
+			p.evictSessionLocked(earlier, fmt.Errorf("%w: a newer connection has the same key", ErrUnreachable))
+		}
+		p.provenSessions[s.route.getOrigin()] = s
 		p.routes[route{peerKey: s.route.peerKey, bulk: s.route.bulk}] = s
 	}
 	p.mutex.Unlock()

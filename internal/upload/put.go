@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -22,8 +23,12 @@ var errBrokenBody = errors.New("request body is incomplete")
 type putResponder struct {
 	accepted chan struct{} // Closed by Accept, which retains the target for that goroutine.
 	finished chan struct{} // Closed by the first Finish, after err is set.
-	once     sync.Once
 	err      error
+
+	mutex sync.Mutex
+	// reading is nil unless the request's goroutine is reading the body. It is guarded by mutex, like isFinished.
+	reading    *http.ResponseController
+	isFinished bool
 }
 
 func (p *putResponder) acceptOffer(offer *Offer, target *Buffer) bool {
@@ -34,10 +39,40 @@ func (p *putResponder) acceptOffer(offer *Offer, target *Buffer) bool {
 }
 
 func (p *putResponder) finishOffer(_ *Offer, err error) {
-	p.once.Do(func() {
-		p.err = err
-		close(p.finished)
-	})
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isFinished {
+		return
+	}
+	p.err, p.isFinished = err, true
+	close(p.finished)
+	if p.reading != nil {
+		_ = p.reading.SetReadDeadline(time.Now()) // Otherwise a sender that stalls would keep the target in memory.
+	}
+}
+
+// setReading reports whether the offer is open.
+func (p *putResponder) setReading(controller *http.ResponseController) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.reading = controller
+	return !p.isFinished
+}
+
+// putBody is a request body whose reads fail after senderTimeout without a byte, or once the offer is finished.
+type putBody struct {
+	body       io.Reader
+	controller *http.ResponseController
+	responder  *putResponder
+}
+
+func (b *putBody) Read(buffer []byte) (int, error) {
+	_ = b.controller.SetReadDeadline(time.Now().Add(senderTimeout)) // Both HTTP versions support it.
+	defer b.responder.setReading(nil)
+	if !b.responder.setReading(b.controller) {
+		return 0, context.Canceled
+	}
+	return b.body.Read(buffer)
 }
 
 // servePut serves PUT /v1/inputs/{digest}, for devices without the SDK.
@@ -49,10 +84,9 @@ func (n *Node) servePut(response http.ResponseWriter, request *http.Request) {
 		http.Error(response, err.Error(), status)
 		return
 	}
-	controller := http.NewResponseController(response)
+	body := &putBody{request.Body, http.NewResponseController(response), responder}
 	readFull := func(chunk []byte) error {
-		_ = controller.SetReadDeadline(time.Now().Add(senderTimeout)) // Both HTTP versions support it.
-		byteCount, err := io.ReadFull(request.Body, chunk)
+		byteCount, err := io.ReadFull(body, chunk)
 		n.pool.receivedBytes.Add(uint64(byteCount))
 		if err != nil {
 			return fmt.Errorf("%w: %w", errBrokenBody, err)
@@ -109,14 +143,14 @@ func (n *Node) receivePut(offer *Offer, responder *putResponder, readFull func([
 	}
 	defer offer.target.Release()
 	for !offer.target.IsComplete() {
-		select {
-		case <-responder.finished:
-			return responder.err
-		default:
-		}
 		if err := offer.receiveChunk(receiveChunkBytes, readFull); err != nil {
-			n.pool.handler.HandleInput(offer, err)
-			return err
+			select {
+			case <-responder.finished:
+				return responder.err
+			default:
+				n.pool.handler.HandleInput(offer, err)
+				return err
+			}
 		}
 	}
 	n.pool.handler.HandleInput(offer, nil)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -219,14 +220,18 @@ func (s *session) selectTransferLocked() *Transfer {
 	return first
 }
 
-// sendChunks writes straight from the transfers' buffers until none has bytes to send.
+var chunkPool = sync.Pool{New: func() any { return new([maxFrameBytes]byte) }}
+
+// sendChunks writes until no transfer has bytes to send. It writes copies, so a peer that does not read retains no Buffer.
 func (s *session) sendChunks(conn *transport.Conn) {
+	scratch := chunkPool.Get().(*[maxFrameBytes]byte)
 	for {
 		s.mutex.Lock()
 		transfer := s.selectTransferLocked()
 		if transfer == nil {
 			s.sending = false
 			s.mutex.Unlock()
+			chunkPool.Put(scratch)
 			return
 		}
 		if transfer.id != s.selectedID {
@@ -239,15 +244,14 @@ func (s *session) sendChunks(conn *transport.Conn) {
 		s.pool.sentBytes.Add(uint64(len(chunk)))
 		transfer.buffer.Retain()
 		s.mutex.Unlock()
+		chunk = scratch[:copy(scratch[:], chunk)]
+		transfer.buffer.Release()
 
 		ctx, cancel := context.WithTimeout(s.pool.ctx, chunkTimeout)
 		err := conn.SendBlocking(ctx, kindData, chunk)
 		cancel()
 		if err != nil {
-			transfer.buffer.isDetached.Store(true) // conn may still read chunk.
-			transfer.buffer.Release()
-			return
+			return // conn may still read scratch.
 		}
-		transfer.buffer.Release()
 	}
 }

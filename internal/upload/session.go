@@ -136,14 +136,13 @@ func (s *session) sendStatusLocked(id transferID, code statusCode, receivedBytes
 	s.sendControlLocked(kindStatus, encodeMessage(&statusMessage{id: id, code: code, receivedBytes: uint32(receivedBytes)}))
 }
 
-// takeHeardLocked reports whether the peer has sent a frame since the last call. Without open transfers, which
-// must advance by whole chunks, a part of a frame counts too.
+// takeHeardLocked reports whether the peer has sent a frame, or a part of one, since the last call.
 func (s *session) takeHeardLocked() bool {
 	previousCount := s.readCount
 	if s.conn != nil {
 		s.readCount = s.conn.GetReadCount()
 	}
-	return s.heard.Swap(false) || s.isInFrame.Load() && len(s.outgoing) == 0 && len(s.incoming) == 0 && s.readCount != previousCount
+	return s.heard.Swap(false) || s.isInFrame.Load() && s.readCount != previousCount
 }
 
 // startFrame starts the silence check for the body of a frame.

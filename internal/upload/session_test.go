@@ -220,3 +220,24 @@ func FuzzReceiveFrames(f *testing.F) {
 		})
 	})
 }
+
+func TestPeerThatDoesNotReadRetainsNoBufferAndNoEarlierConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, _ := newTestNode(t)
+		peer := record.Endpoint{TLSKey: record.PublicKey{1}}
+		for range 3 {
+			client, server := net.Pipe()
+			go node.pool.serveConn(transport.NewConn(server, peer.TLSKey), true)
+			synctest.Wait()
+			buffer := WrapBuffer(make([]byte, 1<<20))
+			transfer := node.StartPush(Push{Peer: &peer, Input: buffer}, func(error) {})
+			_, err := client.Write(encodeFrame(kindStatus, encodeMessage(&statusMessage{id: transfer.id})))
+			require.NoError(t, err)
+			synctest.Wait()
+			require.Positive(t, transfer.sentBytes)
+			transfer.Cancel()
+			require.EqualValues(t, 1, buffer.referenceCount.Load())
+			require.Equal(t, 1, node.GetConnectionCount())
+		}
+	})
+}

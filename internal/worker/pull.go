@@ -80,7 +80,7 @@ func (w *worker) listHolders(t *task) (holders []*record.Endpoint) {
 // do not count, since it could send slowly on purpose.
 func (t *task) countTrustedBytes() (total int) {
 	for _, r := range t.receptions {
-		if r.sender.account == t.getAccount() {
+		if r.isClaimed() {
 			total += len(r.buffer.GetBytes())
 		}
 	}

@@ -151,7 +151,11 @@ func (w *worker) answerOfferLocked(t *task, r *reception) {
 
 // allocateBufferLocked reports whether account has the memory for the input of r.
 func (w *worker) allocateBufferLocked(r *reception, account quota.Account) bool {
-	if !w.acquireMemoryLocked(account, r.offer.InputBytes) {
+	acquireMemory := w.acquireMemoryLocked
+	if r.isClaimed() {
+		acquireMemory = w.claimMemoryLocked
+	}
+	if !acquireMemory(account, r.offer.InputBytes) {
 		return false
 	}
 	r.buffer, r.account = upload.NewBuffer(r.offer.InputBytes), account
@@ -177,7 +181,7 @@ func (w *worker) acceptOfferLocked(t *task, r *reception) {
 	if r.buffer == nil && !w.allocateBufferLocked(r, r.sender.account) {
 		w.finishReceptionLocked(r, upload.ErrNoRoom)
 		// Only the device's own owner can cause a decline, or a liar could cause one for any job.
-		if r.sender.account == t.getAccount() && t.needsInput() {
+		if r.isClaimed() && t.needsInput() {
 			w.declineLocked(t)
 		}
 		return
@@ -246,7 +250,7 @@ func (w *worker) verifyReceptionLocked(r *reception) {
 	w.removeReceptionLocked(r)
 	w.memory.Release(r.account, t.getInputBytes())
 	if err := w.storeInputLocked(t, r.buffer, r.offer); err != nil {
-		w.memory.Acquire(r.account, t.getInputBytes()) // It fits, since nothing else was charged.
+		w.memory.Charge(r.account, t.getInputBytes())
 		w.discardBufferLocked(r)
 		r.offer.Finish(err)
 		return

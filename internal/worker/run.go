@@ -136,6 +136,9 @@ func (w *worker) finishRun(ctx context.Context, t *task, output []byte, err erro
 		t.state = runNotStarted
 		w.Counters.runsCanceled.Add(1)
 		w.queueRunLocked(t) // The log may have asked for the run again meanwhile.
+		if t.needsInput() && !t.declined && !t.ended {
+			w.startPullsLocked(t)
+		}
 	default:
 		t.state, t.declined, t.lacksKernel = runFailed, false, errors.Is(err, kernel.ErrUnknownKernel)
 		t.kernelFault = userkernel.GetFaultStatus(err)

@@ -5,13 +5,12 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
-	"github.com/kaldmark-port/tallyport/internal/worker/quota"
 )
 
 // storeInputLocked makes the verified buffer t's input. Unless it fails, it takes over the caller's reference.
 func (w *worker) storeInputLocked(t *task, buffer *upload.Buffer, offer *upload.Offer) error {
 	offer.Lease.Authenticate(transport.Account(t.getDeviceOwner())) // The input is an unsigned upload's credential.
-	if !w.acquireMemoryLocked(t.getAccount(), t.getInputBytes()) {
+	if !w.claimMemoryLocked(t.getAccount(), t.getInputBytes()) {
 		if t.needsInput() {
 			w.declineLocked(t)
 		}
@@ -44,42 +43,9 @@ func (w *worker) dropInputLocked(t *task) {
 	delete(w.evictable, t)
 }
 
-// releaseBufferLocked drops the worker's reference. account stays charged while a read, a write or a
-// kernel has another, since a peer can stall the first two.
-func (w *worker) releaseBufferLocked(buffer *upload.Buffer, account quota.Account, byteCount int) {
-	isFree := buffer.ReleaseOrNotify(func() {
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		w.memory.Release(account, byteCount)
-	})
-	if isFree {
-		w.memory.Release(account, byteCount)
-	}
-}
-
 // markEvictableLocked notes that no run needs t's input. A relay's stays, for replicas yet to be added.
 func (w *worker) markEvictableLocked(t *task) {
 	if t.input != nil && !t.isRelay(w.publicKey) {
 		w.evictable[t] = struct{}{}
 	}
-}
-
-// acquireMemoryLocked charges byteCount to account, and evicts inputs that no run needs to make it fit.
-// An anonymous sender evicts nothing, and nobody evicts from the reserve of another.
-func (w *worker) acquireMemoryLocked(account quota.Account, byteCount int) bool {
-	if w.memory.Acquire(account, byteCount) {
-		return true
-	}
-	if account == quota.Anonymous {
-		return false
-	}
-	for t := range w.evictable {
-		if t.getAccount() != account && !w.memory.ExceedsReserve(t.getAccount()) {
-			continue
-		}
-		if w.dropInputLocked(t); w.memory.Acquire(account, byteCount) {
-			return true
-		}
-	}
-	return false
 }

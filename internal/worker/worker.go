@@ -4,7 +4,7 @@
 //   - A kernel runs only on bytes whose size and SHA-256 are the request's.
 //   - A task takes memory only once a sender offers its input, and a slot only once it has the input.
 //   - Each sender of an input has a buffer of its own, charged to that sender's owner. The first
-//     verified transfer wins. A buffer is charged until its last reference is released.
+//     verified transfer wins. No peer can keep a buffer in memory after its charge has ended.
 //   - An input is sent only to the job's replicas, at addresses from the own seat.
 //   - Another owner's worker may forward an input, but the relay feeds each replica that does not confirm it in time.
 //   - No job depends on the disk. Outputs are kept until their job ends, to report them to a restarted seat.
@@ -176,10 +176,6 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 	if options.Counters == nil {
 		options.Counters = new(Counters)
 	}
-	var maxInputBytes uint32
-	for _, definition := range cfg.Manifest.Kernels {
-		maxInputBytes = max(maxInputBytes, definition.MaxInputBytes)
-	}
 	w := &worker{
 		config:        cfg,
 		Options:       options,
@@ -189,7 +185,7 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 		epochRequests: make(chan struct{}, 1),
 		tasks:         make(map[record.Digest]*task),
 		evictable:     make(map[*task]struct{}),
-		memory:        quota.New(cfg.InputMemoryBytes, int64(maxInputBytes)),
+		memory:        quota.New(cfg.InputMemoryBytes, 0),
 		startedAt:     time.Now(),
 		slots:         slots.New[*task](cfg.Slots),
 		receptions:    make(map[*upload.Offer]*reception),
