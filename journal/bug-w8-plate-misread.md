@@ -24,3 +24,4 @@ Failed attempts:
 
 - Fitting a glyph's window by the mean of its strokes shrank `L` and `T`, and made 5% of the rotated plates unreadable. Strokes and background now weigh the same.
 - Taking only chains of four glyphs for other lines left 130 of 1,000 scratched plates wrong, because a scratch joins glyphs.
+- Testing a space cell by cell missed 4 of 2,000 faded characters on new seeds, all small and noisy. A space is now also correlated with each glyph.

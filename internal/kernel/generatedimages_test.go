@@ -146,6 +146,14 @@ func TestIntactPlatesAreRead(t *testing.T) {
 			p.picture = sample.DrawPlate(p.text[:p.index]+" "+p.text[p.index:], p.cellSize)
 			fillBox(p.picture, image.Rect(p.box.Min.X+p.cellSize, 6*p.cellSize, p.box.Max.X-p.cellSize, (6+p.IntN(2))*p.cellSize), 30)
 		},
+		"framed": func(p *generatedPlate) {
+			inner := p.picture.Rect.Inset(1 + p.IntN(p.cellSize))
+			framed := image.NewGray(p.picture.Rect.Inset(-8 * p.cellSize))
+			fillBox(framed, framed.Rect, 225)
+			fillBox(framed, inner.Inset(-1-p.IntN(2*p.cellSize)), 30)
+			draw.Draw(framed, inner, p.picture, inner.Min, draw.Src)
+			p.picture = framed
+		},
 		"on a wall": func(p *generatedPlate) {
 			wall, _ := sample.DrawContainer(p.Uint64(), 900, 400, p.IntN(3))
 			copyImage(wall, p.picture, image.Pt(p.IntN(900-p.picture.Rect.Dx()), p.IntN(250)))

@@ -164,3 +164,17 @@ func TestDegradedPlatesAreNeverMisread(t *testing.T) {
 	t.Logf("read %d of %d", readCount, *degradedPlateCount)
 	require.Greater(t, readCount, *degradedPlateCount/2)
 }
+
+func TestFaintCharacterInNoiseIsNoticed(t *testing.T) {
+	t.Parallel()
+	for index := range len(sample.PlateText) {
+		picture := sample.DrawPlate(sample.PlateText, 2)
+		for offset, luminance := range picture.Pix {
+			if (offset%picture.Stride-6)/12 == index {
+				picture.Pix[offset] = max(luminance, 195)
+			}
+		}
+		sample.AddNoise(picture, uint64(index), 25)
+		assert.Empty(t, readPlate(t, sample.EncodePNG(picture)).Text, "character %d", index)
+	}
+}

@@ -32,6 +32,12 @@ type spaceColumn [1 + font.Height + 1]int
 func (s spaceScanner) isBlank(origin glyph, direction, width int, isEnd bool) bool {
 	cellSize := origin.window.Dy() / font.Height
 	tolerance, background := s.errorLimit*origin.contrast/errorScale, origin.background
+	advance := origin.window.Dx() * (font.Width + 1) / font.Width
+	for distance := advance; distance <= width; distance += advance {
+		if s.showsFaintGlyph(origin.window, direction*distance) {
+			return false
+		}
+	}
 	center := getCenter(origin.window)
 	start := s.measureColumn(center, cellSize, background)
 	for distance := 5 * cellSize / 4; distance <= width-5*cellSize/4; distance += max(1, cellSize/2) {
@@ -47,6 +53,46 @@ func (s spaceScanner) isBlank(origin glyph, direction, width int, isEnd bool) bo
 		background += (median - background) / 2
 	}
 	return true
+}
+
+// showsFaintGlyph reports whether window, moved along the line by about offset, correlates with a glyph.
+// Noise can hide each cell of a faded character, and still not its shape.
+func (s spaceScanner) showsFaintGlyph(window image.Rectangle, offset int) bool {
+	const minExplainedPercent = 45
+	for step := -2; step <= 2; step++ {
+		shift := offset + step*window.Dx()/(4*font.Width)
+		trial := glyph{window: window.Add(image.Pt(shift, shift*s.slope.Y/s.slope.X))}
+		if inner := trial.window.Inset(window.Dx() / font.Width); !s.contains(inner.Min) || !s.contains(inner.Max) {
+			continue
+		}
+		// The rows above and below tell a frame from a stroke.
+		cells := s.listCells(&trial, image.Rect(0, -2, font.Width, font.Height+2))
+		intensities := make([]int64, len(cells))
+		for index, cell := range cells {
+			intensities[index] = int64(s.measureCell(&trial, cell.X, cell.Y, 0))
+		}
+		for trial.index = range len(font.Alphabet) {
+			if trial.computeExplainedPercent(cells, intensities) >= minExplainedPercent {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// computeExplainedPercent returns the share of the variance of intensities that the glyph's strokes explain.
+func (g *glyph) computeExplainedPercent(cells []image.Point, intensities []int64) int64 {
+	const roundingVariance = 16 * 16 // One luminance step.
+	var sum, squareSum, strokeSum, strokeCount int64
+	for index, intensity := range intensities {
+		sum, squareSum = sum+intensity, squareSum+intensity*intensity+roundingVariance
+		if g.isSet(cells[index].X, cells[index].Y) {
+			strokeSum, strokeCount = strokeSum+intensity, strokeCount+1
+		}
+	}
+	count := int64(len(cells))
+	covariance := max(0, count*strokeSum-strokeCount*sum)
+	return 100 * covariance * covariance / ((count*squareSum - sum*sum) * strokeCount * (count - strokeCount))
 }
 
 // measureColumn returns the column around center, with background for the cells outside the plane.

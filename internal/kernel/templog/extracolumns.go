@@ -14,9 +14,9 @@ type columnRole int
 const (
 	// roleUnknown allows a constant, a row counter, timestamps, or statuses of valid readings.
 	roleUnknown columnRole = iota
-	// roleQuantity allows any cell, because the column is about something else, such as humidity.
+	// roleQuantity allows any cell but a phrase about the measurement, because the column is about something else, such as humidity.
 	roleQuantity
-	// roleRowNumber allows integers.
+	// roleRowNumber allows the same as roleUnknown, and gaps in the counter.
 	roleRowNumber
 	// roleSeries allows a constant. roleSerial also allows a row counter.
 	roleSeries
@@ -70,7 +70,7 @@ func (t *table) listExtraColumns() (columns []extraColumn) {
 		if index == 0 && column.role == roleSeries && (strings.ContainsAny(column.name, digits) || !sensorNameWords.matchAll(splitWords(column.name))) {
 			column.role = roleSerial // Some loggers write their own name above the row numbers.
 		}
-		column.allowsGaps = matchName(indexNamePattern, column.name) && column.role != roleSerial
+		column.allowsGaps = column.role == roleRowNumber || (matchName(indexNamePattern, column.name) && column.role != roleSerial)
 		if len(t.unitColumns) > 0 && matchName(unitNamePattern, column.name) {
 			column.role = roleQuantity // The unit of another channel.
 		}
@@ -148,7 +148,10 @@ func (p *rowParser) checkExtraCells(cells []string, line int, temperature Temper
 func (p *rowParser) checkExtraCell(column *extraColumn, cell location, minRemarkClass textClass) error {
 	switch column.role {
 	case roleQuantity:
-		return nil
+		if cell.text == column.previous || cell.text == "" || !isLetter(cell.text[0]) || !strings.Contains(cell.text, " ") {
+			return nil
+		}
+		return p.requireTextClass(cell, textUnknown)
 	case roleStatus:
 		if slices.Contains(column.validCodes, toLowerASCII(cell.text)) && (p.checkedRowCount == 0 || cell.text == column.previous) {
 			return nil
@@ -170,9 +173,6 @@ func (p *rowParser) checkExtraCell(column *extraColumn, cell location, minRemark
 		}
 		return err
 	default:
-		if column.role == roleRowNumber && isInteger(cell.text) {
-			return nil
-		}
 		return p.checkSeriesCell(column, cell)
 	}
 }
@@ -196,7 +196,9 @@ func (p *rowParser) checkSeriesCell(column *extraColumn, cell location) (err err
 			return err
 		}
 	}
-	column.isAllValid = column.isAllValid && class == textValid
+	// Words such as "high" and "door" can also tell where a sensor is.
+	mayBePosition := p.checkedRowCount == 0 && cell.text != "" && isLetter(cell.text[0]) && positionWords.matchAll(splitWords(cell.text))
+	column.isAllValid = column.isAllValid && class == textValid && !mayBePosition
 	column.trackChange(cell.text, p.checkedRowCount, p.startsPage)
 	column.trackCycle(cell.text, class, p.checkedRowCount)
 	isCounter := column.isCounter && column.role != roleSeries && (p.hasClock || column.index == 0)
@@ -235,6 +237,9 @@ func (p *rowParser) checkEventCells(cells []string, line int) error {
 		}
 		if class == textMeasurement && p.options.TemperatureColumn == "" {
 			return rejectValidity(cell)
+		}
+		if class == textFault && p.options.TemperatureColumn == "" {
+			p.faultError = rejectValidity(cell)
 		}
 	}
 	return nil

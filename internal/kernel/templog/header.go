@@ -39,8 +39,8 @@ type table struct {
 	dateHasClock bool
 	// unitColumns hold each row's unit.
 	unitColumns []int
-	// timedNotes holds, by label, the rows outside the table that have a time and a value.
-	timedNotes map[string]string
+	// valueNotes holds, by label, the rows outside the table that have a decimal number, or a time and a value.
+	valueNotes map[string]string
 	// notes holds the rows without a reading that are accounted for, and may repeat.
 	notes      map[string]bool
 	unit, zone usage
@@ -65,7 +65,7 @@ func findTable(text []byte, options Options) (table, error) {
 			if len(data.cells) < 2 || !slices.ContainsFunc(data.cells, isTimestamp) {
 				continue
 			}
-			found := table{delimiter: delimiter, body: text[data.offset:], firstLine: data.line, columnCount: len(data.cells), notes: map[string]bool{}, timedNotes: map[string]string{}}
+			found := table{delimiter: delimiter, body: text[data.offset:], firstLine: data.line, columnCount: len(data.cells), notes: map[string]bool{}, valueNotes: map[string]string{}}
 			found.unit.setting = setting{parameter: "unit", choices: "c, f or k", option: options.Unit, defaultValue: "c"}
 			found.zone.setting = setting{parameter: "time_zone", choices: "UTC or an offset such as -05:00", option: options.TimeZone, defaultValue: "UTC"}
 			if found.findHeader(rows[:index], options) {

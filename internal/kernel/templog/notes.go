@@ -14,11 +14,12 @@ const maxNoteBytes = 16 << 10
 
 var (
 	// timePattern matches what may be a date, a time of day or Unix time, valid or not.
-	timePattern = regexp.MustCompile(`\d{1,4}[-/.]\w{1,3}[-/.]\d{2,4}|(^|[^-+\d:])\d\d?[:h]\d\d(:\d\d(\.\d+)?)?( ?[AaPp][Mm]|Z| UTC)?|\b\d{10,14}\b`)
+	timePattern = regexp.MustCompile(`\d{1,4}[-/.]\w{1,3}[-/.]\d{2,4}|\b\d\d?\.? [^\s\d]{3,9} 20\d\d|(^|[^-+\d:])\d\d?[:h]\d\d(:\d\d(\.\d+)?)?( ?[AaPp][Mm]|Z| UTC)?|\b\d{10,14}\b`)
 	// signedNumberPattern matches what may be an offset from UTC.
 	signedNumberPattern = regexp.MustCompile(`(\+|(^|[ (])[-−]) ?\d`)
-	// decimalPattern matches a decimal number in running text.
-	decimalPattern = regexp.MustCompile(`(^|[ =:])[-+−]?\d{1,3}[.,]\d+($|[^.\d])|=-?\d|\d ?°`)
+	fractionPattern     = regexp.MustCompile(`\d[.,]\d`)
+	// decimalPattern matches a value in running text, in which ",@," stands for a time.
+	decimalPattern = regexp.MustCompile(`(^|[ =:])[-+−]?\d{1,3}[.,]\d+($|[^.\d])|=-?\d|@, (20\d\d )?-?\d{1,3}$|\d ?°`)
 )
 
 // note is a row that is not a reading: a title, metadata, an event or a summary. It is split at every
@@ -64,15 +65,15 @@ func (n note) mayBeReading() bool {
 
 // checkNote rejects a row outside the table that may be a reading, or that may invalidate readings.
 func (t *table) checkNote(row note, options Options) error {
-	if row.hasTime && row.hasValue {
+	_, value := splitKeyValue(row.text)
+	if row.hasValue && (row.hasTime || (!row.isSummary() && fractionPattern.MatchString(value))) {
 		// A summary has one row for each label, and a series has many.
 		label := strings.Join(row.label, " ")
-		if row.mayBeReading() || cmp.Or(t.timedNotes[label], row.text) != row.text {
+		if row.mayBeReading() || cmp.Or(t.valueNotes[label], row.text) != row.text {
 			return rejectStrayReading(row.location)
 		}
-		t.timedNotes[label] = row.text
+		t.valueNotes[label] = row.text
 	}
-	_, value := splitKeyValue(row.text)
 	isVerdict := verdictWords.matchAll(row.words)
 	if options.TemperatureColumn == "" && value != "0" && !isVerdict && reportsFault(row.words) {
 		return rejectValidity(row.location)

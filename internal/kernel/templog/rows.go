@@ -30,6 +30,8 @@ type rowParser struct {
 	// follows. Otherwise the row is a footer, such as "Average;4,2".
 	footerError error
 	noteBytes   int
+	// faultError is the rejection of a fault since the previous reading. It applies if the next is beyond the limits.
+	faultError error
 
 	extraColumns []extraColumn
 	// previousCells is the last row that checkExtraCells saw, and checkedRowCount the number of such rows.
@@ -83,6 +85,10 @@ func (p *rowParser) parseRow(cells []string, line int) error {
 		p.missingCount++
 		return p.checkEventCells(cells, line)
 	}
+	if p.faultError != nil && !p.options.isAllowed(temperature) {
+		return p.faultError
+	}
+	p.faultError = nil
 	p.hasCertainTime = p.hasCertainTime || !mayBeCompactDate(timeCell.text)
 	p.hasClock = p.hasClock || p.dateHasClock || strings.Contains(timeCell.text, ":")
 	if len(p.readings) == 0 {

@@ -72,7 +72,7 @@ var (
 		altitude speed heading odometer distance fuel rssi snr signal shock tilt accel* vibration motion elapsed duration interval* uptime
 		firmware version uuid guid hash checksum crc weekday operator user initials signature by`)
 	rowNumberWords = newVocabulary("index idx row record* rec sample* seq* line count counter entry point scan lfd")
-	remarkWords    = newVocabulary(`remark* note* comment* annotation* event* message* description detail* info diagnostics action* mark marker marks
+	remarkWords    = newVocabulary(`remark* note* comment* annotation* event* message* detail* info diagnostics action* mark marker marks
 		bemerkung* anmerkung* kommentar* notiz* ereignis* hinweis* remarque* événement* observa* comentario* nota notas opmerking* merknad* *备注*`)
 	alarmWords = newVocabulary("*alarm* alert* allarm* excursion*")
 
@@ -108,7 +108,7 @@ var (
 	negationWords = newVocabulary("no none without false kein keine aucun aucune sans sin geen ingen")
 	// measurementWords mark text about how a reading was taken.
 	measurementWords = newVocabulary(probeTerms, loggerTerms, `reading* value* messwert* calibr* kalibr* test* simul* estimat* interpol* substitut* stale
-		stuck suspect wrong ignor* disregard* discard* exclu* void dummy not nicht wire* wiring cable`)
+		stuck suspect wrong ignor* disregard* discard* exclu* void dummy not nicht adjust* sync* wire* wiring cable`)
 	unitWords = newVocabulary(`scale skala échelle escala *einheit* unité* unidad* unità eenheid enhet enhed yksikkö jednostk* birim* grad grader graden
 		grados gradi graus degrés customary rankine réaumur единиц* градус* *单位* *単位* *단위*`)
 	zoneWords = newVocabulary(`clock dst *zeitzone* *tijdzone* *tidszon* *tidssone* timezone uhr horloge reloj klok* fuso fuseau huso horari* horári*
@@ -117,6 +117,7 @@ var (
 	// unmeasuredWords rule out a column as the measured temperature.
 	unmeasuredWords = newVocabulary(`set* target* alarm* limit* threshold* status* dew* soll* consign* *grenz* taupunkt rosée delta diff* deviation offset
 		temps tempo template`)
+	positionWords = newVocabulary(limitTerms, "door lid fan compressor tür porte puerta")
 	// seriesWords name a column whose value is the same for all readings of one series.
 	seriesWords = newVocabulary(probeTerms, loggerTerms, `channel* ch kanal canal *container* conten* reefer* trailer* truck* vehicle* asset* unit
 		fridge freezer node mac imei zone timezone tz offset dst`)
