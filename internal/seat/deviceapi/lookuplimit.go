@@ -1,12 +1,14 @@
 package deviceapi
 
 import (
+	"context"
 	"errors"
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/kaldmark-port/tallyport/internal/ledger"
@@ -35,6 +37,10 @@ const (
 	lookupBurstMicroseconds = 2_000_000
 	// maxLookupDebtMicroseconds bounds what concurrent lookups that waited for the same cause take from the future.
 	maxLookupDebtMicroseconds = 1_000_000
+	// maxConcurrentLookups bounds the disk reads and decoded entries of one budget, which is charged only afterwards.
+	maxConcurrentLookups = 8
+	// maxLookupWait is how long a further lookup waits before it is refused.
+	maxLookupWait = 2 * time.Second
 	// maxLookupCharge keeps a pause of the process from being charged to an owner in full. It is above
 	// the cost of a lookup that reads several large entries from disk.
 	maxLookupCharge = 100 * time.Millisecond
@@ -53,6 +59,7 @@ var errLookupLimit = errors.New("this owner's reads are above the rate limit")
 // lookupLimits bounds the time of the ledger lookups for one owner's jobs.
 type lookupLimits struct {
 	buckets     [budgetCount]*rate.Limiter
+	semaphores  [budgetCount]*semaphore.Weighted
 	isPenalized atomic.Bool
 	seed        maphash.Seed
 
@@ -66,6 +73,7 @@ func newLookupLimits() *lookupLimits {
 	l := &lookupLimits{seed: maphash.MakeSeed()}
 	for budget, limit := range lookupMicrosecondsPerSecond {
 		l.buckets[budget] = rate.NewLimiter(limit, lookupBurstMicroseconds)
+		l.semaphores[budget] = semaphore.NewWeighted(maxConcurrentLookups)
 	}
 	return l
 }
@@ -97,6 +105,12 @@ func (l *lookupLimits) selectResubmissionBudget(signature record.Signature, isJo
 
 // runLookup calls lookup and charges its duration to budget. It returns errLookupLimit if that has no time left.
 func (l *lookupLimits) runLookup(budget lookupBudget, lookup func() error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), maxLookupWait)
+	defer cancel()
+	if l.buckets[budget].Tokens() <= 0 || l.semaphores[budget].Acquire(ctx, 1) != nil {
+		return errLookupLimit
+	}
+	defer l.semaphores[budget].Release(1)
 	bucket, start := l.buckets[budget], time.Now()
 	if bucket.TokensAt(start) <= 0 {
 		return errLookupLimit

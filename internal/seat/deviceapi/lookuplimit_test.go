@@ -1,6 +1,7 @@
 package deviceapi
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,5 +27,24 @@ func TestPenalizedOwnerGetsATenthOfTheLookupTime(t *testing.T) {
 			}
 			require.InEpsilon(t, expectedCount, count, 0.01)
 		}
+	})
+}
+
+func TestLookupsDoNotQueueWithoutBoundAtASlowDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits, disk, startTime := newLookupLimits(), make(chan struct{}, 1), time.Now()
+		var readers sync.WaitGroup
+		for range 1000 {
+			readers.Go(func() {
+				_ = limits.runLookup(budgetReads, func() error {
+					disk <- struct{}{}
+					time.Sleep(700 * time.Millisecond)
+					<-disk
+					return nil
+				})
+			})
+		}
+		readers.Wait()
+		require.Less(t, time.Since(startTime), 10*time.Second)
 	})
 }
