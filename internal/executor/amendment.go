@@ -33,6 +33,14 @@ type amendmentState struct {
 	accepted *record.SignedAmendment
 	// paidUntilMs is the log time up to which each author has spent its allowance.
 	paidUntilMs [record.OwnerCount]uint64
+	// stagedVersions holds the later rules version that each author last proposed, and so claims to have staged.
+	stagedVersions [record.OwnerCount]uint16
+}
+
+// RulesProposal is a valid amendment of the rules that fewer than record.Quorum seats have proposed.
+type RulesProposal struct {
+	Amendment   *record.SignedAmendment
+	HasProposed [record.OwnerCount]bool
 }
 
 func (a *amendmentState) Code(c *codec.Codec) {
@@ -70,17 +78,37 @@ func (e *Executor) CheckAmendment(signed *record.SignedAmendment, wallTimeMs uin
 }
 
 // applyAmendment reports whether block proposes an amendment within its author's allowance.
-func (e *Executor) applyAmendment(commit *consensus.Commit, block *consensus.Block) bool {
+func (e *Executor) applyAmendment(commit *consensus.Commit, block *consensus.Block, step *Step) bool {
 	signed, paidUntilMs := payload.DecodeAmendment(block.Payload), &e.amendments.paidUntilMs[block.Header.Author]
 	if signed == nil || *paidUntilMs >= commit.ClockMs+amendmentBurstMs {
 		return false
 	}
 	*paidUntilMs = max(*paidUntilMs, commit.ClockMs) + AmendmentIntervalMs
-	if next, err := e.CheckAmendment(signed, commit.WallTimeMs); err == nil {
+	if next, err := e.CheckAmendment(signed, commit.WallTimeMs); err == nil && e.countProposal(block.Header.Author, signed, next, step) {
 		e.amendments.accepted = signed
 		e.setNextManifest(next)
 	}
 	return true
+}
+
+// countProposal reports whether signed, whose manifest is next, has enough proposers. New rules need a quorum of
+// them, since a seat that has not staged those rules stops.
+func (e *Executor) countProposal(author record.Owner, signed *record.SignedAmendment, next *manifest.Manifest, step *Step) bool {
+	if next.RulesVersion == e.rules.Version {
+		return true
+	}
+	e.amendments.stagedVersions[author] = next.RulesVersion
+	proposal, proposerCount := RulesProposal{Amendment: signed}, 0
+	for owner, version := range e.amendments.stagedVersions {
+		if version == next.RulesVersion {
+			proposal.HasProposed[owner] = true
+			proposerCount++
+		}
+	}
+	if proposerCount < record.Quorum {
+		step.RulesProposals = append(step.RulesProposals, proposal)
+	}
+	return proposerCount >= record.Quorum
 }
 
 func (e *Executor) setNextManifest(next *manifest.Manifest) {

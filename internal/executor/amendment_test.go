@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
@@ -101,4 +103,37 @@ func TestInvalidAmendmentsEndNoEpochAndBlockNoOther(t *testing.T) {
 	}
 	require.EqualValues(t, 3, l.scheduler.GetStats().JunkEntries[6])
 	require.True(t, l.applyPayload(0, 0, payload.EncodeAmendment(valid)).Entry.EndsEpoch())
+}
+
+func TestNewRulesNeedFiveProposers(t *testing.T) {
+	m := testconsortium.New().Manifest
+	l := &testLog{Executor: New(m), t: t}
+	proposal := payload.EncodeAmendment(testconsortium.Draft(m, func(d *manifest.Definition) { d.RulesVersion++ }))
+	for _, author := range []record.Owner{6, 6, 0, 1, 2, 6} {
+		step := l.applyPayload(1, author, proposal)
+		require.False(t, step.Entry.EndsEpoch())
+		require.True(t, step.RulesProposals[0].HasProposed[author])
+		l.restoreSnapshot(m, step)
+	}
+	require.True(t, l.applyPayload(1, 3, proposal).Entry.EndsEpoch())
+}
+
+func TestKeyRotationFollowsManyAmendmentsOfALargeManifest(t *testing.T) {
+	c := testconsortium.New(func(d *manifest.Definition) {
+		for index := range byte(16) {
+			kernel := d.Kernels[0]
+			kernel.Name, kernel.Digest, kernel.MemoryMiB = fmt.Sprint("kernel-", index), record.Digest{1, index}, 64
+			for vectorIndex := range byte(16) {
+				kernel.Vectors = append(kernel.Vectors, record.Digest{2, index, vectorIndex})
+			}
+			d.Kernels = append(d.Kernels, kernel)
+		}
+	})
+	var last *record.LedgerEntry
+	for range 60 {
+		c, last = c.Enact(last)
+	}
+	_, err := New(c.Manifest).CheckAmendment(testconsortium.Draft(c.Manifest, testconsortium.RotateSeatKeys(0, "rotated")), 0)
+	knownbug.ExpectFailure(t, "N3-11", err)
+	require.ErrorContains(t, err, "for a certificate file")
 }

@@ -51,6 +51,8 @@ type Step struct {
 	Entry *record.LedgerEntry
 	// SnapshotParts, concatenated, are the body of the snapshot after this commit. It is nil without one.
 	SnapshotParts [][]byte
+	// RulesProposals asks each seat that has staged their rules to propose them too.
+	RulesProposals []RulesProposal
 }
 
 // New returns the state before the first commit.
@@ -126,17 +128,18 @@ func (e *Executor) UpdateState(commit *consensus.Commit) Step {
 	if e.hasEnded {
 		return Step{Result: new(scheduler.Result)}
 	}
+	var step Step
 	blocks := make([]scheduler.Block, len(commit.Blocks))
 	for index, block := range commit.Blocks {
 		parsed, _ := block.Attachment.(*payload.Parsed)
-		if e.applyAmendment(commit, block) {
+		if e.applyAmendment(commit, block, &step) {
 			parsed = nil
 		} else if parsed == nil && len(block.Payload) > 0 {
 			parsed = payload.Parse(e.manifest, block.Header.Author, block.Payload)
 		}
 		blocks[index] = scheduler.Block{Author: block.Header.Author, Round: block.Header.Round, Payload: parsed}
 	}
-	step := Step{Result: e.scheduler.Apply(scheduler.Commit{Height: e.height + 1, ClockMs: commit.ClockMs, Blocks: blocks})}
+	step.Result = e.scheduler.Apply(scheduler.Commit{Height: e.height + 1, ClockMs: commit.ClockMs, Blocks: blocks})
 	e.endEpochIfReady(step.Result)
 	if len(step.Result.Records) > 0 || commit.Position != nil {
 		e.height++

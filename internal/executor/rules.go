@@ -15,6 +15,9 @@ const (
 	bodyVersion      = 3
 )
 
+// lastRulesWithoutStaging is the last rules version whose snapshots lack amendmentState.stagedVersions.
+const lastRulesWithoutStaging = 12
+
 // Rules is the part of the replicated state that says which rules are in force, and since when.
 type Rules struct {
 	Version uint16
@@ -37,6 +40,11 @@ func (h *bodyHeader) Code(c *codec.Codec) {
 	c.Uint64(&h.rules.BaseRound)
 	if h.version == bodyVersion {
 		h.amendments.Code(c)
+	}
+	if h.version == bodyVersion && h.rules.Version > lastRulesWithoutStaging {
+		for index := range h.amendments.stagedVersions {
+			c.Uint16(&h.amendments.stagedVersions[index])
+		}
 	}
 }
 

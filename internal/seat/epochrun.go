@@ -41,12 +41,15 @@ type epochRun struct {
 	isSeamless bool
 	// computed and fetched each deliver at most one snapshot of a later epoch.
 	computed, fetched chan *statesync.Snapshot
+	// rulesProposals delivers other seats' amendments of the rules.
+	rulesProposals chan *record.SignedAmendment
 }
 
 // newEpochRun builds every part but the engine.
 func (s *seat) newEpochRun(epochConfig *config.Seat) *epochRun {
 	m, owner, logger := epochConfig.Manifest, epochConfig.Owner, s.options.Logger
 	run := &epochRun{config: epochConfig, computed: make(chan *statesync.Snapshot, 1), fetched: make(chan *statesync.Snapshot, 1)}
+	run.rulesProposals = make(chan *record.SignedAmendment, 1)
 	if s.options.InspectEpoch != nil {
 		s.options.InspectEpoch(epochConfig)
 	}
@@ -68,7 +71,7 @@ func (s *seat) newEpochRun(epochConfig *config.Seat) *epochRun {
 		AnnounceRelays: s.deviceAPI.AnnounceRelays, PublishSnapshotEntry: s.deviceAPI.Publish,
 		RestrictAuthor: func(author record.Owner, duration time.Duration) { run.engine.RestrictAuthor(author, duration) },
 		SetJobsOpen:    func(open bool) { run.engine.SetJobsOpen(open) },
-		Applier:        applyWrapper[replica.Applier](s.state.Apply, s.options.WrapApplier),
+		Applier:        applyWrapper(s.newApplier(run), s.options.WrapApplier),
 	}
 	return run
 }
@@ -127,6 +130,7 @@ func (s *seat) runEpochs(ctx context.Context, group *errgroup.Group) error {
 			adaptTask(func(ctx context.Context) { s.runMonitor(ctx, run) }),
 			adaptTask(func(ctx context.Context) { s.exchangeProofs(ctx, run.config.Manifest, run.mesh.IsConnected) }),
 			adaptTask(func(ctx context.Context) { run.application.Sync.RunBackfill(ctx, s.ledger) }),
+			adaptTask(func(ctx context.Context) { s.repeatRulesProposals(ctx, run) }),
 			adaptTask(func(ctx context.Context) { s.reportRefusedPeers(ctx, run) }),
 			adaptTask(func(ctx context.Context) { s.removeRetiredFiles(ctx, run.config, earlierRetired) }))
 		var snapshot *statesync.Snapshot

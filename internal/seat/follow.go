@@ -2,14 +2,11 @@ package seat
 
 import (
 	"context"
-	"errors"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/epochs"
-	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -88,7 +85,14 @@ func (s *seat) fetchLaterSnapshot(ctx context.Context, m *manifest.Manifest) (*s
 		}
 		latestConfig, err := s.config.SelectEpoch(latest)
 		if err != nil {
-			return nil, s.stopAfterHandover(ctx, err)
+			// A later epoch may have retired the missing key, and its proof may still be on its way.
+			if s.proofs.PollSeats(ctx); m.GetLatest() == latest {
+				err = s.stopAfterHandover(ctx, err)
+			}
+			if m.GetLatest() == latest {
+				return nil, err
+			}
+			continue
 		}
 		if client == nil || client.Manifest != latest {
 			client, raiseTime, raiseDelay = s.newSyncClient(latestConfig), time.Now(), minSizeLimitDelay
@@ -107,14 +111,36 @@ func (s *seat) fetchLaterSnapshot(ctx context.Context, m *manifest.Manifest) (*s
 // signatures of the last checkpoint to this seat alone.
 func (s *seat) stopAfterHandover(ctx context.Context, cause error) error {
 	s.options.Logger.Error("the seat stops as soon as 3 other seats have the proof of the new epoch", "cause", cause)
-	for epoch := s.config.Manifest.GetLatest().Epoch; ctx.Err() == nil; precisetimer.SleepUnlessCanceled(ctx, proofInterval) {
-		hellos := s.proofs.PollSeats(ctx)
-		maps.DeleteFunc(hellos, func(peer record.Owner, hello epochs.Hello) bool { return peer == s.config.Owner || hello.Epoch < epoch })
-		if len(hellos) > record.MaxFaultyOwners {
-			break
+	latest := s.config.Manifest.GetLatest()
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	serving.Go(func() { s.serveOnlyProofs(ctx, latest) })
+	holders := map[record.Owner]bool{}
+	for ; len(holders) <= record.MaxFaultyOwners && ctx.Err() == nil; precisetimer.SleepUnlessCanceled(ctx, proofInterval) {
+		for peer, hello := range s.proofs.PollSeats(ctx) {
+			if peer != s.config.Owner && hello.Epoch >= latest.Epoch {
+				holders[peer] = true
+			}
 		}
 	}
+	precisetimer.SleepUnlessCanceled(ctx, confirmationDuration) // Other seats that stop need this one's answer.
 	return cause
+}
+
+// serveOnlyProofs returns at once if the seat has no key in the epoch of m, or is already listening.
+func (s *seat) serveOnlyProofs(ctx context.Context, m *manifest.Manifest) {
+	epochConfig, err := s.config.SelectEpoch(m)
+	if err != nil {
+		return
+	}
+	if listener, err := s.openListener(epochConfig); err == nil {
+		defer listener.Close()
+		server := transport.NewServer(epochConfig.TLSKey)
+		server.Handle(epochs.Protocol, s.serveProofs)
+		_ = server.Serve(ctx, listener) // The seat stops with another error.
+	}
 }
 
 // confirmEpoch waits until the seat applies a commit that was decided after it resumed. The epoch had then not
@@ -144,18 +170,4 @@ func (s *seat) revokeTrustIfRecovering(run *epochRun) error {
 		return nil
 	}
 	return s.directory.removeSignedEpoch()
-}
-
-// proposeAmendment queues signed for the seat's next block, if the log would accept it now.
-func (s *seat) proposeAmendment(ctx context.Context, signed *record.SignedAmendment) error {
-	if err := s.amendmentRate.Wait(ctx); err != nil {
-		return err
-	}
-	err := s.state.CheckAmendment(signed, time.Now())
-	if err == nil {
-		s.mempool.QueueAmendment(signed)
-	} else if !errors.Is(err, executor.ErrAccepted) {
-		return err
-	}
-	return nil
 }

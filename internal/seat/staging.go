@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -63,10 +64,13 @@ func formatStagedPath(path string) string {
 	return path
 }
 
-// readStagedBinary returns the zero value unless a binary with later rules than this program's is staged.
+// readStagedBinary returns the zero value unless an executable with later rules than this program's is staged.
 func (d *dataDirectory) readStagedBinary() (staged StagedBinary, err error) {
 	if _, err := durable.ReadJSON(d.fs, filepath.Join(d.path, stagedFileName), &staged); err != nil || staged.RulesVersion <= manifest.RulesVersion {
 		return StagedBinary{}, err
+	}
+	if _, err := exec.LookPath(staged.Path); err != nil {
+		return StagedBinary{}, fmt.Errorf("the seat cannot execute the staged binary: %w", err)
 	}
 	return staged, nil
 }
