@@ -64,12 +64,14 @@ type Budget struct {
 	Requests bool
 	// Votes covers votes, declines, input reports and worker statuses.
 	Votes bool
+	// SpentRequestUnits and SpentVoteUnits are the levels of the two buckets.
+	SpentRequestUnits, SpentVoteUnits int64
 }
 
 // GetBudget returns what author has budget left for.
 func (s *Scheduler) GetBudget(author record.Owner) Budget {
 	b := &s.authors[author].budget
-	return Budget{Requests: b.AllowsRequests(), Votes: b.AllowsVotes()}
+	return Budget{Requests: b.AllowsRequests(), Votes: b.AllowsVotes(), SpentRequestUnits: b.Requests.GetSpentUnits(), SpentVoteUnits: b.Votes.GetSpentUnits()}
 }
 
 // chargeJunk charges for entries that no honest seat proposes, whatever the order of commits.

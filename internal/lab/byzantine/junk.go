@@ -130,8 +130,7 @@ func (j *junkSource) signVotes() *record.VoteBatch {
 	return signVotes(j.seat.epochConfig.Load(), votes)
 }
 
-// isDeferredJunk selects the deferrals that the seat must not queue again, or its mempool would grow
-// without a bound.
+// isDeferredJunk selects the deferrals that would make the seat ask its workers to repeat their reports.
 func isDeferredJunk(deferral scheduler.Deferral) bool {
 	entries := deferral.Entries
 	return len(entries.Submissions) > 0 && entries.Submissions[0].Request.JobID.Device.Name == junkDeviceName ||

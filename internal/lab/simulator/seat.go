@@ -83,9 +83,10 @@ func (t *seat) applyCommit(commit *consensus.Commit) {
 	t.appliedIndex, t.commitRound = commit.Index, commit.Leader.Round
 	err := commit.LoadPayloads(t.consortium.Manifest, t.disk)
 	t.simulation.checker.checkPayloads(t.owner, commit, err)
-	step := t.executor.Apply(t.simulation.removePadding(commit))
+	commit = t.simulation.removePadding(commit)
+	step := t.executor.Apply(commit)
 	state := t.executor.GetScheduler()
-	t.mempool.ApplyResult(t.consortium.Manifest, step.Result, state.GetBudget(t.owner))
+	t.mempool.ApplyCommit(commit, step.Result.Deferrals, state.GetBudget(t.owner)) // reconcileOwner repeats lost reports.
 	t.core.SetJobsOpen(state.GetOpenJobCount() > 0)
 	if step.Entry == nil {
 		return

@@ -10,6 +10,9 @@ import (
 const (
 	requestUnitsPerMs = 200
 	voteUnitsPerMs    = 400
+	// RequestCapacityUnits and VoteCapacityUnits are the spent units from which a bucket's entries are deferred.
+	RequestCapacityUnits = 1000 * requestUnitsPerMs
+	VoteCapacityUnits    = 1000 * voteUnitsPerMs
 	// maxSpentUnits bounds an author's debt to a few seconds.
 	maxSpentUnits = 800_000
 )
@@ -45,6 +48,9 @@ type Bucket struct {
 // ChargeUnits spends units.
 func (b *Bucket) ChargeUnits(units int) { b.spentUnits = min(b.spentUnits+int64(units), maxSpentUnits) }
 
+// GetSpentUnits returns the units that log time has not refilled yet.
+func (b *Bucket) GetSpentUnits() int64 { return b.spentUnits }
+
 // Budget is that of one author.
 type Budget struct {
 	// Requests pays for submissions, enrollments and evidence; Votes for all other entries.
@@ -72,10 +78,10 @@ func (b *Budget) RefillBuckets(stepMs int64) {
 }
 
 // AllowsRequests reports whether Requests has units left.
-func (b *Budget) AllowsRequests() bool { return b.Requests.spentUnits < 1000*requestUnitsPerMs }
+func (b *Budget) AllowsRequests() bool { return b.Requests.spentUnits < RequestCapacityUnits }
 
 // AllowsVotes reports whether Votes has units left.
-func (b *Budget) AllowsVotes() bool { return b.Votes.spentUnits < 1000*voteUnitsPerMs }
+func (b *Budget) AllowsVotes() bool { return b.Votes.spentUnits < VoteCapacityUnits }
 
 // ChargeSkip charges for a submission of deviceOwner that started no job.
 func (b *Budget) ChargeSkip(deviceOwner record.Owner) {
@@ -85,5 +91,5 @@ func (b *Budget) ChargeSkip(deviceOwner record.Owner) {
 
 // IsDrainedBy reports whether the author should refuse the devices of deviceOwner.
 func (b *Budget) IsDrainedBy(deviceOwner record.Owner) bool {
-	return b.Requests.spentUnits > 1000*requestUnitsPerMs/2 && b.skipCounts[deviceOwner] > maxSkipCount*3/4
+	return b.Requests.spentUnits > RequestCapacityUnits/2 && b.skipCounts[deviceOwner] > maxSkipCount*3/4
 }

@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"slices"
 
@@ -9,9 +8,6 @@ import (
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
-
-// maxUndeliveredPayloads is above the number of own blocks that a running log has in flight.
-const maxUndeliveredPayloads = 64
 
 // QueueAmendment makes signed the next payload. It replaces an amendment that is still queued.
 func (p *Mempool) QueueAmendment(signed *record.SignedAmendment) {
@@ -21,32 +17,26 @@ func (p *Mempool) QueueAmendment(signed *record.SignedAmendment) {
 	p.notify()
 }
 
-// MarkDelivered takes the payload of each own block that the epoch's log delivers.
-func (p *Mempool) MarkDelivered(encoded []byte) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	index := slices.IndexFunc(p.undelivered, func(taken []byte) bool { return bytes.Equal(taken, encoded) })
-	p.undelivered = slices.Delete(p.undelivered, 0, index+1)
-}
+// isAmendmentDue allows one amendment in flight, since many in one commit are junk. The caller holds the mutex.
+func (p *Mempool) isAmendmentDue() bool { return p.amendment != nil && !p.inFlight.hasAmendment() }
 
 // StartEpoch makes later payloads those of m's epoch, with votes signed by key. It queues the entries again
-// that were in flight when the previous epoch ended. A new key never signs the votes or enrollments that
-// a block under the retired key has brought into the queues.
+// that were in flight when the previous epoch ended.
 func (p *Mempool) StartEpoch(m *manifest.Manifest, key ed25519.PrivateKey) {
+	p.takeMutex.Lock()
 	p.applyChange(func(q *queues) {
-		for _, encoded := range slices.Backward(p.undelivered) {
-			if entries, err := payload.Decode(encoded); err == nil {
-				q.prependEntries(m.ID(), entries)
+		defer p.takeMutex.Unlock() // notify may call TakePayload.
+		for _, sent := range slices.Backward(p.inFlight.proposals) {
+			if sent.entries != nil {
+				q.prependEntries(m.ID(), sent.entries)
 			}
 		}
-		if p.mayHoldForgeries && !p.hasSameKey(m) {
-			q.votes, q.enrollments, p.mayHoldForgeries = nil, nil, false
-		}
-		p.manifest, p.key, p.undelivered, p.amendment, p.built, p.encoded = m, key, nil, nil, nil, nil
+		p.manifest, p.key, p.inFlight, p.amendment, p.built, p.encoded = m, key, inFlight{}, nil, nil, nil
+		q.statuses = slices.DeleteFunc(q.statuses, p.isJunkStatus)
 	})
 }
 
-// hasSameKey reports whether the seat's signing key in m is the current one. The caller holds the mutex.
-func (p *Mempool) hasSameKey(m *manifest.Manifest) bool {
-	return m.Owners[p.owner].SeatSigningKey == p.manifest.Owners[p.owner].SeatSigningKey
+// isJunkStatus reports whether status has an address outside the epoch's worker networks. The caller holds the mutex.
+func (p *Mempool) isJunkStatus(status payload.WorkerStatus) bool {
+	return status.State != payload.WorkerDown && p.manifest.Owners[p.owner].ValidateWorkerAddress(status.Address) != nil
 }

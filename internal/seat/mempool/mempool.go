@@ -2,6 +2,9 @@
 //
 // Entries of one kind leave in the order in which they came. Nothing here is durable: devices and
 // workers send again whatever the log does not show.
+//
+// A payload holds only entries that this process has verified, that are no junk in its epoch, and that the
+// seat's budget covers.
 package mempool
 
 import (
@@ -35,6 +38,9 @@ type Mempool struct {
 	owner  record.Owner
 	notify func()
 
+	// takeMutex excludes StartEpoch while entries are neither queued nor in flight. It is taken before mutex.
+	takeMutex sync.Mutex
+
 	mutex   sync.Mutex
 	queues  queues           // guarded by mutex
 	budget  scheduler.Budget // guarded by mutex
@@ -43,31 +49,36 @@ type Mempool struct {
 	// manifest and key are those of the current epoch. They are guarded by mutex, like the fields below.
 	manifest *manifest.Manifest
 	key      ed25519.PrivateKey
-	// undelivered holds the payloads in flight, oldest first.
-	undelivered [][]byte
+	inFlight inFlight
 	// amendment is the payload of a queued amendment, or nil.
 	amendment []byte
-	// mayHoldForgeries is true once the log has deferred votes or enrollments under key. Whoever else has
-	// that key may have proposed them.
-	mayHoldForgeries bool
+	// hasLostReports is true from the loss of a worker's report until ApplyCommit asks for it again.
+	hasLostReports bool
+	// clockMs is the log time of the last commit.
+	clockMs, nextEnrollmentMs, nextReportRequestMs uint64
 }
 
 // New returns the mempool of owner's seat, which signs vote batches with key. It calls notify,
 // without a lock, when TakePayload has something new to return.
 func New(m *manifest.Manifest, owner record.Owner, key ed25519.PrivateKey, notify func()) *Mempool {
-	return &Mempool{manifest: m, owner: owner, key: key, notify: notify, budget: scheduler.Budget{Requests: true, Votes: true}}
+	return &Mempool{manifest: m, owner: owner, key: key, notify: notify}
 }
 
 // applyChange runs change under the lock, and notifies if that made a payload available.
 func (p *Mempool) applyChange(change func(*queues)) {
 	p.mutex.Lock()
-	wasAvailable := p.queues.hasEntries(p.budget)
+	wasAvailable := p.hasPayload()
 	change(&p.queues)
-	available := p.queues.hasEntries(p.budget)
+	available := p.hasPayload()
 	p.mutex.Unlock()
 	if available && !wasAvailable {
 		p.notify()
 	}
+}
+
+// hasPayload reports whether TakePayload has something for a log without a backlog. The caller holds the mutex.
+func (p *Mempool) hasPayload() bool {
+	return p.isAmendmentDue() || p.queues.hasEntries(p.computeAllowance())
 }
 
 func appendBounded[T any](queue, entries []T, limit int) []T {
@@ -77,15 +88,20 @@ func appendBounded[T any](queue, entries []T, limit int) []T {
 // QueueReports copies what the seat's workers reported. It retains the votes' outputs.
 func (p *Mempool) QueueReports(votes []record.Vote, declines []payload.Decline, inputReports []payload.InputReport) {
 	p.applyChange(func(q *queues) {
+		p.hasLostReports = p.hasLostReports ||
+			max(len(q.votes)+len(votes), len(q.declines)+len(declines), len(q.inputReports)+len(inputReports)) > maxQueuedReports
 		q.votes = appendBounded(q.votes, votes, maxQueuedReports)
 		q.declines = appendBounded(q.declines, declines, maxQueuedReports)
 		q.inputReports = appendBounded(q.inputReports, inputReports, maxQueuedReports)
 	})
 }
 
-// QueueWorkerStatus replaces any queued status of the same worker.
+// QueueWorkerStatus replaces any queued status of the same worker. It drops a status whose address the epoch does not allow.
 func (p *Mempool) QueueWorkerStatus(status payload.WorkerStatus) {
 	p.applyChange(func(q *queues) {
+		if p.isJunkStatus(status) {
+			return
+		}
 		if index := q.findStatus(status.Worker); index >= 0 {
 			q.statuses[index] = status
 		} else {
@@ -123,56 +139,55 @@ func (p *Mempool) QueueAttestation(attestation payload.Attestation) {
 	})
 }
 
-// ApplyResult takes the seat's budget after a commit of m's epoch, and queues the seat's deferred entries again,
-// ahead of newer ones.
-func (p *Mempool) ApplyResult(m *manifest.Manifest, result *scheduler.Result, budget scheduler.Budget) {
-	p.applyChange(func(q *queues) {
-		p.budget = budget
-		for _, deferral := range slices.Backward(result.Deferrals) {
-			if deferral.Author != p.owner {
-				continue
-			}
-			entries := *deferral.Entries
-			if !p.hasSameKey(m) {
-				entries.Votes, entries.Enrollments = nil, nil
-			}
-			p.mayHoldForgeries = p.mayHoldForgeries || entries.Votes != nil || len(entries.Enrollments) > 0
-			q.prependEntries(p.manifest.ID(), &entries)
-		}
-	})
-}
-
 // TakePayload removes entries of at most maxBytes, and returns their encoding. While the log is
 // backlogged it takes no new requests. One goroutine at a time may call it.
 func (p *Mempool) TakePayload(maxBytes int, backlogged bool) []byte {
-	p.mutex.Lock()
-	if amendment := p.amendment; amendment != nil && len(amendment) <= maxBytes {
-		p.amendment = nil
-		p.mutex.Unlock()
-		p.notify()
-		return amendment
-	}
-	m, key := p.manifest, p.key
-	allowed := scheduler.Budget{Votes: p.budget.Votes, Requests: p.budget.Requests && !backlogged}
-	if !p.queues.hasEntries(allowed) {
-		p.mutex.Unlock()
-		return nil
-	}
-	taken, sizeBytes := p.queues.takeEntries(allowed, maxBytes)
-	remaining := p.queues.hasEntries(p.budget)
-	p.mutex.Unlock()
-
-	entries, requestDigests := taken.buildPayload(m, p.owner, key)
-	encoded := entries.Append(make([]byte, 0, sizeBytes))
-
-	p.mutex.Lock()
-	p.built, p.encoded = payload.NewVerified(m, p.owner, entries, requestDigests), encoded
-	p.undelivered = append(p.undelivered[max(len(p.undelivered)+1-maxUndeliveredPayloads, 0):], encoded)
-	p.mutex.Unlock()
+	p.takeMutex.Lock()
+	sent, built := p.buildProposal(maxBytes, backlogged)
+	remaining := sent.encoded != nil && p.trackProposal(sent, built)
+	p.takeMutex.Unlock()
 	if remaining {
 		p.notify()
 	}
-	return encoded
+	return sent.encoded
+}
+
+// buildProposal signs and encodes without the mutex.
+func (p *Mempool) buildProposal(maxBytes int, backlogged bool) (sent proposal, built *payload.Parsed) {
+	p.mutex.Lock()
+	m, key, allowed := p.manifest, p.key, p.computeAllowance()
+	if backlogged {
+		allowed.requestUnits, allowed.enrollmentUnits = 0, 0
+	}
+	if p.isAmendmentDue() && len(p.amendment) <= maxBytes {
+		sent.encoded, p.amendment = p.amendment, nil
+	}
+	if sent.encoded != nil || !p.queues.hasEntries(allowed) {
+		p.mutex.Unlock()
+		return sent, nil
+	}
+	left := allowed
+	taken, sizeBytes := p.queues.takeEntries(&left, maxBytes)
+	if len(taken.enrollments) > 0 {
+		p.nextEnrollmentMs = p.clockMs + enrollmentIntervalMs
+	}
+	p.mutex.Unlock()
+
+	entries, requestDigests := taken.buildPayload(m, p.owner, key)
+	return proposal{
+		encoded: entries.Append(make([]byte, 0, sizeBytes)), entries: entries,
+		voteUnits: allowed.voteUnits - left.voteUnits, requestUnits: allowed.requestUnits - left.requestUnits,
+	}, payload.NewVerified(m, p.owner, entries, requestDigests)
+}
+
+// trackProposal reports whether a further payload is available.
+func (p *Mempool) trackProposal(sent proposal, built *payload.Parsed) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.built, p.encoded = built, sent.encoded
+	sent.deadlineMs = p.clockMs + deliveryTimeoutMs
+	p.inFlight.addProposal(sent)
+	return p.hasPayload()
 }
 
 // FindOwnPayload returns the verified form of encoded if the last TakePayload returned those bytes,

@@ -1,18 +1,24 @@
 package mempool
 
 import (
+	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/budget"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-const maxBytes = 8192
+const (
+	maxBytes      = 8192
+	workerAddress = "127.0.0.1:7100"
+)
 
 var (
 	consortium = testconsortium.New()
@@ -61,24 +67,39 @@ func TestRequestsWaitForBacklogAndBudget(t *testing.T) {
 	pool.QueueSubmissions([]Submission{newSubmission(1)})
 	pool.QueueReports(nil, []payload.Decline{{}}, nil)
 	require.Equal(t, &payload.Payload{Declines: []payload.Decline{{}}}, takeEntries(t, pool, true))
-	pool.ApplyResult(consortium.Manifest, &scheduler.Result{}, scheduler.Budget{Votes: true})
+	pool.ApplyCommit(&consensus.Commit{}, nil, scheduler.Budget{Votes: true, SpentRequestUnits: budget.RequestCapacityUnits})
 	require.True(t, takeEntries(t, pool, false).IsEmpty())
-	pool.ApplyResult(consortium.Manifest, &scheduler.Result{}, fullBudget)
+	pool.ApplyCommit(&consensus.Commit{}, nil, fullBudget)
 	require.Len(t, takeEntries(t, pool, false).Submissions, 1)
+}
+
+// newCommit delivers encoded in a block of owner 0.
+func newCommit(clockMs uint64, encoded []byte) *consensus.Commit {
+	return &consensus.Commit{ClockMs: clockMs, Blocks: []*consensus.Block{{Payload: encoded}}}
+}
+
+// deferPayload delivers encoded, and defers all its entries.
+func deferPayload(t *testing.T, pool *Mempool, encoded []byte) (needsReports bool) {
+	entries, err := payload.Decode(encoded)
+	require.NoError(t, err)
+	return pool.ApplyCommit(newCommit(0, encoded), []scheduler.Deferral{
+		{Author: 0, Entries: entries},
+		{Author: 1, Entries: &payload.Payload{Submissions: []payload.Submission{newSubmission(9).Submission}}},
+	}, fullBudget)
 }
 
 func TestDeferredEntriesComeFirstButYieldToANewerStatus(t *testing.T) {
 	pool := newMempool(new(int))
+	pool.QueueSubmissions([]Submission{newSubmission(1)})
+	pool.QueueWorkerStatus(payload.WorkerStatus{State: payload.WorkerDown})
+	encoded := pool.TakePayload(maxBytes, false)
 	pool.QueueSubmissions([]Submission{newSubmission(2)})
-	pool.QueueWorkerStatus(payload.WorkerStatus{State: payload.WorkerUp})
-	pool.QueueWorkerStatus(payload.WorkerStatus{State: payload.WorkerDraining})
-	pool.ApplyResult(consortium.Manifest, &scheduler.Result{Deferrals: []scheduler.Deferral{
-		{Author: 0, Entries: &payload.Payload{Submissions: []payload.Submission{newSubmission(1).Submission}, WorkerStatuses: []payload.WorkerStatus{{State: payload.WorkerDown}}}},
-		{Author: 1, Entries: &payload.Payload{Submissions: []payload.Submission{newSubmission(9).Submission}}},
-	}}, fullBudget)
+	pool.QueueWorkerStatus(payload.WorkerStatus{State: payload.WorkerUp, Address: workerAddress})
+	pool.QueueWorkerStatus(payload.WorkerStatus{State: payload.WorkerDraining, Address: workerAddress})
+	deferPayload(t, pool, encoded)
 	require.Equal(t, &payload.Payload{
 		Submissions:    []payload.Submission{newSubmission(1).Submission, newSubmission(2).Submission},
-		WorkerStatuses: []payload.WorkerStatus{{State: payload.WorkerDraining}},
+		WorkerStatuses: []payload.WorkerStatus{{State: payload.WorkerDraining, Address: workerAddress}},
 	}, takeEntries(t, pool, false))
 }
 
@@ -90,45 +111,98 @@ func TestOnlyTheBuiltBytesCountAsVerified(t *testing.T) {
 	require.Nil(t, pool.FindOwnPayload(encoded[1:]))
 }
 
+func startEpoch(pool *Mempool, edit func(*manifest.Definition)) {
+	next, _ := testconsortium.New().Enact(nil, edit)
+	pool.StartEpoch(next.Manifest, next.SigningKeys[0])
+}
+
+var readerEnrollments = []payload.Enrollment{{Enrollment: record.Enrollment{Principal: record.Principal{Role: record.RoleReader, Name: "reader"}}}}
+
 // The holder of a leaked key can exceed its owner's budget, so that the log defers its entries to the real seat.
-func TestNewKeySignsNoEntryThatWasDeferredUnderTheRetiredKey(t *testing.T) {
-	deferred := &scheduler.Result{Deferrals: []scheduler.Deferral{{Entries: &payload.Payload{
+func TestDeferredEntriesOfAnotherProcessAreNeverProposed(t *testing.T) {
+	pool := newMempool(new(int))
+	forged := (&payload.Payload{
 		Votes:       consortium.NewVoteBatch(0, record.Vote{Output: []byte("forged")}),
-		Enrollments: []payload.Enrollment{{Enrollment: record.Enrollment{Principal: record.Principal{Role: record.RoleReader, Name: "forged"}}}},
-		Submissions: []payload.Submission{newSubmission(1).Submission},
-	}}}}
-	startEpoch := func(pool *Mempool, edits ...func(*manifest.Definition)) {
-		next, _ := testconsortium.New().Enact(nil, edits...)
-		pool.StartEpoch(next.Manifest, next.SigningKeys[0])
+		Enrollments: readerEnrollments, Submissions: []payload.Submission{newSubmission(1).Submission},
+		WorkerStatuses: []payload.WorkerStatus{{}}, Declines: []payload.Decline{{}}, InputReports: []payload.InputReport{{}},
+		Evidence: []record.Evidence{{Kind: record.EvidenceConflictingBlocks}},
+	}).Append(nil)
+	needsReports := deferPayload(t, pool, forged)
+	require.Nil(t, pool.TakePayload(maxBytes, false))
+	require.True(t, needsReports, "the votes may be those of an earlier process")
+	require.False(t, deferPayload(t, pool, forged), "requests are spaced")
+	startEpoch(pool, testconsortium.RotateSeatKeys(0, "rotated"))
+	require.Nil(t, pool.TakePayload(maxBytes, false))
+	require.True(t, pool.ApplyCommit(newCommit(reportRequestIntervalMs, nil), nil, fullBudget))
+}
+
+func TestOwnDeferredEntriesSurviveARotation(t *testing.T) {
+	for _, isInFlight := range []bool{false, true} {
+		pool, votes := newMempool(new(int)), []record.Vote{{Output: []byte("output")}}
+		pool.QueueReports(votes, nil, nil)
+		pool.QueueEnrollments(readerEnrollments)
+		require.False(t, deferPayload(t, pool, pool.TakePayload(maxBytes, false)))
+		if isInFlight {
+			require.NotNil(t, pool.TakePayload(maxBytes, false))
+			pool.QueueReports(nil, []payload.Decline{{}}, nil)
+			pool.ApplyCommit(newCommit(0, pool.TakePayload(maxBytes, false)), nil, fullBudget)
+		}
+		startEpoch(pool, testconsortium.RotateSeatKeys(0, "rotated"))
+		entries, err := payload.Decode(pool.TakePayload(maxBytes, false))
+		require.NoError(t, err)
+		require.Equal(t, readerEnrollments, entries.Enrollments)
+		require.Equal(t, votes, entries.Votes.Votes)
+		require.Empty(t, entries.Declines)
 	}
-	rotate := func(pool *Mempool) { startEpoch(pool, testconsortium.RotateSeatKeys(0, "rotated")) }
-	keepKey := func(pool *Mempool) { startEpoch(pool, testconsortium.RotateSeatKeys(1, "rotated")) }
-	applyDeferral := func(pool *Mempool) { pool.ApplyResult(consortium.Manifest, deferred, fullBudget) }
-	propose := func(pool *Mempool) { pool.TakePayload(maxBytes, false) }
-	queueOwnEntries := func(pool *Mempool) {
-		pool.queues.prependEntries(consortium.Manifest.ID(), deferred.Deferrals[0].Entries)
+}
+
+func TestStatusOutsideTheEpochsNetworksIsNeverProposed(t *testing.T) {
+	pool := newMempool(new(int))
+	queueStatus := func(index uint16, state payload.WorkerState) {
+		pool.QueueWorkerStatus(payload.WorkerStatus{Worker: record.WorkerID{Index: index}, State: state, Address: workerAddress})
 	}
-	for name, test := range map[string]struct {
-		steps  []func(*Mempool)
-		isKept bool
-	}{
-		"queued":                       {[]func(*Mempool){applyDeferral, rotate}, false},
-		"in flight":                    {[]func(*Mempool){applyDeferral, propose, rotate}, false},
-		"queued for two epochs":        {[]func(*Mempool){applyDeferral, keepKey, rotate}, false},
-		"result after the epoch's end": {[]func(*Mempool){rotate, applyDeferral}, false},
-		"same key":                     {[]func(*Mempool){applyDeferral, propose, keepKey}, true},
-		"no deferral":                  {[]func(*Mempool){queueOwnEntries, propose, rotate}, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			pool := newMempool(new(int))
-			for _, step := range test.steps {
-				step(pool)
-			}
-			entries, err := payload.Decode(pool.TakePayload(maxBytes, false))
-			require.NoError(t, err)
-			require.Len(t, entries.Submissions, 1)
-			require.Equal(t, test.isKept, entries.Votes != nil, "votes")
-			require.Equal(t, test.isKept, len(entries.Enrollments) > 0, "enrollments")
-		})
-	}
+	queueStatus(0, payload.WorkerUp)
+	require.NotNil(t, pool.TakePayload(maxBytes, false))
+	queueStatus(1, payload.WorkerDraining)
+	queueStatus(2, payload.WorkerDown)
+	startEpoch(pool, func(next *manifest.Definition) {
+		next.Owners[0].WorkerNetworks = []netip.Prefix{netip.MustParsePrefix("127.9.0.0/16")}
+	})
+	queueStatus(3, payload.WorkerUp)
+	statuses := takeEntries(t, pool, false).WorkerStatuses
+	require.Len(t, statuses, 1)
+	require.Equal(t, payload.WorkerDown, statuses[0].State)
+}
+
+func TestLostPayloadReleasesItsBudgetAndIsRepeated(t *testing.T) {
+	pool, lastUnit := newMempool(new(int)), scheduler.Budget{SpentVoteUnits: budget.VoteCapacityUnits - 1}
+	pool.ApplyCommit(newCommit(0, nil), nil, lastUnit)
+	pool.QueueReports(make([]record.Vote, 2), nil, nil)
+	pool.QueueEnrollments(readerEnrollments)
+	require.Len(t, takeEntries(t, pool, false).Votes.Votes, 1)
+	require.False(t, pool.ApplyCommit(newCommit(deliveryTimeoutMs-1, nil), nil, lastUnit))
+	require.Nil(t, pool.TakePayload(maxBytes, false))
+	require.True(t, pool.ApplyCommit(newCommit(deliveryTimeoutMs, nil), nil, lastUnit))
+	entries := takeEntries(t, pool, false)
+	require.Len(t, entries.Votes.Votes, 1)
+	require.Equal(t, readerEnrollments, entries.Enrollments)
+}
+
+func TestSubmissionsDoNotStarveEnrollments(t *testing.T) {
+	pool := newMempool(new(int))
+	pool.QueueSubmissions([]Submission{newSubmission(1)})
+	pool.QueueEnrollments(readerEnrollments)
+	pool.ApplyCommit(newCommit(0, nil), nil, scheduler.Budget{SpentRequestUnits: budget.RequestCapacityUnits - 1})
+	require.Equal(t, readerEnrollments, takeEntries(t, pool, false).Enrollments)
+}
+
+func TestOneAmendmentIsInFlight(t *testing.T) {
+	pool, draft := newMempool(new(int)), testconsortium.Draft(consortium.Manifest)
+	pool.QueueAmendment(draft)
+	encoded := pool.TakePayload(maxBytes, false)
+	require.NotNil(t, encoded)
+	pool.QueueAmendment(draft)
+	require.Nil(t, pool.TakePayload(maxBytes, false))
+	pool.ApplyCommit(newCommit(0, encoded), nil, fullBudget)
+	require.Equal(t, encoded, pool.TakePayload(maxBytes, false))
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/payload"
-	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/budget"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -29,18 +29,18 @@ type queues struct {
 	scratch []byte
 }
 
-func (q *queues) hasEntries(allowed scheduler.Budget) bool {
-	return allowed.Votes && len(q.statuses)+len(q.votes)+len(q.declines)+len(q.inputReports) > 0 ||
-		allowed.Requests && len(q.enrollments)+len(q.evidence)+len(q.submissions) > 0
+func (q *queues) hasEntries(allowed allowance) bool {
+	return allowed.voteUnits > 0 && len(q.statuses)+len(q.votes)+len(q.declines)+len(q.inputReports) > 0 ||
+		allowed.requestUnits > 0 && len(q.evidence)+len(q.submissions) > 0 || allowed.enrollmentUnits > 0 && len(q.enrollments) > 0
 }
 
 func (q *queues) findStatus(worker record.WorkerID) int {
 	return slices.IndexFunc(q.statuses, func(status payload.WorkerStatus) bool { return status.Worker == worker })
 }
 
-// takeEntries removes the entries of one payload, and returns a bound on its size. Entries that end open
-// jobs come before those that start new ones.
-func (q *queues) takeEntries(allowed scheduler.Budget, maxBytes int) (taken queues, sizeBytes int) {
+// takeEntries removes the entries of one payload, subtracts their price from allowed, and returns a bound on the
+// payload's size. Entries that end open jobs come before those that start new ones.
+func (q *queues) takeEntries(allowed *allowance, maxBytes int) (taken queues, sizeBytes int) {
 	remainingBytes := maxBytes - payloadOverheadBytes
 	fits := func(entry codec.Value) bool {
 		q.scratch = codec.Append(q.scratch[:0], entry)
@@ -50,18 +50,28 @@ func (q *queues) takeEntries(allowed scheduler.Budget, maxBytes int) (taken queu
 		remainingBytes -= len(q.scratch)
 		return true
 	}
+	fitsUnits := func(remainingUnits *int64) func(codec.Value) bool {
+		return func(entry codec.Value) bool {
+			if *remainingUnits <= 0 || !fits(entry) {
+				return false
+			}
+			*remainingUnits -= computeMaxUnits(entry)
+			return true
+		}
+	}
+	fitsVotes, fitsRequests := fitsUnits(&allowed.voteUnits), fitsUnits(&allowed.requestUnits)
 	taken.attestations = takeFront(&q.attestations, payload.MaxAttestations, fits)
-	if allowed.Votes {
-		taken.statuses = takeFront(&q.statuses, payload.MaxWorkerStatuses, fits)
-		taken.votes = takeFront(&q.votes, record.MaxBatchVotes, fits)
-		taken.declines = takeFront(&q.declines, payload.MaxDeclines, fits)
-		taken.inputReports = takeFront(&q.inputReports, payload.MaxInputReports, fits)
-	}
-	if allowed.Requests {
-		taken.evidence = takeFront(&q.evidence, payload.MaxEvidence, fits)
-		taken.submissions = takeFront(&q.submissions, payload.MaxSubmissions, fits)
-		taken.enrollments = takeFront(&q.enrollments, payload.MaxEnrollments, fits)
-	}
+	taken.statuses = takeFront(&q.statuses, payload.MaxWorkerStatuses, fitsVotes)
+	taken.votes = takeFront(&q.votes, record.MaxBatchVotes, fitsVotes)
+	taken.declines = takeFront(&q.declines, payload.MaxDeclines, fitsVotes)
+	taken.inputReports = takeFront(&q.inputReports, payload.MaxInputReports, fitsVotes)
+	enrollmentUnits := allowed.enrollmentUnits
+	taken.enrollments = takeFront(&q.enrollments, payload.MaxEnrollments, fitsUnits(&allowed.enrollmentUnits))
+	allowed.requestUnits -= enrollmentUnits - allowed.enrollmentUnits
+	taken.evidence = takeFront(&q.evidence, payload.MaxEvidence, fitsRequests)
+	taken.submissions = takeFront(&q.submissions, payload.MaxSubmissions, fitsRequests)
+	allowed.voteUnits -= budget.SignatureUnits
+	allowed.requestUnits -= budget.SignatureUnits
 	return taken, maxBytes - remainingBytes
 }
 

@@ -128,9 +128,6 @@ func (a *Application) ApplyCommit(commit *consensus.Commit) error {
 	delivered := make([]payload.Attestation, len(commit.Blocks))
 	for index, block := range commit.Blocks {
 		delivered[index] = payload.Attestation{Author: block.Header.Author, PayloadDigest: block.Header.PayloadDigest}
-		if block.Header.Author == a.Owner && len(block.Payload) > 0 {
-			a.Mempool.MarkDelivered(block.Payload)
-		}
 	}
 	a.Signatures.FinishChecks(commit.Leader.Round, delivered)
 	step := a.Applier(commit)
@@ -138,10 +135,14 @@ func (a *Application) ApplyCommit(commit *consensus.Commit) error {
 	a.prefetch.addCommit(commit)
 	stats := a.State.executor.GetScheduler().GetStats()
 	a.waste.addCommit(commit, step.Result.Deferrals, &stats.JunkEntries, a.restrictAuthor)
+	needsReports := a.Mempool.ApplyCommit(commit, step.Result.Deferrals, a.State.executor.GetScheduler().GetBudget(a.Owner))
 	followResult := a.prepareFollower(step.Result)
 	err := a.taskStage.add(func() error {
 		a.Dispatcher.Publish(step.Result)
 		followResult()
+		if needsReports {
+			a.Dispatcher.RequestReports()
+		}
 		return nil
 	})
 	if err == nil && step.Entry != nil {
@@ -172,12 +173,8 @@ func (a *Application) prepareFollower(result *scheduler.Result) func() {
 	for author := range record.Owner(record.OwnerCount) {
 		a.prefetch.setBudget(author, state.GetBudget(author))
 	}
-	ownBudget := state.GetBudget(a.Owner)
-	a.SetJobsOpen(state.GetOpenJobCount() > 0 || !ownBudget.Requests || !ownBudget.Votes)
-	return func() {
-		a.Intake.ApplyResult(result, height)
-		a.Mempool.ApplyResult(a.Manifest, result, ownBudget)
-	}
+	a.SetJobsOpen(state.GetOpenJobCount() > 0 || a.Mempool.IsAwaitingBudget())
+	return func() { a.Intake.ApplyResult(result, height) }
 }
 
 // ReportEquivocation implements engine.Application.
