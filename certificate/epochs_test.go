@@ -51,11 +51,40 @@ func marshalConflict(t testing.TB, first, second *testconsortium.Consortium) []b
 	return data
 }
 
+// marshalUserKernelEvidence returns evidence of a forged vote for a job of kernel, in epoch. Only epoch 1 has the
+// user's kernel "custom".
+func marshalUserKernelEvidence(t testing.TB, epoch int, kernel string, hasJob bool) []byte {
+	founding := testconsortium.New(testconsortium.SetFirstRulesVersion)
+	added, _ := founding.Enact(newEntryAt(2), func(next *manifest.Definition) {
+		next.Kernels = slices.Insert(next.Kernels, 1, manifest.Kernel{
+			Name: "custom", Version: 1, MaxCostMs: 1000, MaxInputBytes: 1000, Digest: record.Digest{1}, MemoryMiB: 1, Vectors: []record.Digest{{2}, {3}},
+		})
+	})
+	retired, _ := added.Enact(newEntryAt(5), func(next *manifest.Definition) { next.Kernels = founding.Manifest.Kernels })
+	signer, request := []*testconsortium.Consortium{founding, added, retired}[epoch], newRequest(42)
+	request.Kernel = kernel
+	votes := append([]record.SignedVote{signVote(signer, 3, request, []byte("{}"))}, signVotes(signer, request, 0, 2, 5)...)
+	evidence := &record.Evidence{Kind: record.EvidenceForgedVote, Accused: 3, Votes: votes}
+	require.NoError(t, certificate.NewVerifier(signer.Manifest).VerifyEvidenceStatements(evidence))
+	require.Equal(t, epoch == 0, certificate.NewVerifier(retired.Manifest).VerifyEvidence(evidence) == nil)
+	if hasJob {
+		evidence.Request = &request
+	}
+	data, err := certificate.MarshalEvidence(signer.Manifest, evidence)
+	require.NoError(t, err)
+	return data
+}
+
+func TestLaterUserKernelLeavesEarlierEvidenceValid(t *testing.T) {
+	require.NoError(t, verifyFile(marshalUserKernelEvidence(t, 0, "cold-chain", false)))
+}
+
 func buildValidEpochFiles(t testing.TB) map[string][]byte {
 	e := newEpochs()
 	return map[string][]byte{
-		"certificate-of-epoch-2": marshalVotes(t, e[2], e[0], e[1], e[2]),
-		"evidence-of-epoch-1":    marshalConflict(t, e[1], e[1]),
+		"certificate-of-epoch-2":      marshalVotes(t, e[2], e[0], e[1], e[2]),
+		"evidence-beside-user-kernel": marshalUserKernelEvidence(t, 1, "cold-chain", true),
+		"evidence-of-epoch-1":         marshalConflict(t, e[1], e[1]),
 	}
 }
 
@@ -86,6 +115,9 @@ func buildInvalidEpochFiles(t testing.TB) map[string][]byte {
 		"epoch-1-in-version-1":         bytes.Replace(valid, []byte(`"version": 2`), []byte(`"version": 1`), 1),
 		"vote-of-retired-key":          marshalVotes(t, e[1], e[1], e[0], e[1]),
 		"vote-of-later-epoch":          marshalVotes(t, e[1], e[2], e[1], e[1]),
+		"evidence-of-user-kernel":      marshalUserKernelEvidence(t, 1, "custom", true),
+		"evidence-of-retired-kernel":   marshalUserKernelEvidence(t, 2, "custom", true),
+		"evidence-hides-user-kernel":   marshalUserKernelEvidence(t, 1, "custom", false),
 		"evidence-votes-of-two-epochs": marshalConflict(t, e[1], e[0]),
 	}
 }

@@ -9,8 +9,34 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// VerifyEvidence checks that evidence proves its accusation.
+// VerifyEvidence checks that evidence proves its accusation. Honest votes may differ for a user's kernel. So
+// once a consortium has had one, evidence about votes needs its Request, which must be of a built-in kernel.
 func (v *Verifier) VerifyEvidence(evidence *record.Evidence) error {
+	if err := v.VerifyEvidenceStatements(evidence); err != nil || len(evidence.Votes) == 0 {
+		return err
+	}
+	request := evidence.Request
+	if request != nil && v.id.Hash(request) != evidence.Votes[0].Vote.RequestDigest {
+		return errors.New("the votes are not for the evidence's request")
+	}
+	// A job keeps its kernel after an amendment has retired it.
+	for _, m := range v.manifest.ListEpochs()[:evidence.GetEpoch()+1] {
+		for index := range m.Kernels {
+			switch kernel := &m.Kernels[index]; {
+			case !kernel.IsUserKernel():
+			case request == nil:
+				return errors.New("evidence about votes must name its job, since the consortium has had a user's kernel; export it from a ledger that holds the job's assignment")
+			case kernel.Name == request.Kernel && kernel.Version == request.KernelVersion:
+				return fmt.Errorf("%s is a user's kernel, for which honest votes may differ", kernel.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// VerifyEvidenceStatements checks that the statements of evidence are signed and differ as its kind requires.
+// That is all that a ledger record shows. Only VerifyEvidence shows that the accused cheated.
+func (v *Verifier) VerifyEvidenceStatements(evidence *record.Evidence) error {
 	var voteCount, blockCount, checkpointCount int
 	var verify func(*record.Evidence) error
 	switch evidence.Kind {

@@ -63,7 +63,7 @@ func (b blockJSON) convertHeader(owners *ownerResolver) record.SignedBlockHeader
 
 // MarshalEvidence returns the JSON file of verified evidence.
 func MarshalEvidence(m *manifest.Manifest, evidence *record.Evidence) ([]byte, error) {
-	return MarshalJobEvidence(m, evidence, nil)
+	return MarshalJobEvidence(m, evidence, evidence.Request)
 }
 
 // MarshalJobEvidence is MarshalEvidence with the request that the votes are for, which may be nil.
@@ -114,6 +114,7 @@ func UnmarshalJobEvidence(m *manifest.Manifest, data []byte) (*record.Evidence, 
 	owners := &ownerResolver{manifest: m}
 	evidence := &record.Evidence{
 		Kind:    file.Kind,
+		Request: request,
 		Accused: owners.resolveName(file.Accused),
 		Votes: convertList(file.Votes, func(vote evidenceVoteJSON) record.SignedVote {
 			return vote.convertVote(owners, vote.RequestDigest, vote.Output)

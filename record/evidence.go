@@ -38,6 +38,8 @@ type Evidence struct {
 	Votes       []SignedVote
 	Blocks      []SignedBlockHeader
 	Checkpoints []SignedCheckpoint
+	// Request is what the votes are for, or nil. It is no part of the layout: a file carries it, a ledger record does not.
+	Request *Request
 }
 
 // Tag implements Layout.

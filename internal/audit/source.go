@@ -126,14 +126,14 @@ func ReadEntries(ctx context.Context, source Source) iter.Seq2[*record.LedgerEnt
 
 func isEvidence(item record.Record) bool { return item.Tag() == record.TagEvidence }
 
-// verifyEntry checks every byte of entry, and the proof in each of its evidence records.
+// verifyEntry checks every byte of entry, and the statements in each of its evidence records.
 func verifyEntry(verifier *certificate.Verifier, entry *record.LedgerEntry) error {
 	if err := verifier.VerifyEntry(entry); err != nil {
 		return err
 	}
 	for index, item := range entry.Records {
 		if evidence, ok := item.(*record.Evidence); ok {
-			if err := verifier.VerifyEvidence(evidence); err != nil {
+			if err := verifier.VerifyEvidenceStatements(evidence); err != nil {
 				return fmt.Errorf("evidence in record %d: %w", index, err)
 			}
 		}

@@ -29,8 +29,8 @@ func exportEvidence(ctx context.Context, out *console, source audit.Source, outp
 		return err
 	}
 	var fileCount, indexAtHeight, previousHeight uint64
-	err := audit.ExportEvidence(ctx, source, func(height uint64, evidence *record.Evidence) error {
-		content, err := certificate.MarshalJobEvidence(source.Manifest, evidence, audit.FindEvidenceRequest(ctx, source, height, evidence))
+	err := audit.ExportProofs(ctx, source, func(height uint64, evidence *record.Evidence) error {
+		content, err := certificate.MarshalEvidence(source.Manifest, evidence)
 		if err != nil {
 			return err
 		}

@@ -69,7 +69,7 @@ func (s *Scheduler) applyEvidence(block *blockState) {
 			continue
 		}
 		requests.ChargeUnits(budget.EvidenceUnits)
-		if s.verifier.VerifyEvidence(evidence) != nil {
+		if s.verifier.VerifyEvidenceStatements(evidence) != nil {
 			s.chargeJunk(block.Author, requests, 1)
 			continue
 		}

@@ -10,12 +10,14 @@ import { CHECKPOINT_QUORUM, verifyRecord } from "./signed.js";
 
 /** @typedef {import("./bytes.js").Bytes} Bytes */
 /** @typedef {{name: string, root_key: Bytes, seat_signing_key: Bytes, seat_tls_key: Bytes}} EpochOwner */
+/** @typedef {{name: string, version: number, digest: Bytes}} EpochKernel */
 
 /**
  * What verification needs of one epoch's manifest. The founding manifest is one, without the optional fields.
  * @typedef {object} Epoch
  * @property {Bytes} id the consortium ID
  * @property {EpochOwner[]} owners
+ * @property {EpochKernel[]} kernels
  * @property {Epoch[]} [earlier] the earlier epochs, by number
  * @property {Bytes} [digest] of the epoch's amendment
  * @property {number} [baseHeight] the last height of the previous epoch
@@ -44,7 +46,8 @@ async function verifyEpochProof(previous, proof) {
   const followsPrevious = reader.readInteger(4) === earlier.length && areBytesEqual(reader.readBytes(32), previous.digest ?? id);
   requireCondition(followsPrevious, `the amendment of epoch ${earlier.length} does not follow the previous manifest`);
   reader.readInteger(8); // The expiry concerns only the seats.
-  const owners = readManifestOwners(new ByteReader(reader.readBytes(reader.readInteger(2))));
+  const manifestReader = new ByteReader(reader.readBytes(reader.readInteger(2)));
+  const [owners, kernels] = [readManifestOwners(manifestReader), readManifestKernels(manifestReader)];
   for (let seat = 0; seat < OWNER_COUNT; seat++) reader.readShortBytes();
   const layout = encodeLayout(TAGS.amendment, id, [reader.getConsumedBytes()]);
   const signatures = reader.readList(() => ({ key: reader.readBytes(32), signature: reader.readBytes(64) }));
@@ -59,7 +62,7 @@ async function verifyEpochProof(previous, proof) {
     const isValid = hasPrimeOrder(key) && (await isSignatureValid(key, layout, signature));
     requireCondition(isValid, `the amendment signature of key ${encodeHex(key)} is invalid`);
   }
-  return { id, owners, earlier, digest: await computeDigest(layout), baseHeight: checkpoint.height };
+  return { id, owners, kernels, earlier, digest: await computeDigest(layout), baseHeight: checkpoint.height };
 }
 
 /**
@@ -78,6 +81,28 @@ function readManifestOwners(reader) {
     reader.readList(() => reader.readShortBytes());
     return { name, root_key, seat_signing_key, seat_tls_key };
   });
+}
+
+/**
+ * Reads a manifest's body from its kernels on.
+ * @param {ByteReader} reader
+ * @returns {EpochKernel[]}
+ */
+function readManifestKernels(reader) {
+  const [limitsBytes, versionAndSharesBytes, memoryBytes] = [4 + 4 + 4 + 2, 1 + 4 * OWNER_COUNT, 4];
+  const kernels = reader.readList(() => {
+    const [name, version] = [String.fromCharCode(...reader.readShortBytes()), reader.readInteger(2)];
+    reader.readBytes(limitsBytes);
+    return { name, version, digest: new Uint8Array(32) };
+  });
+  if (reader.offset === reader.bytes.length) return kernels;
+  reader.readBytes(versionAndSharesBytes);
+  for (const kernel of kernels) {
+    kernel.digest = reader.readBytes(32);
+    reader.readBytes(memoryBytes);
+    reader.readList(() => reader.readBytes(32));
+  }
+  return kernels;
 }
 
 /**

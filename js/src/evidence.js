@@ -2,6 +2,7 @@ import { areBytesEqual, requireCondition } from "./bytes.js";
 import { JOB_FIELDS, encodeRequest } from "./certificate.js";
 import { TAGS, encodeLayout, encodeList, encodeU32, encodeU53 } from "./layout.js";
 import { OWNER_COUNT } from "./manifest.js";
+import { isUserKernel } from "./manifestrules.js";
 import { computeDigest } from "./merkle.js";
 import { decodeDigest, decodeName, decodeSignature, decodeU53, defineInteger } from "./schema.js";
 import { decodeEpochProofs, defineBase64, defineEnum, defineList, defineObject } from "./schema.js";
@@ -66,9 +67,24 @@ export async function verifyEvidence(manifest, evidence) {
   await verifyElements(manifest, evidence);
   const { job, version, votes } = evidence;
   requireCondition((version === JOB_EVIDENCE_VERSION) === (job !== undefined), `a file must have a job exactly if its version is ${JOB_EVIDENCE_VERSION}`);
+  if (votes.length > 0) requireBuiltInKernel(manifest, job);
   if (job === undefined) return;
   const requestDigest = await computeDigest(encodeRequest(manifest, job));
   requireCondition(votes.length > 0 && areBytesEqual(requestDigest, votes[0].request_digest), "the votes are not for the file's job");
+}
+
+/**
+ * Honest votes may differ for a user's kernel. A job keeps its kernel after an amendment has retired it.
+ * @param {Manifest} manifest
+ * @param {Evidence["job"]} job
+ */
+function requireBuiltInKernel(manifest, job) {
+  const kernels = [...(manifest.earlier ?? []), manifest].flatMap((epoch) => epoch.kernels);
+  for (const { name, version } of kernels.filter(isUserKernel)) {
+    requireCondition(job !== undefined, "evidence about votes must name its job, since the consortium has had a user's kernel");
+    const isOtherKernel = job.request.kernel !== name || job.request.kernel_version !== version;
+    requireCondition(isOtherKernel, `${name} is a user's kernel, for which honest votes may differ`);
+  }
 }
 
 /**

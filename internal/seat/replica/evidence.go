@@ -150,5 +150,5 @@ func (p *EvidenceProposer) buildForgedVoteEvidence(contradiction scheduler.Contr
 		return nil, errors.New("job has no certificate")
 	}
 	votes := append([]record.SignedVote{forged}, job.Certificate.Votes...)
-	return &record.Evidence{Kind: record.EvidenceForgedVote, Accused: contradiction.Accused, Votes: votes}, nil
+	return &record.Evidence{Kind: record.EvidenceForgedVote, Accused: contradiction.Accused, Votes: votes, Request: &job.Certificate.Request}, nil
 }
