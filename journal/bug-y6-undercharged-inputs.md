@@ -24,3 +24,6 @@ Single runs, wall time on a machine with a load average near 100, on which ordin
 | Adobe RGB JPEG with one small scan | 91 ms, 385 ms | 230 ms, 339 ms |
 
 A CSV preamble of 64 KiB still takes up to 0.3 s at a cost of 50 ms. It cannot grow beyond that.
+
+On that overloaded machine the original case refused 43, 68 and 0 of 150 honest jobs in three runs. Its control, with ordinary jobs, failed
+both of its runs, so these runs settle nothing about admission. How one owner's runs set a worker's measured speed is outside the kernels.

@@ -24,8 +24,8 @@ The vocabulary was extended until the ordinary logs passed, so 0 is no estimate 
 Of about 210 further ordinary files, written afterwards with one unusual row or column each, 22 that revision 2 read were rejected.
 After another extension 3 are: the statuses `Out of range` and `CA`, and the remark `sun` beside an excursion.
 
-Of 40 further files, written to get past the new rules, 19 did. After more changes 4 still do: a column `Sensor power`
-that turns `off`, a minus sign in a column of its own, two footer rows `High` with different values, and `Probe (F)`, which is read as Fahrenheit.
+Of 40 further files, written to get past the new rules, 19 did. After more changes 2 are still read, in their usual meaning:
+two footer rows `High` as summaries, and `Probe (F)` as Fahrenheit.
 
 ## What failed
 

@@ -15,6 +15,8 @@ var (
 	clockNamePattern = regexp.MustCompile(`\b(time|zeit|uhrzeit|clock|hour|heure|h?ora\b|tijd|tid(\b|s)|klokke)`)
 	unitNamePattern  = regexp.MustCompile(`^((temp\w*|value|measurement|ch|channel|sensor|probe) )?(units?|uo ?m|scale|einheit)( of measure\w*)?$`)
 	indexNamePattern = regexp.MustCompile(`^(|index|no|nr|number|id|row|record|sample|serial( no| number)?|(reading|measurement) (no|nr|number|id)|seconds|minutes)$`)
+	// valuePartNamePattern matches a column that would change the number in the temperature column.
+	valuePartNamePattern = regexp.MustCompile(`^(temp\w* )?(sign|vorzeichen|polarity|exponent|multiplier|divisor|scal\w+ factor)$`)
 	// otherQuantityPattern matches a column that cannot hold a measured temperature.
 	otherQuantityPattern = regexp.MustCompile(`\b(set|target|alarm|limit|threshold|status|dew|hum|rh\b|feucht|lux|volt|batt|pressure|door|lat|lon|id\b|serial)`)
 	// plainTemperaturePattern matches a name that does not say which temperature it is.
@@ -90,6 +92,10 @@ func (t *table) selectColumns(firstRow []string, options Options) error {
 	})
 	if slices.Contains(t.unitColumns, t.temperatureColumn+1) && t.unitColumns[0] > 0 && isNumber(getCell(firstRow, t.unitColumns[0]-1)) {
 		t.unitColumns = []int{t.temperatureColumn + 1} // Each channel's unit follows its value.
+	}
+	if index := slices.IndexFunc(t.names, func(name string) bool { return matchName(valuePartNamePattern, name) }); strings.ContainsAny(getCell(firstRow, index), "+-−"+digits) {
+		return work.Rejectf(work.CodeAmbiguousInput, "line %d: column %s may hold a part of the temperature; write each temperature in one cell",
+			t.headerLine, work.QuoteExcerpt(t.names[index]))
 	}
 	const maxColumnCount = 16 // It bounds the work for each row.
 	if count := len(t.timeColumns) + len(t.unitColumns); count > maxColumnCount {

@@ -82,6 +82,8 @@ func (t *table) listExtraColumns() (columns []extraColumn) {
 func classifyColumn(name, label string) (role columnRole, validCodes []string) {
 	name, _, _ = strings.Cut(name, "S/N:") // Some loggers append their serial number to every name.
 	switch words := splitWords(name); {
+	case slices.Contains(words, "power") && measurementWords.matchAny(words):
+		return roleUnknown, nil
 	case quantityWords.matchAny(words) && !remarkWords.matchAny(words):
 		return roleQuantity, nil
 	case faultWords.matchAny(words), alarmWords.matchAny(words) && measurementWords.matchAny(words):
