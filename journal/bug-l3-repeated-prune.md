@@ -6,8 +6,8 @@ Found by a model that wrote none of the code. After a kill and a restart it exit
 
 **Cause.** The restart sealed a segment that the archive lacked. That was accepted only if the same call had pruned something.
 
-**Fix.** It is also accepted if the archive holds heights that the seat has pruned. An unrelated directory still gives the error.
+**Fix.** It is accepted unless the directory holds no segment. A first fix accepted only an archive with heights that the seat had pruned. A prune with a peer's archive then still failed if the backfill had closed the gap first, which is the likely cause of one failure of `TestSeatCatchesUpAfterAllPeersPruned`.
 
-**Test.** `TestPruneCanBeRepeatedAfterARestart` in `internal/ledger`.
+**Test.** `TestPruneCanBeRepeatedAfterARestart` and `TestPruneWithAPeersArchiveSucceedsWithoutAGap` in `internal/ledger`.
 
 **Cost.** None.

@@ -96,12 +96,11 @@ func (l *Ledger) selectPrunable(ctx context.Context, archive directory, throughH
 	if gaps, err = l.findArchivedHeights(ctx, copies, RangeSet(l.ListGaps()).Intersect(Range{1, min(lastHeight, AllHeights.Last)})); err != nil {
 		return nil, nil, err
 	}
-	// An archive that holds nothing of this ledger is a mistake, and one that holds pruned heights a repetition.
-	pruned, candidates := RangeSet(l.ListPruned()), gaps
-	isRepeated := slices.ContainsFunc(copies.segments, func(listed segment) bool { return pruned.overlaps(listed.heights) })
+	candidates := gaps
 	for next, found := l.findSealedSegment(1); found && next.heights.Last <= lastHeight; next, found = l.findSealedSegment(next.heights.Last + 1) {
 		err := errors.Join(l.persistCopy(archive, next), ctx.Err())
-		if throughHeight == 0 && (isRepeated || len(candidates) > 0) && errors.Is(err, fs.ErrNotExist) {
+		// A directory without any segment is a mistake.
+		if throughHeight == 0 && len(copies.segments) > 0 && errors.Is(err, fs.ErrNotExist) {
 			break
 		} else if err != nil {
 			return nil, nil, fmt.Errorf("archive %s has no valid copy of segment %s (heights %s); archive first: %w", archive.path, next.name, next.heights, err)
