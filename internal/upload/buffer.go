@@ -30,6 +30,7 @@ type Buffer struct {
 	pool  *sync.Pool
 	// isDetached keeps array out of pool, since a write without a reference may still read it.
 	isDetached atomic.Bool
+	onFree     func() // Set by ReleaseOrNotify.
 
 	mutex   sync.Mutex
 	senders []*session // Woken when filledBytes grows. Guarded by mutex.
@@ -87,9 +88,23 @@ func (b *Buffer) Retain() { b.referenceCount.Add(1) }
 
 // Release drops a reference.
 func (b *Buffer) Release() {
-	if b.referenceCount.Add(-1) == 0 && b.pool != nil && !b.isDetached.Load() {
+	if b.dropReference() && b.onFree != nil {
+		go b.onFree()
+	}
+}
+
+// ReleaseOrNotify drops a reference, and reports whether it was the last. If not, the last Release
+// calls onFree on a new goroutine. Call it at most once.
+func (b *Buffer) ReleaseOrNotify(onFree func()) (isFree bool) {
+	b.onFree = onFree
+	return b.dropReference()
+}
+
+func (b *Buffer) dropReference() (isFree bool) {
+	if isFree = b.referenceCount.Add(-1) == 0; isFree && b.pool != nil && !b.isDetached.Load() {
 		b.pool.Put(b.array)
 	}
+	return isFree
 }
 
 // getUnfilled returns the space for the next bytes, at most limit.

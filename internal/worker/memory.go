@@ -10,6 +10,9 @@ import (
 
 // This file decides who gets input memory when it is short.
 
+// maxUnchargedBytes bounds worker.unchargedBytes, but for one input.
+const maxUnchargedBytes = 64 << 20
+
 // followInputLimitLocked divides the memory for the largest input of the newest known epoch.
 func (w *worker) followInputLimitLocked() {
 	kernels := w.config.Manifest.GetLatest().Kernels
@@ -19,10 +22,24 @@ func (w *worker) followInputLimitLocked() {
 }
 
 // releaseBufferLocked drops the worker's reference. No peer can prolong another: the caller has interrupted the
-// read and canceled the run, and a write has a copy.
+// read and canceled the run, and a write has a copy. So the charge ends at once, unless too much awaits such references.
 func (w *worker) releaseBufferLocked(buffer *upload.Buffer, account quota.Account, byteCount int) {
-	buffer.Release()
-	w.memory.Release(account, byteCount)
+	staysCharged := w.unchargedBytes >= maxUnchargedBytes
+	isFree := buffer.ReleaseOrNotify(func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if staysCharged {
+			w.memory.Release(account, byteCount)
+		} else {
+			w.unchargedBytes -= int64(byteCount)
+		}
+	})
+	if isFree || !staysCharged {
+		w.memory.Release(account, byteCount)
+	}
+	if !isFree && !staysCharged {
+		w.unchargedBytes += int64(byteCount)
+	}
 }
 
 // acquireMemoryLocked charges byteCount to account, and evicts inputs that no run needs to make it fit.

@@ -64,7 +64,7 @@ func (c *Counters) GetStats() Stats {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		stats.Ready = w.seat != nil && w.loggedState == payload.WorkerUp && !w.draining && w.linkState == seatlink.LinkHealthy
-		stats.OpenTasks, stats.InputMemoryBytes = len(w.tasks), w.memory.GetUsedBytes()
+		stats.OpenTasks, stats.InputMemoryBytes = len(w.tasks), w.memory.GetUsedBytes()+w.unchargedBytes
 	}
 	return stats
 }

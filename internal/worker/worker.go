@@ -110,6 +110,8 @@ type worker struct {
 	traffic    trafficReporter
 	linkState  seatlink.LinkState
 	chains     chain.Planner
+	// unchargedBytes are in buffers that only an interrupted read or a canceled run still uses.
+	unchargedBytes int64
 	// pullBudgets is indexed by device owner, and then by the pulling worker's owner.
 	pullBudgets [record.OwnerCount][record.OwnerCount]*rate.Limiter
 	// sentKernelOffers are those of the last status.
@@ -231,8 +233,8 @@ func (w *worker) stop() {
 
 const (
 	drainPollInterval = 20 * time.Millisecond
-	// drainTimeout exceeds the deadline of a job.
-	drainTimeout = 30 * time.Second
+	// drainTimeout exceeds the deadline of a job, and leaves time to exit within 30 s.
+	drainTimeout = 28 * time.Second
 	// drainStallTimeout ends a drain that has no seat to report to, or whose log does not move.
 	drainStallTimeout = 2 * time.Second
 )
@@ -249,7 +251,7 @@ func (w *worker) drainTasks() {
 	ticker := time.NewTicker(drainPollInterval)
 	defer ticker.Stop()
 	var stalled time.Duration
-	for elapsed := time.Duration(0); elapsed < drainTimeout && stalled < drainStallTimeout; elapsed += drainPollInterval {
+	for startTime := time.Now(); time.Since(startTime) < drainTimeout && stalled < drainStallTimeout; {
 		select {
 		case <-ticker.C:
 		case <-w.Abort:
