@@ -24,6 +24,7 @@ const (
 type Pool struct {
 	bundle *Bundle
 	spec   sandbox.Spec
+	closed chan struct{}
 
 	// mutex guards the fields below.
 	mutex    sync.Mutex
@@ -45,6 +46,7 @@ type Stats struct {
 func NewPool(bundle *Bundle, host config.KernelHost) *Pool {
 	return &Pool{
 		bundle: bundle,
+		closed: make(chan struct{}),
 		spec:   sandbox.Spec{Command: bundle.command, Directory: bundle.Directory, AllowedPaths: host.AllowedPaths, SecretPath: host.KeyPath},
 	}
 }
@@ -72,6 +74,7 @@ func (p *Pool) runWithRetry(ctx context.Context, entry *manifest.Kernel, paramet
 		}
 		// An earlier job may have leaked the memory, corrupted the state or printed the excess.
 		p.updateStats(func(stats *Stats) { stats.RetriedFault = err })
+		getObserver(ctx).retriedFault.Store(uint32(GetFaultStatus(err)))
 	}
 	started, err := p.startProcess(ctx, entry.MemoryMiB)
 	if err != nil {
@@ -112,6 +115,7 @@ func (p *Pool) startProcess(ctx context.Context, memoryMiB uint32) (instance *pr
 	p.updateStats(func(stats *Stats) {
 		stats.StartDuration = time.Since(startTime) - (work.GetSuspendedTime(ctx) - suspendedTime)
 	})
+	instance.isReady = true
 	return instance, nil
 }
 
@@ -135,9 +139,12 @@ func (p *Pool) keepIdleProcess(instance *process) bool {
 	return !p.isClosed
 }
 
-// Close kills the idle processes. The others end with their runs.
+// Close kills the idle processes. The others end with their runs, and at once if those are canceled.
 func (p *Pool) Close() {
 	p.mutex.Lock()
+	if !p.isClosed {
+		close(p.closed)
+	}
 	idle := p.idle
 	p.idle, p.isClosed = nil, true
 	p.mutex.Unlock()

@@ -20,6 +20,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -215,6 +216,43 @@ func TestCanceledRunKeepsItsProcessOnlyIfItEndsSoon(t *testing.T) {
 		}
 		require.Equal(t, endsSoon, processID == fetchProcessID(t, pool, reportProcessID))
 	}
+}
+
+func TestCloseEndsACanceledRunOfAKernelThatStartsSlowly(t *testing.T) {
+	pool := newShellPool(t, config.KernelHost{AllowedPaths: []string{t.TempDir()}})
+	fetchProcessID(t, pool, reportProcessID)
+	pool.stats.StartDuration, pool.bundle.MaxCostMs = testTimeout, 10_000
+	ctx, cancel := context.WithCancel(t.Context())
+	_, result := startBlockedRun(ctx, t, pool)
+	cancel()
+	pool.Close()
+	require.ErrorIs(t, <-result, context.Canceled)
+}
+
+func TestMemoryPeakBetweenChecksIsAFault(t *testing.T) {
+	pool := newShellPool(t, config.KernelHost{})
+	pool.bundle.MemoryMiB = 512
+	_, err := pool.runScript(t.Context(), `large=$(head -c 40M /dev/zero | tr '\0' x); unset large`)
+	require.NoError(t, err)
+	// The check with the lower limit comes after the memory is free again.
+	instance := pool.idle[0]
+	const limitMiB = 32
+	require.Less(t, instance.group.MeasureUsage().ResidentBytes, int64(limitMiB<<20))
+	_, err = pool.attemptRun(t.Context(), pool.takeIdleProcess(), limits{testTimeout, limitMiB}, "", nil)
+	require.Equal(t, record.StatusKernelMemoryExceeded, GetFaultStatus(err))
+}
+
+func TestKernelNeverHoldsMoreThanItsMemoryLimit(t *testing.T) {
+	pool := newShellPool(t, config.KernelHost{})
+	fetchProcessID(t, pool, reportProcessID)
+	pool.stats.PeakResidentBytes = 0
+	_, err := pool.attemptRun(t.Context(), pool.takeIdleProcess(), limits{testTimeout, 32}, "", []byte("(head -c 64M /dev/zero; sleep 600) | tail"))
+	require.Equal(t, record.StatusKernelMemoryExceeded, GetFaultStatus(err))
+	var violation error
+	if peakBytes := pool.GetStats().PeakResidentBytes; peakBytes > 32<<20 {
+		violation = fmt.Errorf("%d bytes were resident, and memory_mib is 32", peakBytes)
+	}
+	knownbug.ExpectFailure(t, "K17", violation)
 }
 
 func TestModifiedFilesAreNotExecuted(t *testing.T) {

@@ -30,7 +30,9 @@ type process struct {
 	stderr stderrTail
 	// transfers counts the goroutines that use the pipes.
 	transfers sync.WaitGroup
-	checkedAt time.Time
+	// isReady is set once the process has printed readyLine. Until then startPeakBytes follows its peak memory.
+	isReady        bool
+	startPeakBytes int64
 }
 
 // limits bound a process's start, or one of its runs.
@@ -68,18 +70,20 @@ func (p *process) awaitResult(ctx context.Context, allowed limits, result <-chan
 	defer ticker.Stop()
 	remaining, chargedAt, canceled, suspended := allowed.timeout, time.Now(), ctx.Done(), work.NotifySuspension(ctx)
 	var abandoned <-chan time.Time
+	var poolClosed <-chan struct{}
 	for {
 		select {
 		case err := <-result:
 			if err != nil {
 				return err
 			}
-			return p.checkFinishedRun(allowed)
+			p.group.FlushStderr()
+			return p.checkUsage(ctx, allowed)
 		case <-ticker.C:
 			if remaining, chargedAt = remaining-min(time.Since(chargedAt), maxTickCharge), time.Now(); remaining < 0 {
 				return newFault(record.StatusKernelTimeout, "the process did not read its input and flush a line within %s", allowed.timeout)
 			}
-			if err := p.checkUsage(allowed); err != nil {
+			if err := p.checkUsage(ctx, allowed); err != nil {
 				return err
 			}
 			if p.group.HasExited() {
@@ -93,35 +97,30 @@ func (p *process) awaitResult(ctx context.Context, allowed limits, result <-chan
 			chargedAt, suspended = time.Now(), work.NotifySuspension(ctx)
 		case <-canceled:
 			// Finishing saves the process, which is worth about the time of starting another.
-			canceled, abandoned = nil, time.After(2*p.pool.GetStats().StartDuration)
+			canceled, abandoned, poolClosed = nil, time.After(2*p.pool.GetStats().StartDuration), p.pool.closed
+		case <-poolClosed:
+			return ctx.Err()
 		case <-abandoned:
 			return ctx.Err()
 		}
 	}
 }
 
-func (p *process) checkUsage(allowed limits) error {
+func (p *process) checkUsage(ctx context.Context, allowed limits) error {
 	usage := p.group.MeasureUsage()
-	p.checkedAt = time.Now()
+	getObserver(ctx).addSample(p.isReady && usage.IsRunnable)
+	if !p.isReady {
+		p.startPeakBytes = usage.PeakBytes
+	} else if usage.PeakBytes > p.startPeakBytes {
+		usage.ResidentBytes = max(usage.ResidentBytes, usage.PeakBytes)
+	}
 	p.pool.updateStats(func(stats *Stats) { stats.PeakResidentBytes = max(stats.PeakResidentBytes, usage.ResidentBytes) })
 	switch {
 	case usage.ResidentBytes > int64(allowed.memoryMiB)<<20:
 		return newFault(record.StatusKernelMemoryExceeded, "%d MiB are resident, and memory_mib is %d", usage.ResidentBytes>>20, allowed.memoryMiB)
 	case usage.ThreadCount > maxThreadCount:
 		return newFault(record.StatusKernelMemoryExceeded, "%d threads and processes exceed the limit of %d", usage.ThreadCount, maxThreadCount)
-	}
-	return p.checkStderr()
-}
-
-func (p *process) checkFinishedRun(allowed limits) error {
-	if p.group.FlushStderr(); time.Since(p.checkedAt) >= checkInterval {
-		return p.checkUsage(allowed) // Runs that are shorter than checkInterval can leak too.
-	}
-	return p.checkStderr()
-}
-
-func (p *process) checkStderr() error {
-	if p.stderr.byteCount.Load() > maxStderrBytes {
+	case p.stderr.byteCount.Load() > maxStderrBytes:
 		return newFault(record.StatusKernelOutputInvalid, "standard error exceeds the limit of %d bytes for one run", maxStderrBytes)
 	}
 	return nil

@@ -40,10 +40,13 @@ type Registry struct {
 	FindPin func(name string, version uint16) *manifest.Kernel
 	// ReportOffers is called, never concurrently, whenever the offers change.
 	ReportOffers func(payload.KernelOffers)
+	// FirstTestTimeout, if not zero, bounds the time for which Serve waits for the kernels' first tests.
+	FirstTestTimeout time.Duration
 
-	// mutex orders the changes of offered, whose slice is never modified.
-	mutex   sync.Mutex
-	offered atomic.Pointer[[]*Pool]
+	// mutex orders the changes of offered, whose slice is never modified, and guards firstTests.
+	mutex      sync.Mutex
+	offered    atomic.Pointer[[]*Pool]
+	firstTests firstTests
 }
 
 func (r *Registry) listPools() []*Pool {
@@ -95,15 +98,15 @@ func (r *Registry) checkPin(bundle *Bundle) error {
 }
 
 // Serve follows the kernel directory until ctx ends, and then kills the idle processes. It closes tested once
-// each kernel that was installed at the start has been offered or has failed.
+// each kernel that was installed at the start has been offered, has failed, or is reported as pending.
 func (r *Registry) Serve(ctx context.Context, tested chan<- struct{}) {
-	var maintainers, firstTests sync.WaitGroup
+	var maintainers, loads sync.WaitGroup
 	defer maintainers.Wait()
 	isMaintained := map[string]bool{}
-	maintain := func(directory string, reportTested func()) {
+	maintain := func(directory string, reportLoaded func()) {
 		if !isMaintained[directory] {
 			isMaintained[directory] = true
-			maintainers.Go(func() { r.maintainKernel(ctx, directory, reportTested) })
+			maintainers.Go(func() { r.maintainKernel(ctx, directory, reportLoaded) })
 		}
 	}
 	directories, err := r.listDirectories()
@@ -111,15 +114,15 @@ func (r *Registry) Serve(ctx context.Context, tested chan<- struct{}) {
 		r.Logger.Error("cannot read kernel_directory", "error", err)
 	}
 	for _, directory := range directories {
-		firstTests.Add(1)
-		maintain(directory, sync.OnceFunc(firstTests.Done))
+		loads.Add(1)
+		maintain(directory, loads.Done)
 	}
-	firstTests.Wait()
+	r.awaitFirstTests(&loads)
 	close(tested)
 	for awaitNextScan(ctx) {
 		directories, _ = r.listDirectories()
 		for _, directory := range directories {
-			maintain(directory, func() {})
+			maintain(directory, nil)
 		}
 	}
 }
@@ -145,14 +148,18 @@ func awaitNextScan(ctx context.Context) bool {
 	}
 }
 
-// maintainKernel offers the kernel in directory whenever it is valid, until ctx ends.
-func (r *Registry) maintainKernel(ctx context.Context, directory string, reportTested func()) {
+// maintainKernel offers the kernel in directory whenever it is valid, until ctx ends. reportLoaded is nil unless
+// the kernel was installed at the start.
+func (r *Registry) maintainKernel(ctx context.Context, directory string, reportLoaded func()) {
 	var loggedError string
 	var pool *Pool
 	defer func() { r.withdrawPool(pool) }()
-	defer reportTested()
-	for ctx.Err() == nil {
+	for ; ctx.Err() == nil || reportLoaded != nil; reportLoaded = nil {
 		bundle, err := Load(directory)
+		if reportLoaded != nil {
+			r.beginFirstTest(bundle)
+			reportLoaded()
+		}
 		previous, offersBefore := pool, r.offered.Load()
 		// Files that were only touched, linked or installed again stay offered during their test.
 		if pool = nil; previous != nil && (err != nil || bundle.Digest != previous.bundle.Digest) {
@@ -167,7 +174,7 @@ func (r *Registry) maintainKernel(ctx context.Context, directory string, reportT
 			loggedError = err.Error()
 			r.Logger.Error("kernel is not offered", "directory", directory, "error", err)
 		}
-		switch reportTested(); {
+		switch r.endFirstTest(bundle); {
 		case pool != nil:
 			loggedError = ""
 			r.Logger.Info("kernel is offered", "directory", directory, "kernel", bundle.Name, "version", bundle.Version, "digest", bundle.Digest)
@@ -197,6 +204,7 @@ func (r *Registry) offerBundle(ctx context.Context, bundle *Bundle) (*Pool, erro
 		return nil, err
 	}
 	pool := NewPool(bundle, r.Host)
+	defer context.AfterFunc(ctx, pool.Close)()
 	err := pool.checkVectors(ctx)
 	if err == nil {
 		err = r.addPool(pool)
@@ -237,7 +245,7 @@ func (r *Registry) setPoolsLocked(pools []*Pool) {
 	for _, digest := range listDigests(pools) {
 		offers = offers.Add(digest)
 	}
-	r.ReportOffers(offers)
+	r.ReportOffers(r.firstTests.addPendingOffers(offers, len(listDigests(pools))))
 }
 
 // listDigests lists a kernel once, however many directories hold a copy of it.

@@ -11,12 +11,12 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// kernelTestTimeout is the longest that a user's kernel delays the worker's first connection to its seat.
+// kernelTestTimeout is the longest that the test of a user's kernel delays the worker's first connection to its seat.
 const kernelTestTimeout = 20 * time.Second
 
 func (w *worker) createKernelRegistry() {
 	w.kernels = &userkernel.Registry{
-		Host: w.config.Kernels, Logger: w.Logger,
+		Host: w.config.Kernels, Logger: w.Logger, FirstTestTimeout: kernelTestTimeout,
 		FindPin: func(name string, version uint16) *manifest.Kernel {
 			return w.config.Manifest.GetLatest().FindKernel(name, version)
 		},
@@ -27,7 +27,7 @@ func (w *worker) createKernelRegistry() {
 	}
 }
 
-// maintainKernelsAndSeatLink connects once the installed kernels are tested, and reports no offers after ctx has ended.
+// maintainKernelsAndSeatLink connects once the installed kernels are tested or pending, and reports no offers after ctx has ended.
 // Otherwise a restart would withdraw them for a moment, and jobs would fail instead of being refused.
 func (w *worker) maintainKernelsAndSeatLink(ctx context.Context) {
 	w.kernels.ReportOffers = func(offers payload.KernelOffers) {
@@ -44,9 +44,6 @@ func (w *worker) maintainKernelsAndSeatLink(ctx context.Context) {
 	defer group.Wait()
 	tested := make(chan struct{})
 	group.Go(func() { w.kernels.Serve(ctx, tested) })
-	select {
-	case <-tested:
-	case <-time.After(kernelTestTimeout):
-	}
+	<-tested
 	w.maintainSeatLink(ctx)
 }

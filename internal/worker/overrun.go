@@ -5,37 +5,43 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+	"github.com/kaldmark-port/tallyport/internal/userkernel"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// A run of a user's kernel is an overrun once it has taken twice its cost and overrunGrace. It then continues without
-// its slot, so a kernel that hangs does not block other jobs until its timeout. While a kernel has as many overruns as
-// the worker has slots, its further runs are deferred, also without a slot.
+// A run of a user's kernel is an overrun once it has taken twice its cost and overrunGrace. It then gives up its slot, so
+// a kernel that hangs does not block other jobs until its timeout. One that computes queues for a slot again, for
+// overrunGrace at a time, and any other continues without one. While a kernel has as many overruns as the worker has
+// slots, its further runs are deferred.
 const overrunGrace = 200 * time.Millisecond
 
 // overrunWatch follows one run. Its fields are guarded by worker.mutex.
 type overrunWatch struct {
 	kernelDigest record.Digest
+	// allowedTime is twice the cost.
+	allowedTime time.Duration
+	observer    userkernel.Observer
 	// dueTime is when the run is an overrun, if it is never suspended.
 	dueTime               time.Time
 	timer                 *time.Timer
 	isOverrun, isDeferred bool
 }
 
-// startOverrunWatch returns once the run of t may start, or ctx has ended.
-func (w *worker) startOverrunWatch(ctx context.Context, t *task) {
+// startOverrunWatch returns the context for the run of t once that may start, or ctx has ended.
+func (w *worker) startOverrunWatch(ctx context.Context, t *task) context.Context {
 	request := GetRequest(ctx)
 	entry := w.kernels.FindOffer(request.Kernel, request.KernelVersion)
 	if entry == nil {
-		return
+		return ctx
 	}
-	watch := &overrunWatch{kernelDigest: entry.Digest}
-	limit := 2*time.Duration(request.CostMs+entry.ComputeInputCostMs(request.InputBytes))*time.Millisecond + overrunGrace
+	cost := time.Duration(request.CostMs+entry.ComputeInputCostMs(request.InputBytes)) * time.Millisecond
+	watch := &overrunWatch{kernelDigest: entry.Digest, allowedTime: 2 * cost}
 	for work.Yield(ctx) == nil {
-		if w.admitRun(ctx, t, watch, limit) {
-			return
+		if w.admitRun(ctx, t, watch, watch.allowedTime+overrunGrace) {
+			break
 		}
 	}
+	return userkernel.WithObserver(ctx, &watch.observer)
 }
 
 // admitRun starts the timer of watch, or else leaves the run suspended and reports false.
@@ -59,15 +65,30 @@ func (w *worker) admitRun(ctx context.Context, t *task, watch *overrunWatch, lim
 func (w *worker) checkOverrun(ctx context.Context, t *task, watch *overrunWatch) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	switch {
-	case w.overrunWatches[t] != watch:
-	case t.state == runSuspended || time.Since(watch.dueTime) < work.GetSuspendedTime(ctx):
-		watch.timer.Reset(overrunGrace)
-	default:
+	if w.overrunWatches[t] != watch {
+		return
+	}
+	if watch.timer.Reset(overrunGrace); t.state == runSuspended || time.Since(watch.dueTime) < work.GetSuspendedTime(ctx) {
+		return
+	}
+	if !watch.isOverrun {
 		watch.isOverrun = true
 		w.overrunCounts[watch.kernelDigest]++
-		w.slots.Remove(t)
-		w.startRunsLocked()
+	}
+	w.slots.Demote(t, w.getUptime(), 0)
+	if w.slots.Remove(t); watch.observer.IsComputing() {
+		w.suspendRunLocked(t)
+		w.slots.Push(w.newEntry(t))
+	}
+	w.startRunsLocked()
+}
+
+// reportRetriedFaultLocked declines a run with its first fault, once its repetition can hardly meet the deadline.
+func (w *worker) reportRetriedFaultLocked(t *task) {
+	const reportAge = 23 * time.Second
+	if watch := w.overrunWatches[t]; watch != nil && watch.observer.GetRetriedFault() != 0 && w.getUptime()-t.assignedAt >= reportAge {
+		t.kernelFault = watch.observer.GetRetriedFault()
+		w.declineLocked(t)
 	}
 }
 
@@ -78,6 +99,7 @@ func (w *worker) endOverrunWatchLocked(t *task) bool {
 		return false
 	}
 	delete(w.overrunWatches, t)
+	w.slots.Demote(t, w.getUptime(), ended.allowedTime)
 	if ended.timer != nil {
 		ended.timer.Stop()
 	}

@@ -9,11 +9,13 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/internal/userkernel"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
+	"github.com/kaldmark-port/tallyport/internal/worker/workertest"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-func TestHangingKernelDoesNotKeepTheSlot(t *testing.T) {
+// startShellWorker returns a worker with one slot and the shell kernel, and a function that submits a job to it.
+func startShellWorker(t *testing.T) (*member, func(kernelName, input string, edits ...func(*job)) *job) {
 	t.Parallel()
 	bundle, err := userkernel.Load("../userkernel/testdata/shell")
 	require.NoError(t, err)
@@ -23,15 +25,21 @@ func TestHangingKernelDoesNotKeepTheSlot(t *testing.T) {
 		m.Config.Manifest, m.Config.Slots, m.Config.Kernels.Directory, m.Options.Runner = pinned, 1, "../userkernel/testdata", nil
 	})[0]
 	d := newDevice(t)
-	submitInput := func(kernelName, input string) *job {
+	return m, func(kernelName, input string, edits ...func(*job)) *job {
 		j := newJob(1, len(input), nil, m)
 		j.input = []byte(input)
 		j.Request.Kernel, j.Request.InputDigest = kernelName, sha256.Sum256(j.input)
+		for _, edit := range edits {
+			edit(j)
+		}
 		j.RequestDigest = pinned.ID().Hash(j.Request)
 		d.requireUpload(j.assignTo(m), m)
 		return j
 	}
+}
 
+func TestHangingKernelDoesNotKeepTheSlot(t *testing.T) {
+	m, submitInput := startShellWorker(t)
 	hanging, deferred := submitInput("shell", "sleep 600"), submitInput("shell", "exit 1")
 	m.waitForReport(submitInput("cold-chain", "1,2"), seatlink.ReportOutput)
 	require.Empty(t, m.listReports(hanging, seatlink.ReportDecline), "the built-in kernel waited for the timeout")
@@ -42,4 +50,30 @@ func TestHangingKernelDoesNotKeepTheSlot(t *testing.T) {
 	require.Equal(t, record.StatusKernelCrashed, m.waitForReport(deferred, seatlink.ReportDecline).KernelFault)
 	require.Empty(t, m.listReports(deferred, seatlink.ReportOutput))
 	require.Zero(t, m.GetStats().ActiveRuns)
+}
+
+func TestBacklogOfACrashingKernelDoesNotDelayItsOwnersOtherKernel(t *testing.T) {
+	m, submitInput := startShellWorker(t)
+	const backlogCount = 200
+	for range backlogCount {
+		submitInput("shell", "sleep 0.05; exit 1", func(j *job) { j.Request.CostMs = 5 })
+	}
+	m.waitForReport(submitInput("cold-chain", "1,2"), seatlink.ReportOutput)
+	require.Less(t, m.GetStats().RunsStarted, uint64(backlogCount))
+}
+
+func TestSpinningKernelIsSuspendedForAnotherRun(t *testing.T) {
+	m, submitInput := startShellWorker(t)
+	submitInput("shell", "while :; do :; done")
+	workertest.WaitUntil(t, "spinning run has queued for its slot again", func() bool { return m.GetStats().Suspensions > 0 })
+	other := submitInput("cold-chain", "timestamp,temperature_c\n1800000000,4.0\n1800000060,4.1\n")
+	m.waitForReport(other, seatlink.ReportOutput)
+	workertest.WaitUntil(t, "spinning run has resumed", func() bool { return m.GetStats().ActiveRuns == 1 })
+}
+
+func TestFirstFaultIsReportedIfItsRepetitionWouldMissTheDeadline(t *testing.T) {
+	m, submitInput := startShellWorker(t)
+	m.waitForReport(submitInput("shell", "is_reused=1"), seatlink.ReportOutput)
+	j := submitInput("shell", `[ "$is_reused" ] && exit 1; sleep 600`, func(j *job) { j.AgeMs = 23_000 })
+	require.Equal(t, record.StatusKernelCrashed, m.waitForReport(j, seatlink.ReportDecline).KernelFault)
 }

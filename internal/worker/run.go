@@ -35,7 +35,10 @@ func (w *worker) queueRunLocked(t *task) {
 
 func (w *worker) newEntry(t *task) slots.Entry[*task] {
 	cost := time.Duration(t.Request.CostMs) * time.Millisecond
-	return slots.Entry[*task]{Run: t, Owner: t.getDeviceOwner(), Class: t.Class, Share: t.Share, Cost: cost, AssignedAt: t.assignedAt}
+	return slots.Entry[*task]{
+		Run: t, Owner: t.getDeviceOwner(), Class: t.Class, Share: t.Share, Cost: cost, AssignedAt: t.assignedAt,
+		Kernel: t.Request.Kernel, KernelVersion: t.Request.KernelVersion,
+	}
 }
 
 func (w *worker) getUptime() time.Duration { return time.Since(w.startedAt) }
@@ -76,8 +79,7 @@ func (w *worker) startRunLocked(t *task) {
 	w.Counters.runsStarted.Add(1)
 	w.runGroup.Go(func() {
 		defer cancel()
-		w.startOverrunWatch(ctx, t)
-		output, err := w.runKernel(ctx, request, input)
+		output, err := w.runKernel(w.startOverrunWatch(ctx, t), request, input)
 		w.finishRun(ctx, t, output, err)
 	})
 }

@@ -33,6 +33,7 @@ func (w *worker) scheduleHeartbeatLocked() {
 		w.traffic.isHeartbeatScheduled = false
 		for _, t := range w.tasks {
 			w.reportInputLocked(t)
+			w.reportRetriedFaultLocked(t)
 			w.feedDeferredReplicasLocked(t)
 		}
 		w.reviewSlotsLocked()

@@ -19,5 +19,9 @@ type Spec struct {
 type Usage struct {
 	// ResidentBytes includes the open files of memfd_create.
 	ResidentBytes int64
-	ThreadCount   int
+	// PeakBytes is the most that any one of the processes has had resident.
+	PeakBytes   int64
+	ThreadCount int
+	// IsRunnable is whether a thread uses or awaits a core.
+	IsRunnable bool
 }

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"strconv"
@@ -19,11 +20,13 @@ func (g *Group) MeasureUsage() (usage Usage) {
 		directory := "/proc/" + pending[0]
 		status, _ := os.ReadFile(directory + "/status")
 		usage.ResidentBytes += parseStatusBytes(status, "VmRSS")
+		usage.PeakBytes = max(usage.PeakBytes, parseStatusBytes(status, "VmHWM"))
 		mappedSharedBytes += parseStatusBytes(status, "RssShmem")
 		memoryFileBytes += measureMemoryFiles(directory, countedInodes)
 		threads, _ := os.ReadDir(directory + "/task")
 		usage.ThreadCount += len(threads)
 		for _, thread := range threads {
+			usage.IsRunnable = usage.IsRunnable || isThreadRunnable(directory+"/task/"+thread.Name())
 			children, _ := os.ReadFile(directory + "/task/" + thread.Name() + "/children")
 			pending = append(pending, strings.Fields(string(children))...)
 		}
@@ -31,6 +34,11 @@ func (g *Group) MeasureUsage() (usage Usage) {
 	// The mapped pages of a memory file are already counted.
 	usage.ResidentBytes += max(0, memoryFileBytes-mappedSharedBytes)
 	return usage
+}
+
+func isThreadRunnable(threadDirectory string) bool {
+	fields, _ := os.ReadFile(threadDirectory + "/stat")
+	return bytes.HasPrefix(fields[bytes.LastIndexByte(fields, ')')+1:], []byte(" R"))
 }
 
 func parseStatusBytes(status []byte, field string) int64 {

@@ -2,7 +2,7 @@
 //
 // No slot idles while a run waits. Runs of a higher priority.Class go first, and suspend those of a lower one. Within a
 // class, owners get slots in proportion to their shares, also by suspending each other's runs, and one owner's oldest
-// job goes first. A run rises to guaranteed before its job could miss the deadline. See journal/shares.md.
+// job goes first, unless its kernel is demoted. A run rises to guaranteed before its job could miss the deadline. See journal/shares.md.
 package slots
 
 import (
@@ -29,6 +29,9 @@ type Entry[T comparable] struct {
 	// Share is Owner's weight. That of the latest entry applies to all of the owner's runs.
 	Share uint32
 	Cost  time.Duration
+	// Kernel and KernelVersion group the runs of Owner for Queue.Demote.
+	Kernel        string
+	KernelVersion uint16
 	// AssignedAt is when the job was assigned, on the clock that the Queue's methods get.
 	AssignedAt time.Duration
 }
@@ -55,11 +58,13 @@ type Queue[T comparable] struct {
 	startCount uint64
 	lastStarts [record.OwnerCount]uint64
 	speed      speedMeter
+	// demotions holds when each demotion ends.
+	demotions map[demotionKey]time.Duration
 }
 
 // New returns a Queue with slotCount free slots.
 func New[T comparable](slotCount int) *Queue[T] {
-	return &Queue[T]{slotCount: slotCount, entries: map[T]*entry[T]{}}
+	return &Queue[T]{slotCount: slotCount, entries: map[T]*entry[T]{}, demotions: map[demotionKey]time.Duration{}}
 }
 
 // Push makes a run wait for a slot.
@@ -96,6 +101,7 @@ func (q *Queue[T]) Complete(run T, now time.Duration) {
 // Schedule gives the slots to the runs that should have them. It calls suspend for each run that loses its slot, and
 // start for each that gets one. Neither may call the Queue.
 func (q *Queue[T]) Schedule(now time.Duration, start, suspend func(T)) {
+	q.expireDemotions(now)
 	for len(q.entries) > q.runningCount {
 		q.promoteOldRuns(now)
 		next := q.findNextRun()
@@ -140,13 +146,13 @@ func (q *Queue[T]) compareUsage(a *entry[T], aExtra int, b *entry[T], bExtra int
 	return cmp.Compare(int64(aCount)*q.shares[b.Owner], int64(bCount)*q.shares[a.Owner])
 }
 
-// findNextRun returns the oldest waiting run of the owner with the least usage in the highest class. One must wait.
+// findNextRun returns the oldest eligible run of the owner with the least usage in the highest class. One must wait.
 func (q *Queue[T]) findNextRun() (next *entry[T]) {
 	for class := 0; next == nil; class++ {
 		for owner := range record.OwnerCount {
-			waiting := q.classes[class][owner].waiting
-			if len(waiting) > 0 && (next == nil || cmp.Or(q.compareUsage(waiting[0], 0, next, 0), cmp.Compare(q.lastStarts[owner], q.lastStarts[next.Owner])) < 0) {
-				next = waiting[0]
+			first := q.findFirstEligible(class, owner)
+			if first != nil && (next == nil || cmp.Or(q.compareUsage(first, 0, next, 0), cmp.Compare(q.lastStarts[owner], q.lastStarts[next.Owner])) < 0) {
+				next = first
 			}
 		}
 	}

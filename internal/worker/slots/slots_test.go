@@ -188,3 +188,22 @@ func TestOwnersAlternateOnOneSlot(t *testing.T) {
 		require.Equal(t, []int{1, 4, 6, 2, 5, 3}, f.listServiceOrder(), "class %v", class)
 	}
 }
+
+func TestDemotedKernelYieldsToItsOwnersOtherRunsForAWhile(t *testing.T) {
+	f := newFixture(1)
+	pushRun := func(id int, kernelName string, class priority.Class) run {
+		f.Push(slots.Entry[run]{Run: run{id: id}, Class: class, Kernel: kernelName, AssignedAt: f.now})
+		f.scheduleRuns()
+		return run{id: id}
+	}
+	first, second := pushRun(1, "slow", priority.Guaranteed), pushRun(2, "slow", priority.Guaranteed)
+	f.now = 100 * time.Millisecond
+	other := pushRun(3, "other", priority.Borrowed)
+	pushRun(4, "other", priority.Borrowed)
+	f.Demote(first, f.now, 10*time.Millisecond)
+	f.removeRun(first)
+	require.True(t, f.running[other])
+	f.now = 500 * time.Millisecond
+	f.removeRun(other)
+	require.True(t, f.running[second])
+}
