@@ -19,7 +19,7 @@ files would make a base height mutable, on which snapshots depend.
 
 **Tests.** `TestFreshReaderRejectsOneSeatsForgeryUnderRetiredKeys`, `TestFreshDeviceRejectsOneSeatsForgeryUnderRetiredKeys`,
 `TestForgedProofThatArrivesFirstDoesNotBlockTheEnactedOne`. Expected to fail: `TestRetiredKeysCannotEnactAnUnusedDraft`,
-`TestForgedEpochProofDoesNotBlockTheEnactedOneOffline`. These two and `TestRotationRevokesTheEnrollmentsOfALeakedKey` were a patch outside CI (T7).
+`TestForgedEpochProofDoesNotBlockTheEnactedOneOffline`. These two and [K3's first test](bug-k3-enrollments-of-leaked-key.md) were a patch outside CI (T7).
 Its fourth test asked for three seats without any retired key, which would hide jobs that one honest seat has.
 `TestReadUnderRetiredKeysNeedsThreeSeats` has its case with retired keys.
 

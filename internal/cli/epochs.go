@@ -89,7 +89,7 @@ func newOwnerRotateCommand() *cobra.Command {
 			}
 			if err == nil {
 				out.printf("the new keys are in %s/*%s; send only %s to whoever runs \"tallyport manifest amend --owner-file\"", directory, config.NextKeySuffix, path)
-				out.printf("enrollments that the old key made stay valid: if it leaked, check \"worker list\", \"device list\" and \"reader list\" after the amendment")
+				out.printf("enrollments that the old key made before the seat's last start stay valid: if it leaked, check \"worker list\", \"device list\" and \"reader list\" after the amendment")
 			}
 			return err
 		})

@@ -39,6 +39,8 @@ type epochRun struct {
 	application *replica.Application
 	// isSeamless is true if the seat was ready at the previous epoch's end, and signs at once.
 	isSeamless bool
+	// foreignKeys are those to revoke, because the epoch retires the signing key.
+	foreignKeys []record.Enrollment
 	// computed and fetched each deliver at most one snapshot of a later epoch.
 	computed, fetched chan *statesync.Snapshot
 	// rulesProposals delivers other seats' amendments of the rules.
@@ -109,7 +111,9 @@ func (s *seat) openEpoch(epochConfig *config.Seat, snapshot *statesync.Snapshot,
 		s.options.InspectEngine(run.engine)
 	}
 	run.isSeamless = isComputed && engineConfig.IsFirstStart && s.monitor.getPhase() == operator.PhaseReady
-	s.epoch.Store(run)
+	if previous := s.epoch.Swap(run); previous != nil && !previous.config.SigningKey.Equal(epochConfig.SigningKey) {
+		run.foreignKeys = s.refuseForeignKeys()
+	}
 	s.mempool.StartEpoch(m, epochConfig.SigningKey)
 	s.server.SetKey(epochConfig.TLSKey)
 	run.engine.NotifyPayload()
@@ -197,6 +201,7 @@ func (s *seat) enterEpoch(ctx context.Context, group *errgroup.Group, snapshot *
 	if err := s.openEpoch(epochConfig, snapshot, isComputed); err != nil {
 		return err
 	}
+	s.startRevocation(ctx, group, s.epoch.Load().foreignKeys)
 	s.options.Logger.Info("entered a new epoch", "epoch", m.Epoch, "height", snapshot.Entry.Checkpoint.Height, "snapshot_from_peers", !isComputed)
 	if address := epochConfig.ListenAddress; address != previous.config.ListenAddress {
 		if listener, err := s.options.Network.Listen(address); err != nil {

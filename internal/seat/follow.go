@@ -161,6 +161,9 @@ func (s *seat) confirmEpoch(ctx context.Context, run *epochRun) error {
 	}
 	if precisetimer.SleepUnlessCanceled(ctx, confirmationDuration) && m.GetLatest() == m {
 		s.precedesNextEpoch.Store(true)
+		if s.enroller.AdoptKeys(s.config.Owner) {
+			s.options.Logger.Debug("adopted the enrolled keys")
+		}
 	}
 	return nil
 }

@@ -68,6 +68,7 @@ type seat struct {
 	intake        *intake.Intake
 	dispatcher    *dispatch.Dispatcher
 	evidence      *replica.EvidenceProposer
+	enroller      *replica.Enroller
 	deviceAPI     *deviceapi.Server
 	statusPage    *statuspage.Page
 	ackTimer      metrics.AckTimer
@@ -171,6 +172,7 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 	s.state = replica.NewState(m)
 	s.mempool = mempool.New(m, owner, epochConfig.SigningKey, func() { s.epoch.Load().engine.NotifyPayload() })
 	s.evidence = replica.NewEvidenceProposer(m, s.state, s.mempool, s.ledger, logger)
+	s.enroller = replica.NewEnroller(s.state, s.mempool, s.ledger)
 	links := traffic.New(owner, logger)
 	s.intake = intake.New(intake.Config{
 		Manifest: m, Seat: owner, Policy: applyWrapper(s.policy, s.options.WrapPolicy), Logger: logger, Traffic: links,
@@ -230,7 +232,7 @@ func (s *seat) runParts(ctx context.Context, listener, operatorListener net.List
 	s.deviceAPI.Register(server)
 	operatorConfig := operator.Config{
 		Owner: s.config.Owner, Address: s.config.OperatorAddress, Token: s.config.OperatorToken, ListPrincipals: s.listPrincipals,
-		Backend: operatorBackend{s.state, replica.NewEnroller(s.state, s.mempool, s.ledger), s}, ProposeAmendment: s.proposeAmendment,
+		Backend: operatorBackend{s.state, s.enroller, s}, ProposeAmendment: s.proposeAmendment,
 		Ledger: operatorLedger{s.ledger, s}, Gatherer: metrics.NewRegistry(s.takeMetricsSnapshot), StatusPage: s.statusPage, Logger: s.options.Logger,
 	}
 

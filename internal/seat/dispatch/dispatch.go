@@ -87,6 +87,8 @@ type Dispatcher struct {
 	links   map[uint16]*link // By worker index.
 	reports map[uint16]*statusReport
 	early   earlyTasks
+	// isKeyRefused is set by SetWorkersRefused.
+	isKeyRefused map[record.PublicKey]bool
 	// urgentLinks are those whose pending update goes out before mutex is released.
 	urgentLinks []*link
 	// graceTicks counts down the time in which workers may connect before they are reported down.
@@ -110,8 +112,9 @@ func New(config Config) *Dispatcher {
 	}
 	return &Dispatcher{
 		config: config, changed: make(chan struct{}, 1), links: make(map[uint16]*link), reports: make(map[uint16]*statusReport),
-		refusalLog: rate.Sometimes{Interval: 10 * time.Second},
-		early:      earlyTasks{byDigest: make(map[record.Digest]*earlyTask), counts: make(map[earlyCountKey]int)},
+		isKeyRefused: make(map[record.PublicKey]bool),
+		refusalLog:   rate.Sometimes{Interval: 10 * time.Second},
+		early:        earlyTasks{byDigest: make(map[record.Digest]*earlyTask), counts: make(map[earlyCountKey]int)},
 	}
 }
 

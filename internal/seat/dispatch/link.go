@@ -158,7 +158,7 @@ func (d *Dispatcher) addLink(state *scheduler.Scheduler, l *link) error {
 		return errors.New("the seat is catching up with the log")
 	}
 	worker, found := state.FindWorkerByKey(d.config.Owner, l.key)
-	if !found || l.key == (record.PublicKey{}) {
+	if !found || l.key == (record.PublicKey{}) || d.isKeyRefused[l.key] {
 		return errors.New("the worker's key is not enrolled; run `tallyport worker enroll` at the seat")
 	}
 	if revision := l.status.KernelRevision; revision != kernel.Revision {

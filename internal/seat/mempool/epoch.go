@@ -21,7 +21,8 @@ func (p *Mempool) QueueAmendment(signed *record.SignedAmendment) {
 func (p *Mempool) isAmendmentDue() bool { return p.amendment != nil && !p.inFlight.hasAmendment() }
 
 // StartEpoch makes later payloads those of m's epoch, with votes signed by key. It queues the entries again
-// that were in flight when the previous epoch ended.
+// that were in flight when the previous epoch ended. A new key signs only the votes that the workers repeat, since a
+// queued one may be of a worker that the retired key enrolled.
 func (p *Mempool) StartEpoch(m *manifest.Manifest, key ed25519.PrivateKey) {
 	p.takeMutex.Lock()
 	p.applyChange(func(q *queues) {
@@ -30,6 +31,9 @@ func (p *Mempool) StartEpoch(m *manifest.Manifest, key ed25519.PrivateKey) {
 			if sent.entries != nil {
 				q.prependEntries(m.ID(), sent.entries)
 			}
+		}
+		if !key.Equal(p.key) && len(q.votes) > 0 {
+			q.votes, p.hasLostReports, p.nextReportRequestMs = nil, true, 0
 		}
 		p.manifest, p.key, p.inFlight, p.amendment, p.built, p.encoded = m, key, inFlight{}, nil, nil, nil
 		q.statuses = slices.DeleteFunc(q.statuses, p.isJunkStatus)

@@ -136,7 +136,7 @@ func TestDeferredEntriesOfAnotherProcessAreNeverProposed(t *testing.T) {
 	require.True(t, pool.ApplyCommit(newCommit(reportRequestIntervalMs, nil), nil, fullBudget))
 }
 
-func TestOwnDeferredEntriesSurviveARotation(t *testing.T) {
+func TestOwnDeferredEntriesSurviveAnAmendment(t *testing.T) {
 	for _, isInFlight := range []bool{false, true} {
 		pool, votes := newMempool(new(int)), []record.Vote{{Output: []byte("output")}}
 		pool.QueueReports(votes, nil, nil)
@@ -147,13 +147,25 @@ func TestOwnDeferredEntriesSurviveARotation(t *testing.T) {
 			pool.QueueReports(nil, []payload.Decline{{}}, nil)
 			pool.ApplyCommit(newCommit(0, pool.TakePayload(maxBytes, false)), nil, fullBudget)
 		}
-		startEpoch(pool, testconsortium.RotateSeatKeys(0, "rotated"))
+		startEpoch(pool, testconsortium.RotateSeatKeys(1, "rotated"))
 		entries, err := payload.Decode(pool.TakePayload(maxBytes, false))
 		require.NoError(t, err)
 		require.Equal(t, readerEnrollments, entries.Enrollments)
 		require.Equal(t, votes, entries.Votes.Votes)
 		require.Empty(t, entries.Declines)
 	}
+}
+
+func TestRotationKeepsEnrollmentsAndRequestsTheVotesAgain(t *testing.T) {
+	pool := newMempool(new(int))
+	pool.QueueReports(make([]record.Vote, 1), nil, nil)
+	pool.QueueEnrollments(readerEnrollments)
+	deferPayload(t, pool, pool.TakePayload(maxBytes, false))
+	startEpoch(pool, testconsortium.RotateSeatKeys(0, "rotated"))
+	entries := takeEntries(t, pool, false)
+	require.Equal(t, readerEnrollments, entries.Enrollments)
+	require.Nil(t, entries.Votes)
+	require.True(t, pool.ApplyCommit(newCommit(0, nil), nil, fullBudget))
 }
 
 func TestStatusOutsideTheEpochsNetworksIsNeverProposed(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/ledger"
@@ -32,11 +33,17 @@ type Enroller struct {
 	mempool *mempool.Mempool
 	ledger  *ledger.Ledger
 	turn    chan struct{}
+
+	known     knownKeys
+	adoptOnce sync.Once
 }
 
 // NewEnroller returns an Enroller for the seat of pool.
 func NewEnroller(state *State, pool *mempool.Mempool, seatLedger *ledger.Ledger) *Enroller {
-	return &Enroller{state: state, mempool: pool, ledger: seatLedger, turn: make(chan struct{}, 1)}
+	return &Enroller{
+		state: state, mempool: pool, ledger: seatLedger, turn: make(chan struct{}, 1),
+		known: knownKeys{byPrincipal: map[record.Principal][]record.PublicKey{}},
+	}
 }
 
 // Enroll returns when every enrollment is in effect in the final log, where none of an earlier call can
@@ -63,6 +70,9 @@ func (e *Enroller) Enroll(ctx context.Context, enrollments []record.Enrollment, 
 			return ctx.Err()
 		}
 		count, appliedHeight, err := e.countEffective(remaining)
+		for _, entry := range remaining[:count] {
+			e.known.addKey(entry.Enrollment, true)
+		}
 		if count > 0 {
 			remaining, height, progressAt = remaining[count:], appliedHeight, time.Now()
 		}
@@ -105,6 +115,9 @@ func (e *Enroller) queueEnrollments(enrollments []record.Enrollment, checkKey op
 		if err != nil {
 			return nil, err
 		}
+	}
+	for _, enrollment := range enrollments {
+		e.known.addKey(enrollment, false)
 	}
 	e.mempool.QueueEnrollments(entries)
 	return entries, nil
