@@ -43,7 +43,7 @@ groups:
           summary: "The jobs of {{ $value }} owners avoid the workers of {{ $labels.worker_owner }}."
       - alert: TallyportJobsFailing
         expr: >
-          sum without (status) (rate(tallyport_seat_outcomes_total{status!~"certified|invalid_request"}[5m]))
+          sum without (status) (rate(tallyport_seat_outcomes_total{status!="certified"}[5m]))
           / sum without (status) (rate(tallyport_seat_outcomes_total[5m])) > 0.01
         for: 5m
         labels: {severity: warning}

@@ -45,3 +45,11 @@ tests:
       - eval_time: 2h
         expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         exp_samples: [{labels: "{}", value: 14}]
+
+  - name: invalid requests count as failed jobs
+    interval: 1m
+    input_series:
+      - {series: 'tallyport_seat_outcomes_total{status="certified"}', values: 0+100x20}
+      - {series: 'tallyport_seat_outcomes_total{status="invalid_request"}', values: 0+2x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'count(ALERTS{alertname="TallyportJobsFailing",alertstate="firing"})', exp_samples: [{labels: '{}', value: 1}]}
