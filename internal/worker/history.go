@@ -17,7 +17,7 @@ type history struct {
 	// inputs is nil without kept_inputs.
 	inputs  *keptinput.Store
 	timings query.TimingLog
-	// notReceivedCount counts the tasks that ended before this worker, their relay, had the input.
+	// notReceivedCount counts the tasks whose input this worker, their relay, never got.
 	notReceivedCount atomic.Uint64
 }
 
@@ -54,9 +54,6 @@ func (w *worker) recordInputLocked(t *task) {
 }
 
 func (w *worker) recordEndLocked(t *task) {
-	if t.stages.input.IsZero() && t.isRelay(w.publicKey) {
-		w.history.notReceivedCount.Add(1)
-	}
 	var timing query.Timing
 	start, ends := t.createdAt, [...]time.Time{t.stages.input, t.stages.runStart, t.stages.runEnd}
 	for index, durationMs := range [...]*uint32{&timing.InputMs, &timing.QueueMs, &timing.ComputeMs} {
@@ -83,5 +80,5 @@ func (h *history) collectMetrics(add func(valueType prometheus.ValueType, name, 
 	add(counter, "kept_inputs_evicted_bytes_total", "Bytes deleted for kept_inputs.max_mib before their retention time.", float64(stats.EvictedBytes))
 	add(counter, "kept_inputs_queue_full_total", "Inputs not kept because the disk was too slow.", float64(stats.QueueFullCount))
 	add(counter, "kept_inputs_write_errors_total", "Inputs not kept because of an error, such as a full disk.", float64(stats.WriteErrorCount))
-	add(counter, "kept_inputs_not_received_total", "Tasks that ended before this worker, their relay, had the input.", float64(h.notReceivedCount.Load()))
+	add(counter, "kept_inputs_not_received_total", "Tasks whose input this worker, their relay, never got.", float64(h.notReceivedCount.Load()))
 }

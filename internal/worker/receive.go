@@ -85,13 +85,13 @@ func (w *worker) claimReception(r *reception) {
 		r.isCounted = true
 		w.traffic.next.DeviceOffers++
 	}
-	t, fromDevice := w.tasks[offer.RequestDigest], false
+	t, fromDevice := w.findReceivingTaskLocked(offer), false
 	if t != nil && t.DeviceKey != nil && offer.Authorization != (record.Signature{}) {
 		deviceKey := *t.DeviceKey
 		w.mutex.Unlock()
 		fromDevice = w.verifyAuthorization(offer, deviceKey)
 		w.mutex.Lock()
-		t = w.tasks[offer.RequestDigest]
+		t = w.findReceivingTaskLocked(offer)
 	}
 	switch {
 	case r.isFinished:

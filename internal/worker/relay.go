@@ -99,7 +99,7 @@ func (w *worker) feedDeferredReplicasLocked(t *task) {
 // forwardInputLocked sends t's input, as it arrives, toward each replica that this worker has yet to feed.
 func (w *worker) forwardInputLocked(t *task) {
 	source, noForward := t.findSource()
-	if source == nil {
+	if source == nil || t.ended {
 		return
 	}
 	isRelay, earlierCount := t.isRelay(w.publicKey), len(t.pushes)

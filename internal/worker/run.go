@@ -25,7 +25,7 @@ func GetRequest(ctx context.Context) *record.Request {
 
 // queueRunLocked makes t wait for a slot, if it is ready to run.
 func (w *worker) queueRunLocked(t *task) {
-	if t.Runs && t.state == runNotStarted && t.input != nil {
+	if t.Runs && !t.ended && t.state == runNotStarted && t.input != nil {
 		t.state = runQueued
 		delete(w.evictable, t)
 		w.slots.Push(w.newEntry(t))
@@ -138,7 +138,7 @@ func (w *worker) finishRun(ctx context.Context, t *task, output []byte, err erro
 		t.state = runNotStarted
 		w.Counters.runsCanceled.Add(1)
 		w.queueRunLocked(t) // The log may have asked for the run again meanwhile.
-		if t.needsInput() && !t.declined && !t.ended {
+		if t.needsInput() && !t.declined {
 			w.startPullsLocked(t)
 		}
 	default:

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -23,21 +24,24 @@ const (
 func (w *worker) HandlePull(requestDigest record.Digest, peerKey record.PublicKey) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	t, index := w.tasks[requestDigest], -1
-	if t != nil && peerKey != (record.PublicKey{}) {
-		index = t.findReplica(peerKey)
+	t := cmp.Or(w.tasks[requestDigest], w.retainedTasks[requestDigest])
+	var puller *record.Endpoint
+	if t != nil && peerKey != (record.PublicKey{}) && (!t.ended || t.isRelay(peerKey)) {
+		puller = t.findPeer(peerKey)
 	}
-	if index < 0 {
+	if puller == nil {
 		return upload.ErrUnknownJob
 	}
 	p := t.findPush(peerKey)
+	// A relay's first pull returns only as many bytes as its owner's device has sent here.
+	isExempt := p == nil && t.isInputFromDevice && t.isRelay(peerKey)
 	switch {
 	case p != nil && p.source != nil || p == nil && !t.deferredUntil.IsZero():
 		return nil
-	case t.input == nil || p != nil && p.sentCount >= maxPushesPerReplica || !w.chargePullLocked(t, t.Replicas[index].Worker.Owner):
+	case t.input == nil || p != nil && p.sentCount >= maxPushesPerReplica || !isExempt && !w.chargePullLocked(t, puller.Worker.Owner):
 		return upload.ErrNoInput
 	case p == nil:
-		p = t.addPush(t.Replicas[index])
+		p = t.addPush(*puller)
 	}
 	w.startPushLocked(t, p, upload.Push{Input: t.input})
 	return nil

@@ -17,9 +17,14 @@ func (w *worker) storeInputLocked(t *task, buffer *upload.Buffer, offer *upload.
 		return upload.ErrNoRoom
 	}
 	t.input, t.noForward, t.storedAt = buffer, offer.NoForward, time.Now()
+	t.isInputFromDevice = t.findPeer(offer.PeerKey) == nil
 	w.stopPullsLocked(t)
 	w.recordInputLocked(t)
 	w.finishReceptionsLocked(t, nil)
+	if t.ended {
+		w.freeTaskLocked(t)
+		return nil
+	}
 	w.forwardInputLocked(t)
 	if t.isRelay(w.publicKey) {
 		w.reportArrivalLocked(t)

@@ -40,13 +40,15 @@ type task struct {
 	isReportedPending bool
 
 	// input is verified, and charged to the device's owner. The task has one reference.
-	input      *upload.Buffer
-	receptions []*reception
+	input             *upload.Buffer
+	isInputFromDevice bool
+	receptions        []*reception
 	// hasResumed bounds the copying that a relay can cause.
 	hasResumed            bool
 	deviceResumptionCount int
 	forwarding
-	pull pullState
+	pull      pullState
+	retention retention
 
 	state     runState
 	cancelRun context.CancelFunc // Set while the state is runActive or runSuspended.
@@ -66,7 +68,9 @@ func (t *task) getAccount() quota.Account { return quota.Account(t.getDeviceOwne
 func (t *task) getInputBytes() int { return int(t.Request.InputBytes) }
 
 // needsInput reports whether only a missing input keeps the task from running.
-func (t *task) needsInput() bool { return t.Runs && t.state == runNotStarted && t.input == nil }
+func (t *task) needsInput() bool {
+	return t.Runs && !t.ended && t.state == runNotStarted && t.input == nil
+}
 
 func (t *task) isRelay(key record.PublicKey) bool { return t.Relay != nil && t.Relay.TLSKey == key }
 
@@ -90,6 +94,7 @@ func (t *task) findPeer(key record.PublicKey) *record.Endpoint {
 func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 	t := w.tasks[message.RequestDigest]
 	if t == nil {
+		w.discardRetainedTaskLocked(message.RequestDigest)
 		t = &task{createdAt: time.Now(), inherited: !w.hasConnected}
 		t.assignedAt = t.createdAt.Sub(w.startedAt) - time.Duration(message.AgeMs)*time.Millisecond
 		w.tasks[message.RequestDigest] = t
@@ -129,7 +134,7 @@ func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 	w.queueRunLocked(t)
 }
 
-// endTaskLocked frees everything that t holds.
+// endTaskLocked frees everything that t holds, except an input that its relay may want.
 func (w *worker) endTaskLocked(t *task) {
 	w.recordEndLocked(t)
 	t.ended = true
@@ -137,7 +142,12 @@ func (w *worker) endTaskLocked(t *task) {
 	w.stopRunLocked(t)
 	t.pull.stop()
 	w.finishReceptionsLocked(t, upload.ErrUnknownJob)
-	w.dropInputLocked(t)
+	if t.input != nil {
+		w.cancelPushesLocked(t, t.input)
+	}
+	if !w.retainTaskLocked(t) {
+		w.freeTaskLocked(t)
+	}
 }
 
 func (w *worker) reportOutputLocked(t *task) {

@@ -5,7 +5,7 @@
 //   - A task takes memory only once a sender offers its input, and a slot only once it has the input.
 //   - Each sender of an input has a buffer of its own, charged to that sender's owner. The first
 //     verified transfer wins. No peer can keep a buffer in memory after its charge has ended.
-//   - An input is sent only to the job's replicas, at addresses from the own seat.
+//   - An input is sent only to the job's replicas and relay, at addresses from the own seat.
 //   - Another owner's worker may forward an input, but the relay feeds each replica that does not confirm it in time.
 //   - No job depends on the disk. Outputs are kept until their job ends, to report them to a restarted seat.
 //
@@ -100,6 +100,8 @@ type worker struct {
 	loggedState  payload.WorkerState
 	draining     bool
 	tasks        map[record.Digest]*task
+	// retainedTasks have ended, and are not in tasks.
+	retainedTasks map[record.Digest]*task
 	// evictable holds the tasks that keep their input only to answer pulls.
 	evictable  map[*task]struct{}
 	early      earlyOffers
@@ -186,6 +188,7 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 		peerLists:     make(chan []record.Endpoint, 1),
 		epochRequests: make(chan struct{}, 1),
 		tasks:         make(map[record.Digest]*task),
+		retainedTasks: make(map[record.Digest]*task),
 		evictable:     make(map[*task]struct{}),
 		memory:        quota.New(cfg.InputMemoryBytes, 0),
 		startedAt:     time.Now(),
@@ -224,6 +227,9 @@ func (w *worker) stop() {
 	for _, t := range w.tasks {
 		w.endTaskLocked(t)
 	}
+	for _, t := range w.retainedTasks {
+		w.freeTaskLocked(t)
+	}
 	w.rejectEarlyOffersLocked()
 	w.mutex.Unlock()
 	w.node.Close()
@@ -258,7 +264,7 @@ func (w *worker) drainTasks() {
 			return
 		}
 		w.mutex.Lock()
-		announced, connected, taskCount := w.loggedState != payload.WorkerUp, w.seat != nil, len(w.tasks)
+		announced, connected, taskCount := w.loggedState != payload.WorkerUp, w.seat != nil, len(w.tasks)+len(w.retainedTasks)
 		w.mutex.Unlock()
 		if taskCount == 0 && (announced || !connected) {
 			return

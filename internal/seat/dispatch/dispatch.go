@@ -71,6 +71,8 @@ type Stats struct {
 	WorkerStatuses uint64
 	// Silences counts the times that a worker with tasks missed its heartbeats.
 	Silences uint64
+	// JobsWithoutRelay counts the own devices' jobs that got no relay, or whose relay was down at their end.
+	JobsWithoutRelay uint64
 }
 
 // Dispatcher is safe for concurrent use.
@@ -153,6 +155,7 @@ func (d *Dispatcher) Publish(result *scheduler.Result) {
 	}
 	visit(result.NewTasks, func(l *link, task *scheduler.Task) { d.addAssignedTaskLocked(keys, l, task) })
 	d.cancelMispredictedLocked(result)
+	d.countJobsWithoutRelayLocked(result)
 	d.early.resumeOwners(result)
 	visit(result.UpdatedTasks, func(l *link, task *scheduler.Task) {
 		l.addTask(keys, task, false)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
@@ -66,6 +67,29 @@ func TestRunMovesToAnotherOwner(t *testing.T) {
 			workertest.WaitUntil(t, "stale run has stopped", func() bool { return c.workers[2].GetStats().ActiveRuns == 0 })
 		})
 	}
+}
+
+func TestJobThatEndsWithoutItsRelayIsCounted(t *testing.T) {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		release := make(chan struct{})
+		c := startCluster(t, 4, replaceRunner(func(ctx context.Context, job kernel.Job) ([]byte, error) {
+			<-release
+			return workertest.HashInput(ctx, job)
+		}))
+		requestDigest := c.submitJob(1000)
+		time.Sleep(100 * time.Millisecond)
+		c.workers[0].Kill()
+		c.waitForState(0, payload.WorkerDown)
+		close(release)
+		c.requireCertified(requestDigest)
+		direct := &scheduler.Job{Request: &c.head, Replicas: []record.Endpoint{c.workers[1].Endpoint, c.workers[2].Endpoint}}
+		time.Sleep(100 * time.Millisecond)
+		for index, expectedCount := range []uint64{2, 0} {
+			dispatcher := c.seats[index].getDispatcher()
+			dispatcher.Publish(&scheduler.Result{EndedTasks: []scheduler.Task{{Job: direct, Worker: direct.Replicas[0].Worker}, {Job: direct, Worker: direct.Replicas[1].Worker}}})
+			require.Equal(t, expectedCount, dispatcher.GetStats().JobsWithoutRelay)
+		}
+	})
 }
 
 func TestDeclineMovesRun(t *testing.T) {

@@ -52,3 +52,17 @@ func convertTask(keys deviceKeys, task *scheduler.Task, assigned bool) seatlink.
 	}
 	return message
 }
+
+// countJobsWithoutRelayLocked counts the inputs that no worker may have kept, and that none can count.
+func (d *Dispatcher) countJobsWithoutRelayLocked(result *scheduler.Result) {
+	for _, task := range result.EndedTasks {
+		isMissing := task.Relay == nil && task.Worker == task.Replicas[0].Worker
+		if task.Relay != nil && task.Worker == task.Relay.Worker {
+			l := d.findLinkLocked(task.Worker)
+			isMissing = d.synced && (l == nil || l.isSilent)
+		}
+		if isMissing && task.Request.JobID.Device.Owner == d.config.Owner {
+			d.stats.JobsWithoutRelay++
+		}
+	}
+}

@@ -114,6 +114,7 @@ func collectWorkers(out output, stats *dispatch.Stats) {
 	out.addCounter("worker_connections_total", "Worker connections that were established.", stats.Connections)
 	out.addCounter("worker_refused_connections_total", "Worker connections that were refused.", stats.RefusedConnections)
 	out.addCounter("worker_silences_total", "Times that a worker with tasks missed its heartbeats.", stats.Silences)
+	out.addCounter("jobs_without_relay_total", "Own devices' jobs that got no relay, or whose relay was down at their end.", stats.JobsWithoutRelay)
 	out.addCounter("worker_tasks_total", "Tasks sent to workers.", stats.Tasks)
 	out.addCounter("worker_early_tasks_total", "Tasks sent before their assignment.", stats.EarlyTasks)
 	out.addCounter("worker_canceled_early_tasks_total", "Early tasks that were canceled without an assignment.", stats.CanceledEarlyTasks)
