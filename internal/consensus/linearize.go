@@ -70,7 +70,8 @@ func (c *Core) deliverCommit(leaders []*vertex) {
 
 	parents := c.dag.appendPreviousRoundParents(make([]*vertex, 0, record.OwnerCount), leaders[0])
 	previousClockMs := position.ClockMs
-	position.ClockMs = max(previousClockMs, computeMedian(parents, func(parent *vertex) uint64 { return parent.Header.ClockMs }))
+	medianClockMs := computeMedian(parents, func(parent *vertex) uint64 { return parent.Header.ClockMs })
+	position.ClockMs = min(max(medianClockMs, previousClockMs), previousClockMs+maxClockStepMs)
 	commit.ClockMs = position.ClockMs
 	commit.WallTimeMs = computeMedian(parents, func(parent *vertex) uint64 { return parent.Header.WallTimeMs })
 
