@@ -56,7 +56,10 @@ func checkFullBacklog(t *testing.T, blockCount int, isRestarted bool) {
 	waitForBacklogs := func() {
 		for _, owner := range waitingSeats {
 			c.waitUntil("the backlog holds the blocks, or is full", func() bool {
-				return c.seats[owner].engine.GetStats().BacklogBytes > min(int64(blockCount)<<20, maxBacklogBytes)
+				// Only synced commits are in the backlog again after a restart.
+				engine := c.seats[owner].engine
+				synctest.Wait()
+				return engine.writerBytes.Load() == 0 && engine.GetStats().BacklogBytes > min(int64(blockCount)<<20, maxBacklogBytes)
 			})
 		}
 		time.Sleep(200 * time.Millisecond)
@@ -67,10 +70,11 @@ func checkFullBacklog(t *testing.T, blockCount int, isRestarted bool) {
 	}
 	if isRestarted {
 		unblockAppliers()
+		c.startsBlocked = true
 		for _, owner := range waitingSeats {
-			c.startSeat(owner, c.seats[owner].cutPower(), nil)
-			defer c.blockAppliers(owner)()
+			defer c.startSeat(owner, c.seats[owner].cutPower(), nil).applyGate.Unlock()
 		}
+		c.startsBlocked = false
 		waitForBacklogs()
 	}
 	returned := c.startSeat(absentSeat, disk, nil)

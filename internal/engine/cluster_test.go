@@ -43,6 +43,8 @@ type cluster struct {
 	sockets    [record.OwnerCount]*os.File // Keep the ports across restarts.
 	// memoryNetwork replaces sockets in a test under testing/synctest.
 	memoryNetwork *testnetwork.Network
+	// startsBlocked makes startSeat lock the seat's applyGate.
+	startsBlocked bool
 
 	mutex        sync.Mutex                         // Guards the fields below.
 	commits      map[uint64][]record.BlockReference // By index.
@@ -162,6 +164,9 @@ func (t *runtimeTimer) Wait() bool {
 func (c *cluster) startSeat(owner record.Owner, disk *vfs.MemFS, position []byte) *testSeat {
 	m, logger := c.consortium.Manifest, slog.New(slog.DiscardHandler)
 	seat := &testSeat{cluster: c, disk: disk, exited: make(chan struct{}), payloads: make(chan []byte, 1000), applyGate: make(channelMutex, 1)}
+	if c.startsBlocked {
+		seat.applyGate.Lock()
+	}
 	network, listener := c.openNetwork(owner)
 	mesh := transport.NewMesh(m, owner, c.consortium.TLSKeys[owner], network, logger)
 	seat.peers = &recordingPeers{Mesh: mesh, seatFrame: make(chan []byte, 1000)}
