@@ -21,3 +21,10 @@ The operations page said that the data directory needs no backup, which this bug
 copies, or two after a lost disk, where it required one and none. The simulator checks three honest syncs at each final snapshot.
 
 **Cost.** Once for each snapshot interval, 10 s by default, the acks behind the snapshot wait for one more exchange of signatures and one sync of the ledger.
+At 2,000 jobs/s for 30 s on a 32-core AMD EPYC machine, three alternating runs showed no difference beyond the noise, and equal CPU time. A slower disk would show more.
+
+| ms | Before | After |
+|---|---|---|
+| Ack p99 | 16.7, 16.9, 15.1 | 15.6, 16.4, 16.2 |
+| Ack p99.9 | 21.6, 20.0, 19.3 | 20.9, 20.7, 22.3 |
+| Longest gap between acks | 12, 13, 11 | 15, 11, 15 |
