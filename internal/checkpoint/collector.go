@@ -226,6 +226,13 @@ func (c *Collector) AddLastCheckpoint(signed *record.SignedCheckpoint) {
 	c.finalizeEntries()
 }
 
+// AddStoredCheckpoints takes signatures from before a restart, ahead of any Add. It ignores invalid ones.
+func (c *Collector) AddStoredCheckpoints(stored []record.SignedCheckpoint) {
+	for index := range stored {
+		c.addSignatures(&stored[index])
+	}
+}
+
 func (c *Collector) signPending(current *tally) {
 	if current.minSyncedHeight > c.syncedHeight {
 		c.unsignedHeights = append(c.unsignedHeights, current.entry.Checkpoint.Height)

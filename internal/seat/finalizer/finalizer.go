@@ -80,6 +80,7 @@ type Finalizer struct {
 	failure     chan error
 	ledgerReads [record.OwnerCount]chan uint64
 	saver       snapshotSaver
+	cache       checkpointCache
 	// lastStored is the ledger's last checkpoint at the start, or zero.
 	lastStored record.Checkpoint
 
@@ -99,6 +100,8 @@ func New(config Config) *Finalizer {
 	if stored := config.Ledger.ReadCheckpoints(config.Ledger.GetLastHeight(), 1); len(stored) > 0 {
 		f.lastStored = stored[0].Checkpoint
 	}
+	f.cache = checkpointCache{fs: config.Snapshots.FS, path: config.Snapshots.FS.PathJoin(config.Snapshots.Directory, cacheFileName)}
+	f.collector.AddStoredCheckpoints(f.cache.readCheckpoints())
 	f.lifetime, f.stop = context.WithCancel(context.Background())
 	f.saver = snapshotSaver{config: &f.config, unsaved: make(chan executor.Step, 1), reportSync: f.reportSync}
 	for peer := range f.ledgerReads {
@@ -111,6 +114,7 @@ func New(config Config) *Finalizer {
 // Run works until ctx ends. It returns an error if a write fails or this seat's log has diverged.
 func (f *Finalizer) Run(ctx context.Context) error {
 	defer f.stop()
+	defer f.cache.closeFile()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.publishEntries(ctx) })
 	group.Go(func() error { return f.saver.run(ctx) })
@@ -308,6 +312,7 @@ func (f *Finalizer) handleFinalTask(task finalTask) error {
 		}
 		return err
 	}
+	f.cache.writeCheckpoint(&step.Entry.SignedCheckpoint)
 	if err := f.config.Ledger.Append(step.Entry); err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ func TestReplayThatDiffersFromTheLedgerStopsTheSeat(t *testing.T) {
 	require.NoError(t, stored.Append(consortium.NewEntry(first)))
 	newFinalizer := func() *finalizer.Finalizer {
 		peers := transport.NewMesh(consortium.Manifest, 0, nil, nil, slog.New(slog.DiscardHandler))
-		return finalizer.New(finalizer.Config{Manifest: consortium.Manifest, Peers: peers, Ledger: stored})
+		return finalizer.New(finalizer.Config{Manifest: consortium.Manifest, Peers: peers, Ledger: stored, Snapshots: &statesync.Store{FS: vfs.NewMem()}})
 	}
 	replayed := consortium.NewEntry(first)
 	require.NoError(t, newFinalizer().Add(executor.Step{Entry: first}))

@@ -70,7 +70,7 @@ func TestRequestForAHeightInALedgerGapGetsAnAnchor(t *testing.T) {
 	fetched := consortium.NewEntry(consortium.NewEntry(nil))
 	require.NoError(t, stored.Append(fetched))
 	peers := &stubPeers{sent: make(chan []byte, 1)}
-	restarted := finalizer.New(finalizer.Config{Manifest: consortium.Manifest, Peers: peers, Ledger: stored})
+	restarted := finalizer.New(finalizer.Config{Manifest: consortium.Manifest, Peers: peers, Ledger: stored, Snapshots: &statesync.Store{FS: vfs.NewMem()}})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var group sync.WaitGroup
 	defer group.Wait()

@@ -2,6 +2,7 @@ package finalizer_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,7 @@ type testSeat struct {
 	owner     record.Owner
 	handler   transport.PeerHandler
 	ledger    *ledger.Ledger
+	fs        vfs.FS
 	finalizer *finalizer.Finalizer
 	hasEnded  atomic.Bool
 }
@@ -56,7 +58,7 @@ func newTestQuorum(t *testing.T) *testQuorum {
 		stored, err := ledger.Open(vfs.NewMem(), "ledger", q.consortium.Manifest, ledger.Options{})
 		require.NoError(t, err)
 		t.Cleanup(func() { assert.NoError(t, stored.Close()) })
-		q.seats[owner] = testSeat{quorum: q, owner: owner, ledger: stored}
+		q.seats[owner] = testSeat{quorum: q, owner: owner, ledger: stored, fs: vfs.NewMem()}
 	}
 	return q
 }
@@ -70,7 +72,7 @@ func (q *testQuorum) startFinalizers() {
 		seat, m := &q.seats[index], q.consortium.Manifest
 		seat.finalizer = finalizer.New(finalizer.Config{
 			Manifest: m, Owner: seat.owner, SigningKey: q.consortium.SigningKeys[index], Peers: seat, Ledger: seat.ledger,
-			Snapshots: &statesync.Store{FS: vfs.NewMem(), Directory: "/", Manifest: m}, Publish: func(executor.Step) {},
+			Snapshots: &statesync.Store{FS: seat.fs, Directory: "/", Manifest: m}, Publish: func(executor.Step) {},
 			ReportSnapshot: func([]byte) error { return nil }, EndEpoch: func(*statesync.Snapshot) { seat.hasEnded.Store(true) },
 		})
 		seat.finalizer.EnableSigning()
@@ -182,4 +184,33 @@ func TestFullFinalizerContinuesAtAFinalSnapshot(t *testing.T) {
 			require.Equal(t, snapshot.Entry.Checkpoint.Height, q.seats[0].finalizer.GetSnapshotHeight())
 		})
 	}
+}
+
+// Every process is killed before its ledger has written the final entries, and only seat 0 replays them.
+func TestPublishedEntriesAreFinalAgainWithoutPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		crashed := newTestQuorum(t)
+		chain := crashed.buildChain(10)
+		crashed.startFinalizers()
+		for index := range crashed.seats {
+			crashed.seats[index].addEntries(chain[:8])
+		}
+		crashed.runFor(time.Second)
+
+		restartSeat := func() uint64 {
+			restarted := newTestQuorum(t)
+			restarted.seats[0].fs = crashed.seats[0].fs
+			restarted.startFinalizers()
+			restarted.seats[0].addEntries(chain)
+			restarted.runFor(time.Second)
+			return restarted.seats[0].ledger.GetLastHeight()
+		}
+		require.EqualValues(t, 8, restartSeat())
+
+		file, err := crashed.seats[0].fs.OpenReadWrite("/recent-checkpoints", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("corrupt"), 5*512+300)
+		require.NoError(t, errors.Join(err, file.Close()))
+		require.EqualValues(t, 4, restartSeat(), "final height with a corrupt signature at height 5")
+	})
 }
