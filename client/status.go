@@ -54,8 +54,9 @@ type OwnerStatus struct {
 	// Connected is true if the seat whose view this is has a connection to this owner's seat.
 	Connected bool `json:"connected"`
 	// Round is that of this owner's newest block, which is LagRounds behind the newest of all.
-	Round           uint64 `json:"round"`
-	LagRounds       uint64 `json:"lag_rounds"`
+	Round     uint64 `json:"round"`
+	LagRounds uint64 `json:"lag_rounds"`
+	// WorkersUp and Slots are 0 while this owner's seat is silent, since its workers then cannot vote.
 	WorkersUp       uint32 `json:"workers_up"`
 	WorkersEnrolled uint32 `json:"workers_enrolled"`
 	Slots           uint32 `json:"slots"`
@@ -69,13 +70,13 @@ type OwnerStatus struct {
 	Standing []Standing `json:"standing"`
 	// EvidenceCount is the number of evidence records against this owner.
 	EvidenceCount uint64 `json:"evidence_count"`
-	// Throttled is true while this owner's new jobs are not guaranteed.
+	// Throttled is true while this owner's new jobs are best-effort or penalized.
 	Throttled bool `json:"throttled"`
 }
 
 // Standing is one cell of the standing matrix.
 type Standing struct {
-	// Score is in missed runs. Higher is worse.
+	// Score is the mean delay of a run in milliseconds. Higher is worse.
 	Score   float64 `json:"score"`
 	Suspect bool    `json:"suspect"`
 }

@@ -44,6 +44,7 @@ func (s *Scheduler) updateDerivedState() (hasNewPenalty bool) {
 		isSuspect[owner] = rowCount > record.OwnerCount/2
 		s.isExcluded[owner] = isSilent[owner] || isSuspect[owner]
 	}
+	s.jobs.confirmedDelays.Update(&s.fleet)
 	ownerSlots := s.computeOwnerSlots()
 	sum := s.sumCapacity(ownerSlots)
 	return s.accounts.Update(admission.Capacity{

@@ -86,7 +86,7 @@ func (j *job) countMissingRuns() int {
 // addMissingRuns adds the runs that the job lacks, and sets a retry for those that it cannot add now.
 func (t *tracker) addMissingRuns(j *job) {
 	timerMs, missingCount := t.clock.getTimerMs(), 0
-	isBackstop := j.getBackstopMs() <= timerMs
+	isBackstop := t.getBackstopMs(j) <= timerMs
 	if isBackstop {
 		j.shortage, missingCount = record.ReasonAllOwners, record.OwnerCount
 		if j.Class == priority.Penalized {
@@ -138,10 +138,10 @@ func (t *tracker) findReplacement(j *job, isRetry bool) *fleet.Worker {
 // admitReplacement reports whether the job may have a run on w, and charges for it. A run that is certainly needed is free.
 // A hedge takes budget, and so does any run of a job that seems to lack its input, or a flood of those would multiply.
 func (t *tracker) admitReplacement(j *job, w *fleet.Worker) bool {
-	if j.shortage == record.ReasonAllOwners && t.accounts.Capacity.MayShareCores() && j.countMissingRuns() <= 0 && j.countVotesFor(0) < record.VoteQuorum-1 {
-		return false // An honest replica is probably still running. A new one would finish later, and slow it down.
+	if j.shortage == record.ReasonAllOwners && t.isBackstopDeferred(j) {
+		return false
 	}
-	if j.shortage == record.ReasonOverdue {
+	if j.shortage == record.ReasonOverdue && !t.isHedgeUrgent(j) {
 		// A hedge that a queue or a slow worker delays by over half of the job's cost and lateness is unlikely to finish first.
 		delayMs := t.fleet.EstimateDelayMs(w, &j.Demand) + w.EstimateRunMs(j.CostMs) - j.CostMs
 		if j.reputation.IsCongested() || 2*delayMs > max(t.clock.nowMs-j.predictedEndMs, 0)+j.CostMs {
@@ -156,6 +156,24 @@ func (t *tracker) admitReplacement(j *job, w *fleet.Worker) bool {
 	}
 	*debtMicros += j.getHedgePriceMicros()
 	return true
+}
+
+// isBackstopDeferred reports whether further runs would only slow down an honest replica on shared cores. With two votes,
+// the one awaited run may be faulty. The deferral pauses for the last backstopMs in which a run can start and still finish.
+func (t *tracker) isBackstopDeferred(j *job) bool {
+	sinceLastHedgeMs := t.clock.nowMs - t.getLastHedgeMs(j)
+	isSlow := t.accounts.Capacity.MayShareCores() && t.confirmedDelays.EstimateRunMs(&j.Demand) > 2*j.CostMs
+	return isSlow && j.countMissingRuns() <= 0 && j.countVotesFor(0) < record.VoteQuorum-1 &&
+		(sinceLastHedgeMs < 0 || sinceLastHedgeMs > backstopMs)
+}
+
+// isHedgeUrgent reports whether at most two hedges can still run in turn, and the first vote is a quarter of a run
+// old, which no queue explains. Where runs take seconds, the usual conditions of a hedge would hold only too late.
+func (t *tracker) isHedgeUrgent(j *job) bool {
+	runMs := t.confirmedDelays.EstimateRunMs(&j.Demand)
+	isQueued := slices.ContainsFunc(j.runs[:], func(r run) bool { return r.state == runPending && r.waitMs > 0 }) &&
+		t.confirmedDelays.EstimateDurationMs(&j.Demand) > runMs
+	return j.hasVote() && !isQueued && t.clock.nowMs >= t.getLastHedgeMs(j)-runMs && 4*(t.clock.nowMs-j.firstVoteMs) >= runMs
 }
 
 // extendJob records the runs that were started on added, and tells the job's workers.

@@ -54,7 +54,7 @@ func (t *tracker) expectInput(j *job, delayMs int64) {
 		t.updateRun(j, r, false, r.score)
 		r.readyMs, r.waitMs = t.clock.nowMs+delayMs, r.worker.EstimateWaitMs(j.Class)
 		t.updateRun(j, r, j.hasArrived, r.score)
-		j.predictedEndMs = max(j.predictedEndMs, r.getPredictedEndMs())
+		j.predictedEndMs = max(j.predictedEndMs, t.limitEndMs(j, r, r.getPredictedEndMs()))
 	}
 	t.markChanged(j)
 }

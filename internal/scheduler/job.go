@@ -129,6 +129,13 @@ func (j *job) hasPendingRun() bool {
 	return false
 }
 
+func (j *job) countPendingRuns() (runCount int) {
+	for range j.iteratePendingRuns {
+		runCount++
+	}
+	return runCount
+}
+
 func containsWorker(endpoints []record.Endpoint, id record.WorkerID) bool {
 	return slices.ContainsFunc(endpoints, func(endpoint record.Endpoint) bool { return endpoint.Worker == id })
 }

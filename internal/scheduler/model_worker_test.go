@@ -52,6 +52,8 @@ const (
 	reportIdle
 	// claimSlowdown reports a slowdown of amount percent, whatever the real one.
 	claimSlowdown
+	// underchargeJobs multiplies the run time of the jobs of the owner's devices by amount.
+	underchargeJobs
 
 	// These are not.
 	killOwner
@@ -344,6 +346,9 @@ func (m *model) suspendRun(run *modelRun) {
 func (m *model) drawRunMs(run *modelRun) float64 {
 	runMs, id := float64(run.job.request.CostMs)*(1+m.runNoise*m.random.NormFloat64()), run.worker.id
 	runMs *= max(m.slowdowns[id.Owner], 1)
+	if f := m.findFault(underchargeJobs, run.deviceOwner, run); f != nil {
+		runMs *= float64(f.amount)
+	}
 	if f := m.findFault(slowOwner, id.Owner, run); f != nil {
 		return runMs * float64(f.amount)
 	} else if f := m.findFault(slowWorker, id.Owner, run); f != nil && id.Index == 0 {

@@ -85,7 +85,7 @@ func (t *tracker) placeRuns(j *job, proposal *placement.Proposal, isEarly bool, 
 	moveMs := addedRunDelayMs * int64(countTrue(isEarly))
 	start := func(w *fleet.Worker, delayMs int64) {
 		r := t.startRun(j, w, delayMs)
-		r.outlivesJob, j.predictedEndMs = r.waitMs == 0, max(j.predictedEndMs, r.getPredictedEndMs())
+		r.outlivesJob, j.predictedEndMs = r.waitMs == 0, max(j.predictedEndMs, t.limitEndMs(j, r, r.getPredictedEndMs()))
 		assignment.Replicas = append(assignment.Replicas, *w.Endpoint)
 	}
 	for _, id := range proposal.Replicas[:min(len(proposal.Replicas), record.VoteQuorum+placement.MaxExtraReplicas)] {

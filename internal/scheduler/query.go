@@ -157,8 +157,9 @@ type Status struct {
 
 // OwnerStatus is one owner's part of a Status.
 type OwnerStatus struct {
-	DeviceCount   int
-	WorkerCount   int
+	DeviceCount int
+	WorkerCount int
+	// UpWorkerCount is 0 while the seat is silent: only that seat reports its workers' states, and passes on their votes.
 	UpWorkerCount int
 	// Slots is the sum over the workers that are up, at most the contract.
 	Slots int
@@ -166,7 +167,7 @@ type OwnerStatus struct {
 	RunCount int
 	// OpenWork is that of the owner's devices.
 	OpenWork admission.Work
-	// Throttled is true while the owner's new jobs are not guaranteed.
+	// Throttled is true while the owner's new jobs are best-effort or penalized.
 	Throttled  bool
 	SeatSilent bool
 	// ScoreMilli and Suspects are this device owner's row of reputation. A score of 1,000 is a mean delay of 1 ms.
@@ -184,11 +185,11 @@ func (s *Scheduler) GetStatus() Status {
 		capacity := group.GetCapacity()
 		*ownerStatus = OwnerStatus{
 			DeviceCount: len(s.directories[index].devices), WorkerCount: len(group.Workers),
-			Slots: int(capacity.Slots), RunCount: int(capacity.Loads.SumThrough(priority.Penalized).RunCount), OpenWork: account.Open,
+			Slots: int(group.GetUsableSlots()), RunCount: int(capacity.Loads.SumThrough(priority.Penalized).RunCount), OpenWork: account.Open,
 			Throttled: account.GetClass() >= priority.BestEffort, SeatSilent: group.IsSilent, EvidenceCount: s.accusations[index].evidenceCount,
 		}
 		for _, w := range group.Workers {
-			ownerStatus.UpWorkerCount += countTrue(w.Slots > 0)
+			ownerStatus.UpWorkerCount += countTrue(w.Slots > 0 && !group.IsSilent)
 		}
 		for other := range record.Owner(record.OwnerCount) {
 			ownerStatus.ScoreMilli[other], ownerStatus.Suspects[other] = row.GetScoreMicros(other), row.IsSuspect(other)
@@ -226,7 +227,7 @@ type Stats struct {
 	// JunkEntries and Deferrals are indexed by author.
 	JunkEntries [record.OwnerCount]uint64
 	Deferrals   [record.OwnerCount]uint64
-	// BestEffortJobs counts, by device owner, the jobs that were not guaranteed.
+	// BestEffortJobs counts, by device owner, the jobs that were best-effort or penalized.
 	BestEffortJobs [record.OwnerCount]uint64
 	// JobDuration is the log time from assignment to outcome, of the jobs that could run.
 	JobDuration histogram.Histogram

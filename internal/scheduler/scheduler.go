@@ -125,6 +125,7 @@ func (s *Scheduler) advanceClock(nowMs int64) {
 	stepMs, secondCount := s.clock.advanceTo(nowMs)
 	s.accounts.AdvanceClock(stepMs, secondCount)
 	s.fleet.AdvanceClock(stepMs, secondCount)
+	s.jobs.confirmedDelays.AdvanceClock(stepMs, DeadlineMs)
 	s.jobs.refillHedgeBudgets(stepMs)
 	s.jobs.ageUserKernels(secondCount)
 	for index := range s.authors {

@@ -18,6 +18,8 @@ const (
 	// minSnapshotVersion is the oldest version that Restore reads with its jobs, as a staged upgrade requires. A
 	// field that a later version adds must be decoded only from that version on.
 	minSnapshotVersion = 12
+	// confirmedDelaysVersion is the first with the confirmed waits and the owners' observed slowdowns.
+	confirmedDelaysVersion = 14
 )
 
 // ErrOpenJobs reports a snapshot of version 1 that has jobs. Only that version's rules and kernels can finish them.
@@ -54,11 +56,17 @@ func (s *Scheduler) codeCounters(c *codec.Codec) {
 	c.Uint64(&s.jobs.lastSerial)
 }
 
-func (s *Scheduler) codeHeader(c *codec.Codec) {
+func (s *Scheduler) codeHeader(c *codec.Codec, version uint8) {
 	s.codeCounters(c)
 	s.accounts.Code(c)
 	s.jobs.codeUserKernels(c)
+	if version >= confirmedDelaysVersion {
+		s.jobs.confirmedDelays.Code(c)
+		s.accounts.CodeSlowdowns(c)
+	}
 }
+
+func (s *Scheduler) encodeHeader(c *codec.Codec) { s.codeHeader(c, snapshotVersion) }
 
 // decode reads what the parts of ListSnapshotParts write.
 func (s *Scheduler) decode(c *codec.Codec) error {
@@ -67,7 +75,7 @@ func (s *Scheduler) decode(c *codec.Codec) error {
 	case version == 1:
 		s.decodeVersion1(c)
 	case version >= minSnapshotVersion && version <= snapshotVersion:
-		s.codeHeader(c)
+		s.codeHeader(c, version)
 		for owner := range record.Owner(record.OwnerCount) {
 			s.codeOwner(c, owner)
 			s.decodeMembers(c, owner, (*fleet.Worker).Code)

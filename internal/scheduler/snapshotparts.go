@@ -18,7 +18,7 @@ const (
 // ListSnapshotParts returns values whose concatenated encodings equal that of AppendSnapshot. They
 // only read the state, so they may be encoded concurrently until the next Apply.
 func (s *Scheduler) ListSnapshotParts() []codec.Func {
-	parts := []codec.Func{encodeVersion, s.codeHeader}
+	parts := []codec.Func{encodeVersion, s.encodeHeader}
 	for owner := range record.Owner(record.OwnerCount) {
 		parts = append(parts, func(c *codec.Codec) { s.codeOwner(c, owner) })
 		parts = appendListParts(parts, s.directories[owner].principals, principalsPerPart, (*principal).code)

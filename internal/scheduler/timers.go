@@ -13,6 +13,8 @@ const (
 	// backstopMs after its predicted end, a job gets a replica on every owner. That is at the latest when backstopMs
 	// and its cost remain.
 	backstopMs = 5000
+	// unconfirmedDelayMs is the delay that a job accepts on one owner's word, such as a short queue on a single worker.
+	unconfirmedDelayMs = 1000
 )
 
 func (r *run) getPredictedEndMs() int64 { return r.readyMs + r.waitMs + r.runMs }
@@ -55,38 +57,67 @@ func (t *tracker) getScoreTimerMs(j *job, r *run) int64 {
 	if r.waitMs > r.runMs {
 		return dueMs
 	}
-	// Whatever speed the worker declares, a hedge must have time to finish.
-	return min(dueMs, max(j.assignedMs+DeadlineMs-backstopMs-t.estimateTypicalRunMs(j), j.firstVoteMs+r.readyMs-j.assignedMs+missGraceMs))
+	return min(dueMs, t.getLastDueMs(j, r))
 }
 
-func (t *tracker) estimateTypicalRunMs(j *job) int64 {
-	return j.CostMs * t.accounts.Capacity.SlowdownPercent / 100
+// getLastHedgeMs returns the last time at which a hedge has time to finish.
+func (t *tracker) getLastHedgeMs(j *job) int64 {
+	return j.assignedMs + DeadlineMs - backstopMs - t.confirmedDelays.EstimateRunMs(&j.Demand)
+}
+
+// getLastDueMs is getLastHedgeMs, unless r has then had less time than the run of the job's first vote.
+func (t *tracker) getLastDueMs(j *job, r *run) int64 {
+	return max(t.getLastHedgeMs(j), j.firstVoteMs+r.readyMs-j.assignedMs+missGraceMs)
+}
+
+// limitEndMs bounds endMs, which rests on what the worker of r declares, by twice the duration that an honest owner
+// confirms. The device's owner can delay only its own job, and needs no confirmation.
+func (t *tracker) limitEndMs(j *job, r *run, endMs int64) int64 {
+	if r.worker.GetOwner() == j.DeviceOwner {
+		return endMs
+	}
+	return min(endMs, r.readyMs+2*t.confirmedDelays.EstimateDurationMs(&j.Demand)+unconfirmedDelayMs)
+}
+
+// getAwaitTimerMs returns when the job stops waiting for r, whatever queue or speed its worker declares. The run is
+// still scored by its declared duration, so that slowness alone makes no suspect.
+func (t *tracker) getAwaitTimerMs(j *job, r *run) int64 {
+	if !r.isAwaited || !j.hasVote() || j.hasEnded {
+		return neverMs
+	}
+	lastDueMs := t.getLastDueMs(j, r)
+	if t.confirmedDelays.EstimateDurationMs(&j.Demand) > 2*t.confirmedDelays.EstimateRunMs(&j.Demand) {
+		lastDueMs = max(lastDueMs, t.getLastHedgeMs(j)+backstopMs/2) // Honest workers have queues too, which a hedge lengthens.
+	}
+	return min(t.limitEndMs(j, r, j.assignedMs+DeadlineMs)+j.sharedDelayMs, lastDueMs)
 }
 
 // getBackstopMs returns when the job is asked of every owner. The slower its replicas, the longer it waits,
 // because on a slow fleet more replicas only add load.
-func (j *job) getBackstopMs() int64 {
+func (t *tracker) getBackstopMs(j *job) int64 {
 	endMs := j.predictedEndMs + 2*j.sharedDelayMs
 	for r := range j.iteratePendingRuns {
 		if r.isAwaited {
-			endMs = max(endMs, r.readyMs+2*j.getCurrentDurationMs(r)-j.CostMs)
+			endMs = max(endMs, t.limitEndMs(j, r, r.readyMs+2*j.getCurrentDurationMs(r)-j.CostMs))
 		}
 	}
 	if j.Class == priority.Penalized {
 		endMs += 2 * backstopMs // Its runs may have to wait until workers promote them.
 	}
-	return min(endMs+backstopMs, j.assignedMs+DeadlineMs-backstopMs-j.CostMs)
+	return min(endMs+backstopMs, j.getLastBackstopMs())
 }
+
+func (j *job) getLastBackstopMs() int64 { return j.assignedMs + DeadlineMs - backstopMs - j.CostMs }
 
 func (t *tracker) computeWakeMs(j *job) int64 {
 	wakeMs := int64(neverMs)
 	if !j.hasEnded {
 		if wakeMs = j.retryMs; j.shortage != record.ReasonAllOwners {
-			wakeMs = min(wakeMs, j.getBackstopMs())
+			wakeMs = min(wakeMs, t.getBackstopMs(j))
 		}
 	}
 	for r := range j.iteratePendingRuns {
-		wakeMs = min(wakeMs, j.getUnloadMs(r), t.getScoreTimerMs(j, r))
+		wakeMs = min(wakeMs, j.getUnloadMs(r), t.getScoreTimerMs(j, r), t.getAwaitTimerMs(j, r))
 	}
 	return wakeMs
 }
@@ -106,9 +137,21 @@ func (t *tracker) runTimers() {
 		j := t.table.timers.entries[0].job
 		t.table.setTimer(j, neverMs)
 		t.markChanged(j)
+		t.observeSlowdown(j)
 		for r := range j.iteratePendingRuns {
 			t.checkRun(j, r, timerMs)
 		}
+	}
+}
+
+// observeSlowdown tells admission for how long a job that has no vote has had its input.
+func (t *tracker) observeSlowdown(j *job) {
+	if j.hasVote() || j.hasEnded {
+		return
+	}
+	for r := range j.iteratePendingRuns {
+		elapsedMs := t.clock.getTimerMs() - r.readyMs - r.waitMs - loadGraceMs
+		t.accounts.Owners[j.DeviceOwner].ObserveSlowdown(100 * elapsedMs / max(j.CostMs, addedRunDelayMs))
 	}
 }
 
@@ -129,5 +172,8 @@ func (t *tracker) checkRun(j *job, r *run, timerMs int64) {
 	}
 	if r.score == scoreOverdue && t.getScoreTimerMs(j, r) <= timerMs {
 		t.scoreMiss(j, r)
+	}
+	if t.getAwaitTimerMs(j, r) <= timerMs {
+		t.stopAwaiting(j, r, record.ReasonOverdue)
 	}
 }

@@ -23,6 +23,8 @@ type tracker struct {
 
 	table    jobTable
 	disputes disputeCounts
+	// confirmedDelays bounds the timers that rest on what one worker declares.
+	confirmedDelays fleet.ConfirmedDelays
 	// lastSerial counts assignments. It orders jobs, and seeds deterministic choices.
 	lastSerial uint64
 	// hedgeDebtsMicros and probers are indexed by device owner.

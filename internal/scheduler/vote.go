@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -15,6 +14,7 @@ func (t *tracker) countVote(j *job, vote *record.Vote) {
 	t.output.stats.CountedVotes++
 	t.markChanged(j)
 	if !j.hasVote() {
+		t.observeSlowdown(j)
 		t.anchorTimers(j, r)
 	}
 	t.disputes.countJob(j, -1)
@@ -71,36 +71,6 @@ func (t *tracker) certifyJob(j *job, outputIndex uint8) {
 	t.accounts.Owners[j.DeviceOwner].CountCertified(j.CostMs)
 	t.endJob(j, outcome)
 	j.outputs = append(j.outputs[:0], outcome.Output)
-}
-
-// getFailureStatus labels a job that reached its deadline. A missing kernel takes the word of an honest owner.
-// The input's arrival does not, since any replica could also claim it with a vote.
-func (j *job) getFailureStatus() record.Status {
-	var causeCounts [payload.InputPresentWithoutKernel + 1]int
-	for _, cause := range j.inputStates {
-		causeCounts[cause]++
-	}
-	switch fault, faultCount := j.findKernelFault(); {
-	case faultCount > record.MaxFaultyOwners:
-		return fault
-	case causeCounts[payload.InputPresentWithoutKernel] > record.MaxFaultyOwners:
-		return record.StatusInvalidRequest
-	case len(j.outputs) > 1:
-		return record.StatusNoAgreement
-	case j.hasVote() || causeCounts[payload.InputPending] < record.OwnerCount:
-		return record.StatusDeadlineExceeded
-	}
-	return record.StatusInputUnavailable
-}
-
-// failJob ends a job at its deadline. An owner with many jobs that never get an input loses its guarantee, so that its
-// further jobs do not even look like load to the others.
-func (t *tracker) failJob(j *job) {
-	status := j.getFailureStatus()
-	if account := &t.accounts.Owners[j.DeviceOwner]; status == record.StatusInputUnavailable && account.LacksInputs() {
-		account.Penalize()
-	}
-	t.endJob(j, &record.Outcome{Status: status})
 }
 
 // endJob emits the job's one outcome, and ends its tasks except for runs that are still to be judged.

@@ -269,12 +269,13 @@ func TestDeadlineLabelsTheFailure(t *testing.T) {
 	for expected, outputs := range map[record.Status][][]byte{
 		record.StatusInputUnavailable: nil,
 		record.StatusDeadlineExceeded: {correctOutput, correctOutput},
-		record.StatusNoAgreement:      {correctOutput, forgedOutput},
+		record.StatusNoAgreement:      {correctOutput, forgedOutput, {2}, {3}},
 	} {
 		c := newCluster(t, 14, 4)
 		digest, assignedMs := c.startJob(), c.clockMs
-		for owner, output := range outputs {
-			c.vote(record.Owner(owner), digest, output)
+		for index, output := range outputs {
+			state, _ := c.scheduler.FindJob(digest)
+			c.vote(state.Replicas[index].Worker.Owner, digest, output)
 		}
 		c.advanceClock(5500)
 		state, _ := c.scheduler.FindJob(digest)

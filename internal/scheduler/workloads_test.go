@@ -33,6 +33,8 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"early-input":     runEarlyInput,
 	"large-inputs":    runLargeInputs,
 	"direct-upload":   runDirectUpload,
+	"declarations":    runDeclarations,
+	"failure-labels":  runFailureLabels,
 }
 
 func runObserved(t *testing.T, s scenario, observe observer) *report {

@@ -87,6 +87,10 @@ func (s *seat) getStatus() *devicev1.Status {
 		} else if peer.Awaited {
 			status.WaitingFor = append(status.WaitingFor, owner.Name)
 		}
+		if !owner.Connected && phase != operator.PhaseReady {
+			// A log that has stopped cannot record that the owner's seat is silent.
+			owner.WorkersUp, owner.Slots = 0, 0
+		}
 		owner.LagRounds = engineStatus.QuorumRound - min(owner.Round, engineStatus.QuorumRound)
 		status.Owners = append(status.Owners, owner)
 	}

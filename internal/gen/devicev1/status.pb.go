@@ -309,7 +309,7 @@ type OwnerStatus struct {
 	Standing []*Standing `protobuf:"bytes,12,rep,name=standing,proto3" json:"standing,omitempty"`
 	// The number of evidence records against this owner.
 	EvidenceCount uint64 `protobuf:"varint,13,opt,name=evidence_count,json=evidenceCount,proto3" json:"evidence_count,omitempty"`
-	// Whether this owner's devices get only their steady rate and the spare capacity.
+	// Whether this owner's new jobs are best-effort or penalized.
 	Throttled     bool `protobuf:"varint,14,opt,name=throttled,proto3" json:"throttled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -446,7 +446,7 @@ func (x *OwnerStatus) GetThrottled() bool {
 // Standing is how one owner's workers have served one owner's devices.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In missed runs. Higher is worse.
+	// The mean delay of a run in milliseconds. Higher is worse.
 	Score         float64 `protobuf:"fixed64,1,opt,name=score,proto3" json:"score,omitempty"`
 	Suspect       bool    `protobuf:"varint,2,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -39,18 +39,23 @@ type Account struct {
 	certifiedJobCount, certifiedCostMs int64
 	// penaltyMs is the remaining time of a penalty.
 	penaltyMs int64
+	// observedSlowdownPercent is the decaying maximum of ObserveSlowdown.
+	observedSlowdownPercent int64
 
 	// These are derived by Accounts.Update. rateMs is the share as cost per second, and slots the share of the slots.
 	rateMs, slots int64
 	// fairSlots is slots plus the owner's part, by weight, of the slots that the others' open jobs leave unused.
 	fairSlots   int64
 	isPenalized bool
+	// slowdownPercent is the part of Capacity.SlowdownPercent that applies to the owner.
+	slowdownPercent int64
 }
 
 // CountCertified adds a certified job.
 func (a *Account) CountCertified(costMs int64) {
 	a.certifiedJobCount++
 	a.certifiedCostMs += costMs
+	a.decaySlowdown()
 }
 
 // Accounts is the state of admission.
@@ -85,6 +90,9 @@ func (a *Accounts) AdvanceClock(stepMs, secondCount int64) {
 		for range secondCount {
 			account.certifiedJobCount -= account.certifiedJobCount / certifiedWindowSeconds
 			account.certifiedCostMs -= account.certifiedCostMs / certifiedWindowSeconds
+			if account.Open.JobCount == 0 {
+				account.decaySlowdown()
+			}
 		}
 	}
 }

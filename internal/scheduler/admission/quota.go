@@ -86,7 +86,11 @@ func (a *Accounts) Check(query *Query) (retryAfterMs uint32, admitted bool) {
 	return uint32(min(max(open.CostMs*1000/(16*account.rateMs), minRetryAfterMs), maxRetryAfterMs)), false
 }
 
-func (a *Account) getReserveCostMs() int64 { return max(a.rateMs*reserveMs/1000, minBurstCostMs/2) }
+// getReserveCostMs returns the size of the reserve. Its minimum shrinks on a slow fleet, where a small share could not serve it by the deadline.
+func (a *Account) getReserveCostMs() int64 {
+	minCostMs := minBurstCostMs / 2 * toleratedSlowdownPercent / max(a.slowdownPercent, toleratedSlowdownPercent)
+	return max(a.rateMs*reserveMs/1000, minCostMs)
+}
 
 // LacksInputs reports whether the owner's stalled jobs fill half its reserve, and exceed a third of its recently certified cost.
 func (a *Account) LacksInputs() bool {
@@ -126,32 +130,33 @@ func convertWork(work Work) fleet.Load {
 
 func countPoolMs(load fleet.Load) int64 { return min(load.CostMs, load.RunCount*maxCountedMs) }
 
-// fitsSlowStart limits a fleet that may share cores to what it has lately certified. For an owner with little
-// open work, each other counts for at most a third of the limit, so that two of them cannot fill it.
+// fitsSlowStart limits a fleet that may share cores by what it has lately certified: to twice that, or to half while it is
+// slow. For an owner with little open work, each other counts for at most a third of the limit, so that two of them cannot
+// fill it. An owner within its share of the limit may use all of the certified cost, so that no number of them can.
 func (a *Accounts) fitsSlowStart(query *Query) bool {
-	if a.Capacity.OwnerSlots > smallOwnerSlots && !a.isOversubscribed {
+	account := &a.Owners[query.Owner]
+	excessPercent := max(account.slowdownPercent-toleratedSlowdownPercent, 0)
+	if a.Capacity.OwnerSlots > smallOwnerSlots && (!a.isOversubscribed || excessPercent == 0) {
 		return true
 	}
-	var limitMs, openMs int64
+	var certifiedMs, totalShare, openMs, cappedMs, ownMs int64
 	for index := range a.Owners {
-		limitMs += a.Owners[index].certifiedCostMs
+		certifiedMs += a.Owners[index].certifiedCostMs
+		totalShare += a.Owners[index].Share
 	}
-	limitMs = max(limitMs, slowStartCostMs)
-	// On shared cores, even a short job slows a long one down, which must have time for a second run.
-	minCostMs := max(a.Capacity.SlowdownPercent-toleratedSlowdownPercent, 0) * minCostMsPerPercent
-	if a.Capacity.MayShareCores() {
-		limitMs /= 2
+	limitMs := max(2*certifiedMs, slowStartCostMs)
+	if excessPercent > 0 {
+		limitMs = max(certifiedMs, slowStartCostMs) / 2
 	}
-	var costsMs [record.OwnerCount]int64
 	for owner := range record.Owner(record.OwnerCount) {
+		// On shared cores, even a short job slows a long one down, which must have time for a second run.
 		open := a.Owners[owner].Open.Add(query.getPending(owner))
-		costsMs[owner] = max(open.CostMs, open.JobCount*minCostMs)
-	}
-	for _, costMs := range costsMs {
-		if costsMs[query.Owner] < limitMs/record.OwnerCount {
-			costMs = min(costMs, limitMs/3)
+		costMs := max(open.CostMs, open.JobCount*excessPercent*minCostMsPerPercent)
+		if openMs, cappedMs = openMs+costMs, cappedMs+min(costMs, limitMs/3); owner == query.Owner {
+			ownMs = costMs
 		}
-		openMs += costMs
 	}
-	return query.hasRoom(0, openMs, limitMs)
+	return query.hasRoom(0, openMs, limitMs) ||
+		ownMs < limitMs/record.OwnerCount && query.hasRoom(0, cappedMs, limitMs) ||
+		ownMs < limitMs*account.Share/totalShare && certifiedMs > slowStartCostMs && query.hasRoom(0, openMs, certifiedMs)
 }

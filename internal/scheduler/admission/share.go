@@ -21,6 +21,7 @@ const (
 func (a *Accounts) Update(capacity Capacity, isSuspect *[record.OwnerCount]bool) (hasNewPenalty bool) {
 	a.Capacity = capacity
 	a.isOversubscribed = capacity.SlowdownPercent >= oversubscribedPercent || a.isOversubscribed && capacity.MayShareCores()
+	a.updateSlowdowns()
 	var totalShare, guaranteedShare int64
 	for index := range a.Owners {
 		account := &a.Owners[index]
@@ -36,7 +37,7 @@ func (a *Accounts) Update(capacity Capacity, isSuspect *[record.OwnerCount]bool)
 		if account.isPenalized {
 			divisor = totalShare * penalizedDivisor
 		}
-		account.rateMs = capacity.CostPerSecondMs*account.Share/divisor + 1
+		account.rateMs = capacity.CostPerSecondMs*capacity.SlowdownPercent/account.slowdownPercent*account.Share/divisor + 1
 		account.slots = capacity.Slots*account.Share/divisor + 1
 	}
 	var runCounts [record.OwnerCount]int64

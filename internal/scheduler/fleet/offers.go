@@ -4,7 +4,9 @@ import "github.com/kaldmark-port/tallyport/record"
 
 // Offers reports whether a worker that is not revoked offered the kernel with digest when it was last connected.
 func (g *Group) Offers(digest *record.Digest) bool {
-	return g.FindNear(0, func(w *Worker) bool { return w.Kernels.Contains(digest) && w.Endpoint.TLSKey != record.PublicKey{} }) != nil
+	return g.FindNear(0, func(w *Worker) bool {
+		return (w.Kernels.Contains(digest) || w.Kernels.ContainsPending(digest)) && w.Endpoint.TLSKey != record.PublicKey{}
+	}) != nil
 }
 
 // CountOffers returns the number of owners that offer the kernel with digest.

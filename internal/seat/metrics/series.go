@@ -41,7 +41,7 @@ func collectOwners(out output, snapshot *Snapshot) {
 		ownerOut.addGauge("contracted_slots", "Slots in the manifest.", float64(owner.ContractedSlots))
 		ownerOut.addGauge("open_runs", "Assigned, unfinished runs on the owner's workers.", float64(owner.OpenRuns))
 		ownerOut.addGauge("open_jobs", "Open jobs of the owner's devices.", float64(owner.OpenJobs))
-		ownerOut.addFlag("throttled", "1 while the owner's new jobs are not guaranteed.", owner.Throttled)
+		ownerOut.addFlag("throttled", "1 while the owner's new jobs are best-effort or penalized.", owner.Throttled)
 		ownerOut.addGauge("evidence_records", "Evidence records against the owner in the whole log.", float64(owner.EvidenceCount))
 		ownerOut.addCounter("junk_entries_total", "Invalid entries in the owner's blocks.", snapshot.Scheduler.JunkEntries[index])
 		ownerOut.addCounter("surplus_jobs_total", "Jobs of the owner's devices that got only the slots that others left.", snapshot.Scheduler.BestEffortJobs[index])

@@ -94,7 +94,7 @@ func (q *Queue[T]) Remove(run T) {
 // Complete is Remove for a run that has its output, whose time is then a sample of the worker's speed.
 func (q *Queue[T]) Complete(run T, now time.Duration) {
 	e := q.entries[run]
-	q.speed.addSample(now, e.getSlotTime(now), e.Cost)
+	q.speed.addSample(e.Owner, now, e.getSlotTime(now), e.Cost)
 	q.Remove(run)
 }
 

@@ -2,6 +2,7 @@ package slots
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/record"
@@ -18,23 +19,50 @@ const (
 	minSampleCost = 10 * time.Millisecond
 	// reportedRatio is the change that is worth a report.
 	reportedRatio = 1.125
+	// The runs of one or two owners count as at most maxOutlierRatio times slower than those of the others that have had a
+	// sample within referenceAge. Their costs may be too low, which says nothing about the worker.
+	maxOutlierRatio = 4
+	referenceAge    = 4 * time.Second
 )
+
+// ownerSamples holds the faded sums over one device owner's runs.
+type ownerSamples struct {
+	timeSum, costSum float64
+	// ratio is that of the sums at sampledAt, the time of the last run of at least minSampleCost, or 0 before it.
+	ratio     float64
+	sampledAt time.Duration
+}
 
 // speedMeter compares slot time with cost. Waiting for an input or a slot counts as neither.
 type speedMeter struct {
-	timeSum, costSum float64
-	sampledAt        time.Duration
+	owners    [record.OwnerCount]ownerSamples
+	sampledAt time.Duration
 	// percent is the last result of Queue.UpdateSlowdown.
 	percent uint16
 }
 
-func (m *speedMeter) addSample(now, slotTime, cost time.Duration) {
-	if cost < minSampleCost {
+func (m *speedMeter) addSample(owner record.Owner, now, slotTime, cost time.Duration) {
+	isMeasured := cost >= minSampleCost
+	if !isMeasured {
 		cost = slotTime
 	}
-	kept := min(math.Exp(-float64(now-m.sampledAt)/float64(speedTimeConstant)), float64(speedWindow)/m.timeSum)
+	var timeSum float64
+	for index := range m.owners {
+		timeSum += m.owners[index].timeSum
+	}
+	kept := min(math.Exp(-float64(now-m.sampledAt)/float64(speedTimeConstant)), float64(speedWindow)/timeSum)
+	for index := range m.owners {
+		m.owners[index].timeSum *= kept
+		m.owners[index].costSum *= kept
+	}
+	samples := &m.owners[owner]
+	samples.timeSum += float64(slotTime)
 	// A kernel that rejects its input returns at once, which must not look like speed.
-	m.timeSum, m.costSum, m.sampledAt = m.timeSum*kept+float64(slotTime), m.costSum*kept+float64(min(cost, 2*slotTime)), now
+	samples.costSum += float64(min(cost, 2*slotTime))
+	m.sampledAt = now
+	if isMeasured {
+		samples.ratio, samples.sampledAt = computeRatio(samples.timeSum, samples.costSum), now
+	}
 }
 
 // GetSlowdownPercent returns the payload.WorkerStatus.SlowdownPercent as of the last UpdateSlowdown.
@@ -43,10 +71,10 @@ func (q *Queue[T]) GetSlowdownPercent() uint16 { return q.speed.percent }
 // UpdateSlowdown reports whether GetSlowdownPercent has changed. Call it after Complete, and periodically while runs hold
 // slots: one that is already slower than the completed ones counts too, since on shared cores none may complete for seconds.
 func (q *Queue[T]) UpdateSlowdown(now time.Duration) bool {
-	m := q.speed
+	m, completedRatio := q.speed, q.speed.getRatio()
 	for e := range q.iterateRunning {
-		if slotTime := e.getSlotTime(now); float64(slotTime) > float64(e.Cost)*q.speed.getRatio() {
-			m.addSample(now, slotTime, e.Cost)
+		if slotTime := e.getSlotTime(now); float64(slotTime) > float64(e.Cost)*completedRatio {
+			m.addSample(e.Owner, now, slotTime, e.Cost)
 		}
 	}
 	ratio, reported := m.getRatio(), max(float64(m.percent)/100, 1)
@@ -60,7 +88,32 @@ func (q *Queue[T]) UpdateSlowdown(now time.Duration) bool {
 }
 
 func (m *speedMeter) getRatio() float64 {
-	return max((m.timeSum+float64(priorTime))/(m.costSum+float64(priorTime)), 1)
+	var timeSum, costSum float64
+	maxRatio := maxOutlierRatio * m.getReferenceRatio()
+	for _, samples := range &m.owners {
+		timeSum += min(samples.timeSum, samples.costSum*maxRatio)
+		costSum += samples.costSum
+	}
+	return computeRatio(timeSum, costSum)
+}
+
+// getReferenceRatio returns the third highest ratio of the owners with a recent sample, or the lowest if there are fewer.
+func (m *speedMeter) getReferenceRatio() float64 {
+	ratios := make([]float64, 0, record.OwnerCount)
+	for _, samples := range &m.owners {
+		if samples.ratio > 0 && m.sampledAt-samples.sampledAt <= referenceAge {
+			ratios = append(ratios, samples.ratio)
+		}
+	}
+	if len(ratios) <= 1 {
+		return math.MaxUint16
+	}
+	slices.Sort(ratios)
+	return ratios[max(len(ratios)-1-record.MaxFaultyOwners, 0)]
+}
+
+func computeRatio(timeSum, costSum float64) float64 {
+	return max((timeSum+float64(priorTime))/(costSum+float64(priorTime)), 1)
 }
 
 // iterateRunning is an iter.Seq.

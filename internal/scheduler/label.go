@@ -1,0 +1,62 @@
+package scheduler
+
+import (
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file labels the failure of a job that reached its deadline. A claim that only faulty owners may have made
+// decides the label only if too few other owners were asked to contradict it.
+
+// ownerCounts classifies the owners by what they have told the log about one job.
+type ownerCounts struct {
+	// withInput have voted or reported the input. withoutInput have not, although their run is pending and their seat is live.
+	withInput, withoutInput int
+	withoutKernel           int
+	// leading have voted for the output with the most votes, and dissenting for another.
+	leading, dissenting int
+}
+
+func (j *job) hasInputAt(owner record.Owner) bool {
+	return j.runs[owner].state == runVoted || j.inputStates[owner] != payload.InputPending
+}
+
+func (t *tracker) countOwners(j *job) (counts ownerCounts) {
+	voteCount := 0
+	for owner := range record.Owner(record.OwnerCount) {
+		r := &j.runs[owner]
+		counts.withInput += countTrue(j.hasInputAt(owner))
+		counts.withoutInput += countTrue(!j.hasInputAt(owner) && r.state == runPending && !t.fleet[owner].IsSilent)
+		counts.withoutKernel += countTrue(j.inputStates[owner] == payload.InputPresentWithoutKernel)
+		if r.state == runVoted {
+			voteCount++
+			counts.leading = max(counts.leading, j.countVotesFor(r.outputIndex))
+		}
+	}
+	counts.dissenting = voteCount - counts.leading
+	return counts
+}
+
+func (j *job) getFailureStatus(counts ownerCounts) record.Status {
+	switch fault, faultCount := j.findKernelFault(); {
+	case faultCount > record.MaxFaultyOwners:
+		return fault
+	case counts.withoutKernel > record.MaxFaultyOwners:
+		return record.StatusInvalidRequest
+	case counts.dissenting > record.MaxFaultyOwners, counts.dissenting > 0 && counts.leading+j.countPendingRuns() < record.VoteQuorum:
+		return record.StatusNoAgreement
+	case j.hasInputAt(j.DeviceOwner), counts.withInput > record.MaxFaultyOwners, counts.withInput > 0 && counts.withoutInput <= record.MaxFaultyOwners:
+		return record.StatusDeadlineExceeded
+	}
+	return record.StatusInputUnavailable
+}
+
+// failJob ends a job at its deadline. An owner with many jobs that never get an input loses its guarantee, so that its
+// further jobs do not even look like load to the others.
+func (t *tracker) failJob(j *job) {
+	status := j.getFailureStatus(t.countOwners(j))
+	if account := &t.accounts.Owners[j.DeviceOwner]; status == record.StatusInputUnavailable && account.LacksInputs() {
+		account.Penalize()
+	}
+	t.endJob(j, &record.Outcome{Status: status})
+}

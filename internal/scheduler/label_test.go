@@ -1,0 +1,75 @@
+package scheduler_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+type ownerAction func(c *cluster, owner record.Owner, digest record.Digest)
+
+func newInputReportAction(state payload.InputState) ownerAction {
+	return func(c *cluster, owner record.Owner, digest record.Digest) {
+		c.apply(owner, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest, State: state}}})
+	}
+}
+
+var ownerActions = map[string]ownerAction{
+	"none":           func(*cluster, record.Owner, record.Digest) {},
+	"input present":  newInputReportAction(payload.InputPresent),
+	"missing kernel": newInputReportAction(payload.InputPresentWithoutKernel),
+	"distinct vote":  func(c *cluster, owner record.Owner, digest record.Digest) { c.vote(owner, digest, []byte{byte(owner)}) },
+}
+
+// computeFailureLabel has owners 0 to 4 take the action named honest on a job of owner 0, and owners 5 and 6 those named faulty.
+func (c *cluster) computeFailureLabel(honest string, faulty [record.MaxFaultyOwners]string) record.Status {
+	digest := c.startJobOn(0, 1, 2)
+	for range 80 {
+		c.applyBlocks(100)
+	}
+	for owner, name := range []string{honest, honest, honest, honest, honest, faulty[0], faulty[1]} {
+		ownerActions[name](c, record.Owner(owner), digest)
+	}
+	return findOnly[*record.Outcome](c.tb, c.applyBlocks(scheduler.DeadlineMs).Records).Status
+}
+
+var expectedLabels = []struct {
+	honestAction string
+	label        record.Status
+}{
+	{"none", record.StatusInputUnavailable}, {"input present", record.StatusDeadlineExceeded},
+	{"missing kernel", record.StatusInvalidRequest}, {"distinct vote", record.StatusNoAgreement},
+}
+
+func TestTwoOwnersCannotChangeAFailureLabel(t *testing.T) {
+	t.Parallel()
+	for _, expected := range expectedLabels {
+		for first := range ownerActions {
+			for second := range ownerActions {
+				label := newCluster(t, 7, 4).computeFailureLabel(expected.honestAction, [...]string{first, second})
+				require.Equal(t, expected.label, label, "honest action %q, faulty actions %q and %q", expected.honestAction, first, second)
+			}
+		}
+	}
+}
+
+// Only owners 1 and 2 still have a worker, so no third owner can confirm the input.
+func TestTwoVotesShowTheInputIfNoHonestWorkerLacksIt(t *testing.T) {
+	c := newCluster(t, 3, 4)
+	digest := c.startJob()
+	c.vote(1, digest, correctOutput)
+	c.vote(2, digest, correctOutput)
+	c.apply(0, payload.Payload{WorkerStatuses: []payload.WorkerStatus{newStatus(record.WorkerID{}, payload.WorkerDown, 0)}})
+	require.Equal(t, record.StatusDeadlineExceeded, findOnly[*record.Outcome](t, c.advanceClock(scheduler.DeadlineMs)).Status)
+}
+
+func runFailureLabels(t *testing.T, observe observer) {
+	c := newCluster(t, 7, 4, observe)
+	for _, expected := range expectedLabels {
+		require.Equal(t, expected.label, c.computeFailureLabel(expected.honestAction, [...]string{"distinct vote", "input present"}))
+	}
+}

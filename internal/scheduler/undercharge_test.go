@@ -1,0 +1,43 @@
+package scheduler_test
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/lab/randomscenario"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// addPeriodicJobs has each of owners offer jobCount jobs of costMs every periodMs, from fromMs on.
+func (s *scenario) addPeriodicJobs(owners []record.Owner, fromMs, periodMs, jobCount, costMs int) {
+	for offsetMs := fromMs; offsetMs < s.durationMs; offsetMs += periodMs {
+		for _, owner := range slices.Repeat(owners, jobCount) {
+			s.arrivals = append(s.arrivals, randomscenario.Arrival{OffsetMs: float64(offsetMs), Owner: owner, CostMs: costMs})
+		}
+	}
+	slices.SortStableFunc(s.arrivals, func(a, b randomscenario.Arrival) int { return cmp.Compare(a.OffsetMs, b.OffsetMs) })
+}
+
+func TestUnderchargedJobsRefuseNoOtherOwner(t *testing.T) {
+	t.Parallel()
+	for _, fleet := range [][2]int{{7, 64}, {7, 8}, {14, 4}, {21, 16}} {
+		for _, factor := range []int{40, 200} {
+			for _, honestPeriodMs := range []int{200, 7000} {
+				t.Run(fmt.Sprintf("%d_workers_%d_slots_factor_%d_period_%d_ms", fleet[0], fleet[1], factor, honestPeriodMs), func(t *testing.T) {
+					t.Parallel()
+					s := newSteadyScenario(fleet[0], fleet[1], 20_000, 0)
+					s.deviceCount, s.faults = 70, []fault{{behavior: underchargeJobs, owners: attackers, amount: factor}}
+					s.addPeriodicJobs(attackers, 0, 50*factor, 2, 50)
+					s.addPeriodicJobs([]record.Owner{0, 1, 3, 4, 6}, 5000, honestPeriodMs, 2, 50)
+					r := runWithShares(t, equalShares, s)
+					requireAllCertified(t, r)
+					require.Zero(t, r.refusalCount)
+				})
+			}
+		}
+	}
+}
