@@ -40,7 +40,7 @@ func (t *Tracker) Admit(request *record.Request) bool {
 	defer t.mutex.Unlock()
 	totals := &t.admissions[deviceOwner]
 	if float64(totals.overdueBytes) > max(minOverdueBytes, overdueFactor*totals.recentBytes) ||
-		deviceOwner == t.owner && (t.areRelaysFull(totals.unplacedBytes) || t.isWindowFull(totals.unplacedBytes)) {
+		deviceOwner == t.owner && t.areRelaysFull(totals.unplacedBytes+t.window.directBytes) || t.isWindowFull(deviceOwner, totals.unplacedBytes) {
 		totals.refusedCount++
 		return false
 	}

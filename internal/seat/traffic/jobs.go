@@ -63,8 +63,11 @@ func (t *Tracker) chargeJob(j *job, sign int64) {
 	if j.relay != nil && j.phase <= phaseUploading {
 		j.relay.bytesInFlight += sign * j.byteCount
 	}
-	if j.relay != nil && (j.phase <= phaseUploading || j.phase == phaseForwarding && len(j.replicas) > 0) {
-		t.window.transitBytes += sign * j.byteCount
+	if j.phase != phaseEnded && (j.phase != phaseForwarding || len(j.replicas) > 0) {
+		t.window.transitBytes[j.deviceOwner] += sign * j.byteCount
+		if j.relay == nil && j.deviceOwner == t.owner {
+			t.window.directBytes += sign * j.byteCount
+		}
 	}
 	if j.phase == phaseOverdue {
 		t.admissions[j.deviceOwner].overdueBytes += sign * j.byteCount

@@ -9,7 +9,7 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// This file bounds the own inputs between their admission and their last replica, after FAST TCP. The window grows
+// This file bounds each owner's inputs that enter at this seat, between their admission and their last replica, after FAST TCP. The window grows
 // while the links' delay is below targetQueueTime. Above it, each backlogged owner settles at the same bytes for each relay.
 
 const (
@@ -21,6 +21,8 @@ const (
 	maxTargetFactor = 1.4
 	// probesPerInput scales the delay of a probe to that of an upload, which shares the link for longer.
 	probesPerInput = 2
+	// maxBaseRelayDelay keeps a queue that lasts longer than basePeriod from counting as distance.
+	maxBaseRelayDelay = targetQueueTime
 	// windowPeriod is the time constant of the window's means, and basePeriod that with which a base delay rises.
 	basePeriod   = 10 * time.Second
 	windowPeriod = 500 * time.Millisecond
@@ -28,9 +30,11 @@ const (
 
 // window has the measurements from which its size follows.
 type window struct {
-	// transitBytes have been placed on an own relay, and have not reached all replicas.
-	transitBytes     int64
-	meanTransitBytes float64
+	// transitBytes have been placed, and are not known to have reached all replicas. Both are indexed by device owner.
+	transitBytes     [record.OwnerCount]int64
+	meanTransitBytes [record.OwnerCount]float64
+	// directBytes are the own ones among them that have no relay.
+	directBytes int64
 	// baseRelaySeconds follows the lowest recent delay of the own links, like lagMeter.baseLag.
 	baseRelaySeconds float64
 	lags             [record.OwnerCount]lagMeter // By worker owner.
@@ -57,11 +61,11 @@ func (m *lagMeter) getQueueSeconds() float64 {
 
 func (t *Tracker) advanceWindow(elapsed time.Duration) {
 	w, weight := &t.window, math.Exp(-elapsed.Seconds()/windowPeriod.Seconds())
-	w.meanTransitBytes = weight*w.meanTransitBytes + (1-weight)*float64(w.transitBytes)
 	if relayCount, seconds := t.measureRelays(); relayCount > 0 {
-		w.baseRelaySeconds = min(seconds, seconds+(w.baseRelaySeconds-seconds)*math.Exp(-elapsed.Seconds()/basePeriod.Seconds()))
+		w.baseRelaySeconds = min(maxBaseRelayDelay.Seconds(), seconds, seconds+(w.baseRelaySeconds-seconds)*math.Exp(-elapsed.Seconds()/basePeriod.Seconds()))
 	}
 	for owner := range w.lags {
+		w.meanTransitBytes[owner] = weight*w.meanTransitBytes[owner] + (1-weight)*float64(w.transitBytes[owner])
 		w.lags[owner].waitSeconds *= weight
 		w.lags[owner].deliveryCount *= weight
 	}
@@ -77,19 +81,24 @@ func (w *window) getQueueSeconds() float64 {
 	return seconds[record.OwnerCount-1-record.MaxFaultyOwners]
 }
 
-// isWindowFull reports whether the window has no room beyond unplacedBytes. Inputs that wait for slow devices
+// isWindowFull reports whether the window of deviceOwner has no room beyond unplacedBytes. Inputs that wait for slow devices
 // add to the bytes in transit but not to the delay, so they enlarge the window.
-func (t *Tracker) isWindowFull(unplacedBytes int64) bool {
+func (t *Tracker) isWindowFull(deviceOwner record.Owner, unplacedBytes int64) bool {
 	w := &t.window
 	relayCount, relaySeconds := t.measureRelays()
-	load := (probesPerInput*max(relaySeconds-w.baseRelaySeconds, 0) + w.getQueueSeconds()) / t.computeTargetSeconds()
-	return relayCount > 0 && load >= minWindowLoad && float64(w.transitBytes+unplacedBytes) >= float64(relayCount*minWindowBytes)+w.meanTransitBytes/load
+	load := (probesPerInput*max(relaySeconds-w.baseRelaySeconds, 0) + w.getQueueSeconds()) / t.computeTargetSeconds(deviceOwner)
+	floorBytes := relayCount * minWindowBytes
+	if deviceOwner != t.owner {
+		floorBytes /= record.OwnerCount - 1 // Its devices can use each other seat.
+	}
+	return relayCount > 0 && load >= minWindowLoad &&
+		float64(w.transitBytes[deviceOwner]+unplacedBytes) >= float64(floorBytes)+w.meanTransitBytes[deviceOwner]/load
 }
 
 // computeTargetSeconds lengthens targetQueueTime for an owner that uploads less than the busiest one, so
 // that the owners which fill the links are refused first.
-func (t *Tracker) computeTargetSeconds() float64 {
-	factor := slices.Max(t.relayedBytes[:]) / max(t.relayedBytes[t.owner], 1)
+func (t *Tracker) computeTargetSeconds(deviceOwner record.Owner) float64 {
+	factor := slices.Max(t.relayedBytes[:]) / max(t.relayedBytes[deviceOwner], 1)
 	return targetQueueTime.Seconds() * min(max(factor, 1), maxTargetFactor)
 }
 
