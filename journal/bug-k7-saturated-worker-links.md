@@ -23,4 +23,4 @@ A slow start was not built: a bound low enough for that case would refuse a seco
 
 **Tests.** `TestLastingQueueKeepsTheWindowSmall` and `TestJobsWithoutAnOwnRelayAreRefusedOnFullLinks` in `internal/seat/traffic`. `TestBurstOnLinksThatHaveJustSlowedDownMeetsItsDeadline` is expected to fail.
 
-**Cost.** About a fifth fewer jobs were admitted during that overload, and there are more refusals [beside a flood](bug-k16-flood-of-large-inputs.md).
+**Cost.** 444 and 463 jobs were admitted during that overload, instead of 475 and 611, and there are more refusals [beside a flood](bug-k16-flood-of-large-inputs.md).

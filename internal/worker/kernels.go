@@ -21,7 +21,7 @@ func (w *worker) createKernelRegistry() {
 			return w.config.Manifest.GetLatest().FindKernel(name, version)
 		},
 	}
-	w.overrunWatches, w.overrunCounts = map[*task]*overrunWatch{}, map[record.Digest]int{}
+	w.overrunWatches, w.overrunCounts = map[*task]*overrunWatch{}, map[record.Digest]overrunCount{}
 	if w.Runner == nil {
 		w.Runner = w.kernels
 	}

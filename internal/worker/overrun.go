@@ -12,8 +12,21 @@ import (
 // A run of a user's kernel is an overrun once it has taken twice its cost and overrunGrace. It then gives up its slot, so
 // a kernel that hangs does not block other jobs until its timeout. One that computes queues for a slot again, for
 // overrunGrace at a time, and any other continues without one. While a kernel has as many overruns as the worker has
-// slots, its further runs are deferred.
+// slots, its further runs for the owners of those are deferred.
 const overrunGrace = 200 * time.Millisecond
+
+// overrunCount counts the overruns of one kernel.
+type overrunCount struct {
+	total   int
+	byOwner [record.OwnerCount]int
+}
+
+func (w *worker) addOverrunLocked(t *task, watch *overrunWatch, delta int) {
+	count := w.overrunCounts[watch.kernelDigest]
+	count.total += delta
+	count.byOwner[t.getDeviceOwner()] += delta
+	w.overrunCounts[watch.kernelDigest] = count
+}
 
 // overrunWatch follows one run. Its fields are guarded by worker.mutex.
 type overrunWatch struct {
@@ -52,7 +65,8 @@ func (w *worker) admitRun(ctx context.Context, t *task, watch *overrunWatch, lim
 	if t.state == runSuspended {
 		return false
 	}
-	if watch.isDeferred = w.overrunCounts[watch.kernelDigest] >= w.config.Slots; watch.isDeferred {
+	count := w.overrunCounts[watch.kernelDigest]
+	if watch.isDeferred = count.total >= w.config.Slots && count.byOwner[t.getDeviceOwner()] > 0; watch.isDeferred {
 		w.suspendRunLocked(t)
 		w.slots.Remove(t)
 		w.startRunsLocked()
@@ -73,7 +87,7 @@ func (w *worker) checkOverrun(ctx context.Context, t *task, watch *overrunWatch)
 	}
 	if !watch.isOverrun {
 		watch.isOverrun = true
-		w.overrunCounts[watch.kernelDigest]++
+		w.addOverrunLocked(t, watch, 1)
 	}
 	w.slots.Demote(t, w.getUptime(), 0)
 	if w.slots.Remove(t); watch.observer.IsComputing() {
@@ -104,7 +118,7 @@ func (w *worker) endOverrunWatchLocked(t *task) bool {
 		ended.timer.Stop()
 	}
 	if ended.isOverrun {
-		w.overrunCounts[ended.kernelDigest]--
+		w.addOverrunLocked(t, ended, -1)
 		for other, watch := range w.overrunWatches {
 			if watch.isDeferred && watch.kernelDigest == ended.kernelDigest {
 				watch.isDeferred = false

@@ -77,3 +77,10 @@ func TestFirstFaultIsReportedIfItsRepetitionWouldMissTheDeadline(t *testing.T) {
 	j := submitInput("shell", `[ "$is_reused" ] && exit 1; sleep 600`, func(j *job) { j.AgeMs = 23_000 })
 	require.Equal(t, record.StatusKernelCrashed, m.waitForReport(j, seatlink.ReportDecline).KernelFault)
 }
+
+func TestHangingRunsOfOneOwnerDeferNoOtherOwnersRun(t *testing.T) {
+	m, submitInput := startShellWorker(t)
+	hanging := submitInput("shell", "sleep 600")
+	m.waitForReport(submitInput("shell", "true", func(j *job) { j.Request.JobID.Device.Owner = 2 }), seatlink.ReportOutput)
+	require.Empty(t, m.listReports(hanging, seatlink.ReportDecline))
+}

@@ -120,7 +120,7 @@ type worker struct {
 	kernelOffers, sentKernelOffers payload.KernelOffers
 	overrunWatches                 map[*task]*overrunWatch
 	// overrunCounts is keyed by kernel digest.
-	overrunCounts map[record.Digest]int
+	overrunCounts map[record.Digest]overrunCount
 	// pullPacers is indexed by device owner.
 	pullPacers [record.OwnerCount]pullPacer
 }
