@@ -58,7 +58,7 @@ func ExchangeProofs(ctx context.Context, conn *transport.Conn, m *manifest.Manif
 		err = codec.Decode(body, &peer)
 	}
 	for epoch := peer.Epoch; epoch < own.Epoch && err == nil; epoch++ {
-		if err = conn.Send(kindProof, codec.Append(nil, m.FindEpoch(epoch+1).GetProof())); err == nil {
+		if err = conn.Send(kindProof, codec.Append(nil, m.FindEpoch(epoch+1).GetProof())); err == nil && epoch+1 < own.Epoch {
 			err = flushFrames(ctx, conn)
 		}
 	}
