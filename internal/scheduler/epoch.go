@@ -38,7 +38,7 @@ func (s *Scheduler) EndEpoch(next *manifest.Manifest, result *Result) bool {
 				s.stopWorker(w)
 			}
 		}
-		s.authors[owner].lastRound = 0
+		s.authors[owner].lastRound, s.accusations[owner].offenses = 0, offenses{}
 	}
 	for _, owner := range s.departingOwners {
 		s.resetOwner(owner)

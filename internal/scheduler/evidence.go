@@ -18,6 +18,7 @@ type accusations struct {
 	evidenceCount       uint64
 	nextEvidenceMs      [record.EvidenceConflictingCheckpoints + 1]int64
 	nextContradictionMs int64
+	offenses            offenses
 }
 
 func (a *accusations) codeEvidence(c *codec.Codec) {
@@ -27,7 +28,7 @@ func (a *accusations) codeEvidence(c *codec.Codec) {
 	}
 }
 
-// NeedsEvidence reports whether the scheduler would record valid evidence of kind against accused now.
+// NeedsEvidence reports whether the scheduler would record a new offense of kind by accused now.
 func (s *Scheduler) NeedsEvidence(accused record.Owner, kind record.EvidenceKind) bool {
 	nextMs := &s.accusations[accused].nextEvidenceMs
 	return int(kind) < len(nextMs) && s.clock.nowMs >= nextMs[kind]
@@ -48,13 +49,14 @@ func (s *Scheduler) reportContradiction(j *job, accused record.Owner) {
 	owner := &s.accusations[accused]
 	if s.clock.nowMs >= owner.nextContradictionMs && s.NeedsEvidence(accused, record.EvidenceForgedVote) {
 		owner.nextContradictionMs = s.clock.nowMs + contradictionIntervalMs
+		owner.offenses.addForgery(j.view.RequestDigest)
 		s.output.Contradictions = append(s.output.Contradictions, Contradiction{
 			Accused: accused, JobID: j.Request.JobID, RequestDigest: j.view.RequestDigest, VoteHeight: j.runs[accused].voteHeight,
 		})
 	}
 }
 
-// applyEvidence records proofs. They do not affect reputation, because anyone can replay an old one.
+// applyEvidence records each offense at most once. A proof does not affect reputation, because it may come long after the offense.
 func (s *Scheduler) applyEvidence(block *blockState) {
 	requests := &s.authors[block.Author].budget.Requests
 	for index := range block.entries.Evidence {
@@ -64,7 +66,7 @@ func (s *Scheduler) applyEvidence(block *blockState) {
 			return
 		}
 		// Retired keys may have leaked since, and only some seats know the keys of later epochs.
-		if evidence.GetEpoch() != s.manifest.Epoch || !s.NeedsEvidence(evidence.Accused, evidence.Kind) {
+		if evidence.GetEpoch() != s.manifest.Epoch || !s.NeedsEvidence(evidence.Accused, evidence.Kind) || !s.isUnrecordedOffense(evidence) {
 			requests.ChargeUnits(budget.IgnoredEntryUnits)
 			continue
 		}
@@ -75,6 +77,7 @@ func (s *Scheduler) applyEvidence(block *blockState) {
 		}
 		accused := &s.accusations[evidence.Accused]
 		accused.evidenceCount++
+		accused.offenses.markRecorded(evidence)
 		accused.nextEvidenceMs[evidence.Kind] = s.clock.nowMs + evidenceIntervalMs
 		s.output.emitRecord(evidence)
 	}

@@ -64,6 +64,9 @@ func (s *Scheduler) codeHeader(c *codec.Codec, version uint8) {
 		s.jobs.confirmedDelays.Code(c)
 		s.accounts.CodeSlowdowns(c)
 	}
+	if version >= offensesVersion {
+		s.codeOffenses(c)
+	}
 }
 
 func (s *Scheduler) encodeHeader(c *codec.Codec) { s.codeHeader(c, snapshotVersion) }

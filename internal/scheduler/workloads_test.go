@@ -35,6 +35,7 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"direct-upload":   runDirectUpload,
 	"declarations":    runDeclarations,
 	"failure-labels":  runFailureLabels,
+	"evidence":        runRepeatedEvidence,
 }
 
 func runObserved(t *testing.T, s scenario, observe observer) *report {
@@ -163,11 +164,7 @@ func runInvalidEntries(t *testing.T, observe observer) {
 	c.apply(0, payload.Payload{Enrollments: enrollments, WorkerStatuses: []payload.WorkerStatus{newStatus(record.WorkerID{Owner: 1}, payload.WorkerUp, 1)}})
 	c.submit(c.signRequest(0, c.newRequest(0)))
 
-	evidence := record.Evidence{Kind: record.EvidenceConflictingVotes, Accused: 6}
-	for _, output := range [][]byte{correctOutput, forgedOutput} {
-		batch := c.NewVoteBatch(6, record.Vote{Worker: record.WorkerID{Owner: 6}, Output: output})
-		evidence.Votes = append(evidence.Votes, batch.ProveVote(c.Manifest.ID(), 0))
-	}
+	evidence := c.newConflictingCheckpoints(6, 1)
 	framed := evidence
 	framed.Accused = 0
 	// Each repetition costs its author budget, until all sections are deferred.
