@@ -12,7 +12,9 @@ owner's runs must still be able to show shared cores. So the log also measures h
 and open cost only if its own jobs, or those of three owners, were slow.
 
 **What failed.** Letting the observation decay by time alone forgot a real shortage during runs of 15 s, and long jobs failed on two cores. It decays only with certified jobs, or while the owner has none open.
+On busy machines the log itself delayed the honest jobs, which confirmed the slowdown, and 42 of 150 were still refused. Ignoring the first 0.5 or 1 s of each delay failed jobs on shared cores.
+Instead, no slowdown limits the fleet below 1.5 s of open cost (`TestSlowLogConfirmsNoSlowdownOfUnderchargedJobs`). Undercharged jobs that declare more than that, together with such a slow log, can still cause refusals.
 
 **Tests.** `TestUnderchargedJobsRefuseNoOtherOwner`, with two owners whose runs take 40 or 200 times their cost, and `TestSlowRunsOfTwoOwnersAreCappedByTheOthers`.
 
-**Cost.** Rules version 14. On a fleet that only one or two owners overload, another owner's first burst is admitted as at a slowdown of 2. The pool still follows the declared slowdown.
+**Cost.** Rules versions 14 and 16. On a fleet that only one or two owners overload, another owner's first burst is admitted as at a slowdown of 2. The pool still follows the declared slowdown.

@@ -95,6 +95,9 @@ func (t *tracker) addMissingRuns(j *job) {
 		}
 	} else if j.shortage != 0 {
 		missingCount = j.countMissingRuns()
+		if missingCount == 1 && j.countPendingRuns() == 1 && j.shortage == record.ReasonOverdue && t.isHedgeUrgent(j) {
+			missingCount = record.MaxFaultyOwners // One hedge could go to the second faulty owner.
+		}
 	}
 	isRetry := j.retryMs <= timerMs
 	var added []record.Endpoint

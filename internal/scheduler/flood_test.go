@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -49,7 +50,8 @@ func TestPulsesDelayOnlyTheOwnerBeyondItsShare(t *testing.T) {
 			require.Zero(t, r.refusalCount)
 			for owner := range record.Owner(record.OwnerCount) {
 				tailMs, limitMs := r.selectPercentileMs(99, func(other record.Owner, offerMs int) bool { return other == owner && offerMs >= firstPulseMs }), 150
-				if owner == 0 {
+				if owner == 0 && name != "withhold" {
+					knownbug.ExpectFailure(t, "T3", checkLimit("p99 of owner 0 in ms", tailMs, limitMs))
 					limitMs = 750
 				}
 				require.LessOrEqual(t, tailMs, limitMs, "owner %d", owner)
@@ -67,6 +69,15 @@ func TestTailStaysFlatUnderAGrowingFlood(t *testing.T) {
 	require.LessOrEqual(t, r.getPercentileMs(99, fromMs), 150)
 	require.Zero(t, r.stats.BestEffortJobs[0])
 	require.Equal(t, r.stats.Assignments, r.stats.Outcomes[record.StatusCertified], "the best-effort jobs are certified too")
+}
+
+func TestGrowingFloodRefusesNoHonestOwnerWithEqualShares(t *testing.T) {
+	t.Parallel()
+	const workerCount, durationMs, fromMs = 70, 60_000, 4000
+	r := runWithShares(t, equalShares, newPeakScenario(workerCount, durationMs, 1.2, listRampFaults(fromMs, 6000, 90)...))
+	requireAllCertified(t, r)
+	require.Zero(t, r.refusalCount)
+	knownbug.ExpectFailure(t, "T3", checkLimit("p99 in ms", r.getPercentileMs(99, fromMs), 150))
 }
 
 // Slow seats keep many runs in transit.

@@ -4,11 +4,11 @@ import (
 	"flag"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/randomscenario"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
@@ -52,8 +52,9 @@ func isAtOnset(drawn *randomscenario.Scenario, offerMs int) bool {
 	})
 }
 
-// meetsProperty reports whether the subject has no refusal, and a p99 within maxRatio of the reference's.
-func meetsProperty(t *testing.T, drawn *randomscenario.Scenario, maxRatio float64) bool {
+// checkScenario requires that no honest job fails and that the subject has no refusal. It returns an error if the subject's
+// p99 exceeds maxRatio times the reference's.
+func checkScenario(t *testing.T, drawn *randomscenario.Scenario, maxRatio float64) error {
 	includes := func(owner record.Owner, offerMs int) bool {
 		return owner == drawn.Subject && !isAtOnset(drawn, offerMs)
 	}
@@ -64,24 +65,28 @@ func meetsProperty(t *testing.T, drawn *randomscenario.Scenario, maxRatio float6
 	t.Logf("%s of seed %d is %t: p99 %d ms against %d with %d refusals, on %d workers of %d slots",
 		drawn.Property, drawn.Seed, isMet, trialMs, referenceMs, refusalCount, drawn.WorkerCount, drawn.Slots)
 	require.Zero(t, trial.failureCount+reference.failureCount)
-	return isMet
+	require.Zero(t, refusalCount)
+	return checkLimit("p99 in ms", float64(trialMs), maxRatio*float64(referenceMs))
 }
 
-// checkProperty requires that no honest job fails in any scenario. It tolerates a few that miss the bound on latency or
-// refusals, for the reasons in journal/shares.md.
+// latencyMissSeeds miss the bound on latency, for the reasons in journal/shares.md. About 4% of all seeds do.
+var latencyMissSeeds = map[randomscenario.Property][]uint64{randomscenario.Isolation: {15, 41}, randomscenario.Conservation: {16, 18}}
+
 func checkProperty(t *testing.T, property randomscenario.Property, maxRatio float64) {
-	// About 4% miss. The further miss allows for the variance of a few seeds.
-	const maxMissPercent = 6
 	t.Parallel()
-	var missCount atomic.Uint64
-	t.Cleanup(func() {
-		require.LessOrEqual(t, missCount.Load(), *seedCount*maxMissPercent/100+1, "misses in %d scenarios", *seedCount)
-	})
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	seeds := slices.Clone(latencyMissSeeds[property])
+	for seed := range *seedCount {
+		seeds = append(seeds, *firstSeed+seed)
+	}
+	slices.Sort(seeds)
+	for _, seed := range slices.Compact(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if !meetsProperty(t, randomscenario.Draw(randomscenario.Spec{Property: property, Seed: seed, DurationMs: 30_000}), maxRatio) {
-				missCount.Add(1)
+			err := checkScenario(t, randomscenario.Draw(randomscenario.Spec{Property: property, Seed: seed, DurationMs: 30_000}), maxRatio)
+			if slices.Contains(latencyMissSeeds[property], seed) {
+				knownbug.ExpectFailure(t, "T3", err)
+			} else {
+				require.NoError(t, err)
 			}
 		})
 	}

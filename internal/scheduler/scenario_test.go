@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
@@ -20,6 +21,14 @@ func requireAllCertified(t *testing.T, r *report) {
 		t.Name(), r.getPercentileMs(50, 0), r.getPercentileMs(99, 0), r.getRunsPerJob(), r.getTransfersPerJob(), r.refusalCount, r.stats.Extensions)
 	require.Zero(t, r.failureCount)
 	require.Len(t, r.addedMs, r.offeredCount)
+}
+
+// checkLimit returns an error if value exceeds limit.
+func checkLimit[T int | float64](name string, value, limit T) error {
+	if value > limit {
+		return fmt.Errorf("%s is %v, expected at most %v", name, value, limit)
+	}
+	return nil
 }
 
 func newSteadyScenario(workerCount, slots, durationMs int, rate float64) scenario {
@@ -95,6 +104,9 @@ func TestThreeTimesCapacity(t *testing.T) {
 		require.LessOrEqual(t, r.getPercentileMs(99, 105_000), 70)
 		// With equal shares, owner 0's backlog drains last and fills the fleet, so most of those jobs have no replica at their relay.
 		require.LessOrEqual(t, r.getTransfersPerJob(), map[[record.OwnerCount]uint32]float64{portShares: 3.2, equalShares: 3.3}[shares])
+		if shares == equalShares {
+			knownbug.ExpectFailure(t, "T3", checkLimit("transfers for each job", r.getTransfersPerJob(), 3.2))
+		}
 	})
 }
 

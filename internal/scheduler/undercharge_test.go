@@ -22,6 +22,26 @@ func (s *scenario) addPeriodicJobs(owners []record.Owner, fromMs, periodMs, jobC
 	slices.SortStableFunc(s.arrivals, func(a, b randomscenario.Arrival) int { return cmp.Compare(a.OffsetMs, b.OffsetMs) })
 }
 
+// newUnderchargeScenario has each attacker keep two jobs open, whose runs take factor times their cost.
+func newUnderchargeScenario(workerCount, slots, factor, honestPeriodMs int) scenario {
+	s := newSteadyScenario(workerCount, slots, 20_000, 0)
+	s.shares, s.deviceCount, s.faults = equalShares, 70, []fault{{behavior: underchargeJobs, owners: attackers, amount: factor}}
+	s.addPeriodicJobs(attackers, 0, 50*factor, 2, 50)
+	s.addPeriodicJobs([]record.Owner{0, 1, 3, 4, 6}, 5000, honestPeriodMs, 2, 50)
+	return s
+}
+
+func TestSlowLogConfirmsNoSlowdownOfUnderchargedJobs(t *testing.T) {
+	t.Parallel()
+	for _, slowLogMs := range []int{300, 800} {
+		for _, honestPeriodMs := range []int{1000, 7000} {
+			s := newUnderchargeScenario(7, 64, 40, honestPeriodMs)
+			s.slowLogMs = slowLogMs
+			require.Zero(t, runModel(t, s).refusalCount, "log delay of %d ms, period of %d ms", slowLogMs, honestPeriodMs)
+		}
+	}
+}
+
 func TestUnderchargedJobsRefuseNoOtherOwner(t *testing.T) {
 	t.Parallel()
 	for _, fleet := range [][2]int{{7, 64}, {7, 8}, {14, 4}, {21, 16}} {
@@ -29,11 +49,7 @@ func TestUnderchargedJobsRefuseNoOtherOwner(t *testing.T) {
 			for _, honestPeriodMs := range []int{200, 7000} {
 				t.Run(fmt.Sprintf("%d_workers_%d_slots_factor_%d_period_%d_ms", fleet[0], fleet[1], factor, honestPeriodMs), func(t *testing.T) {
 					t.Parallel()
-					s := newSteadyScenario(fleet[0], fleet[1], 20_000, 0)
-					s.deviceCount, s.faults = 70, []fault{{behavior: underchargeJobs, owners: attackers, amount: factor}}
-					s.addPeriodicJobs(attackers, 0, 50*factor, 2, 50)
-					s.addPeriodicJobs([]record.Owner{0, 1, 3, 4, 6}, 5000, honestPeriodMs, 2, 50)
-					r := runWithShares(t, equalShares, s)
+					r := runModel(t, newUnderchargeScenario(fleet[0], fleet[1], factor, honestPeriodMs))
 					requireAllCertified(t, r)
 					require.Zero(t, r.refusalCount)
 				})

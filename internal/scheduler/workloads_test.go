@@ -35,6 +35,7 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"direct-upload":   runDirectUpload,
 	"declarations":    runDeclarations,
 	"failure-labels":  runFailureLabels,
+	"urgent-hedge":    runUrgentHedge,
 	"evidence":        runRepeatedEvidence,
 }
 
@@ -140,7 +141,9 @@ func runRandomEntries(t *testing.T, observe observer) {
 	c := newCluster(t, 14, 2, observe)
 	runScript(c, script)
 	stats := c.scheduler.GetStats()
-	require.NotContains(t, stats.Outcomes[1:record.StatusKernelUnavailable], uint64(0))
+	// Random entries rarely give one job three dissenting votes, so runFailureLabels requires StatusNoAgreement.
+	require.NotContains(t, stats.Outcomes[1:record.StatusNoAgreement], uint64(0))
+	require.Positive(t, stats.Outcomes[record.StatusDeadlineExceeded])
 	require.NotContains(t, slices.Delete(stats.Extensions[:], int(record.ReasonSuspect), int(record.ReasonSuspect)+1)[1:], uint64(0))
 }
 

@@ -1,10 +1,12 @@
 package admission_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
@@ -61,6 +63,11 @@ func TestOpenWorkIsBoundedAndEveryOwnerKeepsItsReserve(t *testing.T) {
 		totalCostMs += costMs
 	}
 	require.Less(t, totalCostMs/capacity.OwnerSlots, int64(10_500), "time that three owners need for all open work")
+	var violation error
+	if drainMs := totalCostMs / capacity.OwnerSlots; drainMs >= 8500 {
+		violation = fmt.Errorf("three owners need %d ms for all open work, expected less than 8500", drainMs)
+	}
+	knownbug.ExpectFailure(t, "T4", violation)
 	retryAfterMs, _ := f.Check(&admission.Query{Loads: f.loads})
 	smallerRetryAfterMs, _ := f.Check(&admission.Query{Owner: 6, Loads: f.loads})
 	require.Greater(t, retryAfterMs, smallerRetryAfterMs)

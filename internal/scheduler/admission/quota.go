@@ -25,15 +25,6 @@ const (
 	deviceFactor = 4
 	// An entry seat admits up to entryPercent of the limits, to leave room for what other seats admit meanwhile.
 	entryPercent = 88
-
-	// A fleet of at most smallOwnerSlots for each owner may be one machine, so its free slots prove nothing. It starts
-	// with slowStartCostMs of open cost, which takes two cores 16 s, and may open as much as it has lately certified.
-	smallOwnerSlots = 8
-	slowStartCostMs = 10_500
-	// The same holds for any fleet from a slowdown of oversubscribedPercent until toleratedSlowdownPercent.
-	// A job then counts for at least minCostMsPerPercent for each percent beyond the latter.
-	oversubscribedPercent = 800
-	minCostMsPerPercent   = 4
 )
 
 const (
@@ -129,34 +120,3 @@ func convertWork(work Work) fleet.Load {
 }
 
 func countPoolMs(load fleet.Load) int64 { return min(load.CostMs, load.RunCount*maxCountedMs) }
-
-// fitsSlowStart limits a fleet that may share cores by what it has lately certified: to twice that, or to half while it is
-// slow. For an owner with little open work, each other counts for at most a third of the limit, so that two of them cannot
-// fill it. An owner within its share of the limit may use all of the certified cost, so that no number of them can.
-func (a *Accounts) fitsSlowStart(query *Query) bool {
-	account := &a.Owners[query.Owner]
-	excessPercent := max(account.slowdownPercent-toleratedSlowdownPercent, 0)
-	if a.Capacity.OwnerSlots > smallOwnerSlots && (!a.isOversubscribed || excessPercent == 0) {
-		return true
-	}
-	var certifiedMs, totalShare, openMs, cappedMs, ownMs int64
-	for index := range a.Owners {
-		certifiedMs += a.Owners[index].certifiedCostMs
-		totalShare += a.Owners[index].Share
-	}
-	limitMs := max(2*certifiedMs, slowStartCostMs)
-	if excessPercent > 0 {
-		limitMs = max(certifiedMs, slowStartCostMs) / 2
-	}
-	for owner := range record.Owner(record.OwnerCount) {
-		// On shared cores, even a short job slows a long one down, which must have time for a second run.
-		open := a.Owners[owner].Open.Add(query.getPending(owner))
-		costMs := max(open.CostMs, open.JobCount*excessPercent*minCostMsPerPercent)
-		if openMs, cappedMs = openMs+costMs, cappedMs+min(costMs, limitMs/3); owner == query.Owner {
-			ownMs = costMs
-		}
-	}
-	return query.hasRoom(0, openMs, limitMs) ||
-		ownMs < limitMs/record.OwnerCount && query.hasRoom(0, cappedMs, limitMs) ||
-		ownMs < limitMs*account.Share/totalShare && certifiedMs > slowStartCostMs && query.hasRoom(0, openMs, certifiedMs)
-}
