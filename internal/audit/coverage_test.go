@@ -105,3 +105,12 @@ func TestInvalidTailInAnArchiveIsCorruption(t *testing.T) {
 	require.Equal(t, CorruptData, report.Violations[0].Kind)
 	require.False(t, report.Complete)
 }
+
+func TestCorruptEndOfALedgerMakesEveryAuditIncomplete(t *testing.T) {
+	source, fs, paths := writeArchive(t)
+	source.Directory = "ledger"
+	zeroBytes(t, fs, fs.PathJoin(source.Directory, fs.PathBase(paths[len(paths)-1])), 512)
+	require.False(t, verifySource(t, source).Complete)
+	_, err := listCertificates(t, source, JobFilter{Reference: "absent"})
+	require.ErrorContains(t, err, "may be incomplete")
+}

@@ -64,6 +64,8 @@ func (s Source) readAllEntries(ctx context.Context, reader *ledger.Reader, check
 			yield(nil, s.newEmptyError())
 		} else if absent := s.listAbsent(reader, found); len(absent) > 0 {
 			yield(nil, fmt.Errorf("%s lacks heights %v, so the export may be incomplete; add their segments, or select a range without them", s.Directory, absent))
+		} else if s.getHeights().Last >= reader.GetLastHeight() && reader.IsTruncated() {
+			yield(nil, fmt.Errorf("segments %v of %s have lost their end, so the export may be incomplete", reader.ListUnsealed(), s.Directory))
 		}
 	}
 }

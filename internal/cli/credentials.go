@@ -22,12 +22,13 @@ import (
 const (
 	// maxParallelCreations overlaps the syncs of many new credential directories.
 	maxParallelCreations = 32
-	// unenrolledFileName marks a credential of --create-in until its enrollment is confirmed.
+	// unenrolledFileName marks a credential of --create-in until its enrollment is confirmed. It holds the name's
+	// revision at the creation, so the key was never enrolled while the name still has that revision.
 	unenrolledFileName = "unenrolled"
 )
 
 // createCredentials sets the key of every entry to that of its credential directory.
-func (o *enrollOptions) createCredentials(seatConfig *config.Seat) error {
+func (o *enrollOptions) createCredentials(seatConfig *config.Seat, revisions map[string]uint32) error {
 	if err := durable.CreateDirectory(vfs.Default, o.createDirectory, 0o700); err != nil {
 		return err
 	}
@@ -37,7 +38,7 @@ func (o *enrollOptions) createCredentials(seatConfig *config.Seat) error {
 		group.Go(func() (err error) {
 			entry := &o.request.Entries[index]
 			principal := record.Principal{Owner: seatConfig.Owner, Role: o.request.Role, Name: entry.Name}
-			entry.Key, err = loadOrCreateCredential(filepath.Join(o.createDirectory, entry.Name), seatConfig.Manifest, principal)
+			entry.Key, err = loadOrCreateCredential(filepath.Join(o.createDirectory, entry.Name), seatConfig.Manifest, principal, revisions[entry.Name])
 			return err
 		})
 	}
@@ -45,7 +46,7 @@ func (o *enrollOptions) createCredentials(seatConfig *config.Seat) error {
 }
 
 // createCredential creates directory whole or not at all, so that an interrupted command can be repeated.
-func createCredential(directory string, m *manifest.Manifest, principal record.Principal) error {
+func createCredential(directory string, m *manifest.Manifest, principal record.Principal, revision uint32) error {
 	temporaryDirectory, err := os.MkdirTemp(filepath.Dir(directory), ".tmp-*")
 	if err != nil {
 		return err
@@ -54,15 +55,15 @@ func createCredential(directory string, m *manifest.Manifest, principal record.P
 	if _, err := client.CreateIdentity(temporaryDirectory, m, principal); err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(temporaryDirectory, unenrolledFileName), nil, 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(temporaryDirectory, unenrolledFileName), fmt.Append(nil, revision), 0o600); err != nil {
 		return err
 	}
 	return os.Rename(temporaryDirectory, directory)
 }
 
-func loadOrCreateCredential(directory string, m *manifest.Manifest, principal record.Principal) (record.PublicKey, error) {
+func loadOrCreateCredential(directory string, m *manifest.Manifest, principal record.Principal, revision uint32) (record.PublicKey, error) {
 	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
-		if err := createCredential(directory, m, principal); err != nil {
+		if err := createCredential(directory, m, principal, revision); err != nil {
 			return record.PublicKey{}, err
 		}
 	}
@@ -76,18 +77,35 @@ func loadOrCreateCredential(directory string, m *manifest.Manifest, principal re
 	return identity.GetPublicKey(), nil
 }
 
-// sendRequest applies --replace to a credential of --create-in only if it was never enrolled. Any other may be
-// the leaked key that the operator means to replace.
-func (o *enrollOptions) sendRequest(ctx context.Context, out *console, seatClient *operator.Client) (operator.EnrollResponse, error) {
+// sendRequest first creates the credentials of --create-in.
+func (o *enrollOptions) sendRequest(ctx context.Context, out *console, seatConfig *config.Seat) (operator.EnrollResponse, error) {
+	seatClient := newOperatorClient(seatConfig)
 	if o.createDirectory == "" {
 		return seatClient.Enroll(ctx, o.request)
 	}
+	principals, err := seatClient.ListPrincipals(ctx, o.request.Role)
+	revisions := map[string]uint32{}
+	for _, listed := range principals {
+		revisions[listed.Name] = listed.Revision
+	}
+	if err == nil {
+		err = o.createCredentials(seatConfig, revisions)
+	}
+	if err != nil {
+		return operator.EnrollResponse{}, err
+	}
+	return o.enrollCredentials(ctx, out, seatClient, revisions)
+}
+
+// enrollCredentials applies --replace to a credential of --create-in only if it was never enrolled. Any other may be
+// the leaked key that the operator means to replace.
+func (o *enrollOptions) enrollCredentials(ctx context.Context, out *console, seatClient *operator.Client, revisions map[string]uint32) (operator.EnrollResponse, error) {
 	reused := operator.EnrollRequest{Role: o.request.Role}
 	var created []operator.Entry
 	var markerPaths []string
 	for _, entry := range o.request.Entries {
 		path := filepath.Join(o.createDirectory, entry.Name, unenrolledFileName)
-		if _, err := os.Stat(path); err == nil {
+		if marker, _ := os.ReadFile(path); string(marker) == fmt.Sprint(revisions[entry.Name]) {
 			created, markerPaths = append(created, entry), append(markerPaths, path)
 		} else {
 			reused.Entries = append(reused.Entries, entry)

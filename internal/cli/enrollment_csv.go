@@ -107,7 +107,9 @@ func parseEnrollmentCSV(text string, role record.Role, needsKeys bool) ([]operat
 // checkTitleRows rejects a row above the header that could be an entry, as in a file that was sorted with its header.
 func (c csvColumns) checkTitleRows(needsKeys bool) error {
 	for index, line := range c.lines[:c.headerLine-1] {
-		row, _ := newCSVReader(line, c.delimiter).Read()
+		reader := newCSVReader(line, c.delimiter)
+		reader.LazyQuotes = true
+		row, _ := reader.Read() // It fails only on an empty line.
 		if entry, err := c.parseRow(row, needsKeys); err == nil {
 			return fmt.Errorf("line %d: %s may be an entry or a title; move it below the header in line %d, or delete it", index+1, entry.Name, c.headerLine)
 		}
@@ -115,13 +117,17 @@ func (c csvColumns) checkTitleRows(needsKeys bool) error {
 	return nil
 }
 
-// checkQuotedLines rejects a row whose quoted cell encloses the line of another entry, as two ditto marks do.
+// checkQuotedLines rejects a row whose quoted cell encloses the line of another entry: one with a name, and a key or a ditto mark.
 func (c csvColumns) checkQuotedLines(row []string, firstLine int) error {
 	own, _ := c.parseRow(row, false)
 	breakCount := strings.Count(strings.Join(row, ""), "\n")
+	if breakCount == 0 {
+		return nil
+	}
 	for index, line := range c.lines[firstLine-1 : firstLine+breakCount] {
 		cells := strings.Split(line, string(c.delimiter))
-		if entry, err := c.parseRow(cells, false); breakCount > 0 && err == nil && len(cells) > 1 && entry.Name != own.Name {
+		hasDittoMark := slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) == `"` })
+		if entry, err := c.parseRow(cells, !hasDittoMark); err == nil && entry.Name != own.Name {
 			return fmt.Errorf("line %d: %s may be an entry, but is inside a quoted cell; remove the quotation marks or the line break", firstLine+index, entry.Name)
 		}
 	}
@@ -165,7 +171,7 @@ func (c csvColumns) readEntries(reader *csv.Reader, header []string, role record
 
 func (c csvColumns) parseRow(row []string, needsKeys bool) (entry operator.Entry, err error) {
 	getCell := func(index int) string {
-		if index >= len(row) {
+		if index < 0 || index >= len(row) {
 			return ""
 		}
 		return strings.TrimSpace(row[index])

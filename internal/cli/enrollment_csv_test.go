@@ -16,15 +16,16 @@ var (
 	secondKey    = record.GetPublicKey(testconsortium.DeriveKey("second"))
 	insertKeys   = strings.NewReplacer("$1", firstKey.String(), "$2", secondKey.String(), "$U", strings.ToUpper(secondKey.String())).Replace
 	validCSVText = map[string]string{
-		"clean":             "name,public_key\ncam-1,$1\n007,$2\n",
-		"CRLF":              "name,public_key\r\ncam-1,$1\r\n007,$2",
-		"CR":                "name,public_key\rcam-1,$1\r007,$2\r",
-		"semicolons":        "sep=;\nName;Public key\ncam-1;$1\n007;$U\n",
-		"tabs":              "note\tDevice name\tkey\n\tcam-1\t$1\na, b\t007\t$2\n",
-		"title rows":        "Gate \"A\" cameras,\n\n,,\nname,public_key\ncam-1,$1\n,\n\n007,$2\n,,\n",
-		"quotes and spaces": "\"public_key\", \"name\"\n\"$1\", \"cam-1\"\n $2 ,\u00a0007 \n",
-		"multi-line cell":   "name,note,public_key\ncam-1,\"a,\nb\",$1\n007,,$2\n",
-		"concatenated":      "name,public_key\ncam-1,$1\nname,public_key\ncam-1,$1\n007,$2\n",
+		"clean":              "name,public_key\ncam-1,$1\n007,$2\n",
+		"CRLF":               "name,public_key\r\ncam-1,$1\r\n007,$2",
+		"CR":                 "name,public_key\rcam-1,$1\r007,$2\r",
+		"semicolons":         "sep=;\nName;Public key\ncam-1;$1\n007;$U\n",
+		"tabs":               "note\tDevice name\tkey\n\tcam-1\t$1\na, b\t007\t$2\n",
+		"title rows":         "Gate \"A\" cameras,\n\n,,\nname,public_key\ncam-1,$1\n,\n\n007,$2\n,,\n",
+		"quotes and spaces":  "\"public_key\", \"name\"\n\"$1\", \"cam-1\"\n $2 ,\u00a0007 \n",
+		"multi-line cell":    "name,note,public_key\ncam-1,\"a,\nb\",$1\n007,,$2\n",
+		"multi-line address": "name,key,address\ncam-1,$1,\"Pier 4\nKaldmark, Norway\"\n007,$2,\n",
+		"concatenated":       "name,public_key\ncam-1,$1\nname,public_key\ncam-1,$1\n007,$2\n",
 	}
 )
 
@@ -60,6 +61,8 @@ func TestParseEnrollmentCSVErrors(t *testing.T) {
 
 func TestNoRowIsSkippedAsATitleOrInsideQuotes(t *testing.T) {
 	for text, expected := range map[string]string{
+		"12\" dome,cam-1,$1\nmodel,name,key\nx,cam-2,$2":  "line 1: ",
+		"\"a\nb\",cam-1,$1\nnote,name,key\nx,cam-2,$2":    "line 2: ",
 		"cam-1,$1\nname,key\nyard-1,$2\n":                 "line 1: ",
 		"name,key,note\ncam-1,$1,\"\ncam-2,$2,\"\n":       "line 3: ",
 		"title;\nnote;name;key\n\";cam-1;$1\n\";cam-2;$2": "line 3: ",

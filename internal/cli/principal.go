@@ -129,17 +129,12 @@ func (o *enrollOptions) run(ctx context.Context, out *console, _ []string) (err 
 	if err != nil {
 		return err
 	}
-	if o.createDirectory != "" {
-		if err := o.createCredentials(seatConfig); err != nil {
-			return err
-		}
-	}
 	ctx, cancel := context.WithTimeout(ctx, o.timeout)
 	defer cancel()
 	if _, err := waitForSeat(ctx, out, seatConfig, probeTimeout, isReady); err != nil {
 		return err
 	}
-	response, err := o.sendRequest(ctx, out, newOperatorClient(seatConfig))
+	response, err := o.sendRequest(ctx, out, seatConfig)
 	if err != nil {
 		return fmt.Errorf("%w\n%d of %d entries are confirmed; repeating the command is safe", err, response.Changed+response.Unchanged, len(o.request.Entries))
 	}

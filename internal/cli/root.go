@@ -131,7 +131,7 @@ func Run(arguments []string) int {
 		code = coded.code
 	}
 	out := newConsole(root)
-	if isServer := command.Name() == "run"; isServer {
+	if isServer := command.Name() == "run" || command.Name() == "recover"; isServer {
 		queue := newLogQueue(out.stderr, config.Log{})
 		defer queue.Close()
 		out.stderr = queue

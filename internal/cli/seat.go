@@ -134,7 +134,9 @@ func recoverSeat(ctx context.Context, out *console, seatConfig *config.Seat) err
 func waitForRecovery(ctx context.Context, out *console, seatConfig *config.Seat) error {
 	// The seat opens its ledger before its operator endpoint, which can take long.
 	var targetHeight uint64
-	status, err := waitForSeat(ctx, out, seatConfig, math.MaxInt64, func(status operator.Status) bool {
+	progress := newLogQueue(out.stderr, seatConfig.Log)
+	defer progress.Close()
+	status, err := waitForSeat(ctx, &console{stderr: progress}, seatConfig, math.MaxInt64, func(status operator.Status) bool {
 		// A seat is ready before the checkpoints that it has replayed are final.
 		if targetHeight == 0 && isReady(status) {
 			targetHeight = status.AppliedHeight

@@ -45,4 +45,7 @@ func TestServersRunAndStopWithABlockedOrClosedLog(t *testing.T) {
 			require.Zero(t, cluster.GetExitState(name).ExitCode(), name)
 		}
 	}
+	recovery := exec.CommandContext(ctx, executable, "seat", "recover", "--config", layout.GetConfigPath(layout.Nodes[0]))
+	recovery.Stderr = blockedLog
+	require.NoError(t, recovery.Run())
 }

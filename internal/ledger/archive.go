@@ -159,16 +159,23 @@ func (d directory) prepareReplacement(source segment) error {
 
 // findArchivedHeights returns those of heights that are in copies, which it verifies and makes durable.
 func (l *Ledger) findArchivedHeights(ctx context.Context, copies *Reader, heights RangeSet) (found RangeSet, err error) {
+	var failures []*CorruptionError
 	for _, candidate := range copies.segments {
-		if !heights.Subtract(found...).overlaps(candidate.heights) {
+		if ctx.Err() != nil || !heights.Subtract(found...).overlaps(candidate.heights) {
 			continue
 		}
-		if err := errors.Join(l.persistCopy(copies.directory, candidate), ctx.Err()); err != nil {
-			return nil, fmt.Errorf("segment %s of archive %s: %w", candidate.name, copies.directory.path, err)
+		if err := l.persistCopy(copies.directory, candidate); err != nil {
+			failures = append(failures, &CorruptionError{candidate.name, candidate.heights, err})
+		} else {
+			found = found.Add(heights.Intersect(candidate.heights)...)
 		}
-		found = found.Add(heights.Intersect(candidate.heights)...)
 	}
-	return found, nil
+	for _, failure := range failures {
+		if heights.Subtract(found...).overlaps(failure.Heights) {
+			return nil, fmt.Errorf("archive %s: %w", copies.directory.path, failure)
+		}
+	}
+	return found, ctx.Err()
 }
 
 // persistEpochFile verifies that the archive proves the keys of epoch, and makes those proofs durable.

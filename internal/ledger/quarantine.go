@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,6 +21,21 @@ func (d directory) quarantineSegment(name string) error {
 		newName = fmt.Sprintf("%s.%d%s", strings.TrimSuffix(name, segmentSuffix), number, segmentSuffix+quarantineSuffix)
 	}
 	return d.fs.Rename(d.joinPath(name), d.joinPath(newName))
+}
+
+// releaseIntactSegments ends the quarantine of each file that verifies whole, as after a passing I/O error.
+func (d directory) releaseIntactSegments() error {
+	names, err := d.fs.List(d.path)
+	for _, name := range names {
+		segmentName, isQuarantined := strings.CutSuffix(name, quarantineSuffix)
+		if !isQuarantined || slices.Contains(names, segmentName) {
+			continue
+		}
+		if quarantined, loadErr := d.loadSegment(name); loadErr == nil && quarantined.sealed && d.verifySegment(quarantined) == nil {
+			err = errors.Join(err, d.fs.Rename(d.joinPath(name), d.joinPath(segmentName)))
+		}
+	}
+	return err
 }
 
 // restoreQuarantinedEntries stores the absent heights that a quarantined file yields, as it does once an I/O error has ended.

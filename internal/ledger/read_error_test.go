@@ -42,16 +42,21 @@ func TestReadErrorsLoseNoEntry(t *testing.T) {
 	for _, length := range []int{len(tiny.data), int(tiny.chunks[2].getEnd())} {
 		disk := vfs.NewCrashableMem()
 		writeFile(t, disk, tiny.path, tiny.data[:length])
-		injectAtEveryRead(t, disk, func(intact *vfs.MemFS, failing vfs.FS) {
-			if l, err := Open(failing, ledgerPath, consortium.Manifest, Options{}); err == nil {
-				_, _ = l.ReadEntry(2)
-				_ = l.Close()
-			}
-			l := openLedger(t, intact)
-			requireEntries(t, l, tiny.entries)
-			require.NoError(t, l.Close())
-		})
+		requireEntriesAfterReadErrors(t, disk, tiny)
 	}
+}
+
+// requireEntriesAfterReadErrors requires that a start without errors follows each failing one with all entries.
+func requireEntriesAfterReadErrors(t *testing.T, disk *vfs.MemFS, tiny tinySegment) {
+	injectAtEveryRead(t, disk, func(intact *vfs.MemFS, failing vfs.FS) {
+		if l, err := Open(failing, ledgerPath, consortium.Manifest, Options{}); err == nil {
+			_, _ = l.ReadEntry(2)
+			_ = l.Close()
+		}
+		l := openLedger(t, intact)
+		requireEntries(t, l, tiny.entries)
+		require.NoError(t, l.Close())
+	})
 }
 
 func TestBadSectorLeavesOnlyItsChunkAsAGap(t *testing.T) {
@@ -134,4 +139,14 @@ func TestReadErrorInTheIndexDuringAPruneStartsARebuild(t *testing.T) {
 	require.NoError(t, err)
 	requireJobs(t, l, getTestLog()[pruned.Heights[0].Last:])
 	require.Positive(t, l.GetStats().IndexRebuilds)
+}
+
+func TestReadErrorsHideNoRestoredSegment(t *testing.T) {
+	t.Parallel()
+	tiny, disk := newTinySegment(t), vfs.NewCrashableMem()
+	writeFile(t, disk, tiny.path, tiny.data)
+	l := openLedger(t, disk)
+	require.NoError(t, errors.Join(archiveAndPrune(t, l, disk, archivePath), l.Close()))
+	writeFile(t, disk, tiny.path, tiny.data)
+	requireEntriesAfterReadErrors(t, disk, tiny)
 }

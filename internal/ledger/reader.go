@@ -91,8 +91,10 @@ func (r *Reader) GetLastHeight() uint64 {
 	return lastHeight
 }
 
-// IsTruncated reports whether a segment of an archive has lost its end, and may have had heights above GetLastHeight.
-func (r *Reader) IsTruncated() bool { return !r.isLedger && len(r.ListUnsealed()) > 0 }
+// IsTruncated reports whether a segment has lost its end, and may have had heights above GetLastHeight.
+func (r *Reader) IsTruncated() bool {
+	return slices.ContainsFunc(r.segments, func(listed segment) bool { return !listed.sealed && (!r.isLedger || listed.hasCorruptTail) })
+}
 
 // readTask is one chunk, or one error, on its way through ReadEntries.
 type readTask struct {

@@ -7,10 +7,15 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldmark-port/tallyport/internal/durable"
 )
 
 // recoverSegments brings the directory to a state in which all segments are sealed and disjoint.
 func (l *Ledger) recoverSegments() error {
+	if err := l.directory.releaseIntactSegments(); err != nil {
+		return err
+	}
 	segments, err := l.directory.loadSegments()
 	if err != nil {
 		return err
@@ -77,6 +82,14 @@ func (l *Ledger) salvageSuspects(suspects []segment) error {
 	for _, published := range slices.Clone(l.segments) {
 		if heights.overlaps(published.heights) {
 			if err := l.salvageIfCorrupt(published); err != nil {
+				return err
+			}
+		}
+	}
+	for _, published := range l.segments {
+		// An operator may have copied it without a sync.
+		if heights.overlaps(published.heights) {
+			if err := durable.SyncPath(l.directory.fs, l.directory.joinPath(published.name)); err != nil {
 				return err
 			}
 		}

@@ -57,3 +57,15 @@ func TestRestoreKeepsEveryHeightOfOverlappingSegments(t *testing.T) {
 		})
 	}
 }
+
+func TestPowerLossAfterAnUnsyncedRestoreLosesNoOwnHeight(t *testing.T) {
+	tiny, disk := newTinySegment(t), vfs.NewCrashableMem()
+	l := openLedger(t, disk)
+	appendEntries(t, l, tiny.entries[1:])
+	file, err := disk.Create(tiny.path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, errors.Join(err, l.Close()))
+	_, err = file.Write(tiny.data)
+	require.NoError(t, errors.Join(err, file.Close()))
+	openLedger(t, disk)
+	requireEntries(t, openLedger(t, disk.CrashClone(vfs.CrashCloneCfg{})), tiny.entries[1:])
+}

@@ -55,9 +55,13 @@ func (s *pruneScan) applyLastCandidates(ctx context.Context) (settledHeight uint
 		return 0, err
 	}
 	settledHeight = window.Last
+	unreadCount := s.candidates.Intersect(window).CountHeights()
 	for entry, err := range s.readEntries(ctx, window) {
 		if err != nil {
 			return 0, err
+		}
+		if s.candidates.contains(entry.Checkpoint.Height) {
+			unreadCount--
 		}
 		if s.last = entry.Checkpoint; s.last.ClockMs+MaxJobAgeMs < lastClockMs {
 			continue
@@ -71,6 +75,9 @@ func (s *pruneScan) applyLastCandidates(ctx context.Context) (settledHeight uint
 			}
 		}
 		s.endJobs(entry)
+	}
+	if unreadCount > 0 {
+		return 0, fmt.Errorf("%d of heights %s could not be read from archive %s; try again", unreadCount, window, s.copies.directory.path)
 	}
 	return settledHeight, nil
 }
@@ -120,9 +127,9 @@ func (s *pruneScan) applyArchivedOutcomes(ctx context.Context) error {
 	return err
 }
 
-// readEntries yields the entries at heights: from the ledger where it stores them, and otherwise from the archive.
+// readEntries yields the entries at heights: from the ledger where it keeps them, and otherwise from the archive.
 func (s *pruneScan) readEntries(ctx context.Context, heights Range) iter.Seq2[*record.LedgerEntry, error] {
-	stored := s.ledger.getStored().Intersect(heights)
+	stored := s.ledger.getStored().Intersect(heights).Subtract(s.candidates...)
 	parts := slices.Concat(stored, RangeSet{heights}.Subtract(stored...))
 	slices.SortFunc(parts, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
 	return func(yield func(*record.LedgerEntry, error) bool) {
@@ -140,11 +147,11 @@ func (s *pruneScan) readEntries(ctx context.Context, heights Range) iter.Seq2[*r
 	}
 }
 
-// readCopies yields the archive's entries at heights. Corruption outside the candidates counts as absence.
+// readCopies yields the archive's entries at heights. Corruption counts as absence, since another seat may have a valid copy.
 func (s *pruneScan) readCopies(ctx context.Context, heights Range) iter.Seq2[*record.LedgerEntry, error] {
 	return func(yield func(*record.LedgerEntry, error) bool) {
 		for entry, err := range s.copies.ReadEntries(ctx, heights, nil) {
-			if corruption, ok := errors.AsType[*CorruptionError](err); ok && !s.candidates.overlaps(corruption.Heights) {
+			if _, isCorrupt := errors.AsType[*CorruptionError](err); isCorrupt {
 				continue
 			}
 			if !yield(entry, err) {

@@ -22,7 +22,10 @@ func (s *seat) listPrincipals(role record.Role) (principals []operator.Principal
 	}
 	s.state.ReadScheduler(func(state *scheduler.Scheduler) {
 		for name, device := range state.ListDevices(s.config.Owner, role) {
-			principals = append(principals, operator.Principal{Entry: operator.Entry{Name: name, Key: device.Key}, State: "enrolled", LastSequence: device.Sequence})
+			principals = append(principals, operator.Principal{
+				Entry: operator.Entry{Name: name, Key: device.Key}, State: "enrolled", LastSequence: device.Sequence,
+				Revision: state.GetRevision(record.Principal{Owner: s.config.Owner, Role: role, Name: name}),
+			})
 		}
 	})
 	return principals

@@ -63,6 +63,16 @@ func TestMemoryFilesCountAsMemory(t *testing.T) {
 	require.Equal(t, record.StatusKernelMemoryExceeded, GetFaultStatus(err))
 }
 
+func TestMappedAndClosedMemoryFilesCountAsMemory(t *testing.T) {
+	pool := newShellPool(t, config.KernelHost{})
+	pool.bundle.MaxCostMs = 20_000
+	_, err := pool.runScript(t.Context(), `python3 -c 'import ctypes, os, time
+for _ in range(64):
+    f = os.memfd_create("leak"); os.write(f, bytes(1 << 20)); ctypes.CDLL(None).mmap(None, 1 << 20, 1, 1, f, None); os.close(f)
+time.sleep(600)'`)
+	require.Equal(t, record.StatusKernelMemoryExceeded, GetFaultStatus(err))
+}
+
 func TestLimitOnStandardErrorIsExact(t *testing.T) {
 	pool := newShellPool(t, config.KernelHost{})
 	for range 10 {

@@ -152,7 +152,7 @@ async function updateResult() {
  */
 async function selectField(file) {
   const text = await file.slice(0, MAX_FILE_BYTES).text();
-  if (/"tallyport-(certificate|evidence)"|"(checkpoint|accused)"\s*:/.test(text)) return proofField;
+  if (/"tallyport-(certificate|evidence)"/.test(text) || ['"consortium_id"', '"votes"'].every((key) => text.includes(key))) return proofField;
   return text.includes("seat_signing_key") ? manifestField : inputField;
 }
 

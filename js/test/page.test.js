@@ -148,4 +148,6 @@ test("a dropped certificate with an edited format is not taken for the input", a
   await readResult(page, /^Valid certificate$/);
   await dropTexts(page, [readVectorText("valid/certificate.json").replace("tallyport-certificate", "edited")], "body");
   assert.match(await readResult(page, /^Not valid/), /is not a certificate/);
+  await dropTexts(page, [readVectorText("valid/certificate.json"), '{"checkpoint": "north"}'], "body");
+  await page.locator("#result", { hasText: "is not the file that this job ran on" }).waitFor();
 });

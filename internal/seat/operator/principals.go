@@ -14,6 +14,8 @@ type Principal struct {
 	Entry
 	// State is "revoked", or else "enrolled" for a device or reader, and "up", "draining" or "down" for a worker.
 	State string `json:"state"`
+	// Revision counts the enrollments and revocations of a device or reader.
+	Revision uint32 `json:"revision,omitzero"`
 	// LastSequence is that of a device's newest job.
 	LastSequence uint64 `json:"last_sequence"`
 	// The remaining fields are a worker's.

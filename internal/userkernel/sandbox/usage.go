@@ -15,7 +15,7 @@ const statBlockBytes = 512
 // MeasureUsage reads the group's current usage from /proc. It omits a process that exits meanwhile.
 func (g *Group) MeasureUsage() (usage Usage) {
 	var mappedSharedBytes, memoryFileBytes int64
-	countedInodes := map[uint64]bool{}
+	countedInodes, mappingBytes := map[uint64]bool{}, map[uint64]int64{}
 	for pending := []string{strconv.Itoa(g.command.Process.Pid)}; len(pending) > 0; pending = pending[1:] {
 		directory := "/proc/" + pending[0]
 		status, _ := os.ReadFile(directory + "/status")
@@ -23,12 +23,19 @@ func (g *Group) MeasureUsage() (usage Usage) {
 		usage.PeakBytes = max(usage.PeakBytes, parseStatusBytes(status, "VmHWM"))
 		mappedSharedBytes += parseStatusBytes(status, "RssShmem")
 		memoryFileBytes += measureMemoryFiles(directory, countedInodes)
+		addMemoryFileMappings(directory, mappingBytes)
 		threads, _ := os.ReadDir(directory + "/task")
 		usage.ThreadCount += len(threads)
 		for _, thread := range threads {
 			usage.IsRunnable = usage.IsRunnable || isThreadRunnable(directory+"/task/"+thread.Name())
 			children, _ := os.ReadFile(directory + "/task/" + thread.Name() + "/children")
 			pending = append(pending, strings.Fields(string(children))...)
+		}
+	}
+	// A closed file lives on in its mapping, whose length is all that /proc shows of it.
+	for inode, sizeBytes := range mappingBytes {
+		if !countedInodes[inode] {
+			memoryFileBytes += sizeBytes
 		}
 	}
 	// The mapped pages of a memory file are already counted.
@@ -60,4 +67,18 @@ func measureMemoryFiles(processDirectory string, countedInodes map[uint64]bool) 
 		}
 	}
 	return sizeBytes
+}
+
+// addMemoryFileMappings records, by inode, the length of the longest mapping of each memfd_create file of a process.
+func addMemoryFileMappings(processDirectory string, mappingBytes map[uint64]int64) {
+	mappings, _ := os.ReadFile(processDirectory + "/maps")
+	for line := range strings.Lines(string(mappings)) {
+		if strings.Contains(line, " /memfd:") {
+			var start, end int64
+			var inode uint64
+			var skipped string
+			_, _ = fmt.Sscanf(line, "%x-%x %s %s %s %d", &start, &end, &skipped, &skipped, &skipped, &inode)
+			mappingBytes[inode] = max(mappingBytes[inode], end-start)
+		}
+	}
 }
