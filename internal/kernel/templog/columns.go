@@ -114,7 +114,7 @@ func (t *table) selectTemperatureColumn(firstRow []string, options Options) (err
 		columns = append(columns, findColumns(t.labels, func(index int, label string) bool {
 			isRowNumber := (index == 0 && firstRow[0] == "1") || matchName(indexNamePattern, t.names[index])
 			mayCompete := isOutside || ((isQualified || matchName(cargoNamePattern, label)) && !matchName(otherQuantityPattern, label))
-			role, _ := classifyColumn(t.names[index], label)
+			role := classifyColumn(t.names[index], label).role
 			// A column without a first value may get one later, or belong to a probe that has failed.
 			cell, mayBeProbe := getCell(firstRow, index), role == roleUnknown || role == roleSeries
 			lacksValue := mayBeProbe && (isOutside || matchName(cargoNamePattern, label)) && (isMissingValue(cell) || isQuantity(cell))

@@ -41,14 +41,48 @@ var defects = map[string]func(*generatedLog){
 		l.expected = nil
 	},
 	"fault status": func(l *generatedLog) {
-		faultIndex := l.invalidateReading("0.0")
 		usual, fault := choose(l.Rand, "OK", "", "0"), choose(l.Rand, "Sensor open", "Disconnected", "Not valid", "SENSORERROR", "E3", "*", "4", "Open", "NOK", "Probe alarm", "vika", "断线")
-		l.appendColumn(choose(l.Rand, l.status, l.remark, "Flag", "Code", "Tila", "Q"), func(index int) string {
-			if index == faultIndex {
-				return fault
-			}
-			return usual
-		})
+		l.appendFaultColumn(choose(l.Rand, l.status, l.remark, "Flag", "Code", "Tila", "Q"), usual, fault)
+	},
+	"fault in a column that also names another quantity": func(l *generatedLog) {
+		name := choose(l.Rand, "Temp/RH sensor status", "Signal quality", "Signal", "Probe/battery fault", "Sensor signal error", "Humidity and temperature state", "Battery")
+		l.appendFaultColumn(name, "OK", choose(l.Rand, "ERROR", "Bad", "FAULT", "SENSOR_ERROR"))
+	},
+	"valid word with the opposite meaning": func(l *generatedLog) {
+		texts := strings.Split(choose(l.Rand, "Sensor fault|none|active", "Sensor fault|OK|ALARM", "Error||high", "Invalid||✓", "Valid|✓|-", "Valid|OK|",
+			"Bad probe||Logged", "Sensor status|running|stopped", "Quality|Good|Low", "Connected|online|none", "Not valid|yes|yes", "Alarm code|0|54"), "|")
+		l.appendFaultColumn(texts[0], texts[1], texts[2])
+	},
+	"sensors in a column that also names another quantity": func(l *generatedLog) {
+		names, runLength := choose(l.Rand, []string{"A", "B"}, []string{"1", "2"}, []string{"a1-b", "c2-d"}), choose(l.Rand, 1, 4)
+		name := choose(l.Rand, "Device UUID", "sensor_guid", "UUID", "Cooling unit", "GPS tracker ID", "Temp/Humidity sensor", "Data set", "Log ID")
+		l.appendColumn(name, func(index int) string { return names[index/runLength%2] })
+		l.expected = nil
+	},
+	"probe named after its position": func(l *generatedLog) {
+		l.appendColumn(choose(l.Rand, "Door probe", "Cool room", "Probe 2 (door)", "Cargo door side", "Fan sensor", "Fühler Tür"),
+			func(int) string { return "13." + strconv.Itoa(l.IntN(10)) })
+		l.expected = nil
+	},
+	"event in any column of a row without a reading": func(l *generatedLog) {
+		l.appendFaultColumn(choose(l.Rand, l.status, l.remark, l.humidity, l.serial, "Alarm", "Error"), "",
+			choose(l.Rand, "Probe disconnected", "Unit changed to °F", "2 probes failed", "Clock adjusted"))
+		l.rows[5][1], l.rows[6][1], l.expected = "", "39.5", nil
+	},
+	"decimal comma in rows without their last cell": func(l *generatedLog) {
+		l.delimiter, l.header = ",", append(l.header, choose(l.Rand, l.humidity, l.battery, "Alarm", "Light (lux)", "event_id"))
+		fractions := choose(l.Rand, []string{"25", "75", "95", "55", "15"}, []string{"5", "5", "5", "0", "0"}, []string{"0", "75", "5", "25"}, []string{"125", "750", "500"})
+		for index, row := range l.rows {
+			row[1] = row[1][:1] + "," + fractions[index%len(fractions)]
+		}
+		l.expected = nil
+	},
+	"reading in the next column": func(l *generatedLog) {
+		l.appendColumn(choose(l.Rand, l.remark, l.status, "Backup probe"), func(int) string { return "" })
+		l.rows[3][1], l.rows[3][2] = "", l.rows[3][1]
+	},
+	"last reading only in the footer": func(l *generatedLog) {
+		l.footer, l.expected = []string{choose(l.Rand, "Last reading 2026-12-30 10:00: 15.5", "Final temperature|2026-12-30 10:00|15.5")}, nil
 	},
 	"fault event": func(l *generatedLog) {
 		l.rows = slices.Insert(l.rows, l.invalidateReading("0.0"), []string{choose(l.Rand, "Probe removed", "Sensor disconnected", "Anturi irti", "Ice bath")})

@@ -1,59 +1,33 @@
 package templog
 
 import (
-	"regexp"
+	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 )
 
-// columnRole tells which cells of an extra column leave the answer unchanged.
-type columnRole int
-
-const (
-	// roleUnknown allows a constant, a row counter, timestamps, or statuses of valid readings.
-	roleUnknown columnRole = iota
-	// roleQuantity allows any cell but a phrase about the measurement, because the column is about something else, such as humidity.
-	roleQuantity
-	// roleRowNumber allows the same as roleUnknown, and gaps in the counter.
-	roleRowNumber
-	// roleSeries allows a constant. roleSerial also allows a row counter.
-	roleSeries
-	roleSerial
-	// roleStatus allows statuses of valid readings.
-	roleStatus
-	// roleRemark allows text that is not about the measurement. roleAlarm also allows numbers and flags.
-	roleRemark
-	roleAlarm
-)
-
 // maxCycleLength is the largest number of interleaved series that a column's values can reveal.
 const maxCycleLength = 16
 
-var (
-	// otherUnitPattern matches the unit of a quantity other than temperature in a column's label.
-	otherUnitPattern = regexp.MustCompile(`%|^O2\b|[(\[](m?[VA]|k?Wh?|dBm?|g|lx|Pa|bar|psi|k?m|km/h|m/s|Hz)[)\]]`)
-	falseFlags       = []string{"0", "false", "no", "n", "off", "nein", "non", "falsch"}
-	trueFlags        = []string{"1", "true", "yes", "y", "on", "ja", "oui", "wahr"}
-	// successCodes are the numbers that common protocols use for a good value.
-	successCodes = []string{"0", "00", "0x00", "1", "100", "192", "200"}
-)
+const maxNameBytes = 256
 
 // extraColumn is a column that holds neither the time, the temperature nor its unit.
 type extraColumn struct {
+	columnRule
 	index int
-	name  string
-	role  columnRole
-	// validCodes are the codes that mean a valid reading in a status column, if they never change.
-	validCodes []string
+	// name is cut to maxNameBytes, and serves only in messages.
+	name string
 	// allowsGaps is whether the name says that the column may number the rows.
 	allowsGaps bool
 
 	// The other fields describe the cells beside the readings so far.
-	previous                          string
-	isConstant, isCounter, isAllValid bool
-	counterStep                       int64
+	previous, sampledKey                        string
+	isConstant, isCounter, isAllValid, isUnique bool
+	// previousName is the last cell of a quantity column that was neither a value nor a state.
+	previousName string
+	counterStep  int64
 	// cycle holds the leading distinct cells, and isCyclic is whether all later ones repeat them in order.
 	cycle    []string
 	isCyclic bool
@@ -65,48 +39,21 @@ func (t *table) listExtraColumns() (columns []extraColumn) {
 		if index == t.temperatureColumn || slices.Contains(t.timeColumns, index) || slices.Contains(t.unitColumns, index) {
 			continue
 		}
-		column := extraColumn{index: index, name: getCell(t.names, index), isConstant: true, isCounter: true, isAllValid: true, isCyclic: true}
-		column.role, column.validCodes = classifyColumn(column.name, getCell(t.labels, index))
-		if index == 0 && column.role == roleSeries && (strings.ContainsAny(column.name, digits) || !sensorNameWords.matchAll(splitWords(column.name))) {
+		name := getCell(t.names, index)
+		column := extraColumn{
+			columnRule: classifyColumn(name, getCell(t.labels, index)), index: index, name: name[:min(len(name), maxNameBytes)],
+			isConstant: true, isCounter: true, isAllValid: true, isCyclic: true, isUnique: true,
+		}
+		if index == 0 && column.role == roleSeries && (column.hasDigits || !sensorNameWords.matchAll(splitWords(name))) {
 			column.role = roleSerial // Some loggers write their own name above the row numbers.
 		}
-		column.allowsGaps = column.role == roleRowNumber || (matchName(indexNamePattern, column.name) && column.role != roleSerial)
-		if len(t.unitColumns) > 0 && matchName(unitNamePattern, column.name) {
-			column.role = roleQuantity // The unit of another channel.
+		column.allowsGaps = column.role == roleRowNumber || (matchName(indexNamePattern, name) && column.role != roleSerial)
+		if len(t.unitColumns) > 0 && matchName(unitNamePattern, name) {
+			column.columnRule = columnRule{role: roleQuantity} // The unit of another channel.
 		}
 		columns = append(columns, column)
 	}
 	return columns
-}
-
-func classifyColumn(name, label string) (role columnRole, validCodes []string) {
-	name, _, _ = strings.Cut(name, "S/N:") // Some loggers append their serial number to every name.
-	switch words := splitWords(name); {
-	case slices.Contains(words, "power") && measurementWords.matchAny(words):
-		return roleUnknown, nil
-	case quantityWords.matchAny(words) && !remarkWords.matchAny(words):
-		return roleQuantity, nil
-	case faultWords.matchAny(words), alarmWords.matchAny(words) && measurementWords.matchAny(words):
-		return roleStatus, falseFlags
-	case validityWords.matchAny(words):
-		return roleStatus, trueFlags
-	case alarmWords.matchAny(words):
-		return roleAlarm, nil
-	case statusWords.matchAny(words):
-		return roleStatus, successCodes
-	case otherUnitPattern.MatchString(label), len(label) > 1 && len(findUnits(label)) > 0:
-		return roleQuantity, nil
-	case seriesWords.matchAny(words) && !hasWordPrefix(getCell(words, len(words)-1), "temp", "time"):
-		return roleSeries, nil
-	case remarkWords.matchAny(words):
-		return roleRemark, nil
-	case serialWords.matchAny(words):
-		return roleSerial, nil
-	case rowNumberWords.matchAny(words), name == "#":
-		return roleRowNumber, nil
-	default:
-		return roleUnknown, nil
-	}
 }
 
 // listFilledColumns leaves out columns that are absent from both cells and the previous row, so that
@@ -148,22 +95,16 @@ func (p *rowParser) checkExtraCells(cells []string, line int, temperature Temper
 }
 
 func (p *rowParser) checkExtraCell(column *extraColumn, cell location, minRemarkClass textClass) error {
+	if column.identifiesRow && column.trackKey(cell.text, p.checkedRowCount, p.startsPage) {
+		return nil
+	}
 	switch column.role {
 	case roleQuantity:
-		if cell.text == column.previous || cell.text == "" || !isLetter(cell.text[0]) || !strings.Contains(cell.text, " ") {
-			return nil
-		}
-		return p.requireTextClass(cell, textUnknown)
+		return p.checkQuantityCell(column, cell, minRemarkClass > textUnknown)
 	case roleStatus:
-		if slices.Contains(column.validCodes, toLowerASCII(cell.text)) && (p.checkedRowCount == 0 || cell.text == column.previous) {
-			return nil
-		}
-		if p.options.TemperatureColumn == "" && slices.Contains(column.validCodes, toLowerASCII(column.previous)) {
-			return rejectValidity(cell)
-		}
-		return p.requireTextClass(cell, textValid)
+		return p.checkStatusCell(column, cell)
 	case roleAlarm:
-		if flag := toLowerASCII(cell.text); isQuantity(flag) || slices.Contains(falseFlags, flag) || slices.Contains(trueFlags, flag) {
+		if isQuantity(cell.text) || isFlag(cell.text) {
 			return nil
 		}
 		return p.requireTextClass(cell, minRemarkClass)
@@ -179,6 +120,77 @@ func (p *rowParser) checkExtraCell(column *extraColumn, cell location, minRemark
 	}
 }
 
+// checkQuantityCell rejects a cell that the column's other subject does not explain.
+func (p *rowParser) checkQuantityCell(column *extraColumn, cell location, isExcursion bool) error {
+	isSelected := p.options.TemperatureColumn != ""
+	isText := cell.text != "" && isLetter(cell.text[0])
+	isName := isText && isIdentifier(cell.text)
+	if column.isCyclic = column.isCyclic && isName; isName {
+		column.trackCycle(cell.text, textUnknown, p.checkedRowCount)
+	}
+	switch {
+	case !isText:
+		isRowNumber := column.index == 0 && isInteger(cell.text)
+		if column.mayBeProbe && !isSelected && !isRowNumber && isQuantity(cell.text) && !isFlag(strings.TrimSuffix(strings.TrimSuffix(cell.text, ".00"), ".0")) {
+			return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s in column %s may belong to another sensor; export one sensor, or set temperature_column",
+				cell.line, work.QuoteExcerpt(cell.text), work.QuoteExcerpt(column.name))
+		}
+		return nil
+	case cell.text == column.previous && !isExcursion:
+		return nil
+	case column.mayDescribeSensor:
+		return p.checkSensorText(column, cell, isExcursion)
+	case strings.Contains(cell.text, " "), isExcursion && !isName && (!column.isMachine || strings.Contains(cell.text, "_")):
+		return p.requireTextClass(cell, textUnknown)
+	default:
+		return nil
+	}
+}
+
+// checkSensorText allows a state such as "open" or "weak", or one name throughout, in a quantity column that may describe the sensor.
+func (p *rowParser) checkSensorText(column *extraColumn, cell location, isExcursion bool) error {
+	class, err := p.readCellText(cell)
+	if err != nil || class == textValid || isFlag(cell.text) || isMissingValue(cell.text) || p.matchCell(&levelWords, cell.text) {
+		return err
+	}
+	isSelected, previousName := p.options.TemperatureColumn != "", cmp.Or(column.previousName, cell.text)
+	column.previousName = cell.text
+	switch {
+	case column.namesSeries && cell.text != previousName && (!isSelected || len(cell.text) == 1 || isIdentifier(cell.text)):
+		return column.rejectChange(cell, "export one sensor")
+	case !isSelected && (class == textFault || (isExcursion && p.checkedRowCount > 0 && cell.text != column.previous)):
+		return rejectValidity(cell)
+	default:
+		return nil
+	}
+}
+
+// checkStatusCell rejects a status unless it means a valid reading under the column's name.
+func (p *rowParser) checkStatusCell(column *extraColumn, cell location) error {
+	isFirst := p.checkedRowCount == 0
+	if (!isFirst && cell.text == column.previous) || (isFirst && (slices.Contains(column.validCodes, toLowerASCII(cell.text)) || isMissingValue(cell.text))) {
+		return nil
+	}
+	class, err := p.readCellText(cell)
+	if err != nil || p.options.TemperatureColumn != "" {
+		return err
+	}
+	isValid, isBlank := class == textValid, isMissingValue(cell.text)
+	switch {
+	case slices.Contains(column.validCodes, toLowerASCII(column.previous)), column.requiresValue && !isFirst && isBlank != isMissingValue(column.previous):
+		isValid = false
+	case column.validWords == nil || isBlank:
+	case isValid && strings.Trim(cell.text, checkMarks) == "":
+		isValid = column.validWords.words["active"] // A check mark affirms the column's name, as this word does.
+	default:
+		isValid = class != textFault && !strings.ContainsAny(cell.text, digits) && p.matchCell(column.validWords, cell.text)
+	}
+	if !isValid {
+		return rejectValidity(cell)
+	}
+	return nil
+}
+
 // checkSeriesCell rejects a cell that may set its reading apart from the earlier ones.
 func (p *rowParser) checkSeriesCell(column *extraColumn, cell location) (err error) {
 	if column.isConstant && p.checkedRowCount > 1 && cell.text == column.previous {
@@ -187,7 +199,7 @@ func (p *rowParser) checkSeriesCell(column *extraColumn, cell location) (err err
 	class, isSelected := textUnknown, p.options.TemperatureColumn != ""
 	_, isClock := parseClock(cell.text)
 	switch {
-	case isSelected && column.role == roleSeries && (strings.ContainsAny(column.name, digits) || isDecimal(cell.text)):
+	case isSelected && column.role == roleSeries && (column.hasDigits || isDecimal(cell.text)):
 		column.role = roleQuantity // Another probe's readings.
 		return nil
 	case isInteger(cell.text) || (isQuantity(cell.text) && cell.text[0] != '+'):
@@ -230,21 +242,46 @@ func (p *rowParser) requireTextClass(cell location, minClass textClass) error {
 func (p *rowParser) checkEventCells(cells []string, line int) error {
 	for _, column := range p.extraColumns[:min(len(p.extraColumns), len(cells))] {
 		cell := location{line, getCell(cells, column.index)}
-		if cell.text == "" || cell.text == column.previous || (column.role != roleRemark && column.role != roleUnknown) || isDigit(cell.text[0]) {
+		isStatus := column.role == roleStatus
+		holdsText := isStatus || column.role == roleAlarm || column.role == roleRemark || column.role == roleUnknown
+		mayHoldReading := column.role != roleQuantity && !column.isLimit && p.options.TemperatureColumn == ""
+		if mayHoldReading && p.checkedRowCount > 0 && cell.text != column.previous && isDecimal(cell.text) {
+			return column.rejectChange(cell, "move it if it is the row's temperature, or set temperature_column")
+		}
+		if isMissingValue(cell.text) || cell.text == column.previous || slices.Contains(column.validCodes, toLowerASCII(cell.text)) ||
+			(!isStatus && (isIdentifier(cell.text) || isQuantity(cell.text) || isTimestamp(cell.text))) || (!holdsText && !strings.ContainsAny(cell.text, " _")) {
 			continue
 		}
 		class, err := p.readCellText(cell)
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
-		}
-		if class == textMeasurement && p.options.TemperatureColumn == "" {
+		case p.options.TemperatureColumn != "" || p.matchCell(&absenceWords, cell.text):
+		case class == textMeasurement && (holdsText || p.checkedRowCount > 0):
 			return rejectValidity(cell)
-		}
-		if class == textFault && p.options.TemperatureColumn == "" {
-			p.faultError = rejectValidity(cell)
+		case class == textFault, isStatus && (class == textUnknown || (column.validWords != nil && !p.matchCell(column.validWords, cell.text))):
+			p.fault, p.faultStatusIndex = cell, -1
+			if isStatus {
+				p.faultStatusIndex = column.index
+			}
 		}
 	}
 	return nil
+}
+
+// trackKey reports whether cell continues a series of distinct identifiers. Those of sensors would recur.
+func (c *extraColumn) trackKey(cell string, rowIndex int, startsPage bool) bool {
+	isRepeated := !startsPage && (cell == c.previous || cell == c.sampledKey)
+	c.isUnique = c.isUnique && isIdentifier(cell) && !isDecimal(cell) && !isRepeated
+	if startsPage || (rowIndex&(rowIndex-1) == 0 && rowIndex != 1) { // Brent's cycle detection.
+		c.sampledKey = cell
+	}
+	if c.isUnique {
+		c.isConstant, c.isCounter, c.isAllValid, c.isCyclic = rowIndex == 0, false, false, false
+	} else if !c.isConstant && c.role == roleRemark && isRepeated {
+		c.role = roleUnknown
+	}
+	return c.isUnique
 }
 
 func (c *extraColumn) trackChange(cell string, rowIndex int, startsPage bool) {
@@ -296,42 +333,4 @@ func (p *rowParser) checkInterleaving() error {
 func (c *extraColumn) rejectChange(cell location, remedy string) error {
 	return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s follows %s in column %s; %s",
 		cell.line, work.QuoteExcerpt(cell.text), work.QuoteExcerpt(c.previous), work.QuoteExcerpt(c.name), remedy)
-}
-
-// checkDecimalComma rejects a row in which an unquoted decimal comma may have split or displaced the temperature.
-func (p *rowParser) checkDecimalComma(cells []string, line int) error {
-	if p.delimiter != ',' || !isInteger(strings.TrimLeft(cells[p.temperatureColumn], "+-−")) {
-		return nil
-	}
-	next := getCell(cells, p.temperatureColumn+1)
-	mayBeFraction := next != "" && isDigit(next[0]) && !isDecimal(next) && (isInteger(next) || isQuantity(next))
-	isAmbiguous := len(cells) > max(len(p.names), p.columnCount) && (isQuantity(next) || mayBeFraction)
-	for _, column := range p.listFilledColumns(cells) {
-		cell := getCell(cells, column.index)
-		if column.index > p.temperatureColumn && column.role == roleRemark {
-			isAmbiguous = isAmbiguous || isQuantity(cell) || isInteger(cell)
-		} else if column.index == p.temperatureColumn+1 && mayBeFraction {
-			isAmbiguous = isAmbiguous || !column.expectsInteger(cell, p.checkedRowCount)
-		}
-	}
-	if !isAmbiguous {
-		return nil
-	}
-	return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s may be one number with a decimal comma; quote such values, or write the temperature with a decimal point",
-		line, work.QuoteExcerpt(cells[p.temperatureColumn]+","+next))
-}
-
-// expectsInteger reports whether the column's role explains cell better than the decimals of the preceding column do.
-func (c *extraColumn) expectsInteger(cell string, rowIndex int) bool {
-	isFlag := cell == "0" || cell == "1"
-	switch c.role {
-	case roleUnknown:
-		return c.allowsGaps || len(cell) > len("000")
-	case roleStatus:
-		return slices.Contains(c.validCodes, cell)
-	case roleQuantity, roleAlarm:
-		return isFlag || rowIndex == 0 || cell == c.previous || (len(cell) > 1 && c.role == roleQuantity && cell[0] != '0')
-	default:
-		return true
-	}
 }

@@ -35,6 +35,13 @@ func isRoundValue(reading Temperature) bool {
 	return magnitude%100 == 0 || magnitude%1000 >= 990 || (magnitude*9/5+1)%100 <= 2
 }
 
+// isOnRamp reports whether the steps to and from value have one direction and comparable sizes.
+func isOnRamp(before, value, after Temperature) bool {
+	const maxStepRatio = 8
+	lowerStep, upperStep := value-min(before, after), max(before, after)-value
+	return min(lowerStep, upperStep) > 0 && max(lowerStep, upperStep) <= maxStepRatio*min(lowerStep, upperStep)
+}
+
 // checkFaultCodes rejects a run of equal readings beyond the limits that a failed sensor explains as well as the cargo does.
 func (o *Options) checkFaultCodes(readings []Reading) error {
 	for start, end := 0, 0; start < len(readings); start = end {
@@ -45,9 +52,13 @@ func (o *Options) checkFaultCodes(readings []Reading) error {
 		if o.isAllowed(value) || (isAirTemperature(value) && value != 0) {
 			continue
 		}
+		before, after := readings[max(start-1, 0)].Temperature, readings[min(end, len(readings)-1)].Temperature
+		if end-start == 1 && isOnRamp(before, value, after) {
+			continue
+		}
 		jumpCount := 0
-		for _, index := range [...]int{max(start-1, 0), min(end, len(readings)-1)} {
-			if neighbor := readings[index].Temperature; isAirTemperature(neighbor) || o.isAllowed(neighbor) {
+		for _, neighbor := range [...]Temperature{before, after} {
+			if isAirTemperature(neighbor) || o.isAllowed(neighbor) {
 				jumpCount += min(1, int(max(neighbor-value, value-neighbor)/minJump))
 			}
 		}

@@ -119,6 +119,12 @@ func (l *generatedLog) invalidateReading(value string) (rowIndex int) {
 	return 5
 }
 
+// appendFaultColumn invalidates a reading, and adds a column that holds fault beside it and usual elsewhere.
+func (l *generatedLog) appendFaultColumn(name, usual, fault string) {
+	l.appendColumn(name, func(int) string { return usual })
+	l.rows[l.invalidateReading("0.0")][len(l.header)-1] = fault
+}
+
 func (l *generatedLog) formatRows(rows ...[]string) (lines []string) {
 	for _, row := range rows {
 		lines = append(lines, strings.Join(row, "|"))

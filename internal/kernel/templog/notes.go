@@ -12,12 +12,20 @@ import (
 // maxNoteBytes bounds the distinct event and footer rows, whose patterns cost more than their charge.
 const maxNoteBytes = 16 << 10
 
+const (
+	numberExpression = `[-+−]?\d{1,3}([.,]\d{1,2})?\b`
+	limitExpression  = numberExpression + `( ?[°\x{fffd}]? ?[CFK]\b)?`
+)
+
 var (
 	// timePattern matches what may be a date, a time of day or Unix time, valid or not.
 	timePattern = regexp.MustCompile(`\d{1,4}[-/.]\w{1,3}[-/.]\d{2,4}|\b\d\d?\.? [^\s\d]{3,9} 20\d\d|(^|[^-+\d:])\d\d?[:h]\d\d(:\d\d(\.\d+)?)?( ?[AaPp][Mm]|Z| UTC)?|\b\d{10,14}\b`)
 	// signedNumberPattern matches what may be an offset from UTC.
 	signedNumberPattern = regexp.MustCompile(`(\+|(^|[ (])[-−]) ?\d`)
 	fractionPattern     = regexp.MustCompile(`\d[.,]\d`)
+	// thresholdPattern matches a comparison with a limit or a range, whose numbers are no readings.
+	thresholdPattern = regexp.MustCompile(`(?i)(above|below|over|under|outside|within|between|range|über|unter|[a-z:] ?[<>]=?) \(?` + limitExpression + `( ?(-|–|to|and|\.\.) ?` + limitExpression + `)?`)
+	numberPattern    = regexp.MustCompile(numberExpression)
 	// decimalPattern matches a value in running text, in which ",@," stands for a time.
 	decimalPattern = regexp.MustCompile(`(^|[ =:])[-+−]?\d{1,3}[.,]\d+($|[^.\d])|=-?\d|@, (20\d\d )?-?\d{1,3}$|\d ?°`)
 )
@@ -38,6 +46,9 @@ type note struct {
 func parseNote(source location) note {
 	text := timePattern.ReplaceAllString(source.text, ",@,")
 	parsed := note{location: source, words: splitWords(text), hasTime: text != source.text}
+	if !strings.HasPrefix(text, ",@,") {
+		text = thresholdPattern.ReplaceAllString(text, "$1 limit")
+	}
 	followsLabel := false
 	for cell := range strings.FieldsFuncSeq(text, func(character rune) bool { return strings.ContainsRune(delimiters+"\"\n", character) }) {
 		if isQuantity(cell) {
@@ -57,6 +68,22 @@ func (n note) isSummary() bool {
 	return statisticWords.matchAny(n.label) && summaryWords.matchAll(n.label)
 }
 
+// isEndpoint reports whether the row claims to repeat the first or last reading.
+func (n note) isEndpoint() bool {
+	return endpointWords.matchAny(n.words) && readingWords.matchAny(n.words) && endpointLabelWords.matchAll(n.words)
+}
+
+// checkEndpointNotes rejects a first or last reading outside the table that the table does not have.
+func (p *rowParser) checkEndpointNotes() error {
+	for _, row := range p.endpointNotes {
+		value, _ := ParseTemperature(numberPattern.FindString(timePattern.ReplaceAllString(row.text, " ")), p.unit.used)
+		if value != p.readings[0].Temperature && value != p.readings[len(p.readings)-1].Temperature {
+			return rejectStrayReading(row)
+		}
+	}
+	return nil
+}
+
 // mayBeReading reports whether the row has a time and a value that its label does not explain.
 func (n note) mayBeReading() bool {
 	isMetadata := periodWords.matchAny(n.words) && metadataWords.matchAny(n.label) && !n.hasUnlabeledValue
@@ -66,7 +93,9 @@ func (n note) mayBeReading() bool {
 // checkNote rejects a row outside the table that may be a reading, or that may invalidate readings.
 func (t *table) checkNote(row note, options Options) error {
 	_, value := splitKeyValue(row.text)
-	if row.hasValue && (row.hasTime || (!row.isSummary() && fractionPattern.MatchString(value))) {
+	if row.hasValue && row.hasTime && row.isEndpoint() {
+		t.endpointNotes = append(t.endpointNotes, row.location)
+	} else if row.hasValue && (row.hasTime || (!row.isSummary() && fractionPattern.MatchString(value))) {
 		// A summary has one row for each label, and a series has many.
 		label := strings.Join(row.label, " ")
 		if row.mayBeReading() || cmp.Or(t.valueNotes[label], row.text) != row.text {

@@ -107,12 +107,20 @@ func checkForwardSteps(readings []Reading, minStepMs int64, mayBeLocalTime bool)
 		index = min(max(index, 1), len(readings)-1)
 		return readings[index].UnixMs - readings[index-1].UnixMs
 	}
+	mayHideStep := func(index int) bool {
+		return index < len(readings) && mayHideDaylightSaving(readings[index-1].UnixMs, getGapMs(index), getGapMs(index-1), getGapMs(index+1))
+	}
 	for index := 1; index < len(readings); index++ {
 		excessMs := getGapMs(index) - min(getGapMs(index-1), getGapMs(index+1))
 		remedy := ""
 		if excessMs >= minStepMs-minStepMs/10 {
 			remedy = "split the log there"
-		} else if mayBeLocalTime && mayHideDaylightSaving(readings[index-1].UnixMs, getGapMs(index), getGapMs(index-1), getGapMs(index+1)) {
+		} else if mayBeLocalTime && mayHideStep(index) {
+			// The regular gap before a step also differs from its neighbor by an hour.
+			usualMs := computeUsualGapMs(readings[max(0, index-4):min(len(readings), index+5)])
+			if gapMs, nextMs := getGapMs(index), getGapMs(index+1); mayHideStep(index+1) && max(nextMs-usualMs, usualMs-nextMs) > max(gapMs-usualMs, usualMs-gapMs) {
+				index++
+			}
 			remedy = "set time_zone if the offset is fixed, or export times with offsets"
 		}
 		if remedy != "" {
@@ -120,6 +128,16 @@ func checkForwardSteps(readings []Reading, minStepMs int64, mayBeLocalTime bool)
 		}
 	}
 	return nil
+}
+
+// computeUsualGapMs returns the lower median of the gaps between at least two readings.
+func computeUsualGapMs(readings []Reading) int64 {
+	var gapsMs []int64
+	for index, reading := range readings[1:] {
+		gapsMs = append(gapsMs, reading.UnixMs-readings[index].UnixMs)
+	}
+	slices.Sort(gapsMs)
+	return gapsMs[(len(gapsMs)-1)/2]
 }
 
 // isNewestFirst reports whether time decreases between most neighboring rows.

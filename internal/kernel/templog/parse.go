@@ -109,7 +109,10 @@ func Parse(ctx context.Context, input []byte, options Options) (Log, error) {
 	if err != nil {
 		return Log{}, err
 	}
-	parser := rowParser{table: found, options: options, extraColumns: found.listExtraColumns(), textClasses: map[string]textClass{}}
+	parser := rowParser{
+		table: found, options: options, extraColumns: found.listExtraColumns(),
+		textClasses: map[string]textClass{}, cellMatches: map[cellMatchKey]bool{},
+	}
 	const minRowBytes = len("1772323200,4\n")
 	maxRowCount := min(bytes.Count(found.body, []byte("\n")), len(found.body)/minRowBytes) + 1
 	parser.readings = make([]Reading, 0, maxRowCount)
@@ -145,7 +148,7 @@ func (p *rowParser) buildLog(options Options) (log Log, err error) {
 	if err := p.dates.resolveOrder(p.readings); err != nil {
 		return Log{}, err
 	}
-	if err := cmp.Or(p.checkUnixTime(), p.checkInterleaving(), options.checkFaultCodes(p.readings)); err != nil {
+	if err := cmp.Or(p.checkUnixTime(), p.checkInterleaving(), p.checkFractions(), p.checkEndpointNotes(), options.checkFaultCodes(p.readings)); err != nil {
 		return Log{}, err
 	}
 	log.Readings, log.ClockStepCount, err = orderReadings(p.readings, options.SpliceClockSteps, slices.Contains(log.Assumed, p.zone.parameter))

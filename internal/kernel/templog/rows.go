@@ -30,8 +30,11 @@ type rowParser struct {
 	// follows. Otherwise the row is a footer, such as "Average;4,2".
 	footerError error
 	noteBytes   int
-	// faultError is the rejection of a fault since the previous reading. It applies if the next is beyond the limits.
-	faultError error
+	// fault is a cell that reported one since the previous reading. It rejects the next if that is beyond
+	// the limits, and has no status of its own in the column faultStatusIndex.
+	fault            location
+	faultStatusIndex int
+	fractions        fractionEvidence
 
 	extraColumns []extraColumn
 	// previousCells is the last row that checkExtraCells saw, and checkedRowCount the number of such rows.
@@ -43,6 +46,8 @@ type rowParser struct {
 	textClasses   map[string]textClass
 	cellTextBytes int
 	textKey       []byte
+	// cellMatches caches matchCell.
+	cellMatches map[cellMatchKey]bool
 }
 
 func (p *rowParser) parseRows(ctx context.Context) error {
@@ -85,17 +90,17 @@ func (p *rowParser) parseRow(cells []string, line int) error {
 		p.missingCount++
 		return p.checkEventCells(cells, line)
 	}
-	if p.faultError != nil && !p.options.isAllowed(temperature) {
-		return p.faultError
+	if p.fault.line > 0 && !p.options.isAllowed(temperature) && isMissingValue(getCell(cells, p.faultStatusIndex)) {
+		return rejectValidity(p.fault)
 	}
-	p.faultError = nil
+	p.fault = location{}
 	p.hasCertainTime = p.hasCertainTime || !mayBeCompactDate(timeCell.text)
 	p.hasClock = p.hasClock || p.dateHasClock || strings.Contains(timeCell.text, ":")
 	if len(p.readings) == 0 {
 		p.hasZone = parsed.hasZone
 	}
 	if len(cells)+len(p.extraColumns) > 2 && !slices.Equal(cells, p.previousCells) {
-		if err := cmp.Or(p.checkDecimalComma(cells, line), p.checkExtraCells(cells, line, temperature)); err != nil {
+		if err := cmp.Or(p.checkDecimalComma(cells, line, temperature), p.checkExtraCells(cells, line, temperature)); err != nil {
 			return err
 		}
 		p.previousCells = append(p.previousCells[:0], cells...)

@@ -14,6 +14,8 @@ const maxCellTextBytes = 16 << 10
 // maxCachedTextBytes is the size from which each occurrence of a text counts toward maxCellTextBytes.
 const maxCachedTextBytes = 256
 
+const checkMarks = "✓✔"
+
 // textClass tells what a status, a remark or an event says about the readings, in order of increasing certainty.
 type textClass int
 
@@ -75,7 +77,7 @@ func (p *rowParser) readCellText(cell location) (textClass, error) {
 	}
 	words := splitWords(cell.text)
 	class := classifyText(words)
-	if class == textValid && strings.Trim(cell.text, "-✓✔") != "" && (len(words) == 0 || strings.ContainsAny(cell.text, digits)) {
+	if class == textValid && strings.Trim(cell.text, "-"+checkMarks) != "" && (len(words) == 0 || strings.ContainsAny(cell.text, digits)) {
 		class = textUnknown // A code, or a symbol such as "*".
 		if len(words) > 0 {
 			class = textEvent
@@ -88,6 +90,26 @@ func (p *rowParser) readCellText(cell location) (textClass, error) {
 		p.readNote(cell, rankConstraint)
 	}
 	return class, nil
+}
+
+type cellMatchKey struct {
+	terms *vocabulary
+	text  string
+}
+
+// matchCell reports whether text, which readCellText has seen, consists of terms. A denied fault, as in "no error",
+// matches any terms, and an alarm with a direction matches those that include the direction.
+func (p *rowParser) matchCell(terms *vocabulary, text string) bool {
+	isMatch, isCached := p.cellMatches[cellMatchKey{terms, text}]
+	if !isCached && p.cellTextBytes <= maxCellTextBytes && len(text) <= maxValueBytes && !strings.ContainsAny(text, digits) && !isHexDump(text) {
+		words := splitWords(text)
+		if directionWords.matchAny(words) {
+			words = slices.DeleteFunc(words, func(word string) bool { return limitWords.words[word] && !directionWords.words[word] })
+		}
+		isMatch = len(words) > 0 && (terms.matchAll(words) || deniesFault(words))
+		p.cellMatches[cellMatchKey{terms, text}] = isMatch
+	}
+	return isMatch
 }
 
 // isHexDump reports whether text is one word that starts with at least 16 hexadecimal digits.

@@ -37,12 +37,23 @@ const (
 	probeTerms = `*sensor* probe probes thermocouple thermistor thermometer *fühler* *fuehler* *føler* givare capteur* sonde* sonda* voeler anturi
 		czujnik* датчик* *传感器* *探头*`
 	loggerTerms = `*logger* device* recorder *gerät* geraet* enregistreur apparei* dispositivo registrador`
-	validTerms  = `ok okay good normal valid pass passed fine nominal healthy online connected active running logging logged recording
+	validTerms  = `ok okay good normal valid pass passed fine nominal healthy ready online connected active running logging logged recording
 		start started stop stopped end gut gültig ordnung gestartet gestoppt verbunden bon valide normale bueno correcto válido valido goed normaal`
-	limitTerms = `high low hi lo alarm alarms alert warning above below within limit limits range excursion temp temperature too warm cold
-		hoch niedrig alarme alarma allarme haut haute bas basse alta alto baja bajo`
-	equipmentTerms = `door* lid battery batt bat defrost* cool cooling heating compressor fan power mains tür tuer porte puerta porta deur dør abtau* batterie`
-	statisticTerms = `min max minimum maximum minimal* maximal* minimo massim* mínim* máxim* maks* avg ave average mean median mittel* durchschnitt*
+	healthyTerms      = `ok okay good normal valid pass passed fine nominal healthy gut gültig in ordnung i o bon valide normale bueno correcto válido valido goed normaal`
+	workingTerms      = `ready online connected active running logging logged recording verbunden`
+	directionTerms    = `high low hi lo above below over under upper lower hoch niedrig haut haute bas basse alta alto baja bajo`
+	alarmTerms        = directionTerms + ` alarm alarms alert warning within limit limits range excursion warm cold alarme alarma allarme`
+	limitTerms        = alarmTerms + ` temp temperature too exceeded`
+	noFaultTerms      = healthyTerms + ` none inactive clear cleared kein keine aucun aucune geen ingen`
+	locationTerms     = `door* lid cool cooling tür tuer porte puerta porta deur dør`
+	mountingTerms     = locationTerms + ` defrost* heating compressor fan vent* abtau*`
+	humidityTerms     = `hum humid* humed* umid* hygro* rh rf hr *feucht* *fukt* *fugt* *vocht* *kosteus* wilgot* влажн* *湿度* moisture`
+	intermittentTerms = `lux light licht speed heading shock tilt accel* vibration motion elapsed duration uptime distance altitude`
+	personTerms       = `operator user initials signature by`
+	identifierTerms   = `id uuid guid no nr number`
+	keyTerms          = identifierTerms + ` key index idx seq* count counter`
+	equipmentTerms    = `door* lid battery batt bat defrost* cool cooling heating compressor fan power mains tür tuer porte puerta porta deur dør abtau* batterie`
+	statisticTerms    = `min max minimum maximum minimal* maximal* minimo massim* mínim* máxim* maks* avg ave average mean median mittel* durchschnitt*
 		moyenne media média promedio gemiddeld* gjennomsnitt* gennemsnit* snitt medel* keskiarvo średnia total* totaal sum summe gesamt* count anzahl nombre
 		aantal antal* samples readings records rows points entries measurements messwerte std stdev stddev sd standard* variance mkt kinetic
 		high highest low lowest peak höchst* tiefst* limit* *grenz* threshold serial serien* interval* duration dauer excursions alarms
@@ -61,25 +72,54 @@ var (
 	equipmentStateWords = newVocabulary(validTerms, limitTerms, equipmentTerms, `open opened close closed on off full cycle offen auf zu geöffnet
 		geschlossen ouverte fermée abierta cerrada`)
 	// eventWords name ordinary events of a shipment.
-	eventWords = newVocabulary(validTerms, limitTerms, equipmentTerms, `load* unload* check* inspect* customs arriv* depart* deliver* receiv* ship*
+	eventWords = newVocabulary(validTerms, alarmTerms, equipmentTerms, `load* unload* check* inspect* customs arriv* depart* deliver* receiv* ship*
 		transit transfer* gate port terminal yard vessel truck pallet* cargo goods stock* restock* clean* handover shift trip mark* button settings
 		routine ditto same page continued summary statistics kontroll* geprüft beladen entladen contrôl* chargement revisado carga`)
 
 	// quantityWords name a column that holds neither a cargo's temperature nor a fact about its measurement.
-	quantityWords = newVocabulary(equipmentTerms, `set setpoint* target soll* consign* limit* threshold *grenz* dew* taupunkt rosée hum humid* humed* umid*
-		hygro* rh rf hr *feucht* *fukt* *fugt* *vocht* *kosteus* wilgot* влажн* *湿度* moisture lux light licht volt* vbat* *spannung* tension batt* bater*
-		akku* pile *电池* *电压* pressure *druck* pression presión hpa kpa mbar co ppm oxygen ethylene vent* lat latitude lon lng long longitude gps
-		altitude speed heading odometer distance fuel rssi snr signal shock tilt accel* vibration motion elapsed duration interval* uptime
-		firmware version uuid guid hash checksum crc weekday operator user initials signature by`)
-	rowNumberWords = newVocabulary("index idx row record* rec sample* seq* line count counter entry point scan lfd")
+	quantityWords = newVocabulary(equipmentTerms, humidityTerms, intermittentTerms, personTerms, `set setpoint* target soll* consign* limit* threshold
+		*grenz* dew* taupunkt rosée co ppm oxygen ethylene vent* lat latitude lon lng long longitude gps odometer fuel rssi snr signal interval*
+		volt* vbat* *spannung* tension batt* bater* akku* pile *电池* *电压* pressure *druck* pression presión hpa kpa mbar
+		firmware version hash checksum crc weekday`)
+	humidityWords     = newVocabulary(humidityTerms)
+	intermittentWords = newVocabulary(intermittentTerms)
+	personWords       = newVocabulary(personTerms)
+	machineWords      = newVocabulary(mountingTerms, "power mains")
+	// interfaceWords name what a logger is connected to for a download, as in "Coupler detached".
+	interfaceWords = newVocabulary("coupler host usb dock cradle")
+	// amountWords explain a number in the column of a door or a machine.
+	amountWords = newVocabulary(`count* open* cycle* event* time s sec* min mins minutes h hours runtime status state mode level stage angle
+		output demand capacity load percent pct current rpm`)
+	// levelWords describe a machine or a signal.
+	levelWords = newVocabulary(healthyTerms, directionTerms, `open opened close closed shut on off full idle standby charging
+		excellent strong fair medium moderate weak poor very dark bright offen auf zu geöffnet geschlossen ouverte fermée abierta cerrada`)
+	// These describe a valid reading in a column of faults, of a sensor's alarms, of validity, and of a probe's status.
+	noFaultWords       = newVocabulary(noFaultTerms)
+	noSensorAlarmWords = newVocabulary(noFaultTerms, directionTerms)
+	confirmationWords  = newVocabulary(healthyTerms, workingTerms, "high excellent")
+	workingProbeWords  = newVocabulary(healthyTerms, workingTerms, directionTerms, probeTerms, "within range")
+	directionWords     = newVocabulary(directionTerms, "min max")
+	limitWords         = newVocabulary(limitTerms)
+	// absenceWords only say that a row has no reading.
+	absenceWords = newVocabulary("no not missing missed skipped available unavailable recorded data reading value sample")
+	// A column whose name has one of keyWords, and only rowKeyWords, identifies the row.
+	keyWords    = newVocabulary(keyTerms)
+	rowKeyWords = newVocabulary(keyTerms, `event message msg packet frame uplink transaction request telemetry log report observation
+		row record entry sample reading measurement note ereignis`)
+	rowNumberWords = newVocabulary("index idx row record* rec sample* seq* line count counter cnt entry point scan lfd")
 	remarkWords    = newVocabulary(`remark* note* comment* annotation* event* message* detail* info diagnostics action* mark marker marks
 		bemerkung* anmerkung* kommentar* notiz* ereignis* hinweis* remarque* événement* observa* comentario* nota notas opmerking* merknad* *备注*`)
 	alarmWords = newVocabulary("*alarm* alert* allarm* excursion*")
 
 	// A summary row's label has one of statisticWords, and only summaryWords.
-	statisticWords = newVocabulary(statisticTerms)
+	statisticWords = newVocabulary(statisticTerms, "above below over under outside within range über unter")
 	summaryWords   = newVocabulary(statisticTerms, `temp* value values reading wert valeur valor c f k deg celsius fahrenheit number no nr of der de la
-		data log logging sample sampling dev deviation upper lower obere* untere* alarm humidity rh overall daily recorded s sec seconds minutes h hours`)
+		data log logging sample sampling dev deviation upper lower obere* untere* alarm humidity rh overall daily recorded s sec seconds minutes h hours
+		at on in to the and was time date timestamp reached occurred measured observed spent cumulative longest excursion
+		above below over under out outside within range zone l d m am um zeit über unter le à el a`)
+	// A row that repeats the first or last reading has one of endpointWords, one of readingWords, and only endpointLabelWords.
+	endpointWords      = newVocabulary("first last initial final latest")
+	endpointLabelWords = newVocabulary("first last initial final latest temp* reading value measurement recorded at on c f k")
 	// verdictWords form the logger's own verdict on the limits, which is no fault.
 	verdictWords = newVocabulary("result verdict overall trip alarm pass fail failed")
 	// periodWords explain a time in a row that is not a reading.
@@ -117,10 +157,18 @@ var (
 	// unmeasuredWords rule out a column as the measured temperature.
 	unmeasuredWords = newVocabulary(`set* target* alarm* limit* threshold* status* dew* soll* consign* *grenz* taupunkt rosée delta diff* deviation offset
 		temps tempo template`)
-	positionWords = newVocabulary(limitTerms, "door lid fan compressor tür porte puerta")
+	// locationWords can tell where a probe is, and mountingWords can beside a word for one.
+	locationWords   = newVocabulary(locationTerms)
+	mountingWords   = newVocabulary(mountingTerms, "long by")
+	probeWords      = newVocabulary(probeTerms)
+	sensorWords     = newVocabulary(probeTerms, loggerTerms, "signal crc checksum")
+	readingWords    = newVocabulary("temp* t data reading* value* measurement*")
+	identifierWords = newVocabulary(identifierTerms, "name serial sn")
+	qualityWords    = newVocabulary("quality qualität health")
+	positionWords   = newVocabulary(limitTerms, "door lid fan compressor tür porte puerta")
 	// seriesWords name a column whose value is the same for all readings of one series.
 	seriesWords = newVocabulary(probeTerms, loggerTerms, `channel* ch kanal canal *container* conten* reefer* trailer* truck* vehicle* asset* unit
-		fridge freezer node mac imei zone timezone tz offset dst`)
+		fridge freezer tracker node mac imei zone timezone tz offset dst`)
 	sensorNameWords = newVocabulary(probeTerms, "logger device channel ch kanal canal container reefer zone id no nr number")
 	serialWords     = newVocabulary("serial* serie* série sn n")
 	statusWords     = newVocabulary("*status* state quality qc flag* condition health zustand qualität état statut estado stato tilstand")
@@ -130,7 +178,9 @@ var (
 // reportsFault reports whether words name a fault, other than in a phrase such as "no errors" or "errors: none".
 func reportsFault(words []string) bool {
 	words = slices.DeleteFunc(slices.Clone(words), func(word string) bool { return word == "default" })
-	return faultWords.matchAny(words) && !deniesFault(words)
+	isNegated := slices.Contains(words, "not") || slices.Contains(words, "nicht")
+	isWithdrawn := (isNegated && operationWords.matchAny(words)) || (!isNegated && withdrawalWords.matchAny(words))
+	return (faultWords.matchAny(words) && !deniesFault(words)) || (isWithdrawn && (probeWords.matchAny(words) || readingWords.matchAny(words)))
 }
 
 func deniesFault(words []string) bool {
@@ -138,6 +188,12 @@ func deniesFault(words []string) bool {
 	return len(words) <= maxWordCount && negationWords.matchAny(words) && denialWords.matchAll(words) &&
 		(faultWords.matchAny(words) || alarmWords.matchAny(words))
 }
+
+// Beside a word for a probe or a reading, withdrawalWords report a fault, and so do negated operationWords.
+var (
+	withdrawalWords = newVocabulary("removed lost simulated")
+	operationWords  = newVocabulary("ok valid ready online connected active working responding found present attached inserted plugged verbunden angeschlossen")
+)
 
 var denialWords = newVocabulary(probeTerms, `no none without false kein keine aucun aucune sans sin geen ingen detected
 	error* fault faults failure* fehler erreur* défaut* fout* feil alarm* alert* excursion*`)

@@ -1,0 +1,162 @@
+package templog
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// columnRole tells which cells of an extra column leave the answer unchanged.
+type columnRole int
+
+const (
+	// roleUnknown allows a constant, a row counter, timestamps, or statuses of valid readings.
+	roleUnknown columnRole = iota
+	// roleQuantity allows the values of something else, such as humidity or a door.
+	roleQuantity
+	// roleRowNumber allows the same as roleUnknown, and gaps in the counter.
+	roleRowNumber
+	// roleSeries allows a constant. roleSerial also allows a row counter.
+	roleSeries
+	roleSerial
+	// roleStatus allows statuses of valid readings.
+	roleStatus
+	// roleRemark allows text that is not about the measurement. roleAlarm also allows numbers and flags.
+	roleRemark
+	roleAlarm
+)
+
+var (
+	// otherUnitPattern matches the unit of a quantity other than temperature in a column's label.
+	otherUnitPattern = regexp.MustCompile(`%|^O2\b|[(\[](m?[VA]|k?Wh?|dBm?|g|lx|Pa|bar|psi|k?m|km/h|m/s|Hz)[)\]]`)
+	falseFlags       = []string{"0", "false", "no", "n", "off", "nein", "non", "falsch"}
+	trueFlags        = []string{"1", "true", "yes", "y", "on", "ja", "oui", "wahr"}
+	// successCodes are the numbers that common protocols use for a good value.
+	successCodes = []string{"0", "00", "0x00", "1", "100", "192", "200"}
+)
+
+// columnRule is all that a column's name says about its cells. It is derived once, so that the work for
+// a row does not depend on the header.
+type columnRule struct {
+	role columnRole
+
+	// validCodes are the codes that mean a valid reading in a status column, if they never change.
+	validCodes []string
+	// validWords, if not nil, replaces the general words for a valid reading: "active" is not one under "Fault".
+	validWords *vocabulary
+	// requiresValue is whether a blank status withdraws the validity that other rows state.
+	requiresValue bool
+
+	// mayBeProbe is whether the name's other subject may be only the position of a probe, as in "Door probe".
+	mayBeProbe bool
+	// mayDescribeSensor is whether the name also has a word for the sensor or its data, as in "Signal quality".
+	mayDescribeSensor bool
+	// isMachine is whether a bare fault in a cell is that of a machine, which leaves the reading valid.
+	isMachine bool
+	// isLimit is whether an alarm column may hold a threshold.
+	isLimit bool
+	// isHumidity and isIntermittent tell which series of integers the quantity can form.
+	isHumidity, isIntermittent bool
+
+	// identifiesRow is whether the column may hold a key of the row, as "Message ID" does.
+	identifiesRow          bool
+	namesSeries, hasDigits bool
+}
+
+func classifyColumn(name, label string) columnRule {
+	rule := columnRule{hasDigits: strings.ContainsAny(name, digits)}
+	name, _, _ = strings.Cut(name, "S/N:") // Some loggers append their serial number to every name.
+	words := splitWords(name)
+	lastWord := words[max(0, len(words)-1):]
+	rule.namesSeries = seriesWords.matchAny(words)
+	hasUnit := otherUnitPattern.MatchString(label) || (len(label) > 1 && len(findUnits(label)) > 0)
+	switch {
+	case slices.Contains(words, "power") && measurementWords.matchAny(words):
+	case isOtherQuantity(words):
+		rule.setQuantity(words, hasUnit)
+	case interfaceWords.matchAny(words) && (faultWords.matchAny(words) || validityWords.matchAny(words)):
+		rule.role = roleAlarm
+	case rule.setStatus(words):
+	case hasUnit:
+		rule.setQuantity(words, hasUnit)
+	case rule.namesSeries && !hasWordPrefix(getCell(lastWord, 0), "temp", "time"):
+		rule.role = roleSeries
+	case remarkWords.matchAny(words):
+		rule.role = roleRemark
+	case serialWords.matchAny(words):
+		rule.role = roleSerial
+	case rowNumberWords.matchAny(words), name == "#":
+		rule.role = roleRowNumber
+	}
+	isKey := len(words) > 1 || !matchName(indexNamePattern, name) // A bare "ID" may be the sensor's.
+	rule.identifiesRow = isKey && rowKeyWords.matchAll(words) && (keyWords.matchAny(words) || strings.Contains(name, "#"))
+	return rule
+}
+
+// isOtherQuantity reports whether a word for another quantity is the subject of the name, and does
+// not merely qualify a sensor, its identifier or its status.
+func isOtherQuantity(words []string) bool {
+	if !quantityWords.matchAny(words) || remarkWords.matchAny(words) {
+		return false
+	}
+	lastWord, namesReadings := words[len(words)-1:], readingWords.matchAny(words)
+	switch {
+	case faultWords.matchAny(words), validityWords.matchAny(words):
+		return !namesReadings && !sensorWords.matchAny(words)
+	case statusWords.matchAny(words), seriesWords.matchAny(lastWord):
+		return !namesReadings
+	case identifierWords.matchAny(lastWord):
+		return personWords.matchAny(words) || slices.Contains(words, "version")
+	default:
+		return words[0] != "data"
+	}
+}
+
+func (r *columnRule) setQuantity(words []string, hasUnit bool) {
+	subjects := slices.DeleteFunc(slices.Clone(words), func(word string) bool { return !quantityWords.matchAny([]string{word}) })
+	isPosition := locationWords.matchAll(subjects) || (r.namesSeries && mountingWords.matchAll(subjects))
+	r.role, r.isMachine = roleQuantity, machineWords.matchAny(words)
+	r.mayBeProbe = isPosition && !hasUnit && !amountWords.matchAny(words)
+	r.mayDescribeSensor = !personWords.matchAny(words) && (r.namesSeries || sensorWords.matchAny(words))
+	r.isHumidity, r.isIntermittent = humidityWords.matchAny(words), intermittentWords.matchAny(words)
+}
+
+// setStatus reports whether words name a status or an alarm, and then sets the rule for it.
+func (r *columnRule) setStatus(words []string) bool {
+	isAlarm, isNegated := alarmWords.matchAny(words), slices.Contains(words, "not") || getCell(words, 0) == "no"
+	isFault, isValidity := faultWords.matchAny(words), validityWords.matchAny(words)
+	if isNegated {
+		isFault, isValidity = isValidity, isFault
+	}
+	switch {
+	case isAlarm && (isFault || measurementWords.matchAny(words) || slices.Contains(words, "code")):
+		r.validCodes, r.validWords = falseFlags, &noSensorAlarmWords
+	case isFault:
+		r.validCodes, r.validWords = falseFlags, &noFaultWords
+	case isValidity:
+		r.validCodes, r.validWords, r.requiresValue = trueFlags, &confirmationWords, true
+	case isAlarm:
+		r.role, r.isLimit = roleAlarm, directionWords.matchAny(words)
+		return true
+	case qualityWords.matchAny(words):
+		r.validCodes, r.validWords, r.requiresValue = successCodes, &confirmationWords, true
+	case statusWords.matchAny(words) && probeWords.matchAny(words):
+		r.validCodes, r.validWords = successCodes, &workingProbeWords
+	case statusWords.matchAny(words):
+		r.validCodes = successCodes
+	default:
+		return false
+	}
+	r.role = roleStatus
+	return true
+}
+
+func isFlag(text string) bool {
+	text = toLowerASCII(text)
+	return slices.Contains(falseFlags, text) || slices.Contains(trueFlags, text)
+}
+
+// isIdentifier reports whether text is one token with a digit.
+func isIdentifier(text string) bool {
+	return strings.ContainsAny(text, digits) && !strings.Contains(text, " ")
+}
