@@ -82,7 +82,7 @@ func generatePlate(random *rand.Rand) *generatedPlate {
 
 // showsOtherText reports whether less than half a cell distinguishes the picture from an intact plate with another text.
 func (p *generatedPlate) showsOtherText() bool {
-	return slices.ContainsFunc([]byte(font.Alphabet+" "), func(character byte) bool {
+	return !p.box.Empty() && slices.ContainsFunc([]byte(font.Alphabet+" "), func(character byte) bool {
 		other, difference := sample.DrawPlate(string(character), p.cellSize), 0
 		for offset := range p.box.Dx() * p.box.Dy() {
 			x, y := offset%p.box.Dx(), p.box.Min.Y+offset/p.box.Dx()
@@ -107,6 +107,51 @@ func (p *generatedPlate) addLine(text string) {
 	fillBox(both, both.Rect, 225)
 	copyImage(copyImage(both, p.picture, image.Point{}), sample.DrawPlate(text, p.cellSize), image.Pt(0, height))
 	p.picture = both
+}
+
+// addBorder crops the plate to a margin of marginCells around the text, and surrounds it with luminance.
+func (p *generatedPlate) addBorder(marginCells, luminance int) {
+	inner, shift := p.picture.Rect.Inset((3-marginCells)*p.cellSize), image.Pt(8*p.cellSize, 8*p.cellSize)
+	padded := image.NewGray(image.Rectangle{Max: p.picture.Rect.Max.Add(shift.Mul(2))})
+	fillBox(padded, padded.Rect, luminance)
+	draw.Draw(padded, inner.Add(shift), p.picture, inner.Min, draw.Src)
+	p.picture, p.box = padded, p.box.Add(shift)
+}
+
+// addDisc draws a disc before or after the text of a plate with a border.
+func (p *generatedPlate) addDisc(radius, luminance int) {
+	center := image.Pt((3+p.IntN(5))*p.cellSize, p.box.Min.Y+p.IntN(p.box.Dy()))
+	if radius >= p.cellSize {
+		center.Y = (p.box.Min.Y + p.box.Max.Y) / 2
+	}
+	if p.IntN(2) == 0 {
+		center.X = p.picture.Stride - center.X
+	}
+	for offset := range p.picture.Pix {
+		if x, y := offset%p.picture.Stride-center.X, offset/p.picture.Stride-center.Y; x*x+y*y <= radius*radius {
+			p.picture.Pix[offset] = uint8(luminance)
+		}
+	}
+}
+
+// addShadow darkens one side of a slanted line through the selected character to percent.
+func (p *generatedPlate) addShadow(percent int) {
+	slant, side, edgeX := p.IntN(5)-2, 2*p.IntN(2)-1, p.box.Min.X+p.IntN(p.box.Dx()+p.cellSize)
+	for offset, luminance := range p.picture.Pix {
+		if side*(2*(offset%p.picture.Stride-edgeX)+slant*(offset/p.picture.Stride-p.box.Min.Y)) > 0 {
+			p.picture.Pix[offset] = uint8(int(luminance) * percent / 100)
+		}
+	}
+}
+
+func (p *generatedPlate) addBarcode() {
+	top, height := p.picture.Rect.Dy()+p.cellSize, (4+p.IntN(7))*p.cellSize
+	p.addLine("")
+	for x := 3 * p.cellSize; x < p.picture.Stride-3*p.cellSize; x += 2 + p.IntN(5) {
+		width := 2 + p.IntN(5)
+		fillBox(p.picture, image.Rect(x, top, x+width, top+height), 30)
+		x += width
+	}
 }
 
 // rotate turns the plate by up to 4 degrees and enlarges it, in front of a background of any luminance.
@@ -154,6 +199,18 @@ func TestIntactPlatesAreRead(t *testing.T) {
 			draw.Draw(framed, inner, p.picture, inner.Min, draw.Src)
 			p.picture = framed
 		},
+		"narrow margin": func(p *generatedPlate) { p.addBorder(1+p.IntN(2), 60+p.IntN(140)) },
+		"specks": func(p *generatedPlate) {
+			p.addBorder(3, 225)
+			p.addDisc(p.cellSize/3, 140+p.IntN(60))
+			p.addDisc((p.cellSize-1)/2, 140+p.IntN(60))
+		},
+		"bolt": func(p *generatedPlate) {
+			p.addBorder(3, 225)
+			p.addDisc(p.cellSize, 40+p.IntN(140))
+		},
+		"barcode": (*generatedPlate).addBarcode,
+		"shadow":  func(p *generatedPlate) { p.addShadow(75 + p.IntN(20)) },
 		"on a wall": func(p *generatedPlate) {
 			wall, _ := sample.DrawContainer(p.Uint64(), 900, 400, p.IntN(3))
 			copyImage(wall, p.picture, image.Pt(p.IntN(900-p.picture.Rect.Dx()), p.IntN(250)))
@@ -185,6 +242,24 @@ func TestDefectivePlatesAreNeverMisread(t *testing.T) {
 			faded := p.box.Add(image.Pt(0, p.IntN(2)*p.IntN(p.box.Dy())))
 			draw.DrawMask(p.picture, faded, image.NewUniform(color.Gray{Y: 225}), image.Point{},
 				image.NewUniform(color.Alpha{A: uint8(40 + p.IntN(180))}), image.Point{}, draw.Over)
+		},
+		"bar across the line": func(p *generatedPlate) {
+			// Part of the last character stays visible, since a wholly hidden one cannot be noticed.
+			left := p.box.Min.X + p.IntN(p.box.Dx()) - p.cellSize
+			right := min(left+(1+p.IntN(1<<p.IntN(6)))*p.cellSize, p.picture.Stride-5*p.cellSize)
+			fillBox(p.picture, image.Rect(left, 0, right, p.picture.Rect.Dy()), p.IntN(180))
+		},
+		"bar over the last character": func(p *generatedPlate) {
+			p.addBorder(3, 225)
+			right := p.picture.Stride - 11*p.cellSize
+			fillBox(p.picture, image.Rect(right-5*p.cellSize, 0, right+p.IntN(4)*p.cellSize, p.picture.Rect.Dy()), p.IntN(180))
+			p.box = image.Rectangle{}
+		},
+		"deep shadow": func(p *generatedPlate) { p.addShadow(15 + p.IntN(60)) },
+		"covered part in a shadow": func(p *generatedPlate) {
+			if p.coverPart(p.IntN(256)); !p.showsOtherText() {
+				p.addShadow(75 + p.IntN(20))
+			}
 		},
 		"scratch above a shorter line": func(p *generatedPlate) {
 			y := p.box.Min.Y + p.IntN(p.box.Dy())
@@ -227,11 +302,22 @@ func generateWall(random *rand.Rand, dentCount int) *image.Gray {
 	return wall
 }
 
+// generateElongatedWall returns a wall with the proportions of a container's side, from 2:1 to 5:1.
+func generateElongatedWall(random *rand.Rand, dentCount int) *image.Gray {
+	width := 700 + random.IntN(1000)
+	wall, _ := sample.DrawContainer(random.Uint64(), width, width*(20+random.IntN(30))/100, dentCount)
+	return wall
+}
+
 func TestOrdinaryWallsAreJudged(t *testing.T) {
 	t.Parallel()
 	checkGeneratedImages(t, "sample wall", 98, func(t *testing.T, random *rand.Rand) (expected, actual string) {
 		dentCount := random.IntN(4)
 		return fmt.Sprint("damaged ", dentCount > 0), judgeWall(t, random, generateWall(random, dentCount))
+	})
+	checkGeneratedImages(t, "elongated wall", 95, func(t *testing.T, random *rand.Rand) (expected, actual string) {
+		dentCount := random.IntN(5)
+		return fmt.Sprint("damaged ", dentCount > 0), judgeWall(t, random, generateElongatedWall(random, dentCount))
 	})
 	checkGeneratedImages(t, "other corrugation", 95, func(t *testing.T, random *rand.Rand) (expected, actual string) {
 		wall := generateWall(random, 0)
@@ -276,10 +362,26 @@ func TestWallsWithOtherObjectsGetNoVerdict(t *testing.T) {
 			}
 		},
 	} {
-		checkGeneratedImages(t, name, 0, func(t *testing.T, random *rand.Rand) (expected, actual string) {
-			wall := generateWall(random, 0)
-			addObject(random, wall, random.IntN(wall.Stride-40), random.IntN(wall.Rect.Dy()-40), (235+random.IntN(80))%256)
-			return "no verdict", judgeWall(t, random, wall)
-		})
+		for suffix, generate := range map[string]func(*rand.Rand, int) *image.Gray{"": generateWall, " on an elongated wall": generateElongatedWall} {
+			checkGeneratedImages(t, name+suffix, 0, func(t *testing.T, random *rand.Rand) (expected, actual string) {
+				wall := generate(random, 0)
+				addObject(random, wall, random.IntN(wall.Stride-40), random.IntN(wall.Rect.Dy()-40), (235+random.IntN(80))%256)
+				return "no verdict", judgeWall(t, random, wall)
+			})
+		}
 	}
+}
+
+func TestThinCutInLargeWallGetsNoVerdict(t *testing.T) {
+	t.Parallel()
+	checkGeneratedImages(t, "thin cut", 0, func(t *testing.T, random *rand.Rand) (expected, actual string) {
+		width := 300 + random.IntN(2300)
+		wall, _ := sample.DrawContainer(random.Uint64(), width, width/3, 0)
+		start, side := image.Pt(random.IntN(width-100), random.IntN(2)*random.IntN(width/6)), 1+random.IntN(2)
+		direction, luminance := []image.Point{{0, 1}, {0, 1}, {1, 0}, {1, 1}}[random.IntN(4)], (250+random.IntN(50))%256
+		for step := range width {
+			fillBox(wall, image.Rect(0, 0, side, side).Add(start).Add(direction.Mul(step)), luminance)
+		}
+		return "no verdict", judgeWall(t, random, wall)
+	})
 }

@@ -64,13 +64,14 @@ func CountRequiredUnits(header raster.Header) int64 {
 
 // Run scores the image that header describes, using the whole budget of meter.
 func Run(ctx context.Context, meter *work.Meter, header raster.Header, input []byte) (Result, error) {
-	plane, err := header.Decode(ctx, input, maxPlaneSide)
+	var extremes raster.Extremes
+	plane, err := header.DecodeWithExtremes(ctx, input, maxPlaneSide, &extremes)
 	if err != nil {
 		return Result{}, err
 	}
 	padded := resamplePlane(plane)
 	edges := computeEdgeMap(padded)
-	wall, err := inspectScene(padded, edges, plane.Width)
+	wall, err := inspectScene(padded, edges, extremes)
 	if err != nil {
 		return Result{}, err
 	}
@@ -100,13 +101,16 @@ func Run(ctx context.Context, meter *work.Meter, header raster.Header, input []b
 func resamplePlane(plane raster.Plane) raster.Plane {
 	padded := raster.NewPlane(mapWidth+2, mapHeight+2)
 	for y := range padded.Height {
-		sourceY := (2*y - 1) * plane.Height << raster.FractionBits / (2 * mapHeight)
 		for x := range padded.Width {
-			sourceX := (2*x - 1) * plane.Width << raster.FractionBits / (2 * mapWidth)
-			padded.Pixels[y*padded.Width+x] = uint8(plane.Interpolate(sourceX, sourceY))
+			padded.Pixels[y*padded.Width+x] = uint8(plane.Interpolate(locateInPlane(plane, x-1, y-1)))
 		}
 	}
 	return padded
+}
+
+// locateInPlane returns the fixed-point position in plane of the map's pixel (x, y).
+func locateInPlane(plane raster.Plane, x, y int) (planeX, planeY int) {
+	return (2*x + 1) * plane.Width << raster.FractionBits / (2 * mapWidth), (2*y + 1) * plane.Height << raster.FractionBits / (2 * mapHeight)
 }
 
 // computeEdgeMap returns the Sobel magnitude of padded.

@@ -26,8 +26,12 @@ const (
 	minShading, maxShading = 24, 160
 	// maxCurvature bounds the second difference over two pixels on that surface. Blurred lettering exceeds it.
 	maxCurvature = 14
-	// minSmoothPercent of a dent's pixels are within both bounds.
+	// maxSurfaceSpread bounds the range of the source within one pixel of it, apart from noise. Strokes that the reduction blurs exceed it.
+	maxSurfaceSpread = 20
+	// minSmoothPercent of a dent's pixels are within these bounds.
 	minSmoothPercent = 20
+	// These bounds hold up to a width of maxUsualAspect heights, and then grow with it up to maxCompressionPercent.
+	maxUsualAspect, maxCompressionPercent = 2, 300
 )
 
 // cellCounts counts the pixels that do not belong to a corrugated wall.
@@ -46,14 +50,18 @@ type scene struct {
 	cells [cellCount]cellCounts
 	// maxNoiseDeviation is the largest deviation that the image's noise explains.
 	maxNoiseDeviation int
+	hasThinLine       bool
 }
 
 // inspectScene rejects an image unless a wall with vertical corrugations fills it. padded has a
-// border of one pixel around the map, edges is its edge map, and planeWidth the width of its source.
-func inspectScene(padded raster.Plane, edges []int16, planeWidth int) (*scene, error) {
+// border of one pixel around the map, edges is its edge map, and extremes describes its source.
+func inspectScene(padded raster.Plane, edges []int16, extremes raster.Extremes) (*scene, error) {
 	var found scene
 	var wall profile
-	deviationSum, foreignCount := 0, 0
+	// The map compresses a wide image horizontally, which makes its dents narrower and steeper.
+	compressionPercent := min(max(100, 100*extremes.Lowest.Width/(maxUsualAspect*extremes.Lowest.Height)), maxCompressionPercent)
+	spreads := extremes.ComputeSpreads()
+	deviationSum, foreignCount, noiseSpread := 0, 0, computeMedian(spreads.Pixels)
 	for x := range wall {
 		var column [mapHeight]uint8
 		for y := range column {
@@ -65,21 +73,26 @@ func inspectScene(padded raster.Plane, edges []int16, planeWidth int) (*scene, e
 				deviationSum += deviation
 			} else {
 				foreignCount++
-				found.cells[y/cellSide*columnCount+x/cellSide].add(classifyForeignPixel(padded, edges, x, y, deviation))
+				counts := classifyForeignPixel(padded, edges, x, y, deviation, compressionPercent)
+				if spreads.Interpolate(locateInPlane(spreads, x, y)) > maxSurfaceSpread+noiseSpread {
+					counts.smooth = 0
+				}
+				found.cells[y/cellSide*columnCount+x/cellSide].add(counts)
 			}
 		}
 	}
-	if 100*foreignCount > maxForeignPercent*len(edges) || deviationSum > maxMeanWallDeviation*len(edges) || !wall.isCorrugated(planeWidth) {
+	if 100*foreignCount > maxForeignPercent*len(edges) || deviationSum > maxMeanWallDeviation*len(edges) || !wall.isCorrugated(extremes.Lowest.Width) {
 		return nil, work.Rejectf(work.CodeUnsupportedScene,
 			"no verdict: the image is not filled by an evenly lit wall with vertical corrugations, seen from the front")
 	}
 	found.maxNoiseDeviation = maxWallDeviation + noiseFactor*deviationSum/len(edges)
+	found.hasThinLine = wall.hasThinLine(extremes, noiseSpread)
 	return &found, nil
 }
 
-func classifyForeignPixel(padded raster.Plane, edges []int16, x, y, deviation int) cellCounts {
+func classifyForeignPixel(padded raster.Plane, edges []int16, x, y, deviation, compressionPercent int) cellCounts {
 	counts := cellCounts{foreign: 1, maxDeviation: deviation}
-	if edge := edges[y*mapWidth+x]; edge < minShading || edge > maxShading {
+	if edge := int(edges[y*mapWidth+x]); edge < minShading || 100*edge > maxShading*compressionPercent {
 		return counts
 	}
 	getLuminance := func(x, y int) int {
@@ -88,7 +101,7 @@ func classifyForeignPixel(padded raster.Plane, edges []int16, x, y, deviation in
 	counts.shaded, counts.smooth = 1, 1
 	for _, step := range [...]image.Point{{1, 0}, {2, 0}, {0, 1}, {0, 2}} {
 		curvature := getLuminance(x-step.X, y-step.Y) + getLuminance(x+step.X, y+step.Y) - 2*getLuminance(x, y)
-		if max(curvature, -curvature) > maxCurvature {
+		if 100*max(curvature, -curvature) > maxCurvature*max(100, min(step.X, 1)*compressionPercent) {
 			counts.smooth = 0
 		}
 	}
@@ -101,7 +114,7 @@ func (s *scene) checkVerdict(isDamaged bool) error {
 	for _, counts := range s.cells {
 		total.add(counts)
 	}
-	isExplained := (isDamaged && 2*total.shaded > total.foreign) || (!isDamaged && total.foreign <= maxIntactForeignCount)
+	isExplained := (isDamaged && 2*total.shaded > total.foreign) || (!isDamaged && total.foreign <= maxIntactForeignCount && !s.hasThinLine)
 	for cell := range s.cells {
 		if object := s.extractObject(cell%columnCount, cell/columnCount); object.foreign > 0 {
 			isExplained = isExplained && isDamaged && 2*object.shaded > object.foreign && 100*object.smooth >= minSmoothPercent*object.foreign

@@ -66,6 +66,9 @@ func isComplete(line []image.Rectangle, components []component) bool {
 	band := image.Rect(bounds.Min.X-maxGapHeights*height, bounds.Min.Y, bounds.Max.X+maxGapHeights*height, bounds.Max.Y)
 	for _, other := range components {
 		isSpeck := 36*other.area < height*height
+		// A bolt is thicker than a stroke and too small to cover a glyph. verifyLine looks closer at it.
+		width, depth := other.box.Dx(), other.box.Dy()
+		isSpeck = isSpeck || (2*max(width, depth) <= height && 5*min(width, depth) > height && 2*other.area > width*depth && !other.box.Overlaps(bounds))
 		isHyphen := 4*other.box.Dy() <= height && other.box.Min.Y > bounds.Min.Y+height/4 && other.box.Max.Y < bounds.Max.Y-height/4
 		// A frame or the plate's surroundings enclose the line, or pass it farther away than the
 		// next glyph would start.

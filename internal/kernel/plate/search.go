@@ -29,6 +29,12 @@ type candidate struct {
 	windows []image.Rectangle
 }
 
+// computeSlope returns a vector along a recognized line, with a positive X.
+func (c *candidate) computeSlope() image.Point {
+	slope := getCenter(c.windows[len(c.windows)-1]).Sub(getCenter(c.windows[0]))
+	return image.Pt(max(1, slope.X), slope.Y)
+}
+
 // findCandidates searches every resolution for dark and for light lines. Coarse levels average
 // out noise and bring large glyphs within the reach of the local threshold. They come first, so
 // that fine texture cannot exhaust maxAlignedGlyphs before them.
@@ -97,7 +103,8 @@ func selectCandidate(candidates []candidate, layers []layer) (best candidate, re
 		}
 	}
 	recognized := slices.DeleteFunc(slices.Clone(candidates), func(found candidate) bool { return found.text == "" })
-	if hasStrokeBand(best, recognized) || slices.ContainsFunc(layers, func(other layer) bool { return other.hasUnreadRival(best, recognized) }) {
+	barcodes, hasLine := findStrokeBands(best, recognized)
+	if hasLine || slices.ContainsFunc(layers, func(other layer) bool { return other.hasUnreadRival(best, recognized, barcodes) }) {
 		return candidate{}, "another line, which may be the longest, is not recognizable"
 	}
 	return best, ""

@@ -2,52 +2,61 @@ package plate
 
 import (
 	"image"
+	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/font"
 )
 
 // hasBlankSpaces reports whether the gaps between glyphs, and the line's continuation at both ends, show
-// nothing but hyphens. Thresholding loses a faded character, and a small remnant of a covered one.
+// nothing but hyphens and spots. Thresholding loses a faded character, and a small remnant of a covered one.
 func (v lineView) hasBlankSpaces(glyphs []glyph, errorLimit int) bool {
 	first, last := glyphs[0], glyphs[len(glyphs)-1]
 	scanner := spaceScanner{lineView: v, errorLimit: errorLimit}
 	for index, next := range glyphs[1:] {
-		if !scanner.isBlank(glyphs[index], 1, next.window.Min.X-glyphs[index].window.Max.X, false) {
+		if !scanner.isBlank(glyphs[index], 1, next.window.Min.X-glyphs[index].window.Max.X, &next) {
 			return false
 		}
 	}
-	return scanner.isBlank(first, -1, maxGapHeights*first.window.Dy(), true) && scanner.isBlank(last, 1, maxGapHeights*last.window.Dy(), true)
+	return scanner.isBlank(first, -1, maxGapHeights*first.window.Dy(), nil) && scanner.isBlank(last, 1, maxGapHeights*last.window.Dy(), nil)
 }
 
 type spaceScanner struct {
 	lineView
 	errorLimit int
+	// spots are the areas of the marks so far that are no part of a character.
+	spots []image.Rectangle
+	// remnantMass sums the intensity of the spots in the current space that may be pieces of one remnant.
+	remnantMass int
 }
 
 // spaceColumn holds the intensities of a column of cells of the line, between one cell above the line and one below.
 type spaceColumn [1 + font.Height + 1]int
 
-// isBlank scans the space of the given width to the left (direction -1) or right (1) of origin. If isEnd,
-// it stops at the plate's edge, which unlike a character reaches past the line.
-func (s spaceScanner) isBlank(origin glyph, direction, width int, isEnd bool) bool {
-	cellSize := origin.window.Dy() / font.Height
+// spaceRowOffsets are the distances of those cells from the middle of the line, in quarters of a cell.
+var spaceRowOffsets = spaceColumn{-20, -13, -8, -4, 0, 4, 8, 13, 20}
+
+// isBlank scans the space of the given width to the left (direction -1) or right (1) of origin. Without a
+// next glyph, the space may end at the plate's edge, which unlike a character reaches past the line.
+func (s *spaceScanner) isBlank(origin glyph, direction, width int, next *glyph) bool {
+	cellSize := origin.getCellSize()
+	s.remnantMass = 0
 	tolerance, background := s.errorLimit*origin.contrast/errorScale, origin.background
-	advance := origin.window.Dx() * (font.Width + 1) / font.Width
-	for distance := advance; distance <= width; distance += advance {
+	if next != nil { // The edge of a shadow may lie between the glyphs.
+		tolerance += min(abs(next.background-background), maxShadowPercent*origin.contrast/100)
+	}
+	for distance := origin.getAdvance(); distance <= width; distance += origin.getAdvance() {
 		if s.showsFaintGlyph(origin.window, direction*distance) {
 			return false
 		}
 	}
-	center := getCenter(origin.window)
-	start := s.measureColumn(center, cellSize, background)
+	start := s.measureColumn(&origin, 0, background)
 	for distance := 5 * cellSize / 4; distance <= width-5*cellSize/4; distance += max(1, cellSize/2) {
 		offset := direction * (origin.window.Dx()/2 + distance)
-		column := s.measureColumn(center.Add(image.Pt(offset, offset*s.slope.Y/s.slope.X)), cellSize, background)
-		if column.hasMark(background, tolerance) {
+		column := s.measureColumn(&origin, offset, background)
+		if !s.areSpots(&origin, offset, column.listMarkedRows(background, tolerance), background) {
 			// The next column is farther into the mark, and so clearer.
-			offset += direction * cellSize / 2
-			next := s.measureColumn(center.Add(image.Pt(offset, offset*s.slope.Y/s.slope.X)), cellSize, background)
-			return isEnd && next.isEdge(&start, background)
+			column = s.measureColumn(&origin, offset+direction*cellSize/2, background)
+			return next == nil && column.isEdge(&start, background, origin.contrast) && !s.continuesPastEdge(&origin, direction, distance, background)
 		}
 		median, _ := measureSpread(column[:]) // Lighting changes along the line.
 		background += (median - background) / 2
@@ -55,9 +64,57 @@ func (s spaceScanner) isBlank(origin glyph, direction, width int, isEnd bool) bo
 	return true
 }
 
+// continuesPastEdge reports whether what looks like the plate's edge, at edgeDistance from origin, is an object or
+// a shadow in front of the line: strokes show beyond it, or it could hide a character and the plate goes on.
+func (s *spaceScanner) continuesPastEdge(origin *glyph, direction, edgeDistance, background int) bool {
+	step, advance := max(1, origin.getCellSize()/2), origin.getAdvance()
+	tolerance := max(2*s.errorLimit, errorScale/10) * origin.contrast / errorScale
+	coveredWidth, blankWidth, checkedIndex := 0, 0, 0
+	for distance := edgeDistance; distance < maxGlyphCount*advance && blankWidth < maxGapHeights*origin.window.Dy(); distance += step {
+		offset := direction * (origin.window.Dx()/2 + distance)
+		if !s.contains(s.locateCell(origin, offset, 1)) || !s.contains(s.locateCell(origin, offset, font.Height)) {
+			break
+		}
+		column := s.measureColumn(origin, offset, background)
+		row, height := column.findRidge(s.contains(s.locateCell(origin, offset, 0)), s.contains(s.locateCell(origin, offset, font.Height+1)))
+		base := column[row] - height
+		if height > tolerance && abs(base-background) <= tolerance && 3*height >= origin.contrast && !s.areSpots(origin, offset, []int{row}, base) {
+			return true
+		}
+		if index := (abs(offset) + advance/2) / advance; 2*height > tolerance && index > checkedIndex {
+			if checkedIndex = index; s.showsFaintGlyph(origin.window, direction*index*advance) {
+				return true
+			}
+		}
+		if rows := column.listMarkedRows(background, min(tolerance, origin.contrast/6)); len(rows) == 0 {
+			blankWidth += step
+		} else if blankWidth < 4*step && rows[0] == 1 && rows[len(rows)-1] == font.Height {
+			coveredWidth += step
+		}
+	}
+	return coveredWidth >= (font.Width-1)*origin.getCellSize() && blankWidth >= 4*step && !s.isEnclosed(origin, tolerance)
+}
+
+// isEnclosed reports whether a frame also lies above and below origin, and not only beside it.
+func (s *spaceScanner) isEnclosed(origin *glyph, tolerance int) bool {
+	hasBorder := func(firstRow, direction int) bool {
+		hasLeftPlate := false
+		for index := range maxGlyphCount * font.Height {
+			row := firstRow + direction*index
+			isPlate := abs(s.measureCell(origin, font.Width/2, row, 0)-origin.background) <= tolerance
+			if hasLeftPlate && isPlate {
+				return true
+			}
+			hasLeftPlate = hasLeftPlate || !isPlate
+		}
+		return false
+	}
+	return hasBorder(-2, -1) && hasBorder(font.Height+1, 1)
+}
+
 // showsFaintGlyph reports whether window, moved along the line by about offset, correlates with a glyph.
 // Noise can hide each cell of a faded character, and still not its shape.
-func (s spaceScanner) showsFaintGlyph(window image.Rectangle, offset int) bool {
+func (s *spaceScanner) showsFaintGlyph(window image.Rectangle, offset int) bool {
 	const minExplainedPercent = 45
 	for step := -2; step <= 2; step++ {
 		shift := offset + step*window.Dx()/(4*font.Width)
@@ -95,18 +152,46 @@ func (g *glyph) computeExplainedPercent(cells []image.Point, intensities []int64
 	return 100 * covariance * covariance / ((count*squareSum - sum*sum) * strokeCount * (count - strokeCount))
 }
 
-// measureColumn returns the column around center, with background for the cells outside the plane.
-func (s spaceScanner) measureColumn(center image.Point, cellSize, background int) (column spaceColumn) {
-	for index, quarterCells := range [...]int{-20, -13, -8, -4, 0, 4, 8, 13, 20} {
-		column[index] = background
-		if point := center.Add(image.Pt(0, quarterCells*cellSize/4)); s.contains(point) {
-			column[index] = s.measureIntensity(image.Rectangle{Min: point, Max: point}.Inset(-cellSize / 2))
+// locateCell returns the center of a row of the spaceColumn at offset along the line from origin's center.
+func (s *spaceScanner) locateCell(origin *glyph, offset, row int) image.Point {
+	rise := spaceRowOffsets[row] * origin.getCellSize() / 4
+	return getCenter(origin.window).Add(image.Pt(offset-rise*s.slope.Y/s.slope.X, rise+offset*s.slope.Y/s.slope.X))
+}
+
+// measureColumn returns the column at offset, with background for the cells outside the plane.
+func (s *spaceScanner) measureColumn(origin *glyph, offset, background int) (column spaceColumn) {
+	for row := range column {
+		column[row] = background
+		if point := s.locateCell(origin, offset, row); s.contains(point) {
+			column[row] = s.measureSquare(point, origin.getCellSize())
 		}
 	}
 	return column
 }
 
-func (c *spaceColumn) hasMark(background, tolerance int) bool {
+func (v lineView) measureSquare(center image.Point, side int) int {
+	return v.measureIntensity(image.Rectangle{Min: center, Max: center}.Inset(-side / 2))
+}
+
+// findRidge returns the row whose intensity most exceeds that of a row above it and of one below it, and by how
+// much. hasTop and hasBottom tell whether the outer rows lie within the plane.
+func (c *spaceColumn) findRidge(hasTop, hasBottom bool) (ridgeRow, height int) {
+	first, end := 1, len(c)-1
+	if hasTop {
+		first--
+	}
+	if hasBottom {
+		end++
+	}
+	for row := first + 1; row < end-1; row++ {
+		if excess := c[row] - max(slices.Min(c[first:row]), slices.Min(c[row+1:end])); excess > height {
+			ridgeRow, height = row, excess
+		}
+	}
+	return ridgeRow, height
+}
+
+func (c *spaceColumn) listMarkedRows(background, tolerance int) (marked []int) {
 	const hyphenRow = font.Height / 2
 	rows := c[1 : 1+font.Height]
 	for row, intensity := range rows {
@@ -115,20 +200,24 @@ func (c *spaceColumn) hasMark(background, tolerance int) bool {
 			allowed += abs(rows[hyphenRow]-background) / (1 + abs(row-hyphenRow))
 		}
 		if abs(intensity-background) > allowed {
-			return true
+			marked = append(marked, 1+row)
 		}
 	}
-	return false
+	return marked
 }
 
-// isEdge reports whether the column's mark continues above or below the line, where start had none.
-func (c *spaceColumn) isEdge(start *spaceColumn, background int) bool {
+// isEdge reports whether the column's mark continues above or below the line. Where start already has something
+// there, such as an underline, the mark must be as faint as a shadow or fill the column.
+func (c *spaceColumn) isEdge(start *spaceColumn, background, contrast int) bool {
 	strength := 0
 	for _, intensity := range c[1 : 1+font.Height] {
 		strength = max(strength, abs(intensity-background))
 	}
 	continues := func(inner, outer int) bool {
-		return 2*min(abs(c[inner]-background), abs(c[outer]-start[outer])) >= strength
+		mayBeShadow := 100*strength <= maxShadowPercent*contrast && 2*abs(c[outer]-c[inner]) <= strength
+		return 2*abs(c[inner]-background) >= strength && (mayBeShadow || 2*abs(c[outer]-start[outer]) >= strength)
 	}
-	return continues(1, 0) || continues(font.Height, font.Height+1)
+	isUniform := 2*(slices.Max(c[1:1+font.Height])-slices.Min(c[1:1+font.Height])) < strength
+	joinsSurroundings := isUniform && 2*min(abs(c[0]-background), abs(c[font.Height+1]-background)) >= strength
+	return joinsSurroundings || continues(1, 0) || continues(font.Height, font.Height+1)
 }

@@ -21,6 +21,9 @@ const (
 	// A space may be off by baseSpaceError plus twice the median of the glyphs' worst background cells.
 	baseSpaceError = 25
 
+	// maxShadowPercent bounds the difference of lighting within a glyph, as a share of its contrast.
+	maxShadowPercent = 45
+
 	// blurMarginParts is how many sixteenths of a cell its neighbor may blur into.
 	blurMarginParts = 5
 
@@ -35,7 +38,13 @@ type glyph struct {
 	background, contrast int
 	// cellError is the largest error of a cell, and backgroundError that of a cell outside the strokes.
 	cellError, backgroundError int
+	// strokeRange and backgroundRange hold the intensities of its cells.
+	strokeRange, backgroundRange intensityRange
 }
+
+func (g *glyph) getCellSize() int { return g.window.Dy() / font.Height }
+
+func (g *glyph) getAdvance() int { return max(1, g.window.Dx()*(font.Width+1)/font.Width) }
 
 // lineView samples a plane so that the strokes of class have the higher intensity.
 type lineView struct {
@@ -61,8 +70,7 @@ func (v lineView) measureIntensity(area image.Rectangle) (sum int) {
 // finds only the nearest glyph, which for a damaged character can be another one.
 func verifyLine(meter *work.Meter, finest raster.Plane, line candidate) (reason string) {
 	meter.Charge(int64(len(line.text)) * unitsPerVerifiedGlyph)
-	slope := getCenter(line.windows[len(line.windows)-1]).Sub(getCenter(line.windows[0]))
-	view, glyphs := lineView{finest, line.class, image.Pt(max(1, slope.X), slope.Y)}, make([]glyph, len(line.text))
+	view, glyphs := lineView{finest, line.class, line.computeSlope()}, make([]glyph, len(line.text))
 	for index, window := range line.windows {
 		glyphs[index] = glyph{index: strings.IndexByte(font.Alphabet, line.text[index]), window: scaleRectangle(window, line.level)}
 		view.refineWindow(&glyphs[index])
@@ -72,7 +80,8 @@ func verifyLine(meter *work.Meter, finest raster.Plane, line candidate) (reason 
 	cellLimit := min(maxCellError, baseCellError+samplingError+3*computeMedian(glyphs, func(g glyph) int { return g.cellError })/2)
 	spaceLimit := baseSpaceError + 2*computeMedian(glyphs, func(g glyph) int { return g.backgroundError })
 	for index, current := range glyphs {
-		if current.cellError > cellLimit || !hasUsualSize(current, glyphs[max(0, index-3):min(len(glyphs), index+4)]) {
+		neighbors := glyphs[max(0, index-3):min(len(glyphs), index+4)]
+		if (current.cellError > cellLimit && view.measureErrorInShadow(glyphs, index) > cellLimit) || !hasUsualSize(current, neighbors) {
 			return "a character is broken or partly covered"
 		}
 	}
@@ -177,6 +186,11 @@ func (v lineView) measureCells(current *glyph) {
 	backgroundMedian, backgroundSpread := measureSpread(background)
 	current.background, current.contrast = backgroundMedian, max(1, strokeMedian-backgroundMedian)
 	current.cellError = errorScale * max(strokeSpread, backgroundSpread) / current.contrast
+	// Glyphs differ in at least two cells, so a faint spot on one cannot have changed the character.
+	if last := len(background) - 1; 3*(background[last]-backgroundMedian) <= current.contrast {
+		background = background[:last]
+	}
+	current.strokeRange, current.backgroundRange = newIntensityRange(strokes), newIntensityRange(background)
 	var margins []int
 	for column := range font.Width + 1 {
 		margins = append(margins, v.measureCell(current, column, -2, 0), v.measureCell(current, column, font.Height+1, 0))

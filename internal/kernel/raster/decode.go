@@ -16,6 +16,11 @@ import (
 // Decode decodes the input that h describes and averages it down by the smallest integer factor
 // that brings both sides to at most maxSide. Errors are rejections or the error of ctx.
 func (h Header) Decode(ctx context.Context, input []byte, maxSide int) (Plane, error) {
+	return h.DecodeWithExtremes(ctx, input, maxSide, nil)
+}
+
+// DecodeWithExtremes is Decode that also sets extremes, unless that is nil.
+func (h Header) DecodeWithExtremes(ctx context.Context, input []byte, maxSide int, extremes *Extremes) (Plane, error) {
 	decoded, err := h.decodeImage(ctx, input)
 	if ctx.Err() != nil {
 		return Plane{}, ctx.Err()
@@ -26,9 +31,12 @@ func (h Header) Decode(ctx context.Context, input []byte, maxSide int) (Plane, e
 	if err != nil {
 		return Plane{}, rejectCorrupt(h.format)
 	}
-	plane, err := reduceImage(ctx, decoded, h.computeReductionFactor(maxSide))
+	plane, err := reduceImage(ctx, decoded, h.computeReductionFactor(maxSide), extremes)
 	if err != nil {
 		return Plane{}, err
+	}
+	if extremes != nil {
+		*extremes = Extremes{applyOrientation(extremes.Lowest, h.orientation), applyOrientation(extremes.Highest, h.orientation)}
 	}
 	return applyOrientation(plane, h.orientation), nil
 }
@@ -59,9 +67,14 @@ func (h Header) computeReductionFactor(maxSide int) int {
 }
 
 // reduceImage averages the luminance of each square of factor by factor pixels.
-func reduceImage(ctx context.Context, source image.Image, factor int) (Plane, error) {
+func reduceImage(ctx context.Context, source image.Image, factor int, extremes *Extremes) (Plane, error) {
 	width, height := source.Bounds().Dx(), source.Bounds().Dy()
 	plane := NewPlane(divideRoundingUp(width, factor), divideRoundingUp(height, factor))
+	if extremes != nil && factor == 1 {
+		*extremes = Extremes{plane, plane}
+	} else if extremes != nil {
+		*extremes = newExtremes(plane.Width, plane.Height)
+	}
 	readRow := newRowReader(source)
 	columnSums := make([]uint32, width)
 	for y := range plane.Height {
@@ -75,8 +88,12 @@ func reduceImage(ctx context.Context, source image.Image, factor int) (Plane, er
 		clear(columnSums)
 		rowCount := min(factor, height-y*factor)
 		for rowIndex := range rowCount {
-			for x, luminance := range readRow(y*factor + rowIndex)[:len(columnSums)] {
+			sourceRow := readRow(y*factor + rowIndex)[:len(columnSums)]
+			for x, luminance := range sourceRow {
 				columnSums[x] += uint32(luminance)
+			}
+			if extremes != nil {
+				extremes.addRow(y, sourceRow, factor, rowIndex == 0)
 			}
 		}
 		row := plane.Row(y)

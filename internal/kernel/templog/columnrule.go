@@ -49,6 +49,10 @@ type columnRule struct {
 
 	// mayBeProbe is whether the name's other subject may be only the position of a probe, as in "Door probe".
 	mayBeProbe bool
+	// allowsCodes is whether an integer there is a state, because the name has no other word.
+	allowsCodes bool
+	// mayBeHour is whether the name abbreviates the hour as well as a quantity.
+	mayBeHour bool
 	// mayDescribeSensor is whether the name also has a word for the sensor or its data, as in "Signal quality".
 	mayDescribeSensor bool
 	// isMachine is whether a bare fault in a cell is that of a machine, which leaves the reading valid.
@@ -103,21 +107,25 @@ func isOtherQuantity(words []string) bool {
 	switch {
 	case faultWords.matchAny(words), validityWords.matchAny(words):
 		return !namesReadings && !sensorWords.matchAny(words)
+	case probeWords.matchAny(words) && (statusWords.matchAny(words) || alarmWords.matchAny(words)):
+		hasOwnSensor := machineWords.matchAny(words) || humidityWords.matchAny(words) || intermittentWords.matchAny(words)
+		return hasOwnSensor && !namesReadings
 	case statusWords.matchAny(words), seriesWords.matchAny(lastWord):
 		return !namesReadings
 	case identifierWords.matchAny(lastWord):
 		return personWords.matchAny(words) || slices.Contains(words, "version")
 	default:
-		return words[0] != "data"
+		return !slices.Equal(words, []string{"data", "set"}) // Elsewhere "set" means a setpoint.
 	}
 }
 
 func (r *columnRule) setQuantity(words []string, hasUnit bool) {
 	subjects := slices.DeleteFunc(slices.Clone(words), func(word string) bool { return !quantityWords.matchAny([]string{word}) })
-	isPosition := locationWords.matchAll(subjects) || (r.namesSeries && mountingWords.matchAll(subjects))
+	isPosition := locationWords.matchAll(subjects) || ((r.namesSeries || sideWords.matchAny(words)) && mountingWords.matchAll(subjects))
 	r.role, r.isMachine = roleQuantity, machineWords.matchAny(words)
 	r.mayBeProbe = isPosition && !hasUnit && !amountWords.matchAny(words)
-	r.mayDescribeSensor = !personWords.matchAny(words) && (r.namesSeries || sensorWords.matchAny(words))
+	r.mayDescribeSensor = !personWords.matchAny(words) && (seriesWords.matchAny(words[max(0, len(words)-1):]) || sensorWords.matchAny(words))
+	r.allowsCodes, r.mayBeHour = len(subjects) == len(words), !hasUnit && slices.Equal(words, []string{"hr"})
 	r.isHumidity, r.isIntermittent = humidityWords.matchAny(words), intermittentWords.matchAny(words)
 }
 

@@ -7,6 +7,8 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 )
 
+const minUsualHumidity = 30
+
 // fractionEvidence describes the integers that follow whole temperatures in a quantity or alarm column. One row
 // cannot tell whether "8,75" is two cells, or one number in a row that omits its last cell; the series often can.
 type fractionEvidence struct {
@@ -18,9 +20,11 @@ type fractionEvidence struct {
 	// affectsExcursion is whether a fraction would move a reading across a limit.
 	affectsExcursion bool
 	// countByLength counts integers of one, two and more digits, and paddedByLength tells whether any ends in 0.
-	countByLength  [3]int64
-	paddedByLength [3]bool
-	emptyCount     int64
+	countByLength         [3]int64
+	paddedByLength        [3]bool
+	emptyCount, zeroCount int64
+	// lowCount counts integers below minUsualHumidity, and unroundedCount those that end in neither 0, 25 nor 75.
+	lowCount, unroundedCount int64
 
 	previousValue       int64
 	previousTemperature Temperature
@@ -97,13 +101,24 @@ func (p *rowParser) addFraction(column *extraColumn, cells []string, line int, t
 		withFraction = temperature - 50
 	}
 	evidence.affectsExcursion = evidence.affectsExcursion || p.options.isAllowed(temperature) != p.options.isAllowed(withFraction)
-	lengthIndex := min(digitCount, len(evidence.countByLength)) - 1
-	evidence.countByLength[lengthIndex]++
-	evidence.paddedByLength[lengthIndex] = evidence.paddedByLength[lengthIndex] || value%10 == 0
+	evidence.addValue(value, digitCount)
 	if evidence.column != nil {
 		evidence.addStep(value-evidence.previousValue, temperature != evidence.previousTemperature)
 	}
 	evidence.column, evidence.previousValue, evidence.previousTemperature = column, value, temperature
+}
+
+func (e *fractionEvidence) addValue(value int64, digitCount int) {
+	lengthIndex := min(digitCount, len(e.countByLength)) - 1
+	e.countByLength[lengthIndex]++
+	e.paddedByLength[lengthIndex] = e.paddedByLength[lengthIndex] || value%10 == 0
+	e.zeroCount += 1 - min(value, 1)
+	if value < minUsualHumidity {
+		e.lowCount++
+	}
+	if digitCount > 1 && value%10 != 0 && value%25 != 0 {
+		e.unroundedCount++
+	}
 }
 
 func (e *fractionEvidence) addStep(difference int64, isCrossing bool) {
@@ -136,10 +151,13 @@ func (e *fractionEvidence) isSeparateQuantity() bool {
 	switch {
 	case e.paddedByLength[2] && longCount < count,
 		e.column.isIntermittent && ((e.paddedByLength[1] && mediumCount < count) || (longCount > 0 && 2*longCount <= shortCount)),
+		e.column.isIntermittent && e.unroundedCount > 0 && 2*e.zeroCount >= count && count >= minTrendCount,
+		e.column.isHumidity && e.unroundedCount > 0 && e.lowCount+longCount == 0 && e.crossingCount >= minTrendCount,
 		e.column.identifiesRow && isMonotonic && (e.stepSum == count-1 || shortCount == 0),
 		isMonotonic && count >= minTrendCount && e.crossingCount > 1 && e.changeCount > 0 && (e.stepSum == e.changeCount || e.changeCount == count-1):
 		return true
-	case e.emptyCount > 0 && (count < 3 || shortCount > 0), e.crossingCount == 0 && e.affectsExcursion:
+	case e.emptyCount > 0 && (count < 3 || shortCount > 0), e.crossingCount == 0 && e.affectsExcursion,
+		mediumCount == count && e.unroundedCount == 0 && !isMonotonic:
 		return false
 	case shortCount == count:
 		return 3*e.changeCount <= e.crossingCount

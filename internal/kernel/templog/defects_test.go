@@ -50,7 +50,8 @@ var defects = map[string]func(*generatedLog){
 	},
 	"valid word with the opposite meaning": func(l *generatedLog) {
 		texts := strings.Split(choose(l.Rand, "Sensor fault|none|active", "Sensor fault|OK|ALARM", "Error||high", "Invalid||✓", "Valid|✓|-", "Valid|OK|",
-			"Bad probe||Logged", "Sensor status|running|stopped", "Quality|Good|Low", "Connected|online|none", "Not valid|yes|yes", "Alarm code|0|54"), "|")
+			"Bad probe||Logged", "Sensor status|running|stopped", "Quality|Good|Low", "Connected|online|none", "Not valid|yes|yes", "Alarm code|0|54",
+			"Sensor/battery status|0|4", "CRC|yes|no", "Signal quality|192|0", "Stale|-|✓", "Probe open|none|active"), "|")
 		l.appendFaultColumn(texts[0], texts[1], texts[2])
 	},
 	"sensors in a column that also names another quantity": func(l *generatedLog) {
@@ -82,7 +83,8 @@ var defects = map[string]func(*generatedLog){
 		l.rows[3][1], l.rows[3][2] = "", l.rows[3][1]
 	},
 	"last reading only in the footer": func(l *generatedLog) {
-		l.footer, l.expected = []string{choose(l.Rand, "Last reading 2026-12-30 10:00: 15.5", "Final temperature|2026-12-30 10:00|15.5")}, nil
+		l.footer, l.expected = []string{choose(l.Rand, "Last reading 2026-12-30 10:00: 15.5", "Final temperature|2026-12-30 10:00|15.5",
+			"[2026-12-30 10:00]|15.5|High alarm", "High alarm|15.5|2026-12-30 10:00", "Alarm|2026-12-30 10:00|over 15.5", "Out of range|15.5")}, nil
 	},
 	"fault event": func(l *generatedLog) {
 		l.rows = slices.Insert(l.rows, l.invalidateReading("0.0"), []string{choose(l.Rand, "Probe removed", "Sensor disconnected", "Anturi irti", "Ice bath")})

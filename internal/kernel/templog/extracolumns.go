@@ -1,7 +1,6 @@
 package templog
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -120,51 +119,6 @@ func (p *rowParser) checkExtraCell(column *extraColumn, cell location, minRemark
 	}
 }
 
-// checkQuantityCell rejects a cell that the column's other subject does not explain.
-func (p *rowParser) checkQuantityCell(column *extraColumn, cell location, isExcursion bool) error {
-	isSelected := p.options.TemperatureColumn != ""
-	isText := cell.text != "" && isLetter(cell.text[0])
-	isName := isText && isIdentifier(cell.text)
-	if column.isCyclic = column.isCyclic && isName; isName {
-		column.trackCycle(cell.text, textUnknown, p.checkedRowCount)
-	}
-	switch {
-	case !isText:
-		isRowNumber := column.index == 0 && isInteger(cell.text)
-		if column.mayBeProbe && !isSelected && !isRowNumber && isQuantity(cell.text) && !isFlag(strings.TrimSuffix(strings.TrimSuffix(cell.text, ".00"), ".0")) {
-			return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s in column %s may belong to another sensor; export one sensor, or set temperature_column",
-				cell.line, work.QuoteExcerpt(cell.text), work.QuoteExcerpt(column.name))
-		}
-		return nil
-	case cell.text == column.previous && !isExcursion:
-		return nil
-	case column.mayDescribeSensor:
-		return p.checkSensorText(column, cell, isExcursion)
-	case strings.Contains(cell.text, " "), isExcursion && !isName && (!column.isMachine || strings.Contains(cell.text, "_")):
-		return p.requireTextClass(cell, textUnknown)
-	default:
-		return nil
-	}
-}
-
-// checkSensorText allows a state such as "open" or "weak", or one name throughout, in a quantity column that may describe the sensor.
-func (p *rowParser) checkSensorText(column *extraColumn, cell location, isExcursion bool) error {
-	class, err := p.readCellText(cell)
-	if err != nil || class == textValid || isFlag(cell.text) || isMissingValue(cell.text) || p.matchCell(&levelWords, cell.text) {
-		return err
-	}
-	isSelected, previousName := p.options.TemperatureColumn != "", cmp.Or(column.previousName, cell.text)
-	column.previousName = cell.text
-	switch {
-	case column.namesSeries && cell.text != previousName && (!isSelected || len(cell.text) == 1 || isIdentifier(cell.text)):
-		return column.rejectChange(cell, "export one sensor")
-	case !isSelected && (class == textFault || (isExcursion && p.checkedRowCount > 0 && cell.text != column.previous)):
-		return rejectValidity(cell)
-	default:
-		return nil
-	}
-}
-
 // checkStatusCell rejects a status unless it means a valid reading under the column's name.
 func (p *rowParser) checkStatusCell(column *extraColumn, cell location) error {
 	isFirst := p.checkedRowCount == 0
@@ -212,7 +166,9 @@ func (p *rowParser) checkSeriesCell(column *extraColumn, cell location) (err err
 	}
 	// Words such as "high" and "door" can also tell where a sensor is.
 	mayBePosition := p.checkedRowCount == 0 && cell.text != "" && isLetter(cell.text[0]) && positionWords.matchAll(splitWords(cell.text))
-	column.isAllValid = column.isAllValid && class == textValid && !mayBePosition
+	// These affirm the column's name, whose meaning is unknown.
+	isAffirmation := p.checkedRowCount > 0 && cell.text != column.previous && cell.text != "" && (strings.Contains(checkMarks, cell.text) || toLowerASCII(cell.text) == "active")
+	column.isAllValid = column.isAllValid && class == textValid && !mayBePosition && !isAffirmation
 	column.trackChange(cell.text, p.checkedRowCount, p.startsPage)
 	column.trackCycle(cell.text, class, p.checkedRowCount)
 	isCounter := column.isCounter && column.role != roleSeries && (p.hasClock || column.index == 0)

@@ -31,8 +31,8 @@ type table struct {
 	// names is the header row. labels also has the text of the rows between it and the data, such as units.
 	names, labels []string
 	columnCount   int
-	// endpointNotes are the rows outside the table that claim to repeat its first or last reading.
-	endpointNotes []location
+	// quotedReadings are the rows outside the table that claim to repeat one of its temperatures.
+	quotedReadings []note
 
 	// timeColumns holds the date, and then any columns with the time of day.
 	timeColumns       []int

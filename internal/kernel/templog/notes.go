@@ -18,8 +18,9 @@ const (
 )
 
 var (
+	datePattern = regexp.MustCompile(`\d{1,4}[-/.]\w{1,3}[-/.]\d{2,4}|\b\d\d?\.? [^\s\d]{3,9} 20\d\d`)
 	// timePattern matches what may be a date, a time of day or Unix time, valid or not.
-	timePattern = regexp.MustCompile(`\d{1,4}[-/.]\w{1,3}[-/.]\d{2,4}|\b\d\d?\.? [^\s\d]{3,9} 20\d\d|(^|[^-+\d:])\d\d?[:h]\d\d(:\d\d(\.\d+)?)?( ?[AaPp][Mm]|Z| UTC)?|\b\d{10,14}\b`)
+	timePattern = regexp.MustCompile(datePattern.String() + `|(^|[^-+\d:])\d\d?[:h]\d\d(:\d\d(\.\d+)?)?( ?[AaPp][Mm]|Z| UTC)?|\b\d{10,14}\b`)
 	// signedNumberPattern matches what may be an offset from UTC.
 	signedNumberPattern = regexp.MustCompile(`(\+|(^|[ (])[-−]) ?\d`)
 	fractionPattern     = regexp.MustCompile(`\d[.,]\d`)
@@ -41,12 +42,16 @@ type note struct {
 	hasTime, hasValue bool
 	// hasUnlabeledValue is whether such a number does not follow a cell with a word.
 	hasUnlabeledValue bool
+	// startsWithLabel is whether a word precedes all times and numbers. A reading's status follows them.
+	startsWithLabel bool
 }
 
 func parseNote(source location) note {
 	text := timePattern.ReplaceAllString(source.text, ",@,")
 	parsed := note{location: source, words: splitWords(text), hasTime: text != source.text}
-	if !strings.HasPrefix(text, ",@,") {
+	head, _, _ := strings.Cut(text, ",@,")
+	parsed.startsWithLabel = len(splitWords(head[:strings.IndexAny(head+"0", digits)])) > 0
+	if parsed.startsWithLabel {
 		text = thresholdPattern.ReplaceAllString(text, "$1 limit")
 	}
 	followsLabel := false
@@ -65,7 +70,8 @@ func parseNote(source location) note {
 }
 
 func (n note) isSummary() bool {
-	return statisticWords.matchAny(n.label) && summaryWords.matchAll(n.label)
+	isDuration := durationWords.matchAny(n.label) && matchName(clockNamePattern, getCell(n.label, 0))
+	return (statisticWords.matchAny(n.label) || isDuration) && summaryWords.matchAll(n.label) && (n.startsWithLabel || (!n.hasTime && !limitWords.matchAll(n.label)))
 }
 
 // isEndpoint reports whether the row claims to repeat the first or last reading.
@@ -73,12 +79,30 @@ func (n note) isEndpoint() bool {
 	return endpointWords.matchAny(n.words) && readingWords.matchAny(n.words) && endpointLabelWords.matchAll(n.words)
 }
 
-// checkEndpointNotes rejects a first or last reading outside the table that the table does not have.
-func (p *rowParser) checkEndpointNotes() error {
-	for _, row := range p.endpointNotes {
-		value, _ := ParseTemperature(numberPattern.FindString(timePattern.ReplaceAllString(row.text, " ")), p.unit.used)
-		if value != p.readings[0].Temperature && value != p.readings[len(p.readings)-1].Temperature {
-			return rejectStrayReading(row)
+// isDatedAlarm reports whether the row gives a temperature at which an alarm occurred.
+func (n note) isDatedAlarm() bool {
+	return n.startsWithLabel && directionWords.matchAny(n.words) && limitWords.matchAll(n.words) && datePattern.MatchString(n.text) && n.findNumber() != ""
+}
+
+// findNumber returns the last number that is no part of a time.
+func (n note) findNumber() string {
+	text := timePattern.ReplaceAllString(n.text, " ")
+	numbers := numberPattern.FindAllString(text, -1)
+	return getCell(numbers, len(numbers)-1)
+}
+
+// checkQuotedReadings rejects a row outside the table that quotes a temperature which the table does not bear out.
+func (p *rowParser) checkQuotedReadings() error {
+	if len(p.quotedReadings) == 0 {
+		return nil
+	}
+	compare := func(a, b Reading) int { return cmp.Compare(a.Temperature, b.Temperature) }
+	lowest, highest := slices.MinFunc(p.readings, compare).Temperature, slices.MaxFunc(p.readings, compare).Temperature
+	for _, row := range p.quotedReadings {
+		value, _ := ParseTemperature(row.findNumber(), p.unit.used)
+		isAtEnd := value == p.readings[0].Temperature || value == p.readings[len(p.readings)-1].Temperature
+		if value < lowest || value > highest || (row.isEndpoint() && !isAtEnd) {
+			return rejectStrayReading(row.location)
 		}
 	}
 	return nil
@@ -93,12 +117,14 @@ func (n note) mayBeReading() bool {
 // checkNote rejects a row outside the table that may be a reading, or that may invalidate readings.
 func (t *table) checkNote(row note, options Options) error {
 	_, value := splitKeyValue(row.text)
-	if row.hasValue && row.hasTime && row.isEndpoint() {
-		t.endpointNotes = append(t.endpointNotes, row.location)
-	} else if row.hasValue && (row.hasTime || (!row.isSummary() && fractionPattern.MatchString(value))) {
+	isQuoted := (row.hasValue && row.hasTime && row.isEndpoint()) || row.isDatedAlarm()
+	if isQuoted {
+		t.quotedReadings = append(t.quotedReadings, row)
+	}
+	if row.hasValue && (row.hasTime || (!row.isSummary() && fractionPattern.MatchString(value))) {
 		// A summary has one row for each label, and a series has many.
 		label := strings.Join(row.label, " ")
-		if row.mayBeReading() || cmp.Or(t.valueNotes[label], row.text) != row.text {
+		if (row.mayBeReading() && !row.isEndpoint()) || cmp.Or(t.valueNotes[label], row.text) != row.text {
 			return rejectStrayReading(row.location)
 		}
 		t.valueNotes[label] = row.text

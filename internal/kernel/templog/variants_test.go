@@ -50,7 +50,8 @@ var variants = map[string]func(*generatedLog){
 	"state that changes with the excursion": func(l *generatedLog) {
 		texts := strings.Split(choose(l.Rand, "Door sensor|Closed|Open", "Door sensor|0|1", "Signal quality|Good|Weak", "Signal quality|87|64", "Power|OK|Disconnected",
 			"Cooling unit|on|off", "Door openings|2|3", "Humidity sensor|55.5|71.0", "Sensor fault|none|No error", "Valid|✓|✓", "Sensor status|OK|High alarm",
-			"Logger battery|Full|Low", "User ID|u17|u18", "Status|Ready|Over temp", "Error|null|null", "Coupler Detached||Logged"), "|")
+			"Logger battery|Full|Low", "User ID|u17|u18", "Status|Ready|Over temp", "Error|null|null", "Coupler Detached||Logged",
+			"Cooling|40|100", "Container door|Lukket|Åpen"), "|")
 		l.appendColumn(texts[0], func(int) string { return texts[1] })
 		l.rows[2][2], l.rows[3][2] = texts[2], texts[2]
 	},

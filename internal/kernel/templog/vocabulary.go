@@ -91,13 +91,13 @@ var (
 	amountWords = newVocabulary(`count* open* cycle* event* time s sec* min mins minutes h hours runtime status state mode level stage angle
 		output demand capacity load percent pct current rpm`)
 	// levelWords describe a machine or a signal.
-	levelWords = newVocabulary(healthyTerms, directionTerms, `open opened close closed shut on off full idle standby charging
+	levelWords = newVocabulary(healthyTerms, directionTerms, `open opened close closed shut ajar on off full idle standby charging
 		excellent strong fair medium moderate weak poor very dark bright offen auf zu geöffnet geschlossen ouverte fermée abierta cerrada`)
 	// These describe a valid reading in a column of faults, of a sensor's alarms, of validity, and of a probe's status.
 	noFaultWords       = newVocabulary(noFaultTerms)
 	noSensorAlarmWords = newVocabulary(noFaultTerms, directionTerms)
 	confirmationWords  = newVocabulary(healthyTerms, workingTerms, "high excellent")
-	workingProbeWords  = newVocabulary(healthyTerms, workingTerms, directionTerms, probeTerms, "within range")
+	workingProbeWords  = newVocabulary(healthyTerms, workingTerms, directionTerms, probeTerms, "within range full medium")
 	directionWords     = newVocabulary(directionTerms, "min max")
 	limitWords         = newVocabulary(limitTerms)
 	// absenceWords only say that a row has no reading.
@@ -112,10 +112,10 @@ var (
 	alarmWords = newVocabulary("*alarm* alert* allarm* excursion*")
 
 	// A summary row's label has one of statisticWords, and only summaryWords.
-	statisticWords = newVocabulary(statisticTerms, "above below over under outside within range über unter")
+	statisticWords = newVocabulary(statisticTerms, "longest")
 	summaryWords   = newVocabulary(statisticTerms, `temp* value values reading wert valeur valor c f k deg celsius fahrenheit number no nr of der de la
 		data log logging sample sampling dev deviation upper lower obere* untere* alarm humidity rh overall daily recorded s sec seconds minutes h hours
-		at on in to the and was time date timestamp reached occurred measured observed spent cumulative longest excursion
+		at on in to for the and was exceeded detected time date timestamp reached occurred measured observed spent cumulative longest excursion
 		above below over under out outside within range zone l d m am um zeit über unter le à el a`)
 	// A row that repeats the first or last reading has one of endpointWords, one of readingWords, and only endpointLabelWords.
 	endpointWords      = newVocabulary("first last initial final latest")
@@ -125,7 +125,7 @@ var (
 	// periodWords explain a time in a row that is not a reading.
 	periodWords = newVocabulary(periodTerms)
 	// durationWords explain a word for time that is not about the clock.
-	durationWords = newVocabulary("above below over under range out within outside total elapsed interval* delay alarm* step recording logging response run transit *intervall* *dauer*")
+	durationWords = newVocabulary("above below over under über unter range out within outside total elapsed interval* delay alarm* step recording logging response run transit *intervall* *dauer*")
 	// metadataWords name the subject of a title or a metadata row.
 	metadataWords = newVocabulary(probeTerms, loggerTerms, statisticTerms, periodTerms, equipmentTerms, `*temp* log logs data* *daten* données datos dati
 		*name* *nummer* *navn* naam nom nome num* núm* id no nr sn n model* modèle typ* tipo make brand manufactur* hersteller fabrica* vendor supplier software
@@ -160,6 +160,7 @@ var (
 	// locationWords can tell where a probe is, and mountingWords can beside a word for one.
 	locationWords   = newVocabulary(locationTerms)
 	mountingWords   = newVocabulary(mountingTerms, "long by")
+	sideWords       = newVocabulary("side near end")
 	probeWords      = newVocabulary(probeTerms)
 	sensorWords     = newVocabulary(probeTerms, loggerTerms, "signal crc checksum")
 	readingWords    = newVocabulary("temp* t data reading* value* measurement*")

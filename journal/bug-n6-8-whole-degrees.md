@@ -1,0 +1,10 @@
+# N6-8: whole degrees beside small integers were rejected
+
+State: fixed
+
+Found in kernel revision 3, before its release, by a model that wrote none of the code. A log with `Light (lux)` values of 0, 3 and 250 was rejected, and 06d8b20 read it.
+
+- **Cause.** Any single digit counted as a decimal.
+- **Fix.** The whole series decides, as in [N6-3](bug-n6-3-decimal-comma-series.md).
+- **Test.** `TestExportsThatResembleDefectsAreRead`, "whole degrees before integers".
+- **Cost.** Whole degrees before single digits that vary irregularly stay rejected: such a file is the same bytes as one with decimal commas, so reading it would allow a wrong result.
