@@ -2,7 +2,7 @@
 
 One entry for each key decision: the problem, the options with their numbers, the wrong guesses and the choice. An entry
 describes the code when it was written; [`docs/`](../docs) describes the present. [`patches/`](patches) holds rejected
-options that were built.
+options that were built. [The bug index](bugs.md) lists one entry for each bug.
 
 | Entry | Subject |
 |---|---|
@@ -46,6 +46,7 @@ options that were built.
 | **Workers and devices** | |
 | [kernels](kernels.md) | Deterministic work that takes a stated time. |
 | [kernel-abstention](kernel-abstention.md) | Rejecting what a kernel cannot judge, and keeping builds in agreement. |
+| [cold-chain-accounting](cold-chain-accounting.md) | Accounting for every row and cell of a temperature log. |
 | [user-kernels](user-kernels.md) | Running users' programs, and keeping their faults from other jobs. |
 | [input-transfers](input-transfers.md) | The cost and roofline of a transfer, slow uplinks and re-offers. |
 | [relay-or-direct](relay-or-direct.md) | Uploading through a relay, against uploading to every replica. |

@@ -1,0 +1,240 @@
+# Bugs
+
+One entry for each bug, with those that are not wholly fixed first. [The README](../README.md#known-issues) tells users what to do about those.
+An ID that starts with N names a find of a later test, by a model that wrote none of the code. An entry without an ID began as a lead from reading the code.
+
+| ID | Bug | State |
+|---|---|---|
+| K2 | [Five keys of an ended epoch deceived clients, seats and verifiers](bug-k2-retired-keys.md) | partly fixed |
+| K3 | [A rotation kept what the leaked key had enrolled](bug-k3-enrollments-of-leaked-key.md) | partly fixed |
+| K4 | [A wiped seat stayed stuck after both attackers turned correct, and three wiped seats end the log](bug-k4-stuck-wiped-seat.md) | partly fixed |
+| K5 | [In a stall two faulty seats could fill the WAL, and make an isolated seat buffer 1 GiB each](bug-k5-stall-fills-wal.md) | partly fixed |
+| K7 | [Accepted jobs failed at four slots for each core](bug-k7-four-slots-for-each-core.md) | partly fixed |
+| K7 | [Accepted jobs failed on saturated worker links](bug-k7-saturated-worker-links.md) | partly fixed |
+| K8 | [An owner within its share was refused beside others' overload](bug-k8-refused-within-share.md) | partly fixed |
+| K10 | [An input that bypassed its relay was not kept, and often not counted](bug-k10-input-bypasses-relay.md) | partly fixed |
+| K15 | [Jobs failed when an uplink slowed down](bug-k15-uplink-slows-down.md) | partly fixed |
+| K16 | [A flood of valid large inputs has no bound, and gets honest jobs refused](bug-k16-flood-of-large-inputs.md) | partly fixed |
+| K17 | [A spinning kernel oversubscribed the cores, and memory overshoots between samples](bug-k17-spinning-kernel.md) | partly fixed |
+| K18 | [Empty connections from a client's address locked that client out](bug-k18-empty-connections.md) | partly fixed |
+| K22 | [Refusals at 75% load with three slower owners](bug-k22-refusals-with-slower-owners.md) | partly fixed |
+| L9 | [`/readyz` is 200 while every job is refused for lack of workers](bug-l9-readiness-without-workers.md) | open |
+| N1-5 | [After a crash of all seats, four restarted ones could not serve a certified job](bug-n1-5-ack-unreadable-after-crash.md) | partly fixed |
+| N1-9 | [A faulty entry seat logged refused requests after their device had left](bug-n1-9-held-requests.md) | within the promises; the code is unchanged |
+| N3-11 | [A large manifest ends all amendments after 56](bug-n3-11-amendment-limit.md) | open |
+| R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
+| T3 | [The scheduler's tests had weaker limits with equal shares](bug-t3-limits-with-equal-shares.md) | partly fixed |
+| T4 | [The open work may take three owners 10.5 s instead of 8.5](bug-t4-open-work.md) | open |
+| C1 | [A repeated enrollment undid a concurrent revocation](bug-c1-enrollment-undoes-revocation.md) | fixed |
+| C2 | [A Java client could not connect](bug-c2-empty-certificate-issuer.md) | fixed |
+| C4 | [A subscription got no answer if its seat installed a snapshot](bug-c4-subscription-after-snapshot.md) | fixed |
+| C5 | [One device's incomplete messages added 4 GiB to a rival's seat](bug-c5-authenticated-memory.md) | fixed |
+| C6 | [A restarted seat served a revoked token](bug-c6-revoked-token-after-restart.md) | fixed |
+| C7 | [A revoked key's subscriptions kept blocking its owner](bug-c7-revoked-key-keeps-subscriptions.md) | fixed |
+| C8 | [A Collect of a pruned job got no answer](bug-c8-collect-of-pruned-job.md) | fixed |
+| C9 | [One lying seat made a client allocate 800 MiB](bug-c9-response-memory.md) | fixed |
+| C10 | [A manifest that showed false keys passed `manifest verify --id`](bug-c10-key-case.md) | fixed |
+| C11 | [`verify --input ""` exited 0 and checked no input](bug-c11-empty-flag.md) | fixed |
+| C12 | [A wrong previous digest on sequence 1 got "the job ID is used"](bug-c12-previous-digest-of-first-request.md) | fixed |
+| C13 | [The curl example abandoned a job without a relay](bug-c13-curl-without-relay.md) | fixed |
+| C14 | [Three waits exceeded their documented limits](bug-c14-waits-exceed-limits.md) | fixed |
+| C15 | [Anonymous streams with nested groups held twice the documented memory](bug-c15-nested-groups.md) | fixed |
+| D1 | [Jobs entered the log out of the order of `Start`](bug-d1-order-after-head-sync.md) | fixed |
+| D2 | [A lost state file blocked a shared directory for good](bug-d2-permanent-gap.md) | fixed |
+| D3 | [After a failed sync, one file ran as two jobs](bug-d3-duplicate-after-failed-sync.md) | fixed |
+| D4 | [The SDK still answered `ErrUnauthorized` after the enrollment](bug-d4-stale-unauthorized.md) | fixed |
+| D5 | [A stopped process that held the directory's lock failed the others](bug-d5-stopped-process-holds-lock.md) | fixed |
+| D6 | [A batch gave up while its jobs were certified](bug-d6-stopped-process-aborts-batch.md) | fixed |
+| D7 | [A revocation stored a certified job as failed](bug-d7-revoked-job-stored-as-failed.md) | fixed |
+| D8 | [The handle of a refused `Resubmit` ended with an internal error](bug-d8-resubmit-without-last-event.md) | fixed |
+| D9 | [A later job set a batch's exit code](bug-d9-batch-exit-code.md) | fixed |
+| D10 | [`--timeout` omitted standard input, and a lost result exited 0](bug-d10-standard-streams.md) | fixed |
+| D11 | [On a full disk, `submit --resume` reported one job 35,000 times](bug-d11-resume-loop-on-full-disk.md) | fixed |
+| D12 | [A full outbox used up the descriptors](bug-d12-descriptor-for-each-job.md) | fixed |
+| E1 | [A blocked log pipe hung a seat, and servers ignored SIGTERM](bug-e1-blocked-log.md) | fixed |
+| E2 | [A closed log pipe killed a seat or worker](bug-e2-closed-log.md) | fixed |
+| H1 | [One slow disk among five seats stretched the 30 s bound to 70 s](bug-h1-slow-rounds-slow-the-log-clock.md) | fixed |
+| H2 | [A short loss of quorum failed a gateway's jobs in flight](bug-h2-resend-behind-backlog.md) | fixed |
+| H3 | [A certified job ended as archived while seats served it](bug-h3-falsely-archived.md) | fixed |
+| H4 | [A seat on an 8 Mbit/s link never completed a snapshot download](bug-h4-snapshot-on-slow-link.md) | fixed |
+| H6 | [A relay's crash failed a job of a backlog](bug-h6-relay-crash-fails-backlog.md) | fixed |
+| K1 | [Acked entries could have one honest copy, and were lost with that disk](bug-k1-one-honest-copy.md) | fixed |
+| K9 | [A seat left on f4794be could earn evidence against its owner](bug-k9-old-seat-earns-evidence.md) | fixed |
+| K11 | [Cold-chain overlooked units and zones in other words, fault codes and counters](bug-k11-face-value.md) | fixed |
+| K12 | [With two seats silent, one that had just caught up delayed acks by up to 1.75 s](bug-k12-caught-up-seat-delays-acks.md) | fixed |
+| K13 | [An upgrade with a new kernel revision was untested, and could fail open jobs](bug-k13-upgrade-with-new-workers.md) | fixed |
+| K14 | [An archived job ran twice if an unsynced note was lost](bug-k14-archived-job-runs-twice.md) | fixed |
+| K19 | [One replica could change a failure's label](bug-k19-failure-label.md) | fixed |
+| K21 | [Two pages contradicted the product, on key files and on failing jobs](bug-k21-key-files-and-failure-alert.md) | fixed |
+| L1 | [A read error at a start deleted or overwrote an intact segment](bug-l1-read-error-deletes-segment.md) | fixed |
+| L2 | [A prune with a gap called an open job archived](bug-l2-prune-of-open-job-in-gap.md) | fixed |
+| L3 | [An interrupted `prune` could not be repeated](bug-l3-repeated-prune.md) | fixed |
+| L4 | [`seat init` missed a live log on a slow link](bug-l4-init-misses-live-log.md) | fixed |
+| L5 | [A corrupt upgrade marker stopped every start](bug-l5-corrupt-marker-stops-start.md) | fixed |
+| L6 | [A recovering seat made its worker drop an open job's only input](bug-l6-snapshot-drops-input.md) | fixed |
+| L7 | [One proof of cheating was recorded and counted twice](bug-l7-evidence-recorded-twice.md) | fixed |
+| L8 | [`audit evidence` omitted the evidence in a gap, and exited 0](bug-l8-export-omits-evidence.md) | fixed |
+| L10 | [The status counted a dead owner's workers as up](bug-l10-dead-workers-counted.md) | fixed |
+| L11 | [`job input` denied an input that waited for the disk](bug-l11-queued-input.md) | fixed |
+| L12 | [A recovering seat said "not kept" about a kept input](bug-l12-recovering-seat-denies-input.md) | fixed |
+| L14 | [A pause of the hosts failed a correct kernel's jobs as `kernel_timeout`](bug-l14-pause-as-timeout.md) | fixed |
+| L15 | [A kernel's children outlived a killed worker](bug-l15-kernel-children.md) | fixed |
+| L16 | [A newcomer's worker needed the other owners' seats](bug-l16-newcomer-worker-needs-other-seats.md) | fixed |
+| L17 | [Two owners failed large jobs on workers with little input memory](bug-l17-small-input-memory.md) | fixed |
+| L18 | [The `list` commands failed after a key rotation](bug-l18-list-after-rotation.md) | fixed |
+| L19 | [Cold-chain dropped the readings between two ditto marks](bug-l19-ditto-marks.md) | fixed |
+| L20 | [Cold-chain read an unquoted 8,9 as 8](bug-l20-decimal-comma.md) | fixed |
+| L21 | [Cold-chain missed a daylight-saving step after a reading on Saturday](bug-l21-daylight-saving-gap.md) | fixed |
+| N1-1 | [A seat proposed a forged request that a leaked key had left in the log](bug-n1-1-deferred-forgery-proposed.md) | fixed |
+| N1-2 | [One owner could stop all seats with a signed but unstaged upgrade](bug-n1-2-one-owner-enacts-unstaged-rules.md) | fixed |
+| N1-3 | [One read error on `signed-epoch` made a seat count as wiped](bug-n1-3-signed-epoch-read-error.md) | fixed |
+| N1-4 | [`seat recover` beside a paused seat deleted its `signed-epoch`](bug-n1-4-recover-beside-paused-seat.md) | fixed |
+| N1-6 | [Backfill stopped while a peer still held missing heights (also N3-8)](bug-n1-6-backfill-stops.md) | fixed |
+| N1-7 | [A seat on a slow link never caught up after a short restart](bug-n1-7-slow-link-catch-up.md) | fixed |
+| N1-8 | [A rival put false evidence against an honest owner into the log](bug-n1-8-false-evidence-in-log.md) | fixed |
+| N2-1 | [A kill and a prune made the SDK sign acked jobs again, which blocked the directory](bug-n2-1-acked-jobs-signed-again.md) | fixed |
+| N2-2 | [A job that never ran ended as archived](bug-n2-2-unauthorized-job-falsely-archived.md) | fixed |
+| N2-3 | [A second process restarted a slow upload, and failed its job](bug-n2-3-second-process-restarts-upload.md) | fixed |
+| N2-4 | [A job that a second process had logged ran twice after a prune](bug-n2-4-other-process-job-runs-twice.md) | fixed |
+| N2-5 | [A short `submit` failed a stopped process's job](bug-n2-5-short-submit-fails-stopped-job.md) | fixed |
+| N2-6 | [`--resume` restarted a long upload, and the job failed](bug-n2-6-resume-restarts-upload.md) | fixed |
+| N2-7 | [A later job overtook a queued one after `ErrArchived`](bug-n2-7-overtaking-after-archived.md) | fixed |
+| N2-8 | [`--job-id` on an old copy stored an archived job as failed](bug-n2-8-archived-job-stored-as-failed.md) | fixed |
+| N2-9 | [One read error failed a queued job](bug-n2-9-read-error-fails-job.md) | fixed |
+| N2-10 | [`Retry` returned an error, but the job ran](bug-n2-10-failed-retry-runs.md) | fixed |
+| N2-11 | [The JavaScript verifier showed different evidence outputs as equal](bug-n2-11-equal-evidence-outputs.md) | fixed |
+| N2-12 | [A conflicting `Submit` called a certified job open](bug-n2-12-conflict-reports-open.md) | fixed |
+| N2-13 | [Concurrent slow lookups locked an owner's reads out for minutes](bug-n2-13-lookup-debt.md) | fixed |
+| N3-1 | [`enroll --replace --create-in` enrolled the revoked key again](bug-n3-1-replace-reuses-key.md) | fixed |
+| N3-2 | [`audit certificates --job-id` exported another owner's job](bug-n3-2-export-of-predecessors-job.md) | fixed |
+| N3-3 | [`revoke --csv` and `enroll --csv` skipped valid rows, and exited 0](bug-n3-3-csv-skips-rows.md) | fixed |
+| N3-4 | [A device did not learn of a raised limit](bug-n3-4-raised-limit-unknown.md) | fixed |
+| N3-5 | [Kept inputs outlasted a shortened retention time, and a clock step deleted them](bug-n3-5-retention-and-clock.md) | fixed |
+| N3-6 | [A large revocation got an honest seat restricted as a flooder](bug-n3-6-bulk-revocation-restricts-seat.md) | fixed |
+| N3-7 | [`audit verify` called a running ledger invalid during an amendment](bug-n3-7-audit-during-amendment.md) | fixed |
+| N3-9 | [A newcomer's name stayed unknown](bug-n3-9-newcomer-name-unknown.md) | fixed |
+| N3-10 | [A wiped newcomer with rotated keys exited](bug-n3-10-wiped-newcomer-exits-after-rotation.md) | fixed |
+| N4-1 | [After an interrupted `--create-in`, `--replace` enrolled a revoked key again](bug-n4-1-interrupted-enroll-marker.md) | fixed |
+| N4-2 | [A CSV row with a bare quotation mark was still skipped above the header](bug-n4-2-quote-above-header.md) | fixed |
+| N4-3 | [The fix of N3-3 refused a CSV file with a multi-line address](bug-n4-3-multi-line-cell.md) | fixed |
+| N4-4 | [A mapped and closed memory file escaped `memory_mib`](bug-n4-4-mapped-memfd.md) | fixed |
+| N4-5 | [An export omitted a truncated segment's jobs, and exited 0](bug-n4-5-truncated-export.md) | fixed |
+| N4-6 | [`seat recover` hung on a blocked log](bug-n4-6-recover-with-blocked-log.md) | fixed |
+| N4-7 | [The fix of S8 let a peer's corrupt copy fail a prune](bug-n4-7-peers-corrupt-copy.md) | fixed |
+| N4-8 | [A backfill between `archive` and `prune` failed the prune](bug-n4-8-prune-after-backfill.md) | fixed |
+| N4-9 | [A passing read error hid a restored segment](bug-n4-9-restored-segment-hidden.md) | fixed |
+| N4-10 | [The fix of V3 took a JSON input for a proof](bug-n4-10-json-input-as-proof.md) | fixed |
+| N6-1 | [One word in a column's name exempted it from the checks](bug-n6-1-quantity-word.md) | fixed |
+| N6-2 | [A long column name made cold-chain overrun its cost](bug-n6-2-long-column-name.md) | fixed |
+| N6-3 | [Unquoted decimals were read as the next column](bug-n6-3-decimal-comma-series.md) | fixed |
+| N6-4 | [A bar across a plate ended the line](bug-n6-4-bar-across-plate.md) | fixed |
+| N6-5 | [Events in a status or alarm column were ignored](bug-n6-5-event-in-status-column.md) | fixed |
+| N6-6 | ["active" under "Sensor fault" counted as valid](bug-n6-6-status-polarity.md) | fixed |
+| N6-7 | [Summary rows were taken for readings](bug-n6-7-summary-rows.md) | fixed |
+| N6-8 | [Whole degrees beside small integers were rejected](bug-n6-8-whole-degrees.md) | fixed |
+| N6-9 | [A thaw of dry ice was taken for a fault code](bug-n6-9-thaw-as-fault-code.md) | fixed |
+| N6-10 | [Narrow margins, specks and bolts made plates unreadable](bug-n6-10-margins-and-spots.md) | fixed |
+| N6-11 | [A barcode made a plate unreadable](bug-n6-11-barcode.md) | fixed |
+| N6-12 | [The edge of a light shadow made a plate unreadable](bug-n6-12-shadow.md) | fixed |
+| N6-13 | [A thin cut in a large image was called undamaged](bug-n6-13-thin-cut.md) | fixed |
+| N6-14 | [Dents on a wide wall got no verdict](bug-n6-14-wide-wall.md) | fixed |
+| O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | fixed |
+| O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
+| O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
+| O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |
+| O5 | [A reader could not fetch an input from a moved seat](bug-o5-reader-misses-moved-seat.md) | fixed |
+| O6 | [`job find` could not tell after three moves](bug-o6-search-after-moves.md) | fixed |
+| O7 | [An added kernel was rejected, or ran in its old version](bug-o7-added-kernel.md) | fixed |
+| O8 | [Resubmitting a retired kernel's job was a usage error](bug-o8-resubmit-retired-kernel.md) | fixed |
+| O9 | [An interrupted `enroll --create-in` could not be repeated](bug-o9-interrupted-create-in.md) | fixed |
+| O10 | [`TallyportRequestsRefused` missed the log's refusals](bug-o10-refusal-alert.md) | fixed |
+| O11 | [An upgrading seat refused without `Retry-After`](bug-o11-upgrading-seat-omits-retry-after.md) | fixed |
+| O12 | [`status` omitted workers beyond the founding `max_workers`](bug-o12-status-omits-workers.md) | fixed |
+| O13 | [A root key rotation could not be signed with `root.key` offline](bug-o13-offline-root-rotation.md) | fixed |
+| O14 | [A revoked worker kept its link for up to 240 ms](bug-o14-revoked-worker-link.md) | fixed |
+| O15 | [Some errors named no line, and a rejected workers' CSV enrolled rows](bug-o15-errors-without-line.md) | fixed |
+| O16 | [The phase `joining` had no metric and no page](bug-o16-joining-phase-is-invisible.md) | fixed |
+| O17 | [Five early binaries switched the rules without an amendment](bug-o17-early-binaries-switch-rules.md) | fixed |
+| R1 | [One seat's prune halted five connected seats at an epoch's end](bug-r1-prune-halts-epoch-end.md) | fixed |
+| R2 | [`seat recover` could exit before it wrote `signed-epoch`](bug-r2-recover-exits-before-signed-epoch.md) | fixed |
+| R3 | [Seats that missed the upgrade and an amendment counted as wiped](bug-r3-lagging-upgraded-seat-needs-fence.md) | fixed |
+| R5 | [An amendment of worker networks penalized an honest owner (also L13)](bug-r5-status-outside-networks.md) | fixed |
+| R6 | [A seat with a full finalizer stayed stuck, and five connected seats halted](bug-r6-full-finalizer-stays-stuck.md) | fixed |
+| S1 | [A restore from overlapping segments dropped valid heights](bug-s1-restore-drops-heights.md) | fixed |
+| S2 | [Audits called a range complete whose end was missing](bug-s2-audit-trailing-gap.md) | fixed |
+| S3 | [`audit certificates --reference` omitted the jobs in a gap, and exited 0](bug-s3-export-omits-jobs.md) | fixed |
+| S4 | [`FindJobs` omitted jobs without a flag](bug-s4-search-omits-refilled-gap.md) | fixed |
+| S5 | [`ledger archive` overwrote a longer copy that it could not read](bug-s5-archive-replaces-longer-copy.md) | fixed |
+| S6 | [`archive` kept a corrupt `epochs.json`, and `prune` accepted it](bug-s6-corrupt-epoch-file.md) | fixed |
+| S7 | [`audit verify` exited 0 on two kinds of corrupt chunk](bug-s7-audit-misses-corruption.md) | fixed |
+| S8 | [A pruned job's outcome was in no archive](bug-s8-prune-splits-job.md) | fixed |
+| S9 | [A refused start deleted a file of another seat](bug-s9-refused-start-deletes-file.md) | fixed |
+| S10 | [A read error in the index stopped the seat](bug-s10-index-read-error.md) | fixed |
+| T1 | [The simulator exempted some seeds from the progress check](bug-t1-exempt-seeds.md) | fixed |
+| T2 | [Two engine tests allowed 45 s for progress instead of 2 and 3 s](bug-t2-engine-tests-allowed-45-s.md) | fixed |
+| T5 | [The slow-link tests were weakened](bug-t5-slow-link-tests.md) | fixed |
+| T7 | [The crash tests of an epoch's end were not in CI](bug-t7-epoch-crash-tests.md) | fixed |
+| T8 | [`TestTailStaysFlatUnderAttack` was suspected to be flaky](bug-t8-tail-under-attack.md) | fixed |
+| V1 | [The verifier page cleared the trusted ID, and then accepted a foreign certificate](bug-v1-drop-clears-id.md) | fixed |
+| V2 | [The status page overstated the failures that the log tolerates](bug-v2-silent-seat-banner.md) | fixed |
+| V3 | [The verifier page took an edited certificate for the input](bug-v3-edited-certificate-as-input.md) | fixed |
+| V4 | [The status page showed an old lookup as current](bug-v4-stale-timeline.md) | fixed |
+| V5 | [The status page showed a rejection as a green "certified"](bug-v5-rejection-shown-certified.md) | fixed |
+| V6 | [A joining seat's operator address answered 404](bug-v6-joining-seat-page.md) | fixed |
+| V7 | [A newcomer's unused job ID opened its predecessor's job](bug-v7-predecessors-job.md) | fixed |
+| V8 | [The pages showed different references as equal](bug-v8-ambiguous-references.md) | fixed |
+| V9 | [The status page reported cheating and listed no evidence](bug-v9-pruned-evidence.md) | fixed |
+| V10 | [A client that stopped reading blocked the status page's job lookups](bug-v10-unread-timeline.md) | fixed |
+| W1 | [Cold-chain dropped the readings before a repeated header](bug-w1-leading-readings-dropped.md) | fixed |
+| W2 | [Cold-chain read "(Fühler 1)" as Fahrenheit](bug-w2-false-fahrenheit.md) | fixed |
+| W3 | [Cold-chain dropped trailing readings as a footer](bug-w3-trailing-readings-dropped.md) | fixed |
+| W4 | [One missing value made cold-chain judge the ambient column](bug-w4-ambient-column-selected.md) | fixed |
+| W5 | [Cold-chain merged sensors and counted faulty readings](bug-w5-sensors-merged.md) | fixed |
+| W6 | [Cold-chain ignored a time or AM/PM column](bug-w6-time-column-ignored.md) | fixed |
+| W7 | [Cold-chain accepted contradicting units and zones](bug-w7-contradictions-accepted.md) | fixed |
+| W8 | [Plate-read gave a wrong number for a faded or covered character](bug-w8-plate-misread.md) | fixed |
+| W9 | [Workers voted with kernel files that lacked the pinned digest](bug-w9-unpinned-kernel-files.md) | fixed |
+| W10 | [A valid progressive JPEG with restart markers was certified as corrupt](bug-w10-jpeg-restart.md) | fixed |
+| W11 | [A PNG's EXIF orientation was ignored](bug-w11-png-orientation.md) | fixed |
+| W12 | [A sandboxed kernel sent to a Unix socket, and changed a file's times](bug-w12-sandbox-socket-and-times.md) | fixed |
+| W13 | [A leak through `memfd_create` escaped `memory_mib`](bug-w13-memfd-leak.md) | fixed |
+| W14 | [Damage-check called a wall with a full-height cut undamaged](bug-w14-vertical-cut.md) | fixed |
+| W15 | [A crashing kernel failed its owner's jobs of other kernels](bug-w15-crashing-kernel.md) | fixed |
+| W16 | [After a restart of all workers, waiting jobs failed as `kernel_unavailable`](bug-w16-offers-after-restart.md) | fixed |
+| W17 | [A hang in a slowly loading kernel got the wrong label, and prolonged a drain](bug-w17-hang-after-slow-start.md) | fixed |
+| W18 | [PUT rejected an upload that never stalled](bug-w18-steady-upload.md) | fixed |
+| W19 | [Moving a kernel's directory withdrew it for 30 s](bug-w19-moved-kernel.md) | fixed |
+| W20 | [The limit on standard error applied at random](bug-w20-stderr-limit.md) | fixed |
+| Y1 | [A rival's replays used up an honest owner's limits, and failed its jobs](bug-y1-replays-spend-owner-limits.md) | fixed |
+| Y2 | [Two owners failed an honest job by declaring a long queue](bug-y2-declared-queue.md) | fixed |
+| Y3 | [One device's unread answers added 4 GiB to a rival's seat](bug-y3-unread-answers.md) | fixed |
+| Y4 | [Both verifiers accepted evidence against an honest owner](bug-y4-evidence-against-honest-owner.md) | fixed |
+| Y5 | [Replicas that stopped reading failed an honest owner's large jobs](bug-y5-stalled-replica.md) | fixed |
+| Y6 | [Small inputs ran far longer than their cost (the kernels' part)](bug-y6-undercharged-inputs.md) | fixed |
+| Y6 | [A few undercharged jobs got other owners' jobs refused](bug-y6-undercharged-jobs-and-admission.md) | fixed |
+| - | [Backfill stopped after eight fragments if its only source had many gaps](bug-backfill-fragment-limit.md) | fixed |
+| - | [A pause could delete a WAL that was in use](bug-lead-retired-wal-removed-early.md) | fixed |
+| - | [An unreadable epoch file counted as absent](bug-lead-unreadable-epoch-files.md) | fixed |
+| - | [An unsettled seat stayed `upgrading` on an idle log](bug-lead-unsettled-seat-on-idle-log.md) | fixed |
+| - | [Block catch-up asked several peers for one range, and never finished on a slow link](bug-range-copies-on-slow-link.md) | fixed |
+| - | [Retired worker keys: honest workers kept two connections to each](bug-retired-worker-keys.md) | fixed |
+
+## Refuted leads
+
+| Lead | Result |
+|---|---|
+| A second signature after `seat init`; a stolen worker TLS key | Staged on real processes, with no violation. |
+| A snapshot at the manifest's caps | 76 and 77 MB were transferred. |
+| A seat's memory grows with amendments | It grew by 11 MB over 140. |
+| Corruption of the index | 217 corruptions did no harm, at the library's level. |
+| The systemd units' filters block a system call | The traced calls fit. No run used systemd itself. |
+| A relay's restarted stream resets `sentCount` | Harmless, by reading only. |
+| connect-go misreports a cut stream; corrupting forwarders and lying seats | No violation. All 3,600 lab jobs were certified. |
+
+## Leads that nobody has staged
+
+- An interrupted `ledger archive` may leave no `epochs.json`. `prune` refuses that archive, and another `archive` repairs it.
+- An archive of 06d8b20 that ends inside a job may leave a wiped seat's gap open after `prune`.
+- Deleting a running seat's index stopped it once.
+- A lagging seat once warned that healthy peers run other rules.
+- Five resets of one slow upload; 30,000 connections at one seat.
