@@ -69,6 +69,12 @@ func TestWarmUpHasEqualSharesAndIncludesEveryDevice(t *testing.T) {
 	require.Equal(t, [][]byte{make([]byte, upload.MaxInlineBytes+1)}, listWarmUpInputs(g.Trace))
 }
 
+func TestWarmUpOnLoopbackRequiresEveryWorker(t *testing.T) {
+	for address, expectedCount := range map[string]int{"127.0.0.1:7100": 14, "127.0.0.9:7100": 14, "[::1]:7100": 14, "192.0.2.1:7100": 10, "worker.example:7100": 10} {
+		require.Equal(t, expectedCount, countRequiredWorkers(slices.Repeat([]localcluster.Node{{Address: address}}, 14)), address)
+	}
+}
+
 func TestSenderWaitsForInputMemory(t *testing.T) {
 	g := createGenerator(t, "port", Options{ClientMode: ClientsGateway})
 	g.inputMemory = semaphore.NewWeighted(int64(g.Trace.Rows[0].InputBytes+g.Trace.Rows[1].InputBytes) - 1)

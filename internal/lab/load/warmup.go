@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/lab/workload"
+	"github.com/kaldmark-port/tallyport/internal/localcluster"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -143,8 +145,18 @@ func (w *warmUp) runJob(ctx context.Context, device *client.Device, input []byte
 	return nil
 }
 
-// waitForWorkers returns once all workers are up, or two thirds are and no more have come for workerSettleTime.
-// The seats take a worker with a slow link out of service, and that belongs to the measurement.
+// countRequiredWorkers returns all workers of a cluster on loopback, and two thirds of any other. Between machines,
+// the seats take a worker with a slow link out of service, and that belongs to the measurement.
+func countRequiredWorkers(workers []localcluster.Node) int {
+	for _, worker := range workers {
+		if address, err := netip.ParseAddrPort(worker.Address); err != nil || !address.Addr().IsLoopback() {
+			return (2*len(workers) + 2) / 3
+		}
+	}
+	return len(workers)
+}
+
+// waitForWorkers returns once all workers are up, or the required ones are and no more have come for workerSettleTime.
 func (g *Generator) waitForWorkers(ctx context.Context) error {
 	expected, maxUpCount, increasedAt := len(g.Layout.ListWorkers()), 0, time.Now()
 	return retryUntilDone(ctx, workerPollInterval, func() error {
@@ -162,7 +174,7 @@ func (g *Generator) waitForWorkers(ctx context.Context) error {
 		if upCount >= expected {
 			return nil
 		}
-		if 3*upCount < 2*expected || time.Since(increasedAt) < workerSettleTime {
+		if upCount < countRequiredWorkers(g.Layout.ListWorkers()) || time.Since(increasedAt) < workerSettleTime {
 			return fmt.Errorf("%d of %d workers are up", upCount, expected)
 		}
 		g.Logger.Warn("starting the warm-up without some workers", "up", upCount, "workers", expected)

@@ -43,6 +43,11 @@ type disk struct {
 	isUnconfirmed bool
 }
 
+// newWipedDisk returns an empty directory, as a seat marks it at its start.
+func newWipedDisk() *disk {
+	return &disk{writes: []walWrite{{recovering: true}}, syncedCount: 1, isUnconfirmed: true}
+}
+
 func (d *disk) appendWrite(write walWrite) {
 	d.writes = append(d.writes, write)
 	if write.block == nil {

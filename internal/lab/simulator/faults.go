@@ -186,7 +186,7 @@ func (f *faultInjector) wipeDisk() bool {
 	if count, hasStale := f.countRecoveringNodes(); target == nil || count >= maxDiskFaults || hasStale {
 		return false
 	}
-	f.replaceDisk(target, &disk{writes: []walWrite{{recovering: true}}, syncedCount: 1, isUnconfirmed: true}, false)
+	f.replaceDisk(target, newWipedDisk(), false)
 	return true
 }
 
