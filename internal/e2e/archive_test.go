@@ -7,8 +7,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/checkpoint"
+	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
+	"github.com/kaldmark-port/tallyport/internal/seat"
+	"github.com/kaldmark-port/tallyport/internal/seat/finalizer"
 	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
+	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -50,12 +55,34 @@ func TestArchivedIDNeverRunsAgain(t *testing.T) {
 // The peers' WALs still hold the blocks that the seat missed, so it takes no snapshot. It computes
 // checkpoints whose signatures no peer has any more.
 func TestSeatCatchesUpAfterAllPeersPruned(t *testing.T) {
-	t.Run("idle", func(t *testing.T) { checkCatchUpAfterPruning(t, true, false) })
-	t.Run("idle, below a snapshot", func(t *testing.T) { checkCatchUpAfterPruning(t, true, true) })
-	t.Run("during a job", func(t *testing.T) { checkCatchUpAfterPruning(t, false, false) })
+	restart := func(c *testCluster) { require.NoError(c.t, c.Restart("seat:6")) }
+	restartAndWait := func(c *testCluster) {
+		restart(c)
+		require.NoError(c.t, c.WaitUntilReady(c.ctx))
+	}
+	restartWithoutAnchors := func(c *testCluster) {
+		c.runSeatInProcess(6, seat.Options{WrapPeers: func(peers transport.Peers) transport.Peers { return anchorFilter{peers} }})
+	}
+	t.Run("idle", func(t *testing.T) { checkCatchUpAfterPruning(t, restartAndWait, false, false) })
+	t.Run("idle, below a snapshot", func(t *testing.T) { checkCatchUpAfterPruning(t, restartAndWait, true, false) })
+	t.Run("idle, below a snapshot, without an anchor", func(t *testing.T) { checkCatchUpAfterPruning(t, restartWithoutAnchors, true, true) })
+	t.Run("during a job", func(t *testing.T) { checkCatchUpAfterPruning(t, restart, false, false) })
 }
 
-func checkCatchUpAfterPruning(t *testing.T, isIdle, isBelowSnapshot bool) {
+// anchorFilter removes the anchor from each request for signatures. Any snapshot that becomes final before a seat's
+// first request is an anchor, with which the peers may sign the pruned heights before the seat skips them.
+type anchorFilter struct{ transport.Peers }
+
+func (f anchorFilter) Send(to record.Owner, kind uint8, body []byte) {
+	var message checkpoint.Message
+	if kind == finalizer.KindCheckpoint && codec.Decode(body, &message) == nil {
+		message.Anchor, message.Ancestors = nil, nil
+		body = codec.Append(nil, &message)
+	}
+	f.Peers.Send(to, kind, body)
+}
+
+func checkCatchUpAfterPruning(t *testing.T, restartSeat func(*testCluster), isBelowSnapshot, expectsGap bool) {
 	var spec localcluster.Spec
 	if isBelowSnapshot {
 		spec = frequentSnapshots
@@ -77,18 +104,16 @@ func checkCatchUpAfterPruning(t *testing.T, isIdle, isBelowSnapshot bool) {
 		runLedgerCommand("archive", seat)
 		runLedgerCommand("prune", seat)
 	}
-	require.NoError(t, c.Restart("seat:6"))
-	if isIdle {
-		require.NoError(t, c.WaitUntilReady(c.ctx))
-	}
+	restartSeat(c)
 	c.fetchJob(identity, c.runJob(device, 2).JobID, 6)
 
 	status, err := c.client.GetSeatStatus(c.ctx, 6)
 	require.NoError(t, err)
-	if isBelowSnapshot {
+	t.Logf("seat 6 lacks %d heights", status.MissingHeights)
+	if expectsGap {
 		require.Positive(t, status.MissingHeights)
 	} else if status.MissingHeights == 0 {
-		// No snapshot had followed the pruned heights, so the peers signed them again.
+		// The peers signed the pruned heights again: the seat had an anchor, or no snapshot had followed them.
 		c.fetchJob(identity, prunedID, 6)
 	}
 	runLedgerCommand("prune", c.Nodes[6])
