@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/lab/history"
+	"github.com/kaldmark-port/tallyport/internal/lab/workload"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -37,10 +40,26 @@ func TestJobsAreRefusedWithoutQuorum(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			acquireClusterSlot(t)
-			report, _ := runScenario(t, generateTrace(t, scenarioRate/3, 5), faults)
-			require.Zero(t, sumTimeline(report, 2).Acked)
+			tracePath := generateTrace(t, scenarioRate/3, 5)
+			report, directory := runScenario(t, tracePath, faults)
+			requireNoAcksWithoutQuorum(t, tracePath, directory)
 			require.Positive(t, sumTimeline(report, 1).Refused)
 		})
+	}
+}
+
+// requireNoAcksWithoutQuorum requires that no job offered from 1 s on is acked before the faults end at 4 s. An earlier
+// job may have become final before the faults, and its ack then arrives whenever the device reaches a running seat.
+func requireNoAcksWithoutQuorum(t *testing.T, tracePath, directory string) {
+	trace, err := workload.LoadTrace(tracePath, workload.ComputeTimed)
+	require.NoError(t, err)
+	records, err := history.ReadRecords(trace, directory)
+	require.NoError(t, err)
+	require.Len(t, records.Loads[0].Jobs, len(trace.Rows))
+	for _, job := range records.Loads[0].Jobs {
+		if trace.Rows[job.Row].Offset >= time.Second {
+			require.GreaterOrEqual(t, job.AckTime, 4*time.Second, "row %d", job.Row)
+		}
 	}
 }
 
