@@ -12,6 +12,6 @@ The file needs no version or checksum, and may be deleted. A ledger chunk for ea
 **What remains.** A power loss can drop that write, and a seat can crash just before it has the fifth signature. It then needs its peers, as before. No rule for honest seats closes that: a Byzantine seat
 can give a device the ack as soon as three of them have signed, when none has five signatures. P1 therefore names a seat that has stored the entry.
 
-**Test.** `TestPublishedEntriesAreFinalAgainWithoutPeers`.
+**Test.** `TestPublishedEntriesAreFinalAgainWithoutPeers`. `TestPublishedEntriesAreFinalAgainAfterPowerLoss` is an expected failure.
 
 **Cost.** One unsynced write of about 450 bytes for each height, on the ack path, and 2 MiB of disk.

@@ -3,6 +3,7 @@ package finalizer_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/checkpoint"
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/executor"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/seat/finalizer"
 	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
@@ -212,5 +214,32 @@ func TestPublishedEntriesAreFinalAgainWithoutPeers(t *testing.T) {
 		_, err = file.WriteAt([]byte("corrupt"), 5*512+300)
 		require.NoError(t, errors.Join(err, file.Close()))
 		require.EqualValues(t, 4, restartSeat(), "final height with a corrupt signature at height 5")
+	})
+}
+
+// The file system loses everything that was not synced, and only seat 0 replays the entries.
+func TestPublishedEntriesAreFinalAgainAfterPowerLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const publishedHeight = 8
+		crashed, fs := newTestQuorum(t), vfs.NewCrashableMem()
+		crashed.seats[0].fs = fs
+		chain := crashed.buildChain(publishedHeight)
+		crashed.startFinalizers()
+		for index := range crashed.seats {
+			crashed.seats[index].addEntries(chain)
+		}
+		crashed.runFor(500 * time.Millisecond)
+		require.EqualValues(t, publishedHeight, crashed.seats[0].ledger.GetLastHeight())
+
+		restarted := newTestQuorum(t)
+		restarted.seats[0].fs = fs.CrashClone(vfs.CrashCloneCfg{})
+		restarted.startFinalizers()
+		restarted.seats[0].addEntries(chain)
+		restarted.runFor(time.Second)
+		var violation error
+		if height := restarted.seats[0].ledger.GetLastHeight(); height < publishedHeight {
+			violation = fmt.Errorf("the final height is %d after the power loss, expected %d", height, publishedHeight)
+		}
+		knownbug.ExpectFailure(t, "N1-5", violation)
 	})
 }
