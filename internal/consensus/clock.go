@@ -6,22 +6,21 @@ import (
 )
 
 const (
-	// maxClockLeadMs is how far an own block's clock may be ahead of the log clock, unless rounds are slow.
+	// maxClockLeadMs is how far an own block's clock may be ahead of the log clock, unless recent rounds took longer.
 	maxClockLeadMs = 2000
-	// clockLagRounds exceeds the rounds by which the log clock trails the newest block.
-	clockLagRounds = 7
-	// A round that takes longer than maxRoundDuration is an outage.
+	// maxSlowLeadMs bounds the lead in slow rounds, since a job that is acked then loses the lead from its time to upload.
+	maxSlowLeadMs = 5000
+	// A round is an outage if it exceeds maxRoundDuration, or if the seat was without a connected quorum or suspended in it.
 	maxRoundDuration = 5 * time.Second
-	// Rounds count as slow once slowRoundCount of the last roundSampleCount were. An outage lengthens only one.
+	// Rounds count as slow once slowRoundCount of the last roundSampleCount were.
 	slowRoundCount, roundSampleCount = 3, 8
 
-	// A job's outcome is final up to outcomeRounds after the blocks whose clocks pass its deadline. If those rounds come
-	// to exceed deadlineMargin, the time from that deadline to the promised bound, the clock advances by the excess.
+	// A job's outcome is final up to outcomeRounds after the blocks whose clocks pass its deadline. While those rounds
+	// exceed deadlineMargin, the time from that deadline to the promised bound, the clock is advanced by the excess.
 	outcomeRounds  = 8
 	deadlineMargin = 5 * time.Second
-	// Such advances sum to at most maxClockAdvance, and one part in advanceRateDivisor of the elapsed time.
-	maxClockAdvance    = 10 * time.Second
-	advanceRateDivisor = 5
+	// MaxClockAdvance bounds that advance, so that it takes no more of a job's deadline than an outage does.
+	MaxClockAdvance = maxClockLeadMs * time.Millisecond
 	// maxClockStepMs bounds what one commit adds to the log clock, so that none steps over deadlineMargin. It is a replicated rule.
 	maxClockStepMs = 4900
 )
@@ -32,35 +31,52 @@ type blockClock struct {
 	// round and time are those of the last reading. round is 0 before the first.
 	round uint64
 	time  time.Duration
+	// observationTime is that of the last observeQuorum. hasOutage covers the time since the last reading.
+	observationTime time.Duration
+	hasOutage       bool
 	// roundDurations holds the newest samples first, and 0 for an outage.
 	roundDurations [roundSampleCount]time.Duration
-	// advance is what the present slow rounds have needed, and advanceDebt the part of maxClockAdvance that is used up.
-	advance, advanceDebt time.Duration
-	totalAdvance         time.Duration
+	// advance is the part of offsetMs that is taken back once rounds are fast. totalAdvance sums its increases.
+	advance, totalAdvance time.Duration
+}
+
+// observeQuorum detects outages. A running seat calls it at least once in maxSleep.
+func (b *blockClock) observeQuorum(now time.Duration, isConnected bool) {
+	wasSuspended := (now - b.observationTime).Milliseconds() > maxClockLeadMs
+	b.observationTime, b.hasOutage = now, b.hasOutage || wasSuspended || !isConnected
 }
 
 // readClockMs returns the monotonic clock plus an offset, which it first resets if the sum is below the log
 // clock or too far above it. So time lost in an outage is never made up.
 func (b *blockClock) readClockMs(now time.Duration, round, logClockMs uint64) uint64 {
-	b.advanceDebt = max(b.advanceDebt-(now-b.time)/advanceRateDivisor, 0)
-	b.addRound(now, round)
-	roundDuration := b.getSlowRoundDuration()
-	b.advanceClock(min(max(outcomeRounds*roundDuration-deadlineMargin, 0), maxClockAdvance))
-	// The lead allows for the time that a commit takes. Otherwise slow rounds would slow the log clock down.
-	maxLeadMs := max(maxClockLeadMs, (clockLagRounds*roundDuration + b.advance).Milliseconds())
 	monotonicMs, agreedMs := now.Milliseconds(), int64(logClockMs)
-	clockMs := min(max(monotonicMs+b.offsetMs, agreedMs), agreedMs+maxLeadMs)
-	b.offsetMs = clockMs - monotonicMs
+	var maxClockMs int64
+	if elapsed := now - b.time; b.round == 0 || b.hasOutage || elapsed > maxRoundDuration {
+		b.addRound(0)
+		previousClockMs := b.time.Milliseconds() + b.offsetMs
+		maxClockMs = max(previousClockMs, agreedMs+maxClockLeadMs)
+	} else {
+		b.addRound(elapsed / time.Duration(round-b.round))
+		b.updateAdvance(elapsed)
+		maxClockMs = agreedMs + b.getMaxLeadMs()
+	}
+	clockMs := min(max(monotonicMs+b.offsetMs, agreedMs), maxClockMs)
+	b.offsetMs, b.round, b.time, b.hasOutage = clockMs-monotonicMs, round, now, false
 	return uint64(clockMs)
 }
 
-func (b *blockClock) addRound(now time.Duration, round uint64) {
-	duration := (now - b.time) / time.Duration(round-b.round)
-	if b.round == 0 || duration > maxRoundDuration {
-		duration = 0
-	}
+func (b *blockClock) addRound(duration time.Duration) {
 	copy(b.roundDurations[1:], b.roundDurations[:])
-	b.roundDurations[0], b.round, b.time = duration, round, now
+	b.roundDurations[0] = duration
+}
+
+// getMaxLeadMs allows for the rounds that are not committed yet. Otherwise slow rounds would slow the log clock down.
+func (b *blockClock) getMaxLeadMs() int64 {
+	var total time.Duration
+	for _, duration := range b.roundDurations {
+		total += duration
+	}
+	return min(max(total.Milliseconds(), maxClockLeadMs), maxSlowLeadMs) + b.advance.Milliseconds()
 }
 
 func (b *blockClock) getSlowRoundDuration() time.Duration {
@@ -69,14 +85,11 @@ func (b *blockClock) getSlowRoundDuration() time.Duration {
 	return sorted[roundSampleCount-slowRoundCount]
 }
 
-// advanceClock adds the growth of neededAdvance. It ignores a small decline, so that jitter adds nothing. No advance
-// is taken back, which would delay the deadlines of the jobs that are acked meanwhile.
-func (b *blockClock) advanceClock(neededAdvance time.Duration) {
-	if neededAdvance <= b.advance/2 {
-		b.advance = neededAdvance
-	}
-	if step := min(neededAdvance-b.advance, maxClockAdvance-b.advanceDebt); step > 0 {
-		b.offsetMs += step.Milliseconds()
-		b.advance, b.advanceDebt, b.totalAdvance = b.advance+step, b.advanceDebt+step, b.totalAdvance+step
-	}
+// updateAdvance raises the advance at once. It lowers it by at most half of elapsed, so that timers keep running.
+func (b *blockClock) updateAdvance(elapsed time.Duration) {
+	neededAdvance := min(max(outcomeRounds*b.getSlowRoundDuration()-deadlineMargin, 0), MaxClockAdvance)
+	advance := max(neededAdvance, b.advance-elapsed/2)
+	b.offsetMs += advance.Milliseconds() - b.advance.Milliseconds()
+	b.totalAdvance += max(advance-b.advance, 0)
+	b.advance = advance
 }

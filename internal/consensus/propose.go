@@ -21,6 +21,7 @@ const (
 func (c *Core) proposeBlocks() {
 	c.holderQuery.isAwaiting = false
 	c.pause.updateState(c.now.Monotonic)
+	c.clock.observeQuorum(c.now.Monotonic, c.connected.count()+1 >= record.Quorum)
 	if !c.recovery.IsResumed() || c.isBehind() {
 		return
 	}

@@ -123,7 +123,8 @@ func (c *checker) observeCommit(seat record.Owner, epoch uint32, commit *consens
 	}
 	// Each restart can round a seat's clock up by a millisecond.
 	const roundingMs = 100
-	if previous := c.commits[index-1]; previous != nil && commit.ClockMs < previous.ClockMs || commit.ClockMs > uint64(c.simulation.now.Milliseconds())+roundingMs+c.sumClockAdvancesMs() {
+	maxAdvanceMs := min(c.sumClockAdvancesMs(), uint64(consensus.MaxClockAdvance.Milliseconds()))
+	if previous := c.commits[index-1]; previous != nil && commit.ClockMs < previous.ClockMs || commit.ClockMs > uint64(c.simulation.now.Milliseconds())+roundingMs+maxAdvanceMs {
 		c.addViolation(ConcernLogClock, "commit %d has log clock %d ms", commit.Index, commit.ClockMs)
 	}
 }
