@@ -4,12 +4,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/engine"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// isolationTimeout is how long a restarted seat must lack a quorum before it serves proofs, as a stalled seat does.
+// isolationTimeout is how long a restarted seat must lack a working quorum before it serves proofs, as a stalled seat does.
 const isolationTimeout = 3 * time.Second
 
 var verdictStaleKeys = intake.Verdict{Code: intake.Refused, RetryAfter: 500 * time.Millisecond, Reason: "the seat has yet to catch up with the log"}
@@ -20,6 +21,8 @@ type keyGate struct {
 	// Only the goroutine of runMonitor uses the rest.
 	hasCaughtUp, hasLostState bool
 	isolationTime             time.Time
+	// lastPosition is the quorum round and the applied commit index at the last call of canCatchUp.
+	lastPosition [2]uint64
 }
 
 // startProgress is what a keyGate needs to know of the seat.
@@ -27,7 +30,8 @@ type startProgress struct {
 	phase operator.Phase
 	// lacksKnownRecords is true while the seat's own files, or the proof of a later epoch, are ahead of its state.
 	lacksKnownRecords bool
-	hasQuorum         bool
+	// hasQuorum is true while a quorum is connected, and the seat can catch up with it.
+	hasQuorum bool
 }
 
 func (g *keyGate) applyProgress(progress startProgress, now time.Time) {
@@ -39,6 +43,18 @@ func (g *keyGate) applyProgress(progress startProgress, now time.Time) {
 	g.isOpen.Store(g.hasCaughtUp || now.Sub(g.isolationTime) >= isolationTimeout)
 }
 
+// canCatchUp reports whether the seat is advancing toward readiness, or knows that its peers are ahead.
+// A connection shows neither: the peer may be recovering, silent, or cut off from the others.
+func (g *keyGate) canCatchUp(status *engine.Status) bool {
+	if !status.Resumed {
+		// Without a fence, the seat resumes within recovery.GracePeriod or lacks the answers for it.
+		return status.FenceRound != 0 || status.FetchingSnapshot
+	}
+	previousPosition := g.lastPosition
+	g.lastPosition = [2]uint64{status.QuorumRound, status.AppliedIndex}
+	return !status.CaughtUp || g.lastPosition != previousPosition
+}
+
 func (s *seat) getStartProgress(run *epochRun, phase operator.Phase) startProgress {
 	m, seatCount := run.config.Manifest, 0
 	for owner := range record.Owner(record.OwnerCount) {
@@ -46,9 +62,10 @@ func (s *seat) getStartProgress(run *epochRun, phase operator.Phase) startProgre
 			seatCount++
 		}
 	}
+	status := run.engine.GetStatus()
 	return startProgress{
-		phase: phase, hasQuorum: seatCount >= record.Quorum,
-		lacksKnownRecords: !run.engine.GetStatus().Replayed || s.state.GetHeight() < s.ledger.GetLastHeight() || m.GetLatest() != m,
+		phase: phase, hasQuorum: seatCount >= record.Quorum && s.monitor.keys.canCatchUp(&status),
+		lacksKnownRecords: !status.Replayed || s.state.GetHeight() < s.ledger.GetLastHeight() || m.GetLatest() != m,
 	}
 }
 
