@@ -75,7 +75,7 @@ func NewConn(stream net.Conn, peerKey record.PublicKey) *Conn {
 func newSecureConn(stream *tls.Conn) *Conn {
 	state := stream.ConnectionState()
 	peerKey, _ := GetPeerKey(&state)
-	conn := NewConn(stream, peerKey)
+	conn := NewConn(meteredStream{stream}, peerKey)
 	conn.socket, conn.batcher = getSocket(stream), stream.NetConn().(*batchingSocket)
 	return conn
 }

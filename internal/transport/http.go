@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -22,6 +23,8 @@ const (
 	http2WriteTimeout     = 30 * time.Second
 	// maxHTTP2FrameBytes is the protocol's minimum, since net/http allocates a frame's declared length.
 	maxHTTP2FrameBytes = 16 << 10
+	// fieldOverheadBytes is the memory of a parsed header field, without its name and value.
+	fieldOverheadBytes = 80
 	// plainReadTimeout bounds a request and its body in ServePlainHTTP, which has no streaming calls.
 	plainReadTimeout = 30 * time.Second
 )
@@ -52,10 +55,15 @@ func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
 		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxHTTP2FrameBytes, SendPingTimeout: http2PingInterval, WriteByteTimeout: http2WriteTimeout},
 		ErrorLog:          log.New(io.Discard, "", 0), // Any client could fill the log.
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnState: func(socket net.Conn, state http.ConnState) {
+			if stream, isHTTP1 := socket.(*http1Stream); isHTTP1 && state != http.StateClosed {
+				stream.setReadingHeader(state != http.StateActive)
+			}
+		},
 		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
 			switch stream := socket.(type) {
-			case *tls.Conn:
-				socket = getSocket(stream)
+			case *http1Stream:
+				socket = getSocket(stream.Conn)
 			case http2Stream:
 				socket = stream.lease
 			}
@@ -67,7 +75,6 @@ func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
 
 // measureHeader estimates the memory of a request's header, which HPACK can encode in far fewer bytes.
 func measureHeader(request *http.Request) int {
-	const fieldOverheadBytes = 80
 	headerBytes := len(request.Method) + len(request.Host) + len(request.RequestURI)
 	for name, values := range request.Header {
 		for _, value := range values {
@@ -88,6 +95,30 @@ func (s *Server) ServePlainHTTP(ctx context.Context, listener net.Listener, hand
 		return fmt.Errorf("serving HTTP on %s: %w", listener.Addr(), err)
 	}
 	return nil
+}
+
+// http1Stream charges an incomplete header, which net/http parses line by line into many times its size.
+type http1Stream struct {
+	meteredStream
+	lease           *Lease
+	isReadingHeader bool
+	headerBytes     int
+}
+
+func (s *http1Stream) Read(buffer []byte) (int, error) {
+	byteCount, err := s.meteredStream.Read(buffer)
+	if s.isReadingHeader {
+		addedBytes := byteCount + bytes.Count(buffer[:byteCount], []byte{'\n'})*fieldOverheadBytes
+		s.headerBytes += addedBytes
+		s.lease.AddHeldBytes(addedBytes)
+	}
+	return byteCount, err
+}
+
+// setReadingHeader is called between reads. It releases the charge, which the request's handler takes over.
+func (s *http1Stream) setReadingHeader(isReadingHeader bool) {
+	s.lease.AddHeldBytes(-s.headerBytes)
+	s.isReadingHeader, s.headerBytes = isReadingHeader, 0
 }
 
 // http2Stream yields before each frame of an anonymous client, so that the handlers of its earlier requests
@@ -131,9 +162,10 @@ func (l *httpListener) serveHTTP(ctx context.Context, handler http.Handler) {
 
 // offerConnection reports whether the HTTP server took secure.
 func (l *httpListener) offerConnection(secure *tls.Conn) bool {
-	var stream net.Conn = secure
+	lease := getSocket(secure).(*Lease)
+	var stream net.Conn = &http1Stream{meteredStream: meteredStream{secure}, lease: lease}
 	if secure.ConnectionState().NegotiatedProtocol == "h2" {
-		stream = http2Stream{secure, getSocket(secure).(*Lease)}
+		stream = http2Stream{meteredStream{secure}, lease}
 	}
 	select {
 	case l.connections <- stream:

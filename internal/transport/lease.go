@@ -59,7 +59,12 @@ func GetLease(ctx context.Context) *Lease {
 }
 
 // IsAnonymous reports whether the client has yet to show a credential.
-func (l *Lease) IsAnonymous() bool { return l != nil && Account(l.account.Load()) == accountAnonymous }
+func (l *Lease) IsAnonymous() bool { return l.IsInAccount(accountAnonymous) }
+
+// IsInAccount reports whether account is charged for the connection.
+func (l *Lease) IsInAccount(account Account) bool {
+	return l != nil && Account(l.account.Load()) == account
+}
 
 // Authenticate moves a connection that is anonymous, or in AccountShared, to account. It does not block.
 func (l *Lease) Authenticate(account Account) { l.AuthenticateUntilRevoked(account, nil) }

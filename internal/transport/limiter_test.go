@@ -165,3 +165,15 @@ func TestOneOwnerCannotTakeAllMemory(t *testing.T) {
 	l := newLimiter(1<<20, defaultMaxConnections)
 	require.Equal(t, 32_768, countOpen(admitSockets(l, 1, 40_000, 0)...))
 }
+
+func TestInvalidCredentialsDelayOnlyTheirOwnConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leases, startTime := admitSockets(newLimiter(1<<20, defaultMaxConnections), 1, 5000, AccountShared), time.Now()
+		for _, lease := range leases {
+			lease.DelayAfterFailures(t.Context(), 4096)
+		}
+		require.Zero(t, time.Since(startTime))
+		leases[0].DelayAfterFailures(t.Context(), 1000)
+		require.Equal(t, 2*time.Second, time.Since(startTime))
+	})
+}

@@ -12,6 +12,8 @@ const (
 	recordLengthOffset = 3
 	// maxRecordBodyBytes is the limit of TLS 1.3.
 	maxRecordBodyBytes = 16<<10 + 256
+	// applicationDataType is the first byte of every encrypted record.
+	applicationDataType = 23
 )
 
 // recordReader reads a socket for TLS, and keeps its SO_RCVLOWAT at the bytes that the current record lacks. TLS
@@ -25,6 +27,7 @@ type recordReader struct {
 	headerBytes      int // The filled part of header.
 	missingBodyBytes int
 	lowWaterMark     int // The socket's SO_RCVLOWAT.
+	handshake        handshakeMeter
 }
 
 // Wrapper is a net.Conn whose Read is one Read of NetConn. A Network's wrappers should implement it.
@@ -47,8 +50,12 @@ func findDescriptor(socket net.Conn) syscall.RawConn {
 }
 
 func (r *recordReader) Read(buffer []byte) (int, error) {
+	lease, _ := r.socket.(*Lease)
+	if growthBytes := r.handshake.measureGrowth(); growthBytes > 0 {
+		lease.AddHeldBytes(growthBytes)
+	}
 	// The limiter must see each byte of an anonymous connection when it arrives.
-	if lease, _ := r.socket.(*Lease); r.descriptor != nil && !lease.IsAnonymous() {
+	if r.descriptor != nil && !lease.IsAnonymous() {
 		if mark := min(max(r.missingBodyBytes, 1), maxRecordBodyBytes); mark != r.lowWaterMark {
 			r.lowWaterMark = mark
 			setLowWaterMark(r.descriptor, mark)
@@ -59,15 +66,29 @@ func (r *recordReader) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+func (r *recordReader) getBodyBytes() int {
+	return int(binary.BigEndian.Uint16(r.header[recordLengthOffset:]))
+}
+
+// getContentBytes returns the size of the current record's content and padding.
+func (r *recordReader) getContentBytes() int {
+	if r.header[0] != applicationDataType {
+		return r.getBodyBytes() // A hello is not encrypted.
+	}
+	return max(r.getBodyBytes()-recordOverheadBytes, 0)
+}
+
 func (r *recordReader) trackRecords(received []byte) {
 	for len(received) > 0 {
 		byteCount := min(len(received), r.missingBodyBytes)
 		if r.missingBodyBytes -= byteCount; byteCount == 0 {
 			byteCount = copy(r.header[r.headerBytes:], received)
 			r.headerBytes += byteCount
+		} else if r.missingBodyBytes == 0 {
+			r.handshake.contentBytes += r.getContentBytes()
 		}
 		if r.headerBytes == recordHeaderBytes {
-			r.headerBytes, r.missingBodyBytes = 0, int(binary.BigEndian.Uint16(r.header[recordLengthOffset:]))
+			r.headerBytes, r.missingBodyBytes = 0, r.getBodyBytes()
 		}
 		received = received[byteCount:]
 	}
