@@ -11,6 +11,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
 	"github.com/kaldmark-port/tallyport/internal/keptinput"
+	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -34,25 +35,22 @@ func (s service) GetInput(ctx context.Context, message *devicev1.GetInputRequest
 	if err := digest.UnmarshalText([]byte(message.GetInputSha256())); err != nil || message.GetInputBytes() == 0 && digest != sha256.Sum256(nil) {
 		return newError(connect.CodeInvalidArgument, "input_sha256 must have 64 lowercase hexadecimal digits, and input_bytes must be that input's size")
 	}
-	if !s.limits.inputFetches.TryAcquire(1) {
+	heldBytes := int(min(message.GetInputBytes(), kernel.MaxInputBytes))
+	if !s.limits.downloads.admitDownload(query.Principal, heldBytes) {
 		return newRefusal(limitRetryAfter, "the seat is sending other inputs")
 	}
-	defer s.limits.inputFetches.Release(1)
-	// A seat that is behind the log may not know the worker that has the input.
-	wasReady := s.config.Backend.GetStatus().GetReady()
-	input, err := s.config.FetchInput(ctx, digest, int(message.GetInputBytes()))
-	switch {
-	case errors.Is(err, keptinput.ErrNotKept) && !wasReady:
-		return newRefusal(staleRetryAfter, reasonNotReady)
-	case errors.Is(err, keptinput.ErrNotKept):
-		return connect.NewError(connect.CodeNotFound, err)
-	case err != nil:
-		return newRefusal(time.Second, err.Error())
+	defer s.limits.downloads.releaseDownload(query.Principal, heldBytes)
+	input, err := s.fetchInput(ctx, digest, int(message.GetInputBytes()))
+	if err != nil {
+		return err
 	}
 	s.config.Logger.Info("sending a kept input", "reader", query.Principal.Name, "input_sha256", digest)
 	for chunk := range slices.Chunk(input, inputChunkBytes) {
 		if err := s.limits.inputBytes.WaitN(ctx, len(chunk)); err != nil {
 			return err
+		}
+		if failure := s.verifyQueries(&query)[0]; failure != nil {
+			return convertHintToError(convertVerdict(*failure)) // The key was revoked or replaced.
 		}
 		getCall(ctx).setDeadline(time.Now().Add(writeTimeout))
 		if err := stream.Send(&devicev1.GetInputResponse{Chunk: chunk}); err != nil {
@@ -60,4 +58,24 @@ func (s service) GetInput(ctx context.Context, message *devicev1.GetInputRequest
 		}
 	}
 	return nil
+}
+
+// fetchInput returns an input from the workers, or the error of the call.
+func (s *Server) fetchInput(ctx context.Context, digest record.Digest, inputBytes int) ([]byte, error) {
+	if !s.limits.inputFetches.TryAcquire(1) {
+		return nil, newRefusal(limitRetryAfter, "the seat is fetching other inputs")
+	}
+	defer s.limits.inputFetches.Release(1)
+	// A seat that is behind the log may not know the worker that has the input.
+	wasReady := s.config.Backend.GetStatus().GetReady()
+	input, err := s.config.FetchInput(ctx, digest, inputBytes)
+	switch {
+	case errors.Is(err, keptinput.ErrNotKept) && !wasReady:
+		return nil, newRefusal(staleRetryAfter, reasonNotReady)
+	case errors.Is(err, keptinput.ErrNotKept):
+		return nil, connect.NewError(connect.CodeNotFound, err)
+	case err != nil:
+		return nil, newRefusal(time.Second, err.Error())
+	}
+	return input, nil
 }

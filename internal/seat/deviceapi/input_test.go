@@ -71,3 +71,30 @@ func TestUnreadInputsBlockOthersOnlyForTheWriteTimeout(t *testing.T) {
 		require.NoError(t, f.receiveFirstChunk(reader))
 	})
 }
+
+func TestRevocationEndsADownload(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		reader := f.enroll(0, record.RoleReader, "claims")
+		f.Seats[0].SetFaults(deviceapitest.Faults{KeptInput: make([]byte, 1<<20)})
+		stream, err := f.rpc.GetInput(f.newContext(f.formatToken(reader, 0)), &devicev1.GetInputRequest{InputSha256: record.Digest{1}.String(), InputBytes: 1 << 20})
+		require.NoError(t, err)
+		defer stream.Close()
+		require.True(t, stream.Receive())
+		f.Log.SetKey(reader.principal, record.PublicKey{})
+		for chunkCount := 1; stream.Receive(); chunkCount++ {
+			require.LessOrEqual(t, chunkCount, 2)
+		}
+		require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(stream.Err()))
+	})
+}
+
+func TestSlowDownloadsDoNotBlockAnotherReader(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.Seats[0].SetFaults(deviceapitest.Faults{KeptInput: make([]byte, 1<<20)})
+		for _, name := range []string{"first", "second", "third"} {
+			reader := f.enroll(0, record.RoleReader, name)
+			require.NoError(t, f.receiveFirstChunk(reader))
+			require.NoError(t, f.receiveFirstChunk(reader))
+		}
+	})
+}

@@ -20,10 +20,12 @@ type limits struct {
 
 	inputFetches *semaphore.Weighted
 	inputBytes   *rate.Limiter
+	downloads    downloadLimits
 }
 
 func newLimits() *limits {
 	l := &limits{inputFetches: semaphore.NewWeighted(maxInputFetches), inputBytes: rate.NewLimiter(inputBytesPerSecond, inputChunkBytes)}
+	l.downloads.counts = map[record.Principal]int{}
 	for owner := range l.lookups {
 		l.lookups[owner] = newLookupLimits()
 		l.searchTurns[owner] = make(chan struct{}, 1)
