@@ -115,6 +115,9 @@ type Server struct {
 	resubmissionCount int64
 	// collections holds the authorized collections by their signer. Guarded by mutex.
 	collections map[record.Principal]map[*subscription]struct{}
+	// pendingRecounts holds the principals that runRecounts has yet to check. Guarded by mutex, like isRecounting.
+	pendingRecounts map[record.Principal]struct{}
+	isRecounting    bool
 	// deferredLookups holds the applied heights whose finality subscriptions await. Guarded by mutex.
 	deferredLookups map[*subscription]uint64
 	publishedHeight uint64 // guarded by mutex
@@ -129,6 +132,7 @@ func New(config Config) *Server {
 	}
 	s := &Server{config: config, mux: http.NewServeMux(), limits: newLimits(), subscriptions: map[record.JobID]*subscription{}}
 	s.collections, s.deferredLookups = map[record.Principal]map[*subscription]struct{}{}, map[*subscription]uint64{}
+	s.pendingRecounts = map[record.Principal]struct{}{}
 	if s.writeAnswers = writeAnswers; config.WrapAnswerWriter != nil {
 		s.writeAnswers = config.WrapAnswerWriter(writeAnswers)
 	}

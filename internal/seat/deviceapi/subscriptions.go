@@ -81,9 +81,7 @@ func (s *session) removeSubscription(removed *subscription) {
 	if removed.next != nil {
 		removed.next.previous = removed.previous
 	}
-	if removed.counter != nil {
-		*removed.counter--
-	}
+	removed.releaseCount()
 	if principal := removed.query.Principal; removed.query.Kind == deviceprotocol.QueryCollect {
 		if delete(server.collections[principal], removed); len(server.collections[principal]) == 0 {
 			delete(server.collections, principal)
@@ -111,12 +109,16 @@ func (s *Server) countSubscription(current *subscription, isAdmitted bool) bool 
 	}
 	current.counter = counter
 	*counter++
+	if current.enrollmentCount != s.enrollmentCounts[current.getOwner()].Load() {
+		s.queueRecount(principal) // The key may have changed since the signature check.
+	}
 	return true
 }
 
 // queueKeyChecks makes the collections of principal check their signatures. A submission needs no such
 // event, since its job always has a next record or verdict. The caller holds mutex.
 func (s *Server) queueKeyChecks(principal record.Principal) {
+	s.queueRecount(principal)
 	for current := range s.collections[principal] {
 		if !current.isKeyCheckQueued {
 			current.isKeyCheckQueued = true

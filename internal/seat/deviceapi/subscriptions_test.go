@@ -182,3 +182,17 @@ func TestLongPollHasOneDeadline(t *testing.T) {
 		require.Equal(t, 30*time.Second, time.Since(startTime))
 	})
 }
+
+func TestRevokedKeyLeavesItsOwnersCountWithoutReadingItsAnswers(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		id := f.buildSubmission(nil, "").Request.JobID
+		f.openStream().sendCopies(f.buildCollection(f.device, 0, id), 256)
+		for name, key := range map[string]record.PublicKey{"revoked": {}, "replaced": record.GetPublicKey(f.device.key)} {
+			stolen := f.enroll(0, record.RoleDevice, name)
+			f.openStream().sendCopies(f.buildCollection(stolen, 0, id), 8192)
+			f.Log.SetKey(stolen.principal, key)
+			f.enroll(0, record.RoleDevice, f.device.principal.Name) // Its key stays the same.
+			f.requireSubscriptionCount(256)
+		}
+	})
+}
