@@ -8,6 +8,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
+	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -38,7 +39,11 @@ func (b *answerBuilder) findJob(to *subscription, id record.JobID) (*ledger.Job,
 	case to.isAdmitted:
 		return b.server.findAckedJob(id) // Admission has bounded these.
 	case to.query.Kind.IsSubmit():
-		return b.server.findJob(id, b.server.limits.lookups[id.Device.Owner].selectResubmissionBudget(to.query.Signature, to.isJobOpen))
+		job, err := b.server.findJob(id, b.server.limits.lookups[id.Device.Owner].selectResubmissionBudget(to.query.Signature, to.isJobOpen))
+		if errors.Is(err, errLookupLimit) && to.session.lease.IsInAccount(transport.Account(id.Device.Owner)) {
+			return b.server.findJob(id, budgetOwnConnections)
+		}
+		return job, err
 	default:
 		return b.server.findJob(id, budgetReads)
 	}

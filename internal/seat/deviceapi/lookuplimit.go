@@ -28,10 +28,12 @@ const (
 	budgetEndedJobs
 	// budgetRepeats is for the uses of a signature beyond maxSignatureUses.
 	budgetRepeats
+	// budgetOwnConnections is for a resubmission that its budget has refused, on a connection in the owner's account.
+	budgetOwnConnections
 	budgetCount
 )
 
-var lookupMicrosecondsPerSecond = [budgetCount]rate.Limit{budgetReads: 500_000, budgetOpenJobs: 500_000, budgetEndedJobs: 250_000, budgetRepeats: 50_000}
+var lookupMicrosecondsPerSecond = [budgetCount]rate.Limit{budgetReads: 500_000, budgetOpenJobs: 500_000, budgetEndedJobs: 250_000, budgetRepeats: 50_000, budgetOwnConnections: 250_000}
 
 const (
 	lookupBurstMicroseconds = 2_000_000

@@ -20,15 +20,14 @@ import (
 
 // countUntilEviction calls addLoad on new authenticated connections, and returns how many calls preceded the first eviction.
 func (f *fixture) countUntilEviction(maxCount int, addLoad func(connection *fixture)) (count int) {
-	connection := *f
+	var connection *fixture
 	for ; count < maxCount && f.Seats[0].Server.GetStats().AuthenticatedEvictions == 0; count++ {
 		if count%100 == 0 {
-			connection.http = &http.Client{Transport: f.http.Transport.(*http.Transport).Clone()}
-			connection.rpc = devicev1connect.NewDeviceServiceClient(connection.http, f.baseURL)
+			connection = f.openConnection()
 			connection.openStream().sendQueries(f.buildCollection(f.device, 0, f.buildSubmission(nil, "").Request.JobID))
 			synctest.Wait()
 		}
-		addLoad(&connection)
+		addLoad(connection)
 		synctest.Wait()
 	}
 	return count
@@ -91,13 +90,14 @@ func TestSlowClientDoesNotRetainPublishedEntries(t *testing.T) {
 	})
 }
 
+func declareMessage(connection *fixture) {
+	connection.sendIncompleteBody(devicev1connect.DeviceServiceExchangeProcedure, binary.BigEndian.AppendUint32([]byte{0}, deviceprotocol.MaxQueryBatchBytes))
+}
+
 func TestRevokedKeysConnectionsLeaveTheOwnersAccount(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		// Each call charges 642 KiB, so 500 fill most of an account.
 		const callCount = 500
-		declareMessage := func(connection *fixture) {
-			connection.sendIncompleteBody(devicev1connect.DeviceServiceExchangeProcedure, binary.BigEndian.AppendUint32([]byte{0}, deviceprotocol.MaxQueryBatchBytes))
-		}
 		require.Equal(t, callCount, f.countUntilEviction(callCount, declareMessage))
 		f.Log.SetKey(f.device.principal, record.PublicKey{})
 		f.device = f.enroll(0, record.RoleDevice, "gateway")

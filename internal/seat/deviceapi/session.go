@@ -295,7 +295,7 @@ func (s *session) queueVerdicts(subscriptions []*subscription, verdicts []intake
 	server := s.server
 	for index, current := range subscriptions {
 		// Every seat can replay the submissions that it has seen in a block.
-		if verdicts[index].IsNew || verdicts[index].Code == intake.Logged && !current.query.Kind.IsSubmit() {
+		if verdicts[index].IsNew && !verdicts[index].IsReadmitted || verdicts[index].Code == intake.Logged && !current.query.Kind.IsSubmit() {
 			server.authenticateLease(s.lease, getSigner(&current.query))
 			break
 		}

@@ -92,6 +92,8 @@ type Intake struct {
 	atCapacityUntil [record.OwnerCount]time.Time
 	// orderingTime is a moving average of the time from a request to its commit. Guarded by mutex.
 	orderingTime time.Duration
+	// admittedSequences has the highest sequence that each enrolled device has had admitted since the start. Guarded by mutex.
+	admittedSequences map[record.DeviceID]uint64
 }
 
 // New returns an Intake. Call Run to place what it admits.
@@ -99,7 +101,10 @@ func New(config Config) *Intake {
 	if config.Traffic == nil {
 		config.Traffic = traffic.New(config.Seat, config.Logger)
 	}
-	return &Intake{config: config, wakePlacer: make(chan struct{}, 1), Window: Window{seat: config.Seat, isBypassed: true}, outage: "the seat is starting", chains: newChainSet()}
+	return &Intake{
+		config: config, wakePlacer: make(chan struct{}, 1), Window: Window{seat: config.Seat, isBypassed: true}, outage: "the seat is starting",
+		chains: newChainSet(), admittedSequences: map[record.DeviceID]uint64{},
+	}
 }
 
 // SetOutage makes Submit refuse new requests with reason, or accept them again if reason is empty.
@@ -301,7 +306,9 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, chec
 	in.chains.extendChain(waiting)
 	in.waiting = append(in.waiting, waiting)
 	in.addUnplaced(signed, checked)
-	return Verdict{Code: Pending, IsNew: true}
+	previousSequence := in.admittedSequences[jobID.Device]
+	in.admittedSequences[jobID.Device] = max(previousSequence, jobID.Sequence)
+	return Verdict{Code: Pending, IsNew: true, IsReadmitted: jobID.Sequence <= previousSequence}
 }
 
 func (in *Intake) addUnplaced(signed *Request, checked *credential) {

@@ -254,3 +254,19 @@ func TestEachRequestIsCountedByItsLastVerdict(t *testing.T) {
 		require.Equal(t, [Unauthorized + 1]uint64{Pending: 1, Refused: 2}, h.GetStats().Verdicts)
 	})
 }
+
+func TestReplayOfARequestThatTheLogSkippedIsMarkedAsReadmitted(t *testing.T) {
+	runHarness(t, nil, func(t *testing.T, h *harness) {
+		chain := signChain(3, "a", 0)
+		h.submit(chain[0])
+		h.takePayload() // Its block is never committed.
+		h.submit(chain[1])
+		require.Len(t, h.commitMempool().Skips, 1)
+		time.Sleep(2 * answerTimeout)
+		h.RefuseExpired(h.height)
+		for index, verdict := range h.Submit(chain) {
+			require.True(t, verdict.IsNew)
+			require.Equal(t, index < 2, verdict.IsReadmitted)
+		}
+	})
+}

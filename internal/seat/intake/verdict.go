@@ -32,6 +32,8 @@ type Verdict struct {
 	Height uint64
 	// IsNew marks the Pending verdict that admitted the request, as opposed to one on a copy of it.
 	IsNew bool
+	// IsReadmitted qualifies IsNew: the seat has admitted this sequence before, so other seats may know the signature.
+	IsReadmitted bool
 	// IsOpen marks the Logged verdict on a request whose job has no outcome yet.
 	IsOpen bool
 	// AreLinksFull marks the refusal of an input for which the workers' links have no room.
