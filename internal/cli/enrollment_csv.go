@@ -117,7 +117,8 @@ func (c csvColumns) checkTitleRows(needsKeys bool) error {
 	return nil
 }
 
-// checkQuotedLines rejects a row whose quoted cell encloses the line of another entry: one with a name, and a key or a ditto mark.
+// checkQuotedLines rejects a row whose quoted cell encloses the line of another entry. Such a line has a name
+// and, if the file has keys, a key or a ditto mark.
 func (c csvColumns) checkQuotedLines(row []string, firstLine int) error {
 	own, _ := c.parseRow(row, false)
 	breakCount := strings.Count(strings.Join(row, ""), "\n")
@@ -127,7 +128,7 @@ func (c csvColumns) checkQuotedLines(row []string, firstLine int) error {
 	for index, line := range c.lines[firstLine-1 : firstLine+breakCount] {
 		cells := strings.Split(line, string(c.delimiter))
 		hasDittoMark := slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) == `"` })
-		if entry, err := c.parseRow(cells, !hasDittoMark); err == nil && entry.Name != own.Name {
+		if entry, err := c.parseRow(cells, c.keyIndex >= 0 && !hasDittoMark); err == nil && len(cells) > 1 && entry.Name != own.Name {
 			return fmt.Errorf("line %d: %s may be an entry, but is inside a quoted cell; remove the quotation marks or the line break", firstLine+index, entry.Name)
 		}
 	}

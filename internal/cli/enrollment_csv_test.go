@@ -74,6 +74,11 @@ func TestNoRowIsSkippedAsATitleOrInsideQuotes(t *testing.T) {
 	}
 }
 
+func TestQuotedLineWithANameIsAmbiguousInAListWithoutKeys(t *testing.T) {
+	_, err := parseEnrollmentCSV("name,note\ncam-1,\"north gate\ncam-2,yard\ncam-3,dome 12\"\n", record.RoleDevice, false)
+	require.ErrorContains(t, err, "line 3: cam-2")
+}
+
 func FuzzParseEnrollmentCSV(f *testing.F) {
 	for _, text := range validCSVText {
 		f.Add(insertKeys(text), true)

@@ -32,8 +32,6 @@ var (
 
 	// errCorrupt marks bytes that are absent, unreadable or different from what was written.
 	errCorrupt = errors.New("corrupt data")
-	// errCutShort is an errCorrupt for bytes beyond the end of a file, which a writer may have yet to add.
-	errCutShort = fmt.Errorf("%w", errCorrupt)
 	// errUnreadable is an errCorrupt that an I/O error causes. The bytes may be intact, so they are never deleted or overwritten.
 	errUnreadable = fmt.Errorf("unreadable or %w", errCorrupt)
 )

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
@@ -19,6 +20,12 @@ import (
 
 // maxReadAheadBytes limits the decompressed bytes that a Reader processes ahead of its caller.
 const maxReadAheadBytes = 48 << 20
+
+// A running seat completes a partly written chunk within writeTimeout.
+const (
+	writeTimeout      = time.Second
+	writePollInterval = 10 * time.Millisecond
+)
 
 // Reader reads a ledger directory or an archive as it was at OpenReader. It takes no lock and writes
 // nothing, so a seat may be running on the directory. It does not use the index.
@@ -93,7 +100,19 @@ func (r *Reader) GetLastHeight() uint64 {
 
 // IsTruncated reports whether a segment has lost its end, and may have had heights above GetLastHeight.
 func (r *Reader) IsTruncated() bool {
-	return slices.ContainsFunc(r.segments, func(listed segment) bool { return !listed.sealed && (!r.isLedger || listed.hasCorruptTail) })
+	return slices.ContainsFunc(r.segments, func(listed segment) bool {
+		return !listed.sealed && (!r.isLedger || listed.hasInvalidTail() && !r.awaitGrowth(listed))
+	})
+}
+
+// awaitGrowth reports whether a seat extends listed within writeTimeout.
+func (r *Reader) awaitGrowth(listed segment) bool {
+	for deadline := time.Now().Add(writeTimeout); time.Now().Before(deadline); time.Sleep(writePollInterval) {
+		if info, err := r.directory.fs.Stat(r.directory.joinPath(listed.name)); err == nil && info.Size() > listed.bytes {
+			return true
+		}
+	}
+	return false
 }
 
 // readTask is one chunk, or one error, on its way through ReadEntries.

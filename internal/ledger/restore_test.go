@@ -69,3 +69,16 @@ func TestPowerLossAfterAnUnsyncedRestoreLosesNoOwnHeight(t *testing.T) {
 	openLedger(t, disk)
 	requireEntries(t, openLedger(t, disk.CrashClone(vfs.CrashCloneCfg{})), tiny.entries[1:])
 }
+
+func TestReaderNoticesALedgerSegmentThatEndsInsideAChunk(t *testing.T) {
+	t.Parallel()
+	tiny := newTinySegment(t)
+	for length, expected := range map[int64]bool{0: true, 100: true, tiny.chunks[1].getEnd() + 1: true, tiny.chunks[1].getEnd(): false} {
+		disk := vfs.NewMem()
+		writeFile(t, disk, disk.PathJoin(ledgerPath, lockFileName), nil)
+		writeFile(t, disk, tiny.path, tiny.data[:length])
+		reader, err := OpenReader(disk, ledgerPath, consortium.Manifest)
+		require.NoError(t, err)
+		require.Equal(t, expected, reader.IsTruncated(), "length %d", length)
+	}
+}

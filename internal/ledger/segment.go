@@ -33,8 +33,6 @@ type segment struct {
 	chunks []chunkLocation
 	// corrupt is true if the header is invalid, a valid chunk follows invalid bytes, or readErr is set.
 	corrupt bool
-	// hasCorruptTail is true if the bytes after the last valid chunk cannot be a chunk that is being written.
-	hasCorruptTail bool
 	// readErr is an errUnreadable that loadSegment met. The file may then hold more than heights.
 	readErr error
 }
@@ -83,7 +81,7 @@ func (d directory) openSegment(name string) (*segmentFile, error) {
 
 func (f *segmentFile) readBytes(offset, length int64) ([]byte, error) {
 	if offset < 0 || offset+length > f.size {
-		return nil, fmt.Errorf("%w: %d bytes at offset %d are outside the file", errCutShort, length, offset)
+		return nil, fmt.Errorf("%w: %d bytes at offset %d are outside the file", errCorrupt, length, offset)
 	}
 	data := make([]byte, length)
 	if count, err := f.ReadAt(data, offset); count < len(data) {
@@ -226,19 +224,11 @@ func (d directory) loadSegment(name string) (segment, error) {
 			return loaded, err
 		}
 	}
-	return file.scanSegment(loaded)
-}
-
-// scanSegment completes the description of a segment without a valid header or footer.
-func (f *segmentFile) scanSegment(loaded segment) (_ segment, err error) {
-	tailOffset := int64(segmentHeaderBytes)
-	if loaded.chunks, err = f.scanChunks(loaded.marker); len(loaded.chunks) > 0 {
-		loaded.heights, tailOffset = getChunkHeights(loaded.chunks), loaded.chunks[len(loaded.chunks)-1].getEnd()
+	if loaded.chunks, err = file.scanChunks(loaded.marker); len(loaded.chunks) > 0 {
+		loaded.heights = getChunkHeights(loaded.chunks)
 		loaded.corrupt = loaded.corrupt || !areConsecutive(loaded.chunks)
 	}
-	_, tailErr := f.readChunkAt(tailOffset, loaded.marker)
-	loaded.hasCorruptTail = !errors.Is(tailErr, errCutShort)
-	loaded.corrupt, loaded.readErr = loaded.corrupt || f.readErr != nil, f.readErr
+	loaded.corrupt, loaded.readErr = loaded.corrupt || file.readErr != nil, file.readErr
 	return loaded, err
 }
 
