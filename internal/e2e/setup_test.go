@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,7 +31,23 @@ type testOwner struct {
 // run executes a command line, whose arguments have no spaces, in the owner's directory.
 func (o *testOwner) run(expectedExitCode int, format string, arguments ...any) commandResult {
 	o.t.Helper()
-	return runCommand(o.ctx, o.directory, strings.Fields(fmt.Sprintf(format, arguments...))...).requireExitCode(o.t, expectedExitCode)
+	argv := strings.Fields(fmt.Sprintf(format, arguments...))
+	result := runCommand(o.ctx, o.directory, argv...)
+	for expectedExitCode == 0 && o.isRefusedAfterAmendment(result) {
+		o.t.Logf("repeating %v after: %s", argv, result.stderr)
+		time.Sleep(10 * pollInterval)
+		result = runCommand(o.ctx, o.directory, argv...)
+	}
+	return result.requireExitCode(o.t, expectedExitCode)
+}
+
+var catchingUpRefusal = regexp.MustCompile(`status 503: (seat is in phase|the seat is) catching_up`)
+
+// isRefusedAfterAmendment recognizes a refusal that waitForSeats cannot prevent: a seat stays ready for the first
+// second of a new epoch, and is then catching up if the epoch has no commit yet.
+func (o *testOwner) isRefusedAfterAmendment(result commandResult) bool {
+	_, err := os.Stat(o.getPath("data/epochs.json"))
+	return err == nil && result.exitCode != 0 && catchingUpRefusal.MatchString(result.stderr)
 }
 
 func (o *testOwner) start(commandLine string) *backgroundProcess {
