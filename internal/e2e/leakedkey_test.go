@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,7 +35,7 @@ func (h keyHolder) TakePayload(maxBytes int, backlogged bool) []byte {
 }
 
 // leakSigningKey restarts the seat of owner in this process. That seat's blocks carry what the channel gets.
-func (p *testPort) leakSigningKey(owner *testOwner) (record.Owner, chan<- []byte) {
+func (p *testPort) leakSigningKey(owner *testOwner) (_ record.Owner, _ chan<- []byte, stopSeat func()) {
 	owner.seat.kill()
 	seatConfig, err := config.LoadSeat(owner.getPath("seat.toml"))
 	require.NoError(p.t, err)
@@ -48,13 +49,14 @@ func (p *testPort) leakSigningKey(owner *testOwner) (record.Owner, chan<- []byte
 			WrapApplication: func(inner engine.Application) engine.Application { return keyHolder{inner, payloads} },
 		})
 	}()
-	p.t.Cleanup(func() {
+	stopSeat = sync.OnceFunc(func() {
 		cancel()
 		require.NoError(p.t, errors.Join(<-result, logFile.Close()))
 	})
+	p.t.Cleanup(stopSeat)
 	p.waitForText("adopted the enrolled keys", 1, func() string { return owner.readFile("leaked.log") })
 	p.waitForSeats(0, owner)
-	return seatConfig.Owner, payloads
+	return seatConfig.Owner, payloads, stopSeat
 }
 
 func (p *testPort) waitForText(text string, expectedCount int, readText func() string) {
@@ -67,9 +69,17 @@ func (p *testPort) waitForText(text string, expectedCount int, readText func() s
 }
 
 func TestRotationRevokesOnlyTheKeysThatAnotherHolderEnrolled(t *testing.T) {
+	checkRotationAfterLeak(t, false)
+}
+
+func TestRotationRevokesForeignKeysThatTheSeatSawBeforeARestart(t *testing.T) {
+	checkRotationAfterLeak(t, true)
+}
+
+func checkRotationAfterLeak(t *testing.T, restartsSeat bool) {
 	p := startPort(beginClusterTest(t), t)
 	owner := p.owners[0]
-	ownerIndex, payloads := p.leakSigningKey(owner)
+	ownerIndex, payloads, stopSeat := p.leakSigningKey(owner)
 	owner.addPrincipal("device", "camera")
 	forged := new(payload.Payload)
 	roles := []record.Role{record.RoleWorker, record.RoleReader, record.RoleDevice}
@@ -85,6 +95,10 @@ func TestRotationRevokesOnlyTheKeysThatAnotherHolderEnrolled(t *testing.T) {
 	}
 	payloads <- forged.Append(nil)
 	p.waitForText("forged", len(roles), listPrincipals)
+	if restartsSeat {
+		stopSeat()
+		p.leakSigningKey(owner)
+	}
 
 	owner.run(0, "owner rotate-keys --directory .")
 	owner.run(0, "manifest amend --manifest consortium.toml --owner-file owner.toml --output keys.toml")

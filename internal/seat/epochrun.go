@@ -39,7 +39,7 @@ type epochRun struct {
 	application *replica.Application
 	// isSeamless is true if the seat was ready at the previous epoch's end, and signs at once.
 	isSeamless bool
-	// foreignKeys are those to revoke, because the epoch retires the signing key.
+	// foreignKeys are those to revoke, because the signing key that enrolled them is retired.
 	foreignKeys []record.Enrollment
 	// computed and fetched each deliver at most one snapshot of a later epoch.
 	computed, fetched chan *statesync.Snapshot
@@ -111,7 +111,8 @@ func (s *seat) openEpoch(epochConfig *config.Seat, snapshot *statesync.Snapshot,
 		s.options.InspectEngine(run.engine)
 	}
 	run.isSeamless = isComputed && engineConfig.IsFirstStart && s.monitor.getPhase() == operator.PhaseReady
-	if previous := s.epoch.Swap(run); previous != nil && !previous.config.SigningKey.Equal(epochConfig.SigningKey) {
+	previous := s.epoch.Swap(run)
+	if previous != nil && !previous.config.SigningKey.Equal(epochConfig.SigningKey) || s.foreignKeys.HasKeysFromBefore(record.GetPublicKey(epochConfig.SigningKey)) {
 		run.foreignKeys = s.refuseForeignKeys()
 	}
 	s.mempool.StartEpoch(m, epochConfig.SigningKey)
@@ -128,9 +129,11 @@ func (s *seat) runEpochs(ctx context.Context, group *errgroup.Group) error {
 	for {
 		run, earlierRetired := s.epoch.Load(), retired
 		stopConsensus := s.startConsensus(ctx, group, run)
+		s.startRevocation(ctx, group, run.foreignKeys)
 		stopControl := startTasks(ctx, group,
 			func(ctx context.Context) error { return s.confirmEpoch(ctx, run) },
 			func(ctx context.Context) error { return s.watchForNextEpoch(ctx, run) },
+			func(ctx context.Context) error { return s.storeForeignKeys(ctx, run) },
 			adaptTask(func(ctx context.Context) { s.runMonitor(ctx, run) }),
 			adaptTask(func(ctx context.Context) { s.exchangeProofs(ctx, run.config.Manifest, run.mesh.IsConnected) }),
 			adaptTask(func(ctx context.Context) { run.application.Sync.RunBackfill(ctx, s.ledger) }),
@@ -201,7 +204,6 @@ func (s *seat) enterEpoch(ctx context.Context, group *errgroup.Group, snapshot *
 	if err := s.openEpoch(epochConfig, snapshot, isComputed); err != nil {
 		return err
 	}
-	s.startRevocation(ctx, group, s.epoch.Load().foreignKeys)
 	s.options.Logger.Info("entered a new epoch", "epoch", m.Epoch, "height", snapshot.Entry.Checkpoint.Height, "snapshot_from_peers", !isComputed)
 	if address := epochConfig.ListenAddress; address != previous.config.ListenAddress {
 		if listener, err := s.options.Network.Listen(address); err != nil {

@@ -69,6 +69,7 @@ type seat struct {
 	dispatcher    *dispatch.Dispatcher
 	evidence      *replica.EvidenceProposer
 	enroller      *replica.Enroller
+	foreignKeys   *replica.ForeignKeyFile
 	deviceAPI     *deviceapi.Server
 	statusPage    *statuspage.Page
 	ackTimer      metrics.AckTimer
@@ -173,6 +174,9 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 	s.mempool = mempool.New(m, owner, epochConfig.SigningKey, func() { s.epoch.Load().engine.NotifyPayload() })
 	s.evidence = replica.NewEvidenceProposer(m, s.state, s.mempool, s.ledger, logger)
 	s.enroller = replica.NewEnroller(s.state, s.mempool, s.ledger)
+	if err := s.loadForeignKeys(); err != nil {
+		return err
+	}
 	links := traffic.New(owner, logger)
 	s.intake = intake.New(intake.Config{
 		Manifest: m, Seat: owner, Policy: applyWrapper(s.policy, s.options.WrapPolicy), Logger: logger, Traffic: links,

@@ -11,7 +11,7 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// This file finds foreign keys: those that another holder of the seat's signing key enrolled while this process ran.
+// This file finds foreign keys: those that another holder of the seat's signing key enrolled while the seat ran.
 
 // knownKeys holds the keys that each of the owner's principals may have. It is safe for concurrent use.
 type knownKeys struct {
@@ -20,6 +20,8 @@ type knownKeys struct {
 	byPrincipal map[record.Principal][]record.PublicKey // guarded by mutex
 	// isComplete is true once byPrincipal has the keys from before this process. It is guarded by mutex.
 	isComplete bool
+	// isStored holds the foreign keys of earlier processes. It is guarded by mutex, and applies until isComplete.
+	isStored map[foreignKey]bool
 }
 
 // addKey removes the principal's other keys if replacesOthers.
@@ -30,10 +32,31 @@ func (k *knownKeys) addKey(enrollment record.Enrollment, replacesOthers bool) {
 	k.byPrincipal[enrollment.Principal] = append(others, enrollment.Key)
 }
 
-func (k *knownKeys) isForeign(principal record.Principal, key record.PublicKey) bool {
+func (k *knownKeys) setStoredKeys(keys []foreignKey) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return k.isComplete && key != record.PublicKey{} && !slices.Contains(k.byPrincipal[principal], key)
+	k.isStored = make(map[foreignKey]bool, len(keys))
+	for _, key := range keys {
+		k.isStored[key] = true
+	}
+}
+
+func (k *knownKeys) hasAdoptedKeys() bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.isComplete
+}
+
+// isForeign takes an enrollment that is in effect in state.
+func (k *knownKeys) isForeign(state *scheduler.Scheduler, enrollment record.Enrollment) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return enrollment.Key != record.PublicKey{} && !slices.Contains(k.byPrincipal[enrollment.Principal], enrollment.Key) &&
+		(k.isComplete || k.isStored[newForeignKey(state, enrollment)])
+}
+
+func newForeignKey(state *scheduler.Scheduler, enrollment record.Enrollment) foreignKey {
+	return foreignKey{enrollment.Principal.Role, enrollment.Principal.Name, enrollment.Key, state.GetRevision(enrollment.Principal)}
 }
 
 // listEnrollments yields the keys of owner's workers, readers and devices, in that order.
@@ -54,13 +77,15 @@ func listEnrollments(state *scheduler.Scheduler, owner record.Owner) iter.Seq[re
 	}
 }
 
-// AdoptKeys takes the keys that owner has in the log for its own. Only the first call does, and returns true. The state
-// must have applied all blocks of the seat's earlier processes.
+// AdoptKeys takes the keys that owner has in the log for its own, except those of a ForeignKeyFile. Only the first
+// call does, and returns true. The state must have applied all blocks of the seat's earlier processes.
 func (e *Enroller) AdoptKeys(owner record.Owner) (isFirstCall bool) {
 	e.adoptOnce.Do(func() {
 		e.state.ReadScheduler(func(state *scheduler.Scheduler) {
 			for enrollment := range listEnrollments(state, owner) {
-				e.known.addKey(enrollment, false)
+				if !e.known.isForeign(state, enrollment) {
+					e.known.addKey(enrollment, false)
+				}
 			}
 		})
 		e.known.mutex.Lock()
@@ -70,15 +95,22 @@ func (e *Enroller) AdoptKeys(owner record.Owner) (isFirstCall bool) {
 	return isFirstCall
 }
 
-// ListForeignKeys returns owner's keys that the log got since AdoptKeys, but not from Enroll.
-func (e *Enroller) ListForeignKeys(owner record.Owner) (foreign []record.Enrollment) {
+func (e *Enroller) findForeignKeys(owner record.Owner) (foreign []foreignKey) {
 	e.state.ReadScheduler(func(state *scheduler.Scheduler) {
 		for enrollment := range listEnrollments(state, owner) {
-			if e.known.isForeign(enrollment.Principal, enrollment.Key) {
-				foreign = append(foreign, enrollment)
+			if e.known.isForeign(state, enrollment) {
+				foreign = append(foreign, newForeignKey(state, enrollment))
 			}
 		}
 	})
+	return foreign
+}
+
+// ListForeignKeys returns owner's keys that the log got, but not from Enroll, since AdoptKeys or according to a ForeignKeyFile.
+func (e *Enroller) ListForeignKeys(owner record.Owner) (foreign []record.Enrollment) {
+	for _, found := range e.findForeignKeys(owner) {
+		foreign = append(foreign, record.Enrollment{Principal: record.Principal{Owner: owner, Role: found.Role, Name: found.Name}, Key: found.Key})
+	}
 	return foreign
 }
 
@@ -89,7 +121,8 @@ func (e *Enroller) RevokeForeignKeys(ctx context.Context, owner record.Owner) er
 		revocations[index].Key = record.PublicKey{}
 	}
 	return e.Enroll(ctx, revocations, func(revocation record.Enrollment, key record.PublicKey, _ bool) error {
-		if !e.known.isForeign(revocation.Principal, key) {
+		// Enroll holds the state's lock during this check.
+		if !e.known.isForeign(e.state.executor.GetScheduler(), record.Enrollment{Principal: revocation.Principal, Key: key}) {
 			return errors.New("the operator has changed one of the keys")
 		}
 		return nil

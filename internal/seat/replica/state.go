@@ -4,6 +4,7 @@ package replica
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/consensus"
@@ -17,6 +18,8 @@ import (
 type State struct {
 	mutex    sync.RWMutex
 	executor *executor.Executor // guarded by mutex
+	// keyChangeCounts grows, for each owner, after each change that may concern the keys of its principals.
+	keyChangeCounts [record.OwnerCount]atomic.Uint64
 }
 
 // NewState returns the state before the first commit.
@@ -84,6 +87,11 @@ func (s *State) Apply(commit *consensus.Commit) executor.Step {
 	s.mutex.Lock()
 	step := s.executor.UpdateState(commit)
 	s.mutex.Unlock()
+	for _, item := range step.Result.Records {
+		if enrollment, ok := item.(*record.Enrollment); ok {
+			s.keyChangeCounts[enrollment.Principal.Owner].Add(1)
+		}
+	}
 	s.executor.AddSnapshot(commit, &step)
 	return step
 }
@@ -92,4 +100,7 @@ func (s *State) replace(restored *executor.Executor) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.executor = restored
+	for owner := range s.keyChangeCounts {
+		s.keyChangeCounts[owner].Add(1)
+	}
 }
