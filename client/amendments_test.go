@@ -3,10 +3,13 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -194,5 +197,23 @@ func TestNewcomersDeviceOpensWithoutItsEpochProofs(t *testing.T) {
 		f.applyScenario(seatScenario{faults: faults{EpochProofs: amended}}, 0, 1, 2, 3, 4, 5, 6)
 		_, err = f.newClientOf(f.CopyFoundingManifest(), f.Network).OpenDevice(t.Context(), directory)
 		require.NoError(t, err)
+	})
+}
+
+func TestReadsUseANewcomersName(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		founding := amendManifest(testconsortium.ReplaceOwner(2, "rail")).FindEpoch(0)
+		reader, id := f.enroll(2, record.RoleReader, "analyst"), record.JobID{Device: record.DeviceID{Owner: 2, Name: "gate"}, Sequence: 1}
+		var request atomic.Value
+		dialer := f.serveHandler(func(writer http.ResponseWriter, received *http.Request) {
+			body, _ := io.ReadAll(received.Body)
+			request.Store(string(body))
+			writer.WriteHeader(http.StatusNotFound)
+		})
+		_, err := f.newClientOf(founding, dialer).GetJob(f.newContext(time.Minute), reader, id, client.ReadOptions{Seat: new(record.Owner(0))})
+		require.Error(t, err)
+		require.Contains(t, request.Load(), "rail/gate/1")
+		_, err = f.newClientOf(founding, dialer).GetJob(f.newContext(time.Minute), reader, id, client.ReadOptions{Seat: new(record.Owner(2))})
+		require.ErrorContains(t, err, "seat rail")
 	})
 }

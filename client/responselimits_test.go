@@ -22,12 +22,17 @@ import (
 
 // serveResponse returns a dialer whose connections lead to a server with the key of seat 0 and a fixed response.
 func (f *fixture) serveResponse(status int, contentType string, body []byte) client.Dialer {
-	server := transport.NewServer(f.TLSKeys[0])
-	server.HandleHTTP(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	return f.serveHandler(func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", contentType)
 		writer.WriteHeader(status)
 		_, _ = writer.Write(body)
-	}))
+	})
+}
+
+// serveHandler is serveResponse with a handler.
+func (f *fixture) serveHandler(handler http.HandlerFunc) client.Dialer {
+	server := transport.NewServer(f.TLSKeys[0])
+	server.HandleHTTP(handler)
 	listener, err := f.Network.Listen("127.0.0.1:0")
 	require.NoError(f.t, err)
 	go func() { _ = server.Serve(f.t.Context(), listener) }()

@@ -9,4 +9,6 @@ Found by a model that wrote none of the code. After an owner's seat and worker w
 **Fix.** An owner whose seat is silent in the log has no workers up and no slots, in the command, the page and the metrics. Without a quorum the log cannot
 record silence, so a seat that is not ready does the same for each seat to which it has no connection.
 
-**Test.** `TestWorkersOfASilentSeatAreNotUp`, for the first case. **Cost.** Running workers of a stopped seat count as not up; they cannot vote.
+**Test.** `TestWorkersOfASilentSeatAreNotUp` for the first case, and `TestThreeSeatsKilledRefuseUntilOneReturns` for the second.
+
+**Cost.** Running workers of a stopped seat count as not up; they cannot vote.

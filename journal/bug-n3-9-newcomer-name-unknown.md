@@ -8,6 +8,6 @@ Found by a model that wrote none of the code. `--seat` with that name was a usag
 
 **Fix.** An unknown name makes the commands and `OpenDevice` ask the seats.
 
-**Tests.** `TestNewcomersDeviceOpensWithoutItsEpochProofs`.
+**Tests.** `TestNewcomersDeviceOpensWithoutItsEpochProofs`, and `TestOwnersReplaceAMemberUnderLoad` for `--seat` and a reader's stored proofs.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by a model that wrote none of the code. A worker that was down was not nam
 
 **Fix.** It uses the newest. So do the owner names in the SDK's reads and errors, and in `--seat`.
 
-**Tests.** `TestStatusListsWorkersUpToTheAmendedLimit`.
+**Tests.** `TestStatusListsWorkersUpToTheAmendedLimit` and `TestReadsUseANewcomersName`.
 
 **Cost.** None.

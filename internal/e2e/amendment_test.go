@@ -123,6 +123,21 @@ func TestOwnersReplaceAMemberUnderLoad(t *testing.T) {
 	require.Contains(t, newcomer.run(1, "job get --manifest consortium.toml --device analyst rail/gate/1").stderr, "only the jobs of its own owner")
 	require.Contains(t, expelled.run(1, "submit --manifest consortium.toml --device gate --kernel cold-chain input.csv").stderr, "not enrolled")
 
+	// The directory of this reader has no epoch proof, so only the seats know the name.
+	drafter.addPrincipal("reader", "auditor")
+	require.NoError(t, os.RemoveAll(drafter.getPath("auditor/epochs.json")))
+	const tokenCommand = "token --manifest consortium.toml --device auditor --seat %s"
+	require.Equal(t, drafter.run(0, tokenCommand, expelled.name).stdout, drafter.run(0, tokenCommand, "rail").stdout)
+	jobID := drafter.submitJob("gate", "drafter.json").JobID
+	waitUntil(p.ctx, t, func() error {
+		if result := runCommand(p.ctx, drafter.directory, "job", "get", "--manifest", "consortium.toml", "--device", "auditor", "--seat", "rail", jobID); result.exitCode != 0 {
+			require.NotEqual(t, 2, result.exitCode, result.stderr)
+			return errors.New(result.stderr)
+		}
+		return nil
+	})
+	require.FileExists(t, drafter.getPath("auditor/epochs.json"))
+
 	expelled.sendFile("old.json", newcomer, "old.json")
 	require.Equal(t, oldJobID, newcomer.run(0, "verify --manifest consortium.toml --json old.json").parseJob(t).JobID)
 	require.Equal(t, "rail/crane/1", newcomer.run(0, "verify --manifest consortium.toml --json new.json").parseJob(t).JobID)

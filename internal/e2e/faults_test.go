@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,15 +28,34 @@ func TestJobsAreCertifiedWithTwoSeatsKilled(t *testing.T) {
 	}
 }
 
+// waitForWorkerStatus waits until seat 0 shows workers and slots of exactly the owners outside downOwners.
+func (c *testCluster) waitForWorkerStatus(downOwners ...int) {
+	waitUntil(c.ctx, c.t, func() error {
+		status, err := c.client.GetSeatStatus(c.ctx, 0)
+		if err != nil {
+			return err
+		}
+		for index, owner := range status.Owners {
+			if isDown := slices.Contains(downOwners, index); isDown != (owner.WorkersUp == 0) || isDown != (owner.Slots == 0) {
+				return fmt.Errorf("%s has %d workers up and %d slots", owner.Name, owner.WorkersUp, owner.Slots)
+			}
+		}
+		return nil
+	})
+}
+
 func TestThreeSeatsKilledRefuseUntilOneReturns(t *testing.T) {
 	c := startCluster(t, localcluster.Spec{})
 	c.submit("device", c.writeInput(1)).requireExitCode(t, 0)
+	c.waitForWorkerStatus()
 	require.NoError(t, c.Kill("seat:2", "seat:4", "seat:6"))
 
 	refused := c.submit("device", "--timeout", "3s", c.writeInput(2)).requireExitCode(t, 75)
 	require.Regexp(t, `retry-after \d`, refused.stderr)
 	require.Equal(t, "refused", refused.parseJob(t).Status)
 	require.Equal(t, "owner0/device/2", refused.parseJob(t).JobID)
+
+	c.waitForWorkerStatus(2, 4, 6) // The stopped log cannot record their silence.
 
 	require.NoError(t, c.Restart("seat:4"))
 	resumed := c.submit("device", c.writeInput(3)).requireExitCode(t, 0)
