@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/record"
@@ -204,6 +206,24 @@ func TestArchivedJobDoesNotRunAgainWithoutItsUnsyncedFiles(t *testing.T) {
 		require.NoError(t, err)
 		f.runJob(gateway, f.newJob())
 		f.requireResumedJobIsArchived(directory)
+	})
+}
+
+// A rollback of the file system restores the outbox's files, and also keeps the input's inode and change time.
+func TestArchivedJobDoesNotRunAgainAfterAFileSystemRollback(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory := f.createDirectory()
+		f.queueOffline(directory, 1, 1000)
+		f.runProcess(f.copyDirectory(directory)) // The copy takes the writes that the rollback discards.
+		f.Log.Prune()
+		_, device := f.openProcess(directory)
+		var violation error
+		if result, err := f.resumeJobs(device, 1)[0].Collect(f.newContext(time.Minute)); err == nil {
+			violation = fmt.Errorf("the job of sequence 1 ran again as sequence %d", result.JobID.Sequence)
+		} else {
+			require.ErrorIs(t, err, client.ErrArchived)
+		}
+		knownbug.ExpectFailure(t, "K14", violation)
 	})
 }
 

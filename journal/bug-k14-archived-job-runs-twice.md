@@ -1,6 +1,6 @@
 # K14: an archived job ran twice if an unsynced note was lost
 
-State: fixed
+State: partly fixed
 
 Known from [the design](sdk-outbox.md). A resumed request below an archived head was renumbered unless its progress file showed that a seat had
 answered it.
@@ -14,7 +14,7 @@ keeps its input. An entry that another process saw acked does so too. `Resubmit`
 would run.
 
 A rollback of the whole file system restores a valid marker. The device then has the same bytes as one that never sent the request, and the seats have
-no record, so only an archive can tell the two apart.
+no record, so only an archive can tell the two apart. `TestArchivedJobDoesNotRunAgainAfterAFileSystemRollback` is expected to fail.
 
 **Tests.** `TestArchivedJobDoesNotRunAgainWithoutItsUnsyncedFiles`, `TestArchivedJobDoesNotRunAgainFromACopyThatPredatesItsSending`,
 `TestArchivedJobThatAnotherProcessSentDoesNotRunAgain`, `TestResubmitOfArchivedIDOnAnOldCopyStoresNoFailedJob`.

@@ -1,6 +1,6 @@
 # O0: one lost disk just after the upgrade from f4794be ended the log
 
-State: fixed
+State: partly fixed
 
 Found by a model that wrote none of the code. Exactly five seats were settled and converted. One lost its disk before the first new snapshot, and neither build had a quorum again.
 
@@ -12,7 +12,8 @@ Every seat checks that it has signed nothing above the base before it converts, 
 
 **Rejected.** A wiped seat must not convert the base. If one honest seat converted and the others went back to f4794be, it may have signed the next height there, and its second signature would complete a fork.
 
-**Limit.** If the disk is lost while only one or two seats have converted, a window of about a second, and neither remaining seat is idle beyond the base, no three conversions exist. That was reasoned, not staged.
+**Limit.** If the disk is lost while only one or two seats have converted, a window of about a second, and neither remaining seat is idle beyond the base, no three conversions exist. `TestDiskLossAfterTwoConversionsDoesNotStopTheUpgrade` shows a seat in that state, among stand-in peers, and is expected to fail.
+Accepting two conversions is no fix, since two liars can announce them.
 
 **Tests.** `TestDiskLossDirectlyAfterTheUpgradeDoesNotEndTheLog`, `TestSeatWithAWholeWALJoinsABaseThatThreeSeatsConverted`, `TestSeatThatMayHaveSignedAboveTheBaseDoesNotConvertIt`.
 

@@ -1,6 +1,7 @@
 package keptinput
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -41,4 +43,23 @@ func TestWrongWallClockExpiresNoInput(t *testing.T) {
 			require.Empty(t, d.buckets, name)
 		})
 	}
+}
+
+func TestClockThatStaysAheadFromTheStartExpiresNoInput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem, digest := vfs.NewMem(), record.Digest{1}
+		d := &directory{fs: fileSystem, path: "inputs", retention: retention, maxBytes: 1 << 30, readWallClock: time.Now}
+		require.NoError(t, d.writeInput(digest, []byte("photo")))
+		d.close()
+		d = &directory{fs: fileSystem, path: "inputs", retention: retention, maxBytes: 1 << 30, readWallClock: func() time.Time { return time.Now().Add(2 * retention) }}
+		defer d.close()
+		require.NoError(t, d.writeInput(record.Digest{2}, []byte("photo")))
+		time.Sleep(maxClockSettlingTime)
+		require.NoError(t, d.makeRoom(0))
+		var violation error
+		if !slices.ContainsFunc(d.buckets, func(b *bucket) bool { _, err := d.readFile(b, digest.String()); return err == nil }) {
+			violation = errors.New("the input was deleted before its retention time")
+		}
+		knownbug.ExpectFailure(t, "N3-5", violation)
+	})
 }

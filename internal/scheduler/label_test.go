@@ -1,10 +1,12 @@
 package scheduler_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/record"
@@ -65,6 +67,21 @@ func TestTwoVotesShowTheInputIfNoHonestWorkerLacksIt(t *testing.T) {
 	c.vote(2, digest, correctOutput)
 	c.apply(0, payload.Payload{WorkerStatuses: []payload.WorkerStatus{newStatus(record.WorkerID{}, payload.WorkerDown, 0)}})
 	require.Equal(t, record.StatusDeadlineExceeded, findOnly[*record.Outcome](t, c.advanceClock(scheduler.DeadlineMs)).Status)
+}
+
+// Only three owners have a worker, so only two honest runs can contradict the report.
+func TestOneOwnerCannotChangeAFailureLabelOnASmallFleet(t *testing.T) {
+	computeLabel := func(action string) record.Status {
+		c := newCluster(t, 3, 4)
+		ownerActions[action](c, 2, c.startJob())
+		return findOnly[*record.Outcome](t, c.advanceClock(scheduler.DeadlineMs)).Status
+	}
+	require.Equal(t, record.StatusInputUnavailable, computeLabel("none"))
+	var violation error
+	if label := computeLabel("input present"); label != record.StatusInputUnavailable {
+		violation = fmt.Errorf("one false input report changes the label to %s", label)
+	}
+	knownbug.ExpectFailure(t, "K19", violation)
 }
 
 func runFailureLabels(t *testing.T, observe observer) {

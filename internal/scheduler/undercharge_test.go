@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/lab/randomscenario"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -40,6 +41,15 @@ func TestSlowLogConfirmsNoSlowdownOfUnderchargedJobs(t *testing.T) {
 			require.Zero(t, runModel(t, s).refusalCount, "log delay of %d ms, period of %d ms", slowLogMs, honestPeriodMs)
 		}
 	}
+}
+
+func TestManyUnderchargedJobsOnASlowLogRefuseNoOtherOwner(t *testing.T) {
+	t.Parallel()
+	s := newUnderchargeScenario(7, 64, 40, 1000)
+	s.addPeriodicJobs(attackers, 0, 2000, 16, 50)
+	require.Zero(t, runModel(t, s).refusalCount)
+	s.slowLogMs = 300
+	knownbug.ExpectFailure(t, "Y6", checkLimit("refusal count", runModel(t, s).refusalCount, 0))
 }
 
 func TestUnderchargedJobsRefuseNoOtherOwner(t *testing.T) {

@@ -2,6 +2,7 @@ package upgrade_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/durable"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
 	"github.com/kaldmark-port/tallyport/internal/seat/upgrade"
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -83,6 +85,26 @@ func TestSeatWithAWholeWALJoinsABaseThatThreeSeatsConverted(t *testing.T) {
 	f.requireUpgrade(behindDisk, behindSeat)
 	// A restart needs no quorum either.
 	require.Equal(t, f.settled.BaseHeight, f.requireUpgrade(behindDisk, behindSeat).GetSignedHeight())
+}
+
+// Seats 1 and 2 have converted on a quorum's announcements. The fifth settled seat then lost its disk, before the other two saw it.
+func TestDiskLossAfterTwoConversionsDoesNotStopTheUpgrade(t *testing.T) {
+	f := newFixture(t)
+	f.serveConvertedPeers(1, 2)
+	f.serveProtocols(3, map[string]transport.Handler{upgrade.Protocol: f.settled.ServeConn})
+	for _, owner := range []record.Owner{4, 5, 6} {
+		f.serveProtocols(owner, map[string]transport.Handler{upgrade.Protocol: upgrade.Announcement{RulesVersion: manifest.RulesVersion}.ServeConn})
+	}
+	directory := f.inspectDisk(f.copyDisk(settledSeat), settledSeat)
+	require.Equal(t, f.settled, directory.GetAnnouncement())
+	var violation error
+	f.runUntilLogged(settledSeat, func(ctx context.Context, client *statesync.Client) {
+		if err := directory.Upgrade(ctx, client); err != nil {
+			require.ErrorIs(t, err, context.Canceled)
+			violation = fmt.Errorf("seat %d waits for a fifth settled seat or a third conversion", settledSeat)
+		}
+	})
+	knownbug.ExpectFailure(t, "O0", violation)
 }
 
 func TestSeatThatMayHaveSignedAboveTheBaseDoesNotConvertIt(t *testing.T) {
