@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -83,6 +85,8 @@ type logModel struct {
 	// orderedCounts and maxDelay cover the second half of a run.
 	orderedCounts       ownerCounts
 	maxDelay, lastDelay time.Duration
+	// refusalCounts covers the whole run. It counts the requests that waited longer than a seat allows, for room or for the log.
+	refusalCounts ownerCounts
 }
 
 type modelRequest struct {
@@ -95,17 +99,20 @@ const (
 	modelBaseDelay = 40 * time.Millisecond
 	modelStep      = 10 * time.Millisecond
 	modelSeconds   = 10
+	// modelWindowWait is the device API's timeout for a reservation.
+	modelWindowWait = 700 * time.Millisecond
 )
 
-// runLogModel offers rates[seat][owner] requests a second. The seats from firstLiar on have no window, and
-// fill the log's queue up to a second.
-func runLogModel(t *testing.T, rates [record.OwnerCount]ownerCounts, firstLiar record.Owner) (ratesServed ownerCounts, maxDelay time.Duration) {
+// simulateLog offers rates[seat][owner] requests a second. The seats from firstLiar on have no window, and
+// fill the log's queue up to a second. The log orders laterCapacity requests a second in the second half of the run.
+func simulateLog(t *testing.T, rates [record.OwnerCount]ownerCounts, firstLiar record.Owner, laterCapacity int) *logModel {
 	m := new(logModel)
 	synctest.Test(t, func(t *testing.T) {
 		const stepsPerSecond = int(time.Second / modelStep)
+		capacity := modelCapacity
 		for step := range modelSeconds * stepsPerSecond {
 			if step == modelSeconds*stepsPerSecond/2 {
-				m.orderedCounts, m.maxDelay = ownerCounts{}, 0
+				m.orderedCounts, m.maxDelay, capacity = ownerCounts{}, 0, laterCapacity
 			}
 			for index := range record.OwnerCount * record.OwnerCount {
 				seat, owner := record.Owner(index/record.OwnerCount), record.Owner(index%record.OwnerCount)
@@ -117,13 +124,22 @@ func runLogModel(t *testing.T, rates [record.OwnerCount]ownerCounts, firstLiar r
 					m.windows[seat].Release(owner, count)
 				}
 				m.backlogs[seat][owner], m.unordered[seat][owner] = m.backlogs[seat][owner]-count, m.unordered[seat][owner]+count
+				if m.backlogs[seat][owner] > rates[seat][owner]*int(modelWindowWait/modelStep)/stepsPerSecond {
+					m.refusalCounts[owner] += rates[seat][owner] / stepsPerSecond
+				}
 				m.windows[seat].setUnordered(m.unordered[seat])
 				m.queue = append(m.queue, slices.Repeat([]modelRequest{{seat, owner, time.Now()}}, count)...)
 			}
 			time.Sleep(modelStep)
-			m.commitRequests(modelCapacity / stepsPerSecond)
+			m.commitRequests(capacity / stepsPerSecond)
 		}
 	})
+	return m
+}
+
+// runLogModel is simulateLog at a constant capacity.
+func runLogModel(t *testing.T, rates [record.OwnerCount]ownerCounts, firstLiar record.Owner) (ratesServed ownerCounts, maxDelay time.Duration) {
+	m := simulateLog(t, rates, firstLiar, modelCapacity)
 	for owner, count := range m.orderedCounts {
 		ratesServed[owner] = count / (modelSeconds / 2)
 	}
@@ -140,6 +156,9 @@ func (m *logModel) commitRequests(maxCount int) {
 		m.orderedCounts[request.owner]++
 		m.lastDelay = time.Since(request.admittedAt)
 		m.maxDelay = max(m.maxDelay, m.lastDelay)
+		if m.lastDelay > answerTimeout {
+			m.refusalCounts[request.owner]++
+		}
 	}
 	for seat := range m.windows {
 		m.windows[seat].addCommit(&result, loggedBatch{}, m.unordered[seat], m.lastDelay)
@@ -193,4 +212,33 @@ func TestSeatsThatFillTheLogDoNotShrinkTheOthersWindows(t *testing.T) {
 	served, delay := runLogModel(t, offerAtOwnSeats(offered), 5)
 	require.Greater(t, delay, 3*targetDelay)
 	require.InEpsilonSlice(t, offered[:5], served[:5], 0.05, "the growing queue holds a few percent")
+}
+
+// countRefusalsBesideFlood counts those of six owners that each offer 90% of an equal share of laterCapacity.
+func countRefusalsBesideFlood(t *testing.T, floodedSeatCount, laterCapacity int) int {
+	rate := laterCapacity / record.OwnerCount * 9 / 10
+	rates := offerAtOwnSeats(ownerCounts{0, rate, rate, rate, rate, rate, rate})
+	for seat := range floodedSeatCount {
+		rates[seat][0] = 2 * modelCapacity
+	}
+	refusalCounts := simulateLog(t, rates, record.OwnerCount, laterCapacity).refusalCounts
+	require.Equal(t, floodedSeatCount > 0, refusalCounts[0] > 0)
+	return refusalCounts.sum() - refusalCounts[0]
+}
+
+func TestFloodOfTheSeatsRefusesNoOwnerWithinItsShare(t *testing.T) {
+	for _, floodedSeatCount := range []int{1, record.OwnerCount} {
+		require.Zero(t, countRefusalsBesideFlood(t, floodedSeatCount, modelCapacity))
+		require.Zero(t, countRefusalsBesideFlood(t, floodedSeatCount, modelCapacity/2))
+	}
+}
+
+// A flood keeps targetDelay of requests in the log's queue, which take answerTimeout at a quarter of the capacity.
+func TestFloodOfSeatsThatSlowDownRefusesNoOwnerWithinItsShare(t *testing.T) {
+	require.Zero(t, countRefusalsBesideFlood(t, 0, modelCapacity/4))
+	var violation error
+	if count := countRefusalsBesideFlood(t, 1, modelCapacity/4); count > 0 {
+		violation = fmt.Errorf("%d requests of the other owners are refused", count)
+	}
+	knownbug.ExpectFailure(t, "K8", violation)
 }
