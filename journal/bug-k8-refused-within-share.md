@@ -8,8 +8,16 @@ Known from [the measurements of shares](shares.md) and [of overload](overload.md
 |---|---|
 | On shared cores, three or more overloading owners filled the slow start's limit, which was capped only for two. An owner at half its share had 2,395 refusals on 14 cores in the model. | Mostly fixed in rules version 16: an owner within its share of the limit has a higher one, which grows with the certified cost. It has no refusal there (`TestSixFloodsOnSharedCoresRefuseNoOwnerWithinItsShare`). At 70% of its share it still has 20 in two seeds, against 6,605. |
 | The same on 4 cores. | Open (`TestSixFloodsOnFourCoresRefuseNoOwnerWithinItsShare`, expected to fail). Doubling that limit and the share of it failed 36 accepted jobs of 2 s in 8 seeds, and a refusal is the smaller harm. |
-| One owner offers more than the seats can order, and the others' requests time out in their windows. | Open and not reproduced; it showed only on separate machines. It has no test. |
+| One owner offers more than the seats can order, and the others' requests time out in their windows. | Partly fixed; see below. It showed on separate machines, and those runs were not repeated. |
+
+Two causes of the third part were found by reading the code and in a model:
+
+- **A shared stream.** One goroutine waited for the windows of all owners on a stream, so one owner's full window used up the others' 700 ms. Each owner has its own
+  (`TestFullWindowOfOneOwnerDelaysNoOtherOwnerOnTheStream`). The owners of one stream still share its limit of 1,024 unanswered queries.
+- **The log's queue.** A flood keeps 250 ms of requests in it. In the model that refuses nobody else, even if the capacity halves (`TestFloodOfTheSeatsRefusesNoOwnerWithinItsShare`).
+  After a drop to a quarter, or a third if all seats are flooded, that queue outlasts the answer's timeout of 1 s (`TestFloodOfSeatsThatSlowDownRefusesNoOwnerWithinItsShare`, expected to fail).
+  A shorter queue would only move that threshold, and would limit the rate between distant seats. A longer timeout would delay the refusals of an outage. Neither was built.
 
 With the default, equal shares, the busiest owner of the tests is beyond its share. [T3](bug-t3-limits-with-equal-shares.md) covers it.
 
-**Cost.** Under six floods on 14 cores, a job takes 3.20 runs instead of 3.12, and 2% fewer are certified.
+**Cost.** Under six floods on 14 cores, a job takes 3.20 runs instead of 3.12, and 2% fewer are certified. A batch of submissions passes one more goroutine (not measured).

@@ -53,7 +53,7 @@ type event struct {
 	recordIndex int
 }
 
-// session holds the subscriptions of one stream or unary call. Its checker and its writer are
+// session holds the subscriptions of one stream or unary call. Its checker, its admitters and its writer are
 // goroutines that run only while their queues are not empty.
 type session struct {
 	server *Server
@@ -73,6 +73,9 @@ type session struct {
 	checking, writing bool
 	closed            bool
 	progress          sync.Cond // signals a change of unansweredCount or closed
+	// unadmitted holds each device owner's submissions until that owner's admitter takes them.
+	unadmitted  [record.OwnerCount][]*subscription
+	isAdmitting [record.OwnerCount]bool
 	// firstRecordTime is when the first published record in events was queued, or zero.
 	firstRecordTime time.Time
 	// takenEventCount counts the events that the writer holds.
@@ -89,6 +92,7 @@ func (s *Server) newSession(ctx context.Context, send func([]deviceprotocol.Answ
 // stop ends all subscriptions. The caller holds Server.mutex.
 func (s *session) stop() {
 	s.closed, s.queries, s.events = true, nil, nil
+	clear(s.unadmitted[:])
 	for _, current := range s.subscriptions {
 		s.removeSubscription(current)
 	}
@@ -181,12 +185,12 @@ func (s *session) runChecker() {
 	s.server.mutex.Lock()
 	defer s.server.mutex.Unlock()
 	for len(s.queries) > 0 {
-		var submissions, collections []*subscription
+		var collections []*subscription
 		for _, query := range s.queries {
 			s.removeSubscription(s.subscriptions[query.Tag])
 			switch query.Kind {
 			case deviceprotocol.QuerySubmit, deviceprotocol.QuerySubmitEarly, deviceprotocol.QuerySubmitFromHome:
-				submissions = append(submissions, s.addSubscription(query))
+				s.queueSubmission(s.addSubscription(query))
 			case deviceprotocol.QueryCollect:
 				collections = append(collections, s.addSubscription(query))
 			default:
@@ -194,12 +198,10 @@ func (s *session) runChecker() {
 			}
 		}
 		s.queries = nil
-		s.server.stats.Submissions += uint64(len(submissions))
 		s.server.stats.Collections += uint64(len(collections))
 		s.progress.Broadcast()
 		s.server.mutex.Unlock()
 		failureCount := s.queueVerdicts(collections, s.checkCollections(collections))
-		failureCount += s.admitSubmissions(submissions)
 		s.lease.DelayAfterFailures(s.ctx, failureCount)
 		s.server.mutex.Lock()
 	}
@@ -209,14 +211,36 @@ func (s *session) runChecker() {
 
 func (s *subscription) getOwner() record.Owner { return s.query.JobID.Device.Owner }
 
-// admitSubmissions checks submissions as the window makes room, and returns how many are unauthorized.
-func (s *session) admitSubmissions(submissions []*subscription) (failureCount int) {
-	slices.SortStableFunc(submissions, func(a, b *subscription) int { return cmp.Compare(a.getOwner(), b.getOwner()) })
+// queueSubmission is called with Server.mutex held.
+func (s *session) queueSubmission(submission *subscription) {
+	s.server.stats.Submissions++
+	owner := submission.getOwner()
+	s.unadmitted[owner] = append(s.unadmitted[owner], submission)
+	if !s.isAdmitting[owner] {
+		s.isAdmitting[owner] = true
+		s.goroutines.Go(func() { s.runAdmitter(owner) })
+	}
+}
+
+// runAdmitter serves one device owner, so that the wait for its window delays no other query.
+func (s *session) runAdmitter(owner record.Owner) {
+	s.server.mutex.Lock()
+	defer s.server.mutex.Unlock()
+	for len(s.unadmitted[owner]) > 0 {
+		submissions := s.unadmitted[owner]
+		s.unadmitted[owner] = nil
+		s.server.mutex.Unlock()
+		s.lease.DelayAfterFailures(s.ctx, s.admitSubmissions(owner, submissions))
+		s.server.mutex.Lock()
+	}
+	s.isAdmitting[owner] = false
+	s.updateCharge()
+}
+
+// admitSubmissions checks submissions as owner's window makes room, and returns how many are unauthorized.
+func (s *session) admitSubmissions(owner record.Owner, submissions []*subscription) (failureCount int) {
 	for window := s.server.config.Window; len(submissions) > 0; {
-		owner, count := submissions[0].getOwner(), 1
-		for count < min(len(submissions), maxReservation) && submissions[count].getOwner() == owner {
-			count++
-		}
+		count := min(len(submissions), maxReservation)
 		if grantedCount := window.Reserve(s.ctx, owner, count, submissions[0].receivedAt.Add(maxWindowWait)); grantedCount > 0 {
 			count = grantedCount
 			open := s.dropCanceled(submissions[:count])

@@ -273,6 +273,19 @@ func TestSubmissionThatIsCanceledWhileItWaitsGetsNoAnswer(t *testing.T) {
 	})
 }
 
+func TestFullWindowOfOneOwnerDelaysNoOtherOwnerOnTheStream(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.Seats[0].SetFaults(deviceapitest.Faults{FullWindows: [record.OwnerCount]bool{1: true}})
+		stream, first, waiting := f.openStream(), f.buildSubmission(nil, "first"), f.buildSubmission(nil, "waiting")
+		waiting.Tag, waiting.Request.JobID.Device.Owner = 100, 1
+		stream.sendQueries(first, waiting)
+		stream.requireKinds(deviceprotocol.AnswerAck)
+		stream.sendQueries(f.buildSubmission(first.Request, "second"))
+		stream.requireKinds(deviceprotocol.AnswerAck)
+		require.Equal(t, waiting.Tag, stream.requireKinds(deviceprotocol.AnswerRefused)[0].Tag)
+	})
+}
+
 func TestFullWindowRefusesNewRequestsUncheckedAndAnswersLoggedOnes(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		stream, first := f.openStream(), f.buildSubmission(nil, "first")

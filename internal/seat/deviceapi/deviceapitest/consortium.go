@@ -108,6 +108,8 @@ type Faults struct {
 	HasGap bool
 	// WindowFull makes every reservation fail at its deadline.
 	WindowFull bool
+	// FullWindows is WindowFull for single device owners.
+	FullWindows [record.OwnerCount]bool
 	// CatchingUp makes the seat report that phase, and know no key.
 	CatchingUp bool
 	// Stalled makes the seat report that phase.
@@ -156,8 +158,8 @@ func (s *Seat) wrapAnswerWriter(write deviceapi.AnswerWriter) deviceapi.AnswerWr
 }
 
 // Reserve implements deviceapi.Window.
-func (s *Seat) Reserve(_ context.Context, _ record.Owner, count int, deadline time.Time) int {
-	if s.getFaults().WindowFull {
+func (s *Seat) Reserve(_ context.Context, owner record.Owner, count int, deadline time.Time) int {
+	if faults := s.getFaults(); faults.WindowFull || faults.FullWindows[owner] {
 		time.Sleep(time.Until(deadline))
 		return 0
 	}
