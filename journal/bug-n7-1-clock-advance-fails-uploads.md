@@ -6,8 +6,10 @@ Found by a model that wrote none of the code. Two seats were down, and a third h
 
 **Cause.** The first fix of [H1](bug-h1-slow-rounds-slow-the-log-clock.md) advanced the block clock by up to 10 s, and never took that back. No release had it.
 
-**Fix.** The advance is at most 2 s, and is taken back once rounds are fast.
+**Fix.** The advance is removed, and the simulator again requires that the log clock never passes real time.
 
-**Tests.** `TestSlowRoundsLeaveNoAdvanceOnTheLogClock`, `TestRepeatedSlowRoundsDoNotAccumulateAdvances`, and the lower bound of 23 s in `TestDeadlineIsCommittedInTimeAfterRoundsSlowDown`.
+**Tests.** `TestSlowRoundsLeaveNoAdvanceOnTheLogClock`, and the lower bound of 25 s in `TestDeadlineIsCommittedInTimeAfterRoundsSlowDown`.
 
-**Cost.** More outcomes are [late after a slowdown](bug-n7-2-late-outcome-after-slowdown.md). Timers run at half speed for up to 4 s after slow rounds.
+**Cost.** More outcomes are [late after a slowdown](bug-n7-2-late-outcome-after-slowdown.md).
+
+**Not traced.** On busy cores this upload sometimes starts again from byte 0, and then fails at its full deadline. That happened in 3 of 8 runs without a slow disk, and in 4 of 8 with one on 06d8b20.

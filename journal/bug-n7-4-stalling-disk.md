@@ -8,6 +8,6 @@ Found by a model that wrote none of the code. Two seats were down, and every eig
 
 **Fix.** The lead is the sum of the last eight rounds, up to 5 s.
 
-**What remains.** Of 112 jobs, 18 take over 30 s, at most 34.0 s. Two stalls within one commit exceed the lead, and stalls after the deadline delay the outcome, as in [N7-2](bug-n7-2-late-outcome-after-slowdown.md).
+**What remains.** Of 117 jobs, 7 take over 30 s, at most 30.4 s. Two stalls within one commit exceed the lead, and stalls after the deadline delay the outcome, as in [N7-2](bug-n7-2-late-outcome-after-slowdown.md).
 
 **Tests.** `TestLogClockFollowsRealTimeAcrossSingleSlowSyncs`. The expected failures in `TestDeadlineIsCommittedInTimeAfterRoundsSlowDown` show both remaining causes.

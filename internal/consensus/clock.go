@@ -1,9 +1,6 @@
 package consensus
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// maxClockLeadMs is how far an own block's clock may be ahead of the log clock, unless recent rounds took longer.
@@ -12,16 +9,9 @@ const (
 	maxSlowLeadMs = 5000
 	// A round is an outage if it exceeds maxRoundDuration, or if the seat was without a connected quorum or suspended in it.
 	maxRoundDuration = 5 * time.Second
-	// Rounds count as slow once slowRoundCount of the last roundSampleCount were.
-	slowRoundCount, roundSampleCount = 3, 8
-
-	// A job's outcome is final up to outcomeRounds after the blocks whose clocks pass its deadline. While those rounds
-	// exceed deadlineMargin, the time from that deadline to the promised bound, the clock is advanced by the excess.
-	outcomeRounds  = 8
-	deadlineMargin = 5 * time.Second
-	// MaxClockAdvance bounds that advance, so that it takes no more of a job's deadline than an outage does.
-	MaxClockAdvance = maxClockLeadMs * time.Millisecond
-	// maxClockStepMs bounds what one commit adds to the log clock, so that none steps over deadlineMargin. It is a replicated rule.
+	// roundSampleCount exceeds the rounds by which the log clock trails the newest block.
+	roundSampleCount = 8
+	// maxClockStepMs bounds what one commit adds to the log clock, so that none steps from a job's deadline past 30 s. It is a replicated rule.
 	maxClockStepMs = 4900
 )
 
@@ -36,8 +26,6 @@ type blockClock struct {
 	hasOutage       bool
 	// roundDurations holds the newest samples first, and 0 for an outage.
 	roundDurations [roundSampleCount]time.Duration
-	// advance is the part of offsetMs that is taken back once rounds are fast. totalAdvance sums its increases.
-	advance, totalAdvance time.Duration
 }
 
 // observeQuorum detects outages. A running seat calls it at least once in maxSleep.
@@ -57,7 +45,6 @@ func (b *blockClock) readClockMs(now time.Duration, round, logClockMs uint64) ui
 		maxClockMs = max(previousClockMs, agreedMs+maxClockLeadMs)
 	} else {
 		b.addRound(elapsed / time.Duration(round-b.round))
-		b.updateAdvance(elapsed)
 		maxClockMs = agreedMs + b.getMaxLeadMs()
 	}
 	clockMs := min(max(monotonicMs+b.offsetMs, agreedMs), maxClockMs)
@@ -76,20 +63,5 @@ func (b *blockClock) getMaxLeadMs() int64 {
 	for _, duration := range b.roundDurations {
 		total += duration
 	}
-	return min(max(total.Milliseconds(), maxClockLeadMs), maxSlowLeadMs) + b.advance.Milliseconds()
-}
-
-func (b *blockClock) getSlowRoundDuration() time.Duration {
-	sorted := b.roundDurations
-	slices.Sort(sorted[:])
-	return sorted[roundSampleCount-slowRoundCount]
-}
-
-// updateAdvance raises the advance at once. It lowers it by at most half of elapsed, so that timers keep running.
-func (b *blockClock) updateAdvance(elapsed time.Duration) {
-	neededAdvance := min(max(outcomeRounds*b.getSlowRoundDuration()-deadlineMargin, 0), MaxClockAdvance)
-	advance := max(neededAdvance, b.advance-elapsed/2)
-	b.offsetMs += advance.Milliseconds() - b.advance.Milliseconds()
-	b.totalAdvance += max(advance-b.advance, 0)
-	b.advance = advance
+	return min(max(total.Milliseconds(), maxClockLeadMs), maxSlowLeadMs)
 }

@@ -35,7 +35,7 @@ func TestLogClockFollowsRealTimeInSlowRounds(t *testing.T) {
 			t.Parallel()
 			n := newTestNetwork(t, 8*time.Millisecond)
 			n.slowDownDisk(syncDuration)
-			n.runFor(20 * syncDuration) // The clock first advances by the growth of the commit time.
+			n.runFor(20 * syncDuration) // The log clock first falls behind by the growth of the commit time.
 			startMs := n.seats[0].position.ClockMs
 			n.runFor(duration)
 			require.InDelta(t, duration.Milliseconds(), n.seats[0].position.ClockMs-startMs, float64(syncDuration.Milliseconds()), "log time in %v", duration)
@@ -75,7 +75,7 @@ func checkOutcomeTime(t *testing.T, jobAge, syncDuration time.Duration) error {
 		n.runFor(networkStep)
 		require.LessOrEqual(t, position.ClockMs-previous.ClockMs, (position.Index-previous.Index)*uint64(bound.Milliseconds()-deadlineMs))
 	}
-	require.Greater(t, n.now-ackTime, deadlineMs*time.Millisecond-MaxClockAdvance, "time to the deadline with syncs of %v", syncDuration)
+	require.Greater(t, n.now-ackTime, deadlineMs*time.Millisecond, "time to the deadline with syncs of %v", syncDuration)
 	if outcomeTime := n.now - ackTime + syncDuration; outcomeTime >= bound {
 		return fmt.Errorf("the outcome takes %v with syncs of %v from %v after the ack", outcomeTime, syncDuration, jobAge)
 	}
@@ -84,10 +84,10 @@ func checkOutcomeTime(t *testing.T, jobAge, syncDuration time.Duration) error {
 
 func TestDeadlineIsCommittedInTimeAfterRoundsSlowDown(t *testing.T) {
 	t.Parallel()
-	for _, syncMs := range []time.Duration{550, 700, 1000, 1300} {
+	for _, syncMs := range []time.Duration{550, 700, 1000} {
 		require.NoError(t, checkOutcomeTime(t, 0, syncMs*time.Millisecond))
 	}
-	for _, syncMs := range []time.Duration{2000, 3000} {
+	for _, syncMs := range []time.Duration{1300, 2000, 3000} {
 		knownbug.ExpectFailure(t, "H1", checkOutcomeTime(t, 0, syncMs*time.Millisecond))
 	}
 	knownbug.ExpectFailure(t, "N7-2", checkOutcomeTime(t, 24*time.Second, 1300*time.Millisecond))
@@ -152,15 +152,14 @@ func TestLogClockFollowsRealTimeAcrossSingleSlowSyncs(t *testing.T) {
 	require.InDelta(t, n.now.Milliseconds(), n.seats[0].position.ClockMs, 500)
 }
 
-func TestRepeatedSlowRoundsDoNotAccumulateAdvances(t *testing.T) {
-	var clock blockClock
-	var now time.Duration
-	var clockMs uint64
-	for round := uint64(1); now < time.Hour; round++ {
-		if now += time.Millisecond; round%(2*roundSampleCount) < slowRoundCount {
-			now += 2 * time.Second
+func TestTwoLyingLeadersNeitherHastenNorStopTheLogClock(t *testing.T) {
+	for _, liarClockMs := range []uint64{0, 1 << 40} {
+		n := newTestNetwork(t, 25*time.Millisecond)
+		for _, liar := range n.seats[5:] {
+			liar.editHeader = func(header *record.BlockHeader) { header.ClockMs = liarClockMs }
 		}
-		clockMs = clock.readClockMs(now, round, clockMs)
+		n.runFor(time.Second)
+		require.LessOrEqual(t, int64(n.seats[0].position.ClockMs), n.now.Milliseconds())
+		require.Greater(t, int64(n.seats[0].position.ClockMs), n.now.Milliseconds()-200)
 	}
-	require.LessOrEqual(t, int64(clockMs), (now + MaxClockAdvance).Milliseconds())
 }

@@ -71,7 +71,7 @@ func (c *Core) deliverCommit(leaders []*vertex) {
 	parents := c.dag.appendPreviousRoundParents(make([]*vertex, 0, record.OwnerCount), leaders[0])
 	previousClockMs := position.ClockMs
 	medianClockMs := computeMedian(parents, func(parent *vertex) uint64 { return parent.Header.ClockMs })
-	position.ClockMs = min(max(medianClockMs, previousClockMs), previousClockMs+maxClockStepMs)
+	position.ClockMs = min(max(medianClockMs, findHonestClockMs(leaders), previousClockMs), previousClockMs+maxClockStepMs)
 	commit.ClockMs = position.ClockMs
 	commit.WallTimeMs = computeMedian(parents, func(parent *vertex) uint64 { return parent.Header.WallTimeMs })
 
@@ -134,6 +134,17 @@ func computeMedian(parents []*vertex, getValue func(*vertex) uint64) uint64 {
 	}
 	slices.Sort(values)
 	return values[len(values)/2]
+}
+
+// findHonestClockMs returns the highest clock that at least one honest author of leaders has reached, or 0.
+// It is a round newer than the median of their parents, which matters for deadlines when rounds are slow.
+func findHonestClockMs(leaders []*vertex) uint64 {
+	var clocksMs [record.OwnerCount]uint64
+	for _, leader := range leaders {
+		clocksMs[leader.reference.Author] = leader.Header.ClockMs
+	}
+	slices.Sort(clocksMs[:])
+	return clocksMs[record.OwnerCount-1-record.MaxFaultyOwners]
 }
 
 // collectVertex gives up the delivery of a block, unless it was delivered.

@@ -131,7 +131,6 @@ type Stats struct {
 	InstalledPositions uint64
 	FenceResumes       uint64
 	DiskResumes        uint64
-	ClockAdvanceMs     uint64 // added to own blocks' clocks because rounds became slow
 
 	// The remaining fields count how often each limit or exception took effect.
 	BlocksAboveCeiling     uint64

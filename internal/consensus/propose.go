@@ -68,7 +68,6 @@ func (c *Core) proposeBlock(round uint64) {
 	c.ownBucket.charge(now, len(block.Encoding))
 	c.pacer.addProposal(now, &c.config)
 	c.stats.ProposedBlocks++
-	c.stats.ClockAdvanceMs = uint64(c.clock.totalAdvance.Milliseconds())
 
 	c.newestBlock = block
 	c.retransmitInterval = max(minRetransmitInterval, 2*c.pacer.getLeaderTimeout())

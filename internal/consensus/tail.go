@@ -63,6 +63,7 @@ func (t *Tail) isMissing(parent record.BlockReference) bool {
 }
 
 // reachesSnapshotClock reports whether a later commit with leader would have a median clock of at least snapshotClockMs.
+// That median alone is the log clock of the first release, which wrote the tail.
 func (t *Tail) reachesSnapshotClock(leader *record.BlockHeader) bool {
 	var earlierCount, laterCount int
 	for _, parent := range leader.Parents {

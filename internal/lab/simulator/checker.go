@@ -29,7 +29,7 @@ const (
 	ConcernDeviceOrder Concern = "device order"
 	// ConcernDistinctOwners: a certified output is right, and rests on logged votes of three owners, under current keys.
 	ConcernDistinctOwners Concern = "three distinct owners"
-	// ConcernLogClock: the log clock never goes back, and runs ahead of real time only by what slow rounds add.
+	// ConcernLogClock: the log clock never goes back, and never runs ahead of real time.
 	ConcernLogClock Concern = "log clock"
 	// ConcernProgress: after the faults end, every honest seat catches up and every job is certified.
 	ConcernProgress Concern = "progress"
@@ -123,21 +123,9 @@ func (c *checker) observeCommit(seat record.Owner, epoch uint32, commit *consens
 	}
 	// Each restart can round a seat's clock up by a millisecond.
 	const roundingMs = 100
-	maxAdvanceMs := min(c.sumClockAdvancesMs(), uint64(consensus.MaxClockAdvance.Milliseconds()))
-	if previous := c.commits[index-1]; previous != nil && commit.ClockMs < previous.ClockMs || commit.ClockMs > uint64(c.simulation.now.Milliseconds())+roundingMs+maxAdvanceMs {
+	if previous := c.commits[index-1]; previous != nil && commit.ClockMs < previous.ClockMs || commit.ClockMs > uint64(c.simulation.now.Milliseconds())+roundingMs {
 		c.addViolation(ConcernLogClock, "commit %d has log clock %d ms", commit.Index, commit.ClockMs)
 	}
-}
-
-// sumClockAdvancesMs returns what honest seats have added to their clocks in slow rounds. It is 0 in nearly every run.
-func (c *checker) sumClockAdvancesMs() uint64 {
-	totalMs := c.simulation.counters["ClockAdvanceMs"]
-	for _, member := range c.simulation.nodes {
-		if member.isHonest() && member.process != nil {
-			totalMs += member.process.core.GetStats().ClockAdvanceMs
-		}
-	}
-	return totalMs
 }
 
 // checkPayloads takes a commit that is about to be applied, and the result of its LoadPayloads.
