@@ -1,6 +1,6 @@
 # N6-8: whole degrees beside small integers were rejected
 
-State: fixed
+State: partly fixed
 
 Found in kernel revision 3, before its release, by a model that wrote none of the code. A log with `Light (lux)` values of 0, 3 and 250 was rejected, and 06d8b20 read it.
 
@@ -8,3 +8,4 @@ Found in kernel revision 3, before its release, by a model that wrote none of th
 - **Fix.** The whole series decides, as in [N6-3](bug-n6-3-decimal-comma-series.md).
 - **Test.** `TestExportsThatResembleDefectsAreRead`, "whole degrees before integers".
 - **Cost.** Whole degrees before single digits that vary irregularly stay rejected: such a file is the same bytes as one with decimal commas, so reading it would allow a wrong result.
+- **Open.** That rejection has no parameter that overrides it. `TestValidExportsWithUnknownPartsAreRead` shows this as an expected failure.

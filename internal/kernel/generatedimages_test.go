@@ -1,6 +1,7 @@
 package kernel_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"image"
@@ -9,6 +10,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -20,6 +22,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/kernel/raster"
 	"github.com/kaldmark-port/tallyport/internal/kernel/sample"
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 )
 
 var imageCount = flag.Int("images", 100, "number of generated images of each kind")
@@ -144,6 +147,29 @@ func (p *generatedPlate) addShadow(percent int) {
 	}
 }
 
+// insertSeparator inserts spaceCount spaces before the selected character, with a hyphen in the second if hasHyphen is set.
+func (p *generatedPlate) insertSeparator(spaceCount int, hasHyphen bool) {
+	p.picture = sample.DrawPlate(p.text[:p.index]+strings.Repeat(" ", spaceCount)+p.text[p.index:], p.cellSize)
+	if hasHyphen {
+		fillBox(p.picture, image.Rect(p.box.Min.X+7*p.cellSize, 6*p.cellSize, p.box.Min.X+10*p.cellSize, 7*p.cellSize), 30)
+	}
+	p.box = p.box.Add(image.Pt(6*spaceCount*p.cellSize, 0))
+}
+
+// paintOnStripes replaces the plate with light text on the vertical stripes of a wall.
+func (p *generatedPlate) paintOnStripes() {
+	for range 3 {
+		p.addBorder(3, 225)
+	}
+	stripeWidth, phase, amplitude := (7+p.IntN(12))*p.cellSize, p.IntN(400), 15+p.IntN(21)
+	for offset, luminance := range p.picture.Pix {
+		p.picture.Pix[offset] = 240
+		if luminance != 30 {
+			p.picture.Pix[offset] = uint8(90 + (offset%p.picture.Stride+phase)/stripeWidth%2*amplitude)
+		}
+	}
+}
+
 func (p *generatedPlate) addBarcode() {
 	top, height := p.picture.Rect.Dy()+p.cellSize, (4+p.IntN(7))*p.cellSize
 	p.addLine("")
@@ -191,6 +217,12 @@ func TestIntactPlatesAreRead(t *testing.T) {
 			p.picture = sample.DrawPlate(p.text[:p.index]+" "+p.text[p.index:], p.cellSize)
 			fillBox(p.picture, image.Rect(p.box.Min.X+p.cellSize, 6*p.cellSize, p.box.Max.X-p.cellSize, (6+p.IntN(2))*p.cellSize), 30)
 		},
+		"wide separator": func(p *generatedPlate) {
+			if p.insertSeparator(3+p.IntN(2), p.IntN(2) == 0); p.IntN(3) == 0 {
+				p.rotate()
+			}
+		},
+		"painted on stripes": (*generatedPlate).paintOnStripes,
 		"framed": func(p *generatedPlate) {
 			inner := p.picture.Rect.Inset(1 + p.IntN(p.cellSize))
 			framed := image.NewGray(p.picture.Rect.Inset(-8 * p.cellSize))
@@ -255,6 +287,12 @@ func TestDefectivePlatesAreNeverMisread(t *testing.T) {
 			fillBox(p.picture, image.Rect(right-5*p.cellSize, 0, right+p.IntN(4)*p.cellSize, p.picture.Rect.Dy()), p.IntN(180))
 			p.box = image.Rectangle{}
 		},
+		"distant part of the line": func(p *generatedPlate) { p.insertSeparator(5+p.IntN(6), p.IntN(2) == 0) },
+		"covered part after a hyphen": func(p *generatedPlate) {
+			p.index = len(p.text) - 1
+			p.insertSeparator(3, true)
+			p.coverPart(p.IntN(256))
+		},
 		"deep shadow": func(p *generatedPlate) { p.addShadow(15 + p.IntN(60)) },
 		"covered part in a shadow": func(p *generatedPlate) {
 			if p.coverPart(p.IntN(256)); !p.showsOtherText() {
@@ -309,8 +347,28 @@ func generateElongatedWall(random *rand.Rand, dentCount int) *image.Gray {
 	return wall
 }
 
+// generateGroovedWall returns a flat wall with antialiased grooves of 6 to 15% of their period.
+func generateGroovedWall(random *rand.Rand, _ int) *image.Gray {
+	const sampleCount = 32
+	width, periodCount, phase, share := 640+random.IntN(900), 17+6*random.Float64(), 1+random.Float64(), 0.06+0.09*random.Float64()
+	wall := image.NewGray(image.Rect(0, 0, width, width*9/16))
+	for x := range width {
+		grooveCount := 0
+		for index := range sampleCount {
+			if math.Mod((float64(x)+2*float64(index)/sampleCount)*periodCount/float64(width)+phase, 1) < share {
+				grooveCount++
+			}
+		}
+		fillBox(wall, image.Rect(x, 0, x+1, wall.Rect.Dy()), 160-70*grooveCount/sampleCount)
+	}
+	return wall
+}
+
 func TestOrdinaryWallsAreJudged(t *testing.T) {
 	t.Parallel()
+	checkGeneratedImages(t, "narrow grooves", 95, func(t *testing.T, random *rand.Rand) (expected, actual string) {
+		return "damaged false", judgeWall(t, random, generateGroovedWall(random, 0))
+	})
 	checkGeneratedImages(t, "sample wall", 98, func(t *testing.T, random *rand.Rand) (expected, actual string) {
 		dentCount := random.IntN(4)
 		return fmt.Sprint("damaged ", dentCount > 0), judgeWall(t, random, generateWall(random, dentCount))
@@ -330,6 +388,21 @@ func TestOrdinaryWallsAreJudged(t *testing.T) {
 		}
 		return "damaged false", judgeWall(t, random, wall)
 	})
+}
+
+func TestVignettedWallIsJudged(t *testing.T) {
+	t.Parallel()
+	wall, _ := sample.DrawContainer(1, 640, 480, 0)
+	for offset, luminance := range wall.Pix {
+		x, y := offset%640-320, offset/640-240
+		wall.Pix[offset] -= uint8(int(luminance) * (x*x + y*y) * 30 / (100 * 400 * 400))
+	}
+	var violation error
+	if verdict := judgeWall(t, rand.New(rand.NewPCG(1, 1)), wall); verdict != "damaged false" {
+		require.Empty(t, verdict)
+		violation = errors.New("an intact wall with 30% vignetting gets no verdict")
+	}
+	knownbug.ExpectFailure(t, "N10-10", violation)
 }
 
 func TestWallsWithOtherObjectsGetNoVerdict(t *testing.T) {
@@ -362,7 +435,9 @@ func TestWallsWithOtherObjectsGetNoVerdict(t *testing.T) {
 			}
 		},
 	} {
-		for suffix, generate := range map[string]func(*rand.Rand, int) *image.Gray{"": generateWall, " on an elongated wall": generateElongatedWall} {
+		for suffix, generate := range map[string]func(*rand.Rand, int) *image.Gray{
+			"": generateWall, " on an elongated wall": generateElongatedWall, " on a grooved wall": generateGroovedWall,
+		} {
 			checkGeneratedImages(t, name+suffix, 0, func(t *testing.T, random *rand.Rand) (expected, actual string) {
 				wall := generate(random, 0)
 				addObject(random, wall, random.IntN(wall.Stride-40), random.IntN(wall.Rect.Dy()-40), (235+random.IntN(80))%256)

@@ -21,9 +21,9 @@ const (
 // height becomes a part of it, so it must be checked too.
 type profile [mapWidth]int
 
-// isCorrugated reports whether every column belongs to one repeated corrugation. planeWidth is the number
-// of pixels from which the map was resampled.
-func (p *profile) isCorrugated(planeWidth int) bool {
+// isCorrugated reports whether every column belongs to one repeated corrugation. extremes describes the
+// plane from which the map was resampled.
+func (p *profile) isCorrugated(extremes raster.Extremes) bool {
 	for strip := range slices.Chunk(p[:], mapWidth/stripCount) {
 		if countFlanks(strip) < minFlankCount {
 			return false
@@ -32,11 +32,18 @@ func (p *profile) isCorrugated(planeWidth int) bool {
 	if slices.Max(p[:]) > maxShadingRatio*slices.Min(p[:]) {
 		return false
 	}
-	// A period has two flanks, and the image may cut one at each side. Resampling moves a flank by part of a pixel.
-	flankCount, maxShift := countFlanks(p[:]), max(columnWidth, mapWidth*columnWidth/planeWidth)/2
+	// Resampling moves a flank by part of a pixel.
+	maxShift := max(columnWidth, mapWidth*columnWidth/extremes.Lowest.Width) / 2
+	return p.matchAnyPeriod(func(period int) bool { return p.hasPeriod(period, maxShift) }) || p.matchAnyPeriod(computeEnvelope(extremes).hasPeriod)
+}
+
+// matchAnyPeriod reports whether hasPeriod holds for a fixed-point period that fits the number of flanks, which must exceed 2.
+func (p *profile) matchAnyPeriod(hasPeriod func(period int) bool) bool {
+	// A period has two flanks, and the image may cut one at each side.
+	flankCount := countFlanks(p[:])
 	const spanWidth = 2 * mapWidth * columnWidth
 	for period := spanWidth / (flankCount + 2); period <= spanWidth/(flankCount-2); period += 1 + period/256 {
-		if p.hasPeriod(period, maxShift) {
+		if hasPeriod(period) {
 			return true
 		}
 	}

@@ -81,7 +81,7 @@ func inspectScene(padded raster.Plane, edges []int16, extremes raster.Extremes) 
 			}
 		}
 	}
-	if 100*foreignCount > maxForeignPercent*len(edges) || deviationSum > maxMeanWallDeviation*len(edges) || !wall.isCorrugated(extremes.Lowest.Width) {
+	if 100*foreignCount > maxForeignPercent*len(edges) || deviationSum > maxMeanWallDeviation*len(edges) || !wall.isCorrugated(extremes) {
 		return nil, work.Rejectf(work.CodeUnsupportedScene,
 			"no verdict: the image is not filled by an evenly lit wall with vertical corrugations, seen from the front")
 	}

@@ -11,8 +11,10 @@ import (
 const (
 	minGlyphCount = 4
 	maxGlyphCount = 20
-	// maxGapHeights is the widest gap within a line, in glyph heights.
+	// maxGapHeights is the widest gap, in glyph heights, across which any mark may belong to a line.
 	maxGapHeights = 2
+	// maxSeparatorHeights is the widest gap between glyphs of one size. It holds four spaces or hyphens.
+	maxSeparatorHeights = 4
 	// maxLookahead bounds the search for a glyph's right neighbor.
 	maxLookahead = 128
 )
@@ -48,15 +50,37 @@ func findRightNeighbor(boxes []image.Rectangle, index int) int {
 	height := box.Dy()
 	for next := index + 1; next < min(len(boxes), index+maxLookahead); next++ {
 		other := boxes[next]
-		if other.Min.X > box.Max.X+maxGapHeights*height {
+		gap := other.Min.X - box.Max.X
+		if gap > maxSeparatorHeights*height {
 			break
 		}
-		if other.Min.X >= box.Max.X-height/8 &&
+		if gap > maxGapHeights*height {
+			if hasGlyphSize(box, height) && hasGlyphSize(other, height) && 2*abs(other.Min.Y-box.Min.Y) <= height {
+				return next
+			}
+		} else if gap >= -height/8 &&
 			4*abs(other.Min.Y-box.Min.Y) <= height && 4*abs(other.Max.Y-box.Max.Y) <= height {
 			return next
 		}
 	}
 	return -1
+}
+
+func hasGlyphSize(box image.Rectangle, height int) bool {
+	return abs(box.Dy()-height) <= 1+height/10 && box.Dx() < box.Dy() && 3*box.Dx() >= box.Dy()
+}
+
+// listDistantBoxes returns the components of a glyph's size that lie on the continuation of line.
+func listDistantBoxes(line []image.Rectangle, components []component) (boxes []image.Rectangle) {
+	bounds, height, origin := computeBounds(line), line[0].Dy(), getCenter(line[0])
+	slope := getCenter(line[len(line)-1]).Sub(origin)
+	for _, other := range components {
+		offset := getCenter(other.box).Sub(origin)
+		if hasGlyphSize(other.box, height) && !other.box.Overlaps(bounds) && 2*abs(offset.Y-offset.X*slope.Y/max(1, slope.X)) <= height {
+			boxes = append(boxes, other.box)
+		}
+	}
+	return boxes
 }
 
 // isComplete reports whether no other component could be, or hide, a glyph of line. Without this

@@ -60,6 +60,9 @@ func findCandidates(ctx context.Context, meter *work.Meter, finest raster.Plane)
 				if len(line) <= maxGlyphCount && alignedCount+len(line) <= maxAlignedGlyphs && isComplete(line, components) {
 					alignedCount += found.recognizeGlyphs(meter, line)
 				}
+				if found.text != "" {
+					alignedCount += found.checkContinuation(meter, listDistantBoxes(line, components))
+				}
 				candidates = append(candidates, found)
 			}
 		}
@@ -80,6 +83,19 @@ func (c *candidate) recognizeGlyphs(meter *work.Meter, line []image.Rectangle) i
 	}
 	c.text = string(text)
 	return len(line)
+}
+
+// checkContinuation clears c.text if one of boxes is a glyph, which may belong to the line or to another.
+// It returns the number of glyphs tried.
+func (c *candidate) checkContinuation(meter *work.Meter, boxes []image.Rectangle) int {
+	boxes = boxes[:min(len(boxes), maxGlyphCount)]
+	for index, box := range boxes {
+		if _, best := alignGlyph(meter, c.plane, box, c.class); best.isRecognized() {
+			c.text, c.glyphCount = "", c.glyphCount+1
+			return index + 1
+		}
+	}
+	return len(boxes)
 }
 
 // selectCandidate returns the longest recognized line, or the reason why there is no reliable one.

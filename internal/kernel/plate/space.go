@@ -11,7 +11,10 @@ import (
 // nothing but hyphens and spots. Thresholding loses a faded character, and a small remnant of a covered one.
 func (v lineView) hasBlankSpaces(glyphs []glyph, errorLimit int) bool {
 	first, last := glyphs[0], glyphs[len(glyphs)-1]
-	scanner := spaceScanner{lineView: v, errorLimit: errorLimit}
+	scanner := spaceScanner{lineView: v, errorLimit: errorLimit, minBackground: first.background, maxBackground: first.background}
+	for _, current := range glyphs {
+		scanner.minBackground, scanner.maxBackground = min(scanner.minBackground, current.background), max(scanner.maxBackground, current.background)
+	}
 	for index, next := range glyphs[1:] {
 		if !scanner.isBlank(glyphs[index], 1, next.window.Min.X-glyphs[index].window.Max.X, &next) {
 			return false
@@ -23,6 +26,8 @@ func (v lineView) hasBlankSpaces(glyphs []glyph, errorLimit int) bool {
 type spaceScanner struct {
 	lineView
 	errorLimit int
+	// minBackground and maxBackground bound the backgrounds of the line's glyphs.
+	minBackground, maxBackground int
 	// spots are the areas of the marks so far that are no part of a character.
 	spots []image.Rectangle
 	// remnantMass sums the intensity of the spots in the current space that may be pieces of one remnant.
@@ -44,7 +49,11 @@ func (s *spaceScanner) isBlank(origin glyph, direction, width int, next *glyph) 
 	if next != nil { // The edge of a shadow may lie between the glyphs.
 		tolerance += min(abs(next.background-background), maxShadowPercent*origin.contrast/100)
 	}
-	for distance := origin.getAdvance(); distance <= width; distance += origin.getAdvance() {
+	searchWidth := width
+	if next == nil {
+		searchWidth = maxSeparatorHeights*origin.window.Dy() + origin.getAdvance()
+	}
+	for distance := origin.getAdvance(); distance <= searchWidth; distance += origin.getAdvance() {
 		if s.showsFaintGlyph(origin.window, direction*distance) {
 			return false
 		}
@@ -53,7 +62,15 @@ func (s *spaceScanner) isBlank(origin glyph, direction, width int, next *glyph) 
 	for distance := 5 * cellSize / 4; distance <= width-5*cellSize/4; distance += max(1, cellSize/2) {
 		offset := direction * (origin.window.Dx()/2 + distance)
 		column := s.measureColumn(&origin, offset, background)
-		if !s.areSpots(&origin, offset, column.listMarkedRows(background, tolerance), background) {
+		markedRows := column.listMarkedRows(background, tolerance)
+		if len(markedRows) > 0 && s.isBackground(&column, tolerance) {
+			background, _ = measureSpread(column[:])
+			continue
+		}
+		if _, height := column.findRidge(true, true); len(markedRows) == 0 && 2*height > origin.contrast {
+			width = searchWidth // A hyphen announces another character.
+		}
+		if !s.areSpots(&origin, offset, markedRows, background) {
 			// The next column is farther into the mark, and so clearer.
 			column = s.measureColumn(&origin, offset+direction*cellSize/2, background)
 			return next == nil && column.isEdge(&start, background, origin.contrast) && !s.continuesPastEdge(&origin, direction, distance, background)
@@ -62,6 +79,15 @@ func (s *spaceScanner) isBlank(origin glyph, direction, width int, next *glyph) 
 		background += (median - background) / 2
 	}
 	return true
+}
+
+// isBackground reports whether column shows no stroke, and only shades that also lie behind recognized glyphs,
+// as the stripes of a corrugated wall do.
+func (s *spaceScanner) isBackground(column *spaceColumn, tolerance int) bool {
+	low, high := slices.Min(column[:]), slices.Max(column[:])
+	top, bottom := column[0], column[len(column)-1]
+	return s.maxBackground-s.minBackground > tolerance/2 && low >= max(s.minBackground, min(top, bottom))-tolerance &&
+		high <= min(s.maxBackground, max(top, bottom))+tolerance
 }
 
 // continuesPastEdge reports whether what looks like the plate's edge, at edgeDistance from origin, is an object or

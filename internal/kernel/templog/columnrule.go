@@ -85,6 +85,9 @@ func classifyColumn(name, label string) columnRule {
 		rule.setQuantity(words, hasUnit)
 	case rule.namesSeries && !hasWordPrefix(getCell(lastWord, 0), "temp", "time"):
 		rule.role = roleSeries
+		if probeWords.matchAny(words) {
+			rule.validWords = &workingProbeWords
+		}
 	case remarkWords.matchAny(words):
 		rule.role = roleRemark
 	case serialWords.matchAny(words):
@@ -131,7 +134,7 @@ func (r *columnRule) setQuantity(words []string, hasUnit bool) {
 
 // setStatus reports whether words name a status or an alarm, and then sets the rule for it.
 func (r *columnRule) setStatus(words []string) bool {
-	isAlarm, isNegated := alarmWords.matchAny(words), slices.Contains(words, "not") || getCell(words, 0) == "no"
+	isAlarm, isNegated := alarmWords.matchAny(words) || (len(words) > 1 && isRangeVerdict(words)), slices.Contains(words, "not") || getCell(words, 0) == "no"
 	isFault, isValidity := faultWords.matchAny(words), validityWords.matchAny(words)
 	if isNegated {
 		isFault, isValidity = isValidity, isFault
@@ -149,7 +152,7 @@ func (r *columnRule) setStatus(words []string) bool {
 	case qualityWords.matchAny(words):
 		r.validCodes, r.validWords, r.requiresValue = successCodes, &confirmationWords, true
 	case statusWords.matchAny(words) && probeWords.matchAny(words):
-		r.validCodes, r.validWords = successCodes, &workingProbeWords
+		r.validCodes, r.validWords, r.requiresValue = successCodes, &workingProbeWords, true
 	case statusWords.matchAny(words):
 		r.validCodes = successCodes
 	default:

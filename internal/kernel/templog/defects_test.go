@@ -86,6 +86,39 @@ var defects = map[string]func(*generatedLog){
 		l.footer, l.expected = []string{choose(l.Rand, "Last reading 2026-12-30 10:00: 15.5", "Final temperature|2026-12-30 10:00|15.5",
 			"[2026-12-30 10:00]|15.5|High alarm", "High alarm|15.5|2026-12-30 10:00", "Alarm|2026-12-30 10:00|over 15.5", "Out of range|15.5")}, nil
 	},
+	"excursion only in a sentence": func(l *generatedLog) {
+		label := choose(l.Rand, "High alarm at ", "High alarm ", "High alarm on ", "Stopped at ", "Peak|", "Maximum|", "Upper limit exceeded at ")
+		*choose(l.Rand, &l.preamble, &l.footer) = []string{label + choose(l.Rand, "2026-12-30 10:00", "10:00") + choose(l.Rand, ": 15.5 °C", " 15 °C", "|15.5", " (59.9 °F)")}
+		l.expected = nil
+	},
+	"state that coincides with a stuck value": func(l *generatedLog) {
+		texts := strings.Split(choose(l.Rand, "Probe|OK|none", "Sensor status|OK|--", "Connection|Online|None", "Logger status|Running|Stopped",
+			"Status|OK|K.O.", "Status|OK|", "Signal|OK|None", "Sensor|OK|idle", "Flag||Marked", "Alarm||vika"), "|")
+		l.appendColumn(texts[0], func(int) string { return texts[1] })
+		start, value := choose(l.Rand, 0, 4, len(l.rows)-3), choose(l.Rand, "0.0", "25.5", "-1.0")
+		for _, row := range l.rows[start : start+3] {
+			row[1], row[2] = value, texts[2]
+		}
+		l.expected = nil
+	},
+	"unknown status beside a discontinuity": func(l *generatedLog) {
+		l.appendFaultColumn(choose(l.Rand, l.status, "Alarm", "Probe"), "OK", choose(l.Rand, "vika", "NOK", "Open"))
+		l.rows[5][1], l.rows[6][1], l.rows[6][2], l.expected = "21.3", "21.6", l.rows[5][2], nil
+	},
+	"sensors named like states": func(l *generatedLog) {
+		texts := choose(l.Rand, []string{"1", "2", "Door"}, []string{"Cooling", "Heating", "Channel type"})
+		l.appendColumn(texts[2], func(index int) string { return texts[index%2] })
+		for index := 1; index < len(l.rows); index += 2 {
+			l.rows[index][1] = "-18." + strconv.Itoa(l.IntN(10))
+		}
+		l.expected = nil
+	},
+	"consecutive fault codes": func(l *generatedLog) {
+		for index, code := range strings.Fields(choose(l.Rand, "-40 -88.8 -88.8 -88.8", "-40 -88.8 -88.8 -40", "-40 -55 -55 -55", "32.767 32.767 32.767", "-32.768")) {
+			l.rows[4+index][1] = code
+		}
+		l.rows, l.expected = l.rows[:8], nil
+	},
 	"fault event": func(l *generatedLog) {
 		l.rows = slices.Insert(l.rows, l.invalidateReading("0.0"), []string{choose(l.Rand, "Probe removed", "Sensor disconnected", "Anturi irti", "Ice bath")})
 	},

@@ -1,6 +1,7 @@
 package templog
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -15,6 +16,7 @@ const maxNameBytes = 256
 // extraColumn is a column that holds neither the time, the temperature nor its unit.
 type extraColumn struct {
 	columnRule
+	stateHistory
 	index int
 	// name is cut to maxNameBytes, and serves only in messages.
 	name string
@@ -79,7 +81,15 @@ func (p *rowParser) checkExtraCells(cells []string, line int, temperature Temper
 				line, work.QuoteExcerpt(column.name))
 		}
 		if err := p.checkExtraCell(column, cell, minRemarkClass); err != nil {
-			return err
+			if p.options.isAllowed(temperature) || !p.mayNameExcursion(column, cell) {
+				return err
+			}
+			column.deferredError = cmp.Or(column.deferredError, err)
+		}
+		if cell.text != column.previous && len(p.readings) > 0 {
+			if err := p.trackState(column, cell.text, temperature); err != nil {
+				return err
+			}
 		}
 		column.previous = cell.text
 	}
@@ -103,7 +113,7 @@ func (p *rowParser) checkExtraCell(column *extraColumn, cell location, minRemark
 	case roleStatus:
 		return p.checkStatusCell(column, cell)
 	case roleAlarm:
-		if isQuantity(cell.text) || isFlag(cell.text) {
+		if isQuantity(cell.text) || isFlag(cell.text) || (column.deferredError != nil && cell.text == column.previous) {
 			return nil
 		}
 		return p.requireTextClass(cell, minRemarkClass)
@@ -168,7 +178,8 @@ func (p *rowParser) checkSeriesCell(column *extraColumn, cell location) (err err
 	mayBePosition := p.checkedRowCount == 0 && cell.text != "" && isLetter(cell.text[0]) && positionWords.matchAll(splitWords(cell.text))
 	// These affirm the column's name, whose meaning is unknown.
 	isAffirmation := p.checkedRowCount > 0 && cell.text != column.previous && cell.text != "" && (strings.Contains(checkMarks, cell.text) || toLowerASCII(cell.text) == "active")
-	column.isAllValid = column.isAllValid && class == textValid && !mayBePosition && !isAffirmation
+	column.isAllValid = column.isAllValid && class == textValid && !mayBePosition && !isAffirmation &&
+		(column.validWords == nil || cell.text == "" || isDigit(cell.text[0]) || p.matchCell(column.validWords, cell.text))
 	column.trackChange(cell.text, p.checkedRowCount, p.startsPage)
 	column.trackCycle(cell.text, class, p.checkedRowCount)
 	isCounter := column.isCounter && column.role != roleSeries && (p.hasClock || column.index == 0)

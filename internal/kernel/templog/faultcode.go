@@ -29,17 +29,38 @@ func isAirTemperature(reading Temperature) bool {
 	return reading >= minAirTemperature && reading <= maxAirTemperature
 }
 
+// isRegisterLimit reports whether reading is 0, or a limit of a 16-bit integer in thousandths of a degree.
+func isRegisterLimit(reading Temperature) bool {
+	return reading == 0 || max(reading, -reading) == 32_77
+}
+
 // isRoundValue reports whether reading is a whole number of degrees Celsius or Fahrenheit, or ends in 9.9.
 func isRoundValue(reading Temperature) bool {
 	magnitude := max(reading, -reading)
 	return magnitude%100 == 0 || magnitude%1000 >= 990 || (magnitude*9/5+1)%100 <= 2
 }
 
-// isOnRamp reports whether the steps to and from value have one direction and comparable sizes.
-func isOnRamp(before, value, after Temperature) bool {
+// isOnRamp reports whether the steps to and from value have one direction, and either comparable sizes
+// or a gradual end within the limits.
+func (o *Options) isOnRamp(before, value, after Temperature) bool {
 	const maxStepRatio = 8
 	lowerStep, upperStep := value-min(before, after), max(before, after)-value
-	return min(lowerStep, upperStep) > 0 && max(lowerStep, upperStep) <= maxStepRatio*min(lowerStep, upperStep)
+	isSettling := (o.isAllowed(after) && measureStep(value, after) < minJump) || (o.isAllowed(before) && measureStep(value, before) < minJump)
+	return min(lowerStep, upperStep) > 0 && (isSettling || max(lowerStep, upperStep) <= maxStepRatio*min(lowerStep, upperStep))
+}
+
+// endsRampAbruptly reports whether the run readings[start:end] is an extremum at which a ramp stops with a large
+// step. A probe approaches a temperature in decreasing steps, so the ramp may consist of fault codes.
+func (o *Options) endsRampAbruptly(readings []Reading, start, end int) bool {
+	value := readings[start].Temperature
+	hasRamp := func(neighborIndex, outerIndex int, minStep Temperature) bool {
+		if outerIndex < 0 || outerIndex >= len(readings) {
+			return false
+		}
+		neighbor := readings[neighborIndex].Temperature
+		return !isAirTemperature(neighbor) && measureStep(neighbor, value) >= minStep && o.isOnRamp(readings[outerIndex].Temperature, neighbor, value)
+	}
+	return hasRamp(start-1, start-2, 3*minJump) || (end-start > 2 && (hasRamp(start-1, start-2, minJump) || hasRamp(end, end+1, 3*minJump)))
 }
 
 // checkFaultCodes rejects a run of equal readings beyond the limits that a failed sensor explains as well as the cargo does.
@@ -49,21 +70,21 @@ func (o *Options) checkFaultCodes(readings []Reading) error {
 		for end < len(readings) && readings[end].Temperature == value {
 			end++
 		}
-		if o.isAllowed(value) || (isAirTemperature(value) && value != 0) {
+		if o.isAllowed(value) || (isAirTemperature(value) && !isRegisterLimit(value)) {
 			continue
 		}
 		before, after := readings[max(start-1, 0)].Temperature, readings[min(end, len(readings)-1)].Temperature
-		if end-start == 1 && isOnRamp(before, value, after) {
+		if end-start == 1 && o.isOnRamp(before, value, after) {
 			continue
 		}
 		jumpCount := 0
 		for _, neighbor := range [...]Temperature{before, after} {
 			if isAirTemperature(neighbor) || o.isAllowed(neighbor) {
-				jumpCount += min(1, int(max(neighbor-value, value-neighbor)/minJump))
+				jumpCount += min(1, int(measureStep(neighbor, value)/minJump))
 			}
 		}
 		isStuck := (jumpCount == 1 && (isRoundValue(value) || end-start > 2)) || (end-start == len(readings) && isRoundValue(value))
-		if jumpCount == 2 || (isStuck && value != 0) {
+		if jumpCount == 2 || ((isStuck || o.endsRampAbruptly(readings, start, end)) && value != 0) {
 			return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s degrees Celsius may be a fault code, since no gradual change leads to it; "+
 				"empty the cell if it is one, or set min_c and max_c to include it", readings[start].line, value)
 		}

@@ -33,6 +33,9 @@ type table struct {
 	columnCount   int
 	// quotedReadings are the rows outside the table that claim to repeat one of its temperatures.
 	quotedReadings []note
+	// timedValues are the possible readings in other rows, and sectionIndex counts the headings so far.
+	timedValues  []timedValue
+	sectionIndex int
 
 	// timeColumns holds the date, and then any columns with the time of day.
 	timeColumns       []int

@@ -27,6 +27,8 @@ var (
 	// thresholdPattern matches a comparison with a limit or a range, whose numbers are no readings.
 	thresholdPattern = regexp.MustCompile(`(?i)(above|below|over|under|outside|within|between|range|über|unter|[a-z:] ?[<>]=?) \(?` + limitExpression + `( ?(-|–|to|and|\.\.) ?` + limitExpression + `)?`)
 	numberPattern    = regexp.MustCompile(numberExpression)
+	// settingValuePattern matches a tolerance, whose sign may be in another encoding, or the state of an option.
+	settingValuePattern = regexp.MustCompile(`(?i)^((±|\x{fffd}|\+/-) ?\d|(en|dis)abled$)`)
 	// decimalPattern matches a value in running text, in which ",@," stands for a time.
 	decimalPattern = regexp.MustCompile(`(^|[ =:])[-+−]?\d{1,3}[.,]\d+($|[^.\d])|=-?\d|@, (20\d\d )?-?\d{1,3}$|\d ?°`)
 )
@@ -93,7 +95,7 @@ func (n note) findNumber() string {
 
 // checkQuotedReadings rejects a row outside the table that quotes a temperature which the table does not bear out.
 func (p *rowParser) checkQuotedReadings() error {
-	if len(p.quotedReadings) == 0 {
+	if len(p.quotedReadings)+len(p.timedValues) == 0 {
 		return nil
 	}
 	compare := func(a, b Reading) int { return cmp.Compare(a.Temperature, b.Temperature) }
@@ -105,7 +107,7 @@ func (p *rowParser) checkQuotedReadings() error {
 			return rejectStrayReading(row.location)
 		}
 	}
-	return nil
+	return p.checkTimedValues(lowest, highest)
 }
 
 // mayBeReading reports whether the row has a time and a value that its label does not explain.
@@ -121,7 +123,9 @@ func (t *table) checkNote(row note, options Options) error {
 	if isQuoted {
 		t.quotedReadings = append(t.quotedReadings, row)
 	}
-	if row.hasValue && (row.hasTime || (!row.isSummary() && fractionPattern.MatchString(value))) {
+	t.collectTimedValues(row)
+	mayBeSeries := row.hasTime || (!row.isSummary() && !settingWords.matchAny(row.label) && fractionPattern.MatchString(value))
+	if row.hasValue && mayBeSeries && !row.isExtremum() {
 		// A summary has one row for each label, and a series has many.
 		label := strings.Join(row.label, " ")
 		if (row.mayBeReading() && !row.isEndpoint()) || cmp.Or(t.valueNotes[label], row.text) != row.text {
@@ -130,7 +134,8 @@ func (t *table) checkNote(row note, options Options) error {
 		t.valueNotes[label] = row.text
 	}
 	isVerdict := verdictWords.matchAll(row.words)
-	if options.TemperatureColumn == "" && value != "0" && !isVerdict && reportsFault(row.words) {
+	isSetting := settingValuePattern.MatchString(value) && (!isLetter(value[0]) || alarmWords.matchAny(row.label))
+	if options.TemperatureColumn == "" && value != "0" && !isVerdict && !isSetting && reportsFault(row.words) {
 		return rejectValidity(row.location)
 	}
 	return nil

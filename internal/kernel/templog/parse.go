@@ -148,7 +148,7 @@ func (p *rowParser) buildLog(options Options) (log Log, err error) {
 	if err := p.dates.resolveOrder(p.readings); err != nil {
 		return Log{}, err
 	}
-	if err := cmp.Or(p.checkUnixTime(), p.checkInterleaving(), p.checkFractions(), p.checkQuotedReadings(), options.checkFaultCodes(p.readings)); err != nil {
+	if err := cmp.Or(p.checkUnixTime(), p.checkInterleaving(), p.checkStates(), p.checkFractions(), p.checkQuotedReadings(), options.checkFaultCodes(p.readings)); err != nil {
 		return Log{}, err
 	}
 	log.Readings, log.ClockStepCount, err = orderReadings(p.readings, options.SpliceClockSteps, slices.Contains(log.Assumed, p.zone.parameter))

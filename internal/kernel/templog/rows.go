@@ -19,6 +19,8 @@ type rowParser struct {
 	readings     []Reading
 	dates        dateResolver
 	missingCount int
+	// runStart is the index from which all readings are equal.
+	runStart int
 	// hasZone is whether the first reading has its own zone, and hasClock whether any so far has a time of day.
 	hasZone, hasClock bool
 	// hasCertainTime is whether a reading so far has a timestamp that cannot be a compact date.
@@ -109,6 +111,9 @@ func (p *rowParser) parseRow(cells []string, line int) error {
 		return err
 	}
 	p.dates.addTimestamp(parsed, p.zoneOffsetMs, timeCell)
+	if len(p.readings) > 0 && temperature != p.readings[p.runStart].Temperature {
+		p.runStart = len(p.readings)
+	}
 	p.readings = append(p.readings, Reading{Temperature: temperature, line: int32(line)})
 	return nil
 }

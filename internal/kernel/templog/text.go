@@ -37,7 +37,7 @@ func classifyText(words []string) textClass {
 		return textFault
 	case len(words) == 1 && len(words[0]) == 1:
 		return textUnknown
-	case validStatusWords.matchAll(words), validDeviceWords.matchAll(words) && validStatusWords.matchAny(words), deniesFault(words),
+	case validStatusWords.matchAll(words), validDeviceWords.matchAll(words) && validStatusWords.matchAny(words), deniesFault(words), isRangeVerdict(words),
 		equipmentWords.matchAny(words) && equipmentStateWords.matchAll(words):
 		return textValid
 	case measurementWords.matchAny(words), unitWords.matchAny(words), zoneWords.matchAny(words), slices.Contains(words, "unit"), slices.Contains(words, "units"):

@@ -19,6 +19,8 @@ var (
 	numberedLetterPattern = regexp.MustCompile(`(^|[^A-Za-z]|emp)[CFKcfk][-.#/ ]?\d`)
 	// quantityPattern matches a number with a unit, or one that is a whole cell or value, in lowercase text.
 	quantityPattern = regexp.MustCompile(`\d ?([°º˚℃℉\x{fffd}]|deg|[cfk]\b)|[:=,;|\t] ?[-+]?\d`)
+	// locationLetterPattern matches a location or a person whose name ends in a bracketed letter, in lowercase text.
+	locationLetterPattern = regexp.MustCompile(`^(location|site|address|origin|destination|operator) ?[:=,;|\t][a-z\d ]+\([cfk]\)\W*$`)
 	// scalingPattern matches a note that the values need arithmetic.
 	scalingPattern = regexp.MustCompile(`tenths|hundredths|zehntel|multipl(y|ie)|divide|divisor|scal(e|ing) factor|(values?|temp[a-z]*) ?[x*×] ?10`)
 	// fahrenheitNamePattern matches other words for Fahrenheit in lowercase text.
@@ -109,7 +111,7 @@ func (t *table) readNoteUnit(note location, maxRank rank) {
 	isUnitRow := unitRowPattern.MatchString(text)
 	// A unit beside a number may be that of the number alone.
 	level := min(maxRank, rankConstraint)
-	if quantityPattern.MatchString(text) {
+	if quantityPattern.MatchString(text) || locationLetterPattern.MatchString(text) {
 		level = rankMention
 	}
 	switch {

@@ -42,6 +42,35 @@ var variants = map[string]func(*generatedLog){
 			temperature = min(5_00, temperature+templog.Temperature(100*(10+l.IntN(15))+50*l.IntN(2)))
 		}
 	},
+	"several rows with one label": func(l *generatedLog) {
+		l.preamble = strings.Split(choose(l.Rand, "Alarm 1|8.0 °C\nAlarm 2|2.0 °C", "Alarm|High|8.0\nAlarm|Low|2.0", "H1|8.0 °C\nH2|15.0 °C",
+			"Calibration point 1|0.0\nCalibration point 2|5.0", "Temperature\nMaximum|8.5|2026-06-15 08:50\nHumidity\nMaximum|68.0|2026-06-15 08:10"), "\n")
+	},
+	"setting that names a fault": func(l *generatedLog) {
+		l.preamble = []string{choose(l.Rand, "Measurement error|±0.5 °C", "Sensor fault alarm|Enabled")}
+	},
+	"location that ends in a unit's letter": func(l *generatedLog) {
+		l.header[1], l.preamble = "Temp (°C)", []string{choose(l.Rand, "Location|Cold room (F)", "Site: Dock 2 (K)")}
+	},
+	"numbers beside a time that are no readings": func(l *generatedLog) {
+		l.preamble = []string{choose(l.Rand, "High alarm|00:30:00|15.0 °C", "Maximum|8.1|Jun 15 2026 09:10", "Minimum|4.0|2026-06-15T09:30:00+00:00",
+			"Max 1|8.1|2026-06-15 09:10", "Temperature report 2026-06-15 v 1.2", "Report 2026-06-15|Accuracy 0.5 °C", "Max duration|00:30:00|0")}
+	},
+	"verdict on the limits": func(l *generatedLog) {
+		texts := strings.Split(choose(l.Rand, "Status|In Range|Out of Range", "Status|OK|Violation", "Status|OK|Critical", "Alarm|None|Triggered", "Alarm||H1",
+			"In Range|TRUE|FALSE", "Out of range|0|1", "Compliance|Compliant|Non-compliant"), "|")
+		l.appendColumn(texts[0], func(int) string { return texts[1] })
+		l.setReading(3, 11_20)
+		l.rows[2][2], l.rows[3][2] = texts[2], texts[2]
+	},
+	"unknown status that follows from gradual readings": func(l *generatedLog) {
+		l.appendColumn(l.status, func(int) string { return "OK" })
+		for index, temperature := range []templog.Temperature{7_10, 8_60, 9_30, 7_40} {
+			l.setReading(1+index, temperature)
+		}
+		status := choose(l.Rand, "Ylitys", "Zu warm")
+		l.rows[2][2], l.rows[3][2] = status, status
+	},
 	"key of the row": func(l *generatedLog) {
 		format, step := choose(l.Rand, "%d", "m-%d", "%08x-17ab"), 1+l.IntN(3)
 		l.appendColumn(choose(l.Rand, "event_id", "Message ID", "Event #", "Packet number", "UUID", "recordId"),
@@ -59,6 +88,24 @@ var variants = map[string]func(*generatedLog){
 		l.appendColumn(l.status, func(int) string { return "OK" })
 		l.rows[1][1], l.rows[1][2], l.expected = "", choose(l.Rand, "No reading", "Sensor fault", "E3"), slices.Delete(l.expected, 1, 2)
 	},
+}
+
+func TestZerosWithinTheLimitsAreRead(t *testing.T) {
+	t.Parallel()
+	for _, cells := range []string{"OK|High|OK", "|High|"} {
+		input := formatLog("Status", "0.0 0.0 5.5 6.1 0.0 0.0", cells)
+		log, err := templog.Parse(t.Context(), []byte(input), templog.Options{Minimum: -1_00, Maximum: 2_00})
+		require.NoError(t, err)
+		require.Len(t, log.Readings, 6)
+	}
+}
+
+func TestLoggerThatSettlesInDryIceIsRead(t *testing.T) {
+	t.Parallel()
+	input := formatLog("", "21.5 -58.0 -66.3 -70.1 -75.2", "")
+	log, err := templog.Parse(t.Context(), []byte(input), templog.Options{Minimum: -80_00, Maximum: -60_00})
+	require.NoError(t, err)
+	require.Len(t, log.Readings, 5)
 }
 
 func TestExportsThatResembleDefectsAreRead(t *testing.T) {

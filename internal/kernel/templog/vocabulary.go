@@ -42,8 +42,9 @@ const (
 	healthyTerms      = `ok okay good normal valid pass passed fine nominal healthy gut gültig in ordnung i o bon valide normale bueno correcto válido valido goed normaal`
 	workingTerms      = `ready online connected active running logging logged recording verbunden`
 	directionTerms    = `high low hi lo above below over under upper lower hoch niedrig haut haute bas basse alta alto baja bajo`
-	alarmTerms        = directionTerms + ` alarm alarms alert warning within limit limits range excursion warm cold alarme alarma allarme`
+	alarmTerms        = directionTerms + ` alarm alarms alert warning critical within limit limits range excursion warm cold alarme alarma allarme`
 	limitTerms        = alarmTerms + ` temp temperature too exceeded`
+	rangeTerms        = `range limit limits spec tolerance violation breach compliant compliance`
 	noFaultTerms      = healthyTerms + ` none inactive clear cleared kein keine aucun aucune geen ingen`
 	locationTerms     = `door* lid cool cooling tür tuer porte puerta porta deur dør`
 	mountingTerms     = locationTerms + ` defrost* heating compressor fan vent* abtau*`
@@ -98,8 +99,14 @@ var (
 	noSensorAlarmWords = newVocabulary(noFaultTerms, directionTerms)
 	confirmationWords  = newVocabulary(healthyTerms, workingTerms, "high excellent")
 	workingProbeWords  = newVocabulary(healthyTerms, workingTerms, directionTerms, probeTerms, "within range full medium")
+	healthyWords       = newVocabulary(healthyTerms)
 	directionWords     = newVocabulary(directionTerms, "min max")
 	limitWords         = newVocabulary(limitTerms)
+	// A verdict on the limits, such as "out of range", has one of rangeWords, and only rangeVerdictWords.
+	rangeWords        = newVocabulary(rangeTerms)
+	rangeVerdictWords = newVocabulary(rangeTerms, limitTerms, "in out of outside inside non")
+	// excursionWords name a cause or an effect of a true excursion.
+	excursionWords = newVocabulary(rangeTerms, limitTerms, equipmentTerms, "out of outside non active open opened off offen geöffnet ouverte abierta loading unloading")
 	// absenceWords only say that a row has no reading.
 	absenceWords = newVocabulary("no not missing missed skipped available unavailable recorded data reading value sample")
 	// A column whose name has one of keyWords, and only rowKeyWords, identifies the row.
@@ -117,6 +124,12 @@ var (
 		data log logging sample sampling dev deviation upper lower obere* untere* alarm humidity rh overall daily recorded s sec seconds minutes h hours
 		at on in to for the and was exceeded detected time date timestamp reached occurred measured observed spent cumulative longest excursion
 		above below over under out outside within range zone l d m am um zeit über unter le à el a`)
+	extremumWords = newVocabulary("min max minim* maxim* massim* mínim* máxim* maks* highest lowest peak höchst* tiefst*")
+	// settingWords label a setting, of which a logger may have several.
+	settingWords = newVocabulary("*alarm* alert* limit* threshold* *grenz* zone level set setpoint* calibr* kalibr* version h l")
+	// otherSubjectWords explain a number beside a time, and delayWords a time without a date.
+	otherSubjectWords = newVocabulary(humidityTerms, "dew* batt* volt* set setpoint* setting* configur* calibr* kalibr* version firmware accuracy resolution store storage interval*")
+	delayWords        = newVocabulary("time delay duration total for interval* *dauer*")
 	// A row that repeats the first or last reading has one of endpointWords, one of readingWords, and only endpointLabelWords.
 	endpointWords      = newVocabulary("first last initial final latest")
 	endpointLabelWords = newVocabulary("first last initial final latest temp* reading value measurement recorded at on c f k")
@@ -182,6 +195,10 @@ func reportsFault(words []string) bool {
 	isNegated := slices.Contains(words, "not") || slices.Contains(words, "nicht")
 	isWithdrawn := (isNegated && operationWords.matchAny(words)) || (!isNegated && withdrawalWords.matchAny(words))
 	return (faultWords.matchAny(words) && !deniesFault(words)) || (isWithdrawn && (probeWords.matchAny(words) || readingWords.matchAny(words)))
+}
+
+func isRangeVerdict(words []string) bool {
+	return rangeWords.matchAny(words) && rangeVerdictWords.matchAll(words)
 }
 
 func deniesFault(words []string) bool {

@@ -1,0 +1,146 @@
+package templog
+
+import (
+	"regexp"
+	"strings"
+)
+
+// minAbruptStep is the least change between two readings that counts as a discontinuity.
+const minAbruptStep Temperature = 3_00
+
+// alarmLevelPattern matches the name of a high or low alarm level, such as "H1".
+var alarmLevelPattern = regexp.MustCompile(`^A?[HL]\d$`)
+
+// stateHistory relates the changes of an extra column to the readings, whatever its cells say.
+type stateHistory struct {
+	// stateStart is the index of the first reading beside the column's current cell.
+	stateStart int
+	// crossingCount is the number of the changeCount changes at which the readings crossed a limit.
+	changeCount, crossingCount int
+	// returnCount is the number of changes, each at a jump of the readings, back to earlierState.
+	returnCount  int
+	earlierState string
+	// deferredError rejects an unknown state, unless the readings explain it.
+	deferredError error
+}
+
+func measureStep(a, b Temperature) Temperature { return max(a-b, b-a) }
+
+// isZero reports whether reading is 0 in the file's unit or in degrees Celsius.
+func (p *rowParser) isZero(reading Temperature) bool {
+	const zeroFahrenheit = -17_78
+	return reading == 0 || (reading == zeroFahrenheit && p.unit.used == "f")
+}
+
+// trackState records that cell differs from the column's previous one. temperature is not yet in p.readings.
+func (p *rowParser) trackState(column *extraColumn, cell string, temperature Temperature) error {
+	last := p.readings[len(p.readings)-1].Temperature
+	err := p.checkStuckState(column, temperature)
+	column.changeCount++
+	if p.options.isAllowed(last) != p.options.isAllowed(temperature) {
+		column.crossingCount++
+	}
+	if cell == column.earlierState && measureStep(last, temperature) >= minJump {
+		column.returnCount++
+	}
+	column.stateStart, column.earlierState = len(p.readings), column.previous
+	return err
+}
+
+// checkStuckState rejects the state that ends with the last reading if the readings were zero or constant for exactly
+// its duration, with a discontinuity at an end. Loggers write such values while they do not measure.
+func (p *rowParser) checkStuckState(column *extraColumn, next Temperature) error {
+	const minStuckCount = 2
+	if column.stateStart != p.runStart || p.options.TemperatureColumn != "" {
+		return nil
+	}
+	first, before := p.readings[p.runStart], p.readings[max(0, p.runStart-1)]
+	isZero := p.isZero(first.Temperature)
+	isStuck := isZero || (len(p.readings)-p.runStart >= minStuckCount && !p.options.isAllowed(first.Temperature))
+	minStep := minAbruptStep
+	if p.options.isAllowed(first.Temperature) { // The state may only say that there is no excursion.
+		isStuck = isStuck && p.options.isAllowed(before.Temperature) && p.options.isAllowed(next)
+	} else if isZero {
+		minStep /= 2
+	}
+	if !isStuck || max(measureStep(first.Temperature, before.Temperature), measureStep(first.Temperature, next)) < minStep ||
+		strings.ContainsAny(column.previous, digits) || p.explainsStep(column, isZero) {
+		return nil
+	}
+	return rejectValidity(location{int(first.line), column.name + ": " + column.previous})
+}
+
+// explainsStep reports whether the column's state is a cause or an effect of a true change of temperature,
+// confirms the reading, or is unrelated to the sensor.
+func (p *rowParser) explainsStep(column *extraColumn, isZero bool) bool {
+	if column.role == roleQuantity && (column.isMachine || !column.mayDescribeSensor) {
+		return true
+	}
+	if p.matchCell(&equipmentWords, column.previous) || (!strings.Contains(column.previous, " ") && p.matchCell(&healthyWords, column.previous)) {
+		return true
+	}
+	switch column.role {
+	case roleQuantity:
+		return p.matchCell(&levelWords, column.previous)
+	case roleRemark, roleAlarm:
+		return (!isZero && column.deferredError == nil) || isMissingValue(column.previous) || isFlag(column.previous) || p.matchCell(&excursionWords, column.previous)
+	default:
+		return (column.role == roleStatus || !isZero) && p.matchCell(&excursionWords, column.previous)
+	}
+}
+
+// mayNameExcursion reports whether cell, which is not understood, may be the logger's term for a reading beyond a limit.
+func (p *rowParser) mayNameExcursion(column *extraColumn, cell location) bool {
+	isWord := len(cell.text) > 1 && isLetter(cell.text[0]) && (!strings.ContainsAny(cell.text, digits) || alarmLevelPattern.MatchString(cell.text))
+	if !isWord || (column.role != roleAlarm && (column.role != roleStatus || column.validWords != nil)) {
+		return false
+	}
+	class, err := p.readCellText(cell)
+	return err == nil && class >= textUnknown
+}
+
+// checkStates rejects a column whose changes set readings apart, or that has an unknown state that does not follow from them.
+func (p *rowParser) checkStates() error {
+	const minReturnCount = 6
+	crossingCount, largestStep, hasStuckExcursion := p.measureExcursions()
+	for index := range p.extraColumns {
+		column := &p.extraColumns[index]
+		isExplained := crossingCount > 0 && column.changeCount == crossingCount && column.crossingCount == crossingCount && largestStep < minAbruptStep
+		if column.role == roleAlarm { // An alarm may have a delay, or other limits than the job.
+			isExplained = column.changeCount > 0 && largestStep < minJump
+		}
+		if column.deferredError != nil && (hasStuckExcursion || !isExplained) {
+			return column.deferredError
+		}
+		if column.returnCount >= max(minReturnCount, len(p.readings)-2) {
+			last := location{int(p.readings[len(p.readings)-1].line), column.previous}
+			column.previous = column.earlierState
+			return column.rejectChange(last, "the readings alternate with that column, so export one sensor or remove the column")
+		}
+		if err := p.checkStuckState(column, p.readings[len(p.readings)-1].Temperature); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// measureExcursions returns how often the readings cross a limit, the largest step to or from a reading beyond
+// one, and whether an excursion consists of a zero or of one repeated value.
+func (p *rowParser) measureExcursions() (crossingCount int, largestStep Temperature, hasStuckExcursion bool) {
+	previous, isConstant := p.readings[0].Temperature, true
+	for index, reading := range p.readings {
+		wasAllowed, isAllowed := p.options.isAllowed(previous), p.options.isAllowed(reading.Temperature)
+		if wasAllowed != isAllowed {
+			crossingCount++
+		}
+		if !wasAllowed || !isAllowed {
+			largestStep = max(largestStep, measureStep(previous, reading.Temperature))
+		}
+		isConstant = wasAllowed || (isConstant && reading.Temperature == previous)
+		if !isAllowed && isConstant && (index == len(p.readings)-1 || p.options.isAllowed(p.readings[index+1].Temperature)) {
+			hasStuckExcursion = hasStuckExcursion || (index > 0 && !wasAllowed) || p.isZero(reading.Temperature)
+		}
+		previous = reading.Temperature
+	}
+	return crossingCount, largestStep, hasStuckExcursion
+}
