@@ -9,3 +9,4 @@ Known before: the manual listed these as limits.
 - **Test.** `TestDefectiveExportsAreReadCorrectlyOrRejected`, "unit or zone in other words", "fault code" and "counter instead of a time", which fails on revision 2.
 - **Cost.** Kernel revision 3. [The common entry](cold-chain-accounting.md) has the design and the rejection rates.
 - **Open.** An offset under a label that may mean something else is ignored: the rows `Sensor offset,-5.0` and `Bias,60`, and a column `GPS offset`. The file does not say whether it was already applied. `TestExportsWithPlausibleFalseReadingsAreRejected` shows this as an expected failure.
+  Harmless unknown words, as in `Country,Norway` or `Vaccine temp`, require `unit` or `time_zone`; see `TestValidExportsWithUnknownPartsAreRead`.

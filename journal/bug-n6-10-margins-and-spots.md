@@ -1,6 +1,6 @@
 # N6-10: narrow margins, specks and bolts made plates unreadable
 
-State: fixed
+State: partly fixed
 
 Found in kernel revision 3, before its release, by a model that wrote none of the code. 06d8b20 read all of them.
 
@@ -8,3 +8,4 @@ Found in kernel revision 3, before its release, by a model that wrote none of th
 - **Fix.** A small mark is allowed if it is smaller, fainter or thicker than a stroke. A mark that fills the column is an edge. Judging faintness by half cells misread 8 of 1,000 plates with a sliver of a character, so single pixels decide.
 - **Test.** `TestIntactPlatesAreRead`: of 300 each, "narrow margin" had 143 rejections, "specks" 259 and "bolt" 91. Each has under 2%. The limits were tuned on the same seeds.
 - **Cost.** A black speck of a stroke's size beside the text stays unreadable, because it equals a remnant. Dust on a character can too.
+- **Open.** A black speck of a stroke's size beside the line makes it unreadable, since it may be the remnant of a character. `TestIntactPlatesWithNearbyMarksAreAlwaysRead` shows this as an expected failure.

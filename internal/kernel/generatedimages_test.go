@@ -261,6 +261,26 @@ func TestIntactPlatesAreRead(t *testing.T) {
 	}
 }
 
+func TestIntactPlatesWithNearbyMarksAreAlwaysRead(t *testing.T) {
+	t.Parallel()
+	for bugID, change := range map[string]func(*generatedPlate){
+		"N10-9": (*generatedPlate).paintOnStripes,
+		"N6-10": func(p *generatedPlate) {
+			p.addBorder(3, 225)
+			p.addDisc(p.cellSize/2, 30)
+		},
+	} {
+		var violation error
+		for seed := uint64(0); seed < 100 && violation == nil; seed++ {
+			generated := generatePlate(rand.New(rand.NewPCG(seed, 1)))
+			if change(generated); generated.read(t) == "" {
+				violation = fmt.Errorf("the intact plate of seed %d is unreadable", seed)
+			}
+		}
+		knownbug.ExpectFailure(t, bugID, violation)
+	}
+}
+
 func TestDefectivePlatesAreNeverMisread(t *testing.T) {
 	t.Parallel()
 	for name, addDefect := range map[string]func(*generatedPlate){

@@ -67,6 +67,10 @@ func TestValidExportsWithUnknownPartsAreRead(t *testing.T) {
 		{"N10-4", "setting in a footer", formatLog("", excursionTemperatures, "") + "Alarm 1,8.0 °C\n"},
 		{"N10-4", "unknown summary", formatLog("", excursionTemperatures, "") + "Degree minutes above,67.0\n"},
 		{"N10-4", "name with a word for a fault", "Customer: Bad Homburg Pharma\n" + formatLog("", excursionTemperatures, "")},
+		{"N10-7", "pass or fail", formatLog("Result", excursionTemperatures, "Pass|Fail")},
+		{"N10-7", "derived column", formatLog("MKT", excursionTemperatures, "4.3|6.1")},
+		{"K11", "unknown metadata", "Country,Norway\n" + formatLog("", excursionTemperatures, "")},
+		{"K11", "unknown column names", "Device Time,Vaccine temp\n2026-06-15 08:00,4.1\n2026-06-15 08:10,4.3\n"},
 		{"N6-8", "whole degrees before erratic integers", formatLog("Signal", "4 4 5 9 11 4", "3|5|2|4|1|5")},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
