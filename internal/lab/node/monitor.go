@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"os"
 	"path/filepath"
 	"runtime/pprof"
 	"strings"
@@ -117,10 +118,13 @@ func (s *sampler) takeSample() {
 // WriteProfiles profiles this process's CPU during the trace, and its heap at the trace's end.
 func WriteProfiles(ctx context.Context, directory, name string, start time.Time, duration time.Duration) error {
 	end := start.Add(duration)
-	if time.Now().After(end) || !SleepUntil(ctx, start) {
+	path := filepath.Join(directory, strings.ReplaceAll(name, ":", "-"))
+	if _, err := os.Stat(path + ".cpu.pprof"); err == nil && time.Now().After(end) {
+		return nil // A process that restarts after the trace keeps its predecessor's profiles.
+	}
+	if !SleepUntil(ctx, start) {
 		return nil
 	}
-	path := filepath.Join(directory, strings.ReplaceAll(name, ":", "-"))
 	cpuErr := history.WriteFile(path+".cpu.pprof", func(output io.Writer) error {
 		if err := pprof.StartCPUProfile(output); err != nil {
 			return err
