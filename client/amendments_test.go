@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -215,5 +216,26 @@ func TestReadsUseANewcomersName(t *testing.T) {
 		require.Contains(t, request.Load(), "rail/gate/1")
 		_, err = f.newClientOf(founding, dialer).GetJob(f.newContext(time.Minute), reader, id, client.ReadOptions{Seat: new(record.Owner(2))})
 		require.ErrorContains(t, err, "seat rail")
+	})
+}
+
+func TestReadsFollowSeatsWhoseFormerAddressesAreSilent(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		job := f.newJob()
+		job.Reference = "box"
+		result, reader := f.runJob(f.newDevice(f.client, 0, "camera"), job), f.enroll(0, record.RoleReader, "analyst")
+		refusing := f.moveSeats(3, faults{})
+		dialer := dialerFunc(func(ctx context.Context, address string) (net.Conn, error) {
+			socket, err := refusing.Dial(ctx, address)
+			if errors.Is(err, syscall.ECONNREFUSED) {
+				socket, _ = net.Pipe()
+				return socket, nil
+			}
+			return socket, err
+		})
+		_, err := f.newClientOf(f.CopyFoundingManifest(), dialer).FindJobs(f.newContext(8*time.Second), reader, job.Reference, 0)
+		require.NoError(t, err)
+		_, err = f.newClientOf(f.CopyFoundingManifest(), dialer).GetJob(f.newContext(8*time.Second), reader, result.JobID, client.ReadOptions{Seat: new(record.Owner(0))})
+		require.NoError(t, err)
 	})
 }

@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/uplink"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
+	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -145,4 +148,34 @@ func (f *fixture) findFailedJob(jobs []*trackedJob) error {
 		}
 	}
 	return nil
+}
+
+// dialerNetwork is a Network whose outgoing connections use dialer.
+type dialerNetwork struct {
+	transport.Network
+	dialer client.Dialer
+}
+
+func (n dialerNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return n.dialer.Dial(ctx, address)
+}
+
+func TestInputCrossesALongRoundTripOnce(t *testing.T) {
+	for _, roundTrip := range []time.Duration{1100 * time.Millisecond, 2 * time.Second} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			runWithDeadline(t, func(t *testing.T, f *fixture) {
+				const inputBytes = 250_000
+				link := uplink.New(dialerNetwork{f.Network, f.newLink(1000, roundTrip)}, 2)
+				process := f.newClientOf(f.Manifest, link)
+				defer process.Close()
+				device, err := process.OpenDevice(t.Context(), f.createDirectory())
+				require.NoError(t, err)
+				f.runJob(device, f.newJobOfSize(inputBytes))
+				sentBytes, _ := link.GetByteCounts()
+				require.Greater(t, int(sentBytes), inputBytes)
+				require.Less(t, int(sentBytes), inputBytes+240_000)
+				require.EqualValues(t, 1, process.GetStats().Uploads)
+			})
+		})
+	}
 }

@@ -77,12 +77,17 @@ func (d *Device) changeDirectory(added *Handle, change func(*outbox) error, fail
 	return stored, loaded, err
 }
 
-// updateDirectory changes and saves the stored outbox. If change is nil, it writes only to restore lost entries.
+// updateDirectory changes and saves the stored outbox. If change is nil, it writes only to restore lost entries or to convert version 1.
 // The caller holds outboxLock, but not the shard's mutex.
 func (d *Device) updateDirectory(change func(*outbox) error) (stored *outbox, _ error) {
 	err := d.directory.runTransaction(func(current *transaction) (err error) {
 		if stored, err = d.directory.loadState(); err != nil {
 			return err
+		}
+		if stored.isVersion1 {
+			if err := d.directory.convertVersion1(d.shard.client.manifest.ID(), stored); err != nil {
+				return err
+			}
 		}
 		previous, entryCount := d.directory.encodeFile(stored), len(stored.entries)
 		d.shard.mutex.Lock()
@@ -94,6 +99,9 @@ func (d *Device) updateDirectory(change func(*outbox) error) (stored *outbox, _ 
 		}
 		content := d.directory.encodeFile(stored)
 		if err != nil || change == nil && len(stored.entries) == entryCount || bytes.Equal(content, previous) {
+			if err == nil && stored.isVersion1 && errors.Is(current.commit(content), errAborted) {
+				return errAborted // After another error, such as a full disk, the next call converts the state.
+			}
 			return err
 		}
 		if err = current.commit(content); err == nil {
@@ -168,7 +176,7 @@ func (d *Device) storeChangedJobs() {
 	d.shard.mutex.Lock()
 	for h := range d.changedJobs {
 		switch {
-		case h.isReplaced:
+		case h.replacement != nil:
 		case errors.Is(h.failure, ErrUnauthorized):
 			releasedIDs = append(releasedIDs, h.localID) // The job has an outcome, which the device can fetch once it is enrolled.
 		case h.ended && !errors.Is(h.failure, ErrClosed):
@@ -249,7 +257,7 @@ func (d *Device) mergeHandles(loaded []*Handle) map[uint64]*Handle {
 	d.openCount += len(known)
 	for _, h := range d.unacked {
 		if replacement := known[h.localID]; replacement != nil && (!replacement.foreign || h.ended && *replacement.request != *h.request) {
-			replacement.mayHaveRun = replacement.mayHaveRun && (h.mayHaveRun || h.ended)
+			replacement.mayHaveRun, replacement.isSubmitted = replacement.mayHaveRun && (h.mayHaveRun || h.ended), h.isSubmitted
 			h.endVoid() // Its process has died since, or it has failed and is retried.
 		} else {
 			if replacement != nil {
@@ -315,6 +323,7 @@ func (h *Handle) replaceRequest(request *record.Request) {
 func (h *Handle) resetAnswers() {
 	h.device.shard.cancelWatches(h)
 	h.hint, h.voidProof, h.archivedBy, h.unknownTo, h.gapBy, h.provenBy, h.mayHaveRun = nil, nil, 0, 0, 0, 0, false
+	h.hasUsedID = false
 }
 
 // endVoid handles an unacked job whose entry has left the outbox.

@@ -14,16 +14,18 @@ import (
 
 const claimsFileName = "claims"
 
-// Each local ID has two bytes.
+// Each local ID has three bytes.
 const (
 	claimByte = iota
 	// firstSenderByte is locked too if no process sent the job's request before the claim began.
 	firstSenderByte
+	// assistantByte has a shared lock of each other process that uploads the job's input.
+	assistantByte
 	bytesPerClaim
 )
 
 func newClaimRange(lockType int16, localID uint64, firstByte, byteCount int64) *unix.Flock_t {
-	return &unix.Flock_t{Type: lockType, Start: int64(localID>>2)*bytesPerClaim + firstByte, Len: byteCount}
+	return &unix.Flock_t{Type: lockType, Start: int64(localID>>3)*bytesPerClaim + firstByte, Len: byteCount}
 }
 
 // claimEntry reports whether this process now owns a job that it did not before.
@@ -38,7 +40,7 @@ func (o *outboxDirectory) claimEntry(localID uint64, isFirstSender bool) (_ bool
 	}
 	lock := newClaimRange(unix.F_WRLCK, localID, claimByte, 1)
 	if isFirstSender {
-		lock.Len = bytesPerClaim
+		lock.Len = firstSenderByte + 1
 	}
 	if err := unix.FcntlFlock(o.claimsFile.Fd(), setLockCommand, lock); errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES) {
 		return false, nil
@@ -52,8 +54,15 @@ func (o *outboxDirectory) claimEntry(localID uint64, isFirstSender bool) (_ bool
 // releaseEntry accepts a nil directory, and a job that this process does not own.
 func (o *outboxDirectory) releaseEntry(localID uint64) {
 	if o != nil && o.claimed[localID] {
-		_ = unix.FcntlFlock(o.claimsFile.Fd(), setLockCommand, newClaimRange(unix.F_UNLCK, localID, claimByte, bytesPerClaim)) // close releases it at the latest.
+		_ = unix.FcntlFlock(o.claimsFile.Fd(), setLockCommand, newClaimRange(unix.F_UNLCK, localID, claimByte, firstSenderByte+1)) // close releases it at the latest.
 		delete(o.claimed, localID)
+	}
+}
+
+// setAssistantLock ignores errors, since the lock only shortens a wait.
+func (o *outboxDirectory) setAssistantLock(localID uint64, lockType int16) {
+	if o.claimsFile != nil {
+		_ = unix.FcntlFlock(o.claimsFile.Fd(), setLockCommand, newClaimRange(lockType, localID, assistantByte, 1))
 	}
 }
 

@@ -164,29 +164,42 @@ func (c *Client) newTransport(seat record.Owner) *http.Transport {
 		MaxResponseHeaderBytes: maxHeaderBytes,
 		DisableCompression:     true,
 		HTTP2:                  &http.HTTP2Config{SendPingTimeout: handshakeTimeout, PingTimeout: readTimeout},
-		// A unary call's dial outlives the call, so Close must end the socket.
-		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			ctx, cancel := context.WithCancel(ctx)
-			defer cancel()
-			defer context.AfterFunc(c.ctx, cancel)()
-			socket, err := transport.Connect(ctx, c.network, c.GetManifest().Owners[seat].SeatAddress)
-			c.recordDial(seat, err)
-			if err != nil {
-				return nil, err
-			}
-			return &ownedSocket{Conn: socket, release: context.AfterFunc(c.ctx, func() { _ = socket.Close() })}, nil
-		},
+		DialContext:            func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dialReadSocket(ctx, seat) },
 	}
+}
+
+// dialReadSocket connects to seat for unary calls. The dial outlives its call and blocks the seat's later calls, so
+// Close ends the socket, as does a move of the seat before the first received byte.
+func (c *Client) dialReadSocket(ctx context.Context, seat record.Owner) (net.Conn, error) {
+	m := c.GetManifest()
+	socketContext, cancelSocket := context.WithCancel(c.ctx)
+	stopWatching := watchSeatAddress(socketContext, m, seat, cancelSocket)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(socketContext, cancel)()
+	socket, err := transport.Connect(ctx, c.network, m.Owners[seat].SeatAddress)
+	c.recordDial(seat, err)
+	if err != nil {
+		cancelSocket()
+		return nil, err
+	}
+	context.AfterFunc(socketContext, func() { _ = socket.Close() })
+	return &ownedSocket{Conn: socket, release: cancelSocket, stopWatching: stopWatching}, nil
 }
 
 // ownedSocket is a connection that closes with its Client.
 type ownedSocket struct {
 	net.Conn
-	release func() bool
+	release, stopWatching func()
+}
+
+func (s *ownedSocket) Read(buffer []byte) (int, error) {
+	defer s.stopWatching()
+	return s.Conn.Read(buffer)
 }
 
 func (s *ownedSocket) Close() error {
-	s.release()
+	defer s.release()
 	return s.Conn.Close()
 }
 

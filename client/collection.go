@@ -58,11 +58,12 @@ func (h *Handle) applyAnswer(seat record.Owner, answer *deviceprotocol.Answer) {
 		return
 	case deviceprotocol.AnswerArchived:
 		h.archivedBy = h.archivedBy.withSeat(seat)
+		h.recordDenial()
 	case deviceprotocol.AnswerUnknown:
 		h.unknownTo = h.unknownTo.withSeat(seat)
 	case deviceprotocol.AnswerUnauthorized:
 		h.unauthorizedBy = h.unauthorizedBy.withSeat(seat)
-		h.undeniedCount--
+		h.recordDenial()
 	}
 	switch {
 	case h.ack == nil:

@@ -16,10 +16,10 @@ var sampleRequest = record.Request{JobID: record.JobID{Device: record.DeviceID{N
 // The checksum is added here, or the fuzzer would never reach the decoder.
 func FuzzOutboxState(f *testing.F) {
 	directory := newOutboxDirectory("", record.ConsortiumID{}, sampleRequest.JobID.Device)
-	state := &outbox{head{3, record.Digest{1}}, []outboxEntry{{7, true, &sampleRequest, true, head{2, record.Digest{2}}}}}
+	state := &outbox{head: head{3, record.Digest{1}}, entries: []outboxEntry{{7, true, &sampleRequest, true, head{2, record.Digest{2}}}}}
 	f.Add(codec.Append([]byte{stateVersion}, state))
 	f.Add(codec.Append([]byte{fileVersion}, (*outboxVersion1)(state)))
-	f.Add(codec.Append([]byte{fileVersion}, &unsentMarker{1, 2}))
+	f.Add(codec.Append([]byte{fileVersion}, &unsentMarker{inode: 1, timeNs: 2}))
 	f.Add(codec.Append([]byte{fileVersion}, &progress{1, 2}))
 	f.Add(codec.Append([]byte{fileVersion}, &failure{sampleRequest, "no_agreement"}))
 	f.Add([]byte{fileVersion + 1})

@@ -239,7 +239,7 @@ func (d *Device) storeInput(stored *outbox, h *Handle) error {
 	}
 	err = replaceFile(o.files, formatJobPath(o.path, h.localID, inputExtension), h.input)
 	if h.needsSync = !d.shard.isConnected(); h.needsSync {
-		o.markUnsent(h.localID)
+		o.markUnsent(h.localID, record.Digest{})
 	}
 	return err
 }

@@ -33,6 +33,7 @@ const (
 //	LOCALID.input     the input of each entry
 //	LOCALID.progress  version (1) | progress | SHA-256 (32), once a seat has answered the entry's request
 //	LOCALID.unsent    version (1) | unsentMarker | SHA-256 (32), until the request is sent
+//	LOCALID.assisted  empty, once another process has begun to upload the input
 //
 // A process changes the state only in a transaction, and a job's input only under its claim. It syncs a
 // request and its input before it sends that request. An entry without a claim has lost its process.
@@ -102,7 +103,7 @@ func (o *outboxDirectory) decodeFile(content []byte, value codec.Value) (found b
 		return false, nil
 	}
 	if state, isState := value.(*outbox); isState && content[0] == fileVersion {
-		value = (*outboxVersion1)(state)
+		value, state.isVersion1 = (*outboxVersion1)(state), true
 	}
 	if expected := getFileVersion(value); content[0] != expected {
 		return false, fmt.Errorf("the file has version %d, but this program reads version %d", content[0], expected)

@@ -58,11 +58,35 @@ func (c *Client) fetchEpochs(ctx context.Context, seat record.Owner, known *mani
 	return c.GetManifest() != known
 }
 
+// watchSeatAddress calls onMove if an epoch after m changes the address of seat, until stop is called or ctx ends.
+func watchSeatAddress(ctx context.Context, m *manifest.Manifest, seat record.Owner, onMove func()) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for latest := m; ctx.Err() == nil; latest = m.GetLatest() {
+			if latest.Owners[seat].SeatAddress != m.Owners[seat].SeatAddress {
+				onMove()
+				return
+			}
+			select {
+			case <-ctx.Done():
+			case <-latest.Superseded():
+			}
+		}
+	}()
+	return stop
+}
+
 // dialSeat opens a stream to seat under its current TLS key.
 func (c *Client) dialSeat(ctx context.Context, seat record.Owner) (*transport.Conn, error) {
 	for {
 		m := c.GetManifest()
-		stream, err := transport.Dial(ctx, c.network, m.Owners[seat].SeatAddress, deviceprotocol.FrameProtocol, nil, m.Owners[seat].SeatTLSKey)
+		dialContext, cancel := context.WithCancel(ctx)
+		watchSeatAddress(dialContext, m, seat, cancel)
+		stream, err := transport.Dial(dialContext, c.network, m.Owners[seat].SeatAddress, deviceprotocol.FrameProtocol, nil, m.Owners[seat].SeatTLSKey)
+		hasMoved := dialContext.Err() != nil && ctx.Err() == nil
+		if cancel(); err != nil && hasMoved {
+			continue
+		}
 		if !errors.Is(err, transport.ErrWrongKey) || !c.fetchEpochs(ctx, seat, m) {
 			c.recordDial(seat, err)
 			return stream, err

@@ -1,5 +1,21 @@
 package client
 
+import "github.com/kaldmark-port/tallyport/internal/codec"
+
+// WriteVersion1State rewrites the device's state file in the format of 06d8b20.
+func (d *Device) WriteVersion1State() error {
+	stored, err := d.directory.loadState()
+	if err != nil {
+		return err
+	}
+	content := codec.Append([]byte{fileVersion}, (*outboxVersion1)(stored))
+	checksum := d.directory.computeChecksum(content)
+	return d.directory.files.WriteFile(d.directory.getStatePath(), append(content, checksum[:]...))
+}
+
+// HasBirthTime reports whether the file system stores when path was created.
+func HasBirthTime(path string) bool { return readBirthTimeNs(path) != 0 }
+
 // FileSystem is the interface through which a device changes its directory.
 type FileSystem = fileSystem
 

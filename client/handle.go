@@ -51,14 +51,20 @@ type Handle struct {
 	provenBy seatSet
 	// answered is true once a seat has answered the request, and mayHaveRun if an earlier process may have sent it.
 	answered, mayHaveRun bool
-	// undeniedCount counts the submissions that have left this process, less those that a seat called unauthorized.
+	// undeniedCount counts the submissions that have left this process, less those that a seat called unauthorized or archived.
 	undeniedCount int
 	// needsSync keeps the request from being sent before Device.syncUnacked.
 	needsSync bool
 	// isInputUnread is true while the stored input gives a read error.
 	isInputUnread bool
-	// isAwaited is true once a caller has the handle, and isReplaced once another handle continues its job.
-	isAwaited, isReplaced bool
+	// isSubmitted is true once a link has queued the request.
+	isSubmitted bool
+	// hasUsedID is true if an honest seat has archived the ID of a request that has not run, and so never will.
+	hasUsedID bool
+	// isAwaited is true once a caller has the handle.
+	isAwaited bool
+	// replacement is nil unless another handle continues the job.
+	replacement *Handle
 	// lostPrevious is that of the job's outboxEntry.
 	lostPrevious head
 	// assisted marks a foreign job whose input this process uploads.

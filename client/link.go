@@ -140,9 +140,10 @@ func (l *link) sendQueries(ctx context.Context, stream *transport.Conn) error {
 		pending = slices.DeleteFunc(pending, func(query outgoingQuery) bool {
 			return query.kind != deviceprotocol.QueryCancel && l.jobs[query.tag] == nil
 		})
-		for _, query := range pending {
+		for index, query := range pending {
 			if query.kind != deviceprotocol.QueryCancel {
 				l.jobs[query.tag].undeniedCount++
+				pending[index].needsSync = l.jobs[query.tag].isSyncDue()
 			}
 		}
 		if len(l.jobs) > 0 || len(pending) > 0 {

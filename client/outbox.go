@@ -70,6 +70,8 @@ func (e *outboxEntry) computeHead(id record.ConsortiumID) head {
 type outbox struct {
 	head    head
 	entries []outboxEntry
+	// isVersion1 is true if the state was decoded from that version.
+	isVersion1 bool
 }
 
 // Code lists the stored fields.

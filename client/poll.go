@@ -207,13 +207,16 @@ func (p *poll[T]) askUnderNewestEpoch(ctx context.Context, c *Client, seat recor
 	if p.identity != nil {
 		c.refreshEpoch()
 	}
+	updateTimer := time.AfterFunc(longPollTime+silenceTimeout, func() { c.startUpdate() }) // A silent address may be a former one.
 	value, err := p.ask(ctx, c.readers[seat], isRepeat)
+	updateTimer.Stop()
 	if isUnknownEpoch(err) {
 		c.fetchEpochs(ctx, seat, known)
 	} else if !isAnswer(err) && c.isUnreachable(seat) {
 		c.startUpdate().waitUntilDone(ctx) // The seat may have moved.
 	}
-	if !isAnswer(err) && c.GetManifest() != known {
+	for !isAnswer(err) && c.GetManifest() != known {
+		known = c.GetManifest()
 		value, err = p.ask(ctx, c.readers[seat], isRepeat)
 	}
 	if err == nil && p.identity != nil {

@@ -130,7 +130,7 @@ func (s *shard) subscribeJob(h *Handle, seat record.Owner) {
 		target.lastTag++
 	}
 	h.watches[seat], target.jobs[target.lastTag] = watch{target.lastTag, s.now}, h
-	query := outgoingQuery{kind: deviceprotocol.QuerySubmit, tag: target.lastTag, device: h.device, request: h.request, digest: h.digest, needsSync: h.needsSync && h.ack == nil}
+	query := outgoingQuery{kind: deviceprotocol.QuerySubmit, tag: target.lastTag, device: h.device, request: h.request, digest: h.digest}
 	if h.ack != nil {
 		query.kind, query.ackHeight = deviceprotocol.QueryCollect, h.ack.Checkpoint.Checkpoint.Height
 		s.stats.Collections++
@@ -139,6 +139,7 @@ func (s *shard) subscribeJob(h *Handle, seat record.Owner) {
 			query.kind, query.uplink = deviceprotocol.QuerySubmitFromHome, h.describeUplink()
 			defer h.startHomeUpload()
 		}
+		h.isSubmitted = true
 		s.stats.Submissions++
 		if target.awaitingSince == 0 {
 			target.awaitingSince = s.now

@@ -120,14 +120,6 @@ func (h *Handle) pollForeignJob() (completed bool) {
 	return false
 }
 
-// startAssisting uploads the input of a foreign job. The caller holds the shard's mutex.
-func (h *Handle) startAssisting() {
-	if !h.assisted {
-		h.assisted = true
-		h.device.shard.startGoroutine(h.reloadInput)
-	}
-}
-
 // waitForForeignInputs keeps a process from exiting before the inputs of the foreign jobs that precede h have
 // moved. It has started their deadlines, and their own processes may be stopped.
 func (h *Handle) waitForForeignInputs(ctx context.Context) {

@@ -21,6 +21,8 @@ import (
 
 const (
 	stagingPrefix = ".staging-"
+	// unlockedPrefix begins the staging files of a transaction that lacks the flock.
+	unlockedPrefix = stagingPrefix + "unlocked-"
 	// lockTimeout is how long one transaction may delay another. It doubles each time that the waiting one was aborted.
 	lockTimeout      = time.Second
 	lockPollInterval = 2 * time.Millisecond
@@ -71,7 +73,11 @@ func (t *transaction) begin(timeout time.Duration) (err error) {
 	if err := t.waitForLock(timeout); err != nil {
 		return err
 	}
-	t.staging, t.stagingError = os.OpenFile(filepath.Join(o.path, stagingPrefix+formatLocalID(newLocalID())), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	prefix := stagingPrefix
+	if o.isLockStalled {
+		prefix = unlockedPrefix
+	}
+	t.staging, t.stagingError = os.OpenFile(filepath.Join(o.path, prefix+formatLocalID(newLocalID())), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	// The second pass finds the backup of a transaction that has committed during the first.
 	return errors.Join(t.abortOthers(), t.abortOthers())
 }
@@ -98,9 +104,15 @@ func (t *transaction) waitForLock(timeout time.Duration) error {
 			o.isLockStalled = true
 			return nil
 		} else if isDue {
+			// Transactions that bypass the lock do not show that its holder runs.
+			o.isLockStalled = o.isLockStalled || !isFirstCheck && slices.Equal(filterLockedPaths(paths), filterLockedPaths(previousPaths))
 			previousPaths, checkAt, isFirstCheck = paths, time.Now().Add(timeout), false
 		}
 	}
+}
+
+func filterLockedPaths(paths []string) []string {
+	return slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return strings.HasPrefix(filepath.Base(path), unlockedPrefix) })
 }
 
 func (t *transaction) listOtherStagingPaths() (paths []string, _ error) {

@@ -22,9 +22,6 @@ func (d *Device) failUnauthorized() {
 			d.unacked[index] = h.replaceHandle(err)
 		}
 	}
-	if oldest := d.unacked[0]; d.directory != nil && !oldest.mayHaveRun && !oldest.foreign && oldest.undeniedCount == 0 {
-		d.restoreUnsentMarkers()
-	}
 }
 
 // replaceHandle ends h with err, and returns a handle that continues its job.
@@ -34,7 +31,7 @@ func (h *Handle) replaceHandle(err error) *Handle {
 	next.localID, next.digest, next.queuedAt, next.firstEpoch = h.localID, h.digest, h.queuedAt, h.firstEpoch
 	next.pinned, next.foreign, next.resumed, next.isStored, next.hasKernelVersion = h.pinned, h.foreign, !h.foreign, true, h.hasKernelVersion
 	next.answered, next.mayHaveRun, next.needsSync, next.isInputUnread, next.refusalReported = h.answered, h.mayHaveRun, h.needsSync, h.isInputUnread, true
-	next.undeniedCount, next.lostPrevious, h.isReplaced = h.undeniedCount, h.lostPrevious, true
+	next.undeniedCount, next.lostPrevious, next.isSubmitted, next.hasUsedID, h.replacement = h.undeniedCount, h.lostPrevious, h.isSubmitted, h.hasUsedID, next
 	h.endJob(nil, err)
 	d.openCount++
 	d.addResumed(next)

@@ -3,47 +3,71 @@ package client
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
-// This file tells the requests that no seat has had from those that may have run, which the seats cannot once they
+// This file tells the requests that no seat can have logged from those that may have run, which the seats cannot once they
 // have archived the ID. Only LOCALID.unsent shows the former, and its removal is synced before the request is sent.
 // So the loss of a marker never makes a job run twice.
 
 const unsentExtension = ".unsent"
 
-// unsentMarker is the content of LOCALID.unsent. It identifies the input file, so that it is invalid in a copy
+// unsentMarker is the content of LOCALID.unsent. It identifies its own file, so that it is invalid in a copy
 // of the directory, whose original may have sent the request since.
-type unsentMarker struct{ inode, changeTimeNs uint64 }
+type unsentMarker struct {
+	// timeNs is the file's birth time or, on a file system without one, the input's change time.
+	inode, timeNs uint64
+	// requestDigest, unless it is zero, makes the marker invalid once the job is renumbered.
+	requestDigest record.Digest
+}
 
 // Code lists the stored fields.
 func (m *unsentMarker) Code(c *codec.Codec) {
 	c.Uint64(&m.inode)
-	c.Uint64(&m.changeTimeNs)
+	c.Uint64(&m.timeNs)
+	m.requestDigest.Code(c)
 }
 
-func (o *outboxDirectory) buildUnsentMarker(localID uint64) (unsentMarker, error) {
+func (o *outboxDirectory) buildUnsentMarker(localID uint64, requestDigest record.Digest) (unsentMarker, error) {
 	var status unix.Stat_t
-	err := unix.Stat(formatJobPath(o.path, localID, inputExtension), &status)
-	return unsentMarker{status.Ino, uint64(status.Ctim.Nano())}, err
+	path := formatJobPath(o.path, localID, unsentExtension)
+	err := unix.Stat(path, &status)
+	marker := unsentMarker{status.Ino, readBirthTimeNs(path), requestDigest}
+	if err == nil && marker.timeNs == 0 {
+		err = unix.Stat(formatJobPath(o.path, localID, inputExtension), &status)
+		marker.timeNs = uint64(status.Ctim.Nano())
+	}
+	return marker, err
 }
 
-func (o *outboxDirectory) markUnsent(localID uint64) {
-	if marker, err := o.buildUnsentMarker(localID); err == nil {
-		o.writeUnsyncedFile(formatJobPath(o.path, localID, unsentExtension), &marker)
+func (o *outboxDirectory) markUnsent(localID uint64, requestDigest record.Digest) {
+	path := formatJobPath(o.path, localID, unsentExtension)
+	o.writeUnsyncedFile(path, new(unsentMarker)) // The content depends on the file's inode.
+	if marker, err := o.buildUnsentMarker(localID, requestDigest); err == nil {
+		o.writeUnsyncedFile(path, &marker)
 	}
 }
 
-func (o *outboxDirectory) isUnsent(localID uint64) (bool, error) {
+// removeUnsentMarker also invalidates the marker in a copy that consists of hard links. The caller syncs the directory.
+func (o *outboxDirectory) removeUnsentMarker(localID uint64) error {
+	path := formatJobPath(o.path, localID, unsentExtension)
+	_ = os.Truncate(path, 0) // Remove reports the error that matters.
+	return ignoreError(o.files.Remove(path), fs.ErrNotExist)
+}
+
+func (o *outboxDirectory) isUnsent(localID uint64, requestDigest record.Digest) (bool, error) {
 	var stored unsentMarker
-	if found, err := o.loadFile(formatJobPath(o.path, localID, unsentExtension), &stored); !found {
+	found, err := o.loadFile(formatJobPath(o.path, localID, unsentExtension), &stored)
+	if !found || stored.requestDigest != requestDigest && stored.requestDigest != (record.Digest{}) {
 		return false, err
 	}
-	expected, err := o.buildUnsentMarker(localID)
+	expected, err := o.buildUnsentMarker(localID, stored.requestDigest)
 	return err == nil && stored == expected, ignoreError(err, fs.ErrNotExist)
 }
 
@@ -65,11 +89,11 @@ func syncQueries(queries []outgoingQuery) []outgoingQuery {
 	})
 }
 
-// syncUnacked makes it durable that the unacked requests exist, and that a seat may have them.
+// syncUnacked makes it durable that the unacked requests exist, and that a seat may have the submitted ones.
 func (d *Device) syncUnacked() (err error) {
 	defer d.lockOutbox()()
 	d.shard.mutex.Lock()
-	unsynced := listUnsynced(d.unacked)
+	unsynced := slices.DeleteFunc(slices.Clone(d.unacked), func(h *Handle) bool { return !h.isSubmitted || !h.isSyncDue() })
 	d.shard.mutex.Unlock()
 	if len(unsynced) == 0 {
 		return nil
@@ -77,7 +101,7 @@ func (d *Device) syncUnacked() (err error) {
 	o := d.directory
 	for _, h := range unsynced {
 		if err == nil {
-			err = ignoreError(o.files.Remove(formatJobPath(o.path, h.localID, unsentExtension)), fs.ErrNotExist)
+			err = o.removeUnsentMarker(h.localID)
 		}
 	}
 	err = errors.Join(err, o.files.SyncDirectory(o.path))
@@ -90,24 +114,32 @@ func (d *Device) syncUnacked() (err error) {
 	return err
 }
 
-func listUnsynced(handles []*Handle) []*Handle {
-	return slices.DeleteFunc(slices.Clone(handles), func(h *Handle) bool { return !h.needsSync })
-}
+// isSyncDue reports whether syncUnacked must precede a submission of h. The caller holds the shard's mutex.
+func (h *Handle) isSyncDue() bool { return h.needsSync && h.ack == nil && !h.hasUsedID }
 
-// restoreUnsentMarkers follows the denial of every submission of the oldest unacked request, so that none of them
-// is in the log. The caller holds the shard's mutex.
-func (d *Device) restoreUnsentMarkers() {
-	denied := slices.DeleteFunc(slices.Clone(d.unacked), func(h *Handle) bool { return h.mayHaveRun || h.ack != nil })
-	for _, h := range denied {
-		h.needsSync = true
+// recordDenial takes an answer of "archived" or "unauthorized" to an unacked request. It restores the marker if every
+// submission was denied, or for good if an honest seat has archived the ID. Only the oldest request needs a marker,
+// since its successors are renumbered with it. The caller holds the shard's mutex.
+func (h *Handle) recordDenial() {
+	d, digest := h.device, h.digest
+	if h.undeniedCount--; d.directory == nil || h.ack != nil || h.mayHaveRun || h.hasUsedID || h != d.unacked[0] {
+		return
 	}
+	if h.hasUsedID = h.archivedBy.countSeats() >= record.VoteQuorum; !h.hasUsedID && (h.foreign || h.undeniedCount > 0) {
+		return
+	}
+	h.needsSync = true
 	d.shard.startGoroutine(func() {
 		defer d.lockOutbox()()
 		d.shard.mutex.Lock()
-		denied = slices.DeleteFunc(listUnsynced(denied), func(h *Handle) bool { return h.isReplaced })
+		current := h
+		for current.replacement != nil {
+			current = current.replacement
+		}
+		isDenied := (current.needsSync || current.hasUsedID) && current.ack == nil && current.digest == digest
 		d.shard.mutex.Unlock()
-		for _, h := range denied {
-			d.directory.markUnsent(h.localID)
+		if isDenied {
+			d.directory.markUnsent(h.localID, digest)
 		}
 	})
 }

@@ -409,6 +409,9 @@ func (h *Handle) isCostlyFailure(err error) bool {
 func (h *Handle) handleRelayFailure(failed *transfer, err error) {
 	if h.ack != nil && errors.Is(err, upload.ErrSuperseded) {
 		h.collection.dueAt = h.device.shard.now + maxFirstTransferTime // Another client continues the upload, and a re-offer would end that.
+		if h.device.directory != nil && !h.foreign {
+			h.device.shard.startGoroutine(func() { h.resumeAfterAssistants(failed.endpoint) })
+		}
 		return
 	}
 	isEarlyRejection := h.uploads.early != nil && (errors.Is(err, upload.ErrUnknownJob) || errors.Is(err, upload.ErrNoRoom))

@@ -10,6 +10,6 @@ Found by a model that wrote none of the code. They had one worker an owner, and 
 ack, and reports a lost worker for each job. It fails if an early upload starts behind a busy uplink, or if an outage report splits an upload. The
 tests on a real cluster are unchanged.
 
-**Tests.** `TestBacklogCrossesASlowUplinkOnceDespiteMovesAndOutageReports`.
+**Tests.** `TestBacklogCrossesASlowUplinkOnceDespiteMovesAndOutageReports`; for the round trips of 1.1 and 2 s, `TestInputCrossesALongRoundTripOnce`.
 
 **Cost.** None.

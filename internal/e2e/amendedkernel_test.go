@@ -31,6 +31,8 @@ func TestOwnersAddAndRetireAKernelVersionUnderLoad(t *testing.T) {
 		drafter.run(0, "manifest amend --manifest consortium.toml --add-kernel %s --output %[1]s.toml", name)
 		drafter.enactAmendment(name+".toml", p.owners[:5]...)
 		p.waitForSeats(uint32(version), p.owners...)
+		drafter.run(0, "submit --manifest consortium.toml --device gate --kernel shell quick.sh")
+		require.NoError(t, os.Remove(drafter.getPath("gate/epochs.json"))) // The batch must learn of the kernel itself.
 		drafter.run(0, "submit --manifest consortium.toml --device gate --kernel shell --output-directory certificates quick.sh")
 	}
 

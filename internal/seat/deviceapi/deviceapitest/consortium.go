@@ -230,6 +230,8 @@ type Worker struct {
 	log         *Log
 	// partialInputs maps a request digest to the *upload.Buffer of its newest unfinished transfer to a relay.
 	partialInputs sync.Map
+	// relayOffers maps it to the *upload.Offer of that transfer.
+	relayOffers sync.Map
 }
 
 // HandleOffer implements upload.Handler.
@@ -243,7 +245,7 @@ func (w *Worker) HandleOffer(offer *upload.Offer) {
 	}
 }
 
-// createBuffer resumes an earlier transfer as a real relay does.
+// createBuffer supersedes and resumes an earlier transfer as a real relay does.
 func (w *Worker) createBuffer(offer *upload.Offer) *upload.Buffer {
 	buffer := upload.NewBuffer(offer.InputBytes)
 	if offer.NoForward {
@@ -254,6 +256,9 @@ func (w *Worker) createBuffer(offer *upload.Offer) *upload.Buffer {
 		prefix := partial.GetBytes()
 		buffer.Append(prefix[:min(len(prefix), offer.InputBytes-1)])
 	}
+	if superseded, found := w.relayOffers.Swap(offer.RequestDigest, offer); found {
+		superseded.(*upload.Offer).Finish(upload.ErrSuperseded)
+	}
 	return buffer
 }
 
@@ -261,6 +266,7 @@ func (w *Worker) createBuffer(offer *upload.Offer) *upload.Buffer {
 func (w *Worker) HandleInput(offer *upload.Offer, err error) {
 	if err == nil {
 		w.partialInputs.Delete(offer.RequestDigest)
+		w.relayOffers.Delete(offer.RequestDigest)
 	}
 	if err == nil && !w.Withholding.Load() {
 		w.storeInput(offer, time.Now().Add(500*time.Millisecond))

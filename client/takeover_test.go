@@ -1,0 +1,82 @@
+package client_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+func TestUploadContinuesWhenItsAssistantExits(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		link, directory := f.newLink(2, 20*time.Millisecond), f.createDirectory()
+		_, first := link.openProcess(directory)
+		process, second := link.openProcess(directory)
+		tracked := f.startSizedLoad([]int{5_300_000}, time.Second, first)[0]
+		// A blocked read keeps the first process from storing its progress, so that it seems to be stopped.
+		blockOnce := sync.OnceFunc(func() { time.Sleep(5 * time.Second) })
+		hookFileSystem(first, func(string, string) error {
+			blockOnce()
+			return nil
+		})
+		f.startJob(second, f.newJob())
+		f.resumeJobs(first, 0)
+		require.NotZero(t, process.GetStats().Uploads)
+		process.Close()
+		f.collectJob(tracked.handle, tracked.job)
+	})
+}
+
+func TestUploadContinuesWhenAClientOfAnotherDirectoryExits(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		link, directory := f.newLink(2, 20*time.Millisecond), f.createDirectory()
+		_, first := link.openProcess(directory)
+		tracked := f.startSizedLoad([]int{5_300_000}, 2*time.Second, first)[0]
+		process, second := link.openProcess(f.copyDirectory(directory))
+		f.resumeJobs(second, 1)
+		time.Sleep(2 * time.Second)
+		process.Close()
+		result, err := tracked.handle.Collect(f.newContext(time.Minute))
+		require.NoError(t, err)
+		if result.Status != record.StatusCertified {
+			err = fmt.Errorf("the job has status %v", result.Status)
+		}
+		knownbug.ExpectFailure(t, "N8-4", err)
+	})
+}
+
+func TestStoppedLockHolderIsDetectedBesideABusyProcess(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory, job := f.createDirectory(), f.newJob()
+		f.runProcess(directory)
+		_, busy := f.openProcess(directory)
+		_, waiting := f.openProcess(directory)
+		f.setAllDown(true)
+		lock, err := os.Open(filepath.Join(directory, "outbox"))
+		require.NoError(t, err)
+		defer lock.Close()
+		require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+		hookFileSystem(busy, func(operation, _ string) error {
+			if operation == "write" {
+				time.Sleep(317 * time.Millisecond)
+			}
+			return nil
+		})
+		var group sync.WaitGroup
+		defer group.Wait()
+		group.Go(func() { f.startLoad([]*client.Device{busy}, 30, 10*time.Millisecond) })
+		time.Sleep(3 * time.Second)
+		startedAt := time.Now()
+		f.startJob(waiting, job)
+		require.Less(t, time.Since(startedAt), 2*time.Second)
+	})
+}
