@@ -5,6 +5,8 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 
 | ID | Bug | State |
 |---|---|---|
+| C6-isolated | [A seat that missed a revocation accepts the revoked key](bug-c6-isolated-seat-accepts-revoked-key.md) | open |
+| H1 | [One slow disk among five seats stretched the 30 s bound to 70 s](bug-h1-slow-rounds-slow-the-log-clock.md) | partly fixed |
 | K2 | [Five keys of an ended epoch deceived clients, seats and verifiers](bug-k2-retired-keys.md) | partly fixed |
 | K3 | [A rotation kept what the leaked key had enrolled](bug-k3-enrollments-of-leaked-key.md) | partly fixed |
 | K4 | [A wiped seat stayed stuck after both attackers turned correct, and three wiped seats end the log](bug-k4-stuck-wiped-seat.md) | partly fixed |
@@ -13,18 +15,39 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | K7 | [Accepted jobs failed on saturated worker links](bug-k7-saturated-worker-links.md) | partly fixed |
 | K8 | [An owner within its share was refused beside others' overload](bug-k8-refused-within-share.md) | partly fixed |
 | K10 | [An input that bypassed its relay was not kept, and often not counted](bug-k10-input-bypasses-relay.md) | partly fixed |
+| K11 | [Cold-chain overlooked units and zones in other words, fault codes and counters](bug-k11-face-value.md) | partly fixed |
+| K14 | [An archived job ran twice if an unsynced note was lost](bug-k14-archived-job-runs-twice.md) | partly fixed |
 | K15 | [Jobs failed when an uplink slowed down](bug-k15-uplink-slows-down.md) | partly fixed |
 | K16 | [A flood of valid large inputs has no bound, and gets honest jobs refused](bug-k16-flood-of-large-inputs.md) | partly fixed |
 | K17 | [A spinning kernel oversubscribed the cores, and memory overshoots between samples](bug-k17-spinning-kernel.md) | partly fixed |
 | K18 | [Empty connections from a client's address locked that client out](bug-k18-empty-connections.md) | partly fixed |
+| K19 | [One replica could change a failure's label](bug-k19-failure-label.md) | partly fixed |
 | K22 | [Refusals at 75% load with three slower owners](bug-k22-refusals-with-slower-owners.md) | partly fixed |
 | L9 | [`/readyz` is 200 while every job is refused for lack of workers](bug-l9-readiness-without-workers.md) | open |
 | N1-5 | [After a crash of all seats, four restarted ones could not serve a certified job](bug-n1-5-ack-unreadable-after-crash.md) | partly fixed |
 | N1-9 | [A faulty entry seat logged refused requests after their device had left](bug-n1-9-held-requests.md) | within the promises; the code is unchanged |
+| N3-5 | [Kept inputs outlasted a shortened retention time, and a clock step deleted them](bug-n3-5-retention-and-clock.md) | partly fixed |
 | N3-11 | [A large manifest ends all amendments after 56](bug-n3-11-amendment-limit.md) | open |
+| N6-3 | [Unquoted decimals were read as the next column](bug-n6-3-decimal-comma-series.md) | partly fixed |
+| N6-8 | [Whole degrees beside small integers were rejected](bug-n6-8-whole-degrees.md) | partly fixed |
+| N6-10 | [Narrow margins, specks and bolts made plates unreadable](bug-n6-10-margins-and-spots.md) | partly fixed |
+| N7-2 | [Jobs that are open when a disk slows down can end after more than 30 s](bug-n7-2-late-outcome-after-slowdown.md) | open |
+| N7-4 | [A disk that stalls now and then made outcomes late](bug-n7-4-stalling-disk.md) | partly fixed |
+| N8-4 | [A process that took over an upload and exited failed the job](bug-n8-4-upload-after-a-takeover.md) | partly fixed |
+| N10-4 | [Two metadata rows with one label rejected the log](bug-n10-4-repeated-label.md) | partly fixed |
+| N10-6 | [The zeros of an absent probe were certified as an excursion](bug-n10-6-stuck-state.md) | partly fixed |
+| N10-7 | [The status `Out of Range` rejected a log with an excursion](bug-n10-7-limit-verdict.md) | partly fixed |
+| N10-8 | [Two fault codes were taken for a ramp](bug-n10-8-consecutive-fault-codes.md) | partly fixed |
+| N10-9 | [A number painted on a corrugated wall was unreadable](bug-n10-9-number-on-stripes.md) | partly fixed |
+| N10-10 | [A wall with narrow grooves got no verdict](bug-n10-10-narrow-grooves.md) | partly fixed |
+| O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | partly fixed |
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
 | T3 | [The scheduler's tests had weaker limits with equal shares](bug-t3-limits-with-equal-shares.md) | partly fixed |
 | T4 | [The open work may take three owners 10.5 s instead of 8.5](bug-t4-open-work.md) | open |
+| T8 | [Some tests were likely to fail now and then](bug-t8-flaky-tests.md) | partly fixed |
+| W5 | [Cold-chain merged sensors and counted faulty readings](bug-w5-sensors-merged.md) | partly fixed |
+| Y1-resend | [Replays of many signatures get an owner's resent requests refused](bug-y1-resend-on-new-connection.md) | partly fixed |
+| Y6 | [A few undercharged jobs got other owners' jobs refused](bug-y6-undercharged-jobs-and-admission.md) | partly fixed |
 | C1 | [A repeated enrollment undid a concurrent revocation](bug-c1-enrollment-undoes-revocation.md) | fixed |
 | C2 | [A Java client could not connect](bug-c2-empty-certificate-issuer.md) | fixed |
 | C4 | [A subscription got no answer if its seat installed a snapshot](bug-c4-subscription-after-snapshot.md) | fixed |
@@ -53,18 +76,14 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | D12 | [A full outbox used up the descriptors](bug-d12-descriptor-for-each-job.md) | fixed |
 | E1 | [A blocked log pipe hung a seat, and servers ignored SIGTERM](bug-e1-blocked-log.md) | fixed |
 | E2 | [A closed log pipe killed a seat or worker](bug-e2-closed-log.md) | fixed |
-| H1 | [One slow disk among five seats stretched the 30 s bound to 70 s](bug-h1-slow-rounds-slow-the-log-clock.md) | fixed |
 | H2 | [A short loss of quorum failed a gateway's jobs in flight](bug-h2-resend-behind-backlog.md) | fixed |
 | H3 | [A certified job ended as archived while seats served it](bug-h3-falsely-archived.md) | fixed |
 | H4 | [A seat on an 8 Mbit/s link never completed a snapshot download](bug-h4-snapshot-on-slow-link.md) | fixed |
 | H6 | [A relay's crash failed a job of a backlog](bug-h6-relay-crash-fails-backlog.md) | fixed |
 | K1 | [Acked entries could have one honest copy, and were lost with that disk](bug-k1-one-honest-copy.md) | fixed |
 | K9 | [A seat left on f4794be could earn evidence against its owner](bug-k9-old-seat-earns-evidence.md) | fixed |
-| K11 | [Cold-chain overlooked units and zones in other words, fault codes and counters](bug-k11-face-value.md) | fixed |
 | K12 | [With two seats silent, one that had just caught up delayed acks by up to 1.75 s](bug-k12-caught-up-seat-delays-acks.md) | fixed |
 | K13 | [An upgrade with a new kernel revision was untested, and could fail open jobs](bug-k13-upgrade-with-new-workers.md) | fixed |
-| K14 | [An archived job ran twice if an unsynced note was lost](bug-k14-archived-job-runs-twice.md) | fixed |
-| K19 | [One replica could change a failure's label](bug-k19-failure-label.md) | fixed |
 | K21 | [Two pages contradicted the product, on key files and on failing jobs](bug-k21-key-files-and-failure-alert.md) | fixed |
 | L1 | [A read error at a start deleted or overwrote an intact segment](bug-l1-read-error-deletes-segment.md) | fixed |
 | L2 | [A prune with a gap called an open job archived](bug-l2-prune-of-open-job-in-gap.md) | fixed |
@@ -109,7 +128,6 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N3-2 | [`audit certificates --job-id` exported another owner's job](bug-n3-2-export-of-predecessors-job.md) | fixed |
 | N3-3 | [`revoke --csv` and `enroll --csv` skipped valid rows, and exited 0](bug-n3-3-csv-skips-rows.md) | fixed |
 | N3-4 | [A device did not learn of a raised limit](bug-n3-4-raised-limit-unknown.md) | fixed |
-| N3-5 | [Kept inputs outlasted a shortened retention time, and a clock step deleted them](bug-n3-5-retention-and-clock.md) | fixed |
 | N3-6 | [A large revocation got an honest seat restricted as a flooder](bug-n3-6-bulk-revocation-restricts-seat.md) | fixed |
 | N3-7 | [`audit verify` called a running ledger invalid during an amendment](bug-n3-7-audit-during-amendment.md) | fixed |
 | N3-9 | [A newcomer's name stayed unknown](bug-n3-9-newcomer-name-unknown.md) | fixed |
@@ -124,21 +142,32 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N4-8 | [A backfill between `archive` and `prune` failed the prune](bug-n4-8-prune-after-backfill.md) | fixed |
 | N4-9 | [A passing read error hid a restored segment](bug-n4-9-restored-segment-hidden.md) | fixed |
 | N4-10 | [The fix of V3 took a JSON input for a proof](bug-n4-10-json-input-as-proof.md) | fixed |
+| N5-1 | [Restarted seats served no proofs beside a recovering seat](bug-n5-1-no-proofs-beside-recovering-seat.md) | fixed |
+| N5-2 | [One device's incomplete TLS messages added 4 GiB to a rival's seat](bug-n5-2-tls-message-memory.md) | fixed |
+| N5-3 | [A revoked reader kept downloading, and blocked its owner's other readers](bug-n5-3-slow-input-download.md) | fixed |
+| N5-4 | [A revoked key that read slowly kept its owner's subscriptions](bug-n5-4-revoked-slow-subscriber.md) | fixed |
 | N6-1 | [One word in a column's name exempted it from the checks](bug-n6-1-quantity-word.md) | fixed |
 | N6-2 | [A long column name made cold-chain overrun its cost](bug-n6-2-long-column-name.md) | fixed |
-| N6-3 | [Unquoted decimals were read as the next column](bug-n6-3-decimal-comma-series.md) | fixed |
 | N6-4 | [A bar across a plate ended the line](bug-n6-4-bar-across-plate.md) | fixed |
 | N6-5 | [Events in a status or alarm column were ignored](bug-n6-5-event-in-status-column.md) | fixed |
 | N6-6 | ["active" under "Sensor fault" counted as valid](bug-n6-6-status-polarity.md) | fixed |
 | N6-7 | [Summary rows were taken for readings](bug-n6-7-summary-rows.md) | fixed |
-| N6-8 | [Whole degrees beside small integers were rejected](bug-n6-8-whole-degrees.md) | fixed |
 | N6-9 | [A thaw of dry ice was taken for a fault code](bug-n6-9-thaw-as-fault-code.md) | fixed |
-| N6-10 | [Narrow margins, specks and bolts made plates unreadable](bug-n6-10-margins-and-spots.md) | fixed |
 | N6-11 | [A barcode made a plate unreadable](bug-n6-11-barcode.md) | fixed |
 | N6-12 | [The edge of a light shadow made a plate unreadable](bug-n6-12-shadow.md) | fixed |
 | N6-13 | [A thin cut in a large image was called undamaged](bug-n6-13-thin-cut.md) | fixed |
 | N6-14 | [Dents on a wide wall got no verdict](bug-n6-14-wide-wall.md) | fixed |
-| O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | fixed |
+| N7-1 | [A few slow syncs advanced the log clock by 10 s, and failed a timely upload](bug-n7-1-clock-advance-fails-uploads.md) | fixed |
+| N7-3 | [An outage after slow syncs counted as log time, and expired the open jobs](bug-n7-3-outage-after-slow-rounds.md) | fixed |
+| N8-1 | [Queued jobs that never ran ended as archived](bug-n8-1-queued-jobs-falsely-archived.md) | fixed |
+| N8-2 | [A new job in a directory of 06d8b20 was signed under a used ID](bug-n8-2-used-id-after-conversion.md) | fixed |
+| N8-3 | [A conversion broke a running process of 06d8b20](bug-n8-3-conversion-under-a-running-release.md) | fixed |
+| N8-5 | [A stopped lock holder beside a busy process blocked a third](bug-n8-5-stopped-holder-beside-a-busy-process.md) | fixed |
+| N8-6 | [A first read failed if the former addresses of moved seats were silent](bug-n8-6-silent-former-address.md) | fixed |
+| N10-1 | [The fix of N4-3 let `revoke --csv` skip rows inside an unclosed quotation mark](bug-n10-1-unclosed-quote.md) | fixed |
+| N10-2 | [An export from a stopped seat's cut segment omitted jobs, and exited 0](bug-n10-2-stopped-seats-cut-segment.md) | fixed |
+| N10-3 | [A plate with a wide separator gave a partial number](bug-n10-3-wide-separator.md) | fixed |
+| N10-5 | [An excursion in a footer was dropped](bug-n10-5-excursion-in-sentence.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |
@@ -173,6 +202,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | T1 | [The simulator exempted some seeds from the progress check](bug-t1-exempt-seeds.md) | fixed |
 | T2 | [Two engine tests allowed 45 s for progress instead of 2 and 3 s](bug-t2-engine-tests-allowed-45-s.md) | fixed |
 | T5 | [The slow-link tests were weakened](bug-t5-slow-link-tests.md) | fixed |
+| T6 | [A third wipe could wait 20 s, and the warm-up needed only two thirds of the workers](bug-t6-delayed-wipe-and-warm-up.md) | fixed |
 | T7 | [The crash tests of an epoch's end were not in CI](bug-t7-epoch-crash-tests.md) | fixed |
 | T8 | [`TestTailStaysFlatUnderAttack` was suspected to be flaky](bug-t8-tail-under-attack.md) | fixed |
 | V1 | [The verifier page cleared the trusted ID, and then accepted a foreign certificate](bug-v1-drop-clears-id.md) | fixed |
@@ -189,7 +219,6 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | W2 | [Cold-chain read "(Fühler 1)" as Fahrenheit](bug-w2-false-fahrenheit.md) | fixed |
 | W3 | [Cold-chain dropped trailing readings as a footer](bug-w3-trailing-readings-dropped.md) | fixed |
 | W4 | [One missing value made cold-chain judge the ambient column](bug-w4-ambient-column-selected.md) | fixed |
-| W5 | [Cold-chain merged sensors and counted faulty readings](bug-w5-sensors-merged.md) | fixed |
 | W6 | [Cold-chain ignored a time or AM/PM column](bug-w6-time-column-ignored.md) | fixed |
 | W7 | [Cold-chain accepted contradicting units and zones](bug-w7-contradictions-accepted.md) | fixed |
 | W8 | [Plate-read gave a wrong number for a faded or covered character](bug-w8-plate-misread.md) | fixed |
@@ -211,7 +240,6 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | Y4 | [Both verifiers accepted evidence against an honest owner](bug-y4-evidence-against-honest-owner.md) | fixed |
 | Y5 | [Replicas that stopped reading failed an honest owner's large jobs](bug-y5-stalled-replica.md) | fixed |
 | Y6 | [Small inputs ran far longer than their cost (the kernels' part)](bug-y6-undercharged-inputs.md) | fixed |
-| Y6 | [A few undercharged jobs got other owners' jobs refused](bug-y6-undercharged-jobs-and-admission.md) | fixed |
 | - | [Backfill stopped after eight fragments if its only source had many gaps](bug-backfill-fragment-limit.md) | fixed |
 | - | [A pause could delete a WAL that was in use](bug-lead-retired-wal-removed-early.md) | fixed |
 | - | [An unreadable epoch file counted as absent](bug-lead-unreadable-epoch-files.md) | fixed |
@@ -237,4 +265,5 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 - An archive of 06d8b20 that ends inside a job may leave a wiped seat's gap open after `prune`.
 - Deleting a running seat's index stopped it once.
 - A lagging seat once warned that healthy peers run other rules.
+- On busy cores a slow upload sometimes restarts at byte 0 and fails, in 06d8b20 too.
 - Five resets of one slow upload; 30,000 connections at one seat.
