@@ -78,12 +78,12 @@ func (p *process) awaitResult(ctx context.Context, allowed limits, result <-chan
 				return err
 			}
 			p.group.FlushStderr()
-			return p.checkUsage(ctx, allowed)
+			return p.checkUsage(allowed)
 		case <-ticker.C:
 			if remaining, chargedAt = remaining-min(time.Since(chargedAt), maxTickCharge), time.Now(); remaining < 0 {
 				return newFault(record.StatusKernelTimeout, "the process did not read its input and flush a line within %s", allowed.timeout)
 			}
-			if err := p.checkUsage(ctx, allowed); err != nil {
+			if err := p.checkUsage(allowed); err != nil {
 				return err
 			}
 			if p.group.HasExited() {
@@ -106,9 +106,8 @@ func (p *process) awaitResult(ctx context.Context, allowed limits, result <-chan
 	}
 }
 
-func (p *process) checkUsage(ctx context.Context, allowed limits) error {
+func (p *process) checkUsage(allowed limits) error {
 	usage := p.group.MeasureUsage()
-	getObserver(ctx).addSample(p.isReady && usage.IsRunnable)
 	if !p.isReady {
 		p.startPeakBytes = usage.PeakBytes
 	} else if usage.PeakBytes > p.startPeakBytes {

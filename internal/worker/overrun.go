@@ -9,10 +9,9 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// A run of a user's kernel is an overrun once it has taken twice its cost and overrunGrace. It then gives up its slot, so
-// a kernel that hangs does not block other jobs until its timeout. One that computes queues for a slot again, for
-// overrunGrace at a time, and any other continues without one. While a kernel has as many overruns as the worker has
-// slots, its further runs for the owners of those are deferred.
+// A run of a user's kernel is an overrun once it has taken twice its cost and overrunGrace. It then continues without a
+// slot, so a kernel that hangs does not block other jobs until its timeout, and a valid slow run waits for none of them.
+// While a kernel has as many overruns as the worker has slots, its further runs for the owners of those are deferred.
 const overrunGrace = 200 * time.Millisecond
 
 // overrunCount counts the overruns of one kernel.
@@ -82,18 +81,14 @@ func (w *worker) checkOverrun(ctx context.Context, t *task, watch *overrunWatch)
 	if w.overrunWatches[t] != watch {
 		return
 	}
-	if watch.timer.Reset(overrunGrace); t.state == runSuspended || time.Since(watch.dueTime) < work.GetSuspendedTime(ctx) {
+	if t.state == runSuspended || time.Since(watch.dueTime) < work.GetSuspendedTime(ctx) {
+		watch.timer.Reset(overrunGrace)
 		return
 	}
-	if !watch.isOverrun {
-		watch.isOverrun = true
-		w.addOverrunLocked(t, watch, 1)
-	}
+	watch.isOverrun = true
+	w.addOverrunLocked(t, watch, 1)
 	w.slots.Demote(t, w.getUptime(), 0)
-	if w.slots.Remove(t); watch.observer.IsComputing() {
-		w.suspendRunLocked(t)
-		w.slots.Push(w.newEntry(t))
-	}
+	w.slots.Remove(t)
 	w.startRunsLocked()
 }
 

@@ -2,10 +2,12 @@ package worker_test
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/internal/userkernel"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
@@ -62,13 +64,25 @@ func TestBacklogOfACrashingKernelDoesNotDelayItsOwnersOtherKernel(t *testing.T) 
 	require.Less(t, m.GetStats().RunsStarted, uint64(backlogCount))
 }
 
-func TestSpinningKernelIsSuspendedForAnotherRun(t *testing.T) {
+// A valid slow run cannot be told from a spinning one, and would miss its deadline behind the other runs.
+func TestComputingOverrunDoesNotWaitForOtherRuns(t *testing.T) {
+	m, submitInput := startShellWorker(t)
+	slow := submitInput("shell", "sleep 1 & while kill -0 $! 2>/dev/null; do :; done")
+	submitInput("shell", "sleep 600", func(j *job) { j.Request.JobID.Device.Owner, j.Request.CostMs = 2, 10_000 })
+	m.waitForReport(slow, seatlink.ReportOutput)
+	require.Zero(t, m.GetStats().Suspensions)
+}
+
+func TestSpinningRunsDoNotOutnumberTheSlots(t *testing.T) {
 	m, submitInput := startShellWorker(t)
 	submitInput("shell", "while :; do :; done")
-	workertest.WaitUntil(t, "spinning run has queued for its slot again", func() bool { return m.GetStats().Suspensions > 0 })
-	other := submitInput("cold-chain", "timestamp,temperature_c\n1800000000,4.0\n1800000060,4.1\n")
-	m.waitForReport(other, seatlink.ReportOutput)
-	workertest.WaitUntil(t, "spinning run has resumed", func() bool { return m.GetStats().ActiveRuns == 1 })
+	submitInput("shell", "while :; do :; done", func(j *job) { j.Request.JobID.Device.Owner = 2 })
+	workertest.WaitUntil(t, "both runs have started", func() bool { return m.GetStats().RunsStarted == 2 })
+	var violation error
+	if activeCount := m.GetStats().ActiveRuns; activeCount > 1 {
+		violation = fmt.Errorf("%d runs compute, and slots is 1", activeCount)
+	}
+	knownbug.ExpectFailure(t, "K17", violation)
 }
 
 func TestFirstFaultIsReportedIfItsRepetitionWouldMissTheDeadline(t *testing.T) {

@@ -22,6 +22,4 @@ type Usage struct {
 	// PeakBytes is the most that any one of the processes has had resident.
 	PeakBytes   int64
 	ThreadCount int
-	// IsRunnable is whether a thread uses or awaits a core.
-	IsRunnable bool
 }

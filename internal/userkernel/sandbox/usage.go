@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"strconv"
@@ -27,7 +26,6 @@ func (g *Group) MeasureUsage() (usage Usage) {
 		threads, _ := os.ReadDir(directory + "/task")
 		usage.ThreadCount += len(threads)
 		for _, thread := range threads {
-			usage.IsRunnable = usage.IsRunnable || isThreadRunnable(directory+"/task/"+thread.Name())
 			children, _ := os.ReadFile(directory + "/task/" + thread.Name() + "/children")
 			pending = append(pending, strings.Fields(string(children))...)
 		}
@@ -41,11 +39,6 @@ func (g *Group) MeasureUsage() (usage Usage) {
 	// The mapped pages of a memory file are already counted.
 	usage.ResidentBytes += max(0, memoryFileBytes-mappedSharedBytes)
 	return usage
-}
-
-func isThreadRunnable(threadDirectory string) bool {
-	fields, _ := os.ReadFile(threadDirectory + "/stat")
-	return bytes.HasPrefix(fields[bytes.LastIndexByte(fields, ')')+1:], []byte(" R"))
 }
 
 func parseStatusBytes(status []byte, field string) int64 {
