@@ -10,6 +10,7 @@ Found by a model that wrote none of the code. A worker forged one vote while an 
 So another proof of the same offense is ignored too. A conflict more than 8,192 rounds or heights ahead of the log is ignored, or an owner could exempt itself for an epoch by proving one.
 Dropping queued evidence at the proposer would not have stopped a faulty seat's replay. `audit evidence` writes one file for identical records of a released ledger.
 
-**Tests.** The rule workload `runRepeatedEvidence`, and `TestExportProofsOmitsRepetitionsAndUserKernels`.
+**Tests.** The rule workload `runRepeatedEvidence`, `TestConflictingVotesAreRecordedOnceTheLogHasReportedTheirContradiction` and `TestExportProofsOmitsRepetitionsAndUserKernels`.
 
 **Cost.** Rules version 15, and at most 529 snapshot bytes for each owner. A conflict that is older than a recorded one of its owner and kind gets no record.
+Conflicting votes get a record only if the log has reported a contradiction for that job, since the votes alone do not show that its kernel is built in. The workload `runInvalidEntries` therefore uses conflicting checkpoints in their place.

@@ -85,3 +85,22 @@ func TestVotesForAUserKernelAreNeverRecordedAsEvidence(t *testing.T) {
 	}))
 	require.False(t, c.proposeEvidence(evidence))
 }
+
+func TestConflictingVotesAreRecordedOnceTheLogHasReportedTheirContradiction(t *testing.T) {
+	c := newCluster(t, 14, 4)
+	digest := c.startJob()
+	evidence := c.newForgedVote(digest, 1)
+	evidence.Kind = record.EvidenceConflictingVotes
+	require.False(t, c.proposeEvidence(evidence), "the log has reported no contradiction")
+	c.vote(1, digest, forgedOutput)
+	added := findOnly[*record.Extension](t, c.vote(0, digest, correctOutput).Records).Replicas[0].Worker.Owner
+	c.vote(2, digest, correctOutput)
+	require.Len(t, c.vote(added, digest, correctOutput).Contradictions, 1)
+
+	repeatedVote := evidence
+	repeatedVote.Votes = []record.SignedVote{evidence.Votes[0], evidence.Votes[0]}
+	require.False(t, c.proposeEvidence(repeatedVote), "equal outputs")
+	require.True(t, c.proposeEvidence(evidence))
+	require.False(t, c.proposeEvidence(evidence), "the same proof")
+	require.EqualValues(t, 1, c.scheduler.GetStatus().Owners[1].EvidenceCount)
+}
