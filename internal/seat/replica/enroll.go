@@ -42,7 +42,7 @@ type Enroller struct {
 func NewEnroller(state *State, pool *mempool.Mempool, seatLedger *ledger.Ledger) *Enroller {
 	return &Enroller{
 		state: state, mempool: pool, ledger: seatLedger, turn: make(chan struct{}, 1),
-		known: knownKeys{byPrincipal: map[record.Principal][]record.PublicKey{}},
+		known: knownKeys{byPrincipal: map[record.Principal][]knownKey{}},
 	}
 }
 
@@ -71,7 +71,7 @@ func (e *Enroller) Enroll(ctx context.Context, enrollments []record.Enrollment, 
 		}
 		count, appliedHeight, err := e.countEffective(remaining)
 		for _, entry := range remaining[:count] {
-			e.known.addKey(entry.Enrollment, true)
+			e.known.addKey(entry.Enrollment, entry.Revision+1, true)
 		}
 		if count > 0 {
 			remaining, height, progressAt = remaining[count:], appliedHeight, time.Now()
@@ -116,8 +116,8 @@ func (e *Enroller) queueEnrollments(enrollments []record.Enrollment, checkKey op
 			return nil, err
 		}
 	}
-	for _, enrollment := range enrollments {
-		e.known.addKey(enrollment, false)
+	for _, entry := range entries {
+		e.known.addKey(entry.Enrollment, entry.Revision+1, false)
 	}
 	e.mempool.QueueEnrollments(entries)
 	return entries, nil

@@ -17,19 +17,34 @@ import (
 type knownKeys struct {
 	// mutex is taken after the state's lock.
 	mutex       sync.Mutex
-	byPrincipal map[record.Principal][]record.PublicKey // guarded by mutex
+	byPrincipal map[record.Principal][]knownKey // guarded by mutex
 	// isComplete is true once byPrincipal has the keys from before this process. It is guarded by mutex.
 	isComplete bool
 	// isStored holds the foreign keys of earlier processes. It is guarded by mutex, and applies until isComplete.
 	isStored map[foreignKey]bool
 }
 
+// knownKey has the revision that its principal has once key is in effect.
+type knownKey struct {
+	key      record.PublicKey
+	revision uint32
+}
+
 // addKey removes the principal's other keys if replacesOthers.
-func (k *knownKeys) addKey(enrollment record.Enrollment, replacesOthers bool) {
+func (k *knownKeys) addKey(enrollment record.Enrollment, revision uint32, replacesOthers bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	others := slices.DeleteFunc(k.byPrincipal[enrollment.Principal], func(key record.PublicKey) bool { return replacesOthers || key == enrollment.Key })
-	k.byPrincipal[enrollment.Principal] = append(others, enrollment.Key)
+	others := slices.DeleteFunc(k.byPrincipal[enrollment.Principal], func(known knownKey) bool { return replacesOthers || known.key == enrollment.Key })
+	k.byPrincipal[enrollment.Principal] = append(others, knownKey{enrollment.Key, revision})
+}
+
+// isKnownAtRevision reports whether a principal with keys may have key at revision. A key with a successor is known
+// only up to its own revision, also if no call waited for that successor to take effect.
+func isKnownAtRevision(keys []knownKey, key record.PublicKey, revision uint32) bool {
+	return slices.ContainsFunc(keys, func(known knownKey) bool {
+		isSuccessor := func(other knownKey) bool { return other.revision > known.revision }
+		return known.key == key && (revision <= known.revision || !slices.ContainsFunc(keys, isSuccessor))
+	})
 }
 
 func (k *knownKeys) setStoredKeys(keys []foreignKey) {
@@ -51,7 +66,7 @@ func (k *knownKeys) hasAdoptedKeys() bool {
 func (k *knownKeys) isForeign(state *scheduler.Scheduler, enrollment record.Enrollment) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return enrollment.Key != record.PublicKey{} && !slices.Contains(k.byPrincipal[enrollment.Principal], enrollment.Key) &&
+	return enrollment.Key != record.PublicKey{} && !isKnownAtRevision(k.byPrincipal[enrollment.Principal], enrollment.Key, state.GetRevision(enrollment.Principal)) &&
 		(k.isComplete || k.isStored[newForeignKey(state, enrollment)])
 }
 
@@ -84,7 +99,7 @@ func (e *Enroller) AdoptKeys(owner record.Owner) (isFirstCall bool) {
 		e.state.ReadScheduler(func(state *scheduler.Scheduler) {
 			for enrollment := range listEnrollments(state, owner) {
 				if !e.known.isForeign(state, enrollment) {
-					e.known.addKey(enrollment, false)
+					e.known.addKey(enrollment, state.GetRevision(enrollment.Principal), false)
 				}
 			}
 		})

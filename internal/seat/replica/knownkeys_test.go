@@ -107,3 +107,23 @@ func TestKeyThatALeakedKeyEnrolledBeforeTheStartIsRevoked(t *testing.T) {
 		knownbug.ExpectFailure(t, "K3", violation)
 	})
 }
+
+func TestKeyRestoredAfterAnInterruptedCallIsForeign(t *testing.T) {
+	for _, nextKey := range []byte{0, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newEnrollerFixture(t)
+			f.enrollElsewhere("adopted", 1)
+			f.AdoptKeys(0)
+			f.deliverDuring(func() error { return f.enrollDevice(t.Context(), "own", 1) })
+			for _, name := range []string{"adopted", "own"} {
+				require.ErrorContains(t, f.enrollDevice(t.Context(), name, nextKey), "confirmed nothing")
+				require.Empty(t, f.ListForeignKeys(0), "the call has no effect yet")
+				f.deliverPayload(f.mempool.TakePayload(consensus.MaxPayloadBytes, false))
+				require.Empty(t, f.ListForeignKeys(0))
+				f.enrollElsewhere(name, 1)
+				require.Equal(t, []record.Enrollment{newDeviceKey(name, 1)}, f.ListForeignKeys(0))
+				f.deliverDuring(func() error { return f.RevokeForeignKeys(t.Context(), 0) })
+			}
+		})
+	}
+}
