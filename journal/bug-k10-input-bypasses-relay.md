@@ -8,7 +8,10 @@ Known from the manual of claims.
 
 **Fix.** A replica holds a directly uploaded input for 3 s after the job, and the relay pulls it then. Pulling during the job was rejected: it would load the slow link that the device has avoided, and a short job ends first. The seat counts the jobs without a running relay.
 
-**What remains.** Those jobs' inputs are still not kept. Replicas serve only the keys in a task, so the log would have to name another worker of that owner, and none exists while all are down.
+A model that wrote none of the code noticed that a replica that trickled kept the relay from asking another. The relay asks the next one whenever the current rate would not finish within its 20 s (`TestRelayAsksTheNextReplicaOnlyIfATransferIsTooSlow`).
+
+**What remains.** If the first replica fails more than 3 s into its transfer, the others have dropped the input, and the relay counts it as not received (`TestInputIsKeptAlthoughItsSenderFailsLate`, expected to fail). Asking all at once would triple the load on a slow link.
+Without a running relay, the jobs' inputs are still not kept. Replicas serve only the keys in a task, so the log would have to name another worker of that owner, and none exists while all are down.
 
 **Tests.** `TestRelayKeepsAnInputThatBypassedIt` in `internal/worker`, and `TestJobThatEndsWithoutItsRelayIsCounted` in `internal/seat/dispatch`. `TestInputIsKeptAlthoughItsRelayWasDown` is expected to fail.
 

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
@@ -52,7 +53,11 @@ func (n *Node) Register(server *transport.Server) {
 	server.Handle(bulkProtocol, func(_ context.Context, conn *transport.Conn) { n.pool.serveConn(conn, true) })
 	mux := http.NewServeMux()
 	mux.HandleFunc("PUT /v1/inputs/{digest}", n.servePut)
-	server.HandleHTTP(mux)
+	server.HandleHTTP(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		// This bounds how long net/http discards the body of a refused request. putBody replaces it.
+		_ = http.NewResponseController(response).SetReadDeadline(time.Now().Add(unclaimedBodyTimeout))
+		mux.ServeHTTP(response, request)
+	}))
 }
 
 // GetConnectionCount returns the number of frame connections, open or being dialed.

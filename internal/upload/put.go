@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"os"
 	"strconv"
 	"sync"
 	"time"
@@ -64,9 +65,15 @@ type putBody struct {
 	body       io.Reader
 	controller *http.ResponseController
 	responder  *putResponder
+	// deadline is zero unless the input is inline, and so is read before its offer. No read starts after it.
+	deadline time.Time
 }
 
 func (b *putBody) Read(buffer []byte) (int, error) {
+	if !b.deadline.IsZero() && time.Now().After(b.deadline) {
+		_ = b.controller.SetReadDeadline(b.deadline) // Otherwise net/http would wait for the rest before it responds.
+		return 0, os.ErrDeadlineExceeded
+	}
 	_ = b.controller.SetReadDeadline(time.Now().Add(senderTimeout)) // Both HTTP versions support it.
 	defer b.responder.setReading(nil)
 	if !b.responder.setReading(b.controller) {
@@ -84,7 +91,10 @@ func (n *Node) servePut(response http.ResponseWriter, request *http.Request) {
 		http.Error(response, err.Error(), status)
 		return
 	}
-	body := &putBody{request.Body, http.NewResponseController(response), responder}
+	body := &putBody{body: request.Body, controller: http.NewResponseController(response), responder: responder}
+	if offer.InputBytes <= MaxInlineBytes {
+		body.deadline = time.Now().Add(unclaimedBodyTimeout)
+	}
 	readFull := func(chunk []byte) error {
 		byteCount, err := io.ReadFull(body, chunk)
 		n.pool.receivedBytes.Add(uint64(byteCount))

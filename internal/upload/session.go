@@ -20,6 +20,9 @@ const (
 	dialRoundTrips = 2
 	// senderTimeout is how long a sender with accepted offers, or inside a frame, may be silent.
 	senderTimeout = 10 * time.Second
+	// unclaimedBodyTimeout bounds a frame or PUT body that no task has claimed, and that no job's end interrupts
+	// therefore. It exceeds a job's deadline.
+	unclaimedBodyTimeout = time.Minute
 	// maxTransfers bounds a session's transfers in each direction, and its backlog.
 	maxTransfers = 4096
 )
@@ -60,6 +63,8 @@ type session struct {
 
 	// ticksForFrame is true if startFrame set timer. A new transfer then restarts it.
 	ticksForFrame bool
+	// unclaimedTime is how long the current frame has been read while filling was nil.
+	unclaimedTime time.Duration
 	// confirmedBytes counts the bytes of outgoing transfers that have crossed this connection.
 	confirmedBytes int64
 	// creditBytes is the peer's grant, and usedCreditBytes the part that outgoing transfers hold.
@@ -150,6 +155,7 @@ func (s *session) startFrame() {
 	s.markHeard()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.unclaimedTime = 0
 	if s.isInFrame.Store(true); !s.closed && !s.ticking {
 		s.startTickingLocked()
 		s.ticksForFrame = true
@@ -172,6 +178,13 @@ func (s *session) startTickingLocked() {
 // runTick reports the progress of incoming transfers and detects a silent peer.
 func (s *session) runTick() {
 	s.mutex.Lock()
+	if s.isInFrame.Load() && s.filling == nil {
+		if s.unclaimedTime += tickInterval; s.unclaimedTime >= unclaimedBodyTimeout {
+			s.mutex.Unlock()
+			s.close(fmt.Errorf("%w: a frame is incomplete after %v", ErrStalled, unclaimedBodyTimeout))
+			return
+		}
+	}
 	if s.silence += tickInterval; s.takeHeardLocked() {
 		s.silence = 0
 	}

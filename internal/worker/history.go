@@ -29,10 +29,24 @@ func (w *worker) openHistory() {
 		w.history.inputs = keptinput.New(vfs.Default, w.config.KeptInputs, w.Logger)
 	}
 	server := &query.Server{
-		Inputs: w.history.inputs, Timings: &w.history.timings,
+		Inputs: w.history.inputs, Timings: &w.history.timings, IsInputPending: w.isInputPending,
 		GetSeatKey: func() record.PublicKey { return w.config.Manifest.GetLatest().Owners[w.config.Owner].SeatTLSKey },
 	}
 	w.server.Handle(query.Protocol, server.ServeConn)
+}
+
+// isInputPending reports whether an open or retained task of an own device has not had the input with digest yet.
+func (w *worker) isInputPending(digest record.Digest) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, tasks := range [...]map[record.Digest]*task{w.tasks, w.retainedTasks} {
+		for _, t := range tasks {
+			if t.stages.input.IsZero() && t.Request.InputDigest == digest && t.getDeviceOwner() == w.config.Owner {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (h *history) close() {

@@ -46,12 +46,15 @@ func (w *worker) advanceRetention(t *task) {
 	if w.retainedTasks[t.RequestDigest] != t {
 		return
 	}
-	state, receivedBytes := &t.retention, 0
+	state, receivedBytes, longestPrefixBytes := &t.retention, 0, 0
 	for _, r := range t.receptions {
-		receivedBytes += len(r.buffer.GetBytes())
+		prefixBytes := len(r.buffer.GetBytes())
+		receivedBytes, longestPrefixBytes = receivedBytes+prefixBytes, max(longestPrefixBytes, prefixBytes)
 	}
 	p := t.findPush(t.Relay.TLSKey)
 	isIdle := receivedBytes == state.receivedBytes && (p == nil || p.source == nil)
+	// At the rate of the last tick, a slow transfer would not end within maxRetentionTicks.
+	isSlow := (receivedBytes-state.receivedBytes)*(maxRetentionTicks-state.tickCount-1) < t.getInputBytes()-longestPrefixBytes
 	if state.tickCount, state.receivedBytes = state.tickCount+1, receivedBytes; isIdle {
 		state.idleTickCount++
 	}
@@ -59,7 +62,7 @@ func (w *worker) advanceRetention(t *task) {
 		w.freeTaskLocked(t)
 		return
 	}
-	if state.timer.Reset(retentionTick); isIdle && t.isRelay(w.publicKey) {
+	if state.timer.Reset(retentionTick); (isIdle || isSlow) && t.isRelay(w.publicKey) {
 		w.pullRetainedInputLocked(t)
 	}
 }

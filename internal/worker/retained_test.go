@@ -9,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/keptinput"
 	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/internal/worker/query"
 	"github.com/kaldmark-port/tallyport/internal/worker/workertest"
 )
 
@@ -56,6 +58,62 @@ func TestRelayKeepsAnInputThatBypassedIt(t *testing.T) {
 	})
 }
 
+// fetchInput queries m as its seat does.
+func (m *member) fetchInput(j *job) ([]byte, error) {
+	client := query.Client{Network: workertest.GetNetwork(m.tb), TLSKey: consortium.TLSKeys[m.Config.Owner]}
+	return client.FetchInput(m.tb.Context(), []query.Worker{{Endpoint: m.Endpoint}}, j.Request.InputDigest, len(j.input))
+}
+
+func TestInputIsNotDeniedWhileItsRelayAwaitsIt(t *testing.T) {
+	for name, isDelivered := range map[string]bool{"delivered": true, "lost": false} {
+		workertest.RunSubtestInFakeTime(t, name, func(t *testing.T) {
+			fleet, j := runDirectUpload(t, streamedBytes)
+			relay := fleet[0]
+			requirePending := func() {
+				_, err := relay.fetchInput(j)
+				require.NotErrorIs(t, err, keptinput.ErrNotKept)
+				require.ErrorContains(t, err, "still waits for the input")
+			}
+			requirePending()
+			for _, m := range fleet[1:] {
+				m.Network.PauseAfter(streamedBytes / 3)
+			}
+			relay.endTask(j)
+			time.Sleep(time.Second)
+			requirePending()
+			_, err := relay.fetchInput(newJob(0, inlineBytes, relay))
+			require.ErrorIs(t, err, keptinput.ErrNotKept, "another input")
+
+			expectedInput, expectedError := []byte(nil), keptinput.ErrNotKept
+			if isDelivered {
+				fleet[1].Network.Resume()
+				expectedInput, expectedError = j.input, nil
+			}
+			time.Sleep(time.Minute)
+			input, err := relay.fetchInput(j)
+			require.ErrorIs(t, err, expectedError)
+			require.Equal(t, expectedInput, input)
+		})
+	}
+}
+
+func TestRelayAsksTheNextReplicaOnlyIfATransferIsTooSlow(t *testing.T) {
+	for writeInterval, expectedPullCount := range map[time.Duration]int{400 * time.Millisecond: 2, 50 * time.Millisecond: 1} {
+		workertest.RunSubtestInFakeTime(t, writeInterval.String(), func(t *testing.T) {
+			fleet, j := runDirectUpload(t, 8<<20)
+			fleet[1].Network.PauseAfter(48 << 10)
+			fleet[0].endTask(j)
+			for range 25 * time.Second / writeInterval {
+				time.Sleep(writeInterval)
+				fleet[1].Network.PauseAfter(48 << 10)
+			}
+			_, err := fleet[0].fetchInput(j)
+			require.NoError(t, err)
+			require.EqualValues(t, expectedPullCount, fleet[0].GetStats().Pulls)
+		})
+	}
+}
+
 func TestInputIsKeptAlthoughItsRelayWasDown(t *testing.T) {
 	workertest.RunInFakeTime(t, func(t *testing.T) {
 		fleet, j := runDirectUpload(t, inlineBytes)
@@ -64,6 +122,22 @@ func TestInputIsKeptAlthoughItsRelayWasDown(t *testing.T) {
 		fleet[0].Start(t)
 		time.Sleep(time.Minute)
 		_, err := fleet[0].readKeptInput(j)
+		knownbug.ExpectFailure(t, "K10", err)
+	})
+}
+
+func TestInputIsKeptAlthoughItsSenderFailsLate(t *testing.T) {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		fleet, j := runDirectUpload(t, 8<<20)
+		fleet[1].Network.PauseAfter(48 << 10)
+		fleet[0].endTask(j)
+		for range 40 {
+			time.Sleep(100 * time.Millisecond)
+			fleet[1].Network.PauseAfter(48 << 10)
+		}
+		fleet[1].Kill()
+		time.Sleep(time.Minute)
+		_, err := fleet[0].fetchInput(j)
 		knownbug.ExpectFailure(t, "K10", err)
 	})
 }

@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -46,4 +48,38 @@ func TestSteadySlowFrameIsAccepted(t *testing.T) {
 		writeSlowly(t, conn, j.input, 16<<10)
 		j.requireOutputs(m)
 	})
+}
+
+func TestSlowBodyWithoutAJobTimesOut(t *testing.T) {
+	encodePutHeader := func(digest string, inputBytes int) []byte {
+		return fmt.Appendf(nil, "PUT /v1/inputs/%s HTTP/1.1\r\nHost: worker\r\nContent-Length: %d\r\n\r\n", digest, inputBytes)
+	}
+	unknownDigest := newJob(0, 1, nil).RequestDigest.String()
+	for name, test := range map[string]struct {
+		protocol string
+		header   []byte
+	}{
+		"inline PUT":    {"http/1.1", encodePutHeader(unknownDigest, inlineBytes)},
+		"streamed PUT":  {"http/1.1", encodePutHeader(unknownDigest, 100_000)},
+		"malformed PUT": {"http/1.1", encodePutHeader("x", inlineBytes)},
+		"inline frame":  {"tallyport-upload/1", encodeFrameHeader(1, inlineBytes)},
+		"data frame":    {"tallyport-upload-bulk/1", encodeFrameHeader(4, inlineBytes)},
+	} {
+		workertest.RunSubtestInFakeTime(t, name, func(t *testing.T) {
+			conn, startTime := dialWithoutKey(t, startFleet(t, 1)[0], test.protocol), time.Now()
+			require.NoError(t, conn.SetDeadline(startTime.Add(90*time.Second)))
+			writeBytes(t, conn, test.header)
+			var writer sync.WaitGroup
+			writer.Go(func() {
+				for err := error(nil); err == nil; time.Sleep(time.Second) {
+					_, err = conn.Write([]byte{0})
+				}
+			})
+			_, _ = io.Copy(io.Discard, conn) // It ends when the worker closes conn, or at the deadline.
+			duration := time.Since(startTime)
+			_ = conn.Close()
+			writer.Wait()
+			require.Less(t, duration, 70*time.Second)
+		})
+	}
 }

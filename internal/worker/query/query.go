@@ -36,6 +36,8 @@ type Server struct {
 	// Inputs is nil if the worker keeps none.
 	Inputs  *keptinput.Store
 	Timings *TimingLog
+	// IsInputPending reports whether Inputs may yet get the input with digest.
+	IsInputPending func(digest record.Digest) bool
 }
 
 // ServeConn is the transport.Handler of Protocol.
@@ -60,7 +62,10 @@ func (s *Server) answerQuery(kind uint8, digest record.Digest) (uint8, []byte) {
 	case kind != kindInputQuery || s.Inputs == nil:
 		return kindDisabled, nil
 	}
+	isPending := s.IsInputPending(digest) // After Read, it would miss an input that arrived between the two calls.
 	switch input, err := s.Inputs.Read(digest); {
+	case errors.Is(err, keptinput.ErrNotKept) && isPending:
+		return kindFailed, []byte("the worker still waits for the input")
 	case errors.Is(err, keptinput.ErrNotKept):
 		return kindAbsent, nil
 	case err != nil:
