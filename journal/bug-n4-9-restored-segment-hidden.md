@@ -6,7 +6,7 @@ Found by a model that wrote none of the code. After a clean restart its jobs wer
 
 **Cause.** A start reads quarantined files only for heights that are not pruned.
 
-**Fix.** A quarantined file that verifies whole gets its name back. A lead of the same reading was real too: a restore deleted the seat's own segment before the copied one was synced.
+**Fix.** A quarantined file that verifies whole gets its name back, and replaces its copies. At first a copy could replace it instead, which lost no height but changed the name that an archive knows. A lead of the same reading was real too: a restore deleted the seat's own segment before the copied one was synced.
 
 **Test.** `TestReadErrorsHideNoRestoredSegment` and `TestPowerLossAfterAnUnsyncedRestoreLosesNoOwnHeight` in `internal/ledger`.
 

@@ -24,7 +24,8 @@ func (d directory) quarantineSegment(name string) error {
 }
 
 // releaseIntactSegments ends the quarantine of each file that verifies whole, as after a passing I/O error.
-func (d directory) releaseIntactSegments() error {
+func (d directory) releaseIntactSegments() (isReleased map[string]bool, _ error) {
+	isReleased = map[string]bool{}
 	names, err := d.fs.List(d.path)
 	for _, name := range names {
 		segmentName, isQuarantined := strings.CutSuffix(name, quarantineSuffix)
@@ -33,9 +34,10 @@ func (d directory) releaseIntactSegments() error {
 		}
 		if quarantined, loadErr := d.loadSegment(name); loadErr == nil && quarantined.sealed && d.verifySegment(quarantined) == nil {
 			err = errors.Join(err, d.fs.Rename(d.joinPath(name), d.joinPath(segmentName)))
+			isReleased[segmentName] = true
 		}
 	}
-	return err
+	return isReleased, err
 }
 
 // restoreQuarantinedEntries stores the absent heights that a quarantined file yields, as it does once an I/O error has ended.

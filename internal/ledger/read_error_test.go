@@ -48,6 +48,7 @@ func TestReadErrorsLoseNoEntry(t *testing.T) {
 
 // requireEntriesAfterReadErrors requires that a start without errors follows each failing one with all entries.
 func requireEntriesAfterReadErrors(t *testing.T, disk *vfs.MemFS, tiny tinySegment) {
+	isSealed := len(readFile(t, disk, tiny.path)) == len(tiny.data)
 	injectAtEveryRead(t, disk, func(intact *vfs.MemFS, failing vfs.FS) {
 		if l, err := Open(failing, ledgerPath, consortium.Manifest, Options{}); err == nil {
 			_, _ = l.ReadEntry(2)
@@ -55,6 +56,9 @@ func requireEntriesAfterReadErrors(t *testing.T, disk *vfs.MemFS, tiny tinySegme
 		}
 		l := openLedger(t, intact)
 		requireEntries(t, l, tiny.entries)
+		if isSealed {
+			require.Equal(t, tiny.data, readFile(t, intact, tiny.path), "an archive knows a sealed segment by its name")
+		}
 		require.NoError(t, l.Close())
 	})
 }

@@ -13,15 +13,24 @@ import (
 
 // recoverSegments brings the directory to a state in which all segments are sealed and disjoint.
 func (l *Ledger) recoverSegments() error {
-	if err := l.directory.releaseIntactSegments(); err != nil {
+	isReleased, err := l.directory.releaseIntactSegments()
+	if err != nil {
 		return err
 	}
 	segments, err := l.directory.loadSegments()
 	if err != nil {
 		return err
 	}
-	var suspects []segment
+	// A released segment precedes the copies that were made of it, so those are the ones that get deleted.
+	var released, others, suspects []segment
 	for _, loaded := range segments {
+		if isReleased[loaded.name] {
+			released = append(released, loaded)
+		} else {
+			others = append(others, loaded)
+		}
+	}
+	for _, loaded := range slices.Concat(released, others) {
 		switch {
 		case loaded.corrupt || l.stored.overlaps(loaded.heights):
 			suspects = append(suspects, loaded)
@@ -106,6 +115,7 @@ func (l *Ledger) salvageIfCorrupt(published segment) error {
 	if err := l.directory.verifySegment(published); !errors.Is(err, errCorrupt) {
 		return err
 	}
+	published.corrupt = true
 	return l.salvageSegment(published)
 }
 
