@@ -164,10 +164,14 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N8-3 | [A conversion broke a running process of 06d8b20](bug-n8-3-conversion-under-a-running-release.md) | fixed |
 | N8-5 | [A stopped lock holder beside a busy process blocked a third](bug-n8-5-stopped-holder-beside-a-busy-process.md) | fixed |
 | N8-6 | [A first read failed if the former addresses of moved seats were silent](bug-n8-6-silent-former-address.md) | fixed |
+| N9-1 | [`job input` denied an input that its relay was still pulling](bug-n9-1-input-denied-during-pull.md) | fixed |
+| N9-2 | [Valid slow runs missed their deadline behind a backlog](bug-n9-2-slow-runs-starved.md) | fixed |
+| N9-3 | [A rotation kept a revoked key that the leaked key had enrolled again](bug-n9-3-restored-key-survives-rotation.md) | fixed |
 | N10-1 | [The fix of N4-3 let `revoke --csv` skip rows inside an unclosed quotation mark](bug-n10-1-unclosed-quote.md) | fixed |
 | N10-2 | [An export from a stopped seat's cut segment omitted jobs, and exited 0](bug-n10-2-stopped-seats-cut-segment.md) | fixed |
 | N10-3 | [A plate with a wide separator gave a partial number](bug-n10-3-wide-separator.md) | fixed |
 | N10-5 | [An excursion in a footer was dropped](bug-n10-5-excursion-in-sentence.md) | fixed |
+| N11-1 | [The changelog misstated when a device directory is converted](bug-n11-1-conversion-time.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |
@@ -266,4 +270,5 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 - Deleting a running seat's index stopped it once.
 - A lagging seat once warned that healthy peers run other rules.
 - On busy cores a slow upload sometimes restarts at byte 0 and fails, in 06d8b20 too.
+- A relay on a 4 Mbit/s link sometimes keeps no input, perhaps because its pulls compete.
 - Five resets of one slow upload; 30,000 connections at one seat.

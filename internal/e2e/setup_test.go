@@ -33,13 +33,16 @@ func (o *testOwner) run(expectedExitCode int, format string, arguments ...any) c
 	o.t.Helper()
 	argv := strings.Fields(fmt.Sprintf(format, arguments...))
 	result := runCommand(o.ctx, o.directory, argv...)
-	for expectedExitCode == 0 && o.isRefusedAfterAmendment(result) {
+	for deadline := time.Now().Add(maxEpochStartTime); expectedExitCode == 0 && o.isRefusedAfterAmendment(result) && time.Now().Before(deadline); {
 		o.t.Logf("repeating %v after: %s", argv, result.stderr)
 		time.Sleep(10 * pollInterval)
 		result = runCommand(o.ctx, o.directory, argv...)
 	}
 	return result.requireExitCode(o.t, expectedExitCode)
 }
+
+// maxEpochStartTime is the promised bound on progress with a quorum.
+const maxEpochStartTime = 30 * time.Second
 
 var catchingUpRefusal = regexp.MustCompile(`status 503: (seat is in phase|the seat is) catching_up`)
 
