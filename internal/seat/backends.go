@@ -51,6 +51,9 @@ func convertOperatorStatus(public *devicev1.Status) operator.Status {
 	}
 	for _, owner := range public.Owners {
 		status.WorkersUp += int(owner.WorkersUp)
+		if owner.WorkersUp > 0 {
+			status.OwnersWithWorkers++
+		}
 		if owner.Name != public.Seat {
 			status.Peers = append(status.Peers, operator.PeerStatus{Owner: owner.Name, Connected: owner.Connected, Round: owner.Round})
 		}

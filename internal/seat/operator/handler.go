@@ -91,11 +91,14 @@ func (c *Config) isAllowedHost(header string) bool {
 }
 
 func (c *Config) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	phase := c.Backend.GetStatus().Phase
-	if phase != PhaseReady {
-		writer.WriteHeader(http.StatusServiceUnavailable)
+	switch status := c.Backend.GetStatus(); {
+	case status.Phase != PhaseReady:
+		http.Error(writer, string(status.Phase), http.StatusServiceUnavailable)
+	case status.OwnersWithWorkers < record.VoteQuorum:
+		http.Error(writer, "too_few_workers", http.StatusServiceUnavailable)
+	default:
+		fmt.Fprintln(writer, status.Phase)
 	}
-	fmt.Fprintln(writer, phase)
 }
 
 // HasToken reports whether request carries the bearer token. An empty token matches nothing.

@@ -42,7 +42,7 @@ const (
 	PhaseCatchingUp Phase = "catching_up"
 	// PhaseStalled means that the seat has resumed, but the log is not advancing.
 	PhaseStalled Phase = "stalled"
-	// PhaseReady means that the seat accepts jobs.
+	// PhaseReady means that the seat accepts jobs if enough owners have workers.
 	PhaseReady Phase = "ready"
 )
 
@@ -64,6 +64,8 @@ type Status struct {
 	MissingHeights uint64 `json:"missing_heights"`
 	// WorkersUp counts the workers of all owners that the log shows as up.
 	WorkersUp int `json:"workers_up"`
+	// OwnersWithWorkers counts the owners that have such a worker. A job needs record.VoteQuorum of them.
+	OwnersWithWorkers int `json:"owners_with_workers"`
 	// WorkersConnected counts the owner's workers that have a connection to this seat.
 	WorkersConnected int          `json:"workers_connected"`
 	OpenJobs         int          `json:"open_jobs"`

@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/record"
@@ -27,11 +26,14 @@ var (
 
 // fakeBackend serves one request at a time.
 type fakeBackend struct {
-	phase operator.Phase
-	keys  map[record.Principal]record.PublicKey
+	phase             operator.Phase
+	keys              map[record.Principal]record.PublicKey
+	ownersWithWorkers int
 }
 
-func (b *fakeBackend) GetStatus() operator.Status { return operator.Status{Phase: b.phase} }
+func (b *fakeBackend) GetStatus() operator.Status {
+	return operator.Status{Phase: b.phase, OwnersWithWorkers: b.ownersWithWorkers}
+}
 
 func (b *fakeBackend) Enroll(_ context.Context, enrollments []record.Enrollment, checkKey operator.KeyCheck) error {
 	for _, enrollment := range enrollments {
@@ -47,7 +49,7 @@ func (b *fakeBackend) Enroll(_ context.Context, enrollments []record.Enrollment,
 }
 
 func newHandler() (http.Handler, *fakeBackend) {
-	backend := &fakeBackend{operator.PhaseReady, map[record.Principal]record.PublicKey{}}
+	backend := &fakeBackend{operator.PhaseReady, map[record.Principal]record.PublicKey{}, record.VoteQuorum}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(prometheus.NewGauge(prometheus.GaugeOpts{Name: "test_gauge"}))
 	return operator.NewHandler(operator.Config{
@@ -78,21 +80,11 @@ func TestReadOnlyRoutes(t *testing.T) {
 	requireResponse("http://seat.example:7070/", http.StatusOK, "page")
 	requireResponse("http://other.example:7070/v1/status", http.StatusForbidden, "Host header")
 	requireResponse("http://localhost.other.example/", http.StatusForbidden, "Host header")
+	backend.ownersWithWorkers--
+	requireResponse("http://localhost/readyz", http.StatusServiceUnavailable, "too_few_workers")
 	backend.phase = operator.PhaseRecovering
 	requireResponse("http://localhost/readyz", http.StatusServiceUnavailable, "recovering")
 	requireResponse("http://localhost/healthz", http.StatusOK, "ok")
-}
-
-func TestReadinessWithoutWorkers(t *testing.T) {
-	handler, backend := newHandler()
-	require.Zero(t, backend.GetStatus().WorkersUp)
-	recorder := httptest.NewRecorder()
-	handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "http://localhost/readyz", nil))
-	var violation error
-	if recorder.Code != http.StatusServiceUnavailable {
-		violation = fmt.Errorf("/readyz is %d although no worker is up", recorder.Code)
-	}
-	knownbug.ExpectFailure(t, "L9", violation)
 }
 
 func TestEnrollReplaceRevoke(t *testing.T) {
