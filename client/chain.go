@@ -126,7 +126,7 @@ type localState struct {
 func (d *Device) copyLocalState() *localState {
 	local := &localState{outbox: outbox{head: d.head}, ackedDigests: slices.Clone(d.ackedDigests), ownIDs: map[uint64]bool{}}
 	for _, h := range d.unacked {
-		local.entries = append(local.entries, outboxEntry{h.localID, h.pinned, h.request, h.ack != nil, h.lostPrevious})
+		local.entries = append(local.entries, outboxEntry{localID: h.localID, pinned: h.pinned, request: h.request, isLogged: h.ack != nil, lostPrevious: h.lostPrevious})
 		local.ownIDs[h.localID] = h.ack == nil && !h.ended && !h.foreign && (!h.pinned || d.directory == nil)
 	}
 	return local
@@ -323,7 +323,7 @@ func (h *Handle) replaceRequest(request *record.Request) {
 func (h *Handle) resetAnswers() {
 	h.device.shard.cancelWatches(h)
 	h.hint, h.voidProof, h.archivedBy, h.unknownTo, h.gapBy, h.provenBy, h.mayHaveRun = nil, nil, 0, 0, 0, 0, false
-	h.hasUsedID = false
+	h.hasUsedID, h.unsentSinceMs = false, 0
 }
 
 // endVoid handles an unacked job whose entry has left the outbox.

@@ -239,7 +239,7 @@ func (d *Device) storeInput(stored *outbox, h *Handle) error {
 	}
 	err = replaceFile(o.files, formatJobPath(o.path, h.localID, inputExtension), h.input)
 	if h.needsSync = !d.shard.isConnected(); h.needsSync {
-		o.markUnsent(h.localID, record.Digest{})
+		o.markUnsent(h.localID, record.Digest{}, getUnixMs())
 	}
 	return err
 }
@@ -305,7 +305,7 @@ func (d *Device) appendEntry(stored *outbox, h *Handle, pinnedSequence uint64) e
 func (d *Device) SyncHead(ctx context.Context) error { return d.syncHead(ctx, record.Quorum) }
 
 func (d *Device) syncHead(ctx context.Context, minSeatCount int) error {
-	newest, err := d.shard.client.pollHead(ctx, d.identity, d.id, minSeatCount)
+	newest, _, err := d.shard.client.pollHead(ctx, d.identity, d.id, minSeatCount)
 	if err != nil {
 		return fmt.Errorf("asking for the head of device %s: %w", d.id.Name, err)
 	}

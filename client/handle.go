@@ -51,6 +51,8 @@ type Handle struct {
 	provenBy seatSet
 	// answered is true once a seat has answered the request, and mayHaveRun if an earlier process may have sent it.
 	answered, mayHaveRun bool
+	// unsentSinceMs is that of the unsentMarker that another process has left, or 0.
+	unsentSinceMs uint64
 	// undeniedCount counts the submissions that have left this process, less those that a seat called unauthorized or archived.
 	undeniedCount int
 	// needsSync keeps the request from being sent before Device.syncUnacked.

@@ -14,17 +14,20 @@ type statedHead struct {
 	head head
 	// checkpoint is that of the proof, or nil.
 	checkpoint *record.Checkpoint
+	// prunedThroughMs is the time, by this device's clock, up to which the seat may have pruned requests, or 0.
+	prunedThroughMs uint64
 }
 
 // fetchHead returns a head that no request acked before the call is above. With an error, it returns the
 // highest head that it knows to be in the log.
-func (c *Client) fetchHead(ctx context.Context, identity Identity, device record.DeviceID) (head, error) {
+func (c *Client) fetchHead(ctx context.Context, identity Identity, device record.DeviceID) (head, []statedHead, error) {
 	return c.pollHead(ctx, identity, device, record.Quorum)
 }
 
 // pollHead returns the highest head that is proven, or that record.VoteQuorum seats state identically,
 // which covers a head whose proof was archived. At least minSeatCount seats must state no higher one.
-func (c *Client) pollHead(ctx context.Context, identity Identity, device record.DeviceID, minSeatCount int) (head, error) {
+// It also returns the seats' answers.
+func (c *Client) pollHead(ctx context.Context, identity Identity, device record.DeviceID, minSeatCount int) (head, []statedHead, error) {
 	question := c.newHeadPoll(identity, device)
 	var newest head
 	var seatCount int
@@ -40,7 +43,18 @@ func (c *Client) pollHead(ctx context.Context, identity Identity, device record.
 	if err == nil && seatCount < minSeatCount {
 		err = question.explainReplies(ctx, replies)
 	}
-	return newest, err
+	return newest, listValues(replies), err
+}
+
+// hasPrunedSince reports whether an honest seat among heads may have pruned a request that was logged after unixMs.
+func hasPrunedSince(heads []statedHead, unixMs uint64) bool {
+	seatCount := 0
+	for _, stated := range heads {
+		if stated.prunedThroughMs > unixMs {
+			seatCount++
+		}
+	}
+	return seatCount >= record.VoteQuorum
 }
 
 // raiseToStatedHeads raises newest to each of heads that is in the log, and counts those not above the result.
@@ -67,6 +81,9 @@ func (c *Client) newHeadPoll(identity Identity, device record.DeviceID) *poll[st
 		if err != nil {
 			return stated, err
 		}
+		if ageMs, nowMs := response.GetMinPrunedAgeMs(), getUnixMs(); ageMs != 0 {
+			stated.prunedThroughMs = nowMs - min(ageMs, nowMs)
+		}
 		if response.GetJob() == nil {
 			stated.head.sequence = response.GetSequence()
 			return stated, stated.head.digest.UnmarshalText([]byte(response.GetRequestDigest()))
@@ -76,7 +93,7 @@ func (c *Client) newHeadPoll(identity Identity, device record.DeviceID) *poll[st
 			return stated, err
 		}
 		logged := &state.Ack.Record.Request
-		return statedHead{head{logged.JobID.Sequence, c.manifest.ID().Hash(logged)}, &state.Ack.Checkpoint.Checkpoint}, nil
+		return statedHead{head{logged.JobID.Sequence, c.manifest.ID().Hash(logged)}, &state.Ack.Checkpoint.Checkpoint, stated.prunedThroughMs}, nil
 	}
 	return question
 }

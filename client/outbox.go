@@ -42,6 +42,8 @@ type outboxEntry struct {
 	// isLogged is true once the request is known to be in the log, or may be in an archive. A sequence at or
 	// below the head does not show that: the request may be void.
 	isLogged bool
+	// isUncertain qualifies isLogged: the archived ID may hold another request.
+	isUncertain bool
 	// lostPrevious, unless it is zero, is the lost request that this one continued until a gap renumbered it. A
 	// seat may still log both.
 	lostPrevious head
@@ -56,6 +58,13 @@ func (e *outboxEntry) codeVersion1(c *codec.Codec) {
 	c.Uint64(&e.localID)
 	c.Bool(&e.pinned)
 	codec.Pointer(c, "request", &e.request, (*record.Request).Code)
+}
+
+// codeLogState stores isUncertain only for a logged entry.
+func (e *outboxEntry) codeLogState(c *codec.Codec) {
+	if c.Bool(&e.isLogged); e.isLogged {
+		c.Bool(&e.isUncertain)
+	}
 }
 
 func (e *outboxEntry) getPrevious() head {
@@ -79,7 +88,7 @@ func (o *outbox) Code(c *codec.Codec) {
 	o.head.code(c)
 	codec.List(c, "outbox entries", &o.entries, maxMemoryJobs, func(entry *outboxEntry, c *codec.Codec) {
 		entry.codeVersion1(c)
-		c.Bool(&entry.isLogged)
+		entry.codeLogState(c)
 		entry.lostPrevious.code(c)
 	})
 }

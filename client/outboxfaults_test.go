@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -190,9 +191,7 @@ func TestJobThatCannotBeRolledBackWaitsForItsSync(t *testing.T) {
 func (f *fixture) requireResumedJobIsArchived(directory string) {
 	f.t.Helper()
 	f.Log.Prune()
-	_, device := f.openProcess(directory)
-	_, err := f.resumeJobs(device, 1)[0].Collect(f.newContext(time.Minute))
-	require.ErrorIs(f.t, err, client.ErrArchived)
+	require.ErrorIs(f.t, f.collectResumedJob(directory), client.ErrArchived)
 }
 
 func TestArchivedJobDoesNotRunAgainWithoutItsUnsyncedFiles(t *testing.T) {
@@ -216,15 +215,55 @@ func TestArchivedJobDoesNotRunAgainAfterAFileSystemRollback(t *testing.T) {
 		f.queueOffline(directory, 1, 1000)
 		f.runProcess(f.copyDirectory(directory)) // The copy takes the writes that the rollback discards.
 		f.Log.Prune()
-		_, device := f.openProcess(directory)
+		time.Sleep(time.Hour)
+		require.ErrorIs(t, f.collectResumedJob(directory), client.ErrInconclusive)
+		f.requireCameraHead(2)
+	})
+}
+
+func TestJobDoesNotRunAgainAfterARollbackOfItsRenumbering(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory := f.createDirectory()
+		f.runProcess(f.copyDirectory(directory))
+		f.Log.Prune()
+		f.queueOffline(directory, 1, 1000)
+		require.NoError(t, f.collectResumedJob(f.copyDirectory(directory)))
 		var violation error
-		if result, err := f.resumeJobs(device, 1)[0].Collect(f.newContext(time.Minute)); err == nil {
-			violation = fmt.Errorf("the job of sequence 1 ran again as sequence %d", result.JobID.Sequence)
-		} else {
-			require.ErrorIs(t, err, client.ErrArchived)
+		err := f.collectResumedJob(directory)
+		if sequence, _ := f.Log.GetDeviceHead(newCameraJobID(1).Device); err == nil && sequence > 2 {
+			violation = fmt.Errorf("the job of sequence 2 ran again as sequence %d", sequence)
 		}
 		knownbug.ExpectFailure(t, "K14", violation)
 	})
+}
+
+func (f *fixture) collectResumedJob(directory string) error {
+	_, device := f.openProcess(directory)
+	_, err := f.resumeJobs(device, 1)[0].Collect(f.newContext(time.Minute))
+	return err
+}
+
+func TestArchivedIDOfACopyIsConclusiveOnlyIfTheHeadShowsItsRequest(t *testing.T) {
+	for _, hasRun := range []bool{false, true} {
+		t.Run(fmt.Sprint(hasRun), func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				directory := f.createDirectory()
+				empty := f.copyDirectory(directory)
+				f.queueOffline(directory, 1, 1000)
+				copied := f.copyDirectory(directory)
+				if hasRun {
+					require.NoError(t, f.collectResumedJob(directory))
+				} else {
+					f.runProcess(empty)
+					f.runProcess(empty)
+				}
+				f.Log.Prune()
+				err := f.collectResumedJob(copied)
+				require.ErrorIs(t, err, client.ErrArchived)
+				require.Equal(t, !hasRun, errors.Is(err, client.ErrInconclusive))
+			})
+		})
+	}
 }
 
 func TestArchivedJobDoesNotRunAgainFromACopyThatPredatesItsSending(t *testing.T) {

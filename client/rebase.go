@@ -20,7 +20,7 @@ func (d *Device) startRebase(h *Handle) {
 	d.state = stateRebasing
 	d.setSentCount(0)
 	d.shard.cancelDeadline(&d.deadline)
-	cause := rebaseCause{h.request, h.voidProof, h.isArchived(), h.mayHaveRun}
+	cause := rebaseCause{h.request, h.voidProof, h.isArchived(), h.mayHaveRun, h.unsentSinceMs}
 	h.gapBy = 0
 	d.shard.startGoroutine(func() {
 		err := d.rebaseChain(h, cause)
@@ -45,14 +45,17 @@ type rebaseCause struct {
 	// proof is the ack that voids request, or nil.
 	proof                  *record.Ack
 	isArchived, mayHaveRun bool
+	unsentSinceMs          uint64
 }
 
-// fetchRebaseHead returns the device's head, if that is consistent with cause.
-func (d *Device) fetchRebaseHead(cause rebaseCause) (head, error) {
+// fetchRebaseHead returns the device's head, if that is consistent with cause. It sets cause.mayHaveRun if the
+// seats have pruned requests that are newer than the job's marker.
+func (d *Device) fetchRebaseHead(cause *rebaseCause) (head, error) {
 	c := d.shard.client
 	ctx, cancel := c.withTimeout(c.ctx, rebaseTimeout)
 	defer cancel()
-	newest, err := c.fetchHead(ctx, d.identity, d.id)
+	newest, heads, err := c.fetchHead(ctx, d.identity, d.id)
+	cause.mayHaveRun = cause.mayHaveRun || cause.unsentSinceMs != 0 && hasPrunedSince(heads, cause.unsentSinceMs)
 	switch previous := (head{cause.request.JobID.Sequence - 1, cause.request.PreviousDigest}); {
 	case cause.proof != nil:
 		newest.raiseTo(head{cause.proof.Record.Request.JobID.Sequence, c.manifest.ID().Hash(&cause.proof.Record.Request)})
@@ -66,11 +69,11 @@ func (d *Device) fetchRebaseHead(cause rebaseCause) (head, error) {
 
 // rebaseChain signs the request of h and its successors again on the device's head, unless it may have run.
 func (d *Device) rebaseChain(h *Handle, cause rebaseCause) error {
-	newest, err := d.fetchRebaseHead(cause)
+	newest, err := d.fetchRebaseHead(&cause)
 	if err != nil {
 		return err
 	}
-	id, archived := d.shard.client.manifest.ID(), false
+	id, archived, isUncertain := d.shard.client.manifest.ID(), false, false
 	err = d.changeOutbox(nil, func(stored *outbox) error {
 		stored.head.raiseTo(newest)
 		stored.markLogged(id, nil)
@@ -80,7 +83,9 @@ func (d *Device) rebaseChain(h *Handle, cause rebaseCause) error {
 		archived = index >= 0 && cause.proof == nil && cause.isArchived && (stored.entries[index].isLogged || newest.sequence > sequence && cause.mayHaveRun)
 		switch isGap := cause.proof == nil && !cause.isArchived; {
 		case archived:
-			stored.entries[index].isLogged = true
+			entry := &stored.entries[index]
+			isUncertain = entry.isUncertain || !entry.isLogged
+			entry.isLogged, entry.isUncertain = true, isUncertain
 		case index < 0: // Another process has moved the request.
 		case isGap && stored.head.sequence+1 >= sequence:
 			return fmt.Errorf("the seats expect sequence %d, but sequence %d is proven", newest.sequence+1, stored.head.sequence)
@@ -92,7 +97,11 @@ func (d *Device) rebaseChain(h *Handle, cause rebaseCause) error {
 	if err == nil && archived {
 		d.shard.lock()
 		defer d.shard.unlock()
-		if h.endJob(nil, ErrArchived); len(d.unacked) > 0 && d.unacked[0] == h {
+		failure := ErrArchived
+		if isUncertain {
+			failure = errMayHaveRun
+		}
+		if h.endJob(nil, failure); len(d.unacked) > 0 && d.unacked[0] == h {
 			d.advanceOutbox()
 		}
 	}

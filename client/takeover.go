@@ -42,7 +42,9 @@ func (d *Device) loadHandles(stored *outbox) (handles []*Handle, firstError erro
 func (d *Device) loadHandle(entry outboxEntry) (*Handle, error) {
 	o, h := d.directory, d.newHandle(entry.request, nil, nil)
 	current, answered := o.readProgress(entry.localID)
-	isUnsent, markerError := o.isUnsent(entry.localID, d.shard.client.manifest.ID().Hash(entry.request))
+	unsentSinceMs, markerError := o.readUnsentSinceMs(entry.localID, d.shard.client.manifest.ID().Hash(entry.request))
+	isUnsent := unsentSinceMs != 0
+	h.unsentSinceMs = unsentSinceMs
 	h.localID, h.pinned, h.answered, h.mayHaveRun, h.needsSync = entry.localID, entry.pinned, answered, !isUnsent, true
 	var err error
 	if h.resumed, err = o.claimEntry(entry.localID, isUnsent); !h.resumed {

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,7 +16,8 @@ import (
 
 // This file tells the requests that no seat can have logged from those that may have run, which the seats cannot once they
 // have archived the ID. Only LOCALID.unsent shows the former, and its removal is synced before the request is sent.
-// So the loss of a marker never makes a job run twice.
+// So the loss of a marker never makes a job run twice. A rollback of the file system can restore one, so it counts
+// only while the seats still have all requests that were logged since the job was queued.
 
 const unsentExtension = ".unsent"
 
@@ -25,20 +28,25 @@ type unsentMarker struct {
 	inode, timeNs uint64
 	// requestDigest, unless it is zero, makes the marker invalid once the job is renumbered.
 	requestDigest record.Digest
+	// unsentSinceMs is the Unix time at which the job was queued.
+	unsentSinceMs uint64
 }
+
+func getUnixMs() uint64 { return uint64(max(time.Now().UnixMilli(), 1)) }
 
 // Code lists the stored fields.
 func (m *unsentMarker) Code(c *codec.Codec) {
 	c.Uint64(&m.inode)
 	c.Uint64(&m.timeNs)
 	m.requestDigest.Code(c)
+	c.Uint64(&m.unsentSinceMs)
 }
 
-func (o *outboxDirectory) buildUnsentMarker(localID uint64, requestDigest record.Digest) (unsentMarker, error) {
+func (o *outboxDirectory) buildUnsentMarker(localID uint64, requestDigest record.Digest, unsentSinceMs uint64) (unsentMarker, error) {
 	var status unix.Stat_t
 	path := formatJobPath(o.path, localID, unsentExtension)
 	err := unix.Stat(path, &status)
-	marker := unsentMarker{status.Ino, readBirthTimeNs(path), requestDigest}
+	marker := unsentMarker{status.Ino, readBirthTimeNs(path), requestDigest, unsentSinceMs}
 	if err == nil && marker.timeNs == 0 {
 		err = unix.Stat(formatJobPath(o.path, localID, inputExtension), &status)
 		marker.timeNs = uint64(status.Ctim.Nano())
@@ -46,10 +54,10 @@ func (o *outboxDirectory) buildUnsentMarker(localID uint64, requestDigest record
 	return marker, err
 }
 
-func (o *outboxDirectory) markUnsent(localID uint64, requestDigest record.Digest) {
+func (o *outboxDirectory) markUnsent(localID uint64, requestDigest record.Digest, unsentSinceMs uint64) {
 	path := formatJobPath(o.path, localID, unsentExtension)
 	o.writeUnsyncedFile(path, new(unsentMarker)) // The content depends on the file's inode.
-	if marker, err := o.buildUnsentMarker(localID, requestDigest); err == nil {
+	if marker, err := o.buildUnsentMarker(localID, requestDigest, unsentSinceMs); err == nil {
 		o.writeUnsyncedFile(path, &marker)
 	}
 }
@@ -61,14 +69,18 @@ func (o *outboxDirectory) removeUnsentMarker(localID uint64) error {
 	return ignoreError(o.files.Remove(path), fs.ErrNotExist)
 }
 
-func (o *outboxDirectory) isUnsent(localID uint64, requestDigest record.Digest) (bool, error) {
+// readUnsentSinceMs returns 0 unless the job has a valid marker.
+func (o *outboxDirectory) readUnsentSinceMs(localID uint64, requestDigest record.Digest) (uint64, error) {
 	var stored unsentMarker
 	found, err := o.loadFile(formatJobPath(o.path, localID, unsentExtension), &stored)
 	if !found || stored.requestDigest != requestDigest && stored.requestDigest != (record.Digest{}) {
-		return false, err
+		return 0, err
 	}
-	expected, err := o.buildUnsentMarker(localID, stored.requestDigest)
-	return err == nil && stored == expected, ignoreError(err, fs.ErrNotExist)
+	expected, err := o.buildUnsentMarker(localID, stored.requestDigest, stored.unsentSinceMs)
+	if err != nil || stored != expected {
+		return 0, ignoreError(err, fs.ErrNotExist)
+	}
+	return stored.unsentSinceMs, nil
 }
 
 // isConnected reports whether a new request may leave at once. It takes the mutex.
@@ -129,6 +141,7 @@ func (h *Handle) recordDenial() {
 		return
 	}
 	h.needsSync = true
+	unsentSinceMs := cmp.Or(h.unsentSinceMs, getUnixMs())
 	d.shard.startGoroutine(func() {
 		defer d.lockOutbox()()
 		d.shard.mutex.Lock()
@@ -139,7 +152,7 @@ func (h *Handle) recordDenial() {
 		isDenied := (current.needsSync || current.hasUsedID) && current.ack == nil && current.digest == digest
 		d.shard.mutex.Unlock()
 		if isDenied {
-			d.directory.markUnsent(h.localID, digest)
+			d.directory.markUnsent(h.localID, digest, unsentSinceMs)
 		}
 	})
 }

@@ -23,7 +23,7 @@ func (o *outboxDirectory) convertVersion1(id record.ConsortiumID, stored *outbox
 	for index, entry := range stored.entries {
 		switch _, err := os.Stat(formatJobPath(o.path, entry.localID, progressExtension)); {
 		case errors.Is(err, fs.ErrNotExist):
-			o.markUnsent(entry.localID, id.Hash(entry.request))
+			o.markUnsent(entry.localID, id.Hash(entry.request), getUnixMs())
 		case err != nil:
 			return err
 		default:

@@ -16,4 +16,4 @@ file. A marker holds its own inode and birth time, which also makes it invalid i
 `TestRestoredMarkerDoesNotRunAnArchivedJobAgain`, `TestJobOfVersion1DoesNotRunAgainOnceItIsSent`.
 
 **Cost.** A directory sync for each release from a backlog. A request that 06d8b20 sent without an answer can run twice after a prune, as in that
-release. A job that never ran still ends as archived in a copy, or if its process ended with an unanswered submission and fewer than three "archived".
+release. A job that never ran still ends with "cannot tell" in a copy, or if its process ended with an unanswered submission and fewer than three "archived".

@@ -570,9 +570,11 @@ type GetDeviceHeadResponse struct {
 	// In hexadecimal.
 	RequestDigest string `protobuf:"bytes,2,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
 	// The job at `sequence`. Absent if this seat has no proof of it.
-	Job           *Job `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Job *Job `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
+	// Every request that this seat has pruned was logged at least this long ago. 0 if it has pruned none.
+	MinPrunedAgeMs uint64 `protobuf:"varint,4,opt,name=min_pruned_age_ms,json=minPrunedAgeMs,proto3" json:"min_pruned_age_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetDeviceHeadResponse) Reset() {
@@ -624,6 +626,13 @@ func (x *GetDeviceHeadResponse) GetJob() *Job {
 		return x.Job
 	}
 	return nil
+}
+
+func (x *GetDeviceHeadResponse) GetMinPrunedAgeMs() uint64 {
+	if x != nil {
+		return x.MinPrunedAgeMs
+	}
+	return 0
 }
 
 type FindJobsRequest struct {
@@ -977,11 +986,12 @@ const file_tallyport_device_v1_device_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x17\n" +
 	"\atls_key\x18\x04 \x01(\tR\x06tlsKey\".\n" +
 	"\x14GetDeviceHeadRequest\x12\x16\n" +
-	"\x06device\x18\x01 \x01(\tR\x06device\"\x86\x01\n" +
+	"\x06device\x18\x01 \x01(\tR\x06device\"\xb1\x01\n" +
 	"\x15GetDeviceHeadResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\tR\rrequestDigest\x12*\n" +
-	"\x03job\x18\x03 \x01(\v2\x18.tallyport.device.v1.JobR\x03job\"p\n" +
+	"\x03job\x18\x03 \x01(\v2\x18.tallyport.device.v1.JobR\x03job\x12)\n" +
+	"\x11min_pruned_age_ms\x18\x04 \x01(\x04R\x0eminPrunedAgeMs\"p\n" +
 	"\x0fFindJobsRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12)\n" +

@@ -133,5 +133,24 @@ func (s service) GetDeviceHead(ctx context.Context, message *devicev1.GetDeviceH
 			response.Job = s.describeJob(job)
 		}
 	}
+	response.MinPrunedAgeMs = s.getMinPrunedAgeMs()
 	return response, nil
+}
+
+// getMinPrunedAgeMs returns the age of the first entry after the pruned ones, at least 1, or 0 if none is pruned.
+func (s *Server) getMinPrunedAgeMs() uint64 {
+	pruned := s.config.Ledger.ListPruned()
+	if len(pruned) == 0 {
+		return 0
+	}
+	height, first := pruned[len(pruned)-1].Last+1, s.firstUnpruned.Load()
+	if first == nil || first.Height != height {
+		checkpoints := s.config.Ledger.ReadCheckpoints(height, 1)
+		if len(checkpoints) == 0 {
+			return 1
+		}
+		first = &checkpoints[0].Checkpoint
+		s.firstUnpruned.Store(first)
+	}
+	return uint64(max(time.Now().UnixMilli()-int64(first.WallTimeMs), 1))
 }

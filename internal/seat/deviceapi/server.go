@@ -59,6 +59,7 @@ type Ledger interface {
 	GetLastHeight() uint64
 	ListGaps() []ledger.Range
 	ListPruned() []ledger.Range
+	ReadCheckpoints(firstHeight uint64, maxCount int) []record.SignedCheckpoint
 	FindJob(id record.JobID) (*ledger.Job, error)
 	FindByReference(owner record.Owner, reference string, limit int) ([]*record.Ack, []ledger.Range, error)
 	ProveOutcome(entry *record.LedgerEntry, recordIndex int) (*record.Certificate, error)
@@ -104,6 +105,8 @@ type Server struct {
 	connections      connectionChecker
 	// skippedHeight is the newest height that was never published.
 	skippedHeight atomic.Uint64
+	// firstUnpruned caches the checkpoint that follows the pruned heights.
+	firstUnpruned atomic.Pointer[record.Checkpoint]
 
 	// mutex also guards the queues and tables of every session.
 	mutex sync.Mutex

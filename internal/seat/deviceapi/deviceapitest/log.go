@@ -60,6 +60,7 @@ type Log struct {
 	stalled         bool
 	deadline        time.Duration
 	prunedHeight    uint64
+	prunedAt        time.Time
 }
 
 func newLog(c *Consortium) *Log {
@@ -115,7 +116,7 @@ func (l *Log) SetKey(principal record.Principal, key record.PublicKey) {
 }
 
 // Prune hides every job so far from lookups, but no head.
-func (l *Log) Prune() { l.applyChange(func() { l.prunedHeight = l.height }) }
+func (l *Log) Prune() { l.applyChange(func() { l.prunedHeight, l.prunedAt = l.height, time.Now() }) }
 
 // AddReplica extends a job to owner's worker.
 func (l *Log) AddReplica(id record.JobID, owner record.Owner, reason record.ExtensionReason) {
@@ -321,6 +322,13 @@ func (l *Log) ListPruned() []ledger.Range {
 		return []ledger.Range{{First: 1, Last: l.prunedHeight}}
 	}
 	return nil
+}
+
+// ReadCheckpoints implements deviceapi.Ledger for the height that follows the pruned ones.
+func (l *Log) ReadCheckpoints(uint64, int) []record.SignedCheckpoint {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return []record.SignedCheckpoint{{Checkpoint: record.Checkpoint{Height: l.prunedHeight + 1, WallTimeMs: uint64(l.prunedAt.UnixMilli())}}}
 }
 
 // FindJob implements deviceapi.Ledger.
