@@ -210,6 +210,9 @@ func (h *Handle) handleDeadline() {
 	if h.mayReoffer() {
 		h.startReoffers()
 	}
+	if h.hasLongestPrefixAtRelay() {
+		h.resumeAtRelay()
+	}
 	s.scheduleDeadline(&h.deadline, interval)
 }
 

@@ -94,3 +94,40 @@ func TestReoffersThatTheRelayForwardsDoNotCountAgainstIt(t *testing.T) {
 		require.Equal(t, expectedCount, f.client.GetStats().Uploads)
 	})
 }
+
+func TestUploadResumesAfterRepeatedInterruptions(t *testing.T) {
+	for name, outage := range map[string]struct {
+		link               deviceapitest.Link
+		count              int
+		duration, interval time.Duration
+	}{
+		"two resets":   {deviceapitest.Link{Down: true}, 2, 0, time.Second},
+		"five resets":  {deviceapitest.Link{Down: true}, 5, 0, 700 * time.Millisecond},
+		"long outage":  {deviceapitest.Link{Down: true}, 1, 4 * time.Second, 0},
+		"long silence": {deviceapitest.Link{Paused: true}, 1, 4 * time.Second, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithDeadline(t, func(t *testing.T, f *fixture) {
+				f.client = f.newLink(congestedMbitPerSecond, 20*time.Millisecond).newClient(client.Options{})
+				jobs := f.startSizedLoad([]int{4_000_000}, 12*time.Second, f.newDevices(1)...)
+				for range outage.count {
+					f.Network.SetLink(f.Workers[0].Endpoint.Address, outage.link)
+					time.Sleep(outage.duration)
+					f.setWorkerLinks(deviceapitest.Link{})
+					time.Sleep(outage.interval)
+				}
+				t.Logf("added latency: %s", f.finishLoad(jobs))
+			})
+		})
+	}
+}
+
+// The link carries one copy in 16 s, and its rate is unknown when the relay fails.
+func TestCopiesThatWouldAllBeLateYieldToOne(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		f.Log.SetPullDelay(time.Second)
+		f.client = f.newLink(congestedMbitPerSecond, 20*time.Millisecond).newClient(client.Options{})
+		f.Network.SetLink(f.Workers[0].Endpoint.Address, deviceapitest.Link{Down: true})
+		t.Logf("added latency: %s", f.finishLoad(f.startSizedLoad([]int{4_000_000}, 0, f.newDevices(1)...)))
+	})
+}

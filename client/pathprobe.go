@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -57,6 +58,41 @@ func (h *Handle) reviewRaces(toRelay *transfer) {
 		return true
 	})
 	h.updateLoad(0)
+}
+
+// reviewCopies follows each progress report of a replica. If concurrent transfers to replicas would all be late, it
+// keeps the one that would end first, from which the other replicas pull the input. So a liar can displace an
+// honest replica only if that is late too.
+func (h *Handle) reviewCopies() {
+	state, uplink, now := &h.uploads, h.device.getUplink(), h.device.shard.now
+	if state.firstDuration != 0 || len(state.transfers) == 1 || uplink.streamingCount > 1 ||
+		slices.ContainsFunc(state.transfers, func(active *transfer) bool { return active.toRelay }) {
+		state.comparedAt = 0
+		return
+	}
+	elapsed := now - state.comparedAt
+	if state.comparedAt != 0 && elapsed < minRaceTime+uplink.getSetupTime() {
+		return
+	}
+	getRequiredSeconds := func(active *transfer) float64 {
+		return elapsed.Seconds() * float64(len(h.input)-active.receivedBytes) / float64(active.receivedBytes-active.comparedBytes)
+	}
+	best := slices.MinFunc(state.transfers, func(a, b *transfer) int { return cmp.Compare(getRequiredSeconds(a), getRequiredSeconds(b)) })
+	// Beyond lateFactor times the count, the uplink is not what the transfers wait for, or one alone would be late too.
+	ratio := getRequiredSeconds(best) / (state.dueAt - now).Seconds()
+	if state.comparedAt != 0 && ratio > 1 && ratio < lateFactor*float64(len(state.transfers)) {
+		for _, active := range state.transfers {
+			if active != best {
+				active.running.Cancel()
+			}
+		}
+		state.transfers, state.raceLostAt = []*transfer{best}, now
+		h.updateLoad(0)
+	}
+	state.comparedAt = now
+	for _, active := range state.transfers {
+		active.comparedBytes = active.receivedBytes
+	}
 }
 
 // reviewConnection follows each progress report of toRelay, and resumes it on a new connection if it would be

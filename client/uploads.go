@@ -54,6 +54,8 @@ type transfer struct {
 	// isResumed is true if the worker's first report has the bytes of an earlier transfer.
 	isResumed bool
 	race      relayRace
+	// comparedBytes is receivedBytes at uploadState.comparedAt.
+	comparedBytes int
 }
 
 // uploadState is the upload progress of one job.
@@ -74,11 +76,14 @@ type uploadState struct {
 	early *earlyUpload
 	// pathProbe is nil until a transfer to a replica has raced a slow one to the relay.
 	pathProbe *transfer
-	// raceLostAt is when a transfer to a replica was last canceled in favor of the relay, or 0.
+	// raceLostAt is when a transfer to a replica was last canceled in favor of another, or 0.
 	raceLostAt time.Duration
 	// dueAt is when the relay should have the input, and replacementCount how often its connection was too slow for that.
 	dueAt            time.Duration
 	replacementCount int
+	prefix           relayPrefix
+	// comparedAt is when the current comparison of the transfers to replicas began, or 0.
+	comparedAt time.Duration
 }
 
 func (h *Handle) hasInput() bool { return len(h.input) == int(h.request.InputBytes) }
@@ -259,7 +264,7 @@ func (h *Handle) offerToNextReplica() {
 	if state.firstDuration == 0 {
 		stallTimeout = maxFirstTransferTime
 	}
-	if count := len(state.transfers); count > 0 && h.getTransferTime(state.transfers[count-1]) < stallTimeout {
+	if h.isStreamingToRelay() || slices.ContainsFunc(state.transfers, func(active *transfer) bool { return h.getTransferTime(active) < stallTimeout }) {
 		return
 	}
 	if state.raceLostAt != 0 && len(state.transfers) > 0 && h.device.shard.now-state.raceLostAt < stallTimeout {
@@ -291,7 +296,7 @@ func (h *Handle) startTransfer(endpoint record.Endpoint, toRelay bool, mode uplo
 		endpoint: endpoint, toRelay: toRelay, startedAt: s.now, timedSince: s.now,
 		streaming: len(h.input) <= upload.MaxInlineBytes, isResumed: mode == upload.StartAtOffset,
 	}
-	h.uploads.transfers = append(h.uploads.transfers, started)
+	h.uploads.transfers, h.uploads.comparedAt = append(h.uploads.transfers, started), 0
 	s.stats.Uploads++
 	request := upload.Request{
 		Worker: endpoint, RequestDigest: h.digest, Input: h.input, Consortium: s.client.manifest.ID(),
@@ -343,6 +348,8 @@ func (h *Handle) recordProgress(active *transfer, receivedBytes int) {
 	if active.toRelay && receivedBytes < len(h.input) && h.ack != nil {
 		h.reviewRaces(active)
 		h.reviewConnection(active)
+	} else if !active.toRelay && receivedBytes < len(h.input) {
+		h.reviewCopies()
 	}
 	h.emitEvent(Event{Kind: EventUpload, UploadedBytes: receivedBytes, InputBytes: len(h.input)})
 }
@@ -370,6 +377,9 @@ func (h *Handle) finishTransfer(finished *transfer, err error) {
 	} else {
 		h.updateLoad(0)
 	}
+	if finished.toRelay && err != nil {
+		state.prefix.recordFailure(finished, err)
+	}
 	if state.replicas != nil {
 		h.updateReplica(finished, err)
 	}
@@ -385,13 +395,13 @@ func (h *Handle) finishTransfer(finished *transfer, err error) {
 	h.offerToNextReplica()
 }
 
-// updateReplica takes the result of finished. A stall costs nothing at the relay, which keeps the received bytes.
+// updateReplica takes the result of finished. An interruption costs nothing at the relay, which keeps the received bytes.
 func (h *Handle) updateReplica(finished *transfer, err error) {
 	switch known := h.findReplica(finished.endpoint); {
 	case known == nil:
 	case err == nil:
 		known.holdsInput = true
-	case finished.toRelay && errors.Is(err, upload.ErrStalled):
+	case finished.toRelay && (errors.Is(err, upload.ErrStalled) || h.uploads.prefix.byteCount > 0):
 	case h.isCostlyFailure(err):
 		known.transferCount++
 	}
@@ -415,7 +425,9 @@ func (h *Handle) handleRelayFailure(failed *transfer, err error) {
 		return
 	}
 	isEarlyRejection := h.uploads.early != nil && (errors.Is(err, upload.ErrUnknownJob) || errors.Is(err, upload.ErrNoRoom))
-	isRelayUsable := isEarlyRejection || errors.Is(err, upload.ErrReplaced)
+	// If the relay has crashed, the dial after a reset fails within a round trip.
+	isReset := errors.Is(err, upload.ErrUnreachable) && failed.receivedBytes > 0 && h.uploads.prefix.byteCount > 0 && h.ack != nil
+	isRelayUsable := isEarlyRejection || isReset || errors.Is(err, upload.ErrReplaced)
 	if home := &h.device.home; home.worker != nil && *home.worker == failed.endpoint && !isRelayUsable {
 		home.worker = nil
 	}
@@ -424,16 +436,16 @@ func (h *Handle) handleRelayFailure(failed *transfer, err error) {
 		return
 	}
 	if h.uploads.early = nil; isRelayUsable {
-		h.startTransfer(failed.endpoint, true, upload.StartAtOffset)
-		// The relay itself may be slow, so a new connection must not postpone the offers to the replicas.
-		h.uploads.transfers[len(h.uploads.transfers)-1].timedSince = failed.timedSince
+		h.resumeAtRelay()
 		return
 	}
 	if h.uploads.awaitingRelay {
 		h.uploads.awaitingRelay = false
 		h.scheduleOutcomeTimeout()
 	}
-	h.uploadDirectly()
+	if h.uploadDirectly(); h.hasLongestPrefixAtRelay() {
+		h.device.shard.scheduleDeadline(&h.deadline, redialInterval)
+	}
 }
 
 // judgeRelay runs when the job's certificate arrives.
