@@ -53,3 +53,21 @@ func (h *Handle) hasLongestPrefixAtRelay() bool {
 	}
 	return h.uploads.prefix.byteCount > 0 && h.needsRelay()
 }
+
+func (h *Handle) setSuperseded(superseded *upload.Transfer) {
+	if h.uploads.superseded != nil {
+		h.uploads.superseded.Cancel()
+	}
+	h.uploads.superseded = superseded
+}
+
+// resumeAbandonedUpload follows the relay's notice that the client which took over the upload has stopped. It takes the mutex.
+func (h *Handle) resumeAbandonedUpload() {
+	s := h.device.shard
+	s.lock()
+	defer s.unlock()
+	if !s.closed && h.uploads.superseded != nil && h.needsRelay() && !h.isTransferring(*h.ack.Record.Relay) {
+		h.startTransfer(*h.ack.Record.Relay, true, upload.StartAtOffset)
+		h.scheduleOutcomeTimeout()
+	}
+}

@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -12,8 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/client"
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
-	"github.com/kaldmark-port/tallyport/record"
 )
 
 func TestUploadContinuesWhenItsAssistantExits(t *testing.T) {
@@ -37,7 +34,7 @@ func TestUploadContinuesWhenItsAssistantExits(t *testing.T) {
 }
 
 func TestUploadContinuesWhenAClientOfAnotherDirectoryExits(t *testing.T) {
-	runWithDeadline(t, func(t *testing.T, f *fixture) {
+	runWithDeadline(t, func(_ *testing.T, f *fixture) {
 		link, directory := f.newLink(2, 20*time.Millisecond), f.createDirectory()
 		_, first := link.openProcess(directory)
 		tracked := f.startSizedLoad([]int{5_300_000}, 2*time.Second, first)[0]
@@ -45,12 +42,7 @@ func TestUploadContinuesWhenAClientOfAnotherDirectoryExits(t *testing.T) {
 		f.resumeJobs(second, 1)
 		time.Sleep(2 * time.Second)
 		process.Close()
-		result, err := tracked.handle.Collect(f.newContext(time.Minute))
-		require.NoError(t, err)
-		if result.Status != record.StatusCertified {
-			err = fmt.Errorf("the job has status %v", result.Status)
-		}
-		knownbug.ExpectFailure(t, "N8-4", err)
+		f.collectJob(tracked.handle, tracked.job)
 	})
 }
 

@@ -82,6 +82,8 @@ type uploadState struct {
 	dueAt            time.Duration
 	replacementCount int
 	prefix           relayPrefix
+	// superseded is the last transfer to the relay that another client has taken over, or nil.
+	superseded *upload.Transfer
 	// comparedAt is when the current comparison of the transfers to replicas began, or 0.
 	comparedAt time.Duration
 }
@@ -305,6 +307,9 @@ func (h *Handle) startTransfer(endpoint record.Endpoint, toRelay bool, mode uplo
 	if len(h.input) > upload.MaxInlineBytes {
 		request.Progress = func(receivedBytes int) { h.recordProgress(started, receivedBytes) }
 	}
+	if toRelay && request.Progress != nil {
+		request.OnAbandoned = h.resumeAbandonedUpload
+	}
 	started.running = s.client.uploader.Start(request, func(err error) { h.finishTransfer(started, err) })
 	started.streaming = started.streaming || started.running.IsOnCredit()
 	h.updateLoad(0)
@@ -417,6 +422,9 @@ func (h *Handle) isCostlyFailure(err error) bool {
 }
 
 func (h *Handle) handleRelayFailure(failed *transfer, err error) {
+	if errors.Is(err, upload.ErrSuperseded) {
+		h.setSuperseded(failed.running)
+	}
 	if h.ack != nil && errors.Is(err, upload.ErrSuperseded) {
 		h.collection.dueAt = h.device.shard.now + maxFirstTransferTime // Another client continues the upload, and a re-offer would end that.
 		if h.device.directory != nil && !h.foreign {
@@ -478,5 +486,6 @@ func (h *Handle) cancelTransfers() {
 	for _, active := range h.uploads.transfers {
 		active.running.Cancel()
 	}
+	h.setSuperseded(nil)
 	h.uploads = uploadState{}
 }

@@ -20,13 +20,14 @@ const (
 
 // Transfer is an outgoing upload, push or pull.
 type Transfer struct {
-	session    *session
-	id         transferID
-	buffer     *Buffer // Nil unless the input is streamed. The transfer has one reference.
-	inputBytes int
-	startedAt  time.Duration // Since pool.startTime.
-	progress   func(receivedBytes int)
-	done       func(error)
+	session     *session
+	id          transferID
+	buffer      *Buffer // Nil unless the input is streamed. The transfer has one reference.
+	inputBytes  int
+	startedAt   time.Duration // Since pool.startTime.
+	progress    func(receivedBytes int)
+	done        func(error)
+	onAbandoned func()
 
 	mode StartMode // Constant once the transfer has started.
 
@@ -100,7 +101,7 @@ func (t *Transfer) Cancel() {
 	s := t.session
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.outgoing[t.id] != t {
+	if delete(s.superseded, t.id); s.outgoing[t.id] != t {
 		return
 	}
 	delete(s.outgoing, t.id)
@@ -168,7 +169,12 @@ func (s *session) handleStatus(status *statusMessage) {
 	s.mutex.Lock()
 	transfer := s.outgoing[status.id]
 	if transfer == nil {
+		onAbandoned := s.superseded[status.id]
+		delete(s.superseded, status.id)
 		s.mutex.Unlock()
+		if onAbandoned != nil && status.code == statusNoInput {
+			onAbandoned()
+		}
 		return
 	}
 	transfer.returnCreditLocked()
@@ -177,6 +183,12 @@ func (s *session) handleStatus(status *statusMessage) {
 			transfer.confirmBytesLocked(transfer.sentBytes)
 		}
 		delete(s.outgoing, status.id)
+		if status.code == statusSuperseded && transfer.onAbandoned != nil {
+			if s.superseded == nil {
+				s.superseded = make(map[transferID]func())
+			}
+			s.superseded[status.id] = transfer.onAbandoned
+		}
 		s.mutex.Unlock()
 		transfer.finish(statusErrors[status.code])
 		return

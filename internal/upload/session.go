@@ -61,6 +61,8 @@ type session struct {
 	ticking    bool                     // Whether timer is set.
 	silence    time.Duration            // Since the last frame, while there were transfers.
 
+	// superseded holds Request.OnAbandoned of the transfers that have ended with ErrSuperseded.
+	superseded map[transferID]func()
 	// ticksForFrame is true if startFrame set timer. A new transfer then restarts it.
 	ticksForFrame bool
 	// unclaimedTime is how long the current frame has been read while filling was nil.

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"container/list"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -65,6 +66,8 @@ type reception struct {
 	isSuspended bool
 	// isCounted is whether the offer is in DeviceOffers, which it is also if its task has ended.
 	isCounted bool
+	// abandonmentNotifiers belong to the transfers that this one has resumed, whose senders may wait for it.
+	abandonmentNotifiers []func()
 }
 
 func (t *task) isFromRelay(r *reception) bool {
@@ -174,6 +177,7 @@ func (w *worker) acceptOfferLocked(t *task, r *reception) {
 		if r.offer.Mode == upload.StartAtOffset && w.isResumableLocked(same[0]) {
 			t.deviceResumptionCount++
 			r.offeredAt = same[0].offeredAt
+			r.abandonmentNotifiers = append(slices.Clip(same[0].abandonmentNotifiers), same[0].offer.NewAbandonmentNotifier())
 			prefix = slices.Clone(same[0].buffer.GetBytes()) // The account may have room for only one buffer.
 		}
 		w.finishReceptionLocked(same[0], upload.ErrSuperseded)
@@ -217,15 +221,24 @@ func (w *worker) resumeReceptionLocked(t *task, r *reception) {
 	}
 }
 
+// isInterruptedBy reports whether a sender may continue r after err. A client that exits cancels its transfers.
+func (r *reception) isInterruptedBy(err error) bool {
+	return errors.Is(err, upload.ErrUnreachable) || errors.Is(err, context.Canceled) && len(r.abandonmentNotifiers) > 0
+}
+
 // HandleInput implements upload.Handler.
 func (w *worker) HandleInput(offer *upload.Offer, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	switch r := w.receptions[offer]; {
 	case r == nil:
-	case errors.Is(err, upload.ErrUnreachable) && w.isResumableLocked(r):
+	case r.isInterruptedBy(err) && w.isResumableLocked(r):
 		r.isSuspended = true
 		w.cancelPushesLocked(r.task, r.buffer)
+		for _, notifySender := range r.abandonmentNotifiers {
+			notifySender()
+		}
+		r.abandonmentNotifiers = nil
 	case err != nil:
 		w.finishReceptionLocked(r, err)
 	case r.task == nil:
