@@ -79,12 +79,13 @@ func (p *poll) run(parent context.Context) {
 }
 
 // computeEndTime returns when the poll stops waiting. All three times count from its start.
+// Three seats with one proof do not end it, since a later answer may show that one of them is a former member.
 func (p *poll) computeEndTime(now, previous time.Duration) time.Duration {
-	answerCount := p.countSeats(func(current exchange) bool { return current.err == nil })
-	hasOffer, isConfirmed, isDisputed := false, true, false
+	answerCount := p.countAnswers()
+	hasOffer, isAdopted, isDisputed := false, true, false
 	for candidates := p.listCandidates(p.known); len(candidates) > 0; candidates = p.listCandidates(candidates[0].manifest) {
-		if hasOffer = true; candidates[0].seatCount < record.VoteQuorum && !hasEpoch(p.known, candidates[0].manifest) {
-			isConfirmed, isDisputed = false, isDisputed || len(candidates) > 1
+		if hasOffer = true; !hasEpoch(p.known, candidates[0].manifest) {
+			isAdopted, isDisputed = false, isDisputed || !isDecided(candidates)
 		}
 	}
 	switch {
@@ -92,7 +93,7 @@ func (p *poll) computeEndTime(now, previous time.Duration) time.Duration {
 		return min(previous, now+p.grace)
 	case !hasOffer:
 		return previous
-	case isConfirmed:
+	case isAdopted:
 		return now
 	case isDisputed:
 		return pollTimeout
@@ -102,15 +103,28 @@ func (p *poll) computeEndTime(now, previous time.Duration) time.Duration {
 	return min(previous, 2*now+objectionTimeout)
 }
 
-// countSeats counts the seats, not the addresses, with a matching exchange.
-func (p *poll) countSeats(isMatch func(exchange) bool) int {
+// countAnswers counts the seats, not the addresses, that have answered.
+func (p *poll) countAnswers() int {
 	seats := map[record.Owner]bool{}
 	for _, current := range p.exchanges {
-		if seat, isSeat := p.seats[current.address]; isSeat && isMatch(current) {
+		if seat, isSeat := p.seats[current.address]; isSeat && current.err == nil {
 			seats[seat] = true
 		}
 	}
 	return len(seats)
+}
+
+// countHolders counts the seats that have the proof of m's epoch. An address proves no membership, so a peer counts
+// only under a TLS key of its own newest epoch that no offered proof retires.
+func (p *poll) countHolders(m *manifest.Manifest) int {
+	keys := map[record.PublicKey]bool{}
+	for _, current := range p.exchanges {
+		if hasEpoch(current.offered, m) && hasSeatTLSKey(current.offered.GetLatest(), current.Key) &&
+			!slices.ContainsFunc(p.exchanges, func(other exchange) bool { return isTLSKeyRetired(other.offered, current.Key) }) {
+			keys[current.Key] = true
+		}
+	}
+	return len(keys)
 }
 
 // candidate is an offered epoch.
@@ -130,19 +144,24 @@ func (p *poll) listCandidates(previous *manifest.Manifest) (candidates []candida
 	for _, current := range p.exchanges {
 		next := current.offered.FindEpoch(previous.Epoch + 1)
 		if next != nil && hasEpoch(next, previous) && !slices.ContainsFunc(candidates, func(listed candidate) bool { return hasEpoch(listed.manifest, next) }) {
-			candidates = append(candidates, candidate{next, p.countSeats(func(other exchange) bool { return hasEpoch(other.offered, next) })})
+			candidates = append(candidates, candidate{next, p.countHolders(next)})
 		}
 	}
 	slices.SortFunc(candidates, func(first, second candidate) int { return second.seatCount - first.seatCount })
 	return candidates
 }
 
-// adoptProofs adds each next proof that no peer contradicts, or that an honest seat has, and more seats than any other.
+// isDecided reports whether no peer contradicts the first candidate, or an honest seat has it, and more seats than any other.
+func isDecided(candidates []candidate) bool {
+	return len(candidates) == 1 || len(candidates) > 1 && candidates[0].seatCount > max(record.MaxFaultyOwners, candidates[1].seatCount)
+}
+
+// adoptProofs adds each next proof that is decided.
 func (p *poll) adoptProofs() {
 	for {
 		latest := p.client.Manifest.GetLatest()
 		candidates := p.listCandidates(latest)
-		if len(candidates) == 0 || len(candidates) > 1 && candidates[0].seatCount <= max(record.MaxFaultyOwners, candidates[1].seatCount) {
+		if !isDecided(candidates) {
 			return
 		}
 		if certificate.NewVerifier(latest).AddEpochProof(latest.Epoch+1, codec.Append(nil, candidates[0].manifest.GetProof())) != nil {

@@ -75,3 +75,25 @@ func TestUncontradictedProofOfOnePeerIsAdopted(t *testing.T) {
 		})
 	}
 }
+
+// A replaced owner still answers at its address in the founding manifest.
+func TestFormerMemberDoesNotConfirmAForgedProof(t *testing.T) {
+	const formerMember = record.MaxFaultyOwners
+	enacted, _ := testconsortium.New().Enact(nil, testconsortium.ReplaceOwner(formerMember, "newcomer"))
+	for _, honestCount := range []int{4, 3} {
+		t.Run(fmt.Sprint(honestCount, " honest seats"), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				consortium := deviceapitest.Start(t)
+				for index, seat := range consortium.Seats {
+					if seat.SetFaults(deviceapitest.Faults{EpochProofs: enactAfterHeight(1 << 40)}); index > formerMember {
+						seat.SetFaults(deviceapitest.Faults{EpochProofs: enacted.Manifest})
+						consortium.Network.SetLink(seat.Address, deviceapitest.Link{Delay: 100 * time.Millisecond, Paused: index > formerMember+honestCount})
+					}
+				}
+				client := epochs.Client{Manifest: consortium.CopyFoundingManifest(), Network: consortium.Network}
+				client.PollSeats(t.Context())
+				require.Equal(t, "newcomer", client.Manifest.GetLatest().Owners[formerMember].Name)
+			})
+		})
+	}
+}

@@ -102,7 +102,7 @@ func (c *Client) RunBackfill(ctx context.Context, seatLedger *ledger.Ledger) {
 // backfillGaps gives peer one turn. The newest gap comes first, since open jobs need its entries.
 func (c *Client) backfillGaps(ctx context.Context, peer record.Owner, seatLedger *ledger.Ledger, gaps []ledger.Range) {
 	for _, gap := range slices.Backward(gaps) {
-		if err := c.backfillGap(ctx, peer, seatLedger, gap); err != nil && !errors.Is(err, errFragmentLimit) {
+		if err := c.backfillGap(ctx, peer, seatLedger, gap); err != nil && !errors.Is(err, errFragmentLimit) && !errors.Is(err, errUnconfirmed) {
 			c.Logger.Debug("backfill turn ended", "peer", c.Manifest.Owners[peer].Name, "error", err)
 			return
 		}
@@ -121,10 +121,14 @@ func (c *Client) backfillGap(ctx context.Context, peer record.Owner, seatLedger 
 		if !gap.Contains(heights.First) || !gap.Contains(heights.Last) {
 			return fmt.Errorf("chunk has heights %s, expected heights within %s", heights, gap)
 		}
-		if heights.First > gap.First || heights.Last < gap.Last && len(chunk) < chunkBytes {
-			if c.fragmentCounts[peer] == maxPeerFragments {
-				return errFragmentLimit
-			}
+		isFragment := heights.First > gap.First || heights.Last < gap.Last && len(chunk) < chunkBytes
+		if isFragment && c.fragmentCounts[peer] == maxPeerFragments {
+			return errFragmentLimit
+		}
+		if err := c.confirmEntries(ctx, peer, seatLedger, entries); err != nil {
+			return err
+		}
+		if isFragment {
 			c.fragmentCounts[peer]++
 		}
 		gap.First = heights.Last + 1
