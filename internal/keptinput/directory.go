@@ -22,12 +22,14 @@ import (
 //	20270108T221500.000Z/       a bucket, named for the time after which it takes no input
 //	    9f86d081...             an input, named for its SHA-256
 //	    size                    the bucket's bytes in decimal, once it has a successor
+//	    log-time                the log's wall time at the bucket's last input, in RFC 3339
 
 const (
 	// A bucket covers one part in bucketDivisor of the retention time and of the size limit, and is deleted whole.
 	bucketDivisor    = 64
 	bucketNameLayout = "20060102T150405.000Z"
 	sizeFileName     = "size"
+	logTimeFileName  = "log-time"
 	// blockBytes is the unit in which a file counts toward the size limit.
 	blockBytes = 4096
 )
@@ -39,9 +41,11 @@ type bucket struct {
 	createdAt, writtenAt time.Time
 	// hasNewInput is whether the bucket has taken an input since open.
 	hasNewInput bool
+	// logTime is the content of logTimeFileName, or zero.
+	logTime time.Time
 }
 
-// directory is used by one goroutine, except for its counters, renameMutex, listBuckets and readFile.
+// directory is used by one goroutine, except for its atomic fields, renameMutex, listBuckets and readFile.
 type directory struct {
 	fs            vfs.FS
 	path          string
@@ -56,8 +60,9 @@ type directory struct {
 	lock                     io.Closer // Nil until open succeeds.
 	buckets                  []*bucket // Oldest first.
 
-	storedBytes  atomic.Int64
-	evictedBytes atomic.Uint64
+	storedBytes   atomic.Int64
+	evictedBytes  atomic.Uint64
+	logTimeSample atomic.Pointer[logTimeSample]
 }
 
 func roundToBlocks(byteCount int64) int64 { return (byteCount/blockBytes + 1) * blockBytes }
@@ -118,7 +123,7 @@ func (d *directory) open() error {
 	}
 	d.openedAt, d.openedWallTime = time.Now(), d.readWallClock().UTC()
 	for index, b := range buckets {
-		b.createdAt, b.writtenAt = d.openedAt, d.openedAt
+		b.createdAt, b.writtenAt, b.logTime = d.openedAt, d.openedAt, d.readLogTime(b)
 		b.storedBytes = d.measureBucket(b, index == len(buckets)-1)
 		d.storedBytes.Add(b.storedBytes)
 	}
@@ -135,7 +140,7 @@ func (d *directory) measureBucket(b *bucket, isNewest bool) (storedBytes int64) 
 	}
 	names, _ := d.fs.List(d.getPath(b, ""))
 	for _, name := range names {
-		if info, err := d.fs.Stat(d.getPath(b, name)); err == nil {
+		if info, err := d.fs.Stat(d.getPath(b, name)); err == nil && name != logTimeFileName {
 			storedBytes += roundToBlocks(info.Size())
 		}
 	}
@@ -144,6 +149,7 @@ func (d *directory) measureBucket(b *bucket, isNewest bool) (storedBytes int64) 
 
 func (d *directory) close() {
 	if d.lock != nil {
+		d.recordLogTimes()
 		_ = d.lock.Close() // The file is empty.
 	}
 }
@@ -200,6 +206,7 @@ func (d *directory) writeInput(digest record.Digest, content []byte) error {
 	}
 	target := d.selectBucket()
 	target.writtenAt, target.hasNewInput = time.Now(), true
+	d.recordLogTime(target)
 	if existing, err := d.readFile(target, digest.String()); err == nil && bytes.Equal(existing, content) {
 		return nil
 	}

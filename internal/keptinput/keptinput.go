@@ -5,6 +5,7 @@
 //   - Each input that is passed to Keep is written or counted as dropped, unless the process ends first.
 //   - Memory does not grow with the number of stored inputs.
 //   - A step of the wall clock while the Store is open expires no input.
+//   - Time in which the Store was closed counts only if both the wall clock and the log's wall time show it.
 //   - Nothing is synced, so Read returns only bytes that have the requested digest.
 package keptinput
 
@@ -65,6 +66,7 @@ type Store struct {
 	borrowed, copied chan *queuedInput
 	queuedBytes      atomic.Int64
 	closed           chan struct{}
+	logTimeChanged   chan struct{}
 	// queued maps a digest to its newest *queuedInput, until that is written or dropped.
 	queued sync.Map
 
@@ -78,6 +80,7 @@ func New(fileSystem vfs.FS, settings config.KeptInputs, logger *slog.Logger) *St
 		logger: logger, logLimiter: rate.Sometimes{Interval: time.Minute}, closed: make(chan struct{}),
 		directory: directory{fs: fileSystem, path: settings.Directory, retention: settings.Retention.Duration, maxBytes: int64(settings.MaxMiB) << 20, readWallClock: time.Now},
 		borrowed:  make(chan *queuedInput, maxQueuedInputs), copied: make(chan *queuedInput, maxQueuedInputs),
+		logTimeChanged: make(chan struct{}, 1),
 	}
 	go s.copyInputs()
 	go s.writeInputs()
@@ -104,6 +107,15 @@ func (s *Store) Keep(digest record.Digest, content []byte, release func()) {
 	s.borrowed <- input
 }
 
+// SetLogTime takes the wall time of the seat's last commit. It never blocks.
+func (s *Store) SetLogTime(logTime time.Time) {
+	s.directory.logTimeSample.Store(&logTimeSample{logTime.UTC(), time.Now()})
+	select {
+	case s.logTimeChanged <- struct{}{}:
+	default:
+	}
+}
+
 // copyInputs keeps a slow disk from holding the input memory that jobs need.
 func (s *Store) copyInputs() {
 	defer close(s.copied)
@@ -123,6 +135,9 @@ func (s *Store) writeInputs() {
 		case <-expiry.C:
 			s.logError(s.directory.makeRoom(0))
 			expiry.Reset(expiryInterval)
+		case <-s.logTimeChanged:
+			s.directory.recordLogTimes()
+			expiry.Reset(0)
 		case input, isOpen := <-s.copied:
 			if !isOpen {
 				return

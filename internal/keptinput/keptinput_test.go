@@ -19,7 +19,14 @@ import (
 
 const retention = 64 * time.Hour
 
+// newStore returns a Store whose seat's log has the correct time.
 func newStore(fileSystem vfs.FS) *Store {
+	s := newStoreWithoutLogTime(fileSystem)
+	s.SetLogTime(time.Now())
+	return s
+}
+
+func newStoreWithoutLogTime(fileSystem vfs.FS) *Store {
 	return New(fileSystem, config.KeptInputs{Directory: "inputs", Retention: config.Duration{Duration: retention}, MaxMiB: 8}, slog.New(slog.DiscardHandler))
 }
 

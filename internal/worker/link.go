@@ -65,11 +65,14 @@ func (w *worker) serveSeat(ctx context.Context, conn *transport.Conn) error {
 		w.seat = nil
 		w.rejectEarlyOffersLocked()
 	}()
-	var echoes sync.WaitGroup
-	defer echoes.Wait()
+	var group sync.WaitGroup
+	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	startEchoes := sync.OnceFunc(func() { echoes.Go(func() { w.echoProbes(ctx) }) })
+	startAuxiliaryConnections := sync.OnceFunc(func() {
+		group.Go(func() { w.echoProbes(ctx) })
+		group.Go(func() { w.followLogTime(ctx) })
+	})
 	for {
 		message, err := seatlink.ReceiveFromSeat(conn)
 		if err != nil {
@@ -87,7 +90,7 @@ func (w *worker) serveSeat(ctx context.Context, conn *transport.Conn) error {
 			if message.Epoch > w.config.Manifest.GetLatest().Epoch {
 				w.requestEpochs()
 			}
-			startEchoes()
+			startAuxiliaryConnections()
 			for _, r := range w.applyUpdate(conn, message) {
 				w.claimReception(r)
 			}

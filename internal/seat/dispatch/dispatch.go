@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -82,6 +83,7 @@ type Dispatcher struct {
 	changed chan struct{}
 	// refusalLog spaces the log lines about refused workers, which dial again at once.
 	refusalLog rate.Sometimes
+	logTimeMs  atomic.Uint64
 
 	mutex sync.Mutex
 	// synced is whether Resync was called. It is guarded by mutex, like the fields below.

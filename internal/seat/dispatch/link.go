@@ -80,6 +80,7 @@ func (l *link) endTask(requestDigest record.Digest) {
 func (d *Dispatcher) Register(server *transport.Server) {
 	server.Handle(Protocol, d.ServeConn)
 	server.Handle(seatlink.ProbeProtocol, d.serveProbes)
+	server.Handle(seatlink.LogTimeProtocol, d.serveLogTime)
 	for version := 1; version < seatlink.Version; version++ {
 		server.Handle(seatlink.FormatProtocol(version), func(ctx context.Context, conn *transport.Conn) {
 			_ = conn.SetReadDeadline(time.Now().Add(handshakeTimeout))

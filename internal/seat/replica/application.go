@@ -154,6 +154,7 @@ func (a *Application) ApplyCommit(commit *consensus.Commit) error {
 	now := time.Now()
 	a.committedAt.Store(&now)
 	a.commitRound.Store(commit.Leader.Round)
+	a.Dispatcher.SetLogTime(commit.WallTimeMs)
 	return err
 }
 
