@@ -2,17 +2,24 @@
 
 State: partly fixed
 
-Known from the manual of claims.
+Known from the manual of claims. A model that wrote none of the code noticed that a relay on a 4 Mbit/s link sometimes kept no input.
 
-**Cause.** Only a worker of the device's owner keeps an input. A relay that was no replica never pulled, and replicas dropped the input with the job. Only a running relay counted the loss.
+**Cause.** Only a worker of the device's owner keeps an input, and replicas serve only the workers in a task. They dropped the input with the job. A first fix let the relay pull for 20 s, but it asked another replica every 500 ms while the rate seemed low, so three copies shared a slow link.
 
-**Fix.** A replica holds a directly uploaded input for 3 s after the job, and the relay pulls it then. Pulling during the job was rejected: it would load the slow link that the device has avoided, and a short job ends first. The seat counts the jobs without a running relay.
+**Fix.** [The relay pulls after the job](../docs/workers.md#pulls-after-a-job), one transfer at a time, for 60 s. For a job without a running relay, each seat derives another from the log, and sends it with the task's end, in the existing messages. The owner's seat repeats those ends to a worker that returns. Pulling during the job was rejected: it would load the slow link that the device has avoided.
 
-A model that wrote none of the code noticed that a replica that trickled kept the relay from asking another. The relay asks the next one whenever the current rate would not finish within its 20 s (`TestRelayAsksTheNextReplicaOnlyIfATransferIsTooSlow`).
+Inputs kept, on real processes, in one run each:
 
-**What remains.** If the first replica fails more than 3 s into its transfer, the others have dropped the input, and the relay counts it as not received (`TestInputIsKeptAlthoughItsSenderFailsLate`, expected to fail). Asking all at once would triple the load on a slow link.
-Without a running relay, the jobs' inputs are still not kept. Replicas serve only the keys in a task, so the log would have to name another worker of that owner, and none exists while all are down.
+| Case | Before | After |
+|---|---|---|
+| The owner's only worker is stopped four times for 6 s | 19 of 78 | 85 of 85 |
+| 4 Mbit/s to the relay, one input of 5 MB | 0 | 1 |
+| The same, one of 14 MB | 0 | 1 |
+| The same, six of 1.5 MB | 2 | 6 |
 
-**Tests.** `TestRelayKeepsAnInputThatBypassedIt` in `internal/worker`, and `TestJobThatEndsWithoutItsRelayIsCounted` in `internal/seat/dispatch`. `TestInputIsKeptAlthoughItsRelayWasDown` is expected to fail.
+**What remains.** An input is lost if no worker of its owner can pull it within 60 s, or if the owner's seat is down at the job's end (`TestInputIsKeptAlthoughAllOwnWorkersAreDownForAMinute`, expected to fail). Only rivals' memory has it then, so any longer time is another bound. The device would have to keep the input until a worker confirms it, which is a new protocol and is not built.
+`not_received_total` also counts an input that a relay wrote just before it crashed.
 
-**Cost.** One more transfer for such a job. Its input stays in the replicas' memory for 3 s, unless another needs the room, and a drain waits for that.
+**Tests.** `TestTransfersDoNotCompeteForTheSlowLinkOfARelay`, `TestInputIsKeptAlthoughItsSenderFailsLate` and `TestIdleRetainedInputsAreBoundedAndDelayNoDrain` in `internal/worker`. `TestInputIsKeptAlthoughItsRelayWasDown` and `TestJobThatEndsWithoutItsRelayIsCounted` in `internal/seat/dispatch`.
+
+**Cost.** One more transfer for such a job, also over links that are so full that the seat named no relay. Replicas hold such inputs in up to a quarter of their input memory, which jobs can take back. A drain waits for transfers in progress. A seat looks up the relay of each ended task that concerns its owner.

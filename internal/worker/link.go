@@ -130,7 +130,9 @@ func (w *worker) applyUpdate(conn *transport.Conn, update *seatlink.Update) (off
 		w.endUnlistedTasksLocked(update.Tasks)
 	}
 	for index := range update.Tasks {
-		w.updateTaskLocked(&update.Tasks[index], update.Snapshot)
+		if message := &update.Tasks[index]; !w.replaceRelayLocked(message, update.Ended) {
+			w.updateTaskLocked(message, update.Snapshot)
+		}
 		offers = w.early.appendAndRemove(offers, update.Tasks[index].RequestDigest)
 	}
 	for _, requestDigest := range update.Ended {

@@ -35,6 +35,8 @@ type push struct {
 	startedAt time.Time
 	// sentCount counts this worker's transfers.
 	sentCount int
+	// isDelivered is whether the replica has confirmed the input, or was sent an inline one.
+	isDelivered bool
 }
 
 func (t *task) findPush(key record.PublicKey) *push {
@@ -163,6 +165,7 @@ func (w *worker) startPushLocked(t *task, p *push, message upload.Push) {
 	if p.transfer, p.forwarder, p.source, p.startedAt = transfer, nil, nil, time.Now(); transfer != nil {
 		p.source = message.Input
 	}
+	p.isDelivered = transfer == nil
 }
 
 // endPushLocked notes that the input is no longer on its way to the replica of p, which has it if err is nil.
@@ -173,7 +176,7 @@ func (w *worker) endPushLocked(t *task, p *push, err error) {
 	if p.transfer != nil {
 		p.transfer.Cancel()
 	}
-	p.source, p.transfer, p.forwarder = nil, nil, nil
+	p.source, p.transfer, p.forwarder, p.isDelivered = nil, nil, nil, err == nil
 }
 
 // cancelPushesLocked forgets the unfinished pushes of source.

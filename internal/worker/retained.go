@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -11,17 +12,23 @@ import (
 // the job's end, and the relay then pulls the input, so that this delays no job.
 
 const (
-	// retentionTick is the time that a relay gives each replica.
-	retentionTick = 500 * time.Millisecond
-	// A retained task is freed after maxIdleTicks without a transfer, and at the latest after maxRetentionTicks.
-	maxIdleTicks      = 6
-	maxRetentionTicks = 40
+	// retentionTick is the time that a relay gives each replica to offer the input.
+	retentionTick     = 500 * time.Millisecond
+	maxRetentionTicks = int(seatlink.RetentionTimeout / retentionTick)
+	// A retained task is idle after maxIdleTicks without a transfer. Idle tasks count at least minIdleChargeBytes each,
+	// and are freed beyond one part in idleMemoryDivisor of the input memory.
+	maxIdleTicks       = 6
+	minIdleChargeBytes = 256 << 10
+	idleMemoryDivisor  = 4
 )
 
 // retention is the state of a task in worker.retainedTasks.
 type retention struct {
-	timer                                              *time.Timer
-	tickCount, idleTickCount, pullCount, receivedBytes int
+	timer                    *time.Timer
+	tickCount, idleTickCount int
+	// idleChargeBytes is the task's part of worker.idleRetainedBytes.
+	idleChargeBytes int64
+	retainedPull
 }
 
 // retainTaskLocked reports whether t, which has ended, has an input that its relay may want, or is that relay.
@@ -30,8 +37,8 @@ func (w *worker) retainTaskLocked(t *task) bool {
 		if w.history.inputs == nil || !t.stages.input.IsZero() {
 			return false
 		}
-		w.pullRetainedInputLocked(t)
-	} else if t.Relay == nil || t.input == nil || !t.isInputFromDevice {
+		w.startRetainedPullLocked(t)
+	} else if t.Relay == nil || t.input == nil || !t.isInputFromDevice && !t.isRelayReplaced {
 		return false
 	}
 	w.markEvictableLocked(t)
@@ -40,62 +47,58 @@ func (w *worker) retainTaskLocked(t *task) bool {
 	return true
 }
 
+func (t *task) hasRetainedTransfer() bool {
+	p := t.findPush(t.Relay.TLSKey)
+	return len(t.receptions) > 0 || p != nil && p.source != nil
+}
+
 func (w *worker) advanceRetention(t *task) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.retainedTasks[t.RequestDigest] != t {
 		return
 	}
-	state, receivedBytes, longestPrefixBytes := &t.retention, 0, 0
-	for _, r := range t.receptions {
-		prefixBytes := len(r.buffer.GetBytes())
-		receivedBytes, longestPrefixBytes = receivedBytes+prefixBytes, max(longestPrefixBytes, prefixBytes)
-	}
-	p := t.findPush(t.Relay.TLSKey)
-	isIdle := receivedBytes == state.receivedBytes && (p == nil || p.source == nil)
-	// At the rate of the last tick, a slow transfer would not end within maxRetentionTicks.
-	isSlow := (receivedBytes-state.receivedBytes)*(maxRetentionTicks-state.tickCount-1) < t.getInputBytes()-longestPrefixBytes
-	if state.tickCount, state.receivedBytes = state.tickCount+1, receivedBytes; isIdle {
+	state := &t.retention
+	if state.tickCount++; !t.hasRetainedTransfer() {
 		state.idleTickCount++
 	}
-	if state.tickCount == maxRetentionTicks || state.idleTickCount == maxIdleTicks {
+	if state.tickCount == maxRetentionTicks || state.idleTickCount >= maxIdleTicks && !t.hasRetainedTransfer() && !w.chargeIdleTaskLocked(t) {
 		w.freeTaskLocked(t)
 		return
 	}
-	if state.timer.Reset(retentionTick); (isIdle || isSlow) && t.isRelay(w.publicKey) {
-		w.pullRetainedInputLocked(t)
+	if state.timer.Reset(retentionTick); t.isRelay(w.publicKey) {
+		w.advanceRetainedPullLocked(t)
 	}
 }
 
-// pullRetainedInputLocked asks the next replica, and goes on to the others while they refuse.
-func (w *worker) pullRetainedInputLocked(t *task) {
-	holders := w.listHolders(t)
-	if t.retention.pullCount == len(holders) {
-		return
+// chargeIdleTaskLocked reports whether t stays: for a relay that restarts, or whose transfer from another replica fails.
+func (w *worker) chargeIdleTaskLocked(t *task) bool {
+	if p := t.findPush(t.Relay.TLSKey); p != nil && p.isDelivered {
+		return false
 	}
-	t.retention.pullCount++
-	w.Counters.pulls.Add(1)
-	w.sender.Pull(holders[t.retention.pullCount-1], t.RequestDigest, func(err error) {
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		if err != nil && w.retainedTasks[t.RequestDigest] == t {
-			w.pullRetainedInputLocked(t)
+	state, chargeBytes := &t.retention, int64(max(t.getInputBytes(), minIdleChargeBytes))
+	if state.idleChargeBytes == 0 && w.idleRetainedBytes+chargeBytes <= w.config.InputMemoryBytes/idleMemoryDivisor {
+		state.idleChargeBytes = chargeBytes
+		w.idleRetainedBytes += chargeBytes
+	}
+	return state.idleChargeBytes > 0 && (t.input != nil || len(state.holders) > 0)
+}
+
+// countActiveRetainedTasksLocked counts the retained tasks that a drain waits for.
+func (w *worker) countActiveRetainedTasksLocked() (count int) {
+	for _, t := range w.retainedTasks {
+		if t.retention.idleTickCount < maxIdleTicks || t.hasRetainedTransfer() {
+			count++
 		}
-	})
-}
-
-// findReceivingTaskLocked returns the task that may take offer, or nil.
-func (w *worker) findReceivingTaskLocked(offer *upload.Offer) *task {
-	if t := w.retainedTasks[offer.RequestDigest]; t != nil && t.isRelay(w.publicKey) && t.findReplica(offer.PeerKey) >= 0 {
-		return t
 	}
-	return w.tasks[offer.RequestDigest]
+	return count
 }
 
 // discardRetainedTaskLocked makes way for a new task of the same job, which follows a canceled early one.
 func (w *worker) discardRetainedTaskLocked(requestDigest record.Digest) {
 	if t := w.retainedTasks[requestDigest]; t != nil {
 		delete(w.retainedTasks, requestDigest)
+		w.idleRetainedBytes -= t.retention.idleChargeBytes
 		t.retention.timer.Stop()
 		w.finishReceptionsLocked(t, upload.ErrUnknownJob)
 		w.dropInputLocked(t)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/keptinput"
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/query"
 	"github.com/kaldmark-port/tallyport/internal/worker/workertest"
@@ -21,6 +20,11 @@ func runDirectUpload(t *testing.T, inputBytes int) ([]*member, *job) {
 	fleet := startFleet(t, 4, func(_ int, m *member) {
 		m.Config.KeptInputs = config.KeptInputs{Directory: t.TempDir(), Retention: config.Duration{Duration: time.Hour}, MaxMiB: 100}
 	})
+	return fleet, uploadToReplicas(t, fleet, inputBytes)
+}
+
+// uploadToReplicas is runDirectUpload for a running fleet.
+func uploadToReplicas(t *testing.T, fleet []*member, inputBytes int) *job {
 	j, d := newJob(0, inputBytes, fleet[0], fleet[1:]...).assignTo(fleet...), newDevice(t)
 	for _, m := range fleet[1:] {
 		d.requireUpload(j, m)
@@ -28,7 +32,7 @@ func runDirectUpload(t *testing.T, inputBytes int) ([]*member, *job) {
 		m.endTask(j)
 	}
 	time.Sleep(time.Second)
-	return fleet, j
+	return j
 }
 
 func (m *member) readKeptInput(j *job) ([]byte, error) {
@@ -114,15 +118,41 @@ func TestRelayAsksTheNextReplicaOnlyIfATransferIsTooSlow(t *testing.T) {
 	}
 }
 
-func TestInputIsKeptAlthoughItsRelayWasDown(t *testing.T) {
+func TestTransfersDoNotCompeteForTheSlowLinkOfARelay(t *testing.T) {
 	workertest.RunInFakeTime(t, func(t *testing.T) {
-		fleet, j := runDirectUpload(t, inlineBytes)
-		fleet[0].Kill()
-		fleet[0].restartSeat(j)
-		fleet[0].Start(t)
+		const inputBytes, jobCount = 4 << 20, 4
+		fleet, first := runDirectUpload(t, inputBytes)
+		fleet[0].Network.LimitReadRate(4_000_000 / 8)
+		fleet[0].endTask(first)
+		jobs := []*job{first}
+		for len(jobs) < jobCount {
+			time.Sleep(time.Second)
+			jobs = append(jobs, uploadToReplicas(t, fleet, inputBytes))
+			fleet[0].endTask(jobs[len(jobs)-1])
+		}
 		time.Sleep(time.Minute)
-		_, err := fleet[0].readKeptInput(j)
-		knownbug.ExpectFailure(t, "K10", err)
+		for _, j := range jobs {
+			_, err := fleet[0].readKeptInput(j)
+			require.NoError(t, err)
+		}
+		require.Less(t, fleet[0].GetStats().InputBytesReceived, uint64((jobCount+1)*inputBytes))
+	})
+}
+
+func TestIdleRetainedInputsAreBoundedAndDelayNoDrain(t *testing.T) {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		const inputBytes, memoryBytes = 4 << 20, 64 << 20
+		fleet := startFleet(t, 3, func(_ int, m *member) { m.Config.InputMemoryBytes = memoryBytes })
+		for range 6 {
+			uploadToReplicas(t, fleet, inputBytes)
+		}
+		time.Sleep(4 * time.Second)
+		require.EqualValues(t, memoryBytes/4, fleet[1].GetStats().InputMemoryBytes)
+		startTime := time.Now()
+		<-fleet[2].Drain()
+		require.Less(t, time.Since(startTime), time.Second)
+		time.Sleep(time.Minute)
+		require.Zero(t, fleet[1].GetStats().InputMemoryBytes)
 	})
 }
 
@@ -138,6 +168,6 @@ func TestInputIsKeptAlthoughItsSenderFailsLate(t *testing.T) {
 		fleet[1].Kill()
 		time.Sleep(time.Minute)
 		_, err := fleet[0].fetchInput(j)
-		knownbug.ExpectFailure(t, "K10", err)
+		require.NoError(t, err)
 	})
 }

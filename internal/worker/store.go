@@ -22,7 +22,7 @@ func (w *worker) storeInputLocked(t *task, buffer *upload.Buffer, offer *upload.
 	w.recordInputLocked(t)
 	w.finishReceptionsLocked(t, nil)
 	if t.ended {
-		w.freeTaskLocked(t)
+		w.finishRetainedPullLocked(t, offer.PeerKey)
 		return nil
 	}
 	w.forwardInputLocked(t)

@@ -42,7 +42,9 @@ type task struct {
 	// input is verified, and charged to the device's owner. The task has one reference.
 	input             *upload.Buffer
 	isInputFromDevice bool
-	receptions        []*reception
+	// isRelayReplaced is whether the task's end came with a relay that may lack the input.
+	isRelayReplaced bool
+	receptions      []*reception
 	// hasResumed bounds the copying that a relay can cause.
 	hasResumed            bool
 	deviceResumptionCount int
@@ -132,6 +134,17 @@ func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 	}
 	w.forwardInputLocked(t)
 	w.queueRunLocked(t)
+}
+
+// replaceRelayLocked applies message if it only names the relay of an open task that ends, and reports whether it did.
+func (w *worker) replaceRelayLocked(message *seatlink.Task, ended []record.Digest) bool {
+	t := w.tasks[message.RequestDigest]
+	if t == nil || message.Runs || !slices.Contains(ended, message.RequestDigest) {
+		return false
+	}
+	t.isRelayReplaced = message.Relay != nil && !t.isRelay(message.Relay.TLSKey)
+	t.Relay, t.Replicas = message.Relay, message.Replicas
+	return true
 }
 
 // endTaskLocked frees everything that t holds, except an input that its relay may want.

@@ -101,7 +101,10 @@ type worker struct {
 	draining     bool
 	tasks        map[record.Digest]*task
 	// retainedTasks have ended, and are not in tasks.
-	retainedTasks map[record.Digest]*task
+	retainedTasks     map[record.Digest]*task
+	idleRetainedBytes int64
+	// pulledBytes counts the inputs that retained tasks have received, by the sender's owner.
+	pulledBytes [record.OwnerCount]int
 	// evictable holds the tasks that keep their input only to answer pulls.
 	evictable  map[*task]struct{}
 	early      earlyOffers
@@ -264,7 +267,7 @@ func (w *worker) drainTasks() {
 			return
 		}
 		w.mutex.Lock()
-		announced, connected, taskCount := w.loggedState != payload.WorkerUp, w.seat != nil, len(w.tasks)+len(w.retainedTasks)
+		announced, connected, taskCount := w.loggedState != payload.WorkerUp, w.seat != nil, len(w.tasks)+w.countActiveRetainedTasksLocked()
 		w.mutex.Unlock()
 		if taskCount == 0 && (announced || !connected) {
 			return

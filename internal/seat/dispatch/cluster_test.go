@@ -142,24 +142,34 @@ func (c *cluster) waitForState(owner record.Owner, state payload.WorkerState) {
 // submitJob proposes the first three workers, uploads to the relay and returns the request digest.
 func (c *cluster) submitJob(inputBytes int) record.Digest {
 	input := workertest.GenerateInput(inputBytes)
+	requestDigest, ack := c.assignJob(input, []record.WorkerID{{Owner: 0}, {Owner: 1}, {Owner: 2}})
+	c.uploadInput(*ack.Relay, requestDigest, input)
+	return requestDigest
+}
+
+// assignJob proposes replicas for a job with input, and waits for its assignment.
+func (c *cluster) assignJob(input []byte, replicas []record.WorkerID) (record.Digest, *record.Assignment) {
 	request := record.Request{
 		JobID:  record.JobID{Device: deviceID, Sequence: c.head.JobID.Sequence + 1},
-		Kernel: "damage-check", KernelVersion: 1, CostMs: 50, InputDigest: sha256.Sum256(input), InputBytes: uint32(inputBytes),
+		Kernel: "damage-check", KernelVersion: 1, CostMs: 50, InputDigest: sha256.Sum256(input), InputBytes: uint32(len(input)),
 	}
 	if request.JobID.Sequence > 1 {
 		request.PreviousDigest = consortium.Manifest.ID().Hash(&c.head)
 	}
 	c.head = request
 	submission := payload.Submission{SignedRequest: record.SignedRequest{Request: request}, DeviceKey: record.GetPublicKey(deviceKey)}
-	submission.Proposal.Replicas = []record.WorkerID{{Owner: 0}, {Owner: 1}, {Owner: 2}}
+	submission.Proposal.Replicas = replicas
 	c.seats[0].update(func(s *seat) { s.entries.Submissions = append(s.entries.Submissions, submission) })
 	requestDigest := consortium.Manifest.ID().Hash(&request)
 	var ack *record.Assignment
 	c.waitUntil("job is assigned", func() bool { ack = c.acks[requestDigest]; return ack != nil })
+	return requestDigest, ack
+}
+
+func (c *cluster) uploadInput(worker record.Endpoint, requestDigest record.Digest, input []byte) {
 	require.NoError(c.t, c.client.Upload(c.t.Context(), upload.Request{
-		Worker: *ack.Relay, RequestDigest: requestDigest, Input: input, DeviceKey: deviceKey, Consortium: consortium.Manifest.ID(),
+		Worker: worker, RequestDigest: requestDigest, Input: input, DeviceKey: deviceKey, Consortium: consortium.Manifest.ID(),
 	}))
-	return requestDigest
 }
 
 // requireCertified returns the owners whose votes certified the job.

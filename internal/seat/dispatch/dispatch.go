@@ -91,6 +91,8 @@ type Dispatcher struct {
 	links   map[uint16]*link // By worker index.
 	reports map[uint16]*statusReport
 	early   earlyTasks
+	// missedEnds is ordered by age, oldest first.
+	missedEnds []missedEnd
 	// isKeyRefused is set by SetWorkersRefused.
 	isKeyRefused map[record.PublicKey]bool
 	// urgentLinks are those whose pending update goes out before mutex is released.
@@ -142,6 +144,7 @@ func (d *Dispatcher) Publish(result *scheduler.Result) {
 	if len(result.NewTasks)+len(result.UpdatedTasks)+len(result.EndedTasks)+len(result.Skips) == 0 {
 		return
 	}
+	orphanedJobs := d.findOrphanedJobs(result.EndedTasks)
 	var keys deviceKeys
 	if d.needsDeviceKeys(result.NewTasks) || d.needsDeviceKeys(result.UpdatedTasks) {
 		d.config.Backend.ReadScheduler(func(state *scheduler.Scheduler) { keys = findDeviceKeys(state, result.NewTasks, result.UpdatedTasks) })
@@ -163,6 +166,7 @@ func (d *Dispatcher) Publish(result *scheduler.Result) {
 		l.addTask(keys, task, false)
 		d.markUrgentLocked(l)
 	})
+	d.announceRelaysLocked(result.EndedTasks, orphanedJobs)
 	visit(result.EndedTasks, func(l *link, task *scheduler.Task) {
 		// Any other end only frees memory, so it waits for the next frame, which saves a wake-up.
 		if l.allowances[task.RequestDigest].vote {
@@ -221,6 +225,7 @@ func (d *Dispatcher) sendSnapshotLocked(state *scheduler.Scheduler, l *link) {
 	l.pending = seatlink.Update{Snapshot: true, LoggedState: l.pending.LoggedState}
 	clear(l.allowances)
 	d.addSnapshotTasksLocked(state, l)
+	d.addMissedEndsLocked(l)
 	d.flushLocked(l)
 }
 

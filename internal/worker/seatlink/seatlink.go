@@ -34,6 +34,8 @@ const (
 	KeepaliveInterval = 250 * time.Millisecond
 	// SilenceTimeout closes a link.
 	SilenceTimeout = time.Second
+	// RetentionTimeout is the longest time after a job's end in which its relay can pull the input from the replicas.
+	RetentionTimeout = time.Minute
 )
 
 const (
@@ -173,7 +175,8 @@ type Update struct {
 	// LinkState is the seat's verdict on the worker's network link.
 	LinkState LinkState
 	Tasks     []Task
-	// Ended lists the request digests of jobs that have an outcome. It applies after Tasks.
+	// Ended lists the request digests of jobs that have an outcome. It applies after Tasks, which may name
+	// another relay for such a job.
 	Ended []record.Digest
 }
 

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kaldmark-port/tallyport/internal/transport"
 )
 
@@ -19,7 +21,8 @@ type Network struct {
 
 	writtenBytes atomic.Int64
 	// limitBytes, if not zero, is the value of writtenBytes from which writes block.
-	limitBytes atomic.Int64
+	limitBytes  atomic.Int64
+	readLimiter atomic.Pointer[rate.Limiter]
 }
 
 // NewNetwork wraps GetNetwork(tb).
@@ -32,6 +35,11 @@ func (n *Network) PauseAfter(byteCount int) {
 
 // Resume undoes PauseAfter.
 func (n *Network) Resume() { n.limitBytes.Store(0) }
+
+// LimitReadRate makes the reads of all connections share bytesPerSecond.
+func (n *Network) LimitReadRate(bytesPerSecond int) {
+	n.readLimiter.Store(rate.NewLimiter(rate.Limit(bytesPerSecond), 16<<10))
+}
 
 // Dial implements transport.Network.
 func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
@@ -65,6 +73,16 @@ type pausableConn struct {
 	network *Network
 	closed  chan struct{}
 	once    sync.Once
+}
+
+func (c *pausableConn) Read(buffer []byte) (int, error) {
+	limiter := c.network.readLimiter.Load()
+	if limiter == nil {
+		return c.Conn.Read(buffer)
+	}
+	byteCount, err := c.Conn.Read(buffer[:min(len(buffer), limiter.Burst())])
+	time.Sleep(limiter.ReserveN(time.Now(), byteCount).Delay())
+	return byteCount, err
 }
 
 func (c *pausableConn) Write(data []byte) (int, error) {
