@@ -9,8 +9,6 @@ import (
 	"slices"
 	"syscall"
 
-	seccomp "github.com/elastic/go-seccomp-bpf"
-	"github.com/elastic/go-seccomp-bpf/arch"
 	"golang.org/x/sys/unix"
 )
 
@@ -22,26 +20,7 @@ const (
 	maxOpenFiles = 1024
 	// The launcher inherits the other end of Group.killPipe, and moves it above the descriptors that scripts redirect.
 	inheritedKillDescriptor, killDescriptor = 3, maxOpenFiles / 2
-	// ioctlSetAttributes is FS_IOC_FSSETXATTR.
-	ioctlSetAttributes = 0x401c5820
 )
-
-// deniedSystemCalls reach what Landlock does not cover: the network, other process groups, files' metadata, and
-// kernel objects that outlive the process.
-var deniedSystemCalls = []string{
-	"socket", "bind", "connect", "io_uring_setup", "setsid", "setpgid", "truncate",
-	"chmod", "fchmod", "fchmodat", "fchmodat2", "chown", "lchown", "fchown", "fchownat", "utime", "utimes", "utimensat", "futimesat",
-	"setxattr", "lsetxattr", "fsetxattr", "setxattrat", "removexattr", "lremovexattr", "fremovexattr", "removexattrat", "file_setattr",
-	"keyctl", "add_key", "request_key", "shmget", "shmat", "shmctl", "msgget", "msgsnd", "msgrcv", "msgctl",
-	"semget", "semop", "semtimedop", "semctl", "mq_open", "mq_unlink",
-}
-
-// deniedArguments leave the stream socket pairs that runtimes use as pipes. A datagram pair could send to any address.
-var deniedArguments = []seccomp.NameWithConditions{
-	{Name: "socketpair", Conditions: []seccomp.Condition{{Argument: 1, Operation: seccomp.BitsSet, Value: unix.SOCK_DGRAM}}},
-	{Name: "ioctl", Conditions: []seccomp.Condition{{Argument: 1, Operation: seccomp.Equal, Value: unix.FS_IOC_SETFLAGS}}},
-	{Name: "ioctl", Conditions: []seccomp.Condition{{Argument: 1, Operation: seccomp.Equal, Value: ioctlSetAttributes}}},
-}
 
 // The restrictions apply to one thread, and init is locked to the main thread.
 func init() {
@@ -102,19 +81,4 @@ func limitProcess() error {
 		unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0),
 		unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &noCapabilities[0]),
 	)
-}
-
-func restrictSystemCalls() error {
-	architecture, err := arch.GetInfo("")
-	if err != nil {
-		return err
-	}
-	names := slices.DeleteFunc(slices.Clone(deniedSystemCalls), func(name string) bool {
-		_, exists := architecture.SyscallNames[name]
-		return !exists
-	})
-	return seccomp.LoadFilter(seccomp.Filter{Policy: seccomp.Policy{
-		DefaultAction: seccomp.ActionAllow,
-		Syscalls:      []seccomp.SyscallGroup{{Action: seccomp.ActionErrno, Names: names, NamesWithCondtions: deniedArguments}},
-	}})
 }
