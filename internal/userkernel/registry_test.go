@@ -108,7 +108,8 @@ func TestLinkedKernelServesRunsUntilItsTestFails(t *testing.T) {
 	require.Equal(t, offers, <-reports)
 	_, err := registry.Run(t.Context(), shellJob)
 	require.NoError(t, err)
-	for <-reports == offers {
+	for latest := offers; latest == offers; {
+		latest = <-reports
 	}
 	_, err = registry.Run(t.Context(), shellJob)
 	require.ErrorIs(t, err, kernel.ErrUnknownKernel)
