@@ -61,8 +61,8 @@ type reception struct {
 	earlyElement *list.Element
 	// isComplete is whether all bytes have arrived and are hashed.
 	isComplete, isFinished bool
-	// isSuspended is whether the device's connection broke. The bytes stay until it resumes, another transfer
-	// completes or the task ends.
+	// isSuspended is whether the device's connection broke or timed out. The bytes stay until it resumes, another
+	// transfer completes or the task ends.
 	isSuspended bool
 	// isCounted is whether the offer is in DeviceOffers, which it is also if its task has ended.
 	isCounted bool
@@ -144,7 +144,7 @@ func (w *worker) answerOfferLocked(t *task, r *reception) {
 		offer.Finish(w.storeInputLocked(t, offer.Inline, offer))
 	case r.isComplete:
 		w.verifyReceptionLocked(r)
-	case w.linkState == seatlink.LinkSlow && offer.IsDeviceStream():
+	case w.linkState == seatlink.LinkSlow && offer.IsDeviceStream() && !w.resumesSlowUploadLocked(t, r):
 		w.finishReceptionLocked(r, upload.ErrNoRoom)
 	default:
 		w.acceptOfferLocked(t, r)
@@ -212,6 +212,13 @@ func (w *worker) isResumableLocked(r *reception) bool {
 		len(r.buffer.GetBytes()) > 0 && r.task.deviceResumptionCount < maxDeviceResumptions
 }
 
+// resumesSlowUploadLocked reports whether r continues an upload that its device has no time to repeat.
+func (w *worker) resumesSlowUploadLocked(t *task, r *reception) bool {
+	return r.offer.Mode == upload.StartAtOffset && slices.ContainsFunc(t.receptions, func(earlier *reception) bool {
+		return earlier.sender == r.sender && w.isResumableLocked(earlier) && !earlier.isRepeatable()
+	})
+}
+
 // resumeReceptionLocked ends the transfer from a forwarder, and starts r with its bytes.
 func (w *worker) resumeReceptionLocked(t *task, r *reception) {
 	if index := slices.IndexFunc(t.receptions, func(other *reception) bool { return other.sender.kind == senderWorker }); index >= 0 {
@@ -223,7 +230,7 @@ func (w *worker) resumeReceptionLocked(t *task, r *reception) {
 
 // isInterruptedBy reports whether a sender may continue r after err. A client that exits cancels its transfers.
 func (r *reception) isInterruptedBy(err error) bool {
-	return errors.Is(err, upload.ErrUnreachable) || errors.Is(err, context.Canceled) && len(r.abandonmentNotifiers) > 0
+	return errors.Is(err, upload.ErrUnreachable) || errors.Is(err, upload.ErrStalled) || errors.Is(err, context.Canceled) && len(r.abandonmentNotifiers) > 0
 }
 
 // HandleInput implements upload.Handler.

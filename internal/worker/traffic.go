@@ -101,11 +101,15 @@ func (w *worker) setLinkStateLocked(state seatlink.LinkState) {
 // abortUploadsLocked makes devices upload to the replicas, since they cannot tell a slow worker from a slow uplink.
 // It closes their connections, because a status would not remove the bytes that are queued on the link.
 func (w *worker) abortUploadsLocked() {
-	// An older upload began while the link was healthy. So its device is slow, and could not repeat it in time.
-	const maxAge = 2 * time.Second
 	for offer, r := range w.receptions {
-		if offer.IsDeviceStream() && !r.isComplete && time.Since(r.offeredAt) < maxAge {
+		if offer.IsDeviceStream() && !r.isComplete && r.isRepeatable() {
 			go offer.CloseConnection()
 		}
 	}
+}
+
+// isRepeatable is false for an upload that began while the link was healthy. Its device is slow, and could not repeat it in time.
+func (r *reception) isRepeatable() bool {
+	const maxAge = 2 * time.Second
+	return time.Since(r.offeredAt) < maxAge
 }
