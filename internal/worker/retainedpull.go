@@ -17,7 +17,7 @@ const (
 	reviewTicks = 4
 	// raceBackoffTicks follow each interval with two transfers, which bounds the duplicate bytes on a slow link.
 	raceBackoffTicks = 4 * reviewTicks
-	// At the first review a transfer is slow if it needs more than firstDeadlineTicks, since the other replicas may not
+	// At the first review a transfer is slow if it will end after firstDeadlineTicks, since the other replicas may not
 	// hold the input for a later one.
 	firstDeadlineTicks = maxRetentionTicks / 3
 )
@@ -110,7 +110,7 @@ func (w *worker) reviewTransfersLocked(t *task) {
 	}
 	state.selectedBytes = len(selected.buffer.GetBytes())
 	if state.tickCount == reviewTicks {
-		remainingTicks = firstDeadlineTicks
+		remainingTicks = firstDeadlineTicks - state.tickCount
 	}
 	expectedBytes := movedBytes * remainingTicks / reviewTicks
 	state.isSlow = state.tickCount >= state.nextRaceTick && (isRestarted || expectedBytes < t.getInputBytes()-state.selectedBytes)
