@@ -10,14 +10,16 @@ import (
 )
 
 // ParameterNames lists the parameters of cold-chain.
-var ParameterNames = []string{"min_c", "max_c", "unit", "time_zone", "date_order", "clock_steps", "time_column", "temperature_column"}
+var ParameterNames = []string{"min_c", "max_c", "unit", "time_zone", "date_order", "clock_steps", "decimal_separator", "time_column", "temperature_column"}
 
 // Options are the parsed parameters of a job.
 type Options templog.Options
 
 // ParseOptions validates parameters and applies the defaults. Errors are rejections.
 func ParseOptions(parameters url.Values) (Options, error) {
-	for _, enumeration := range [][]string{{"unit", "c", "f", "k"}, {"date_order", "dmy", "mdy", "ymd"}, {"clock_steps", "reject", "splice"}} {
+	for _, enumeration := range [][]string{
+		{"unit", "c", "f", "k"}, {"date_order", "dmy", "mdy", "ymd"}, {"clock_steps", "reject", "splice"}, {"decimal_separator", "point"},
+	} {
 		name, choices := enumeration[0], enumeration[1:]
 		if parameters.Has(name) && !slices.Contains(choices, parameters.Get(name)) {
 			return Options{}, work.Rejectf(work.CodeInvalidParameters, "parameter %s is %s; expected one of %s",
@@ -48,6 +50,7 @@ func ParseOptions(parameters url.Values) (Options, error) {
 		TimeZone:          zone,
 		DateOrder:         parameters.Get("date_order"),
 		SpliceClockSteps:  parameters.Get("clock_steps") == "splice",
+		HasDecimalPoint:   parameters.Has("decimal_separator"),
 		TimeColumn:        parameters.Get("time_column"),
 		TemperatureColumn: parameters.Get("temperature_column"),
 	}, nil

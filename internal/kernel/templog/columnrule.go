@@ -62,6 +62,14 @@ type columnRule struct {
 	// isHumidity and isIntermittent tell which series of integers the quantity can form.
 	isHumidity, isIntermittent bool
 
+	// isConstantQuantity is whether the quantity is a setting, and isOpaque whether its values are text of any form.
+	isConstantQuantity, isOpaque bool
+	// namesPerson is whether the cells may name people, and mayNameDevice whether they may also name devices, as under "Recorded by".
+	namesPerson, mayNameDevice bool
+	// isAdjustment is whether the column holds an offset or a factor.
+	isAdjustment bool
+	neutralValue int64
+
 	// identifiesRow is whether the column may hold a key of the row, as "Message ID" does.
 	identifiesRow          bool
 	namesSeries, hasDigits bool
@@ -72,14 +80,17 @@ func classifyColumn(name, label string) columnRule {
 	name, _, _ = strings.Cut(name, "S/N:") // Some loggers append their serial number to every name.
 	words := splitWords(name)
 	lastWord := words[max(0, len(words)-1):]
-	rule.namesSeries = seriesWords.matchAny(words)
+	rule.namesSeries, rule.isAdjustment = seriesWords.matchAny(words), isAdjustment(words) && !isZoneLabel(words)
+	rule.neutralValue = getNeutralValue(words)
 	hasUnit := otherUnitPattern.MatchString(label) || (len(label) > 1 && len(findUnits(label)) > 0)
 	switch {
-	case slices.Contains(words, "power") && measurementWords.matchAny(words):
+	case slices.Contains(words, "power") && measurementWords.matchAny(words) && !factorWords.matchAny(words):
 	case isOtherQuantity(words):
 		rule.setQuantity(words, hasUnit)
 	case interfaceWords.matchAny(words) && (faultWords.matchAny(words) || validityWords.matchAny(words)):
 		rule.role = roleAlarm
+	case statusWords.matchAny(lastWord) && len(words) == 2 && journeyWords.matchAny(words):
+		rule.role = roleRemark
 	case rule.setStatus(words):
 	case hasUnit:
 		rule.setQuantity(words, hasUnit)
@@ -110,6 +121,8 @@ func isOtherQuantity(words []string) bool {
 	switch {
 	case faultWords.matchAny(words), validityWords.matchAny(words):
 		return !namesReadings && !sensorWords.matchAny(words)
+	case personWords.matchAny(words) && seriesWords.matchAny(words):
+		return false
 	case probeWords.matchAny(words) && (statusWords.matchAny(words) || alarmWords.matchAny(words)):
 		hasOwnSensor := machineWords.matchAny(words) || humidityWords.matchAny(words) || intermittentWords.matchAny(words)
 		return hasOwnSensor && !namesReadings
@@ -124,12 +137,31 @@ func isOtherQuantity(words []string) bool {
 
 func (r *columnRule) setQuantity(words []string, hasUnit bool) {
 	subjects := slices.DeleteFunc(slices.Clone(words), func(word string) bool { return !quantityWords.matchAny([]string{word}) })
-	isPosition := locationWords.matchAll(subjects) || ((r.namesSeries || sideWords.matchAny(words)) && mountingWords.matchAll(subjects))
+	r.isConstantQuantity, r.isOpaque = constantWords.matchAny(words), opaqueWords.matchAny(words)
+	r.namesPerson = personWords.matchAny(words) && !slices.Contains(words, "measured")
+	r.mayNameDevice = slices.Contains(words, "by") && !approvalWords.matchAny(words)
 	r.role, r.isMachine = roleQuantity, machineWords.matchAny(words)
-	r.mayBeProbe = isPosition && !hasUnit && !amountWords.matchAny(words)
+	r.mayBeProbe = !hasUnit && mayNamePosition(words, subjects)
 	r.mayDescribeSensor = !personWords.matchAny(words) && (seriesWords.matchAny(words[max(0, len(words)-1):]) || sensorWords.matchAny(words))
 	r.allowsCodes, r.mayBeHour = len(subjects) == len(words), !hasUnit && slices.Equal(words, []string{"hr"})
 	r.isHumidity, r.isIntermittent = humidityWords.matchAny(words), intermittentWords.matchAny(words)
+}
+
+// mayNamePosition reports whether the quantities in a column's name may only tell where a probe is: they are places
+// such as a door, or a word that does not qualify them follows, as in "Battery room".
+func mayNamePosition(words, quantities []string) bool {
+	for _, word := range slices.Backward(words) {
+		single := []string{word}
+		if slices.Contains(quantities, word) {
+			break
+		}
+		isOwnSensor := (probeWords.matchAny(single) && sensedQuantityWords.matchAny(quantities)) || readingWords.matchAny(single)
+		if !qualifierWords.matchAny(single) && !amountWords.matchAny(single) && !isOwnSensor {
+			return true
+		}
+	}
+	isMounting := mountingWords.matchAll(quantities) && seriesWords.matchAny(words)
+	return (locationWords.matchAll(quantities) || isMounting || prepositionWords.matchAny(words)) && !amountWords.matchAny(words)
 }
 
 // setStatus reports whether words name a status or an alarm, and then sets the rule for it.
@@ -162,9 +194,10 @@ func (r *columnRule) setStatus(words []string) bool {
 	return true
 }
 
+func isFalseFlag(text string) bool { return slices.Contains(falseFlags, toLowerASCII(text)) }
+
 func isFlag(text string) bool {
-	text = toLowerASCII(text)
-	return slices.Contains(falseFlags, text) || slices.Contains(trueFlags, text)
+	return isFalseFlag(text) || slices.Contains(trueFlags, toLowerASCII(text))
 }
 
 // isIdentifier reports whether text is one token with a digit.

@@ -18,7 +18,7 @@ var (
 	// valuePartNamePattern matches a column that would change the number in the temperature column.
 	valuePartNamePattern = regexp.MustCompile(`^(temp\w* )?(sign|vorzeichen|polarity|exponent|multiplier|divisor|scal\w+ factor)$`)
 	// otherQuantityPattern matches a column that cannot hold a measured temperature.
-	otherQuantityPattern = regexp.MustCompile(`\b(set|target|alarm|limit|threshold|status|dew|hum|rh\b|feucht|lux|volt|batt|pressure|door|lat|lon|id\b|serial)`)
+	otherQuantityPattern = regexp.MustCompile(`\b(set|target|alarm|limit|threshold|status|dew|hum|rh\b|feucht|lux|volt|batt|pressure|door|lat|lon|id\b|serial|min\b|max\b)`)
 	// plainTemperaturePattern matches a name that does not say which temperature it is.
 	plainTemperaturePattern = regexp.MustCompile(`^((temp\w*|deg\w*|grad|in|o|c|f|k|celsius|fahrenheit|kelvin|value|reading)\b ?)+$`)
 	// A column that matches cargoNamePattern holds a temperature without saying so. One that matches
@@ -114,7 +114,11 @@ func (t *table) selectTemperatureColumn(firstRow []string, options Options) (err
 		columns = append(columns, findColumns(t.labels, func(index int, label string) bool {
 			isRowNumber := (index == 0 && firstRow[0] == "1") || matchName(indexNamePattern, t.names[index])
 			mayCompete := isOutside || ((isQualified || matchName(cargoNamePattern, label)) && !matchName(otherQuantityPattern, label))
-			role := classifyColumn(t.names[index], label).role
+			rule := classifyColumn(t.names[index], label)
+			if rule.isAdjustment {
+				return false
+			}
+			role := rule.role
 			// A column without a first value may get one later, or belong to a probe that has failed.
 			cell, mayBeProbe := getCell(firstRow, index), role == roleUnknown || role == roleSeries
 			lacksValue := mayBeProbe && (isOutside || matchName(cargoNamePattern, label)) && (isMissingValue(cell) || isQuantity(cell))

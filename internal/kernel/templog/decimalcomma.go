@@ -35,7 +35,7 @@ type fractionEvidence struct {
 
 // checkDecimalComma rejects a row in which an unquoted decimal comma may have split or displaced the temperature.
 func (p *rowParser) checkDecimalComma(cells []string, line int, temperature Temperature) error {
-	if p.delimiter != ',' {
+	if p.delimiter != ',' || p.options.HasDecimalPoint {
 		return nil
 	}
 	next := getCell(cells, p.temperatureColumn+1)
@@ -55,7 +55,7 @@ func (p *rowParser) checkDecimalComma(cells []string, line int, temperature Temp
 			isAmbiguous = isAmbiguous || isQuantity(cell) || isInteger(cell)
 		} else if column.index == p.temperatureColumn+1 && mayBeFraction {
 			isAmbiguous = isAmbiguous || !column.expectsInteger(cell, p.checkedRowCount)
-			if column.role == roleQuantity || column.role == roleAlarm || column.identifiesRow {
+			if column.role == roleQuantity || column.role == roleAlarm || column.identifiesRow || column.role == roleSeries || column.role == roleSerial {
 				p.addFraction(column, cells, line, temperature)
 			}
 		}
@@ -149,7 +149,10 @@ func (e *fractionEvidence) isSeparateQuantity() bool {
 	count := shortCount + mediumCount + longCount
 	isMonotonic := e.riseCount == 0 || e.riseCount == e.changeCount
 	switch {
-	case e.paddedByLength[2] && longCount < count,
+	case e.changeCount == 0 && count > 1 && e.emptyCount == 0:
+		return e.isSeparateConstant()
+	case e.column.role == roleSerial && e.changeCount > 0, // A row counter.
+		e.paddedByLength[2] && longCount < count,
 		e.column.isIntermittent && ((e.paddedByLength[1] && mediumCount < count) || (longCount > 0 && 2*longCount <= shortCount)),
 		e.column.isIntermittent && e.unroundedCount > 0 && 2*e.zeroCount >= count && count >= minTrendCount,
 		e.column.isHumidity && e.unroundedCount > 0 && e.lowCount+longCount == 0 && e.crossingCount >= minTrendCount,
@@ -171,7 +174,22 @@ func (e *fractionEvidence) isSeparateQuantity() bool {
 	return e.crossingStepSum <= maxMeanStep*e.crossingCount && e.stepSum <= maxMeanStep*(count-1)
 }
 
+// isSeparateConstant judges an integer that never changes, so that the series says nothing about it.
+func (e *fractionEvidence) isSeparateConstant() bool {
+	const maxFraction = 999
+	value := e.previousValue
+	isQuarter := value%25 == 0
+	switch {
+	case value == 100 || value > maxFraction:
+		return true
+	case e.column.isConstantQuantity || e.column.isLimit:
+		return !isQuarter || measureStep(Temperature(100*value), e.previousTemperature) <= limitMargin
+	default:
+		return e.column.role == roleQuantity && !isQuarter && value != 5 && !e.affectsExcursion
+	}
+}
+
 func rejectDecimalComma(pair location) error {
-	return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s may be one number with a decimal comma; quote such values, or write the temperature with a decimal point",
+	return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s may be one number with a decimal comma; quote such values, or set decimal_separator=point if they are two cells",
 		pair.line, work.QuoteExcerpt(pair.text))
 }

@@ -13,12 +13,14 @@ const maxCycleLength = 16
 
 const maxNameBytes = 256
 
+const unknownColumnRemedy = "export one sensor, or set temperature_column if that column does not affect the readings"
+
 // extraColumn is a column that holds neither the time, the temperature nor its unit.
 type extraColumn struct {
 	columnRule
 	stateHistory
 	index int
-	// name is cut to maxNameBytes, and serves only in messages.
+	// name is cut to maxNameBytes, which bounds the work for a row.
 	name string
 	// allowsGaps is whether the name says that the column may number the rows.
 	allowsGaps bool
@@ -29,6 +31,8 @@ type extraColumn struct {
 	// previousName is the last cell of a quantity column that was neither a value nor a state.
 	previousName string
 	counterStep  int64
+	// hasZero is whether a quantity was 0, and hasRemark whether a cell of a remark column was blank or could not be a name.
+	hasZero, hasRemark bool
 	// cycle holds the leading distinct cells, and isCyclic is whether all later ones repeat them in order.
 	cycle    []string
 	isCyclic bool
@@ -50,7 +54,7 @@ func (t *table) listExtraColumns() (columns []extraColumn) {
 		}
 		column.allowsGaps = column.role == roleRowNumber || (matchName(indexNamePattern, name) && column.role != roleSerial)
 		if len(t.unitColumns) > 0 && matchName(unitNamePattern, name) {
-			column.columnRule = columnRule{role: roleQuantity} // The unit of another channel.
+			column.columnRule = columnRule{role: roleQuantity, isOpaque: true} // The unit of another channel.
 		}
 		columns = append(columns, column)
 	}
@@ -79,6 +83,9 @@ func (p *rowParser) checkExtraCells(cells []string, line int, temperature Temper
 		if column.index >= len(cells) && column.role == roleQuantity && isQuantity(column.previous) && !p.options.isAllowed(temperature) {
 			return work.Rejectf(work.CodeAmbiguousInput, "line %d: row ends before column %s, so the temperature may be the missing cell; add the delimiter",
 				line, work.QuoteExcerpt(column.name))
+		}
+		if p.unexplainedError == nil {
+			p.unexplainedError = p.checkAdjustmentCell(column, cell)
 		}
 		if err := p.checkExtraCell(column, cell, minRemarkClass); err != nil {
 			if p.options.isAllowed(temperature) || !p.mayNameExcursion(column, cell) {
@@ -113,6 +120,9 @@ func (p *rowParser) checkExtraCell(column *extraColumn, cell location, minRemark
 	case roleStatus:
 		return p.checkStatusCell(column, cell)
 	case roleAlarm:
+		if !column.isLimit && cell.text != column.previous && hasFraction(cell.text) && hasFraction(column.previous) && p.options.TemperatureColumn == "" {
+			return column.rejectChange(cell, unknownColumnRemedy)
+		}
 		if isQuantity(cell.text) || isFlag(cell.text) || (column.deferredError != nil && cell.text == column.previous) {
 			return nil
 		}
@@ -120,6 +130,7 @@ func (p *rowParser) checkExtraCell(column *extraColumn, cell location, minRemark
 	case roleRemark:
 		class, err := p.readCellText(cell)
 		column.trackCycle(cell.text, class, p.checkedRowCount)
+		column.hasRemark = column.hasRemark || isMissingValue(cell.text) || (class >= textEvent && !endsWithIndex(cell.text))
 		if err == nil && class < minRemarkClass && cell.text != column.previous && p.options.TemperatureColumn == "" {
 			return rejectValidity(cell)
 		}
@@ -193,7 +204,7 @@ func (p *rowParser) checkSeriesCell(column *extraColumn, cell location) (err err
 	case isSelected:
 		return nil
 	default:
-		return column.rejectChange(cell, "export one sensor, or set temperature_column if that column does not affect the readings")
+		return column.rejectChange(cell, unknownColumnRemedy)
 	}
 }
 
@@ -295,6 +306,11 @@ func (p *rowParser) checkInterleaving() error {
 		}
 	}
 	return nil
+}
+
+// endsWithIndex reports whether text ends with a digit or a single letter, as "Pallet 2" and "Truck B" do.
+func endsWithIndex(text string) bool {
+	return len(text) > 1 && (isDigit(text[len(text)-1]) || text[len(text)-2] == ' ')
 }
 
 func (c *extraColumn) rejectChange(cell location, remedy string) error {

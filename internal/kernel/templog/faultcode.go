@@ -1,6 +1,11 @@
 package templog
 
-import "github.com/kaldmark-port/tallyport/internal/kernel/work"
+import (
+	"iter"
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+)
 
 // A reading is plausible within the range of ordinary cargo, or within limitMargin of the job's limits.
 const (
@@ -63,14 +68,25 @@ func (o *Options) endsRampAbruptly(readings []Reading, start, end int) bool {
 	return hasRamp(start-1, start-2, 3*minJump) || (end-start > 2 && (hasRamp(start-1, start-2, minJump) || hasRamp(end, end+1, 3*minJump)))
 }
 
+// listRunsBeyondLimits yields the bounds of each run of equal readings beyond the limits.
+func (o *Options) listRunsBeyondLimits(readings []Reading) iter.Seq2[int, int] {
+	return func(yield func(start, end int) bool) {
+		for start, end := 0, 0; start < len(readings); start = end {
+			for end < len(readings) && readings[end].Temperature == readings[start].Temperature {
+				end++
+			}
+			if !o.isAllowed(readings[start].Temperature) && !yield(start, end) {
+				return
+			}
+		}
+	}
+}
+
 // checkFaultCodes rejects a run of equal readings beyond the limits that a failed sensor explains as well as the cargo does.
 func (o *Options) checkFaultCodes(readings []Reading) error {
-	for start, end := 0, 0; start < len(readings); start = end {
+	for start, end := range o.listRunsBeyondLimits(readings) {
 		value := readings[start].Temperature
-		for end < len(readings) && readings[end].Temperature == value {
-			end++
-		}
-		if o.isAllowed(value) || (isAirTemperature(value) && !isRegisterLimit(value)) {
+		if isAirTemperature(value) && !isRegisterLimit(value) {
 			continue
 		}
 		before, after := readings[max(start-1, 0)].Temperature, readings[min(end, len(readings)-1)].Temperature
@@ -85,9 +101,57 @@ func (o *Options) checkFaultCodes(readings []Reading) error {
 		}
 		isStuck := (jumpCount == 1 && (isRoundValue(value) || end-start > 2)) || (end-start == len(readings) && isRoundValue(value))
 		if jumpCount == 2 || ((isStuck || o.endsRampAbruptly(readings, start, end)) && value != 0) {
-			return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s degrees Celsius may be a fault code, since no gradual change leads to it; "+
-				"empty the cell if it is one, or set min_c and max_c to include it", readings[start].line, value)
+			return rejectFaultCode(readings[start], "set min_c and max_c to include it")
 		}
 	}
 	return nil
+}
+
+// checkDropouts rejects a fault code within the air's range, which only its shape reveals.
+func (p *rowParser) checkDropouts() error {
+	for start, end := range p.options.listRunsBeyondLimits(p.readings) {
+		if p.options.TemperatureColumn == "" && p.isDropout(start, end) {
+			return rejectFaultCode(p.readings[start], "set temperature_column if all readings are valid")
+		}
+	}
+	return nil
+}
+
+// isDropout reports whether the readings leave the limits in one step, keep the value of readings[start:end] exactly,
+// and return in one step or end. A working probe has a lag and noise.
+func (p *rowParser) isDropout(start, end int) bool {
+	const maxAmbientTemperature, minStuckCount, noiseRadius = 35_00, 3, 8
+	value, step, neighborCount := p.readings[start].Temperature, Temperature(2*maxTemperature), 0
+	for _, index := range [...]int{start - 1, end} {
+		if index < 0 || index == len(p.readings) {
+			continue
+		}
+		if !p.options.isAllowed(p.readings[index].Temperature) {
+			return false
+		}
+		step, neighborCount = min(step, measureStep(p.readings[index].Temperature, value)), neighborCount+1
+	}
+	isStuck := end-start >= minStuckCount
+	switch {
+	case neighborCount == 0:
+		return isStuck && p.isZero(value)
+	case p.isZero(value) && p.hasFractions:
+		return step >= minAbruptStep
+	case value > p.options.Maximum && value <= maxAmbientTemperature: // An open door gives a sudden rise, but keeps the noise.
+		return isStuck && step >= limitMargin && p.hasFractions && (hasVariation(p.readings[max(0, start-noiseRadius):start]) ||
+			hasVariation(p.readings[end:min(len(p.readings), end+noiseRadius)]))
+	case neighborCount == 2:
+		return step >= 2*minJump || (step >= minJump && (end-start > 1 || isRoundValue(value)))
+	default:
+		return (step >= minJump && isStuck) || (step >= 2*minJump && isRoundValue(value))
+	}
+}
+
+func hasVariation(readings []Reading) bool {
+	return slices.ContainsFunc(readings, func(reading Reading) bool { return reading.Temperature != readings[0].Temperature })
+}
+
+func rejectFaultCode(reading Reading, remedy string) error {
+	return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s degrees Celsius may be a fault code, since no gradual change leads to it; "+
+		"empty the cell if it is one, or %s", reading.line, reading.Temperature, remedy)
 }

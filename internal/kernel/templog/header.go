@@ -49,6 +49,11 @@ type table struct {
 	// notes holds the rows without a reading that are accounted for, and may repeat.
 	notes      map[string]bool
 	unit, zone usage
+	// labelCells is the previous row outside the table if it may name the cells of the next.
+	labelCells      []string
+	noteNumberCount int
+	// unexplainedError rejects the first row or cell that no rule explains. Rejections with a more specific cause precede it.
+	unexplainedError error
 }
 
 // row is a nonblank record of the preamble, split at one delimiter.
@@ -215,9 +220,12 @@ func (t *table) readPreamble(preamble []row, firstRow row, options Options) erro
 		source := location{current.line, strings.Join(current.cells, string(t.delimiter))}
 		if slices.Equal(current.cells, t.names) || t.isLabelRow(current) {
 			followsHeader, t.notes[source.text] = true, true
-			t.readNote(source, rankMention)
+			t.readNote(location{source.line, t.joinEffectiveLabels(current.cells, firstRow.cells)}, rankMention)
 			if strings.Contains(source.text, "\n") && parseNote(source).mayBeReading() {
 				return rejectStrayReading(source)
+			}
+			if row := parseNote(source); t.isLabelRow(current) && (cmp.Or(current.cells[1:]...) == "" || classifyText(row.words) <= textMeasurement) {
+				t.checkNoteText(row, options)
 			}
 			if current.line > t.headerLine && zoneRowPattern.MatchString(normalizeLabel(current.cells[0])) {
 				t.readNote(source, rankConstraint)

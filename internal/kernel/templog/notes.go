@@ -72,7 +72,7 @@ func parseNote(source location) note {
 }
 
 func (n note) isSummary() bool {
-	isDuration := durationWords.matchAny(n.label) && matchName(clockNamePattern, getCell(n.label, 0))
+	isDuration := durationWords.matchAny(n.label) && (matchName(clockNamePattern, getCell(n.label, 0)) || getCell(n.label, 0) == "degree")
 	return (statisticWords.matchAny(n.label) || isDuration) && summaryWords.matchAll(n.label) && (n.startsWithLabel || (!n.hasTime && !limitWords.matchAll(n.label)))
 }
 
@@ -118,7 +118,7 @@ func (n note) mayBeReading() bool {
 
 // checkNote rejects a row outside the table that may be a reading, or that may invalidate readings.
 func (t *table) checkNote(row note, options Options) error {
-	_, value := splitKeyValue(row.text)
+	key, value := splitKeyValue(row.text)
 	isQuoted := (row.hasValue && row.hasTime && row.isEndpoint()) || row.isDatedAlarm()
 	if isQuoted {
 		t.quotedReadings = append(t.quotedReadings, row)
@@ -135,14 +135,28 @@ func (t *table) checkNote(row note, options Options) error {
 	}
 	isVerdict := verdictWords.matchAll(row.words)
 	isSetting := settingValuePattern.MatchString(value) && (!isLetter(value[0]) || alarmWords.matchAny(row.label))
-	if options.TemperatureColumn == "" && value != "0" && !isVerdict && !isSetting && reportsFault(row.words) {
+	isName := nameWords.matchAll(splitWords(key)) && strings.Contains(value, " ") && isProperName(value) && !measurementWords.matchAny(row.words)
+	if options.TemperatureColumn == "" && value != "0" && !isVerdict && !isSetting && !isName && reportsFault(row.words) {
 		return rejectValidity(row.location)
+	}
+	if !isQuoted && t.unexplainedError == nil {
+		t.unexplainedError = t.checkNoteNumbers(row, options)
+		t.checkNoteText(row, options)
 	}
 	return nil
 }
 
+func (t *table) checkNoteText(row note, options Options) {
+	if t.unexplainedError == nil && options.TemperatureColumn == "" && !row.hasHarmlessText(options) {
+		t.unexplainedError = rejectValidity(row.location)
+	}
+}
+
 // readPreambleRow accounts for a row above the first reading. followsHeader is whether a copy of the header precedes it.
 func (t *table) readPreambleRow(cells []string, source location, followsHeader bool, options Options) error {
+	if isNeutralAdjustment(source.text) {
+		return nil
+	}
 	row := parseNote(source)
 	timeCell := getCell(cells, t.timeColumns[0])
 	fitsTable := followsHeader || len(row.label) == 0 || isTimestamp(timeCell) || (timeCell != "" && isMissingTime(timeCell))
@@ -168,9 +182,11 @@ func (p *rowParser) parseNoteRow(cells []string, timeCell location) error {
 	if p.noteBytes += len(source.text); p.noteBytes > maxNoteBytes {
 		return rejectTimestamp(timeCell)
 	}
-	p.notes[source.text] = true
+	if p.notes[source.text] = true; isNeutralAdjustment(source.text) {
+		return nil
+	}
 	row, label := parseNote(source), cmp.Or(timeCell.text, cmp.Or(cells...))
-	isMetadata := !isQuantity(getCell(cells, p.temperatureColumn)) && metadataWords.matchAny(row.label)
+	isMetadata := (!isQuantity(getCell(cells, p.temperatureColumn)) && metadataWords.matchAny(row.label)) || isAdjustment(row.label) || p.repeatsLimit(row)
 	if isDigit(label[0]) || (row.hasValue && !row.isSummary() && !isMetadata) {
 		return rejectTimestamp(timeCell)
 	}
@@ -184,6 +200,13 @@ func (p *rowParser) parseNoteRow(cells []string, timeCell location) error {
 	p.readNote(source, rankConstraint)
 	p.readUnknownMetadata(row)
 	return p.checkNote(row, p.options)
+}
+
+// repeatsLimit reports whether row is a setting, such as "Alarm 1,8.0", whose value is one of the job's limits.
+func (p *rowParser) repeatsLimit(row note) bool {
+	_, text := splitKeyValue(row.text)
+	value, isValid := ParseTemperature(text, p.unit.used)
+	return isValid && settingWords.matchAny(row.label) && (value == p.options.Minimum || value == p.options.Maximum)
 }
 
 func (t *table) readNote(note location, maxRank rank) {

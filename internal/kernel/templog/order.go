@@ -64,7 +64,7 @@ func (r *dateResolver) resolveOrder(readings []Reading) error {
 
 // orderReadings reverses a newest-first log, drops repeated rows and handles clock steps, in place.
 // Sorting would be wrong: after a step back it interleaves readings from different real times.
-func orderReadings(readings []Reading, spliceClockSteps, mayBeLocalTime bool) (ordered []Reading, clockStepCount int, err error) {
+func (o *Options) orderReadings(readings []Reading, mayBeLocalTime bool) (ordered []Reading, clockStepCount int, err error) {
 	if isNewestFirst(readings) {
 		slices.Reverse(readings)
 	}
@@ -80,11 +80,11 @@ func orderReadings(readings []Reading, spliceClockSteps, mayBeLocalTime bool) (o
 		case elapsedMs == 0 && reading.Temperature == previous.Temperature &&
 			(!mayBeLocalTime || intervalMs != msPerHour || !mayChangeDaylightSaving(time.UnixMilli(reading.UnixMs).UTC())):
 			continue
-		case spliceClockSteps && (intervalMs == 0 || (elapsedMs == 0 && intervalMs != msPerHour)):
+		case o.SpliceClockSteps && (intervalMs == 0 || (elapsedMs == 0 && intervalMs != msPerHour)):
 			// Equal times are more likely truncated than stepped, and splicing would stretch the log.
 			return nil, 0, work.Rejectf(work.CodeAmbiguousInput, "line %d: %s is not after %s on line %d, and the interval between the readings is unknown",
 				reading.line, formatTime(reading.UnixMs), formatTime(previous.UnixMs), previous.line)
-		case spliceClockSteps:
+		case o.SpliceClockSteps:
 			minStepMs = min(minStepMs, intervalMs-elapsedMs)
 			shiftMs += intervalMs - elapsedMs
 			clockStepCount++
@@ -97,12 +97,12 @@ func orderReadings(readings []Reading, spliceClockSteps, mayBeLocalTime bool) (o
 		reading.UnixMs += shiftMs
 		ordered = append(ordered, reading)
 	}
-	return ordered, clockStepCount, checkForwardSteps(ordered, minStepMs, mayBeLocalTime)
+	return ordered, clockStepCount, o.checkForwardSteps(ordered, minStepMs, mayBeLocalTime)
 }
 
 // checkForwardSteps rejects a gap that a step of the clock explains as well as missing readings do:
 // one that could undo a step back of minStepMs, or a change of daylight-saving time.
-func checkForwardSteps(readings []Reading, minStepMs int64, mayBeLocalTime bool) error {
+func (o *Options) checkForwardSteps(readings []Reading, minStepMs int64, mayBeLocalTime bool) error {
 	getGapMs := func(index int) int64 {
 		index = min(max(index, 1), len(readings)-1)
 		return readings[index].UnixMs - readings[index-1].UnixMs
@@ -115,7 +115,7 @@ func checkForwardSteps(readings []Reading, minStepMs int64, mayBeLocalTime bool)
 		remedy := ""
 		if excessMs >= minStepMs-minStepMs/10 {
 			remedy = "split the log there"
-		} else if mayBeLocalTime && mayHideStep(index) {
+		} else if mayBeLocalTime && mayHideStep(index) && !o.isRoutineGap(readings, index) {
 			// The regular gap before a step also differs from its neighbor by an hour.
 			usualMs := computeUsualGapMs(readings[max(0, index-4):min(len(readings), index+5)])
 			if gapMs, nextMs := getGapMs(index), getGapMs(index+1); mayHideStep(index+1) && max(nextMs-usualMs, usualMs-nextMs) > max(gapMs-usualMs, usualMs-gapMs) {
@@ -128,6 +128,23 @@ func checkForwardSteps(readings []Reading, minStepMs int64, mayBeLocalTime bool)
 		}
 	}
 	return nil
+}
+
+// isRoutineGap reports whether the gap before readings[index] is no part of an excursion, and is neither the longest nor the
+// shortest of those near it. It is then no sign of a step, and a skipped hour in it changes no duration in the result.
+func (o *Options) isRoutineGap(readings []Reading, index int) bool {
+	const searchRadius, minPeerCount = 64, 2
+	gapMs, longerCount, shorterCount := readings[index].UnixMs-readings[index-1].UnixMs, 0, 0
+	for other := max(1, index-searchRadius); other < min(len(readings), index+searchRadius); other++ {
+		otherMs := readings[other].UnixMs - readings[other-1].UnixMs
+		if other != index && otherMs >= gapMs {
+			longerCount++
+		}
+		if other != index && otherMs <= gapMs {
+			shorterCount++
+		}
+	}
+	return min(longerCount, shorterCount) >= minPeerCount && o.isAllowed(readings[index-1].Temperature)
 }
 
 // computeUsualGapMs returns the lower median of the gaps between at least two readings.

@@ -41,6 +41,8 @@ type Options struct {
 	TimeZone string
 	// DateOrder is "dmy", "mdy", "ymd" or empty.
 	DateOrder string
+	// HasDecimalPoint declares that no unquoted comma is a decimal comma.
+	HasDecimalPoint bool
 	// SpliceClockSteps accepts a clock that steps back, by shifting the later readings.
 	SpliceClockSteps bool
 	// TimeColumn and TemperatureColumn select a column by name or by number from 1.
@@ -148,9 +150,10 @@ func (p *rowParser) buildLog(options Options) (log Log, err error) {
 	if err := p.dates.resolveOrder(p.readings); err != nil {
 		return Log{}, err
 	}
-	if err := cmp.Or(p.checkUnixTime(), p.checkInterleaving(), p.checkStates(), p.checkFractions(), p.checkQuotedReadings(), options.checkFaultCodes(p.readings)); err != nil {
+	if err := cmp.Or(p.checkUnixTime(), p.checkInterleaving(), p.checkStates(), p.checkFractions(), p.checkQuotedReadings(), options.checkFaultCodes(p.readings),
+		p.checkDropouts(), p.unexplainedError); err != nil {
 		return Log{}, err
 	}
-	log.Readings, log.ClockStepCount, err = orderReadings(p.readings, options.SpliceClockSteps, slices.Contains(log.Assumed, p.zone.parameter))
+	log.Readings, log.ClockStepCount, err = options.orderReadings(p.readings, slices.Contains(log.Assumed, p.zone.parameter))
 	return log, err
 }

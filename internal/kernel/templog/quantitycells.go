@@ -2,7 +2,6 @@ package templog
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
@@ -10,6 +9,12 @@ import (
 
 // checkQuantityCell rejects a cell that the column's other subject does not explain.
 func (p *rowParser) checkQuantityCell(column *extraColumn, cell location, isExcursion bool) error {
+	if cell.text != column.previous && p.mayNameSensor(column, cell) {
+		if column.previousName = cmp.Or(column.previousName, cell.text); cell.text != column.previousName {
+			column.previous = column.previousName
+			return column.rejectChange(cell, unknownColumnRemedy)
+		}
+	}
 	isText := cell.text != "" && (isLetter(cell.text[0]) || strings.HasPrefix(cell.text, "°"))
 	isName := isText && isIdentifier(cell.text)
 	if column.isCyclic = column.isCyclic && isName; isName {
@@ -29,22 +34,63 @@ func (p *rowParser) checkQuantityCell(column *extraColumn, cell location, isExcu
 	}
 }
 
+// mayNameSensor reports whether cell is no value or state of the column's quantity, and no person.
+func (p *rowParser) mayNameSensor(column *extraColumn, cell location) bool {
+	if column.isOpaque || p.options.TemperatureColumn != "" {
+		return false
+	}
+	if column.namesPerson && !isMissingValue(cell.text) {
+		isDevice := column.mayNameDevice && (len(cell.text) == 1 || strings.ContainsAny(cell.text, digits) || p.matchCell(&descriptiveWords, cell.text))
+		return isDevice || p.matchCell(&sensorWords, strings.TrimRight(cell.text, digits))
+	}
+	if isInteger(cell.text) { // A state counts from 0 or is a percentage, and sensors count from 1.
+		column.hasZero = column.hasZero || cell.text == "0"
+		return (column.mayBeProbe || column.mayNameDevice) && len(cell.text) != 2 && cell.text != "100" && !column.hasZero
+	}
+	if isAmount(cell.text) || isMissingValue(cell.text) || isFlag(cell.text) {
+		return false
+	}
+	return !p.matchCell(&stateWords, cell.text) && !p.matchCell(&faultWords, cell.text)
+}
+
+// isAmount reports whether text is a number of any size, with a comparison sign or a unit of any kind.
+func isAmount(text string) bool {
+	cursor := scanner{text: text}
+	cursor.skipSeparators("<>~")
+	cursor.skipSign()
+	_, wholeDigitCount := cursor.readNumber()
+	_, fractionDigitCount := cursor.readFraction(1)
+	unit := strings.TrimLeft(cursor.text, digits+".,:")
+	if unit != "" && (unit[0]|0x20) == 'e' {
+		unit = strings.TrimLeft(unit[1:], digits+"+-")
+	}
+	return wholeDigitCount+fractionDigitCount > 0 && (unit == "" || unit[0] == ' ' || !strings.ContainsAny(unit, digits))
+}
+
 // checkQuantityValue rejects a number or a flag that may be another probe's reading, the hour, or the loss of the sensor.
 func (p *rowParser) checkQuantityValue(column *extraColumn, cell location, isExcursion bool) error {
 	if p.options.TemperatureColumn != "" {
 		return nil
 	}
-	mayBeReading := column.mayBeProbe && isQuantity(cell.text) && !isFlag(strings.TrimSuffix(strings.TrimSuffix(cell.text, ".00"), ".0")) &&
-		(!isInteger(cell.text) || (column.index > 0 && !column.allowsCodes))
-	if mayBeReading || (column.mayBeHour && !p.hasClock && isInteger(cell.text)) {
+	if p.mayBeReading(column, cell.text) || (column.mayBeHour && !p.hasClock && isInteger(cell.text)) {
 		return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s in column %s may be a temperature or a time; set temperature_column if that column does not affect the readings",
 			cell.line, work.QuoteExcerpt(cell.text), work.QuoteExcerpt(column.name))
 	}
 	if isExcursion && column.mayDescribeSensor && !column.isMachine && !column.isIntermittent &&
-		p.checkedRowCount > 0 && cell.text != column.previous && slices.Contains(falseFlags, toLowerASCII(cell.text)) {
+		p.checkedRowCount > 0 && cell.text != column.previous && isFalseFlag(cell.text) {
 		return rejectValidity(cell)
 	}
 	return nil
+}
+
+// mayBeReading reports whether text may be the temperature of a probe at the position that the column names.
+func (p *rowParser) mayBeReading(column *extraColumn, text string) bool {
+	if !column.mayBeProbe || isFlag(strings.TrimSuffix(strings.TrimSuffix(text, ".00"), ".0")) || (isInteger(text) && (column.index == 0 || column.allowsCodes)) {
+		return false
+	}
+	value, isValid := ParseTemperature(text, p.unit.used)
+	isPlausible := isAirTemperature(value) || (value >= p.options.Minimum-limitMargin && value <= p.options.Maximum+limitMargin)
+	return (isValid && isPlausible) || (isQuantity(text) && (column.namesSeries || column.isMachine))
 }
 
 // checkSensorText allows a state such as "open" or "weak", or one name throughout, in a quantity column that may describe the sensor.

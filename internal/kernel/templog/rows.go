@@ -21,6 +21,10 @@ type rowParser struct {
 	missingCount int
 	// runStart is the index from which all readings are equal.
 	runStart int
+	// excursionStart is the index from which all readings are beyond the limits.
+	excursionStart int
+	// hasFractions is whether any temperature is no whole number in its own unit.
+	hasFractions bool
 	// hasZone is whether the first reading has its own zone, and hasClock whether any so far has a time of day.
 	hasZone, hasClock bool
 	// hasCertainTime is whether a reading so far has a timestamp that cannot be a compact date.
@@ -115,6 +119,9 @@ func (p *rowParser) parseRow(cells []string, line int) error {
 		p.runStart = len(p.readings)
 	}
 	p.readings = append(p.readings, Reading{Temperature: temperature, line: int32(line)})
+	if p.options.isAllowed(temperature) {
+		p.excursionStart = len(p.readings)
+	}
 	return nil
 }
 
@@ -179,6 +186,7 @@ func (p *rowParser) parseTemperatureCell(cells []string, line int) (temperature 
 	if unit, err = p.unit.selectValue(unit); err != nil {
 		return 0, false, err
 	}
+	p.hasFractions = p.hasFractions || value%quantityScale != 0
 	hundredths := convertToCelsius(value, unit)
 	if hundredths > maxTemperature {
 		return 0, false, rejectTemperature(line, text)

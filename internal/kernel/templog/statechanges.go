@@ -1,6 +1,7 @@
 package templog
 
 import (
+	"cmp"
 	"regexp"
 	"strings"
 )
@@ -20,6 +21,8 @@ type stateHistory struct {
 	// returnCount is the number of changes, each at a jump of the readings, back to earlierState.
 	returnCount  int
 	earlierState string
+	// hasReturned is whether any change led back to earlierState.
+	hasReturned bool
 	// deferredError rejects an unknown state, unless the readings explain it.
 	deferredError error
 }
@@ -36,10 +39,14 @@ func (p *rowParser) isZero(reading Temperature) bool {
 func (p *rowParser) trackState(column *extraColumn, cell string, temperature Temperature) error {
 	last := p.readings[len(p.readings)-1].Temperature
 	err := p.checkStuckState(column, temperature)
+	if err == nil && p.options.isAllowed(temperature) {
+		err = p.checkExcursionState(column, temperature)
+	}
 	column.changeCount++
 	if p.options.isAllowed(last) != p.options.isAllowed(temperature) {
 		column.crossingCount++
 	}
+	column.hasReturned = column.hasReturned || cell == column.earlierState
 	if cell == column.earlierState && measureStep(last, temperature) >= minJump {
 		column.returnCount++
 	}
@@ -65,6 +72,21 @@ func (p *rowParser) checkStuckState(column *extraColumn, next Temperature) error
 	}
 	if !isStuck || max(measureStep(first.Temperature, before.Temperature), measureStep(first.Temperature, next)) < minStep ||
 		strings.ContainsAny(column.previous, digits) || p.explainsStep(column, isZero) {
+		return nil
+	}
+	return rejectValidity(location{int(first.line), column.name + ": " + column.previous})
+}
+
+// checkExcursionState rejects the status that ends with the last reading if it lasted exactly as long as an excursion with a
+// discontinuity at an end, and does not explain it. A logger that is stopped and taken out gives such readings.
+func (p *rowParser) checkExcursionState(column *extraColumn, next Temperature) error {
+	isStatus := column.role == roleStatus || column.role == roleSeries || column.role == roleUnknown
+	if !isStatus || column.stateStart != p.excursionStart || p.options.TemperatureColumn != "" || strings.ContainsAny(column.previous, digits) {
+		return nil
+	}
+	first, before, last := p.readings[p.excursionStart], p.readings[max(0, p.excursionStart-1)], p.readings[len(p.readings)-1]
+	if max(measureStep(first.Temperature, before.Temperature), measureStep(last.Temperature, next)) < minAbruptStep ||
+		p.explainsStep(column, false) || p.matchCell(&startWords, column.previous) {
 		return nil
 	}
 	return rejectValidity(location{int(first.line), column.name + ": " + column.previous})
@@ -117,7 +139,15 @@ func (p *rowParser) checkStates() error {
 			column.previous = column.earlierState
 			return column.rejectChange(last, "the readings alternate with that column, so export one sensor or remove the column")
 		}
-		if err := p.checkStuckState(column, p.readings[len(p.readings)-1].Temperature); err != nil {
+		// Remarks are occasional, or all different. Names fill every row, and repeat.
+		if column.role == roleRemark && !column.hasRemark && column.changeCount > 0 && (column.changeCount < p.checkedRowCount-1 || column.hasReturned) &&
+			p.options.TemperatureColumn == "" {
+			last := location{int(p.readings[column.stateStart].line), column.previous}
+			column.previous = column.earlierState
+			return column.rejectChange(last, unknownColumnRemedy)
+		}
+		last := p.readings[len(p.readings)-1].Temperature
+		if err := cmp.Or(p.checkStuckState(column, last), p.checkExcursionState(column, last)); err != nil {
 			return err
 		}
 	}

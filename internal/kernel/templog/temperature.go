@@ -118,3 +118,9 @@ func isInteger(text string) bool {
 	_, digitCount := (&scanner{text: text[:min(len(text), 18)]}).readNumber()
 	return digitCount > 0 && digitCount == len(text)
 }
+
+// hasFraction reports whether text is a quantity that is no whole number.
+func hasFraction(text string) bool {
+	value, _, isValid := parseQuantity(text)
+	return isValid && value%quantityScale != 0
+}

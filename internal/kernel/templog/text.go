@@ -1,7 +1,6 @@
 package templog
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 
@@ -13,6 +12,9 @@ const maxCellTextBytes = 16 << 10
 
 // maxCachedTextBytes is the size from which each occurrence of a text counts toward maxCellTextBytes.
 const maxCachedTextBytes = 256
+
+// maxCellMatchCount bounds the distinct cells that matchCell looks up. Further ones match nothing.
+const maxCellMatchCount = 4096
 
 const checkMarks = "✓✔"
 
@@ -59,7 +61,7 @@ func (p *rowParser) readCellText(cell location) (textClass, error) {
 	}
 	// Texts that differ only in their numbers share an entry, unless a number may be an offset.
 	p.textKey = append(p.textKey[:0], cell.text[:min(len(cell.text), maxCachedTextBytes)]...)
-	if !bytes.ContainsAny(p.textKey, "+-") {
+	if !mayHoldOffset(p.textKey) {
 		for index, character := range p.textKey {
 			if isDigit(character) {
 				p.textKey[index] = '0'
@@ -92,16 +94,28 @@ func (p *rowParser) readCellText(cell location) (textClass, error) {
 	return class, nil
 }
 
+// mayHoldOffset reports whether text has a sign, other than a hyphen between the digits of a date or an identifier.
+func mayHoldOffset(text []byte) bool {
+	followsClock := false
+	for index, character := range text {
+		followsClock = followsClock || character == ':'
+		if character == '+' || (character == '-' && (followsClock || index == 0 || !isDigit(text[index-1]))) {
+			return true
+		}
+	}
+	return false
+}
+
 type cellMatchKey struct {
 	terms *vocabulary
 	text  string
 }
 
-// matchCell reports whether text, which readCellText has seen, consists of terms. A denied fault, as in "no error",
+// matchCell reports whether text consists of terms. A denied fault, as in "no error",
 // matches any terms, and an alarm with a direction matches those that include the direction.
 func (p *rowParser) matchCell(terms *vocabulary, text string) bool {
 	isMatch, isCached := p.cellMatches[cellMatchKey{terms, text}]
-	if !isCached && p.cellTextBytes <= maxCellTextBytes && len(text) <= maxValueBytes && !strings.ContainsAny(text, digits) && !isHexDump(text) {
+	if !isCached && len(p.cellMatches) < maxCellMatchCount && len(text) <= maxValueBytes && !strings.ContainsAny(text, digits) && !isHexDump(text) {
 		words := splitWords(text)
 		if directionWords.matchAny(words) {
 			words = slices.DeleteFunc(words, func(word string) bool { return limitWords.words[word] && !directionWords.words[word] })

@@ -41,7 +41,7 @@ func (t *table) collectTimedValues(row note) {
 	if !row.hasInstant() || otherSubjectWords.matchAny(row.label) {
 		return
 	}
-	text := timeRemnantPattern.ReplaceAllString(timePattern.ReplaceAllString(row.text, " @ "), "@ ")
+	text := row.removeTimes()
 	if text = thresholdPattern.ReplaceAllString(text, "$1 limit"); t.delimiter == ',' {
 		text = strings.ReplaceAll(text, ",", ";")
 	}

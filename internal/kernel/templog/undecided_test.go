@@ -1,12 +1,17 @@
 package templog_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
 	"github.com/kaldmark-port/tallyport/internal/kernel/templog"
+	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 	"github.com/kaldmark-port/tallyport/internal/knownbug"
 )
 
@@ -27,28 +32,73 @@ func formatLog(columnName, temperatures, cells string) string {
 	return strings.Join(lines, "\n") + "\n"
 }
 
+func parseLog(t *testing.T, input string, options templog.Options) (templog.Log, error) {
+	options.Minimum, options.Maximum = 2_00, 8_00
+	return templog.Parse(t.Context(), []byte(input), options)
+}
+
 func TestExportsWithPlausibleFalseReadingsAreRejected(t *testing.T) {
 	t.Parallel()
-	for _, testCase := range []struct{ bugID, name, input string }{
-		{"K11", "sensor offset", "Sensor offset,-5.0\n" + formatLog("", excursionTemperatures, "")},
-		{"K11", "bias", "Bias,60\n" + formatLog("", excursionTemperatures, "")},
-		{"K11", "offset column", formatLog("GPS offset", excursionTemperatures, "+02:00")},
-		{"W5", "sensors under a person's label", formatLog("Measured by", excursionTemperatures, "A|B")},
-		{"W5", "sensors under an operator's device", formatLog("Operator device", excursionTemperatures, "A|B")},
-		{"W5", "sensors under a door's label", formatLog("Door", excursionTemperatures, "front|rear")},
-		{"W5", "probe named after a light", formatLog("Light side probe", excursionTemperatures, "13.1|13.4")},
-		{"N10-6", "flag beside varying readings", formatLog("Flag", excursionTemperatures, "|Marked")},
-		{"N10-8", "fault code in the air's range", formatLog("", "4.1 4.3 -30 -30 4.2 4.4", "")},
-		{"N6-3", "constant decimals before a serial number", formatLog("Serial", "4 4 5 8 8 4", "75")},
+	for name, input := range map[string]string{
+		"sensor offset":                            "Sensor offset,-5.0\n" + formatLog("", excursionTemperatures, ""),
+		"bias":                                     "Bias,60\n" + formatLog("", excursionTemperatures, ""),
+		"offset column":                            formatLog("GPS offset", excursionTemperatures, "+02:00"),
+		"note below the header":                    strings.Replace(formatLog("", excursionTemperatures, ""), "\n", "\n,not connected\n", 1),
+		"sensors under a person's label":           formatLog("Measured by", excursionTemperatures, "A|B"),
+		"sensors under an operator's device":       formatLog("Operator device", excursionTemperatures, "A|B"),
+		"sensors under a door's label":             formatLog("Door", excursionTemperatures, "front|rear"),
+		"probe named after a light":                formatLog("Light side probe", excursionTemperatures, "13.1|13.4"),
+		"flag beside varying readings":             formatLog("Flag", excursionTemperatures, "|Marked"),
+		"fault code in the air's range":            formatLog("", "4.1 4.3 -30 -30 4.2 4.4", ""),
+		"only zeros":                               formatLog("", "0.0 0.0 0.0 0.0", ""),
+		"constant decimals before a serial number": formatLog("Serial", "4 4 5 8 8 4", "75"),
 	} {
-		t.Run(testCase.name, func(t *testing.T) {
-			t.Parallel()
-			var violation error
-			if log, err := templog.Parse(t.Context(), []byte(testCase.input), templog.Options{Minimum: 2_00, Maximum: 8_00}); err == nil {
-				violation = fmt.Errorf("got %d readings, expected a rejection", len(log.Readings))
-			}
-			knownbug.ExpectFailure(t, testCase.bugID, violation)
-		})
+		_, err := parseLog(t, input, templog.Options{})
+		if rejection, isRejection := errors.AsType[*work.Rejection](err); assert.True(t, isRejection, name) {
+			assert.Equal(t, work.CodeAmbiguousInput, rejection.Code, name)
+		}
+	}
+}
+
+func TestSelectedColumnDoesNotHideAnAdjustment(t *testing.T) {
+	t.Parallel()
+	for _, input := range []string{"Sensor offset,-5.0\n" + formatLog("", excursionTemperatures, ""), formatLog("Correction", excursionTemperatures, "0|-2")} {
+		_, err := parseLog(t, input, templog.Options{TemperatureColumn: "2"})
+		assert.ErrorContains(t, err, "is an adjustment", input)
+	}
+}
+
+// Each case formats two different histories, which give the same file. No rule on its bytes can be right for both.
+func TestDifferentHistoriesWithEqualFilesAreRejected(t *testing.T) {
+	t.Parallel()
+	writeFaultCodes := strings.NewReplacer("NaN", "-1.0").Replace
+	for bugID, files := range map[string][2]string{
+		"N10-8": {formatLog("", "4.1 4.3 -1.0 4.2", ""), writeFaultCodes(formatLog("", "4.1 4.3 NaN 4.2", ""))},
+		"N6-3": {
+			formatLog("Humidity", "4 4 4 4", "61|63|62|64"),
+			strings.Replace(strings.ReplaceAll(formatLog("", "4.61 4.63 4.62 4.64", ""), ".", ","), "\n", ",Humidity\n", 1),
+		},
+	} {
+		require.Equal(t, files[0], files[1])
+		var violation error
+		if log, err := parseLog(t, files[1], templog.Options{}); err == nil {
+			violation = fmt.Errorf("got %d readings, of which some are false", len(log.Readings))
+		}
+		knownbug.ExpectFailure(t, bugID, violation)
+	}
+}
+
+func TestDefectsInHarmlessWordsAreRejected(t *testing.T) {
+	t.Parallel()
+	for bugID, input := range map[string]string{
+		"W5":  formatLog("Door", excursionTemperatures, "0|1"), // The probes at doors 0 and 1.
+		"K11": "Channel 1,open\n" + formatLog("", excursionTemperatures, ""),
+	} {
+		var violation error
+		if log, err := parseLog(t, input, templog.Options{}); err == nil {
+			violation = fmt.Errorf("got %d readings, expected a rejection", len(log.Readings))
+		}
+		knownbug.ExpectFailure(t, bugID, violation)
 	}
 }
 
@@ -58,24 +108,41 @@ func TestValidExportsWithUnknownPartsAreRead(t *testing.T) {
 	for index := range datedRemarks {
 		datedRemarks[index] = "checked " + time.Date(2023, time.January, 1+index, 0, 0, 0, 0, time.UTC).Format(time.DateOnly)
 	}
-	for _, testCase := range []struct{ bugID, name, input string }{
-		{"N10-7", "changing location", formatLog("Location", excursionTemperatures, "Oslo|Drammen")},
-		{"N10-7", "changing mode", formatLog("Operating Mode", excursionTemperatures, "Continuous|Start-Stop")},
-		{"N10-7", "unknown status beside a step", formatLog("Trip status", excursionTemperatures, "In transit|At port")},
-		{"N10-7", "constant unknown status", formatLog("State", excursionTemperatures, "Texas")},
-		{"N10-7", "many dated remarks", formatLog("Remark", strings.Repeat("4.1 ", len(datedRemarks)), strings.Join(datedRemarks, "|"))},
-		{"N10-4", "setting in a footer", formatLog("", excursionTemperatures, "") + "Alarm 1,8.0 °C\n"},
-		{"N10-4", "unknown summary", formatLog("", excursionTemperatures, "") + "Degree minutes above,67.0\n"},
-		{"N10-4", "name with a word for a fault", "Customer: Bad Homburg Pharma\n" + formatLog("", excursionTemperatures, "")},
-		{"N10-7", "pass or fail", formatLog("Result", excursionTemperatures, "Pass|Fail")},
-		{"N10-7", "derived column", formatLog("MKT", excursionTemperatures, "4.3|6.1")},
-		{"K11", "unknown metadata", "Country,Norway\n" + formatLog("", excursionTemperatures, "")},
-		{"K11", "unknown column names", "Device Time,Vaccine temp\n2026-06-15 08:00,4.1\n2026-06-15 08:10,4.3\n"},
-		{"N6-8", "whole degrees before erratic integers", formatLog("Signal", "4 4 5 9 11 4", "3|5|2|4|1|5")},
+	for name, input := range map[string]string{
+		"status of the trip":           formatLog("Trip status", excursionTemperatures, "In transit|At port"),
+		"many dated remarks":           formatLog("Remark", strings.Repeat("4.1 ", len(datedRemarks)), strings.Join(datedRemarks, "|")),
+		"setting in a footer":          formatLog("", excursionTemperatures, "") + "Alarm 1,8.0 °C\n",
+		"unknown summary":              formatLog("", excursionTemperatures, "") + "Degree minutes above,67.0\n",
+		"name with a word for a fault": "Customer: Bad Homburg Pharma\n" + formatLog("", excursionTemperatures, ""),
+		"derived column":               formatLog("MKT", excursionTemperatures, "4.3|6.1"),
+		"unknown metadata":             "Country,Norway\n" + formatLog("", excursionTemperatures, ""),
+		"unknown column names":         "Device Time,Vaccine temp\n2026-06-15 08:00,4.1\n2026-06-15 08:10,4.3\n",
+	} {
+		_, err := parseLog(t, input, templog.Options{})
+		assert.NoError(t, err, name)
+	}
+}
+
+// Two sensors, a fault in an unknown language, or decimal commas give files of the same form.
+func TestValidExportsThatNeedAParameterAreRead(t *testing.T) {
+	t.Parallel()
+	selected := templog.Options{TemperatureColumn: "2"}
+	for _, testCase := range []struct {
+		bugID, name, input string
+		options            templog.Options
+	}{
+		{"N10-7", "changing location", formatLog("Location", excursionTemperatures, "Oslo|Drammen"), selected},
+		{"N10-7", "changing mode", formatLog("Operating Mode", excursionTemperatures, "Continuous|Start-Stop"), selected},
+		{"N10-7", "constant unknown status", formatLog("State", excursionTemperatures, "Texas"), selected},
+		{"N10-7", "pass or fail", formatLog("Result", excursionTemperatures, "Pass|Fail"), selected},
+		{"N6-8", "whole degrees before erratic integers", formatLog("Signal", "4 4 5 9 11 4", "3|5|2|4|1|5"), templog.Options{HasDecimalPoint: true}},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
-			_, err := templog.Parse(t.Context(), []byte(testCase.input), templog.Options{Minimum: 2_00, Maximum: 8_00})
+			log, err := parseLog(t, testCase.input, testCase.options)
+			require.NoError(t, err)
+			require.Len(t, log.Readings, 6)
+			_, err = parseLog(t, testCase.input, templog.Options{})
 			knownbug.ExpectFailure(t, testCase.bugID, err)
 		})
 	}

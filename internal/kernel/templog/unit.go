@@ -25,11 +25,13 @@ var (
 	scalingPattern = regexp.MustCompile(`tenths|hundredths|zehntel|multipl(y|ie)|divide|divisor|scal(e|ing) factor|(values?|temp[a-z]*) ?[x*×] ?10`)
 	// fahrenheitNamePattern matches other words for Fahrenheit in lowercase text.
 	fahrenheitNamePattern = regexp.MustCompile(`fah?renh|units?\W+imperial|[华華]氏|화씨|аренгейт`)
+	// otherScalePattern matches a value that names a scale without a conversion, in lowercase text.
+	otherScalePattern = regexp.MustCompile(`[:=,;|\t] ?(rankine|r.aumur)\W*$`)
 	// scaledUnitPattern matches a column name such as "Temp (0.1 °C)" or "Temp x10".
 	scaledUnitPattern = regexp.MustCompile(`\b0[.,]0*1|[x*×/] ?10+\b|tenth|hundredth|milli|(deci|centi)(deg|c|k|\b)|\b[mcd]°`)
 	// knownTemperatureNamePattern matches a column name of which every word is known not to name a unit.
 	knownTemperatureNamePattern = regexp.MustCompile(`^((temp|temp[e_]ratu(re?|ra|ur)|f_h?ler|fuehler|sonde|value|reading|actual|avg|average|mean|[abt]|type [jk]|` +
-		`ch|channel|probe|sensor|thermocouple|air|supply|return|cargo|product|pulp|usda|reefer|fridge|freezer|container|internal|external|ambient)( |$))*$`)
+		`ch|channel|probe|sensor|thermocouple|air|supply|return|cargo|product|pulp|usda|reefer|fridge|refrigerator|freezer|vaccine|food|core|room|storage|container|internal|external|ambient)( |$))*$`)
 	// unitRowPattern matches a metadata row that gives the unit, and not "Reefer unit: F".
 	unitRowPattern = regexp.MustCompile(`^\W*((temp[a-z]*|measurement)\W*)?(units?|scale|uom|einheit) ?[:=,;|\t]+ ?[^\s,;|]`)
 	// unitTopicPattern matches other text about a unit.
@@ -109,6 +111,7 @@ func (t *table) readColumnUnit(header location, hasPreamble bool) {
 func (t *table) readNoteUnit(note location, maxRank rank) {
 	units, text := findUnits(note.text), normalizeLabel(note.text)
 	isUnitRow := unitRowPattern.MatchString(text)
+	key, value := splitKeyValue(note.text)
 	// A unit beside a number may be that of the number alone.
 	level := min(maxRank, rankConstraint)
 	if quantityPattern.MatchString(text) || locationLetterPattern.MatchString(text) {
@@ -117,6 +120,10 @@ func (t *table) readNoteUnit(note location, maxRank rank) {
 	switch {
 	case maxRank > rankMention && scalingPattern.MatchString(text):
 		t.unit.addStatements(note, rankConstraint, scaledUnit)
+	case !isUnitRow && len(units) == 0 && unitWords.matchAny(splitWords(key)) && parseUnit(value) != "":
+		t.unit.addStatements(note, level, parseUnit(value))
+	case len(units) == 0 && otherScalePattern.MatchString(text):
+		t.unit.addStatements(note, level, scaledUnit)
 	case len(units) == 0 && fahrenheitNamePattern.MatchString(text):
 		t.unit.addStatements(note, level, "f")
 	case len(units) == 1 && (isUnitRow || unitPhrasePattern.MatchString(text)):

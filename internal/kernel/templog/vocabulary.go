@@ -35,7 +35,7 @@ func (v vocabulary) matchAll(words []string) bool {
 
 const (
 	probeTerms = `*sensor* probe probes thermocouple thermistor thermometer *fühler* *fuehler* *føler* givare capteur* sonde* sonda* voeler anturi
-		czujnik* датчик* *传感器* *探头*`
+		czujnik* senzor* sensör* érzékelő čidlo snímač andur jutikl* αισθητ* *センサ* *센서* датчик* *传感器* *探头*`
 	loggerTerms = `*logger* device* recorder *gerät* geraet* enregistreur apparei* dispositivo registrador`
 	validTerms  = `ok okay good normal valid pass passed fine nominal healthy ready online connected active running logging logged recording
 		start started stop stopped end gut gültig ordnung gestartet gestoppt verbunden bon valide normale bueno correcto válido valido goed normaal`
@@ -61,12 +61,38 @@ const (
 		firmware version checksum resolution accuracy page seite setpoint средн* мин* макс* *平均* *最大* *最小* *最高* *最低*`
 	periodTerms = `start* stop* end ended ende begin* finish* first last from period* creat* generat* export* print* download* upload* saved
 		report* date datum dato fecha calibrat* kalibr* expir* arriv* depart* erstellt début fin inicio inizio signed configur* activat*`
+	remarkTerms = `remark* note* comment* annotation* event* message* detail* info diagnostics action* mark marker marks
+		bemerkung* anmerkung* kommentar* notiz* ereignis* hinweis* remarque* événement* observa* comentario* nota notas opmerking* merknad* *备注*`
+	nameTerms = `*name* *nummer* *navn* naam nom nome nombre num* núm* id no nr sn n serial* série* serie* model* modèle *typ* tipo code class group category schema protocol build job study year week unit shelf zone carton* box* piece* make brand manufactur*
+		hersteller fabrica* vendor supplier software firmware version hardware fw app file* datei* format sep toa title titel plot sheet table
+		logger datalogger device recorder gerät geraet enregistreur apparei* dispositivo registrador instrument gateway
+		*container* conten* reefer trailer truck vehicle fahrzeug vessel ship* schiff voyage flight trip route booking order auftrag* reference ref
+		waybill awb invoice po consign* sendung* tracking carrier haulier forwarder driver fahrer customer client* kunde company firma société empresa
+		organi* owner operator opérateur operador user benutzer bediener author contact email phone address sender receiver recipient origin destination ziel
+		country land pays país city site location position standort ort lieu ubicación locatie sted room raum warehouse lager* facility department
+		area aisle bin block cabinet cell compartment deck hold lane level line row section sector slot tank tier tray van wagon wing emplacement
+		case copy cycle edition entry episode input item issue leg mission node package parcel part phase priority profile program* sequence session stage step
+		building floor dock bay gate rack station terminal port asset equipment produ* cargo goods ware commodity batch lot charge pallet* seal quantity weight
+		fridge freezer refrigerat* channel* kanal certificate project approved reviewed checked prepared by signature language mac imei
+		*型号* *序列号* *设备* *名称* *编号* модель серийн* устройств*`
+	documentTerms = `log logs logbook temperaturlogg temperaturdaten readout printout report* export* download* document summary statistics history chart graph list trace trend results overview info* *protokoll* *bericht*
+		*überwachung* *aufzeichnung* *verlauf* *registratie* rapport* relevé* enregistrement* suivi informe registro* control *报告* *记录* отч* журнал`
+	opaqueTerms = `lat latitude lon lng long longitude gps heading firmware version hash checksum crc weekday elapsed duration uptime`
+	levelTerms  = healthyTerms + ` open opened close closed shut ajar on off full idle standby charging
+		excellent strong fair medium moderate weak poor very dark bright offen auf zu geöffnet geschlossen ouverte fermée abierta cerrada`
+	settingTerms        = `set setpoint* target soll* consign* limit* threshold *grenz* interval*`
+	sensedQuantityTerms = humidityTerms + " " + intermittentTerms + ` co ppm oxygen ethylene volt* vbat* *spannung* tension power pressure *druck* pression presión`
+	calibrationTerms    = `cal calib calibration calibrazione calibración kalibrier* kalibrer* kalibra* étalonnage`
+	factorTerms         = `gain slope factor *faktor* facteur fattore multipl* divisor scale scaling skalierung`
+	adjustmentTerms     = factorTerms + ` *offset* bias intercept corr correction* correcci* correzion* correctie *korrek* *korrig* *abgleich* adj adjust* ajust*
+		trim drift shifted compensat* décalage`
+	doubtTerms = `simul* estimat* interpol* substitut* stale stuck suspect wrong ignor* disregard* discard* exclude excluded void dummy uncalibr* uncorrect* corrupt*`
 )
 
 // These vocabularies list what is known not to change the answer. A missing term causes a rejection.
 var (
 	// validStatusWords describe a reading that counts, and validDeviceWords the device that took it.
-	validStatusWords = newVocabulary(validTerms, limitTerms, "none idle auto mark marked in i o k restart restarted transit loaded loading unloaded unloading delivered arrived departed")
+	validStatusWords = newVocabulary(validTerms, limitTerms, "none idle auto mark marked in i o k restart restarted finished complete completed continuous transit loaded loading unloaded unloading delivered arrived departed")
 	validDeviceWords = newVocabulary(validTerms, probeTerms, loggerTerms, "reading data restart restarted")
 	// equipmentStateWords describe a valid reading only together with one of equipmentWords: "door open", but not "open".
 	equipmentWords      = newVocabulary(equipmentTerms)
@@ -78,13 +104,20 @@ var (
 		routine ditto same page continued summary statistics kontroll* geprüft beladen entladen contrôl* chargement revisado carga`)
 
 	// quantityWords name a column that holds neither a cargo's temperature nor a fact about its measurement.
-	quantityWords = newVocabulary(equipmentTerms, humidityTerms, intermittentTerms, personTerms, `set setpoint* target soll* consign* limit* threshold
-		*grenz* dew* taupunkt rosée co ppm oxygen ethylene vent* lat latitude lon lng long longitude gps odometer fuel rssi snr signal interval*
-		volt* vbat* *spannung* tension batt* bater* akku* pile *电池* *电压* pressure *druck* pression presión hpa kpa mbar
-		firmware version hash checksum crc weekday`)
+	quantityWords = newVocabulary(equipmentTerms, sensedQuantityTerms, settingTerms, personTerms, opaqueTerms, `dew* taupunkt rosée vent* odometer fuel
+		rssi snr signal batt* bater* akku* pile *电池* *电压* hpa kpa mbar mkt`)
+	// sensedQuantityWords have a sensor of their own, constantWords are set and not measured, and opaqueWords have values in any form.
+	sensedQuantityWords = newVocabulary(sensedQuantityTerms)
+	constantWords       = newVocabulary(settingTerms, "firmware version")
+	opaqueWords         = newVocabulary(opaqueTerms)
+	// qualifierWords leave the subject of a quantity's name unchanged.
+	qualifierWords = newVocabulary(statisticTerms, loggerTerms, identifierTerms, directionTerms, `rel relativ* abs absolut* atm* baro* point punto de du strength intensity
+		quality value reading remaining life charge input alarm percentage health duty frequency consumption factor exposure
+		concentration content lvl soc bars sea raw deg knots m km ft inside outside indoor outdoor in out int ext setting position satellites ch x y z o v mv pa kph mph kmh`)
 	humidityWords     = newVocabulary(humidityTerms)
 	intermittentWords = newVocabulary(intermittentTerms)
 	personWords       = newVocabulary(personTerms)
+	approvalWords     = newVocabulary("checked signed approved reviewed verified entered")
 	machineWords      = newVocabulary(mountingTerms, "power mains")
 	// interfaceWords name what a logger is connected to for a download, as in "Coupler detached".
 	interfaceWords = newVocabulary("coupler host usb dock cradle")
@@ -92,13 +125,19 @@ var (
 	amountWords = newVocabulary(`count* open* cycle* event* time s sec* min mins minutes h hours runtime status state mode level stage angle
 		output demand capacity load percent pct current rpm`)
 	// levelWords describe a machine or a signal.
-	levelWords = newVocabulary(healthyTerms, directionTerms, `open opened close closed shut ajar on off full idle standby charging
-		excellent strong fair medium moderate weak poor very dark bright offen auf zu geöffnet geschlossen ouverte fermée abierta cerrada`)
+	levelWords = newVocabulary(levelTerms, directionTerms)
+	// stateWords are values of another quantity, and no names of sensors.
+	stateWords = newVocabulary(levelTerms, `high low hi lo hoch niedrig haut haute bas basse alta alto baja bajo minor major speed slow fast progress done
+		ouvert fermé abierto cerrado aperta aperto chiusa chiuso aberta fechada dicht gesloten åpen åben lukket öppen stängd sealed locked unlocked door
+		ein aus an uit aan voll leer marche arrêt running run stopped active inactive auto cool cooling heat heating defrost* present absent outage restored
+		mains battery backup external shore genset grid diesel electric ac dc usb connected disconnected charged discharging empty critical alarm warning
+		light day night moving parked stationary still detected none`)
 	// These describe a valid reading in a column of faults, of a sensor's alarms, of validity, and of a probe's status.
 	noFaultWords       = newVocabulary(noFaultTerms)
 	noSensorAlarmWords = newVocabulary(noFaultTerms, directionTerms)
 	confirmationWords  = newVocabulary(healthyTerms, workingTerms, "high excellent")
 	workingProbeWords  = newVocabulary(healthyTerms, workingTerms, directionTerms, probeTerms, "within range full medium")
+	startWords         = newVocabulary(workingTerms, loggerTerms, "start started gestartet")
 	healthyWords       = newVocabulary(healthyTerms)
 	directionWords     = newVocabulary(directionTerms, "min max")
 	limitWords         = newVocabulary(limitTerms)
@@ -106,7 +145,7 @@ var (
 	rangeWords        = newVocabulary(rangeTerms)
 	rangeVerdictWords = newVocabulary(rangeTerms, limitTerms, "in out of outside inside non")
 	// excursionWords name a cause or an effect of a true excursion.
-	excursionWords = newVocabulary(rangeTerms, limitTerms, equipmentTerms, "out of outside non active open opened off offen geöffnet ouverte abierta loading unloading")
+	excursionWords = newVocabulary(rangeTerms, limitTerms, equipmentTerms, "out of outside non active open opened off offen geöffnet ouverte abierta loading unloading unloaded delivered arrived")
 	// absenceWords only say that a row has no reading.
 	absenceWords = newVocabulary("no not missing missed skipped available unavailable recorded data reading value sample")
 	// A column whose name has one of keyWords, and only rowKeyWords, identifies the row.
@@ -114,16 +153,15 @@ var (
 	rowKeyWords = newVocabulary(keyTerms, `event message msg packet frame uplink transaction request telemetry log report observation
 		row record entry sample reading measurement note ereignis`)
 	rowNumberWords = newVocabulary("index idx row record* rec sample* seq* line count counter cnt entry point scan lfd")
-	remarkWords    = newVocabulary(`remark* note* comment* annotation* event* message* detail* info diagnostics action* mark marker marks
-		bemerkung* anmerkung* kommentar* notiz* ereignis* hinweis* remarque* événement* observa* comentario* nota notas opmerking* merknad* *备注*`)
-	alarmWords = newVocabulary("*alarm* alert* allarm* excursion*")
+	remarkWords    = newVocabulary(remarkTerms)
+	alarmWords     = newVocabulary("*alarm* alert* allarm* excursion*")
 
 	// A summary row's label has one of statisticWords, and only summaryWords.
 	statisticWords = newVocabulary(statisticTerms, "longest")
 	summaryWords   = newVocabulary(statisticTerms, `temp* value values reading wert valeur valor c f k deg celsius fahrenheit number no nr of der de la
 		data log logging sample sampling dev deviation upper lower obere* untere* alarm humidity rh overall daily recorded s sec seconds minutes h hours
 		at on in to for the and was exceeded detected time date timestamp reached occurred measured observed spent cumulative longest excursion
-		above below over under out outside within range zone l d m am um zeit über unter le à el a`)
+		degree above below over under out outside within range zone l d m am um zeit über unter le à el a`)
 	extremumWords = newVocabulary("min max minim* maxim* massim* mínim* máxim* maks* highest lowest peak höchst* tiefst*")
 	// settingWords label a setting, of which a logger may have several.
 	settingWords = newVocabulary("*alarm* alert* limit* threshold* *grenz* zone level set setpoint* calibr* kalibr* version h l")
@@ -139,19 +177,42 @@ var (
 	periodWords = newVocabulary(periodTerms)
 	// durationWords explain a word for time that is not about the clock.
 	durationWords = newVocabulary("above below over under über unter range out within outside total elapsed interval* delay alarm* step recording logging response run transit *intervall* *dauer*")
+	// nameWords label a value that names something, and so may be any text. freeTextWords label a sentence.
+	nameWords     = newVocabulary(nameTerms)
+	freeTextWords = newVocabulary(remarkTerms, "descr* beschreibung warning* warnung attention caution notice important")
+	documentWords = newVocabulary(documentTerms)
 	// metadataWords name the subject of a title or a metadata row.
-	metadataWords = newVocabulary(probeTerms, loggerTerms, statisticTerms, periodTerms, equipmentTerms, `*temp* log logs data* *daten* données datos dati
-		*name* *nummer* *navn* naam nom nome num* núm* id no nr sn n model* modèle typ* tipo make brand manufactur* hersteller fabrica* vendor supplier software
-		hardware fw app file* datei* format sep toa title titel plot sheet table document descr* beschreibung comment* kommentar* note* remark* bemerkung* info*
-		*container* conten* reefer trailer truck vehicle fahrzeug vessel ship* schiff voyage trip route booking order auftrag* reference ref
-		consign* sendung* tracking carrier haulier forwarder driver fahrer customer client* kunde company firma société empresa organi* owner operator
-		opérateur operador user* benutzer bediener author contact email phone address sender receiver recipient origin destination to ziel
-		site location standort ort lieu ubicación locatie sted room raum warehouse lager* facility department station terminal port asset equipment
-		produ* cargo goods ware commodity load batch lot charge pallet seal quantity weight fridge freezer refrigerat* cold kühl* kjøle* monitor*
-		*alarm* alert* status state result mode sampl* rate frequency range delay memory channel* kanal certificate project
-		approved reviewed checked prepared signature confidential summary statistics history record* *protokoll* *bericht* mess* rapport* relevé*
-		informe registro* série* serie* language mac imei copyright www http* thank* test run demo example eof
-		 *温度* *型号* *序列号* *设备* *报告* температур* модель серийн* устройств* отч*`)
+	metadataWords = newVocabulary(probeTerms, loggerTerms, statisticTerms, periodTerms, equipmentTerms, nameTerms, documentTerms, `*temp* data* *daten*
+		données datos dati descr* beschreibung comment* kommentar* note* remark* bemerkung* to load cold kühl* kjøle* monitor*
+		*alarm* alert* status state result mode sampl* rate frequency range delay memory confidential record* mess*
+		copyright www http* thank* test run demo example eof *温度* температур*`)
+	// descriptiveWords say which probe, logger or readings a text is about, or that they work.
+	descriptiveWords = newVocabulary(validTerms, `sensor sensors probe probes thermocouple thermistor thermometer fühler fuehler føler givare capteur sonde sonda
+		temp temps temperature temperatures temperatur temperaturen temperatura* température températures temperatuur data reading readings
+		value values wert werte messwerte messdaten daten données datos dati measurement measurements measured taken collected stored shown raw follow*
+		clock time times unit units degree degrees celsius fahrenheit kelvin utc daily weekly hourly every
+		january february march april may june july august september october november december
+		internal external intern extern interne externe interno externo int ext built integrated digital analog wireless wired usb ntc ptc pt rtd stainless steel
+		air ambient core supply return glycol buffer* bottle vial front rear top bottom left right middle center centre side inside main placed installed
+		shelf store storage cooler chiller cabinet chamber walk kitchen lab laboratory clinic hospital ward system vaccine* pharma* food blood meat fish dairy
+		chilled frozen freeze fresh humidity chain calibrated factory traceable nist certified verified accepted released integrity qa enabled yes manual full keep compliant closed tabular rounded decimal one two current actual latest average
+		automatic* continuous periodic real electronic portable remote smart mini single multi dual bluetooth wifi cloud portal transport delivery
+		distribution dispatch logistics medical medicine* drug* insulin fruit produce seafood gel pack* during per by via this these
+		detail* setting* specification* all the an of and for with is are in alle der die das und für von de du des la le el del di`)
+	companyWords = newVocabulary("ltd inc llc corp gmbh ag")
+	// numericSubjectWords and thresholdWords explain a signed or fractional number, and otherUnitWords the number before them.
+	numericSubjectWords = newVocabulary(sensedQuantityTerms, settingTerms, `o dew* taupunkt batt* bater* akku* pile signal rssi snr lat latitude lon lng longitude gps
+		coord* position location version* ver v rev* firmware fw software hardware app model* generat* export* creat* by accuracy precision tolerance
+		uncertainty error genauigkeit auflösung précision precisión resolu* résolution store storage keep required operating carriage transport applied elevation length phone tel fax интервал* *间隔* weight gewicht volume size rate frequency delay
+		interval* *intervall* memory energy price cost range *bereich*`)
+	thresholdWords = newVocabulary(alarmTerms, rangeTerms, "*alarm* hysteres* seuil* límite* limiet* soglia umbral* *grens* *gräns* ideal between tmin tmax usl lsl *上限* *下限* h l ah al zone level")
+	otherUnitWords = newVocabulary("ms s sec* sek* min mins minut* h hr hrs hour* std d day* month* year* v mv ma mah kg g t lb lbs m km cm mm l ml cbm kb mb db dbm hz hpa kj")
+	degreeWords    = newVocabulary("deg* grad grados gradi graden grader graus")
+	// A label of only calibrationLabelWords is that of an adjustment. With one of calibrationRecordWords, it describes the procedure.
+	calibrationWords       = newVocabulary(calibrationTerms)
+	calibrationLabelWords  = newVocabulary(calibrationTerms, probeTerms, "temp* value constant result error wert user field ch channel c f k")
+	calibrationRecordWords = newVocabulary("point* *punkt* at reference standard last next due temp*")
+	noAdjustmentWords      = newVocabulary("none no off disabled keine aucun aucune")
 )
 
 // These vocabularies list subjects that can change the answer. They prevail over those above.
@@ -160,32 +221,38 @@ var (
 		ungültig* panne fallo falla guasto disconnect* unplug* detached offline malfunction* unreliable circuit *bruch* ошибк* *故障*`)
 	negationWords = newVocabulary("no none without false kein keine aucun aucune sans sin geen ingen")
 	// measurementWords mark text about how a reading was taken.
-	measurementWords = newVocabulary(probeTerms, loggerTerms, `reading* value* messwert* calibr* kalibr* test* simul* estimat* interpol* substitut* stale
-		stuck suspect wrong ignor* disregard* discard* exclu* void dummy not nicht adjust* sync* wire* wiring cable`)
-	unitWords = newVocabulary(`scale skala échelle escala *einheit* unité* unidad* unità eenheid enhet enhed yksikkö jednostk* birim* grad grader graden
+	measurementWords = newVocabulary(probeTerms, loggerTerms, doubtTerms, adjustmentTerms, `reading* value* messwert* calibr* kalibr* exclu* test* not nicht sync* wire* wiring cable`)
+	recordingWords   = newVocabulary(loggerTerms, "*temp* data *daten* données datos dati reading* value* messwert* measurement* messung* mesure* medición mediciones misur* meting* *温度* температур* clock uhr horloge reloj")
+	doubtWords       = newVocabulary(doubtTerms)
+	adjustmentWords  = newVocabulary(adjustmentTerms)
+	factorWords      = newVocabulary(factorTerms)
+	// pendingWords turn "applied" into "not yet applied".
+	pendingWords = newVocabulary("not never be")
+	unitWords    = newVocabulary(`scale skala échelle escala *einheit* unité* unidad* unità eenheid enhet enhed yksikkö jednostk* jednotk* mértékegység birim* grad grader graden
 		grados gradi graus degrés customary rankine réaumur единиц* градус* *单位* *単位* *단위*`)
 	zoneWords = newVocabulary(`clock dst *zeitzone* *tijdzone* *tidszon* *tidssone* timezone uhr horloge reloj klok* fuso fuseau huso horari* horári*
 		orari* strefa aikavy* *sommertid* zomertijd пояс *时区* *タイムゾーン* *시간대*`)
 
 	// unmeasuredWords rule out a column as the measured temperature.
-	unmeasuredWords = newVocabulary(`set* target* alarm* limit* threshold* status* dew* soll* consign* *grenz* taupunkt rosée delta diff* deviation offset
+	unmeasuredWords = newVocabulary(doubtTerms, `change rate error set* target* alarm* limit* threshold* status* dew* soll* consign* *grenz* taupunkt rosée delta diff* deviation offset
 		temps tempo template`)
 	// locationWords can tell where a probe is, and mountingWords can beside a word for one.
-	locationWords   = newVocabulary(locationTerms)
-	mountingWords   = newVocabulary(mountingTerms, "long by")
-	sideWords       = newVocabulary("side near end")
-	probeWords      = newVocabulary(probeTerms)
-	sensorWords     = newVocabulary(probeTerms, loggerTerms, "signal crc checksum")
-	readingWords    = newVocabulary("temp* t data reading* value* measurement*")
-	identifierWords = newVocabulary(identifierTerms, "name serial sn")
-	qualityWords    = newVocabulary("quality qualität health")
-	positionWords   = newVocabulary(limitTerms, "door lid fan compressor tür porte puerta")
+	locationWords    = newVocabulary(locationTerms)
+	mountingWords    = newVocabulary(mountingTerms, "long by")
+	prepositionWords = newVocabulary("at near beside behind next")
+	probeWords       = newVocabulary(probeTerms)
+	sensorWords      = newVocabulary(probeTerms, loggerTerms, "signal crc checksum")
+	readingWords     = newVocabulary("temp* t data reading* value* measurement*")
+	identifierWords  = newVocabulary(identifierTerms, "name serial sn")
+	qualityWords     = newVocabulary("quality qualität health")
+	positionWords    = newVocabulary(limitTerms, "door lid fan compressor tür porte puerta")
 	// seriesWords name a column whose value is the same for all readings of one series.
 	seriesWords = newVocabulary(probeTerms, loggerTerms, `channel* ch kanal canal *container* conten* reefer* trailer* truck* vehicle* asset* unit
 		fridge freezer tracker node mac imei zone timezone tz offset dst`)
 	sensorNameWords = newVocabulary(probeTerms, "logger device channel ch kanal canal container reefer zone id no nr number")
 	serialWords     = newVocabulary("serial* serie* série sn n")
 	statusWords     = newVocabulary("*status* state quality qc flag* condition health zustand qualität état statut estado stato tilstand")
+	journeyWords    = newVocabulary("trip shipment voyage delivery transport transit arrival departure")
 	validityWords   = newVocabulary("valid* gültig* ok connected online")
 )
 
@@ -210,7 +277,7 @@ func deniesFault(words []string) bool {
 // Beside a word for a probe or a reading, withdrawalWords report a fault, and so do negated operationWords.
 var (
 	withdrawalWords = newVocabulary("removed lost simulated")
-	operationWords  = newVocabulary("ok valid ready online connected active working responding found present attached inserted plugged verbunden angeschlossen")
+	operationWords  = newVocabulary("ok valid ready online connected active working responding found present use usable calibrated attached inserted plugged verbunden angeschlossen")
 )
 
 var denialWords = newVocabulary(probeTerms, `no none without false kein keine aucun aucune sans sin geen ingen detected

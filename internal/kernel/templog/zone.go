@@ -21,7 +21,7 @@ var (
 	// knownTimeNamePattern matches a column name of which every word is known not to name a zone.
 	knownTimeNamePattern = regexp.MustCompile(`^(([ymdhsfj]+|t+|z|ts|am|pm|iso|(date|time|stamp|log|sample|reading|record)+|` +
 		`datum|dato|data|fecha|horodatage|et|y|e|und|og|och|en|(uhr)?zeit(punkt|stempel)?|clock|hours?|heure|h?ora|tijd|tid(spunkt)?|klokke(slett)?|` +
-		`created|recorded|logged|measured|measurement|event|gps|start|end|and|at|of|for|in|every|frequency|min)( |$))*$`)
+		`device|logger|created|recorded|logged|measured|measurement|event|gps|start|end|and|at|of|for|in|every|frequency|min)( |$))*$`)
 	bareOffsetPattern = regexp.MustCompile(`[-+] ?\d`)
 )
 

@@ -1,0 +1,99 @@
+package templog
+
+import (
+	"slices"
+	"strings"
+)
+
+// removeTimes returns the row's text with "@" for each date and time.
+func (n note) removeTimes() string {
+	return timeRemnantPattern.ReplaceAllString(timePattern.ReplaceAllString(n.text, "${1} @ "), "@ ")
+}
+
+// hasHarmlessText reports whether the words of a row outside the table are known to leave the readings valid.
+func (n note) hasHarmlessText(options Options) bool {
+	key, value := splitKeyValue(strings.Replace(n.removeTimes(), "? ", ":", 1))
+	keyWords := splitWords(key)
+	isStatus, isFreeText := statusWords.matchAny(keyWords), freeTextWords.matchAny(keyWords)
+	switch {
+	case deniesFault(n.words), verdictWords.matchAll(n.words), n.isSummary():
+		return true
+	case nameWords.matchAny(keyWords) && value != "" && !isStatus && !isFreeText:
+		return isHarmlessName(keyWords, value)
+	case doubtWords.matchAny(n.words) && !journeyWords.matchAny(n.words):
+		return isFalseFlag(value)
+	case options.Unit != "" && (unitWords.matchAny(n.words) || len(findUnits(n.text)) > 0),
+		options.TimeZone != "" && (zoneWords.matchAny(n.words) || len(findZones(n.text)) > 0):
+		return true
+	case value == "":
+		return isHarmlessPhrase(key)
+	case isFreeText:
+		isDescription := !remarkWords.matchAny(keyWords) && metadataWords.matchAny(keyWords) && classifyText(splitWords(value)) >= textUnknown
+		return isDescription || isHarmlessPhrase(value) || isMissingValue(value)
+	default:
+		return isHarmlessSetting(keyWords, value)
+	}
+}
+
+// isHarmlessName allows any value, except a sentence or a denial in place of the name of the logger or its probe.
+func isHarmlessName(key []string, value string) bool {
+	const minSentenceWords = 3
+	words := splitWords(value)
+	isSentence := isNegated(words) || (len(key) == 1 && len(words) >= minSentenceWords && !areKnownWords(words) && !isProperName(value))
+	return !sensorWords.matchAny(key) || strings.ContainsAny(value, digits) || !isSentence
+}
+
+// isHarmlessSetting requires a known good value of the probe, its calibration or a status, and allows any value of another subject.
+func isHarmlessSetting(key []string, value string) bool {
+	words, isAboutProbe := splitWords(value), probeWords.matchAny(key) || calibrationWords.matchAny(key)
+	switch {
+	case equipmentWords.matchAny(key), alarmWords.matchAny(key), isZoneLabel(key):
+		return true
+	case isFlag(value) && (validityWords.matchAny(key) || slices.Contains(key, "calibrated") || slices.Contains(key, "applied")):
+		return !isFalseFlag(value) || (value == "0" && adjustmentWords.matchAny(key))
+	case isMissingValue(value):
+		return len(key) == 0 || !probeWords.matchAll(key)
+	case len(words) == 0:
+		return !isAboutProbe || !strings.Contains(value, "@") || periodWords.matchAny(key) || areKnownWords(key)
+	case isAboutProbe:
+		return strings.ContainsAny(value, digits) || (areKnownWords(words) && !isFalseFlag(value))
+	case statusWords.matchAny(key) && !numericSubjectWords.matchAny(key) && !periodWords.matchAny(key):
+		return classifyText(words) >= textEvent || (!strings.ContainsAny(value, digits) && len(value) > 1 && areKnownWords(words))
+	default:
+		return metadataWords.matchAny(key) || isDigit(value[0]) || isHarmlessPhrase(value)
+	}
+}
+
+// isHarmlessPhrase reports whether text is a title, a name, or about another subject than the measurement. That subject
+// can be ruled out only in a known language, so a sentence without a known word is not harmless.
+func isHarmlessPhrase(text string) bool {
+	words := splitWords(text)
+	isTitle := documentWords.matchAny(words) || companyWords.matchAny(words)
+	switch {
+	case probeWords.matchAny(words), calibrationWords.matchAny(words), adjustmentWords.matchAny(words):
+		lastWord := words[len(words)-1:]
+		return !isNegated(words) && (areKnownWords(words) || documentWords.matchAny(lastWord) || (isTitle && isProperName(text)))
+	case recordingWords.matchAny(words) && !alarmWords.matchAny(words):
+		isProduct := isProperName(text) && areKnownWords(words[len(words)-1:])
+		return !isNegated(words) && (areKnownWords(words) || isTitle || isProduct)
+	case isNegated(words) && (operationWords.matchAny(words) || sensorWords.matchAny(words)), getCell(words, 0) == "out" && !isRangeVerdict(words[:min(3, len(words))]):
+		return false
+	default:
+		return len(words) <= 1 || isProperName(text) || metadataWords.matchAny(words) || eventWords.matchAny(words) || descriptiveWords.matchAny(words)
+	}
+}
+
+func isNegated(words []string) bool {
+	return slices.Contains(words, "not") || slices.Contains(words, "nicht") || negationWords.matchAny(words[:min(1, len(words))])
+}
+
+// areKnownWords reports whether no word can say that a reading is false. A compound such as "Sensorausfall" can.
+func areKnownWords(words []string) bool {
+	return !slices.ContainsFunc(words, func(word string) bool {
+		single := []string{word}
+		if len(word) == 1 || descriptiveWords.matchAny(single) || nameWords.matchAny(single) || documentWords.matchAny(single) || otherUnitWords.matchAny(single) {
+			return false
+		}
+		return probeWords.matchAny(single) || recordingWords.matchAny(single) || !metadataWords.matchAny(single)
+	})
+}
