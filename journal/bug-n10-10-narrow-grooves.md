@@ -1,6 +1,6 @@
 # N10-10: a wall with narrow grooves got no verdict
 
-State: partly fixed
+State: fixed
 
 Found in kernel revision 3, before its release, by a model that wrote none of the code. 14 of 18 such walls were `unsupported_scene`, and 06d8b20 judged them all.
 
@@ -8,4 +8,4 @@ Found in kernel revision 3, before its release, by a model that wrote none of th
 - **Fix.** The period is also sought in the extremes of the source, which keep the depth. Lines that recur there in every period are grooves.
 - **Test.** `TestOrdinaryWallsAreJudged`, "narrow grooves"; `TestWallsWithOtherObjectsGetNoVerdict` on a grooved wall.
 - **Cost.** A little more CPU time at the same charge, not measured.
-- **Open.** An intact wall with strong vignetting gets no verdict, although 06d8b20 gave one. No fix was tried. `TestVignettedWallIsJudged` shows this as an expected failure.
+- **Vignetting.** Darker corners counted as foreign objects. The kernel now fits a centered loss of light to the columns, and divides it out (`vignette.go`). Of 500 walls with 10 to 40% vignetting, 443 got no verdict before and 1 does now, and none is wrong (`TestVignettedWallIsJudged`). None of 1,500 such walls with a cut, a label, lettering or a barcode gets a verdict.

@@ -261,24 +261,47 @@ func TestIntactPlatesAreRead(t *testing.T) {
 	}
 }
 
-func TestIntactPlatesWithNearbyMarksAreAlwaysRead(t *testing.T) {
+func TestNumbersOnStripesAreAlwaysRead(t *testing.T) {
 	t.Parallel()
-	for bugID, change := range map[string]func(*generatedPlate){
-		"N10-9": (*generatedPlate).paintOnStripes,
-		"N6-10": func(p *generatedPlate) {
-			p.addBorder(3, 225)
-			p.addDisc(p.cellSize/2, 30)
-		},
-	} {
-		var violation error
-		for seed := uint64(0); seed < 100 && violation == nil; seed++ {
-			generated := generatePlate(rand.New(rand.NewPCG(seed, 1)))
-			if change(generated); generated.read(t) == "" {
-				violation = fmt.Errorf("the intact plate of seed %d is unreadable", seed)
-			}
+	checkSeed := func(seed uint64) error {
+		generated := generatePlate(rand.New(rand.NewPCG(seed, 1)))
+		generated.paintOnStripes()
+		if actual := generated.read(t); actual != generated.text {
+			require.Empty(t, actual)
+			return fmt.Errorf("the intact number of seed %d is unreadable", seed)
 		}
-		knownbug.ExpectFailure(t, bugID, violation)
+		return nil
 	}
+	// A fragment of a stripe has the size of a character.
+	require.NoError(t, errors.Join(checkSeed(84), checkSeed(97), checkSeed(409)))
+	// A stripe starts at the last character, as a bar that covers one does.
+	knownbug.ExpectFailure(t, "N10-9", checkSeed(236))
+}
+
+func TestSliverAtTheEdgeOfAShadowIsNoticed(t *testing.T) {
+	t.Parallel()
+	generated := generatePlate(rand.New(rand.NewPCG(959, 1)))
+	generated.coverPart(generated.IntN(256))
+	generated.addShadow(75 + generated.IntN(20))
+	if generated.IntN(4) == 0 {
+		generated.rotate()
+	}
+	require.Empty(t, generated.read(t))
+}
+
+// The plate equals one whose last character is erased except for one cell, and which must not be read.
+func TestPlateWithABlackSpeckIsRead(t *testing.T) {
+	t.Parallel()
+	const cellSize = 4
+	intact, erased := sample.DrawPlate("AB123 ", cellSize), sample.DrawPlate("AB123L", cellSize)
+	fillBox(intact, image.Rect(33*cellSize, 3*cellSize, 34*cellSize, 4*cellSize), 30)
+	fillBox(erased, image.Rect(33*cellSize, 4*cellSize, 38*cellSize, 10*cellSize), 225)
+	require.Equal(t, erased.Pix, intact.Pix)
+	var violation error
+	if generated := (generatedPlate{Rand: rand.New(rand.NewPCG(1, 1)), picture: intact}); generated.read(t) == "" {
+		violation = errors.New("an intact plate with a speck is unreadable")
+	}
+	knownbug.ExpectFailure(t, "N6-10", violation)
 }
 
 func TestDefectivePlatesAreNeverMisread(t *testing.T) {
@@ -410,23 +433,32 @@ func TestOrdinaryWallsAreJudged(t *testing.T) {
 	})
 }
 
+// addVignette darkens the corners by 10 to 40%, by a power of the radius or by the cosine-fourth law of a lens.
+func addVignette(random *rand.Rand, wall *image.Gray) *image.Gray {
+	center, loss, exponent, isLens := wall.Rect.Max.Div(2), 0.1+0.3*random.Float64(), 2+2*random.Float64(), random.IntN(2) == 0
+	for offset, luminance := range wall.Pix {
+		radius := math.Hypot(float64(offset%wall.Stride-center.X), float64(offset/wall.Stride-center.Y)) / math.Hypot(float64(center.X), float64(center.Y))
+		secantSquare := 1 + (1/math.Sqrt(1-loss)-1)*radius*radius
+		gain := 1 / (secantSquare * secantSquare)
+		if !isLens {
+			gain = 1 - loss*math.Pow(radius, exponent)
+		}
+		wall.Pix[offset] = uint8(gain * float64(luminance))
+	}
+	return wall
+}
+
 func TestVignettedWallIsJudged(t *testing.T) {
 	t.Parallel()
-	wall, _ := sample.DrawContainer(1, 640, 480, 0)
-	for offset, luminance := range wall.Pix {
-		x, y := offset%640-320, offset/640-240
-		wall.Pix[offset] -= uint8(int(luminance) * (x*x + y*y) * 30 / (100 * 400 * 400))
-	}
-	var violation error
-	if verdict := judgeWall(t, rand.New(rand.NewPCG(1, 1)), wall); verdict != "damaged false" {
-		require.Empty(t, verdict)
-		violation = errors.New("an intact wall with 30% vignetting gets no verdict")
-	}
-	knownbug.ExpectFailure(t, "N10-10", violation)
+	checkGeneratedImages(t, "vignetted wall", 97, func(t *testing.T, random *rand.Rand) (expected, actual string) {
+		dentCount := random.IntN(2) * random.IntN(4)
+		return fmt.Sprint("damaged ", dentCount > 0), judgeWall(t, random, addVignette(random, generateWall(random, dentCount)))
+	})
 }
 
 func TestWallsWithOtherObjectsGetNoVerdict(t *testing.T) {
 	t.Parallel()
+	const vignettedSuffix = " on a vignetted wall"
 	for name, addObject := range map[string]func(random *rand.Rand, wall *image.Gray, x, y, luminance int){
 		"full-height cut": func(random *rand.Rand, wall *image.Gray, x, _, luminance int) {
 			fillBox(wall, image.Rect(x, 0, x+2+random.IntN(1<<random.IntN(7)), wall.Rect.Dy()), luminance)
@@ -456,11 +488,14 @@ func TestWallsWithOtherObjectsGetNoVerdict(t *testing.T) {
 		},
 	} {
 		for suffix, generate := range map[string]func(*rand.Rand, int) *image.Gray{
-			"": generateWall, " on an elongated wall": generateElongatedWall, " on a grooved wall": generateGroovedWall,
+			"": generateWall, " on an elongated wall": generateElongatedWall, " on a grooved wall": generateGroovedWall, vignettedSuffix: generateWall,
 		} {
 			checkGeneratedImages(t, name+suffix, 0, func(t *testing.T, random *rand.Rand) (expected, actual string) {
 				wall := generate(random, 0)
 				addObject(random, wall, random.IntN(wall.Stride-40), random.IntN(wall.Rect.Dy()-40), (235+random.IntN(80))%256)
+				if suffix == vignettedSuffix {
+					addVignette(random, wall)
+				}
 				return "no verdict", judgeWall(t, random, wall)
 			})
 		}

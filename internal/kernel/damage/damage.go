@@ -69,7 +69,9 @@ func Run(ctx context.Context, meter *work.Meter, header raster.Header, input []b
 	if err != nil {
 		return Result{}, err
 	}
-	padded := resamplePlane(plane)
+	lens := estimateVignette(plane)
+	extremes = raster.Extremes{Lowest: lens.correctPlane(extremes.Lowest), Highest: lens.correctPlane(extremes.Highest)}
+	padded := resamplePlane(lens.correctPlane(plane))
 	edges := computeEdgeMap(padded)
 	wall, err := inspectScene(padded, edges, extremes)
 	if err != nil {

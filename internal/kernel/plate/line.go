@@ -85,7 +85,7 @@ func listDistantBoxes(line []image.Rectangle, components []component) (boxes []i
 
 // isComplete reports whether no other component could be, or hide, a glyph of line. Without this
 // check a broken or covered glyph would yield a shorter, wrong text.
-func isComplete(line []image.Rectangle, components []component) bool {
+func (c *candidate) isComplete(line []image.Rectangle, components []component) bool {
 	bounds, height := computeBounds(line), line[0].Dy()
 	band := image.Rect(bounds.Min.X-maxGapHeights*height, bounds.Min.Y, bounds.Max.X+maxGapHeights*height, bounds.Max.Y)
 	for _, other := range components {
@@ -98,7 +98,8 @@ func isComplete(line []image.Rectangle, components []component) bool {
 		// next glyph would start.
 		isTaller := other.box.Min.Y < bounds.Min.Y-height/8 && other.box.Max.Y > bounds.Max.Y+height/8
 		isFrame := bounds.In(other.box) || (isTaller && !other.box.Overlaps(bounds.Inset(-height/4)))
-		if other.box.Overlaps(band) && !isSpeck && !isHyphen && !isFrame && !slices.Contains(line, other.box) {
+		if other.box.Overlaps(band) && !isSpeck && !isHyphen && !isFrame && !slices.Contains(line, other.box) &&
+			!isStripeFragment(c.plane, other.box, c.contrast) {
 			return false
 		}
 	}

@@ -52,12 +52,13 @@ func findCandidates(ctx context.Context, meter *work.Meter, finest raster.Plane)
 			}
 			layers = append(layers, layer{pyramid[level], level, components})
 			for _, line := range groupLines(components) {
+				line = trimStripeFragments(pyramid[level], line)
 				bounds := computeBounds(line)
 				found := candidate{
 					plane: pyramid[level], class: uint8(class), glyphCount: len(line), glyphHeight: line[0].Dy() << level,
 					level: level, bounds: scaleRectangle(bounds, level), contrast: measureContrast(pyramid[level], bounds),
 				}
-				if len(line) <= maxGlyphCount && alignedCount+len(line) <= maxAlignedGlyphs && isComplete(line, components) {
+				if len(line) <= maxGlyphCount && alignedCount+len(line) <= maxAlignedGlyphs && found.isComplete(line, components) {
 					alignedCount += found.recognizeGlyphs(meter, line)
 				}
 				if found.text != "" {

@@ -45,7 +45,8 @@ var spaceRowOffsets = spaceColumn{-20, -13, -8, -4, 0, 4, 8, 13, 20}
 func (s *spaceScanner) isBlank(origin glyph, direction, width int, next *glyph) bool {
 	cellSize := origin.getCellSize()
 	s.remnantMass = 0
-	tolerance, background := s.errorLimit*origin.contrast/errorScale, origin.background
+	noiseTolerance := s.errorLimit * origin.contrast / errorScale
+	tolerance, background := noiseTolerance, origin.background
 	if next != nil { // The edge of a shadow may lie between the glyphs.
 		tolerance += min(abs(next.background-background), maxShadowPercent*origin.contrast/100)
 	}
@@ -63,7 +64,7 @@ func (s *spaceScanner) isBlank(origin glyph, direction, width int, next *glyph) 
 		offset := direction * (origin.window.Dx()/2 + distance)
 		column := s.measureColumn(&origin, offset, background)
 		markedRows := column.listMarkedRows(background, tolerance)
-		if len(markedRows) > 0 && s.isBackground(&column, tolerance) {
+		if len(markedRows) > 0 && s.isBackground(&column, noiseTolerance) {
 			background, _ = measureSpread(column[:])
 			continue
 		}
