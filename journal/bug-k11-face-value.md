@@ -8,5 +8,5 @@ Known before: the manual listed these as limits.
 - **Fix.** A row in unknown words rules out the default unit and zone. A value that only a jump reaches may be a fault code. Unix time needs a column that is named as a time, or plausible values. A fault that gives plausible values cannot be noticed, and a row with a known key, such as `Location: Oslo`, is not taken as a zone.
 - **Test.** `TestDefectiveExportsAreReadCorrectlyOrRejected`, "unit or zone in other words", "fault code" and "counter instead of a time", which fails on revision 2.
 - **Cost.** Kernel revision 3. [The common entry](cold-chain-accounting.md) has the design and the rejection rates.
-- **Open.** An offset under a label that may mean something else is ignored: the rows `Sensor offset,-5.0` and `Bias,60`, and a column `GPS offset`. The file does not say whether it was already applied. `TestExportsWithPlausibleFalseReadingsAreRejected` shows this as an expected failure.
-  Harmless unknown words, as in `Country,Norway` or `Vaccine temp`, require `unit` or `time_zone`; see `TestValidExportsWithUnknownPartsAreRead`.
+- **Adjustments and notes.** `Sensor offset,-5.0` and `Probe in ice bath` were ignored, because one known word or a plain number made a row harmless. Each number now needs a label that explains it (`adjustment.go`), and text about the measurement needs known words (`notetext.go`). `TestShipmentsWithFalseReadingsAreRejected` and `TestSelectedColumnDoesNotHideAnAdjustment` show it. A logger that reports an offset which it has applied is rejected too, unless the label says `applied`.
+- **Open.** A fault that reads as a name, such as `Channel 1,open`, is ignored; see `TestDefectsInHarmlessWordsAreRejected`. So are a remark such as `add 5 degrees` beside a reading within the limits, and an unsigned integer above 10 under an unknown label.

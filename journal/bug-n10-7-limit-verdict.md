@@ -8,4 +8,5 @@ Found in kernel revision 3, before its release, by a model that wrote none of th
 - **Fix.** Verdicts on the limits are known as cells and as column names. An unknown word is accepted if it follows from the readings: in a status column, if it marks exactly the excursions and they vary gradually; in an alarm column, if they neither jump nor stick.
 - **Test.** `TestExportsThatResembleDefectsAreRead`, "verdict on the limits" and "unknown status that follows from gradual readings".
 - **Cost.** An unknown word for a fault is accepted if the false readings look like such an excursion.
-- **Open.** A changing `Location` or `Operating Mode`, other unknown statuses and over 16 KiB of distinct remarks need `temperature_column`. Two sensors, or a fault in an unknown language, have the same structure. `TestValidExportsWithUnknownPartsAreRead` shows this as an expected failure.
+- **Other columns.** A trip's status, an `MKT` column and remarks that differ only in a date are read; see `TestValidExportsWithUnknownPartsAreRead`.
+- **Open.** A changing `Location` or `Operating Mode`, and statuses or notes in unknown words, need `temperature_column`. Two sensors, or a fault in an unknown language, have the same structure. `TestValidExportsThatNeedAParameterAreRead` shows this as an expected failure.

@@ -8,4 +8,5 @@ Found in kernel revision 3, before its release, by a model that wrote none of th
 - **Fix.** A ramp that stops with a large step is rejected, and so are jumps to ±32.77, the limits of a 16-bit register. A reading that settles into the job's limits is no fault code. Counting every large step failed: it rejected cryogenic cargo.
 - **Test.** `TestDefectiveExportsAreReadCorrectlyOrRejected`, "consecutive fault codes"; `TestLoggerThatSettlesInDryIceIsRead`.
 - **Cost.** None measured.
-- **Open.** A fault code within -35 to 50 °C and without a status, such as -30, has the same bytes as a true excursion, and counts. `TestExportsWithPlausibleFalseReadingsAreRejected` shows this as an expected failure.
+- **Codes within -35 to 50 °C.** A probe has a lag and noise, so a run that leaves the limits in one step, keeps one value and returns in one step is rejected (`isDropout`). `TestShipmentsWithFalseReadingsAreRejected`, "fault code", shows it. A true excursion of that shape needs `temperature_column`. The step sizes are reasoned, not measured on real probes.
+- **Open.** A code near the other readings, such as -1.0 after 4.3, counts, and so does one with noise. `TestDifferentHistoriesWithEqualFilesAreRejected` builds the same file from a fault and from a true excursion, and is an expected failure.

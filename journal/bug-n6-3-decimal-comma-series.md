@@ -7,5 +7,6 @@ Found in kernel revision 3, before its release, by a model that wrote none of th
 - **Cause.** Each row was judged alone, and one row fits both readings.
 - **Fix.** The whole series decides. Decimals have a fixed length or no trailing zero, and jump when the whole degrees change; a humidity or a battery level does not. An alarm column holds flags or one threshold.
 - **Test.** `TestDefectiveExportsAreReadCorrectlyOrRejected`, "decimal comma in rows without their last cell".
-- **Cost.** Whole degrees before erratic integers, such as a speed or a heading, are rejected. Decimals that form a smooth series are the same bytes as a valid log of whole degrees and humidity, and are read as that. Rejecting both would reject ordinary exports.
-- **Open.** Constant decimals before a column such as `Serial` are read as that column. `TestExportsWithPlausibleFalseReadingsAreRejected` shows this as an expected failure.
+- **Cost.** Whole degrees before erratic integers, such as a speed, or before a constant such as 75, need `decimal_separator=point`.
+- **Constant decimals.** A constant has no series to judge, and was accepted. It is now rejected under a sensor's or serial number's name, and under a quantity's if it is a half or a quarter or would change an excursion. `TestShipmentsWithFalseReadingsAreRejected`, "constant decimals", shows it.
+- **Open.** `4,61` and `4,63` under `Temperature,Humidity` are read as whole degrees and humidity. `TestDifferentHistoriesWithEqualFilesAreRejected` builds the file from both meanings, and is an expected failure. Rejecting it would reject ordinary exports.

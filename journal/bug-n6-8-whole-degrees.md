@@ -8,4 +8,4 @@ Found in kernel revision 3, before its release, by a model that wrote none of th
 - **Fix.** The whole series decides, as in [N6-3](bug-n6-3-decimal-comma-series.md).
 - **Test.** `TestExportsThatResembleDefectsAreRead`, "whole degrees before integers".
 - **Cost.** Whole degrees before single digits that vary irregularly stay rejected: such a file is the same bytes as one with decimal commas, so reading it would allow a wrong result.
-- **Open.** That rejection has no parameter that overrides it. `TestValidExportsWithUnknownPartsAreRead` shows this as an expected failure.
+- **Open.** Such a file needs the parameter `decimal_separator=point`. `TestValidExportsThatNeedAParameterAreRead` reads it with the parameter, and is an expected failure without.

@@ -188,7 +188,7 @@ var (
 		copyright www http* thank* test run demo example eof *温度* температур*`)
 	// descriptiveWords say which probe, logger or readings a text is about, or that they work.
 	descriptiveWords = newVocabulary(validTerms, `sensor sensors probe probes thermocouple thermistor thermometer fühler fuehler føler givare capteur sonde sonda
-		temp temps temperature temperatures temperatur temperaturen temperatura* température températures temperatuur data reading readings
+		temp temps temperature temperatures temperatur temperaturen temperatura* température températures temperatuu* data reading readings
 		value values wert werte messwerte messdaten daten données datos dati measurement measurements measured taken collected stored shown raw follow*
 		clock time times unit units degree degrees celsius fahrenheit kelvin utc daily weekly hourly every
 		january february march april may june july august september october november december
