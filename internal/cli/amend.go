@@ -145,7 +145,15 @@ func writeDraft(out *console, path string, draft *config.Draft) error {
 
 func printDraft(out *console, draft *config.Draft) {
 	out.printf("amendment %s for epoch %d, expires %s", draft.Next.GetDigest(), draft.Next.Epoch, draft.GetExpiry().Format(time.RFC3339))
-	out.printf("%s", cmp.Or(strings.Join(draft.ListChanges(), "\n"), "it changes nothing"))
+	changes := draft.ListChanges()
+	if draft.Previous.Epoch == 0 {
+		// Each holder may have edited its copy's addresses, so a comparison with that copy can hide a change.
+		changes = append(changes, "the first amendment replaces the addresses of everyone's manifest file with these; check that all owners and devices reach them:")
+		for _, owner := range draft.Next.Owners {
+			changes = append(changes, fmt.Sprintf("  owner %s: %s", owner.Name, owner.SeatAddress))
+		}
+	}
+	out.printf("%s", cmp.Or(strings.Join(changes, "\n"), "it changes nothing"))
 	if err := draft.Previous.RequireSigners(draft.Next, draft.Signatures); err != nil {
 		out.printf("%v", err)
 	} else {

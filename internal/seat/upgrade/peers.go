@@ -112,6 +112,10 @@ func queryPeers(ctx context.Context, peers *statesync.Client, protocol string, i
 func ReportRefusedPeers(ctx context.Context, peers *statesync.Client, own Announcement, isConnected func(record.Owner) bool) {
 	for ; ctx.Err() == nil; precisetimer.SleepUnlessCanceled(ctx, precisetimer.ComputeAlignedDelay(logInterval)) {
 		for peer, answer := range queryPeers(ctx, peers, Protocol, isConnected) {
+			// An amendment also changes the base. The seat that is behind then catches up by itself.
+			if answer.Settled && (answer.BaseHeight > own.BaseHeight || answer.RulesVersion == own.RulesVersion && peers.Manifest.Epoch > 0) {
+				continue
+			}
 			if answer.RulesVersion != 0 && answer.RulesVersion != own.RulesVersion || answer.Settled && answer != own {
 				peers.Logger.Warn("refusing a seat with other rules; its owner must restart it with a build of the rules in force",
 					"peer", peers.Manifest.Owners[peer].Name, "peer_state", answer.String(), "rules_version", own.RulesVersion, "base_height", own.BaseHeight)

@@ -274,3 +274,21 @@ func FuzzAnnouncement(f *testing.F) {
 		}
 	})
 }
+
+func TestPeerOfAnotherEpochIsNotBlamedForItsRules(t *testing.T) {
+	for epoch, baseOffset := range []int{1, -1} {
+		t.Run(fmt.Sprint("epoch ", epoch), func(t *testing.T) {
+			f := newFixture(t)
+			other := f.settled
+			other.BaseHeight = uint64(int(other.BaseHeight) + baseOffset)
+			f.servePeer(1, upgrade.Protocol, other.ServeConn)
+			f.servePeer(2, upgrade.Protocol, upgrade.Announcement{RulesVersion: 99}.ServeConn)
+			line := f.runUntilLogged(settledSeat, func(ctx context.Context, client *statesync.Client) {
+				client.Manifest = client.Manifest.Fork()
+				client.Manifest.Epoch = uint32(epoch)
+				upgrade.ReportRefusedPeers(ctx, client, f.settled, func(peer record.Owner) bool { return peer != 1 && peer != 2 })
+			})
+			require.Contains(t, line, "peer=owner2")
+		})
+	}
+}
