@@ -17,6 +17,8 @@ import (
 const (
 	// checkInterval spaces the checks of a running process's limits.
 	checkInterval = 20 * time.Millisecond
+	// minCheckInterval applies to a process whose memory is about to exceed its limit.
+	minCheckInterval = time.Millisecond
 	// maxTickCharge is the most that one interval between checks counts toward a timeout. A longer one is a pause of the host.
 	maxTickCharge  = 250 * time.Millisecond
 	maxThreadCount = 512
@@ -33,6 +35,8 @@ type process struct {
 	// isReady is set once the process has printed readyLine. Until then startPeakBytes follows its peak memory.
 	isReady        bool
 	startPeakBytes int64
+	// residentBytes is from the last check.
+	residentBytes int64
 }
 
 // limits bound a process's start, or one of its runs.
@@ -80,12 +84,14 @@ func (p *process) awaitResult(ctx context.Context, allowed limits, result <-chan
 			p.group.FlushStderr()
 			return p.checkUsage(allowed)
 		case <-ticker.C:
-			if remaining, chargedAt = remaining-min(time.Since(chargedAt), maxTickCharge), time.Now(); remaining < 0 {
+			elapsed, previousBytes := time.Since(chargedAt), p.residentBytes
+			if remaining, chargedAt = remaining-min(elapsed, maxTickCharge), time.Now(); remaining < 0 {
 				return newFault(record.StatusKernelTimeout, "the process did not read its input and flush a line within %s", allowed.timeout)
 			}
 			if err := p.checkUsage(allowed); err != nil {
 				return err
 			}
+			ticker.Reset(computeCheckInterval(int64(allowed.memoryMiB)<<20-p.residentBytes, p.residentBytes-previousBytes, elapsed))
 			if p.group.HasExited() {
 				p.group.SendSignal(syscall.SIGKILL) // Its descendants keep the pipes open.
 			}
@@ -106,8 +112,18 @@ func (p *process) awaitResult(ctx context.Context, allowed limits, result <-chan
 	}
 }
 
+// computeCheckInterval returns half of the time in which memory that grew by grownBytes in elapsed will use up freeBytes.
+func computeCheckInterval(freeBytes, grownBytes int64, elapsed time.Duration) time.Duration {
+	if grownBytes <= 0 {
+		return checkInterval
+	}
+	interval := float64(elapsed) * float64(freeBytes) / float64(grownBytes) / 2
+	return max(time.Duration(min(interval, float64(checkInterval))), minCheckInterval)
+}
+
 func (p *process) checkUsage(allowed limits) error {
 	usage := p.group.MeasureUsage()
+	p.residentBytes = usage.ResidentBytes
 	if !p.isReady {
 		p.startPeakBytes = usage.PeakBytes
 	} else if usage.PeakBytes > p.startPeakBytes {
