@@ -73,6 +73,18 @@ time.sleep(600)'`)
 	require.Equal(t, record.StatusKernelMemoryExceeded, GetFaultStatus(err))
 }
 
+func TestAllMappedPartsOfAClosedMemoryFileCountOnce(t *testing.T) {
+	pool := newShellPool(t, config.KernelHost{})
+	for strideMiB, expected := range []record.Status{0, record.StatusKernelMemoryExceeded} {
+		_, err := pool.runScript(t.Context(), fmt.Sprintf(`ready=$(python3 -c 'import ctypes, os, time
+f = os.memfd_create("tiles"); os.ftruncate(f, 64 << 20)
+for index in range(64):
+    ctypes.CDLL(None).mmap(None, 1 << 20, 1, 1, f, ctypes.c_long(index * %d << 20))
+os.close(f); os.close(1); time.sleep(600)' &)`, strideMiB))
+		require.Equal(t, expected, GetFaultStatus(err))
+	}
+}
+
 func TestLimitOnStandardErrorIsExact(t *testing.T) {
 	pool := newShellPool(t, config.KernelHost{})
 	for range 10 {

@@ -1,8 +1,10 @@
 package sandbox
 
 import (
+	"cmp"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -14,7 +16,7 @@ const statBlockBytes = 512
 // MeasureUsage reads the group's current usage from /proc. It omits a process that exits meanwhile.
 func (g *Group) MeasureUsage() (usage Usage) {
 	var mappedSharedBytes, memoryFileBytes int64
-	countedInodes, mappingBytes := map[uint64]bool{}, map[uint64]int64{}
+	countedInodes, mappings := map[uint64]bool{}, map[uint64][]byteRange{}
 	for pending := []string{strconv.Itoa(g.command.Process.Pid)}; len(pending) > 0; pending = pending[1:] {
 		directory := "/proc/" + pending[0]
 		status, _ := os.ReadFile(directory + "/status")
@@ -22,7 +24,7 @@ func (g *Group) MeasureUsage() (usage Usage) {
 		usage.PeakBytes = max(usage.PeakBytes, parseStatusBytes(status, "VmHWM"))
 		mappedSharedBytes += parseStatusBytes(status, "RssShmem")
 		memoryFileBytes += measureMemoryFiles(directory, countedInodes)
-		addMemoryFileMappings(directory, mappingBytes)
+		addMemoryFileMappings(directory, mappings)
 		threads, _ := os.ReadDir(directory + "/task")
 		usage.ThreadCount += len(threads)
 		for _, thread := range threads {
@@ -30,10 +32,10 @@ func (g *Group) MeasureUsage() (usage Usage) {
 			pending = append(pending, strings.Fields(string(children))...)
 		}
 	}
-	// A closed file lives on in its mapping, whose length is all that /proc shows of it.
-	for inode, sizeBytes := range mappingBytes {
+	// A closed file lives on in its mappings, whose ranges are all that /proc shows of it.
+	for inode, ranges := range mappings {
 		if !countedInodes[inode] {
-			memoryFileBytes += sizeBytes
+			memoryFileBytes += measureUnion(ranges)
 		}
 	}
 	// The mapped pages of a memory file are already counted.
@@ -62,16 +64,30 @@ func measureMemoryFiles(processDirectory string, countedInodes map[uint64]bool) 
 	return sizeBytes
 }
 
-// addMemoryFileMappings records, by inode, the length of the longest mapping of each memfd_create file of a process.
-func addMemoryFileMappings(processDirectory string, mappingBytes map[uint64]int64) {
+// byteRange is a half-open range of a file.
+type byteRange struct{ start, end int64 }
+
+// measureUnion sorts ranges, and returns the number of bytes that they cover.
+func measureUnion(ranges []byteRange) (sizeBytes int64) {
+	slices.SortFunc(ranges, func(a, b byteRange) int { return cmp.Compare(a.start, b.start) })
+	var end int64
+	for _, next := range ranges {
+		sizeBytes += max(next.end-max(next.start, end), 0)
+		end = max(end, next.end)
+	}
+	return sizeBytes
+}
+
+// addMemoryFileMappings records, by inode, the mapped ranges of each memfd_create file of a process.
+func addMemoryFileMappings(processDirectory string, ranges map[uint64][]byteRange) {
 	mappings, _ := os.ReadFile(processDirectory + "/maps")
 	for line := range strings.Lines(string(mappings)) {
 		if strings.Contains(line, " /memfd:") {
-			var start, end int64
+			var start, end, offset int64
 			var inode uint64
 			var skipped string
-			_, _ = fmt.Sscanf(line, "%x-%x %s %s %s %d", &start, &end, &skipped, &skipped, &skipped, &inode)
-			mappingBytes[inode] = max(mappingBytes[inode], end-start)
+			_, _ = fmt.Sscanf(line, "%x-%x %s %x %s %d", &start, &end, &skipped, &offset, &skipped, &inode)
+			ranges[inode] = append(ranges[inode], byteRange{offset, offset + end - start})
 		}
 	}
 }
