@@ -30,12 +30,20 @@ type Network struct {
 	listeners map[string]*listener
 	links     map[string]Link
 	pipes     map[string][]*pipe
+	source    netip.Addr
 	lastPort  uint16
 }
 
 // New returns a Network without listeners.
 func New() *Network {
 	return &Network{listeners: map[string]*listener{}, links: map[string]Link{}, pipes: map[string][]*pipe{}}
+}
+
+// SetSource sets the address that listeners see for later connections.
+func (n *Network) SetSource(source netip.Addr) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.source = source
 }
 
 // SetLink replaces the condition of address.
@@ -75,7 +83,7 @@ func (n *Network) Dial(_ context.Context, address string) (net.Conn, error) {
 	}
 	upstream, downstream := &pipe{changed: sync.Cond{L: &n.mutex}}, &pipe{changed: sync.Cond{L: &n.mutex}}
 	n.pipes[address] = append(n.pipes[address], upstream, downstream)
-	target.accepted <- &conn{network: n, address: address, input: upstream, output: downstream}
+	target.accepted <- &conn{network: n, address: address, source: n.source, input: upstream, output: downstream}
 	return &conn{network: n, address: address, input: downstream, output: upstream}, nil
 }
 
@@ -131,6 +139,7 @@ type pipe struct {
 type conn struct {
 	network       *Network
 	address       string
+	source        netip.Addr
 	input, output *pipe
 	// Guarded by network.mutex.
 	closed       bool
@@ -207,4 +216,4 @@ func (c *conn) SetReadDeadline(deadline time.Time) error {
 func (c *conn) SetDeadline(deadline time.Time) error { return c.SetReadDeadline(deadline) }
 func (c *conn) SetWriteDeadline(time.Time) error     { return nil }
 func (c *conn) LocalAddr() net.Addr                  { return new(net.TCPAddr) }
-func (c *conn) RemoteAddr() net.Addr                 { return new(net.TCPAddr) }
+func (c *conn) RemoteAddr() net.Addr                 { return &net.TCPAddr{IP: c.source.AsSlice()} }

@@ -61,6 +61,14 @@ func GetLease(ctx context.Context) *Lease {
 // IsAnonymous reports whether the client has yet to show a credential.
 func (l *Lease) IsAnonymous() bool { return l.IsInAccount(accountAnonymous) }
 
+// GetSource returns the client's IPv4 address, or the /64 of its IPv6 address.
+func (l *Lease) GetSource() netip.Prefix {
+	if l == nil {
+		return netip.Prefix{}
+	}
+	return l.source
+}
+
 // IsInAccount reports whether account is charged for the connection.
 func (l *Lease) IsInAccount(account Account) bool {
 	return l != nil && Account(l.account.Load()) == account

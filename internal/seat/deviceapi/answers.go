@@ -39,9 +39,14 @@ func (b *answerBuilder) findJob(to *subscription, id record.JobID) (*ledger.Job,
 	case to.isAdmitted:
 		return b.server.findAckedJob(id) // Admission has bounded these.
 	case to.query.Kind.IsSubmit():
-		job, err := b.server.findJob(id, b.server.limits.lookups[id.Device.Owner].selectResubmissionBudget(to.query.Signature, to.isJobOpen))
-		if errors.Is(err, errLookupLimit) && to.session.lease.IsInAccount(transport.Account(id.Device.Owner)) {
+		lookups, lease := b.server.limits.lookups[id.Device.Owner], to.session.lease
+		job, err := b.server.findJob(id, lookups.selectResubmissionBudget(to.query.Signature, to.isJobOpen))
+		switch {
+		case !errors.Is(err, errLookupLimit):
+		case lease.IsInAccount(transport.Account(id.Device.Owner)):
 			return b.server.findJob(id, budgetOwnConnections)
+		case lookups.countSourceUse(lease.GetSource()):
+			return b.server.findJob(id, budgetNewSources)
 		}
 		return job, err
 	default:

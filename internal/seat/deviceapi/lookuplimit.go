@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,10 +31,12 @@ const (
 	budgetRepeats
 	// budgetOwnConnections is for a resubmission that its budget has refused, on a connection in the owner's account.
 	budgetOwnConnections
+	// budgetNewSources is for one on any other connection, from an address that has had few such refusals.
+	budgetNewSources
 	budgetCount
 )
 
-var lookupMicrosecondsPerSecond = [budgetCount]rate.Limit{budgetReads: 500_000, budgetOpenJobs: 500_000, budgetEndedJobs: 250_000, budgetRepeats: 50_000, budgetOwnConnections: 250_000}
+var lookupMicrosecondsPerSecond = [budgetCount]rate.Limit{budgetReads: 500_000, budgetOpenJobs: 500_000, budgetEndedJobs: 250_000, budgetRepeats: 50_000, budgetOwnConnections: 250_000, budgetNewSources: 250_000}
 
 const (
 	lookupBurstMicroseconds = 2_000_000
@@ -53,6 +56,8 @@ const (
 	maxSignatureUses     = 4
 	signatureCountPeriod = 10 * time.Second
 	maxCountedSignatures = 1 << 16
+	// maxSourceUses is how often one address may use budgetNewSources in that period.
+	maxSourceUses = 8
 )
 
 // errLookupLimit reports an owner that has used up its time for ledger lookups.
@@ -67,8 +72,9 @@ type lookupLimits struct {
 
 	// mutex also makes each charge atomic.
 	mutex          sync.Mutex
-	signatureUses  map[uint64]int // by the signature's hash; guarded by mutex
-	countStartTime time.Time      // guarded by mutex
+	signatureUses  map[uint64]int       // by the signature's hash; guarded by mutex
+	sourceUses     map[netip.Prefix]int // guarded by mutex
+	countStartTime time.Time            // guarded by mutex
 }
 
 func newLookupLimits() *lookupLimits {
@@ -91,8 +97,8 @@ func (s *Server) SetPenalizedOwners(penalized [record.OwnerCount]bool) {
 func (l *lookupLimits) selectResubmissionBudget(signature record.Signature, isJobOpen bool) lookupBudget {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if time.Since(l.countStartTime) >= signatureCountPeriod || len(l.signatureUses) >= maxCountedSignatures {
-		l.signatureUses, l.countStartTime = map[uint64]int{}, time.Now()
+	if time.Since(l.countStartTime) >= signatureCountPeriod || max(len(l.signatureUses), len(l.sourceUses)) >= maxCountedSignatures {
+		l.signatureUses, l.sourceUses, l.countStartTime = map[uint64]int{}, map[netip.Prefix]int{}, time.Now()
 	}
 	key := maphash.Bytes(l.seed, signature[:])
 	switch l.signatureUses[key]++; {
@@ -103,6 +109,14 @@ func (l *lookupLimits) selectResubmissionBudget(signature record.Signature, isJo
 	default:
 		return budgetEndedJobs
 	}
+}
+
+// countSourceUse reports whether source may use budgetNewSources. It follows selectResubmissionBudget.
+func (l *lookupLimits) countSourceUse(source netip.Prefix) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sourceUses[source]++
+	return l.sourceUses[source] <= maxSourceUses
 }
 
 // runLookup calls lookup and charges its duration to budget. It returns errLookupLimit if that has no time left.

@@ -2,6 +2,7 @@ package deviceapi_test
 
 import (
 	"net/http"
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,5 +74,14 @@ func TestReadmittedRequestDoesNotMoveItsConnectionToTheOwnersAccount(t *testing.
 			}
 		}
 		require.Equal(t, callCount, f.countUntilEviction(callCount, declareMessage))
+	})
+}
+
+func TestManyReplayedSignaturesRefuseNoResendFromAnotherAddress(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		resent := f.replayUntilRefusal()
+		f.Network.SetSource(netip.MustParseAddr("192.0.2.1"))
+		_, err := f.openConnection().submit(resent)
+		require.NoError(t, err)
 	})
 }

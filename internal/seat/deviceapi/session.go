@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// maxUnansweredQueries is where a session stops reading until its client takes answers.
+	// maxUnansweredQueries is where a session stops reading until its client takes answers. Submissions that
+	// wait for their owner's window do not count.
 	maxUnansweredQueries = 4 * deviceprotocol.MaxBatchQueries
+	// maxWaitingSubmissions bounds those for each owner. The seats order about as many in maxWindowWait.
+	maxWaitingSubmissions = 8 * maxUnansweredQueries
 	// maxLookupsPerWrite bounds memory: until it is written, the answer to a lookup retains the whole
 	// entries that it was read from, which are megabytes each under heavy load.
 	maxLookupsPerWrite = 8
@@ -76,6 +79,8 @@ type session struct {
 	// unadmitted holds each device owner's submissions until that owner's admitter takes them.
 	unadmitted  [record.OwnerCount][]*subscription
 	isAdmitting [record.OwnerCount]bool
+	// reservingCounts has the submissions that each admitter holds while it is in Window.Reserve, and otherwise 0.
+	reservingCounts [record.OwnerCount]int
 	// firstRecordTime is when the first published record in events was queued, or zero.
 	firstRecordTime time.Time
 	// takenEventCount counts the events that the writer holds.
@@ -136,13 +141,30 @@ func (s *session) authenticateConnection(queries []deviceprotocol.Query) {
 	}
 }
 
+// countWaiting returns how many submissions wait for the window of owner. The caller holds Server.mutex.
+func (s *session) countWaiting(owner record.Owner) int {
+	if s.reservingCounts[owner] == 0 {
+		return 0
+	}
+	return s.reservingCounts[owner] + len(s.unadmitted[owner])
+}
+
+// isTooFarAhead is called with Server.mutex held.
+func (s *session) isTooFarAhead() bool {
+	count := s.unansweredCount
+	for owner := range record.Owner(record.OwnerCount) {
+		count -= s.countWaiting(owner)
+	}
+	return count >= maxUnansweredQueries
+}
+
 // queueQueries blocks while the client is too far ahead of its answers. It reports whether the
 // session is still open.
 func (s *session) queueQueries(queries ...deviceprotocol.Query) bool {
 	s.authenticateConnection(queries)
 	s.server.mutex.Lock()
 	defer s.server.mutex.Unlock()
-	for s.unansweredCount >= maxUnansweredQueries && !s.closed {
+	for s.isTooFarAhead() && !s.closed {
 		s.progress.Wait()
 	}
 	if s.closed {
@@ -185,12 +207,14 @@ func (s *session) runChecker() {
 	s.server.mutex.Lock()
 	defer s.server.mutex.Unlock()
 	for len(s.queries) > 0 {
-		var collections []*subscription
+		var collections, excess []*subscription
 		for _, query := range s.queries {
 			s.removeSubscription(s.subscriptions[query.Tag])
 			switch query.Kind {
 			case deviceprotocol.QuerySubmit, deviceprotocol.QuerySubmitEarly, deviceprotocol.QuerySubmitFromHome:
-				s.queueSubmission(s.addSubscription(query))
+				if submission := s.addSubscription(query); !s.queueSubmission(submission) {
+					excess = append(excess, submission)
+				}
 			case deviceprotocol.QueryCollect:
 				collections = append(collections, s.addSubscription(query))
 			default:
@@ -202,6 +226,9 @@ func (s *session) runChecker() {
 		s.progress.Broadcast()
 		s.server.mutex.Unlock()
 		failureCount := s.queueVerdicts(collections, s.checkCollections(collections))
+		if len(excess) > 0 {
+			failureCount += s.refuseNewSubmissions(excess)
+		}
 		s.lease.DelayAfterFailures(s.ctx, failureCount)
 		s.server.mutex.Lock()
 	}
@@ -211,15 +238,19 @@ func (s *session) runChecker() {
 
 func (s *subscription) getOwner() record.Owner { return s.query.JobID.Device.Owner }
 
-// queueSubmission is called with Server.mutex held.
-func (s *session) queueSubmission(submission *subscription) {
+// queueSubmission reports whether the owner has room for submission. The caller holds Server.mutex.
+func (s *session) queueSubmission(submission *subscription) bool {
 	s.server.stats.Submissions++
 	owner := submission.getOwner()
+	if s.countWaiting(owner) >= maxWaitingSubmissions {
+		return false
+	}
 	s.unadmitted[owner] = append(s.unadmitted[owner], submission)
 	if !s.isAdmitting[owner] {
 		s.isAdmitting[owner] = true
 		s.goroutines.Go(func() { s.runAdmitter(owner) })
 	}
+	return true
 }
 
 // runAdmitter serves one device owner, so that the wait for its window delays no other query.
@@ -241,7 +272,7 @@ func (s *session) runAdmitter(owner record.Owner) {
 func (s *session) admitSubmissions(owner record.Owner, submissions []*subscription) (failureCount int) {
 	for window := s.server.config.Window; len(submissions) > 0; {
 		count := min(len(submissions), maxReservation)
-		if grantedCount := window.Reserve(s.ctx, owner, count, submissions[0].receivedAt.Add(maxWindowWait)); grantedCount > 0 {
+		if grantedCount := s.reserveRoom(owner, count, submissions); grantedCount > 0 {
 			count = grantedCount
 			open := s.dropCanceled(submissions[:count])
 			failureCount += s.queueVerdicts(open, s.checkSubmissions(open))
@@ -252,6 +283,20 @@ func (s *session) admitSubmissions(owner record.Owner, submissions []*subscripti
 		submissions = submissions[count:]
 	}
 	return failureCount
+}
+
+// reserveRoom waits for room for the first count of submissions. The session reads further queries meanwhile.
+func (s *session) reserveRoom(owner record.Owner, count int, submissions []*subscription) (grantedCount int) {
+	s.setReservingCount(owner, len(submissions))
+	defer s.setReservingCount(owner, 0)
+	return s.server.config.Window.Reserve(s.ctx, owner, count, submissions[0].receivedAt.Add(maxWindowWait))
+}
+
+func (s *session) setReservingCount(owner record.Owner, count int) {
+	s.server.mutex.Lock()
+	defer s.server.mutex.Unlock()
+	s.reservingCounts[owner] = count
+	s.progress.Broadcast()
 }
 
 // dropCanceled returns the subscriptions that are still registered. The others get no answer.

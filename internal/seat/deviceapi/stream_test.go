@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
@@ -299,5 +300,36 @@ func TestFullWindowRefusesNewRequestsUncheckedAndAnswersLoggedOnes(t *testing.T)
 		require.Equal(t, forged.Tag, answers[0].Tag)
 		require.Positive(t, answers[0].RetryAfterMs)
 		require.Less(t, time.Since(startedAt), time.Second)
+	})
+}
+
+func TestBacklogOfOneOwnerUsesUpNoOtherOwnersQueries(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const backlogCount = 40 * deviceprotocol.MaxBatchQueries
+		f.Seats[0].SetFaults(deviceapitest.Faults{FullWindows: [record.OwnerCount]bool{1: true}})
+		stream, waiting, startedAt := f.openStream(), f.buildSubmission(nil, ""), time.Now()
+		waiting.Request.JobID.Device.Owner = 1
+		queries := append(slices.Repeat([]deviceprotocol.Query{waiting}, backlogCount), f.buildSubmission(nil, ""))
+		for index := range queries {
+			queries[index].Tag = uint32(index + 1)
+		}
+		go func() {
+			for batch := range slices.Chunk(queries, deviceprotocol.MaxBatchQueries) {
+				_ = stream.trySend(batch...) // An error shows as a missing answer.
+			}
+		}()
+		counts := map[deviceprotocol.AnswerKind]int{}
+		for counts[deviceprotocol.AnswerAck] == 0 || counts[deviceprotocol.AnswerRefused] < backlogCount {
+			message, err := stream.Receive()
+			require.NoError(t, err)
+			var batch deviceprotocol.AnswerBatch
+			require.NoError(t, codec.Decode(message.GetAnswers(), &batch))
+			for _, answer := range batch {
+				if counts[answer.Kind]++; answer.Kind == deviceprotocol.AnswerAck {
+					require.LessOrEqual(t, time.Since(startedAt), 2*deviceapitest.CommitDelay)
+					require.Positive(t, counts[deviceprotocol.AnswerRefused], "the backlog has a bound")
+				}
+			}
+		}
 	})
 }
