@@ -19,7 +19,7 @@ const (
 	claimByte = iota
 	// firstSenderByte is locked too if no process sent the job's request before the claim began.
 	firstSenderByte
-	// assistantByte has a shared lock of each other process that uploads the job's input.
+	// assistantByte is locked by the other process that uploads the job's input.
 	assistantByte
 	bytesPerClaim
 )
@@ -42,7 +42,7 @@ func (o *outboxDirectory) claimEntry(localID uint64, isFirstSender bool) (_ bool
 	if isFirstSender {
 		lock.Len = firstSenderByte + 1
 	}
-	if err := unix.FcntlFlock(o.claimsFile.Fd(), setLockCommand, lock); errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES) {
+	if err := unix.FcntlFlock(o.claimsFile.Fd(), setLockCommand, lock); isLockConflict(err) {
 		return false, nil
 	} else if err != nil {
 		return false, fmt.Errorf("lock %s: %w", o.claimsPath, err)
@@ -59,11 +59,13 @@ func (o *outboxDirectory) releaseEntry(localID uint64) {
 	}
 }
 
-// setAssistantLock ignores errors, since the lock only shortens a wait.
-func (o *outboxDirectory) setAssistantLock(localID uint64, lockType int16) {
-	if o.claimsFile != nil {
-		_ = unix.FcntlFlock(o.claimsFile.Fd(), setLockCommand, newClaimRange(lockType, localID, assistantByte, 1))
-	}
+// setAssistantLock reports whether another process holds the lock. It ignores other errors, since the lock only saves time.
+func (o *outboxDirectory) setAssistantLock(localID uint64, lockType int16) (isContended bool) {
+	return o.claimsFile != nil && isLockConflict(unix.FcntlFlock(o.claimsFile.Fd(), setLockCommand, newClaimRange(lockType, localID, assistantByte, 1)))
+}
+
+func isLockConflict(err error) bool {
+	return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES)
 }
 
 // isLocked reports whether any process, this one included, has locked lockByte of localID. It needs no outboxLock.

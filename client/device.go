@@ -127,7 +127,9 @@ func (d *Device) Submit(ctx context.Context, job Job) (*Handle, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, &RefusedError{RetryAfter: defaultRetryAfter, Reason: "the timeout ended before the job was submitted", cause: err}
 	}
-	d.shard.client.FetchKernel(ctx, job)
+	if err := d.shard.client.FetchKernel(ctx, job); err != nil {
+		return nil, err
+	}
 	h, err := d.Start(job)
 	if h != nil {
 		_, err = h.WaitAck(ctx)
@@ -162,8 +164,8 @@ func (d *Device) Resume(_ context.Context, observer func(Event)) ([]*Handle, err
 	d.resumed = nil
 	d.awaitHandles(handles...)
 	for _, h := range handles {
-		if !h.isDone() {
-			h.observer = observer
+		if h.observer = observer; h.isDone() {
+			h.emitLastEvent()
 		}
 	}
 	return handles, nil

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/record"
@@ -26,6 +27,17 @@ type epochPoll struct {
 	startedAt time.Duration
 	// wait ends with the poll, or after epochPollTimeout.
 	wait context.Context
+	// run ends with the poll.
+	run context.Context
+}
+
+// getEpochDownload returns the running poll that has received a new proof, or nil. Its downloads may fill the
+// link, and no ack can be verified before it ends.
+func (c *Client) getEpochDownload() *epochPoll {
+	if download := c.epochDownload.Load(); download != nil && download.run.Err() == nil {
+		return download
+	}
+	return nil
 }
 
 // startEpochPoll returns the poll that runs, or that began within maxAge, or else a new one.
@@ -33,17 +45,21 @@ func (c *Client) startEpochPoll(maxAge time.Duration) *epochPoll {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := c.getTime()
-	if last := c.lastEpochPoll; last != nil && (last.wait.Err() == nil || now-last.startedAt < maxAge) {
+	if last := c.lastEpochPoll; last != nil && (last.wait.Err() == nil || c.getEpochDownload() != nil || now-last.startedAt < maxAge) {
 		return last
 	} else if c.devices == nil {
 		return &epochPoll{wait: c.ctx}
 	}
 	wait, endWait := c.withTimeout(c.ctx, epochPollTimeout)
-	started := &epochPoll{startedAt: now, wait: wait}
+	run, endRun := context.WithCancel(c.ctx)
+	started := &epochPoll{startedAt: now, wait: wait, run: run}
 	c.lastEpochPoll = started
 	c.goroutines.Go(func() {
 		defer endWait()
-		if len(c.getProofClient().PollQuorum(c.ctx)) >= record.Quorum {
+		defer endRun()
+		proofs := c.getProofClient()
+		proofs.OnOffer = func() { c.epochDownload.Store(started) }
+		if len(proofs.PollQuorum(c.ctx)) >= record.Quorum {
 			c.epochValidUntil.Store(int64(now + maxEpochAge))
 		}
 	})
@@ -86,13 +102,18 @@ func (c *Client) startUpdate() *epochPoll { return c.startEpochPoll(minUpdateInt
 
 // FetchKernel asks the seats for amendments if one may have added the kernel of job, or the version that it
 // should use, or raised a limit that it exceeds. For a job that is valid already, it uses at most half of the time that ctx has left.
-func (c *Client) FetchKernel(ctx context.Context, job Job) {
+// It returns a *RefusedError if the known manifest does not allow job, and too few seats answered to rule out a later one.
+func (c *Client) FetchKernel(ctx context.Context, job Job) error {
 	selected, err := job.selectKernel(c.GetManifest())
 	if err != nil || job.exceedsLimits(selected) {
-		c.UpdateManifest(ctx)
-		return
+		answerCount := len(c.getProofClient().PollSeats(ctx))
+		if selected, err = job.selectKernel(c.GetManifest()); answerCount >= record.VoteQuorum || err == nil && !job.exceedsLimits(selected) {
+			return nil
+		}
+		_, err = job.buildRequest(c.GetManifest(), record.DeviceID{})
+		return &RefusedError{RetryAfter: defaultRetryAfter, Reason: fmt.Sprintf("%v; an amendment may allow that, but only %d seats answered", err, answerCount), cause: ErrInconclusive}
 	} else if job.KernelVersion != 0 || !selected.IsUserKernel() {
-		return
+		return nil
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		var cancel context.CancelFunc
@@ -100,4 +121,5 @@ func (c *Client) FetchKernel(ctx context.Context, job Job) {
 		defer cancel()
 	}
 	c.startEpochPoll(maxKernelAge).waitUntilDone(ctx)
+	return nil
 }

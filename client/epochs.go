@@ -54,6 +54,16 @@ func (c *Client) isUnreachable(seat record.Owner) bool {
 
 // fetchEpochs gets the proofs that seat has, and reports whether the newest epoch is then later than that of known.
 func (c *Client) fetchEpochs(ctx context.Context, seat record.Owner, known *manifest.Manifest) bool {
+	if download := c.getEpochDownload(); download != nil {
+		select {
+		case <-known.Superseded():
+		case <-download.run.Done():
+		case <-ctx.Done():
+		}
+	}
+	if c.GetManifest() != known {
+		return true
+	}
 	_, _ = c.getProofClient().ExchangeProofs(ctx, known.Owners[seat].SeatAddress) // The caller's own operation fails instead.
 	return c.GetManifest() != known
 }
@@ -122,7 +132,7 @@ func (l *link) screenOldProof(h *Handle, answer *deviceprotocol.Answer, seatKey 
 	if checkpoint == nil || checkpoint.Epoch == m.Epoch {
 		return nil
 	}
-	mayBeForged := isForgeable(m, checkpoint)
+	mayBeForged := epochs.IsForgeable(m, checkpoint)
 	if !mayBeForged && (checkpoint.Epoch >= h.firstEpoch || h.resumed || h.mayHaveRun) {
 		return nil
 	} else if seatKey != m.Owners[l.seat].SeatTLSKey {

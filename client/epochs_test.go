@@ -78,3 +78,15 @@ func TestOldAckOfThreeSeatsDoesNotConfirmAForgedOutcome(t *testing.T) {
 		require.NotNil(t, byzantineSeat.Load())
 	})
 }
+
+func TestUnknownKernelIsRefusedWhileNoSeatAnswers(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		device, job := f.newCamera(), client.Job{Kernel: "added-later"}
+		_, err := device.Submit(f.newContext(time.Minute), job)
+		require.ErrorIs(t, err, client.ErrInvalidJob)
+		f.setAllDown(true)
+		_, err = device.Submit(f.newContext(time.Minute), job)
+		require.ErrorAs(t, err, new(*client.RefusedError))
+		require.ErrorContains(t, err, job.Kernel)
+	})
+}

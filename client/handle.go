@@ -51,6 +51,8 @@ type Handle struct {
 	provenBy seatSet
 	// answered is true once a seat has answered the request, and mayHaveRun if an earlier process may have sent it.
 	answered, mayHaveRun bool
+	// hasHeartbeat is true while the process of a foreign job shows that it sends the inline input.
+	hasHeartbeat bool
 	// unsentSinceMs is that of the unsentMarker that another process has left, or 0.
 	unsentSinceMs uint64
 	// undeniedCount counts the submissions that have left this process, less those that a seat called unauthorized or archived.
@@ -218,14 +220,18 @@ func (h *Handle) reportRefusal() {
 // resolveJob gives the caller either result or err.
 func (h *Handle) resolveJob(result *Result, err error) {
 	h.result, h.err = result, err
-	if result != nil {
-		h.emitEvent(Event{Kind: EventOutcome, Result: result})
-	} else {
-		h.emitEvent(Event{Kind: EventError, Err: err})
-	}
-	h.observer = nil
+	h.emitLastEvent()
 	fireSignal(&h.acked)
 	fireSignal(&h.done)
+}
+
+func (h *Handle) emitLastEvent() {
+	if h.result != nil {
+		h.emitEvent(Event{Kind: EventOutcome, Result: h.result})
+	} else {
+		h.emitEvent(Event{Kind: EventError, Err: h.err})
+	}
+	h.observer = nil
 }
 
 // endJob resolves the job and releases its subscriptions, uploads and outbox entry.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
 	"github.com/kaldmark-port/tallyport/record"
@@ -61,7 +62,7 @@ func hasPrunedSince(heads []statedHead, unixMs uint64) bool {
 func (c *Client) raiseToStatedHeads(newest *head, heads []statedHead) (seatCount int) {
 	counts := map[head]int{}
 	for _, stated := range heads {
-		if counts[stated.head]++; stated.checkpoint != nil && !isForgeable(c.manifest, stated.checkpoint) || counts[stated.head] >= record.VoteQuorum {
+		if counts[stated.head]++; stated.checkpoint != nil && !epochs.IsForgeable(c.manifest, stated.checkpoint) || counts[stated.head] >= record.VoteQuorum {
 			newest.raiseTo(stated.head)
 		}
 	}

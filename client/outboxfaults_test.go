@@ -330,6 +330,15 @@ func TestRevocationLeavesAckedJobInTheOutbox(t *testing.T) {
 
 func TestRequestRunsOnceTheDeviceIsEnrolled(t *testing.T) {
 	for name, finish := range map[string]func(*fixture, *client.Device, client.Job){
+		"late Resume": func(f *fixture, device *client.Device, _ client.Job) {
+			time.Sleep(time.Minute)
+			events := make(chan client.Event, 1)
+			_, err := device.Resume(f.t.Context(), func(event client.Event) { events <- event })
+			require.NoError(f.t, err)
+			synctest.Wait()
+			require.Len(f.t, events, 1)
+			require.Equal(f.t, client.EventOutcome, (<-events).Kind)
+		},
 		"no call":  func(*fixture, *client.Device, client.Job) {},
 		"Resume":   func(f *fixture, device *client.Device, job client.Job) { f.collectJob(f.resumeJobs(device, 1)[0], job) },
 		"Resubmit": func(f *fixture, device *client.Device, job client.Job) { f.resubmitJob(device, 1, job) },

@@ -175,14 +175,15 @@ func (w *uplinkWindow) isCongested(load *inputLoad) bool {
 
 // hasRoomFor reports whether the request of load may be released now.
 func (w *uplinkWindow) hasRoomFor(load *inputLoad) bool {
-	if !load.needsRoom() || w.fitsBytes(load.getPendingBytes()) {
+	isLinkFree := w.shard.client.getEpochDownload() == nil
+	if !load.needsRoom() || isLinkFree && w.fitsBytes(load.getPendingBytes()) {
 		return true
 	}
 	if w.deadline.position == 0 {
 		w.reviewLoads()
 		w.shard.scheduleDeadline(&w.deadline, loadReviewInterval)
 	}
-	return w.mayProbe || w.fitsBytes(load.getPendingBytes())
+	return isLinkFree && (w.mayProbe || w.fitsBytes(load.getPendingBytes()))
 }
 
 // handleDeadline has nothing to do: shard.unlock then asks again for the first waiting device.

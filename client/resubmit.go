@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,14 +24,14 @@ func (d *Device) Resubmit(ctx context.Context, id record.JobID, job Job) (*Handl
 	if err := codec.Validate(&id); err != nil || id.Device != d.id || id.Sequence == 0 {
 		return nil, fmt.Errorf("%w: the job ID must be %s/%s/SEQUENCE, with a sequence from 1", ErrInvalidJob, c.GetManifest().Owners[d.id.Owner].Name, d.id.Name)
 	}
-	c.FetchKernel(ctx, job)
+	refusal := c.FetchKernel(ctx, job)
 	m := c.GetManifest()
 	request, validationError := job.buildRequest(m, d.id)
 	for epoch := m.Epoch; request == nil && epoch > 0; epoch-- {
 		request, _ = job.buildRequest(m.FindEpoch(epoch-1), d.id) // The original may be that old.
 	}
 	if request == nil {
-		return nil, validationError
+		return nil, cmp.Or(refusal, validationError)
 	}
 	request.JobID = id
 	h := d.newHandle(request, job.Input, job.Observer)

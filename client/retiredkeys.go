@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -12,17 +13,6 @@ import (
 // an epoch, its checkpoints are forgeable. A read then relies on one only if record.VoteQuorum seats send it.
 
 var errUnconfirmed = errors.New("a seat has a proof under retired keys, which fewer than 3 seats confirm; ask only a seat that you trust")
-
-// isForgeable requires checkpoint to be verified against m.
-func isForgeable(m *manifest.Manifest, checkpoint *record.Checkpoint) bool {
-	signers, latest, retiredCount := m.FindEpoch(checkpoint.Epoch), m.GetLatest(), 0
-	for seat := range signers.Owners {
-		if signers.Owners[seat].SeatSigningKey != latest.Owners[seat].SeatSigningKey {
-			retiredCount++
-		}
-	}
-	return retiredCount+record.MaxFaultyOwners >= record.Quorum
-}
 
 // listCheckpoints returns the checkpoints on which s rests.
 func (s *JobState) listCheckpoints() []*record.Checkpoint {
@@ -41,7 +31,7 @@ type checkpointSenders map[record.Checkpoint]seatSet
 
 func (c checkpointSenders) addState(m *manifest.Manifest, seat record.Owner, state *JobState) {
 	for _, checkpoint := range state.listCheckpoints() {
-		if isForgeable(m, checkpoint) {
+		if epochs.IsForgeable(m, checkpoint) {
 			c[*checkpoint] = c[*checkpoint].withSeat(seat)
 		}
 	}

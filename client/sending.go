@@ -204,6 +204,9 @@ func (d *Device) sendRequests(grantedCount int) {
 
 func (d *Device) sendNextRequest() {
 	if h := d.unacked[d.sentCount]; h.ack == nil && !h.ended {
+		if h.firstSentAt == 0 && d.directory != nil && !h.foreign && h.hasInput() && len(h.input) <= maxHedgedInputBytes {
+			d.shard.startGoroutine(h.writeHeartbeats)
+		}
 		h.hint, h.firstSentAt = nil, cmp.Or(h.firstSentAt, d.shard.now+1)
 		d.getUplink().chargeLoad(&h.load)
 		if h.foreign {

@@ -98,9 +98,10 @@ func (h *Handle) pollForeignJob() (completed bool) {
 		return false
 	}
 	current, found := d.directory.readProgress(h.localID)
+	hasHeartbeat := d.directory.hasHeartbeat(h.localID)
 	s.lock()
 	defer s.unlock()
-	if isInputAbsent {
+	if h.hasHeartbeat = hasHeartbeat; isInputAbsent {
 		current.confirmedBytes, found = h.request.InputBytes, true
 	}
 	switch uplink := d.getUplink(); {

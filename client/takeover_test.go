@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 )
 
 func TestUploadContinuesWhenItsAssistantExits(t *testing.T) {
@@ -71,4 +73,42 @@ func TestStoppedLockHolderIsDetectedBesideABusyProcess(t *testing.T) {
 		f.startJob(waiting, job)
 		require.Less(t, time.Since(startedAt), 2*time.Second)
 	})
+}
+
+func TestInlineInputGetsAnAssistantOnlyIfItsProcessIsStopped(t *testing.T) {
+	for expectedCount, name := range []string{"running", "stopped"} {
+		t.Run(name, func(t *testing.T) {
+			runWithDeadline(t, func(t *testing.T, f *fixture) {
+				directory := f.createDirectory()
+				_, first := f.openProcess(directory)
+				f.setWorkerLinks(deviceapitest.Link{Paused: true})
+				jobs := []*trackedJob{f.startJob(first, f.newJob())}
+				inputName := jobs[0].handle.GetName() + ".input"
+				var assistantCount atomic.Int32
+				for range 4 {
+					_, device := f.openProcess(directory)
+					hookFileSystem(device, func(operation, path string) error {
+						if operation == "read" && filepath.Base(path) == inputName {
+							assistantCount.Add(1)
+						}
+						return nil
+					})
+					jobs = append(jobs, f.startJob(device, f.newJob()))
+				}
+				time.AfterFunc(5*time.Second, func() { f.setWorkerLinks(deviceapitest.Link{}) })
+				if expectedCount > 0 {
+					blockOnce := sync.OnceFunc(func() { time.Sleep(5 * time.Second) })
+					hookFileSystem(first, func(string, string) error {
+						blockOnce()
+						return nil
+					})
+					_, err := first.ListOpenJobs()
+					require.NoError(t, err)
+				}
+				time.Sleep(4 * time.Second)
+				require.EqualValues(t, expectedCount, assistantCount.Load())
+				f.finishLoad(jobs)
+			})
+		})
+	}
 }

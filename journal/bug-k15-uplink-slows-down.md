@@ -14,10 +14,10 @@ one has passed do not count.
 A larger drop still fails the released jobs. The client cannot foresee it, and a logged deadline cannot move. [Releasing one input at a
 time](pacing.md#options) throttles fast links, and fails too once that input takes 25 s.
 
-The SDK's part of K7 is open for a similar reason. Clients that share a link each release one input before they can measure anything, and once the log
-has accepted more than 25 s of that link, no order of uploads saves all. Only a seat can refuse those jobs.
+A bound of 2.4 MB instead of 4 MB was built and undone. In drops from 100 Mbit/s to 1, 0.75 and 0.5 Mbit/s it failed 0, 1 and 2 of 18 jobs instead of 1, 4 and 3,
+in one run each. So it only moves the threshold, and it delayed the jobs behind a trickling relay to 7 s, which `TestTricklingRelayIsBypassed` limits to 5 s.
 
 **Tests.** `TestBacklogSurvivesASlowdownOfAFastUplink`, `TestUploadThatMeetsItsDeadlineKeepsItsConnection`. Expected to fail:
-`TestBacklogSurvivesAHundredfoldSlowdown`, `TestManyClientsOnOneLinkFailNoAcceptedJob`.
+`TestBacklogSurvivesAHundredfoldSlowdown`.
 
 **Cost.** A fast link may idle if an ack takes 100 ms more than twice the usual time.

@@ -80,7 +80,7 @@ func exportCertificates(ctx context.Context, out *console, source audit.Source, 
 	err := audit.ExportCertificates(ctx, source, filter, func(proof *record.Certificate) error {
 		// No name has a plus sign, so different IDs give different files.
 		path := filepath.Join(outputDirectory, strings.ReplaceAll(source.Manifest.FindEpoch(proof.GetEpoch()).FormatJobID(proof.Request.JobID), "/", "+")+".json")
-		if err := writeCertificate(path, source.Manifest, proof); err != nil {
+		if err := writeCertificate(ctx, path, source.Manifest, proof); err != nil {
 			return err
 		}
 		fileCount++

@@ -28,7 +28,7 @@ const (
 )
 
 // createCredentials sets the key of every entry to that of its credential directory.
-func (o *enrollOptions) createCredentials(seatConfig *config.Seat, revisions map[string]uint32) error {
+func (o *enrollOptions) createCredentials(ctx context.Context, seatConfig *config.Seat, revisions map[string]uint32) error {
 	if err := durable.CreateDirectory(vfs.Default, o.createDirectory, 0o700); err != nil {
 		return err
 	}
@@ -36,6 +36,9 @@ func (o *enrollOptions) createCredentials(seatConfig *config.Seat, revisions map
 	group.SetLimit(maxParallelCreations)
 	for index := range o.request.Entries {
 		group.Go(func() (err error) {
+			if ctx.Err() != nil {
+				return fmt.Errorf("%s lacks some credentials, and nothing was enrolled; repeat the command to continue: %w", o.createDirectory, ctx.Err())
+			}
 			entry := &o.request.Entries[index]
 			principal := record.Principal{Owner: seatConfig.Owner, Role: o.request.Role, Name: entry.Name}
 			entry.Key, err = loadOrCreateCredential(filepath.Join(o.createDirectory, entry.Name), seatConfig.Manifest, principal, revisions[entry.Name])
@@ -89,7 +92,7 @@ func (o *enrollOptions) sendRequest(ctx context.Context, out *console, seatConfi
 		revisions[listed.Name] = listed.Revision
 	}
 	if err == nil {
-		err = o.createCredentials(seatConfig, revisions)
+		err = o.createCredentials(ctx, seatConfig, revisions)
 	}
 	if err != nil {
 		return operator.EnrollResponse{}, err

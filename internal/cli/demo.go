@@ -77,7 +77,7 @@ func runDemoJob(ctx context.Context, out *console, layout *localcluster.Layout, 
 	out.printf("\n%s on %s (%d bytes) took %d ms", file.Kernel, file.Name, len(file.Data), time.Since(startTime).Milliseconds())
 	verifier := verifyOptions{manifestPath: layout.GetManifestPath(), inputPath: new(filepath.Join(layout.Directory, file.Name))}
 	certificatePath := *verifier.inputPath + ".certificate.json"
-	if err := writeCertificate(certificatePath, layout.Manifest, result.Certificate); err != nil {
+	if err := writeCertificate(ctx, certificatePath, layout.Manifest, result.Certificate); err != nil {
 		return err
 	}
 	if err := writeOutputFile(*verifier.inputPath, file.Data); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -69,7 +70,7 @@ func (f *deviceFlags) runDeviceSession(ctx context.Context, out *console, prepar
 		defer cancel()
 		if f.timeout == 0 {
 			go func() {
-				waitForOutboxStall(ctx, device)
+				waitForOutboxStall(ctx, device, s.manifest)
 				cancel()
 			}()
 		}
@@ -77,8 +78,8 @@ func (f *deviceFlags) runDeviceSession(ctx context.Context, out *console, prepar
 	})
 }
 
-// waitForOutboxStall returns once no job has left the outbox for outboxStallTimeout, or ctx ends.
-func waitForOutboxStall(ctx context.Context, device *client.Device) {
+// waitForOutboxStall returns once no job has left the outbox, and m has had no new epoch, for outboxStallTimeout, or ctx ends.
+func waitForOutboxStall(ctx context.Context, device *client.Device, m *manifest.Manifest) {
 	var previous []client.StoredJob
 	for advancedAt := time.Now(); time.Since(advancedAt) < outboxStallTimeout && precisetimer.SleepUnlessCanceled(ctx, time.Second); {
 		open, err := device.ListOpenJobs()
@@ -86,10 +87,10 @@ func waitForOutboxStall(ctx context.Context, device *client.Device) {
 			continue // An error is no advance.
 		}
 		isPrefix := slices.EqualFunc(previous, open[:min(len(open), len(previous))], func(first, second client.StoredJob) bool { return first.Name == second.Name })
-		if !isPrefix || len(previous) == 0 && len(open) > 0 {
+		if !isPrefix || m != m.GetLatest() || len(previous) == 0 && len(open) > 0 {
 			advancedAt = time.Now().Add(-time.Second)
 		}
-		previous = open
+		previous, m = open, m.GetLatest()
 	}
 }
 
@@ -121,7 +122,7 @@ func (s *deviceSession) printOutcome(report *jobReport, err error) error {
 	if report == nil {
 		return err
 	}
-	return errors.Join(err, report.publishReport(s.out, s.manifest, "", s.asJSON))
+	return errors.Join(err, report.publishReport(context.Background(), s.out, s.manifest, "", s.asJSON))
 }
 
 // finishOutbox collects handles, and then the jobs of processes that have ended meanwhile. It joins the

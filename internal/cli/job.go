@@ -106,7 +106,7 @@ func (o *jobGetOptions) run(ctx context.Context, out *console, s *session, idTex
 	if err != nil {
 		return err
 	}
-	if err := newStateReport(s.manifest, state).publishReport(out, s.manifest, o.outputPath, o.asJSON); err != nil || !state.MayHaveOutcome {
+	if err := newStateReport(s.manifest, state).publishReport(ctx, out, s.manifest, o.outputPath, o.asJSON); err != nil || !state.MayHaveOutcome {
 		return err
 	}
 	return codedError{exitRefused, fmt.Errorf("cannot tell whether job %s has ended: too few seats answered from a current ledger; try again later", idText)}

@@ -51,7 +51,7 @@ func (o *jobInputOptions) run(ctx context.Context, out *console, s *session, arg
 	if err != nil {
 		return fmt.Errorf("fetch the input of job %s: %w", idText, err)
 	}
-	if err := writeOutputFile(o.outputPath, input); err != nil {
+	if err := writeOutputFileContext(ctx, o.outputPath, input); err != nil {
 		return err
 	}
 	out.printf("%s is the verified input of job %s: %d bytes with SHA-256 %s", o.outputPath, idText, len(input), request.InputDigest)

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -66,4 +68,27 @@ func writeOutputFile(path string, content []byte) error {
 		return os.WriteFile(path, content, 0o644)
 	}
 	return config.ReplaceFile(path, content, 0o644)
+}
+
+// pipeGracePeriod lets a result that arrived at the timeout still reach a pipe's reader.
+const pipeGracePeriod = time.Second
+
+// writeOutputFileContext is writeOutputFile that abandons a pipe or device once ctx has ended.
+func writeOutputFileContext(ctx context.Context, path string, content []byte) error {
+	if info, err := os.Stat(path); err != nil || info.Mode().IsRegular() {
+		return writeOutputFile(path, content)
+	}
+	result := make(chan error, 1)
+	go func() { result <- writeOutputFile(path, content) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(pipeGracePeriod):
+		return fmt.Errorf("%s was not read in time: %w", path, ctx.Err())
+	}
 }

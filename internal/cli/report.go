@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"strconv"
@@ -170,10 +171,10 @@ func (r *jobReport) printReport(out *console, asJSON bool) error {
 
 // publishReport writes the certificate to outputPath, if there are both, and prints the report. Its error
 // carries the outcome's exit code.
-func (r *jobReport) publishReport(out *console, m *manifest.Manifest, outputPath string, asJSON bool) error {
+func (r *jobReport) publishReport(ctx context.Context, out *console, m *manifest.Manifest, outputPath string, asJSON bool) error {
 	var writeError error
 	if outputPath != "" && r.certificate != nil {
-		writeError = writeCertificate(outputPath, m, r.certificate)
+		writeError = writeCertificate(ctx, outputPath, m, r.certificate)
 	}
 	if err := r.printReport(out, asJSON); err != nil {
 		return err
@@ -184,10 +185,10 @@ func (r *jobReport) publishReport(out *console, m *manifest.Manifest, outputPath
 	return r.getOutcomeError()
 }
 
-func writeCertificate(path string, m *manifest.Manifest, proof *record.Certificate) error {
+func writeCertificate(ctx context.Context, path string, m *manifest.Manifest, proof *record.Certificate) error {
 	content, err := certificate.Marshal(m, proof)
 	if err != nil {
 		return err
 	}
-	return writeOutputFile(path, content)
+	return writeOutputFileContext(ctx, path, content)
 }

@@ -105,7 +105,9 @@ func (o *submitOptions) readJobInput(ctx context.Context, out *console, s *sessi
 		return nil, err
 	}
 	if len(job.Input) >= o.minUncheckedBytes {
-		s.FetchKernel(ctx, job)
+		if err := s.FetchKernel(ctx, job); err != nil && o.jobID == "" {
+			return nil, err
+		}
 		o.minUncheckedBytes = len(job.Input) + 1
 	}
 	// With --job-id, an earlier epoch's limit may apply.
@@ -195,7 +197,7 @@ func (o *submitOptions) submitJob(ctx context.Context, s *deviceSession, open *c
 		return err
 	}
 	report.JobID = cmp.Or(report.JobID, o.jobID)
-	return errors.Join(err, report.publishReport(s.out, m, o.outputPath, o.asJSON))
+	return errors.Join(err, report.publishReport(ctx, s.out, m, o.outputPath, o.asJSON))
 }
 
 // collectJob waits for the outcome. A refusal, a conflict or a timeout after the ack gives both a

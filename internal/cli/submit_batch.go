@@ -74,7 +74,7 @@ func (o *submitOptions) submitBatch(ctx context.Context, s *deviceSession, input
 			if report.InputFile = path; index > 0 && !o.asJSON {
 				s.out.printf("")
 			}
-			err = errors.Join(err, report.publishReport(s.out, s.manifest, o.getCertificatePath(path), o.asJSON))
+			err = errors.Join(err, report.publishReport(ctx, s.out, s.manifest, o.getCertificatePath(path), o.asJSON))
 		}
 		if err != nil {
 			joined = errors.Join(joined, fmt.Errorf("%s: %w", path, setDefaultExitCode(err, exitError)))

@@ -67,7 +67,7 @@ func TestOutboxDoesNotStallWhileLaterJobsEnd(t *testing.T) {
 		_, err := s.device.Start(job)
 		require.NoError(t, err)
 		go func() {
-			waitForOutboxStall(t.Context(), s.device)
+			waitForOutboxStall(t.Context(), s.device, s.manifest)
 			stalledAt <- time.Now()
 		}()
 		time.Sleep(time.Second)

@@ -70,7 +70,7 @@ func (o *verifyOptions) run(_ context.Context, out *console, arguments []string)
 	if !o.asJSON {
 		out.printf("valid certificate of consortium %s (%s)", m.Name, m.ID())
 	}
-	return report.publishReport(out, m, "", o.asJSON)
+	return report.publishReport(context.Background(), out, m, "", o.asJSON)
 }
 
 // newInvalidFileError keeps a detail that names an owner's signature from reading as that owner's fault.

@@ -13,6 +13,8 @@ import (
 type Client struct {
 	Manifest *manifest.Manifest
 	Network  transport.Network
+	// OnOffer, unless nil, is called on another goroutine when a dialed peer has sent its first valid proof.
+	OnOffer func()
 }
 
 // Answer is a Hello with the TLS key of its sender.
@@ -39,6 +41,17 @@ func (c Client) dialAndExchange(ctx context.Context, address string) exchange {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	if c.OnOffer != nil {
+		offered, ended := result.offered.GetLatest().Superseded(), make(chan struct{})
+		defer close(ended)
+		go func() {
+			select {
+			case <-offered:
+				c.OnOffer()
+			case <-ended:
+			}
+		}()
+	}
 	result.Key, _ = conn.GetPeerKey()
 	result.Hello, result.err = ExchangeProofs(ctx, conn, result.offered, Hello{})
 	return result

@@ -12,6 +12,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
 	"github.com/kaldmark-port/tallyport/internal/keptinput"
 	"github.com/kaldmark-port/tallyport/internal/kernel"
+	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -20,6 +21,8 @@ const (
 	maxInputFetches     = 2
 	inputBytesPerSecond = 8 << 20
 	inputChunkBytes     = 64 << 10
+	// initialBufferBytes is what the path to a client takes even if that reads nothing.
+	initialBufferBytes = 256 << 10
 )
 
 // GetInput streams an input that the workers of this seat's owner have kept.
@@ -45,6 +48,9 @@ func (s service) GetInput(ctx context.Context, message *devicev1.GetInputRequest
 		return err
 	}
 	s.config.Logger.Info("sending a kept input", "reader", query.Principal.Name, "input_sha256", digest)
+	// Otherwise a write returns only once a third of the send buffer, over a megabyte, has drained.
+	getCall(ctx).lease.LimitUnsentBytes(inputChunkBytes / 2)
+	startTime, sentBytes := time.Now(), 0
 	for chunk := range slices.Chunk(input, inputChunkBytes) {
 		if err := s.limits.inputBytes.WaitN(ctx, len(chunk)); err != nil {
 			return err
@@ -52,12 +58,18 @@ func (s service) GetInput(ctx context.Context, message *devicev1.GetInputRequest
 		if failure := s.verifyQueries(&query)[0]; failure != nil {
 			return convertHintToError(convertVerdict(*failure)) // The key was revoked or replaced.
 		}
-		getCall(ctx).setDeadline(time.Now().Add(writeTimeout))
+		getCall(ctx).setDeadline(time.Now().Add(computeChunkTimeout(sentBytes, time.Since(startTime))))
+		sentBytes += len(chunk)
 		if err := stream.Send(&devicev1.GetInputResponse{Chunk: chunk}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// computeChunkTimeout grows during a download, since the buffers of a slow path take its bytes and then drain in large steps.
+func computeChunkTimeout(sentBytes int, elapsed time.Duration) time.Duration {
+	return min(writeTimeout+max(elapsed, time.Duration(sentBytes-initialBufferBytes)*upload.MaxTimePerByte), unaryTimeout)
 }
 
 // fetchInput returns an input from the workers, or the error of the call.

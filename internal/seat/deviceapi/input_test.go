@@ -98,3 +98,21 @@ func TestSlowDownloadsDoNotBlockAnotherReader(t *testing.T) {
 		}
 	})
 }
+
+func TestDownloadSurvivesBuffersThatDrainInGrowingSteps(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const inputBytes, stepBytes = 4 << 20, 1 << 20
+		reader := f.enroll(0, record.RoleReader, "claims")
+		f.Seats[0].SetFaults(deviceapitest.Faults{KeptInput: make([]byte, inputBytes)})
+		stream, err := f.rpc.GetInput(f.newContext(f.formatToken(reader, 0)), &devicev1.GetInputRequest{InputSha256: record.Digest{1}.String(), InputBytes: inputBytes})
+		require.NoError(t, err)
+		defer stream.Close()
+		receivedBytes := 0
+		for stream.Receive() {
+			if receivedBytes += len(stream.Msg().GetChunk()); receivedBytes%stepBytes == 0 {
+				time.Sleep(time.Duration(receivedBytes/stepBytes) * 8 * time.Second)
+			}
+		}
+		require.Equal(t, inputBytes, receivedBytes)
+	})
+}

@@ -1,7 +1,10 @@
 package deviceapi_test
 
 import (
+	"context"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -122,5 +125,17 @@ func TestConflictReportsTheStatusOfTheLoggedJob(t *testing.T) {
 		requireStatus("certified")
 		f.Seats[0].SetFaults(deviceapitest.Faults{Stalled: true, LacksOutcomes: true})
 		requireStatus("")
+	})
+}
+
+func TestStoppingSeatRefusesWithRetryAfter(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		ctx, stopSeat := context.WithCancel(t.Context())
+		stopSeat()
+		request, response := httptest.NewRequestWithContext(ctx, http.MethodPost, devicev1connect.DeviceServiceGetJobProcedure, strings.NewReader("{}")), httptest.NewRecorder()
+		request.Header.Set("Content-Type", "application/json")
+		f.Seats[0].API.ServeHTTP(response, request)
+		require.Equal(t, http.StatusServiceUnavailable, response.Code)
+		require.NotEmpty(t, response.Header().Get("Retry-After"))
 	})
 }

@@ -140,7 +140,8 @@ func New(config Config) *Server {
 		s.writeAnswers = config.WrapAnswerWriter(writeAnswers)
 	}
 	// Proofs are hashes and signatures, which do not compress.
-	path, handler := devicev1connect.NewDeviceServiceHandler(service{s}, newCodecOption(), connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
+	path, handler := devicev1connect.NewDeviceServiceHandler(service{s}, newCodecOption(), connect.WithInterceptors(shutdownInterceptor{}),
+		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
 	s.mux.Handle(path, handler)
 	s.mux.HandleFunc("GET /v1/certificates/{job...}", s.serveCertificate)
 	return s

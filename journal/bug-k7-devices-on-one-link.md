@@ -1,0 +1,29 @@
+# K7: accepted jobs failed when many devices shared one link
+
+State: partly fixed
+
+Known from [the measurements](pacing.md#many-devices-on-one-congested-link).
+
+**Cause.** Each client always releases one input, and cannot tell a small share from a slow link of its own. So the failures lasted as long as the backlogs.
+
+**Fix.** Each seat limits the open jobs with streamed inputs of those devices of an owner that have had a job end as `input_unavailable`. The limit starts at a
+quarter of their number, grows while inputs arrive within 15 s, and shrinks with each failure. It ends once it covers all of them, or 5 minutes after the last
+failure. No other device is refused.
+
+| Certified / failed | Before | After |
+|---|---|---|
+| A real cluster: 10 devices with three inputs of 800 KB each, 2 Mbit/s, one run | 2 / 28 | 13 / 17 |
+| The test's model for 10 minutes: the same with endless backlogs | 0 / 230 | 167 / 20 |
+| 50 such devices | 0 / 1,150 | 151 / 124 |
+| 600 devices, 0.1 to 3 MB, 192 Mbit/s | 5,079 / 11,268 | 7,069 / 3,022 |
+| 100 devices on separate links after a common outage, uploads of 10 s | 5,600 / 100 | 5,256 / 100 |
+| The same with uploads of 18 s | 3,100 / 100 | 1,900 / 100 |
+
+**Rejected.** A limit that also shrank with slow successes, and lasted while it refused, was built. It halved the second row's failures, but certified only 258 in the last row.
+
+**Open.** The first jobs of a burst still fail, and so does another round when the limit expires. Refusing them would take a slow start for all devices, which was only reasoned:
+it would also hold back those on separate links. `TestManyClientsOnOneLinkFailNoAcceptedJob` is expected to fail.
+
+**Tests.** `TestUploadLimitEndsMostFailuresOnASharedLink`, `TestUploadLimitOfSeparateLinksEndsAfterAnOutage`, `TestDeviceWithALateInputWaitsForAnothersUpload`.
+
+**Cost.** The last two rows: devices that failed together but share no link are refused for up to 5 minutes, although their owner is within its share.

@@ -1,0 +1,13 @@
+# N13-8: in an outage, a job that an amendment allows was a usage error
+
+State: fixed
+
+Found by a model that wrote none of the code.
+
+**Cause.** `FetchKernel` ignored whether any seat had answered.
+
+**Fix.** With fewer than three answers it returns a refusal, which names what the known manifest does not allow.
+
+**Test.** `TestUnknownKernelIsRefusedWhileNoSeatAnswers`.
+
+**Cost.** Offline, a misspelled kernel exits with 75 instead of 2.
