@@ -131,3 +131,16 @@ func TestCopiesThatWouldAllBeLateYieldToOne(t *testing.T) {
 		t.Logf("added latency: %s", f.finishLoad(f.startSizedLoad([]int{4_000_000}, 0, f.newDevices(1)...)))
 	})
 }
+
+// No replica pulls an input here, and each fits three times in 20 s.
+func TestBacklogWithoutARelayWaitsForAllCopies(t *testing.T) {
+	for inputBytes, mbitPerSecond := range map[int]float64{600_000: 1, 400_000: 1, 70_000: 0.128, 30_000: 0.128} {
+		t.Run(fmt.Sprint(inputBytes), func(t *testing.T) {
+			runWithDeadline(t, func(_ *testing.T, f *fixture) {
+				f.client = f.newLink(mbitPerSecond, 50*time.Millisecond).newClient(client.Options{})
+				f.Log.RemoveRelays()
+				f.finishLoad(f.startSizedLoad(repeatSizes(8, inputBytes), 0, f.newDevices(1)...))
+			})
+		})
+	}
+}

@@ -3,6 +3,8 @@ package client
 import (
 	"math"
 	"time"
+
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 // This file releases requests only as fast as their inputs move, because a job's deadline starts when
@@ -100,7 +102,11 @@ type uplinkWindow struct {
 	loads                                       []*inputLoad
 	pendingBytes, disputedBytes, streamingCount int
 	rate                                        rateEstimate
-	rateUpdatedAt                               time.Duration
+	// directBytes is the sum of uploadState.directBytes over the open jobs.
+	directBytes int
+	// expectsCopies is true if the last job that ended had uploaded to its replicas.
+	expectsCopies bool
+	rateUpdatedAt time.Duration
 	// ackDelay is a moving average of the time from sending a request to its ack.
 	ackDelay time.Duration
 	// recentBytes is a moving sum of the bytes confirmed in the last queue time / growthFactor, busy or not.
@@ -175,7 +181,7 @@ func (w *uplinkWindow) isCongested(load *inputLoad) bool {
 
 // hasRoomFor reports whether the request of load may be released now.
 func (w *uplinkWindow) hasRoomFor(load *inputLoad) bool {
-	isLinkFree := w.shard.client.getEpochDownload() == nil
+	isLinkFree := w.shard.client.getEpochDownload() == nil && !w.isReservedForCopies()
 	if !load.needsRoom() || isLinkFree && w.fitsBytes(load.getPendingBytes()) {
 		return true
 	}
@@ -184,6 +190,19 @@ func (w *uplinkWindow) hasRoomFor(load *inputLoad) bool {
 		w.shard.scheduleDeadline(&w.deadline, loadReviewInterval)
 	}
 	return isLinkFree && (w.mayProbe || w.fitsBytes(load.getPendingBytes()))
+}
+
+// isReservedForCopies reports whether the jobs that upload to their replicas may need the uplink for long. A first
+// copy ends a job's load, but the other replicas may not pull it in time.
+func (w *uplinkWindow) isReservedForCopies() bool {
+	if w.mayProbe && w.streamingCount == 0 && w.rate.movedBytes == 0 {
+		return false // No worker has taken any bytes.
+	}
+	byteCount := w.directBytes
+	if w.expectsCopies {
+		byteCount = max(byteCount, w.pendingBytes)
+	}
+	return float64(record.VoteQuorum*byteCount) > max(minWindowBytes, w.rate.getBytesPerSecond()*fastUplinkTime.Seconds())
 }
 
 // handleDeadline has nothing to do: shard.unlock then asks again for the first waiting device.

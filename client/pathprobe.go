@@ -86,7 +86,11 @@ func (h *Handle) reviewCopies() {
 				active.running.Cancel()
 			}
 		}
-		state.transfers, state.raceLostAt = []*transfer{best}, now
+		if len(state.transfers) >= record.VoteQuorum {
+			state.onlyCopy = best
+		}
+		// Two liars must not postpone the offer to a third replica.
+		state.transfers, state.raceLostAt = []*transfer{best}, state.transfers[len(state.transfers)-1].startedAt
 		h.updateLoad(0)
 	}
 	state.comparedAt = now

@@ -82,6 +82,10 @@ type uploadState struct {
 	dueAt            time.Duration
 	replacementCount int
 	prefix           relayPrefix
+	// onlyCopy is the transfer that remained when one to an honest replica was late too, or nil.
+	onlyCopy *transfer
+	// directBytes is the size of the input while that goes to the replicas and fewer than three hold it, and otherwise 0.
+	directBytes int
 	// superseded is the last transfer to the relay that another client has taken over, or nil.
 	superseded *upload.Transfer
 	// comparedAt is when the current comparison of the transfers to replicas began, or 0.
@@ -202,6 +206,7 @@ func (h *Handle) uploadDirectly() {
 		return
 	}
 	h.uploads.sentDirectly = true
+	h.setDirectBytes(len(h.input))
 	mode := upload.StartOnAccept
 	if h.ack.Record.Relay == nil || !h.usesRelay() {
 		mode = upload.StartOnCredit // No replica can have the input yet.
@@ -218,6 +223,11 @@ func (h *Handle) uploadDirectly() {
 			}
 		}
 	}
+}
+
+func (h *Handle) setDirectBytes(byteCount int) {
+	h.device.getUplink().directBytes += byteCount - h.uploads.directBytes
+	h.uploads.directBytes = byteCount
 }
 
 func (h *Handle) isTransferring(endpoint record.Endpoint) bool {
@@ -259,7 +269,7 @@ func (h *Handle) startReoffers() {
 // may be stalling on purpose.
 func (h *Handle) offerToNextReplica() {
 	state := &h.uploads
-	if !state.reoffering {
+	if !state.reoffering || slices.Contains(state.transfers, state.onlyCopy) {
 		return
 	}
 	stallTimeout := max(overdueInterval, 2*state.firstDuration)
@@ -406,6 +416,9 @@ func (h *Handle) updateReplica(finished *transfer, err error) {
 	case known == nil:
 	case err == nil:
 		known.holdsInput = true
+		if len(slices.DeleteFunc(slices.Clone(h.uploads.replicas), func(other replica) bool { return !other.holdsInput })) >= record.VoteQuorum {
+			h.setDirectBytes(0)
+		}
 	case finished.toRelay && (errors.Is(err, upload.ErrStalled) || h.uploads.prefix.byteCount > 0):
 	case h.isCostlyFailure(err):
 		known.transferCount++
@@ -472,6 +485,7 @@ func (h *Handle) endUploads(certified bool) {
 		uplink.updateLoad(&h.load, loadState{confirmedBytes: h.load.inputBytes}, h.load.inputBytes)
 	}
 	uplink.removeLoad(&h.load)
+	uplink.expectsCopies = h.uploads.sentDirectly
 	h.load.exempt = true
 	h.cancelTransfers()
 }
@@ -487,5 +501,6 @@ func (h *Handle) cancelTransfers() {
 		active.running.Cancel()
 	}
 	h.setSuperseded(nil)
+	h.setDirectBytes(0)
 	h.uploads = uploadState{}
 }

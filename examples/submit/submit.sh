@@ -28,12 +28,15 @@ call_pinned() {
 call_seat() { call_pinned "$seat_key" -H "Authorization: Bearer $token" "https://$seat_address/$1" "${@:2}"; }
 call_method() { call_seat "tallyport.device.v1.DeviceService/$1" -H 'Content-Type: application/json' --data "$2"; }
 # list_owner_values KEY prints that key's value in each [[owners]] table of the manifest.
-list_owner_values() { sed -n "/^\[\[owners\]\]/,/^\$/s/^$1 = ['\"]\(.*\)['\"]\$/\1/p" "$manifest"; }
+list_owner_values() { tr -d '\r' <"$manifest" | sed -n "/^\[\[owners\]\]/,/^\$/s/^$1 = ['\"]\(.*\)['\"]\$/\1/p"; }
 
 consortium_id=$(jq -r .consortium_id "$directory/identity.json")
 owner=$(jq -r .owner "$directory/identity.json")
 name=$(jq -r .name "$directory/identity.json")
-owner_line=$(list_owner_values name | grep -nFx "$owner" | cut -d: -f1)
+owner_line=$(list_owner_values name | grep -nFx "$owner" | cut -d: -f1) || {
+  echo "$manifest has no owner $owner; this script follows no amendments, so use tallyport submit" >&2
+  exit 1
+}
 owner_index=$(printf '%02x' $((owner_line - 1)))
 seat_address=$(list_owner_values seat_address | sed -n "${owner_line}p")
 seat_key=$(list_owner_values seat_tls_key | sed -n "${owner_line}p")

@@ -46,19 +46,23 @@ func TestInterruptedCreationOfCredentialsCanBeRepeated(t *testing.T) {
 
 func TestCurlExampleUploadsWithAndWithoutARelay(t *testing.T) {
 	c := startCluster(t, localcluster.Spec{WorkerCount: 7})
-	runExample := func() (hasRelay bool) {
+	content, err := os.ReadFile(c.GetManifestPath())
+	require.NoError(t, err)
+	crlfManifestPath := filepath.Join(t.TempDir(), "consortium.toml")
+	require.NoError(t, os.WriteFile(crlfManifestPath, []byte(strings.ReplaceAll(string(content), "\n", "\r\n")), 0o600))
+	runExample := func(manifestPath string) (hasRelay bool) {
 		var ack strings.Builder
-		command := exec.CommandContext(c.ctx, "../../examples/submit/submit.sh", c.GetManifestPath(), c.GetCredentialDirectory(record.RoleDevice), "cold-chain", c.writeInput(1))
+		command := exec.CommandContext(c.ctx, "../../examples/submit/submit.sh", manifestPath, c.GetCredentialDirectory(record.RoleDevice), "cold-chain", c.writeInput(1))
 		command.Stderr = &ack
 		output, err := command.Output()
 		require.NoError(t, err, ack.String())
 		require.Contains(t, string(output), `"status": "certified"`)
 		return strings.Contains(ack.String(), `"relay"`)
 	}
-	require.True(t, runExample())
+	require.True(t, runExample(c.GetManifestPath()))
 	require.NoError(t, c.Terminate(testTimeout, c.ListNames(localcluster.RoleWorker, 0)...))
 	waitUntil(c.ctx, t, func() error {
-		if runExample() {
+		if runExample(crlfManifestPath) {
 			return errors.New("the job still has a relay")
 		}
 		return nil

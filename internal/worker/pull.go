@@ -126,6 +126,24 @@ func (w *worker) pullInput(t *task) {
 		defer w.mutex.Unlock()
 		if t.pull.count == count && count < len(holders) && (t.pull.urgent && err != nil || errors.Is(err, upload.ErrUnreachable)) {
 			t.pull.timer.Reset(0)
+		} else if err != nil && t.Relay == nil && interval >= maxPullInterval/2 {
+			w.pullFromAnyLocked(t, holders[:min(len(holders), record.VoteQuorum)])
+		}
+	})
+}
+
+// pullFromAnyLocked asks holders in turn, until one has the input. Without a relay, a device on a slow link
+// uploads to only one replica of the assignment.
+func (w *worker) pullFromAnyLocked(t *task, holders []*record.Endpoint) {
+	if len(holders) == 0 || t.pull.timer == nil || len(t.receptions) > 0 || !w.pullPacers[t.getDeviceOwner()].chargePull(time.Now()) {
+		return
+	}
+	w.Counters.pulls.Add(1)
+	w.sender.Pull(holders[0], t.RequestDigest, func(err error) {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if err != nil {
+			w.pullFromAnyLocked(t, holders[1:])
 		}
 	})
 }

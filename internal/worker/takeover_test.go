@@ -1,14 +1,17 @@
 package worker_test
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/workertest"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 func TestSupersededSenderLearnsThatItsSuccessorStopped(t *testing.T) {
@@ -36,4 +39,20 @@ func TestSupersededSenderLearnsThatItsSuccessorStopped(t *testing.T) {
 		require.Greater(t, *offset, *takeoverOffset)
 		j.requireOutputs(fleet...)
 	})
+}
+
+func TestReplicasSoonPullTheOnlyCopyOfASlowUpload(t *testing.T) {
+	for holderIndex := range record.VoteQuorum {
+		t.Run(fmt.Sprint(holderIndex), func(t *testing.T) {
+			workertest.RunInFakeTime(t, func(t *testing.T) {
+				fleet := startFleet(t, record.OwnerCount)
+				j := newJob(0, streamedBytes, nil, fleet...).assignTo(fleet...)
+				time.Sleep(13 * time.Second)
+				newDevice(t).requireUpload(j, fleet[holderIndex])
+				uploadedAt := time.Now()
+				j.requireOutputs(fleet[:record.VoteQuorum]...)
+				require.Less(t, time.Since(uploadedAt), 5*time.Second)
+			})
+		})
+	}
 }

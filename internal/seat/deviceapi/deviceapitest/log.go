@@ -58,6 +58,7 @@ type Log struct {
 	height          uint64
 	commitScheduled bool
 	stalled         bool
+	lacksRelays     bool
 	deadline        time.Duration
 	prunedHeight    uint64
 	prunedAt        time.Time
@@ -117,6 +118,9 @@ func (l *Log) SetKey(principal record.Principal, key record.PublicKey) {
 
 // Prune hides every job so far from lookups, but no head.
 func (l *Log) Prune() { l.applyChange(func() { l.prunedHeight, l.prunedAt = l.height, time.Now() }) }
+
+// RemoveRelays gives later jobs no relay.
+func (l *Log) RemoveRelays() { l.applyChange(func() { l.lacksRelays = true }) }
 
 // AddReplica extends a job to owner's worker.
 func (l *Log) AddReplica(id record.JobID, owner record.Owner, reason record.ExtensionReason) {
@@ -179,6 +183,9 @@ func (l *Log) admitRequest(seat record.Owner, request *record.Request, digest re
 		return intake.Verdict{Code: intake.WrongPrevious, Sequence: head.sequence, Height: l.getAppliedHeightLocked()}
 	}
 	added := &job{assignment: &record.Assignment{Request: *request, EntrySeat: seat, Relay: &l.consortium.Workers[device.Owner].Endpoint}, digest: digest}
+	if l.lacksRelays {
+		added.assignment.Relay = nil
+	}
 	for offset := range record.Owner(record.VoteQuorum) {
 		added.assignment.Replicas = append(added.assignment.Replicas, l.consortium.Workers[(device.Owner+offset)%record.OwnerCount].Endpoint)
 	}
