@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"time"
@@ -27,6 +28,11 @@ func (l *Layout) enactRules(ctx context.Context, seats []*seat.Stopped) error {
 		return cmp.Or(cmp.Compare(b.LastHeight, a.LastHeight), cmp.Compare(b.SnapshotHeight, a.SnapshotHeight))
 	})
 	m := seats[0].GetManifest()
+	for _, stopped := range seats {
+		if epoch := stopped.Config.Manifest.GetLatest().Epoch; epoch > m.Epoch {
+			return fmt.Errorf("the seat of %s has a proof of epoch %d, but the newest snapshot is of epoch %d", stopped.Config.OwnerName, epoch, m.Epoch)
+		}
+	}
 	snapshot, err := l.computeLastSnapshot(ctx, m, seats)
 	if err == nil {
 		err = signEntry(m, snapshot.Entry, seats)
@@ -57,8 +63,9 @@ func (l *Layout) computeLastSnapshot(ctx context.Context, m *manifest.Manifest, 
 	if err != nil {
 		return nil, err
 	}
+	snapshotJobs := state.GetScheduler().ListOpenJobs()
 	step, err := state.EndStoppedEpoch(entries, &draft.SignedAmendment, commit)
-	check := newLostEntryCheck(state.GetScheduler(), last.ClockMs)
+	check := newLostEntryCheck(state.GetScheduler(), m.Epoch, last.ClockMs, snapshotJobs)
 	for _, stopped := range seats {
 		err = cmp.Or(err, stopped.ScanBlocks(m, check.addBlock))
 	}

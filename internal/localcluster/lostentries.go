@@ -18,20 +18,20 @@ type lostEntryCheck struct {
 	// state is that after the last stored entry, whose log time is clockMs.
 	state   *scheduler.Scheduler
 	clockMs uint64
-	// deadlineMs is the earliest deadline of an open job, or 0.
-	deadlineMs uint64
-	voters     map[record.Digest]map[record.Owner]bool
+	epoch   uint32
+	// openJobs also has the votes that state has dropped, and those of the blocks so far.
+	openJobs map[record.Digest]*scheduler.OpenJob
 }
 
-func newLostEntryCheck(state *scheduler.Scheduler, clockMs uint64) *lostEntryCheck {
-	c := &lostEntryCheck{state: state, clockMs: clockMs, voters: map[record.Digest]map[record.Owner]bool{}}
-	var maxAgeMs uint16
-	for owner := range record.Owner(record.OwnerCount) {
-		for _, worker := range state.ListWorkers(owner) {
-			for _, task := range state.ListTasks(worker.Worker) {
-				maxAgeMs, c.voters[task.RequestDigest] = max(maxAgeMs, task.AgeMs), map[record.Owner]bool{}
-				c.deadlineMs = clockMs + scheduler.DeadlineMs - uint64(maxAgeMs)
-			}
+// newLostEntryCheck takes the open jobs of the stored snapshot, whose votes may have left the WAL.
+func newLostEntryCheck(state *scheduler.Scheduler, epoch uint32, clockMs uint64, snapshotJobs []scheduler.OpenJob) *lostEntryCheck {
+	c := &lostEntryCheck{state: state, epoch: epoch, clockMs: clockMs, openJobs: map[record.Digest]*scheduler.OpenJob{}}
+	for _, job := range state.ListOpenJobs() {
+		c.openJobs[job.RequestDigest] = &job
+	}
+	for _, earlier := range snapshotJobs {
+		if job := c.openJobs[earlier.RequestDigest]; job != nil {
+			job.Voted = earlier.Voted
 		}
 	}
 	return c
@@ -39,10 +39,12 @@ func newLostEntryCheck(state *scheduler.Scheduler, clockMs uint64) *lostEntryChe
 
 func (c *lostEntryCheck) addBlock(block *consensus.Block) error {
 	entries, err := payload.Decode(block.Payload)
-	if err != nil || block.Header.ClockMs+maxCommitDelayMs < c.clockMs {
+	if err != nil {
 		entries = new(payload.Payload)
 	}
-	if c.hasNewRequest(entries) || c.completesQuorum(entries.Votes) || c.deadlineMs != 0 && block.Header.ClockMs >= c.deadlineMs {
+	signed := payload.DecodeAmendment(block.Payload)
+	hasNewEntry := c.hasNewRequest(entries) || signed != nil && signed.Amendment.Epoch == c.epoch+1
+	if hasNewEntry && block.Header.ClockMs+maxCommitDelayMs >= c.clockMs || c.mayEndJob(block.Header.ClockMs, entries.Votes) {
 		return fmt.Errorf("a block of round %d may have been confirmed, but no ledger holds its result", block.Header.Round)
 	}
 	return nil
@@ -63,16 +65,24 @@ func (c *lostEntryCheck) hasNewRequest(entries *payload.Payload) bool {
 	return false
 }
 
-// completesQuorum counts the votes on open jobs.
-func (c *lostEntryCheck) completesQuorum(batch *record.VoteBatch) bool {
-	if batch == nil {
-		return false
-	}
-	for _, vote := range batch.Votes {
-		if voters := c.voters[vote.RequestDigest]; voters != nil {
-			if voters[vote.Worker.Owner] = true; len(voters) >= record.VoteQuorum {
-				return true
+// mayEndJob counts the votes of batch. A job of a user's kernel can also fail on a decline or a worker's status.
+func (c *lostEntryCheck) mayEndJob(clockMs uint64, batch *record.VoteBatch) bool {
+	if batch != nil {
+		for _, vote := range batch.Votes {
+			if job := c.openJobs[vote.RequestDigest]; job != nil {
+				job.Voted[vote.Worker.Owner] = true
 			}
+		}
+	}
+	for _, job := range c.openJobs {
+		voteCount := 0
+		for _, hasVoted := range job.Voted {
+			if hasVoted {
+				voteCount++
+			}
+		}
+		if job.HasUserKernel || voteCount >= record.VoteQuorum || clockMs >= job.AssignedMs+scheduler.DeadlineMs {
+			return true
 		}
 	}
 	return false

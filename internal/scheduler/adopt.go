@@ -29,6 +29,22 @@ func (s *Scheduler) AdoptEntries(entries []*record.LedgerEntry) error {
 	return nil
 }
 
+// OpenJob is a job without an outcome.
+type OpenJob struct {
+	JobState
+	HasUserKernel bool
+}
+
+// ListOpenJobs also returns the jobs that no worker has.
+func (s *Scheduler) ListOpenJobs() (jobs []OpenJob) {
+	for j := s.jobs.table.oldest; j != nil; j = j.next {
+		if state, isOpen := s.FindJob(j.view.RequestDigest); isOpen {
+			jobs = append(jobs, OpenJob{state, j.KernelDigest != nil})
+		}
+	}
+	return jobs
+}
+
 func (s *Scheduler) adoptRecord(item record.Record) error {
 	switch item := item.(type) {
 	case *record.Enrollment:
