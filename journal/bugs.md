@@ -23,23 +23,17 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | K18 | [Empty connections from a client's address locked that client out](bug-k18-empty-connections.md) | partly fixed |
 | K19 | [One replica could change a failure's label](bug-k19-failure-label.md) | partly fixed |
 | K22 | [Refusals at 75% load with three slower owners](bug-k22-refusals-with-slower-owners.md) | partly fixed |
-| L9 | [`/readyz` is 200 while every job is refused for lack of workers](bug-l9-readiness-without-workers.md) | open |
 | N1-5 | [After a crash of all seats, four restarted ones could not serve a certified job](bug-n1-5-ack-unreadable-after-crash.md) | partly fixed |
 | N1-9 | [A faulty entry seat logged refused requests after their device had left](bug-n1-9-held-requests.md) | within the promises; the code is unchanged |
-| N3-5 | [Kept inputs outlasted a shortened retention time, and a clock step deleted them](bug-n3-5-retention-and-clock.md) | partly fixed |
 | N3-11 | [A large manifest ends all amendments after 56](bug-n3-11-amendment-limit.md) | open |
 | N6-3 | [Unquoted decimals were read as the next column](bug-n6-3-decimal-comma-series.md) | partly fixed |
 | N6-8 | [Whole degrees beside small integers were rejected](bug-n6-8-whole-degrees.md) | partly fixed |
 | N6-10 | [Narrow margins, specks and bolts made plates unreadable](bug-n6-10-margins-and-spots.md) | partly fixed |
 | N7-2 | [Jobs that are open when a disk slows down can end after more than 30 s](bug-n7-2-late-outcome-after-slowdown.md) | open |
 | N7-4 | [A disk that stalls now and then made outcomes late](bug-n7-4-stalling-disk.md) | partly fixed |
-| N8-4 | [A process that took over an upload and exited failed the job](bug-n8-4-upload-after-a-takeover.md) | partly fixed |
-| N10-4 | [Two metadata rows with one label rejected the log](bug-n10-4-repeated-label.md) | partly fixed |
-| N10-6 | [The zeros of an absent probe were certified as an excursion](bug-n10-6-stuck-state.md) | partly fixed |
 | N10-7 | [The status `Out of Range` rejected a log with an excursion](bug-n10-7-limit-verdict.md) | partly fixed |
 | N10-8 | [Two fault codes were taken for a ramp](bug-n10-8-consecutive-fault-codes.md) | partly fixed |
 | N10-9 | [A number painted on a corrugated wall was unreadable](bug-n10-9-number-on-stripes.md) | partly fixed |
-| N10-10 | [A wall with narrow grooves got no verdict](bug-n10-10-narrow-grooves.md) | partly fixed |
 | O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | partly fixed |
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
 | T3 | [The scheduler's tests had weaker limits with equal shares](bug-t3-limits-with-equal-shares.md) | partly fixed |
@@ -93,6 +87,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | L6 | [A recovering seat made its worker drop an open job's only input](bug-l6-snapshot-drops-input.md) | fixed |
 | L7 | [One proof of cheating was recorded and counted twice](bug-l7-evidence-recorded-twice.md) | fixed |
 | L8 | [`audit evidence` omitted the evidence in a gap, and exited 0](bug-l8-export-omits-evidence.md) | fixed |
+| L9 | [`/readyz` was 200 while every job was refused for lack of workers](bug-l9-readiness-without-workers.md) | fixed |
 | L10 | [The status counted a dead owner's workers as up](bug-l10-dead-workers-counted.md) | fixed |
 | L11 | [`job input` denied an input that waited for the disk](bug-l11-queued-input.md) | fixed |
 | L12 | [A recovering seat said "not kept" about a kept input](bug-l12-recovering-seat-denies-input.md) | fixed |
@@ -128,6 +123,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N3-2 | [`audit certificates --job-id` exported another owner's job](bug-n3-2-export-of-predecessors-job.md) | fixed |
 | N3-3 | [`revoke --csv` and `enroll --csv` skipped valid rows, and exited 0](bug-n3-3-csv-skips-rows.md) | fixed |
 | N3-4 | [A device did not learn of a raised limit](bug-n3-4-raised-limit-unknown.md) | fixed |
+| N3-5 | [Kept inputs outlasted a shortened retention time, and a wrong clock deleted them](bug-n3-5-retention-and-clock.md) | fixed |
 | N3-6 | [A large revocation got an honest seat restricted as a flooder](bug-n3-6-bulk-revocation-restricts-seat.md) | fixed |
 | N3-7 | [`audit verify` called a running ledger invalid during an amendment](bug-n3-7-audit-during-amendment.md) | fixed |
 | N3-9 | [A newcomer's name stayed unknown](bug-n3-9-newcomer-name-unknown.md) | fixed |
@@ -162,6 +158,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N8-1 | [Queued jobs that never ran ended as archived](bug-n8-1-queued-jobs-falsely-archived.md) | fixed |
 | N8-2 | [A new job in a directory of 06d8b20 was signed under a used ID](bug-n8-2-used-id-after-conversion.md) | fixed |
 | N8-3 | [A conversion broke a running process of 06d8b20](bug-n8-3-conversion-under-a-running-release.md) | fixed |
+| N8-4 | [A process that took over an upload and exited failed the job](bug-n8-4-upload-after-a-takeover.md) | fixed |
 | N8-5 | [A stopped lock holder beside a busy process blocked a third](bug-n8-5-stopped-holder-beside-a-busy-process.md) | fixed |
 | N8-6 | [A first read failed if the former addresses of moved seats were silent](bug-n8-6-silent-former-address.md) | fixed |
 | N9-1 | [`job input` denied an input that its relay was still pulling](bug-n9-1-input-denied-during-pull.md) | fixed |
@@ -170,8 +167,23 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N10-1 | [The fix of N4-3 let `revoke --csv` skip rows inside an unclosed quotation mark](bug-n10-1-unclosed-quote.md) | fixed |
 | N10-2 | [An export from a stopped seat's cut segment omitted jobs, and exited 0](bug-n10-2-stopped-seats-cut-segment.md) | fixed |
 | N10-3 | [A plate with a wide separator gave a partial number](bug-n10-3-wide-separator.md) | fixed |
+| N10-4 | [Two metadata rows with one label rejected the log](bug-n10-4-repeated-label.md) | fixed |
 | N10-5 | [An excursion in a footer was dropped](bug-n10-5-excursion-in-sentence.md) | fixed |
+| N10-6 | [The zeros of an absent probe were certified as an excursion](bug-n10-6-stuck-state.md) | fixed |
+| N10-10 | [A wall with narrow grooves got no verdict](bug-n10-10-narrow-grooves.md) | fixed |
 | N11-1 | [The changelog misstated when a device directory is converted](bug-n11-1-conversion-time.md) | fixed |
+| N12-1 | [A wiped seat backfilled a history that retired keys had forged](bug-n12-1-backfill-of-forged-history.md) | fixed |
+| N12-5 | [A replaced owner counted as the third seat for a forged epoch proof](bug-n12-5-former-member-confirms-forgery.md) | fixed |
+| N13-1 | [After a second interruption, an upload restarted at a replica and its job failed](bug-n13-1-second-interruption.md) | fixed |
+| N14-2 | [The first amendment enacted the drafter's private addresses unseen](bug-n14-2-first-amendment-addresses.md) | fixed |
+| N14-8 | [A seat that missed an amendment blamed its peers' builds](bug-n14-8-lagging-seat-blames-peers.md) | fixed |
+| N14-9 | [`dev`'s upgrade gave a job a second outcome](bug-n14-9-dev-upgrade-reopens-a-job.md) | fixed |
+| N14-10 | [An abandoned rotation of the root key blocked the next rotation](bug-n14-10-abandoned-root-rotation.md) | fixed |
+| N14-12 | [The upgrade steps stopped devices of f4794be](bug-n14-12-upgrade-step-for-first-devices.md) | fixed |
+| N14-13 | [`dev`'s upgrade enacted an epoch a second time](bug-n14-13-dev-upgrade-repeats-an-epoch.md) | fixed |
+| N15-1 | [The seccomp filter did not apply to 32-bit system calls](bug-n15-1-32-bit-system-calls.md) | fixed |
+| N15-2 | [Accepted jobs failed after a hard link to a kernel's files](bug-n15-2-hard-link-fails-jobs.md) | fixed |
+| N15-6 | [A closed memory file with several mappings escaped `memory_mib`](bug-n15-6-memory-file-in-parts.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |
@@ -245,6 +257,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | Y5 | [Replicas that stopped reading failed an honest owner's large jobs](bug-y5-stalled-replica.md) | fixed |
 | Y6 | [Small inputs ran far longer than their cost (the kernels' part)](bug-y6-undercharged-inputs.md) | fixed |
 | - | [Backfill stopped after eight fragments if its only source had many gaps](bug-backfill-fragment-limit.md) | fixed |
+| - | [A relay made a slow upload restart at byte 0](bug-lead-relay-refuses-resumption.md) | fixed |
 | - | [A pause could delete a WAL that was in use](bug-lead-retired-wal-removed-early.md) | fixed |
 | - | [An unreadable epoch file counted as absent](bug-lead-unreadable-epoch-files.md) | fixed |
 | - | [An unsettled seat stayed `upgrading` on an idle log](bug-lead-unsettled-seat-on-idle-log.md) | fixed |

@@ -78,10 +78,13 @@ func newOwnerRotateCommand() *cobra.Command {
 	var directory string
 	var includesRoot bool
 	command := newCommand("rotate-keys --directory DIR", "Create new seat keys, for an amendment to enact", cobra.NoArgs,
-		func(_ context.Context, out *console, _ []string) error {
+		func(ctx context.Context, out *console, _ []string) error {
 			path := filepath.Join(directory, ownerFileName)
 			owner, err := config.LoadOwner(path)
 			if err == nil {
+				if !includesRoot {
+					discardAbandonedRootKey(ctx, directory, &owner)
+				}
 				err = provision.CreateNextKeys(directory, &owner, includesRoot)
 			}
 			if err == nil {
@@ -96,6 +99,22 @@ func newOwnerRotateCommand() *cobra.Command {
 	addRequiredFlag(command, &directory, "directory", "the `DIR` that \"owner init\" created")
 	command.Flags().BoolVar(&includesRoot, "root", false, "also create a new root key")
 	return command
+}
+
+// discardAbandonedRootKey resets owner to the root key in force, unless a new one awaits its amendment in directory.
+// The private key may be offline, so only the seats can tell. Without their answers, owner stays as it is.
+func discardAbandonedRootKey(ctx context.Context, directory string, owner *manifest.Owner) {
+	if _, err := os.Stat(filepath.Join(directory, provision.RootKeyFileName+config.NextKeySuffix)); !errors.Is(err, os.ErrNotExist) {
+		return
+	}
+	seatConfig, err := loadSeatConfig(ctx, filepath.Join(directory, seatFileName))
+	if err != nil || len(epochs.PollSeats(ctx, seatConfig.Manifest)) < record.Quorum {
+		return
+	}
+	latest := seatConfig.Manifest.GetLatest()
+	if index, err := latest.FindOwner(owner.Name); err == nil {
+		owner.RootKey = latest.Owners[index].RootKey
+	}
 }
 
 func stageBinary(_ context.Context, out *console, seatConfig *config.Seat) error {
