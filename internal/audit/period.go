@@ -11,7 +11,8 @@ import (
 
 // FindHeights returns the source's heights whose wall time is at or after start, and before end. A zero
 // time is no limit. It bisects, so it takes the seats' median wall clock to be increasing. The result
-// includes a gap at either end, so that an audit reports it.
+// includes a gap at either end, so that an audit reports it. If end has passed and no entry is that late,
+// it includes the first absent height, which may belong to the period.
 func FindHeights(ctx context.Context, source Source, start, end time.Time) (ledger.Range, error) {
 	heights := source.getHeights()
 	reader, err := source.openReader()
@@ -33,6 +34,9 @@ func FindHeights(ctx context.Context, source Source, start, end time.Time) (ledg
 		heights.Last = firstLater - 1
 	} else if source.Heights.Last == 0 {
 		heights.Last = reader.GetLastHeight()
+		if !end.IsZero() && end.Before(time.Now()) {
+			heights.Last = max(heights.Last, lastEarlier+1)
+		}
 	}
 	return heights, err
 }

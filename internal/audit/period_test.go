@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -31,4 +32,22 @@ func TestPeriodSelectsItsHeights(t *testing.T) {
 	require.ErrorContains(t, err, "no ledger entry of that period")
 	_, err = FindHeights(t.Context(), source, getTime(len(entries)).Add(time.Millisecond), time.Time{})
 	require.ErrorContains(t, err, "no ledger entry of that period")
+}
+
+func TestPeriodThatEndsAfterTheLastEntryIsIncomplete(t *testing.T) {
+	entries := getGeneratedLog()
+	source, _, _ := writeLedger(t, entries[:10])
+	end := time.UnixMilli(int64(entries[20].Checkpoint.WallTimeMs))
+	synctest.Test(t, func(t *testing.T) {
+		for _, hasEnded := range []bool{false, true} {
+			selected := source
+			var err error
+			selected.Heights, err = FindHeights(t.Context(), source, time.Time{}, end)
+			require.NoError(t, err)
+			report, err := Verify(t.Context(), selected)
+			require.NoError(t, err)
+			require.Equal(t, !hasEnded, report.Complete)
+			time.Sleep(time.Until(end) + time.Second)
+		}
+	})
 }
