@@ -2,9 +2,11 @@
 package durable
 
 import (
+	"crypto/rand"
 	"errors"
 	"io"
 	"os"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +15,8 @@ import (
 // writebackBytes starts writeback early, so that one sync never has much to write and never delays
 // the WAL on the same disk.
 const writebackBytes = 1 << 20
+
+const temporarySuffix = ".tmp"
 
 // CreateDirectory creates path and its missing parents with mode, and syncs the entry of each.
 func CreateDirectory(fs vfs.FS, path string, mode os.FileMode) error {
@@ -73,7 +77,29 @@ func CreateFile(fs vfs.FS, path string) (vfs.File, error) {
 
 // ReplaceFile sets the content of the file at path atomically. Calls for one path must not overlap.
 func ReplaceFile(fs vfs.FS, path string, content io.Reader) error {
-	temporaryPath := path + ".tmp"
+	return writeAndRename(fs, path+temporarySuffix, path, content)
+}
+
+// ReplaceSharedFile is ReplaceFile for a path to which several processes may write the same content at once.
+// The first to finish deletes the temporary files of the others, and of crashed calls. So the file may be
+// another process's, and the caller must verify and sync it.
+func ReplaceSharedFile(fs vfs.FS, path string, content io.Reader) error {
+	if err := writeAndRename(fs, path+"."+rand.Text()+temporarySuffix, path, content); errors.Is(err, os.ErrNotExist) {
+		_, err = fs.Stat(path)
+		return err
+	} else if err != nil {
+		return err
+	}
+	names, err := fs.List(fs.PathDir(path))
+	for _, name := range names {
+		if strings.HasPrefix(name, fs.PathBase(path)+".") && strings.HasSuffix(name, temporarySuffix) {
+			_ = fs.Remove(fs.PathJoin(fs.PathDir(path), name)) // It may be gone, or belong to another user.
+		}
+	}
+	return err
+}
+
+func writeAndRename(fs vfs.FS, temporaryPath, path string, content io.Reader) error {
 	file, err := CreateFile(fs, temporaryPath)
 	if err != nil {
 		return err

@@ -43,6 +43,7 @@ func (l *Ledger) enqueueEntry(added *heldEntry) (inGap bool, err error) {
 		return l.err == nil && l.isAbsentLocked(height), l.err
 	}
 	l.lastHeight, l.stored = height, l.stored.Add(Range{height, height})
+	l.appendedHeight.Store(height)
 	l.recent.pushEntry(added)
 	l.recent.evictEntries(l.limits.recentBytes)
 	l.counters.appendedEntries.Add(1)

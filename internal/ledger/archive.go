@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/durable"
 	"github.com/kaldmark-port/tallyport/internal/epochs"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 // Summary describes the segments that Archive or Prune handled.
@@ -52,9 +54,9 @@ func (l *Ledger) findSealedSegment(height uint64) (segment, bool) {
 	return segment{}, false
 }
 
-// verifySegment reads the directory's copy of the sealed segment expected and checks every checksum.
+// verifySegment reads the directory's copy of the sealed segment expected and checks every checksum and chunk.
 // The copy may be longer: a restored or truncated segment keeps its name.
-func (d directory) verifySegment(expected segment) error {
+func (d directory) verifySegment(expected segment, check chunkCheck) error {
 	loaded, err := d.loadSegment(expected.name)
 	if err := cmp.Or(err, loaded.readErr); err != nil {
 		return err
@@ -69,15 +71,36 @@ func (d directory) verifySegment(expected segment) error {
 	defer file.Close()
 	locations, err := file.listChunks(loaded)
 	for index := 0; index < len(locations) && err == nil; index++ {
-		_, err = file.readChunk(locations[index], loaded.marker)
+		var chunk storedChunk
+		if chunk, err = file.readChunk(locations[index], loaded.marker); err == nil {
+			err = check(chunk)
+		}
 	}
 	return err
+}
+
+// verifyCopiedChunk requires that a chunk of the archive's segment name equals that of the ledger's segment
+// of that name. If the ledger cannot read such a chunk, it verifies the entries instead.
+func (l *Ledger) verifyCopiedChunk(name string, copied storedChunk) error {
+	heights := copied.header.getHeights()
+	l.mutex.RLock()
+	source, _ := l.findSegmentLocked(heights.First)
+	l.mutex.RUnlock()
+	if source.name == name {
+		if original, err := l.directory.readChunk(source, heights.First); err == nil {
+			if original.header != copied.header || !bytes.Equal(original.body, copied.body) {
+				return fmt.Errorf("%w: heights %s differ from the ledger's", errAltered, heights)
+			}
+			return nil
+		}
+	}
+	return copied.visitEntries(l.verifyEntry)
 }
 
 // persistCopy verifies the archive's copy of the sealed segment expected, and makes it durable. Another
 // program, or an interrupted Archive, may have left its data or its name only in the page cache.
 func (l *Ledger) persistCopy(archive directory, expected segment) error {
-	if err := archive.verifySegment(expected); err != nil {
+	if err := archive.verifySegment(expected, func(chunk storedChunk) error { return l.verifyCopiedChunk(expected.name, chunk) }); err != nil {
 		return err
 	}
 	path := archive.joinPath(expected.name)
@@ -92,6 +115,7 @@ func (l *Ledger) persistCopy(archive directory, expected segment) error {
 
 // Archive copies the sealed segments to the directory path, which it creates, and reads each copy
 // back. It keeps a valid copy that is already there. Call Seal first to include the newest entries.
+// The epoch proofs precede the segments that need them, so an interrupted call leaves a valid archive.
 func (l *Ledger) Archive(ctx context.Context, fs vfs.FS, path string) (Summary, error) {
 	l.archiveMutex.Lock()
 	defer l.archiveMutex.Unlock()
@@ -103,10 +127,17 @@ func (l *Ledger) Archive(ctx context.Context, fs vfs.FS, path string) (Summary, 
 	if err != nil {
 		return summary, err
 	}
+	var provenEpoch uint32
 	for height, lastHeight := uint64(1), l.GetLastHeight(); height <= lastHeight; {
 		source, found := l.findSealedSegment(height)
 		if !found || ctx.Err() != nil {
 			break
+		}
+		if epoch := l.manifest.GetLatest().Epoch; epoch > provenEpoch {
+			if err := l.archiveEpochFile(archive, epoch); err != nil {
+				return summary, fmt.Errorf("archiving %s to %s: %w", epochs.FileName, path, err)
+			}
+			provenEpoch = epoch
 		}
 		if err := l.archiveSegment(archive, source); err != nil {
 			return summary, fmt.Errorf("archiving segment %s to %s: %w", source.name, path, err)
@@ -118,15 +149,20 @@ func (l *Ledger) Archive(ctx context.Context, fs vfs.FS, path string) (Summary, 
 }
 
 func (l *Ledger) archiveSegment(archive directory, source segment) error {
-	if err := l.persistCopy(archive, source); !errors.Is(err, errCorrupt) || errors.Is(err, errUnreadable) {
-		return err
+	copyErr := l.persistCopy(archive, source)
+	if !errors.Is(copyErr, errCorrupt) || errors.Is(copyErr, errUnreadable) {
+		return copyErr
 	}
-	if err := l.directory.verifySegment(source); errors.Is(err, errCorrupt) {
-		return errors.Join(fmt.Errorf("%w; archive again after the seat has backfilled the lost heights", err), l.repairSegment(source))
+	check := l.verifyStoredChunk
+	if errors.Is(copyErr, os.ErrNotExist) {
+		check = acceptChunk // Nothing is replaced.
+	}
+	if err := l.directory.verifySegment(source, check); errors.Is(err, errCorrupt) {
+		return errors.Join(fmt.Errorf("%w; archive again after the seat has backfilled the lost heights", err), l.repairSegment(source, err))
 	} else if err != nil {
 		return err
 	}
-	if err := archive.prepareReplacement(source); err != nil {
+	if err := archive.prepareReplacement(source, errors.Is(copyErr, errAltered)); err != nil {
 		return err
 	}
 	file, err := l.directory.openSegment(source.name)
@@ -134,14 +170,15 @@ func (l *Ledger) archiveSegment(archive directory, source segment) error {
 		return err
 	}
 	defer file.Close()
-	if err := archive.replaceFile(source.name, io.NewSectionReader(file, 0, file.size)); err != nil {
+	if err := durable.ReplaceSharedFile(archive.fs, archive.joinPath(source.name), io.NewSectionReader(file, 0, file.size)); err != nil {
 		return err
 	}
 	return l.persistCopy(archive, source)
 }
 
 // prepareReplacement fails unless source can overwrite the archive's invalid copy without a loss.
-func (d directory) prepareReplacement(source segment) error {
+// It keeps an altered copy, since retired keys may have signed either version.
+func (d directory) prepareReplacement(source segment, isAltered bool) error {
 	existing, err := d.loadSegment(source.name)
 	switch err = cmp.Or(err, existing.readErr); {
 	case errors.Is(err, os.ErrNotExist):
@@ -151,7 +188,7 @@ func (d directory) prepareReplacement(source segment) error {
 	case existing.heights.Last > source.heights.Last:
 		lost := Range{source.heights.Last + 1, existing.heights.Last}
 		return fmt.Errorf("the archive's copy is corrupt, but replacing it would lose heights %s; move it out of the archive, keep it, and archive again", lost)
-	case existing.bytes > source.bytes:
+	case isAltered || existing.bytes > source.bytes:
 		return d.quarantineSegment(source.name)
 	}
 	return nil
@@ -178,6 +215,44 @@ func (l *Ledger) findArchivedHeights(ctx context.Context, copies *Reader, height
 	return found, ctx.Err()
 }
 
+// verifyGapChain requires that each entry which copies has in gap, and which retired keys could forge,
+// is the predecessor of the next one there, or of the stored entry above gap.
+func (l *Ledger) verifyGapChain(ctx context.Context, copies *Reader, gap Range) error {
+	var previous *record.Checkpoint
+	verifyLink := func(next *record.Checkpoint) error {
+		if previous != nil && !l.isPredecessor(previous, next) {
+			return fmt.Errorf("archive %s: the entry at height %d is not the predecessor of height %d; use another seat's archive", copies.directory.path, previous.Height, next.Height)
+		}
+		previous = next
+		return nil
+	}
+	for entry, err := range copies.ReadEntries(ctx, gap, nil) {
+		if _, isCorrupt := errors.AsType[*CorruptionError](err); isCorrupt {
+			continue // Another segment has those heights, or the next link fails.
+		} else if err != nil {
+			return err
+		}
+		if err := verifyLink(&entry.Checkpoint); err != nil || !epochs.IsForgeable(l.manifest, previous) {
+			return err
+		}
+	}
+	if stored := l.ReadCheckpoints(gap.Last+1, 1); len(stored) > 0 {
+		return verifyLink(&stored[0].Checkpoint)
+	}
+	return nil
+}
+
+// archiveEpochFile stores the known proofs, unless the archive proves epoch. Another seat may know more epochs.
+func (l *Ledger) archiveEpochFile(archive directory, epoch uint32) error {
+	if err := l.persistEpochFile(archive, epoch); !errors.Is(err, errCorrupt) || errors.Is(err, errUnreadable) {
+		return err
+	}
+	if err := durable.ReplaceSharedFile(archive.fs, archive.joinPath(epochs.FileName), bytes.NewReader(epochs.EncodeFile(l.manifest))); err != nil {
+		return err
+	}
+	return l.persistEpochFile(archive, epoch)
+}
+
 // persistEpochFile verifies that the archive proves the keys of epoch, and makes those proofs durable.
 func (l *Ledger) persistEpochFile(archive directory, epoch uint32) error {
 	if epoch == 0 {
@@ -193,9 +268,9 @@ func (l *Ledger) persistEpochFile(archive directory, epoch uint32) error {
 		return err
 	}
 	if proven, err := epochs.VerifyFile(content, l.manifest); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errCorrupt, err)
 	} else if proven.Epoch < epoch {
-		return fmt.Errorf("the proofs end at epoch %d, expected %d", proven.Epoch, epoch)
+		return fmt.Errorf("%w: the proofs end at epoch %d, expected %d", errCorrupt, proven.Epoch, epoch)
 	}
 	return durable.SyncPath(archive.fs, archive.joinPath(epochs.FileName))
 }

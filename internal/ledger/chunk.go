@@ -86,6 +86,8 @@ type rawChunk struct {
 	// entries holds the encoding of each entry.
 	entries [][]byte
 	bytes   int
+	// source is the segment from which a Ledger read the chunk.
+	source segment
 }
 
 // decompressBlocks allocates block by block, so a false rawBytes alone cannot claim memory.

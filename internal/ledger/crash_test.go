@@ -32,7 +32,6 @@ func newTinySegment(t testing.TB) (tiny tinySegment) {
 	var entry *record.LedgerEntry
 	for range 3 {
 		entry = consortium.NewEntry(entry, &record.Enrollment{Principal: record.Principal{Role: record.RoleDevice, Name: "crane"}})
-		entry.Signatures = entry.Signatures[:1] // Append does not verify, and the file gets shorter.
 		tiny.entries = append(tiny.entries, entry)
 		require.NoError(t, errors.Join(writer.addEntry(entry), writer.flushChunk()))
 	}
@@ -62,7 +61,7 @@ func TestTailIsCutAtEveryByte(t *testing.T) {
 			appendEntries(t, l, tiny.entries[wholeCount:])
 			require.NoError(t, l.Seal())
 			for _, stored := range l.segments {
-				require.NoError(t, l.directory.verifySegment(stored))
+				require.NoError(t, l.directory.verifySegment(stored, acceptChunk))
 			}
 			requireEntries(t, l, tiny.entries)
 			require.NoError(t, l.Close())
@@ -305,7 +304,7 @@ func TestFooterNeverOutlastsItsChunks(t *testing.T) {
 		require.NoError(t, err)
 		for _, candidate := range loaded {
 			if candidate.sealed {
-				require.NoError(t, segments.verifySegment(candidate))
+				require.NoError(t, segments.verifySegment(candidate, acceptChunk))
 			}
 		}
 	}

@@ -16,7 +16,9 @@
 //     unindexed set, for which lookups wait. So a lookup misses no stored record.
 //   - A stored entry stays in memory until its chunk is written.
 //   - Every byte that is read is checksummed. A corrupt chunk becomes a gap.
-//   - Bytes that could not be read are deleted or overwritten only if their heights have a verified copy.
+//   - Any file may come from another owner, so an entry that this process did not store is verified when
+//     it is read. A chunk with an invalid entry is corrupt.
+//   - Bytes are deleted or overwritten only if their heights have a verified copy.
 //   - After a failed write or sync, nothing more is written.
 //
 // Lock order: archiveMutex, writeMutex, the index's locks, mutex, a cache's mutex.
@@ -31,6 +33,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -104,6 +107,8 @@ type Ledger struct {
 	entryCache cache[*heldEntry]
 	chunkCache cache[*rawChunk]
 	counters   counters
+	// appendedHeight is the last height that Append has queued since Open.
+	appendedHeight atomic.Uint64
 	// chunkReadSlots is a semaphore.
 	chunkReadSlots chan struct{}
 
@@ -155,8 +160,8 @@ func openWithLimits(fs vfs.FS, path string, m *manifest.Manifest, options Option
 	l.queueShrunk = sync.NewCond(&l.mutex)
 	l.entryCache.maxBytes, l.chunkCache.maxBytes = limits.entryCacheBytes, limits.chunkCacheBytes
 	l.entryCache.minItems, l.chunkCache.minItems = minCachedEntries, 1
-	l.appendWriter = segmentWriter{directory: l.directory, limits: limits, publish: l.publishAppendedSegment}
-	l.backfillWriter = segmentWriter{directory: l.directory, limits: limits, publish: l.publishSegment}
+	l.appendWriter = segmentWriter{directory: l.directory, limits: limits, publish: l.publishAppendedSegment, isTrusted: true}
+	l.backfillWriter = segmentWriter{directory: l.directory, limits: limits, publish: l.publishSegment, isTrusted: true}
 	err := l.directory.ensureExists()
 	if err != nil {
 		return nil, fmt.Errorf("creating ledger directory %s: %w", path, err)

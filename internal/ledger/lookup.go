@@ -171,7 +171,8 @@ func (l *Ledger) findJobRecords(id record.JobID) (records jobRecords, err error)
 
 // FindJob returns the proofs of a job. Without its assignment the error is ErrMissing if a gap may
 // hold it, and otherwise ErrNotFound. A pruned job gives ErrPruned only until its index keys are
-// deleted; the caller tells it from an unused ID by the device's head.
+// deleted; the caller tells it from an unused ID by the device's head. A job whose assignment was restored
+// also gives ErrPruned if the rest of its certificate is pruned.
 func (l *Ledger) FindJob(id record.JobID) (*Job, error) {
 	records, err := l.findJobRecords(id)
 	if err != nil {
@@ -182,14 +183,17 @@ func (l *Ledger) FindJob(id record.JobID) (*Job, error) {
 		job.Extensions = append(job.Extensions, *proveRecord[*record.Extension](l, position))
 	}
 	if records.outcome.entry == nil {
-		job.Incomplete = records.gaps.Add(l.ListPruned()...).overlaps(records.getLifetime())
+		absent := records.gaps.Add(l.ListPruned()...).Intersect(records.getLifetime())
+		if job.Incomplete = len(absent) > 0; job.Incomplete && !records.gaps.contains(absent[0].First) {
+			return nil, fmt.Errorf("height %d: %w", absent[0].First, ErrPruned)
+		}
 		return job, nil
 	}
 	job.Certificate, err = l.ProveOutcome(records.outcome.entry, records.outcome.index)
 	if err == nil {
 		job.Certificate.Request = job.Ack.Record.Request
 	}
-	if job.Incomplete = errors.Is(err, ErrNotFound); err != nil && !job.Incomplete {
+	if job.Incomplete = errors.Is(err, ErrNotFound) && !errors.Is(err, ErrPruned); err != nil && !job.Incomplete {
 		return nil, err
 	}
 	return job, nil

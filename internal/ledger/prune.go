@@ -96,6 +96,11 @@ func (l *Ledger) selectPrunable(ctx context.Context, archive directory, throughH
 	if gaps, err = l.findArchivedHeights(ctx, copies, RangeSet(l.ListGaps()).Intersect(Range{1, min(lastHeight, AllHeights.Last)})); err != nil {
 		return nil, nil, err
 	}
+	for _, gap := range gaps {
+		if err := l.verifyGapChain(ctx, copies, gap); err != nil {
+			return nil, nil, err
+		}
+	}
 	candidates := gaps
 	for next, found := l.findSealedSegment(1); found && next.heights.Last <= lastHeight; next, found = l.findSealedSegment(next.heights.Last + 1) {
 		err := errors.Join(l.persistCopy(archive, next), ctx.Err())
@@ -115,6 +120,10 @@ func (l *Ledger) selectPrunable(ctx context.Context, archive directory, throughH
 		}
 		kept = kept.Add(Range{settledHeight + 1, heights.Last})
 	}
+	if remaining := gaps.Intersect(kept...); len(remaining) > 0 {
+		l.logger.Warn("archived heights stay a gap, since a job or a snapshot is pending at the archive's end; if no peer has them, "+
+			"prune with the next archive and then with this one again, or restore this one", "archive", archive.path, "heights", remaining)
+	}
 	return slices.DeleteFunc(segments, func(next segment) bool { return kept.overlaps(next.heights) }), gaps.Subtract(kept...), nil
 }
 
@@ -131,6 +140,9 @@ func (l *Ledger) deleteSegments(names map[string]bool, gaps RangeSet) error {
 	}
 	pruned := l.pruned.Add(deleted...).Add(gaps...)
 	l.mutex.RUnlock()
+	if err := l.directory.markQuarantinedAsPruned(deleted.Add(gaps...)); err != nil {
+		l.logger.Warn("a restart may restore pruned heights from a quarantined segment", "error", err)
+	}
 	if err := l.directory.replaceFile(prunedFileName, bytes.NewReader(encodeChecksummed(&prunedFile{formatVersion, pruned}))); err != nil {
 		return err
 	}

@@ -5,39 +5,78 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 )
 
 // quarantineSuffix is added to the name of a replaced segment that may hold heights without another copy.
 const quarantineSuffix = ".corrupt"
 
+// prunedQuarantineSuffix ends the name of a quarantined file whose release would undo a Prune.
+const prunedQuarantineSuffix = ".pruned" + segmentSuffix + quarantineSuffix
+
+// markQuarantinedAsPruned renames the quarantined files that may hold any of heights.
+func (d directory) markQuarantinedAsPruned(heights RangeSet) error {
+	names, err := d.fs.List(d.path)
+	for _, name := range names {
+		stem, isQuarantined := strings.CutSuffix(name, segmentSuffix+quarantineSuffix)
+		if !isQuarantined || strings.HasSuffix(name, prunedQuarantineSuffix) {
+			continue
+		}
+		if loaded, loadErr := d.loadSegment(name); loadErr != nil || loaded.readErr != nil || heights.overlaps(loaded.heights) {
+			err = errors.Join(err, d.renameUniquely(name, stem, prunedQuarantineSuffix))
+		}
+	}
+	return err
+}
+
 // quarantineSegment renames a segment. It keeps an earlier quarantined file of that segment.
 func (d directory) quarantineSegment(name string) error {
+	return d.renameUniquely(name, strings.TrimSuffix(name, segmentSuffix), segmentSuffix+quarantineSuffix)
+}
+
+// renameUniquely renames name to stem+suffix, with a number between them if that file exists.
+func (d directory) renameUniquely(name, stem, suffix string) error {
 	names, err := d.fs.List(d.path)
 	if err != nil {
 		return err
 	}
-	newName := name + quarantineSuffix
+	newName := stem + suffix
 	for number := 2; slices.Contains(names, newName); number++ {
-		newName = fmt.Sprintf("%s.%d%s", strings.TrimSuffix(name, segmentSuffix), number, segmentSuffix+quarantineSuffix)
+		newName = fmt.Sprintf("%s.%d%s", stem, number, suffix)
 	}
 	return d.fs.Rename(d.joinPath(name), d.joinPath(newName))
 }
 
 // releaseIntactSegments ends the quarantine of each file that verifies whole, as after a passing I/O error.
-func (d directory) releaseIntactSegments() (isReleased map[string]bool, _ error) {
-	isReleased = map[string]bool{}
+func (l *Ledger) releaseIntactSegments() (isReleased map[string]bool, _ error) {
+	d, isReleased := l.directory, map[string]bool{}
 	names, err := d.fs.List(d.path)
 	for _, name := range names {
 		segmentName, isQuarantined := strings.CutSuffix(name, quarantineSuffix)
-		if !isQuarantined || slices.Contains(names, segmentName) {
-			continue
-		}
-		if quarantined, loadErr := d.loadSegment(name); loadErr == nil && quarantined.sealed && d.verifySegment(quarantined) == nil {
-			err = errors.Join(err, d.fs.Rename(d.joinPath(name), d.joinPath(segmentName)))
+		if isQuarantined && !strings.HasSuffix(name, prunedQuarantineSuffix) && !slices.Contains(names, segmentName) && l.isReleasable(name) {
+			if err := d.fs.Rename(d.joinPath(name), d.joinPath(segmentName)); err != nil {
+				return nil, err
+			}
 			isReleased[segmentName] = true
 		}
 	}
 	return isReleased, err
+}
+
+// isReleasable reports whether a quarantined file is valid and conflicts with no segment.
+func (l *Ledger) isReleasable(name string) bool {
+	d := l.directory
+	quarantined, err := d.loadSegment(name)
+	if err != nil || !quarantined.sealed || d.verifySegment(quarantined, acceptChunk) != nil {
+		return false
+	}
+	segments, err := d.loadSegments()
+	if err != nil {
+		return false
+	}
+	found, err := l.findConflict(quarantined, segments...)
+	return err == nil && found == nil && d.verifySegment(quarantined, l.verifyStoredChunk) == nil
 }
 
 // restoreQuarantinedEntries stores the absent heights that a quarantined file yields, as it does once an I/O error has ended.
@@ -55,7 +94,15 @@ func (l *Ledger) restoreQuarantinedEntries() error {
 			l.logger.Warn("ignoring a quarantined ledger segment", "segment", name, "error", err)
 			continue
 		}
-		copies, err := l.copyValidEntries(quarantined, l.stored.Add(l.pruned...))
+		skipped := l.stored.Add(l.pruned...)
+		if len(RangeSet{quarantined.heights}.Subtract(skipped...)) > 0 {
+			if found, err := l.findConflict(quarantined, l.segments...); err != nil {
+				return err
+			} else if found != nil && epochs.IsForgeable(l.manifest, &found.first.Checkpoint) {
+				continue // Its other entries may be forgeries with valid signatures too.
+			}
+		}
+		copies, err := l.copyValidEntries(quarantined, skipped, l.verifyStoredChunk)
 		if err != nil {
 			return fmt.Errorf("salvaging segment %s: %w", name, err)
 		}

@@ -27,7 +27,7 @@ func (l *Ledger) ReadEntry(height uint64) (*record.LedgerEntry, error) {
 }
 
 func (l *Ledger) holdEntry(height uint64) (*heldEntry, error) {
-	held, _, err := l.locateEntry(height)
+	held, holder, err := l.locateEntry(height)
 	if held != nil || err != nil {
 		return held, err
 	}
@@ -35,7 +35,7 @@ func (l *Ledger) holdEntry(height uint64) (*heldEntry, error) {
 		return held, nil
 	}
 	chunk, found := l.chunkCache.findValue(height)
-	if !found {
+	if !found || chunk.source.name != holder.name {
 		if held, chunk, err = l.loadHeight(height); chunk == nil {
 			return held, err
 		}
@@ -43,13 +43,31 @@ func (l *Ledger) holdEntry(height uint64) (*heldEntry, error) {
 	}
 	// The copy keeps a cached entry from retaining its whole chunk.
 	encoded := bytes.Clone(chunk.getEncodedEntry(height))
-	entry, err := decodeEntry(encoded, height)
+	entry, err := l.decodeStoredEntry(chunk.source, encoded, height)
 	if err != nil {
 		return nil, err
 	}
 	held = &heldEntry{entry: entry, bytes: len(encoded) + estimateMemoryBytes(entry)}
 	l.entryCache.addValue(Range{height, height}, held, held.bytes)
 	return held, nil
+}
+
+// decodeStoredEntry decodes and verifies an entry of source. It turns the chunk of an invalid one into a gap.
+func (l *Ledger) decodeStoredEntry(source segment, encoded []byte, height uint64) (*record.LedgerEntry, error) {
+	entry, err := decodeEntry(encoded, height)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", errAltered, err)
+	} else if !source.isTrusted {
+		err = l.verifyStoredEntry(entry)
+	}
+	if err == nil {
+		return entry, nil
+	}
+	l.logger.Warn("a ledger segment holds an invalid entry", "segment", source.name, "error", err)
+	if err := l.repairSegment(source, err); err != nil {
+		return nil, err
+	}
+	return nil, fmt.Errorf("height %d: %w", height, ErrMissing)
 }
 
 // locateEntry returns the entry at height if it is recent, and otherwise its segment.
@@ -87,13 +105,17 @@ func (l *Ledger) loadHeight(height uint64) (*heldEntry, *rawChunk, error) {
 		stored, err := l.directory.readChunk(holder, height)
 		<-l.chunkReadSlots
 		if err == nil {
-			chunk, err := stored.decompress()
-			return nil, chunk, err
+			var chunk *rawChunk
+			if chunk, err = stored.decompress(); err == nil {
+				chunk.source = holder
+				return nil, chunk, nil
+			}
+			err = fmt.Errorf("%w: %w", errAltered, err)
 		}
 		if !errors.Is(err, errCorrupt) || attempt == maxReadAttempts {
 			return nil, nil, fmt.Errorf("reading height %d from segment %s: %w", height, holder.name, err)
 		}
-		if err := l.repairSegment(holder); err != nil {
+		if err := l.repairSegment(holder, err); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -102,7 +124,7 @@ func (l *Ledger) loadHeight(height uint64) (*heldEntry, *rawChunk, error) {
 // ReadRange yields the entries at heights in ascending order, up to GetLastHeight. It ends after the
 // first error, which is that of ReadEntry. It leaves the caches unchanged.
 func (l *Ledger) ReadRange(heights Range) iter.Seq2[*record.LedgerEntry, error] {
-	return iterateRange(l, heights, decodeEntry)
+	return iterateRange(l, heights, l.decodeStoredEntry)
 }
 
 // ReadCheckpoints returns at most maxCount consecutive checkpoints from firstHeight on. It stops at
@@ -119,7 +141,7 @@ func (l *Ledger) ReadCheckpoints(firstHeight uint64, maxCount int) []record.Sign
 }
 
 // decodeCheckpoint returns an entry without its records.
-func decodeCheckpoint(encoded []byte, _ uint64) (*record.LedgerEntry, error) {
+func decodeCheckpoint(_ segment, encoded []byte, _ uint64) (*record.LedgerEntry, error) {
 	entry := new(record.LedgerEntry)
 	var err error
 	// Decode itself reports the records as trailing bytes.
@@ -130,7 +152,7 @@ func decodeCheckpoint(encoded []byte, _ uint64) (*record.LedgerEntry, error) {
 	return entry, err
 }
 
-func iterateRange(l *Ledger, heights Range, decode func([]byte, uint64) (*record.LedgerEntry, error)) iter.Seq2[*record.LedgerEntry, error] {
+func iterateRange(l *Ledger, heights Range, decode func(segment, []byte, uint64) (*record.LedgerEntry, error)) iter.Seq2[*record.LedgerEntry, error] {
 	return func(yield func(*record.LedgerEntry, error) bool) {
 		var chunk *rawChunk
 		for height := heights.First; height <= min(heights.Last, l.GetLastHeight()); height++ {
@@ -143,7 +165,7 @@ func iterateRange(l *Ledger, heights Range, decode func([]byte, uint64) (*record
 				}
 			}
 			if chunk != nil {
-				entry, err = decode(chunk.getEncodedEntry(height), height)
+				entry, err = decode(chunk.source, chunk.getEncodedEntry(height), height)
 			}
 			if !yield(entry, err) || err != nil {
 				return

@@ -13,12 +13,15 @@ import (
 
 // recoverSegments brings the directory to a state in which all segments are sealed and disjoint.
 func (l *Ledger) recoverSegments() error {
-	isReleased, err := l.directory.releaseIntactSegments()
+	isReleased, err := l.releaseIntactSegments()
 	if err != nil {
 		return err
 	}
 	segments, err := l.directory.loadSegments()
 	if err != nil {
+		return err
+	}
+	if segments, err = l.quarantineConflicts(segments); err != nil {
 		return err
 	}
 	// A released segment precedes the copies that were made of it, so those are the ones that get deleted.
@@ -48,11 +51,37 @@ func (l *Ledger) recoverSegments() error {
 	if err := l.salvageSuspects(suspects); err != nil {
 		return err
 	}
+	if err := l.verifyLastHeight(); err != nil {
+		return err
+	}
 	if err := l.restoreQuarantinedEntries(); err != nil {
 		return err
 	}
 	// After a process crash, a file can be visible although its name is not yet durable.
 	return l.directory.syncNames()
+}
+
+// verifyLastHeight salvages the last segment until its last chunk is unaltered, since a false last height
+// would open a gap that no peer can fill.
+func (l *Ledger) verifyLastHeight() error {
+	for len(l.segments) > 0 {
+		last, isAltered := l.segments[len(l.segments)-1], false
+		err := l.directory.visitChunks(last, RangeSet{{last.heights.Last, last.heights.Last}}, func(chunk storedChunk) error {
+			isAltered = l.verifyStoredChunk(chunk) != nil
+			return nil
+		})
+		if err != nil {
+			return err
+		} else if !isAltered {
+			break
+		}
+		last.corrupt = true
+		if err := l.salvageSegment(last, l.verifyStoredChunk); err != nil {
+			return err
+		}
+	}
+	l.lastHeight = max(l.stored.getLast(), l.pruned.getLast())
+	return nil
 }
 
 // sealTornSegment seals a segment that was being written at a crash. A vfs.File cannot be truncated,
@@ -90,7 +119,7 @@ func (l *Ledger) salvageSuspects(suspects []segment) error {
 	}
 	for _, published := range slices.Clone(l.segments) {
 		if heights.overlaps(published.heights) {
-			if err := l.salvageIfCorrupt(published); err != nil {
+			if err := l.salvageIfCorrupt(published, l.verifyStoredChunk); err != nil {
 				return err
 			}
 		}
@@ -104,25 +133,25 @@ func (l *Ledger) salvageSuspects(suspects []segment) error {
 		}
 	}
 	for _, suspect := range suspects {
-		if err := l.salvageSegment(suspect); err != nil {
+		if err := l.salvageSegment(suspect, l.verifyStoredChunk); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (l *Ledger) salvageIfCorrupt(published segment) error {
-	if err := l.directory.verifySegment(published); !errors.Is(err, errCorrupt) {
+func (l *Ledger) salvageIfCorrupt(published segment, check chunkCheck) error {
+	if err := l.directory.verifySegment(published, check); !errors.Is(err, errCorrupt) {
 		return err
 	}
 	published.corrupt = true
-	return l.salvageSegment(published)
+	return l.salvageSegment(published, check)
 }
 
 // salvageSegment replaces suspect with sealed copies of its valid entries that no other segment
 // holds. The heights of its other chunks become a gap. A crash in between leaves overlapping
 // segments, which the next recovery passes here again. The caller holds writeMutex.
-func (l *Ledger) salvageSegment(suspect segment) error {
+func (l *Ledger) salvageSegment(suspect segment, check chunkCheck) error {
 	isSuspect := func(other segment) bool { return other.name == suspect.name }
 	var released RangeSet
 	l.mutex.RLock()
@@ -132,7 +161,7 @@ func (l *Ledger) salvageSegment(suspect segment) error {
 	others := l.stored.Subtract(released...)
 	l.mutex.RUnlock()
 
-	copies, err := l.copyValidEntries(suspect, others)
+	copies, err := l.copyValidEntries(suspect, others, check)
 	lost := RangeSet{suspect.heights}.Subtract(others...)
 	for _, copied := range copies {
 		lost = lost.Subtract(copied.heights)
@@ -163,46 +192,35 @@ func (l *Ledger) salvageSegment(suspect segment) error {
 	return nil
 }
 
-// copyValidEntries returns sealed, unpublished segments with the readable entries of suspect outside skipped.
-func (l *Ledger) copyValidEntries(suspect segment, skipped RangeSet) (copies []segment, err error) {
-	file, err := l.directory.openSegment(suspect.name)
-	if errors.Is(err, errCorrupt) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	locations, err := file.readFooter(suspect.marker)
-	if errors.Is(err, errCorrupt) {
-		locations, err = file.scanChunks(suspect.marker)
-	}
-	if err != nil {
-		return nil, err
-	}
+// copyValidEntries returns sealed, unpublished segments with the entries of suspect outside skipped whose
+// chunks are readable and pass check.
+func (l *Ledger) copyValidEntries(suspect segment, skipped RangeSet, check chunkCheck) (copies []segment, err error) {
 	writer := segmentWriter{directory: l.directory, limits: l.limits, publish: func(copied segment) {
 		if copied.sealed {
 			copies = append(copies, copied)
 		}
 	}}
-	for _, location := range locations {
-		heights := RangeSet{location.heights}.Subtract(skipped...)
-		if len(heights) == 0 {
-			continue
+	heights := RangeSet{AllHeights}.Subtract(skipped...)
+	err = l.directory.visitChunks(suspect, heights, func(chunk storedChunk) error {
+		if err := check(chunk); err != nil {
+			return err
 		}
-		chunk, err := file.readChunk(location, suspect.marker)
-		if err == nil {
-			err = writer.writeChunkParts(chunk, heights)
-		}
-		if err != nil && !errors.Is(err, errCorrupt) {
-			return nil, errors.Join(err, writer.closeFile())
-		}
+		return writer.writeChunkParts(chunk, heights.Intersect(chunk.header.getHeights()))
+	})
+	if err != nil {
+		return nil, errors.Join(err, writer.closeFile())
 	}
 	err = writer.sealFile()
 	return copies, err
 }
 
-// repairSegment handles corruption that a read found in suspect, unless the segment is already gone.
-func (l *Ledger) repairSegment(suspect segment) error {
+// repairSegment handles the corruption cause that a read found in suspect, unless the segment is already gone.
+func (l *Ledger) repairSegment(suspect segment, cause error) error {
+	// Verifying a whole segment blocks the writer for seconds, and reads verify the copies anyway.
+	check := acceptChunk
+	if errors.Is(cause, errAltered) {
+		check = l.verifyStoredChunk
+	}
 	return l.runWrite(func() error {
 		for _, writer := range l.listWriters() {
 			if writer.current.name == suspect.name {
@@ -217,6 +235,6 @@ func (l *Ledger) repairSegment(suspect segment) error {
 		if !found || current.name != suspect.name {
 			return nil
 		}
-		return l.salvageIfCorrupt(current)
+		return l.salvageIfCorrupt(current, check)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -81,4 +82,17 @@ func TestReaderNoticesALedgerSegmentThatEndsInsideAChunk(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, reader.IsTruncated(), "length %d", length)
 	}
+}
+
+func TestSeatsWithTheSameSegmentsArchiveConcurrently(t *testing.T) {
+	disk, archiveFS := writeTestLog(t), vfs.NewMem()
+	second := openLedger(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	_, err := openLedger(t, disk).Archive(t.Context(), errorfs.Wrap(archiveFS, errorfs.InjectorFunc(func(operation errorfs.Op) (err error) {
+		if operation.Kind == errorfs.OpRename {
+			_, err = second.Archive(t.Context(), archiveFS, archivePath)
+		}
+		return err
+	})), archivePath)
+	require.NoError(t, err)
+	require.Len(t, listFiles(t, archiveFS, archivePath, ""), len(listFiles(t, disk, ledgerPath, segmentSuffix)))
 }

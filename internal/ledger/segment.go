@@ -29,6 +29,8 @@ type segment struct {
 	heights Range
 	bytes   int64
 	sealed  bool
+	// isTrusted is true if this process got the entries from Append or Backfill, so that reads need not verify them.
+	isTrusted bool
 	// chunks is nil in a sealed segment, whose footer is read on demand to keep memory flat.
 	chunks []chunkLocation
 	// corrupt is true if the header is invalid, a valid chunk follows invalid bytes, or readErr is set.

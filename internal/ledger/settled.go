@@ -41,6 +41,9 @@ func (l *Ledger) findLastSettledHeight(ctx context.Context, copies *Reader, cand
 	if err := l.persistEpochFile(copies.directory, scan.last.Epoch); err != nil {
 		return 0, fmt.Errorf("archive %s has no valid %s; archive first: %w", copies.directory.path, epochs.FileName, err)
 	}
+	if RangeSet(l.ListPruned()).contains(candidates.getLast() + 1) {
+		return settledHeight, nil // The open jobs continue in the archive with which that height was pruned.
+	}
 	for _, height := range scan.openJobs {
 		settledHeight = min(settledHeight, height-1)
 	}
@@ -150,9 +153,11 @@ func (s *pruneScan) readEntries(ctx context.Context, heights Range) iter.Seq2[*r
 // readCopies yields the archive's entries at heights. Corruption counts as absence, since another seat may have a valid copy.
 func (s *pruneScan) readCopies(ctx context.Context, heights Range) iter.Seq2[*record.LedgerEntry, error] {
 	return func(yield func(*record.LedgerEntry, error) bool) {
-		for entry, err := range s.copies.ReadEntries(ctx, heights, nil) {
+		for entry, err := range s.copies.ReadEntries(ctx, heights, s.ledger.verifyStoredEntry) {
 			if _, isCorrupt := errors.AsType[*CorruptionError](err); isCorrupt {
 				continue
+			} else if err != nil {
+				err = fmt.Errorf("archive %s: %w", s.copies.directory.path, err)
 			}
 			if !yield(entry, err) {
 				return

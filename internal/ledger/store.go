@@ -118,7 +118,10 @@ func (f storeFile) Stat() (vfs.FileInfo, error) {
 	return info, f.fs.reportReadError(err)
 }
 
-func isCorruption(err error) bool { return errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) }
+// isCorruption reports whether the store's files are invalid or lost.
+func isCorruption(err error) bool {
+	return errors.Is(err, errCorrupt) || errors.Is(err, os.ErrNotExist) || pebble.IsCorruptionError(err)
+}
 
 // openStore opens or creates the store. It calls notify when the store breaks.
 func openStore(parent directory, notify func()) (*store, error) {

@@ -36,3 +36,14 @@ func TestOpenOnAFullDiskFailsAndSucceedsOnceSpaceIsFreed(t *testing.T) {
 		require.Zero(t, l.GetStats().IndexRebuilds, "after %d writes", allowedCount)
 	}
 }
+
+func TestIndexThatIsDeletedWhileOpenIsRebuilt(t *testing.T) {
+	disk := vfs.NewMem()
+	l := openLedger(t, disk)
+	require.NoError(t, disk.RemoveAll(disk.PathJoin(ledgerPath, indexDirectoryName)))
+	appendEntries(t, l, getTestLog())
+	require.NoError(t, l.Sync())
+	requireTestLog(t, l)
+	require.Positive(t, l.GetStats().IndexRebuilds)
+	require.NoError(t, l.Close())
+}

@@ -17,6 +17,8 @@ type segmentWriter struct {
 	limits    limits
 	// publish receives the current segment after each change.
 	publish func(segment)
+	// isTrusted is copied to each segment.
+	isTrusted bool
 
 	builder chunkBuilder
 	// file is nil between segments.
@@ -97,7 +99,7 @@ func (w *segmentWriter) writeChunkParts(chunk storedChunk, heights RangeSet) err
 func (w *segmentWriter) createFile(firstHeight uint64) (err error) {
 	header := segmentHeader{version: formatVersion, consortium: w.directory.consortium}
 	rand.Read(header.marker[:])
-	w.current = segment{name: formatSegmentName(firstHeight, header.marker), marker: header.marker, heights: Range{First: firstHeight}}
+	w.current = segment{name: formatSegmentName(firstHeight, header.marker), marker: header.marker, heights: Range{First: firstHeight}, isTrusted: w.isTrusted}
 	if w.file, err = w.directory.createFile(w.current.name); err != nil {
 		return err
 	}

@@ -92,13 +92,15 @@ func (s *Server) searchLedger(ctx context.Context, owner record.Owner, reference
 			break
 		}
 		job, err := stored.FindJob(ack.Record.Request.JobID)
-		if errors.Is(err, ledger.ErrNotFound) {
-			job = &ledger.Job{Ack: ack, Incomplete: true} // Its segment was pruned or lost just now.
+		if errors.Is(err, ledger.ErrPruned) {
+			continue // PrunedHeight covers it.
+		} else if errors.Is(err, ledger.ErrNotFound) {
+			job = &ledger.Job{Ack: ack, Incomplete: true} // Its segment was lost just now.
 		} else if err != nil {
 			return nil, err
 		}
 		response.Jobs, response.Incomplete = append(response.Jobs, s.describeJob(job)), response.Incomplete || job.Incomplete
-		listBytes += proto.Size(response.Jobs[index])
+		listBytes += proto.Size(response.Jobs[len(response.Jobs)-1])
 	}
 	for _, gap := range slices.Concat(earlierGaps, stored.ListGaps()) {
 		response.Incomplete = response.Incomplete || gap.Last > oldestHeight
