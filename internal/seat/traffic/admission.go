@@ -15,6 +15,9 @@ const (
 	// The overdue inputs of one owner may have minOverdueBytes, or what it completes in overdueFactor times averagingPeriod.
 	minOverdueBytes = 32 << 20
 	overdueFactor   = 2
+	// Under equal loads, a third of what an owner's workers receive are its own inputs. Below one in reserveDivisor,
+	// other owners' inputs cause the links' delay.
+	reserveDivisor = record.VoteQuorum + 1
 	// The retry-after is minRetryAfter for each refusal per admitted job.
 	minRetryAfter = 50 * time.Millisecond
 	maxRetryAfter = time.Second
@@ -28,6 +31,8 @@ type admission struct {
 	recentBytes float64
 	// admittedCount and refusedCount cover the same period.
 	admittedCount, refusedCount float64
+	// admittedBytes covers about the last relayedPeriod.
+	admittedBytes float64
 }
 
 // Admit reports whether the links have room for the input of request. If so, AddJobs must get the request.
@@ -39,14 +44,35 @@ func (t *Tracker) Admit(request *record.Request) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	totals := &t.admissions[deviceOwner]
-	if float64(totals.overdueBytes) > max(minOverdueBytes, overdueFactor*totals.recentBytes) ||
-		deviceOwner == t.owner && t.areRelaysFull(totals.unplacedBytes+t.window.directBytes) || t.isWindowFull(deviceOwner, totals.unplacedBytes) {
+	if float64(totals.overdueBytes) > max(minOverdueBytes, overdueFactor*totals.recentBytes) || t.areLinksFull(deviceOwner) {
 		totals.refusedCount++
 		return false
 	}
 	totals.admittedCount++
+	totals.admittedBytes += float64(byteCount)
 	totals.unplacedBytes += byteCount
 	return true
+}
+
+func (t *Tracker) areLinksFull(deviceOwner record.Owner) bool {
+	unplacedBytes := t.admissions[deviceOwner].unplacedBytes
+	if deviceOwner != t.owner {
+		return t.isWindowFull(deviceOwner, unplacedBytes)
+	}
+	return (t.areRelaysFull(unplacedBytes+t.window.directBytes) || t.isWindowFull(deviceOwner, unplacedBytes)) && !t.fitsReserve()
+}
+
+// fitsReserve reports whether the own inputs, both the recent ones and those in transit, are a small part of what the own
+// relays' links move in relayedPeriod. A refusal would then only leave more of the links to the owners that load them.
+func (t *Tracker) fitsReserve() bool {
+	var reserveBytes float64
+	for _, l := range t.links[t.owner] {
+		if l.canRelay() {
+			reserveBytes += min(l.own.receivedBytes/reserveDivisor, l.own.sentBytes) * relayedPeriod.Seconds() / averagingPeriod.Seconds()
+		}
+	}
+	totals := &t.admissions[t.owner]
+	return max(totals.admittedBytes, float64(t.window.transitBytes[t.owner]+totals.unplacedBytes)) < reserveBytes
 }
 
 // GetRetryAfter returns how long a device of owner should wait after Admit has refused it. The few devices that

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/knownbug"
+	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -67,14 +68,32 @@ func TestBurstOnLinksThatHaveJustSlowedDownMeetsItsDeadline(t *testing.T) {
 	})
 }
 
+// floodLinks is saturateLinks on workers that report moving bytesPerSecond each.
+func (f *fixture) floodLinks(bytesPerSecond uint64) {
+	for range 30 {
+		f.saturateLinks(time.Second)
+		f.Advance()
+		for index := range uint16(workerCount) {
+			f.ApplyReport(index, &seatlink.Traffic{ReceivedBytes: bytesPerSecond, SentBytes: bytesPerSecond / 2, IncomingBytes: 10 * inputBytes})
+		}
+	}
+}
+
 func TestOwnerWithFewInputsIsNotRefusedBesideAFlood(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		const offeredCount = 10
-		f.saturateLinks(30 * time.Second)
-		var violation error
-		if admittedCount := len(f.admitUntilRefused(0)); admittedCount < offeredCount {
-			violation = fmt.Errorf("%d of %d jobs were admitted", admittedCount, offeredCount)
-		}
-		knownbug.ExpectFailure(t, "K16", violation)
+		const offeredCount, bytesPerSecond = 10, 100_000_000 / 8
+		f.floodLinks(bytesPerSecond)
+		admittedCount := len(f.admitUntilRefused(0))
+		require.GreaterOrEqual(t, admittedCount, offeredCount)
+		require.Less(t, admittedCount*inputBytes, 2*workerCount*bytesPerSecond, "2 s of the links")
+		require.LessOrEqual(t, len(f.admitUntilRefused(6)), 1, "another owner has no reserve at this seat")
+	})
+}
+
+func TestReserveEndsWhenTheLinksStop(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.floodLinks(100_000_000 / 8)
+		f.saturateLinks(5 * time.Second)
+		require.LessOrEqual(t, len(f.admitUntilRefused(0)), workerCount)
 	})
 }

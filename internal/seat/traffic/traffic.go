@@ -110,12 +110,14 @@ func (t *Tracker) Advance() {
 	elapsed := now.Sub(t.advancedAt)
 	t.advancedAt = now
 	meanWeight, lagWeight := math.Exp(-elapsed.Seconds()/averagingPeriod.Seconds()), math.Exp2(-elapsed.Seconds()/lagHalfLife.Seconds())
+	relayedWeight := math.Exp(-elapsed.Seconds() / relayedPeriod.Seconds())
 	for owner, links := range t.links {
 		totals := &t.admissions[owner]
 		totals.recentBytes *= meanWeight
 		totals.admittedCount *= meanWeight
 		totals.refusedCount *= meanWeight
-		t.relayedBytes[owner] *= math.Exp(-elapsed.Seconds() / relayedPeriod.Seconds())
+		totals.admittedBytes *= relayedWeight
+		t.relayedBytes[owner] *= relayedWeight
 		for _, l := range links {
 			l.meanBytesInFlight = meanWeight*l.meanBytesInFlight + (1-meanWeight)*float64(l.bytesInFlight)
 			if l.own != nil {
