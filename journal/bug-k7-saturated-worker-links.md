@@ -19,7 +19,8 @@ No job failed at 50 or 100 Mbit/s. At 30 Mbit/s, jobs failed throughout the over
 | Also the relays' room | 2, 0 | 0, 0 |
 
 **What remains.** Jobs that are admitted before the probes show the queue. With a drop from loopback speed to 50 Mbit/s at the start of 1,500 jobs/s, 41 of 7,500 failed before, and 37 with the second row.
-A slow start was not built: a bound low enough for that case would refuse a second 5 MB job on an idle worker.
+A cap of 24 MiB in flight on each relay was built, and tried only in the package's tests. It meets the deadline at 30 Mbit/s, but by calculation not below 24.
+It also refuses inputs that only wait for slow devices: `TestAdmissionFollowsTheLinksAndNotTheDevices` admitted 72 of 150. So it was not kept.
 
 **Tests.** `TestLastingQueueKeepsTheWindowSmall` and `TestJobsWithoutAnOwnRelayAreRefusedOnFullLinks` in `internal/seat/traffic`. `TestBurstOnLinksThatHaveJustSlowedDownMeetsItsDeadline` is expected to fail.
 

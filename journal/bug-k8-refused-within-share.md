@@ -13,10 +13,15 @@ Known from [the measurements of shares](shares.md) and [of overload](overload.md
 Two causes of the third part were found by reading the code and in a model:
 
 - **A shared stream.** One goroutine waited for the windows of all owners on a stream, so one owner's full window used up the others' 700 ms. Each owner has its own
-  (`TestFullWindowOfOneOwnerDelaysNoOtherOwnerOnTheStream`). The owners of one stream still share its limit of 1,024 unanswered queries.
+  (`TestFullWindowOfOneOwnerDelaysNoOtherOwnerOnTheStream`). So it has [its own limit of waiting queries](bug-k8-shared-stream.md).
 - **The log's queue.** A flood keeps 250 ms of requests in it. In the model that refuses nobody else, even if the capacity halves (`TestFloodOfTheSeatsRefusesNoOwnerWithinItsShare`).
   After a drop to a quarter, or a third if all seats are flooded, that queue outlasts the answer's timeout of 1 s (`TestFloodOfSeatsThatSlowDownRefusesNoOwnerWithinItsShare`, expected to fail).
-  A shorter queue would only move that threshold, and would limit the rate between distant seats. A longer timeout would delay the refusals of an outage. Neither was built.
+  Halving an owner's own term in its window was built. One flood then refuses nobody down to a sixth of the capacity, but 17,847 requests at an eighth, and two floods refuse 18,729 at a quarter.
+  It was not kept: it only moves the threshold, and by calculation limits a sole owner to 3,400 jobs/s if an ack takes 200 ms. A longer timeout was not built, since the SDK refuses after 1.2 s anyway.
+
+A further attempt at the second part admitted, by declared cost alone, an owner with under three quarters of its share of the certified cost. On 2, 4 and 7 cores, its refusals of jobs of 100 and 250 ms fell from 19,673 to 0.
+But on two cores with two withholding owners, 32 accepted jobs failed in 200 seeds instead of 4. Suspending it while a job of over 1 s is open gave 4 again,
+yet `TestSmallOrSlowFleets` then had 3.32 runs a job against a limit of 3.1, so it was not kept.
 
 With the default, equal shares, the busiest owner of the tests is beyond its share. [T3](bug-t3-limits-with-equal-shares.md) covers it.
 

@@ -13,9 +13,11 @@ and open cost only if its own jobs, or those of three owners, were slow.
 
 **What failed.** Letting the observation decay by time alone forgot a real shortage during runs of 15 s, and long jobs failed on two cores. It decays only with certified jobs, or while the owner has none open.
 On busy machines the log itself delayed the honest jobs, which confirmed the slowdown, and 42 of 150 were still refused. Ignoring the first 0.5 or 1 s of each delay failed jobs on shared cores.
-Instead, no slowdown limits the fleet below 1.5 s of open cost (`TestSlowLogConfirmsNoSlowdownOfUnderchargedJobs`). Undercharged jobs that declare more than that, together with such a slow log, can still cause refusals:
-3,928 in the model, where two owners declare 1.8 s and the log takes 300 ms longer (`TestManyUnderchargedJobsOnASlowLogRefuseNoOtherOwner`, expected to fail).
+Instead, no slowdown limits the fleet below 1.5 s of open cost (`TestSlowLogConfirmsNoSlowdownOfUnderchargedJobs`). Undercharged jobs that declared more than that still caused 3,928 refusals in the model.
+So each job records the ordering time that its own seat measured, up to 1 s, and the observation leaves that out (`TestManyUnderchargedJobsOnASlowLogRefuseNoOtherOwner`).
+
+**Limit.** Only a submission that uploads before its ack, as the SDK's do by default, carries that time. Others can still be refused, which that test shows as an expected failure.
 
 **Tests.** `TestUnderchargedJobsRefuseNoOtherOwner`, with two owners whose runs take 40 or 200 times their cost, and `TestSlowRunsOfTwoOwnersAreCappedByTheOthers`.
 
-**Cost.** Rules versions 14 and 16. On a fleet that only one or two owners overload, another owner's first burst is admitted as at a slowdown of 2. The pool still follows the declared slowdown.
+**Cost.** Rules versions 14, 16 and 18. On a fleet that only one or two owners overload, another owner's first burst is admitted as at a slowdown of 2. The pool still follows the declared slowdown.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -163,29 +162,17 @@ func TestCommitGapThrottlesNoOwner(t *testing.T) {
 	}
 }
 
-// With equal shares, owner 0 is beyond its share. The gap's backlog fills every slot, so it may be refused until that has drained.
-func TestCommitGapRefusesOnlyTheOwnerBeyondItsShare(t *testing.T) {
+// With equal shares, owner 0 is beyond its share. The gap's backlog fills every slot.
+func TestCommitGapRefusesNoOwnerWithEqualShares(t *testing.T) {
 	t.Parallel()
 	for _, gapMs := range []int{1000, 2000} {
 		const fromMs, honestSlots = 25_300, 50 * 16
 		s := newMatrixScenario(45_000,
 			fault{behavior: forge, owners: attackers, fromMs: 3000},
 			fault{behavior: stallLog, owners: []record.Owner{0}, fromMs: fromMs, untilMs: fromMs + gapMs})
-		refusalCount := 0
-		s.onCommit = func(m *model, _ scheduler.Commit, _ *scheduler.Result) {
-			if m.report.refusalCount > refusalCount && m.nowMs > fromMs+gapMs+100 {
-				require.Greater(t, m.countBusySlots(), honestSlots*95/100, "busy slots during a refusal at %d ms", m.nowMs)
-			}
-			refusalCount = m.report.refusalCount
-		}
 		r := runWithShares(t, equalShares, s)
 		requireAllCertified(t, r)
-		require.Equal(t, r.ownerRefusalCounts[0], r.refusalCount)
-		if err := checkLimit("refusal count", r.refusalCount, 0); gapMs == 2000 {
-			knownbug.ExpectFailure(t, "T3", err)
-		} else {
-			require.NoError(t, err)
-		}
+		require.Zero(t, r.refusalCount)
 		require.False(t, r.status.Owners[0].Throttled)
 	}
 }

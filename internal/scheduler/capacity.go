@@ -79,7 +79,7 @@ func (s *Scheduler) checkQuota(query admission.Query) (retryAfterMs uint32, admi
 	if slices.Contains(s.departingOwners, query.Owner) {
 		return departureRetryAfterMs, false
 	}
-	query.Loads = s.sumCapacity(s.GetOwnerSlots()).Loads
+	query.Loads, query.GapMs = s.sumCapacity(s.GetOwnerSlots()).Loads, s.clock.gapMs
 	return s.accounts.Check(&query)
 }
 

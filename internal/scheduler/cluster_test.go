@@ -44,11 +44,13 @@ func newCluster(tb testing.TB, workerCount, slots int, observers ...observer) *c
 }
 
 func newClusterWithShares(tb testing.TB, workerCount, slots, deviceCount int, shares [record.OwnerCount]uint32, observers ...observer) *cluster {
-	return newEditedCluster(tb, workerCount, slots, deviceCount, func(definition *manifest.Definition) {
-		for index, share := range shares {
-			definition.Owners[index].Share = share
-		}
-	}, observers...)
+	return newEditedCluster(tb, workerCount, slots, deviceCount, func(definition *manifest.Definition) { setShares(definition, shares) }, observers...)
+}
+
+func setShares(definition *manifest.Definition, shares [record.OwnerCount]uint32) {
+	for index, share := range shares {
+		definition.Owners[index].Share = share
+	}
 }
 
 func newEditedCluster(tb testing.TB, workerCount, slots, deviceCount int, edit func(*manifest.Definition), observers ...observer) *cluster {

@@ -92,6 +92,12 @@ func (t *tracker) addMissingRuns(j *job) {
 		if j.Class == priority.Penalized {
 			// Workers promote such old runs at once, so each retry adds only those that could complete the job.
 			missingCount = record.VoteQuorum - j.countVotesFor(0)
+		} else if j.CostMs > backstopMs {
+			// Such jobs get here before they are overdue, so a run on every owner for each would overload the fleet.
+			missingCount = mismatchReplicaCount - t.countOwners(j).leading
+			for r := range j.iteratePendingRuns {
+				missingCount -= countTrue(!t.fleet[r.worker.GetOwner()].IsSilent)
+			}
 		}
 	} else if j.shortage != 0 {
 		missingCount = j.countMissingRuns()

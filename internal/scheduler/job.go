@@ -64,6 +64,8 @@ type job struct {
 	device     *principal
 	serial     uint64
 	assignedMs int64
+	// orderingMs is how long the log took to order an entry at the assignment, as the device's own seat measured it, or 0.
+	orderingMs int64
 	// reputation is the row that scores the runs.
 	reputation *reputation.Row
 

@@ -6,13 +6,15 @@ import (
 )
 
 // This file labels the failure of a job that reached its deadline. A claim that only faulty owners may have made
-// decides the label only if too few other owners were asked to contradict it.
+// decides the label only if most of the owners that were asked make it.
 
 // ownerCounts classifies the owners by what they have told the log about one job.
 type ownerCounts struct {
 	// withInput have voted or reported the input. withoutInput have not, although their run is pending and their seat is live.
 	withInput, withoutInput int
 	withoutKernel           int
+	// isMissingAtDeviceOwner is whether withoutInput includes the device's owner.
+	isMissingAtDeviceOwner bool
 	// leading have voted for the output with the most votes, and dissenting for another.
 	leading, dissenting int
 }
@@ -26,7 +28,10 @@ func (t *tracker) countOwners(j *job) (counts ownerCounts) {
 	for owner := range record.Owner(record.OwnerCount) {
 		r := &j.runs[owner]
 		counts.withInput += countTrue(j.hasInputAt(owner))
-		counts.withoutInput += countTrue(!j.hasInputAt(owner) && r.state == runPending && !t.fleet[owner].IsSilent)
+		if !j.hasInputAt(owner) && r.state == runPending && !t.fleet[owner].IsSilent {
+			counts.withoutInput++
+			counts.isMissingAtDeviceOwner = counts.isMissingAtDeviceOwner || owner == j.DeviceOwner
+		}
 		counts.withoutKernel += countTrue(j.inputStates[owner] == payload.InputPresentWithoutKernel)
 		if r.state == runVoted {
 			voteCount++
@@ -37,6 +42,11 @@ func (t *tracker) countOwners(j *job) (counts ownerCounts) {
 	return counts
 }
 
+// confirmsInput reports whether an honest owner, or else the majority, had the input. The device's owner breaks a tie.
+func (c ownerCounts) confirmsInput() bool {
+	return c.withInput > min(c.withoutInput, record.MaxFaultyOwners) || c.withInput > 0 && c.withInput == c.withoutInput && !c.isMissingAtDeviceOwner
+}
+
 func (j *job) getFailureStatus(counts ownerCounts) record.Status {
 	switch fault, faultCount := j.findKernelFault(); {
 	case faultCount > record.MaxFaultyOwners:
@@ -45,7 +55,7 @@ func (j *job) getFailureStatus(counts ownerCounts) record.Status {
 		return record.StatusInvalidRequest
 	case counts.dissenting > record.MaxFaultyOwners, counts.dissenting > 0 && counts.leading+j.countPendingRuns() < record.VoteQuorum:
 		return record.StatusNoAgreement
-	case j.hasInputAt(j.DeviceOwner), counts.withInput > record.MaxFaultyOwners, counts.withInput > 0 && counts.withoutInput <= record.MaxFaultyOwners:
+	case j.hasInputAt(j.DeviceOwner), counts.confirmsInput():
 		return record.StatusDeadlineExceeded
 	}
 	return record.StatusInputUnavailable

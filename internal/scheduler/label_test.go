@@ -69,17 +69,33 @@ func TestTwoVotesShowTheInputIfNoHonestWorkerLacksIt(t *testing.T) {
 	require.Equal(t, record.StatusDeadlineExceeded, findOnly[*record.Outcome](t, c.advanceClock(scheduler.DeadlineMs)).Status)
 }
 
-// Only three owners have a worker, so only two honest runs can contradict the report.
-func TestOneOwnerCannotChangeAFailureLabelOnASmallFleet(t *testing.T) {
-	computeLabel := func(action string) record.Status {
-		c := newCluster(t, 3, 4)
-		ownerActions[action](c, 2, c.startJob())
-		return findOnly[*record.Outcome](t, c.advanceClock(scheduler.DeadlineMs)).Status
+// computeSmallFleetLabel has each owner that has a worker take its entry of actions on a job of owner 0.
+func computeSmallFleetLabel(t *testing.T, actions ...string) record.Status {
+	c := newCluster(t, len(actions), 4)
+	digest := c.startJob()
+	for range 80 {
+		c.applyBlocks(100)
 	}
-	require.Equal(t, record.StatusInputUnavailable, computeLabel("none"))
+	for owner, action := range actions {
+		ownerActions[action](c, record.Owner(owner), digest)
+	}
+	return findOnly[*record.Outcome](t, c.applyBlocks(scheduler.DeadlineMs).Records).Status
+}
+
+func TestOneOwnerCannotChangeAFailureLabelOnASmallFleet(t *testing.T) {
+	for faulty := range ownerActions {
+		require.Equal(t, record.StatusInputUnavailable, computeSmallFleetLabel(t, "none", "none", faulty), "action %q", faulty)
+		require.Equal(t, record.StatusDeadlineExceeded, computeSmallFleetLabel(t, faulty, "input present", "input present"), "action %q", faulty)
+		require.Equal(t, record.StatusNoAgreement, computeSmallFleetLabel(t, "distinct vote", "distinct vote", faulty), "action %q", faulty)
+		require.Equal(t, record.StatusInputUnavailable, computeSmallFleetLabel(t, "none", "none", faulty, faulty), "action %q of two owners", faulty)
+	}
+}
+
+// The log is the same as that of two honest owners that have the input, and a third whose link has failed.
+func TestFaultyMajorityCannotChangeAFailureLabel(t *testing.T) {
 	var violation error
-	if label := computeLabel("input present"); label != record.StatusInputUnavailable {
-		violation = fmt.Errorf("one false input report changes the label to %s", label)
+	if label := computeSmallFleetLabel(t, "none", "input present", "input present"); label != record.StatusInputUnavailable {
+		violation = fmt.Errorf("two false input reports of three change the label to %s", label)
 	}
 	knownbug.ExpectFailure(t, "K19", violation)
 }

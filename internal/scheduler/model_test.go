@@ -51,11 +51,15 @@ type scenario struct {
 	getRate    func(nowMs int) float64
 	getCostMs  func(*rand.Rand) int
 	inputBytes uint32
+	// maxCostMs raises the highest cost of the kernels.
+	maxCostMs uint32
 	// arrivals are offered too.
 	arrivals []randomscenario.Arrival
 	// shares are equal, and slowdowns are 1, if they are zero.
 	shares    [record.OwnerCount]uint32
 	slowdowns [record.OwnerCount]float64
+	// uploadsAfterAck disables early uploads and starts.
+	uploadsAfterAck bool
 	// slowUploadMs is added to each upload.
 	slowUploadMs int
 	// transferPercent of a job's cost is added to its upload.
@@ -177,7 +181,12 @@ func runModel(tb testing.TB, s scenario) *report {
 }
 
 func newModel(tb testing.TB, s scenario) *model {
-	c := newClusterWithShares(tb, s.workerCount, s.slots, s.deviceCount, s.shares, s.observers...)
+	c := newEditedCluster(tb, s.workerCount, s.slots, s.deviceCount, func(definition *manifest.Definition) {
+		setShares(definition, s.shares)
+		for index := range definition.Kernels {
+			definition.Kernels[index].MaxCostMs = max(definition.Kernels[index].MaxCostMs, s.maxCostMs)
+		}
+	}, s.observers...)
 	m := &model{
 		scenario: s, tb: tb, manifest: c.Manifest, scheduler: c.scheduler, height: c.height, random: rand.New(rand.NewPCG(1+s.seed, 2)),
 		events: map[int][]func(){}, byID: map[record.DeviceID]*modelDevice{}, jobs: map[record.Digest]*modelJob{},
@@ -294,7 +303,7 @@ func (m *model) proposeJobs(owner record.Owner) {
 	for index, j := range seat.intake {
 		m.steerProposal(owner, &proposals[index])
 		submission := payload.Submission{SignedRequest: record.SignedRequest{Request: j.request}, DeviceKey: deviceKey, Proposal: proposals[index]}
-		if j.request.JobID.Device.Owner == owner {
+		if j.request.JobID.Device.Owner == owner && !m.uploadsAfterAck {
 			submission.HeadStartMs = uint16(logDelayMs + m.slowLogMs)
 			m.startUpload(j)
 			m.scheduleEvent(m.nowMs+blockTransitMs+m.getBlockDelayMs(owner), func() { m.startEarly(j, &submission) })

@@ -223,19 +223,6 @@ type modelWorker struct {
 
 func (m *model) getTime() time.Duration { return time.Duration(m.nowMs) * time.Millisecond }
 
-func (m *model) countBusySlots() (busyCount int) {
-	for _, workers := range m.workers {
-		for _, w := range workers {
-			for _, run := range w.runs {
-				if run.holdsSlot && !run.done {
-					busyCount++
-				}
-			}
-		}
-	}
-	return busyCount
-}
-
 func (m *model) startEarly(j *modelJob, submission *payload.Submission) {
 	for _, id := range submission.Proposal.Replicas {
 		task, predicted := m.scheduler.PredictTask(j.request.JobID.Device.Owner, id.Owner, submission, j.digest)

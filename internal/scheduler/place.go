@@ -53,6 +53,9 @@ func (t *tracker) assignJob(author record.Owner, submission *payload.Submission,
 	}
 	j.outputs, j.Position, assignment.Replicas = j.outputStorage[:0], t.choosePosition(j, &submission.Proposal), published.replicas[:0]
 	isEarly := isEarlyStart(author, submission)
+	if author == j.DeviceOwner {
+		j.orderingMs = min(int64(submission.HeadStartMs), maxOrderingMs)
+	}
 	t.placeRuns(j, &submission.Proposal, isEarly, assignment)
 	assignment.Relay = t.chooseRelay(j, author, submission)
 	published.view = Job{Request: j.Request, RequestDigest: digest, Relay: assignment.Relay, Replicas: assignment.Replicas}

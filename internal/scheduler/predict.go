@@ -38,7 +38,7 @@ func (s *Scheduler) PredictTask(author, workerOwner record.Owner, submission *pa
 		return Task{}, false
 	}
 	// On a slow fleet an early start gains little, and a canceled one takes time from other runs.
-	if _, admitted := s.checkQuota(admission.Query{Owner: author}); !admitted || s.accounts.Capacity.MayShareCores() {
+	if _, admitted := s.checkQuota(admission.Query{Owner: author, CostMs: work.CostMs}); !admitted || s.accounts.Capacity.MayShareCores() {
 		return Task{}, false
 	}
 	demand := s.jobs.newDemand(request, s.findKernelDigest(request), work.CostMs)

@@ -258,7 +258,7 @@ func (s *Scheduler) CheckAdmission(seat record.Owner, device record.DeviceID, wo
 	if work.JobCount == 0 {
 		return 0, true
 	}
-	query := admission.Query{Owner: device.Owner, Device: pending.Device, Pending: &pending.Owners}
+	query := admission.Query{Owner: device.Owner, CostMs: work.CostMs, Device: pending.Device, Pending: &pending.Owners}
 	if found := s.directories[device.Owner].devices[device.Name]; found != nil {
 		query.Device = query.Device.Add(found.openWork)
 	}

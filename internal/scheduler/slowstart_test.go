@@ -80,5 +80,5 @@ func TestSlowerOwnersRefuseNoOwnerWithinItsShare(t *testing.T) {
 // The load exceeds the first limit of the slow start before enough jobs are certified.
 func TestSlowStartRefusesNoOwnerWithinItsShare(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K22", checkLimit("refusal count", countRefusalsWithinShares(t, 14, 4), 0))
+	require.Zero(t, countRefusalsWithinShares(t, 14, 4))
 }

@@ -20,6 +20,8 @@ const (
 	minSnapshotVersion = 12
 	// confirmedDelaysVersion is the first with the confirmed waits and the owners' observed slowdowns.
 	confirmedDelaysVersion = 14
+	// orderingVersion is the first with each job's ordering time.
+	orderingVersion = 18
 )
 
 // ErrOpenJobs reports a snapshot of version 1 that has jobs. Only that version's rules and kernels can finish them.
@@ -92,7 +94,7 @@ func (s *Scheduler) decode(c *codec.Codec) error {
 	}
 	for index := 0; index < jobCount && c.Err() == nil; index++ {
 		j := &job{view: &Job{Request: new(record.Request)}}
-		if j.code(c); c.Err() == nil {
+		if j.code(c, version); c.Err() == nil {
 			s.restoreJob(c, j)
 		}
 	}
@@ -160,7 +162,9 @@ func (p *principal) code(c *codec.Codec) {
 	}
 }
 
-func (j *job) code(c *codec.Codec) {
+func (j *job) encode(c *codec.Codec) { j.code(c, snapshotVersion) }
+
+func (j *job) code(c *codec.Codec, version uint8) {
 	j.view.Request.Code(c)
 	j.view.RequestDigest.Code(c)
 	codec.Optional(c, "relay", &j.view.Relay, (*record.Endpoint).Code)
@@ -170,6 +174,9 @@ func (j *job) code(c *codec.Codec) {
 	c.Uint16(&j.Position)
 	j.Class.Code(c)
 	codeIntegers(c, &j.CostMs, &j.assignedMs, &j.predictedEndMs, &j.firstVoteMs, &j.sharedDelayMs, &j.retryMs, &j.wakeMs)
+	if version >= orderingVersion {
+		c.Int64(&j.orderingMs)
+	}
 	codec.Enum(c, "shortage", &j.shortage, 0, record.ReasonAllOwners)
 	c.Bool(&j.isStalled)
 	c.Bool(&j.hasArrived)

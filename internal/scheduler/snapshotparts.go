@@ -28,7 +28,7 @@ func (s *Scheduler) ListSnapshotParts() []codec.Func {
 	for j := s.jobs.table.oldest; j != nil; j = j.next {
 		jobs = append(jobs, j)
 	}
-	return appendListParts(parts, jobs, jobsPerPart, (*job).code)
+	return appendListParts(parts, jobs, jobsPerPart, (*job).encode)
 }
 
 // appendListParts appends a part for the length of list, and one for each elementsPerPart elements.

@@ -56,7 +56,7 @@ func (s *Scheduler) applySubmission(author record.Owner, submission *payload.Sub
 	if work := MeasureWork(s.manifest, request); work.JobCount == 0 {
 		s.failRequest(author, request, digest, record.StatusInvalidRequest)
 	} else {
-		query := admission.Query{Owner: deviceOwner, Device: device.openWork}
+		query := admission.Query{Owner: deviceOwner, CostMs: work.CostMs, Device: device.openWork}
 		if retryAfterMs, admitted := s.checkQuota(query); !admitted {
 			return Skip{Reason: SkipRefused, RetryAfterMs: retryAfterMs, HeadSequence: device.Sequence}
 		}

@@ -15,6 +15,8 @@ const (
 	backstopMs = 5000
 	// unconfirmedDelayMs is the delay that a job accepts on one owner's word, such as a short queue on a single worker.
 	unconfirmedDelayMs = 1000
+	// maxOrderingMs bounds the time that a seat can attribute to the log instead of the runs.
+	maxOrderingMs = 1000
 )
 
 func (r *run) getPredictedEndMs() int64 { return r.readyMs + r.waitMs + r.runMs }
@@ -144,13 +146,14 @@ func (t *tracker) runTimers() {
 	}
 }
 
-// observeSlowdown tells admission for how long a job that has no vote has had its input.
+// observeSlowdown tells admission for how long a job that has no vote has had its input, less the time that its
+// vote needs through the log.
 func (t *tracker) observeSlowdown(j *job) {
 	if j.hasVote() || j.hasEnded {
 		return
 	}
 	for r := range j.iteratePendingRuns {
-		elapsedMs := t.clock.getTimerMs() - r.readyMs - r.waitMs - loadGraceMs
+		elapsedMs := t.clock.getTimerMs() - r.readyMs - r.waitMs - loadGraceMs - j.orderingMs
 		t.accounts.Owners[j.DeviceOwner].ObserveSlowdown(100 * elapsedMs / max(j.CostMs, addedRunDelayMs))
 	}
 }

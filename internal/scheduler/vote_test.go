@@ -296,11 +296,13 @@ func TestInputStatesLabelAFailureWithoutVotes(t *testing.T) {
 		authors  []record.Owner
 		expected record.Status
 	}{
-		"late input":                 {payload.InputPending, []record.Owner{0, 1, 2}, record.StatusInputUnavailable},
-		"slow run":                   {payload.InputPresent, []record.Owner{1}, record.StatusDeadlineExceeded},
-		"owners without a task":      {payload.InputPresentWithoutKernel, []record.Owner{4, 5, 6}, record.StatusInputUnavailable},
-		"two owners lack the kernel": {payload.InputPresentWithoutKernel, []record.Owner{1, 2, 2}, record.StatusDeadlineExceeded},
-		"no worker has the kernel":   {payload.InputPresentWithoutKernel, []record.Owner{0, 1, 2}, record.StatusInvalidRequest},
+		"late input":                  {payload.InputPending, []record.Owner{0, 1, 2}, record.StatusInputUnavailable},
+		"slow run":                    {payload.InputPresent, []record.Owner{1, 2}, record.StatusDeadlineExceeded},
+		"input at the device's owner": {payload.InputPresent, []record.Owner{0}, record.StatusDeadlineExceeded},
+		"one report against two":      {payload.InputPresent, []record.Owner{1}, record.StatusInputUnavailable},
+		"owners without a task":       {payload.InputPresentWithoutKernel, []record.Owner{4, 5, 6}, record.StatusInputUnavailable},
+		"two owners lack the kernel":  {payload.InputPresentWithoutKernel, []record.Owner{1, 2, 2}, record.StatusDeadlineExceeded},
+		"no worker has the kernel":    {payload.InputPresentWithoutKernel, []record.Owner{0, 1, 2}, record.StatusInvalidRequest},
 	} {
 		c := newCluster(t, 14, 4)
 		digest := c.startJob()

@@ -36,6 +36,8 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"declarations":    runDeclarations,
 	"failure-labels":  runFailureLabels,
 	"urgent-hedge":    runUrgentHedge,
+	"long-jobs":       runLongJobs,
+	"longest-jobs":    runLongestJobs,
 	"evidence":        runRepeatedEvidence,
 }
 

@@ -66,6 +66,13 @@ type Accounts struct {
 	isOversubscribed bool
 }
 
+func (a *Accounts) sumCertifiedCostMs() (costMs int64) {
+	for index := range a.Owners {
+		costMs += a.Owners[index].certifiedCostMs
+	}
+	return costMs
+}
+
 // Code lists the fields that follow neither from the open jobs nor from Update alone.
 func (a *Accounts) Code(c *codec.Codec) {
 	c.Bool(&a.isOversubscribed)

@@ -34,9 +34,13 @@ const (
 	noCapacityRetryAfterMs = 250
 )
 
-// Query is one admission test. It describes the work before the new job, so a job of any size fits an empty reserve.
+// Query is one admission test. Its amounts of work exclude the new job, so a job of any size fits an empty reserve.
 type Query struct {
 	Owner record.Owner
+	// CostMs is the cost of the new job.
+	CostMs int64
+	// GapMs is the part of the recent commit gaps from which the log has not yet recovered.
+	GapMs int64
 	// Device is the device's open and pending work.
 	Device Work
 	// Loads holds the runs on the workers of Accounts.Capacity.
@@ -70,7 +74,8 @@ func (a *Accounts) Check(query *Query) (retryAfterMs uint32, admitted bool) {
 	maxJobCount := baseJobCount + a.Capacity.Slots + account.certifiedJobCount/certifiedWindowSeconds
 	fitsReserve := query.hasRoom(query.Device.CostMs, open.CostMs-account.Stalled.CostMs*(stalledDivisor-1)/stalledDivisor, account.getReserveCostMs()) &&
 		query.hasRoom(query.Device.InputBytes, open.InputBytes, account.slots*inputBytesPerSlot)
-	if query.hasRoom(query.Device.JobCount, open.JobCount, maxJobCount) && (fitsReserve || a.canBorrow(query)) && a.fitsSlowStart(query) {
+	if query.hasRoom(query.Device.JobCount, open.JobCount, maxJobCount) && (fitsReserve || a.canBorrow(query)) &&
+		a.fitsSlowStart(query) && a.fitsDeadline(query) {
 		return 0, true
 	}
 	// In that time the owner's share serves a sixteenth of its backlog, and an idle fleet less than half.
@@ -102,12 +107,18 @@ func (a *Accounts) canBorrow(query *Query) bool {
 	if account.LacksInputs() || !query.hasRoom(query.Device.InputBytes, inputBytes, a.Capacity.Slots*inputBytesPerSlot) {
 		return false
 	}
-	deviceMs, ownMs := countPoolMs(convertWork(query.Device)), countPoolMs(convertWork(account.Open.Add(query.getPending(query.Owner))))
+	// Long runs show a slowdown too late for those behind them, so they queue only once the fleet has certified maxCountedMs for each slot.
+	if query.CostMs > maxCountedMs && load.RunCount >= a.Capacity.Slots && record.VoteQuorum*a.sumCertifiedCostMs() < a.Capacity.Slots*maxCountedMs {
+		return false
+	}
+	deviceMs, ownMs := countPoolMs(convertWork(query.Device)), countPoolMs(a.getOpenLoad(query.Owner, query))
 	slotMs := poolMs * toleratedSlowdownPercent / max(a.Capacity.SlowdownPercent, toleratedSlowdownPercent)
 	fairMs := account.fairSlots * slotMs
 	if account.isPenalized {
 		return query.hasRoom(deviceMs, ownMs, fairMs/penalizedDivisor)
 	}
+	// A commit gap keeps jobs open that the fleet would have certified meanwhile.
+	fairMs += query.GapMs * record.VoteQuorum * account.certifiedCostMs / (certifiedWindowSeconds * 1000)
 	return query.hasRoom(deviceMs, ownMs, fairMs) ||
 		query.hasRoom(0, ownMs, 2*fairMs) && query.hasRoom(deviceMs, countPoolMs(load), a.Capacity.Slots*slotMs)
 }

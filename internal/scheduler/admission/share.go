@@ -40,16 +40,21 @@ func (a *Accounts) Update(capacity Capacity, isSuspect *[record.OwnerCount]bool)
 		account.rateMs = capacity.CostPerSecondMs*capacity.SlowdownPercent/account.slowdownPercent*account.Share/divisor + 1
 		account.slots = capacity.Slots*account.Share/divisor + 1
 	}
-	var runCounts [record.OwnerCount]int64
-	for index := range a.Owners {
-		if account := &a.Owners[index]; !account.isPenalized && !account.LacksInputs() {
-			runCounts[index] = convertWork(account.Open.Subtract(account.Stalled)).RunCount
-		}
-	}
+	runCounts := a.countRuns(new(Query))
 	for index := range a.Owners {
 		a.Owners[index].fairSlots = a.computeFairSlots(index, runCounts)
 	}
 	return hasNewPenalty
+}
+
+// countRuns returns each owner's demand for slots, with the pending work of query.
+func (a *Accounts) countRuns(query *Query) (runCounts [record.OwnerCount]int64) {
+	for owner := range record.Owner(record.OwnerCount) {
+		if account := &a.Owners[owner]; !account.isPenalized && !account.LacksInputs() {
+			runCounts[owner] = convertWork(account.Open.Subtract(account.Stalled).Add(query.getPending(owner))).RunCount
+		}
+	}
+	return runCounts
 }
 
 // computeFairSlots returns the slots that a weighted max-min division gives owner if it demands all, and each other

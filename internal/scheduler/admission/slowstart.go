@@ -44,9 +44,8 @@ func (a *Accounts) fitsSlowStart(query *Query) bool {
 type slowStartLimits struct{ fleetMs, extendedMs, ownerMs int64 }
 
 func (a *Accounts) computeSlowStartLimits(account *Account, isSlow bool) slowStartLimits {
-	var certifiedMs, totalShare int64
+	certifiedMs, totalShare := a.sumCertifiedCostMs(), int64(0)
 	for index := range a.Owners {
-		certifiedMs += a.Owners[index].certifiedCostMs
 		totalShare += a.Owners[index].Share
 	}
 	limitMs := max(certifiedMs, slowStartCostMs)
@@ -54,5 +53,7 @@ func (a *Accounts) computeSlowStartLimits(account *Account, isSlow bool) slowSta
 		// The extension omits slowStartCostMs, since a fleet that certifies less has no room for a further long job.
 		return slowStartLimits{fleetMs: limitMs / 2, extendedMs: certifiedMs*3/2 - slowStartCostMs, ownerMs: limitMs / 2 * account.Share / totalShare}
 	}
-	return slowStartLimits{fleetMs: limitMs, extendedMs: limitMs + certifiedMs, ownerMs: (limitMs + certifiedMs) * account.Share / totalShare}
+	// In the first seconds, a share of the limit is less than a random burst within the owner's reserve.
+	ownerMs := max((limitMs+certifiedMs)*account.Share/totalShare, min(certifiedMs, slowStartCostMs/2, account.rateMs*reserveMs/1000))
+	return slowStartLimits{fleetMs: limitMs, extendedMs: limitMs + certifiedMs, ownerMs: ownerMs}
 }

@@ -72,10 +72,14 @@ func TestBurstOnLinksThatHaveJustSlowedDownMeetsItsDeadline(t *testing.T) {
 func (f *fixture) floodLinks(bytesPerSecond uint64) {
 	for range 30 {
 		f.saturateLinks(time.Second)
-		f.Advance()
-		for index := range uint16(workerCount) {
-			f.ApplyReport(index, &seatlink.Traffic{ReceivedBytes: bytesPerSecond, SentBytes: bytesPerSecond / 2, IncomingBytes: 10 * inputBytes})
-		}
+		f.reportBytes(bytesPerSecond)
+	}
+}
+
+func (f *fixture) reportBytes(byteCount uint64) {
+	f.Advance()
+	for index := range uint16(workerCount) {
+		f.ApplyReport(index, &seatlink.Traffic{ReceivedBytes: byteCount, SentBytes: byteCount / 2, IncomingBytes: 10 * inputBytes})
 	}
 }
 
@@ -95,5 +99,26 @@ func TestReserveEndsWhenTheLinksStop(t *testing.T) {
 		f.floodLinks(100_000_000 / 8)
 		f.saturateLinks(5 * time.Second)
 		require.LessOrEqual(t, len(f.admitUntilRefused(0)), workerCount)
+	})
+}
+
+// Under equal loads, a third of the bytes that an owner's workers receive are its own inputs.
+func TestOwnerWithAnEqualPartOfTheLinksIsNotRefused(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const bytesPerSecond, periodSeconds = 100_000_000 / 8, 4
+		const expectedCount = periodSeconds * workerCount * bytesPerSecond / record.VoteQuorum / inputBytes
+		f.floodLinks(bytesPerSecond)
+		f.admitAndCertify(0)
+		admittedCount := 0
+		for range periodSeconds * 10 {
+			time.Sleep(time.Second / 10)
+			f.reportBytes(bytesPerSecond / 10)
+			admittedCount += len(f.admitUntilRefused(0))
+		}
+		var violation error
+		if admittedCount < expectedCount {
+			violation = fmt.Errorf("%d of %d jobs were admitted", admittedCount, expectedCount)
+		}
+		knownbug.ExpectFailure(t, "K16", violation)
 	})
 }
