@@ -19,6 +19,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/manifest"
@@ -237,5 +238,40 @@ func TestReadsFollowSeatsWhoseFormerAddressesAreSilent(t *testing.T) {
 		require.NoError(t, err)
 		_, err = f.newClientOf(f.CopyFoundingManifest(), dialer).GetJob(f.newContext(8*time.Second), reader, result.JobID, client.ReadOptions{Seat: new(record.Owner(0))})
 		require.NoError(t, err)
+	})
+}
+
+const raisedMinCostMs = 700
+
+func raiseMinCost(d *manifest.Definition) {
+	for index := range d.Kernels {
+		d.Kernels[index].MinCostMs = raisedMinCostMs
+	}
+}
+
+func TestRetryUsesARaisedMinimumCost(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		directory, job := f.createDirectory(), f.newJob()
+		process, device := f.openProcess(directory)
+		name := f.failJob(device, job)
+		process.Close()
+		device, err := f.newClientOf(amendManifest(raiseMinCost), f.Network).OpenDevice(t.Context(), directory)
+		require.NoError(t, err)
+		handle, err := device.Retry(name, nil)
+		require.NoError(t, err)
+		require.EqualValues(t, raisedMinCostMs, f.collectJob(handle, job).Certificate.Request.CostMs)
+	})
+}
+
+func TestFirstJobUsesARaisedMinimumCost(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.applyScenario(seatScenario{faults: faults{EpochProofs: amendManifest(raiseMinCost)}}, 0, 1, 2, 3, 4, 5, 6)
+		device, job := f.newDevice(f.newClientOf(f.CopyFoundingManifest(), f.Network), 0, "camera"), f.newJob()
+		job.Cost = 0
+		var violation error
+		if costMs := f.runJob(device, job).Certificate.Request.CostMs; costMs < raisedMinCostMs {
+			violation = fmt.Errorf("the default cost is %d ms, below the minimum of %d", costMs, raisedMinCostMs)
+		}
+		knownbug.ExpectFailure(t, "N13-12", violation)
 	})
 }

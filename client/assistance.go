@@ -22,10 +22,15 @@ const (
 
 // startAssisting uploads the input of a foreign job. The caller holds the shard's mutex.
 func (h *Handle) startAssisting() {
-	if !h.assisted && !h.hasHeartbeat {
+	if !h.assisted && (!h.hasHeartbeat || h.isInputUrgent()) {
 		h.assisted = true
 		h.device.shard.startGoroutine(h.holdAssistantLock)
 	}
+}
+
+// isInputUrgent reports whether half of the time for the upload has passed. The caller holds the shard's mutex.
+func (h *Handle) isInputUrgent() bool {
+	return h.ack != nil && h.device.shard.now >= h.uploads.dueAt-maxInputDelay/2
 }
 
 // waitForAssistantLock reports whether this process should upload the input. It waits for another assistant only for
@@ -48,19 +53,22 @@ func (h *Handle) waitForAssistantLock() bool {
 	}
 }
 
-// writeHeartbeats shows that this process runs while it sends an inline input, which has no progress reports. It needs no lock.
+// writeHeartbeats shows that this process can send its inline input, which has no progress reports. It needs no lock.
 func (h *Handle) writeHeartbeats() {
 	s, path := h.device.shard, formatJobPath(h.device.directory.path, h.localID, heartbeatExtension)
 	defer os.Remove(path)
 	for precisetimer.SleepUnlessCanceled(s.client.ctx, heartbeatInterval) {
 		unlock := h.device.lockOutbox() // A process that hangs in a change of the directory counts as stopped.
 		s.mutex.Lock()
-		isPending := !h.ended && h.load.getPendingBytes() > 0 && (h.ack == nil || s.now < h.uploads.dueAt-maxInputDelay/2)
+		isPending := !h.ended && h.load.getPendingBytes() > 0 && !h.isInputUrgent()
+		isUploading := len(h.uploads.transfers) > 0
 		s.mutex.Unlock()
 		if unlock(); !isPending {
 			return
 		}
-		_, _ = os.WriteFile(path, nil, 0o600), os.Chtimes(path, time.Time{}, time.Now()) // Without it, an assistant uploads too.
+		if isUploading || s.isConnected() {
+			_, _ = os.WriteFile(path, nil, 0o600), os.Chtimes(path, time.Time{}, time.Now()) // Without it, an assistant uploads too.
+		}
 	}
 }
 

@@ -87,6 +87,7 @@ func (h *Handle) acceptAck(ack *record.Ack) {
 	h.reviewEarlyUpload()
 	h.device.getUplink().recordAck(&h.load)
 	if h.foreign {
+		h.setInputDueTime()
 		return // pollForeignJob follows its upload.
 	}
 	h.scheduleOutcomeTimeout()

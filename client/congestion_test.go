@@ -144,3 +144,36 @@ func TestBacklogWithoutARelayWaitsForAllCopies(t *testing.T) {
 		})
 	}
 }
+
+func TestJobsWithoutARelayOverlapAtALongRoundTrip(t *testing.T) {
+	for _, inputBytes := range []int{20_000, 200_000} {
+		t.Run(fmt.Sprint(inputBytes), func(t *testing.T) {
+			runWithDeadline(t, func(t *testing.T, f *fixture) {
+				const jobCount, roundTrip = 40, time.Second
+				f.client = f.newLink(20, roundTrip).newClient(client.Options{})
+				f.Log.RemoveRelays()
+				duration := slices.Max(f.finishLoad(f.startSizedLoad(repeatSizes(jobCount, inputBytes), 0, f.newDevices(1)...)))
+				t.Logf("duration: %s", duration)
+				require.Less(t, duration, jobCount*roundTrip)
+			})
+		})
+	}
+}
+
+func TestAddedReplicasGetNoCopyWhileThreeFillTheUplink(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		f.client = f.newLink(0.128, 50*time.Millisecond).newClient(client.Options{})
+		f.Log.RemoveRelays()
+		tracked := f.startJob(f.newDevice(f.client, 0, "camera"), f.newJobOfSize(30_000))
+		ack, err := tracked.handle.WaitAck(f.newContext(time.Minute))
+		require.NoError(t, err)
+		for owner := range record.Owner(record.OwnerCount) {
+			if !slices.ContainsFunc(ack.Record.Replicas, func(replica record.Endpoint) bool { return replica.Worker.Owner == owner }) {
+				f.Log.AddReplica(ack.Record.Request.JobID, owner, record.ReasonOverdue)
+			}
+		}
+		time.Sleep(2 * time.Second)
+		require.EqualValues(t, record.VoteQuorum, f.client.GetStats().Uploads)
+		f.collectJob(tracked.handle, tracked.job)
+	})
+}

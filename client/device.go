@@ -127,7 +127,7 @@ func (d *Device) Submit(ctx context.Context, job Job) (*Handle, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, &RefusedError{RetryAfter: defaultRetryAfter, Reason: "the timeout ended before the job was submitted", cause: err}
 	}
-	if err := d.shard.client.FetchKernel(ctx, job); err != nil {
+	if err := d.shard.client.FetchAmendments(ctx, job); err != nil {
 		return nil, err
 	}
 	h, err := d.Start(job)

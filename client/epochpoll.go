@@ -100,10 +100,13 @@ func (c *Client) confirmEpoch(ctx context.Context) error {
 // startUpdate polls the seats in the background, unless the client did so recently.
 func (c *Client) startUpdate() *epochPoll { return c.startEpochPoll(minUpdateInterval) }
 
-// FetchKernel asks the seats for amendments if one may have added the kernel of job, or the version that it
+// FetchKernel is FetchAmendments without the error.
+func (c *Client) FetchKernel(ctx context.Context, job Job) { _ = c.FetchAmendments(ctx, job) }
+
+// FetchAmendments asks the seats for amendments if one may have added the kernel of job, or the version that it
 // should use, or raised a limit that it exceeds. For a job that is valid already, it uses at most half of the time that ctx has left.
 // It returns a *RefusedError if the known manifest does not allow job, and too few seats answered to rule out a later one.
-func (c *Client) FetchKernel(ctx context.Context, job Job) error {
+func (c *Client) FetchAmendments(ctx context.Context, job Job) error {
 	selected, err := job.selectKernel(c.GetManifest())
 	if err != nil || job.exceedsLimits(selected) {
 		answerCount := len(c.getProofClient().PollSeats(ctx))

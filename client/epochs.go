@@ -54,6 +54,12 @@ func (c *Client) isUnreachable(seat record.Owner) bool {
 
 // fetchEpochs gets the proofs that seat has, and reports whether the newest epoch is then later than that of known.
 func (c *Client) fetchEpochs(ctx context.Context, seat record.Owner, known *manifest.Manifest) bool {
+	_ = c.exchangeEpochs(ctx, seat, known) // The caller's own operation fails instead.
+	return c.GetManifest() != known
+}
+
+// exchangeEpochs gets the proofs that seat has, unless the client learns of an epoch after that of known anyway.
+func (c *Client) exchangeEpochs(ctx context.Context, seat record.Owner, known *manifest.Manifest) error {
 	if download := c.getEpochDownload(); download != nil {
 		select {
 		case <-known.Superseded():
@@ -62,10 +68,10 @@ func (c *Client) fetchEpochs(ctx context.Context, seat record.Owner, known *mani
 		}
 	}
 	if c.GetManifest() != known {
-		return true
+		return nil
 	}
-	_, _ = c.getProofClient().ExchangeProofs(ctx, known.Owners[seat].SeatAddress) // The caller's own operation fails instead.
-	return c.GetManifest() != known
+	_, err := c.getProofClient().ExchangeProofs(ctx, known.Owners[seat].SeatAddress)
+	return err
 }
 
 // watchSeatAddress calls onMove if an epoch after m changes the address of seat, until stop is called or ctx ends.

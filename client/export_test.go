@@ -1,6 +1,11 @@
 package client
 
-import "github.com/kaldmark-port/tallyport/internal/codec"
+import (
+	"crypto/sha256"
+	"os"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+)
 
 // WriteVersion1State rewrites the device's state file in the format of 06d8b20.
 func (d *Device) WriteVersion1State() error {
@@ -23,4 +28,15 @@ type FileSystem = fileSystem
 func (d *Device) WrapFileSystem(wrap func(FileSystem) FileSystem) {
 	defer d.lockOutbox()()
 	d.directory.files = wrap(d.directory.files)
+}
+
+// RewriteFile replaces the content of a checksummed file of the device's directory with the result of edit.
+func (d *Device) RewriteFile(path string, edit func(content []byte) []byte) error {
+	content, err := d.directory.files.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	content = edit(content[:len(content)-sha256.Size])
+	checksum := d.directory.computeChecksum(content)
+	return os.WriteFile(path, append(content, checksum[:]...), 0o600)
 }

@@ -245,10 +245,14 @@ func (l *link) verifyAnswers(ctx context.Context, answers []deviceprotocol.Answe
 		}
 	})
 	err := cmp.Or(errs...)
-	if isUnknownEpoch(err) && l.shard.client.fetchEpochs(ctx, l.seat, known) {
+	if !isUnknownEpoch(err) {
+		return err
+	}
+	exchangeError := l.shard.client.exchangeEpochs(ctx, l.seat, known)
+	if l.shard.client.GetManifest() != known {
 		return l.verifyAnswers(ctx, answers, subjects)
 	}
-	return err
+	return cmp.Or(exchangeError, err) // A failed exchange does not show that the answer is invalid.
 }
 
 func (l *link) findSubjects(subjects []subject, answers []deviceprotocol.Answer) []subject {

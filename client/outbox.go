@@ -60,10 +60,22 @@ func (e *outboxEntry) codeVersion1(c *codec.Codec) {
 	codec.Pointer(c, "request", &e.request, (*record.Request).Code)
 }
 
-// codeLogState stores isUncertain only for a logged entry.
+// The stored values of isLogged and isUncertain.
+const (
+	logStateUnlogged uint8 = iota
+	logStateLogged
+	logStateUncertain
+)
+
 func (e *outboxEntry) codeLogState(c *codec.Codec) {
-	if c.Bool(&e.isLogged); e.isLogged {
-		c.Bool(&e.isUncertain)
+	state := logStateUnlogged
+	if e.isLogged && e.isUncertain {
+		state = logStateUncertain
+	} else if e.isLogged {
+		state = logStateLogged
+	}
+	if codec.Enum(c, "log state", &state, logStateUnlogged, logStateUncertain); c.Decoding() {
+		e.isLogged, e.isUncertain = state != logStateUnlogged, state == logStateUncertain
 	}
 }
 

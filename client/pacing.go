@@ -202,7 +202,10 @@ func (w *uplinkWindow) isReservedForCopies() bool {
 	if w.expectsCopies {
 		byteCount = max(byteCount, w.pendingBytes)
 	}
-	return float64(record.VoteQuorum*byteCount) > max(minWindowBytes, w.rate.getBytesPerSecond()*fastUplinkTime.Seconds())
+	// The bytes of one setup time wait for round trips, and not for the uplink.
+	rate := w.rate.getBytesPerSecond()
+	queuedBytes := float64(byteCount) - rate*w.getSetupTime().Seconds()
+	return record.VoteQuorum*queuedBytes > max(minWindowBytes, rate*fastUplinkTime.Seconds())
 }
 
 // handleDeadline has nothing to do: shard.unlock then asks again for the first waiting device.

@@ -187,14 +187,17 @@ func (p *poll[T]) askSeat(ctx context.Context, c *Client, seat record.Owner, tim
 	case <-ctx.Done():
 		return reply[T]{seat: seat, err: ctx.Err()}
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	callContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if p.identity != nil {
 		var call connect.CallInfo
-		ctx, call = connect.NewClientContext(ctx)
+		callContext, call = connect.NewClientContext(callContext)
 		call.RequestHeader().Set("Authorization", "Bearer "+p.identity.FormatToken(c.manifest, seat))
 	}
-	value, err := p.askUnderNewestEpoch(ctx, c, seat, isRepeat)
+	value, err := p.askUnderNewestEpoch(callContext, c, seat, isRepeat)
+	if err == nil && p.identity != nil {
+		err = c.confirmEpoch(ctx) // This waits for the other seats, so the timeout of the call does not apply.
+	}
 	if err != nil {
 		err = convertCallError(c.GetManifest().Owners[seat].Name, err)
 	}
@@ -211,16 +214,17 @@ func (p *poll[T]) askUnderNewestEpoch(ctx context.Context, c *Client, seat recor
 	value, err := p.ask(ctx, c.readers[seat], isRepeat)
 	updateTimer.Stop()
 	if isUnknownEpoch(err) {
-		c.fetchEpochs(ctx, seat, known)
+		if exchangeError := c.exchangeEpochs(ctx, seat, known); exchangeError != nil {
+			c.startUpdate()
+			reason := fmt.Sprintf("seat %s answered from a later epoch, whose proof did not arrive: %s", known.Owners[seat].Name, sanitizeText(exchangeError.Error()))
+			return value, &RefusedError{RetryAfter: defaultRetryAfter, Reason: reason}
+		}
 	} else if !isAnswer(err) && c.isUnreachable(seat) {
 		c.startUpdate().waitUntilDone(ctx) // The seat may have moved.
 	}
 	for !isAnswer(err) && c.GetManifest() != known {
 		known = c.GetManifest()
 		value, err = p.ask(ctx, c.readers[seat], isRepeat)
-	}
-	if err == nil && p.identity != nil {
-		err = c.confirmEpoch(ctx)
 	}
 	return value, err
 }

@@ -42,7 +42,8 @@ type ReadOptions struct {
 // GetJob fetches and verifies a job of identity's owner. Its errors are ErrNotFound, ErrArchived and
 // ErrUnauthorized, each from five seats, and a *RefusedError that wraps ErrInconclusive if ctx ends
 // first. A job of an epoch with three or more retired keys needs three seats.
-// With options.Seat, that seat's answer suffices, and ErrInvalidProof can occur.
+// With options.Seat, that seat's answer suffices, and ErrInvalidProof can occur. A failed call to that seat
+// gives the *RefusedError at once, unless options.Wait is set.
 func (c *Client) GetJob(ctx context.Context, identity Identity, id record.JobID, options ReadOptions) (*JobState, error) {
 	return c.fetchJob(ctx, identity, id, options, false)
 }
@@ -68,6 +69,8 @@ func (c *Client) fetchJob(ctx context.Context, identity Identity, id record.JobI
 			return quorumGrace
 		case (best != nil || isLogged) && errors.Is(question.findAgreedError(replies), ErrNotFound):
 			return unlimitedGrace // The job was acked during this read.
+		case options.Wait && isFailedCall(question.findAgreedError(replies)):
+			return unlimitedGrace
 		}
 		return question.assessErrors(replies, hasPartialResult)
 	})
@@ -77,6 +80,8 @@ func (c *Client) fetchJob(ctx context.Context, identity Identity, id record.JobI
 	switch err := question.explainReplies(ctx, replies); {
 	case best != nil && best.Result != nil:
 		return best, nil
+	case isFailedCall(question.findAgreedError(replies)):
+		return nil, &RefusedError{RetryAfter: unreachableRetryAfter, Reason: fmt.Sprintf("%v: %v", ErrInconclusive, err), cause: errors.Join(ErrInconclusive, err, ctx.Err())}
 	case best == nil, errors.Is(err, ErrArchived), errors.Is(err, ErrUnauthorized):
 		return nil, err
 	case options.Wait:
@@ -85,6 +90,9 @@ func (c *Client) fetchJob(ctx context.Context, identity Identity, id record.JobI
 	best.MayHaveOutcome = countOutcomeDenials(replies) < question.getQuorum()
 	return best, nil
 }
+
+// isFailedCall reports whether err says nothing about the job or the seat's honesty.
+func isFailedCall(err error) bool { return !isAnswer(err) && !errors.Is(err, ErrInvalidProof) }
 
 func (c *Client) newJobPoll(identity Identity, id record.JobID, options ReadOptions) (*poll[*JobState], error) {
 	if err := codec.Validate(&id); err != nil {

@@ -24,7 +24,7 @@ func (d *Device) Resubmit(ctx context.Context, id record.JobID, job Job) (*Handl
 	if err := codec.Validate(&id); err != nil || id.Device != d.id || id.Sequence == 0 {
 		return nil, fmt.Errorf("%w: the job ID must be %s/%s/SEQUENCE, with a sequence from 1", ErrInvalidJob, c.GetManifest().Owners[d.id.Owner].Name, d.id.Name)
 	}
-	refusal := c.FetchKernel(ctx, job)
+	refusal := c.FetchAmendments(ctx, job)
 	m := c.GetManifest()
 	request, validationError := job.buildRequest(m, d.id)
 	for epoch := m.Epoch; request == nil && epoch > 0; epoch-- {

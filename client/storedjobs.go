@@ -120,7 +120,8 @@ func (d *Device) Discard(name string) error {
 }
 
 // Retry moves the failed job with name back to the outbox. It gets the device's next sequence, and keeps
-// the rest of its request. The errors are ErrNotFound and those of Start. Without a handle, it is still failed.
+// the rest of its request, except that a cost outside an amended range becomes the nearest valid one.
+// The errors are ErrNotFound and those of Start. Without a handle, it is still failed.
 func (d *Device) Retry(name string, observer func(Event)) (*Handle, error) {
 	job, err := d.GetFailedJob(name)
 	if err != nil {
@@ -135,6 +136,10 @@ func (d *Device) Retry(name string, observer func(Event)) (*Handle, error) {
 		return nil, err
 	} else if err := certificate.VerifyInput(job.Request, input); err != nil {
 		return nil, fmt.Errorf("%w: %s is corrupt: %w", ErrInvalidJob, job.InputPath, err)
+	}
+	original := Job{Kernel: job.Request.Kernel, KernelVersion: job.Request.KernelVersion}
+	if selected, err := original.selectKernel(d.shard.client.GetManifest()); err == nil {
+		job.Request.CostMs = min(max(job.Request.CostMs, selected.MinCostMs), selected.MaxCostMs)
 	}
 	h := d.newHandle(job.Request, input, observer)
 	h.localID, _ = parseJobFileName(name)

@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -108,6 +110,51 @@ func TestInlineInputGetsAnAssistantOnlyIfItsProcessIsStopped(t *testing.T) {
 				time.Sleep(4 * time.Second)
 				require.EqualValues(t, expectedCount, assistantCount.Load())
 				f.finishLoad(jobs)
+			})
+		})
+	}
+}
+
+// droppingSocket discards its writes while isDropping is set.
+type droppingSocket struct {
+	net.Conn
+	isDropping *atomic.Bool
+}
+
+func (s droppingSocket) Write(data []byte) (int, error) {
+	if s.isDropping.Load() {
+		return len(data), nil
+	}
+	return s.Conn.Write(data)
+}
+
+func TestInlineInputOfAProcessWithoutANetworkGetsAnAssistant(t *testing.T) {
+	for name, maxDelay := range map[string]time.Duration{"never connected": 3 * time.Second, "silent connections": 15 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			runWithDeadline(t, func(t *testing.T, f *fixture) {
+				var isOffline atomic.Bool
+				directory := f.createDirectory()
+				f.runProcess(directory)
+				first, err := f.newClientOf(f.CopyFoundingManifest(), dialerFunc(func(ctx context.Context, address string) (net.Conn, error) {
+					if isOffline.Load() {
+						return nil, syscall.ENETUNREACH
+					}
+					socket, err := f.Network.Dial(ctx, address)
+					return droppingSocket{socket, &isOffline}, err
+				})).OpenDevice(t.Context(), directory)
+				require.NoError(t, err)
+				if name == "silent connections" {
+					f.runJob(first, f.newJob())
+				}
+				isOffline.Store(true)
+				tracked := f.startJob(first, f.newJob())
+				time.Sleep(time.Second)
+				_, second := f.openProcess(directory)
+				startedAt := time.Now()
+				f.runJob(second, f.newJob())
+				require.Less(t, time.Since(startedAt), maxDelay)
+				isOffline.Store(false)
+				f.collectJob(tracked.handle, tracked.job)
 			})
 		})
 	}

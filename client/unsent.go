@@ -30,6 +30,8 @@ type unsentMarker struct {
 	requestDigest record.Digest
 	// unsentSinceMs is the Unix time at which the job was queued.
 	unsentSinceMs uint64
+	// isUntimed is true if the file ends before unsentSinceMs. timeNs then replaces that.
+	isUntimed bool
 }
 
 func getUnixMs() uint64 { return uint64(max(time.Now().UnixMilli(), 1)) }
@@ -39,14 +41,19 @@ func (m *unsentMarker) Code(c *codec.Codec) {
 	c.Uint64(&m.inode)
 	c.Uint64(&m.timeNs)
 	m.requestDigest.Code(c)
-	c.Uint64(&m.unsentSinceMs)
+	if c.Decoding() {
+		m.isUntimed = !c.HasInput()
+	}
+	if !m.isUntimed {
+		c.Uint64(&m.unsentSinceMs)
+	}
 }
 
 func (o *outboxDirectory) buildUnsentMarker(localID uint64, requestDigest record.Digest, unsentSinceMs uint64) (unsentMarker, error) {
 	var status unix.Stat_t
 	path := formatJobPath(o.path, localID, unsentExtension)
 	err := unix.Stat(path, &status)
-	marker := unsentMarker{status.Ino, readBirthTimeNs(path), requestDigest, unsentSinceMs}
+	marker := unsentMarker{inode: status.Ino, timeNs: readBirthTimeNs(path), requestDigest: requestDigest, unsentSinceMs: unsentSinceMs}
 	if err == nil && marker.timeNs == 0 {
 		err = unix.Stat(formatJobPath(o.path, localID, inputExtension), &status)
 		marker.timeNs = uint64(status.Ctim.Nano())
@@ -77,8 +84,10 @@ func (o *outboxDirectory) readUnsentSinceMs(localID uint64, requestDigest record
 		return 0, err
 	}
 	expected, err := o.buildUnsentMarker(localID, stored.requestDigest, stored.unsentSinceMs)
-	if err != nil || stored != expected {
+	if expected.isUntimed = stored.isUntimed; err != nil || stored != expected {
 		return 0, ignoreError(err, fs.ErrNotExist)
+	} else if stored.isUntimed {
+		return stored.timeNs / uint64(time.Millisecond), nil
 	}
 	return stored.unsentSinceMs, nil
 }

@@ -104,9 +104,13 @@ func (h *Handle) mayBePartlyUploaded() bool {
 	return (h.mayHaveRun || h.foreign || h.resumed && h.answered) && len(h.input) > upload.MaxInlineBytes
 }
 
+func (h *Handle) setInputDueTime() {
+	h.uploads.dueAt = h.device.shard.now + maxInputDelay - time.Duration(h.request.CostMs)*time.Millisecond
+}
+
 func (h *Handle) startUpload() {
 	s, assignment := h.device.shard, h.ack.Record
-	h.uploads.dueAt = s.now + maxInputDelay - time.Duration(h.request.CostMs)*time.Millisecond
+	h.setInputDueTime()
 	switch {
 	case !h.hasInput() || len(assignment.Replicas) == 0 || h.uploads.relayHoldsInput:
 	case assignment.Relay == nil || !h.usesRelay():
@@ -162,7 +166,10 @@ func (h *Handle) findReplica(endpoint record.Endpoint) *replica {
 
 // addReplicas takes a verified extension, which may be a repetition.
 func (h *Handle) addReplicas(extension *record.Proven[*record.Extension]) {
-	height := extension.Checkpoint.Checkpoint.Height
+	height, reason := extension.Checkpoint.Checkpoint.Height, extension.Record.Reason
+	isWorkerLost := reason == record.ReasonWorkerDown || reason == record.ReasonSeatSilent
+	// One of three transfers has an honest replica. If none has ended, further copies would only delay them all.
+	isUplinkFull := !isWorkerLost && h.uploads.firstDuration == 0 && len(h.uploads.transfers) >= record.VoteQuorum
 	for _, endpoint := range extension.Record.Replicas {
 		if known := h.findReplica(endpoint); known == nil {
 			h.uploads.replicas = append(h.uploads.replicas, replica{endpoint: endpoint, height: height})
@@ -173,13 +180,13 @@ func (h *Handle) addReplicas(extension *record.Proven[*record.Extension]) {
 		}
 		// An added replica pulls the input from the relay. Without one, sending is faster, if it is
 		// cheap or no other worker has the input.
-		cheap := len(h.input) <= maxHedgedInputBytes || h.uploads.firstDuration == 0 && len(h.uploads.transfers) == 0
+		cheap := len(h.input) <= maxHedgedInputBytes && !isUplinkFull || h.uploads.firstDuration == 0 && len(h.uploads.transfers) == 0
 		if h.uploads.sentDirectly && cheap && !h.isTransferring(endpoint) {
 			h.offerInput(endpoint, upload.StartOnAccept)
 		}
 	}
 	// The lost worker may be the relay, whose silence the transfer would notice only after its stall timeout.
-	if reason := extension.Record.Reason; (reason == record.ReasonWorkerDown || reason == record.ReasonSeatSilent) && h.mayBypassRelay() {
+	if isWorkerLost && h.mayBypassRelay() {
 		h.uploadDirectly()
 	}
 }

@@ -31,4 +31,4 @@ or if a second process renumbers it while the first has just removed the marker.
 `TestArchivedJobDoesNotRunAgainAfterAFileSystemRollback`, `TestArchivedIDOfACopyIsConclusiveOnlyIfTheHeadShowsItsRequest`.
 
 **Cost.** One more directory sync before the first request of a connection. A job that never ran needs `Retry` in a copy, and on a lost or old state
-if the seats pruned later entries while it waited offline. A marker has 8 more bytes, a logged entry of the state one more, and `GetDeviceHead` a field.
+if the seats pruned later entries while it waited offline. A marker has 8 more bytes, and `GetDeviceHead` a field.

@@ -6,7 +6,7 @@ Found by a model that wrote none of the code.
 
 **Cause.** `FetchKernel` ignored whether any seat had answered.
 
-**Fix.** With fewer than three answers it returns a refusal, which names what the known manifest does not allow.
+**Fix.** With fewer than three answers `FetchAmendments` returns a refusal, which names what the known manifest does not allow. `FetchKernel` keeps its released signature, which interfaces and function values depend on.
 
 **Test.** `TestUnknownKernelIsRefusedWhileNoSeatAnswers`.
 

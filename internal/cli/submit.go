@@ -38,7 +38,7 @@ type submitOptions struct {
 	outputDirectory string
 	// batchPaths is nil for a single INPUT without outputDirectory.
 	batchPaths []string
-	// minUncheckedBytes is the input size from which readJobInput calls FetchKernel again.
+	// minUncheckedBytes is the input size from which readJobInput calls FetchAmendments again.
 	minUncheckedBytes int
 }
 
@@ -105,7 +105,7 @@ func (o *submitOptions) readJobInput(ctx context.Context, out *console, s *sessi
 		return nil, err
 	}
 	if len(job.Input) >= o.minUncheckedBytes {
-		if err := s.FetchKernel(ctx, job); err != nil && o.jobID == "" {
+		if err := s.FetchAmendments(ctx, job); err != nil && o.jobID == "" {
 			return nil, err
 		}
 		o.minUncheckedBytes = len(job.Input) + 1

@@ -1,0 +1,51 @@
+package client_test
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/client"
+)
+
+func TestFetchKernelHasItsReleasedSignature(t *testing.T) {
+	type kernelFetcher interface {
+		FetchKernel(context.Context, client.Job)
+	}
+	require.Implements(t, (*kernelFetcher)(nil), new(client.Client))
+}
+
+func TestMarkerWithoutAQueueTimeIsValid(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory, jobs := f.queueBelowArchivedHead()
+		process, device := f.openProcess(directory)
+		process.Close()
+		for _, path := range listOutboxFiles(t, directory, "*.unsent") {
+			require.NoError(t, device.RewriteFile(path, func(content []byte) []byte { return content[:len(content)-8] }))
+		}
+		f.requireResumedJobsRunOnce(directory, jobs)
+	})
+}
+
+func TestLogStateOfAnEntryIsOneByte(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const lostPreviousBytes = 8 + 32
+		directory := f.createDirectory()
+		f.queueOffline(directory, 1, 1000)
+		_, device := f.openProcess(directory)
+		for logState := range byte(4) {
+			require.NoError(t, device.RewriteFile(filepath.Join(directory, "outbox", "state"), func(content []byte) []byte {
+				content[len(content)-lostPreviousBytes-1] = logState
+				return content
+			}))
+			if jobs, err := device.ListOpenJobs(); logState == 3 {
+				require.ErrorContains(t, err, "log state")
+			} else {
+				require.NoError(t, err)
+				require.Len(t, jobs, 1)
+			}
+		}
+	})
+}

@@ -1,0 +1,61 @@
+package client_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Three seats answer the search before the poll of epochs has its quorum, and two after that.
+func TestSearchKeepsAnswersThatWaitForTheEpochPoll(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		jobs, reader := f.runReferencedJobs(1)
+		f.applyScenario(seatScenario{link: deviceapitest.Link{Delay: 50 * time.Millisecond}}, 3, 4)
+		f.applyScenario(seatScenario{link: deviceapitest.Link{Delay: 150 * time.Millisecond}}, 5, 6)
+		states, err := f.newLink(100, 2*time.Second).newClient(client.Options{}).FindJobs(f.newContext(time.Minute), reader, jobs[0].Reference, 0)
+		require.NoError(t, err)
+		require.Len(t, states, 1)
+	})
+}
+
+func TestReadAtOneStoppedSeatIsInconclusive(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		id, reader := f.runJob(f.newDevice(f.client, 0, "camera"), f.newJob()).JobID, f.enroll(0, record.RoleReader, "analyst")
+		f.applyScenario(seatScenario{link: deviceapitest.Link{Down: true}}, 3)
+		ctx, options := f.newContext(time.Minute), client.ReadOptions{Seat: new(record.Owner(3))}
+		_, err := f.client.GetJob(ctx, reader, id, options)
+		require.ErrorAs(t, err, new(*client.RefusedError))
+		require.ErrorIs(t, err, client.ErrInconclusive)
+
+		time.AfterFunc(10*time.Second, func() { f.setAllDown(false) })
+		options.Wait = true
+		_, err = f.client.GetJob(ctx, reader, id, options)
+		require.NoError(t, err)
+	})
+}
+
+func TestProofOfALaterEpochIsNotInvalidAfterAFailedExchange(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		id, reader := f.runJob(f.newDevice(f.client, 0, "camera"), f.newJob()).JobID, f.enroll(0, record.RoleReader, "analyst")
+		state, err := f.client.GetJob(f.newContext(time.Minute), reader, id, client.ReadOptions{})
+		require.NoError(t, err)
+		state.Ack.Checkpoint.Checkpoint.Epoch = 1
+		proof := codec.Append(nil, &deviceprotocol.AnswerBatch{{Kind: deviceprotocol.AnswerFullAck, Ack: state.Ack}})
+		body, err := proto.Marshal(&devicev1.GetJobResponse{Job: &devicev1.Job{Proof: proof}})
+		require.NoError(t, err)
+		process := f.newClientOf(f.CopyFoundingManifest(), f.serveResponse(http.StatusOK, "application/proto", body))
+		_, err = process.GetJob(f.newContext(5*time.Second), reader, id, client.ReadOptions{Seat: new(record.Owner(0))})
+		require.ErrorIs(t, err, client.ErrInconclusive)
+		require.ErrorContains(t, err, "later epoch")
+	})
+}
