@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -274,4 +275,17 @@ func TestFirstJobUsesARaisedMinimumCost(t *testing.T) {
 		}
 		knownbug.ExpectFailure(t, "N13-12", violation)
 	})
+}
+
+func TestTokenOfAPredecessorKeepsItsName(t *testing.T) {
+	directory, amended := t.TempDir(), amendManifest(testconsortium.ReplaceOwner(cameraPrincipal.Owner, "rail"))
+	_, err := client.CreateIdentity(directory, amendManifest(), cameraPrincipal)
+	require.NoError(t, err)
+	identity, err := client.LoadIdentity(directory, amended)
+	require.NoError(t, err)
+	var violation error
+	if strings.HasPrefix(identity.FormatToken(amended, 0), "rail/") {
+		violation = errors.New("the token has the name of the newcomer")
+	}
+	knownbug.ExpectFailure(t, "N19-5", violation)
 }

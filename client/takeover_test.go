@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 )
 
@@ -158,4 +160,22 @@ func TestInlineInputOfAProcessWithoutANetworkGetsAnAssistant(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStartOutlastsRepeatedAborts(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		_, device := f.openProcess(f.createDirectory())
+		var abortCount atomic.Int32
+		hookFileSystem(device, func(operation, path string) error {
+			if operation == "write" && strings.Contains(path, ".staging-") && abortCount.Add(1) <= 20 {
+				return os.Remove(path)
+			}
+			return nil
+		})
+		_, err := device.Start(f.newJob())
+		if err != nil {
+			require.ErrorContains(t, err, "aborted")
+		}
+		knownbug.ExpectFailure(t, "N19-7", err)
+	})
 }

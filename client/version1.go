@@ -15,7 +15,7 @@ import (
 // This file converts the outbox of releases up to 06d8b20.
 
 // convertVersion1 derives the markers and isLogged, which a state of version 1 lacks, from the progress files.
-// Those are that version's only record that a seat had a request.
+// Those are that version's only record that a seat had a request. The capture time replaces the time at which a job was queued.
 func (o *outboxDirectory) convertVersion1(id record.ConsortiumID, stored *outbox) error {
 	if slices.ContainsFunc(stored.entries, o.hasVersion1Claim) {
 		return fmt.Errorf("a process of an earlier release has open jobs in %s; wait until it exits, or stop it", o.path)
@@ -23,7 +23,7 @@ func (o *outboxDirectory) convertVersion1(id record.ConsortiumID, stored *outbox
 	for index, entry := range stored.entries {
 		switch _, err := os.Stat(formatJobPath(o.path, entry.localID, progressExtension)); {
 		case errors.Is(err, fs.ErrNotExist):
-			o.markUnsent(entry.localID, id.Hash(entry.request), getUnixMs())
+			o.markUnsent(entry.localID, id.Hash(entry.request), min(getUnixMs(), max(entry.request.CaptureTimeMs, 1)))
 		case err != nil:
 			return err
 		default:

@@ -1,12 +1,12 @@
 # K7: accepted jobs failed when many devices shared one link
 
-State: partly fixed
+State: open
 
 Known from [the measurements](pacing.md#many-devices-on-one-congested-link).
 
-**Cause.** Each client always releases one input, and cannot tell a small share from a slow link of its own. So the failures lasted as long as the backlogs.
+**Cause.** Each client always releases one input, and cannot tell a small share from a slow link of its own. So the failures last as long as the backlogs.
 
-**Fix.** Each seat limits the open jobs with streamed inputs of those devices of an owner that have had a job end as `input_unavailable`. The limit starts at a
+**Attempt, built and undone (d7640cb).** Each seat limits the open jobs with streamed inputs of those devices of an owner that have had a job end as `input_unavailable`. The limit starts at a
 quarter of their number, grows while inputs arrive within 15 s, and shrinks with each failure. It ends once it covers all of them, or 5 minutes after the last
 failure. No other device is refused.
 
@@ -21,9 +21,6 @@ failure. No other device is refused.
 
 **Rejected.** A limit that also shrank with slow successes, and lasted while it refused, was built. It halved the second row's failures, but certified only 258 in the last row.
 
-**Open.** The first jobs of a burst still fail, and so does another round when the limit expires. Refusing them would take a slow start for all devices, which was only reasoned:
-it would also hold back those on separate links. `TestManyClientsOnOneLinkFailNoAcceptedJob` is expected to fail.
+**Why it was undone.** It [starved devices on separate links](bug-n18-5-upload-limit-starves-devices.md) after an ordinary outage, which is more common than a full shared link.
 
-**Tests.** `TestUploadLimitEndsMostFailuresOnASharedLink`, `TestUploadLimitOfSeparateLinksEndsAfterAnOutage`, `TestDeviceWithALateInputWaitsForAnothersUpload`.
-
-**Cost.** The last two rows: devices that failed together but share no link are refused for up to 5 minutes, although their owner is within its share.
+**Open.** A slow start for all devices was only reasoned: it would also hold back those on separate links. `TestManyClientsOnOneLinkFailNoAcceptedJob` is expected to fail.

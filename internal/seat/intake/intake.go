@@ -94,7 +94,6 @@ type Intake struct {
 	orderingTime time.Duration
 	// admittedSequences has the highest sequence that each enrolled device has had admitted since the start. Guarded by mutex.
 	admittedSequences map[record.DeviceID]uint64
-	uploadLimits      [record.OwnerCount]uploadLimit // by device owner; guarded by mutex
 }
 
 // New returns an Intake. Call Run to place what it admits.
@@ -300,16 +299,11 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, chec
 		in.atCapacityUntil[jobID.Device.Owner] = now.Add(capacityMemory)
 		return refuseAtCapacity(retryAfterMs)
 	}
-	uploads := &in.uploadLimits[jobID.Device.Owner]
-	if !uploads.hasRoomFor(request) {
-		return verdictUploadLimit
-	}
 	if !in.config.Traffic.Admit(request) {
 		return Verdict{Code: Refused, RetryAfter: in.config.Traffic.GetRetryAfter(jobID.Device.Owner), Reason: "the workers' network links are full", AreLinksFull: true}
 	}
 	waiting := &waitingRequest{jobID: jobID, digest: checked.requestDigest, previousDigest: request.PreviousDigest, work: work, receivedAt: now, code: Pending}
 	in.chains.extendChain(waiting)
-	uploads.addUpload(request, now, answerTimeout)
 	in.waiting = append(in.waiting, waiting)
 	in.addUnplaced(signed, checked)
 	previousSequence := in.admittedSequences[jobID.Device]

@@ -13,16 +13,9 @@ func (in *Intake) ApplyResult(result *scheduler.Result, height uint64) {
 	in.config.Traffic.ApplyResult(result)
 	var skips []scheduler.Skip
 	in.mutex.Lock()
-	now := time.Now()
 	for _, item := range result.Records {
-		switch item := item.(type) {
-		case *record.Assignment:
-			in.uploadLimits[item.Request.JobID.Device.Owner].addUpload(&item.Request, now, maxUploadAge)
-			if len(in.chains.devices) > 0 {
-				in.chains.markLogged(item.Request.JobID, height)
-			}
-		case *record.Outcome:
-			in.uploadLimits[item.JobID.Device.Owner].addOutcome(item, now)
+		if assignment, ok := item.(*record.Assignment); ok && len(in.chains.devices) > 0 {
+			in.chains.markLogged(assignment.Request.JobID, height)
 		}
 	}
 	for _, skip := range result.Skips {
@@ -72,11 +65,7 @@ func (in *Intake) RefuseExpired(finalHeight uint64) {
 	if in.outage != "" {
 		timeout = outageAnswerTimeout
 	}
-	now := time.Now()
-	for owner := range in.uploadLimits {
-		in.uploadLimits[owner].removeExpired(now)
-	}
-	cutoff := now.Add(-timeout)
+	cutoff := time.Now().Add(-timeout)
 	for len(in.waiting) > 0 {
 		request := in.waiting[0]
 		code := request.code
