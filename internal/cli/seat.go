@@ -36,7 +36,8 @@ that forgets what it signed counts as a liar. After the first start, use "tallyp
 
 It runs the seat until the seat has signed again and its ledger has no gap, and then exits. The seat
 no longer trusts its disk, so it needs answers from 5 seats that are not recovering themselves.
-If the seat is already running, the command only prints its progress.`
+If the seat is already running and recovers by itself, the command only prints its progress.
+Stop any other running seat first.`
 	return newGroup("seat", "Initialize, run, recover and upgrade a seat", initCommand, newSeatSubcommand("run", "Run a seat", runSeat), recoverCommand,
 		newSeatSubcommand("stage", "Rehearse an upgrade to this binary, and make the seat switch to it when an amendment says so", stageBinary))
 }
@@ -107,10 +108,16 @@ func getSeatStatus(ctx context.Context, seatConfig *config.Seat) (operator.Statu
 	return status, err
 }
 
+var errTrustedDisk = errors.New("the seat is already running and trusts its data directory, so nothing was recovered; " +
+	"if that directory is a restored copy, stop the seat now and repeat this command")
+
 func recoverSeat(ctx context.Context, out *console, seatConfig *config.Seat) error {
-	if _, err := getSeatStatus(ctx, seatConfig); err == nil {
+	if status, err := getSeatStatus(ctx, seatConfig); err == nil {
+		if status.TrustsDisk {
+			return errTrustedDisk
+		}
 		out.logf("the seat is already running; printing its progress")
-		return waitForRecovery(ctx, out, seatConfig)
+		return waitForRecovery(ctx, out, seatConfig, false)
 	}
 	ctx, stopSeat := context.WithCancel(ctx)
 	defer stopSeat()
@@ -122,7 +129,7 @@ func recoverSeat(ctx context.Context, out *console, seatConfig *config.Seat) err
 	})
 	group.Go(func() error {
 		defer stopSeat()
-		return waitForRecovery(ctx, out, seatConfig)
+		return waitForRecovery(ctx, out, seatConfig, true)
 	})
 	if err := group.Wait(); err != nil {
 		return err
@@ -131,7 +138,7 @@ func recoverSeat(ctx context.Context, out *console, seatConfig *config.Seat) err
 	return nil
 }
 
-func waitForRecovery(ctx context.Context, out *console, seatConfig *config.Seat) error {
+func waitForRecovery(ctx context.Context, out *console, seatConfig *config.Seat, isOwnSeat bool) error {
 	// The seat opens its ledger before its operator endpoint, which can take long.
 	var targetHeight uint64
 	progress := newLogQueue(out.stderr, seatConfig.Log)
@@ -141,10 +148,12 @@ func waitForRecovery(ctx context.Context, out *console, seatConfig *config.Seat)
 		if targetHeight == 0 && isReady(status) {
 			targetHeight = status.AppliedHeight
 		}
-		return isReady(status) && status.Height >= targetHeight && status.MissingHeights == 0
+		return status.TrustsDisk && !isOwnSeat || isReady(status) && status.Height >= targetHeight && status.MissingHeights == 0
 	})
 	if err != nil {
 		return fmt.Errorf("recovery was interrupted, and continues at the seat's next start: %w", err)
+	} else if status.TrustsDisk && !isOwnSeat {
+		return errTrustedDisk // A seat that was upgrading or joining had not opened its WAL.
 	}
 	out.printf("recovered at height %d", status.Height)
 	return nil

@@ -163,6 +163,7 @@ func buildDeviceCSV(key, prefix string, count int) []byte {
 
 // recoverLostDisk deletes owner's data directory, and rebuilds it after two absent seats return.
 func recoverLostDisk(t *testing.T, owner *testOwner, absentOwners []*testOwner) {
+	require.Contains(t, owner.run(1, "seat recover --config seat.toml").stderr, "nothing was recovered")
 	owner.seat.kill()
 	require.NoError(t, os.RemoveAll(filepath.Join(owner.directory, "data")))
 	require.Contains(t, owner.run(1, "seat init --config seat.toml").stderr, "the log is already live")
@@ -178,4 +179,10 @@ func recoverLostDisk(t *testing.T, owner *testOwner, absentOwners []*testOwner) 
 	}
 	require.NoError(t, recovery.Wait())
 	require.Contains(t, recovery.output.String(), "recovered at height")
+
+	require.NoError(t, os.RemoveAll(filepath.Join(owner.directory, "data")))
+	owner.seat = owner.start("seat run --config seat.toml")
+	owner.seat.waitForOutput(owner.ctx, t, "phase=ready")
+	require.Contains(t, owner.run(0, "seat recover --config seat.toml").stdout, "recovered at height")
+	owner.seat.kill()
 }

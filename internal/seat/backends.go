@@ -2,6 +2,7 @@ package seat
 
 import (
 	"context"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -40,6 +41,10 @@ type operatorBackend struct {
 func (b operatorBackend) GetStatus() operator.Status {
 	status := convertOperatorStatus(b.seat.getStatus())
 	status.WorkersConnected = b.seat.dispatcher.GetStats().ConnectedWorkers
+	status.TrustsDisk = !b.seat.monitor.recordRecovery(new(b.seat.epoch.Load().engine.GetStatus()))
+	if readyTime := b.seat.monitor.firstReadyTime.Load(); readyTime != nil {
+		status.TimeSinceReady = time.Since(*readyTime)
+	}
 	return status
 }
 

@@ -36,7 +36,11 @@ var outageReasons = map[operator.Phase]string{
 // monitor holds the seat's phase. The zero value is operator.PhaseStarting.
 type monitor struct {
 	phase atomic.Pointer[operator.Phase]
-	keys  keyGate
+	// firstReadyTime is nil until this process is ready.
+	firstReadyTime atomic.Pointer[time.Time]
+	// hasDistrustedDisk is true once this process has had the recovering mark.
+	hasDistrustedDisk atomic.Bool
+	keys              keyGate
 	// resumeRound is the quorum round at which the seat resumed, and at least 1; until then it is 0.
 	// Only the goroutine of runMonitor uses it, and the fields below.
 	resumeRound uint64
@@ -55,6 +59,14 @@ func (m *monitor) getPhase() operator.Phase {
 		return *phase
 	}
 	return operator.PhaseStarting
+}
+
+// recordRecovery reports whether this process has had the recovering mark, in this epoch or an earlier one.
+func (m *monitor) recordRecovery(status *engine.Status) bool {
+	if status.Recovering {
+		m.hasDistrustedDisk.Store(true)
+	}
+	return m.hasDistrustedDisk.Load()
 }
 
 // runMonitor drives the seat's timers and follows its phase, until ctx ends.
@@ -81,6 +93,9 @@ func (s *seat) runMonitor(ctx context.Context, run *epochRun) {
 		}
 		if phase != s.monitor.getPhase() {
 			s.intake.SetOutage(outageReasons[phase])
+			if phase == operator.PhaseReady {
+				s.monitor.firstReadyTime.CompareAndSwap(nil, new(time.Now()))
+			}
 			s.monitor.phase.Store(&phase)
 			s.options.Logger.Info("seat phase changed", "phase", phase, "height", s.ledger.GetLastHeight())
 		}
@@ -116,6 +131,7 @@ func (m *monitor) computeDelay(now time.Time, intakeStats intake.Stats, hasWork 
 
 func (s *seat) checkPhase(run *epochRun) (phase operator.Phase, checkpointWait time.Duration) {
 	status := run.engine.GetStatus()
+	s.monitor.recordRecovery(&status)
 	if status.Resumed {
 		run.application.Finalizer.EnableSigning()
 	}

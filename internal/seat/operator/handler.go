@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -27,6 +28,8 @@ const (
 	prunePath       = "/v1/ledger/prune"
 
 	maxBodyBytes = 16 << 20
+	// workerStartGrace is how long a started seat is ready without workers, which a script may start only afterwards.
+	workerStartGrace = 5 * time.Second
 )
 
 // Config holds the dependencies of the endpoint.
@@ -94,7 +97,7 @@ func (c *Config) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 	switch status := c.Backend.GetStatus(); {
 	case status.Phase != PhaseReady:
 		http.Error(writer, string(status.Phase), http.StatusServiceUnavailable)
-	case status.OwnersWithWorkers < record.VoteQuorum:
+	case status.OwnersWithWorkers < record.VoteQuorum && status.TimeSinceReady >= workerStartGrace:
 		http.Error(writer, "too_few_workers", http.StatusServiceUnavailable)
 	default:
 		fmt.Fprintln(writer, status.Phase)

@@ -6,6 +6,7 @@ package operator
 
 import (
 	"context"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -53,6 +54,10 @@ type Status struct {
 	Build        string `json:"build"`
 	RulesVersion uint32 `json:"rules_version"`
 	Epoch        uint32 `json:"epoch"`
+	// TrustsDisk is true if the process runs on its data directory without a recovery.
+	TrustsDisk bool `json:"trusts_disk"`
+	// TimeSinceReady counts from the first time that the process was ready.
+	TimeSinceReady time.Duration `json:"-"`
 	// WaitingFor names the owners whose seats have not yet given a usable answer at start-up.
 	WaitingFor []string `json:"waiting_for"`
 	Round      uint64   `json:"round"`

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
@@ -29,10 +30,11 @@ type fakeBackend struct {
 	phase             operator.Phase
 	keys              map[record.Principal]record.PublicKey
 	ownersWithWorkers int
+	timeSinceReady    time.Duration
 }
 
 func (b *fakeBackend) GetStatus() operator.Status {
-	return operator.Status{Phase: b.phase, OwnersWithWorkers: b.ownersWithWorkers}
+	return operator.Status{Phase: b.phase, OwnersWithWorkers: b.ownersWithWorkers, TimeSinceReady: b.timeSinceReady}
 }
 
 func (b *fakeBackend) Enroll(_ context.Context, enrollments []record.Enrollment, checkKey operator.KeyCheck) error {
@@ -49,7 +51,7 @@ func (b *fakeBackend) Enroll(_ context.Context, enrollments []record.Enrollment,
 }
 
 func newHandler() (http.Handler, *fakeBackend) {
-	backend := &fakeBackend{operator.PhaseReady, map[record.Principal]record.PublicKey{}, record.VoteQuorum}
+	backend := &fakeBackend{operator.PhaseReady, map[record.Principal]record.PublicKey{}, record.VoteQuorum, time.Minute}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(prometheus.NewGauge(prometheus.GaugeOpts{Name: "test_gauge"}))
 	return operator.NewHandler(operator.Config{
@@ -82,6 +84,8 @@ func TestReadOnlyRoutes(t *testing.T) {
 	requireResponse("http://localhost.other.example/", http.StatusForbidden, "Host header")
 	backend.ownersWithWorkers--
 	requireResponse("http://localhost/readyz", http.StatusServiceUnavailable, "too_few_workers")
+	backend.timeSinceReady = time.Second
+	requireResponse("http://localhost/readyz", http.StatusOK, "ready")
 	backend.phase = operator.PhaseRecovering
 	requireResponse("http://localhost/readyz", http.StatusServiceUnavailable, "recovering")
 	requireResponse("http://localhost/healthz", http.StatusOK, "ok")
