@@ -1,6 +1,8 @@
 # N15-2: accepted jobs failed after a hard link to a kernel's files
 
-State: fixed
+State: open
+
+The fix and test below are undone, since the fix [certified wrong outputs](bug-n17-1-failed-kernel-runs-again.md).
 
 Found by a model that wrote none of the code. After `cp -al` of a kernel whose vectors take 32 s, 5 of 6 jobs ended as `deadline_exceeded`. No release has that.
 

@@ -11,6 +11,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | K3 | [A rotation kept what the leaked key had enrolled](bug-k3-enrollments-of-leaked-key.md) | partly fixed |
 | K4 | [A wiped seat stayed stuck after both attackers turned correct, and three wiped seats end the log](bug-k4-stuck-wiped-seat.md) | partly fixed |
 | K5 | [In a stall two faulty seats could fill the WAL, and make an isolated seat buffer 1 GiB each](bug-k5-stall-fills-wal.md) | partly fixed |
+| K7 | [Accepted jobs failed when many devices shared one link](bug-k7-devices-on-one-link.md) | open |
 | K7 | [Accepted jobs failed at four slots for each core](bug-k7-four-slots-for-each-core.md) | partly fixed |
 | K7 | [Accepted jobs failed on saturated worker links](bug-k7-saturated-worker-links.md) | partly fixed |
 | K8 | [An owner within its share was refused beside others' overload](bug-k8-refused-within-share.md) | partly fixed |
@@ -22,7 +23,6 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | K17 | [A spinning kernel oversubscribed the cores, and memory overshoots between samples](bug-k17-spinning-kernel.md) | partly fixed |
 | K18 | [Empty connections from a client's address locked that client out](bug-k18-empty-connections.md) | partly fixed |
 | K19 | [One replica could change a failure's label](bug-k19-failure-label.md) | partly fixed |
-| K22 | [Refusals at 75% load with three slower owners](bug-k22-refusals-with-slower-owners.md) | partly fixed |
 | N1-5 | [After a crash of all seats, four restarted ones could not serve a certified job](bug-n1-5-ack-unreadable-after-crash.md) | partly fixed |
 | N1-9 | [A faulty entry seat logged refused requests after their device had left](bug-n1-9-held-requests.md) | within the promises; the code is unchanged |
 | N3-11 | [A large manifest ends all amendments after 56](bug-n3-11-amendment-limit.md) | open |
@@ -34,6 +34,37 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N10-7 | [The status `Out of Range` rejected a log with an excursion](bug-n10-7-limit-verdict.md) | partly fixed |
 | N10-8 | [Two fault codes were taken for a ramp](bug-n10-8-consecutive-fault-codes.md) | partly fixed |
 | N10-9 | [A number painted on a corrugated wall was unreadable](bug-n10-9-number-on-stripes.md) | partly fixed |
+| N12-2 | [An altered archive replaced a seat's valid entries](bug-n12-2-altered-archive.md) | partly fixed |
+| N12-6 | [A seat that missed a rotation follows the ended epoch](bug-n12-6-seat-follows-retired-keys.md) | open |
+| N13-3 | [A poll downloads each proof from every seat](bug-n13-3-proofs-from-every-seat.md) | partly fixed |
+| N13-12 | [A raised minimum cost failed a job and all its retries](bug-n13-12-raised-minimum-cost.md) | partly fixed |
+| N15-2 | [Accepted jobs failed after a hard link to a kernel's files](bug-n15-2-hard-link-fails-jobs.md) | open |
+| N15-4 | [Bursts of long jobs were accepted and failed](bug-n15-4-bursts-of-long-jobs.md) | partly fixed |
+| N15-5 | [Two owners that never vote failed honest long jobs](bug-n15-5-withheld-long-jobs.md) | partly fixed |
+| N16-1 | [A capitalized fault passes as a name](bug-n16-1-capitalized-fault.md) | open |
+| N16-2 | [A faded character on stripes is dropped](bug-n16-2-faded-character-on-stripes.md) | open |
+| N16-3 | [Two outages hide a daylight-saving step](bug-n16-3-outages-hide-a-clock-step.md) | open |
+| N16-4 | [Any digit makes a probe's row harmless](bug-n16-4-digit-in-a-note.md) | open |
+| N16-5 | [Some fault columns escape their rules](bug-n16-5-fault-columns.md) | open |
+| N16-6 | [A constant `8,5` before a setpoint reads as 8](bug-n16-6-constant-decimals.md) | open |
+| N16-7 | [A centered bright area counts as vignetting](bug-n16-7-bright-area.md) | open |
+| N16-8 | [Unrelated text counts as an adjustment](bug-n16-8-false-adjustment.md) | open |
+| N16-9 | [A column with an unknown unit rejects a log](bug-n16-9-unknown-unit.md) | open |
+| N16-10 | [Ordinary states count as sensors](bug-n16-10-ordinary-states.md) | open |
+| N16-11 | [Ordinary metadata rejects a log](bug-n16-11-ordinary-metadata.md) | open |
+| N16-12 | [Whole degrees before a constant are rejected](bug-n16-12-whole-degrees.md) | open |
+| N17-2 | [A worker that stays down is named as relay](bug-n17-2-absent-relay.md) | open |
+| N18-3 | [An archived job ran twice in a running process, or from an old backup](bug-n18-3-archived-job-runs-twice.md) | partly fixed |
+| N19-2 | [A prune above a gap splits a job](bug-n19-2-prune-above-a-gap.md) | open |
+| N19-3 | [A start deletes the healthy copy of a failing segment](bug-n19-3-failing-segment-wins.md) | open |
+| N19-4 | [A worker forgets that the seats have moved](bug-n19-4-worker-forgets-moves.md) | open |
+| N19-5 | [Commands print a predecessor's job under the newcomer's name](bug-n19-5-predecessor-name.md) | open |
+| N19-5 | [Commands print a predecessor's job and key under the newcomer's name](bug-n19-5-predecessor-under-a-new-name.md) | open |
+| N19-7 | [Many commands on one directory abort each other](bug-n19-7-concurrent-commands-abort.md) | open |
+| N19-7 | [Concurrent commands abort each other](bug-n19-7-concurrent-submits.md) | open |
+| N19-8 | [The status page says ready without workers](bug-n19-8-page-without-workers.md) | open |
+| N19-9 | [`Resume` returns only 1,024 handles](bug-n19-9-resume-drops-handles.md) | open |
+| N19-10 | [An archive's end separates evidence from its job](bug-n19-10-evidence-split-from-job.md) | open |
 | O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | partly fixed |
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
 | T3 | [The scheduler's tests had weaker limits with equal shares](bug-t3-limits-with-equal-shares.md) | partly fixed |
@@ -68,6 +99,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | D10 | [`--timeout` omitted standard input, and a lost result exited 0](bug-d10-standard-streams.md) | fixed |
 | D11 | [On a full disk, `submit --resume` reported one job 35,000 times](bug-d11-resume-loop-on-full-disk.md) | fixed |
 | D12 | [A full outbox used up the descriptors](bug-d12-descriptor-for-each-job.md) | fixed |
+| D20-1 | [A search at a round trip of 2 s was incomplete although all seats had answered](bug-d20-1-search-at-a-long-round-trip.md) | fixed |
 | E1 | [A blocked log pipe hung a seat, and servers ignored SIGTERM](bug-e1-blocked-log.md) | fixed |
 | E2 | [A closed log pipe killed a seat or worker](bug-e2-closed-log.md) | fixed |
 | H2 | [A short loss of quorum failed a gateway's jobs in flight](bug-h2-resend-behind-backlog.md) | fixed |
@@ -75,10 +107,12 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | H4 | [A seat on an 8 Mbit/s link never completed a snapshot download](bug-h4-snapshot-on-slow-link.md) | fixed |
 | H6 | [A relay's crash failed a job of a backlog](bug-h6-relay-crash-fails-backlog.md) | fixed |
 | K1 | [Acked entries could have one honest copy, and were lost with that disk](bug-k1-one-honest-copy.md) | fixed |
+| K8-stream | [One owner used up the unanswered queries of a shared stream](bug-k8-shared-stream.md) | fixed |
 | K9 | [A seat left on f4794be could earn evidence against its owner](bug-k9-old-seat-earns-evidence.md) | fixed |
 | K12 | [With two seats silent, one that had just caught up delayed acks by up to 1.75 s](bug-k12-caught-up-seat-delays-acks.md) | fixed |
 | K13 | [An upgrade with a new kernel revision was untested, and could fail open jobs](bug-k13-upgrade-with-new-workers.md) | fixed |
 | K21 | [Two pages contradicted the product, on key files and on failing jobs](bug-k21-key-files-and-failure-alert.md) | fixed |
+| K22 | [Refusals at 75% load with three slower owners](bug-k22-refusals-with-slower-owners.md) | fixed |
 | L1 | [A read error at a start deleted or overwrote an intact segment](bug-l1-read-error-deletes-segment.md) | fixed |
 | L2 | [A prune with a gap called an open job archived](bug-l2-prune-of-open-job-in-gap.md) | fixed |
 | L3 | [An interrupted `prune` could not be repeated](bug-l3-repeated-prune.md) | fixed |
@@ -173,17 +207,42 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N10-10 | [A wall with narrow grooves got no verdict](bug-n10-10-narrow-grooves.md) | fixed |
 | N11-1 | [The changelog misstated when a device directory is converted](bug-n11-1-conversion-time.md) | fixed |
 | N12-1 | [A wiped seat backfilled a history that retired keys had forged](bug-n12-1-backfill-of-forged-history.md) | fixed |
+| N12-4 | [A stopping seat answered 499 without Retry-After](bug-n12-4-stopping-seat-answers-499.md) | fixed |
 | N12-5 | [A replaced owner counted as the third seat for a forged epoch proof](bug-n12-5-former-member-confirms-forgery.md) | fixed |
+| N12-8 | [One failed connection made an honest seat's proof invalid](bug-n12-8-honest-proof-called-invalid.md) | fixed |
 | N13-1 | [After a second interruption, an upload restarted at a replica and its job failed](bug-n13-1-second-interruption.md) | fixed |
+| N13-2 | [One reset failed an upload at 128 kbit/s](bug-n13-2-one-reset-on-a-slow-link.md) | fixed |
+| N13-4 | [Processes of one directory all uploaded the same small inputs](bug-n13-4-inline-inputs-of-a-shared-directory.md) | fixed |
+| N13-5 | [Resume's observer got no event for a job that had ended](bug-n13-5-resume-without-an-event.md) | fixed |
+| N13-6 | [A seat reset a steady download](bug-n13-6-steady-download-is-reset.md) | fixed |
+| N13-7 | [--timeout did not limit --create-in, or a write to a pipe](bug-n13-7-timeout-of-local-steps.md) | fixed |
+| N13-8 | [In an outage, a job that an amendment allows was a usage error](bug-n13-8-amended-limit-in-an-outage.md) | fixed |
+| N13-9 | [Without a relay, an upload of over 8 s failed its job](bug-n13-9-slow-upload-without-a-relay.md) | fixed |
+| N13-10 | [Without a relay, a backlog failed although each input fit three times](bug-n13-10-backlog-without-a-relay.md) | fixed |
+| N13-11 | [Submit.sh exited without a message](bug-n13-11-silent-curl-example.md) | fixed |
+| N14-1 | [Archives that do not overlap could not close a gap](bug-n14-1-consecutive-archives.md) | fixed |
 | N14-2 | [The first amendment enacted the drafter's private addresses unseen](bug-n14-2-first-amendment-addresses.md) | fixed |
+| N14-3 | [A restore made an archive's last jobs unreadable](bug-n14-3-restored-job.md) | fixed |
+| N14-4 | [An audit was complete without the end of its period](bug-n14-4-period-end.md) | fixed |
+| N14-5 | [A quarantined segment brought back pruned heights](bug-n14-5-quarantine-undoes-prune.md) | fixed |
+| N14-6 | [An interrupted archive failed its audit](bug-n14-6-interrupted-archive.md) | fixed |
+| N14-7 | [A running seat exited when its index was deleted](bug-n14-7-deleted-index.md) | fixed |
 | N14-8 | [A seat that missed an amendment blamed its peers' builds](bug-n14-8-lagging-seat-blames-peers.md) | fixed |
 | N14-9 | [`dev`'s upgrade gave a job a second outcome](bug-n14-9-dev-upgrade-reopens-a-job.md) | fixed |
 | N14-10 | [An abandoned rotation of the root key blocked the next rotation](bug-n14-10-abandoned-root-rotation.md) | fixed |
+| N14-11 | [Seats with the same segments could not archive at once](bug-n14-11-concurrent-archives.md) | fixed |
 | N14-12 | [The upgrade steps stopped devices of f4794be](bug-n14-12-upgrade-step-for-first-devices.md) | fixed |
 | N14-13 | [`dev`'s upgrade enacted an epoch a second time](bug-n14-13-dev-upgrade-repeats-an-epoch.md) | fixed |
 | N15-1 | [The seccomp filter did not apply to 32-bit system calls](bug-n15-1-32-bit-system-calls.md) | fixed |
-| N15-2 | [Accepted jobs failed after a hard link to a kernel's files](bug-n15-2-hard-link-fails-jobs.md) | fixed |
+| N15-3 | [A small fleet accepted more long jobs than it could finish](bug-n15-3-long-jobs-on-a-small-fleet.md) | fixed |
 | N15-6 | [A closed memory file with several mappings escaped `memory_mib`](bug-n15-6-memory-file-in-parts.md) | fixed |
+| N17-1 | [A kernel that failed its vectors got wrong outputs certified](bug-n17-1-failed-kernel-runs-again.md) | fixed |
+| N18-1 | [A device directory of dd38bc4 with open jobs was unreadable](bug-n18-1-unreadable-device-directory.md) | fixed |
+| N18-2 | [The heartbeat of a process without a network prevented assistance](bug-n18-2-heartbeat-without-a-network.md) | fixed |
+| N18-4 | [Without a relay, a fast link with a long round trip ran one job at a time](bug-n18-4-serial-jobs-without-a-relay.md) | fixed |
+| N18-5 | [After an outage, one backlog starved the other devices](bug-n18-5-upload-limit-starves-devices.md) | fixed |
+| N19-1 | [`seat recover` reported a recovery that it had not done](bug-n19-1-recover-beside-a-restored-seat.md) | fixed |
+| N19-6 | [Job get --seat of a stopped seat exited with 1](bug-n19-6-read-at-a-stopped-seat.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |
@@ -276,12 +335,8 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | A relay's restarted stream resets `sentCount` | Harmless, by reading only. |
 | connect-go misreports a cut stream; corrupting forwarders and lying seats | No violation. All 3,600 lab jobs were certified. |
 
-## Leads that nobody has staged
+## Open leads
 
-- An interrupted `ledger archive` may leave no `epochs.json`. `prune` refuses that archive, and another `archive` repairs it.
-- An archive of 06d8b20 that ends inside a job may leave a wiped seat's gap open after `prune`.
-- Deleting a running seat's index stopped it once.
-- A lagging seat once warned that healthy peers run other rules.
-- On busy cores a slow upload sometimes restarts at byte 0 and fails, in 06d8b20 too.
-- A relay on a 4 Mbit/s link sometimes keeps no input, perhaps because its pulls compete.
-- Five resets of one slow upload; 30,000 connections at one seat.
+- `VerifyEntry` adopts one peer's epoch proof without a poll, and `fetchLaterSnapshot` may accept a forged last snapshot of an ended epoch.
+- `manifest submit` directly after another amendment got a 503 in one loaded run, and in none of 132 later tries.
+- 30,000 connections at one seat; lying seats against the SDK.
