@@ -167,7 +167,7 @@ func (r *Registry) maintainKernel(ctx context.Context, directory string, reportL
 			previous = nil
 		}
 		if err == nil {
-			pool, err = r.offerBundle(ctx, bundle, previous != nil)
+			pool, err = r.offerBundle(ctx, bundle)
 		}
 		r.withdrawPool(previous)
 		if err != nil && err.Error() != loggedError && ctx.Err() == nil {
@@ -199,26 +199,15 @@ func awaitChange(ctx context.Context, bundle *Bundle, isOutdated func() bool) {
 	}
 }
 
-// offerBundle tests bundle. If hasPassed says that equal files have passed before, it serves runs during the test.
-func (r *Registry) offerBundle(ctx context.Context, bundle *Bundle, hasPassed bool) (*Pool, error) {
+func (r *Registry) offerBundle(ctx context.Context, bundle *Bundle) (*Pool, error) {
 	if err := r.checkPin(bundle); err != nil {
 		return nil, err
 	}
 	pool := NewPool(bundle, r.Host)
 	defer context.AfterFunc(ctx, pool.Close)()
-	var err error
-	if !hasPassed {
-		err = pool.checkVectors(ctx)
-	}
+	err := pool.checkVectors(ctx)
 	if err == nil {
 		err = r.addPool(pool)
-	}
-	if err == nil && hasPassed {
-		if err = pool.checkVectors(ctx); err != nil && !errors.Is(err, errModified) {
-			r.withdrawPool(pool)
-		} else {
-			return pool, nil // The caller notices a further modification.
-		}
 	}
 	if err != nil {
 		pool.Close()

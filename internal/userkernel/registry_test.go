@@ -94,23 +94,3 @@ func TestMovedKernelStaysAvailable(t *testing.T) {
 		require.True(t, (<-reports).Contains(&bundle.Digest))
 	}
 }
-
-func TestLinkedKernelServesRunsUntilItsTestFails(t *testing.T) {
-	t.Parallel()
-	directory, signalDirectory := t.TempDir(), t.TempDir()
-	bundle, lockPath := installShellKernel(t, filepath.Join(directory, "shell")), filepath.Join(signalDirectory, "lock")
-	// With the lock file, the vector hangs until its timeout.
-	vectorPath := writeFile(t, bundle.Directory, "vector.sh", "[ -e "+lockPath+" ] && sleep 600\n"+string(bundle.KnownAnswers[0].Input))
-	registry, reports := startRegistry(t, directory)
-	offers := <-reports
-	writeFile(t, signalDirectory, "lock", "")
-	require.NoError(t, os.Link(vectorPath, filepath.Join(signalDirectory, "backup")))
-	require.Equal(t, offers, <-reports)
-	_, err := registry.Run(t.Context(), shellJob)
-	require.NoError(t, err)
-	for latest := offers; latest == offers; {
-		latest = <-reports
-	}
-	_, err = registry.Run(t.Context(), shellJob)
-	require.ErrorIs(t, err, kernel.ErrUnknownKernel)
-}
