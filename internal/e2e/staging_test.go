@@ -30,7 +30,7 @@ var nextRulesEdits = map[string][2]string{
 	"manifest/definition.go":              {"const RulesVersion = ", "const RulesVersion = 1 + "},
 	"manifest/rules.go":                   {"case kernel == nil:", fmt.Sprintf("case kernel == nil || request.Reference == %q:", legacyReference)},
 	"internal/scheduler/snapshotparts.go": {"(*job).encode)", "func(j *job, c *codec.Codec) { c.Uint64(&j.serial); j.encode(c) })"},
-	"internal/scheduler/snapshot.go":      {"if j.code(c); ", "if version == snapshotVersion { c.Uint64(&j.serial) }\nif j.code(c); "},
+	"internal/scheduler/snapshot.go":      {"if j.code(c, version); ", "if version == snapshotVersion { c.Uint64(&j.serial) }\nif j.code(c, version); "},
 }
 
 // buildNextRules builds the binary with edits.
