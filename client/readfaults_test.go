@@ -20,9 +20,10 @@ import (
 func TestSearchKeepsAnswersThatWaitForTheEpochPoll(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		jobs, reader := f.runReferencedJobs(1)
-		f.applyScenario(seatScenario{link: deviceapitest.Link{Delay: 50 * time.Millisecond}}, 3, 4)
-		f.applyScenario(seatScenario{link: deviceapitest.Link{Delay: 150 * time.Millisecond}}, 5, 6)
-		states, err := f.newLink(100, 2*time.Second).newClient(client.Options{}).FindJobs(f.newContext(time.Minute), reader, jobs[0].Reference, 0)
+		link := f.newLink(100, 2*time.Second)
+		f.applyScenario(seatScenario{link: deviceapitest.Link{Delay: 1050 * time.Millisecond}}, 3, 4)
+		f.applyScenario(seatScenario{link: deviceapitest.Link{Delay: 1150 * time.Millisecond}}, 5, 6)
+		states, err := link.newClient(client.Options{}).FindJobs(f.newContext(time.Minute), reader, jobs[0].Reference, 0)
 		require.NoError(t, err)
 		require.Len(t, states, 1)
 	})
