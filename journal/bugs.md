@@ -37,6 +37,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N12-2 | [An altered archive replaced a seat's valid entries](bug-n12-2-altered-archive.md) | partly fixed |
 | N12-6 | [A seat that missed a rotation follows the ended epoch](bug-n12-6-seat-follows-retired-keys.md) | open |
 | N13-3 | [A poll downloads each proof from every seat](bug-n13-3-proofs-from-every-seat.md) | partly fixed |
+| N13-4 | [Processes of one directory all uploaded the same small inputs](bug-n13-4-inline-inputs-of-a-shared-directory.md) | partly fixed |
 | N13-12 | [A raised minimum cost failed a job and all its retries](bug-n13-12-raised-minimum-cost.md) | partly fixed |
 | N15-2 | [Accepted jobs failed after a hard link to a kernel's files](bug-n15-2-hard-link-fails-jobs.md) | open |
 | N15-4 | [Bursts of long jobs were accepted and failed](bug-n15-4-bursts-of-long-jobs.md) | partly fixed |
@@ -58,12 +59,10 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N19-2 | [A prune above a gap splits a job](bug-n19-2-prune-above-a-gap.md) | open |
 | N19-3 | [A start deletes the healthy copy of a failing segment](bug-n19-3-failing-segment-wins.md) | open |
 | N19-4 | [A worker forgets that the seats have moved](bug-n19-4-worker-forgets-moves.md) | open |
-| N19-5 | [Commands print a predecessor's job under the newcomer's name](bug-n19-5-predecessor-name.md) | open |
 | N19-5 | [Commands print a predecessor's job and key under the newcomer's name](bug-n19-5-predecessor-under-a-new-name.md) | open |
 | N19-7 | [Many commands on one directory abort each other](bug-n19-7-concurrent-commands-abort.md) | open |
-| N19-7 | [Concurrent commands abort each other](bug-n19-7-concurrent-submits.md) | open |
 | N19-8 | [The status page says ready without workers](bug-n19-8-page-without-workers.md) | open |
-| N19-9 | [`Resume` returns only 1,024 handles](bug-n19-9-resume-drops-handles.md) | open |
+| N19-9 | [Resume returns only 1,024 of the jobs that Start took over](bug-n19-9-resume-drops-handles.md) | open |
 | N19-10 | [An archive's end separates evidence from its job](bug-n19-10-evidence-split-from-job.md) | open |
 | O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | partly fixed |
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
@@ -212,7 +211,6 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N12-8 | [One failed connection made an honest seat's proof invalid](bug-n12-8-honest-proof-called-invalid.md) | fixed |
 | N13-1 | [After a second interruption, an upload restarted at a replica and its job failed](bug-n13-1-second-interruption.md) | fixed |
 | N13-2 | [One reset failed an upload at 128 kbit/s](bug-n13-2-one-reset-on-a-slow-link.md) | fixed |
-| N13-4 | [Processes of one directory all uploaded the same small inputs](bug-n13-4-inline-inputs-of-a-shared-directory.md) | fixed |
 | N13-5 | [Resume's observer got no event for a job that had ended](bug-n13-5-resume-without-an-event.md) | fixed |
 | N13-6 | [A seat reset a steady download](bug-n13-6-steady-download-is-reset.md) | fixed |
 | N13-7 | [--timeout did not limit --create-in, or a write to a pipe](bug-n13-7-timeout-of-local-steps.md) | fixed |
