@@ -35,8 +35,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N10-8 | [Two fault codes were taken for a ramp](bug-n10-8-consecutive-fault-codes.md) | partly fixed |
 | N10-9 | [A number painted on a corrugated wall was unreadable](bug-n10-9-number-on-stripes.md) | partly fixed |
 | N12-2 | [An altered archive replaced a seat's valid entries](bug-n12-2-altered-archive.md) | partly fixed |
-| N12-6 | [A seat that missed a rotation follows the ended epoch](bug-n12-6-seat-follows-retired-keys.md) | open |
-| N13-3 | [A poll downloads each proof from every seat](bug-n13-3-proofs-from-every-seat.md) | partly fixed |
+| N13-3 | [A poll downloads all epoch proofs from each seat](bug-n13-3-poll-downloads-history-from-each-seat.md) | partly fixed |
 | N13-4 | [Processes of one directory all uploaded the same small inputs](bug-n13-4-inline-inputs-of-a-shared-directory.md) | partly fixed |
 | N13-12 | [A raised minimum cost failed a job and all its retries](bug-n13-12-raised-minimum-cost.md) | partly fixed |
 | N15-2 | [Accepted jobs failed after a hard link to a kernel's files](bug-n15-2-hard-link-fails-jobs.md) | open |
@@ -208,6 +207,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N12-1 | [A wiped seat backfilled a history that retired keys had forged](bug-n12-1-backfill-of-forged-history.md) | fixed |
 | N12-4 | [A stopping seat answered 499 without Retry-After](bug-n12-4-stopping-seat-answers-499.md) | fixed |
 | N12-5 | [A replaced owner counted as the third seat for a forged epoch proof](bug-n12-5-former-member-confirms-forgery.md) | fixed |
+| N12-6 | [A seat that missed a rotation followed the retired keys](bug-n12-6-seat-follows-retired-keys.md) | fixed |
 | N12-8 | [One failed connection made an honest seat's proof invalid](bug-n12-8-honest-proof-called-invalid.md) | fixed |
 | N13-1 | [After a second interruption, an upload restarted at a replica and its job failed](bug-n13-1-second-interruption.md) | fixed |
 | N13-2 | [One reset failed an upload at 128 kbit/s](bug-n13-2-one-reset-on-a-slow-link.md) | fixed |

@@ -70,3 +70,17 @@ func TestOnlyAFinalSnapshotLetsASeatSkipOverdueHeights(t *testing.T) {
 	collector.Receive(2*time.Minute, 1, &Message{RequestHeight: 1})
 	require.Equal(t, []Send{{1, &Message{Signed: []record.SignedCheckpoint{snapshot}}}}, collector.TakeOutput().Sends)
 }
+
+// The seat then accepts no message of that epoch, and may be the only one that can compute the last snapshot.
+func TestEpochProofFinalizesTheLastEntryWithoutPeers(t *testing.T) {
+	chain := buildSnapshotChain(3, 3)
+	collector := newSigningCollector(6)
+	for _, entry := range chain {
+		collector.Add(0, copyUnsigned(entry))
+	}
+	collector.AddLastCheckpoint(&chain[2].SignedCheckpoint)
+	collector.Tick(skipTimeout)
+	final := collector.TakeOutput().Final
+	require.Len(t, final, 1)
+	require.Equal(t, chain[2].SignedCheckpoint, final[0].SignedCheckpoint)
+}

@@ -14,6 +14,7 @@ package checkpoint
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"time"
 
@@ -35,6 +36,9 @@ const (
 	// penaltyDuration is how long a peer is ignored after it sent an invalid proof.
 	penaltyDuration = time.Second
 )
+
+// ErrDiverged is the cause of each Output.Err.
+var ErrDiverged = errors.New("differs from the quorum's")
 
 // Send is a message for one peer.
 type Send struct {
@@ -87,6 +91,8 @@ type Collector struct {
 	unsignedHeights []uint64
 	// provenSnapshot is the newest final snapshot checkpoint that came before the seat had computed it, or nil.
 	provenSnapshot *record.SignedCheckpoint
+	// hasEpochEnded is set by AddLastCheckpoint. Peers may then supply no further signature.
+	hasEpochEnded bool
 	// signedHeight is the value of SetSignedHeight.
 	signedHeight uint64
 	// prunedHeights holds each peer's last Message.PrunedHeight.
@@ -221,7 +227,7 @@ func (c *Collector) SetSyncedHeight(height uint64) {
 
 // AddLastCheckpoint takes the checkpoint of a verified proof of the next epoch, however far ahead it is.
 func (c *Collector) AddLastCheckpoint(signed *record.SignedCheckpoint) {
-	c.provenSnapshot = signed
+	c.provenSnapshot, c.hasEpochEnded = signed, true
 	c.addSignatures(signed)
 	c.finalizeEntries()
 }
@@ -267,8 +273,8 @@ func (c *Collector) finalizeEntries() {
 			return
 		}
 		if computed := &current.entry.Checkpoint; signed.Checkpoint != *computed {
-			c.output.Err = fmt.Errorf("checkpoint at height %d differs from the quorum's: this seat computed %+v, but %d seats signed %+v",
-				computed.Height, *computed, record.Quorum, signed.Checkpoint)
+			c.output.Err = fmt.Errorf("checkpoint at height %d %w: this seat computed %+v, but %d seats signed %+v",
+				computed.Height, ErrDiverged, *computed, record.Quorum, signed.Checkpoint)
 			return
 		}
 		current.entry.Signatures = signed.Signatures

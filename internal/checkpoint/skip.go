@@ -36,7 +36,7 @@ func (c *Collector) addProvenSnapshot(signed *record.SignedCheckpoint) bool {
 // skipToProvenSnapshot drops the heights below provenSnapshot. The caller may have no room for further pending
 // entries, and would then never compute an anchor. The snapshot's own height stays, so that the caller stores it.
 func (c *Collector) skipToProvenSnapshot() {
-	if proven := c.provenSnapshot; proven != nil && proven.Checkpoint.Height > c.computedHeight {
+	if proven := c.provenSnapshot; proven != nil && (proven.Checkpoint.Height > c.computedHeight || c.hasEpochEnded) {
 		c.base = proven
 		c.skipThrough(proven.Checkpoint.Height - 1)
 		c.addSignatures(proven)

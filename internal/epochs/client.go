@@ -2,6 +2,7 @@ package epochs
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -81,22 +82,34 @@ func (c Client) reviewOffer(ctx context.Context, result exchange) {
 // PollSeats exchanges proofs with all seats, until that yields no further epoch. It returns the Hello of
 // each seat of the newest epoch that answered under its TLS key.
 func (c Client) PollSeats(ctx context.Context) map[record.Owner]Hello {
-	return c.pollUntilLatest(ctx, quorumGrace)
+	return c.pollUntilLatest(ctx, quorumGrace).collectHellos()
+}
+
+// UpdateEpochs is PollSeats that fails if the newest known epoch has ended, but its successor is disputed.
+func (c Client) UpdateEpochs(ctx context.Context) error {
+	if last := c.pollUntilLatest(ctx, quorumGrace); len(last.listCandidates(last.known)) > 0 {
+		return fmt.Errorf("the seats have contradicting proofs of epoch %d", last.known.Epoch+1)
+	}
+	return nil
 }
 
 // PollQuorum is PollSeats that waits for no more than record.Quorum seats.
 func (c Client) PollQuorum(ctx context.Context) map[record.Owner]Hello {
-	return c.pollUntilLatest(ctx, 0)
+	return c.pollUntilLatest(ctx, 0).collectHellos()
 }
 
-func (c Client) pollUntilLatest(ctx context.Context, grace time.Duration) map[record.Owner]Hello {
+func (c Client) pollUntilLatest(ctx context.Context, grace time.Duration) *poll {
 	current := c.newPoll(grace)
 	for current.run(ctx); current.known != c.Manifest.GetLatest(); current.run(ctx) {
 		current = c.newPoll(grace)
 	}
+	return current
+}
+
+func (p *poll) collectHellos() map[record.Owner]Hello {
 	hellos := map[record.Owner]Hello{}
-	for seat, owner := range current.known.Owners {
-		for _, result := range current.exchanges {
+	for seat, owner := range p.known.Owners {
+		for _, result := range p.exchanges {
 			if result.err == nil && result.Key == owner.SeatTLSKey {
 				hellos[record.Owner(seat)] = result.Hello
 			}

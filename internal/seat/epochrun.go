@@ -34,6 +34,7 @@ type epochRun struct {
 	// config has the epoch's manifest and keys.
 	config      *config.Seat
 	mesh        *transport.Mesh
+	lease       *epochLease
 	peers       transport.Peers
 	engine      *engine.Engine
 	application *replica.Application
@@ -57,7 +58,10 @@ func (s *seat) newEpochRun(epochConfig *config.Seat) *epochRun {
 	}
 	run.mesh = transport.NewMesh(m, owner, epochConfig.TLSKey, s.options.Network, logger)
 	run.mesh.Protocol = transport.FormatMeshProtocol(s.getAnnouncement(m).BaseHeight)
-	run.peers = applyWrapper[transport.Peers](run.mesh, s.options.WrapPeers)
+	run.lease = newEpochLease(run.mesh, m, s.updateEpochs)
+	run.peers = applyWrapper[transport.Peers](run.lease, s.options.WrapPeers)
+	syncClient := s.newSyncClient(epochConfig)
+	syncClient.UpdateEpochs = run.lease.waitUntilValid
 	run.application = &replica.Application{
 		Manifest: m, Owner: owner, Logger: logger, State: s.state, Mempool: s.mempool, Intake: s.intake, Dispatcher: s.dispatcher,
 		Finalizer: finalizer.New(finalizer.Config{
@@ -67,7 +71,7 @@ func (s *seat) newEpochRun(epochConfig *config.Seat) *epochRun {
 			PruneWAL:       func(position []byte) error { return run.engine.Prune(position) },
 			EndEpoch:       func(last *statesync.Snapshot) { run.computed <- last },
 		}),
-		Sync:           s.newSyncClient(epochConfig),
+		Sync:           syncClient,
 		Signatures:     replica.NewSharedCheck(owner, s.mempool, run.peers),
 		ReportEvidence: s.evidence.ReportEvidence,
 		AnnounceRelays: s.deviceAPI.AnnounceRelays, PublishSnapshotEntry: s.deviceAPI.Publish,
@@ -81,6 +85,7 @@ func (s *seat) newEpochRun(epochConfig *config.Seat) *epochRun {
 func (s *seat) newSyncClient(epochConfig *config.Seat) *statesync.Client {
 	return &statesync.Client{
 		Manifest: epochConfig.Manifest, Owner: epochConfig.Owner, TLSKey: epochConfig.TLSKey, Network: s.options.Network, Logger: s.options.Logger,
+		UpdateEpochs: s.updateEpochs,
 	}
 }
 
@@ -112,6 +117,9 @@ func (s *seat) openEpoch(epochConfig *config.Seat, snapshot *statesync.Snapshot,
 	}
 	run.isSeamless = isComputed && engineConfig.IsFirstStart && s.monitor.getPhase() == operator.PhaseReady
 	previous := s.epoch.Swap(run)
+	if previous != nil {
+		run.lease.copyExpiryTime(previous.lease)
+	}
 	if previous != nil && !previous.config.SigningKey.Equal(epochConfig.SigningKey) || s.foreignKeys.HasKeysFromBefore(record.GetPublicKey(epochConfig.SigningKey)) {
 		run.foreignKeys = s.refuseForeignKeys()
 	}
@@ -136,7 +144,7 @@ func (s *seat) runEpochs(ctx context.Context, group *errgroup.Group) error {
 			func(ctx context.Context) error { return s.storeForeignKeys(ctx, run) },
 			adaptTask(func(ctx context.Context) { s.runMonitor(ctx, run) }),
 			adaptTask(func(ctx context.Context) { s.exchangeProofs(ctx, run.config.Manifest, run.mesh.IsConnected) }),
-			adaptTask(func(ctx context.Context) { run.application.Sync.RunBackfill(ctx, s.ledger) }),
+			func(ctx context.Context) error { return run.application.Sync.RunBackfill(ctx, s.ledger) },
 			adaptTask(func(ctx context.Context) { s.repeatRulesProposals(ctx, run) }),
 			adaptTask(func(ctx context.Context) { s.reportRefusedPeers(ctx, run) }),
 			adaptTask(func(ctx context.Context) { s.removeRetiredFiles(ctx, run.config, earlierRetired) }))
@@ -174,7 +182,8 @@ func (s *seat) startConsensus(ctx context.Context, group *errgroup.Group, run *e
 		func(ctx context.Context) error {
 			return cmp.Or(run.engine.Run(ctx), waitForStages(ctx, run.application))
 		},
-		run.application.Finalizer.Run,
+		run.runFinalizer,
+		adaptTask(run.lease.run),
 		adaptTask(func(ctx context.Context) {
 			s.server.HandleUntilDone(ctx, run.mesh.Protocol, run.mesh.Accept)
 			run.mesh.Run(ctx)
@@ -194,6 +203,9 @@ func (s *seat) enterEpoch(ctx context.Context, group *errgroup.Group, snapshot *
 	previous := s.epoch.Load()
 	// VerifyEntry makes the next epoch known, if the entry is the last of its own.
 	if err := cmp.Or(ctx.Err(), certificate.NewVerifier(s.config.Manifest).VerifyEntry(snapshot.Entry), s.revokeTrustIfRecovering(previous)); err != nil {
+		return err
+	}
+	if err := s.checkLedgerEnd(); err != nil {
 		return err
 	}
 	m := s.config.Manifest.FindEpoch(snapshot.GetEpoch())

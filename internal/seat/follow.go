@@ -60,6 +60,9 @@ func (s *seat) watchForNextEpoch(ctx context.Context, run *epochRun) error {
 		return nil
 	case <-m.Superseded():
 	}
+	if err := s.checkLedgerEnd(); err != nil {
+		return err
+	}
 	run.application.Finalizer.AddLastCheckpoint(m.FindEpoch(m.Epoch + 1).GetProof().Checkpoint)
 	if err := s.directory.storeProofs(m); err != nil || !precisetimer.SleepUnlessCanceled(ctx, replayTimeout) {
 		return err

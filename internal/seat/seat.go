@@ -90,6 +90,9 @@ func Run(ctx context.Context, seatConfig *config.Seat, options Options) error {
 		return err
 	}
 	defer lock.Close()
+	if err := directory.checkForgedHistoryMark(); err != nil {
+		return err
+	}
 	if err := directory.loadEpochFiles(seatConfig.Manifest, options.Logger); err != nil {
 		return err
 	}
@@ -100,7 +103,9 @@ func Run(ctx context.Context, seatConfig *config.Seat, options Options) error {
 			amendmentRate: rate.NewLimiter(rate.Every(2*executor.AmendmentIntervalMs*time.Millisecond), 1),
 		}
 		s.isDistrusted.Store(options.MarkRecovering)
-		if err := s.runFromDisk(ctx); !errors.Is(err, errNotRunnable) {
+		if err := s.runFromDisk(ctx); errors.Is(err, epochs.ErrForgedHistory) {
+			return directory.markForgedHistory(err)
+		} else if !errors.Is(err, errNotRunnable) {
 			return ignoreCancellation(ctx, err)
 		}
 	}
@@ -125,6 +130,9 @@ func (s *seat) runFromDisk(ctx context.Context) (err error) {
 			err = closeErr
 		}
 	}()
+	if err := s.checkLedgerEnd(); err != nil {
+		return err
+	}
 	if err := s.connectParts(epochConfig); err != nil {
 		return err
 	}

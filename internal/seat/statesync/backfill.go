@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -69,8 +70,8 @@ func (p *backfillPacing) takeRenewal() bool {
 	return true
 }
 
-// RunBackfill fills the gaps of seatLedger until ctx ends. Peers take turns.
-func (c *Client) RunBackfill(ctx context.Context, seatLedger *ledger.Ledger) {
+// RunBackfill fills the gaps of seatLedger until ctx ends. Peers take turns. Its only error is epochs.ErrForgedHistory.
+func (c *Client) RunBackfill(ctx context.Context, seatLedger *ledger.Ledger) error {
 	var knownGaps ledger.RangeSet
 	var pacing backfillPacing
 	for turn, peers := 0, c.shufflePeers(); ctx.Err() == nil; turn++ {
@@ -85,9 +86,12 @@ func (c *Client) RunBackfill(ctx context.Context, seatLedger *ledger.Ledger) {
 			continue
 		}
 		turnContext, cancel := context.WithTimeout(ctx, pacing.turnTimeout)
-		c.backfillGaps(turnContext, peers[turn%len(peers)], seatLedger, gaps)
+		err := c.backfillGaps(turnContext, peers[turn%len(peers)], seatLedger, gaps)
 		hasExpired := turnContext.Err() != nil
 		cancel()
+		if err != nil {
+			return err
+		}
 		if ledger.RangeSet(seatLedger.ListGaps()).CountHeights() < gaps.CountHeights() {
 			pacing.markProgress()
 		} else if slices.Contains(c.fragmentCounts[:], maxPeerFragments) && pacing.takeRenewal() {
@@ -97,16 +101,20 @@ func (c *Client) RunBackfill(ctx context.Context, seatLedger *ledger.Ledger) {
 			pacing.addFailedTurn(hasExpired)
 		}
 	}
+	return nil
 }
 
 // backfillGaps gives peer one turn. The newest gap comes first, since open jobs need its entries.
-func (c *Client) backfillGaps(ctx context.Context, peer record.Owner, seatLedger *ledger.Ledger, gaps []ledger.Range) {
+func (c *Client) backfillGaps(ctx context.Context, peer record.Owner, seatLedger *ledger.Ledger, gaps []ledger.Range) error {
 	for _, gap := range slices.Backward(gaps) {
-		if err := c.backfillGap(ctx, peer, seatLedger, gap); err != nil && !errors.Is(err, errFragmentLimit) && !errors.Is(err, errUnconfirmed) {
+		if err := c.backfillGap(ctx, peer, seatLedger, gap); errors.Is(err, epochs.ErrForgedHistory) {
+			return err
+		} else if err != nil && !errors.Is(err, errFragmentLimit) && !errors.Is(err, errUnconfirmed) {
 			c.Logger.Debug("backfill turn ended", "peer", c.Manifest.Owners[peer].Name, "error", err)
-			return
+			break
 		}
 	}
+	return nil
 }
 
 // backfillGap stores peer's answer to one request for gap.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
@@ -53,7 +54,7 @@ func listHeights(first, last, step uint64) (heights []uint64) {
 func requireBackfill(t *testing.T, client *Client, stored *ledger.Ledger, chain []*record.LedgerEntry) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var backfill sync.WaitGroup
-	backfill.Go(func() { client.RunBackfill(ctx, stored) })
+	backfill.Go(func() { assert.NoError(t, client.RunBackfill(ctx, stored)) })
 	defer backfill.Wait()
 	defer cancel()
 	require.Eventually(t, func() bool { return len(stored.ListGaps()) == 0 }, time.Minute, 10*time.Millisecond)
@@ -77,7 +78,7 @@ func TestNonconsecutiveBackfillLeavesLedgerUsable(t *testing.T) {
 	client := startPeers(t, [...]transport.Handler{serveEvenHeights, serveSilence, serveSilence, serveSilence, serveSilence, serveSilence})
 	stored := openLedger(t, chain[gapHeights])
 
-	client.backfillGaps(t.Context(), 1, stored, stored.ListGaps())
+	require.NoError(t, client.backfillGaps(t.Context(), 1, stored, stored.ListGaps()))
 	require.NoError(t, stored.Append(chain[gapHeights+1]))
 	require.NoError(t, stored.Sync())
 	require.Equal(t, 1, stored.GetStats().SegmentCount)
@@ -110,7 +111,7 @@ func TestLiarsCannotFragmentTheLedger(t *testing.T) {
 			})
 			stored := openLedger(t, chain[gapHeights])
 			for turn := range record.Owner(turnCount) {
-				client.backfillGaps(t.Context(), 1+turn%2, stored, stored.ListGaps())
+				require.NoError(t, client.backfillGaps(t.Context(), 1+turn%2, stored, stored.ListGaps()))
 			}
 			require.LessOrEqual(t, stored.GetStats().SegmentCount, 1+2*maxPeerFragments)
 			require.LessOrEqual(t, len(stored.ListGaps()), 1+2*maxPeerFragments)
@@ -138,7 +139,7 @@ func TestBackfillCompletesBesideSlowAndOversizedAnswers(t *testing.T) {
 	client := startPeers(t, [...]transport.Handler{serveOversizedChunk, serveKeepalives, honest, honest, honest, honest})
 	stored := openLedger(t, chain[len(chain)-1])
 	require.ErrorIs(t, client.backfillGap(t.Context(), 1, stored, stored.ListGaps()[0]), transport.ErrFrameTooLarge)
-	client.backfillGaps(t.Context(), 2, stored, stored.ListGaps())
+	require.NoError(t, client.backfillGaps(t.Context(), 2, stored, stored.ListGaps()))
 	requireBackfill(t, client, stored, chain)
 	require.Equal(t, initialLimitBytes, client.entryChunkLimit.getBytes())
 	require.Zero(t, client.fragmentCounts, "an answer for a whole gap has no fragment")

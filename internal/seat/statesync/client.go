@@ -20,6 +20,8 @@ type Client struct {
 	TLSKey   ed25519.PrivateKey
 	Network  transport.Network
 	Logger   *slog.Logger
+	// UpdateEpochs, unless nil, returns once Manifest knows which keys are retired. It precedes each use of a peer's data.
+	UpdateEpochs func(context.Context) error
 
 	// entryChunkLimit grows for a chunk that is one very large entry.
 	snapshotLimit, entryChunkLimit sizeLimit
@@ -30,6 +32,13 @@ type Client struct {
 	fetchHeight  uint64
 	// fragmentCounts is indexed by peer. Only the goroutine of RunBackfill uses it.
 	fragmentCounts [record.OwnerCount]int
+}
+
+func (c *Client) waitForEpochs(ctx context.Context) error {
+	if c.UpdateEpochs == nil {
+		return nil
+	}
+	return c.UpdateEpochs(ctx)
 }
 
 // shufflePeers returns the other seats in random order.

@@ -17,8 +17,13 @@ var errUnconfirmed = fmt.Errorf("retired keys can forge the entry, and fewer tha
 
 // confirmEntries returns an error if retired keys may have forged a checkpoint of entries, which sender has supplied.
 // A genuine checkpoint's previous digest proves its predecessor, so only the last one needs other evidence.
+// The error is epochs.ErrForgedHistory if entries are genuine, and the stored entry before them is not.
 func (c *Client) confirmEntries(ctx context.Context, sender record.Owner, seatLedger *ledger.Ledger, entries []*record.LedgerEntry) error {
-	if !slices.ContainsFunc(entries, func(entry *record.LedgerEntry) bool { return epochs.IsForgeable(c.Manifest, &entry.Checkpoint) }) {
+	if err := c.waitForEpochs(ctx); err != nil {
+		return err
+	}
+	predecessorErr := c.checkStoredPredecessor(seatLedger, &entries[0].Checkpoint)
+	if predecessorErr == nil && !slices.ContainsFunc(entries, func(entry *record.LedgerEntry) bool { return epochs.IsForgeable(c.Manifest, &entry.Checkpoint) }) {
 		return nil
 	}
 	last := &entries[0].Checkpoint
@@ -28,15 +33,26 @@ func (c *Client) confirmEntries(ctx context.Context, sender record.Owner, seatLe
 		}
 		last = &entry.Checkpoint
 	}
-	if !epochs.IsForgeable(c.Manifest, last) || c.isProvenLocally(seatLedger, last) || c.isConfirmedByPeers(ctx, sender, last) {
-		return nil
+	// The ledger verifies the signatures only later, so they cannot yet prove predecessorErr.
+	if predecessorErr == nil && !epochs.IsForgeable(c.Manifest, last) || c.isProvenLocally(seatLedger, last) || c.isConfirmedByPeers(ctx, sender, last) {
+		return predecessorErr
 	}
 	return errUnconfirmed
 }
 
+// checkStoredPredecessor fails if the height before checkpoint holds another entry, of an epoch with a retired key.
+func (c *Client) checkStoredPredecessor(seatLedger *ledger.Ledger, checkpoint *record.Checkpoint) error {
+	if stored, err := seatLedger.ReadEntry(checkpoint.Height - 1); err == nil &&
+		epochs.HasRetiredKey(c.Manifest, stored.Checkpoint.Epoch) && c.Manifest.ID().Hash(&stored.Checkpoint) != checkpoint.PreviousDigest {
+		return fmt.Errorf("%w: the stored entry at height %d is not the predecessor of the proven entry at height %d",
+			epochs.ErrForgedHistory, stored.Checkpoint.Height, checkpoint.Height)
+	}
+	return nil
+}
+
 // isProvenLocally reports whether checkpoint is that of an epoch proof, or precedes a stored entry.
 func (c *Client) isProvenLocally(seatLedger *ledger.Ledger, checkpoint *record.Checkpoint) bool {
-	if next := c.Manifest.FindEpoch(checkpoint.Epoch + 1); next != nil && next.GetProof().Checkpoint.Checkpoint == *checkpoint {
+	if epochs.IsLastCheckpoint(c.Manifest, checkpoint) {
 		return true
 	}
 	successor, err := seatLedger.ReadEntry(checkpoint.Height + 1)

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -58,7 +61,7 @@ func TestBackfillStoresNoForgeryUnderRetiredKeys(t *testing.T) {
 			require.NoError(t, stored.Backfill(test.own))
 
 			for index := range record.Owner(len(handlers)) {
-				client.backfillGaps(t.Context(), index+1, stored, stored.ListGaps())
+				require.NoError(t, client.backfillGaps(t.Context(), index+1, stored, stored.ListGaps()))
 			}
 			for _, expected := range chain {
 				if entry, err := stored.ReadEntry(expected.Checkpoint.Height); err == nil {
@@ -67,5 +70,45 @@ func TestBackfillStoresNoForgeryUnderRetiredKeys(t *testing.T) {
 			}
 			require.Equal(t, test.expectedMissingCount, ledger.RangeSet(stored.ListGaps()).CountHeights())
 		})
+	}
+}
+
+// The seat has height 1 of another chain than its peers, and the last entry of their epoch.
+func TestBackfillReportsAForgedPredecessorOnlyOnProof(t *testing.T) {
+	chain := newChain(9)
+	_, last := testconsortium.New().Enact(chain[8], testconsortium.RotateSeatKeys(1, "rotated"))
+	other := consortium.NewEntry(nil, &record.Enrollment{Principal: record.Principal{Role: record.RoleDevice, Name: "other"}})
+	for holderCount, expectedErr := range map[int]error{record.MaxFaultyOwners: nil, record.VoteQuorum: epochs.ErrForgedHistory} {
+		var handlers [record.OwnerCount - 1]transport.Handler
+		for index := range handlers {
+			if handlers[index] = serveEntries(t); index < holderCount {
+				handlers[index] = serveEntries(t, chain[:5]...)
+			}
+		}
+		client, stored := startPeers(t, handlers), openLedger(t, other, last)
+		require.NoError(t, certificate.NewVerifier(client.Manifest).VerifyEntry(last))
+		require.ErrorIs(t, client.backfillGaps(t.Context(), 1, stored, stored.ListGaps()), expectedErr)
+		require.Equal(t, []ledger.Range{{First: 2, Last: 9}}, stored.ListGaps())
+	}
+}
+
+// The seat learns of the epoch's end only when it asks, after the download.
+func TestOnlyTheLastSnapshotOfAnEpochWithARetiredKeyIsAccepted(t *testing.T) {
+	draft := testconsortium.Draft(consortium.Manifest, testconsortium.RotateSeatKeys(1, "rotated"))
+	newLastSnapshot := func(height uint64) *Snapshot {
+		snapshot, entry := newSnapshot(height, 10), consortium.NewEntry(nil, draft)
+		entry.Checkpoint.Height, entry.Checkpoint.StateDigest = height, snapshot.Entry.Checkpoint.StateDigest
+		entry.SignedCheckpoint = consortium.SignCheckpoint(entry.Checkpoint)
+		return &Snapshot{Entry: entry, Body: snapshot.Body}
+	}
+	genuine := newLastSnapshot(10)
+	for _, snapshot := range []*Snapshot{newSnapshot(5, 10), newSnapshot(10, 10), newSnapshot(20, 10), newLastSnapshot(5), genuine} {
+		client := &Client{Manifest: consortium.CopyFoundingManifest()}
+		client.UpdateEpochs = func(context.Context) error {
+			return certificate.NewVerifier(client.Manifest).VerifyEntry(genuine.Entry)
+		}
+		_, err := client.decodeDownload(t.Context(), codec.Append(nil, snapshot))
+		require.Equal(t, snapshot == genuine, err == nil, "height %d: %v", snapshot.Entry.Checkpoint.Height, err)
+		require.EqualValues(t, 10, client.Manifest.GetLatest().GetBaseHeight())
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -34,7 +35,9 @@ func (c *Client) downloadSnapshot(ctx context.Context, d *download) (*Snapshot, 
 	file := partialFile{id: c.Manifest.ID(), maxBufferBytes: c.snapshotLimit.getBufferBytes()}
 	handleProgress := func(prefix []byte, addedBytes int) (err error) {
 		if d.receivedBytes.Add(int64(addedBytes)); d.height == 0 {
-			d.height, err = verifySnapshotHeight(c.Manifest, prefix)
+			var checkpoint record.Checkpoint
+			checkpoint, err = verifySnapshotCheckpoint(c.Manifest, prefix)
+			d.height = checkpoint.Height
 		}
 		if err == nil && d.height < d.minHeight {
 			return errOutdatedSnapshot
@@ -53,12 +56,28 @@ func (c *Client) downloadSnapshot(ctx context.Context, d *download) (*Snapshot, 
 	case err != nil:
 		return nil, err
 	case file.bodyHash == nil:
-		return decodeSnapshot(c.Manifest, file.data)
+		return c.decodeDownload(ctx, file.data)
 	case record.Digest(file.bodyHash.Sum(nil)) != file.stateDigest:
 		return nil, fmt.Errorf("%w: its body does not match the state digest at height %d", ErrInvalidSnapshot, d.height)
 	}
 	c.snapshotLimit.addProvenSize(file.receivedBytes - file.bodyOffset + maxUnprovenBytes) // The entry is not verified.
 	return nil, fmt.Errorf("the snapshot's size of %d bytes is proven, and the next download buffers it", file.receivedBytes)
+}
+
+// decodeDownload accepts only the last snapshot of an epoch with a retired key. It updates the epochs first, since
+// decodeSnapshot would adopt a forged epoch proof from the snapshot's entry.
+func (c *Client) decodeDownload(ctx context.Context, data []byte) (*Snapshot, error) {
+	if err := c.waitForEpochs(ctx); err != nil {
+		return nil, err
+	}
+	checkpoint, err := verifySnapshotCheckpoint(c.Manifest, data)
+	if err != nil {
+		return nil, err
+	}
+	if epochs.HasRetiredKey(c.Manifest, checkpoint.Epoch) && !epochs.IsLastCheckpoint(c.Manifest, &checkpoint) {
+		return nil, fmt.Errorf("%w: a key of epoch %d is retired, and no epoch proof has the checkpoint at height %d", ErrInvalidSnapshot, checkpoint.Epoch, checkpoint.Height)
+	}
+	return decodeSnapshot(c.Manifest, data)
 }
 
 // partialFile collects a snapshot file. Above maxBufferBytes it only hashes the body, which can prove its size.

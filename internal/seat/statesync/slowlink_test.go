@@ -137,7 +137,7 @@ func TestBackfillTakesAllFragmentsOfItsOnlySource(t *testing.T) {
 		stored := openLedger(t, chain[len(chain)-1])
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
-		client.RunBackfill(ctx, stored)
+		require.NoError(t, client.RunBackfill(ctx, stored))
 		require.Equal(t, source.ListGaps(), stored.ListGaps())
 	})
 }
@@ -157,7 +157,7 @@ func TestLiarsFragmentAPermanentGapEverMoreSlowly(t *testing.T) {
 		stored := openLedger(t, chain[len(chain)-1])
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		client.RunBackfill(ctx, stored)
+		require.NoError(t, client.RunBackfill(ctx, stored))
 		require.LessOrEqual(t, stored.GetStats().SegmentCount, 1+9*record.MaxFaultyOwners*maxPeerFragments)
 	})
 }

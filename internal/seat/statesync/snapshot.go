@@ -71,8 +71,8 @@ func codeSnapshotHeader(c *codec.Codec) {
 	codec.Enum(c, "snapshot version", &version, snapshotVersion, snapshotVersion)
 }
 
-// verifySnapshotHeight returns the height of the final checkpoint at the start of a snapshot file.
-func verifySnapshotHeight(m *manifest.Manifest, prefix []byte) (uint64, error) {
+// verifySnapshotCheckpoint returns the final checkpoint at the start of a snapshot file.
+func verifySnapshotCheckpoint(m *manifest.Manifest, prefix []byte) (record.Checkpoint, error) {
 	var signed record.SignedCheckpoint
 	_, err := codec.DecodePrefix(prefix, codec.Func(func(c *codec.Codec) {
 		codeSnapshotHeader(c)
@@ -84,9 +84,9 @@ func verifySnapshotHeight(m *manifest.Manifest, prefix []byte) (uint64, error) {
 		err = certificate.NewVerifier(m).VerifyCheckpoint(&signed)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
+		return record.Checkpoint{}, fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
 	}
-	return signed.Checkpoint.Height, nil
+	return signed.Checkpoint, nil
 }
 
 func decodeSnapshot(m *manifest.Manifest, data []byte) (*Snapshot, error) {
