@@ -27,6 +27,8 @@ type Block struct {
 
 // Result is what one commit changed. It is immutable, and the caller may retain any part of it.
 type Result struct {
+	// Height is Commit.Height.
+	Height uint64
 	// Records are in log order. An accepted vote batch precedes the outcomes that rest on it.
 	Records []record.Record
 
@@ -40,6 +42,8 @@ type Result struct {
 	// EndedTasks tell workers to stop a run and drop its input. Each worker that got a task gets
 	// its end, whether it has voted or not.
 	EndedTasks []Task
+	// StartedWorkers became up in this commit, in log order. A later status of the commit may have stopped one again.
+	StartedWorkers []*record.Endpoint
 
 	// Skips are the submissions that did not take their sequence, other than junk and those in Deferrals.
 	Skips []Skip

@@ -90,7 +90,7 @@ func (s *Scheduler) setManifest(m *manifest.Manifest) {
 
 // Apply advances the state by one commit.
 func (s *Scheduler) Apply(commit Commit) *Result {
-	result := new(Result)
+	result := &Result{Height: commit.Height}
 	s.output.Result, s.output.height = result, commit.Height
 	s.advanceClock(int64(min(commit.ClockMs, codec.MaxSafeInteger)))
 	s.readBlocks(commit.Blocks)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/keptinput"
 	"github.com/kaldmark-port/tallyport/internal/worker/query"
+	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -19,6 +20,19 @@ type history struct {
 	timings query.TimingLog
 	// notReceivedCount counts the tasks whose input this worker, their relay, never got.
 	notReceivedCount atomic.Uint64
+	// keptRequests holds two generations of the request digests whose inputs were kept. It is guarded by worker.mutex.
+	keptRequests [2]map[record.Digest]bool
+}
+
+func (h *history) addKeptRequestLocked(requestDigest record.Digest) {
+	if newest := h.keptRequests[0]; newest == nil || len(newest) == seatlink.MaxRepeatedEnds {
+		h.keptRequests = [...]map[record.Digest]bool{{}, newest}
+	}
+	h.keptRequests[0][requestDigest] = true
+}
+
+func (h *history) hasKeptRequestLocked(requestDigest record.Digest) bool {
+	return h.keptRequests[0][requestDigest] || h.keptRequests[1][requestDigest]
 }
 
 // stageTimes holds when a task first had its input, and when its last run started and succeeded.
@@ -62,6 +76,7 @@ func (w *worker) recordInputLocked(t *task) {
 	}
 	t.stages.input = time.Now()
 	if w.history.inputs != nil && t.getDeviceOwner() == w.config.Owner {
+		w.history.addKeptRequestLocked(t.RequestDigest)
 		t.input.Retain()
 		w.history.inputs.Keep(t.Request.InputDigest, t.input.GetBytes(), t.input.Release)
 	}

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -136,14 +137,25 @@ func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 	w.queueRunLocked(t)
 }
 
-// replaceRelayLocked applies message if it only names the relay of an open task that ends, and reports whether it did.
+// replaceRelayLocked applies message if it only names the relay of a task that ends or has ended, and reports whether it did.
 func (w *worker) replaceRelayLocked(message *seatlink.Task, ended []record.Digest) bool {
-	t := w.tasks[message.RequestDigest]
-	if t == nil || message.Runs || !slices.Contains(ended, message.RequestDigest) {
+	if message.Runs || message.Relay == nil {
 		return false
 	}
-	t.isRelayReplaced = message.Relay != nil && !t.isRelay(message.Relay.TLSKey)
-	t.Relay, t.Replicas = message.Relay, message.Replicas
+	t, isRelay := cmp.Or(w.tasks[message.RequestDigest], w.retainedTasks[message.RequestDigest]), message.Relay.TLSKey == w.publicKey
+	// A relay starts its pulls anew unless it has kept the input, or is receiving it.
+	needsPulls := isRelay && (t == nil || t.ended && len(t.receptions) == 0) && !w.history.hasKeptRequestLocked(message.RequestDigest)
+	if needsPulls || !slices.Contains(ended, message.RequestDigest) {
+		return false
+	}
+	switch {
+	case t == nil:
+	case !t.ended:
+		t.isRelayReplaced = !t.isRelay(message.Relay.TLSKey)
+		t.Relay, t.Replicas = message.Relay, message.Replicas
+	case !isRelay && !t.isRelay(w.publicKey):
+		t.Relay = message.Relay
+	}
 	return true
 }
 

@@ -189,7 +189,9 @@ func (c *cluster) requireCertified(requestDigest record.Digest) (owners []record
 
 // start gives the seat a new dispatcher and an empty queue.
 func (s *seat) start(listener net.Listener) {
-	dispatcher := dispatch.New(dispatch.Config{Manifest: consortium.Manifest, Owner: s.owner, Backend: s})
+	config := dispatch.Config{Manifest: consortium.Manifest, Owner: s.owner, Backend: s}
+	s.ReadScheduler(func(*scheduler.Scheduler) { config.StartHeight = s.cluster.height - 1 })
+	dispatcher := dispatch.New(config)
 	s.update(func(s *seat) { s.dispatcher, s.entries, s.votes, s.frozen = dispatcher, payload.Payload{}, nil, false })
 	server := transport.NewServer(consortium.TLSKeys[s.owner])
 	dispatcher.Register(server)

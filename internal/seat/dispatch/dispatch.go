@@ -50,6 +50,9 @@ type Config struct {
 	Logger *slog.Logger
 	// Traffic takes the workers' reports on their links. It defaults to a new one.
 	Traffic *traffic.Tracker
+	// StartHeight is the ledger's last height at the seat's start. An earlier process has published the commits up to it.
+	// Zero means that this is unknown.
+	StartHeight uint64
 }
 
 // Stats is a snapshot of a Dispatcher's counters.
@@ -91,8 +94,10 @@ type Dispatcher struct {
 	links   map[uint16]*link // By worker index.
 	reports map[uint16]*statusReport
 	early   earlyTasks
-	// missedEnds is ordered by age, oldest first.
-	missedEnds []missedEnd
+	// missedEnds belong to own relays that had no link.
+	missedEnds endQueue
+	// provisionalEnds, by device owner, belong to jobs that ended while no worker of that owner was up.
+	provisionalEnds [record.OwnerCount]endQueue
 	// isKeyRefused is set by SetWorkersRefused.
 	isKeyRefused map[record.PublicKey]bool
 	// urgentLinks are those whose pending update goes out before mutex is released.
@@ -141,7 +146,7 @@ func (d *Dispatcher) Publish(result *scheduler.Result) {
 			d.notifyChange()
 		}
 	}
-	if len(result.NewTasks)+len(result.UpdatedTasks)+len(result.EndedTasks)+len(result.Skips) == 0 {
+	if len(result.NewTasks)+len(result.UpdatedTasks)+len(result.EndedTasks)+len(result.Skips)+len(result.StartedWorkers) == 0 {
 		return
 	}
 	orphanedJobs := d.findOrphanedJobs(result.EndedTasks)
@@ -166,7 +171,10 @@ func (d *Dispatcher) Publish(result *scheduler.Result) {
 		l.addTask(keys, task, false)
 		d.markUrgentLocked(l)
 	})
-	d.announceRelaysLocked(result.EndedTasks, orphanedJobs)
+	if d.synced || d.config.StartHeight > 0 && result.Height > d.config.StartHeight {
+		d.replaceProvisionalRelaysLocked(result.StartedWorkers)
+		d.announceRelaysLocked(result.EndedTasks, orphanedJobs)
+	}
 	visit(result.EndedTasks, func(l *link, task *scheduler.Task) {
 		// Any other end only frees memory, so it waits for the next frame, which saves a wake-up.
 		if l.allowances[task.RequestDigest].vote {

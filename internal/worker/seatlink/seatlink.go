@@ -36,6 +36,8 @@ const (
 	SilenceTimeout = time.Second
 	// RetentionTimeout is the longest time after a job's end in which its relay can pull the input from the replicas.
 	RetentionTimeout = time.Minute
+	// MaxRepeatedEnds bounds the ended tasks that a seat holds for relays that may have missed them.
+	MaxRepeatedEnds = 4096
 )
 
 const (
