@@ -1,11 +1,11 @@
-# N16-6: a constant `8,5` before a setpoint reads as 8
+# N16-6: constant decimals before a setting hid an excursion
 
-State: open
+State: fixed
 
 Found by a model that wrote none of the code.
 
-- **Symptom.** An excursion is missed. This is a regression.
-- **Cause.** `isSeparateConstant` ignores the effect on excursions there.
-- **Fix.** None. [An attempt](patches/n16-narrower-label-rules.patch) at the N16 finds overlooked a named offset, and is not applied.
-- **Test.** None yet.
-- **Cost.** None.
+- **Symptom.** Rows of `8,5` before `Setpoint` were read as 8, without an excursion.
+- **Cause.** That branch of `isSeparateConstant` ignored `affectsExcursion`.
+- **Fix.** A constant that would change an excursion is rejected under any name, unless the whole degrees change at least twice while it does not.
+- **Test.** `TestConstantThatDecidesAnExcursionIsRejected`.
+- **Cost.** A valid log of the same bytes needs `decimal_separator=point`.

@@ -278,6 +278,23 @@ func TestNumbersOnStripesAreAlwaysRead(t *testing.T) {
 	knownbug.ExpectFailure(t, "N10-9", checkSeed(236))
 }
 
+func TestFadedCharacterOnStripesIsNotDropped(t *testing.T) {
+	t.Parallel()
+	checkGeneratedImages(t, "faded on stripes", 0, func(t *testing.T, random *rand.Rand) (expected, actual string) {
+		generated := generatePlate(random)
+		draw.DrawMask(generated.picture, generated.box, image.NewUniform(color.Gray{Y: 225}), image.Point{},
+			image.NewUniform(color.Alpha{A: uint8(180 + random.IntN(45))}), image.Point{}, draw.Over)
+		generated.addBorder(3, 225)
+		period, amplitude := (4+random.IntN(16))*generated.cellSize, 20+random.IntN(41)
+		for offset, luminance := range generated.picture.Pix {
+			if 2*(offset%generated.picture.Stride%period) < period {
+				generated.picture.Pix[offset] -= uint8(amplitude * (int(luminance) - 30) / (225 - 30))
+			}
+		}
+		return generated.text, generated.read(t)
+	})
+}
+
 func TestSliverAtTheEdgeOfAShadowIsNoticed(t *testing.T) {
 	t.Parallel()
 	generated := generatePlate(rand.New(rand.NewPCG(959, 1)))
@@ -454,6 +471,23 @@ func TestVignettedWallIsJudged(t *testing.T) {
 		dentCount := random.IntN(2) * random.IntN(4)
 		return fmt.Sprint("damaged ", dentCount > 0), judgeWall(t, random, addVignette(random, generateWall(random, dentCount)))
 	})
+}
+
+// A bulge that is lit from the camera reflects less light as its slope grows with the radius, and a lens transmits less.
+// The image is the product of both gains, so an intact wall behind such a lens gives the same pixels.
+func TestCenteredBulgeIsNotJudgedIntact(t *testing.T) {
+	t.Parallel()
+	const cornerSlope = 0.75
+	wall, _ := sample.DrawContainer(1, 640, 480, 0)
+	for offset, luminance := range wall.Pix {
+		slope := cornerSlope * math.Hypot(float64(offset%wall.Stride-320), float64(offset/wall.Stride-240)) / 400
+		wall.Pix[offset] = uint8(float64(luminance) / math.Hypot(1, slope))
+	}
+	var violation error
+	if judgeWall(t, rand.New(rand.NewPCG(1, 1)), wall) == "damaged false" {
+		violation = errors.New("a wall with a centered bulge is judged intact")
+	}
+	knownbug.ExpectFailure(t, "N16-7", violation)
 }
 
 func TestWallsWithOtherObjectsGetNoVerdict(t *testing.T) {

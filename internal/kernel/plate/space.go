@@ -155,13 +155,34 @@ func (s *spaceScanner) showsFaintGlyph(window image.Rectangle, offset int) bool 
 		for index, cell := range cells {
 			intensities[index] = int64(s.measureCell(&trial, cell.X, cell.Y, 0))
 		}
+		residuals := subtractColumnBackgrounds(cells, intensities)
 		for trial.index = range len(font.Alphabet) {
-			if trial.computeExplainedPercent(cells, intensities) >= minExplainedPercent {
+			if max(trial.computeExplainedPercent(cells, intensities), trial.computeExplainedPercent(cells, residuals)) >= minExplainedPercent {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// subtractColumnBackgrounds returns intensities minus the mean of each column's cells above and below the glyph.
+// This removes vertical stripes, whose variance can exceed that of a faded character.
+func subtractColumnBackgrounds(cells []image.Point, intensities []int64) []int64 {
+	var sums, counts [font.Width]int64
+	for index, cell := range cells {
+		if cell.Y < 0 || cell.Y >= font.Height {
+			sums[cell.X] += intensities[index]
+			counts[cell.X]++
+		}
+	}
+	residuals := make([]int64, len(cells))
+	for index, cell := range cells {
+		if counts[cell.X] == 0 {
+			return intensities
+		}
+		residuals[index] = intensities[index] - sums[cell.X]/counts[cell.X]
+	}
+	return residuals
 }
 
 // computeExplainedPercent returns the share of the variance of intensities that the glyph's strokes explain.

@@ -20,11 +20,30 @@ var (
 
 // isAdjustment reports whether label names an offset or a factor of the temperatures or the times.
 func isAdjustment(label []string) bool {
-	if slices.Contains(label, "applied") && !negationWords.matchAny(label) && !pendingWords.matchAny(label) {
+	if isApplied(label) {
 		return false
 	}
 	isCalibration := calibrationWords.matchAny(label) && calibrationLabelWords.matchAll(label) && !strings.HasPrefix(label[len(label)-1], "temp")
 	return isCalibration || (adjustmentWords.matchAny(label) && (!sensedQuantityWords.matchAny(label) || readingWords.matchAny(label)))
+}
+
+// isApplied reports whether words say that the readings include an adjustment, which "to be applied" does not.
+func isApplied(words []string) bool {
+	index := slices.Index(words, "applied")
+	return index >= 0 && !negationWords.matchAny(words) && !pendingWords.matchAny(words) && !slices.Contains(words[:index], "to")
+}
+
+// isClockOffset reports whether the row gives an error of the clock in the form of a time of day, as "Clock offset,00:45:00" does.
+func (n note) isClockOffset() bool {
+	key, value := splitKeyValue(n.removeTimes())
+	label := splitWords(key)
+	return value == "@" && matchName(clockNamePattern, key) && isAdjustment(label) && !isZoneLabel(label) &&
+		!isParticiple(label[len(label)-1]) && !datePattern.MatchString(n.text) && strings.ContainsAny(n.text, digits[1:])
+}
+
+func rejectAdjustment(source location) error {
+	return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s is an adjustment that the readings may lack; export them with it applied, and remove it",
+		source.line, work.QuoteExcerpt(source.text))
 }
 
 // getNeutralValue returns the value, in units of quantityScale, with which the adjustment with label changes nothing.
@@ -91,8 +110,7 @@ func (o *Options) checkLabeledNumber(source location, label []string, number str
 	case isNeutralValue(label, number), isZone, isDate && calibrationWords.matchAny(label):
 		return nil
 	case isAdjustment(label):
-		return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s is an adjustment that the readings may lack; export them with it applied, and remove it",
-			source.line, work.QuoteExcerpt(source.text))
+		return rejectAdjustment(source)
 	case o.TemperatureColumn == "" && mayBeAdjustment(number) && !explainsNumber(label, number):
 		return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s may be an adjustment of the readings; set temperature_column if they need none",
 			source.line, work.QuoteExcerpt(source.text))
@@ -104,6 +122,9 @@ func (o *Options) checkLabeledNumber(source location, label []string, number str
 // checkNoteNumbers applies checkLabeledNumber to each number of a row outside the table. A number's label is the text
 // since the previous value, and the cell above it if the previous row has only labels.
 func (t *table) checkNoteNumbers(row note, options Options) error {
+	if row.isClockOffset() {
+		return rejectAdjustment(row.location)
+	}
 	text := numberReplacer.Replace(row.removeTimes())
 	if t.delimiter != ',' {
 		text = decimalCommaPattern.ReplaceAllString(text, "$1.$2")

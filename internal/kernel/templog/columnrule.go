@@ -57,6 +57,8 @@ type columnRule struct {
 	mayDescribeSensor bool
 	// isMachine is whether a bare fault in a cell is that of a machine, which leaves the reading valid.
 	isMachine bool
+	// isJourneyStatus is whether a remark column may also hold the state of the logger, as "Trip status" does.
+	isJourneyStatus bool
 	// isLimit is whether an alarm column may hold a threshold.
 	isLimit bool
 	// isHumidity and isIntermittent tell which series of integers the quantity can form.
@@ -87,10 +89,10 @@ func classifyColumn(name, label string) columnRule {
 	case slices.Contains(words, "power") && measurementWords.matchAny(words) && !factorWords.matchAny(words):
 	case isOtherQuantity(words):
 		rule.setQuantity(words, hasUnit)
-	case interfaceWords.matchAny(words) && (faultWords.matchAny(words) || validityWords.matchAny(words)):
+	case isInterfaceState(words):
 		rule.role = roleAlarm
 	case statusWords.matchAny(lastWord) && len(words) == 2 && journeyWords.matchAny(words):
-		rule.role = roleRemark
+		rule.role, rule.isJourneyStatus = roleRemark, true
 	case rule.setStatus(words):
 	case hasUnit:
 		rule.setQuantity(words, hasUnit)
@@ -109,6 +111,12 @@ func classifyColumn(name, label string) columnRule {
 	isKey := len(words) > 1 || !matchName(indexNamePattern, name) // A bare "ID" may be the sensor's.
 	rule.identifiesRow = isKey && rowKeyWords.matchAll(words) && (keyWords.matchAny(words) || strings.Contains(name, "#"))
 	return rule
+}
+
+// isInterfaceState reports whether words name the connection of a download interface. In "USB probe connected", the subject is the probe.
+func isInterfaceState(words []string) bool {
+	return interfaceWords.matchAny(words) && (validityWords.matchAny(words) || detachmentWords.matchAny(words)) &&
+		!probeWords.matchAny(words) && !readingWords.matchAny(words)
 }
 
 // isOtherQuantity reports whether a word for another quantity is the subject of the name, and does

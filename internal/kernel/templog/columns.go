@@ -12,7 +12,7 @@ import (
 // These patterns apply to the words of a column's name, joined by spaces.
 var (
 	timeNamePattern  = regexp.MustCompile(`\b(date|datum)|` + clockNamePattern.String())
-	clockNamePattern = regexp.MustCompile(`\b(time|zeit|uhrzeit|clock|hour|heure|h?ora\b|tijd|tid(\b|s)|klokke)`)
+	clockNamePattern = regexp.MustCompile(`\b(time|zeit|uhrzeit|clock|rtc\b|hour|heure|h?ora\b|tijd|tid(\b|s)|klokke)`)
 	unitNamePattern  = regexp.MustCompile(`^((temp\w*|value|measurement|ch|channel|sensor|probe) )?(units?|uo ?m|scale|einheit)( of measure\w*)?$`)
 	indexNamePattern = regexp.MustCompile(`^(|index|no|nr|number|id|row|record|sample|serial( no| number)?|(reading|measurement) (no|nr|number|id)|seconds|minutes)$`)
 	// valuePartNamePattern matches a column that would change the number in the temperature column.

@@ -174,16 +174,20 @@ func (e *fractionEvidence) isSeparateQuantity() bool {
 	return e.crossingStepSum <= maxMeanStep*e.crossingCount && e.stepSum <= maxMeanStep*(count-1)
 }
 
-// isSeparateConstant judges an integer that never changes, so that the series says nothing about it.
+// isSeparateConstant judges an integer that never changes. A fraction would change along with the whole degrees.
 func (e *fractionEvidence) isSeparateConstant() bool {
-	const maxFraction = 999
+	const maxFraction, minCrossingCount = 999, 2
 	value := e.previousValue
 	isQuarter := value%25 == 0
 	switch {
 	case value == 100 || value > maxFraction:
 		return true
+	case e.affectsExcursion && e.crossingCount < minCrossingCount:
+		return false
 	case e.column.isConstantQuantity || e.column.isLimit:
 		return !isQuarter || measureStep(Temperature(100*value), e.previousTemperature) <= limitMargin
+	case value > 9 && !isQuarter && e.crossingCount >= minCrossingCount:
+		return true
 	default:
 		return e.column.role == roleQuantity && !isQuarter && value != 5 && !e.affectsExcursion
 	}

@@ -135,7 +135,7 @@ func (t *table) checkNote(row note, options Options) error {
 	}
 	isVerdict := verdictWords.matchAll(row.words)
 	isSetting := settingValuePattern.MatchString(value) && (!isLetter(value[0]) || alarmWords.matchAny(row.label))
-	isName := nameWords.matchAll(splitWords(key)) && strings.Contains(value, " ") && isProperName(value) && !measurementWords.matchAny(row.words)
+	isName := namesConsignment(splitWords(key)) && strings.Contains(value, " ") && isProperName(value) && !measurementWords.matchAny(row.words)
 	if options.TemperatureColumn == "" && value != "0" && !isVerdict && !isSetting && !isName && reportsFault(row.words) {
 		return rejectValidity(row.location)
 	}
@@ -144,6 +144,11 @@ func (t *table) checkNote(row note, options Options) error {
 		t.checkNoteText(row, options)
 	}
 	return nil
+}
+
+// namesConsignment reports whether key labels a party, a location or the goods, and no part of the logger.
+func namesConsignment(key []string) bool {
+	return nameWords.matchAll(key) && (consignmentWords.matchAny(key) || slices.Equal(key, []string{"name"})) && !channelWords.matchAny(key) && !sensorWords.matchAny(key)
 }
 
 func (t *table) checkNoteText(row note, options Options) {

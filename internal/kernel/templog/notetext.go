@@ -1,9 +1,13 @@
 package templog
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 )
+
+// errorCodePattern matches what a thermometer displays in place of a reading, such as "E01".
+var errorCodePattern = regexp.MustCompile(`^[Ee][Rr]?[-. ]?\d{1,3}$`)
 
 // removeTimes returns the row's text with "@" for each date and time.
 func (n note) removeTimes() string {
@@ -18,6 +22,8 @@ func (n note) hasHarmlessText(options Options) bool {
 	switch {
 	case deniesFault(n.words), verdictWords.matchAll(n.words), n.isSummary():
 		return true
+	case len(keyWords) > 0 && channelWords.matchAll(keyWords) && reportsCondition(value):
+		return unusedWords.matchAll(splitWords(value))
 	case nameWords.matchAny(keyWords) && value != "" && !isStatus && !isFreeText:
 		return isHarmlessName(keyWords, value)
 	case doubtWords.matchAny(n.words) && !journeyWords.matchAny(n.words):
@@ -40,7 +46,29 @@ func isHarmlessName(key []string, value string) bool {
 	const minSentenceWords = 3
 	words := splitWords(value)
 	isSentence := isNegated(words) || (len(key) == 1 && len(words) >= minSentenceWords && !areKnownWords(words) && !isProperName(value))
-	return !sensorWords.matchAny(key) || strings.ContainsAny(value, digits) || !isSentence
+	if strings.ContainsAny(value, digits) {
+		isSentence = isSentence && reportsCondition(value)
+	}
+	return !sensorWords.matchAny(key) || !isSentence
+}
+
+// reportsCondition reports whether value, whose subject is a probe or a channel, states a condition that is not known to be
+// good. A name has no negation, no predicate such as "expired" or "2C low", and no clause.
+func reportsCondition(value string) bool {
+	words := splitWords(value)
+	if isIdentifier(value) || len(words) == 0 {
+		return errorCodePattern.MatchString(value)
+	}
+	lastWord := words[len(words)-1:]
+	isDeviation := strings.ContainsAny(value, digits) && directionWords.matchAny(lastWord)
+	hasUnknownVerb := !nameWords.matchAny(lastWord) && slices.ContainsFunc(words, func(word string) bool { return isParticiple(word) && !areKnownWords([]string{word}) })
+	return isNegated(words) || conditionWords.matchAny(words) || isDeviation || hasUnknownVerb || errorCodePattern.MatchString(value) ||
+		(clauseWords.matchAny(words) && !areKnownWords(words))
+}
+
+// isParticiple reports whether word has the form of an English participle.
+func isParticiple(word string) bool {
+	return (len(word) > len("feed") && strings.HasSuffix(word, "ed")) || (len(word) > len("ring") && strings.HasSuffix(word, "ing"))
 }
 
 // isHarmlessSetting requires a known good value of the probe, its calibration or a status, and allows any value of another subject.
@@ -53,10 +81,15 @@ func isHarmlessSetting(key []string, value string) bool {
 		return !isFalseFlag(value) || (value == "0" && adjustmentWords.matchAny(key))
 	case isMissingValue(value):
 		return len(key) == 0 || !probeWords.matchAll(key)
+	case isAboutProbe && statusWords.matchAny(key) && strings.ContainsAny(value, digits):
+		return slices.Contains(successCodes, strings.TrimRight(value, " %")) || (descriptiveWords.matchAny(words[:min(1, len(words))]) && !reportsCondition(value))
 	case len(words) == 0:
 		return !isAboutProbe || !strings.Contains(value, "@") || periodWords.matchAny(key) || areKnownWords(key)
+	case isAboutProbe && strings.ContainsAny(value, digits):
+		// Under a key such as "Sensor accuracy", the value describes that property, and not the probe's condition.
+		return !calibrationLabelWords.matchAll(key) || !reportsCondition(value)
 	case isAboutProbe:
-		return strings.ContainsAny(value, digits) || (areKnownWords(words) && !isFalseFlag(value))
+		return areKnownWords(words) && !isFalseFlag(value) && !conditionWords.matchAny(words)
 	case statusWords.matchAny(key) && !numericSubjectWords.matchAny(key) && !periodWords.matchAny(key):
 		return classifyText(words) >= textEvent || (!strings.ContainsAny(value, digits) && len(value) > 1 && areKnownWords(words))
 	default:

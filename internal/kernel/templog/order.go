@@ -130,14 +130,15 @@ func (o *Options) checkForwardSteps(readings []Reading, minStepMs int64, mayBeLo
 	return nil
 }
 
-// isRoutineGap reports whether the gap before readings[index] is no part of an excursion, and is neither the longest nor the
-// shortest of those near it. It is then no sign of a step, and a skipped hour in it changes no duration in the result.
+// isRoutineGap reports whether the gap before readings[index] is no part of an excursion, is not the shortest of those near it,
+// and recurs at that time of day, unlike an outage. It is then no sign of a step, and a skipped hour in it changes no duration in the result.
 func (o *Options) isRoutineGap(readings []Reading, index int) bool {
 	const searchRadius, minPeerCount = 64, 2
 	gapMs, longerCount, shorterCount := readings[index].UnixMs-readings[index-1].UnixMs, 0, 0
 	for other := max(1, index-searchRadius); other < min(len(readings), index+searchRadius); other++ {
 		otherMs := readings[other].UnixMs - readings[other-1].UnixMs
-		if other != index && otherMs >= gapMs {
+		untilMidpointMs := ((readings[index].UnixMs-gapMs/2-readings[other-1].UnixMs)%msPerDay + msPerDay) % msPerDay
+		if other != index && otherMs >= gapMs && untilMidpointMs < otherMs {
 			longerCount++
 		}
 		if other != index && otherMs <= gapMs {

@@ -80,7 +80,7 @@ func (p *rowParser) checkStuckState(column *extraColumn, next Temperature) error
 // checkExcursionState rejects the status that ends with the last reading if it lasted exactly as long as an excursion with a
 // discontinuity at an end, and does not explain it. A logger that is stopped and taken out gives such readings.
 func (p *rowParser) checkExcursionState(column *extraColumn, next Temperature) error {
-	isStatus := column.role == roleStatus || column.role == roleSeries || column.role == roleUnknown
+	isStatus := column.role == roleStatus || column.role == roleSeries || column.role == roleUnknown || column.isJourneyStatus
 	if !isStatus || column.stateStart != p.excursionStart || p.options.TemperatureColumn != "" || strings.ContainsAny(column.previous, digits) {
 		return nil
 	}
@@ -100,6 +100,9 @@ func (p *rowParser) explainsStep(column *extraColumn, isZero bool) bool {
 	}
 	if p.matchCell(&equipmentWords, column.previous) || (!strings.Contains(column.previous, " ") && p.matchCell(&healthyWords, column.previous)) {
 		return true
+	}
+	if column.isJourneyStatus {
+		return isMissingValue(column.previous) || p.matchCell(&excursionWords, column.previous) || (!isZero && p.matchCell(&stageWords, column.previous))
 	}
 	switch column.role {
 	case roleQuantity:

@@ -91,8 +91,8 @@ func TestDifferentHistoriesWithEqualFilesAreRejected(t *testing.T) {
 func TestDefectsInHarmlessWordsAreRejected(t *testing.T) {
 	t.Parallel()
 	for bugID, input := range map[string]string{
-		"W5":  formatLog("Door", excursionTemperatures, "0|1"), // The probes at doors 0 and 1.
-		"K11": "Channel 1,open\n" + formatLog("", excursionTemperatures, ""),
+		"W5":  formatLog("Door", excursionTemperatures, "0|1"),               // The probes at doors 0 and 1.
+		"K11": "Channel 1,Irti\n" + formatLog("", excursionTemperatures, ""), // Finnish for "detached", in the form of a name.
 	} {
 		var violation error
 		if log, err := parseLog(t, input, templog.Options{}); err == nil {

@@ -63,17 +63,19 @@ const (
 		report* date datum dato fecha calibrat* kalibr* expir* arriv* depart* erstellt début fin inicio inizio signed configur* activat*`
 	remarkTerms = `remark* note* comment* annotation* event* message* detail* info diagnostics action* mark marker marks
 		bemerkung* anmerkung* kommentar* notiz* ereignis* hinweis* remarque* événement* observa* comentario* nota notas opmerking* merknad* *备注*`
-	nameTerms = `*name* *nummer* *navn* naam nom nome nombre num* núm* id no nr sn n serial* série* serie* model* modèle *typ* tipo code class group category schema protocol build job study year week unit shelf zone carton* box* piece* make brand manufactur*
-		hersteller fabrica* vendor supplier software firmware version hardware fw app file* datei* format sep toa title titel plot sheet table
-		logger datalogger device recorder gerät geraet enregistreur apparei* dispositivo registrador instrument gateway
-		*container* conten* reefer trailer truck vehicle fahrzeug vessel ship* schiff voyage flight trip route booking order auftrag* reference ref
-		waybill awb invoice po consign* sendung* tracking carrier haulier forwarder driver fahrer customer client* kunde company firma société empresa
+	consignmentTerms = `vessel ship* schiff voyage trip route consign* carrier haulier forwarder driver fahrer customer client* kunde company firma société empresa
 		organi* owner operator opérateur operador user benutzer bediener author contact email phone address sender receiver recipient origin destination ziel
-		country land pays país city site location position standort ort lieu ubicación locatie sted room raum warehouse lager* facility department
+		country land pays país city site location standort ort lieu ubicación locatie sted warehouse lager* facility department project
+		vendor supplier terminal port produ* cargo goods ware commodity`
+	nameTerms = consignmentTerms + ` *name* *nummer* *navn* naam nom nome nombre num* núm* id no nr sn n serial* série* serie* model* modèle *typ* tipo code class group category schema protocol build job study year week unit shelf zone carton* box* piece* make brand manufactur*
+		hersteller fabrica* software firmware version hardware fw app file* datei* format sep toa title titel plot sheet table
+		logger datalogger device recorder gerät geraet enregistreur apparei* dispositivo registrador instrument gateway
+		*container* conten* reefer trailer truck vehicle fahrzeug flight booking order auftrag* reference ref
+		waybill awb invoice po sendung* tracking position room raum
 		area aisle bin block cabinet cell compartment deck hold lane level line row section sector slot tank tier tray van wagon wing emplacement
 		case copy cycle edition entry episode input item issue leg mission node package parcel part phase priority profile program* sequence session stage step
-		building floor dock bay gate rack station terminal port asset equipment produ* cargo goods ware commodity batch lot charge pallet* seal quantity weight
-		fridge freezer refrigerat* channel* kanal certificate project approved reviewed checked prepared by signature language mac imei
+		building floor dock bay gate rack station asset equipment batch lot charge pallet* seal quantity weight
+		fridge freezer refrigerat* channel* kanal certificate approved reviewed checked prepared by signature language mac imei
 		*型号* *序列号* *设备* *名称* *编号* модель серийн* устройств*`
 	documentTerms = `log logs logbook temperaturlogg temperaturdaten readout printout report* export* download* document summary statistics history chart graph list trace trend results overview info* *protokoll* *bericht*
 		*überwachung* *aufzeichnung* *verlauf* *registratie* rapport* relevé* enregistrement* suivi informe registro* control *报告* *记录* отч* журнал`
@@ -121,6 +123,10 @@ var (
 	machineWords      = newVocabulary(mountingTerms, "power mains")
 	// interfaceWords name what a logger is connected to for a download, as in "Coupler detached".
 	interfaceWords = newVocabulary("coupler host usb dock cradle")
+	// detachmentWords are the faultWords that are ordinary states of such an interface.
+	detachmentWords = newVocabulary("detached disconnect* unplug* offline")
+	// stageWords tell where a shipment is, and not whether its logger runs.
+	stageWords = newVocabulary(nameTerms, "at in on to for out transit sea board road customs yard hub depot storage load* unload* discharg* arriv* depart* deliver* receiv* transfer*")
 	// amountWords explain a number in the column of a door or a machine.
 	amountWords = newVocabulary(`count* open* cycle* event* time s sec* min mins minutes h hours runtime status state mode level stage angle
 		output demand capacity load percent pct current rpm`)
@@ -181,6 +187,12 @@ var (
 	nameWords     = newVocabulary(nameTerms)
 	freeTextWords = newVocabulary(remarkTerms, "descr* beschreibung warning* warnung attention caution notice important")
 	documentWords = newVocabulary(documentTerms)
+	// consignmentWords label a party, a location or the goods, whose name cannot be a state of the logger.
+	consignmentWords = newVocabulary(consignmentTerms)
+	// channelWords name the logger's connection to a probe.
+	channelWords = newVocabulary("channel* ch kanal canal input")
+	// unusedWords say that a channel records nothing.
+	unusedWords = newVocabulary("off none disabled inactive unused not in use used")
 	// metadataWords name the subject of a title or a metadata row.
 	metadataWords = newVocabulary(probeTerms, loggerTerms, statisticTerms, periodTerms, equipmentTerms, nameTerms, documentTerms, `*temp* data* *daten*
 		données datos dati descr* beschreibung comment* kommentar* note* remark* bemerkung* to load cold kühl* kjøle* monitor*
@@ -197,7 +209,7 @@ var (
 		shelf store storage cooler chiller cabinet chamber walk kitchen lab laboratory clinic hospital ward system vaccine* pharma* food blood meat fish dairy
 		chilled frozen freeze fresh humidity chain calibrated factory traceable nist certified verified accepted released integrity qa enabled yes manual full keep compliant closed tabular rounded decimal one two current actual latest average
 		automatic* continuous periodic real electronic portable remote smart mini single multi dual bluetooth wifi cloud portal transport delivery
-		distribution dispatch logistics medical medicine* drug* insulin fruit produce seafood gel pack* during per by via this these
+		distribution dispatch logistics medical medicine* drug* insulin fruit produce seafood gel pack* during since until per by via this these
 		detail* setting* specification* all the an of and for with is are in alle der die das und für von de du des la le el del di`)
 	companyWords = newVocabulary("ltd inc llc corp gmbh ag")
 	// numericSubjectWords and thresholdWords explain a signed or fractional number, and otherUnitWords the number before them.
@@ -219,6 +231,10 @@ var (
 var (
 	faultWords = newVocabulary(`*fault* err *error* erreur* *fail* invalid* bad broken defect* defekt* défaut* *fehler* *feil* fejl* fel fout* störung*
 		ungültig* panne fallo falla guasto disconnect* unplug* detached offline malfunction* unreliable circuit *bruch* ошибк* *故障*`)
+	// conditionWords report a fault only where a probe, a channel or a calibration is their subject.
+	conditionWords = newVocabulary(doubtTerms, "open short break breakage dead missing absent lost loose cut wet off none never expired overdue overflow underflow overrange underrange noisy unstable erratic")
+	// clauseWords occur in a statement, and not in a name.
+	clauseWords   = newVocabulary("in into out outside on since until after too is are was were has had needs reads shows seit außer ist hors depuis")
 	negationWords = newVocabulary("no none without false kein keine aucun aucune sans sin geen ingen")
 	// measurementWords mark text about how a reading was taken.
 	measurementWords = newVocabulary(probeTerms, loggerTerms, doubtTerms, adjustmentTerms, `reading* value* messwert* calibr* kalibr* exclu* test* not nicht sync* wire* wiring cable`)
