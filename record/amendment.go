@@ -5,9 +5,10 @@ import "github.com/kaldmark-port/tallyport/internal/codec"
 const (
 	// MaxEpochProofBytes is above the size of any EpochProof, and so of any SignedAmendment.
 	MaxEpochProofBytes = 64 << 10
+	// MaxSeatAddressBytes limits each of Amendment.SeatAddresses.
+	MaxSeatAddressBytes = 255
 
-	maxManifestBytes    = 48 << 10
-	maxSeatAddressBytes = 255
+	maxManifestBytes = 48 << 10
 	// maxAmendmentSignatures covers each previous root key and three new keys of each owner.
 	maxAmendmentSignatures = 4 * OwnerCount
 )
@@ -34,7 +35,7 @@ func (a *Amendment) Code(c *codec.Codec) {
 	c.SafeInteger("expiry time", &a.ExpiryTimeMs)
 	c.Bytes("manifest", &a.Manifest, maxManifestBytes)
 	for index := range a.SeatAddresses {
-		c.Text("seat address", &a.SeatAddresses[index], maxSeatAddressBytes)
+		c.Text("seat address", &a.SeatAddresses[index], MaxSeatAddressBytes)
 	}
 }
 

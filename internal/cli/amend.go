@@ -17,6 +17,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/provision"
+	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/userkernel"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -68,6 +69,9 @@ func (o *amendOptions) run(ctx context.Context, out *console, _ []string) error 
 	}
 	definition := m.Definition
 	definition.RulesVersion = cmp.Or(o.rulesVersion, max(m.RulesVersion, findRulesInForce(hellos)))
+	if m.Epoch == 0 {
+		applyCommonAddresses(out, &definition, epochs.Client{Manifest: m, Network: transport.TCP{}}.FetchCommonAddresses(ctx, hellos))
+	}
 	for _, path := range o.ownerPaths {
 		if err := o.applyOwnerFile(m, &definition, path); err != nil {
 			return err
@@ -84,6 +88,22 @@ func (o *amendOptions) run(ctx context.Context, out *console, _ []string) error 
 		return err
 	}
 	return writeDraft(out, o.outputPath, draft)
+}
+
+// applyCommonAddresses replaces the addresses of the drafter's manifest file, which may be private, with the result of FetchCommonAddresses.
+func applyCommonAddresses(out *console, definition *manifest.Definition, addresses [record.OwnerCount]string) {
+	var unconfirmedNames []string
+	for seat, address := range addresses {
+		if owner := &definition.Owners[seat]; address == "" {
+			unconfirmedNames = append(unconfirmedNames, owner.Name)
+		} else if address != owner.SeatAddress {
+			out.printf("the draft has %s as the seat_address of %s, as most seats do; your manifest file has %s", address, owner.Name, owner.SeatAddress)
+			owner.SeatAddress = address
+		}
+	}
+	if len(unconfirmedNames) > 0 {
+		out.printf("fewer than %d seats confirmed a seat_address of %s, so the draft has that of your manifest file", record.VoteQuorum, strings.Join(unconfirmedNames, ", "))
+	}
 }
 
 // findRulesInForce returns a rules version that two faulty seats cannot move.

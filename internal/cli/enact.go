@@ -13,6 +13,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
+	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -50,6 +51,8 @@ func (o *enactOptions) run(ctx context.Context, out *console, paths []string) er
 		hellos := epochs.PollSeats(ctx, m)
 		if enacted := m.FindEpoch(epoch); enacted != nil {
 			return reportEnactment(out, enacted, draft)
+		} else if ctx.Err() != nil && proposalTime.IsZero() {
+			return fmt.Errorf("the amendment was not proposed: %w", errors.Join(ctx.Err(), err))
 		} else if ctx.Err() != nil {
 			return fmt.Errorf("the log has not enacted the amendment yet, but still may: %w", errors.Join(ctx.Err(), err))
 		} else if time.Since(proposalTime) < proposeInterval {
@@ -57,6 +60,9 @@ func (o *enactOptions) run(ctx context.Context, out *console, paths []string) er
 		}
 		if err = o.checkStaging(draft, hellos); err == nil {
 			err = newOperatorClient(seatConfig).ProposeAmendment(ctx, &draft.SignedAmendment)
+		}
+		if operator.IsUnavailable(err) {
+			continue // The seat may still be starting, or entering the previous amendment's epoch.
 		}
 		// A later proposal can fail just because the seats are switching.
 		if err != nil && proposalTime.IsZero() {

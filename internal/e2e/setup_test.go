@@ -44,7 +44,7 @@ func (o *testOwner) run(expectedExitCode int, format string, arguments ...any) c
 // maxEpochStartTime is the promised bound on progress with a quorum.
 const maxEpochStartTime = 30 * time.Second
 
-var catchingUpRefusal = regexp.MustCompile(`status 503: (seat is in phase|the seat is) catching_up`)
+var catchingUpRefusal = regexp.MustCompile(`status 503: seat is in phase catching_up`)
 
 // isRefusedAfterAmendment recognizes a refusal that waitForSeats cannot prevent: a seat stays ready for the first
 // second of a new epoch, and is then catching up if the epoch has no commit yet.

@@ -236,6 +236,7 @@ func (s *seat) runParts(ctx context.Context, listener, operatorListener net.List
 	s.dispatcher.Register(server)
 	server.Handle(statesync.Protocol, statesync.NewServer(s.snapshots, s.ledger).ServeConn)
 	server.Handle(epochs.Protocol, s.serveProofs)
+	server.Handle(epochs.AddressProtocol, s.proofs.NewAddressHandler())
 	for _, protocol := range []string{upgrade.Protocol, upgrade.ConvertedProtocol} {
 		server.Handle(protocol, func(ctx context.Context, conn *transport.Conn) {
 			s.getAnnouncement(s.epoch.Load().config.Manifest).ServeConn(ctx, conn)

@@ -26,8 +26,10 @@ func (c *Config) proposeAmendment(ctx context.Context, request *amendmentRequest
 	if err := codec.Decode(request.Amendment, signed); err != nil {
 		return response, statusError{http.StatusBadRequest, fmt.Errorf("amendment: %w", err)}
 	}
-	if phase := c.Backend.GetStatus().Phase; phase != PhaseReady {
-		return response, statusError{http.StatusServiceUnavailable, fmt.Errorf("the seat is %s, expected %s", phase, PhaseReady)}
+	if status := c.Backend.GetStatus(); status.Phase != PhaseReady {
+		return response, statusError{http.StatusServiceUnavailable, fmt.Errorf("the seat is %s, expected %s", status.Phase, PhaseReady)}
+	} else if epoch := signed.Amendment.Epoch; epoch > status.Epoch+1 {
+		return response, statusError{http.StatusServiceUnavailable, fmt.Errorf("the seat is in epoch %d, expected epoch %d", status.Epoch, epoch-1)}
 	}
 	return response, c.ProposeAmendment(ctx, signed)
 }

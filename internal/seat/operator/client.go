@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -78,6 +79,12 @@ func (c *Client) PruneLedger(ctx context.Context, request PruneRequest) (summary
 	return summary, err
 }
 
+// IsUnavailable reports whether err is a seat's answer that it cannot serve the request yet.
+func IsUnavailable(err error) bool {
+	failure, ok := errors.AsType[statusError](err)
+	return ok && failure.code == http.StatusServiceUnavailable
+}
+
 func (c *Client) callEndpoint(ctx context.Context, method, path string, body, result any) error {
 	var encoded bytes.Buffer
 	if body != nil {
@@ -97,7 +104,7 @@ func (c *Client) callEndpoint(ctx context.Context, method, path string, body, re
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-		return fmt.Errorf("seat answered with status %d: %s", response.StatusCode, strings.TrimSpace(string(message)))
+		return statusError{response.StatusCode, fmt.Errorf("seat answered with status %d: %s", response.StatusCode, strings.TrimSpace(string(message)))}
 	}
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxResponseBytes)).Decode(result); err != nil {
 		return fmt.Errorf("decode the response from %s: %w", c.address, err)

@@ -1,0 +1,37 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// requireCommonAddresses drafts the first amendment from a manifest file that names each seat by a local alias.
+func requireCommonAddresses(drafter *testOwner) {
+	drafter.writeFile("private.toml", []byte(strings.ReplaceAll(drafter.readFile("consortium.toml"), "'127.0.0.1:", "'localhost:")))
+	require.Contains(drafter.t, drafter.run(0, "manifest amend --manifest private.toml --output draft.toml").stdout, "your manifest file has localhost:")
+	require.NotContains(drafter.t, drafter.readFile("draft.toml"), "localhost")
+}
+
+func TestDraftOfAPrivateManifestIsEnactedOnceTheSeatIsReady(t *testing.T) {
+	p := startPort(beginClusterTest(t), t)
+	drafter, stoppedOwners := p.owners[0], p.owners[4:]
+	requireCommonAddresses(drafter)
+	drafter.collectSignatures("draft.toml", p.owners[:5]...)
+
+	for _, owner := range stoppedOwners {
+		owner.seat.kill()
+	}
+	submitBriefly := func() string {
+		return drafter.run(1, "manifest submit --config seat.toml --timeout 2s draft.toml").stderr
+	}
+	drafter.seat.kill()
+	drafter.startSeat(executable) // It cannot become ready with three peers.
+	p.waitForText("status 503", 1, submitBriefly)
+	submission := drafter.start("manifest submit --config seat.toml draft.toml")
+	p.waitForText("was not proposed", 1, submitBriefly)
+	startSeats(stoppedOwners...)
+	require.NoError(t, submission.Wait(), submission.output.String())
+	p.waitForSeats(1, p.owners...)
+}
