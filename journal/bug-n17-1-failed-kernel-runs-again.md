@@ -2,10 +2,12 @@
 
 State: fixed
 
-Found by a model that wrote none of the code.
+Found by a model that wrote none of the code. A kernel's helper program lost its executable bit at all owners, and 26 of 40 jobs got a certificate for an empty value. No release has that.
 
-- **Symptom.** As the title says, on real processes.
-- **Cause.** The fix of N15-2, commit 0379779, ran a kernel again as soon as its files were hashed.
-- **Fix.** That fix is undone.
-- **Test.** None.
-- **Cost.** N15-2 is open again.
+**Cause.** The first fix of [N15-2](bug-n15-2-hard-link-fails-jobs.md), commit 0379779, ran a kernel again as soon as its files had the old digest. The digest does not cover modes.
+
+**Fix.** That fix is undone. Its successor repeats the vectors before any run, unless only link counts and change times differ. In the finder's script all 40 jobs now fail explicitly, and in its control all 40 are correct.
+
+**Test.** `TestKernelWithAnotherModeGivesNoOutputUntilItsVectorsPass` in `internal/userkernel`. It fails if runs are served during the vectors.
+
+**Cost.** See N15-2.

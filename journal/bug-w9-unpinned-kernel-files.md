@@ -10,4 +10,4 @@ Found by a model that wrote none of the code. Version 2 was installed over versi
 
 **Test.** `TestReplacedFileWithEqualSizeAndTimeGivesNoOutput` in `internal/userkernel`.
 
-**Cost.** One `stat` for each file of the kernel in each run. With 20,000 files and a whole cluster on four cores, 600 jobs took 66.2 s instead of 5.6 s, in one run each (N4-11). A new hard link or mode also changes the change time, so the worker declines that kernel's runs until it has hashed the files again. The offer stays meanwhile.
+**Cost.** One `stat` for each file of the kernel in each run. With 20,000 files and a whole cluster on four cores, 600 jobs took 66.2 s instead of 5.6 s, in one run each (N4-11). A new hard link or mode also changes the change time, so the worker declines that kernel's runs until it has hashed the files again and, except after a link, repeated the vectors. It reports the kernel as pending meanwhile ([N15-2](bug-n15-2-hard-link-fails-jobs.md)).

@@ -32,6 +32,8 @@ type Bundle struct {
 	command      []string
 	files        []fileVersion
 	wasModified  atomic.Bool
+	// attributesDigest covers writeAttributes for all of files. It is nil if that failed.
+	attributesDigest []byte
 }
 
 // Vector is a known answer with its input.
@@ -55,6 +57,7 @@ func Load(directory string) (*Bundle, error) {
 	if err := b.hashFiles(); err != nil {
 		return nil, err
 	}
+	b.hashAttributes()
 	file, err := config.LoadKernel(path)
 	if err != nil {
 		return nil, err
@@ -101,6 +104,17 @@ func (b *Bundle) hashFiles() (err error) {
 	}
 	b.Digest = sha256.Sum256(listing)
 	return nil
+}
+
+// hashAttributes follows hashFiles, after which any modification changes a file's version.
+func (b *Bundle) hashAttributes() {
+	hash, buffer := sha256.New(), make([]byte, maxExtendedAttributeBytes)
+	for _, version := range b.files {
+		if writeAttributes(hash, filepath.Join(b.Directory, version.path), buffer) != nil {
+			return
+		}
+	}
+	b.attributesDigest = hash.Sum(nil)
 }
 
 // CheckPin returns an error unless pinned, which may be nil, has the bundle's digest and only vectors of the bundle.

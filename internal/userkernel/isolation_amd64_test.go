@@ -1,8 +1,10 @@
 package userkernel
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -21,9 +23,12 @@ print("{\"denied\":%s}" % str(call(` + numberAndArguments + `) == -1).lower())'`
 }
 
 func TestFilterAppliesTo32BitSystemCalls(t *testing.T) {
-	if err := exec.Command("sh", "-c", format32BitCall("20, 0, 0")).Run(); err != nil {
-		t.Skip("this system has no 32-bit system calls:", err)
+	// The boot option ia32_emulation=0, which no build constraint can express, makes int 0x80 a segmentation fault.
+	err := exec.Command("sh", "-c", "exec "+format32BitCall("20, 0, 0")).Run()
+	if exitError, ok := errors.AsType[*exec.ExitError](err); ok && exitError.Sys().(syscall.WaitStatus).Signal() == syscall.SIGSEGV {
+		t.Skip("this system has no 32-bit system calls")
 	}
+	require.NoError(t, err)
 	pool := newShellPool(t, config.KernelHost{})
 	for name, test := range map[string]struct {
 		call     string

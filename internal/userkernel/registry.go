@@ -161,13 +161,18 @@ func (r *Registry) maintainKernel(ctx context.Context, directory string, reportL
 			reportLoaded()
 		}
 		previous, offersBefore := pool, r.offered.Load()
-		// Files that were only touched, linked or installed again stay offered during their test.
+		// Files that were only touched, linked or installed again stay pending during their test.
 		if pool = nil; previous != nil && (err != nil || bundle.Digest != previous.bundle.Digest) {
 			r.withdrawPool(previous)
 			previous = nil
 		}
 		if err == nil {
-			pool, err = r.offerBundle(ctx, bundle)
+			pool, err = r.offerBundle(ctx, bundle, previous != nil && bundle.isEquivalent(previous.bundle))
+		}
+		if previous != nil && errors.Is(err, errModified) {
+			pool = previous
+			awaitNextScan(ctx)
+			continue
 		}
 		r.withdrawPool(previous)
 		if err != nil && err.Error() != loggedError && ctx.Err() == nil {
@@ -179,6 +184,7 @@ func (r *Registry) maintainKernel(ctx context.Context, directory string, reportL
 			loggedError = ""
 			r.Logger.Info("kernel is offered", "directory", directory, "kernel", bundle.Name, "version", bundle.Version, "digest", bundle.Digest)
 			awaitChange(ctx, bundle, func() bool { return r.checkPin(bundle) != nil })
+			r.reportModification(bundle)
 		case bundle != nil:
 			retestTime := time.Now().Add(retestInterval)
 			awaitChange(ctx, bundle, func() bool {
@@ -199,13 +205,17 @@ func awaitChange(ctx context.Context, bundle *Bundle, isOutdated func() bool) {
 	}
 }
 
-func (r *Registry) offerBundle(ctx context.Context, bundle *Bundle) (*Pool, error) {
+// offerBundle runs the vectors first, unless isTested says that an equivalent bundle has passed them.
+func (r *Registry) offerBundle(ctx context.Context, bundle *Bundle, isTested bool) (*Pool, error) {
 	if err := r.checkPin(bundle); err != nil {
 		return nil, err
 	}
 	pool := NewPool(bundle, r.Host)
 	defer context.AfterFunc(ctx, pool.Close)()
-	err := pool.checkVectors(ctx)
+	var err error
+	if !isTested {
+		err = pool.checkVectors(ctx)
+	}
 	if err == nil {
 		err = r.addPool(pool)
 	}
@@ -239,11 +249,24 @@ func (r *Registry) withdrawPool(pool *Pool) {
 	r.setPoolsLocked(slices.DeleteFunc(slices.Clone(r.listPools()), func(other *Pool) bool { return other == pool }))
 }
 
+func (r *Registry) reportModification(bundle *Bundle) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if bundle.wasModified.Load() {
+		r.setPoolsLocked(r.listPools())
+	}
+}
+
+// setPoolsLocked reports a kernel as pending if all its copies are modified, since they decline every run.
 func (r *Registry) setPoolsLocked(pools []*Pool) {
 	r.offered.Store(&pools)
 	var offers payload.KernelOffers
 	for _, digest := range listDigests(pools) {
-		offers = offers.Add(digest)
+		if slices.ContainsFunc(pools, func(pool *Pool) bool { return pool.bundle.Digest == digest && !pool.bundle.wasModified.Load() }) {
+			offers = offers.Add(digest)
+		} else {
+			offers = offers.AddPending(digest)
+		}
 	}
 	r.ReportOffers(r.firstTests.addPendingOffers(offers, len(listDigests(pools))))
 }
