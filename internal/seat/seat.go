@@ -192,7 +192,7 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 		Notify: func(jobID record.JobID, verdict intake.Verdict) { s.deviceAPI.Notify(jobID, verdict) },
 	})
 	s.dispatcher = dispatch.New(dispatch.Config{
-		Manifest: m, Owner: owner, Logger: logger, Traffic: links,
+		Manifest: m, Owner: owner, Logger: logger, Traffic: links, StartHeight: s.ledger.GetLastHeight(),
 		Backend: applyWrapper[dispatch.Backend](dispatchBackend{s.state, s.mempool}, s.options.WrapDispatchBackend),
 	})
 	s.deviceAPI = deviceapi.New(deviceapi.Config{
