@@ -43,3 +43,12 @@ func (d directory) createFile(name string) (vfs.File, error) {
 func (d directory) replaceFile(name string, content io.Reader) error {
 	return durable.ReplaceFile(d.fs, d.joinPath(name), content)
 }
+
+func (d directory) copyFile(sourceName, targetName string) error {
+	source, err := d.openSegment(sourceName)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	return d.replaceFile(targetName, io.NewSectionReader(source, 0, source.size))
+}

@@ -12,7 +12,7 @@ import (
 // quarantineSuffix is added to the name of a replaced segment that may hold heights without another copy.
 const quarantineSuffix = ".corrupt"
 
-// prunedQuarantineSuffix ends the name of a quarantined file whose release would undo a Prune.
+// prunedQuarantineSuffix ends the name of a quarantined file whose entries would undo a Prune.
 const prunedQuarantineSuffix = ".pruned" + segmentSuffix + quarantineSuffix
 
 // markQuarantinedAsPruned renames the quarantined files that may hold any of heights.
@@ -48,31 +48,39 @@ func (d directory) renameUniquely(name, stem, suffix string) error {
 	return d.fs.Rename(d.joinPath(name), d.joinPath(newName))
 }
 
-// releaseIntactSegments ends the quarantine of each file that verifies whole, as after a passing I/O error.
-func (l *Ledger) releaseIntactSegments() (isReleased map[string]bool, _ error) {
-	d, isReleased := l.directory, map[string]bool{}
+// rewriteIntactSegments copies each quarantined file that verifies whole, as after a passing I/O error, to its
+// former name, by which archives know it. The file itself may fail again, so it never replaces another copy.
+func (l *Ledger) rewriteIntactSegments() (isRewritten map[string]bool, _ error) {
+	d, isRewritten := l.directory, map[string]bool{}
 	names, err := d.fs.List(d.path)
 	for _, name := range names {
 		segmentName, isQuarantined := strings.CutSuffix(name, quarantineSuffix)
-		if isQuarantined && !strings.HasSuffix(name, prunedQuarantineSuffix) && !slices.Contains(names, segmentName) && l.isReleasable(name) {
-			if err := d.fs.Rename(d.joinPath(name), d.joinPath(segmentName)); err != nil {
-				return nil, err
+		if isQuarantined && !strings.HasSuffix(name, prunedQuarantineSuffix) && !slices.Contains(names, segmentName) && l.isRewritable(name) {
+			if err := d.copyFile(name, segmentName); err != nil {
+				l.logger.Warn("copying a quarantined ledger segment failed", "segment", name, "error", err)
+				continue
 			}
-			isReleased[segmentName] = true
+			isRewritten[segmentName] = true
 		}
 	}
-	return isReleased, err
+	return isRewritten, err
 }
 
-// isReleasable reports whether a quarantined file is valid and conflicts with no segment.
-func (l *Ledger) isReleasable(name string) bool {
+// isRewritable reports whether a quarantined file is valid, has a height that no segment has, and conflicts with none.
+func (l *Ledger) isRewritable(name string) bool {
 	d := l.directory
 	quarantined, err := d.loadSegment(name)
-	if err != nil || !quarantined.sealed || d.verifySegment(quarantined, acceptChunk) != nil {
+	if err != nil || !quarantined.sealed {
 		return false
 	}
 	segments, err := d.loadSegments()
-	if err != nil {
+	absent := RangeSet{quarantined.heights}
+	for _, other := range segments {
+		if !other.corrupt {
+			absent = absent.Subtract(other.heights)
+		}
+	}
+	if err != nil || len(absent) == 0 || d.verifySegment(quarantined, acceptChunk) != nil {
 		return false
 	}
 	found, err := l.findConflict(quarantined, segments...)

@@ -54,10 +54,16 @@ func requireEntriesAfterReadErrors(t *testing.T, disk *vfs.MemFS, tiny tinySegme
 			_, _ = l.ReadEntry(2)
 			_ = l.Close()
 		}
+		segments, err := newDirectory(intact, ledgerPath).loadSegments()
+		require.NoError(t, err)
+		expectedPath := tiny.path
+		if len(segments) == 1 && segments[0].heights == (Range{1, 3}) && segments[0].name != intact.PathBase(tiny.path) {
+			expectedPath += quarantineSuffix // A complete copy stays in use.
+		}
 		l := openLedger(t, intact)
 		requireEntries(t, l, tiny.entries)
 		if isSealed {
-			require.Equal(t, tiny.data, readFile(t, intact, tiny.path), "an archive knows a sealed segment by its name")
+			require.Equal(t, tiny.data, readFile(t, intact, expectedPath), "an archive knows a sealed segment by its name")
 		}
 		require.NoError(t, l.Close())
 	})
@@ -153,4 +159,22 @@ func TestReadErrorsHideNoRestoredSegment(t *testing.T) {
 	require.NoError(t, errors.Join(archiveAndPrune(t, l, disk, archivePath), l.Close()))
 	writeFile(t, disk, tiny.path, tiny.data)
 	requireEntriesAfterReadErrors(t, disk, tiny)
+}
+
+func TestStartKeepsHealthyCopiesOfAFailingSegment(t *testing.T) {
+	for name, backfilledCount := range map[string]int{"whole copy": 3, "partial copy": 2} {
+		t.Run(name, func(t *testing.T) {
+			tiny, disk := newTinySegment(t), vfs.NewMem()
+			l := openLedger(t, disk)
+			require.NoError(t, errors.Join(l.Backfill(tiny.entries[:backfilledCount]), l.Close()))
+			writeFile(t, disk, tiny.path+quarantineSuffix, tiny.data)
+			// The handle follows the failing file through a rename.
+			failingFile, err := disk.OpenReadWrite(tiny.path+quarantineSuffix, vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			require.NoError(t, openLedger(t, disk).Close())
+			_, err = failingFile.WriteAt(make([]byte, len(tiny.data)), 0)
+			require.NoError(t, errors.Join(err, failingFile.Close()))
+			requireEntries(t, openLedger(t, disk), tiny.entries)
+		})
+	}
 }

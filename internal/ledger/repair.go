@@ -13,7 +13,7 @@ import (
 
 // recoverSegments brings the directory to a state in which all segments are sealed and disjoint.
 func (l *Ledger) recoverSegments() error {
-	isReleased, err := l.releaseIntactSegments()
+	isRewritten, err := l.rewriteIntactSegments()
 	if err != nil {
 		return err
 	}
@@ -24,16 +24,16 @@ func (l *Ledger) recoverSegments() error {
 	if segments, err = l.quarantineConflicts(segments); err != nil {
 		return err
 	}
-	// A released segment precedes the copies that were made of it, so those are the ones that get deleted.
-	var released, others, suspects []segment
+	// A rewritten segment precedes the partial copies of it, so those are the ones that get deleted.
+	var rewritten, others, suspects []segment
 	for _, loaded := range segments {
-		if isReleased[loaded.name] {
-			released = append(released, loaded)
+		if isRewritten[loaded.name] {
+			rewritten = append(rewritten, loaded)
 		} else {
 			others = append(others, loaded)
 		}
 	}
-	for _, loaded := range slices.Concat(released, others) {
+	for _, loaded := range slices.Concat(rewritten, others) {
 		switch {
 		case loaded.corrupt || l.stored.overlaps(loaded.heights):
 			suspects = append(suspects, loaded)
