@@ -43,7 +43,10 @@ func (l *Ledger) enqueueEntry(added *heldEntry) (inGap bool, err error) {
 		return l.err == nil && l.isAbsentLocked(height), l.err
 	}
 	l.lastHeight, l.stored = height, l.stored.Add(Range{height, height})
-	l.appendedHeight.Store(height)
+	l.knownEpochHeight.Store(height)
+	if len(l.deferred) > 0 && l.deferred[0].heights.Last <= height {
+		sendSignal(l.deferredReached)
+	}
 	l.recent.pushEntry(added)
 	l.recent.evictEntries(l.limits.recentBytes)
 	l.counters.appendedEntries.Add(1)

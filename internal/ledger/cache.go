@@ -134,3 +134,9 @@ func (c *cache[V]) addValue(heights Range, value V, bytes int) {
 		c.items = slices.Delete(c.items, 0, 1)
 	}
 }
+
+func (c *cache[V]) clearValues() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.items, c.bytes = nil, 0
+}

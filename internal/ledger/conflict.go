@@ -91,10 +91,18 @@ func (l *Ledger) isSecondPreferred(found *conflict, segments []segment) (bool, e
 	return l.isProvenByChain(&found.second, segments, map[record.Checkpoint]bool{})
 }
 
+// findEpochEnd returns the proven last checkpoint of epoch, or nil.
+func (l *Ledger) findEpochEnd(epoch uint32) *record.Checkpoint {
+	if next := l.manifest.FindEpoch(epoch + 1); next != nil && next.Epoch > 0 {
+		return &next.GetProof().Checkpoint.Checkpoint
+	}
+	return nil
+}
+
 // isUnforgeable reports whether signed is valid, and retired keys cannot have produced it.
 func (l *Ledger) isUnforgeable(signed *record.SignedCheckpoint) bool {
-	next := l.manifest.FindEpoch(signed.Checkpoint.Epoch + 1)
-	endsEpoch := next != nil && next.Epoch > 0 && next.GetProof().Checkpoint.Checkpoint == signed.Checkpoint
+	end := l.findEpochEnd(signed.Checkpoint.Epoch)
+	endsEpoch := end != nil && *end == signed.Checkpoint
 	return (!epochs.IsForgeable(l.manifest, &signed.Checkpoint) || endsEpoch) && l.verifier.VerifyCheckpoint(signed) == nil
 }
 

@@ -91,6 +91,11 @@ func (x *index) closeIndex(flush bool) (err error) {
 			err = x.store.writeTable(table)
 		}
 	}
+	// Segments that an operator restores into a gap or pruned heights must count as unindexed, so that they are checked.
+	if stored := x.ledger.getStored(); flush && err == nil && len(x.store.state.covered.Subtract(stored...)) > 0 {
+		x.store.state.covered = x.store.state.covered.Intersect(stored...)
+		err = x.store.writeTable(new(postingTable))
+	}
 	if isCorruption(err) {
 		err = nil // The next process finds the corruption again, and rebuilds.
 	}
@@ -175,14 +180,31 @@ func (x *index) runIndexer() {
 	}
 }
 
-// runRebuilder indexes the unindexed heights. It is not part of runIndexer, because a read that
-// finds corruption waits for the writer, which may be waiting for the indexer.
+// addUnindexed makes lookups wait until the rebuilder has read heights.
+func (x *index) addUnindexed(heights Range) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.unindexed = x.unindexed.Add(heights)
+	x.broadcastLocked()
+}
+
+// runRebuilder indexes the unindexed heights, once it has checked their chain of digests. It is not part of
+// runIndexer, because a read that finds corruption waits for the writer, which may be waiting for the indexer.
 func (x *index) runRebuilder() {
+	l := x.ledger
+	var checked RangeSet
 	for {
 		x.mutex.RLock()
 		target, unindexed, changed := x.store, x.unindexed, x.changed
 		x.mutex.RUnlock()
 		if len(unindexed) > 0 {
+			if len(unindexed.Subtract(checked...)) > 0 {
+				if err := l.removeForgedSegments(unindexed); err != nil {
+					l.stop(fmt.Errorf("checking the chain of digests in ledger %s: %w", l.directory.path, err))
+					return
+				}
+				checked = unindexed
+			}
 			if x.rebuildTable(target, unindexed[0]) != nil {
 				return
 			}
@@ -190,6 +212,11 @@ func (x *index) runRebuilder() {
 		}
 		select {
 		case <-changed:
+		case <-l.deferredReached:
+			if l.runWrite(l.publishDeferredSegments) != nil {
+				return
+			}
+			checked = nil
 		case <-x.ledger.stopped:
 			return
 		}

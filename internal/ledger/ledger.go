@@ -11,7 +11,7 @@
 //
 //   - A height has one possible entry, because five seats signed it. So the index and the caches
 //     refer to heights, never to files, and stay valid when a segment is lost or fetched again.
-//   - Each height up to GetLastHeight is stored, pruned or in a gap. Segments are disjoint.
+//   - Each height up to GetLastHeight is stored, pruned or in a gap. Published segments are disjoint.
 //   - A stored entry is in the queue, or has its postings in the index, or is in the index's
 //     unindexed set, for which lookups wait. So a lookup misses no stored record.
 //   - A stored entry stays in memory until its chunk is written.
@@ -107,13 +107,15 @@ type Ledger struct {
 	entryCache cache[*heldEntry]
 	chunkCache cache[*rawChunk]
 	counters   counters
-	// appendedHeight is the last height that Append has queued since Open.
-	appendedHeight atomic.Uint64
+	// knownEpochHeight is a height up to which the manifest has every epoch: the last that Open verified or Append queued.
+	knownEpochHeight atomic.Uint64
 	// chunkReadSlots is a semaphore.
 	chunkReadSlots chan struct{}
 
 	// queued wakes the goroutine that writes the queue.
 	queued chan struct{}
+	// deferredReached wakes the goroutine that publishes deferred segments.
+	deferredReached chan struct{}
 	// stopped is closed with the first failure, or by Close. failed is closed by a failure only.
 	stopped, failed chan struct{}
 	goroutines      sync.WaitGroup
@@ -135,6 +137,7 @@ type Ledger struct {
 	stored      RangeSet      // guarded by mutex
 	pruned      RangeSet      // guarded by mutex
 	segments    []segment     // guarded by mutex; ascending
+	deferred    []segment     // guarded by mutex; ascending, and neither in segments nor in stored
 	recent      recentEntries // guarded by mutex
 }
 
@@ -156,6 +159,7 @@ func openWithLimits(fs vfs.FS, path string, m *manifest.Manifest, options Option
 		stopped:   make(chan struct{}),
 		failed:    make(chan struct{}),
 	}
+	l.deferredReached = make(chan struct{}, 1)
 	l.chunkReadSlots = make(chan struct{}, maxConcurrentChunkReads)
 	l.queueShrunk = sync.NewCond(&l.mutex)
 	l.entryCache.maxBytes, l.chunkCache.maxBytes = limits.entryCacheBytes, limits.chunkCacheBytes

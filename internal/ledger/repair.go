@@ -57,6 +57,9 @@ func (l *Ledger) recoverSegments() error {
 	if err := l.restoreQuarantinedEntries(); err != nil {
 		return err
 	}
+	if err := l.deferUnknownEpochs(); err != nil {
+		return err
+	}
 	// After a process crash, a file can be visible although its name is not yet durable.
 	return l.directory.syncNames()
 }

@@ -24,9 +24,8 @@ func (l *Ledger) verifyEntry(entry *record.LedgerEntry) error {
 }
 
 // verifyStoredEntry is verifyEntry, but accepts an entry of an epoch that the seat may have yet to learn.
-// The seat knows the epoch of each height up to the last one that it appended.
 func (l *Ledger) verifyStoredEntry(entry *record.LedgerEntry) error {
-	if entry.Checkpoint.Height > l.appendedHeight.Load() && l.manifest.FindEpoch(entry.Checkpoint.Epoch) == nil {
+	if entry.Checkpoint.Height > l.knownEpochHeight.Load() && l.manifest.FindEpoch(entry.Checkpoint.Epoch) == nil {
 		return nil
 	}
 	return l.verifyEntry(entry)
