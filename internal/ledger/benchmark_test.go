@@ -3,6 +3,9 @@ package ledger
 import (
 	"flag"
 	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"syscall"
@@ -12,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/ledger/ledgertest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -28,6 +32,25 @@ func openOnDisk(b *testing.B, path string) *Ledger {
 	opened, err := Open(vfs.Default, path, consortium.Manifest, Options{})
 	require.NoError(b, err)
 	return opened
+}
+
+// openGeneratedLedger opens the ledger in path with the manifest that ledgertest/generate wrote beside it.
+func openGeneratedLedger(tb testing.TB, path string) *Ledger {
+	m, err := config.LoadManifest(filepath.Join(path, "..", "consortium.toml"))
+	require.NoError(tb, err)
+	opened, err := Open(vfs.Default, path, m, Options{})
+	require.NoError(tb, err)
+	return opened
+}
+
+func TestBenchmarkOpensAGeneratedLedger(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "large")
+	output, err := exec.CommandContext(t.Context(), "go", "run", "./ledgertest/generate", "-jobs", "30", "-output-directory", path).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	l := openGeneratedLedger(t, filepath.Join(path, "ledger"))
+	defer l.Close()
+	_, err = l.ReadEntry(1)
+	require.NoError(t, err)
 }
 
 // BenchmarkAppend measures Append with all its background work, up to Close.
@@ -95,15 +118,27 @@ func reportLatencies(b *testing.B, lookup func() error) {
 	b.ReportMetric(float64(latencies[len(latencies)-1]), "max-ns")
 }
 
-// BenchmarkLargeLedger measures Open and lookups of random jobs in the ledger that -ledger names.
+// BenchmarkLargeLedger measures Open, an index rebuild and lookups of random jobs in the ledger that -ledger names.
 func BenchmarkLargeLedger(b *testing.B) {
 	if *largeLedgerPath == "" {
 		b.Skip("needs -ledger")
 	}
 	b.Run("open", func(b *testing.B) {
-		reportLatencies(b, func() error { return openOnDisk(b, *largeLedgerPath).Close() })
+		reportLatencies(b, func() error { return openGeneratedLedger(b, *largeLedgerPath).Close() })
 	})
-	l := openOnDisk(b, *largeLedgerPath)
+	b.Run("rebuild", func(b *testing.B) {
+		startCPU := getCPUTime(b)
+		for b.Loop() {
+			require.NoError(b, os.RemoveAll(filepath.Join(*largeLedgerPath, indexDirectoryName)))
+			l := openGeneratedLedger(b, *largeLedgerPath)
+			for l.GetStats().UnindexedHeights > 0 && l.Err() == nil {
+				time.Sleep(10 * time.Millisecond)
+			}
+			require.NoError(b, l.Close())
+		}
+		b.ReportMetric((getCPUTime(b)-startCPU).Seconds()/float64(b.N), "cpu-s/op")
+	})
+	l := openGeneratedLedger(b, *largeLedgerPath)
 	defer l.Close()
 	var requests []record.Request
 	for len(requests) < 3000 {
