@@ -25,6 +25,8 @@ const (
 	maxSearchCharge = 10 * time.Second
 	// searchBytesPerSecond lengthens the pause, and so bounds the responses that wait for a slow client.
 	searchBytesPerSecond = 2 << 20
+	// maxSearchedAcks bounds the memory of a search that skips pruned jobs.
+	maxSearchedAcks = 4 * deviceprotocol.MaxFindLimit
 	// maxListBytes leaves room for the job that exceeds it.
 	maxListBytes = deviceprotocol.MaxResponseBytes * 7 / 8
 )
@@ -75,29 +77,45 @@ func (s *Server) searchInTurn(ctx context.Context, owner record.Owner, reference
 	return response, err
 }
 
-// searchLedger lists the stored jobs, and states which others the list may lack.
+// searchLedger lists the stored jobs, and states which others the list may lack. A job with a stored assignment and
+// a pruned outcome does not count toward limit, so the search is repeated with more acks until the list is full.
 func (s *Server) searchLedger(ctx context.Context, owner record.Owner, reference string, limit int) (*devicev1.FindJobsResponse, error) {
+	for ackLimit := limit + 1; ; ackLimit *= 2 {
+		response, isFinal, err := s.searchNewestAcks(ctx, owner, reference, limit, ackLimit)
+		if err != nil || isFinal {
+			return response, err
+		}
+		if ackLimit >= maxSearchedAcks {
+			response.Truncated = true
+			return response, nil
+		}
+	}
+}
+
+// searchNewestAcks lists at most limit jobs of the newest ackLimit acks. isFinal is false if older acks may extend the list.
+func (s *Server) searchNewestAcks(ctx context.Context, owner record.Owner, reference string, limit, ackLimit int) (_ *devicev1.FindJobsResponse, isFinal bool, _ error) {
 	stored := s.config.Ledger
-	acks, earlierGaps, err := stored.FindByReference(owner, reference, limit+1)
+	acks, earlierGaps, err := stored.FindByReference(owner, reference, ackLimit)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	joinEpoch := s.config.Manifest.GetLatest().GetJoinEpoch(owner)
 	acks = slices.DeleteFunc(acks, func(ack *record.Ack) bool { return ack.Checkpoint.Checkpoint.Epoch < joinEpoch })
 	response, listBytes := new(devicev1.FindJobsResponse), 0
 	var oldestHeight uint64 // It stays 0 unless the list is truncated.
-	for index, ack := range acks {
-		if response.Truncated = index == limit || listBytes > maxListBytes || ctx.Err() != nil; response.Truncated {
+	for _, ack := range acks {
+		job, err := stored.FindJob(ack.Record.Request.JobID)
+		if errors.Is(err, ledger.ErrPruned) && ctx.Err() == nil {
+			continue // PrunedHeight covers it.
+		}
+		if response.Truncated = len(response.Jobs) == limit || listBytes > maxListBytes || ctx.Err() != nil; response.Truncated {
 			oldestHeight = ack.Checkpoint.Checkpoint.Height
 			break
 		}
-		job, err := stored.FindJob(ack.Record.Request.JobID)
-		if errors.Is(err, ledger.ErrPruned) {
-			continue // PrunedHeight covers it.
-		} else if errors.Is(err, ledger.ErrNotFound) {
+		if errors.Is(err, ledger.ErrNotFound) {
 			job = &ledger.Job{Ack: ack, Incomplete: true} // Its segment was lost just now.
 		} else if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		response.Jobs, response.Incomplete = append(response.Jobs, s.describeJob(job)), response.Incomplete || job.Incomplete
 		listBytes += proto.Size(response.Jobs[len(response.Jobs)-1])
@@ -108,5 +126,5 @@ func (s *Server) searchLedger(ctx context.Context, owner record.Owner, reference
 	for _, pruned := range stored.ListPruned() {
 		response.PrunedHeight = pruned.Last
 	}
-	return response, nil
+	return response, response.Truncated || len(acks) < ackLimit, nil
 }

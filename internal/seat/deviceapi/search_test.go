@@ -168,6 +168,39 @@ func TestSearchStatesTruncationAndPrunedHeight(t *testing.T) {
 	require.Equal(t, stored.GetLastHeight(), search(0).GetPrunedHeight())
 }
 
+// partlyPrunedLedger has the assignments of all jobs, but has pruned the outcomes of prunedJobs.
+type partlyPrunedLedger struct {
+	*ledger.Ledger
+	prunedJobs map[record.JobID]bool
+}
+
+func (l partlyPrunedLedger) FindJob(id record.JobID) (*ledger.Job, error) {
+	if l.prunedJobs[id] {
+		return nil, ledger.ErrPruned
+	}
+	return l.Ledger.FindJob(id)
+}
+
+func TestPrunedJobsDoNotCountTowardASearchLimit(t *testing.T) {
+	c := testconsortium.New()
+	stored, err := ledger.Open(vfs.NewMem(), "ledger", c.Manifest, ledger.Options{})
+	require.NoError(t, err)
+	defer stored.Close()
+	require.NoError(t, stored.Backfill(slices.Collect(ledgertest.GenerateEntries(c, ledgertest.Options{JobCount: 10, DeviceCount: 1, ReferenceCount: 1, MaxCostMs: 60}))))
+	prunedJobs := map[record.JobID]bool{}
+	for _, sequence := range []uint64{1, 5, 6, 7, 8, 9, 10} {
+		prunedJobs[record.JobID{Device: ledgertest.GetDeviceID(0), Sequence: sequence}] = true
+	}
+	for limit, isTruncated := range map[int]bool{2: true, 3: false} {
+		server := deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Backend: readerBackend{status: &devicev1.Status{Ready: true}}, Ledger: partlyPrunedLedger{stored, prunedJobs}})
+		body := newServerCall(c, server, 0)(devicev1connect.DeviceServiceFindJobsProcedure, fmt.Sprintf(`{"reference":%q,"limit":%d}`, ledgertest.FormatReference(1), limit)).Body
+		response := new(devicev1.FindJobsResponse)
+		require.NoError(t, protojson.Unmarshal(body.Bytes(), response))
+		require.Len(t, response.GetJobs(), limit)
+		require.Equal(t, isTruncated, response.GetTruncated())
+	}
+}
+
 // refilledLedger closes its gaps as soon as a search has read the entries.
 type refilledLedger struct {
 	*ledger.Ledger
