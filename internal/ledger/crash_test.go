@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -255,9 +256,12 @@ func TestCrashDuringSalvageLosesNoValidChunk(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	writeFile(t, fs, tiny.path, tiny.data)
 	invertByte(t, fs, tiny.path, int(tiny.chunks[1].offset))
+	var mutex sync.Mutex // The index rebuild reads the segment concurrently.
 	var crashes []*vfs.MemFS
 	l := openLedger(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if !strings.Contains(op.Path, indexDirectoryName) {
+			mutex.Lock()
+			defer mutex.Unlock()
 			crashes = append(crashes, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(uint64(len(crashes)), 0))}))
 		}
 		return nil
