@@ -53,7 +53,7 @@ func (d directory) readPruned() (RangeSet, error) {
 // Prune deletes the sealed segments that end at or below throughHeight, with their index keys. It
 // first reads and syncs their copies in the archive at path, and deletes nothing if that fails for one.
 // It keeps the heights from the assignment of the oldest job whose outcome the archive lacks on, so that either
-// the ledger or the archive gives each certificate.
+// the ledger or the archive gives each certificate. It also keeps the votes and outcomes within MaxJobAgeMs above a gap.
 // With throughHeight 0 it prunes the segments up to the first one that the archive lacks.
 // The heights of a gap become pruned too if the archive holds them, since no peer may have them.
 func (l *Ledger) Prune(ctx context.Context, archiveFS vfs.FS, path string, throughHeight uint64) (Summary, error) {
@@ -118,7 +118,12 @@ func (l *Ledger) selectPrunable(ctx context.Context, archive directory, throughH
 		if err != nil {
 			return nil, nil, err
 		}
-		kept = kept.Add(Range{settledHeight + 1, heights.Last})
+		afterGap, err := l.findHeightsAfterGap(ctx, copies, heights)
+		if err != nil {
+			return nil, nil, err
+		}
+		// The gaps among those heights are still closed, since the seat has none of their records to keep.
+		kept = kept.Add(Range{settledHeight + 1, heights.Last}).Add(RangeSet(nil).Add(afterGap).Subtract(gaps...)...)
 	}
 	if remaining := gaps.Intersect(kept...); len(remaining) > 0 {
 		l.logger.Warn("archived heights stay a gap, since a job or a snapshot is pending at the archive's end; if no peer has them, "+

@@ -21,6 +21,8 @@ type pruneScan struct {
 	copies *Reader
 	// candidates holds the heights that have a verified copy, and is not empty.
 	candidates RangeSet
+	// verified holds the heights that isArchived has found.
+	verified RangeSet
 	// openJobs holds the height of each open job's assignment.
 	openJobs map[record.JobID]uint64
 	// last is the checkpoint of the last entry that was applied.
@@ -41,13 +43,71 @@ func (l *Ledger) findLastSettledHeight(ctx context.Context, copies *Reader, cand
 	if err := l.persistEpochFile(copies.directory, scan.last.Epoch); err != nil {
 		return 0, fmt.Errorf("archive %s has no valid %s; archive first: %w", copies.directory.path, epochs.FileName, err)
 	}
-	if RangeSet(l.ListPruned()).contains(candidates.getLast() + 1) {
-		return settledHeight, nil // The open jobs continue in the archive with which that height was pruned.
+	// Only a job that spans the pruned heights can then still get a certificate from the ledger.
+	precedesPruned := RangeSet(l.ListPruned()).contains(candidates.getLast() + 1)
+	for id, height := range scan.openJobs {
+		isKept := height <= settledHeight
+		if isKept && precedesPruned {
+			if isKept, err = scan.hasUnarchivedCertificate(ctx, id); err != nil {
+				return 0, err
+			}
+		}
+		if isKept {
+			settledHeight = height - 1
+		}
 	}
-	for _, height := range scan.openJobs {
-		settledHeight = min(settledHeight, height-1)
+	return scan.excludeAccusedJobs(ctx, settledHeight)
+}
+
+// hasUnarchivedCertificate reports whether the ledger gives the certificate of job id, and the archive does not.
+func (s *pruneScan) hasUnarchivedCertificate(ctx context.Context, id record.JobID) (bool, error) {
+	job, err := s.ledger.FindJob(id)
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	} else if err != nil || job.Certificate == nil {
+		return false, err
 	}
-	return settledHeight, nil
+	outcomeHeight := job.Certificate.Outcome.Checkpoint.Checkpoint.Height
+	heights := RangeSet{{outcomeHeight, outcomeHeight}}
+	for _, vote := range job.Certificate.Outcome.Record.Votes {
+		heights = heights.Add(Range{vote.Height, vote.Height})
+	}
+	isArchived, err := s.isArchived(ctx, heights)
+	return !isArchived, err
+}
+
+// isArchived reports whether the archive has a valid copy of all heights, which it makes durable.
+func (s *pruneScan) isArchived(ctx context.Context, heights RangeSet) (bool, error) {
+	heights = heights.Subtract(s.verified...)
+	found, err := s.ledger.findArchivedHeights(ctx, s.copies, heights)
+	s.verified = s.verified.Add(found...)
+	return len(heights.Subtract(found...)) == 0, err
+}
+
+// findHeightsAfterGap returns the first of heights, up to the last that may hold a record of a job which was
+// assigned below them. The range is empty if the preceding height is pruned, or there is none.
+func (l *Ledger) findHeightsAfterGap(ctx context.Context, copies *Reader, heights Range) (Range, error) {
+	found := Range{heights.First, heights.First - 1}
+	if heights.First == 1 || RangeSet(l.ListPruned()).contains(heights.First-1) {
+		return found, nil
+	}
+	var deadlineMs uint64
+	for entry, err := range (&pruneScan{ledger: l, copies: copies}).readCopies(ctx, heights) {
+		if err != nil {
+			return Range{}, err
+		}
+		if deadlineMs = cmp.Or(deadlineMs, entry.Checkpoint.ClockMs+MaxJobAgeMs); entry.Checkpoint.ClockMs > deadlineMs {
+			break
+		}
+		if slices.ContainsFunc(entry.Records, continuesJob) {
+			found.Last = entry.Checkpoint.Height
+		}
+	}
+	return found, nil
+}
+
+func continuesJob(item record.Record) bool {
+	return item.Tag() == record.TagVoteBatch || item.Tag() == record.TagExtension || item.Tag() == record.TagOutcome
 }
 
 // applyLastCandidates finds the jobs that are open at the last candidate. It returns that height, or the one
