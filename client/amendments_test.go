@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -283,9 +282,8 @@ func TestTokenOfAPredecessorKeepsItsName(t *testing.T) {
 	require.NoError(t, err)
 	identity, err := client.LoadIdentity(directory, amended)
 	require.NoError(t, err)
-	var violation error
-	if strings.HasPrefix(identity.FormatToken(amended, 0), "rail/") {
-		violation = errors.New("the token has the name of the newcomer")
-	}
-	knownbug.ExpectFailure(t, "N19-5", violation)
+	require.Regexp(t, "^owner2/device/camera/", identity.FormatToken(amended, 0))
+	newcomer, err := client.CreateIdentity(t.TempDir(), amended, cameraPrincipal)
+	require.NoError(t, err)
+	require.Regexp(t, "^rail/device/camera/", newcomer.FormatToken(amended.FindEpoch(0), 0))
 }

@@ -42,8 +42,8 @@ func FuzzIdentityFile(f *testing.F) {
 	m := testconsortium.New().Manifest
 	f.Add([]byte(`{"version":1,"consortium_id":"` + m.ID().String() + `","owner":"owner1","role":"reader","name":"analyst"}`))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if principal, err := parseIdentityFile(content, m); err == nil {
-			require.NoError(t, codec.Validate(&principal))
+		if identity, err := parseIdentityFile(content, m); err == nil {
+			require.NoError(t, codec.Validate(&identity.Principal))
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -46,7 +47,7 @@ type Device struct {
 	// resumeWindow is the window after the first ack that follows a refusal, or 0.
 	resumeWindow int
 	openCount    int
-	// resumed holds the jobs taken over from dead processes, until Resume returns them.
+	// resumed holds the jobs taken over from dead processes, until Resume returns them. Only those takeovers bound it.
 	resumed []*Handle
 	// changedJobs wait for storeChangedJobs. It is nil unless a goroutine is about to call that.
 	changedJobs map[*Handle]struct{}
@@ -99,6 +100,16 @@ func (c *Client) OpenDevice(ctx context.Context, directory string) (*Device, err
 
 // GetIdentity returns the device's identity, which also reads its owner's jobs.
 func (d *Device) GetIdentity() Identity { return d.identity }
+
+// findManifest returns the manifest that names the device's owner.
+func (d *Device) findManifest() *manifest.Manifest {
+	return d.identity.FindManifest(d.shard.client.manifest)
+}
+
+// formatName returns owner/device.
+func (d *Device) formatName() string {
+	return d.findManifest().Owners[d.id.Owner].Name + "/" + d.id.Name
+}
 
 // Start gives job the device's next sequence and returns without waiting for the network. From then
 // on the Client submits, uploads and collects the job, through refusals and failovers, until it has

@@ -20,9 +20,10 @@ const (
 	outboxDirectoryName = "outbox"
 	stateFileName       = "state"
 	homeFileName        = "home"
+	lockHolderFileName  = "lock-holder"
 	inputExtension      = ".input"
 	progressExtension   = ".progress"
-	// fileVersion is that of the home, progress, unsent and failure files, and of the state of releases up to 06d8b20.
+	// fileVersion is that of the home, lock holder, progress, unsent and failure files, and of the state of releases up to 06d8b20.
 	fileVersion  = 1
 	stateVersion = 2
 )
@@ -53,8 +54,10 @@ type outboxDirectory struct {
 	claimed    map[uint64]bool
 	claimsPath string
 	claimsFile *os.File
-	// isLockStalled is true from a timeout of the directory's flock until this process next gets it.
-	isLockStalled bool
+	// isLockStalled is true from a timeout of the directory's flock until that has another holder than lastLockHolder.
+	isLockStalled  bool
+	lastLockHolder lockHolder
+	lockHolderPath string
 	// storedHome is what this process last read from the home file, or wrote to it.
 	storedHome record.Endpoint
 }
@@ -68,6 +71,7 @@ func newOutboxDirectory(deviceDirectory string, consortium record.ConsortiumID, 
 		checksumPrefix: codec.Append(consortium[:], &device),
 		claimed:        map[uint64]bool{},
 		claimsPath:     filepath.Join(deviceDirectory, claimsFileName),
+		lockHolderPath: filepath.Join(deviceDirectory, lockHolderFileName),
 	}
 }
 

@@ -180,7 +180,7 @@ func (h *Handle) Collect(ctx context.Context) (*Result, error) {
 	case h.ack == nil:
 		return nil, h.describeRefusal(ctx.Err())
 	default:
-		return nil, fmt.Errorf("job %s is acked but has no outcome yet: %w", h.device.shard.client.GetManifest().FormatJobID(h.request.JobID), ctx.Err())
+		return nil, fmt.Errorf("job %s is acked but has no outcome yet: %w", h.device.findManifest().FormatJobID(h.request.JobID), ctx.Err())
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -30,6 +31,8 @@ const (
 type Identity struct {
 	Principal record.Principal
 	Key       ed25519.PrivateKey
+	// ownerName is that of identity.json, or empty. Principal has only the seat, which may have had several owners.
+	ownerName string
 }
 
 // identityFile is the content of identity.json.
@@ -61,6 +64,17 @@ func (i Identity) validate() error {
 // GetPublicKey returns the key that the owner must enroll.
 func (i Identity) GetPublicKey() record.PublicKey { return record.GetPublicKey(i.Key) }
 
+// FindManifest returns the newest manifest known to m in which the identity's owner has its seat. Its FormatJobID
+// names that owner, also after a replacement. An identity that has no directory belongs to the newest epoch.
+func (i Identity) FindManifest(m *manifest.Manifest) *manifest.Manifest {
+	for _, known := range slices.Backward(m.ListEpochs()) {
+		if i.ownerName == "" || known.Owners[i.Principal.Owner].Name == i.ownerName {
+			return known
+		}
+	}
+	return m.GetLatest()
+}
+
 func (i Identity) signReadAuthorization(m *manifest.Manifest, seat record.Owner) record.Signature {
 	return m.ID().Sign(i.Key, &record.ReadAuthorization{Principal: i.Principal, Seat: seat})
 }
@@ -68,7 +82,7 @@ func (i Identity) signReadAuthorization(m *manifest.Manifest, seat record.Owner)
 // FormatToken returns the bearer token for reads from seat. It is valid at that seat alone, until the
 // key is replaced or revoked, and cannot submit jobs.
 func (i Identity) FormatToken(m *manifest.Manifest, seat record.Owner) string {
-	return deviceprotocol.FormatToken(m, i.Principal, i.signReadAuthorization(m, seat))
+	return deviceprotocol.FormatToken(i.FindManifest(m), i.Principal, i.signReadAuthorization(m, seat))
 }
 
 // CreateIdentity stores a new key for principal in directory, which it creates if necessary. It
@@ -77,7 +91,8 @@ func CreateIdentity(directory string, m *manifest.Manifest, principal record.Pri
 	if err := validatePrincipal(principal); err != nil {
 		return Identity{}, err
 	}
-	content, err := json.MarshalIndent(identityFile{identityVersion, record.Digest(m.ID()), m.GetLatest().Owners[principal.Owner].Name, principal.Role, principal.Name}, "", "  ")
+	ownerName := m.GetLatest().Owners[principal.Owner].Name
+	content, err := json.MarshalIndent(identityFile{identityVersion, record.Digest(m.ID()), ownerName, principal.Role, principal.Name}, "", "  ")
 	if err = errors.Join(err, os.MkdirAll(directory, 0o700)); err != nil {
 		return Identity{}, err
 	}
@@ -88,7 +103,7 @@ func CreateIdentity(directory string, m *manifest.Manifest, principal record.Pri
 	if err == nil {
 		err = config.ReplaceFile(filepath.Join(directory, identityFileName), append(content, '\n'), 0o644)
 	}
-	return Identity{principal, key}, err
+	return Identity{principal, key, ownerName}, err
 }
 
 // LoadIdentity reads the identity that CreateIdentity stored in directory. It makes the epochs that
@@ -102,7 +117,7 @@ func LoadIdentity(directory string, m *manifest.Manifest) (Identity, error) {
 		return Identity{}, err
 	}
 	epochsErr := epochs.LoadFile(vfs.Default, directory, m)
-	principal, err := parseIdentityFile(content, m)
+	identity, err := parseIdentityFile(content, m)
 	if err != nil && (epochsErr == nil || !errors.Is(err, ErrUnknownOwner)) {
 		return Identity{}, errors.Join(fmt.Errorf("%s: %w", path, err), epochsErr)
 	} else if errors.As(epochsErr, new(*fs.PathError)) {
@@ -110,27 +125,28 @@ func LoadIdentity(directory string, m *manifest.Manifest) (Identity, error) {
 	} else if epochsErr != nil {
 		return Identity{}, fmt.Errorf("%w; delete that file, and the device fetches its content again", epochsErr)
 	}
-	key, err := config.LoadKey(filepath.Join(directory, keyFileName))
-	return Identity{principal, key}, err
+	identity.Key, err = config.LoadKey(filepath.Join(directory, keyFileName))
+	return identity, err
 }
 
-func parseIdentityFile(content []byte, m *manifest.Manifest) (record.Principal, error) {
+// parseIdentityFile returns an Identity without its Key.
+func parseIdentityFile(content []byte, m *manifest.Manifest) (Identity, error) {
 	var file identityFile
 	decoder := json.NewDecoder(config.NewTextReader(bytes.NewReader(content)))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&file); err != nil {
-		return record.Principal{}, err
+		return Identity{}, err
 	}
 	if file.Version != identityVersion {
-		return record.Principal{}, fmt.Errorf("version is %d, but this program reads version %d", file.Version, identityVersion)
+		return Identity{}, fmt.Errorf("version is %d, but this program reads version %d", file.Version, identityVersion)
 	}
 	if file.ConsortiumID != record.Digest(m.ID()) {
-		return record.Principal{}, fmt.Errorf("the identity belongs to consortium %s, but the manifest is that of %s", file.ConsortiumID, m.ID())
+		return Identity{}, fmt.Errorf("the identity belongs to consortium %s, but the manifest is that of %s", file.ConsortiumID, m.ID())
 	}
 	owner, err := m.FindOwnerInAnyEpoch(file.Owner)
 	if err != nil {
-		return record.Principal{}, fmt.Errorf("%w: %w", ErrUnknownOwner, err)
+		return Identity{}, fmt.Errorf("%w: %w", ErrUnknownOwner, err)
 	}
 	principal := record.Principal{Owner: owner, Role: file.Role, Name: file.Name}
-	return principal, validatePrincipal(principal)
+	return Identity{Principal: principal, ownerName: file.Owner}, validatePrincipal(principal)
 }

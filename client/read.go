@@ -85,7 +85,7 @@ func (c *Client) fetchJob(ctx context.Context, identity Identity, id record.JobI
 	case best == nil, errors.Is(err, ErrArchived), errors.Is(err, ErrUnauthorized):
 		return nil, err
 	case options.Wait:
-		return nil, &RefusedError{RetryAfter: minRetryDelay, Reason: "the seats show no outcome of job " + c.GetManifest().FormatJobID(id) + " yet", cause: ctx.Err()}
+		return nil, &RefusedError{RetryAfter: minRetryDelay, Reason: "the seats show no outcome of job " + identity.FindManifest(c.manifest).FormatJobID(id) + " yet", cause: ctx.Err()}
 	}
 	best.MayHaveOutcome = countOutcomeDenials(replies) < question.getQuorum()
 	return best, nil

@@ -22,7 +22,7 @@ import (
 func (d *Device) Resubmit(ctx context.Context, id record.JobID, job Job) (*Handle, error) {
 	c := d.shard.client
 	if err := codec.Validate(&id); err != nil || id.Device != d.id || id.Sequence == 0 {
-		return nil, fmt.Errorf("%w: the job ID must be %s/%s/SEQUENCE, with a sequence from 1", ErrInvalidJob, c.GetManifest().Owners[d.id.Owner].Name, d.id.Name)
+		return nil, fmt.Errorf("%w: the job ID must be %s/SEQUENCE, with a sequence from 1", ErrInvalidJob, d.formatName())
 	}
 	refusal := c.FetchAmendments(ctx, job)
 	m := c.GetManifest()

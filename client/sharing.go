@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
-	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 )
 
 // This file lets the processes of one directory share the uplink. Each writes the progress of its uploads,
@@ -70,7 +69,8 @@ func (d *Device) watchForeignJob(h *Handle) {
 
 func (d *Device) pollForeignJobs() {
 	s := d.shard
-	for interval := minForeignPollInterval; precisetimer.SleepUnlessCanceled(s.client.ctx, interval); {
+	var throttle pollThrottle
+	for interval := minForeignPollInterval; throttle.sleep(s.client.ctx, interval); {
 		s.mutex.Lock()
 		jobs := slices.Collect(maps.Values(d.foreignJobs))
 		if len(jobs) == 0 {
@@ -124,8 +124,8 @@ func (h *Handle) pollForeignJob() (completed bool) {
 // waitForForeignInputs keeps a process from exiting before the inputs of the foreign jobs that precede h have
 // moved. It has started their deadlines, and their own processes may be stopped.
 func (h *Handle) waitForForeignInputs(ctx context.Context) {
-	for h.assistEarlierJobs() {
-		if !precisetimer.SleepUnlessCanceled(ctx, maxForeignPollInterval/10) {
+	for throttle := new(pollThrottle); h.assistEarlierJobs(); {
+		if !throttle.sleep(ctx, maxForeignPollInterval/10) {
 			return
 		}
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/client"
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 )
 
@@ -59,10 +58,7 @@ func TestStoppedLockHolderIsDetectedBesideABusyProcess(t *testing.T) {
 		_, busy := f.openProcess(directory)
 		_, waiting := f.openProcess(directory)
 		f.setAllDown(true)
-		lock, err := os.Open(filepath.Join(directory, "outbox"))
-		require.NoError(t, err)
-		defer lock.Close()
-		require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+		lockOutbox(t, directory)
 		hookFileSystem(busy, func(operation, _ string) error {
 			if operation == "write" {
 				time.Sleep(317 * time.Millisecond)
@@ -163,7 +159,7 @@ func TestInlineInputOfAProcessWithoutANetworkGetsAnAssistant(t *testing.T) {
 }
 
 func TestStartOutlastsRepeatedAborts(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		_, device := f.openProcess(f.createDirectory())
 		var abortCount atomic.Int32
 		hookFileSystem(device, func(operation, path string) error {
@@ -172,10 +168,49 @@ func TestStartOutlastsRepeatedAborts(t *testing.T) {
 			}
 			return nil
 		})
-		_, err := device.Start(f.newJob())
-		if err != nil {
-			require.ErrorContains(t, err, "aborted")
+		f.runJob(device, f.newJob())
+	})
+}
+
+// lockOutbox takes the directory's flock as a stopped process would hold it.
+func lockOutbox(t *testing.T, directory string) *os.File {
+	lock, err := os.Open(filepath.Join(directory, "outbox"))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = lock.Close() })
+	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	return lock
+}
+
+func TestLockOfALaterHolderIsNotBypassed(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory := f.createDirectory()
+		f.runProcess(directory)
+		_, waiting := f.openProcess(directory)
+		_, other := f.openProcess(directory)
+		lock := lockOutbox(t, directory)
+		f.resumeJobs(waiting, 0)
+		require.NoError(t, lock.Close())
+		f.resumeJobs(other, 0)
+		lock = lockOutbox(t, directory)
+		const holdTime = 500 * time.Millisecond
+		time.AfterFunc(holdTime, func() { _ = lock.Close() })
+		startedAt := time.Now()
+		f.resumeJobs(waiting, 0)
+		require.GreaterOrEqual(t, time.Since(startedAt), holdTime)
+	})
+}
+
+func TestResumeReturnsMoreJobsThanAnOutboxHolds(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		const roundCount, jobsPerRound = 33, 32
+		directory := f.createDirectory()
+		_, gateway := f.openProcess(directory)
+		for range roundCount {
+			f.queueOffline(directory, jobsPerRound, 10)
+			f.runJob(gateway, f.newJob())
+			time.Sleep(time.Second)
 		}
-		knownbug.ExpectFailure(t, "N19-7", err)
+		f.resumeJobs(gateway, roundCount*jobsPerRound)
+		f.resumeJobs(gateway, 0)
 	})
 }

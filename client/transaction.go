@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
 )
 
 // This file changes the state file atomically, without ever depending on another process.
@@ -23,10 +26,12 @@ const (
 	stagingPrefix = ".staging-"
 	// unlockedPrefix begins the staging files of a transaction that lacks the flock.
 	unlockedPrefix = stagingPrefix + "unlocked-"
-	// lockTimeout is how long one transaction may delay another. It doubles each time that the waiting one was aborted.
-	lockTimeout      = time.Second
-	lockPollInterval = 2 * time.Millisecond
-	maxAttemptCount  = 8
+	// lockTimeout is how long one transaction may delay another. It doubles with each abort of the waiting one, up to maxLockTimeoutShift times.
+	lockTimeout         = time.Second
+	maxLockTimeoutShift = 7
+	lockPollInterval    = 2 * time.Millisecond
+	// transactionTimeout bounds the repetition of an aborted transaction.
+	transactionTimeout = 10 * time.Minute
 )
 
 var (
@@ -44,19 +49,22 @@ type transaction struct {
 	stagingError error
 }
 
-// runTransaction calls run until no other process aborts it.
+// runTransaction calls run until no other process aborts it, or transactionTimeout has passed since the first abort.
 func (o *outboxDirectory) runTransaction(run func(*transaction) error) (err error) {
-	for attemptIndex := range maxAttemptCount {
-		current := &transaction{directory: o}
-		if err = current.begin(lockTimeout << attemptIndex); err == nil {
+	var deadline time.Time
+	for abortCount := 0; ; abortCount++ {
+		current, shift := &transaction{directory: o}, min(abortCount, maxLockTimeoutShift)
+		if err = current.begin(lockTimeout << shift); err == nil {
 			err = run(current)
 		}
-		current.end()
-		if !errors.Is(err, errAborted) {
-			break
+		if current.end(); abortCount == 0 {
+			deadline = time.Now().Add(transactionTimeout)
 		}
+		if !errors.Is(err, errAborted) || time.Now().After(deadline) {
+			return err
+		}
+		time.Sleep(addJitter(lockPollInterval << shift))
 	}
-	return err
 }
 
 func (t *transaction) begin(timeout time.Duration) (err error) {
@@ -86,16 +94,17 @@ func (t *transaction) begin(timeout time.Duration) (err error) {
 func (t *transaction) waitForLock(timeout time.Duration) error {
 	o := t.directory
 	var previousPaths []string
-	for checkAt, isFirstCheck := time.Now(), true; ; time.Sleep(addJitter(lockPollInterval)) {
-		if err := unix.Flock(int(t.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
-			o.isLockStalled = false
-			return nil
-		} else if !errors.Is(err, unix.EWOULDBLOCK) && !errors.Is(err, unix.EINTR) {
-			return fmt.Errorf("lock %s: %w", o.path, err)
+	var throttle pollThrottle
+	for checkAt, isFirstCheck := time.Now(), true; ; throttle.sleep(context.Background(), addJitter(lockPollInterval)) {
+		if isLocked, err := t.tryLock(); isLocked || err != nil {
+			return err
 		}
 		isDue := !time.Now().Before(checkAt)
 		if !isDue && !o.isLockStalled {
 			continue
+		}
+		if holder := o.readLockHolder(); holder != o.lastLockHolder {
+			o.lastLockHolder, o.isLockStalled, isDue, isFirstCheck = holder, false, true, true
 		}
 		paths, err := t.listOtherStagingPaths()
 		if err != nil || o.isLockStalled && len(paths) == 0 {
@@ -109,6 +118,33 @@ func (t *transaction) waitForLock(timeout time.Duration) error {
 			previousPaths, checkAt, isFirstCheck = paths, time.Now().Add(timeout), false
 		}
 	}
+}
+
+// tryLock reports whether it got the flock.
+func (t *transaction) tryLock() (bool, error) {
+	o := t.directory
+	if err := unix.Flock(int(t.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) || errors.Is(err, unix.EINTR) {
+		return false, nil
+	} else if err != nil {
+		return false, fmt.Errorf("lock %s: %w", o.path, err)
+	}
+	o.isLockStalled = false
+	holder := lockHolder(newLocalID())
+	o.writeUnsyncedFile(o.lockHolderPath, &holder)
+	return true, nil
+}
+
+// lockHolder is a random number for each acquisition of the flock. The staging files cannot tell two holders apart,
+// since neither has one at its start or end.
+type lockHolder uint64
+
+// Code lists the stored fields.
+func (h *lockHolder) Code(c *codec.Codec) { c.Uint64((*uint64)(h)) }
+
+// readLockHolder returns 0 after an error, which can only cause a needless abort.
+func (o *outboxDirectory) readLockHolder() (holder lockHolder) {
+	_, _ = o.loadFile(o.lockHolderPath, &holder)
+	return holder
 }
 
 func filterLockedPaths(paths []string) []string {

@@ -47,12 +47,10 @@ func (d *Device) addResumed(h *Handle) {
 	if h.isInputUnread {
 		d.shard.startGoroutine(h.reloadInput)
 	}
-	if len(d.resumed) >= maxDirectoryJobs {
+	if len(d.resumed) == cap(d.resumed) {
 		d.dropUnauthorizedHandles()
 	}
-	if len(d.resumed) < max(maxDirectoryJobs, d.openCount) {
-		d.resumed = append(d.resumed, h)
-	}
+	d.resumed = append(d.resumed, h)
 }
 
 func (d *Device) dropUnauthorizedHandles() {
@@ -70,5 +68,5 @@ func (d *Device) awaitHandles(handles ...*Handle) {
 }
 
 func (d *Device) describeUnauthorized() error {
-	return fmt.Errorf("%w: device %s/%s is not enrolled with key %s, or is revoked", ErrUnauthorized, d.shard.client.GetManifest().Owners[d.id.Owner].Name, d.id.Name, d.identity.GetPublicKey())
+	return fmt.Errorf("%w: device %s is not enrolled with key %s, or is revoked", ErrUnauthorized, d.formatName(), d.identity.GetPublicKey())
 }

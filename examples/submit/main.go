@@ -45,6 +45,7 @@ func runJobs(manifestPath, deviceDirectory, kernel string, inputPaths []string, 
 	if err != nil {
 		return err
 	}
+	m = device.GetIdentity().FindManifest(m) // The founding manifest lacks the name of an owner that joined later.
 
 	handles := make([]*client.Handle, len(inputPaths))
 	for index, path := range inputPaths {

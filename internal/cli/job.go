@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,21 +36,25 @@ func newStateReport(m *manifest.Manifest, state *client.JobState) *jobReport {
 	return report
 }
 
-// requireOwnJob explains a denial that no enrollment would change.
-func (f *credentialFlags) requireOwnJob(s *session, id record.JobID) error {
-	if owner := s.identity.Principal.Owner; id.Device.Owner != owner {
-		return fmt.Errorf("not authorized: %s holds a credential of %s, which reads only that owner's jobs", f.directory, s.manifest.Owners[owner].Name)
+// requireOwnJob explains a denial that no enrollment would change. It compares names, since a seat may have had several owners.
+func (f *credentialFlags) requireOwnJob(s *session, idText string) error {
+	if !strings.HasPrefix(idText, s.getOwnerName()+"/") {
+		return fmt.Errorf("not authorized: %s holds a credential of %s, which reads only that owner's jobs", f.directory, s.getOwnerName())
 	}
 	return nil
 }
 
 func (f *credentialFlags) fetchJob(ctx context.Context, s *session, idText string, options client.ReadOptions) (*client.JobState, error) {
-	id, err := s.manifest.ParseJobID(idText)
+	id, err := s.manifest.ParseJobIDInAnyEpoch(idText)
 	if err != nil {
 		return nil, codedError{exitUsage, err}
 	}
+	denial := f.requireOwnJob(s, idText)
+	if denial != nil && id.Device.Owner == s.identity.Principal.Owner {
+		return nil, denial // A request names only the seat, so the answer would be about the credential's own job.
+	}
 	state, err := s.GetJob(ctx, s.identity, id, options)
-	if denial := f.requireOwnJob(s, id); denial != nil && errors.Is(err, client.ErrUnauthorized) {
+	if denial != nil && errors.Is(err, client.ErrUnauthorized) {
 		return nil, denial
 	}
 	if err != nil {
@@ -154,7 +159,7 @@ func (o *jobFindOptions) run(ctx context.Context, out *console, s *session) erro
 	case isIncomplete:
 		return codedError{exitIncomplete, fmt.Errorf("%w\n\"tallyport audit certificates\" exports older jobs from an owner's archive", incomplete)}
 	case len(states) == 0 && !o.asJSON:
-		out.logf("no job of %s has the reference %s; the search is exact", s.manifest.Owners[s.identity.Principal.Owner].Name, strconv.Quote(o.reference))
+		out.logf("no job of %s has the reference %s; the search is exact", s.getOwnerName(), strconv.Quote(o.reference))
 	}
 	return nil
 }

@@ -75,5 +75,5 @@ func (o *jobInputOptions) loadRequest(ctx context.Context, out *console, s *sess
 	if err != nil {
 		return nil, err
 	}
-	return &proof.Request, o.requireOwnJob(s, proof.Request.JobID)
+	return &proof.Request, o.requireOwnJob(s, s.manifest.FindEpoch(proof.GetEpoch()).FormatJobID(proof.Request.JobID))
 }

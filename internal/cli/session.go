@@ -42,6 +42,7 @@ func (f *credentialFlags) load(ctx context.Context) (*manifest.Manifest, client.
 // session is a client with a credential.
 type session struct {
 	*client.Client
+	// manifest is the result of identity.FindManifest, so it names the credential's owner.
 	manifest *manifest.Manifest
 	identity client.Identity
 }
@@ -62,7 +63,7 @@ func (f *credentialFlags) runSession(ctx context.Context, timeout time.Duration,
 	if err != nil {
 		return err
 	}
-	s := &session{client.New(m, client.Options{}), m, identity}
+	s := &session{client.New(m, client.Options{}), identity.FindManifest(m), identity}
 	defer s.Close()
 	err = run(ctx, s)
 	_ = config.WriteEpochFile(f.directory, m) // The directory of a reader may be read-only.
@@ -73,9 +74,19 @@ func (f *credentialFlags) runSession(ctx context.Context, timeout time.Duration,
 		return fmt.Errorf("%w\n\"tallyport audit certificates\" exports its certificate from an owner's archive", err)
 	}
 	if errors.Is(err, client.ErrUnauthorized) {
-		principal := identity.Principal
-		return fmt.Errorf("%w\nOwner %s enrolls it with: tallyport %s enroll --config seat.toml --name %s --public-key %s",
-			err, m.Owners[principal.Owner].Name, principal.Role, principal.Name, identity.GetPublicKey())
+		return fmt.Errorf("%w\n%s", err, s.explainUnauthorized())
 	}
 	return err
 }
+
+// explainUnauthorized says how the credential can be enrolled, or why it cannot.
+func (s *session) explainUnauthorized() string {
+	principal, ownerName := s.identity.Principal, s.getOwnerName()
+	if currentName := s.manifest.GetLatest().Owners[principal.Owner].Name; currentName != ownerName {
+		return fmt.Sprintf("Owner %s has left the consortium, and %s has its seat", ownerName, currentName)
+	}
+	return fmt.Sprintf("Owner %s enrolls it with: tallyport %s enroll --config seat.toml --name %s --public-key %s",
+		ownerName, principal.Role, principal.Name, s.identity.GetPublicKey())
+}
+
+func (s *session) getOwnerName() string { return s.manifest.Owners[s.identity.Principal.Owner].Name }

@@ -19,9 +19,9 @@ const (
 )
 
 // FormatToken returns owner/role/name/signature, where signature covers the principal's
-// record.ReadAuthorization for one seat.
+// record.ReadAuthorization for one seat. The owner has its name in m.
 func FormatToken(m *manifest.Manifest, principal record.Principal, signature record.Signature) string {
-	return fmt.Sprintf("%s/%s/%s/%x", m.GetLatest().Owners[principal.Owner].Name, principal.Role, principal.Name, signature[:])
+	return fmt.Sprintf("%s/%s/%s/%x", m.Owners[principal.Owner].Name, principal.Role, principal.Name, signature[:])
 }
 
 // ParseToken is the inverse of FormatToken.
