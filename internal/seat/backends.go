@@ -1,13 +1,9 @@
 package seat
 
 import (
-	"context"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kaldmark-port/tallyport/internal/buildinfo"
-	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
@@ -115,18 +111,4 @@ func convertOwnerStatus(owner *scheduler.OwnerStatus) *devicev1.OwnerStatus {
 		status.Standing = append(status.Standing, &devicev1.Standing{Score: float64(scoreMilli) / 1000, Suspect: owner.Suspects[index]})
 	}
 	return status
-}
-
-// operatorLedger adds the epoch proofs to each archive, without which its entries do not verify.
-type operatorLedger struct {
-	*ledger.Ledger
-	seat *seat
-}
-
-func (l operatorLedger) Archive(ctx context.Context, fs vfs.FS, path string) (ledger.Summary, error) {
-	summary, err := l.Ledger.Archive(ctx, fs, path)
-	if err == nil {
-		err = config.WriteEpochFile(path, l.seat.config.Manifest)
-	}
-	return summary, err
 }

@@ -246,7 +246,7 @@ func (s *seat) runParts(ctx context.Context, listener, operatorListener net.List
 	operatorConfig := operator.Config{
 		Owner: s.config.Owner, Address: s.config.OperatorAddress, Token: s.config.OperatorToken, ListPrincipals: s.listPrincipals,
 		Backend: operatorBackend{s.state, s.enroller, s}, ProposeAmendment: s.proposeAmendment,
-		Ledger: operatorLedger{s.ledger, s}, Gatherer: metrics.NewRegistry(s.takeMetricsSnapshot), StatusPage: s.statusPage, Logger: s.options.Logger,
+		Ledger: s.ledger, Gatherer: metrics.NewRegistry(s.takeMetricsSnapshot), StatusPage: s.statusPage, Logger: s.options.Logger,
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
