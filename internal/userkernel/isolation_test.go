@@ -124,3 +124,23 @@ func TestDescendantsEndWithAKilledWorker(t *testing.T) {
 	require.Error(t, worker.Wait())
 	waitForProcessState(t, childID, "XZ")
 }
+
+func TestMemoryThatAChildSharesCountsOnce(t *testing.T) {
+	// The C library's clone starts a child that sleeps for a second. The flags are SIGCHLD, and CLONE_VM as for vfork.
+	const startChild = `import ctypes as c, os; libc = c.CDLL(None); stack = c.create_string_buffer(1 << 16)
+os.waitpid(libc.clone(libc.sleep, c.c_void_p(c.addressof(stack) + len(stack)), %d, 1), 0)`
+	for name, test := range map[string]struct {
+		script   string
+		expected record.Status
+	}{
+		"vfork":           {fmt.Sprintf(startChild, 0x111), 0},
+		"fork":            {fmt.Sprintf(startChild, 0x11), 0},
+		"fork and a copy": {"import os, time; os.fork(); model[::4096] = bytes(20 << 10); time.sleep(600)", record.StatusKernelMemoryExceeded},
+	} {
+		pool := newShellPool(t, config.KernelHost{})
+		pool.bundle.MemoryMiB = 128
+		_, err := pool.runScript(t.Context(), "python3 -c 'model = bytearray(b\"x\") * (80 << 20)\n"+test.script+"' || exit")
+		require.Equal(t, test.expected, GetFaultStatus(err), "%s: %v", name, err)
+		require.Equal(t, test.expected == 0, err == nil, name)
+	}
+}

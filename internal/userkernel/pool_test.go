@@ -237,7 +237,7 @@ func TestMemoryPeakBetweenChecksIsAFault(t *testing.T) {
 	// The check with the lower limit comes after the memory is free again.
 	instance := pool.idle[0]
 	const limitMiB = 32
-	require.Less(t, instance.group.MeasureUsage().ResidentBytes, int64(limitMiB<<20))
+	require.Less(t, instance.group.MeasureUsage(limitMiB<<20).ResidentBytes, int64(limitMiB<<20))
 	_, err = pool.attemptRun(t.Context(), pool.takeIdleProcess(), limits{testTimeout, limitMiB}, "", nil)
 	require.Equal(t, record.StatusKernelMemoryExceeded, GetFaultStatus(err))
 }

@@ -122,7 +122,7 @@ func computeCheckInterval(freeBytes, grownBytes int64, elapsed time.Duration) ti
 }
 
 func (p *process) checkUsage(allowed limits) error {
-	usage := p.group.MeasureUsage()
+	usage := p.group.MeasureUsage(int64(allowed.memoryMiB) << 20)
 	p.residentBytes = usage.ResidentBytes
 	if !p.isReady {
 		p.startPeakBytes = usage.PeakBytes

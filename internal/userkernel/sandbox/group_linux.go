@@ -31,3 +31,10 @@ func (g *Group) HasExited() bool {
 	var info unix.Siginfo
 	return unix.Waitid(unix.P_PID, g.command.Process.Pid, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil) == nil && info.Signo != 0
 }
+
+// shareAddressSpace reports false if the system refuses the comparison.
+func shareAddressSpace(processID, otherID int) bool {
+	const kcmpVM = 1
+	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(processID), uintptr(otherID), kcmpVM, 0, 0, 0)
+	return errno == 0 && order == 0
+}

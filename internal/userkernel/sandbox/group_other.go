@@ -14,5 +14,7 @@ func newLauncherCommand(string) (*exec.Cmd, error) {
 
 func resizePipe(syscall.Conn, int) {}
 
+func shareAddressSpace(int, int) bool { return false }
+
 // HasExited reports true, since no program starts on this system.
 func (*Group) HasExited() bool { return true }

@@ -13,23 +13,42 @@ import (
 // statBlockBytes is the unit of a file's allocated blocks.
 const statBlockBytes = 512
 
-// MeasureUsage reads the group's current usage from /proc. It omits a process that exits meanwhile.
-func (g *Group) MeasureUsage() (usage Usage) {
-	var mappedSharedBytes, memoryFileBytes int64
+// member is a process of a Group.
+type member struct {
+	directory                             string
+	residentBytes, sharedBytes, peakBytes int64
+}
+
+func readMember(directory string) member {
+	status, _ := os.ReadFile(directory + "/status")
+	return member{directory, parseStatusBytes(status, "VmRSS"), parseStatusBytes(status, "RssShmem"), parseStatusBytes(status, "VmHWM")}
+}
+
+// MeasureUsage reads the group's current usage from /proc. It omits a process that exits meanwhile. Beyond limitBytes
+// it counts once the pages that a fork has left in several processes, which takes longer.
+func (g *Group) MeasureUsage(limitBytes int64) (usage Usage) {
+	var members []member
+	var memoryFileBytes int64
 	countedInodes, mappings := map[uint64]bool{}, map[uint64][]byteRange{}
-	for pending := []string{strconv.Itoa(g.command.Process.Pid)}; len(pending) > 0; pending = pending[1:] {
-		directory := "/proc/" + pending[0]
-		status, _ := os.ReadFile(directory + "/status")
-		usage.ResidentBytes += parseStatusBytes(status, "VmRSS")
-		usage.PeakBytes = max(usage.PeakBytes, parseStatusBytes(status, "VmHWM"))
-		mappedSharedBytes += parseStatusBytes(status, "RssShmem")
+	type descendant struct{ id, parentID int }
+	for pending := []descendant{{id: g.command.Process.Pid}}; len(pending) > 0; pending = pending[1:] {
+		process := pending[0]
+		directory := "/proc/" + strconv.Itoa(process.id)
+		// This precedes the read, since a child of vfork may get its own address space at any time.
+		if process.parentID == 0 || !shareAddressSpace(process.id, process.parentID) {
+			m := readMember(directory)
+			members, usage.PeakBytes = append(members, m), max(usage.PeakBytes, m.peakBytes)
+		}
 		memoryFileBytes += measureMemoryFiles(directory, countedInodes)
 		addMemoryFileMappings(directory, mappings)
 		threads, _ := os.ReadDir(directory + "/task")
 		usage.ThreadCount += len(threads)
 		for _, thread := range threads {
 			children, _ := os.ReadFile(directory + "/task/" + thread.Name() + "/children")
-			pending = append(pending, strings.Fields(string(children))...)
+			for child := range strings.FieldsSeq(string(children)) {
+				childID, _ := strconv.Atoi(child)
+				pending = append(pending, descendant{childID, process.id})
+			}
 		}
 	}
 	// A closed file lives on in its mappings, whose ranges are all that /proc shows of it.
@@ -38,9 +57,34 @@ func (g *Group) MeasureUsage() (usage Usage) {
 			memoryFileBytes += measureUnion(ranges)
 		}
 	}
-	// The mapped pages of a memory file are already counted.
-	usage.ResidentBytes += max(0, memoryFileBytes-mappedSharedBytes)
+	if usage.ResidentBytes = sumResidentBytes(members, memoryFileBytes); usage.ResidentBytes > limitBytes && len(members) > 1 {
+		usage.ResidentBytes = measureProportionalBytes(members, memoryFileBytes)
+	}
 	return usage
+}
+
+func sumResidentBytes(members []member, memoryFileBytes int64) (sizeBytes int64) {
+	for _, m := range members {
+		sizeBytes += m.residentBytes
+		memoryFileBytes -= m.sharedBytes // The mapped pages of a memory file are already counted.
+	}
+	return sizeBytes + max(memoryFileBytes, 0)
+}
+
+// measureProportionalBytes divides each page among the processes that map it. Those may be outside the group, so the
+// result is at least the size of the largest member.
+func measureProportionalBytes(members []member, memoryFileBytes int64) int64 {
+	var largestBytes int64
+	for index, m := range members {
+		largestBytes = max(largestBytes, m.residentBytes)
+		if rollup, err := os.ReadFile(m.directory + "/smaps_rollup"); err == nil {
+			members[index].residentBytes, members[index].sharedBytes = parseStatusBytes(rollup, "Pss"), parseStatusBytes(rollup, "Pss_Shmem")
+		} else {
+			// The process has exited, or hides its mappings.
+			members[index] = readMember(m.directory)
+		}
+	}
+	return max(sumResidentBytes(members, memoryFileBytes), largestBytes)
 }
 
 func parseStatusBytes(status []byte, field string) int64 {
