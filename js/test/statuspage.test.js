@@ -26,6 +26,12 @@ test("the status page of a running cluster", { timeout: 300_000 }, async (t) => 
     await page.click("form button");
   };
 
+  const stopProcesses = (/** @type {RegExp} */ pattern) => {
+    for (const { name, pid } of JSON.parse(readFileSync(join(directory, "cluster/processes.json"), "utf8"))) {
+      if (pattern.test(name)) process.kill(pid);
+    }
+  };
+
   await waitForText("#throughput-chart", "certified 0/s");
   const jobArgs = ["--kernel", "cold-chain", "--parameters", PARAMETERS, "--reference", REFERENCE + CONTROL_TEXT];
   jobArgs.push(join(REPOSITORY_DIRECTORY, "samples/reefer.csv"));
@@ -96,10 +102,17 @@ test("the status page of a running cluster", { timeout: 300_000 }, async (t) => 
     assert.match(text, /ledger holds none.*archive/);
   });
 
+  await t.test("warns when fewer than three owners have a worker", async () => {
+    stopProcesses(/^worker:[3-6]:/);
+    await waitForText("#owners tbody", /(0 of \d.*){4}/);
+    await waitForText("#identity .good", "ready");
+    stopProcesses(/^worker:2:/);
+    await waitForText("#banners", "Every job is refused: fewer than 3 owners have a worker up.");
+    await waitForText("#identity .bad", "too few workers");
+  });
+
   await t.test("warns when two seats stop", async () => {
-    for (const { name, pid } of JSON.parse(readFileSync(join(directory, "cluster/processes.json"), "utf8"))) {
-      if (name === "seat:5" || name === "seat:6") process.kill(pid);
-    }
+    stopProcesses(/^seat:[56]$/);
     await waitForText("#banners", "no connection to owner5 and owner6. One more failure stops the log.");
   });
 

@@ -18,12 +18,13 @@ import { createBadge, createElement, createTable, formatNumber, formatTime, setC
 /** A seat this far behind the quorum is shown as lagging. */
 const MAX_NORMAL_LAG_ROUNDS = 100;
 const QUORUM = 5;
+const VOTE_QUORUM = 3;
 
 /** @param {Overview} overview */
 export function showOverview({ consortium, status, history, evidence, evidence_error }) {
   document.title = `${status.seat} · Tallyport`;
   const identity = `${consortium}, as the seat of ${status.seat} sees it at height ${formatNumber(status.height)} `;
-  setContent("identity", identity, createBadge(status.ready ? "good" : "bad", status.phase));
+  setContent("identity", identity, createPhaseBadge(status));
   setContent("consortium-id", `Consortium ID ${status.consortium_id}`);
   setContent("banners", ...listProblems(status).map((problem) => createElement("p.banner", problem)));
   drawCharts(history);
@@ -34,6 +35,16 @@ export function showOverview({ consortium, status, history, evidence, evidence_e
   const evidenceRows = (evidence ?? []).map(createEvidenceRow);
   const evidenceTable = createTable(["Accused", "Kind", "Height", "Time", "Job"], evidenceRows);
   setContent("evidence", evidence_error ?? (evidenceRows.length > 0 ? evidenceTable : describeAbsentEvidence(status.owners)));
+}
+
+/** @param {Owner[]} owners */
+function lacksWorkers(owners) {
+  return owners.filter((owner) => owner.workers_up > 0).length < VOTE_QUORUM;
+}
+
+/** @param {Status} status */
+function createPhaseBadge({ ready, phase, owners }) {
+  return ready && lacksWorkers(owners) ? createBadge("bad", "too few workers") : createBadge(ready ? "good" : "bad", phase);
 }
 
 /** @param {Owner[]} owners */
@@ -70,6 +81,7 @@ function listProblems({ ready, phase, waiting_for, missing_heights, owners }) {
   const problems = [];
   const accusedNames = owners.filter((owner) => Number(owner.evidence_count) > 0).map((owner) => owner.name);
   if (!ready) problems.push(`This seat accepts no jobs: its phase is ${phase}.`);
+  else if (lacksWorkers(owners)) problems.push(`Every job is refused: fewer than ${VOTE_QUORUM} owners have a worker up.`);
   if (waiting_for.length > 0) problems.push(`It waits for an answer from ${waiting_for.join(", ")}.`);
   if (Number(missing_heights) > 0) problems.push(`Its ledger has yet to backfill ${formatNumber(missing_heights)} heights.`);
   problems.push(...describeDisconnectedSeats(owners));
