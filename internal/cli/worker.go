@@ -34,8 +34,6 @@ func newWorkerRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			// The next start then needs no seat. A read-only directory only forgoes that.
-			_ = config.WriteEpochFile(filepath.Dir(configPath), workerConfig.Manifest)
 			worker.AddNetworkThread(workerConfig.Slots)
 			return runWithLogger(out, workerConfig.Log, func(logger *slog.Logger) error {
 				return worker.Run(ctx, workerConfig, worker.Options{Logger: logger})

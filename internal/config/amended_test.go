@@ -14,6 +14,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/manifest"
 )
 
 func TestNewcomersWorkerNeedsOnlyItsSeatOrStoredProofs(t *testing.T) {
@@ -37,4 +38,16 @@ func TestNewcomersWorkerNeedsOnlyItsSeatOrStoredProofs(t *testing.T) {
 	require.NoError(t, config.WriteEpochFile(directory, next.Manifest))
 	_, err = config.LoadWorker(path)
 	require.NoError(t, err)
+}
+
+func TestWorkerReadsProofsFromItsStateDirectory(t *testing.T) {
+	directory, stateDirectory, founding := writeOwnerDirectory(t), t.TempDir(), testconsortium.New()
+	require.NoError(t, config.WriteManifest(filepath.Join(directory, "consortium.toml"), founding.Manifest))
+	next, _ := founding.Enact(nil, func(d *manifest.Definition) { d.Owners[2].SeatAddress = "moved.example:7000" })
+	require.NoError(t, config.WriteEpochFile(stateDirectory, next.Manifest))
+	t.Setenv("STATE_DIRECTORY", stateDirectory)
+	worker, err := config.LoadWorker(writeText(t, directory, workerText))
+	require.NoError(t, err)
+	require.Equal(t, "moved.example:7000", worker.GetSeatAddress())
+	require.Equal(t, []string{directory, stateDirectory}, worker.EpochDirectories)
 }

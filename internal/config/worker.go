@@ -3,8 +3,10 @@ package config
 import (
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"math"
+	"os"
 	"path/filepath"
 	"runtime"
 
@@ -59,6 +61,8 @@ type Worker struct {
 	MetricsAddress string
 	Kernels        KernelHost
 	Log            Log
+	// EpochDirectories may each hold epoch proofs. The worker stores them in the first that it can write to.
+	EpochDirectories []string
 
 	// followsSeat is true if SeatAddress is the manifest's.
 	followsSeat bool
@@ -78,6 +82,18 @@ func (w *Worker) GetSeatAddress() string {
 	return w.SeatAddress
 }
 
+// StoreEpochs writes the known proofs to one of EpochDirectories, if there is any.
+func (w *Worker) StoreEpochs() (failures error) {
+	for _, directory := range w.EpochDirectories {
+		err := WriteEpochFile(directory, w.Manifest)
+		if err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}
+
 // LoadWorker is the function LoadWorker with l.FetchEpochs.
 func (l Loader) LoadWorker(path string) (*Worker, error) {
 	var file WorkerFile
@@ -85,8 +101,12 @@ func (l Loader) LoadWorker(path string) (*Worker, error) {
 	if err != nil {
 		return nil, err
 	}
+	// systemd sets STATE_DIRECTORY for a unit with StateDirectory, whose configuration may be read-only.
+	epochDirectories := append([]string{filepath.Dir(path)}, filepath.SplitList(os.Getenv("STATE_DIRECTORY"))...)
 	m, owner, err := d.loadMembership(file.Manifest, file.Owner, func(m *manifest.Manifest) {
-		_ = epochs.LoadFile(vfs.Default, filepath.Dir(path), m) // The seats have the same proofs.
+		for _, directory := range epochDirectories {
+			_ = epochs.LoadFile(vfs.Default, directory, m) // The seats have the same proofs.
+		}
 		l.fetchEpochs(m, file.SeatAddress)
 	})
 	if err != nil {
@@ -106,6 +126,7 @@ func (l Loader) LoadWorker(path string) (*Worker, error) {
 		MetricsAddress:    file.MetricsAddress,
 		Kernels:           d.resolveKernelHost(&file),
 		Log:               file.Log,
+		EpochDirectories:  epochDirectories,
 		followsSeat:       file.SeatAddress == "",
 	}
 	d.checkKey("name", record.ValidateName(file.Name))

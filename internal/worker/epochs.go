@@ -9,8 +9,12 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 )
 
-// epochPollInterval separates the polls for epoch proofs.
-const epochPollInterval = time.Second
+const (
+	// epochPollInterval separates the polls for epoch proofs.
+	epochPollInterval = time.Second
+	// epochStoreRetryInterval follows a failure to store them.
+	epochStoreRetryInterval = time.Minute
+)
 
 // requestEpochs makes followEpochs poll the seats. It never blocks.
 func (w *worker) requestEpochs() {
@@ -35,5 +39,25 @@ func (w *worker) followEpochs(ctx context.Context) {
 		group.Go(func() { _, _ = proofs.ExchangeProofs(ctx, w.config.GetSeatAddress()) })
 		proofs.PollSeats(ctx)
 		group.Wait()
+	}
+}
+
+// storeEpochs stores the proofs of each new epoch until ctx ends, so that the next start finds seats that have moved.
+func (w *worker) storeEpochs(ctx context.Context) {
+	for hasFailed := false; ctx.Err() == nil && len(w.config.EpochDirectories) > 0; {
+		var retry <-chan time.Time
+		latest := w.config.Manifest.GetLatest()
+		err := w.config.StoreEpochs()
+		if err != nil && !hasFailed {
+			w.Logger.Warn("cannot store the amendments; the next start needs a seat at an address that the files name", "error", err)
+		}
+		if hasFailed = err != nil; hasFailed {
+			retry = time.After(epochStoreRetryInterval)
+		}
+		select {
+		case <-ctx.Done():
+		case <-latest.Superseded():
+		case <-retry:
+		}
 	}
 }

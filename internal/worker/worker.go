@@ -152,7 +152,7 @@ func Run(ctx context.Context, cfg *config.Worker, options Options) error {
 		group.Go(func() error { return w.server.ServePlainHTTP(serveCtx, metricsListener, w.newMetricsHandler()) })
 	}
 	group.Go(func() error { return w.server.Serve(serveCtx, listener) })
-	for _, maintain := range []func(context.Context){w.maintainKernelsAndSeatLink, w.maintainPeerConnections, w.followEpochs} {
+	for _, maintain := range []func(context.Context){w.maintainKernelsAndSeatLink, w.maintainPeerConnections, w.followEpochs, w.storeEpochs} {
 		group.Go(func() error {
 			maintain(serveCtx)
 			return nil
