@@ -14,6 +14,13 @@ const maxNoteNumberCount = 2048
 
 var (
 	decimalCommaPattern = regexp.MustCompile(`(\d),(\d)`)
+	// rangePattern matches two bounds, such as "+2°C to +8°C". An adjustment is one number.
+	rangePattern = regexp.MustCompile(`([-+−]?\d+(?:\.\d+)?)(?: ?[°\x{fffd}]?[CF]| ?°)?(?: ?(?:to|bis|à|and|\.{2,3}|…|~) ?[-+−]?|/\+|-| - \+?)\d+(\.\d+)?`)
+	// phonePattern matches an international telephone number, whose country code is no offset.
+	phonePattern = regexp.MustCompile(`\+[1-9]([ ()-]{0,2}\d){7,}`)
+	monthPattern = regexp.MustCompile(`^(\d\d?[-/]20\d\d|20\d\d[-/]\d\d?)\b`)
+	// programPattern matches a capitalized name and a version, such as "LogView Pro 3.2".
+	programPattern = regexp.MustCompile(`^([A-Z][A-Za-z]* )+\d+\.\d+$`)
 	// numberReplacer removes the punctuation that hides a number from suffixedNumberPattern.
 	numberReplacer = strings.NewReplacer("–", "-", "-.", "-0.", "+.", "+0.", "'", " ", `"`, " ", "[", " ")
 )
@@ -24,7 +31,23 @@ func isAdjustment(label []string) bool {
 		return false
 	}
 	isCalibration := calibrationWords.matchAny(label) && calibrationLabelWords.matchAll(label) && !strings.HasPrefix(label[len(label)-1], "temp")
-	return isCalibration || (adjustmentWords.matchAny(label) && (!sensedQuantityWords.matchAny(label) || readingWords.matchAny(label)))
+	return isCalibration || (hasAdjustmentTerm(label) && (!adjustedSubjectWords.matchAny(label) || readingWords.matchAny(label)))
+}
+
+// hasAdjustmentTerm reports whether label has such a term in that sense, which "Antenna gain" and "Beef trim" do not.
+func hasAdjustmentTerm(label []string) bool {
+	if !adjustmentWords.matchAny(label) {
+		return false
+	}
+	otherWords := slices.DeleteFunc(slices.Clone(label), func(word string) bool { return polysemousWords.words[word] })
+	hasOtherSubject := slices.ContainsFunc(otherWords, func(word string) bool {
+		return !adjustmentLabelWords.matchAny([]string{word}) && !descriptiveWords.matchAny([]string{word})
+	})
+	return !hasOtherSubject || adjustmentWords.matchAny(otherWords) || isAboutMeasurement(label) || clockNamePattern.MatchString(strings.Join(label, " "))
+}
+
+func isAboutMeasurement(words []string) bool {
+	return probeWords.matchAny(words) || recordingWords.matchAny(words) || calibrationWords.matchAny(words)
 }
 
 // isApplied reports whether words say that the readings include an adjustment, which "to be applied" does not.
@@ -37,13 +60,28 @@ func isApplied(words []string) bool {
 func (n note) isClockOffset() bool {
 	key, value := splitKeyValue(n.removeTimes())
 	label := splitWords(key)
-	return value == "@" && matchName(clockNamePattern, key) && isAdjustment(label) && !isZoneLabel(label) &&
+	return value == "@" && clockNamePattern.MatchString(strings.Join(label[:max(0, len(label)-1)], " ")) && (isAdjustment(label) || differenceWords.matchAny(label)) && !isZoneLabel(label) &&
+		!periodWords.matchAny(label) &&
 		!isParticiple(label[len(label)-1]) && !datePattern.MatchString(n.text) && strings.ContainsAny(n.text, digits[1:])
 }
 
 func rejectAdjustment(source location) error {
 	return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s is an adjustment that the readings may lack; export them with it applied, and remove it",
 		source.line, work.QuoteExcerpt(source.text))
+}
+
+func rejectPossibleAdjustment(source location) error {
+	return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s may be an adjustment of the readings; set temperature_column if they need none",
+		source.line, work.QuoteExcerpt(source.text))
+}
+
+// checkDivisor rejects a power of ten under an unknown label if the readings may need it: all are whole numbers beyond the limits.
+func (p *rowParser) checkDivisor() error {
+	if p.possibleDivisor.line == 0 || p.hasFractions || p.options.TemperatureColumn != "" ||
+		slices.ContainsFunc(p.readings, func(reading Reading) bool { return p.options.isAllowed(reading.Temperature) }) {
+		return nil
+	}
+	return rejectPossibleAdjustment(p.possibleDivisor)
 }
 
 // getNeutralValue returns the value, in units of quantityScale, with which the adjustment with label changes nothing.
@@ -78,22 +116,56 @@ func (t *table) joinEffectiveLabels(labels, firstRow []string) string {
 	return strings.Join(labels, string(t.delimiter))
 }
 
-// mayBeAdjustment reports whether number has the size of an offset or a factor.
-func mayBeAdjustment(number string) bool {
+// mayBeAdjustment reports whether number has the size of an offset or a factor. An unsigned integer is a count,
+// unless label is about the measurement.
+func mayBeAdjustment(label []string, number string) bool {
 	const maxWholeOffset, maxOffset = 10 * quantityScale, 100 * quantityScale
 	value, _, isValid := parseQuantity(number)
 	if isInteger(number) {
-		return isValid && (value <= maxWholeOffset || strings.TrimRight(number, "0") == "1")
+		return isValid && (isAboutMeasurement(label) || adjustmentWords.matchAny(label[:min(1, len(label))])) && (value <= maxWholeOffset || isPowerOfTen(number))
 	}
 	return isValid && max(value, -value) <= maxOffset
 }
 
+func isPowerOfTen(number string) bool { return strings.TrimRight(number, "0") == "1" }
+
 // explainsNumber reports whether label gives number another meaning than an adjustment, as "Upper limit" and "Room" do.
 func explainsNumber(label []string, number string) bool {
 	isRemark, lastWord := freeTextWords.matchAny(label[:min(1, len(label))]), label[max(0, len(label)-1):]
-	return numericSubjectWords.matchAny(label) || (!isRemark && (statisticWords.matchAny(label) || thresholdWords.matchAny(label))) ||
+	return numericSubjectWords.matchAny(label) || (!isRemark && (statisticWords.matchAny(label) || thresholdWords.matchAny(label) || isOtherTemperature(label))) ||
 		(calibrationWords.matchAny(label) && calibrationRecordWords.matchAny(label)) ||
 		(isDigit(number[0]) && nameWords.matchAny(lastWord)) || (isInteger(number) && (areKnownWords(lastWord) || slices.ContainsFunc(label, isPlural)))
+}
+
+// isOtherTemperature reports whether label names the temperature of something, as "Ambient temperature" does.
+func isOtherTemperature(label []string) bool {
+	subject := slices.DeleteFunc(slices.Clone(label), func(word string) bool { return word == "temp" || word == "temperature" })
+	if len(subject) == 0 || len(subject) == len(label) || isAboutMeasurement(subject) || differenceWords.matchAny(subject) {
+		return false
+	}
+	// An unknown word after "temperature" may be the head of the label, as in "Temp comp".
+	lastWord := label[len(label)-1:]
+	return strings.HasPrefix(lastWord[0], "temp") || areKnownWords(lastWord) || stageWords.matchAny(lastWord)
+}
+
+// hasOnlyDescriptiveNumbers reports whether the numbers of a row are part of a name or a title, or are marked as applied.
+func hasOnlyDescriptiveNumbers(key, value string) bool {
+	keyWords, valueWords := splitWords(key), splitWords(value)
+	switch {
+	case value == "":
+		return programPattern.MatchString(key) && !measurementWords.matchAny(keyWords) && !calibrationWords.matchAny(keyWords) &&
+			(softwareWords.matchAny(keyWords) || startsWithBrand(key))
+	case strings.ContainsAny(value, delimiters+":="):
+		return false
+	case isApplied(valueWords):
+		return true
+	case namesConsignment(keyWords) && !signedNumberPattern.MatchString(value) && !fractionPattern.MatchString(value):
+		return true
+	default:
+		isName := len(keyWords) > 0 && nameWords.matchAll(keyWords) && !channelWords.matchAny(keyWords) &&
+			(namesConsignment(keyWords) || (len(valueWords) > 0 && areKnownWords(valueWords)))
+		return isName && !adjustmentWords.matchAny(keyWords) && !hasAdjustmentTerm(valueWords) && !isAboutMeasurement(valueWords) && !clauseWords.matchAny(valueWords)
+	}
 }
 
 // isPlural reports whether word has the form of an English plural, which labels a count.
@@ -107,13 +179,12 @@ func (o *Options) checkLabeledNumber(source location, label []string, number str
 	isZone := slices.Equal(label, []string{"offset"}) && o.TimeZone != "" && ParseZone(number) == o.TimeZone
 	isDate := isTimestamp(number) || (len(number) == len("2006") && strings.HasPrefix(number, "20") && isInteger(number))
 	switch {
-	case isNeutralValue(label, number), isZone, isDate && calibrationWords.matchAny(label):
+	case isNeutralValue(label, number), isZone, isDate && (calibrationWords.matchAny(label) || periodWords.matchAny(label)):
 		return nil
 	case isAdjustment(label):
 		return rejectAdjustment(source)
-	case o.TemperatureColumn == "" && mayBeAdjustment(number) && !explainsNumber(label, number):
-		return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s may be an adjustment of the readings; set temperature_column if they need none",
-			source.line, work.QuoteExcerpt(source.text))
+	case o.TemperatureColumn == "" && mayBeAdjustment(label, number) && !explainsNumber(label, number):
+		return rejectPossibleAdjustment(source)
 	default:
 		return nil
 	}
@@ -129,6 +200,11 @@ func (t *table) checkNoteNumbers(row note, options Options) error {
 	if t.delimiter != ',' {
 		text = decimalCommaPattern.ReplaceAllString(text, "$1.$2")
 	}
+	key, value := splitKeyValue(text)
+	if !adjustmentWords.matchAny(row.words) && !calibrationWords.matchAny(row.words) && !clauseWords.matchAny(row.words) {
+		text = rangePattern.ReplaceAllString(phonePattern.ReplaceAllString(text, "phone 0"), "range $1")
+	}
+	text = strings.ReplaceAll(text, " -", " (-") // In "1 -2.0", the match of the first number consumes the space.
 	cells, cellsAbove := strings.FieldsFunc(text, func(character rune) bool { return strings.ContainsRune(delimiters+":=", character) }), t.labelCells
 	if t.labelCells = nil; !strings.ContainsAny(text, digits) {
 		t.labelCells = cells
@@ -136,6 +212,12 @@ func (t *table) checkNoteNumbers(row note, options Options) error {
 	}
 	if t.noteNumberCount += len(numberPattern.FindAllStringIndex(text, maxNoteNumberCount+1)); t.noteNumberCount > maxNoteNumberCount {
 		return work.Rejectf(work.CodeInputTooLarge, "line %d: the rows outside the table have over %d numbers", row.line, maxNoteNumberCount)
+	}
+	if hasOnlyDescriptiveNumbers(key, value) {
+		return nil
+	}
+	if value != "1" && isPowerOfTen(value) && !explainsNumber(splitWords(key), value) {
+		t.possibleDivisor = row.location
 	}
 	var label []string
 	followsValue := false
@@ -169,7 +251,7 @@ func (o *Options) checkCellNumbers(source location, label []string, cell string)
 		// An integer within text, as in "Probe 2" or "3rd floor", is part of a name, and "1.4.2" is a version.
 		isName := (isInteger(number) && (!startsCell || strings.TrimSpace(match[3]+cell) != "")) || strings.HasPrefix(match[3], ".")
 		isOtherQuantity := (otherUnitWords.matchAny(suffix) && isDigit(number[0])) || match[5] == "%"
-		followsAdjustment := adjustmentWords.matchAny(label) && (startsCell || !isName || (cell == "" && strings.HasSuffix(source.text, match[0])))
+		followsAdjustment := hasAdjustmentTerm(label) && !monthPattern.MatchString(match[1]+cell) && (startsCell || !isName || (cell == "" && strings.HasSuffix(source.text, match[0])))
 		if (followsAdjustment || (!isName && !isOtherQuantity)) && !isZoneLabel(label) {
 			if err := o.checkLabeledNumber(source, label, number); err != nil {
 				return nil, err
@@ -185,7 +267,10 @@ func (o *Options) checkCellNumbers(source location, label []string, cell string)
 // appendLabel appends the words of text to label, and keeps the last ones, which bounds the work for each number.
 func appendLabel(label []string, text string) []string {
 	const maxWordCount = 12
-	label = append(label, splitWords(text[max(0, len(text)-maxNameBytes):])...)
+	words := splitWords(text[max(0, len(text)-maxNameBytes):])
+	if label = append(label, words...); hasAdjustmentTerm(words) && !hasAdjustmentTerm(label) {
+		label = words // The earlier words belong to another value, as in "Model,TL-30,Trim".
+	}
 	return label[max(0, len(label)-maxWordCount):]
 }
 
@@ -199,7 +284,7 @@ func isZoneLabel(label []string) bool {
 func (p *rowParser) checkAdjustmentCell(column *extraColumn, cell location) error {
 	mayAdjust := false
 	if p.checkedRowCount == 0 {
-		mayAdjust = (column.isAdjustment && strings.ContainsAny(cell.text, digits[1:])) || (column.role == roleUnknown && isQuantity(cell.text) && !isInteger(cell.text))
+		mayAdjust = (column.isAdjustment && strings.ContainsAny(cell.text, digits[1:]) && !startsWithAcronym(cell.text)) || (column.role == roleUnknown && isQuantity(cell.text) && !isInteger(cell.text))
 	} else if column.isAdjustment && cell.text != column.previous {
 		value, _, isValid := parseQuantity(cell.text)
 		mayAdjust = isValid && value != column.neutralValue

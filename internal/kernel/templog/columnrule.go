@@ -28,7 +28,7 @@ const (
 
 var (
 	// otherUnitPattern matches the unit of a quantity other than temperature in a column's label.
-	otherUnitPattern = regexp.MustCompile(`%|^O2\b|[(\[](m?[VA]|k?Wh?|dBm?|g|lx|Pa|bar|psi|k?m|km/h|m/s|Hz)[)\]]`)
+	otherUnitPattern = regexp.MustCompile(`%|^O2\b|[(\[](m?[VA]|k?Wh?|k?VA|m?Ah|dB[mi]?|[km]?g|lbs?|lx|ppm|rpm|[hk]?Pa|bar|psi|k?m|km/h|m/s|[kM]?Hz)[)\]]|_(db[mi]?|mv|kwh?|[km]?hz|ppm|pct|kg|rpm)$`)
 	falseFlags       = []string{"0", "false", "no", "n", "off", "nein", "non", "falsch"}
 	trueFlags        = []string{"1", "true", "yes", "y", "on", "ja", "oui", "wahr"}
 	// successCodes are the numbers that common protocols use for a good value.
@@ -66,6 +66,8 @@ type columnRule struct {
 
 	// isConstantQuantity is whether the quantity is a setting, and isOpaque whether its values are text of any form.
 	isConstantQuantity, isOpaque bool
+	// namesState is whether the name says that the cells are states of the quantity, as "Power source" does.
+	namesState bool
 	// namesPerson is whether the cells may name people, and mayNameDevice whether they may also name devices, as under "Recorded by".
 	namesPerson, mayNameDevice bool
 	// isAdjustment is whether the column holds an offset or a factor.
@@ -146,7 +148,8 @@ func isOtherQuantity(words []string) bool {
 func (r *columnRule) setQuantity(words []string, hasUnit bool) {
 	subjects := slices.DeleteFunc(slices.Clone(words), func(word string) bool { return !quantityWords.matchAny([]string{word}) })
 	r.isConstantQuantity, r.isOpaque = constantWords.matchAny(words), opaqueWords.matchAny(words)
-	r.namesPerson = personWords.matchAny(words) && !slices.Contains(words, "measured")
+	r.namesState = statusWords.matchAny(words) || slices.Contains(words, "mode") || slices.Contains(words, "source")
+	r.namesPerson = personWords.matchAny(words)
 	r.mayNameDevice = slices.Contains(words, "by") && !approvalWords.matchAny(words)
 	r.role, r.isMachine = roleQuantity, machineWords.matchAny(words)
 	r.mayBeProbe = !hasUnit && mayNamePosition(words, subjects)
@@ -158,18 +161,36 @@ func (r *columnRule) setQuantity(words []string, hasUnit bool) {
 // mayNamePosition reports whether the quantities in a column's name may only tell where a probe is: they are places
 // such as a door, or a word that does not qualify them follows, as in "Battery room".
 func mayNamePosition(words, quantities []string) bool {
+	if humidityWords.matchAll(quantities) && len(quantities) > 0 {
+		return false
+	}
 	for _, word := range slices.Backward(words) {
 		single := []string{word}
 		if slices.Contains(quantities, word) {
 			break
 		}
 		isOwnSensor := (probeWords.matchAny(single) && sensedQuantityWords.matchAny(quantities)) || readingWords.matchAny(single)
-		if !qualifierWords.matchAny(single) && !amountWords.matchAny(single) && !isOwnSensor {
+		if !qualifierWords.matchAny(single) && !amountWords.matchAny(single) && !isOwnSensor && !mayBeUnit(word, quantities) {
 			return true
 		}
 	}
 	isMounting := mountingWords.matchAll(quantities) && seriesWords.matchAny(words)
 	return (locationWords.matchAll(quantities) || isMounting || prepositionWords.matchAny(words)) && !amountWords.matchAny(words)
+}
+
+// mayBeUnit reports whether word, which follows quantities in a column's name, may be their unit. After a property such as a speed,
+// any word may, except a known position. After an object such as a battery, it must be a symbol or a plural.
+func mayBeUnit(word string, quantities []string) bool {
+	const maxSymbolBytes = 3
+	single := []string{word}
+	if mountingWords.matchAll(quantities) { // A short word after a machine is its index or a part, as in "Fan B".
+		return len(word) > 1 && otherUnitWords.matchAny(single)
+	}
+	if len(word) == 1 {
+		return parseUnit(word) == ""
+	}
+	isPosition := nameWords.matchAny(single) || descriptiveWords.matchAny(single) || seriesWords.matchAny(single)
+	return !isPosition && (propertyWords.matchAny(quantities) || len(word) <= maxSymbolBytes || isPlural(word) || otherUnitWords.matchAny(single))
 }
 
 // setStatus reports whether words name a status or an alarm, and then sets the rule for it.

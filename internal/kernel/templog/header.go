@@ -52,6 +52,8 @@ type table struct {
 	// labelCells is the previous row outside the table if it may name the cells of the next.
 	labelCells      []string
 	noteNumberCount int
+	// possibleDivisor is the last row that gives a power of ten under a label that does not explain it.
+	possibleDivisor location
 	// unexplainedError rejects the first row or cell that no rule explains. Rejections with a more specific cause precede it.
 	unexplainedError error
 }
@@ -79,6 +81,9 @@ func findTable(text []byte, options Options) (table, error) {
 			found.unit.setting = setting{parameter: "unit", choices: "c, f or k", option: options.Unit, defaultValue: "c"}
 			found.zone.setting = setting{parameter: "time_zone", choices: "UTC or an offset such as -05:00", option: options.TimeZone, defaultValue: "UTC"}
 			if found.findHeader(rows[:index], options) {
+				if isDatedMetadata(found.names, data.cells) {
+					continue
+				}
 				err := found.readHeader(rows[:index], data, options)
 				return found, err
 			}
@@ -93,6 +98,14 @@ func findTable(text []byte, options Options) (table, error) {
 		return *headerless, nil
 	}
 	return table{}, explainMissingTable(text, options)
+}
+
+// isDatedMetadata reports whether names and cells are two rows of metadata, such as "Storage temperature,2-8" and
+// "Shipped,2026-03-01", and not a header and a reading.
+func isDatedMetadata(names, cells []string) bool {
+	const keyValueCount = 2
+	isKeyValue := cmp.Or(cells[keyValueCount:]...) == "" && isTimestamp(cells[1]) && !isQuantity(cells[0]) && !isMissingValue(cells[0])
+	return isKeyValue && !hasTimeName(names[1:]) && (strings.ContainsAny(names[1], digits) || metadataWords.matchAny(splitWords(cells[0])))
 }
 
 // explainMissingTable names the row at which a header's data should have started, if there is one.

@@ -49,7 +49,10 @@ type note struct {
 }
 
 func parseNote(source location) note {
-	text := timePattern.ReplaceAllString(source.text, ",@,")
+	text := source.text
+	if _, value := splitKeyValue(text); value == "" || phonePattern.FindString(value) != value { // A telephone number can resemble a date.
+		text = timePattern.ReplaceAllString(text, ",@,")
+	}
 	parsed := note{location: source, words: splitWords(text), hasTime: text != source.text}
 	head, _, _ := strings.Cut(text, ",@,")
 	parsed.startsWithLabel = len(splitWords(head[:strings.IndexAny(head+"0", digits)])) > 0
@@ -223,11 +226,12 @@ func (t *table) readNote(note location, maxRank rank) {
 func (t *table) readUnknownMetadata(row note) {
 	key, value := splitKeyValue(row.text)
 	keyWords := splitWords(key)
-	isKnown := len(row.words) == 0 || metadataWords.matchAny(keyWords) || eventWords.matchAny(keyWords) || deniesFault(row.words)
+	isKnown := len(row.words) == 0 || metadataWords.matchAny(keyWords) || eventWords.matchAny(keyWords) || deniesFault(row.words) ||
+		quantityWords.matchAny(keyWords) || isApplied(row.words) || (englishWords.matchAny(row.words) && !conventionWords.matchAny(row.words))
 	if value == "" {
 		isKnown = isKnown || isProperName(key)
 	} else {
-		isKnown = isKnown || isDecimal(value) || (strings.ContainsAny(value, digits) && !signedNumberPattern.MatchString(value))
+		isKnown = isKnown || !mayGiveUnitOrZone(keyWords, value)
 	}
 	namesUnit, namesZone := len(findUnits(row.text)) > 0, len(findZones(row.text)) > 0 || zoneRowPattern.MatchString(normalizeLabel(row.text))
 	isAboutUnit := unitWords.matchAny(row.words)
@@ -239,6 +243,16 @@ func (t *table) readUnknownMetadata(row note) {
 	if isUnknown || (isAboutClock && !namesZone && !row.hasTime && !dateFormatPattern.MatchString(toLowerASCII(row.text))) {
 		t.zone.addStatements(row.location, rankUnknown, "")
 	}
+}
+
+// mayGiveUnitOrZone reports whether value, under a key that is not understood, may be a unit or a zone: an offset, or an unknown name.
+func mayGiveUnitOrZone(key []string, value string) bool {
+	if strings.ContainsAny(value, digits) {
+		return !isDecimal(value) && rangePattern.FindString(value) != value && signedNumberPattern.MatchString(phonePattern.ReplaceAllString(value, ""))
+	}
+	words := splitWords(value)
+	isState := isFlag(value) || stateWords.matchAll(words) || isLocationName(value)
+	return !isState || (len(words) == 1 && len(words[0]) == 1 && !isFlag(value)) || conventionWords.matchAny(key) || conventionWords.matchAny(words)
 }
 
 // splitKeyValue splits a row such as "Model: X1". The value of a title is empty.

@@ -6,8 +6,13 @@ import (
 	"strings"
 )
 
-// errorCodePattern matches what a thermometer displays in place of a reading, such as "E01".
-var errorCodePattern = regexp.MustCompile(`^[Ee][Rr]?[-. ]?\d{1,3}$`)
+var (
+	// errorCodePattern matches what a thermometer displays in place of a reading, such as "E01".
+	errorCodePattern = regexp.MustCompile(`^[Ee][Rr]?[-. ]?\d{1,3}$`)
+	// acronymPattern matches the abbreviation of an organization or a standard, and brandPattern a name with an inner capital.
+	acronymPattern = regexp.MustCompile(`^[A-Z]{2}[a-z]{0,2}[A-Z]{1,2}($|[^A-Za-z])`)
+	brandPattern   = regexp.MustCompile(`^[A-Z]([a-z]+[A-Z]|[A-Z]{2,})[a-z]`)
+)
 
 // removeTimes returns the row's text with "@" for each date and time.
 func (n note) removeTimes() string {
@@ -22,7 +27,7 @@ func (n note) hasHarmlessText(options Options) bool {
 	switch {
 	case deniesFault(n.words), verdictWords.matchAll(n.words), n.isSummary():
 		return true
-	case len(keyWords) > 0 && channelWords.matchAll(keyWords) && reportsCondition(value):
+	case channelWords.matchAny(keyWords) && (len(keyWords) == 1 || endsWithIndex(key)) && reportsCondition(value):
 		return unusedWords.matchAll(splitWords(value))
 	case nameWords.matchAny(keyWords) && value != "" && !isStatus && !isFreeText:
 		return isHarmlessName(keyWords, value)
@@ -66,6 +71,28 @@ func reportsCondition(value string) bool {
 		(clauseWords.matchAny(words) && !areKnownWords(words))
 }
 
+// isLocationName reports whether value is a noun phrase with a known head and any modifiers, such as "Milk fridge".
+func isLocationName(value string) bool {
+	words := splitWords(value)
+	head := words[max(0, len(words)-1):]
+	return (nameWords.matchAny(head) || descriptiveWords.matchAny(head)) && !isAboutMeasurement(head) && !validStatusWords.matchAny(head) && !reportsCondition(value)
+}
+
+func startsWithAcronym(text string) bool {
+	words := splitWords(acronymPattern.FindString(text))
+	return len(words) > 0 && !isNegated(words) && !conditionWords.matchAny(words) && !calibrationRecordWords.matchAny(words) && !adjustmentWords.matchAny(words)
+}
+
+func startsWithBrand(text string) bool {
+	return brandPattern.MatchString(text) && !reportsCondition(text)
+}
+
+// isTitleWithSubject reports whether words are known ones and then a location or a shipment, as in "Temperature data for salmon shipment".
+func isTitleWithSubject(words []string) bool {
+	index := slices.IndexFunc(words, func(word string) bool { return word == "for" || word == "from" || word == "of" })
+	return index > 0 && areKnownWords(words[:index]) && !measurementWords.matchAny(words[index:]) && isLocationName(strings.Join(words[index+1:], " "))
+}
+
 // isParticiple reports whether word has the form of an English participle.
 func isParticiple(word string) bool {
 	return (len(word) > len("feed") && strings.HasSuffix(word, "ed")) || (len(word) > len("ring") && strings.HasSuffix(word, "ing"))
@@ -75,7 +102,7 @@ func isParticiple(word string) bool {
 func isHarmlessSetting(key []string, value string) bool {
 	words, isAboutProbe := splitWords(value), probeWords.matchAny(key) || calibrationWords.matchAny(key)
 	switch {
-	case equipmentWords.matchAny(key), alarmWords.matchAny(key), isZoneLabel(key):
+	case equipmentWords.matchAny(key), alarmWords.matchAny(key), isZoneLabel(key), !isAboutProbe && quantityWords.matchAny(key) && isAmount(value):
 		return true
 	case isFlag(value) && (validityWords.matchAny(key) || slices.Contains(key, "calibrated") || slices.Contains(key, "applied")):
 		return !isFalseFlag(value) || (value == "0" && adjustmentWords.matchAny(key))
@@ -88,8 +115,14 @@ func isHarmlessSetting(key []string, value string) bool {
 	case isAboutProbe && strings.ContainsAny(value, digits):
 		// Under a key such as "Sensor accuracy", the value describes that property, and not the probe's condition.
 		return !calibrationLabelWords.matchAll(key) || !reportsCondition(value)
-	case isAboutProbe:
-		return areKnownWords(words) && !isFalseFlag(value) && !conditionWords.matchAny(words)
+	case isAboutProbe && areKnownWords(words):
+		return !isFalseFlag(value) && !conditionWords.matchAny(words)
+	case isAboutProbe && statusWords.matchAny(key):
+		return false
+	case probeWords.matchAny(key):
+		return isLocationName(value) || startsWithBrand(value)
+	case isAboutProbe: // The laboratory or the standard of the calibration.
+		return !reportsCondition(value) && (startsWithAcronym(value) || (!calibrationLabelWords.matchAll(key) && areKnownWords(key[1:])))
 	case statusWords.matchAny(key) && !numericSubjectWords.matchAny(key) && !periodWords.matchAny(key):
 		return classifyText(words) >= textEvent || (!strings.ContainsAny(value, digits) && len(value) > 1 && areKnownWords(words))
 	default:
@@ -103,11 +136,13 @@ func isHarmlessPhrase(text string) bool {
 	words := splitWords(text)
 	isTitle := documentWords.matchAny(words) || companyWords.matchAny(words)
 	switch {
-	case probeWords.matchAny(words), calibrationWords.matchAny(words), adjustmentWords.matchAny(words):
+	case isTitleWithSubject(words):
+		return true
+	case probeWords.matchAny(words), calibrationWords.matchAny(words), hasAdjustmentTerm(words):
 		lastWord := words[len(words)-1:]
 		return !isNegated(words) && (areKnownWords(words) || documentWords.matchAny(lastWord) || (isTitle && isProperName(text)))
 	case recordingWords.matchAny(words) && !alarmWords.matchAny(words):
-		isProduct := isProperName(text) && areKnownWords(words[len(words)-1:])
+		isProduct := isProperName(text) && (areKnownWords(words[len(words)-1:]) || startsWithBrand(text))
 		return !isNegated(words) && (areKnownWords(words) || isTitle || isProduct)
 	case isNegated(words) && (operationWords.matchAny(words) || sensorWords.matchAny(words)), getCell(words, 0) == "out" && !isRangeVerdict(words[:min(3, len(words))]):
 		return false

@@ -2,6 +2,7 @@ package templog
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
@@ -27,6 +28,8 @@ func (p *rowParser) checkQuantityCell(column *extraColumn, cell location, isExcu
 		return nil
 	case column.mayDescribeSensor:
 		return p.checkSensorText(column, cell, isExcursion)
+	case !column.isHumidity && p.isStateText(cell.text):
+		return nil
 	case strings.Contains(cell.text, " "), isExcursion && !isName && (!column.isMachine || strings.Contains(cell.text, "_")):
 		return p.requireTextClass(cell, textUnknown)
 	default:
@@ -40,8 +43,7 @@ func (p *rowParser) mayNameSensor(column *extraColumn, cell location) bool {
 		return false
 	}
 	if column.namesPerson && !isMissingValue(cell.text) {
-		isDevice := column.mayNameDevice && (len(cell.text) == 1 || strings.ContainsAny(cell.text, digits) || p.matchCell(&descriptiveWords, cell.text))
-		return isDevice || p.matchCell(&sensorWords, strings.TrimRight(cell.text, digits))
+		return (column.mayNameDevice && p.mayNameDevice(cell.text)) || p.matchCell(&sensorWords, strings.TrimRight(cell.text, digits))
 	}
 	if isInteger(cell.text) { // A state counts from 0 or is a percentage, and sensors count from 1.
 		column.hasZero = column.hasZero || cell.text == "0"
@@ -50,7 +52,27 @@ func (p *rowParser) mayNameSensor(column *extraColumn, cell location) bool {
 	if isAmount(cell.text) || isMissingValue(cell.text) || isFlag(cell.text) {
 		return false
 	}
-	return !p.matchCell(&stateWords, cell.text) && !p.matchCell(&faultWords, cell.text)
+	if column.namesState && !strings.ContainsAny(cell.text, digits) && len(cell.text) > 1 && !endsWithIndex(cell.text) {
+		return p.matchCell(&descriptiveWords, cell.text) && !p.isStateText(cell.text) // A position, such as "front".
+	}
+	return !p.isStateText(cell.text) && !p.matchCell(&faultWords, cell.text)
+}
+
+// mayNameDevice reports whether text has another form than a person's name or initials.
+func (p *rowParser) mayNameDevice(text string) bool {
+	return len(text) == 1 || strings.ContainsAny(text, digits) || (strings.Contains(text, " ") && !isProperName(text)) ||
+		(len(text) > len("AB") && p.matchCell(&descriptiveWords, text))
+}
+
+// isStateText reports whether text consists of known states and of participles such as "latched". A sensor is named by a noun or a position.
+func (p *rowParser) isStateText(text string) bool {
+	return p.matchWords(&stateWords, text, func(words []string) bool {
+		return !slices.ContainsFunc(words, func(word string) bool {
+			single := []string{word}
+			isLocation := strings.HasSuffix(word, "ing") && stageWords.matchAny(single) // As in "loading door".
+			return !stateWords.matchAny(single) && (!isParticiple(word) || isLocation || faultWords.matchAny(single) || conditionWords.matchAny(single) || measurementWords.matchAny(single))
+		})
+	})
 }
 
 // isAmount reports whether text is a number of any size, with a comparison sign or a unit of any kind.

@@ -102,16 +102,21 @@ func (p *rowParser) explainsStep(column *extraColumn, isZero bool) bool {
 		return true
 	}
 	if column.isJourneyStatus {
-		return isMissingValue(column.previous) || p.matchCell(&excursionWords, column.previous) || (!isZero && p.matchCell(&stageWords, column.previous))
+		return isMissingValue(column.previous) || p.namesExcursion(column.previous) || (!isZero && p.matchCell(&stageWords, column.previous))
 	}
 	switch column.role {
 	case roleQuantity:
 		return p.matchCell(&levelWords, column.previous)
 	case roleRemark, roleAlarm:
-		return (!isZero && column.deferredError == nil) || isMissingValue(column.previous) || isFlag(column.previous) || p.matchCell(&excursionWords, column.previous)
+		return (!isZero && column.deferredError == nil) || isMissingValue(column.previous) || isFlag(column.previous) || p.namesExcursion(column.previous)
 	default:
-		return (column.role == roleStatus || !isZero) && p.matchCell(&excursionWords, column.previous)
+		return (column.role == roleStatus || !isZero) && p.namesExcursion(column.previous)
 	}
+}
+
+// namesExcursion reports whether text is a known cause or effect of an excursion, such as "In alarm" or "Defrost on".
+func (p *rowParser) namesExcursion(text string) bool {
+	return p.matchCell(&excursionWords, text) || (p.matchCell(&excursionPhraseWords, text) && !p.matchCell(&phaseWords, text))
 }
 
 // mayNameExcursion reports whether cell, which is not understood, may be the logger's term for a reading beyond a limit.

@@ -68,3 +68,73 @@ func TestOutagesDoNotHideASkippedHour(t *testing.T) {
 	_, err = parseLog(t, input, templog.Options{TimeZone: "UTC"})
 	require.NoError(t, err)
 }
+
+// checkEqualReadings asserts that input gives the readings of the clean log of temperatures.
+func checkEqualReadings(t *testing.T, input, temperatures string) {
+	t.Helper()
+	formatReadings := func(log templog.Log) (texts []string) {
+		for _, reading := range log.Readings {
+			texts = append(texts, formatReading(reading.UnixMs, reading.Temperature))
+		}
+		return texts
+	}
+	expected, err := parseLog(t, formatLog("", temperatures, ""), templog.Options{})
+	require.NoError(t, err)
+	if actual, err := parseLog(t, input, templog.Options{}); assert.NoError(t, err, input) {
+		assert.Equal(t, formatReadings(expected), formatReadings(actual), input)
+	}
+}
+
+func TestRowsAboutOtherSubjectsAreIgnored(t *testing.T) {
+	t.Parallel()
+	for _, row := range splitForms(`Product,Salmon fillet Trim D 10 kg / Customer,Gain Foods 2000 / Carrier,Drift Logistics 24 / Stacking factor,2
+		Last adjustment,01/2026 / Setpoint adjusted,5.0 / Calibration offset,-0.3 (applied) / Qty,10 / Kolli,2 / Temperature setting,5.0 °C
+		Carrying temperature,5.0 °C / Product,Vaccines (+2°C to +8°C) / Conditions,+2..+8 / Name,Freezer -20 / Contact,+47 22 33 44 55
+		Support,+1-800-555-0199 / Sensor,Milk fridge / Calibration,UKAS / Calibration,Valid until 2027-01-31 / LogTag Analyzer 3.2 / HOBOware 3.7
+		Temperature data for salmon shipment / Channel 2,Not used / Genset,Yes / Signal,-71 dBm / All rights reserved`) {
+		checkEqualReadings(t, row+"\n"+formatLog("", excursionTemperatures, ""), excursionTemperatures)
+	}
+}
+
+func TestMetadataAboutATemperatureIsNoHeader(t *testing.T) {
+	t.Parallel()
+	const preamble = "Temperature range,+2 to +8 °C\nShipped,2026-06-14\n"
+	checkEqualReadings(t, preamble+formatLog("", excursionTemperatures, ""), excursionTemperatures)
+}
+
+func TestColumnsAboutOtherSubjectsAreIgnored(t *testing.T) {
+	t.Parallel()
+	for _, form := range splitForms(`Spreading factor|7|9 / Load factor (%)|70 / Antenna gain (dB)|3 / Calibration|ISO17025 / Quantity|10|8
+		shock_g|1.2|1.4 / Shock (G)|1.2|1.4 / power_kw|4.5|5.1 / sinr_db|7.5|9.2 / Speed (kts)|12.5|13.0 / Fuel (L)|40.5|40.0 / Humidity air|45.2|46.0
+		Power status|Power On|Power Off / Compressor|Enabled|Disabled / Cooling mode|Continuous|Start-Stop / Door|Latched|Unlatched
+		Battery status|Charging|Not charging / Power source|Ship|Truck / Measured by|Anna|Tom / Event|Door open|Periodic
+		Status|OK|In alarm / Status|OK|Defrost on / Status|OK|Defrost cycle / Status|OK|Alarm triggered / Trip status|In transit|At customs`) {
+		checkEqualReadings(t, formatColumnLog(form, excursionTemperatures), excursionTemperatures)
+	}
+}
+
+func TestWholeDegreesBeforeAConstantAreRead(t *testing.T) {
+	t.Parallel()
+	const temperatures = "4 5 8 9 8 4"
+	for _, form := range splitForms("Battery (%)|98 / Humidity|85 / Humidity|60 / Device ID|117") {
+		checkEqualReadings(t, formatColumnLog(form, temperatures), temperatures)
+	}
+}
+
+func TestAdjustmentsThatResembleOtherSubjectsAreRejected(t *testing.T) {
+	t.Parallel()
+	for _, row := range splitForms(`Model,TL-30,Trim,-2.5 / Thermo gain,1.08 / Air gain,2 / Total drift,-2.0 / Name,Offset -2.0 / Offset,-2 to 2 / Probe 1 -2.0
+		Offset,-0.5 (not applied) / Zero Shift 1.5 / Delta temperature,-2.0 / Time shift,01:00:00 / Readings of previous trip`) {
+		_, err := parseLog(t, row+"\n"+formatLog("", excursionTemperatures, ""), templog.Options{})
+		assert.ErrorContains(t, err, "line 1: ", row)
+	}
+}
+
+func TestUnknownPowerOfTenIsRejectedIfTheReadingsMayBeScaled(t *testing.T) {
+	t.Parallel()
+	input := "Jakaja,10\n" + formatLog("", "41 43 46 44", "")
+	_, err := parseLog(t, input, templog.Options{})
+	require.ErrorContains(t, err, `line 1: "Jakaja,10" may be an adjustment`)
+	_, err = parseLog(t, input, templog.Options{TemperatureColumn: "2"})
+	require.NoError(t, err)
+}

@@ -40,7 +40,8 @@ func classifyText(words []string) textClass {
 	case len(words) == 1 && len(words[0]) == 1:
 		return textUnknown
 	case validStatusWords.matchAll(words), validDeviceWords.matchAll(words) && validStatusWords.matchAny(words), deniesFault(words), isRangeVerdict(words),
-		equipmentWords.matchAny(words) && equipmentStateWords.matchAll(words):
+		directionWords.matchAll(words) && limitWords.matchAny(words),
+		(equipmentWords.matchAny(words) || alarmWords.matchAny(words)) && equipmentStateWords.matchAll(words):
 		return textValid
 	case measurementWords.matchAny(words), unitWords.matchAny(words), zoneWords.matchAny(words), slices.Contains(words, "unit"), slices.Contains(words, "units"):
 		return textMeasurement
@@ -114,13 +115,18 @@ type cellMatchKey struct {
 // matchCell reports whether text consists of terms. A denied fault, as in "no error",
 // matches any terms, and an alarm with a direction matches those that include the direction.
 func (p *rowParser) matchCell(terms *vocabulary, text string) bool {
+	return p.matchWords(terms, text, terms.matchAll)
+}
+
+// matchWords is matchCell with another predicate. The result is cached by terms, so all callers must use one predicate for them.
+func (p *rowParser) matchWords(terms *vocabulary, text string, matchAll func([]string) bool) bool {
 	isMatch, isCached := p.cellMatches[cellMatchKey{terms, text}]
 	if !isCached && len(p.cellMatches) < maxCellMatchCount && len(text) <= maxValueBytes && !strings.ContainsAny(text, digits) && !isHexDump(text) {
 		words := splitWords(text)
 		if directionWords.matchAny(words) {
 			words = slices.DeleteFunc(words, func(word string) bool { return limitWords.words[word] && !directionWords.words[word] })
 		}
-		isMatch = len(words) > 0 && (terms.matchAll(words) || deniesFault(words))
+		isMatch = len(words) > 0 && (matchAll(words) || deniesFault(words))
 		p.cellMatches[cellMatchKey{terms, text}] = isMatch
 	}
 	return isMatch

@@ -135,6 +135,8 @@ func TestValidExportsThatNeedAParameterAreRead(t *testing.T) {
 		{"N10-7", "changing mode", formatLog("Operating Mode", excursionTemperatures, "Continuous|Start-Stop"), selected},
 		{"N10-7", "constant unknown status", formatLog("State", excursionTemperatures, "Texas"), selected},
 		{"N10-7", "pass or fail", formatLog("Result", excursionTemperatures, "Pass|Fail"), selected},
+		{"N10-7", "fraction under an unknown label", "Ice,4.5\n" + formatLog("", excursionTemperatures, ""), selected},
+		{"N6-8", "whole degrees before a usual fraction", formatLog("Battery (%)", "4 4 5 9 11 4", "75"), templog.Options{HasDecimalPoint: true}},
 		{"N6-8", "whole degrees before erratic integers", formatLog("Signal", "4 4 5 9 11 4", "3|5|2|4|1|5"), templog.Options{HasDecimalPoint: true}},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {

@@ -64,9 +64,9 @@ const (
 	remarkTerms = `remark* note* comment* annotation* event* message* detail* info diagnostics action* mark marker marks
 		bemerkung* anmerkung* kommentar* notiz* ereignis* hinweis* remarque* événement* observa* comentario* nota notas opmerking* merknad* *备注*`
 	consignmentTerms = `vessel ship* schiff voyage trip route consign* carrier haulier forwarder driver fahrer customer client* kunde company firma société empresa
-		organi* owner operator opérateur operador user benutzer bediener author contact email phone address sender receiver recipient origin destination ziel
+		organi* owner operator opérateur operador user benutzer bediener author contact email mail phone telephone mobile address technician inspector sender receiver recipient origin destination ziel
 		country land pays país city site location standort ort lieu ubicación locatie sted warehouse lager* facility department project
-		vendor supplier terminal port produ* cargo goods ware commodity`
+		vendor supplier terminal port produ* cargo goods ware commodity variety species packaging incoterm*`
 	nameTerms = consignmentTerms + ` *name* *nummer* *navn* naam nom nome nombre num* núm* id no nr sn n serial* série* serie* model* modèle *typ* tipo code class group category schema protocol build job study year week unit shelf zone carton* box* piece* make brand manufactur*
 		hersteller fabrica* software firmware version hardware fw app file* datei* format sep toa title titel plot sheet table
 		logger datalogger device recorder gerät geraet enregistreur apparei* dispositivo registrador instrument gateway
@@ -74,7 +74,7 @@ const (
 		waybill awb invoice po sendung* tracking position room raum
 		area aisle bin block cabinet cell compartment deck hold lane level line row section sector slot tank tier tray van wagon wing emplacement
 		case copy cycle edition entry episode input item issue leg mission node package parcel part phase priority profile program* sequence session stage step
-		building floor dock bay gate rack station asset equipment batch lot charge pallet* seal quantity weight
+		building floor dock bay gate rack station asset equipment batch lot charge pallet* seal quantity qty weight
 		fridge freezer refrigerat* channel* kanal certificate approved reviewed checked prepared by signature language mac imei
 		*型号* *序列号* *设备* *名称* *编号* модель серийн* устройств*`
 	documentTerms = `log logs logbook temperaturlogg temperaturdaten readout printout report* export* download* document summary statistics history chart graph list trace trend results overview info* *protokoll* *bericht*
@@ -85,9 +85,14 @@ const (
 	settingTerms        = `set setpoint* target soll* consign* limit* threshold *grenz* interval*`
 	sensedQuantityTerms = humidityTerms + " " + intermittentTerms + ` co ppm oxygen ethylene volt* vbat* *spannung* tension power pressure *druck* pression presión`
 	calibrationTerms    = `cal calib calibration calibrazione calibración kalibrier* kalibrer* kalibra* étalonnage`
-	factorTerms         = `gain slope factor *faktor* facteur fattore multipl* divisor scale scaling skalierung`
-	adjustmentTerms     = factorTerms + ` *offset* bias intercept corr correction* correcci* correzion* correctie *korrek* *korrig* *abgleich* adj adjust* ajust*
+	factorTerms         = `gain slope factor *faktor* facteur fattore multipl* divisor teiler scale scaling skalierung`
+	adjustmentTerms     = factorTerms + ` *offset* bias intercept corr correction* correcci* correzion* correctie *korrek* *korrig* *abgleich* adj adjust adjusted adjustment* ajust* поправк*
 		trim drift shifted compensat* décalage`
+	// phaseTerms have no subject of their own, and qualify one: "defrost cycle".
+	phaseTerms = `in on at of is no not off out active inactive open cycle mode phase progress running start started stop stopped end ended
+		enabled disabled triggered outage restored`
+	excursionTerms = rangeTerms + " " + limitTerms + " " + equipmentTerms + ` out of outside non active open opened off offen geöffnet ouverte abierta
+		loading unloading unloaded delivered arrived`
 	doubtTerms = `simul* estimat* interpol* substitut* stale stuck suspect wrong ignor* disregard* discard* exclude excluded void dummy uncalibr* uncorrect* corrupt*`
 )
 
@@ -98,15 +103,15 @@ var (
 	validDeviceWords = newVocabulary(validTerms, probeTerms, loggerTerms, "reading data restart restarted")
 	// equipmentStateWords describe a valid reading only together with one of equipmentWords: "door open", but not "open".
 	equipmentWords      = newVocabulary(equipmentTerms)
-	equipmentStateWords = newVocabulary(validTerms, limitTerms, equipmentTerms, `open opened close closed on off full cycle offen auf zu geöffnet
+	equipmentStateWords = newVocabulary(validTerms, limitTerms, equipmentTerms, phaseTerms, `left open opened close closed on off full cycle offen auf zu geöffnet
 		geschlossen ouverte fermée abierta cerrada`)
 	// eventWords name ordinary events of a shipment.
 	eventWords = newVocabulary(validTerms, alarmTerms, equipmentTerms, `load* unload* check* inspect* customs arriv* depart* deliver* receiv* ship*
 		transit transfer* gate port terminal yard vessel truck pallet* cargo goods stock* restock* clean* handover shift trip mark* button settings
-		routine ditto same page continued summary statistics kontroll* geprüft beladen entladen contrôl* chargement revisado carga`)
+		routine periodic scheduled timer interval heartbeat manual motion geofence ditto same page continued summary statistics kontroll* geprüft beladen entladen contrôl* chargement revisado carga`)
 
 	// quantityWords name a column that holds neither a cargo's temperature nor a fact about its measurement.
-	quantityWords = newVocabulary(equipmentTerms, sensedQuantityTerms, settingTerms, personTerms, opaqueTerms, `dew* taupunkt rosée vent* odometer fuel
+	quantityWords = newVocabulary(equipmentTerms, sensedQuantityTerms, settingTerms, personTerms, opaqueTerms, `dew* taupunkt rosée vent* odometer engine fuel quantity qty weight energy antenna spreading
 		rssi snr signal batt* bater* akku* pile *电池* *电压* hpa kpa mbar mkt`)
 	// sensedQuantityWords have a sensor of their own, constantWords are set and not measured, and opaqueWords have values in any form.
 	sensedQuantityWords = newVocabulary(sensedQuantityTerms)
@@ -114,8 +119,10 @@ var (
 	opaqueWords         = newVocabulary(opaqueTerms)
 	// qualifierWords leave the subject of a quantity's name unchanged.
 	qualifierWords = newVocabulary(statisticTerms, loggerTerms, identifierTerms, directionTerms, `rel relativ* abs absolut* atm* baro* point punto de du strength intensity
-		quality value reading remaining life charge input alarm percentage health duty frequency consumption factor exposure
+		quality value reading remaining life charge input alarm percentage health duty frequency consumption factor gain exposure
 		concentration content lvl soc bars sea raw deg knots m km ft inside outside indoor outdoor in out int ext setting position satellites ch x y z o v mv pa kph mph kmh`)
+	// propertyWords name a quantity that is no object, so that no probe is beside it.
+	propertyWords     = newVocabulary(sensedQuantityTerms, "rssi snr signal quantity qty weight energy spreading")
 	humidityWords     = newVocabulary(humidityTerms)
 	intermittentWords = newVocabulary(intermittentTerms)
 	personWords       = newVocabulary(personTerms)
@@ -133,7 +140,7 @@ var (
 	// levelWords describe a machine or a signal.
 	levelWords = newVocabulary(levelTerms, directionTerms)
 	// stateWords are values of another quantity, and no names of sensors.
-	stateWords = newVocabulary(levelTerms, `high low hi lo hoch niedrig haut haute bas basse alta alto baja bajo minor major speed slow fast progress done
+	stateWords = newVocabulary(levelTerms, validTerms, phaseTerms, equipmentTerms, intermittentTerms, `rest sleep awake hold eco boost chill freeze forward reverse high low hi lo hoch niedrig haut haute bas basse alta alto baja bajo minor major speed slow fast progress done
 		ouvert fermé abierto cerrado aperta aperto chiusa chiuso aberta fechada dicht gesloten åpen åben lukket öppen stängd sealed locked unlocked door
 		ein aus an uit aan voll leer marche arrêt running run stopped active inactive auto cool cooling heat heating defrost* present absent outage restored
 		mains battery backup external shore genset grid diesel electric ac dc usb connected disconnected charged discharging empty critical alarm warning
@@ -149,9 +156,12 @@ var (
 	limitWords         = newVocabulary(limitTerms)
 	// A verdict on the limits, such as "out of range", has one of rangeWords, and only rangeVerdictWords.
 	rangeWords        = newVocabulary(rangeTerms)
-	rangeVerdictWords = newVocabulary(rangeTerms, limitTerms, "in out of outside inside non")
+	rangeVerdictWords = newVocabulary(rangeTerms, limitTerms, "in out of outside inside non not")
 	// excursionWords name a cause or an effect of a true excursion.
-	excursionWords = newVocabulary(rangeTerms, limitTerms, equipmentTerms, "out of outside non active open opened off offen geöffnet ouverte abierta loading unloading unloaded delivered arrived")
+	excursionWords = newVocabulary(excursionTerms)
+	// excursionPhraseWords do so too, unless all are phaseWords.
+	excursionPhraseWords = newVocabulary(excursionTerms, phaseTerms, "min max left")
+	phaseWords           = newVocabulary(phaseTerms)
 	// absenceWords only say that a row has no reading.
 	absenceWords = newVocabulary("no not missing missed skipped available unavailable recorded data reading value sample")
 	// A column whose name has one of keyWords, and only rowKeyWords, identifies the row.
@@ -202,23 +212,23 @@ var (
 	descriptiveWords = newVocabulary(validTerms, `sensor sensors probe probes thermocouple thermistor thermometer fühler fuehler føler givare capteur sonde sonda
 		temp temps temperature temperatures temperatur temperaturen temperatura* température températures temperatuu* data reading readings
 		value values wert werte messwerte messdaten daten données datos dati measurement measurements measured taken collected stored shown raw follow*
-		clock time times unit units degree degrees celsius fahrenheit kelvin utc daily weekly hourly every
+		clock time times unit units degree degrees celsius fahrenheit kelvin utc daily weekly hourly monthly yearly annual* final use every
 		january february march april may june july august september october november december
 		internal external intern extern interne externe interno externo int ext built integrated digital analog wireless wired usb ntc ptc pt rtd stainless steel
-		air ambient core supply return glycol buffer* bottle vial front rear top bottom left right middle center centre side inside main placed installed
+		air ambient core supply return glycol buffer* bottle vial front rear top bottom left right back fore aft north south east west wall ceiling inlet outlet pulp needle penetration platinum middle center centre side inside main placed installed
 		shelf store storage cooler chiller cabinet chamber walk kitchen lab laboratory clinic hospital ward system vaccine* pharma* food blood meat fish dairy
-		chilled frozen freeze fresh humidity chain calibrated factory traceable nist certified verified accepted released integrity qa enabled yes manual full keep compliant closed tabular rounded decimal one two current actual latest average
+		chilled frozen freeze fresh humidity chain calibrated factory traceable accredited nist certified verified accepted released integrity qa enabled yes manual full keep compliant closed tabular rounded decimal one two current actual latest average
 		automatic* continuous periodic real electronic portable remote smart mini single multi dual bluetooth wifi cloud portal transport delivery
 		distribution dispatch logistics medical medicine* drug* insulin fruit produce seafood gel pack* during since until per by via this these
 		detail* setting* specification* all the an of and for with is are in alle der die das und für von de du des la le el del di`)
 	companyWords = newVocabulary("ltd inc llc corp gmbh ag")
 	// numericSubjectWords and thresholdWords explain a signed or fractional number, and otherUnitWords the number before them.
-	numericSubjectWords = newVocabulary(sensedQuantityTerms, settingTerms, `o dew* taupunkt batt* bater* akku* pile signal rssi snr lat latitude lon lng longitude gps
+	numericSubjectWords = newVocabulary(sensedQuantityTerms, settingTerms, `o setting* thermostat nominal request* booked regime deadband fuel tare gross net mileage odometer dew* taupunkt batt* bater* akku* pile signal rssi snr lat latitude lon lng longitude gps
 		coord* position location version* ver v rev* firmware fw software hardware app model* generat* export* creat* by accuracy precision tolerance
 		uncertainty error genauigkeit auflösung précision precisión resolu* résolution store storage keep required operating carriage transport applied elevation length phone tel fax интервал* *间隔* weight gewicht volume size rate frequency delay
 		interval* *intervall* memory energy price cost range *bereich*`)
 	thresholdWords = newVocabulary(alarmTerms, rangeTerms, "*alarm* hysteres* seuil* límite* limiet* soglia umbral* *grens* *gräns* ideal between tmin tmax usl lsl *上限* *下限* h l ah al zone level")
-	otherUnitWords = newVocabulary("ms s sec* sek* min mins minut* h hr hrs hour* std d day* month* year* v mv ma mah kg g t lb lbs m km cm mm l ml cbm kb mb db dbm hz hpa kj")
+	otherUnitWords = newVocabulary("ms s sec* sek* min mins minut* h hr hrs hour* std d day* month* year* v mv ma mah kg g t lb lbs m km cm mm l ml cbm kb mb db dbm hz hpa bar psi kj kw kwh amps eur usd gbp chf nok sek dkk")
 	degreeWords    = newVocabulary("deg* grad grados gradi graden grader graus")
 	// A label of only calibrationLabelWords is that of an adjustment. With one of calibrationRecordWords, it describes the procedure.
 	calibrationWords       = newVocabulary(calibrationTerms)
@@ -230,9 +240,9 @@ var (
 // These vocabularies list subjects that can change the answer. They prevail over those above.
 var (
 	faultWords = newVocabulary(`*fault* err *error* erreur* *fail* invalid* bad broken defect* defekt* défaut* *fehler* *feil* fejl* fel fout* störung*
-		ungültig* panne fallo falla guasto disconnect* unplug* detached offline malfunction* unreliable circuit *bruch* ошибк* *故障*`)
+		ungültig* panne fallo falla guasto disconnect* unplug* detached offline malfunction* unreliable circuit burnout kurzschluss *bruch* ошибк* *故障*`)
 	// conditionWords report a fault only where a probe, a channel or a calibration is their subject.
-	conditionWords = newVocabulary(doubtTerms, "open short break breakage dead missing absent lost loose cut wet off none never expired overdue overflow underflow overrange underrange noisy unstable erratic")
+	conditionWords = newVocabulary(doubtTerms, "open short break breakage dead missing absent lost loose cut wet off none never expired overdue another previous demo overflow underflow overrange underrange noisy unstable erratic")
 	// clauseWords occur in a statement, and not in a name.
 	clauseWords   = newVocabulary("in into out outside on since until after too is are was were has had needs reads shows seit außer ist hors depuis")
 	negationWords = newVocabulary("no none without false kein keine aucun aucune sans sin geen ingen")
@@ -242,6 +252,19 @@ var (
 	doubtWords       = newVocabulary(doubtTerms)
 	adjustmentWords  = newVocabulary(adjustmentTerms)
 	factorWords      = newVocabulary(factorTerms)
+	// polysemousWords name an adjustment only beside a word for the measurement, or if the label has only adjustmentLabelWords or
+	// descriptiveWords. With one of adjustedSubjectWords, no term adjusts the readings.
+	polysemousWords      = newVocabulary("gain slope factor scale trim drift")
+	adjustmentLabelWords = newVocabulary(adjustmentTerms, statisticTerms, "user field zero span conversion linear adc ch channel input c f k")
+	adjustedSubjectWords = newVocabulary(sensedQuantityTerms, "setpoint* target soll* price cost weight")
+	// differenceWords name the distance between two temperatures or two clocks.
+	differenceWords = newVocabulary("delta diff* deviation shift skew error")
+	// softwareWords occur in the name of a program.
+	softwareWords = newVocabulary("software explorer manager analy* view* desktop studio suite pro")
+	// englishWords show that a text is in a language whose terms for a unit and a zone are known.
+	englishWords = newVocabulary("all the not only with when and this from")
+	// conventionWords name an option whose state selects a unit or a zone.
+	conventionWords = newVocabulary("metric* local* daylight summer* sommer* winter*")
 	// pendingWords turn "applied" into "not yet applied".
 	pendingWords = newVocabulary("not never be")
 	unitWords    = newVocabulary(`scale skala échelle escala *einheit* unité* unidad* unità eenheid enhet enhed yksikkö jednostk* jednotk* mértékegység birim* grad grader graden
