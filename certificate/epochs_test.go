@@ -171,3 +171,15 @@ func TestStoredEpochProofsExcludeForgedOnes(t *testing.T) {
 		require.ErrorContains(t, err, "epoch 1 already has another proof")
 	}
 }
+
+func TestEpochProofsDoNotCountTowardTheBodyLimit(t *testing.T) {
+	c := testconsortium.NewLargeHistory(100)
+	data := marshalVotes(t, c, c, c, c)
+	require.Greater(t, len(data), 1<<20)
+	founding := c.CopyFoundingManifest()
+	decoded, err := certificate.Unmarshal(founding, data)
+	require.NoError(t, err)
+	require.NoError(t, certificate.NewVerifier(founding).VerifyCertificate(decoded))
+	_, err = certificate.Unmarshal(founding, append(data, bytes.Repeat([]byte(" "), 1<<20)...))
+	require.ErrorContains(t, err, "apart from its epoch proofs")
+}

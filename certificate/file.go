@@ -2,6 +2,7 @@ package certificate
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,8 +21,12 @@ const (
 	FormatEvidence    = "tallyport-evidence"
 )
 
-// MaxFileBytes limits a certificate or evidence file.
-const MaxFileBytes = 1 << 20
+const (
+	// MaxFileBytes limits a certificate or evidence file, with the proofs of record.MaxEpoch epochs.
+	MaxFileBytes = maxBodyBytes + record.MaxEpoch*((record.MaxEpochProofBytes+2)/3*4)
+	// maxBodyBytes limits a file apart from the base64 text of its epoch proofs.
+	maxBodyBytes = 1 << 20
+)
 
 var byteOrderMark = []byte("\uFEFF")
 
@@ -57,9 +62,29 @@ func checkFileEpoch(m *manifest.Manifest, header fileHeader, epoch uint32) error
 	return nil
 }
 
+func checkFileSize(data []byte) error {
+	if len(data) <= maxBodyBytes {
+		return nil
+	} else if len(data) > MaxFileBytes {
+		return fmt.Errorf("file has %d bytes, above the limit of %d", len(data), MaxFileBytes)
+	}
+	// The decoder allocates nothing for other fields, or for elements beyond an array's length.
+	var trailer struct {
+		EpochProofs [record.MaxEpoch]EncodedEpochProof `json:"epoch_proofs"`
+	}
+	err, bodyBytes := json.Unmarshal(bytes.TrimPrefix(data, byteOrderMark), &trailer), len(data)
+	for _, proof := range trailer.EpochProofs {
+		bodyBytes -= base64.StdEncoding.EncodedLen(len(proof))
+	}
+	if bodyBytes > maxBodyBytes {
+		return errors.Join(fmt.Errorf("file has %d bytes apart from its epoch proofs, above the limit of %d", bodyBytes, maxBodyBytes), err)
+	}
+	return nil
+}
+
 func readFileHeader(data []byte) (header fileHeader, err error) {
-	if len(data) > MaxFileBytes {
-		return header, fmt.Errorf("file has %d bytes, above the limit of %d", len(data), MaxFileBytes)
+	if err := checkFileSize(data); err != nil {
+		return header, err
 	}
 	if err := json.Unmarshal(bytes.TrimPrefix(data, byteOrderMark), &header); err != nil {
 		return header, fmt.Errorf("file is not a JSON object with a format and version: %w", err)

@@ -107,11 +107,12 @@ func TestFileAsSavedOnWindowsIsValid(t *testing.T) {
 func TestMalformedFilesNameTheCause(t *testing.T) {
 	valid := string(buildValidFiles(t)["certificate"])
 	for expected, data := range map[string]string{
-		"appears twice":       strings.Replace(valid, `"status"`, `"output": "{}", "status"`, 1),
-		"nested deeper":       strings.Replace(valid, `"status"`, `"x": [[[[[[[[[]]]]]]]]], "status"`, 1),
-		"not a JSON":          valid[:len(valid)/2],
-		"above the limit of ": valid + strings.Repeat(" ", certificate.MaxFileBytes),
-		"version is 2":        strings.Replace(valid, `"version": 1`, `"version": 2`, 1),
+		"appears twice":               strings.Replace(valid, `"status"`, `"output": "{}", "status"`, 1),
+		"nested deeper":               strings.Replace(valid, `"status"`, `"x": [[[[[[[[[]]]]]]]]], "status"`, 1),
+		"not a JSON":                  valid[:len(valid)/2],
+		"above the limit of ":         valid + strings.Repeat(" ", certificate.MaxFileBytes),
+		"apart from its epoch proofs": valid + strings.Repeat(" ", 1<<20),
+		"version is 2":                strings.Replace(valid, `"version": 1`, `"version": 2`, 1),
 	} {
 		require.ErrorContains(t, verifyFile([]byte(data)), expected)
 	}

@@ -3,7 +3,7 @@
 import { createReadStream } from "node:fs";
 import { buffer } from "node:stream/consumers";
 import { parseArgs } from "node:util";
-import { MAX_FILE_BYTES, escapeUnprintable } from "./src/bytes.js";
+import { MAX_FILE_BYTES, MAX_PROOF_FILE_BYTES, escapeUnprintable } from "./src/bytes.js";
 import { VerificationError, parseManifest, summarizeProof, verifyConsortiumID, verifyProof } from "./src/index.js";
 import { MAX_INPUT_BYTES } from "./src/proof.js";
 
@@ -58,7 +58,7 @@ try {
   const manifest = await parseManifest(await readBoundedFile(manifestPath, MAX_FILE_BYTES));
   if (expectedID !== undefined) verifyConsortiumID(manifest, expectedID);
   const input = inputPath === undefined ? undefined : await readBoundedFile(inputPath, MAX_INPUT_BYTES);
-  const proof = await verifyProof(manifest, await readBoundedFile(proofPath, MAX_FILE_BYTES), input);
+  const proof = await verifyProof(manifest, await readBoundedFile(proofPath, MAX_PROOF_FILE_BYTES), input);
   const checks = { isInputChecked: input !== undefined, isIDChecked: expectedID !== undefined };
   const { verdict, title, proven, notProven, trust, facts } = summarizeProof(manifest, proof, checks);
   console.log(`${title}\n\nProven: ${proven}\nNot proven: ${notProven}\nThis rests on: ${trust}\n`);

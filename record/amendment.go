@@ -5,6 +5,8 @@ import "github.com/kaldmark-port/tallyport/internal/codec"
 const (
 	// MaxEpochProofBytes is above the size of any EpochProof, and so of any SignedAmendment.
 	MaxEpochProofBytes = 64 << 10
+	// MaxEpoch is the last epoch that the log enacts, since a certificate file has the proofs of all earlier ones.
+	MaxEpoch = 1024
 	// MaxSeatAddressBytes limits each of Amendment.SeatAddresses.
 	MaxSeatAddressBytes = 255
 

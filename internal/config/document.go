@@ -43,15 +43,17 @@ func NewTextReader(source io.Reader) io.Reader {
 	return transform.NewReader(source, unicode.BOMOverride(transform.Nop))
 }
 
-func readTextFile(path string) ([]byte, error) {
+func readTextFile(path string) ([]byte, error) { return readBoundedTextFile(path, maxFileBytes) }
+
+func readBoundedTextFile(path string, maxBytes int) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(NewTextReader(file), maxFileBytes+1))
-	if err == nil && len(content) > maxFileBytes {
-		err = fmt.Errorf("%s is larger than the limit of %d bytes", path, maxFileBytes)
+	content, err := io.ReadAll(io.LimitReader(NewTextReader(file), int64(maxBytes)+1))
+	if err == nil && len(content) > maxBytes {
+		err = fmt.Errorf("%s is larger than the limit of %d bytes", path, maxBytes)
 	}
 	return content, err
 }

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -64,10 +65,38 @@ func (d *Draft) AddSignature(added record.KeySignature) {
 	}
 }
 
+// minProofTextBytes is below the base64 length of any epoch proof, which has 21 keys and 10 signatures.
+const minProofTextBytes = 1 << 10
+
+// readDraftFile applies maxFileBytes to the text outside the epoch proofs, before the parser allocates memory for it.
+func readDraftFile(path string) ([]byte, error) {
+	content, err := readBoundedTextFile(path, certificate.MaxFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	isOutsideBase64 := func(r rune) bool {
+		return (r < 'A' || r > 'Z') && (r < 'a' || r > 'z') && (r < '0' || r > '9') && r != '+' && r != '/'
+	}
+	bodyBytes := len(content)
+	for word := range bytes.FieldsFuncSeq(content, isOutsideBase64) {
+		if len(word) >= minProofTextBytes {
+			bodyBytes -= len(word)
+		}
+	}
+	if bodyBytes > maxFileBytes {
+		return nil, fmt.Errorf("%s is larger than the limit of %d bytes, apart from its epoch proofs", path, maxFileBytes)
+	}
+	return content, nil
+}
+
 // LoadDraft reads an amendment of the consortium of m, and makes the epochs before it known to m.
 func LoadDraft(path string, m *manifest.Manifest) (*Draft, error) {
+	content, err := readDraftFile(path)
+	if err != nil {
+		return nil, err
+	}
 	var file draftFile
-	d, err := loadDocument(path, &file)
+	d, err := decodeDocument(path, content, &file)
 	if err != nil {
 		return nil, err
 	}

@@ -3,10 +3,8 @@ package executor
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/payload"
@@ -20,8 +18,6 @@ const (
 	// amendmentBurstMs of debt, an amendment is junk, and none of its signatures is checked.
 	AmendmentIntervalMs = 500
 	amendmentBurstMs    = 16 * AmendmentIntervalMs
-	// maxProofBytes bounds the proofs of all earlier epochs, so that they fit a certificate file in base64.
-	maxProofBytes = certificate.MaxFileBytes*3/4 - 2*record.MaxEpochProofBytes
 )
 
 // ErrAccepted reports an amendment that the log has already accepted.
@@ -71,8 +67,8 @@ func (e *Executor) CheckAmendment(signed *record.SignedAmendment, wallTimeMs uin
 	if next.RulesVersion < e.rules.Version {
 		return nil, fmt.Errorf("rules version is %d, below the version %d that is in force", next.RulesVersion, e.rules.Version)
 	}
-	if proofBytes := len(slices.Concat(certificate.EncodeEpochProofs(e.manifest)...)); proofBytes > maxProofBytes {
-		return nil, fmt.Errorf("earlier amendments have %d bytes, above the limit of %d for a certificate file", proofBytes, maxProofBytes)
+	if next.Epoch > record.MaxEpoch {
+		return nil, fmt.Errorf("epoch is %d, above the limit of %d for a certificate file", next.Epoch, record.MaxEpoch)
 	}
 	return next, nil
 }

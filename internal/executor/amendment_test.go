@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/consensus"
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
@@ -119,21 +117,16 @@ func TestNewRulesNeedFiveProposers(t *testing.T) {
 }
 
 func TestKeyRotationFollowsManyAmendmentsOfALargeManifest(t *testing.T) {
-	c := testconsortium.New(func(d *manifest.Definition) {
-		for index := range byte(16) {
-			kernel := d.Kernels[0]
-			kernel.Name, kernel.Digest, kernel.MemoryMiB = fmt.Sprint("kernel-", index), record.Digest{1, index}, 64
-			for vectorIndex := range byte(16) {
-				kernel.Vectors = append(kernel.Vectors, record.Digest{2, index, vectorIndex})
-			}
-			d.Kernels = append(d.Kernels, kernel)
-		}
-	})
-	var last *record.LedgerEntry
-	for range 60 {
-		c, last = c.Enact(last)
-	}
+	c := testconsortium.NewLargeHistory(60)
 	_, err := New(c.Manifest).CheckAmendment(testconsortium.Draft(c.Manifest, testconsortium.RotateSeatKeys(0, "rotated")), 0)
-	knownbug.ExpectFailure(t, "N3-11", err)
+	require.NoError(t, err)
+}
+
+func TestLogEnactsNoEpochThatACertificateFileCannotProve(t *testing.T) {
+	m := testconsortium.NewLargeHistory(record.MaxEpoch).Manifest
+	previous := m.FindEpoch(record.MaxEpoch - 1)
+	_, err := New(previous).CheckAmendment(testconsortium.Draft(previous), 0)
+	require.NoError(t, err)
+	_, err = New(m).CheckAmendment(testconsortium.Draft(m), 0)
 	require.ErrorContains(t, err, "for a certificate file")
 }

@@ -84,3 +84,22 @@ func (c *Consortium) CopyFoundingManifest() *manifest.Manifest {
 	m, _ := manifest.New(c.Manifest.FindEpoch(0).Definition) // New has accepted it before.
 	return m
 }
+
+// NewLargeHistory returns epoch of a consortium whose manifest has 16 users' kernels of 16 vectors each. Epoch n ends at height n + 1.
+func NewLargeHistory(epoch int) *Consortium {
+	c := New(func(d *manifest.Definition) {
+		for index := range byte(16) {
+			kernel := d.Kernels[0]
+			kernel.Name, kernel.Digest, kernel.MemoryMiB = fmt.Sprint("kernel-", index), record.Digest{1, index}, 64
+			for vectorIndex := range byte(16) {
+				kernel.Vectors = append(kernel.Vectors, record.Digest{2, index, vectorIndex})
+			}
+			d.Kernels = append(d.Kernels, kernel)
+		}
+	})
+	var last *record.LedgerEntry
+	for range epoch {
+		c, last = c.Enact(last)
+	}
+	return c
+}

@@ -1,5 +1,5 @@
 // The offline page. File content reaches the document only as text nodes.
-import { MAX_FILE_BYTES, VerificationError, encodeHex, escapeUnprintable, requireCondition } from "../src/bytes.js";
+import { MAX_FILE_BYTES, MAX_PROOF_FILE_BYTES, VerificationError, encodeHex, escapeUnprintable, requireCondition } from "../src/bytes.js";
 import { verifyInput } from "../src/certificate.js";
 import { parseManifest } from "../src/manifest.js";
 import { MAX_INPUT_BYTES, verifyConsortiumID, verifyProof } from "../src/proof.js";
@@ -99,7 +99,7 @@ async function verifyFields() {
     const text = `Choose a certificate or evidence file. The consortium ID of ${manifest.name} is ${encodeHex(manifest.id)}.`;
     return createMessage("", "Nothing verified yet", text);
   }
-  const proof = await checkFile(proofField, PROBLEMS.proof, async () => verifyProof(manifest, await readField(proofField, MAX_FILE_BYTES)));
+  const proof = await checkFile(proofField, PROBLEMS.proof, async () => verifyProof(manifest, await readField(proofField, MAX_PROOF_FILE_BYTES)));
   const isInputChecked = hasFile(inputField) && proof.format === "tallyport-certificate";
   const inputProblem = `${PROBLEMS.input} The certificate in ${getFileName(proofField)} is valid.`;
   if (isInputChecked) await checkFile(inputField, inputProblem, async () => verifyInput(proof, await readField(inputField, MAX_INPUT_BYTES)));

@@ -7,8 +7,12 @@ export class VerificationError extends Error {
   name = "VerificationError";
 }
 
-/** The size limit of a manifest, certificate or evidence file. */
+/** The size limit of a manifest, and of a certificate or evidence file apart from the base64 text of its epoch proofs. */
 export const MAX_FILE_BYTES = 1 << 20;
+export const MAX_EPOCH = 1024;
+export const MAX_EPOCH_PROOF_BYTES = 64 << 10;
+/** The size limit of a certificate or evidence file with its epoch proofs. */
+export const MAX_PROOF_FILE_BYTES = MAX_FILE_BYTES + MAX_EPOCH * 4 * Math.ceil(MAX_EPOCH_PROOF_BYTES / 3);
 
 /**
  * Throws a VerificationError with the message unless the condition holds.
@@ -24,9 +28,10 @@ export function requireCondition(condition, message) {
  * Decodes a UTF-8 file and drops its byte order mark.
  * @param {Uint8Array} content
  * @param {string} label names the file in errors
+ * @param {number} maxBytes
  */
-export function decodeFile(content, label) {
-  requireCondition(content.length <= MAX_FILE_BYTES, `${label} is larger than ${MAX_FILE_BYTES} bytes`);
+export function decodeFile(content, label, maxBytes) {
+  requireCondition(content.length <= maxBytes, `${label} is larger than ${maxBytes} bytes`);
   try {
     return new TextDecoder("utf-8", { fatal: true }).decode(content);
   } catch {

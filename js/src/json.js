@@ -1,10 +1,22 @@
 // The JSON subset of proof files. JSON.parse alone would accept a repeated field, a number such as
 // 1e3 and an unpaired surrogate, each of which lets two readers see different values in one file.
-import { quoteText } from "./bytes.js";
+import { MAX_FILE_BYTES, MAX_PROOF_FILE_BYTES, quoteText, requireCondition } from "./bytes.js";
 import { Scanner } from "./scanner.js";
 
 const MAX_JSON_DEPTH = 8;
 const JSON_WHITESPACE = /[ \t\r\n]*/y;
+
+/** A Scanner that applies MAX_FILE_BYTES to the text outside the epoch proofs, while it advances. */
+class ProofFileScanner extends Scanner {
+  /** The total length of the epoch proofs before the cursor. */
+  epochProofLength = 0;
+  isInEpochProofs = false;
+
+  /** @param {number} length of the file, or of the part before the cursor */
+  checkSize(length) {
+    requireCondition(length - this.epochProofLength <= MAX_FILE_BYTES, `${this.label} is larger than ${MAX_FILE_BYTES} bytes, apart from its epoch proofs`);
+  }
+}
 
 /**
  * Parses a file into Maps, arrays, strings and numbers.
@@ -12,15 +24,16 @@ const JSON_WHITESPACE = /[ \t\r\n]*/y;
  * @returns {unknown}
  */
 export function parseJSON(content) {
-  const scanner = new Scanner(content, "proof file");
+  const scanner = new ProofFileScanner(content, "proof file", MAX_PROOF_FILE_BYTES);
   const value = parseJSONValue(scanner, 0);
   if (!scanner.isAtEnd()) throw scanner.createError("expected the end of the file");
+  scanner.checkSize(content.length);
   return value;
 }
 
 /**
  * Parses a value and the whitespace around it.
- * @param {Scanner} scanner
+ * @param {ProofFileScanner} scanner
  * @param {number} depth
  * @returns {unknown}
  */
@@ -35,12 +48,14 @@ function parseJSONValue(scanner, depth) {
     const expected = "a JSON object, list, string or unsigned decimal integer";
     value = Number(scanner.requireToken(/(?:0|[1-9][0-9]*)(?![0-9.eE])/y, expected));
   }
+  if (scanner.isInEpochProofs && typeof value === "string") scanner.epochProofLength += value.length;
   scanner.acceptToken(JSON_WHITESPACE);
+  scanner.checkSize(scanner.offset);
   return value;
 }
 
 /**
- * @param {Scanner} scanner is past the opening brace
+ * @param {ProofFileScanner} scanner is past the opening brace
  * @param {number} depth
  */
 function parseJSONObject(scanner, depth) {
@@ -51,6 +66,7 @@ function parseJSONObject(scanner, depth) {
     const name = parseJSONString(scanner);
     if (fields.has(name)) throw scanner.createError(`field ${quoteText(name)} is repeated`);
     scanner.requireToken(/[ \t\r\n]*:/y, '":"');
+    scanner.isInEpochProofs = depth === 0 && name === "epoch_proofs";
     fields.set(name, parseJSONValue(scanner, depth + 1));
   } while (scanner.acceptToken(/,[ \t\r\n]*/y));
   scanner.requireToken(/\}/y, '"," or "}"');
@@ -58,7 +74,7 @@ function parseJSONObject(scanner, depth) {
 }
 
 /**
- * @param {Scanner} scanner is past the opening bracket
+ * @param {ProofFileScanner} scanner is past the opening bracket
  * @param {number} depth
  */
 function parseJSONArray(scanner, depth) {
@@ -72,12 +88,12 @@ function parseJSONArray(scanner, depth) {
 }
 
 /**
- * @param {Scanner} scanner
+ * @param {ProofFileScanner} scanner
  * @returns {string}
  */
 function parseJSONString(scanner) {
-  const pattern = /"(?:[^"\\\x00-\x1f]|\\["\\/bfnrt]|\\u[0-9a-fA-F]{4})*"/y;
-  const text = JSON.parse(scanner.requireToken(pattern, "a JSON string"));
+  const pattern = /"(?:[^"\\\x00-\x1f]|\\["\\/bfnrt]|\\u[0-9a-fA-F]{4}){0,1048576}"/y; // The bound is MAX_FILE_BYTES.
+  const text = JSON.parse(scanner.requireToken(pattern, `a JSON string of at most ${MAX_FILE_BYTES} characters`));
   if (/\p{Surrogate}/u.test(text)) throw scanner.createError("a string has an unpaired surrogate escape");
   return text;
 }

@@ -1,4 +1,4 @@
-import { VerificationError, decodeFile } from "./bytes.js";
+import { MAX_FILE_BYTES, VerificationError, decodeFile } from "./bytes.js";
 
 /** A cursor over a text file, shared by the JSON and TOML parsers. */
 export class Scanner {
@@ -8,8 +8,8 @@ export class Scanner {
    * @param {Uint8Array} content
    * @param {string} label names the file in errors
    */
-  constructor(content, label) {
-    this.text = decodeFile(content, label);
+  constructor(content, label, maxBytes = MAX_FILE_BYTES) {
+    this.text = decodeFile(content, label, maxBytes);
     this.label = label;
   }
 

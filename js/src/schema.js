@@ -1,6 +1,6 @@
 // Decoders that check a parsed value's type and range. An object decoder requires each of its fields
 // and rejects all others, so a file has no content that verification does not cover.
-import { decodeHex, quoteText, requireCondition } from "./bytes.js";
+import { MAX_EPOCH, MAX_EPOCH_PROOF_BYTES, decodeHex, quoteText, requireCondition } from "./bytes.js";
 
 /**
  * Checks and converts a value. `path` names the value in errors.
@@ -124,7 +124,7 @@ export const decodeU16 = defineInteger(0, 0xffff);
 export const decodeU32 = defineInteger(0, 0xffffffff);
 export const decodeU53 = defineInteger(0, Number.MAX_SAFE_INTEGER);
 export const decodeVersion = defineInteger(1, 2);
-export const decodeEpochProofs = defineList(1024, defineBase64(64 << 10));
+export const decodeEpochProofs = defineList(MAX_EPOCH, defineBase64(MAX_EPOCH_PROOF_BYTES));
 export const decodeDigest = defineHex(32);
 export const decodeSignature = defineHex(64);
 export const decodeName = defineString(

@@ -114,6 +114,17 @@ test("rejects JSON on which parsers disagree", async () => {
   await assert.rejects(verifyProof(manifest, Buffer.from(certificateText, "latin1")), /not UTF-8/);
 });
 
+test("applies the size limit to the text outside the epoch proofs", () => {
+  const proofs = Array.from({ length: 100 }, () => "A".repeat(16_000));
+  /** @param {unknown} value */
+  const parseValue = (value) => parseJSON(Buffer.from(JSON.stringify(value)));
+  assert.deepEqual(parseValue({ epoch_proofs: proofs }), new Map([["epoch_proofs", proofs]]));
+  for (const value of [{ votes: proofs }, { epoch_proofs: [], votes: proofs }, { job: { epoch_proofs: proofs } }, { epoch_proofs: Array(1 << 20).fill(0) }]) {
+    assert.throws(() => parseValue(value), { name: "VerificationError", message: /apart from its epoch proofs/ });
+  }
+  assert.throws(() => parseValue({ epoch_proofs: ["A".repeat(30 << 20)] }), { name: "VerificationError", message: /string of at most/ });
+});
+
 test("compares the input", async () => {
   const input = readVector("input.csv");
   await verifyProof(manifest, readVector("valid/certificate.json"), input);

@@ -19,12 +19,15 @@ type limits struct {
 	searchTurns [record.OwnerCount]chan struct{}
 
 	inputFetches *semaphore.Weighted
-	inputBytes   *rate.Limiter
-	downloads    downloadLimits
+	// encodedProofs counts the epoch proofs of the certificate files that are being encoded, and are not yet charged to a connection.
+	encodedProofs *semaphore.Weighted
+	inputBytes    *rate.Limiter
+	downloads     downloadLimits
 }
 
 func newLimits() *limits {
-	l := &limits{inputFetches: semaphore.NewWeighted(maxInputFetches), inputBytes: rate.NewLimiter(inputBytesPerSecond, inputChunkBytes)}
+	l := &limits{inputFetches: semaphore.NewWeighted(maxInputFetches),
+		encodedProofs: semaphore.NewWeighted(record.MaxEpoch), inputBytes: rate.NewLimiter(inputBytesPerSecond, inputChunkBytes)}
 	l.downloads.counts = map[record.Principal]int{}
 	for owner := range l.lookups {
 		l.lookups[owner] = newLookupLimits()

@@ -146,6 +146,11 @@ func (s *Server) buildCertificateFile(request *http.Request) ([]byte, error) {
 	if job.Certificate == nil {
 		return nil, newRefusal(time.Second, "the job has no outcome yet")
 	}
+	proofCount := int64(job.Certificate.GetEpoch())
+	if err := s.limits.encodedProofs.Acquire(request.Context(), proofCount); err != nil {
+		return nil, newRefusal(time.Second, "the seat is encoding other certificates")
+	}
+	defer s.limits.encodedProofs.Release(proofCount)
 	return certificate.Marshal(s.config.Manifest, job.Certificate)
 }
 
