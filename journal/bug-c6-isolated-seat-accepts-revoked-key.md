@@ -10,4 +10,5 @@ Found by reading, by the model that fixed C6, and then staged on a real cluster.
 - **Built and undone.** A seat accepted tokens and resent requests only while it was ready: one line in `keyGate.applyProgress`. Valid keys then got no proof without a quorum, and two of the three tests that were run never ended: `TestRestartedSeatRejectsARevokedToken` and `TestRestartedSeatsServeProofsBesideARecoveringSeat`.
 - **Why that is worse.** Every outage would withhold all acks and certificates from everybody. The bug shows a revoked key only its owner's records from before the revocation, which it could read until then, and lets it submit nothing.
 - **Only reasoned.** Without a quorum, a seat could serve only its own owner, whose revocations it has made itself. That withholds an owner's proofs if its seat is among those that are down.
+- **Only reasoned.** [The epoch lease](bug-n12-6-seat-follows-retired-keys.md) does not help. A poll without answers grants it, and a lease that needed answers would be the undone attempt again.
 - **Test.** The expected failure at the end of `TestRestartedSeatsServeProofsBesideARecoveringSeat`.
