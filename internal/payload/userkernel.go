@@ -27,6 +27,16 @@ func (k KernelOffers) Contains(digest *record.Digest) bool {
 	return false
 }
 
+// ListDistinct returns each entry once.
+func (k KernelOffers) ListDistinct() (digests []record.Digest) {
+	for ; len(k) > 0; k = k[digestBytes:] {
+		if digest := record.Digest([]byte(k[:digestBytes])); !k[digestBytes:].Contains(&digest) {
+			digests = append(digests, digest)
+		}
+	}
+	return digests
+}
+
 // AddPending returns the offers with an entry for a kernel that the worker is still testing. That entry is the
 // complement of digest, which is no kernel's digest.
 func (k KernelOffers) AddPending(digest record.Digest) KernelOffers {

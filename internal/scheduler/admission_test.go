@@ -166,7 +166,7 @@ func TestCommitGapThrottlesNoOwner(t *testing.T) {
 func TestCommitGapRefusesNoOwnerWithEqualShares(t *testing.T) {
 	t.Parallel()
 	for _, gapMs := range []int{1000, 2000} {
-		const fromMs, honestSlots = 25_300, 50 * 16
+		const fromMs = 25_300
 		s := newMatrixScenario(45_000,
 			fault{behavior: forge, owners: attackers, fromMs: 3000},
 			fault{behavior: stallLog, owners: []record.Owner{0}, fromMs: fromMs, untilMs: fromMs + gapMs})

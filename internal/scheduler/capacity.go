@@ -45,29 +45,38 @@ func (s *Scheduler) updateDerivedState() (hasNewPenalty bool) {
 		s.isExcluded[owner] = isSilent[owner] || isSuspect[owner]
 	}
 	s.jobs.confirmedDelays.Update(&s.fleet)
-	ownerSlots := s.computeOwnerSlots()
-	sum := s.sumCapacity(ownerSlots)
-	return s.accounts.Update(admission.Capacity{
+	return s.accounts.Update(s.measureCapacity((*fleet.Group).GetCapacity), &isSuspect)
+}
+
+// capacityGetter selects all of an owner's workers, or some.
+type capacityGetter func(*fleet.Group) fleet.Capacity
+
+func (s *Scheduler) measureCapacity(getCapacity capacityGetter) admission.Capacity {
+	ownerSlots := s.computeOwnerSlots(getCapacity)
+	sum := s.sumCapacity(ownerSlots, getCapacity)
+	return admission.Capacity{
 		OwnerSlots: ownerSlots, Slots: sum.Slots, SlowdownPercent: sum.GetSlowdownPercent(), CostPerSecondMs: sum.GetCostPerSecondMs() / record.VoteQuorum,
-	}, &isSuspect)
+	}
 }
 
 // computeOwnerSlots returns the median of the usable slots, which two owners cannot move outside the range
 // of the others. With only three owners left it is half the smallest.
-func (s *Scheduler) computeOwnerSlots() int64 {
+func (s *Scheduler) computeOwnerSlots(getCapacity capacityGetter) int64 {
 	var slots [record.OwnerCount]int64
 	for index := range s.fleet {
-		slots[index] = s.fleet[index].GetUsableSlots()
+		if !s.fleet[index].IsSilent {
+			slots[index] = getCapacity(&s.fleet[index]).Slots
+		}
 	}
 	slices.Sort(slots[:])
 	return max(slots[record.OwnerCount/2], (slots[record.OwnerCount-record.VoteQuorum]+1)/2)
 }
 
 // sumCapacity counts an owner for at most twice ownerSlots, since it can run only one replica of each job.
-func (s *Scheduler) sumCapacity(ownerSlots int64) (sum fleet.Capacity) {
+func (s *Scheduler) sumCapacity(ownerSlots int64, getCapacity capacityGetter) (sum fleet.Capacity) {
 	for index := range s.fleet {
 		if !s.isExcluded[index] {
-			capacity := s.fleet[index].GetCapacity()
+			capacity := getCapacity(&s.fleet[index])
 			capacity.LimitSlots(2 * ownerSlots)
 			sum.Add(&capacity)
 		}
@@ -75,12 +84,21 @@ func (s *Scheduler) sumCapacity(ownerSlots int64) (sum fleet.Capacity) {
 	return sum
 }
 
-func (s *Scheduler) checkQuota(query admission.Query) (retryAfterMs uint32, admitted bool) {
+// checkQuota takes the digest of a user's kernel, or nil.
+func (s *Scheduler) checkQuota(query admission.Query, kernelDigest *record.Digest) (retryAfterMs uint32, admitted bool) {
 	if slices.Contains(s.departingOwners, query.Owner) {
 		return departureRetryAfterMs, false
 	}
-	query.Loads, query.GapMs = s.sumCapacity(s.GetOwnerSlots()).Loads, s.clock.gapMs
-	return s.accounts.Check(&query)
+	query.Loads, query.GapMs = s.sumCapacity(s.GetOwnerSlots(), (*fleet.Group).GetCapacity).Loads, s.clock.gapMs
+	retryAfterMs, admitted = s.accounts.Check(&query)
+	if kernel := s.jobs.findUserKernel(kernelDigest); admitted && kernel != nil {
+		capacity := s.measureCapacity(func(group *fleet.Group) fleet.Capacity { return group.GetOfferedCapacity(kernelDigest) })
+		// Without OwnerSlots the job cannot run, and applySubmission says why.
+		if capacity.OwnerSlots > 0 && capacity.Slots < s.accounts.Capacity.Slots {
+			return s.accounts.CheckSubset(query, capacity, &kernel.usages)
+		}
+	}
+	return retryAfterMs, admitted
 }
 
 // GetOwnerSlots returns the slots of a typical owner, which two owners cannot move.

@@ -245,7 +245,7 @@ func (m *model) sendOutbox(device *modelDevice) {
 		j := device.outbox[device.sentCount]
 		work := scheduler.MeasureWork(m.manifest, &j.request)
 		seat.pending.Device.JobCount, seat.pending.Device.CostMs = int64(device.sentCount), int64(device.sentCount)*work.CostMs
-		if retryAfterMs, admitted := m.scheduler.CheckAdmission(entry, device.id, work, &seat.pending); !admitted {
+		if retryAfterMs, admitted := m.scheduler.CheckAdmission(entry, &j.request, work, &seat.pending); !admitted {
 			m.refuseDevice(device, int(retryAfterMs))
 			return
 		}

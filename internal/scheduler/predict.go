@@ -37,11 +37,12 @@ func (s *Scheduler) PredictTask(author, workerOwner record.Owner, submission *pa
 	if !relay.CanRelay() || device == nil || request.JobID.Sequence <= device.Sequence || work.JobCount == 0 {
 		return Task{}, false
 	}
+	kernelDigest := s.findKernelDigest(request)
 	// On a slow fleet an early start gains little, and a canceled one takes time from other runs.
-	if _, admitted := s.checkQuota(admission.Query{Owner: author, CostMs: work.CostMs}); !admitted || s.accounts.Capacity.MayShareCores() {
+	if _, admitted := s.checkQuota(admission.Query{Owner: author, CostMs: work.CostMs}, kernelDigest); !admitted || s.accounts.Capacity.MayShareCores() {
 		return Task{}, false
 	}
-	demand := s.jobs.newDemand(request, s.findKernelDigest(request), work.CostMs)
+	demand := s.jobs.newDemand(request, kernelDigest, work.CostMs)
 	task.Class, task.Share = demand.Class, uint32(s.accounts.Owners[author].Share)
 	task.Job = &Job{Request: request, RequestDigest: digest, Relay: relay.Endpoint, Replicas: make([]record.Endpoint, len(submission.Proposal.Replicas))}
 	var isProposed [record.OwnerCount]bool

@@ -60,7 +60,7 @@ func describeWorker(w *fleet.Worker) Worker {
 // EstimateJobDelayMs returns how long the jobs of the highest class in use now wait for workers, in their queues or on
 // shared cores. It is the median over the worker owners.
 func (s *Scheduler) EstimateJobDelayMs() int64 {
-	loads, class := s.sumCapacity(s.GetOwnerSlots()).Loads, priority.Guaranteed
+	loads, class := s.sumCapacity(s.GetOwnerSlots(), (*fleet.Group).GetCapacity).Loads, priority.Guaranteed
 	for class < priority.Penalized && loads[class].RunCount == 0 {
 		class++
 	}
@@ -249,9 +249,10 @@ type Pending struct {
 	Device admission.Work
 }
 
-// CheckAdmission is the entry seat's admission test for a job of device with work. It is slightly
+// CheckAdmission is the entry seat's admission test for request, which has work. It is slightly
 // stricter than the log's, to keep refusals out of the log.
-func (s *Scheduler) CheckAdmission(seat record.Owner, device record.DeviceID, work admission.Work, pending *Pending) (retryAfterMs uint32, admitted bool) {
+func (s *Scheduler) CheckAdmission(seat record.Owner, request *record.Request, work admission.Work, pending *Pending) (retryAfterMs uint32, admitted bool) {
+	device := request.JobID.Device
 	if s.authors[seat].budget.IsDrainedBy(device.Owner) {
 		return budgetRetryAfterMs, false
 	}
@@ -262,5 +263,5 @@ func (s *Scheduler) CheckAdmission(seat record.Owner, device record.DeviceID, wo
 	if found := s.directories[device.Owner].devices[device.Name]; found != nil {
 		query.Device = query.Device.Add(found.openWork)
 	}
-	return s.checkQuota(query)
+	return s.checkQuota(query, s.findKernelDigest(request))
 }

@@ -57,10 +57,11 @@ func (s *Scheduler) applySubmission(author record.Owner, submission *payload.Sub
 		s.failRequest(author, request, digest, record.StatusInvalidRequest)
 	} else {
 		query := admission.Query{Owner: deviceOwner, CostMs: work.CostMs, Device: device.openWork}
-		if retryAfterMs, admitted := s.checkQuota(query); !admitted {
+		kernelDigest := s.findKernelDigest(request)
+		if retryAfterMs, admitted := s.checkQuota(query, kernelDigest); !admitted {
 			return Skip{Reason: SkipRefused, RetryAfterMs: retryAfterMs, HeadSequence: device.Sequence}
 		}
-		switch kernelDigest := s.findKernelDigest(request); {
+		switch {
 		case kernelDigest == nil || s.fleet.CountUsableOffers(kernelDigest) >= record.VoteQuorum:
 			s.jobs.assignJob(author, submission, digest, device, kernelDigest, work.CostMs)
 		case s.fleet.CountOffers(kernelDigest) >= record.VoteQuorum:

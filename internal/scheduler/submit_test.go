@@ -202,7 +202,7 @@ func TestEntrySeatRefusesTheOwnerThatDrainsItsBudget(t *testing.T) {
 	c.applyBlocks(2) // The budget has refilled for 10 ms in all.
 	for owner, expected := range map[record.Owner]bool{5: false, 0: true} {
 		request := c.newRequest(owner)
-		_, admitted := c.scheduler.CheckAdmission(0, request.JobID.Device, scheduler.MeasureWork(c.Manifest, &request), new(scheduler.Pending))
+		_, admitted := c.scheduler.CheckAdmission(0, &request, scheduler.MeasureWork(c.Manifest, &request), new(scheduler.Pending))
 		require.Equal(t, expected, admitted)
 	}
 }
@@ -214,7 +214,7 @@ func TestLogTakesTheBatchThatTheEntrySeatAdmitted(t *testing.T) {
 	work := scheduler.MeasureWork(c.Manifest, &request)
 	var submissions []payload.Submission
 	for {
-		if _, admitted := c.scheduler.CheckAdmission(0, request.JobID.Device, work, pending); !admitted {
+		if _, admitted := c.scheduler.CheckAdmission(0, &request, work, pending); !admitted {
 			break
 		}
 		submissions = append(submissions, c.signRequest(0, request))

@@ -75,9 +75,11 @@ func (t *tracker) countWork(j *job, sign int64) {
 	}
 	t.disputes.countJob(j, sign)
 	work, account := j.getWork().Multiply(sign), &t.accounts.Owners[j.DeviceOwner]
-	account.Open, j.device.openWork = account.Open.Add(work), j.device.openWork.Add(work)
-	if j.isStalled {
-		account.Stalled = account.Stalled.Add(work)
+	stalled := work.Multiply(int64(countTrue(j.isStalled)))
+	account.Open, account.Stalled, j.device.openWork = account.Open.Add(work), account.Stalled.Add(stalled), j.device.openWork.Add(work)
+	if kernel := t.findUserKernel(j.KernelDigest); kernel != nil {
+		usage := &kernel.usages[j.DeviceOwner]
+		usage.Open, usage.Stalled = usage.Open.Add(work), usage.Stalled.Add(stalled)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/reputation"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -21,8 +22,9 @@ const (
 type userKernel struct {
 	digest           record.Digest
 	lastAssignmentMs int64
-	// reputations is indexed by device owner.
+	// reputations and usages are indexed by device owner. The latter follows from the open jobs.
 	reputations [record.OwnerCount]reputation.Row
+	usages      [record.OwnerCount]admission.Usage
 }
 
 func (k *userKernel) code(c *codec.Codec) {

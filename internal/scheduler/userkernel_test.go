@@ -138,3 +138,53 @@ func checkBuiltInKernelIgnoresFaults(t *testing.T, c *cluster) {
 	}
 	require.Equal(t, record.StatusInputUnavailable, c.advanceToOutcome())
 }
+
+// fillUserKernel has workerCount workers, of which the second of each owner offers the kernel. It submits jobs of owner 0
+// until one is refused.
+func fillUserKernel(t *testing.T, workerCount int, costMs uint32, observers ...observer) *cluster {
+	kernel := userKernel
+	kernel.MaxCostMs = costMs
+	c := newEditedCluster(t, workerCount, 16, 7, func(definition *manifest.Definition) { definition.Kernels = append(definition.Kernels, kernel) }, observers...)
+	for owner := range record.Owner(record.OwnerCount) {
+		status := newStatus(record.WorkerID{Owner: owner, Index: 1}, payload.WorkerUp, 16)
+		status.Kernels = status.Kernels.Add(kernel.Digest).Add(kernel.Digest)
+		c.apply(owner, payload.Payload{WorkerStatuses: []payload.WorkerStatus{status}})
+	}
+	for c.isAdmitted(0, kernel.Name, costMs) {
+		require.Less(t, c.scheduler.GetOpenJobCount(), 10_000)
+	}
+	return c
+}
+
+func (c *cluster) isAdmitted(owner record.Owner, kernelName string, costMs uint32) bool {
+	request := c.newRequest(owner)
+	request.Kernel, request.CostMs = kernelName, costMs
+	return len(c.submit(c.signRequest(owner, request)).Skips) == 0
+}
+
+func TestWorkersWithoutAKernelAdmitNoneOfItsJobs(t *testing.T) {
+	t.Parallel()
+	const kernelSlots = record.OwnerCount * 16
+	for _, costMs := range []uint32{500, 2000, 8000} {
+		c := fillUserKernel(t, 42, costMs)
+		jobCount := c.scheduler.GetOpenJobCount()
+		require.Equal(t, fillUserKernel(t, 14, costMs).scheduler.GetOpenJobCount(), jobCount, "cost of %d ms", costMs)
+		require.GreaterOrEqual(t, jobCount, kernelSlots/record.VoteQuorum)
+
+		request := c.newRequest(0)
+		request.Kernel, request.CostMs = userKernel.Name, costMs
+		_, isAdmitted := c.scheduler.CheckAdmission(0, &request, scheduler.MeasureWork(c.Manifest, &request), new(scheduler.Pending))
+		require.False(t, isAdmitted, "at the entry seat")
+		require.True(t, c.isAdmitted(1, userKernel.Name, costMs), "an owner within its share")
+		require.True(t, c.isAdmitted(2, "cold-chain", 100), "a built-in kernel")
+	}
+}
+
+// runKernelSubset is a rule workload.
+func runKernelSubset(t *testing.T, observe observer) {
+	c := fillUserKernel(t, 21, 2000, observe)
+	c.offerUserKernel(payload.WorkerDown, 0)
+	require.False(t, c.isAdmitted(0, userKernel.Name, 2000))
+	c.applyBlocks(scheduler.DeadlineMs)
+	require.Zero(t, c.scheduler.GetOpenJobCount())
+}

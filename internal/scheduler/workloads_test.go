@@ -27,6 +27,7 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"random":          runRandomEntries,
 	"invalid-entries": runInvalidEntries,
 	"user-kernel":     runUserKernel,
+	"kernel-subset":   runKernelSubset,
 	"declines":        runDeclines,
 	"small-fleet":     runSmallFleet,
 	"silent-seats":    runSilentSeats,

@@ -30,6 +30,8 @@ type Group struct {
 	AssignedCostsMs [priority.ClassCount]int64
 	// total is the sum over Workers.
 	total Capacity
+	// offered is the same sum without loads, by the digest of each offered kernel. It has no empty entry.
+	offered map[record.Digest]Capacity
 }
 
 // FindWorker returns the enrolled worker with id, or nil.
@@ -102,6 +104,13 @@ func (g *Group) GetCapacity() Capacity {
 	return capacity
 }
 
+// GetOfferedCapacity returns the part of GetCapacity, without its loads, that can run the kernel with digest.
+func (g *Group) GetOfferedCapacity(digest *record.Digest) Capacity {
+	capacity := g.offered[*digest]
+	capacity.LimitSlots(g.ContractedSlots)
+	return capacity
+}
+
 // GetUsableSlots returns the slots of GetCapacity, or 0 while the seat is silent.
 func (g *Group) GetUsableSlots() int64 {
 	if g.IsSilent {
@@ -137,7 +146,7 @@ func (g *Group) IsSlowOutlier(w *Worker) bool {
 // AddWorker appends w, which has no load.
 func (g *Group) AddWorker(w *Worker) {
 	if g.Workers == nil {
-		g.ByName, g.ByKey = map[string]*Worker{}, map[record.PublicKey]*Worker{}
+		g.ByName, g.ByKey, g.offered = map[string]*Worker{}, map[record.PublicKey]*Worker{}, map[record.Digest]Capacity{}
 	}
 	g.Workers = append(g.Workers, w)
 	g.ByName[w.Name] = w
@@ -168,6 +177,7 @@ func (g *Group) SetKey(target record.Principal, key record.PublicKey) *Worker {
 
 // SetStatus applies the owner's report on w, other than its address.
 func (g *Group) SetStatus(w *Worker, status *payload.WorkerStatus) {
+	g.countOffers(w, -1)
 	if w.State = status.State; status.State != payload.WorkerDown {
 		w.DeclaredSlots, w.SlowdownPercent, w.Kernels = status.Slots, status.SlowdownPercent, status.Kernels
 	}
@@ -181,4 +191,5 @@ func (g *Group) updateSlots(w *Worker) {
 	}
 	w.speed = w.Slots * speedScale / w.EstimateRunMs(100)
 	g.total.Add(&Capacity{Slots: w.Slots, speed: w.speed})
+	g.countOffers(w, 1)
 }

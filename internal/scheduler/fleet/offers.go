@@ -9,6 +9,17 @@ func (g *Group) Offers(digest *record.Digest) bool {
 	}) != nil
 }
 
+// countOffers adds sign times the slots of w to each kernel that it offers, once even if it lists that kernel twice.
+func (g *Group) countOffers(w *Worker, sign int64) {
+	for _, digest := range w.Kernels.ListDistinct() {
+		capacity := g.offered[digest]
+		capacity.Add(&Capacity{Slots: sign * w.Slots, speed: sign * w.speed})
+		if g.offered[digest] = capacity; capacity.Slots == 0 {
+			delete(g.offered, digest)
+		}
+	}
+}
+
 // CountOffers returns the number of owners that offer the kernel with digest.
 func (f *Fleet) CountOffers(digest *record.Digest) (ownerCount int) {
 	for owner := range f {

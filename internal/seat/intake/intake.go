@@ -197,7 +197,7 @@ func (in *Intake) prepareCredentials(requests []Request) []credential {
 			if now.Before(in.atCapacityUntil[jobID.Device.Owner]) {
 				chain := in.chains.devices[jobID.Device]
 				if tipSequence, _ := chain.getTip(head); jobID.Sequence > max(tipSequence, head.Sequence) {
-					current.retryAfterMs = in.checkAdmission(state, jobID.Device, scheduler.MeasureWork(in.config.Manifest.GetLatest(), request), chain)
+					current.retryAfterMs = in.checkAdmission(state, request, scheduler.MeasureWork(in.config.Manifest.GetLatest(), request), chain)
 				}
 			}
 			if current.retryAfterMs == 0 {
@@ -208,10 +208,10 @@ func (in *Intake) prepareCredentials(requests []Request) []credential {
 	return credentials
 }
 
-// checkAdmission returns 0 if a job of device with work is admitted after chain, and otherwise the retry-after.
-func (in *Intake) checkAdmission(state *scheduler.Scheduler, device record.DeviceID, work admission.Work, chain chain) (retryAfterMs uint32) {
+// checkAdmission returns 0 if request, which has work, is admitted after chain, and otherwise the retry-after.
+func (in *Intake) checkAdmission(state *scheduler.Scheduler, request *record.Request, work admission.Work, chain chain) (retryAfterMs uint32) {
 	pending := scheduler.Pending{Owners: in.chains.ownerWork, Device: chain.work}
-	if retryAfterMs, admitted := state.CheckAdmission(in.config.Seat, device, work, &pending); !admitted {
+	if retryAfterMs, admitted := state.CheckAdmission(in.config.Seat, request, work, &pending); !admitted {
 		return max(retryAfterMs, 1)
 	}
 	return 0
@@ -295,7 +295,7 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, chec
 	}
 
 	work := scheduler.MeasureWork(in.config.Manifest.GetLatest(), request)
-	if retryAfterMs := in.checkAdmission(state, jobID.Device, work, chain); retryAfterMs != 0 {
+	if retryAfterMs := in.checkAdmission(state, request, work, chain); retryAfterMs != 0 {
 		in.atCapacityUntil[jobID.Device.Owner] = now.Add(capacityMemory)
 		return refuseAtCapacity(retryAfterMs)
 	}

@@ -1,0 +1,32 @@
+package admission
+
+import (
+	"github.com/kaldmark-port/tallyport/internal/priority"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Usage is the part of Account.Open and Account.Stalled that only a subset of the workers can run.
+type Usage struct{ Open, Stalled Work }
+
+// CheckSubset is Check for a fleet that has only the workers of capacity, and only the jobs of usages, by device owner.
+func (a *Accounts) CheckSubset(query Query, capacity Capacity, usages *[record.OwnerCount]Usage) (retryAfterMs uint32, admitted bool) {
+	subset, load := *a, Work{}
+	var isPenalized [record.OwnerCount]bool
+	for index, usage := range usages {
+		account := &subset.Owners[index]
+		account.Open, account.Stalled = usage.Open, usage.Stalled
+		if isPenalized[index] = account.isPenalized; !account.isPenalized {
+			load = load.Add(usage.Open.Subtract(usage.Stalled))
+		}
+	}
+	subset.Update(capacity, &isPenalized)
+	// The work of a device, and that which is not yet ordered, may be for any workers.
+	device, open := query.Device, usages[query.Owner].Open
+	query.Device = Work{min(device.JobCount, open.JobCount), min(device.CostMs, open.CostMs), min(device.InputBytes, open.InputBytes)}
+	if query.Pending != nil {
+		query.Pending = new([record.OwnerCount]Work)
+	}
+	query.Loads = fleet.Loads{priority.Guaranteed: convertWork(load)}
+	return subset.Check(&query)
+}
