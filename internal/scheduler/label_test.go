@@ -83,6 +83,9 @@ func computeSmallFleetLabel(t *testing.T, actions ...string) record.Status {
 }
 
 func TestOneOwnerCannotChangeAFailureLabelOnASmallFleet(t *testing.T) {
+	c := newCluster(t, 3, 4)
+	ownerActions["input present"](c, 2, c.startJob())
+	require.Equal(t, record.StatusInputUnavailable, findOnly[*record.Outcome](t, c.advanceClock(scheduler.DeadlineMs)).Status, "a report right after the assignment")
 	for faulty := range ownerActions {
 		require.Equal(t, record.StatusInputUnavailable, computeSmallFleetLabel(t, "none", "none", faulty), "action %q", faulty)
 		require.Equal(t, record.StatusDeadlineExceeded, computeSmallFleetLabel(t, faulty, "input present", "input present"), "action %q", faulty)
