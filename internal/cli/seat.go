@@ -17,6 +17,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/manifest"
 )
 
 const (
@@ -115,6 +116,9 @@ func recoverSeat(ctx context.Context, out *console, seatConfig *config.Seat) err
 	if status, err := getSeatStatus(ctx, seatConfig); err == nil {
 		if status.TrustsDisk {
 			return errTrustedDisk
+		} else if status.RulesVersion < manifest.RulesVersion && status.Phase != operator.PhaseRecovering {
+			return fmt.Errorf("the seat is already running with rules version %d, and does not report whether it trusts its data directory; "+
+				"if that directory is a restored copy, stop the seat now and run this command with the seat's own binary", status.RulesVersion)
 		}
 		out.logf("the seat is already running; printing its progress")
 		return waitForRecovery(ctx, out, seatConfig, false)
@@ -141,16 +145,20 @@ func recoverSeat(ctx context.Context, out *console, seatConfig *config.Seat) err
 func waitForRecovery(ctx context.Context, out *console, seatConfig *config.Seat, isOwnSeat bool) error {
 	// The seat opens its ledger before its operator endpoint, which can take long.
 	var targetHeight uint64
+	hasOpenedWAL := false
 	progress := newLogQueue(out.stderr, seatConfig.Log)
 	defer progress.Close()
 	status, err := waitForSeat(ctx, &console{stderr: progress}, seatConfig, math.MaxInt64, func(status operator.Status) bool {
+		hasOpenedWAL = hasOpenedWAL || status.Phase != operator.PhaseJoining && status.Phase != operator.PhaseUpgrading
 		// A seat is ready before the checkpoints that it has replayed are final.
 		if targetHeight == 0 && isReady(status) {
 			targetHeight = status.AppliedHeight
 		}
 		return status.TrustsDisk && !isOwnSeat || isReady(status) && status.Height >= targetHeight && status.MissingHeights == 0
 	})
-	if err != nil {
+	if err != nil && !hasOpenedWAL {
+		return fmt.Errorf(`recovery was interrupted, and the seat may still trust its data directory; repeat this command before "tallyport seat run": %w`, err)
+	} else if err != nil {
 		return fmt.Errorf("recovery was interrupted, and continues at the seat's next start: %w", err)
 	} else if status.TrustsDisk && !isOwnSeat {
 		return errTrustedDisk // A seat that was upgrading or joining had not opened its WAL.
