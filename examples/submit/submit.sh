@@ -23,7 +23,7 @@ sign_layout() {
 call_pinned() {
   local pin
   pin=$(xxd -r -p <<<"302a300506032b6570032100$1" | openssl dgst -sha256 -binary | openssl base64 -A)
-  curl --silent --show-error --fail --retry 5 --insecure --pinnedpubkey "sha256//$pin" "${@:2}"
+  curl --globoff --silent --show-error --fail --retry 5 --insecure --pinnedpubkey "sha256//$pin" "${@:2}"
 }
 call_seat() { call_pinned "$seat_key" -H "Authorization: Bearer $token" "https://$seat_address/$1" "${@:2}"; }
 call_method() { call_seat "tallyport.device.v1.DeviceService/$1" -H 'Content-Type: application/json' --data "$2"; }

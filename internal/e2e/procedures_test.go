@@ -50,9 +50,11 @@ func TestCurlExampleUploadsWithAndWithoutARelay(t *testing.T) {
 	require.NoError(t, err)
 	crlfManifestPath := filepath.Join(t.TempDir(), "consortium.toml")
 	require.NoError(t, os.WriteFile(crlfManifestPath, []byte(strings.ReplaceAll(string(content), "\n", "\r\n")), 0o600))
+	inputPath := filepath.Join(t.TempDir(), "log[1]{a}.csv") // These are patterns for curl.
+	require.NoError(t, os.Rename(c.writeInput(1), inputPath))
 	runExample := func(manifestPath string) (hasRelay bool) {
 		var ack strings.Builder
-		command := exec.CommandContext(c.ctx, "../../examples/submit/submit.sh", manifestPath, c.GetCredentialDirectory(record.RoleDevice), "cold-chain", c.writeInput(1))
+		command := exec.CommandContext(c.ctx, "../../examples/submit/submit.sh", manifestPath, c.GetCredentialDirectory(record.RoleDevice), "cold-chain", inputPath)
 		command.Stderr = &ack
 		output, err := command.Output()
 		require.NoError(t, err, ack.String())
