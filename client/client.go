@@ -42,6 +42,10 @@ const (
 	streamIdleTimeout = 4 * time.Minute
 	// readIdleTimeout closes a connection for unary reads, which costs a seat three times as much memory.
 	readIdleTimeout = time.Minute
+	// readSilenceTimeout closes such a connection if a ping has had no effect for readTimeout.
+	readSilenceTimeout = handshakeTimeout + readTimeout
+	// maxHTTP2FrameBytes is the protocol's minimum, so that the client acknowledges a long response as it arrives.
+	maxHTTP2FrameBytes = 16 << 10
 	// maxConcurrentReads bounds the unary reads that one Client has in flight at each seat.
 	maxConcurrentReads = 64
 )
@@ -98,7 +102,10 @@ type Client struct {
 	// readers, by seat, carry the unary reads.
 	readers   [record.OwnerCount]devicev1connect.DeviceServiceClient
 	readSlots [record.OwnerCount]chan struct{}
-	startTime time.Time
+	// receivedBytes counts what each seat has sent on its connections for unary calls.
+	receivedBytes [record.OwnerCount]atomic.Int64
+	headPolls     *headPollWindow
+	startTime     time.Time
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -138,7 +145,7 @@ func New(m *manifest.Manifest, options Options) *Client {
 	}
 	c := &Client{
 		manifest: m, options: options, verifier: options.Verifier,
-		startTime: time.Now(), devices: map[record.DeviceID]*Device{},
+		startTime: time.Now(), headPolls: newHeadPollWindow(), devices: map[record.DeviceID]*Device{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.network = measuringNetwork{client: c}
@@ -165,8 +172,9 @@ func (c *Client) newTransport(seat record.Owner) *http.Transport {
 		MaxConnsPerHost:        1,
 		MaxResponseHeaderBytes: maxHeaderBytes,
 		DisableCompression:     true,
-		HTTP2:                  &http.HTTP2Config{SendPingTimeout: handshakeTimeout, PingTimeout: readTimeout},
 		DialContext:            func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dialReadSocket(ctx, seat) },
+		// The answer to a ping may wait behind a long response, so ownedSocket detects silence instead.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: handshakeTimeout, PingTimeout: time.Hour, MaxReadFrameSize: maxHTTP2FrameBytes},
 	}
 }
 
@@ -186,18 +194,22 @@ func (c *Client) dialReadSocket(ctx context.Context, seat record.Owner) (net.Con
 		return nil, err
 	}
 	context.AfterFunc(socketContext, func() { _ = socket.Close() })
-	return &ownedSocket{Conn: socket, release: cancelSocket, stopWatching: stopWatching}, nil
+	return &ownedSocket{Conn: socket, release: cancelSocket, stopWatching: stopWatching, receivedBytes: &c.receivedBytes[seat]}, nil
 }
 
-// ownedSocket is a connection that closes with its Client.
+// ownedSocket is a connection that closes with its Client, or after readSilenceTimeout.
 type ownedSocket struct {
 	net.Conn
 	release, stopWatching func()
+	receivedBytes         *atomic.Int64
 }
 
 func (s *ownedSocket) Read(buffer []byte) (int, error) {
 	defer s.stopWatching()
-	return s.Conn.Read(buffer)
+	defer time.AfterFunc(readSilenceTimeout, s.release).Stop()
+	byteCount, err := s.Conn.Read(buffer)
+	s.receivedBytes.Add(int64(byteCount))
+	return byteCount, err
 }
 
 func (s *ownedSocket) Close() error {

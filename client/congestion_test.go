@@ -177,3 +177,19 @@ func TestAddedReplicasGetNoCopyWhileThreeFillTheUplink(t *testing.T) {
 		f.collectJob(tracked.handle, tracked.job)
 	})
 }
+
+func TestBacklogWithoutARelayMeetsItsDeadlinesAtALongRoundTrip(t *testing.T) {
+	for _, link := range []struct {
+		mbitPerSecond float64
+		roundTrip     time.Duration
+		inputBytes    int
+	}{{0.256, time.Second, 100_000}, {1, 1900 * time.Millisecond, 100_000}, {0.128, time.Second, 50_000}, {1, 1900 * time.Millisecond, 300_000}} {
+		t.Run(fmt.Sprint(link), func(t *testing.T) {
+			runWithDeadline(t, func(_ *testing.T, f *fixture) {
+				f.client = f.newLink(link.mbitPerSecond, link.roundTrip).newClient(client.Options{})
+				f.Log.RemoveRelays()
+				f.finishLoad(f.startSizedLoad(repeatSizes(24, link.inputBytes), 0, f.newDevices(1)...))
+			})
+		})
+	}
+}

@@ -318,8 +318,9 @@ func (d *Device) appendEntry(stored *outbox, h *Handle, pinnedSequence uint64) e
 func (d *Device) SyncHead(ctx context.Context) error { return d.syncHead(ctx, record.Quorum) }
 
 func (d *Device) syncHead(ctx context.Context, minSeatCount int) error {
+	releaseSlot := d.shard.client.acquireHeadPollSlot(ctx)
 	newest, _, err := d.shard.client.pollHead(ctx, d.identity, d.id, minSeatCount)
-	if err != nil {
+	if releaseSlot(err == nil); err != nil {
 		return fmt.Errorf("asking for the head of device %s: %w", d.id.Name, err)
 	}
 	return d.changeOutbox(nil, func(stored *outbox) error {

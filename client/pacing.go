@@ -202,10 +202,10 @@ func (w *uplinkWindow) isReservedForCopies() bool {
 	if w.expectsCopies {
 		byteCount = max(byteCount, w.pendingBytes)
 	}
-	// The bytes of one setup time wait for round trips, and not for the uplink.
+	// The bytes of one setup time wait for round trips, and not for the uplink. A longer one leaves the copies less time.
 	rate := w.rate.getBytesPerSecond()
-	queuedBytes := float64(byteCount) - rate*w.getSetupTime().Seconds()
-	return record.VoteQuorum*queuedBytes > max(minWindowBytes, rate*fastUplinkTime.Seconds())
+	queuedBytes := float64(record.VoteQuorum*byteCount) - rate*min(w.getSetupTime(), maxDrainTime/2).Seconds()
+	return queuedBytes > max(minWindowBytes, rate*fastUplinkTime.Seconds())
 }
 
 // handleDeadline has nothing to do: shard.unlock then asks again for the first waiting device.

@@ -24,7 +24,7 @@ import (
 
 const (
 	// readTimeout bounds one call, which takes three round trips on a new connection. It doubles after
-	// each timeout, up to maxReadTimeout, so that a long list arrives on a slow link too.
+	// each timeout, up to maxReadTimeout.
 	readTimeout    = 10 * time.Second
 	maxReadTimeout = time.Minute
 	// A seat is asked again after its retry-after, or a delay that doubles, up to maxPollDelay.
@@ -49,6 +49,8 @@ type reply[T any] struct {
 	seat  record.Owner
 	value T
 	err   error
+	// isInterrupted is true if the call failed while a long response, also another seat's, was arriving.
+	isInterrupted bool
 }
 
 func listValues[T any](replies []reply[T]) (values []T) {
@@ -78,6 +80,8 @@ type poll[T any] struct {
 	prefersFirstSeat bool
 	// screenReplies, if set, returns the replies as the caller may rely on them. It does not modify its argument.
 	screenReplies func([]reply[T]) []reply[T]
+	// downloadSlot is nil unless the responses are long. It has capacity 1.
+	downloadSlot chan struct{}
 }
 
 // run asks each seat repeatedly, at its own pace, and returns the seats' latest replies. After each
@@ -108,7 +112,7 @@ func (p *poll[T]) run(ctx context.Context, c *Client, assess func([]reply[T]) ti
 		})
 	}
 	var screened []reply[T]
-	p.gatherReplies(ctx, arrivals, askOthers, func(replies []reply[T]) time.Duration {
+	p.gatherReplies(ctx, c, arrivals, askOthers, func(replies []reply[T]) time.Duration {
 		if screened = replies; p.screenReplies != nil {
 			screened = p.screenReplies(replies)
 		}
@@ -120,9 +124,10 @@ func (p *poll[T]) run(ctx context.Context, c *Client, assess func([]reply[T]) ti
 	return screened, nil
 }
 
-func (p *poll[T]) gatherReplies(ctx context.Context, arrivals <-chan reply[T], askOthers chan struct{}, assess func([]reply[T]) time.Duration) {
+func (p *poll[T]) gatherReplies(ctx context.Context, c *Client, arrivals <-chan reply[T], askOthers chan struct{}, assess func([]reply[T]) time.Duration) {
 	var replies []reply[T]
 	var graceEnded <-chan time.Time
+	var graceCounts receivedCounts
 	for grace := unlimitedGrace; ; fireSignal(&askOthers) {
 		select {
 		case arrived := <-arrivals:
@@ -132,7 +137,10 @@ func (p *poll[T]) gatherReplies(ctx context.Context, arrivals <-chan reply[T], a
 				replies[index] = arrived
 			}
 		case <-graceEnded:
-			return
+			if p.downloadSlot == nil || grace != partialGrace || !expectsDownload(c, replies, graceCounts) {
+				return
+			}
+			grace = unlimitedGrace // The grace period starts again.
 		case <-ctx.Done():
 			return
 		}
@@ -144,22 +152,32 @@ func (p *poll[T]) gatherReplies(ctx context.Context, arrivals <-chan reply[T], a
 			return
 		case grace != previous:
 			graceEnded = time.After(grace)
+			graceCounts = c.getReceivedCounts()
 		}
 	}
 }
 
 // isProvisional reports whether the seat expects to have a better answer soon.
 func (p *poll[T]) isProvisional(current reply[T]) bool {
-	_, refused := errors.AsType[*RefusedError](current.err)
-	return refused || current.err == nil && p.isFinal != nil && !p.isFinal(current.value)
+	return isRefusal(current.err) || current.isInterrupted || current.err == nil && p.isFinal != nil && !p.isFinal(current.value)
 }
 
 // repeatCalls sends the replies of seat to arrivals, until one is final or ctx ends.
 func (p *poll[T]) repeatCalls(ctx context.Context, c *Client, seat record.Owner, arrivals chan<- reply[T]) {
-	timeout, isRepeat := readTimeout, false
+	timeout, isRepeat, needsSlot, failureCount := readTimeout, false, false, 0
 	for delay := minRetryDelay; ; delay = min(2*delay, maxPollDelay) {
-		start := time.Now()
+		releaseSlot := func() {}
+		if needsSlot {
+			releaseSlot = p.acquireDownloadSlot(ctx)
+		}
+		start, counts := time.Now(), c.getReceivedCounts()
 		current := p.askSeat(ctx, c, seat, timeout, isRepeat)
+		releaseSlot()
+		if p.downloadSlot != nil && isFailedCall(current.err) && !isRefusal(current.err) {
+			failureCount++
+			hasProgressed := c.hasProgressed(seat, counts)
+			current.isInterrupted, needsSlot = hasProgressed || failureCount <= maxStarvedCallCount && c.hasAnyProgressed(counts), needsSlot || hasProgressed
+		}
 		if isRepeat = isRepeat || isAnswer(current.err); time.Since(start) >= timeout {
 			timeout = min(2*timeout, maxReadTimeout)
 		}
@@ -187,7 +205,7 @@ func (p *poll[T]) askSeat(ctx context.Context, c *Client, seat record.Owner, tim
 	case <-ctx.Done():
 		return reply[T]{seat: seat, err: ctx.Err()}
 	}
-	callContext, cancel := context.WithTimeout(ctx, timeout)
+	callContext, cancel := p.withCallTimeout(ctx, c, seat, timeout)
 	defer cancel()
 	if p.identity != nil {
 		var call connect.CallInfo
@@ -201,32 +219,39 @@ func (p *poll[T]) askSeat(ctx context.Context, c *Client, seat record.Owner, tim
 	if err != nil {
 		err = convertCallError(c.GetManifest().Owners[seat].Name, err)
 	}
-	return reply[T]{seat, value, err}
+	return reply[T]{seat: seat, value: value, err: err}
+}
+
+func (p *poll[T]) withCallTimeout(ctx context.Context, c *Client, seat record.Owner, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if p.downloadSlot != nil {
+		return c.withProgressTimeout(ctx, seat, timeout)
+	}
+	return context.WithTimeout(ctx, timeout)
 }
 
 // askUnderNewestEpoch repeats a call that an amendment may have failed. A call without an identity returns no proof.
 func (p *poll[T]) askUnderNewestEpoch(ctx context.Context, c *Client, seat record.Owner, isRepeat bool) (T, error) {
-	known := c.GetManifest()
 	if p.identity != nil {
 		c.refreshEpoch()
 	}
-	updateTimer := time.AfterFunc(longPollTime+silenceTimeout, func() { c.startUpdate() }) // A silent address may be a former one.
-	value, err := p.ask(ctx, c.readers[seat], isRepeat)
-	updateTimer.Stop()
-	if isUnknownEpoch(err) {
-		if exchangeError := c.exchangeEpochs(ctx, seat, known); exchangeError != nil {
-			c.startUpdate()
-			reason := fmt.Sprintf("seat %s answered from a later epoch, whose proof did not arrive: %s", known.Owners[seat].Name, sanitizeText(exchangeError.Error()))
-			return value, &RefusedError{RetryAfter: defaultRetryAfter, Reason: reason}
+	for {
+		known := c.GetManifest()
+		updateTimer := time.AfterFunc(longPollTime+silenceTimeout, func() { c.startUpdate() }) // A silent address may be a former one.
+		value, err := p.ask(ctx, c.readers[seat], isRepeat)
+		updateTimer.Stop()
+		if isUnknownEpoch(err) {
+			if exchangeError := c.exchangeEpochs(ctx, seat, known); exchangeError != nil {
+				c.startUpdate()
+				reason := fmt.Sprintf("seat %s answered from a later epoch, whose proof did not arrive: %s", known.Owners[seat].Name, sanitizeText(exchangeError.Error()))
+				return value, &RefusedError{RetryAfter: defaultRetryAfter, Reason: reason}
+			}
+		} else if !isAnswer(err) && c.isUnreachable(seat) {
+			c.startUpdate().waitUntilDone(ctx) // The seat may have moved.
 		}
-	} else if !isAnswer(err) && c.isUnreachable(seat) {
-		c.startUpdate().waitUntilDone(ctx) // The seat may have moved.
+		if isAnswer(err) || c.GetManifest() == known {
+			return value, err
+		}
 	}
-	for !isAnswer(err) && c.GetManifest() != known {
-		known = c.GetManifest()
-		value, err = p.ask(ctx, c.readers[seat], isRepeat)
-	}
-	return value, err
 }
 
 // convertCallError returns this package's error for a failed call to seat.

@@ -2,12 +2,15 @@ package client_test
 
 import (
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
@@ -45,18 +48,41 @@ func TestReadAtOneStoppedSeatIsInconclusive(t *testing.T) {
 	})
 }
 
+// encodeJobOfEpoch returns a response with a job whose ack claims epoch.
+func (f *fixture) encodeJobOfEpoch(epoch uint32) (body []byte, id record.JobID, reader client.Identity) {
+	id, reader = f.runJob(f.newDevice(f.client, 0, "camera"), f.newJob()).JobID, f.enroll(0, record.RoleReader, "analyst")
+	state, err := f.client.GetJob(f.newContext(time.Minute), reader, id, client.ReadOptions{})
+	require.NoError(f.t, err)
+	state.Ack.Checkpoint.Checkpoint.Epoch = epoch
+	proof := codec.Append(nil, &deviceprotocol.AnswerBatch{{Kind: deviceprotocol.AnswerFullAck, Ack: state.Ack}})
+	body, err = proto.Marshal(&devicev1.GetJobResponse{Job: &devicev1.Job{Proof: proof}})
+	require.NoError(f.t, err)
+	return body, id, reader
+}
+
 func TestProofOfALaterEpochIsNotInvalidAfterAFailedExchange(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		id, reader := f.runJob(f.newDevice(f.client, 0, "camera"), f.newJob()).JobID, f.enroll(0, record.RoleReader, "analyst")
-		state, err := f.client.GetJob(f.newContext(time.Minute), reader, id, client.ReadOptions{})
-		require.NoError(t, err)
-		state.Ack.Checkpoint.Checkpoint.Epoch = 1
-		proof := codec.Append(nil, &deviceprotocol.AnswerBatch{{Kind: deviceprotocol.AnswerFullAck, Ack: state.Ack}})
-		body, err := proto.Marshal(&devicev1.GetJobResponse{Job: &devicev1.Job{Proof: proof}})
-		require.NoError(t, err)
+		body, id, reader := f.encodeJobOfEpoch(1)
 		process := f.newClientOf(f.CopyFoundingManifest(), f.serveResponse(http.StatusOK, "application/proto", body))
-		_, err = process.GetJob(f.newContext(5*time.Second), reader, id, client.ReadOptions{Seat: new(record.Owner(0))})
+		_, err := process.GetJob(f.newContext(5*time.Second), reader, id, client.ReadOptions{Seat: new(record.Owner(0))})
 		require.ErrorIs(t, err, client.ErrInconclusive)
 		require.ErrorContains(t, err, "later epoch")
+	})
+}
+
+// The client adopts the first of two amendments during its call.
+func TestProofOfALaterEpochIsNotInvalidUnderAnIntermediateOne(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		body, id, reader := f.encodeJobOfEpoch(2)
+		m, proof := f.CopyFoundingManifest(), codec.Append(nil, amendManifest(raiseMinCost).GetProof())
+		adoptFirstEpoch := sync.OnceValue(func() error { return certificate.NewVerifier(m).AddEpochProof(1, proof) })
+		process := f.newClientOf(m, f.serveHandler(func(writer http.ResponseWriter, _ *http.Request) {
+			assert.NoError(t, adoptFirstEpoch())
+			writer.Header().Set("Content-Type", "application/proto")
+			_, _ = writer.Write(body)
+		}))
+		_, err := process.GetJob(f.newContext(5*time.Second), reader, id, client.ReadOptions{Seat: new(record.Owner(0))})
+		require.ErrorIs(t, err, client.ErrInconclusive)
+		require.NotErrorIs(t, err, client.ErrInvalidProof)
 	})
 }

@@ -52,9 +52,11 @@ type rebaseCause struct {
 // seats have pruned requests that are newer than the job's marker.
 func (d *Device) fetchRebaseHead(cause *rebaseCause) (head, error) {
 	c := d.shard.client
+	releaseSlot := c.acquireHeadPollSlot(c.ctx)
 	ctx, cancel := c.withTimeout(c.ctx, rebaseTimeout)
 	defer cancel()
 	newest, heads, err := c.fetchHead(ctx, d.identity, d.id)
+	releaseSlot(err == nil)
 	cause.mayHaveRun = cause.mayHaveRun || cause.unsentSinceMs != 0 && hasPrunedSince(heads, cause.unsentSinceMs)
 	switch previous := (head{cause.request.JobID.Sequence - 1, cause.request.PreviousDigest}); {
 	case cause.proof != nil:
