@@ -252,7 +252,8 @@ func (d *Device) storeInput(stored *outbox, h *Handle) error {
 	}
 	err = replaceFile(o.files, formatJobPath(o.path, h.localID, inputExtension), h.input)
 	if h.needsSync = !d.shard.isConnected(); h.needsSync {
-		o.markUnsent(h.localID, record.Digest{}, getUnixMs())
+		h.markedAtMs = getUnixMs()
+		o.markUnsent(h.localID, record.Digest{}, h.markedAtMs)
 	}
 	return err
 }

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"syscall"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/client"
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 )
 
 func TestArchivedJobDoesNotRunAgainFromAVersion1Backup(t *testing.T) {
@@ -42,10 +40,8 @@ func TestRunningProcessDoesNotRepeatTheArchivedJobOfACopy(t *testing.T) {
 		tracked := f.startJob(device, f.newJob())
 		f.runProcess(f.copyDirectory(directory))
 		f.Log.Prune()
-		var violation error
-		if result, err := tracked.handle.Collect(f.newContext(time.Hour)); err == nil {
-			violation = fmt.Errorf("the job of sequence 2 ran again as sequence %d", result.JobID.Sequence)
-		}
-		knownbug.ExpectFailure(t, "N18-3", violation)
+		_, err = tracked.handle.Collect(f.newContext(time.Hour))
+		require.ErrorIs(t, err, client.ErrInconclusive)
+		f.requireCameraHead(3)
 	})
 }

@@ -53,8 +53,10 @@ type Handle struct {
 	answered, mayHaveRun bool
 	// hasHeartbeat is true while the process of a foreign job shows that it sends the inline input.
 	hasHeartbeat bool
-	// unsentSinceMs is that of the unsentMarker that another process has left, or 0.
+	// unsentSinceMs is that of the job's unsentMarker if another process has left it, or if the job waited offline, or else 0.
 	unsentSinceMs uint64
+	// markedAtMs is when this process queued the job without a connection. It is 0 once the job is sent.
+	markedAtMs uint64
 	// undeniedCount counts the submissions that have left this process, less those that a seat called unauthorized or archived.
 	undeniedCount int
 	// needsSync keeps the request from being sent before Device.syncUnacked.

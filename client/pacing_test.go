@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/record"
@@ -293,5 +294,19 @@ func TestUnauthorizedDeviceLeavesTheUplinkToOthers(t *testing.T) {
 		f.Log.SetKey(devices[0].GetIdentity().Principal, record.PublicKey{})
 		jobs := f.startSizedLoad(repeatSizes(2, 200_000), 0, devices...)
 		require.Less(t, f.finishLoad(jobs[1:])[0], 200*time.Millisecond)
+	})
+}
+
+// The inputs need 40 s of the link, and each process also opens at least 8 connections.
+func TestManyProcessesWithInlineInputsShareTheSlowestUplink(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		link, directory := f.newLink(0.128, 50*time.Millisecond), f.createDirectory()
+		f.runProcess(directory)
+		var jobs []*trackedJob
+		for range 16 {
+			_, device := link.openProcess(directory)
+			jobs = append(jobs, f.startSizedLoad(repeatSizes(2, 20_000), 0, device)...)
+		}
+		knownbug.ExpectFailure(t, "N13-4", f.findFailedJob(jobs))
 	})
 }

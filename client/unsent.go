@@ -19,7 +19,11 @@ import (
 // So the loss of a marker never makes a job run twice. A rollback of the file system can restore one, so it counts
 // only while the seats still have all requests that were logged since the job was queued.
 
-const unsentExtension = ".unsent"
+const (
+	unsentExtension = ".unsent"
+	// maxConnectDelay, plus coldRoundTrips, separates a job that started a connection from one that waited offline.
+	maxConnectDelay = 2 * time.Second
+)
 
 // unsentMarker is the content of LOCALID.unsent. It identifies its own file, so that it is invalid in a copy
 // of the directory, whose original may have sent the request since.
@@ -130,9 +134,21 @@ func (d *Device) syncUnacked() (err error) {
 	defer d.shard.mutex.Unlock()
 	d.syncError = err
 	for _, h := range unsynced {
-		h.needsSync = err != nil
+		if h.needsSync = err != nil; err == nil {
+			h.recordOfflineWait()
+		}
 	}
 	return err
+}
+
+// recordOfflineWait precedes the first submission of h. A job that waited for longer than a connection takes may
+// have run from a copy of the directory meanwhile. The caller holds the shard's mutex.
+func (h *Handle) recordOfflineWait() {
+	connectTime := maxConnectDelay + coldRoundTrips*h.device.shard.client.roundTrip.get()
+	if h.markedAtMs != 0 && time.Since(time.UnixMilli(int64(h.markedAtMs))).Abs() > connectTime {
+		h.unsentSinceMs = h.markedAtMs
+	}
+	h.markedAtMs = 0
 }
 
 // isSyncDue reports whether syncUnacked must precede a submission of h. The caller holds the shard's mutex.

@@ -6,6 +6,8 @@ Found by a model that wrote none of the code. In 4 of 5 runs a device on a fast 
 
 **Cause.** The seats' [limit on devices whose inputs were late](bug-k7-devices-on-one-link.md) had one slot and no queue.
 
-**Fix.** The limit is removed, with its tests. There is no regression test.
+**Fix.** The limit is removed, with its tests.
+
+**Test.** `TestDeviceIsAdmittedBesideAnotherUploadAfterAnOutage` fails with the limit.
 
 **Cost.** On K7's shared link, 28 of 30 jobs failed without the limit, and 17 with it.

@@ -233,6 +233,9 @@ func describeSubmitError(m *manifest.Manifest, err error) (*jobReport, error) {
 		report.Status = statusConflict
 		return report, codedError{exitConflict, fmt.Errorf("conflict: job ID %s is already used for other content; omit --job-id to take the next ID", report.JobID)}
 	}
+	if errors.Is(err, client.ErrInconclusive) {
+		return nil, codedError{exitRefused, err}
+	}
 	if errors.Is(err, client.ErrInvalidJob) {
 		return nil, codedError{exitUsage, err}
 	}

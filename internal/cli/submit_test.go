@@ -141,3 +141,8 @@ func TestJobIDFinishesAJobThatIsThenRenumbered(t *testing.T) {
 		require.Contains(t, fmt.Sprint(s.out.stdout), "owner0/camera/2")
 	})
 }
+
+func TestJobThatMayHaveRunHasTheExitCodeOfAnInconclusiveRead(t *testing.T) {
+	_, err := describeSubmitError(testconsortium.New().Manifest, errors.Join(client.ErrInconclusive, client.ErrArchived))
+	requireExitCode(t, exitRefused, err)
+}
