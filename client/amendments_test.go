@@ -268,6 +268,17 @@ func TestFirstJobUsesARaisedMinimumCost(t *testing.T) {
 		f.applyScenario(seatScenario{faults: faults{EpochProofs: amendManifest(raiseMinCost)}}, 0, 1, 2, 3, 4, 5, 6)
 		device, job := f.newDevice(f.newClientOf(f.CopyFoundingManifest(), f.Network), 0, "camera"), f.newJob()
 		job.Cost = 0
+		require.EqualValues(t, raisedMinCostMs, f.runJob(device, job).Certificate.Request.CostMs)
+	})
+}
+
+func TestRunningClientUsesAMinimumCostThatWasJustRaised(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		device, job := f.newDevice(f.newClientOf(f.CopyFoundingManifest(), f.Network), 0, "camera"), f.newJob()
+		f.runJob(device, f.newJob())
+		f.applyScenario(seatScenario{faults: faults{EpochProofs: amendManifest(raiseMinCost)}}, 0, 1, 2, 3, 4, 5, 6)
+		time.Sleep(time.Minute)
+		job.Cost = 0
 		var violation error
 		if costMs := f.runJob(device, job).Certificate.Request.CostMs; costMs < raisedMinCostMs {
 			violation = fmt.Errorf("the default cost is %d ms, below the minimum of %d", costMs, raisedMinCostMs)

@@ -8,6 +8,10 @@ Found by a model that wrote none of the code.
 
 **Fix.** `Retry` moves the cost into the newest known range. In the script the first retry is now certified.
 
-**Open.** The first job after the amendment still ends as `invalid_request`, and keeps its input. Waiting for a poll before each default cost was only reasoned: it would add three round trips to every command's four.
+`FetchAmendments`, and so `Submit` and every command, waits for a poll before a default cost, unless one succeeded within 10 minutes.
 
-**Tests.** `TestRetryUsesARaisedMinimumCost`. `TestFirstJobUsesARaisedMinimumCost` is expected to fail.
+**Open.** A client that polled less than 10 minutes before its job can still miss the amendment, as can a caller of `Start` alone. That job ends as `invalid_request`, and keeps its input. A poll before every job was only reasoned: it would open seven connections each time.
+
+**Tests.** `TestRetryUsesARaisedMinimumCost`, `TestFirstJobUsesARaisedMinimumCost`. `TestRunningClientUsesAMinimumCostThatWasJustRaised` is expected to fail.
+
+**Cost.** A command without `--cost` takes three more round trips, or up to 1 s more without a quorum.
