@@ -21,7 +21,7 @@ Found by a model that wrote none of the code. On four busy cores, 262 of 400 con
 
 Each row is one run. The last overloads the workers, and its 8 inputs were kept.
 
-**Built and undone.** An interval that grows with the time waited missed a busy process's short gaps: `TestStoppedLockHolderIsDetectedBesideABusyProcess` took 2.5 s. A longer timeout for a holder that was aborted before saved only a fifth of the writes (32 against 42, for 20 slow processes). The last two rows include it.
+**Built and undone.** An interval that grows with the time waited missed a busy process's short gaps: `TestStoppedLockHolderIsDetectedBesideABusyProcess` took 2.5 s. A longer timeout for a holder that was aborted before saved only a fifth of the writes (32 against 42, for 20 slow processes). The last two rows include it. Without it, 200 of 200 were certified in 64 s.
 
 **Tests.** `TestStartOutlastsRepeatedAborts`, `TestLockOfALaterHolderIsNotBypassed`, `TestPollIntervalGrowsOnlyWhileIterationsAreLate`.
 
