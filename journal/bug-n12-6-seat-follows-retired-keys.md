@@ -9,8 +9,8 @@ Found by a model that wrote none of the code.
 - **Fix.** All three need [a lease](../docs/epochs.md#a-seat-that-missed-the-end), which a poll grants and which a pause or a partition lets expire. No forged block reaches the WAL, the state or the evidence proposer. One retired key ends the lease, not three: with two, and two liars, the lagging seat would itself be the fifth signer. Such a seat gets no more signatures, so it skips to the proven last checkpoint after 5 s.
 - **A seat that reached only the forgers** is still deceived. It stops once the proof or the backfill contradicts its last entry, and a marker file keeps a supervisor's restarts from serving again.
 - **Tests.** `TestSeatsThatMissedARotationNeitherFollowNorServeTheRetiredKey`, those in `internal/seat/epochlease_test.go`, `TestOnlyTheLastSnapshotOfAnEpochWithARetiredKeyIsAccepted`, `TestBackfillReportsAForgedPredecessorOnlyOnProof`, `TestEpochProofFinalizesTheLastEntryWithoutPeers`, `TestUpdateFailsWhileTheNextEpochIsDisputed`.
-- **Cost.** After a start, or 2 s without messages from three peers, messages wait for a poll: three round trips, 300 ms more while a seat is silent, and up to 2 s with fewer than five answers. Each seat makes seven short connections every 10 s.
-- **Limits.** Keys that are misused within about 4 s of their retirement count as faults of their epoch. A suspended machine whose monotonic clock stops keeps its lease. A deceived seat cannot notice it if all peers have pruned the height after its last one.
+- **Cost.** After a start, or 2 s without messages from three peers, messages wait for a poll: three round trips, 300 ms more while a seat is silent, and [up to 8 s](bug-n25-1-distant-seat-follows-retired-keys.md) with fewer than four answers from peers. Each seat makes seven short connections every 10 s.
+- **Limits.** Keys that are misused within about 20 s of their retirement count as faults of their epoch. A suspended machine whose monotonic clock stops keeps its lease. A deceived seat cannot notice it if all peers have pruned the height after its last one.
 
 | Rejected on paper | Why |
 |---|---|

@@ -2,7 +2,6 @@ package epochs
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -16,6 +15,9 @@ type Client struct {
 	Network  transport.Network
 	// OnOffer, unless nil, is called on another goroutine when a dialed peer has sent its first valid proof.
 	OnOffer func()
+
+	// ownSeats count as having answered each poll.
+	ownSeats []record.Owner
 }
 
 // Answer is a Hello with the TLS key of its sender.
@@ -83,14 +85,6 @@ func (c Client) reviewOffer(ctx context.Context, result exchange) {
 // each seat of the newest epoch that answered under its TLS key.
 func (c Client) PollSeats(ctx context.Context) map[record.Owner]Hello {
 	return c.pollUntilLatest(ctx, quorumGrace).collectHellos()
-}
-
-// UpdateEpochs is PollSeats that fails if the newest known epoch has ended, but its successor is disputed.
-func (c Client) UpdateEpochs(ctx context.Context) error {
-	if last := c.pollUntilLatest(ctx, quorumGrace); len(last.listCandidates(last.known)) > 0 {
-		return fmt.Errorf("the seats have contradicting proofs of epoch %d", last.known.Epoch+1)
-	}
-	return nil
 }
 
 // PollQuorum is PollSeats that waits for no more than record.Quorum seats.

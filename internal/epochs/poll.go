@@ -106,6 +106,9 @@ func (p *poll) computeEndTime(now, previous time.Duration) time.Duration {
 // countAnswers counts the seats, not the addresses, that have answered.
 func (p *poll) countAnswers() int {
 	seats := map[record.Owner]bool{}
+	for _, seat := range p.client.ownSeats {
+		seats[seat] = true
+	}
 	for _, current := range p.exchanges {
 		if seat, isSeat := p.seats[current.address]; isSeat && current.err == nil {
 			seats[seat] = true

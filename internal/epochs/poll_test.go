@@ -97,14 +97,3 @@ func TestFormerMemberDoesNotConfirmAForgedProof(t *testing.T) {
 		})
 	}
 }
-
-func TestUpdateFailsWhileTheNextEpochIsDisputed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		consortium := deviceapitest.Start(t)
-		client := epochs.Client{Manifest: consortium.CopyFoundingManifest(), Network: consortium.Network}
-		require.NoError(t, client.UpdateEpochs(t.Context()))
-		consortium.Seats[0].SetFaults(deviceapitest.Faults{EpochProofs: enactAfterHeight(10)})
-		consortium.Seats[1].SetFaults(deviceapitest.Faults{EpochProofs: enactAfterHeight(20)})
-		require.ErrorContains(t, client.UpdateEpochs(t.Context()), "contradicting proofs of epoch 1")
-	})
-}

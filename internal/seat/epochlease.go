@@ -17,10 +17,11 @@ import (
 const (
 	// leaseDuration exceeds the interval of an idle log's blocks, and covers the linger of an ended epoch.
 	leaseDuration = lingerDuration
-	// leasePollTimeout bounds how long a poll without a quorum delays the peers' messages.
-	leasePollTimeout = 2 * time.Second
 	// maxPollInterval applies even if all peers are connected, since retired TLS keys can hold those connections.
 	maxPollInterval = 10 * time.Second
+	// syncSource follows the peers' indices, and stands for the snapshots and entries that the seat downloads.
+	syncSource  = record.OwnerCount
+	sourceCount = syncSource + 1
 )
 
 var errKeysRetired = errors.New("the epoch has ended, and a signing key of it is retired")
@@ -30,62 +31,65 @@ var errKeysRetired = errors.New("the epoch has ended, and a signing key of it is
 //
 // A poll of all seats grants the lease. Messages from record.VoteQuorum peers, one of which is honest, extend it.
 // They never revive an expired lease, because their keys may have been retired meanwhile.
+//
+// A poll without a quorum of answers grants it too, since a seat may only accept connections. That lease covers only
+// the sources that were active at the poll's start: a later one may mean that a partition has ended.
 type epochLease struct {
 	transport.Peers
 	manifest *manifest.Manifest
 	// updateEpochs is seat.updateEpochs.
-	updateEpochs func(context.Context) error
+	updateEpochs func(context.Context) (hasQuorum bool, err error)
 	pollRequests chan struct{}
 	// stopped is closed when run returns.
 	stopped chan struct{}
 
-	mutex        sync.Mutex
-	expiryTime   time.Time                    // guarded by mutex
-	messageTimes [record.OwnerCount]time.Time // guarded by mutex
-	pollEnded    chan struct{}                // closed and replaced after each poll; guarded by mutex
+	// mutex guards the fields below.
+	mutex      sync.Mutex
+	expiryTime time.Time
+	isCovered  [sourceCount]bool
+	// useTimes holds when each source was last admitted.
+	useTimes     [sourceCount]time.Time
+	waiterCounts [sourceCount]int
+	// pollEnded is closed and replaced after each poll.
+	pollEnded chan struct{}
 }
 
-func newEpochLease(peers transport.Peers, m *manifest.Manifest, updateEpochs func(context.Context) error) *epochLease {
+func newEpochLease(peers transport.Peers, m *manifest.Manifest, updateEpochs func(context.Context) (hasQuorum bool, err error)) *epochLease {
 	return &epochLease{
 		Peers: peers, manifest: m, updateEpochs: updateEpochs,
 		pollRequests: make(chan struct{}, 1), stopped: make(chan struct{}), pollEnded: make(chan struct{}),
 	}
 }
 
-// updateEpochs asks all seats for later epochs. Unreachable seats are no error, since a seat may only accept connections.
-func (s *seat) updateEpochs(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, leasePollTimeout)
-	defer cancel()
-	return s.proofs.UpdateEpochs(ctx)
+func (s *seat) updateEpochs(ctx context.Context) (hasQuorum bool, err error) {
+	return s.proofs.UpdateEpochs(ctx, s.config.Owner)
 }
 
-// copyExpiryTime continues the lease of the previous epoch, so that an amendment needs no poll. Call it before run.
-func (l *epochLease) copyExpiryTime(previous *epochLease) {
+// copyValidity continues the lease of the previous epoch, so that an amendment needs no poll. Call it before run.
+func (l *epochLease) copyValidity(previous *epochLease) {
 	previous.mutex.Lock()
 	defer previous.mutex.Unlock()
-	l.expiryTime = previous.expiryTime
+	l.expiryTime, l.isCovered = previous.expiryTime, previous.isCovered
 }
 
 // Handle implements transport.Peers.
 func (l *epochLease) Handle(kind uint8, handler transport.PeerHandler) {
 	l.Peers.Handle(kind, func(peer record.Owner, body []byte) error {
-		if l.extendByMessage(peer) || l.waitUntilValid(context.Background()) == nil {
+		if l.waitUntilAdmitted(context.Background(), int(peer)) == nil {
 			return handler(peer, body)
 		}
 		return nil // No later message is delivered either, and a disconnected peer would only dial again.
 	})
 }
 
-// extendByMessage reports whether the lease is valid.
-func (l *epochLease) extendByMessage(peer record.Owner) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+// admitLocked reports whether the lease is valid for source, whose use may then extend it.
+func (l *epochLease) admitLocked(source int) bool {
 	now := time.Now()
-	if !now.Before(l.expiryTime) {
+	if !now.Before(l.expiryTime) || !l.isCovered[source] {
 		return false
 	}
-	l.messageTimes[peer] = now
-	sorted := l.messageTimes
+	l.useTimes[source] = now
+	sorted := [record.OwnerCount]time.Time(l.useTimes[:])
 	slices.SortFunc(sorted[:], time.Time.Compare)
 	l.extendLocked(sorted[record.OwnerCount-record.VoteQuorum])
 	return true
@@ -97,37 +101,45 @@ func (l *epochLease) extendLocked(evidenceTime time.Time) {
 	}
 }
 
-// waitUntilValid requests polls while the lease is expired.
+// waitUntilValid is statesync.Client.UpdateEpochs.
 func (l *epochLease) waitUntilValid(ctx context.Context) error {
-	for {
-		pollEnded, err := l.requestPollIfExpired()
-		if pollEnded == nil {
-			return err
+	return l.waitUntilAdmitted(ctx, syncSource)
+}
+
+// waitUntilAdmitted requests polls until the lease is valid for source, or no poll can grant it.
+func (l *epochLease) waitUntilAdmitted(ctx context.Context, source int) (err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.waiterCounts[source]++
+	defer func() { l.waiterCounts[source]-- }()
+	for err == nil && !l.admitLocked(source) {
+		if epochs.HasRetiredKey(l.manifest, l.manifest.Epoch) {
+			return errKeysRetired
 		}
+		if len(l.pollRequests) == 0 {
+			l.pollRequests <- struct{}{}
+		}
+		pollEnded := l.pollEnded
+		l.mutex.Unlock()
 		select {
 		case <-pollEnded:
 		case <-l.stopped:
-			return context.Canceled
+			err = context.Canceled
 		case <-ctx.Done():
-			return ctx.Err()
+			err = ctx.Err()
 		}
+		l.mutex.Lock()
 	}
+	return err
 }
 
-// requestPollIfExpired returns no channel if the lease is valid, or if no poll can grant it.
-func (l *epochLease) requestPollIfExpired() (pollEnded <-chan struct{}, err error) {
+func (l *epochLease) listActiveSources() (isActive [sourceCount]bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	switch {
-	case time.Now().Before(l.expiryTime):
-	case epochs.HasRetiredKey(l.manifest, l.manifest.Epoch):
-		err = errKeysRetired
-	default:
-		if pollEnded = l.pollEnded; len(l.pollRequests) == 0 {
-			l.pollRequests <- struct{}{}
-		}
+	for source := range isActive {
+		isActive[source] = l.waiterCounts[source] > 0 || time.Since(l.useTimes[source]) < leaseDuration
 	}
-	return pollEnded, err
+	return isActive
 }
 
 // run polls the seats on request and every maxPollInterval, until ctx ends.
@@ -140,23 +152,27 @@ func (l *epochLease) run(ctx context.Context) {
 		case <-l.pollRequests:
 		case <-time.After(maxPollInterval):
 		}
-		startTime := time.Now()
-		err := l.updateEpochs(ctx)
+		startTime, isCovered := time.Now(), l.listActiveSources()
+		hasQuorum, err := l.updateEpochs(ctx)
+		for source := range isCovered {
+			isCovered[source] = isCovered[source] || hasQuorum
+		}
 		// A poll outlasts its timeout if the process was paused, and its answers are then outdated.
-		isGranted := err == nil && ctx.Err() == nil && time.Since(startTime) < leasePollTimeout+leaseDuration
-		if l.finishPoll(isGranted); !isGranted {
+		isGranted := err == nil && ctx.Err() == nil && time.Since(startTime) < epochs.UpdateTimeout+leaseDuration
+		if l.finishPoll(isGranted, isCovered); !isGranted {
 			precisetimer.SleepUnlessCanceled(ctx, proofInterval)
 		}
 	}
 }
 
-func (l *epochLease) finishPoll(isGranted bool) {
+func (l *epochLease) finishPoll(isGranted bool, isCovered [sourceCount]bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if isGranted {
-		l.extendLocked(time.Now())
-	} else {
+	if !isGranted {
 		l.expiryTime = time.Time{}
+	} else if !epochs.HasRetiredKey(l.manifest, l.manifest.Epoch) {
+		l.isCovered = isCovered
+		l.extendLocked(time.Now())
 	}
 	if len(l.pollRequests) > 0 {
 		<-l.pollRequests

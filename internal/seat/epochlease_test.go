@@ -3,12 +3,14 @@ package seat
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/certificate"
@@ -30,19 +32,25 @@ type leaseFixture struct {
 	lastEntry    atomic.Pointer[record.LedgerEntry]
 	pollDuration atomic.Int64
 	isDisputed   atomic.Bool
+	// cannotDial leaves each poll that starts while it is set without answers.
+	cannotDial atomic.Bool
 }
 
 func startLease(t *testing.T) *leaseFixture {
 	f, m := new(leaseFixture), testconsortium.New().Manifest
-	lease := newEpochLease(f, m, func(context.Context) error {
+	lease := newEpochLease(f, m, func(context.Context) (bool, error) {
 		f.pollCount.Add(1)
 		last := f.lastEntry.Load()
-		if time.Sleep(time.Duration(f.pollDuration.Swap(0))); f.isDisputed.Load() {
-			return errors.New("disputed")
-		} else if last != nil {
-			return certificate.NewVerifier(m).VerifyEntry(last)
+		if f.cannotDial.Load() {
+			time.Sleep(3 * time.Second)
+			return false, nil
 		}
-		return nil
+		if time.Sleep(time.Duration(f.pollDuration.Swap(0))); f.isDisputed.Load() {
+			return false, errors.New("disputed")
+		} else if last != nil {
+			return true, certificate.NewVerifier(m).VerifyEntry(last)
+		}
+		return true, nil
 	})
 	lease.Handle(0, func(record.Owner, []byte) error {
 		f.deliveredCount.Add(1)
@@ -103,6 +111,46 @@ func TestSeatThatMissedARotationAcceptsNoMessageOfTheEndedEpoch(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSeatAcceptsNoNewPeerOfTheEndedEpochAfterAPartition(t *testing.T) {
+	for partitionSeconds := 1; partitionSeconds <= 30; partitionSeconds++ {
+		for _, hasLaggingPeer := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				f := startLease(t)
+				f.cannotDial.Store(true)
+				f.endEpoch(rotateOneKey)
+				laggingCount := 0
+				for startTime := time.Now(); time.Since(startTime) < time.Duration(partitionSeconds)*time.Second; time.Sleep(500 * time.Millisecond) {
+					if hasLaggingPeer {
+						laggingCount++
+						require.NoError(t, f.receive(record.Quorum, nil))
+					}
+				}
+				require.EqualValues(t, laggingCount, f.deliveredCount.Swap(0))
+				f.cannotDial.Store(false)
+				require.Zero(t, f.sendMessages(record.Quorum, 5), "after a partition of %d s", partitionSeconds)
+			})
+		}
+	}
+}
+
+func TestSeatThatCannotDialGetsAllMessages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startLease(t)
+		f.cannotDial.Store(true)
+		var group sync.WaitGroup
+		for peer := range record.Owner(6) {
+			group.Go(func() {
+				for time.Sleep(time.Duration(peer) * time.Second); f.deliveredCount.Load() < 600; time.Sleep(time.Second) {
+					startTime := time.Now()
+					assert.NoError(t, f.receive(peer, nil))
+					assert.True(t, time.Since(startTime) == 0 || f.deliveredCount.Load() < 60, "a message waited in the steady state")
+				}
+			})
+		}
+		group.Wait()
+	})
 }
 
 func TestLeaseDropsNoMessageWithoutARetiredKey(t *testing.T) {

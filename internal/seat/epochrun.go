@@ -85,7 +85,10 @@ func (s *seat) newEpochRun(epochConfig *config.Seat) *epochRun {
 func (s *seat) newSyncClient(epochConfig *config.Seat) *statesync.Client {
 	return &statesync.Client{
 		Manifest: epochConfig.Manifest, Owner: epochConfig.Owner, TLSKey: epochConfig.TLSKey, Network: s.options.Network, Logger: s.options.Logger,
-		UpdateEpochs: s.updateEpochs,
+		UpdateEpochs: func(ctx context.Context) error {
+			_, err := s.updateEpochs(ctx)
+			return err
+		},
 	}
 }
 
@@ -118,7 +121,7 @@ func (s *seat) openEpoch(epochConfig *config.Seat, snapshot *statesync.Snapshot,
 	run.isSeamless = isComputed && engineConfig.IsFirstStart && s.monitor.getPhase() == operator.PhaseReady
 	previous := s.epoch.Swap(run)
 	if previous != nil {
-		run.lease.copyExpiryTime(previous.lease)
+		run.lease.copyValidity(previous.lease)
 	}
 	if previous != nil && !previous.config.SigningKey.Equal(epochConfig.SigningKey) || s.foreignKeys.HasKeysFromBefore(record.GetPublicKey(epochConfig.SigningKey)) {
 		run.foreignKeys = s.refuseForeignKeys()
