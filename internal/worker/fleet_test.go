@@ -53,6 +53,7 @@ type member struct {
 	loggedState payload.WorkerState
 	tasks       map[record.Digest]seatlink.Task
 	reports     []seatlink.Report
+	lastStatus  seatlink.Status
 }
 
 // startFleet starts one worker each for the first count owners, after applying edits to them.
@@ -89,6 +90,7 @@ func (m *member) serveWorker(_ context.Context, conn *transport.Conn) {
 		m.mutex.Lock()
 		switch message := message.(type) {
 		case *seatlink.Status:
+			m.lastStatus = *message
 			if m.conn, m.loggedState = conn, payload.WorkerUp; message.Draining {
 				m.loggedState = payload.WorkerDraining
 			}

@@ -101,11 +101,11 @@ func (w *worker) reportRetriedFaultLocked(t *task) {
 	}
 }
 
-// endOverrunWatchLocked reports whether the run of t had one. The end of an overrun requeues the deferred runs.
-func (w *worker) endOverrunWatchLocked(t *task) bool {
+// endOverrunWatchLocked ends the watch of the run of t, if it has one. The end of an overrun requeues the deferred runs.
+func (w *worker) endOverrunWatchLocked(t *task) {
 	ended := w.overrunWatches[t]
 	if ended == nil {
-		return false
+		return
 	}
 	delete(w.overrunWatches, t)
 	w.slots.Demote(t, w.getUptime(), ended.allowedTime)
@@ -121,5 +121,4 @@ func (w *worker) endOverrunWatchLocked(t *task) bool {
 			}
 		}
 	}
-	return true
 }

@@ -38,6 +38,7 @@ func (w *worker) newEntry(t *task) slots.Entry[*task] {
 	return slots.Entry[*task]{
 		Run: t, Owner: t.getDeviceOwner(), Class: t.Class, Share: t.Share, Cost: cost, AssignedAt: t.assignedAt,
 		Kernel: t.Request.Kernel, KernelVersion: t.Request.KernelVersion,
+		IsCostEstimated: w.kernels.FindOffer(t.Request.Kernel, t.Request.KernelVersion) != nil,
 	}
 }
 
@@ -49,6 +50,22 @@ func (w *worker) reviewSlotsLocked() {
 		w.sendStatusLocked(w.seat)
 	}
 	w.startRunsLocked()
+	w.scheduleIdleReviewLocked()
+}
+
+// scheduleIdleReviewLocked lets a slowdown expire while the worker has no tasks, and so no heartbeat.
+func (w *worker) scheduleIdleReviewLocked() {
+	const idleReviewInterval = 5 * time.Second
+	if w.isIdleReviewScheduled || len(w.tasks) > 0 || w.slots.GetSlowdownPercent() == 0 {
+		return
+	}
+	w.isIdleReviewScheduled = true
+	time.AfterFunc(idleReviewInterval, func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.isIdleReviewScheduled = false
+		w.reviewSlotsLocked()
+	})
 }
 
 func (w *worker) startRunsLocked() {
@@ -118,8 +135,8 @@ func (w *worker) finishRun(ctx context.Context, t *task, output []byte, err erro
 	if t.state != runSuspended {
 		w.Counters.activeRuns.Add(-1)
 	}
-	// The cost of a user's kernel is only its author's estimate, so its runs do not measure the worker's speed.
-	if isUserKernel := w.endOverrunWatchLocked(t); err == nil && !isUserKernel {
+	w.endOverrunWatchLocked(t)
+	if err == nil {
 		w.slots.Complete(t, w.getUptime())
 	} else {
 		w.slots.Remove(t)

@@ -126,6 +126,8 @@ type worker struct {
 	overrunCounts map[record.Digest]overrunCount
 	// pullPacers is indexed by device owner.
 	pullPacers [record.OwnerCount]pullPacer
+
+	isIdleReviewScheduled bool
 }
 
 // Run serves until ctx ends, then drains and returns nil. It returns an error only if the self-test

@@ -29,6 +29,8 @@ type Entry[T comparable] struct {
 	// Share is Owner's weight. That of the latest entry applies to all of the owner's runs.
 	Share uint32
 	Cost  time.Duration
+	// IsCostEstimated marks a run of a user's kernel. Its cost is only its author's estimate, so it does not measure the worker's speed.
+	IsCostEstimated bool
 	// Kernel and KernelVersion group the runs of Owner for Queue.Demote.
 	Kernel        string
 	KernelVersion uint16
@@ -91,10 +93,16 @@ func (q *Queue[T]) Remove(run T) {
 	}
 }
 
-// Complete is Remove for a run that has its output, whose time is then a sample of the worker's speed.
+// Complete is Remove for a run that has its output, whose time is then a sample of the worker's speed unless
+// Entry.IsCostEstimated is set.
 func (q *Queue[T]) Complete(run T, now time.Duration) {
-	e := q.entries[run]
-	q.speed.addSample(e.Owner, now, e.getSlotTime(now), e.Cost)
+	switch e := q.entries[run]; {
+	case e == nil:
+	case e.IsCostEstimated:
+		q.speed.addEstimatedRun(now, e.getSlotTime(now), e.Cost)
+	default:
+		q.speed.addSample(e.Owner, now, e.getSlotTime(now), e.Cost)
+	}
 	q.Remove(run)
 }
 

@@ -13,6 +13,9 @@ const (
 	// one run is enough to correct the speed of a worker that was left idle for being slow.
 	speedWindow       = 8 * time.Second
 	speedTimeConstant = time.Second
+	// Samples expire maxSampleAge after the last measured run. On shared cores, admission leaves workers idle for tens of
+	// seconds, and would overload them if they forgot their slowdown meanwhile.
+	maxSampleAge = 2 * time.Minute
 	// priorTime of nominal speed keeps the fixed overhead of a few short runs from counting as a slowdown.
 	priorTime = 50 * time.Millisecond
 	// Runs of less than minSampleCost measure mostly that overhead.
@@ -37,6 +40,8 @@ type ownerSamples struct {
 type speedMeter struct {
 	owners    [record.OwnerCount]ownerSamples
 	sampledAt time.Duration
+	// activeAt is the last time at which a measured run completed or held a slot.
+	activeAt time.Duration
 	// percent is the last result of Queue.UpdateSlowdown.
 	percent uint16
 }
@@ -59,7 +64,7 @@ func (m *speedMeter) addSample(owner record.Owner, now, slotTime, cost time.Dura
 	samples.timeSum += float64(slotTime)
 	// A kernel that rejects its input returns at once, which must not look like speed.
 	samples.costSum += float64(min(cost, 2*slotTime))
-	m.sampledAt = now
+	m.sampledAt, m.activeAt = now, now
 	if isMeasured {
 		samples.ratio, samples.sampledAt = computeRatio(samples.timeSum, samples.costSum), now
 	}
@@ -70,7 +75,9 @@ func (q *Queue[T]) GetSlowdownPercent() uint16 { return q.speed.percent }
 
 // UpdateSlowdown reports whether GetSlowdownPercent has changed. Call it after Complete, and periodically while runs hold
 // slots: one that is already slower than the completed ones counts too, since on shared cores none may complete for seconds.
+// Also call it periodically while GetSlowdownPercent is not 0, so that the samples expire.
 func (q *Queue[T]) UpdateSlowdown(now time.Duration) bool {
+	q.expireSamples(now)
 	m, completedRatio := q.speed, q.speed.getRatio()
 	for e := range q.iterateRunning {
 		if slotTime := e.getSlotTime(now); float64(slotTime) > float64(e.Cost)*completedRatio {
@@ -85,6 +92,26 @@ func (q *Queue[T]) UpdateSlowdown(now time.Duration) bool {
 		q.speed.percent = uint16(min(ratio*100, math.MaxUint16))
 	}
 	return q.speed.percent != m.percent
+}
+
+func (q *Queue[T]) expireSamples(now time.Duration) {
+	for e := range q.iterateRunning {
+		if !e.IsCostEstimated {
+			q.speed.activeAt = now
+			return
+		}
+	}
+	if now-q.speed.activeAt > maxSampleAge {
+		clear(q.speed.owners[:])
+	}
+}
+
+// addEstimatedRun takes a run whose cost is only an estimate, and so no sample. It discards samples older than
+// referenceAge if its speed is closer to the nominal one than to theirs.
+func (m *speedMeter) addEstimatedRun(now, slotTime, cost time.Duration) {
+	if now-m.activeAt > referenceAge && float64(slotTime) < float64(cost)*math.Sqrt(m.getRatio()) {
+		clear(m.owners[:])
+	}
 }
 
 func (m *speedMeter) getRatio() float64 {
