@@ -47,6 +47,8 @@ func (s *Scheduler) readBlocks(blocks []Block) {
 	}
 }
 
+func (s *Scheduler) getLastBlockMs(author record.Owner) int64 { return s.authors[author].lastBlockMs }
+
 func (s *Scheduler) updateSilence() {
 	for index := range s.authors {
 		author, group := &s.authors[index], &s.fleet[index]

@@ -17,6 +17,8 @@ const (
 	hedgeRefillMs       = 60_000
 	// addedRunDelayMs is how much later than the first replicas an added one starts. It is also the least price of a hedge.
 	addedRunDelayMs = 40
+	// seatRestartMs is the silence up to which a long job expects a seat to return with its workers' votes.
+	seatRestartMs = 3000
 
 	// mismatchReplicaCount replicas include three honest ones.
 	mismatchReplicaCount = record.VoteQuorum + record.MaxFaultyOwners
@@ -145,9 +147,10 @@ func (t *tracker) findReplacement(j *job, isRetry bool) *fleet.Worker {
 }
 
 // admitReplacement reports whether the job may have a run on w, and charges for it. A run that is certainly needed is free.
-// A hedge takes budget, and so does any run of a job that seems to lack its input, or a flood of those would multiply.
+// A hedge takes budget. So does a run of a job that seems to lack its input, or a flood of those would multiply, unless
+// it only restores record.VoteQuorum pending runs: without runs, the job gets no vote that could end its stall.
 func (t *tracker) admitReplacement(j *job, w *fleet.Worker) bool {
-	if j.shortage == record.ReasonAllOwners && t.isBackstopDeferred(j) {
+	if j.shortage == record.ReasonAllOwners && t.isBackstopDeferred(j) || j.shortage == record.ReasonSeatSilent && t.canAwaitSeatRestart(j) {
 		return false
 	}
 	if j.shortage == record.ReasonOverdue && !t.isHedgeUrgent(j) {
@@ -156,7 +159,7 @@ func (t *tracker) admitReplacement(j *job, w *fleet.Worker) bool {
 		if j.reputation.IsCongested() || 2*delayMs > max(t.clock.nowMs-j.predictedEndMs, 0)+j.CostMs {
 			return false
 		}
-	} else if !j.isStalled {
+	} else if !j.isStalled || j.countPendingRuns() < record.VoteQuorum {
 		return true
 	}
 	debtMicros := &t.hedgeDebtsMicros[j.DeviceOwner]
@@ -174,6 +177,20 @@ func (t *tracker) isBackstopDeferred(j *job) bool {
 	isSlow := t.accounts.Capacity.MayShareCores() && t.confirmedDelays.EstimateRunMs(&j.Demand) > 2*j.CostMs
 	return isSlow && j.countMissingRuns() <= 0 && j.countVotesFor(0) < record.VoteQuorum-1 &&
 		(sinceLastHedgeMs < 0 || sinceLastHedgeMs > backstopMs)
+}
+
+// canAwaitSeatRestart reports whether a job of over backstopMs has enough timely runs if the seats that have just fallen
+// silent return. Those runs keep their slots, so replacing them at each step of a rolling restart would overload the fleet.
+func (t *tracker) canAwaitSeatRestart(j *job) bool {
+	if j.CostMs <= backstopMs || len(j.outputs) > 1 {
+		return false
+	}
+	expectedVoteCount := j.countVotesFor(0)
+	for r := range j.iteratePendingRuns {
+		silentMs := t.clock.nowMs - t.getLastBlockMs(r.worker.GetOwner())
+		expectedVoteCount += countTrue(!r.isProbe && r.score != scoreOverdue && silentMs < seatRestartMs)
+	}
+	return expectedVoteCount >= record.VoteQuorum
 }
 
 // isHedgeUrgent reports whether at most two hedges can still run in turn, and the first vote is a quarter of a run

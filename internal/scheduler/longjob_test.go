@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/knownbug"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -87,4 +88,39 @@ func runLongestJobs(t *testing.T, observe observer) {
 	r := runObserved(t, s, observe)
 	require.Positive(t, r.refusalCount)
 	require.Positive(t, r.stats.Extensions[record.ReasonAllOwners])
+}
+
+// The seeds are those of 0 to 47 that fail a job if each restart replaces the seat's runs.
+func TestRollingSeatRestartFailsNoLongJob(t *testing.T) {
+	t.Parallel()
+	const costMs = 9000
+	for _, seed := range []uint64{20, 24, 28, 30, 32, 34, 47} {
+		s := newSteadyScenario(14, 8, 80_000, 3.5)
+		s.shares, s.deviceCount, s.runNoise, s.maxCostMs, s.seed = equalShares, 70, 0.01, costMs, seed
+		s.getCostMs = func(*rand.Rand) int { return costMs }
+		for owner := range record.Owner(record.OwnerCount) {
+			s.faults = append(s.faults, fault{
+				behavior: pauseSeat, owners: []record.Owner{owner}, fromMs: 12_000 + 2500*int(owner), untilMs: 60_000, periodMs: 25_000, onMs: 2000,
+			})
+		}
+		require.Zero(t, runModel(t, s).failureCount, "seed %d", seed)
+	}
+}
+
+// runLongJobWithSilentSeat has a job of 9 s wait for a seat that restarts, and replace the run of one that stays down.
+func runLongJobWithSilentSeat(t *testing.T, observe observer) {
+	c := newEditedCluster(t, 14, 8, record.OwnerCount, func(definition *manifest.Definition) {
+		for index := range definition.Kernels {
+			definition.Kernels[index].MaxCostMs = 9000
+		}
+	}, observe)
+	request := c.newRequest(0)
+	request.CostMs = 9000
+	c.submit(c.signRequest(0, request, listFirstWorkers(0, 1, 2)...))
+	c.silent[1] = true
+	require.Empty(t, c.advanceClock(2500))
+	c.silent[1], c.silent[2] = false, true
+	require.Empty(t, c.advanceClock(2500))
+	extension := filterRecords[*record.Extension](c.advanceClock(2000))[0]
+	require.Equal(t, record.ReasonSeatSilent, extension.Reason)
 }

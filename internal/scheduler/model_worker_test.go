@@ -64,6 +64,8 @@ const (
 	stallLog
 	// slowSeat sends its blocks amount ms late.
 	slowSeat
+	// pauseSeat sends no blocks, and keeps its entries for later, as workers repeat their votes to a restarted seat.
+	pauseSeat
 )
 
 // fault is one behavior of some owners from fromMs on.
@@ -129,6 +131,9 @@ func (m *model) injectFaults() {
 		}
 		if f := m.findFault(reportIdle, owner, nil); f != nil && m.nowMs == f.fromMs {
 			m.reportIdleWorkers(owner)
+		}
+		if m.findFault(pauseSeat, owner, nil) != nil {
+			m.seats[owner].stalledUntilMs = m.nowMs + commitIntervalMs
 		}
 		if seat := &m.seats[owner]; m.findFault(killOwner, owner, nil) == nil {
 			seat.down = false

@@ -69,7 +69,7 @@ func New(m *manifest.Manifest) *Scheduler {
 	s := new(Scheduler)
 	s.jobs = tracker{
 		clock: &s.clock, fleet: &s.fleet, accounts: &s.accounts, reputations: &s.reputations, output: &s.output,
-		reportContradiction: s.reportContradiction, table: newJobTable(),
+		reportContradiction: s.reportContradiction, getLastBlockMs: s.getLastBlockMs, table: newJobTable(),
 	}
 	for index := range s.directories {
 		s.directories[index] = newDirectory()

@@ -20,6 +20,7 @@ type tracker struct {
 	reputations         *[record.OwnerCount]reputation.Row
 	output              *output
 	reportContradiction func(j *job, accused record.Owner)
+	getLastBlockMs      func(author record.Owner) int64
 
 	table    jobTable
 	disputes disputeCounts

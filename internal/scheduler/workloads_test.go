@@ -39,6 +39,7 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"urgent-hedge":    runUrgentHedge,
 	"long-jobs":       runLongJobs,
 	"longest-jobs":    runLongestJobs,
+	"seat-restart":    runLongJobWithSilentSeat,
 	"evidence":        runRepeatedEvidence,
 }
 

@@ -44,7 +44,8 @@ func (w *worker) reportCauseLocked(t *task) {
 
 // reportArrivalLocked reports that the relay has verified t's input.
 func (w *worker) reportArrivalLocked(t *task) {
-	if t.isReportedPending {
+	// The previous process may have reported an inherited task as pending.
+	if t.isReportedPending || t.inherited {
 		t.isReportedPending = false
 		w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportInput, RequestDigest: t.RequestDigest})
 	}
