@@ -90,21 +90,29 @@ func runLongestJobs(t *testing.T, observe observer) {
 	require.Positive(t, r.stats.Extensions[record.ReasonAllOwners])
 }
 
-// The seeds are those of 0 to 47 that fail a job if each restart replaces the seat's runs.
-func TestRollingSeatRestartFailsNoLongJob(t *testing.T) {
-	t.Parallel()
+// countRollingRestartFailures restarts each seat twice, for downtimeMs, under jobs of 9 s at 84% of the slots.
+func countRollingRestartFailures(t *testing.T, downtimeMs int, seeds ...uint64) (failureCount int) {
 	const costMs = 9000
-	for _, seed := range []uint64{20, 24, 28, 30, 32, 34, 47} {
+	stepMs := downtimeMs + 500
+	for _, seed := range seeds {
 		s := newSteadyScenario(14, 8, 80_000, 3.5)
 		s.shares, s.deviceCount, s.runNoise, s.maxCostMs, s.seed = equalShares, 70, 0.01, costMs, seed
 		s.getCostMs = func(*rand.Rand) int { return costMs }
 		for owner := range record.Owner(record.OwnerCount) {
 			s.faults = append(s.faults, fault{
-				behavior: pauseSeat, owners: []record.Owner{owner}, fromMs: 12_000 + 2500*int(owner), untilMs: 60_000, periodMs: 25_000, onMs: 2000,
+				behavior: pauseSeat, owners: []record.Owner{owner},
+				fromMs: 12_000 + stepMs*int(owner), untilMs: 10_000 + 20*stepMs, periodMs: 10 * stepMs, onMs: downtimeMs,
 			})
 		}
-		require.Zero(t, runModel(t, s).failureCount, "seed %d", seed)
+		failureCount += runModel(t, s).failureCount
 	}
+	return failureCount
+}
+
+// The seeds are those of 0 to 47 that fail a job if each restart replaces the seat's runs.
+func TestRollingSeatRestartFailsNoLongJob(t *testing.T) {
+	t.Parallel()
+	require.Zero(t, countRollingRestartFailures(t, 2000, 20, 24, 28, 30, 32, 34, 47))
 }
 
 // runLongJobWithSilentSeat has a job of 9 s wait for a seat that restarts, and replace the run of one that stays down.
