@@ -25,7 +25,6 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | K19 | [One replica could change a failure's label](bug-k19-failure-label.md) | partly fixed |
 | N1-5 | [After a crash of all seats, four restarted ones could not serve a certified job](bug-n1-5-ack-unreadable-after-crash.md) | partly fixed |
 | N1-9 | [A faulty entry seat logged refused requests after their device had left](bug-n1-9-held-requests.md) | within the promises; the code is unchanged |
-| N3-11 | [A large manifest ends all amendments after 56](bug-n3-11-amendment-limit.md) | open |
 | N6-3 | [Unquoted decimals were read as the next column](bug-n6-3-decimal-comma-series.md) | partly fixed |
 | N6-8 | [Whole degrees beside small integers were rejected](bug-n6-8-whole-degrees.md) | partly fixed |
 | N6-10 | [Narrow margins, specks and bolts made plates unreadable](bug-n6-10-margins-and-spots.md) | partly fixed |
@@ -38,31 +37,11 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N13-3 | [A poll downloads all epoch proofs from each seat](bug-n13-3-poll-downloads-history-from-each-seat.md) | partly fixed |
 | N13-4 | [Processes of one directory all uploaded the same small inputs](bug-n13-4-inline-inputs-of-a-shared-directory.md) | partly fixed |
 | N13-12 | [A raised minimum cost failed a job and all its retries](bug-n13-12-raised-minimum-cost.md) | partly fixed |
-| N15-2 | [Accepted jobs failed after a hard link to a kernel's files](bug-n15-2-hard-link-fails-jobs.md) | open |
+| N14-2 | [The first amendment enacted the drafter's private addresses](bug-n14-2-first-amendment-addresses.md) | partly fixed |
 | N15-4 | [Bursts of long jobs were accepted and failed](bug-n15-4-bursts-of-long-jobs.md) | partly fixed |
 | N15-5 | [Two owners that never vote failed honest long jobs](bug-n15-5-withheld-long-jobs.md) | partly fixed |
-| N16-1 | [A capitalized fault passes as a name](bug-n16-1-capitalized-fault.md) | open |
-| N16-2 | [A faded character on stripes is dropped](bug-n16-2-faded-character-on-stripes.md) | open |
-| N16-3 | [Two outages hide a daylight-saving step](bug-n16-3-outages-hide-a-clock-step.md) | open |
-| N16-4 | [Any digit makes a probe's row harmless](bug-n16-4-digit-in-a-note.md) | open |
-| N16-5 | [Some fault columns escape their rules](bug-n16-5-fault-columns.md) | open |
-| N16-6 | [A constant `8,5` before a setpoint reads as 8](bug-n16-6-constant-decimals.md) | open |
 | N16-7 | [A centered bright area counts as vignetting](bug-n16-7-bright-area.md) | open |
-| N16-8 | [Unrelated text counts as an adjustment](bug-n16-8-false-adjustment.md) | open |
-| N16-9 | [A column with an unknown unit rejects a log](bug-n16-9-unknown-unit.md) | open |
-| N16-10 | [Ordinary states count as sensors](bug-n16-10-ordinary-states.md) | open |
-| N16-11 | [Ordinary metadata rejects a log](bug-n16-11-ordinary-metadata.md) | open |
-| N16-12 | [Whole degrees before a constant are rejected](bug-n16-12-whole-degrees.md) | open |
-| N17-2 | [A worker that stays down is named as relay](bug-n17-2-absent-relay.md) | open |
-| N18-3 | [An archived job ran twice in a running process, or from an old backup](bug-n18-3-archived-job-runs-twice.md) | partly fixed |
-| N19-2 | [A prune above a gap splits a job](bug-n19-2-prune-above-a-gap.md) | open |
-| N19-3 | [A start deletes the healthy copy of a failing segment](bug-n19-3-failing-segment-wins.md) | open |
-| N19-4 | [A worker forgets that the seats have moved](bug-n19-4-worker-forgets-moves.md) | open |
-| N19-5 | [Commands print a predecessor's job and key under the newcomer's name](bug-n19-5-predecessor-under-a-new-name.md) | open |
-| N19-7 | [Many commands on one directory abort each other](bug-n19-7-concurrent-commands-abort.md) | open |
-| N19-8 | [The status page says ready without workers](bug-n19-8-page-without-workers.md) | open |
-| N19-9 | [Resume returns only 1,024 of the jobs that Start took over](bug-n19-9-resume-drops-handles.md) | open |
-| N19-10 | [An archive's end separates evidence from its job](bug-n19-10-evidence-split-from-job.md) | open |
+| N19-10 | [An archive's end separated evidence from its job](bug-n19-10-evidence-split-from-job.md) | partly fixed |
 | O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | partly fixed |
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
 | T3 | [The scheduler's tests had weaker limits with equal shares](bug-t3-limits-with-equal-shares.md) | partly fixed |
@@ -160,6 +139,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N3-7 | [`audit verify` called a running ledger invalid during an amendment](bug-n3-7-audit-during-amendment.md) | fixed |
 | N3-9 | [A newcomer's name stayed unknown](bug-n3-9-newcomer-name-unknown.md) | fixed |
 | N3-10 | [A wiped newcomer with rotated keys exited](bug-n3-10-wiped-newcomer-exits-after-rotation.md) | fixed |
+| N3-11 | [A large manifest ended all amendments after 56](bug-n3-11-amendment-limit.md) | fixed |
 | N4-1 | [After an interrupted `--create-in`, `--replace` enrolled a revoked key again](bug-n4-1-interrupted-enroll-marker.md) | fixed |
 | N4-2 | [A CSV row with a bare quotation mark was still skipped above the header](bug-n4-2-quote-above-header.md) | fixed |
 | N4-3 | [The fix of N3-3 refused a CSV file with a multi-line address](bug-n4-3-multi-line-cell.md) | fixed |
@@ -219,7 +199,6 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N13-10 | [Without a relay, a backlog failed although each input fit three times](bug-n13-10-backlog-without-a-relay.md) | fixed |
 | N13-11 | [Submit.sh exited without a message](bug-n13-11-silent-curl-example.md) | fixed |
 | N14-1 | [Archives that do not overlap could not close a gap](bug-n14-1-consecutive-archives.md) | fixed |
-| N14-2 | [The first amendment enacted the drafter's private addresses unseen](bug-n14-2-first-amendment-addresses.md) | fixed |
 | N14-3 | [A restore made an archive's last jobs unreadable](bug-n14-3-restored-job.md) | fixed |
 | N14-4 | [An audit was complete without the end of its period](bug-n14-4-period-end.md) | fixed |
 | N14-5 | [A quarantined segment brought back pruned heights](bug-n14-5-quarantine-undoes-prune.md) | fixed |
@@ -232,15 +211,52 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N14-12 | [The upgrade steps stopped devices of f4794be](bug-n14-12-upgrade-step-for-first-devices.md) | fixed |
 | N14-13 | [`dev`'s upgrade enacted an epoch a second time](bug-n14-13-dev-upgrade-repeats-an-epoch.md) | fixed |
 | N15-1 | [The seccomp filter did not apply to 32-bit system calls](bug-n15-1-32-bit-system-calls.md) | fixed |
+| N15-2 | [Accepted jobs failed after a hard link to a kernel's files](bug-n15-2-hard-link-fails-jobs.md) | fixed |
 | N15-3 | [A small fleet accepted more long jobs than it could finish](bug-n15-3-long-jobs-on-a-small-fleet.md) | fixed |
 | N15-6 | [A closed memory file with several mappings escaped `memory_mib`](bug-n15-6-memory-file-in-parts.md) | fixed |
+| N16-1 | [A capitalized fault passed as a name](bug-n16-1-capitalized-fault.md) | fixed |
+| N16-2 | [A faded character on stripes was dropped](bug-n16-2-faded-character-on-stripes.md) | fixed |
+| N16-3 | [Two outages hid a daylight-saving step](bug-n16-3-outages-hide-a-clock-step.md) | fixed |
+| N16-4 | [A digit made a note about the probe harmless](bug-n16-4-digit-in-a-note.md) | fixed |
+| N16-5 | [Fault and status columns escaped their rules](bug-n16-5-fault-columns.md) | fixed |
+| N16-6 | [Constant decimals before a setting hid an excursion](bug-n16-6-constant-decimals.md) | fixed |
+| N16-8 | [Unrelated text counted as an adjustment](bug-n16-8-false-adjustment.md) | fixed |
+| N16-9 | [A quantity with an unlisted unit was taken for a probe](bug-n16-9-unknown-unit.md) | fixed |
+| N16-10 | [Ordinary states counted as sensors or faults](bug-n16-10-ordinary-states.md) | fixed |
+| N16-11 | [Ordinary metadata rows were rejected](bug-n16-11-ordinary-metadata.md) | fixed |
+| N16-12 | [Whole degrees before a constant were rejected](bug-n16-12-whole-degrees.md) | fixed |
 | N17-1 | [A kernel that failed its vectors got wrong outputs certified](bug-n17-1-failed-kernel-runs-again.md) | fixed |
+| N17-2 | [A worker that stays down is named as relay](bug-n17-2-absent-relay.md) | fixed |
 | N18-1 | [A device directory of dd38bc4 with open jobs was unreadable](bug-n18-1-unreadable-device-directory.md) | fixed |
 | N18-2 | [The heartbeat of a process without a network prevented assistance](bug-n18-2-heartbeat-without-a-network.md) | fixed |
+| N18-3 | [An archived job ran twice in a running process, or from an old backup](bug-n18-3-archived-job-runs-twice.md) | fixed |
 | N18-4 | [Without a relay, a fast link with a long round trip ran one job at a time](bug-n18-4-serial-jobs-without-a-relay.md) | fixed |
 | N18-5 | [After an outage, one backlog starved the other devices](bug-n18-5-upload-limit-starves-devices.md) | fixed |
 | N19-1 | [`seat recover` reported a recovery that it had not done](bug-n19-1-recover-beside-a-restored-seat.md) | fixed |
+| N19-2 | [A prune above a gap split a job](bug-n19-2-prune-above-a-gap.md) | fixed |
+| N19-3 | [A start deleted the healthy copy of a failing segment](bug-n19-3-failing-segment-wins.md) | fixed |
+| N19-4 | [A worker forgets that the seats have moved](bug-n19-4-worker-forgets-moves.md) | fixed |
+| N19-5 | [Commands printed a predecessor's job and key under the newcomer's name](bug-n19-5-predecessor-under-a-new-name.md) | fixed |
 | N19-6 | [Job get --seat of a stopped seat exited with 1](bug-n19-6-read-at-a-stopped-seat.md) | fixed |
+| N19-7 | [Many commands on one directory abort each other](bug-n19-7-concurrent-commands-abort.md) | fixed |
+| N19-8 | [The status page says ready without workers](bug-n19-8-page-without-workers.md) | fixed |
+| N19-9 | [Resume returned only 1,024 of the jobs that Start took over](bug-n19-9-resume-drops-handles.md) | fixed |
+| N20-2 | [Pruned jobs counted toward a search's limit](bug-n20-2-pruned-jobs-count-toward-limit.md) | fixed |
+| N21-1 | [The documented benchmark rejected the generated ledger](bug-n21-1-benchmark-rejects-generated-ledger.md) | fixed |
+| N22-1 | [Admission counted slots that cannot run a user's kernel](bug-n22-1-kernel-on-some-workers.md) | fixed |
+| N22-2 | [After two amendments, a read at one seat called an honest proof invalid](bug-n22-2-honest-proof-called-invalid.md) | fixed |
+| N22-3 | [After a restart of the workers, uploading jobs never got a run again](bug-n22-3-stalled-jobs-without-runs.md) | fixed |
+| N22-4 | [A measured slowdown never expired](bug-n22-4-stale-slowdown.md) | fixed |
+| N22-5 | [A rolling restart of the seats failed jobs of 9 s](bug-n22-5-rolling-restart-under-long-jobs.md) | fixed |
+| N23-1 | [Submit.sh failed its acked job if the input's name had brackets or braces](bug-n23-1-curl-expands-input-name.md) | fixed |
+| N23-2 | [A long search never finished on a slow link](bug-n23-2-search-on-a-slow-link.md) | fixed |
+| N23-3 | [A search gave up long before its timeout](bug-n23-3-search-gives-up-early.md) | fixed |
+| N23-4 | [Without a relay, a backlog failed at a long round trip](bug-n23-4-backlog-at-a-long-round-trip.md) | fixed |
+| N23-5 | [A restarted gateway on a slow link stalled, and failed accepted jobs](bug-n23-5-restarted-gateway-stalls.md) | fixed |
+| N24-1 | [`systemctl stop` killed a draining worker's kernel processes](bug-n24-1-systemd-stops-kernels.md) | fixed |
+| N24-2 | [A kernel's memory counted twice while it started a program](bug-n24-2-shared-memory-counts-twice.md) | fixed |
+| N25-1 | [A distant seat still followed the retired keys](bug-n25-1-distant-seat-follows-retired-keys.md) | fixed |
+| N25-3 | [A seat followed the retired keys just after a partition](bug-n25-3-healed-seat-follows-retired-keys.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |
@@ -314,8 +330,10 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | Y5 | [Replicas that stopped reading failed an honest owner's large jobs](bug-y5-stalled-replica.md) | fixed |
 | Y6 | [Small inputs ran far longer than their cost (the kernels' part)](bug-y6-undercharged-inputs.md) | fixed |
 | - | [Backfill stopped after eight fragments if its only source had many gaps](bug-backfill-fragment-limit.md) | fixed |
+| - | [A seat took an ended epoch's forged snapshot, and the epoch proof in it](bug-lead-forged-last-snapshot.md) | fixed |
 | - | [A relay made a slow upload restart at byte 0](bug-lead-relay-refuses-resumption.md) | fixed |
 | - | [A pause could delete a WAL that was in use](bug-lead-retired-wal-removed-early.md) | fixed |
+| - | [`manifest submit` failed directly after another amendment](bug-lead-submit-after-amendment.md) | fixed |
 | - | [An unreadable epoch file counted as absent](bug-lead-unreadable-epoch-files.md) | fixed |
 | - | [An unsettled seat stayed `upgrading` on an idle log](bug-lead-unsettled-seat-on-idle-log.md) | fixed |
 | - | [Block catch-up asked several peers for one range, and never finished on a slow link](bug-range-copies-on-slow-link.md) | fixed |
@@ -332,9 +350,15 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | The systemd units' filters block a system call | The traced calls fit. No run used systemd itself. |
 | A relay's restarted stream resets `sentCount` | Harmless, by reading only. |
 | connect-go misreports a cut stream; corrupting forwarders and lying seats | No violation. All 3,600 lab jobs were certified. |
+| The SDK beside two lying or silent seats | No wrong answer in 19 combinations of mock seats. |
+| The ledger takes equal checkpoints of an unknown epoch for a conflict | No loss on real processes with all peers pruned. It leaves a warning and a `.corrupt` file. |
+| Jobs end as `input_unavailable` under faults | In 13,104 jobs, only while their device was gone or cut off from all workers. |
 
 ## Open leads
 
-- `VerifyEntry` adopts one peer's epoch proof without a poll, and `fetchLaterSnapshot` may accept a forged last snapshot of an ended epoch.
-- `manifest submit` directly after another amendment got a 503 in one loaded run, and in none of 132 later tries.
-- 30,000 connections at one seat; lying seats against the SDK.
+- `job input` once said "not kept" just after both of the owner's workers had resumed from a pause; a second later it had the input.
+- After a crash of all workers, a gateway with a backlog did not upload two inputs again in time, once.
+- A forged draft that rotates honest seats' TLS keys may block a poll. One device's backlog of long jobs may starve its owner's others.
+- An own seat that always answers "links full" blocks its devices. With five seats up and one at a round trip of 2 s, nothing is acked.
+- `/readyz` stays 200 for some seconds after the third owner with workers has lost its seat.
+- 30,000 connections at one seat.
