@@ -361,4 +361,5 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 - A forged draft that rotates honest seats' TLS keys may block a poll. One device's backlog of long jobs may starve its owner's others.
 - An own seat that always answers "links full" blocks its devices. With five seats up and one at a round trip of 2 s, nothing is acked.
 - `/readyz` stays 200 for some seconds after the third owner with workers has lost its seat.
+- Only in the scheduler's model: on two shared cores for 400 s, about 5% of 2 s jobs at 0.8 a second fail, and all 4 s jobs at 0.5 a second.
 - 30,000 connections at one seat.
