@@ -6,7 +6,7 @@ Found by a model that wrote none of the code.
 
 - **Symptom.** `Qty,10`, `Product,Vaccines (+2°C to +8°C)`, `Sensor,Milk fridge` and the like were rejected. Release 06d8b20 read them.
 - **Cause.** Any small or signed number needed a listed label, and any text about a probe needed listed words.
-- **Fix.** Rows are judged by their subject and form. A count, a range, a telephone number, a version, a number in a name and the temperature of something are no adjustments. A noun phrase with a known head names a probe's location. A state such as `Yes` gives no unit or zone. A row such as `Temperature range,2-8` above a dated row is no header. The vocabularies also gained common terms of shipping and telemetry. Rows in unknown words remain under N10-7.
+- **Fix.** Rows are judged by their subject and form. A count, a range, a telephone number, a version, a number in a name and the temperature of something are no adjustments. A phrase of known words names a probe's location (N26-1). A state such as `Yes` gives no unit or zone. A row such as `Temperature range,2-8` above a dated row is no header. The vocabularies also gained common terms of shipping and telemetry. Rows in unknown words remain under N10-7.
 - **Test.** `TestRowsAboutOtherSubjectsAreIgnored`, `TestMetadataAboutATemperatureIsNoHeader` and `TestUnknownPowerOfTenIsRejectedIfTheReadingsMayBeScaled`.
 - **Cost.** An offset that is an unsigned integer under an unknown label, such as `Korjaus,2`, is now ignored, as in 06d8b20: it has the form of the count `Kolli,2`.
 

@@ -1,11 +1,11 @@
-# N16-7: a centered bright area counts as vignetting
+# N16-7: a centered bright area counted as vignetting
 
-State: open
+State: fixed
 
 Found by a model that wrote none of the code.
 
-- **Symptom.** A broad bulge in the center of the image gives `damaged:false`.
-- **Cause.** A pixel is the product of the wall's shading and the lens's gain. A symmetric bulge that is lit from the camera has the shading cos(slope), which falls with the radius as that gain does. So the image equals that of an intact wall behind another lens.
-- **Attempts.** Reasoned, not built. Telling an additive spot from a gain would reject the tester's image, but shading is a gain too. Removing the correction would take the verdict from every vignetted photo. The manual states the limit.
-- **Test.** `TestCenteredBulgeIsNotJudgedIntact`, an expected failure.
-- **Cost.** None.
+- **Symptom.** A broad bulge in the center of the image gave `damaged:false`. Before the correction of vignetting, it gave `unsupported_scene`.
+- **Cause.** A symmetric bulge that is lit from the camera shades a wall as a lens does, so both give equal pixels. The kernel always assumed the lens.
+- **Fix.** `damaged:false` now requires that the uncorrected image also shows an intact wall. The correction serves only to find dents. A first attempt bounded the fitted loss within each column, and missed the bulge of the test.
+- **Test.** `TestCenteredBulgeIsNotJudgedIntact`.
+- **Cost.** Most intact walls with 10 to 40% vignetting get no verdict again, which reopens a part of [N10-10](bug-n10-10-narrow-grooves.md): 61 of 100 vignetted walls, of which about 62 were intact. Shading within the tolerance of an intact wall, such as a Gaussian of 20 levels with a radius of 40% of the width, is still judged intact, as in every earlier build. The second inspection is not charged.

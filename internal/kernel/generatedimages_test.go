@@ -295,6 +295,44 @@ func TestFadedCharacterOnStripesIsNotDropped(t *testing.T) {
 	})
 }
 
+func TestFadedCharacterUnderHorizontalShadingIsNotDropped(t *testing.T) {
+	t.Parallel()
+	checkGeneratedImages(t, "faded under horizontal shading", 0, func(t *testing.T, random *rand.Rand) (expected, actual string) {
+		generated := generatePlate(random)
+		draw.DrawMask(generated.picture, generated.box, image.NewUniform(color.Gray{Y: 225}), image.Point{},
+			image.NewUniform(color.Alpha{A: uint8(190 + random.IntN(25))}), image.Point{}, draw.Over)
+		generated.addBorder(3, 225)
+		period, lightPercent := generated.picture.Rect.Dy()/(1+random.IntN(3)), 70+random.IntN(16)
+		for offset, luminance := range generated.picture.Pix {
+			if 2*(offset/generated.picture.Stride%period) >= period {
+				generated.picture.Pix[offset] = uint8(int(luminance) * lightPercent / 100)
+			}
+		}
+		return generated.text, generated.read(t)
+	})
+}
+
+func TestFadedCharacterOnSlantedStripesIsNotDropped(t *testing.T) {
+	t.Parallel()
+	const text, cellSize, period = "CSQU3054383", 4, 61
+	var violation error
+	for phase := 0; phase < period; phase += 6 {
+		generated := generatedPlate{Rand: rand.New(rand.NewPCG(1, 1)), picture: sample.DrawPlate(text, cellSize), cellSize: cellSize}
+		draw.DrawMask(generated.picture, image.Rect(3*cellSize, 3*cellSize, 8*cellSize, 10*cellSize), image.NewUniform(color.Gray{Y: 225}), image.Point{},
+			image.NewUniform(color.Alpha{A: 225}), image.Point{}, draw.Over)
+		generated.addBorder(3, 225)
+		for offset, luminance := range generated.picture.Pix {
+			if x, y := offset%generated.picture.Stride, offset/generated.picture.Stride; 2*((x+3*y/10+phase)%period) < period {
+				generated.picture.Pix[offset] = uint8(int(luminance) * 7 / 10)
+			}
+		}
+		if actual := generated.read(t); actual != "" && actual != text {
+			violation = fmt.Errorf("phase %d: read %s, expected %s or no text", phase, actual, text)
+		}
+	}
+	knownbug.ExpectFailure(t, "N26-5", violation)
+}
+
 func TestSliverAtTheEdgeOfAShadowIsNoticed(t *testing.T) {
 	t.Parallel()
 	generated := generatePlate(rand.New(rand.NewPCG(959, 1)))
@@ -465,12 +503,25 @@ func addVignette(random *rand.Rand, wall *image.Gray) *image.Gray {
 	return wall
 }
 
-func TestVignettedWallIsJudged(t *testing.T) {
+func TestDentOnAVignettedWallIsReported(t *testing.T) {
 	t.Parallel()
 	checkGeneratedImages(t, "vignetted wall", 97, func(t *testing.T, random *rand.Rand) (expected, actual string) {
-		dentCount := random.IntN(2) * random.IntN(4)
-		return fmt.Sprint("damaged ", dentCount > 0), judgeWall(t, random, addVignette(random, generateWall(random, dentCount)))
+		return "damaged true", judgeWall(t, random, addVignette(random, generateWall(random, 1+random.IntN(3))))
 	})
+}
+
+// The image equals that of a wall with a centered bulge, which must not be judged intact.
+func TestIntactVignettedWallIsJudged(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		verdict := judgeWall(t, random, addVignette(random, generateWall(random, 0)))
+		if require.NotEqual(t, "damaged true", verdict); verdict == "" {
+			violation = fmt.Errorf("seed %d: an intact vignetted wall gets no verdict", seed)
+		}
+	}
+	knownbug.ExpectFailure(t, "N10-10", violation)
 }
 
 // A bulge that is lit from the camera reflects less light as its slope grows with the radius, and a lens transmits less.
@@ -483,11 +534,7 @@ func TestCenteredBulgeIsNotJudgedIntact(t *testing.T) {
 		slope := cornerSlope * math.Hypot(float64(offset%wall.Stride-320), float64(offset/wall.Stride-240)) / 400
 		wall.Pix[offset] = uint8(float64(luminance) / math.Hypot(1, slope))
 	}
-	var violation error
-	if judgeWall(t, rand.New(rand.NewPCG(1, 1)), wall) == "damaged false" {
-		violation = errors.New("a wall with a centered bulge is judged intact")
-	}
-	knownbug.ExpectFailure(t, "N16-7", violation)
+	require.Empty(t, judgeWall(t, rand.New(rand.NewPCG(1, 1)), wall))
 }
 
 func TestWallsWithOtherObjectsGetNoVerdict(t *testing.T) {

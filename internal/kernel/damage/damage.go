@@ -70,10 +70,9 @@ func Run(ctx context.Context, meter *work.Meter, header raster.Header, input []b
 		return Result{}, err
 	}
 	lens := estimateVignette(plane)
-	extremes = raster.Extremes{Lowest: lens.correctPlane(extremes.Lowest), Highest: lens.correctPlane(extremes.Highest)}
 	padded := resamplePlane(lens.correctPlane(plane))
 	edges := computeEdgeMap(padded)
-	wall, err := inspectScene(padded, edges, extremes)
+	wall, err := inspectScene(padded, edges, raster.Extremes{Lowest: lens.correctPlane(extremes.Lowest), Highest: lens.correctPlane(extremes.Highest)})
 	if err != nil {
 		return Result{}, err
 	}
@@ -92,6 +91,10 @@ func Run(ctx context.Context, meter *work.Meter, header raster.Header, input []b
 	score := slices.Max(scores)
 	if err := wall.checkVerdict(score >= minDamageScore); err != nil {
 		return Result{}, err
+	}
+	if score < minDamageScore && lens.mayHideBulge(plane, extremes) {
+		return Result{}, work.Rejectf(work.CodeUnsupportedScene,
+			"no verdict: the image darkens toward its corners, which may be vignetting or a broad bulge")
 	}
 	return Result{
 		Damaged: score >= minDamageScore, Score: score, Regions: extractRegions(scores, header),

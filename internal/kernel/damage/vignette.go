@@ -49,6 +49,17 @@ func (v vignette) computeGain(squaredRadius int) int {
 	return gainScale - (v.quadraticPercent*gainScale+v.quarticPercent*squaredRadius)*squaredRadius/(100*gainScale)
 }
 
+// mayHideBulge reports whether plane shows an intact wall only after the correction. A centered bulge shades a wall as a lens does,
+// so the correction may explain the surroundings of a dent, but cannot show that a wall is intact.
+func (v vignette) mayHideBulge(plane raster.Plane, extremes raster.Extremes) bool {
+	if v == (vignette{}) {
+		return false
+	}
+	padded := resamplePlane(plane)
+	wall, err := inspectScene(padded, computeEdgeMap(padded), extremes)
+	return err != nil || wall.checkVerdict(false) != nil
+}
+
 // correctPlane returns plane with the lost light restored.
 func (v vignette) correctPlane(plane raster.Plane) raster.Plane {
 	if v == (vignette{}) {

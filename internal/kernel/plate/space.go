@@ -139,6 +139,9 @@ func (s *spaceScanner) isEnclosed(origin *glyph, tolerance int) bool {
 	return hasBorder(-2, -1) && hasBorder(font.Height+1, 1)
 }
 
+// faintGlyphMargin is the number of rows above and below a glyph that tell a frame from a stroke.
+const faintGlyphMargin = 2
+
 // showsFaintGlyph reports whether window, moved along the line by about offset, correlates with a glyph.
 // Noise can hide each cell of a faded character, and still not its shape.
 func (s *spaceScanner) showsFaintGlyph(window image.Rectangle, offset int) bool {
@@ -149,20 +152,37 @@ func (s *spaceScanner) showsFaintGlyph(window image.Rectangle, offset int) bool 
 		if inner := trial.window.Inset(window.Dx() / font.Width); !s.contains(inner.Min) || !s.contains(inner.Max) {
 			continue
 		}
-		// The rows above and below tell a frame from a stroke.
-		cells := s.listCells(&trial, image.Rect(0, -2, font.Width, font.Height+2))
+		cells := s.listCells(&trial, image.Rect(0, -faintGlyphMargin, font.Width, font.Height+faintGlyphMargin))
 		intensities := make([]int64, len(cells))
 		for index, cell := range cells {
 			intensities[index] = int64(s.measureCell(&trial, cell.X, cell.Y, 0))
 		}
-		residuals := subtractColumnBackgrounds(cells, intensities)
-		for trial.index = range len(font.Alphabet) {
-			if max(trial.computeExplainedPercent(cells, intensities), trial.computeExplainedPercent(cells, residuals)) >= minExplainedPercent {
-				return true
+		rowResiduals := s.subtractRowBackgrounds(&trial, cells, intensities)
+		for _, values := range [...][]int64{intensities, rowResiduals, subtractColumnBackgrounds(cells, intensities), subtractColumnBackgrounds(cells, rowResiduals)} {
+			for trial.index = range len(font.Alphabet) {
+				if trial.computeExplainedPercent(cells, values) >= minExplainedPercent {
+					return true
+				}
 			}
 		}
 	}
 	return false
+}
+
+// subtractRowBackgrounds returns intensities minus the vertical variation of the background, interpolated between the columns on
+// both sides of the glyph. This removes horizontal stripes and the edge of a shadow. A frame in a side column has no such variation.
+func (s *spaceScanner) subtractRowBackgrounds(trial *glyph, cells []image.Point, intensities []int64) []int64 {
+	var left, right [2*faintGlyphMargin + font.Height]int
+	for index := range left {
+		left[index], right[index] = s.measureCell(trial, -1, index-faintGlyphMargin, 0), s.measureCell(trial, font.Width, index-faintGlyphMargin, 0)
+	}
+	residuals := make([]int64, len(cells))
+	for index, cell := range cells {
+		row := cell.Y + faintGlyphMargin
+		variation := (left[row]-left[len(left)/2])*(font.Width-cell.X) + (right[row]-right[len(right)/2])*(cell.X+1)
+		residuals[index] = intensities[index] - int64(variation/(font.Width+1))
+	}
+	return residuals
 }
 
 // subtractColumnBackgrounds returns intensities minus the mean of each column's cells above and below the glyph.

@@ -31,7 +31,7 @@ func isAdjustment(label []string) bool {
 		return false
 	}
 	isCalibration := calibrationWords.matchAny(label) && calibrationLabelWords.matchAll(label) && !strings.HasPrefix(label[len(label)-1], "temp")
-	return isCalibration || (hasAdjustmentTerm(label) && (!adjustedSubjectWords.matchAny(label) || readingWords.matchAny(label)))
+	return isCalibration || (hasAdjustmentTerm(label) && (!adjustedSubjectWords.matchAny(label) || readingWords.matchAny(label) || (probeWords.matchAny(label) && slices.Contains(label, "and"))))
 }
 
 // hasAdjustmentTerm reports whether label has such a term in that sense, which "Antenna gain" and "Beef trim" do not.
@@ -50,10 +50,18 @@ func isAboutMeasurement(words []string) bool {
 	return probeWords.matchAny(words) || recordingWords.matchAny(words) || calibrationWords.matchAny(words)
 }
 
-// isApplied reports whether words say that the readings include an adjustment, which "to be applied" does not.
+// isApplied reports whether words say, without an unknown qualifier such as "to be" or "if", that the readings include an adjustment.
 func isApplied(words []string) bool {
 	index := slices.Index(words, "applied")
-	return index >= 0 && !negationWords.matchAny(words) && !pendingWords.matchAny(words) && !slices.Contains(words[:index], "to")
+	return index >= 0 && getCell(words, index-1) != "to" && !negationWords.matchAny(words) && !slices.Contains(words, "t") &&
+		!slices.ContainsFunc(words, func(word string) bool {
+			return !appliedPhraseWords.matchAny([]string{word}) && !areKnownWords([]string{word})
+		})
+}
+
+// mayNameAdjustment reports whether label has a term that can name an adjustment, and no known other subject.
+func mayNameAdjustment(label []string) bool {
+	return possibleAdjustmentWords.matchAny(label) && !unadjustedSubjectWords.matchAny(label) && !isApplied(label)
 }
 
 // isClockOffset reports whether the row gives an error of the clock in the form of a time of day, as "Clock offset,00:45:00" does.
@@ -75,10 +83,9 @@ func rejectPossibleAdjustment(source location) error {
 		source.line, work.QuoteExcerpt(source.text))
 }
 
-// checkDivisor rejects a power of ten under an unknown label if the readings may need it: all are whole numbers beyond the limits.
+// checkDivisor rejects a count of decimals, or a power of ten under an unknown label, if the readings may need it: all are whole numbers.
 func (p *rowParser) checkDivisor() error {
-	if p.possibleDivisor.line == 0 || p.hasFractions || p.options.TemperatureColumn != "" ||
-		slices.ContainsFunc(p.readings, func(reading Reading) bool { return p.options.isAllowed(reading.Temperature) }) {
+	if p.possibleDivisor.line == 0 || p.hasFractions || p.options.TemperatureColumn != "" {
 		return nil
 	}
 	return rejectPossibleAdjustment(p.possibleDivisor)
@@ -143,9 +150,10 @@ func isOtherTemperature(label []string) bool {
 	if len(subject) == 0 || len(subject) == len(label) || isAboutMeasurement(subject) || differenceWords.matchAny(subject) {
 		return false
 	}
-	// An unknown word after "temperature" may be the head of the label, as in "Temp comp".
-	lastWord := label[len(label)-1:]
-	return strings.HasPrefix(lastWord[0], "temp") || areKnownWords(lastWord) || stageWords.matchAny(lastWord)
+	return !slices.ContainsFunc(subject, func(word string) bool {
+		single := []string{word}
+		return word == "reference" || (!areKnownWords(single) && !stageWords.matchAny(single) && !temperatureSubjectWords.matchAny(single))
+	})
 }
 
 // hasOnlyDescriptiveNumbers reports whether the numbers of a row are part of a name or a title, or are marked as applied.
@@ -183,7 +191,7 @@ func (o *Options) checkLabeledNumber(source location, label []string, number str
 		return nil
 	case isAdjustment(label):
 		return rejectAdjustment(source)
-	case o.TemperatureColumn == "" && mayBeAdjustment(label, number) && !explainsNumber(label, number):
+	case o.TemperatureColumn == "" && (mayNameAdjustment(label) || (mayBeAdjustment(label, number) && !explainsNumber(label, number))):
 		return rejectPossibleAdjustment(source)
 	default:
 		return nil
@@ -216,7 +224,8 @@ func (t *table) checkNoteNumbers(row note, options Options) error {
 	if hasOnlyDescriptiveNumbers(key, value) {
 		return nil
 	}
-	if value != "1" && isPowerOfTen(value) && !explainsNumber(splitWords(key), value) {
+	isDecimalCount := hasWordPrefix(key, "decimal") && isInteger(value) && value != "0"
+	if isDecimalCount || (value != "1" && isPowerOfTen(value) && !explainsNumber(splitWords(key), value)) {
 		t.possibleDivisor = row.location
 	}
 	var label []string
@@ -279,12 +288,18 @@ func isZoneLabel(label []string) bool {
 	return slices.Contains(label, "utc") || slices.Contains(label, "gmt") || zoneRowPattern.MatchString(strings.Join(label, " "))
 }
 
+// namesStandard reports whether text starts with a known standard or accreditation body, as "ISO17025" does.
+func namesStandard(text string) bool {
+	return text != "" && isLetter(text[0]) && standardWords.words[getCell(splitWords(text), 0)] && !fractionPattern.MatchString(text)
+}
+
 // checkAdjustmentCell applies checkLabeledNumber to the first cell of an unknown column, and to each number of an adjustment's
 // column that is not neutral.
 func (p *rowParser) checkAdjustmentCell(column *extraColumn, cell location) error {
 	mayAdjust := false
 	if p.checkedRowCount == 0 {
-		mayAdjust = (column.isAdjustment && strings.ContainsAny(cell.text, digits[1:]) && !startsWithAcronym(cell.text)) || (column.role == roleUnknown && isQuantity(cell.text) && !isInteger(cell.text))
+		mayAdjust = (column.isAdjustment && strings.ContainsAny(cell.text, digits[1:]) && !namesStandard(cell.text)) ||
+			(column.role == roleUnknown && isQuantity(cell.text) && (!isInteger(cell.text) || mayNameAdjustment(splitWords(column.name))))
 	} else if column.isAdjustment && cell.text != column.previous {
 		value, _, isValid := parseQuantity(cell.text)
 		mayAdjust = isValid && value != column.neutralValue

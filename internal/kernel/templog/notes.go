@@ -138,7 +138,8 @@ func (t *table) checkNote(row note, options Options) error {
 	}
 	isVerdict := verdictWords.matchAll(row.words)
 	isSetting := settingValuePattern.MatchString(value) && (!isLetter(value[0]) || alarmWords.matchAny(row.label))
-	isName := namesConsignment(splitWords(key)) && strings.Contains(value, " ") && isProperName(value) && !measurementWords.matchAny(row.words)
+	isName := namesConsignment(splitWords(key)) && !namesChannel(key) && strings.Contains(value, " ") && isProperName(value) &&
+		!measurementWords.matchAny(row.words) && !failureWords.matchAny(row.words)
 	if options.TemperatureColumn == "" && value != "0" && !isVerdict && !isSetting && !isName && reportsFault(row.words) {
 		return rejectValidity(row.location)
 	}

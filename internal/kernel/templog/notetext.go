@@ -9,9 +9,14 @@ import (
 var (
 	// errorCodePattern matches what a thermometer displays in place of a reading, such as "E01".
 	errorCodePattern = regexp.MustCompile(`^[Ee][Rr]?[-. ]?\d{1,3}$`)
-	// acronymPattern matches the abbreviation of an organization or a standard, and brandPattern a name with an inner capital.
-	acronymPattern = regexp.MustCompile(`^[A-Z]{2}[a-z]{0,2}[A-Z]{1,2}($|[^A-Za-z])`)
-	brandPattern   = regexp.MustCompile(`^[A-Z]([a-z]+[A-Z]|[A-Z]{2,})[a-z]`)
+	// numberSignPattern matches the "No." of "No. 12", which is no negation.
+	numberSignPattern = regexp.MustCompile(`(?i)\bno(?:\. ?| )(\d+)$`)
+	// deviationPattern matches an error of the readings, such as "2C low".
+	deviationPattern = regexp.MustCompile(`(?i)\d ?(°?[CFK]|°|deg\w*)? (high|low|hi|lo|above|below|over|under|warm|cold|hoch|niedrig)\b`)
+	// displacementPattern matches a known word as a verb, as in "left at dock", and not as a position or an attribute.
+	displacementPattern = regexp.MustCompile(`(?i)^(left|taken|frozen) (in|at|on|by|with|from|to)\b`)
+	// brandPattern matches the name of a product with an inner capital.
+	brandPattern = regexp.MustCompile(`^[A-Z]([a-z]+[A-Z]|[A-Z]{2,})[a-z]`)
 )
 
 // removeTimes returns the row's text with "@" for each date and time.
@@ -27,7 +32,9 @@ func (n note) hasHarmlessText(options Options) bool {
 	switch {
 	case deniesFault(n.words), verdictWords.matchAll(n.words), n.isSummary():
 		return true
-	case channelWords.matchAny(keyWords) && (len(keyWords) == 1 || endsWithIndex(key)) && reportsCondition(value):
+	case (isFreeText || sensorWords.matchAll(keyWords)) && deviationPattern.MatchString(value) && !alarmWords.matchAny(n.words):
+		return false
+	case namesChannel(key) && reportsCondition(value):
 		return unusedWords.matchAll(splitWords(value))
 	case nameWords.matchAny(keyWords) && value != "" && !isStatus && !isFreeText:
 		return isHarmlessName(keyWords, value)
@@ -44,6 +51,13 @@ func (n note) hasHarmlessText(options Options) bool {
 	default:
 		return isHarmlessSetting(keyWords, value)
 	}
+}
+
+// namesChannel reports whether key labels a connection to a probe, as "Channel" and "Port 1" do. A port without an index is a harbor.
+func namesChannel(key string) bool {
+	words := splitWords(key)
+	return (channelWords.matchAny(words) && (len(words) == 1 || strings.ContainsAny(key, digits) || endsWithIndex(key))) ||
+		(connectorWords.matchAny(words) && endsWithIndex(key))
 }
 
 // isHarmlessName allows any value, except a sentence or a denial in place of the name of the logger or its probe.
@@ -78,19 +92,43 @@ func isLocationName(value string) bool {
 	return (nameWords.matchAny(head) || descriptiveWords.matchAny(head)) && !isAboutMeasurement(head) && !validStatusWords.matchAny(head) && !reportsCondition(value)
 }
 
-func startsWithAcronym(text string) bool {
-	words := splitWords(acronymPattern.FindString(text))
-	return len(words) > 0 && !isNegated(words) && !conditionWords.matchAny(words) && !calibrationRecordWords.matchAny(words) && !adjustmentWords.matchAny(words)
+// describesProbe reports whether value, under a label about the probe or its calibration, consists of model numbers and of
+// words that are known to be harmless there. Neither the case nor the position of an unknown word makes it harmless.
+func describesProbe(value string) bool {
+	value = numberSignPattern.ReplaceAllString(value, "number $1")
+	allWords := splitWords(value)
+	if isIdentifier(value) {
+		return !errorCodePattern.MatchString(value) && !conditionWords.matchAny(allWords)
+	}
+	if namesGoods(allWords) {
+		return true
+	}
+	words := splitWords(strings.Join(slices.DeleteFunc(strings.Fields(value), func(field string) bool { return isLetter(field[0]) && isIdentifier(field) }), " "))
+	hasUnknownWord := slices.ContainsFunc(words, func(word string) bool {
+		return !areKnownWords([]string{word}) && !probeDescriptionWords.matchAny([]string{word})
+	})
+	isDueWithoutDate := dueWords.matchAny(words) && (!strings.ContainsAny(value, digits) || slices.Contains(words, "since"))
+	return !hasUnknownWord && !isDueWithoutDate && !slices.Contains(words, "test") && !isNegated(allWords) && !conditionWords.matchAny(allWords) && !isFalseFlag(value) &&
+		!errorCodePattern.MatchString(value) && !deviationPattern.MatchString(value) && !displacementPattern.MatchString(value)
+}
+
+// namesGoods reports whether words are known goods and their attributes, such as "Cut Flowers".
+func namesGoods(words []string) bool {
+	return goodsWords.matchAny(words) && goodsPhraseWords.matchAll(words)
 }
 
 func startsWithBrand(text string) bool {
 	return brandPattern.MatchString(text) && !reportsCondition(text)
 }
 
-// isTitleWithSubject reports whether words are known ones and then a location or a shipment, as in "Temperature data for salmon shipment".
+// isTitleWithSubject reports whether words are known ones and then a known location or shipment, as in "Temperature data for salmon shipment".
 func isTitleWithSubject(words []string) bool {
 	index := slices.IndexFunc(words, func(word string) bool { return word == "for" || word == "from" || word == "of" })
-	return index > 0 && areKnownWords(words[:index]) && !measurementWords.matchAny(words[index:]) && isLocationName(strings.Join(words[index+1:], " "))
+	if index <= 0 {
+		return false
+	}
+	subject := strings.Join(words[index+1:], " ")
+	return areKnownWords(words[:index]) && !measurementWords.matchAny(words[index:]) && isLocationName(subject) && describesProbe(subject)
 }
 
 // isParticiple reports whether word has the form of an English participle.
@@ -114,15 +152,11 @@ func isHarmlessSetting(key []string, value string) bool {
 		return !isAboutProbe || !strings.Contains(value, "@") || periodWords.matchAny(key) || areKnownWords(key)
 	case isAboutProbe && strings.ContainsAny(value, digits):
 		// Under a key such as "Sensor accuracy", the value describes that property, and not the probe's condition.
-		return !calibrationLabelWords.matchAll(key) || !reportsCondition(value)
-	case isAboutProbe && areKnownWords(words):
-		return !isFalseFlag(value) && !conditionWords.matchAny(words)
+		return !calibrationLabelWords.matchAll(key) || describesProbe(value)
 	case isAboutProbe && statusWords.matchAny(key):
-		return false
-	case probeWords.matchAny(key):
-		return isLocationName(value) || startsWithBrand(value)
-	case isAboutProbe: // The laboratory or the standard of the calibration.
-		return !reportsCondition(value) && (startsWithAcronym(value) || (!calibrationLabelWords.matchAll(key) && areKnownWords(key[1:])))
+		return areKnownWords(words) && describesProbe(value)
+	case isAboutProbe:
+		return describesProbe(value) || (calibrationSourceWords.matchAny(key) && !reportsCondition(value))
 	case statusWords.matchAny(key) && !numericSubjectWords.matchAny(key) && !periodWords.matchAny(key):
 		return classifyText(words) >= textEvent || (!strings.ContainsAny(value, digits) && len(value) > 1 && areKnownWords(words))
 	default:
@@ -139,8 +173,7 @@ func isHarmlessPhrase(text string) bool {
 	case isTitleWithSubject(words):
 		return true
 	case probeWords.matchAny(words), calibrationWords.matchAny(words), hasAdjustmentTerm(words):
-		lastWord := words[len(words)-1:]
-		return !isNegated(words) && (areKnownWords(words) || documentWords.matchAny(lastWord) || (isTitle && isProperName(text)))
+		return !isNegated(words) && (areKnownWords(words) || (isTitle && describesProbe(text)))
 	case recordingWords.matchAny(words) && !alarmWords.matchAny(words):
 		isProduct := isProperName(text) && (areKnownWords(words[len(words)-1:]) || startsWithBrand(text))
 		return !isNegated(words) && (areKnownWords(words) || isTitle || isProduct)

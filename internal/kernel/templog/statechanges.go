@@ -23,6 +23,7 @@ type stateHistory struct {
 	earlierState string
 	// hasReturned is whether any change led back to earlierState.
 	hasReturned bool
+	seriesEvidence
 	// deferredError rejects an unknown state, unless the readings explain it.
 	deferredError error
 }
@@ -43,6 +44,7 @@ func (p *rowParser) trackState(column *extraColumn, cell string, temperature Tem
 		err = p.checkExcursionState(column, temperature)
 	}
 	column.changeCount++
+	p.trackSeries(column, cell, temperature)
 	if p.options.isAllowed(last) != p.options.isAllowed(temperature) {
 		column.crossingCount++
 	}
@@ -116,7 +118,9 @@ func (p *rowParser) explainsStep(column *extraColumn, isZero bool) bool {
 
 // namesExcursion reports whether text is a known cause or effect of an excursion, such as "In alarm" or "Defrost on".
 func (p *rowParser) namesExcursion(text string) bool {
-	return p.matchCell(&excursionWords, text) || (p.matchCell(&excursionPhraseWords, text) && !p.matchCell(&phaseWords, text))
+	return p.matchWords(&excursionPhraseWords, text, func(words []string) bool {
+		return (excursionWords.matchAll(words) || (excursionPhraseWords.matchAll(words) && !phaseWords.matchAll(words))) && !reportsCessation(words)
+	})
 }
 
 // mayNameExcursion reports whether cell, which is not understood, may be the logger's term for a reading beyond a limit.
@@ -146,6 +150,9 @@ func (p *rowParser) checkStates() error {
 			last := location{int(p.readings[len(p.readings)-1].line), column.previous}
 			column.previous = column.earlierState
 			return column.rejectChange(last, "the readings alternate with that column, so export one sensor or remove the column")
+		}
+		if err := p.checkSeries(column); err != nil {
+			return err
 		}
 		// Remarks are occasional, or all different. Names fill every row, and repeat.
 		if column.role == roleRemark && !column.hasRemark && column.changeCount > 0 && (column.changeCount < p.checkedRowCount-1 || column.hasReturned) &&

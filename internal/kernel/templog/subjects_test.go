@@ -138,3 +138,60 @@ func TestUnknownPowerOfTenIsRejectedIfTheReadingsMayBeScaled(t *testing.T) {
 	_, err = parseLog(t, input, templog.Options{TemperatureColumn: "2"})
 	require.NoError(t, err)
 }
+
+const faultyTemperatures = "4.1 4.3 4.2 20.9 21.4 21.7"
+
+func TestUnknownWordsAboutTheProbeAreRejectedInAnyForm(t *testing.T) {
+	t.Parallel()
+	for _, row := range splitForms(`Calibration result,NOK / Calibration,PAST DUE / Calibration,DUE / Calibration,REQD / Kalibrierung,NIO / Calibration,OOT 2026
+		Sensor,OverRange / Sensor,CommLoss / Probe,Left at warehouse / Probe,Pulled from product / Probe,Fell to floor / Probe,Fell to floor 2
+		Data from a different shipment / Readings from damaged unit / Damaged Sensor Report / Port 1,Open Circuit / Terminal 1,Open Circuit
+		Site,Communication Failure / Channel 1 (Supply),Open / Logger,2.5 high`) {
+		input := row + "\n" + formatLog("", faultyTemperatures, "")
+		_, err := parseLog(t, input, templog.Options{})
+		assert.ErrorContains(t, err, "line 1: ", row)
+		_, err = parseLog(t, input, templog.Options{TemperatureColumn: "2"})
+		assert.NoError(t, err, row)
+	}
+}
+
+func TestAdjustmentsWithUnknownSubjectsAreRejected(t *testing.T) {
+	t.Parallel()
+	const tenths = "12 11 9 8 9 13"
+	for _, row := range splitForms(`Modbus scale,10 / Register gain,16 / Export scale,10 / Diviseur,10 / Jakaja,10 / Decimal places,1 / Deviation,2
+		Subtract,3 / Justierung,2 / Correctiefactor,2 / Observed drift,2 / Ice bath temperature,2.5 / Offset,-2.0 (wasn't applied) / Offset,-2.0 (if applied)`) {
+		_, err := parseLog(t, row+"\n"+formatLog("", tenths, ""), templog.Options{TimeZone: "UTC"})
+		assert.ErrorContains(t, err, "adjustment", row)
+	}
+	_, err := parseLog(t, formatLog("Modbus scale", "4.1 4.3", "10"), templog.Options{})
+	assert.ErrorContains(t, err, "adjustment")
+}
+
+func TestColumnIsRejectedOnlyIfTheReadingsDifferWithIt(t *testing.T) {
+	t.Parallel()
+	const twoSensors, oneSensor = "4.2 9.5 4.4 9.4 4.3 9.6 4.2 9.5 4.4 9.4 4.3 9.6", "4.1 4.3 4.2 4.6 5.1 6.4 7.6 8.7 9.5 9.1 7.2 5.1"
+	for _, form := range splitForms("Measured by|Reefer|Cargo / Measured by|Fluke|Ebro / Humidity source|Inside|Outside / Antenna|1|2 / Door status|Nose|Tail") {
+		name, cells, _ := strings.Cut(form, "|")
+		cells = strings.Repeat(cells+"|", 5) + cells
+		_, err := parseLog(t, formatLog(name, twoSensors, cells), templog.Options{})
+		assert.ErrorContains(t, err, "the readings differ with that column", form)
+		_, err = parseLog(t, formatLog(name, twoSensors, cells), templog.Options{TemperatureColumn: "2"})
+		assert.NoError(t, err, form)
+		checkEqualReadings(t, formatLog(name, oneSensor, cells), oneSensor)
+	}
+	for temperatures, cells := range map[string]string{
+		faultyTemperatures:                    "fluke|ebro",
+		"4.2 5.2 6.4 4.3 5.3 6.5 4.2 5.1 6.4": "Testo|Ebro|Fluke|Testo|Ebro|Fluke|Testo|Ebro|Fluke",
+	} {
+		_, err := parseLog(t, formatLog("Measured by", temperatures, cells), templog.Options{})
+		assert.ErrorContains(t, err, "the readings differ with that column", temperatures)
+	}
+}
+
+func TestStatusOfAStoppedLoggerDoesNotExplainAnExcursion(t *testing.T) {
+	t.Parallel()
+	for _, status := range splitForms("Temp stopped / No battery / Battery out / Alarm stopped / Alarm disabled / Temperature off") {
+		_, err := parseLog(t, formatLog("Status", faultyTemperatures, "OK|"+status), templog.Options{})
+		assert.ErrorContains(t, err, "may mark readings as invalid", status)
+	}
+}

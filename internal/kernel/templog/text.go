@@ -41,7 +41,8 @@ func classifyText(words []string) textClass {
 		return textUnknown
 	case validStatusWords.matchAll(words), validDeviceWords.matchAll(words) && validStatusWords.matchAny(words), deniesFault(words), isRangeVerdict(words),
 		directionWords.matchAll(words) && limitWords.matchAny(words),
-		(equipmentWords.matchAny(words) || alarmWords.matchAny(words)) && equipmentStateWords.matchAll(words):
+		(equipmentWords.matchAny(words) || alarmWords.matchAny(words)) && equipmentStateWords.matchAll(words) &&
+			(alarmWords.matchAny(words) || !reportsCessation(words)):
 		return textValid
 	case measurementWords.matchAny(words), unitWords.matchAny(words), zoneWords.matchAny(words), slices.Contains(words, "unit"), slices.Contains(words, "units"):
 		return textMeasurement

@@ -91,8 +91,10 @@ func TestDifferentHistoriesWithEqualFilesAreRejected(t *testing.T) {
 func TestDefectsInHarmlessWordsAreRejected(t *testing.T) {
 	t.Parallel()
 	for bugID, input := range map[string]string{
-		"W5":  formatLog("Door", excursionTemperatures, "0|1"),               // The probes at doors 0 and 1.
-		"K11": "Channel 1,Irti\n" + formatLog("", excursionTemperatures, ""), // Finnish for "detached", in the form of a name.
+		"W5":    formatLog("Door", excursionTemperatures, "0|1"),               // The probes at doors 0 and 1.
+		"N26-2": "Korjaus,2\n" + formatLog("", excursionTemperatures, ""),      // Finnish for "correction", in the form of a count.
+		"N26-3": formatLog("Measured by", excursionTemperatures, "Testo|Ebro"), // One change of thermometer, in the form of a change of staff.
+		"K11":   "Channel 1,Irti\n" + formatLog("", excursionTemperatures, ""), // Finnish for "detached", in the form of a name.
 	} {
 		var violation error
 		if log, err := parseLog(t, input, templog.Options{}); err == nil {

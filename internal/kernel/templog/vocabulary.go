@@ -93,7 +93,10 @@ const (
 		enabled disabled triggered outage restored`
 	excursionTerms = rangeTerms + " " + limitTerms + " " + equipmentTerms + ` out of outside non active open opened off offen geöffnet ouverte abierta
 		loading unloading unloaded delivered arrived`
-	doubtTerms = `simul* estimat* interpol* substitut* stale stuck suspect wrong ignor* disregard* discard* exclude excluded void dummy uncalibr* uncorrect* corrupt*`
+	goodsTerms = `milk cheese butter yogurt yoghurt egg eggs cream salad* vegetable* berries banana* apple* citrus rice grain flower* tulip* plant* beef pork poultry chicken lamb
+		salmon cod tuna shrimp* oyster* fish meat fruit seafood dairy wine beer juice chocolate plasma serum reagent* specimen*`
+	standardTerms = `iso iec en din astm nist ukas dakks dakk dkd cofrac nata enac accredia swedac ilac nvlap ptb npl usda`
+	doubtTerms    = `simul* estimat* interpol* substitut* stale stuck suspect wrong ignor* disregard* discard* exclude excluded void dummy uncalibr* uncorrect* corrupt*`
 )
 
 // These vocabularies list what is known not to change the answer. A missing term causes a rejection.
@@ -200,7 +203,8 @@ var (
 	// consignmentWords label a party, a location or the goods, whose name cannot be a state of the logger.
 	consignmentWords = newVocabulary(consignmentTerms)
 	// channelWords name the logger's connection to a probe.
-	channelWords = newVocabulary("channel* ch kanal canal input")
+	channelWords   = newVocabulary("channel* ch kanal canal input")
+	connectorWords = newVocabulary("port terminal")
 	// unusedWords say that a channel records nothing.
 	unusedWords = newVocabulary("off none disabled inactive unused not in use used")
 	// metadataWords name the subject of a title or a metadata row.
@@ -221,7 +225,19 @@ var (
 		automatic* continuous periodic real electronic portable remote smart mini single multi dual bluetooth wifi cloud portal transport delivery
 		distribution dispatch logistics medical medicine* drug* insulin fruit produce seafood gel pack* during since until per by via this these
 		detail* setting* specification* all the an of and for with is are in alle der die das und für von de du des la le el del di`)
-	companyWords = newVocabulary("ltd inc llc corp gmbh ag")
+	// probeDescriptionWords add to descriptiveWords what a probe is made of, where it is, and how it was calibrated.
+	probeDescriptionWords = newVocabulary(goodsTerms, standardTerms, `wire cable shielded sheathed insulated mineral waterproof encapsulated filled mounted inserted taped
+		board upper lower at on near counter hall display bakery deli pharmacy incoming receiving shipping packing loading reach
+		according point points due expires performed completed done issued renewed tested cert comparison
+		sensirion vaisala testo rotronic honeywell dallas maxim bosch omega`)
+	dueWords = newVocabulary("due expires")
+	// goodsWords name a cargo, and goodsPhraseWords also its attributes, of which some would be faults of a probe.
+	goodsWords       = newVocabulary(goodsTerms)
+	goodsPhraseWords = newVocabulary(goodsTerms, "cut wet broken smoked dried salted cooked sliced fresh frozen chilled")
+	standardWords    = newVocabulary(standardTerms)
+	// calibrationSourceWords label who made a calibration, or how.
+	calibrationSourceWords = newVocabulary("lab laboratory provider method procedure standard")
+	companyWords           = newVocabulary("ltd inc llc corp gmbh ag")
 	// numericSubjectWords and thresholdWords explain a signed or fractional number, and otherUnitWords the number before them.
 	numericSubjectWords = newVocabulary(sensedQuantityTerms, settingTerms, `o setting* thermostat nominal request* booked regime deadband fuel tare gross net mileage odometer dew* taupunkt batt* bater* akku* pile signal rssi snr lat latitude lon lng longitude gps
 		coord* position location version* ver v rev* firmware fw software hardware app model* generat* export* creat* by accuracy precision tolerance
@@ -241,8 +257,10 @@ var (
 var (
 	faultWords = newVocabulary(`*fault* err *error* erreur* *fail* invalid* bad broken defect* defekt* défaut* *fehler* *feil* fejl* fel fout* störung*
 		ungültig* panne fallo falla guasto disconnect* unplug* detached offline malfunction* unreliable circuit burnout kurzschluss *bruch* ошибк* *故障*`)
+	// failureWords report a fault even within a name, unlike the "Bad" of "Bad Homburg".
+	failureWords = newVocabulary("error errors fail fails failed failure fault faulty invalid defective malfunction* disconnect* unplug* unreliable open short fehler störung erreur")
 	// conditionWords report a fault only where a probe, a channel or a calibration is their subject.
-	conditionWords = newVocabulary(doubtTerms, "open short break breakage dead missing absent lost loose cut wet off none never expired overdue another previous demo overflow underflow overrange underrange noisy unstable erratic")
+	conditionWords = newVocabulary(doubtTerms, "open short break breakage dead missing absent lost loose cut wet off none never expired overdue another previous demo overflow underflow overrange underrange noisy unstable erratic loss timeout nok nio oot")
 	// clauseWords occur in a statement, and not in a name.
 	clauseWords   = newVocabulary("in into out outside on since until after too is are was were has had needs reads shows seit außer ist hors depuis")
 	negationWords = newVocabulary("no none without false kein keine aucun aucune sans sin geen ingen")
@@ -257,17 +275,27 @@ var (
 	polysemousWords      = newVocabulary("gain slope factor scale trim drift")
 	adjustmentLabelWords = newVocabulary(adjustmentTerms, statisticTerms, "user field zero span conversion linear adc ch channel input c f k")
 	adjustedSubjectWords = newVocabulary(sensedQuantityTerms, "setpoint* target soll* price cost weight")
+	// possibleAdjustmentWords may name an adjustment unless the label also has one of unadjustedSubjectWords.
+	possibleAdjustmentWords = newVocabulary(`gain slope factor scale trim drift deviation abweichung afwijking avvik* écart add subtract divide* divis* deler
+		justier* juster* correctie* kompens*`)
+	unadjustedSubjectWords = newVocabulary(sensedQuantityTerms, goodsTerms, `setpoint* target soll* price cost weight antenna signal spreading stacking form load crest duty
+		emission map std standard mean`)
+	// temperatureSubjectWords add to the known words what else can have a temperature.
+	temperatureSubjectWords = newVocabulary(goodsTerms, "carrying outside outdoor pre precool*")
+	// appliedPhraseWords add to the known words those of a label such as "Offset already applied to readings".
+	appliedPhraseWords = newVocabulary(adjustmentTerms, calibrationTerms, "applied already was were has have been ch zero span")
+	// A state with one of loggerPartWords and one of cessationWords, such as "No battery", is that of a logger that does not measure.
+	loggerPartWords = newVocabulary("temp temperature battery batt bat batterie alarm alarms")
+	cessationWords  = newVocabulary("no not off out open inactive stop stopped end ended disabled outage")
 	// differenceWords name the distance between two temperatures or two clocks.
-	differenceWords = newVocabulary("delta diff* deviation shift skew error")
+	differenceWords = newVocabulary("delta diff* deviation shift skew error ahead behind slow fast")
 	// softwareWords occur in the name of a program.
 	softwareWords = newVocabulary("software explorer manager analy* view* desktop studio suite pro")
 	// englishWords show that a text is in a language whose terms for a unit and a zone are known.
 	englishWords = newVocabulary("all the not only with when and this from")
 	// conventionWords name an option whose state selects a unit or a zone.
 	conventionWords = newVocabulary("metric* local* daylight summer* sommer* winter*")
-	// pendingWords turn "applied" into "not yet applied".
-	pendingWords = newVocabulary("not never be")
-	unitWords    = newVocabulary(`scale skala échelle escala *einheit* unité* unidad* unità eenheid enhet enhed yksikkö jednostk* jednotk* mértékegység birim* grad grader graden
+	unitWords       = newVocabulary(`scale skala échelle escala *einheit* unité* unidad* unità eenheid enhet enhed yksikkö jednostk* jednotk* mértékegység birim* grad grader graden
 		grados gradi graus degrés customary rankine réaumur единиц* градус* *单位* *単位* *단위*`)
 	zoneWords = newVocabulary(`clock dst *zeitzone* *tijdzone* *tidszon* *tidssone* timezone uhr horloge reloj klok* fuso fuseau huso horari* horári*
 		orari* strefa aikavy* *sommertid* zomertijd пояс *时区* *タイムゾーン* *시간대*`)
@@ -301,6 +329,11 @@ func reportsFault(words []string) bool {
 	isNegated := slices.Contains(words, "not") || slices.Contains(words, "nicht")
 	isWithdrawn := (isNegated && operationWords.matchAny(words)) || (!isNegated && withdrawalWords.matchAny(words))
 	return (faultWords.matchAny(words) && !deniesFault(words)) || (isWithdrawn && (probeWords.matchAny(words) || readingWords.matchAny(words)))
+}
+
+// reportsCessation reports whether words say that a part of the logger, and no machine, has stopped.
+func reportsCessation(words []string) bool {
+	return loggerPartWords.matchAny(words) && cessationWords.matchAny(words) && !machineWords.matchAny(words) && !isRangeVerdict(words)
 }
 
 func isRangeVerdict(words []string) bool {

@@ -1,0 +1,12 @@
+# N26-3: two sensors were merged
+
+State: partly fixed
+
+Found by a model that wrote none of the code.
+
+- **Symptom.** Readings that alternated between 4.2 and 9.5 °C with `Measured by`, `Humidity source` or `Antenna` gave six false excursions.
+- **Cause.** Below a step of 10 degrees, only the words of the cells decided whether they named sensors.
+- **Fix.** The readings decide (`series.go`). A quantity column is rejected if, in most rows, they step back to the level that they last had beside its new value.
+- **Test.** `TestColumnIsRejectedOnlyIfTheReadingsDifferWithIt`.
+- **Cost.** Two people who take turns, and whose readings differ regularly by 0.5 degrees or more, need `temperature_column`.
+- **Open.** Thermometers with capitalized names that follow each other in blocks look like a change of staff. Rejecting a jump of 3 or of 10 degrees at every change was built, and rejected 1 of 400 ordinary generated logs each time, so it applies only to other names. `TestDefectsInHarmlessWordsAreRejected` is an expected failure.
