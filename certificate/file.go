@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"regexp"
 	"slices"
@@ -23,7 +24,9 @@ const (
 
 const (
 	// MaxFileBytes limits a certificate or evidence file, with the proofs of record.MaxEpoch epochs.
-	MaxFileBytes = maxBodyBytes + record.MaxEpoch*((record.MaxEpochProofBytes+2)/3*4)
+	MaxFileBytes = maxBodyBytes + record.MaxEpoch*MaxEpochProofTextBytes
+	// MaxEpochProofTextBytes limits the base64 text of one epoch proof.
+	MaxEpochProofTextBytes = (record.MaxEpochProofBytes + 2) / 3 * 4
 	// maxBodyBytes limits a file apart from the base64 text of its epoch proofs.
 	maxBodyBytes = 1 << 20
 )
@@ -68,18 +71,43 @@ func checkFileSize(data []byte) error {
 	} else if len(data) > MaxFileBytes {
 		return fmt.Errorf("file has %d bytes, above the limit of %d", len(data), MaxFileBytes)
 	}
-	// The decoder allocates nothing for other fields, or for elements beyond an array's length.
-	var trailer struct {
-		EpochProofs [record.MaxEpoch]EncodedEpochProof `json:"epoch_proofs"`
+	proofBytes, err := measureEpochProofs(bytes.TrimPrefix(data, byteOrderMark))
+	if len(data)-proofBytes > maxBodyBytes {
+		return errors.Join(fmt.Errorf("file is above the limit of %d bytes, apart from its epoch proofs", maxBodyBytes), err)
 	}
-	err, bodyBytes := json.Unmarshal(bytes.TrimPrefix(data, byteOrderMark), &trailer), len(data)
-	for _, proof := range trailer.EpochProofs {
-		bodyBytes -= base64.StdEncoding.EncodedLen(len(proof))
+	return err
+}
+
+// measureEpochProofs returns the length of the base64 text in a file's "epoch_proofs". It stops at an error, and once it
+// has read maxBodyBytes of other text.
+func measureEpochProofs(data []byte) (proofBytes int, _ error) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	var previous json.Token
+	for depth, proofCount, isInProofs := 0, 0, false; decoder.InputOffset() <= int64(maxBodyBytes+proofBytes); {
+		token, err := decoder.Token()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return proofBytes, fmt.Errorf("file is not valid JSON: %w", err)
+		}
+		switch text, isString := token.(string); {
+		case token == json.Delim('[') || token == json.Delim('{'):
+			depth, isInProofs = depth+1, depth == 1 && previous == "epoch_proofs" && token == json.Delim('[')
+		case token == json.Delim(']') || token == json.Delim('}'):
+			depth, isInProofs = depth-1, false
+		case isString && isInProofs:
+			if proofCount++; proofCount > record.MaxEpoch || len(text) > MaxEpochProofTextBytes {
+				return proofBytes, fmt.Errorf("epoch_proofs may have at most %d elements of %d bytes", record.MaxEpoch, record.MaxEpochProofBytes)
+			}
+			var proof EncodedEpochProof
+			if err := proof.UnmarshalText([]byte(text)); err != nil {
+				return proofBytes, fmt.Errorf("proof of epoch %d: %w", proofCount, err)
+			}
+			proofBytes += base64.StdEncoding.EncodedLen(len(proof))
+		}
+		previous = token
 	}
-	if bodyBytes > maxBodyBytes {
-		return errors.Join(fmt.Errorf("file has %d bytes apart from its epoch proofs, above the limit of %d", bodyBytes, maxBodyBytes), err)
-	}
-	return nil
+	return proofBytes, nil
 }
 
 func readFileHeader(data []byte) (header fileHeader, err error) {

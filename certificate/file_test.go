@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/certificate"
@@ -116,6 +117,28 @@ func TestMalformedFilesNameTheCause(t *testing.T) {
 	} {
 		require.ErrorContains(t, verifyFile([]byte(data)), expected)
 	}
+}
+
+func TestOnlyEpochProofsWithinTheirLimitsAreExemptFromTheBodyLimit(t *testing.T) {
+	proofs := strings.Repeat(`"`+strings.Repeat("A", 2048)+`",`, 1023) + `""`
+	_, err := certificate.DetectFormat([]byte(`{"epoch_proofs":[` + proofs + `]}`))
+	require.NoError(t, err)
+	_, err = certificate.DetectFormat([]byte(`{"epoch_proofs":[` + proofs + `,""]}`))
+	assert.ErrorContains(t, err, "at most 1024 elements")
+	for name, data := range map[string]string{
+		"oversized proof": `{"epoch_proofs":["` + strings.Repeat("A", 2<<20) + `"]}`,
+		"other case":      `{"Epoch_Proofs":[` + proofs + `]}`,
+		"nested field":    `{"job":{"epoch_proofs":[` + proofs + `]}}`,
+	} {
+		_, err := certificate.DetectFormat([]byte(data))
+		assert.ErrorContains(t, err, "apart from its epoch proofs", name)
+	}
+}
+
+// An error about the last byte would show that the decoder has read past the limit.
+func TestSizeCheckStopsAtTheBodyLimit(t *testing.T) {
+	_, err := certificate.DetectFormat([]byte("{" + strings.Repeat(`"epoch_proofs":[],`, 100_000) + "!"))
+	require.EqualError(t, err, "file is above the limit of 1048576 bytes, apart from its epoch proofs")
 }
 
 func FuzzVerifyFile(f *testing.F) {
