@@ -6,12 +6,12 @@
 package config
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strconv"
 	"strings"
 	"time"
@@ -77,20 +77,11 @@ func loadDocument(path string, destination any) (*document, error) {
 
 func decodeDocument(path string, content []byte, destination any) (*document, error) {
 	d := &document{path: path, lines: map[string]int{}}
-	if d.indexKeys(content); len(d.failures) > 0 {
+	if d.indexKeys(content, reflect.TypeOf(destination)); len(d.failures) > 0 {
 		return nil, d.getError()
 	}
-	decode := func(text []byte) error {
-		return toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(destination)
-	}
+	decode := func(text []byte) error { return toml.Unmarshal(text, destination) }
 	err := decode(content)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		for _, item := range unknown.Errors {
-			line, _ := item.Position()
-			d.addUnknownKey(strings.Join(item.Key(), "."), line)
-		}
-		return nil, d.getError()
-	}
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := invalid.Position()
 		return nil, fmt.Errorf("%s:%d: %s%s", path, line, formatKeyPrefix(invalid.Key()), strings.TrimPrefix(invalid.Error(), "toml: "))

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"encoding/base64"
 	"fmt"
 	"slices"
 	"strings"
@@ -68,7 +69,7 @@ func (d *Draft) AddSignature(added record.KeySignature) {
 // minProofTextBytes is below the base64 length of any epoch proof, which has 21 keys and 10 signatures.
 const minProofTextBytes = 1 << 10
 
-// readDraftFile applies maxFileBytes to the text outside the epoch proofs, before the parser allocates memory for it.
+// readDraftFile applies maxFileBytes to the text that cannot be an epoch proof, before the parser allocates memory for it.
 func readDraftFile(path string) ([]byte, error) {
 	content, err := readBoundedTextFile(path, certificate.MaxFileBytes)
 	if err != nil {
@@ -83,10 +84,22 @@ func readDraftFile(path string) ([]byte, error) {
 			bodyBytes -= len(word)
 		}
 	}
+	return content, checkDraftSize(path, bodyBytes)
+}
+
+func checkDraftSize(path string, bodyBytes int) error {
 	if bodyBytes > maxFileBytes {
-		return nil, fmt.Errorf("%s is larger than the limit of %d bytes, apart from its epoch proofs", path, maxFileBytes)
+		return fmt.Errorf("%s is larger than the limit of %d bytes, apart from its epoch proofs", path, maxFileBytes)
 	}
-	return content, nil
+	return nil
+}
+
+// measureEpochProofs returns the length of the base64 text of the proofs, as far as it is within their limits.
+func (t *previousTable) measureEpochProofs() (proofBytes int) {
+	for _, proof := range t.EpochProofs[:min(len(t.EpochProofs), record.MaxEpoch)] {
+		proofBytes += min(base64.StdEncoding.EncodedLen(len(proof)), certificate.MaxEpochProofTextBytes)
+	}
+	return proofBytes
 }
 
 // LoadDraft reads an amendment of the consortium of m, and makes the epochs before it known to m.
@@ -97,6 +110,9 @@ func LoadDraft(path string, m *manifest.Manifest) (*Draft, error) {
 	}
 	var file draftFile
 	d, err := decodeDocument(path, content, &file)
+	if err == nil {
+		err = checkDraftSize(path, len(content)-file.Previous.measureEpochProofs())
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,7 @@ package config
 import (
 	"bytes"
 	"fmt"
-	"regexp"
+	"reflect"
 	"sort"
 	"strconv"
 	"strings"
@@ -11,11 +11,11 @@ import (
 	"github.com/pelletier/go-toml/v2/unstable"
 )
 
-// keyPartPattern matches the parts of every known key. The decoder would also accept them in another letter
-// case, and a file could then show one value and mean another.
-var keyPartPattern = regexp.MustCompile(`^[a-z0-9_]+$`)
+// maxUnknownKeyCount limits the errors about the keys of one file.
+const maxUnknownKeyCount = 20
 
-// keyIndexer fills the lines and expressions of a document, up to the first syntax error.
+// keyIndexer fills the lines and expressions of a document, up to the first syntax error. It also reports unknown keys.
+// The decoder would accept a key in another letter case, and would scan the whole file for each key that it rejects.
 type keyIndexer struct {
 	*document
 	content []byte
@@ -30,15 +30,16 @@ type expression struct {
 	lineOffset int
 }
 
-func (d *document) indexKeys(content []byte) {
+func (d *document) indexKeys(content []byte, rootType reflect.Type) {
 	x, tableCounts, prefix := keyIndexer{document: d, content: content, line: 1}, map[string]int{}, ""
+	tableType := rootType
 	var parser unstable.Parser
-	for parser.Reset(content); parser.NextExpression(); {
+	for parser.Reset(content); len(d.failures) < maxUnknownKeyCount && parser.NextExpression(); {
 		node := parser.Expression()
 		if node.Kind != unstable.KeyValue {
-			prefix = ""
+			prefix, tableType = "", rootType
 		}
-		key := x.readKey(prefix, node)
+		key, valueType := x.readKey(prefix, tableType, node)
 		if node.Kind == unstable.ArrayTable {
 			tableCounts[key]++
 			key += "." + strconv.Itoa(tableCounts[key]-1)
@@ -46,42 +47,56 @@ func (d *document) indexKeys(content []byte) {
 		}
 		d.expressions = append(d.expressions, expression{key, bytes.LastIndexByte(content[:x.offset], '\n') + 1})
 		if node.Kind == unstable.KeyValue {
-			x.indexValue(key, node.Value())
+			x.indexValue(key, valueType, node.Value())
 		} else {
-			prefix = key + "."
+			prefix, tableType = key+".", valueType
 		}
 	}
 }
 
-// readKey returns the dotted key of node, and records its line.
-func (x *keyIndexer) readKey(prefix string, node *unstable.Node) string {
+// readKey returns the dotted key of node and the type of its value, and records its line. The type of an unknown key is nil.
+func (x *keyIndexer) readKey(prefix string, tableType reflect.Type, node *unstable.Node) (string, reflect.Type) {
 	var parts []string
-	isKnown := true
+	valueType := tableType
 	for keys := node.Key(); keys.Next(); {
-		parts, isKnown = append(parts, string(keys.Node().Data)), isKnown && keyPartPattern.Match(keys.Node().Data)
+		part := string(keys.Node().Data)
+		parts, valueType = append(parts, part), findFieldType(valueType, part)
 		keyOffset := max(x.offset, int(keys.Node().Raw.Offset))
 		x.line += bytes.Count(x.content[x.offset:keyOffset], []byte("\n"))
 		x.offset = keyOffset
 	}
 	key := fmt.Sprintf("%.200s", prefix+strings.Join(parts, "."))
-	if x.lines[key] = x.line; !isKnown {
-		x.addUnknownKey(key, x.line)
+	if x.lines[key] = x.line; valueType == nil && tableType != nil {
+		x.failures = append(x.failures, fmt.Errorf("%s:%d: unknown key %.80q; docs/configuration.md lists the keys", x.path, x.line, key))
 	}
-	return key
+	return key, valueType
 }
 
-func (x *keyIndexer) indexValue(key string, value *unstable.Node) {
-	for index, children := 0, value.Children(); children.Next(); index++ {
-		if child := children.Node(); child.Kind == unstable.KeyValue {
-			x.indexValue(x.readKey(key+".", child), child.Value())
-		} else {
-			x.indexValue(fmt.Sprintf("%.200s.%d", key, index), child)
+// findFieldType returns the type of the field with the TOML key name, in tableType or its elements, or nil.
+func findFieldType(tableType reflect.Type, name string) reflect.Type {
+	for tableType != nil && (tableType.Kind() == reflect.Pointer || tableType.Kind() == reflect.Slice) {
+		tableType = tableType.Elem()
+	}
+	if tableType == nil || tableType.Kind() != reflect.Struct {
+		return nil
+	}
+	for _, field := range reflect.VisibleFields(tableType) {
+		if key, _, _ := strings.Cut(field.Tag.Get("toml"), ","); key == name && key != "" && key != "-" {
+			return field.Type
 		}
 	}
+	return nil
 }
 
-func (d *document) addUnknownKey(key string, line int) {
-	d.failures = append(d.failures, fmt.Errorf("%s:%d: unknown key %.80q; docs/configuration.md lists the keys", d.path, line, key))
+func (x *keyIndexer) indexValue(key string, valueType reflect.Type, value *unstable.Node) {
+	for index, children := 0, value.Children(); len(x.failures) < maxUnknownKeyCount && children.Next(); index++ {
+		if child := children.Node(); child.Kind == unstable.KeyValue {
+			childKey, childType := x.readKey(key+".", valueType, child)
+			x.indexValue(childKey, childType, child.Value())
+		} else {
+			x.indexValue(fmt.Sprintf("%.200s.%d", key, index), valueType, child)
+		}
+	}
 }
 
 // findLine returns the line of key or else of its closest table, or 0.
