@@ -66,6 +66,10 @@ func (o *enactOptions) run(ctx context.Context, out *console, paths []string) er
 		}
 		// A later proposal can fail just because the seats are switching.
 		if err != nil && proposalTime.IsZero() {
+			// Another command may have enacted the epoch since the last poll.
+			if epochs.PollSeats(ctx, m); m.FindEpoch(epoch) != nil {
+				return reportEnactment(out, m.FindEpoch(epoch), draft)
+			}
 			return err
 		}
 		proposalTime = time.Now()

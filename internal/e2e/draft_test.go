@@ -35,3 +35,16 @@ func TestDraftOfAPrivateManifestIsEnactedOnceTheSeatIsReady(t *testing.T) {
 	require.NoError(t, submission.Wait(), submission.output.String())
 	p.waitForSeats(1, p.owners...)
 }
+
+// The seat checks one proposal a second, so it checks the later ones after the enactment.
+func TestConcurrentSubmissionsOfOneDraftSucceed(t *testing.T) {
+	p := startPort(beginClusterTest(t), t)
+	drafter := p.owners[0]
+	drafter.run(0, "manifest amend --manifest consortium.toml --output draft.toml")
+	drafter.collectSignatures("draft.toml", p.owners[:5]...)
+	const command = "manifest submit --config seat.toml draft.toml"
+	for _, submission := range []*backgroundProcess{drafter.start(command), drafter.start(command), drafter.start(command)} {
+		require.NoError(t, submission.Wait(), submission.output.String())
+		require.Contains(t, submission.output.String(), "enacted: epoch 1")
+	}
+}
