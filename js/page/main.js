@@ -151,7 +151,8 @@ async function updateResult() {
  * @param {File} file
  */
 async function selectField(file) {
-  const text = await file.slice(0, MAX_FILE_BYTES).text();
+  // The epoch proofs may stand anywhere in a proof file, so its other fields are near its start or its end.
+  const text = await new Blob([file.slice(0, MAX_FILE_BYTES), file.slice(MAX_FILE_BYTES).slice(-MAX_FILE_BYTES)]).text();
   if (/"tallyport-(certificate|evidence)"/.test(text) || ['"consortium_id"', '"votes"'].every((key) => text.includes(key))) return proofField;
   return text.includes("seat_signing_key") ? manifestField : inputField;
 }

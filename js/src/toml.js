@@ -5,7 +5,7 @@ import { Scanner } from "./scanner.js";
 
 const TOML_BLANK_LINES = /(?:[ \t]|\r?\n|#[^\x00-\x08\x0a-\x1f\x7f]*)*/y;
 const TOML_LINE_END = /[ \t]*(?:#[^\x00-\x08\x0a-\x1f\x7f]*)?(?:\r?\n|$)/y;
-const TOML_INTEGER = /(?:\+?(?:0|[1-9](?:_?[0-9])*))(?![0-9A-Za-z_.:-])/y;
+const TOML_INTEGER = /(?:[+-]?(?:0|[1-9](?:_?[0-9])*)|0x[0-9A-Fa-f](?:_?[0-9A-Fa-f])*|0o[0-7](?:_?[0-7])*|0b[01](?:_?[01])*)(?![0-9A-Za-z_.:-])/y;
 const TOML_LITERAL_STRING = /'[^'\x00-\x08\x0a-\x1f\x7f]*'(?!')/y;
 const TOML_BASIC_STRING = /"(?:[^"\\\x00-\x1f\x7f]|\\["\\bfnrt]|\\u[0-9a-fA-F]{4})*"(?!")/y;
 
@@ -58,8 +58,9 @@ function parseTOMLKey(scanner) {
 /** @param {Scanner} scanner */
 function parseTOMLValue(scanner) {
   if (scanner.acceptToken(/\[/y)) return parseTOMLArray(scanner);
-  const expected = "a decimal integer, a single-line string or an array of strings";
-  return acceptTOMLString(scanner) ?? Number(scanner.requireToken(TOML_INTEGER, expected).replaceAll("_", ""));
+  const expected = "an integer, a single-line string or an array of strings";
+  // Adding 0 converts -0 to 0.
+  return acceptTOMLString(scanner) ?? Number(scanner.requireToken(TOML_INTEGER, expected).replaceAll("_", "")) + 0;
 }
 
 /** @param {Scanner} scanner is past the opening bracket */

@@ -23,6 +23,7 @@ test("edits of form and of unhashed values keep the consortium ID", async () => 
     manifestText.replaceAll("100000", "100_000").replaceAll("[[owners]]", "  [[ owners ]]").replaceAll(" = ", "="),
     manifestText.replaceAll(/^name/gm, '"name"').replace("127.0.0.1:7000", "seat-1.example:443"),
     manifestText.replaceAll(/^\w+ = 0$/gm, ""),
+    manifestText.replaceAll(/ = 0$/gm, " = -0").replace("= 256", "= 0x1_00").replace("= 256", "= 0o400").replace("= 256", "= 0b1_0000_0000"),
     manifestText.replace("max_workers", `approval = '${"00".repeat(64)}'\nmax_workers`),
   ];
   for (const text of editedTexts) assert.equal(await computeID(text), layouts.consortium_id);
@@ -32,7 +33,7 @@ test("edits of form and of unhashed values keep the consortium ID", async () => 
 test("a malformed manifest gets an error that names the line or key", async () => {
   /** @type {[string | RegExp, string, RegExp][]} */
   const cases = [
-    ["name = 'test'", "name = 'test", /line 2: expected a decimal integer, a single-line string/],
+    ["name = 'test'", "name = 'test", /line 2: expected an integer, a single-line string/],
     ["name = 'test'", "name = '''test'''", /line 2: expected .* single-line string/],
     ["name = 'test'", "name = 'test' name = 'x'", /line 2: expected the end of the line/],
     ["name = 'test'", "name = 'test'\n'name' = 'x'", /line 3: key "name" is repeated/],
@@ -41,7 +42,7 @@ test("a malformed manifest gets an error that names the line or key", async () =
     ["name = 'test'", "title = 'test'", /unknown field "title"/],
     ["name = 'test'", "", /manifest.name is missing/],
     ["format_version = 1", "format_version = 2", /format_version must be 1/],
-    ["= 256", "= 2.5", /line 16: expected a decimal integer/],
+    ["= 256", "= 2.5", /line 16: expected an integer/],
     ["= 256", "= 65536", /owners\[0\].max_workers must be an integer from 1 to 65535/],
     ["[[owners]]", "[owners]", /line 8: expected a TOML key or a \[\[table\]\] header/],
     ["0/8']", "0/8' '10.0.0.0/8']", /line 17: expected single-line strings separated by/],

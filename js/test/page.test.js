@@ -151,3 +151,12 @@ test("a dropped certificate with an edited format is not taken for the input", a
   await dropTexts(page, [readVectorText("valid/certificate.json"), '{"checkpoint": "north"}'], "body");
   await page.locator("#result", { hasText: "is not the file that this job ran on" }).waitFor();
 });
+
+test("a dropped file that starts with over 1 MiB of epoch proofs is not taken for the input", async (t) => {
+  const { page } = await openPage(t, PAGE_URL.href);
+  const text = JSON.stringify({ epoch_proofs: Array(40).fill("A".repeat(60_000)), ...JSON.parse(readVectorText("valid/certificate.json")) });
+  await dropTexts(page, [text, readVectorText("consortium.toml")], "body");
+  await page.waitForFunction(() => /** @type {HTMLInputElement} */ (document.getElementById("manifest")).value !== "");
+  assert.match(await page.inputValue("#proof"), /download$/);
+  assert.equal(await page.inputValue("#input"), "");
+});
