@@ -9,7 +9,7 @@ Found by a model that wrote none of the code. With 16 users' kernels of 16 vecto
   No layout changes, so a verifier of 06d8b20 reads each certificate that the log could produce before.
 - **On real processes.** That manifest went through 81 amendments, the last a key rotation. A seat that had missed all of them, a wiped seat and a new device followed. Both verifiers accepted the certificate of 1.2 MB.
 - **Tests.** `TestKeyRotationFollowsManyAmendmentsOfALargeManifest`, `TestLogEnactsNoEpochThatACertificateFileCannotProve`, `TestEpochProofsDoNotCountTowardTheBodyLimit`,
-  `TestEpochProofsDoNotCountTowardTheDraftLimit`, and "applies the size limit to the text outside the epoch proofs" in `js/`.
+  `TestEpochProofsDoNotCountTowardTheDraftLimit`, `TestCertificateDownloadsShareALimitOfEpochProofs`, and "applies the size limit to the text outside the epoch proofs" in `js/`.
 - **Cost.** There is still an end, 20 years away at one amendment a week. A verifier now reads up to 86 MiB, and refused three malformed files of 80 MB in about 1 s each, with 120 MB in Go and 580 MB in Node.
   A seat encodes at most 1,024 proofs at once for certificate downloads.
 

@@ -146,12 +146,17 @@ func (s *Server) buildCertificateFile(request *http.Request) ([]byte, error) {
 	if job.Certificate == nil {
 		return nil, newRefusal(time.Second, "the job has no outcome yet")
 	}
-	proofCount := int64(job.Certificate.GetEpoch())
-	if err := s.limits.encodedProofs.Acquire(request.Context(), proofCount); err != nil {
+	return s.encodeCertificate(request.Context(), job.Certificate)
+}
+
+// encodeCertificate waits until limits.encodedProofs admits the epoch proofs of outcome, and returns its file.
+func (s *Server) encodeCertificate(ctx context.Context, outcome *record.Certificate) ([]byte, error) {
+	proofCount := int64(outcome.GetEpoch())
+	if err := s.limits.encodedProofs.Acquire(ctx, proofCount); err != nil {
 		return nil, newRefusal(time.Second, "the seat is encoding other certificates")
 	}
 	defer s.limits.encodedProofs.Release(proofCount)
-	return certificate.Marshal(s.config.Manifest, job.Certificate)
+	return certificate.Marshal(s.config.Manifest, outcome)
 }
 
 // GetStatus returns the seat's view of the consortium.
