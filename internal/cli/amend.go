@@ -87,6 +87,9 @@ func (o *amendOptions) run(ctx context.Context, out *console, _ []string) error 
 	if err != nil {
 		return err
 	}
+	if m.Epoch == 0 {
+		draft.RecordAddresses()
+	}
 	return writeDraft(out, o.outputPath, draft)
 }
 
@@ -191,13 +194,16 @@ func loadDraft(manifestPath, draftPath string) (*config.Draft, error) {
 
 // signAmendment signs with the owner's present root key, if it is a member, and with each of its new keys. It
 // signs nothing unless the owner has all of them, so no drafter can list a key of its own under this owner's name.
-func signAmendment(out *console, manifestPath, draftPath, directory, rootKeyPath string) error {
+func signAmendment(out *console, manifestPath, draftPath, directory, rootKeyPath string, acceptedAddresses []string) error {
 	draft, err := loadDraft(manifestPath, draftPath)
 	if err != nil {
 		return err
 	}
 	owner, err := config.LoadOwner(filepath.Join(directory, ownerFileName))
 	if err != nil {
+		return err
+	}
+	if err := checkDraftAddresses(draft, &owner, acceptedAddresses); err != nil {
 		return err
 	}
 	keyPaths := map[record.PublicKey]string{}
@@ -221,6 +227,31 @@ func signAmendment(out *console, manifestPath, draftPath, directory, rootKeyPath
 		draft.AddSignature(record.KeySignature{Key: publicKey, Signature: draft.Next.ID().Sign(key, &draft.Amendment)})
 	}
 	return writeDraft(out, draftPath, draft)
+}
+
+// checkDraftAddresses keeps a first amendment from moving a seat to a private address of the drafter's manifest file. Each
+// address must be the one that signer knows, unless someone has edited it in the draft or it is in acceptedAddresses.
+func checkDraftAddresses(draft *config.Draft, signer *manifest.Owner, acceptedAddresses []string) error {
+	if draft.Previous.Epoch > 0 {
+		return nil
+	}
+	var differences, flags []string
+	for seat, previous := range draft.Previous.Owners {
+		next, expected, source := &draft.Next.Owners[seat], previous.SeatAddress, "manifest file"
+		if previous.Name == signer.Name {
+			// The signer's manifest file may have the same private address, but its owner file has the one that it published.
+			expected, source = signer.SeatAddress, ownerFileName
+		}
+		if address := next.SeatAddress; next.Name == previous.Name && address != expected && !draft.IsAddressEdited(address) && !slices.Contains(acceptedAddresses, address) {
+			differences = append(differences, fmt.Sprintf("  owner %s: the draft has %s, your %s has %s", next.Name, address, source, expected))
+			flags = append(flags, fmt.Sprintf("--accept-address '%s'", address))
+		}
+	}
+	if len(differences) == 0 {
+		return nil
+	}
+	return fmt.Errorf("nothing was signed, since the first amendment replaces each seat_address for everyone, and these may be private:\n%s\n"+
+		"have the drafter correct the draft; or, if all owners and devices reach its addresses, pass %s", strings.Join(differences, "\n"), strings.Join(flags, " "))
 }
 
 // findOwnerKey also finds the new root key that rotate-keys wrote into directory while the present one is elsewhere.

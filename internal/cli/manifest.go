@@ -76,11 +76,14 @@ func writeManifest(out *console, path string, m *manifest.Manifest) error {
 
 func newManifestSignCommand() *cobra.Command {
 	var manifestPath, draftPath, directory, rootKeyPath string
+	var acceptedAddresses []string
 	command := newCommand("sign --manifest FILE --directory DIR [--amendment FILE]", "Check an owner's entry in the manifest or an amendment, and add its approval", cobra.NoArgs,
 		func(_ context.Context, out *console, _ []string) error {
 			rootKeyPath = cmp.Or(rootKeyPath, filepath.Join(directory, provision.RootKeyFileName))
 			if draftPath != "" {
-				return signAmendment(out, manifestPath, draftPath, directory, rootKeyPath)
+				return signAmendment(out, manifestPath, draftPath, directory, rootKeyPath, acceptedAddresses)
+			} else if len(acceptedAddresses) > 0 {
+				return newUsageError("--accept-address needs --amendment")
 			}
 			return signManifest(out, manifestPath, filepath.Join(directory, ownerFileName), rootKeyPath)
 		})
@@ -88,6 +91,7 @@ func newManifestSignCommand() *cobra.Command {
 	addRequiredFlag(command, &directory, "directory", "the `DIR` that \"owner init\" created")
 	command.Flags().StringVar(&draftPath, "amendment", "", "sign this amendment `FILE` instead of the manifest")
 	command.Flags().StringVar(&rootKeyPath, "root-key", "", "the root key `FILE` (default DIR/root.key)")
+	command.Flags().StringArrayVar(&acceptedAddresses, "accept-address", nil, "sign a first amendment with this seat `ADDRESS`, although your files have another; repeatable")
 	return command
 }
 

@@ -132,10 +132,13 @@ func (d *document) resolvePath(path string) string {
 	return path
 }
 
-func writeDocument(path string, value any) error {
+func writeDocument(path string, value any) error { return writeCommentedDocument(path, "", value) }
+
+// writeCommentedDocument starts the file with the lines of comment.
+func writeCommentedDocument(path, comment string, value any) error {
 	content, err := toml.Marshal(value)
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return ReplaceFile(path, content, 0o644)
+	return ReplaceFile(path, append([]byte(comment), content...), 0o644)
 }

@@ -40,6 +40,8 @@ type Draft struct {
 	record.SignedAmendment
 	// Previous is the manifest that the amendment follows, and Next the one that it proposes.
 	Previous, Next *manifest.Manifest
+	// addressDigests is nil, or the result of RecordAddresses.
+	addressDigests []string
 }
 
 // NewDraft returns the unsigned amendment from previous to definition.
@@ -127,6 +129,7 @@ func LoadDraft(path string, m *manifest.Manifest) (*Draft, error) {
 	}
 	draft, err := NewDraft(previous, definition, file.Expires)
 	if err == nil {
+		draft.addressDigests = parseAddressComment(content)
 		for _, table := range file.Signatures {
 			draft.AddSignature(record.KeySignature(table))
 		}
@@ -147,7 +150,7 @@ func (d *Draft) Write(path string) error {
 	for _, signature := range d.Signatures {
 		file.Signatures = append(file.Signatures, signatureTable(signature))
 	}
-	return writeDocument(path, file)
+	return writeCommentedDocument(path, d.formatAddressComment(), file)
 }
 
 // ListChanges returns a line that starts with "-" for each value that the draft removes, and with "+" for each that it adds.

@@ -80,8 +80,9 @@ func (c Client) probeAddresses(ctx context.Context) *addressReport {
 	return &report
 }
 
-// FetchCommonAddresses returns the address of each seat that most seats use in epoch 0. It is empty if fewer than
-// record.VoteQuorum seats agree, as when they run 06d8b20. hellos is the result of PollSeats.
+// FetchCommonAddresses returns the caller's address of each seat if record.VoteQuorum other seats reach it in epoch 0, and
+// otherwise the one that most seats use. It is empty if fewer than record.VoteQuorum seats agree,
+// as when they run 06d8b20. hellos is the result of PollSeats.
 func (c Client) FetchCommonAddresses(ctx context.Context, hellos map[record.Owner]Hello) (addresses [record.OwnerCount]string) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
@@ -94,12 +95,20 @@ func (c Client) FetchCommonAddresses(ctx context.Context, hellos map[record.Owne
 	group.Wait()
 	for seat, owner := range founding.Owners {
 		configuredCounts, reachableCounts := map[string]int{}, map[string]int{}
-		for _, report := range reports {
+		peerCount := 0 // Counts the other seats that reach the caller's address.
+		for reporter, report := range reports {
 			if entry := report[seat]; entry.address != "" {
 				if configuredCounts[entry.address]++; entry.isReachable {
 					reachableCounts[entry.address]++
+					if reporter != seat && entry.address == owner.SeatAddress {
+						peerCount++
+					}
 				}
 			}
+		}
+		if peerCount >= record.VoteQuorum {
+			addresses[seat] = owner.SeatAddress // A larger group of seats may share a private network.
+			continue
 		}
 		addresses[seat] = selectCommonAddress(reachableCounts, owner.SeatAddress)
 		// If only the caller reaches the seat, it may have moved since its peers read their manifest files.

@@ -2,14 +2,12 @@ package epochs_test
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/epochs"
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/manifest"
@@ -24,6 +22,7 @@ func TestCommonAddressIsTheOneThatMostSeatsReach(t *testing.T) {
 	}{
 		"drafter's tunnel":      {[]string{tunnel, public, public, public, public, public, public}, tunnel, public},
 		"three seats' tunnel":   {[]string{tunnel, tunnel, tunnel, public, public, public, public}, tunnel, public},
+		"four seats' network":   {[]string{tunnel, tunnel, tunnel, tunnel, public, public, public}, public, public},
 		"tie":                   {[]string{tunnel, tunnel, tunnel, public, public, public}, public, public},
 		"two reports":           {[]string{tunnel, tunnel}, public, ""},
 		"no reports":            {nil, tunnel, ""},
@@ -51,18 +50,4 @@ func TestCommonAddressIsTheOneThatMostSeatsReach(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The fake seats lack AddressProtocol, as those of 06d8b20 do.
-func TestSeatsOfThePreviousReleaseCorrectTheDraftersAddress(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		consortium := deviceapitest.Start(t)
-		edited := testconsortium.New(func(definition *manifest.Definition) { definition.Owners[0].SeatAddress = "10.9.8.7:7000" })
-		drafter := epochs.Client{Manifest: edited.Manifest, Network: consortium.Network}
-		var violation error
-		if drafter.FetchCommonAddresses(t.Context(), drafter.PollSeats(t.Context()))[0] != consortium.Seats[0].Address {
-			violation = errors.New("the draft keeps the drafter's private address")
-		}
-		knownbug.ExpectFailure(t, "N14-2", violation)
-	})
 }
