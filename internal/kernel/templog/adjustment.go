@@ -19,6 +19,8 @@ var (
 	// phonePattern matches an international telephone number, whose country code is no offset.
 	phonePattern = regexp.MustCompile(`\+[1-9]([ ()-]{0,2}\d){7,}`)
 	monthPattern = regexp.MustCompile(`^(\d\d?[-/]20\d\d|20\d\d[-/]\d\d?)\b`)
+	// secondsPattern matches a duration below a minute at the end of a row.
+	secondsPattern = regexp.MustCompile(`[^\d:]0?0:00:[0-5]\d\W*$`)
 	// programPattern matches a capitalized name and a version, such as "LogView Pro 3.2".
 	programPattern = regexp.MustCompile(`^([A-Z][A-Za-z]* )+\d+\.\d+$`)
 	// numberReplacer removes the punctuation that hides a number from suffixedNumberPattern.
@@ -68,9 +70,14 @@ func mayNameAdjustment(label []string) bool {
 func (n note) isClockOffset() bool {
 	key, value := splitKeyValue(n.removeTimes())
 	label := splitWords(key)
-	return value == "@" && clockNamePattern.MatchString(strings.Join(label[:max(0, len(label)-1)], " ")) && (isAdjustment(label) || differenceWords.matchAny(label)) && !isZoneLabel(label) &&
-		!periodWords.matchAny(label) &&
-		!isParticiple(label[len(label)-1]) && !datePattern.MatchString(n.text) && strings.ContainsAny(n.text, digits[1:])
+	if value != "@" || !clockNamePattern.MatchString(strings.Join(label[:max(0, len(label)-1)], " ")) {
+		return false
+	}
+	isInterval := slices.Contains(label, "delta") && hasWordPrefix(key, "sampl", "log", "record") && !hasWordPrefix(key, "logger", "recorder")
+	isInstant := periodWords.matchAny(label[:1]) || (label[0] == "time" && label[1] == "of") || isParticiple(label[1]) || isParticiple(label[len(label)-1]) || datePattern.MatchString(n.text)
+	isNegligible := slices.Contains(label, "drift") && secondsPattern.MatchString(n.text)
+	return (isAdjustment(label) || differenceWords.matchAny(label)) && !isZoneLabel(label) && !isInterval && !isInstant && !isNegligible &&
+		strings.ContainsAny(n.text, digits[1:])
 }
 
 func rejectAdjustment(source location) error {

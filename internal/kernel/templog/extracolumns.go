@@ -131,7 +131,8 @@ func (p *rowParser) checkExtraCell(column *extraColumn, cell location, minRemark
 		class, err := p.readCellText(cell)
 		column.trackCycle(cell.text, class, p.checkedRowCount)
 		column.hasRemark = column.hasRemark || isMissingValue(cell.text) || (class >= textEvent && !endsWithIndex(cell.text))
-		if err == nil && class < minRemarkClass && cell.text != column.previous && p.options.TemperatureColumn == "" {
+		if err == nil && class < minRemarkClass && cell.text != column.previous && p.options.TemperatureColumn == "" &&
+			(class != textUnknown || !column.isJourneyStatus || !p.namesStage(cell.text, column.previous)) {
 			return rejectValidity(cell)
 		}
 		return err

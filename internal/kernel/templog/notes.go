@@ -20,7 +20,7 @@ const (
 var (
 	datePattern = regexp.MustCompile(`\d{1,4}[-/.]\w{1,3}[-/.]\d{2,4}|\b\d\d?\.? [^\s\d]{3,9} 20\d\d`)
 	// timePattern matches what may be a date, a time of day or Unix time, valid or not.
-	timePattern = regexp.MustCompile(datePattern.String() + `|(^|[^-+\d:])\d\d?[:h]\d\d(:\d\d(\.\d+)?)?( ?[AaPp][Mm]|Z| UTC)?|\b\d{10,14}\b`)
+	timePattern = regexp.MustCompile(datePattern.String() + `|(^|[^-+\d:])\d\d?[:h]\d\d(:\d\d(\.\d+)?)?( ?[AaPp][Mm]|Z| UTC)?( 20\d\d$)?|\b\d{10,14}\b`)
 	// signedNumberPattern matches what may be an offset from UTC.
 	signedNumberPattern = regexp.MustCompile(`(\+|(^|[ (])[-−]) ?\d`)
 	fractionPattern     = regexp.MustCompile(`\d[.,]\d`)
@@ -136,11 +136,15 @@ func (t *table) checkNote(row note, options Options) error {
 		}
 		t.valueNotes[label] = row.text
 	}
+	if !isQuoted && t.describesOtherChannel(key, value) {
+		return nil
+	}
 	isVerdict := verdictWords.matchAll(row.words)
 	isSetting := settingValuePattern.MatchString(value) && (!isLetter(value[0]) || alarmWords.matchAny(row.label))
 	isName := namesConsignment(splitWords(key)) && !namesChannel(key) && strings.Contains(value, " ") && isProperName(value) &&
 		!measurementWords.matchAny(row.words) && !failureWords.matchAny(row.words)
-	if options.TemperatureColumn == "" && value != "0" && !isVerdict && !isSetting && !isName && reportsFault(row.words) {
+	isCargo := nameWords.matchAll(splitWords(key)) && namesGoods(splitWords(value))
+	if options.TemperatureColumn == "" && value != "0" && !isVerdict && !isSetting && !isName && !isCargo && reportsFault(row.words) {
 		return rejectValidity(row.location)
 	}
 	if !isQuoted && t.unexplainedError == nil {
@@ -236,7 +240,7 @@ func (t *table) readUnknownMetadata(row note) {
 	}
 	namesUnit, namesZone := len(findUnits(row.text)) > 0, len(findZones(row.text)) > 0 || zoneRowPattern.MatchString(normalizeLabel(row.text))
 	isAboutUnit := unitWords.matchAny(row.words)
-	isAboutClock := zoneWords.matchAny(row.words) || (matchName(clockNamePattern, row.text) && !durationWords.matchAny(row.words))
+	isAboutClock := zoneWords.matchAny(row.words) || (matchName(clockNamePattern, removeUnrelatedRTC(row.text)) && !durationWords.matchAny(row.words))
 	isUnknown := !isKnown && !namesUnit && !namesZone && !isAboutUnit && !isAboutClock
 	if isUnknown || (isAboutUnit && !namesUnit) {
 		t.unit.addStatements(row.location, rankUnknown, "")

@@ -35,7 +35,7 @@ func (n note) hasHarmlessText(options Options) bool {
 	case (isFreeText || sensorWords.matchAll(keyWords)) && deviationPattern.MatchString(value) && !alarmWords.matchAny(n.words):
 		return false
 	case namesChannel(key) && reportsCondition(value):
-		return unusedWords.matchAll(splitWords(value))
+		return isHarmlessChannelState(keyWords, value)
 	case nameWords.matchAny(keyWords) && value != "" && !isStatus && !isFreeText:
 		return isHarmlessName(keyWords, value)
 	case doubtWords.matchAny(n.words) && !journeyWords.matchAny(n.words):
@@ -51,13 +51,6 @@ func (n note) hasHarmlessText(options Options) bool {
 	default:
 		return isHarmlessSetting(keyWords, value)
 	}
-}
-
-// namesChannel reports whether key labels a connection to a probe, as "Channel" and "Port 1" do. A port without an index is a harbor.
-func namesChannel(key string) bool {
-	words := splitWords(key)
-	return (channelWords.matchAny(words) && (len(words) == 1 || strings.ContainsAny(key, digits) || endsWithIndex(key))) ||
-		(connectorWords.matchAny(words) && endsWithIndex(key))
 }
 
 // isHarmlessName allows any value, except a sentence or a denial in place of the name of the logger or its probe.
@@ -147,7 +140,9 @@ func isHarmlessSetting(key []string, value string) bool {
 	case isMissingValue(value):
 		return len(key) == 0 || !probeWords.matchAll(key)
 	case isAboutProbe && statusWords.matchAny(key) && strings.ContainsAny(value, digits):
-		return slices.Contains(successCodes, strings.TrimRight(value, " %")) || (descriptiveWords.matchAny(words[:min(1, len(words))]) && !reportsCondition(value))
+		firstWord := words[:min(1, len(words))]
+		isState := descriptiveWords.matchAny(firstWord) || dueWords.matchAny(firstWord) || standardWords.matchAny(firstWord)
+		return slices.Contains(successCodes, strings.TrimRight(value, " %")) || (isState && describesProbe(value))
 	case len(words) == 0:
 		return !isAboutProbe || !strings.Contains(value, "@") || periodWords.matchAny(key) || areKnownWords(key)
 	case isAboutProbe && strings.ContainsAny(value, digits):

@@ -58,9 +58,9 @@ func (p *rowParser) mayNameSensor(column *extraColumn, cell location) bool {
 	return !p.isStateText(cell.text) && !p.matchCell(&faultWords, cell.text)
 }
 
-// mayNameDevice reports whether text has another form than a person's name or initials.
+// mayNameDevice reports whether text is an index, a position or has a word for a sensor. For other names, checkSeries decides.
 func (p *rowParser) mayNameDevice(text string) bool {
-	return len(text) == 1 || strings.ContainsAny(text, digits) || (strings.Contains(text, " ") && !isProperName(text)) ||
+	return len(text) == 1 || strings.ContainsAny(text, digits) || p.matchWords(&probeWords, text, sensorWords.matchAny) ||
 		(len(text) > len("AB") && p.matchCell(&descriptiveWords, text))
 }
 

@@ -104,7 +104,7 @@ func (p *rowParser) explainsStep(column *extraColumn, isZero bool) bool {
 		return true
 	}
 	if column.isJourneyStatus {
-		return isMissingValue(column.previous) || p.namesExcursion(column.previous) || (!isZero && p.matchCell(&stageWords, column.previous))
+		return isMissingValue(column.previous) || p.namesExcursion(column.previous) || (!isZero && p.namesStage(column.previous, column.earlierState))
 	}
 	switch column.role {
 	case roleQuantity:
@@ -114,6 +114,14 @@ func (p *rowParser) explainsStep(column *extraColumn, isZero bool) bool {
 	default:
 		return (column.role == roleStatus || !isZero) && p.namesExcursion(column.previous)
 	}
+}
+
+// namesStage reports whether state is a stage of the shipment. "Idle" may be the logger's state, unless earlierState is a motion.
+func (p *rowParser) namesStage(state, earlierState string) bool {
+	if toLowerASCII(state) == "idle" {
+		return p.matchCell(&motionWords, earlierState)
+	}
+	return p.matchWords(&journeyStageWords, state, func(words []string) bool { return journeyStageWords.matchAll(words) && !sensorWords.matchAny(words) })
 }
 
 // namesExcursion reports whether text is a known cause or effect of an excursion, such as "In alarm" or "Defrost on".

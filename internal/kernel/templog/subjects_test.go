@@ -195,3 +195,44 @@ func TestStatusOfAStoppedLoggerDoesNotExplainAnExcursion(t *testing.T) {
 		assert.ErrorContains(t, err, "may mark readings as invalid", status)
 	}
 }
+
+func TestOrdinaryRowsAboutChannelsProbesAndClocksAreIgnored(t *testing.T) {
+	t.Parallel()
+	for _, row := range splitForms(`Channel 2,Not connected / Channel 2,No probe / Kanal 2;nicht belegt / Sensor 2,Not installed / Channel 1,On / Channel 1,Cut Flowers
+		Channel 1,Smoked Salmon / Channel 1,Receiving / Digital Input 1,Open / Probe,Pallet 3 upper / Sensor,No. 12345 / Sensor,PT1000 4-wire shielded
+		Calibration,According to ISO 17025 / Calibration status,Due 06/2027 / Asset,Cooling Circuit 1 / Contents,Broken Rice
+		Offset to sensor applied,-0.3 / Correction to probe (applied),0.2 / Sample time delta,0:10:00 / Time of shift,06:00 / Clock drift,00:00:02
+		RTC battery,OK / RTC battery,3.0V / Carrier,RTC Logistics / Mission Start:  Mon Jun 15 08:00:00 UTC 2026`) {
+		checkEqualReadings(t, row+"\n"+formatLog("", excursionTemperatures, ""), excursionTemperatures)
+	}
+	for _, row := range splitForms(`Channel 1,Not connected / Channel 2,Sensor Break / Clock drift,00:01:02 / Clock drift at download,00:45:00 / RTC battery,Dead
+		RTC mode,Local / Asset,Cooling Circuit Open / Digital Input 1,Short`) {
+		_, err := parseLog(t, row+"\n"+formatLog("", excursionTemperatures, ""), templog.Options{})
+		assert.ErrorContains(t, err, "line 1: ", row)
+	}
+}
+
+func TestChannelRowAppliesOnlyToItsOwnColumn(t *testing.T) {
+	t.Parallel()
+	for _, row := range []string{"Channel 2,Not connected\n", "Channel 2,Open Circuit\n"} {
+		input := row + formatLog("", excursionTemperatures, "")
+		checkEqualReadings(t, strings.Replace(input, "Temperature", "CH1 Temperature", 1), excursionTemperatures)
+		_, err := parseLog(t, strings.Replace(input, "Temperature", "CH2 Temperature", 1), templog.Options{})
+		assert.ErrorContains(t, err, "line 1: ", row)
+	}
+	_, err := parseLog(t, "Channel 2,Not connected\nTime,Humidity,Temperature (°C)\n2026-06-15 08:00,45.5,4.1\n", templog.Options{})
+	assert.ErrorContains(t, err, "line 1: ")
+}
+
+func TestPeopleAndShipmentStagesAreIgnored(t *testing.T) {
+	t.Parallel()
+	for _, form := range splitForms(`Recorded by|Jan de Vries|Piet van Dam / Logged by|Maria da Silva|Jose dos Santos / Recorded by|anna berg|tom lie
+		Recorded by|Day shift|Night shift / Recorded by|Иван Петров|Анна Смирнова / Shipment status|In transit|Customs inspection
+		Shipment status|In transit|Customs clearance / Shipment status|In transit|Handover / Shipment status|Moving|Idle / Shipment status|In transit|On hold`) {
+		checkEqualReadings(t, formatColumnLog(form, excursionTemperatures), excursionTemperatures)
+	}
+	for _, form := range splitForms("Trip status|Recording|Idle / Trip status|Recording|Logger in warehouse") {
+		_, err := parseLog(t, formatColumnLog(form, faultyTemperatures), templog.Options{})
+		assert.ErrorContains(t, err, "may mark readings as invalid", form)
+	}
+}

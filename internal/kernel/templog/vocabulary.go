@@ -95,6 +95,8 @@ const (
 		loading unloading unloaded delivered arrived`
 	goodsTerms = `milk cheese butter yogurt yoghurt egg eggs cream salad* vegetable* berries banana* apple* citrus rice grain flower* tulip* plant* beef pork poultry chicken lamb
 		salmon cod tuna shrimp* oyster* fish meat fruit seafood dairy wine beer juice chocolate plasma serum reagent* specimen*`
+	stageTerms    = nameTerms + " at in on to for out transit sea board road customs yard hub depot storage load* unload* discharg* arriv* depart* deliver* receiv* transfer*"
+	motionTerms   = `moving driving sailing underway`
 	standardTerms = `iso iec en din astm nist ukas dakks dakk dkd cofrac nata enac accredia swedac ilac nvlap ptb npl usda`
 	doubtTerms    = `simul* estimat* interpol* substitut* stale stuck suspect wrong ignor* disregard* discard* exclude excluded void dummy uncalibr* uncorrect* corrupt*`
 )
@@ -136,7 +138,11 @@ var (
 	// detachmentWords are the faultWords that are ordinary states of such an interface.
 	detachmentWords = newVocabulary("detached disconnect* unplug* offline")
 	// stageWords tell where a shipment is, and not whether its logger runs.
-	stageWords = newVocabulary(nameTerms, "at in on to for out transit sea board road customs yard hub depot storage load* unload* discharg* arriv* depart* deliver* receiv* transfer*")
+	stageWords = newVocabulary(stageTerms)
+	// journeyStageWords add what happens to a shipment there, and motionWords say that it moves.
+	journeyStageWords = newVocabulary(stageTerms, motionTerms, `inspect* clearance handover held delay* waiting awaiting pickup picked up cross transship* tranship*
+		berthed parked stationary gated stuffing devanning tarmac landed dwell en`)
+	motionWords = newVocabulary(motionTerms)
 	// amountWords explain a number in the column of a door or a machine.
 	amountWords = newVocabulary(`count* open* cycle* event* time s sec* min mins minutes h hours runtime status state mode level stage angle
 		output demand capacity load percent pct current rpm`)
@@ -207,6 +213,10 @@ var (
 	connectorWords = newVocabulary("port terminal")
 	// unusedWords say that a channel records nothing.
 	unusedWords = newVocabulary("off none disabled inactive unused not in use used")
+	// noProbeWords say, with a negation, that a channel has no probe.
+	noProbeWords = newVocabulary(`no not none kein nicht probe sensor fühler connected installed fitted configured assigned active present used in use
+		belegt angeschlossen aktiv verwendet`)
+	switchStateWords = newVocabulary("door switch contact normally open closed on off")
 	// metadataWords name the subject of a title or a metadata row.
 	metadataWords = newVocabulary(probeTerms, loggerTerms, statisticTerms, periodTerms, equipmentTerms, nameTerms, documentTerms, `*temp* data* *daten*
 		données datos dati descr* beschreibung comment* kommentar* note* remark* bemerkung* to load cold kühl* kjøle* monitor*
@@ -325,7 +335,8 @@ var (
 
 // reportsFault reports whether words name a fault, other than in a phrase such as "no errors" or "errors: none".
 func reportsFault(words []string) bool {
-	words = slices.DeleteFunc(slices.Clone(words), func(word string) bool { return word == "default" })
+	isMachineCircuit := slices.Contains(words, "circuit") && hasWordPrefix(getCell(words, slices.Index(words, "circuit")-1), "cool", "refrig", "heat") && !conditionWords.matchAny(words) && !measurementWords.matchAny(words)
+	words = slices.DeleteFunc(slices.Clone(words), func(word string) bool { return word == "default" || (isMachineCircuit && word == "circuit") })
 	isNegated := slices.Contains(words, "not") || slices.Contains(words, "nicht")
 	isWithdrawn := (isNegated && operationWords.matchAny(words)) || (!isNegated && withdrawalWords.matchAny(words))
 	return (faultWords.matchAny(words) && !deniesFault(words)) || (isWithdrawn && (probeWords.matchAny(words) || readingWords.matchAny(words)))

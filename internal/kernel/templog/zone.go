@@ -22,7 +22,10 @@ var (
 	knownTimeNamePattern = regexp.MustCompile(`^(([ymdhsfj]+|t+|z|ts|am|pm|iso|(date|time|stamp|log|sample|reading|record)+|` +
 		`datum|dato|data|fecha|horodatage|et|y|e|und|og|och|en|(uhr)?zeit(punkt|stempel)?|clock|hours?|heure|h?ora|tijd|tid(spunkt)?|klokke(slett)?|` +
 		`device|logger|created|recorded|logged|measured|measurement|event|gps|start|end|and|at|of|for|in|every|frequency|min)( |$))*$`)
-	bareOffsetPattern = regexp.MustCompile(`[-+] ?\d`)
+	// trailingYearPattern matches the year of a time such as "Jun 15 08:00:00 UTC 2026", which is no offset.
+	trailingYearPattern = regexp.MustCompile(`(:\d\d UTC) 20\d\d$`)
+	rtcPattern          = regexp.MustCompile(`(?i)\brtc\b`)
+	bareOffsetPattern   = regexp.MustCompile(`[-+] ?\d`)
 )
 
 // ParseZone returns the canonical form of an offset such as "GMT-6" or "+05:30", or "".
@@ -58,6 +61,20 @@ func findZones(label string) (zones []string) {
 	return zones
 }
 
+// removeUnrelatedRTC returns a row without "RTC" if that is part of a name, or the row only says that the real-time clock works.
+func removeUnrelatedRTC(text string) string {
+	if !rtcPattern.MatchString(text) {
+		return text
+	}
+	key, value := splitKeyValue(text)
+	keyWords, words := splitWords(key), splitWords(value)
+	isHealthy := len(words) > 0 && healthyWords.matchAll(words) && !strings.ContainsAny(value, digits)
+	if namesConsignment(keyWords) || isHealthy || (hasWordPrefix(key, "batt", "volt") && isAmount(value)) {
+		return rtcPattern.ReplaceAllString(text, "")
+	}
+	return text
+}
+
 // readColumnZone adds what the header of a time column says.
 func (t *table) readColumnZone(header location) {
 	zones, text := findZones(header.text), offsetPattern.ReplaceAllString(normalizeLabel(header.text), "")
@@ -77,9 +94,9 @@ func (t *table) readNoteZone(note location, maxRank rank) {
 		t.zone.addStatements(note, maxRank, ParseZone(strings.Trim(text[key[1]:], " :=,;|\t()\"")))
 		return
 	}
-	zones := findZones(note.text)
+	zones := findZones(trailingYearPattern.ReplaceAllString(note.text, "$1"))
 	// Text about the clock that has no number cannot be a time or a duration, so it may name a zone.
-	isUnknown := slices.ContainsFunc(strings.Split(note.text, string(t.delimiter)), func(cell string) bool {
+	isUnknown := slices.ContainsFunc(strings.Split(removeUnrelatedRTC(note.text), string(t.delimiter)), func(cell string) bool {
 		return matchName(clockNamePattern, cell) && !matchWholeName(knownTimeNamePattern, cell)
 	})
 	if isUnknown && len(zones) == 0 && note.line != t.headerLine && !strings.ContainsAny(text, digits) {
