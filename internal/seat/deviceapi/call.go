@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	// unaryTimeout bounds a whole unary call, from its request body to its last response byte.
+	// unaryTimeout bounds a whole unary call, from its request body to its last response byte, or else each chunk of a file.
 	unaryTimeout = 2 * maxWait
 	// envelopePrefixBytes are the flags and the length before each message of a gRPC or Connect stream.
 	envelopePrefixBytes = 5
@@ -138,6 +139,21 @@ func (c *call) Write(data []byte) (int, error) {
 		c.setResponseBytes(cap(data) + len(data)) // The message is live beside its encoding.
 	}
 	return c.ResponseWriter.Write(data)
+}
+
+// writeFile sends a response of any size. It renews the deadline for each chunk, so only a stalled client times out.
+func (c *call) writeFile(file []byte) {
+	c.discardBody()
+	c.setResponseBytes(cap(file))
+	if len(file) > inputChunkBytes {
+		c.lease.LimitUnsentBytes(inputChunkBytes / 2) // As in GetInput.
+	}
+	for chunk := range slices.Chunk(file, inputChunkBytes) {
+		c.setDeadline(time.Now().Add(unaryTimeout))
+		if _, err := c.ResponseWriter.Write(chunk); err != nil {
+			return
+		}
+	}
 }
 
 func (c *call) setResponseBytes(responseBytes int) {

@@ -128,7 +128,7 @@ func (s *Server) serveCertificate(writer http.ResponseWriter, request *http.Requ
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
-	_, _ = writer.Write(file)
+	getCall(request.Context()).writeFile(file)
 }
 
 func (s *Server) buildCertificateFile(request *http.Request) ([]byte, error) {

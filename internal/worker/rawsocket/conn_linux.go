@@ -22,6 +22,9 @@ func wrapConn(conn net.Conn) net.Conn {
 	return &rawConn{conn, descriptor}
 }
 
+// SyscallConn implements syscall.Conn, for socket options.
+func (c *rawConn) SyscallConn() (syscall.RawConn, error) { return c.descriptor, nil }
+
 // transferBytes makes one read or write call on a buffer that is not empty.
 func transferBytes(trap, descriptor uintptr, buffer []byte) (int, syscall.Errno) {
 	for {
