@@ -153,11 +153,17 @@ func awaitNextScan(ctx context.Context) bool {
 func (r *Registry) maintainKernel(ctx context.Context, directory string, reportLoaded func()) {
 	var loggedError string
 	var pool *Pool
-	defer func() { r.withdrawPool(pool) }()
+	// firstBundle is nil once the kernel that was installed at the start has passed or failed its test.
+	var firstBundle *Bundle
+	defer func() {
+		r.withdrawPool(pool)
+		r.endFirstTest(firstBundle)
+	}()
 	for ; ctx.Err() == nil || reportLoaded != nil; reportLoaded = nil {
 		bundle, err := Load(directory)
 		if reportLoaded != nil {
-			r.beginFirstTest(bundle)
+			firstBundle = bundle
+			r.beginFirstTest(firstBundle)
 			reportLoaded()
 		}
 		previous, offersBefore := pool, r.offered.Load()
@@ -166,10 +172,14 @@ func (r *Registry) maintainKernel(ctx context.Context, directory string, reportL
 			r.withdrawPool(previous)
 			previous = nil
 		}
+		if firstBundle != nil && err == nil && bundle.Digest != firstBundle.Digest {
+			r.endFirstTest(firstBundle)
+			firstBundle = nil
+		}
 		if err == nil {
 			pool, err = r.offerBundle(ctx, bundle, previous != nil && bundle.isEquivalent(previous.bundle))
 		}
-		if previous != nil && errors.Is(err, errModified) {
+		if (previous != nil || firstBundle != nil) && errors.Is(err, errModified) {
 			pool = previous
 			awaitNextScan(ctx)
 			continue
@@ -179,7 +189,8 @@ func (r *Registry) maintainKernel(ctx context.Context, directory string, reportL
 			loggedError = err.Error()
 			r.Logger.Error("kernel is not offered", "directory", directory, "error", err)
 		}
-		switch r.endFirstTest(bundle); {
+		r.endFirstTest(firstBundle)
+		switch firstBundle = nil; {
 		case pool != nil:
 			loggedError = ""
 			r.Logger.Info("kernel is offered", "directory", directory, "kernel", bundle.Name, "version", bundle.Version, "digest", bundle.Digest)
