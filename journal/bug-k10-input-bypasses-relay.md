@@ -6,7 +6,7 @@ Known from the manual of claims. A model that wrote none of the code noticed tha
 
 **Cause.** Only a worker of the device's owner keeps an input, and replicas serve only the workers in a task. They dropped the input with the job. A first fix let the relay pull for 20 s, but it asked another replica every 500 ms while the rate seemed low, so three copies shared a slow link.
 
-**Fix.** [The relay pulls after the job](../docs/workers.md#pulls-after-a-job), one transfer at a time, for 60 s. For a job without a running relay, each seat derives another from the log, and sends it with the task's end, in the existing messages. The owner's seat repeats those ends to a worker that returns, and [any of its workers may be the one](bug-n17-2-absent-relay.md). A restarted seat also repeats the ends that it replays above its ledger's last height. A worker remembers the last 4,096 to 8,192 requests whose inputs it kept, since without that one seat crash made its workers count 34 kept inputs as not received. Pulling during the job was rejected: it would load the slow link that the device has avoided.
+**Fix.** [The relay pulls after the job](../docs/workers.md#pulls-after-a-job), one transfer at a time, for 60 s. For a job without a running relay, each seat derives another from the log, and sends it with the task's end, in the existing messages. The owner's seat [keeps those ends until any of its workers takes them](bug-n27-1-pending-ends.md), also across its restart. A worker remembers the last 4,096 to 8,192 requests whose inputs it kept, since without that one seat crash made its workers count 34 kept inputs as not received. Pulling during the job was rejected: it would load the slow link that the device has avoided.
 
 Inputs kept, on real processes, in one run each:
 
@@ -18,7 +18,11 @@ Inputs kept, on real processes, in one run each:
 | The same, one of 14 MB | 0 | 1 |
 | The same, six of 1.5 MB | 2 | 6 |
 
-**What remains.** An input is lost if no worker of its owner can pull it within 60 s, or if the owner's seat returns later than that or by a snapshot (`TestInputIsKeptAlthoughAllOwnWorkersAreDownForAMinute`, expected to fail). Only rivals' memory has it then, so any longer time is another bound. The device would have to keep the input until a worker confirms it, which is a new protocol and is not built.
+**What remains.** An input is lost if no worker of its owner can pull it within 60 s (`TestInputIsKeptAlthoughAllOwnWorkersAreDownForAMinute`, expected to fail). Only rivals' memory has it then, so any longer time is another bound. The device would have to keep the input until a worker confirms it, which is a new protocol and is not built.
+It is also lost if the owner's seat returns by a snapshot, which holds no ended job (`TestInputIsKeptAlthoughItsSeatReturnsByASnapshot`, expected to fail),
+or if a relay that was running at the job's end crashes during its pull (`TestInputIsKeptAlthoughItsRelayCrashesAfterTheJob`, expected to fail). No seat knows of that pull.
+Two fixes were only reasoned. Replicas could list the inputs that they hold, but after a snapshot the seat could not check that such a job is in the log, so a rival could fill the owner's disk.
+A relay could confirm each kept input, which changes the messages between a seat and its workers.
 `not_received_total` also counts an input that a relay wrote just before it crashed.
 
 **Tests.** `TestTransfersDoNotCompeteForTheSlowLinkOfARelay`, `TestInputIsKeptAlthoughItsSenderFailsLate` and `TestIdleRetainedInputsAreBoundedAndDelayNoDrain` in `internal/worker`. `TestInputIsKeptAlthoughItsRelayWasDown`, `TestInputIsKeptAlthoughItsSeatWasDown`, `TestRelayPullsNoInputThatItKeptBeforeTheReplay` and `TestJobThatEndsWithoutItsRelayIsCounted` in `internal/seat/dispatch`.

@@ -30,9 +30,6 @@ func (s *Scheduler) applyWorkerStatuses(block *blockState) {
 				s.stopWorker(w)
 				w.Endpoint = &record.Endpoint{Worker: status.Worker, Address: status.Address, TLSKey: w.Endpoint.TLSKey}
 			}
-			if status.State == payload.WorkerUp && w.State != payload.WorkerUp {
-				s.output.StartedWorkers = append(s.output.StartedWorkers, w.Endpoint)
-			}
 			s.fleet[block.Author].SetStatus(w, &status)
 		}
 	}

@@ -42,8 +42,6 @@ type Result struct {
 	// EndedTasks tell workers to stop a run and drop its input. Each worker that got a task gets
 	// its end, whether it has voted or not.
 	EndedTasks []Task
-	// StartedWorkers became up in this commit, in log order. A later status of the commit may have stopped one again.
-	StartedWorkers []*record.Endpoint
 
 	// Skips are the submissions that did not take their sequence, other than junk and those in Deferrals.
 	Skips []Skip

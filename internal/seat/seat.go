@@ -136,6 +136,7 @@ func (s *seat) runFromDisk(ctx context.Context) (err error) {
 	if err := s.connectParts(epochConfig); err != nil {
 		return err
 	}
+	defer s.dispatcher.StorePendingEnds() // Commits are published until all parts have stopped.
 	if err := s.openEpoch(epochConfig, snapshot, false); err != nil {
 		return err
 	}
@@ -193,6 +194,7 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 	})
 	s.dispatcher = dispatch.New(dispatch.Config{
 		Manifest: m, Owner: owner, Logger: logger, Traffic: links, StartHeight: s.ledger.GetLastHeight(),
+		FS: s.options.FS, DataDirectory: s.config.DataDirectory,
 		Backend: applyWrapper[dispatch.Backend](dispatchBackend{s.state, s.mempool}, s.options.WrapDispatchBackend),
 	})
 	s.deviceAPI = deviceapi.New(deviceapi.Config{

@@ -19,7 +19,9 @@ func (s *seat) fetchInput(ctx context.Context, digest record.Digest, inputBytes 
 			workers = append(workers, query.Worker{Name: worker.Name, Endpoint: worker.Endpoint})
 		}
 	}
-	return s.newQueryClient().FetchInput(ctx, workers, digest, inputBytes)
+	return s.dispatcher.GuardInputQuery(digest, func() ([]byte, error) {
+		return s.newQueryClient().FetchInput(ctx, workers, digest, inputBytes)
+	})
 }
 
 // fetchTiming makes a client for each call, since an amendment can change the TLS key.

@@ -19,6 +19,7 @@ const (
 	maxQueuedReportBytes = 64 << 20
 	// failureLogInterval spaces the log lines of a worker that cannot connect.
 	failureLogInterval = 10 * time.Second
+	seatQueryTimeout   = 10 * time.Second
 )
 
 // maintainSeatLink keeps a connection to the seat until ctx ends.
@@ -45,6 +46,18 @@ func (w *worker) maintainSeatLink(ctx context.Context) {
 
 func (w *worker) dialSeat(ctx context.Context, protocol string) (*transport.Conn, error) {
 	return transport.Dial(ctx, w.Network, w.config.GetSeatAddress(), protocol, w.config.Key, w.config.Manifest.GetLatest().Owners[w.config.Owner].SeatTLSKey)
+}
+
+// querySeat runs exchange on a new connection with protocol, and closes that.
+func querySeat[T any](ctx context.Context, w *worker, protocol string, exchange func(*transport.Conn) (T, error)) (answer T, err error) {
+	ctx, cancel := context.WithTimeout(ctx, seatQueryTimeout)
+	defer cancel()
+	conn, err := w.dialSeat(ctx, protocol)
+	if err != nil {
+		return answer, err
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	return exchange(conn)
 }
 
 // echoProbes keeps the connection for probes until ctx ends.

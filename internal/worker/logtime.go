@@ -12,7 +12,6 @@ const (
 	// The interval between requests doubles within these bounds, since a seat that has just started may have no recent commit.
 	minLogTimeInterval = time.Second
 	maxLogTimeInterval = time.Minute
-	logTimeTimeout     = 10 * time.Second
 )
 
 // followLogTime passes the log's wall time to the store of kept inputs, until ctx ends.
@@ -21,20 +20,9 @@ func (w *worker) followLogTime(ctx context.Context) {
 		return
 	}
 	for interval := minLogTimeInterval; ctx.Err() == nil; interval = min(2*interval, maxLogTimeInterval) {
-		if logTime, err := w.fetchLogTime(ctx); err == nil {
+		if logTime, err := querySeat(ctx, w, seatlink.LogTimeProtocol, seatlink.ReceiveLogTime); err == nil {
 			w.history.inputs.SetLogTime(logTime)
 		}
 		precisetimer.SleepUnlessCanceled(ctx, interval)
 	}
-}
-
-func (w *worker) fetchLogTime(ctx context.Context) (time.Time, error) {
-	ctx, cancel := context.WithTimeout(ctx, logTimeTimeout)
-	defer cancel()
-	conn, err := w.dialSeat(ctx, seatlink.LogTimeProtocol)
-	if err != nil {
-		return time.Time{}, err
-	}
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	return seatlink.ReceiveLogTime(conn)
 }

@@ -25,6 +25,11 @@ func (w *worker) HandlePull(requestDigest record.Digest, peerKey record.PublicKe
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	t := cmp.Or(w.tasks[requestDigest], w.retainedTasks[requestDigest])
+	if t != nil && t.ended && peerKey != (record.PublicKey{}) && !t.isRelay(w.publicKey) && !t.isRelay(peerKey) {
+		if err := w.acceptRelayLocked(t, peerKey); err != nil {
+			return err
+		}
+	}
 	var puller *record.Endpoint
 	if t != nil && peerKey != (record.PublicKey{}) && (!t.ended || t.isRelay(peerKey)) {
 		puller = t.findPeer(peerKey)
@@ -33,8 +38,8 @@ func (w *worker) HandlePull(requestDigest record.Digest, peerKey record.PublicKe
 		return upload.ErrUnknownJob
 	}
 	p := t.findPush(peerKey)
-	// A relay's first pull returns only as many bytes as its owner's device has sent here.
-	isExempt := p == nil && t.isInputFromDevice && t.isRelay(peerKey)
+	// The first pull of any relay returns only as many bytes as its owner's device has sent here.
+	isExempt := p == nil && !t.hasServedRelay && t.isInputFromDevice && t.isRelay(peerKey)
 	switch {
 	case p != nil && p.source != nil || p == nil && !t.deferredUntil.IsZero():
 		return nil
@@ -43,6 +48,7 @@ func (w *worker) HandlePull(requestDigest record.Digest, peerKey record.PublicKe
 	case p == nil:
 		p = t.addPush(*puller)
 	}
+	t.hasServedRelay = t.hasServedRelay || isExempt
 	w.startPushLocked(t, p, upload.Push{Input: t.input})
 	return nil
 }

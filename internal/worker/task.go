@@ -45,7 +45,9 @@ type task struct {
 	isInputFromDevice bool
 	// isRelayReplaced is whether the task's end came with a relay that may lack the input.
 	isRelayReplaced bool
-	receptions      []*reception
+	// hasServedRelay is whether a pull was exempt from the budget.
+	hasServedRelay bool
+	receptions     []*reception
 	// hasResumed bounds the copying that a relay can cause.
 	hasResumed            bool
 	deviceResumptionCount int
@@ -144,7 +146,7 @@ func (w *worker) replaceRelayLocked(message *seatlink.Task, ended []record.Diges
 	}
 	t, isRelay := cmp.Or(w.tasks[message.RequestDigest], w.retainedTasks[message.RequestDigest]), message.Relay.TLSKey == w.publicKey
 	// A relay starts its pulls anew unless it has kept the input, or is receiving it.
-	needsPulls := isRelay && (t == nil || t.ended && len(t.receptions) == 0) && !w.history.hasKeptRequestLocked(message.RequestDigest)
+	needsPulls := isRelay && w.history.inputs != nil && (t == nil || t.ended && len(t.receptions) == 0) && !w.history.hasKeptRequestLocked(message.RequestDigest)
 	if needsPulls || !slices.Contains(ended, message.RequestDigest) {
 		return false
 	}

@@ -5,7 +5,8 @@
 //   - A task takes memory only once a sender offers its input, and a slot only once it has the input.
 //   - Each sender of an input has a buffer of its own, charged to that sender's owner. The first
 //     verified transfer wins. No peer can keep a buffer in memory after its charge has ended.
-//   - An input is sent only to the job's replicas and relay, at addresses from the own seat.
+//   - An input is sent only to the job's replicas and relay, at addresses from the own seat. After the job, any worker
+//     of the device's owner can be its relay.
 //   - Another owner's worker may forward an input, but the relay feeds each replica that does not confirm it in time.
 //   - No job depends on the disk. Outputs are kept until their job ends, to report them to a restarted seat.
 //
@@ -86,6 +87,7 @@ type worker struct {
 	peerLists     chan []record.Endpoint
 	kernels       *userkernel.Registry
 	epochRequests chan struct{}
+	fleetRequests chan struct{}
 	sender        Sender
 	processID     uint64
 	// runGroup counts the goroutines that hold a slot.
@@ -126,6 +128,8 @@ type worker struct {
 	overrunCounts map[record.Digest]overrunCount
 	// pullPacers is indexed by device owner.
 	pullPacers [record.OwnerCount]pullPacer
+	// fleets is indexed by owner.
+	fleets [record.OwnerCount]cachedFleet
 
 	isIdleReviewScheduled bool
 }
@@ -154,7 +158,7 @@ func Run(ctx context.Context, cfg *config.Worker, options Options) error {
 		group.Go(func() error { return w.server.ServePlainHTTP(serveCtx, metricsListener, w.newMetricsHandler()) })
 	}
 	group.Go(func() error { return w.server.Serve(serveCtx, listener) })
-	for _, maintain := range []func(context.Context){w.maintainKernelsAndSeatLink, w.maintainPeerConnections, w.followEpochs, w.storeEpochs} {
+	for _, maintain := range []func(context.Context){w.maintainKernelsAndSeatLink, w.maintainPeerConnections, w.followEpochs, w.storeEpochs, w.followFleets} {
 		group.Go(func() error {
 			maintain(serveCtx)
 			return nil
@@ -192,6 +196,7 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 		server:        transport.NewServer(cfg.Key),
 		peerLists:     make(chan []record.Endpoint, 1),
 		epochRequests: make(chan struct{}, 1),
+		fleetRequests: make(chan struct{}, 1),
 		tasks:         make(map[record.Digest]*task),
 		retainedTasks: make(map[record.Digest]*task),
 		evictable:     make(map[*task]struct{}),

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
@@ -52,6 +53,7 @@ type seat struct {
 	owner   record.Owner
 	address string
 	stop    func()
+	fs      vfs.FS
 
 	mutex      sync.Mutex
 	dispatcher *dispatch.Dispatcher // Guarded by mutex, like the fields below.
@@ -75,7 +77,7 @@ func startCluster(t *testing.T, ownerCount int, edits ...func(*workertest.Worker
 	t.Cleanup(c.client.Close)
 	for owner := range record.Owner(ownerCount) {
 		listener := workertest.Listen(t)
-		s := &seat{cluster: c, owner: owner, address: listener.Addr().String()}
+		s := &seat{cluster: c, owner: owner, address: listener.Addr().String(), fs: vfs.NewMem()}
 		s.start(listener)
 		t.Cleanup(func() { s.stop() })
 		w := workertest.NewWorker(t, consortium.Manifest, record.WorkerID{Owner: owner}, s.address)
@@ -189,7 +191,7 @@ func (c *cluster) requireCertified(requestDigest record.Digest) (owners []record
 
 // start gives the seat a new dispatcher and an empty queue.
 func (s *seat) start(listener net.Listener) {
-	config := dispatch.Config{Manifest: consortium.Manifest, Owner: s.owner, Backend: s}
+	config := dispatch.Config{Manifest: consortium.Manifest, Owner: s.owner, Backend: s, FS: s.fs}
 	s.ReadScheduler(func(*scheduler.Scheduler) { config.StartHeight = s.cluster.height - 1 })
 	dispatcher := dispatch.New(config)
 	s.update(func(s *seat) { s.dispatcher, s.entries, s.votes, s.frozen = dispatcher, payload.Payload{}, nil, false })

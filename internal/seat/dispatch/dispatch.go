@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
@@ -53,6 +54,9 @@ type Config struct {
 	// StartHeight is the ledger's last height at the seat's start. An earlier process has published the commits up to it.
 	// Zero means that this is unknown.
 	StartHeight uint64
+	// FS and DataDirectory hold the pending ends across a restart. Without FS, they are only in memory.
+	FS            vfs.FS
+	DataDirectory string
 }
 
 // Stats is a snapshot of a Dispatcher's counters.
@@ -87,6 +91,7 @@ type Dispatcher struct {
 	// refusalLog spaces the log lines about refused workers, which dial again at once.
 	refusalLog rate.Sometimes
 	logTimeMs  atomic.Uint64
+	endFile    endFile
 
 	mutex sync.Mutex
 	// synced is whether Resync was called. It is guarded by mutex, like the fields below.
@@ -94,10 +99,8 @@ type Dispatcher struct {
 	links   map[uint16]*link // By worker index.
 	reports map[uint16]*statusReport
 	early   earlyTasks
-	// missedEnds belong to own relays that had no link.
-	missedEnds endQueue
-	// provisionalEnds, by device owner, belong to jobs that ended while no worker of that owner was up.
-	provisionalEnds [record.OwnerCount]endQueue
+	// pendingEnds holds the seatlink.MaxRepeatedEnds that were added last.
+	pendingEnds []*pendingEnd
 	// isKeyRefused is set by SetWorkersRefused.
 	isKeyRefused map[record.PublicKey]bool
 	// urgentLinks are those whose pending update goes out before mutex is released.
@@ -121,12 +124,15 @@ func New(config Config) *Dispatcher {
 	if config.Traffic == nil {
 		config.Traffic = traffic.New(config.Owner, config.Logger)
 	}
-	return &Dispatcher{
+	d := &Dispatcher{
 		config: config, changed: make(chan struct{}, 1), links: make(map[uint16]*link), reports: make(map[uint16]*statusReport),
 		isKeyRefused: make(map[record.PublicKey]bool),
 		refusalLog:   rate.Sometimes{Interval: 10 * time.Second},
 		early:        earlyTasks{byDigest: make(map[record.Digest]*earlyTask), counts: make(map[earlyCountKey]int)},
+		endFile:      endFile{changed: make(chan struct{}, 1), errorLog: rate.Sometimes{Interval: time.Minute}},
 	}
+	d.loadPendingEnds()
+	return d
 }
 
 // GetStats returns the counters.
@@ -146,7 +152,7 @@ func (d *Dispatcher) Publish(result *scheduler.Result) {
 			d.notifyChange()
 		}
 	}
-	if len(result.NewTasks)+len(result.UpdatedTasks)+len(result.EndedTasks)+len(result.Skips)+len(result.StartedWorkers) == 0 {
+	if len(result.NewTasks)+len(result.UpdatedTasks)+len(result.EndedTasks)+len(result.Skips) == 0 {
 		return
 	}
 	orphanedJobs := d.findOrphanedJobs(result.EndedTasks)
@@ -172,7 +178,6 @@ func (d *Dispatcher) Publish(result *scheduler.Result) {
 		d.markUrgentLocked(l)
 	})
 	if d.synced || d.config.StartHeight > 0 && result.Height > d.config.StartHeight {
-		d.replaceProvisionalRelaysLocked(result.StartedWorkers)
 		d.announceRelaysLocked(result.EndedTasks, orphanedJobs)
 	}
 	visit(result.EndedTasks, func(l *link, task *scheduler.Task) {
@@ -233,7 +238,6 @@ func (d *Dispatcher) sendSnapshotLocked(state *scheduler.Scheduler, l *link) {
 	l.pending = seatlink.Update{Snapshot: true, LoggedState: l.pending.LoggedState}
 	clear(l.allowances)
 	d.addSnapshotTasksLocked(state, l)
-	d.addMissedEndsLocked(l)
 	d.flushLocked(l)
 }
 

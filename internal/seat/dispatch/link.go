@@ -81,6 +81,7 @@ func (d *Dispatcher) Register(server *transport.Server) {
 	server.Handle(Protocol, d.ServeConn)
 	server.Handle(seatlink.ProbeProtocol, d.serveProbes)
 	server.Handle(seatlink.LogTimeProtocol, d.serveLogTime)
+	server.Handle(seatlink.FleetProtocol, d.serveFleet)
 	for version := 1; version < seatlink.Version; version++ {
 		server.Handle(seatlink.FormatProtocol(version), func(ctx context.Context, conn *transport.Conn) {
 			_ = conn.SetReadDeadline(time.Now().Add(handshakeTimeout))
@@ -206,6 +207,7 @@ func (d *Dispatcher) receiveMessages(l *link) error {
 func (d *Dispatcher) deleteLinkLocked(l *link) {
 	delete(d.links, l.worker.Index)
 	d.setProbeConnLocked(l, nil)
+	d.requeueEndsLocked(l)
 	d.config.Traffic.RemoveWorker(l.worker.Index)
 }
 

@@ -13,12 +13,16 @@ func (d *Dispatcher) SetLogTime(wallTimeMs uint64) { d.logTimeMs.Store(wallTimeM
 
 // serveLogTime answers only an enrolled worker, and only after the first commit.
 func (d *Dispatcher) serveLogTime(ctx context.Context, conn *transport.Conn) {
-	key, hasKey := conn.GetPeerKey()
-	var isEnrolled bool
-	d.config.Backend.ReadScheduler(func(state *scheduler.Scheduler) { _, isEnrolled = state.FindWorkerByKey(d.config.Owner, key) })
-	if wallTimeMs := d.logTimeMs.Load(); hasKey && isEnrolled && wallTimeMs != 0 {
+	if wallTimeMs := d.logTimeMs.Load(); d.isEnrolledWorker(conn) && wallTimeMs != 0 {
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
 		_ = seatlink.SendLogTime(ctx, conn, wallTimeMs) // The worker asks again.
 	}
+}
+
+func (d *Dispatcher) isEnrolledWorker(conn *transport.Conn) (isEnrolled bool) {
+	if key, hasKey := conn.GetPeerKey(); hasKey {
+		d.config.Backend.ReadScheduler(func(state *scheduler.Scheduler) { _, isEnrolled = state.FindWorkerByKey(d.config.Owner, key) })
+	}
+	return isEnrolled
 }

@@ -33,6 +33,7 @@ func (d *Dispatcher) Run(ctx context.Context) {
 	var monitor sync.WaitGroup
 	defer monitor.Wait()
 	monitor.Go(func() { d.monitorLinks(ctx) })
+	monitor.Go(func() { d.maintainEndFile(ctx) })
 	timer := time.NewTimer(tickInterval)
 	defer timer.Stop()
 	for tickCount := 0; ; {
@@ -93,6 +94,7 @@ func (d *Dispatcher) reconcileWorkers(state *scheduler.Scheduler) {
 	for index := range workers {
 		d.reconcileWorkerLocked(&workers[index])
 	}
+	d.sendPendingEndsLocked(state, workers)
 }
 
 // reconcileWorkerLocked queues a status if the log's view of worker is wrong, or if an earlier status

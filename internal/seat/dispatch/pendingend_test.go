@@ -1,0 +1,186 @@
+package dispatch_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/durable"
+	"github.com/kaldmark-port/tallyport/internal/keptinput"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/internal/worker/workertest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// siteCluster has two workers of owner 0 that keep inputs.
+type siteCluster struct {
+	*cluster
+	kept       keptInputs
+	ownWorkers []*workertest.Worker
+}
+
+func startSiteCluster(t *testing.T) siteCluster {
+	kept := keptInputs(t.TempDir())
+	c := startCluster(t, 4, kept.configureWorker)
+	return siteCluster{c, kept, []*workertest.Worker{c.workers[0], c.startSecondWorker(kept)}}
+}
+
+// killOwnWorkers returns once the log shows them as down.
+func (c siteCluster) killOwnWorkers() {
+	for index, w := range c.ownWorkers {
+		w.Kill()
+		c.waitUntil("worker is down", func() bool { return c.scheduler.ListWorkers(0)[index].State == payload.WorkerDown })
+	}
+}
+
+// runDirectJob certifies a job whose input bypasses its relay.
+func (c siteCluster) runDirectJob() (record.Digest, *record.Assignment) {
+	input := workertest.GenerateInput(100_000)
+	requestDigest, ack := c.assignJob(input, rivalReplicas)
+	c.uploadToReplicas(requestDigest, ack, input)
+	time.Sleep(time.Second)
+	return requestDigest, ack
+}
+
+func runForEachOwnWorker(t *testing.T, run func(t *testing.T, c siteCluster, index int)) {
+	for index := range 2 {
+		workertest.RunSubtestInFakeTime(t, fmt.Sprint(index), func(t *testing.T) { run(t, startSiteCluster(t), index) })
+	}
+}
+
+func TestInputIsKeptAlthoughAllSeatsRestartBeforeAWorkerReturns(t *testing.T) {
+	runForEachOwnWorker(t, func(t *testing.T, c siteCluster, index int) {
+		c.killOwnWorkers()
+		_, ack := c.runDirectJob()
+		for _, s := range c.seats {
+			s.stop()
+			s.restart().Resync()
+		}
+		c.ownWorkers[index].Start(t)
+		require.NoError(t, c.kept.checkOneCopy(t, ack))
+		names, err := c.seats[0].fs.List("")
+		require.NoError(t, err)
+		require.Empty(t, names)
+	})
+}
+
+func TestInputIsKeptAlthoughItsRelayCrashedWithItsSeat(t *testing.T) {
+	runForEachOwnWorker(t, func(t *testing.T, c siteCluster, index int) {
+		c.seats[0].stop()
+		for _, w := range c.ownWorkers {
+			w.Kill()
+		}
+		dispatcher := c.seats[0].restart()
+		_, ack := c.runDirectJob()
+		dispatcher.Resync()
+		c.ownWorkers[index].Start(t)
+		require.NoError(t, c.kept.checkOneCopy(t, ack))
+	})
+}
+
+func TestInputIsKeptAlthoughTheReturningWorkerCrashesDuringItsPull(t *testing.T) {
+	runForEachOwnWorker(t, func(t *testing.T, c siteCluster, index int) {
+		c.killOwnWorkers()
+		_, ack := c.runDirectJob()
+		first := c.ownWorkers[index]
+		first.Network.LimitReadRate(20_000)
+		first.Start(t)
+		workertest.WaitUntil(t, "worker pulls", func() bool { return first.GetStats().Pulls > 0 })
+		time.Sleep(2500 * time.Millisecond)
+		first.Kill()
+		c.ownWorkers[1-index].Start(t)
+		require.NoError(t, c.kept.checkOneCopy(t, ack))
+	})
+}
+
+func TestReplicaServesAnEndedJobOnlyToWorkersOfItsOwner(t *testing.T) {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startSiteCluster(t)
+		c.killOwnWorkers()
+		requestDigest, ack := c.runDirectJob()
+		rivalID := record.WorkerID{Owner: 2, Index: 1}
+		rival := workertest.NewWorker(t, consortium.Manifest, rivalID, c.seats[2].address)
+		c.seats[2].enrollKey(record.RoleWorker, rival.Config.Name, rival.TLSKey)
+		rival.Start(t)
+		workertest.WaitUntil(t, "rival is ready", func() bool { return rival.GetStats().Ready })
+		for _, id := range []record.WorkerID{rivalID, {Owner: 3}, {Index: 9}} {
+			node := upload.NewNode(upload.NodeOptions{ClientOptions: upload.ClientOptions{Network: workertest.GetNetwork(t)}, Key: workertest.DeriveWorkerKey(id)})
+			results := make(chan error, 1)
+			pullInput := func() error {
+				node.Pull(&ack.Replicas[0], requestDigest, func(err error) { results <- err })
+				return <-results
+			}
+			require.Error(t, pullInput(), id)
+			time.Sleep(time.Second)
+			require.ErrorIs(t, pullInput(), upload.ErrUnknownJob, id)
+			node.Close()
+		}
+		require.Zero(t, c.workers[1].GetStats().Pushes)
+		c.ownWorkers[0].Start(t)
+		require.NoError(t, c.kept.checkOneCopy(t, ack))
+	})
+}
+
+func TestInputIsNotDeniedBeforeAWorkerKnowsOfItsJob(t *testing.T) {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startSiteCluster(t)
+		queryInput := func(inputDigest record.Digest) error {
+			_, err := c.seats[0].getDispatcher().GuardInputQuery(inputDigest, func() ([]byte, error) { return nil, keptinput.ErrNotKept })
+			return err
+		}
+		c.killOwnWorkers()
+		_, expiredAck := c.runDirectJob()
+		time.Sleep(time.Minute)
+		_, ack := c.runDirectJob()
+		require.ErrorIs(t, queryInput(expiredAck.Request.InputDigest), keptinput.ErrNotKept)
+		require.ErrorContains(t, queryInput(ack.Request.InputDigest), "may still pull")
+		c.ownWorkers[0].Start(t)
+		require.NoError(t, c.kept.checkOneCopy(t, ack))
+		require.ErrorIs(t, queryInput(ack.Request.InputDigest), keptinput.ErrNotKept, "the workers' answer")
+	})
+}
+
+func TestDamagedPendingEndFileIsDiscarded(t *testing.T) {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startSiteCluster(t)
+		s := c.seats[0]
+		s.stop()
+		require.NoError(t, durable.ReplaceFile(s.fs, "pending-ends", strings.NewReader("\x01\x05truncated")))
+		s.restart().Resync()
+		_, ack := c.runDirectJob()
+		require.NoError(t, c.kept.checkOneCopy(t, ack))
+		names, err := s.fs.List("")
+		require.NoError(t, err)
+		require.Empty(t, names)
+	})
+}
+
+func TestInputIsKeptAlthoughItsRelayCrashesAfterTheJob(t *testing.T) {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startSiteCluster(t)
+		for _, w := range c.ownWorkers {
+			w.Network.LimitReadRate(20_000)
+		}
+		_, ack := c.runDirectJob()
+		c.ownWorkers[ack.Relay.Worker.Index].Kill()
+		time.Sleep(20 * time.Second)
+		knownbug.ExpectFailure(t, "K10", c.kept.checkOneCopy(t, ack))
+	})
+}
+
+func TestInputIsKeptAlthoughItsSeatReturnsByASnapshot(t *testing.T) {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startSiteCluster(t)
+		c.seats[0].stop()
+		_, ack := c.runDirectJob()
+		dispatcher := c.seats[0].restart() // It gets the state after the job, and none of the job's commits.
+		dispatcher.ResendTasks()
+		dispatcher.Resync()
+		knownbug.ExpectFailure(t, "K10", c.kept.checkOneCopy(t, ack))
+	})
+}
