@@ -1,6 +1,6 @@
 # N15-2: accepted jobs failed after a hard link to a kernel's files
 
-State: fixed
+State: partly fixed
 
 Found by a model that wrote none of the code. After `cp -al` of a kernel whose vectors take 32 s, 5 of 6 jobs ended as `deadline_exceeded`. No release has that.
 
@@ -16,7 +16,8 @@ Found by a model that wrote none of the code. After `cp -al` of a kernel whose v
 | `chmod -R g+w`, vectors of 32 s | 5 | 1 |
 | The same, vectors of 4 s | not run | 0 |
 
-The one failure was accepted before the workers noticed the change. No vote is safe until the vectors have passed, and those outlast the job's deadline.
+**What remains.** The one failure was accepted before the workers noticed the change. No vote is safe until the vectors have passed, and those outlast the job's deadline.
+`TestAcceptedJobSurvivesAModeChangeOfAKernelWithSlowVectors` in `internal/e2e` shows it, and is expected to fail. It takes that deadline, 25 s.
 
 **Tests.** `TestLinkedKernelRunsAgainWithoutItsVectors` and `TestOnlyLinksLeaveABundleEquivalent` in `internal/userkernel`. `TestOffersFollowTheKernelDirectoryWithoutAPin` now also expects the pending report.
 

@@ -159,7 +159,7 @@ func fillUserKernel(t *testing.T, workerCount int, costMs uint32, observers ...o
 func (c *cluster) isAdmitted(owner record.Owner, kernelName string, costMs uint32) bool {
 	request := c.newRequest(owner)
 	request.Kernel, request.CostMs = kernelName, costMs
-	return len(c.submit(c.signRequest(owner, request)).Skips) == 0
+	return len(c.apply(owner, payload.Payload{Submissions: []payload.Submission{c.signRequest(owner, request)}}).Skips) == 0
 }
 
 func TestWorkersWithoutAKernelAdmitNoneOfItsJobs(t *testing.T) {
