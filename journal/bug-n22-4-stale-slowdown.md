@@ -11,7 +11,8 @@ Found by a model that wrote none of the code. The workers paused for 3 s during 
 - A user's kernel completes closer to its cost than to the slowdown, and no built-in run has held a slot for 4 s. Such a run is still no sample, so a wrong cost cannot raise the slowdown or dilute recent samples.
 - No built-in run has held a slot for 2 minutes. A worker that has a slowdown and no tasks checks this every 5 s.
 
-The finder's script now has 0 of 420 jobs refused.
+In one run after the fix, the finder's script had 0 of 420 jobs refused. A second model that wrote none of the code saw it still fail, with 6 of 420 refused, all in the first 15 s.
+Beside another cluster and a build, it saw 404 refused, and the slowdowns cleared after about 45 s.
 
 **Attempts, all built.** Shorter lifetimes fail the scheduler's fault tests on shared cores. There, admission leaves workers idle for tens of seconds. One that forgets its slowdown gets more runs than its cores can finish.
 

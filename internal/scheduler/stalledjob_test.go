@@ -1,11 +1,14 @@
 package scheduler_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -73,4 +76,30 @@ func TestStalledJobsRegainThreeRuns(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStalledJobsReplaceTheRunsOfACrashedSeat(t *testing.T) {
+	const costMs = 10_000
+	c := newEditedCluster(t, 14, 8, 7, func(definition *manifest.Definition) {
+		for index := range definition.Kernels {
+			definition.Kernels[index].MaxCostMs = costMs
+		}
+	})
+	var reports []payload.InputReport
+	for range 20 {
+		require.True(t, c.isAdmitted(0, c.newRequest(0).Kernel, costMs))
+	}
+	for digest := range c.listPendingRuns() {
+		reports = append(reports, payload.InputReport{RequestDigest: digest, DurationMs: payload.MaxInputPendingMs})
+	}
+	c.apply(0, payload.Payload{InputReports: reports})
+	c.silent[0] = true
+	c.advanceClock(4500)
+	runs, incompleteJobCount := c.listPendingRuns(), 0
+	for _, report := range reports {
+		if len(slices.DeleteFunc(runs[report.RequestDigest], func(id record.WorkerID) bool { return c.silent[id.Owner] })) != record.VoteQuorum {
+			incompleteJobCount++
+		}
+	}
+	knownbug.ExpectFailure(t, "N31-1", checkLimit("count of jobs without three runs on live owners", incompleteJobCount, 0))
 }
