@@ -23,5 +23,5 @@ files would make a base height mutable, on which snapshots depend.
 Its fourth test asked for three seats without any retired key, which would hide jobs that one honest seat has.
 `TestReadUnderRetiredKeysNeedsThreeSeats` has its case with retired keys.
 
-**Cost.** Seven short TLS connections for each new client, and every 5 minutes of use. With three silent seats, a client's first proof and each new
-epoch wait about 1 s.
+**Cost.** Seven short TLS connections for each new client, and every 5 minutes of use. With three silent seats, a client's first proof waits about 1 s, and each new
+epoch [up to 8 s](bug-n30-1-forged-proof-precedes-distant-seats.md).

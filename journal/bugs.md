@@ -33,15 +33,22 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N10-7 | [The status `Out of Range` rejected a log with an excursion](bug-n10-7-limit-verdict.md) | partly fixed |
 | N10-8 | [Two fault codes were taken for a ramp](bug-n10-8-consecutive-fault-codes.md) | partly fixed |
 | N10-9 | [A number painted on a corrugated wall was unreadable](bug-n10-9-number-on-stripes.md) | partly fixed |
+| N10-10 | [A wall with narrow grooves got no verdict](bug-n10-10-narrow-grooves.md) | partly fixed |
 | N12-2 | [An altered archive replaced a seat's valid entries](bug-n12-2-altered-archive.md) | partly fixed |
 | N13-3 | [A poll downloads all epoch proofs from each seat](bug-n13-3-poll-downloads-history-from-each-seat.md) | partly fixed |
 | N13-4 | [Processes of one directory all uploaded the same small inputs](bug-n13-4-inline-inputs-of-a-shared-directory.md) | partly fixed |
 | N13-12 | [A raised minimum cost failed a job and all its retries](bug-n13-12-raised-minimum-cost.md) | partly fixed |
-| N14-2 | [The first amendment enacted the drafter's private addresses](bug-n14-2-first-amendment-addresses.md) | partly fixed |
+| N15-2 | [Accepted jobs failed after a hard link to a kernel's files](bug-n15-2-hard-link-fails-jobs.md) | partly fixed |
 | N15-4 | [Bursts of long jobs were accepted and failed](bug-n15-4-bursts-of-long-jobs.md) | partly fixed |
 | N15-5 | [Two owners that never vote failed honest long jobs](bug-n15-5-withheld-long-jobs.md) | partly fixed |
-| N16-7 | [A centered bright area counts as vignetting](bug-n16-7-bright-area.md) | open |
 | N19-10 | [An archive's end separated evidence from its job](bug-n19-10-evidence-split-from-job.md) | partly fixed |
+| N26-2 | [Scale factors and offsets were ignored](bug-n26-2-scale-factors.md) | partly fixed |
+| N26-3 | [Two sensors were merged](bug-n26-3-merged-sensors.md) | partly fixed |
+| N26-5 | [A faded character under a horizontal shadow edge was dropped](bug-n26-5-horizontal-shadow.md) | partly fixed |
+| N27-3 | [Several kernels on the same few workers fail accepted jobs](bug-n27-3-kernels-share-workers.md) | open |
+| N27-4 | [`touch` failed open jobs although the vectors took less than 20 s](bug-n27-4-vector-time-bound.md) | open |
+| N30-2 | [The lease stalled five connected seats](bug-n30-2-lease-stalls-the-log.md) | partly fixed |
+| N30-3 | [A former member's address completes the lease's poll](bug-n30-3-former-member-completes-poll.md) | open |
 | O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | partly fixed |
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
 | T3 | [The scheduler's tests had weaker limits with equal shares](bug-t3-limits-with-equal-shares.md) | partly fixed |
@@ -182,7 +189,6 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N10-4 | [Two metadata rows with one label rejected the log](bug-n10-4-repeated-label.md) | fixed |
 | N10-5 | [An excursion in a footer was dropped](bug-n10-5-excursion-in-sentence.md) | fixed |
 | N10-6 | [The zeros of an absent probe were certified as an excursion](bug-n10-6-stuck-state.md) | fixed |
-| N10-10 | [A wall with narrow grooves got no verdict](bug-n10-10-narrow-grooves.md) | fixed |
 | N11-1 | [The changelog misstated when a device directory is converted](bug-n11-1-conversion-time.md) | fixed |
 | N12-1 | [A wiped seat backfilled a history that retired keys had forged](bug-n12-1-backfill-of-forged-history.md) | fixed |
 | N12-4 | [A stopping seat answered 499 without Retry-After](bug-n12-4-stopping-seat-answers-499.md) | fixed |
@@ -199,6 +205,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N13-10 | [Without a relay, a backlog failed although each input fit three times](bug-n13-10-backlog-without-a-relay.md) | fixed |
 | N13-11 | [Submit.sh exited without a message](bug-n13-11-silent-curl-example.md) | fixed |
 | N14-1 | [Archives that do not overlap could not close a gap](bug-n14-1-consecutive-archives.md) | fixed |
+| N14-2 | [The first amendment enacted the drafter's private addresses](bug-n14-2-first-amendment-addresses.md) | fixed |
 | N14-3 | [A restore made an archive's last jobs unreadable](bug-n14-3-restored-job.md) | fixed |
 | N14-4 | [An audit was complete without the end of its period](bug-n14-4-period-end.md) | fixed |
 | N14-5 | [A quarantined segment brought back pruned heights](bug-n14-5-quarantine-undoes-prune.md) | fixed |
@@ -211,7 +218,6 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N14-12 | [The upgrade steps stopped devices of f4794be](bug-n14-12-upgrade-step-for-first-devices.md) | fixed |
 | N14-13 | [`dev`'s upgrade enacted an epoch a second time](bug-n14-13-dev-upgrade-repeats-an-epoch.md) | fixed |
 | N15-1 | [The seccomp filter did not apply to 32-bit system calls](bug-n15-1-32-bit-system-calls.md) | fixed |
-| N15-2 | [Accepted jobs failed after a hard link to a kernel's files](bug-n15-2-hard-link-fails-jobs.md) | fixed |
 | N15-3 | [A small fleet accepted more long jobs than it could finish](bug-n15-3-long-jobs-on-a-small-fleet.md) | fixed |
 | N15-6 | [A closed memory file with several mappings escaped `memory_mib`](bug-n15-6-memory-file-in-parts.md) | fixed |
 | N16-1 | [A capitalized fault passed as a name](bug-n16-1-capitalized-fault.md) | fixed |
@@ -220,6 +226,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N16-4 | [A digit made a note about the probe harmless](bug-n16-4-digit-in-a-note.md) | fixed |
 | N16-5 | [Fault and status columns escaped their rules](bug-n16-5-fault-columns.md) | fixed |
 | N16-6 | [Constant decimals before a setting hid an excursion](bug-n16-6-constant-decimals.md) | fixed |
+| N16-7 | [A centered bright area counted as vignetting](bug-n16-7-bright-area.md) | fixed |
 | N16-8 | [Unrelated text counted as an adjustment](bug-n16-8-false-adjustment.md) | fixed |
 | N16-9 | [A quantity with an unlisted unit was taken for a probe](bug-n16-9-unknown-unit.md) | fixed |
 | N16-10 | [Ordinary states counted as sensors or faults](bug-n16-10-ordinary-states.md) | fixed |
@@ -248,15 +255,35 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N22-3 | [After a restart of the workers, uploading jobs never got a run again](bug-n22-3-stalled-jobs-without-runs.md) | fixed |
 | N22-4 | [A measured slowdown never expired](bug-n22-4-stale-slowdown.md) | fixed |
 | N22-5 | [A rolling restart of the seats failed jobs of 9 s](bug-n22-5-rolling-restart-under-long-jobs.md) | fixed |
+| N22-6 | [`job input` denied an input just after its owner's workers resumed](bug-n22-6-input-denied-after-pause.md) | fixed |
 | N23-1 | [Submit.sh failed its acked job if the input's name had brackets or braces](bug-n23-1-curl-expands-input-name.md) | fixed |
 | N23-2 | [A long search never finished on a slow link](bug-n23-2-search-on-a-slow-link.md) | fixed |
 | N23-3 | [A search gave up long before its timeout](bug-n23-3-search-gives-up-early.md) | fixed |
 | N23-4 | [Without a relay, a backlog failed at a long round trip](bug-n23-4-backlog-at-a-long-round-trip.md) | fixed |
 | N23-5 | [A restarted gateway on a slow link stalled, and failed accepted jobs](bug-n23-5-restarted-gateway-stalls.md) | fixed |
+| N23-6 | [The verifiers differed on integers in a manifest](bug-n23-6-toml-integers.md) | fixed |
 | N24-1 | [`systemctl stop` killed a draining worker's kernel processes](bug-n24-1-systemd-stops-kernels.md) | fixed |
 | N24-2 | [A kernel's memory counted twice while it started a program](bug-n24-2-shared-memory-counts-twice.md) | fixed |
 | N25-1 | [A distant seat still followed the retired keys](bug-n25-1-distant-seat-follows-retired-keys.md) | fixed |
 | N25-3 | [A seat followed the retired keys just after a partition](bug-n25-3-healed-seat-follows-retired-keys.md) | fixed |
+| N26-1 | [Notes of a failed calibration or a displaced probe were ignored](bug-n26-1-probe-notes.md) | fixed |
+| N26-4 | [The status of a stopped logger explained an excursion](bug-n26-4-stopped-logger.md) | fixed |
+| N26-6 | [Ordinary channel, probe and calibration rows were rejected](bug-n26-6-channel-rows.md) | fixed |
+| N26-7 | [People with lowercase or non-Latin names counted as sensors](bug-n26-7-names-of-people.md) | fixed |
+| N26-8 | [Applied offsets and intervals counted as adjustments](bug-n26-8-false-adjustments.md) | fixed |
+| N26-9 | [Any row with "RTC" made the time zone ambiguous](bug-n26-9-rtc-rows.md) | fixed |
+| N26-10 | [Shipment stages beside an abrupt excursion were rejected](bug-n26-10-shipment-stages.md) | fixed |
+| N26-11 | [A mission start in UTC counted as a reading](bug-n26-11-trailing-year.md) | fixed |
+| N27-1 | [A seat's restart lost the inputs of jobs that had ended while its workers were down](bug-n27-1-pending-ends.md) | fixed |
+| N27-2 | [A worker that crashed with its seat stayed the relay](bug-n27-2-relay-down-with-its-seat.md) | fixed |
+| N27-5 | [A hard link during a worker's first vectors withdrew the kernel](bug-n27-5-link-during-first-test.md) | fixed |
+| N28-1 | [The Go verifier took a minute to refuse an oversized file](bug-n28-1-repeated-epoch-proofs-key.md) | fixed |
+| N28-2 | [`manifest submit` failed for an amendment that had been enacted](bug-n28-2-concurrent-submit.md) | fixed |
+| N28-3 | [A draft escaped its size limit, and unknown keys made it take minutes](bug-n28-3-draft-limit.md) | fixed |
+| N28-4 | [The first draft replaced public addresses with a private network's](bug-n28-4-private-network-majority.md) | fixed |
+| N28-5 | [The page took a large certificate with sorted keys for the input](bug-n28-5-dropped-certificate.md) | fixed |
+| N28-6 | [A large certificate could not be downloaded over HTTP on a slow link](bug-n28-6-slow-certificate-download.md) | fixed |
+| N30-1 | [A forged epoch proof preceded those of distant seats](bug-n30-1-forged-proof-precedes-distant-seats.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |

@@ -77,6 +77,7 @@ func (c Client) ServeProofs(ctx context.Context, conn *transport.Conn, own Hello
 
 func (c Client) reviewOffer(ctx context.Context, result exchange) {
 	if result.offered.GetLatest().Epoch > c.Manifest.GetLatest().Epoch {
+		c.Network = silenceLimitingNetwork{c.Network}
 		c.newPoll(0, result).run(ctx)
 	}
 }

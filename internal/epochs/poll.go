@@ -21,8 +21,6 @@ const (
 	pollTimeout = 8 * time.Second
 	// quorumGrace is how long PollSeats waits for further seats after record.Quorum have answered.
 	quorumGrace = 300 * time.Millisecond
-	// objectionTimeout, plus the time that a new proof took to arrive, is how long other seats have to contradict it.
-	objectionTimeout = time.Second
 )
 
 // poll is one round of exchanges with all known addresses.
@@ -100,7 +98,7 @@ func (p *poll) computeEndTime(now, previous time.Duration) time.Duration {
 	case answerCount >= record.Quorum:
 		return min(previous, now+quorumGrace)
 	}
-	return min(previous, 2*now+objectionTimeout)
+	return previous
 }
 
 // countAnswers counts the seats, not the addresses, that have answered.

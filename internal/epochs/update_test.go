@@ -2,8 +2,9 @@ package epochs_test
 
 import (
 	"context"
+	"errors"
 	"net"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,38 +12,54 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/epochs"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// delayingNetwork delays the first write of each connection by the result of getDelay for its seat.
+// link describes the path to a seat. The dial and each of the first two writes take roundTrip.
+type link struct {
+	roundTrip time.Duration
+	// isPaused lets no write arrive.
+	isPaused bool
+}
+
 type delayingNetwork struct {
 	transport.Network
-	seats    map[string]record.Owner
-	getDelay func(record.Owner) time.Duration
+	seats   map[string]record.Owner
+	getLink func(record.Owner) link
 }
 
 func (n delayingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	seatLink := n.getLink(n.seats[address])
+	if !precisetimer.SleepUnlessCanceled(ctx, seatLink.roundTrip) {
+		return nil, ctx.Err()
+	}
 	conn, err := n.Network.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
 	closed, markClosed := context.WithCancel(context.Background())
-	return &delayedConn{Conn: conn, delay: n.getDelay(n.seats[address]), closed: closed, markClosed: markClosed}, nil
+	return &delayedConn{Conn: conn, link: seatLink, closed: closed, markClosed: markClosed}, nil
 }
 
 type delayedConn struct {
 	net.Conn
-	delay      time.Duration
-	once       sync.Once
+	link
+	writeCount atomic.Int32
 	closed     context.Context
 	markClosed func()
 }
 
 func (c *delayedConn) Write(data []byte) (int, error) {
-	c.once.Do(func() { precisetimer.SleepUnlessCanceled(c.closed, c.delay) })
+	if c.isPaused {
+		<-c.closed.Done()
+	} else if c.writeCount.Add(1) <= 2 {
+		precisetimer.SleepUnlessCanceled(c.closed, c.roundTrip)
+	}
 	return c.Conn.Write(data)
 }
 
@@ -51,8 +68,8 @@ func (c *delayedConn) Close() error {
 	return c.Conn.Close()
 }
 
-func newDelayedClient(consortium *deviceapitest.Consortium, getDelay func(record.Owner) time.Duration) epochs.Client {
-	network := delayingNetwork{consortium.Network, map[string]record.Owner{}, getDelay}
+func newDelayedClient(consortium *deviceapitest.Consortium, getLink func(record.Owner) link) epochs.Client {
+	network := delayingNetwork{consortium.Network, map[string]record.Owner{}, getLink}
 	for index, seat := range consortium.Seats {
 		network.seats[seat.Address] = record.Owner(index)
 	}
@@ -77,20 +94,25 @@ func TestUpdateFailsWhileTheNextEpochIsDisputed(t *testing.T) {
 	})
 }
 
+// startDistantSeats returns a client of seat 6. Seats from firstDistant to 5 are 2 s away, and have the enacted proof.
+func startDistantSeats(t *testing.T, firstDistant record.Owner, enacted *manifest.Manifest) (*deviceapitest.Consortium, epochs.Client) {
+	consortium := deviceapitest.Start(t)
+	for _, seat := range consortium.Seats[firstDistant:6] {
+		seat.SetFaults(deviceapitest.Faults{EpochProofs: enacted})
+	}
+	return consortium, newDelayedClient(consortium, func(seat record.Owner) link {
+		if seat < firstDistant || seat == 6 {
+			return link{}
+		}
+		return link{roundTrip: 2 * time.Second}
+	})
+}
+
 func TestUpdateWaitsForHonestSeatsAtThreeRoundTripsOfTwoSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		consortium := deviceapitest.Start(t)
-		for _, seat := range consortium.Seats[record.MaxFaultyOwners:6] {
-			seat.SetFaults(deviceapitest.Faults{EpochProofs: enactAfterHeight(10)})
-		}
-		client := newDelayedClient(consortium, func(seat record.Owner) time.Duration {
-			if seat < record.MaxFaultyOwners || seat == 6 {
-				return 0
-			}
-			return 6 * time.Second
-		})
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
+		_, client := startDistantSeats(t, record.MaxFaultyOwners, enactAfterHeight(10))
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(time.Second, cancel)
 		_, err := client.UpdateEpochs(ctx, 6)
 		require.Error(t, err, "an interrupted update proves nothing")
 		require.True(t, updateEpochs(t, client))
@@ -98,18 +120,49 @@ func TestUpdateWaitsForHonestSeatsAtThreeRoundTripsOfTwoSeconds(t *testing.T) {
 	})
 }
 
-func TestUpdateNeedsNoAnswerOfTheOwnSeat(t *testing.T) {
+func TestForgedProofOfNearSeatsDoesNotPrecedeThatOfDistantOnes(t *testing.T) {
+	enacted, forged := enactAfterHeight(10), enactAfterHeight(20)
+	for name, exchange := range map[string]func(*testing.T, epochs.Client){
+		"update": func(t *testing.T, client epochs.Client) { updateEpochs(t, client) },
+		"poll":   func(t *testing.T, client epochs.Client) { client.PollSeats(t.Context()) },
+		"pull": func(t *testing.T, client epochs.Client) {
+			_, _ = client.ExchangeProofs(t.Context(), enacted.Owners[0].SeatAddress)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				consortium, client := startDistantSeats(t, record.MaxFaultyOwners, enacted)
+				for _, seat := range consortium.Seats[:record.MaxFaultyOwners] {
+					seat.SetFaults(deviceapitest.Faults{EpochProofs: forged})
+				}
+				exchange(t, client)
+				require.Equal(t, enacted.GetBaseHeight(), client.Manifest.GetLatest().GetBaseHeight())
+			})
+		})
+	}
+}
+
+// The near seats are two liars, a replaced owner at its former address, and another seat that missed the amendment.
+func TestUpdateWaitsForDistantSeatsBesideAFormerMember(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		_, client := startDistantSeats(t, 4, enactAfterHeight(10))
+		if updateEpochs(t, client) && client.Manifest.GetLatest().Epoch == 0 {
+			violation = errors.New("the update confirmed the ended epoch")
+		}
+	})
+	knownbug.ExpectFailure(t, "N30-3", violation)
+}
+
+func TestUpdateWaitsLittleForPausedSeatsAndNotForTheOwnOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		consortium, startTime, peerCount := deviceapitest.Start(t), time.Now(), record.Owner(record.Quorum-1)
-		client := newDelayedClient(consortium, func(seat record.Owner) time.Duration {
-			if seat < peerCount {
-				return 0
-			}
-			return time.Hour
-		})
+		client := newDelayedClient(consortium, func(seat record.Owner) link { return link{isPaused: seat >= peerCount} })
 		require.True(t, updateEpochs(t, client))
-		require.Less(t, time.Since(startTime), epochs.UpdateTimeout/2)
+		require.Less(t, time.Since(startTime), time.Second)
 		peerCount--
 		require.False(t, updateEpochs(t, client))
+		require.False(t, updateEpochs(t, client))
+		require.Less(t, time.Since(startTime), 4*time.Second, "two polls must fit between a job's deadline and its bound of 30 s")
 	})
 }

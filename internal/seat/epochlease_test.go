@@ -3,6 +3,7 @@ package seat
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/epochs"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -151,6 +153,23 @@ func TestSeatThatCannotDialGetsAllMessages(t *testing.T) {
 		}
 		group.Wait()
 	})
+}
+
+func TestSeatThatCannotDialDelaysNoPeerBeyondTheDeadlinesMargin(t *testing.T) {
+	const margin = 5 * time.Second
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		f := startLease(t)
+		f.cannotDial.Store(true)
+		go func() { _ = f.receive(0, nil) }()
+		time.Sleep(100 * time.Millisecond)
+		startTime := time.Now()
+		require.NoError(t, f.receive(1, nil))
+		if delay := time.Since(startTime); delay > margin {
+			violation = fmt.Errorf("the second peer's message waited %s", delay)
+		}
+	})
+	knownbug.ExpectFailure(t, "N30-2", violation)
 }
 
 func TestLeaseDropsNoMessageWithoutARetiredKey(t *testing.T) {
