@@ -49,6 +49,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N27-4 | [`touch` failed open jobs although the vectors took less than 20 s](bug-n27-4-vector-time-bound.md) | open |
 | N30-2 | [The lease stalled five connected seats](bug-n30-2-lease-stalls-the-log.md) | partly fixed |
 | N30-3 | [A former member's address completes the lease's poll](bug-n30-3-former-member-completes-poll.md) | open |
+| N31-1 | [A stalled job's run behind a crashed seat was not replaced](bug-n31-1-stalled-job-behind-crashed-seat.md) | open |
 | O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | partly fixed |
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
 | T3 | [The scheduler's tests had weaker limits with equal shares](bug-t3-limits-with-equal-shares.md) | partly fixed |
@@ -383,7 +384,8 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 
 ## Open leads
 
-- `job input` once said "not kept" just after both of the owner's workers had resumed from a pause; a second later it had the input.
+- With the device's own seat down, an upload of 8 s sometimes took 14 to 20 s. A user's kernel that runs on time can clear a true slowdown.
+- A SIGKILL once left a kept input whose content did not match its name. Two slow HTTP/2 downloads stalled, perhaps in the test's proxy.
 - After a crash of all workers, a gateway with a backlog did not upload two inputs again in time, once.
 - A forged draft that rotates honest seats' TLS keys may block a poll. One device's backlog of long jobs may starve its owner's others.
 - An own seat that always answers "links full" blocks its devices. With five seats up and one at a round trip of 2 s, nothing is acked.
