@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -268,17 +269,6 @@ func TestFirstJobUsesARaisedMinimumCost(t *testing.T) {
 		f.applyScenario(seatScenario{faults: faults{EpochProofs: amendManifest(raiseMinCost)}}, 0, 1, 2, 3, 4, 5, 6)
 		device, job := f.newDevice(f.newClientOf(f.CopyFoundingManifest(), f.Network), 0, "camera"), f.newJob()
 		job.Cost = 0
-		require.EqualValues(t, raisedMinCostMs, f.runJob(device, job).Certificate.Request.CostMs)
-	})
-}
-
-func TestRunningClientUsesAMinimumCostThatWasJustRaised(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		device, job := f.newDevice(f.newClientOf(f.CopyFoundingManifest(), f.Network), 0, "camera"), f.newJob()
-		f.runJob(device, f.newJob())
-		f.applyScenario(seatScenario{faults: faults{EpochProofs: amendManifest(raiseMinCost)}}, 0, 1, 2, 3, 4, 5, 6)
-		time.Sleep(time.Minute)
-		job.Cost = 0
 		var violation error
 		if costMs := f.runJob(device, job).Certificate.Request.CostMs; costMs < raisedMinCostMs {
 			violation = fmt.Errorf("the default cost is %d ms, below the minimum of %d", costMs, raisedMinCostMs)
@@ -297,4 +287,32 @@ func TestTokenOfAPredecessorKeepsItsName(t *testing.T) {
 	newcomer, err := client.CreateIdentity(t.TempDir(), amended, cameraPrincipal)
 	require.NoError(t, err)
 	require.Regexp(t, "^rail/device/camera/", newcomer.FormatToken(amended.FindEpoch(0), 0))
+}
+
+func TestDefaultCostDoesNotWaitForTheSeats(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		process, job, startedAt := f.newLink(20, time.Minute).newClient(client.Options{}), f.newJob(), time.Now()
+		job.Cost = 0
+		require.NoError(t, process.FetchAmendments(f.newContext(time.Second), job))
+		require.Zero(t, time.Since(startedAt))
+	})
+}
+
+func TestOverlappingSubmitCallsKeepTheirOrder(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		device, ctx := f.newDevice(f.newLink(20, 200*time.Millisecond).newClient(client.Options{}), 0, "camera"), f.newContext(time.Minute)
+		handles, errs := make([]*client.Handle, 20), make([]error, 20)
+		var calls sync.WaitGroup
+		for index := range handles {
+			job := f.newJob()
+			job.Cost = 0
+			calls.Go(func() { handles[index], errs[index] = device.Submit(ctx, job) })
+			time.Sleep(30 * time.Millisecond)
+		}
+		calls.Wait()
+		for index, handle := range handles {
+			require.NoError(t, errs[index])
+			require.EqualValues(t, index+1, handle.GetJobID().Sequence)
+		}
+	})
 }

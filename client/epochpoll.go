@@ -104,8 +104,7 @@ func (c *Client) startUpdate() *epochPoll { return c.startEpochPoll(minUpdateInt
 func (c *Client) FetchKernel(ctx context.Context, job Job) { _ = c.FetchAmendments(ctx, job) }
 
 // FetchAmendments asks the seats for amendments if one may have added the kernel of job, or the version that it
-// should use, or raised a limit that it exceeds. It also asks for the range of a default cost, unless the client has done so within 10 minutes.
-// For a job that is valid already, it uses at most half of the time that ctx has left.
+// should use, or raised a limit that it exceeds. For a job that is valid already, it uses at most half of the time that ctx has left.
 // It returns a *RefusedError if the known manifest does not allow job, and too few seats answered to rule out a later one.
 func (c *Client) FetchAmendments(ctx context.Context, job Job) error {
 	selected, err := job.selectKernel(c.GetManifest())
@@ -116,19 +115,14 @@ func (c *Client) FetchAmendments(ctx context.Context, job Job) error {
 		}
 		_, err = job.buildRequest(c.GetManifest(), record.DeviceID{})
 		return &RefusedError{RetryAfter: defaultRetryAfter, Reason: fmt.Sprintf("%v; an amendment may allow that, but only %d seats answered", err, answerCount), cause: ErrInconclusive}
-	}
-	maxAge := maxKernelAge
-	if job.KernelVersion != 0 || !selected.IsUserKernel() {
-		if job.Cost != 0 || c.getTime() < time.Duration(c.epochValidUntil.Load()) {
-			return nil
-		}
-		maxAge = minUpdateInterval
+	} else if job.KernelVersion != 0 || !selected.IsUserKernel() {
+		return nil
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
 		defer cancel()
 	}
-	c.startEpochPoll(maxAge).waitUntilDone(ctx)
+	c.startEpochPoll(maxKernelAge).waitUntilDone(ctx)
 	return nil
 }

@@ -8,10 +8,8 @@ Found by a model that wrote none of the code.
 
 **Fix.** `Retry` moves the cost into the newest known range. In the script the first retry is now certified.
 
-`FetchAmendments`, and so `Submit` and every command, waits for a poll before a default cost, unless one succeeded within 10 minutes.
+**Open.** The first job after the amendment still ends as `invalid_request`, and keeps its input.
 
-**Open.** A client that polled less than 10 minutes before its job can still miss the amendment, as can a caller of `Start` alone. That job ends as `invalid_request`, and keeps its input. A poll before every job was only reasoned: it would open seven connections each time.
+**Attempt, built and undone.** In d315bb1, `FetchAmendments` waited for a poll before a default cost, unless one had succeeded within 10 minutes. That added three round trips to every command's four. It still failed above a round trip of 0.5 s ([N29-1](bug-n29-1-minimum-cost-at-long-round-trips.md)), queued no job of an offline batch ([N29-2](bug-n29-2-offline-batch-not-queued.md)), and reordered calls of `Submit` ([N29-3](bug-n29-3-submit-calls-reordered.md)).
 
-**Tests.** `TestRetryUsesARaisedMinimumCost`, `TestFirstJobUsesARaisedMinimumCost`. `TestRunningClientUsesAMinimumCostThatWasJustRaised` is expected to fail.
-
-**Cost.** A command without `--cost` takes three more round trips, or up to 1 s more without a quorum.
+**Tests.** `TestRetryUsesARaisedMinimumCost`. `TestFirstJobUsesARaisedMinimumCost` is expected to fail.
