@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -82,5 +83,64 @@ func TestConcurrentSearchesOutlastTheSeatsRefusals(t *testing.T) {
 		for range searchCount {
 			require.NoError(t, <-errs)
 		}
+	})
+}
+
+// The durations are those of the simulated clock. One head poll at a time would need 100 round trips.
+func TestHeadPollsStayConcurrentAfterTheRoundTripGrows(t *testing.T) {
+	runWithDeadline(t, func(_ *testing.T, f *fixture) {
+		const deviceCount, roundTrip = 100, 700 * time.Millisecond
+		f.finishLoad(f.startLoad(f.newDevices(deviceCount+1), 3*(deviceCount+1), time.Millisecond))
+		link := f.newLink(50, 50*time.Millisecond)
+		f.client = link.newClient(client.Options{})
+		devices := f.newDevices(deviceCount + 1)
+		f.runJob(devices[0], f.newJob())
+		link.setRoundTrip(roundTrip)
+		ctx := f.newContext(deviceCount / 2 * roundTrip)
+		for _, tracked := range f.startLoad(devices[1:], deviceCount, 0) {
+			result, err := tracked.handle.Collect(ctx)
+			f.requireCertified(tracked.job, result, err)
+		}
+	})
+}
+
+// outageSocket fails every call while isDown reports true.
+type outageSocket struct {
+	net.Conn
+	isDown func() bool
+}
+
+func (s outageSocket) Read(buffer []byte) (int, error) {
+	byteCount, err := s.Conn.Read(buffer)
+	if s.isDown() {
+		return 0, syscall.ENETUNREACH
+	}
+	return byteCount, err
+}
+
+func (s outageSocket) Write(buffer []byte) (int, error) {
+	if s.isDown() {
+		return 0, syscall.ENETUNREACH
+	}
+	return s.Conn.Write(buffer)
+}
+
+// One seat's list arrives at once, and the outage interrupts the others.
+func TestSearchOutlastsALinkOutage(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const jobCount = 100
+		_, reader := f.runReferencedJobs(jobCount)
+		limiter, startedAt := rate.NewLimiter(64_000, 1400), time.Now()
+		isDown := func() bool { return time.Since(startedAt) > 8*time.Second && time.Since(startedAt) < 48*time.Second }
+		process := f.newClientOf(f.Manifest, dialerFunc(func(ctx context.Context, address string) (net.Conn, error) {
+			socket, err := f.Network.Dial(ctx, address)
+			if address != f.Seats[0].Address {
+				socket = downlinkSocket{socket, limiter, t.Context()}
+			}
+			return outageSocket{socket, isDown}, err
+		}))
+		states, err := process.FindJobs(f.newContext(5*time.Minute), reader, testReference, jobCount)
+		require.NoError(t, err)
+		require.Len(t, states, jobCount)
 	})
 }

@@ -8,7 +8,7 @@ import (
 
 const (
 	maxHeadPollCount = 256
-	// maxHeadPollDelay is how much slower than the fastest one a poll may be before it shrinks the window.
+	// maxHeadPollDelay, plus a round trip for TCP's slow start, is how far a poll may exceed minDuration before it shrinks the window.
 	maxHeadPollDelay = 500 * time.Millisecond
 )
 
@@ -20,12 +20,13 @@ type headPollWindow struct {
 
 	mutex sync.Mutex
 	// slotCount includes the used slots, and is at least 1. Both fields are guarded by mutex.
-	slotCount   int
+	slotCount int
+	// minDuration is that of the fastest poll, counting from the last one that had the only slot.
 	minDuration time.Duration
 }
 
 func newHeadPollWindow() *headPollWindow {
-	w := &headPollWindow{freeSlots: make(chan struct{}, maxHeadPollCount), slotCount: 1, minDuration: rebaseTimeout}
+	w := &headPollWindow{freeSlots: make(chan struct{}, maxHeadPollCount), slotCount: 1}
 	w.freeSlots <- struct{}{}
 	return w
 }
@@ -40,22 +41,32 @@ func (c *Client) acquireHeadPollSlot(ctx context.Context) (release func(hasSucce
 	case <-c.ctx.Done():
 		return func(bool) {}
 	}
-	startedAt := time.Now()
-	timer := time.AfterFunc(rebaseTimeout+coldRoundTrips*c.roundTrip.get(), func() { w.releaseSlot(0, false) })
+	w.mutex.Lock()
+	startedAt, isOnlySlot := time.Now(), w.slotCount == 1
+	w.mutex.Unlock()
+	timer := time.AfterFunc(rebaseTimeout+coldRoundTrips*c.roundTrip.get(), func() { w.releaseSlot(false) })
 	return func(hasSucceeded bool) {
 		if timer.Stop() {
-			w.releaseSlot(time.Since(startedAt), hasSucceeded)
+			w.releaseSlot(hasSucceeded && w.recordDuration(time.Since(startedAt), isOnlySlot) <= maxHeadPollDelay+c.roundTrip.get())
 		}
 	}
 }
 
-func (w *headPollWindow) releaseSlot(duration time.Duration, hasSucceeded bool) {
+// recordDuration returns how far duration exceeds minDuration. No other poll has delayed one with isOnlySlot, so its
+// duration shows a link that has become slower.
+func (w *headPollWindow) recordDuration(duration time.Duration, isOnlySlot bool) time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if hasSucceeded {
-		w.minDuration = min(w.minDuration, duration)
+	if isOnlySlot || duration < w.minDuration {
+		w.minDuration = duration
 	}
-	switch isTimely := hasSucceeded && duration <= w.minDuration+maxHeadPollDelay; {
+	return duration - w.minDuration
+}
+
+func (w *headPollWindow) releaseSlot(isTimely bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch {
 	case !isTimely && w.slotCount > 1:
 		w.slotCount--
 		return

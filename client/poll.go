@@ -49,7 +49,8 @@ type reply[T any] struct {
 	seat  record.Owner
 	value T
 	err   error
-	// isInterrupted is true if the call failed while a long response, also another seat's, was arriving.
+	// isInterrupted is true if the call failed while a long response, also another seat's, was arriving, or
+	// retried a download that had broken.
 	isInterrupted bool
 }
 
@@ -175,8 +176,8 @@ func (p *poll[T]) repeatCalls(ctx context.Context, c *Client, seat record.Owner,
 		releaseSlot()
 		if p.downloadSlot != nil && isFailedCall(current.err) && !isRefusal(current.err) {
 			failureCount++
-			hasProgressed := c.hasProgressed(seat, counts)
-			current.isInterrupted, needsSlot = hasProgressed || failureCount <= maxStarvedCallCount && c.hasAnyProgressed(counts), needsSlot || hasProgressed
+			needsSlot = needsSlot || c.hasProgressed(seat, counts)
+			current.isInterrupted = needsSlot || failureCount <= maxStarvedCallCount && c.hasAnyProgressed(counts)
 		}
 		if isRepeat = isRepeat || isAnswer(current.err); time.Since(start) >= timeout {
 			timeout = min(2*timeout, maxReadTimeout)
