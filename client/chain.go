@@ -323,7 +323,7 @@ func (h *Handle) replaceRequest(request *record.Request) {
 func (h *Handle) resetAnswers() {
 	h.device.shard.cancelWatches(h)
 	h.hint, h.voidProof, h.archivedBy, h.unknownTo, h.gapBy, h.provenBy, h.mayHaveRun = nil, nil, 0, 0, 0, 0, false
-	h.hasUsedID, h.unsentSinceMs, h.markedAtMs = false, 0, 0
+	h.hasUsedID, h.unsentSinceMs, h.queuedAtMs = false, 0, 0
 }
 
 // endVoid handles an unacked job whose entry has left the outbox.

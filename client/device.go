@@ -244,6 +244,7 @@ func (d *Device) storeInput(stored *outbox, h *Handle) error {
 	if o == nil || h.isStored {
 		return nil
 	}
+	h.queuedAtMs = getUnixMs()
 	var err error
 	if h.isStored, err = o.claimEntry(h.localID, true); !h.isStored {
 		return cmp.Or(err, o.describeMissingJob(h.localID))
@@ -252,8 +253,7 @@ func (d *Device) storeInput(stored *outbox, h *Handle) error {
 	}
 	err = replaceFile(o.files, formatJobPath(o.path, h.localID, inputExtension), h.input)
 	if h.needsSync = !d.shard.isConnected(); h.needsSync {
-		h.markedAtMs = getUnixMs()
-		o.markUnsent(h.localID, record.Digest{}, h.markedAtMs)
+		o.markUnsent(h.localID, record.Digest{}, h.queuedAtMs)
 	}
 	return err
 }

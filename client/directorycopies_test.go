@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -40,6 +41,29 @@ func TestRunningProcessDoesNotRepeatTheArchivedJobOfACopy(t *testing.T) {
 		tracked := f.startJob(device, f.newJob())
 		f.runProcess(f.copyDirectory(directory))
 		f.Log.Prune()
+		_, err = tracked.handle.Collect(f.newContext(time.Hour))
+		require.ErrorIs(t, err, client.ErrInconclusive)
+		f.requireCameraHead(3)
+	})
+}
+
+func TestJobQueuedOnADeadConnectionDoesNotRepeatTheArchivedJobOfACopy(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var isDown atomic.Bool
+		directory := f.createDirectory()
+		device, err := f.newClientOf(f.CopyFoundingManifest(), dialerFunc(func(ctx context.Context, address string) (net.Conn, error) {
+			socket, err := f.Network.Dial(ctx, address)
+			return outageSocket{socket, isDown.Load}, err
+		})).OpenDevice(t.Context(), directory)
+		require.NoError(t, err)
+		f.runJob(device, f.newJob())
+		time.Sleep(time.Second)
+		isDown.Store(true)
+		tracked := f.startJob(device, f.newJob())
+		time.Sleep(time.Minute)
+		f.runProcess(f.copyDirectory(directory))
+		f.Log.Prune()
+		isDown.Store(false)
 		_, err = tracked.handle.Collect(f.newContext(time.Hour))
 		require.ErrorIs(t, err, client.ErrInconclusive)
 		f.requireCameraHead(3)

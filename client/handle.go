@@ -55,8 +55,8 @@ type Handle struct {
 	hasHeartbeat bool
 	// unsentSinceMs is that of the job's unsentMarker if another process has left it, or if the job waited offline, or else 0.
 	unsentSinceMs uint64
-	// markedAtMs is when this process queued the job without a connection. It is 0 once the job is sent.
-	markedAtMs uint64
+	// queuedAtMs is when this process queued the job in a directory. It is 0 after the first denial.
+	queuedAtMs uint64
 	// undeniedCount counts the submissions that have left this process, less those that a seat called unauthorized or archived.
 	undeniedCount int
 	// needsSync keeps the request from being sent before Device.syncUnacked.

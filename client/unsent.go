@@ -21,7 +21,7 @@ import (
 
 const (
 	unsentExtension = ".unsent"
-	// maxConnectDelay, plus coldRoundTrips, separates a job that started a connection from one that waited offline.
+	// maxConnectDelay, plus coldRoundTrips and one for the answer, separates a job that started a connection from one that waited offline.
 	maxConnectDelay = 2 * time.Second
 )
 
@@ -134,21 +134,20 @@ func (d *Device) syncUnacked() (err error) {
 	defer d.shard.mutex.Unlock()
 	d.syncError = err
 	for _, h := range unsynced {
-		if h.needsSync = err != nil; err == nil {
-			h.recordOfflineWait()
-		}
+		h.needsSync = err != nil
 	}
 	return err
 }
 
-// recordOfflineWait precedes the first submission of h. A job that waited for longer than a connection takes may
-// have run from a copy of the directory meanwhile. The caller holds the shard's mutex.
+// recordOfflineWait follows a denial of h. A job that waited for its first one for longer than a connection takes may
+// have run from a copy of the directory meanwhile, even if it was sent: a dead connection accepts writes. The caller
+// holds the shard's mutex.
 func (h *Handle) recordOfflineWait() {
-	connectTime := maxConnectDelay + coldRoundTrips*h.device.shard.client.roundTrip.get()
-	if h.markedAtMs != 0 && time.Since(time.UnixMilli(int64(h.markedAtMs))).Abs() > connectTime {
-		h.unsentSinceMs = h.markedAtMs
+	connectTime := maxConnectDelay + (coldRoundTrips+1)*h.device.shard.client.roundTrip.get()
+	if h.queuedAtMs != 0 && time.Since(time.UnixMilli(int64(h.queuedAtMs))).Abs() > connectTime {
+		h.unsentSinceMs = h.queuedAtMs
 	}
-	h.markedAtMs = 0
+	h.queuedAtMs = 0
 }
 
 // isSyncDue reports whether syncUnacked must precede a submission of h. The caller holds the shard's mutex.
@@ -158,6 +157,7 @@ func (h *Handle) isSyncDue() bool { return h.needsSync && h.ack == nil && !h.has
 // submission was denied, or for good if an honest seat has archived the ID. Only the oldest request needs a marker,
 // since its successors are renumbered with it. The caller holds the shard's mutex.
 func (h *Handle) recordDenial() {
+	h.recordOfflineWait()
 	d, digest := h.device, h.digest
 	if h.undeniedCount--; d.directory == nil || h.ack != nil || h.mayHaveRun || h.hasUsedID || h != d.unacked[0] {
 		return

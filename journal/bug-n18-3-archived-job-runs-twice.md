@@ -6,7 +6,7 @@ Found by a model that wrote none of the code. A job is queued offline, a copy of
 
 **Cause.** [K14's fix](bug-k14-archived-job-runs-twice.md) needs the time at which the job was queued. A directory of 06d8b20 got the time of its conversion. The process that queued the job did not use the time at all.
 
-**Fix.** A converted job counts as queued at its capture time, which defaults to the time of the call. A process uses the time of its own job if that waited for over 2 s and three round trips before it was first sent. Using it always would end the first job of a device with a lost state, since a seat with no entry after its prune states an age of 1 ms. "Cannot tell" now exits with 75.
+**Fix.** A converted job counts as queued at its capture time, which defaults to the time of the call. A process uses the time of its own job if that waited for over 2 s and four round trips for its [first denial](bug-n29-5-job-on-dead-connection-runs-twice.md). Using it always would end the first job of a device with a lost state, since a seat with no entry after its prune states an age of 1 ms. "Cannot tell" now exits with 75.
 
 A copy that is made, run and pruned within that shorter wait remains part of K14.
 
