@@ -47,6 +47,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N26-5 | [A faded character under a horizontal shadow edge was dropped](bug-n26-5-horizontal-shadow.md) | partly fixed |
 | N27-3 | [Several kernels on the same few workers fail accepted jobs](bug-n27-3-kernels-share-workers.md) | open |
 | N27-4 | [`touch` failed open jobs although the vectors took less than 20 s](bug-n27-4-vector-time-bound.md) | open |
+| N29-1 | [Above a round trip of 0.5 s, a command used the old minimum cost](bug-n29-1-minimum-cost-at-long-round-trips.md) | open |
 | N30-2 | [The lease stalled five connected seats](bug-n30-2-lease-stalls-the-log.md) | partly fixed |
 | N30-3 | [A former member's address completes the lease's poll](bug-n30-3-former-member-completes-poll.md) | open |
 | N31-1 | [A stalled job's run behind a crashed seat was not replaced](bug-n31-1-stalled-job-behind-crashed-seat.md) | open |
@@ -284,6 +285,11 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N28-4 | [The first draft replaced public addresses with a private network's](bug-n28-4-private-network-majority.md) | fixed |
 | N28-5 | [The page took a large certificate with sorted keys for the input](bug-n28-5-dropped-certificate.md) | fixed |
 | N28-6 | [A large certificate could not be downloaded over HTTP on a slow link](bug-n28-6-slow-certificate-download.md) | fixed |
+| N29-2 | [An offline batch with a short timeout queued nothing](bug-n29-2-offline-batch-not-queued.md) | fixed |
+| N29-3 | [Calls of `Submit` with the default cost were reordered](bug-n29-3-submit-calls-reordered.md) | fixed |
+| N29-4 | [After the round trip grew, a gateway found its heads one at a time](bug-n29-4-head-window-stays-closed.md) | fixed |
+| N29-5 | [A process that had lost its link repeated the archived job of a copy](bug-n29-5-job-on-dead-connection-runs-twice.md) | fixed |
+| N29-6 | [A link outage made a search give up early](bug-n29-6-search-gives-up-after-outage.md) | fixed |
 | N30-1 | [A forged epoch proof preceded those of distant seats](bug-n30-1-forged-proof-precedes-distant-seats.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
@@ -391,4 +397,5 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 - An own seat that always answers "links full" blocks its devices. With five seats up and one at a round trip of 2 s, nothing is acked.
 - `/readyz` stays 200 for some seconds after the third owner with workers has lost its seat.
 - Only in the scheduler's model: on two shared cores for 400 s, about 5% of 2 s jobs at 0.8 a second fail, and all 4 s jobs at 0.5 a second.
+- A client chooses a user's kernel's version after a short wait for amendments, during which concurrent `Submit` calls can change their order.
 - 30,000 connections at one seat.
