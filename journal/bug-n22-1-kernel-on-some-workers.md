@@ -13,4 +13,4 @@ Under 20 such jobs a second on 7 of 28 workers, the finder saw 26 of 836 fail; n
 
 **Tests.** `TestWorkersWithoutAKernelAdmitNoneOfItsJobs`, and the rule workload `kernel-subset`, in `internal/scheduler`.
 
-**Cost.** Rules version 19. An entry seat does not count its unordered jobs by kernel, so the log refuses the excess of such a burst. Each kernel is tested by itself, so several that share the same few workers can together queue more than one could. That [fails jobs](bug-n27-3-kernels-share-workers.md).
+**Cost.** Rules version 19. An entry seat does not count its unordered jobs by kernel, so the log refuses the excess of such a burst. Kernels that share workers also [count each other's jobs](bug-n27-3-kernels-share-workers.md).

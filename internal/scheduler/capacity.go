@@ -91,14 +91,50 @@ func (s *Scheduler) checkQuota(query admission.Query, kernelDigest *record.Diges
 	}
 	query.Loads, query.GapMs = s.sumCapacity(s.GetOwnerSlots(), (*fleet.Group).GetCapacity).Loads, s.clock.gapMs
 	retryAfterMs, admitted = s.accounts.Check(&query)
-	if kernel := s.jobs.findUserKernel(kernelDigest); admitted && kernel != nil {
-		capacity := s.measureCapacity(func(group *fleet.Group) fleet.Capacity { return group.GetOfferedCapacity(kernelDigest) })
+	if admitted && kernelDigest != nil {
+		capacity := s.measureOfferedCapacity(kernelDigest)
 		// Without OwnerSlots the job cannot run, and applySubmission says why.
 		if capacity.OwnerSlots > 0 && capacity.Slots < s.accounts.Capacity.Slots {
-			return s.accounts.CheckSubset(query, capacity, &kernel.usages)
+			return s.accounts.CheckSubset(query, capacity, s.sumSharedUsages(kernelDigest))
 		}
 	}
 	return retryAfterMs, admitted
+}
+
+func (s *Scheduler) measureOfferedCapacity(digest *record.Digest) admission.Capacity {
+	return s.measureCapacity(func(group *fleet.Group) fleet.Capacity { return group.GetOfferedCapacity(digest) })
+}
+
+// sumSharedUsages returns the open work of users' kernels on the workers that offer the kernel with digest, by device owner.
+// Each kernel's work counts by the fraction of its slots that those workers have.
+func (s *Scheduler) sumSharedUsages(digest *record.Digest) *[record.OwnerCount]admission.Usage {
+	var sums [record.OwnerCount]admission.Usage
+	for _, kernel := range s.jobs.userKernels {
+		if kernel.usages == [record.OwnerCount]admission.Usage{} {
+			continue
+		}
+		percent := s.computeSharedPercent(digest, &kernel.digest)
+		for owner, usage := range kernel.usages {
+			sum := &sums[owner]
+			sum.Open, sum.Stalled = sum.Open.Add(usage.Open.Multiply(percent)), sum.Stalled.Add(usage.Stalled.Multiply(percent))
+		}
+	}
+	for owner, sum := range sums {
+		sums[owner] = admission.Usage{Open: sum.Open.Divide(100), Stalled: sum.Stalled.Divide(100)}
+	}
+	return &sums
+}
+
+// computeSharedPercent returns the percentage of the slots of the kernel with otherDigest whose workers also offer digest.
+func (s *Scheduler) computeSharedPercent(digest, otherDigest *record.Digest) int64 {
+	if *digest == *otherDigest {
+		return 100
+	}
+	other := s.measureOfferedCapacity(otherDigest)
+	shared := s.sumCapacity(other.OwnerSlots, func(group *fleet.Group) fleet.Capacity {
+		return fleet.Capacity{Slots: group.CountSharedSlots(digest, otherDigest)}
+	})
+	return 100 * shared.Slots / max(other.Slots, 1)
 }
 
 // GetOwnerSlots returns the slots of a typical owner, which two owners cannot move.

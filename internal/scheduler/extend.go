@@ -85,6 +85,14 @@ func (j *job) countMissingRuns() int {
 	return missingCount
 }
 
+// countLiveRuns returns the job's pending runs on owners whose seats are not silent. Only those can vote.
+func (t *tracker) countLiveRuns(j *job) (runCount int) {
+	for r := range j.iteratePendingRuns {
+		runCount += countTrue(!t.fleet[r.worker.GetOwner()].IsSilent)
+	}
+	return runCount
+}
+
 // addMissingRuns adds the runs that the job lacks, and sets a retry for those that it cannot add now.
 func (t *tracker) addMissingRuns(j *job) {
 	timerMs, missingCount := t.clock.getTimerMs(), 0
@@ -96,10 +104,7 @@ func (t *tracker) addMissingRuns(j *job) {
 			missingCount = record.VoteQuorum - j.countVotesFor(0)
 		} else if j.CostMs > backstopMs {
 			// Such jobs get here before they are overdue, so a run on every owner for each would overload the fleet.
-			missingCount = mismatchReplicaCount - t.countOwners(j).leading
-			for r := range j.iteratePendingRuns {
-				missingCount -= countTrue(!t.fleet[r.worker.GetOwner()].IsSilent)
-			}
+			missingCount = mismatchReplicaCount - t.countOwners(j).leading - t.countLiveRuns(j)
 		}
 	} else if j.shortage != 0 {
 		missingCount = j.countMissingRuns()
@@ -148,7 +153,7 @@ func (t *tracker) findReplacement(j *job, isRetry bool) *fleet.Worker {
 
 // admitReplacement reports whether the job may have a run on w, and charges for it. A run that is certainly needed is free.
 // A hedge takes budget. So does a run of a job that seems to lack its input, or a flood of those would multiply, unless
-// it only restores record.VoteQuorum pending runs: without runs, the job gets no vote that could end its stall.
+// it only restores record.VoteQuorum live runs: without runs, the job gets no vote that could end its stall.
 func (t *tracker) admitReplacement(j *job, w *fleet.Worker) bool {
 	if j.shortage == record.ReasonAllOwners && t.isBackstopDeferred(j) || j.shortage == record.ReasonSeatSilent && t.canAwaitSeatRestart(j) {
 		return false
@@ -159,7 +164,7 @@ func (t *tracker) admitReplacement(j *job, w *fleet.Worker) bool {
 		if j.reputation.IsCongested() || 2*delayMs > max(t.clock.nowMs-j.predictedEndMs, 0)+j.CostMs {
 			return false
 		}
-	} else if !j.isStalled || j.countPendingRuns() < record.VoteQuorum {
+	} else if !j.isStalled || t.countLiveRuns(j) < record.VoteQuorum {
 		return true
 	}
 	debtMicros := &t.hedgeDebtsMicros[j.DeviceOwner]

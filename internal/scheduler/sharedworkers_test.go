@@ -6,28 +6,29 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// countJobsOnSharedWorkers offers kernelCount kernels on the first worker of each owner, and returns how many of 25 jobs
-// of each owner are admitted at once.
-func countJobsOnSharedWorkers(t *testing.T, workerCount, kernelCount int) int {
+// countJobsOnSharedWorkers returns how many of 25 jobs of each owner are admitted at once. Each owner's worker with
+// index i offers the kernels whose indexes are in kernelsByWorker[i]. The owners use the kernelCount kernels in turn.
+func countJobsOnSharedWorkers(t *testing.T, workerCount, kernelCount int, kernelsByWorker [][]int, observers ...observer) int {
 	const costMs, slotCount = 2000, 2
 	kernels := make([]manifest.Kernel, kernelCount)
-	var offers payload.KernelOffers
 	for index := range kernels {
 		kernels[index] = userKernel
 		kernels[index].Name, kernels[index].Digest, kernels[index].MaxCostMs = fmt.Sprint("custom-", index), record.Digest{1, byte(index)}, costMs
-		offers = offers.Add(kernels[index].Digest)
 	}
-	c := newEditedCluster(t, workerCount, slotCount, 7, func(definition *manifest.Definition) { definition.Kernels = append(definition.Kernels, kernels...) })
+	c := newEditedCluster(t, workerCount, slotCount, 7, func(definition *manifest.Definition) { definition.Kernels = append(definition.Kernels, kernels...) }, observers...)
 	for owner := range record.Owner(record.OwnerCount) {
-		status := newStatus(record.WorkerID{Owner: owner}, payload.WorkerUp, slotCount)
-		status.Kernels = offers
-		c.apply(owner, payload.Payload{WorkerStatuses: []payload.WorkerStatus{status}})
+		for workerIndex, kernelIndexes := range kernelsByWorker {
+			status := newStatus(record.WorkerID{Owner: owner, Index: uint16(workerIndex)}, payload.WorkerUp, slotCount)
+			for _, index := range kernelIndexes {
+				status.Kernels = status.Kernels.Add(kernels[index].Digest)
+			}
+			c.apply(owner, payload.Payload{WorkerStatuses: []payload.WorkerStatus{status}})
+		}
 	}
 	for owner := range record.Owner(record.OwnerCount) {
 		for range 25 {
@@ -40,13 +41,24 @@ func countJobsOnSharedWorkers(t *testing.T, workerCount, kernelCount int) int {
 
 func TestKernelsOnTheSameWorkersShareOneAdmissionLimit(t *testing.T) {
 	t.Parallel()
-	checkJobCount := func(kernelCount int) error {
-		jobCount, expectedCount := countJobsOnSharedWorkers(t, 42, kernelCount), countJobsOnSharedWorkers(t, record.OwnerCount, kernelCount)
-		if jobCount > expectedCount {
-			return fmt.Errorf("%d jobs are admitted, but only %d without the workers that cannot run them", jobCount, expectedCount)
-		}
-		return nil
+	for _, kernelIndexes := range [][]int{{0}, {0, 1, 2, 3, 4, 5, 6}} {
+		kernelCount, kernelsByWorker := len(kernelIndexes), [][]int{kernelIndexes}
+		require.LessOrEqual(t, countJobsOnSharedWorkers(t, 42, kernelCount, kernelsByWorker),
+			countJobsOnSharedWorkers(t, record.OwnerCount, kernelCount, kernelsByWorker), "%d kernels", kernelCount)
 	}
-	require.NoError(t, checkJobCount(1))
-	knownbug.ExpectFailure(t, "N27-3", checkJobCount(record.OwnerCount))
+}
+
+func TestKernelsLimitEachOtherByTheirSharedSlots(t *testing.T) {
+	t.Parallel()
+	identicalCount := countJobsOnSharedWorkers(t, 42, 2, [][]int{{0, 1}, {0, 1}})
+	overlappingCount := countJobsOnSharedWorkers(t, 42, 2, [][]int{{0}, {0, 1}, {1}})
+	disjointCount := countJobsOnSharedWorkers(t, 42, 2, [][]int{{0}, {0}, {1}, {1}})
+	require.Equal(t, countJobsOnSharedWorkers(t, 42, 1, [][]int{{0}, {0}}), identicalCount)
+	require.Less(t, identicalCount, overlappingCount)
+	require.Less(t, overlappingCount, disjointCount)
+}
+
+// runSharedWorkers is a rule workload.
+func runSharedWorkers(t *testing.T, observe observer) {
+	countJobsOnSharedWorkers(t, 42, 3, [][]int{{0, 2}, {0, 1}, {1}}, observe)
 }

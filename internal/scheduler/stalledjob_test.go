@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -78,18 +77,21 @@ func TestStalledJobsRegainThreeRuns(t *testing.T) {
 	}
 }
 
-func TestStalledJobsReplaceTheRunsOfACrashedSeat(t *testing.T) {
+func TestStalledJobsReplaceTheRunsOfACrashedSeat(t *testing.T) { checkStalledJobsAfterSeatCrash(t) }
+
+// checkStalledJobsAfterSeatCrash is also a rule workload. The replacements exceed owner 0's hedge budget.
+func checkStalledJobsAfterSeatCrash(t *testing.T, observers ...observer) {
 	const costMs = 10_000
 	c := newEditedCluster(t, 14, 8, 7, func(definition *manifest.Definition) {
 		for index := range definition.Kernels {
 			definition.Kernels[index].MaxCostMs = costMs
 		}
-	})
+	}, observers...)
 	var reports []payload.InputReport
 	for range 20 {
-		require.True(t, c.isAdmitted(0, c.newRequest(0).Kernel, costMs))
-	}
-	for digest := range c.listPendingRuns() {
+		request := c.newRequest(0)
+		request.CostMs = costMs
+		digest := c.submit(c.signRequest(0, request)).NewTasks[0].RequestDigest
 		reports = append(reports, payload.InputReport{RequestDigest: digest, DurationMs: payload.MaxInputPendingMs})
 	}
 	c.apply(0, payload.Payload{InputReports: reports})
@@ -101,5 +103,5 @@ func TestStalledJobsReplaceTheRunsOfACrashedSeat(t *testing.T) {
 			incompleteJobCount++
 		}
 	}
-	knownbug.ExpectFailure(t, "N31-1", checkLimit("count of jobs without three runs on live owners", incompleteJobCount, 0))
+	require.Zero(t, incompleteJobCount, "jobs without exactly three runs on live owners")
 }

@@ -28,6 +28,8 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"invalid-entries": runInvalidEntries,
 	"user-kernel":     runUserKernel,
 	"kernel-subset":   runKernelSubset,
+	"shared-workers":  runSharedWorkers,
+	"stalled-jobs":    func(t *testing.T, observe observer) { checkStalledJobsAfterSeatCrash(t, observe) },
 	"declines":        runDeclines,
 	"small-fleet":     runSmallFleet,
 	"silent-seats":    runSilentSeats,

@@ -6,7 +6,7 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// Usage is the part of Account.Open and Account.Stalled that only a subset of the workers can run.
+// Usage is the part of Account.Open and Account.Stalled that a subset of the workers must run.
 type Usage struct{ Open, Stalled Work }
 
 // CheckSubset is Check for a fleet that has only the workers of capacity, and only the jobs of usages, by device owner.

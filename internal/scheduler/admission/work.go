@@ -20,3 +20,8 @@ func (w Work) Subtract(other Work) Work { return w.Add(other.Multiply(-1)) }
 func (w Work) Multiply(factor int64) Work {
 	return Work{w.JobCount * factor, w.CostMs * factor, w.InputBytes * factor}
 }
+
+// Divide returns w / divisor, rounded down.
+func (w Work) Divide(divisor int64) Work {
+	return Work{w.JobCount / divisor, w.CostMs / divisor, w.InputBytes / divisor}
+}

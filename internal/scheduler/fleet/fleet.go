@@ -32,6 +32,8 @@ type Group struct {
 	total Capacity
 	// offered is the same sum without loads, by the digest of each offered kernel. It has no empty entry.
 	offered map[record.Digest]Capacity
+	// slotsByOffers sums the slots of the workers with equal Worker.Kernels. It has no entry of 0.
+	slotsByOffers map[payload.KernelOffers]int64
 }
 
 // FindWorker returns the enrolled worker with id, or nil.
@@ -147,6 +149,7 @@ func (g *Group) IsSlowOutlier(w *Worker) bool {
 func (g *Group) AddWorker(w *Worker) {
 	if g.Workers == nil {
 		g.ByName, g.ByKey, g.offered = map[string]*Worker{}, map[record.PublicKey]*Worker{}, map[record.Digest]Capacity{}
+		g.slotsByOffers = map[payload.KernelOffers]int64{}
 	}
 	g.Workers = append(g.Workers, w)
 	g.ByName[w.Name] = w

@@ -18,6 +18,19 @@ func (g *Group) countOffers(w *Worker, sign int64) {
 			delete(g.offered, digest)
 		}
 	}
+	if g.slotsByOffers[w.Kernels] += sign * w.Slots; g.slotsByOffers[w.Kernels] == 0 {
+		delete(g.slotsByOffers, w.Kernels)
+	}
+}
+
+// CountSharedSlots returns the slots, at most the contracted ones, of the workers that offer both digest and otherDigest.
+func (g *Group) CountSharedSlots(digest, otherDigest *record.Digest) (slotCount int64) {
+	for offers, slots := range g.slotsByOffers {
+		if offers.Contains(digest) && offers.Contains(otherDigest) {
+			slotCount += slots
+		}
+	}
+	return min(slotCount, g.ContractedSlots)
 }
 
 // CountOffers returns the number of owners that offer the kernel with digest.
