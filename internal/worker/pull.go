@@ -121,13 +121,17 @@ func (w *worker) pullInput(t *task) {
 	}
 	count := t.pull.count
 	w.Counters.pulls.Add(1)
-	w.sender.Pull(holders[(count-1)%len(holders)], t.RequestDigest, func(err error) {
+	holderIndex := (count - 1) % len(holders)
+	w.sender.Pull(holders[holderIndex], t.RequestDigest, func(err error) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		if t.pull.count == count && count < len(holders) && (t.pull.urgent && err != nil || errors.Is(err, upload.ErrUnreachable)) {
 			t.pull.timer.Reset(0)
 		} else if err != nil && t.Relay == nil && interval >= maxPullInterval/2 {
 			w.pullFromAnyLocked(t, holders[:min(len(holders), record.VoteQuorum)])
+		} else if errors.Is(err, upload.ErrUnknownJob) && interval >= maxPullInterval/2 {
+			// A holder whose seat is down learns of no extension, so its turn would waste the whole interval.
+			w.pullFromAnyLocked(t, holders[holderIndex+1:min(len(holders), holderIndex+1+record.VoteQuorum)])
 		}
 	})
 }

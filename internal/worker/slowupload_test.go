@@ -50,6 +50,22 @@ func TestSteadySlowFrameIsAccepted(t *testing.T) {
 	})
 }
 
+// The relay gets no extension while its seat is down, so it neither pushes to an added replica nor serves its pulls.
+func TestReplicaUnknownToTheRelayPullsWithinOneInterval(t *testing.T) {
+	const maxPullInterval = 4250 * time.Millisecond // It includes the rounding to the grid.
+	for uploadDelay := time.Second; uploadDelay <= 18*time.Second; uploadDelay += time.Second {
+		workertest.RunSubtestInFakeTime(t, uploadDelay.String(), func(t *testing.T) {
+			fleet := startFleet(t, 4)
+			j := newJob(0, 100_000, fleet[0], fleet[:3]...).assignTo(fleet[:3]...)
+			j.extendTo(fleet[3], fleet[1], fleet[2])
+			time.Sleep(uploadDelay)
+			newDevice(t).requireUpload(j, fleet[0])
+			time.Sleep(maxPullInterval)
+			require.EqualValues(t, 1, fleet[3].GetStats().RunsStarted)
+		})
+	}
+}
+
 func TestSlowBodyWithoutAJobTimesOut(t *testing.T) {
 	encodePutHeader := func(digest string, inputBytes int) []byte {
 		return fmt.Appendf(nil, "PUT /v1/inputs/%s HTTP/1.1\r\nHost: worker\r\nContent-Length: %d\r\n\r\n", digest, inputBytes)
