@@ -12,4 +12,5 @@ Found by a model that wrote none of the code.
 - **Cost.** An index rebuild, a read of an older entry, a restore that overlaps and the pruning of a gap verify signatures; [N21-1](bug-n21-1-benchmark-rejects-generated-ledger.md) has the rates. Once an epoch is forgeable, a rebuild first decodes its segments one more time. Salvaging an altered segment blocks the writer while it is verified.
 - **A suspicion that did not hold.** Equal checkpoints of an unknown epoch count as a conflict, since neither copy can be verified. That leaves a warning and a `*.segment.corrupt`, but the start copies that file's other heights. A wiped seat whose peers had all pruned served every job from two overlapping archives without `epochs.json`.
 - **Open.** A forgery under retired keys is served, with a warning, if absent heights separate it from every proven entry (`TestRestoredForgeryBelowAbsentHeightsIsNotServed`). The seat has nothing that tells it from a genuine archive of one period. Treating such heights as refuted was built: it passes that test, but refuses the genuine partial archive of `TestGenuineEntriesUnderRetiredKeysAreRestored`, and after a lost index it would discard the seat's own entries below a gap. It was undone.
-  Only reasoned: `prune` could keep each deleted segment's last digest. That is a new format, and proves nothing that a release has pruned or that the seat never had. The chain is also not checked for a file that replaces an indexed one while the seat is stopped.
+  Only reasoned: `prune` could keep each deleted segment's last digest. That is a new format, and proves nothing that a release has pruned or that the seat never had.
+  Two more cases get no check, since the index covers their heights. One is a file that replaces an indexed one while the seat is stopped (`TestForgeryThatReplacesAnIndexedSegmentIsNotServed`). The other is a restore before a rotation that the seat learns of while its ledger is closed, or just before it stops (`TestForgeryIsNotServedIfTheRotationIsLearnedWhileTheLedgerIsClosed`); [N30-4](bug-n30-4-pruned-seat-serves-forgery.md) fixed that for a running ledger. Only reasoned: the index could store a fingerprint of each checked segment and the epoch of the check. A forger can keep a file's name and size, so the fingerprint needs its modification time or its whole content, and the index a new version.

@@ -186,7 +186,8 @@ func (l *Ledger) drainQueue() error {
 }
 
 // runWriter drains the queue, and syncs at most syncDelay after a change. Idle, it has no timer.
-func (l *Ledger) runWriter() {
+// It signals epochAdded for the epochs after knownEpoch.
+func (l *Ledger) runWriter(knownEpoch uint32) {
 	var syncDue <-chan time.Time
 	for err := error(nil); err == nil; {
 		select {
@@ -199,6 +200,10 @@ func (l *Ledger) runWriter() {
 				syncDue = time.After(l.limits.syncDelay)
 			}
 			err = l.runWrite(l.drainQueue)
+			if epoch := l.manifest.GetLatest().Epoch; epoch > knownEpoch {
+				knownEpoch = epoch
+				sendSignal(l.epochAdded)
+			}
 		}
 	}
 }

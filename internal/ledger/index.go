@@ -91,10 +91,8 @@ func (x *index) closeIndex(flush bool) (err error) {
 			err = x.store.writeTable(table)
 		}
 	}
-	// Segments that an operator restores into a gap or pruned heights must count as unindexed, so that they are checked.
-	if stored := x.ledger.getStored(); flush && err == nil && len(x.store.state.covered.Subtract(stored...)) > 0 {
-		x.store.state.covered = x.store.state.covered.Intersect(stored...)
-		err = x.store.writeTable(new(postingTable))
+	if flush && err == nil {
+		err = x.store.removeCoverage(x.store.state.covered.Subtract(x.ledger.getStored()...))
 	}
 	if isCorruption(err) {
 		err = nil // The next process finds the corruption again, and rebuilds.
@@ -141,6 +139,10 @@ func (x *index) writeStore(write func(*store) error) error {
 		err = errCorrupt
 	} else if err == nil {
 		err = write(current)
+	}
+	if err == nil {
+		// A table can hold heights that were pruned after they were added.
+		err = current.removeCoverage(x.ledger.ListPruned())
 	}
 	if isCorruption(err) {
 		err = x.replaceStore(err)
@@ -193,17 +195,20 @@ func (x *index) addUnindexed(heights Range) {
 func (x *index) runRebuilder() {
 	l := x.ledger
 	var checked RangeSet
+	// A new epoch can make restored heights forgeable, so they are checked again.
+	l.mutex.RLock()
+	restored := l.stored.Intersect(l.pruned...)
+	l.mutex.RUnlock()
 	for {
 		x.mutex.RLock()
 		target, unindexed, changed := x.store, x.unindexed, x.changed
 		x.mutex.RUnlock()
 		if len(unindexed) > 0 {
 			if len(unindexed.Subtract(checked...)) > 0 {
-				if err := l.removeForgedSegments(unindexed); err != nil {
-					l.stop(fmt.Errorf("checking the chain of digests in ledger %s: %w", l.directory.path, err))
+				if l.checkChain(unindexed) != nil {
 					return
 				}
-				checked = unindexed
+				checked, restored = unindexed, restored.Add(unindexed...)
 			}
 			if x.rebuildTable(target, unindexed[0]) != nil {
 				return
@@ -217,6 +222,10 @@ func (x *index) runRebuilder() {
 				return
 			}
 			checked = nil
+		case <-l.epochAdded:
+			if l.checkChain(restored) != nil {
+				return
+			}
 		case <-x.ledger.stopped:
 			return
 		}

@@ -116,6 +116,8 @@ type Ledger struct {
 	queued chan struct{}
 	// deferredReached wakes the goroutine that publishes deferred segments.
 	deferredReached chan struct{}
+	// epochAdded wakes that goroutine at the first Append or Backfill after the manifest has got a new epoch.
+	epochAdded chan struct{}
 	// stopped is closed with the first failure, or by Close. failed is closed by a failure only.
 	stopped, failed chan struct{}
 	goroutines      sync.WaitGroup
@@ -159,7 +161,7 @@ func openWithLimits(fs vfs.FS, path string, m *manifest.Manifest, options Option
 		stopped:   make(chan struct{}),
 		failed:    make(chan struct{}),
 	}
-	l.deferredReached = make(chan struct{}, 1)
+	l.deferredReached, l.epochAdded = make(chan struct{}, 1), make(chan struct{}, 1)
 	l.chunkReadSlots = make(chan struct{}, maxConcurrentChunkReads)
 	l.queueShrunk = sync.NewCond(&l.mutex)
 	l.entryCache.maxBytes, l.chunkCache.maxBytes = limits.entryCacheBytes, limits.chunkCacheBytes
@@ -176,7 +178,8 @@ func openWithLimits(fs vfs.FS, path string, m *manifest.Manifest, options Option
 	if err := l.loadState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening ledger %s: %w", path, err), l.fileLock.Close())
 	}
-	l.goroutines.Go(l.runWriter)
+	epoch := m.GetLatest().Epoch
+	l.goroutines.Go(func() { l.runWriter(epoch) })
 	l.goroutines.Go(l.index.runIndexer)
 	l.goroutines.Go(l.index.runRebuilder)
 	return l, nil

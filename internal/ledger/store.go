@@ -239,6 +239,15 @@ func (s *store) writeTable(table *postingTable) error {
 	return s.commitBatch(batch)
 }
 
+// removeCoverage durably marks heights as unindexed, so that a segment that is restored there gets its chain checked.
+func (s *store) removeCoverage(heights RangeSet) error {
+	if len(s.state.covered.Intersect(heights...)) == 0 {
+		return nil
+	}
+	s.state.covered = s.state.covered.Subtract(heights...)
+	return s.writeTable(new(postingTable))
+}
+
 // visitLists passes the lists of searched to visit, in descending order of their highest posting, until
 // visit returns false.
 func (s *store) visitLists(searched term, visit func(postings []uint64) bool) error {
