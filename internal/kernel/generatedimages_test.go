@@ -514,7 +514,7 @@ func TestDentOnAVignettedWallIsReported(t *testing.T) {
 func TestIntactVignettedWallIsJudged(t *testing.T) {
 	t.Parallel()
 	var violation error
-	for seed := range uint64(10) {
+	for seed := range uint64(64) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		verdict := judgeWall(t, random, addVignette(random, generateWall(random, 0)))
 		if require.NotEqual(t, "damaged true", verdict); verdict == "" {
