@@ -45,12 +45,10 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N26-2 | [Scale factors and offsets were ignored](bug-n26-2-scale-factors.md) | partly fixed |
 | N26-3 | [Two sensors were merged](bug-n26-3-merged-sensors.md) | partly fixed |
 | N26-5 | [A faded character under a horizontal shadow edge was dropped](bug-n26-5-horizontal-shadow.md) | partly fixed |
-| N27-3 | [Several kernels on the same few workers fail accepted jobs](bug-n27-3-kernels-share-workers.md) | open |
 | N27-4 | [`touch` failed open jobs although the vectors took less than 20 s](bug-n27-4-vector-time-bound.md) | open |
 | N29-1 | [Above a round trip of 0.5 s, a command used the old minimum cost](bug-n29-1-minimum-cost-at-long-round-trips.md) | open |
 | N30-2 | [The lease stalled five connected seats](bug-n30-2-lease-stalls-the-log.md) | partly fixed |
 | N30-3 | [A former member's address completes the lease's poll](bug-n30-3-former-member-completes-poll.md) | open |
-| N31-1 | [A stalled job's run behind a crashed seat was not replaced](bug-n31-1-stalled-job-behind-crashed-seat.md) | open |
 | O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | partly fixed |
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
 | T3 | [The scheduler's tests had weaker limits with equal shares](bug-t3-limits-with-equal-shares.md) | partly fixed |
@@ -278,6 +276,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N26-11 | [A mission start in UTC counted as a reading](bug-n26-11-trailing-year.md) | fixed |
 | N27-1 | [A seat's restart lost the inputs of jobs that had ended while its workers were down](bug-n27-1-pending-ends.md) | fixed |
 | N27-2 | [A worker that crashed with its seat stayed the relay](bug-n27-2-relay-down-with-its-seat.md) | fixed |
+| N27-3 | [Several kernels on the same few workers failed accepted jobs](bug-n27-3-kernels-share-workers.md) | fixed |
 | N27-5 | [A hard link during a worker's first vectors withdrew the kernel](bug-n27-5-link-during-first-test.md) | fixed |
 | N28-1 | [The Go verifier took a minute to refuse an oversized file](bug-n28-1-repeated-epoch-proofs-key.md) | fixed |
 | N28-2 | [`manifest submit` failed for an amendment that had been enacted](bug-n28-2-concurrent-submit.md) | fixed |
@@ -291,6 +290,8 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N29-5 | [A process that had lost its link repeated the archived job of a copy](bug-n29-5-job-on-dead-connection-runs-twice.md) | fixed |
 | N29-6 | [A link outage made a search give up early](bug-n29-6-search-gives-up-after-outage.md) | fixed |
 | N30-1 | [A forged epoch proof preceded those of distant seats](bug-n30-1-forged-proof-precedes-distant-seats.md) | fixed |
+| N30-4 | [A fully pruned seat served a restored forgery that contradicts the epoch's proof](bug-n30-4-pruned-seat-serves-forgery.md) | fixed |
+| N31-1 | [A stalled job's run behind a crashed seat was not replaced](bug-n31-1-stalled-job-behind-crashed-seat.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |
