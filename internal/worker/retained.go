@@ -20,6 +20,8 @@ const (
 	maxIdleTicks       = 6
 	minIdleChargeBytes = 256 << 10
 	idleMemoryDivisor  = 4
+	// A draining relay pulls for maxDrainIdleTicks without a transfer, which covers two rounds of a job's replicas.
+	maxDrainIdleTicks = 24
 )
 
 // retention is the state of a task in worker.retainedTasks.
@@ -87,7 +89,8 @@ func (w *worker) chargeIdleTaskLocked(t *task) bool {
 // countActiveRetainedTasksLocked counts the retained tasks that a drain waits for.
 func (w *worker) countActiveRetainedTasksLocked() (count int) {
 	for _, t := range w.retainedTasks {
-		if t.retention.idleTickCount < maxIdleTicks || t.hasRetainedTransfer() {
+		state := &t.retention
+		if state.idleTickCount < maxIdleTicks || t.hasRetainedTransfer() || len(state.holders) > 0 && state.idleTickCount < maxDrainIdleTicks {
 			count++
 		}
 	}

@@ -90,11 +90,8 @@ func (d *Dispatcher) sendPendingEndsLocked(state *scheduler.Scheduler, workers [
 	d.flushUrgentLocked()
 }
 
-// requeueEndsLocked follows the loss of l, whose worker may not have finished its pulls. A drain waits for those.
+// requeueEndsLocked follows the loss of l, whose worker may not have finished its pulls, even in a drain.
 func (d *Dispatcher) requeueEndsLocked(l *link) {
-	d.pendingEnds = slices.DeleteFunc(d.pendingEnds, func(end *pendingEnd) bool {
-		return end.link == l && l.status.Draining && end.isReceived()
-	})
 	for _, end := range d.pendingEnds {
 		if end.link == l {
 			end.link = nil

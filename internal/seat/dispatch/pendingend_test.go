@@ -98,6 +98,41 @@ func TestInputIsKeptAlthoughTheReturningWorkerCrashesDuringItsPull(t *testing.T)
 	})
 }
 
+func TestInputIsKeptAlthoughTheReturningWorkerDrainsDuringItsPull(t *testing.T) {
+	runForEachOwnWorker(t, func(t *testing.T, c siteCluster, index int) {
+		c.killOwnWorkers()
+		_, ack := c.runDirectJob()
+		first := c.ownWorkers[index]
+		first.Network.LimitReadRate(2_500) // The transfer outlasts the drain's timeout.
+		first.Start(t)
+		workertest.WaitUntil(t, "worker pulls", func() bool { return first.GetStats().Pulls > 0 })
+		<-first.Drain()
+		c.ownWorkers[1-index].Start(t)
+		require.NoError(t, c.kept.checkOneCopy(t, ack))
+	})
+}
+
+func TestDrainWaitsForAnUnansweredPull(t *testing.T) {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startSiteCluster(t)
+		c.killOwnWorkers()
+		_, ack := c.runDirectJob()
+		for _, replica := range c.workers[1:] {
+			replica.Network.PauseAfter(1)
+		}
+		relay := c.ownWorkers[0]
+		relay.Start(t)
+		workertest.WaitUntil(t, "relay pulls", func() bool { return relay.GetStats().Pulls > 0 })
+		stopped := relay.Drain()
+		time.Sleep(5 * time.Second)
+		for _, replica := range c.workers[1:] {
+			replica.Network.Resume()
+		}
+		<-stopped
+		require.NoError(t, c.kept.checkOneCopy(t, ack))
+	})
+}
+
 func TestReplicaServesAnEndedJobOnlyToWorkersOfItsOwner(t *testing.T) {
 	workertest.RunInFakeTime(t, func(t *testing.T) {
 		c := startSiteCluster(t)
