@@ -18,6 +18,13 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+const (
+	// epochSwitchDelay is how long a quorum may still report an epoch that one seat has ended.
+	epochSwitchDelay = 2 * time.Second
+	// seatRestartTimeout is how long a failed proposal waits for a quorum of seats to answer.
+	seatRestartTimeout = 15 * time.Second
+)
+
 type enactOptions struct {
 	configPath     string
 	timeout        time.Duration
@@ -66,13 +73,31 @@ func (o *enactOptions) run(ctx context.Context, out *console, paths []string) er
 		}
 		// A later proposal can fail just because the seats are switching.
 		if err != nil && proposalTime.IsZero() {
-			// Another command may have enacted the epoch since the last poll.
-			if epochs.PollSeats(ctx, m); m.FindEpoch(epoch) != nil {
+			if waitForConcurrentEnactment(ctx, func() (int, bool) {
+				answerCount := len(epochs.PollSeats(ctx, m))
+				return answerCount, m.FindEpoch(epoch) != nil
+			}) {
 				return reportEnactment(out, m.FindEpoch(epoch), draft)
 			}
 			return err
 		}
 		proposalTime = time.Now()
+	}
+}
+
+// waitForConcurrentEnactment follows a failed first proposal, and reports whether another command has enacted the epoch.
+// Seats fail requests while they switch epochs, and answer no poll while they execute a staged binary.
+func waitForConcurrentEnactment(ctx context.Context, pollSeats func() (answerCount int, isEnacted bool)) bool {
+	for startTime := time.Now(); ; {
+		elapsed := time.Since(startTime)
+		answerCount, isEnacted := pollSeats()
+		if isEnacted {
+			return true
+		}
+		isConclusive := answerCount >= record.Quorum && elapsed >= epochSwitchDelay
+		if isConclusive || elapsed >= seatRestartTimeout || !precisetimer.SleepUnlessCanceled(ctx, seatPollInterval) {
+			return false
+		}
 	}
 }
 
