@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/provision"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 func TestFirstAmendmentShowsTheAddressesThatItEnacts(t *testing.T) {
@@ -34,6 +36,12 @@ func TestFirstAmendmentShowsTheAddressesThatItEnacts(t *testing.T) {
 	require.Contains(t, describeDraft(amended.Manifest), "changes nothing")
 }
 
+func generatePublicKey(t *testing.T) record.PublicKey {
+	publicKey, _, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	return record.PublicKey(publicKey)
+}
+
 func TestSignerRefusesThePrivateAddressOfAFirstAmendment(t *testing.T) {
 	const private, moved = "10.9.8.7:7000", "seat.example:7000"
 	published := testconsortium.New().Manifest
@@ -46,6 +54,8 @@ func TestSignerRefusesThePrivateAddressOfAFirstAmendment(t *testing.T) {
 		lacksRecord                    bool
 		editedAddress, acceptedAddress string
 		expectedError                  string
+		// successorName replaces the name of owner 2 in the draft.
+		successorName string
 	}{
 		"equal copies":             {drafterCopy: published, lacksRecord: true},
 		"private address":          {drafterCopy: edited, expectedError: "the draft has " + private + ", your manifest file has"},
@@ -55,6 +65,7 @@ func TestSignerRefusesThePrivateAddressOfAFirstAmendment(t *testing.T) {
 		"accepted address":         {drafterCopy: edited, acceptedAddress: private},
 		"another accepted address": {drafterCopy: edited, acceptedAddress: moved, expectedError: "nothing was signed"},
 		"move":                     {drafterCopy: published, editedAddress: moved, signer: 2},
+		"replaced owner":           {drafterCopy: edited, successorName: "successor"},
 		"later amendment":          {drafterCopy: amended.Manifest, lacksRecord: true, signer: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -66,7 +77,11 @@ func TestSignerRefusesThePrivateAddressOfAFirstAmendment(t *testing.T) {
 			encodedKey, err := x509.MarshalPKCS8PrivateKey(testconsortium.FindKey(signer.RootKey))
 			require.NoError(t, err)
 			require.NoError(t, os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600))
-			draft, err := config.NewDraft(test.drafterCopy, test.drafterCopy.Definition, testconsortium.ExpiryTime)
+			definition := test.drafterCopy.Definition
+			if successor := &definition.Owners[2]; test.successorName != "" {
+				successor.Name, successor.RootKey, successor.SeatSigningKey, successor.SeatTLSKey = test.successorName, generatePublicKey(t), generatePublicKey(t), generatePublicKey(t)
+			}
+			draft, err := config.NewDraft(test.drafterCopy, definition, testconsortium.ExpiryTime)
 			require.NoError(t, err)
 			if !test.lacksRecord {
 				draft.RecordAddresses()

@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/config"
 )
 
 // requireCommonAddresses drafts the first amendment from a manifest file that names each seat by a local alias.
@@ -12,6 +15,14 @@ func requireCommonAddresses(drafter *testOwner) {
 	drafter.writeFile("private.toml", []byte(strings.ReplaceAll(drafter.readFile("consortium.toml"), "'127.0.0.1:", "'localhost:")))
 	require.Contains(drafter.t, drafter.run(0, "manifest amend --manifest private.toml --output draft.toml").stdout, "your manifest file has localhost:")
 	require.NotContains(drafter.t, drafter.readFile("draft.toml"), "localhost")
+
+	// A signer accepts an edited address only if "manifest amend" has recorded the drafted ones.
+	m, err := config.LoadManifest(filepath.Join(drafter.directory, "consortium.toml"))
+	require.NoError(drafter.t, err)
+	draft, err := config.LoadDraft(filepath.Join(drafter.directory, "draft.toml"), m)
+	require.NoError(drafter.t, err)
+	require.True(drafter.t, draft.IsAddressEdited("seat.example:7000"))
+	require.False(drafter.t, draft.IsAddressEdited(draft.Next.Owners[0].SeatAddress))
 }
 
 func TestDraftOfAPrivateManifestIsEnactedOnceTheSeatIsReady(t *testing.T) {

@@ -159,7 +159,8 @@ func fillUserKernel(t *testing.T, workerCount int, costMs uint32, observers ...o
 func (c *cluster) isAdmitted(owner record.Owner, kernelName string, costMs uint32) bool {
 	request := c.newRequest(owner)
 	request.Kernel, request.CostMs = kernelName, costMs
-	return len(c.apply(owner, payload.Payload{Submissions: []payload.Submission{c.signRequest(owner, request)}}).Skips) == 0
+	result := c.apply(owner, payload.Payload{Submissions: []payload.Submission{c.signRequest(owner, request)}})
+	return len(result.Skips) == 0 && len(result.NewTasks) > 0
 }
 
 func TestWorkersWithoutAKernelAdmitNoneOfItsJobs(t *testing.T) {
