@@ -63,6 +63,17 @@ func TestFreshReaderRejectsOneSeatsForgeryUnderRetiredKeys(t *testing.T) {
 	})
 }
 
+func TestFreshReaderBesidePausedSeatsUsesTheProofThatItHasReceived(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		id, reader := f.runJob(f.newDevice(f.client, 0, "camera"), f.newJob()).JobID, f.enroll(0, record.RoleReader, "analyst")
+		honest := faults{LacksJobs: true, EpochProofs: amendManifest(retireAllSigningKeys)}
+		f.applyScenario(seatScenario{faults: honest, link: deviceapitest.Link{Delay: 10 * time.Millisecond}}, 1, 2, 3)
+		f.applyScenario(seatScenario{link: deviceapitest.Link{Paused: true}}, 4, 5, 6)
+		_, err := f.newClientOf(f.CopyFoundingManifest(), f.Network).GetJob(f.newContext(time.Minute), reader, id, client.ReadOptions{})
+		require.ErrorIs(t, err, client.ErrInconclusive)
+	})
+}
+
 func TestFreshDeviceRejectsOneSeatsForgeryUnderRetiredKeys(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.applyScenario(seatScenario{faults: faults{EpochProofs: amendManifest(retireAllSigningKeys)}, link: deviceapitest.Link{Delay: 100 * time.Millisecond}}, 1, 2, 3, 4, 5, 6)

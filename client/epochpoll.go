@@ -93,6 +93,14 @@ func (c *Client) confirmEpoch(ctx context.Context) error {
 	if !c.startEpochPoll(epochPollTimeout).waitUntilDone(ctx) {
 		return ctx.Err()
 	}
+	// A proof that the poll has received, but not yet adopted, may retire the keys of the answer.
+	if download := c.getEpochDownload(); download != nil {
+		select {
+		case <-download.run.Done():
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 	c.epochValidUntil.Store(int64(c.getTime() + maxEpochAge))
 	return nil
 }

@@ -77,7 +77,6 @@ func (c Client) ServeProofs(ctx context.Context, conn *transport.Conn, own Hello
 
 func (c Client) reviewOffer(ctx context.Context, result exchange) {
 	if result.offered.GetLatest().Epoch > c.Manifest.GetLatest().Epoch {
-		c.Network = silenceLimitingNetwork{c.Network}
 		c.newPoll(0, result).run(ctx)
 	}
 }
@@ -97,6 +96,7 @@ func (c Client) pollUntilLatest(ctx context.Context, grace time.Duration) *poll 
 	current := c.newPoll(grace)
 	for current.run(ctx); current.known != c.Manifest.GetLatest(); current.run(ctx) {
 		current = c.newPoll(grace)
+		current.followsAdoption = true
 	}
 	return current
 }

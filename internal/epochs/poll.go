@@ -5,10 +5,12 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -21,6 +23,8 @@ const (
 	pollTimeout = 8 * time.Second
 	// quorumGrace is how long PollSeats waits for further seats after record.Quorum have answered.
 	quorumGrace = 300 * time.Millisecond
+	// redialInterval separates a seat's dials of a peer that may be restarting.
+	redialInterval = 250 * time.Millisecond
 )
 
 // poll is one round of exchanges with all known addresses.
@@ -33,10 +37,12 @@ type poll struct {
 	// seats maps each dialed address to its seat.
 	seats     map[string]record.Owner
 	exchanges []exchange
+	// followsAdoption is true if the previous poll has adopted a proof.
+	followsAdoption bool
 }
 
 func (c Client) newPoll(grace time.Duration, exchanges ...exchange) *poll {
-	return &poll{c, c.Manifest.GetLatest(), grace, map[string]record.Owner{}, exchanges}
+	return &poll{client: c, known: c.Manifest.GetLatest(), grace: grace, seats: map[string]record.Owner{}, exchanges: exchanges}
 }
 
 // run also tries the founding manifest's addresses, which a user can edit if all seats have moved, and those in new proofs.
@@ -45,13 +51,28 @@ func (p *poll) run(parent context.Context) {
 	defer group.Wait()
 	ctx, cancel := context.WithTimeout(parent, pollTimeout)
 	defer cancel()
+	uninformed, markInformed := context.WithCancel(ctx)
+	defer markInformed()
+	client := p.client
+	client.Network = silenceLimitingNetwork{client.Network, uninformed.Done()}
+	var firstDialCount atomic.Int32
+	exchangeProofs := func(address string) exchange {
+		result := client.dialAndExchange(ctx, address)
+		firstDialCount.Add(-1)
+		// While a seat waits for silent peers, others may return.
+		for len(client.ownSeats) > 0 && result.Key == (record.PublicKey{}) && firstDialCount.Load() > 0 && precisetimer.SleepUnlessCanceled(uninformed, redialInterval) {
+			result = client.dialAndExchange(ctx, address)
+		}
+		return result
+	}
 	results, pendingCount, startTime := make(chan exchange), 0, time.Now()
 	dialSeats := func(m *manifest.Manifest) {
 		for seat, owner := range m.Owners {
 			if _, isDialed := p.seats[owner.SeatAddress]; !isDialed {
 				p.seats[owner.SeatAddress] = record.Owner(seat)
 				pendingCount++
-				group.Go(func() { results <- p.client.dialAndExchange(ctx, owner.SeatAddress) })
+				firstDialCount.Add(1)
+				group.Go(func() { results <- exchangeProofs(owner.SeatAddress) })
 			}
 		}
 	}
@@ -66,6 +87,9 @@ func (p *poll) run(parent context.Context) {
 		if pendingCount == 0 {
 			break
 		}
+		if p.isInformed() {
+			markInformed()
+		}
 		endTime = p.computeEndTime(time.Since(startTime), endTime)
 		timer.Reset(endTime - time.Since(startTime))
 		p.exchanges = append(p.exchanges, <-results)
@@ -74,6 +98,13 @@ func (p *poll) run(parent context.Context) {
 	if !errors.Is(parent.Err(), context.Canceled) {
 		p.adoptProofs()
 	}
+}
+
+// isInformed reports whether the poll may give up on silent seats: it has a new proof, or is a seat's and has an
+// honest peer's answer.
+func (p *poll) isInformed() bool {
+	ownCount := len(p.client.ownSeats)
+	return p.followsAdoption || len(p.listCandidates(p.known)) > 0 || ownCount > 0 && p.countAnswers()-ownCount > record.MaxFaultyOwners
 }
 
 // computeEndTime returns when the poll stops waiting. All three times count from its start.

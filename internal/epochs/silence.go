@@ -12,7 +12,11 @@ import (
 const silenceTimeout = 1500 * time.Millisecond
 
 // silenceLimitingNetwork tells a paused seat from a distant one: the host of the first accepts a connection at once.
-type silenceLimitingNetwork struct{ transport.Network }
+type silenceLimitingNetwork struct {
+	transport.Network
+	// limitEnabled must be closed eventually. No connection is closed before that.
+	limitEnabled <-chan struct{}
+}
 
 // Dial implements transport.Network.
 func (n silenceLimitingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
@@ -21,7 +25,13 @@ func (n silenceLimitingNetwork) Dial(ctx context.Context, address string) (net.C
 	if err != nil {
 		return nil, err
 	}
-	return &silenceLimitedConn{conn, time.AfterFunc(silenceTimeout+2*time.Since(startTime), func() { _ = conn.Close() })}, nil
+	silence, endSilence := context.WithCancel(context.Background())
+	time.AfterFunc(silenceTimeout+2*time.Since(startTime), func() {
+		if <-n.limitEnabled; silence.Err() == nil {
+			_ = conn.Close()
+		}
+	})
+	return &silenceLimitedConn{conn, endSilence}, nil
 }
 
 // GetRoundTrip keeps the timeouts of the wrapped network.
@@ -31,10 +41,10 @@ func (n silenceLimitingNetwork) GetRoundTrip() time.Duration {
 
 type silenceLimitedConn struct {
 	net.Conn
-	closeTimer *time.Timer
+	endSilence func()
 }
 
 func (c *silenceLimitedConn) Read(buffer []byte) (int, error) {
-	defer c.closeTimer.Stop()
+	defer c.endSilence()
 	return c.Conn.Read(buffer)
 }

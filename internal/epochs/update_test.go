@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,6 +26,9 @@ type link struct {
 	roundTrip time.Duration
 	// isPaused lets no write arrive.
 	isPaused bool
+	// firstWriteDelay is a pause of the seat, or the round trip behind a proxy.
+	firstWriteDelay time.Duration
+	isRefused       bool
 }
 
 type delayingNetwork struct {
@@ -35,6 +39,9 @@ type delayingNetwork struct {
 
 func (n delayingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	seatLink := n.getLink(n.seats[address])
+	if seatLink.isRefused {
+		return nil, syscall.ECONNREFUSED
+	}
 	if !precisetimer.SleepUnlessCanceled(ctx, seatLink.roundTrip) {
 		return nil, ctx.Err()
 	}
@@ -57,7 +64,9 @@ type delayedConn struct {
 func (c *delayedConn) Write(data []byte) (int, error) {
 	if c.isPaused {
 		<-c.closed.Done()
-	} else if c.writeCount.Add(1) <= 2 {
+	} else if writeCount := c.writeCount.Add(1); writeCount == 1 {
+		precisetimer.SleepUnlessCanceled(c.closed, c.roundTrip+c.firstWriteDelay)
+	} else if writeCount == 2 {
 		precisetimer.SleepUnlessCanceled(c.closed, c.roundTrip)
 	}
 	return c.Conn.Write(data)
@@ -117,6 +126,45 @@ func TestUpdateWaitsForHonestSeatsAtThreeRoundTripsOfTwoSeconds(t *testing.T) {
 		require.Error(t, err, "an interrupted update proves nothing")
 		require.True(t, updateEpochs(t, client))
 		require.EqualValues(t, 1, client.Manifest.GetLatest().Epoch)
+	})
+}
+
+func TestUpdateWaitsForSilentSeatsUntilAnHonestOneHasAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		consortium, _ := startDistantSeats(t, record.MaxFaultyOwners, enactAfterHeight(10))
+		client := newDelayedClient(consortium, func(seat record.Owner) link {
+			if seat < record.MaxFaultyOwners || seat == 6 {
+				return link{}
+			}
+			return link{firstWriteDelay: 6 * time.Second}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := client.UpdateEpochs(ctx, 6)
+		require.Error(t, err, "an expired update proves nothing")
+		updateEpochs(t, client)
+		require.EqualValues(t, 1, client.Manifest.GetLatest().Epoch)
+	})
+}
+
+func TestUpdateBesidePausedSeatsNoticesRestartedOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		consortium, startTime := deviceapitest.Start(t), time.Now()
+		updateEpochs(t, newDelayedClient(consortium, func(seat record.Owner) link {
+			return link{isPaused: seat < 2, isRefused: seat >= 2 && time.Since(startTime) < time.Second}
+		}))
+		require.Less(t, time.Since(startTime), 2*time.Second)
+	})
+}
+
+func TestPollThatHasAProofWaitsLittleForPausedSeats(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		consortium, _ := startDistantSeats(t, 3, enactAfterHeight(10))
+		startTime := time.Now()
+		client := newDelayedClient(consortium, func(seat record.Owner) link { return link{isPaused: seat < 3} })
+		client.PollSeats(t.Context())
+		require.EqualValues(t, 1, client.Manifest.GetLatest().Epoch)
+		require.Less(t, time.Since(startTime), 4*time.Second)
 	})
 }
 
