@@ -292,6 +292,8 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N30-1 | [A forged epoch proof preceded those of distant seats](bug-n30-1-forged-proof-precedes-distant-seats.md) | fixed |
 | N30-4 | [A fully pruned seat served a restored forgery that contradicts the epoch's proof](bug-n30-4-pruned-seat-serves-forgery.md) | fixed |
 | N31-1 | [A stalled job's run behind a crashed seat was not replaced](bug-n31-1-stalled-job-behind-crashed-seat.md) | fixed |
+| N32-1 | [SIGTERM on a worker with unfinished pulls lost inputs](bug-n32-1-drain-drops-pending-ends.md) | fixed |
+| N32-2 | [Concurrent `manifest submit` of an upgrade failed although it was enacted](bug-n32-2-concurrent-upgrade-submit.md) | fixed |
 | N33-1 | [A reader accepted a forgery although it had received the rotation's proof](bug-n33-1-reader-ignores-received-proof.md) | fixed |
 | N33-2 | [An amendment cost 16 to 18 s beside paused seats](bug-n33-2-amendment-beside-paused-seats.md) | fixed |
 | N33-3 | [A pause of the honest seats let a returning seat follow the retired keys](bug-n33-3-short-pause-grants-lease.md) | fixed |
