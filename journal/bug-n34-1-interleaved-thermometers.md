@@ -1,10 +1,12 @@
 # N34-1: interleaved thermometers under `Measured by` are merged
 
-State: open
+State: partly fixed
 
 Found by a model that wrote none of the code.
 
 - **Symptom.** `Reefer controller` at 6.6 with `Handheld gun` at 8.9 in every fourth row is certified as one series with 6 excursions (KERN-8).
 - **Cause.** The fix of N26-7 stopped taking lowercase names for devices, and `checkSeries` needs a resumption in over half of the rows, or steps of 3 degrees.
-- **Attempts.** None.
-- **Test.** `TestNotesAndColumnsAreClassified` (expected failure).
+- **Fix.** `hasSpotChecks` rejects such a column if the readings resume an earlier level at 3 or more changes and at over half of them, and the mean step at a change is at least 3 times that elsewhere. Two names with a word for an instrument, such as `gun` or `display`, are rejected whatever the readings.
+- **Open.** A single spot check below 3 degrees, or noisy readings, with thermometers in unknown words. Restoring the lowercase rule would bring back N26-7 (reasoned, not built).
+- **Cost.** People whose readings differ in that way need `temperature_column`.
+- **Test.** `TestSpotChecksByASecondSensorAreRejected`. The remainder is an expected failure in `TestNotesAndColumnsAreClassified`.

@@ -1,10 +1,12 @@
 # N34-6: labeled temperatures count as adjustments
 
-State: open
+State: partly fixed
 
 Found by a model that wrote none of the code.
 
 - **Symptom.** `Evaporator temperature,-2.5`, `Initial temperature,4.1` and `Avocado pulp temp,5.5` reject a log (KERN-7). `temperature_column` overrides it.
 - **Cause.** `isOtherTemperature` needs every word of the label to be known.
-- **Attempts.** None.
-- **Test.** `TestNotesAndColumnsAreClassified` (expected failure).
+- **Fix.** `temperatureSubjectWords` has the parts of a refrigeration unit and more qualifiers, and `goodsTerms` more produce.
+- **Open.** A label with an unknown word, such as `Lychee pulp temp`. Accepting it by its form would also accept `Ice bath temperature,2.5` (N26-2; reasoned, not built).
+- **Cost.** None measured.
+- **Test.** `TestSummariesDatesAndLocationsAreIgnored`. The remainder is an expected failure in `TestNotesAndColumnsAreClassified`.

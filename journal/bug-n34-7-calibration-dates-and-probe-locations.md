@@ -1,10 +1,12 @@
 # N34-7: calibration dates with a month's name and probe locations reject a log
 
-State: open
+State: partly fixed
 
 Found by a model that wrote none of the code.
 
 - **Symptom.** `Calibration,Jan 2026`, `Probe,Chest freezer` and `Sensor,Evaporator inlet` "may mark readings as invalid" (KERN-7). `temperature_column` overrides it.
 - **Cause.** `describesProbe` knew no abbreviated months, no quoted dates and few modifiers.
-- **Attempts.** None.
-- **Test.** `TestNotesAndColumnsAreClassified` (expected failure).
+- **Fix.** `timeRemnantPattern` removes a date with a month's full name, and `probeDescriptionWords` has abbreviated months and more locations.
+- **Open.** A location with an unknown word, such as `Temperature record for staff fridge`. Adding `staff` was built and undone, because it also allows `Probe,With staff`. Accepting it by its form would bring back N26-1 (reasoned, not built).
+- **Cost.** None measured.
+- **Test.** `TestSummariesDatesAndLocationsAreIgnored`. The remainder is an expected failure in `TestNotesAndColumnsAreClassified`.

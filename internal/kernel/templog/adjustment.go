@@ -66,6 +66,12 @@ func mayNameAdjustment(label []string) bool {
 	return possibleAdjustmentWords.matchAny(label) && !unadjustedSubjectWords.matchAny(label) && !isApplied(label)
 }
 
+// isDeviationSummary reports whether label and the unsigned number describe excursions, as "Max deviation,1.9" does.
+func isDeviationSummary(label []string, number string) bool {
+	qualifiers := slices.DeleteFunc(slices.Clone(label), func(word string) bool { return deviationWords.words[word] })
+	return len(qualifiers) > 0 && deviationSummaryWords.matchAll(qualifiers) && isDigit(number[0])
+}
+
 // isClockOffset reports whether the row gives an error of the clock in the form of a time of day, as "Clock offset,00:45:00" does.
 func (n note) isClockOffset() bool {
 	key, value := splitKeyValue(n.removeTimes())
@@ -74,10 +80,20 @@ func (n note) isClockOffset() bool {
 		return false
 	}
 	isInterval := slices.Contains(label, "delta") && hasWordPrefix(key, "sampl", "log", "record") && !hasWordPrefix(key, "logger", "recorder")
-	isInstant := periodWords.matchAny(label[:1]) || (label[0] == "time" && label[1] == "of") || isParticiple(label[1]) || isParticiple(label[len(label)-1]) || datePattern.MatchString(n.text)
+	isInstant := namesInstant(label) || datePattern.MatchString(n.text)
 	isNegligible := slices.Contains(label, "drift") && secondsPattern.MatchString(n.text)
 	return (isAdjustment(label) || differenceWords.matchAny(label)) && !isZoneLabel(label) && !isInterval && !isInstant && !isNegligible &&
 		strings.ContainsAny(n.text, digits[1:])
+}
+
+// namesInstant reports whether label, which has at least two words, names the time of an event, as "Clock adjusted" and
+// "Time of shift" do. "Clock measured offset" and "Time of day offset" name an amount.
+func namesInstant(label []string) bool {
+	nouns := slices.DeleteFunc(slices.Clone(label), isParticiple)
+	namesAmount := adjustmentWords.matchAny(nouns) || differenceWords.matchAny(nouns)
+	isWorkShift := label[len(label)-2] == "shift" && hasWordPrefix(label[len(label)-1], "start", "end", "begin", "began")
+	return periodWords.matchAny(label[:1]) || (label[0] == "time" && label[1] == "of" && getCell(label, 2) != "day") || isWorkShift ||
+		(!namesAmount && (isParticiple(label[1]) || isParticiple(label[len(label)-1])))
 }
 
 func rejectAdjustment(source location) error {
@@ -198,7 +214,7 @@ func (o *Options) checkLabeledNumber(source location, label []string, number str
 		return nil
 	case isAdjustment(label):
 		return rejectAdjustment(source)
-	case o.TemperatureColumn == "" && (mayNameAdjustment(label) || (mayBeAdjustment(label, number) && !explainsNumber(label, number))):
+	case o.TemperatureColumn == "" && ((mayNameAdjustment(label) && !isDeviationSummary(label, number)) || (mayBeAdjustment(label, number) && !explainsNumber(label, number))):
 		return rejectPossibleAdjustment(source)
 	default:
 		return nil

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/kaldmark-port/tallyport/internal/kernel/templog"
 	"github.com/kaldmark-port/tallyport/internal/knownbug"
 )
@@ -31,18 +33,74 @@ func checkClassification(t *testing.T, input string, isValid bool) error {
 	}
 }
 
+func TestSpotChecksByASecondSensorAreRejected(t *testing.T) {
+	t.Parallel()
+	for _, form := range splitForms("Reefer controller|Handheld gun / reefer display|pulp check / IR gun|core needle / Testo|Ebro") {
+		first, second, _ := strings.Cut(form, "|")
+		input := formatCyclicLog("Measured by", "6.6 6.7 6.5 8.9", strings.Repeat(first+"|", 3)+second)
+		_, err := parseLog(t, input, templog.Options{})
+		assert.ErrorContains(t, err, "export one sensor", form)
+		_, err = parseLog(t, input, templog.Options{TemperatureColumn: "2"})
+		assert.NoError(t, err, form)
+	}
+	assert.NoError(t, checkClassification(t, formatLog("Measured by", "6.6 6.7 8.9 8.8", "Reefer controller|Handheld gun"), false))
+	assert.NoError(t, checkClassification(t, formatCyclicLog("Measured by", "4.1 5.2 4.3 5.4", "Anna|Anna|Anna|Tom"), true))
+}
+
+func TestDelayIsAStageOnlyAfterAnotherStage(t *testing.T) {
+	t.Parallel()
+	for _, state := range splitForms("Delay / In delay / Waiting for mission") {
+		_, err := parseLog(t, formatLog("Trip status", startDelayTemperatures, state+"|Recording"), templog.Options{})
+		assert.ErrorContains(t, err, "may mark readings as invalid", state)
+	}
+	for _, state := range splitForms("Delayed / Waiting at customs") {
+		checkEqualReadings(t, formatLog("Trip status", faultyTemperatures, "In transit|"+state), faultyTemperatures)
+	}
+	checkEqualReadings(t, formatLog("Trip status", startDelayTemperatures, "Awaiting pickup|In transit"), startDelayTemperatures)
+}
+
+func TestClockOffsetsAndProbeFaultsInKnownWordsAreRejected(t *testing.T) {
+	t.Parallel()
+	for _, row := range splitForms(`Time of day offset,01:00 / Time of day correction,01:00 / Clock measured offset,00:45:00 / Clock offset measured,00:45:00
+		RTC battery,0.0V / RTC battery,900 mV / RTC battery,0% / Calibration status,Due -30 days / Probe,On dock / Probe,At gate / Probe,With staff
+		Digital probe channel 1,Open / Deviation,2 / Max deviation,-1.9 / Max sensor deviation,1.9 / Calibration,Expired Jan 2026`) {
+		_, err := parseLog(t, formatNoteLog(row), templog.Options{})
+		assert.ErrorContains(t, err, "line 1: ", row)
+	}
+}
+
+func TestSummariesDatesAndLocationsAreIgnored(t *testing.T) {
+	t.Parallel()
+	for _, row := range splitForms(`Écart type,0.52 / Max deviation,1.9 / Deviation limit,2 / Deviation count,1 / Antall avvik,1 / Deviation No,1042 / Division,3
+		Scale ticket,48213 / Time shift start,06:00 / Evaporator temperature,-2.5 / Initial temperature,4.1 / Recommended temperature,4.0
+		Stuffing temperature,3.5 / Declared temperature,-18 / Avocado pulp temp,5.5 / Calibration date,"January 10, 2026" / Calibration,Jan 2026
+		Probe,Chest freezer / Probe,Blast freezer / Sensor,Evaporator inlet / Probe,On pallet 3 / Temperature data for avocado shipment
+		RTC battery,3000 mV / Sensor 2,Disabled / Mission Start:  Mon Jun 15 08:00:00 UTC 2026,,`) {
+		checkEqualReadings(t, formatNoteLog(row), excursionTemperatures)
+	}
+}
+
+func TestUnusedChannelIsIgnoredInOrdinaryLayouts(t *testing.T) {
+	t.Parallel()
+	for input, isValid := range map[string]bool{
+		"No.,Time,Temperature (°C)\n1,2026-06-15 08:00,4.1\n":               true,
+		"Time,CH1 Temperature SN 40213 (°C)\n2026-06-15 08:00,4.1\n":        true,
+		"No.,Time,Humidity,Temperature (°C)\n1,2026-06-15 08:00,45.5,4.1\n": false,
+		"No.,Time,CH02 Temperature (°C)\n1,2026-06-15 08:00,4.1\n":          false,
+	} {
+		assert.NoError(t, checkClassification(t, "Channel 2,Not connected\n"+input, isValid), input)
+	}
+}
+
 func TestNotesAndColumnsAreClassified(t *testing.T) {
 	t.Parallel()
 	for _, testCase := range []struct {
 		bugID, input string
 		isValid      bool
 	}{
-		{"N34-1", formatCyclicLog("Measured by", "6.6 6.7 6.5 8.9", "reefer display|reefer display|reefer display|pulp check"), false},
-		{"N34-2", formatLog("Trip status", startDelayTemperatures, "Delay|Recording"), false},
-		{"N34-3", formatNoteLog("Time of day offset,01:00"), false},
+		{"N34-1", formatLog("Measured by", "6.6 6.7 8.9 6.5 6.6", "blue fluke|blue fluke|red ebro|blue fluke|blue fluke"), false},
 		{"N34-4", formatLog("Recorded by", "4.1 4.9 4.2 5.0 4.3 4.8 4.1 4.4 5.2 4.5 5.1 4.3 4.9 4.2", strings.Repeat("Anna Berg|Tom Lie|", 6)+"Anna Berg|Tom Lie"), true},
-		{"N34-5", formatNoteLog("Max deviation,1.9"), true},
-		{"N34-6", formatNoteLog("Avocado pulp temp,5.5"), true},
+		{"N34-6", formatNoteLog("Lychee pulp temp,5.5"), true},
 		{"N34-7", formatNoteLog("Temperature record for staff fridge"), true},
 		{"N34-8", formatLog("Calibration", excursionTemperatures, "CERT-1042"), true},
 		{"N34-9", formatNoteLog("External probe,Not connected"), true},

@@ -20,7 +20,7 @@ const (
 var (
 	datePattern = regexp.MustCompile(`\d{1,4}[-/.]\w{1,3}[-/.]\d{2,4}|\b\d\d?\.? [^\s\d]{3,9} 20\d\d`)
 	// timePattern matches what may be a date, a time of day or Unix time, valid or not.
-	timePattern = regexp.MustCompile(datePattern.String() + `|(^|[^-+\d:])\d\d?[:h]\d\d(:\d\d(\.\d+)?)?( ?[AaPp][Mm]|Z| UTC)?( 20\d\d$)?|\b\d{10,14}\b`)
+	timePattern = regexp.MustCompile(datePattern.String() + `|(^|[^-+\d:])\d\d?[:h]\d\d(:\d\d(\.\d+)?)?( ?[AaPp][Mm]|Z| UTC)?( 20\d\d[,;\t]*$)?|\b\d{10,14}\b`)
 	// signedNumberPattern matches what may be an offset from UTC.
 	signedNumberPattern = regexp.MustCompile(`(\+|(^|[ (])[-−]) ?\d`)
 	fractionPattern     = regexp.MustCompile(`\d[.,]\d`)

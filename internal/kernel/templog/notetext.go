@@ -15,6 +15,8 @@ var (
 	deviationPattern = regexp.MustCompile(`(?i)\d ?(°?[CFK]|°|deg\w*)? (high|low|hi|lo|above|below|over|under|warm|cold|hoch|niedrig)\b`)
 	// displacementPattern matches a known word as a verb, as in "left at dock", and not as a position or an attribute.
 	displacementPattern = regexp.MustCompile(`(?i)^(left|taken|frozen) (in|at|on|by|with|from|to)\b`)
+	// negativeNumberPattern matches a negative number, and no hyphen within a date.
+	negativeNumberPattern = regexp.MustCompile(`(^|[ (:])[-−]\d`)
 	// brandPattern matches the name of a product with an inner capital.
 	brandPattern = regexp.MustCompile(`^[A-Z]([a-z]+[A-Z]|[A-Z]{2,})[a-z]`)
 )
@@ -100,9 +102,18 @@ func describesProbe(value string) bool {
 	hasUnknownWord := slices.ContainsFunc(words, func(word string) bool {
 		return !areKnownWords([]string{word}) && !probeDescriptionWords.matchAny([]string{word})
 	})
-	isDueWithoutDate := dueWords.matchAny(words) && (!strings.ContainsAny(value, digits) || slices.Contains(words, "since"))
-	return !hasUnknownWord && !isDueWithoutDate && !slices.Contains(words, "test") && !isNegated(allWords) && !conditionWords.matchAny(allWords) && !isFalseFlag(value) &&
+	isDueWithoutDate := dueWords.matchAny(words) && (!strings.ContainsAny(value, digits) || slices.Contains(words, "since") || negativeNumberPattern.MatchString(value))
+	return !hasUnknownWord && !isDueWithoutDate && !namesUnknownPosition(words) && !slices.Contains(words, "test") && !isNegated(allWords) && !conditionWords.matchAny(allWords) && !isFalseFlag(value) &&
 		!errorCodePattern.MatchString(value) && !deviationPattern.MatchString(value) && !displacementPattern.MatchString(value)
+}
+
+// namesUnknownPosition reports whether words put a probe on or at something that is not known to be with the goods, as "On dock" does.
+func namesUnknownPosition(words []string) bool {
+	index := slices.IndexFunc(words, func(word string) bool { return word == "on" || word == "at" || word == "near" })
+	return index >= 0 && slices.ContainsFunc(words[index+1:], func(word string) bool {
+		single := []string{word}
+		return len(word) > 1 && nameWords.matchAny(single) && !descriptiveWords.matchAny(single) && !cargoSpaceWords.matchAny(single)
+	})
 }
 
 // namesGoods reports whether words are known goods and their attributes, such as "Cut Flowers".

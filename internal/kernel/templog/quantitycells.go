@@ -61,7 +61,7 @@ func (p *rowParser) mayNameSensor(column *extraColumn, cell location) bool {
 // mayNameDevice reports whether text is an index, a position or has a word for a sensor. For other names, checkSeries decides.
 func (p *rowParser) mayNameDevice(text string) bool {
 	return len(text) == 1 || strings.ContainsAny(text, digits) || p.matchWords(&probeWords, text, sensorWords.matchAny) ||
-		(len(text) > len("AB") && p.matchCell(&descriptiveWords, text))
+		p.matchWords(&instrumentWords, text, instrumentWords.matchAny) || (len(text) > len("AB") && p.matchCell(&descriptiveWords, text))
 }
 
 // isStateText reports whether text consists of known states and of participles such as "latched". A sensor is named by a noun or a position.

@@ -117,11 +117,15 @@ func (p *rowParser) explainsStep(column *extraColumn, isZero bool) bool {
 }
 
 // namesStage reports whether state is a stage of the shipment. "Idle" may be the logger's state, unless earlierState is a motion.
+// So may a delay, unless earlierState is a stage, or it names the handling that the shipment waits for.
 func (p *rowParser) namesStage(state, earlierState string) bool {
 	if toLowerASCII(state) == "idle" {
 		return p.matchCell(&motionWords, earlierState)
 	}
-	return p.matchWords(&journeyStageWords, state, func(words []string) bool { return journeyStageWords.matchAll(words) && !sensorWords.matchAny(words) })
+	mayBeStartDelay := func(words []string) bool { return waitWords.matchAny(words) && !handlingWords.matchAny(words) }
+	isStage := func(words []string) bool { return journeyStageWords.matchAll(words) && !sensorWords.matchAny(words) }
+	return p.matchWords(&journeyStageWords, state, isStage) &&
+		(!p.matchWords(&waitWords, state, mayBeStartDelay) || p.matchWords(&journeyStageWords, earlierState, isStage))
 }
 
 // namesExcursion reports whether text is a known cause or effect of an excursion, such as "In alarm" or "Defrost on".

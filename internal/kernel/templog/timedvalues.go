@@ -10,7 +10,7 @@ import (
 var suffixedNumberPattern = regexp.MustCompile(`(?:^|[\s,;|=:(@])([-+−]?\d+([.,]\d+)?)(\.\d| ?([°º˚\x{fffd}]?) ?([%℃℉]|[A-Za-z]*))`)
 
 // timeRemnantPattern matches what timePattern leaves of a timestamp that it replaced with "@": an offset, or a date that starts with the month.
-var timeRemnantPattern = regexp.MustCompile(`@ +[-+]\d\d:?\d\d\b|[A-Za-z]{3} \d\d?,? ?20\d\d\b`)
+var timeRemnantPattern = regexp.MustCompile(`@ +[-+]\d\d:?\d\d\b|((?i:january|february|march|april|june|july|august|sept|september|october|november|december)|[A-Za-z]{3}) \d\d?,? ?20\d\d\b`)
 
 // timedValue is a number in a row outside the table that has a time, and so may be a reading.
 type timedValue struct {

@@ -93,10 +93,11 @@ const (
 		enabled disabled triggered outage restored`
 	excursionTerms = rangeTerms + " " + limitTerms + " " + equipmentTerms + ` out of outside non active open opened off offen geöffnet ouverte abierta
 		loading unloading unloaded delivered arrived`
-	goodsTerms = `milk cheese butter yogurt yoghurt egg eggs cream salad* vegetable* berries banana* apple* citrus rice grain flower* tulip* plant* beef pork poultry chicken lamb
+	goodsTerms = `milk cheese butter yogurt yoghurt egg eggs cream salad* vegetable* berries banana* apple* avocado* grapes mango* melon* tomato* potato* citrus rice grain flower* tulip* plant* beef pork poultry chicken lamb
 		salmon cod tuna shrimp* oyster* fish meat fruit seafood dairy wine beer juice chocolate plasma serum reagent* specimen*`
 	stageTerms    = nameTerms + " at in on to for out transit sea board road customs yard hub depot storage load* unload* discharg* arriv* depart* deliver* receiv* transfer*"
 	motionTerms   = `moving driving sailing underway`
+	waitTerms     = `delay* waiting awaiting`
 	standardTerms = `iso iec en din astm nist ukas dakks dakk dkd cofrac nata enac accredia swedac ilac nvlap ptb npl usda`
 	doubtTerms    = `simul* estimat* interpol* substitut* stale stuck suspect wrong ignor* disregard* discard* exclude excluded void dummy uncalibr* uncorrect* corrupt*`
 )
@@ -140,9 +141,11 @@ var (
 	// stageWords tell where a shipment is, and not whether its logger runs.
 	stageWords = newVocabulary(stageTerms)
 	// journeyStageWords add what happens to a shipment there, and motionWords say that it moves.
-	journeyStageWords = newVocabulary(stageTerms, motionTerms, `inspect* clearance handover held delay* waiting awaiting pickup picked up cross transship* tranship*
+	journeyStageWords = newVocabulary(stageTerms, motionTerms, waitTerms, `inspect* clearance handover held pickup picked up cross transship* tranship*
 		berthed parked stationary gated stuffing devanning tarmac landed dwell en`)
-	motionWords = newVocabulary(motionTerms)
+	motionWords   = newVocabulary(motionTerms)
+	waitWords     = newVocabulary(waitTerms)
+	handlingWords = newVocabulary("pickup customs clearance inspect* loading unloading delivery")
 	// amountWords explain a number in the column of a door or a machine.
 	amountWords = newVocabulary(`count* open* cycle* event* time s sec* min mins minutes h hours runtime status state mode level stage angle
 		output demand capacity load percent pct current rpm`)
@@ -238,9 +241,12 @@ var (
 	// probeDescriptionWords add to descriptiveWords what a probe is made of, where it is, and how it was calibrated.
 	probeDescriptionWords = newVocabulary(goodsTerms, standardTerms, `wire cable shielded sheathed insulated mineral waterproof encapsulated filled mounted inserted taped
 		board upper lower at on near counter hall display bakery deli pharmacy incoming receiving shipping packing loading reach
+		chest blast upright undercounter benchtop evaporator jan feb mar apr jun jul aug sept oct nov dec
 		according point points due expires performed completed done issued renewed tested cert comparison
 		sensirion vaisala testo rotronic honeywell dallas maxim bosch omega`)
 	dueWords = newVocabulary("due expires")
+	// cargoSpaceWords name the goods, or what holds them.
+	cargoSpaceWords = newVocabulary("produ* cargo goods packaging pallet* carton* box* package parcel rack tray tier level row bin tank compartment fridge freezer refrigerat*")
 	// goodsWords name a cargo, and goodsPhraseWords also its attributes, of which some would be faults of a probe.
 	goodsWords       = newVocabulary(goodsTerms)
 	goodsPhraseWords = newVocabulary(goodsTerms, "cut wet broken smoked dried salted cooked sliced fresh frozen chilled")
@@ -286,12 +292,15 @@ var (
 	adjustmentLabelWords = newVocabulary(adjustmentTerms, statisticTerms, "user field zero span conversion linear adc ch channel input c f k")
 	adjustedSubjectWords = newVocabulary(sensedQuantityTerms, "setpoint* target soll* price cost weight")
 	// possibleAdjustmentWords may name an adjustment unless the label also has one of unadjustedSubjectWords.
-	possibleAdjustmentWords = newVocabulary(`gain slope factor scale trim drift deviation abweichung afwijking avvik* écart add subtract divide* divis* deler
+	possibleAdjustmentWords = newVocabulary(`gain slope factor scale trim drift deviation abweichung afwijking avvik* écart add subtract divide* divisor* diviseur* deler
 		justier* juster* correctie* kompens*`)
 	unadjustedSubjectWords = newVocabulary(sensedQuantityTerms, goodsTerms, `setpoint* target soll* price cost weight antenna signal spreading stacking form load crest duty
-		emission map std standard mean`)
+		emission map std standard mean ticket`)
+	// A label of one of deviationWords and otherwise only deviationSummaryWords gives a bound, a count or a reference.
+	deviationWords        = newVocabulary("deviation abweichung afwijking avvik écart")
+	deviationSummaryWords = newVocabulary("max maximum maximale maks limit threshold allowed permitted count antall anzahl aantal no nr id type")
 	// temperatureSubjectWords add to the known words what else can have a temperature.
-	temperatureSubjectWords = newVocabulary(goodsTerms, "carrying outside outdoor pre precool*")
+	temperatureSubjectWords = newVocabulary(goodsTerms, "carrying outside outdoor pre precool* initial recommended declared stuffing evaporator condenser coil suction")
 	// appliedPhraseWords add to the known words those of a label such as "Offset already applied to readings".
 	appliedPhraseWords = newVocabulary(adjustmentTerms, calibrationTerms, "applied already was were has have been ch zero span")
 	// A state with one of loggerPartWords and one of cessationWords, such as "No battery", is that of a logger that does not measure.
@@ -318,6 +327,7 @@ var (
 	mountingWords    = newVocabulary(mountingTerms, "long by")
 	prepositionWords = newVocabulary("at near beside behind next")
 	probeWords       = newVocabulary(probeTerms)
+	instrumentWords  = newVocabulary("controller display gauge meter gun handheld infrared needle pulp")
 	sensorWords      = newVocabulary(probeTerms, loggerTerms, "signal crc checksum")
 	readingWords     = newVocabulary("temp* t data reading* value* measurement*")
 	identifierWords  = newVocabulary(identifierTerms, "name serial sn")

@@ -23,7 +23,7 @@ var (
 		`datum|dato|data|fecha|horodatage|et|y|e|und|og|och|en|(uhr)?zeit(punkt|stempel)?|clock|hours?|heure|h?ora|tijd|tid(spunkt)?|klokke(slett)?|` +
 		`device|logger|created|recorded|logged|measured|measurement|event|gps|start|end|and|at|of|for|in|every|frequency|min)( |$))*$`)
 	// trailingYearPattern matches the year of a time such as "Jun 15 08:00:00 UTC 2026", which is no offset.
-	trailingYearPattern = regexp.MustCompile(`(:\d\d UTC) 20\d\d$`)
+	trailingYearPattern = regexp.MustCompile(`(:\d\d UTC) 20\d\d[,;\t]*$`)
 	rtcPattern          = regexp.MustCompile(`(?i)\brtc\b`)
 	bareOffsetPattern   = regexp.MustCompile(`[-+] ?\d`)
 )
@@ -61,6 +61,9 @@ func findZones(label string) (zones []string) {
 	return zones
 }
 
+// chargedCellPattern matches the level of a lithium cell that keeps a clock running: 2.5 to 4.9 V, or at least 20%.
+var chargedCellPattern = regexp.MustCompile(`(?i)^((2[.,][5-9]\d*|[34]([.,]\d+)?) ?(v|volts?)?|(2[5-9]|[34]\d)\d\d ?(mv)?|([2-9]\d|100) ?%)$`)
+
 // removeUnrelatedRTC returns a row without "RTC" if that is part of a name, or the row only says that the real-time clock works.
 func removeUnrelatedRTC(text string) string {
 	if !rtcPattern.MatchString(text) {
@@ -69,7 +72,7 @@ func removeUnrelatedRTC(text string) string {
 	key, value := splitKeyValue(text)
 	keyWords, words := splitWords(key), splitWords(value)
 	isHealthy := len(words) > 0 && healthyWords.matchAll(words) && !strings.ContainsAny(value, digits)
-	if namesConsignment(keyWords) || isHealthy || (hasWordPrefix(key, "batt", "volt") && isAmount(value)) {
+	if namesConsignment(keyWords) || isHealthy || (hasWordPrefix(key, "batt", "volt") && chargedCellPattern.MatchString(value)) {
 		return rtcPattern.ReplaceAllString(text, "")
 	}
 	return text
