@@ -21,6 +21,8 @@ var (
 	monthPattern = regexp.MustCompile(`^(\d\d?[-/]20\d\d|20\d\d[-/]\d\d?)\b`)
 	// secondsPattern matches a duration below a minute at the end of a row.
 	secondsPattern = regexp.MustCompile(`[^\d:]0?0:00:[0-5]\d\W*$`)
+	// certificatePattern matches a number that is labeled as that of a certificate, such as "CERT-1042".
+	certificatePattern = regexp.MustCompile(`(?i)^cert(ificate)?[-#/ ]?\d{3,}([-/]\d{3,})*$`)
 	// programPattern matches a capitalized name and a version, such as "LogView Pro 3.2".
 	programPattern = regexp.MustCompile(`^([A-Z][A-Za-z]* )+\d+\.\d+$`)
 	// numberReplacer removes the punctuation that hides a number from suffixedNumberPattern.
@@ -89,6 +91,9 @@ func (n note) isClockOffset() bool {
 // namesInstant reports whether label, which has at least two words, names the time of an event, as "Clock adjusted" and
 // "Time of shift" do. "Clock measured offset" and "Time of day offset" name an amount.
 func namesInstant(label []string) bool {
+	if hasWordPrefix(label[len(label)-1], "offset", "drift", "skew") {
+		return false
+	}
 	nouns := slices.DeleteFunc(slices.Clone(label), isParticiple)
 	namesAmount := adjustmentWords.matchAny(nouns) || differenceWords.matchAny(nouns)
 	isWorkShift := label[len(label)-2] == "shift" && hasWordPrefix(label[len(label)-1], "start", "end", "begin", "began")
@@ -321,7 +326,7 @@ func namesStandard(text string) bool {
 func (p *rowParser) checkAdjustmentCell(column *extraColumn, cell location) error {
 	mayAdjust := false
 	if p.checkedRowCount == 0 {
-		mayAdjust = (column.isAdjustment && strings.ContainsAny(cell.text, digits[1:]) && !namesStandard(cell.text)) ||
+		mayAdjust = (column.isAdjustment && strings.ContainsAny(cell.text, digits[1:]) && !namesStandard(cell.text) && !certificatePattern.MatchString(cell.text)) ||
 			(column.role == roleUnknown && isQuantity(cell.text) && (!isInteger(cell.text) || mayNameAdjustment(splitWords(column.name))))
 	} else if column.isAdjustment && cell.text != column.previous {
 		value, _, isValid := parseQuantity(cell.text)

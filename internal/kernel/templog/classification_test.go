@@ -62,6 +62,7 @@ func TestDelayIsAStageOnlyAfterAnotherStage(t *testing.T) {
 func TestClockOffsetsAndProbeFaultsInKnownWordsAreRejected(t *testing.T) {
 	t.Parallel()
 	for _, row := range splitForms(`Time of day offset,01:00 / Time of day correction,01:00 / Clock measured offset,00:45:00 / Clock offset measured,00:45:00
+		Last clock offset,00:45:00 / Download clock drift,00:45:00 / Time of logger offset,01:00
 		RTC battery,0.0V / RTC battery,900 mV / RTC battery,0% / Calibration status,Due -30 days / Probe,On dock / Probe,At gate / Probe,With staff
 		Digital probe channel 1,Open / Deviation,2 / Max deviation,-1.9 / Max sensor deviation,1.9 / Calibration,Expired Jan 2026`) {
 		_, err := parseLog(t, formatNoteLog(row), templog.Options{})
@@ -77,6 +78,16 @@ func TestSummariesDatesAndLocationsAreIgnored(t *testing.T) {
 		Probe,Chest freezer / Probe,Blast freezer / Sensor,Evaporator inlet / Probe,On pallet 3 / Temperature data for avocado shipment
 		RTC battery,3000 mV / Sensor 2,Disabled / Mission Start:  Mon Jun 15 08:00:00 UTC 2026,,`) {
 		checkEqualReadings(t, formatNoteLog(row), excursionTemperatures)
+	}
+}
+
+func TestCertificateNumberIsNoAdjustment(t *testing.T) {
+	t.Parallel()
+	checkEqualReadings(t, formatLog("Calibration", excursionTemperatures, "CERT-1042"), excursionTemperatures)
+	checkEqualReadings(t, formatLog("Calibration certificate", excursionTemperatures, "KL-1042"), excursionTemperatures)
+	for _, cell := range splitForms("CERT-2 / CERT-0.5 / CERT-1042 +2 / ADJ-1042") {
+		_, err := parseLog(t, formatLog("Calibration", excursionTemperatures, cell), templog.Options{})
+		assert.ErrorContains(t, err, "is an adjustment", cell)
 	}
 }
 
@@ -102,7 +113,6 @@ func TestNotesAndColumnsAreClassified(t *testing.T) {
 		{"N34-4", formatLog("Recorded by", "4.1 4.9 4.2 5.0 4.3 4.8 4.1 4.4 5.2 4.5 5.1 4.3 4.9 4.2", strings.Repeat("Anna Berg|Tom Lie|", 6)+"Anna Berg|Tom Lie"), true},
 		{"N34-6", formatNoteLog("Lychee pulp temp,5.5"), true},
 		{"N34-7", formatNoteLog("Temperature record for staff fridge"), true},
-		{"N34-8", formatLog("Calibration", excursionTemperatures, "CERT-1042"), true},
 		{"N34-9", formatNoteLog("External probe,Not connected"), true},
 	} {
 		t.Run(testCase.bugID, func(t *testing.T) {
