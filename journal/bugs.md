@@ -49,6 +49,11 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N29-1 | [Above a round trip of 0.5 s, a command used the old minimum cost](bug-n29-1-minimum-cost-at-long-round-trips.md) | open |
 | N30-2 | [The lease stalled five connected seats](bug-n30-2-lease-stalls-the-log.md) | partly fixed |
 | N30-3 | [A former member's address completes the lease's poll](bug-n30-3-former-member-completes-poll.md) | open |
+| N34-1 | [Interleaved thermometers under `Measured by` are merged](bug-n34-1-interleaved-thermometers.md) | partly fixed |
+| N34-4 | [Twice-daily manual logs are rejected on noise alone](bug-n34-4-manual-logs-rejected-on-noise.md) | open |
+| N34-6 | [Labeled temperatures count as adjustments](bug-n34-6-labeled-temperatures-as-adjustments.md) | partly fixed |
+| N34-7 | [Calibration dates with a month's name and probe locations reject a log](bug-n34-7-calibration-dates-and-probe-locations.md) | partly fixed |
+| N34-9 | [Unused channels and padded start times reject a log](bug-n34-9-unused-channel-layouts.md) | partly fixed |
 | O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | partly fixed |
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
 | T3 | [The scheduler's tests had weaker limits with equal shares](bug-t3-limits-with-equal-shares.md) | partly fixed |
@@ -297,6 +302,10 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N33-1 | [A reader accepted a forgery although it had received the rotation's proof](bug-n33-1-reader-ignores-received-proof.md) | fixed |
 | N33-2 | [An amendment cost 16 to 18 s beside paused seats](bug-n33-2-amendment-beside-paused-seats.md) | fixed |
 | N33-3 | [A pause of the honest seats let a returning seat follow the retired keys](bug-n33-3-short-pause-grants-lease.md) | fixed |
+| N34-2 | [A logger's start delay counts as a shipment stage](bug-n34-2-start-delay-as-stage.md) | fixed |
+| N34-3 | [Clock offsets and probe faults are ignored](bug-n34-3-ignored-clock-offsets-and-faults.md) | fixed |
+| N34-5 | [Summary and reference rows count as adjustments](bug-n34-5-summary-rows-as-adjustments.md) | fixed |
+| N34-8 | [A certificate number in a `Calibration` column counts as an adjustment](bug-n34-8-certificate-column-as-adjustment.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |
