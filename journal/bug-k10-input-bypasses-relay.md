@@ -28,3 +28,4 @@ A relay could confirm each kept input, which changes the messages between a seat
 **Tests.** `TestTransfersDoNotCompeteForTheSlowLinkOfARelay`, `TestInputIsKeptAlthoughItsSenderFailsLate` and `TestIdleRetainedInputsAreBoundedAndDelayNoDrain` in `internal/worker`. `TestInputIsKeptAlthoughItsRelayWasDown`, `TestInputIsKeptAlthoughItsSeatWasDown`, `TestRelayPullsNoInputThatItKeptBeforeTheReplay` and `TestJobThatEndsWithoutItsRelayIsCounted` in `internal/seat/dispatch`.
 
 **Cost.** One more transfer for such a job, also over links that are so full that the seat named no relay. Replicas hold such inputs in up to a quarter of their input memory, which jobs can take back. A drain waits for transfers in progress. A seat looks up the relay of each ended task that concerns its owner.
+A check that expects no input memory 35 s after the last outcome therefore fails. With 65 s it passed in three fault scenarios.

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code.
 - **Cause.** Two polls each waited 8 s for the paused seats.
 - **Fix.** Any poll that has a new proof, or follows an adoption, gives up on a seat that accepts a connection and stays silent for 1.5 s.
 - **Test.** `TestPollThatHasAProofWaitsLittleForPausedSeats`.
-- **Cost.** Forgers can get their proof adopted while all honest seats are paused for that long.
+- **Cost.** A worker or client, [unlike a seat](bug-n35-1-forged-proof-during-a-pause.md), can adopt the forgers' proof while all honest seats are paused for that long.

@@ -54,6 +54,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N34-6 | [Labeled temperatures count as adjustments](bug-n34-6-labeled-temperatures-as-adjustments.md) | partly fixed |
 | N34-7 | [Calibration dates with a month's name and probe locations reject a log](bug-n34-7-calibration-dates-and-probe-locations.md) | partly fixed |
 | N34-9 | [Unused channels and padded start times reject a log](bug-n34-9-unused-channel-layouts.md) | partly fixed |
+| N35-2 | [A new reader waits for every copy of the epoch proofs (also N35-3)](bug-n35-2-reader-waits-for-whole-poll.md) | open |
 | O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | partly fixed |
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
 | T3 | [The scheduler's tests had weaker limits with equal shares](bug-t3-limits-with-equal-shares.md) | partly fixed |
@@ -306,6 +307,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N34-3 | [Clock offsets and probe faults are ignored](bug-n34-3-ignored-clock-offsets-and-faults.md) | fixed |
 | N34-5 | [Summary and reference rows count as adjustments](bug-n34-5-summary-rows-as-adjustments.md) | fixed |
 | N34-8 | [A certificate number in a `Calibration` column counts as an adjustment](bug-n34-8-certificate-column-as-adjustment.md) | fixed |
+| N35-1 | [A seat adopted a forged epoch proof while the honest seats were paused](bug-n35-1-forged-proof-during-a-pause.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |
@@ -413,4 +415,5 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 - `/readyz` stays 200 for some seconds after the third owner with workers has lost its seat.
 - Only in the scheduler's model: on two shared cores for 400 s, about 5% of 2 s jobs at 0.8 a second fail, and all 4 s jobs at 0.5 a second.
 - A client chooses a user's kernel's version after a short wait for amendments, during which concurrent `Submit` calls can change their order.
+- A seat's poll in a partition may last 6.25 s, since it dials again after the last first dial has ended. A replaced owner's successor may be able to pull its inputs for 60 s.
 - 30,000 connections at one seat.

@@ -100,11 +100,13 @@ func (p *poll) run(parent context.Context) {
 	}
 }
 
-// isInformed reports whether the poll may give up on silent seats: it has a new proof, or is a seat's and has an
-// honest peer's answer.
+// isInformed reports whether the poll may give up on silent seats. A seat needs an honest peer's answer for that,
+// and any other process a new proof.
 func (p *poll) isInformed() bool {
-	ownCount := len(p.client.ownSeats)
-	return p.followsAdoption || len(p.listCandidates(p.known)) > 0 || ownCount > 0 && p.countAnswers()-ownCount > record.MaxFaultyOwners
+	if ownCount := len(p.client.ownSeats); ownCount > 0 {
+		return p.countAnswers()-ownCount > record.MaxFaultyOwners
+	}
+	return p.followsAdoption || len(p.listCandidates(p.known)) > 0
 }
 
 // computeEndTime returns when the poll stops waiting. All three times count from its start.

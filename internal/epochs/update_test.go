@@ -86,7 +86,7 @@ func newDelayedClient(consortium *deviceapitest.Consortium, getLink func(record.
 }
 
 func updateEpochs(t *testing.T, client epochs.Client) (hasQuorum bool) {
-	hasQuorum, err := client.UpdateEpochs(t.Context(), 6)
+	hasQuorum, err := client.ForSeat(6).UpdateEpochs(t.Context())
 	require.NoError(t, err)
 	return hasQuorum
 }
@@ -98,7 +98,7 @@ func TestUpdateFailsWhileTheNextEpochIsDisputed(t *testing.T) {
 		require.True(t, updateEpochs(t, client))
 		consortium.Seats[0].SetFaults(deviceapitest.Faults{EpochProofs: enactAfterHeight(10)})
 		consortium.Seats[1].SetFaults(deviceapitest.Faults{EpochProofs: enactAfterHeight(20)})
-		_, err := client.UpdateEpochs(t.Context(), 6)
+		_, err := client.ForSeat(6).UpdateEpochs(t.Context())
 		require.ErrorContains(t, err, "contradicting proofs of epoch 1")
 	})
 }
@@ -122,7 +122,7 @@ func TestUpdateWaitsForHonestSeatsAtThreeRoundTripsOfTwoSeconds(t *testing.T) {
 		_, client := startDistantSeats(t, record.MaxFaultyOwners, enactAfterHeight(10))
 		ctx, cancel := context.WithCancel(t.Context())
 		time.AfterFunc(time.Second, cancel)
-		_, err := client.UpdateEpochs(ctx, 6)
+		_, err := client.ForSeat(6).UpdateEpochs(ctx)
 		require.Error(t, err, "an interrupted update proves nothing")
 		require.True(t, updateEpochs(t, client))
 		require.EqualValues(t, 1, client.Manifest.GetLatest().Epoch)
@@ -140,10 +140,26 @@ func TestUpdateWaitsForSilentSeatsUntilAnHonestOneHasAnswered(t *testing.T) {
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, err := client.UpdateEpochs(ctx, 6)
+		_, err := client.ForSeat(6).UpdateEpochs(ctx)
 		require.Error(t, err, "an expired update proves nothing")
 		updateEpochs(t, client)
 		require.EqualValues(t, 1, client.Manifest.GetLatest().Epoch)
+	})
+}
+
+func TestSeatAdoptsNoForgedProofWhileTheHonestSeatsPause(t *testing.T) {
+	enacted, forged := enactAfterHeight(10), enactAfterHeight(20)
+	synctest.Test(t, func(t *testing.T) {
+		consortium, _ := startDistantSeats(t, record.MaxFaultyOwners, enacted)
+		consortium.Seats[0].SetFaults(deviceapitest.Faults{EpochProofs: forged})
+		client := newDelayedClient(consortium, func(seat record.Owner) link {
+			if seat < record.MaxFaultyOwners || seat == 6 {
+				return link{}
+			}
+			return link{firstWriteDelay: 6 * time.Second}
+		})
+		_, _ = client.ForSeat(6).ExchangeProofs(t.Context(), consortium.Seats[0].Address)
+		require.Equal(t, enacted.GetBaseHeight(), client.Manifest.GetLatest().GetBaseHeight())
 	})
 }
 

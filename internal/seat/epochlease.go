@@ -62,7 +62,7 @@ func newEpochLease(peers transport.Peers, m *manifest.Manifest, updateEpochs fun
 }
 
 func (s *seat) updateEpochs(ctx context.Context) (hasQuorum bool, err error) {
-	return s.proofs.UpdateEpochs(ctx, s.config.Owner)
+	return s.proofs.UpdateEpochs(ctx)
 }
 
 // copyValidity continues the lease of the previous epoch, so that an amendment needs no poll. Call it before run.

@@ -99,7 +99,7 @@ func Run(ctx context.Context, seatConfig *config.Seat, options Options) error {
 	for {
 		s := &seat{
 			config: seatConfig, options: options, directory: directory, snapshots: newSnapshotStore(options.FS, seatConfig),
-			proofs:        epochs.Client{Manifest: seatConfig.Manifest, Network: options.Network},
+			proofs:        epochs.Client{Manifest: seatConfig.Manifest, Network: options.Network}.ForSeat(seatConfig.Owner),
 			amendmentRate: rate.NewLimiter(rate.Every(2*executor.AmendmentIntervalMs*time.Millisecond), 1),
 		}
 		s.isDistrusted.Store(options.MarkRecovering)
