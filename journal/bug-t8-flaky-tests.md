@@ -19,5 +19,6 @@ The missing evidence of `TestPromisesHoldUnderAttack` did not recur in over 20 r
 With about a quarter of a core, the attack `large inputs` ended before it had met a job. With 0.14 cores for four clusters, jobs of the long round trip and epoch tests missed their deadlines.
 Beside two other cluster suites, `TestOneOwnersFloodRefusesOnlyItsJobs` failed in 1 of 5 runs. Acks paused for 1.9 s, and 18 jobs of other owners were refused, 15 of them after over a second.
 That suggests timeouts rather than admission, but the history records no reasons.
+`TestFloodCheckToleratesAStarvedHost` stages such a pause, and is expected to fail. Ignoring refusals after a gap was rejected, since a flood that caused the gap would then pass.
 
-**Cost.** One further cluster test of about 5 s.
+**Cost.** Two further cluster tests, of about 5 and 15 s.

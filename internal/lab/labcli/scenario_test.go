@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
 	"github.com/kaldmark-port/tallyport/internal/lab/workload"
 	"github.com/kaldmark-port/tallyport/record"
@@ -140,10 +141,25 @@ func TestOverloadIsRefusedAndNothingFails(t *testing.T) {
 	require.Positive(t, report.Refusals)
 }
 
+// countRefusalsBesideFlood runs one owner's burst, and returns the number of other owners' refusals.
+func countRefusalsBesideFlood(t *testing.T, faults []string) int {
+	const floodOwner = 3
+	report, _ := runScenario(t, writeBurstTrace(t, 300, []int{floodOwner}), faults)
+	require.Positive(t, report.Refusals)
+	return int(report.Refusals - report.ByOwner[floodOwner].Refusals)
+}
+
 func TestOneOwnersFloodRefusesOnlyItsJobs(t *testing.T) {
 	acquireClusterSlot(t)
-	const floodOwner = 3
-	report, _ := runScenario(t, writeBurstTrace(t, 300, []int{floodOwner}), nil)
-	require.Positive(t, report.Refusals)
-	require.Equal(t, report.Refusals, report.ByOwner[floodOwner].Refusals)
+	require.Zero(t, countRefusalsBesideFlood(t, nil))
+}
+
+// The pause stands for a host that gives the cluster no CPU time. The SDK's refusals after 1.2 s are then correct.
+func TestFloodCheckToleratesAStarvedHost(t *testing.T) {
+	acquireClusterSlot(t)
+	var violation error
+	if refusalCount := countRefusalsBesideFlood(t, []string{formatFault(1500, 2000, "pause", "all")}); refusalCount > 0 {
+		violation = fmt.Errorf("the check attributes %d refusals of a 2 s pause to the flood", refusalCount)
+	}
+	knownbug.ExpectFailure(t, "T8", violation)
 }
