@@ -403,6 +403,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | connect-go misreports a cut stream; corrupting forwarders and lying seats | No violation. All 3,600 lab jobs were certified. |
 | The SDK beside two lying or silent seats | No wrong answer in 19 combinations of mock seats. |
 | The ledger takes equal checkpoints of an unknown epoch for a conflict | No loss on real processes with all peers pruned. It leaves a warning and a `.corrupt` file. |
+| With five seats up and one far away, nothing is acked | That is the stall rule, which refuses what it may not finish in 30 s. Lab runs of 200 jobs with one seat's writes delayed by 200, 400, 600 and 1,000 ms had 0, 21, 181 and 291 refusals, and no failure. The refusal blamed missing seats, and now names slow ones too. |
 | Jobs end as `input_unavailable` under faults | In 13,104 jobs, only while their device was gone or cut off from all workers. |
 
 ## Open leads
@@ -411,7 +412,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 - A SIGKILL once left a kept input whose content did not match its name. Two slow HTTP/2 downloads stalled, perhaps in the test's proxy.
 - After a crash of all workers, a gateway with a backlog did not upload two inputs again in time, once.
 - A forged draft that rotates honest seats' TLS keys may block a poll. One device's backlog of long jobs may starve its owner's others.
-- An own seat that always answers "links full" blocks its devices. With five seats up and one at a round trip of 2 s, nothing is acked.
+- An own seat that always answers "links full" blocks its devices.
 - `/readyz` stays 200 for some seconds after the third owner with workers has lost its seat.
 - Only in the scheduler's model: on two shared cores for 400 s, about 5% of 2 s jobs at 0.8 a second fail, and all 4 s jobs at 0.5 a second.
 - A client chooses a user's kernel's version after a short wait for amendments, during which concurrent `Submit` calls can change their order.

@@ -30,7 +30,7 @@ var outageReasons = map[operator.Phase]string{
 	operator.PhaseStarting:   "the seat is starting",
 	operator.PhaseRecovering: "the seat is recovering from its peers",
 	operator.PhaseCatchingUp: "the seat is catching up with the log",
-	operator.PhaseStalled:    "the log is not advancing: fewer than 5 seats are connected",
+	operator.PhaseStalled:    "the log is not advancing in time: fewer than 5 seats are connected and answer quickly",
 }
 
 // monitor holds the seat's phase. The zero value is operator.PhaseStarting.
