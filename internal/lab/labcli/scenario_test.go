@@ -146,7 +146,7 @@ func countRefusalsBesideFlood(t *testing.T, faults []string) int {
 	const floodOwner = 3
 	report, _ := runScenario(t, writeBurstTrace(t, 300, []int{floodOwner}), faults)
 	require.Positive(t, report.Refusals)
-	return int(report.Refusals - report.ByOwner[floodOwner].Refusals)
+	return report.Refusals - report.ByOwner[floodOwner].Refusals
 }
 
 func TestOneOwnersFloodRefusesOnlyItsJobs(t *testing.T) {
