@@ -18,6 +18,8 @@ type Client struct {
 
 	// ownSeats count as having answered each poll.
 	ownSeats []record.Owner
+	// contact is nil outside a seat.
+	contact *peerContact
 }
 
 // Answer is a Hello with the TLS key of its sender.

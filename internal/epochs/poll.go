@@ -23,6 +23,9 @@ const (
 	pollTimeout = 8 * time.Second
 	// quorumGrace is how long PollSeats waits for further seats after record.Quorum have answered.
 	quorumGrace = 300 * time.Millisecond
+	// outageGrace replaces quorumGrace for a seat after its start or an outage, while a peer has yet to answer or fail.
+	// It covers three round trips of 1 s, and fits between a job's deadline and its bound of 30 s.
+	outageGrace = 3 * time.Second
 	// redialInterval separates a seat's dials of a peer that may be restarting.
 	redialInterval = 250 * time.Millisecond
 )
@@ -60,7 +63,8 @@ func (p *poll) run(parent context.Context) {
 		result := client.dialAndExchange(ctx, address)
 		firstDialCount.Add(-1)
 		// While a seat waits for silent peers, others may return.
-		for len(client.ownSeats) > 0 && result.Key == (record.PublicKey{}) && firstDialCount.Load() > 0 && precisetimer.SleepUnlessCanceled(uninformed, redialInterval) {
+		for len(client.ownSeats) > 0 && result.Key == (record.PublicKey{}) && firstDialCount.Load() > 0 &&
+			precisetimer.SleepUnlessCanceled(uninformed, redialInterval) && firstDialCount.Load() > 0 {
 			result = client.dialAndExchange(ctx, address)
 		}
 		return result
@@ -98,6 +102,9 @@ func (p *poll) run(parent context.Context) {
 	if !errors.Is(parent.Err(), context.Canceled) {
 		p.adoptProofs()
 	}
+	if parent.Err() == nil && p.countAnswers() >= record.Quorum && len(p.listCandidates(p.client.Manifest.GetLatest())) == 0 {
+		p.client.RecordContact(startTime)
+	}
 }
 
 // isInformed reports whether the poll may give up on silent seats. A seat needs an honest peer's answer for that,
@@ -121,7 +128,7 @@ func (p *poll) computeEndTime(now, previous time.Duration) time.Duration {
 	}
 	switch {
 	case !hasOffer && answerCount >= record.Quorum:
-		return min(previous, now+p.grace)
+		return min(previous, now+p.extendGrace(p.grace))
 	case !hasOffer:
 		return previous
 	case isAdopted:
@@ -129,9 +136,24 @@ func (p *poll) computeEndTime(now, previous time.Duration) time.Duration {
 	case isDisputed:
 		return pollTimeout
 	case answerCount >= record.Quorum:
-		return min(previous, now+quorumGrace)
+		return min(previous, now+p.extendGrace(quorumGrace))
 	}
 	return previous
+}
+
+// extendGrace returns grace, or outageGrace if the seat may have missed an amendment. Former members, liars and
+// other lagging seats can then make a quorum of answers, so that only the pending peers have the enacted proof.
+func (p *poll) extendGrace(grace time.Duration) time.Duration {
+	if !p.client.hasOutage() {
+		return grace
+	}
+	for seat, owner := range p.known.Owners {
+		if !slices.Contains(p.client.ownSeats, record.Owner(seat)) &&
+			!slices.ContainsFunc(p.exchanges, func(ended exchange) bool { return ended.address == owner.SeatAddress }) {
+			return outageGrace
+		}
+	}
+	return grace
 }
 
 // countAnswers counts the seats, not the addresses, that have answered.

@@ -29,6 +29,8 @@ type link struct {
 	// firstWriteDelay is a pause of the seat, or the round trip behind a proxy.
 	firstWriteDelay time.Duration
 	isRefused       bool
+	// isDropped lets the dial time out.
+	isDropped bool
 }
 
 type delayingNetwork struct {
@@ -42,7 +44,10 @@ func (n delayingNetwork) Dial(ctx context.Context, address string) (net.Conn, er
 	if seatLink.isRefused {
 		return nil, syscall.ECONNREFUSED
 	}
-	if !precisetimer.SleepUnlessCanceled(ctx, seatLink.roundTrip) {
+	if seatLink.isDropped {
+		<-ctx.Done()
+	}
+	if !precisetimer.SleepUnlessCanceled(ctx, seatLink.roundTrip) || ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	conn, err := n.Network.Dial(ctx, address)
@@ -207,6 +212,88 @@ func TestForgedProofOfNearSeatsDoesNotPrecedeThatOfDistantOnes(t *testing.T) {
 }
 
 // The near seats are two liars, a replaced owner at its former address, and another seat that missed the amendment.
+func TestReturningSeatWaitsForAllPeersBesideAFormerMember(t *testing.T) {
+	enacted, forged := enactAfterHeight(10), enactAfterHeight(20)
+	for _, hasRunBefore := range []bool{false, true} {
+		for _, nearProofs := range []*manifest.Manifest{nil, forged} {
+			synctest.Test(t, func(t *testing.T) {
+				consortium := deviceapitest.Start(t)
+				client := newDelayedClient(consortium, func(seat record.Owner) link {
+					if seat == 4 || seat == 5 {
+						return link{roundTrip: 900 * time.Millisecond}
+					}
+					return link{}
+				}).ForSeat(6)
+				if hasRunBefore {
+					client.PollSeats(t.Context())
+					time.Sleep(5 * time.Second)
+				}
+				consortium.Seats[0].SetFaults(deviceapitest.Faults{EpochProofs: nearProofs})
+				for _, seat := range consortium.Seats[4:6] {
+					seat.SetFaults(deviceapitest.Faults{EpochProofs: enacted})
+				}
+				_, err := client.UpdateEpochs(t.Context())
+				if nearProofs == nil {
+					require.NoError(t, err)
+					require.Equal(t, enacted.GetBaseHeight(), client.Manifest.GetLatest().GetBaseHeight())
+				} else {
+					require.ErrorContains(t, err, "contradicting proofs of epoch 1")
+					_, err = client.UpdateEpochs(t.Context())
+					require.ErrorContains(t, err, "contradicting proofs of epoch 1", "a disputed poll ends no outage")
+				}
+			})
+		}
+	}
+}
+
+func TestWaitForAllPeersIsBoundedAndOnlyFollowsAnOutage(t *testing.T) {
+	const grace = 300 * time.Millisecond
+	for name, test := range map[string]struct {
+		peerLink         link
+		expectedDuration time.Duration
+	}{
+		"answering": {link{}, grace},
+		"refusing":  {link{isRefused: true}, grace},
+		"paused":    {link{isPaused: true}, 1500*time.Millisecond + grace},
+		"dropped":   {link{isDropped: true}, 3 * time.Second},
+		"slow":      {link{roundTrip: 2 * time.Second}, 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				client := newDelayedClient(deviceapitest.Start(t), func(seat record.Owner) link {
+					if seat < record.MaxFaultyOwners {
+						return test.peerLink
+					}
+					return link{isDropped: seat == 6}
+				}).ForSeat(6)
+				measureUpdate := func() time.Duration {
+					startTime := time.Now()
+					hasQuorum, err := client.UpdateEpochs(t.Context())
+					require.NoError(t, err)
+					require.True(t, hasQuorum)
+					return time.Since(startTime)
+				}
+				require.Equal(t, test.expectedDuration, measureUpdate(), "after the start")
+				require.Equal(t, grace, measureUpdate(), "after a poll")
+				time.Sleep(time.Minute)
+				client.RecordContact(time.Now().Add(-4 * time.Second))
+				require.Equal(t, grace, measureUpdate(), "after a short pause")
+				time.Sleep(time.Minute)
+				require.Equal(t, test.expectedDuration, measureUpdate(), "after an outage")
+			})
+		})
+	}
+}
+
+func TestUpdateInAPartitionLastsOneDialTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		consortium, startTime := deviceapitest.Start(t), time.Now()
+		require.False(t, updateEpochs(t, newDelayedClient(consortium, func(record.Owner) link { return link{isDropped: true} })))
+		require.Less(t, time.Since(startTime), 4*time.Second)
+	})
+}
+
+// As TestReturningSeatWaitsForAllPeersBesideAFormerMember, but the informed seats are 2 s away.
 func TestUpdateWaitsForDistantSeatsBesideAFormerMember(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
@@ -222,7 +309,11 @@ func TestUpdateWaitsLittleForPausedSeatsAndNotForTheOwnOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		consortium, startTime, peerCount := deviceapitest.Start(t), time.Now(), record.Owner(record.Quorum-1)
 		client := newDelayedClient(consortium, func(seat record.Owner) link { return link{isPaused: seat >= peerCount} })
-		require.True(t, updateEpochs(t, client))
+		running := client.ForSeat(6)
+		running.RecordContact(startTime)
+		hasQuorum, err := running.UpdateEpochs(t.Context())
+		require.NoError(t, err)
+		require.True(t, hasQuorum)
 		require.Less(t, time.Since(startTime), time.Second)
 		peerCount--
 		require.False(t, updateEpochs(t, client))

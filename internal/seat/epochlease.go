@@ -39,7 +39,9 @@ type epochLease struct {
 	manifest *manifest.Manifest
 	// updateEpochs is seat.updateEpochs.
 	updateEpochs func(context.Context) (hasQuorum bool, err error)
-	pollRequests chan struct{}
+	// recordContact is epochs.Client.RecordContact.
+	recordContact func(time.Time)
+	pollRequests  chan struct{}
 	// stopped is closed when run returns.
 	stopped chan struct{}
 
@@ -54,9 +56,9 @@ type epochLease struct {
 	pollEnded chan struct{}
 }
 
-func newEpochLease(peers transport.Peers, m *manifest.Manifest, updateEpochs func(context.Context) (hasQuorum bool, err error)) *epochLease {
+func newEpochLease(peers transport.Peers, m *manifest.Manifest, updateEpochs func(context.Context) (hasQuorum bool, err error), recordContact func(time.Time)) *epochLease {
 	return &epochLease{
-		Peers: peers, manifest: m, updateEpochs: updateEpochs,
+		Peers: peers, manifest: m, updateEpochs: updateEpochs, recordContact: recordContact,
 		pollRequests: make(chan struct{}, 1), stopped: make(chan struct{}), pollEnded: make(chan struct{}),
 	}
 }
@@ -91,7 +93,9 @@ func (l *epochLease) admitLocked(source int) bool {
 	l.useTimes[source] = now
 	sorted := [record.OwnerCount]time.Time(l.useTimes[:])
 	slices.SortFunc(sorted[:], time.Time.Compare)
-	l.extendLocked(sorted[record.OwnerCount-record.VoteQuorum])
+	evidenceTime := sorted[record.OwnerCount-record.VoteQuorum]
+	l.extendLocked(evidenceTime)
+	l.recordContact(evidenceTime)
 	return true
 }
 

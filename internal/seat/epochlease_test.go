@@ -35,7 +35,8 @@ type leaseFixture struct {
 	pollDuration atomic.Int64
 	isDisputed   atomic.Bool
 	// cannotDial leaves each poll that starts while it is set without answers.
-	cannotDial atomic.Bool
+	cannotDial  atomic.Bool
+	contactTime atomic.Pointer[time.Time]
 }
 
 func startLease(t *testing.T) *leaseFixture {
@@ -53,7 +54,7 @@ func startLease(t *testing.T) *leaseFixture {
 			return true, certificate.NewVerifier(m).VerifyEntry(last)
 		}
 		return true, nil
-	})
+	}, func(contactTime time.Time) { f.contactTime.Store(&contactTime) })
 	lease.Handle(0, func(record.Owner, []byte) error {
 		f.deliveredCount.Add(1)
 		return nil
@@ -179,6 +180,16 @@ func TestLeaseDropsNoMessageWithoutARetiredKey(t *testing.T) {
 		require.EqualValues(t, 1, f.pollCount.Load(), "three peers extend the lease")
 		f.endEpoch()
 		require.Equal(t, 30, f.sendMessages(1, 30))
+	})
+}
+
+func TestOnlyMessagesOfThreePeersCountAsContact(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startLease(t)
+		f.sendMessages(record.MaxFaultyOwners, 5)
+		require.Zero(t, *f.contactTime.Load())
+		f.sendMessages(record.VoteQuorum, 5)
+		require.Equal(t, time.Second, time.Since(*f.contactTime.Load()))
 	})
 }
 

@@ -58,7 +58,7 @@ func (s *seat) newEpochRun(epochConfig *config.Seat) *epochRun {
 	}
 	run.mesh = transport.NewMesh(m, owner, epochConfig.TLSKey, s.options.Network, logger)
 	run.mesh.Protocol = transport.FormatMeshProtocol(s.getAnnouncement(m).BaseHeight)
-	run.lease = newEpochLease(run.mesh, m, s.updateEpochs)
+	run.lease = newEpochLease(run.mesh, m, s.updateEpochs, s.proofs.RecordContact)
 	run.peers = applyWrapper[transport.Peers](run.lease, s.options.WrapPeers)
 	syncClient := s.newSyncClient(epochConfig)
 	syncClient.UpdateEpochs = run.lease.waitUntilValid
