@@ -75,18 +75,15 @@ func TestFreshReaderBesidePausedSeatsUsesTheProofThatItHasReceived(t *testing.T)
 }
 
 func TestFreshReaderWaitsForSilentSeatsOnlyOnce(t *testing.T) {
-	var violation error
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		id, reader := f.runJob(f.newDevice(f.client, 0, "camera"), f.newJob()).JobID, f.enroll(0, record.RoleReader, "analyst")
 		f.applyScenario(seatScenario{faults: faults{EpochProofs: amendManifest(func(*manifest.Definition) {})}}, 0, 1, 2, 3)
 		f.applyScenario(seatScenario{link: deviceapitest.Link{Paused: true}}, 4, 5, 6)
 		startTime := time.Now()
 		_, err := f.newClientOf(f.CopyFoundingManifest(), f.Network).GetJob(f.newContext(time.Minute), reader, id, client.ReadOptions{})
-		if require.NoError(t, err); time.Since(startTime) >= 3*time.Second {
-			violation = fmt.Errorf("the read took %s of simulated time, which is two polls", time.Since(startTime))
-		}
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), 3*time.Second, "the read waited for two polls")
 	})
-	knownbug.ExpectFailure(t, "N35-3", violation)
 }
 
 func TestFreshDeviceRejectsOneSeatsForgeryUnderRetiredKeys(t *testing.T) {

@@ -114,8 +114,8 @@ type Client struct {
 
 	invalidProofCount atomic.Uint64
 	roundTrip         roundTripEstimate
-	// epochDownload is the last poll that has received a new proof, or nil.
-	epochDownload atomic.Pointer[epochPoll]
+	// epochDownload is the last one that has received a new proof, or nil.
+	epochDownload atomic.Pointer[epochDownload]
 	// epochValidUntil is the time from which confirmEpoch waits for a poll.
 	epochValidUntil atomic.Int64
 

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/record"
@@ -27,14 +28,23 @@ type epochPoll struct {
 	startedAt time.Duration
 	// wait ends with the poll, or after epochPollTimeout.
 	wait context.Context
-	// run ends with the poll.
-	run context.Context
 }
 
-// getEpochDownload returns the running poll that has received a new proof, or nil. Its downloads may fill the
+// epochDownload ends with its epochPoll, or once that has adopted every epoch that a seat has announced.
+type epochDownload struct {
+	ctx context.Context
+	end context.CancelFunc
+}
+
+func newEpochDownload(poll context.Context) *epochDownload {
+	ctx, end := context.WithCancel(poll)
+	return &epochDownload{ctx, end}
+}
+
+// getEpochDownload returns the running download that has received a new proof, or nil. It may fill the
 // link, and no ack can be verified before it ends.
-func (c *Client) getEpochDownload() *epochPoll {
-	if download := c.epochDownload.Load(); download != nil && download.run.Err() == nil {
+func (c *Client) getEpochDownload() *epochDownload {
+	if download := c.epochDownload.Load(); download != nil && download.ctx.Err() == nil {
 		return download
 	}
 	return nil
@@ -52,13 +62,16 @@ func (c *Client) startEpochPoll(maxAge time.Duration) *epochPoll {
 	}
 	wait, endWait := c.withTimeout(c.ctx, epochPollTimeout)
 	run, endRun := context.WithCancel(c.ctx)
-	started := &epochPoll{startedAt: now, wait: wait, run: run}
+	started := &epochPoll{startedAt: now, wait: wait}
 	c.lastEpochPoll = started
 	c.goroutines.Go(func() {
 		defer endWait()
 		defer endRun()
 		proofs := c.getProofClient()
-		proofs.OnOffer = func() { c.epochDownload.Store(started) }
+		var download atomic.Pointer[epochDownload]
+		download.Store(newEpochDownload(run))
+		proofs.OnOffer = func() { c.epochDownload.Store(download.Load()) }
+		proofs.OnCaughtUp = func() { download.Swap(newEpochDownload(run)).end() }
 		if len(proofs.PollQuorum(c.ctx)) >= record.Quorum {
 			c.epochValidUntil.Store(int64(now + maxEpochAge))
 		}
@@ -96,7 +109,7 @@ func (c *Client) confirmEpoch(ctx context.Context) error {
 	// A proof that the poll has received, but not yet adopted, may retire the keys of the answer.
 	if download := c.getEpochDownload(); download != nil {
 		select {
-		case <-download.run.Done():
+		case <-download.ctx.Done():
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -63,7 +63,7 @@ func (c *Client) exchangeEpochs(ctx context.Context, seat record.Owner, known *m
 	if download := c.getEpochDownload(); download != nil {
 		select {
 		case <-known.Superseded():
-		case <-download.run.Done():
+		case <-download.ctx.Done():
 		case <-ctx.Done():
 		}
 	}

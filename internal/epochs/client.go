@@ -2,6 +2,7 @@ package epochs
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -15,6 +16,8 @@ type Client struct {
 	Network  transport.Network
 	// OnOffer, unless nil, is called on another goroutine when a dialed peer has sent its first valid proof.
 	OnOffer func()
+	// OnCaughtUp, unless nil, is called between two polls if the first has adopted every epoch that a peer announced.
+	OnCaughtUp func()
 
 	// ownSeats count as having answered each poll.
 	ownSeats []record.Owner
@@ -97,6 +100,10 @@ func (c Client) PollQuorum(ctx context.Context) map[record.Owner]Hello {
 func (c Client) pollUntilLatest(ctx context.Context, grace time.Duration) *poll {
 	current := c.newPoll(grace)
 	for current.run(ctx); current.known != c.Manifest.GetLatest(); current.run(ctx) {
+		latestEpoch := c.Manifest.GetLatest().Epoch
+		if c.OnCaughtUp != nil && !slices.ContainsFunc(current.exchanges, func(ended exchange) bool { return ended.Epoch > latestEpoch }) {
+			c.OnCaughtUp()
+		}
 		current = c.newPoll(grace)
 		current.followsAdoption = true
 	}

@@ -3,6 +3,7 @@ package epochs_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -59,4 +60,39 @@ func TestPollDownloadsEachProofAboutOnce(t *testing.T) {
 		violation = fmt.Errorf("the poll received %d bytes for %d bytes of proofs", receivedBytes.Load(), proofBytes)
 	}
 	knownbug.ExpectFailure(t, "N13-3", violation)
+}
+
+// truncatingNetwork ends each dialed connection after maxReadBytes.
+type truncatingNetwork struct {
+	transport.Network
+	net.Conn
+	reader       io.Reader
+	maxReadBytes int64
+}
+
+func (n truncatingNetwork) Dial(ctx context.Context, address string) (_ net.Conn, err error) {
+	n.Conn, err = n.Network.Dial(ctx, address)
+	n.reader = io.LimitReader(n.Conn, n.maxReadBytes)
+	return n, err
+}
+
+func (n truncatingNetwork) Read(buffer []byte) (int, error) { return n.reader.Read(buffer) }
+
+func TestPollIsNotCaughtUpAfterAPartialDownload(t *testing.T) {
+	amended := testconsortium.New()
+	var last *record.LedgerEntry
+	for range 25 {
+		amended, last = amended.Enact(last)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		consortium := deviceapitest.Start(t)
+		for _, seat := range consortium.Seats {
+			seat.SetFaults(deviceapitest.Faults{EpochProofs: amended.Manifest})
+		}
+		var caughtUpEpochs []uint32
+		client := epochs.Client{Manifest: consortium.CopyFoundingManifest(), Network: truncatingNetwork{Network: consortium.Network, maxReadBytes: 32 << 10}}
+		client.OnCaughtUp = func() { caughtUpEpochs = append(caughtUpEpochs, client.Manifest.GetLatest().Epoch) }
+		client.PollQuorum(t.Context())
+		require.Equal(t, []uint32{amended.Manifest.Epoch}, caughtUpEpochs)
+	})
 }
