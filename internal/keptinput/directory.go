@@ -19,6 +19,7 @@ import (
 // The directory's layout:
 //
 //	LOCK
+//	incomplete                  the file that is being written, until it is renamed into its bucket
 //	20270108T221500.000Z/       a bucket, named for the time after which it takes no input
 //	    9f86d081...             an input, named for its SHA-256
 //	    size                    the bucket's bytes in decimal, once it has a successor
@@ -26,10 +27,11 @@ import (
 
 const (
 	// A bucket covers one part in bucketDivisor of the retention time and of the size limit, and is deleted whole.
-	bucketDivisor    = 64
-	bucketNameLayout = "20060102T150405.000Z"
-	sizeFileName     = "size"
-	logTimeFileName  = "log-time"
+	bucketDivisor     = 64
+	bucketNameLayout  = "20060102T150405.000Z"
+	sizeFileName      = "size"
+	logTimeFileName   = "log-time"
+	temporaryFileName = "incomplete"
 	// blockBytes is the unit in which a file counts toward the size limit.
 	blockBytes = 4096
 )
@@ -72,6 +74,8 @@ func (d *directory) getPath(b *bucket, name string) string {
 	return d.fs.PathJoin(d.path, b.endTime.Format(bucketNameLayout), name)
 }
 
+func (d *directory) getTemporaryPath() string { return d.fs.PathJoin(d.path, temporaryFileName) }
+
 // listBuckets returns the buckets on disk without their sizes, oldest first. It ignores all other names.
 func (d *directory) listBuckets() (buckets []*bucket, err error) {
 	names, err := d.fs.List(d.path)
@@ -93,18 +97,21 @@ func (d *directory) readFile(b *bucket, name string) ([]byte, error) {
 	return io.ReadAll(file)
 }
 
-// writeFile leaves no partial file after an error.
+// writeFile leaves no partial file in b, after an error or a kill of the process.
 func (d *directory) writeFile(b *bucket, name string, content []byte) error {
 	if err := d.fs.MkdirAll(d.getPath(b, ""), 0o700); err != nil {
 		return err
 	}
-	file, err := d.fs.Create(d.getPath(b, name), vfs.WriteCategoryUnspecified)
+	file, err := d.fs.Create(d.getTemporaryPath(), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(content)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, d.fs.Remove(d.getPath(b, name)))
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = d.fs.Rename(d.getTemporaryPath(), d.getPath(b, name))
+	}
+	if err != nil {
+		return errors.Join(err, d.fs.Remove(d.getTemporaryPath()))
 	}
 	return nil
 }
@@ -117,6 +124,7 @@ func (d *directory) open() error {
 	if err != nil {
 		return fmt.Errorf("locking %s, which only one worker may use: %w", d.path, err)
 	}
+	_ = d.fs.Remove(d.getTemporaryPath()) // It exists only after a crash, and the next write replaces it.
 	buckets, err := d.listBuckets()
 	if err != nil {
 		return errors.Join(err, lock.Close())

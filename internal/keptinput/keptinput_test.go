@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"log/slog"
+	"math/rand/v2"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -61,6 +63,53 @@ func (f faultyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 		return nil, err
 	}
 	return f.FS.Create(name, category)
+}
+
+// observedFS calls beforeWrite before each write to a created file.
+type observedFS struct {
+	vfs.FS
+	beforeWrite func()
+}
+
+type observedFile struct {
+	vfs.File
+	beforeWrite func()
+}
+
+func (f observedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	return observedFile{file, f.beforeWrite}, err
+}
+
+func (f observedFile) Write(content []byte) (int, error) {
+	f.beforeWrite()
+	return f.File.Write(content)
+}
+
+func TestKillDuringAWriteLeavesNoFileNamedForItsDigest(t *testing.T) {
+	fileSystem, content := vfs.NewCrashableMem(), newInput(1)
+	digest := record.Digest(sha256.Sum256(content))
+	var afterKill vfs.FS
+	writeAndList := func(fileSystem vfs.FS) []string {
+		d := openDirectory(t, fileSystem, clockOffsets{lacksLogTime: true})
+		defer d.close()
+		require.NoError(t, d.writeInput(digest, content))
+		names, err := fileSystem.List(d.getPath(d.buckets[0], ""))
+		require.NoError(t, err)
+		require.Equal(t, roundToBlocks(int64(len(content))), d.storedBytes.Load())
+		return names
+	}
+	writeAndList(observedFS{fileSystem, func() {
+		afterKill = fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+	}})
+
+	killed := &directory{fs: afterKill, path: "inputs"}
+	buckets, err := killed.listBuckets()
+	require.NoError(t, err)
+	require.Len(t, buckets, 1)
+	_, err = killed.readFile(buckets[0], digest.String())
+	require.ErrorIs(t, err, os.ErrNotExist)
+	require.Equal(t, []string{digest.String()}, writeAndList(afterKill))
 }
 
 func TestInputExpiresAfterItsLastUse(t *testing.T) {
