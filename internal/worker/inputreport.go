@@ -49,6 +49,11 @@ func (w *worker) reportArrivalLocked(t *task) {
 		t.isReportedPending = false
 		w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportInput, RequestDigest: t.RequestDigest})
 	}
+	w.queueArrivalLocked(t)
+}
+
+// queueArrivalLocked tells only the seat that the relay has verified t's input.
+func (w *worker) queueArrivalLocked(t *task) {
 	if !t.input.IsInline() {
 		w.traffic.next.Arrivals = append(w.traffic.next.Arrivals, t.RequestDigest)
 		w.scheduleFlushLocked()

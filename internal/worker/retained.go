@@ -15,6 +15,8 @@ const (
 	// retentionTick is the time that a relay gives each replica to offer the input.
 	retentionTick     = 500 * time.Millisecond
 	maxRetentionTicks = int(seatlink.RetentionTimeout / retentionTick)
+	// Only a task with a transfer in progress outlasts maxRetentionTicks, and it ends at maxTransferTicks.
+	maxTransferTicks = 2 * maxRetentionTicks
 	// A retained task is idle after maxIdleTicks without a transfer. Idle tasks count at least minIdleChargeBytes each,
 	// and are freed beyond one part in idleMemoryDivisor of the input memory.
 	maxIdleTicks       = 6
@@ -61,10 +63,14 @@ func (w *worker) advanceRetention(t *task) {
 		return
 	}
 	state := &t.retention
-	if state.tickCount++; !t.hasRetainedTransfer() {
+	var isExpired bool
+	if state.tickCount++; t.hasRetainedTransfer() {
+		isExpired = state.tickCount >= maxTransferTicks
+	} else {
 		state.idleTickCount++
+		isExpired = state.tickCount >= maxRetentionTicks || state.idleTickCount >= maxIdleTicks && !w.chargeIdleTaskLocked(t)
 	}
-	if state.tickCount == maxRetentionTicks || state.idleTickCount >= maxIdleTicks && !t.hasRetainedTransfer() && !w.chargeIdleTaskLocked(t) {
+	if isExpired {
 		w.freeTaskLocked(t)
 		return
 	}

@@ -156,6 +156,27 @@ func TestIdleRetainedInputsAreBoundedAndDelayNoDrain(t *testing.T) {
 	})
 }
 
+func TestOnlyATransferHoldsAnInputBeyond30Seconds(t *testing.T) {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		const inputBytes = 8 << 20
+		fleet, j := runDirectUpload(t, inputBytes)
+		fleet[0].Network.LimitReadRate(inputBytes / 32)
+		fleet[0].endTask(j)
+		sumReplicaMemoryBytes := func() (total int64) {
+			for _, m := range fleet[1:] {
+				total += m.GetStats().InputMemoryBytes
+			}
+			return total
+		}
+		time.Sleep(30 * time.Second)
+		require.EqualValues(t, inputBytes, sumReplicaMemoryBytes(), "the sender's copy")
+		time.Sleep(30 * time.Second)
+		_, err := fleet[0].readKeptInput(j)
+		require.NoError(t, err)
+		require.Zero(t, sumReplicaMemoryBytes())
+	})
+}
+
 func TestInputIsKeptAlthoughItsSenderFailsLate(t *testing.T) {
 	workertest.RunInFakeTime(t, func(t *testing.T) {
 		fleet, j := runDirectUpload(t, 8<<20)

@@ -19,7 +19,9 @@ const (
 	raceBackoffTicks = 4 * reviewTicks
 	// At the first review a transfer is slow if it will end after firstDeadlineTicks, since the other replicas may not
 	// hold the input for a later one.
-	firstDeadlineTicks = maxRetentionTicks / 3
+	firstDeadlineTicks = maxTransferTicks / 3
+	// lastRaceTick is the last review at which the other replicas hold the input, so a waiting transfer counts as slow then.
+	lastRaceTick = (maxRetentionTicks/reviewTicks - 1) * reviewTicks
 )
 
 type retainedPull struct {
@@ -57,6 +59,7 @@ func (w *worker) countPulledBytesLocked() [record.OwnerCount]int {
 // finishRetainedPullLocked frees t, whose input has come from the replica with peerKey.
 func (w *worker) finishRetainedPullLocked(t *task, peerKey record.PublicKey) {
 	w.pulledBytes[t.findPeer(peerKey).Worker.Owner] += t.getInputBytes()
+	w.queueArrivalLocked(t)
 	w.freeTaskLocked(t)
 }
 
@@ -104,8 +107,8 @@ func (w *worker) reviewTransfersLocked(t *task) {
 		}
 	}
 	// A transfer may wait behind its sender's other ones, for half of the time that was left at the pull.
-	remainingTicks := maxRetentionTicks - state.tickCount
-	if state.tickCount-state.lastPullTick < remainingTicks {
+	remainingTicks := maxTransferTicks - state.tickCount
+	if state.tickCount-state.lastPullTick < remainingTicks && state.tickCount != lastRaceTick {
 		movedBytes = max(movedBytes, senderBytes)
 	}
 	state.selectedBytes = len(selected.buffer.GetBytes())

@@ -185,6 +185,7 @@ func (d *Dispatcher) Publish(result *scheduler.Result) {
 		if l.allowances[task.RequestDigest].vote {
 			d.markUrgentLocked(l)
 		}
+		l.addUnconfirmedEnd(task)
 		l.endTask(task.RequestDigest)
 	})
 	d.flushUrgentLocked()

@@ -32,6 +32,8 @@ var (
 type allowance struct {
 	vote, decline, cause bool
 	inputReportCount     uint8
+	// hasArrived is whether the worker, as the relay, has reported the input's arrival.
+	hasArrived bool
 }
 
 func (a *allowance) takeInputReport(state payload.InputState) (taken bool) {
@@ -54,6 +56,8 @@ type link struct {
 
 	allowances map[record.Digest]allowance // By request digest, for each open task.
 	pending    seatlink.Update
+	// unconfirmedEnds holds, by request digest, the ended jobs whose input this worker, their relay, has not reported.
+	unconfirmedEnds map[record.Digest]*pendingEnd
 	// urgent is whether the link is in Dispatcher.urgentLinks.
 	urgent bool
 	// idle is whether nothing was sent since the last tick.
@@ -62,8 +66,8 @@ type link struct {
 
 func (l *link) addTask(keys deviceKeys, task *scheduler.Task, assigned bool) {
 	l.pending.Tasks = append(l.pending.Tasks, convertTask(keys, task, assigned))
-	if _, known := l.allowances[task.RequestDigest]; assigned || !known {
-		allowed := allowance{vote: task.Runs, decline: task.Runs, cause: true}
+	if previous, known := l.allowances[task.RequestDigest]; assigned || !known {
+		allowed := allowance{vote: task.Runs, decline: task.Runs, cause: true, hasArrived: previous.hasArrived}
 		if task.Request.JobID.Device.Owner == l.worker.Owner {
 			allowed.inputReportCount = maxInputReportsPerTask
 		}
@@ -140,7 +144,7 @@ func (d *Dispatcher) openLink(conn *transport.Conn) (*link, error) {
 		return nil, err
 	}
 	conn.SetMaxQueuedBytes(maxQueuedBytes)
-	l := &link{conn: conn, status: *status, allowances: make(map[record.Digest]allowance)}
+	l := &link{conn: conn, status: *status, allowances: make(map[record.Digest]allowance), unconfirmedEnds: make(map[record.Digest]*pendingEnd)}
 	l.key, _ = conn.GetPeerKey()
 	d.config.Backend.ReadScheduler(func(state *scheduler.Scheduler) { err = d.addLink(state, l) })
 	return l, err
@@ -225,6 +229,7 @@ func (d *Dispatcher) handleMessage(l *link, message seatlink.Message) {
 		}
 	case *seatlink.Traffic:
 		l.hasHeartbeat = true
+		l.confirmArrivals(message.Arrivals)
 		d.config.Traffic.ApplyReport(l.worker.Index, message)
 	case *seatlink.Status:
 		// A link starts to drain once, and a new speed waits for the next tick, so that a worker cannot use up its owner's budget.

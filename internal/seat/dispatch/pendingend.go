@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 // This file finds a worker for each own job whose end no relay has got with its own task, for as long as the replicas
 // may hold the input. That is the job's relay if it responds, and otherwise, once the log shows it as down, any that is up.
+// A job also gets such a worker if its relay loses its link before it has reported the input.
 
 var errInputPending = errors.New("a worker may still pull the input from the job's replicas")
 
@@ -97,7 +99,34 @@ func (d *Dispatcher) requeueEndsLocked(l *link) {
 			end.link = nil
 			d.endFile.notifyChange()
 		}
+		delete(l.unconfirmedEnds, end.RequestDigest)
 	}
+	for _, end := range l.unconfirmedEnds {
+		d.addPendingEndLocked(end)
+	}
+}
+
+// addUnconfirmedEnd precedes the end of task on l. A relay reports only the arrivals of streamed inputs.
+func (l *link) addUnconfirmedEnd(task *scheduler.Task) {
+	allowed, isOpen := l.allowances[task.RequestDigest]
+	isRelay := task.Relay != nil && task.Relay.TLSKey == l.key
+	if isOpen && isRelay && isStreamed(task) && !allowed.hasArrived && len(l.unconfirmedEnds) < seatlink.MaxRepeatedEnds {
+		l.unconfirmedEnds[task.RequestDigest] = &pendingEnd{Job: task.Job, endedAt: time.Now()}
+	}
+}
+
+func (l *link) confirmArrivals(requestDigests []record.Digest) {
+	for _, requestDigest := range requestDigests {
+		delete(l.unconfirmedEnds, requestDigest)
+		if allowed, isOpen := l.allowances[requestDigest]; isOpen {
+			allowed.hasArrived = true
+			l.allowances[requestDigest] = allowed
+		}
+	}
+}
+
+func (l *link) expireUnconfirmedEnds() {
+	maps.DeleteFunc(l.unconfirmedEnds, func(_ record.Digest, end *pendingEnd) bool { return end.isExpired() })
 }
 
 // GuardInputQuery returns the result of queryWorkers. It replaces keptinput.ErrNotKept by a temporary error if the

@@ -204,6 +204,40 @@ func TestInputIsKeptAlthoughItsRelayCrashesAfterTheJob(t *testing.T) {
 		_, ack := c.runDirectJob()
 		c.ownWorkers[ack.Relay.Worker.Index].Kill()
 		time.Sleep(20 * time.Second)
+		require.NoError(t, c.kept.checkOneCopy(t, ack))
+	})
+}
+
+func TestNoWorkerPullsAnInputThatACrashedRelayHasReported(t *testing.T) {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startSiteCluster(t)
+		_, directAck := c.runDirectJob()
+		input := workertest.GenerateInput(200_000)
+		requestDigest, relayedAck := c.assignJob(input, rivalReplicas)
+		c.uploadInput(*relayedAck.Relay, requestDigest, input)
+		c.requireCertified(requestDigest)
+		time.Sleep(time.Second)
+		for _, w := range c.ownWorkers {
+			w.Kill()
+		}
+		c.ownWorkers[0].Start(t)
+		require.NoError(t, c.kept.checkOneCopy(t, directAck))
+		require.NoError(t, c.kept.checkOneCopy(t, relayedAck))
+		require.Zero(t, c.ownWorkers[0].GetStats().Pulls)
+	})
+}
+
+func TestInputIsKeptAlthoughItsRelayAndSeatCrashAfterTheJob(t *testing.T) {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startSiteCluster(t)
+		for _, w := range c.ownWorkers {
+			w.Network.LimitReadRate(20_000)
+		}
+		_, ack := c.runDirectJob()
+		c.seats[0].stop()
+		c.ownWorkers[ack.Relay.Worker.Index].Kill()
+		c.seats[0].restart().Resync()
+		time.Sleep(20 * time.Second)
 		knownbug.ExpectFailure(t, "K10", c.kept.checkOneCopy(t, ack))
 	})
 }

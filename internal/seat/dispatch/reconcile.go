@@ -72,6 +72,7 @@ func (d *Dispatcher) advanceTick() time.Duration {
 		isIdle = isIdle && report.ageTicks > repeatTicks
 	}
 	for _, l := range d.links {
+		l.expireUnconfirmedEnds()
 		if l.idle && len(l.pending.Ended) > 0 {
 			d.flushLocked(l)
 		}
