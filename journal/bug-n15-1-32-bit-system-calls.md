@@ -8,6 +8,7 @@ Found by a model that wrote none of the code. A kernel built for i386 sent datag
 
 **Fix.** The launcher assembles the filter from the library's tables, with the same rules for the native and the 32-bit architecture, and kills a process that uses any other. Denying all 32-bit calls was rejected: a pinned kernel would stop working.
 
-**Test.** `TestFilterAppliesTo32BitSystemCalls` in `internal/userkernel`, on amd64. It skips only if Linux runs without 32-bit system calls. The rules for 32-bit ARM have not been run.
+**Test.** `TestFilterAppliesTo32BitSystemCalls` in `internal/userkernel`, on amd64. If Linux runs without 32-bit system calls, it requires each such call to end its process in the sandbox.
+`TestFilterHasTheSameRulesFor32BitArchitectures` in `internal/userkernel/sandbox` evaluates the filters of amd64 and arm64 on any host. No 32-bit ARM program has been run.
 
 **Cost.** A 32-bit kernel cannot make a socket pair through `socketcall`, whose arguments a filter cannot read.

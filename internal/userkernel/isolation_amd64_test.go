@@ -25,10 +25,9 @@ print("{\"denied\":%s}" % str(call(` + numberAndArguments + `) == -1).lower())'`
 func TestFilterAppliesTo32BitSystemCalls(t *testing.T) {
 	// The boot option ia32_emulation=0, which no build constraint can express, makes int 0x80 a segmentation fault.
 	err := exec.Command("sh", "-c", "exec "+format32BitCall("20, 0, 0")).Run()
-	if exitError, ok := errors.AsType[*exec.ExitError](err); ok && exitError.Sys().(syscall.WaitStatus).Signal() == syscall.SIGSEGV {
-		t.Skip("this system has no 32-bit system calls")
-	}
-	require.NoError(t, err)
+	exitError, hasFailed := errors.AsType[*exec.ExitError](err)
+	isEmulationDisabled := hasFailed && exitError.Sys().(syscall.WaitStatus).Signal() == syscall.SIGSEGV
+	require.True(t, err == nil || isEmulationDisabled, err)
 	pool := newShellPool(t, config.KernelHost{})
 	for name, test := range map[string]struct {
 		call     string
@@ -45,8 +44,12 @@ func TestFilterAppliesTo32BitSystemCalls(t *testing.T) {
 		"utimensat_time64":    {"412, -1, 0", true},
 		"fchmodat2":           {"452, -1, 0", true},
 	} {
-		output, err := pool.runScript(t.Context(), "output=$("+format32BitCall(test.call)+")")
+		expectedOutput := fmt.Sprintf(`{"denied":%t}`, test.isDenied)
+		if isEmulationDisabled {
+			expectedOutput = fmt.Sprintf(`{"exit_status":%d}`, 128+int(syscall.SIGSEGV))
+		}
+		output, err := pool.runScript(t.Context(), "output=$("+format32BitCall(test.call)+`) || output="{\"exit_status\":$?}"`)
 		require.NoError(t, err, name)
-		assert.JSONEq(t, fmt.Sprintf(`{"denied":%t}`, test.isDenied), string(output), name)
+		assert.JSONEq(t, expectedOutput, string(output), name)
 	}
 }

@@ -94,16 +94,24 @@ func assembleRules(architecture, native *arch.Info) filterProgram {
 	return append(program, assembleReturn(unix.SECCOMP_RET_ALLOW)...)
 }
 
+// assembleFilter takes a value of runtime.GOARCH.
+func assembleFilter(goArchitecture string) (filterProgram, error) {
+	native, err := arch.GetInfo(goArchitecture)
+	if err != nil {
+		return nil, err
+	}
+	program := assembleLoad(architectureOffset)
+	for _, architecture := range append([]*arch.Info{native}, compatibleArchitectures[goArchitecture]...) {
+		program = append(program, assembleIf(unix.BPF_JEQ, uint32(architecture.ID), assembleRules(architecture, native))...)
+	}
+	return append(program, assembleReturn(unix.SECCOMP_RET_KILL_PROCESS)...), nil
+}
+
 func restrictSystemCalls() error {
-	native, err := arch.GetInfo("")
+	program, err := assembleFilter(runtime.GOARCH)
 	if err != nil {
 		return err
 	}
-	program := assembleLoad(architectureOffset)
-	for _, architecture := range append([]*arch.Info{native}, compatibleArchitectures[runtime.GOARCH]...) {
-		program = append(program, assembleIf(unix.BPF_JEQ, uint32(architecture.ID), assembleRules(architecture, native))...)
-	}
-	program = append(program, assembleReturn(unix.SECCOMP_RET_KILL_PROCESS)...)
 	filter := unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]}
 	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0, uintptr(unsafe.Pointer(&filter))); errno != 0 {
 		return errno
