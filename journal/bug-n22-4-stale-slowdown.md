@@ -1,6 +1,6 @@
 # N22-4: a measured slowdown never expired
 
-State: fixed
+State: partly fixed
 
 Found by a model that wrote none of the code. The workers paused for 3 s during 14 built-in jobs. 15 s later, a user's kernel got half of the fleet's capacity. The logged slowdowns stayed at up to 1,373%, and 311 of 430 jobs were refused.
 
@@ -13,6 +13,11 @@ Found by a model that wrote none of the code. The workers paused for 3 s during 
 
 In one run after the fix, the finder's script had 0 of 420 jobs refused. A second model that wrote none of the code saw it still fail, with 6 of 420 refused, all in the first 15 s.
 Beside another cluster and a build, it saw 404 refused, and the slowdowns cleared after about 45 s.
+
+**What remains.** Until a user's kernel has completed on a worker, the log still has that worker's old slowdown. From a slowdown of 8, [admission](../docs/scheduling.md#admission) assumes shared cores, and refuses some of the first jobs.
+In two more runs on four cores the script had 0 of 140 and 10 of 420 refused, again only in the first 15 s, and no job failed. `TestPastSlowdownCausesNoRefusal` in `internal/scheduler` shows it, and is expected to fail.
+Excluding pauses from the samples was only reasoned, since it would not suffice. Without the pause, the 14 jobs gave slowdowns of up to 858%, and 28 jobs led to 18 refusals. Those workers did share cores,
+and nothing tells them before a run that the next kernel needs less.
 
 **Attempts, all built.** Shorter lifetimes fail the scheduler's fault tests on shared cores. There, admission leaves workers idle for tens of seconds. One that forgets its slowdown gets more runs than its cores can finish.
 
