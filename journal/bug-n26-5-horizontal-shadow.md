@@ -9,4 +9,5 @@ Found by a model that wrote none of the code.
 - **Fix.** It also removes what varies by row, measured on both sides of the character. Of 684 generated plates with a character of 10 to 30% opacity, under eight kinds of light, 63 were misread before and 10 are now, none of them under a shadow or horizontal stripes.
 - **Test.** `TestFadedCharacterUnderHorizontalShadingIsNotDropped`.
 - **Cost.** Of 716 intact plates, 59 are unreadable instead of 57; a first attempt, which also subtracted a frame in a side column, gave 65. The search does twice the comparisons at the same charge.
-- **Open.** The 10 have at most 20% opacity, and lie on slanted or broken stripes, which vary by row and column at once. `TestFadedCharacterOnSlantedStripesIsNotDropped` is an expected failure.
+- **Slanted and broken stripes.** The search also subtracts the morphological opening by 2x2 cells, which removes shading of any direction and keeps strokes (`TestFadedCharacterOnSlantedStripesIsNotDropped`). Misreads fell from 10 to 2 of those 684 plates, and from 16 to 2 of 1,402 with other seeds. Without a second subtraction by column, 5 remained instead of 4. Of 3,014 intact plates, 347 are unreadable instead of 339, mostly with stripes of a stroke's width or a tight frame. The search makes six comparisons instead of four at the same charge.
+- **Open.** The 4 have 10% opacity, under stripes or streaks that are two or three times as strong. The opening keeps a stripe that is narrower than two cells, as it keeps a stroke. `TestFadedCharacterOnNarrowSlantedStripesIsNotDropped` is an expected failure.

@@ -312,9 +312,9 @@ func TestFadedCharacterUnderHorizontalShadingIsNotDropped(t *testing.T) {
 	})
 }
 
-func TestFadedCharacterOnSlantedStripesIsNotDropped(t *testing.T) {
-	t.Parallel()
-	const text, cellSize, period = "CSQU3054383", 4, 61
+// checkFadedCharacterOnSlantedStripes returns an error if a plate with a faded first character is misread under stripes of period pixels.
+func checkFadedCharacterOnSlantedStripes(t *testing.T, period int) error {
+	const text, cellSize = "CSQU3054383", 4
 	var violation error
 	for phase := 0; phase < period; phase += 6 {
 		generated := generatedPlate{Rand: rand.New(rand.NewPCG(1, 1)), picture: sample.DrawPlate(text, cellSize), cellSize: cellSize}
@@ -330,7 +330,18 @@ func TestFadedCharacterOnSlantedStripesIsNotDropped(t *testing.T) {
 			violation = fmt.Errorf("phase %d: read %s, expected %s or no text", phase, actual, text)
 		}
 	}
-	knownbug.ExpectFailure(t, "N26-5", violation)
+	return violation
+}
+
+func TestFadedCharacterOnSlantedStripesIsNotDropped(t *testing.T) {
+	t.Parallel()
+	assert.NoError(t, checkFadedCharacterOnSlantedStripes(t, 61))
+}
+
+// These stripes are less than two cells wide, and so resemble strokes.
+func TestFadedCharacterOnNarrowSlantedStripesIsNotDropped(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "N26-5", checkFadedCharacterOnSlantedStripes(t, 15))
 }
 
 func TestSliverAtTheEdgeOfAShadowIsNoticed(t *testing.T) {

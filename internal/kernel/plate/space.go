@@ -158,9 +158,10 @@ func (s *spaceScanner) showsFaintGlyph(window image.Rectangle, offset int) bool 
 			intensities[index] = int64(s.measureCell(&trial, cell.X, cell.Y, 0))
 		}
 		rowResiduals := s.subtractRowBackgrounds(&trial, cells, intensities)
-		for _, values := range [...][]int64{intensities, rowResiduals, subtractColumnBackgrounds(cells, intensities), subtractColumnBackgrounds(cells, rowResiduals)} {
+		for _, values := range [...][]int64{intensities, rowResiduals, s.subtractOpening(&trial, cells)} {
+			columnResiduals := subtractColumnBackgrounds(cells, values)
 			for trial.index = range len(font.Alphabet) {
-				if trial.computeExplainedPercent(cells, values) >= minExplainedPercent {
+				if max(trial.computeExplainedPercent(cells, values), trial.computeExplainedPercent(cells, columnResiduals)) >= minExplainedPercent {
 					return true
 				}
 			}
@@ -181,6 +182,25 @@ func (s *spaceScanner) subtractRowBackgrounds(trial *glyph, cells []image.Point,
 		row := cell.Y + faintGlyphMargin
 		variation := (left[row]-left[len(left)/2])*(font.Width-cell.X) + (right[row]-right[len(right)/2])*(cell.X+1)
 		residuals[index] = intensities[index] - int64(variation/(font.Width+1))
+	}
+	return residuals
+}
+
+// subtractOpening returns the intensities of cells minus their morphological opening by 2x2 cells. This removes stripes and shadows
+// of any direction, and keeps the strokes, which are one cell wide.
+func (s *spaceScanner) subtractOpening(trial *glyph, cells []image.Point) []int64 {
+	const top = faintGlyphMargin + 1
+	var grid [font.Height + 2*top][font.Width + 2]int
+	for y := range grid {
+		for x := range grid[y] {
+			grid[y][x] = s.measureCell(trial, x-1, y-top, 0)
+		}
+	}
+	erode := func(x, y int) int { return min(grid[y][x], grid[y][x+1], grid[y+1][x], grid[y+1][x+1]) }
+	residuals := make([]int64, len(cells))
+	for index, cell := range cells {
+		x, y := cell.X+1, cell.Y+top
+		residuals[index] = int64(grid[y][x] - max(erode(x-1, y-1), erode(x, y-1), erode(x-1, y), erode(x, y)))
 	}
 	return residuals
 }
