@@ -9,4 +9,4 @@ Found in kernel revision 3, before its release, by a model that wrote none of th
 - **Test.** `TestExportsThatResembleDefectsAreRead`, "verdict on the limits" and "unknown status that follows from gradual readings".
 - **Cost.** An unknown word for a fault is accepted if the false readings look like such an excursion.
 - **Other columns.** A trip's status, an `MKT` column and remarks that differ only in a date are read; see `TestValidExportsWithUnknownPartsAreRead`.
-- **Open.** A changing `Location` or `Operating Mode`, and statuses or notes in unknown words, need `temperature_column`. Two sensors, or a fault in an unknown language, have the same structure. `TestValidExportsThatNeedAParameterAreRead` shows this as an expected failure.
+- **Open.** A changing `Location` or `Operating Mode`, and statuses or notes in unknown words, need `temperature_column`. `Oslo` then `Drammen` under `Location` is one moving logger or two fixed ones, in the same bytes. Accepting changing text in a column of unknown name was built: it removed no valid rejection of [the gate](cold-chain-gate.md), read the suspect column `Sensor power` with `on` then `off`, and gave wrong results in `TestDefectiveExportsAreReadCorrectlyOrRejected`. `TestValidExportsThatNeedAParameterAreRead` shows this as an expected failure.

@@ -9,4 +9,4 @@ Found in kernel revision 3, before its release, by a model that wrote none of th
 - **Test.** `TestDefectiveExportsAreReadCorrectlyOrRejected`, "decimal comma in rows without their last cell".
 - **Cost.** Whole degrees before erratic integers, such as a speed, or before a constant such as 75, need `decimal_separator=point`.
 - **Constant decimals.** A constant has no series to judge, and was accepted. It is now rejected under a sensor's or serial number's name, and under a quantity's if it is a half or a quarter or would change an excursion. `TestShipmentsWithFalseReadingsAreRejected`, "constant decimals", shows it.
-- **Open.** `4,61` and `4,63` under `Temperature,Humidity` are read as whole degrees and humidity. `TestDifferentHistoriesWithEqualFilesAreRejected` builds the file from both meanings, and is an expected failure. Rejecting it would reject ordinary exports.
+- **Open.** `4,61` and `4,63` under `Temperature,Humidity` are read as whole degrees and humidity. No fix is possible: 4.61 °C without a humidity, and 4 °C at 61%, give the same bytes. `TestDifferentHistoriesWithEqualFilesAreRejected` builds the file from both meanings, and is an expected failure. Rejecting varying integers after whole degrees that never change was built. It changed no log of [the gate](cold-chain-gate.md), but rejected 432 of 1,000 generated valid logs of a whole-degree logger with humidity, instead of 0, so it was undone.

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/templog"
 	"github.com/kaldmark-port/tallyport/internal/knownbug"
@@ -109,9 +111,9 @@ func TestNotesAndColumnsAreClassified(t *testing.T) {
 		bugID, input string
 		isValid      bool
 	}{
-		{"N34-1", formatLog("Measured by", "6.6 6.7 8.9 6.5 6.6", "blue fluke|blue fluke|red ebro|blue fluke|blue fluke"), false},
+		{"N34-1", formatLog("Measured by", "4.6 4.7 6.9 4.5 4.6", "blue fluke|blue fluke|red ebro|blue fluke|blue fluke"), false},
 		{"N34-4", formatLog("Recorded by", "4.1 4.9 4.2 5.0 4.3 4.8 4.1 4.4 5.2 4.5 5.1 4.3 4.9 4.2", strings.Repeat("Anna Berg|Tom Lie|", 6)+"Anna Berg|Tom Lie"), true},
-		{"N34-6", formatNoteLog("Lychee pulp temp,5.5"), true},
+		{"N34-6", formatNoteLog("Lychee pulp temp,-1.5"), true},
 		{"N34-7", formatNoteLog("Temperature record for staff fridge"), true},
 		{"N34-9", formatNoteLog("External probe,Not connected"), true},
 	} {
@@ -119,5 +121,88 @@ func TestNotesAndColumnsAreClassified(t *testing.T) {
 			t.Parallel()
 			knownbug.ExpectFailure(t, testCase.bugID, checkClassification(t, testCase.input, testCase.isValid))
 		})
+	}
+}
+
+const gradualTemperatures = "4.1 5.3 7.6 9.4 11.2 10.1"
+
+func TestRowsThatQualifyAllReadingsAreRejected(t *testing.T) {
+	t.Parallel()
+	for _, row := range splitForms(`Simulated trip / Dummy shipment / Temperature data from demo device / Data from test chamber / Delta T,2
+		Celsius,No / °C,0 / Temperatures in Celsius,False / UTC,No / Use GMT,Off / All in Pacific / All Oslo / Region,US East`) {
+		_, err := parseLog(t, row+"\nTime,Temperature\n2026-06-15 08:00,4.1\n", templog.Options{})
+		assert.ErrorContains(t, err, "line 1: ", row)
+	}
+	for _, row := range splitForms(`Estimated arrival,, / Temperature report from Nordic Pharma / Data from all sensors / Shift number,2
+		Celsius,Yes / UTC,Yes / Low limit (°C),0 / All Events / All Rights Reserved / Lokation,Oslo warehouse`) {
+		checkEqualReadings(t, formatNoteLog(row), excursionTemperatures)
+	}
+}
+
+func TestParameterResolvesADeniedUnitOrZone(t *testing.T) {
+	t.Parallel()
+	log, err := parseLog(t, "Celsius,No\nUTC,No\nTime,Temperature\n2026-06-15 08:00,41.0\n", templog.Options{Unit: "f", TimeZone: "+02:00"})
+	require.NoError(t, err)
+	assert.Equal(t, templog.Temperature(5_00), log.Readings[0].Temperature)
+	assert.Equal(t, time.Date(2026, time.June, 15, 6, 0, 0, 0, time.UTC).UnixMilli(), log.Readings[0].UnixMs)
+}
+
+func TestUnknownChannelNoteIsRejectedIfTheReadingsSuggestAFault(t *testing.T) {
+	t.Parallel()
+	for _, temperatures := range []string{excursionTemperatures, "21.3 21.4 21.2"} {
+		table := formatLog("", temperatures, "")
+		for _, row := range splitForms("Channel 1,Irti / Kanal 1,Frakoblet / Channel A,Ei kytketty") {
+			_, err := parseLog(t, row+"\n"+table, templog.Options{})
+			assert.ErrorContains(t, err, "line 1: ", row)
+			_, err = parseLog(t, row+"\n"+table, templog.Options{TemperatureColumn: "2"})
+			assert.NoError(t, err, row)
+		}
+		for _, row := range splitForms("Channel 2,Irti / Channel 1,Vaccine Fridge Upstairs / Channel,Foodservice") {
+			checkEqualReadings(t, row+"\n"+table, temperatures)
+		}
+	}
+	checkEqualReadings(t, "Channel 1,Apotek\n"+formatLog("", gradualTemperatures, ""), gradualTemperatures)
+}
+
+func TestColumnsThatSuggestAFaultOrASecondSensorAreRejected(t *testing.T) {
+	t.Parallel()
+	for expected, input := range map[string]string{
+		"may mark readings as invalid":         formatLog("Sensor status", faultyTemperatures, "OK|Over range"),
+		"may be a temperature":                 formatLog("Battery lid", faultyTemperatures, "13.1|14.2"),
+		"the readings differ with that column": formatLog("Measured by", "6.6 6.7 8.9 6.5 6.6", "blue fluke|blue fluke|red ebro|blue fluke|blue fluke"),
+	} {
+		_, err := parseLog(t, input, templog.Options{})
+		assert.ErrorContains(t, err, expected)
+	}
+	checkEqualReadings(t, formatLog("Sensor status", gradualTemperatures, "OK|Over range"), gradualTemperatures)
+	const sustainedTemperatures = "6.6 6.7 8.9 8.8 6.5 6.6"
+	checkEqualReadings(t, formatLog("Measured by", sustainedTemperatures, "Anna|Tom|Anna"), sustainedTemperatures)
+}
+
+func TestNegativeWholeNumberBetweenFractionalReadingsIsRejected(t *testing.T) {
+	t.Parallel()
+	for _, temperatures := range splitForms("4.1 4.3 -1.0 4.2 / 4.1 4.3 -3 -3 4.2") {
+		_, err := parseLog(t, formatLog("", temperatures, ""), templog.Options{})
+		assert.ErrorContains(t, err, "line 4: ", temperatures)
+		_, err = parseLog(t, formatLog("", temperatures, ""), templog.Options{TemperatureColumn: "2"})
+		assert.NoError(t, err, temperatures)
+	}
+	for _, temperatures := range splitForms("4 4 -1 4 / 4.1 1.2 -1.0 4.2") {
+		assert.NoError(t, checkClassification(t, formatLog("", temperatures, ""), true), temperatures)
+	}
+}
+
+func TestCargoTemperaturesAndOtherChannelsAreIgnored(t *testing.T) {
+	t.Parallel()
+	for _, row := range splitForms("Lychee pulp temp,5.5 / Kiwi core temperature,1.5 / Channel B,Not connected / Channel 2,Disconnected") {
+		checkEqualReadings(t, formatNoteLog(row), excursionTemperatures)
+	}
+	for _, input := range []string{
+		formatNoteLog("Reference pulp temp,2.5"), formatNoteLog("Corrected pulp temp,2.5"), formatNoteLog("Channel A,Not connected"),
+		formatNoteLog("Channel 1,Disconnected"), strings.Replace(formatNoteLog("Channel B,Not connected"), "Temperature", "Temperature B", 1),
+		strings.Replace(formatNoteLog("Channel B,Open Circuit"), "Temperature", "CH0 Temperature", 1),
+	} {
+		_, err := parseLog(t, input, templog.Options{})
+		assert.ErrorContains(t, err, "line 1: ", input)
 	}
 }

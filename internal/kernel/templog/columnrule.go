@@ -175,7 +175,9 @@ func mayNamePosition(words, quantities []string) bool {
 		}
 	}
 	isMounting := mountingWords.matchAll(quantities) && seriesWords.matchAny(words)
-	return (locationWords.matchAll(quantities) || isMounting || prepositionWords.matchAny(words)) && !amountWords.matchAny(words)
+	// In a compound of equipment, such as "Battery lid", the last word is the subject.
+	endsWithLocation := equipmentWords.matchAll(quantities) && locationWords.matchAny(quantities[max(0, len(quantities)-1):])
+	return (locationWords.matchAll(quantities) || endsWithLocation || isMounting || prepositionWords.matchAny(words)) && !amountWords.matchAny(words)
 }
 
 // mayBeUnit reports whether word, which follows quantities in a column's name, may be their unit. After a property such as a speed,
