@@ -195,15 +195,22 @@ func TestDamagedPendingEndFileIsDiscarded(t *testing.T) {
 	})
 }
 
+// startSlowPull certifies a job whose input bypasses its relay, and returns while that relay pulls over a slow link.
+func (c siteCluster) startSlowPull() (*workertest.Worker, *record.Assignment) {
+	input := workertest.GenerateInput(100_000)
+	requestDigest, ack := c.assignJob(input, rivalReplicas)
+	relay := c.ownWorkers[ack.Relay.Worker.Index]
+	relay.Network.LimitReadRate(20_000)
+	c.uploadToReplicas(requestDigest, ack, input)
+	workertest.WaitUntil(c.t, "relay pulls", func() bool { return relay.GetStats().Pulls > 0 })
+	return relay, ack
+}
+
 func TestInputIsKeptAlthoughItsRelayCrashesAfterTheJob(t *testing.T) {
 	workertest.RunInFakeTime(t, func(t *testing.T) {
 		c := startSiteCluster(t)
-		for _, w := range c.ownWorkers {
-			w.Network.LimitReadRate(20_000)
-		}
-		_, ack := c.runDirectJob()
-		c.ownWorkers[ack.Relay.Worker.Index].Kill()
-		time.Sleep(20 * time.Second)
+		relay, ack := c.startSlowPull()
+		relay.Kill()
 		require.NoError(t, c.kept.checkOneCopy(t, ack))
 	})
 }
@@ -230,12 +237,9 @@ func TestNoWorkerPullsAnInputThatACrashedRelayHasReported(t *testing.T) {
 func TestInputIsKeptAlthoughItsRelayAndSeatCrashAfterTheJob(t *testing.T) {
 	workertest.RunInFakeTime(t, func(t *testing.T) {
 		c := startSiteCluster(t)
-		for _, w := range c.ownWorkers {
-			w.Network.LimitReadRate(20_000)
-		}
-		_, ack := c.runDirectJob()
+		relay, ack := c.startSlowPull()
 		c.seats[0].stop()
-		c.ownWorkers[ack.Relay.Worker.Index].Kill()
+		relay.Kill()
 		c.seats[0].restart().Resync()
 		time.Sleep(20 * time.Second)
 		knownbug.ExpectFailure(t, "K10", c.kept.checkOneCopy(t, ack))
