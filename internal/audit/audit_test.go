@@ -48,6 +48,8 @@ func writeLedger(t *testing.T, entries []*record.LedgerEntry) (Source, *ledger.L
 	return Source{FS: errorfs.Wrap(fs, errorfs.ErrInjected.If(errorfs.Writes)), Directory: "ledger", Manifest: consortium.Manifest}, live, fs
 }
 
+func isEvidence(item record.Record) bool { return item.Tag() == record.TagEvidence }
+
 func verifySource(t *testing.T, source Source) *Report {
 	t.Helper()
 	report, err := Verify(t.Context(), source)

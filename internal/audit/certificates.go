@@ -44,8 +44,8 @@ type certificateBuilder struct {
 }
 
 // ExportCertificates calls export with the verified certificate of each job that filter selects, in
-// the order of their outcomes. It exports all that is valid, and then returns the first corruption or
-// invalid certificate, or names absent heights, or a job whose outcome is absent. It uses no index: a search
+// the order of their outcomes. It exports all that is valid, and then returns the first corruption,
+// invalid entry or invalid certificate, or names absent heights, or a job whose outcome is absent. It uses no index: a search
 // by ID ends at that job's outcome, and any other reads every entry.
 func ExportCertificates(ctx context.Context, source Source, filter JobFilter, export func(*record.Certificate) error) error {
 	reader, err := source.openReader()
@@ -55,9 +55,12 @@ func ExportCertificates(ctx context.Context, source Source, filter JobFilter, ex
 	builder := certificateBuilder{source.Manifest, filter, map[record.Digest]*selectedJob{}}
 	verifier := certificate.NewVerifier(source.Manifest)
 	var firstErr error
-	for entry, err := range source.readAllEntries(ctx, reader, nil) {
-		if err != nil {
-			firstErr = cmp.Or(firstErr, err)
+	var check func(*record.LedgerEntry) error
+	if filter.JobID == (record.JobID{}) { // An ID has one certificate, which proves itself.
+		check = newEntryCheck(verifier)
+	}
+	for entry, err := range source.readAllEntries(ctx, reader, check) {
+		if firstErr = cmp.Or(firstErr, err); entry == nil {
 			continue
 		}
 		for _, proof := range builder.applyEntry(entry) {

@@ -66,3 +66,14 @@ func TestExportNamesAJobWhoseRecordsAreAbsent(t *testing.T) {
 	require.ErrorContains(t, err, "no valid certificate")
 	require.Empty(t, certificates)
 }
+
+func TestExportsReportAnEntryWhoseRecordsWereRemoved(t *testing.T) {
+	entries, filter := slices.Clone(getGeneratedLog()), JobFilter{Reference: ledgertest.FormatReference(1)}
+	entries[100] = &record.LedgerEntry{SignedCheckpoint: entries[100].SignedCheckpoint}
+	source, _, _ := writeLedger(t, entries)
+	certificates, err := listCertificates(t, source, filter)
+	require.ErrorContains(t, err, "entry at height 101")
+	require.Len(t, certificates, 1)
+	err = ExportEvidence(t.Context(), source, func(uint64, *record.Evidence) error { return nil })
+	require.ErrorContains(t, err, "entry at height 101")
+}

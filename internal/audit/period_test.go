@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 func TestPeriodSelectsItsHeights(t *testing.T) {
@@ -50,4 +51,58 @@ func TestPeriodThatEndsAfterTheLastEntryIsIncomplete(t *testing.T) {
 			time.Sleep(time.Until(end) + time.Second)
 		}
 	})
+}
+
+var firstHour = time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC)
+
+// buildDatedEntries returns one signed entry for each offset from firstHour.
+func buildDatedEntries(offsetsHours ...float64) (entries []*record.LedgerEntry) {
+	var entry *record.LedgerEntry
+	for _, offsetHours := range offsetsHours {
+		entry = consortium.NewEntry(entry)
+		entry.Checkpoint.WallTimeMs = uint64(firstHour.Add(time.Duration(offsetHours * float64(time.Hour))).UnixMilli())
+		entry.SignedCheckpoint = consortium.SignCheckpoint(entry.Checkpoint)
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+func findFirstDay(t *testing.T, entries []*record.LedgerEntry) (ledger.Range, error) {
+	source, _, _ := writeLedger(t, entries)
+	return FindHeights(t.Context(), source, firstHour, firstHour.Add(24*time.Hour))
+}
+
+func TestPeriodOmitsNoEntryAfterAClockStep(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		offsetsHours []float64
+		// expected is zero if the period must be refused.
+		expected ledger.Range
+	}{
+		"behind within the period": {[]float64{-1, 1, -240, -240, -240, 2, 25}, ledger.Range{}},
+		"ahead within the period":  {[]float64{-1, 1, 240, 240, 240, 2, 25}, ledger.Range{}},
+		"ahead across its end":     {[]float64{-1, 23, 23.9, 24.1, 24.2, 23.5, 25}, ledger.Range{}},
+		"behind until the end":     {[]float64{-1, 1, -240, -240}, ledger.Range{}},
+		"ahead before the period":  {[]float64{-2, 240, 240, 240, -1, 1, 25}, ledger.Range{First: 6, Last: 6}},
+		"behind after the period":  {[]float64{-1, 1, 25, -240, -240, -240, 26}, ledger.Range{First: 2, Last: 2}},
+		"jitter at both limits":    {[]float64{-1, 0, -0.001, 1, 24, 23.999, 25}, ledger.Range{First: 2, Last: 6}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			heights, err := findFirstDay(t, buildDatedEntries(testCase.offsetsHours...))
+			if testCase.expected == (ledger.Range{}) {
+				require.ErrorContains(t, err, "clocks stepped")
+				return
+			}
+			require.NoError(t, err)
+			require.Equal(t, testCase.expected, heights)
+		})
+	}
+}
+
+func TestPeriodIsNotBoundedByAnAlteredEntry(t *testing.T) {
+	for alteredIndex, sourceIndex := range map[int]int{1: 0, 3: 4} {
+		entries := buildDatedEntries(-1, 1, 2, 3, 25)
+		entries[alteredIndex].Checkpoint.WallTimeMs = entries[sourceIndex].Checkpoint.WallTimeMs
+		_, err := findFirstDay(t, entries)
+		require.ErrorContains(t, err, "would bound the period, but is invalid")
+	}
 }

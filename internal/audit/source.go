@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -126,8 +125,6 @@ func ReadEntries(ctx context.Context, source Source) iter.Seq2[*record.LedgerEnt
 	return source.readEntries(ctx, reader, nil)
 }
 
-func isEvidence(item record.Record) bool { return item.Tag() == record.TagEvidence }
-
 // verifyEntry checks every byte of entry, and the statements in each of its evidence records.
 func verifyEntry(verifier *certificate.Verifier, entry *record.LedgerEntry) error {
 	if err := verifier.VerifyEntry(entry); err != nil {
@@ -143,6 +140,17 @@ func verifyEntry(verifier *certificate.Verifier, entry *record.LedgerEntry) erro
 	return nil
 }
 
+// newEntryCheck returns verifyEntry with errors that name the height. An export applies it to every entry, since the
+// records that it selects may have been removed from any.
+func newEntryCheck(verifier *certificate.Verifier) func(*record.LedgerEntry) error {
+	return func(entry *record.LedgerEntry) error {
+		if err := verifyEntry(verifier, entry); err != nil {
+			return fmt.Errorf("entry at height %d: %w", entry.Checkpoint.Height, err)
+		}
+		return nil
+	}
+}
+
 // ExportEvidence calls export with each evidence record, in log order, after verifying it and its
 // entry. It exports all that is valid, and then returns the first corruption or invalid entry, or names absent heights.
 func ExportEvidence(ctx context.Context, source Source, export func(height uint64, evidence *record.Evidence) error) error {
@@ -150,18 +158,8 @@ func ExportEvidence(ctx context.Context, source Source, export func(height uint6
 	if err != nil {
 		return err
 	}
-	verifier := certificate.NewVerifier(source.Manifest)
-	check := func(entry *record.LedgerEntry) error {
-		if !slices.ContainsFunc(entry.Records, isEvidence) {
-			return nil
-		}
-		if err := verifyEntry(verifier, entry); err != nil {
-			return fmt.Errorf("entry at height %d: %w", entry.Checkpoint.Height, err)
-		}
-		return nil
-	}
 	var firstErr error
-	for entry, err := range source.readAllEntries(ctx, reader, check) {
+	for entry, err := range source.readAllEntries(ctx, reader, newEntryCheck(certificate.NewVerifier(source.Manifest))) {
 		if err != nil {
 			firstErr = cmp.Or(firstErr, err)
 			continue

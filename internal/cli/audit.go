@@ -47,6 +47,7 @@ func newAuditSubcommand(name, short string, run func(context.Context, *console, 
 		if err := source.LoadEpochs(); err != nil {
 			return err
 		}
+		source.ReportProgress = newHeightReporter(out)
 		if !start.value.IsZero() || !end.value.IsZero() {
 			if source.Heights, err = audit.FindHeights(ctx, source, start.value, end.value); err != nil {
 				return err
@@ -56,7 +57,6 @@ func newAuditSubcommand(name, short string, run func(context.Context, *console, 
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(auditGCPercent)
 		}
-		source.ReportProgress = newHeightReporter(out)
 		return run(ctx, out, source)
 	})
 	command.Long = short + ".\n\nDIR is an archive, a ledger, or a seat's data directory; that seat may be running."
