@@ -16,7 +16,7 @@ Found by a model that wrote none of the code. After `cp -al` of a kernel whose v
 | `chmod -R g+w`, vectors of 32 s | 5 | 1 |
 | The same, vectors of 4 s | not run | 0 |
 
-**What remains.** The one failure was accepted before the workers noticed the change. No vote is safe until the vectors have passed, and those outlast the job's deadline.
+**What remains.** The one failure was accepted before the workers noticed the change. No vote is safe until the vectors have passed, and those outlast the job's deadline. [N27-4](bug-n27-4-vector-time-bound.md) has the further attempts.
 `TestAcceptedJobSurvivesAModeChangeOfAKernelWithSlowVectors` in `internal/e2e` shows it, and is expected to fail. It takes that deadline, 25 s.
 
 **Tests.** `TestLinkedKernelRunsAgainWithoutItsVectors` and `TestOnlyLinksLeaveABundleEquivalent` in `internal/userkernel`. `TestOffersFollowTheKernelDirectoryWithoutAPin` now also expects the pending report.

@@ -8,4 +8,10 @@ Found by a model that wrote none of the code. A kernel's file was touched at all
 
 **Attempts.** The manual now counts both runs. The jobs still fail, since [a vote before the vectors have passed](bug-n17-1-failed-kernel-runs-again.md) certified wrong outputs.
 
-**Test.** That of N15-2, expected to fail.
+Skipping the vectors if only modification times differ was built and undone. The finder's script then certified 7 of 7 jobs. But a kernel that rebuilds a cache when its source is newer, which the sandbox denies,
+got 5 of 5 wrong outputs certified after a `touch`. With the vectors, those jobs fail explicitly.
+
+Three more were only reasoned. Reloading at the first declined run saves at most 2 s, and would often see a half-finished copy. Running jobs during the vectors saves one run, but their withheld outputs would hold other kernels' slots.
+Running from a private copy would fix this and N15-2, but needs a writable directory and the space for each kernel.
+
+**Test.** `TestAcceptedJobSurvivesATouchOfAKernelWhoseVectorsFitTheDeadline` in `internal/e2e`, expected to fail. It takes the job's deadline, 25 s.
