@@ -169,17 +169,51 @@ func TestFirstJobUsesAnAddedKernelVersion(t *testing.T) {
 		device := f.newDevice(f.newClientOf(f.CopyFoundingManifest(), f.Network), 0, "camera")
 		var edits []func(*manifest.Definition)
 		for version := uint16(1); version <= 2; version++ {
-			edits = append(edits, func(d *manifest.Definition) {
-				added := d.Kernels[0]
-				added.Name, added.Version, added.Digest, added.MemoryMiB, added.Vectors = "word-count", version, record.Digest{byte(version)}, 64, []record.Digest{{1}}
-				d.Kernels = append(d.Kernels, added)
-			})
+			edits = append(edits, addWordCountKernel(version))
 			f.applyScenario(seatScenario{faults: faults{EpochProofs: amendManifest(edits...)}}, 0, 1, 2, 3, 4, 5, 6)
 			time.Sleep(time.Second)
 			job := f.newJob()
 			job.Kernel = "word-count"
 			require.Equal(t, version, f.runJob(device, job).Certificate.Request.KernelVersion)
 		}
+	})
+}
+
+func addWordCountKernel(version uint16) func(*manifest.Definition) {
+	return func(d *manifest.Definition) {
+		added := d.Kernels[0]
+		added.Name, added.Version, added.Digest, added.MemoryMiB, added.Vectors = "word-count", version, record.Digest{byte(version)}, 64, []record.Digest{{1}}
+		d.Kernels = append(d.Kernels, added)
+	}
+}
+
+func TestFetchAmendmentsFindsAKernelVersionOnADistantLinkOrBesidePausedSeats(t *testing.T) {
+	for name, links := range map[string][2]deviceapitest.Link{
+		"round trip of 1.2 s": {{Delay: 600 * time.Millisecond}, {Delay: 600 * time.Millisecond}},
+		"round trip of 2 s":   {{Delay: time.Second}, {Delay: time.Second}},
+		"three paused seats":  {{}, {Paused: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				amended := faults{EpochProofs: amendManifest(addWordCountKernel(1), addWordCountKernel(2))}
+				f.applyScenario(seatScenario{faults: amended, link: links[0]}, 0, 1, 2, 3)
+				f.applyScenario(seatScenario{faults: amended, link: links[1]}, 4, 5, 6)
+				process := f.newClientOf(amendManifest(addWordCountKernel(1)), f.Network)
+				require.NoError(t, process.FetchAmendments(f.newContext(time.Minute), client.Job{Kernel: "word-count"}))
+				require.EqualValues(t, 2, process.GetManifest().Epoch)
+			})
+		})
+	}
+}
+
+func TestFetchAmendmentsWaitsLongForASilentLinkOnlyOnce(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.applyScenario(seatScenario{link: deviceapitest.Link{Paused: true}}, 0, 1, 2, 3, 4, 5, 6)
+		process, startTime := f.newClientOf(amendManifest(addWordCountKernel(1)), f.Network), time.Now()
+		for range 4 {
+			require.NoError(t, process.FetchAmendments(f.newContext(time.Minute), client.Job{Kernel: "word-count"}))
+		}
+		require.LessOrEqual(t, time.Since(startTime), 7500*time.Millisecond, "4.5 s for the first call, and 1 s for each other")
 	})
 }
 

@@ -19,6 +19,8 @@ const (
 	maxEpochAge = 10 * time.Minute
 	// maxKernelAge replaces maxEpochAge for the choice of a kernel's version.
 	maxKernelAge = time.Second
+	// firstSampleTimeout covers the two round trips of 2 s that precede a client's first sample of the round trip.
+	firstSampleTimeout = 4500 * time.Millisecond
 	// minUpdateInterval separates the polls that failures start.
 	minUpdateInterval = 10 * time.Second
 )
@@ -26,8 +28,12 @@ const (
 // epochPoll is one run of epochs.Client.PollQuorum.
 type epochPoll struct {
 	startedAt time.Duration
+	// firstStartedAt is startedAt of the client's first poll.
+	firstStartedAt time.Duration
 	// wait ends with the poll, or after epochPollTimeout.
 	wait context.Context
+	// run ends with the poll.
+	run context.Context
 }
 
 // epochDownload ends with its epochPoll, or once that has adopted every epoch that a seat has announced.
@@ -58,11 +64,14 @@ func (c *Client) startEpochPoll(maxAge time.Duration) *epochPoll {
 	if last := c.lastEpochPoll; last != nil && (last.wait.Err() == nil || c.getEpochDownload() != nil || now-last.startedAt < maxAge) {
 		return last
 	} else if c.devices == nil {
-		return &epochPoll{wait: c.ctx}
+		return &epochPoll{wait: c.ctx, run: c.ctx}
 	}
 	wait, endWait := c.withTimeout(c.ctx, epochPollTimeout)
 	run, endRun := context.WithCancel(c.ctx)
-	started := &epochPoll{startedAt: now, wait: wait}
+	started := &epochPoll{startedAt: now, firstStartedAt: now, wait: wait, run: run}
+	if c.lastEpochPoll != nil {
+		started.firstStartedAt = c.lastEpochPoll.firstStartedAt
+	}
 	c.lastEpochPoll = started
 	c.goroutines.Go(func() {
 		defer endWait()
@@ -80,9 +89,12 @@ func (c *Client) startEpochPoll(maxAge time.Duration) *epochPoll {
 }
 
 // waitUntilDone reports whether the wait ended before ctx.
-func (p *epochPoll) waitUntilDone(ctx context.Context) bool {
+func (p *epochPoll) waitUntilDone(ctx context.Context) bool { return waitForEnd(ctx, p.wait) }
+
+// waitForEnd reports whether operation ended before ctx.
+func waitForEnd(ctx, operation context.Context) bool {
 	select {
-	case <-p.wait.Done():
+	case <-operation.Done():
 		return true
 	case <-ctx.Done():
 		return false
@@ -107,15 +119,26 @@ func (c *Client) confirmEpoch(ctx context.Context) error {
 		return ctx.Err()
 	}
 	// A proof that the poll has received, but not yet adopted, may retire the keys of the answer.
-	if download := c.getEpochDownload(); download != nil {
-		select {
-		case <-download.ctx.Done():
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	if download := c.getEpochDownload(); download != nil && !waitForEnd(ctx, download.ctx) {
+		return ctx.Err()
 	}
 	c.epochValidUntil.Store(int64(c.getTime() + maxEpochAge))
 	return nil
+}
+
+// fetchKernelVersions waits for a poll that began within maxKernelAge, and for the proofs that it is receiving.
+func (c *Client) fetchKernelVersions(ctx context.Context) {
+	poll := c.startEpochPoll(maxKernelAge)
+	poll.waitUntilDone(ctx)
+	// Without a sample, poll.wait has allowed for no round trip. A silent link costs this longer wait only once.
+	if remaining := poll.firstStartedAt + firstSampleTimeout - c.getTime(); remaining > 0 && c.roundTrip.get() == 0 {
+		wait, endWait := c.withTimeout(poll.run, remaining)
+		defer endWait()
+		waitForEnd(ctx, wait)
+	}
+	if download := c.getEpochDownload(); download != nil {
+		waitForEnd(ctx, download.ctx)
+	}
 }
 
 // startUpdate polls the seats in the background, unless the client did so recently.
@@ -144,6 +167,6 @@ func (c *Client) FetchAmendments(ctx context.Context, job Job) error {
 		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
 		defer cancel()
 	}
-	c.startEpochPoll(maxKernelAge).waitUntilDone(ctx)
+	c.fetchKernelVersions(ctx)
 	return nil
 }
