@@ -186,7 +186,7 @@ func (l *Ledger) drainQueue() error {
 }
 
 // runWriter drains the queue, and syncs at most syncDelay after a change. Idle, it has no timer.
-// It signals epochAdded for the epochs after knownEpoch.
+// It signals chainCheckDue for the epochs after knownEpoch.
 func (l *Ledger) runWriter(knownEpoch uint32) {
 	var syncDue <-chan time.Time
 	for err := error(nil); err == nil; {
@@ -194,7 +194,9 @@ func (l *Ledger) runWriter(knownEpoch uint32) {
 		case <-l.stopped:
 			return
 		case <-syncDue:
-			syncDue, err = nil, l.Sync()
+			if syncDue, err = nil, l.Sync(); err == nil {
+				err = l.runWrite(l.saveProvenFile)
+			}
 		case <-l.queued:
 			if syncDue == nil {
 				syncDue = time.After(l.limits.syncDelay)
@@ -202,7 +204,7 @@ func (l *Ledger) runWriter(knownEpoch uint32) {
 			err = l.runWrite(l.drainQueue)
 			if epoch := l.manifest.GetLatest().Epoch; epoch > knownEpoch {
 				knownEpoch = epoch
-				sendSignal(l.epochAdded)
+				sendSignal(l.chainCheckDue)
 			}
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/kaldmark-port/tallyport/internal/epochs"
-	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -21,7 +20,7 @@ type chainState int
 const (
 	chainUnproven chainState = iota
 	chainProven
-	// chainRefuted also holds for the predecessors of a forgery, since nothing tells where it starts.
+	// chainRefuted also holds for the checkpoints that a forgery links to, since nothing tells where it starts.
 	chainRefuted
 )
 
@@ -32,13 +31,16 @@ type chainScan struct {
 	successor record.SignedCheckpoint
 	state     chainState
 	unproven  RangeSet
+	// savedDigests holds, by height, the saved digests for the heights of the current segment.
+	savedDigests map[uint64]record.Digest
 }
 
 // applyCheckpoint returns the state of signed. It verifies signatures only where they decide, and leaves invalid ones to reads.
 func (s *chainScan) applyCheckpoint(signed *record.SignedCheckpoint) chainState {
 	l, checkpoint, next := s.ledger, &signed.Checkpoint, &s.successor.Checkpoint
 	end, state := l.findEpochEnd(checkpoint.Epoch), chainUnproven
-	isConsecutive := next.Height == checkpoint.Height+1
+	isConsecutive := next.Height == checkpoint.Height+1 && epochs.IsForgeable(l.manifest, next)
+	_, hasSavedDigest := s.savedDigests[checkpoint.Height]
 	switch {
 	case !epochs.IsForgeable(l.manifest, checkpoint) || *checkpoint == *end:
 		state = chainProven
@@ -46,16 +48,25 @@ func (s *chainScan) applyCheckpoint(signed *record.SignedCheckpoint) chainState 
 		state = s.refuteIfSigned(signed)
 	case checkpoint.Height+1 == end.Height:
 		state = s.compareWithProven(signed, end)
-	case isConsecutive && epochs.IsForgeable(l.manifest, next):
-		if state = s.state; state == chainProven {
-			state = s.compareWithProven(signed, next)
-		}
+	case isConsecutive && s.state == chainProven:
+		state = s.compareWithProven(signed, next)
+	case s.contradictsSavedDigest(checkpoint):
+		state = s.refuteIfSigned(signed)
+	case hasSavedDigest:
+		state = chainProven
+	case isConsecutive && l.isPredecessor(checkpoint, next):
+		state = s.state
 	}
 	if state == chainUnproven {
 		s.unproven = s.unproven.Add(Range{checkpoint.Height, checkpoint.Height})
 	}
 	s.successor, s.state = *signed, state
 	return state
+}
+
+func (s *chainScan) contradictsSavedDigest(checkpoint *record.Checkpoint) bool {
+	saved, found := s.savedDigests[checkpoint.Height]
+	return found && saved != s.ledger.directory.consortium.Hash(checkpoint)
 }
 
 func (s *chainScan) compareWithProven(signed *record.SignedCheckpoint, next *record.Checkpoint) chainState {
@@ -113,55 +124,81 @@ func (s *chainScan) loadQuarantinedSuccessor(last *record.Checkpoint, restored R
 	return forged
 }
 
-func (l *Ledger) hasForgeableEpoch() bool {
-	return slices.ContainsFunc(l.manifest.ListEpochs(), func(m *manifest.Manifest) bool {
-		return epochs.IsForgeable(l.manifest, &record.Checkpoint{Epoch: m.Epoch})
+// getLastForgeableHeight returns the last height of the newest epoch that retired keys can forge, or 0.
+func (l *Ledger) getLastForgeableHeight() uint64 {
+	for _, m := range slices.Backward(l.manifest.ListEpochs()) {
+		if epochs.IsForgeable(l.manifest, &record.Checkpoint{Epoch: m.Epoch}) {
+			return l.findEpochEnd(m.Epoch).Height
+		}
+	}
+	return 0
+}
+
+// hasHeightBetween reports whether s has a height above lowHeight and at most highHeight.
+func (s *segment) hasHeightBetween(lowHeight, highHeight uint64) bool {
+	return max(s.heights.First, lowHeight+1) <= min(s.heights.Last, highHeight)
+}
+
+// isUnchecked reports whether s has a height up to forgeableHeight that awaits a chain check.
+func (s *segment) isUnchecked(forgeableHeight uint64) bool {
+	return s.hasHeightBetween(max(s.provenHeight, s.checkedHeight), forgeableHeight)
+}
+
+func (l *Ledger) hasUncheckedSegment() bool {
+	forgeableHeight := l.getLastForgeableHeight()
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return slices.ContainsFunc(l.segments, func(s segment) bool { return s.isUnchecked(forgeableHeight) })
+}
+
+func (l *Ledger) hasUncheckedHeight(heights []uint64) bool {
+	forgeableHeight := l.getLastForgeableHeight()
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return slices.ContainsFunc(heights, func(height uint64) bool {
+		holder, found := l.findSegmentLocked(height)
+		return found && height <= forgeableHeight && holder.isUnchecked(forgeableHeight)
 	})
 }
 
-// checkChain is removeForgedSegments, and stops the ledger at an error.
-func (l *Ledger) checkChain(restored RangeSet) error {
-	err := l.removeForgedSegments(restored)
-	if err != nil {
-		l.stop(fmt.Errorf("checking the chain of digests in ledger %s: %w", l.directory.path, err))
+// updateSegment applies update to the published segment with the name of target, if any, and wakes the lookups.
+func (l *Ledger) updateSegment(target segment, update func(*segment)) {
+	l.mutex.Lock()
+	if index := l.searchSegmentsLocked(target.heights.First); index < len(l.segments) && l.segments[index].name == target.name {
+		update(&l.segments[index])
 	}
-	return err
+	l.mutex.Unlock()
+	l.index.wakeLookups()
 }
 
-// removeForgedSegments renames the segments with possibly restored heights that contradict an epoch's proof or
-// another stored entry. Their heights become a gap, or pruned again.
-func (l *Ledger) removeForgedSegments(restored RangeSet) error {
-	if !l.hasForgeableEpoch() {
+// checkChain is removeForgedSegments, and stops the ledger at an error.
+func (l *Ledger) checkChain(unindexed RangeSet) error {
+	if err := l.removeForgedSegments(unindexed); err != nil {
+		l.stop(fmt.Errorf("checking the chain of digests in ledger %s: %w", l.directory.path, err))
+		return err
+	}
+	return l.runWrite(l.saveProvenFile)
+}
+
+// removeForgedSegments checks the segments with unproven heights that are forgeable or in unindexed. It renames those
+// that contradict an epoch's proof, a proven entry or a saved digest. Their heights become a gap, or pruned again.
+func (l *Ledger) removeForgedSegments(unindexed RangeSet) error {
+	forgeableHeight := l.getLastForgeableHeight()
+	if forgeableHeight == 0 {
 		return nil
 	}
 	l.mutex.RLock()
-	segments := slices.DeleteFunc(slices.Clone(l.segments), func(s segment) bool { return s.isTrusted || !restored.overlaps(s.heights) })
+	segments := slices.DeleteFunc(slices.Clone(l.segments), func(s segment) bool {
+		return s.provenHeight == s.heights.Last || !s.hasHeightBetween(s.provenHeight, forgeableHeight) && !unindexed.overlaps(s.heights)
+	})
 	l.mutex.RUnlock()
-	scan := chainScan{ledger: l}
-	var forged []segment
-	for _, current := range slices.Backward(segments) {
-		scan.loadSuccessor(current.heights.Last + 1)
-		checkpoints, err := l.directory.listCheckpoints(current, current.heights)
-		if err != nil || l.Err() != nil {
-			return errors.Join(err, l.Err())
-		}
-		var quarantined []segment
-		if len(checkpoints) > 0 {
-			quarantined = scan.loadQuarantinedSuccessor(&checkpoints[len(checkpoints)-1].Checkpoint, restored)
-		}
-		var refutedHeight uint64
-		for index := range slices.Backward(checkpoints) {
-			if scan.applyCheckpoint(&checkpoints[index]) == chainRefuted {
-				refutedHeight = max(refutedHeight, checkpoints[index].Checkpoint.Height)
-			}
-		}
-		// A forged last entry stays, since a seat detects by it that its own state is forged.
-		if refutedHeight > 0 && refutedHeight < l.GetLastHeight() {
-			forged = append(append(forged, quarantined...), current)
-		}
+	var restored RangeSet
+	for _, next := range segments {
+		restored = restored.Add(next.heights)
 	}
-	if len(scan.unproven) > 0 {
-		l.logger.Warn("retired keys can forge these ledger heights, and no later entry proves them; restore such heights only from an archive that you trust", "heights", scan.unproven)
+	forged, err := l.findForgedSegments(segments, restored, forgeableHeight)
+	if err != nil {
+		return err
 	}
 	// In ascending order, a crash leaves the entry that refutes the remaining segments.
 	for _, next := range slices.Backward(forged) {
@@ -173,7 +210,61 @@ func (l *Ledger) removeForgedSegments(restored RangeSet) error {
 			return err
 		}
 	}
+	for _, next := range segments {
+		l.updateSegment(next, func(s *segment) { s.checkedHeight = forgeableHeight })
+	}
 	return nil
+}
+
+// findForgedSegments returns the refuted files in descending order, and sets the provenHeight of the proven segments.
+// restored holds the heights of segments.
+func (l *Ledger) findForgedSegments(segments []segment, restored RangeSet, forgeableHeight uint64) (forged []segment, _ error) {
+	digestFiles, err := l.directory.listDigestFiles()
+	if err != nil {
+		return nil, err
+	}
+	scan := chainScan{ledger: l}
+	for _, current := range slices.Backward(segments) {
+		if scan.savedDigests, err = l.readSavedDigests(digestFiles, current.heights); err != nil {
+			return nil, err
+		}
+		if nextHeight := current.heights.Last + 1; !restored.contains(nextHeight) {
+			scan.loadSuccessor(nextHeight)
+		}
+		checkpoints, err := l.directory.listCheckpoints(current, current.heights)
+		if err != nil || l.Err() != nil {
+			return nil, errors.Join(err, l.Err())
+		}
+		var quarantined []segment
+		if len(checkpoints) > 0 {
+			quarantined = scan.loadQuarantinedSuccessor(&checkpoints[len(checkpoints)-1].Checkpoint, restored)
+		}
+		var refutedHeight, provenCount uint64
+		for index := range slices.Backward(checkpoints) {
+			switch scan.applyCheckpoint(&checkpoints[index]) {
+			case chainRefuted:
+				refutedHeight = max(refutedHeight, checkpoints[index].Checkpoint.Height)
+			case chainProven:
+				provenCount++
+			case chainUnproven:
+			}
+		}
+		// A forged last entry stays, since a seat detects by it that its own state is forged. That does not hold if the seat
+		// had another entry there.
+		if refutedHeight > 0 && (refutedHeight < l.GetLastHeight() || scan.contradictsSavedDigest(&checkpoints[len(checkpoints)-1].Checkpoint)) {
+			forged = append(append(forged, quarantined...), current)
+		} else if provenCount == (RangeSet{current.heights}).CountHeights() {
+			current.provenHeight = max(current.provenHeight, min(current.heights.Last, forgeableHeight))
+			if err := l.directory.writeDigests(current.heights.Last, l.listGenuineDigests(current, checkpoints)); err != nil {
+				return nil, err
+			}
+			l.updateSegment(current, func(s *segment) { s.provenHeight = current.provenHeight })
+		}
+	}
+	if len(scan.unproven) > 0 {
+		l.logger.Warn("retired keys can forge these ledger heights, and no later entry proves them; restore such heights only from an archive that you trust", "heights", scan.unproven)
+	}
+	return forged, nil
 }
 
 // removeForgedSegment renames a published segment or a quarantined file, unless it is already gone. The caller holds writeMutex.

@@ -82,6 +82,7 @@ func TestGenuineEntriesUnderRetiredKeysAreRestored(t *testing.T) {
 	requireEntries(t, restoreSegments(t, m, genuine[9:], genuine[:4]), genuine[:4])
 }
 
+// The ledger never had heights 1 to 9, so it has no digests of them.
 func TestRestoredForgeryBelowAbsentHeightsIsNotServed(t *testing.T) {
 	m, genuine, forged := forgeHistory()
 	var violation error
@@ -171,7 +172,7 @@ func TestForgeryThatReplacesAnIndexedSegmentIsNotServed(t *testing.T) {
 	require.NoError(t, l.Close())
 	require.NoError(t, l.directory.fs.Remove(listFiles(t, l.directory.fs, ledgerPath, segmentSuffix)[0]))
 	writeSegment(t, l.directory, forged)
-	knownbug.ExpectFailure(t, "N12-2", findServedForgery(openIndexedLedger(t, l.directory, m), forged[0]))
+	require.NoError(t, findServedForgery(openCheckedLedger(t, l.directory, m), forged[0]))
 }
 
 func TestRestoredSegmentsAreCheckedAgainAtARotation(t *testing.T) {
@@ -199,7 +200,7 @@ func TestForgeryIsNotServedIfTheRotationIsLearnedWhileTheLedgerIsClosed(t *testi
 	m, genuine, forged := forgeHistory()
 	l := restoreSegments(t, testconsortium.New().CopyFoundingManifest(), genuine[6:9], forged[:6])
 	require.NoError(t, l.Close())
-	knownbug.ExpectFailure(t, "N12-2", findServedForgery(openIndexedLedger(t, l.directory, m), forged[0]))
+	require.NoError(t, findServedForgery(openCheckedLedger(t, l.directory, m), forged[0]))
 }
 
 func findServedForgery(l *Ledger, forged *record.LedgerEntry) error {

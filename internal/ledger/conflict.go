@@ -63,7 +63,7 @@ func (l *Ledger) quarantineConflicts(segments []segment) (remaining []segment, _
 				continue
 			}
 			kept, rejected := first, second
-			if isPreferred, err := l.isSecondPreferred(found, segments); err != nil {
+			if isPreferred, err := l.isSecondPreferred(found, segments[second], segments); err != nil {
 				return nil, err
 			} else if isPreferred {
 				kept, rejected = second, first
@@ -83,10 +83,15 @@ func (l *Ledger) quarantineConflicts(segments []segment) (remaining []segment, _
 }
 
 // isSecondPreferred decides by the signatures and, if both checkpoints have valid ones, by the chain of digests.
-func (l *Ledger) isSecondPreferred(found *conflict, segments []segment) (bool, error) {
+// If that proves neither, it prefers a segment that the seat stored itself or has proven earlier.
+func (l *Ledger) isSecondPreferred(found *conflict, second segment, segments []segment) (bool, error) {
 	isFirstValid, isSecondValid := l.verifier.VerifyCheckpoint(&found.first) == nil, l.verifier.VerifyCheckpoint(&found.second) == nil
 	if !isFirstValid || !isSecondValid {
 		return isSecondValid, nil
+	}
+	if second.provenHeight >= found.second.Checkpoint.Height {
+		isFirstProven, err := l.isProvenByChain(&found.first, segments, map[record.Checkpoint]bool{})
+		return !isFirstProven, err
 	}
 	return l.isProvenByChain(&found.second, segments, map[record.Checkpoint]bool{})
 }

@@ -2,16 +2,22 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/durable"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-const lockFileName = "LOCK"
+const (
+	lockFileName = "LOCK"
+	// maxChecksummedFileBytes exceeds maxStoredRanges elements of each list that such a file holds.
+	maxChecksummedFileBytes = 64 * maxStoredRanges
+)
 
 // directory is a ledger directory or an archive.
 type directory struct {
@@ -42,6 +48,22 @@ func (d directory) createFile(name string) (vfs.File, error) {
 
 func (d directory) replaceFile(name string, content io.Reader) error {
 	return durable.ReplaceFile(d.fs, d.joinPath(name), content)
+}
+
+func (d directory) readChecksummedFile(name string, value codec.Value) error {
+	file, err := d.openSegment(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	data, err := file.readBytes(0, min(file.size, maxChecksummedFileBytes))
+	if err == nil {
+		err = decodeChecksummed(data, value)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", d.joinPath(name), err)
+	}
+	return nil
 }
 
 func (d directory) copyFile(sourceName, targetName string) error {

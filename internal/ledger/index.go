@@ -30,7 +30,7 @@ type index struct {
 	unindexed RangeSet // guarded by mutex
 	// corruptStore is the newest store in which a lookup found corruption.
 	corruptStore *store // guarded by mutex
-	// changed is closed and replaced when frozen is emptied or unindexed changes.
+	// changed is closed and replaced when frozen is emptied, unindexed changes or a segment has been checked.
 	changed chan struct{} // guarded by mutex
 }
 
@@ -42,6 +42,11 @@ func openIndex(l *Ledger) (*index, error) {
 	} else if err != nil {
 		return x, x.replaceStore(err)
 	}
+	if err := x.store.removeCoverage(l.listReplacedUnprovenHeights()); isCorruption(err) {
+		return x, x.replaceStore(err)
+	} else if err != nil {
+		return nil, errors.Join(err, x.store.db.Close())
+	}
 	x.unindexed = l.stored.Subtract(x.store.state.covered...)
 	x.wakeIndexer()
 	return x, nil
@@ -52,6 +57,13 @@ func (x *index) wakeIndexer() { sendSignal(x.work) }
 func (x *index) broadcastLocked() {
 	close(x.changed)
 	x.changed = make(chan struct{})
+}
+
+// wakeLookups makes the waiting lookups search again.
+func (x *index) wakeLookups() {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.broadcastLocked()
 }
 
 // replaceStore starts a rebuild in an empty store.
@@ -190,26 +202,23 @@ func (x *index) addUnindexed(heights Range) {
 	x.broadcastLocked()
 }
 
-// runRebuilder indexes the unindexed heights, once it has checked their chain of digests. It is not part of
+// runRebuilder runs the chain checks, and then indexes the unindexed heights. It is not part of
 // runIndexer, because a read that finds corruption waits for the writer, which may be waiting for the indexer.
 func (x *index) runRebuilder() {
 	l := x.ledger
 	var checked RangeSet
-	// A new epoch can make restored heights forgeable, so they are checked again.
-	l.mutex.RLock()
-	restored := l.stored.Intersect(l.pruned...)
-	l.mutex.RUnlock()
 	for {
 		x.mutex.RLock()
 		target, unindexed, changed := x.store, x.unindexed, x.changed
 		x.mutex.RUnlock()
-		if len(unindexed) > 0 {
-			if len(unindexed.Subtract(checked...)) > 0 {
-				if l.checkChain(unindexed) != nil {
-					return
-				}
-				checked, restored = unindexed, restored.Add(unindexed...)
+		if len(unindexed.Subtract(checked...)) > 0 || l.hasUncheckedSegment() {
+			if l.checkChain(unindexed) != nil {
+				return
 			}
+			checked = unindexed
+			continue
+		}
+		if len(unindexed) > 0 {
 			if x.rebuildTable(target, unindexed[0]) != nil {
 				return
 			}
@@ -222,10 +231,7 @@ func (x *index) runRebuilder() {
 				return
 			}
 			checked = nil
-		case <-l.epochAdded:
-			if l.checkChain(restored) != nil {
-				return
-			}
+		case <-l.chainCheckDue:
 		case <-x.ledger.stopped:
 			return
 		}

@@ -1,6 +1,6 @@
 // Package ledger stores the final entries of the log and finds jobs in them.
 //
-// A ledger directory holds segment files, a Pebble index and the list of pruned heights. A segment
+// A ledger directory holds segment files, their checkpoints' digests, a Pebble index and the list of pruned heights. A segment
 // holds consecutive heights, compressed in chunks; docs/ledger.md gives every byte.
 //
 //	+--------+-------+-----+-------+-------+--------+
@@ -18,6 +18,7 @@
 //   - Every byte that is read is checksummed. A corrupt chunk becomes a gap.
 //   - Any file may come from another owner, so an entry that this process did not store is verified when
 //     it is read. A chunk with an invalid entry is corrupt.
+//   - A lookup uses an entry that retired keys can forge only after its segment's chain check.
 //   - Bytes are deleted or overwritten only if their heights have a verified copy.
 //   - After a failed write or sync, nothing more is written.
 //
@@ -64,6 +65,8 @@ type Options struct {
 	// GetSnapshotHeight, unless nil, returns the height of the seat's stored snapshot. Prune keeps the entry of a
 	// later one, since the seat needs its signatures to store that snapshot, and no peer may have them.
 	GetSnapshotHeight func() uint64
+	// GetAccusableJobs, unless nil, returns the jobs that Prune keeps for evidence which the log has yet to record.
+	GetAccusableJobs func() AccusableJobs
 }
 
 // limits holds the sizes that tests reduce. journal/ledger-storage.md explains the defaults.
@@ -116,8 +119,8 @@ type Ledger struct {
 	queued chan struct{}
 	// deferredReached wakes the goroutine that publishes deferred segments.
 	deferredReached chan struct{}
-	// epochAdded wakes that goroutine at the first Append or Backfill after the manifest has got a new epoch.
-	epochAdded chan struct{}
+	// chainCheckDue wakes that goroutine when a segment may need a chain check.
+	chainCheckDue chan struct{}
 	// stopped is closed with the first failure, or by Close. failed is closed by a failure only.
 	stopped, failed chan struct{}
 	goroutines      sync.WaitGroup
@@ -130,6 +133,8 @@ type Ledger struct {
 	writeMutex     sync.Mutex
 	appendWriter   segmentWriter // guarded by writeMutex
 	backfillWriter segmentWriter // guarded by writeMutex
+	// savedSegments is the content of the file provenFileName.
+	savedSegments []provenSegment // guarded by writeMutex
 
 	mutex sync.RWMutex
 	// queueShrunk is signaled, with mutex, when Append may no longer have to block.
@@ -161,7 +166,7 @@ func openWithLimits(fs vfs.FS, path string, m *manifest.Manifest, options Option
 		stopped:   make(chan struct{}),
 		failed:    make(chan struct{}),
 	}
-	l.deferredReached, l.epochAdded = make(chan struct{}, 1), make(chan struct{}, 1)
+	l.deferredReached, l.chainCheckDue = make(chan struct{}, 1), make(chan struct{}, 1)
 	l.chunkReadSlots = make(chan struct{}, maxConcurrentChunkReads)
 	l.queueShrunk = sync.NewCond(&l.mutex)
 	l.entryCache.maxBytes, l.chunkCache.maxBytes = limits.entryCacheBytes, limits.chunkCacheBytes
@@ -209,7 +214,10 @@ func (l *Ledger) Close() (err error) {
 	l.closeOnce.Do(func() {
 		err = l.runWrite(func() error {
 			l.stop(ErrClosed)
-			return l.applyToWriters((*segmentWriter).sealEntries)
+			if err := l.applyToWriters((*segmentWriter).sealEntries); err != nil {
+				return err
+			}
+			return l.saveProvenFile()
 		})
 		l.goroutines.Wait()
 		l.writeMutex.Lock()

@@ -49,8 +49,9 @@ func (l *Ledger) runSearch(s search) error {
 		if err != nil {
 			return err
 		}
-		relevant, err := s.evaluate(answer.heights)
-		if err != nil || !answer.unindexed.overlaps(relevant) {
+		if l.hasUncheckedHeight(answer.heights) {
+			sendSignal(l.chainCheckDue)
+		} else if relevant, err := s.evaluate(answer.heights); err != nil || !answer.unindexed.overlaps(relevant) {
 			return err
 		}
 		if timeout == nil {

@@ -14,10 +14,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/codec"
 )
 
-const (
-	prunedFileName     = "PRUNED"
-	maxPrunedFileBytes = 16 * maxStoredRanges
-)
+const prunedFileName = "PRUNED"
 
 type prunedFile struct {
 	version uint16
@@ -32,20 +29,11 @@ func (p *prunedFile) Code(c *codec.Codec) {
 }
 
 func (d directory) readPruned() (RangeSet, error) {
-	file, err := d.openSegment(prunedFileName)
-	if errors.Is(err, fs.ErrNotExist) {
+	var pruned prunedFile
+	if err := d.readChecksummedFile(prunedFileName, &pruned); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
-	}
-	defer file.Close()
-	data, err := file.readBytes(0, min(file.size, maxPrunedFileBytes))
-	var pruned prunedFile
-	if err == nil {
-		err = decodeChecksummed(data, &pruned)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", d.joinPath(prunedFileName), err)
 	}
 	return pruned.heights, nil
 }
@@ -66,6 +54,9 @@ func (l *Ledger) Prune(ctx context.Context, archiveFS vfs.FS, path string, throu
 	segments, gaps, err := l.selectPrunable(ctx, archive, throughHeight)
 	if err != nil {
 		return Summary{}, err
+	}
+	if err := l.savePrunedDigests(ctx, segments); err != nil {
+		return Summary{}, fmt.Errorf("saving the digests of the pruned heights: %w", err)
 	}
 	summary := Summary{Heights: gaps}
 	names := map[string]bool{}

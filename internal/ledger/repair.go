@@ -21,6 +21,9 @@ func (l *Ledger) recoverSegments() error {
 	if err != nil {
 		return err
 	}
+	if err := l.loadProvenFile(segments); err != nil {
+		return err
+	}
 	if segments, err = l.quarantineConflicts(segments); err != nil {
 		return err
 	}
@@ -106,6 +109,9 @@ func (l *Ledger) sealTornSegment(torn segment) error {
 		_, err = file.WriteAt(footer, footerOffset)
 	}
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if torn.fingerprint, err = l.directory.readFingerprint(torn.name); err != nil {
 		return err
 	}
 	torn.bytes, torn.sealed, torn.chunks = footerOffset+int64(len(footer)), true, nil

@@ -15,6 +15,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
@@ -31,6 +33,13 @@ type segment struct {
 	sealed  bool
 	// isTrusted is true if this process got the entries from Append or Backfill, so that reads need not verify them.
 	isTrusted bool
+	// provenHeight is the height up to which the entries are genuine, whatever keys are retired: this seat got
+	// them from Append or Backfill, or a chain check proved them.
+	provenHeight uint64
+	// checkedHeight is the height up to which a chain check of this process has found no forgery to remove.
+	checkedHeight uint64
+	// fingerprint identifies the file's version. It is zero until the segment is sealed.
+	fingerprint record.Digest
 	// chunks is nil in a sealed segment, whose footer is read on demand to keep memory flat.
 	chunks []chunkLocation
 	// corrupt is true if the header is invalid, a valid chunk follows invalid bytes, or readErr is set.
@@ -65,6 +74,7 @@ func classifyReadError(err error) error {
 type segmentFile struct {
 	vfs.File
 	size int64
+	info fs.FileInfo
 	// readErr is the last errUnreadable of readBytes.
 	readErr error
 }
@@ -78,7 +88,7 @@ func (d directory) openSegment(name string) (*segmentFile, error) {
 	if err != nil {
 		return nil, errors.Join(classifyReadError(err), file.Close())
 	}
-	return &segmentFile{File: file, size: info.Size()}, nil
+	return &segmentFile{File: file, size: info.Size(), info: info}, nil
 }
 
 func (f *segmentFile) readBytes(offset, length int64) ([]byte, error) {
@@ -220,7 +230,7 @@ func (d directory) loadSegment(name string) (segment, error) {
 		loaded.marker = header.marker
 		chunks, err := file.readFooter(loaded.marker)
 		if err == nil {
-			loaded.heights, loaded.sealed = getChunkHeights(chunks), true
+			loaded.heights, loaded.sealed, loaded.fingerprint = getChunkHeights(chunks), true, computeFingerprint(name, file.info)
 		}
 		if !errors.Is(err, errCorrupt) {
 			return loaded, err

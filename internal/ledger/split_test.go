@@ -1,13 +1,12 @@
 package ledger
 
 import (
-	"errors"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -94,12 +93,29 @@ func TestPruneKeepsTheJobOfUnarchivedEvidence(t *testing.T) {
 }
 
 func TestPruneKeepsTheJobOfEvidenceThatIsLoggedLater(t *testing.T) {
-	l, evidence := openLedgerBeforeEvidence(t)
-	pruned := pruneLedger(t, l, "january")
-	require.NoError(t, l.Append(evidence))
-	var violation error
-	if len(pruned) > 0 {
-		violation = errors.New("the job's assignment is pruned, and its archive lacks the evidence")
+	for name, setAccusable := range map[string]func(*AccusableJobs, *record.Outcome){
+		"unrecorded forgery": func(jobs *AccusableJobs, outcome *record.Outcome) {
+			jobs.RequestDigests = []record.Digest{{1}, outcome.RequestDigest}
+		},
+		"outstanding vote": func(jobs *AccusableJobs, outcome *record.Outcome) {
+			jobs.IDs = []record.JobID{{Sequence: 9}, outcome.JobID}
+		},
+		"evidence that is not final":  func(jobs *AccusableJobs, _ *record.Outcome) { jobs.Height = 2 },
+		"scheduler behind the ledger": func(jobs *AccusableJobs, _ *record.Outcome) { jobs.Height = 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				l, evidence := openLedgerBeforeEvidence(t)
+				job, err := l.ReadEntry(1)
+				require.NoError(t, err)
+				jobs := AccusableJobs{Height: 1}
+				setAccusable(&jobs, job.Records[1].(*record.Outcome))
+				l.options.GetAccusableJobs = func() AccusableJobs { return jobs }
+				require.Empty(t, pruneLedger(t, l, "january"))
+				sealAndArchive(t, l, "february", evidence)
+				jobs = AccusableJobs{Height: 2, RequestDigests: []record.Digest{{1}}}
+				require.Equal(t, []Range{{1, 2}}, pruneLedger(t, l, "february"))
+			})
+		})
 	}
-	knownbug.ExpectFailure(t, "N19-10", violation)
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,6 +22,8 @@ type segmentWriter struct {
 	isTrusted bool
 
 	builder chunkBuilder
+	// digests holds, if isTrusted, those of the checkpoints in the current segment and then in the builder.
+	digests []record.Digest
 	// file is nil between segments.
 	file    vfs.File
 	current segment
@@ -35,6 +38,9 @@ func (w *segmentWriter) addEntry(entry *record.LedgerEntry) error {
 		}
 	}
 	w.builder.addEntry(entry)
+	if w.isTrusted {
+		w.digests = append(w.digests, w.directory.consortium.Hash(&entry.Checkpoint))
+	}
 	if len(w.builder.raw) < w.limits.chunkBytes {
 		return nil
 	}
@@ -71,6 +77,9 @@ func (w *segmentWriter) writeChunk(chunk storedChunk) error {
 		return err
 	}
 	w.current.heights.Last = heights.Last
+	if w.isTrusted {
+		w.current.provenHeight = heights.Last
+	}
 	w.current.chunks = append(w.current.chunks, location)
 	w.publish(w.current)
 	return nil
@@ -147,6 +156,16 @@ func (w *segmentWriter) sealFile() error {
 		err = w.syncFile()
 	}
 	if err = errors.Join(err, w.closeFile()); err != nil {
+		return err
+	}
+	if w.isTrusted {
+		entryCount := RangeSet{w.current.heights}.CountHeights()
+		if err := w.directory.writeDigests(w.current.heights.Last, w.digests[:entryCount]); err != nil {
+			return err
+		}
+		w.digests = slices.Clone(w.digests[entryCount:])
+	}
+	if w.current.fingerprint, err = w.directory.readFingerprint(w.current.name); err != nil {
 		return err
 	}
 	w.current.sealed, w.current.chunks = true, nil

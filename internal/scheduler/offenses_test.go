@@ -104,3 +104,35 @@ func TestConflictingVotesAreRecordedOnceTheLogHasReportedTheirContradiction(t *t
 	require.False(t, c.proposeEvidence(evidence), "the same proof")
 	require.EqualValues(t, 1, c.scheduler.GetStatus().Owners[1].EvidenceCount)
 }
+
+func TestAccusableJobsAreListedUntilTheirEvidenceIsRecorded(t *testing.T) {
+	c := newCluster(t, 14, 4)
+	requireAccusable := func(expectedDigests []record.Digest, expectedIDs []record.JobID) {
+		t.Helper()
+		digests, ids := c.scheduler.ListAccusableJobs()
+		require.Equal(t, expectedDigests, digests)
+		require.Equal(t, expectedIDs, ids)
+	}
+	digest := c.startJob()
+	c.vote(1, digest, forgedOutput)
+	added := findOnly[*record.Extension](t, c.vote(0, digest, correctOutput).Records).Replicas[0].Worker.Owner
+	c.vote(2, digest, correctOutput)
+	requireAccusable(nil, nil)
+	c.vote(added, digest, correctOutput)
+	requireAccusable([]record.Digest{digest}, nil)
+	require.True(t, c.proposeEvidence(c.newForgedVote(digest, 0, 2, added)))
+	requireAccusable(nil, nil)
+
+	// The forger is now a suspect, and its shadow run outlives a job.
+	var shadows []*record.Extension
+	for len(shadows) == 0 {
+		result := c.submit(c.signRequest(0, c.newRequest(0), listFirstWorkers(0, 1, 2)...))
+		digest, shadows = result.NewTasks[0].RequestDigest, filterRecords[*record.Extension](result.Records)
+		for _, replica := range findOnly[*record.Assignment](t, result.Records).Replicas {
+			c.vote(replica.Worker.Owner, digest, correctOutput)
+		}
+	}
+	requireAccusable(nil, []record.JobID{shadows[0].JobID})
+	c.vote(1, digest, correctOutput)
+	requireAccusable(nil, nil)
+}

@@ -26,6 +26,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/internal/externalpolicy"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
@@ -146,6 +147,13 @@ func (s *seat) runFromDisk(ctx context.Context) (err error) {
 func (s *seat) openLedger() (*ledger.Ledger, error) {
 	opened, err := ledger.Open(s.options.FS, GetLedgerDirectory(s.config.DataDirectory), s.config.Manifest, ledger.Options{
 		Logger: s.options.Logger, GetSnapshotHeight: func() uint64 { return s.epoch.Load().application.Finalizer.GetSnapshotHeight() },
+		GetAccusableJobs: func() (jobs ledger.AccusableJobs) {
+			s.state.ReadLog(func(state *scheduler.Scheduler, height uint64) {
+				jobs.Height = height
+				jobs.RequestDigests, jobs.IDs = state.ListAccusableJobs()
+			})
+			return jobs
+		},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("opening the ledger: %w", err)
