@@ -11,19 +11,18 @@ import (
 
 // This file keeps a device's handles in step with its outbox, which other processes may change too.
 
-// changeOutbox applies change to the device's outbox, stores the result, and only then sends it. added is the
-// handle of an entry that change appends, or nil. change may run more than once. After an error other than
-// errNotSynced, nothing has changed.
-func (d *Device) changeOutbox(added *Handle, change func(*outbox) error) error {
+// changeOutbox applies change to the device's outbox, stores the result, and only then sends it. change may run
+// more than once. After an error other than errNotSynced, nothing has changed.
+func (d *Device) changeOutbox(change func(*outbox) error) error {
 	defer d.lockOutbox()()
-	return d.applyChange(added, change, false)
+	return d.applyChange(nil, change, false)
 }
 
 // refreshOutbox takes over the jobs of dead processes.
-func (d *Device) refreshOutbox() error { return d.changeOutbox(nil, nil) }
+func (d *Device) refreshOutbox() error { return d.changeOutbox(nil) }
 
-// applyChange is changeOutbox for a caller that holds outboxLock. With failsOnReadError, it takes over
-// no job unless it can read the files of all. Otherwise those jobs must not block later ones.
+// applyChange is changeOutbox for a caller that holds outboxLock. added is the handle of an entry that change appends, or nil.
+// With failsOnReadError, it takes over no job unless it can read the files of all. Otherwise those jobs must not block later ones.
 func (d *Device) applyChange(added *Handle, change func(*outbox) error, failsOnReadError bool) (err error) {
 	s, stored := d.shard, new(outbox)
 	var loaded []*Handle
@@ -126,7 +125,9 @@ type localState struct {
 func (d *Device) copyLocalState() *localState {
 	local := &localState{outbox: outbox{head: d.head}, ackedDigests: slices.Clone(d.ackedDigests), ownIDs: map[uint64]bool{}}
 	for _, h := range d.unacked {
-		local.entries = append(local.entries, outboxEntry{localID: h.localID, pinned: h.pinned, request: h.request, isLogged: h.ack != nil, lostPrevious: h.lostPrevious})
+		entry := outboxEntry{localID: h.localID, pinned: h.pinned, request: h.request, isLogged: h.ack != nil, lostPrevious: h.lostPrevious}
+		entry.setQueuedAtMs(h.queuedAtMs)
+		local.entries = append(local.entries, entry)
 		local.ownIDs[h.localID] = h.ack == nil && !h.ended && !h.foreign && (!h.pinned || d.directory == nil)
 	}
 	return local
@@ -323,7 +324,7 @@ func (h *Handle) replaceRequest(request *record.Request) {
 func (h *Handle) resetAnswers() {
 	h.device.shard.cancelWatches(h)
 	h.hint, h.voidProof, h.archivedBy, h.unknownTo, h.gapBy, h.provenBy, h.mayHaveRun = nil, nil, 0, 0, 0, 0, false
-	h.hasUsedID, h.unsentSinceMs, h.queuedAtMs = false, 0, 0
+	h.hasUsedID, h.unsentSinceMs, h.wasDenied = false, 0, true
 }
 
 // endVoid handles an unacked job whose entry has left the outbox.

@@ -53,6 +53,8 @@ type Device struct {
 	changedJobs map[*Handle]struct{}
 	// foreignJobs holds the released jobs of other processes, by local ID. It is nil unless pollForeignJobs runs.
 	foreignJobs map[uint64]*Handle
+	// loggedJobs caches what findEarlierRun has read since the last ack, by sequence.
+	loggedJobs map[uint64]loggedJob
 
 	state       sendState
 	seat        record.Owner
@@ -310,7 +312,9 @@ func (d *Device) appendEntry(stored *outbox, h *Handle, pinnedSequence uint64) e
 	if err := d.storeInput(stored, h); err != nil {
 		return err
 	}
-	stored.entries = append(stored.entries, outboxEntry{localID: h.localID, pinned: h.pinned, request: tip.continueChain(id, *h.request)})
+	entry := outboxEntry{localID: h.localID, pinned: h.pinned, request: tip.continueChain(id, *h.request)}
+	entry.setQueuedAtMs(h.queuedAtMs)
+	stored.entries = append(stored.entries, entry)
 	return nil
 }
 
@@ -324,7 +328,7 @@ func (d *Device) syncHead(ctx context.Context, minSeatCount int) error {
 	if releaseSlot(err == nil); err != nil {
 		return fmt.Errorf("asking for the head of device %s: %w", d.id.Name, err)
 	}
-	return d.changeOutbox(nil, func(stored *outbox) error {
+	return d.changeOutbox(func(stored *outbox) error {
 		stored.head.raiseTo(newest)
 		stored.markLogged(d.shard.client.manifest.ID(), nil)
 		return nil

@@ -23,7 +23,7 @@ const (
 	lockHolderFileName  = "lock-holder"
 	inputExtension      = ".input"
 	progressExtension   = ".progress"
-	// fileVersion is that of the home, lock holder, progress, unsent and failure files, and of the state of releases up to 06d8b20.
+	// fileVersion is that of the home, lock holder, progress, searched, unsent and failure files, and of the state of releases up to 06d8b20.
 	fileVersion  = 1
 	stateVersion = 2
 )
@@ -34,6 +34,7 @@ const (
 //	LOCALID.input     the input of each entry
 //	LOCALID.progress  version (1) | progress | SHA-256 (32), once a seat has answered the entry's request
 //	LOCALID.unsent    version (1) | unsentMarker | SHA-256 (32), until the request is sent
+//	LOCALID.searched  version (1) | searchedRange | SHA-256 (32), once the log was searched for an earlier run
 //	LOCALID.assisted  empty, once another process has begun to upload the input
 //
 // A process changes the state only in a transaction, and a job's input only under its claim. It syncs a

@@ -19,8 +19,8 @@ var (
 	// ErrArchived reports a used job ID whose records five seats have moved to their archives.
 	ErrArchived = errors.New("job is archived")
 	// ErrInconclusive reports a read that got neither a proof nor the same answer from five seats. It is
-	// wrapped in a *RefusedError or an *IncompleteError, and a later read may succeed. A job that ends with both
-	// ErrArchived and ErrInconclusive may not have run: only an archive shows which request has its ID.
+	// wrapped in a *RefusedError or an *IncompleteError, and a later read may succeed. A job that ends with it may or
+	// may not have run. With ErrArchived too, only an archive can show which.
 	ErrInconclusive = errors.New("cannot tell")
 	// ErrInputNotKept reports an input that none of its owner's workers has, by the word of that owner's seat.
 	ErrInputNotKept = errors.New("input is not kept")
@@ -33,6 +33,8 @@ var (
 
 	// errMayHaveRun ends a job whose archived ID holds either its request or another one.
 	errMayHaveRun = fmt.Errorf("%w whether this job ran: its ID belongs to it or to another job, and that %w; check that job's input SHA-256 in an archive before a retry", ErrInconclusive, ErrArchived)
+	// errSearchLimit ends a job whose ID another job has taken, and that may have run under a later one.
+	errSearchLimit = fmt.Errorf("%w whether this job ran from a copy of its directory: the device has logged over %d jobs since it was queued; look for its input SHA-256 among them before a retry", ErrInconclusive, maxSearchedJobs)
 	// errVoid ends a job whose request can no longer enter the log, and that cannot run under another ID.
 	errVoid = fmt.Errorf("%w: another request took its job ID or an earlier one, and its input is lost", ErrInvalidJob)
 )

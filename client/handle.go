@@ -55,8 +55,9 @@ type Handle struct {
 	hasHeartbeat bool
 	// unsentSinceMs is that of the job's unsentMarker if another process has left it, or if the job waited offline, or else 0.
 	unsentSinceMs uint64
-	// queuedAtMs is when this process queued the job in a directory. It is 0 after the first denial.
+	// queuedAtMs is when the job was queued in a directory, or 0. wasDenied is true after its first denial or renumbering.
 	queuedAtMs uint64
+	wasDenied  bool
 	// undeniedCount counts the submissions that have left this process, less those that a seat called unauthorized or archived.
 	undeniedCount int
 	// needsSync keeps the request from being sent before Device.syncUnacked.

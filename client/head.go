@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/epochs"
@@ -17,6 +19,8 @@ type statedHead struct {
 	checkpoint *record.Checkpoint
 	// prunedThroughMs is the time, by this device's clock, up to which the seat may have pruned requests, or 0.
 	prunedThroughMs uint64
+	// clockOffset is that of the reply.
+	clockOffset time.Duration
 }
 
 // fetchHead returns a head that no request acked before the call is above. With an error, it returns the
@@ -44,7 +48,19 @@ func (c *Client) pollHead(ctx context.Context, identity Identity, device record.
 	if err == nil && seatCount < minSeatCount {
 		err = question.explainReplies(ctx, replies)
 	}
+	for index := range replies {
+		replies[index].value.clockOffset = replies[index].clockOffset
+	}
 	return newest, listValues(replies), err
+}
+
+// computeClockOffset returns the median of the offsets in heads, or 0 if there is none.
+func computeClockOffset(heads []statedHead) time.Duration {
+	if len(heads) == 0 {
+		return 0
+	}
+	sorted := slices.SortedFunc(slices.Values(heads), func(first, second statedHead) int { return cmp.Compare(first.clockOffset, second.clockOffset) })
+	return sorted[(len(sorted)-1)/2].clockOffset
 }
 
 // hasPrunedSince reports whether an honest seat among heads may have pruned a request that was logged after unixMs.
@@ -94,7 +110,8 @@ func (c *Client) newHeadPoll(identity Identity, device record.DeviceID) *poll[st
 			return stated, err
 		}
 		logged := &state.Ack.Record.Request
-		return statedHead{head{logged.JobID.Sequence, c.manifest.ID().Hash(logged)}, &state.Ack.Checkpoint.Checkpoint, stated.prunedThroughMs}, nil
+		stated.head, stated.checkpoint = head{logged.JobID.Sequence, c.manifest.ID().Hash(logged)}, &state.Ack.Checkpoint.Checkpoint
+		return stated, nil
 	}
 	return question
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
@@ -14,6 +15,9 @@ const (
 	// maxDirectoryInputBytes bounds the inputs in a directory, which a process may load all at once.
 	maxDirectoryInputBytes = 1 << 30
 )
+
+// maxCaptureAgeMs is the precision of outboxEntry.getQueuedAtMs.
+const maxCaptureAgeMs = 100
 
 // head is one request of a device's chain. The zero value precedes the first request.
 type head struct {
@@ -47,6 +51,19 @@ type outboxEntry struct {
 	// lostPrevious, unless it is zero, is the lost request that this one continued until a gap renumbered it. A
 	// seat may still log both.
 	lostPrevious head
+	// queuedAtMs is the Unix time at which the job entered the directory, or 0 if its capture time stands for that.
+	queuedAtMs uint64
+}
+
+func (e *outboxEntry) getQueuedAtMs() uint64 {
+	return cmp.Or(e.queuedAtMs, min(max(e.request.CaptureTimeMs, 1), getUnixMs()))
+}
+
+// setQueuedAtMs omits a time that is at most maxCaptureAgeMs after the capture time, as it is by default.
+func (e *outboxEntry) setQueuedAtMs(unixMs uint64) {
+	if unixMs < e.request.CaptureTimeMs || unixMs > e.request.CaptureTimeMs+maxCaptureAgeMs {
+		e.queuedAtMs = unixMs
+	}
 }
 
 func (h *head) code(c *codec.Codec) {
@@ -103,6 +120,12 @@ func (o *outbox) Code(c *codec.Codec) {
 		entry.codeLogState(c)
 		entry.lostPrevious.code(c)
 	})
+	// The queue times follow unless all are 0.
+	if c.Decoding() && c.HasInput() || slices.ContainsFunc(o.entries, func(entry outboxEntry) bool { return entry.queuedAtMs != 0 }) {
+		for index := range o.entries {
+			c.Uint64(&o.entries[index].queuedAtMs)
+		}
+	}
 }
 
 // outboxVersion1 decodes the state of releases up to 06d8b20.
@@ -167,6 +190,21 @@ func (o *outbox) removeChain(id record.ConsortiumID, index int) []outboxEntry {
 		return true
 	})
 	return removed
+}
+
+// adoptRequest gives the first remaining entry of the chain at index the request logged, and renumbers the others so that they
+// follow it. It drops those for which isDropped is true, and does nothing if that entry has other content.
+func (o *outbox) adoptRequest(id record.ConsortiumID, index int, logged *record.Request, isDropped func(outboxEntry) bool) {
+	others := outbox{entries: slices.Clone(o.entries)}
+	moved := slices.DeleteFunc(others.removeChain(id, index), isDropped)
+	if len(moved) == 0 || !hasSameContent(*moved[0].request, *logged) {
+		return
+	}
+	tip := head{logged.JobID.Sequence - 1, logged.PreviousDigest}
+	for movedIndex := range moved {
+		moved[movedIndex].request, moved[movedIndex].isLogged = tip.continueChain(id, *moved[movedIndex].request), movedIndex == 0
+	}
+	o.entries = slices.Insert(others.entries, min(index, len(others.entries)), moved...)
 }
 
 // rebaseRequests renumbers the entry at index, and all that continue it, so that they follow the head and the

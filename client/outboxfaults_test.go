@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/client"
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/record"
@@ -228,12 +227,8 @@ func TestJobDoesNotRunAgainAfterARollbackOfItsRenumbering(t *testing.T) {
 		f.Log.Prune()
 		f.queueOffline(directory, 1, 1000)
 		require.NoError(t, f.collectResumedJob(f.copyDirectory(directory)))
-		var violation error
-		err := f.collectResumedJob(directory)
-		if sequence, _ := f.Log.GetDeviceHead(newCameraJobID(1).Device); err == nil && sequence > 2 {
-			violation = fmt.Errorf("the job of sequence 2 ran again as sequence %d", sequence)
-		}
-		knownbug.ExpectFailure(t, "K14", violation)
+		require.NoError(t, f.collectResumedJob(directory))
+		f.requireCameraHead(2)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,6 +30,8 @@ const (
 	maxReadTimeout = time.Minute
 	// A seat is asked again after its retry-after, or a delay that doubles, up to maxPollDelay.
 	maxPollDelay = time.Second
+	// dateResolution is that of the HTTP header Date.
+	dateResolution = time.Second
 )
 
 // How much longer a poll waits for further replies.
@@ -52,6 +55,8 @@ type reply[T any] struct {
 	// isInterrupted is true if the call failed while a long response, also another seat's, was arriving, or
 	// retried a download that had broken.
 	isInterrupted bool
+	// clockOffset is the seat's time less the device's, rounded down. It is 0 if the seat states no time.
+	clockOffset time.Duration
 }
 
 func listValues[T any](replies []reply[T]) (values []T) {
@@ -79,6 +84,8 @@ type poll[T any] struct {
 	isFinal func(T) bool
 	// prefersFirstSeat asks that seat alone, until it replies or for one ack timeout.
 	prefersFirstSeat bool
+	// extraHedgeDelay is added to that timeout.
+	extraHedgeDelay time.Duration
 	// screenReplies, if set, returns the replies as the caller may rely on them. It does not modify its argument.
 	screenReplies func([]reply[T]) []reply[T]
 	// downloadSlot is nil unless the responses are long. It has capacity 1.
@@ -104,7 +111,7 @@ func (p *poll[T]) run(ctx context.Context, c *Client, assess func([]reply[T]) ti
 			if index > 0 && p.prefersFirstSeat {
 				select {
 				case <-askOthers:
-				case <-time.After(c.health.getAckTimeout(p.seats[0], c.getTime())):
+				case <-time.After(c.health.getAckTimeout(p.seats[0], c.getTime()) + p.extraHedgeDelay):
 				case <-ctx.Done():
 					return
 				}
@@ -208,19 +215,22 @@ func (p *poll[T]) askSeat(ctx context.Context, c *Client, seat record.Owner, tim
 	}
 	callContext, cancel := p.withCallTimeout(ctx, c, seat, timeout)
 	defer cancel()
+	callContext, call := connect.NewClientContext(callContext)
 	if p.identity != nil {
-		var call connect.CallInfo
-		callContext, call = connect.NewClientContext(callContext)
 		call.RequestHeader().Set("Authorization", "Bearer "+p.identity.FormatToken(c.manifest, seat))
 	}
 	value, err := p.askUnderNewestEpoch(callContext, c, seat, isRepeat)
+	var clockOffset time.Duration
+	if seatTime, dateError := http.ParseTime(call.ResponseHeader().Get("Date")); dateError == nil {
+		clockOffset = time.Until(seatTime)
+	}
 	if err == nil && p.identity != nil {
 		err = c.confirmEpoch(ctx) // This waits for the other seats, so the timeout of the call does not apply.
 	}
 	if err != nil {
 		err = convertCallError(c.GetManifest().Owners[seat].Name, err)
 	}
-	return reply[T]{seat: seat, value: value, err: err}
+	return reply[T]{seat: seat, value: value, err: err, clockOffset: clockOffset}
 }
 
 func (p *poll[T]) withCallTimeout(ctx context.Context, c *Client, seat record.Owner, timeout time.Duration) (context.Context, context.CancelFunc) {

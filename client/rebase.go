@@ -20,12 +20,18 @@ func (d *Device) startRebase(h *Handle) {
 	d.state = stateRebasing
 	d.setSentCount(0)
 	d.shard.cancelDeadline(&d.deadline)
-	cause := rebaseCause{h.request, h.voidProof, h.isArchived(), h.mayHaveRun, h.unsentSinceMs}
+	h.recordOfflineWait()
+	cause := rebaseCause{request: h.request, proof: h.voidProof, isArchived: h.isArchived(), mayHaveRun: h.mayHaveRun, unsentSinceMs: h.unsentSinceMs}
+	cause.hasWaited = h.resumed && h.queuedAtMs != 0 || h.mayHaveRun || h.unsentSinceMs != 0
+	cause.needsSearch = cause.hasWaited || h.exceedsConnectTime()
 	h.gapBy = 0
 	d.shard.startGoroutine(func() {
 		err := d.rebaseChain(h, cause)
 		d.shard.lock()
 		defer d.shard.unlock()
+		if d.lastRefusal == refusalOfSearch {
+			d.lastRefusal = nil
+		}
 		if d.state != stateRebasing || len(d.unacked) == 0 {
 			return
 		}
@@ -46,11 +52,13 @@ type rebaseCause struct {
 	proof                  *record.Ack
 	isArchived, mayHaveRun bool
 	unsentSinceMs          uint64
+	// needsSearch is true if a copy of the directory has had time to run the job. hasWaited is true if it had before the first denial.
+	needsSearch, hasWaited bool
 }
 
-// fetchRebaseHead returns the device's head, if that is consistent with cause. It sets cause.mayHaveRun if the
-// seats have pruned requests that are newer than the job's marker.
-func (d *Device) fetchRebaseHead(cause *rebaseCause) (head, error) {
+// fetchRebaseHead returns the device's head, if that is consistent with cause, and the seats' answers. It sets
+// cause.mayHaveRun if the seats have pruned requests that are newer than the job's marker.
+func (d *Device) fetchRebaseHead(cause *rebaseCause) (head, []statedHead, error) {
 	c := d.shard.client
 	releaseSlot := c.acquireHeadPollSlot(c.ctx)
 	ctx, cancel := c.withTimeout(c.ctx, rebaseTimeout)
@@ -62,52 +70,72 @@ func (d *Device) fetchRebaseHead(cause *rebaseCause) (head, error) {
 	case cause.proof != nil:
 		newest.raiseTo(head{cause.proof.Record.Request.JobID.Sequence, c.manifest.ID().Hash(&cause.proof.Record.Request)})
 	case err != nil:
-		return newest, err
+		return newest, heads, err
 	case cause.isArchived && (newest.sequence < previous.sequence || newest == previous), !cause.isArchived && newest.sequence >= previous.sequence:
-		return newest, errors.New("the seats report a head that this request continues")
+		return newest, heads, errors.New("the seats report a head that this request continues")
 	}
-	return newest, nil
+	return newest, heads, nil
 }
 
-// rebaseChain signs the request of h and its successors again on the device's head, unless it may have run.
+// mayBeArchived reports whether the request may be among the archived ones, of which only the head's digest is left. One
+// below the head may be if a seat had it before this process began.
+func (c *rebaseCause) mayBeArchived(newest head) bool {
+	return c.proof == nil && c.isArchived && c.mayHaveRun && newest.sequence > c.request.JobID.Sequence
+}
+
+// rebaseChain signs the request of h and its successors again on the device's head, unless it has run or may have.
 func (d *Device) rebaseChain(h *Handle, cause rebaseCause) error {
-	newest, err := d.fetchRebaseHead(&cause)
+	newest, heads, err := d.fetchRebaseHead(&cause)
+	var earlier earlierRun
+	if err == nil && cause.needsSearch && !cause.mayBeArchived(newest) {
+		earlier, err = d.findEarlierRun(&cause, newest, heads)
+	}
 	if err != nil {
 		return err
 	}
-	id, archived, isUncertain := d.shard.client.manifest.ID(), false, false
-	err = d.changeOutbox(nil, func(stored *outbox) error {
-		stored.head.raiseTo(newest)
-		stored.markLogged(id, nil)
-		index, sequence := stored.findRequest(cause.request), cause.request.JobID.Sequence
-		// Of archived requests only the head's digest is left. One below the head may be among them if a seat
-		// had it before this process began.
-		archived = index >= 0 && cause.proof == nil && cause.isArchived && (stored.entries[index].isLogged || newest.sequence > sequence && cause.mayHaveRun)
-		switch isGap := cause.proof == nil && !cause.isArchived; {
-		case archived:
-			entry := &stored.entries[index]
-			isUncertain = entry.isUncertain || !entry.isLogged
-			entry.isLogged, entry.isUncertain = true, isUncertain
-		case index < 0: // Another process has moved the request.
-		case isGap && stored.head.sequence+1 >= sequence:
-			return fmt.Errorf("the seats expect sequence %d, but sequence %d is proven", newest.sequence+1, stored.head.sequence)
-		default:
-			stored.rebaseRequests(id, index, d.isDroppedIfVoid)
-		}
-		return nil
+	var failure error
+	err = d.changeOutbox(func(stored *outbox) (err error) {
+		failure, err = d.rebaseOutbox(stored, &cause, newest, earlier)
+		return err
 	})
-	if err == nil && archived {
+	if err == nil && failure != nil {
 		d.shard.lock()
 		defer d.shard.unlock()
-		failure := ErrArchived
-		if isUncertain {
-			failure = errMayHaveRun
-		}
 		if h.endJob(nil, failure); len(d.unacked) > 0 && d.unacked[0] == h {
 			d.advanceOutbox()
 		}
 	}
 	return err
+}
+
+// rebaseOutbox changes stored for rebaseChain. Unless failure is nil, the job of cause.request must end with it.
+func (d *Device) rebaseOutbox(stored *outbox, cause *rebaseCause, newest head, earlier earlierRun) (failure, err error) {
+	id := d.shard.client.manifest.ID()
+	stored.head.raiseTo(newest)
+	stored.markLogged(id, nil)
+	index, sequence := stored.findRequest(cause.request), cause.request.JobID.Sequence
+	if index < 0 {
+		return nil, nil // Another process has moved the request.
+	}
+	switch entry := &stored.entries[index]; {
+	case cause.proof == nil && cause.isArchived && entry.isLogged && !entry.isUncertain:
+		return ErrArchived, nil
+	case entry.isLogged && entry.isUncertain, cause.mayBeArchived(newest):
+		entry.isLogged, entry.isUncertain = true, true
+		return errMayHaveRun, nil
+	case earlier.request != nil:
+		stored.adoptRequest(id, index, earlier.request, d.isDroppedIfVoid)
+	case earlier.uncertainty != nil && d.isDroppedIfVoid(*entry):
+		stored.removeEntry(entry.localID) // The search was for a successor, which gets a rebase of its own.
+	case earlier.uncertainty != nil:
+		entry.isLogged, entry.isUncertain = true, true
+		return earlier.uncertainty, nil
+	case cause.proof == nil && !cause.isArchived && stored.head.sequence+1 >= sequence:
+		return nil, fmt.Errorf("the seats expect sequence %d, but sequence %d is proven", newest.sequence+1, stored.head.sequence)
+	default:
+		stored.rebaseRequests(id, index, d.isDroppedIfVoid)
+	}
+	return nil, nil
 }
 
 // isDroppedIfVoid reports whether entry may not get another ID. One without an input cannot run, and may be a

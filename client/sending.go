@@ -417,6 +417,7 @@ func (d *Device) handleAck(h *Handle, seat record.Owner, ack *record.Ack) {
 		}
 	}
 	d.head.raiseTo(head{h.request.JobID.Sequence, h.digest})
+	d.loggedJobs = nil
 	if d.directory != nil {
 		d.ackedDigests = append(d.ackedDigests, h.digest)
 	}

@@ -44,7 +44,7 @@ func (d *Device) loadHandle(entry outboxEntry) (*Handle, error) {
 	current, answered := o.readProgress(entry.localID)
 	unsentSinceMs, markerError := o.readUnsentSinceMs(entry.localID, d.shard.client.manifest.ID().Hash(entry.request))
 	isUnsent := unsentSinceMs != 0
-	h.unsentSinceMs = unsentSinceMs
+	h.unsentSinceMs, h.queuedAtMs = unsentSinceMs, entry.getQueuedAtMs()
 	h.localID, h.pinned, h.answered, h.mayHaveRun, h.needsSync = entry.localID, entry.pinned, answered, !isUnsent, true
 	var err error
 	if h.resumed, err = o.claimEntry(entry.localID, isUnsent); !h.resumed {

@@ -143,11 +143,16 @@ func (d *Device) syncUnacked() (err error) {
 // have run from a copy of the directory meanwhile, even if it was sent: a dead connection accepts writes. The caller
 // holds the shard's mutex.
 func (h *Handle) recordOfflineWait() {
-	connectTime := maxConnectDelay + (coldRoundTrips+1)*h.device.shard.client.roundTrip.get()
-	if h.queuedAtMs != 0 && time.Since(time.UnixMilli(int64(h.queuedAtMs))).Abs() > connectTime {
-		h.unsentSinceMs = h.queuedAtMs
+	if !h.wasDenied && h.exceedsConnectTime() {
+		h.unsentSinceMs = cmp.Or(h.unsentSinceMs, h.queuedAtMs)
 	}
-	h.queuedAtMs = 0
+	h.wasDenied = true
+}
+
+// exceedsConnectTime reports whether h has been in a directory for longer than a connection takes. The caller holds the shard's mutex.
+func (h *Handle) exceedsConnectTime() bool {
+	connectTime := maxConnectDelay + (coldRoundTrips+1)*h.device.shard.client.roundTrip.get()
+	return h.queuedAtMs != 0 && time.Since(time.UnixMilli(int64(h.queuedAtMs))).Abs() > connectTime
 }
 
 // isSyncDue reports whether syncUnacked must precede a submission of h. The caller holds the shard's mutex.

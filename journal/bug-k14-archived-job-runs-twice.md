@@ -1,34 +1,59 @@
-# K14: an archived job ran twice if an unsynced note was lost
+# K14: a job of a restored or copied directory ran twice
 
 State: partly fixed
 
 Known from [the design](sdk-outbox.md). A resumed request below an archived head was renumbered unless its progress file showed that a seat had
 answered it. A model that wrote none of the code showed the same causes without a lost write (N2-1, N2-4), and a failed job of `Resubmit` (N2-8).
 
-**Cause.** The absence of an unsynced file counted as proof that the request was never sent. It was also absent if the seat's answer was lost, or if
-the directory was copied earlier.
+**Causes.** The absence of an unsynced file counted as proof that the request was never sent. And a proof that a request is void counted as proof
+that its job never ran, although a copy may have renumbered it. That needs no prune.
 
-**Fixes.**
+**Fixes, all built.**
 
-- The evidence is inverted. A job that starts without a connection gets a marker, whose removal is synced before the request leaves. The marker is
-  invalid in a copy. Any other resumed request below an archived head ends, and keeps its input.
-- A rollback of the file system restores a valid marker, and the original of a copy keeps one. So the marker holds the time at which the job was
-  queued, and `GetDeviceHead` states how old the pruned entries are at least. The marker counts only if fewer than three seats have pruned later ones.
-  The device compares two ages, so an offset of its clock does not matter.
-- A job that may not have run was called archived. It now ends with "cannot tell whether this job ran", which is `ErrInconclusive` and `ErrArchived`.
+- A job that starts without a connection gets a marker, whose removal is synced before the request leaves. The marker is invalid in a copy. Any other
+  resumed request below an archived head ends with "cannot tell whether this job ran", and keeps its input.
+- A rollback of the file system restores a valid marker. So that counts only if fewer than three seats have pruned entries from after the job was queued.
+- Before a resumed or delayed job is renumbered, the client reads the device's jobs that were logged since it was queued, and takes the request of one
+  with the same content. A binary search finds the first of them. The seats' `Date` headers correct the device's clock. Beyond 1,024 jobs it cannot tell.
+- The state holds each job's queue time. A second process used to take the first one's lock as proof of a new job, once that had removed the marker.
 
-On a real cluster, a copy ran a queued job, all seats pruned, and the original resumed. The job ran again as sequence 4 before, and now does not.
-A job that was queued on an old state after the prune runs in both builds.
+On real processes, four jobs were queued offline on a state that was 100 jobs old. Each figure is one run of `submit --resume`.
 
-**Rejected by reasoning.** Seats could keep a digest for each pruned job. That grows without a bound, and a seat that lost its disk would lack it.
+| Since they were queued | Build | Fast link | 128 kbit/s | 2 s round trip |
+|---|---|---|---|---|
+| A copy ran them, and 20 more jobs | Before: all run twice | 1.7 s | 10.2 s | 16.9 s |
+| | After: all keep their IDs | RAN |
+| No job was logged | Before | 1.9 s | 7.2 s | 17.4 s |
+| | After | NEVER |
+| Another directory of the device ran 150 jobs | Before | 1.9 s | 7.3 s | 17.4 s |
+| | After | OTHER |
 
-**Open.** The job still runs twice if the device's clock is rolled back with its disk, or if its first run had another ID than the restored request,
-or if a second process renumbers it while the first has just removed the marker.
-`TestJobDoesNotRunAgainAfterARollbackOfItsRenumbering` is expected to fail.
+The first version never finished the last case at 128 kbit/s: it asked all seats for many jobs, 936 KB in the command's 60 s, and each command
+began again. Reads now ask further seats 1.3 s later, and a file keeps the searched range. FOURFIFTY
 
-**Tests.** `TestArchivedJobDoesNotRunAgainWithoutItsUnsyncedFiles`, `TestArchivedJobDoesNotRunAgainFromACopyThatPredatesItsSending`,
-`TestArchivedJobThatAnotherProcessSentDoesNotRunAgain`, `TestResubmitOfArchivedIDOnAnOldCopyStoresNoFailedJob`,
-`TestArchivedJobDoesNotRunAgainAfterAFileSystemRollback`, `TestArchivedIDOfACopyIsConclusiveOnlyIfTheHeadShowsItsRequest`.
+**Open: the clock goes back with the disk, and the first run is archived.** If it is not archived, the search also reads 16 jobs from the uncorrected
+queue time, and finds it. Otherwise no client can tell these histories apart:
 
-**Cost.** One more directory sync before the first request of a connection. A job that never ran needs `Retry` in a copy, and on a lost or old state
-if the seats pruned later entries while it waited offline. A marker has 8 more bytes, and `GetDeviceHead` a field.
+| Seats' time | History 1 | History 2 |
+|---|---|---|
+| 0:00 | Job J is queued offline as sequence 1. A snapshot is taken. | The device is off. Its clock has no battery, and stops. |
+| 0:10 | J and another job run as 1 and 2. | A gateway with its key runs two other jobs as 1 and 2. |
+| 0:20 | The seats prune both. | The same. |
+| 1:00 | The snapshot resumes, with its clock at 0:00. | The device starts with its clock at 0:00, and queues J as sequence 1. |
+
+At 1:00 the directories and clocks are equal. The seats state sequence 2, the digest of a request that the device does not have, and the same
+pruned age. SDK-11 demands that J runs in history 2, so it runs in history 1 too. Only the archive differs, and devices cannot read that.
+Trusting the seats' time instead would fail every job of history 2. Seats could keep a digest for each pruned job, but that grows without a bound,
+and a seat that lost its disk would lack it; both were only reasoned. `TestArchivedJobDoesNotRunAgainAfterARollbackOfTheClock` is expected to fail.
+
+By reading, a running process also repeats a job that a copy runs within 2 s and four round trips of its queueing, or that a copy runs and the seats prune
+after its first denial. The search can also miss a job if the device's clock was ahead when it was queued, and is set back before the resumption.
+
+**Tests.** `TestJobDoesNotRunAgainAfterARollbackOfItsRenumbering`, those of `client/earlierrun_test.go`, `TestArchivedJobDoesNotRunAgainWithoutItsUnsyncedFiles`,
+`TestArchivedJobDoesNotRunAgainFromACopyThatPredatesItsSending`, `TestArchivedJobThatAnotherProcessSentDoesNotRunAgain`,
+`TestResubmitOfArchivedIDOnAnOldCopyStoresNoFailedJob`, `TestArchivedJobDoesNotRunAgainAfterAFileSystemRollback`,
+`TestArchivedIDOfACopyIsConclusiveOnlyIfTheHeadShowsItsRequest`.
+
+**Cost.** One more directory sync before the first request of a connection. On an old state, a resumed job takes one more read, and 3.5 KB for each job that the
+device has logged since it was queued. A job that never ran needs `Retry` if those are over 1,024, if the seats have pruned entries since, or if it is in a copy and its ID is archived.
+The state has 8 more bytes for each job while one has its own capture time. A marker has 8 more bytes, and `GetDeviceHead` a field.

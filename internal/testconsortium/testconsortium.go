@@ -2,6 +2,7 @@
 package testconsortium
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -77,6 +78,11 @@ func (c *Consortium) SignCheckpoint(checkpoint record.Checkpoint) record.SignedC
 
 // NewEntry returns the final ledger entry that follows previous, or the first one if previous is nil.
 func (c *Consortium) NewEntry(previous *record.LedgerEntry, records ...record.Record) *record.LedgerEntry {
+	return c.NewEntryAt(0, previous, records...)
+}
+
+// NewEntryAt is NewEntry with the checkpoint's wallTimeMs. If that is 0, the height determines it.
+func (c *Consortium) NewEntryAt(wallTimeMs uint64, previous *record.LedgerEntry, records ...record.Record) *record.LedgerEntry {
 	entry := &record.LedgerEntry{Records: records}
 	checkpoint := record.Checkpoint{Epoch: c.Manifest.Epoch, Height: 1, RecordCount: uint32(len(records)), RecordsRoot: entry.ComputeRoot(c.Manifest.ID())}
 	if previous != nil {
@@ -84,7 +90,7 @@ func (c *Consortium) NewEntry(previous *record.LedgerEntry, records ...record.Re
 		checkpoint.PreviousDigest = c.Manifest.ID().Hash(&previous.Checkpoint)
 	}
 	checkpoint.ClockMs = 10 * checkpoint.Height
-	checkpoint.WallTimeMs = 1_800_000_000_000 + checkpoint.ClockMs
+	checkpoint.WallTimeMs = cmp.Or(wallTimeMs, 1_800_000_000_000+checkpoint.ClockMs)
 	entry.SignedCheckpoint = c.SignCheckpoint(checkpoint)
 	return entry
 }

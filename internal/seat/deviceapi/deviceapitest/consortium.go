@@ -8,6 +8,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
@@ -30,6 +32,9 @@ import (
 
 // Consortium is a running fake. Its exported fields do not change.
 type Consortium struct {
+	// JobReadCount counts the calls of GetJob at all seats.
+	JobReadCount atomic.Uint64
+
 	*testconsortium.Consortium
 	Network *testnetwork.Network
 	Log     *Log
@@ -56,6 +61,7 @@ func Start(t testing.TB) *Consortium {
 		seat.API = deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Owner: owner, Backend: seat, Window: seat, Ledger: seatLedger{c.Log, seat}, WrapAnswerWriter: seat.wrapAnswerWriter, FetchInput: seat.fetchInput})
 		seat.Server = transport.NewServer(c.TLSKeys[owner])
 		seat.API.Register(seat.Server)
+		seat.Server.HandleHTTP(http.HandlerFunc(seat.serveHTTP))
 		seat.Server.Handle(epochs.Protocol, seat.serveProofs)
 		serve(seat.Server, seat.Address)
 
@@ -129,6 +135,17 @@ type Seat struct {
 	faults  atomic.Pointer[Faults]
 	// EarlyRequestCount counts the submitted requests that had UploadsEarly set.
 	EarlyRequestCount atomic.Uint64
+}
+
+func (s *Seat) serveHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == devicev1connect.DeviceServiceGetJobProcedure {
+		s.log.consortium.JobReadCount.Add(1)
+	}
+	s.log.mutex.RLock()
+	now := time.Now().Add(s.log.clockOffset)
+	s.log.mutex.RUnlock()
+	writer.Header().Set("Date", now.UTC().Format(http.TimeFormat))
+	s.API.ServeHTTP(writer, request)
 }
 
 // SetFaults replaces the seat's faults.

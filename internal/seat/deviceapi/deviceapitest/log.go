@@ -62,6 +62,7 @@ type Log struct {
 	deadline        time.Duration
 	prunedHeight    uint64
 	prunedAt        time.Time
+	clockOffset     time.Duration
 }
 
 func newLog(c *Consortium) *Log {
@@ -118,6 +119,9 @@ func (l *Log) SetKey(principal record.Principal, key record.PublicKey) {
 
 // Prune hides every job so far from lookups, but no head.
 func (l *Log) Prune() { l.applyChange(func() { l.prunedHeight, l.prunedAt = l.height, time.Now() }) }
+
+// SetClockOffset adds offset to the time of later checkpoints and HTTP responses.
+func (l *Log) SetClockOffset(offset time.Duration) { l.applyChange(func() { l.clockOffset = offset }) }
 
 // RemoveRelays gives later jobs no relay.
 func (l *Log) RemoveRelays() { l.applyChange(func() { l.lacksRelays = true }) }
@@ -282,7 +286,7 @@ func (l *Log) appendEntry() *record.LedgerEntry {
 			records = append(records, batches[owner])
 		}
 	}
-	entry := l.consortium.NewEntry(l.last, records...)
+	entry := l.consortium.NewEntryAt(uint64(time.Now().Add(l.clockOffset).UnixMilli()), l.last, records...)
 	l.last, l.height, l.pending, l.finished = entry, l.height+1, nil, nil
 	var voteIndexes [record.OwnerCount]int
 	proofs := make([]*record.Certificate, len(records))

@@ -1,0 +1,235 @@
+package client_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
+	"github.com/kaldmark-port/tallyport/internal/seat/intake"
+)
+
+// runGatewayJobs logs count jobs of the device in directory, without changing that.
+func (f *fixture) runGatewayJobs(directory string, count int) {
+	identity, err := client.LoadIdentity(directory, f.Manifest)
+	require.NoError(f.t, err)
+	gateway, err := f.newClient(client.Options{}).NewDevice(identity)
+	require.NoError(f.t, err)
+	require.NoError(f.t, gateway.SyncHead(f.t.Context()))
+	f.finishLoad(f.startLoad([]*client.Device{gateway}, count, 0))
+}
+
+// createOldDirectory returns a directory that lacks the device's loggedCount jobs, which are a minute old.
+func (f *fixture) createOldDirectory(loggedCount int) string {
+	directory := f.createDirectory()
+	f.runGatewayJobs(directory, loggedCount)
+	time.Sleep(time.Minute)
+	return directory
+}
+
+func (f *fixture) startOfflineJobs(directory string, jobs ...client.Job) {
+	f.setAllDown(true)
+	defer f.setAllDown(false)
+	process, device := f.openProcess(directory)
+	defer process.Close()
+	for _, job := range jobs {
+		f.startJob(device, job)
+	}
+}
+
+func (f *fixture) requireResumedSequences(directory string, jobs []client.Job, expected ...uint64) {
+	f.t.Helper()
+	process, device := f.openProcess(directory)
+	defer process.Close()
+	var sequences []uint64
+	for index, handle := range f.resumeJobs(device, len(jobs)) {
+		sequences = append(sequences, f.collectJob(handle, jobs[index]).JobID.Sequence)
+	}
+	require.Equal(f.t, expected, sequences)
+	requireEmptyOutbox(f.t.(*testing.T), directory)
+}
+
+func TestRestoredBacklogAdoptsItsRenumberedJobs(t *testing.T) {
+	for _, offset := range []time.Duration{0, -time.Hour, time.Hour} {
+		t.Run(fmt.Sprint("seat clocks ", offset), func(t *testing.T) {
+			runWithFixture(t, func(_ *testing.T, f *fixture) {
+				f.Log.SetClockOffset(offset)
+				directory := f.createOldDirectory(40)
+				jobs := f.queueOffline(directory, 3, 1000)
+				f.runGatewayJobs(directory, 20)
+				f.requireResumedSequences(f.copyDirectory(directory), jobs, 61, 62, 63)
+				f.runGatewayJobs(directory, 2)
+				time.Sleep(time.Hour)
+				jobs = append(jobs, f.queueOffline(directory, 2, 1000)...)
+				f.requireResumedSequences(directory, jobs, 61, 62, 63, 66, 67)
+				f.requireCameraHead(67)
+			})
+		})
+	}
+}
+
+func TestEqualJobsWithACaptureTimeAreAdoptedOnceEach(t *testing.T) {
+	for _, captureAge := range []time.Duration{time.Hour, -time.Hour} {
+		t.Run(fmt.Sprint(captureAge), func(t *testing.T) {
+			runWithFixture(t, func(_ *testing.T, f *fixture) {
+				directory, job := f.createOldDirectory(3), f.newJob()
+				job.CaptureTime = time.Now().Add(-captureAge)
+				f.startOfflineJobs(directory, job, job)
+				f.requireResumedSequences(f.copyDirectory(directory), []client.Job{job, job}, 4, 5)
+				f.runGatewayJobs(directory, 1)
+				time.Sleep(2 * time.Hour)
+				f.startOfflineJobs(directory, job)
+				f.requireResumedSequences(directory, []client.Job{job, job, job}, 4, 5, 7)
+			})
+		})
+	}
+}
+
+func TestJobsWithTheCheckpointTimeOfAStallAreAdopted(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		directory := f.createOldDirectory(3)
+		jobs := f.queueOffline(directory, 3, 1000)
+		f.Log.SetClockOffset(-30 * time.Second)
+		f.requireResumedSequences(f.copyDirectory(directory), jobs, 4, 5, 6)
+		f.Log.SetClockOffset(0)
+		f.requireResumedSequences(directory, jobs, 4, 5, 6)
+	})
+}
+
+func TestJobThatAGapRenumberedIsAdopted(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory := f.createDirectory()
+		job, _ := leaveGap(t, f, directory)
+		f.requireResumedSequences(f.copyDirectory(directory), []client.Job{job}, 1)
+		f.requireResumedSequences(directory, []client.Job{job}, 1)
+	})
+}
+
+func TestSearchReadsOneJobIfNoneWasLoggedSinceTheQueueing(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory := f.createOldDirectory(100)
+		f.requireResumedSequences(directory, f.queueOffline(directory, 3, 1000), 101, 102, 103)
+		require.EqualValues(t, 1, f.JobReadCount.Load())
+	})
+}
+
+func TestSearchIsInconclusiveOnlyBeyondItsLimit(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory := f.createDirectory()
+		early := f.copyDirectory(directory)
+		earlyJobs := f.queueOffline(early, 2, 1000)
+		time.Sleep(time.Minute)
+		f.runGatewayJobs(directory, 1030)
+		f.requireResumedSequences(directory, f.queueOffline(directory, 1, 1000), 1031)
+
+		_, device := f.openProcess(early)
+		for _, handle := range f.resumeJobs(device, len(earlyJobs)) {
+			_, err := handle.Collect(f.newContext(time.Minute))
+			require.ErrorIs(t, err, client.ErrInconclusive)
+		}
+		requireFailedInputs(t, device, earlyJobs...)
+		f.requireSequences(1032, f.startJob(device, f.newJob()))
+	})
+}
+
+func TestSearchContinuesInTheNextProcess(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory := f.createDirectory()
+		job := f.queueOffline(directory, 1, 1000)[0]
+		f.runGatewayJobs(directory, 200)
+		f.applyScenario(seatScenario{faults: faults{LookupDelay: 100 * time.Millisecond}}, 0, 1, 2, 3, 4, 5, 6)
+		for processCount := 1; ; processCount++ {
+			require.Less(t, processCount, 50)
+			process, device := f.openProcess(directory)
+			result, err := f.resumeJobs(device, 1)[0].Collect(f.newContext(1500 * time.Millisecond))
+			if process.Close(); err == nil {
+				f.requireCertified(job, result, err)
+				require.EqualValues(t, 201, result.JobID.Sequence)
+				require.Greater(t, processCount, 1)
+				return
+			} else if processCount == 1 {
+				require.ErrorContains(t, err, "earlier run")
+			}
+		}
+	})
+}
+
+func TestRunningProcessAdoptsTheRenumberedJobOfACopy(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		directory := f.createOldDirectory(3)
+		f.setAllDown(true)
+		process, device := f.openProcess(directory)
+		defer process.Close()
+		tracked, copyDone := f.startJob(device, f.newJob()), make(chan struct{})
+		copied := f.copyDirectory(directory)
+		hookFileSystem(device, func(string, string) error {
+			<-copyDone
+			return nil
+		})
+		f.setAllDown(false)
+		f.requireResumedSequences(copied, []client.Job{tracked.job}, 4)
+		time.Sleep(time.Minute)
+		close(copyDone)
+		f.requireSequences(4, tracked)
+	})
+}
+
+// The first process has resumed a job with a valid marker, and has removed that to send it.
+func TestSecondProcessDoesNotRenumberAJobThatMayHaveRun(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory := f.createDirectory()
+		f.queueOffline(directory, 1, 1000)
+		f.runProcess(f.copyDirectory(directory))
+		f.Log.Prune()
+		time.Sleep(time.Hour)
+		_, first := f.openProcess(directory)
+		f.setAllVerdicts(intake.Verdict{Code: intake.Refused, RetryAfter: time.Minute})
+		handle := f.resumeJobs(first, 1)[0]
+		time.Sleep(100 * time.Millisecond)
+		require.Empty(t, listOutboxFiles(t, directory, "*.unsent"))
+		f.setAllVerdicts(intake.Verdict{})
+		require.EqualValues(t, 3, f.runProcess(directory))
+		_, err := handle.Collect(f.newContext(time.Minute))
+		require.ErrorIs(t, err, client.ErrInconclusive)
+		f.requireCameraHead(3)
+	})
+}
+
+// A device whose clock goes back by an hour sees the seats' clocks advance by that.
+func TestJobIsAdoptedAfterARollbackOfTheClock(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		directory := f.createOldDirectory(40)
+		jobs := f.queueOffline(directory, 1, 1000)
+		f.requireResumedSequences(f.copyDirectory(directory), jobs, 41)
+		f.runGatewayJobs(directory, 2)
+		f.Log.SetClockOffset(time.Hour)
+		f.requireResumedSequences(directory, jobs, 41)
+	})
+}
+
+// Moving the stored queue times to the present has the effect of a clock that is rolled back to them.
+func TestArchivedJobDoesNotRunAgainAfterARollbackOfTheClock(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory, job := f.createDirectory(), f.newJob()
+		job.CaptureTime = time.UnixMilli(1)
+		f.startOfflineJobs(directory, job)
+		f.runProcess(f.copyDirectory(directory))
+		f.Log.Prune()
+		time.Sleep(time.Hour)
+		_, device := f.openProcess(directory)
+		for _, path := range append(listOutboxFiles(t, directory, "*.unsent"), listOutboxFiles(t, directory, "state")...) {
+			require.NoError(t, device.RewriteFile(path, func(content []byte) []byte {
+				return binary.BigEndian.AppendUint64(content[:len(content)-8], uint64(time.Now().UnixMilli()))
+			}))
+		}
+		var violation error
+		if result, err := f.resumeJobs(device, 1)[0].Collect(f.newContext(time.Minute)); err == nil {
+			violation = fmt.Errorf("the job of sequence 1 ran again as sequence %d", result.JobID.Sequence)
+		}
+		knownbug.ExpectFailure(t, "K14", violation)
+	})
+}
