@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/manifest"
@@ -23,6 +24,8 @@ type Device struct {
 	id       record.DeviceID
 	route    route
 	home     homeState
+	// lastSubmission is nil, or is closed once the last call of startInOrder has returned.
+	lastSubmission atomic.Pointer[chan struct{}]
 
 	// outboxLock serializes changeOutbox and guards the next three fields. It is taken before the shard's mutex.
 	outboxLock chan struct{}
@@ -140,14 +143,33 @@ func (d *Device) Submit(ctx context.Context, job Job) (*Handle, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, &RefusedError{RetryAfter: defaultRetryAfter, Reason: "the timeout ended before the job was submitted", cause: err}
 	}
-	if err := d.shard.client.FetchAmendments(ctx, job); err != nil {
-		return nil, err
-	}
-	h, err := d.Start(job)
+	h, err := d.startInOrder(ctx, job)
 	if h != nil {
 		_, err = h.WaitAck(ctx)
 	}
 	return h, err
+}
+
+// startInOrder is FetchAmendments and Start. Calls that share a wait for amendments start their jobs in the order in which they began.
+// A job that the known manifest does not allow may wait until ctx ends, and so delays no other.
+func (d *Device) startInOrder(ctx context.Context, job Job) (*Handle, error) {
+	c := d.shard.client
+	var previous *chan struct{}
+	if selected, err := job.selectKernel(c.GetManifest()); err == nil && !job.exceedsLimits(selected) {
+		started := make(chan struct{})
+		defer close(started)
+		previous = d.lastSubmission.Swap(&started)
+	}
+	if err := c.FetchAmendments(ctx, job); err != nil {
+		return nil, err
+	}
+	if previous != nil {
+		select {
+		case <-*previous:
+		case <-ctx.Done():
+		}
+	}
+	return d.Start(job)
 }
 
 // Run is Submit and Handle.Collect.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -120,7 +121,8 @@ func (d *Device) Discard(name string) error {
 }
 
 // Retry moves the failed job with name back to the outbox. It gets the device's next sequence, and keeps
-// the rest of its request, except that a cost outside an amended range becomes the nearest valid one.
+// the rest of its request, except that a cost outside an amended range becomes the nearest valid one,
+// and a retired kernel version becomes the newest one.
 // The errors are ErrNotFound and those of Start. Without a handle, it is still failed.
 func (d *Device) Retry(name string, observer func(Event)) (*Handle, error) {
 	job, err := d.GetFailedJob(name)
@@ -137,12 +139,25 @@ func (d *Device) Retry(name string, observer func(Event)) (*Handle, error) {
 	} else if err := certificate.VerifyInput(job.Request, input); err != nil {
 		return nil, fmt.Errorf("%w: %s is corrupt: %w", ErrInvalidJob, job.InputPath, err)
 	}
-	original := Job{Kernel: job.Request.Kernel, KernelVersion: job.Request.KernelVersion}
-	if selected, err := original.selectKernel(d.shard.client.GetManifest()); err == nil {
-		job.Request.CostMs = min(max(job.Request.CostMs, selected.MinCostMs), selected.MaxCostMs)
-	}
+	applyAmendments(d.shard.client.GetManifest(), job.Request)
 	h := d.newHandle(job.Request, input, observer)
 	h.localID, _ = parseJobFileName(name)
 	h.retried, h.isAwaited = true, true
 	return d.addJob(h)
+}
+
+// applyAmendments changes the kernel version and the cost of request where m no longer allows them.
+func applyAmendments(m *manifest.Manifest, request *record.Request) {
+	job := Job{Kernel: request.Kernel, KernelVersion: request.KernelVersion}
+	selected, err := job.selectKernel(m)
+	// A version that no known epoch has is not retired: it is newer than m.
+	for epoch := m.Epoch; err != nil && epoch > 0; epoch-- {
+		if _, formerError := job.selectKernel(m.FindEpoch(epoch - 1)); formerError == nil {
+			selected, err = (&Job{Kernel: request.Kernel}).selectKernel(m)
+			break
+		}
+	}
+	if err == nil {
+		request.KernelVersion, request.CostMs = selected.Version, min(max(request.CostMs, selected.MinCostMs), selected.MaxCostMs)
+	}
 }

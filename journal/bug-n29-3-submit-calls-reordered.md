@@ -6,7 +6,7 @@ Found by a model that wrote none of the code. 20 calls of a new client, 30 ms ap
 
 **Cause.** Since d315bb1, all calls waited for one epoch poll, woke together, and raced to `Start`.
 
-**Fix.** d315bb1 is undone. By reading, overlapping calls that choose the version of a user's kernel still share such a wait. Only the calls of `Start` have a promised order.
+**Fix.** d315bb1 is undone. [N37-3](bug-n37-3-user-kernel-submit-order.md) orders the calls that choose the version of a user's kernel.
 
 **Test.** `TestOverlappingSubmitCallsKeepTheirOrder`.
 
