@@ -22,8 +22,10 @@ const (
 	// maxUncorrectedJobs is that bound for the search that assumes a rollback of the device's clock.
 	maxUncorrectedJobs = 16
 	// logTimeMargin is how far a checkpoint's time may precede the submission of its requests, unless the log stalls.
-	logTimeMargin     = 3 * time.Second
-	searchedExtension = ".searched"
+	logTimeMargin = 3 * time.Second
+	// prefetchHedgeDelay keeps concurrent reads that fill a slow link from asking every seat.
+	prefetchHedgeDelay = readTimeout / 2
+	searchedExtension  = ".searched"
 )
 
 var refusalOfSearch = &hint{retryAfter: defaultRetryAfter, reason: "the directory's state is old, and the log is being searched for an earlier run of its jobs"}
@@ -169,7 +171,7 @@ func (s *runSearch) hasOpenContent(logged *record.Request) bool {
 
 func (s *runSearch) getJob(sequence uint64) (job loggedJob) {
 	if s.err == nil {
-		job, s.err = s.device.fetchLoggedJob(sequence)
+		job, s.err = s.device.fetchLoggedJob(sequence, silenceTimeout)
 	}
 	return job
 }
@@ -188,7 +190,7 @@ func (s *runSearch) prefetchJobs(start, end uint64) {
 		releaseSlot := c.acquireHeadPollSlot(c.ctx)
 		s.storeProgress(&searched)
 		reads.Go(func() {
-			job, err := s.device.fetchLoggedJob(sequence)
+			job, err := s.device.fetchLoggedJob(sequence, prefetchHedgeDelay)
 			isDone.CompareAndSwap(false, err != nil || s.isMatch(job.request))
 			releaseSlot(err == nil)
 		})
@@ -221,7 +223,7 @@ func (d *Device) getCachedJob(sequence uint64) (job loggedJob, isCached bool) {
 }
 
 // fetchLoggedJob reads a sequence that is at or below the device's head.
-func (d *Device) fetchLoggedJob(sequence uint64) (loggedJob, error) {
+func (d *Device) fetchLoggedJob(sequence uint64, extraHedgeDelay time.Duration) (loggedJob, error) {
 	job, isCached := d.getCachedJob(sequence)
 	if isCached {
 		return job, nil
@@ -229,7 +231,7 @@ func (d *Device) fetchLoggedJob(sequence uint64) (loggedJob, error) {
 	c := d.shard.client
 	ctx, cancel := context.WithTimeout(c.ctx, maxReadTimeout)
 	defer cancel()
-	ack, err := c.fetchAck(ctx, d.identity, record.JobID{Device: d.id, Sequence: sequence})
+	ack, err := c.fetchAck(ctx, d.identity, record.JobID{Device: d.id, Sequence: sequence}, extraHedgeDelay)
 	if err != nil {
 		return job, err
 	} else if ack != nil {
@@ -246,12 +248,12 @@ func (d *Device) fetchLoggedJob(sequence uint64) (loggedJob, error) {
 
 // fetchAck returns the ack of a logged job, or nil if that is archived. Like Handle.isArchived, it accepts that
 // some seats of the quorum have lost their disks instead.
-func (c *Client) fetchAck(ctx context.Context, identity Identity, id record.JobID) (*record.Ack, error) {
+func (c *Client) fetchAck(ctx context.Context, identity Identity, id record.JobID, extraHedgeDelay time.Duration) (*record.Ack, error) {
 	question, err := c.newJobPoll(identity, id, ReadOptions{})
 	if err != nil {
 		return nil, err
 	}
-	question.extraHedgeDelay = silenceTimeout // The queue of the search's own reads must not make it ask every seat.
+	question.extraHedgeDelay = extraHedgeDelay
 	isArchived := false
 	replies, err := question.run(ctx, c, func(replies []reply[*JobState]) time.Duration {
 		archivedCount := len(slices.DeleteFunc(slices.Clone(replies), func(current reply[*JobState]) bool { return !errors.Is(current.err, ErrArchived) }))
