@@ -22,14 +22,14 @@ On real processes, four jobs were queued offline on a state that was 100 jobs ol
 | Since they were queued | Build | Fast link | 128 kbit/s | 2 s round trip |
 |---|---|---|---|---|
 | A copy ran them, and 20 more jobs | Before: all run twice | 1.7 s | 10.2 s | 16.9 s |
-| | After: all keep their IDs | RAN |
+| | After: all keep their IDs | 0.3 s | 9.8 s | 31.4 s |
 | No job was logged | Before | 1.9 s | 7.2 s | 17.4 s |
-| | After | NEVER |
+| | After | 1.5 s | 8.6 s | 19.3 s |
 | Another directory of the device ran 150 jobs | Before | 1.9 s | 7.3 s | 17.4 s |
-| | After | OTHER |
+| | After | 1.6 s | 45.3 s | 52.6 s |
 
 The first version never finished the last case at 128 kbit/s: it asked all seats for many jobs, 936 KB in the command's 60 s, and each command
-began again. Reads now ask further seats 1.3 s later, and a file keeps the searched range. FOURFIFTY
+began again. Reads now ask further seats later, and a file keeps the searched range. With 450 jobs on that link, two commands end with a refusal, and the third finishes.
 
 **Open: the clock goes back with the disk, and the first run is archived.** If it is not archived, the search also reads 16 jobs from the uncorrected
 queue time, and finds it. Otherwise no client can tell these histories apart:
@@ -54,6 +54,6 @@ after its first denial. The search can also miss a job if the device's clock was
 `TestResubmitOfArchivedIDOnAnOldCopyStoresNoFailedJob`, `TestArchivedJobDoesNotRunAgainAfterAFileSystemRollback`,
 `TestArchivedIDOfACopyIsConclusiveOnlyIfTheHeadShowsItsRequest`.
 
-**Cost.** One more directory sync before the first request of a connection. On an old state, a resumed job takes one more read, and 3.5 KB for each job that the
+**Cost.** One more directory sync before the first request of a connection. On an old state, a resumed job takes one more read, and 3.5 to 4 KB for each job that the
 device has logged since it was queued. A job that never ran needs `Retry` if those are over 1,024, if the seats have pruned entries since, or if it is in a copy and its ID is archived.
 The state has 8 more bytes for each job while one has its own capture time. A marker has 8 more bytes, and `GetDeviceHead` a field.
