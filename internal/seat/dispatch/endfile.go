@@ -20,7 +20,7 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// This file stores the pending ends that need a worker, since a restarted seat publishes no commit of its ledger again.
+// This file stores the pending ends that have needed a worker, since a restarted seat publishes no commit of its ledger again.
 // The stored file exists only while there are such ends, and no job waits for it.
 
 const (
@@ -95,6 +95,7 @@ func (d *Dispatcher) loadPendingEnds() {
 	}
 	for _, end := range ends {
 		end.endedAt = time.Now().Add(-max(time.Since(end.endedAt), 0)) // The wall clock may have stepped back.
+		end.isStored = true
 		d.pendingEnds = append(d.pendingEnds, &end)
 	}
 	d.endFile.mayExist = true
@@ -114,7 +115,7 @@ func (d *Dispatcher) maintainEndFile(ctx context.Context) {
 	}
 }
 
-// StorePendingEnds writes the ends that need a worker. Run does so after each change. Call it after the last Publish.
+// StorePendingEnds writes the ends that have needed a worker. Run does so after each change. Call it after the last Publish.
 func (d *Dispatcher) StorePendingEnds() {
 	if d.config.FS == nil {
 		return
@@ -122,7 +123,7 @@ func (d *Dispatcher) StorePendingEnds() {
 	d.endFile.mutex.Lock()
 	defer d.endFile.mutex.Unlock()
 	var err error
-	if ends := d.listUnsentEnds(); len(ends) > 0 {
+	if ends := d.listStoredEnds(); len(ends) > 0 {
 		d.endFile.mayExist = true
 		err = durable.ReplaceFile(d.config.FS, d.getEndFilePath(), bytes.NewReader(codec.Append(nil, &ends)))
 	} else if d.endFile.mayExist {
@@ -136,11 +137,11 @@ func (d *Dispatcher) StorePendingEnds() {
 	}
 }
 
-func (d *Dispatcher) listUnsentEnds() (ends storedEnds) {
+func (d *Dispatcher) listStoredEnds() (ends storedEnds) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, end := range d.pendingEnds {
-		if end.link == nil && !end.isExpired() {
+		if end.isStored && !end.isExpired() {
 			ends = append(ends, *end)
 		}
 	}

@@ -27,6 +27,8 @@ type pendingEnd struct {
 	// link got the end at sentAt. It is nil while the end needs a worker.
 	link   *link
 	sentAt time.Time
+	// isStored is true once the end has needed a worker. It then stays in the file until it expires.
+	isStored bool
 }
 
 func (e *pendingEnd) isExpired() bool { return time.Since(e.endedAt) >= seatlink.RetentionTimeout }
@@ -47,6 +49,7 @@ func (d *Dispatcher) findResponsiveLinkLocked(worker *record.Endpoint) *link {
 func (d *Dispatcher) addPendingEndLocked(end *pendingEnd) {
 	d.pendingEnds = append(d.pendingEnds[max(len(d.pendingEnds)+1-seatlink.MaxRepeatedEnds, 0):], end)
 	if !d.sendEndLocked(end) {
+		end.isStored = true
 		d.endFile.notifyChange()
 	}
 }
@@ -85,9 +88,7 @@ func (d *Dispatcher) sendPendingEndsLocked(state *scheduler.Scheduler, workers [
 		if len(candidates) > 0 && d.findResponsiveLinkLocked(end.Relay) == nil && !isRunning(state, end.Relay) {
 			end.Job = replaceRelay(end.Job, selectRelay(candidates, end.Job))
 		}
-		if d.sendEndLocked(end) {
-			d.endFile.notifyChange()
-		}
+		d.sendEndLocked(end)
 	}
 	d.flushUrgentLocked()
 }
@@ -96,7 +97,7 @@ func (d *Dispatcher) sendPendingEndsLocked(state *scheduler.Scheduler, workers [
 func (d *Dispatcher) requeueEndsLocked(l *link) {
 	for _, end := range d.pendingEnds {
 		if end.link == l {
-			end.link = nil
+			end.link, end.isStored = nil, true
 			d.endFile.notifyChange()
 		}
 		delete(l.unconfirmedEnds, end.RequestDigest)

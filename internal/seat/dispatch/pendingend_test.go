@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +14,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/internal/worker/workertest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -63,6 +65,7 @@ func TestInputIsKeptAlthoughAllSeatsRestartBeforeAWorkerReturns(t *testing.T) {
 		}
 		c.ownWorkers[index].Start(t)
 		require.NoError(t, c.kept.checkOneCopy(t, ack))
+		time.Sleep(seatlink.RetentionTimeout)
 		names, err := c.seats[0].fs.List("")
 		require.NoError(t, err)
 		require.Empty(t, names)
@@ -107,6 +110,23 @@ func TestInputIsKeptAlthoughTheReturningWorkerDrainsDuringItsPull(t *testing.T) 
 		first.Start(t)
 		workertest.WaitUntil(t, "worker pulls", func() bool { return first.GetStats().Pulls > 0 })
 		<-first.Drain()
+		c.ownWorkers[1-index].Start(t)
+		require.NoError(t, c.kept.checkOneCopy(t, ack))
+	})
+}
+
+func TestInputIsKeptAlthoughTheReturningWorkerAndItsSeatCrashDuringThePull(t *testing.T) {
+	runForEachOwnWorker(t, func(t *testing.T, c siteCluster, index int) {
+		c.killOwnWorkers()
+		_, ack := c.runDirectJob()
+		first := c.ownWorkers[index]
+		first.Network.LimitReadRate(20_000)
+		first.Start(t)
+		workertest.WaitUntil(t, "worker pulls", func() bool { return first.GetStats().Pulls > 0 })
+		time.Sleep(2500 * time.Millisecond)
+		c.seats[0].stop()
+		first.Kill()
+		c.seats[0].restart().Resync()
 		c.ownWorkers[1-index].Start(t)
 		require.NoError(t, c.kept.checkOneCopy(t, ack))
 	})
@@ -187,11 +207,12 @@ func TestDamagedPendingEndFileIsDiscarded(t *testing.T) {
 		s.stop()
 		require.NoError(t, durable.ReplaceFile(s.fs, "pending-ends", strings.NewReader("\x01\x05truncated")))
 		s.restart().Resync()
-		_, ack := c.runDirectJob()
-		require.NoError(t, c.kept.checkOneCopy(t, ack))
+		synctest.Wait()
 		names, err := s.fs.List("")
 		require.NoError(t, err)
 		require.Empty(t, names)
+		_, ack := c.runDirectJob()
+		require.NoError(t, c.kept.checkOneCopy(t, ack))
 	})
 }
 
