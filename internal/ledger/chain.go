@@ -69,6 +69,15 @@ func (s *chainScan) contradictsSavedDigest(checkpoint *record.Checkpoint) bool {
 	return found && saved != s.ledger.directory.consortium.Hash(checkpoint)
 }
 
+// checkLedgerEnd returns epochs.ErrForgedHistory if checkpoint is the ledger's last and itself contradicts an epoch's
+// proof, since the seat's own state may then be forged. That does not hold if the seat had another entry there.
+func (s *chainScan) checkLedgerEnd(checkpoint *record.Checkpoint) error {
+	if checkpoint.Height != s.ledger.GetLastHeight() || s.contradictsSavedDigest(checkpoint) {
+		return nil
+	}
+	return epochs.CheckAgainstProof(s.ledger.manifest, checkpoint)
+}
+
 func (s *chainScan) compareWithProven(signed *record.SignedCheckpoint, next *record.Checkpoint) chainState {
 	if s.ledger.isPredecessor(&signed.Checkpoint, next) {
 		return chainProven
@@ -239,19 +248,21 @@ func (l *Ledger) findForgedSegments(segments []segment, restored RangeSet, forge
 		if len(checkpoints) > 0 {
 			quarantined = scan.loadQuarantinedSuccessor(&checkpoints[len(checkpoints)-1].Checkpoint, restored)
 		}
-		var refutedHeight, provenCount uint64
+		var isRefuted bool
+		var provenCount uint64
 		for index := range slices.Backward(checkpoints) {
 			switch scan.applyCheckpoint(&checkpoints[index]) {
 			case chainRefuted:
-				refutedHeight = max(refutedHeight, checkpoints[index].Checkpoint.Height)
+				isRefuted = true
 			case chainProven:
 				provenCount++
 			case chainUnproven:
 			}
 		}
-		// A forged last entry stays, since a seat detects by it that its own state is forged. That does not hold if the seat
-		// had another entry there.
-		if refutedHeight > 0 && (refutedHeight < l.GetLastHeight() || scan.contradictsSavedDigest(&checkpoints[len(checkpoints)-1].Checkpoint)) {
+		if isRefuted {
+			if err := scan.checkLedgerEnd(&checkpoints[len(checkpoints)-1].Checkpoint); err != nil {
+				return nil, err
+			}
 			forged = append(append(forged, quarantined...), current)
 		} else if provenCount == (RangeSet{current.heights}).CountHeights() {
 			current.provenHeight = max(current.provenHeight, min(current.heights.Last, forgeableHeight))

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -187,4 +188,36 @@ func TestForgeryThatReplacesTheLastSegmentIsNotServed(t *testing.T) {
 	require.NoError(t, l.directory.fs.Remove(listFiles(t, l.directory.fs, ledgerPath, segmentSuffix)[0]))
 	writeSegment(t, l.directory, forged[:4])
 	require.Equal(t, []Range{{1, 4}}, openCheckedLedger(t, l.directory, m).ListGaps())
+}
+
+func TestForgeryPastTheEpochEndIsRemovedFromAnEmptyLedger(t *testing.T) {
+	m, genuine, forged := forgeHistory()
+	target := directory{vfs.NewMem(), ledgerPath, m.ID()}
+	require.NoError(t, target.ensureExists())
+	extended := extendForgery(forged, 20)
+	// The salvage keeps the first chunk, and drops the one that spans the epoch's end.
+	writer := segmentWriter{directory: target, limits: defaultLimits, publish: func(segment) {}}
+	for _, chunkEntries := range [][]*record.LedgerEntry{extended[:6], extended[6:]} {
+		for _, entry := range chunkEntries {
+			require.NoError(t, writer.addEntry(entry))
+		}
+		require.NoError(t, writer.flushChunk())
+	}
+	require.NoError(t, writer.sealFile())
+	for range 2 {
+		l := openCheckedLedger(t, target, m)
+		require.Empty(t, l.getStored())
+		require.NoError(t, l.Close())
+	}
+	writeSegment(t, target, genuine)
+	requireEntries(t, openCheckedLedger(t, target, m), genuine)
+}
+
+func TestLastEntryThatContradictsTheEpochProofStopsTheLedger(t *testing.T) {
+	m, id, genuine, forged := forgeJob()
+	l := restoreSegments(t, m, nil, forged)
+	learnRotation(t, l, genuine)
+	_, err := l.FindJob(id)
+	require.ErrorIs(t, err, epochs.ErrForgedHistory)
+	require.Len(t, listFiles(t, l.directory.fs, ledgerPath, segmentSuffix), 1)
 }
