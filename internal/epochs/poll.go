@@ -40,6 +40,8 @@ type poll struct {
 	// seats maps each dialed address to its seat.
 	seats     map[string]record.Owner
 	exchanges []exchange
+	// failedAddresses holds those whose first exchange has failed.
+	failedAddresses []string
 	// followsAdoption is true if the previous poll has adopted a proof.
 	followsAdoption bool
 }
@@ -59,9 +61,13 @@ func (p *poll) run(parent context.Context) {
 	client := p.client
 	client.Network = silenceLimitingNetwork{client.Network, uninformed.Done()}
 	var firstDialCount atomic.Int32
+	// firstDialFailures reports the addresses whose results may be delayed by further dials.
+	firstDialFailures := make(chan string)
 	exchangeProofs := func(address string) exchange {
 		result := client.dialAndExchange(ctx, address)
-		firstDialCount.Add(-1)
+		if firstDialCount.Add(-1); result.err != nil {
+			firstDialFailures <- address
+		}
 		// While a seat waits for silent peers, others may return.
 		for len(client.ownSeats) > 0 && result.Key == (record.PublicKey{}) && firstDialCount.Load() > 0 &&
 			precisetimer.SleepUnlessCanceled(uninformed, redialInterval) && firstDialCount.Load() > 0 {
@@ -96,8 +102,13 @@ func (p *poll) run(parent context.Context) {
 		}
 		endTime = p.computeEndTime(time.Since(startTime), endTime)
 		timer.Reset(endTime - time.Since(startTime))
-		p.exchanges = append(p.exchanges, <-results)
-		pendingCount--
+		select {
+		case address := <-firstDialFailures:
+			p.failedAddresses = append(p.failedAddresses, address)
+		case result := <-results:
+			p.exchanges = append(p.exchanges, result)
+			pendingCount--
+		}
 	}
 	if !errors.Is(parent.Err(), context.Canceled) {
 		p.adoptProofs()
@@ -107,13 +118,33 @@ func (p *poll) run(parent context.Context) {
 	}
 }
 
-// isInformed reports whether the poll may give up on silent seats. A seat needs an honest peer's answer for that,
-// and any other process a new proof.
+// isInformed reports whether the poll may give up on silent seats. Any process but a seat needs a new proof for that.
+//
+// A seat needs an honest holder of each offered proof. Without an offer, three peers' answers prove little, since
+// the honest one among them may have missed the amendment too. The three other seats must then not all be silent.
 func (p *poll) isInformed() bool {
-	if ownCount := len(p.client.ownSeats); ownCount > 0 {
-		return p.countAnswers()-ownCount > record.MaxFaultyOwners
+	candidates := p.listCandidates(p.known)
+	if len(p.client.ownSeats) == 0 {
+		return p.followsAdoption || len(candidates) > 0
 	}
-	return p.followsAdoption || len(p.listCandidates(p.known)) > 0
+	if len(candidates) == 0 {
+		return p.countAnswers()-len(p.client.ownSeats) > record.MaxFaultyOwners && p.countPendingPeers(p.failedAddresses) <= record.MaxFaultyOwners
+	}
+	for len(candidates) > 0 && candidates[0].seatCount > record.MaxFaultyOwners {
+		candidates = p.listCandidates(candidates[0].manifest)
+	}
+	return len(candidates) == 0
+}
+
+// countPendingPeers counts the other seats of the known epoch that have no result yet, except those at ignoredAddresses.
+func (p *poll) countPendingPeers(ignoredAddresses []string) (pendingCount int) {
+	for seat, owner := range p.known.Owners {
+		if !slices.Contains(p.client.ownSeats, record.Owner(seat)) && !slices.Contains(ignoredAddresses, owner.SeatAddress) &&
+			!slices.ContainsFunc(p.exchanges, func(ended exchange) bool { return ended.address == owner.SeatAddress }) {
+			pendingCount++
+		}
+	}
+	return pendingCount
 }
 
 // computeEndTime returns when the poll stops waiting. All three times count from its start.
@@ -144,14 +175,8 @@ func (p *poll) computeEndTime(now, previous time.Duration) time.Duration {
 // extendGrace returns grace, or outageGrace if the seat may have missed an amendment. Former members, liars and
 // other lagging seats can then make a quorum of answers, so that only the pending peers have the enacted proof.
 func (p *poll) extendGrace(grace time.Duration) time.Duration {
-	if !p.client.hasOutage() {
-		return grace
-	}
-	for seat, owner := range p.known.Owners {
-		if !slices.Contains(p.client.ownSeats, record.Owner(seat)) &&
-			!slices.ContainsFunc(p.exchanges, func(ended exchange) bool { return ended.address == owner.SeatAddress }) {
-			return outageGrace
-		}
+	if p.client.hasOutage() && p.countPendingPeers(nil) > 0 {
+		return outageGrace
 	}
 	return grace
 }

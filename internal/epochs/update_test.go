@@ -168,6 +168,52 @@ func TestSeatAdoptsNoForgedProofWhileTheHonestSeatsPause(t *testing.T) {
 	})
 }
 
+// Seats 0 and 1 lie, and seat 2 has missed the amendment too.
+func TestLaggingPeerDoesNotShortenTheWaitForPausedHonestSeats(t *testing.T) {
+	enacted, forged := enactAfterHeight(10), enactAfterHeight(20)
+	for name, test := range map[string]struct {
+		liarsProofs *manifest.Manifest
+		isOneDown   bool
+	}{"no offer": {}, "forged offer": {liarsProofs: forged}, "forged offer and one seat down": {forged, true}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				consortium, _ := startDistantSeats(t, 3, enacted)
+				consortium.Seats[0].SetFaults(deviceapitest.Faults{EpochProofs: test.liarsProofs})
+				client := newDelayedClient(consortium, func(seat record.Owner) link {
+					if seat < 3 || seat == 6 {
+						return link{}
+					}
+					return link{firstWriteDelay: 6 * time.Second, isRefused: test.isOneDown && seat == 3}
+				})
+				_, err := client.ForSeat(6).UpdateEpochs(t.Context())
+				if test.isOneDown {
+					require.ErrorContains(t, err, "contradicting proofs of epoch 1")
+				} else {
+					require.Equal(t, enacted.GetBaseHeight(), client.Manifest.GetLatest().GetBaseHeight())
+				}
+			})
+		})
+	}
+}
+
+// As TestLaggingPeerDoesNotShortenTheWaitForPausedHonestSeats without an offer, but one honest seat is down.
+func TestUpdateBesideALaggingPeerWaitsForTwoPausedHonestSeats(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		consortium, _ := startDistantSeats(t, 3, enactAfterHeight(10))
+		client := newDelayedClient(consortium, func(seat record.Owner) link {
+			if seat == 4 || seat == 5 {
+				return link{firstWriteDelay: 6 * time.Second}
+			}
+			return link{isRefused: seat == 3}
+		})
+		if updateEpochs(t, client); client.Manifest.GetLatest().Epoch == 0 {
+			violation = errors.New("the update ended before the paused seats answered")
+		}
+	})
+	knownbug.ExpectFailure(t, "N37-1", violation)
+}
+
 func TestUpdateBesidePausedSeatsNoticesRestartedOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		consortium, startTime := deviceapitest.Start(t), time.Now()
@@ -307,15 +353,17 @@ func TestUpdateWaitsForDistantSeatsBesideAFormerMember(t *testing.T) {
 
 func TestUpdateWaitsLittleForPausedSeatsAndNotForTheOwnOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		consortium, startTime, peerCount := deviceapitest.Start(t), time.Now(), record.Owner(record.Quorum-1)
-		client := newDelayedClient(consortium, func(seat record.Owner) link { return link{isPaused: seat >= peerCount} })
+		consortium, startTime, isOneRefusing := deviceapitest.Start(t), time.Now(), false
+		client := newDelayedClient(consortium, func(seat record.Owner) link {
+			return link{isPaused: seat >= record.Quorum-1, isRefused: isOneRefusing && seat == 0}
+		})
 		running := client.ForSeat(6)
 		running.RecordContact(startTime)
 		hasQuorum, err := running.UpdateEpochs(t.Context())
 		require.NoError(t, err)
 		require.True(t, hasQuorum)
 		require.Less(t, time.Since(startTime), time.Second)
-		peerCount--
+		isOneRefusing = true
 		require.False(t, updateEpochs(t, client))
 		require.False(t, updateEpochs(t, client))
 		require.Less(t, time.Since(startTime), 4*time.Second, "two polls must fit between a job's deadline and its bound of 30 s")
