@@ -8,7 +8,7 @@ In two runs, 40 and 11 of 175 ended as `deadline_exceeded`. With one or four ker
 **Cause.** [N22-1's test](bug-n22-1-kernel-on-some-workers.md) compared the slots that offer a kernel with that kernel's open jobs alone, so each kernel could fill the same workers. A kernel's first job skipped the test.
 
 **Fix.** The test applies to every job of such a kernel, and counts the open jobs of all users' kernels, each by the fraction of its slots that those workers have.
-The snapshot is unchanged. In two runs of the finder's script, all 175 jobs were certified, at most 16.8 and 20.0 s after their acks.
+A worker that the jobs cannot avoid needed [a further test](bug-n38-1-kernels-share-one-worker.md). The snapshot is unchanged. In two runs of the finder's script, all 175 jobs were certified, at most 16.8 and 20.0 s after their acks.
 
 **Tests.** `TestKernelsOnTheSameWorkersShareOneAdmissionLimit`, `TestKernelsLimitEachOtherByTheirSharedSlots`, and the rule workload `shared-workers`, in `internal/scheduler`.
 

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
@@ -72,12 +73,14 @@ func (s *Scheduler) computeOwnerSlots(getCapacity capacityGetter) int64 {
 	return max(slots[record.OwnerCount/2], (slots[record.OwnerCount-record.VoteQuorum]+1)/2)
 }
 
-// sumCapacity counts an owner for at most twice ownerSlots, since it can run only one replica of each job.
+// An owner counts for at most maxOwnerSlotsFactor times the typical owner's slots, since it can run only one replica of each job.
+const maxOwnerSlotsFactor = 2
+
 func (s *Scheduler) sumCapacity(ownerSlots int64, getCapacity capacityGetter) (sum fleet.Capacity) {
 	for index := range s.fleet {
 		if !s.isExcluded[index] {
 			capacity := getCapacity(&s.fleet[index])
-			capacity.LimitSlots(2 * ownerSlots)
+			capacity.LimitSlots(maxOwnerSlotsFactor * ownerSlots)
 			sum.Add(&capacity)
 		}
 	}
@@ -95,10 +98,55 @@ func (s *Scheduler) checkQuota(query admission.Query, kernelDigest *record.Diges
 		capacity := s.measureOfferedCapacity(kernelDigest)
 		// Without OwnerSlots the job cannot run, and applySubmission says why.
 		if capacity.OwnerSlots > 0 && capacity.Slots < s.accounts.Capacity.Slots {
-			return s.accounts.CheckSubset(query, capacity, s.sumSharedUsages(kernelDigest))
+			retryAfterMs, admitted = s.accounts.CheckSubset(query, capacity, s.sumSharedUsages(kernelDigest))
+			if admitted && (s.hasDominantOwner(kernelDigest, capacity) || s.hasPartialOverlap(kernelDigest)) {
+				return s.checkOfferingOwners(query, kernelDigest, capacity.OwnerSlots)
+			}
 		}
 	}
 	return retryAfterMs, admitted
+}
+
+// hasDominantOwner reports whether capacity, that of the kernel with digest, counts more slots of one owner than one run of each job can use.
+func (s *Scheduler) hasDominantOwner(digest *record.Digest, capacity admission.Capacity) bool {
+	var maxSlots int64
+	for index := range s.fleet {
+		if !s.isExcluded[index] {
+			maxSlots = max(maxSlots, s.fleet[index].GetOfferedCapacity(digest).Slots)
+		}
+	}
+	return record.VoteQuorum*min(maxSlots, maxOwnerSlotsFactor*capacity.OwnerSlots) > capacity.Slots
+}
+
+// hasPartialOverlap reports whether a kernel with open jobs has some of its slots, but not all, on the workers that offer digest.
+// A kernel on the whole fleet does not count, since placement moves its runs off any full queue.
+func (s *Scheduler) hasPartialOverlap(digest *record.Digest) bool {
+	return slices.ContainsFunc(s.jobs.userKernels, func(kernel *userKernel) bool {
+		if !kernel.hasOpenJobs() || s.measureOfferedCapacity(&kernel.digest).Slots >= s.accounts.Capacity.Slots {
+			return false
+		}
+		percent := s.computeSharedPercent(digest, &kernel.digest)
+		return percent > 0 && percent < 100
+	})
+}
+
+// checkOfferingOwners admits a job if record.VoteQuorum owners each have room for a run on their workers that offer the
+// kernel with digest. A sum over the owners hides a full queue at one that the job cannot avoid.
+func (s *Scheduler) checkOfferingOwners(query admission.Query, digest *record.Digest, ownerSlots int64) (retryAfterMs uint32, admitted bool) {
+	admittingCount := 0
+	for index := range s.fleet {
+		group := &s.fleet[index]
+		offered := group.GetOfferedCapacity(digest)
+		if group.IsSilent || offered.Slots == 0 {
+			continue
+		}
+		if ownerRetryAfterMs, hasRoom := s.accounts.CheckGroup(query, &offered, ownerSlots, new(group.SumBacklogs(digest))); !hasRoom {
+			retryAfterMs = min(cmp.Or(retryAfterMs, ownerRetryAfterMs), ownerRetryAfterMs)
+		} else if admittingCount++; admittingCount == record.VoteQuorum {
+			return 0, true
+		}
+	}
+	return retryAfterMs, false
 }
 
 func (s *Scheduler) measureOfferedCapacity(digest *record.Digest) admission.Capacity {
@@ -110,7 +158,7 @@ func (s *Scheduler) measureOfferedCapacity(digest *record.Digest) admission.Capa
 func (s *Scheduler) sumSharedUsages(digest *record.Digest) *[record.OwnerCount]admission.Usage {
 	var sums [record.OwnerCount]admission.Usage
 	for _, kernel := range s.jobs.userKernels {
-		if kernel.usages == [record.OwnerCount]admission.Usage{} {
+		if !kernel.hasOpenJobs() {
 			continue
 		}
 		percent := s.computeSharedPercent(digest, &kernel.digest)

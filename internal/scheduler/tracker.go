@@ -54,8 +54,15 @@ func (t *tracker) newTask(j *job, id record.WorkerID) Task {
 // countRun adds a pending run to the derived state, or with sign -1 removes it.
 func (t *tracker) countRun(j *job, r *run, sign int64) {
 	r.worker.PendingCount += sign
+	load := fleet.Load{RunCount: sign, CostMs: sign * j.CostMs}
 	if r.isLoad {
-		t.fleet.AddLoad(r.worker, j.Class, fleet.Load{RunCount: sign, CostMs: sign * j.CostMs})
+		t.fleet.AddLoad(r.worker, j.Class, load)
+	}
+	if j.KernelDigest != nil {
+		backlog := &r.worker.Backlogs[j.DeviceOwner]
+		if backlog.Pending.Add(load); !r.isLoad {
+			backlog.Stalled.Add(load)
+		}
 	}
 	if r.score == scoreOverdue {
 		j.reputation.CountOverdue(r.worker.GetOwner(), sign)

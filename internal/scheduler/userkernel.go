@@ -35,6 +35,8 @@ func (k *userKernel) code(c *codec.Codec) {
 	}
 }
 
+func (k *userKernel) hasOpenJobs() bool { return k.usages != [record.OwnerCount]admission.Usage{} }
+
 func (t *tracker) codeUserKernels(c *codec.Codec) {
 	codec.List(c, "users' kernels", &t.userKernels, math.MaxInt32, func(kernel **userKernel, c *codec.Codec) {
 		codec.Pointer(c, "user's kernel", kernel, (*userKernel).code)

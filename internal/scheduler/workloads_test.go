@@ -29,6 +29,7 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"user-kernel":     runUserKernel,
 	"kernel-subset":   runKernelSubset,
 	"shared-workers":  runSharedWorkers,
+	"kernel-overlap":  runKernelOverlap,
 	"stalled-jobs":    func(t *testing.T, observe observer) { checkStalledJobsAfterSeatCrash(t, observe) },
 	"declines":        runDeclines,
 	"small-fleet":     runSmallFleet,

@@ -49,6 +49,8 @@ type Account struct {
 	isPenalized bool
 	// slowdownPercent is the part of Capacity.SlowdownPercent that applies to the owner.
 	slowdownPercent int64
+	// isSubset marks the copy that CheckSubset tests.
+	isSubset bool
 }
 
 // CountCertified adds a certified job.

@@ -11,7 +11,10 @@ const (
 	// counts over stalledDivisor.
 	reserveMs      = 3000
 	stalledDivisor = 3
-	// Beyond it, an owner may open poolMs of work for each of its fair slots, and twice that while the fleet has less
+	// On a subset of the workers, a reserve holds at most maxSubsetReserveMs of its share, since slow start follows the whole
+	// fleet's certified cost. One slot can then serve all reserves, and a further run of each owner, in maxDurationMs.
+	maxSubsetReserveMs = maxDurationMs - record.OwnerCount*maxCountedMs
+	// Beyond its reserve, an owner may open poolMs of work for each of its fair slots, and twice that while the fleet has less
 	// than poolMs for each slot. A run counts for at most maxCountedMs, so that long runs can fill the slots too.
 	poolMs       = 1500
 	maxCountedMs = 1000
@@ -85,6 +88,9 @@ func (a *Accounts) Check(query *Query) (retryAfterMs uint32, admitted bool) {
 // getReserveCostMs returns the size of the reserve. Its minimum shrinks on a slow fleet, where a small share could not serve it by the deadline.
 func (a *Account) getReserveCostMs() int64 {
 	minCostMs := minBurstCostMs / 2 * toleratedSlowdownPercent / max(a.slowdownPercent, toleratedSlowdownPercent)
+	if a.isSubset {
+		minCostMs = min(minCostMs, a.rateMs*maxSubsetReserveMs/1000)
+	}
 	return max(a.rateMs*reserveMs/1000, minCostMs)
 }
 

@@ -15,7 +15,7 @@ func (a *Accounts) CheckSubset(query Query, capacity Capacity, usages *[record.O
 	var isPenalized [record.OwnerCount]bool
 	for index, usage := range usages {
 		account := &subset.Owners[index]
-		account.Open, account.Stalled = usage.Open, usage.Stalled
+		account.Open, account.Stalled, account.isSubset = usage.Open, usage.Stalled, true
 		if isPenalized[index] = account.isPenalized; !account.isPenalized {
 			load = load.Add(usage.Open.Subtract(usage.Stalled))
 		}
@@ -29,4 +29,21 @@ func (a *Accounts) CheckSubset(query Query, capacity Capacity, usages *[record.O
 	}
 	query.Loads = fleet.Loads{priority.Guaranteed: convertWork(load)}
 	return subset.Check(&query)
+}
+
+// CheckGroup is CheckSubset for one run on workers of a single owner, which have the capacity offered and the runs of backlogs.
+// The limits count record.VoteQuorum runs for each job, so it tests a fleet of that many such owners.
+func (a *Accounts) CheckGroup(query Query, offered *fleet.Capacity, ownerSlots int64, backlogs *[record.OwnerCount]fleet.Backlog) (retryAfterMs uint32, admitted bool) {
+	var usages [record.OwnerCount]Usage
+	for owner, backlog := range backlogs {
+		usages[owner] = Usage{
+			Open:    Work{JobCount: backlog.Pending.RunCount, CostMs: backlog.Pending.CostMs},
+			Stalled: Work{JobCount: backlog.Stalled.RunCount, CostMs: backlog.Stalled.CostMs},
+		}
+	}
+	capacity := Capacity{
+		OwnerSlots: ownerSlots, Slots: record.VoteQuorum * offered.Slots,
+		SlowdownPercent: offered.GetSlowdownPercent(), CostPerSecondMs: offered.GetCostPerSecondMs(),
+	}
+	return a.CheckSubset(query, capacity, &usages)
 }

@@ -33,6 +33,20 @@ func (g *Group) CountSharedSlots(digest, otherDigest *record.Digest) (slotCount 
 	return min(slotCount, g.ContractedSlots)
 }
 
+// SumBacklogs returns the pending runs of all users' kernels, by device owner, on the workers that can run the kernel with digest.
+func (g *Group) SumBacklogs(digest *record.Digest) (sums [record.OwnerCount]Backlog) {
+	demand := Demand{KernelDigest: digest}
+	for _, w := range g.Workers {
+		if w.PendingCount > 0 && w.Accepts(&demand) {
+			for owner := range sums {
+				sums[owner].Pending.Add(w.Backlogs[owner].Pending)
+				sums[owner].Stalled.Add(w.Backlogs[owner].Stalled)
+			}
+		}
+	}
+	return sums
+}
+
 // CountOffers returns the number of owners that offer the kernel with digest.
 func (f *Fleet) CountOffers(digest *record.Digest) (ownerCount int) {
 	for owner := range f {

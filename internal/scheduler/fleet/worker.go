@@ -13,6 +13,9 @@ const (
 	maxLateCount       = 16
 )
 
+// Backlog holds the pending runs of one device owner. Stalled is the part of Pending that is no load.
+type Backlog struct{ Pending, Stalled Load }
+
 // Worker is one enrolled worker.
 type Worker struct {
 	// Endpoint is replaced, never modified, because records and tasks share it.
@@ -30,6 +33,8 @@ type Worker struct {
 	Capacity
 	// PendingCount counts the pending runs, also those that are no load.
 	PendingCount int64
+	// Backlogs holds those of users' kernels, by device owner.
+	Backlogs [record.OwnerCount]Backlog
 	// IsStopped is set during the commit that reports the worker down, even if it is then up again.
 	IsStopped bool
 }
