@@ -19,6 +19,8 @@ const (
 	// backlog would spend most of its time in round trips. Each further ack widens it by one.
 	maxWindow   = 1024
 	probeWindow = 16
+	// minDirectoryWindow replaces minSendWindow for a directory with at least minBusyBacklog unacked requests.
+	minDirectoryWindow = 4
 
 	// A refused device waits for the retry-after, within these bounds.
 	minRetryDelay = 50 * time.Millisecond
@@ -116,9 +118,18 @@ func (d *Device) getSendWindow() *sendWindow { return &d.shard.windows[d.id.Owne
 
 func (d *Device) getUplink() *uplinkWindow { return &d.getSendWindow().uplink }
 
+// getWindow returns how many requests may await their acks. Those of a directory's backlog start slowly, since their proofs
+// alone can fill a slow link, and each timeout then makes another seat send them too.
+func (d *Device) getWindow() int {
+	if d.directory == nil || len(d.unacked) < minBusyBacklog {
+		return d.window
+	}
+	return min(d.window, minDirectoryWindow+int(d.getSendWindow().ackCount))
+}
+
 // getNextRequest returns the job that the device would send in its turn, or nil.
 func (d *Device) getNextRequest() *Handle {
-	if (d.state == stateSending || d.state == stateQueued) && d.sentCount < min(len(d.unacked), d.window) {
+	if (d.state == stateSending || d.state == stateQueued) && d.sentCount < min(len(d.unacked), d.getWindow()) {
 		return d.unacked[d.sentCount]
 	}
 	return nil
