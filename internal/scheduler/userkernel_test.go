@@ -156,11 +156,18 @@ func fillUserKernel(t *testing.T, workerCount int, costMs uint32, observers ...o
 	return c
 }
 
+// isAdmitted submits a job, which must either start or be refused with a retry-after.
 func (c *cluster) isAdmitted(owner record.Owner, kernelName string, costMs uint32) bool {
 	request := c.newRequest(owner)
 	request.Kernel, request.CostMs = kernelName, costMs
 	result := c.apply(owner, payload.Payload{Submissions: []payload.Submission{c.signRequest(owner, request)}})
-	return len(result.Skips) == 0 && len(result.NewTasks) > 0
+	if len(result.Skips) == 0 {
+		require.NotEmpty(c.tb, result.NewTasks, "the job failed at its assignment")
+		return true
+	}
+	require.Equal(c.tb, scheduler.SkipRefused, result.Skips[0].Reason)
+	require.Positive(c.tb, result.Skips[0].RetryAfterMs)
+	return false
 }
 
 func TestWorkersWithoutAKernelAdmitNoneOfItsJobs(t *testing.T) {
