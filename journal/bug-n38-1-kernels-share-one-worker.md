@@ -16,6 +16,7 @@ On a subset of the workers, a reserve holds at most 13 s of its share. The snaps
 | Check | Before | After |
 |---|---|---|
 | The finder's script, one run | 16 and 19 of 70 fail | none fails; at most 14.6 s from ack to outcome |
+| The same with 7 kernels and 1 slot, one run | 2 of 35 fail | none fails; at most 14.4 s |
 | The scripts of N27-3 and N22-1, one run each | | 175 of 175 and 212 of 212 certified |
 | Simulated floods of 60 s: stars, chains, nested and random overlaps; costs of 0.25 to 9 s; 1, 2 and 8 slots | 7,599 fail, 570,271 certified | none fails, 572,321 certified |
 
