@@ -51,6 +51,15 @@ func (m *Manifest) FindEpoch(epoch uint32) *Manifest {
 	return nil
 }
 
+// FindLastKernel is FindKernel in the newest epoch, up to m's, that has the kernel. So it also finds a retired one.
+func (m *Manifest) FindLastKernel(name string, version uint16) *Kernel {
+	kernel := m.FindKernel(name, version)
+	for epoch := m.Epoch; kernel == nil && epoch > 0; epoch-- {
+		kernel = m.FindEpoch(epoch-1).FindKernel(name, version)
+	}
+	return kernel
+}
+
 // Superseded returns a channel that is closed once the epoch after m's is known.
 func (m *Manifest) Superseded() <-chan struct{} { return m.superseded }
 

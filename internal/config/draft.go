@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"fmt"
 	"slices"
@@ -50,7 +51,18 @@ func NewDraft(previous *manifest.Manifest, definition manifest.Definition, expir
 	if draft.Amendment, err = previous.NewAmendment(definition, expiry); err == nil {
 		draft.Next, err = previous.ParseAmendment(&draft.Amendment)
 	}
-	return draft, err
+	return draft, cmp.Or(err, checkKernelDigests(previous, definition.Kernels))
+}
+
+// checkKernelDigests rejects other files under a used name and version, which are all that a request says about its kernel.
+// It is no rule of the log, since enacted amendments of earlier releases must stay valid.
+func checkKernelDigests(previous *manifest.Manifest, kernels []manifest.Kernel) error {
+	for _, kernel := range kernels {
+		if earlier := previous.FindLastKernel(kernel.Name, kernel.Version); earlier != nil && earlier.Digest != kernel.Digest {
+			return fmt.Errorf("kernel %s version %d has had other files; give these a new version", kernel.Name, kernel.Version)
+		}
+	}
+	return nil
 }
 
 // GetExpiry returns the time after which the log does not accept the draft.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,6 +12,8 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 func TestEpochProofsDoNotCountTowardTheDraftLimit(t *testing.T) {
@@ -42,6 +45,25 @@ func TestBase64OutsideEpochProofsCountsTowardTheDraftLimit(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, []byte(string(content)+suffix), 0o600))
 		_, err = config.LoadDraft(path, c.Manifest)
 		require.ErrorContains(t, err, "larger than the limit", name)
+	}
+}
+
+func TestDraftGivesNoUsedKernelVersionOtherFiles(t *testing.T) {
+	original := manifest.Kernel{Name: "custom", Version: 1, MaxCostMs: 1000, MaxInputBytes: 1000, Digest: record.Digest{1}, MemoryMiB: 1, Vectors: []record.Digest{{2}}}
+	builtIn := testconsortium.New().Manifest.Kernels
+	current := testconsortium.New(func(definition *manifest.Definition) { definition.Kernels = append(definition.Kernels, original) })
+	retired, _ := current.Enact(nil, func(definition *manifest.Definition) { definition.Kernels = builtIn })
+	for _, previous := range []*manifest.Manifest{current.Manifest, retired.Manifest} {
+		draftKernel := func(version uint16, digest record.Digest) error {
+			definition, kernel := previous.Definition, original
+			kernel.Version, kernel.Digest = version, digest
+			definition.Kernels = append(slices.Clone(builtIn), kernel)
+			_, err := config.NewDraft(previous, definition, testconsortium.ExpiryTime)
+			return err
+		}
+		require.ErrorContains(t, draftKernel(1, record.Digest{3}), "custom version 1 has had other files")
+		require.NoError(t, draftKernel(1, original.Digest))
+		require.NoError(t, draftKernel(2, record.Digest{3}))
 	}
 }
 

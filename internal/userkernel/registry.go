@@ -32,11 +32,11 @@ const (
 var errOfferConflict = errors.New("conflict with another offer")
 
 // Registry is the kernel.Runner of a worker. It offers each installed kernel whose vectors pass, also one that the
-// manifest lacks, so that no job fails directly after the amendment that adds or retires it.
+// manifest lacks, so that no job fails directly after the amendment that adds it.
 type Registry struct {
 	Host   config.KernelHost
 	Logger *slog.Logger
-	// FindPin returns the entry of the current manifest, or nil.
+	// FindPin returns the manifest's entry, also of a retired kernel, or nil.
 	FindPin func(name string, version uint16) *manifest.Kernel
 	// ReportOffers is called, never concurrently, whenever the offers change.
 	ReportOffers func(payload.KernelOffers)

@@ -18,7 +18,7 @@ func (w *worker) createKernelRegistry() {
 	w.kernels = &userkernel.Registry{
 		Host: w.config.Kernels, Logger: w.Logger, FirstTestTimeout: kernelTestTimeout,
 		FindPin: func(name string, version uint16) *manifest.Kernel {
-			return w.config.Manifest.GetLatest().FindKernel(name, version)
+			return w.config.Manifest.GetLatest().FindLastKernel(name, version)
 		},
 	}
 	w.overrunWatches, w.overrunCounts = map[*task]*overrunWatch{}, map[record.Digest]overrunCount{}

@@ -17,12 +17,18 @@ import (
 )
 
 // startShellWorker returns a worker with one slot and the shell kernel, and a function that submits a job to it.
-func startShellWorker(t *testing.T) (*member, func(kernelName, input string, edits ...func(*job)) *job) {
+// Each of amendments gives one further epoch.
+func startShellWorker(t *testing.T, amendments ...func(*manifest.Definition)) (*member, func(kernelName, input string, edits ...func(*job)) *job) {
 	t.Parallel()
 	bundle, err := userkernel.Load("../userkernel/testdata/shell")
 	require.NoError(t, err)
 	bundle.MaxCostMs = 10_000
-	pinned := testconsortium.New(func(definition *manifest.Definition) { userkernel.PinBundles(definition, []*userkernel.Bundle{bundle}) }).Manifest
+	amended := testconsortium.New(func(definition *manifest.Definition) { userkernel.PinBundles(definition, []*userkernel.Bundle{bundle}) })
+	pinned := amended.Manifest
+	var lastEntry *record.LedgerEntry
+	for _, amend := range amendments {
+		amended, lastEntry = amended.Enact(lastEntry, amend)
+	}
 	m := startFleet(t, 1, func(_ int, m *member) {
 		m.Config.Manifest, m.Config.Slots, m.Config.Kernels.Directory, m.Options.Runner = pinned, 1, "../userkernel/testdata", nil
 	})[0]
