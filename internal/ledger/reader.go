@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -35,6 +36,8 @@ type Reader struct {
 	pruned    RangeSet
 	// isLedger is false for an archive, in which no segment is being written.
 	isLedger bool
+	// verify decides between the copies of a height.
+	verify func(*record.LedgerEntry) error
 }
 
 // CorruptionError reports stored bytes that cannot be read or decoded.
@@ -52,15 +55,15 @@ func (e *CorruptionError) Unwrap() error { return e.Err }
 
 // OpenReader lists the segments in path. A Reader holds no open file between calls.
 func OpenReader(fs vfs.FS, path string, m *manifest.Manifest) (*Reader, error) {
-	r, err := newReader(directory{fs, path, m.ID()})
+	r, err := newReader(directory{fs, path, m.ID()}, certificate.NewVerifier(m).VerifyEntry)
 	if err != nil {
 		return nil, fmt.Errorf("reading ledger %s: %w", path, err)
 	}
 	return r, nil
 }
 
-func newReader(source directory) (r *Reader, err error) {
-	r = &Reader{directory: source}
+func newReader(source directory, verify func(*record.LedgerEntry) error) (r *Reader, err error) {
+	r = &Reader{directory: source, verify: verify}
 	if r.segments, err = source.loadSegments(); err != nil {
 		return nil, err
 	}
@@ -120,38 +123,61 @@ type readTask struct {
 	segmentName string
 	chunk       storedChunk
 	heights     Range
-	weight      int64
-	// done is closed when the remaining fields are final.
+	// firstDecodedHeight skips those of heights that earlier tasks have, unless their copies turn out invalid.
+	firstDecodedHeight uint64
+	// hasOtherCopy is true if another segment has any of heights.
+	hasOtherCopy bool
+	weight       int64
+	// done is closed when the decoding goroutine has set the remaining fields.
 	done        chan struct{}
 	entries     []*record.LedgerEntry
 	checkErrors []error
 	err         error
 }
 
-func (t *readTask) decodeEntries(check func(*record.LedgerEntry) error) {
-	defer close(t.done)
+// decodeEntries sets the results from firstDecodedHeight on. If hasOtherCopy, an entry that fails verify ends them.
+func (t *readTask) decodeEntries(check, verify func(*record.LedgerEntry) error) {
+	t.entries, t.checkErrors, t.err = nil, nil, nil
+	if t.firstDecodedHeight > t.heights.Last {
+		return
+	}
 	chunk, err := t.chunk.decompress()
-	for height := t.heights.First; height <= t.heights.Last && err == nil; height++ {
+	for height := t.firstDecodedHeight; height <= t.heights.Last && err == nil; height++ {
 		var entry *record.LedgerEntry
-		if entry, err = decodeEntry(chunk.getEncodedEntry(height), height); err == nil {
-			t.entries, t.checkErrors = append(t.entries, entry), append(t.checkErrors, check(entry))
+		if entry, err = decodeEntry(chunk.getEncodedEntry(height), height); err != nil {
+			break
 		}
+		var checkErr error
+		if check != nil {
+			checkErr = check(entry)
+		}
+		if t.hasOtherCopy && (check == nil || checkErr != nil) {
+			if err = verify(entry); err != nil {
+				err = fmt.Errorf("invalid copy of height %d: %w", height, err)
+				break
+			}
+		}
+		t.entries, t.checkErrors = append(t.entries, entry), append(t.checkErrors, checkErr)
 	}
 	if err != nil {
-		t.err = &CorruptionError{t.segmentName, Range{t.heights.First + uint64(len(t.entries)), t.heights.Last}, err}
+		t.err = &CorruptionError{t.segmentName, Range{t.firstDecodedHeight + uint64(len(t.entries)), t.heights.Last}, err}
 	}
 }
 
 // ReadEntries yields the stored entries within heights in ascending order, and skips gaps. Chunks
-// are decoded in parallel, and check, unless nil, is called there for each entry. Each pair is one of
+// are decoded in parallel, and check, unless nil, is called there for each copy of an entry. It must include
+// the verification of the signatures. Where segments overlap, a height comes from its first copy with valid
+// signatures, and an invalid copy is corrupt. Each pair is one of
 //
 //	entry, the result of check
 //	nil, a *CorruptionError, after which reading continues
 //	nil, another error, which ends the sequence
 func (r *Reader) ReadEntries(ctx context.Context, heights Range, check func(*record.LedgerEntry) error) iter.Seq2[*record.LedgerEntry, error] {
-	if check == nil {
-		check = func(*record.LedgerEntry) error { return nil }
-	}
+	return r.readEntries(ctx, heights, check, check != nil)
+}
+
+// readEntries is ReadEntries, but examines the copies after a height's first valid one only if checksAllCopies.
+func (r *Reader) readEntries(ctx context.Context, heights Range, check func(*record.LedgerEntry) error, checksAllCopies bool) iter.Seq2[*record.LedgerEntry, error] {
 	return func(yield func(*record.LedgerEntry, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		var goroutines sync.WaitGroup
@@ -167,7 +193,13 @@ func (r *Reader) ReadEntries(ctx context.Context, heights Range, check func(*rec
 				}
 				if task.err == nil {
 					task.done = make(chan struct{})
-					goroutines.Go(func() { task.decodeEntries(check) })
+					if checksAllCopies {
+						task.firstDecodedHeight = task.heights.First
+					}
+					goroutines.Go(func() {
+						defer close(task.done)
+						task.decodeEntries(check, r.verify)
+					})
 				}
 				select {
 				case tasks <- task:
@@ -176,8 +208,16 @@ func (r *Reader) ReadEntries(ctx context.Context, heights Range, check func(*rec
 				}
 			}
 		})
+		nextHeight := heights.First
 		for task := range tasks {
-			if !task.yieldResults(yield) {
+			if task.done != nil {
+				<-task.done
+				if firstHeight := max(task.heights.First, nextHeight); firstHeight < task.firstDecodedHeight {
+					task.firstDecodedHeight = firstHeight // An earlier copy was invalid.
+					task.decodeEntries(check, r.verify)
+				}
+			}
+			if !task.yieldResults(&nextHeight, yield) {
 				return
 			}
 			readAhead.Release(task.weight)
@@ -188,11 +228,13 @@ func (r *Reader) ReadEntries(ctx context.Context, heights Range, check func(*rec
 	}
 }
 
-func (t *readTask) yieldResults(yield func(*record.LedgerEntry, error) bool) bool {
-	if t.done != nil {
-		<-t.done
-	}
+// yieldResults yields the entries from nextHeight on, which it advances.
+func (t *readTask) yieldResults(nextHeight *uint64, yield func(*record.LedgerEntry, error) bool) bool {
 	for index, entry := range t.entries {
+		if entry.Checkpoint.Height < *nextHeight {
+			continue
+		}
+		*nextHeight = entry.Checkpoint.Height + 1
 		if !yield(entry, t.checkErrors[index]) {
 			return false
 		}

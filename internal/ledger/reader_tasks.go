@@ -16,7 +16,7 @@ type listedChunk struct {
 }
 
 // taskLister merges the chunks of segments that may overlap, as in an archive that several seats share. It
-// checks every copy, and takes each height from the first valid one. Its methods return false once yield has.
+// lists every copy whose checksums match. Its methods return false once yield has.
 type taskLister struct {
 	reader  *Reader
 	heights Range
@@ -25,12 +25,14 @@ type taskLister struct {
 	pending []listedChunk
 	// nextHeight follows the last height that a task holds.
 	nextHeight uint64
+	// overlaps holds the heights that several segments have.
+	overlaps RangeSet
 }
 
 // listTasks reads the chunks within heights.
 func (r *Reader) listTasks(heights Range) iter.Seq[*readTask] {
 	return func(yield func(*readTask) bool) {
-		lister := taskLister{reader: r, heights: heights, yield: yield, nextHeight: heights.First}
+		lister := taskLister{reader: r, heights: heights, yield: yield, nextHeight: heights.First, overlaps: r.listOverlaps()}
 		for index := range r.segments {
 			listed := &r.segments[index]
 			if listed.heights != (Range{}) && !(RangeSet{listed.heights}).overlaps(heights) {
@@ -42,6 +44,17 @@ func (r *Reader) listTasks(heights Range) iter.Seq[*readTask] {
 		}
 		lister.readChunksBelow(heights.Last + 1)
 	}
+}
+
+// listOverlaps returns the heights that several segments have.
+func (r *Reader) listOverlaps() RangeSet {
+	var overlaps []Range
+	var lastHeight uint64
+	for _, listed := range r.segments {
+		overlaps = append(overlaps, Range{max(listed.heights.First, 1), min(listed.heights.Last, lastHeight)})
+		lastHeight = max(lastHeight, listed.heights.Last)
+	}
+	return RangeSet(nil).Add(overlaps...)
 }
 
 func (t *taskLister) yieldError(holder *segment, heights Range, err error) bool {
@@ -103,9 +116,10 @@ func (t *taskLister) readChunk(next listedChunk) bool {
 	if err != nil {
 		return t.yieldError(next.holder, heights, err)
 	}
-	if heights.First = max(heights.First, t.nextHeight); heights.First > heights.Last {
-		return true
+	task := &readTask{
+		segmentName: next.holder.name, chunk: chunk, heights: heights, firstDecodedHeight: max(heights.First, t.nextHeight),
+		hasOtherCopy: t.overlaps.overlaps(heights), weight: min(int64(chunk.header.rawBytes), maxReadAheadBytes),
 	}
-	t.nextHeight = heights.Last + 1
-	return t.yield(&readTask{segmentName: next.holder.name, chunk: chunk, heights: heights, weight: min(int64(chunk.header.rawBytes), maxReadAheadBytes)})
+	t.nextHeight = max(t.nextHeight, heights.Last+1)
+	return t.yield(task)
 }

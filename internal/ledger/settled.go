@@ -213,7 +213,7 @@ func (s *pruneScan) readEntries(ctx context.Context, heights Range) iter.Seq2[*r
 // readCopies yields the archive's entries at heights. Corruption counts as absence, since another seat may have a valid copy.
 func (s *pruneScan) readCopies(ctx context.Context, heights Range) iter.Seq2[*record.LedgerEntry, error] {
 	return func(yield func(*record.LedgerEntry, error) bool) {
-		for entry, err := range s.copies.ReadEntries(ctx, heights, s.ledger.verifyStoredEntry) {
+		for entry, err := range s.copies.readEntries(ctx, heights, s.ledger.verifyStoredEntry, false) {
 			if _, isCorrupt := errors.AsType[*CorruptionError](err); isCorrupt {
 				continue
 			} else if err != nil {
