@@ -46,6 +46,7 @@ options that were built. [The bug index](bugs.md) lists one entry for each bug.
 | **Workers and devices** | |
 | [kernels](kernels.md) | Deterministic work that takes a stated time. |
 | [kernel-abstention](kernel-abstention.md) | Rejecting what a kernel cannot judge, and keeping builds in agreement. |
+| [cold-chain-gate](cold-chain-gate.md) | The suspect logs that `cold-chain` still reads. |
 | [cold-chain-accounting](cold-chain-accounting.md) | Accounting for every row and cell of a temperature log. |
 | [user-kernels](user-kernels.md) | Running users' programs, and keeping their faults from other jobs. |
 | [input-transfers](input-transfers.md) | The cost and roofline of a transfer, slow uplinks and re-offers. |

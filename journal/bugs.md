@@ -17,7 +17,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | K8 | [An owner within its share was refused beside others' overload](bug-k8-refused-within-share.md) | partly fixed |
 | K10 | [An input that bypassed its relay was not kept, and often not counted](bug-k10-input-bypasses-relay.md) | partly fixed |
 | K11 | [Cold-chain overlooked units and zones in other words, fault codes and counters](bug-k11-face-value.md) | partly fixed |
-| K14 | [An archived job ran twice if an unsynced note was lost](bug-k14-archived-job-runs-twice.md) | partly fixed |
+| K14 | [A job of a restored or copied directory ran twice](bug-k14-archived-job-runs-twice.md) | partly fixed |
 | K15 | [Jobs failed when an uplink slowed down](bug-k15-uplink-slows-down.md) | partly fixed |
 | K16 | [A flood of valid large inputs has no bound, and gets honest jobs refused](bug-k16-flood-of-large-inputs.md) | partly fixed |
 | K17 | [A spinning kernel oversubscribed the cores, and memory overshoots between samples](bug-k17-spinning-kernel.md) | partly fixed |
@@ -41,20 +41,22 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N15-2 | [Accepted jobs failed after a hard link to a kernel's files](bug-n15-2-hard-link-fails-jobs.md) | partly fixed |
 | N15-4 | [Bursts of long jobs were accepted and failed](bug-n15-4-bursts-of-long-jobs.md) | partly fixed |
 | N15-5 | [Two owners that never vote failed honest long jobs](bug-n15-5-withheld-long-jobs.md) | partly fixed |
-| N19-10 | [An archive's end separated evidence from its job](bug-n19-10-evidence-split-from-job.md) | partly fixed |
+| N22-4 | [A measured slowdown never expired](bug-n22-4-stale-slowdown.md) | partly fixed |
 | N26-2 | [Scale factors and offsets were ignored](bug-n26-2-scale-factors.md) | partly fixed |
 | N26-3 | [Two sensors were merged](bug-n26-3-merged-sensors.md) | partly fixed |
 | N26-5 | [A faded character under a horizontal shadow edge was dropped](bug-n26-5-horizontal-shadow.md) | partly fixed |
 | N27-4 | [`touch` failed open jobs although the vectors took less than 20 s](bug-n27-4-vector-time-bound.md) | open |
 | N29-1 | [Above a round trip of 0.5 s, a command used the old minimum cost](bug-n29-1-minimum-cost-at-long-round-trips.md) | open |
 | N30-2 | [The lease stalled five connected seats](bug-n30-2-lease-stalls-the-log.md) | partly fixed |
-| N30-3 | [A former member's address completes the lease's poll](bug-n30-3-former-member-completes-poll.md) | open |
+| N30-3 | [A former member's address completes the lease's poll](bug-n30-3-former-member-completes-poll.md) | partly fixed |
 | N34-1 | [Interleaved thermometers under `Measured by` are merged](bug-n34-1-interleaved-thermometers.md) | partly fixed |
 | N34-4 | [Twice-daily manual logs are rejected on noise alone](bug-n34-4-manual-logs-rejected-on-noise.md) | open |
 | N34-6 | [Labeled temperatures count as adjustments](bug-n34-6-labeled-temperatures-as-adjustments.md) | partly fixed |
 | N34-7 | [Calibration dates with a month's name and probe locations reject a log](bug-n34-7-calibration-dates-and-probe-locations.md) | partly fixed |
 | N34-9 | [Unused channels and padded start times reject a log](bug-n34-9-unused-channel-layouts.md) | partly fixed |
-| N35-2 | [A new reader waits for every copy of the epoch proofs (also N35-3)](bug-n35-2-reader-waits-for-whole-poll.md) | open |
+| N35-2 | [A new reader waits for every copy of the epoch proofs (also N35-3)](bug-n35-2-reader-waits-for-whole-poll.md) | partly fixed |
+| N37-1 | [A second lagging seat shortened the wait for the paused honest seats](bug-n37-1-lagging-peer-shortens-wait.md) | partly fixed |
+| N37-4 | [A backlog of small inputs made accepted jobs fail on a slow link](bug-n37-4-small-backlog-on-a-slow-link.md) | partly fixed |
 | O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | partly fixed |
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
 | T3 | [The scheduler's tests had weaker limits with equal shares](bug-t3-limits-with-equal-shares.md) | partly fixed |
@@ -63,6 +65,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | W5 | [Cold-chain merged sensors and counted faulty readings](bug-w5-sensors-merged.md) | partly fixed |
 | Y1-resend | [Replays of many signatures get an owner's resent requests refused](bug-y1-resend-on-new-connection.md) | partly fixed |
 | Y6 | [A few undercharged jobs got other owners' jobs refused](bug-y6-undercharged-jobs-and-admission.md) | partly fixed |
+| Z1 | [One device's backlog of long jobs gets its owner's other devices refused](bug-z1-backlog-refuses-other-device.md) | open |
 | C1 | [A repeated enrollment undid a concurrent revocation](bug-c1-enrollment-undoes-revocation.md) | fixed |
 | C2 | [A Java client could not connect](bug-c2-empty-certificate-issuer.md) | fixed |
 | C4 | [A subscription got no answer if its seat installed a snapshot](bug-c4-subscription-after-snapshot.md) | fixed |
@@ -254,12 +257,12 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N19-7 | [Many commands on one directory abort each other](bug-n19-7-concurrent-commands-abort.md) | fixed |
 | N19-8 | [The status page says ready without workers](bug-n19-8-page-without-workers.md) | fixed |
 | N19-9 | [Resume returned only 1,024 of the jobs that Start took over](bug-n19-9-resume-drops-handles.md) | fixed |
+| N19-10 | [An archive's end separated evidence from its job](bug-n19-10-evidence-split-from-job.md) | fixed |
 | N20-2 | [Pruned jobs counted toward a search's limit](bug-n20-2-pruned-jobs-count-toward-limit.md) | fixed |
 | N21-1 | [The documented benchmark rejected the generated ledger](bug-n21-1-benchmark-rejects-generated-ledger.md) | fixed |
 | N22-1 | [Admission counted slots that cannot run a user's kernel](bug-n22-1-kernel-on-some-workers.md) | fixed |
 | N22-2 | [After two amendments, a read at one seat called an honest proof invalid](bug-n22-2-honest-proof-called-invalid.md) | fixed |
 | N22-3 | [After a restart of the workers, uploading jobs never got a run again](bug-n22-3-stalled-jobs-without-runs.md) | fixed |
-| N22-4 | [A measured slowdown never expired](bug-n22-4-stale-slowdown.md) | fixed |
 | N22-5 | [A rolling restart of the seats failed jobs of 9 s](bug-n22-5-rolling-restart-under-long-jobs.md) | fixed |
 | N22-6 | [`job input` denied an input just after its owner's workers resumed](bug-n22-6-input-denied-after-pause.md) | fixed |
 | N23-1 | [Submit.sh failed its acked job if the input's name had brackets or braces](bug-n23-1-curl-expands-input-name.md) | fixed |
@@ -298,6 +301,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N30-1 | [A forged epoch proof preceded those of distant seats](bug-n30-1-forged-proof-precedes-distant-seats.md) | fixed |
 | N30-4 | [A fully pruned seat served a restored forgery that contradicts the epoch's proof](bug-n30-4-pruned-seat-serves-forgery.md) | fixed |
 | N31-1 | [A stalled job's run behind a crashed seat was not replaced](bug-n31-1-stalled-job-behind-crashed-seat.md) | fixed |
+| N31-2 | [A SIGKILL left a truncated kept input under its digest's name](bug-n31-2-truncated-kept-input.md) | fixed |
 | N32-1 | [SIGTERM on a worker with unfinished pulls lost inputs](bug-n32-1-drain-drops-pending-ends.md) | fixed |
 | N32-2 | [Concurrent `manifest submit` of an upgrade failed although it was enacted](bug-n32-2-concurrent-upgrade-submit.md) | fixed |
 | N33-1 | [A reader accepted a forgery although it had received the rotation's proof](bug-n33-1-reader-ignores-received-proof.md) | fixed |
@@ -308,6 +312,17 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N34-5 | [Summary and reference rows count as adjustments](bug-n34-5-summary-rows-as-adjustments.md) | fixed |
 | N34-8 | [A certificate number in a `Calibration` column counts as an adjustment](bug-n34-8-certificate-column-as-adjustment.md) | fixed |
 | N35-1 | [A seat adopted a forged epoch proof while the honest seats were paused](bug-n35-1-forged-proof-during-a-pause.md) | fixed |
+| N36-1 | [An audit's period omitted jobs after a step of the seats' clocks](bug-n36-1-period-after-clock-step.md) | fixed |
+| N36-2 | [Altered times shortened an audit's period](bug-n36-2-altered-times-bound-period.md) | fixed |
+| N36-3 | [Exports omitted removed records, and exited with 0](bug-n36-3-exports-omit-removed-records.md) | fixed |
+| N36-5 | [A kernel's name and version could come to mean other files](bug-n36-5-kernel-version-with-other-files.md) | fixed |
+| N37-2 | [On a distant or slow link, the first job after an added kernel version ran the old one](bug-n37-2-first-job-runs-old-kernel-version.md) | fixed |
+| N37-2 | [`outbox retry` signed a retired kernel version again](bug-n37-2-retry-of-retired-version.md) | fixed |
+| N37-3 | [Calls of `Submit` with a user's kernel were reordered](bug-n37-3-user-kernel-submit-order.md) | fixed |
+| N38-1 | [Kernels that shared one owner's worker failed accepted jobs](bug-n38-1-kernels-share-one-worker.md) | fixed |
+| N38-2 | [A seat with an empty ledger served a restored forgery that it had refuted](bug-n38-2-empty-ledger-serves-refuted-forgery.md) | fixed |
+| N38-3 | [A seat's crash forgot the pending ends that a worker had not pulled yet](bug-n38-3-seat-crash-drops-sent-ends.md) | fixed |
+| N38-4 | [The upgrade's steps submitted the amendment with the old binary](bug-n38-4-upgrade-submits-with-old-binary.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |
@@ -404,17 +419,17 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | The SDK beside two lying or silent seats | No wrong answer in 19 combinations of mock seats. |
 | The ledger takes equal checkpoints of an unknown epoch for a conflict | No loss on real processes with all peers pruned. It leaves a warning and a `.corrupt` file. |
 | With five seats up and one far away, nothing is acked | That is the stall rule, which refuses what it may not finish in 30 s. Lab runs of 200 jobs with one seat's writes delayed by 200, 400, 600 and 1,000 ms had 0, 21, 181 and 291 refusals, and no failure. The refusal blamed missing seats, and now names slow ones too. |
+| `/readyz` stays 200 after the third owner with workers has lost its seat | For 3.2 s, in which jobs really are accepted, and then fail explicitly. |
 | Jobs end as `input_unavailable` under faults | In 13,104 jobs, only while their device was gone or cut off from all workers. |
 
 ## Open leads
 
 - With the device's own seat down, an upload of 8 s sometimes took 14 to 20 s. A user's kernel that runs on time can clear a true slowdown.
-- A SIGKILL once left a kept input whose content did not match its name. Two slow HTTP/2 downloads stalled, perhaps in the test's proxy.
+- Two slow HTTP/2 downloads stalled, perhaps in the test's proxy.
 - After a crash of all workers, a gateway with a backlog did not upload two inputs again in time, once.
-- A forged draft that rotates honest seats' TLS keys may block a poll. One device's backlog of long jobs may starve its owner's others.
+- A forged draft that rotates honest seats' TLS keys may block a poll.
 - An own seat that always answers "links full" blocks its devices.
-- `/readyz` stays 200 for some seconds after the third owner with workers has lost its seat.
 - Only in the scheduler's model: on two shared cores for 400 s, about 5% of 2 s jobs at 0.8 a second fail, and all 4 s jobs at 0.5 a second.
-- A client chooses a user's kernel's version after a short wait for amendments, during which concurrent `Submit` calls can change their order.
-- A seat's poll in a partition may last 6.25 s, since it dials again after the last first dial has ended. A replaced owner's successor may be able to pull its inputs for 60 s.
+- A replaced owner's successor may be able to pull its inputs for 30 s.
+- At a round trip of 2 s, small jobs once waited up to 44 s for an ack, as if the uplink were busy. None failed.
 - 30,000 connections at one seat.
