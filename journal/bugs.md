@@ -315,6 +315,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N36-1 | [An audit's period omitted jobs after a step of the seats' clocks](bug-n36-1-period-after-clock-step.md) | fixed |
 | N36-2 | [Altered times shortened an audit's period](bug-n36-2-altered-times-bound-period.md) | fixed |
 | N36-3 | [Exports omitted removed records, and exited with 0](bug-n36-3-exports-omit-removed-records.md) | fixed |
+| N36-4 | [An altered segment in a shared archive hid the valid copy beside it](bug-n36-4-altered-copy-hides-valid-one.md) | fixed |
 | N36-5 | [A kernel's name and version could come to mean other files](bug-n36-5-kernel-version-with-other-files.md) | fixed |
 | N37-2 | [On a distant or slow link, the first job after an added kernel version ran the old one](bug-n37-2-first-job-runs-old-kernel-version.md) | fixed |
 | N37-2 | [`outbox retry` signed a retired kernel version again](bug-n37-2-retry-of-retired-version.md) | fixed |
