@@ -16,3 +16,17 @@ func (s *Scheduler) ListDevices(owner record.Owner, role record.Role) iter.Seq2[
 		}
 	}
 }
+
+// ListAccusableJobs returns the ended jobs about which the log may still record evidence: by request digest those
+// with an unrecorded forgery, and by ID, in order of assignment, those that may still get a contradicting vote.
+func (s *Scheduler) ListAccusableJobs() (requestDigests []record.Digest, ids []record.JobID) {
+	for index := range s.accusations {
+		requestDigests = append(requestDigests, s.accusations[index].offenses.unrecordedForgeries...)
+	}
+	for j := s.jobs.table.oldest; j != nil; j = j.next {
+		if j.hasEnded && j.KernelDigest == nil {
+			ids = append(ids, j.Request.JobID)
+		}
+	}
+	return requestDigests, ids
+}

@@ -53,20 +53,6 @@ func (s *Scheduler) isUnrecordedOffense(evidence *record.Evidence) bool {
 	}
 }
 
-// ListAccusableJobs returns the ended jobs about which the log may still record evidence: by request digest those
-// with an unrecorded forgery, and by ID, in order of assignment, those that may still get a contradicting vote.
-func (s *Scheduler) ListAccusableJobs() (requestDigests []record.Digest, ids []record.JobID) {
-	for index := range s.accusations {
-		requestDigests = append(requestDigests, s.accusations[index].offenses.unrecordedForgeries...)
-	}
-	for j := s.jobs.table.oldest; j != nil; j = j.next {
-		if j.hasEnded && j.KernelDigest == nil {
-			ids = append(ids, j.Request.JobID)
-		}
-	}
-	return requestDigests, ids
-}
-
 // markRecorded takes valid evidence.
 func (o *offenses) markRecorded(evidence *record.Evidence) {
 	switch evidence.Kind {
