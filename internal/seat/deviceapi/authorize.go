@@ -117,6 +117,15 @@ func (s *Server) authorizeCall(request *http.Request) (deviceprotocol.Query, err
 	return query, nil
 }
 
+// authorizeDownload is authorizeCall for a response that can take minutes. That is aborted once the key is revoked or replaced.
+func (s *Server) authorizeDownload(current *call) (deviceprotocol.Query, error) {
+	query, err := s.authorizeCall(current.request)
+	if err == nil {
+		current.isAuthorized = func() bool { return s.verifyQueries(&query)[0] == nil }
+	}
+	return query, err
+}
+
 // AuthorizeReader returns the device or reader whose valid bearer token request carries.
 func (s *Server) AuthorizeReader(request *http.Request) (record.Principal, error) {
 	query, err := s.authorizeCall(request)

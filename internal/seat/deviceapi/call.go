@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// unaryTimeout bounds a whole unary call, from its request body to its last response byte, or else each chunk of a file.
+	// unaryTimeout bounds a whole unary call, from its request body to its last response byte, or else each chunk of a download.
 	unaryTimeout = 2 * maxWait
 	// envelopePrefixBytes are the flags and the length before each message of a gRPC or Connect stream.
 	envelopePrefixBytes = 5
@@ -34,6 +34,8 @@ type call struct {
 	lease   *transport.Lease
 	// isExchanging is true during Exchange, whose session charges its own writes.
 	isExchanging bool
+	// isAuthorized is nil unless the response is a download. It reports whether the caller's key is still current.
+	isAuthorized func() bool
 	// buffered holds the request bytes that Connect has yet to read. readError follows them.
 	buffered                     net.Buffers
 	readError                    error
@@ -138,22 +140,35 @@ func (c *call) Write(data []byte) (int, error) {
 		c.discardBody()
 		c.setResponseBytes(cap(data) + len(data)) // The message is live beside its encoding.
 	}
+	if c.isAuthorized != nil {
+		return c.writeChunks(data)
+	}
 	return c.ResponseWriter.Write(data)
 }
 
-// writeFile sends a response of any size. It renews the deadline for each chunk, so only a stalled client times out.
+// writeFile sends a download that Connect does not encode.
 func (c *call) writeFile(file []byte) {
 	c.discardBody()
 	c.setResponseBytes(cap(file))
-	if len(file) > inputChunkBytes {
+	_, _ = c.writeChunks(file) // The client is gone if this fails.
+}
+
+// writeChunks sends a download of any size. It renews the deadline for each chunk, so only a stalled client times out.
+func (c *call) writeChunks(data []byte) (sentBytes int, _ error) {
+	if len(data) > inputChunkBytes {
 		c.lease.LimitUnsentBytes(inputChunkBytes / 2) // As in GetInput.
 	}
-	for chunk := range slices.Chunk(file, inputChunkBytes) {
+	for chunk := range slices.Chunk(data, inputChunkBytes) {
+		if sentBytes > 0 && c.isAuthorized != nil && !c.isAuthorized() {
+			panic(http.ErrAbortHandler) // A return would end the truncated body like a complete one.
+		}
 		c.setDeadline(time.Now().Add(unaryTimeout))
-		if _, err := c.ResponseWriter.Write(chunk); err != nil {
-			return
+		byteCount, err := c.ResponseWriter.Write(chunk)
+		if sentBytes += byteCount; err != nil {
+			return sentBytes, err
 		}
 	}
+	return sentBytes, nil
 }
 
 func (c *call) setResponseBytes(responseBytes int) {

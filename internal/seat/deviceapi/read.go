@@ -52,7 +52,7 @@ func (s service) GetJob(ctx context.Context, message *devicev1.GetJobRequest) (*
 
 // readJob authorizes the call, and returns the job once it has an outcome or wait has passed.
 func (s *Server) readJob(ctx context.Context, jobID string, wait time.Duration) (*ledger.Job, error) {
-	query, err := s.authorizeCall(getCall(ctx).request)
+	query, err := s.authorizeDownload(getCall(ctx))
 	if err != nil {
 		return nil, err
 	}

@@ -33,7 +33,7 @@ const (
 
 // FindJobs lists a reader's own owner's jobs with a reference, newest first.
 func (s service) FindJobs(ctx context.Context, message *devicev1.FindJobsRequest) (*devicev1.FindJobsResponse, error) {
-	query, err := s.authorizeCall(getCall(ctx).request)
+	query, err := s.authorizeDownload(getCall(ctx))
 	reference, limit := message.GetReference(), cmp.Or(message.GetLimit(), deviceprotocol.DefaultFindLimit)
 	switch {
 	case err != nil:
