@@ -23,7 +23,7 @@ const (
 	maxSearchWait = 2 * time.Second
 	// maxSearchCharge keeps a pause of the process from being charged to an owner in full.
 	maxSearchCharge = 10 * time.Second
-	// searchBytesPerSecond lengthens the pause, and so bounds the responses that wait for a slow client.
+	// searchBytesPerSecond lengthens the pause, and so bounds the rate of an owner's responses.
 	searchBytesPerSecond = 2 << 20
 	// maxSearchedAcks bounds the memory of a search that skips pruned jobs.
 	maxSearchedAcks = 4 * deviceprotocol.MaxFindLimit
@@ -82,12 +82,9 @@ func (s *Server) searchInTurn(ctx context.Context, owner record.Owner, reference
 func (s *Server) searchLedger(ctx context.Context, owner record.Owner, reference string, limit int) (*devicev1.FindJobsResponse, error) {
 	for ackLimit := limit + 1; ; ackLimit *= 2 {
 		response, isFinal, err := s.searchNewestAcks(ctx, owner, reference, limit, ackLimit)
-		if err != nil || isFinal {
+		// PrunedHeight is not below the ack of a skipped job, so it covers the older acks that stay unsearched.
+		if err != nil || isFinal || ackLimit >= maxSearchedAcks {
 			return response, err
-		}
-		if ackLimit >= maxSearchedAcks {
-			response.Truncated = true
-			return response, nil
 		}
 	}
 }

@@ -226,3 +226,28 @@ func TestSearchFlagsAGapThatOpensAndClosesWhileItRuns(t *testing.T) {
 	response := newServerCall(c, server, request.JobID.Device.Owner)(devicev1connect.DeviceServiceFindJobsProcedure, `{"allowIncomplete":true,"reference":"`+request.Reference+`"}`)
 	require.JSONEq(t, `{"incomplete":true}`, response.Body.String())
 }
+
+// restoredLedger has ackCount assignments with each reference, and has pruned all their outcomes.
+type restoredLedger struct {
+	deviceapi.Ledger
+	ackCount     int
+	prunedHeight uint64
+}
+
+func (l restoredLedger) FindByReference(_ record.Owner, _ string, limit int) ([]*record.Ack, []ledger.Range, error) {
+	return slices.Repeat([]*record.Ack{{Inclusion: record.Inclusion{Checkpoint: new(record.SignedCheckpoint)}, Record: new(record.Assignment)}}, min(limit, l.ackCount)), nil, nil
+}
+func (restoredLedger) FindJob(record.JobID) (*ledger.Job, error) { return nil, ledger.ErrPruned }
+func (restoredLedger) ListGaps() []ledger.Range                  { return nil }
+func (restoredLedger) GetLastHeight() uint64                     { return 0 }
+func (l restoredLedger) ListPruned() []ledger.Range {
+	return []ledger.Range{{First: l.prunedHeight, Last: l.prunedHeight}}
+}
+
+// A client takes an empty list that is truncated for no answer.
+func TestSearchOfManyPrunedJobsStatesOnlyThePrunedHeight(t *testing.T) {
+	c := testconsortium.New()
+	stored := restoredLedger{ackCount: 10 * deviceprotocol.MaxFindLimit, prunedHeight: 9}
+	server := deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Backend: readerBackend{status: &devicev1.Status{Ready: true}}, Ledger: stored})
+	require.JSONEq(t, `{"prunedHeight":"9"}`, newServerCall(c, server, 0)(devicev1connect.DeviceServiceFindJobsProcedure, `{"reference":"R"}`).Body.String())
+}
