@@ -138,6 +138,7 @@ func (s service) GetDeviceHead(ctx context.Context, message *devicev1.GetDeviceH
 }
 
 // getMinPrunedAgeMs returns the age of the first entry after the pruned ones, at least 1, or 0 if none is pruned.
+// A step of the wall clocks can overstate that age, and the log clock omits outages, so it takes the lower of the two.
 func (s *Server) getMinPrunedAgeMs() uint64 {
 	pruned := s.config.Ledger.ListPruned()
 	if len(pruned) == 0 {
@@ -152,5 +153,7 @@ func (s *Server) getMinPrunedAgeMs() uint64 {
 		first = &checkpoints[0].Checkpoint
 		s.firstUnpruned.Store(first)
 	}
-	return uint64(max(time.Now().UnixMilli()-int64(first.WallTimeMs), 1))
+	wallAgeMs := time.Now().UnixMilli() - int64(first.WallTimeMs)
+	logAgeMs := int64(s.config.Backend.GetStatus().GetClockMs()) - int64(first.ClockMs)
+	return uint64(max(min(wallAgeMs, logAgeMs), 1))
 }

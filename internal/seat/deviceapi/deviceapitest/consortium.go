@@ -232,10 +232,11 @@ func (s *Seat) GetStatus() *devicev1.Status {
 	}
 	s.log.mutex.RLock()
 	defer s.log.mutex.RUnlock()
+	clockMs := uint64(time.Now().UnixMilli())
 	if s.getFaults().Stalled {
-		return &devicev1.Status{Phase: "stalled", AppliedHeight: s.log.getAppliedHeightLocked()}
+		return &devicev1.Status{Phase: "stalled", ClockMs: clockMs, AppliedHeight: s.log.getAppliedHeightLocked()}
 	}
-	return &devicev1.Status{Ready: true, Phase: "ready", Height: s.log.height, AppliedHeight: s.log.getAppliedHeightLocked(), Owners: []*devicev1.OwnerStatus{{WorkersUp: 1}}}
+	return &devicev1.Status{Ready: true, Phase: "ready", ClockMs: clockMs, Height: s.log.height, AppliedHeight: s.log.getAppliedHeightLocked(), Owners: []*devicev1.OwnerStatus{{WorkersUp: 1}}}
 }
 
 // Worker implements upload.Handler.

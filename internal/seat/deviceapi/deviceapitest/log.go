@@ -339,7 +339,8 @@ func (l *Log) ListPruned() []ledger.Range {
 func (l *Log) ReadCheckpoints(uint64, int) []record.SignedCheckpoint {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	return []record.SignedCheckpoint{{Checkpoint: record.Checkpoint{Height: l.prunedHeight + 1, WallTimeMs: uint64(l.prunedAt.UnixMilli())}}}
+	prunedAtMs := uint64(l.prunedAt.UnixMilli())
+	return []record.SignedCheckpoint{{Checkpoint: record.Checkpoint{Height: l.prunedHeight + 1, ClockMs: prunedAtMs, WallTimeMs: prunedAtMs}}}
 }
 
 // FindJob implements deviceapi.Ledger.
