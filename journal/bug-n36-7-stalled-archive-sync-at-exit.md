@@ -1,6 +1,6 @@
 # N36-7: a stalled sync of an archive seemed to delay a seat's exit
 
-State: fixed
+State: within the promises; the code is unchanged
 
 Suspected by a model that wrote none of the code. It is no bug of the seat, and no code changed.
 
