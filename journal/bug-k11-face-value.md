@@ -9,6 +9,6 @@ Known before: the manual listed these as limits.
 - **Test.** `TestDefectiveExportsAreReadCorrectlyOrRejected`, "unit or zone in other words", "fault code" and "counter instead of a time", which fails on revision 2.
 - **Cost.** Kernel revision 3. [The common entry](cold-chain-accounting.md) has the design and the rejection rates.
 - **Adjustments and notes.** `Sensor offset,-5.0` and `Probe in ice bath` were ignored, because one known word or a plain number made a row harmless. Each number now needs a label that explains it (`adjustment.go`), and text about the measurement needs known words (`notetext.go`). `TestShipmentsWithFalseReadingsAreRejected` and `TestSelectedColumnDoesNotHideAnAdjustment` show it. A logger that reports an offset which it has applied is rejected too, unless the label says `applied`.
-- **Rows that qualify all readings.** `Celsius,No`, `UTC,No`, `All in Pacific`, `Region,US East`, `Simulated trip` and `Data from test chamber` are rejected (`TestRowsThatQualifyAllReadingsAreRejected`). No valid log of [the gate](cold-chain-gate.md) is newly rejected.
-- **Unknown words about the selected channel.** `Channel 1,Irti` is rejected if a step of 3 degrees leads beyond the limits, or no reading is within them (`TestUnknownChannelNoteIsRejectedIfTheReadingsSuggestAFault`). With such readings, 20 of 20 foreign words for a fault are rejected instead of 1, and 6 of 20 valid names instead of 0. `temperature_column` overrides it.
-- **Open.** With gradual readings that row is ignored: `Channel 1,Irti` (detached) and `Channel 1,Apotek` (pharmacy) have one structure. Rejecting every unknown word under a channel was built: it removed no suspect log of the gate, and rejected 2 valid ones. `TestDefectsInHarmlessWordsAreRejected` is an expected failure. Also ignored are `US format,Yes`, `Calibration certificate,Withdrawn`, `Cold junction compensation,off` and a remark such as `add 5 degrees` beside a reading within the limits. The gate's entry has the attempts and pairs for the first three.
+- **Denied units and zones.** `Celsius,No` and `UTC,No` rule out the default (`TestDeniedUnitOrZoneIsRejected`). No valid log of [the gate](cold-chain-gate.md) is newly rejected.
+- **Built and undone.** Rules for `Region,US East`, `All in Pacific`, `Use GMT,Off`, `Simulated trip` and `Data from test chamber` also matched ordinary rows ([N39-3](bug-n39-3-ordinary-rows-rejected.md)). Rejecting `Channel 1,Irti` beside a jump or a warm log caught 20 of 20 foreign words for a fault instead of 1, but also 6 of 20 valid names instead of 0.
+- **Open.** All those rows are ignored. `Channel 1,Irti` (detached) and `Channel 1,Apotek` (pharmacy) have one structure. Rejecting every unknown word under a channel was built: it removed no suspect log of the gate, and rejected 2 valid ones. `TestDefectsInHarmlessWordsAreRejected` is an expected failure. Also ignored are `US format,Yes`, `Calibration certificate,Withdrawn`, `Cold junction compensation,off` and a remark such as `add 5 degrees` beside a reading within the limits. The gate's entry has the attempts and pairs for the first three.

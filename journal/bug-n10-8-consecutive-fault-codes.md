@@ -9,5 +9,5 @@ Found in kernel revision 3, before its release, by a model that wrote none of th
 - **Test.** `TestDefectiveExportsAreReadCorrectlyOrRejected`, "consecutive fault codes"; `TestLoggerThatSettlesInDryIceIsRead`.
 - **Cost.** None measured.
 - **Codes within -35 to 50 °C.** A probe has a lag and noise, so a run that leaves the limits in one step, keeps one value and returns in one step is rejected (`isDropout`). `TestShipmentsWithFalseReadingsAreRejected`, "fault code", shows it. A true excursion of that shape needs `temperature_column`. The step sizes are reasoned, not measured on real probes.
-- **Negative whole numbers.** In a log with fractions, a run of one negative whole number below the limits, with a step of 3 degrees on both sides, is rejected as 0 is (`TestNegativeWholeNumberBetweenFractionalReadingsIsRejected`). Of 500 generated logs with codes from -1 to -5, all are rejected instead of none. Of 2,000 with a true cold excursion through a lagging probe, 20 are rejected instead of 7.
-- **Open.** Another code near the readings, such as -1.3 after 4.3, counts, and so does one with noise. No fix is possible: `TestDifferentHistoriesWithEqualFilesAreRejected` builds the same bytes from a fault and from a true excursion, and is an expected failure. Rejecting any value of that shape was built: it rejected 238 of those 2,000 valid logs, and was undone.
+- **Built and undone.** Rejecting a negative whole number between steps of 3 degrees caught all 500 generated logs with codes from -1 to -5. But of 2,000 true cold excursions it rejected 20 instead of 7, and also a brief freeze in a log of half degrees ([N39-3](bug-n39-3-ordinary-rows-rejected.md)). Rejecting any value of that shape rejected 238 of the 2,000.
+- **Open.** A code near the other readings, such as -1.0 after 4.3, counts, and so does one with noise. `TestDifferentHistoriesWithEqualFilesAreRejected` builds the same file from a fault and from a true excursion, and is an expected failure.

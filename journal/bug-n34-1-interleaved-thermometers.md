@@ -7,7 +7,7 @@ Found by a model that wrote none of the code.
 - **Symptom.** `Reefer controller` at 6.6 with `Handheld gun` at 8.9 in every fourth row is certified as one series with 6 excursions (KERN-8).
 - **Cause.** The fix of N26-7 stopped taking lowercase names for devices, and `checkSeries` needs a resumption in over half of the rows, or steps of 3 degrees.
 - **Fix.** `hasSpotChecks` rejects such a column if the readings resume an earlier level at 3 or more changes and at over half of them, and the mean step at a change is at least 3 times that elsewhere. Two names with a word for an instrument, such as `gun` or `display`, are rejected whatever the readings.
-- **Single spot checks.** The column is also rejected if all excursions are single readings, its values change exactly there, and the mean step there is 3 times that elsewhere (`TestColumnsThatSuggestAFaultOrASecondSensorAreRejected`). Of 500 generated logs each with a noise of 0.1, 0.3 and 0.6 degrees, 500, 484 and 314 are rejected, instead of 0, 0 and 70. Of 3,000 logs by two people with one true spike, 28 are rejected instead of 1.
-- **Open.** A spot check within the limits, in heavy noise, or of several readings. `Testo`, `Ebro`, `Testo` has the structure of `Anna`, `Tom`, `Anna` beside the same readings. Without the condition on the steps, the rule rejected 20 valid logs of [the gate](cold-chain-gate.md); with excursions of any length, 1 of the 400 in `TestOrdinaryShipmentsAreRead`. Both were built and undone.
+- **Built and undone.** Rejecting a column that changes exactly at single readings beyond a limit caught 500, 484 and 314 of 500 generated logs each with a noise of 0.1, 0.3 and 0.6 degrees, instead of 0, 0 and 70. But of 3,000 logs by two people with one true spike it rejected 28 instead of 1 ([N39-3](bug-n39-3-ordinary-rows-rejected.md)). `Testo`, `Ebro`, `Testo` has the structure of `Anna`, `Tom`, `Anna` beside the same readings.
+- **Open.** A single spot check below 3 degrees, or noisy readings, with thermometers in unknown words. Restoring the lowercase rule would bring back N26-7 (reasoned, not built).
 - **Cost.** People whose readings differ in that way need `temperature_column`.
 - **Test.** `TestSpotChecksByASecondSensorAreRejected`. The remainder is an expected failure in `TestNotesAndColumnsAreClassified`.

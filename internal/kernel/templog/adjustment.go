@@ -157,15 +157,9 @@ func mayBeAdjustment(label []string, number string) bool {
 	const maxWholeOffset, maxOffset = 10 * quantityScale, 100 * quantityScale
 	value, _, isValid := parseQuantity(number)
 	if isInteger(number) {
-		return isValid && (isAboutMeasurement(label) || isTemperatureDifference(label) || adjustmentWords.matchAny(label[:min(1, len(label))])) &&
-			(value <= maxWholeOffset || isPowerOfTen(number))
+		return isValid && (isAboutMeasurement(label) || adjustmentWords.matchAny(label[:min(1, len(label))])) && (value <= maxWholeOffset || isPowerOfTen(number))
 	}
 	return isValid && max(value, -value) <= maxOffset
-}
-
-// isTemperatureDifference reports whether label has only a word for a difference and one for a reading, as "Delta T" does.
-func isTemperatureDifference(label []string) bool {
-	return len(label) == 2 && differenceWords.matchAny(label) && readingWords.matchAny(label)
 }
 
 func isPowerOfTen(number string) bool { return strings.TrimRight(number, "0") == "1" }
@@ -175,18 +169,7 @@ func explainsNumber(label []string, number string) bool {
 	isRemark, lastWord := freeTextWords.matchAny(label[:min(1, len(label))]), label[max(0, len(label)-1):]
 	return numericSubjectWords.matchAny(label) || (!isRemark && (statisticWords.matchAny(label) || thresholdWords.matchAny(label) || isOtherTemperature(label))) ||
 		(calibrationWords.matchAny(label) && calibrationRecordWords.matchAny(label)) ||
-		(isDigit(number[0]) && (nameWords.matchAny(lastWord) || (!isRemark && isCargoTemperature(label)))) ||
-		(isInteger(number) && !isTemperatureDifference(label) && (areKnownWords(lastWord) || slices.ContainsFunc(label, isPlural)))
-}
-
-// isCargoTemperature reports whether label ends with the temperature of the cargo. Any words may precede that, as in "Lychee pulp temp".
-func isCargoTemperature(label []string) bool {
-	if len(label) < 2 || isAboutMeasurement(label[:len(label)-1]) || differenceWords.matchAny(label) || slices.Contains(label, "reference") ||
-		slices.ContainsFunc(label, isParticiple) {
-		return false
-	}
-	subject := label[len(label)-2 : len(label)-1]
-	return isOtherTemperature(label[len(label)-2:]) && (cargoSpaceWords.matchAny(subject) || subject[0] == "pulp" || subject[0] == "core")
+		(isDigit(number[0]) && nameWords.matchAny(lastWord)) || (isInteger(number) && (areKnownWords(lastWord) || slices.ContainsFunc(label, isPlural)))
 }
 
 // isOtherTemperature reports whether label names the temperature of something, as "Ambient temperature" does.

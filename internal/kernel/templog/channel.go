@@ -10,8 +10,6 @@ import (
 var (
 	// indexedKeyPattern matches a label of one word and an index, such as "Channel 2".
 	indexedKeyPattern = regexp.MustCompile(`^[^\d ]+ ?0?([1-9]\d?)$`)
-	// letteredKeyPattern matches a label of one word and a letter for an index. Later letters may be a unit or a thermocouple's type.
-	letteredKeyPattern = regexp.MustCompile(`^[^\d ]+ [A-D]$`)
 	// channelNamePattern matches the index of a channel in the normalized name of a column.
 	channelNamePattern = regexp.MustCompile(`\b(?:ch|channel|kanal|canal) ?0?(\d+)\b`)
 	// rowNumberNamePattern matches the name of a column that numbers the rows.
@@ -32,28 +30,17 @@ func isHarmlessChannelState(key []string, value string) bool {
 	return unusedWords.matchAll(words) || describesProbe(value) || (isSwitch && switchStateWords.matchAll(words))
 }
 
-// parseChannelKey returns the words and the index of a label such as "Channel 2" or "Channel B". index is 0 for any other key.
-func parseChannelKey(key string) (words []string, index int) {
-	words = splitWords(key)
-	if match := indexedKeyPattern.FindStringSubmatch(key); match != nil {
-		index, _ = strconv.Atoi(match[1])
-	} else if len(words) == 2 && letteredKeyPattern.MatchString(key) {
-		words, index = words[:1], int(key[len(key)-1]-'A')+1
+// describesOtherChannel reports whether a row is about a channel that did not give the selected readings. Either their column
+// names another channel, or the row says that the channel has no probe, and its index is beyond that column's position.
+func (t *table) describesOtherChannel(key, value string) bool {
+	match, keyWords := indexedKeyPattern.FindStringSubmatch(key), splitWords(key)
+	if match == nil || value == "" || strings.ContainsAny(value, delimiters+":=") {
+		return false
 	}
-	return words, index
-}
-
-// locateChannel tells whether the channel that key labels with index gave the selected readings. isNamedOther is whether their
-// column names another channel. If it names none, isBeyond is whether index exceeds that column's position.
-func (t *table) locateChannel(key string, index int) (isNamedOther, isBeyond bool) {
-	name, number := getCell(t.names, t.temperatureColumn), strconv.Itoa(index)
+	name := getCell(t.names, t.temperatureColumn)
 	name = normalizeLabel(name[:min(len(name), maxNameBytes)])
-	if channelNamePattern.MatchString(name) && channelNamePattern.MatchString(normalizeLabel(key)) {
-		return !containsNumber(name, number), false
-	}
-	endsWithKeyLetter := func(word string) bool { return strings.HasSuffix(word, toLowerASCII(key[len(key)-1:])) }
-	if letteredKeyPattern.MatchString(key) && slices.ContainsFunc(splitWords(name), endsWithKeyLetter) {
-		return false, false
+	if selected := channelNamePattern.FindStringSubmatch(name); selected != nil && channelNamePattern.MatchString(normalizeLabel(key)) {
+		return !containsNumber(name, match[1])
 	}
 	position := t.temperatureColumn + 1
 	if t.temperatureColumn > 0 && !slices.Contains(t.timeColumns, 0) && rowNumberNamePattern.MatchString(getCell(t.names, 0)) {
@@ -64,46 +51,11 @@ func (t *table) locateChannel(key string, index int) (isNamedOther, isBeyond boo
 			position--
 		}
 	}
-	return false, index > position && !strings.Contains(name, number)
-}
-
-// describesOtherChannel reports whether a row is about a channel that did not give the selected readings. Either their column
-// names another channel, or the row says that the channel has no probe, and its index is beyond that column's position.
-func (t *table) describesOtherChannel(key, value string) bool {
-	keyWords, index := parseChannelKey(key)
-	if index == 0 || value == "" || strings.ContainsAny(value, delimiters+":=") {
-		return false
-	}
-	isNamedOther, isBeyond := t.locateChannel(key, index)
+	index, _ := strconv.Atoi(match[1])
 	words := splitWords(value)
-	isUnused := (isNegated(words) && noProbeWords.matchAll(words)) || (len(words) == 1 && slices.Contains([]string{"disabled", "unused", "disconnected"}, words[0]))
-	return isNamedOther || (isBeyond && isUnused && (namesChannel(key) || probeWords.matchAll(keyWords)) && !strings.ContainsAny(value, digits))
-}
-
-// mayReportChannelFault reports whether a row describes the channel of the selected readings without any known word.
-// value may then be a name, or a fault in an unknown language.
-func (t *table) mayReportChannelFault(key, value string) bool {
-	_, index := parseChannelKey(key)
-	if index == 0 || !namesChannel(key) || strings.ContainsAny(value, digits+"@") {
-		return false
-	}
-	isNamedOther, isBeyond := t.locateChannel(key, index)
-	words := splitWords(value)
-	return !isNamedOther && !isBeyond && len(words) > 0 && !isHarmlessChannelState(splitWords(key), value) &&
-		!slices.ContainsFunc(words, func(word string) bool { return len(word) > len("in") && describesProbe(word) })
-}
-
-// checkUnknownChannelNote rejects a row that mayReportChannelFault if the readings also suggest a fault: a discontinuity
-// leads beyond the limits, or no reading is within them.
-func (p *rowParser) checkUnknownChannelNote() error {
-	if p.unknownChannelNote.line == 0 || p.options.TemperatureColumn != "" {
-		return nil
-	}
-	crossingCount, largestStep, _ := p.measureExcursions()
-	if largestStep >= minAbruptStep || (crossingCount == 0 && !p.options.isAllowed(p.readings[0].Temperature)) {
-		return rejectValidity(p.unknownChannelNote)
-	}
-	return nil
+	isUnused := (isNegated(words) && noProbeWords.matchAll(words)) || slices.Equal(words, []string{"disabled"}) || slices.Equal(words, []string{"unused"})
+	return (namesChannel(key) || probeWords.matchAll(keyWords)) && index > position && !strings.Contains(name, match[1]) &&
+		isUnused && !strings.ContainsAny(value, digits)
 }
 
 // containsNumber reports whether text has number, with any leading zeros, other than as a part of a longer number.

@@ -111,9 +111,9 @@ func TestNotesAndColumnsAreClassified(t *testing.T) {
 		bugID, input string
 		isValid      bool
 	}{
-		{"N34-1", formatLog("Measured by", "4.6 4.7 6.9 4.5 4.6", "blue fluke|blue fluke|red ebro|blue fluke|blue fluke"), false},
+		{"N34-1", formatLog("Measured by", "6.6 6.7 8.9 6.5 6.6", "blue fluke|blue fluke|red ebro|blue fluke|blue fluke"), false},
 		{"N34-4", formatLog("Recorded by", "4.1 4.9 4.2 5.0 4.3 4.8 4.1 4.4 5.2 4.5 5.1 4.3 4.9 4.2", strings.Repeat("Anna Berg|Tom Lie|", 6)+"Anna Berg|Tom Lie"), true},
-		{"N34-6", formatNoteLog("Lychee pulp temp,-1.5"), true},
+		{"N34-6", formatNoteLog("Lychee pulp temp,5.5"), true},
 		{"N34-7", formatNoteLog("Temperature record for staff fridge"), true},
 		{"N34-9", formatNoteLog("External probe,Not connected"), true},
 	} {
@@ -124,18 +124,11 @@ func TestNotesAndColumnsAreClassified(t *testing.T) {
 	}
 }
 
-const gradualTemperatures = "4.1 5.3 7.6 9.4 11.2 10.1"
-
-func TestRowsThatQualifyAllReadingsAreRejected(t *testing.T) {
+func TestDeniedUnitOrZoneIsRejected(t *testing.T) {
 	t.Parallel()
-	for _, row := range splitForms(`Simulated trip / Dummy shipment / Temperature data from demo device / Data from test chamber / Delta T,2
-		Celsius,No / °C,0 / Temperatures in Celsius,False / UTC,No / Use GMT,Off / All in Pacific / All Oslo / Region,US East`) {
+	for _, row := range splitForms("Celsius,No / °C,0 / Temperatures in Celsius,False / UTC,No / GMT,Off") {
 		_, err := parseLog(t, row+"\nTime,Temperature\n2026-06-15 08:00,4.1\n", templog.Options{})
 		assert.ErrorContains(t, err, "line 1: ", row)
-	}
-	for _, row := range splitForms(`Estimated arrival,, / Temperature report from Nordic Pharma / Data from all sensors / Shift number,2
-		Celsius,Yes / UTC,Yes / Low limit (°C),0 / All Events / All Rights Reserved / Lokation,Oslo warehouse`) {
-		checkEqualReadings(t, formatNoteLog(row), excursionTemperatures)
 	}
 }
 
@@ -147,62 +140,57 @@ func TestParameterResolvesADeniedUnitOrZone(t *testing.T) {
 	assert.Equal(t, time.Date(2026, time.June, 15, 6, 0, 0, 0, time.UTC).UnixMilli(), log.Readings[0].UnixMs)
 }
 
-func TestUnknownChannelNoteIsRejectedIfTheReadingsSuggestAFault(t *testing.T) {
+func TestTemperaturesUnderACompoundOfEquipmentAreRejected(t *testing.T) {
 	t.Parallel()
-	for _, temperatures := range []string{excursionTemperatures, "21.3 21.4 21.2"} {
-		table := formatLog("", temperatures, "")
-		for _, row := range splitForms("Channel 1,Irti / Kanal 1,Frakoblet / Channel A,Ei kytketty") {
-			_, err := parseLog(t, row+"\n"+table, templog.Options{})
-			assert.ErrorContains(t, err, "line 1: ", row)
-			_, err = parseLog(t, row+"\n"+table, templog.Options{TemperatureColumn: "2"})
-			assert.NoError(t, err, row)
+	_, err := parseLog(t, formatLog("Battery lid", faultyTemperatures, "13.1|14.2"), templog.Options{})
+	assert.ErrorContains(t, err, "may be a temperature")
+	checkEqualReadings(t, formatLog("Battery lid", excursionTemperatures, "closed|open"), excursionTemperatures)
+}
+
+// formatChannelLog returns a log of room temperatures under columnName, below row.
+func formatChannelLog(row, columnName string) string {
+	return row + "\nTime," + columnName + " (°C)\n2026-06-15 08:00,21.3\n2026-06-15 08:10,21.5\n"
+}
+
+func TestDisconnectedChannelThatMayGiveTheReadingsIsRejected(t *testing.T) {
+	t.Parallel()
+	for _, row := range splitForms("Channel 2,Disconnected / Probe 2,Disconnected / Channel B,Not connected") {
+		for _, columnName := range splitForms("Temperature / Channel B Temperature / Second probe / Temperature II / External Temperature") {
+			_, err := parseLog(t, formatChannelLog(row, columnName), templog.Options{})
+			assert.ErrorContains(t, err, "may mark readings as invalid", "%s above %s", row, columnName)
 		}
-		for _, row := range splitForms("Channel 2,Irti / Channel 1,Vaccine Fridge Upstairs / Channel,Foodservice") {
-			checkEqualReadings(t, row+"\n"+table, temperatures)
-		}
-	}
-	checkEqualReadings(t, "Channel 1,Apotek\n"+formatLog("", gradualTemperatures, ""), gradualTemperatures)
-}
-
-func TestColumnsThatSuggestAFaultOrASecondSensorAreRejected(t *testing.T) {
-	t.Parallel()
-	for expected, input := range map[string]string{
-		"may mark readings as invalid":         formatLog("Sensor status", faultyTemperatures, "OK|Over range"),
-		"may be a temperature":                 formatLog("Battery lid", faultyTemperatures, "13.1|14.2"),
-		"the readings differ with that column": formatLog("Measured by", "6.6 6.7 8.9 6.5 6.6", "blue fluke|blue fluke|red ebro|blue fluke|blue fluke"),
-	} {
-		_, err := parseLog(t, input, templog.Options{})
-		assert.ErrorContains(t, err, expected)
-	}
-	checkEqualReadings(t, formatLog("Sensor status", gradualTemperatures, "OK|Over range"), gradualTemperatures)
-	const sustainedTemperatures = "6.6 6.7 8.9 8.8 6.5 6.6"
-	checkEqualReadings(t, formatLog("Measured by", sustainedTemperatures, "Anna|Tom|Anna"), sustainedTemperatures)
-}
-
-func TestNegativeWholeNumberBetweenFractionalReadingsIsRejected(t *testing.T) {
-	t.Parallel()
-	for _, temperatures := range splitForms("4.1 4.3 -1.0 4.2 / 4.1 4.3 -3 -3 4.2") {
-		_, err := parseLog(t, formatLog("", temperatures, ""), templog.Options{})
-		assert.ErrorContains(t, err, "line 4: ", temperatures)
-		_, err = parseLog(t, formatLog("", temperatures, ""), templog.Options{TemperatureColumn: "2"})
-		assert.NoError(t, err, temperatures)
-	}
-	for _, temperatures := range splitForms("4 4 -1 4 / 4.1 1.2 -1.0 4.2") {
-		assert.NoError(t, checkClassification(t, formatLog("", temperatures, ""), true), temperatures)
 	}
 }
 
-func TestCargoTemperaturesAndOtherChannelsAreIgnored(t *testing.T) {
+func TestOffsetOfTheCargoTemperatureIsRejected(t *testing.T) {
 	t.Parallel()
-	for _, row := range splitForms("Lychee pulp temp,5.5 / Kiwi core temperature,1.5 / Channel B,Not connected / Channel 2,Disconnected") {
+	for _, row := range splitForms("Deduct from cargo temperature,1.5 / Minus product temp,1.5 / Korjaus pulp temp,1.5") {
+		_, err := parseLog(t, formatNoteLog(row), templog.Options{})
+		assert.ErrorContains(t, err, "may be an adjustment", row)
+	}
+}
+
+func TestSiteNamesAndSettingsAreIgnored(t *testing.T) {
+	t.Parallel()
+	for _, row := range splitForms(`Depot,Oslo North / Berth,Pier West / Delayed start (UTC),Off / Scheduled stop (UTC),No / Celsius,Yes / UTC,Yes
+		Kanal 1,Aktiv / Kanal 1,Innen / Channel 1,Default / Delta T,5 / Temperature data from test shipment / Discard shipment if frozen`) {
 		checkEqualReadings(t, formatNoteLog(row), excursionTemperatures)
 	}
+	assert.NoError(t, checkClassification(t, "Temperature °C,0\nTime,Temperature\n2026-06-15 08:00,4.1\n", true))
+}
+
+func TestAbruptTrueExcursionsAreRead(t *testing.T) {
+	t.Parallel()
 	for _, input := range []string{
-		formatNoteLog("Reference pulp temp,2.5"), formatNoteLog("Corrected pulp temp,2.5"), formatNoteLog("Channel A,Not connected"),
-		formatNoteLog("Channel 1,Disconnected"), strings.Replace(formatNoteLog("Channel B,Not connected"), "Temperature", "Temperature B", 1),
-		strings.Replace(formatNoteLog("Channel B,Open Circuit"), "Temperature", "CH0 Temperature", 1),
+		formatLog("", "3.5 3.0 2.5 2.0 -1.0 2.5 3.0", ""),
+		formatLog("Recorded by", "4.5 4.6 8.4 4.7 4.5", "Anna Berg|Anna Berg|Tom Lie|Anna Berg|Anna Berg"),
+		formatLog("Sensor status", excursionTemperatures, "OK|Above range"),
 	} {
-		_, err := parseLog(t, input, templog.Options{})
-		assert.ErrorContains(t, err, "line 1: ", input)
+		assert.NoError(t, checkClassification(t, input, true), input)
 	}
+}
+
+func TestUnusedChannelThatTheColumnNamesIsRejected(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "N39-1", checkClassification(t, formatChannelLog("Channel 2,Not connected", "Channel B Temperature"), false))
 }

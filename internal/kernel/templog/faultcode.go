@@ -140,8 +140,6 @@ func (p *rowParser) isDropout(start, end int) bool {
 	case value > p.options.Maximum && value <= maxAmbientTemperature: // An open door gives a sudden rise, but keeps the noise.
 		return isStuck && step >= limitMargin && p.hasFractions && (hasVariation(p.readings[max(0, start-noiseRadius):start]) ||
 			hasVariation(p.readings[end:min(len(p.readings), end+noiseRadius)]))
-	case neighborCount == 2 && value < 0 && value%100 == 0 && p.hasFractions: // A return code, such as -1.
-		return step >= minAbruptStep
 	case neighborCount == 2:
 		return step >= 2*minJump || (step >= minJump && (end-start > 1 || isRoundValue(value)))
 	default:

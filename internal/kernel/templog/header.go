@@ -54,8 +54,6 @@ type table struct {
 	noteNumberCount int
 	// possibleDivisor is the last row that gives a power of ten under a label that does not explain it.
 	possibleDivisor location
-	// unknownChannelNote is the first row that describes the selected channel in unknown words.
-	unknownChannelNote location
 	// unexplainedError rejects the first row or cell that no rule explains. Rejections with a more specific cause precede it.
 	unexplainedError error
 }

@@ -163,9 +163,6 @@ func (t *table) checkNoteText(row note, options Options) {
 	if t.unexplainedError == nil && options.TemperatureColumn == "" && !row.hasHarmlessText(options) {
 		t.unexplainedError = rejectValidity(row.location)
 	}
-	if t.unknownChannelNote.line == 0 && t.mayReportChannelFault(splitKeyValue(row.removeTimes())) {
-		t.unknownChannelNote = row.location
-	}
 }
 
 // readPreambleRow accounts for a row above the first reading. followsHeader is whether a copy of the header precedes it.
@@ -237,7 +234,7 @@ func (t *table) readUnknownMetadata(row note) {
 	isKnown := len(row.words) == 0 || metadataWords.matchAny(keyWords) || eventWords.matchAny(keyWords) || deniesFault(row.words) ||
 		quantityWords.matchAny(keyWords) || isApplied(row.words) || (englishWords.matchAny(row.words) && !conventionWords.matchAny(row.words))
 	if value == "" {
-		isKnown = (isKnown || isProperName(key)) && !assignsNameToAllRows(key)
+		isKnown = isKnown || isProperName(key)
 	} else {
 		isKnown = isKnown || !mayGiveUnitOrZone(keyWords, value)
 	}
@@ -253,26 +250,13 @@ func (t *table) readUnknownMetadata(row note) {
 	}
 }
 
-// assignsNameToAllRows reports whether title has the form "All ... Oslo", in which an unknown proper name may be a unit or a zone.
-func assignsNameToAllRows(title string) bool {
-	words, fields := splitWords(title), strings.Fields(title)
-	if getCell(words, 0) != "all" {
-		return false
-	}
-	lastWord := words[len(words)-1:]
-	return isProperName(fields[len(fields)-1]) && !areKnownWords(lastWord) && !isParticiple(lastWord[0]) && !isPlural(lastWord[0]) &&
-		!companyWords.matchAny(lastWord)
-}
-
 // mayGiveUnitOrZone reports whether value, under a key that is not understood, may be a unit or a zone: an offset, or an unknown name.
 func mayGiveUnitOrZone(key []string, value string) bool {
 	if strings.ContainsAny(value, digits) {
 		return !isDecimal(value) && rangePattern.FindString(value) != value && signedNumberPattern.MatchString(phonePattern.ReplaceAllString(value, ""))
 	}
 	words := splitWords(value)
-	// Before a compass direction, as in "US East", an unknown word is a region, which may name a zone.
-	isLocation := isLocationName(value) && (!compassWords.matchAny(words[len(words)-1:]) || describesProbe(value))
-	isState := isFlag(value) || stateWords.matchAll(words) || isLocation
+	isState := isFlag(value) || stateWords.matchAll(words) || isLocationName(value)
 	return !isState || (len(words) == 1 && len(words[0]) == 1 && !isFlag(value)) || conventionWords.matchAny(key) || conventionWords.matchAny(words)
 }
 

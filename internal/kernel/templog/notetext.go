@@ -42,8 +42,6 @@ func (n note) hasHarmlessText(options Options) bool {
 		return isHarmlessName(keyWords, value)
 	case doubtWords.matchAny(n.words) && !journeyWords.matchAny(n.words):
 		return isFalseFlag(value)
-	case doubtWords.matchAny(n.words) && value == "" && !strings.ContainsAny(n.text, digits) && !hasWordPrefix(key, "estimat"):
-		return false // A title such as "Simulated trip" qualifies the whole log. "Estimated arrival" is a label whose value may be empty.
 	case options.Unit != "" && (unitWords.matchAny(n.words) || len(findUnits(n.text)) > 0),
 		options.TimeZone != "" && (zoneWords.matchAny(n.words) || len(findZones(n.text)) > 0):
 		return true
@@ -127,27 +125,14 @@ func startsWithBrand(text string) bool {
 	return brandPattern.MatchString(text) && !reportsCondition(text)
 }
 
-// findSubjectPreposition returns the index of the word that introduces the subject of a title, or -1.
-func findSubjectPreposition(words []string) int {
-	return slices.IndexFunc(words, func(word string) bool { return word == "for" || word == "from" || word == "of" })
-}
-
 // isTitleWithSubject reports whether words are known ones and then a known location or shipment, as in "Temperature data for salmon shipment".
 func isTitleWithSubject(words []string) bool {
-	index := findSubjectPreposition(words)
+	index := slices.IndexFunc(words, func(word string) bool { return word == "for" || word == "from" || word == "of" })
 	if index <= 0 {
 		return false
 	}
 	subject := strings.Join(words[index+1:], " ")
 	return areKnownWords(words[:index]) && !measurementWords.matchAny(words[index:]) && isLocationName(subject) && describesProbe(subject)
-}
-
-// namesSuspectOrigin reports whether words name an origin of the readings that is understood and is rejected as a
-// probe's description, as in "Data from test chamber".
-func namesSuspectOrigin(words []string) bool {
-	index := findSubjectPreposition(words)
-	subject := words[index+1:]
-	return index > 0 && words[index] == "from" && areKnownWords(subject) && !describesProbe(strings.Join(subject, " "))
 }
 
 // isParticiple reports whether word has the form of an English participle.
@@ -197,7 +182,7 @@ func isHarmlessPhrase(text string) bool {
 		return !isNegated(words) && (areKnownWords(words) || (isTitle && describesProbe(text)))
 	case recordingWords.matchAny(words) && !alarmWords.matchAny(words):
 		isProduct := isProperName(text) && (areKnownWords(words[len(words)-1:]) || startsWithBrand(text))
-		return !isNegated(words) && !namesSuspectOrigin(words) && (areKnownWords(words) || isTitle || isProduct)
+		return !isNegated(words) && (areKnownWords(words) || isTitle || isProduct)
 	case isNegated(words) && (operationWords.matchAny(words) || sensorWords.matchAny(words)), getCell(words, 0) == "out" && !isRangeVerdict(words[:min(3, len(words))]):
 		return false
 	default:

@@ -151,7 +151,7 @@ func (p *rowParser) buildLog(options Options) (log Log, err error) {
 		return Log{}, err
 	}
 	if err := cmp.Or(p.checkUnixTime(), p.checkInterleaving(), p.checkStates(), p.checkFractions(), p.checkQuotedReadings(), options.checkFaultCodes(p.readings),
-		p.checkDropouts(), p.checkDivisor(), p.checkUnknownChannelNote(), p.unexplainedError); err != nil {
+		p.checkDropouts(), p.checkDivisor(), p.unexplainedError); err != nil {
 		return Log{}, err
 	}
 	log.Readings, log.ClockStepCount, err = options.orderReadings(p.readings, slices.Contains(log.Assumed, p.zone.parameter))

@@ -57,14 +57,12 @@ func (p *rowParser) trackSeries(column *extraColumn, cell string, temperature Te
 	}
 }
 
-// hasSpotChecks reports whether the readings are steady except at the changes of the column, and there either mostly resume an earlier
-// level, or make all crossingCount crossings of a limit with single readings. A second sensor that gives only some of the rows causes this.
-func (p *rowParser) hasSpotChecks(column *extraColumn, crossingCount int) bool {
+// hasSpotChecks reports whether the readings resume an earlier level at most changes of the column, and are steady elsewhere.
+// A second sensor that gives only some of the rows causes this.
+func (p *rowParser) hasSpotChecks(column *extraColumn) bool {
 	const minResumptionCount = 3
 	otherStepCount := len(p.readings) - 1 - column.changeCount
-	isRecurring := column.resumptionCount >= minResumptionCount && 2*column.resumptionCount > column.changeCount
-	causesExcursions := column.resumptionCount > 0 && column.changeCount == crossingCount && column.crossingCount == crossingCount
-	if (!isRecurring && (!causesExcursions || p.hasSustainedExcursion())) || otherStepCount <= 0 {
+	if column.resumptionCount < minResumptionCount || 2*column.resumptionCount <= column.changeCount || otherStepCount <= 0 {
 		return false
 	}
 	otherStepSum := -column.changeStepSum
@@ -74,25 +72,15 @@ func (p *rowParser) hasSpotChecks(column *extraColumn, crossingCount int) bool {
 	return column.changeStepSum/int64(column.changeCount) >= minJumpRatio*otherStepSum/int64(otherStepCount)
 }
 
-// hasSustainedExcursion reports whether two consecutive readings are beyond the limits.
-func (p *rowParser) hasSustainedExcursion() bool {
-	for index, reading := range p.readings[1:] {
-		if !p.options.isAllowed(reading.Temperature) && !p.options.isAllowed(p.readings[index].Temperature) {
-			return true
-		}
-	}
-	return false
-}
-
 // checkSeries rejects a column whose values label interleaved series of readings. If the column may name devices, it also
 // rejects one at each of whose changes the readings jump, while they are steady elsewhere.
-func (p *rowParser) checkSeries(column *extraColumn, crossingCount int) error {
+func (p *rowParser) checkSeries(column *extraColumn) error {
 	const minResumptionCount = 4
 	if p.options.TemperatureColumn != "" {
 		return nil
 	}
 	differs := column.resumptionCount >= minResumptionCount && 2*(column.resumptionCount+len(column.lastReadings)) > len(p.readings)
-	differs = differs || (column.mayNameDevice && p.hasSpotChecks(column, crossingCount))
+	differs = differs || (column.mayNameDevice && p.hasSpotChecks(column))
 	// A change of staff can coincide with a true excursion, so steps alone do not reject capitalized names.
 	if !differs && column.mayNameDevice && !isProperName(column.previous+" "+column.earlierState) && column.changeCount > 0 && column.abruptChangeCount == column.changeCount {
 		largeStepCount := 0

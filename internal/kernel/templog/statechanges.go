@@ -112,9 +112,7 @@ func (p *rowParser) explainsStep(column *extraColumn, isZero bool) bool {
 	case roleRemark, roleAlarm:
 		return (!isZero && column.deferredError == nil) || isMissingValue(column.previous) || isFlag(column.previous) || p.namesExcursion(column.previous)
 	default:
-		// In a probe's status, "Over range" may refer to its measuring range.
-		mayBeSaturated := column.validWords == &workingProbeWords && strings.Contains(toLowerASCII(column.previous), "range")
-		return (column.role == roleStatus || !isZero) && !mayBeSaturated && p.namesExcursion(column.previous)
+		return (column.role == roleStatus || !isZero) && p.namesExcursion(column.previous)
 	}
 }
 
@@ -165,7 +163,7 @@ func (p *rowParser) checkStates() error {
 			column.previous = column.earlierState
 			return column.rejectChange(last, "the readings alternate with that column, so export one sensor or remove the column")
 		}
-		if err := p.checkSeries(column, crossingCount); err != nil {
+		if err := p.checkSeries(column); err != nil {
 			return err
 		}
 		// Remarks are occasional, or all different. Names fill every row, and repeat.

@@ -71,9 +71,9 @@ func TestSelectedColumnDoesNotHideAnAdjustment(t *testing.T) {
 // Each case formats two different histories, which give the same file. No rule on its bytes can be right for both.
 func TestDifferentHistoriesWithEqualFilesAreRejected(t *testing.T) {
 	t.Parallel()
-	writeFaultCodes := strings.NewReplacer("NaN", "-1.3").Replace
+	writeFaultCodes := strings.NewReplacer("NaN", "-1.0").Replace
 	for bugID, files := range map[string][2]string{
-		"N10-8": {formatLog("", "4.1 4.3 -1.3 4.2", ""), writeFaultCodes(formatLog("", "4.1 4.3 NaN 4.2", ""))},
+		"N10-8": {formatLog("", "4.1 4.3 -1.0 4.2", ""), writeFaultCodes(formatLog("", "4.1 4.3 NaN 4.2", ""))},
 		"N6-3": {
 			formatLog("Humidity", "4 4 4 4", "61|63|62|64"),
 			strings.Replace(strings.ReplaceAll(formatLog("", "4.61 4.63 4.62 4.64", ""), ".", ","), "\n", ",Humidity\n", 1),
@@ -94,7 +94,7 @@ func TestDefectsInHarmlessWordsAreRejected(t *testing.T) {
 		"W5":    formatLog("Door", excursionTemperatures, "0|1"),               // The probes at doors 0 and 1.
 		"N26-2": "Korjaus,2\n" + formatLog("", excursionTemperatures, ""),      // Finnish for "correction", in the form of a count.
 		"N26-3": formatLog("Measured by", excursionTemperatures, "Testo|Ebro"), // One change of thermometer, in the form of a change of staff.
-		"K11":   "Channel 1,Irti\n" + formatLog("", gradualTemperatures, ""),   // Finnish for "detached", in the form of a name.
+		"K11":   "Channel 1,Irti\n" + formatLog("", excursionTemperatures, ""), // Finnish for "detached", in the form of a name.
 	} {
 		var violation error
 		if log, err := parseLog(t, input, templog.Options{}); err == nil {

@@ -120,7 +120,7 @@ func (t *table) readNoteUnit(note location, maxRank rank) {
 	switch {
 	case maxRank > rankMention && scalingPattern.MatchString(text):
 		t.unit.addStatements(note, rankConstraint, scaledUnit)
-	case len(units) == 1 && isFalseFlag(value) && (parseUnit(key) != "" || unitPhrasePattern.MatchString(normalizeLabel(key))):
+	case len(units) == 1 && isFalseFlag(value) && (parseUnit(key) != "" || (value != "0" && unitPhrasePattern.MatchString(normalizeLabel(key)))):
 		t.unit.addStatements(note, rankMention, "") // "Celsius,No" does not say which unit applies.
 	case !isUnitRow && len(units) == 0 && unitWords.matchAny(splitWords(key)) && parseUnit(value) != "":
 		t.unit.addStatements(note, level, parseUnit(value))

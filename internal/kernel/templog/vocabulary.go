@@ -312,7 +312,6 @@ var (
 	softwareWords = newVocabulary("software explorer manager analy* view* desktop studio suite pro")
 	// englishWords show that a text is in a language whose terms for a unit and a zone are known.
 	englishWords = newVocabulary("all the not only with when and this from")
-	compassWords = newVocabulary("north south east west")
 	// conventionWords name an option whose state selects a unit or a zone.
 	conventionWords = newVocabulary("metric* local* daylight summer* sommer* winter*")
 	unitWords       = newVocabulary(`scale skala échelle escala *einheit* unité* unidad* unità eenheid enhet enhed yksikkö jednostk* jednotk* mértékegység birim* grad grader graden

@@ -98,7 +98,7 @@ func (t *table) readNoteZone(note location, maxRank rank) {
 		return
 	}
 	zones := findZones(trailingYearPattern.ReplaceAllString(note.text, "$1"))
-	if key, value := splitKeyValue(note.text); len(zones) > 0 && isFalseFlag(value) && value != "0" && len(findZones(key)) > 0 {
+	if key, value := splitKeyValue(note.text); isFalseFlag(value) && value != "0" && ParseZone(key) != "" {
 		zones = []string{""} // "UTC,No" does not say which zone applies.
 	}
 	// Text about the clock that has no number cannot be a time or a duration, so it may name a zone.
