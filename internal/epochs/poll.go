@@ -24,7 +24,7 @@ const (
 	// quorumGrace is how long PollSeats waits for further seats after record.Quorum have answered.
 	quorumGrace = 300 * time.Millisecond
 	// outageGrace replaces quorumGrace for a seat after its start or an outage, while a peer has yet to answer or fail.
-	// It covers three round trips of 1 s, and fits between a job's deadline and its bound of 30 s.
+	// It covers three round trips of 1 s, and fits once between a job's deadline and its bound of 30 s.
 	outageGrace = 3 * time.Second
 	// redialInterval separates a seat's dials of a peer that may be restarting.
 	redialInterval = 250 * time.Millisecond
@@ -58,19 +58,27 @@ func (p *poll) run(parent context.Context) {
 	defer cancel()
 	uninformed, markInformed := context.WithCancel(ctx)
 	defer markInformed()
+	incomplete, markComplete := context.WithCancel(ctx)
+	defer markComplete()
 	client := p.client
 	client.Network = silenceLimitingNetwork{client.Network, uninformed.Done()}
 	var firstDialCount atomic.Int32
 	// firstDialFailures reports the addresses whose results may be delayed by further dials.
 	firstDialFailures := make(chan string)
 	exchangeProofs := func(address string) exchange {
+		dialTime := time.Now()
 		result := client.dialAndExchange(ctx, address)
 		if firstDialCount.Add(-1); result.err != nil {
 			firstDialFailures <- address
 		}
-		// While a seat waits for silent peers, others may return.
+		// While a seat waits for silent peers, others may return. Without their answers, a peer that stalls after its
+		// first byte holds an informed poll until pollTimeout. Redialing a silent peer would only prolong that poll.
+		redialing := incomplete
+		if time.Since(dialTime) >= silenceTimeout {
+			redialing = uninformed
+		}
 		for len(client.ownSeats) > 0 && result.Key == (record.PublicKey{}) && firstDialCount.Load() > 0 &&
-			precisetimer.SleepUnlessCanceled(uninformed, redialInterval) && firstDialCount.Load() > 0 {
+			precisetimer.SleepUnlessCanceled(redialing, redialInterval) && firstDialCount.Load() > 0 {
 			result = client.dialAndExchange(ctx, address)
 		}
 		return result
@@ -99,6 +107,9 @@ func (p *poll) run(parent context.Context) {
 		}
 		if p.isInformed() {
 			markInformed()
+			if p.countAnswers() >= record.Quorum {
+				markComplete()
+			}
 		}
 		endTime = p.computeEndTime(time.Since(startTime), endTime)
 		timer.Reset(endTime - time.Since(startTime))

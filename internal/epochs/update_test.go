@@ -3,6 +3,7 @@ package epochs_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"syscall"
@@ -21,11 +22,16 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+// deadlineMargin separates a job's deadline from its bound of 30 s.
+const deadlineMargin = 5 * time.Second
+
 // link describes the path to a seat. The dial and each of the first two writes take roundTrip.
 type link struct {
 	roundTrip time.Duration
 	// isPaused lets no write arrive.
 	isPaused bool
+	// isStalling lets only the first write arrive, so that the seat sends its first bytes but no Hello.
+	isStalling bool
 	// firstWriteDelay is a pause of the seat, or the round trip behind a proxy.
 	firstWriteDelay time.Duration
 	isRefused       bool
@@ -67,7 +73,7 @@ type delayedConn struct {
 }
 
 func (c *delayedConn) Write(data []byte) (int, error) {
-	if c.isPaused {
+	if c.isPaused || c.isStalling && c.writeCount.Load() > 0 {
 		<-c.closed.Done()
 	} else if writeCount := c.writeCount.Add(1); writeCount == 1 {
 		precisetimer.SleepUnlessCanceled(c.closed, c.roundTrip+c.firstWriteDelay)
@@ -222,6 +228,74 @@ func TestUpdateBesidePausedSeatsNoticesRestartedOnes(t *testing.T) {
 		}))
 		require.Less(t, time.Since(startTime), 2*time.Second)
 	})
+}
+
+// measureUpdateBesideRestart returns the duration of seat 6's first update. Seat 0 has liarLinks' links, one for each
+// dial, seat 1 is down, seat 2 refuses connections for 600 ms, and the other seats have roundTrip.
+func measureUpdateBesideRestart(t *testing.T, roundTrip time.Duration, liarLinks ...link) (duration time.Duration, hasQuorum bool) {
+	synctest.Test(t, func(t *testing.T) {
+		consortium, startTime := deviceapitest.Start(t), time.Now()
+		var liarDialCount atomic.Int32
+		hasQuorum = updateEpochs(t, newDelayedClient(consortium, func(seat record.Owner) link {
+			if seat == 0 {
+				return liarLinks[min(int(liarDialCount.Add(1)), len(liarLinks))-1]
+			}
+			return link{roundTrip: roundTrip, isRefused: seat == 1 || seat == 2 && time.Since(startTime) < 600*time.Millisecond}
+		}))
+		duration = time.Since(startTime)
+	})
+	return duration, hasQuorum
+}
+
+func TestUpdateRedialsARestartingSeatUntilAQuorumHasAnswered(t *testing.T) {
+	for name, liarLink := range map[string]link{"stalling": {isStalling: true}, "dropped": {isDropped: true}, "paused": {isPaused: true}} {
+		t.Run(name, func(t *testing.T) {
+			duration, hasQuorum := measureUpdateBesideRestart(t, 0, liarLink)
+			require.True(t, hasQuorum)
+			require.Less(t, duration, 4*time.Second)
+		})
+	}
+}
+
+// The first dials end after 300 ms, and so do the redials of seat 2.
+func TestUpdateRedialsARestartingSeatWhileALiarStallsARedial(t *testing.T) {
+	var violation error
+	if duration, _ := measureUpdateBesideRestart(t, 100*time.Millisecond, link{isRefused: true}, link{isStalling: true}); duration > deadlineMargin {
+		violation = fmt.Errorf("the update took %s", duration)
+	}
+	knownbug.ExpectFailure(t, "N40-3", violation)
+}
+
+func TestInformedUpdateDoesNotRedialAPausedSeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dialCount atomic.Int32
+		require.False(t, updateEpochs(t, newDelayedClient(deviceapitest.Start(t), func(seat record.Owner) link {
+			if seat == 0 {
+				dialCount.Add(1)
+			}
+			return link{isPaused: seat == 0, isDropped: seat == 1, isRefused: seat == 2}
+		})))
+		require.EqualValues(t, 1, dialCount.Load())
+	})
+}
+
+func TestRestartsBesideDroppingSeatsFitTheDeadlinesMargin(t *testing.T) {
+	const (
+		restartCount = 6
+		// clockCatchUp is how much of each stall the log clock counts.
+		clockCatchUp = 2 * time.Second
+	)
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		consortium, startTime := deviceapitest.Start(t), time.Now()
+		for range restartCount {
+			require.True(t, updateEpochs(t, newDelayedClient(consortium, func(seat record.Owner) link { return link{isDropped: seat < 2} })))
+		}
+		if delay := time.Since(startTime) - restartCount*clockCatchUp; delay > deadlineMargin {
+			violation = fmt.Errorf("%d restarts delay a deadline by %s", restartCount, delay)
+		}
+	})
+	knownbug.ExpectFailure(t, "N40-1", violation)
 }
 
 func TestPollThatHasAProofWaitsLittleForPausedSeats(t *testing.T) {
