@@ -443,3 +443,33 @@ func TestUpdateWaitsLittleForPausedSeatsAndNotForTheOwnOne(t *testing.T) {
 		require.Less(t, time.Since(startTime), 4*time.Second, "two polls must fit between a job's deadline and its bound of 30 s")
 	})
 }
+
+// measureUpdatesBesidePausedSeats runs one update of a starting seat for each of peerCounts, and returns their total
+// duration. That many peers answer, and the others are paused.
+func measureUpdatesBesidePausedSeats(t *testing.T, peerCounts ...record.Owner) (duration time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		consortium, startTime := deviceapitest.Start(t), time.Now()
+		for _, peerCount := range peerCounts {
+			client := newDelayedClient(consortium, func(seat record.Owner) link { return link{isPaused: seat >= peerCount} })
+			require.Equal(t, peerCount+1 >= record.Quorum, updateEpochs(t, client))
+		}
+		duration = time.Since(startTime)
+	})
+	return duration
+}
+
+func TestUpdateAfterAStartWaitsLittleForTwoPausedSeats(t *testing.T) {
+	var violation error
+	if duration := measureUpdatesBesidePausedSeats(t, record.Quorum-1); duration >= time.Second {
+		violation = fmt.Errorf("the update took %s", duration)
+	}
+	knownbug.ExpectFailure(t, "N40-1", violation)
+}
+
+func TestUpdatesWaitLittleForThreePausedSeats(t *testing.T) {
+	var violation error
+	if duration := measureUpdatesBesidePausedSeats(t, record.Quorum-1, record.Quorum-2, record.Quorum-2); duration >= 4*time.Second {
+		violation = fmt.Errorf("three updates took %s", duration)
+	}
+	knownbug.ExpectFailure(t, "N30-2", violation)
+}
