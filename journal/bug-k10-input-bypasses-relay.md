@@ -27,7 +27,7 @@ Freeing the other replicas' copies after a pull was only reasoned. It needs a ne
 **What remains.** An input is lost if no worker of its owner starts to pull it within 30 s (`TestInputIsKeptAlthoughAllOwnWorkersAreDownForAMinute`, expected to fail). Only rivals' memory has it then, so any longer time is another bound. The device would have to keep the input until a worker confirms it, which is a new protocol and is not built.
 It is also lost if the owner's seat returns by a snapshot, which holds no ended job (`TestInputIsKeptAlthoughItsSeatReturnsByASnapshot`, expected to fail),
 or if the relay crashes during its pull and the seat restarts too (`TestInputIsKeptAlthoughItsRelayAndSeatCrashAfterTheJob`, expected to fail). The relay's crash alone suffices for an input of at most 32 KiB, whose arrival is not reported.
-A very slow link loses inputs too: with the second worker also limited to 160 kbit/s, 19 of 100 simulated crashes lost one of 100 KB, and none did without the seat's probes of 256 KiB.
+A very slow link loses inputs too: with the second worker also limited to 160 kbit/s, 19 of 100 simulated crashes lost one of 100 KB, and none did without the seat's probes of 256 KiB (`TestInputIsKeptOverASlowLinkAlthoughItsRelayCrashesAfterTheJob`, expected to fail).
 Two fixes were only reasoned. Replicas could list the inputs that they hold, but after a snapshot the seat could not check that such a job is in the log, so a rival could fill the owner's disk.
 The seat could store each end that its relay has not confirmed, which would add synced writes to plain use.
 `not_received_total` also counts an input that a relay wrote just before it crashed.

@@ -213,6 +213,10 @@ func TestDamagedPendingEndFileIsDiscarded(t *testing.T) {
 		require.Empty(t, names)
 		_, ack := c.runDirectJob()
 		require.NoError(t, c.kept.checkOneCopy(t, ack))
+		time.Sleep(seatlink.RetentionTimeout)
+		names, err = s.fs.List("")
+		require.NoError(t, err)
+		require.Empty(t, names)
 	})
 }
 
@@ -234,6 +238,27 @@ func TestInputIsKeptAlthoughItsRelayCrashesAfterTheJob(t *testing.T) {
 		relay.Kill()
 		require.NoError(t, c.kept.checkOneCopy(t, ack))
 	})
+}
+
+// The seat's probes starve the surviving worker's pull in about one run of six, so the test stops at the first loss.
+func TestInputIsKeptOverASlowLinkAlthoughItsRelayCrashesAfterTheJob(t *testing.T) {
+	const maxRunCount = 300
+	var violation error
+	for run := 0; run < maxRunCount && violation == nil; run++ {
+		t.Run(fmt.Sprint(run), func(t *testing.T) { // This level waits for its parallel subtest.
+			workertest.RunSubtestInFakeTime(t, "crash", func(t *testing.T) {
+				c := startSiteCluster(t)
+				for _, w := range c.ownWorkers {
+					w.Network.LimitReadRate(20_000)
+				}
+				_, ack := c.runDirectJob()
+				c.ownWorkers[ack.Relay.Worker.Index].Kill()
+				time.Sleep(20 * time.Second)
+				violation = c.kept.checkOneCopy(t, ack)
+			})
+		})
+	}
+	knownbug.ExpectFailure(t, "K10", violation)
 }
 
 func TestNoWorkerPullsAnInputThatACrashedRelayHasReported(t *testing.T) {
