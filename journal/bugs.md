@@ -55,8 +55,12 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N34-7 | [Calibration dates with a month's name and probe locations reject a log](bug-n34-7-calibration-dates-and-probe-locations.md) | partly fixed |
 | N34-9 | [Unused channels and padded start times reject a log](bug-n34-9-unused-channel-layouts.md) | partly fixed |
 | N35-2 | [A new reader waits for every copy of the epoch proofs (also N35-3)](bug-n35-2-reader-waits-for-whole-poll.md) | partly fixed |
+| N36-7 | [A stalled sync of an archive seemed to delay a seat's exit](bug-n36-7-stalled-archive-sync-at-exit.md) | within the promises; the code is unchanged |
 | N37-1 | [A second lagging seat shortened the wait for the paused honest seats](bug-n37-1-lagging-peer-shortens-wait.md) | partly fixed |
 | N37-4 | [A backlog of small inputs made accepted jobs fail on a slow link](bug-n37-4-small-backlog-on-a-slow-link.md) | partly fixed |
+| N39-1 | [A disconnected channel's readings were certified](bug-n39-1-disconnected-channel-certified.md) | partly fixed |
+| N40-1 | [Restarts beside two seats that drop packets delay an outcome past 30 s](bug-n40-1-restarts-beside-dropping-seats.md) | partly fixed |
+| N40-3 | [A poll stopped redialing before a quorum had answered](bug-n40-3-redials-end-before-a-quorum.md) | partly fixed |
 | O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | partly fixed |
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
 | T3 | [The scheduler's tests had weaker limits with equal shares](bug-t3-limits-with-equal-shares.md) | partly fixed |
@@ -317,13 +321,19 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N36-3 | [Exports omitted removed records, and exited with 0](bug-n36-3-exports-omit-removed-records.md) | fixed |
 | N36-4 | [An altered segment in a shared archive hid the valid copy beside it](bug-n36-4-altered-copy-hides-valid-one.md) | fixed |
 | N36-5 | [A kernel's name and version could come to mean other files](bug-n36-5-kernel-version-with-other-files.md) | fixed |
+| N36-6 | [An archived job ran twice after a forward step of the seats' clocks](bug-n36-6-clock-step-raises-pruned-age.md) | fixed |
 | N37-2 | [On a distant or slow link, the first job after an added kernel version ran the old one](bug-n37-2-first-job-runs-old-kernel-version.md) | fixed |
 | N37-2 | [`outbox retry` signed a retired kernel version again](bug-n37-2-retry-of-retired-version.md) | fixed |
 | N37-3 | [Calls of `Submit` with a user's kernel were reordered](bug-n37-3-user-kernel-submit-order.md) | fixed |
+| N37-5 | [A revoked key's download continued](bug-n37-5-download-outlives-revocation.md) | fixed |
+| N37-6 | [A search that skipped over 4,000 pruned jobs was no answer](bug-n37-6-search-of-many-pruned-jobs.md) | fixed |
+| N37-7 | [A long `FindJobs` response was cut off after 60 s](bug-n37-7-long-list-on-a-slow-link.md) | fixed |
 | N38-1 | [Kernels that shared one owner's worker failed accepted jobs](bug-n38-1-kernels-share-one-worker.md) | fixed |
 | N38-2 | [A seat with an empty ledger served a restored forgery that it had refuted](bug-n38-2-empty-ledger-serves-refuted-forgery.md) | fixed |
 | N38-3 | [A seat's crash forgot the pending ends that a worker had not pulled yet](bug-n38-3-seat-crash-drops-sent-ends.md) | fixed |
 | N38-4 | [The upgrade's steps submitted the amendment with the old binary](bug-n38-4-upgrade-submits-with-old-binary.md) | fixed |
+| N39-2 | [Offsets of the cargo's temperature were ignored](bug-n39-2-cargo-offsets-ignored.md) | fixed |
+| N39-3 | [Site names, settings and true excursions were rejected](bug-n39-3-ordinary-rows-rejected.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |
@@ -421,6 +431,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | The ledger takes equal checkpoints of an unknown epoch for a conflict | No loss on real processes with all peers pruned. It leaves a warning and a `.corrupt` file. |
 | With five seats up and one far away, nothing is acked | That is the stall rule, which refuses what it may not finish in 30 s. Lab runs of 200 jobs with one seat's writes delayed by 200, 400, 600 and 1,000 ms had 0, 21, 181 and 291 refusals, and no failure. The refusal blamed missing seats, and now names slow ones too. |
 | `/readyz` stays 200 after the third owner with workers has lost its seat | For 3.2 s, in which jobs really are accepted, and then fail explicitly. |
+| A search beside partly restored seats omits jobs | It says so and exits with 6. Under retired keys a job needs three seats, and only two had restored it. |
 | Jobs end as `input_unavailable` under faults | In 13,104 jobs, only while their device was gone or cut off from all workers. |
 
 ## Open leads
