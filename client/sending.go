@@ -19,7 +19,7 @@ const (
 	// backlog would spend most of its time in round trips. Each further ack widens it by one.
 	maxWindow   = 1024
 	probeWindow = 16
-	// minDirectoryWindow replaces minSendWindow for a directory with at least minBusyBacklog unacked requests.
+	// minDirectoryWindow is the lowest value that replaces minSendWindow for a directory with at least minBusyBacklog unacked requests.
 	minDirectoryWindow = 4
 
 	// A refused device waits for the retry-after, within these bounds.
@@ -124,7 +124,12 @@ func (d *Device) getWindow() int {
 	if d.directory == nil || len(d.unacked) < minBusyBacklog {
 		return d.window
 	}
-	return min(d.window, minDirectoryWindow+int(d.getSendWindow().ackCount))
+	// A handshake has about the bytes of a job's proofs, so the link carries at least one job in each measured round trip.
+	minWindow := minDirectoryWindow
+	if roundTrip := d.shard.client.roundTrip.get(); roundTrip > 0 {
+		minWindow = max(minWindow, int(targetAckDelay/roundTrip))
+	}
+	return min(d.window, minWindow+int(d.getSendWindow().ackCount))
 }
 
 // getNextRequest returns the job that the device would send in its turn, or nil.

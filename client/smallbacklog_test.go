@@ -12,6 +12,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/knownbug"
+	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -48,6 +49,36 @@ func TestSmallBacklogOfADirectoryDoesNotFailOnASlowLink(t *testing.T) {
 		device, err := f.newClientOnSlowLink(time.Second).OpenDevice(t.Context(), directory)
 		require.NoError(t, err)
 		require.NoError(t, f.runSmallBacklog(device))
+	})
+}
+
+// resumeBesideSlowLog returns an error unless a directory's 200 jobs enter a log that commits once a second within 10 s.
+func (f *fixture) resumeBesideSlowLog(roundTrip time.Duration) error {
+	directory := f.createDirectory()
+	f.queueOffline(directory, 200, 100)
+	f.applyScenario(seatScenario{link: deviceapitest.Link{Delay: roundTrip / 2}}, 0, 1, 2, 3, 4, 5, 6)
+	f.Log.SetStalled(true)
+	_, device := f.openProcess(directory)
+	handles := f.resumeJobs(device, 200)
+	for range 10 {
+		time.Sleep(time.Second)
+		f.Log.SetStalled(false)
+		time.Sleep(15 * time.Millisecond)
+		f.Log.SetStalled(true)
+	}
+	if sequence, _ := f.Log.GetDeviceHead(handles[0].GetJobID().Device); sequence < 200 {
+		return fmt.Errorf("10 checkpoints hold only %d of 200 requests", sequence)
+	}
+	return nil
+}
+
+func TestBacklogOfANearbyDirectoryFillsTheCheckpointsOfASlowLog(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) { require.NoError(t, f.resumeBesideSlowLog(20*time.Millisecond)) })
+}
+
+func TestBacklogOfADistantDirectoryFillsTheCheckpointsOfASlowLog(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		knownbug.ExpectFailure(t, "N41-4", f.resumeBesideSlowLog(150*time.Millisecond))
 	})
 }
 

@@ -18,9 +18,9 @@ Found by a model that wrote none of the code. Of 192 small jobs that were resume
 A window of 8 for all devices failed `TestFastUplinkHoldsNoRequestBack` for a gateway, whose devices share it. A window of 4 for every directory failed
 `TestProcessesOnAFastUplinkDoNotTakeTurns`. Both were undone.
 
-**Fix.** A directory with 32 or more unacked requests has 4 in flight, plus the recent acks. On real processes all 192 jobs were certified, in 38 s and 67 s at
+**Fix.** A directory with 32 or more unacked requests has 4 in flight, or more at short round trips, plus the recent acks. On real processes all 192 jobs were certified, in 38 s and 67 s at
 round trips of 50 and 300 ms (one run each). `TestSmallBacklogOfADirectoryDoesNotFailOnASlowLink` shows it.
 
 **Open.** An outbox in memory still starts from 128. `TestSmallBacklogInMemoryDoesNotFailOnASlowLink` is expected to fail.
 
-**Cost.** A directory's backlog takes up to five more round trips to reach its former window.
+**Cost.** A directory's backlog takes up to five more round trips to reach its former window. While acks take over 0.5 s, a distant one stays far below that (N41-4).
