@@ -113,8 +113,19 @@ func newOutboxRetryCommand() *cobra.Command {
 	return command
 }
 
+// fetchKernelVersions polls for amendments once if one of jobs has a user's kernel, whose version may have a replacement.
+func fetchKernelVersions(ctx context.Context, s *deviceSession, jobs []client.StoredJob) {
+	for _, job := range jobs {
+		if job.Request != nil && findNewestKernel(s.GetManifest(), job.Request.Kernel).IsUserKernel() {
+			s.FetchKernel(ctx, client.Job{Kernel: job.Request.Kernel})
+			return
+		}
+	}
+}
+
 func retryJobs(ctx context.Context, s *deviceSession, failed []client.StoredJob) error {
 	var skipped error
+	fetchKernelVersions(ctx, s, failed)
 	handles, err := s.device.Resume(ctx, s.observer)
 	for index := 0; index < len(failed) && err == nil; index++ {
 		var handle *client.Handle

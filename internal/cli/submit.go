@@ -109,12 +109,25 @@ func (o *submitOptions) readJobInput(ctx context.Context, out *console, s *sessi
 			return nil, err
 		}
 		o.minUncheckedBytes = len(job.Input) + 1
+		if newest := findNewestKernel(s.GetManifest(), job.Kernel); newest != nil {
+			o.minUncheckedBytes = max(o.minUncheckedBytes, int(newest.MaxInputBytes)+1)
+		}
 	}
 	// With --job-id, an earlier epoch's limit may apply.
 	if maxBytes := getMaxInputBytes(s.GetManifest()); int64(len(job.Input)) > maxBytes && o.jobID == "" {
 		return nil, newSizeLimitError(path, maxBytes)
 	}
 	return job.Input, nil
+}
+
+// findNewestKernel returns the highest version of the kernel with name, or nil.
+func findNewestKernel(m *manifest.Manifest, name string) (newest *manifest.Kernel) {
+	for index := range m.Kernels {
+		if candidate := &m.Kernels[index]; candidate.Name == name && (newest == nil || candidate.Version > newest.Version) {
+			newest = candidate
+		}
+	}
+	return newest
 }
 
 // findOpenJobName returns the name of the job in the outbox that has the command's job ID and content, or "".

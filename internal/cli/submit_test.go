@@ -20,6 +20,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/internal/testnetwork"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -145,4 +146,55 @@ func TestJobIDFinishesAJobThatIsThenRenumbered(t *testing.T) {
 func TestJobThatMayHaveRunHasTheExitCodeOfAnInconclusiveRead(t *testing.T) {
 	_, err := describeSubmitError(testconsortium.New().Manifest, errors.Join(client.ErrInconclusive, client.ErrArchived))
 	requireExitCode(t, exitRefused, err)
+}
+
+// addWordCountKernel returns a manifest whose epochs each add one version of the user's kernel word-count.
+func addWordCountKernel(versionCount uint16) *manifest.Manifest {
+	current := testconsortium.New()
+	for version := uint16(1); version <= versionCount; version++ {
+		entry := &record.LedgerEntry{SignedCheckpoint: record.SignedCheckpoint{Checkpoint: record.Checkpoint{Height: uint64(version) << 20}}}
+		current, _ = current.Enact(entry, func(d *manifest.Definition) {
+			added := d.Kernels[0]
+			added.Name, added.Version, added.Digest, added.MemoryMiB, added.Vectors = "word-count", version, record.Digest{byte(version)}, 64, []record.Digest{{1}}
+			d.Kernels = append(d.Kernels, added)
+		})
+	}
+	return current.Manifest
+}
+
+// replaceClient gives the session, but not its device, a client of m.
+func (s *deviceSession) replaceClient(consortium *deviceapitest.Consortium, m *manifest.Manifest) (closeClient func()) {
+	s.session = &session{client.New(m, client.Options{Dialer: consortium.Network}), m, s.identity}
+	return s.Close
+}
+
+func TestBatchWaitsForKernelVersionsOnce(t *testing.T) {
+	runWithDeviceSession(t, func(t *testing.T, consortium *deviceapitest.Consortium, s *deviceSession) {
+		for _, seat := range consortium.Seats {
+			consortium.Network.SetLink(seat.Address, deviceapitest.Link{Paused: true})
+		}
+		defer s.replaceClient(consortium, addWordCountKernel(1))()
+		paths := make([]string, 12)
+		for index := range paths {
+			paths[index] = filepath.Join(t.TempDir(), "input")
+			require.NoError(t, os.WriteFile(paths[index], make([]byte, 1+index), 0o600))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		startedAt := time.Now()
+		require.NoError(t, (&submitOptions{job: client.Job{Kernel: "word-count"}}).checkBatch(ctx, s.out, s.session, paths))
+		require.LessOrEqual(t, time.Since(startedAt), time.Second)
+	})
+}
+
+func TestRetryFetchesKernelVersions(t *testing.T) {
+	runWithDeviceSession(t, func(t *testing.T, consortium *deviceapitest.Consortium, s *deviceSession) {
+		for _, seat := range consortium.Seats {
+			seat.SetFaults(deviceapitest.Faults{EpochProofs: addWordCountKernel(2)})
+		}
+		defer s.replaceClient(consortium, addWordCountKernel(1))()
+		err := retryJobs(t.Context(), s, []client.StoredJob{{Name: "missing", Request: &record.Request{Kernel: "word-count"}}})
+		require.ErrorIs(t, err, client.ErrNotFound)
+		require.EqualValues(t, 2, s.GetManifest().Epoch)
+	})
 }
