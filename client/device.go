@@ -151,9 +151,12 @@ func (d *Device) Submit(ctx context.Context, job Job) (*Handle, error) {
 }
 
 // startInOrder is FetchAmendments and Start. Calls that share a wait for amendments start their jobs in the order in which they began.
-// A job that the known manifest does not allow may wait until ctx ends, and so delays no other.
+// A job that the known manifest does not allow may wait until ctx ends, and so delays no other. Any other job waits
+// for at most half of the time that ctx has left.
 func (d *Device) startInOrder(ctx context.Context, job Job) (*Handle, error) {
 	c := d.shard.client
+	wait, endWait := withHalfTimeout(ctx)
+	defer endWait()
 	var previous *chan struct{}
 	if selected, err := job.selectKernel(c.GetManifest()); err == nil && !job.exceedsLimits(selected) {
 		started := make(chan struct{})
@@ -166,7 +169,7 @@ func (d *Device) startInOrder(ctx context.Context, job Job) (*Handle, error) {
 	if previous != nil {
 		select {
 		case <-*previous:
-		case <-ctx.Done():
+		case <-wait.Done():
 		}
 	}
 	return d.Start(job)
@@ -273,6 +276,8 @@ func (d *Device) storeInput(stored *outbox, h *Handle) error {
 	if h.isStored, err = o.claimEntry(h.localID, true); !h.isStored {
 		return cmp.Or(err, o.describeMissingJob(h.localID))
 	} else if h.retried {
+		// The failed run has the same content, so a search for an earlier run must skip it.
+		o.writeUnsyncedFile(formatJobPath(o.path, h.localID, searchedExtension), &searchedRange{1, h.request.JobID.Sequence})
 		return o.restoreInput(h.localID)
 	}
 	err = replaceFile(o.files, formatJobPath(o.path, h.localID, inputExtension), h.input)

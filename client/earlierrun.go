@@ -38,7 +38,7 @@ type loggedJob struct {
 
 // earlierRun is the result of a search.
 type earlierRun struct {
-	// request is nil unless the job is in the log.
+	// request is nil unless the job, or one of its successors, is in the log.
 	request *record.Request
 	// uncertainty, unless it is nil, is why the job may be there although the search has not found it.
 	uncertainty error
@@ -64,6 +64,11 @@ type runSearch struct {
 	stored      *outbox
 	entry       outboxEntry
 	searched    searchedRange
+	// successors continue entry. A copy may have run them although entry ended there without a run.
+	successors  []outboxEntry
+	clockOffset time.Duration
+	// lastSeat is nil, or the seat that sent the latest proof. The next read asks it first.
+	lastSeat atomic.Pointer[record.Owner]
 	// err is that of the first failed read. All jobs count as archived after it.
 	err error
 }
@@ -73,7 +78,7 @@ func hasSameContent(first, second record.Request) bool {
 	return first == second
 }
 
-// findEarlierRun searches for the first job that a rebase of cause.request would renumber. Its successors cannot have run unless it has.
+// findEarlierRun searches for the first job that a rebase of cause.request would renumber, and for its successors.
 func (d *Device) findEarlierRun(cause *rebaseCause, newest head, heads []statedHead) (earlierRun, error) {
 	search, err := d.newRunSearch(cause.request, newest)
 	if search == nil {
@@ -86,16 +91,20 @@ func (d *Device) findEarlierRun(cause *rebaseCause, newest head, heads []statedH
 	d.shard.mutex.Unlock()
 	queuedAtMs := search.entry.getQueuedAtMs()
 	queuedAt, clockOffset := time.UnixMilli(int64(queuedAtMs)), computeClockOffset(heads)
+	search.clockOffset = clockOffset
 	var result earlierRun
 	if clockOffset > logTimeMargin { // The device's clock may have been correct when the job was queued.
 		result = search.searchSince(queuedAt, maxUncorrectedJobs)
 	}
-	if result.request == nil {
+	if result.request == nil || !hasSameContent(*result.request, *search.entry.request) {
 		result = search.searchSince(queuedAt.Add(clockOffset), maxSearchedJobs)
 	}
 	isOnlyOwnID := search.first == search.last && search.last == cause.request.JobID.Sequence // The head's digest decides.
 	if errors.Is(result.uncertainty, ErrArchived) && (isOnlyOwnID || !cause.hasWaited || !hasPrunedSince(heads, queuedAtMs)) {
 		result.uncertainty = nil
+	}
+	if result.uncertainty != nil {
+		result.request = nil // It is that of a successor, which gets a rebase of its own.
 	}
 	return result, search.err
 }
@@ -111,6 +120,7 @@ func (d *Device) newRunSearch(request *record.Request, newest head) (search *run
 		chain := (&outbox{entries: slices.Clone(stored.entries)}).removeChain(d.shard.client.manifest.ID(), index)
 		if index = slices.IndexFunc(chain, func(entry outboxEntry) bool { return !d.isDroppedIfVoid(entry) }); index >= 0 {
 			search = &runSearch{device: d, first: first, last: newest.sequence, stored: stored, entry: chain[index]}
+			search.successors = slices.DeleteFunc(chain[index+1:], func(entry outboxEntry) bool { return entry.pinned })
 			_, _ = d.directory.loadFile(search.getSearchedPath(), &search.searched) // Without the file, the search starts again.
 		}
 		return nil
@@ -139,9 +149,12 @@ func (s *runSearch) searchSince(queuedAt time.Time, maxJobCount uint64) (result 
 	for sequence := start; sequence <= end; sequence++ {
 		if s.searched.contains(sequence) {
 			continue
-		} else if logged := s.getJob(sequence).request; s.isMatch(logged) {
-			return earlierRun{request: logged}
-		} else if logged == nil {
+		} else if job := s.getJob(sequence); s.isMatch(job) {
+			if result.request = job.request; hasSameContent(*job.request, *s.entry.request) {
+				result.uncertainty = nil
+			}
+			return result
+		} else if job.request == nil {
 			result.uncertainty = errMayHaveRun
 		}
 	}
@@ -160,9 +173,13 @@ func (s *runSearch) findFirstSince(since time.Time) uint64 {
 	return s.first + uint64(sort.Search(int(s.last-s.first), func(index int) bool { return !isEarlier(s.first + uint64(index)) }))
 }
 
-// isMatch excludes the request of another open job with the same content. logged may be nil.
-func (s *runSearch) isMatch(logged *record.Request) bool {
-	return logged != nil && hasSameContent(*logged, *s.entry.request) && s.stored.findRequest(logged) < 0
+// isMatch reports whether job is a run of s.entry or of a successor. It excludes the request of another open job with the same content.
+func (s *runSearch) isMatch(job loggedJob) bool {
+	isRunOfSuccessor := func(entry outboxEntry) bool {
+		return hasSameContent(*job.request, *entry.request) && job.loggedAt.Sub(time.UnixMilli(int64(entry.getQueuedAtMs()))) >= s.clockOffset-logTimeMargin
+	}
+	return job.request != nil && (hasSameContent(*job.request, *s.entry.request) || slices.ContainsFunc(s.successors, isRunOfSuccessor)) &&
+		s.stored.findRequest(job.request) < 0
 }
 
 func (s *runSearch) hasOpenContent(logged *record.Request) bool {
@@ -171,7 +188,7 @@ func (s *runSearch) hasOpenContent(logged *record.Request) bool {
 
 func (s *runSearch) getJob(sequence uint64) (job loggedJob) {
 	if s.err == nil {
-		job, s.err = s.device.fetchLoggedJob(sequence, silenceTimeout)
+		job, s.err = s.fetchLoggedJob(sequence, silenceTimeout)
 	}
 	return job
 }
@@ -180,18 +197,26 @@ func (s *runSearch) getJob(sequence uint64) (job loggedJob) {
 func (s *runSearch) prefetchJobs(start, end uint64) {
 	var reads sync.WaitGroup
 	var isDone atomic.Bool
+	var readCount atomic.Int32
 	c, searched := s.device.shard.client, searchedRange{start, start - 1}
 	for sequence := start; sequence <= end && s.err == nil && !isDone.Load(); sequence++ {
-		if job, isCached := s.device.getCachedJob(sequence); s.isMatch(job.request) {
+		if s.searched.contains(sequence) {
+			continue
+		} else if job, isCached := s.device.getCachedJob(sequence); s.isMatch(job) {
 			break
-		} else if isCached || s.searched.contains(sequence) {
+		} else if isCached {
 			continue
 		}
 		releaseSlot := c.acquireHeadPollSlot(c.ctx)
 		s.storeProgress(&searched)
+		hedgeDelay := prefetchHedgeDelay
+		if readCount.Add(1) <= 2 { // These fill no link. With one slot, a slow read overlaps the next.
+			hedgeDelay = silenceTimeout
+		}
 		reads.Go(func() {
-			job, err := s.device.fetchLoggedJob(sequence, prefetchHedgeDelay)
-			isDone.CompareAndSwap(false, err != nil || s.isMatch(job.request))
+			job, err := s.fetchLoggedJob(sequence, hedgeDelay)
+			isDone.CompareAndSwap(false, err != nil || s.isMatch(job))
+			readCount.Add(-1)
 			releaseSlot(err == nil)
 		})
 	}
@@ -201,7 +226,7 @@ func (s *runSearch) prefetchJobs(start, end uint64) {
 // storeProgress extends searched over the jobs that have arrived, and stores it if that is beyond s.searched.
 func (s *runSearch) storeProgress(searched *searchedRange) {
 	for ; ; searched.last++ {
-		if job, _ := s.device.getCachedJob(searched.last + 1); !s.searched.contains(searched.last+1) && (job.request == nil || s.isMatch(job.request)) {
+		if job, _ := s.device.getCachedJob(searched.last + 1); !s.searched.contains(searched.last+1) && (job.request == nil || s.isMatch(job)) {
 			break
 		}
 	}
@@ -223,15 +248,15 @@ func (d *Device) getCachedJob(sequence uint64) (job loggedJob, isCached bool) {
 }
 
 // fetchLoggedJob reads a sequence that is at or below the device's head.
-func (d *Device) fetchLoggedJob(sequence uint64, extraHedgeDelay time.Duration) (loggedJob, error) {
+func (s *runSearch) fetchLoggedJob(sequence uint64, extraHedgeDelay time.Duration) (loggedJob, error) {
+	d := s.device
 	job, isCached := d.getCachedJob(sequence)
 	if isCached {
 		return job, nil
 	}
-	c := d.shard.client
-	ctx, cancel := context.WithTimeout(c.ctx, maxReadTimeout)
+	ctx, cancel := context.WithTimeout(d.shard.client.ctx, maxReadTimeout)
 	defer cancel()
-	ack, err := c.fetchAck(ctx, d.identity, record.JobID{Device: d.id, Sequence: sequence}, extraHedgeDelay)
+	ack, err := s.fetchAck(ctx, sequence, extraHedgeDelay)
 	if err != nil {
 		return job, err
 	} else if ack != nil {
@@ -248,10 +273,15 @@ func (d *Device) fetchLoggedJob(sequence uint64, extraHedgeDelay time.Duration) 
 
 // fetchAck returns the ack of a logged job, or nil if that is archived. Like Handle.isArchived, it accepts that
 // some seats of the quorum have lost their disks instead.
-func (c *Client) fetchAck(ctx context.Context, identity Identity, id record.JobID, extraHedgeDelay time.Duration) (*record.Ack, error) {
-	question, err := c.newJobPoll(identity, id, ReadOptions{})
+func (s *runSearch) fetchAck(ctx context.Context, sequence uint64, extraHedgeDelay time.Duration) (*record.Ack, error) {
+	c := s.device.shard.client
+	question, err := c.newJobPoll(s.device.identity, record.JobID{Device: s.device.id, Sequence: sequence}, ReadOptions{})
 	if err != nil {
 		return nil, err
+	}
+	if seat := s.lastSeat.Load(); seat != nil {
+		index := slices.Index(question.seats, *seat)
+		question.seats[0], question.seats[index] = *seat, question.seats[0]
 	}
 	question.extraHedgeDelay = extraHedgeDelay
 	isArchived := false
@@ -265,8 +295,9 @@ func (c *Client) fetchAck(ctx context.Context, identity Identity, id record.JobI
 		}
 		return question.assessErrors(replies, false)
 	})
-	if states := listValues(replies); len(states) > 0 {
-		return states[0].Ack, nil
+	if index := slices.IndexFunc(replies, func(current reply[*JobState]) bool { return current.err == nil }); index >= 0 {
+		s.lastSeat.Store(new(replies[index].seat))
+		return replies[index].value.Ack, nil
 	} else if err != nil || isArchived {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package client_test
 import (
 	"encoding/binary"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -231,5 +232,77 @@ func TestArchivedJobDoesNotRunAgainAfterARollbackOfTheClock(t *testing.T) {
 			violation = fmt.Errorf("the job of sequence 1 ran again as sequence %d", result.JobID.Sequence)
 		}
 		knownbug.ExpectFailure(t, "K14", violation)
+	})
+}
+
+func TestSearchLeavesASeatThatDelaysItsReads(t *testing.T) {
+	for _, delay := range []time.Duration{4 * time.Second, time.Minute} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			runWithFixture(t, func(_ *testing.T, f *fixture) {
+				directory := f.createDirectory()
+				jobs := f.queueOffline(directory, 1, 1000)
+				f.runGatewayJobs(directory, 200)
+				f.applyScenario(seatScenario{faults: faults{LookupDelay: 10 * time.Millisecond}}, 0, 1, 2, 3, 4, 5, 6)
+				_, device := f.openProcess(directory)
+				handle := f.resumeJobs(device, 1)[0]
+				for f.JobReadCount.Load() < 12 {
+					time.Sleep(time.Millisecond)
+				}
+				f.applyScenario(seatScenario{faults: faults{LookupDelay: delay}}, cameraPrincipal.Owner)
+				result, err := handle.Collect(f.newContext(30 * time.Second))
+				f.requireCertified(jobs[0], result, err)
+				time.Sleep(2 * delay) // The seat's lookups end.
+			})
+		})
+	}
+}
+
+func TestRetryOnALostStateDoesNotAdoptItsFailedRun(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		directory, job := f.createDirectory(), f.newJob()
+		process, device := f.openProcess(directory)
+		f.runJob(device, f.newJob())
+		name := f.failJob(device, job)
+		process.Close()
+		require.NoError(t, os.Remove(listOutboxFiles(t, directory, "state")[0]))
+		f.setAllDown(true)
+		process, device = f.openProcess(directory)
+		_, err := device.Retry(name, nil)
+		require.NoError(t, err)
+		process.Close()
+		f.setAllDown(false)
+		f.requireResumedSequences(directory, []client.Job{job}, 3)
+	})
+}
+
+func TestJobIsAdoptedAlthoughTheCopySkippedItsPredecessor(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory := f.createOldDirectory(1)
+		f.Log.Prune()
+		f.runGatewayJobs(directory, 3)
+		time.Sleep(time.Minute)
+		jobs := f.queueOffline(directory, 3, 1000)
+		process, device := f.openProcess(f.copyDirectory(directory))
+		handles := f.resumeJobs(device, len(jobs))
+		_, err := handles[0].Collect(f.newContext(time.Minute))
+		require.ErrorIs(t, err, client.ErrInconclusive)
+		f.collectJob(handles[1], jobs[1])
+		f.collectJob(handles[2], jobs[2])
+		process.Close()
+		f.requireResumedSequences(directory, jobs, 7, 5, 6)
+		f.requireCameraHead(7)
+	})
+}
+
+// A state without queue times, like a converted one of version 1, has only the capture times.
+func TestJobWithoutAQueueTimeRunsAlthoughItsCaptureTimePrecedesManyJobs(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory, job := f.createOldDirectory(1030), f.newJob()
+		job.CaptureTime = time.Now().Add(-time.Hour)
+		f.startOfflineJobs(directory, job)
+		_, device := f.openProcess(directory)
+		require.NoError(t, device.RewriteFile(listOutboxFiles(t, directory, "state")[0], func(content []byte) []byte { return content[:len(content)-8] }))
+		_, err := f.resumeJobs(device, 1)[0].Collect(f.newContext(time.Minute))
+		knownbug.ExpectFailure(t, "N41-5", err)
 	})
 }

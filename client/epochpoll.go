@@ -162,11 +162,16 @@ func (c *Client) FetchAmendments(ctx context.Context, job Job) error {
 	} else if job.KernelVersion != 0 || !selected.IsUserKernel() {
 		return nil
 	}
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
-		defer cancel()
-	}
+	ctx, cancel := withHalfTimeout(ctx)
+	defer cancel()
 	c.fetchKernelVersions(ctx)
 	return nil
+}
+
+// withHalfTimeout returns a context that ends after half of the time that ctx has left.
+func withHalfTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return context.WithTimeout(ctx, time.Until(deadline)/2)
+	}
+	return context.WithCancel(ctx)
 }

@@ -192,14 +192,16 @@ func (o *outbox) removeChain(id record.ConsortiumID, index int) []outboxEntry {
 	return removed
 }
 
-// adoptRequest gives the first remaining entry of the chain at index the request logged, and renumbers the others so that they
-// follow it. It drops those for which isDropped is true, and does nothing if that entry has other content.
+// adoptRequest gives the request logged to the first entry with its content in the chain at index, and renumbers the others so that they
+// follow it. It drops those for which isDropped is true, and does nothing if no remaining entry has that content.
 func (o *outbox) adoptRequest(id record.ConsortiumID, index int, logged *record.Request, isDropped func(outboxEntry) bool) {
 	others := outbox{entries: slices.Clone(o.entries)}
 	moved := slices.DeleteFunc(others.removeChain(id, index), isDropped)
-	if len(moved) == 0 || !hasSameContent(*moved[0].request, *logged) {
+	matchIndex := slices.IndexFunc(moved, func(entry outboxEntry) bool { return hasSameContent(*entry.request, *logged) })
+	if matchIndex < 0 {
 		return
 	}
+	moved = slices.Concat(moved[matchIndex:matchIndex+1], moved[:matchIndex], moved[matchIndex+1:])
 	tip := head{logged.JobID.Sequence - 1, logged.PreviousDigest}
 	for movedIndex := range moved {
 		moved[movedIndex].request, moved[movedIndex].isLogged = tip.continueChain(id, *moved[movedIndex].request), movedIndex == 0

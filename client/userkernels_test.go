@@ -81,3 +81,20 @@ func TestRetryReplacesOnlyARetiredKernelVersion(t *testing.T) {
 		})
 	}
 }
+
+func TestSubmitWaitsForAnEarlierCallForHalfOfItsTimeout(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		amended := amendManifest(addUserKernel(1))
+		f.applyScenario(seatScenario{faults: faults{EpochProofs: amended}, link: deviceapitest.Link{Delay: 150 * time.Millisecond}}, 0, 1, 2, 3, 4, 5, 6)
+		device, userJob := f.newDevice(f.newClientOf(amended, f.Network), 0, "camera"), f.newUserKernelJob()
+		f.runJob(device, f.newJob())
+		time.Sleep(2 * time.Second)
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		calls.Go(func() { _, _ = device.Submit(f.newContext(time.Minute), userJob) })
+		time.Sleep(50 * time.Millisecond)
+		job, calledAt := f.newJob(), time.Now()
+		handle, _ := device.Submit(f.newContext(time.Second), job) // The fixture's acks are of epoch 0, so five seats must confirm them.
+		require.LessOrEqual(t, int64(f.collectJob(handle, job).Certificate.Request.CaptureTimeMs)-calledAt.UnixMilli(), int64(500))
+	})
+}
