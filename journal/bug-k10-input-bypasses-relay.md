@@ -20,8 +20,8 @@ Inputs kept, on real processes, in one run each. All rows but the last were meas
 | Both workers are killed during a throttled pull after three jobs, and one returns | 2 | 3 |
 
 **The time limit.** Replicas first held every such input for 60 s, although only one of them sends it. That failed a check in three fault scenarios, which expects no input memory 35 s after the last outcome.
-Now only a transfer in progress holds an input beyond 30 s, and the three pass. Nine simulated backlogs of 20 to 50 s on a slow link keep all their inputs, as before.
-Also halving the time for which a transfer may wait behind others was built and undone: the extra transfers lost 4 of those 54 inputs.
+Now a replica holds an input beyond 30 s only while that owner's workers pull from it, and the three pass. Holding it only during its own transfer [lost backlogs](bug-n39-4-paused-relay-loses-backlog.md).
+Also halving the time for which a transfer may wait behind others was built and undone: the extra transfers lost 4 of 54 inputs in nine simulated backlogs.
 Freeing the other replicas' copies after a pull was only reasoned. It needs a new message, and the limit would still have to cover an owner whose workers stay down.
 
 **What remains.** An input is lost if no worker of its owner starts to pull it within 30 s (`TestInputIsKeptAlthoughAllOwnWorkersAreDownForAMinute`, expected to fail). Only rivals' memory has it then, so any longer time is another bound. The device would have to keep the input until a worker confirms it, which is a new protocol and is not built.
@@ -32,7 +32,7 @@ Two fixes were only reasoned. Replicas could list the inputs that they hold, but
 The seat could store each end that its relay has not confirmed, which would add synced writes to plain use.
 `not_received_total` also counts an input that a relay wrote just before it crashed.
 
-**Tests.** `TestTransfersDoNotCompeteForTheSlowLinkOfARelay`, `TestInputIsKeptAlthoughItsSenderFailsLate`, `TestOnlyATransferHoldsAnInputBeyond30Seconds` and `TestIdleRetainedInputsAreBoundedAndDelayNoDrain` in `internal/worker`. `TestInputIsKeptAlthoughItsRelayWasDown`, `TestInputIsKeptAlthoughItsSeatWasDown`, `TestInputIsKeptAlthoughItsRelayCrashesAfterTheJob`, `TestNoWorkerPullsAnInputThatACrashedRelayHasReported`, `TestRelayPullsNoInputThatItKeptBeforeTheReplay` and `TestJobThatEndsWithoutItsRelayIsCounted` in `internal/seat/dispatch`.
+**Tests.** `TestTransfersDoNotCompeteForTheSlowLinkOfARelay`, `TestInputIsKeptAlthoughItsSenderFailsLate` and `TestIdleRetainedInputsAreBoundedAndDelayNoDrain` in `internal/worker`. `TestInputIsKeptAlthoughItsRelayWasDown`, `TestInputIsKeptAlthoughItsSeatWasDown`, `TestInputIsKeptAlthoughItsRelayCrashesAfterTheJob`, `TestNoWorkerPullsAnInputThatACrashedRelayHasReported`, `TestRelayPullsNoInputThatItKeptBeforeTheReplay` and `TestJobThatEndsWithoutItsRelayIsCounted` in `internal/seat/dispatch`.
 
 **Cost.** One more transfer for such a job, also over links that are so full that the seat named no relay. Replicas hold such inputs in up to a quarter of their input memory, which jobs can take back. A drain waits for transfers in progress. A seat looks up the relay of each ended task that concerns its owner.
-An outage of 30 to 60 s loses inputs that the longer limit kept, and so does a sender that fails after 30 s. A relay that loses its link just after a pull can cause a second copy.
+An outage of 30 to 60 s loses inputs that the longer limit kept, and so does a sender that fails after 30 s, if the other replicas have had no pull for 20 s. A relay that loses its link just after a pull can cause a second copy.

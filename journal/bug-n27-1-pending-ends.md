@@ -17,6 +17,6 @@ whenever a worker stops would send each worker its recent tasks again during a f
 **Tests.** In `internal/seat/dispatch`: `TestInputIsKeptAlthoughAllSeatsRestartBeforeAWorkerReturns`, `TestInputIsKeptAlthoughTheReturningWorkerCrashesDuringItsPull`,
 `TestReplicaServesAnEndedJobOnlyToWorkersOfItsOwner` and `TestDamagedPendingEndFileIsDiscarded`.
 
-**Cost.** A new protocol, `tallyport-fleet/1`, which a worker dials only after such a pull, at most twice a second for each owner. That pull starts 2 s late, and a revoked worker can pull its owner's inputs for up to 30 s more.
+**Cost.** A new protocol, `tallyport-fleet/1`, which a worker dials only after such a pull, at most twice a second for each owner. That pull starts 2 s late, and a revoked worker can pull its owner's inputs for up to 60 s more.
 A new temporary file, `pending-ends`, version 1, whose writes take at most a tenth of the time. A crash loses the ends since the last write, if the ledger has their commits.
-A worker that stops within 30 s of such pulls causes them again, which can give a second copy or raise `not_received_total`. No rule changes.
+A worker that stops within 60 s of such pulls causes them again, which can give a second copy or raise `not_received_total`. No rule changes.

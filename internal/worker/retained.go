@@ -15,8 +15,10 @@ const (
 	// retentionTick is the time that a relay gives each replica to offer the input.
 	retentionTick     = 500 * time.Millisecond
 	maxRetentionTicks = int(seatlink.RetentionTimeout / retentionTick)
-	// Only a task with a transfer in progress outlasts maxRetentionTicks, and it ends at maxTransferTicks.
-	maxTransferTicks = 2 * maxRetentionTicks
+	// A replica holds an input beyond baseRetentionTicks only while it has served the device's owner any retained input
+	// within pullActivityTimeout. That owner may have a backlog, and must be able to repeat an interrupted transfer.
+	baseRetentionTicks  = maxRetentionTicks / 2
+	pullActivityTimeout = 20 * time.Second
 	// A retained task is idle after maxIdleTicks without a transfer. Idle tasks count at least minIdleChargeBytes each,
 	// and are freed beyond one part in idleMemoryDivisor of the input memory.
 	maxIdleTicks       = 6
@@ -63,12 +65,13 @@ func (w *worker) advanceRetention(t *task) {
 		return
 	}
 	state := &t.retention
-	var isExpired bool
-	if state.tickCount++; t.hasRetainedTransfer() {
-		isExpired = state.tickCount >= maxTransferTicks
+	state.tickCount++
+	isExpired := state.tickCount >= maxRetentionTicks
+	if t.hasRetainedTransfer() {
+		w.recordPullActivityLocked(t)
 	} else {
 		state.idleTickCount++
-		isExpired = state.tickCount >= maxRetentionTicks || state.idleTickCount >= maxIdleTicks && !w.chargeIdleTaskLocked(t)
+		isExpired = isExpired || w.isUnrequestedLocked(t) || state.idleTickCount >= maxIdleTicks && !w.chargeIdleTaskLocked(t)
 	}
 	if isExpired {
 		w.freeTaskLocked(t)
@@ -77,6 +80,19 @@ func (w *worker) advanceRetention(t *task) {
 	if state.timer.Reset(retentionTick); t.isRelay(w.publicKey) {
 		w.advanceRetainedPullLocked(t)
 	}
+}
+
+// recordPullActivityLocked follows a pull or a tick of a transfer of t's input. It ignores a task that has not ended.
+func (w *worker) recordPullActivityLocked(t *task) {
+	if t.ended {
+		w.pullActivityTimes[t.getDeviceOwner()] = time.Now()
+	}
+}
+
+// isUnrequestedLocked reports whether t is a replica's task past baseRetentionTicks whose device's owner has stopped pulling.
+func (w *worker) isUnrequestedLocked(t *task) bool {
+	return !t.isRelay(w.publicKey) && t.retention.tickCount >= baseRetentionTicks &&
+		time.Since(w.pullActivityTimes[t.getDeviceOwner()]) >= pullActivityTimeout
 }
 
 // chargeIdleTaskLocked reports whether t stays: for a relay that restarts, or whose transfer from another replica fails.

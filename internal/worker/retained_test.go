@@ -156,25 +156,49 @@ func TestIdleRetainedInputsAreBoundedAndDelayNoDrain(t *testing.T) {
 	})
 }
 
-func TestOnlyATransferHoldsAnInputBeyond30Seconds(t *testing.T) {
+func TestInputIsKeptAlthoughItsTransferIsInterruptedAfter30Seconds(t *testing.T) {
 	workertest.RunInFakeTime(t, func(t *testing.T) {
-		const inputBytes = 8 << 20
-		fleet, j := runDirectUpload(t, inputBytes)
-		fleet[0].Network.LimitReadRate(inputBytes / 32)
-		fleet[0].endTask(j)
-		sumReplicaMemoryBytes := func() (total int64) {
-			for _, m := range fleet[1:] {
-				total += m.GetStats().InputMemoryBytes
-			}
-			return total
+		fleet, j := runDirectUpload(t, 8<<20)
+		relay, replica := fleet[0], fleet[1]
+		fleet[2].Kill()
+		fleet[3].Kill()
+		replica.Network.PauseAfter(48 << 10)
+		relay.endTask(j)
+		for range 62 {
+			time.Sleep(500 * time.Millisecond)
+			replica.Network.PauseAfter(48 << 10)
 		}
-		time.Sleep(30 * time.Second)
-		require.EqualValues(t, inputBytes, sumReplicaMemoryBytes(), "the sender's copy")
-		time.Sleep(30 * time.Second)
-		_, err := fleet[0].readKeptInput(j)
+		time.Sleep(15 * time.Second)
+		_, err := relay.readKeptInput(j)
+		require.ErrorIs(t, err, os.ErrNotExist)
+		replica.Network.Resume()
+		time.Sleep(14 * time.Second)
+		_, err = relay.readKeptInput(j)
 		require.NoError(t, err)
-		require.Zero(t, sumReplicaMemoryBytes())
+		require.Zero(t, replica.GetStats().InputMemoryBytes)
 	})
+}
+
+func TestReplicaHoldsAnInputBeyond30SecondsOnlyWhileItsOwnerPullsOthers(t *testing.T) {
+	for name, isPulling := range map[string]bool{"pulling": true, "idle": false} {
+		workertest.RunSubtestInFakeTime(t, name, func(t *testing.T) {
+			fleet, j := runDirectUpload(t, streamedBytes)
+			for _, delay := range []time.Duration{time.Second, 20 * time.Second} {
+				if time.Sleep(delay); isPulling || delay == time.Second {
+					fleet[0].endTask(uploadToReplicas(t, fleet, streamedBytes))
+				}
+			}
+			time.Sleep(10 * time.Second)
+			fleet[0].endTask(j)
+			time.Sleep(5 * time.Second)
+			_, err := fleet[0].readKeptInput(j)
+			require.Equal(t, isPulling, err == nil, "readKeptInput: %v", err)
+			time.Sleep(20 * time.Second)
+			for _, m := range fleet {
+				require.Zero(t, m.GetStats().InputMemoryBytes)
+			}
+		})
+	}
 }
 
 func TestInputIsKeptAlthoughItsSenderFailsLate(t *testing.T) {

@@ -19,9 +19,9 @@ const (
 	raceBackoffTicks = 4 * reviewTicks
 	// At the first review a transfer is slow if it will end after firstDeadlineTicks, since the other replicas may not
 	// hold the input for a later one.
-	firstDeadlineTicks = maxTransferTicks / 3
-	// lastRaceTick is the last review at which the other replicas hold the input, so a waiting transfer counts as slow then.
-	lastRaceTick = (maxRetentionTicks/reviewTicks - 1) * reviewTicks
+	firstDeadlineTicks = maxRetentionTicks / 3
+	// lastRaceTick is the last review at which all other replicas hold the input, so a waiting transfer counts as slow then.
+	lastRaceTick = (baseRetentionTicks/reviewTicks - 1) * reviewTicks
 )
 
 type retainedPull struct {
@@ -107,7 +107,7 @@ func (w *worker) reviewTransfersLocked(t *task) {
 		}
 	}
 	// A transfer may wait behind its sender's other ones, for half of the time that was left at the pull.
-	remainingTicks := maxTransferTicks - state.tickCount
+	remainingTicks := maxRetentionTicks - state.tickCount
 	if state.tickCount-state.lastPullTick < remainingTicks && state.tickCount != lastRaceTick {
 		movedBytes = max(movedBytes, senderBytes)
 	}

@@ -37,6 +37,7 @@ func (w *worker) HandlePull(requestDigest record.Digest, peerKey record.PublicKe
 	if puller == nil {
 		return upload.ErrUnknownJob
 	}
+	w.recordPullActivityLocked(t)
 	p := t.findPush(peerKey)
 	// The first pull of any relay returns only as many bytes as its owner's device has sent here.
 	isExempt := p == nil && !t.hasServedRelay && t.isInputFromDevice && t.isRelay(peerKey)

@@ -105,6 +105,8 @@ type worker struct {
 	// retainedTasks have ended, and are not in tasks.
 	retainedTasks     map[record.Digest]*task
 	idleRetainedBytes int64
+	// pullActivityTimes holds the time of the last pull or transfer of a retained input, by the device's owner.
+	pullActivityTimes [record.OwnerCount]time.Time
 	// pulledBytes counts the inputs that retained tasks have received, by the sender's owner.
 	pulledBytes [record.OwnerCount]int
 	// evictable holds the tasks that keep their input only to answer pulls.

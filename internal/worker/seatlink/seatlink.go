@@ -34,8 +34,8 @@ const (
 	KeepaliveInterval = 250 * time.Millisecond
 	// SilenceTimeout closes a link.
 	SilenceTimeout = time.Second
-	// RetentionTimeout is the longest time after a job's end in which its relay can start a pull from the replicas.
-	RetentionTimeout = 30 * time.Second
+	// RetentionTimeout is the longest time after a job's end in which its relay can pull the input from the replicas.
+	RetentionTimeout = time.Minute
 	// MaxRepeatedEnds bounds the ended tasks that a seat holds for relays that may have missed them.
 	MaxRepeatedEnds = 4096
 )
