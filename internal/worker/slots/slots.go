@@ -56,6 +56,8 @@ type Queue[T comparable] struct {
 	entries                                 map[T]*entry[T]
 	classes                                 [priority.ClassCount][record.OwnerCount]ownerQueue[T]
 	shares                                  [record.OwnerCount]int64
+	// estimatedCount counts the entries with IsCostEstimated.
+	estimatedCount int
 	// lastStarts holds the startCount at each owner's last start. It breaks ties.
 	startCount uint64
 	lastStarts [record.OwnerCount]uint64
@@ -112,7 +114,7 @@ func (q *Queue[T]) Schedule(now time.Duration, start, suspend func(T)) {
 	q.expireDemotions(now)
 	for len(q.entries) > q.runningCount {
 		q.promoteOldRuns(now)
-		next := q.findNextRun()
+		next := q.findNextRun(now)
 		if q.runningCount == q.slotCount {
 			victim := q.findVictim(next, now)
 			if victim == nil {
@@ -155,16 +157,30 @@ func (q *Queue[T]) compareUsage(a *entry[T], aExtra int, b *entry[T], bExtra int
 }
 
 // findNextRun returns the oldest eligible run of the owner with the least usage in the highest class. One must wait.
-func (q *Queue[T]) findNextRun() (next *entry[T]) {
+func (q *Queue[T]) findNextRun(now time.Duration) (next *entry[T]) {
 	for class := 0; next == nil; class++ {
 		for owner := range record.OwnerCount {
 			first := q.findFirstEligible(class, owner)
-			if first != nil && (next == nil || cmp.Or(q.compareUsage(first, 0, next, 0), cmp.Compare(q.lastStarts[owner], q.lastStarts[next.Owner])) < 0) {
+			if first != nil && (next == nil || cmp.Or(
+				q.compareUsage(first, 0, next, 0),
+				cmp.Compare(q.computeLateness(next, now), q.computeLateness(first, now)),
+				cmp.Compare(q.lastStarts[owner], q.lastStarts[next.Owner]),
+			) < 0) {
 				next = first
 			}
 		}
 	}
 	return next
+}
+
+// computeLateness returns how long after guaranteedAge e would end if it started now, or 0. Owners with equal usage alternate by
+// run, not by time, so on few slots an owner's short runs could miss the deadline between the others' long ones.
+// It is 0 while the queue has only built-in kernels' runs, and for a demoted kernel, whose backlog would otherwise always go first.
+func (q *Queue[T]) computeLateness(e *entry[T], now time.Duration) time.Duration {
+	if q.estimatedCount == 0 || !q.isPreferred(e) {
+		return 0
+	}
+	return max(now-e.AssignedAt+e.Cost-guaranteedAge, 0)
 }
 
 // findVictim returns the run that next may suspend, or nil: the newest of the owner with the most usage in the lowest
@@ -207,6 +223,9 @@ func (q *Queue[T]) setRunning(e *entry[T], isRunning bool, now time.Duration) {
 // countEntry adds delta to the count of e's state, and returns the list for that state.
 func (q *Queue[T]) countEntry(e *entry[T], delta int) *[]*entry[T] {
 	queue := &q.classes[e.Class][e.Owner]
+	if e.IsCostEstimated {
+		q.estimatedCount += delta
+	}
 	if e.isRunning {
 		q.runningCount += delta
 		return &queue.running

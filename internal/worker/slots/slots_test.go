@@ -207,3 +207,32 @@ func TestDemotedKernelYieldsToItsOwnersOtherRunsForAWhile(t *testing.T) {
 	f.removeRun(other)
 	require.True(t, f.running[second])
 }
+
+func TestLateRunOfAUsersKernelWinsATie(t *testing.T) {
+	for name, test := range map[string]struct {
+		isCostEstimated, isDemoted bool
+		age                        time.Duration
+		expectedOwner              record.Owner
+	}{
+		"late":            {isCostEstimated: true, age: 15500 * time.Millisecond, expectedOwner: 1},
+		"not yet late":    {isCostEstimated: true, age: 15 * time.Second, expectedOwner: 2},
+		"demoted":         {isCostEstimated: true, isDemoted: true, age: 20 * time.Second, expectedOwner: 2},
+		"built-in kernel": {age: 20 * time.Second, expectedOwner: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(1)
+			first, second := run{owner: 1, id: -1}, run{owner: 1, id: -2}
+			for _, r := range []run{first, second} {
+				f.Push(slots.Entry[run]{Run: r, Owner: r.owner, Share: 1, Cost: time.Second, IsCostEstimated: test.isCostEstimated})
+				f.scheduleRuns()
+			}
+			f.now = test.age
+			f.pushRuns(1, 2, priority.Guaranteed)
+			if test.isDemoted {
+				f.Demote(first, f.now, 0)
+			}
+			f.removeRun(first)
+			require.Equal(t, 1, f.countRunning()[test.expectedOwner])
+		})
+	}
+}
