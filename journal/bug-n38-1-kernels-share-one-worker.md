@@ -28,4 +28,4 @@ One also counted the runs of built-in kernels. The other applied the test to eve
 **Tests.** `TestKernelsWithOverlappingWorkersFailNoAcceptedJob`, and the rule workload `kernel-overlap`, in `internal/scheduler`.
 
 **Cost.** Rules version 22. Overlapping kernels get more refusals, most of all long jobs on few slots. With jobs of 9 s and either of two shared slots, 7 to 9 were certified, against 13 and 2 failures.
-While others flood an overlapping kernel, an owner whose fair part is under one slot of a shared worker may have all its long jobs refused (reasoned from the second attempt).
+Beside a flood, it also refused a quiet owner's long jobs ([N42-1](bug-n42-1-quiet-owner-refused.md)). The simulation had FIFO workers and equal costs, and so missed [N42-2](bug-n42-2-mixed-costs-on-few-slots.md).

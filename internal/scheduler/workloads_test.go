@@ -30,6 +30,7 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"kernel-subset":   runKernelSubset,
 	"shared-workers":  runSharedWorkers,
 	"kernel-overlap":  runKernelOverlap,
+	"quiet-owner":     runQuietOwner,
 	"stalled-jobs":    func(t *testing.T, observe observer) { checkStalledJobsAfterSeatCrash(t, observe) },
 	"declines":        runDeclines,
 	"small-fleet":     runSmallFleet,

@@ -29,7 +29,17 @@ func (a *Accounts) fitsDeadline(query *Query) bool {
 	}
 	// Beyond its share an owner takes only idle slots, since a long run that it displaced could miss the deadline.
 	freeSlots := max(a.Owners[query.Owner].slots-load.RunCount, min(fairSlots-load.RunCount, a.Capacity.Slots-fleetLoad.RunCount))
-	return freeSlots >= record.VoteQuorum || load.CostMs <= fairSlots*max(maxDurationMs-2*query.CostMs, poolMs)
+	runTimeMs := 2 * query.CostMs
+	if query.isGroup && a.overtakesQueue(query, fleetLoad) {
+		runTimeMs = query.CostMs
+	}
+	return freeSlots >= record.VoteQuorum || load.CostMs <= fairSlots*max(maxDurationMs-runTimeMs, poolMs)
+}
+
+// overtakesQueue reports whether the new job is its owner's only run on a group of several slots, and load consists of shorter runs
+// on average. Workers serve the owners in turn, so it starts before most of load, which leaves the time for its replacement.
+func (a *Accounts) overtakesQueue(query *Query, load fleet.Load) bool {
+	return a.Owners[query.Owner].Open.JobCount == 0 && a.Capacity.Slots > record.VoteQuorum && load.CostMs < load.RunCount*query.CostMs
 }
 
 func (a *Accounts) getOpenLoad(owner record.Owner, query *Query) fleet.Load {

@@ -50,6 +50,9 @@ type Query struct {
 	Loads fleet.Loads
 	// Pending is nil in the log. An entry seat passes its work that is not yet ordered, by device owner.
 	Pending *[record.OwnerCount]Work
+
+	// isGroup marks the copy that CheckGroup tests.
+	isGroup bool
 }
 
 func (q *Query) getPending(owner record.Owner) Work {

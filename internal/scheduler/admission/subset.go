@@ -45,5 +45,6 @@ func (a *Accounts) CheckGroup(query Query, offered *fleet.Capacity, ownerSlots i
 		OwnerSlots: ownerSlots, Slots: record.VoteQuorum * offered.Slots,
 		SlowdownPercent: offered.GetSlowdownPercent(), CostPerSecondMs: offered.GetCostPerSecondMs(),
 	}
+	query.isGroup = true
 	return a.CheckSubset(query, capacity, &usages)
 }
