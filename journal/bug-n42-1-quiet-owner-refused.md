@@ -11,7 +11,7 @@ The seventh owner's single jobs of 9 s were refused for up to 15 s. With two ker
 In one run of each of the finder's two scripts, no job of the quiet owner was refused (5 and 4 certified), and no job failed.
 N38-1's script certified 70 of 70, and its simulated floods fail none of 577,111 jobs. All transcripts of rules 22 replayed unchanged.
 
-**Attempt, built and dropped.** Without the last two conditions, the simulation failed accepted jobs on one slot even with [N42-2's fix](bug-n42-2-mixed-costs-on-few-slots.md): up to 6 in a group of floods that otherwise fails none.
+**Attempt, built and dropped.** Without the last two conditions, the simulation failed accepted jobs on one slot even with [N42-2's fix](bug-n42-2-mixed-costs-on-few-slots.md): 12, against at most 1 with them.
 
 **Open.** In the simulation, a shared worker of one slot refuses most of a quiet owner's jobs of 5 s or more during a flood. One of two slots refuses some jobs of 8 or 9 s, if the flood has jobs of 2 s.
 A flood of jobs as long as the new one also counts in full. The older [test of all offering workers](bug-n27-3-kernels-share-workers.md) can refuse jobs of 8 s or more too, where the owner's share of them is under three slots.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model that wrote none of the code. Seven owners flooded a kernel on workers of one or two slots with jobs of 0.3 s and 2 s. Without any fault, up to 8% of the accepted jobs ended as `deadline_exceeded`.
+Found by a model that wrote none of the code. Seven owners flooded a kernel on workers of one or two slots with jobs of 0.3 s and 2 s. Without any fault, up to 6% of the accepted jobs ended as `deadline_exceeded`.
 
 **Cause.** Admission assumes that an owner gets its share of a worker's time. But with fewer slots than owners, a worker lets the owners take turns by run, whatever its cost.
 An owner with many short runs waited for another's long run in every turn, although the whole queue was shorter than the deadline.
