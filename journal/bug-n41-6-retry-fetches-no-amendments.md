@@ -6,8 +6,8 @@ Found by a model that wrote none of the code. If a retired kernel version got it
 
 **Cause.** `Retry` uses the known manifest, and the command did not update that.
 
-**Fix.** The command polls once if a selected job has a user's kernel.
+**Fix.** The command polls once if a selected job has a user's kernel, or one that the known manifest lacks.
 
 **Test.** `TestRetryFetchesKernelVersions`.
 
-**Cost.** That poll, which takes at most half of the timeout.
+**Cost.** That poll. It takes at most half of the timeout if the manifest has the kernel.

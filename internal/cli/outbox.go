@@ -113,10 +113,13 @@ func newOutboxRetryCommand() *cobra.Command {
 	return command
 }
 
-// fetchKernelVersions polls for amendments once if one of jobs has a user's kernel, whose version may have a replacement.
+// fetchKernelVersions polls for amendments once if one of jobs has a user's kernel or a retired one, whose version may have a replacement.
 func fetchKernelVersions(ctx context.Context, s *deviceSession, jobs []client.StoredJob) {
 	for _, job := range jobs {
-		if job.Request != nil && findNewestKernel(s.GetManifest(), job.Request.Kernel).IsUserKernel() {
+		if job.Request == nil {
+			continue
+		}
+		if newest := findNewestKernel(s.GetManifest(), job.Request.Kernel); newest == nil || newest.IsUserKernel() {
 			s.FetchKernel(ctx, client.Job{Kernel: job.Request.Kernel})
 			return
 		}

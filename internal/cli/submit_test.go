@@ -188,13 +188,15 @@ func TestBatchWaitsForKernelVersionsOnce(t *testing.T) {
 }
 
 func TestRetryFetchesKernelVersions(t *testing.T) {
-	runWithDeviceSession(t, func(t *testing.T, consortium *deviceapitest.Consortium, s *deviceSession) {
-		for _, seat := range consortium.Seats {
-			seat.SetFaults(deviceapitest.Faults{EpochProofs: addWordCountKernel(2)})
-		}
-		defer s.replaceClient(consortium, addWordCountKernel(1))()
-		err := retryJobs(t.Context(), s, []client.StoredJob{{Name: "missing", Request: &record.Request{Kernel: "word-count"}}})
-		require.ErrorIs(t, err, client.ErrNotFound)
-		require.EqualValues(t, 2, s.GetManifest().Epoch)
-	})
+	for knownVersionCount := range uint16(2) {
+		runWithDeviceSession(t, func(t *testing.T, consortium *deviceapitest.Consortium, s *deviceSession) {
+			for _, seat := range consortium.Seats {
+				seat.SetFaults(deviceapitest.Faults{EpochProofs: addWordCountKernel(2)})
+			}
+			defer s.replaceClient(consortium, addWordCountKernel(knownVersionCount))()
+			err := retryJobs(t.Context(), s, []client.StoredJob{{Name: "missing", Request: &record.Request{Kernel: "word-count"}}})
+			require.ErrorIs(t, err, client.ErrNotFound)
+			require.EqualValues(t, 2, s.GetManifest().Epoch)
+		})
+	}
 }
