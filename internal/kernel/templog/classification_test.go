@@ -132,6 +132,14 @@ func TestDeniedUnitOrZoneIsRejected(t *testing.T) {
 	}
 }
 
+func TestFalseFlagOfASignedNumberDeniesNoZone(t *testing.T) {
+	t.Parallel()
+	for _, row := range splitForms("+2,No / +8,No / -5,No / Z,Off") {
+		_, err := parseLog(t, row+"\nTime,Temperature\n2026-06-15 08:00,4.1\n", templog.Options{})
+		assert.NoError(t, err, row)
+	}
+}
+
 func TestParameterResolvesADeniedUnitOrZone(t *testing.T) {
 	t.Parallel()
 	log, err := parseLog(t, "Celsius,No\nUTC,No\nTime,Temperature\n2026-06-15 08:00,41.0\n", templog.Options{Unit: "f", TimeZone: "+02:00"})

@@ -90,6 +90,12 @@ func (t *table) readColumnZone(header location) {
 	t.zone.addStatements(header, rankColumn, zones...)
 }
 
+// namesUTC tells a zone from a signed number or the letter Z, which ParseZone also accepts.
+func namesUTC(text string) bool {
+	text = toLowerASCII(text)
+	return strings.Contains(text, "utc") || strings.Contains(text, "gmt")
+}
+
 // readNoteZone adds what a row outside the readings says, with a rank of at most maxRank.
 func (t *table) readNoteZone(note location, maxRank rank) {
 	text := normalizeLabel(note.text)
@@ -98,7 +104,7 @@ func (t *table) readNoteZone(note location, maxRank rank) {
 		return
 	}
 	zones := findZones(trailingYearPattern.ReplaceAllString(note.text, "$1"))
-	if key, value := splitKeyValue(note.text); isFalseFlag(value) && value != "0" && ParseZone(key) != "" {
+	if key, value := splitKeyValue(note.text); isFalseFlag(value) && value != "0" && ParseZone(key) != "" && namesUTC(key) {
 		zones = []string{""} // "UTC,No" does not say which zone applies.
 	}
 	// Text about the clock that has no number cannot be a time or a duration, so it may name a zone.

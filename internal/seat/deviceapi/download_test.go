@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
+	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -41,6 +42,15 @@ func TestRevocationAbortsALongResponse(t *testing.T) {
 		receivedBytes, err := io.Copy(io.Discard, body)
 		require.Error(t, err, "a truncated body must not end like a complete one")
 		require.LessOrEqual(t, receivedBytes, int64(128<<10))
+	})
+}
+
+func TestLongResponseContinuesWhileTheSeatCatchesUp(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		body := f.startLongSearch(f.enroll(0, record.RoleReader, "claims"))
+		f.Seats[0].SetFaults(deviceapitest.Faults{CatchingUp: true})
+		_, err := io.Copy(io.Discard, body)
+		require.NoError(t, err)
 	})
 }
 
