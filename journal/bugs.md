@@ -61,6 +61,9 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N39-1 | [A disconnected channel's readings were certified](bug-n39-1-disconnected-channel-certified.md) | partly fixed |
 | N40-1 | [Restarts beside two seats that drop packets delay an outcome past 30 s](bug-n40-1-restarts-beside-dropping-seats.md) | partly fixed |
 | N40-3 | [A poll stopped redialing before a quorum had answered](bug-n40-3-redials-end-before-a-quorum.md) | partly fixed |
+| N41-4 | [A directory's backlog is slow while acks take over 0.5 s](bug-n41-4-backlog-beside-a-slow-log.md) | partly fixed |
+| N41-5 | [A release's queued job with an old capture time ends as inconclusive](bug-n41-5-capture-time-as-queue-time.md) | open |
+| N42-1 | [Beside a flood, a quiet owner's long jobs were refused](bug-n42-1-quiet-owner-refused.md) | partly fixed |
 | O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | partly fixed |
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
 | T3 | [The scheduler's tests had weaker limits with equal shares](bug-t3-limits-with-equal-shares.md) | partly fixed |
@@ -334,6 +337,16 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N38-4 | [The upgrade's steps submitted the amendment with the old binary](bug-n38-4-upgrade-submits-with-old-binary.md) | fixed |
 | N39-2 | [Offsets of the cargo's temperature were ignored](bug-n39-2-cargo-offsets-ignored.md) | fixed |
 | N39-3 | [Site names, settings and true excursions were rejected](bug-n39-3-ordinary-rows-rejected.md) | fixed |
+| N39-4 | [A pause of 2 s loses the rest of a relay's backlog](bug-n39-4-paused-relay-loses-backlog.md) | fixed |
+| N40-2 | [`Submit` waited for another call's poll until its own timeout](bug-n40-2-submit-waits-until-its-timeout.md) | fixed |
+| N40-4 | [A batch `submit` polled for each larger file](bug-n40-4-batch-polls-for-each-file.md) | fixed |
+| N41-1 | [One silent seat slowed the search for an earlier run](bug-n41-1-search-beside-a-silent-seat.md) | fixed |
+| N41-2 | [A retry on a lost state adopted its failed run](bug-n41-2-retry-adopts-its-failed-run.md) | fixed |
+| N41-3 | [A job ran twice if a copy had skipped its predecessor](bug-n41-3-successor-runs-twice.md) | fixed |
+| N41-6 | [`outbox retry` fetched no amendments](bug-n41-6-retry-fetches-no-amendments.md) | fixed |
+| N42-2 | [Mixed costs of a user's kernel on few slots failed accepted jobs](bug-n42-2-mixed-costs-on-few-slots.md) | fixed |
+| N43-1 | [A restarted seat aborted a valid key's download](bug-n43-1-catch-up-aborts-download.md) | fixed |
+| N43-2 | [A signed number with a false flag was taken for a denied time zone](bug-n43-2-signed-number-denies-zone.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |
