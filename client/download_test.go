@@ -50,7 +50,7 @@ func TestRestartedGatewayFindsItsHeadsOnASlowLink(t *testing.T) {
 			renumberings, _ := tracked.listEvents(client.EventRenumbered)
 			renumberingCount += len(renumberings)
 		}
-		require.Less(t, renumberingCount, 2*deviceCount)
+		require.Less(t, renumberingCount, deviceCount+deviceCount/8)
 	})
 }
 

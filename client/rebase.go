@@ -11,8 +11,11 @@ import (
 
 // This file gives new job IDs to requests that cannot continue the device's chain.
 
-// rebaseTimeout bounds the search for the newest head after a conflict.
-const rebaseTimeout = 3 * time.Second
+const (
+	// rebaseTimeout bounds the first search for the newest head after a conflict, and maxRebaseTimeout a repeated one.
+	rebaseTimeout    = 3 * time.Second
+	maxRebaseTimeout = 4 * rebaseTimeout
+)
 
 // startRebase handles the oldest unacked job h, whose request is void, archived or behind a gap. The caller holds
 // the shard's mutex.
@@ -56,15 +59,27 @@ type rebaseCause struct {
 	needsSearch, hasWaited bool
 }
 
+// pollHeadInWindow repeats a poll that no seat has answered in time, with a longer timeout, if isRepeated. After a
+// proven conflict the device would otherwise advance by one ID, and add another conflict's proof to a full link.
+func (d *Device) pollHeadInWindow(isRepeated bool) (newest head, heads []statedHead, err error) {
+	c := d.shard.client
+	for timeout := rebaseTimeout; ; timeout *= 2 {
+		releaseSlot := c.acquireHeadPollSlot(c.ctx)
+		ctx, cancel := c.withTimeout(c.ctx, timeout)
+		newest, heads, err = c.fetchHead(ctx, d.identity, d.id)
+		isUnanswered := err != nil && len(heads) == 0 && ctx.Err() != nil
+		cancel()
+		if releaseSlot(err == nil); !isRepeated || !isUnanswered || timeout >= maxRebaseTimeout {
+			return newest, heads, err
+		}
+	}
+}
+
 // fetchRebaseHead returns the device's head, if that is consistent with cause, and the seats' answers. It sets
 // cause.mayHaveRun if the seats have pruned requests that are newer than the job's marker.
 func (d *Device) fetchRebaseHead(cause *rebaseCause) (head, []statedHead, error) {
 	c := d.shard.client
-	releaseSlot := c.acquireHeadPollSlot(c.ctx)
-	ctx, cancel := c.withTimeout(c.ctx, rebaseTimeout)
-	defer cancel()
-	newest, heads, err := c.fetchHead(ctx, d.identity, d.id)
-	releaseSlot(err == nil)
+	newest, heads, err := d.pollHeadInWindow(cause.proof != nil)
 	cause.mayHaveRun = cause.mayHaveRun || cause.unsentSinceMs != 0 && hasPrunedSince(heads, cause.unsentSinceMs)
 	switch previous := (head{cause.request.JobID.Sequence - 1, cause.request.PreviousDigest}); {
 	case cause.proof != nil:

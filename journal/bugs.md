@@ -419,6 +419,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | Y4 | [Both verifiers accepted evidence against an honest owner](bug-y4-evidence-against-honest-owner.md) | fixed |
 | Y5 | [Replicas that stopped reading failed an honest owner's large jobs](bug-y5-stalled-replica.md) | fixed |
 | Y6 | [Small inputs ran far longer than their cost (the kernels' part)](bug-y6-undercharged-inputs.md) | fixed |
+| Z2 | [An unanswered head poll renumbered a job in vain](bug-z2-unanswered-head-poll-renumbers.md) | fixed |
 | - | [Backfill stopped after eight fragments if its only source had many gaps](bug-backfill-fragment-limit.md) | fixed |
 | - | [A seat took an ended epoch's forged snapshot, and the epoch proof in it](bug-lead-forged-last-snapshot.md) | fixed |
 | - | [A relay made a slow upload restart at byte 0](bug-lead-relay-refuses-resumption.md) | fixed |
