@@ -57,6 +57,17 @@ func (r *searchedRange) contains(sequence uint64) bool {
 	return r.first <= sequence && sequence <= r.last
 }
 
+// searchedEntry is an entry with the sequences that hold no run of it, such as the failed run that it retries.
+type searchedEntry struct {
+	outboxEntry
+	searched searchedRange
+}
+
+func (d *Device) loadSearchedRange(entry outboxEntry) (searched searchedRange) {
+	_, _ = d.directory.loadFile(formatJobPath(d.directory.path, entry.localID, searchedExtension), &searched) // Without the file, the search starts again.
+	return searched
+}
+
 // runSearch searches the sequences from first to last.
 type runSearch struct {
 	device      *Device
@@ -65,7 +76,7 @@ type runSearch struct {
 	entry       outboxEntry
 	searched    searchedRange
 	// successors continue entry. A copy may have run them although entry ended there without a run.
-	successors  []outboxEntry
+	successors  []searchedEntry
 	clockOffset time.Duration
 	// lastSeat is nil, or the seat that sent the latest proof. The next read asks it first.
 	lastSeat atomic.Pointer[record.Owner]
@@ -120,8 +131,10 @@ func (d *Device) newRunSearch(request *record.Request, newest head) (search *run
 		chain := (&outbox{entries: slices.Clone(stored.entries)}).removeChain(d.shard.client.manifest.ID(), index)
 		if index = slices.IndexFunc(chain, func(entry outboxEntry) bool { return !d.isDroppedIfVoid(entry) }); index >= 0 {
 			search = &runSearch{device: d, first: first, last: newest.sequence, stored: stored, entry: chain[index]}
-			search.successors = slices.DeleteFunc(chain[index+1:], func(entry outboxEntry) bool { return entry.pinned })
-			_, _ = d.directory.loadFile(search.getSearchedPath(), &search.searched) // Without the file, the search starts again.
+			search.searched = d.loadSearchedRange(search.entry)
+			for _, entry := range slices.DeleteFunc(chain[index+1:], d.isDroppedIfVoid) {
+				search.successors = append(search.successors, searchedEntry{entry, d.loadSearchedRange(entry)})
+			}
 		}
 		return nil
 	})
@@ -175,8 +188,9 @@ func (s *runSearch) findFirstSince(since time.Time) uint64 {
 
 // isMatch reports whether job is a run of s.entry or of a successor. It excludes the request of another open job with the same content.
 func (s *runSearch) isMatch(job loggedJob) bool {
-	isRunOfSuccessor := func(entry outboxEntry) bool {
-		return hasSameContent(*job.request, *entry.request) && job.loggedAt.Sub(time.UnixMilli(int64(entry.getQueuedAtMs()))) >= s.clockOffset-logTimeMargin
+	isRunOfSuccessor := func(entry searchedEntry) bool {
+		return hasSameContent(*job.request, *entry.request) && !entry.searched.contains(job.request.JobID.Sequence) &&
+			job.loggedAt.Sub(time.UnixMilli(int64(entry.getQueuedAtMs()))) >= s.clockOffset-logTimeMargin
 	}
 	return job.request != nil && (hasSameContent(*job.request, *s.entry.request) || slices.ContainsFunc(s.successors, isRunOfSuccessor)) &&
 		s.stored.findRequest(job.request) < 0

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -272,6 +274,53 @@ func TestRetryOnALostStateDoesNotAdoptItsFailedRun(t *testing.T) {
 		process.Close()
 		f.setAllDown(false)
 		f.requireResumedSequences(directory, []client.Job{job}, 3)
+	})
+}
+
+func TestRetriesOnALostStateAdoptNoFailedRun(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		directory, jobs := f.createDirectory(), []client.Job{f.newJob(), f.newJob()}
+		process, device := f.openProcess(directory)
+		f.runJob(device, f.newJob())
+		f.Log.SetClockOffset(time.Minute) // The failed runs then seem no older than their retries.
+		names := []string{f.failJob(device, jobs[0]), f.failJob(device, jobs[1])}
+		f.Log.SetClockOffset(0)
+		process.Close()
+		require.NoError(t, os.Remove(listOutboxFiles(t, directory, "state")[0]))
+		f.setAllDown(true)
+		process, device = f.openProcess(directory)
+		for _, name := range names {
+			_, err := device.Retry(name, nil)
+			require.NoError(t, err)
+		}
+		process.Close()
+		f.setAllDown(false)
+		f.requireResumedSequences(directory, jobs, 4, 5)
+	})
+}
+
+func TestRunOfASuccessorWithoutAnInputBlocksNoJob(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory := f.createOldDirectory(3)
+		jobs := f.queueOffline(directory, 1, 1000)
+		firstFiles := listOutboxFiles(t, directory, "*")
+		successor := f.newJob()
+		successor.CaptureTime = time.Now()
+		f.startOfflineJobs(directory, successor)
+		other := f.copyDirectory(directory)
+		require.NoError(t, os.RemoveAll(filepath.Join(other, "outbox")))
+		process, device := f.openProcess(other)
+		f.runJob(device, successor)
+		process.Close()
+		for _, path := range listOutboxFiles(t, directory, "*.*") {
+			if !slices.Contains(firstFiles, path) {
+				require.NoError(t, os.Remove(path))
+			}
+		}
+		_, device = f.openProcess(directory)
+		handles, err := device.Resume(t.Context(), nil)
+		require.NoError(t, err)
+		require.EqualValues(t, 5, f.collectJob(handles[0], jobs[0]).JobID.Sequence)
 	})
 }
 

@@ -193,13 +193,13 @@ func (o *outbox) removeChain(id record.ConsortiumID, index int) []outboxEntry {
 }
 
 // adoptRequest gives the request logged to the first entry with its content in the chain at index, and renumbers the others so that they
-// follow it. It drops those for which isDropped is true, and does nothing if no remaining entry has that content.
-func (o *outbox) adoptRequest(id record.ConsortiumID, index int, logged *record.Request, isDropped func(outboxEntry) bool) {
+// follow it. It drops those for which isDropped is true, and reports false without a change if no remaining entry has that content.
+func (o *outbox) adoptRequest(id record.ConsortiumID, index int, logged *record.Request, isDropped func(outboxEntry) bool) bool {
 	others := outbox{entries: slices.Clone(o.entries)}
 	moved := slices.DeleteFunc(others.removeChain(id, index), isDropped)
 	matchIndex := slices.IndexFunc(moved, func(entry outboxEntry) bool { return hasSameContent(*entry.request, *logged) })
 	if matchIndex < 0 {
-		return
+		return false
 	}
 	moved = slices.Concat(moved[matchIndex:matchIndex+1], moved[:matchIndex], moved[matchIndex+1:])
 	tip := head{logged.JobID.Sequence - 1, logged.PreviousDigest}
@@ -207,6 +207,7 @@ func (o *outbox) adoptRequest(id record.ConsortiumID, index int, logged *record.
 		moved[movedIndex].request, moved[movedIndex].isLogged = tip.continueChain(id, *moved[movedIndex].request), movedIndex == 0
 	}
 	o.entries = slices.Insert(others.entries, min(index, len(others.entries)), moved...)
+	return true
 }
 
 // rebaseRequests renumbers the entry at index, and all that continue it, so that they follow the head and the

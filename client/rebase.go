@@ -139,7 +139,9 @@ func (d *Device) rebaseOutbox(stored *outbox, cause *rebaseCause, newest head, e
 		entry.isLogged, entry.isUncertain = true, true
 		return errMayHaveRun, nil
 	case earlier.request != nil:
-		stored.adoptRequest(id, index, earlier.request, d.isDroppedIfVoid)
+		if !stored.adoptRequest(id, index, earlier.request, d.isDroppedIfVoid) {
+			return nil, errors.New("the job of an earlier run has left the outbox during the search")
+		}
 	case earlier.uncertainty != nil && d.isDroppedIfVoid(*entry):
 		stored.removeEntry(entry.localID) // The search was for a successor, which gets a rebase of its own.
 	case earlier.uncertainty != nil:
