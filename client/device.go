@@ -160,8 +160,8 @@ func (d *Device) startInOrder(ctx context.Context, job Job) (*Handle, error) {
 	var previous *chan struct{}
 	if selected, err := job.selectKernel(c.GetManifest()); err == nil && !job.exceedsLimits(selected) {
 		started := make(chan struct{})
-		defer close(started)
 		previous = d.lastSubmission.Swap(&started)
+		defer closeAfter(started, previous)
 	}
 	if err := c.FetchAmendments(ctx, job); err != nil {
 		return nil, err
@@ -173,6 +173,18 @@ func (d *Device) startInOrder(ctx context.Context, job Job) (*Handle, error) {
 		}
 	}
 	return d.Start(job)
+}
+
+// closeAfter closes started once previous is nil or closed, so that a call that stops waiting lets no later one overtake.
+func closeAfter(started chan struct{}, previous *chan struct{}) {
+	if previous == nil {
+		close(started)
+		return
+	}
+	go func() {
+		<-*previous
+		close(started)
+	}()
 }
 
 // Run is Submit and Handle.Collect.

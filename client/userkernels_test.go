@@ -53,6 +53,27 @@ func TestOverlappingSubmitCallsOfAUserKernelKeepTheirOrder(t *testing.T) {
 	})
 }
 
+func TestSubmitWithAShortTimeoutReordersNoOtherCalls(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		amended := amendManifest(addUserKernel(1))
+		f.applyScenario(seatScenario{faults: faults{EpochProofs: amended}, link: deviceapitest.Link{Delay: 100 * time.Millisecond}}, 0, 1, 2, 3, 4, 5, 6)
+		device, ctx := f.newDevice(f.newClientOf(amended, f.Network), 0, "camera"), f.newContext(time.Minute)
+		firstJob, shortJob, lastJob := f.newUserKernelJob(), f.newJob(), f.newJob()
+		var first *client.Handle
+		var firstErr error
+		var calls sync.WaitGroup
+		calls.Go(func() { first, firstErr = device.Submit(ctx, firstJob) })
+		time.Sleep(time.Millisecond)
+		_, err := device.Submit(f.newContext(10*time.Millisecond), shortJob)
+		require.Error(t, err)
+		last, err := device.Submit(ctx, lastJob)
+		calls.Wait()
+		require.NoError(t, err)
+		require.NoError(t, firstErr)
+		require.Less(t, first.GetJobID().Sequence, last.GetJobID().Sequence)
+	})
+}
+
 func TestRetryReplacesOnlyARetiredKernelVersion(t *testing.T) {
 	retireFirstVersion := func(d *manifest.Definition) {
 		d.Kernels = slices.DeleteFunc(d.Kernels, func(kernel manifest.Kernel) bool { return kernel.Name == userKernelName && kernel.Version == 1 })

@@ -347,6 +347,9 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N42-2 | [Mixed costs of a user's kernel on few slots failed accepted jobs](bug-n42-2-mixed-costs-on-few-slots.md) | fixed |
 | N43-1 | [A restarted seat aborted a valid key's download](bug-n43-1-catch-up-aborts-download.md) | fixed |
 | N43-2 | [A signed number with a false flag was taken for a denied time zone](bug-n43-2-signed-number-denies-zone.md) | fixed |
+| N46-1 | [A batch of retries on a lost state adopted failed runs](bug-n46-1-batch-retry-adopts-failed-runs.md) | fixed |
+| N46-2 | [The run of a finished successor blocked a device](bug-n46-2-finished-successor-blocks-device.md) | fixed |
+| N46-3 | [One `Submit` with a short timeout reordered the other calls](bug-n46-3-short-timeout-reorders-others.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |
