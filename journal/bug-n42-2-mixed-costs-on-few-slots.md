@@ -20,4 +20,4 @@ It does not apply to a demoted kernel, whose backlog would otherwise win every t
 
 **Tests.** `TestMixedCostsOnFewSlotsFailNoAcceptedJob` in `internal/scheduler`, and `TestLateRunOfAUsersKernelWinsATie` in `internal/worker/slots`.
 
-**Cost.** On a worker with fewer slots than busy owners, a new run now waits for other owners' late runs. That includes runs that are late because their input was (reasoned).
+**Cost.** On a worker with fewer slots than busy owners, a new run now waits for other owners' late runs. [A late input does not count](bug-n47-1-late-inputs-win-every-tie.md).

@@ -350,6 +350,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N46-1 | [A batch of retries on a lost state adopted failed runs](bug-n46-1-batch-retry-adopts-failed-runs.md) | fixed |
 | N46-2 | [The run of a finished successor blocked a device](bug-n46-2-finished-successor-blocks-device.md) | fixed |
 | N46-3 | [One `Submit` with a short timeout reordered the other calls](bug-n46-3-short-timeout-reorders-others.md) | fixed |
+| N47-1 | [Runs with late inputs delayed other owners' jobs](bug-n47-1-late-inputs-win-every-tie.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |
@@ -461,4 +462,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 - Only in the scheduler's model: on two shared cores for 400 s, about 5% of 2 s jobs at 0.8 a second fail, and all 4 s jobs at 0.5 a second.
 - A replaced owner's successor may be able to pull its inputs for 30 s.
 - At a round trip of 2 s, small jobs once waited up to 44 s for an ack, as if the uplink were busy. None failed.
+- Admission may count a suspect owner, or one whose kernel crashes, as having room. Stalled jobs count at a third, so inputs that arrive together may miss the deadline.
+- A search for an earlier run may overwrite the range that excludes a retry's failed run. A lying seat that answers within 1.3 s may slow that search.
+- A revocation during a download over gRPC, or during a seat's catch-up, is untested.
 - 30,000 connections at one seat.

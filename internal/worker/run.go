@@ -36,7 +36,7 @@ func (w *worker) queueRunLocked(t *task) {
 func (w *worker) newEntry(t *task) slots.Entry[*task] {
 	cost := time.Duration(t.Request.CostMs) * time.Millisecond
 	return slots.Entry[*task]{
-		Run: t, Owner: t.getDeviceOwner(), Class: t.Class, Share: t.Share, Cost: cost, AssignedAt: t.assignedAt,
+		Run: t, Owner: t.getDeviceOwner(), Class: t.Class, Share: t.Share, Cost: cost, AssignedAt: t.assignedAt, ReadyAt: w.getUptime(),
 		Kernel: t.Request.Kernel, KernelVersion: t.Request.KernelVersion,
 		IsCostEstimated: w.kernels.FindOffer(t.Request.Kernel, t.Request.KernelVersion) != nil,
 	}

@@ -36,6 +36,8 @@ type Entry[T comparable] struct {
 	KernelVersion uint16
 	// AssignedAt is when the job was assigned, on the clock that the Queue's methods get.
 	AssignedAt time.Duration
+	// ReadyAt is when the run had its input, on the same clock.
+	ReadyAt time.Duration
 }
 
 type entry[T comparable] struct {
@@ -175,12 +177,13 @@ func (q *Queue[T]) findNextRun(now time.Duration) (next *entry[T]) {
 
 // computeLateness returns how long after guaranteedAge e would end if it started now, or 0. Owners with equal usage alternate by
 // run, not by time, so on few slots an owner's short runs could miss the deadline between the others' long ones.
+// It counts from the arrival of the input, so that an owner gains nothing by delaying that.
 // It is 0 while the queue has only built-in kernels' runs, and for a demoted kernel, whose backlog would otherwise always go first.
 func (q *Queue[T]) computeLateness(e *entry[T], now time.Duration) time.Duration {
 	if q.estimatedCount == 0 || !q.isPreferred(e) {
 		return 0
 	}
-	return max(now-e.AssignedAt+e.Cost-guaranteedAge, 0)
+	return max(now-max(e.AssignedAt, e.ReadyAt)+e.Cost-guaranteedAge, 0)
 }
 
 // findVictim returns the run that next may suspend, or nil: the newest of the owner with the most usage in the lowest

@@ -236,3 +236,22 @@ func TestLateRunOfAUsersKernelWinsATie(t *testing.T) {
 		})
 	}
 }
+
+// The runs of owner 1 are old only because their inputs came late.
+func TestNewRunWaitsForOneTurnOfAnotherOwnersLateRuns(t *testing.T) {
+	const lateRunCount = 8
+	f := newFixture(1)
+	f.now = 15500 * time.Millisecond
+	for index := range lateRunCount {
+		f.Push(slots.Entry[run]{Run: run{owner: 1, id: -1 - index}, Owner: 1, Share: 1, Cost: time.Second, ReadyAt: f.now, IsCostEstimated: true})
+		f.scheduleRuns()
+	}
+	f.pushRuns(1, 2, priority.Guaranteed)
+	finishedCount := 0
+	for ; finishedCount < lateRunCount && f.countRunning()[2] == 0; finishedCount++ {
+		f.now += time.Second
+		f.removeRun(run{owner: 1, id: -1 - finishedCount})
+	}
+	require.Equal(t, 1, f.countRunning()[2])
+	require.Equal(t, 1, finishedCount)
+}
