@@ -36,21 +36,24 @@ type recordWriter struct {
 	cipher   cipher.AEAD
 	nonce    []byte
 	sequence uint64
-	// handlerDone is closed once the server has read everything.
-	handlerDone chan struct{}
+	// finalHeldBytes receives the lease's held bytes once the handler has read everything. They exclude the header
+	// of the handler's HTTP request, which the server releases at some time after the handler returns.
+	finalHeldBytes chan int64
 }
 
 func dialRecordWriter(t *testing.T, protocol string, stapleBytes int) *recordWriter {
 	server, listener, leases := NewServer(serverKey), listenOnLoopback(t), make(chan *Lease, 1)
-	w := &recordWriter{handlerDone: make(chan struct{})}
-	discardInput := func(ctx context.Context, input io.Reader) {
-		defer close(w.handlerDone)
+	w := &recordWriter{finalHeldBytes: make(chan int64, 1)}
+	discardInput := func(ctx context.Context, input io.Reader, headerBytes int) {
 		GetLease(ctx).Authenticate(0)
 		leases <- GetLease(ctx)
 		_, _ = io.Copy(io.Discard, input)
+		w.finalHeldBytes <- GetLease(ctx).heldBytes.Load() - int64(headerBytes)
 	}
-	server.Handle("raw/1", func(ctx context.Context, conn *Conn) { discardInput(ctx, (*countingReader)(conn)) })
-	server.HandleHTTP(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { discardInput(request.Context(), request.Body) }))
+	server.Handle("raw/1", func(ctx context.Context, conn *Conn) { discardInput(ctx, (*countingReader)(conn), 0) })
+	server.HandleHTTP(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		discardInput(request.Context(), request.Body, measureHeader(request))
+	}))
 	runUntilCleanup(t, func(ctx context.Context) { _ = server.Serve(ctx, listener) })
 
 	var keyLog bytes.Buffer
@@ -122,7 +125,6 @@ func TestApplicationDataAndPaddingLeaveNoGrowingCharge(t *testing.T) {
 			w.writeRecord(t, applicationDataType, content, 16)
 		}
 		require.NoError(t, w.stream.NetConn().(interface{ CloseWrite() error }).CloseWrite())
-		<-w.handlerDone
-		require.LessOrEqual(t, w.lease.heldBytes.Load(), int64(unitBytes/heapOverhead), protocol)
+		require.LessOrEqual(t, <-w.finalHeldBytes, int64(unitBytes/heapOverhead), protocol)
 	}
 }
