@@ -130,7 +130,7 @@ func (w *worker) sendReportLocked(report seatlink.Report) {
 func (w *worker) applyUpdate(conn *transport.Conn, update *seatlink.Update) (offers []*reception) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.loggedState = update.LoggedState
+	w.loggedState, w.seatEpoch = update.LoggedState, max(w.seatEpoch, update.Epoch)
 	w.setLinkStateLocked(update.LinkState)
 	if w.seat == nil {
 		w.seat = conn

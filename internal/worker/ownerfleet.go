@@ -30,13 +30,18 @@ func (w *worker) acceptRelayLocked(t *task, peerKey record.PublicKey) error {
 	if peer := t.findPeer(peerKey); peer != nil && peer.Worker.Owner != t.getDeviceOwner() {
 		return upload.ErrUnknownJob
 	}
+	// After a replacement of the device's owner, the fleet is that of its successor.
+	latest := w.config.Manifest.GetLatest()
+	if latest.GetJoinEpoch(t.getDeviceOwner()) > t.epoch {
+		return upload.ErrUnknownJob
+	}
 	fleet := &w.fleets[t.getDeviceOwner()]
 	fleet.isRequested = true
 	select {
 	case w.fleetRequests <- struct{}{}:
 	default:
 	}
-	if time.Since(fleet.fetchedAt) >= seatlink.RetentionTimeout {
+	if time.Since(fleet.fetchedAt) >= seatlink.RetentionTimeout || latest.Epoch < w.seatEpoch {
 		return upload.ErrNoRoom // A relay asks again after this answer.
 	}
 	index := slices.IndexFunc(fleet.endpoints, func(endpoint record.Endpoint) bool { return endpoint.TLSKey == peerKey })

@@ -30,6 +30,8 @@ type task struct {
 	seatlink.Task
 	createdAt time.Time
 	stages    stageTimes
+	// epoch is worker.seatEpoch at the task's creation.
+	epoch uint32
 	// assignedAt is when the job was assigned, on the clock of worker.getUptime.
 	assignedAt time.Duration
 	ended      bool
@@ -100,7 +102,7 @@ func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 	t := w.tasks[message.RequestDigest]
 	if t == nil {
 		w.discardRetainedTaskLocked(message.RequestDigest)
-		t = &task{createdAt: time.Now(), inherited: !w.hasConnected}
+		t = &task{createdAt: time.Now(), epoch: w.seatEpoch, inherited: !w.hasConnected}
 		t.assignedAt = t.createdAt.Sub(w.startedAt) - time.Duration(message.AgeMs)*time.Millisecond
 		w.tasks[message.RequestDigest] = t
 		w.scheduleHeartbeatLocked()

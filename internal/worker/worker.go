@@ -101,6 +101,7 @@ type worker struct {
 	hasConnected bool
 	loggedState  payload.WorkerState
 	draining     bool
+	seatEpoch    uint32 // The newest epoch that the seat has stated.
 	tasks        map[record.Digest]*task
 	// retainedTasks have ended, and are not in tasks.
 	retainedTasks     map[record.Digest]*task
