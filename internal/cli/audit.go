@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kaldmark-port/tallyport/internal/audit"
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/seat"
 )
 
@@ -40,10 +42,7 @@ func newAuditSubcommand(name, short string, run func(context.Context, *console, 
 		if source.Manifest, err = config.LoadManifest(manifestPath); err != nil {
 			return err
 		}
-		source.Directory = seat.GetLedgerDirectory(arguments[0])
-		if _, err := os.Stat(source.Directory); err != nil {
-			source.Directory = arguments[0]
-		}
+		source.Directory = selectAuditDirectory(out, arguments[0])
 		if err := source.LoadEpochs(); err != nil {
 			return err
 		}
@@ -66,6 +65,21 @@ func newAuditSubcommand(name, short string, run func(context.Context, *console, 
 	command.Flags().Var(&start, "from", "start at this `TIME`: a UTC date such as 2027-03-01, or 2027-03-01T06:00:00+01:00")
 	command.Flags().Var(&end, "to", "end before this `TIME`, or with this UTC date")
 	return command
+}
+
+// selectAuditDirectory returns the ledger in path if path is a seat's data directory, and otherwise path.
+// Any owner that writes to a shared archive can create a subdirectory there, so the segments of path take precedence.
+func selectAuditDirectory(out *console, path string) string {
+	ledgerDirectory := seat.GetLedgerDirectory(path)
+	if _, err := os.Stat(ledgerDirectory); err != nil {
+		return path
+	}
+	// A data directory may allow access without a listing. The audit reports any other error.
+	if entries, _ := os.ReadDir(path); !slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return ledger.IsSegmentName(entry.Name()) }) {
+		return ledgerDirectory
+	}
+	out.logf("reading the segments in %s, and not %s", path, ledgerDirectory)
+	return path
 }
 
 func newAuditReportCommand(name, short string, run func(ctx context.Context, out *console, source audit.Source, asJSON bool) error) *cobra.Command {

@@ -259,6 +259,9 @@ func areConsecutive(chunks []chunkLocation) bool {
 	return true
 }
 
+// IsSegmentName reports whether a ledger or an archive takes the file with name for a segment.
+func IsSegmentName(name string) bool { return strings.HasSuffix(name, segmentSuffix) }
+
 // loadSegments loads every segment, in the order of their names.
 func (d directory) loadSegments() ([]segment, error) {
 	names, err := d.fs.List(d.path)
@@ -268,7 +271,7 @@ func (d directory) loadSegments() ([]segment, error) {
 	slices.Sort(names)
 	var segments []segment
 	for _, name := range names {
-		if !strings.HasSuffix(name, segmentSuffix) {
+		if !IsSegmentName(name) {
 			continue
 		}
 		loaded, err := d.loadSegment(name)
