@@ -25,6 +25,10 @@ type console struct {
 	stdout, stderr io.Writer
 	// writeError is the first error of printf or printTable.
 	writeError atomic.Pointer[error]
+	// activeWriteCount counts the writes to either stream that have not returned.
+	activeWriteCount atomic.Int32
+	// hasPrinted is set by each write of a result.
+	hasPrinted atomic.Bool
 }
 
 func newConsole(command *cobra.Command) *console {
@@ -53,22 +57,39 @@ func (c *console) printf(format string, arguments ...any) {
 	c.writeResult(escapeText(fmt.Sprintf(format, arguments...)) + "\n")
 }
 
+func (c *console) writeText(stream io.Writer, text string) error {
+	c.activeWriteCount.Add(1)
+	defer c.activeWriteCount.Add(-1)
+	_, err := io.WriteString(stream, text)
+	return err
+}
+
+func (c *console) writeStandardOutput(text string) error {
+	defer c.hasPrinted.Store(true)
+	return c.writeText(c.stdout, text)
+}
+
+// pollOutputActivity reports whether a write waits for its reader, or a result was printed since the last call.
+func (c *console) pollOutputActivity() bool {
+	return c.hasPrinted.Swap(false) || c.activeWriteCount.Load() > 0
+}
+
 func (c *console) writeResult(text string) {
-	if _, err := io.WriteString(c.stdout, text); err != nil {
+	if err := c.writeStandardOutput(text); err != nil {
 		c.writeError.CompareAndSwap(nil, &err)
 	}
 }
 
 // logf writes one line of progress or diagnosis.
 func (c *console) logf(format string, arguments ...any) {
-	fmt.Fprintln(c.stderr, escapeText(fmt.Sprintf(format, arguments...)))
+	_ = c.writeText(c.stderr, escapeText(fmt.Sprintf(format, arguments...))+"\n")
 }
 
 // printJSON writes value as one line.
 func (c *console) printJSON(value any) error {
 	encoded, err := json.Marshal(value)
 	if err == nil {
-		_, err = fmt.Fprintln(c.stdout, escapeText(string(encoded)))
+		err = c.writeStandardOutput(escapeText(string(encoded)) + "\n")
 	}
 	return err
 }

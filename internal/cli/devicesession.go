@@ -70,7 +70,7 @@ func (f *deviceFlags) runDeviceSession(ctx context.Context, out *console, prepar
 		defer cancel()
 		if f.timeout == 0 {
 			go func() {
-				waitForOutboxStall(ctx, device, s.manifest)
+				waitForOutboxStall(ctx, out, device, s.manifest)
 				cancel()
 			}()
 		}
@@ -78,8 +78,9 @@ func (f *deviceFlags) runDeviceSession(ctx context.Context, out *console, prepar
 	})
 }
 
-// waitForOutboxStall returns once no job has left the outbox, and m has had no new epoch, for outboxStallTimeout, or ctx ends.
-func waitForOutboxStall(ctx context.Context, device *client.Device, m *manifest.Manifest) {
+// waitForOutboxStall returns once no job has left the outbox, m has had no new epoch and out no activity, for
+// outboxStallTimeout, or ctx ends. A job may enter and leave the outbox between two polls, but its result is then printed.
+func waitForOutboxStall(ctx context.Context, out *console, device *client.Device, m *manifest.Manifest) {
 	var previous []client.StoredJob
 	for advancedAt := time.Now(); time.Since(advancedAt) < outboxStallTimeout && precisetimer.SleepUnlessCanceled(ctx, time.Second); {
 		open, err := device.ListOpenJobs()
@@ -87,7 +88,7 @@ func waitForOutboxStall(ctx context.Context, device *client.Device, m *manifest.
 			continue // An error is no advance.
 		}
 		isPrefix := slices.EqualFunc(previous, open[:min(len(open), len(previous))], func(first, second client.StoredJob) bool { return first.Name == second.Name })
-		if !isPrefix || m != m.GetLatest() || len(previous) == 0 && len(open) > 0 {
+		if out.pollOutputActivity() || !isPrefix || m != m.GetLatest() || len(previous) == 0 && len(open) > 0 {
 			advancedAt = time.Now().Add(-time.Second)
 		}
 		previous, m = open, m.GetLatest()

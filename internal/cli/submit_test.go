@@ -68,7 +68,7 @@ func TestOutboxDoesNotStallWhileLaterJobsEnd(t *testing.T) {
 		_, err := s.device.Start(job)
 		require.NoError(t, err)
 		go func() {
-			waitForOutboxStall(t.Context(), s.device, s.manifest)
+			waitForOutboxStall(t.Context(), s.out, s.device, s.manifest)
 			stalledAt <- time.Now()
 		}()
 		time.Sleep(time.Second)
@@ -79,6 +79,47 @@ func TestOutboxDoesNotStallWhileLaterJobsEnd(t *testing.T) {
 		}
 		require.WithinDuration(t, time.Now().Add(outboxStallTimeout), <-stalledAt, 2*time.Second)
 	})
+}
+
+// slowWriter is a pipe whose reader takes delay for each write.
+type slowWriter struct{ delay time.Duration }
+
+func (w slowWriter) Write(data []byte) (int, error) {
+	time.Sleep(w.delay)
+	return len(data), nil
+}
+
+func TestOutboxDoesNotStallWhileItsOutputIsReadSlowly(t *testing.T) {
+	for name, writeOutput := range map[string]func(*console){
+		"blocked result": func(out *console) { require.NoError(t, out.printJSON("result")) },
+		"blocked log":    func(out *console) { out.logf("progress") },
+		"results between polls": func(out *console) {
+			out.stdout = io.Discard
+			for range 3 {
+				time.Sleep(outboxStallTimeout / 2)
+				out.printf("result")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithDeviceSession(t, func(t *testing.T, _ *deviceapitest.Consortium, s *deviceSession) {
+				s.out.stdout, s.out.stderr = slowWriter{2 * outboxStallTimeout}, slowWriter{2 * outboxStallTimeout}
+				stalledAt := make(chan time.Time, 1)
+				go func() {
+					waitForOutboxStall(t.Context(), s.out, s.device, s.manifest)
+					stalledAt <- time.Now()
+				}()
+				time.Sleep(time.Second / 2)
+				writeOutput(s.out)
+				expected := time.Now().Add(outboxStallTimeout)
+				// A progress message is no advance.
+				time.Sleep(outboxStallTimeout / 2)
+				s.out.stderr = io.Discard
+				s.out.logf("progress")
+				require.WithinDuration(t, expected, <-stalledAt, 2*time.Second)
+			})
+		})
+	}
 }
 
 func TestJobThatStaysInTheOutboxIsReportedOnce(t *testing.T) {
