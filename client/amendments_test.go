@@ -321,16 +321,28 @@ func TestRetryUsesARaisedMinimumCost(t *testing.T) {
 	})
 }
 
+// checkFirstDefaultCost raises the minimum cost, and returns an error if the first job of a new client is below it.
+func (f *fixture) checkFirstDefaultCost(dialer client.Dialer) error {
+	for _, seat := range f.Seats {
+		seat.SetFaults(faults{EpochProofs: amendManifest(raiseMinCost)})
+	}
+	device, job := f.newDevice(f.newClientOf(f.CopyFoundingManifest(), dialer), 0, "camera"), f.newJob()
+	job.Cost = 0
+	if costMs := f.runJob(device, job).Certificate.Request.CostMs; costMs < raisedMinCostMs {
+		return fmt.Errorf("the default cost is %d ms, below the minimum of %d", costMs, raisedMinCostMs)
+	}
+	return nil
+}
+
 func TestFirstJobUsesARaisedMinimumCost(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.applyScenario(seatScenario{faults: faults{EpochProofs: amendManifest(raiseMinCost)}}, 0, 1, 2, 3, 4, 5, 6)
-		device, job := f.newDevice(f.newClientOf(f.CopyFoundingManifest(), f.Network), 0, "camera"), f.newJob()
-		job.Cost = 0
-		var violation error
-		if costMs := f.runJob(device, job).Certificate.Request.CostMs; costMs < raisedMinCostMs {
-			violation = fmt.Errorf("the default cost is %d ms, below the minimum of %d", costMs, raisedMinCostMs)
-		}
-		knownbug.ExpectFailure(t, "N13-12", violation)
+		knownbug.ExpectFailure(t, "N13-12", f.checkFirstDefaultCost(f.Network))
+	})
+}
+
+func TestFirstJobUsesARaisedMinimumCostAtALongRoundTrip(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		knownbug.ExpectFailure(t, "N29-1", f.checkFirstDefaultCost(f.newLink(20, time.Second)))
 	})
 }
 

@@ -11,7 +11,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 // slowDownlink limits the summed reads of its connections.
@@ -32,12 +34,28 @@ func (l slowDownlink) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+const amendmentCount = 25
+
+// newClientAfterManyAmendments returns a client of epoch 0 with a downlink of bytesPerSecond.
+func (f *fixture) newClientAfterManyAmendments(bytesPerSecond rate.Limit) *client.Client {
+	edits := slices.Repeat([]func(*manifest.Definition){func(d *manifest.Definition) { d.Owners[0].MaxDevices++ }}, amendmentCount)
+	f.applyScenario(seatScenario{faults: faults{EpochProofs: amendManifest(edits...)}}, 0, 1, 2, 3, 4, 5, 6)
+	return f.newClientOf(f.CopyFoundingManifest(), slowDownlink{dialer: f.Network, limiter: rate.NewLimiter(bytesPerSecond, 1500)})
+}
+
+func TestFreshReaderOnASlowLinkGetsAnOldJobAfterManyAmendments(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		id, reader := f.runJob(f.newDevice(f.client, 0, "camera"), f.newJob()).JobID, f.enroll(0, record.RoleReader, "analyst")
+		process := f.newClientAfterManyAmendments(8_000)
+		defer process.Close()
+		_, err := process.GetJob(f.newContext(30*time.Second), reader, id, client.ReadOptions{})
+		knownbug.ExpectFailure(t, "N35-2", err)
+	})
+}
+
 func TestFirstRequestWaitsForTheDownloadOfManyAmendments(t *testing.T) {
 	runWithDeadline(t, func(t *testing.T, f *fixture) {
-		const amendmentCount = 25
-		edits := slices.Repeat([]func(*manifest.Definition){func(d *manifest.Definition) { d.Owners[0].MaxDevices++ }}, amendmentCount)
-		f.applyScenario(seatScenario{faults: faults{EpochProofs: amendManifest(edits...)}}, 0, 1, 2, 3, 4, 5, 6)
-		process := f.newClientOf(f.CopyFoundingManifest(), slowDownlink{dialer: f.Network, limiter: rate.NewLimiter(16_000, 1500)})
+		process := f.newClientAfterManyAmendments(16_000)
 		defer process.Close()
 		device, err := process.OpenDevice(t.Context(), f.createDirectory())
 		require.NoError(t, err)

@@ -8,4 +8,4 @@ Found by a model that wrote none of the code. After an amendment raised `min_cos
 
 **Outcome.** d315bb1 is undone, so this is [N13-12](bug-n13-12-raised-minimum-cost.md) again, at every round trip. A longer wait was only reasoned: it would also delay each offline command.
 
-**Test.** That of N13-12, `TestFirstJobUsesARaisedMinimumCost`, is expected to fail.
+**Test.** `TestFirstJobUsesARaisedMinimumCostAtALongRoundTrip`, at a round trip of 1 s, is expected to fail.

@@ -8,5 +8,5 @@ Found by a model that wrote none of the code.
 - **Cause.** [N33-1's fix](bug-n33-1-reader-ignores-received-proof.md) waits for a poll that has received a proof, and that poll [downloads the history from each seat](bug-n13-3-poll-downloads-history-from-each-seat.md).
 - **Fix of N35-3.** The reader no longer waits for the second poll, if the first has adopted every epoch that a seat announced. A new offer in the second poll starts a new wait. When a proof is adopted has not changed. `job get --timeout 5s` now passes in 4.1 s beside three seats that drop packets, and a read beside paused seats and liars takes 1.7 s instead of 3.2 s.
 - **Open: N35-2.** The first poll still downloads each copy: after 25 amendments, 2 of 2 reads at 128 kbit/s exited 75, as before. N33-1's fix stays, since a forged result is worse than a late one. Nothing was built for it; N13-3 has a reasoned design.
-- **Tests.** `TestFreshReaderWaitsForSilentSeatsOnlyOnce` and `TestPollIsNotCaughtUpAfterAPartialDownload`. N13-3's `TestPollDownloadsEachProofAboutOnce` is expected to fail, and shows the cause on slow links.
+- **Tests.** `TestFreshReaderWaitsForSilentSeatsOnlyOnce` and `TestPollIsNotCaughtUpAfterAPartialDownload`. `TestFreshReaderOnASlowLinkGetsAnOldJobAfterManyAmendments`, a read of 30 s at 64 kbit/s after 25 amendments, is expected to fail.
 - **Cost.** After a missed amendment, a reader waits for silent seats in one poll instead of two, which is still longer than the 1 s that it waits without an offer.
