@@ -324,7 +324,7 @@ func (h *Handle) replaceRequest(request *record.Request) {
 func (h *Handle) resetAnswers() {
 	h.device.shard.cancelWatches(h)
 	h.hint, h.voidProof, h.archivedBy, h.unknownTo, h.gapBy, h.provenBy, h.mayHaveRun = nil, nil, 0, 0, 0, 0, false
-	h.hasUsedID, h.unsentSinceMs, h.wasDenied = false, 0, true
+	h.hasUsedID, h.unsentSinceMs, h.deniedAtMs = false, 0, getUnixMs()
 }
 
 // endVoid handles an unacked job whose entry has left the outbox.

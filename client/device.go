@@ -335,6 +335,9 @@ func (d *Device) appendJob(h *Handle, pinnedSequence uint64) error {
 
 func (d *Device) appendEntry(stored *outbox, h *Handle, pinnedSequence uint64) error {
 	id := d.shard.client.manifest.ID()
+	if h.failedRun != nil {
+		stored.skipFailedRun(id, h.failedRun)
+	}
 	tip := stored.getTip(id)
 	if h.pinned && (pinnedSequence != tip.sequence+1 || pinnedSequence <= stored.head.sequence) {
 		return &GapError{JobID: record.JobID{Device: d.id, Sequence: pinnedSequence}, Expected: max(tip.sequence, stored.head.sequence) + 1}

@@ -19,7 +19,7 @@ import (
 const (
 	// maxSearchedJobs bounds the jobs that are read among those that were logged after a job was queued.
 	maxSearchedJobs = 1024
-	// maxUncorrectedJobs is that bound for the search that assumes a rollback of the device's clock.
+	// maxUncorrectedJobs is that bound for a search that assumes a step of a clock.
 	maxUncorrectedJobs = 16
 	// logTimeMargin is how far a checkpoint's time may precede the submission of its requests, unless the log stalls.
 	logTimeMargin = 3 * time.Second
@@ -78,6 +78,8 @@ type runSearch struct {
 	// successors continue entry. A copy may have run them although entry ended there without a run.
 	successors  []searchedEntry
 	clockOffset time.Duration
+	// isNew is that of the rebaseCause. If it is true, an equal job from before the queue time is another job.
+	isNew bool
 	// lastSeat is nil, or the seat that sent the latest proof. The next read asks it first.
 	lastSeat atomic.Pointer[record.Owner]
 	// err is that of the first failed read. All jobs count as archived after it.
@@ -101,10 +103,15 @@ func (d *Device) findEarlierRun(cause *rebaseCause, newest head, heads []statedH
 	}
 	d.shard.mutex.Unlock()
 	queuedAtMs := search.entry.getQueuedAtMs()
-	queuedAt, clockOffset := time.UnixMilli(int64(queuedAtMs)), computeClockOffset(heads)
-	search.clockOffset = clockOffset
+	clockOffset := computeClockOffset(heads)
+	queuedAt := correctQueueTime(queuedAtMs, clockOffset)
+	search.clockOffset, search.isNew = clockOffset, cause.isNew
 	var result earlierRun
-	if clockOffset > logTimeMargin { // The device's clock may have been correct when the job was queued.
+	switch {
+	case cause.isNew:
+	case search.last-search.first < maxUncorrectedJobs: // Any clock may have stepped, and so few jobs can all be read.
+		result = search.searchSince(time.UnixMilli(0), maxUncorrectedJobs)
+	case clockOffset > logTimeMargin: // The device's clock may have been correct when the job was queued.
 		result = search.searchSince(queuedAt, maxUncorrectedJobs)
 	}
 	if result.request == nil || !hasSameContent(*result.request, *search.entry.request) {
@@ -148,7 +155,7 @@ func (d *Device) newRunSearch(request *record.Request, newest head) (search *run
 func (s *runSearch) searchSince(queuedAt time.Time, maxJobCount uint64) (result earlierRun) {
 	start := s.findFirstSince(queuedAt.Add(-logTimeMargin))
 	// The first checkpoints after a stall have a time from before it.
-	for start > s.first && s.hasOpenContent(s.getJob(start-1).request) {
+	for !s.isNew && start > s.first && s.hasOpenContent(s.getJob(start-1).request) {
 		start--
 	}
 	if start > s.first && s.getJob(start-1).request == nil {
@@ -190,7 +197,7 @@ func (s *runSearch) findFirstSince(since time.Time) uint64 {
 func (s *runSearch) isMatch(job loggedJob) bool {
 	isRunOfSuccessor := func(entry searchedEntry) bool {
 		return hasSameContent(*job.request, *entry.request) && !entry.searched.contains(job.request.JobID.Sequence) &&
-			job.loggedAt.Sub(time.UnixMilli(int64(entry.getQueuedAtMs()))) >= s.clockOffset-logTimeMargin
+			job.loggedAt.Sub(correctQueueTime(entry.getQueuedAtMs(), s.clockOffset)) >= s.clockOffset-logTimeMargin
 	}
 	return job.request != nil && (hasSameContent(*job.request, *s.entry.request) || slices.ContainsFunc(s.successors, isRunOfSuccessor)) &&
 		s.stored.findRequest(job.request) < 0

@@ -299,6 +299,29 @@ func TestRetriesOnALostStateAdoptNoFailedRun(t *testing.T) {
 	})
 }
 
+func TestRetriesOfTheJobsAfterARestoredHeadRunAgain(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		directory, jobs := f.createDirectory(), []client.Job{f.newJob(), f.newJob()}
+		f.runProcess(directory)
+		statePath := listOutboxFiles(t, directory, "state")[0]
+		state, err := os.ReadFile(statePath)
+		require.NoError(t, err)
+		process, device := f.openProcess(directory)
+		names := []string{f.failJob(device, jobs[0]), f.failJob(device, jobs[1])}
+		process.Close()
+		require.NoError(t, os.WriteFile(statePath, state, 0o600))
+		f.setAllDown(true)
+		process, device = f.openProcess(directory)
+		for _, name := range names {
+			_, err := device.Retry(name, nil)
+			require.NoError(t, err)
+		}
+		process.Close()
+		f.setAllDown(false)
+		f.requireResumedSequences(directory, jobs, 4, 5)
+	})
+}
+
 func TestRunOfASuccessorWithoutAnInputBlocksNoJob(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		directory := f.createOldDirectory(3)

@@ -28,6 +28,9 @@ type Handle struct {
 	hasKernelVersion bool
 	validationError  error
 
+	// failedRun is nil unless the job is the retry of a request that has an outcome.
+	failedRun *record.Request
+
 	// firstEpoch is the newest epoch that the client knew when the handle was made.
 	firstEpoch uint32
 
@@ -55,9 +58,8 @@ type Handle struct {
 	hasHeartbeat bool
 	// unsentSinceMs is that of the job's unsentMarker if another process has left it, or if the job waited offline, or else 0.
 	unsentSinceMs uint64
-	// queuedAtMs is when the job was queued in a directory, or 0. wasDenied is true after its first denial or renumbering.
-	queuedAtMs uint64
-	wasDenied  bool
+	// queuedAtMs is when the job was queued in a directory, or 0. deniedAtMs is that of its last denial or renumbering, or 0.
+	queuedAtMs, deniedAtMs uint64
 	// undeniedCount counts the submissions that have left this process, less those that a seat called unauthorized or archived.
 	undeniedCount int
 	// needsSync keeps the request from being sent before Device.syncUnacked.

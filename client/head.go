@@ -63,9 +63,21 @@ func computeClockOffset(heads []statedHead) time.Duration {
 	return sorted[(len(sorted)-1)/2].clockOffset
 }
 
-// hasPrunedSince reports whether an honest seat among heads may have pruned a request that was logged after unixMs.
-func hasPrunedSince(heads []statedHead, unixMs uint64) bool {
-	seatCount := 0
+// correctQueueTime returns a stored queue time by the device's present clock. One in the future shows that the clock was set back.
+// It then counts as a time by the seats' clocks or, if it is in their future too, as unknown, for which the result is the Unix epoch.
+func correctQueueTime(queuedAtMs uint64, clockOffset time.Duration) time.Time {
+	queuedAt := time.UnixMilli(int64(queuedAtMs))
+	for _, candidate := range []time.Time{queuedAt, queuedAt.Add(-clockOffset)} {
+		if time.Until(candidate) <= logTimeMargin {
+			return candidate
+		}
+	}
+	return time.UnixMilli(0)
+}
+
+// hasPrunedSince reports whether an honest seat among heads may have pruned a request that was logged after queuedAtMs.
+func hasPrunedSince(heads []statedHead, queuedAtMs uint64) bool {
+	seatCount, unixMs := 0, uint64(max(correctQueueTime(queuedAtMs, computeClockOffset(heads)).UnixMilli(), 0))
 	for _, stated := range heads {
 		if stated.prunedThroughMs > unixMs {
 			seatCount++

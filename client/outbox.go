@@ -56,7 +56,7 @@ type outboxEntry struct {
 }
 
 func (e *outboxEntry) getQueuedAtMs() uint64 {
-	return cmp.Or(e.queuedAtMs, min(max(e.request.CaptureTimeMs, 1), getUnixMs()))
+	return cmp.Or(e.queuedAtMs, e.request.CaptureTimeMs, 1)
 }
 
 // setQueuedAtMs omits a time that is at most maxCaptureAgeMs after the capture time, as it is by default.
@@ -166,6 +166,15 @@ func (o *outbox) markLogged(id record.ConsortiumID, acked []record.Digest) {
 		if entry := &o.entries[index]; entry.isLogged || logged[id.Hash(entry.request)] {
 			entry.isLogged, logged[entry.request.PreviousDigest] = true, true
 		}
+	}
+}
+
+// skipFailedRun moves the head to the logged request failed if the next request would take its ID on an old state.
+// A retry would otherwise be that request again, and get its outcome.
+func (o *outbox) skipFailedRun(id record.ConsortiumID, failed *record.Request) {
+	if run := (outboxEntry{request: failed}); o.getTip(id) == run.getPrevious() {
+		o.head.raiseTo(run.computeHead(id))
+		o.markLogged(id, []record.Digest{failed.PreviousDigest})
 	}
 }
 

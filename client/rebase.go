@@ -23,10 +23,7 @@ func (d *Device) startRebase(h *Handle) {
 	d.state = stateRebasing
 	d.setSentCount(0)
 	d.shard.cancelDeadline(&d.deadline)
-	h.recordOfflineWait()
-	cause := rebaseCause{request: h.request, proof: h.voidProof, isArchived: h.isArchived(), mayHaveRun: h.mayHaveRun, unsentSinceMs: h.unsentSinceMs}
-	cause.hasWaited = h.resumed && h.queuedAtMs != 0 || h.mayHaveRun || h.unsentSinceMs != 0
-	cause.needsSearch = cause.hasWaited || h.exceedsConnectTime()
+	cause := rebaseCause{request: h.request, proof: h.voidProof, isArchived: h.isArchived(), mayHaveRun: h.mayHaveRun}
 	h.gapBy = 0
 	d.shard.startGoroutine(func() {
 		err := d.rebaseChain(h, cause)
@@ -54,9 +51,20 @@ type rebaseCause struct {
 	// proof is the ack that voids request, or nil.
 	proof                  *record.Ack
 	isArchived, mayHaveRun bool
-	unsentSinceMs          uint64
-	// needsSearch is true if a copy of the directory has had time to run the job. hasWaited is true if it had before the first denial.
-	needsSearch, hasWaited bool
+	// hasWaited is false for a job that this process has queued, and that the seats have answered without a pause. isNew
+	// is true if it was also queued within the time that a connection takes.
+	hasWaited, isNew bool
+}
+
+// recordWait completes cause after the head poll, which is part of the wait of h. It sets mayHaveRun if the seats
+// have pruned requests that are newer than the job's marker. It takes the shard's mutex.
+func (c *rebaseCause) recordWait(h *Handle, heads []statedHead) {
+	h.device.shard.mutex.Lock()
+	defer h.device.shard.mutex.Unlock()
+	h.recordOfflineWait()
+	c.hasWaited = h.resumed && h.queuedAtMs != 0 || c.mayHaveRun || h.unsentSinceMs != 0
+	c.isNew = !c.hasWaited && !h.exceedsConnectTime(h.queuedAtMs)
+	c.mayHaveRun = c.mayHaveRun || h.unsentSinceMs != 0 && hasPrunedSince(heads, h.unsentSinceMs)
 }
 
 // pollHeadInWindow repeats a poll that no seat has answered in time, with a longer timeout, if isRepeated. After a
@@ -75,12 +83,10 @@ func (d *Device) pollHeadInWindow(isRepeated bool) (newest head, heads []statedH
 	}
 }
 
-// fetchRebaseHead returns the device's head, if that is consistent with cause, and the seats' answers. It sets
-// cause.mayHaveRun if the seats have pruned requests that are newer than the job's marker.
+// fetchRebaseHead returns the device's head, if that is consistent with cause, and the seats' answers.
 func (d *Device) fetchRebaseHead(cause *rebaseCause) (head, []statedHead, error) {
 	c := d.shard.client
 	newest, heads, err := d.pollHeadInWindow(cause.proof != nil)
-	cause.mayHaveRun = cause.mayHaveRun || cause.unsentSinceMs != 0 && hasPrunedSince(heads, cause.unsentSinceMs)
 	switch previous := (head{cause.request.JobID.Sequence - 1, cause.request.PreviousDigest}); {
 	case cause.proof != nil:
 		newest.raiseTo(head{cause.proof.Record.Request.JobID.Sequence, c.manifest.ID().Hash(&cause.proof.Record.Request)})
@@ -102,7 +108,7 @@ func (c *rebaseCause) mayBeArchived(newest head) bool {
 func (d *Device) rebaseChain(h *Handle, cause rebaseCause) error {
 	newest, heads, err := d.fetchRebaseHead(&cause)
 	var earlier earlierRun
-	if err == nil && cause.needsSearch && !cause.mayBeArchived(newest) {
+	if cause.recordWait(h, heads); err == nil && d.directory != nil && !cause.mayBeArchived(newest) {
 		earlier, err = d.findEarlierRun(&cause, newest, heads)
 	}
 	if err != nil {

@@ -139,8 +139,12 @@ func (d *Device) Retry(name string, observer func(Event)) (*Handle, error) {
 	} else if err := certificate.VerifyInput(job.Request, input); err != nil {
 		return nil, fmt.Errorf("%w: %s is corrupt: %w", ErrInvalidJob, job.InputPath, err)
 	}
-	applyAmendments(d.shard.client.GetManifest(), job.Request)
-	h := d.newHandle(job.Request, input, observer)
+	request := *job.Request
+	applyAmendments(d.shard.client.GetManifest(), &request)
+	h := d.newHandle(&request, input, observer)
+	if new(record.Status).UnmarshalText([]byte(job.Failure)) == nil { // Only a logged request has a status.
+		h.failedRun = job.Request
+	}
 	h.localID, _ = parseJobFileName(name)
 	h.retried, h.isAwaited = true, true
 	return d.addJob(h)

@@ -32,7 +32,7 @@ func (h *Handle) replaceHandle(err error) *Handle {
 	next.pinned, next.foreign, next.resumed, next.isStored, next.hasKernelVersion = h.pinned, h.foreign, !h.foreign, true, h.hasKernelVersion
 	next.answered, next.mayHaveRun, next.needsSync, next.isInputUnread, next.refusalReported = h.answered, h.mayHaveRun, h.needsSync, h.isInputUnread, true
 	next.undeniedCount, next.lostPrevious, next.isSubmitted, next.hasUsedID, h.replacement = h.undeniedCount, h.lostPrevious, h.isSubmitted, h.hasUsedID, next
-	next.unsentSinceMs, next.queuedAtMs, next.wasDenied = h.unsentSinceMs, h.queuedAtMs, h.wasDenied
+	next.unsentSinceMs, next.queuedAtMs, next.deniedAtMs = h.unsentSinceMs, h.queuedAtMs, h.deniedAtMs
 	h.endJob(nil, err)
 	d.openCount++
 	d.addResumed(next)

@@ -91,7 +91,7 @@ func (o *outboxDirectory) readUnsentSinceMs(localID uint64, requestDigest record
 	if expected.isUntimed = stored.isUntimed; err != nil || stored != expected {
 		return 0, ignoreError(err, fs.ErrNotExist)
 	} else if stored.isUntimed {
-		return stored.timeNs / uint64(time.Millisecond), nil
+		return min(stored.timeNs/uint64(time.Millisecond), getUnixMs()), nil // The file system may have another clock.
 	}
 	return stored.unsentSinceMs, nil
 }
@@ -139,20 +139,20 @@ func (d *Device) syncUnacked() (err error) {
 	return err
 }
 
-// recordOfflineWait follows a denial of h. A job that waited for its first one for longer than a connection takes may
+// recordOfflineWait follows a denial of h. A job that waited for one for longer than a connection takes may
 // have run from a copy of the directory meanwhile, even if it was sent: a dead connection accepts writes. The caller
 // holds the shard's mutex.
 func (h *Handle) recordOfflineWait() {
-	if !h.wasDenied && h.exceedsConnectTime() {
+	if h.exceedsConnectTime(cmp.Or(h.deniedAtMs, h.queuedAtMs)) {
 		h.unsentSinceMs = cmp.Or(h.unsentSinceMs, h.queuedAtMs)
 	}
-	h.wasDenied = true
+	h.deniedAtMs = getUnixMs()
 }
 
-// exceedsConnectTime reports whether h has been in a directory for longer than a connection takes. The caller holds the shard's mutex.
-func (h *Handle) exceedsConnectTime() bool {
+// exceedsConnectTime reports whether h is in a directory, and sinceMs is longer ago than a connection takes. The caller holds the shard's mutex.
+func (h *Handle) exceedsConnectTime(sinceMs uint64) bool {
 	connectTime := maxConnectDelay + (coldRoundTrips+1)*h.device.shard.client.roundTrip.get()
-	return h.queuedAtMs != 0 && time.Since(time.UnixMilli(int64(h.queuedAtMs))).Abs() > connectTime
+	return h.queuedAtMs != 0 && time.Since(time.UnixMilli(int64(sinceMs))).Abs() > connectTime
 }
 
 // isSyncDue reports whether syncUnacked must precede a submission of h. The caller holds the shard's mutex.

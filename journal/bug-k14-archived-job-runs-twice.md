@@ -13,7 +13,7 @@ that its job never ran, although a copy may have renumbered it. That needs no pr
 - A job that starts without a connection gets a marker, whose removal is synced before the request leaves. The marker is invalid in a copy. Any other
   resumed request below an archived head ends with "cannot tell whether this job ran", and keeps its input.
 - A rollback of the file system restores a valid marker. So that counts only if fewer than three seats have pruned entries from after the job was queued.
-- Before a resumed or delayed job is renumbered, the client reads the device's jobs that were logged since it was queued, and takes the request of one
+- Before a job of a directory is renumbered, the client reads the device's jobs that were logged since it was queued, and takes the request of one
   with the same content. A binary search finds the first of them. The seats' `Date` headers correct the device's clock. Beyond 1,024 jobs it cannot tell.
 - The state holds each job's queue time. A second process used to take the first one's lock as proof of a new job, once that had removed the marker.
 
@@ -46,10 +46,26 @@ pruned age. SDK-11 demands that J runs in history 2, so it runs in history 1 too
 Trusting the seats' time instead would fail every job of history 2. Seats could keep a digest for each pruned job, but that grows without a bound,
 and a seat that lost its disk would lack it; both were only reasoned. `TestArchivedJobDoesNotRunAgainAfterARollbackOfTheClock` is expected to fail.
 
-By reading, a running process also repeats a job that a copy runs within 2 s and four round trips of its queueing, or that a copy runs and the seats prune
-after its first denial. The search can also miss a job if the device's clock was ahead when it was queued, and is set back before the resumption.
+**Races and other steps of a clock.** Three cases were found by reading. Each then ran a job twice in a test and on real processes.
 
-**Tests.** `TestJobDoesNotRunAgainAfterARollbackOfItsRenumbering`, those of `client/earlierrun_test.go`, `TestArchivedJobDoesNotRunAgainWithoutItsUnsyncedFiles`,
+| Case | Fix, built and kept | Cost |
+|---|---|---|
+| A copy runs a job within 2 s and four round trips of its queueing | Every job of a directory is searched for before it is renumbered. A new job matches no job from over 3 s before its queueing. | One more read on an old state: 18.2 s instead of 16.1 s at a round trip of 2 s. If another directory ran 150 jobs in the 3 s before, 35 s instead of 6.5 s at 128 kbit/s. An equal job of those 3 s, capture time included, counts as its run. |
+| After a job's first denial, a copy runs it, and the seats prune it | Each pause between denials counts as an offline wait, not only the one before the first. | A job that never ran needs `Retry` after such a pause, if its ID is archived and the seats have pruned since its queueing. |
+| The clock is set back after the queueing | A queue time in the future counts as a time by the seats' clocks. If it is in their future too, all missing jobs are searched. Up to 16 missing jobs are always read ([N51-1](bug-n51-1-seat-clock-step-repeats-job.md)). | With such an unknown queue time, a job that never ran needs `Retry` if the missing jobs are over 1,024, or some are archived. That includes a job of 06d8b20 with a capture time in the future. |
+
+The second fix first counted all time since the queueing. At a round trip of 0.4 s the denials of five seats take longer than the limit, so
+2 of 2 new jobs on an old state ended with "cannot tell" just after a prune. They run now (`TestNewJobRunsJustAfterAPruneAtALongRoundTrip`).
+
+**Open: a copy runs a job, and the seats prune it, while it has no pause of 2 s and four round trips.** The attempt, built and undone, compared every job's queue time with
+the pruned age. The seats' bound on that age is some seconds too low after a prune. So on real processes, 4 of 4 new jobs that were submitted on an old state
+within about 2 s of a prune ended with "cannot tell", without any copy. `TestNewJobDoesNotRepeatTheArchivedJobOfACopy` is expected to fail.
+
+**Open: a clock that was ahead is corrected, the wrong queue time has passed, and the state lacks over 16 jobs.** Nothing then shows the step. The attempt, built and undone, read
+the missing jobs whatever their times, and passed the test. But every resumption on an old state paid for it: with 150 missing jobs at 128 kbit/s, 36.8 s instead of 7.0 s.
+`TestJobIsAdoptedAmongManyAfterItsWrongQueueTimeHasPassed` is expected to fail.
+
+**Tests.** `TestJobDoesNotRunAgainAfterARollbackOfItsRenumbering`, those of `client/earlierrun_test.go` and `client/repeatedrun_test.go`, `TestArchivedJobDoesNotRunAgainWithoutItsUnsyncedFiles`,
 `TestArchivedJobDoesNotRunAgainFromACopyThatPredatesItsSending`, `TestArchivedJobThatAnotherProcessSentDoesNotRunAgain`,
 `TestResubmitOfArchivedIDOnAnOldCopyStoresNoFailedJob`, `TestArchivedJobDoesNotRunAgainAfterAFileSystemRollback`,
 `TestArchivedIDOfACopyIsConclusiveOnlyIfTheHeadShowsItsRequest`.

@@ -7,7 +7,13 @@ After the upgrade the job ended with `ErrInconclusive`. Its input is kept, and `
 
 **Cause.** A state of version 1 has no queue times, so the search for an earlier run starts at the capture time, and reaches its limit.
 
-**Attempts, only reasoned.** The input's modification time could replace the queue time, but a plain copy of the directory resets it, and the job could then run twice.
-Undoing K14's fix has that effect too. Both are worse than an explicit failure.
+**Attempts, both built and undone.** Each figure is one run on real processes.
+
+| Attempt | The finder's case | Why it was undone |
+|---|---|---|
+| The conversion takes the input's modification time as the queue time | Certified in 0.2 s | `cp -r` resets that time. A backup that was restored so ran its job again, as sequence 6 after 4. Without the attempt it keeps 4. |
+| The search has no limit for a job without a queue time | Certified in 1.2 s | At 128 kbit/s the command ended with a refusal after 62 s, still searching. The search blocks the device's later jobs, and its duration and memory would have no bound. A state of version 2 also omits the queue time of a default job, so the limit would end for those too. |
+
+A second run, or a blocked device, is worse than an explicit failure that keeps the input.
 
 **Test.** `TestJobWithoutAQueueTimeRunsAlthoughItsCaptureTimePrecedesManyJobs` is expected to fail.
