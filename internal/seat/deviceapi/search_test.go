@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -85,7 +86,26 @@ func TestSeatThatLacksHeightsRefusesASearch(t *testing.T) {
 	require.Contains(t, search("").Body.String(), c.Manifest.FormatJobID(request.JobID))
 }
 
+// runInChildProcess calls test in a process that runs no other test.
+func runInChildProcess(t *testing.T, test func(t *testing.T)) {
+	const childVariable = "TALLYPORT_TEST_IS_CHILD"
+	if os.Getenv(childVariable) != "" {
+		test(t)
+		return
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
+	child.Env = append(os.Environ(), childVariable+"=1")
+	output, err := child.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "--- PASS: "+t.Name())
+}
+
+// MemStats.HeapSys is the peak of the whole process, so other tests must not contribute to it.
 func TestSearchesStayWithinTheLookupLimit(t *testing.T) {
+	runInChildProcess(t, checkConcurrentSearches)
+}
+
+func checkConcurrentSearches(t *testing.T) {
 	const callCount = 8
 	c := testconsortium.New()
 	stored, err := ledger.Open(vfs.Default, t.TempDir(), c.Manifest, ledger.Options{})
