@@ -240,9 +240,10 @@ func TestInputIsKeptAlthoughItsRelayCrashesAfterTheJob(t *testing.T) {
 	})
 }
 
-// The seat's probes starve the surviving worker's pull in about one run of six, so the test stops at the first loss.
+// The seat's probes starve the surviving worker's pull in about one run of 5, or of 20 under the race detector.
+// The test stops at the first run whose input is missing after 25 s.
 func TestInputIsKeptOverASlowLinkAlthoughItsRelayCrashesAfterTheJob(t *testing.T) {
-	const maxRunCount = 300
+	const maxRunCount = 1000
 	var violation error
 	for run := 0; run < maxRunCount && violation == nil; run++ {
 		t.Run(fmt.Sprint(run), func(t *testing.T) { // This level waits for its parallel subtest.
