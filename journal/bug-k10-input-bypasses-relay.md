@@ -24,10 +24,11 @@ Now a replica holds an input beyond 30 s only while that owner's workers pull fr
 Also halving the time for which a transfer may wait behind others was built and undone: the extra transfers lost 4 of 54 inputs in nine simulated backlogs.
 Freeing the other replicas' copies after a pull was only reasoned. It needs a new message, and the limit would still have to cover an owner whose workers stay down.
 
-**What remains.** An input is lost if no worker of its owner starts to pull it within 30 s (`TestInputIsKeptAlthoughAllOwnWorkersAreDownForAMinute`, expected to fail). Only rivals' memory has it then, so any longer time is another bound. The device would have to keep the input until a worker confirms it, which is a new protocol and is not built.
+**What remains.** An input is lost if no worker of its owner starts to pull it within 30 s (`TestInputIsKeptAlthoughAllOwnWorkersAreDownFor45Seconds` and `TestInputIsKeptAlthoughAllOwnWorkersAreDownForAMinute`, expected to fail). Only rivals' memory has it then, so any longer time is another bound. The device would have to keep the input until a worker confirms it, which is a new protocol and is not built.
 It is also lost if the owner's seat returns by a snapshot, which holds no ended job (`TestInputIsKeptAlthoughItsSeatReturnsByASnapshot`, expected to fail),
 or if the relay crashes during its pull and the seat restarts too (`TestInputIsKeptAlthoughItsRelayAndSeatCrashAfterTheJob`, expected to fail). The relay's crash alone suffices for an input of at most 32 KiB, whose arrival is not reported.
-A very slow link loses inputs too: with the second worker also limited to 160 kbit/s, 19 of 100 simulated crashes lost one of 100 KB, and none did without the seat's probes of 256 KiB (`TestInputIsKeptOverASlowLinkAlthoughItsRelayCrashesAfterTheJob`, expected to fail).
+A very slow link delays or loses inputs too: with the second worker also limited to 160 kbit/s, one of 100 KB was still missing 25 s after 19 of 100 simulated crashes, and after none without the seat's probes of 256 KiB (`TestInputIsKeptOverASlowLinkAlthoughItsRelayCrashesAfterTheJob`, expected to fail).
+Most such inputs arrive later: after 75 s, 0 of 12 were missing at that rate, and 1 of 12 at half of it.
 Two fixes were only reasoned. Replicas could list the inputs that they hold, but after a snapshot the seat could not check that such a job is in the log, so a rival could fill the owner's disk.
 The seat could store each end that its relay has not confirmed, which would add synced writes to plain use.
 `not_received_total` also counts an input that a relay wrote just before it crashed.
@@ -35,4 +36,4 @@ The seat could store each end that its relay has not confirmed, which would add 
 **Tests.** `TestTransfersDoNotCompeteForTheSlowLinkOfARelay`, `TestInputIsKeptAlthoughItsSenderFailsLate` and `TestIdleRetainedInputsAreBoundedAndDelayNoDrain` in `internal/worker`. `TestInputIsKeptAlthoughItsRelayWasDown`, `TestInputIsKeptAlthoughItsSeatWasDown`, `TestInputIsKeptAlthoughItsRelayCrashesAfterTheJob`, `TestNoWorkerPullsAnInputThatACrashedRelayHasReported`, `TestRelayPullsNoInputThatItKeptBeforeTheReplay` and `TestJobThatEndsWithoutItsRelayIsCounted` in `internal/seat/dispatch`.
 
 **Cost.** One more transfer for such a job, also over links that are so full that the seat named no relay. Replicas hold such inputs in up to a quarter of their input memory, which jobs can take back. A drain waits for transfers in progress. A seat looks up the relay of each ended task that concerns its owner.
-An outage of 30 to 60 s loses inputs that the longer limit kept, and so does a sender that fails after 30 s, if the other replicas have had no pull for 20 s. A relay that loses its link just after a pull can cause a second copy.
+An outage of 30 to 60 s loses inputs that the longer limit kept, and so does a sender that fails after 30 s, if the other replicas have had no pull for 20 s (`TestInputIsKeptAlthoughItsOnlySenderCrashes`, whose later case is expected to fail). A relay that loses its link just after a pull can cause a second copy.

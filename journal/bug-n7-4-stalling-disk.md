@@ -10,4 +10,4 @@ Found by a model that wrote none of the code. Two seats were down, and every eig
 
 **What remains.** Of 117 jobs, 7 take over 30 s, at most 30.4 s. Two stalls within one commit exceed the lead, and stalls after the deadline delay the outcome, as in [N7-2](bug-n7-2-late-outcome-after-slowdown.md).
 
-**Tests.** `TestLogClockFollowsRealTimeAcrossSingleSlowSyncs`. The expected failures in `TestDeadlineIsCommittedInTimeAfterRoundsSlowDown` show both remaining causes.
+**Tests.** `TestLogClockFollowsRealTimeAcrossSingleSlowSyncs`. `TestDeadlineIsCommittedInTimeBesideAStallingDisk` has the expected failure: with 20 ms between syncs of 3 s, the deadline's commit takes 30.18 s.

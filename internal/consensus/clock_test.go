@@ -134,22 +134,54 @@ func TestSuspensionOfAllSeatsAddsAtMostTheClockLead(t *testing.T) {
 	require.LessOrEqual(t, int64(n.seats[0].position.ClockMs), (n.now-suspension).Milliseconds()+maxClockLeadMs)
 }
 
-func TestLogClockFollowsRealTimeAcrossSingleSlowSyncs(t *testing.T) {
+// stallDisk holds back the messages of seat 4 for one sync of syncDuration, which starts now.
+func (n *testNetwork) stallDisk(syncDuration time.Duration) {
 	const slowSeat = 4
+	syncEndTime := n.now + syncDuration
+	n.filterEnvelope = func(source record.Owner, envelope Envelope) bool {
+		if source != slowSeat || n.now >= syncEndTime {
+			return true
+		}
+		n.queueEnvelope(source, envelope, syncEndTime-n.now)
+		return false
+	}
+}
+
+func TestLogClockFollowsRealTimeAcrossSingleSlowSyncs(t *testing.T) {
 	n := newTestNetwork(t, 25*time.Millisecond)
 	n.stopSeats(0b1100000)
 	for range 8 {
-		syncEndTime := n.now + 3*time.Second
-		n.filterEnvelope = func(source record.Owner, envelope Envelope) bool {
-			if source != slowSeat || n.now >= syncEndTime {
-				return true
-			}
-			n.queueEnvelope(source, envelope, syncEndTime-n.now)
-			return false
-		}
+		n.stallDisk(3 * time.Second)
 		n.runFor(3500 * time.Millisecond)
 	}
 	require.InDelta(t, n.now.Milliseconds(), n.seats[0].position.ClockMs, 500)
+}
+
+// checkDeadlineBesideStalls returns an error if the commit of a job's deadline takes 30 s. Two seats are down, and
+// a third has one sync of 3 s after each healthyDuration.
+func checkDeadlineBesideStalls(t *testing.T, healthyDuration time.Duration) error {
+	const deadlineMs, bound, syncDuration = 25_000, 30 * time.Second, 3 * time.Second
+	n := newTestNetwork(t, 25*time.Millisecond)
+	n.stopSeats(0b1100000)
+	n.runFor(time.Second)
+	ackTime, position := n.now, &n.seats[0].position
+	for ackClockMs := position.ClockMs; position.ClockMs < ackClockMs+deadlineMs; n.runFor(networkStep) {
+		require.Less(t, n.now-ackTime, 2*bound, "time to the deadline")
+		if (n.now-ackTime)%(syncDuration+healthyDuration) == 0 {
+			n.stallDisk(syncDuration)
+		}
+	}
+	if commitTime := n.now - ackTime; commitTime >= bound {
+		return fmt.Errorf("the deadline's commit takes %v with %v between syncs of %v", commitTime, healthyDuration, syncDuration)
+	}
+	return nil
+}
+
+func TestDeadlineIsCommittedInTimeBesideAStallingDisk(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkDeadlineBesideStalls(t, 500*time.Millisecond))
+	// With less than one round between them, two stalls fall within one commit, and exceed the clock's lead.
+	knownbug.ExpectFailure(t, "N7-4", checkDeadlineBesideStalls(t, 20*time.Millisecond))
 }
 
 func TestTwoLyingLeadersNeitherHastenNorStopTheLogClock(t *testing.T) {

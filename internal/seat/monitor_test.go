@@ -28,6 +28,16 @@ func TestRestartedSeatCatchesUpUntilItsResumeRound(t *testing.T) {
 	require.Equal(t, operator.PhaseStalled, m.computePhase(status, 100, true))
 }
 
+// A seat also stalls if one of only five connected seats is slow or distant.
+func TestRefusalOfAStalledSeatNamesMissingAndSlowSeats(t *testing.T) {
+	var m monitor
+	status := &engine.Status{Status: consensus.Status{Resumed: true, CaughtUp: true, QuorumRound: 100}}
+	require.Empty(t, outageReasons[m.computePhase(status, 100, false)])
+	reason := outageReasons[m.computePhase(status, 100, true)]
+	require.Contains(t, reason, "fewer than 5 seats are connected")
+	require.Contains(t, reason, "answer quickly")
+}
+
 func TestLedgerIsCurrentAtTheReplayedHeight(t *testing.T) {
 	var m monitor
 	require.False(t, m.isLedgerCurrent(53, 102))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/keptinput"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/query"
 	"github.com/kaldmark-port/tallyport/internal/worker/workertest"
@@ -214,5 +215,32 @@ func TestInputIsKeptAlthoughItsSenderFailsLate(t *testing.T) {
 		time.Sleep(time.Minute)
 		_, err := fleet[0].fetchInput(j)
 		require.NoError(t, err)
+	})
+}
+
+// crashSenderDuringPull kills the sender of a retained input at crashAge after the pull, and returns an error unless
+// the relay keeps that input. The transfer would take 49 s, but starts so fast that the relay asks no other replica.
+func crashSenderDuringPull(t *testing.T, crashAge time.Duration) error {
+	const fastDuration, fastBytesPerSecond, slowBytesPerSecond = 3 * time.Second, 500_000, 150_000
+	fleet, j := runDirectUpload(t, 8<<20)
+	relay, sender := fleet[0], fleet[1]
+	relay.Network.LimitReadRate(fastBytesPerSecond)
+	relay.endTask(j)
+	time.Sleep(fastDuration)
+	relay.Network.LimitReadRate(slowBytesPerSecond)
+	time.Sleep(crashAge - fastDuration)
+	require.EqualValues(t, 1, relay.GetStats().Pulls)
+	require.EqualValues(t, 1, sender.GetStats().Pushes)
+	sender.Kill()
+	relay.Network.LimitReadRate(10 * fastBytesPerSecond)
+	time.Sleep(time.Minute)
+	_, err := relay.readKeptInput(j)
+	return err
+}
+
+func TestInputIsKeptAlthoughItsOnlySenderCrashes(t *testing.T) {
+	workertest.RunSubtestInFakeTime(t, "after 25 s", func(t *testing.T) { require.NoError(t, crashSenderDuringPull(t, 25*time.Second)) })
+	workertest.RunSubtestInFakeTime(t, "after 33 s", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "K10", crashSenderDuringPull(t, 33*time.Second))
 	})
 }

@@ -153,6 +153,13 @@ func TestRelayPullsNoInputThatItKeptBeforeTheReplay(t *testing.T) {
 	})
 }
 
+// Replicas free an input after 30 s without a pull, although the seat keeps its task's end for 60 s.
+func TestInputIsKeptAlthoughAllOwnWorkersAreDownFor45Seconds(t *testing.T) {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "K10", runJobDuringOutage(t, outage{duration: 45 * time.Second}))
+	})
+}
+
 func TestInputIsKeptAlthoughAllOwnWorkersAreDownForAMinute(t *testing.T) {
 	workertest.RunInFakeTime(t, func(t *testing.T) {
 		knownbug.ExpectFailure(t, "K10", runJobDuringOutage(t, outage{duration: 61 * time.Second}))
