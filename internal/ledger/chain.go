@@ -39,10 +39,16 @@ type chainScan struct {
 func (s *chainScan) applyCheckpoint(signed *record.SignedCheckpoint) chainState {
 	l, checkpoint, next := s.ledger, &signed.Checkpoint, &s.successor.Checkpoint
 	end, state := l.findEpochEnd(checkpoint.Epoch), chainUnproven
+	isForgeable := epochs.IsForgeable(l.manifest, checkpoint)
 	isConsecutive := next.Height == checkpoint.Height+1 && epochs.IsForgeable(l.manifest, next)
 	_, hasSavedDigest := s.savedDigests[checkpoint.Height]
 	switch {
-	case !epochs.IsForgeable(l.manifest, checkpoint) || *checkpoint == *end:
+	case !isForgeable:
+		// The epoch number itself is unverified until a digest or the signatures cover it.
+		if s.state == chainProven && l.isPredecessor(checkpoint, next) || l.isUnforgeable(signed) {
+			state = chainProven
+		}
+	case *checkpoint == *end:
 		state = chainProven
 	case checkpoint.Height >= end.Height:
 		state = s.refuteIfSigned(signed)
@@ -57,7 +63,7 @@ func (s *chainScan) applyCheckpoint(signed *record.SignedCheckpoint) chainState 
 	case isConsecutive && l.isPredecessor(checkpoint, next):
 		state = s.state
 	}
-	if state == chainUnproven {
+	if state == chainUnproven && isForgeable {
 		s.unproven = s.unproven.Add(Range{checkpoint.Height, checkpoint.Height})
 	}
 	s.successor, s.state = *signed, state
@@ -191,6 +197,7 @@ func (l *Ledger) checkChain(unindexed RangeSet) error {
 
 // removeForgedSegments checks the segments with unproven heights that are forgeable or in unindexed. It renames those
 // that contradict an epoch's proof, a proven entry or a saved digest. Their heights become a gap, or pruned again.
+// If it cannot read each checkpoint of another segment, it repairs that one and leaves the check to be repeated.
 func (l *Ledger) removeForgedSegments(unindexed RangeSet) error {
 	forgeableHeight := l.getLastForgeableHeight()
 	if forgeableHeight == 0 {
@@ -205,7 +212,7 @@ func (l *Ledger) removeForgedSegments(unindexed RangeSet) error {
 	for _, next := range segments {
 		restored = restored.Add(next.heights)
 	}
-	forged, err := l.findForgedSegments(segments, restored, forgeableHeight)
+	forged, incomplete, err := l.findForgedSegments(segments, restored, forgeableHeight)
 	if err != nil {
 		return err
 	}
@@ -219,30 +226,46 @@ func (l *Ledger) removeForgedSegments(unindexed RangeSet) error {
 			return err
 		}
 	}
+	if len(incomplete) > 0 {
+		return l.repairIncompleteSegments(incomplete)
+	}
 	for _, next := range segments {
 		l.updateSegment(next, func(s *segment) { s.checkedHeight = forgeableHeight })
 	}
 	return nil
 }
 
-// findForgedSegments returns the refuted files in descending order, and sets the provenHeight of the proven segments.
-// restored holds the heights of segments.
-func (l *Ledger) findForgedSegments(segments []segment, restored RangeSet, forgeableHeight uint64) (forged []segment, _ error) {
+// repairIncompleteSegments removes the chunks of segments that cannot be read or decoded. It verifies the
+// entries only of a segment whose checksums all match, since that is slow.
+func (l *Ledger) repairIncompleteSegments(segments []segment) error {
+	for _, next := range segments {
+		for _, cause := range []error{errCorrupt, errAltered} {
+			if err := l.repairSegment(next, cause); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// findForgedSegments returns the refuted files in descending order, and the other segments with a checkpoint that
+// it could not read. It sets the provenHeight of the proven segments. restored holds the heights of segments.
+func (l *Ledger) findForgedSegments(segments []segment, restored RangeSet, forgeableHeight uint64) (forged, incomplete []segment, _ error) {
 	digestFiles, err := l.directory.listDigestFiles()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	scan := chainScan{ledger: l}
 	for _, current := range slices.Backward(segments) {
 		if scan.savedDigests, err = l.readSavedDigests(digestFiles, current.heights); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if nextHeight := current.heights.Last + 1; !restored.contains(nextHeight) {
 			scan.loadSuccessor(nextHeight)
 		}
 		checkpoints, err := l.directory.listCheckpoints(current, current.heights)
 		if err != nil || l.Err() != nil {
-			return nil, errors.Join(err, l.Err())
+			return nil, nil, errors.Join(err, l.Err())
 		}
 		var quarantined []segment
 		if len(checkpoints) > 0 {
@@ -261,13 +284,15 @@ func (l *Ledger) findForgedSegments(segments []segment, restored RangeSet, forge
 		}
 		if isRefuted {
 			if err := scan.checkLedgerEnd(&checkpoints[len(checkpoints)-1].Checkpoint); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			forged = append(append(forged, quarantined...), current)
-		} else if provenCount == (RangeSet{current.heights}).CountHeights() {
+		} else if heightCount := (RangeSet{current.heights}).CountHeights(); uint64(len(checkpoints)) < heightCount {
+			incomplete = append(incomplete, current)
+		} else if provenCount == heightCount {
 			current.provenHeight = max(current.provenHeight, min(current.heights.Last, forgeableHeight))
 			if err := l.directory.writeDigests(current.heights.Last, l.listGenuineDigests(current, checkpoints)); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			l.updateSegment(current, func(s *segment) { s.provenHeight = current.provenHeight })
 		}
@@ -275,7 +300,7 @@ func (l *Ledger) findForgedSegments(segments []segment, restored RangeSet, forge
 	if len(scan.unproven) > 0 {
 		l.logger.Warn("retired keys can forge these ledger heights, and no later entry proves them; restore such heights only from an archive that you trust", "heights", scan.unproven)
 	}
-	return forged, nil
+	return forged, incomplete, nil
 }
 
 // removeForgedSegment renames a published segment or a quarantined file, unless it is already gone. The caller holds writeMutex.

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/manifest"
@@ -220,4 +221,49 @@ func TestLastEntryThatContradictsTheEpochProofStopsTheLedger(t *testing.T) {
 	_, err := l.FindJob(id)
 	require.ErrorIs(t, err, epochs.ErrForgedHistory)
 	require.Len(t, listFiles(t, l.directory.fs, ledgerPath, segmentSuffix), 1)
+}
+
+func TestAlteredEpochNumberReplacesNoSavedDigest(t *testing.T) {
+	m, genuine, _ := forgeHistory()
+	for name, epoch := range map[string]uint32{"current epoch": 1, "unknown epoch": 2} {
+		t.Run(name, func(t *testing.T) {
+			l := openPrunedLedger(t, vfs.NewMem(), testconsortium.New().CopyFoundingManifest(), genuine[:4])
+			appendEntries(t, l, genuine[9:])
+			require.NoError(t, l.Close())
+			digestPath := l.directory.joinPath(formatDigestFileName(Range{1, 4}))
+			expected := readFile(t, l.directory.fs, digestPath)
+			altered := &record.LedgerEntry{SignedCheckpoint: genuine[3].SignedCheckpoint}
+			altered.Checkpoint.Epoch = epoch
+			writeSegment(t, l.directory, append(slices.Clone(genuine[:3]), altered))
+			require.NoError(t, openCheckedLedger(t, l.directory, m).Close())
+			require.Equal(t, expected, readFile(t, l.directory.fs, digestPath))
+			writeSegment(t, l.directory, genuine[:4])
+			requireEntries(t, openCheckedLedger(t, l.directory, m), genuine[:4])
+		})
+	}
+}
+
+func TestMalformedEntryHidesNoForgeryFromTheChainCheck(t *testing.T) {
+	m, genuine, forged := forgeHistory()
+	l := restoreSegments(t, m, genuine[:4])
+	appendEntries(t, l, genuine[9:])
+	require.NoError(t, l.Close())
+	// The forgery has the heights of the seat's first segment, so the index covers them.
+	require.NoError(t, l.directory.fs.Remove(listFiles(t, l.directory.fs, ledgerPath, segmentSuffix)[0]))
+	var builder chunkBuilder
+	builder.addEncodedEntry(1, append(codec.Append(nil, forged[0]), 0))
+	for _, entry := range forged[1:4] {
+		builder.addEntry(entry)
+	}
+	chunk, err := builder.takeChunk()
+	require.NoError(t, err)
+	writer := segmentWriter{directory: l.directory, limits: defaultLimits, publish: func(segment) {}}
+	require.NoError(t, writer.writeChunk(chunk))
+	require.NoError(t, writer.sealFile())
+	for range 2 {
+		l = openCheckedLedger(t, l.directory, m)
+		require.NoError(t, findServedForgery(l, forged[3]))
+		require.Equal(t, []Range{{1, 9}}, l.ListGaps())
+		require.NoError(t, l.Close())
+	}
 }
