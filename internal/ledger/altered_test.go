@@ -93,6 +93,18 @@ func TestRestoredChunkCannotRaiseTheLastHeight(t *testing.T) {
 	requireTestLog(t, l)
 }
 
+func TestRestoredFooterCannotRaiseTheLastHeight(t *testing.T) {
+	disk := writeTestLog(t)
+	target := newDirectory(disk, ledgerPath)
+	header := segmentHeader{version: formatVersion, consortium: target.consortium}
+	location := chunkLocation{Range{1_000_000, 1_000_000}, segmentHeaderBytes, 200}
+	writeFile(t, disk, target.joinPath(formatSegmentName(location.heights.First, header.marker)),
+		slices.Concat(encodeChecksummed(&header), make([]byte, 200), encodeFooter(header.marker, []chunkLocation{location})))
+	l := openLedger(t, disk)
+	require.Equal(t, uint64(len(getTestLog())), l.GetLastHeight())
+	requireTestLog(t, l)
+}
+
 func TestPruneRefusesAnAlteredCopyAndArchiveReplacesIt(t *testing.T) {
 	runWithAlteredLogs(t, func(t *testing.T, disk vfs.FS, altered []*record.LedgerEntry) {
 		expected := readFile(t, disk, writeSegment(t, newDirectory(disk, ledgerPath), getTestLog()))

@@ -67,18 +67,19 @@ func (l *Ledger) recoverSegments() error {
 	return l.directory.syncNames()
 }
 
-// verifyLastHeight salvages the last segment until its last chunk is unaltered, since a false last height
-// would open a gap that no peer can fill.
+// verifyLastHeight salvages the last segment until its last chunk is valid, since a false last height
+// would open a gap that no peer can fill. The last height of a proven segment is true even if that chunk is unreadable.
 func (l *Ledger) verifyLastHeight() error {
 	for len(l.segments) > 0 {
-		last, isAltered := l.segments[len(l.segments)-1], false
+		last := l.segments[len(l.segments)-1]
+		isValid := last.provenHeight == last.heights.Last
 		err := l.directory.visitChunks(last, RangeSet{{last.heights.Last, last.heights.Last}}, func(chunk storedChunk) error {
-			isAltered = l.verifyStoredChunk(chunk) != nil
+			isValid = l.verifyStoredChunk(chunk) == nil
 			return nil
 		})
 		if err != nil {
 			return err
-		} else if !isAltered {
+		} else if isValid {
 			break
 		}
 		last.corrupt = true
