@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
@@ -50,4 +52,30 @@ func TestWorkerReadsProofsFromItsStateDirectory(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "moved.example:7000", worker.GetSeatAddress())
 	require.Equal(t, []string{directory, stateDirectory}, worker.EpochDirectories)
+}
+
+func TestStoringProofsKeepsOnlyAFileWithUnknownOnes(t *testing.T) {
+	foreign, _ := testconsortium.New(func(d *manifest.Definition) { d.Name = "staging" }).Enact(nil, testconsortium.RotateSeatKeys(1, "rotated"))
+	foreignContent := epochs.EncodeFile(foreign.Manifest)
+	for name, storeProofs := range map[string]func(string, *manifest.Manifest) error{
+		"device or worker": config.WriteEpochFile,
+		"seat":             func(directory string, m *manifest.Manifest) error { return epochs.SaveFile(vfs.Default, directory, m) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			require.NoError(t, os.WriteFile(filepath.Join(directory, epochs.FileName), foreignContent, 0o600))
+			first, last := testconsortium.New().Enact(nil, testconsortium.RotateSeatKeys(1, "first"))
+			require.NoError(t, storeProofs(directory, first.Manifest))
+			second, _ := first.Enact(last, testconsortium.RotateSeatKeys(1, "second"))
+			require.NoError(t, storeProofs(directory, second.Manifest))
+			keptPaths, err := filepath.Glob(filepath.Join(directory, "*.corrupt"))
+			require.NoError(t, err)
+			require.Len(t, keptPaths, 1)
+			for path, expected := range map[string][]byte{keptPaths[0]: foreignContent, filepath.Join(directory, epochs.FileName): epochs.EncodeFile(second.Manifest)} {
+				content, err := os.ReadFile(path)
+				require.NoError(t, err)
+				require.Equal(t, expected, content)
+			}
+		})
+	}
 }

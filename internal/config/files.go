@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/manifest"
 )
@@ -124,6 +126,9 @@ func WriteEpochFile(directory string, m *manifest.Manifest) error {
 	}
 	if proven, err := epochs.VerifyFile(existing, m); err == nil && proven.Epoch >= m.GetLatest().Epoch {
 		return nil
+	}
+	if err := epochs.QuarantineFile(vfs.Default, directory, m); err != nil {
+		return err
 	}
 	return ReplaceFile(path, content, 0o644)
 }

@@ -2,18 +2,27 @@ package epochs
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/durable"
 	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 // FileName is the name of the stored proofs in a data directory, a ledger, an archive or a device directory.
 const FileName = "epochs.json"
+
+// quarantineNameFormat takes a prefix of the content's SHA-256, so repeated attempts leave one copy.
+const quarantineNameFormat = "epochs.%x.json.corrupt"
 
 // EncodeFile returns the content of a file with all the proofs that m knows.
 func EncodeFile(m *manifest.Manifest) []byte {
@@ -29,7 +38,42 @@ func SaveFile(fileSystem vfs.FS, directory string, m *manifest.Manifest) error {
 	if err := durable.CreateDirectory(fileSystem, directory, 0o700); err != nil {
 		return err
 	}
+	if err := QuarantineFile(fileSystem, directory, m); err != nil {
+		return err
+	}
 	return durable.ReplaceFile(fileSystem, fileSystem.PathJoin(directory, FileName), bytes.NewReader(EncodeFile(m)))
+}
+
+// QuarantineFile durably copies the file in directory to another name, unless it is absent or m knows all its proofs.
+// Call it before replacing that file, which may be the only one of another consortium or history.
+func QuarantineFile(fileSystem vfs.FS, directory string, m *manifest.Manifest) error {
+	file, err := fileSystem.Open(fileSystem.PathJoin(directory, FileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	content, err := io.ReadAll(file)
+	if err = errors.Join(err, file.Close()); err != nil || hasOnlyKnownProofs(content, m) {
+		return err
+	}
+	digest := sha256.Sum256(content)
+	return durable.ReplaceSharedFile(fileSystem, fileSystem.PathJoin(directory, fmt.Sprintf(quarantineNameFormat, digest[:8])), bytes.NewReader(content))
+}
+
+// hasOnlyKnownProofs compares checkpoints, since the proofs of one epoch may have different signatures.
+func hasOnlyKnownProofs(content []byte, m *manifest.Manifest) bool {
+	var proofs []certificate.EncodedEpochProof
+	if json.Unmarshal(content, &proofs) != nil {
+		return false
+	}
+	for _, encoded := range proofs {
+		var proof record.EpochProof
+		if codec.Decode(encoded, &proof) != nil || !IsLastCheckpoint(m, &proof.Checkpoint.Checkpoint) {
+			return false
+		}
+	}
+	return true
 }
 
 // LoadFile verifies the proofs in directory, if it has any, and makes their epochs known to m. Any error

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -40,6 +41,44 @@ func (l *Ledger) openArchive(fs vfs.FS, path string) (directory, error) {
 		return archive, fmt.Errorf("%s has a %s file, so it is a ledger directory; an archive needs its own directory", path, lockFileName)
 	}
 	return archive, err
+}
+
+// checkConsortium refuses an archive whose readable segments all belong to other consortia. It accepts one that
+// also has a segment of d.consortium, so that adding a file to a shared archive blocks no other seat.
+func (d directory) checkConsortium() (foreignErr error) {
+	names, err := d.fs.List(d.path)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		header, found := d.findHeader(name)
+		if !found {
+			continue
+		} else if header.consortium == d.consortium {
+			return nil
+		}
+		foreignErr = fmt.Errorf("%s belongs to consortium %s, but the manifest has ID %s; each consortium needs its own archive directory",
+			d.joinPath(name), header.consortium, d.consortium)
+	}
+	return foreignErr
+}
+
+// findHeader returns the header of the file name, if that is a segment with a readable one.
+func (d directory) findHeader(name string) (header segmentHeader, found bool) {
+	if !strings.HasSuffix(name, segmentSuffix) {
+		return header, false
+	}
+	// Opening a FIFO would block.
+	if info, err := d.fs.Stat(d.joinPath(name)); err != nil || !info.Mode().IsRegular() {
+		return header, false
+	}
+	file, err := d.openSegment(name)
+	if err != nil {
+		return header, false
+	}
+	defer file.Close()
+	header, err = file.readHeader()
+	return header, err == nil
 }
 
 // findSealedSegment returns the first sealed segment that ends at or above height.
@@ -125,6 +164,9 @@ func (l *Ledger) Archive(ctx context.Context, fs vfs.FS, path string) (Summary, 
 	}
 	archive, err := l.openArchive(fs, path)
 	if err != nil {
+		return summary, err
+	}
+	if err := archive.checkConsortium(); err != nil {
 		return summary, err
 	}
 	var provenEpoch uint32
@@ -247,6 +289,9 @@ func (l *Ledger) archiveEpochFile(archive directory, epoch uint32) error {
 	if err := l.persistEpochFile(archive, epoch); !errors.Is(err, errCorrupt) || errors.Is(err, errUnreadable) {
 		return err
 	}
+	if err := epochs.QuarantineFile(archive.fs, archive.path, l.manifest); err != nil {
+		return err
+	}
 	if err := durable.ReplaceSharedFile(archive.fs, archive.joinPath(epochs.FileName), bytes.NewReader(epochs.EncodeFile(l.manifest))); err != nil {
 		return err
 	}
@@ -271,6 +316,9 @@ func (l *Ledger) persistEpochFile(archive directory, epoch uint32) error {
 		return fmt.Errorf("%w: %w", errCorrupt, err)
 	} else if proven.Epoch < epoch {
 		return fmt.Errorf("%w: the proofs end at epoch %d, expected %d", errCorrupt, proven.Epoch, epoch)
+	} else if common := min(proven.Epoch, l.manifest.GetLatest().Epoch); common > 0 &&
+		!epochs.IsLastCheckpoint(l.manifest, &proven.FindEpoch(common).GetProof().Checkpoint.Checkpoint) {
+		return fmt.Errorf("%w: the proof of epoch %d differs from the seat's", errCorrupt, common)
 	}
 	return durable.SyncPath(archive.fs, archive.joinPath(epochs.FileName))
 }

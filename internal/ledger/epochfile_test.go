@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -56,4 +58,52 @@ func TestInterruptedArchiveHasTheEpochProofs(t *testing.T) {
 	})), archivePath)
 	require.ErrorIs(t, err, errorfs.ErrInjected)
 	require.Equal(t, epochs.EncodeFile(m), readFile(t, disk, disk.PathJoin(archivePath, epochs.FileName)))
+}
+
+// openAmendedLedger returns a sealed ledger of the consortium name, with one amendment that rotates a seat's keys to keySeed.
+func openAmendedLedger(t *testing.T, name, keySeed string) *Ledger {
+	t.Helper()
+	founding := testconsortium.New(func(definition *manifest.Definition) { definition.Name = name })
+	amended, enactment := founding.Enact(nil, testconsortium.RotateSeatKeys(1, keySeed))
+	l := openIndexedLedger(t, directory{vfs.NewMem(), ledgerPath, founding.Manifest.ID()}, founding.Manifest)
+	appendEntries(t, l, []*record.LedgerEntry{enactment, amended.NewEntry(enactment)})
+	require.NoError(t, l.Seal())
+	return l
+}
+
+func TestArchiveRefusesTheArchiveOfAnotherConsortium(t *testing.T) {
+	disk, first := vfs.NewMem(), openAmendedLedger(t, "production", "rotated")
+	_, err := first.Archive(t.Context(), disk, archivePath)
+	require.NoError(t, err)
+	expectedPaths := listFiles(t, disk, archivePath, "")
+	for _, second := range []*Ledger{openAmendedLedger(t, "staging", "rotated"), openLedger(t, writeTestLog(t))} {
+		_, err = second.Archive(t.Context(), disk, archivePath)
+		require.ErrorContains(t, err, "belongs to consortium "+first.manifest.ID().String())
+		require.Equal(t, expectedPaths, listFiles(t, disk, archivePath, ""))
+		require.Equal(t, epochs.EncodeFile(first.manifest), readFile(t, disk, disk.PathJoin(archivePath, epochs.FileName)))
+	}
+}
+
+func TestFilesAddedToASharedArchiveBlockNoArchivingAndAreKept(t *testing.T) {
+	for name, added := range map[string][]byte{
+		"other consortium": epochs.EncodeFile(openAmendedLedger(t, "staging", "rotated").manifest),
+		"other history":    epochs.EncodeFile(openAmendedLedger(t, "production", "other").manifest),
+		"not JSON":         []byte("text"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			archive, l := t.TempDir(), openAmendedLedger(t, "production", "rotated")
+			require.NoError(t, syscall.Mkfifo(filepath.Join(archive, "fifo"+segmentSuffix), 0o600))
+			_, err := l.Archive(t.Context(), vfs.Default, archive)
+			require.NoError(t, err)
+			writeSegment(t, newDirectory(vfs.Default, archive), getTestLog()[:1])
+			path := filepath.Join(archive, epochs.FileName)
+			require.NoError(t, os.WriteFile(path, added, 0o600))
+			_, err = l.Archive(t.Context(), vfs.Default, archive)
+			require.NoError(t, err)
+			require.Equal(t, epochs.EncodeFile(l.manifest), readFile(t, vfs.Default, path))
+			keptPaths := listFiles(t, vfs.Default, archive, quarantineSuffix)
+			require.Len(t, keptPaths, 1)
+			require.Equal(t, added, readFile(t, vfs.Default, keptPaths[0]))
+		})
+	}
 }
