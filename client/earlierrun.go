@@ -252,6 +252,9 @@ func (s *runSearch) storeProgress(searched *searchedRange) {
 		}
 	}
 	if searched.last > s.searched.last && searched.last >= searched.first {
+		if s.searched.first == 1 { // It may exclude a retry's failed run. The jobs between the two ranges precede the queue time.
+			searched.first = 1
+		}
 		s.searched = *searched
 		s.device.directory.writeUnsyncedFile(s.getSearchedPath(), searched)
 	}

@@ -322,6 +322,37 @@ func TestRetriesOfTheJobsAfterARestoredHeadRunAgain(t *testing.T) {
 	})
 }
 
+func TestRetryAdoptsNoFailedRunAfterAnInterruptedSearch(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		directory, jobs := f.createDirectory(), []client.Job{f.newJob(), f.newJob()}
+		f.runProcess(directory)
+		process, device := f.openProcess(directory)
+		names := []string{f.failJob(device, jobs[0]), f.failJob(device, jobs[1])}
+		process.Close()
+		f.runGatewayJobs(directory, 100)
+		require.NoError(t, os.Remove(listOutboxFiles(t, directory, "state")[0]))
+		retryOffline := func(name string) {
+			f.setAllDown(true)
+			defer f.setAllDown(false)
+			process, device := f.openProcess(directory)
+			defer process.Close()
+			_, err := device.Retry(name, nil)
+			require.NoError(t, err)
+		}
+		f.Log.SetClockOffset(-2 * time.Second) // The search starts before the gateway's jobs.
+		retryOffline(names[0])
+		f.applyScenario(seatScenario{faults: faults{LookupDelay: 100 * time.Millisecond}}, 0, 1, 2, 3, 4, 5, 6)
+		process, device = f.openProcess(directory)
+		f.resumeJobs(device, 1)
+		for f.JobReadCount.Load() < 30 {
+			time.Sleep(time.Millisecond)
+		}
+		process.Close()
+		retryOffline(names[1])
+		f.requireResumedSequences(directory, jobs, 104, 105)
+	})
+}
+
 func TestRunOfASuccessorWithoutAnInputBlocksNoJob(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		directory := f.createOldDirectory(3)

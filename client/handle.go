@@ -170,11 +170,11 @@ func (h *Handle) WaitAck(ctx context.Context) (*record.Ack, error) {
 
 // Collect returns the verified outcome, which may be an explicit failure: check Result.Status. If
 // ctx ends first, the job carries on, and the error is a *RefusedError if it has no ack yet.
-// In a shared directory it also waits for the inputs of the earlier jobs that this process has sent.
+// In a directory it also waits for the inputs of other processes' jobs that this process has sent, unless Resume has returned them.
 func (h *Handle) Collect(ctx context.Context) (*Result, error) {
 	select {
 	case <-h.Done():
-		h.waitForForeignInputs(ctx)
+		h.waitForOtherInputs(ctx)
 	case <-ctx.Done():
 	}
 	h.device.shard.mutex.Lock()

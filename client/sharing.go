@@ -121,27 +121,40 @@ func (h *Handle) pollForeignJob() (completed bool) {
 	return false
 }
 
-// waitForForeignInputs keeps a process from exiting before the inputs of the foreign jobs that precede h have
-// moved. It has started their deadlines, and their own processes may be stopped.
-func (h *Handle) waitForForeignInputs(ctx context.Context) {
-	for throttle := new(pollThrottle); h.assistEarlierJobs(); {
+// waitForOtherInputs keeps a process from exiting before the inputs have moved of the jobs that it sends, and whose handles no
+// caller has: foreign jobs, whose own processes may be stopped, and those that Resume has not returned. It has started their deadlines.
+func (h *Handle) waitForOtherInputs(ctx context.Context) {
+	d := h.device
+	d.shard.mutex.Lock()
+	lastSequence := h.request.JobID.Sequence
+	if h.resumed && h.result != nil { // The process has then also found later jobs in the outbox.
+		lastSequence = max(lastSequence, d.tip.sequence)
+	}
+	d.shard.mutex.Unlock()
+	for throttle := new(pollThrottle); h.assistOtherJobs(lastSequence); {
 		if !throttle.sleep(ctx, maxForeignPollInterval/10) {
 			return
 		}
 	}
 }
 
-// assistEarlierJobs reports whether any has pending bytes. It uploads the inputs that have not begun to move
-// although h, which was logged later, has ended.
-func (h *Handle) assistEarlierJobs() (isPending bool) {
-	h.device.shard.mutex.Lock()
-	defer h.device.shard.mutex.Unlock()
-	for _, other := range h.device.foreignJobs {
-		if other.ack != nil && other.request.JobID.Sequence < h.request.JobID.Sequence && other.load.getPendingBytes() > 0 {
-			if isPending = true; other.load.confirmedBytes == 0 {
+// assistOtherJobs reports whether any such job up to lastSequence has pending bytes. It uploads the foreign inputs that have
+// not begun to move although h, which was logged later, has ended.
+func (h *Handle) assistOtherJobs(lastSequence uint64) (isPending bool) {
+	d := h.device
+	d.shard.mutex.Lock()
+	defer d.shard.mutex.Unlock()
+	needsInput := func(other *Handle) bool {
+		sequence := other.request.JobID.Sequence
+		awaitsAck := sequence > h.request.JobID.Sequence && other.firstSentAt != 0 && d.state == stateSending
+		return !other.ended && sequence <= lastSequence && other.load.getPendingBytes() > 0 && (other.ack != nil || awaitsAck)
+	}
+	for _, other := range d.foreignJobs {
+		if needsInput(other) {
+			if isPending = true; other.load.confirmedBytes == 0 && other.request.JobID.Sequence < h.request.JobID.Sequence {
 				other.startAssisting()
 			}
 		}
 	}
-	return isPending
+	return isPending || slices.ContainsFunc(d.resumed, func(other *Handle) bool { return other.hasInput() && needsInput(other) })
 }

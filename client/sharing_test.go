@@ -1,12 +1,17 @@
 package client_test
 
 import (
+	"context"
+	"fmt"
+	"net"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -25,6 +30,64 @@ func TestShortProcessUploadsTheInputOfARequestThatItLogged(t *testing.T) {
 		require.NoError(t, err)
 		f.requireCertified(stopped.job, state.Result, nil)
 	})
+}
+
+// fetchCameraResult waits for the outcome of the camera's job with sequence.
+func (f *fixture) fetchCameraResult(device *client.Device, sequence uint64) *client.Result {
+	state, err := f.client.GetJob(f.newContext(time.Minute), device.GetIdentity(), newCameraJobID(sequence), client.ReadOptions{Wait: true})
+	require.NoError(f.t, err)
+	return state.Result
+}
+
+func TestShortProcessUploadsTheInputOfAJobThatItTookOver(t *testing.T) {
+	runWithDeadline(t, func(_ *testing.T, f *fixture) {
+		directory := f.createDirectory()
+		queued := f.queueOffline(directory, 1, 800_000)[0]
+		process, device := f.newLink(2, 30*time.Millisecond).openProcess(directory)
+		f.runJob(device, f.newJob())
+		process.Close()
+		f.requireCertified(queued, f.fetchCameraResult(device, 1), nil)
+	})
+}
+
+// startInStoppedProcess starts a job in a process that keeps its claim and sends nothing.
+func (f *fixture) startInStoppedProcess(directory string) {
+	device, err := f.newClientOf(f.CopyFoundingManifest(), dialerFunc(func(context.Context, string) (net.Conn, error) {
+		return nil, syscall.ENETUNREACH
+	})).OpenDevice(f.t.Context(), directory)
+	require.NoError(f.t, err)
+	f.startJob(device, f.newJobOfSize(800_000))
+}
+
+// resubmitBeforeStoppedJob calls Resume, and resubmits sequence 1 in a process that then exits. It returns an error unless sequence 2 is certified.
+func (f *fixture) resubmitBeforeStoppedJob(hasConflict bool) error {
+	directory, job := f.createDirectory(), f.newJob()
+	process, device := f.openProcess(directory)
+	f.runJob(device, job)
+	process.Close()
+	f.startInStoppedProcess(directory)
+	process, device = f.newLink(8, 30*time.Millisecond).openProcess(directory)
+	f.resumeJobs(device, 0)
+	if hasConflict {
+		_, err := device.Resubmit(f.newContext(time.Minute), newCameraJobID(1), f.newJob())
+		require.ErrorAs(f.t, err, new(*client.ConflictError))
+		time.Sleep(time.Second)
+	} else {
+		f.resubmitJob(device, 1, job)
+	}
+	process.Close()
+	if status := f.fetchCameraResult(device, 2).Status; status != record.StatusCertified {
+		return fmt.Errorf("the job of the stopped process has status %s", status)
+	}
+	return nil
+}
+
+func TestCollectOfAnOldJobUploadsTheInputOfALaterRequest(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) { require.NoError(t, f.resubmitBeforeStoppedJob(false)) })
+}
+
+func TestProcessThatCollectsNoJobFailsNoLaterRequest(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) { knownbug.ExpectFailure(t, "N49-4", f.resubmitBeforeStoppedJob(true)) })
 }
 
 func TestSecondProcessDoesNotRepeatASlowUpload(t *testing.T) {
