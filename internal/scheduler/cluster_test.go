@@ -144,7 +144,11 @@ func (c *cluster) newBlock(author record.Owner, entries payload.Payload) schedul
 
 // newRequest returns the next request of owner's device d0.
 func (c *cluster) newRequest(owner record.Owner) record.Request {
-	id := record.DeviceID{Owner: owner, Name: "d0"}
+	return c.newDeviceRequest(record.DeviceID{Owner: owner, Name: "d0"})
+}
+
+// newDeviceRequest returns the next request of the device with id.
+func (c *cluster) newDeviceRequest(id record.DeviceID) record.Request {
 	head, _ := c.scheduler.FindDevice(id)
 	return record.Request{
 		JobID: record.JobID{Device: id, Sequence: head.Sequence + 1}, PreviousDigest: head.Digest,

@@ -25,6 +25,8 @@ type overlapScenario struct {
 	workersByKernel [][]record.WorkerID
 	// hasBuiltInLoad adds a job of a built-in kernel for each owner and step.
 	hasBuiltInLoad bool
+	// extraDeviceCount is the number of each owner's devices besides d0.
+	extraDeviceCount int
 }
 
 // newStarLayout returns 14 kernels. Each is on the first worker of hubCount owners, and on two workers that offer no other kernel.
@@ -58,7 +60,7 @@ func (s *overlapScenario) startCluster(t *testing.T, observers ...observer) (c *
 			offers[id] = offers[id].Add(kernel.Digest)
 		}
 	}
-	c = newEditedCluster(t, overlapWorkersPerOwner*record.OwnerCount, s.slotCount, record.OwnerCount,
+	c = newEditedCluster(t, overlapWorkersPerOwner*record.OwnerCount, s.slotCount, (1+s.extraDeviceCount)*record.OwnerCount,
 		func(definition *manifest.Definition) { definition.Kernels = append(definition.Kernels, kernels...) }, observers...)
 	for owner := range record.Owner(record.OwnerCount) {
 		var entries payload.Payload

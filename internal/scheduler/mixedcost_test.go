@@ -77,15 +77,34 @@ func (w *timedWorker) advanceRuns(now time.Duration) (completed []record.Digest)
 	return completed
 }
 
+// newVoteEntries runs the workers of owner for mixedStepMs from now, and returns their votes.
+func newVoteEntries(owner record.Owner, workers *[overlapWorkersPerOwner]timedWorker, now time.Duration) *payload.Payload {
+	var votes []record.Vote
+	for index := range uint16(overlapWorkersPerOwner) {
+		for _, digest := range workers[index].advanceRuns(now) {
+			votes = append(votes, record.Vote{RequestDigest: digest, Worker: record.WorkerID{Owner: owner, Index: index}, Output: correctOutput})
+		}
+	}
+	if len(votes) == 0 {
+		return new(payload.Payload)
+	}
+	return &payload.Payload{Votes: newUnsignedBatch(owner, votes)}
+}
+
+// newTimedWorkers returns idle workers of slotCount slots, by owner and index.
+func newTimedWorkers(slotCount int) (workers [record.OwnerCount][overlapWorkersPerOwner]timedWorker) {
+	for owner := range workers {
+		for index := range workers[owner] {
+			workers[owner][index] = timedWorker{queue: slots.New[record.Digest](slotCount), remainingMs: map[record.Digest]int{}, isRunning: map[record.Digest]bool{}}
+		}
+	}
+	return workers
+}
+
 func (s mixedCostScenario) runFloods(t *testing.T, durationMs int, observers ...observer) (result mixedCostResult) {
 	layout := overlapScenario{slotCount: s.slotCount, costMs: max(slices.Max(s.floodCostsMs), s.quietCostMs), workersByKernel: s.workersByKernel}
 	c, kernels := layout.startCluster(t, observers...)
-	var workers [record.OwnerCount][overlapWorkersPerOwner]timedWorker
-	for owner := range workers {
-		for index := range workers[owner] {
-			workers[owner][index] = timedWorker{queue: slots.New[record.Digest](s.slotCount), remainingMs: map[record.Digest]int{}, isRunning: map[record.Digest]bool{}}
-		}
-	}
+	workers := newTimedWorkers(s.slotCount)
 	var now time.Duration
 	var isQuietJobOpen bool
 	random, isUserJob := rand.New(rand.NewPCG(s.seed, 0)), map[record.JobID]bool{}
@@ -137,15 +156,7 @@ func (s mixedCostScenario) runFloods(t *testing.T, durationMs int, observers ...
 	}
 	for elapsedMs := 0; elapsedMs < durationMs || c.scheduler.GetOpenJobCount() > 0; elapsedMs += mixedStepMs {
 		applyEntries(mixedStepMs, func(owner record.Owner, entries *payload.Payload) {
-			var votes []record.Vote
-			for index := range uint16(overlapWorkersPerOwner) {
-				for _, digest := range workers[owner][index].advanceRuns(now) {
-					votes = append(votes, record.Vote{RequestDigest: digest, Worker: record.WorkerID{Owner: owner, Index: index}, Output: correctOutput})
-				}
-			}
-			if len(votes) > 0 {
-				entries.Votes = newUnsignedBatch(owner, votes)
-			}
+			*entries = *newVoteEntries(owner, &workers[owner], now)
 		})
 		if elapsedMs >= durationMs {
 			continue

@@ -31,6 +31,7 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"shared-workers":  runSharedWorkers,
 	"kernel-overlap":  runKernelOverlap,
 	"quiet-owner":     runQuietOwner,
+	"slow-uploads":    runSlowUploads,
 	"stalled-jobs":    func(t *testing.T, observe observer) { checkStalledJobsAfterSeatCrash(t, observe) },
 	"declines":        runDeclines,
 	"small-fleet":     runSmallFleet,

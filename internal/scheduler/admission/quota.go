@@ -53,6 +53,8 @@ type Query struct {
 
 	// isGroup marks the copy that CheckGroup tests.
 	isGroup bool
+	// assumesInputs marks the second test of CheckSubset.
+	assumesInputs bool
 }
 
 func (q *Query) getPending(owner record.Owner) Work {
@@ -78,7 +80,7 @@ func (a *Accounts) Check(query *Query) (retryAfterMs uint32, admitted bool) {
 	account := &a.Owners[query.Owner]
 	open := account.Open.Add(query.getPending(query.Owner))
 	maxJobCount := baseJobCount + a.Capacity.Slots + account.certifiedJobCount/certifiedWindowSeconds
-	fitsReserve := query.hasRoom(query.Device.CostMs, open.CostMs-account.Stalled.CostMs*(stalledDivisor-1)/stalledDivisor, account.getReserveCostMs()) &&
+	fitsReserve := account.fitsReserveCost(query, open.CostMs) &&
 		query.hasRoom(query.Device.InputBytes, open.InputBytes, account.slots*inputBytesPerSlot)
 	if query.hasRoom(query.Device.JobCount, open.JobCount, maxJobCount) && (fitsReserve || a.canBorrow(query)) &&
 		a.fitsSlowStart(query) && a.fitsDeadline(query) {
@@ -86,6 +88,18 @@ func (a *Accounts) Check(query *Query) (retryAfterMs uint32, admitted bool) {
 	}
 	// In that time the owner's share serves a sixteenth of its backlog, and an idle fleet less than half.
 	return uint32(min(max(open.CostMs*1000/(16*account.rateMs), minRetryAfterMs), maxRetryAfterMs)), false
+}
+
+// fitsReserveCost reports whether the reserve, which holds openCostMs, has room for the query's device.
+func (a *Account) fitsReserveCost(query *Query, openCostMs int64) bool {
+	if !query.assumesInputs {
+		return query.hasRoom(query.Device.CostMs, openCostMs-a.Stalled.CostMs*(stalledDivisor-1)/stalledDivisor, a.getReserveCostMs())
+	}
+	// This limit may hold only a few jobs. A device's further job must fit entirely, to leave room for other devices.
+	if query.Device.CostMs > 0 {
+		openCostMs += query.CostMs
+	}
+	return query.hasRoom(query.Device.CostMs, openCostMs, a.rateMs*maxSubsetReserveMs/1000)
 }
 
 // getReserveCostMs returns the size of the reserve. Its minimum shrinks on a slow fleet, where a small share could not serve it by the deadline.

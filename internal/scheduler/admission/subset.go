@@ -6,11 +6,35 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+// shortQueueMs is the open work of a subset of the workers below which stalled jobs never count in full. It exceeds
+// what one device can stall, so that device does not lock out its owner's other devices.
+const shortQueueMs = maxSubsetReserveMs / 2
+
 // Usage is the part of Account.Open and Account.Stalled that a subset of the workers must run.
 type Usage struct{ Open, Stalled Work }
 
 // CheckSubset is Check for a fleet that has only the workers of capacity, and only the jobs of usages, by device owner.
+//
+// Stalled jobs need those workers once their inputs arrive. So unless the workers have little open work, an owner that has
+// such jobs must pass a second test, in which all inputs have arrived and its reserve has the maximum size.
 func (a *Accounts) CheckSubset(query Query, capacity Capacity, usages *[record.OwnerCount]Usage) (retryAfterMs uint32, admitted bool) {
+	if retryAfterMs, admitted = a.checkUsages(query, capacity, usages); !admitted || usages[query.Owner].Stalled.CostMs == 0 {
+		return retryAfterMs, admitted
+	}
+	var arrivedUsages [record.OwnerCount]Usage
+	var openCostMs int64
+	for owner, usage := range usages {
+		arrivedUsages[owner].Open = usage.Open
+		openCostMs += usage.Open.CostMs
+	}
+	if openCostMs < capacity.CostPerSecondMs*shortQueueMs/1000 {
+		return 0, true
+	}
+	query.assumesInputs = true
+	return a.checkUsages(query, capacity, &arrivedUsages)
+}
+
+func (a *Accounts) checkUsages(query Query, capacity Capacity, usages *[record.OwnerCount]Usage) (retryAfterMs uint32, admitted bool) {
 	subset, load := *a, Work{}
 	var isPenalized [record.OwnerCount]bool
 	for index, usage := range usages {
