@@ -14,6 +14,8 @@ So the second device is delayed, but was not starved: all its 27 jobs were certi
 **Cause.** The reserve and the pool leave room for an owner's other devices. The further limits on jobs of over 1 s (`fitsDeadline`, and the rule for a fleet that has certified little) and slow start ignore the device.
 Once one device has filled them, all of that owner's devices compete by their retries.
 
-**Attempts.** None was built. Passing the device's work to those limits was only reasoned. It would lower the slots that a single device can use, and change admission for consortia with only built-in kernels.
+**Attempt, built and dropped.** A device with open jobs had to leave room for one more job under the two limits on long jobs. The test below then passed.
+But a single device could no longer fill the slots: `TestWorkersWithoutAKernelAdmitNoneOfItsJobs` failed with 36 jobs on 112 slots instead of 37. On a fleet of 7 slots, that is one of two jobs.
+The run of the other tests timed out on a busy machine, and slow start was not changed.
 
 **Test.** `TestBacklogOfOneDeviceLeavesRoomForAnother` in `internal/scheduler` is expected to fail.

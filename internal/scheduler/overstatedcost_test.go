@@ -1,0 +1,52 @@
+package scheduler_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// checkBurstAfterShortRuns certifies 12 jobs of each owner at once, which declare declaredCostMs, on seven workers of one slot.
+// It returns an error if the admitted part of a burst then takes those workers longer than the deadline allows.
+func checkBurstAfterShortRuns(t *testing.T, declaredCostMs uint32) error {
+	const deviceCount, burstCostMs = 12, 1000
+	c := newClusterWithShares(t, record.OwnerCount, 1, deviceCount*record.OwnerCount, [record.OwnerCount]uint32{})
+	submitJob := func(owner record.Owner, deviceIndex int, costMs uint32) []scheduler.Task {
+		request := c.newDeviceRequest(record.DeviceID{Owner: owner, Name: fmt.Sprint("d", deviceIndex)})
+		request.CostMs = costMs
+		return c.apply(owner, payload.Payload{Submissions: []payload.Submission{c.signRequest(owner, request)}}).NewTasks
+	}
+	for range 12 {
+		for owner := range record.Owner(record.OwnerCount) {
+			for _, task := range submitJob(owner, 0, declaredCostMs) {
+				if task.Runs {
+					c.vote(task.Worker.Owner, task.RequestDigest, correctOutput)
+				}
+			}
+		}
+		c.advanceClock(1000)
+	}
+	require.Zero(t, c.scheduler.GetOpenJobCount())
+	for deviceIndex := range deviceCount {
+		for owner := range record.Owner(record.OwnerCount) {
+			submitJob(owner, deviceIndex, burstCostMs)
+		}
+	}
+	require.Positive(t, c.scheduler.GetOpenJobCount())
+	queueMs := c.scheduler.GetOpenJobCount() * burstCostMs * record.VoteQuorum / record.OwnerCount
+	// maxQueueMs leaves a fifth of the deadline for uneven queues and replacement runs.
+	const maxQueueMs = scheduler.DeadlineMs * 4 / 5
+	return checkLimit("admitted work for each slot in ms", queueMs, maxQueueMs)
+}
+
+func TestOverstatedCostsAdmitNoBurstBeyondTheDeadline(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkBurstAfterShortRuns(t, 50))
+	knownbug.ExpectFailure(t, "N48-2", checkBurstAfterShortRuns(t, 2000))
+}
