@@ -161,11 +161,24 @@ func (q *Queue[T]) compareUsage(a *entry[T], aExtra int, b *entry[T], bExtra int
 // findNextRun returns the oldest eligible run of the owner with the least usage in the highest class. One must wait.
 func (q *Queue[T]) findNextRun(now time.Duration) (next *entry[T]) {
 	for class := 0; next == nil; class++ {
-		for owner := range record.OwnerCount {
+		var firstRuns [record.OwnerCount]*entry[T]
+		// Owners take turns until a run is late although it had its input. Otherwise an owner would win every tie by delaying its inputs.
+		hasLateRun := false
+		for owner := range firstRuns {
 			first := q.findFirstEligible(class, owner)
+			firstRuns[owner] = first
+			hasLateRun = hasLateRun || first != nil && q.computeLateness(first, now-max(first.AssignedAt, first.ReadyAt)) > 0
+		}
+		compareLateness := func(a, b *entry[T]) int {
+			if !hasLateRun {
+				return 0
+			}
+			return cmp.Compare(q.computeLateness(a, now-a.AssignedAt), q.computeLateness(b, now-b.AssignedAt))
+		}
+		for owner, first := range firstRuns {
 			if first != nil && (next == nil || cmp.Or(
 				q.compareUsage(first, 0, next, 0),
-				cmp.Compare(q.computeLateness(next, now), q.computeLateness(first, now)),
+				compareLateness(next, first),
 				cmp.Compare(q.lastStarts[owner], q.lastStarts[next.Owner]),
 			) < 0) {
 				next = first
@@ -175,15 +188,14 @@ func (q *Queue[T]) findNextRun(now time.Duration) (next *entry[T]) {
 	return next
 }
 
-// computeLateness returns how long after guaranteedAge e would end if it started now, or 0. Owners with equal usage alternate by
+// computeLateness returns how long after guaranteedAge e would end if it started at age, or 0. Owners with equal usage alternate by
 // run, not by time, so on few slots an owner's short runs could miss the deadline between the others' long ones.
-// It counts from the arrival of the input, so that an owner gains nothing by delaying that.
 // It is 0 while the queue has only built-in kernels' runs, and for a demoted kernel, whose backlog would otherwise always go first.
-func (q *Queue[T]) computeLateness(e *entry[T], now time.Duration) time.Duration {
+func (q *Queue[T]) computeLateness(e *entry[T], age time.Duration) time.Duration {
 	if q.estimatedCount == 0 || !q.isPreferred(e) {
 		return 0
 	}
-	return max(now-max(e.AssignedAt, e.ReadyAt)+e.Cost-guaranteedAge, 0)
+	return max(age+e.Cost-guaranteedAge, 0)
 }
 
 // findVictim returns the run that next may suspend, or nil: the newest of the owner with the most usage in the lowest

@@ -255,3 +255,19 @@ func TestNewRunWaitsForOneTurnOfAnotherOwnersLateRuns(t *testing.T) {
 	require.Equal(t, 1, f.countRunning()[2])
 	require.Equal(t, 1, finishedCount)
 }
+
+// The run of owner 2 is nearest to its deadline, although it has waited least since its input arrived.
+func TestRunWithASlowUploadPrecedesLateRunsOfYoungerJobs(t *testing.T) {
+	f := newFixture(1)
+	pushRun := func(owner record.Owner, id int, assignedAt, readyAt time.Duration) {
+		f.Push(slots.Entry[run]{Run: run{owner: owner, id: id}, Owner: owner, Share: 1, Cost: time.Second, AssignedAt: assignedAt, ReadyAt: readyAt, IsCostEstimated: true})
+		f.scheduleRuns()
+	}
+	f.now = 18 * time.Second
+	pushRun(3, 1, 17*time.Second, 17*time.Second)
+	pushRun(1, 2, 2*time.Second, 2*time.Second)
+	pushRun(2, 3, 0, 6*time.Second)
+	f.now += time.Second
+	f.removeRun(run{owner: 3, id: 1})
+	require.Equal(t, 1, f.countRunning()[2])
+}
