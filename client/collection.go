@@ -16,6 +16,8 @@ const (
 	maxReofferDelay = 6 * time.Second
 	// maxCollectInterval is the longest time between two collections of an overdue job.
 	maxCollectInterval = 4 * time.Second
+	// A job that is overdue by quietStreamTimeout does not rely on a stream that has been quiet for as long.
+	quietStreamTimeout = 2 * maxCollectInterval
 )
 
 // collection is the state of the wait for an outcome.
@@ -183,6 +185,9 @@ func (h *Handle) collectElsewhere() {
 	seat, _ := s.client.health.chooseSeat(&h.device.route, state.asked|watched, false, s.now)
 	state.asked, state.lastAskedAt = state.asked.withSeat(seat), s.now
 	s.subscribeJob(h, seat)
+	if state.overdueCount > 0 && s.now-state.dueAt >= quietStreamTimeout {
+		s.links[seat].replaceQuietStream(quietStreamTimeout)
+	}
 }
 
 // handleDeadline runs when the relay is slow to answer, when the outcome is overdue, and then each

@@ -32,6 +32,7 @@ var (
 	errIdle       = errors.New("stream is idle")
 	errNotReading = errors.New("seat does not read its stream")
 	errSilent     = errors.New("seat is silent")
+	errReplaced   = errors.New("stream is replaced")
 )
 
 // outgoingQuery is a query before it is signed. Nothing that it points to changes.
@@ -64,6 +65,8 @@ type link struct {
 	redialAt    time.Duration
 	// awaitingSince is when the first submission since the seat's last message was queued, or 0.
 	awaitingSince time.Duration
+	// quietSince is when the stream began to wait for the seat's next frame, or 0 if it does not wait for one.
+	quietSince time.Duration
 	// isUnresponsive is set when the seat has sent nothing from a submission until another seat's ack of it,
 	// and cleared by its next message or handshake.
 	isUnresponsive bool
@@ -211,7 +214,7 @@ func (l *link) receiveAnswers(ctx context.Context, stream *transport.Conn) error
 	seatKey, _ := stream.GetPeerKey()
 	var subjects []subject
 	for {
-		kind, message, err := stream.Receive(deviceprotocol.MaxResponseBytes)
+		kind, message, err := l.receiveFrame(stream)
 		if err != nil {
 			return err
 		} else if kind != deviceprotocol.FrameBatch {
@@ -233,6 +236,32 @@ func (l *link) receiveAnswers(ctx context.Context, stream *transport.Conn) error
 		if err := l.applyAnswers(answers, subjects, seatKey); err != nil {
 			return err
 		}
+	}
+}
+
+// receiveFrame maintains quietSince, which excludes the time that a frame takes on a slow link.
+func (l *link) receiveFrame(stream *transport.Conn) (kind uint8, body []byte, err error) {
+	l.setQuietSince(max(l.shard.client.getTime(), 1))
+	kind, bodyBytes, err := stream.ReceiveHeader(deviceprotocol.MaxResponseBytes)
+	if l.setQuietSince(0); err != nil {
+		return 0, nil, err
+	}
+	body = make([]byte, bodyBytes)
+	return kind, body, stream.ReceiveBody(body)
+}
+
+func (l *link) setQuietSince(since time.Duration) {
+	l.shard.mutex.Lock()
+	defer l.shard.mutex.Unlock()
+	l.quietSince = since
+}
+
+// replaceQuietStream reconnects if the seat has sent nothing for timeout. A seat answers a collection only once the job has
+// ended, so nothing else reveals a dead connection, as after a change of the device's address. checkSilence covers submissions.
+// It is called with the shard's mutex held.
+func (l *link) replaceQuietStream(timeout time.Duration) {
+	if l.quietSince != 0 && l.awaitingSince == 0 && l.shard.now-l.quietSince >= timeout {
+		l.abort(errReplaced)
 	}
 }
 
@@ -311,13 +340,16 @@ func (l *link) handleDisconnect(err error) {
 	if errors.Is(err, ErrInvalidProof) {
 		s.client.invalidProofCount.Add(1)
 	}
-	if !errors.Is(err, errIdle) && s.client.health.avoidSeat(l.seat, err, s.now) {
+	isReplaced := errors.Is(err, errReplaced)
+	if !errors.Is(err, errIdle) && !isReplaced && s.client.health.avoidSeat(l.seat, err, s.now) {
 		s.failOverFromSeat(l.seat)
 	}
 	// Devices that fail over to this same seat must not be moved again by their later jobs.
 	affected := map[*Device]struct{}{}
 	for _, h := range jobs {
-		if h.ack != nil {
+		if h.ack != nil && isReplaced {
+			s.subscribeJob(h, l.seat)
+		} else if h.ack != nil {
 			h.leaveSeat(l.seat)
 		} else if h.device.isSendingTo(l.seat) {
 			affected[h.device] = struct{}{}

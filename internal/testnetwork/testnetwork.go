@@ -59,6 +59,15 @@ func (n *Network) SetLink(address string, link Link) {
 	}
 }
 
+// SilenceConnections makes the present connections to address hold back all bytes for good, as after a change of the dialer's address.
+func (n *Network) SilenceConnections(address string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, current := range n.pipes[address] {
+		current.isSilenced = true
+	}
+}
+
 // Listen implements transport.Network. It replaces port 0 by one that it has not chosen before.
 func (n *Network) Listen(address string) (net.Listener, error) {
 	n.mutex.Lock()
@@ -131,9 +140,10 @@ type segment struct {
 
 // pipe is one direction of a connection.
 type pipe struct {
-	segments []segment
-	closed   bool
-	changed  sync.Cond
+	segments   []segment
+	closed     bool
+	isSilenced bool
+	changed    sync.Cond
 }
 
 type conn struct {
@@ -156,7 +166,7 @@ func (c *conn) Read(buffer []byte) (int, error) {
 			return 0, net.ErrClosed
 		case !wakeAt.IsZero() && !now.Before(wakeAt):
 			return 0, os.ErrDeadlineExceeded
-		case c.network.links[c.address].Paused:
+		case c.network.links[c.address].Paused || c.input.isSilenced:
 		case len(segments) == 0 && c.input.closed:
 			return 0, io.EOF
 		case len(segments) == 0:
