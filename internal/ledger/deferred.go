@@ -14,12 +14,17 @@ func (l *Ledger) deferUnknownEpochs() error {
 			return err
 		}
 		last, hasUnknownEpoch := l.segments[len(l.segments)-1], false
+		isHeightChecked := last.provenHeight == last.heights.Last
 		err := l.directory.visitChunks(last, RangeSet{{last.heights.Last, last.heights.Last}}, func(chunk storedChunk) error {
 			return chunk.visitEntries(func(entry *record.LedgerEntry) error {
 				hasUnknownEpoch = hasUnknownEpoch || l.manifest.FindEpoch(entry.Checkpoint.Epoch) == nil
+				isHeightChecked = isHeightChecked || entry.Checkpoint.Height == last.heights.Last
 				return nil
 			})
 		})
+		if err == nil && !isHeightChecked {
+			continue // The read failed. If that repeats, verifyLastHeight salvages the segment.
+		}
 		if err != nil || !hasUnknownEpoch {
 			l.knownEpochHeight.Store(last.heights.Last)
 			return err

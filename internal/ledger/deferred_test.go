@@ -26,6 +26,19 @@ func TestEntryOfAnUnknownEpochOpensNoGap(t *testing.T) {
 	}
 }
 
+func TestReadErrorsLetNoUnknownEpochRaiseTheLastHeight(t *testing.T) {
+	disk, altered := vfs.NewCrashableMem(), alterTestLog("height", 1)[:1]
+	alterations["epoch"](altered[0])
+	writeSegment(t, newDirectory(disk, ledgerPath), altered)
+	injectAtEveryRead(t, disk, func(_ *vfs.MemFS, failing vfs.FS) {
+		if l, err := Open(failing, ledgerPath, consortium.Manifest, Options{}); err == nil {
+			lastHeight := l.GetLastHeight()
+			_ = l.Close()
+			require.Zero(t, lastHeight)
+		}
+	})
+}
+
 func TestSegmentsOfAnUnknownEpochAreServedOnceTheSeatReachesThem(t *testing.T) {
 	founding := testconsortium.New()
 	amended, enactment := founding.Enact(nil, testconsortium.RotateSeatKeys(1, "rotated"))
