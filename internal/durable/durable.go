@@ -48,7 +48,7 @@ func SyncDirectory(fs vfs.FS, path string) error {
 // SyncPath syncs a file that any process may have written, and its name in each directory of path.
 // Above the file's own directory, it skips those that are unreadable or on a read-only file system.
 func SyncPath(fs vfs.FS, path string) error {
-	file, err := fs.Open(path)
+	file, _, err := OpenFile(fs, path)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func WriteJSON(fs vfs.FS, path string, value any) error {
 
 // ReadJSON decodes the file at path into value. A missing file is no error.
 func ReadJSON(fs vfs.FS, path string, value any) (found bool, err error) {
-	file, err := fs.Open(path)
+	file, _, err := OpenFile(fs, path)
 	if errors.Is(err, os.ErrNotExist) {
 		return false, nil
 	} else if err != nil {

@@ -47,7 +47,7 @@ func SaveFile(fileSystem vfs.FS, directory string, m *manifest.Manifest) error {
 // QuarantineFile durably copies the file in directory to another name, unless it is absent or m knows all its proofs.
 // Call it before replacing that file, which may be the only one of another consortium or history.
 func QuarantineFile(fileSystem vfs.FS, directory string, m *manifest.Manifest) error {
-	file, err := fileSystem.Open(fileSystem.PathJoin(directory, FileName))
+	file, _, err := durable.OpenFile(fileSystem, fileSystem.PathJoin(directory, FileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

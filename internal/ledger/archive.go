@@ -68,10 +68,6 @@ func (d directory) findHeader(name string) (header segmentHeader, found bool) {
 	if !strings.HasSuffix(name, segmentSuffix) {
 		return header, false
 	}
-	// Opening a FIFO would block.
-	if info, err := d.fs.Stat(d.joinPath(name)); err != nil || !info.Mode().IsRegular() {
-		return header, false
-	}
 	file, err := d.openSegment(name)
 	if err != nil {
 		return header, false

@@ -107,3 +107,22 @@ func TestFilesAddedToASharedArchiveBlockNoArchivingAndAreKept(t *testing.T) {
 		})
 	}
 }
+
+func TestSpecialFilesInAnArchiveCountAsAbsent(t *testing.T) {
+	for name, createFile := range map[string]func(string) error{
+		"FIFO":   func(path string) error { return syscall.Mkfifo(path, 0o600) },
+		"device": func(path string) error { return os.Symlink(os.DevNull, path) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			archive, l := t.TempDir(), openAmendedLedger(t, "production", "rotated")
+			source, _ := l.findSealedSegment(1)
+			for _, fileName := range []string{"added" + segmentSuffix, source.name, epochs.FileName, prunedFileName} {
+				require.NoError(t, createFile(filepath.Join(archive, fileName)))
+			}
+			require.NoError(t, epochs.LoadFile(vfs.Default, archive, l.manifest))
+			require.NoError(t, archiveAndPrune(t, l, vfs.Default, archive))
+			require.Equal(t, []Range{{1, 2}}, l.ListPruned())
+			require.Empty(t, listFiles(t, vfs.Default, archive, quarantineSuffix))
+		})
+	}
+}

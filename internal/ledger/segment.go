@@ -14,8 +14,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/kaldmark-port/tallyport/internal/durable"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -72,7 +71,7 @@ func classifyReadError(err error) error {
 
 // segmentFile is a segment that is open for reading.
 type segmentFile struct {
-	vfs.File
+	durable.ReadOnlyFile
 	size int64
 	info fs.FileInfo
 	// readErr is the last errUnreadable of readBytes.
@@ -80,15 +79,11 @@ type segmentFile struct {
 }
 
 func (d directory) openSegment(name string) (*segmentFile, error) {
-	file, err := d.fs.Open(d.joinPath(name))
+	file, info, err := durable.OpenFile(d.fs, d.joinPath(name))
 	if err != nil {
 		return nil, classifyReadError(err)
 	}
-	info, err := file.Stat()
-	if err != nil {
-		return nil, errors.Join(classifyReadError(err), file.Close())
-	}
-	return &segmentFile{File: file, size: info.Size(), info: info}, nil
+	return &segmentFile{ReadOnlyFile: file, size: info.Size(), info: info}, nil
 }
 
 func (f *segmentFile) readBytes(offset, length int64) ([]byte, error) {
@@ -276,7 +271,7 @@ func (d directory) loadSegments() ([]segment, error) {
 		}
 		loaded, err := d.loadSegment(name)
 		if errors.Is(err, fs.ErrNotExist) {
-			continue // The file was pruned after the listing.
+			continue // The file was pruned after the listing, or is a FIFO, socket or device.
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", d.joinPath(name), err)
