@@ -2,6 +2,7 @@ package scheduler_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,6 +34,8 @@ type uploadScenario struct {
 	slotCount       int
 	workersByKernel [][]record.WorkerID
 	streams         []uploadStream
+	// The kernel crashes at the end of each run on the workers of the first crashingOwnerCount owners.
+	crashingOwnerCount record.Owner
 }
 
 // pendingUpload is an admitted job of the stream with streamIndex, and the tasks that wait for its input.
@@ -143,7 +146,11 @@ func (s *uploadSimulation) applyResult(result *scheduler.Result) {
 func (s *uploadSimulation) advanceWorkers() {
 	entriesByOwner := map[record.Owner]*payload.Payload{}
 	for owner := range record.Owner(record.OwnerCount) {
-		entriesByOwner[owner] = newVoteEntries(owner, &s.workers[owner], s.getTime())
+		entries := newVoteEntries(owner, &s.workers[owner], s.getTime())
+		if owner < s.crashingOwnerCount && entries.Votes != nil {
+			entries = s.replaceVotesWithCrashes(owner, entries.Votes.Votes)
+		}
+		entriesByOwner[owner] = entries
 	}
 	for _, upload := range s.uploads {
 		stream := s.streams[upload.streamIndex]
@@ -159,6 +166,23 @@ func (s *uploadSimulation) advanceWorkers() {
 		}
 	}
 	s.applyResult(s.commitEntries(mixedStepMs, entriesByOwner))
+}
+
+// replaceVotesWithCrashes returns the entries of owner, in which a kernel fault replaces each of votes on a stream's job.
+func (s *uploadSimulation) replaceVotesWithCrashes(owner record.Owner, votes []record.Vote) *payload.Payload {
+	entries := new(payload.Payload)
+	var builtInVotes []record.Vote
+	for _, vote := range votes {
+		if slices.ContainsFunc(s.uploads, func(upload *pendingUpload) bool { return upload.digest == vote.RequestDigest }) {
+			entries.Declines = append(entries.Declines, payload.Decline{RequestDigest: vote.RequestDigest, Worker: vote.Worker, KernelFault: record.StatusKernelCrashed})
+		} else {
+			builtInVotes = append(builtInVotes, vote)
+		}
+	}
+	if len(builtInVotes) > 0 {
+		entries.Votes = newUnsignedBatch(owner, builtInVotes)
+	}
+	return entries
 }
 
 // newBursts returns a stream for each owner, in which every device submits one job.
@@ -246,4 +270,15 @@ func runSlowUploads(t *testing.T, observe observer) {
 	streams := newBursts(1000, 2000)
 	streams[0].deviceCount = 1
 	uploadScenario{slotCount: 1, workersByKernel: allOwnersLayout, streams: streams}.runStreams(t, 1000, observe)
+}
+
+func TestFloodBesideCrashingKernelsFailsNoAcceptedJob(t *testing.T) {
+	t.Parallel()
+	workers := append(listFirstWorkers(0, 1, 2, 3, 4, 5, 6), record.WorkerID{Index: 1}, record.WorkerID{Owner: 1, Index: 1})
+	scenario := uploadScenario{slotCount: 1, workersByKernel: [][]record.WorkerID{workers}, streams: newBursts(500, 0)}
+	require.Zero(t, sumUploadCounts(scenario.runStreams(t, 30_000)).failureCount)
+	scenario.crashingOwnerCount = 2
+	counts := sumUploadCounts(scenario.runStreams(t, 30_000))
+	require.Positive(t, counts.certifiedCount)
+	knownbug.ExpectFailure(t, "N48-6", checkLimit("count of failed jobs", counts.failureCount, 0))
 }
