@@ -117,6 +117,8 @@ type uplinkWindow struct {
 	// maxBytesPerSecond is the highest rate at the end of a load, and peakBytesPerSecond the highest since a
 	// replica last lost a race against a relay.
 	maxBytesPerSecond, peakBytesPerSecond float64
+	// transferBytesPerSecond is the highest mean rate of a whole transfer that recordTransferRate has taken, or 0.
+	transferBytesPerSecond float64
 	// progressAt is when a load was last acked or advanced. Without progress, one further request may
 	// test whether the fault is one worker's. probeCount counts these since the last confirmed byte.
 	progressAt time.Duration

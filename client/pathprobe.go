@@ -54,6 +54,7 @@ func (h *Handle) reviewRaces(toRelay *transfer) {
 			return false
 		}
 		active.running.Cancel()
+		h.discardUnconfirmed(active)
 		state.raceLostAt, state.sentDirectly, uplink.peakBytesPerSecond = now, false, 0
 		return true
 	})
@@ -84,6 +85,7 @@ func (h *Handle) reviewCopies() {
 		for _, active := range state.transfers {
 			if active != best {
 				active.running.Cancel()
+				h.discardUnconfirmed(active)
 			}
 		}
 		if len(state.transfers) >= record.VoteQuorum {

@@ -260,6 +260,25 @@ func (h *Handle) isStreamingToRelay() bool {
 	})
 }
 
+// isLimitedByUplink reports whether active, the first copy at a replica, is not late and about as fast as the best earlier
+// transfer, so that a second copy would only delay it. An input that has ever fit three times does not qualify.
+func (h *Handle) isLimitedByUplink(active *transfer) bool {
+	state, uplink := &h.uploads, h.device.getUplink()
+	if !state.isSerial || active.toRelay || uplink.transferBytesPerSecond == 0 || float64(len(h.input)) <= uplink.maxBytesPerSecond*maxFirstTransferTime.Seconds() {
+		return false
+	}
+	maxBytesPerSecond := lateFactor * float64(active.receivedBytes) / h.getTransferTime(active).Seconds()
+	return maxBytesPerSecond > uplink.transferBytesPerSecond && maxBytesPerSecond*(state.dueAt-h.device.shard.now).Seconds() > float64(len(h.input)-active.receivedBytes)
+}
+
+// recordTransferRate takes the first confirmed transfer of the job, if neither a parallel copy nor a Byzantine replica can have slowed it.
+func (h *Handle) recordTransferRate(finished *transfer) {
+	state, uplink := &h.uploads, h.device.getUplink()
+	if (finished.toRelay || finished == state.onlyCopy) && !finished.isResumed && len(state.transfers) == 0 && h.load.position != 0 && uplink.isRateMeasured() {
+		uplink.transferBytesPerSecond = max(uplink.transferBytesPerSecond, float64(len(h.input))/state.firstDuration.Seconds())
+	}
+}
+
 // startReoffers begins a round in which each replica that may lack the input gets one offer.
 func (h *Handle) startReoffers() {
 	h.uploads.firstReofferAt = cmp.Or(h.uploads.firstReofferAt, h.device.shard.now)
@@ -283,7 +302,9 @@ func (h *Handle) offerToNextReplica() {
 	if state.firstDuration == 0 {
 		stallTimeout = maxFirstTransferTime
 	}
-	if h.isStreamingToRelay() || slices.ContainsFunc(state.transfers, func(active *transfer) bool { return h.getTransferTime(active) < stallTimeout }) {
+	if h.isStreamingToRelay() || slices.ContainsFunc(state.transfers, func(active *transfer) bool {
+		return h.getTransferTime(active) < stallTimeout || h.isLimitedByUplink(active)
+	}) {
 		return
 	}
 	if state.raceLostAt != 0 && len(state.transfers) > 0 && h.device.shard.now-state.raceLostAt < stallTimeout {
@@ -390,6 +411,7 @@ func (h *Handle) finishTransfer(finished *transfer, err error) {
 		state.firstDuration, state.awaitingRelay = max(s.now-finished.startedAt, 1), false
 		state.reoffering, state.isSerial = state.reoffering && !state.isSerial, false
 		s.client.health.recordUpload(len(h.input), state.firstDuration, s.now)
+		h.recordTransferRate(finished)
 		if h.ack != nil {
 			h.scheduleOutcomeTimeout()
 		}
@@ -459,6 +481,9 @@ func (h *Handle) handleRelayFailure(failed *transfer, err error) {
 	if home := &h.device.home; home.worker != nil && *home.worker == failed.endpoint && !isRelayUsable {
 		home.worker = nil
 	}
+	if isEarlyRejection {
+		h.discardUnconfirmed(failed)
+	}
 	if h.ack == nil {
 		h.cancelUploads() // The ack starts the upload again.
 		return
@@ -499,8 +524,20 @@ func (h *Handle) endUploads(certified bool) {
 
 // cancelUploads discards the job's upload progress.
 func (h *Handle) cancelUploads() {
+	canceled := h.uploads.transfers
 	h.cancelTransfers()
+	for _, active := range canceled {
+		h.discardUnconfirmed(active)
+	}
 	h.updateLoad(0)
+}
+
+// discardUnconfirmed follows the cancellation or rejection of ended. It resets the connection if the bytes
+// already written could occupy the uplink for longer than a new connection takes to set up.
+func (h *Handle) discardUnconfirmed(ended *transfer) {
+	uplink := h.device.getUplink()
+	bytesPerSecond := max(uplink.rate.getBytesPerSecond(), float64(time.Second/upload.MaxTimePerByte))
+	ended.running.DiscardUnconfirmed(int(bytesPerSecond * uplink.getQueueTime().Seconds()))
 }
 
 func (h *Handle) cancelTransfers() {

@@ -92,3 +92,12 @@ func TestUnsentBytesAreLimitedBeneathAWrapper(t *testing.T) {
 		require.Equal(t, expectedBytes, byteCount)
 	}))
 }
+
+func TestDiscardUnsentOnCloseResetsTheConnection(t *testing.T) {
+	sender, receiver := connectSockets(t)
+	conn := NewConn(sender, record.PublicKey{})
+	conn.DiscardUnsentOnClose()
+	require.NoError(t, conn.Close())
+	_, err := receiver.Read(make([]byte, 1))
+	require.ErrorIs(t, err, unix.ECONNRESET)
+}

@@ -19,15 +19,28 @@ func (l *Lease) LimitUnsentBytes(byteCount int) {
 	}
 }
 
+// DiscardUnsentOnClose makes Close reset the connection, so that the socket sends no more of what was written.
+// It supports the same sockets as LimitUnsentBytes.
+func (c *Conn) DiscardUnsentOnClose() {
+	controlSocket(c.socket, func(descriptor int) {
+		_ = unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // Without it, the send buffer drains.
+	})
+}
+
 func limitUnsentBytes(socket net.Conn, byteCount int) {
+	controlSocket(socket, func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount) // Without it, the send buffer is the limit.
+	})
+}
+
+// controlSocket calls control with the file descriptor of socket, if that has one.
+func controlSocket(socket net.Conn, control func(descriptor int)) {
 	switch conn := socket.(type) {
 	case Wrapper:
-		limitUnsentBytes(conn.NetConn(), byteCount)
+		controlSocket(conn.NetConn(), control)
 	case syscall.Conn:
 		if descriptor, err := conn.SyscallConn(); err == nil {
-			_ = descriptor.Control(func(number uintptr) {
-				_ = unix.SetsockoptInt(int(number), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount) // Without it, the send buffer is the limit.
-			})
+			_ = descriptor.Control(func(number uintptr) { control(int(number)) })
 		}
 	}
 }

@@ -112,6 +112,22 @@ func (t *Transfer) Cancel() {
 	}
 }
 
+// DiscardUnconfirmed follows the Cancel or failure of a Client's transfer, whose written bytes would still be sent. It resets the
+// connection if more than maxUnconfirmedBytes of them are unconfirmed and no other transfer uses it. The next transfer dials.
+func (t *Transfer) DiscardUnconfirmed(maxUnconfirmedBytes int) {
+	s, p := t.session, t.session.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if t.sentBytes-t.confirmedBytes <= maxUnconfirmedBytes || len(s.outgoing)+len(s.superseded) > 0 || s.err != nil || p.ctx.Err() != nil {
+		return
+	}
+	s.err = ErrReplaced
+	s.conn.DiscardUnsentOnClose()
+	p.evictSessionLocked(s, ErrReplaced)
+}
+
 // finish is called once, after the transfer has left session.outgoing.
 func (t *Transfer) finish(err error) {
 	if t.buffer != nil {

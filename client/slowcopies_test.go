@@ -1,0 +1,88 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
+)
+
+// newMeasuredDevice returns a device that has uploaded inputBytes in uploadTime to its home.
+func (f *fixture) newMeasuredDevice(inputBytes int, uploadTime time.Duration) (*deviceLink, *client.Device) {
+	link := f.newLink(float64(inputBytes)*8/1e6/uploadTime.Seconds(), 20*time.Millisecond)
+	f.client = link.newClient(client.Options{})
+	device := f.newDevice(f.client, 0, "camera")
+	f.runJob(device, f.newJobOfSize(inputBytes))
+	f.Log.SetPullDelay(time.Second)
+	return link, device
+}
+
+// The uplink carries the input once within the deadline, but not twice.
+func TestCanceledEarlyUploadDoesNotOccupyTheUplink(t *testing.T) {
+	for name, lacksRelay := range map[string]bool{"no relay": true, "another relay": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithDeadline(t, func(_ *testing.T, f *fixture) {
+				const inputBytes = 250_000
+				_, device := f.newMeasuredDevice(inputBytes, 15*time.Second)
+				if lacksRelay {
+					f.Log.RemoveRelays()
+				}
+				f.Log.SetStalled(true)
+				jobs := f.startSizedLoad([]int{inputBytes}, 200*time.Millisecond, device)
+				f.announceRelay(jobs[0].handle.GetJobID(), f.Workers[6].Endpoint)
+				time.Sleep(500 * time.Millisecond)
+				f.Log.SetStalled(false)
+				f.finishLoad(jobs)
+			})
+		})
+	}
+}
+
+func TestCopyAtTheUplinkRateGetsNoSecondCopy(t *testing.T) {
+	for inputBytes, uploadTime := range map[int]time.Duration{300_000: 19 * time.Second, 500_000: 17 * time.Second, 1_500_000: 13 * time.Second, 2_500_000: 20 * time.Second} {
+		t.Run(fmt.Sprint(inputBytes), func(t *testing.T) {
+			runWithDeadline(t, func(t *testing.T, f *fixture) {
+				_, device := f.newMeasuredDevice(inputBytes, uploadTime)
+				f.Log.RemoveRelays()
+				tracked := f.startJob(device, f.newJobOfSize(inputBytes))
+				time.Sleep(2 * time.Second)
+				expectedCount := f.client.GetStats().Uploads
+				time.Sleep(uploadTime - 3*time.Second)
+				require.Equal(t, expectedCount, f.client.GetStats().Uploads)
+				f.collectJob(tracked.handle, tracked.job)
+			})
+		})
+	}
+}
+
+func TestCopyBelowTheUplinkRateGetsASecondCopy(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		const inputBytes = 1_500_000
+		link, device := f.newMeasuredDevice(inputBytes, 10*time.Second)
+		f.Log.RemoveRelays()
+		link.slowAddresses.Store(f.Workers[0].Endpoint.Address, true)
+		added := f.finishLoad(f.startSizedLoad([]int{inputBytes}, 0, device))
+		require.Greater(t, added[0], 15*time.Second, "the first replica must be the slow one")
+	})
+}
+
+func TestCopyOnAFormerlyFastUplinkGetsNoSecondCopy(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		_, device := f.newCongestedDevice()
+		f.runJob(device, f.newJobOfSize(largeInputBytes))
+		f.Log.RemoveRelays()
+		f.startJob(device, f.newJobOfSize(largeInputBytes))
+		time.Sleep(2 * time.Second)
+		initialCount := f.client.GetStats().Uploads
+		time.Sleep(9 * time.Second)
+		var violation error
+		if addedCount := f.client.GetStats().Uploads - initialCount; addedCount > 0 {
+			violation = fmt.Errorf("%d copies started beside one that used the whole uplink", addedCount)
+		}
+		knownbug.ExpectFailure(t, "N48-4", violation)
+	})
+}
