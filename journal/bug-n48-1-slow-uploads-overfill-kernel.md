@@ -21,7 +21,7 @@ Built-in kernels, kernels on all workers and owners without stalled jobs are tes
 | With 3 s | 986 | 21 |
 | With 5 and 9 s | 1,421 | 326 |
 
-The real runs are single ones, at a host load of 125 to 363. The scripts of N38-1, N42-1, N42-2 and N47-1 passed before and after.
+The real runs are single ones, at a host load of 125 to 363. In two more runs each, after N51-2's fix, the first case failed 5 and 8 jobs, and the second none. The scripts of N38-1, N42-1, N42-2 and N47-1 passed before and after.
 In 45 simulated cases each, one stalled device, or two stalled owners, caused another device the same refusals as before.
 
 **Open.**
