@@ -1,13 +1,15 @@
 # N48-2: jobs that end sooner than their cost lift slow start, and a later burst fails
 
-State: open
+State: fixed
 
 Found by a model that wrote none of the code. Each owner had one worker of one slot. For 12 s, jobs declared 2 s and took 50 ms. Of a following burst of 84 jobs of 1 s, 2 ended as `deadline_exceeded`, and 16 to 18 with two owners' workers stopped.
 
 **Cause.** The seven minimum reserves of 8 s take seven slots 24 s. On the whole fleet only slow start bounds them, and its limit grows by the declared cost of certified jobs.
 
-**Attempt, built and not kept.** The [limit of 13 s of an owner's share](bug-n38-1-kernels-share-one-worker.md) was applied to the whole fleet too, by deleting the condition `isSubset` in `getReserveCostMs`.
-The test below then passed, as did the 123 other tests of `internal/scheduler` that finished before a timeout. The finder's script failed none of 84 in one run. One golden transcript differs, so it needs a new rules version.
-It shrinks the reserve of every owner whose share is under about two slots, also with only built-in kernels. The tests that start clusters were not run with it, so it is the next fix to try.
+**Fix.** On the whole fleet, a reserve's minimum is at most 13 s of an equal share, or of the owner's if that is larger. The finder's script failed none of 84 jobs in two runs. This is rules version 25.
 
-**Test.** `TestOverstatedCostsAdmitNoBurstBeyondTheDeadline` in `internal/scheduler` is expected to fail.
+**Rejected.** The [limit for a subset](bug-n38-1-kernels-share-one-worker.md), by the owner's share alone, passed too. But it also shrinks the reserve of a small share on a large fleet.
+
+**Test.** `TestOverstatedCostsAdmitNoBurstBeyondTheDeadline` in `internal/scheduler`.
+
+**Cost.** A fleet of under 13 slots refuses a burst sooner. In the finder's script, the last job waited 38 s for its admission.

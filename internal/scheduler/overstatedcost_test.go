@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/record"
@@ -48,5 +47,5 @@ func checkBurstAfterShortRuns(t *testing.T, declaredCostMs uint32) error {
 func TestOverstatedCostsAdmitNoBurstBeyondTheDeadline(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkBurstAfterShortRuns(t, 50))
-	knownbug.ExpectFailure(t, "N48-2", checkBurstAfterShortRuns(t, 2000))
+	require.NoError(t, checkBurstAfterShortRuns(t, 2000))
 }

@@ -105,10 +105,12 @@ func (a *Account) fitsReserveCost(query *Query, openCostMs int64) bool {
 // getReserveCostMs returns the size of the reserve. Its minimum shrinks on a slow fleet, where a small share could not serve it by the deadline.
 func (a *Account) getReserveCostMs() int64 {
 	minCostMs := minBurstCostMs / 2 * toleratedSlowdownPercent / max(a.slowdownPercent, toleratedSlowdownPercent)
+	// The minimums of all owners must fit a small fleet too. A small share of a large one keeps its minimum.
+	limitRateMs := max(a.rateMs, a.equalRateMs)
 	if a.isSubset {
-		minCostMs = min(minCostMs, a.rateMs*maxSubsetReserveMs/1000)
+		limitRateMs = a.rateMs
 	}
-	return max(a.rateMs*reserveMs/1000, minCostMs)
+	return max(a.rateMs*reserveMs/1000, min(minCostMs, limitRateMs*maxSubsetReserveMs/1000))
 }
 
 // LacksInputs reports whether the owner's stalled jobs fill half its reserve, and exceed a third of its recently certified cost.
