@@ -64,6 +64,11 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N41-4 | [A directory's backlog is slow while acks take over 0.5 s](bug-n41-4-backlog-beside-a-slow-log.md) | partly fixed |
 | N41-5 | [A release's queued job with an old capture time ends as inconclusive](bug-n41-5-capture-time-as-queue-time.md) | open |
 | N42-1 | [Beside a flood, a quiet owner's long jobs were refused](bug-n42-1-quiet-owner-refused.md) | partly fixed |
+| N48-1 | [Slow uploads let admission accept three times what a user's kernel can finish](bug-n48-1-slow-uploads-overfill-kernel.md) | partly fixed |
+| N48-4 | [Without a relay, a second copy made an upload of 10 to 17 s late](bug-n48-4-second-copy-on-a-full-uplink.md) | partly fixed |
+| N48-6 | [Owners whose kernel crashes count as capacity, and a flood's accepted jobs fail](bug-n48-6-crashing-kernels-count-as-capacity.md) | open |
+| N49-4 | [`submit --resume` or `--job-id` failed a stopped process's later job](bug-n49-4-command-fails-later-job.md) | partly fixed |
+| N51-1 | [A job ran twice after the seats' slow clocks were corrected](bug-n51-1-seat-clock-step-repeats-job.md) | partly fixed |
 | O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | partly fixed |
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
 | T3 | [The scheduler's tests had weaker limits with equal shares](bug-t3-limits-with-equal-shares.md) | partly fixed |
@@ -351,6 +356,20 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N46-2 | [The run of a finished successor blocked a device](bug-n46-2-finished-successor-blocks-device.md) | fixed |
 | N46-3 | [One `Submit` with a short timeout reordered the other calls](bug-n46-3-short-timeout-reorders-others.md) | fixed |
 | N47-1 | [Runs with late inputs delayed other owners' jobs](bug-n47-1-late-inputs-win-every-tie.md) | fixed |
+| N48-2 | [Jobs that end sooner than their cost lift slow start, and a later burst fails](bug-n48-2-overstated-costs-lift-slow-start.md) | fixed |
+| N48-3 | [A canceled upload still used a slow uplink, and jobs failed](bug-n48-3-canceled-upload-uses-the-uplink.md) | fixed |
+| N49-1 | [A batch `submit` gave up while its output was read slowly](bug-n49-1-slow-output-reader.md) | fixed |
+| N49-2 | [An interrupted search made a retry adopt its failed run](bug-n49-2-search-overwrites-excluded-range.md) | fixed |
+| N49-3 | [A program that ran one job and exited failed the job of an earlier process](bug-n49-3-run-abandons-resumed-upload.md) | fixed |
+| N49-5 | [An outcome never arrived if the client's streams to all seats had died silently](bug-n49-5-dead-streams-hide-outcome.md) | fixed |
+| N50-1 | [A newcomer's worker pulled the replaced owner's inputs](bug-n50-1-successor-pulls-inputs.md) | fixed |
+| N50-2 | [A subdirectory named `ledger` replaced a shared archive in every audit](bug-n50-2-subdirectory-hides-archive.md) | fixed |
+| N50-3 | [`ledger archive` destroyed another consortium's epoch proofs](bug-n50-3-archive-overwrites-foreign-proofs.md) | fixed |
+| N50-4 | [An altered epoch number in a restored segment overwrote the saved digests](bug-n50-4-altered-epoch-overwrites-digests.md) | fixed |
+| N50-5 | [A malformed entry hid a forgery from the chain check](bug-n50-5-malformed-entry-hides-forgery.md) | fixed |
+| N50-6 | [A restored file's footer set a false last height](bug-n50-6-footer-sets-false-height.md) | fixed |
+| N50-7 | [A FIFO in a shared archive blocked every later `archive` and `prune`](bug-n50-7-fifo-blocks-archiving.md) | fixed |
+| N51-2 | [Jobs with slow uploads lost every tie on an overloaded worker, and failed](bug-n51-2-slow-uploads-lose-ties.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |
@@ -424,6 +443,10 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | Y5 | [Replicas that stopped reading failed an honest owner's large jobs](bug-y5-stalled-replica.md) | fixed |
 | Y6 | [Small inputs ran far longer than their cost (the kernels' part)](bug-y6-undercharged-inputs.md) | fixed |
 | Z2 | [An unanswered head poll renumbered a job in vain](bug-z2-unanswered-head-poll-renumbers.md) | fixed |
+| Z3 | [A test of the handshake charge failed in about 3% of runs](bug-z3-test-races-header-release.md) | fixed |
+| Z4 | [The list of files to back up was incomplete](bug-z4-backup-list.md) | fixed |
+| Z10 | [A test of the search's memory measured other tests' heap](bug-z10-search-test-heap-peak.md) | fixed |
+| Z11 | [An expected failure of K10 could miss its violation](bug-z11-slow-link-test-run-count.md) | fixed |
 | - | [Backfill stopped after eight fragments if its only source had many gaps](bug-backfill-fragment-limit.md) | fixed |
 | - | [A seat took an ended epoch's forged snapshot, and the epoch proof in it](bug-lead-forged-last-snapshot.md) | fixed |
 | - | [A relay made a slow upload restart at byte 0](bug-lead-relay-refuses-resumption.md) | fixed |
@@ -451,6 +474,8 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | `/readyz` stays 200 after the third owner with workers has lost its seat | For 3.2 s, in which jobs really are accepted, and then fail explicitly. |
 | A search beside partly restored seats omits jobs | It says so and exits with 6. Under retired keys a job needs three seats, and only two had restored it. |
 | Jobs end as `input_unavailable` under faults | In 13,104 jobs, only while their device was gone or cut off from all workers. |
+| A revocation during a gRPC download, or during a seat's catch-up | The download is aborted in both cases. |
+| `outbox retry --all` exits with 1 for a kept input without a request | A kill inside `Start` leaves that documented state. The command retries the other jobs, and names this one. |
 
 ## Open leads
 
@@ -460,9 +485,10 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 - A forged draft that rotates honest seats' TLS keys may block a poll.
 - An own seat that always answers "links full" blocks its devices.
 - Only in the scheduler's model: on two shared cores for 400 s, about 5% of 2 s jobs at 0.8 a second fail, and all 4 s jobs at 0.5 a second.
-- A replaced owner's successor may be able to pull its inputs for 30 s.
 - At a round trip of 2 s, small jobs once waited up to 44 s for an ack, as if the uplink were busy. None failed.
-- Admission may count a suspect owner, or one whose kernel crashes, as having room. Stalled jobs count at a third, so inputs that arrive together may miss the deadline.
-- A search for an earlier run may overwrite the range that excludes a retry's failed run. A lying seat that answers within 1.3 s may slow that search.
-- A revocation during a download over gRPC, or during a seat's catch-up, is untested.
+- Admission may count a suspect owner as having room. In the scheduler's model, a flood of 2 s jobs on seven slots failed 12; a real burst failed none.
+- A lying seat that answers within 1.3 s may slow the search for an earlier run.
+- After two seats on one host swapped addresses, a wiped one bound its founding address too, and the other could not start, once.
+- The first `prune` of a release's ledger writes all digests before it frees space.
+- A batch `submit` takes quadratic time to check certificates that exist already.
 - 30,000 connections at one seat.
