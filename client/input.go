@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"math"
 
+	"connectrpc.com/connect"
+
 	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
@@ -16,7 +19,7 @@ import (
 // FetchInput returns the input of request, if the workers of reader's owner have kept it. It checks the
 // size and the digest, so take request from a verified ack or certificate. Its errors include
 // ErrInputNotKept, ErrUnauthorized, ErrInvalidProof, and a *RefusedError if ctx ends while the owner's
-// seat, or a worker that may have the input, does not answer.
+// seat, or a worker that may have the input, does not answer, or before that seat knows the job's outcome.
 func (c *Client) FetchInput(ctx context.Context, reader Identity, request *record.Request) ([]byte, error) {
 	if err := reader.validate(); err != nil {
 		return nil, err
@@ -28,6 +31,14 @@ func (c *Client) FetchInput(ctx context.Context, reader Identity, request *recor
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
 	question := poll[[]byte]{identity: &reader, ask: func(ctx context.Context, seat devicev1connect.DeviceServiceClient, _ bool) ([]byte, error) {
+		input, err := receiveInput(ctx, seat, request)
+		if connect.CodeOf(err) != connect.CodeNotFound || codec.Validate(&request.JobID) != nil {
+			return input, err
+		}
+		// A denial counts only if the seat had applied the job's outcome before it queried the workers.
+		if err := c.checkJobEnded(ctx, seat, request.JobID); err != nil {
+			return nil, err
+		}
 		return receiveInput(ctx, seat, request)
 	}}
 	refusal := &RefusedError{RetryAfter: unreachableRetryAfter, Reason: "the input did not arrive in time"}
@@ -48,6 +59,19 @@ func (c *Client) FetchInput(ctx context.Context, reader Identity, request *recor
 			return nil, refusal
 		}
 	}
+}
+
+// checkJobEnded returns nil if seat has the outcome of job id, or has archived it. Until then, the workers of
+// that seat may not know that they are to keep the input. It verifies no proof, since the denial has none either.
+func (c *Client) checkJobEnded(ctx context.Context, seat devicev1connect.DeviceServiceClient, id record.JobID) error {
+	response, err := seat.GetJob(ctx, &devicev1.GetJobRequest{JobId: c.GetManifest().FormatJobID(id)})
+	switch code := connect.CodeOf(err); {
+	case code == connect.CodeOutOfRange:
+		return nil
+	case code == connect.CodeNotFound, err == nil && response.GetJob().GetStatus() == "open":
+		return &RefusedError{RetryAfter: defaultRetryAfter, Reason: "the owner's seat does not have the job's outcome yet"}
+	}
+	return err
 }
 
 func receiveInput(ctx context.Context, seat devicev1connect.DeviceServiceClient, request *record.Request) ([]byte, error) {

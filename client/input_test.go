@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/keptinput"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -28,5 +29,50 @@ func TestFetchInputAcceptsOnlyTheRequestsBytes(t *testing.T) {
 			_, err = fetchInput(altered)
 			require.ErrorIs(t, err, client.ErrInvalidProof)
 		}
+	})
+}
+
+func TestInputIsNotDeniedByASeatThatLacksTheOutcome(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		job := f.newJob()
+		request := &f.runJob(f.newDevice(f.client, 0, "camera"), job).Certificate.Request
+		reader := f.enroll(0, record.RoleReader, "analyst")
+		for _, lagging := range []faults{{LacksJobs: true}, {LacksOutcomes: true}} {
+			lagging.InputError = keptinput.ErrNotKept
+			f.Seats[0].SetFaults(lagging)
+			_, err := f.client.FetchInput(f.newContext(5*time.Second), reader, request)
+			require.ErrorAs(t, err, new(*client.RefusedError))
+
+			time.AfterFunc(time.Second, func() { f.Seats[0].SetFaults(faults{KeptInput: job.Input}) })
+			input, err := f.client.FetchInput(f.newContext(time.Minute), reader, request)
+			require.NoError(t, err)
+			require.Equal(t, job.Input, input)
+		}
+	})
+}
+
+func TestInputOfAnEndedJobIsDeniedWithoutARetry(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		request := &f.runJob(f.newDevice(f.client, 0, "camera"), f.newJob()).Certificate.Request
+		reader := f.enroll(0, record.RoleReader, "analyst")
+		for index, isPruned := range []bool{false, true} {
+			f.Seats[0].SetFaults(faults{InputError: keptinput.ErrNotKept, ClaimsPruned: isPruned})
+			_, err := f.client.FetchInput(f.newContext(time.Minute), reader, request)
+			require.ErrorIs(t, err, client.ErrInputNotKept)
+			require.EqualValues(t, index+1, f.JobReadCount.Load(), "each denial takes one GetJob")
+		}
+	})
+}
+
+func TestInputDenialIsRepeatedAfterTheOutcomeArrives(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		job := f.newJob()
+		request := &f.runJob(f.newDevice(f.client, 0, "camera"), job).Certificate.Request
+		reader := f.enroll(0, record.RoleReader, "analyst")
+		f.Seats[0].SetFaults(faults{InputError: keptinput.ErrNotKept, LookupDelay: time.Second})
+		time.AfterFunc(time.Second/2, func() { f.Seats[0].SetFaults(faults{KeptInput: job.Input}) })
+		input, err := f.client.FetchInput(f.newContext(time.Minute), reader, request)
+		require.NoError(t, err)
+		require.Equal(t, job.Input, input)
 	})
 }
