@@ -165,3 +165,11 @@ func TestSeatThatCatchesUpDeniesNothing(t *testing.T) {
 		require.Contains(t, f.callHTTP(devicev1connect.DeviceServiceGetStatusProcedure, "", "{}").body, "catching_up")
 	})
 }
+
+func TestSeatServesGRPCWeb(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		response, err := devicev1connect.NewDeviceServiceClient(f.http, f.baseURL, connect.WithGRPCWeb()).GetStatus(t.Context(), &devicev1.GetStatusRequest{})
+		require.NoError(t, err)
+		require.True(t, response.GetStatus().GetReady())
+	})
+}
