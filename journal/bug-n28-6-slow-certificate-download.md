@@ -11,4 +11,4 @@ Found by a model that wrote none of the code.
 - **On real processes.** Seven clients fetched 1.07 MB at 88 kbit/s each, six with HTTP/2. With neither change, four of those six were cut off, and with the renewed deadline alone, two. With both, all completed in 97 s.
   The case of 3.75 MB was not repeated.
 - **Tests.** `TestFileDownloadTimesOutOnlyIfItStalls` and `TestAcceptedConnSupportsALimitOfUnsentBytes`.
-- **Cost.** A slow client holds its file in the seat's memory for longer. The file stays charged to that connection. A proxy that buffers over 15 s of the link can still delay the ping; HTTP/1.1 has none.
+- **Cost.** A slow client holds its file in the seat's memory for longer. The file stays charged to that connection. A ping that waits in a later buffer is [N49-6](bug-n49-6-ping-behind-a-download.md).

@@ -19,8 +19,6 @@ import (
 const (
 	maxHTTPHeaderBytes    = 16 << 10
 	httpReadHeaderTimeout = 10 * time.Second
-	http2PingInterval     = 30 * time.Second
-	http2WriteTimeout     = 30 * time.Second
 	// maxHTTP2FrameBytes is the protocol's minimum, since net/http allocates a frame's declared length.
 	maxHTTP2FrameBytes = 16 << 10
 	// fieldOverheadBytes is the memory of a parsed header field, without its name and value.
@@ -52,7 +50,7 @@ func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
 		}),
 		MaxHeaderBytes:    maxHTTPHeaderBytes,
 		ReadHeaderTimeout: httpReadHeaderTimeout,
-		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxHTTP2FrameBytes, SendPingTimeout: http2PingInterval, WriteByteTimeout: http2WriteTimeout},
+		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxHTTP2FrameBytes, SendPingTimeout: http2PingInterval, PingTimeout: maxDrainTime},
 		ErrorLog:          log.New(io.Discard, "", 0), // Any client could fill the log.
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnState: func(socket net.Conn, state http.ConnState) {
@@ -134,7 +132,23 @@ func (s http2Stream) Read(buffer []byte) (int, error) {
 			return 0, net.ErrClosed // TLS may still have frames in its buffer.
 		}
 	}
-	return s.Conn.Read(buffer)
+	byteCount, err := s.Conn.Read(buffer)
+	if byteCount > 0 {
+		s.lease.http2Timeouts.recordRead()
+	}
+	return byteCount, err
+}
+
+func (s http2Stream) Write(data []byte) (int, error) {
+	// Both fail only if the connection is closed. An expired deadline would fail a key update of TLS.
+	_ = s.SetWriteDeadline(s.lease.http2Timeouts.getWriteDeadline())
+	defer func() { _ = s.SetWriteDeadline(time.Time{}) }()
+	return s.Conn.Write(data)
+}
+
+func (s http2Stream) Close() error {
+	s.lease.http2Timeouts.stopTimer()
+	return s.Conn.Close()
 }
 
 // httpListener hands connections that completed their handshake to an http.Server.
@@ -165,12 +179,16 @@ func (l *httpListener) offerConnection(secure *tls.Conn) bool {
 	lease := getSocket(secure).(*Lease)
 	var stream net.Conn = &http1Stream{meteredStream: meteredStream{secure}, lease: lease}
 	if secure.ConnectionState().NegotiatedProtocol == "h2" {
+		lease.http2Timeouts = startHTTP2Timeouts(secure)
 		stream = http2Stream{meteredStream{secure}, lease}
 	}
 	select {
 	case l.connections <- stream:
 		return true
 	case <-l.closed:
+		if lease.http2Timeouts != nil {
+			lease.http2Timeouts.stopTimer()
+		}
 		return false
 	}
 }

@@ -42,6 +42,8 @@ type Lease struct {
 	// isAnswered is set by the first write, which follows a valid TLS hello or a complete HTTP request.
 	// It is written under limiter.mutex.
 	isAnswered atomic.Bool
+	// http2Timeouts is nil for other protocols. It is set before the HTTP server gets the connection.
+	http2Timeouts *http2Timeouts
 
 	group         *group // Nil once evicted or closed. Guarded by limiter.mutex, like the fields below.
 	unitCount     int64

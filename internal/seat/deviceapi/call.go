@@ -162,13 +162,20 @@ func (c *call) writeChunks(data []byte) (sentBytes int, _ error) {
 		if sentBytes > 0 && c.isAuthorized != nil && !c.isAuthorized() {
 			panic(http.ErrAbortHandler) // A return would end the truncated body like a complete one.
 		}
-		c.setDeadline(time.Now().Add(unaryTimeout))
+		c.setChunkTimeout(len(chunk), unaryTimeout)
 		byteCount, err := c.ResponseWriter.Write(chunk)
 		if sentBytes += byteCount; err != nil {
 			return sentBytes, err
 		}
 	}
 	return sentBytes, nil
+}
+
+// setChunkTimeout precedes the write of chunkBytes of a download. Once they are in the client's receive
+// buffer, it has unaryTimeout for each inputChunkBytes to read them.
+func (c *call) setChunkTimeout(chunkBytes int, timeout time.Duration) {
+	c.setDeadline(time.Now().Add(timeout))
+	c.lease.ExtendTimeouts(timeout, time.Duration(chunkBytes)*unaryTimeout/inputChunkBytes)
 }
 
 func (c *call) setResponseBytes(responseBytes int) {

@@ -58,7 +58,7 @@ func (s service) GetInput(ctx context.Context, message *devicev1.GetInputRequest
 		if failure := s.verifyQueries(&query)[0]; failure != nil {
 			return convertHintToError(convertVerdict(*failure)) // The key was revoked or replaced.
 		}
-		getCall(ctx).setDeadline(time.Now().Add(computeChunkTimeout(sentBytes, time.Since(startTime))))
+		getCall(ctx).setChunkTimeout(len(chunk), computeChunkTimeout(sentBytes, time.Since(startTime)))
 		sentBytes += len(chunk)
 		if err := stream.Send(&devicev1.GetInputResponse{Chunk: chunk}); err != nil {
 			return err
