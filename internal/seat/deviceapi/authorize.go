@@ -121,14 +121,23 @@ func (s *Server) authorizeCall(request *http.Request) (deviceprotocol.Query, err
 func (s *Server) authorizeDownload(current *call) (deviceprotocol.Query, error) {
 	query, err := s.authorizeCall(current.request)
 	if err == nil {
-		current.isAuthorized = func() bool {
-			// A restarted seat hides its keys again while it catches up, which is no revocation.
-			isReady := s.config.Backend.GetStatus().GetReady()
-			_, isKnown := s.config.Backend.GetPrincipalKey(query.Principal)
-			return !isReady && !isKnown || s.verifyQueries(&query)[0] == nil
-		}
+		current.isAuthorized = func() bool { return s.checkRevocation(&query) == nil }
 	}
 	return query, err
+}
+
+// checkRevocation returns the verdict that ends a download which query authorized, or nil.
+func (s *Server) checkRevocation(query *deviceprotocol.Query) *intake.Verdict {
+	failure := s.verifyQueries(query)[0]
+	if failure == nil {
+		return nil
+	}
+	// A restarted seat hides its keys again while it catches up, which is no revocation.
+	isReady := s.config.Backend.GetStatus().GetReady()
+	if _, isKnown := s.config.Backend.GetPrincipalKey(query.Principal); !isReady && !isKnown {
+		return nil
+	}
+	return s.verifyQueries(query)[0] // The catch-up may have ended after the first check.
 }
 
 // AuthorizeReader returns the device or reader whose valid bearer token request carries.

@@ -55,7 +55,7 @@ func (s service) GetInput(ctx context.Context, message *devicev1.GetInputRequest
 		if err := s.limits.inputBytes.WaitN(ctx, len(chunk)); err != nil {
 			return err
 		}
-		if failure := s.verifyQueries(&query)[0]; failure != nil {
+		if failure := s.checkRevocation(&query); failure != nil {
 			return convertHintToError(convertVerdict(*failure)) // The key was revoked or replaced.
 		}
 		getCall(ctx).setChunkTimeout(len(chunk), computeChunkTimeout(sentBytes, time.Since(startTime)))

@@ -116,3 +116,21 @@ func TestDownloadSurvivesBuffersThatDrainInGrowingSteps(t *testing.T) {
 		require.Equal(t, inputBytes, receivedBytes)
 	})
 }
+
+func TestInputDownloadContinuesWhileTheSeatCatchesUp(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const inputBytes = 1 << 20
+		reader := f.enroll(0, record.RoleReader, "claims")
+		f.Seats[0].SetFaults(deviceapitest.Faults{KeptInput: make([]byte, inputBytes)})
+		stream, err := f.rpc.GetInput(f.newContext(f.formatToken(reader, 0)), &devicev1.GetInputRequest{InputSha256: record.Digest{1}.String(), InputBytes: inputBytes})
+		require.NoError(t, err)
+		defer stream.Close()
+		receivedBytes := 0
+		for stream.Receive() {
+			receivedBytes += len(stream.Msg().GetChunk())
+			f.Seats[0].SetFaults(deviceapitest.Faults{CatchingUp: true})
+		}
+		require.NoError(t, stream.Err())
+		require.Equal(t, inputBytes, receivedBytes)
+	})
+}
