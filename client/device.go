@@ -56,6 +56,8 @@ type Device struct {
 	changedJobs map[*Handle]struct{}
 	// foreignJobs holds the released jobs of other processes, by local ID. It is nil unless pollForeignJobs runs.
 	foreignJobs map[uint64]*Handle
+	// foreignActiveUntil is heartbeatTimeout after the last sign that another process uploads an input.
+	foreignActiveUntil time.Duration
 	// loggedJobs caches what findEarlierRun has read since the last ack, by sequence.
 	loggedJobs map[uint64]loggedJob
 

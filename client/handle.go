@@ -56,6 +56,8 @@ type Handle struct {
 	answered, mayHaveRun bool
 	// hasHeartbeat is true while the process of a foreign job shows that it sends the inline input.
 	hasHeartbeat bool
+	// wasPolled is true once the progress of a foreign job has been read.
+	wasPolled bool
 	// unsentSinceMs is that of the job's unsentMarker if another process has left it, or if the job waited offline, or else 0.
 	unsentSinceMs uint64
 	// queuedAtMs is when the job was queued in a directory, or 0. deniedAtMs is that of its last denial or renumbering, or 0.

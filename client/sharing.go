@@ -104,9 +104,14 @@ func (h *Handle) pollForeignJob() (completed bool) {
 	if h.hasHeartbeat = hasHeartbeat; isInputAbsent {
 		current.confirmedBytes, found = h.request.InputBytes, true
 	}
+	hasAdvanced := found && int(current.confirmedBytes) != h.load.confirmedBytes
+	if hasHeartbeat || hasAdvanced && h.wasPolled && !h.assisted { // The first poll may read the last progress of a stopped process.
+		d.foreignActiveUntil = s.now + heartbeatTimeout
+	}
+	h.wasPolled = true
 	switch uplink := d.getUplink(); {
 	case h.ended || h.assisted:
-	case found && int(current.confirmedBytes) != h.load.confirmedBytes:
+	case hasAdvanced:
 		uplink.updateLoad(&h.load, loadState{confirmedBytes: int(min(current.confirmedBytes, h.request.InputBytes))}, 0)
 		if uplink.streamingCount == 0 && current.bytesPerSecond != 0 {
 			uplink.setRate(float64(current.bytesPerSecond))
@@ -149,9 +154,12 @@ func (h *Handle) assistOtherJobs(lastSequence uint64) (isPending bool) {
 		awaitsAck := sequence > h.request.JobID.Sequence && other.firstSentAt != 0 && d.state == stateSending
 		return !other.ended && sequence <= lastSequence && other.load.getPendingBytes() > 0 && (other.ack != nil || awaitsAck)
 	}
+	// A process that is uploading continues with the later jobs, whose backlog may take hours.
+	isForeignActive := d.shard.client.getTime() < d.foreignActiveUntil
 	for _, other := range d.foreignJobs {
-		if needsInput(other) {
-			if isPending = true; other.load.confirmedBytes == 0 && other.request.JobID.Sequence < h.request.JobID.Sequence {
+		isEarlier := other.request.JobID.Sequence < h.request.JobID.Sequence
+		if needsInput(other) && (isEarlier || other.assisted || !isForeignActive) {
+			if isPending = true; other.load.confirmedBytes == 0 && isEarlier {
 				other.startAssisting()
 			}
 		}

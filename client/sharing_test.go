@@ -86,6 +86,26 @@ func TestCollectOfAnOldJobUploadsTheInputOfALaterRequest(t *testing.T) {
 	runWithDeadline(t, func(t *testing.T, f *fixture) { require.NoError(t, f.resubmitBeforeStoppedJob(false)) })
 }
 
+func TestCollectOfAnOldJobDoesNotWaitForTheBacklogOfALiveProcess(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		directory, job, link := f.createDirectory(), f.newJob(), f.newLink(2, 30*time.Millisecond)
+		_, liveDevice := link.openProcess(directory)
+		f.runJob(liveDevice, job)
+		var backlog []*trackedJob
+		for range 20 {
+			backlog = append(backlog, f.startJob(liveDevice, f.newJobOfSize(300_000)))
+		}
+		time.Sleep(4 * time.Second)
+		startedAt := time.Now()
+		process, device := link.openProcess(directory)
+		f.resumeJobs(device, 0)
+		f.resubmitJob(device, 1, job)
+		process.Close()
+		require.Less(t, time.Since(startedAt), 5*time.Second, "the backlog needs 20 s more")
+		f.finishLoad(backlog)
+	})
+}
+
 func TestProcessThatCollectsNoJobFailsNoLaterRequest(t *testing.T) {
 	runWithDeadline(t, func(t *testing.T, f *fixture) { knownbug.ExpectFailure(t, "N49-4", f.resubmitBeforeStoppedJob(true)) })
 }

@@ -68,6 +68,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N48-4 | [Without a relay, a second copy made an upload of 10 to 17 s late](bug-n48-4-second-copy-on-a-full-uplink.md) | partly fixed |
 | N48-6 | [Owners whose kernel crashes count as capacity, and a flood's accepted jobs fail](bug-n48-6-crashing-kernels-count-as-capacity.md) | open |
 | N49-4 | [`submit --resume` or `--job-id` failed a stopped process's later job](bug-n49-4-command-fails-later-job.md) | partly fixed |
+| N49-7 | [A browser cannot connect to a seat](bug-n49-7-browsers-reject-ed25519.md) | open |
 | N51-1 | [A job ran twice after the seats' slow clocks were corrected](bug-n51-1-seat-clock-step-repeats-job.md) | partly fixed |
 | O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | partly fixed |
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
@@ -358,10 +359,12 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N47-1 | [Runs with late inputs delayed other owners' jobs](bug-n47-1-late-inputs-win-every-tie.md) | fixed |
 | N48-2 | [Jobs that end sooner than their cost lift slow start, and a later burst fails](bug-n48-2-overstated-costs-lift-slow-start.md) | fixed |
 | N48-3 | [A canceled upload still used a slow uplink, and jobs failed](bug-n48-3-canceled-upload-uses-the-uplink.md) | fixed |
+| N48-5 | [`job input` denied an input just after its owner's seat resumed](bug-n48-5-input-denied-by-a-lagging-seat.md) | fixed |
 | N49-1 | [A batch `submit` gave up while its output was read slowly](bug-n49-1-slow-output-reader.md) | fixed |
 | N49-2 | [An interrupted search made a retry adopt its failed run](bug-n49-2-search-overwrites-excluded-range.md) | fixed |
 | N49-3 | [A program that ran one job and exited failed the job of an earlier process](bug-n49-3-run-abandons-resumed-upload.md) | fixed |
 | N49-5 | [An outcome never arrived if the client's streams to all seats had died silently](bug-n49-5-dead-streams-hide-outcome.md) | fixed |
+| N49-6 | [A seat reset a steady HTTP/2 download](bug-n49-6-ping-behind-a-download.md) | fixed |
 | N50-1 | [A newcomer's worker pulled the replaced owner's inputs](bug-n50-1-successor-pulls-inputs.md) | fixed |
 | N50-2 | [A subdirectory named `ledger` replaced a shared archive in every audit](bug-n50-2-subdirectory-hides-archive.md) | fixed |
 | N50-3 | [`ledger archive` destroyed another consortium's epoch proofs](bug-n50-3-archive-overwrites-foreign-proofs.md) | fixed |
@@ -370,6 +373,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N50-6 | [A restored file's footer set a false last height](bug-n50-6-footer-sets-false-height.md) | fixed |
 | N50-7 | [A FIFO in a shared archive blocked every later `archive` and `prune`](bug-n50-7-fifo-blocks-archiving.md) | fixed |
 | N51-2 | [Jobs with slow uploads lost every tie on an overloaded worker, and failed](bug-n51-2-slow-uploads-lose-ties.md) | fixed |
+| N52-1 | [Fetching a finished job waited for a live process's whole backlog](bug-n52-1-collect-waits-for-backlog.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |
