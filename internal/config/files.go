@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kaldmark-port/tallyport/internal/durable"
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/manifest"
 )
@@ -120,8 +121,8 @@ func WriteEpochFile(directory string, m *manifest.Manifest) error {
 		return nil
 	}
 	path, content := filepath.Join(directory, epochs.FileName), epochs.EncodeFile(m)
-	existing, err := os.ReadFile(path)
-	if bytes.Equal(existing, content) || err != nil && !errors.Is(err, fs.ErrNotExist) {
+	existing, err := epochs.ReadFile(vfs.Default, directory)
+	if bytes.Equal(existing, content) || err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrInvalidContent) {
 		return err
 	}
 	if proven, err := epochs.VerifyFile(existing, m); err == nil && proven.Epoch >= m.GetLatest().Epoch {

@@ -2,12 +2,13 @@ package epochs
 
 import (
 	"bytes"
-	"crypto/sha256"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,8 +22,11 @@ import (
 // FileName is the name of the stored proofs in a data directory, a ledger, an archive or a device directory.
 const FileName = "epochs.json"
 
-// quarantineNameFormat takes a prefix of the content's SHA-256, so repeated attempts leave one copy.
-const quarantineNameFormat = "epochs.%x.json.corrupt"
+// quarantineNameFormat takes a random text, so that concurrent processes never choose the same name.
+const quarantineNameFormat = "epochs.%s.json.corrupt"
+
+// maxFileBytes allows 1 KiB of JSON syntax and white space for each proof.
+const maxFileBytes = record.MaxEpoch * (certificate.MaxEpochProofTextBytes + 1<<10)
 
 // EncodeFile returns the content of a file with all the proofs that m knows.
 func EncodeFile(m *manifest.Manifest) []byte {
@@ -44,21 +48,46 @@ func SaveFile(fileSystem vfs.FS, directory string, m *manifest.Manifest) error {
 	return durable.ReplaceFile(fileSystem, fileSystem.PathJoin(directory, FileName), bytes.NewReader(EncodeFile(m)))
 }
 
-// QuarantineFile durably copies the file in directory to another name, unless it is absent or m knows all its proofs.
+// ReadFile returns the content of the file in directory. It returns a durable.ErrInvalidContent if that
+// has more bytes or array elements than the proofs of record.MaxEpoch epochs.
+func ReadFile(fileSystem vfs.FS, directory string) ([]byte, error) {
+	path := fileSystem.PathJoin(directory, FileName)
+	file, info, err := durable.OpenFile(fileSystem, path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if info.Size() > maxFileBytes {
+		return nil, fmt.Errorf("%s: %w: size is %d bytes, expected at most %d", path, durable.ErrInvalidContent, info.Size(), maxFileBytes)
+	}
+	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	// Base64 has no comma.
+	if elementCount := bytes.Count(content, []byte(",")) + 1; elementCount > record.MaxEpoch {
+		return nil, fmt.Errorf("%s: %w: element count is %d, expected at most %d", path, durable.ErrInvalidContent, elementCount, record.MaxEpoch)
+	}
+	return content, nil
+}
+
+// QuarantineFile durably gives the file in directory another name, unless it is absent or m knows all its proofs.
 // Call it before replacing that file, which may be the only one of another consortium or history.
 func QuarantineFile(fileSystem vfs.FS, directory string, m *manifest.Manifest) error {
-	file, _, err := durable.OpenFile(fileSystem, fileSystem.PathJoin(directory, FileName))
-	if errors.Is(err, fs.ErrNotExist) {
+	content, err := ReadFile(fileSystem, directory)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && hasOnlyKnownProofs(content, m) {
 		return nil
-	} else if err != nil {
+	} else if err != nil && !errors.Is(err, durable.ErrInvalidContent) && !errors.Is(err, syscall.EIO) {
 		return err
 	}
-	content, err := io.ReadAll(file)
-	if err = errors.Join(err, file.Close()); err != nil || hasOnlyKnownProofs(content, m) {
-		return err
+	path, quarantinePath := fileSystem.PathJoin(directory, FileName), fileSystem.PathJoin(directory, fmt.Sprintf(quarantineNameFormat, rand.Text()))
+	// A hard link keeps path present until it is replaced, but not every file system or file owner permits one.
+	if fileSystem.Link(path, quarantinePath) != nil {
+		if err := fileSystem.Rename(path, quarantinePath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
-	digest := sha256.Sum256(content)
-	return durable.ReplaceSharedFile(fileSystem, fileSystem.PathJoin(directory, fmt.Sprintf(quarantineNameFormat, digest[:8])), bytes.NewReader(content))
+	return durable.SyncDirectory(fileSystem, directory)
 }
 
 // hasOnlyKnownProofs compares checkpoints, since the proofs of one epoch may have different signatures.
@@ -79,10 +108,18 @@ func hasOnlyKnownProofs(content []byte, m *manifest.Manifest) bool {
 // LoadFile verifies the proofs in directory, if it has any, and makes their epochs known to m. Any error
 // other than durable.ErrInvalidContent is an I/O error.
 func LoadFile(fileSystem vfs.FS, directory string, m *manifest.Manifest) error {
+	content, err := ReadFile(fileSystem, directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
 	var proofs []certificate.EncodedEpochProof
 	path := fileSystem.PathJoin(directory, FileName)
-	if _, err := durable.ReadJSON(fileSystem, path, &proofs); err != nil || len(proofs) <= int(m.GetLatest().Epoch) {
-		return err
+	if err := json.NewDecoder(bytes.NewReader(content)).Decode(&proofs); err != nil {
+		return fmt.Errorf("%s: %w: %w", path, durable.ErrInvalidContent, err)
+	} else if len(proofs) <= int(m.GetLatest().Epoch) {
+		return nil
 	}
 	if _, err := certificate.NewVerifier(m).AddEpochProofs(proofs); err != nil {
 		return fmt.Errorf("%s: %w: %w", path, durable.ErrInvalidContent, err)

@@ -299,14 +299,11 @@ func (l *Ledger) persistEpochFile(archive directory, epoch uint32) error {
 	if epoch == 0 {
 		return nil
 	}
-	file, err := archive.openSegment(epochs.FileName)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	content, err := file.readBytes(0, file.size)
-	if err != nil {
-		return err
+	content, err := epochs.ReadFile(archive.fs, archive.path)
+	if errors.Is(err, durable.ErrInvalidContent) {
+		return fmt.Errorf("%w: %w", errCorrupt, err)
+	} else if err != nil {
+		return classifyReadError(err)
 	}
 	if proven, err := epochs.VerifyFile(content, l.manifest); err != nil {
 		return fmt.Errorf("%w: %w", errCorrupt, err)

@@ -257,8 +257,9 @@ func (l *Ledger) findForgedSegments(segments []segment, restored RangeSet, forge
 	}
 	scan := chainScan{ledger: l}
 	for _, current := range slices.Backward(segments) {
-		if scan.savedDigests, err = l.readSavedDigests(digestFiles, current.heights); err != nil {
-			return nil, nil, err
+		var digestErr error
+		if scan.savedDigests, digestErr = l.readSavedDigests(digestFiles, current.heights); digestErr != nil && !errors.Is(digestErr, errUnreadable) {
+			return nil, nil, digestErr
 		}
 		if nextHeight := current.heights.Last + 1; !restored.contains(nextHeight) {
 			scan.loadSuccessor(nextHeight)
@@ -281,6 +282,9 @@ func (l *Ledger) findForgedSegments(segments []segment, restored RangeSet, forge
 				provenCount++
 			case chainUnproven:
 			}
+		}
+		if digestErr != nil && provenCount < uint64(len(checkpoints)) {
+			return nil, nil, fmt.Errorf("segment %s needs its saved digests: %w; if the error persists, move that segment out of the ledger", current.name, digestErr)
 		}
 		if isRefuted {
 			if err := scan.checkLedgerEnd(&checkpoints[len(checkpoints)-1].Checkpoint); err != nil {

@@ -16,6 +16,9 @@ import (
 // digestFileNameFormat takes the first and the last height of a segment.
 const digestFileNameFormat = "DIGESTS.%016d.%016d"
 
+// maxDigestReadAttempts limits the reads of a digest file that fail with an I/O error.
+const maxDigestReadAttempts = 3
+
 // digestFile holds the digests of one segment's genuine checkpoints, and outlives that segment. They prove or
 // refute a restored entry at those heights even if the entries above it are absent.
 type digestFile struct {
@@ -49,14 +52,22 @@ func formatDigestFileName(heights Range) string {
 }
 
 // readSavedDigests returns, by height, the digests of those of files that overlap heights. It skips a corrupt file.
-func (l *Ledger) readSavedDigests(files []Range, heights Range) (map[uint64]record.Digest, error) {
-	digests := map[uint64]record.Digest{}
+// With an errUnreadable, the result still has the digests of the other files.
+func (l *Ledger) readSavedDigests(files []Range, heights Range) (digests map[uint64]record.Digest, readErr error) {
+	digests = map[uint64]record.Digest{}
 	for _, fileHeights := range files {
 		if !(RangeSet{fileHeights}).overlaps(heights) {
 			continue
 		}
 		var file digestFile
-		if err := l.directory.readChecksummedFile(formatDigestFileName(fileHeights), &file); errors.Is(err, errCorrupt) {
+		err := errUnreadable
+		for attempt := 0; attempt < maxDigestReadAttempts && errors.Is(err, errUnreadable); attempt++ {
+			err = l.directory.readChecksummedFile(formatDigestFileName(fileHeights), &file)
+		}
+		if errors.Is(err, errUnreadable) {
+			readErr = err
+			continue
+		} else if errors.Is(err, errCorrupt) {
 			l.logger.Warn("ignoring a corrupt file of checkpoint digests", "error", err)
 			continue
 		} else if err != nil {
@@ -66,7 +77,7 @@ func (l *Ledger) readSavedDigests(files []Range, heights Range) (map[uint64]reco
 			digests[file.firstHeight+uint64(index)] = digest
 		}
 	}
-	return digests, nil
+	return digests, readErr
 }
 
 // writeDigests stores the digests of the consecutive checkpoints that end at lastHeight, if there are any.

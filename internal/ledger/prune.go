@@ -78,7 +78,7 @@ func (l *Ledger) Prune(ctx context.Context, archiveFS vfs.FS, path string, throu
 
 // selectPrunable returns the segments and gaps that Prune removes.
 func (l *Ledger) selectPrunable(ctx context.Context, archive directory, throughHeight uint64) (segments []segment, gaps RangeSet, err error) {
-	copies, err := newReader(archive, l.verifyStoredEntry)
+	copies, err := newReader(ctx, archive, l.verifyStoredEntry)
 	if err != nil {
 		return nil, nil, err
 	}

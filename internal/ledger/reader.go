@@ -55,16 +55,16 @@ func (e *CorruptionError) Unwrap() error { return e.Err }
 
 // OpenReader lists the segments in path. A Reader holds no open file between calls.
 func OpenReader(fs vfs.FS, path string, m *manifest.Manifest) (*Reader, error) {
-	r, err := newReader(directory{fs, path, m.ID()}, certificate.NewVerifier(m).VerifyEntry)
+	r, err := newReader(context.Background(), directory{fs, path, m.ID()}, certificate.NewVerifier(m).VerifyEntry)
 	if err != nil {
 		return nil, fmt.Errorf("reading ledger %s: %w", path, err)
 	}
 	return r, nil
 }
 
-func newReader(source directory, verify func(*record.LedgerEntry) error) (r *Reader, err error) {
+func newReader(ctx context.Context, source directory, verify func(*record.LedgerEntry) error) (r *Reader, err error) {
 	r = &Reader{directory: source, verify: verify}
-	if r.segments, err = source.loadSegments(); err != nil {
+	if r.segments, err = source.loadSegmentsContext(ctx); err != nil {
 		return nil, err
 	}
 	if r.isLedger, err = source.isLedger(); err != nil {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -41,7 +42,7 @@ type segment struct {
 	fingerprint record.Digest
 	// chunks is nil in a sealed segment, whose footer is read on demand to keep memory flat.
 	chunks []chunkLocation
-	// corrupt is true if the header is invalid, a valid chunk follows invalid bytes, or readErr is set.
+	// corrupt is true if the header is invalid, a valid chunk follows invalid bytes, the scan reached its limit, or readErr is set.
 	corrupt bool
 	// readErr is an errUnreadable that loadSegment met. The file may then hold more than heights.
 	readErr error
@@ -76,6 +77,10 @@ type segmentFile struct {
 	info fs.FileInfo
 	// readErr is the last errUnreadable of readBytes.
 	readErr error
+	// requestedBytes is the sum of the lengths that readBytes has read.
+	requestedBytes int64
+	// scanLimitBytes is the value of requestedBytes at which scanChunks stops.
+	scanLimitBytes int64
 }
 
 func (d directory) openSegment(name string) (*segmentFile, error) {
@@ -90,6 +95,7 @@ func (f *segmentFile) readBytes(offset, length int64) ([]byte, error) {
 	if offset < 0 || offset+length > f.size {
 		return nil, fmt.Errorf("%w: %d bytes at offset %d are outside the file", errCorrupt, length, offset)
 	}
+	f.requestedBytes += length
 	data := make([]byte, length)
 	if count, err := f.ReadAt(data, offset); count < len(data) {
 		if err = classifyReadError(err); errors.Is(err, errUnreadable) {
@@ -154,9 +160,12 @@ func (f *segmentFile) readChunk(location chunkLocation, expected marker) (stored
 	return chunk, err
 }
 
-// findMarker returns the first offset at or after start that holds expected, or the file's size.
+func (f *segmentFile) isScanLimitReached() bool { return f.requestedBytes >= f.scanLimitBytes }
+
+// findMarker returns the first offset at or after start that holds expected. It returns the file's size if
+// there is none, or at the scan limit.
 func (f *segmentFile) findMarker(start int64, expected marker) (int64, error) {
-	for ; start+markerBytes <= f.size; start += scanWindowBytes {
+	for ; start+markerBytes <= f.size && !f.isScanLimitReached(); start += scanWindowBytes {
 		window, err := f.readBytes(start, min(scanWindowBytes+markerBytes-1, f.size-start))
 		if err != nil && !errors.Is(err, errCorrupt) {
 			return 0, err
@@ -168,10 +177,12 @@ func (f *segmentFile) findMarker(start int64, expected marker) (int64, error) {
 	return f.size, nil
 }
 
-// scanChunks returns the valid chunks in ascending order of height, without using the footer.
+// scanChunks returns the valid chunks in ascending order of height, without using the footer. It stops at a limit
+// that no file of a segmentWriter reaches, even if each chunk is corrupt, and is thus read twice and costs a scan window.
 func (f *segmentFile) scanChunks(expected marker) (chunks []chunkLocation, err error) {
+	f.scanLimitBytes = f.requestedBytes + 2*(min(f.size, defaultLimits.segmentBytes+maxChunkBytes)+maxSegmentChunks*scanWindowBytes)
 	var lastHeight uint64
-	for offset := int64(segmentHeaderBytes); offset < f.size && len(chunks) < maxSegmentChunks; {
+	for offset := int64(segmentHeaderBytes); offset < f.size && len(chunks) < maxSegmentChunks && !f.isScanLimitReached(); {
 		chunk, err := f.readChunkAt(offset, expected)
 		if err == nil && chunk.header.firstHeight > lastHeight {
 			location := chunkLocation{chunk.header.getHeights(), offset, chunkHeaderBytes + chunk.header.bodyBytes}
@@ -235,7 +246,7 @@ func (d directory) loadSegment(name string) (segment, error) {
 		loaded.heights = getChunkHeights(loaded.chunks)
 		loaded.corrupt = loaded.corrupt || !areConsecutive(loaded.chunks)
 	}
-	loaded.corrupt, loaded.readErr = loaded.corrupt || file.readErr != nil, file.readErr
+	loaded.corrupt, loaded.readErr = loaded.corrupt || file.readErr != nil || file.isScanLimitReached(), file.readErr
 	return loaded, err
 }
 
@@ -259,6 +270,11 @@ func IsSegmentName(name string) bool { return strings.HasSuffix(name, segmentSuf
 
 // loadSegments loads every segment, in the order of their names.
 func (d directory) loadSegments() ([]segment, error) {
+	return d.loadSegmentsContext(context.Background())
+}
+
+// loadSegmentsContext is loadSegments, but checks ctx before each file.
+func (d directory) loadSegmentsContext(ctx context.Context) ([]segment, error) {
 	names, err := d.fs.List(d.path)
 	if err != nil {
 		return nil, err
@@ -268,6 +284,9 @@ func (d directory) loadSegments() ([]segment, error) {
 	for _, name := range names {
 		if !IsSegmentName(name) {
 			continue
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
 		}
 		loaded, err := d.loadSegment(name)
 		if errors.Is(err, fs.ErrNotExist) {
