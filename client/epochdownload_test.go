@@ -12,6 +12,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/knownbug"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -19,6 +20,8 @@ import (
 // slowDownlink limits the summed reads of its connections.
 type slowDownlink struct {
 	net.Conn
+	// ctx ends the delay of a read with the test, since no goroutine may outlive a synctest bubble.
+	ctx     context.Context
 	dialer  client.Dialer
 	limiter *rate.Limiter
 }
@@ -30,7 +33,7 @@ func (l slowDownlink) Dial(ctx context.Context, address string) (_ net.Conn, err
 
 func (l slowDownlink) Read(buffer []byte) (int, error) {
 	byteCount, err := l.Conn.Read(buffer[:min(len(buffer), l.limiter.Burst())])
-	time.Sleep(l.limiter.ReserveN(time.Now(), byteCount).Delay())
+	precisetimer.SleepUnlessCanceled(l.ctx, l.limiter.ReserveN(time.Now(), byteCount).Delay())
 	return byteCount, err
 }
 
@@ -40,7 +43,7 @@ const amendmentCount = 25
 func (f *fixture) newClientAfterManyAmendments(bytesPerSecond rate.Limit) *client.Client {
 	edits := slices.Repeat([]func(*manifest.Definition){func(d *manifest.Definition) { d.Owners[0].MaxDevices++ }}, amendmentCount)
 	f.applyScenario(seatScenario{faults: faults{EpochProofs: amendManifest(edits...)}}, 0, 1, 2, 3, 4, 5, 6)
-	return f.newClientOf(f.CopyFoundingManifest(), slowDownlink{dialer: f.Network, limiter: rate.NewLimiter(bytesPerSecond, 1500)})
+	return f.newClientOf(f.CopyFoundingManifest(), slowDownlink{ctx: f.t.Context(), dialer: f.Network, limiter: rate.NewLimiter(bytesPerSecond, 1500)})
 }
 
 func TestFreshReaderOnASlowLinkGetsAnOldJobAfterManyAmendments(t *testing.T) {
