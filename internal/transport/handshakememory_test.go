@@ -126,5 +126,7 @@ func TestApplicationDataAndPaddingLeaveNoGrowingCharge(t *testing.T) {
 		}
 		require.NoError(t, w.stream.NetConn().(interface{ CloseWrite() error }).CloseWrite())
 		require.LessOrEqual(t, <-w.finalHeldBytes, int64(unitBytes/heapOverhead), protocol)
+		// The header is released too.
+		require.Eventually(t, func() bool { return w.lease.heldBytes.Load() <= unitBytes/heapOverhead }, 20*time.Second, time.Millisecond, protocol)
 	}
 }
