@@ -70,6 +70,23 @@ func TestCopyBelowTheUplinkRateGetsASecondCopy(t *testing.T) {
 	})
 }
 
+// The small inputs measure the round trip, and so a rate near that of the slow replica.
+func TestSlowCopyGetsASecondCopyAfterOnlyShortTransfers(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		link := f.newLink(5, 400*time.Millisecond)
+		device := f.newDevice(link.newClient(client.Options{}), 0, "camera")
+		for range 8 {
+			f.runJob(device, f.newJobOfSize(10_000))
+		}
+		f.Log.SetPullDelay(time.Second)
+		f.Log.RemoveRelays()
+		link.slowAddresses.Store(f.Workers[0].Endpoint.Address, true)
+		added := f.finishLoad(f.startSizedLoad([]int{380_000}, 0, device))
+		require.Greater(t, added[0], 7*time.Second, "the first replica must be the slow one")
+		require.Less(t, added[0], 16*time.Second)
+	})
+}
+
 func TestCopyOnAFormerlyFastUplinkGetsNoSecondCopy(t *testing.T) {
 	runWithDeadline(t, func(t *testing.T, f *fixture) {
 		_, device := f.newCongestedDevice()

@@ -267,13 +267,17 @@ func (h *Handle) isLimitedByUplink(active *transfer) bool {
 	if !state.isSerial || active.toRelay || uplink.transferBytesPerSecond == 0 || float64(len(h.input)) <= uplink.maxBytesPerSecond*maxFirstTransferTime.Seconds() {
 		return false
 	}
-	maxBytesPerSecond := lateFactor * float64(active.receivedBytes) / h.getTransferTime(active).Seconds()
-	return maxBytesPerSecond > uplink.transferBytesPerSecond && maxBytesPerSecond*(state.dueAt-h.device.shard.now).Seconds() > float64(len(h.input)-active.receivedBytes)
+	bytesPerSecond := float64(active.receivedBytes) / h.getTransferTime(active).Seconds()
+	return lateFactor*bytesPerSecond > uplink.transferBytesPerSecond && bytesPerSecond*(state.dueAt-h.device.shard.now).Seconds() > float64(len(h.input)-active.receivedBytes)
 }
 
 // recordTransferRate takes the first confirmed transfer of the job, if neither a parallel copy nor a Byzantine replica can have slowed it.
+// A short transfer may measure the round trip instead of the uplink, so it can only raise the rate of a long one.
 func (h *Handle) recordTransferRate(finished *transfer) {
 	state, uplink := &h.uploads, h.device.getUplink()
+	if uplink.transferBytesPerSecond == 0 && state.firstDuration < maxFirstTransferTime {
+		return
+	}
 	if (finished.toRelay || finished == state.onlyCopy) && !finished.isResumed && len(state.transfers) == 0 && h.load.position != 0 && uplink.isRateMeasured() {
 		uplink.transferBytesPerSecond = max(uplink.transferBytesPerSecond, float64(len(h.input))/state.firstDuration.Seconds())
 	}
