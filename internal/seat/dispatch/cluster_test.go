@@ -49,6 +49,9 @@ type cluster struct {
 
 // seat is a dispatch.Backend.
 type seat struct {
+	// hasEmptyLedger makes the next start replay the log from height 1.
+	hasEmptyLedger bool
+
 	cluster *cluster
 	owner   record.Owner
 	address string
@@ -192,7 +195,9 @@ func (c *cluster) requireCertified(requestDigest record.Digest) (owners []record
 // start gives the seat a new dispatcher and an empty queue.
 func (s *seat) start(listener net.Listener) {
 	config := dispatch.Config{Manifest: consortium.Manifest, Owner: s.owner, Backend: s, FS: s.fs}
-	s.ReadScheduler(func(*scheduler.Scheduler) { config.StartHeight = s.cluster.height - 1 })
+	if !s.hasEmptyLedger {
+		s.ReadScheduler(func(*scheduler.Scheduler) { config.StartHeight = s.cluster.height - 1 })
+	}
 	dispatcher := dispatch.New(config)
 	s.update(func(s *seat) { s.dispatcher, s.entries, s.votes, s.frozen = dispatcher, payload.Payload{}, nil, false })
 	server := transport.NewServer(consortium.TLSKeys[s.owner])

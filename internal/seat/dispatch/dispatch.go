@@ -52,7 +52,6 @@ type Config struct {
 	// Traffic takes the workers' reports on their links. It defaults to a new one.
 	Traffic *traffic.Tracker
 	// StartHeight is the ledger's last height at the seat's start. An earlier process has published the commits up to it.
-	// Zero means that this is unknown.
 	StartHeight uint64
 	// FS and DataDirectory hold the pending ends across a restart. Without FS, they are only in memory.
 	FS            vfs.FS
@@ -177,7 +176,7 @@ func (d *Dispatcher) Publish(result *scheduler.Result) {
 		l.addTask(keys, task, false)
 		d.markUrgentLocked(l)
 	})
-	if d.synced || d.config.StartHeight > 0 && result.Height > d.config.StartHeight {
+	if d.synced || result.Height > d.config.StartHeight {
 		d.announceRelaysLocked(result.EndedTasks, orphanedJobs)
 	}
 	visit(result.EndedTasks, func(l *link, task *scheduler.Task) {

@@ -118,11 +118,18 @@ func TestInputIsKeptByWhicheverWorkerReturns(t *testing.T) {
 	}
 }
 
-func TestInputIsKeptAlthoughItsSeatWasDown(t *testing.T) {
+func TestInputIsKeptAlthoughItsSeatWasDown(t *testing.T) { requireInputKeptAfterReplay(t, false) }
+
+func TestInputIsKeptAlthoughItsSeatStartsWithAnEmptyLedger(t *testing.T) {
+	requireInputKeptAfterReplay(t, true)
+}
+
+func requireInputKeptAfterReplay(t *testing.T, hasEmptyLedger bool) {
 	workertest.RunInFakeTime(t, func(t *testing.T) {
 		kept := keptInputs(t.TempDir())
 		c := startCluster(t, 4, kept.configureWorker)
 		c.seats[0].stop()
+		c.seats[0].hasEmptyLedger = hasEmptyLedger
 		dispatcher := c.seats[0].restart() // Until Resync, it gets the commits as in a replay.
 		input := workertest.GenerateInput(100_000)
 		requestDigest, ack := c.assignJob(input, rivalReplicas)
