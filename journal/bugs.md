@@ -374,6 +374,11 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N50-7 | [A FIFO in a shared archive blocked every later `archive` and `prune`](bug-n50-7-fifo-blocks-archiving.md) | fixed |
 | N51-2 | [Jobs with slow uploads lost every tie on an overloaded worker, and failed](bug-n51-2-slow-uploads-lose-ties.md) | fixed |
 | N52-1 | [Fetching a finished job waited for a live process's whole backlog](bug-n52-1-collect-waits-for-backlog.md) | fixed |
+| N52-2 | [Commands that waited for a backlog failed its jobs on a slow link](bug-n52-2-waiting-commands-fail-a-backlog.md) | fixed |
+| N54-1 | [One slow replica held the only copy until the deadline](bug-n54-1-slow-replica-holds-only-copy.md) | fixed |
+| N54-2 | [On a small fleet, one device's backlog got its owner's other devices refused](bug-n54-2-smaller-reserve-locks-out-devices.md) | fixed |
+| N54-3 | [On a small fleet, one lost input penalized its whole owner](bug-n54-3-one-lost-input-penalizes.md) | fixed |
+| N55-1 | [A seat that started with an empty ledger let no worker pull the inputs that it replayed](bug-n55-1-empty-ledger-keeps-no-inputs.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |
@@ -449,6 +454,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | Z2 | [An unanswered head poll renumbered a job in vain](bug-z2-unanswered-head-poll-renumbers.md) | fixed |
 | Z3 | [A test of the handshake charge failed in about 3% of runs](bug-z3-test-races-header-release.md) | fixed |
 | Z4 | [The list of files to back up was incomplete](bug-z4-backup-list.md) | fixed |
+| Z5 | [A test's slow read outlived its bubble](bug-z5-slow-read-outlives-test.md) | fixed |
 | Z10 | [A test of the search's memory measured other tests' heap](bug-z10-search-test-heap-peak.md) | fixed |
 | Z11 | [An expected failure of K10 could miss its violation](bug-z11-slow-link-test-run-count.md) | fixed |
 | - | [Backfill stopped after eight fragments if its only source had many gaps](bug-backfill-fragment-limit.md) | fixed |
@@ -493,6 +499,9 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 - Admission may count a suspect owner as having room. In the scheduler's model, a flood of 2 s jobs on seven slots failed 12; a real burst failed none.
 - A lying seat that answers within 1.3 s may slow the search for an earlier run.
 - After two seats on one host swapped addresses, a wiped one bound its founding address too, and the other could not start, once.
+- A quiet stream is closed before its replacement connects, which would matter if new connections are dropped.
+- A retry from a restored `failed/` may adopt a later failed run of the same content.
+- Inputs that were submitted before a newcomer had enrolled its first worker were not kept.
 - The first `prune` of a release's ledger writes all digests before it frees space.
 - A batch `submit` takes quadratic time to check certificates that exist already.
 - 30,000 connections at one seat.

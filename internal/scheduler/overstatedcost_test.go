@@ -49,3 +49,34 @@ func TestOverstatedCostsAdmitNoBurstBeyondTheDeadline(t *testing.T) {
 	require.NoError(t, checkBurstAfterShortRuns(t, 50))
 	require.NoError(t, checkBurstAfterShortRuns(t, 2000))
 }
+
+func TestBacklogOnASmallFleetLeavesRoomForAShortJob(t *testing.T) {
+	t.Parallel()
+	for _, workerCount := range []int{5, 7} {
+		c := newClusterWithShares(t, workerCount, 1, 2*record.OwnerCount, [record.OwnerCount]uint32{})
+		passesEntrySeat := func(deviceName string, costMs uint32) bool {
+			request := record.Request{JobID: record.JobID{Device: record.DeviceID{Name: deviceName}}, Kernel: "cold-chain", KernelVersion: 1, CostMs: costMs}
+			_, isAdmitted := c.scheduler.CheckAdmission(0, &request, scheduler.MeasureWork(c.Manifest, &request), new(scheduler.Pending))
+			return isAdmitted
+		}
+		for passesEntrySeat("d0", 1000) {
+			require.True(t, c.isAdmitted(0, "cold-chain", 1000))
+			require.Less(t, c.scheduler.GetOpenJobCount(), 100)
+		}
+		require.True(t, passesEntrySeat("d1", 50), "%d workers, %d open jobs", workerCount, c.scheduler.GetOpenJobCount())
+	}
+}
+
+func TestOneLostInputPenalizesNoOwnerOfASmallFleet(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithShares(t, 5, 1, record.OwnerCount, [record.OwnerCount]uint32{})
+	require.True(t, c.isAdmitted(0, "cold-chain", 2000))
+	var statuses []record.Status
+	for _, item := range c.advanceClock(scheduler.DeadlineMs + 1000) {
+		if outcome, isOutcome := item.(*record.Outcome); isOutcome {
+			statuses = append(statuses, outcome.Status)
+		}
+	}
+	require.Equal(t, []record.Status{record.StatusInputUnavailable}, statuses)
+	require.False(t, c.scheduler.GetPenalizedOwners()[0])
+}

@@ -44,8 +44,6 @@ type Account struct {
 
 	// These are derived by Accounts.Update. rateMs is the share as cost per second, and slots the share of the slots.
 	rateMs, slots int64
-	// equalRateMs is rateMs if all owners had equal shares.
-	equalRateMs int64
 	// fairSlots is slots plus the owner's part, by weight, of the slots that the others' open jobs leave unused.
 	fairSlots   int64
 	isPenalized bool

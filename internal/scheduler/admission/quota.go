@@ -80,7 +80,7 @@ func (a *Accounts) Check(query *Query) (retryAfterMs uint32, admitted bool) {
 	account := &a.Owners[query.Owner]
 	open := account.Open.Add(query.getPending(query.Owner))
 	maxJobCount := baseJobCount + a.Capacity.Slots + account.certifiedJobCount/certifiedWindowSeconds
-	fitsReserve := account.fitsReserveCost(query, open.CostMs) &&
+	fitsReserve := account.fitsReserveCost(query, open.CostMs) && a.fitsSmallFleet(query, open.CostMs) &&
 		query.hasRoom(query.Device.InputBytes, open.InputBytes, account.slots*inputBytesPerSlot)
 	if query.hasRoom(query.Device.JobCount, open.JobCount, maxJobCount) && (fitsReserve || a.canBorrow(query)) &&
 		a.fitsSlowStart(query) && a.fitsDeadline(query) {
@@ -93,7 +93,7 @@ func (a *Accounts) Check(query *Query) (retryAfterMs uint32, admitted bool) {
 // fitsReserveCost reports whether the reserve, which holds openCostMs, has room for the query's device.
 func (a *Account) fitsReserveCost(query *Query, openCostMs int64) bool {
 	if !query.assumesInputs {
-		return query.hasRoom(query.Device.CostMs, openCostMs-a.Stalled.CostMs*(stalledDivisor-1)/stalledDivisor, a.getReserveCostMs())
+		return query.hasRoom(query.Device.CostMs, a.discountStalled(openCostMs), a.getReserveCostMs())
 	}
 	// This limit may hold only a few jobs. A device's further job must fit entirely, to leave room for other devices.
 	if query.Device.CostMs > 0 {
@@ -102,15 +102,33 @@ func (a *Account) fitsReserveCost(query *Query, openCostMs int64) bool {
 	return query.hasRoom(query.Device.CostMs, openCostMs, a.rateMs*maxSubsetReserveMs/1000)
 }
 
+// fitsSmallFleet bounds the minimum reserves, which together would take a fleet of a few slots beyond the deadline. It applies only once
+// the fleet has shortQueueMs of open work, so that a single backlog leaves its owner's other devices the whole minimum.
+func (a *Accounts) fitsSmallFleet(query *Query, openCostMs int64) bool {
+	account, fleetCostMs := &a.Owners[query.Owner], int64(0)
+	for owner := range record.Owner(record.OwnerCount) {
+		fleetCostMs += a.Owners[owner].Open.CostMs + query.getPending(owner).CostMs
+	}
+	if account.isSubset || fleetCostMs < a.Capacity.CostPerSecondMs*shortQueueMs/1000 {
+		return true
+	}
+	// A small share of a large fleet keeps its minimum.
+	rateMs := max(account.rateMs, a.Capacity.CostPerSecondMs/record.OwnerCount+1)
+	return query.hasRoom(query.Device.CostMs, account.discountStalled(openCostMs), rateMs*maxSubsetReserveMs/1000)
+}
+
+// discountStalled returns openCostMs with the stalled jobs counted over stalledDivisor.
+func (a *Account) discountStalled(openCostMs int64) int64 {
+	return openCostMs - a.Stalled.CostMs*(stalledDivisor-1)/stalledDivisor
+}
+
 // getReserveCostMs returns the size of the reserve. Its minimum shrinks on a slow fleet, where a small share could not serve it by the deadline.
 func (a *Account) getReserveCostMs() int64 {
 	minCostMs := minBurstCostMs / 2 * toleratedSlowdownPercent / max(a.slowdownPercent, toleratedSlowdownPercent)
-	// The minimums of all owners must fit a small fleet too. A small share of a large one keeps its minimum.
-	limitRateMs := max(a.rateMs, a.equalRateMs)
 	if a.isSubset {
-		limitRateMs = a.rateMs
+		minCostMs = min(minCostMs, a.rateMs*maxSubsetReserveMs/1000)
 	}
-	return max(a.rateMs*reserveMs/1000, min(minCostMs, limitRateMs*maxSubsetReserveMs/1000))
+	return max(a.rateMs*reserveMs/1000, minCostMs)
 }
 
 // LacksInputs reports whether the owner's stalled jobs fill half its reserve, and exceed a third of its recently certified cost.

@@ -37,8 +37,7 @@ func (a *Accounts) Update(capacity Capacity, isSuspect *[record.OwnerCount]bool)
 		if account.isPenalized {
 			divisor = totalShare * penalizedDivisor
 		}
-		fleetRateMs := capacity.CostPerSecondMs * capacity.SlowdownPercent / account.slowdownPercent
-		account.rateMs, account.equalRateMs = fleetRateMs*account.Share/divisor+1, fleetRateMs/record.OwnerCount+1
+		account.rateMs = capacity.CostPerSecondMs*capacity.SlowdownPercent/account.slowdownPercent*account.Share/divisor + 1
 		account.slots = capacity.Slots*account.Share/divisor + 1
 	}
 	runCounts := a.countRuns(new(Query))
