@@ -375,6 +375,10 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N51-2 | [Jobs with slow uploads lost every tie on an overloaded worker, and failed](bug-n51-2-slow-uploads-lose-ties.md) | fixed |
 | N52-1 | [Fetching a finished job waited for a live process's whole backlog](bug-n52-1-collect-waits-for-backlog.md) | fixed |
 | N52-2 | [Commands that waited for a backlog failed its jobs on a slow link](bug-n52-2-waiting-commands-fail-a-backlog.md) | fixed |
+| N53-1 | [A huge sparse `epochs.json` in a shared archive crashed seats](bug-n53-1-oversized-epoch-file.md) | fixed |
+| N53-2 | [A file of zeros named `*.segment` blocked `prune`, audits and later archives](bug-n53-2-zero-file-blocks-archiving.md) | fixed |
+| N53-3 | [A read error on `DIGESTS.*` let a restored forgery pass](bug-n53-3-digest-read-error.md) | fixed |
+| N53-4 | [One read error on `epochs.json` at an amendment stopped a seat](bug-n53-4-epoch-read-error-stops-seat.md) | fixed |
 | N54-1 | [One slow replica held the only copy until the deadline](bug-n54-1-slow-replica-holds-only-copy.md) | fixed |
 | N54-2 | [On a small fleet, one device's backlog got its owner's other devices refused](bug-n54-2-smaller-reserve-locks-out-devices.md) | fixed |
 | N54-3 | [On a small fleet, one lost input penalized its whole owner](bug-n54-3-one-lost-input-penalizes.md) | fixed |
@@ -502,6 +506,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 - A quiet stream is closed before its replacement connects, which would matter if new connections are dropped.
 - A retry from a restored `failed/` may adopt a later failed run of the same content.
 - Inputs that were submitted before a newcomer had enrolled its first worker were not kept.
+- A sparse `PRUNED` in a shared archive, or a false chunk size, costs a seat up to 1 GiB for one read. A foreign segment or a directory named `*.segment` there may fail `prune` and audits until it is removed.
 - The first `prune` of a release's ledger writes all digests before it frees space.
 - A batch `submit` takes quadratic time to check certificates that exist already.
 - 30,000 connections at one seat.

@@ -53,7 +53,7 @@ func TestOverstatedCostsAdmitNoBurstBeyondTheDeadline(t *testing.T) {
 func TestBacklogOnASmallFleetLeavesRoomForAShortJob(t *testing.T) {
 	t.Parallel()
 	for _, workerCount := range []int{5, 7} {
-		c := newClusterWithShares(t, workerCount, 1, 2*record.OwnerCount, [record.OwnerCount]uint32{})
+		c := newCluster(t, workerCount, 1)
 		passesEntrySeat := func(deviceName string, costMs uint32) bool {
 			request := record.Request{JobID: record.JobID{Device: record.DeviceID{Name: deviceName}}, Kernel: "cold-chain", KernelVersion: 1, CostMs: costMs}
 			_, isAdmitted := c.scheduler.CheckAdmission(0, &request, scheduler.MeasureWork(c.Manifest, &request), new(scheduler.Pending))
@@ -69,7 +69,7 @@ func TestBacklogOnASmallFleetLeavesRoomForAShortJob(t *testing.T) {
 
 func TestOneLostInputPenalizesNoOwnerOfASmallFleet(t *testing.T) {
 	t.Parallel()
-	c := newClusterWithShares(t, 5, 1, record.OwnerCount, [record.OwnerCount]uint32{})
+	c := newCluster(t, 5, 1)
 	require.True(t, c.isAdmitted(0, "cold-chain", 2000))
 	var statuses []record.Status
 	for _, item := range c.advanceClock(scheduler.DeadlineMs + 1000) {
