@@ -177,7 +177,7 @@ func (d *Dispatcher) Publish(result *scheduler.Result) {
 		d.markUrgentLocked(l)
 	})
 	if d.synced || result.Height > d.config.StartHeight {
-		d.announceRelaysLocked(result.EndedTasks, orphanedJobs)
+		d.announceRelaysLocked(result, orphanedJobs)
 	}
 	visit(result.EndedTasks, func(l *link, task *scheduler.Task) {
 		// Any other end only frees memory, so it waits for the next frame, which saves a wake-up.

@@ -13,6 +13,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/keptinput"
 	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/internal/worker/workertest"
@@ -197,6 +198,26 @@ func TestInputIsNotDeniedBeforeAWorkerKnowsOfItsJob(t *testing.T) {
 		c.ownWorkers[0].Start(t)
 		require.NoError(t, c.kept.checkOneCopy(t, ack))
 		require.ErrorIs(t, queryInput(ack.Request.InputDigest), keptinput.ErrNotKept, "the workers' answer")
+	})
+}
+
+// The run of the first replica outlives the job, so its task ends in a later commit.
+func TestInputIsNotDeniedWhileTheFirstReplicaStillRuns(t *testing.T) {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startSiteCluster(t)
+		_, ack := c.runDirectJob()
+		c.killOwnWorkers()
+		time.Sleep(time.Second)
+		request := ack.Request
+		request.InputDigest = record.Digest{1}
+		job := &scheduler.Job{Request: &request, RequestDigest: record.Digest{2}, Relay: &c.ownWorkers[0].Endpoint, Replicas: ack.Replicas}
+		dispatcher := c.seats[0].getDispatcher()
+		dispatcher.Publish(&scheduler.Result{
+			Records:    []record.Record{&record.Outcome{JobID: request.JobID, RequestDigest: job.RequestDigest, Status: record.StatusCertified}},
+			EndedTasks: []scheduler.Task{{Job: job, Worker: job.Replicas[1].Worker}},
+		})
+		_, err := dispatcher.GuardInputQuery(job.Request.InputDigest, func() ([]byte, error) { return nil, keptinput.ErrNotKept })
+		require.ErrorContains(t, err, "may still pull")
 	})
 }
 

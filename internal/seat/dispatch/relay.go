@@ -77,15 +77,22 @@ func hasTask(job *scheduler.Job, worker record.WorkerID) bool {
 		slices.ContainsFunc(job.Replicas, func(replica record.Endpoint) bool { return replica.Worker == worker })
 }
 
-// standsForOwnJob reports whether task is the first replica's of an own device's job. The ends of a job's tasks can be
-// in several commits, and that one stands for the job.
-func (d *Dispatcher) standsForOwnJob(task *scheduler.Task) bool {
-	return task.Request.JobID.Device.Owner == d.config.Owner && len(task.Replicas) > 0 && task.Worker == task.Replicas[0].Worker
+// listOwnOutcomes returns the request digests of the own devices' jobs that end in result.
+func (d *Dispatcher) listOwnOutcomes(result *scheduler.Result) map[record.Digest]bool {
+	requestDigests := map[record.Digest]bool{}
+	for _, item := range result.Records {
+		if outcome, isOutcome := item.(*record.Outcome); isOutcome && outcome.JobID.Device.Owner == d.config.Owner {
+			requestDigests[outcome.RequestDigest] = true
+		}
+	}
+	return requestDigests
 }
 
-// announceRelaysLocked precedes the ends of endedTasks. orphanedJobs is the result of findOrphanedJobs.
-func (d *Dispatcher) announceRelaysLocked(endedTasks []scheduler.Task, orphanedJobs map[record.Digest]*scheduler.Job) {
-	for _, task := range endedTasks {
+// announceRelaysLocked precedes the ends of the tasks of result. orphanedJobs is the result of findOrphanedJobs.
+func (d *Dispatcher) announceRelaysLocked(result *scheduler.Result, orphanedJobs map[record.Digest]*scheduler.Job) {
+	// The ends of a job's tasks can be in several commits. The first one beside its outcome stands for the job.
+	ownOutcomes := d.listOwnOutcomes(result)
+	for _, task := range result.EndedTasks {
 		original := task.Job
 		if orphaned := orphanedJobs[task.RequestDigest]; orphaned != nil {
 			task.Job = orphaned
@@ -94,9 +101,10 @@ func (d *Dispatcher) announceRelaysLocked(endedTasks []scheduler.Task, orphanedJ
 				d.markUrgentLocked(l)
 			}
 		}
-		if task.Relay == nil || !d.standsForOwnJob(&task) {
+		if task.Relay == nil || !ownOutcomes[task.RequestDigest] {
 			continue
 		}
+		delete(ownOutcomes, task.RequestDigest)
 		if d.findResponsiveLinkLocked(task.Relay) == nil || !hasTask(original, task.Relay.Worker) {
 			d.addPendingEndLocked(&pendingEnd{Job: task.Job, endedAt: time.Now()})
 		}

@@ -152,7 +152,8 @@ func TestRelayPullsNoInputThatItKeptBeforeTheReplay(t *testing.T) {
 		c.seats[0].stop()
 		dispatcher := c.seats[0].restart()
 		job := &scheduler.Job{Request: &ack.Request, RequestDigest: requestDigest, Relay: ack.Relay, Replicas: ack.Replicas}
-		dispatcher.Publish(&scheduler.Result{Height: math.MaxUint64, EndedTasks: []scheduler.Task{{Job: job, Worker: ack.Replicas[0].Worker}}})
+		records := []record.Record{&record.Outcome{JobID: ack.Request.JobID, RequestDigest: requestDigest, Status: record.StatusCertified}}
+		dispatcher.Publish(&scheduler.Result{Height: math.MaxUint64, Records: records, EndedTasks: []scheduler.Task{{Job: job, Worker: ack.Replicas[0].Worker}}})
 		dispatcher.Resync()
 		require.NoError(t, kept.checkOneCopy(t, ack))
 		require.EqualValues(t, 1, dispatcher.GetStats().Tasks)
