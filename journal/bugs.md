@@ -70,6 +70,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N49-4 | [`submit --resume` or `--job-id` failed a stopped process's later job](bug-n49-4-command-fails-later-job.md) | partly fixed |
 | N49-7 | [A browser cannot connect to a seat](bug-n49-7-browsers-reject-ed25519.md) | open |
 | N51-1 | [A job ran twice after the seats' slow clocks were corrected](bug-n51-1-seat-clock-step-repeats-job.md) | partly fixed |
+| N55-3 | [A download that is read steadily below 3 KiB/s can be cut off](bug-n55-3-steady-slow-reader.md) | open |
 | O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | partly fixed |
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
 | T3 | [The scheduler's tests had weaker limits with equal shares](bug-t3-limits-with-equal-shares.md) | partly fixed |
