@@ -9,6 +9,7 @@ On the whole fleet, that reserve is 9 s, or slow start counts such jobs in full.
 
 **Fix.** Once a kernel's workers have 6.5 s of open work, an owner with stalled jobs there must also pass as if all inputs had arrived, with a reserve of 13 s.
 Built-in kernels, kernels on all workers and owners without stalled jobs are tested as before. All transcripts of rules 23 replayed unchanged.
+[N54-4](bug-n54-4-stalled-job-locks-out-devices.md) adds an exception for an owner with one stalled job.
 
 | Failed jobs | Before | After |
 |---|---|---|
@@ -28,6 +29,7 @@ In 45 simulated cases each, one stalled device, or two stalled owners, caused an
 
 - An owner without stalled jobs is not refused for the others' stalled ones. So the first long job of each owner is admitted, even if together they exceed the deadline.
 - On workers of one slot, a few jobs of 1 or 2 s still fail after uploads of 3 to 5 s. They also did with only 12 s of work admitted, so the probable cause is placement, which does not see stalled runs. That was not confirmed.
+- With uploads of 15 s, 31 of 57 jobs of 2 s missed their deadline, against 53 of 107 before the fix.
 
 **Attempts, all built and dropped.**
 

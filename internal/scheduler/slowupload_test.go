@@ -265,6 +265,33 @@ func TestStalledInputsRefuseNoOtherDeviceWithinItsShare(t *testing.T) {
 	}
 }
 
+// newStreamsBesideLongStalledJob returns streams in which four owners flood the kernel, and one device of owner 0 never uploads
+// the input of a job of stalledCostMs. The first stream holds that owner's other devices, which submit short jobs.
+func newStreamsBesideLongStalledJob(stalledCostMs int) []uploadStream {
+	return append([]uploadStream{
+		{firstDevice: 1, deviceCount: 2, startMs: 3000, intervalMs: 2000, jobCount: 5, costMs: 100},
+		{deviceCount: 1, jobCount: 1, costMs: stalledCostMs, uploadMs: 2 * scheduler.DeadlineMs},
+	}, newBursts(500, 0)[1:5]...)
+}
+
+func TestOneStalledJobBesideFloodsRefusesNoShortJob(t *testing.T) {
+	t.Parallel()
+	for _, stalledCostMs := range []int{5000, 9000} {
+		t.Run(fmt.Sprint(stalledCostMs, " ms"), func(t *testing.T) {
+			t.Parallel()
+			streams := newStreamsBesideLongStalledJob(stalledCostMs)
+			counts := uploadScenario{slotCount: 1, workersByKernel: allOwnersLayout, streams: streams}.runStreams(t, 15_000)
+			require.Equal(t, uploadCounts{failureCount: 1}, counts[1])
+			require.Equal(t, uploadCounts{certifiedCount: streams[0].jobCount}, counts[0])
+		})
+	}
+}
+
+// runOneStalledJob is a rule workload.
+func runOneStalledJob(t *testing.T, observe observer) {
+	uploadScenario{slotCount: 1, workersByKernel: allOwnersLayout, streams: newStreamsBesideLongStalledJob(5000)}.runStreams(t, 4000, observe)
+}
+
 // runSlowUploads is a rule workload.
 func runSlowUploads(t *testing.T, observe observer) {
 	streams := newBursts(1000, 2000)

@@ -32,6 +32,7 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"kernel-overlap":  runKernelOverlap,
 	"quiet-owner":     runQuietOwner,
 	"slow-uploads":    runSlowUploads,
+	"one-stalled-job": runOneStalledJob,
 	"stalled-jobs":    func(t *testing.T, observe observer) { checkStalledJobsAfterSeatCrash(t, observe) },
 	"declines":        runDeclines,
 	"small-fleet":     runSmallFleet,

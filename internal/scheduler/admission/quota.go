@@ -55,6 +55,8 @@ type Query struct {
 	isGroup bool
 	// assumesInputs marks the second test of CheckSubset.
 	assumesInputs bool
+	// soleStalledCostMs is, in that test, the cost of the owner's stalled job if it has exactly one, or else 0.
+	soleStalledCostMs int64
 }
 
 func (q *Query) getPending(owner record.Owner) Work {
@@ -94,6 +96,11 @@ func (a *Accounts) Check(query *Query) (retryAfterMs uint32, admitted bool) {
 func (a *Account) fitsReserveCost(query *Query, openCostMs int64) bool {
 	if !query.assumesInputs {
 		return query.hasRoom(query.Device.CostMs, a.discountStalled(openCostMs), a.getReserveCostMs())
+	}
+	// One stalled job may exceed the limit below. The devices that cannot hold it keep reserveMs of the share, which the new job must fit.
+	if query.Device.CostMs < query.soleStalledCostMs &&
+		query.hasRoom(query.Device.CostMs, openCostMs-query.soleStalledCostMs+query.CostMs, a.rateMs*reserveMs/1000) {
+		return true
 	}
 	// This limit may hold only a few jobs. A device's further job must fit entirely, to leave room for other devices.
 	if query.Device.CostMs > 0 {

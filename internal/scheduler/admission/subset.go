@@ -31,6 +31,9 @@ func (a *Accounts) CheckSubset(query Query, capacity Capacity, usages *[record.O
 		return 0, true
 	}
 	query.assumesInputs = true
+	if stalled := usages[query.Owner].Stalled; stalled.JobCount == 1 {
+		query.soleStalledCostMs = stalled.CostMs
+	}
 	return a.checkUsages(query, capacity, &arrivedUsages)
 }
 
