@@ -523,7 +523,17 @@ func (h *Handle) endUploads(certified bool) {
 	uplink.removeLoad(&h.load)
 	uplink.expectsCopies = h.uploads.sentDirectly
 	h.load.exempt = true
+	canceled, firstDuration := h.uploads.transfers, h.uploads.firstDuration
 	h.cancelTransfers()
+	if h.result == nil {
+		return // The job may still run, if the written bytes complete its input.
+	}
+	for _, active := range canceled {
+		// The measured rate may be far too low on an uplink that carries the whole input within the queue time.
+		if cmp.Or(firstDuration, h.device.shard.now-active.startedAt) > uplink.getQueueTime() {
+			h.discardUnconfirmed(active)
+		}
+	}
 }
 
 // cancelUploads discards the job's upload progress.

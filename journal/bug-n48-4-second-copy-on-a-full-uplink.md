@@ -20,7 +20,7 @@ relay, or the one that remained of three late copies. The input must need over 7
 **Attempt, built and replaced.** A comparison with the highest moving average still started a second copy at 17 and 20 s in the test, since that average was up to 1.5 times the link's rate.
 
 **Open.** A client whose uplink has once carried the input's size in 7 s still starts the second copy, and so does one without such an earlier transfer of [7 s or more](bug-n54-1-slow-replica-holds-only-copy.md). Using the current rate
-was only reasoned: a Byzantine replica can lower it in one job, and then hold the next one's only copy past the deadline.
+was only reasoned: a Byzantine replica can lower it in one job, and then hold the next one's only copy past the deadline. On the slowest links, [the highest rate is overestimated](bug-n54-6-second-copy-on-a-steady-slow-uplink.md).
 
 **Tests.** `TestCopyAtTheUplinkRateGetsNoSecondCopy`, `TestCopyBelowTheUplinkRateGetsASecondCopy`. `TestCopyOnAFormerlyFastUplinkGetsNoSecondCopy` is expected to fail.
 
