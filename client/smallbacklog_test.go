@@ -77,9 +77,7 @@ func TestBacklogOfANearbyDirectoryFillsTheCheckpointsOfASlowLog(t *testing.T) {
 }
 
 func TestBacklogOfADistantDirectoryFillsTheCheckpointsOfASlowLog(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		knownbug.ExpectFailure(t, "N41-4", f.resumeBesideSlowLog(150*time.Millisecond))
-	})
+	expectFailureInAnyRun(t, "N41-4", func(f *fixture) error { return f.resumeBesideSlowLog(150 * time.Millisecond) })
 }
 
 func TestSmallBacklogInMemoryDoesNotFailOnASlowLink(t *testing.T) {
