@@ -76,7 +76,11 @@ func (f *fixture) resubmitBeforeStoppedJob(hasConflict bool) error {
 		f.resubmitJob(device, 1, job)
 	}
 	process.Close()
-	if status := f.fetchCameraResult(device, 2).Status; status != record.StatusCertified {
+	return f.checkStoppedJob(device, 2)
+}
+
+func (f *fixture) checkStoppedJob(device *client.Device, sequence uint64) error {
+	if status := f.fetchCameraResult(device, sequence).Status; status != record.StatusCertified {
 		return fmt.Errorf("the job of the stopped process has status %s", status)
 	}
 	return nil
@@ -104,6 +108,44 @@ func TestCollectOfAnOldJobDoesNotWaitForTheBacklogOfALiveProcess(t *testing.T) {
 		require.Less(t, time.Since(startedAt), 5*time.Second, "the backlog needs 20 s more")
 		f.finishLoad(backlog)
 	})
+}
+
+// exitBeforeStoppedJob runs sequence 2 in a process that then exits, while a stopped process queues sequence 3. If hasReader, a third
+// process resubmits sequence 1 meanwhile. Otherwise the first calls Resume before its exit, as the submit command does.
+// It returns an error if sequence 3 fails.
+func (f *fixture) exitBeforeStoppedJob(hasReader bool) error {
+	f.Log.SetDeadline(jobDeadline)
+	directory, firstJob, link := f.createDirectory(), f.newJob(), f.newLink(1, 30*time.Millisecond)
+	process, device := link.openProcess(directory)
+	f.runJob(device, firstJob)
+	tracked := f.startJob(device, f.newJobOfSize(500_000))
+	time.Sleep(time.Second)
+	f.startInStoppedProcess(directory)
+	if time.Sleep(2500 * time.Millisecond); hasReader {
+		reader, readerDevice := link.openProcess(directory)
+		f.resumeJobs(readerDevice, 0)
+		f.resubmitJob(readerDevice, 1, firstJob)
+		reader.Close()
+	}
+	f.collectJob(tracked.handle, tracked.job)
+	if !hasReader {
+		f.resumeJobs(device, 0)
+		time.Sleep(100 * time.Millisecond)
+	}
+	process.Close()
+	time.Sleep(time.Second)
+	if sequence, _ := f.Log.GetDeviceHead(tracked.handle.GetJobID().Device); sequence < 3 {
+		return nil // The stopped process sends the request when it continues.
+	}
+	return f.checkStoppedJob(device, 3)
+}
+
+func TestReaderBesideAnUploadFailsNoLaterRequest(t *testing.T) {
+	expectFailureInAnyRun(t, "N56-1", func(f *fixture) error { return f.exitBeforeStoppedJob(true) })
+}
+
+func TestExitAfterCollectFailsNoLaterRequest(t *testing.T) {
+	expectFailureInAnyRun(t, "N56-2", func(f *fixture) error { return f.exitBeforeStoppedJob(false) })
 }
 
 func TestProcessThatCollectsNoJobFailsNoLaterRequest(t *testing.T) {

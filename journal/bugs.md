@@ -70,7 +70,12 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N49-4 | [`submit --resume` or `--job-id` failed a stopped process's later job](bug-n49-4-command-fails-later-job.md) | partly fixed |
 | N49-7 | [A browser cannot connect to a seat](bug-n49-7-browsers-reject-ed25519.md) | open |
 | N51-1 | [A job ran twice after the seats' slow clocks were corrected](bug-n51-1-seat-clock-step-repeats-job.md) | partly fixed |
+| N54-5 | [A copy of an ended job used the uplink during the next job](bug-n54-5-copy-of-an-ended-job-uses-the-uplink.md) | partly fixed |
+| N54-6 | [An upload of 13 s on a steady slow link gets a second copy](bug-n54-6-second-copy-on-a-steady-slow-uplink.md) | open |
 | N55-3 | [A download that is read steadily below 3 KiB/s can be cut off](bug-n55-3-steady-slow-reader.md) | open |
+| N56-1 | [Beside another process's upload, `submit --job-id` can fail a stopped process's job](bug-n56-1-reader-beside-an-upload.md) | open |
+| N56-2 | [A plain `submit` can log a stopped process's later job as it exits](bug-n56-2-exit-logs-a-later-job.md) | open |
+| N56-3 | [On a small fleet that others flood, one long job gets its owner's other devices refused](bug-n56-3-long-job-on-a-flooded-small-fleet.md) | open |
 | O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | partly fixed |
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
 | T3 | [The scheduler's tests had weaker limits with equal shares](bug-t3-limits-with-equal-shares.md) | partly fixed |
@@ -383,6 +388,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N54-1 | [One slow replica held the only copy until the deadline](bug-n54-1-slow-replica-holds-only-copy.md) | fixed |
 | N54-2 | [On a small fleet, one device's backlog got its owner's other devices refused](bug-n54-2-smaller-reserve-locks-out-devices.md) | fixed |
 | N54-3 | [On a small fleet, one lost input penalized its whole owner](bug-n54-3-one-lost-input-penalizes.md) | fixed |
+| N54-4 | [Beside a flood, one stalled job locked out its owner's other devices](bug-n54-4-stalled-job-locks-out-devices.md) | fixed |
 | N55-1 | [A seat that started with an empty ledger let no worker pull the inputs that it replayed](bug-n55-1-empty-ledger-keeps-no-inputs.md) | fixed |
 | N55-2 | [`job input` said "not kept" while the first replica of an ended job still ran](bug-n55-2-straggler-delays-the-pull.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
@@ -461,6 +467,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | Z3 | [A test of the handshake charge failed in about 3% of runs](bug-z3-test-races-header-release.md) | fixed |
 | Z4 | [The list of files to back up was incomplete](bug-z4-backup-list.md) | fixed |
 | Z5 | [A test's slow read outlived its bubble](bug-z5-slow-read-outlives-test.md) | fixed |
+| Z6 | [N41-4's expected failure missed its violation in 1 of 140 runs](bug-z6-varying-expected-failure.md) | fixed |
 | Z10 | [A test of the search's memory measured other tests' heap](bug-z10-search-test-heap-peak.md) | fixed |
 | Z11 | [An expected failure of K10 could miss its violation](bug-z11-slow-link-test-run-count.md) | fixed |
 | - | [Backfill stopped after eight fragments if its only source had many gaps](bug-backfill-fragment-limit.md) | fixed |
@@ -509,6 +516,9 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 - A retry from a restored `failed/` may adopt a later failed run of the same content.
 - Inputs that were submitted before a newcomer had enrolled its first worker were not kept.
 - A sparse `PRUNED` in a shared archive, or a false chunk size, costs a seat up to 1 GiB for one read. A foreign segment or a directory named `*.segment` there may fail `prune` and audits until it is removed.
+- With three clusters on two cores, [N54-1](bug-n54-1-slow-replica-holds-only-copy.md)'s script fails 18 of 144 jobs, and 13 of 144 before the fixes of N48-3 and N48-4. The cause is not traced.
+- Without a fault, four uploads of 13 s at 128 and 256 kbit/s failed once, on loaded cores. An input of 1 MB at a round trip of 2 s fails beside a paused seat.
+- Restarted workers once stayed unready for 60 s.
 - The first `prune` of a release's ledger writes all digests before it frees space.
 - A batch `submit` takes quadratic time to check certificates that exist already.
 - 30,000 connections at one seat.
