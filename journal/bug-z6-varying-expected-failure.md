@@ -8,4 +8,4 @@ Found by repeating all tests.
 - **Cause.** The test took one run as proof of a fix. But the logged requests vary from 111 to all 200, probably with the client's jitter and the order of goroutines.
 - **Fix.** It takes the first violation of up to 20 runs, so the bug counts as fixed only if all 20 meet the limit. The workload and the limit are unchanged.
 - **Test.** That test.
-- **Cost.** None.
+- **Cost.** The test no longer notices a fix that works in only some runs.

@@ -391,6 +391,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N54-4 | [Beside a flood, one stalled job locked out its owner's other devices](bug-n54-4-stalled-job-locks-out-devices.md) | fixed |
 | N55-1 | [A seat that started with an empty ledger let no worker pull the inputs that it replayed](bug-n55-1-empty-ledger-keeps-no-inputs.md) | fixed |
 | N55-2 | [`job input` said "not kept" while the first replica of an ended job still ran](bug-n55-2-straggler-delays-the-pull.md) | fixed |
+| N57-1 | [An input was lost if its relay crashed while its own run outlived the job](bug-n57-1-relay-crashes-after-the-outcome.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](bug-o4-rotation-drops-votes.md) | fixed |

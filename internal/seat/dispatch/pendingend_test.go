@@ -201,8 +201,8 @@ func TestInputIsNotDeniedBeforeAWorkerKnowsOfItsJob(t *testing.T) {
 	})
 }
 
-// The run of the first replica outlives the job, so its task ends in a later commit.
-func TestInputIsNotDeniedWhileTheFirstReplicaStillRuns(t *testing.T) {
+// requirePendingAfterTaskEnd publishes the end of one replica's task of a job whose relay is down, with or without its outcome.
+func requirePendingAfterTaskEnd(t *testing.T, replicaIndex int, hasOutcome bool) {
 	workertest.RunInFakeTime(t, func(t *testing.T) {
 		c := startSiteCluster(t)
 		_, ack := c.runDirectJob()
@@ -211,14 +211,23 @@ func TestInputIsNotDeniedWhileTheFirstReplicaStillRuns(t *testing.T) {
 		request := ack.Request
 		request.InputDigest = record.Digest{1}
 		job := &scheduler.Job{Request: &request, RequestDigest: record.Digest{2}, Relay: &c.ownWorkers[0].Endpoint, Replicas: ack.Replicas}
+		result := &scheduler.Result{EndedTasks: []scheduler.Task{{Job: job, Worker: job.Replicas[replicaIndex].Worker}}}
+		if hasOutcome {
+			result.Records = []record.Record{&record.Outcome{JobID: request.JobID, RequestDigest: job.RequestDigest, Status: record.StatusCertified}}
+		}
 		dispatcher := c.seats[0].getDispatcher()
-		dispatcher.Publish(&scheduler.Result{
-			Records:    []record.Record{&record.Outcome{JobID: request.JobID, RequestDigest: job.RequestDigest, Status: record.StatusCertified}},
-			EndedTasks: []scheduler.Task{{Job: job, Worker: job.Replicas[1].Worker}},
-		})
+		dispatcher.Publish(result)
 		_, err := dispatcher.GuardInputQuery(job.Request.InputDigest, func() ([]byte, error) { return nil, keptinput.ErrNotKept })
 		require.ErrorContains(t, err, "may still pull")
 	})
+}
+
+func TestInputIsNotDeniedWhileTheFirstReplicaStillRuns(t *testing.T) {
+	requirePendingAfterTaskEnd(t, 1, true)
+}
+
+func TestLateEndOfTheFirstReplicaFindsAnotherRelay(t *testing.T) {
+	requirePendingAfterTaskEnd(t, 0, false)
 }
 
 func TestDamagedPendingEndFileIsDiscarded(t *testing.T) {

@@ -90,8 +90,14 @@ func (d *Dispatcher) listOwnOutcomes(result *scheduler.Result) map[record.Digest
 
 // announceRelaysLocked precedes the ends of the tasks of result. orphanedJobs is the result of findOrphanedJobs.
 func (d *Dispatcher) announceRelaysLocked(result *scheduler.Result, orphanedJobs map[record.Digest]*scheduler.Job) {
-	// The ends of a job's tasks can be in several commits. The first one beside its outcome stands for the job.
-	ownOutcomes := d.listOwnOutcomes(result)
+	// The ends of a job's tasks can be in several commits. The job is reviewed at its outcome, and again if the first
+	// replica's task ends later, since that replica is usually the relay and may have crashed meanwhile.
+	ownJobs := d.listOwnOutcomes(result)
+	for _, task := range result.EndedTasks {
+		if task.Request.JobID.Device.Owner == d.config.Owner && len(task.Replicas) > 0 && task.Worker == task.Replicas[0].Worker {
+			ownJobs[task.RequestDigest] = true
+		}
+	}
 	for _, task := range result.EndedTasks {
 		original := task.Job
 		if orphaned := orphanedJobs[task.RequestDigest]; orphaned != nil {
@@ -101,10 +107,10 @@ func (d *Dispatcher) announceRelaysLocked(result *scheduler.Result, orphanedJobs
 				d.markUrgentLocked(l)
 			}
 		}
-		if task.Relay == nil || !ownOutcomes[task.RequestDigest] {
+		if task.Relay == nil || !ownJobs[task.RequestDigest] {
 			continue
 		}
-		delete(ownOutcomes, task.RequestDigest)
+		delete(ownJobs, task.RequestDigest)
 		if d.findResponsiveLinkLocked(task.Relay) == nil || !hasTask(original, task.Relay.Worker) {
 			d.addPendingEndLocked(&pendingEnd{Job: task.Job, endedAt: time.Now()})
 		}
