@@ -469,6 +469,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | Z4 | [The list of files to back up was incomplete](bug-z4-backup-list.md) | fixed |
 | Z5 | [A test's slow read outlived its bubble](bug-z5-slow-read-outlives-test.md) | fixed |
 | Z6 | [N41-4's expected failure missed its violation in 1 of 140 runs](bug-z6-varying-expected-failure.md) | fixed |
+| Z7 | [A test expected an order among the answers to two lookups](bug-z7-order-of-concurrent-lookups.md) | fixed |
 | Z10 | [A test of the search's memory measured other tests' heap](bug-z10-search-test-heap-peak.md) | fixed |
 | Z11 | [An expected failure of K10 could miss its violation](bug-z11-slow-link-test-run-count.md) | fixed |
 | - | [Backfill stopped after eight fragments if its only source had many gaps](bug-backfill-fragment-limit.md) | fixed |

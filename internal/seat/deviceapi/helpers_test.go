@@ -123,18 +123,26 @@ func (s stream) sendQueries(queries ...deviceprotocol.Query) {
 	require.NoError(s.t, s.trySend(queries...))
 }
 
-// requireKinds receives as many answers as there are expected kinds.
-func (s stream) requireKinds(expected ...deviceprotocol.AnswerKind) (answers []deviceprotocol.Answer) {
+// receiveAnswers returns at least count answers.
+func (s stream) receiveAnswers(count int) (answers []deviceprotocol.Answer) {
 	s.t.Helper()
-	var kinds []deviceprotocol.AnswerKind
-	for len(answers) < len(expected) {
+	for len(answers) < count {
 		message, err := s.Receive()
 		require.NoError(s.t, err)
 		var batch deviceprotocol.AnswerBatch
 		require.NoError(s.t, codec.Decode(message.GetAnswers(), &batch))
-		for _, answer := range batch {
-			answers, kinds = append(answers, answer), append(kinds, answer.Kind)
-		}
+		answers = append(answers, batch...)
+	}
+	return answers
+}
+
+// requireKinds receives as many answers as there are expected kinds.
+func (s stream) requireKinds(expected ...deviceprotocol.AnswerKind) []deviceprotocol.Answer {
+	s.t.Helper()
+	answers := s.receiveAnswers(len(expected))
+	var kinds []deviceprotocol.AnswerKind
+	for _, answer := range answers {
+		kinds = append(kinds, answer.Kind)
 	}
 	require.Equal(s.t, expected, kinds)
 	return answers

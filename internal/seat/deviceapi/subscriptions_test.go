@@ -54,8 +54,14 @@ func TestReplayedRequestsTakeNoLookupTimeOfTheirOwner(t *testing.T) {
 			_, err := rival.Receive()
 			require.NoError(t, err)
 		}
-		device.sendQueries(resent, f.buildCollection(f.device, 0, replayed.Request.JobID))
-		device.requireKinds(deviceprotocol.AnswerFullAck, deviceprotocol.AnswerAck)
+		collection := f.buildCollection(f.device, 0, replayed.Request.JobID)
+		device.sendQueries(resent, collection)
+		// The two lookups run concurrently, so their answers have no order.
+		kindsByTag := map[uint32][]deviceprotocol.AnswerKind{}
+		for _, answer := range device.receiveAnswers(2) {
+			kindsByTag[answer.Tag] = append(kindsByTag[answer.Tag], answer.Kind)
+		}
+		require.Equal(t, map[uint32][]deviceprotocol.AnswerKind{resent.Tag: {deviceprotocol.AnswerAck}, collection.Tag: {deviceprotocol.AnswerFullAck}}, kindsByTag)
 	})
 }
 
