@@ -2,6 +2,7 @@ package scheduler_test
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"testing"
 
@@ -15,7 +16,7 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-var recordRelease = flag.Bool("record-release", false, "record the snapshot from which the next release must continue")
+var recordRelease = flag.String("record-release", "", "record the snapshot from which later builds must continue, under this release's `name`")
 
 func encodeRecords(records []record.Record) []byte {
 	return codec.Append(nil, codec.Func(func(c *codec.Codec) {
@@ -91,8 +92,8 @@ func TestRestoreConvertsVersion1OnlyWithoutJobs(t *testing.T) {
 	require.ErrorIs(t, err, scheduler.ErrOpenJobs)
 }
 
-// upgradeSnapshotPath holds the last snapshot before a staged upgrade, as the newest release writes it.
-const upgradeSnapshotPath = "testdata/released/staged-upgrade.snapshot"
+// upgradeSnapshotFormat names the last snapshot before a staged upgrade, as a release writes it.
+const upgradeSnapshotFormat = "testdata/released/staged-upgrade-%s.snapshot"
 
 // writeUpgradeSnapshot ends the epoch of c with three open jobs, of which the first two have votes.
 func writeUpgradeSnapshot(t *testing.T, c *cluster) {
@@ -104,15 +105,21 @@ func writeUpgradeSnapshot(t *testing.T, c *cluster) {
 	require.NoError(t, err)
 	c.scheduler.PrepareEpoch(next)
 	require.True(t, c.scheduler.EndEpoch(next, c.applyBlocks(5)))
-	require.NoError(t, os.WriteFile(upgradeSnapshotPath, c.scheduler.AppendSnapshot(nil), 0o644))
+	require.NoError(t, os.WriteFile(fmt.Sprintf(upgradeSnapshotFormat, *recordRelease), c.scheduler.AppendSnapshot(nil), 0o644))
 }
 
 func TestOpenJobsOfThePreviousReleaseEnd(t *testing.T) {
-	if *recordRelease {
+	if *recordRelease != "" {
 		writeUpgradeSnapshot(t, newCluster(t, 14, 4))
 	}
+	for _, release := range []string{"06d8b20", "392890d"} {
+		t.Run(release, func(t *testing.T) { requireOpenJobsEnd(t, fmt.Sprintf(upgradeSnapshotFormat, release)) })
+	}
+}
+
+func requireOpenJobsEnd(t *testing.T, snapshotPath string) {
 	c := newCluster(t, 14, 4)
-	snapshot, err := os.ReadFile(upgradeSnapshotPath)
+	snapshot, err := os.ReadFile(snapshotPath)
 	require.NoError(t, err)
 	c.scheduler, err = scheduler.Restore(c.Manifest, snapshot)
 	require.NoError(t, err, "a field that is new since version %d must be decoded only from its own version on", snapshot[0])
