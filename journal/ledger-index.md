@@ -45,6 +45,12 @@ Pebble calls `Logger.Fatalf` when its manifest cannot be written, so the logger 
 failure. It panics when a directory sync fails, so a wrapper reports that error and hides it from
 Pebble. And a failed `pebble.Open` leaks one goroutine, which the leak check ignores by name.
 
+## An empty block cache
+
+Pebble subtracts its memtables from the block cache. They double at each flush up to 4 MiB, and one is kept for reuse, so from the
+fourth flush a cache of 8 MiB held nothing. A full table is a large batch that bypasses the memtable anyway. The memtable now has 256 KiB, and the cache 20 MiB, of which
+that batch takes about half during its flush. With 12 tables, a repeated lookup fell from 268 to 45 µs (one run each, on a busy machine).
+
 ## Not done
 
 A rebuild reads on one goroutine: 880,000 jobs took 4.8 s, so 10 million take about a minute. Lookups of

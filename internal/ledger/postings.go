@@ -93,11 +93,13 @@ func (t *postingTable) isFull(maxPostings int) bool { return len(t.nodes) >= max
 
 func (t *postingTable) addEntry(entry *record.LedgerEntry) {
 	t.heights = t.heights.Add(Range{entry.Checkpoint.Height, entry.Checkpoint.Height})
-	visitPostings(entry, func(added term, posting uint64) {
-		bucket := &t.buckets[added.getBucket()]
-		t.nodes = append(t.nodes, postingNode{added, posting, *bucket})
-		*bucket = uint32(len(t.nodes))
-	})
+	visitPostings(entry, t.addPosting)
+}
+
+func (t *postingTable) addPosting(added term, posting uint64) {
+	bucket := &t.buckets[added.getBucket()]
+	t.nodes = append(t.nodes, postingNode{added, posting, *bucket})
+	*bucket = uint32(len(t.nodes))
 }
 
 // clearTable empties the table and keeps its memory.

@@ -18,8 +18,12 @@ import (
 const (
 	indexDirectoryName = "index"
 	indexVersion       = 2
-	pebbleCacheBytes   = 8 << 20
 	deleteBatchBytes   = 1 << 20
+	// memtableBytes is small, because a batch of over half of it bypasses the memtable, as a full table's does.
+	memtableBytes = 256 << 10
+	// pebbleCacheBytes leaves about 8 MiB for blocks while a full table is flushed. Pebble subtracts that
+	// batch, the current memtable and a recycled one from its cache.
+	pebbleCacheBytes = 20 << 20
 )
 
 // stateKey sorts after every list of postings.
@@ -141,6 +145,7 @@ func openStore(parent directory, notify func()) (*store, error) {
 		DisableWAL:         true,
 		DisableTableStats:  true,
 		CacheSize:          pebbleCacheBytes,
+		MemTableSize:       memtableBytes,
 		MaxOpenFiles:       descriptors.GetBudget().IndexCount,
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
 		// Few, large flushes arrive. A deep level 0 costs a lookup little and saves most compactions.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -46,4 +47,36 @@ func TestIndexThatIsDeletedWhileOpenIsRebuilt(t *testing.T) {
 	requireTestLog(t, l)
 	require.Positive(t, l.GetStats().IndexRebuilds)
 	require.NoError(t, l.Close())
+}
+
+// Pebble doubles its memtable at each flush, and subtracts it from the block cache.
+func TestCachedIndexBlocksSurviveFlushes(t *testing.T) {
+	t.Parallel()
+	s, err := openStore(directory{fs: vfs.NewMem(), path: ledgerPath}, func() {})
+	require.NoError(t, err)
+	defer s.db.Close()
+	random := rand.New(rand.NewPCG(1, 2))
+	writeRandomTable := func(postingCount int) term {
+		table := new(postingTable)
+		for index := range uint64(postingCount) {
+			table.addPosting(term(random.Uint64()), (index+1)<<slotBits)
+		}
+		require.NoError(t, s.writeTable(table))
+		return table.nodes[0].term
+	}
+	countMisses := func(searched term) int64 {
+		previousCount := s.db.Metrics().BlockCache.Misses
+		require.NoError(t, s.visitLists(searched, func([]uint64) bool { return true }))
+		return s.db.Metrics().BlockCache.Misses - previousCount
+	}
+	for range 8 {
+		writeRandomTable(100)
+	}
+	searched := writeRandomTable(defaultLimits.tablePostings)
+	require.Positive(t, countMisses(searched))
+	require.Zero(t, countMisses(searched))
+
+	cachedCount := s.db.Metrics().BlockCache.Count
+	writeRandomTable(defaultLimits.tablePostings)
+	require.GreaterOrEqual(t, s.db.Metrics().BlockCache.Count, cachedCount)
 }
