@@ -59,7 +59,15 @@ type scenario struct {
 // availabilityBehaviors would suppress the messages in which other behaviors take effect.
 var availabilityBehaviors = []faults.Behavior{faults.PrivateChain, faults.LargeTwins, faults.InventParents, faults.ServeSlowly, faults.StaySilent}
 
+// selectiveBehaviors act on few votes, of which the other behaviors would leave them none.
+var selectiveBehaviors = []faults.Behavior{faults.WithholdCostly, faults.WithholdCautiously}
+
 var scenarios = []scenario{
+	{
+		name:      "selective withholding",
+		behaviors: selectiveBehaviors,
+		variants:  []string{"withhold_cautiously.other_job"},
+	},
 	{
 		name:          "forgery",
 		behaviors:     []faults.Behavior{faults.ForgeOutput, faults.SteerToSelf, faults.LieAboutTime, faults.DelayBlocks},
@@ -139,7 +147,8 @@ var scenarios = []scenario{
 	{
 		name: "all but floods, on and off",
 		behaviors: slices.DeleteFunc(slices.Clone(faults.Behaviors), func(behavior faults.Behavior) bool {
-			return behavior.IsFlood() || behavior.NeedsStreamedInputs() || behavior == faults.WasteEarlyRuns || slices.Contains(availabilityBehaviors, behavior)
+			return behavior.IsFlood() || behavior.NeedsStreamedInputs() || behavior == faults.WasteEarlyRuns ||
+				slices.Contains(slices.Concat(availabilityBehaviors, selectiveBehaviors), behavior)
 		}),
 		template: faults.Fault{AtMs: 2000, DurationMs: new(1500.0), Probability: new(0.7)},
 		earlyBehaviors: []faults.Behavior{

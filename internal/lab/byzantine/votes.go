@@ -35,7 +35,8 @@ const (
 type trackedTask struct {
 	deviceOwner record.Owner
 	// delay is the most that the vote can be late without a hedge or a penalty.
-	delay time.Duration
+	delay    time.Duration
+	isCostly bool
 }
 
 type taskKey struct {
@@ -43,12 +44,15 @@ type taskKey struct {
 	worker        record.WorkerID
 }
 
-// voteRewriter implements forge_output, withhold_output and delay_output.
+// voteRewriter implements forge_output, delay_output and the behaviors that withhold votes.
 type voteRewriter struct {
-	seat                   *faultySeat
-	forge, withhold, delay *behavior
+	seat                               *faultySeat
+	forge, withhold, delay             *behavior
+	withholdCostly, withholdCautiously *behavior
 
 	mutex       sync.Mutex
+	costs       costWindow              // guarded by mutex
+	gauge       suspicionGauge          // guarded by mutex
 	tasks       map[taskKey]trackedTask // guarded by mutex
 	torsionTime time.Time               // of the last torsion signature; guarded by mutex
 	// hasLoggedForgery is set once a forged vote of this seat is in the log.
@@ -57,7 +61,8 @@ type voteRewriter struct {
 
 func newVoteRewriter(s *faultySeat) *voteRewriter {
 	return &voteRewriter{
-		seat: s, tasks: map[taskKey]trackedTask{},
+		seat: s, tasks: map[taskKey]trackedTask{}, gauge: suspicionGauge{owner: s.Owner},
+		withholdCostly: s.newBehavior(faults.WithholdCostly), withholdCautiously: s.newBehavior(faults.WithholdCautiously),
 		forge: s.newBehavior(faults.ForgeOutput), withhold: s.newBehavior(faults.WithholdOutput), delay: s.newBehavior(faults.DelayOutput),
 	}
 }
@@ -83,11 +88,21 @@ func (r *voteRewriter) trackTasks(result *scheduler.Result) {
 		status := state.GetStatus()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		for _, task := range result.NewTasks {
+		for deviceOwner := range record.Owner(record.OwnerCount) {
+			row := &status.Owners[deviceOwner]
+			r.gauge.observeRow(deviceOwner, standing{row.ScoreMilli[r.seat.Owner], row.Suspects[r.seat.Owner]}, func(digest record.Digest) bool {
+				return state.AcceptsVote(digest, r.seat.Owner)
+			})
+		}
+		isCostly := false
+		for index, task := range result.NewTasks {
+			if r.withholdCostly.isConfigured() && (index == 0 || task.RequestDigest != result.NewTasks[index-1].RequestDigest) {
+				isCostly = r.costs.addJob(task.Request.CostMs, getJobKey(task.RequestDigest))
+			}
 			if deviceOwner := task.Request.JobID.Device.Owner; task.Worker.Owner == r.seat.Owner {
 				slackMs := state.GetSlackMs(deviceOwner, int64(task.Request.CostMs))
 				delay := chooseVoteDelay(slackMs, status.Owners[deviceOwner].ScoreMilli[r.seat.Owner])
-				r.tasks[taskKey{task.RequestDigest, task.Worker}] = trackedTask{deviceOwner, delay}
+				r.tasks[taskKey{task.RequestDigest, task.Worker}] = trackedTask{deviceOwner, delay, isCostly}
 			}
 		}
 		for _, task := range result.EndedTasks {
@@ -135,8 +150,7 @@ func (r *voteRewriter) rewriteVote(vote record.Vote) {
 	run := event{key: getJobKey(vote.RequestDigest), affectedOwners: []record.Owner{task.deviceOwner}, worker: &vote.Worker}
 	forges, delays := r.forge.findFault(run) != nil, r.delay.findFault(run) != nil
 	// Where behaviors conflict, the job decides, so that each of them takes effect.
-	if r.withhold.findFault(run) != nil && (!forges && !delays || run.key%2 == 0) {
-		r.withhold.countEffect()
+	if (!forges && !delays || run.key%2 == 0) && r.withholdVote(run, task, vote.RequestDigest) {
 		return
 	}
 	if forges {
@@ -149,6 +163,25 @@ func (r *voteRewriter) rewriteVote(vote record.Vote) {
 	}
 	r.delay.countEffect()
 	time.AfterFunc(task.delay, queueVote)
+}
+
+// withholdVote reports whether any behavior withholds the vote of run, and counts the effect.
+func (r *voteRewriter) withholdVote(run event, task trackedTask, requestDigest record.Digest) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch isProbe := task.deviceOwner == r.seat.Owner; {
+	case r.withhold.findFault(run) != nil:
+		r.withhold.countEffect()
+	case task.isCostly && r.withholdCostly.findFault(run) != nil:
+		r.withholdCostly.countEffect()
+	case isProbe && r.withholdCautiously.isActive() && r.gauge.tryWithhold(task.deviceOwner, requestDigest):
+		r.withholdCautiously.countVariant("own_job")
+	case !isProbe && r.withholdCautiously.findFault(run) != nil && r.gauge.tryWithhold(task.deviceOwner, requestDigest):
+		r.withholdCautiously.countVariant("other_job")
+	default:
+		return false
+	}
+	return true
 }
 
 // queueForgedVote sends no torsion vote until a forged one is in the log. A torsion vote is junk, so

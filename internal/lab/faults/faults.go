@@ -27,6 +27,8 @@ const (
 	Byzantine Action = "byzantine"
 	// LimitLink caps what each process of the target sends, and what it receives.
 	LimitLink Action = "limit_link"
+	// LimitCPU caps the CPU time of each process of the target.
+	LimitCPU Action = "limit_cpu"
 	// Partition silently cuts the links from the target's seat to some other seats.
 	Partition Action = "partition"
 	// RotateKeys enacts an amendment that replaces the signing key and the TLS key of the target's seat.
@@ -75,6 +77,9 @@ const (
 	TrickleInput    Behavior = "trickle_input"
 	FrameReplica    Behavior = "frame_replica"
 	PullInputs      Behavior = "pull_inputs"
+
+	WithholdCostly     Behavior = "withhold_costly"
+	WithholdCautiously Behavior = "withhold_cautiously"
 )
 
 // Behaviors lists every Behavior.
@@ -83,6 +88,7 @@ var Behaviors = []Behavior{
 	CorruptInput, Equivocate, WithholdBlocks, DelayBlocks, Censor, LieToDevice, LieAboutTime, Flood, FloodWithInputs, WasteEarlyRuns,
 	PrivateChain, LargeTwins, InventParents, ServeSlowly, StaySilent,
 	FloodLinks, TrickleInput, FrameReplica, PullInputs,
+	WithholdCostly, WithholdCautiously,
 }
 
 // IsFlood reports whether the owner's own devices may be refused because of the behavior.
@@ -94,7 +100,7 @@ func (b Behavior) NeedsStreamedInputs() bool {
 }
 
 var (
-	actions = []Action{Kill, Pause, Isolate, Delay, Slow, Byzantine, Partition, LimitLink, RotateKeys}
+	actions = []Action{Kill, Pause, Isolate, Delay, Slow, Byzantine, Partition, LimitLink, LimitCPU, RotateKeys}
 	disks   = []Disk{DiskKeep, DiskEmpty, DiskStale}
 )
 
@@ -103,6 +109,9 @@ const maxMs = 1e10
 
 // minMbitPerSecond keeps the time that a limited link takes from overflowing.
 const minMbitPerSecond = 0.001
+
+// minCores keeps a process's stops within seconds.
+const minCores = 0.001
 
 // Fault is one entry of faults.json.
 type Fault struct {
@@ -120,6 +129,8 @@ type Fault struct {
 	Noise float64 `json:"noise,omitempty"`
 	// MbitPerSecond belongs to LimitLink.
 	MbitPerSecond float64 `json:"mbit_s,omitempty"`
+	// Cores belongs to LimitCPU.
+	Cores float64 `json:"cores,omitempty"`
 	// Behavior, Probability (nil means 1) and VictimOwner belong to Byzantine.
 	Behavior    Behavior      `json:"behavior,omitempty"`
 	Probability *float64      `json:"probability,omitempty"`
@@ -202,6 +213,8 @@ func (f *Fault) validate() error {
 		return fmt.Errorf("noise is %v, expected 0 to 1, and only with action slow", f.Noise)
 	case f.Action == LimitLink && f.MbitPerSecond < minMbitPerSecond || f.Action != LimitLink && f.MbitPerSecond != 0:
 		return fmt.Errorf("mbit_s is %v, expected at least %v exactly with action limit_link", f.MbitPerSecond, minMbitPerSecond)
+	case f.Action == LimitCPU && f.Cores < minCores || f.Action != LimitCPU && f.Cores != 0:
+		return fmt.Errorf("cores is %v, expected at least %v exactly with action limit_cpu", f.Cores, minCores)
 	case f.Action != Byzantine && (f.Behavior != "" || f.Probability != nil || f.VictimOwner != nil):
 		return fmt.Errorf("behavior, probability and victim_owner need action byzantine, not %s", f.Action)
 	case f.Action == Byzantine && !slices.Contains(Behaviors, f.Behavior):

@@ -52,6 +52,8 @@ func TestParseNamesTheMistake(t *testing.T) {
 		`"action": "slow", "target": "all", "factor": 0.5`:     "factor is 0.5",
 		`"action": "limit_link", "target": "all"`:              "mbit_s is 0",
 		`"action": "pause", "target": "all", "mbit_s": 100`:    "mbit_s is 100",
+		`"action": "limit_cpu", "target": "all"`:               "cores is 0",
+		`"action": "pause", "target": "all", "cores": 1`:       "cores is 1",
 		`"action": "byzantine", "target": "all"`:               `behavior is ""`,
 		`"action": "kill", "target": "all", "victim_owner": 1`: "need action byzantine",
 	} {

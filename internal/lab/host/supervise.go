@@ -8,10 +8,12 @@ import (
 	"math"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kaldmark-port/tallyport/internal/lab/counters"
+	"github.com/kaldmark-port/tallyport/internal/lab/cpulimit"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/node"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
@@ -35,6 +37,8 @@ type supervisedNode struct {
 	killed, paused, crashed bool
 	// isRecovering is set when the seat loses its disk, and cleared when its status shows the recovery.
 	isRecovering bool
+	// limitedPID is the latest process to which limit_cpu was applied.
+	limitedPID int
 }
 
 func (h *Host) getStalePath(seat *supervisedNode, faultIndex int) string {
@@ -65,18 +69,41 @@ func (h *Host) CopyStaleDisks() error {
 	return nil
 }
 
-// Supervise applies the kill, pause and rotate_keys faults and records crashes, until ctx ends. On a machine that
+// Supervise applies the kill, pause, limit_cpu and rotate_keys faults and records crashes, until ctx ends. On a machine that
 // rejoins a run, it applies the faults that are active, and repeats none that began earlier.
 func (h *Host) Supervise(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	var rotations sync.WaitGroup
-	defer rotations.Wait()
-	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
 	for _, current := range h.nodes {
 		if current.Role == localcluster.RoleSeat {
-			rotations.Go(func() { h.rotateKeys(ctx, current.Owner) })
+			group.Go(func() error {
+				h.rotateKeys(ctx, current.Owner)
+				return nil
+			})
 		}
 	}
+	h.limitNewProcesses(ctx, group)
+	group.Go(func() error { return h.followSchedule(ctx, group) })
+	return group.Wait()
+}
+
+// limitNewProcesses applies limit_cpu, on goroutines of group, to each process that has started since the last call.
+func (h *Host) limitNewProcesses(ctx context.Context, group *errgroup.Group) {
+	if !slices.ContainsFunc(h.Faults, func(fault faults.Fault) bool { return fault.Action == faults.LimitCPU }) {
+		return
+	}
+	for index, process := range h.cluster.ListProcesses() {
+		if current := h.nodes[index]; current.limitedPID != process.PID {
+			current.limitedPID = process.PID
+			schedule := faults.NewSchedule(h.Faults, node.GetTarget(current.Node), h.TraceDuration)
+			schedule.SetStart(h.StartTime)
+			group.Go(func() error {
+				return cpulimit.Enforce(ctx, process.PID, schedule, func() { h.countFault(string(faults.LimitCPU), 1) })
+			})
+		}
+	}
+}
+
+func (h *Host) followSchedule(ctx context.Context, group *errgroup.Group) error {
 	transitions := faults.ListTransitions(h.Faults, h.TraceDuration)
 	if now := time.Since(h.StartTime); h.rejoined {
 		index, _ := slices.BinarySearch(transitions, now)
@@ -102,6 +129,7 @@ func (h *Host) Supervise(ctx context.Context) error {
 			if err := h.applyTransition(transitions[0]); err != nil {
 				return err
 			}
+			h.limitNewProcesses(ctx, group)
 			transitions = transitions[1:]
 		}
 	}

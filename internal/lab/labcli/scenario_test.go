@@ -104,6 +104,16 @@ func TestStaleSeatWithOverlappingWorkerFaults(t *testing.T) {
 	require.Positive(t, report.FaultCounts["isolate"])
 }
 
+func TestCPULimitHoldsAcrossAPauseAndARestart(t *testing.T) {
+	acquireClusterSlot(t)
+	const cores, seconds = 0.01, 3
+	report, _ := runScenario(t, generateTrace(t, scenarioRate/3, seconds), []string{
+		formatFault(0, 1000*seconds, "limit_cpu", "seat:3", fmt.Sprint(`"cores":`, cores)),
+		formatFault(300, 200, "pause", "seat:3"), formatFault(1000, 0, "kill", "seat:3"),
+	})
+	require.GreaterOrEqual(t, report.FaultCounts["limit_cpu"], uint64(2), "one stop of each process")
+}
+
 func formatRotation(atMs, seat int) string {
 	return fmt.Sprintf(`{"at_ms":%d,"action":"rotate_keys","target":"seat:%d"}`, atMs, seat)
 }

@@ -59,7 +59,7 @@ func NewCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Float64Var(&options.RatePerSecond, "rate", 12_000, "requests per second")
 	flags.DurationVar(&options.Duration, "duration", 15*time.Second, "length of the measured load")
-	flags.StringVar(&faultsPath, "faults", "", "faults.json with kill, pause, isolate, delay or slow on seats")
+	flags.StringVar(&faultsPath, "faults", "", "faults.json with kill, pause, isolate, delay, limit_cpu or slow on seats")
 	flags.StringVar(&options.OutputDirectory, "output-directory", "", "directory for report.json and the logs; the WALs use its disk")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the requests and their arrival times")
 	flags.DurationVar(&options.MinRoundDuration, "min-round-duration", consensus.DefaultMinRoundDuration, "least time between a seat's blocks")

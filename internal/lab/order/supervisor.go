@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kaldmark-port/tallyport/internal/engine"
+	"github.com/kaldmark-port/tallyport/internal/lab/cpulimit"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/hostclock"
 )
@@ -22,7 +23,7 @@ import (
 // stopTimeout is how long a seat gets to exit after its input ends.
 const stopTimeout = 5 * time.Second
 
-// supervisor runs one seat's process, and applies its kill and pause faults. One goroutine uses it.
+// supervisor runs one seat's process, and applies its kill, pause and limit_cpu faults. One goroutine uses it.
 type supervisor struct {
 	config   seatConfig
 	tracker  *tracker
@@ -77,7 +78,15 @@ func (s *supervisor) startProcess() error {
 	s.process = &seatProcess{command, input, gob.NewEncoder(input), make(chan struct{}), make(chan struct{})}
 	s.paused = false
 	go s.readEvents(s.process, output)
+	go s.limitCPU(command.Process.Pid)
 	return s.process.encoder.Encode(s.config)
+}
+
+// limitCPU returns when the process with pid has exited.
+func (s *supervisor) limitCPU(pid int) {
+	if err := cpulimit.Enforce(context.Background(), pid, s.schedule, func() { s.tracker.countFault(faults.LimitCPU) }); err != nil {
+		s.fail(err)
+	}
 }
 
 func (s *supervisor) readEvents(process *seatProcess, output io.Reader) {
@@ -119,6 +128,7 @@ func (s *supervisor) stopProcess(timeout time.Duration) {
 
 // followSchedule announces the host time of offset 0, and then applies the faults until ctx ends.
 func (s *supervisor) followSchedule(ctx context.Context, start time.Duration) error {
+	s.schedule.SetStart(hostclock.ConvertToTime(start))
 	err := s.process.encoder.Encode(start)
 	for _, offset := range s.schedule.ListTransitions() {
 		if err != nil || !sleepUntil(ctx, hostclock.ConvertToTime(start+offset)) {
