@@ -66,6 +66,7 @@ options that were built. [The bug index](bugs.md) lists one entry for each bug.
 | [pacing](pacing.md) | Starting a deadline only when the input can meet it, timeouts at a long round trip, and uploads on a congested link. |
 | [monitoring](monitoring.md) | Metrics without a cost on the hot path. |
 | **Measurements and checks** | |
+| [where-the-time-goes](where-the-time-goes.md) | The whole port on 247 machines beside its floor: phases, machine time, and why the last were last. |
 | [baseline](baseline.md) | The commit that later versions are compared with. |
 | [port-baseline](port-baseline.md) | Measuring with real inputs and a client for each device, the floor, and the first figures. |
 | [first-release-figures](first-release-figures.md) | The peak, the ceiling, consensus alone and the footprint at f4794be. |
