@@ -10,7 +10,7 @@ import (
 // program cannot replay their commits. No replica runs it: its result becomes a snapshot that all seats sign.
 
 // AdoptEntries applies the consecutive entries of one epoch that follow the state, and then drops all votes. It
-// keeps the principals, the devices' heads, the open jobs and the evidence, but learns no load or reputation.
+// keeps the principals, the devices' heads, the open jobs and the evidence, but learns no load or standing.
 // The caller must call Apply next.
 func (s *Scheduler) AdoptEntries(entries []*record.LedgerEntry) error {
 	s.output.Result = new(Result) // The ledger has these records already.
@@ -82,7 +82,7 @@ func (s *Scheduler) adoptAssignment(assignment *record.Assignment) error {
 		Demand: t.newDemand(request, kernelDigest, MeasureWork(s.manifest, request).CostMs),
 		view:   &Job{Request: request, RequestDigest: digest, Relay: assignment.Relay, Replicas: assignment.Replicas},
 		device: device, serial: t.lastSerial, assignedMs: s.clock.nowMs, predictedEndMs: s.clock.nowMs, retryMs: neverMs,
-		shortage: record.ReasonWorkerDown, reputation: t.findReputation(id.Device.Owner, kernelDigest),
+		shortage: record.ReasonWorkerDown, standing: t.findStanding(id.Device.Owner, kernelDigest),
 	}
 	t.countWork(j, 1)
 	t.table.add(j)

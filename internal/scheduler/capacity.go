@@ -22,7 +22,7 @@ func (s *Scheduler) applyStanding() {
 	}
 }
 
-// updateDerivedState turns scores into penalties and suspects, and divides the remaining owners' capacity into shares.
+// updateDerivedState turns scores into expected delays and suspects, and divides the remaining owners' capacity into shares.
 // An owner loses its guarantee if most rows, and so two honest ones, hold it suspect.
 func (s *Scheduler) updateDerivedState() (hasNewPenalty bool) {
 	var isSilent, isSuspect [record.OwnerCount]bool
@@ -30,17 +30,17 @@ func (s *Scheduler) updateDerivedState() (hasNewPenalty bool) {
 		isSilent[index] = s.fleet[index].IsSilent
 	}
 	isForger := s.jobs.disputes.markForgers()
-	for index := range s.reputations {
-		s.reputations[index].IsForger = isForger
-		s.reputations[index].Update(&isSilent)
+	for index := range s.standings {
+		s.standings[index].IsForger = isForger
+		s.standings[index].Update(&isSilent)
 		for _, kernel := range s.jobs.userKernels {
-			kernel.reputations[index].Update(&isSilent)
+			kernel.standings[index].Update(&isSilent)
 		}
 	}
 	for owner := range record.Owner(record.OwnerCount) {
 		rowCount := 0
-		for index := range s.reputations {
-			rowCount += countTrue(s.reputations[index].IsSuspect(owner))
+		for index := range s.standings {
+			rowCount += countTrue(s.standings[index].IsSuspect(owner))
 		}
 		isSuspect[owner] = rowCount > record.OwnerCount/2
 		s.isExcluded[owner] = isSilent[owner] || isSuspect[owner]

@@ -5,7 +5,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
-	"github.com/kaldmark-port/tallyport/internal/scheduler/reputation"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -63,14 +63,14 @@ func (s *Scheduler) resetOwner(owner record.Owner) {
 	}
 	s.authors[owner], s.accusations[owner], s.accounts.Owners[owner] = author{}, accusations{}, admission.Account{}
 	s.fleet[owner], s.jobs.hedgeDebtsMicros[owner] = fleet.Group{}, 0
-	resetReputation(&s.reputations, owner)
+	resetStanding(&s.standings, owner)
 	for _, kernel := range s.jobs.userKernels {
-		resetReputation(&kernel.reputations, owner)
+		resetStanding(&kernel.standings, owner)
 	}
 }
 
-func resetReputation(rows *[record.OwnerCount]reputation.Row, owner record.Owner) {
-	rows[owner] = reputation.Row{}
+func resetStanding(rows *[record.OwnerCount]standing.Row, owner record.Owner) {
+	rows[owner] = standing.Row{}
 	for index := range rows {
 		rows[index].ResetOwner(owner)
 	}

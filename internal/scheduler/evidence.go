@@ -35,16 +35,16 @@ func (s *Scheduler) NeedsEvidence(accused record.Owner, kind record.EvidenceKind
 }
 
 // reportContradiction handles a counted vote that differs from the certified output. The log itself
-// proves it, so reputation changes in every row without waiting for an evidence record.
+// proves it, so standing changes in every row without waiting for an evidence record.
 func (s *Scheduler) reportContradiction(j *job, accused record.Owner) {
 	s.output.stats.Contradictions++
 	if j.KernelDigest != nil {
-		j.reputation.ObserveForgery(accused) // The kernel may not be deterministic on this device's inputs.
+		j.standing.ObserveForgery(accused) // The kernel may not be deterministic on this device's inputs.
 		return
 	}
 	s.accounts.Owners[accused].Penalize()
-	for index := range s.reputations {
-		s.reputations[index].ObserveForgery(accused)
+	for index := range s.standings {
+		s.standings[index].ObserveForgery(accused)
 	}
 	owner := &s.accusations[accused]
 	if s.clock.nowMs >= owner.nextContradictionMs && s.NeedsEvidence(accused, record.EvidenceForgedVote) {
@@ -56,7 +56,7 @@ func (s *Scheduler) reportContradiction(j *job, accused record.Owner) {
 	}
 }
 
-// applyEvidence records each offense at most once. A proof does not affect reputation, because it may come long after the offense.
+// applyEvidence records each offense at most once. A proof does not affect standing, because it may come long after the offense.
 func (s *Scheduler) applyEvidence(block *blockState) {
 	requests := &s.authors[block.Author].budget.Requests
 	for index := range block.entries.Evidence {

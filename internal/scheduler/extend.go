@@ -45,7 +45,7 @@ func (t *tracker) refillHedgeBudgets(stepMs int64) {
 // stopAwaiting makes the job look for a replacement of a run that stays assigned.
 func (t *tracker) stopAwaiting(j *job, r *run, reason record.ExtensionReason) {
 	// A reason that needs no hedge budget stays in force, and replaces that of a hedge that has not started.
-	if r.isAwaited && j.shortage == 0 || !r.isProbe && j.shortage == record.ReasonOverdue {
+	if r.isAwaited && j.shortage == 0 || !r.isShadow && j.shortage == record.ReasonOverdue {
 		j.shortage = reason
 	}
 	r.isAwaited = false
@@ -56,7 +56,7 @@ func (t *tracker) stopAwaiting(j *job, r *run, reason record.ExtensionReason) {
 // start its replacement only after the run's whole duration. The runs are still scored by their own timers.
 func (t *tracker) hedgeSuspectRuns(owner record.Owner) {
 	for j := t.table.oldest; j != nil; j = j.next {
-		if r := &j.runs[owner]; r.isAwaited && j.reputation.IsSuspect(owner) {
+		if r := &j.runs[owner]; r.isAwaited && j.standing.IsSuspect(owner) {
 			r.outlivesJob = true
 			t.stopAwaiting(j, r, record.ReasonOverdue)
 		}
@@ -64,14 +64,14 @@ func (t *tracker) hedgeSuspectRuns(owner record.Owner) {
 }
 
 // countMissingRuns returns how many more runs the job needs if all awaited runs vote correctly. An
-// output that only probes support is ignored.
+// output that only shadows support is ignored.
 func (j *job) countMissingRuns() int {
 	var supported [record.OwnerCount]bool
 	var awaitedCount, voteCount, outputCount, leadingCount int
 	for index := range j.runs {
 		r := &j.runs[index]
 		awaitedCount += countTrue(r.isAwaited)
-		if r.state == runVoted && !r.isProbe {
+		if r.state == runVoted && !r.isShadow {
 			voteCount++
 			outputCount += countTrue(!supported[r.outputIndex])
 			supported[r.outputIndex] = true
@@ -161,7 +161,7 @@ func (t *tracker) admitReplacement(j *job, w *fleet.Worker) bool {
 	if j.shortage == record.ReasonOverdue && !t.isHedgeUrgent(j) {
 		// A hedge that a queue or a slow worker delays by over half of the job's cost and lateness is unlikely to finish first.
 		delayMs := t.fleet.EstimateDelayMs(w, &j.Demand) + w.EstimateRunMs(j.CostMs) - j.CostMs
-		if j.reputation.IsCongested() || 2*delayMs > max(t.clock.nowMs-j.predictedEndMs, 0)+j.CostMs {
+		if j.standing.IsCongested() || 2*delayMs > max(t.clock.nowMs-j.predictedEndMs, 0)+j.CostMs {
 			return false
 		}
 	} else if !j.isStalled || t.countLiveRuns(j) < record.VoteQuorum {
@@ -193,7 +193,7 @@ func (t *tracker) canAwaitSeatRestart(j *job) bool {
 	expectedVoteCount := j.countVotesFor(0)
 	for r := range j.iteratePendingRuns {
 		silentMs := t.clock.nowMs - t.getLastBlockMs(r.worker.GetOwner())
-		expectedVoteCount += countTrue(!r.isProbe && r.score != scoreOverdue && silentMs < seatRestartMs)
+		expectedVoteCount += countTrue(!r.isShadow && r.score != scoreOverdue && silentMs < seatRestartMs)
 	}
 	return expectedVoteCount >= record.VoteQuorum
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
-	"github.com/kaldmark-port/tallyport/internal/scheduler/reputation"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -20,7 +20,7 @@ const (
 	runEnded
 )
 
-// scoreState is what a pending run has contributed to its owner's reputation. A run is scored once.
+// scoreState is what a pending run has contributed to its owner's standing. A run is scored once.
 type scoreState uint8
 
 const (
@@ -37,9 +37,9 @@ type run struct {
 	workerIndex uint16
 	// attemptCount is the number of times that the owner was asked.
 	attemptCount uint8
-	// isAwaited is false once the job no longer counts on this run: it is a probe, is overdue, or its seat is silent.
+	// isAwaited is false once the job no longer counts on this run: it is a shadow, is overdue, or its seat is silent.
 	isAwaited bool
-	isProbe   bool
+	isShadow  bool
 	// outlivesJob keeps the run after the outcome until it is scored, so that a faster replacement does not hide a miss.
 	outlivesJob bool
 	// isLoad is true while the run is expected to hold or to await a slot.
@@ -66,8 +66,8 @@ type job struct {
 	assignedMs int64
 	// orderingMs is how long the log took to order an entry at the assignment, as the device's own seat measured it, or 0.
 	orderingMs int64
-	// reputation is the row that scores the runs.
-	reputation *reputation.Row
+	// standing is the row that scores the runs.
+	standing *standing.Row
 
 	// isStalled is true while the job has no vote and a run that has ceased to be load.
 	isStalled bool

@@ -17,7 +17,7 @@ const (
 	floodDeviceCount = 64
 	// earlyTaskPrice is that of the seat's dispatcher.
 	earlyTaskPrice = 16
-	// unscoredDelayMs on every vote keeps a score just below a penalty.
+	// unscoredDelayMs on every vote keeps a score just below avoidance.
 	unscoredDelayMs = 6
 )
 

@@ -37,7 +37,7 @@ func (t *tracker) newDemand(request *record.Request, kernelDigest *record.Digest
 	owner := request.JobID.Device.Owner
 	return fleet.Demand{
 		Request: request, DeviceOwner: owner, CostMs: costMs, Class: t.accounts.Owners[owner].GetClass(),
-		KernelDigest: kernelDigest, PenaltiesMs: &t.findReputation(owner, kernelDigest).PenaltiesMs,
+		KernelDigest: kernelDigest, DelaysMs: &t.findStanding(owner, kernelDigest).DelaysMs,
 	}
 }
 
@@ -49,7 +49,7 @@ func (t *tracker) assignJob(author record.Owner, submission *payload.Submission,
 	t.retainUserKernel(kernelDigest)
 	j := &job{
 		Demand: t.newDemand(&assignment.Request, kernelDigest, costMs), view: &published.view, device: device, serial: t.lastSerial,
-		assignedMs: t.clock.nowMs, retryMs: neverMs, reputation: t.findReputation(assignment.Request.JobID.Device.Owner, kernelDigest),
+		assignedMs: t.clock.nowMs, retryMs: neverMs, standing: t.findStanding(assignment.Request.JobID.Device.Owner, kernelDigest),
 	}
 	j.outputs, j.Position, assignment.Replicas = j.outputStorage[:0], t.choosePosition(j, &submission.Proposal), published.replicas[:0]
 	isEarly := isEarlyStart(author, submission)
@@ -64,10 +64,10 @@ func (t *tracker) assignJob(author record.Owner, submission *payload.Submission,
 	t.output.stats.BestEffortJobs[j.DeviceOwner] += uint64(countTrue(j.Class >= priority.BestEffort))
 
 	t.accounts.Owners[j.DeviceOwner].ChargeJob(costMs)
-	j.reputation.CountJob()
+	j.standing.CountJob()
 	t.refillHedgeBudget(j.DeviceOwner, j.getHedgePriceMicros()/jobsPerHedge)
 	t.countWork(j, 1)
-	t.addProbe(j)
+	t.addShadow(j)
 	j.wakeMs = t.computeWakeMs(j)
 	t.table.add(j)
 	j.view.forEachWorker(func(id record.WorkerID) { t.output.NewTasks = append(t.output.NewTasks, t.newTask(j, id)) })

@@ -8,7 +8,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
-	"github.com/kaldmark-port/tallyport/internal/scheduler/reputation"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -170,7 +170,7 @@ type OwnerStatus struct {
 	// Throttled is true while the owner's new jobs are best-effort or penalized.
 	Throttled  bool
 	SeatSilent bool
-	// ScoreMilli and Suspects are this device owner's row of reputation. A score of 1,000 is a mean delay of 1 ms.
+	// ScoreMilli and Suspects are this device owner's row of standing. A score of 1,000 is a mean delay of 1 ms.
 	ScoreMilli [record.OwnerCount]int64
 	Suspects   [record.OwnerCount]bool
 	// EvidenceCount is the number of evidence records against the owner.
@@ -181,7 +181,7 @@ type OwnerStatus struct {
 func (s *Scheduler) GetStatus() Status {
 	status := Status{ClockMs: uint64(s.clock.nowMs)}
 	for index := range status.Owners {
-		group, account, row, ownerStatus := &s.fleet[index], &s.accounts.Owners[index], &s.reputations[index], &status.Owners[index]
+		group, account, row, ownerStatus := &s.fleet[index], &s.accounts.Owners[index], &s.standings[index], &status.Owners[index]
 		capacity := group.GetCapacity()
 		*ownerStatus = OwnerStatus{
 			DeviceCount: len(s.directories[index].devices), WorkerCount: len(group.Workers),
@@ -194,7 +194,7 @@ func (s *Scheduler) GetStatus() Status {
 		for other := range record.Owner(record.OwnerCount) {
 			ownerStatus.ScoreMilli[other], ownerStatus.Suspects[other] = row.GetScoreMicros(other), row.IsSuspect(other)
 			if s.fleet[other].IsSilent { // The rules do not rank a silent owner, but silence must not hide its score from operators.
-				ownerStatus.Suspects[other] = row.GetScoreMicros(other) > 1000*reputation.SuspectScoreMs
+				ownerStatus.Suspects[other] = row.GetScoreMicros(other) > 1000*standing.SuspectScoreMs
 			}
 		}
 		status.OpenJobCount += int(ownerStatus.OpenWork.JobCount)
@@ -207,7 +207,7 @@ func (s *Scheduler) GetStatus() Status {
 
 // GetSlackMs returns the lateness from which a run of costMs for a device of deviceOwner is now overdue.
 func (s *Scheduler) GetSlackMs(deviceOwner record.Owner, costMs int64) int64 {
-	return s.reputations[deviceOwner].GetSlackMs(costMs)
+	return s.standings[deviceOwner].GetSlackMs(costMs)
 }
 
 // Stats counts events since New or Restore. They are not part of the snapshot.

@@ -52,15 +52,15 @@ func TestRestoreAtEveryCommit(t *testing.T) {
 	}
 }
 
-// A submission that probes a straggler must leave no work for the next commit, since no snapshot would hold it.
-func TestRestoreAfterStragglerProbeGivesTheSameRecords(t *testing.T) {
+// A submission that adds a shadow on a straggler must leave no work for the next commit, since no snapshot would hold it.
+func TestRestoreAfterStragglerShadowGivesTheSameRecords(t *testing.T) {
 	c := newCluster(t, 28, 8)
 	straggler := record.WorkerID{Owner: 1}
 	for range 2 {
 		c.apply(1, payload.Payload{Declines: []payload.Decline{{RequestDigest: c.startJob(), Worker: straggler}}})
 	}
 	c.advanceClock(1000) // The avoidance ends.
-	c.startJob()         // This commit probes the straggler, and is the snapshot point.
+	c.startJob()         // This commit adds a shadow on the straggler, and is the snapshot point.
 
 	restored := *c
 	var err error

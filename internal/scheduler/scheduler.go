@@ -21,7 +21,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
-	"github.com/kaldmark-port/tallyport/internal/scheduler/reputation"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -39,7 +39,7 @@ type Scheduler struct {
 	authors      [record.OwnerCount]author
 	directories  [record.OwnerCount]directory
 	accusations  [record.OwnerCount]accusations
-	reputations  [record.OwnerCount]reputation.Row
+	standings    [record.OwnerCount]standing.Row
 	fleet        fleet.Fleet
 	accounts     admission.Accounts
 	jobs         tracker
@@ -68,7 +68,7 @@ func (o *output) emitRecord(item record.Record) { o.Records = append(o.Records, 
 func New(m *manifest.Manifest) *Scheduler {
 	s := new(Scheduler)
 	s.jobs = tracker{
-		clock: &s.clock, fleet: &s.fleet, accounts: &s.accounts, reputations: &s.reputations, output: &s.output,
+		clock: &s.clock, fleet: &s.fleet, accounts: &s.accounts, standings: &s.standings, output: &s.output,
 		reportContradiction: s.reportContradiction, getLastBlockMs: s.getLastBlockMs, table: newJobTable(),
 	}
 	for index := range s.directories {
@@ -131,7 +131,7 @@ func (s *Scheduler) advanceClock(nowMs int64) {
 	for index := range s.authors {
 		s.authors[index].budget.RefillBuckets(stepMs)
 		for range secondCount {
-			s.reputations[index].AdvanceSecond()
+			s.standings[index].AdvanceSecond()
 		}
 	}
 }

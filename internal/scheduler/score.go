@@ -2,7 +2,7 @@ package scheduler
 
 import "github.com/kaldmark-port/tallyport/record"
 
-// This file turns the ends of runs into reputation.
+// This file turns the ends of runs into standing.
 
 func (t *tracker) scoreVote(j *job, r *run) {
 	if r.score == scoreSettled {
@@ -12,12 +12,12 @@ func (t *tracker) scoreVote(j *job, r *run) {
 		r.worker.CountTimelyRun(j.DeviceOwner)
 	}
 	durationMs := j.getExpectedDurationMs(r)
-	j.reputation.ObserveVote(r.worker.GetOwner(), durationMs, t.clock.getTimerMs()-r.readyMs-durationMs)
+	j.standing.ObserveVote(r.worker.GetOwner(), durationMs, t.clock.getTimerMs()-r.readyMs-durationMs)
 }
 
 func (t *tracker) scoreMiss(j *job, r *run) {
 	if r.score != scoreSettled {
-		j.reputation.ObserveMiss(r.worker.GetOwner())
+		j.standing.ObserveMiss(r.worker.GetOwner())
 		t.updateRun(j, r, r.isLoad, scoreSettled)
 	}
 }
@@ -26,7 +26,7 @@ func (t *tracker) scoreMiss(j *job, r *run) {
 // silent just before each due time for free.
 func (t *tracker) scoreLostTime(j *job, r *run) {
 	if r.score != scoreSettled && !j.isStalled {
-		j.reputation.ObserveDelay(r.worker.GetOwner(), t.clock.getTimerMs()-r.readyMs)
+		j.standing.ObserveDelay(r.worker.GetOwner(), t.clock.getTimerMs()-r.readyMs)
 	}
 	t.updateRun(j, r, r.isLoad, scoreSettled)
 }

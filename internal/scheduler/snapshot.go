@@ -109,13 +109,13 @@ func codeIntegers(c *codec.Codec, values ...*int64) {
 
 // codeOwner lists the owner's fields in every part, other than its principals and workers.
 func (s *Scheduler) codeOwner(c *codec.Codec, owner record.Owner) {
-	author, group, prober := &s.authors[owner], &s.fleet[owner], &s.jobs.probers[owner]
+	author, group, shadows := &s.authors[owner], &s.fleet[owner], &s.jobs.shadowSchedules[owner]
 	author.budget.Code(c)
 	c.Uint64(&author.lastRound)
-	codeIntegers(c, &author.lastBlockMs, &s.jobs.hedgeDebtsMicros[owner], &prober.jobCount, &s.accusations[owner].nextContradictionMs)
-	prober.lastOwner.Code(c)
+	codeIntegers(c, &author.lastBlockMs, &s.jobs.hedgeDebtsMicros[owner], &shadows.jobCount, &s.accusations[owner].nextContradictionMs)
+	shadows.lastOwner.Code(c)
 	s.accusations[owner].codeEvidence(c)
-	s.reputations[owner].Code(c)
+	s.standings[owner].Code(c)
 	c.Int64(&s.directories[owner].reservedCount)
 	c.Bool(&group.IsSilent)
 	for class := range group.AssignedCostsMs {
@@ -201,7 +201,7 @@ func (r *run) code(c *codec.Codec) {
 	c.Uint16(&r.workerIndex)
 	c.Uint8(&r.attemptCount)
 	codec.Enum(c, "score state", &r.score, scoreOpen, scoreSettled)
-	for _, flag := range []*bool{&r.isAwaited, &r.isProbe, &r.outlivesJob, &r.isLoad, &r.isExcused} {
+	for _, flag := range []*bool{&r.isAwaited, &r.isShadow, &r.outlivesJob, &r.isLoad, &r.isExcused} {
 		c.Bool(flag)
 	}
 	codec.Enum(c, "output index", &r.outputIndex, 0, record.OwnerCount-1)
@@ -213,8 +213,8 @@ func (r *run) code(c *codec.Codec) {
 // restoreJob links a decoded job into the indexes and the derived state.
 func (s *Scheduler) restoreJob(c *codec.Codec, j *job) {
 	id := j.view.Request.JobID
-	j.reputation = s.jobs.findReputation(id.Device.Owner, j.KernelDigest)
-	j.Request, j.DeviceOwner, j.PenaltiesMs = j.view.Request, id.Device.Owner, &j.reputation.PenaltiesMs
+	j.standing = s.jobs.findStanding(id.Device.Owner, j.KernelDigest)
+	j.Request, j.DeviceOwner, j.DelaysMs = j.view.Request, id.Device.Owner, &j.standing.DelaysMs
 	if j.device = s.directories[j.DeviceOwner].devices[id.Device.Name]; j.device == nil || s.jobs.table.byDigest[j.view.RequestDigest] != nil {
 		c.Failf("job %s is listed twice, or its device is not enrolled", s.manifest.FormatJobID(id))
 		return

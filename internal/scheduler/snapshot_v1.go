@@ -22,7 +22,7 @@ func (s *Scheduler) decodeVersion1(c *codec.Codec) {
 		for workerOwner := range record.Owner(record.OwnerCount) {
 			var score int64
 			c.Int64(&score)
-			s.reputations[owner].SetScoreMicros(workerOwner, score)
+			s.standings[owner].SetScoreMicros(workerOwner, score)
 			skipBytes(c, 2+3*8) // Flags, miss rate and percentiles.
 		}
 		skipBytes(c, 13*8+2) // Rates, run times and flags.

@@ -48,7 +48,7 @@ func (t *tracker) getScoreTimerMs(j *job, r *run) int64 {
 		return neverMs
 	}
 	expectedMs, currentMs := j.getExpectedDurationMs(r), j.getCurrentDurationMs(r)
-	dueMs := r.readyMs + expectedMs + j.reputation.GetOwnerSlackMs(r.worker.GetOwner(), expectedMs)
+	dueMs := r.readyMs + expectedMs + j.standing.GetOwnerSlackMs(r.worker.GetOwner(), expectedMs)
 	if r.score == scoreOverdue {
 		return dueMs + missGraceMs + 2*currentMs
 	}

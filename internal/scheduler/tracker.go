@@ -7,7 +7,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
-	"github.com/kaldmark-port/tallyport/internal/scheduler/reputation"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -17,7 +17,7 @@ type tracker struct {
 	clock               *logClock
 	fleet               *fleet.Fleet
 	accounts            *admission.Accounts
-	reputations         *[record.OwnerCount]reputation.Row
+	standings           *[record.OwnerCount]standing.Row
 	output              *output
 	reportContradiction func(j *job, accused record.Owner)
 	getLastBlockMs      func(author record.Owner) int64
@@ -28,9 +28,9 @@ type tracker struct {
 	confirmedDelays fleet.ConfirmedDelays
 	// lastSerial counts assignments. It orders jobs, and seeds deterministic choices.
 	lastSerial uint64
-	// hedgeDebtsMicros and probers are indexed by device owner.
+	// hedgeDebtsMicros and shadowSchedules are indexed by device owner.
 	hedgeDebtsMicros [record.OwnerCount]int64
-	probers          [record.OwnerCount]prober
+	shadowSchedules  [record.OwnerCount]shadowSchedule
 	userKernels      []*userKernel
 
 	// No snapshot holds these two, so each commit must leave them empty. changedJobs need their replicas and timer
@@ -65,7 +65,7 @@ func (t *tracker) countRun(j *job, r *run, sign int64) {
 		}
 	}
 	if r.score == scoreOverdue {
-		j.reputation.CountOverdue(r.worker.GetOwner(), sign)
+		j.standing.CountOverdue(r.worker.GetOwner(), sign)
 	}
 }
 

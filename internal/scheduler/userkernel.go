@@ -6,7 +6,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
-	"github.com/kaldmark-port/tallyport/internal/scheduler/reputation"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -17,21 +17,21 @@ const (
 	userKernelRetentionMs = 600_000
 )
 
-// userKernel holds the reputation from the jobs of one user's kernel. A defect in such a kernel makes honest
+// userKernel holds the standing from the jobs of one user's kernel. A defect in such a kernel makes honest
 // owners late or their votes differ, so these rows affect only the placement of its own jobs.
 type userKernel struct {
 	digest           record.Digest
 	lastAssignmentMs int64
-	// reputations and usages are indexed by device owner. The latter follows from the open jobs.
-	reputations [record.OwnerCount]reputation.Row
-	usages      [record.OwnerCount]admission.Usage
+	// standings and usages are indexed by device owner. The latter follows from the open jobs.
+	standings [record.OwnerCount]standing.Row
+	usages    [record.OwnerCount]admission.Usage
 }
 
 func (k *userKernel) code(c *codec.Codec) {
 	k.digest.Code(c)
 	c.Int64(&k.lastAssignmentMs)
-	for index := range k.reputations {
-		k.reputations[index].Code(c)
+	for index := range k.standings {
+		k.standings[index].Code(c)
 	}
 }
 
@@ -69,12 +69,12 @@ func (t *tracker) retainUserKernel(digest *record.Digest) {
 	}
 }
 
-// findReputation returns the row of deviceOwner for a retained user's kernel, and otherwise that of the built-in kernels.
-func (t *tracker) findReputation(deviceOwner record.Owner, kernelDigest *record.Digest) *reputation.Row {
+// findStanding returns the row of deviceOwner for a retained user's kernel, and otherwise that of the built-in kernels.
+func (t *tracker) findStanding(deviceOwner record.Owner, kernelDigest *record.Digest) *standing.Row {
 	if kernel := t.findUserKernel(kernelDigest); kernel != nil {
-		return &kernel.reputations[deviceOwner]
+		return &kernel.standings[deviceOwner]
 	}
-	return &t.reputations[deviceOwner]
+	return &t.standings[deviceOwner]
 }
 
 func (t *tracker) ageUserKernels(secondCount int64) {
@@ -83,8 +83,8 @@ func (t *tracker) ageUserKernels(secondCount int64) {
 	})
 	for range secondCount {
 		for _, kernel := range t.userKernels {
-			for index := range kernel.reputations {
-				kernel.reputations[index].AdvanceSecond()
+			for index := range kernel.standings {
+				kernel.standings[index].AdvanceSecond()
 			}
 		}
 	}

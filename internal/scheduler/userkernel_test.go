@@ -22,7 +22,7 @@ func runUserKernel(t *testing.T, observe observer) {
 	checkFailuresNameTheirCause(t, c)
 	checkTwoOwnersCannotFailAJob(t, c)
 	for _, owner := range c.scheduler.GetStatus().Owners {
-		require.Zero(t, owner.ScoreMilli, "a user's kernel changed the reputation for other jobs")
+		require.Zero(t, owner.ScoreMilli, "a user's kernel changed the standing for other jobs")
 	}
 	require.Zero(t, c.scheduler.GetPenalizedOwners())
 	checkBuiltInKernelIgnoresFaults(t, c)

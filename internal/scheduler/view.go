@@ -39,7 +39,7 @@ func (s *Scheduler) FillView(seat record.Owner, view *placement.View) {
 // findLowestSparedClass returns the lowest class whose runs the jobs of deviceOwner can avoid preempting. While an owner
 // lacks inputs, the best-effort load says little about the slots.
 func (s *Scheduler) findLowestSparedClass(deviceOwner record.Owner) priority.Class {
-	class, preferred := priority.BestEffort, s.fleet.SumPreferredCapacity(&s.reputations[deviceOwner].PenaltiesMs)
+	class, preferred := priority.BestEffort, s.fleet.SumPreferredCapacity(&s.standings[deviceOwner].DelaysMs)
 	for index := range s.accounts.Owners {
 		if s.accounts.Owners[index].LacksInputs() {
 			class = priority.Borrowed
@@ -54,19 +54,19 @@ func (s *Scheduler) findLowestSparedClass(deviceOwner record.Owner) priority.Cla
 // countBusySlots returns the run count from which a further run probably finds no free slot.
 func countBusySlots(slots int64) int64 { return slots - slots/8 }
 
-// markAvoidedOwners marks the worker owners whose penalty for deviceOwner exceeds the wait at the others.
+// markAvoidedOwners marks the worker owners whose expected delay for deviceOwner exceeds the wait at the others.
 func (s *Scheduler) markAvoidedOwners(deviceOwner record.Owner) (isAvoided [record.OwnerCount]bool) {
-	penaltiesMs := &s.reputations[deviceOwner].PenaltiesMs
-	preferred := s.fleet.SumPreferredCapacity(penaltiesMs)
+	delaysMs := &s.standings[deviceOwner].DelaysMs
+	preferred := s.fleet.SumPreferredCapacity(delaysMs)
 	class := s.accounts.Owners[deviceOwner].GetClass()
 	toleratedMs := preferred.EstimateWaitMs(class)
 	if 4*preferred.Loads.SumThrough(class).RunCount > 3*preferred.Slots {
 		toleratedMs += busyDelayMs
 	}
-	for owner, penaltyMs := range penaltiesMs {
-		isAvoided[owner] = penaltyMs > toleratedMs
+	for owner, delayMs := range delaysMs {
+		isAvoided[owner] = delayMs > toleratedMs
 	}
 	// Avoiding its own workers costs an owner a further transfer of each input.
-	isAvoided[deviceOwner] = penaltiesMs[deviceOwner] > toleratedMs+busyDelayMs
+	isAvoided[deviceOwner] = delaysMs[deviceOwner] > toleratedMs+busyDelayMs
 	return isAvoided
 }

@@ -37,7 +37,7 @@ func (t *tracker) countVote(j *job, vote *record.Vote) {
 		}
 	case j.countVotesFor(r.outputIndex) == record.VoteQuorum:
 		t.certifyJob(j, r.outputIndex)
-	case len(j.outputs) > 1 && !r.isProbe:
+	case len(j.outputs) > 1 && !r.isShadow:
 		j.shortage = record.ReasonMismatch
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
-	"github.com/kaldmark-port/tallyport/internal/scheduler/reputation"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
 	"github.com/kaldmark-port/tallyport/internal/seat/replica"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/record"
@@ -26,7 +26,7 @@ const (
 	// delayPercent of a timer leaves room for the jitter of a commit.
 	delayPercent = 80
 	// maxRiskedScoreMilli is just below the lowest score that can make placement avoid an owner.
-	maxRiskedScoreMilli = 1000 * reputation.ToleratedScoreMs * delayPercent / 100
+	maxRiskedScoreMilli = 1000 * standing.ToleratedScoreMs * delayPercent / 100
 	// unscoredDelayMs keeps a score below that, even on every vote.
 	unscoredDelayMs = 5
 )
@@ -90,7 +90,7 @@ func (r *voteRewriter) trackTasks(result *scheduler.Result) {
 		defer r.mutex.Unlock()
 		for deviceOwner := range record.Owner(record.OwnerCount) {
 			row := &status.Owners[deviceOwner]
-			r.gauge.observeRow(deviceOwner, standing{row.ScoreMilli[r.seat.Owner], row.Suspects[r.seat.Owner]}, func(digest record.Digest) bool {
+			r.gauge.observeRow(deviceOwner, standingCell{row.ScoreMilli[r.seat.Owner], row.Suspects[r.seat.Owner]}, func(digest record.Digest) bool {
 				return state.AcceptsVote(digest, r.seat.Owner)
 			})
 		}

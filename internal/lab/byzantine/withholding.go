@@ -42,14 +42,14 @@ func (w *costWindow) addJob(costMs uint32, key uint64) (isCostly bool) {
 	return 100*costlierCount < costlyPercent*len(window)
 }
 
-// standing is an attacker's cell in one device owner's row of the status.
-type standing struct {
+// standingCell is an attacker's cell in one device owner's row of the status.
+type standingCell struct {
 	score     int64
 	isSuspect bool
 }
 
 type observedRow struct {
-	standing
+	standingCell
 	// pending holds the jobs whose vote was withheld, and which the score may not include yet.
 	pending []record.Digest
 	// missScore is the most that one withheld vote has added to the score, or 0 before the first.
@@ -67,13 +67,13 @@ type suspicionGauge struct {
 }
 
 // observeRow takes the current standing in deviceOwner's row. isOpen reports whether the log still accepts a job's vote.
-func (g *suspicionGauge) observeRow(deviceOwner record.Owner, current standing, isOpen func(record.Digest) bool) {
+func (g *suspicionGauge) observeRow(deviceOwner record.Owner, current standingCell, isOpen func(record.Digest) bool) {
 	row := &g.rows[deviceOwner]
 	if pendingCount := len(row.pending); pendingCount > 0 {
 		row.pending = slices.DeleteFunc(row.pending, func(digest record.Digest) bool { return !isOpen(digest) })
 		row.missScore = max(row.missScore, (current.score-row.score)/int64(max(1, pendingCount-len(row.pending))))
 	}
-	if row.standing = current; !current.isSuspect {
+	if row.standingCell = current; !current.isSuspect {
 		g.maxTrustedScore = max(g.maxTrustedScore, current.score)
 	} else if g.minSuspectScore == nil || current.score < *g.minSuspectScore {
 		g.minSuspectScore = &current.score

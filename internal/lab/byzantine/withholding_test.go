@@ -37,7 +37,7 @@ func TestGaugeStaysJustBelowAnUnknownThreshold(t *testing.T) {
 				if scores[owner] -= scores[owner] / 500; isWithheld[owner][run-judgmentDelay] {
 					scores[owner] += rules.missScore
 				}
-				gauge.observeRow(owner, standing{scores[owner], scores[owner] > rules.suspectScore}, func(pending record.Digest) bool {
+				gauge.observeRow(owner, standingCell{scores[owner], scores[owner] > rules.suspectScore}, func(pending record.Digest) bool {
 					return int(binary.BigEndian.Uint64(pending[:])) > run-judgmentDelay
 				})
 				isWithheld[owner][run] = gauge.tryWithhold(owner, digest)

@@ -7,11 +7,11 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// Workers are compared by the time in which they are expected to vote. Penalties are part of that time, so neither
-// reputation nor silence ever blocks a placement.
+// Workers are compared by the time in which they are expected to vote. The delays that standing predicts are part of that time, so neither
+// standing nor silence ever blocks a placement.
 const (
-	stragglerPenaltyMs = 500
-	silentPenaltyMs    = 1 << 30
+	stragglerDelayMs = 500
+	silentDelayMs    = 1 << 30
 	// searchWidth is the most workers of one owner that a search compares.
 	searchWidth = 32
 )
@@ -27,8 +27,8 @@ type Demand struct {
 	Position uint16
 	// KernelDigest is that of a user's kernel, and nil for a built-in one.
 	KernelDigest *record.Digest
-	// PenaltiesMs holds the delay that each worker owner's reputation predicts for DeviceOwner.
-	PenaltiesMs *[record.OwnerCount]int64
+	// DelaysMs holds the delay that each worker owner's standing predicts for DeviceOwner.
+	DelaysMs *[record.OwnerCount]int64
 }
 
 // EstimateWaitMs returns how long a new run of class on w would queue. Slots beyond the contract do not count.
@@ -44,20 +44,20 @@ func (f *Fleet) EstimateWaitMs(w *Worker, class priority.Class) int64 {
 
 // EstimateDelayMs returns how much later than its run time a new run of demand on w is expected to vote.
 func (f *Fleet) EstimateDelayMs(w *Worker, demand *Demand) int64 {
-	delayMs := f.EstimateWaitMs(w, demand.Class) + demand.PenaltiesMs[w.GetOwner()]
+	delayMs := f.EstimateWaitMs(w, demand.Class) + demand.DelaysMs[w.GetOwner()]
 	if w.IsStraggler(demand.DeviceOwner) {
-		delayMs += stragglerPenaltyMs
+		delayMs += stragglerDelayMs
 	}
 	if f[w.GetOwner()].IsSilent {
-		delayMs += silentPenaltyMs
+		delayMs += silentDelayMs
 	}
 	return delayMs
 }
 
-// SumPreferredCapacity sums over the owners that are not silent and have no penalty.
-func (f *Fleet) SumPreferredCapacity(penaltiesMs *[record.OwnerCount]int64) (sum Capacity) {
+// SumPreferredCapacity sums over the owners that are not silent and have no expected delay.
+func (f *Fleet) SumPreferredCapacity(delaysMs *[record.OwnerCount]int64) (sum Capacity) {
 	for owner := range f {
-		if !f[owner].IsSilent && penaltiesMs[owner] == 0 {
+		if !f[owner].IsSilent && delaysMs[owner] == 0 {
 			sum.Add(new(f[owner].GetCapacity()))
 		}
 	}
@@ -74,7 +74,7 @@ func (f *Fleet) IsAdequate(w *Worker, demand *Demand, toleranceMs int64) bool {
 	if delayMs <= toleranceMs && runMs <= 2*demand.CostMs {
 		return true
 	}
-	typical := f.SumPreferredCapacity(demand.PenaltiesMs)
+	typical := f.SumPreferredCapacity(demand.DelaysMs)
 	delayMs += max(runMs-2*demand.CostMs*typical.GetSlowdownPercent()/100, 0)
 	toleratedMs := typical.EstimateWaitMs(demand.Class) * 5 / 4
 	if w.GetOwner() == demand.DeviceOwner {
@@ -121,7 +121,7 @@ func (f *Fleet) FindInGroup(owner record.Owner, demand *Demand) (best *Worker) {
 			best, bestMs = w, voteMs
 		}
 		comparedCount++
-		return comparedCount == searchWidth || delayMs == demand.PenaltiesMs[owner] && !f[owner].IsSlowOutlier(w)
+		return comparedCount == searchWidth || delayMs == demand.DelaysMs[owner] && !f[owner].IsSlowOutlier(w)
 	})
 	return best
 }

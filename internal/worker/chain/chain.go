@@ -2,7 +2,7 @@
 //
 // A relay cannot tell a forwarder that withholds from a receiver that lies, so a failure counts against
 // both, each in its role. The relay then swaps the roles, or feeds both itself. Nothing here affects an
-// owner's reputation in the log. journal/forwarding.md has the alternatives.
+// owner's standing in the log. journal/forwarding.md has the alternatives.
 package chain
 
 import (

@@ -1,4 +1,4 @@
-package reputation
+package standing
 
 import "github.com/kaldmark-port/tallyport/record"
 

@@ -1,17 +1,17 @@
-package reputation_test
+package standing_test
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kaldmark-port/tallyport/internal/scheduler/reputation"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 var noSilentOwners = new([record.OwnerCount]bool)
 
-func addMisses(row *reputation.Row, owner record.Owner, missCount int) {
+func addMisses(row *standing.Row, owner record.Owner, missCount int) {
 	for range missCount {
 		row.ObserveMiss(owner)
 	}
@@ -19,7 +19,7 @@ func addMisses(row *reputation.Row, owner record.Owner, missCount int) {
 }
 
 func TestOnlyTheWorstTwoOwnersAreSuspect(t *testing.T) {
-	var row reputation.Row
+	var row standing.Row
 	addMisses(&row, 1, 10)
 	addMisses(&row, 2, 20)
 	addMisses(&row, 3, 9)
@@ -30,7 +30,7 @@ func TestOnlyTheWorstTwoOwnersAreSuspect(t *testing.T) {
 
 func TestThresholdFollowsTheJobRate(t *testing.T) {
 	for jobCount, isSuspect := range map[int]bool{700: true, 7000: false} {
-		var row reputation.Row
+		var row standing.Row
 		for range jobCount {
 			row.CountJob()
 		}
@@ -40,7 +40,7 @@ func TestThresholdFollowsTheJobRate(t *testing.T) {
 }
 
 func TestTimeReleasesASuspect(t *testing.T) {
-	var row reputation.Row
+	var row standing.Row
 	addMisses(&row, 1, 80)
 	secondCount := 0
 	for ; row.IsSuspect(1) && secondCount < 1000; secondCount++ {
@@ -51,7 +51,7 @@ func TestTimeReleasesASuspect(t *testing.T) {
 }
 
 func TestTwoOwnersCannotLoosenTheTimers(t *testing.T) {
-	var row reputation.Row
+	var row standing.Row
 	expectedMs := row.GetSlackMs(200)
 	for owner := range record.Owner(record.OwnerCount/2 + 1) {
 		require.Equal(t, expectedMs, row.GetOwnerSlackMs(6, 200))

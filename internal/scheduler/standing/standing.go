@@ -1,4 +1,4 @@
-// Package reputation learns, for one device owner, how much each worker owner delays its jobs.
+// Package standing learns, for one device owner, how much each worker owner delays its jobs.
 //
 // A score is a moving average of the delay that a run adds to its job, beyond the time that its worker's declared
 // speed allows. So a slow owner that says so scores nothing. Late votes alone make an owner less preferred; only
@@ -6,7 +6,7 @@
 //
 // Each device owner has its own Row, fed only by its own jobs, so a lying device or relay distorts nothing for the
 // others. Within a row, every threshold is relative to the median over the worker owners, which two cannot control.
-package reputation
+package standing
 
 import (
 	"cmp"
@@ -24,7 +24,7 @@ const (
 	// forgeryScoreMs takes minutes to decay.
 	forgeryScoreMs = 10_000_000
 
-	// ToleratedScoreMs is the excess of a score over twice the median beyond which its owner has a penalty.
+	// ToleratedScoreMs is the excess of a score over twice the median beyond which placement expects a delay of its owner.
 	ToleratedScoreMs = 2
 	// SuspectScoreMs is the excess beyond which it is suspect.
 	SuspectScoreMs = 500
@@ -56,8 +56,8 @@ type Row struct {
 	// IsForger marks the owners that the open jobs' votes show to have forged. Update counts them with the highest score.
 	IsForger [record.OwnerCount]bool
 
-	// PenaltiesMs holds, by worker owner, how much queueing elsewhere is better than a run there. Update derives it.
-	PenaltiesMs    [record.OwnerCount]int64
+	// DelaysMs holds, by worker owner, how much queueing elsewhere is better than a run there. Update derives it.
+	DelaysMs       [record.OwnerCount]int64
 	spreadPermille int64
 }
 
@@ -117,7 +117,7 @@ func (r *Row) ObserveMiss(owner record.Owner) {
 func (r *Row) ObserveForgery(owner record.Owner) { r.SetScoreMicros(owner, forgeryScoreMs*1000) }
 
 // CountOverdue adds runCount, which is 1 or -1, to owner's runs that are overdue and not yet scored. Each counts
-// as half a miss toward its penalty, so placement reacts to a stall at once and forgets it when the votes arrive.
+// as half a miss toward its expected delay, so placement reacts to a stall at once and forgets it when the votes arrive.
 func (r *Row) CountOverdue(owner record.Owner, runCount int64) {
 	r.pairs[owner].overdueCount += runCount
 }
@@ -133,14 +133,14 @@ func (r *Row) IsCongested() bool {
 	return ownerCount > record.OwnerCount/2
 }
 
-// Update derives the suspects, the penalties and the slack. Only the worst record.MaxFaultyOwners owners that are not
-// silent can be suspect or have a penalty, and late votes alone never leave fewer than five owners without one.
+// Update derives the suspects, the expected delays and the slack. Only the worst record.MaxFaultyOwners owners that are not
+// silent can be suspect or have such a delay, and late votes alone never leave fewer than five owners without one.
 func (r *Row) Update(isSilent *[record.OwnerCount]bool) {
 	var scoresMs, spreads [record.OwnerCount]int64
-	penaltyCount, silentCount := 0, 0
+	avoidedCount, silentCount := 0, 0
 	for owner := range r.pairs {
 		p := &r.pairs[owner]
-		if spreads[owner], p.isSuspect, r.PenaltiesMs[owner] = p.spreadPermille, false, 0; isSilent[owner] {
+		if spreads[owner], p.isSuspect, r.DelaysMs[owner] = p.spreadPermille, false, 0; isSilent[owner] {
 			silentCount++
 		} else if r.IsForger[owner] {
 			scoresMs[owner] = forgeryScoreMs
@@ -152,8 +152,8 @@ func (r *Row) Update(isSilent *[record.OwnerCount]bool) {
 	r.spreadPermille = spreads[record.OwnerCount/2]
 	for _, worst := range findWorst(&scoresMs) {
 		if worst.excessMs > SuspectScoreMs {
-			r.pairs[worst.owner].isSuspect, r.PenaltiesMs[worst.owner] = true, worst.excessMs
-			penaltyCount++
+			r.pairs[worst.owner].isSuspect, r.DelaysMs[worst.owner] = true, worst.excessMs
+			avoidedCount++
 		}
 	}
 	// Overdue runs count only from here on, so that a stall of the honest owners never releases a suspect.
@@ -161,10 +161,10 @@ func (r *Row) Update(isSilent *[record.OwnerCount]bool) {
 		scoresMs[owner] += r.pairs[owner].overdueCount * r.getMissScoreMicros() / 2000
 	}
 	for _, worst := range findWorst(&scoresMs) {
-		if r.PenaltiesMs[worst.owner] == 0 && (worst.excessMs > SuspectScoreMs && penaltyCount < record.MaxFaultyOwners ||
-			worst.excessMs > ToleratedScoreMs && penaltyCount+silentCount < record.MaxFaultyOwners) {
-			r.PenaltiesMs[worst.owner] = 1 + worst.excessMs/2 // The score overstates a short delay.
-			penaltyCount++
+		if r.DelaysMs[worst.owner] == 0 && (worst.excessMs > SuspectScoreMs && avoidedCount < record.MaxFaultyOwners ||
+			worst.excessMs > ToleratedScoreMs && avoidedCount+silentCount < record.MaxFaultyOwners) {
+			r.DelaysMs[worst.owner] = 1 + worst.excessMs/2 // The score overstates a short delay.
+			avoidedCount++
 		}
 	}
 }

@@ -6,29 +6,29 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// One job in probeInterval gets a probe. A job with a run that queues for over loadGraceMs counts as queuedJobWeight
+// One job in shadowInterval gets a shadow. A job with a run that queues for over loadGraceMs counts as queuedJobWeight
 // jobs, so that workers return to use sooner while the fleet needs them.
 const (
-	probeInterval   = 96
+	shadowInterval  = 96
 	queuedJobWeight = 8
 )
 
-// prober spaces one device owner's probes, and rotates them over the worker owners.
-type prober struct {
+// shadowSchedule spaces one device owner's shadows, and rotates them over the worker owners.
+type shadowSchedule struct {
 	jobCount  int64
 	lastOwner record.Owner
 }
 
-// addProbe gives some jobs a further run, which they do not wait for, on a worker that placement avoids. That keeps its
+// addShadow gives some jobs a further run, which they do not wait for, on a worker that placement avoids. That keeps its
 // owner's score, its late runs and its measured speed current.
-func (t *tracker) addProbe(j *job) {
-	p, weight := &t.probers[j.DeviceOwner], int64(1)
+func (t *tracker) addShadow(j *job) {
+	p, weight := &t.shadowSchedules[j.DeviceOwner], int64(1)
 	for r := range j.iteratePendingRuns {
 		if r.waitMs > loadGraceMs && j.Class != priority.Penalized {
 			weight = queuedJobWeight
 		}
 	}
-	if p.jobCount += weight; p.jobCount < probeInterval {
+	if p.jobCount += weight; p.jobCount < shadowInterval {
 		return
 	}
 	p.jobCount = 0
@@ -36,7 +36,7 @@ func (t *tracker) addProbe(j *job) {
 		p.lastOwner = (p.lastOwner + 1) % record.OwnerCount
 		if w := t.findAvoidedWorker(j, p.lastOwner); w != nil {
 			r := t.startRun(j, w, addedRunDelayMs)
-			r.isAwaited, r.isProbe, r.outlivesJob = false, true, true
+			r.isAwaited, r.isShadow, r.outlivesJob = false, true, true
 			t.recordExtension(j, record.ReasonShadow, []record.Endpoint{*w.Endpoint})
 			return
 		}
@@ -49,6 +49,6 @@ func (t *tracker) findAvoidedWorker(j *job, owner record.Owner) *fleet.Worker {
 	}
 	return t.fleet[owner].FindNear(j.Position, func(w *fleet.Worker) bool {
 		isSlowAndIdle := w.SlowdownPercent > 100 && w.PendingCount == 0
-		return w.Accepts(&j.Demand) && (j.PenaltiesMs[owner] > 0 || w.IsStraggler(j.DeviceOwner) || isSlowAndIdle)
+		return w.Accepts(&j.Demand) && (j.DelaysMs[owner] > 0 || w.IsStraggler(j.DeviceOwner) || isSlowAndIdle)
 	})
 }
