@@ -20,9 +20,11 @@ const (
 	DefaultSnapshotIntervalMs = 10_000
 )
 
+// MaxKernelVectors limits the length of Kernel.Vectors.
+const MaxKernelVectors = 16
+
 const (
 	maxKernels            = 255
-	maxKernelVectors      = 16
 	maxWorkerNetworks     = 255
 	extendedLayoutVersion = 2
 )
@@ -166,5 +168,5 @@ func (k *Kernel) code(c *codec.Codec) {
 func (k *Kernel) codeExtension(c *codec.Codec) {
 	k.Digest.Code(c)
 	c.Uint32(&k.MemoryMiB)
-	codec.List(c, "kernel vectors", &k.Vectors, maxKernelVectors, (*record.Digest).Code)
+	codec.List(c, "kernel vectors", &k.Vectors, MaxKernelVectors, (*record.Digest).Code)
 }

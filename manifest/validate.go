@@ -109,8 +109,8 @@ func (k *Kernel) Validate() error {
 		return newValueError("max_cost_ms", "cost range is %d to %d ms, but must be ascending and end at or below %d", k.MinCostMs, k.MaxCostMs, maxCostMs)
 	case k.IsUserKernel() != (k.MemoryMiB > 0) || k.IsUserKernel() != (len(k.Vectors) > 0):
 		return newValueError("digest", "digest, memory_mib and vectors must be set together")
-	case len(k.Vectors) > maxKernelVectors:
-		return newValueError("vectors", "vector count is %d, above the limit of %d", len(k.Vectors), maxKernelVectors)
+	case len(k.Vectors) > MaxKernelVectors:
+		return newValueError("vectors", "vector count is %d, above the limit of %d", len(k.Vectors), MaxKernelVectors)
 	}
 	return nil
 }

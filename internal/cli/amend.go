@@ -18,7 +18,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/provision"
 	"github.com/kaldmark-port/tallyport/internal/transport"
-	"github.com/kaldmark-port/tallyport/internal/userkernel"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -147,14 +146,11 @@ func (o *amendOptions) changeKernels(previous []manifest.Kernel) ([]manifest.Ker
 		}
 		kernels = slices.Delete(kernels, index, index+1)
 	}
-	for _, directory := range o.addedKernelDirectories {
-		bundle, err := userkernel.Load(directory)
-		if err != nil {
-			return nil, err
-		}
+	bundles, err := loadPinnableBundles(o.addedKernelDirectories)
+	for _, bundle := range bundles {
 		kernels = append(kernels, bundle.Kernel)
 	}
-	return kernels, nil
+	return kernels, err
 }
 
 func writeDraft(out *console, path string, draft *config.Draft) error {
@@ -177,6 +173,7 @@ func printDraft(out *console, draft *config.Draft) {
 		}
 	}
 	out.printf("%s", cmp.Or(strings.Join(changes, "\n"), "it changes nothing"))
+	printComparisons(out, draft.Next.Kernels, draft.Previous.Kernels)
 	if err := draft.Previous.RequireSigners(draft.Next, draft.Signatures); err != nil {
 		out.printf("%v", err)
 	} else {

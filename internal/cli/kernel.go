@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -37,32 +39,70 @@ func loadBundles(directories []string) ([]*userkernel.Bundle, error) {
 	return bundles, nil
 }
 
+type kernelTestOptions struct {
+	host           config.KernelHost
+	roundCount     int
+	inputDirectory string
+	shouldRecord   bool
+}
+
 func newKernelTestCommand() *cobra.Command {
-	var host config.KernelHost
-	var roundCount int
-	command := newCommand("test DIR", "Run a kernel on its vectors repeatedly, and report differing outputs and its cost", cobra.ExactArgs(1),
+	var options kernelTestOptions
+	command := newCommand("test DIR", "Run a kernel repeatedly and on other CPU classes, and report differing outputs and its cost", cobra.ExactArgs(1),
 		func(ctx context.Context, out *console, arguments []string) error {
-			if roundCount <= 0 {
-				return newUsageError("--rounds must be positive, got %d", roundCount)
-			}
-			bundle, err := userkernel.Load(arguments[0])
-			if err != nil {
-				return err
-			}
-			out.printf("kernel %s version %d, digest %s", bundle.Name, bundle.Version, bundle.Digest)
-			trial, err := userkernel.RunTrial(ctx, bundle, host, roundCount)
-			if err != nil {
-				return err
-			}
-			return reportTrial(out, bundle, trial)
+			return options.testKernel(ctx, out, arguments[0])
 		})
 	command.Long = `Run the kernel in DIR on the vectors of DIR/kernel.toml, in the sandbox and with the limits of a worker.
+Then run the vectors and the files of --inputs on other CPU classes, which qemu-user emulates.
 
 The exit code is 1 if a run fails or an output differs. A median above the declared cost is a warning.
-docs/writing-a-kernel.md describes the protocol and kernel.toml.`
-	command.Flags().IntVar(&roundCount, "rounds", 5, fmt.Sprintf("runs of each vector in each of %d processes", userkernel.TrialProcessCount))
-	command.Flags().StringArrayVar(&host.AllowedPaths, "allow-path", nil, "an absolute `PATH` that the kernel may read, as in a worker's kernel_allowed_paths; repeatable")
+Only --record changes DIR. docs/writing-a-kernel.md describes the protocol and kernel.toml.`
+	flags := command.Flags()
+	flags.IntVar(&options.roundCount, "rounds", 5, fmt.Sprintf("runs of each vector in each of %d processes", userkernel.TrialProcessCount))
+	flags.StringArrayVar(&options.host.AllowedPaths, "allow-path", nil, "a `PATH` that the kernel may read, as in a worker's kernel_allowed_paths; repeatable")
+	flags.StringVar(&options.inputDirectory, "inputs", "", "also compare the CPU classes on every file in `DIR`, which should be real inputs")
+	flags.BoolVar(&options.shouldRecord, "record", false, "store the comparison in the kernel's directory, which changes its digest; a manifest pins no kernel without it")
 	return command
+}
+
+func (o *kernelTestOptions) validate() (err error) {
+	if o.roundCount <= 0 {
+		return newUsageError("--rounds must be positive, got %d", o.roundCount)
+	} else if o.shouldRecord && o.inputDirectory == "" {
+		return newUsageError("--record needs --inputs, a directory of at least %d real inputs", userkernel.MinComparedInputs)
+	}
+	for index, path := range o.host.AllowedPaths {
+		if _, err := os.Stat(path); err != nil {
+			return newUsageError("--allow-path: %v", err)
+		}
+		if o.host.AllowedPaths[index], err = filepath.Abs(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *kernelTestOptions) testKernel(ctx context.Context, out *console, directory string) error {
+	if err := o.validate(); err != nil {
+		return err
+	}
+	bundle, err := userkernel.Load(directory)
+	if err != nil {
+		return err
+	}
+	out.printf("kernel %s version %d, digest %s", bundle.Name, bundle.Version, bundle.Digest)
+	trial, err := userkernel.RunTrial(ctx, bundle, o.host, o.roundCount)
+	if err != nil {
+		return err
+	}
+	if err := reportTrial(out, bundle, trial); err != nil {
+		return err
+	}
+	if err := o.compareCPUClasses(ctx, out, bundle); err != nil {
+		return err
+	}
+	out.printf("passed")
+	return nil
 }
 
 func reportTrial(out *console, bundle *userkernel.Bundle, trial *userkernel.Trial) error {
@@ -85,9 +125,6 @@ func reportTrial(out *console, bundle *userkernel.Bundle, trial *userkernel.Tria
 	out.printf("start %s, peak memory %d of %d MiB", trial.StartDuration.Round(time.Millisecond), trial.PeakResidentBytes>>20, bundle.MemoryMiB)
 	if excess > 0 {
 		out.logf("warning: a median exceeds the declared cost; cost_ms = %d would suffice on this machine", int64(bundle.MinCostMs)+excess.Milliseconds()+1)
-	}
-	if len(failures) == 0 {
-		out.printf("passed")
 	}
 	return errors.Join(failures...)
 }

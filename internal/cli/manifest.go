@@ -49,7 +49,7 @@ func assembleManifest(out *console, name, outputPath string, ownerPaths, kernelD
 	}
 	// Sorting makes the consortium ID independent of the order of the arguments.
 	slices.SortFunc(owners[:], func(a, b manifest.Owner) int { return strings.Compare(a.Name, b.Name) })
-	bundles, err := loadBundles(kernelDirectories)
+	bundles, err := loadPinnableBundles(kernelDirectories)
 	if err != nil {
 		return err
 	}
@@ -68,6 +68,7 @@ func writeManifest(out *console, path string, m *manifest.Manifest) error {
 	}
 	missing := m.ListMissingApprovals()
 	out.printf("wrote %s: consortium ID %s, %d of %d approvals", path, m.ID(), record.OwnerCount-len(missing), record.OwnerCount)
+	printComparisons(out, m.Kernels, nil)
 	if len(missing) > 0 {
 		out.printf("still to sign: %s", strings.Join(missing, ", "))
 	}
@@ -191,6 +192,7 @@ func printManifest(out *console, m *manifest.Manifest) {
 			out.printf("%s version %d has digest %s, memory_mib %d, vector count %d", kernel.Name, kernel.Version, kernel.Digest, kernel.MemoryMiB, len(kernel.Vectors))
 		}
 	}
+	printComparisons(out, m.Kernels, nil)
 }
 
 func requireApprovals(m *manifest.Manifest) error {

@@ -20,6 +20,8 @@ type KernelFile struct {
 	MemoryMiB         uint32         `toml:"memory_mib"`
 	MaxInputBytes     uint32         `toml:"max_input_bytes"`
 	Vectors           []KernelVector `toml:"vectors"`
+	// SkipCPUComparison is the author's reason for having the kernel pinned without a comparison of CPU classes.
+	SkipCPUComparison string `toml:"skip_cpu_comparison"`
 }
 
 // KernelVector is a known answer of a user's kernel.

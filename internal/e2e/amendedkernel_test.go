@@ -22,6 +22,8 @@ func TestOwnersAddAndRetireAKernelVersionUnderLoad(t *testing.T) {
 		name := fmt.Sprint("shell-", version)
 		require.NoError(t, os.CopyFS(drafter.getPath(name), os.DirFS(shellKernelDirectory)))
 		drafter.editFile(name+"/kernel.toml", "cost_ms", fmt.Sprintf("version = %d\ncost_ms", version), "timeout_ms = 3000", "timeout_ms = 10000")
+		require.Contains(t, drafter.run(1, "manifest amend --manifest consortium.toml --add-kernel %s --output %[1]s.toml", name).stderr, "no record of a comparison")
+		drafter.editFile(name+"/kernel.toml", "memory_mib", "skip_cpu_comparison = 'a test'\nmemory_mib")
 		for _, owner := range p.owners {
 			owner.installKernel(drafter.getPath(name), version)
 		}
@@ -29,6 +31,8 @@ func TestOwnersAddAndRetireAKernelVersionUnderLoad(t *testing.T) {
 			owner.worker.waitForOutput(p.ctx, t, fmt.Sprintf("kernel=shell version=%d", version))
 		}
 		drafter.run(0, "manifest amend --manifest consortium.toml --add-kernel %s --output %[1]s.toml", name)
+		shown := drafter.run(0, "manifest show --manifest consortium.toml --amendment %s.toml", name).stdout
+		require.Contains(t, shown, fmt.Sprintf("shell version %d: WARNING: CPU classes were not compared", version))
 		drafter.enactAmendment(name+".toml", p.owners[:5]...)
 		p.waitForSeats(uint32(version), p.owners...)
 		drafter.run(0, "submit --manifest consortium.toml --device gate --kernel shell quick.sh")

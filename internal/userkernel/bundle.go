@@ -15,11 +15,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
 )
+
+// architectureVariable stands for amd64 or arm64 in the command of a kernel.toml.
+const architectureVariable = "${ARCH}"
 
 // Bundle is the directory of a user's kernel, as it was when it was loaded.
 type Bundle struct {
@@ -29,9 +34,19 @@ type Bundle struct {
 	Directory string
 	// KnownAnswers are in the order of Kernel.Vectors.
 	KnownAnswers []Vector
-	command      []string
-	files        []fileVersion
-	wasModified  atomic.Bool
+	// SkipReason is the value of skip_cpu_comparison.
+	SkipReason string
+	// command may contain architectureVariable.
+	command []string
+	// acceptedVectors has every digest that a manifest may list among the kernel's vectors.
+	acceptedVectors []record.Digest
+	// comparedDigest is what Digest would be without the comparison record.
+	comparedDigest record.Digest
+	// comparison is nil, with the cause in comparisonError, unless the directory has a record of its present files.
+	comparison      *comparisonRecord
+	comparisonError error
+	files           []fileVersion
+	wasModified     atomic.Bool
 	// attributesDigest covers writeAttributes for all of files. It is nil if that failed.
 	attributesDigest []byte
 }
@@ -62,7 +77,7 @@ func Load(directory string) (*Bundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	b.command, b.Kernel = file.Command, manifest.Kernel{
+	b.command, b.SkipReason, b.Kernel = file.Command, file.SkipCPUComparison, manifest.Kernel{
 		Name: file.Name, Version: file.Version, MinCostMs: file.CostMs, MaxCostMs: file.TimeoutMs, Digest: b.Digest,
 		MaxInputBytes: file.MaxInputBytes, InputCostMsPerMiB: file.InputCostMsPerMiB, MemoryMiB: file.MemoryMiB,
 	}
@@ -78,7 +93,18 @@ func Load(directory string) (*Bundle, error) {
 	if err := b.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: check cost_ms, timeout_ms and vectors: %w", path, err)
 	}
+	b.acceptedVectors = slices.Clone(b.Vectors)
+	b.loadComparison()
 	return b, nil
+}
+
+// expandCommand returns the command for a value of runtime.GOARCH.
+func (b *Bundle) expandCommand(architecture string) []string {
+	command := slices.Clone(b.command)
+	for index, argument := range command {
+		command[index] = strings.ReplaceAll(argument, architectureVariable, architecture)
+	}
+	return command
 }
 
 // hashFiles sets the digest: the SHA-256 of what sha256sum prints for all files, sorted by path.
@@ -86,7 +112,7 @@ func (b *Bundle) hashFiles() (err error) {
 	if b.files, err = listFiles(b.Directory); err != nil {
 		return err
 	}
-	var listing []byte
+	var listing, comparedListing []byte
 	for _, version := range b.files {
 		if version.awaitNextTimeStep(); version.isDirectory {
 			continue
@@ -100,9 +126,12 @@ func (b *Bundle) hashFiles() (err error) {
 		if err := errors.Join(err, file.Close()); err != nil {
 			return err
 		}
-		listing = fmt.Appendf(listing, "%x  ./%s\n", hash.Sum(nil), version.path)
+		line := fmt.Sprintf("%x  ./%s\n", hash.Sum(nil), version.path)
+		if listing = append(listing, line...); version.path != comparisonFileName {
+			comparedListing = append(comparedListing, line...)
+		}
 	}
-	b.Digest = sha256.Sum256(listing)
+	b.Digest, b.comparedDigest = sha256.Sum256(listing), sha256.Sum256(comparedListing)
 	return nil
 }
 
@@ -125,8 +154,11 @@ func (b *Bundle) CheckPin(pinned *manifest.Kernel) error {
 	case pinned.Digest != b.Digest:
 		return fmt.Errorf("the files have digest %s, but the manifest pins %s version %d to %s", b.Digest, b.Name, b.Version, pinned.Digest)
 	}
+	if claimed := findSummary(pinned); claimed != nil && !slices.Contains(b.acceptedVectors, claimed.encode()) {
+		return fmt.Errorf("the manifest says %q, but %s does not", claimed, comparisonFileName)
+	}
 	for _, digest := range pinned.Vectors {
-		if !slices.Contains(b.Vectors, digest) {
+		if !slices.Contains(b.acceptedVectors, digest) {
 			return fmt.Errorf("kernel.toml lacks the manifest's vector %s", digest)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	startTimeout = 15 * time.Second
 	// launcherMemoryMiB suffices for the sandbox's launcher, which is the process until it executes the kernel.
 	launcherMemoryMiB = 128
+	// Under emulation the limits only end a run that hangs. Vector instructions are several hundred times slower there.
+	emulationSlowdown = 300
+	emulatorMemoryMiB = 1024
 )
 
 // Pool keeps the processes of one kernel, and starts one whenever a run finds none idle. It is safe for concurrent use.
@@ -47,7 +51,7 @@ func NewPool(bundle *Bundle, host config.KernelHost) *Pool {
 	return &Pool{
 		bundle: bundle,
 		closed: make(chan struct{}),
-		spec:   sandbox.Spec{Command: bundle.command, Directory: bundle.Directory, AllowedPaths: host.AllowedPaths, SecretPath: host.KeyPath},
+		spec:   sandbox.Spec{Command: bundle.expandCommand(runtime.GOARCH), Directory: bundle.Directory, AllowedPaths: host.AllowedPaths, SecretPath: host.KeyPath},
 	}
 }
 
@@ -66,7 +70,7 @@ func (p *Pool) runWithRetry(ctx context.Context, entry *manifest.Kernel, paramet
 	if err := work.Yield(ctx); err != nil {
 		return nil, err
 	}
-	allowed := limits{time.Duration(entry.MaxCostMs) * time.Millisecond, entry.MemoryMiB}
+	allowed := p.getLimits(time.Duration(entry.MaxCostMs)*time.Millisecond, entry.MemoryMiB)
 	if reused := p.takeIdleProcess(); reused != nil {
 		output, err := p.attemptRun(ctx, reused, allowed, parameters, input)
 		if GetFaultStatus(err) == 0 || ctx.Err() != nil {
@@ -81,6 +85,13 @@ func (p *Pool) runWithRetry(ctx context.Context, entry *manifest.Kernel, paramet
 		return nil, err
 	}
 	return p.attemptRun(ctx, started, allowed, parameters, input)
+}
+
+func (p *Pool) getLimits(timeout time.Duration, memoryMiB uint32) limits {
+	if p.spec.Emulator != nil {
+		return limits{emulationSlowdown * timeout, memoryMiB + emulatorMemoryMiB}
+	}
+	return limits{timeout, memoryMiB}
 }
 
 // attemptRun sends one request to instance, and keeps it if it responds.
@@ -108,7 +119,7 @@ func (p *Pool) startProcess(ctx context.Context, memoryMiB uint32) (instance *pr
 		return nil, err
 	}
 	instance.stdout = bufio.NewReader(instance.group.Stdout)
-	allowed := limits{startTimeout, max(memoryMiB, launcherMemoryMiB)}
+	allowed := p.getLimits(startTimeout, max(memoryMiB, launcherMemoryMiB))
 	if err := instance.superviseTransfer(ctx, allowed, func() error { return readReadyLine(instance.stdout) }); err != nil {
 		return nil, fmt.Errorf("await the first line, %q: %w", readyLine, err)
 	}

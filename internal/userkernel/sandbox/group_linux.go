@@ -14,7 +14,7 @@ func newLauncherCommand(encodedSpec string) (*exec.Cmd, error) {
 		return nil, fmt.Errorf("users' kernels need Linux with CONFIG_PROC_CHILDREN: %w", err)
 	}
 	return &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{launcherName, encodedSpec},
+		Path: ownExecutablePath, Args: []string{launcherName, encodedSpec},
 		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
 	}, nil
 }

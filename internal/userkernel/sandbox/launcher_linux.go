@@ -16,25 +16,37 @@ import (
 // exec, so that copy confines itself and then executes the program.
 const launcherName = "tallyport-sandbox"
 
+// tracerName is the argv[0] with which the launcher executes the binary once more, to trace an emulated program. The
+// launcher itself cannot: its other threads are not confined, and the program could reach them through its main thread.
+const tracerName = "tallyport-tracer"
+
 const (
-	maxOpenFiles = 1024
+	ownExecutablePath = "/proc/self/exe"
+	maxOpenFiles      = 1024
 	// The launcher inherits the other end of Group.killPipe, and moves it above the descriptors that scripts redirect.
 	inheritedKillDescriptor, killDescriptor = 3, maxOpenFiles / 2
 )
 
 // The restrictions apply to one thread, and init is locked to the main thread.
 func init() {
-	if len(os.Args) == 2 && os.Args[0] == launcherName {
-		fmt.Fprintln(os.Stderr, "sandbox:", launchProgram(os.Args[1]))
-		os.Exit(1)
+	if len(os.Args) != 2 || os.Args[0] != launcherName && os.Args[0] != tracerName {
+		return
 	}
+	var spec Spec
+	err := json.Unmarshal([]byte(os.Args[1]), &spec)
+	if err == nil && os.Args[0] == launcherName {
+		err = launchProgram(spec)
+	} else if err == nil {
+		err = traceProgram(spec)
+	}
+	fmt.Fprintln(os.Stderr, "sandbox:", err)
+	os.Exit(1)
 }
 
 // launchProgram returns only if it fails.
-func launchProgram(encodedSpec string) error {
-	var spec Spec
-	if err := json.Unmarshal([]byte(encodedSpec), &spec); err != nil {
-		return err
+func launchProgram(spec Spec) error {
+	if spec.Emulator != nil {
+		spec.AllowedPaths = append(spec.AllowedPaths, spec.Emulator[0], ownExecutablePath)
 	}
 	if err := killGroupOnPipeClose(); err != nil {
 		return fmt.Errorf("tie the process group to the worker: %w", err)
@@ -50,6 +62,9 @@ func launchProgram(encodedSpec string) error {
 	}
 	if _, err := os.Open(spec.SecretPath); err == nil {
 		return fmt.Errorf("%s is inside a directory that kernels can read; move it", spec.SecretPath)
+	}
+	if spec.Emulator != nil {
+		return syscall.Exec(ownExecutablePath, []string{tracerName, os.Args[1]}, os.Environ())
 	}
 	path, err := exec.LookPath(spec.Command[0])
 	if err != nil {

@@ -13,6 +13,10 @@ type Spec struct {
 	AllowedPaths []string
 	// SecretPath, if set, must be unreadable in the sandbox, or the program is not executed.
 	SecretPath string
+	// Emulator, if set, is a command line of qemu-user, with an absolute path. It runs Command, and every program that Command executes.
+	Emulator []string
+	// IsForeign says that Command is an executable of another architecture, which only Emulator can load.
+	IsForeign bool
 }
 
 // Usage is the sum over a process and its descendants.
