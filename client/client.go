@@ -28,6 +28,7 @@ import (
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/manifest"
@@ -72,7 +73,12 @@ type Options struct {
 	Verifier *certificate.Verifier
 	// Logger gets a line when a seat is avoided or restored. The default discards it.
 	Logger *slog.Logger
+	// Tracer, if set, gets the steps of sampled jobs.
+	Tracer Tracer
 }
+
+// Tracer is implemented by tracing.Tracer. A program that does not import that package links no OpenTelemetry code.
+type Tracer = jobtrace.Exporter
 
 // Stats holds a Client's counters since its start.
 type Stats struct {
@@ -98,6 +104,7 @@ type Client struct {
 	verifier *certificate.Verifier
 	uploader *upload.Client
 	health   *seatHealth
+	recorder *jobtrace.Recorder
 	shards   []*shard
 	// readers, by seat, carry the unary reads.
 	readers   [record.OwnerCount]devicev1connect.DeviceServiceClient
@@ -148,7 +155,7 @@ func New(m *manifest.Manifest, options Options) *Client {
 		startTime: time.Now(), headPolls: newHeadPollWindow(), devices: map[record.DeviceID]*Device{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.network = measuringNetwork{client: c}
+	c.network, c.recorder = measuringNetwork{client: c}, jobtrace.NewRecorder(options.Tracer, 0)
 	c.uploader = upload.NewClient(upload.ClientOptions{Network: c.network})
 	c.health = &seatHealth{manifest: m, logger: options.Logger, roundTrip: &c.roundTrip}
 	for seat := range record.Owner(record.OwnerCount) {

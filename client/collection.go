@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -84,6 +85,7 @@ func (h *Handle) applyAnswer(seat record.Owner, answer *deviceprotocol.Answer) {
 func (h *Handle) acceptAck(ack *record.Ack) {
 	h.ack, h.hint, h.voidProof, h.archivedBy, h.unauthorizedBy = ack, nil, nil, 0, 0
 	h.device.shard.ackedJobs[h] = struct{}{}
+	h.recordStep(jobtrace.Acked)
 	h.emitEvent(Event{Kind: EventAck, Ack: ack})
 	fireSignal(&h.acked)
 	h.reviewEarlyUpload()

@@ -124,13 +124,14 @@ func (d *Device) formatName() string {
 // outbox is full, or that of the device's directory. The job exists if and only if the handle is not nil:
 // if the directory can neither sync nor remove it, the handle comes with a *RefusedError that names the job.
 func (d *Device) Start(job Job) (*Handle, error) {
+	calledAt := time.Now() // Hashing the input is part of the caller's wait.
 	request, err := job.buildRequest(d.shard.client.GetManifest(), d.id)
 	if err != nil {
 		d.shard.client.startUpdate() // An amendment may allow the job.
 		return nil, err
 	}
 	h := d.newHandle(request, job.Input, job.Observer)
-	if h.localID, h.isAwaited = newLocalID(), true; d.directory != nil {
+	if h.localID, h.isAwaited, h.createdAt = newLocalID(), true, calledAt; d.directory != nil {
 		return d.addJob(h)
 	}
 	if err := d.addJobInMemory(h); err != nil {

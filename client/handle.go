@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -33,6 +34,7 @@ type Handle struct {
 
 	// firstEpoch is the newest epoch that the client knew when the handle was made.
 	firstEpoch uint32
+	createdAt  time.Time
 
 	// The rest is guarded by the mutex of the device's shard.
 	observer func(Event)
@@ -101,7 +103,7 @@ type Handle struct {
 }
 
 func (d *Device) newHandle(request *record.Request, input []byte, observer func(Event)) *Handle {
-	h := &Handle{device: d, request: request, input: input, observer: observer, firstEpoch: d.shard.client.GetManifest().Epoch}
+	h := &Handle{device: d, request: request, input: input, observer: observer, firstEpoch: d.shard.client.GetManifest().Epoch, createdAt: time.Now()}
 	h.deadline.target, h.load = h, inputLoad{device: d, inputBytes: int(request.InputBytes)}
 	return h
 }
@@ -217,8 +219,25 @@ func (h *Handle) emitEvent(event Event) {
 	}
 }
 
+func (h *Handle) recordStep(kind jobtrace.Kind) {
+	if !h.foreign {
+		h.device.shard.client.recorder.Record(h.digest, kind)
+	}
+}
+
+func (h *Handle) recordCompletion() {
+	var proof *record.Certificate
+	if h.result != nil {
+		proof = h.result.Certificate
+	}
+	if !h.foreign && h.digest != (record.Digest{}) {
+		h.device.shard.client.recorder.RecordCompletion(h.digest, h.request, h.createdAt, proof)
+	}
+}
+
 func (h *Handle) reportRefusal() {
 	h.refusalReported = true
+	h.recordStep(jobtrace.Refused)
 	if h.observer != nil {
 		h.emitEvent(Event{Kind: EventRefusal, Refusal: h.describeRefusal(nil)})
 	}
@@ -227,6 +246,7 @@ func (h *Handle) reportRefusal() {
 // resolveJob gives the caller either result or err.
 func (h *Handle) resolveJob(result *Result, err error) {
 	h.result, h.err = result, err
+	h.recordCompletion()
 	h.emitLastEvent()
 	fireSignal(&h.acked)
 	fireSignal(&h.done)

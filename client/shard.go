@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -140,6 +141,7 @@ func (s *shard) subscribeJob(h *Handle, seat record.Owner) {
 			defer h.startHomeUpload()
 		}
 		h.isSubmitted = true
+		h.recordStep(jobtrace.RequestSent)
 		s.stats.Submissions++
 		if target.awaitingSince == 0 {
 			target.awaitingSince = s.now

@@ -81,7 +81,7 @@ func newOperatorClient(seatConfig *config.Seat) *operator.Client {
 
 func runSeat(ctx context.Context, out *console, seatConfig *config.Seat) error {
 	return runWithLogger(out, seatConfig.Log, func(logger *slog.Logger) error {
-		return seat.Run(ctx, seatConfig, seat.Options{Logger: logger})
+		return runTracedSeat(ctx, seatConfig, seat.Options{Logger: logger})
 	})
 }
 
@@ -128,7 +128,7 @@ func recoverSeat(ctx context.Context, out *console, seatConfig *config.Seat) err
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return runWithLogger(out, seatConfig.Log, func(logger *slog.Logger) error {
-			return seat.Run(ctx, seatConfig, seat.Options{Logger: logger, MarkRecovering: true})
+			return runTracedSeat(ctx, seatConfig, seat.Options{Logger: logger, MarkRecovering: true})
 		})
 	})
 	group.Go(func() error {

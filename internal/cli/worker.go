@@ -36,7 +36,7 @@ func newWorkerRunCommand() *cobra.Command {
 			}
 			worker.AddNetworkThread(workerConfig.Slots)
 			return runWithLogger(out, workerConfig.Log, func(logger *slog.Logger) error {
-				return worker.Run(ctx, workerConfig, worker.Options{Logger: logger})
+				return runTracedWorker(ctx, workerConfig, worker.Options{Logger: logger})
 			})
 		})
 	command.Long = `Run a worker.

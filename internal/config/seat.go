@@ -47,6 +47,7 @@ type SeatFile struct {
 	MinRoundTime      Duration  `toml:"min_round_time,omitzero"`
 	Placement         Placement `toml:"placement,omitzero"`
 	Log               Log       `toml:"log,omitzero"`
+	Tracing           Tracing   `toml:"tracing,omitzero"`
 }
 
 // Placement is the [placement] table of a seat.
@@ -79,6 +80,7 @@ type Seat struct {
 	MinRoundTime time.Duration
 	Placement    Placement
 	Log          Log
+	Tracing      Tracing
 
 	signingKeyPath, tlsKeyPath string
 	listensOnSeatAddress       bool
@@ -117,6 +119,7 @@ func (l Loader) LoadSeat(path string) (*Seat, error) {
 		MinRoundTime:    cmp.Or(file.MinRoundTime.Duration, defaultMinRoundTime),
 		Placement:       file.Placement,
 		Log:             file.Log,
+		Tracing:         file.Tracing,
 
 		signingKeyPath: d.resolvePath(file.SigningKeyFile), tlsKeyPath: d.resolvePath(file.TLSKeyFile), listensOnSeatAddress: file.ListenAddress == "",
 	}
@@ -132,6 +135,7 @@ func (l Loader) LoadSeat(path string) (*Seat, error) {
 	seat.Placement.TimeBudget.Duration = cmp.Or(seat.Placement.TimeBudget.Duration, defaultTimeBudget)
 	seat.Placement.validate(d)
 	seat.Log.validate(d)
+	seat.Tracing.validate(d)
 	if err := d.getError(); err != nil {
 		return nil, err
 	}

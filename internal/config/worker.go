@@ -38,6 +38,7 @@ type WorkerFile struct {
 	KernelDirectory    string   `toml:"kernel_directory,omitempty"`
 	KernelAllowedPaths []string `toml:"kernel_allowed_paths,omitempty"`
 	Log                Log      `toml:"log,omitzero"`
+	Tracing            Tracing  `toml:"tracing,omitzero"`
 
 	KeptInputs KeptInputs `toml:"kept_inputs,omitzero"`
 }
@@ -61,6 +62,7 @@ type Worker struct {
 	MetricsAddress string
 	Kernels        KernelHost
 	Log            Log
+	Tracing        Tracing
 	// EpochDirectories may each hold epoch proofs. The worker stores them in the first that it can write to.
 	EpochDirectories []string
 
@@ -126,6 +128,7 @@ func (l Loader) LoadWorker(path string) (*Worker, error) {
 		MetricsAddress:    file.MetricsAddress,
 		Kernels:           d.resolveKernelHost(&file),
 		Log:               file.Log,
+		Tracing:           file.Tracing,
 		EpochDirectories:  epochDirectories,
 		followsSeat:       file.SeatAddress == "",
 	}
@@ -141,6 +144,7 @@ func (l Loader) LoadWorker(path string) (*Worker, error) {
 		d.checkKey("metrics_address", ValidateAddress(file.MetricsAddress))
 	}
 	worker.Log.validate(d)
+	worker.Tracing.validate(d)
 	if err := d.getError(); err != nil {
 		return nil, err
 	}

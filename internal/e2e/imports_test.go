@@ -29,3 +29,9 @@ func TestVerifierImportsOnlyFormatsAndCryptography(t *testing.T) {
 		require.Regexp(t, `^(certificate|record|manifest|internal/(codec|merkle|signature))$|^(github.com/(oasisprotocol/curve25519-voi|transparency-dev/merkle)|golang.org/x/(crypto|sys))(/|$)`, dependency)
 	}
 }
+
+func TestSDKLinksNoTraceExporter(t *testing.T) {
+	for _, dependency := range listDependencies(t, "client") {
+		require.NotRegexp(t, `^(tracing$|go.opentelemetry.io/|google.golang.org/grpc)`, dependency)
+	}
+}

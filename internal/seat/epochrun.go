@@ -71,6 +71,7 @@ func (s *seat) newEpochRun(epochConfig *config.Seat) *epochRun {
 			PruneWAL:       func(position []byte) error { return run.engine.Prune(position) },
 			EndEpoch:       func(last *statesync.Snapshot) { run.computed <- last },
 		}),
+		Recorder:       s.recorder,
 		Sync:           syncClient,
 		Signatures:     replica.NewSharedCheck(owner, s.mempool, run.peers),
 		ReportEvidence: s.evidence.ReportEvidence,

@@ -8,6 +8,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/engine"
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
 	"github.com/kaldmark-port/tallyport/internal/seat/replica"
@@ -20,6 +21,8 @@ import (
 type Options struct {
 	// Logger defaults to one that discards.
 	Logger *slog.Logger
+	// Tracer, if not nil, gets the steps of sampled jobs.
+	Tracer jobtrace.Exporter
 	// MarkRecovering distrusts the data directory even if it is whole, as after a restore from a backup.
 	MarkRecovering bool
 

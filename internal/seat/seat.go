@@ -25,6 +25,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/internal/externalpolicy"
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
@@ -42,6 +43,9 @@ import (
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
+
+// historyEventCount gives the busiest seat of the port about 20 s of events, in 8 MiB.
+const historyEventCount = 1 << 19
 
 // seat holds the parts that outlive an epoch. Once they run, only its atomic fields change.
 type seat struct {
@@ -73,6 +77,7 @@ type seat struct {
 	foreignKeys   *replica.ForeignKeyFile
 	deviceAPI     *deviceapi.Server
 	statusPage    *statuspage.Page
+	recorder      *jobtrace.Recorder
 	ackTimer      metrics.AckTimer
 	monitor       monitor
 	amendmentRate *rate.Limiter
@@ -194,15 +199,16 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 	if err := s.loadForeignKeys(); err != nil {
 		return err
 	}
+	s.recorder = jobtrace.NewRecorder(s.options.Tracer, historyEventCount)
 	links := traffic.New(owner, logger)
 	s.intake = intake.New(intake.Config{
 		Manifest: m, Seat: owner, Policy: applyWrapper(s.policy, s.options.WrapPolicy), Logger: logger, Traffic: links,
-		ReadLog: s.state.ReadLog, Queue: s.mempool.QueueSubmissions, ReportLogged: s.ackTimer.AddLogged,
+		ReadLog: s.state.ReadLog, Queue: s.mempool.QueueSubmissions, ReportLogged: s.ackTimer.AddLogged, Recorder: s.recorder,
 		Notify: func(jobID record.JobID, verdict intake.Verdict) { s.deviceAPI.Notify(jobID, verdict) },
 	})
 	s.dispatcher = dispatch.New(dispatch.Config{
 		Manifest: m, Owner: owner, Logger: logger, Traffic: links, StartHeight: s.ledger.GetLastHeight(),
-		FS: s.options.FS, DataDirectory: s.config.DataDirectory,
+		FS: s.options.FS, DataDirectory: s.config.DataDirectory, Recorder: s.recorder,
 		Backend: applyWrapper[dispatch.Backend](dispatchBackend{s.state, s.mempool}, s.options.WrapDispatchBackend),
 	})
 	s.deviceAPI = deviceapi.New(deviceapi.Config{
@@ -210,10 +216,11 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 		Backend:          applyWrapper[deviceapi.Backend](deviceBackend{s.state, s.intake, s}, s.options.WrapDeviceBackend),
 		IsDeviceReserved: s.state.IsDeviceReserved,
 		FetchInput:       s.fetchInput,
+		Recorder:         s.recorder,
 	})
 	s.statusPage = statuspage.New(statuspage.Config{
 		Manifest: m, Ledger: s.ledger, OperatorToken: s.config.OperatorToken, AuthorizeReader: s.deviceAPI.AuthorizeReader,
-		GetStatus: s.getStatus, GetCounters: s.getChartCounters, Owner: owner, ListWorkers: s.state.ListWorkers, FetchTiming: s.fetchTiming,
+		GetStatus: s.getStatus, GetCounters: s.getChartCounters, Owner: owner, ListWorkers: s.state.ListWorkers, FetchEvents: s.fetchEvents,
 	})
 	return nil
 }

@@ -3,6 +3,7 @@ package seat
 import (
 	"context"
 
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/worker/query"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -24,7 +25,7 @@ func (s *seat) fetchInput(ctx context.Context, digest record.Digest, inputBytes 
 	})
 }
 
-// fetchTiming makes a client for each call, since an amendment can change the TLS key.
-func (s *seat) fetchTiming(ctx context.Context, worker record.Endpoint, requestDigest record.Digest) (timing query.Timing, found bool) {
-	return s.newQueryClient().FetchTiming(ctx, worker, requestDigest)
+// fetchEvents makes a client for each call, since an amendment can change the TLS key.
+func (s *seat) fetchEvents(ctx context.Context, worker record.Endpoint, requestDigest record.Digest) []jobtrace.Event {
+	return s.newQueryClient().FetchEvents(ctx, worker, requestDigest)
 }

@@ -2,22 +2,24 @@ package worker
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/keptinput"
 	"github.com/kaldmark-port/tallyport/internal/worker/query"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// history is what outlasts a task, for the seat's queries: its timing, and an own device's input.
+// historyEventCount gives a worker of the port about two minutes of events, in 2 MiB.
+const historyEventCount = 1 << 17
+
+// history holds the inputs of own devices beyond their tasks, for the seat's queries.
 type history struct {
 	// inputs is nil without kept_inputs.
-	inputs  *keptinput.Store
-	timings query.TimingLog
+	inputs *keptinput.Store
 	// notReceivedCount counts the tasks whose input this worker, their relay, never got.
 	notReceivedCount atomic.Uint64
 	// keptRequests holds two generations of the request digests whose inputs were kept. It is guarded by worker.mutex.
@@ -35,15 +37,12 @@ func (h *history) hasKeptRequestLocked(requestDigest record.Digest) bool {
 	return h.keptRequests[0][requestDigest] || h.keptRequests[1][requestDigest]
 }
 
-// stageTimes holds when a task first had its input, and when its last run started and succeeded.
-type stageTimes struct{ input, runStart, runEnd time.Time }
-
 func (w *worker) openHistory() {
 	if w.config.KeptInputs.Directory != "" {
 		w.history.inputs = keptinput.New(vfs.Default, w.config.KeptInputs, w.Logger)
 	}
 	server := &query.Server{
-		Inputs: w.history.inputs, Timings: &w.history.timings, IsInputPending: w.isInputPending,
+		Inputs: w.history.inputs, Recorder: w.recorder, IsInputPending: w.isInputPending,
 		GetSeatKey: func() record.PublicKey { return w.config.Manifest.GetLatest().Owners[w.config.Owner].SeatTLSKey },
 	}
 	w.server.Handle(query.Protocol, server.ServeConn)
@@ -55,7 +54,7 @@ func (w *worker) isInputPending(digest record.Digest) bool {
 	defer w.mutex.Unlock()
 	for _, tasks := range [...]map[record.Digest]*task{w.tasks, w.retainedTasks} {
 		for _, t := range tasks {
-			if t.stages.input.IsZero() && t.Request.InputDigest == digest && t.getDeviceOwner() == w.config.Owner {
+			if !t.hasHadInput && t.Request.InputDigest == digest && t.getDeviceOwner() == w.config.Owner {
 				return true
 			}
 		}
@@ -71,31 +70,16 @@ func (h *history) close() {
 
 // recordInputLocked follows each arrival of t's verified input, from any sender.
 func (w *worker) recordInputLocked(t *task) {
-	if !t.stages.input.IsZero() {
+	if t.hasHadInput {
 		return
 	}
-	t.stages.input = time.Now()
+	t.hasHadInput = true
+	w.recorder.Record(t.RequestDigest, jobtrace.InputReceived)
 	if w.history.inputs != nil && t.getDeviceOwner() == w.config.Owner {
 		w.history.addKeptRequestLocked(t.RequestDigest)
 		t.input.Retain()
 		w.history.inputs.Keep(t.Request.InputDigest, t.input.GetBytes(), t.input.Release)
 	}
-}
-
-func (w *worker) recordEndLocked(t *task) {
-	var timing query.Timing
-	start, ends := t.createdAt, [...]time.Time{t.stages.input, t.stages.runStart, t.stages.runEnd}
-	for index, durationMs := range [...]*uint32{&timing.InputMs, &timing.QueueMs, &timing.ComputeMs} {
-		if ends[index].IsZero() {
-			if index == 0 || t.findReplica(w.publicKey) >= 0 {
-				*durationMs = uint32(time.Since(start).Milliseconds())
-			}
-			break
-		}
-		*durationMs, start = uint32(ends[index].Sub(start).Milliseconds()), ends[index]
-		timing.FinishedStageCount++
-	}
-	w.history.timings.Add(t.RequestDigest, timing)
 }
 
 func (h *history) collectMetrics(add func(valueType prometheus.ValueType, name, help string, value float64)) {

@@ -40,7 +40,7 @@ type retention struct {
 // retainTaskLocked reports whether t, which has ended, has an input that its relay may want, or is that relay.
 func (w *worker) retainTaskLocked(t *task) bool {
 	if t.isRelay(w.publicKey) {
-		if w.history.inputs == nil || !t.stages.input.IsZero() {
+		if w.history.inputs == nil || t.hasHadInput {
 			return false
 		}
 		w.startRetainedPullLocked(t)
@@ -132,7 +132,7 @@ func (w *worker) discardRetainedTaskLocked(requestDigest record.Digest) {
 
 // freeTaskLocked frees the input of t, which has ended.
 func (w *worker) freeTaskLocked(t *task) {
-	if t.stages.input.IsZero() && t.isRelay(w.publicKey) {
+	if !t.hasHadInput && t.isRelay(w.publicKey) {
 		w.history.notReceivedCount.Add(1)
 	}
 	w.discardRetainedTaskLocked(t.RequestDigest)

@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 	"github.com/kaldmark-port/tallyport/internal/upload"
@@ -27,6 +28,7 @@ func GetRequest(ctx context.Context) *record.Request {
 func (w *worker) queueRunLocked(t *task) {
 	if t.Runs && !t.ended && t.state == runNotStarted && t.input != nil {
 		t.state = runQueued
+		w.recorder.Record(t.RequestDigest, jobtrace.RunQueued)
 		delete(w.evictable, t)
 		w.slots.Push(w.newEntry(t))
 		w.startRunsLocked()
@@ -92,7 +94,7 @@ func (w *worker) startRunLocked(t *task) {
 	ctx, cancel := context.WithCancel(work.WithGate(context.WithValue(context.Background(), requestKey{}, request), &t.gate))
 	t.state, t.cancelRun = runActive, cancel
 	input.Retain()
-	t.stages.runStart = time.Now()
+	w.recorder.Record(t.RequestDigest, jobtrace.RunStarted)
 	w.Counters.runsStarted.Add(1)
 	w.runGroup.Go(func() {
 		defer cancel()
@@ -146,7 +148,7 @@ func (w *worker) finishRun(ctx context.Context, t *task, output []byte, err erro
 	switch {
 	case err == nil:
 		t.state, t.output = runSucceeded, output
-		t.stages.runEnd = time.Now()
+		w.recorder.Record(t.RequestDigest, jobtrace.RunEnded)
 		w.Counters.runsCompleted.Add(1)
 		if !t.ended {
 			w.reportOutputLocked(t)

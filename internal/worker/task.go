@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/upload"
@@ -29,7 +30,8 @@ const (
 type task struct {
 	seatlink.Task
 	createdAt time.Time
-	stages    stageTimes
+	// hasHadInput stays true after the input is freed.
+	hasHadInput bool
 	// epoch is worker.seatEpoch at the task's creation.
 	epoch uint32
 	// assignedAt is when the job was assigned, on the clock of worker.getUptime.
@@ -105,6 +107,7 @@ func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 		t = &task{createdAt: time.Now(), epoch: w.seatEpoch, inherited: !w.hasConnected}
 		t.assignedAt = t.createdAt.Sub(w.startedAt) - time.Duration(message.AgeMs)*time.Millisecond
 		w.tasks[message.RequestDigest] = t
+		w.recorder.Record(message.RequestDigest, jobtrace.TaskReceived)
 		w.scheduleHeartbeatLocked()
 	}
 	if inSnapshot {
@@ -165,7 +168,7 @@ func (w *worker) replaceRelayLocked(message *seatlink.Task, ended []record.Diges
 
 // endTaskLocked frees everything that t holds, except an input that its relay may want.
 func (w *worker) endTaskLocked(t *task) {
-	w.recordEndLocked(t)
+	w.recorder.Record(t.RequestDigest, jobtrace.TaskEnded)
 	t.ended = true
 	delete(w.tasks, t.RequestDigest)
 	w.stopRunLocked(t)
@@ -184,6 +187,7 @@ func (w *worker) reportOutputLocked(t *task) {
 }
 
 func (w *worker) reportDeclineLocked(t *task) {
+	w.recorder.Record(t.RequestDigest, jobtrace.Declined)
 	w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportDecline, RequestDigest: t.RequestDigest, KernelFault: t.kernelFault})
 }
 

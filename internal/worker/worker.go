@@ -27,6 +27,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -53,6 +54,8 @@ type Options struct {
 	Network transport.Network
 	// Logger defaults to one that discards.
 	Logger *slog.Logger
+	// Tracer, if not nil, gets the steps of sampled jobs.
+	Tracer jobtrace.Exporter
 	// WrapSender and WrapUploadHandler wrap the two sides of the upload protocol, for tests and the lab.
 	WrapSender        func(Sender) Sender
 	WrapUploadHandler func(upload.Handler) upload.Handler
@@ -93,6 +96,7 @@ type worker struct {
 	// runGroup counts the goroutines that hold a slot.
 	runGroup sync.WaitGroup
 	history  history
+	recorder *jobtrace.Recorder
 
 	mutex sync.Mutex
 	// seat is nil until a connection has brought its snapshot. It is guarded by mutex, like the fields
@@ -195,6 +199,7 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 	w := &worker{
 		config:        cfg,
 		Options:       options,
+		recorder:      jobtrace.NewRecorder(options.Tracer, historyEventCount),
 		publicKey:     record.GetPublicKey(cfg.Key),
 		server:        transport.NewServer(cfg.Key),
 		peerLists:     make(chan []record.Endpoint, 1),

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -64,6 +65,8 @@ func (b *answerBuilder) addAnswer(to *subscription, answer deviceprotocol.Answer
 			b.refusalCount++
 		case deviceprotocol.AnswerUnauthorized:
 			b.unauthorizedCount++
+		case deviceprotocol.AnswerOutcome:
+			b.server.config.Recorder.Record(answer.Certificate.Outcome.Record.RequestDigest, jobtrace.Delivered)
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
@@ -69,11 +70,12 @@ type Ledger interface {
 type Config struct {
 	Manifest *manifest.Manifest
 	// Owner is the owner of this seat.
-	Owner   record.Owner
-	Backend Backend
-	Window  Window
-	Ledger  Ledger
-	Logger  *slog.Logger
+	Owner    record.Owner
+	Backend  Backend
+	Window   Window
+	Ledger   Ledger
+	Logger   *slog.Logger
+	Recorder *jobtrace.Recorder
 	// FetchInput asks the workers of Owner. Its error wraps keptinput.ErrNotKept if none has the input.
 	FetchInput func(ctx context.Context, digest record.Digest, inputBytes int) ([]byte, error)
 	// IsDeviceReserved, unless nil, reports whether a device belonged to a former owner of its seat.

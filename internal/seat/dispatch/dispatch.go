@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/traffic"
@@ -47,6 +48,7 @@ type Config struct {
 	Manifest *manifest.Manifest
 	Owner    record.Owner
 	Backend  Backend
+	Recorder *jobtrace.Recorder
 	// Logger defaults to one that discards.
 	Logger *slog.Logger
 	// Traffic takes the workers' reports on their links. It defaults to a new one.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
@@ -52,7 +53,8 @@ type link struct {
 	worker record.WorkerID
 	status seatlink.Status
 	liveness
-	peers seatlink.Peers // The last that was sent.
+	recorder *jobtrace.Recorder
+	peers    seatlink.Peers // The last that was sent.
 
 	allowances map[record.Digest]allowance // By request digest, for each open task.
 	pending    seatlink.Update
@@ -67,6 +69,7 @@ type link struct {
 func (l *link) addTask(keys deviceKeys, task *scheduler.Task, assigned bool) {
 	l.pending.Tasks = append(l.pending.Tasks, convertTask(keys, task, assigned))
 	if previous, known := l.allowances[task.RequestDigest]; assigned || !known {
+		l.recorder.RecordValue(task.RequestDigest, jobtrace.TaskSent, int(l.worker.Owner))
 		allowed := allowance{vote: task.Runs, decline: task.Runs, cause: true, hasArrived: previous.hasArrived}
 		if task.Request.JobID.Device.Owner == l.worker.Owner {
 			allowed.inputReportCount = maxInputReportsPerTask
@@ -144,7 +147,7 @@ func (d *Dispatcher) openLink(conn *transport.Conn) (*link, error) {
 		return nil, err
 	}
 	conn.SetMaxQueuedBytes(maxQueuedBytes)
-	l := &link{conn: conn, status: *status, allowances: make(map[record.Digest]allowance), unconfirmedEnds: make(map[record.Digest]*pendingEnd)}
+	l := &link{conn: conn, recorder: d.config.Recorder, status: *status, allowances: make(map[record.Digest]allowance), unconfirmedEnds: make(map[record.Digest]*pendingEnd)}
 	l.key, _ = conn.GetPeerKey()
 	d.config.Backend.ReadScheduler(func(state *scheduler.Scheduler) { err = d.addLink(state, l) })
 	return l, err
@@ -224,6 +227,9 @@ func (d *Dispatcher) handleMessage(l *link, message seatlink.Message) {
 	d.markHeardLocked(l)
 	switch message := message.(type) {
 	case *seatlink.Report:
+		if message.Kind == seatlink.ReportOutput {
+			l.recorder.RecordValue(message.RequestDigest, jobtrace.VoteReceived, int(l.worker.Owner))
+		}
 		if !d.holdEarlyReportLocked(l, message) {
 			d.queueReportLocked(l, message)
 		}
@@ -248,6 +254,7 @@ func (d *Dispatcher) queueReportLocked(l *link, report *seatlink.Report) {
 		allowed.vote, allowed.decline = false, false
 		d.votes[0] = record.Vote{RequestDigest: report.RequestDigest, Worker: l.worker, Output: report.Output}
 		d.config.Backend.QueueReports(d.votes[:], nil, nil)
+		l.recorder.RecordValue(report.RequestDigest, jobtrace.VoteSubmitted, int(l.worker.Owner))
 		d.stats.Votes++
 	case report.Kind == seatlink.ReportDecline && allowed.decline:
 		allowed.decline = false

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
@@ -48,6 +49,7 @@ type Config struct {
 	Seat     record.Owner
 	Policy   placement.Policy
 	Logger   *slog.Logger
+	Recorder *jobtrace.Recorder
 	// Traffic admits inputs and describes the links to Policy. It defaults to one that knows no worker.
 	Traffic *traffic.Tracker
 	// ReadLog calls read, under a shared lock, with the scheduler and the height that it has reached.
@@ -303,6 +305,7 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, chec
 		return Verdict{Code: Refused, RetryAfter: in.config.Traffic.GetRetryAfter(jobID.Device.Owner), Reason: "the workers' network links are full", AreLinksFull: true}
 	}
 	waiting := &waitingRequest{jobID: jobID, digest: checked.requestDigest, previousDigest: request.PreviousDigest, work: work, receivedAt: now, code: Pending}
+	in.config.Recorder.Record(checked.requestDigest, jobtrace.Admitted)
 	in.chains.extendChain(waiting)
 	in.waiting = append(in.waiting, waiting)
 	in.addUnplaced(signed, checked)

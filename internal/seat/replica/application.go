@@ -11,6 +11,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/executor"
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
@@ -30,6 +31,7 @@ type Application struct {
 	Manifest   *manifest.Manifest
 	Owner      record.Owner
 	Logger     *slog.Logger
+	Recorder   *jobtrace.Recorder
 	State      *State
 	Mempool    *mempool.Mempool
 	Intake     *intake.Intake
@@ -131,6 +133,7 @@ func (a *Application) ApplyCommit(commit *consensus.Commit) error {
 	}
 	a.Signatures.FinishChecks(commit.Leader.Round, delivered)
 	step := a.Applier(commit)
+	a.Recorder.RecordCommit(a.Manifest.ID(), a.Owner, step.Result.Records)
 	a.hasEnded.Store(a.State.executor.HasEnded())
 	a.prefetch.addCommit(commit)
 	stats := a.State.executor.GetScheduler().GetStats()

@@ -19,10 +19,10 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
-	"github.com/kaldmark-port/tallyport/internal/worker/query"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -42,8 +42,8 @@ type Config struct {
 	GetStatus     func() *devicev1.Status
 	GetCounters   func() Counters
 	ListWorkers   func(record.Owner) []scheduler.Worker
-	// FetchTiming asks a worker of Owner about its task for a request.
-	FetchTiming func(context.Context, record.Endpoint, record.Digest) (query.Timing, bool)
+	// FetchEvents asks a worker of Owner for its steps in the job with a request digest.
+	FetchEvents func(context.Context, record.Endpoint, record.Digest) []jobtrace.Event
 	// AuthorizeReader returns the device or reader whose bearer token the request carries.
 	AuthorizeReader func(*http.Request) (record.Principal, error)
 }

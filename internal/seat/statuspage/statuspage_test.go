@@ -14,10 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
-	"github.com/kaldmark-port/tallyport/internal/worker/query"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -40,8 +40,14 @@ func newFixture(t *testing.T) *fixture {
 		Manifest: consortium.Manifest, Ledger: store, OperatorToken: "operator",
 		GetStatus:   func() *devicev1.Status { return &devicev1.Status{Seat: "owner0"} },
 		ListWorkers: func(record.Owner) []scheduler.Worker { return nil },
-		FetchTiming: func(context.Context, record.Endpoint, record.Digest) (query.Timing, bool) {
-			return query.Timing{InputMs: 7, QueueMs: 8, ComputeMs: 9, FinishedStageCount: 3}, true
+		FetchEvents: func(context.Context, record.Endpoint, record.Digest) (events []jobtrace.Event) {
+			// The worker waits 100 ms for the order to run, which is no queueing.
+			for kind, offsetMs := range map[jobtrace.Kind]int64{
+				jobtrace.TaskReceived: 0, jobtrace.InputReceived: 7, jobtrace.RunQueued: 107, jobtrace.RunStarted: 115, jobtrace.RunEnded: 124, jobtrace.TaskEnded: 130,
+			} {
+				events = append(events, jobtrace.Event{Kind: kind, Time: time.UnixMilli(offsetMs)})
+			}
+			return events
 		},
 		AuthorizeReader: func(request *http.Request) (record.Principal, error) {
 			owner, err := consortium.Manifest.FindOwner(request.Header.Get("Authorization")[len("Bearer "):])

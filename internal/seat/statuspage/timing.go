@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
-	"github.com/kaldmark-port/tallyport/internal/worker/query"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -17,8 +17,47 @@ const timingTimeout = 2 * time.Second
 // workerTiming is a worker's own account of a job. The ledger has only assignments and votes.
 type workerTiming struct {
 	Worker string `json:"worker"`
-	// Timing is nil if the worker did not answer, has not ended the task, or no longer has its timing.
-	Timing *query.Timing `json:"timing"`
+	// Timing is nil if the worker did not answer, or no longer has the job's events.
+	Timing *timing `json:"timing"`
+}
+
+// timing divides a worker's time in one job. A stage that the task did not finish lasts until the task's end.
+type timing struct {
+	// InputMs is the time from the task's arrival to the verified input. QueueMs starts only when the worker has both that
+	// and the order to run, which a relay may get much later.
+	InputMs   int64 `json:"input_ms"`
+	QueueMs   int64 `json:"queue_ms"`
+	ComputeMs int64 `json:"compute_ms"`
+	// FinishedStageCount is 0 to 3.
+	FinishedStageCount int `json:"finished_stage_count"`
+}
+
+// computeTiming returns nil unless events hold both ends of the task.
+func computeTiming(events []jobtrace.Event) *timing {
+	times := map[jobtrace.Kind]time.Time{}
+	for _, event := range events {
+		times[event.Kind] = event.Time
+	}
+	if times[jobtrace.TaskReceived].IsZero() || times[jobtrace.TaskEnded].IsZero() {
+		return nil
+	}
+	result := new(timing)
+	measureStage := func(first, last jobtrace.Kind) int64 {
+		start, hasStarted := times[first]
+		end, hasFinished := times[last]
+		if !hasStarted {
+			return 0
+		} else if hasFinished {
+			result.FinishedStageCount++
+		} else {
+			end = times[jobtrace.TaskEnded]
+		}
+		return max(end.Sub(start).Milliseconds(), 0)
+	}
+	result.InputMs = measureStage(jobtrace.TaskReceived, jobtrace.InputReceived)
+	result.QueueMs = measureStage(jobtrace.RunQueued, jobtrace.RunStarted)
+	result.ComputeMs = measureStage(jobtrace.RunStarted, jobtrace.RunEnded)
+	return result
 }
 
 // listOwnWorkers returns the relay and the replicas of job that belong to this seat's owner.
@@ -47,11 +86,7 @@ func (p *Page) fetchTimings(ctx context.Context, job *ledger.Job) []workerTiming
 	var queries sync.WaitGroup
 	for index, endpoint := range endpoints {
 		timings[index].Worker = p.formatWorker(p.config.Manifest.GetLatest().Epoch, endpoint.Worker)
-		queries.Go(func() {
-			if timing, found := p.config.FetchTiming(ctx, endpoint, requestDigest); found {
-				timings[index].Timing = &timing
-			}
-		})
+		queries.Go(func() { timings[index].Timing = computeTiming(p.config.FetchEvents(ctx, endpoint, requestDigest)) })
 	}
 	queries.Wait()
 	return timings

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/keptinput"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
@@ -63,11 +64,12 @@ func (c Client) sendQuery(ctx context.Context, worker record.Endpoint, kind uint
 	}
 }
 
-// FetchTiming reports whether worker answered with the timing of its task for requestDigest.
-func (c Client) FetchTiming(ctx context.Context, worker record.Endpoint, requestDigest record.Digest) (timing Timing, found bool) {
-	body, err := c.sendQuery(ctx, worker, kindTimingQuery, requestDigest, 0)
-	found = err == nil && json.Unmarshal(body, &timing) == nil
-	return timing, found
+// FetchEvents returns the steps that worker took in the job with requestDigest, or nil if it does not answer.
+func (c Client) FetchEvents(ctx context.Context, worker record.Endpoint, requestDigest record.Digest) (events []jobtrace.Event) {
+	if body, err := c.sendQuery(ctx, worker, kindEventsQuery, requestDigest, 0); err != nil || json.Unmarshal(body, &events) != nil {
+		return nil
+	}
+	return events
 }
 
 // FetchInput returns the first intact copy among workers. Its error wraps keptinput.ErrNotKept only if

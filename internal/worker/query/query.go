@@ -6,9 +6,11 @@ package query
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/keptinput"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
@@ -20,8 +22,8 @@ const Protocol = "tallyport-worker-query/1"
 // The kinds of frames.
 const (
 	kindInputQuery  = 1 + iota // The body is an input's digest.
-	kindTimingQuery            // The body is a request's digest.
-	kindFound                  // The body is the input, or a Timing in JSON.
+	kindEventsQuery            // The body is a request's digest.
+	kindFound                  // The body is the input, or a list of jobtrace.Event in JSON.
 	kindAbsent
 	kindDisabled // The worker has no kept_inputs.
 	kindFailed   // The body is an error message.
@@ -34,8 +36,8 @@ const queryTimeout = 10 * time.Second
 type Server struct {
 	GetSeatKey func() record.PublicKey
 	// Inputs is nil if the worker keeps none.
-	Inputs  *keptinput.Store
-	Timings *TimingLog
+	Inputs   *keptinput.Store
+	Recorder *jobtrace.Recorder
 	// IsInputPending reports whether Inputs may yet get the input with digest.
 	IsInputPending func(digest record.Digest) bool
 }
@@ -57,8 +59,9 @@ func (s *Server) ServeConn(ctx context.Context, conn *transport.Conn) {
 
 func (s *Server) answerQuery(kind uint8, digest record.Digest) (uint8, []byte) {
 	switch {
-	case kind == kindTimingQuery:
-		return s.Timings.answerQuery(digest)
+	case kind == kindEventsQuery:
+		body, _ := json.Marshal(s.Recorder.ListEvents(digest)) // Events always encode.
+		return kindFound, body
 	case kind != kindInputQuery || s.Inputs == nil:
 		return kindDisabled, nil
 	}
