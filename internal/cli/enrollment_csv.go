@@ -85,6 +85,14 @@ func findHeader(text string, needsKeys bool) (csvColumns, error) {
 // parseEnrollmentCSV returns the rows below the header, with their keys if needsKeys is set. It skips
 // empty rows, repeated headers and exact duplicates, and ignores other columns.
 func parseEnrollmentCSV(text string, role record.Role, needsKeys bool) ([]operator.Entry, error) {
+	return visitEnrollmentCSV(text, role, needsKeys, func(string, []string, []string) error { return nil })
+}
+
+// rowVisitor reads the further columns of an entry's row.
+type rowVisitor func(name string, header, row []string) error
+
+// visitEnrollmentCSV is parseEnrollmentCSV that also calls visit for each entry's row, and each duplicate.
+func visitEnrollmentCSV(text string, role record.Role, needsKeys bool, visit rowVisitor) ([]operator.Entry, error) {
 	text = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n").Replace(text)
 	columns, err := findHeader(text, needsKeys)
 	if err != nil {
@@ -101,7 +109,7 @@ func parseEnrollmentCSV(text string, role record.Role, needsKeys bool) ([]operat
 	if err != nil {
 		return nil, err
 	}
-	return columns.readEntries(reader, slices.Clone(header), role, needsKeys)
+	return columns.readEntries(reader, slices.Clone(header), role, needsKeys, visit)
 }
 
 // checkTitleRows rejects a row above the header that could be an entry, as in a file that was sorted with its header.
@@ -135,7 +143,7 @@ func (c csvColumns) checkQuotedLines(row []string, firstLine int) error {
 	return nil
 }
 
-func (c csvColumns) readEntries(reader *csv.Reader, header []string, role record.Role, needsKeys bool) ([]operator.Entry, error) {
+func (c csvColumns) readEntries(reader *csv.Reader, header []string, role record.Role, needsKeys bool, visit rowVisitor) ([]operator.Entry, error) {
 	var entries []operator.Entry
 	keys, names := map[string]record.PublicKey{}, map[record.PublicKey]string{}
 	for {
@@ -160,6 +168,8 @@ func (c csvColumns) readEntries(reader *csv.Reader, header []string, role record
 			err = fmt.Errorf("name %s appears earlier with another key", entry.Name)
 		} else if earlierName := names[entry.Key]; err == nil && needsKeys && role == record.RoleWorker && !repeated && earlierName != "" {
 			err = fmt.Errorf("worker %s has the key of worker %s", entry.Name, earlierName)
+		} else if err == nil {
+			err = visit(entry.Name, header, row)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", line, err)

@@ -109,7 +109,7 @@ func newRootCommand() *cobra.Command {
 	addSection("Development", newDemoCommand(), newDevCommand(), newSamplesCommand(), newKernelCommand())
 	addSection("Jobs", newSubmitCommand(), newOutboxCommand(), newVerifyCommand(), newJobCommand(), newStatusCommand(), newTokenCommand())
 	addSection("Operation", newOwnerCommand(), newManifestCommand(), newSeatCommand(), newWorkerCommand(),
-		newDeviceCommand(), newReaderCommand(), newLedgerCommand(), newAuditCommand())
+		newGatewayCommand(), newDeviceCommand(), newReaderCommand(), newLedgerCommand(), newAuditCommand())
 	root.AddCommand(newVersionCommand())
 	return root
 }

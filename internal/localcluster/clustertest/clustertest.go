@@ -9,12 +9,11 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
-	"testing"
 )
 
 // RunExclusively calls m.Run once no other package of the same go command is in this function, and
 // returns the exit code.
-func RunExclusively(m *testing.M) int {
+func RunExclusively(m interface{ Run() int }) int {
 	directory, err := lockWorkDirectory()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "locking the go command's work directory:", err)

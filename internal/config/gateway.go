@@ -1,0 +1,165 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/kaldmark-port/tallyport/internal/epochs"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	defaultGatewayMemoryMiB   = 256
+	minGatewayMemoryMiB       = 4
+	defaultGatewayMinFreeMiB  = 256
+	minGatewayMinFreeMiB      = 64
+	defaultGatewayRetention   = 24 * time.Hour
+	defaultGatewayOpenJobs    = 100_000
+	defaultDeviceOpenJobCount = 10_000
+)
+
+// GatewayFile is the content of a gateway's configuration file.
+type GatewayFile struct {
+	Manifest          string   `toml:"manifest"`
+	Owner             string   `toml:"owner"`
+	DeviceDirectory   string   `toml:"device_directory,omitempty"`
+	DataDirectory     string   `toml:"data_directory,omitempty"`
+	MetricsAddress    string   `toml:"metrics_address,omitempty"`
+	Retention         Duration `toml:"retention,omitzero"`
+	InputMemoryMiB    uint32   `toml:"input_memory_mib,omitempty"`
+	MinFreeMiB        uint32   `toml:"min_free_mib,omitempty"`
+	MaxOpenJobs       uint32   `toml:"max_open_jobs,omitempty"`
+	MaxDeviceOpenJobs uint32   `toml:"max_device_open_jobs,omitempty"`
+	Log               Log      `toml:"log,omitzero"`
+
+	HTTP GatewayHTTP `toml:"http,omitzero"`
+}
+
+// GatewayHTTP is the [http] table. Without a ListenAddress, the gateway serves no HTTP.
+type GatewayHTTP struct {
+	ListenAddress   string `toml:"listen_address,omitempty"`
+	CertificateFile string `toml:"certificate_file,omitempty"`
+	KeyFile         string `toml:"key_file,omitempty"`
+	// Plaintext serves HTTP without TLS, for a gateway behind a proxy.
+	Plaintext bool `toml:"plaintext,omitempty"`
+}
+
+// GatewayAddresses replace those of the file, unless they are empty.
+type GatewayAddresses struct{ ListenAddress, MetricsAddress string }
+
+// Gateway is a gateway's validated configuration. Its GatewayFile has the defaults applied, and absolute paths.
+type Gateway struct {
+	GatewayFile
+	// Consortium is the content of the file Manifest, and Seat the index of Owner in it.
+	Consortium *manifest.Manifest
+	Seat       record.Owner
+}
+
+// Write replaces the file at path.
+func (f *GatewayFile) Write(path string) error { return writeDocument(path, f) }
+
+// LoadGateway reads a gateway's configuration file and its manifest.
+func (l Loader) LoadGateway(path string, addresses GatewayAddresses) (*Gateway, error) {
+	g := new(Gateway)
+	d, err := loadDocument(path, &g.GatewayFile)
+	if err != nil {
+		return nil, err
+	}
+	// systemd sets STATE_DIRECTORY for a unit with StateDirectory, whose configuration may be read-only.
+	stateDirectories := append(filepath.SplitList(os.Getenv("STATE_DIRECTORY")), "data")
+	g.DataDirectory = d.resolvePath(cmp.Or(g.DataDirectory, stateDirectories[0]))
+	g.DeviceDirectory = d.resolvePath(cmp.Or(g.DeviceDirectory, "devices"))
+	g.Consortium, g.Seat, err = d.loadMembership(g.Manifest, g.Owner, func(m *manifest.Manifest) {
+		for _, directory := range []string{filepath.Dir(path), g.DataDirectory} {
+			_ = epochs.LoadFile(vfs.Default, directory, m) // The seats have the same proofs.
+		}
+		l.fetchEpochs(m, "")
+	})
+	if err != nil {
+		return nil, err
+	}
+	if g.MetricsAddress = cmp.Or(addresses.MetricsAddress, g.MetricsAddress); g.MetricsAddress != "" {
+		d.checkKey("metrics_address", ValidateAddress(g.MetricsAddress))
+	}
+	g.loadLimits(d)
+	g.Log.validate(d)
+	g.HTTP.load(d, addresses.ListenAddress)
+	if err := d.getError(); err != nil {
+		return nil, err
+	}
+	return g, nil
+}
+
+func (f *GatewayFile) loadLimits(d *document) {
+	f.Retention.Duration = cmp.Or(f.Retention.Duration, defaultGatewayRetention)
+	f.InputMemoryMiB = cmp.Or(f.InputMemoryMiB, defaultGatewayMemoryMiB)
+	f.MinFreeMiB = cmp.Or(f.MinFreeMiB, defaultGatewayMinFreeMiB)
+	f.MaxOpenJobs = cmp.Or(f.MaxOpenJobs, defaultGatewayOpenJobs)
+	f.MaxDeviceOpenJobs = cmp.Or(f.MaxDeviceOpenJobs, defaultDeviceOpenJobCount)
+	d.checkKey("retention", requireAtLeast(f.Retention.Duration, time.Minute))
+	d.checkKey("input_memory_mib", cmp.Or(requireAtLeast(f.InputMemoryMiB, minGatewayMemoryMiB), requireAtMost(f.InputMemoryMiB, maxInputMemoryMiB)))
+	d.checkKey("min_free_mib", requireAtLeast(f.MinFreeMiB, minGatewayMinFreeMiB))
+}
+
+func (h *GatewayHTTP) load(d *document, listenAddress string) {
+	h.ListenAddress = cmp.Or(listenAddress, h.ListenAddress)
+	if *h == (GatewayHTTP{}) {
+		return
+	}
+	if d.requireKey("http.listen_address", h.ListenAddress) {
+		d.checkKey("http.listen_address", ValidateAddress(h.ListenAddress))
+	}
+	if !h.Plaintext {
+		d.requireKey("http.certificate_file", h.CertificateFile)
+		d.requireKey("http.key_file", h.KeyFile)
+		h.CertificateFile, h.KeyFile = d.resolvePath(h.CertificateFile), d.resolvePath(h.KeyFile)
+	} else if h.CertificateFile != "" || h.KeyFile != "" {
+		d.checkKey("http.plaintext", errors.New("true excludes certificate_file and key_file"))
+	}
+}
+
+// GatewayDevice is the file with the token of a gateway's device, and the defaults of its jobs.
+type GatewayDevice struct {
+	Token      string `toml:"token"`
+	Kernel     string `toml:"kernel,omitempty"`
+	Parameters string `toml:"parameters,omitempty"`
+	Reference  string `toml:"reference,omitempty"`
+}
+
+// LoadGatewayDevice rejects a file that other users can access.
+func LoadGatewayDevice(path string) (device GatewayDevice, _ error) {
+	content, err := readSecretFile(path)
+	if err != nil {
+		return device, err
+	}
+	d, err := decodeDocument(path, content, &device)
+	if err != nil {
+		return device, err
+	}
+	d.checkKey("token", requireAtLeast(len(device.Token), minTokenBytes))
+	return device, d.getError()
+}
+
+// Write replaces the file at path, with mode 0600.
+func (g *GatewayDevice) Write(path string) error {
+	content, err := toml.Marshal(g)
+	if err != nil {
+		return err
+	}
+	return ReplaceFile(path, content, 0o600)
+}
+
+func requireAtLeast[T cmp.Ordered](value, minimum T) error {
+	if value < minimum {
+		return fmt.Errorf("expected at least %v, got %v", minimum, value)
+	}
+	return nil
+}

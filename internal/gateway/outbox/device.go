@@ -1,0 +1,114 @@
+package outbox
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/kaldmark-port/tallyport/client"
+)
+
+// maxUnackedJobs bounds a device's jobs that the SDK has and the port has not acked. After a crash they are resubmitted one at a time.
+const maxUnackedJobs = 256
+
+// device holds the jobs of one device that have no result.
+type device struct {
+	outbox *Outbox
+	name   string
+	// sender is nil until the first job. Only the dispatcher uses it.
+	sender *client.Device
+
+	// mutex guards the rest. It is taken before a job's mutex, and after its storeMutex.
+	mutex sync.Mutex
+	// jobs holds the open and the dormant jobs, by key.
+	jobs                    map[string]*Job
+	openCount, unackedCount int
+	// queue holds the open jobs that the SDK does not have. Only the dispatcher removes one.
+	queue         []*Job
+	isDispatching bool
+	// dispatchError is the result of the dispatcher's last step. denied is closed while that is client.ErrUnauthorized.
+	dispatchError error
+	denied        chan struct{}
+	// nextSequence is at most the sequence of the next job that the SDK starts, or 0 if that is unknown.
+	nextSequence uint64
+	// The sequences from firstOwnSequence to lastOwnSequence are those of jobs that this process has seen acked.
+	firstOwnSequence, lastOwnSequence uint64
+}
+
+// findJob returns an open or dormant job, or a new Job for a stored result. The caller holds mutex.
+func (d *device) findJob(key string) (*Job, error) {
+	if job := d.jobs[key]; job != nil {
+		return job, nil
+	}
+	index, result, err := d.outbox.store.findResult(d.name, key)
+	if err != nil {
+		return nil, err
+	}
+	job := &Job{label: result.label, device: d, index: index, done: make(chan struct{}), result: result}
+	close(job.done)
+	return job, nil
+}
+
+// checkCapacity returns why the device cannot open a job. The caller holds mutex.
+func (d *device) checkCapacity() error {
+	options := &d.outbox.options
+	switch {
+	case errors.Is(d.dispatchError, client.ErrUnauthorized):
+		return d.dispatchError
+	case d.openCount >= options.MaxDeviceOpenJobs:
+		return fmt.Errorf("%w: the limit for a device is %d", ErrTooManyJobs, options.MaxDeviceOpenJobs)
+	case d.outbox.counters.openCount.Load() >= int64(options.MaxOpenJobs):
+		return fmt.Errorf("%w: the limit for the gateway is %d", ErrTooManyJobs, options.MaxOpenJobs)
+	}
+	return d.outbox.CheckDisk()
+}
+
+// addJob is called with mutex held, as is openJob.
+func (d *device) addJob(index uint64, stored entry) *Job {
+	job := &Job{label: stored.label, device: d, index: index, acceptedAtMs: stored.acceptedAtMs, done: make(chan struct{}), entry: stored}
+	d.jobs[job.key] = job
+	return job
+}
+
+func (d *device) openJob(job *Job) {
+	job.isDormant = false
+	d.openCount++
+	d.outbox.counters.openCount.Add(1)
+	d.queue = append(d.queue, job)
+}
+
+// closeJob follows the sync of the job's result, so that findJob always finds one of the two.
+func (d *device) closeJob(job *Job) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.jobs, job.key)
+	d.openCount--
+	d.outbox.counters.openCount.Add(-1)
+}
+
+func (d *device) requeueJob(job *Job) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.queue = append(d.queue, job)
+	d.startDispatcher()
+}
+
+func (d *device) setRefusal(job *Job, reason string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	job.refusal = reason
+}
+
+func (d *device) removeDormantJobsBefore(limitMs int64) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for key, job := range d.jobs {
+		if job.isDormant && job.acceptedAtMs < limitMs {
+			if err := d.outbox.store.removeEntry(job.index); err != nil {
+				return err
+			}
+			delete(d.jobs, key)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,260 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file hands a device's queue to the SDK. At most one goroutine, the dispatcher, does that for each device.
+
+// headTimeout bounds one search for a device's next sequence.
+const headTimeout = 20 * time.Second
+
+// startDispatcher is called with mutex held.
+func (d *device) startDispatcher() {
+	if !d.isDispatching && d.canDispatch() {
+		d.isDispatching = true
+		d.outbox.goroutines.Go(d.runDispatcher)
+	}
+}
+
+func (d *device) canDispatch() bool {
+	return len(d.queue) > 0 && d.unackedCount < maxUnackedJobs && d.outbox.ctx.Err() == nil
+}
+
+func (d *device) runDispatcher() {
+	for jobs := d.listNextJobs(); len(jobs) > 0; jobs = d.listNextJobs() {
+		err := d.dispatchJobs(jobs)
+		if d.outbox.ctx.Err() != nil {
+			return
+		}
+		if d.setDispatchError(err); err != nil {
+			d.outbox.sleep(retryInterval)
+		}
+	}
+}
+
+// listNextJobs returns the start of the queue. If it returns no job, the dispatcher must end.
+func (d *device) listNextJobs() []*Job {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isDispatching = d.canDispatch(); !d.isDispatching {
+		return nil
+	}
+	return slices.Clone(d.queue[:min(len(d.queue), maxUnackedJobs-d.unackedCount)])
+}
+
+// dequeueJob removes the first job. If isUnacked is true, that job counts against maxUnackedJobs until recordAnswer.
+func (d *device) dequeueJob(isUnacked bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.queue[0].isUnacked = isUnacked; isUnacked {
+		d.unackedCount++
+	}
+	d.queue[0] = nil
+	d.queue = d.queue[1:]
+}
+
+func (d *device) setDispatchError(err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	wasDenied, isDenied := errors.Is(d.dispatchError, client.ErrUnauthorized), errors.Is(err, client.ErrUnauthorized)
+	if err != nil && (d.dispatchError == nil || isDenied && !wasDenied) {
+		d.outbox.options.Logger.Warn("a device's jobs are waiting", "device", d.name, "error", err)
+	}
+	if d.dispatchError = err; isDenied && !wasDenied {
+		close(d.denied)
+	} else if wasDenied && !isDenied {
+		d.denied = make(chan struct{})
+	}
+}
+
+// dispatchJobs dispatches a prefix of jobs. After an error, it is called again.
+func (d *device) dispatchJobs(jobs []*Job) error {
+	sequence, err := d.findNextSequence()
+	if err != nil {
+		return err
+	}
+	if _, err := jobs[0].loadInput(true); errors.Is(err, errInputLost) {
+		d.failFirstJob(jobs[0], err)
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("cannot read a stored input: %w", err)
+	}
+	if jobs[0].getMinSequence() != 0 {
+		return d.resubmitJob(jobs[0])
+	}
+	for index, job := range jobs {
+		// A later job's error recurs when that job is first.
+		if isLoaded, _ := job.loadInput(false); !isLoaded || job.getMinSequence() != 0 {
+			jobs = jobs[:index]
+			break
+		} else if err := job.setMinSequence(sequence + uint64(index)); err != nil {
+			return err
+		}
+	}
+	if err := d.outbox.store.sync(); err != nil {
+		return err
+	}
+	for _, job := range jobs {
+		if !d.startJob(job) {
+			break // The others would get less than their minSequence, which resubmitJob corrects.
+		}
+	}
+	return nil
+}
+
+func (d *device) failFirstJob(job *Job, err error) {
+	d.dequeueJob(false)
+	d.outbox.goroutines.Go(func() { job.handleEnd(nil, err) })
+}
+
+// findNextSequence returns nextSequence. If that is unknown, it asks the port, which also moves the SDK to the device's head.
+func (d *device) findNextSequence() (uint64, error) {
+	d.mutex.Lock()
+	sequence := d.nextSequence
+	d.mutex.Unlock()
+	if sequence != 0 {
+		return sequence, nil
+	}
+	options := &d.outbox.options
+	if d.sender == nil {
+		identity, err := options.LoadIdentity(d.name)
+		if err == nil {
+			d.sender, err = options.Client.NewDevice(identity)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(d.outbox.ctx, headTimeout)
+	defer cancel()
+	// No device reaches this ID, so the call submits nothing, and its error names the next unused one.
+	_, err := d.sender.Resubmit(ctx, d.newJobID(codec.MaxSafeInteger), client.Job{Kernel: options.Client.GetManifest().Kernels[0].Name})
+	gap, isGap := errors.AsType[*client.GapError](err)
+	if !isGap {
+		return 0, err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.nextSequence = gap.Expected
+	return gap.Expected, nil
+}
+
+func (d *device) newJobID(sequence uint64) record.JobID {
+	principal := d.sender.GetIdentity().Principal
+	return record.JobID{Device: record.DeviceID{Owner: principal.Owner, Name: principal.Name}, Sequence: sequence}
+}
+
+// startJob gives the SDK the first job, which it has never had, and reports whether that job got a sequence.
+func (d *device) startJob(job *Job) bool {
+	started := job.buildJob()
+	started.Observer = func(event client.Event) {
+		switch event.Kind {
+		case client.EventRefusal:
+			d.setRefusal(job, event.Refusal.Reason)
+		case client.EventAck:
+			d.recordAnswer(job, event.JobID.Sequence)
+		case client.EventOutcome, client.EventError:
+			if event.Err != nil {
+				d.recordAnswer(job, 0)
+			} else {
+				d.recordAnswer(job, event.JobID.Sequence)
+			}
+			d.outbox.goroutines.Go(func() { job.handleEnd(event.Result, event.Err) })
+		}
+	}
+	d.dequeueJob(true)
+	handle, err := d.sender.Start(started)
+	if err != nil {
+		started.Observer(client.Event{Kind: client.EventError, Err: err})
+		return false
+	}
+	sequence := handle.GetJobID().Sequence
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.nextSequence != 0 {
+		d.nextSequence = max(d.nextSequence, sequence+1)
+	}
+	return true
+}
+
+// recordAnswer follows the ack of job under sequence, or an error if that is 0. Only its first call for a handle has an effect.
+func (d *device) recordAnswer(job *Job, sequence uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !job.isUnacked {
+		return
+	}
+	job.isUnacked, job.refusal = false, ""
+	d.unackedCount--
+	if sequence == 0 {
+		d.nextSequence = 0 // The SDK may use the job's sequence again.
+	} else {
+		if sequence != d.lastOwnSequence+1 {
+			d.firstOwnSequence = sequence
+		}
+		if d.lastOwnSequence = sequence; d.nextSequence != 0 {
+			d.nextSequence = max(d.nextSequence, sequence+1)
+		}
+		job.ackedSequence = sequence
+	}
+	d.startDispatcher()
+}
+
+// resubmitJob dispatches the first job, which the SDK may have signed before. It tries each ID from the job's minSequence
+// until one holds that job or is given to it. Every lower one then holds another job, so no earlier request can enter the log.
+func (d *device) resubmitJob(job *Job) error {
+	o, resubmitted := d.outbox, job.buildJob()
+	for sequence := job.getMinSequence(); ; {
+		sequence = d.skipOtherJobs(job, sequence)
+		handle, err := d.sender.Resubmit(o.ctx, d.newJobID(sequence), resubmitted)
+		var ack *record.Ack
+		if err == nil {
+			ack, err = handle.WaitAck(o.ctx)
+		}
+		gap, isGap := errors.AsType[*client.GapError](err)
+		switch {
+		case err == nil && ack.Record.Request.CaptureTimeMs == uint64(resubmitted.CaptureTime.UnixMilli()):
+			d.dequeueJob(true)
+			d.recordAnswer(job, sequence)
+			o.goroutines.Go(func() { job.handleEnd(handle.Collect(o.ctx)) })
+			return nil
+		case err == nil, errors.As(err, new(*client.ConflictError)):
+			sequence++
+		case isGap:
+			// A job before this one never reached the log.
+			sequence = gap.Expected
+			if err := errors.Join(job.setMinSequence(min(sequence, job.getMinSequence())), o.store.sync()); err != nil {
+				return err
+			}
+		case errors.Is(err, client.ErrArchived):
+			d.failFirstJob(job, fmt.Errorf("the job may have run as sequence %d or later: %w", sequence, err))
+			return nil
+		case errors.Is(err, client.ErrInvalidJob):
+			d.failFirstJob(job, err)
+			return nil
+		default:
+			return err
+		}
+	}
+}
+
+// skipOtherJobs returns the first sequence from this one that is not known to hold another job than job.
+func (d *device) skipOtherJobs(job *Job, sequence uint64) uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if job.ackedSequence >= sequence {
+		return job.ackedSequence
+	} else if d.firstOwnSequence <= sequence && sequence <= d.lastOwnSequence {
+		return d.lastOwnSequence + 1
+	}
+	return sequence
+}

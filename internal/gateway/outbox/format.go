@@ -1,0 +1,135 @@
+package outbox
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// formatVersion is that of the directory. It holds a Pebble database in db/, and each stored input above maxInlineBytes
+// in inputs/INDEX. An INDEX in a database key has 8 bytes, so results are appended and expire in order.
+//
+//	"v"                  formatVersion, in decimal
+//	"e" INDEX            the entry of an open or dormant job
+//	"r" INDEX            a Result
+//	"k" DEVICE "/" KEY   the INDEX of a Result
+const formatVersion = "1"
+
+const (
+	prefixVersion = 'v'
+	prefixEntry   = 'e'
+	prefixResult  = 'r'
+	prefixKey     = 'k'
+)
+
+const (
+	// MaxKeyBytes limits an idempotency key.
+	MaxKeyBytes = 128
+	// maxInlineBytes limits an input that is stored with its entry, in the same sync.
+	maxInlineBytes = 32 << 10
+)
+
+func encodeIndexKey(prefix byte, index uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefix}, index)
+}
+
+func encodeLookupKey(deviceName, key string) []byte {
+	return []byte(string(prefixKey) + deviceName + "/" + key)
+}
+
+// label identifies a submission. It never changes.
+type label struct {
+	device, key string
+	fingerprint record.Digest
+}
+
+func (l *label) code(c *codec.Codec) {
+	record.CodeName(c, "device", &l.device)
+	c.Text("key", &l.key, MaxKeyBytes)
+	l.fingerprint.Code(c)
+}
+
+// entry is the stored state of a job without a result.
+type entry struct {
+	label
+	acceptedAtMs int64
+
+	kernel, parameters, reference string
+	kernelVersion                 uint16
+	costNs, captureTimeMs         int64
+
+	inputDigest record.Digest
+	inputBytes  uint32
+	// hasInput is true if the input is inlineInput or, above maxInlineBytes, the file with inputIndex.
+	hasInput    bool
+	inputIndex  uint64
+	inlineInput []byte
+
+	// minSequence is 0 unless the SDK may have signed the job. No request of this run has a lower sequence.
+	minSequence uint64
+	// restartCount counts the earlier job IDs that ended with input_unavailable.
+	restartCount uint8
+}
+
+func newEntry(submission Submission) entry {
+	job := &submission.Job
+	return entry{
+		label: label{submission.Device, submission.Key, submission.Fingerprint}, acceptedAtMs: time.Now().UnixMilli(),
+		kernel: job.Kernel, parameters: job.Parameters, reference: job.Reference, kernelVersion: job.KernelVersion,
+		costNs: int64(job.Cost), captureTimeMs: job.CaptureTime.UnixMilli(),
+	}
+}
+
+func (e *entry) buildJob(input []byte) client.Job {
+	return client.Job{
+		Kernel: e.kernel, KernelVersion: e.kernelVersion, Cost: time.Duration(e.costNs), Parameters: e.parameters,
+		Reference: e.reference, CaptureTime: time.UnixMilli(e.captureTimeMs), Input: input,
+	}
+}
+
+func (e *entry) isInline() bool { return e.inputBytes <= maxInlineBytes }
+
+// Code lists the stored fields.
+func (e *entry) Code(c *codec.Codec) {
+	e.code(c)
+	c.Int64(&e.acceptedAtMs)
+	record.CodeName(c, "kernel", &e.kernel)
+	c.Text("parameters", &e.parameters, math.MaxUint16)
+	c.Text("reference", &e.reference, math.MaxUint16)
+	c.Uint16(&e.kernelVersion)
+	c.Int64(&e.costNs)
+	c.Int64(&e.captureTimeMs)
+	e.inputDigest.Code(c)
+	c.Uint32(&e.inputBytes)
+	c.Bool(&e.hasInput)
+	c.Uint64(&e.inputIndex)
+	c.Bytes("input", &e.inlineInput, maxInlineBytes)
+	c.Uint64(&e.minSequence)
+	c.Uint8(&e.restartCount)
+}
+
+// Result is how a job ended.
+type Result struct {
+	label
+	endedAtMs int64
+	// JobID and Certificate are empty if the job has no outcome in the log.
+	JobID string
+	// Failure is empty if the job is certified. Otherwise it is the outcome's status, or why there is no outcome.
+	Failure string
+	// Certificate is the file that certificate.Marshal writes, whose format every later release reads.
+	Certificate []byte
+}
+
+// Code lists the stored fields.
+func (r *Result) Code(c *codec.Codec) {
+	r.code(c)
+	c.Int64(&r.endedAtMs)
+	c.Text("job ID", &r.JobID, math.MaxUint16)
+	c.Text("failure", &r.Failure, math.MaxInt32)
+	c.Bytes("certificate", &r.Certificate, certificate.MaxFileBytes)
+}

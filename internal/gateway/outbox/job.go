@@ -1,0 +1,304 @@
+package outbox
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// maxRestartCount bounds the new IDs of a job whose input did not reach the workers.
+	maxRestartCount = 3
+	// jobOverheadBytes is the memory of a job in the SDK, without its input.
+	jobOverheadBytes = 4 << 10
+)
+
+var errInputLost = errors.New("the gateway's copy of the input is missing or damaged")
+
+// Job is one key's job. It is safe for concurrent use.
+type Job struct {
+	label
+	device       *device
+	index        uint64
+	acceptedAtMs int64
+	// done is closed once result is set and synced.
+	done   chan struct{}
+	result *Result
+
+	// The next four fields are guarded by the device's mutex.
+	isDormant, isUnacked bool
+	refusal              string
+	// ackedSequence is 0 unless this process has seen an ack.
+	ackedSequence uint64
+
+	// storeMutex serializes Store and finish, which wait for the disk. It is taken before mutex.
+	storeMutex sync.Mutex
+
+	mutex sync.Mutex
+	// The rest is guarded by mutex. entry has no inlineInput.
+	entry entry
+	// input is nil if only the store has it. It holds receiveBytes of Outbox.receiveMemory or sendBytes of Outbox.sendMemory.
+	input                   []byte
+	receiveBytes, sendBytes int64
+}
+
+func (j *Job) setInput(input *Input) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.input, j.receiveBytes = input.data, input.heldBytes
+	j.entry.inputDigest, j.entry.inputBytes, j.entry.inputIndex = input.Digest, uint32(input.ByteCount), input.fileIndex
+	j.entry.hasInput = input.fileIndex != 0 || j.entry.isInline()
+}
+
+// GetResult returns nil while the job is open.
+func (j *Job) GetResult() *Result {
+	select {
+	case <-j.done:
+		return j.result
+	default:
+		return nil
+	}
+}
+
+// Done is closed once the job has a Result.
+func (j *Job) Done() <-chan struct{} { return j.done }
+
+// WaitForResult returns nil if ctx ends first, or the port denies the job's device.
+func (j *Job) WaitForResult(ctx context.Context) *Result {
+	j.device.mutex.Lock()
+	denied := j.device.denied
+	j.device.mutex.Unlock()
+	select {
+	case <-j.done:
+	case <-denied:
+	case <-ctx.Done():
+	}
+	return j.GetResult()
+}
+
+// ExplainDelay returns why the port has not acked the job, or "" if no cause is known.
+func (j *Job) ExplainDelay() string {
+	j.device.mutex.Lock()
+	defer j.device.mutex.Unlock()
+	if err := j.device.dispatchError; err != nil {
+		return err.Error()
+	}
+	return j.refusal
+}
+
+// Store makes the job survive a crash. After an error the job still runs, unless the process ends first.
+func (j *Job) Store() error {
+	o := j.device.outbox
+	j.storeMutex.Lock()
+	defer j.storeMutex.Unlock()
+	if j.GetResult() != nil {
+		return nil
+	}
+	j.mutex.Lock()
+	input, needsFile := j.input, !j.entry.hasInput
+	j.mutex.Unlock()
+	var fileIndex uint64
+	if needsFile {
+		fileIndex = o.lastIndex.Add(1)
+		if err := o.store.requireFreeBytes(ReservedBytes + uint64(len(input))); err != nil {
+			return err
+		} else if _, err := o.store.writeInputFile(fileIndex, bytes.NewReader(input)); err != nil {
+			return err
+		}
+	}
+	j.mutex.Lock()
+	if needsFile {
+		j.entry.hasInput, j.entry.inputIndex = true, fileIndex
+	}
+	var err error
+	if j.input != nil || j.entry.inputIndex != 0 { // Otherwise the stored entry has the only copy.
+		err = j.writeEntry()
+	}
+	if err == nil && j.sendBytes == 0 {
+		j.releaseInput()
+	}
+	j.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return o.store.sync()
+}
+
+// writeEntry is called with mutex held, and with an inline input in memory.
+func (j *Job) writeEntry() error {
+	stored := j.entry
+	if stored.inputIndex == 0 && stored.isInline() {
+		stored.inlineInput = j.input
+	}
+	return j.device.outbox.store.writeEntry(j.index, &stored)
+}
+
+// releaseInput is called with mutex held.
+func (j *Job) releaseInput() {
+	j.device.outbox.receiveMemory.Release(j.receiveBytes)
+	j.device.outbox.sendMemory.Release(j.sendBytes)
+	j.input, j.receiveBytes, j.sendBytes = nil, 0, 0
+}
+
+// loadInput reserves the memory of a job for the SDK, and reads its input if necessary. Unless waits is true, it reports
+// false while that memory is full. Only the dispatcher calls it.
+func (j *Job) loadInput(waits bool) (isLoaded bool, err error) {
+	o := j.device.outbox
+	j.mutex.Lock()
+	hasMemory, neededBytes := j.sendBytes > 0, min(int64(j.entry.inputBytes)+jobOverheadBytes, o.sendMemoryBytes)
+	j.mutex.Unlock()
+	switch {
+	case hasMemory:
+		return true, nil
+	case waits:
+		if err := o.sendMemory.Acquire(o.ctx, neededBytes); err != nil {
+			return false, err
+		}
+	case !o.sendMemory.TryAcquire(neededBytes):
+		return false, nil
+	}
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	o.receiveMemory.Release(j.receiveBytes)
+	if j.receiveBytes, j.sendBytes = 0, neededBytes; j.input == nil {
+		if j.input, err = j.readStoredInput(); err != nil {
+			j.releaseInput()
+		}
+	}
+	return err == nil, err
+}
+
+// unloadInput undoes loadInput, since the jobs ahead in the queue may need that memory.
+func (j *Job) unloadInput() {
+	j.mutex.Lock()
+	j.device.outbox.sendMemory.Release(j.sendBytes)
+	j.sendBytes = 0
+	j.mutex.Unlock()
+	_ = j.Store() // After an error the input stays in memory.
+}
+
+// readStoredInput is called with mutex held.
+func (j *Job) readStoredInput() (input []byte, err error) {
+	store := j.device.outbox.store
+	if j.entry.inputIndex == 0 {
+		var stored entry
+		err = store.readRecord(prefixEntry, j.index, &stored)
+		return stored.inlineInput, err
+	}
+	input, err = store.readInputFile(j.entry.inputIndex, j.entry.inputBytes)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || err == nil && sha256.Sum256(input) != j.entry.inputDigest {
+		return nil, errInputLost
+	}
+	return input, err
+}
+
+func (j *Job) getMinSequence() uint64 {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.entry.minSequence
+}
+
+// setMinSequence changes the entry of a loaded job. The caller must sync the store before the SDK gets the job.
+func (j *Job) setMinSequence(sequence uint64) error {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	previous := j.entry.minSequence
+	j.entry.minSequence = sequence
+	err := j.writeEntry()
+	if err != nil {
+		j.entry.minSequence = previous
+	}
+	return err
+}
+
+func (j *Job) buildJob() client.Job {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.entry.buildJob(j.input)
+}
+
+// handleEnd follows the end of the job's handle in the SDK.
+func (j *Job) handleEnd(outcome *client.Result, err error) {
+	d, o := j.device, j.device.outbox
+	if errors.Is(err, client.ErrClosed) || o.ctx.Err() != nil {
+		return
+	}
+	if errors.Is(err, client.ErrUnauthorized) || err == nil && j.prepareRestart(outcome.Status) {
+		j.unloadInput()
+		d.requeueJob(j)
+		return
+	}
+	result := &Result{label: j.label}
+	if err == nil {
+		m := o.options.Client.GetManifest()
+		result.JobID = m.FindEpoch(outcome.Certificate.GetEpoch()).FormatJobID(outcome.JobID)
+		if result.Certificate, err = certificate.Marshal(m, outcome.Certificate); err == nil && outcome.Status != record.StatusCertified {
+			result.Failure = outcome.Status.String()
+		}
+	}
+	if err != nil {
+		result.Failure = strings.ToValidUTF8(err.Error(), "?")
+	}
+	j.finish(result)
+}
+
+// prepareRestart reports whether the job gets a new ID. That is so only if it has not run, as after a crash during its upload.
+func (j *Job) prepareRestart(status record.Status) bool {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if status != record.StatusInputUnavailable || j.entry.restartCount >= maxRestartCount {
+		return false
+	}
+	j.entry.minSequence, j.entry.restartCount = 0, j.entry.restartCount+1
+	j.device.outbox.counters.restartedCount.Add(1)
+	return true
+}
+
+// finish stores result, and waits for as long as the disk refuses that.
+func (j *Job) finish(result *Result) {
+	o := j.device.outbox
+	for err := j.storeResult(result); err != nil; err = j.storeResult(result) {
+		j.device.setRefusal(j, fmt.Sprint("cannot store the result: ", err))
+		if !o.sleep(retryInterval) {
+			return
+		}
+	}
+	if result.Failure != "" {
+		o.options.Logger.Warn("a job failed", "device", j.label.device, "key", j.key, "job", result.JobID, "reason", result.Failure)
+	}
+}
+
+func (j *Job) storeResult(result *Result) error {
+	o := j.device.outbox
+	j.storeMutex.Lock()
+	defer j.storeMutex.Unlock()
+	result.endedAtMs = time.Now().UnixMilli()
+	if err := o.store.writeResult(j.index, result); err != nil {
+		return err
+	}
+	if result.Failure == "" {
+		o.counters.certifiedCount.Add(1)
+	} else {
+		o.counters.failedCount.Add(1)
+	}
+	j.device.closeJob(j)
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.releaseInput()
+	j.result = result
+	if close(j.done); j.entry.inputIndex != 0 {
+		o.store.removeInputFile(j.entry.inputIndex)
+	}
+	return nil
+}

@@ -1,0 +1,269 @@
+// Package outbox runs the jobs of a gateway's devices through the SDK, once for each idempotency key, across crashes.
+//
+// Invariants:
+//   - Before the SDK gets a job, the store has synced its key and the lowest sequence that it may get. Such a job is
+//     afterwards only resubmitted under explicit IDs, from that sequence upward, so it cannot run twice.
+//   - A caller may acknowledge a job once it has a Result, or Job.Store has returned. An input above maxInlineBytes
+//     reaches the disk only through Job.Store, or if the memory is full, so a job that ends while its device waits
+//     costs two small syncs.
+//   - A job that lost its input in a crash was never acknowledged. It is dormant until its key is submitted again.
+//   - A device's jobs go to the SDK in the order of Accept.
+package outbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// retryInterval separates the attempts after an error of the disk or the port.
+const retryInterval = time.Second
+
+// Errors to test for with errors.Is.
+var (
+	// ErrConflict reports a key that other content has used.
+	ErrConflict = errors.New("the idempotency key was used with another input, kernel, parameters or reference")
+	// ErrDiskFull reports less free space than Options.MinFreeBytes.
+	ErrDiskFull = errors.New("the gateway's disk is full")
+	// ErrTooManyJobs reports a device or an outbox at its limit of open jobs.
+	ErrTooManyJobs = errors.New("too many open jobs")
+	// ErrInputTooLarge reports an input above the limit that was given to ReadInput.
+	ErrInputTooLarge = errors.New("the input is too large")
+	// ErrIncompleteInput reports an error of the source that was given to ReadInput.
+	ErrIncompleteInput = errors.New("the input did not arrive completely")
+	// ErrNotFound reports a key without an open job or a result.
+	ErrNotFound = errors.New("no job has this key")
+)
+
+// Options configures an Outbox. Every field is required.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// Client is closed by Outbox.Close.
+	Client *client.Client
+	// LoadIdentity returns the key of the device with name.
+	LoadIdentity func(name string) (client.Identity, error)
+	// InputMemoryBytes bounds the inputs in memory. Three quarters are for jobs in the port, and the rest for new ones.
+	InputMemoryBytes int64
+	MinFreeBytes     uint64
+	// Retention is how long a result and its key are kept.
+	Retention                      time.Duration
+	MaxOpenJobs, MaxDeviceOpenJobs int
+	Logger                         *slog.Logger
+}
+
+// Outbox holds the open jobs and the recent results. It is safe for concurrent use.
+type Outbox struct {
+	options Options
+	store   *store
+	// receiveMemory is for inputs that the SDK does not have yet, and sendMemory for the others. With one budget, new
+	// inputs could take the memory that the jobs before them need.
+	receiveMemory, sendMemory *semaphore.Weighted
+	sendMemoryBytes           int64
+	// lastIndex numbers jobs and input files.
+	lastIndex atomic.Uint64
+	counters  counters
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex   sync.Mutex
+	devices map[string]*device // guarded by mutex
+}
+
+// Open locks the directory, which it creates if necessary, and continues its open jobs.
+func Open(options Options) (*Outbox, error) {
+	opened, err := openStore(options.FS, options.Directory, options.Logger)
+	if err != nil {
+		return nil, err
+	}
+	o := &Outbox{options: options, store: opened, sendMemoryBytes: options.InputMemoryBytes / 4 * 3, devices: map[string]*device{}}
+	o.receiveMemory, o.sendMemory = semaphore.NewWeighted(options.InputMemoryBytes/4), semaphore.NewWeighted(o.sendMemoryBytes)
+	o.ctx, o.cancel = context.WithCancel(context.Background())
+	if err := o.restoreJobs(); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", options.Directory, err), opened.close())
+	}
+	for _, d := range o.listDevices() {
+		d.mutex.Lock()
+		d.startDispatcher()
+		d.mutex.Unlock()
+	}
+	o.goroutines.Go(o.expirePeriodically)
+	return o, nil
+}
+
+func (o *Outbox) restoreJobs() error {
+	lastIndex, err := o.store.findLastResultIndex()
+	if err != nil {
+		return err
+	}
+	usedFiles := map[uint64]bool{}
+	err = o.store.scanEntries(func(index uint64, stored *entry) {
+		stored.inlineInput = nil
+		job := o.getDevice(stored.device).addJob(index, *stored)
+		if job.isDormant = !stored.hasInput; stored.hasInput {
+			job.device.openJob(job)
+			usedFiles[stored.inputIndex] = true
+		}
+		lastIndex = max(lastIndex, index, stored.inputIndex)
+	})
+	o.lastIndex.Store(lastIndex)
+	if err != nil {
+		return err
+	}
+	return o.store.removeInputFilesExcept(usedFiles)
+}
+
+// Close stops the jobs, which the next Open continues. No other call may be in progress.
+func (o *Outbox) Close() error {
+	o.cancel()
+	o.options.Client.Close()
+	o.goroutines.Wait()
+	return o.store.close()
+}
+
+func (o *Outbox) getDevice(name string) *device {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.devices[name] == nil {
+		o.devices[name] = &device{outbox: o, name: name, jobs: map[string]*Job{}, denied: make(chan struct{})}
+	}
+	return o.devices[name]
+}
+
+func (o *Outbox) listDevices() []*device {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	devices := make([]*device, 0, len(o.devices))
+	for _, d := range o.devices {
+		devices = append(devices, d)
+	}
+	return devices
+}
+
+// sleep reports false if the outbox closes before duration has passed.
+func (o *Outbox) sleep(duration time.Duration) bool {
+	return precisetimer.SleepUnlessCanceled(o.ctx, duration)
+}
+
+// CheckDisk returns ErrDiskFull while new jobs are refused for that reason.
+func (o *Outbox) CheckDisk() error { return o.store.requireFreeBytes(o.options.MinFreeBytes) }
+
+// Submission is a job without its input.
+type Submission struct {
+	Device, Key string
+	// Fingerprint covers all that must be equal in a retry.
+	Fingerprint record.Digest
+	// Job needs a CaptureTime. Its Input and Observer are ignored.
+	Job client.Job
+}
+
+// Accept returns the job of the submission's key, which it starts unless that key has one. It takes over input. Unless
+// the job gets a Result, the caller must call Job.Store, which also frees the input's memory.
+// The errors include ErrConflict, ErrDiskFull, ErrTooManyJobs and client.ErrUnauthorized.
+func (o *Outbox) Accept(submission Submission, input *Input) (*Job, error) {
+	d := o.getDevice(submission.Device)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	job, err := d.findJob(submission.Key)
+	switch {
+	case err == nil && job.fingerprint != submission.Fingerprint:
+		err = ErrConflict
+	case err == nil && !job.isDormant:
+		o.counters.duplicateCount.Add(1)
+	case err == nil || errors.Is(err, ErrNotFound):
+		if err = d.checkCapacity(); err != nil {
+			break
+		}
+		if job == nil {
+			job = d.addJob(o.lastIndex.Add(1), newEntry(submission))
+		}
+		job.setInput(input)
+		o.counters.acceptedCount.Add(1)
+		d.openJob(job)
+		d.startDispatcher()
+		return job, nil
+	}
+	if input.Discard(); err != nil {
+		return nil, err
+	}
+	return job, nil
+}
+
+// Find returns the job of key, or ErrNotFound.
+func (o *Outbox) Find(deviceName, key string) (*Job, error) {
+	d := o.getDevice(deviceName)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	job, err := d.findJob(key)
+	if err == nil && job.isDormant {
+		return nil, ErrNotFound
+	}
+	return job, err
+}
+
+func (o *Outbox) expirePeriodically() {
+	for o.sleep(min(time.Minute, o.options.Retention)) {
+		limitMs := time.Now().Add(-o.options.Retention).UnixMilli()
+		err := o.store.removeResultsBefore(o.ctx, limitMs)
+		for _, d := range o.listDevices() {
+			err = errors.Join(err, d.removeDormantJobsBefore(limitMs))
+		}
+		if err != nil {
+			o.options.Logger.Warn("cannot delete expired results", "error", err)
+		}
+	}
+}
+
+type counters struct {
+	acceptedCount, duplicateCount, certifiedCount, failedCount, restartedCount atomic.Uint64
+	openCount                                                                  atomic.Int64
+}
+
+// Stats holds the counters since Open, and the present state.
+type Stats struct {
+	// DuplicateCount counts the submissions of a known key, and RestartedCount the new job IDs after input_unavailable.
+	AcceptedCount, DuplicateCount, CertifiedCount, FailedCount, RestartedCount uint64
+	OpenCount, DeviceCount                                                     int
+	// BlockedDeviceCount counts the devices whose next job met an error of the disk or the port.
+	BlockedDeviceCount int
+	// OldestOpenAge is 0 without an open job.
+	OldestOpenAge time.Duration
+	FreeBytes     uint64
+}
+
+// GetStats visits every open job.
+func (o *Outbox) GetStats() Stats {
+	c, devices := &o.counters, o.listDevices()
+	stats := Stats{
+		AcceptedCount: c.acceptedCount.Load(), DuplicateCount: c.duplicateCount.Load(), CertifiedCount: c.certifiedCount.Load(),
+		FailedCount: c.failedCount.Load(), RestartedCount: c.restartedCount.Load(), OpenCount: int(c.openCount.Load()), DeviceCount: len(devices),
+	}
+	stats.FreeBytes, _ = o.store.getFreeBytes() // An error gives 0.
+	now := time.Now()
+	for _, d := range devices {
+		d.mutex.Lock()
+		if d.dispatchError != nil {
+			stats.BlockedDeviceCount++
+		}
+		for _, job := range d.jobs {
+			if !job.isDormant {
+				stats.OldestOpenAge = max(stats.OldestOpenAge, now.Sub(time.UnixMilli(job.acceptedAtMs)))
+			}
+		}
+		d.mutex.Unlock()
+	}
+	return stats
+}

@@ -1,0 +1,171 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/gateway/outbox"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// amendmentTimeout bounds the search for an amendment that adds an unknown kernel.
+const amendmentTimeout = time.Second
+
+var errInvalidRequest = errors.New("invalid request")
+
+func newRequestError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %w", errInvalidRequest, fmt.Errorf(format, arguments...))
+}
+
+// jobOptionNames are the options of a job in a URL or a topic.
+var jobOptionNames = []string{"key", "kernel", "kernel_version", "parameters", "reference", "cost", "capture_time"}
+
+// jobRequest is what a device states about a job. Its empty fields get defaults.
+type jobRequest struct {
+	key string
+	job client.Job
+}
+
+// parseOptions reads URL query text that has each of names at most once, and no other.
+func parseOptions(text string, names []string) (url.Values, error) {
+	options, err := url.ParseQuery(text)
+	if err != nil {
+		return nil, newRequestError("%w; percent-encode each value", err)
+	}
+	for name, values := range options {
+		if !slices.Contains(names, name) {
+			return options, newRequestError("option %.40q is not one of %s; if it belongs to a value, write its & as %%26", name, strings.Join(names, ", "))
+		} else if len(values) > 1 {
+			return options, newRequestError("option %s appears %d times", name, len(values))
+		}
+	}
+	return options, nil
+}
+
+func parseJobRequest(options url.Values) (jobRequest, error) {
+	request := jobRequest{options.Get("key"), client.Job{Kernel: options.Get("kernel"), Parameters: options.Get("parameters"), Reference: options.Get("reference")}}
+	var err error
+	if options.Has("key") {
+		if err := validateKey(request.key); err != nil {
+			return jobRequest{}, err
+		}
+	}
+	if text := options.Get("kernel_version"); text != "" {
+		version, err := strconv.ParseUint(text, 10, 16)
+		if request.job.KernelVersion = uint16(version); err != nil || version == 0 {
+			return request, newRequestError("kernel_version is %.40q, expected a number from 1 to 65535", text)
+		}
+	}
+	if text := options.Get("cost"); text != "" {
+		if request.job.Cost, err = time.ParseDuration(text); err != nil || request.job.Cost < 0 {
+			return request, newRequestError("cost is %.40q, expected a duration such as 200ms", text)
+		}
+		request.job.Cost = cmp.Or(request.job.Cost, client.ZeroCost)
+	}
+	if text := options.Get("capture_time"); text != "" {
+		// The + of a zone that is not percent-encoded arrives as a space.
+		if request.job.CaptureTime, err = time.Parse(time.RFC3339, strings.ReplaceAll(text, " ", "+")); err != nil || request.job.CaptureTime.UnixMilli() < 0 {
+			return request, newRequestError("capture_time is %.40q, expected a time from 1970 such as 2027-03-01T06:00:00Z", text)
+		}
+	}
+	return request, nil
+}
+
+func validateKey(key string) error {
+	// A URL's path cannot hold a dot segment.
+	if key == "" || key == "." || key == ".." || len(key) > outbox.MaxKeyBytes || strings.ContainsFunc(key, func(r rune) bool { return r < ' ' || r > '~' }) {
+		return newRequestError(`the idempotency key is %.140q, expected 1 to %d printable ASCII characters other than "." and ".."`, key, outbox.MaxKeyBytes)
+	}
+	return nil
+}
+
+// ValidateJob returns the kernel of job in m, unless m does not allow the job with any input.
+func ValidateJob(m *manifest.Manifest, job client.Job) (*manifest.Kernel, error) {
+	for _, field := range []struct {
+		name, text string
+		maxBytes   int
+	}{{"parameters", job.Parameters, record.MaxParametersBytes}, {"reference", job.Reference, record.MaxReferenceBytes}} {
+		if len(field.text) > field.maxBytes || !utf8.ValidString(field.text) {
+			return nil, fmt.Errorf("%s must be at most %d bytes of UTF-8, got %d bytes: %.40q", field.name, field.maxBytes, len(field.text), field.text)
+		}
+	}
+	var selected *manifest.Kernel
+	for index := range m.Kernels {
+		kernel := &m.Kernels[index]
+		if kernel.Name == job.Kernel && cmp.Or(job.KernelVersion, kernel.Version) == kernel.Version && (selected == nil || kernel.Version > selected.Version) {
+			selected = kernel
+		}
+	}
+	if selected == nil {
+		return nil, describeUnknownKernel(m, job)
+	}
+	minCost, maxCost := time.Duration(selected.MinCostMs)*time.Millisecond, time.Duration(selected.MaxCostMs)*time.Millisecond
+	if cost := max(job.Cost, 0); job.Cost != 0 && (cost < minCost || cost > maxCost) {
+		return nil, fmt.Errorf("cost is %s, outside the range %s to %s of kernel %s", cost, minCost, maxCost, selected.Name)
+	}
+	return selected, nil
+}
+
+var errUnknownKernel = errors.New("is not in the manifest")
+
+func describeUnknownKernel(m *manifest.Manifest, job client.Job) error {
+	var names []string
+	for _, kernel := range m.Kernels {
+		names = append(names, fmt.Sprintf("%s (version %d)", kernel.Name, kernel.Version))
+	}
+	if job.Kernel == "" {
+		return fmt.Errorf("the job names no kernel, and its device has no default; the manifest has %s", strings.Join(names, ", "))
+	}
+	requested := fmt.Sprintf("%.80q", job.Kernel)
+	if job.KernelVersion != 0 {
+		requested += fmt.Sprint(" version ", job.KernelVersion)
+	}
+	return fmt.Errorf("kernel %s %w, which has %s", requested, errUnknownKernel, strings.Join(names, ", "))
+}
+
+// computeFingerprint covers what the device has stated, so that a change of its defaults makes no retry a conflict.
+func (r *jobRequest) computeFingerprint(inputDigest record.Digest) record.Digest {
+	return sha256.Sum256(fmt.Appendf(inputDigest[:], "%q %d %q %q", r.job.Kernel, r.job.KernelVersion, r.job.Parameters, r.job.Reference))
+}
+
+// acceptJob checks request, which has a key, reads its input, and has the results and the duties of outbox.Outbox.Accept.
+// inputBytes is negative if the length of source is unknown.
+func (g *gateway) acceptJob(ctx context.Context, device *Device, request jobRequest, source io.Reader, inputBytes int64) (*outbox.Job, error) {
+	job := request.job
+	job.Kernel, job.Reference = cmp.Or(job.Kernel, device.Kernel), cmp.Or(job.Reference, device.Reference)
+	if job.Kernel == device.Kernel {
+		job.Parameters = cmp.Or(job.Parameters, device.Parameters)
+	}
+	kernel, err := ValidateJob(g.client.GetManifest(), job)
+	if errors.Is(err, errUnknownKernel) {
+		ctx, cancel := context.WithTimeout(ctx, amendmentTimeout)
+		defer cancel()
+		g.client.FetchKernel(ctx, job)
+		kernel, err = ValidateJob(g.client.GetManifest(), job)
+	}
+	if err != nil {
+		return nil, newRequestError("%w", err)
+	}
+	input, err := g.outbox.ReadInput(source, inputBytes, int64(kernel.MaxInputBytes))
+	if err != nil {
+		return nil, err
+	} else if input.ByteCount == 0 {
+		return nil, newRequestError("the input is empty")
+	}
+	if job.CaptureTime.IsZero() {
+		job.CaptureTime = time.Now()
+	}
+	return g.outbox.Accept(outbox.Submission{Device: device.Name, Key: request.key, Fingerprint: request.computeFingerprint(input.Digest), Job: job}, input)
+}
