@@ -161,8 +161,8 @@ func (f *fixture) enrollDevices(flags ...string) {
 	f.runCommand(f.runCommand("", "gateway", "list", "--config", f.configPath), append([]string{"device", "enroll", "--config", getSeatConfigPath(), "--csv", "-"}, flags...)...)
 }
 
-func (f *fixture) addDevice(flags ...string) testDevice {
-	device := f.addUnenrolledDevice(flags...)
+func (f *fixture) addDevice() testDevice {
+	device := f.addUnenrolledDevice()
 	f.enrollDevices()
 	return device
 }

@@ -28,7 +28,7 @@ type sourceReader struct{ io.Reader }
 
 func (r sourceReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.Reader.Read(buffer)
-	if err != nil && err != io.EOF {
+	if err != nil && !errors.Is(err, io.EOF) {
 		err = fmt.Errorf("%w: %w", ErrIncompleteInput, err)
 	}
 	return byteCount, err
