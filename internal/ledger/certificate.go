@@ -15,6 +15,13 @@ import (
 // without its request. Finding that would cost far more than the rest. The error is an ErrNotFound if a vote
 // is at a height that the ledger lacks.
 func (l *Ledger) ProveOutcome(entry *record.LedgerEntry, recordIndex int) (*record.Certificate, error) {
+	return l.proveOutcome(l.holdEntry, entry, recordIndex)
+}
+
+// entryLoader returns the entry at a height.
+type entryLoader func(height uint64) (*heldEntry, error)
+
+func (l *Ledger) proveOutcome(holdEntry entryLoader, entry *record.LedgerEntry, recordIndex int) (*record.Certificate, error) {
 	outcome, ok := entry.Records[recordIndex].(*record.Outcome)
 	if !ok {
 		return nil, fmt.Errorf("record %d at height %d is not an outcome", recordIndex, entry.Checkpoint.Height)
@@ -27,7 +34,7 @@ func (l *Ledger) ProveOutcome(entry *record.LedgerEntry, recordIndex int) (*reco
 	built.Outcome = record.Proven[*record.Outcome]{Record: outcome, Inclusion: entry.ProveRecord(l.directory.consortium, recordIndex)}
 	for index, reference := range outcome.Votes {
 		var err error
-		built.votes[index], err = l.proveVote(reference.Height, reference.Worker.Owner, &outcome.RequestDigest, func(vote *record.Vote) bool {
+		built.votes[index], err = l.proveVote(holdEntry, reference.Height, reference.Worker.Owner, &outcome.RequestDigest, func(vote *record.Vote) bool {
 			return vote.Worker == reference.Worker && bytes.Equal(vote.Output, outcome.Output)
 		})
 		if err != nil {
@@ -42,7 +49,7 @@ func (l *Ledger) ProveOutcome(entry *record.LedgerEntry, recordIndex int) (*reco
 
 // FindSignedVote returns the first vote of workerOwner for requestDigest at height.
 func (l *Ledger) FindSignedVote(height uint64, workerOwner record.Owner, requestDigest record.Digest) (record.SignedVote, error) {
-	return l.proveVote(height, workerOwner, &requestDigest, func(*record.Vote) bool { return true })
+	return l.proveVote(l.holdEntry, height, workerOwner, &requestDigest, func(*record.Vote) bool { return true })
 }
 
 // votePosition locates one vote in its entry.
@@ -75,8 +82,8 @@ func (h *heldEntry) sortVotes() {
 	})
 }
 
-func (l *Ledger) proveVote(height uint64, workerOwner record.Owner, requestDigest *record.Digest, match func(*record.Vote) bool) (record.SignedVote, error) {
-	held, err := l.holdEntry(height)
+func (l *Ledger) proveVote(holdEntry entryLoader, height uint64, workerOwner record.Owner, requestDigest *record.Digest, match func(*record.Vote) bool) (record.SignedVote, error) {
+	held, err := holdEntry(height)
 	if err != nil {
 		return record.SignedVote{}, err
 	}
