@@ -39,8 +39,9 @@ func newConsole(command *cobra.Command) *console {
 // valid inside a JSON string. That disarms terminal control sequences and bidirectional overrides.
 func escapeText(text string) string {
 	var escaped strings.Builder
+	escaped.Grow(len(text))
 	for _, character := range text {
-		isInvisible := unicode.In(character, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector)
+		isInvisible := character > unicode.MaxASCII && unicode.In(character, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector)
 		if character == '\n' || (unicode.IsPrint(character) && !isInvisible) {
 			escaped.WriteRune(character)
 			continue

@@ -23,7 +23,7 @@ const (
 )
 
 func newJobCommand() *cobra.Command {
-	return newGroup("job", "Fetch jobs by ID or by reference, and their inputs", newJobGetCommand(), newJobFindCommand(), newJobInputCommand())
+	return newGroup("job", "Fetch jobs by ID or by reference, and their inputs, or stream their outcomes", newJobGetCommand(), newJobFindCommand(), newJobWatchCommand(), newJobInputCommand())
 }
 
 func newStateReport(m *manifest.Manifest, state *client.JobState) *jobReport {

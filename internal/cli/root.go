@@ -36,7 +36,7 @@ and returns certificates that anyone can verify offline.
 Start with "tallyport demo".
 
 Exit codes: 0 success, 1 error or invalid proof, 2 usage, 3 explicit job failure,
-4 conflict, 5 certified rejection of the input, 6 a search that may omit pruned jobs,
+4 conflict, 5 certified rejection of the input, 6 a search or feed that may omit pruned jobs,
 75 refused until --timeout, or too few seats could tell.`
 
 // codedError is an error with the exit code that reports it.

@@ -120,6 +120,7 @@ func TestOwnersReplaceAMemberUnderLoad(t *testing.T) {
 	found := newcomer.run(0, "job find --manifest consortium.toml --device analyst --reference box").stdout
 	require.Contains(t, found, "rail/crane/1")
 	require.NotContains(t, found, "gate")
+	require.Equal(t, "rail/crane/1", newcomer.run(0, "job watch --manifest consortium.toml --device analyst --limit 1").parseJob(t).JobID)
 	require.Contains(t, newcomer.run(1, "job get --manifest consortium.toml --device analyst rail/gate/1").stderr, "only the jobs of its own owner")
 	require.Contains(t, expelled.run(1, "submit --manifest consortium.toml --device gate --kernel cold-chain input.csv").stderr, "not enrolled")
 

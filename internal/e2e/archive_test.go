@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/checkpoint"
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/feed"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
 	"github.com/kaldmark-port/tallyport/internal/seat"
 	"github.com/kaldmark-port/tallyport/internal/seat/finalizer"
@@ -50,6 +51,9 @@ func TestArchivedIDNeverRunsAgain(t *testing.T) {
 		}
 	}
 	require.Equal(t, "owner0/device/2", c.submit("device", input).requireExitCode(t, 0).parseJob(t).JobID)
+	watch := []string{"job", "watch", "--manifest", "consortium.toml", "--device", "reader", "--limit", "1"}
+	require.Equal(t, "owner0/device/2", run(0, watch...).parseJob(t).JobID)
+	require.Contains(t, run(6, append(watch, "--cursor", feed.FormatCursor(c.Manifest.ID(), feed.Origin))...).stderr, "have pruned")
 }
 
 // The peers' WALs still hold the blocks that the seat missed, so it takes no snapshot. It computes

@@ -63,6 +63,7 @@ func (u *upgradeTest) requireReleasedJobs() {
 			require.Equal(u.t, expected, u.requireSuccess("verify", "--json", "--input", input, "read.json").parseJob(u.t))
 		}
 	}
+	require.Len(u.t, u.requireSuccess("job", "watch", "--device", "reader", "--limit", fmt.Sprint(releasedJobCount)).parseFeed(u.t), releasedJobCount)
 }
 
 func (u *upgradeTest) getStatus() (status client.Status) {
@@ -184,6 +185,10 @@ func TestDevUpgradesTheAmendedRelease(t *testing.T) {
 			u.requireSuccess("verify", "--input", "inputs/2", "new.json")
 			u.requireSuccess("job", "get", "--device", "device", "--output", "old.json", "owner0/device/3")
 			u.requireSuccess("verify", "--input", "inputs/3", "old.json")
+			outcomeCount := expectedJobs[:1]
+			if variant != released.BusyInEpoch1 { // That variant has revoked its reader.
+				require.Equal(t, outcomeCount, fmt.Sprint(len(u.requireSuccess("job", "watch", "--device", "reader", "--limit", outcomeCount).parseFeed(t))))
+			}
 			require.NoError(t, dev.Process.Signal(syscall.SIGTERM))
 			require.NoError(t, dev.Wait())
 			report := u.requireSuccess("audit", "verify", u.GetDataDirectory(0)).stdout

@@ -216,6 +216,7 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 		Backend:          applyWrapper[deviceapi.Backend](deviceBackend{s.state, s.intake, s}, s.options.WrapDeviceBackend),
 		IsDeviceReserved: s.state.IsDeviceReserved,
 		FetchInput:       s.fetchInput,
+		Outcomes:         ledger.NewOutcomeReader(s.ledger),
 		Recorder:         s.recorder,
 	})
 	s.statusPage = statuspage.New(statuspage.Config{

@@ -76,6 +76,8 @@ type Config struct {
 	Ledger   Ledger
 	Logger   *slog.Logger
 	Recorder *jobtrace.Recorder
+	// Outcomes reads the same ledger for the feed of results.
+	Outcomes *ledger.OutcomeReader
 	// FetchInput asks the workers of Owner. Its error wraps keptinput.ErrNotKept if none has the input.
 	FetchInput func(ctx context.Context, digest record.Digest, inputBytes int) ([]byte, error)
 	// IsDeviceReserved, unless nil, reports whether a device belonged to a former owner of its seat.
@@ -105,6 +107,7 @@ type Server struct {
 	enrollmentCounts [record.OwnerCount]atomic.Uint64
 	openStreams      atomic.Int64
 	connections      connectionChecker
+	feeds            feedStreams
 	// skippedHeight is the newest height that was never published.
 	skippedHeight atomic.Uint64
 	// firstUnpruned caches the checkpoint that follows the pruned heights.
@@ -137,14 +140,16 @@ func New(config Config) *Server {
 	}
 	s := &Server{config: config, mux: http.NewServeMux(), limits: newLimits(), subscriptions: map[record.JobID]*subscription{}}
 	s.collections, s.deferredLookups = map[record.Principal]map[*subscription]struct{}{}, map[*subscription]uint64{}
-	s.pendingRecounts = map[record.Principal]struct{}{}
+	s.pendingRecounts, s.feeds.principalCounts = map[record.Principal]struct{}{}, map[record.Principal]int{}
 	if s.writeAnswers = writeAnswers; config.WrapAnswerWriter != nil {
 		s.writeAnswers = config.WrapAnswerWriter(writeAnswers)
 	}
 	// Proofs are hashes and signatures, which do not compress.
-	path, handler := devicev1connect.NewDeviceServiceHandler(service{s}, newCodecOption(), connect.WithInterceptors(shutdownInterceptor{}),
+	options := connect.WithHandlerOptions(newCodecOption(), connect.WithInterceptors(shutdownInterceptor{}),
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
-	s.mux.Handle(path, handler)
+	s.mux.Handle(devicev1connect.NewDeviceServiceHandler(service{s}, options))
+	s.mux.Handle(devicev1connect.NewFeedServiceHandler(service{s}, options))
+	s.mux.HandleFunc("GET /v1/results", s.serveResults)
 	s.mux.HandleFunc("GET /v1/certificates/{job...}", s.serveCertificate)
 	return s
 }
@@ -152,6 +157,7 @@ func New(config Config) *Server {
 // Publish queues the records of a final entry for their subscribers. The entry must already be in
 // the ledger, and may be that of an installed snapshot. It never waits for a client.
 func (s *Server) Publish(entry *record.LedgerEntry) {
+	defer s.feeds.wakeStreams()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if entry.Checkpoint.Height <= s.publishedHeight {

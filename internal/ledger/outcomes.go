@@ -1,0 +1,181 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// coresPerScanSlot leaves three quarters of the cores to the jobs, however many scans run.
+	coresPerScanSlot = 4
+	// maxOwnerSteps bounds how many steps of one owner wait for a slot before a step of another.
+	maxOwnerSteps = 2
+	// maxStepBytes bounds the recent entries of one step. Stored entries are read one chunk at a time.
+	maxStepBytes = 1 << 20
+)
+
+// Position locates a record in the log.
+type Position struct {
+	Height uint64
+	Index  uint32
+}
+
+// OutcomeReader starts the scans of one ledger, and bounds the cores that they use together. It uses no index, and
+// is safe for concurrent use.
+type OutcomeReader struct {
+	ledger     *Ledger
+	slots      *semaphore.Weighted
+	ownerSteps [record.OwnerCount]*semaphore.Weighted
+
+	// resumeTurn guards resumeHeight and resumePositions, which cache findResumePositions.
+	resumeTurn      *semaphore.Weighted
+	resumeHeight    uint64
+	resumePositions [record.OwnerCount]Position
+}
+
+// NewOutcomeReader returns an OutcomeReader of l.
+func NewOutcomeReader(l *Ledger) *OutcomeReader {
+	r := &OutcomeReader{ledger: l, slots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/coresPerScanSlot, 1))), resumeTurn: semaphore.NewWeighted(1)}
+	for owner := range r.ownerSteps {
+		r.ownerSteps[owner] = semaphore.NewWeighted(maxOwnerSteps)
+	}
+	return r
+}
+
+// runStep calls step with a slot, in the turn of owner.
+func (r *OutcomeReader) runStep(ctx context.Context, owner record.Owner, step func() error) error {
+	for _, limit := range []*semaphore.Weighted{r.ownerSteps[owner], r.slots} {
+		if err := limit.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer limit.Release(1)
+	}
+	return step()
+}
+
+// readEntries returns consecutive entries of heights that include anchorHeight, which is one of its ends. Its errors
+// are those of ReadEntry, and ErrIndexing. It leaves the ledger's caches unchanged.
+func (r *OutcomeReader) readEntries(heights Range, anchorHeight uint64) ([]*heldEntry, error) {
+	l := r.ledger
+	if l.hasUncheckedHeight([]uint64{anchorHeight}) {
+		sendSignal(l.chainCheckDue)
+		return nil, ErrIndexing
+	}
+	held, chunk, err := l.loadHeight(anchorHeight)
+	if err != nil {
+		return nil, err
+	} else if chunk != nil {
+		return r.decodeEntries(chunk, Range{max(heights.First, chunk.heights.First), min(heights.Last, chunk.heights.Last)})
+	}
+	var entries []*heldEntry
+	for byteCount := 0; held != nil && byteCount < maxStepBytes && heights.Contains(held.entry.Checkpoint.Height); {
+		entries, byteCount = append(entries, held), byteCount+held.bytes
+		held, _, _ = l.locateEntry(held.entry.Checkpoint.Height + 1) // The next call reports the error.
+	}
+	return entries, nil
+}
+
+// decodeEntries decodes and verifies heights of chunk, on the caller's slot and those that are free.
+func (r *OutcomeReader) decodeEntries(chunk *rawChunk, heights Range) ([]*heldEntry, error) {
+	entries := make([]*heldEntry, heights.Last-heights.First+1)
+	failures := make([]error, len(entries))
+	var takenCount atomic.Uint64
+	decodeRemaining := func() {
+		for index := takenCount.Add(1) - 1; index < uint64(len(entries)); index = takenCount.Add(1) - 1 {
+			encoded := chunk.getEncodedEntry(heights.First + index)
+			entry, err := r.ledger.decodeStoredEntry(chunk.source, encoded, heights.First+index)
+			if failures[index] = err; err != nil {
+				return
+			}
+			entries[index] = &heldEntry{entry: entry, bytes: len(encoded) + estimateMemoryBytes(entry)}
+		}
+	}
+	var helpers sync.WaitGroup
+	for helperCount := 1; helperCount < len(entries) && r.slots.TryAcquire(1); helperCount++ {
+		helpers.Go(func() {
+			defer r.slots.Release(1)
+			decodeRemaining()
+		})
+	}
+	decodeRemaining()
+	helpers.Wait()
+	return entries, cmp.Or(failures...)
+}
+
+// FindResumePosition returns the first position at or after from whose outcomes of owner have their assignments too,
+// as far as the pruned heights at or below from decide that.
+func (r *OutcomeReader) FindResumePosition(ctx context.Context, owner record.Owner, from Position) (Position, error) {
+	var firstHeight uint64
+	for _, pruned := range r.ledger.ListPruned() {
+		if pruned.First <= from.Height {
+			firstHeight = pruned.Last + 1
+		}
+	}
+	if firstHeight == 0 {
+		return from, nil
+	}
+	if err := r.resumeTurn.Acquire(ctx, 1); err != nil {
+		return from, err
+	}
+	defer r.resumeTurn.Release(1)
+	if r.resumeHeight != firstHeight {
+		positions, err := r.findResumePositions(ctx, owner, firstHeight)
+		if err != nil {
+			return from, fmt.Errorf("reading the entries after the pruned height %d: %w", firstHeight-1, err)
+		}
+		r.resumeHeight, r.resumePositions = firstHeight, positions
+	}
+	if resume := r.resumePositions[owner]; from.isBefore(resume) {
+		return resume, nil
+	}
+	return from, nil
+}
+
+func (p Position) isBefore(other Position) bool {
+	return p.Height < other.Height || p.Height == other.Height && p.Index < other.Index
+}
+
+// findResumePositions returns, for each owner, the position after its last outcome whose assignment is below
+// firstHeight. Later entries cannot change that, since Prune keeps the assignment of each open job.
+func (r *OutcomeReader) findResumePositions(ctx context.Context, payer record.Owner, firstHeight uint64) (positions [record.OwnerCount]Position, err error) {
+	for owner := range positions {
+		positions[owner].Height = firstHeight
+	}
+	openJobs := map[record.JobID]bool{}
+	var deadlineMs, clockMs uint64
+	for height := firstHeight; err == nil && clockMs <= deadlineMs && height <= r.ledger.GetLastHeight(); {
+		var entries []*heldEntry
+		err = r.runStep(ctx, payer, func() (err error) {
+			entries, err = r.readEntries(Range{height, AllHeights.Last}, height)
+			return err
+		})
+		for index := 0; err == nil && index < len(entries); index, height = index+1, height+1 {
+			clockMs = entries[index].entry.Checkpoint.ClockMs
+			deadlineMs = cmp.Or(deadlineMs, clockMs+MaxJobAgeMs)
+			for recordIndex, item := range entries[index].entry.Records {
+				switch item := item.(type) {
+				case *record.Assignment:
+					openJobs[item.Request.JobID] = true
+				case *record.Outcome:
+					if !openJobs[item.JobID] {
+						positions[item.JobID.Device.Owner] = Position{height, uint32(recordIndex) + 1}
+					}
+					delete(openJobs, item.JobID)
+				}
+			}
+		}
+	}
+	if errors.Is(err, ErrPruned) {
+		err = nil // A restored segment ends here.
+	}
+	return positions, err
+}

@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// listOutcomePositions returns the positions of owner's outcomes in the test log, from from on.
+func listOutcomePositions(owner record.Owner, from Position) (positions []Position) {
+	for _, entry := range getTestLog() {
+		for index, item := range entry.Records {
+			position := Position{entry.Checkpoint.Height, uint32(index)}
+			if outcome, ok := item.(*record.Outcome); ok && outcome.JobID.Device.Owner == owner && !position.isBefore(from) {
+				positions = append(positions, position)
+			}
+		}
+	}
+	return positions
+}
+
+// scanToEnd verifies each certificate, and interrupts the scan at random.
+func scanToEnd(t *testing.T, l *Ledger, owner record.Owner, from Position, random *rand.Rand) (positions []Position, err error) {
+	scan := NewOutcomeReader(l).StartScan(ScanOptions{From: from, Owner: owner, WithVotes: true, Match: func(*record.Request) bool { return true }})
+	for err == nil && !scan.IsAtEnd() {
+		err = scan.Advance(t.Context(), func(proof *record.Certificate) bool {
+			require.NoError(t, verifier.VerifyCertificate(proof))
+			positions = append(positions, Position{proof.Outcome.Checkpoint.Checkpoint.Height, proof.Outcome.Index})
+			return random.IntN(4) > 0
+		})
+		require.Len(t, listOutcomePositions(owner, scan.GetPosition()), len(listOutcomePositions(owner, from))-len(positions))
+	}
+	if err == nil {
+		require.Empty(t, scan.openJobs)
+	}
+	return positions, err
+}
+
+func TestScanFromAnyPositionFindsEachLaterOutcome(t *testing.T) {
+	appended := openLedger(t, vfs.NewMem())
+	appendEntries(t, appended, getTestLog())
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, l := range []*Ledger{appended, openLedger(t, writeTestLog(t))} {
+		for range 60 {
+			owner, from := record.Owner(random.IntN(4)), Position{1 + random.Uint64N(l.GetLastHeight()+1), random.Uint32N(16)}
+			positions, err := scanToEnd(t, l, owner, from, random)
+			require.NoError(t, err)
+			require.Equal(t, listOutcomePositions(owner, from), positions, "from %v", from)
+		}
+	}
+}
+
+func TestScanStopsWhereAGapHidesAnEntryOrAnAssignment(t *testing.T) {
+	const missingHeight = 50
+	l, random := openLedger(t, vfs.NewMem()), rand.New(rand.NewPCG(3, 4))
+	appendEntries(t, l, getTestLog()[:missingHeight-1])
+	appendEntries(t, l, getTestLog()[missingHeight:])
+	for _, height := range []uint64{1, missingHeight, missingHeight + 1} {
+		_, err := scanToEnd(t, l, 0, Position{Height: height}, random)
+		require.ErrorIs(t, err, ErrMissing)
+	}
+}
+
+func TestResumePositionIsTheFirstFromWhichAScanSucceeds(t *testing.T) {
+	fs, random := writeTestLog(t), rand.New(rand.NewPCG(5, 6))
+	l := openLedger(t, fs)
+	reader := NewOutcomeReader(l)
+	_, err := l.Archive(t.Context(), fs, archivePath)
+	require.NoError(t, err)
+	for _, throughHeight := range []uint64{40, 80} {
+		_, err = l.Prune(t.Context(), fs, archivePath, throughHeight)
+		require.NoError(t, err)
+		for owner := range record.Owner(4) {
+			resume, err := reader.FindResumePosition(t.Context(), owner, Position{Height: 1})
+			require.NoError(t, err)
+			positions, err := scanToEnd(t, l, owner, resume, random)
+			require.NoError(t, err)
+			require.NotEmpty(t, positions)
+			require.Equal(t, listOutcomePositions(owner, resume), positions)
+			_, err = scanToEnd(t, l, owner, Position{resume.Height, resume.Index - 1}, random)
+			require.ErrorIs(t, err, ErrPruned)
+		}
+	}
+}

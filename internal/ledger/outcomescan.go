@@ -1,0 +1,200 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// maxVoteWindowBytes bounds the decoded entries that a scan keeps for the votes of later outcomes.
+	maxVoteWindowBytes = 8 << 20
+	// openJobBytes estimates the heap that an element of OutcomeScan.openJobs retains.
+	openJobBytes = 512
+)
+
+// ScanOptions selects the outcomes of a scan.
+type ScanOptions struct {
+	From  Position
+	Owner record.Owner
+	// DeviceName selects one device, unless it is empty.
+	DeviceName string
+	// Match is called once for the request of each job of those devices.
+	Match func(*record.Request) bool
+	// WithVotes makes the certificates complete. Otherwise they have neither votes nor a Merkle path.
+	WithVotes bool
+}
+
+// OutcomeScan reads outcomes in log order. An outcome lacks its request, so the scan keeps the requests of the open
+// jobs. It finds those that precede ScanOptions.From by reading backward, only as far as an outcome needs.
+type OutcomeScan struct {
+	reader  *OutcomeReader
+	options ScanOptions
+	// next is the position of the next record, which is in unread[0] if there is one.
+	next   Position
+	unread []*heldEntry
+	// voteWindow holds consecutive entries, which end with those of unread.
+	voteWindow      []*heldEntry
+	voteWindowBytes int
+	// lowestHeight is the lowest height whose assignments the scan has seen.
+	lowestHeight uint64
+	// openJobs has a nil request for a job that does not match.
+	openJobs map[record.JobID]*record.Request
+	// endedJobs holds the jobs with an outcome before ScanOptions.From and an assignment below lowestHeight.
+	endedJobs map[record.JobID]bool
+}
+
+// StartScan returns a scan, which needs no cleanup and is for one goroutine.
+func (r *OutcomeReader) StartScan(options ScanOptions) *OutcomeScan {
+	return &OutcomeScan{
+		reader: r, options: options, next: Position{Height: options.From.Height}, lowestHeight: options.From.Height,
+		openJobs: map[record.JobID]*record.Request{}, endedJobs: map[record.JobID]bool{},
+	}
+}
+
+// GetPosition returns the position before which the scan has passed on every match.
+func (s *OutcomeScan) GetPosition() Position {
+	if s.next.isBefore(s.options.From) {
+		return s.options.From
+	}
+	return s.next
+}
+
+// IsAtEnd reports whether the scan has read the ledger's last entry.
+func (s *OutcomeScan) IsAtEnd() bool { return s.next.Height > s.reader.ledger.GetLastHeight() }
+
+// EstimateMemoryBytes estimates the heap that the scan retains.
+func (s *OutcomeScan) EstimateMemoryBytes() int {
+	return s.voteWindowBytes + (len(s.openJobs)+len(s.endedJobs))*openJobBytes
+}
+
+// Advance reads at most one chunk in each direction, and passes the matches to visit until that returns false. Its
+// error is ErrPruned or ErrMissing if the ledger lacks the next entry, or a record of the next outcome's job.
+func (s *OutcomeScan) Advance(ctx context.Context, visit func(*record.Certificate) bool) error {
+	if s.IsAtEnd() {
+		return nil
+	}
+	return s.reader.runStep(ctx, s.options.Owner, func() error {
+		if len(s.unread) == 0 {
+			if err := s.readForward(); err != nil {
+				return err
+			}
+		}
+		for ; len(s.unread) > 0; s.unread, s.next = s.unread[1:], (Position{Height: s.next.Height + 1}) {
+			if isComplete, err := s.visitRecords(s.unread[0].entry, visit); !isComplete {
+				return err
+			}
+		}
+		s.unread = nil
+		return nil
+	})
+}
+
+func (s *OutcomeScan) readForward() error {
+	entries, err := s.reader.readEntries(Range{s.next.Height, AllHeights.Last}, s.next.Height)
+	if err != nil {
+		return err
+	}
+	// The ledger itself finds the votes in its recent entries.
+	previous, _, _ := s.reader.ledger.locateEntry(s.next.Height - 1)
+	for len(s.voteWindow) > 0 && (s.voteWindowBytes > maxVoteWindowBytes || !s.options.WithVotes || previous != nil) {
+		s.voteWindowBytes -= s.voteWindow[0].bytes
+		s.voteWindow[0], s.voteWindow = nil, s.voteWindow[1:]
+	}
+	for _, held := range entries {
+		s.voteWindowBytes += held.bytes
+	}
+	s.unread, s.voteWindow = entries, append(s.voteWindow, entries...)
+	return nil
+}
+
+// visitRecords continues with the records of entry, and reports whether it has reached their end.
+func (s *OutcomeScan) visitRecords(entry *record.LedgerEntry, visit func(*record.Certificate) bool) (isComplete bool, _ error) {
+	for ; int(s.next.Index) < len(entry.Records); s.next.Index++ {
+		item := entry.Records[s.next.Index]
+		if assignment, ok := item.(*record.Assignment); ok {
+			s.addRequest(&assignment.Request)
+		}
+		outcome, ok := item.(*record.Outcome)
+		if !ok || !s.isSelected(outcome.JobID.Device) {
+			continue
+		}
+		switch request, isOpen := s.openJobs[outcome.JobID]; {
+		case !isOpen && s.next.isBefore(s.options.From):
+			s.endedJobs[outcome.JobID] = true
+		case !isOpen:
+			return false, s.readBackward()
+		case request == nil || s.next.isBefore(s.options.From):
+			delete(s.openJobs, outcome.JobID)
+		default:
+			certificate, err := s.buildCertificate(entry, outcome)
+			if err != nil {
+				return false, err
+			}
+			certificate.Request = *request
+			if delete(s.openJobs, outcome.JobID); !visit(certificate) {
+				s.next.Index++
+				return false, nil
+			}
+		}
+	}
+	return true, nil
+}
+
+func (s *OutcomeScan) isSelected(device record.DeviceID) bool {
+	return device.Owner == s.options.Owner && (s.options.DeviceName == "" || device.Name == s.options.DeviceName)
+}
+
+func (s *OutcomeScan) addRequest(request *record.Request) {
+	switch id := request.JobID; {
+	case !s.isSelected(id.Device):
+	case s.endedJobs[id]:
+		delete(s.endedJobs, id)
+	case s.options.Match(request):
+		s.openJobs[id] = request
+	default:
+		s.openJobs[id] = nil
+	}
+}
+
+// readBackward adds the jobs that are still open and were assigned shortly below lowestHeight.
+func (s *OutcomeScan) readBackward() error {
+	if s.lowestHeight <= 1 {
+		return fmt.Errorf("the outcome at height %d and index %d has no assignment", s.next.Height, s.next.Index)
+	}
+	entries, err := s.reader.readEntries(Range{1, s.lowestHeight - 1}, s.lowestHeight-1)
+	if err != nil {
+		return fmt.Errorf("assignment of the outcome at height %d: %w", s.next.Height, err)
+	}
+	for _, held := range slices.Backward(entries) {
+		for _, item := range slices.Backward(held.entry.Records) {
+			switch item := item.(type) {
+			case *record.Assignment:
+				s.addRequest(&item.Request)
+			case *record.Outcome:
+				if s.isSelected(item.JobID.Device) {
+					s.endedJobs[item.JobID] = true
+				}
+			}
+		}
+	}
+	s.lowestHeight -= uint64(len(entries))
+	return nil
+}
+
+func (s *OutcomeScan) buildCertificate(entry *record.LedgerEntry, outcome *record.Outcome) (*record.Certificate, error) {
+	if s.options.WithVotes {
+		return s.reader.ledger.proveOutcome(s.holdEntry, entry, int(s.next.Index))
+	}
+	inclusion := record.Inclusion{Checkpoint: &entry.SignedCheckpoint, Index: s.next.Index}
+	return &record.Certificate{Outcome: record.Proven[*record.Outcome]{Record: outcome, Inclusion: inclusion}}, nil
+}
+
+func (s *OutcomeScan) holdEntry(height uint64) (*heldEntry, error) {
+	if index := height - s.voteWindow[0].entry.Checkpoint.Height; index < uint64(len(s.voteWindow)) {
+		return s.voteWindow[index], nil
+	}
+	return s.reader.ledger.holdEntry(height)
+}
