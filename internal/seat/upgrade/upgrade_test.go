@@ -186,7 +186,7 @@ func TestSeatWithAnUntrustedDiskIsNotSettled(t *testing.T) {
 // A staged upgrade restores such a snapshot, but only because the log has stopped at the epoch's end.
 func TestSnapshotOfEarlierRulesWithJobsIsNotSettled(t *testing.T) {
 	f := newFixture(t)
-	schedulerState, err := os.ReadFile("../../scheduler/testdata/released/staged-upgrade.snapshot")
+	schedulerState, err := os.ReadFile("../../scheduler/testdata/released/staged-upgrade-06d8b20.snapshot")
 	require.NoError(t, err)
 	base := f.loadBase().Body
 	_, state, err := executor.SplitSnapshot(base)
