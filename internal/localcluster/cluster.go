@@ -36,6 +36,8 @@ type Options struct {
 	EditCommand func(Node, *exec.Cmd)
 	// NoWait makes Start only start the processes, as suits a machine that rejoins a running cluster.
 	NoWait bool
+	// NoWorkerWait makes Start return without WaitUntilReady, as suits a cluster with workers on other machines.
+	NoWorkerWait bool
 }
 
 // Cluster is the running part of a Layout. It never restarts a node by itself. Its methods are safe
@@ -122,7 +124,7 @@ func (c *Cluster) startSelected(ctx context.Context) error {
 	if err := c.enrollOwnPrincipals(ctx); err != nil {
 		return err
 	}
-	if err := c.startNodes(c.listSelected(RoleWorker)); err != nil {
+	if err := c.startNodes(c.listSelected(RoleWorker)); err != nil || c.options.NoWorkerWait {
 		return err
 	}
 	return c.WaitUntilReady(ctx)

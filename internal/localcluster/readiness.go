@@ -43,7 +43,7 @@ func (c *Cluster) waitForStatus(ctx context.Context, owner record.Owner, names [
 		callContext, cancel := context.WithTimeout(ctx, statusTimeout)
 		status, err := client.GetStatus(callContext)
 		cancel()
-		if exitError := c.requireRunning(names); exitError != nil {
+		if exitError := c.RequireRunning(names...); exitError != nil {
 			return exitError
 		}
 		if err == nil {
@@ -60,7 +60,8 @@ func (c *Cluster) waitForStatus(ctx context.Context, owner record.Owner, names [
 	}
 }
 
-func (c *Cluster) requireRunning(names []string) error {
+// RequireRunning returns an error, with the end of the log, if one of the named processes has exited.
+func (c *Cluster) RequireRunning(names ...string) error {
 	for _, name := range names {
 		p, err := c.getProcess(name)
 		if err != nil {

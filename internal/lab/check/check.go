@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
@@ -66,6 +67,8 @@ type checker struct {
 	honest  [record.OwnerCount]bool
 	mask    history.Fingerprint
 	outages outages
+	// shards is indexed by shard, and is nil for one without a history.
+	shards []*history.Load
 	// endTime is when the last shard stopped, and maxHeight the greatest height that one saw.
 	endTime   time.Duration
 	maxHeight uint64
@@ -84,7 +87,7 @@ func Judge(input Input) (*Report, error) {
 	}
 	c.outages = computeOutages(c.Layout, c.Faults, c.Trace.GetDuration())
 	for _, check := range []func(){
-		c.checkLedgerCoverage, c.checkLedgerJobs, c.checkProbes, c.checkCertificates, c.checkLedgerAgreement, c.checkAudits,
+		c.checkCompleteness, c.checkLedgerCoverage, c.checkLedgerJobs, c.checkProbes, c.checkCertificates, c.checkLedgerAgreement, c.checkAudits,
 		c.checkDeviceOrder, c.checkDeadlines, c.checkAnswers, c.checkFailures, c.checkEvidence, c.checkCrashes,
 	} {
 		check()
@@ -97,7 +100,7 @@ func Judge(input Input) (*Report, error) {
 
 func (c *checker) mergeLoads() error {
 	if len(c.Loads) == 0 {
-		return errors.New("there is no history")
+		return errors.New(strings.Join(append([]string{"found no shard's history"}, c.Losses...), "; "))
 	}
 	id, first := c.Layout.Manifest.ID().String(), c.Loads[0]
 	c.Loads = slices.SortedFunc(slices.Values(c.Loads), func(a, b *history.Load) int { return a.Shard - b.Shard })
@@ -105,18 +108,20 @@ func (c *checker) mergeLoads() error {
 	for index := range c.jobs {
 		c.jobs[index].Row = uint32(index)
 	}
-	for index, load := range c.Loads {
+	c.shards = make([]*history.Load, min(max(first.ShardCount, 0), workload.MaxShardCount))
+	for _, load := range c.Loads {
 		switch {
 		case load.ConsortiumID != id || load.DevicePrefix != first.DevicePrefix:
 			return fmt.Errorf("the history of shard %d belongs to another cluster or device prefix", load.Shard)
-		case load.ShardCount != len(c.Loads) || load.Shard != index:
-			return fmt.Errorf("found %d histories, of which one is shard %d of %d; expected each shard once", len(c.Loads), load.Shard, load.ShardCount)
+		case load.ShardCount != len(c.shards) || load.Shard < 0 || load.Shard >= len(c.shards) || c.shards[load.Shard] != nil:
+			return fmt.Errorf("one history is shard %d of %d; expected each of %d shards at most once", load.Shard, load.ShardCount, len(c.shards))
 		case slices.ContainsFunc(load.Probes, func(probe history.Probe) bool {
 			return int(probe.Row) >= len(c.jobs) || probe.Seat >= record.OwnerCount
 		}),
 			slices.ContainsFunc(load.Jobs, func(job history.Job) bool { return int(job.Row) >= len(c.jobs) }):
 			return fmt.Errorf("the history of shard %d names a row or a seat that does not exist", load.Shard)
 		}
+		c.shards[load.Shard] = load
 		for _, job := range load.Jobs {
 			c.jobs[job.Row] = job
 		}

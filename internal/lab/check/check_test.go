@@ -197,9 +197,40 @@ func TestUsageByWorkerOwner(t *testing.T) {
 	require.Equal(t, &WorkerOwnerUsage{Owner: 6, slotCount: 5}, usages[6])
 }
 
-func TestMissingShardIsAnError(t *testing.T) {
+func TestJobsOfAMissingShardAreUnresolved(t *testing.T) {
 	r := newValidRun(t)
-	r.load.ShardCount = 2
-	_, err := Judge(r.Input)
-	require.ErrorContains(t, err, "expected each shard once")
+	r.load.Shard, r.load.ShardCount, r.load.Jobs, r.load.Probes, r.load.EndTime = 1, 2, nil, nil, time.Minute
+	report := r.judge(t, "")
+	require.Empty(t, report.Violations)
+	require.True(t, report.Incomplete)
+	require.Equal(t, []int{0}, report.MissingShards)
+	require.Equal(t, []int{3, 3}, []int{report.Offered, report.Unresolved})
+	require.Nil(t, report.HonestAddedMs.P50)
+	require.Zero(t, report.MaxAckGapMs)
+	require.Contains(t, report.Notes[0], "Their 3 jobs count as unresolved")
+}
+
+func TestShardThatWasCutOffIsCheckedUntilItsEnd(t *testing.T) {
+	r := newValidRun(t)
+	r.jobs[1].Status, r.jobs[2] = 0, history.Job{Row: 2}
+	r.load.CutOff, r.load.EndTime = true, 1500*time.Millisecond
+	report := r.judge(t, "")
+	require.Empty(t, report.Violations)
+	require.True(t, report.Incomplete)
+	require.Equal(t, []int{0}, report.CutOffShards)
+	require.Equal(t, []int{1, 2}, []int{report.Certified, report.Unresolved})
+
+	r.jobs[0].OutputCorrect, r.load.EndTime = false, time.Minute
+	require.Equal(t, map[Promise]int{P3: 1, P6: 1}, r.judge(t, "").ViolationCounts)
+}
+
+func TestShardsOfDifferentRunsAreAnError(t *testing.T) {
+	for _, other := range []struct{ shard, count int }{{0, 1}, {1, 2}, {1, 1}, {-1, 1}} {
+		r := newValidRun(t)
+		second := *r.load
+		second.Shard, second.ShardCount = other.shard, other.count
+		r.Loads = append(r.Loads, &second)
+		_, err := Judge(r.Input)
+		require.ErrorContains(t, err, "at most once", other)
+	}
 }

@@ -79,7 +79,7 @@ func (c *checker) checkDeadlines() {
 		job := &c.jobs[index]
 		end, verb := job.OutcomeTime, "came"
 		if job.Status == 0 {
-			end, verb = c.endTime, "had not come"
+			end, verb = c.getObservationEnd(job), "had not come"
 		}
 		if job.AckTime == 0 || end-job.AckTime <= outcomeTimeout {
 			continue
@@ -90,7 +90,7 @@ func (c *checker) checkDeadlines() {
 	}
 }
 
-// checkAnswers requires an ack or a refusal for each row, and no job that the SDK gave up.
+// checkAnswers requires an ack or a refusal for each row of a shard that ran to its end, and no job that the SDK gave up.
 func (c *checker) checkAnswers() {
 	messages := map[uint32]string{}
 	for _, load := range c.Loads {
@@ -98,9 +98,10 @@ func (c *checker) checkAnswers() {
 	}
 	for index := range c.jobs {
 		job := &c.jobs[index]
+		shard := c.getShard(job)
 		if message, found := messages[job.Row]; found {
 			c.addViolation(P7, job, "the SDK ended the job with an error: %s", message)
-		} else if job.AckTime == 0 && job.RefusalCount == 0 {
+		} else if job.AckTime == 0 && job.RefusalCount == 0 && shard != nil && !shard.CutOff {
 			c.addViolation(P7, job, "the job got neither an ack nor a refusal")
 		}
 	}

@@ -71,15 +71,16 @@ func (c *checker) computeTotals(isSelected func(record.Owner) bool) (totals Tota
 	return totals
 }
 
-// measureMaxima takes an event that never came as coming at the end of the run.
+// measureMaxima takes an event that never came as coming at the end of its shard.
 func (c *checker) measureMaxima() {
 	var maxOutcome, maxFirstAnswer time.Duration
 	for index := range c.jobs {
 		job := &c.jobs[index]
+		end := c.getObservationEnd(job)
 		if job.AckTime != 0 {
-			maxOutcome = max(maxOutcome, cmp.Or(job.OutcomeTime, c.endTime)-job.AckTime)
+			maxOutcome = max(maxOutcome, cmp.Or(job.OutcomeTime, end)-job.AckTime)
 		}
-		maxFirstAnswer = max(maxFirstAnswer, cmp.Or(job.RefusalTime, job.AckTime, c.endTime)-c.Trace.Rows[index].Offset)
+		maxFirstAnswer = max(maxFirstAnswer, cmp.Or(job.RefusalTime, job.AckTime, end)-c.Trace.Rows[index].Offset)
 	}
 	c.report.MaxOutcomeMs, c.report.MaxFirstAnswerMs = history.ConvertToMs(maxOutcome), history.ConvertToMs(maxFirstAnswer)
 }
@@ -87,9 +88,12 @@ func (c *checker) measureMaxima() {
 // computeMaxAckGap goes backward through the acks. The gap before one begins at the previous ack, or
 // when the earliest job that was still unacked was offered, if that is later.
 func (c *checker) computeMaxAckGap() (longest time.Duration) {
-	waits := make([]interval, len(c.jobs))
+	waits := make([]interval, 0, len(c.jobs))
 	for index := range c.jobs {
-		waits[index] = interval{c.Trace.Rows[index].Offset, cmp.Or(c.jobs[index].AckTime, c.endTime)}
+		job := &c.jobs[index]
+		if wait := (interval{c.Trace.Rows[index].Offset, cmp.Or(job.AckTime, c.getObservationEnd(job))}); job.AckTime != 0 || wait.end > wait.start {
+			waits = append(waits, wait)
+		}
 	}
 	slices.SortFunc(waits, func(a, b interval) int { return cmp.Compare(a.end, b.end) })
 	earliestOffset := c.endTime

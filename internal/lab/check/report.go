@@ -63,6 +63,10 @@ type Report struct {
 	Violations      []Violation     `json:"violations"`
 	ViolationCounts map[Promise]int `json:"violation_counts"`
 	Notes           []string        `json:"notes"`
+	// Incomplete is whether a shard is missing or cut off, or any other process's records are lost.
+	Incomplete    bool  `json:"incomplete"`
+	MissingShards []int `json:"missing_shards"`
+	CutOffShards  []int `json:"cut_off_shards"`
 
 	HonestOffered   int                 `json:"honest_offered"`
 	HonestCertified int                 `json:"honest_certified"`
@@ -115,15 +119,12 @@ func (r *Report) String() string {
 	for _, role := range roles {
 		addLine(role, "%.2f cores in all, peak RSS %d MiB", r.CPUSeconds[role]/r.DurationSeconds, r.PeakRSSBytes[role]>>20)
 	}
-	for shard, load := range r.Loads {
-		addLine(fmt.Sprint("shard ", shard), "%s clients, send lag p99 %.2f ms, max %.2f ms; SDK %v", load.Clients, load.SendLagP99Ms, load.SendLagMaxMs, load.SDK)
-	}
+	load := sumLoads(r.Loads)
+	addLine("shards", "%d with %s clients, worst send lag p99 %.2f ms, max %.2f ms; SDK %v", len(r.Loads), load.Clients, load.SendLagP99Ms, load.SendLagMaxMs, load.SDK)
 	if len(r.FaultCounts) > 0 {
 		addLine("faults", "%v", r.FaultCounts)
 	}
-	for _, note := range r.Notes {
-		addLine("note", "%s", note)
-	}
+	text.WriteString(history.FormatNotes(r.Notes))
 	for _, violation := range r.Violations[:min(len(r.Violations), maxPrintedViolations)] {
 		addLine("VIOLATION", "%s %s %s", violation.Promise, violation.JobID, violation.Message)
 	}
@@ -133,4 +134,16 @@ func (r *Report) String() string {
 		addLine("violations", "%v", r.ViolationCounts)
 	}
 	return text.String()
+}
+
+// sumLoads adds the shards' SDK counters, and takes their greatest send lags.
+func sumLoads(loads []history.LoadSummary) history.LoadSummary {
+	sum := history.LoadSummary{SDK: map[string]uint64{}}
+	for _, load := range loads {
+		sum.Clients, sum.SendLagP99Ms, sum.SendLagMaxMs = load.Clients, max(sum.SendLagP99Ms, load.SendLagP99Ms), max(sum.SendLagMaxMs, load.SendLagMaxMs)
+		for name, value := range load.SDK {
+			sum.SDK[name] += value
+		}
+	}
+	return sum
 }

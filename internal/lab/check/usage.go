@@ -85,6 +85,7 @@ func (c *checker) measureNodes() {
 func (c *checker) addLoadUsage(load *history.Load) {
 	r := &c.report
 	r.Loads = append(r.Loads, load.Summary)
+	r.Loads[len(r.Loads)-1].Shard = load.Shard
 	r.CPUSeconds[roleLoad] += load.Summary.CPUSeconds
 	r.PeakRSSBytes[roleLoad] = max(r.PeakRSSBytes[roleLoad], load.Summary.PeakRSSBytes)
 	if count := load.Summary.ExhaustedDials; count > 0 {

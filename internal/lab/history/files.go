@@ -95,7 +95,7 @@ func readLoad(directory string, trace *workload.Trace) (*Load, error) {
 		return nil, err
 	}
 	if load.TraceChecksum != trace.Checksum {
-		return nil, fmt.Errorf("the history in %s belongs to another trace", directory)
+		return nil, fmt.Errorf("the history in %s: %w", directory, ErrOtherTrace)
 	}
 	if load.Mask != CompactMask {
 		return load, readFile(filepath.Join(directory, jobLinesFileName), func(input io.Reader) (err error) {
@@ -121,57 +121,71 @@ func (h *Host) Write(directory string) error {
 // Write stores the digest in directory, with CompactMask.
 func (l *Ledger) Write(directory string) error {
 	path := filepath.Join(directory, fmt.Sprintf("seat-%d%s", l.Seat, LedgerExtension))
-	return WriteFile(path, func(output io.Writer) error { return writeCompressed(output, encodeLedger(l)) })
+	return WriteCompressed(path, encodeLedger(l))
 }
 
-// VisitFiles calls visit with each path at any depth under directories.
-func VisitFiles(directories []string, visit func(path string) error) error {
+// ErrOtherTrace marks a record that is not damaged, but was given by mistake.
+var ErrOtherTrace = errors.New("it belongs to another trace")
+
+// VisitFiles calls visit with each path at any depth under directories. It returns the errors of visit as losses, since
+// a process may end while it writes, except for ErrOtherTrace.
+func VisitFiles(directories []string, visit func(path string) error) (losses []string, err error) {
 	for _, directory := range directories {
 		err := filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
 			if err != nil {
 				return err
 			}
-			return visit(path)
+			if err = visit(path); err != nil && !errors.Is(err, ErrOtherTrace) {
+				losses, err = append(losses, fmt.Sprintf("a file is unreadable: %v", err)), nil
+			}
+			return err
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return losses, nil
 }
 
 // ReadRecords reads every load, host and ledger digest at any depth under directories.
-func ReadRecords(trace *workload.Trace, directories ...string) (*Records, error) {
-	records := new(Records)
-	if err := VisitFiles(directories, func(path string) error { return records.addFile(path, trace) }); err != nil {
-		return nil, err
-	}
-	if len(records.Loads) == 0 {
-		return nil, fmt.Errorf("found no %s under %q", loadFileName, directories)
-	}
-	return records, nil
+func ReadRecords(trace *workload.Trace, directories ...string) (records *Records, err error) {
+	records = new(Records)
+	records.Losses, err = VisitFiles(directories, func(path string) error { return records.addFile(path, trace) })
+	return records, err
 }
 
 func (r *Records) addFile(path string, trace *workload.Trace) error {
 	switch name := filepath.Base(path); {
 	case name == loadFileName:
 		load, err := readLoad(filepath.Dir(path), trace)
-		r.Loads = append(r.Loads, load)
-		return err
+		return appendUnlessFailed(&r.Loads, load, err)
 	case name == hostFileName:
 		host := new(Host)
-		r.Hosts = append(r.Hosts, host)
-		return ReadJSON(path, host, &host.FormatVersion)
+		return appendUnlessFailed(&r.Hosts, host, ReadJSON(path, host, &host.FormatVersion))
 	case filepath.Ext(name) == LedgerExtension:
-		return readFile(path, func(input io.Reader) error {
-			var encoded compactLedger
-			if err := readCompressed(input, &encoded); err != nil {
-				return err
-			}
-			digest, err := encoded.decodeLedger()
-			r.Ledgers = append(r.Ledgers, digest)
+		var encoded compactLedger
+		if err := ReadCompressed(path, &encoded); err != nil {
 			return err
-		})
+		}
+		digest, err := encoded.decodeLedger()
+		return appendUnlessFailed(&r.Ledgers, digest, err)
 	}
 	return nil
+}
+
+func appendUnlessFailed[T any](list *[]T, item T, err error) error {
+	if err == nil {
+		*list = append(*list, item)
+	}
+	return err
+}
+
+// WriteCompressed writes value to path in a compact form.
+func WriteCompressed(path string, value any) error {
+	return WriteFile(path, func(output io.Writer) error { return writeCompressed(output, value) })
+}
+
+// ReadCompressed decodes a file of WriteCompressed into value.
+func ReadCompressed(path string, value any) error {
+	return readFile(path, func(input io.Reader) error { return readCompressed(input, value) })
 }

@@ -86,6 +86,10 @@ type Load struct {
 	DevicePrefix  string `json:"device_prefix"`
 	// EndTime is when the generator stopped waiting for outcomes.
 	EndTime time.Duration `json:"end_time_ns"`
+	// CutOff is whether a signal or an error, rather than the last outcome or a timeout, ended the replay.
+	CutOff bool `json:"cut_off,omitempty"`
+	// WarmUpError says why the warm-up ended early.
+	WarmUpError string `json:"warm_up_error,omitempty"`
 	// MaxHeight is the greatest height in an ack or a certificate.
 	MaxHeight uint64      `json:"max_height"`
 	Mask      Fingerprint `json:"fingerprint_mask"`
@@ -103,6 +107,8 @@ type Load struct {
 
 // LoadSummary shows whether the generator kept up.
 type LoadSummary struct {
+	// Shard is set by the checker.
+	Shard int `json:"shard"`
 	// Clients is the mode of the shard's clients.
 	Clients      string  `json:"clients"`
 	CPUSeconds   float64 `json:"cpu_s"`
@@ -168,4 +174,6 @@ type Records struct {
 	Loads   []*Load
 	Hosts   []*Host
 	Ledgers []*Ledger
+	// Losses describes the files that could not be read, and the processes that left none.
+	Losses []string
 }

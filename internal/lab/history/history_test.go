@@ -2,6 +2,8 @@ package history
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -47,6 +49,22 @@ func TestFilesRoundTrip(t *testing.T) {
 		trace.Checksum++
 		_, err = ReadRecords(trace, directory)
 		require.ErrorContains(t, err, "another trace")
+	}
+}
+
+func TestTruncatedFileLosesOnlyItsShard(t *testing.T) {
+	for _, name := range []string{loadFileName, compactJobsFileName} {
+		load, trace := newTestLoad(t)
+		directory := t.TempDir()
+		for _, shard := range []string{"0", "1"} {
+			require.NoError(t, load.Write(filepath.Join(directory, shard), testconsortium.New().Manifest, trace, true))
+		}
+		require.NoError(t, os.Truncate(filepath.Join(directory, "0", name), 20))
+		records, err := ReadRecords(trace, directory)
+		require.NoError(t, err)
+		require.Len(t, records.Loads, 1)
+		require.Len(t, records.Losses, 1)
+		require.Contains(t, records.Losses[0], name)
 	}
 }
 

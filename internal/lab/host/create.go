@@ -1,6 +1,7 @@
 package host
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"io/fs"
 	"net/netip"
@@ -14,6 +15,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/node"
 	"github.com/kaldmark-port/tallyport/internal/lab/workload"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
+	"github.com/kaldmark-port/tallyport/internal/provision"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -54,6 +56,13 @@ func Create(directory string, spec Spec) (*localcluster.Layout, error) {
 			file.Placement.Policy, file.MinRoundTime.Duration = spec.Policy, spec.MinRoundTime
 		},
 	})
+}
+
+// ReadSecret returns a value that only the holders of a copy of layout's directory know.
+func ReadSecret(layout *localcluster.Layout) ([]byte, error) {
+	key, err := config.LoadKey(filepath.Join(layout.GetOwnerDirectory(0), provision.RootKeyFileName))
+	secret := sha256.Sum256(append([]byte("tallyport-lab-secret/1"), key...))
+	return secret[:], err
 }
 
 // AssignAddresses deals the seats out to seatHosts and the workers to workerHosts, and numbers each

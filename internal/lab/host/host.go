@@ -31,10 +31,15 @@ const (
 	// supervisorName names the counters of the kill and pause faults.
 	supervisorName  = "supervisor"
 	crashesFileName = "crashes"
+
+	stateDirectoryName, logDirectoryName = "nodes", "logs"
 	// seatStopTimeout lets a seat write out its ledger.
 	seatStopTimeout    = 20 * time.Second
 	ledgerPollInterval = 100 * time.Millisecond
 )
+
+// WorkingDirectories are those under an output directory that no report needs.
+var WorkingDirectories = []string{stateDirectoryName, logDirectoryName}
 
 // Options configures one machine.
 type Options struct {
@@ -66,7 +71,7 @@ type Host struct {
 
 // GetState returns the nodes' state directory under outputDirectory.
 func GetState(outputDirectory string) node.State {
-	return node.State(filepath.Join(outputDirectory, "nodes"))
+	return node.State(filepath.Join(outputDirectory, stateDirectoryName))
 }
 
 // Start starts the nodes as `EXECUTABLE node STATE NAME`. The caller must call Stop.
@@ -85,15 +90,23 @@ func Start(ctx context.Context, layout *localcluster.Layout, options Options) (_
 	if h.counters, err = h.state.OpenCounters(supervisorName); err != nil {
 		return nil, err
 	}
-	h.cluster, err = layout.Start(ctx, localcluster.Options{Select: h.isSelected, NoWait: h.rejoined || h.TransferOnly, EditCommand: h.editCommand})
+	h.cluster, err = layout.Start(ctx, localcluster.Options{
+		Select: h.isSelected, NoWait: h.rejoined || h.TransferOnly, NoWorkerWait: h.Select != nil, EditCommand: h.editCommand,
+	})
 	if err != nil {
 		return nil, err
+	}
+	if h.TransferOnly {
+		if err := h.waitForReceivers(ctx); err != nil {
+			h.Stop()
+			return nil, err
+		}
 	}
 	return h, nil
 }
 
-func (h *Host) isSelected(candidate localcluster.Node) bool {
-	return (h.Select == nil || h.Select(candidate)) && (!h.TransferOnly || candidate.Role == localcluster.RoleWorker)
+func (o *Options) isSelected(candidate localcluster.Node) bool {
+	return (o.Select == nil || o.Select(candidate)) && (!o.TransferOnly || candidate.Role == localcluster.RoleWorker)
 }
 
 // editCommand leaves the runtime's defaults to a node that has its machine to itself, as in production.
@@ -119,7 +132,7 @@ func (h *Host) writePlan(layout *localcluster.Layout) error {
 		return fmt.Errorf("no node of %s has this host's address", layout.Directory)
 	}
 	// The logs must outlive the cluster's directory.
-	logs, link := filepath.Join(h.OutputDirectory, "logs"), filepath.Dir(layout.GetLogPath(layout.Nodes[0]))
+	logs, link := filepath.Join(h.OutputDirectory, logDirectoryName), filepath.Dir(layout.GetLogPath(layout.Nodes[0]))
 	err := errors.Join(ValidateTargets(layout, h.Faults), os.MkdirAll(logs, 0o755), os.RemoveAll(link), os.Symlink(logs, link), h.state.WritePlan(plan))
 	if err != nil || h.StartTime.IsZero() {
 		return err

@@ -183,7 +183,7 @@ func (h *Host) recordCrashes() error {
 	for _, current := range h.nodes {
 		if exit := h.cluster.GetExitState(current.GetName()); exit != nil && !current.killed && !current.crashed {
 			current.crashed = true
-			text := fmt.Sprintf("%s ended (%s) before offset %v; see its log", current.GetName(), exit, time.Since(h.StartTime).Round(time.Millisecond))
+			text := fmt.Sprintf("before offset %v, %v", time.Since(h.StartTime).Round(time.Millisecond), h.cluster.RequireRunning(current.GetName()))
 			if err := h.state.AppendLine(crashesFileName, text); err != nil {
 				return err
 			}

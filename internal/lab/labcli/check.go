@@ -21,7 +21,8 @@ func newCheckCommand() *cobra.Command {
 		Use:   "check --cluster-directory C --trace FILE --output-directory D DIRECTORY...",
 		Short: "Check merged histories against P1-P7, and write the report",
 		Long: "Check reads every history, host measurement and ledger digest under the directories, and writes\n" +
-			"D/report.json. The report's notes say what was missing. The exit code is 0 if no promise was broken.",
+			"D/report.json. The report's notes say what was missing. The jobs of a missing shard count as unresolved.\n" +
+			"The exit code is 0 if no promise was broken, and no shard is missing or cut off.",
 		Example: "  tallyport-lab check --cluster-directory cluster --trace trace.csv --faults faults.json --output-directory results fetched",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, directories []string) error {
@@ -29,11 +30,7 @@ func newCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			records, err := history.ReadRecords(trace, directories...)
-			if err != nil {
-				return err
-			}
-			return writeReport(command.OutOrStdout(), files.outputDirectory, check.Input{Layout: layout, Trace: trace, Faults: list, Records: *records})
+			return reportRunRecords(command.OutOrStdout(), files.outputDirectory, check.Input{Layout: layout, Trace: trace, Faults: list}, directories)
 		},
 	}
 	files.addFlags(command, "directory for report.json")
@@ -41,7 +38,18 @@ func newCheckCommand() *cobra.Command {
 	return command
 }
 
-// writeReport returns an error if a promise was broken.
+// reportRunRecords is writeReport for the records under directories, and the known losses.
+func reportRunRecords(output io.Writer, outputDirectory string, input check.Input, directories []string, losses ...string) error {
+	records, err := history.ReadRecords(input.Trace, directories...)
+	if err != nil {
+		return err
+	}
+	input.Records = *records
+	input.Losses = append(input.Losses, losses...)
+	return writeReport(output, outputDirectory, input)
+}
+
+// writeReport returns an error if a promise was broken, or the records are incomplete.
 func writeReport(output io.Writer, directory string, input check.Input) error {
 	report, err := check.Judge(input)
 	if err != nil {
@@ -49,8 +57,13 @@ func writeReport(output io.Writer, directory string, input check.Input) error {
 	}
 	path := filepath.Join(directory, reportFileName)
 	_, printErr := fmt.Fprint(output, report)
-	if err := errors.Join(history.WriteJSON(path, report), printErr); err != nil || len(report.Violations) == 0 {
+	switch err := errors.Join(history.WriteJSON(path, report), printErr); {
+	case err != nil:
 		return err
+	case len(report.Violations) > 0:
+		return fmt.Errorf("promises were broken; see %s", path)
+	case report.Incomplete:
+		return fmt.Errorf("the records are incomplete; see the notes in %s", path)
 	}
-	return fmt.Errorf("promises were broken; see %s", path)
+	return nil
 }

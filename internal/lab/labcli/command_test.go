@@ -31,6 +31,8 @@ func TestInvalidInvocations(t *testing.T) {
 		{[]string{"run"}, 2, "required flag"},
 		{[]string{"generate", "--profile", "spike", "--output-directory", directory}, 2, `profile is "spike"`},
 		{[]string{"generate", "--profile", "port", "--busiest-share", "0", "--output-directory", directory}, 2, "busiest share is 0"},
+		{[]string{"load", "--cluster-directory", directory, "--trace", trace, "--coordinator", "localhost:1", "--output-directory", directory}, 2, "need each other"},
+		{[]string{"host", "--cluster-directory", directory, "--host", "::1", "--data-directory", directory, "--output-directory", directory}, 2, "expected --coordinator"},
 		{run("--clients", "shared"), 2, "expected per-device or gateway"},
 		{run("--clients", "gateway", "--uplink-mbit-s", "1"), 2, "excludes --clients gateway"},
 		{run("--device-rtt-ms", "NaN"), 2, "--device-rtt-ms is NaN"},

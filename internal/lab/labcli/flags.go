@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kaldmark-port/tallyport/internal/lab/coordinator"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/host"
 	"github.com/kaldmark-port/tallyport/internal/lab/load"
@@ -65,29 +66,36 @@ func (e *experiment) loadWithCluster(clusterDirectory string) (*localcluster.Lay
 
 // shardFlags places one load process among those that replay a trace against a running cluster.
 type shardFlags struct {
-	clusterDirectory string
-	index, count     int
-	start            startTime
+	runFlags
+	index, count int
+	start        startTime
 }
 
 func (f *shardFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
-	addRequiredFlag(command, &f.clusterDirectory, "cluster-directory", "the cluster's directory, or a copy")
+	f.runFlags.addFlags(command)
 	flags.IntVar(&f.index, "shard", 0, "this shard's index, from 0")
 	flags.IntVar(&f.count, "shards", 1, "number of shards")
-	flags.Var(&f.start, "start-time", "time of offset 0, in Unix seconds or RFC 3339 (default: after the warm-up)")
+	flags.Var(&f.start, "start-time", "without a coordinator: time of offset 0, in Unix seconds or RFC 3339 (default: after the warm-up)")
 }
 
 func (f *shardFlags) validate() error {
-	if start := f.start.value; start.IsZero() && f.count > 1 || !start.IsZero() && time.Until(start) <= 0 {
-		return usageError{errors.New("--start-time must be in the future, and is required if --shards is above 1")}
+	if start := f.start.value; start.IsZero() && f.count > 1 && !f.isCoordinated() || !start.IsZero() && time.Until(start) <= 0 {
+		return usageError{errors.New("--start-time must be in the future, and --shards above 1 needs it or --coordinator")}
 	}
-	return nil
+	return f.runFlags.validate(f.start.value)
 }
 
-// getStart returns the instant of offset 0, for a shard that has just warmed up.
+// getStart returns the instant of offset 0, for a shard without a coordinator that has just warmed up.
 func (f *shardFlags) getStart() time.Time {
 	return cmp.Or(f.start.value, time.Now().Add(node.StartNotice))
+}
+
+// describeShard returns what a shard must have in common with the coordinator.
+func (f *shardFlags) describeShard(layout *localcluster.Layout, trace *workload.Trace, list []faults.Fault) (coordinator.Identity, error) {
+	identity, err := f.describeRun(layout, list)
+	addShardSettings(identity, trace, f.count)
+	return identity, err
 }
 
 // startTime is a flag in Unix seconds or RFC 3339. Its value is on the monotonic clock, so a later

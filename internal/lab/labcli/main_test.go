@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -21,7 +22,7 @@ const traceHeader = "offset_ms,owner,device,kernel,cost_ms,input_bytes\n"
 
 // TestMain makes the test binary the lab's binary for the processes that the tests start.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && (os.Args[1] == "node" || os.Args[1] == "host" || os.Args[1] == "transfer") {
+	if len(os.Args) > 1 && slices.Contains([]string{"node", "host", "transfer", "load", "coordinate"}, os.Args[1]) {
 		os.Exit(labcli.Main(os.Args[1:], os.Stdout, os.Stderr))
 	}
 	os.Exit(clustertest.RunExclusively(m))

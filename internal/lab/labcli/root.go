@@ -13,7 +13,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kaldmark-port/tallyport/internal/lab/host"
 	"github.com/kaldmark-port/tallyport/internal/lab/node"
 	"github.com/kaldmark-port/tallyport/internal/lab/order"
 )
@@ -29,7 +28,7 @@ func Main(arguments []string, stdout, stderr io.Writer) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	root := &cobra.Command{Use: "tallyport-lab", Short: "Load, faults and history checks for Tallyport", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newGenerateCommand(), newDrawCommand(), newRunCommand(), newPrepareCommand(), newHostCommand(host.Options{}), newLoadCommand(), newTransferCommand(),
+	root.AddCommand(newGenerateCommand(), newDrawCommand(), newRunCommand(), newPrepareCommand(), newCoordinateCommand(false), newHostCommand(false), newLoadCommand(), newTransferCommand(),
 		newExportCommand(), newCheckCommand(), newScenariosCommand(), newDevicesCommand(), newNodeCommand(), order.NewCommand())
 	root.SetArgs(arguments)
 	root.SetOut(stdout)

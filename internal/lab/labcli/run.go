@@ -180,5 +180,5 @@ func (r *localRun) replayTrace(ctx context.Context, generator *load.Generator, m
 	r.logger.Info("probing the seats and comparing the outputs")
 	recorded, err := generator.Finish(ctx)
 	r.input.Hosts, r.input.Loads = []*history.Host{measured}, []*history.Load{recorded}
-	return err
+	return errors.Join(err, ctx.Err())
 }

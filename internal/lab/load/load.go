@@ -9,10 +9,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"fmt"
 	"log/slog"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,9 +32,7 @@ const (
 	// DefaultDevicePrefix starts the name of each device of a trace.
 	DefaultDevicePrefix = "d"
 	// maxInputMemoryBytes is far above the open inputs of a fleet that keeps up. Beyond it, jobs wait to be sent.
-	maxInputMemoryBytes  = 2 << 30
-	enrollmentBatchSize  = 20_000
-	enrollmentRetryDelay = 200 * time.Millisecond
+	maxInputMemoryBytes = 2 << 30
 )
 
 // Options configures a Generator.
@@ -48,7 +44,9 @@ type Options struct {
 	// The generator replays the devices whose index in Trace.Devices is Shard modulo ShardCount.
 	Shard, ShardCount int
 	DevicePrefix      string
-	DirectUpload      bool
+	// KeySecret determines the devices' keys.
+	KeySecret    []byte
+	DirectUpload bool
 	// ClientMode defaults to ClientsPerDevice with inputs of real size or an uplink limit, and otherwise to ClientsGateway.
 	ClientMode ClientMode
 	// UplinkMbitPerSecond, if not 0, limits what each device's own client sends.
@@ -57,7 +55,9 @@ type Options struct {
 	DeviceRoundTrip time.Duration
 	// ProfileDirectory, if set, receives this process's profiles.
 	ProfileDirectory string
-	Logger           *slog.Logger
+	// ShareProgress, if set, takes this shard's count of acks and outcomes, and returns a count that grows while any shard's does.
+	ShareProgress func(ownCount int64) int64
+	Logger        *slog.Logger
 }
 
 // Generator replays one shard. Call Enroll, WarmUp, Replay and Finish in that order, and then Close.
@@ -140,27 +140,23 @@ func createDevice(sdk *client.Client, id record.DeviceID, key ed25519.PrivateKey
 }
 
 // createDevices relies, for speed only, on a client dealing its devices out to its shards in turn.
-func (g *Generator) createDevices() error {
-	keys := make([]ed25519.PrivateKey, len(g.devices)+record.OwnerCount)
-	err := runInParallel(len(keys), func(index int) (err error) {
-		if index%g.ShardCount == g.Shard || index >= len(g.devices) {
-			_, keys[index], err = ed25519.GenerateKey(nil)
-		}
-		return err
-	})
+func (g *Generator) createDevices() (err error) {
+	ids := g.listDeviceIDs(g.Shard)
 	var deviceCounts [record.OwnerCount]int
 	g.deviceShards, g.warmUpDevices = make([]int, len(g.devices)), make([]*client.Device, record.OwnerCount)
-	for index := g.Shard; index < len(g.devices) && err == nil; index += g.ShardCount {
-		id := g.Trace.Devices[index].GetID(g.DevicePrefix)
-		g.deviceShards[index] = deviceCounts[id.Owner]%g.connectionCounts[id.Owner]*record.OwnerCount + int(id.Owner)
-		deviceCounts[id.Owner]++
-		g.devices[index], err = createDevice(g.assignClient(id.Owner), id, keys[index])
+	for position, key := range g.deriveKeys(ids) {
+		if id, index := ids[position], g.Shard+position*g.ShardCount; index < len(g.devices) {
+			g.deviceShards[index] = deviceCounts[id.Owner]%g.connectionCounts[id.Owner]*record.OwnerCount + int(id.Owner)
+			deviceCounts[id.Owner]++
+			g.devices[index], err = createDevice(g.assignClient(id.Owner), id, key)
+		} else {
+			g.warmUpDevices[id.Owner], err = createDevice(g.clients[id.Owner], id, key)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	for owner := 0; owner < record.OwnerCount && err == nil; owner++ {
-		id := record.DeviceID{Owner: record.Owner(owner), Name: fmt.Sprintf("warm-up-%s%d", g.DevicePrefix, g.Shard)}
-		g.warmUpDevices[owner], err = createDevice(g.clients[owner], id, keys[len(g.devices)+owner])
-	}
-	return err
+	return nil
 }
 
 // runInParallel calls action with each index below count, on all cores.
@@ -176,24 +172,6 @@ func runInParallel(count int, action func(index int) error) error {
 		})
 	}
 	return group.Wait()
-}
-
-// Enroll enrolls the devices through the seats' operator endpoints. It retries until ctx ends, since
-// the seats may still be starting.
-func (g *Generator) Enroll(ctx context.Context) error {
-	var enrollments []record.Enrollment
-	for _, device := range slices.Concat(g.warmUpDevices, g.devices) {
-		if device != nil {
-			identity := device.GetIdentity()
-			enrollments = append(enrollments, record.Enrollment{Principal: identity.Principal, Key: identity.GetPublicKey()})
-		}
-	}
-	for batch := range slices.Chunk(enrollments, enrollmentBatchSize) {
-		if err := retryUntilDone(ctx, enrollmentRetryDelay, func() error { return g.Layout.Enroll(ctx, batch) }); err != nil {
-			return fmt.Errorf("enrolling the devices: %w", err)
-		}
-	}
-	return nil
 }
 
 // retryUntilDone returns nil once attempt does, or the last error when ctx ends.

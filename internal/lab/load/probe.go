@@ -63,8 +63,8 @@ type prober struct {
 
 func newProber(g *Generator) *prober {
 	m := g.Layout.Manifest
-	stride := max(minSampleStride, len(g.jobs)*g.ShardCount/sampleSize)
-	p := &prober{generator: g, stride: uint32(stride), acked: make(chan sampledJob, len(g.jobs)/stride+1), verifier: certificate.NewVerifier(m)}
+	stride := max(minSampleStride, len(g.Trace.Rows)/sampleSize)
+	p := &prober{generator: g, stride: uint32(stride), acked: make(chan sampledJob, len(g.Trace.Rows)/stride+1), verifier: certificate.NewVerifier(m)}
 	p.reader = client.New(m, client.Options{ConnectionsPerSeat: 1})
 	for seat := range p.transports {
 		tlsConfig := transport.NewClientTLSConfig(nil, record.PublicKey{})
@@ -91,7 +91,7 @@ func (p *prober) close() {
 
 // offerJob takes each acked job, once.
 func (p *prober) offerJob(index, row uint32, request *record.Request) {
-	if index%p.stride != 0 {
+	if row%p.stride != 0 {
 		return
 	}
 	job := sampledJob{index, row, *request}
@@ -182,8 +182,16 @@ func (p *prober) recordProbe(probe history.Probe, state *client.JobState, err er
 	p.probes = append(p.probes, probe)
 }
 
-// probeAfterRun has every running honest seat read and resubmit the sample, and returns all probes.
+// probeAfterRun has every running honest seat read and resubmit the sample, and returns all probes. If ctx
+// ends first, it leaves out those without an answer, for which no seat is to blame.
 func (p *prober) probeAfterRun(ctx context.Context) []history.Probe {
+	if ctx.Err() == nil {
+		p.probeSeats(ctx)
+	}
+	return slices.DeleteFunc(p.probes, func(probe history.Probe) bool { return ctx.Err() != nil && probe.Error != "" })
+}
+
+func (p *prober) probeSeats(ctx context.Context) {
 	g := p.generator
 	ended := slices.DeleteFunc(p.sample, func(job sampledJob) bool { return g.jobs[job.index].Status == 0 })
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
@@ -194,7 +202,6 @@ func (p *prober) probeAfterRun(ctx context.Context) []history.Probe {
 		seats.Go(func() { p.probeSeat(ctx, seat, ended) })
 	}
 	seats.Wait()
-	return p.probes
 }
 
 func (p *prober) probeSeat(ctx context.Context, seat record.Owner, jobs []sampledJob) {

@@ -28,8 +28,8 @@ const (
 	// maxInlineMeanBytes is the mean input size above which one job's hash would delay the next.
 	maxInlineMeanBytes = 64 << 10
 
-	// drainTimeout is how long the generator waits, after the last fault and the last ack or outcome.
-	drainTimeout = 35 * time.Second
+	// DrainTimeout is how long the generator waits, after the last fault and any shard's last ack or outcome.
+	DrainTimeout = 35 * time.Second
 	// maxFaultWait is how long after the trace the generator waits for a fault to end.
 	maxFaultWait      = 2 * time.Minute
 	drainPollInterval = 20 * time.Millisecond
@@ -52,7 +52,7 @@ func (g *Generator) computeThreadCount() int {
 	return min(max(minReplayThreads, int(busyCount)), runtime.GOMAXPROCS(0))
 }
 
-// Replay sends the jobs, with offset 0 at start, and returns after the last outcome.
+// Replay sends the jobs, with offset 0 at start, and returns after the last outcome. Finish works after an error too.
 func (g *Generator) Replay(ctx context.Context, start time.Time) error {
 	g.start = start
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(g.computeThreadCount()))
@@ -81,7 +81,7 @@ func (g *Generator) Replay(ctx context.Context, start time.Time) error {
 		}
 	}
 	err := group.Wait()
-	g.load.EndTime = time.Since(start)
+	g.load.EndTime, g.load.CutOff = max(0, time.Since(start)), err != nil
 	stopProbes()
 	probes.Wait()
 
@@ -246,17 +246,21 @@ func (g *Generator) recordError(row uint32, err error) {
 func (g *Generator) waitForOutcomes(ctx context.Context) error {
 	defer g.closed.Store(true)
 	duration := g.Trace.GetDuration()
-	timeout := duration + drainTimeout
+	timeout := duration + DrainTimeout
 	for _, offset := range faults.ListTransitions(g.Faults, duration) {
 		if offset <= duration+maxFaultWait {
-			timeout = max(timeout, offset+drainTimeout)
+			timeout = max(timeout, offset+DrainTimeout)
 		}
 	}
 	progressCount, logTime := int64(0), progressInterval
 	for node.SleepUntil(ctx, time.Now().Add(drainPollInterval)) {
 		now, endedCount := time.Since(g.start), int(g.endedCount.Load())
-		if count := g.progressCount.Load(); count != progressCount {
-			progressCount, timeout = count, max(timeout, now+drainTimeout)
+		count := g.progressCount.Load()
+		if g.ShareProgress != nil {
+			count = g.ShareProgress(count)
+		}
+		if count != progressCount {
+			progressCount, timeout = count, max(timeout, now+DrainTimeout)
 		}
 		if now >= timeout || now >= duration && endedCount == len(g.jobs) {
 			break
@@ -269,7 +273,7 @@ func (g *Generator) waitForOutcomes(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// Finish probes the seats, compares the outputs, and returns the history.
+// Finish probes the seats until ctx ends, compares all outputs, and returns the history.
 func (g *Generator) Finish(ctx context.Context) (*history.Load, error) {
 	g.load.Jobs, g.load.MaxHeight = g.jobs, g.maxHeight.Load()
 	g.load.Probes = g.prober.probeAfterRun(ctx)
@@ -281,9 +285,9 @@ func (g *Generator) Finish(ctx context.Context) (*history.Load, error) {
 		if job.Status != record.StatusCertified {
 			return nil
 		}
-		expected, err := g.inputs.ComputeOutput(ctx, int(job.Row))
+		expected, err := g.inputs.ComputeOutput(context.WithoutCancel(ctx), int(job.Row))
 		job.OutputCorrect = maphash.Bytes(outputSeed, expected) == g.outputHashes[index]
 		return err
 	})
-	return &g.load, errors.Join(err, ctx.Err())
+	return &g.load, err
 }

@@ -49,8 +49,13 @@ type warmUp struct {
 
 // WarmUp waits for the workers. It then connects the gateways, the workers and the devices' own
 // clients, for at most maxDuration. It starts no job shortly before ctx's deadline. A real kernel rejects
-// the inputs at once. WarmUp returns the number of jobs.
-func (g *Generator) WarmUp(ctx context.Context, maxDuration time.Duration) (int, error) {
+// the inputs at once. WarmUp returns the number of jobs. An error also goes into the history.
+func (g *Generator) WarmUp(ctx context.Context, maxDuration time.Duration) (_ int, err error) {
+	defer func() {
+		if err != nil {
+			g.load.WarmUpError = err.Error()
+		}
+	}()
 	if err := g.waitForWorkers(ctx); err != nil {
 		return 0, err
 	}

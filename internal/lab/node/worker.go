@@ -28,7 +28,7 @@ func (p *process) runWorker(ctx context.Context) error {
 	}
 	p.logger = workerConfig.Log.NewLogger(os.Stderr)
 	if p.plan.TransferOnly {
-		return p.runMonitored(ctx, func() error { return transfer.RunReceiver(ctx, p.layout, workerConfig, p.network) })
+		return p.runMonitored(ctx, func() error { return transfer.RunReceiver(ctx, p.layout, workerConfig, p.network, p.logger) })
 	}
 	worker.AddNetworkThread(workerConfig.Slots)
 	stats := new(worker.Counters)

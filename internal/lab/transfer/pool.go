@@ -3,34 +3,25 @@ package transfer
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"io"
 	"sync"
-	"time"
-
-	"golang.org/x/sync/errgroup"
+	"sync/atomic"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
-	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
-
-const (
-	// warmUpInputBytes opens a new connection's windows.
-	warmUpInputBytes     = 128 << 10
-	maxConcurrentWarmUps = 16
-	warmUpRetryDelay     = 100 * time.Millisecond
-)
-
-var warmUpInput [warmUpInputBytes]byte
 
 // pool holds one process's idle streams to one worker.
 type pool struct {
 	worker  localcluster.Node
 	network transport.Network
+	key     record.PublicKey
 	config  *tls.Config
+	// isConnected is set by the first warm stream, and connectError by each attempt that fails.
+	isConnected  atomic.Bool
+	connectError atomic.Pointer[error]
 
 	mutex sync.Mutex
 	// idle is a stack, so that the streams with the warmest congestion windows are used first. It is guarded by mutex.
@@ -44,9 +35,10 @@ func newPools(layout *localcluster.Layout, network transport.Network) (pools []*
 		if err != nil {
 			return nil, err
 		}
-		tlsConfig := transport.NewClientTLSConfig(nil, record.GetPublicKey(workerConfig.Key))
+		key := record.GetPublicKey(workerConfig.Key)
+		tlsConfig := transport.NewClientTLSConfig(nil, key)
 		tlsConfig.NextProtos = []string{protocol}
-		pools = append(pools, &pool{worker: worker, network: network, config: tlsConfig})
+		pools = append(pools, &pool{worker: worker, network: network, key: key, config: tlsConfig})
 	}
 	return pools, nil
 }
@@ -95,35 +87,4 @@ func (p *pool) useStream(s *stream, request header, writeInput func(io.Writer) e
 	defer p.mutex.Unlock()
 	p.idle = append(p.idle, s)
 	return digests, nil
-}
-
-// addWarmStream retries until ctx ends, since the worker may still be starting.
-func (p *pool) addWarmStream(ctx context.Context) error {
-	for {
-		s, err := p.dialStream(ctx)
-		if err == nil {
-			_, err = p.useStream(s, header{InputBytes: warmUpInputBytes}, func(output io.Writer) error {
-				_, err := output.Write(warmUpInput[:])
-				return err
-			})
-		}
-		if err == nil {
-			return nil
-		}
-		if !precisetimer.SleepUnlessCanceled(ctx, warmUpRetryDelay) {
-			return fmt.Errorf("connecting to %s: %w", p.worker.GetName(), err)
-		}
-	}
-}
-
-// warmUpPools adds streamCount streams to each pool.
-func warmUpPools(ctx context.Context, pools []*pool, streamCount int) error {
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentWarmUps)
-	for range streamCount {
-		for _, p := range pools {
-			group.Go(func() error { return p.addWarmStream(ctx) })
-		}
-	}
-	return group.Wait()
 }

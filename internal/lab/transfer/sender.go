@@ -9,6 +9,8 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,8 +32,9 @@ const (
 	// A sender opens enough streams for transfers of plannedTransferTime, and minSenderStreams more to each worker.
 	plannedTransferTime = 100 * time.Millisecond
 	minSenderStreams    = 4
-	// drainTimeout is how long after the trace a sender waits for its transfers.
-	drainTimeout = 35 * time.Second
+	// drainTimeout is how long a sender waits, after the trace and its last completed transfer.
+	drainTimeout       = 35 * time.Second
+	transferRetryDelay = 10 * time.Millisecond
 )
 
 // Options configures Replay.
@@ -40,6 +43,12 @@ type Options struct {
 	Trace  *workload.Trace
 	// Faults names the Byzantine owners, whose workers get no input.
 	Faults []faults.Fault
+	// OwnerCount, if not 0, limits the chains to the workers of that many honest owners.
+	OwnerCount uint8
+	// AvoidsSlowWorkers weights each worker's bytes in flight by how slow all senders find it. Beside slow workers that
+	// cuts the p99 severalfold. It is off because the plain floor is the reference of earlier figures, and sends no
+	// probes. Turn it on wherever the machines differ in speed. See journal/lab-at-full-size.md.
+	AvoidsSlowWorkers bool
 	// The sender replays the devices whose index in Trace.Devices is Shard modulo ShardCount.
 	Shard, ShardCount int
 	// UplinkMbitPerSecond, if not 0, limits what each device sends.
@@ -48,6 +57,9 @@ type Options struct {
 	// WarmUpDeadline is when all streams must be open. SelectStart is called then, and returns the instant of offset 0.
 	WarmUpDeadline time.Time
 	SelectStart    func() (time.Time, error)
+
+	// settleTime defaults to defaultSettleTime.
+	settleTime time.Duration
 }
 
 // sender replays one shard. Its devices share the streams, so that each input finds a warm one.
@@ -61,30 +73,48 @@ type sender struct {
 	// Each element of transfers and digests belongs to its transfer's goroutine, until that has ended.
 	transfers []Transfer
 	digests   [][]byte
+	// timeout closes the streams. From traceEnd on, each completed transfer postpones it.
+	timeout    *time.Timer
+	traceEnd   time.Time
+	retryCount atomic.Int64
+	firstError atomic.Pointer[string]
 }
 
-// Replay opens the streams, sends the inputs of one shard, open loop, and compares the digests.
+// Replay opens the streams, sends the inputs of one shard, open loop, and compares the digests. If ctx ends during
+// the trace, it returns the shard as cut off.
 func Replay(ctx context.Context, options Options) (*Shard, error) {
 	s, err := newSender(options)
 	if err != nil {
 		return nil, err
 	}
+	var background sync.WaitGroup
+	defer background.Wait()
 	streamContext, closeStreams := context.WithCancel(ctx)
 	defer closeStreams()
-	timeout := time.AfterFunc(time.Until(s.WarmUpDeadline), closeStreams)
-	defer timeout.Stop()
-	if err := s.openStreams(streamContext); err != nil {
+	s.timeout = time.AfterFunc(time.Until(s.WarmUpDeadline), closeStreams)
+	defer s.timeout.Stop()
+	shard := &Shard{FormatVersion: history.FormatVersion, TraceChecksum: s.Trace.Checksum, Index: s.Shard, Count: s.ShardCount, Transfers: s.transfers}
+	if shard.UnreachableWorkers, err = s.openStreams(streamContext, &background); err != nil {
 		return nil, fmt.Errorf("before the start of the trace: %w", err)
+	}
+	s.timeout.Stop()
+	if s.AvoidsSlowWorkers {
+		background.Go(func() { s.probeWorkers(streamContext, &background) })
+		precisetimer.SleepUnlessCanceled(ctx, probeWarmUpTime)
 	}
 	start, err := s.SelectStart()
 	if err != nil {
 		return nil, err
 	}
-	timeout.Reset(time.Until(start) + s.Trace.GetDuration() + drainTimeout)
-	shard, err := s.sendInputs(streamContext, start)
-	if err := cmp.Or(err, ctx.Err()); err != nil {
+	s.traceEnd = start.Add(s.Trace.GetDuration())
+	s.timeout.Reset(time.Until(s.traceEnd) + drainTimeout)
+	cpuBefore := counters.GetProcessCPUTime()
+	if err := s.sendInputs(streamContext, start); err != nil {
 		return nil, err
 	}
+	shard.CPUSeconds, shard.CutOff = (counters.GetProcessCPUTime() - cpuBefore).Seconds(), ctx.Err() != nil
+	shard.RetryCount, shard.FirstError = s.retryCount.Load(), *cmp.Or(s.firstError.Load(), new(string))
+	closeStreams()
 	return shard, s.compareDigests()
 }
 
@@ -101,40 +131,36 @@ func newSender(options Options) (s *sender, err error) {
 	for range s.Trace.Devices {
 		s.uplinks = append(s.uplinks, uplink.New(nil, s.UplinkMbitPerSecond))
 	}
-	if s.balancer, err = newBalancer(s.Layout.ListWorkers(), s.Faults); err != nil {
+	if s.balancer, err = newBalancer(s.Layout.ListWorkers(), listWorkerOwners(s.Faults, int(s.OwnerCount))); err != nil {
 		return nil, err
 	}
 	s.pools, err = newPools(s.Layout, uplink.AddRoundTrip(transport.TCP{}, s.DeviceRoundTrip))
 	return s, err
 }
 
-// openStreams returns once the sender and every receiver have their streams.
-func (s *sender) openStreams(ctx context.Context) error {
+// openStreams returns once the sender and the receivers have their streams. It leaves out the workers that it cannot
+// reach, and describes them.
+func (s *sender) openStreams(ctx context.Context, background *sync.WaitGroup) (unreachable []string, err error) {
 	rate := float64(len(s.transfers)) / max(1, s.Trace.GetDuration().Seconds())
 	openCount := min(int(rate*(plannedTransferTime+s.DeviceRoundTrip).Seconds()), maxOpenTransfers)
-	if err := warmUpPools(ctx, s.pools, minSenderStreams+openCount/len(s.pools)); err != nil {
-		return err
+	// A new stream takes three round trips.
+	w := &warmUp{streamCount: minSenderStreams + openCount/len(s.pools), settleTime: cmp.Or(s.settleTime, defaultSettleTime) + 3*s.DeviceRoundTrip, waitsForWorkers: true}
+	for _, index := range s.balancer.listCandidates() {
+		w.pools = append(w.pools, s.pools[index])
 	}
-	var group errgroup.Group
-	for _, p := range s.pools {
-		group.Go(func() error {
-			if _, err := p.sendRequest(ctx, header{}, func(io.Writer) error { return nil }); err != nil {
-				return fmt.Errorf("waiting for %s to connect to the other workers: %w", p.worker.GetName(), err)
-			}
-			return nil
-		})
+	if err := w.run(ctx, background); err != nil {
+		return nil, err
 	}
-	return group.Wait()
+	return listFailures(w.pools), s.balancer.removeCandidates(func(index uint16) bool { return !s.pools[index].isConnected.Load() })
 }
 
-func (s *sender) sendInputs(ctx context.Context, start time.Time) (*Shard, error) {
+func (s *sender) sendInputs(ctx context.Context, start time.Time) error {
 	timer, err := precisetimer.New()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer timer.Close()
 	defer context.AfterFunc(ctx, timer.Close)()
-	cpuBefore := counters.GetProcessCPUTime()
 	var group errgroup.Group
 	group.SetLimit(maxOpenTransfers)
 	for index := 0; index < len(s.transfers) && ctx.Err() == nil; index++ {
@@ -143,32 +169,48 @@ func (s *sender) sendInputs(ctx context.Context, start time.Time) (*Shard, error
 			timer.Set(delay)
 			timer.Wait()
 		}
-		group.Go(func() error { return s.sendInput(ctx, index, dueTime) })
+		group.Go(func() error {
+			s.sendInput(ctx, index, dueTime)
+			return nil
+		})
 	}
-	shard := &Shard{FormatVersion: history.FormatVersion, TraceChecksum: s.Trace.Checksum, Index: s.Shard, Count: s.ShardCount, Transfers: s.transfers}
-	if err := group.Wait(); err != nil {
-		shard.FirstError = err.Error()
-	}
-	shard.CPUSeconds = (counters.GetProcessCPUTime() - cpuBefore).Seconds()
-	return shard, s.compareDigests()
+	return group.Wait()
 }
 
-func (s *sender) sendInput(ctx context.Context, index int, dueTime time.Time) (err error) {
+// sendInput repeats a failed transfer through other workers until ctx ends, and its clock keeps running.
+func (s *sender) sendInput(ctx context.Context, index int, dueTime time.Time) {
 	transfer := &s.transfers[index]
 	transfer.SendLag = time.Since(dueTime)
-	row := &s.Trace.Rows[transfer.Row]
+	for ; ctx.Err() == nil; precisetimer.SleepUnlessCanceled(ctx, transferRetryDelay) {
+		err := s.sendThroughChain(ctx, index)
+		if now := time.Now(); err == nil {
+			if transfer.Duration = now.Sub(dueTime); now.After(s.traceEnd) {
+				s.timeout.Reset(drainTimeout)
+			}
+			return
+		}
+		if ctx.Err() == nil {
+			s.retryCount.Add(1)
+			s.firstError.CompareAndSwap(nil, new(err.Error()))
+		}
+	}
+}
+
+func (s *sender) sendThroughChain(ctx context.Context, index int) (err error) {
+	rowIndex := s.transfers[index].Row
+	row := &s.Trace.Rows[rowIndex]
 	chain := s.balancer.acquireChain(row.InputBytes)
-	defer s.balancer.releaseChain(chain, row.InputBytes)
+	defer s.balancer.addBytes(-int64(row.InputBytes), chain[:]...)
 	request := header{InputBytes: row.InputBytes}
 	request.NextCount = uint16(copy(request.NextWorkers[:], chain[1:]))
 	s.digests[index], err = s.pools[chain[0]].sendRequest(ctx, request, func(output io.Writer) error {
-		_, err := s.uplinks[row.Device].SendBytes(ctx, output, s.inputs.GetInput(int(transfer.Row)))
+		_, err := s.uplinks[row.Device].SendBytes(ctx, output, s.inputs.GetInput(int(rowIndex)))
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("row %d through workers %v: %w", transfer.Row, chain, err)
+		s.balancer.recordFailure(chain)
+		return fmt.Errorf("row %d through workers %v: %w", rowIndex, chain, err)
 	}
-	transfer.Duration = time.Since(dueTime)
 	return nil
 }
 

@@ -7,6 +7,9 @@
 //
 //	request:  input size (4) | number of further workers (2) | their indexes (2 each, always two) | input
 //	answer:   the SHA-256 of this worker, and then that of each further one
+//
+// With Options.AvoidsSlowWorkers, the senders also probe the workers. A request with ratingsMarker as its number of
+// further workers then carries ratings in place of an input, and its answer has the same size and form.
 package transfer
 
 import (
@@ -15,6 +18,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"io"
+	"math"
 	"net"
 	"sync"
 
@@ -22,7 +26,8 @@ import (
 )
 
 const (
-	protocol = "tallyport-lab-transfer/1"
+	protocol      = "tallyport-lab-transfer/1"
+	ratingsMarker = math.MaxUint16
 	// chunkBytes is the unit of forwarding. socketBufferBytes also holds its TLS overhead and a header.
 	chunkBytes        = 64 << 10
 	socketBufferBytes = chunkBytes + 1<<10
@@ -118,9 +123,21 @@ func (s *stream) sendRequest(request header, writeInput func(io.Writer) error) (
 	if _, err := writer.Write(nil); err != nil { // An empty input has not sent the header yet.
 		return nil, err
 	}
-	digests := make([]byte, (1+int(request.NextCount))*sha256.Size)
-	_, err := io.ReadFull(s.secure, digests)
-	return digests, err
+	answerBytes := (1 + int(request.NextCount)) * sha256.Size
+	if request.NextCount == ratingsMarker {
+		answerBytes = int(request.InputBytes)
+	}
+	answer := make([]byte, answerBytes)
+	_, err := io.ReadFull(s.secure, answer)
+	return answer, err
+}
+
+// writeBytes returns a writeInput for sendRequest.
+func writeBytes(input []byte) func(io.Writer) error {
+	return func(output io.Writer) error {
+		_, err := output.Write(input)
+		return err
+	}
 }
 
 // copyInput reads an input into output. The read buffer is then empty, because the peer waits for the answer.

@@ -23,8 +23,10 @@ import (
 )
 
 const (
-	maxRowCount = 100_000_000
-	maxOffsetMs = 7 * 24 * 3600 * 1000
+	// MaxShardCount bounds the load processes of one trace.
+	MaxShardCount = 100_000
+	maxRowCount   = 100_000_000
+	maxOffsetMs   = 7 * 24 * 3600 * 1000
 	// maxTimedCostMs leaves a job time to finish within its deadline.
 	maxTimedCostMs = 20_000
 )
