@@ -94,7 +94,7 @@ Runs that refuse the busiest owner thousands of times have more transfers, becau
 ## Separate machines
 
 Each seat has a machine of 8 cores. A round trip takes 2 to 9 ms. The commands are those of
-[the lab](../docs/lab.md#separate-machines), and each figure is from one run. [The journal](separate-machines.md) gives each run's
+[the lab](../docs/separate-machines.md), and each figure is from one run. [The journal](separate-machines.md) gives each run's
 commit; the rows marked † are from earlier versions.
 
 | Run | Workers; load machines of 8 cores | Target | Result |

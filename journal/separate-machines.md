@@ -7,7 +7,7 @@ promises survive a real power loss and real partitions, and what are the speeds 
 trip takes 3 to 4 ms, through user-space tunnels that use the machines' cores: a seat's machine was half
 busy while the seat itself used 2.4 cores. A sync takes 0.6 ms. The machines' speeds vary, by up to a factor of two.
 Each figure is from one run, made with `prepare`, `host`, `load --compact`, `export` and `check` as in
-[the lab's manual](../docs/lab.md#separate-machines), and a trace from `generate --profile P --rate R
+[the lab's manual](../docs/separate-machines.md), and a trace from `generate --profile P --rate R
 --duration D --seed 1`. `peak` and `ceiling` use timed compute and scaled inputs; `full-size` uses the real
 kernels and inputs of 200 KB to 5 MB. Every job was certified, without a violation, unless the text says otherwise.
 
