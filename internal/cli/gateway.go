@@ -41,13 +41,18 @@ func loadGatewayConfig(ctx context.Context, path string, addresses config.Gatewa
 	for _, address := range []struct {
 		value          *string
 		flag, variable string
+		validate       func(string) error
 	}{
-		{&addresses.ListenAddress, "listen-address", "TALLYPORT_LISTEN_ADDRESS"},
-		{&addresses.MetricsAddress, "metrics-address", "TALLYPORT_METRICS_ADDRESS"},
+		{&addresses.ListenAddress, "listen-address", "TALLYPORT_LISTEN_ADDRESS", config.ValidateAddress},
+		{&addresses.MetricsAddress, "metrics-address", "TALLYPORT_METRICS_ADDRESS", config.ValidateAddress},
+		{&addresses.BrokerURL, "broker-url", "TALLYPORT_BROKER_URL", func(text string) error {
+			_, err := config.ParseBrokerURL(text)
+			return err
+		}},
 	} {
 		if *address.value = cmp.Or(*address.value, os.Getenv(address.variable)); *address.value == "" {
 			continue
-		} else if err := config.ValidateAddress(*address.value); err != nil {
+		} else if err := address.validate(*address.value); err != nil {
 			return nil, newUsageError("--%s or %s: %w", address.flag, address.variable, err)
 		}
 	}
@@ -72,6 +77,7 @@ func newGatewayRunCommand() *cobra.Command {
 	addGatewayConfigFlag(command, &configPath)
 	command.Flags().StringVar(&addresses.ListenAddress, "listen-address", "", "the `HOST:PORT` for devices (default: TALLYPORT_LISTEN_ADDRESS, or the file's)")
 	command.Flags().StringVar(&addresses.MetricsAddress, "metrics-address", "", "the `HOST:PORT` for metrics (default: TALLYPORT_METRICS_ADDRESS, or the file's)")
+	command.Flags().StringVar(&addresses.BrokerURL, "broker-url", "", "the MQTT broker's `URL` (default: TALLYPORT_BROKER_URL, or the file's)")
 	return command
 }
 

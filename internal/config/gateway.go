@@ -2,7 +2,6 @@ package config
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -40,20 +39,13 @@ type GatewayFile struct {
 	MaxDeviceOpenJobs uint32   `toml:"max_device_open_jobs,omitempty"`
 	Log               Log      `toml:"log,omitzero"`
 
-	HTTP GatewayHTTP `toml:"http,omitzero"`
-}
-
-// GatewayHTTP is the [http] table. Without a ListenAddress, the gateway serves no HTTP.
-type GatewayHTTP struct {
-	ListenAddress   string `toml:"listen_address,omitempty"`
-	CertificateFile string `toml:"certificate_file,omitempty"`
-	KeyFile         string `toml:"key_file,omitempty"`
-	// Plaintext serves HTTP without TLS, for a gateway behind a proxy.
-	Plaintext bool `toml:"plaintext,omitempty"`
+	HTTP      GatewayHTTP      `toml:"http,omitzero"`
+	Directory GatewayDirectory `toml:"directory,omitzero"`
+	MQTT      GatewayMQTT      `toml:"mqtt,omitzero"`
 }
 
 // GatewayAddresses replace those of the file, unless they are empty.
-type GatewayAddresses struct{ ListenAddress, MetricsAddress string }
+type GatewayAddresses struct{ ListenAddress, MetricsAddress, BrokerURL string }
 
 // Gateway is a gateway's validated configuration. Its GatewayFile has the defaults applied, and absolute paths.
 type Gateway struct {
@@ -61,6 +53,8 @@ type Gateway struct {
 	// Consortium is the content of the file Manifest, and Seat the index of Owner in it.
 	Consortium *manifest.Manifest
 	Seat       record.Owner
+	// Broker is nil without an [mqtt] table.
+	Broker *Broker
 }
 
 // Write replaces the file at path.
@@ -92,6 +86,8 @@ func (l Loader) LoadGateway(path string, addresses GatewayAddresses) (*Gateway, 
 	g.loadLimits(d)
 	g.Log.validate(d)
 	g.HTTP.load(d, addresses.ListenAddress)
+	g.Directory.load(d)
+	g.Broker = g.MQTT.load(d, addresses.BrokerURL)
 	if err := d.getError(); err != nil {
 		return nil, err
 	}
@@ -107,23 +103,6 @@ func (f *GatewayFile) loadLimits(d *document) {
 	d.checkKey("retention", requireAtLeast(f.Retention.Duration, time.Minute))
 	d.checkKey("input_memory_mib", cmp.Or(requireAtLeast(f.InputMemoryMiB, minGatewayMemoryMiB), requireAtMost(f.InputMemoryMiB, maxInputMemoryMiB)))
 	d.checkKey("min_free_mib", requireAtLeast(f.MinFreeMiB, minGatewayMinFreeMiB))
-}
-
-func (h *GatewayHTTP) load(d *document, listenAddress string) {
-	h.ListenAddress = cmp.Or(listenAddress, h.ListenAddress)
-	if *h == (GatewayHTTP{}) {
-		return
-	}
-	if d.requireKey("http.listen_address", h.ListenAddress) {
-		d.checkKey("http.listen_address", ValidateAddress(h.ListenAddress))
-	}
-	if !h.Plaintext {
-		d.requireKey("http.certificate_file", h.CertificateFile)
-		d.requireKey("http.key_file", h.KeyFile)
-		h.CertificateFile, h.KeyFile = d.resolvePath(h.CertificateFile), d.resolvePath(h.KeyFile)
-	} else if h.CertificateFile != "" || h.KeyFile != "" {
-		d.checkKey("http.plaintext", errors.New("true excludes certificate_file and key_file"))
-	}
 }
 
 // GatewayDevice is the file with the token of a gateway's device, and the defaults of its jobs.

@@ -48,7 +48,7 @@ func Run(ctx context.Context, settings *config.Gateway, options Options) error {
 	g := &gateway{config: settings, logger: options.Logger, devices: NewRegistry(settings), metrics: newMetrics()}
 	services := g.listServices()
 	if len(services) == 0 {
-		return errors.New("the configuration has no source of jobs; add an [http] table")
+		return errors.New("the configuration has no source of jobs; add an [http], [directory] or [mqtt] table")
 	}
 	g.client = client.New(settings.Consortium, client.Options{Dialer: options.Dialer, Logger: options.Logger})
 	defer g.client.Close()
@@ -76,6 +76,12 @@ func Run(ctx context.Context, settings *config.Gateway, options Options) error {
 func (g *gateway) listServices() (services []func(context.Context) error) {
 	if g.config.HTTP.ListenAddress != "" {
 		services = append(services, g.serveHTTP)
+	}
+	if g.config.Directory.Path != "" {
+		services = append(services, g.watchDirectory)
+	}
+	if g.config.Broker != nil {
+		services = append(services, g.serveMQTT)
 	}
 	return services
 }

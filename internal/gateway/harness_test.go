@@ -178,9 +178,18 @@ func (f *fixture) waitUntil(check func() error) {
 	}
 }
 
-func (f *fixture) waitUntilListening() {
+func (f *fixture) waitForStatusCode(expected int, device testDevice, target string) {
 	f.waitUntil(func() error {
-		connection, err := net.Dial("tcp", f.address)
+		if received, _ := f.tryRequest(device, target, nil); received.statusCode != expected {
+			return fmt.Errorf("status %d: %s", received.statusCode, received.body)
+		}
+		return nil
+	})
+}
+
+func (f *fixture) waitUntilAccepting(address string) {
+	f.waitUntil(func() error {
+		connection, err := net.Dial("tcp", address)
 		if err == nil {
 			err = connection.Close()
 		}
@@ -201,7 +210,7 @@ func (f *fixture) startInProcess() (stop func()) {
 		require.NoError(f.t, <-result)
 	})
 	f.t.Cleanup(stop)
-	f.waitUntilListening()
+	f.waitUntilAccepting(f.address)
 	return stop
 }
 
@@ -215,7 +224,7 @@ func (f *fixture) startProcess(environment ...string) (kill func()) {
 		require.EqualError(f.t, command.Wait(), "signal: killed")
 	})
 	f.t.Cleanup(kill)
-	f.waitUntilListening()
+	f.waitUntilAccepting(f.address)
 	return kill
 }
 

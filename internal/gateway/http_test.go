@@ -153,22 +153,14 @@ func TestTokensChangeWithoutARestart(t *testing.T) {
 	f := newFixture(t)
 	f.startInProcess()
 	device := f.addUnenrolledDevice()
-	waitForStatusCode := func(device testDevice, expected int) {
-		f.waitUntil(func() error {
-			if received, err := f.tryRequest(device, "/v1/jobs/a", nil); err != nil || received.statusCode != expected {
-				return fmt.Errorf("status %d, error %v", received.statusCode, fmt.Sprint(err))
-			}
-			return nil
-		})
-	}
 	f.requireResponse(http.StatusNotFound, device, "/v1/jobs/a", nil)
 	add := []string{"gateway", "add", "--config", f.configPath, "--name", device.name}
 	require.Equal(t, device.token+"\n", f.runCommand("", add...))
 	renewed := testDevice{device.name, strings.TrimSpace(f.runCommand("", append(add, "--new-token")...))}
-	waitForStatusCode(device, http.StatusUnauthorized)
+	f.waitForStatusCode(http.StatusUnauthorized, device, "/v1/jobs/a")
 	f.requireResponse(http.StatusNotFound, renewed, "/v1/jobs/a", nil)
 	f.runCommand("", "gateway", "remove", "--config", f.configPath, "--name", device.name)
-	waitForStatusCode(renewed, http.StatusUnauthorized)
+	f.waitForStatusCode(http.StatusUnauthorized, renewed, "/v1/jobs/a")
 }
 
 func TestJobWaitsForItsDevicesEnrollment(t *testing.T) {
@@ -181,12 +173,7 @@ func TestJobWaitsForItsDevicesEnrollment(t *testing.T) {
 		require.Contains(t, pending.Reason, "not authorized")
 		f.requireResponse(http.StatusForbidden, device, "/v1/jobs", bytes.NewReader(input))
 		f.enrollDevices("--replace")
-		f.waitUntil(func() error {
-			if received, _ := f.tryRequest(device, "/v1/jobs/"+key, nil); received.statusCode != http.StatusOK {
-				return fmt.Errorf("%s", received.body)
-			}
-			return nil
-		})
+		f.waitForStatusCode(http.StatusOK, device, "/v1/jobs/"+key)
 		require.EqualValues(t, index+1, f.collectJob(device, key, input).JobID.Sequence)
 		if index == 0 { // The second job finds a device that the SDK has used.
 			f.runCommand("", "device", "revoke", "--config", getSeatConfigPath(), "--name", device.name)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -17,6 +18,8 @@ const maxMetricsConnections = 64
 
 type metrics struct {
 	refusals *prometheus.CounterVec
+	// isBrokerConnected is true while the gateway has its subscription.
+	isBrokerConnected atomic.Bool
 }
 
 func newMetrics() *metrics {
@@ -41,6 +44,9 @@ func (g *gateway) addHealthRoutes(mux *http.ServeMux) {
 		if err := g.outbox.CheckDisk(); err != nil {
 			http.Error(response, err.Error(), http.StatusServiceUnavailable)
 			return
+		} else if g.config.Broker != nil && !g.metrics.isBrokerConnected.Load() {
+			http.Error(response, "the gateway is not subscribed at its MQTT broker", http.StatusServiceUnavailable)
+			return
 		}
 		fmt.Fprintln(response, "ready")
 	})
@@ -64,4 +70,11 @@ func (g *gateway) collectMetrics(metrics chan<- prometheus.Metric) {
 	add(gauge, "blocked_devices", "Devices whose next job met an error, such as a missing enrollment.", float64(stats.BlockedDeviceCount))
 	add(gauge, "disk_free_bytes", "Free space of the data directory.", float64(stats.FreeBytes))
 	add(gauge, "disk_min_free_bytes", "Free space below which new jobs are refused.", float64(uint64(g.config.MinFreeMiB)<<20))
+	if g.config.Broker != nil {
+		var isConnected float64
+		if g.metrics.isBrokerConnected.Load() {
+			isConnected = 1
+		}
+		add(gauge, "broker_connected", "1 while the gateway is subscribed at its MQTT broker.", isConnected)
+	}
 }

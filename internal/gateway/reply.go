@@ -63,8 +63,7 @@ var refusalKinds = []struct {
 	{nil, codeInternal, http.StatusInternalServerError, 10},
 }
 
-// reportRefusal counts err, and returns its notice.
-func (g *gateway) reportRefusal(source, key string, err error) *notice {
+func newRefusal(key string, err error) *notice {
 	refusal := &notice{Status: statusRefused, Key: key, Reason: err.Error()}
 	for _, kind := range refusalKinds {
 		if kind.err == nil || errors.Is(err, kind.err) {
@@ -72,6 +71,12 @@ func (g *gateway) reportRefusal(source, key string, err error) *notice {
 			break
 		}
 	}
+	return refusal
+}
+
+// reportRefusal counts err, and returns the notice for its device.
+func (g *gateway) reportRefusal(source, key string, err error) *notice {
+	refusal := newRefusal(key, err)
 	if g.metrics.refusals.WithLabelValues(source, refusal.Code).Inc(); refusal.Code == codeInternal {
 		g.logger.Error("cannot take a job", "source", source, "error", err)
 		refusal.Reason = "the gateway met an error, which its log has" // The error may name files, and the caller may be anonymous.

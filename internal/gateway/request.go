@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -36,6 +37,8 @@ var jobOptionNames = []string{"key", "kernel", "kernel_version", "parameters", "
 type jobRequest struct {
 	key string
 	job client.Job
+	// origin replaces an absent key. Requests with the same origin and content get the same key.
+	origin string
 }
 
 // parseOptions reads URL query text that has each of names at most once, and no other.
@@ -55,7 +58,7 @@ func parseOptions(text string, names []string) (url.Values, error) {
 }
 
 func parseJobRequest(options url.Values) (jobRequest, error) {
-	request := jobRequest{options.Get("key"), client.Job{Kernel: options.Get("kernel"), Parameters: options.Get("parameters"), Reference: options.Get("reference")}}
+	request := jobRequest{key: options.Get("key"), job: client.Job{Kernel: options.Get("kernel"), Parameters: options.Get("parameters"), Reference: options.Get("reference")}}
 	var err error
 	if options.Has("key") {
 		if err := validateKey(request.key); err != nil {
@@ -140,7 +143,7 @@ func (r *jobRequest) computeFingerprint(inputDigest record.Digest) record.Digest
 	return sha256.Sum256(fmt.Appendf(inputDigest[:], "%q %d %q %q", r.job.Kernel, r.job.KernelVersion, r.job.Parameters, r.job.Reference))
 }
 
-// acceptJob checks request, which has a key, reads its input, and has the results and the duties of outbox.Outbox.Accept.
+// acceptJob checks request, reads its input, and has the results and the duties of outbox.Outbox.Accept.
 // inputBytes is negative if the length of source is unknown.
 func (g *gateway) acceptJob(ctx context.Context, device *Device, request jobRequest, source io.Reader, inputBytes int64) (*outbox.Job, error) {
 	job := request.job
@@ -167,5 +170,10 @@ func (g *gateway) acceptJob(ctx context.Context, device *Device, request jobRequ
 	if job.CaptureTime.IsZero() {
 		job.CaptureTime = time.Now()
 	}
-	return g.outbox.Accept(outbox.Submission{Device: device.Name, Key: request.key, Fingerprint: request.computeFingerprint(input.Digest), Job: job}, input)
+	submission := outbox.Submission{Device: device.Name, Key: request.key, Fingerprint: request.computeFingerprint(input.Digest), Job: job}
+	if submission.Key == "" {
+		digest := sha256.Sum256(append(submission.Fingerprint[:], request.origin...))
+		submission.Key = hex.EncodeToString(digest[:16])
+	}
+	return g.outbox.Accept(submission, input)
 }

@@ -104,7 +104,7 @@ func (d *device) removeDormantJobsBefore(limitMs int64) error {
 	defer d.mutex.Unlock()
 	for key, job := range d.jobs {
 		if job.isDormant && job.acceptedAtMs < limitMs {
-			if err := d.outbox.store.removeEntry(job.index); err != nil {
+			if err := d.outbox.store.removeRecord(prefixEntry, job.index); err != nil {
 				return err
 			}
 			delete(d.jobs, key)

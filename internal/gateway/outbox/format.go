@@ -18,13 +18,15 @@ import (
 //	"e" INDEX            the entry of an open or dormant job
 //	"r" INDEX            a Result
 //	"k" DEVICE "/" KEY   the INDEX of a Result
+//	"d" INDEX            the label of a job whose result awaits its delivery
 const formatVersion = "1"
 
 const (
-	prefixVersion = 'v'
-	prefixEntry   = 'e'
-	prefixResult  = 'r'
-	prefixKey     = 'k'
+	prefixVersion  = 'v'
+	prefixEntry    = 'e'
+	prefixResult   = 'r'
+	prefixKey      = 'k'
+	prefixDelivery = 'd'
 )
 
 const (

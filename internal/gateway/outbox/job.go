@@ -61,6 +61,9 @@ func (j *Job) setInput(input *Input) {
 	j.entry.hasInput = input.fileIndex != 0 || j.entry.isInline()
 }
 
+// GetKey returns the name of the job's device, and its idempotency key.
+func (j *Job) GetKey() (deviceName, key string) { return j.label.device, j.key }
+
 // GetResult returns nil while the job is open.
 func (j *Job) GetResult() *Result {
 	select {
@@ -141,7 +144,7 @@ func (j *Job) writeEntry() error {
 	if stored.inputIndex == 0 && stored.isInline() {
 		stored.inlineInput = j.input
 	}
-	return j.device.outbox.store.writeEntry(j.index, &stored)
+	return j.device.outbox.store.writeRecord(prefixEntry, j.index, &stored)
 }
 
 // releaseInput is called with mutex held.

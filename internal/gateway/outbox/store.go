@@ -152,14 +152,14 @@ func (s *store) scanEntries(visit func(index uint64, stored *entry)) error {
 	})
 }
 
-func (s *store) writeEntry(index uint64, stored *entry) error {
+func (s *store) writeRecord(prefix byte, index uint64, value codec.Value) error {
 	return s.write(pebble.NoSync, func(batch *pebble.Batch) {
-		_ = batch.Set(encodeIndexKey(prefixEntry, index), codec.Append(nil, stored), nil)
+		_ = batch.Set(encodeIndexKey(prefix, index), codec.Append(nil, value), nil)
 	})
 }
 
-func (s *store) removeEntry(index uint64) error {
-	return s.write(pebble.NoSync, func(batch *pebble.Batch) { _ = batch.Delete(encodeIndexKey(prefixEntry, index), nil) })
+func (s *store) removeRecord(prefix byte, index uint64) error {
+	return s.write(pebble.NoSync, func(batch *pebble.Batch) { _ = batch.Delete(encodeIndexKey(prefix, index), nil) })
 }
 
 // writeResult replaces the entry with index, and syncs.
