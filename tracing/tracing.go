@@ -28,13 +28,13 @@ import (
 const (
 	// DefaultSampleRatio is that of seats and workers too.
 	DefaultSampleRatio = 0.01
-	// FlushInterval is the longest time from a party's last step in a job to the export of its span.
-	FlushInterval = time.Second
 
+	flushInterval = time.Second
 	// maxOpenTime ends the span of a job that has had no event for longer than a job's deadline.
 	maxOpenTime       = time.Minute
 	maxOpenSpanCount  = 1 << 14
 	maxSpanEventCount = 64
+	endEventCount     = 4
 	closeTimeout      = 2 * time.Second
 )
 
@@ -97,7 +97,7 @@ func New(options Options) (*Tracer, error) {
 	t := &Tracer{options: options, stopped: make(chan struct{}), open: map[record.Digest]*openSpan{}}
 	t.provider = sdktrace.NewTracerProvider(
 		sdktrace.WithResource(resource.NewSchemaless(identity...)), sdktrace.WithSampler(sdktrace.AlwaysSample()), sdktrace.WithIDGenerator(idGenerator{}),
-		// flushPeriodically exports the spans that it adds, so the batcher needs no timer.
+		// Flush exports the spans that it adds, so the batcher needs no timer.
 		sdktrace.WithBatcher(options.Exporter, sdktrace.WithMaxQueueSize(maxOpenSpanCount), sdktrace.WithBatchTimeout(time.Hour)),
 	)
 	t.spans = t.provider.Tracer("github.com/kaldmark-port/tallyport/tracing")
@@ -115,14 +115,17 @@ func (t *Tracer) AddEvent(requestDigest record.Digest, event jobtrace.Event) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	span := t.open[requestDigest]
-	if span == nil && len(t.open) < maxOpenSpanCount {
+	if span == nil {
+		if len(t.open) == maxOpenSpanCount {
+			t.droppedCount++
+			return
+		}
 		span = &openSpan{}
 		t.open[requestDigest] = span
 	}
 	// However often a job was refused, its span keeps both ends.
 	isEnd := event.Kind == jobtrace.Submitted || event.Kind.IsLast()
-	if span == nil || len(span.events) >= maxSpanEventCount || len(span.events) >= maxSpanEventCount-4 && !isEnd {
-		t.droppedCount++
+	if len(span.events) >= maxSpanEventCount || len(span.events) >= maxSpanEventCount-endEventCount && !isEnd {
 		return
 	}
 	span.events, span.hasEnded = append(span.events, event), span.hasEnded || event.Kind.IsLast()
@@ -130,7 +133,7 @@ func (t *Tracer) AddEvent(requestDigest record.Digest, event jobtrace.Event) {
 
 func (t *Tracer) flushPeriodically(ctx context.Context) {
 	defer close(t.stopped)
-	ticker := time.NewTicker(FlushInterval)
+	ticker := time.NewTicker(flushInterval)
 	defer ticker.Stop()
 	for isFailing := false; ; {
 		select {
@@ -138,25 +141,39 @@ func (t *Tracer) flushPeriodically(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		spanCount, droppedCount := t.endSpans(time.Now().Add(-maxOpenTime))
-		if spanCount == 0 {
-			continue
-		}
-		err := t.provider.ForceFlush(ctx)
-		hasLoss := ctx.Err() == nil && (err != nil || droppedCount > 0)
+		err := t.Flush(ctx)
+		hasLoss := err != nil && ctx.Err() == nil
 		if hasLoss && !isFailing {
-			t.options.Logger.Warn("job traces are being lost", "error", err, "dropped_event_count", droppedCount)
+			t.options.Logger.Warn("job traces are being lost", "error", err)
 		}
 		isFailing = hasLoss
 	}
 }
 
-// endSpans queues the spans that have had their last step, or no event after idleTime.
-func (t *Tracer) endSpans(idleTime time.Time) (spanCount, droppedCount int) {
+// Flush exports the spans of the jobs that this process is done with, as the Tracer does by itself each second.
+// It returns an error if the export fails, or if events were dropped since the last call.
+func (t *Tracer) Flush(ctx context.Context) error {
+	idleTime := time.Now().Add(-maxOpenTime)
+	spanCount, droppedCount := t.endSpans(func(span *openSpan) bool {
+		return span.hasEnded || span.events[len(span.events)-1].Time.Before(idleTime)
+	})
+	if spanCount > 0 {
+		if err := t.provider.ForceFlush(ctx); err != nil {
+			return err
+		}
+	}
+	if droppedCount > 0 {
+		return fmt.Errorf("dropped %d events, since %d spans were waiting", droppedCount, maxOpenSpanCount)
+	}
+	return nil
+}
+
+// endSpans queues the selected spans for export.
+func (t *Tracer) endSpans(shouldEnd func(*openSpan) bool) (spanCount, droppedCount int) {
 	ended := map[record.Digest][]jobtrace.Event{}
 	t.mutex.Lock()
 	for requestDigest, span := range t.open {
-		if span.hasEnded || !span.events[len(span.events)-1].Time.After(idleTime) {
+		if shouldEnd(span) {
 			ended[requestDigest] = span.events
 			delete(t.open, requestDigest)
 		}
@@ -175,6 +192,6 @@ func (t *Tracer) Close() error {
 	defer cancel()
 	t.stop()
 	<-t.stopped
-	t.endSpans(time.Now())
+	t.endSpans(func(*openSpan) bool { return true })
 	return t.provider.Shutdown(ctx)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
 	"github.com/kaldmark-port/tallyport/internal/lab/latency"
+	"github.com/kaldmark-port/tallyport/internal/lab/phases"
 	"github.com/kaldmark-port/tallyport/internal/lab/workload"
 )
 
@@ -93,6 +94,8 @@ type Report struct {
 	ByWorkerOwner map[int]*WorkerOwnerUsage `json:"by_worker_owner"`
 	Timeline      []Second                  `json:"timeline"`
 	Seats         []SeatUsage               `json:"seats"`
+	// Phases does not come from Judge, since it takes other files.
+	Phases *phases.Report `json:"phases"`
 }
 
 // maxPrintedViolations limits String.

@@ -20,6 +20,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
 	"github.com/kaldmark-port/tallyport/internal/lab/node"
+	"github.com/kaldmark-port/tallyport/internal/lab/phases"
 	"github.com/kaldmark-port/tallyport/internal/lab/transfer"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
@@ -50,6 +51,9 @@ type Options struct {
 	Faults        []faults.Fault
 	TraceDuration time.Duration
 	Profile       bool
+	Phases        phases.Options
+	// JobCount is that of the trace. It defaults to the port's 50 jobs a second for each worker.
+	JobCount int
 	// TransferOnly runs no seat, and a bare receiver of package transfer in place of each worker.
 	TransferOnly bool
 	// StartTime is the instant of offset 0, or zero if SetStart will give it. If it has passed, the
@@ -60,11 +64,12 @@ type Options struct {
 // Host is the running share of a cluster.
 type Host struct {
 	Options
-	cluster  *localcluster.Cluster
-	state    node.State
-	nodes    []*supervisedNode
-	counters *counters.File
-	rejoined bool
+	cluster   *localcluster.Cluster
+	state     node.State
+	nodes     []*supervisedNode
+	counters  *counters.File
+	rejoined  bool
+	recording *phases.Recording
 	// pendingOffset is the time.Duration of the first transition that Supervise has not applied.
 	pendingOffset atomic.Int64
 }
@@ -90,10 +95,14 @@ func Start(ctx context.Context, layout *localcluster.Layout, options Options) (_
 	if h.counters, err = h.state.OpenCounters(supervisorName); err != nil {
 		return nil, err
 	}
+	if err := h.startRecording(layout); err != nil {
+		return nil, err
+	}
 	h.cluster, err = layout.Start(ctx, localcluster.Options{
 		Select: h.isSelected, NoWait: h.rejoined || h.TransferOnly, NoWorkerWait: h.Select != nil, EditCommand: h.editCommand,
 	})
 	if err != nil {
+		h.recording.Stop()
 		return nil, err
 	}
 	if h.TransferOnly {
@@ -152,6 +161,7 @@ func (h *Host) Stop() {
 	_ = h.cluster.Kill(h.cluster.ListNames(localcluster.RoleWorker)...)
 	_ = h.cluster.Terminate(seatStopTimeout, h.cluster.ListNames(localcluster.RoleSeat)...)
 	h.cluster.Stop()
+	h.recording.Stop()
 }
 
 // ReadMeasurements returns what the nodes under outputDirectory have measured so far.

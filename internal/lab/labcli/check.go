@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/lab/check"
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
+	"github.com/kaldmark-port/tallyport/internal/lab/phases"
 )
 
 const reportFileName = "report.json"
@@ -46,17 +47,20 @@ func reportRunRecords(output io.Writer, outputDirectory string, input check.Inpu
 	}
 	input.Records = *records
 	input.Losses = append(input.Losses, losses...)
-	return writeReport(output, outputDirectory, input)
+	return writeReport(output, outputDirectory, input, directories...)
 }
 
 // writeReport returns an error if a promise was broken, or the records are incomplete.
-func writeReport(output io.Writer, directory string, input check.Input) error {
+func writeReport(output io.Writer, directory string, input check.Input, recordedDirectories ...string) error {
 	report, err := check.Judge(input)
 	if err != nil {
 		return err
 	}
+	report.Phases = phases.Analyze(phases.Input{
+		Directories: recordedDirectories, ConsortiumID: input.Layout.Manifest.ID().String(), Faults: input.Faults, TraceDuration: input.Trace.GetDuration(),
+	})
 	path := filepath.Join(directory, reportFileName)
-	_, printErr := fmt.Fprint(output, report)
+	_, printErr := fmt.Fprintf(output, "%s%s", report, report.Phases)
 	switch err := errors.Join(history.WriteJSON(path, report), printErr); {
 	case err != nil:
 		return err

@@ -14,11 +14,13 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/host"
 	"github.com/kaldmark-port/tallyport/internal/lab/load"
+	"github.com/kaldmark-port/tallyport/internal/lab/phases"
 )
 
 // loadFlags holds the options of the load generator.
 type loadFlags struct {
 	deviceFlags
+	phaseOptions                   phases.Options
 	maxWarmUp                      time.Duration
 	directUpload, profile, compact bool
 }
@@ -28,6 +30,7 @@ func (f *loadFlags) addFlags(command *cobra.Command) {
 	flags.DurationVar(&f.maxWarmUp, "warm-up", time.Minute, "longest warm-up; it ends earlier once the workers and devices are connected")
 	flags.BoolVar(&f.directUpload, "direct-upload", false, "send each input to all replicas instead of to the relay")
 	f.deviceFlags.addFlags(command)
+	f.phaseOptions.AddFlags(flags)
 	flags.BoolVar(&f.profile, "cpu-profile", false, "write CPU and heap profiles to D/profiles")
 	flags.BoolVar(&f.compact, "compact", false, "write history.compact, 10 to 12 bytes per job, instead of history.jsonl")
 }
@@ -41,7 +44,15 @@ func (f *loadFlags) createGenerator(options load.Options, outputDirectory string
 	if options.KeySecret, err = host.ReadSecret(options.Layout); err != nil {
 		return nil, err
 	}
-	return load.New(options)
+	config := phases.Config{Options: f.phaseOptions, OutputDirectory: outputDirectory, Layout: options.Layout, JobCount: len(options.Trace.Rows), TraceDuration: options.Trace.GetDuration()}
+	if options.Recording, err = phases.StartLoad(config, options.Shard); err != nil {
+		return nil, err
+	}
+	generator, err := load.New(options)
+	if err != nil {
+		options.Recording.Stop()
+	}
+	return generator, err
 }
 
 // prepareGenerator enrolls the devices and warms up, and is done before start unless that is zero.

@@ -66,6 +66,7 @@ func newHostCommand(isFloor bool) *cobra.Command {
 	flags.StringVar(&m.faultsPath, "faults", "", "faults.json (default: no faults)")
 	flags.Var(&m.start, "start-time", "without a coordinator: time of offset 0, in Unix seconds or RFC 3339")
 	flags.DurationVar(&m.TraceDuration, "duration", 0, "without a coordinator: length of the trace, which ends the faults that have no duration_ms")
+	m.Phases.AddFlags(flags)
 	flags.BoolVar(&m.Profile, "cpu-profile", false, "write CPU and heap profiles to D/profiles")
 	return command
 }

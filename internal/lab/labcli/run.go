@@ -54,7 +54,7 @@ func newRunCommand() *cobra.Command {
 			if err := r.recordRun(command.Context()); err != nil {
 				return err
 			}
-			return writeReport(command.OutOrStdout(), r.outputDirectory, r.input)
+			return writeReport(command.OutOrStdout(), r.outputDirectory, r.input, r.outputDirectory)
 		},
 	}
 	r.experiment.addFlags(command, "directory for the results; the seats' data uses its disk")
@@ -123,6 +123,7 @@ func (r *localRun) runCluster(ctx context.Context) error {
 	defer cancel()
 	machine, err := host.Start(startContext, r.input.Layout, host.Options{
 		OutputDirectory: r.outputDirectory, Faults: r.input.Faults, TraceDuration: r.input.Trace.GetDuration(), Profile: r.profile,
+		Phases: r.phaseOptions, JobCount: len(r.input.Trace.Rows),
 	})
 	if err != nil {
 		return err

@@ -22,6 +22,7 @@ import (
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
+	"github.com/kaldmark-port/tallyport/internal/lab/phases"
 	"github.com/kaldmark-port/tallyport/internal/lab/workload"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -58,6 +59,8 @@ type Options struct {
 	// ShareProgress, if set, takes this shard's count of acks and outcomes, and returns a count that grows while any shard's does.
 	ShareProgress func(ownCount int64) int64
 	Logger        *slog.Logger
+	// Recording, if set, traces sampled jobs. The Generator stops it.
+	Recording *phases.LoadRecording
 }
 
 // Generator replays one shard. Call Enroll, WarmUp, Replay and Finish in that order, and then Close.
@@ -202,6 +205,7 @@ func (g *Generator) closeClients() {
 
 // Close ends all connections.
 func (g *Generator) Close() {
+	defer g.Recording.Stop()
 	g.closeClients()
 	g.prober.close()
 }

@@ -55,6 +55,10 @@ func (g *Generator) computeThreadCount() int {
 // Replay sends the jobs, with offset 0 at start, and returns after the last outcome. Finish works after an error too.
 func (g *Generator) Replay(ctx context.Context, start time.Time) error {
 	g.start = start
+	defer g.Recording.Stop()
+	if err := g.Recording.SetStart(start); err != nil {
+		return err
+	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(g.computeThreadCount()))
 	counters.ReadResidentBytes() // This opens its file while a descriptor is free.
 	statsBefore, cpuBefore := g.sumStats(), counters.GetProcessCPUTime()

@@ -84,6 +84,9 @@ func (p *process) runMonitor(ctx context.Context, group *sync.WaitGroup) {
 		if started {
 			sampler.takeSample()
 		}
+		if started && time.Since(*p.start.Load()) > p.plan.TraceDuration {
+			p.tracer.Flush(ctx) // The run may end at any time now, with SIGKILL.
+		}
 		_ = p.timers.Sleep(ctx, FlushInterval) // The loop's condition checks ctx.
 	}
 }

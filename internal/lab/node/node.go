@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/counters"
 	"github.com/kaldmark-port/tallyport/internal/lab/faultnet"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
+	"github.com/kaldmark-port/tallyport/internal/lab/phases"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 )
@@ -29,6 +31,7 @@ type process struct {
 	network  *faultnet.Network
 	counters *counters.File
 	logger   *slog.Logger
+	tracer   phases.Tracer
 	// timers times the runs and the monitor. A time.Timer would add up to 1 ms to each run, and wake
 	// the runtime's monitor thread.
 	timers *precisetimer.Queue
@@ -59,6 +62,10 @@ func Run(ctx context.Context, state State, name string) (err error) {
 		return err
 	}
 	defer p.timers.Close()
+	if p.tracer, err = phases.OpenTracer(filepath.Dir(string(state)), phases.HostName, name); err != nil {
+		return err
+	}
+	defer p.tracer.Close()
 	p.node = p.layout.Nodes[index]
 	p.target = GetTarget(p.node)
 	p.schedule = faults.NewSchedule(p.plan.Faults, p.target, p.plan.TraceDuration)

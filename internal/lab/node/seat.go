@@ -18,7 +18,7 @@ func (p *process) runSeat(ctx context.Context) error {
 		return err
 	}
 	p.logger = seatConfig.Log.NewLogger(os.Stderr)
-	options := seat.Options{Logger: p.logger, Network: p.network}
+	options := seat.Options{Logger: p.logger, Network: p.network, Tracer: p.tracer.GetExporter()}
 	if slices.ContainsFunc(p.plan.Faults, func(fault faults.Fault) bool { return fault.Action == faults.Partition }) {
 		partitioned := faultnet.NewPartitioned(p.network, p.layout.Manifest, p.node.Owner, p.plan.Faults, p.plan.TraceDuration)
 		options.Network, p.startHandlers = partitioned, append(p.startHandlers, partitioned.SetStart)

@@ -1,0 +1,208 @@
+package phases
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// phase is a part of a job's wait. The phases follow each other, so their sum is the job's added latency.
+type phase int
+
+const (
+	phaseSDK phase = iota
+	phaseAdmission
+	phaseExtension
+	phaseTask
+	phaseUpload
+	phaseForwarding
+	phaseSlot
+	phaseRun
+	phaseOutput
+	phaseHandover
+	phaseOrdering
+	phaseProof
+	phaseReturn
+	phaseUntraced
+	phaseCount
+)
+
+var phaseTexts = [phaseCount]struct{ name, description string }{
+	phaseSDK:        {"sdk", "hashing, and waits in the SDK"},
+	phaseAdmission:  {"admission", "until admitted, with refusals"},
+	phaseExtension:  {"extension", "until a replacement is named"},
+	phaseTask:       {"task", "task to the last voter"},
+	phaseUpload:     {"upload", "input to the first worker"},
+	phaseForwarding: {"forwarding", "input to the last voter"},
+	phaseSlot:       {"slot", "wait for a slot"},
+	phaseRun:        {"run", "run beyond its cost"},
+	phaseOutput:     {"output", "output to its collector"},
+	phaseHandover:   {"handover", "vote held before ordering"},
+	phaseOrdering:   {"ordering", "vote ordered"},
+	phaseProof:      {"proof", "checkpoint and proof"},
+	phaseReturn:     {"return", "delivery and verification"},
+	phaseUntraced:   {"untraced", "spans are missing"},
+}
+
+// maxOrderDelay is the time from a worker's input to its RunQueued beyond which it was waiting for the order to run.
+const maxOrderDelay = time.Millisecond
+
+// criticalPath divides one certified job's added latency along the worker whose vote came last.
+type criticalPath struct {
+	*tracedJob
+	added, total time.Duration
+	durations    [phaseCount]time.Duration
+	// processes holds the one that each phase waited for, or nil.
+	processes [phaseCount]*process
+	// reachedNs is the end of the phases so far, and endNs that of the job.
+	reachedNs, endNs int64
+}
+
+// findFirst returns the earliest step of kind that matches, or nil. A nil matches accepts all.
+func (j *tracedJob) findFirst(kind jobtrace.Kind, matches func(*step) bool) *step {
+	for index := range j.steps {
+		if candidate := &j.steps[index]; candidate.kind == kind && (matches == nil || matches(candidate)) {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// findLatest returns the last step of kind up to limitNs, or else the first one after it, or nil.
+func (j *tracedJob) findLatest(kind jobtrace.Kind, limitNs int64) *step {
+	for index := range slices.Backward(j.steps) {
+		if candidate := &j.steps[index]; candidate.kind == kind && candidate.timeNs <= limitNs {
+			return candidate
+		}
+	}
+	return j.findFirst(kind, nil)
+}
+
+func matchProcess(expected *process) func(*step) bool {
+	return func(s *step) bool { return s.process == expected }
+}
+
+func matchValue(expected record.Owner) func(*step) bool {
+	return func(s *step) bool { return s.value == int(expected) }
+}
+
+// findLastRun returns the RunEnded of the voter whose vote was handed over last. It is nil if a voter's span is missing.
+func (j *tracedJob) findLastRun(voters int) (last *step) {
+	var lastNs int64
+	for owner := range record.Owner(record.OwnerCount) {
+		if voters&(1<<owner) == 0 {
+			continue
+		}
+		run := j.findFirst(jobtrace.RunEnded, func(s *step) bool { return s.process.target.Owner == owner })
+		if run == nil {
+			return nil
+		}
+		// A collector that hands over all votes at once leaves the order of their arrival to decide.
+		timeNs := run.timeNs
+		if received := j.findFirst(jobtrace.VoteReceived, matchValue(owner)); received != nil {
+			timeNs = received.timeNs
+		}
+		if submitted := j.findFirst(jobtrace.VoteSubmitted, matchValue(owner)); submitted != nil && !j.hasOtherVote(submitted) {
+			timeNs = submitted.timeNs
+		}
+		if last == nil || timeNs > lastNs {
+			last, lastNs = run, timeNs
+		}
+	}
+	return last
+}
+
+// hasOtherVote reports whether the process of submitted has also collected another owner's vote.
+func (j *tracedJob) hasOtherVote(submitted *step) bool {
+	return j.findFirst(jobtrace.VoteReceived, func(s *step) bool { return s.process == submitted.process && s.value != submitted.value }) != nil
+}
+
+// findExtension returns the newest extension up to limitNs that the job waited for, at the first seat that applied it.
+func (j *tracedJob) findExtension(limitNs int64) (newest *step) {
+	counts, maxCount := map[*process]int{}, 0
+	for index := range j.steps {
+		if candidate := &j.steps[index]; candidate.kind == jobtrace.Extended && candidate.timeNs <= limitNs && candidate.value != int(record.ReasonShadow) {
+			if counts[candidate.process]++; counts[candidate.process] > maxCount {
+				newest, maxCount = candidate, maxCount+1
+			}
+		}
+	}
+	return newest
+}
+
+// findReplaced returns a worker that had the task before extension and whose owner is no voter, or nil.
+func (j *tracedJob) findReplaced(extension *step, voters int) *process {
+	received := j.findFirst(jobtrace.TaskReceived, func(s *step) bool {
+		isOnlyRelay := s.process.target.Owner == j.owner && j.findFirst(jobtrace.RunQueued, matchProcess(s.process)) == nil
+		return s.timeNs < extension.timeNs && voters&(1<<s.process.target.Owner) == 0 && !isOnlyRelay
+	})
+	if received == nil {
+		return nil
+	}
+	return received.process
+}
+
+// endPhase gives current the time up to end. If end is nil, the next phase gets that time. A step that overlaps the earlier phases adds nothing.
+func (p *criticalPath) endPhase(current phase, end *step) {
+	if end != nil {
+		timeNs := min(max(end.timeNs, p.reachedNs), p.endNs)
+		p.durations[current], p.processes[current], p.reachedNs = time.Duration(timeNs-p.reachedNs), end.process, timeNs
+	}
+}
+
+// computePath returns nil for a job without a certificate.
+func computePath(job *tracedJob) *criticalPath {
+	start, end := job.findFirst(jobtrace.Submitted, nil), job.findFirst(jobtrace.Certified, nil)
+	if start == nil || end == nil {
+		return nil
+	}
+	p := &criticalPath{tracedJob: job, reachedNs: start.timeNs, endNs: end.timeNs, total: time.Duration(end.timeNs - start.timeNs)}
+	p.added = p.total - job.cost
+	p.endPhase(phaseSDK, job.findFirst(jobtrace.RequestSent, nil))
+	run, decided := job.findLastRun(end.value), job.findFirst(jobtrace.Decided, nil)
+	if run == nil || decided == nil {
+		p.endPhase(phaseUntraced, end)
+		p.durations[phaseUntraced] -= job.cost
+		return p
+	}
+	p.addWorkerPhases(run, end.value)
+	isVote := matchValue(run.process.target.Owner)
+	submitted := job.findFirst(jobtrace.VoteSubmitted, isVote)
+	p.endPhase(phaseOutput, job.findFirst(jobtrace.VoteReceived, isVote))
+	p.endPhase(phaseHandover, submitted)
+	if p.endPhase(phaseOrdering, decided); submitted != nil {
+		p.processes[phaseOrdering] = submitted.process // The seat that decided first is the least to blame.
+	}
+	p.endPhase(phaseProof, job.findFirst(jobtrace.Delivered, nil))
+	p.endPhase(phaseReturn, end)
+	return p
+}
+
+// addWorkerPhases adds the phases from the admission to the end of run.
+func (p *criticalPath) addWorkerPhases(run *step, voters int) {
+	isVoter := matchProcess(run.process)
+	task, input := p.findFirst(jobtrace.TaskReceived, isVoter), p.findFirst(jobtrace.InputReceived, isVoter)
+	if queued := p.findFirst(jobtrace.RunQueued, isVoter); task == nil || queued != nil && input != nil && queued.timeNs-input.timeNs > int64(maxOrderDelay) {
+		task = queued // A relay can become a replica.
+	}
+	taskNs := run.timeNs
+	if task != nil {
+		taskNs = task.timeNs
+	}
+	extension := p.findExtension(taskNs)
+	if extension == nil {
+		p.endPhase(phaseAdmission, p.findLatest(jobtrace.Admitted, taskNs))
+	} else {
+		p.endPhase(phaseAdmission, p.findLatest(jobtrace.Admitted, extension.timeNs))
+		p.endPhase(phaseExtension, extension)
+		p.processes[phaseExtension] = p.findReplaced(extension, voters)
+	}
+	p.endPhase(phaseTask, task)
+	p.endPhase(phaseUpload, p.findFirst(jobtrace.InputReceived, nil))
+	p.endPhase(phaseForwarding, input)
+	p.endPhase(phaseSlot, p.findFirst(jobtrace.RunStarted, isVoter))
+	p.endPhase(phaseRun, run)
+	p.durations[phaseRun] -= p.cost
+}
