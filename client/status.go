@@ -37,6 +37,8 @@ type Status struct {
 	OpenJobs       uint64 `json:"open_jobs"`
 	// Owners is in the manifest's order.
 	Owners []OwnerStatus `json:"owners"`
+	// KernelAgreements has the manifest's kernels, in its order.
+	KernelAgreements []KernelAgreement `json:"kernel_agreements"`
 }
 
 // OwnerStatus describes one owner's seat, workers and devices.
@@ -132,6 +134,7 @@ func (c *Client) fetchStatus(ctx context.Context, seats []record.Owner) (*Status
 		return c.fetchStatus(ctx, seats) // Seats may have moved.
 	}
 	status := c.convertStatus(median.seat, median.value)
+	status.KernelAgreements = combineKernelAgreements(c.GetManifest(), listValues(replies), min(len(seats), record.MaxFaultyOwners+1))
 	for _, current := range replies {
 		owner := &status.Owners[current.seat]
 		owner.Reachable, owner.Phase, owner.Height = true, sanitizeText(current.value.GetPhase()), current.value.GetHeight()

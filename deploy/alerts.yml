@@ -41,6 +41,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The jobs of {{ $value }} owners avoid the workers of {{ $labels.worker_owner }}."
+      - alert: TallyportKernelNotDeterministic
+        expr: tallyport_seat_kernel_honest_owners_disagree == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Honest owners disagree on {{ $labels.kernel }} version {{ $labels.version }}, so one input can be certified with two outputs."
       - alert: TallyportJobsFailing
         expr: >
           sum without (status) (rate(tallyport_seat_outcomes_total{status!="certified"}[5m]))

@@ -18,7 +18,7 @@ tests:
     promql_expr_test:
       - {eval_time: 2h, expr: 'count_over_time(ALERTS{alertstate="firing"}[50m])', exp_samples: []}
 
-  - name: each of the 14 alerts fires on its condition
+  - name: each of the 15 alerts fires on its condition
     interval: 1m
     input_series:
       - {series: 'up{job="tallyport-seat"}', values: 0x120}
@@ -39,12 +39,13 @@ tests:
       - {series: 'tallyport_seat_wal_sync_seconds_total', values: 0+30x120}
       - {series: 'tallyport_seat_wal_syncs_total', values: 0+1000x120}
       - {series: 'tallyport_seat_missing_heights', values: 5x120}
+      - {series: 'tallyport_seat_kernel_honest_owners_disagree{kernel="k",version="1"}', values: 1x120}
       - {series: 'tallyport_seat_disk_available_bytes', values: 9000-30x120}
       - {series: 'tallyport_seat_disk_size_bytes', values: 10000x120}
     promql_expr_test:
       - eval_time: 2h
         expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
-        exp_samples: [{labels: "{}", value: 14}]
+        exp_samples: [{labels: "{}", value: 15}]
 
   - name: invalid requests count as failed jobs
     interval: 1m
@@ -53,3 +54,16 @@ tests:
       - {series: 'tallyport_seat_outcomes_total{status="invalid_request"}', values: 0+2x20}
     promql_expr_test:
       - {eval_time: 20m, expr: 'count(ALERTS{alertname="TallyportJobsFailing",alertstate="firing"})', exp_samples: [{labels: '{}', value: 1}]}
+
+  - name: disputed jobs alone blame no kernel
+    interval: 1m
+    input_series:
+      - {series: 'tallyport_seat_kernel_disputed_jobs_total{kernel="exact",version="1"}', values: 0+100x20}
+      - {series: 'tallyport_seat_kernel_honest_owners_disagree{kernel="exact",version="1"}', values: 0x20}
+      - {series: 'tallyport_seat_kernel_honest_owners_disagree{kernel="float",version="2"}', values: 0x19 1}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: TallyportKernelNotDeterministic
+        exp_alerts:
+          - exp_labels: {severity: critical, kernel: float, version: "2"}
+            exp_annotations: {summary: "Honest owners disagree on float version 2, so one input can be certified with two outputs."}

@@ -36,6 +36,7 @@ func newStatusCommand() *cobra.Command {
 				return out.printJSON(status)
 			}
 			printStatus(out, status)
+			printKernelAgreements(out, status.KernelAgreements)
 			printWorkerLinks(out, status, listsLinks)
 			return nil
 		})
@@ -81,4 +82,19 @@ func formatSuspects(status *client.Status, owner client.OwnerStatus) string {
 		return "-"
 	}
 	return strings.Join(names, ",")
+}
+
+// printKernelAgreements prints nothing about a kernel whose votes have always matched.
+func printKernelAgreements(out *console, kernels []client.KernelAgreement) {
+	for _, kernel := range kernels {
+		if kernel.DisputedJobs == 0 {
+			continue
+		}
+		verdict := "at most two lying owners, or ones with other CPUs or files, can explain that"
+		if kernel.HonestOwnersDisagree {
+			verdict = "HONEST OWNERS DISAGREE, so the kernel is not deterministic, and one input can be certified with two outputs"
+		}
+		out.printf("kernel %s version %d: votes differed in %d of %d jobs (outvoted: %s); %s",
+			kernel.Name, kernel.Version, kernel.DisputedJobs, kernel.Jobs, cmp.Or(strings.Join(kernel.OutvotedOwners, ","), "none"), verdict)
+	}
 }

@@ -79,6 +79,7 @@ func (s *seat) getStatus() *devicev1.Status {
 	status.Epoch = m.Epoch
 	s.state.ReadLog(func(state *scheduler.Scheduler, height uint64) { log, status.AppliedHeight = state.GetStatus(), height })
 	status.WorkerLinks = s.listWorkerLinks()
+	status.KernelAgreements = s.disagreements.ListKernels(m)
 	status.Height, status.Round, status.ClockMs = s.ledger.GetLastHeight(), engineStatus.Round, log.ClockMs
 	status.MissingHeights, status.OpenJobs = ledger.RangeSet(s.ledger.ListGaps()).CountHeights(), uint64(log.OpenJobCount)
 	for index := range record.Owner(record.OwnerCount) {

@@ -29,6 +29,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
+	"github.com/kaldmark-port/tallyport/internal/seat/disagreement"
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
@@ -79,6 +80,7 @@ type seat struct {
 	statusPage    *statuspage.Page
 	recorder      *jobtrace.Recorder
 	ackTimer      metrics.AckTimer
+	disagreements disagreement.Detector
 	monitor       monitor
 	amendmentRate *rate.Limiter
 }
@@ -241,6 +243,7 @@ func (s *seat) publishStep(step executor.Step) {
 	s.ackTimer.MarkFinal(step.Entry.Checkpoint.Height)
 	s.evidence.ReportContradictions(step.Result.Contradictions)
 	s.statusPage.NotifyEntry(step.Entry)
+	s.disagreements.ObserveEntry(s.config.Manifest.ID(), step.Entry)
 	for _, item := range step.Entry.Records {
 		if evidence, ok := item.(*record.Evidence); ok {
 			s.options.Logger.Warn("the log recorded evidence of cheating", "accused", s.config.Manifest.FindEpoch(evidence.GetEpoch()).Owners[evidence.Accused].Name,

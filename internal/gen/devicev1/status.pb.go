@@ -50,9 +50,11 @@ type Status struct {
 	// The number of amendments since the founding.
 	Epoch uint32 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The network links of the answering seat's own workers, by worker index. Revoked workers are left out.
-	WorkerLinks   []*WorkerLink `protobuf:"bytes,30,rep,name=worker_links,json=workerLinks,proto3" json:"worker_links,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WorkerLinks []*WorkerLink `protobuf:"bytes,30,rep,name=worker_links,json=workerLinks,proto3" json:"worker_links,omitempty"`
+	// The kernels of the manifest in force, in its order.
+	KernelAgreements []*KernelAgreement `protobuf:"bytes,60,rep,name=kernel_agreements,json=kernelAgreements,proto3" json:"kernel_agreements,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -197,6 +199,101 @@ func (x *Status) GetWorkerLinks() []*WorkerLink {
 	return nil
 }
 
+func (x *Status) GetKernelAgreements() []*KernelAgreement {
+	if x != nil {
+		return x.KernelAgreements
+	}
+	return nil
+}
+
+// KernelAgreement describes the votes for one kernel that the seat has seen since its start.
+type KernelAgreement struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Version uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The assigned jobs, and those of them whose votes differed. One lying owner can raise the latter.
+	Jobs         uint64 `protobuf:"varint,3,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	DisputedJobs uint64 `protobuf:"varint,4,opt,name=disputed_jobs,json=disputedJobs,proto3" json:"disputed_jobs,omitempty"`
+	// The owners that voted against an output of three others in the last 24 hours.
+	OutvotedOwners []string `protobuf:"bytes,5,rep,name=outvoted_owners,json=outvotedOwners,proto3" json:"outvoted_owners,omitempty"`
+	// Whether two lying owners cannot explain the differing votes of the last 24 hours.
+	HonestOwnersDisagree bool `protobuf:"varint,6,opt,name=honest_owners_disagree,json=honestOwnersDisagree,proto3" json:"honest_owners_disagree,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *KernelAgreement) Reset() {
+	*x = KernelAgreement{}
+	mi := &file_tallyport_device_v1_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KernelAgreement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KernelAgreement) ProtoMessage() {}
+
+func (x *KernelAgreement) ProtoReflect() protoreflect.Message {
+	mi := &file_tallyport_device_v1_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KernelAgreement.ProtoReflect.Descriptor instead.
+func (*KernelAgreement) Descriptor() ([]byte, []int) {
+	return file_tallyport_device_v1_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KernelAgreement) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *KernelAgreement) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *KernelAgreement) GetJobs() uint64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return 0
+}
+
+func (x *KernelAgreement) GetDisputedJobs() uint64 {
+	if x != nil {
+		return x.DisputedJobs
+	}
+	return 0
+}
+
+func (x *KernelAgreement) GetOutvotedOwners() []string {
+	if x != nil {
+		return x.OutvotedOwners
+	}
+	return nil
+}
+
+func (x *KernelAgreement) GetHonestOwnersDisagree() bool {
+	if x != nil {
+		return x.HonestOwnersDisagree
+	}
+	return false
+}
+
 // WorkerLink describes one worker's network link, as its own seat measures it.
 type WorkerLink struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -216,7 +313,7 @@ type WorkerLink struct {
 
 func (x *WorkerLink) Reset() {
 	*x = WorkerLink{}
-	mi := &file_tallyport_device_v1_status_proto_msgTypes[1]
+	mi := &file_tallyport_device_v1_status_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +325,7 @@ func (x *WorkerLink) String() string {
 func (*WorkerLink) ProtoMessage() {}
 
 func (x *WorkerLink) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyport_device_v1_status_proto_msgTypes[1]
+	mi := &file_tallyport_device_v1_status_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +338,7 @@ func (x *WorkerLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerLink.ProtoReflect.Descriptor instead.
 func (*WorkerLink) Descriptor() ([]byte, []int) {
-	return file_tallyport_device_v1_status_proto_rawDescGZIP(), []int{1}
+	return file_tallyport_device_v1_status_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WorkerLink) GetWorker() string {
@@ -317,7 +414,7 @@ type OwnerStatus struct {
 
 func (x *OwnerStatus) Reset() {
 	*x = OwnerStatus{}
-	mi := &file_tallyport_device_v1_status_proto_msgTypes[2]
+	mi := &file_tallyport_device_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +426,7 @@ func (x *OwnerStatus) String() string {
 func (*OwnerStatus) ProtoMessage() {}
 
 func (x *OwnerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyport_device_v1_status_proto_msgTypes[2]
+	mi := &file_tallyport_device_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +439,7 @@ func (x *OwnerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerStatus.ProtoReflect.Descriptor instead.
 func (*OwnerStatus) Descriptor() ([]byte, []int) {
-	return file_tallyport_device_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_tallyport_device_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OwnerStatus) GetName() string {
@@ -455,7 +552,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tallyport_device_v1_status_proto_msgTypes[3]
+	mi := &file_tallyport_device_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +564,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tallyport_device_v1_status_proto_msgTypes[3]
+	mi := &file_tallyport_device_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +577,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tallyport_device_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_tallyport_device_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Standing) GetScore() float64 {
@@ -501,7 +598,7 @@ var File_tallyport_device_v1_status_proto protoreflect.FileDescriptor
 
 const file_tallyport_device_v1_status_proto_rawDesc = "" +
 	"\n" +
-	" tallyport/device/v1/status.proto\x12\x13tallyport.device.v1\"\x93\x04\n" +
+	" tallyport/device/v1/status.proto\x12\x13tallyport.device.v1\"\xe6\x04\n" +
 	"\x06Status\x12#\n" +
 	"\rconsortium_id\x18\x01 \x01(\tR\fconsortiumId\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\tR\x04seat\x12\x14\n" +
@@ -520,7 +617,15 @@ const file_tallyport_device_v1_status_proto_rawDesc = "" +
 	"\x05build\x18\f \x01(\tR\x05build\x12#\n" +
 	"\rrules_version\x18\r \x01(\rR\frulesVersion\x12\x14\n" +
 	"\x05epoch\x18( \x01(\rR\x05epoch\x12B\n" +
-	"\fworker_links\x18\x1e \x03(\v2\x1f.tallyport.device.v1.WorkerLinkR\vworkerLinks\"\xd7\x01\n" +
+	"\fworker_links\x18\x1e \x03(\v2\x1f.tallyport.device.v1.WorkerLinkR\vworkerLinks\x12Q\n" +
+	"\x11kernel_agreements\x18< \x03(\v2$.tallyport.device.v1.KernelAgreementR\x10kernelAgreements\"\xd7\x01\n" +
+	"\x0fKernelAgreement\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
+	"\x04jobs\x18\x03 \x01(\x04R\x04jobs\x12#\n" +
+	"\rdisputed_jobs\x18\x04 \x01(\x04R\fdisputedJobs\x12'\n" +
+	"\x0foutvoted_owners\x18\x05 \x03(\tR\x0eoutvotedOwners\x124\n" +
+	"\x16honest_owners_disagree\x18\x06 \x01(\bR\x14honestOwnersDisagree\"\xd7\x01\n" +
 	"\n" +
 	"WorkerLink\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x14\n" +
@@ -564,22 +669,24 @@ func file_tallyport_device_v1_status_proto_rawDescGZIP() []byte {
 	return file_tallyport_device_v1_status_proto_rawDescData
 }
 
-var file_tallyport_device_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_tallyport_device_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tallyport_device_v1_status_proto_goTypes = []any{
-	(*Status)(nil),      // 0: tallyport.device.v1.Status
-	(*WorkerLink)(nil),  // 1: tallyport.device.v1.WorkerLink
-	(*OwnerStatus)(nil), // 2: tallyport.device.v1.OwnerStatus
-	(*Standing)(nil),    // 3: tallyport.device.v1.Standing
+	(*Status)(nil),          // 0: tallyport.device.v1.Status
+	(*KernelAgreement)(nil), // 1: tallyport.device.v1.KernelAgreement
+	(*WorkerLink)(nil),      // 2: tallyport.device.v1.WorkerLink
+	(*OwnerStatus)(nil),     // 3: tallyport.device.v1.OwnerStatus
+	(*Standing)(nil),        // 4: tallyport.device.v1.Standing
 }
 var file_tallyport_device_v1_status_proto_depIdxs = []int32{
-	2, // 0: tallyport.device.v1.Status.owners:type_name -> tallyport.device.v1.OwnerStatus
-	1, // 1: tallyport.device.v1.Status.worker_links:type_name -> tallyport.device.v1.WorkerLink
-	3, // 2: tallyport.device.v1.OwnerStatus.standing:type_name -> tallyport.device.v1.Standing
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 0: tallyport.device.v1.Status.owners:type_name -> tallyport.device.v1.OwnerStatus
+	2, // 1: tallyport.device.v1.Status.worker_links:type_name -> tallyport.device.v1.WorkerLink
+	1, // 2: tallyport.device.v1.Status.kernel_agreements:type_name -> tallyport.device.v1.KernelAgreement
+	4, // 3: tallyport.device.v1.OwnerStatus.standing:type_name -> tallyport.device.v1.Standing
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_tallyport_device_v1_status_proto_init() }
@@ -593,7 +700,7 @@ func file_tallyport_device_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tallyport_device_v1_status_proto_rawDesc), len(file_tallyport_device_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

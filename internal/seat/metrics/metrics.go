@@ -70,6 +70,7 @@ func collectSnapshot(out output, snapshot *Snapshot) {
 	collectStatus(out, snapshot.Status)
 	collectOwners(out, snapshot)
 	collectJobs(out, snapshot)
+	collectKernelAgreements(out, snapshot.Status.KernelAgreements)
 	collectDevices(out, snapshot)
 	collectConnections(out, &snapshot.Connections)
 	collectWorkers(out, &snapshot.Dispatch)

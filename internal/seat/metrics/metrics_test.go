@@ -19,6 +19,7 @@ import (
 
 func newSnapshot() *Snapshot {
 	snapshot := &Snapshot{Status: &devicev1.Status{WorkerLinks: []*devicev1.WorkerLink{{Worker: "w0", State: "slow"}}, Seat: "owner0", Phase: "ready"}, Disk: vfs.DiskUsage{TotalBytes: 1}}
+	snapshot.Status.KernelAgreements = []*devicev1.KernelAgreement{{Name: "model", Version: 2, DisputedJobs: 6}}
 	for index := range record.OwnerCount {
 		owner := &devicev1.OwnerStatus{Name: fmt.Sprint("owner", index)}
 		for range record.OwnerCount {
@@ -67,6 +68,7 @@ func TestValuesReachTheirSeries(t *testing.T) {
 		"standing_score device_owner=owner1 worker_owner=owner6": 2.5,
 		"standing_score device_owner=owner6 worker_owner=owner1": 0,
 		"build_info build=v9 rules_version=9":                    1,
+		"kernel_disputed_jobs_total kernel=model version=2":      6,
 		"phase phase=ready":                                      1,
 		"phase phase=stalled":                                    0,
 		"ack_latency_seconds":                                    1,

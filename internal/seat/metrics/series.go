@@ -82,6 +82,15 @@ func collectJobs(out output, snapshot *Snapshot) {
 	out.addHistogram("job_duration_seconds", "Log time from a job's assignment to its outcome.", &stats.JobDuration)
 }
 
+func collectKernelAgreements(out output, kernels []*devicev1.KernelAgreement) {
+	for _, kernel := range kernels {
+		kernelOut := out.withLabel("kernel", kernel.Name).withLabel("version", fmt.Sprint(kernel.Version))
+		kernelOut.addCounter("kernel_jobs_total", "Jobs of the kernel that the log assigned.", kernel.Jobs)
+		kernelOut.addCounter("kernel_disputed_jobs_total", "Jobs of the kernel whose votes differed.", kernel.DisputedJobs)
+		kernelOut.addFlag("kernel_honest_owners_disagree", "1 if two lying owners cannot explain the kernel's differing votes of the last 24 hours.", kernel.HonestOwnersDisagree)
+	}
+}
+
 func collectDevices(out output, snapshot *Snapshot) {
 	verdicts, api := &snapshot.Intake.Verdicts, &snapshot.DeviceAPI
 	out.addCounters("requests_total", "Requests that entered at this seat, by verdict. A new one counts as pending once it is acked.", "verdict", map[string]uint64{
