@@ -1,6 +1,6 @@
 // Package check judges a run's records against the promises P1 to P7, and computes its report.
 //
-// It does no I/O and trusts no seat: it compares what the clients verified with the trace, with the
+// Judge does no I/O and trusts no seat: it compares what the clients verified with the trace, with the
 // fault schedule and with each honest seat's ledger.
 package check
 

@@ -1,7 +1,10 @@
 package check
 
 import (
+	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
@@ -96,6 +99,22 @@ type Report struct {
 	Seats         []SeatUsage               `json:"seats"`
 	// Phases does not come from Judge, since it takes other files.
 	Phases *phases.Report `json:"phases"`
+}
+
+// ReportFileName is that of a Report in its directory.
+const ReportFileName = "report.json"
+
+// ReadReport reads the report in directory.
+func ReadReport(directory string) (*Report, error) {
+	path, report := filepath.Join(directory, ReportFileName), new(Report)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(content, report); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return report, nil
 }
 
 // maxPrintedViolations limits String.

@@ -13,7 +13,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/phases"
 )
 
-const reportFileName = "report.json"
+const reportFileName = check.ReportFileName
 
 func newCheckCommand() *cobra.Command {
 	var files experiment

@@ -1,11 +1,9 @@
 package labcli
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -19,9 +17,10 @@ import (
 func newScenariosCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "scenarios",
-		Short: "List, write, run and judge the full-size fault scenarios",
-		Long: "Each scenario has 70 workers under uneven load at 60% of their slots for at least 60 s, needs about\n" +
-			"8 cores, and has expectations of its own besides the promises. Its files are in D/NAME.",
+		Short: "List, write, run and judge the full-size fault scenarios and the hard cases",
+		Long: "A fault scenario has 70 workers under uneven load at 60% of their slots for at least 60 s, needs about\n" +
+			"8 cores, and has expectations of its own besides the promises. A hard case, of which `list` prints the\n" +
+			"ten last, needs 32 idle cores, and prints its figures beside their targets. The files are in D/NAME.",
 		Example: "  tallyport-lab scenarios run $(tallyport-lab scenarios list | grep three-seats) --output-directory results",
 	}
 	command.AddCommand(
@@ -29,22 +28,35 @@ func newScenariosCommand() *cobra.Command {
 			for _, listed := range scenario.List() {
 				fmt.Fprintln(command.OutOrStdout(), listed.Name)
 			}
+			for _, listed := range scenario.ListHardCases(1) {
+				fmt.Fprintln(command.OutOrStdout(), listed.Name)
+			}
 		}},
-		newScenarioAction("write", "Write each scenario's trace.csv and faults.json", writeScenario),
-		newScenarioAction("run", "Run the scenarios one after another, and judge each", runScenario),
-		newScenarioAction("judge", "Judge the report.json of each scenario's earlier run", judgeScenario))
+		scenarioAction{writeScenario, writeHardCase}.newCommand("write", "Write each scenario's trace.csv and faults.json"),
+		scenarioAction{runScenario, runHardCase}.newCommand("run", "Run the scenarios one after another, and judge each"),
+		scenarioAction{judgeScenario, judgeHardCase}.newCommand("judge", "Judge the report.json of each scenario's earlier run"))
 	return command
 }
 
-// newScenarioAction returns a command that calls action for each named scenario, also after an error.
-func newScenarioAction(verb, summary string, action func(command *cobra.Command, selected *scenario.Scenario, directory string) error) *cobra.Command {
+// scenarioAction is what one verb does with each kind of scenario.
+type scenarioAction struct {
+	applyToScenario func(command *cobra.Command, selected *scenario.Scenario, directory string) error
+	applyToHardCase func(command *cobra.Command, selected *scenario.HardCase, directory string) error
+}
+
+// newCommand returns a command that applies the action to each named scenario, also after an error.
+func (a scenarioAction) newCommand(verb, summary string) *cobra.Command {
 	var directory string
+	var seed uint64
 	command := &cobra.Command{
 		Use: verb + " --output-directory D NAME...", Short: summary, Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, names []string) (err error) {
-			selection, err := findScenarios(names)
-			for index := 0; index < len(selection) && command.Context().Err() == nil; index++ {
-				if actionErr := action(command, &selection[index], filepath.Join(directory, names[index])); actionErr != nil {
+			steps := a.bindScenarios(command, seed)
+			if index := slices.IndexFunc(names, func(name string) bool { return steps[name] == nil }); index >= 0 {
+				return usageError{fmt.Errorf("scenario is %.60q, expected a name from `scenarios list`", names[index])}
+			}
+			for index := 0; index < len(names) && command.Context().Err() == nil; index++ {
+				if actionErr := steps[names[index]](filepath.Join(directory, names[index])); actionErr != nil {
 					err = errors.Join(err, fmt.Errorf("%s: %w", names[index], actionErr))
 				}
 			}
@@ -52,19 +64,30 @@ func newScenarioAction(verb, summary string, action func(command *cobra.Command,
 		},
 	}
 	addRequiredFlag(command, &directory, "output-directory", "directory that holds one directory for each scenario")
+	command.Flags().Uint64Var(&seed, "seed", 1, "seed of a hard case's trace and Byzantine owners")
 	return command
 }
 
-func findScenarios(names []string) (selection []scenario.Scenario, err error) {
-	all := scenario.List()
-	for _, name := range names {
-		index := slices.IndexFunc(all, func(candidate scenario.Scenario) bool { return candidate.Name == name })
-		if index < 0 {
-			return nil, usageError{fmt.Errorf("scenario is %.60q, expected a name from `scenarios list`", name)}
-		}
-		selection = append(selection, all[index])
+// bindScenarios returns, by name, a function that applies the action in a directory.
+func (a scenarioAction) bindScenarios(command *cobra.Command, seed uint64) map[string]func(directory string) error {
+	steps := map[string]func(string) error{}
+	for _, listed := range scenario.List() {
+		steps[listed.Name] = func(directory string) error { return a.applyToScenario(command, &listed, directory) }
 	}
-	return selection, nil
+	for _, listed := range scenario.ListHardCases(seed) {
+		steps[listed.Name] = func(directory string) error { return a.applyToHardCase(command, &listed, directory) }
+	}
+	return steps
+}
+
+// executeReplay executes run or transfer with arguments, and prints everything to the standard error of command.
+func executeReplay(command *cobra.Command, arguments ...string) error {
+	root := &cobra.Command{SilenceErrors: true, SilenceUsage: true}
+	root.AddCommand(newRunCommand(), newTransferCommand())
+	root.SetOut(command.ErrOrStderr())
+	root.SetErr(command.ErrOrStderr())
+	root.SetArgs(arguments)
+	return root.ExecuteContext(command.Context())
 }
 
 func writeScenario(command *cobra.Command, selected *scenario.Scenario, directory string) error {
@@ -80,26 +103,15 @@ func runScenario(command *cobra.Command, selected *scenario.Scenario, directory 
 	if err != nil {
 		return err
 	}
-	run := newRunCommand()
-	run.SilenceErrors, run.SilenceUsage = true, true
-	run.SetOut(command.ErrOrStderr())
-	run.SetErr(command.ErrOrStderr())
-	run.SetArgs([]string{
-		"--trace", tracePath, "--faults", faultsPath, "--workers", strconv.Itoa(scenario.WorkerCount), "--slots", strconv.Itoa(selected.Slots),
-		"--compact", "--output-directory", directory,
-	})
-	runErr := run.ExecuteContext(command.Context())
+	runErr := executeReplay(command, "run", "--trace", tracePath, "--faults", faultsPath, "--workers", strconv.Itoa(scenario.WorkerCount),
+		"--slots", strconv.Itoa(selected.Slots), "--compact", "--output-directory", directory)
 	return errors.Join(runErr, judgeScenario(command, selected, directory))
 }
 
 func judgeScenario(command *cobra.Command, selected *scenario.Scenario, directory string) error {
-	path, report := filepath.Join(directory, reportFileName), new(check.Report)
-	content, err := os.ReadFile(path)
+	report, err := check.ReadReport(directory)
 	if err != nil {
 		return err
-	}
-	if err := json.Unmarshal(content, report); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
 	}
 	misses := selected.Judge(report)
 	return errors.Join(append(misses, printVerdict(command.OutOrStdout(), selected.Name, report, len(misses) == 0))...)

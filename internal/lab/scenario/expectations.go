@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -174,7 +173,7 @@ func expectLatencyToRecover(report *check.Report) error {
 // findMaxP99 takes a percentile that falls on a job without a certificate as infinite.
 func findMaxP99(seconds []check.Second) (greatest float64) {
 	for _, second := range seconds {
-		greatest = max(greatest, *cmp.Or(second.AddedP99Ms, new(math.Inf(1))))
+		greatest = max(greatest, getMs(second.AddedP99Ms))
 	}
 	return greatest
 }

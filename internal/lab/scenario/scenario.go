@@ -1,7 +1,7 @@
-// Package scenario defines the full-size fault scenarios, and judges a report by each one's
+// Package scenario defines the full-size fault scenarios and the hard cases, and judges a report by each one's
 // expectations. docs/scenarios.md lists them.
 //
-// A scenario is a function of its name: the same name always gives the same trace and faults.
+// A scenario is a function of its name: the same name always gives the same trace and faults. A hard case also has a seed.
 package scenario
 
 import (
@@ -59,7 +59,7 @@ func computeCapacity(slotCount int) float64 {
 
 // WriteFiles writes trace.csv and faults.json into directory, and returns their paths.
 func (s *Scenario) WriteFiles(directory string) (tracePath, faultsPath string, err error) {
-	tracePath, faultsPath = filepath.Join(directory, "trace.csv"), filepath.Join(directory, "faults.json")
+	tracePath, faultsPath = filepath.Join(directory, traceFileName), filepath.Join(directory, faultsFileName)
 	spec := workload.Spec{
 		Profile: s.profile, RatePerSecond: normalLoad * computeCapacity(s.Slots), Duration: s.duration,
 		Seed: uint64(crc32.ChecksumIEEE([]byte(s.Name))), Surge: s.surge,
