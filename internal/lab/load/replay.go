@@ -257,7 +257,8 @@ func (g *Generator) waitForOutcomes(ctx context.Context) error {
 		}
 	}
 	progressCount, logTime := int64(0), progressInterval
-	for node.SleepUntil(ctx, time.Now().Add(drainPollInterval)) {
+	// Hundreds of shards on one machine must not wake each other's cores while nothing can end the wait.
+	for node.SleepUntil(ctx, time.Now().Add(min(max(duration-time.Since(g.start), drainPollInterval), time.Second))) {
 		now, endedCount := time.Since(g.start), int(g.endedCount.Load())
 		count := g.progressCount.Load()
 		if g.ShareProgress != nil {
