@@ -74,7 +74,7 @@ func (s *Server) admitParticipant(join *joinRequest) (*Admission, *refusal) {
 			return nil, newRefusal(http.StatusForbidden, "%s", p.failure)
 		}
 	}
-	return &Admission{p.ticket, s.instanceID, s.TraceDuration, s.getHeartbeatInterval()}, nil
+	return &Admission{p.ticket, s.instanceID, s.TraceDuration, s.JobCount, s.getHeartbeatInterval()}, nil
 }
 
 // applyUpdate returns the name of ticket's participant.

@@ -72,6 +72,7 @@ type Admission struct {
 	// InstanceID differs between two Servers, also of the same Identity.
 	InstanceID        string        `json:"instance_id"`
 	TraceDuration     time.Duration `json:"trace_duration_ns"`
+	JobCount          int           `json:"job_count"`
 	HeartbeatInterval time.Duration `json:"heartbeat_interval_ns"`
 }
 

@@ -29,6 +29,7 @@ type Options struct {
 	// Names lists the participants.
 	Names         []string
 	TraceDuration time.Duration
+	JobCount      int
 	// AbsenceTimeout is the silence after which the run continues without a participant. For one that has never
 	// joined, it counts from the latest arrival, and only once two thirds have joined.
 	AbsenceTimeout time.Duration

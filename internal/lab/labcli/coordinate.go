@@ -134,7 +134,7 @@ func (c *coordinatedRun) createServer(recordsDirectory string) (err error) {
 		c.shardNames = append(c.shardNames, formatShardName(index))
 	}
 	c.server = coordinator.NewServer(coordinator.Options{
-		Identity: identity, Names: append(hostNames, c.shardNames...), TraceDuration: o.Trace.GetDuration(),
+		Identity: identity, Names: append(hostNames, c.shardNames...), TraceDuration: o.Trace.GetDuration(), JobCount: len(o.Trace.Rows),
 		AbsenceTimeout: c.absenceTimeout, ResultsDirectory: recordsDirectory, Logger: o.Logger,
 	})
 	return nil

@@ -173,7 +173,7 @@ func (m *machine) runUntilEnd(ctx context.Context, p participant) error {
 	if err := p.Await(ctx, coordinator.PhaseLaunch); err != nil {
 		return err
 	}
-	m.OutputDirectory, m.TraceDuration, m.StartTime = p.outputDirectory, p.TraceDuration, p.GetStart()
+	m.OutputDirectory, m.TraceDuration, m.JobCount, m.StartTime = p.outputDirectory, p.TraceDuration, p.JobCount, p.GetStart()
 	startContext, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	running, err := m.startNodes(startContext, layout)
