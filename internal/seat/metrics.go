@@ -1,6 +1,8 @@
 package seat
 
 import (
+	"time"
+
 	"github.com/kaldmark-port/tallyport/internal/externalpolicy"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/metrics"
@@ -40,4 +42,17 @@ func (s *seat) getChartCounters() statuspage.Counters {
 		counters.Failed += count
 	}
 	return counters
+}
+
+// reportProgress lets the status page notice seats that fall behind. lateness is that of the monitor's timer.
+func (s *seat) reportProgress(run *epochRun, lateness time.Duration) {
+	status := run.engine.GetStatus()
+	progress := statuspage.Progress{QuorumRound: status.QuorumRound, Lateness: lateness}
+	for owner, peer := range status.Peers {
+		progress.Rounds[owner] = peer.Round
+	}
+	if !status.CaughtUp {
+		progress.Rounds[s.config.Owner] = 0
+	}
+	s.statusPage.ObserveProgress(progress)
 }

@@ -71,7 +71,7 @@ func (m *monitor) recordRecovery(status *engine.Status) bool {
 
 // runMonitor drives the seat's timers and follows its phase, until ctx ends.
 func (s *seat) runMonitor(ctx context.Context, run *epochRun) {
-	timer := time.NewTimer(0)
+	timer, dueTime := time.NewTimer(0), time.Now()
 	defer timer.Stop()
 	s.monitor.resumeRound, s.monitor.replayedHeight, s.monitor.switchDeadline = 0, nil, time.Time{}
 	if run.isSeamless {
@@ -84,6 +84,7 @@ func (s *seat) runMonitor(ctx context.Context, run *epochRun) {
 		case <-timer.C:
 		}
 		phase, checkpointWait := s.checkPhase(run)
+		s.reportProgress(run, time.Since(dueTime))
 		if phase == operator.PhaseReady && !workersAdmitted {
 			s.dispatcher.Resync()
 			workersAdmitted = true
@@ -110,7 +111,9 @@ func (s *seat) runMonitor(ctx context.Context, run *epochRun) {
 		})
 		run.engine.SetMinRoundDuration(s.monitor.pacer.computeMinRound(s.config.MinRoundTime, time.Now(), assignmentCount, jobDelay))
 		hasWork := openJobCount > 0 || checkpointWait > 0
-		timer.Reset(s.monitor.computeDelay(time.Now(), s.intake.GetStats(), hasWork))
+		delay := s.monitor.computeDelay(time.Now(), s.intake.GetStats(), hasWork)
+		dueTime = time.Now().Add(delay)
+		timer.Reset(delay)
 	}
 }
 

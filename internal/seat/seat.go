@@ -224,6 +224,7 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 	s.statusPage = statuspage.New(statuspage.Config{
 		Manifest: m, Ledger: s.ledger, OperatorToken: s.config.OperatorToken, AuthorizeReader: s.deviceAPI.AuthorizeReader,
 		GetStatus: s.getStatus, GetCounters: s.getChartCounters, Owner: owner, ListWorkers: s.state.ListWorkers, FetchEvents: s.fetchEvents,
+		Recorder: s.recorder,
 	})
 	return nil
 }

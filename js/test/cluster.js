@@ -31,7 +31,7 @@ export async function startCluster(t) {
   const runTallyport = (...commandArgs) =>
     spawnSync(binaryPath, [...commandArgs, "--manifest", "cluster/consortium.toml"], { cwd: directory, encoding: "utf8" });
   for await (const line of createInterface(child.stdout)) {
-    if (line.startsWith("ready")) return { directory, runTallyport, stopCluster };
+    if (line.startsWith("ready")) return { directory, binaryPath, runTallyport, stopCluster };
   }
   throw new Error("tallyport dev exited before it was ready");
 }

@@ -1,7 +1,10 @@
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 import { assertFitsPhone, openPage } from "./browser.js";
 import { startCluster } from "./cluster.js";
 import { REPOSITORY_DIRECTORY } from "./fixture.js";
@@ -12,7 +15,7 @@ const QUOTED_REFERENCE = String.raw`"<img src=\"x\"> & Bjørnøya  MSKU\u202e765
 const PARAMETERS = "min_c=-50&max_c=50";
 
 test("the status page of a running cluster", { timeout: 300_000 }, async (t) => {
-  const { directory, runTallyport, stopCluster } = await startCluster(t);
+  const { directory, binaryPath, runTallyport, stopCluster } = await startCluster(t);
   const ownerDirectory = join(directory, "cluster/owners/0");
   const address = /^operator_address = .(.+).$/m.exec(readFileSync(join(ownerDirectory, "seat.toml"), "utf8"))?.[1];
   const { page, problems } = await openPage(t, `http://${address}/`);
@@ -26,9 +29,9 @@ test("the status page of a running cluster", { timeout: 300_000 }, async (t) => 
     await page.click("form button");
   };
 
-  const stopProcesses = (/** @type {RegExp} */ pattern) => {
+  const signalProcesses = (/** @type {RegExp} */ pattern, signal = "SIGTERM") => {
     for (const { name, pid } of JSON.parse(readFileSync(join(directory, "cluster/processes.json"), "utf8"))) {
-      if (pattern.test(name)) process.kill(pid);
+      if (pattern.test(name)) process.kill(pid, signal);
     }
   };
 
@@ -58,7 +61,7 @@ test("the status page of a running cluster", { timeout: 300_000 }, async (t) => 
     await waitForText("#timeline", /cold-chain version 1, cost 50 ms.*SHA-256 [0-9a-f]{64}/);
     await waitForText("#timeline table", /owner0\/worker-0 \(relay\).*\d ms/);
     await lookUpJob(readFileSync(join(ownerDirectory, "operator.token"), "utf8").trim(), "");
-    await page.locator("#recent-jobs button", { hasText: `${jobID} certified` }).click();
+    await page.locator("#recent-jobs .newest button", { hasText: `${jobID} certified` }).click();
     await waitForText("#timeline", "outcome");
     await assertFitsPhone(page);
   });
@@ -81,11 +84,87 @@ test("the status page of a running cluster", { timeout: 300_000 }, async (t) => 
     await page.route("**/page/timeline*", async (route) => {
       const timeline = await (await route.fetch()).json();
       const shownDuringLookup = await page.locator("#timeline").innerText();
-      await route.fulfill({ json: { ...timeline, reference: shownDuringLookup, events: timeline.events.slice(0, 1) } });
+      await route.fulfill({ json: { ...timeline, reference: shownDuringLookup, events: timeline.events.slice(0, 1), wait_ms: null } });
     });
     await lookUpJob(getToken("owner0"), jobID);
     await waitForText("#timeline", "still open");
     assert.match(await page.locator("#timeline").innerText(), /reference "Waiting for the seat\."[^]*was still open at \d{4}-/);
+  });
+
+  /**
+   * Runs a job while the processes that match pattern are paused for pauseMs, and requires its timeline to match its wait.
+   * @param {RegExp} pattern
+   * @param {number} pauseMs
+   */
+  const checkWaitDuringPause = async (pattern, pauseMs) => {
+    signalProcesses(pattern, "SIGSTOP");
+    const resumed = sleep(pauseMs).then(() => signalProcesses(pattern, "SIGCONT"));
+    const startMs = Date.now();
+    const args = ["submit", "--manifest", "cluster/consortium.toml", "--device", "cluster/device", "--json", ...jobArgs];
+    const submission = promisify(execFile)(binaryPath, args, { cwd: directory });
+    const printed = new Promise((resolve) => submission.child.stdout?.once("data", () => resolve(Date.now())));
+    const id = JSON.parse((await submission).stdout).job_id;
+    const measuredMs = (await printed) - startMs;
+    await resumed;
+    do await lookUpJob(getToken("owner0"), id);
+    while ((await page.locator("#timeline", { hasNotText: "Waiting for the seat" }).innerText()).match(/lacks the job|still open|neither/));
+    const shownMs = Number((await page.locator("#timeline .wait").innerText()).replace(/\D/g, ""));
+    const parts = (await page.locator("#timeline .stage-legend span").allInnerTexts()).map((text) => Number(text.replace(/\D/g, "")));
+    t.diagnostic(`${pattern}: measured ${measuredMs} ms, shown ${shownMs} ms`);
+    assert.equal(parts.reduce((sum, part) => sum + part), shownMs);
+    // The measurement also has the start of the process, which a command without any network shows.
+    const baselineStartMs = Date.now();
+    getToken("owner0");
+    const toleranceMs = 250 + 0.15 * measuredMs + 3 * (Date.now() - baselineStartMs);
+    assert.ok(Math.abs(measuredMs - shownMs) <= toleranceMs, `the device waited ${measuredMs} ms, and the timeline shows ${shownMs} ms`);
+    return { id, measuredMs };
+  };
+
+  await t.test("a timeline matches the device's wait while its own seat is paused", async () => {
+    await page.unrouteAll({ behavior: "wait" });
+    await checkWaitDuringPause(/^seat:0$/, 2000);
+    await waitForText("#owners tbody tr", /owner0this seat (lags|has lagged|stutters)/);
+  });
+
+  await t.test("a timeline matches the device's wait while the log stalls, and the job is among the slowest", async () => {
+    const { id, measuredMs } = await checkWaitDuringPause(/^seat:[456]$/, 3000);
+    assert.ok(measuredMs >= 2900, `the job took ${measuredMs} ms without a quorum`);
+    for (const owner of [4, 5, 6]) await waitForText("#owners tbody tr", new RegExp(`owner${owner}(lags|has lagged|stutters)`));
+    await lookUpJob(getToken("owner0"), "");
+    await page.locator("#recent-jobs .slowest button", { hasText: id }).waitFor();
+    await assertFitsPhone(page);
+  });
+
+  await t.test("flags a seat that stutters, and remembers it", async () => {
+    const banner = page.locator("#banners", { hasText: /owner1 stutters: it fell behind \d+ times/ });
+    for (let cycleCount = 0; (await banner.count()) === 0; cycleCount++) {
+      assert.ok(cycleCount < 20, "owner1 is not flagged");
+      signalProcesses(/^seat:1$/, "SIGSTOP");
+      await sleep(700);
+      signalProcesses(/^seat:1$/, "SIGCONT");
+      await sleep(700);
+    }
+    await page.reload();
+    await waitForText("#owners tbody tr", /owner1stutters.*ms, \d+ s ago/);
+  });
+
+  await t.test("names the cause of an extension first, and no suspect without evidence", async () => {
+    await page.route("**/page/timeline*", async (route) => {
+      const timeline = await (await route.fetch()).json();
+      timeline.events.push({ kind: "extension", height: 9, offset_ms: 9, detail: "overdue", workers: ["owner4/new"], causes: ["owner3/late"] });
+      await route.fulfill({ json: timeline });
+    });
+    await page.route("**/page/overview*", async (route) => {
+      const overview = await (await route.fetch()).json();
+      for (const owner of overview.status.owners) owner.standing = owner.standing.map(() => ({ score: 0, suspect: false }));
+      overview.status.owners[0].standing.fill({ score: 4000, suspect: true }, 5);
+      overview.status.owners[6].evidence_count = "1";
+      await route.fulfill({ json: overview });
+    });
+    await lookUpJob(getToken("owner0"), jobID);
+    await waitForText("#timeline li", /extension because of owner3\/late.*adds owner4\/new/);
+    await waitForText("#standing tbody tr", "owner000000avoidedsuspect");
+    await page.unrouteAll({ behavior: "wait" });
   });
 
   await t.test("counts a silent seat as failed, and points to the archive for pruned evidence", async () => {
@@ -103,16 +182,16 @@ test("the status page of a running cluster", { timeout: 300_000 }, async (t) => 
   });
 
   await t.test("warns when fewer than three owners have a worker", async () => {
-    stopProcesses(/^worker:[3-6]:/);
+    signalProcesses(/^worker:[3-6]:/);
     await waitForText("#owners tbody", /(0 of \d.*){4}/);
     await waitForText("#identity .good", "ready");
-    stopProcesses(/^worker:2:/);
+    signalProcesses(/^worker:2:/);
     await waitForText("#banners", "Every job is refused: fewer than 3 owners have a worker up.");
     await waitForText("#identity .bad", "too few workers");
   });
 
   await t.test("warns when two seats stop", async () => {
-    stopProcesses(/^seat:[56]$/);
+    signalProcesses(/^seat:[56]$/);
     await waitForText("#banners", "no connection to owner5 and owner6. One more failure stops the log.");
   });
 

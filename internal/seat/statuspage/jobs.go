@@ -47,6 +47,7 @@ func (r *recentJobs) addLocked(checkpoint *record.Checkpoint, id record.JobID, l
 
 // NotifyEntry reports an entry that was appended to the ledger. It never waits for a request.
 func (p *Page) NotifyEntry(entry *record.LedgerEntry) {
+	p.slowest.addEntry(entry, uint64(p.recordFinalTime(&entry.Checkpoint)))
 	p.recent.mutex.Lock()
 	defer p.recent.mutex.Unlock()
 	for _, item := range entry.Records {
@@ -76,7 +77,7 @@ func (r *recentJobs) listJobs(mayRead readPermission) (listed []recentJob) {
 	return listed
 }
 
-// serveRecentJobs lists the newest jobs of each outcome status and extension reason.
+// serveRecentJobs lists the slowest recent jobs, and the newest of each outcome status and extension reason.
 func (p *Page) serveRecentJobs(_ *http.Request, mayRead readPermission) (any, int, error) {
 	candidates := p.recent.listJobs(mayRead)
 	slices.SortStableFunc(candidates, func(a, b recentJob) int {
@@ -89,5 +90,9 @@ func (p *Page) serveRecentJobs(_ *http.Request, mayRead readPermission) (any, in
 			jobs = append(jobs, job)
 		}
 	}
-	return jobs, http.StatusOK, nil
+	slowest := p.slowest.listJobs(mayRead)
+	for index := range slowest {
+		slowest[index].JobID = p.config.Manifest.FindEpoch(slowest[index].epoch).FormatJobID(slowest[index].id)
+	}
+	return map[string]any{"slowest": slowest, "newest": jobs}, http.StatusOK, nil
 }

@@ -5,7 +5,7 @@
 //   - A device or reader token opens the jobs of its own owner. The operator token opens all jobs,
 //     as the seat's ledger files do.
 //   - The page loads nothing from another origin, and inserts data only as text nodes.
-//   - Memory is constant, and at most one request at a time reads jobs from the ledger.
+//   - Memory is bounded, and at most one request at a time reads jobs from the ledger.
 package statuspage
 
 import (
@@ -42,6 +42,8 @@ type Config struct {
 	GetStatus     func() *devicev1.Status
 	GetCounters   func() Counters
 	ListWorkers   func(record.Owner) []scheduler.Worker
+	// Recorder has this seat's own steps in recent jobs.
+	Recorder *jobtrace.Recorder
 	// FetchEvents asks a worker of Owner for its steps in the job with a request digest.
 	FetchEvents func(context.Context, record.Endpoint, record.Digest) []jobtrace.Event
 	// AuthorizeReader returns the device or reader whose bearer token the request carries.
@@ -50,12 +52,15 @@ type Config struct {
 
 // Page is an http.Handler. Call Run to fill its charts.
 type Page struct {
-	config    Config
-	mux       *http.ServeMux
-	histories map[string]*history
-	evidence  evidenceCache
-	recent    recentJobs
-	jobReads  *semaphore.Weighted
+	config     Config
+	mux        *http.ServeMux
+	histories  map[string]*history
+	evidence   evidenceCache
+	recent     recentJobs
+	slowest    slowJobs
+	finalTimes finalTimes
+	delays     seatDelays
+	jobReads   *semaphore.Weighted
 }
 
 // New returns a page with an empty history.
@@ -81,6 +86,8 @@ type overview struct {
 	Status     json.RawMessage `json:"status"`
 	History    []point         `json:"history"`
 	Evidence   []evidenceRow   `json:"evidence"`
+	// Delays is indexed like the owners of Status.
+	Delays [record.OwnerCount]delaySummary `json:"delays"`
 	// EvidenceError says why Evidence is absent, as it is during a rebuild of the ledger's index.
 	EvidenceError string `json:"evidence_error,omitempty"`
 }
@@ -96,7 +103,7 @@ func (p *Page) serveOverview(writer http.ResponseWriter, request *http.Request) 
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	answer := overview{Consortium: p.config.Manifest.Name, Status: status, History: selected.listPoints()}
+	answer := overview{Consortium: p.config.Manifest.Name, Status: status, History: selected.listPoints(), Delays: p.delays.summarize()}
 	if answer.Evidence, err = p.listEvidence(); err != nil {
 		answer.EvidenceError = err.Error()
 	}

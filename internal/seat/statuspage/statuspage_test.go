@@ -40,15 +40,7 @@ func newFixture(t *testing.T) *fixture {
 		Manifest: consortium.Manifest, Ledger: store, OperatorToken: "operator",
 		GetStatus:   func() *devicev1.Status { return &devicev1.Status{Seat: "owner0"} },
 		ListWorkers: func(record.Owner) []scheduler.Worker { return nil },
-		FetchEvents: func(context.Context, record.Endpoint, record.Digest) (events []jobtrace.Event) {
-			// The worker waits 100 ms for the order to run, which is no queueing.
-			for kind, offsetMs := range map[jobtrace.Kind]int64{
-				jobtrace.TaskReceived: 0, jobtrace.InputReceived: 7, jobtrace.RunQueued: 107, jobtrace.RunStarted: 115, jobtrace.RunEnded: 124, jobtrace.TaskEnded: 130,
-			} {
-				events = append(events, jobtrace.Event{Kind: kind, Time: time.UnixMilli(offsetMs)})
-			}
-			return events
-		},
+		FetchEvents: func(context.Context, record.Endpoint, record.Digest) []jobtrace.Event { return nil },
 		AuthorizeReader: func(request *http.Request) (record.Principal, error) {
 			owner, err := consortium.Manifest.FindOwner(request.Header.Get("Authorization")[len("Bearer "):])
 			return record.Principal{Owner: owner}, err
@@ -105,7 +97,7 @@ func TestTimelineIsInLogOrder(t *testing.T) {
 		{Kind: "assignment", Height: 1, Detail: "entered at owner4", Workers: []string{"owner0/0", "owner1/0", "owner5/0"}},
 		{Kind: "vote", Height: 2, OffsetMs: 10, Detail: "contradicts", Workers: []string{"owner5/0"}, Output: "secret-forged"},
 		{Kind: "vote", Height: 2, OffsetMs: 10, Detail: "agrees", Workers: []string{"owner0/0"}},
-		{Kind: "extension", Height: 2, OffsetMs: 10, Detail: "mismatch", Workers: []string{"owner3/0"}},
+		{Kind: "extension", Height: 2, OffsetMs: 10, Detail: "mismatch", Workers: []string{"owner3/0"}, Causes: []string{"owner5/0"}},
 		{Kind: "vote", Height: 2, OffsetMs: 10, Detail: "agrees", Workers: []string{"owner1/0"}},
 		{Kind: "vote", Height: 3, OffsetMs: 20, Detail: "agrees", Workers: []string{"owner3/0"}},
 		{Kind: "outcome", Height: 3, OffsetMs: 20, Detail: "certified", Output: "secret-output"},
@@ -167,6 +159,15 @@ func TestAffectedJobStaysFindable(t *testing.T) {
 func TestTimelineNamesWorkersAndTimesOnlyItsOwn(t *testing.T) {
 	f := newFixture(t)
 	f.config.Owner = 3
+	f.config.FetchEvents = func(context.Context, record.Endpoint, record.Digest) (events []jobtrace.Event) {
+		// The worker waits 100 ms for the order to run, which is no queueing.
+		for kind, offsetMs := range map[jobtrace.Kind]int64{
+			jobtrace.TaskReceived: 0, jobtrace.InputReceived: 7, jobtrace.RunQueued: 107, jobtrace.RunStarted: 115, jobtrace.RunEnded: 124, jobtrace.TaskEnded: 130,
+		} {
+			events = append(events, jobtrace.Event{Kind: kind, Time: time.UnixMilli(offsetMs)})
+		}
+		return events
+	}
 	f.config.ListWorkers = func(record.Owner) []scheduler.Worker { return []scheduler.Worker{{Name: "gate-1"}} }
 	f.appendForgedJob()
 	body := f.sendRequest(timelinePath, "operator").Body.String()

@@ -21,7 +21,7 @@ const (
 	maxVoteSearchHeights = 20_000
 )
 
-// timeline is what the ledger holds about one job, in log order.
+// timeline is what the ledger, this seat and its workers know about one job, in wall time.
 type timeline struct {
 	JobID         string        `json:"job_id"`
 	Kernel        string        `json:"kernel"`
@@ -31,9 +31,13 @@ type timeline struct {
 	CostMs        uint32        `json:"cost_ms"`
 	InputBytes    uint32        `json:"input_bytes"`
 	Reference     string        `json:"reference"`
-	// TimeMs is the seats' wall time at the assignment.
-	TimeMs uint64  `json:"time_ms"`
+	// TimeMs is the Unix time of the first event.
+	TimeMs int64   `json:"time_ms"`
 	Events []event `json:"events"`
+	// WaitMs is the offset of the outcome's delivery, or else of the outcome. It is nil for an open job.
+	WaitMs *int64 `json:"wait_ms"`
+	// IsEstimated reports that a record has its checkpoint's wall time, and not the time at which it became final.
+	IsEstimated bool `json:"estimated"`
 	// Relay is empty if the job has none.
 	Relay string `json:"relay"`
 	// OwnWorkers lists the job's workers that belong to this seat's owner.
@@ -43,17 +47,20 @@ type timeline struct {
 }
 
 type event struct {
-	// Kind is assignment, extension, vote or outcome.
-	Kind   string `json:"kind"`
-	Height uint64 `json:"height"`
-	// OffsetMs is the log time since the assignment.
-	OffsetMs uint64 `json:"offset_ms"`
+	// Kind is capture, the name of a jobtrace.Kind, or that of a record: assignment, extension, vote or outcome.
+	Kind string `json:"kind"`
+	// Height is 0 unless the event is a record.
+	Height   uint64 `json:"height,omitempty"`
+	OffsetMs int64  `json:"offset_ms"`
 	// Detail is the entry seat, the extension's reason, the vote's relation to the outcome, or the status.
 	Detail  string   `json:"detail"`
 	Workers []string `json:"workers,omitempty"`
 	Output  string   `json:"output,omitempty"`
+	// Causes names the machines that gave rise to an extension.
+	Causes []string `json:"causes,omitempty"`
 
 	recordIndex uint32
+	unixMs      int64
 }
 
 var (
@@ -98,28 +105,45 @@ func describeOutcome(outcome *record.Outcome) string {
 func (p *Page) buildTimeline(ctx context.Context, job *ledger.Job) *timeline {
 	assignment, assigned := job.Ack.Record, &job.Ack.Checkpoint.Checkpoint
 	request := &assignment.Request
+	requestDigest := p.config.Manifest.ID().Hash(request)
 	result := &timeline{
 		JobID: p.config.Manifest.FindEpoch(assigned.Epoch).FormatJobID(request.JobID), Kernel: request.Kernel, CostMs: request.CostMs,
 		KernelVersion: request.KernelVersion, Parameters: request.Parameters, InputSHA256: request.InputDigest,
-		InputBytes: request.InputBytes, Reference: request.Reference, TimeMs: assigned.WallTimeMs, OwnWorkers: p.fetchTimings(ctx, job),
+		InputBytes: request.InputBytes, Reference: request.Reference, OwnWorkers: p.fetchTimings(ctx, job, requestDigest),
 	}
 	if assignment.Relay != nil {
 		result.Relay = p.formatWorker(assigned.Epoch, assignment.Relay.Worker)
 	}
+	p.addRecords(ctx, result, job)
+	result.Events = append(result.Events, p.listSeatEvents(requestDigest)...)
+	for _, worker := range result.OwnWorkers {
+		result.Events = append(result.Events, worker.events...)
+	}
+	result.arrangeEvents(request.CaptureTimeMs)
+	return result
+}
+
+// addRecords adds the ledger's records of job to result, in log order.
+func (p *Page) addRecords(ctx context.Context, result *timeline, job *ledger.Job) {
+	assignment, assigned := job.Ack.Record, &job.Ack.Checkpoint.Checkpoint
 	addEvent := func(inclusion record.Inclusion, next event) {
-		checkpoint := &inclusion.Checkpoint.Checkpoint
-		next.Height, next.OffsetMs, next.recordIndex = checkpoint.Height, checkpoint.ClockMs-assigned.ClockMs, inclusion.Index
-		result.Events = append(result.Events, next)
+		unixMs, isMeasured := p.findFinalTime(&inclusion.Checkpoint.Checkpoint)
+		next.Height, next.recordIndex, next.unixMs = inclusion.Checkpoint.Checkpoint.Height, inclusion.Index, unixMs
+		result.Events, result.IsEstimated = append(result.Events, next), result.IsEstimated || !isMeasured
 	}
 	addEvent(job.Ack.Inclusion, event{Kind: "assignment", Detail: "entered at " + p.getOwnerName(assigned.Epoch, assignment.EntrySeat), Workers: p.formatReplicas(assigned.Epoch, assignment.Replicas)})
-	for _, extension := range job.Extensions {
-		addEvent(extension.Inclusion, event{Kind: "extension", Detail: extension.Record.Reason.String(), Workers: p.formatReplicas(extension.Checkpoint.Checkpoint.Epoch, extension.Record.Replicas)})
+	votes, isComplete := p.findVotes(ctx, job)
+	for index, causes := range findExtensionCauses(job, votes) {
+		extension := &job.Extensions[index]
+		addEvent(extension.Inclusion, event{
+			Kind: "extension", Detail: extension.Record.Reason.String(), Causes: p.describeCauses(job, extension, causes),
+			Workers: p.formatReplicas(extension.Checkpoint.Checkpoint.Epoch, extension.Record.Replicas),
+		})
 	}
 	if job.Certificate != nil {
 		outcome := job.Certificate.Outcome
 		addEvent(outcome.Inclusion, event{Kind: "outcome", Detail: describeOutcome(outcome.Record), Output: string(outcome.Record.Output)})
 	}
-	votes, isComplete := p.findVotes(ctx, job)
 	for _, vote := range votes {
 		addEvent(vote.inclusion, p.describeVote(job, vote))
 	}
@@ -127,7 +151,6 @@ func (p *Page) buildTimeline(ctx context.Context, job *ledger.Job) *timeline {
 	slices.SortFunc(result.Events, func(a, b event) int {
 		return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.recordIndex, b.recordIndex))
 	})
-	return result
 }
 
 // loggedVote is a vote with the checkpoint and index of its batch.

@@ -19,6 +19,8 @@ type workerTiming struct {
 	Worker string `json:"worker"`
 	// Timing is nil if the worker did not answer, or no longer has the job's events.
 	Timing *timing `json:"timing"`
+
+	events []event
 }
 
 // timing divides a worker's time in one job. A stage that the task did not finish lasts until the task's end.
@@ -78,15 +80,18 @@ func (p *Page) listOwnWorkers(job *ledger.Job) (own []record.Endpoint) {
 	return own
 }
 
-func (p *Page) fetchTimings(ctx context.Context, job *ledger.Job) []workerTiming {
+func (p *Page) fetchTimings(ctx context.Context, job *ledger.Job, requestDigest record.Digest) []workerTiming {
 	ctx, cancel := context.WithTimeout(ctx, timingTimeout)
 	defer cancel()
-	endpoints, requestDigest := p.listOwnWorkers(job), p.config.Manifest.ID().Hash(&job.Ack.Record.Request)
+	endpoints := p.listOwnWorkers(job)
 	timings := make([]workerTiming, len(endpoints))
 	var queries sync.WaitGroup
 	for index, endpoint := range endpoints {
 		timings[index].Worker = p.formatWorker(p.config.Manifest.GetLatest().Epoch, endpoint.Worker)
-		queries.Go(func() { timings[index].Timing = computeTiming(p.config.FetchEvents(ctx, endpoint, requestDigest)) })
+		queries.Go(func() {
+			steps := p.config.FetchEvents(ctx, endpoint, requestDigest)
+			timings[index].Timing, timings[index].events = computeTiming(steps), convertSteps(timings[index].Worker, steps)
+		})
 	}
 	queries.Wait()
 	return timings

@@ -11,26 +11,30 @@ import { createBadge, createElement, createTable, formatNumber, formatTime, setC
  * @typedef {{consortium_id: string, seat: string, ready: boolean, phase: string, waiting_for: string[],
  *   height: string, round: string, missing_heights: string, owners: Owner[]}} Status
  * @typedef {{kind: string, accused: string, height: number, time_ms: number, job_key?: string}} Evidence
- * @typedef {{consortium: string, status: Status, history: import("./chart.js").Point[],
+ * @typedef {{count: number, longest_ms: number, age_ms: number, ongoing: boolean}} Delays
+ * @typedef {{consortium: string, status: Status, delays: Delays[], history: import("./chart.js").Point[],
  *   evidence: Evidence[] | null, evidence_error?: string}} Overview
  */
 
 /** A seat this far behind the quorum is shown as lagging. */
 const MAX_NORMAL_LAG_ROUNDS = 100;
+/** A seat with this many recent delays stutters. */
+const MIN_STUTTER_COUNT = 3;
 const QUORUM = 5;
 const VOTE_QUORUM = 3;
 
 /** @param {Overview} overview */
-export function showOverview({ consortium, status, history, evidence, evidence_error }) {
+export function showOverview({ consortium, status, delays, history, evidence, evidence_error }) {
   document.title = `${status.seat} · Tallyport`;
   const identity = `${consortium}, as the seat of ${status.seat} sees it at height ${formatNumber(status.height)} `;
   setContent("identity", identity, createPhaseBadge(status));
   setContent("consortium-id", `Consortium ID ${status.consortium_id}`);
-  setContent("banners", ...listProblems(status).map((problem) => createElement("p.banner", problem)));
+  const warnings = status.owners.flatMap((owner, index) => describeStutter(owner, delays[index]));
+  setContent("banners", ...listProblems(status).map((problem) => createElement("p.banner", problem)), ...warnings);
   drawCharts(history);
-  const headings = ["Owner", "Seat", "Runs / slots", "Lag, rounds", "Workers up", "Contracted slots", "Its devices' open jobs", "Evidence"];
-  setContent("owners", createTable(headings, status.owners.map((owner) => createOwnerRow(owner, status.seat))));
-  const standingRows = status.owners.map((owner) => [owner.name, ...owner.standing.map(createStandingCell)]);
+  const headings = ["Owner", "Seat", "Runs / slots", "Lag, rounds", "Delays in 5 minutes", "Workers up", "Contracted slots", "Its devices' open jobs", "Evidence"];
+  setContent("owners", createTable(headings, status.owners.map((owner, index) => createOwnerRow(owner, delays[index], status.seat))));
+  const standingRows = status.owners.map((owner) => [owner.name, ...owner.standing.map((standing, index) => createStandingCell(standing, status.owners[index]))]);
   setContent("standing", createTable(["", ...status.owners.map((owner) => owner.name)], standingRows));
   const evidenceRows = (evidence ?? []).map(createEvidenceRow);
   const evidenceTable = createTable(["Accused", "Kind", "Height", "Time", "Job"], evidenceRows);
@@ -56,6 +60,20 @@ function describeAbsentEvidence(owners) {
 /** @param {Owner} owner */
 function isLagging({ connected, lag_rounds }) {
   return connected && Number(lag_rounds) > MAX_NORMAL_LAG_ROUNDS;
+}
+
+/**
+ * @param {Owner} owner
+ * @param {Delays} delays
+ */
+function describeStutter({ name }, { count, longest_ms }) {
+  const text = `The seat of ${name} stutters: it fell behind ${count} times in the last 5 minutes, for up to ${formatNumber(longest_ms)} ms.`;
+  return count >= MIN_STUTTER_COUNT ? [createElement("p.banner.warning", text)] : [];
+}
+
+/** @param {Delays} delays */
+function formatDelays({ count, longest_ms, age_ms, ongoing }) {
+  return count === 0 ? "none" : `${count}, up to ${formatNumber(longest_ms)} ms, ${ongoing ? "now" : `${Math.round(age_ms / 1000)} s ago`}`;
 }
 
 /** @param {Evidence} evidence */
@@ -107,17 +125,19 @@ function drawCharts(history) {
 
 /**
  * @param {Owner} owner
+ * @param {Delays} delays
  * @param {string} ownName
  */
-function createOwnerRow(owner, ownName) {
+function createOwnerRow(owner, delays, ownName) {
   const fill = createElement("span");
   fill.style.width = `${Math.min((100 * Number(owner.open_runs)) / Math.max(owner.slots, 1), 100)}%`;
   const workers = `${owner.workers_up} of ${owner.workers_enrolled}`;
   return [
     owner.name,
-    createSeatBadge(owner, ownName),
+    createSeatBadge(owner, delays, ownName),
     createElement("span", createElement("span.bar", fill), `${formatNumber(owner.open_runs)} / ${formatNumber(owner.slots)}`),
     formatNumber(owner.lag_rounds),
+    formatDelays(delays),
     owner.workers_up < owner.workers_enrolled ? createBadge("warning", workers) : workers,
     formatNumber(owner.contracted_slots),
     formatNumber(owner.open_jobs),
@@ -127,18 +147,28 @@ function createOwnerRow(owner, ownName) {
 
 /**
  * @param {Owner} owner
+ * @param {Delays} delays
  * @param {string} ownName
  */
-function createSeatBadge(owner, ownName) {
+function createSeatBadge(owner, { count, ongoing }, ownName) {
   if (!owner.connected) return createBadge("bad", "disconnected");
-  if (isLagging(owner)) return createBadge("warning", "lagging");
-  return createBadge("good", owner.name === ownName ? "this seat" : "connected");
+  const prefix = owner.name === ownName ? "this seat " : "";
+  if (count >= MIN_STUTTER_COUNT) return createBadge("warning", `${prefix}stutters`);
+  if (ongoing || isLagging(owner)) return createBadge("warning", `${prefix}lags`);
+  if (count > 0) return createBadge("warning", `${prefix}has lagged`);
+  return createBadge("good", prefix.trim() || "connected");
 }
 
-/** @param {Standing} standing */
-function createStandingCell({ score, suspect }) {
+/**
+ * A score cannot tell an honest owner's outage from withheld votes, so only evidence makes a suspect here.
+ * @param {Standing} standing
+ * @param {Owner} workerOwner
+ */
+function createStandingCell({ score, suspect }, { evidence_count }) {
   const scoreText = score.toLocaleString("en-US", { notation: "compact", maximumFractionDigits: 0 });
-  const badge = suspect ? createBadge("bad", "suspect") : createBadge(score >= 10 ? "warning" : "good", scoreText);
+  let badge = createBadge(score >= 10 ? "warning" : "good", scoreText);
+  if (suspect) badge = Number(evidence_count) > 0 ? createBadge("bad", "suspect") : createBadge("warning", "avoided");
+  badge.classList.toggle("flagged", suspect);
   badge.title = `score ${scoreText}`;
   return badge;
 }

@@ -2,12 +2,15 @@
 import { createBadge, createElement, createTable, escapeUnprintable, fetchJSON, formatNumber, formatTime, getElement, setContent } from "./dom.js";
 
 /**
- * @typedef {{kind: string, height: number, offset_ms: number, detail: string, workers?: string[], output?: string}} JobEvent
+ * @typedef {{kind: string, height?: number, offset_ms: number, detail: string, workers?: string[], causes?: string[],
+ *   output?: string}} JobEvent
  * @typedef {{job_id: string, kernel: string, kernel_version: number, cost_ms: number, parameters: string, input_bytes: number,
  *   input_sha256: string, reference: string, time_ms: number, events: JobEvent[], incomplete: boolean, relay: string,
- *   own_workers: {worker: string, timing: Timing | null}[]}} Timeline
+ *   wait_ms: number | null, estimated: boolean, own_workers: {worker: string, timing: Timing | null}[]}} Timeline
  * @typedef {{input_ms: number, queue_ms: number, compute_ms: number, finished_stage_count: number}} Timing
  * @typedef {{job_id: string, label: string, time_ms: number}} RecentJob
+ * @typedef {RecentJob & {cost_ms: number, since_capture_ms: number, since_assignment_ms: number}} SlowJob
+ * @typedef {{slowest: SlowJob[], newest: RecentJob[]}} JobLists
  */
 
 /** @type {Record<string, string | undefined>} */
@@ -17,10 +20,30 @@ const EXTENSION_CAUSES = {
   worker_down: "a worker went down",
   seat_silent: "a replica's seat is silent",
   overdue: "a run is late",
-  suspect: "a replica's owner became suspect",
-  shadow: "a trial run of a suspect, which the job does not wait for",
+  suspect: "jobs began to avoid a replica's owner",
+  shadow: "a trial run of an avoided owner, which the job does not wait for",
   all_owners: "the job is long overdue",
 };
+
+/** @type {Record<string, string | undefined>} */
+const STEP_LABELS = {
+  capture: "captured",
+  input_received: "input received by",
+  run_started: "run started on",
+  run_ended: "run ended on",
+  declined: "declined by",
+  admitted: "admitted by",
+  delivered: "delivered by",
+};
+
+/** The parts of a wait. Each ends with the last event of its kind, and one without that event joins the next. */
+const STAGES = [
+  { kind: "admitted", label: "until admitted", className: "waiting" },
+  { kind: "assignment", label: "until assigned", className: "primary" },
+  { kind: "extension", label: "until the last extension", className: "failure" },
+  { kind: "outcome", label: "until the outcome", className: "running" },
+  { kind: "delivered", label: "until delivered", className: "tail" },
+];
 
 const tokenField = /** @type {HTMLInputElement} */ (getElement("token"));
 const jobIDField = /** @type {HTMLInputElement} */ (getElement("job-id"));
@@ -42,7 +65,7 @@ export async function lookUpJob(evidenceKey) {
     const path = isList ? "page/jobs" : `page/timeline?${new URLSearchParams(evidenceKey ? { evidence: evidenceKey } : { job_id: jobID })}`;
     const answer = await fetchJSON(path, { Authorization: `Bearer ${tokenField.value.trim()}` });
     if (lookupNumber !== lookupCount) return;
-    if (isList) showRecentJobs(/** @type {RecentJob[]} */ (answer));
+    if (isList) showRecentJobs(/** @type {JobLists} */ (answer));
     else showTimeline(/** @type {Timeline} */ (answer));
   } catch (error) {
     if (lookupNumber !== lookupCount) return;
@@ -52,19 +75,28 @@ export async function lookUpJob(evidenceKey) {
   if (evidenceKey) getElement("timeline").scrollIntoView({ block: "nearest" });
 }
 
-/** @param {RecentJob[]} jobs */
-function showRecentJobs(jobs) {
-  const buttons = jobs.map(({ job_id, label, time_ms }) => {
-    const button = createElement("button", `${job_id} `, createDetailBadge(label));
-    button.title = formatTime(time_ms);
-    button.addEventListener("click", () => {
-      jobIDField.value = job_id;
-      lookUpJob();
-    });
-    return button;
+/** @param {RecentJob} job */
+function createJobButton({ job_id, label, time_ms }) {
+  const button = createElement("button", `${job_id} `, createDetailBadge(label));
+  button.title = formatTime(time_ms);
+  button.addEventListener("click", () => {
+    jobIDField.value = job_id;
+    lookUpJob();
   });
-  setContent("recent-jobs", ...buttons);
-  setContent("timeline", jobs.length > 0 ? "" : createElement("p", "No recent job is readable with this token."));
+  return button;
+}
+
+/** @param {JobLists} lists */
+function showRecentJobs({ slowest, newest }) {
+  const rows = slowest.map((job) => {
+    const durations = [job.since_capture_ms, job.since_assignment_ms, job.cost_ms].map((durationMs) => `${formatNumber(durationMs)} ms`);
+    return [createJobButton(job), ...durations, formatTime(job.time_ms)];
+  });
+  const table = createTable(["Job", "Capture to outcome", "Assignment to outcome", "Cost", "Ended"], rows);
+  const slowestPart = [createElement("h3", "Slowest in 5 minutes, beyond their cost"), createElement("div.scroll.slowest", table)];
+  const newestPart = [createElement("h3", "Newest of each kind"), createElement("div.newest", ...newest.map(createJobButton))];
+  setContent("recent-jobs", ...(slowest.length > 0 ? slowestPart : []), ...(newest.length > 0 ? newestPart : []));
+  setContent("timeline", newest.length > 0 ? "" : createElement("p", "No recent job is readable with this token."));
 }
 
 /** @param {Timeline} timeline */
@@ -74,21 +106,43 @@ function showTimeline(timeline) {
   for (const [label, text] of Object.entries({ parameters, reference })) {
     if (text !== "") heading.append(`, ${label} `, createElement("bdi", escapeUnprintable(JSON.stringify(text))));
   }
-  heading.append(`, assigned ${formatTime(timeline.time_ms)}`);
+  heading.append(`, begun ${formatTime(timeline.time_ms)}`);
   heading.append(`, input of ${formatNumber(timeline.input_bytes)} bytes with SHA-256 ${timeline.input_sha256}`);
   if (timeline.relay !== "") heading.append(`, relay ${timeline.relay}`);
   const hasOutcome = events.some((event) => event.kind === "outcome");
   const note = incomplete ? "Events may be missing: the ledger has a gap, or the job spans too many heights." : "";
   const openNote = hasOutcome ? "" : `The job was still open at ${formatTime(Date.now())}. Select Show to read it again.`;
   const list = createElement("ol", ...events.map(createEventItem));
-  setContent("timeline", heading, list, createElement("p", note || openNote), ...describeTimings(timeline));
+  setContent("timeline", heading, ...describeWait(timeline), list, createElement("p", note || openNote), ...describeTimings(timeline));
+}
+
+/**
+ * Returns the device's wait, and a bar of its parts, which add up to it.
+ * @param {Timeline} timeline
+ */
+function describeWait({ events, wait_ms, estimated }) {
+  if (wait_ms === null) return [];
+  const [bar, legend] = [createElement("div.stages"), createElement("p.legend.stage-legend")];
+  let reachedMs = 0;
+  for (const { kind, label, className } of STAGES) {
+    const end = events.filter((event) => event.kind === kind && event.offset_ms <= wait_ms && event.detail !== "shadow").at(-1);
+    if (!end || end.offset_ms <= reachedMs) continue;
+    bar.appendChild(createElement(`span.${className}`)).style.flexGrow = `${end.offset_ms - reachedMs}`;
+    legend.append(createElement(`span.${className}`, `${formatNumber(end.offset_ms - reachedMs)} ms ${label}`));
+    reachedMs = end.offset_ms;
+  }
+  const start = events[0].kind === "capture" ? "the capture time on the device's clock" : "the first known step, since the device's clock is ahead or unset";
+  const end = events.some((event) => event.kind === "delivered") ? "the outcome's delivery" : "the outcome, whose delivery this seat did not see";
+  const summary = createElement("p", "The device waited ", createElement("b.wait", `${formatNumber(wait_ms)} ms`), `, from ${start} to ${end}.`);
+  if (estimated) summary.append(" This seat was behind, or the job is old, so records have their checkpoints' times, which are a few rounds early.");
+  return [summary, bar, legend];
 }
 
 /** @param {Timeline} timeline */
 function describeTimings({ own_workers, relay }) {
   const rows = own_workers.map(({ worker, timing }) => [worker === relay ? `${worker} (relay)` : worker, ...formatStages(timing)]);
   const table = createElement("div.scroll", createTable(["This owner's worker", "Upload", "Queue", "Compute"], rows));
-  const note = "Only this seat's own workers report their upload, queue and compute times, for their newest 20,000 finished tasks.";
+  const note = "Only this seat's own workers report their steps, for about their newest 20,000 tasks.";
   return [rows.length > 0 ? table : "", createElement("p.note", note)];
 }
 
@@ -102,11 +156,14 @@ function formatStages(timing) {
 }
 
 /** @param {JobEvent} event */
-function createEventItem({ kind, height, offset_ms, detail, workers = [], output }) {
-  const time = createElement("span", `+${formatNumber(offset_ms)} ms`, createElement("small", `height ${formatNumber(height)}`));
-  const description = createElement("span", createElement("b", kind), ` ${workers.join(", ")} `);
+function createEventItem({ kind, height, offset_ms, detail, workers = [], causes = [], output }) {
+  const time = createElement("span", `+${formatNumber(offset_ms)} ms`, height ? createElement("small", `height ${formatNumber(height)}`) : "");
+  // An extension's workers are the replacements, so its cause comes first.
+  const cause = causes.length > 0 ? `because of ${causes.join(" or ")}` : "";
+  const names = kind === "extension" ? cause : workers.join(", ");
+  const description = createElement("span", createElement("b", STEP_LABELS[kind] ?? kind), ` ${names} `);
   if (detail !== "") description.append(kind === "assignment" ? createBadge("neutral", detail) : createDetailBadge(detail));
-  if (kind === "extension") description.append(createElement("small", EXTENSION_CAUSES[detail] ?? ""));
+  if (kind === "extension") description.append(createElement("small", `${EXTENSION_CAUSES[detail] ?? detail}; adds ${workers.join(", ")}`));
   if (output !== undefined) description.append(createElement("code", escapeUnprintable(output)));
   return createElement("li", time, description);
 }
