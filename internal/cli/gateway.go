@@ -71,7 +71,7 @@ func newGatewayRunCommand() *cobra.Command {
 				return err
 			}
 			return runWithLogger(out, settings.Log, func(logger *slog.Logger) error {
-				return gateway.Run(ctx, settings, gateway.Options{Logger: logger})
+				return runTracedGateway(ctx, settings, gateway.Options{Logger: logger})
 			})
 		})
 	addGatewayConfigFlag(command, &configPath)

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/gateway"
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/seat"
 	"github.com/kaldmark-port/tallyport/internal/worker"
@@ -40,5 +41,12 @@ func runTracedWorker(ctx context.Context, workerConfig *config.Worker, options w
 	return runWithTracer(workerConfig.Tracing, "worker", instance, options.Logger, func(tracer jobtrace.Exporter) error {
 		options.Tracer = tracer
 		return worker.Run(ctx, workerConfig, options)
+	})
+}
+
+func runTracedGateway(ctx context.Context, gatewayConfig *config.Gateway, options gateway.Options) error {
+	return runWithTracer(gatewayConfig.Tracing, "gateway", "", options.Logger, func(tracer jobtrace.Exporter) error {
+		options.Tracer = tracer
+		return gateway.Run(ctx, gatewayConfig, options)
 	})
 }

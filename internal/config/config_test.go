@@ -114,7 +114,11 @@ func TestSeatErrorsNameLineAndKey(t *testing.T) {
 		`node.toml:7: unknown key "log.Format"`:                   seatText + `log = {Format = "json"}`,
 		`node.toml:7: placement.policy: placement policy`:         seatText + `placement.policy = "load_aware"`,
 		`node.toml:8: placement.time_budget: `:                    seatText + "[placement]\ntime_budget = 5\nextra_replicas = 1",
-		`node.toml:7: `:                                           seatText + "owner = \"owner2\"",
+		`node.toml:8: tracing.endpoint: expected the URL`:         seatText + "[tracing]\nendpoint = \"localhost:4318\"",
+		`node.toml:7: tracing.endpoint: the URL must have no`:     seatText + `tracing.endpoint = "https://user:secret@collector.example"`,
+		`node.toml:7: tracing.sample_ratio: needs`:                seatText + "tracing.sample_ratio = 0.5",
+		`node.toml:9: tracing.sample_ratio: expected a number`:    seatText + "[tracing]\nendpoint = \"http://localhost\"\nsample_ratio = 0",
+		`node.toml:7: `: seatText + "owner = \"owner2\"",
 	} {
 		_, err := config.LoadSeat(writeText(t, directory, text))
 		require.ErrorContains(t, err, expected)

@@ -38,6 +38,7 @@ type GatewayFile struct {
 	MaxOpenJobs       uint32   `toml:"max_open_jobs,omitempty"`
 	MaxDeviceOpenJobs uint32   `toml:"max_device_open_jobs,omitempty"`
 	Log               Log      `toml:"log,omitzero"`
+	Tracing           Tracing  `toml:"tracing,omitzero"`
 
 	HTTP      GatewayHTTP      `toml:"http,omitzero"`
 	Directory GatewayDirectory `toml:"directory,omitzero"`
@@ -85,6 +86,7 @@ func (l Loader) LoadGateway(path string, addresses GatewayAddresses) (*Gateway, 
 	}
 	g.loadLimits(d)
 	g.Log.validate(d)
+	g.Tracing.validate(d)
 	g.HTTP.load(d, addresses.ListenAddress)
 	g.Directory.load(d)
 	g.Broker = g.MQTT.load(d, addresses.BrokerURL)

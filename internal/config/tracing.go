@@ -6,7 +6,7 @@ import (
 	"net/url"
 )
 
-// Tracing is the [tracing] table of a seat or worker. The zero value exports nothing.
+// Tracing is the [tracing] table of a seat, worker or gateway. The zero value exports nothing.
 type Tracing struct {
 	// Endpoint is off by default because it needs a collector. Set it to see where jobs spend their time, for well under
 	// 2% of CPU time. See journal/job-tracing.md.

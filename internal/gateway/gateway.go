@@ -26,6 +26,8 @@ const epochStoreInterval = 10 * time.Second
 // Options holds what a configuration file does not.
 type Options struct {
 	Logger *slog.Logger
+	// Tracer, if not nil, gets the steps of sampled jobs.
+	Tracer client.Tracer
 	// FS holds the data directory, and Dialer connects to the port. Each may be nil for the operating system's.
 	FS     vfs.FS
 	Dialer client.Dialer
@@ -50,7 +52,7 @@ func Run(ctx context.Context, settings *config.Gateway, options Options) error {
 	if len(services) == 0 {
 		return errors.New("the configuration has no source of jobs; add an [http], [directory] or [mqtt] table")
 	}
-	g.client = client.New(settings.Consortium, client.Options{Dialer: options.Dialer, Logger: options.Logger})
+	g.client = client.New(settings.Consortium, client.Options{Dialer: options.Dialer, Logger: options.Logger, Tracer: options.Tracer})
 	defer g.client.Close()
 	var err error
 	if g.outbox, err = outbox.Open(outbox.Options{

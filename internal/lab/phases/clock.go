@@ -60,10 +60,11 @@ func startClockExchange(ctx context.Context, group *sync.WaitGroup, layout *loca
 	return e
 }
 
-// getClockAddress moves the seat's port by 32,768, since localcluster reserves a port by holding its UDP number.
+// getClockAddress returns the seat's address. On loopback it moves the port by 32,768, since localcluster reserves
+// a port there by holding its UDP number.
 func getClockAddress(seatAddress string) string {
 	parsed, err := netip.ParseAddrPort(seatAddress)
-	if err != nil {
+	if err != nil || !parsed.Addr().IsLoopback() {
 		return seatAddress
 	}
 	return netip.AddrPortFrom(parsed.Addr(), parsed.Port()+1<<15).String()

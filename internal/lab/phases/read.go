@@ -119,7 +119,7 @@ func (a *analysis) readJobs() map[string]*tracedJob {
 		}
 	}
 	if unmeasuredCount > 0 && len(a.recordings) > 1 {
-		a.addNote("%d of %d hosts and load processes got no answer from the clock of seat %d, on its port plus 32,768 over UDP, so their clocks are taken as they are", unmeasuredCount, len(a.recordings), reference)
+		a.addNote("%d of %d hosts and load processes got no answer from the clock of seat %d, which uses its port number over UDP, so their clocks are taken as they are", unmeasuredCount, len(a.recordings), reference)
 	}
 	for _, job := range jobs {
 		slices.SortStableFunc(job.steps, func(first, second step) int { return cmp.Compare(first.timeNs, second.timeNs) })

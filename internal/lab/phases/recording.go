@@ -31,6 +31,8 @@ const (
 	headerFileName  = "recording.json"
 	samplesFileName = "samples.jsonl"
 	sampleInterval  = 500 * time.Millisecond
+	// Each of the first samples reads the clocks, and then one in this many. Readings are most of a recording's size.
+	samplesPerClockReading = 6
 
 	// The default ratio keeps tracing under 2% of the CPU time at any rate, and its files under about 25 MB in all.
 	maxDefaultRatio         = 0.25
@@ -162,13 +164,15 @@ func (r *Recording) sampleMachine(ctx context.Context, output *os.File, clocks *
 	defer output.Close()
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
-	for isLast := false; ; {
+	for index, isLast := 0, false; ; index++ {
 		// A failed write loses a sample, and the report then says what it lacks.
 		_ = json.NewEncoder(output).Encode(sample{TimeNs: r.header.readClockNs(), CPU: readCPUTimes(), Clocks: clocks.takeReadings()})
 		if isLast {
 			return
 		}
-		clocks.sendRequests()
+		if index < samplesPerClockReading || index%samplesPerClockReading == 0 {
+			clocks.sendRequests()
+		}
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
