@@ -77,19 +77,23 @@ func (p *EncodedEpochProof) UnmarshalText(text []byte) (err error) {
 }
 
 // EncodeEpochProofs returns the proofs that lead from the founding manifest to m.
-func EncodeEpochProofs(m *manifest.Manifest) (proofs []EncodedEpochProof) {
-	for _, amended := range m.ListEpochs()[1 : m.Epoch+1] {
-		proofs = append(proofs, codec.Append(nil, amended.GetProof()))
+func EncodeEpochProofs(m *manifest.Manifest) []EncodedEpochProof { return encodeProofs(m.ListProofs()) }
+
+func encodeProofs(proofs []*record.EpochProof) (encoded []EncodedEpochProof) {
+	for _, proof := range proofs {
+		encoded = append(encoded, codec.Append(nil, proof))
 	}
-	return proofs
+	return encoded
 }
 
-// checkVoteKeys rejects a vote under a key that was retired when the outcome was logged. Otherwise two forged
-// votes of one epoch and a newcomer's vote would certify a forgery.
-func (v *Verifier) checkVoteKeys(certificate *record.Certificate) error {
-	m := v.manifest.FindEpoch(certificate.GetEpoch())
-	for index := range certificate.Votes {
-		header := &certificate.Votes[index].Batch.Header
+// verifySeatVotes checks the votes of a certified outcome of version 1, whose epoch is m's. It rejects a vote under a key that was
+// retired by then. Otherwise two forged votes of one epoch and a newcomer's vote would certify a forgery.
+func (v *Verifier) verifySeatVotes(m *manifest.Manifest, votes []record.SignedVote) error {
+	for index := range votes {
+		if err := v.VerifyVote(&votes[index]); err != nil {
+			return err
+		}
+		header := &votes[index].Batch.Header
 		if header.Epoch > m.Epoch || m.FindEpoch(header.Epoch).Owners[header.Owner].SeatSigningKey != m.Owners[header.Owner].SeatSigningKey {
 			return fmt.Errorf("vote %d of epoch %d does not count in the outcome's epoch %d", index, header.Epoch, m.Epoch)
 		}

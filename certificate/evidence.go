@@ -2,6 +2,7 @@ package certificate
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,11 +13,11 @@ import (
 // VerifyEvidence checks that evidence proves its accusation. Honest votes may differ for a user's kernel. So
 // once a consortium has had one, evidence about votes needs its Request, which must be of a built-in kernel.
 func (v *Verifier) VerifyEvidence(evidence *record.Evidence) error {
-	if err := v.VerifyEvidenceStatements(evidence); err != nil || len(evidence.Votes) == 0 {
+	if err := v.VerifyEvidenceStatements(evidence); err != nil || evidence.GetRequestDigest() == nil {
 		return err
 	}
 	request := evidence.Request
-	if request != nil && v.id.Hash(request) != evidence.Votes[0].Vote.RequestDigest {
+	if request != nil && v.id.Hash(request) != *evidence.GetRequestDigest() {
 		return errors.New("the votes are not for the evidence's request")
 	}
 	// A job keeps its kernel after an amendment has retired it.
@@ -37,6 +38,9 @@ func (v *Verifier) VerifyEvidence(evidence *record.Evidence) error {
 // VerifyEvidenceStatements checks that the statements of evidence are signed and differ as its kind requires.
 // That is all that a ledger record shows. Only VerifyEvidence shows that the accused cheated.
 func (v *Verifier) VerifyEvidenceStatements(evidence *record.Evidence) error {
+	if evidence.Forgery != nil {
+		return v.verifyForgery(evidence.Accused, evidence.Forgery)
+	}
 	var voteCount, blockCount, checkpointCount int
 	var verify func(*record.Evidence) error
 	switch evidence.Kind {
@@ -81,7 +85,8 @@ func (v *Verifier) verifyForgedVote(evidence *record.Evidence) error {
 		return err
 	}
 	matching := evidence.Votes[1:]
-	return v.verifyMatchingVotes(matching, matching[0].Vote.RequestDigest, matching[0].Vote.Output)
+	m := v.manifest.FindEpoch(evidence.GetEpoch())
+	return cmp.Or(checkMatchingVotes(m, matching, matching[0].Vote.RequestDigest, matching[0].Vote.Output), v.verifySeatVotes(m, matching))
 }
 
 func (v *Verifier) verifyConflictingVotes(evidence *record.Evidence) error {

@@ -138,15 +138,15 @@ func encodeFile(file any) ([]byte, error) {
 // decodeFile fills file from data. It accepts any whitespace, key order and string escapes, but no
 // field that is missing, repeated, unknown or in another case: a person would read such a field,
 // and verification would not cover it.
-func decodeFile(m *manifest.Manifest, format string, data []byte, file any) error {
+func decodeFile(m *manifest.Manifest, format string, maxVersion uint8, data []byte, file any) error {
 	header, err := readFileHeader(data)
 	switch {
 	case err != nil:
 		return err
 	case header.Format != format:
 		return fmt.Errorf("format is %.80q, expected %q", header.Format, format)
-	case header.Version < record.Version || header.Version > jobEvidenceVersion:
-		return fmt.Errorf("version is %d, but this program reads versions %d to %d", header.Version, record.Version, jobEvidenceVersion)
+	case header.Version < record.Version || header.Version > maxVersion:
+		return fmt.Errorf("version is %d, but this program reads versions %d to %d", header.Version, record.Version, maxVersion)
 	case header.ConsortiumID != record.Digest(m.ID()):
 		return fmt.Errorf("file is from consortium %s, but the manifest is of consortium %s", header.ConsortiumID, m.ID())
 	}

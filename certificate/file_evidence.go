@@ -2,6 +2,7 @@ package certificate
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/manifest"
@@ -13,6 +14,7 @@ type evidenceJSON struct {
 	Kind        record.EvidenceKind `json:"kind"`
 	Accused     string              `json:"accused"`
 	Job         *jobJSON            `json:"job,omitempty"`
+	Forgery     *forgeryJSON        `json:"forgery,omitempty"`
 	Votes       []evidenceVoteJSON  `json:"votes"`
 	Blocks      []blockJSON         `json:"blocks"`
 	Checkpoints []checkpointJSON    `json:"checkpoints"`
@@ -83,7 +85,10 @@ func MarshalJobEvidence(m *manifest.Manifest, evidence *record.Evidence, request
 		Checkpoints: convertList(evidence.Checkpoints, func(signed record.SignedCheckpoint) checkpointJSON { return newCheckpointJSON(m, signed) }),
 	}
 	if request != nil {
-		file.Version, file.Job = jobEvidenceVersion, &jobJSON{m.FormatJobID(request.JobID), newRequestJSON(request)}
+		file.Version, file.Job = jobEvidenceVersion, &jobJSON{m.FormatJobID(request.JobID), newRequestJSON(request, record.PrivateFields{})}
+	}
+	if evidence.Forgery != nil {
+		file.Version, file.Forgery = forgeryVersion, newForgeryJSON(m, evidence.Forgery)
 	}
 	return encodeFile(file)
 }
@@ -98,23 +103,16 @@ func UnmarshalEvidence(m *manifest.Manifest, data []byte) (*record.Evidence, err
 // UnmarshalJobEvidence is UnmarshalEvidence, and also returns the request that the votes are for, if the file has it.
 func UnmarshalJobEvidence(m *manifest.Manifest, data []byte) (*record.Evidence, *record.Request, error) {
 	var file evidenceJSON
-	if err := decodeFile(m, FormatEvidence, data, &file); err != nil {
+	if err := decodeFile(m, FormatEvidence, forgeryVersion, data, &file); err != nil {
 		return nil, nil, err
 	}
 	m, err := NewVerifier(m).AddEpochProofs(file.EpochProofs)
 	if err != nil {
 		return nil, nil, err
 	}
-	request, err := file.parseJob(m)
-	if err != nil {
-		return nil, nil, err
-	} else if request != nil {
-		file.fileHeader = newFileHeader(m, FormatEvidence) // The remaining rules are those of a file without a job.
-	}
 	owners := &ownerResolver{manifest: m}
 	evidence := &record.Evidence{
 		Kind:    file.Kind,
-		Request: request,
 		Accused: owners.resolveName(file.Accused),
 		Votes: convertList(file.Votes, func(vote evidenceVoteJSON) record.SignedVote {
 			return vote.convertVote(owners, vote.RequestDigest, vote.Output)
@@ -122,8 +120,19 @@ func UnmarshalJobEvidence(m *manifest.Manifest, data []byte) (*record.Evidence, 
 		Blocks:      convertList(file.Blocks, func(block blockJSON) record.SignedBlockHeader { return block.convertHeader(owners) }),
 		Checkpoints: convertList(file.Checkpoints, func(checkpoint checkpointJSON) record.SignedCheckpoint { return checkpoint.convertCheckpoint(owners) }),
 	}
+	if evidence.Forgery, err = file.Forgery.convertForgery(owners); err != nil {
+		return nil, nil, err
+	}
+	if hasForgery := evidence.Forgery != nil; hasForgery != (file.Version == forgeryVersion) || hasForgery && len(file.Votes)+len(file.Blocks)+len(file.Checkpoints) > 0 {
+		return nil, nil, fmt.Errorf("a file must have the field forgery exactly if its version is %d, and then only empty lists", forgeryVersion)
+	}
+	if evidence.Request, err = file.parseJob(m, evidence); err != nil {
+		return nil, nil, err
+	} else if file.Version >= jobEvidenceVersion {
+		file.fileHeader = newFileHeader(m, FormatEvidence) // The remaining rules are those of the earlier versions.
+	}
 	if err := errors.Join(owners.err, codec.Validate(evidence), checkFileEpoch(m, file.fileHeader, evidence.GetEpoch())); err != nil {
 		return nil, nil, err
 	}
-	return evidence, request, nil
+	return evidence, evidence.Request, nil
 }

@@ -4,12 +4,11 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// jobEvidenceVersion is the version of an evidence file that names its job, in any epoch.
+// jobEvidenceVersion is the version of an evidence file with seats' votes that names its job, in any epoch.
 const jobEvidenceVersion = 3
 
 // jobJSON is the request behind the digest in the votes of an evidence file.
@@ -18,35 +17,24 @@ type jobJSON struct {
 	Request requestJSON `json:"request"`
 }
 
-func newRequestJSON(request *record.Request) requestJSON {
-	return requestJSON{
-		request.PreviousDigest, request.Kernel, request.KernelVersion, request.CostMs, request.Parameters,
-		request.InputDigest, request.InputBytes, request.CaptureTimeMs, request.Reference,
-	}
-}
-
-func (r requestJSON) convertRequest(jobID record.JobID) record.Request {
-	return record.Request{
-		JobID: jobID, PreviousDigest: r.PreviousDigest, Kernel: r.Kernel, KernelVersion: r.KernelVersion,
-		CostMs: r.CostMs, Parameters: r.Parameters, InputDigest: r.InputDigest, InputBytes: r.InputBytes,
-		CaptureTimeMs: r.CaptureTimeMs, Reference: r.Reference,
-	}
-}
-
-// parseJob returns the request that the file's first vote is for, or nil if the file names no job.
-func (f *evidenceJSON) parseJob(m *manifest.Manifest) (*record.Request, error) {
-	if (f.Job != nil) != (f.Version == jobEvidenceVersion) {
+// parseJob returns the request that evidence, the rest of the file, is about, or nil if the file names no job.
+func (f *evidenceJSON) parseJob(m *manifest.Manifest, evidence *record.Evidence) (*record.Request, error) {
+	if f.Version != forgeryVersion && (f.Job != nil) != (f.Version == jobEvidenceVersion) {
 		return nil, fmt.Errorf("a file must have the field job exactly if its version is %d", jobEvidenceVersion)
 	}
 	if f.Job == nil {
 		return nil, nil
 	}
-	jobID, err := m.ParseJobID(f.Job.JobID)
-	request := f.Job.Request.convertRequest(jobID)
-	if err := errors.Join(err, codec.Validate(&request)); err != nil {
-		return nil, err
-	}
-	if len(f.Votes) == 0 || m.ID().Hash(&request) != f.Votes[0].RequestDigest {
+	jobID, jobIDErr := m.ParseJobID(f.Job.JobID)
+	request, claimed, err := f.Job.Request.convertRequest(jobID)
+	switch digest := evidence.GetRequestDigest(); {
+	case jobIDErr != nil || err != nil:
+		return nil, errors.Join(jobIDErr, err)
+	case claimed != record.PrivateFields{}:
+		return nil, errors.New("the parameters and reference of a sealed request must be empty")
+	case f.Version != forgeryVersion && request.Nonce != record.Nonce{}:
+		return nil, fmt.Errorf("a request has a nonce only in version %d", forgeryVersion)
+	case digest == nil || m.ID().Hash(&request) != *digest:
 		return nil, errors.New("the votes are not for the request in the field job")
 	}
 	return &request, nil

@@ -81,3 +81,39 @@ func (c checkpointJSON) convertCheckpoint(owners *ownerResolver) record.SignedCh
 		}),
 	}
 }
+
+type provenJSON struct {
+	pathJSON
+	Checkpoint checkpointJSON `json:"checkpoint"`
+}
+
+func newProvenJSON(m *manifest.Manifest, inclusion record.Inclusion) provenJSON {
+	return provenJSON{newPathJSON(inclusion.Index, inclusion.Path), newCheckpointJSON(m, *inclusion.Checkpoint)}
+}
+
+func (p provenJSON) convertInclusion(owners *ownerResolver) record.Inclusion {
+	return record.Inclusion{Checkpoint: new(p.Checkpoint.convertCheckpoint(owners)), Index: p.Index, Path: p.Path}
+}
+
+type workerVoteJSON struct {
+	Owner               string           `json:"owner"`
+	Worker              uint16           `json:"worker"`
+	AcceptanceNonce     record.Nonce     `json:"acceptance_nonce"`
+	KernelRevision      uint16           `json:"kernel_revision"`
+	Signature           record.Signature `json:"signature"`
+	Key                 record.PublicKey `json:"key"`
+	DelegationSignature record.Signature `json:"delegation_signature"`
+}
+
+func newWorkerVoteJSON(m *manifest.Manifest, vote *record.DelegatedVote) workerVoteJSON {
+	return workerVoteJSON{m.Owners[vote.Worker.Owner].Name, vote.Worker.Index, vote.AcceptanceNonce, vote.KernelRevision, vote.Signature, vote.Key, vote.DelegationSignature}
+}
+
+// convertVote leaves the commitment to the caller.
+func (v workerVoteJSON) convertVote(owners *ownerResolver, requestDigest record.Digest) *record.DelegatedVote {
+	worker := record.WorkerID{Owner: owners.resolveName(v.Owner), Index: v.Worker}
+	return &record.DelegatedVote{
+		WorkerVote: record.WorkerVote{RequestDigest: requestDigest, Worker: worker, AcceptanceNonce: v.AcceptanceNonce, KernelRevision: v.KernelRevision},
+		Signature:  v.Signature, Key: v.Key, DelegationSignature: v.DelegationSignature,
+	}
+}

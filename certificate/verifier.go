@@ -28,6 +28,7 @@ type Verifier struct {
 	// checkpointSignatures serves the proofs of different seats, whose quorums overlap.
 	checkpointSignatures signatureCache[checkpointSignatureKey]
 	voteBatches          signatureCache[record.SignedVoteBatchHeader]
+	delegations          signatureCache[delegationKey]
 }
 
 type checkpointSignatureKey struct {
@@ -114,37 +115,27 @@ func (v *Verifier) verifyVoteBatchHeader(signed *record.SignedVoteBatchHeader) e
 	})
 }
 
-// getVoterName names the owner of an unverified vote in errors.
-func (v *Verifier) getVoterName(signed *record.SignedVote) string {
-	m := v.manifest
-	if signed.Batch != nil {
-		m = cmp.Or(m.FindEpoch(signed.Batch.Header.Epoch), m)
-	}
-	return m.Owners[signed.Vote.Worker.Owner].Name
-}
-
-// VerifyVote checks that the owner of the vote's worker signed the vote.
+// VerifyVote checks that the seat of the vote's worker signed the vote, as it did under earlier rules.
 func (v *Verifier) VerifyVote(signed *record.SignedVote) error {
 	if signed.Batch == nil || signed.Batch.Header.Owner != signed.Vote.Worker.Owner {
 		return errors.New("vote is not in a batch of its worker's owner")
 	}
 	header := &signed.Batch.Header
 	if !merkle.VerifyPath(header.VotesRoot, header.VoteCount, signed.Index, v.id.HashLeaf(&signed.Vote), signed.Path) {
-		return fmt.Errorf("vote of %s is not at index %d of its batch", v.getVoterName(signed), signed.Index)
+		return fmt.Errorf("vote of %s is not at index %d of its batch", cmp.Or(v.manifest.FindEpoch(header.Epoch), v.manifest).Owners[header.Owner].Name, signed.Index)
 	}
 	return v.verifyVoteBatchHeader(signed.Batch)
 }
 
-// verifyMatchingVotes requires record.VoteQuorum votes of distinct owners for requestDigest and output.
-func (v *Verifier) verifyMatchingVotes(votes []record.SignedVote, requestDigest record.Digest, output []byte) error {
+// checkMatchingVotes requires record.VoteQuorum votes of distinct owners of m for requestDigest and output. It checks no signature.
+func checkMatchingVotes(m *manifest.Manifest, votes []record.SignedVote, requestDigest record.Digest, output []byte) error {
 	if len(votes) != record.VoteQuorum {
 		return fmt.Errorf("found %d votes, expected %d", len(votes), record.VoteQuorum)
 	}
 	var voted [record.OwnerCount]bool
 	for index := range votes {
 		vote := &votes[index].Vote
-		name := v.getVoterName(&votes[index])
-		switch {
+		switch name := m.Owners[vote.Worker.Owner].Name; {
 		case voted[vote.Worker.Owner]:
 			return fmt.Errorf("two votes are from %s; votes must be from distinct owners", name)
 		case vote.RequestDigest != requestDigest:
@@ -153,9 +144,6 @@ func (v *Verifier) verifyMatchingVotes(votes []record.SignedVote, requestDigest 
 			return fmt.Errorf("vote of %s is for another output", name)
 		}
 		voted[vote.Worker.Owner] = true
-		if err := v.VerifyVote(&votes[index]); err != nil {
-			return err
-		}
 	}
 	return nil
 }
@@ -164,28 +152,50 @@ func (v *Verifier) verifyMatchingVotes(votes []record.SignedVote, requestDigest 
 // also accepts a proven failure, so the caller must read the outcome's Status.
 func (v *Verifier) VerifyCertificate(certificate *record.Certificate) error {
 	outcome := certificate.Outcome.Record
-	if outcome == nil {
-		return errors.New("outcome is missing")
+	if outcome == nil || certificate.Outcome.Checkpoint == nil {
+		return errors.New("outcome or its checkpoint is missing")
 	}
 	if outcome.JobID != certificate.Request.JobID || outcome.RequestDigest != v.id.Hash(&certificate.Request) {
 		return errors.New("outcome is for another request")
 	}
-	if outcome.Status == record.StatusCertified {
-		if err := v.verifyMatchingVotes(certificate.Votes, outcome.RequestDigest, outcome.Output); err != nil {
-			return err
-		}
-		for index := range certificate.Votes {
-			if index >= len(outcome.Votes) || outcome.Votes[index].Worker != certificate.Votes[index].Vote.Worker {
-				return fmt.Errorf("vote %d is not from the worker that the outcome names", index)
-			}
-		}
-	} else if len(certificate.Votes) > 0 || len(outcome.Votes) > 0 || len(outcome.Output) > 0 {
-		return fmt.Errorf("outcome with status %s must have no output and no votes", outcome.Status)
+	m, err := FindManifest(v.manifest, certificate)
+	if err != nil {
+		return fmt.Errorf("checkpoint: %w", err)
+	} else if m != v.manifest.FindEpoch(m.Epoch) {
+		v = NewVerifier(m) // The skipped epochs must not enter the caches.
 	}
-	if err := v.VerifyRecord(outcome, &certificate.Outcome.Inclusion); err != nil {
+	if outcome.HasWorkerVotes() && outcome.Committee != m.GetCommittee() {
+		return fmt.Errorf("outcome names the committee %+v, but that of epoch %d is %+v", outcome.Committee, m.Epoch, m.GetCommittee())
+	}
+	if err := v.verifyVotes(m, certificate.Votes, outcome); err != nil {
 		return err
 	}
-	return v.checkVoteKeys(certificate)
+	if _, err := Open(v.id, certificate); err != nil {
+		return err
+	}
+	return v.VerifyRecord(outcome, &certificate.Outcome.Inclusion)
+}
+
+// verifyVotes checks that votes are those that outcome, of m's epoch, needs and names.
+func (v *Verifier) verifyVotes(m *manifest.Manifest, votes []record.SignedVote, outcome *record.Outcome) error {
+	if outcome.Status != record.StatusCertified {
+		if len(votes) > 0 || len(outcome.Votes) > 0 || len(outcome.Output) > 0 {
+			return fmt.Errorf("outcome with status %s must have no output and no votes", outcome.Status)
+		}
+		return nil
+	}
+	if err := checkMatchingVotes(m, votes, outcome.RequestDigest, outcome.Output); err != nil {
+		return err
+	}
+	for index := range votes {
+		if index >= len(outcome.Votes) || outcome.Votes[index].Worker != votes[index].Vote.Worker {
+			return fmt.Errorf("vote %d is not from the worker that the outcome names", index)
+		}
+	}
+	if outcome.HasWorkerVotes() {
+		return v.verifyWorkerVotes(m, votes, outcome)
+	}
+	return v.verifySeatVotes(m, votes)
 }
 
 // VerifyInput checks that input is what request names.
@@ -194,4 +204,15 @@ func VerifyInput(request *record.Request, input []byte) error {
 		return fmt.Errorf("input has %d bytes and SHA-256 %s, but the job's input has %d bytes and SHA-256 %s", len(input), digest, request.InputBytes, request.InputDigest)
 	}
 	return nil
+}
+
+// VerifyNamedInput checks that input is one of the request's named inputs, and returns the name of the first such.
+func VerifyNamedInput(request *record.Request, input []byte) (name string, err error) {
+	digest := record.Digest(sha256.Sum256(input))
+	for _, named := range request.NamedInputs.List() {
+		if named.Digest == digest && uint64(named.Bytes) == uint64(len(input)) {
+			return named.Name, nil
+		}
+	}
+	return "", fmt.Errorf("input has %d bytes and SHA-256 %s, but none of the job's named inputs does", len(input), digest)
 }

@@ -41,6 +41,13 @@ func (m *Manifest) ParseAmendment(amendment *record.Amendment) (*Manifest, error
 	if err := cmp.Or(next.validate(), next.parseKeys(), m.validateSuccessor(next)); err != nil {
 		return nil, err
 	}
+	next.committeeEpoch = m.committeeEpoch
+	for seat := range next.Owners {
+		// A new owner has new keys too.
+		if !slices.Equal(next.Owners[seat].ListKeys(), m.Owners[seat].ListKeys()) {
+			next.committeeEpoch = next.Epoch
+		}
+	}
 	return next, nil
 }
 

@@ -18,7 +18,9 @@ type Manifest struct {
 
 	id record.ConsortiumID
 	// digest is what the next amendment names as its predecessor.
-	digest             record.Digest
+	digest record.Digest
+	// committeeEpoch is the last epoch, up to Epoch, that changed an owner or a key.
+	committeeEpoch     uint32
 	rootKeys, seatKeys [record.OwnerCount]signature.StrictKey
 	proof              *record.EpochProof
 	history            *history

@@ -74,9 +74,7 @@ type EpochProof Proven[*SignedAmendment]
 // Code lists the fields.
 func (p *EpochProof) Code(c *codec.Codec) {
 	codec.Pointer(c, "amendment", &p.Record, (*SignedAmendment).Code)
-	codec.Pointer(c, "checkpoint", &p.Checkpoint, (*SignedCheckpoint).Code)
-	c.Uint32(&p.Index)
-	p.Path.Code(c)
+	p.Inclusion.Code(c)
 }
 
 // EndsEpoch reports whether the entry's last record is an amendment.

@@ -76,6 +76,13 @@ type Inclusion struct {
 	Path       Path
 }
 
+// Code lists the fields.
+func (i *Inclusion) Code(c *codec.Codec) {
+	codec.Pointer(c, "checkpoint", &i.Checkpoint, (*SignedCheckpoint).Code)
+	c.Uint32(&i.Index)
+	i.Path.Code(c)
+}
+
 // Proven is a record with its inclusion proof.
 type Proven[R Record] struct {
 	Record R

@@ -7,8 +7,8 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/merkle"
 )
 
-// Record is one item of the log: *Assignment, *Extension, *Outcome, *VoteBatch, *Enrollment,
-// *Evidence or *SignedAmendment.
+// Record is one item of the log: *Assignment, *Extension, *Outcome, *CountedVote, *Enrollment, *Evidence,
+// *SignedAmendment or, under earlier rules, *VoteBatch.
 type Record interface {
 	Layout
 	isRecord()
@@ -18,6 +18,7 @@ func (*Assignment) isRecord()      {}
 func (*Extension) isRecord()       {}
 func (*Outcome) isRecord()         {}
 func (*VoteBatch) isRecord()       {}
+func (*CountedVote) isRecord()     {}
 func (*Enrollment) isRecord()      {}
 func (*Evidence) isRecord()        {}
 func (*SignedAmendment) isRecord() {}
@@ -39,6 +40,8 @@ func CodeRecord(item *Record, c *codec.Codec) {
 			*item = new(Outcome)
 		case TagVoteBatch:
 			*item = new(VoteBatch)
+		case TagCountedVote:
+			*item = new(CountedVote)
 		case TagEnrollment:
 			*item = new(Enrollment)
 		case TagEvidence:

@@ -7,8 +7,8 @@ type EvidenceKind uint8
 
 // The kinds of evidence.
 const (
-	// EvidenceForgedVote holds the accused's vote, then VoteQuorum votes of other owners that agree
-	// on another output for the same request. One of those owners is honest.
+	// EvidenceForgedVote holds a Forgery. In version 1 it holds the accused's vote, then VoteQuorum votes of other
+	// owners that agree on another output for the same request. One of those owners is honest.
 	EvidenceForgedVote EvidenceKind = iota + 1
 	// EvidenceConflictingVotes holds two votes of the accused with different outputs for one request.
 	EvidenceConflictingVotes
@@ -30,6 +30,21 @@ func (k EvidenceKind) MarshalText() ([]byte, error) { return []byte(k.String()),
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (k *EvidenceKind) UnmarshalText(text []byte) error { return parseEnum(k, text, evidenceKindNames) }
 
+// Forgery is a counted vote, and the certified outcome that it contradicts. The log's proofs are needed, since the
+// signatures of workers say nothing once their keys are revoked.
+type Forgery struct {
+	Vote    Proven[*CountedVote]
+	Outcome Proven[*Outcome]
+}
+
+// Code lists the fields.
+func (f *Forgery) Code(c *codec.Codec) {
+	codec.Pointer(c, "vote", &f.Vote.Record, (*CountedVote).Code)
+	f.Vote.Inclusion.Code(c)
+	codec.Pointer(c, "outcome", &f.Outcome.Record, (*Outcome).Code)
+	f.Outcome.Inclusion.Code(c)
+}
+
 // Evidence proves, with nothing but the manifest, that an owner cheated. Only the list that Kind
 // uses is present. The signatures are its subject, so its leaf hash includes them.
 type Evidence struct {
@@ -38,6 +53,8 @@ type Evidence struct {
 	Votes       []SignedVote
 	Blocks      []SignedBlockHeader
 	Checkpoints []SignedCheckpoint
+	// Forgery is nil exactly in version 1. Version 2 has no lists.
+	Forgery *Forgery
 	// Request is what the votes are for, or nil. It is no part of the layout: a file carries it, a ledger record does not.
 	Request *Request
 }
@@ -47,6 +64,13 @@ func (*Evidence) Tag() Tag { return TagEvidence }
 
 // Code lists the body.
 func (e *Evidence) Code(c *codec.Codec) {
+	isVersion2 := e.Forgery != nil
+	if c.Marker(version2Marker, &isVersion2); isVersion2 {
+		codec.Enum(c, "evidence kind", &e.Kind, EvidenceForgedVote, EvidenceForgedVote)
+		e.Accused.Code(c)
+		codec.Pointer(c, "forgery", &e.Forgery, (*Forgery).Code)
+		return
+	}
 	codec.Enum(c, "evidence kind", &e.Kind, EvidenceForgedVote, EvidenceConflictingCheckpoints)
 	e.Accused.Code(c)
 	codec.List(c, "evidence votes", &e.Votes, VoteQuorum+1, (*SignedVote).Code)
@@ -57,6 +81,8 @@ func (e *Evidence) Code(c *codec.Codec) {
 // GetEpoch returns the epoch of the first statement. In valid evidence, all statements have that epoch.
 func (e *Evidence) GetEpoch() uint32 {
 	switch {
+	case e.Forgery != nil:
+		return e.Forgery.Vote.Checkpoint.Checkpoint.Epoch
 	case len(e.Votes) > 0:
 		return e.Votes[0].Batch.Header.Epoch
 	case len(e.Blocks) > 0:
@@ -65,4 +91,15 @@ func (e *Evidence) GetEpoch() uint32 {
 		return e.Checkpoints[0].Checkpoint.Epoch
 	}
 	return 0
+}
+
+// GetRequestDigest returns the digest of the request that the accused voted for, or nil unless the evidence is about votes.
+func (e *Evidence) GetRequestDigest() *Digest {
+	switch {
+	case e.Forgery != nil:
+		return &e.Forgery.Vote.Record.RequestDigest
+	case len(e.Votes) > 0:
+		return &e.Votes[0].Vote.RequestDigest
+	}
+	return nil
 }

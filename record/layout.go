@@ -52,7 +52,16 @@ const (
 	TagUploadAuthorization
 	TagAmendment
 	TagSignedAmendment
+	TagDelegation
+	TagOutputCommitment
+	TagWorkerVote
+	TagCountedVote
+	TagSealKey
+	TagRelayBatch
 )
+
+// version2Marker starts the body of a request, outcome or evidence of version 2. No body of version 1 starts with it.
+const version2Marker = 0x82
 
 // Layout is a value that can be signed or hashed.
 type Layout interface {

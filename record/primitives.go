@@ -70,6 +70,18 @@ func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *Signature) UnmarshalText(text []byte) error { return decodeHex(s[:], text) }
 
+// Nonce is a random value. Its text form is lowercase hexadecimal.
+type Nonce [16]byte
+
+// Code codes 16 bytes.
+func (n *Nonce) Code(c *codec.Codec) { c.Fixed(n[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (n Nonce) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, n[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (n *Nonce) UnmarshalText(text []byte) error { return decodeHex(n[:], text) }
+
 func decodeHex(destination, text []byte) error {
 	decoded, err := hex.AppendDecode(nil, text)
 	if err != nil || len(decoded) != len(destination) || hex.EncodeToString(decoded) != string(text) {

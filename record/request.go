@@ -48,15 +48,25 @@ type Request struct {
 	InputBytes  uint32
 	// CaptureTimeMs is the Unix time that the device claims, or 0. Nothing checks it.
 	CaptureTimeMs uint64
-	// Reference is free text, such as a container number.
+	// Reference is free text, such as a container number. In a sealed request it is empty or blinded.
 	Reference string
+
+	// Nonce identifies the job under any sequence. It is zero exactly in version 1, which lacks the fields below.
+	Nonce       Nonce
+	NamedInputs NamedInputs
+	Seal        Seal
 }
+
+// IsSealed reports whether the request's parameters and reference are in its Seal.
+func (r *Request) IsSealed() bool { return r.Seal != Seal{} }
 
 // Tag implements Layout.
 func (*Request) Tag() Tag { return TagRequest }
 
 // Code lists the body.
 func (r *Request) Code(c *codec.Codec) {
+	isVersion2 := r.Nonce != Nonce{} || r.NamedInputs != NamedInputs{} || r.IsSealed()
+	c.Marker(version2Marker, &isVersion2)
 	r.JobID.Code(c)
 	r.PreviousDigest.Code(c)
 	CodeName(c, "kernel", &r.Kernel)
@@ -67,6 +77,17 @@ func (r *Request) Code(c *codec.Codec) {
 	c.Uint32(&r.InputBytes)
 	c.SafeInteger("capture time", &r.CaptureTimeMs)
 	c.Text("reference", &r.Reference, MaxReferenceBytes)
+	if !isVersion2 {
+		return
+	}
+	r.Nonce.Code(c)
+	r.NamedInputs.code(c, r.InputBytes)
+	r.Seal.code(c)
+	if r.Nonce == (Nonce{}) {
+		c.Failf("the nonce of a request of version 2 is zero")
+	} else if r.IsSealed() && r.Parameters != "" {
+		c.Failf("a sealed request has parameters outside its seal")
+	}
 }
 
 // SignedRequest is a request with the device's signature over its Submission to one seat.
@@ -81,7 +102,7 @@ func (s *SignedRequest) Code(c *codec.Codec) {
 	s.Signature.Code(c)
 }
 
-// Submission is what a device signs. It names the entry seat, so that no other seat can copy the
+// Submission is what a device signs. It names the entry seat, so that no other owner can copy the
 // request into its own block and choose the placement.
 type Submission struct {
 	RequestDigest Digest

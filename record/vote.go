@@ -15,7 +15,7 @@ const (
 	MaxBatchVotes = 16384
 )
 
-// Vote states that a worker computed Output for a request.
+// Vote states that a worker computed Output for a request. Up to rules version 27, seats signed its layout in batches.
 type Vote struct {
 	RequestDigest Digest
 	Worker        WorkerID
@@ -115,13 +115,15 @@ func (b *VoteBatch) ProveVote(id ConsortiumID, index int) SignedVote {
 
 // SignedVote is one vote with the proof that its owner signed it.
 type SignedVote struct {
-	Vote  Vote
-	Batch *SignedVoteBatchHeader
-	Index uint32
-	Path  Path
+	Vote Vote
+	// Delegated is the proof for an outcome of version 2. The fields below are then zero.
+	Delegated *DelegatedVote
+	Batch     *SignedVoteBatchHeader
+	Index     uint32
+	Path      Path
 }
 
-// Code lists the fields.
+// Code lists the fields of version 1.
 func (s *SignedVote) Code(c *codec.Codec) {
 	s.Vote.Code(c)
 	codec.Pointer(c, "vote batch", &s.Batch, (*SignedVoteBatchHeader).Code)

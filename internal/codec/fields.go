@@ -136,15 +136,7 @@ func (c *Codec) Bytes(name string, value *[]byte, limit int) {
 
 // Text codes valid UTF-8 of at most limit bytes.
 func (c *Codec) Text(name string, value *string, limit int) {
-	if c.decoding {
-		var raw []byte
-		c.Bytes(name, &raw, limit)
-		*value = string(raw)
-	} else {
-		c.Length(name, len(*value), limit)
-		c.output = append(c.output, *value...)
-	}
-	if !utf8.ValidString(*value) {
+	if c.Binary(name, value, limit); !utf8.ValidString(*value) {
 		c.Failf("%s is not valid UTF-8", name)
 	}
 }
@@ -184,5 +176,27 @@ func Optional[T any](c *Codec, name string, pointer **T, codeValue func(*T, *Cod
 	c.Bool(&present)
 	if present {
 		Pointer(c, name, pointer, codeValue)
+	}
+}
+
+// Marker codes the byte marker if *isPresent, and otherwise nothing. What follows must never start with that byte.
+func (c *Codec) Marker(marker uint8, isPresent *bool) {
+	if c.decoding {
+		*isPresent = len(c.input) > 0 && c.input[0] == marker
+	}
+	if *isPresent {
+		c.Uint8(&marker)
+	}
+}
+
+// Binary codes a string of at most limit arbitrary bytes. Unlike a slice, it keeps its struct comparable.
+func (c *Codec) Binary(name string, value *string, limit int) {
+	if c.decoding {
+		var raw []byte
+		c.Bytes(name, &raw, limit)
+		*value = string(raw)
+	} else {
+		c.Length(name, len(*value), limit)
+		c.output = append(c.output, *value...)
 	}
 }

@@ -1,7 +1,7 @@
 // Package signature fixes the two Ed25519 acceptance rules, because verifiers disagree on crafted
 // signatures.
 //
-// Owner signatures follow the strictest rule, so that whatever a seat accepts, every verifier
+// The signatures in a certificate follow the strictest rule, so that whatever a seat accepts, every verifier
 // accepts. Device signatures follow ZIP-215, the only rule under which batch and single
 // verification agree.
 package signature
@@ -10,6 +10,7 @@ import (
 	standard "crypto/ed25519"
 	"errors"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
@@ -51,6 +52,25 @@ func NewStrictKey(key [32]byte) (StrictKey, error) {
 // Verify applies the strict rule: cofactorless, canonical R and S, and R not of small order.
 func (k StrictKey) Verify(message []byte, signature [64]byte) bool {
 	return ed25519.VerifyExpandedWithOptions(k.expanded, message, signature[:], strictOptions)
+}
+
+// maxCachedKeys is above the number of workers in a port.
+const maxCachedKeys = 4096
+
+// cachedKeys saves the validation and expansion of a key, which cost several times as much as a verification.
+var cachedKeys, _ = lru.New[[32]byte, StrictKey](maxCachedKeys)
+
+// VerifyStrict is StrictKey.Verify for a key that may be invalid.
+func VerifyStrict(key [32]byte, message []byte, signature [64]byte) bool {
+	strictKey, found := cachedKeys.Get(key)
+	if !found {
+		var err error
+		if strictKey, err = NewStrictKey(key); err != nil {
+			return false
+		}
+		cachedKeys.Add(key, strictKey)
+	}
+	return strictKey.Verify(message, signature)
 }
 
 // VerifyDevice checks one signature under ZIP-215.
