@@ -30,6 +30,17 @@ func (v *Verifier) verifyDelegatedVote(m *manifest.Manifest, vote *record.Delega
 	return err
 }
 
+// VerifyCountedVote checks the signatures of a vote that the log has counted in epoch, and any output that it holds.
+func (v *Verifier) VerifyCountedVote(epoch uint32, vote *record.CountedVote) error {
+	m, err := v.findEpoch(epoch)
+	if err != nil {
+		return err
+	} else if len(vote.Output) > 0 && !vote.IsFor(v.id, vote.Output) {
+		return errors.New("the vote does not commit to its output")
+	}
+	return v.verifyDelegatedVote(m, &vote.DelegatedVote)
+}
+
 // verifyWorkerVotes checks the votes of a certified outcome of version 2, whose epoch is m's.
 func (v *Verifier) verifyWorkerVotes(m *manifest.Manifest, votes []record.SignedVote, outcome *record.Outcome) error {
 	for index := range votes {
@@ -57,9 +68,7 @@ func (v *Verifier) verifyForgery(accused record.Owner, forgery *record.Forgery) 
 		return errors.New("the vote is not from the accused")
 	case outcome.Status != record.StatusCertified || vote.RequestDigest != outcome.RequestDigest || vote.IsFor(v.id, outcome.Output):
 		return errors.New("the outcome must certify another output for the vote's request")
-	case len(vote.Output) > 0 && !vote.IsFor(v.id, vote.Output):
-		return errors.New("the vote does not commit to its output")
 	default:
-		return v.verifyDelegatedVote(v.manifest.FindEpoch(epoch), &vote.DelegatedVote)
+		return v.VerifyCountedVote(epoch, vote)
 	}
 }

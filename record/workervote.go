@@ -68,6 +68,10 @@ func (*WorkerVote) Tag() Tag { return TagWorkerVote }
 func (v *WorkerVote) Code(c *codec.Codec) {
 	v.RequestDigest.Code(c)
 	v.Worker.Code(c)
+	v.codeWithoutSubject(c)
+}
+
+func (v *WorkerVote) codeWithoutSubject(c *codec.Codec) {
 	v.AcceptanceNonce.Code(c)
 	c.Uint16(&v.KernelRevision)
 	v.Commitment.Code(c)
@@ -99,7 +103,14 @@ func (v *DelegatedVote) GetDelegation() Delegation { return Delegation{v.Worker,
 
 // Code lists the fields.
 func (v *DelegatedVote) Code(c *codec.Codec) {
-	v.WorkerVote.Code(c)
+	v.RequestDigest.Code(c)
+	v.Worker.Code(c)
+	v.CodeWithoutSubject(c)
+}
+
+// CodeWithoutSubject lists the fields that follow the request digest and the worker.
+func (v *DelegatedVote) CodeWithoutSubject(c *codec.Codec) {
+	v.codeWithoutSubject(c)
 	v.Signature.Code(c)
 	v.Key.Code(c)
 	v.DelegationSignature.Code(c)

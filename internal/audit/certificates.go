@@ -85,6 +85,10 @@ func (b *certificateBuilder) applyEntry(entry *record.LedgerEntry) (certificates
 			if b.filter.matchesRequest(b.manifest.FindEpoch(entry.Checkpoint.Epoch), &item.Request) {
 				b.open[id.Hash(&item.Request)] = &selectedJob{item.Request, map[uint64][]record.SignedVote{}}
 			}
+		case *record.CountedVote:
+			if job := b.open[item.RequestDigest]; job != nil {
+				job.votes[height] = append(job.votes[height], new(item.DelegatedVote).NewSignedVote(nil))
+			}
 		case *record.VoteBatch:
 			for index := range item.Votes {
 				if job := b.open[item.Votes[index].RequestDigest]; job != nil {
@@ -93,7 +97,7 @@ func (b *certificateBuilder) applyEntry(entry *record.LedgerEntry) (certificates
 			}
 		}
 	}
-	// An outcome may rest on any batch of its own entry.
+	// An outcome may rest on any vote of its own entry.
 	for index, item := range entry.Records {
 		if outcome, ok := item.(*record.Outcome); ok && b.open[outcome.RequestDigest] != nil {
 			proven := record.Proven[*record.Outcome]{Record: outcome, Inclusion: entry.ProveRecord(id, index)}
@@ -110,9 +114,12 @@ func (j *selectedJob) buildCertificate(outcome record.Proven[*record.Outcome]) *
 	for _, reference := range outcome.Record.Votes {
 		votes := j.votes[reference.Height]
 		index := slices.IndexFunc(votes, func(signed record.SignedVote) bool {
-			return signed.Batch.Header.Owner == reference.Worker.Owner && signed.Vote.Worker == reference.Worker && bytes.Equal(signed.Vote.Output, outcome.Record.Output)
+			// A batch may also hold votes that did not count.
+			return signed.Vote.Worker == reference.Worker &&
+				(signed.Delegated != nil || signed.Batch.Header.Owner == reference.Worker.Owner && bytes.Equal(signed.Vote.Output, outcome.Record.Output))
 		})
 		if index >= 0 {
+			votes[index].Vote.Output = outcome.Record.Output
 			built.Votes = append(built.Votes, votes[index])
 		}
 	}

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"cmp"
-	"hash/maphash"
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/ledger"
@@ -23,8 +22,8 @@ type deviceHead struct {
 
 type observedVote struct {
 	reference record.VoteReference
-	// outputHash is keyed with a seed that the ledger's author cannot know.
-	outputHash uint64
+	// commitment is computed for a vote that its seat signed.
+	commitment record.Digest
 }
 
 type trackedJob struct {
@@ -40,7 +39,6 @@ type jobTracker struct {
 	manifest *manifest.Manifest
 	report   *Report
 	usage    *Usage
-	seed     maphash.Seed
 	heads    map[record.DeviceID]deviceHead
 	// open holds the jobs that were assigned in this run and have not ended, by request digest.
 	open map[record.Digest]*trackedJob
@@ -56,7 +54,7 @@ type jobTracker struct {
 
 func newJobTracker(m *manifest.Manifest, report *Report, usage *Usage) jobTracker {
 	return jobTracker{
-		manifest: m, report: report, usage: usage, seed: maphash.MakeSeed(), runHeight: 1,
+		manifest: m, report: report, usage: usage, runHeight: 1,
 		heads: map[record.DeviceID]deviceHead{}, open: map[record.Digest]*trackedJob{},
 	}
 }
@@ -86,12 +84,16 @@ func (t *jobTracker) applyEntry(entry *record.LedgerEntry) {
 		case *record.Extension:
 			t.applyExtension(checkpoint.Height, item)
 		case *record.VoteBatch:
-			t.applyVotes(checkpoint.Height, item)
+			for _, vote := range item.Votes {
+				t.applyVote(checkpoint.Height, vote.RequestDigest, vote.Worker, t.manifest.ID().ComputeCommitment(vote.RequestDigest, vote.Worker.Owner, vote.Output))
+			}
+		case *record.CountedVote:
+			t.applyVote(checkpoint.Height, item.RequestDigest, item.Worker, item.Commitment)
 		case *record.Evidence:
 			t.report.EvidenceCount++
 		}
 	}
-	// A vote reference names only a height, so an outcome may rest on any batch of its own entry.
+	// A vote reference names only a height, so an outcome may rest on any vote of its own entry.
 	for _, item := range entry.Records {
 		if outcome, ok := item.(*record.Outcome); ok {
 			t.applyOutcome(checkpoint.Height, outcome)
@@ -181,15 +183,12 @@ func (t *jobTracker) applyExtension(height uint64, extension *record.Extension) 
 	}
 }
 
-func (t *jobTracker) applyVotes(height uint64, batch *record.VoteBatch) {
-	for index := range batch.Votes {
-		vote := &batch.Votes[index]
-		observed := observedVote{record.VoteReference{Worker: vote.Worker, Height: height}, maphash.Bytes(t.seed, vote.Output)}
-		if job := t.open[vote.RequestDigest]; job != nil {
-			job.votes = append(job.votes, observed)
-		} else if t.inheritedVotes != nil {
-			t.inheritedVotes[vote.RequestDigest] = append(t.inheritedVotes[vote.RequestDigest], observed)
-		}
+func (t *jobTracker) applyVote(height uint64, requestDigest record.Digest, worker record.WorkerID, commitment record.Digest) {
+	observed := observedVote{record.VoteReference{Worker: worker, Height: height}, commitment}
+	if job := t.open[requestDigest]; job != nil {
+		job.votes = append(job.votes, observed)
+	} else if t.inheritedVotes != nil {
+		t.inheritedVotes[requestDigest] = append(t.inheritedVotes[requestDigest], observed)
 	}
 }
 
@@ -222,7 +221,6 @@ func (t *jobTracker) checkVotes(height uint64, outcome *record.Outcome, job *tra
 	if len(outcome.Votes) != record.VoteQuorum {
 		t.addJobViolation(InvalidOutcome, height, outcome.JobID, "outcome names %d votes, expected %d", len(outcome.Votes), record.VoteQuorum)
 	}
-	outputHash := maphash.Bytes(t.seed, outcome.Output)
 	var counted [record.OwnerCount]bool
 	for _, reference := range outcome.Votes {
 		owner := reference.Worker.Owner
@@ -236,7 +234,7 @@ func (t *jobTracker) checkVotes(height uint64, outcome *record.Outcome, job *tra
 			t.addJobViolation(InvalidOutcome, height, outcome.JobID, "outcome names a vote under a retired key of the seat of %s", name)
 		case job == nil && reference.Height < t.runHeight:
 			// The vote precedes the run.
-		case !slices.Contains(votes, observedVote{reference, outputHash}):
+		case !slices.Contains(votes, observedVote{reference, t.manifest.ID().ComputeCommitment(outcome.RequestDigest, owner, outcome.Output)}):
 			t.addJobViolation(InvalidOutcome, height, outcome.JobID, "height %d has no vote of worker %d of %s for this request and output", reference.Height, reference.Worker.Index, name)
 		}
 		counted[owner] = true

@@ -125,14 +125,19 @@ func ReadEntries(ctx context.Context, source Source) iter.Seq2[*record.LedgerEnt
 	return source.readEntries(ctx, reader, nil)
 }
 
-// verifyEntry checks every byte of entry, and the statements in each of its evidence records.
+// verifyEntry checks every byte of entry, the signatures of its votes, and the statements in each of its evidence records.
 func verifyEntry(verifier *certificate.Verifier, entry *record.LedgerEntry) error {
 	if err := verifier.VerifyEntry(entry); err != nil {
 		return err
 	}
 	for index, item := range entry.Records {
-		if evidence, ok := item.(*record.Evidence); ok {
-			if err := verifier.VerifyEvidenceStatements(evidence); err != nil {
+		switch item := item.(type) {
+		case *record.CountedVote:
+			if err := verifier.VerifyCountedVote(entry.Checkpoint.Epoch, item); err != nil {
+				return fmt.Errorf("vote in record %d: %w", index, err)
+			}
+		case *record.Evidence:
+			if err := verifier.VerifyEvidenceStatements(item); err != nil {
 				return fmt.Errorf("evidence in record %d: %w", index, err)
 			}
 		}
@@ -178,7 +183,7 @@ func ExportEvidence(ctx context.Context, source Source, export func(height uint6
 // FindEvidenceRequest returns the request that the votes of the evidence at height are for, or nil if it has
 // no votes or the directory lacks that request. It also reads below the source's heights.
 func FindEvidenceRequest(ctx context.Context, source Source, height uint64, evidence *record.Evidence) *record.Request {
-	if len(evidence.Votes) == 0 {
+	if evidence.GetRequestDigest() == nil {
 		return nil
 	}
 	reader, err := source.openReader()
@@ -188,5 +193,5 @@ func FindEvidenceRequest(ctx context.Context, source Source, height uint64, evid
 	readRange := func(heights ledger.Range) iter.Seq2[*record.LedgerEntry, error] {
 		return reader.ReadEntries(ctx, heights, nil)
 	}
-	return ledger.FindRequest(source.Manifest.ID(), readRange, height, evidence.Votes[0].Vote.RequestDigest)
+	return ledger.FindRequest(source.Manifest.ID(), readRange, height, *evidence.GetRequestDigest())
 }

@@ -75,5 +75,9 @@ func (o *jobInputOptions) loadRequest(ctx context.Context, out *console, s *sess
 	if err != nil {
 		return nil, err
 	}
-	return &proof.Request, o.requireOwnJob(s, s.manifest.FindEpoch(proof.GetEpoch()).FormatJobID(proof.Request.JobID))
+	m, err := certificate.FindManifest(s.manifest, proof)
+	if err != nil {
+		return nil, err
+	}
+	return &proof.Request, o.requireOwnJob(s, m.FormatJobID(proof.Request.JobID))
 }

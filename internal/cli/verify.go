@@ -61,7 +61,9 @@ func (o *verifyOptions) run(_ context.Context, out *console, arguments []string)
 	if err != nil {
 		return err
 	}
-	m = m.FindEpoch(proof.GetEpoch())
+	if m, err = certificate.FindManifest(m, proof); err != nil {
+		return err
+	}
 	if err := o.verifyInput(out, m, &proof.Request); err != nil {
 		return err
 	}
@@ -139,14 +141,20 @@ func printEvidence(out *console, m *manifest.Manifest, evidence *record.Evidence
 		fields["reference"] = request.Reference
 		rows.addRow("reference", strconv.Quote(request.Reference))
 	}
-	if len(evidence.Votes) > 0 {
-		addField("request_digest", evidence.Votes[0].Vote.RequestDigest)
+	if digest := evidence.GetRequestDigest(); digest != nil {
+		addField("request_digest", *digest)
 	}
 	if asJSON {
 		return out.printJSON(fields)
 	}
 	for _, signed := range evidence.Votes {
 		rows.addRow("output of "+m.Owners[signed.Vote.Worker.Owner].Name, fmt.Sprintf("%#q", signed.Vote.Output))
+	}
+	if forgery := evidence.Forgery; forgery != nil {
+		if output := forgery.Vote.Record.Output; len(output) > 0 {
+			rows.addRow("output of "+m.Owners[evidence.Accused].Name, fmt.Sprintf("%#q", output))
+		}
+		rows.addRow("certified output", fmt.Sprintf("%#q", forgery.Outcome.Record.Output))
 	}
 	out.printf("valid evidence of consortium %s (%s)", m.Name, m.ID())
 	out.printTable(rows)

@@ -91,7 +91,10 @@ func (a *Answer) Restore(request *record.Request, digest record.Digest) {
 		a.Certificate.Request = *request
 		outcome.JobID, outcome.RequestDigest = request.JobID, digest
 		for index := range a.Certificate.Votes {
-			a.Certificate.Votes[index].Vote = record.Vote{RequestDigest: digest, Worker: outcome.Votes[index].Worker, Output: outcome.Output}
+			vote := &a.Certificate.Votes[index]
+			if vote.Vote = (record.Vote{RequestDigest: digest, Worker: outcome.Votes[index].Worker, Output: outcome.Output}); vote.Delegated != nil {
+				vote.Delegated.RequestDigest, vote.Delegated.Worker = digest, vote.Vote.Worker
+			}
 		}
 	}
 }
@@ -193,13 +196,15 @@ func (coder *answerCoder) codeExtension(proven *record.Proven[*record.Extension]
 }
 
 func (coder *answerCoder) codeCertificate(certificate *record.Certificate, c *codec.Codec) {
-	codec.Pointer(c, "outcome", &certificate.Outcome.Record, func(outcome *record.Outcome, c *codec.Codec) {
-		codec.Enum(c, "status", &outcome.Status, record.StatusCertified, record.LastStatus)
-		c.Bytes("output", &outcome.Output, record.MaxOutputBytes)
-		codec.List(c, "vote references", &outcome.Votes, record.VoteQuorum, (*record.VoteReference).Code)
-	})
+	if codec.Pointer(c, "outcome", &certificate.Outcome.Record, (*record.Outcome).CodeWithoutSubject); c.Err() != nil {
+		return
+	}
 	coder.codeInclusion(&certificate.Outcome.Inclusion, c)
 	codec.List(c, "votes", &certificate.Votes, record.VoteQuorum, func(vote *record.SignedVote, c *codec.Codec) {
+		if certificate.Outcome.Record.HasWorkerVotes() {
+			codec.Pointer(c, "vote", &vote.Delegated, (*record.DelegatedVote).CodeWithoutSubject)
+			return
+		}
 		coder.voteBatches.code(c, "vote batch", &vote.Batch, (*record.SignedVoteBatchHeader).Code)
 		c.Uint32(&vote.Index)
 		vote.Path.Code(c)

@@ -20,6 +20,8 @@ func estimateMemoryBytes(entry *record.LedgerEntry) int {
 			bytes += len(item.Replicas) * endpointBytes
 		case *record.Outcome:
 			bytes += len(item.Output)
+		case *record.CountedVote:
+			bytes += len(item.Output)
 		case *record.VoteBatch:
 			for index := range item.Votes {
 				bytes += voteBytes + len(item.Votes[index].Output)
@@ -39,9 +41,8 @@ type heldEntry struct {
 	votesOnce sync.Once
 	// votes locates the entry's votes, in ascending order of key. It is set by votesOnce.
 	votes []votePosition
-	// batches and headers are set with votes. headers holds copies, so that a proof retains no batch.
-	batches []*record.VoteBatch
-	headers []record.SignedVoteBatchHeader
+	// headers is set with votes, by record index. It holds copies, so that a proof retains no batch.
+	headers map[uint32]*record.SignedVoteBatchHeader
 }
 
 // recentEntries holds the newest appended entries in ascending order. Its last queueLength entries

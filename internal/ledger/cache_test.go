@@ -44,8 +44,13 @@ func TestCertificateDoesNotRetainTheEntriesOfItsVotes(t *testing.T) {
 		}
 	}
 	for _, item := range l.entryCache.items {
-		for _, batch := range item.value.batches {
-			outputs = append(outputs, weak.Make(&batch.Votes[0].Output[0]))
+		for _, stored := range item.value.entry.Records {
+			switch stored := stored.(type) {
+			case *record.VoteBatch:
+				outputs = append(outputs, weak.Make(&stored.Votes[0].Output[0]))
+			case *record.CountedVote:
+				outputs = append(outputs, weak.Make(&stored.Output[0]), weak.Make(&stored.Key[0]))
+			}
 		}
 	}
 	require.NotEmpty(t, outputs)

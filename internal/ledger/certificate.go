@@ -26,36 +26,48 @@ func (l *Ledger) proveOutcome(holdEntry entryLoader, entry *record.LedgerEntry, 
 	if !ok {
 		return nil, fmt.Errorf("record %d at height %d is not an outcome", recordIndex, entry.Checkpoint.Height)
 	}
-	// One allocation holds the certificate and its votes.
+	// One allocation holds the certificate and its votes. Those are copies, which retain no encoded entry.
 	built := &struct {
 		record.Certificate
-		votes [record.VoteQuorum]record.SignedVote
+		votes     [record.VoteQuorum]record.SignedVote
+		delegated [record.VoteQuorum]record.DelegatedVote
 	}{}
 	built.Outcome = record.Proven[*record.Outcome]{Record: outcome, Inclusion: entry.ProveRecord(l.directory.consortium, recordIndex)}
 	for index, reference := range outcome.Votes {
-		var err error
-		built.votes[index], err = l.proveVote(holdEntry, reference.Height, reference.Worker.Owner, &outcome.RequestDigest, func(vote *record.Vote) bool {
+		held, position, err := findVote(holdEntry, reference.Height, reference.Worker.Owner, &outcome.RequestDigest, func(vote *record.Vote) bool {
 			return vote.Worker == reference.Worker && bytes.Equal(vote.Output, outcome.Output)
 		})
 		if err != nil {
 			return nil, err
 		}
-		// The vote's own copy would retain the whole encoded entry that it was decoded from.
-		built.votes[index].Vote.Output = outcome.Output
+		switch item := held.entry.Records[position.recordIndex].(type) {
+		case *record.CountedVote:
+			built.delegated[index] = item.DelegatedVote
+			built.votes[index] = built.delegated[index].NewSignedVote(outcome.Output)
+		case *record.VoteBatch:
+			built.votes[index] = item.ProveVote(l.directory.consortium, int(position.voteIndex))
+			built.votes[index].Batch, built.votes[index].Vote.Output = held.headers[position.recordIndex], outcome.Output
+		}
 		built.Votes = built.votes[:index+1]
 	}
 	return &built.Certificate, nil
 }
 
-// FindSignedVote returns the first vote of workerOwner for requestDigest at height.
-func (l *Ledger) FindSignedVote(height uint64, workerOwner record.Owner, requestDigest record.Digest) (record.SignedVote, error) {
-	return l.proveVote(l.holdEntry, height, workerOwner, &requestDigest, func(*record.Vote) bool { return true })
+// ProveCountedVote returns the vote of workerOwner for requestDigest at height.
+func (l *Ledger) ProveCountedVote(height uint64, workerOwner record.Owner, requestDigest record.Digest) (proven record.Proven[*record.CountedVote], _ error) {
+	held, position, err := findVote(l.holdEntry, height, workerOwner, &requestDigest, func(*record.Vote) bool { return false })
+	if err != nil {
+		return proven, err
+	}
+	proven.Record = held.entry.Records[position.recordIndex].(*record.CountedVote)
+	proven.Inclusion = held.entry.ProveRecord(l.directory.consortium, int(position.recordIndex))
+	return proven, nil
 }
 
-// votePosition locates one vote in its entry.
+// votePosition locates one vote in its entry. voteIndex is that within a record.VoteBatch.
 type votePosition struct {
-	key                   uint64
-	batchIndex, voteIndex uint32
+	key                    uint64
+	recordIndex, voteIndex uint32
 }
 
 func getVoteKey(workerOwner record.Owner, requestDigest *record.Digest) uint64 {
@@ -64,28 +76,34 @@ func getVoteKey(workerOwner record.Owner, requestDigest *record.Digest) uint64 {
 
 // sortVotes keeps the cost of a certificate logarithmic in the size of the entries with its votes.
 func (h *heldEntry) sortVotes() {
-	for _, item := range h.entry.Records {
-		if batch, ok := item.(*record.VoteBatch); ok {
-			h.votes = slices.Grow(h.votes, len(batch.Votes))
-			for voteIndex := range batch.Votes {
-				key := getVoteKey(batch.Header.Owner, &batch.Votes[voteIndex].RequestDigest)
-				h.votes = append(h.votes, votePosition{key, uint32(len(h.batches)), uint32(voteIndex)})
+	for recordIndex, item := range h.entry.Records {
+		switch item := item.(type) {
+		case *record.CountedVote:
+			h.votes = append(h.votes, votePosition{getVoteKey(item.Worker.Owner, &item.RequestDigest), uint32(recordIndex), 0})
+		case *record.VoteBatch:
+			for voteIndex := range item.Votes {
+				h.votes = append(h.votes, votePosition{getVoteKey(item.Header.Owner, &item.Votes[voteIndex].RequestDigest), uint32(recordIndex), uint32(voteIndex)})
 			}
-			h.batches, h.headers = append(h.batches, batch), append(h.headers, batch.SignedVoteBatchHeader)
+			if h.headers == nil {
+				h.headers = map[uint32]*record.SignedVoteBatchHeader{}
+			}
+			h.headers[uint32(recordIndex)] = new(item.SignedVoteBatchHeader)
 		}
 	}
 	slices.SortFunc(h.votes, func(a, b votePosition) int {
 		if a.key != b.key {
 			return cmp.Compare(a.key, b.key)
 		}
-		return cmp.Or(cmp.Compare(a.batchIndex, b.batchIndex), cmp.Compare(a.voteIndex, b.voteIndex))
+		return cmp.Or(cmp.Compare(a.recordIndex, b.recordIndex), cmp.Compare(a.voteIndex, b.voteIndex))
 	})
 }
 
-func (l *Ledger) proveVote(holdEntry entryLoader, height uint64, workerOwner record.Owner, requestDigest *record.Digest, match func(*record.Vote) bool) (record.SignedVote, error) {
+// findVote locates the first vote of workerOwner for requestDigest at height. A batch may also hold votes that did not
+// count, so one in a batch must pass matchInBatch.
+func findVote(holdEntry entryLoader, height uint64, workerOwner record.Owner, requestDigest *record.Digest, matchInBatch func(*record.Vote) bool) (*heldEntry, votePosition, error) {
 	held, err := holdEntry(height)
 	if err != nil {
-		return record.SignedVote{}, err
+		return nil, votePosition{}, err
 	}
 	held.votesOnce.Do(held.sortVotes)
 	key := getVoteKey(workerOwner, requestDigest)
@@ -94,12 +112,17 @@ func (l *Ledger) proveVote(holdEntry entryLoader, height uint64, workerOwner rec
 		if position.key != key {
 			break
 		}
-		batch := held.batches[position.batchIndex]
-		if vote := &batch.Votes[position.voteIndex]; batch.Header.Owner == workerOwner && vote.RequestDigest == *requestDigest && match(vote) {
-			signed := batch.ProveVote(l.directory.consortium, int(position.voteIndex))
-			signed.Batch = &held.headers[position.batchIndex]
-			return signed, nil
+		var isFound bool
+		switch item := held.entry.Records[position.recordIndex].(type) {
+		case *record.CountedVote:
+			isFound = item.Worker.Owner == workerOwner && item.RequestDigest == *requestDigest
+		case *record.VoteBatch:
+			vote := &item.Votes[position.voteIndex]
+			isFound = item.Header.Owner == workerOwner && vote.RequestDigest == *requestDigest && matchInBatch(vote)
+		}
+		if isFound {
+			return held, position, nil
 		}
 	}
-	return record.SignedVote{}, fmt.Errorf("vote of owner %d for request %s at height %d: %w", workerOwner, *requestDigest, height, ErrNotFound)
+	return nil, votePosition{}, fmt.Errorf("vote of owner %d for request %s at height %d: %w", workerOwner, *requestDigest, height, ErrNotFound)
 }

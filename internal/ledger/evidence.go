@@ -32,7 +32,7 @@ func (l *Ledger) hasUserKernel() bool {
 
 func isVoteEvidence(item record.Record) bool {
 	evidence, ok := item.(*record.Evidence)
-	return ok && len(evidence.Votes) > 0
+	return ok && evidence.GetRequestDigest() != nil
 }
 
 // findEvidenceHeights returns those of heights that may hold evidence.
@@ -88,7 +88,7 @@ func (s *pruneScan) excludeAccusedJobs(ctx context.Context, settledHeight uint64
 			if !isVoteEvidence(item) {
 				continue
 			}
-			if request, assignedHeight := findAssignment(l.directory.consortium, readCandidates, height, item.(*record.Evidence).Votes[0].Vote.RequestDigest); request != nil {
+			if request, assignedHeight := findAssignment(l.directory.consortium, readCandidates, height, *item.(*record.Evidence).GetRequestDigest()); request != nil {
 				settledHeight = min(settledHeight, assignedHeight-1)
 			}
 		}

@@ -139,12 +139,20 @@ func TestCertificateUsesTheMatchingOneOfConflictingVotes(t *testing.T) {
 	require.NoError(t, err)
 	built.Request = request
 	require.NoError(t, verifier.VerifyCertificate(built))
+}
 
-	first, err := l.FindSignedVote(1, 2, outcome.RequestDigest)
+func TestCountedVoteIsProvenByItsOwnerAndRequest(t *testing.T) {
+	var records []record.Record
+	for index := range byte(6) {
+		records = append(records, consortium.NewCountedVote(record.Vote{RequestDigest: record.Digest{index / 3}, Worker: record.WorkerID{Owner: record.Owner(index % 3)}}))
+	}
+	l := openLedger(t, vfs.NewMem())
+	require.NoError(t, l.Append(consortium.NewEntry(nil, records...)))
+	proven, err := l.ProveCountedVote(1, 2, record.Digest{1})
 	require.NoError(t, err)
-	require.NoError(t, verifier.VerifyVote(&first))
-	require.Equal(t, "wrong", string(first.Vote.Output))
-	_, err = l.FindSignedVote(1, 5, outcome.RequestDigest)
+	require.Equal(t, records[5], proven.Record)
+	require.NoError(t, verifier.VerifyRecord(proven.Record, &proven.Inclusion))
+	_, err = l.ProveCountedVote(1, 5, record.Digest{1})
 	require.ErrorIs(t, err, ErrNotFound)
 }
 

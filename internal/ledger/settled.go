@@ -107,7 +107,7 @@ func (l *Ledger) findHeightsAfterGap(ctx context.Context, copies *Reader, height
 }
 
 func continuesJob(item record.Record) bool {
-	return item.Tag() == record.TagVoteBatch || item.Tag() == record.TagExtension || item.Tag() == record.TagOutcome
+	return item.Tag() == record.TagCountedVote || item.Tag() == record.TagVoteBatch || item.Tag() == record.TagExtension || item.Tag() == record.TagOutcome
 }
 
 // applyLastCandidates finds the jobs that are open at the last candidate. It returns that height, or the one

@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"context"
+	"crypto/ed25519"
 
 	"golang.org/x/sync/errgroup"
 
@@ -63,4 +64,17 @@ func (l *Layout) listWorkerEnrollments(owner record.Owner) (enrollments []record
 		enrollments = append(enrollments, record.Enrollment{Principal: principal, Key: record.GetPublicKey(key)})
 	}
 	return enrollments, nil
+}
+
+// LoadWorkerKeys returns the private keys of owner's workers.
+func (l *Layout) LoadWorkerKeys(owner record.Owner) (map[record.PublicKey]ed25519.PrivateKey, error) {
+	keys := map[record.PublicKey]ed25519.PrivateKey{}
+	for _, worker := range l.listOwnWorkers(owner) {
+		key, err := config.LoadKey(l.getWorkerKeyPath(worker))
+		if err != nil {
+			return nil, err
+		}
+		keys[record.GetPublicKey(key)] = key
+	}
+	return keys, nil
 }

@@ -38,7 +38,7 @@ func newLostEntryCheck(state *scheduler.Scheduler, epoch uint32, clockMs uint64,
 }
 
 func (c *lostEntryCheck) addBlock(block *consensus.Block) error {
-	entries, err := payload.Decode(block.Payload)
+	entries, err := payload.DecodeStored(block.Payload)
 	if err != nil {
 		entries = new(payload.Payload)
 	}
@@ -65,13 +65,11 @@ func (c *lostEntryCheck) hasNewRequest(entries *payload.Payload) bool {
 	return false
 }
 
-// mayEndJob counts the votes of batch. A job of a user's kernel can also fail on a decline or a worker's status.
-func (c *lostEntryCheck) mayEndJob(clockMs uint64, batch *record.VoteBatch) bool {
-	if batch != nil {
-		for _, vote := range batch.Votes {
-			if job := c.openJobs[vote.RequestDigest]; job != nil {
-				job.Voted[vote.Worker.Owner] = true
-			}
+// mayEndJob counts votes. A job of a user's kernel can also fail on a decline or a worker's status.
+func (c *lostEntryCheck) mayEndJob(clockMs uint64, votes []payload.Vote) bool {
+	for _, vote := range votes {
+		if job := c.openJobs[vote.RequestDigest]; job != nil {
+			job.Voted[vote.Worker.Owner] = true
 		}
 	}
 	for _, job := range c.openJobs {

@@ -56,7 +56,7 @@ func TestBlocksThatMayHaveCausedALostRecordAreFound(t *testing.T) {
 			}
 			for index := range test.oldVoteCount + test.recentVoteCount {
 				owner := record.Owner(test.snapshotVoteCount + index)
-				votes := consortium.NewVoteBatch(owner, record.Vote{RequestDigest: m.ID().Hash(&request), Worker: record.WorkerID{Owner: owner}})
+				votes := []payload.Vote{{Vote: record.Vote{RequestDigest: m.ID().Hash(&request), Worker: record.WorkerID{Owner: owner}}}}
 				block := &consensus.Block{Payload: codec.Append(nil, &payload.Payload{Votes: votes})}
 				if index >= test.oldVoteCount {
 					block.Header.ClockMs = lastClockMs

@@ -23,8 +23,8 @@ type Parsed struct {
 	digestsOnce sync.Once
 	digests     []record.Digest
 
-	// submissionsAttested is set by a SharedCheck.
-	submissionsAttested                  atomic.Bool
+	// isAttested is set by a SharedCheck.
+	isAttested                           atomic.Bool
 	submissionsMutex                     sync.Mutex
 	submissionsChecked, submissionsValid bool // guarded by submissionsMutex
 
@@ -71,28 +71,4 @@ func (p *Parsed) GetRequestDigests() []record.Digest {
 		}
 	})
 	return p.digests
-}
-
-// VerifyVotes reports whether the payload has no vote batch, or one that the author signed over
-// exactly its votes, all of which are from the author's workers.
-func (p *Parsed) VerifyVotes() bool {
-	p.votesOnce.Do(func() {
-		payload, err := p.GetPayload()
-		p.votesValid = err == nil && (payload.Votes == nil || p.verifyVoteBatch(payload.Votes))
-	})
-	return p.votesValid
-}
-
-func (p *Parsed) verifyVoteBatch(batch *record.VoteBatch) bool {
-	header := &batch.Header
-	if header.Epoch != p.manifest.Epoch || header.Owner != p.author || len(batch.Votes) == 0 || int(header.VoteCount) != len(batch.Votes) {
-		return false
-	}
-	for index := range batch.Votes {
-		if batch.Votes[index].Worker.Owner != p.author {
-			return false
-		}
-	}
-	return p.verified.Load() ||
-		p.manifest.VerifySeatSignature(p.author, header, batch.Signature) && batch.ComputeRoot(p.manifest.ID()) == header.VotesRoot
 }

@@ -11,24 +11,19 @@
 package payload
 
 import (
-	"slices"
-
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// A payload has the second version, in which each input report ends with its state and each status with its slowdown, only
-// if one of those is not zero.
-const (
-	version         = 1
-	extendedVersion = 2
-)
+// version is the first byte of a payload.
+const version = 3
 
-// Limits on the entries of one payload. Votes are limited by record.MaxBatchVotes.
+// Limits on the entries of one payload.
 const (
 	MaxEnrollments    = 4096
 	MaxWorkerStatuses = 1024
+	MaxVotes          = 8192
 	MaxDeclines       = 16384
 	MaxInputReports   = 16384
 	MaxSubmissions    = 2048
@@ -82,11 +77,11 @@ type Decline struct {
 
 // Code lists the fields.
 func (d *Decline) Code(c *codec.Codec) {
-	d.codeWithoutFault(c)
+	d.codeVersion1(c)
 	CodeKernelFault(c, &d.KernelFault)
 }
 
-func (d *Decline) codeWithoutFault(c *codec.Codec) {
+func (d *Decline) codeVersion1(c *codec.Codec) {
 	d.RequestDigest.Code(c)
 	d.Worker.Code(c)
 }
@@ -126,13 +121,13 @@ type InputReport struct {
 
 // Code lists the fields.
 func (r *InputReport) Code(c *codec.Codec) {
-	r.codeWithoutState(c)
+	r.codeVersion1(c)
 	if r.State.Code(c); r.State == InputLateAtReplica {
 		r.Replica.Code(c)
 	}
 }
 
-func (r *InputReport) codeWithoutState(c *codec.Codec) {
+func (r *InputReport) codeVersion1(c *codec.Codec) {
 	r.RequestDigest.Code(c)
 	c.Uint16(&r.DurationMs)
 }
@@ -172,16 +167,25 @@ type WorkerStatus struct {
 	// SlowdownPercent is the measured run time as a percentage of the cost. Any value up to 100 means no slowdown.
 	SlowdownPercent uint16
 	Kernels         KernelOffers
+	// Key is the worker's. Delegation is the author's signature over the record.Delegation to that key.
+	Key        record.PublicKey
+	Delegation record.Signature
 }
 
 // Code lists the fields.
 func (w *WorkerStatus) Code(c *codec.Codec) {
-	w.codeWithoutSlowdown(c)
+	w.codeVersion2(c)
+	w.Key.Code(c)
+	w.Delegation.Code(c)
+}
+
+func (w *WorkerStatus) codeVersion2(c *codec.Codec) {
+	w.codeVersion1(c)
 	c.Uint16(&w.SlowdownPercent)
 	w.Kernels.Code(c)
 }
 
-func (w *WorkerStatus) codeWithoutSlowdown(c *codec.Codec) {
+func (w *WorkerStatus) codeVersion1(c *codec.Codec) {
 	w.Worker.Code(c)
 	c.Text("worker address", &w.Address, record.MaxAddressBytes)
 	c.Uint16(&w.Slots)
@@ -193,8 +197,8 @@ type Payload struct {
 	// Enrollments are of the author's own principals.
 	Enrollments    []Enrollment
 	WorkerStatuses []WorkerStatus
-	// Votes is nil, or a batch that the author signed.
-	Votes        *record.VoteBatch
+	// Votes are of any owner's workers.
+	Votes        []Vote
 	Declines     []Decline
 	InputReports []InputReport
 	Submissions  []Submission
@@ -205,37 +209,20 @@ type Payload struct {
 
 // Code lists the fields.
 func (p *Payload) Code(c *codec.Codec) {
-	layoutVersion := p.getVersion()
-	codec.Enum(c, "payload version", &layoutVersion, version, extendedVersion)
-	codeDecline, codeInputReport, codeStatus := (*Decline).codeWithoutFault, (*InputReport).codeWithoutState, (*WorkerStatus).codeWithoutSlowdown
-	if layoutVersion == extendedVersion {
-		codeDecline, codeInputReport, codeStatus = (*Decline).Code, (*InputReport).Code, (*WorkerStatus).Code
-	}
+	codec.Enum(c, "payload version", new(uint8(version)), version, version)
 	codec.List(c, "enrollments", &p.Enrollments, MaxEnrollments, (*Enrollment).Code)
-	codec.List(c, "worker statuses", &p.WorkerStatuses, MaxWorkerStatuses, codeStatus)
-	codec.Optional(c, "votes", &p.Votes, (*record.VoteBatch).Code)
-	codec.List(c, "declines", &p.Declines, MaxDeclines, codeDecline)
-	codec.List(c, "input reports", &p.InputReports, MaxInputReports, codeInputReport)
+	codec.List(c, "worker statuses", &p.WorkerStatuses, MaxWorkerStatuses, (*WorkerStatus).Code)
+	CodeVotes(c, &p.Votes)
+	codec.List(c, "declines", &p.Declines, MaxDeclines, (*Decline).Code)
+	codec.List(c, "input reports", &p.InputReports, MaxInputReports, (*InputReport).Code)
 	codec.List(c, "submissions", &p.Submissions, MaxSubmissions, (*Submission).Code)
 	codec.List(c, "evidence", &p.Evidence, MaxEvidence, (*record.Evidence).Code)
 	codec.List(c, "attestations", &p.Attestations, MaxAttestations, (*Attestation).Code)
-	if expected := p.getVersion(); layoutVersion != expected {
-		c.Failf("payload version is %d, expected %d for its input reports and statuses", layoutVersion, expected)
-	}
-}
-
-func (p *Payload) getVersion() uint8 {
-	if slices.ContainsFunc(p.InputReports, func(report InputReport) bool { return report.State != InputPending }) ||
-		slices.ContainsFunc(p.WorkerStatuses, func(status WorkerStatus) bool { return status.SlowdownPercent != 0 || status.Kernels != "" }) ||
-		slices.ContainsFunc(p.Declines, func(decline Decline) bool { return decline.KernelFault != 0 }) {
-		return extendedVersion
-	}
-	return version
 }
 
 // IsEmpty reports whether the payload has no entry.
 func (p *Payload) IsEmpty() bool {
-	return p.Votes == nil && len(p.Enrollments)+len(p.WorkerStatuses)+len(p.Declines)+len(p.InputReports)+len(p.Submissions)+len(p.Evidence) == 0
+	return len(p.Votes)+len(p.Enrollments)+len(p.WorkerStatuses)+len(p.Declines)+len(p.InputReports)+len(p.Submissions)+len(p.Evidence) == 0
 }
 
 // Append appends the payload's encoding to buffer, which is nothing for an empty payload. It panics

@@ -1,11 +1,14 @@
 package payload_test
 
 import (
+	"crypto/ed25519"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/signature"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
@@ -20,7 +23,7 @@ func newPayload(submissionCount int) *payload.Payload {
 	entries := &payload.Payload{
 		Enrollments:    []payload.Enrollment{{Enrollment: record.Enrollment{Principal: record.Principal{Owner: author, Role: record.RoleDevice, Name: "d"}}, Revision: 2}},
 		WorkerStatuses: []payload.WorkerStatus{{Worker: worker, Address: "127.0.0.1:1", Slots: 4, State: payload.WorkerUp}},
-		Votes:          consortium.NewVoteBatch(author, record.Vote{Worker: worker, Output: []byte("{}")}),
+		Votes:          signVotes(3),
 		Declines:       []payload.Decline{{Worker: worker}},
 		InputReports:   []payload.InputReport{{DurationMs: 500}},
 		Evidence:       []record.Evidence{{Kind: record.EvidenceConflictingBlocks}},
@@ -59,19 +62,53 @@ func TestOneBadSignatureFailsAllSubmissions(t *testing.T) {
 	}
 }
 
-func TestVerifyVotes(t *testing.T) {
-	require.True(t, parsePayload(newPayload(0)).VerifyVotes())
-	for name, edit := range map[string]func(*payload.Payload){
-		"output":    func(p *payload.Payload) { p.Votes.Votes[0].Output = nil },
-		"signature": func(p *payload.Payload) { p.Votes.Signature[0]++ },
-		"no votes":  func(p *payload.Payload) { p.Votes = consortium.NewVoteBatch(author) },
-		"signer":    func(p *payload.Payload) { p.Votes = consortium.NewVoteBatch(0, record.Vote{}) },
-		"worker":    func(p *payload.Payload) { p.Votes = consortium.NewVoteBatch(author, record.Vote{}) },
-	} {
-		entries := newPayload(0)
-		edit(entries)
-		require.False(t, parsePayload(entries).VerifyVotes(), name)
+// signVotes returns matching votes of distinct workers.
+func signVotes(count int) (votes []payload.Vote) {
+	for index := range count {
+		worker := record.WorkerID{Owner: record.Owner(index % record.OwnerCount), Index: uint16(index)}
+		votes = append(votes, payload.SignVote(consortium.Manifest.ID(), testconsortium.DeriveWorkerKey(worker), record.Vote{Worker: worker, Output: []byte("{}")}))
 	}
+	return votes
+}
+
+func TestOneBadVoteFailsAllVotes(t *testing.T) {
+	id, votes := consortium.Manifest.ID(), signVotes(100)
+	require.True(t, parsePayload(&payload.Payload{Votes: votes}).VerifyVotes())
+	resign := func(v *payload.Vote, sign func(ed25519.PrivateKey, []byte) record.Signature, revisionOffset uint16) {
+		signed := v.GetWorkerVote(id)
+		signed.KernelRevision -= revisionOffset
+		v.Signature = sign(testconsortium.DeriveWorkerKey(v.Worker), id.AppendLayout(nil, &signed))
+	}
+	for name, edit := range map[string]func(*payload.Vote){
+		"output":      func(v *payload.Vote) { v.Output = nil },
+		"request":     func(v *payload.Vote) { v.RequestDigest[0]++ },
+		"signature":   func(v *payload.Vote) { v.Signature[0]++ },
+		"key":         func(v *payload.Vote) { v.Key = votes[1].Key },
+		"invalid key": func(v *payload.Vote) { v.Key = record.PublicKey{1} },
+		"worker":      func(v *payload.Vote) { v.Worker.Index++ },
+		"torsion":     func(v *payload.Vote) { resign(v, testconsortium.SignWithTorsion, 0) },
+		"earlier kernels": func(v *payload.Vote) {
+			resign(v, func(key ed25519.PrivateKey, layout []byte) record.Signature { return signature.Sign(key, layout) }, 1)
+		},
+	} {
+		for _, index := range []int{0, 50, 99} {
+			edited := slices.Clone(votes)
+			edit(&edited[index])
+			require.False(t, parsePayload(&payload.Payload{Votes: edited}).VerifyVotes(), name)
+		}
+	}
+}
+
+func TestMatchingVotesShareTheirOutput(t *testing.T) {
+	votes := signVotes(3)
+	for index := range votes {
+		votes[index].Output = make([]byte, record.MaxOutputBytes)
+	}
+	encoded := (&payload.Payload{Votes: votes}).Append(nil)
+	require.Less(t, len(encoded), 2*record.MaxOutputBytes)
+	decoded, err := payload.Decode(encoded)
+	require.NoError(t, err)
+	require.Equal(t, votes, decoded.Votes)
 }
 
 func FuzzDecode(f *testing.F) {
@@ -82,6 +119,8 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parsed := payload.Parse(consortium.Manifest, author, data)
 		decoded, err := parsed.GetPayload()
+		_, storedErr := payload.DecodeStored(data)
+		require.True(t, storedErr == nil || err != nil)
 		votesValid, submissionsValid := parsed.VerifyVotes(), parsed.VerifySubmissions()
 		if err != nil {
 			require.False(t, votesValid || submissionsValid)

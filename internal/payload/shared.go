@@ -25,7 +25,7 @@ const (
 	maxEarlyAttestations = 32
 )
 
-// Attestation says that its sender has checked every device signature in another seat's payload.
+// Attestation says that its sender has checked every signature of a device or worker in another seat's payload.
 type Attestation struct {
 	Author record.Owner
 	// PayloadDigest is that of the block header.
@@ -38,7 +38,7 @@ func (a *Attestation) Code(c *codec.Codec) {
 	a.PayloadDigest.Code(c)
 }
 
-// SharedCheck divides the checks of device signatures among the seats (journal/shared-checks.md). An
+// SharedCheck divides the checks of those signatures among the seats (journal/shared-checks.md). An
 // honest seat proposes or attests only what it has checked, so the author and record.MaxFaultyOwners
 // attesters prove a payload valid. A seat checks an author's payloads while the seats between the author and itself
 // fail to prove them before their commits.
@@ -46,7 +46,7 @@ func (a *Attestation) Code(c *codec.Codec) {
 // It changes no result: a seat itself checks whatever lacks the attestations. It is safe for concurrent use.
 type SharedCheck struct {
 	self   record.Owner
-	attest func(attestation Attestation, submissionCount int)
+	attest func(attestation Attestation, signatureCount int)
 
 	mutex          sync.Mutex
 	payloads       map[Attestation]*attestedPayload // guarded by mutex
@@ -71,12 +71,12 @@ func (a *attestedPayload) isProven() bool {
 
 func (a *attestedPayload) addAttester(seat record.Owner) {
 	if a.attesters |= 1 << seat; a.parsed != nil && a.isProven() {
-		a.parsed.submissionsAttested.Store(true)
+		a.parsed.isAttested.Store(true)
 	}
 }
 
 // NewSharedCheck returns the SharedCheck of seat self. attest takes the attestations for its peers.
-func NewSharedCheck(self record.Owner, attest func(attestation Attestation, submissionCount int)) *SharedCheck {
+func NewSharedCheck(self record.Owner, attest func(attestation Attestation, signatureCount int)) *SharedCheck {
 	s := &SharedCheck{self: self, attest: attest, payloads: map[Attestation]*attestedPayload{}}
 	for author := range s.missScores {
 		s.missScores[author] = minCheckerScore
@@ -96,8 +96,8 @@ func (s *SharedCheck) AddBlock(header *record.BlockHeader, parsed *Parsed) {
 	for _, attestation := range entries.Attestations {
 		s.addAttesterLocked(attestation, header)
 	}
-	isChecker := len(entries.Submissions) > 0 && s.missScores[header.Author] >= minCheckerScore
-	if len(entries.Submissions) > 0 {
+	isChecker := entries.CountSignatures() > 0 && s.missScores[header.Author] >= minCheckerScore
+	if entries.CountSignatures() > 0 {
 		known := s.addAttesterLocked(own, header)
 		if known.hasBlock, known.round = true, header.Round; !isChecker {
 			known.parsed = parsed
@@ -106,8 +106,8 @@ func (s *SharedCheck) AddBlock(header *record.BlockHeader, parsed *Parsed) {
 	}
 	s.mutex.Unlock()
 	// Only a payload that this seat does not check is ever marked valid, so an attestation is never second-hand.
-	if isChecker && parsed.VerifySubmissions() {
-		s.attest(own, len(entries.Submissions))
+	if isChecker && parsed.VerifySubmissions() && parsed.VerifyVotes() {
+		s.attest(own, entries.CountSignatures())
 	}
 }
 

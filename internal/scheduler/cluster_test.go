@@ -1,8 +1,8 @@
 package scheduler_test
 
 import (
-	"crypto/sha256"
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +22,9 @@ var (
 	forgedOutput     = []byte(`{"score":0}`)
 )
 
+// maxRememberedJobs bounds the ended jobs in cluster.replicas.
+const maxRememberedJobs = 1000
+
 // cluster drives a scheduler commit by commit. Every owner has devices d0, d1, ... with deviceKey,
 // and workers w0, w1, ... that are up.
 type cluster struct {
@@ -34,6 +37,8 @@ type cluster struct {
 	// silent seats author no blocks.
 	silent    [record.OwnerCount]bool
 	observers []observer
+	// replicas holds those of each job's last task, by request digest.
+	replicas map[record.Digest][]record.Endpoint
 }
 
 // observer sees each commit after state has applied it.
@@ -54,7 +59,7 @@ func setShares(definition *manifest.Definition, shares [record.OwnerCount]uint32
 }
 
 func newEditedCluster(tb testing.TB, workerCount, slots, deviceCount int, edit func(*manifest.Definition), observers ...observer) *cluster {
-	c := &cluster{tb: tb, height: 1, observers: observers, Consortium: testconsortium.New(func(definition *manifest.Definition) {
+	c := &cluster{tb: tb, height: 1, observers: observers, replicas: map[record.Digest][]record.Endpoint{}, Consortium: testconsortium.New(func(definition *manifest.Definition) {
 		for index := range definition.Owners {
 			definition.Owners[index].ContractedSlots = uint32((workerCount + record.OwnerCount - 1) / record.OwnerCount * slots)
 		}
@@ -69,7 +74,7 @@ func newEditedCluster(tb testing.TB, workerCount, slots, deviceCount int, edit f
 		for index := range (workerCount + record.OwnerCount - 1 - int(owner)) / record.OwnerCount {
 			id := record.WorkerID{Owner: owner, Index: uint16(index)}
 			entries.Enrollments = append(entries.Enrollments, newEnrollment(owner, record.RoleWorker, fmt.Sprint("w", index), getWorkerKey(id)))
-			entries.WorkerStatuses = append(entries.WorkerStatuses, newStatus(id, payload.WorkerUp, slots))
+			entries.WorkerStatuses = append(entries.WorkerStatuses, c.addDelegation(newStatus(id, payload.WorkerUp, slots), getWorkerKey(id)))
 		}
 		result := c.applyBlocks(1000, scheduler.Block{Author: owner, Payload: payload.NewVerified(c.Manifest, owner, entries, nil)})
 		require.Len(tb, result.Records, len(entries.Enrollments))
@@ -89,16 +94,35 @@ func (c *cluster) newKeyChange(owner record.Owner, role record.Role, name string
 	return enrollment
 }
 
-func getWorkerKey(id record.WorkerID) record.PublicKey { return sha256.Sum256(fmt.Append(nil, id)) }
+// workerKeys caches getWorkerKey.
+var workerKeys sync.Map
+
+func getWorkerKey(id record.WorkerID) record.PublicKey {
+	key, found := workerKeys.Load(id)
+	if !found {
+		key, _ = workerKeys.LoadOrStore(id, record.GetPublicKey(testconsortium.DeriveWorkerKey(id)))
+	}
+	return key.(record.PublicKey)
+}
+
+func (c *cluster) addDelegation(status payload.WorkerStatus, key record.PublicKey) payload.WorkerStatus {
+	status.Key, status.Delegation = key, c.Manifest.ID().Sign(c.SigningKeys[status.Worker.Owner], &record.Delegation{Worker: status.Worker, Key: key})
+	return status
+}
 
 func newStatus(id record.WorkerID, state payload.WorkerState, slots int) payload.WorkerStatus {
 	return payload.WorkerStatus{Worker: id, Address: fmt.Sprintf("127.0.%d.1:%d", id.Owner, 1000+id.Index), Slots: uint16(slots), State: state}
 }
 
-func newUnsignedBatch(owner record.Owner, votes []record.Vote) *record.VoteBatch {
-	batch := &record.VoteBatch{Votes: votes}
-	batch.Header = record.VoteBatchHeader{Owner: owner, VoteCount: uint32(len(votes))}
-	return batch
+func newUnsignedVotes(votes []record.Vote) (converted []payload.Vote) {
+	for _, vote := range votes {
+		converted = append(converted, payload.Vote{Vote: vote, Key: getWorkerKey(vote.Worker)})
+	}
+	return converted
+}
+
+func (c *cluster) signVote(worker record.WorkerID, digest record.Digest, output []byte) []payload.Vote {
+	return []payload.Vote{payload.SignVote(c.Manifest.ID(), testconsortium.DeriveWorkerKey(worker), record.Vote{RequestDigest: digest, Worker: worker, Output: output})}
 }
 
 // applyBlocks commits blocks and an empty block of every live seat, stepMs after the last commit.
@@ -117,6 +141,14 @@ func (c *cluster) applyBlocks(stepMs uint64, blocks ...scheduler.Block) *schedul
 	result := c.scheduler.Apply(commit)
 	for _, observe := range c.observers {
 		observe(c.Manifest, c.scheduler, commit, result)
+	}
+	for _, task := range result.NewTasks {
+		c.replicas[task.RequestDigest] = task.Replicas
+	}
+	for _, task := range result.EndedTasks {
+		if _, isOpen := c.scheduler.FindJob(task.RequestDigest); !isOpen && len(c.replicas) > maxRememberedJobs {
+			delete(c.replicas, task.RequestDigest)
+		}
 	}
 	if len(result.Records) > 0 {
 		c.height++
@@ -176,8 +208,15 @@ func (c *cluster) startJob() record.Digest {
 	return result.NewTasks[0].RequestDigest
 }
 
+// vote commits the vote of owner's last replica of the job, or else of its first worker.
 func (c *cluster) vote(owner record.Owner, digest record.Digest, output []byte) *scheduler.Result {
-	return c.apply(owner, payload.Payload{Votes: c.NewVoteBatch(owner, record.Vote{RequestDigest: digest, Worker: record.WorkerID{Owner: owner}, Output: output})})
+	worker := record.WorkerID{Owner: owner}
+	for _, replica := range c.replicas[digest] {
+		if replica.Worker.Owner == owner {
+			worker = replica.Worker
+		}
+	}
+	return c.apply(owner, payload.Payload{Votes: c.signVote(worker, digest, output)})
 }
 
 func listFirstWorkers(owners ...record.Owner) []record.WorkerID {

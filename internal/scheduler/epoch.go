@@ -29,11 +29,15 @@ func (s *Scheduler) EndEpoch(next *manifest.Manifest, result *Result) bool {
 	}
 	s.output.Result = result
 	for owner := range record.Owner(record.OwnerCount) {
+		hasNewKey := next.Owners[owner].SeatSigningKey != s.manifest.Owners[owner].SeatSigningKey
 		// New rules may change a kernel's output, which would turn an honest vote into a contradiction.
-		if next.Owners[owner].SeatSigningKey != s.manifest.Owners[owner].SeatSigningKey || next.RulesVersion != manifest.RulesVersion {
+		if hasNewKey || next.RulesVersion != manifest.RulesVersion {
 			s.jobs.dropVotes(owner, slices.Contains(s.departingOwners, owner))
 		}
 		for _, w := range s.fleet[owner].Workers {
+			if hasNewKey {
+				w.Delegations = fleet.Delegations{}
+			}
 			if next.Owners[owner].ValidateWorkerAddress(w.Endpoint.Address) != nil {
 				s.stopWorker(w)
 			}

@@ -26,7 +26,7 @@ type checkedJob struct {
 
 type checkedVote struct {
 	record.VoteReference
-	output []byte
+	commitment record.Digest
 }
 
 // scriptRunner turns bytes into commits whose entries are plausible enough to reach every rule, and
@@ -91,7 +91,7 @@ func (r *scriptRunner) drawBlock() scheduler.Block {
 		for range 1 + r.drawBelow(3) {
 			votes = append(votes, record.Vote{RequestDigest: r.drawDigest(), Worker: id, Output: []byte{byte(r.drawBelow(10) / 8)}})
 		}
-		entries.Votes = newUnsignedBatch(author, votes)
+		entries.Votes = newUnsignedVotes(votes)
 	}
 	return scheduler.Block{Author: author, Payload: payload.NewVerified(r.Manifest, author, entries, nil)}
 }
@@ -139,19 +139,17 @@ func (r *scriptRunner) checkRecord(item record.Record, height uint64) {
 			require.Nil(r.tb, j.firstVotes[replica.Worker.Owner], "an owner that has voted is asked again")
 			j.assigned[replica.Worker.Owner] = true
 		}
-	case *record.VoteBatch:
-		for _, vote := range item.Votes {
-			if j, owner := r.jobs[vote.RequestDigest], vote.Worker.Owner; j != nil && j.assigned[owner] && j.firstVotes[owner] == nil {
-				j.firstVotes[owner] = &checkedVote{record.VoteReference{Worker: vote.Worker, Height: height}, vote.Output}
-			}
-		}
+	case *record.CountedVote:
+		j, owner := r.jobs[item.RequestDigest], item.Worker.Owner
+		require.True(r.tb, j.assigned[owner] && j.firstVotes[owner] == nil, "a vote counts that is not its assigned owner's first")
+		j.firstVotes[owner] = &checkedVote{record.VoteReference{Worker: item.Worker, Height: height}, item.Commitment}
 	case *record.Outcome:
 		j := r.jobs[item.RequestDigest]
 		require.False(r.tb, j.ended, "a second outcome")
 		j.ended = true
 		require.Equal(r.tb, item.Status == record.StatusCertified, len(item.Votes) == record.VoteQuorum)
 		for index, vote := range item.Votes {
-			require.Equal(r.tb, &checkedVote{vote, item.Output}, j.firstVotes[vote.Worker.Owner])
+			require.Equal(r.tb, &checkedVote{vote, r.Manifest.ID().ComputeCommitment(item.RequestDigest, vote.Worker.Owner, item.Output)}, j.firstVotes[vote.Worker.Owner])
 			require.True(r.tb, index == 0 || item.Votes[index-1].Worker.Owner < vote.Worker.Owner)
 		}
 	}
@@ -198,7 +196,7 @@ func FuzzApplyPayload(f *testing.F) {
 	f.Add((&payload.Payload{
 		Enrollments:    []payload.Enrollment{newEnrollment(0, record.RoleReader, "reader", deviceKey)},
 		WorkerStatuses: []payload.WorkerStatus{newStatus(record.WorkerID{}, payload.WorkerDraining, 1)},
-		Votes:          c.NewVoteBatch(0, record.Vote{RequestDigest: digest, Output: correctOutput}),
+		Votes:          c.signVote(record.WorkerID{}, digest, correctOutput),
 		Declines:       []payload.Decline{{RequestDigest: digest}},
 		InputReports:   []payload.InputReport{{RequestDigest: digest, DurationMs: 100}},
 		Submissions:    []payload.Submission{c.newEarlySubmission(0, 1, 2)},

@@ -148,7 +148,7 @@ func (q *runQueues) advanceRuns(owner record.Owner, slotCount int) *payload.Payl
 	if len(votes) == 0 {
 		return new(payload.Payload)
 	}
-	return &payload.Payload{Votes: newUnsignedBatch(owner, votes)}
+	return &payload.Payload{Votes: newUnsignedVotes(votes)}
 }
 
 func TestKernelsWithOverlappingWorkersFailNoAcceptedJob(t *testing.T) {

@@ -88,7 +88,7 @@ func newVoteEntries(owner record.Owner, workers *[overlapWorkersPerOwner]timedWo
 	if len(votes) == 0 {
 		return new(payload.Payload)
 	}
-	return &payload.Payload{Votes: newUnsignedBatch(owner, votes)}
+	return &payload.Payload{Votes: newUnsignedVotes(votes)}
 }
 
 // newTimedWorkers returns idle workers of slotCount slots, by owner and index.

@@ -352,7 +352,7 @@ func (m *model) sealPayload(owner record.Owner, queued *queuedPayload) *payload.
 		digests = append(digests, j.digest)
 	}
 	if len(queued.votes) > 0 {
-		queued.entries.Votes = newUnsignedBatch(owner, queued.votes)
+		queued.entries.Votes = newUnsignedVotes(queued.votes)
 	}
 	return payload.NewVerified(m.manifest, owner, &queued.entries, digests)
 }

@@ -49,7 +49,7 @@ func (s *Scheduler) isUnrecordedOffense(evidence *record.Evidence) bool {
 		height := evidence.Checkpoints[0].Checkpoint.Height
 		return height >= accused.nextHeight && height <= s.output.height+maxOffenseLead
 	default:
-		return len(evidence.Votes) > 0 && slices.Contains(accused.unrecordedForgeries, evidence.Votes[0].Vote.RequestDigest)
+		return evidence.Forgery != nil && slices.Contains(accused.unrecordedForgeries, *evidence.GetRequestDigest())
 	}
 }
 
@@ -61,6 +61,6 @@ func (o *offenses) markRecorded(evidence *record.Evidence) {
 	case record.EvidenceConflictingCheckpoints:
 		o.nextHeight = evidence.Checkpoints[0].Checkpoint.Height + 1
 	default:
-		o.unrecordedForgeries = slices.DeleteFunc(o.unrecordedForgeries, func(digest record.Digest) bool { return digest == evidence.Votes[0].Vote.RequestDigest })
+		o.unrecordedForgeries = slices.DeleteFunc(o.unrecordedForgeries, func(digest record.Digest) bool { return digest == *evidence.GetRequestDigest() })
 	}
 }

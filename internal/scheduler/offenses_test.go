@@ -30,16 +30,13 @@ func (c *cluster) newConflictingCheckpoints(accused record.Owner, height uint64)
 	return evidence
 }
 
-// newForgedVote accuses owner 1, with the votes of witnesses.
+// newForgedVote accuses owner 1, with an outcome that names the votes of witnesses.
 func (c *cluster) newForgedVote(digest record.Digest, witnesses ...record.Owner) record.Evidence {
-	signVote := func(owner record.Owner, output []byte) record.SignedVote {
-		return c.NewVoteBatch(owner, record.Vote{RequestDigest: digest, Worker: record.WorkerID{Owner: owner}, Output: output}).ProveVote(c.Manifest.ID(), 0)
+	outcome := &record.Outcome{JobID: c.newRequest(0).JobID, RequestDigest: digest, Status: record.StatusCertified, Output: correctOutput, Committee: c.Manifest.GetCommittee()}
+	for _, worker := range listFirstWorkers(witnesses...) {
+		outcome.Votes = append(outcome.Votes, record.VoteReference{Worker: worker})
 	}
-	evidence := record.Evidence{Kind: record.EvidenceForgedVote, Accused: 1, Votes: []record.SignedVote{signVote(1, forgedOutput)}}
-	for _, owner := range witnesses {
-		evidence.Votes = append(evidence.Votes, signVote(owner, correctOutput))
-	}
-	return evidence
+	return *c.NewForgery(c.NewCountedVote(record.Vote{RequestDigest: digest, Worker: record.WorkerID{Owner: 1}, Output: forgedOutput}), outcome)
 }
 
 // proposeEvidence waits for the rate limit, and reports whether the log then records evidence.
@@ -86,20 +83,18 @@ func TestVotesForAUserKernelAreNeverRecordedAsEvidence(t *testing.T) {
 	require.False(t, c.proposeEvidence(evidence))
 }
 
-func TestConflictingVotesAreRecordedOnceTheLogHasReportedTheirContradiction(t *testing.T) {
+func TestForgeryIsRecordedOnceTheLogHasReportedItsContradiction(t *testing.T) {
 	c := newCluster(t, 14, 4)
 	digest := c.startJob()
-	evidence := c.newForgedVote(digest, 1)
-	evidence.Kind = record.EvidenceConflictingVotes
+	evidence := c.newForgedVote(digest, 0, 2, 3)
 	require.False(t, c.proposeEvidence(evidence), "the log has reported no contradiction")
 	c.vote(1, digest, forgedOutput)
 	added := findOnly[*record.Extension](t, c.vote(0, digest, correctOutput).Records).Replicas[0].Worker.Owner
 	c.vote(2, digest, correctOutput)
 	require.Len(t, c.vote(added, digest, correctOutput).Contradictions, 1)
 
-	repeatedVote := evidence
-	repeatedVote.Votes = []record.SignedVote{evidence.Votes[0], evidence.Votes[0]}
-	require.False(t, c.proposeEvidence(repeatedVote), "equal outputs")
+	matchingVote := c.NewCountedVote(record.Vote{RequestDigest: digest, Worker: record.WorkerID{Owner: 1}, Output: correctOutput})
+	require.False(t, c.proposeEvidence(*c.NewForgery(matchingVote, evidence.Forgery.Outcome.Record)), "equal outputs")
 	require.True(t, c.proposeEvidence(evidence))
 	require.False(t, c.proposeEvidence(evidence), "the same proof")
 	require.EqualValues(t, 1, c.scheduler.GetStatus().Owners[1].EvidenceCount)

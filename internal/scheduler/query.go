@@ -40,6 +40,8 @@ type Worker struct {
 	Kernels         payload.KernelOffers
 	// RunCount is the number of assigned, unfinished runs.
 	RunCount int
+	// IsDelegated is whether the log has the delegation to TLSKey, without which no vote of the worker counts.
+	IsDelegated bool
 }
 
 // FindWorkerByKey returns owner's worker that is enrolled with key.
@@ -54,6 +56,7 @@ func describeWorker(w *fleet.Worker) Worker {
 	return Worker{
 		Endpoint: *w.Endpoint, Name: w.Name, State: w.State, Slots: w.DeclaredSlots, SlowdownPercent: w.SlowdownPercent,
 		Kernels: w.Kernels, RunCount: int(w.Loads.SumThrough(priority.Penalized).RunCount),
+		IsDelegated: w.Delegations.Find(w.Endpoint.TLSKey) != nil,
 	}
 }
 
@@ -220,7 +223,7 @@ type Stats struct {
 	Outcomes   [record.LastStatus + 1]uint64
 	Extensions [record.ReasonAllOwners + 1]uint64
 	Skips      [SkipUnauthorized + 1]uint64
-	// CountedVotes and IgnoredVotes divide the votes of valid batches.
+	// CountedVotes and IgnoredVotes divide the votes with valid signatures.
 	CountedVotes   uint64
 	IgnoredVotes   uint64
 	Contradictions uint64

@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"slices"
+
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/budget"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
@@ -31,7 +33,22 @@ func (s *Scheduler) applyWorkerStatuses(block *blockState) {
 				w.Endpoint = &record.Endpoint{Worker: status.Worker, Address: status.Address, TLSKey: w.Endpoint.TLSKey}
 			}
 			s.fleet[block.Author].SetStatus(w, &status)
+			s.applyDelegation(w, &status)
 		}
+	}
+}
+
+// applyDelegation takes the first delegation to the key with which w is enrolled.
+func (s *Scheduler) applyDelegation(w *fleet.Worker, status *payload.WorkerStatus) {
+	if status.Key != w.Endpoint.TLSKey || w.Delegations.Find(status.Key) != nil {
+		return
+	}
+	votes := &s.authors[w.GetOwner()].budget.Votes
+	votes.ChargeUnits(budget.KeyCheckUnits)
+	if s.manifest.VerifySeatSignature(w.GetOwner(), &record.Delegation{Worker: status.Worker, Key: status.Key}, status.Delegation) {
+		w.Delegations.Add(status.Key, status.Delegation)
+	} else {
+		s.chargeJunk(w.GetOwner(), votes, 1)
 	}
 }
 
@@ -48,36 +65,54 @@ func (s *Scheduler) stopWorker(w *fleet.Worker) {
 }
 
 func (s *Scheduler) applyVotes(block *blockState) {
-	batch := block.entries.Votes
-	if batch == nil {
+	votes := block.entries.Votes
+	if len(votes) == 0 {
 		return
 	}
 	if !s.GetBudget(block.Author).Votes {
-		s.openDeferral(block).Votes = batch
+		s.openDeferral(block).Votes = votes
 		return
 	}
-	votes := &s.authors[block.Author].budget.Votes
-	votes.ChargeUnits(budget.SignatureUnits + len(batch.Votes))
+	bucket := &s.authors[block.Author].budget.Votes
+	bucket.ChargeUnits(budget.SignatureUnits + len(votes))
 	if !block.Payload.VerifyVotes() {
-		s.chargeJunk(block.Author, votes, max(len(batch.Votes), 1))
+		s.chargeJunk(block.Author, bucket, len(votes))
 		return
 	}
-	// A batch in which no vote counts stays out of the ledger.
-	recorded := false
-	for index := range batch.Votes {
-		vote := &batch.Votes[index]
-		j := s.jobs.table.byDigest[vote.RequestDigest]
-		if j == nil || !j.acceptsVote(block.Author) {
-			votes.ChargeUnits(budget.IgnoredEntryUnits + len(vote.Output)/budget.IgnoredVoteBytesPerUnit)
+	counted := make([]record.CountedVote, 0, len(votes))
+	for index := range votes {
+		vote := &votes[index]
+		j, delegation := s.findVoteTarget(vote)
+		if delegation == nil {
+			bucket.ChargeUnits(budget.KeyCheckUnits)
+		}
+		if j == nil || delegation == nil {
+			bucket.ChargeUnits(budget.IgnoredVoteUnits + len(vote.Output)/budget.IgnoredVoteBytesPerUnit)
 			s.output.stats.IgnoredVotes++
 			continue
 		}
-		if !recorded {
-			recorded = true
-			s.output.emitRecord(batch)
+		counted = append(counted, record.CountedVote{DelegatedVote: record.DelegatedVote{
+			WorkerVote: vote.GetWorkerVote(s.manifest.ID()), Signature: vote.Signature, Key: vote.Key, DelegationSignature: *delegation,
+		}})
+		if j.findOutput(vote.Output) < 0 {
+			counted[len(counted)-1].Output = vote.Output
 		}
-		s.jobs.countVote(j, vote)
+		s.output.emitRecord(&counted[len(counted)-1])
+		s.jobs.countVote(j, &vote.Vote)
 	}
+}
+
+// findVoteTarget returns the job if it lacks a vote of that owner, and was assigned to the vote's worker under the vote's key.
+// It also returns the delegation to that key. Either may be nil.
+func (s *Scheduler) findVoteTarget(vote *payload.Vote) (j *job, delegation *record.Signature) {
+	if w := s.fleet.FindWorker(vote.Worker); w != nil {
+		delegation = w.Delegations.Find(vote.Key)
+	}
+	isVoter := func(replica record.Endpoint) bool { return replica.Worker == vote.Worker && replica.TLSKey == vote.Key }
+	if j = s.jobs.table.byDigest[vote.RequestDigest]; j == nil || !j.acceptsVote(vote.Worker.Owner) || !slices.ContainsFunc(j.view.Replicas, isVoter) {
+		return nil, delegation
+	}
+	return j, delegation
 }
 
 func (s *Scheduler) applyDeclinesAndInputReports(block *blockState) {

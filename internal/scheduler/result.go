@@ -29,7 +29,7 @@ type Block struct {
 type Result struct {
 	// Height is Commit.Height.
 	Height uint64
-	// Records are in log order. An accepted vote batch precedes the outcomes that rest on it.
+	// Records are in log order. A counted vote precedes the outcome that rests on it.
 	Records []record.Record
 
 	// NewTasks, UpdatedTasks and EndedTasks cover the workers of all owners, and apply in this order.
@@ -117,6 +117,6 @@ type Contradiction struct {
 	Accused       record.Owner
 	JobID         record.JobID
 	RequestDigest record.Digest
-	// VoteHeight is the height of the accused's vote batch.
+	// VoteHeight is the height of the accused's vote.
 	VoteHeight uint64
 }

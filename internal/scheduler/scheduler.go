@@ -5,8 +5,8 @@
 //     randomness, floating point or map iteration. No payload makes Apply panic.
 //   - A request is logged only if it continues its device's chain, and then gets exactly one outcome,
 //     at most DeadlineMs of log time later.
-//   - A job has at most one run and one counted vote for each owner. The counted vote is the owner's
-//     first for that request among the records at its height.
+//   - A job has at most one run and one counted vote for each owner. Each counted vote is a record, and is
+//     signed by the key that an assignment or extension of the job names.
 //   - An author's budget is tested before any of its signatures is.
 //   - Restoring a snapshot and continuing gives the same results as never having stopped.
 //
@@ -59,10 +59,18 @@ type output struct {
 	// Result is nil outside Apply.
 	*Result
 	height uint64
-	stats  Stats
+	// committee is that of the last Apply, also for the records of EndEpoch.
+	committee record.Committee
+	stats     Stats
 }
 
 func (o *output) emitRecord(item record.Record) { o.Records = append(o.Records, item) }
+
+func (o *output) emitOutcome(outcome *record.Outcome) {
+	outcome.Committee = o.committee
+	o.emitRecord(outcome)
+	o.stats.Outcomes[outcome.Status]++
+}
 
 // New returns the state before the first commit.
 func New(m *manifest.Manifest) *Scheduler {
@@ -91,7 +99,7 @@ func (s *Scheduler) setManifest(m *manifest.Manifest) {
 // Apply advances the state by one commit.
 func (s *Scheduler) Apply(commit Commit) *Result {
 	result := &Result{Height: commit.Height}
-	s.output.Result, s.output.height = result, commit.Height
+	s.output.Result, s.output.height, s.output.committee = result, commit.Height, s.manifest.GetCommittee()
 	s.advanceClock(int64(min(commit.ClockMs, codec.MaxSafeInteger)))
 	s.readBlocks(commit.Blocks)
 	s.reserveResult()
@@ -142,11 +150,9 @@ func (s *Scheduler) reserveResult() {
 	for index := range s.blocks {
 		entries := s.blocks[index].entries
 		submissionCount += len(entries.Submissions)
-		if entries.Votes != nil {
-			voteCount += len(entries.Votes.Votes) + record.VoteQuorum
-		}
+		voteCount += len(entries.Votes)
 	}
-	s.output.Records = slices.Grow(s.output.Records, submissionCount+voteCount/2)
+	s.output.Records = slices.Grow(s.output.Records, submissionCount+voteCount*3/2)
 	s.output.NewTasks = slices.Grow(s.output.NewTasks, submissionCount*(record.VoteQuorum+1))
 	s.output.EndedTasks = slices.Grow(s.output.EndedTasks, voteCount*5/4)
 }

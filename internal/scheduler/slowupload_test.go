@@ -148,7 +148,7 @@ func (s *uploadSimulation) advanceWorkers() {
 	for owner := range record.Owner(record.OwnerCount) {
 		entries := newVoteEntries(owner, &s.workers[owner], s.getTime())
 		if owner < s.crashingOwnerCount && entries.Votes != nil {
-			entries = s.replaceVotesWithCrashes(owner, entries.Votes.Votes)
+			entries = s.replaceVotesWithCrashes(entries.Votes)
 		}
 		entriesByOwner[owner] = entries
 	}
@@ -168,19 +168,15 @@ func (s *uploadSimulation) advanceWorkers() {
 	s.applyResult(s.commitEntries(mixedStepMs, entriesByOwner))
 }
 
-// replaceVotesWithCrashes returns the entries of owner, in which a kernel fault replaces each of votes on a stream's job.
-func (s *uploadSimulation) replaceVotesWithCrashes(owner record.Owner, votes []record.Vote) *payload.Payload {
+// replaceVotesWithCrashes returns the entries in which a kernel fault replaces each of votes on a stream's job.
+func (s *uploadSimulation) replaceVotesWithCrashes(votes []payload.Vote) *payload.Payload {
 	entries := new(payload.Payload)
-	var builtInVotes []record.Vote
 	for _, vote := range votes {
 		if slices.ContainsFunc(s.uploads, func(upload *pendingUpload) bool { return upload.digest == vote.RequestDigest }) {
 			entries.Declines = append(entries.Declines, payload.Decline{RequestDigest: vote.RequestDigest, Worker: vote.Worker, KernelFault: record.StatusKernelCrashed})
 		} else {
-			builtInVotes = append(builtInVotes, vote)
+			entries.Votes = append(entries.Votes, vote)
 		}
-	}
-	if len(builtInVotes) > 0 {
-		entries.Votes = newUnsignedBatch(owner, builtInVotes)
 	}
 	return entries
 }

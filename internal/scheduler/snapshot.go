@@ -22,6 +22,8 @@ const (
 	confirmedDelaysVersion = 14
 	// orderingVersion is the first with each job's ordering time.
 	orderingVersion = 18
+	// delegationsVersion is the first with the workers' delegations.
+	delegationsVersion = 29
 )
 
 // ErrOpenJobs reports a snapshot of version 1 that has jobs. Only that version's rules and kernels can finish them.
@@ -83,7 +85,7 @@ func (s *Scheduler) decode(c *codec.Codec) error {
 		s.codeHeader(c, version)
 		for owner := range record.Owner(record.OwnerCount) {
 			s.codeOwner(c, owner)
-			s.decodeMembers(c, owner, (*fleet.Worker).Code)
+			s.decodeMembers(c, owner, newWorkerCoder(version))
 		}
 	default:
 		c.Failf("snapshot version is %d, expected 1, or %d to %d", version, minSnapshotVersion, snapshotVersion)
@@ -120,6 +122,14 @@ func (s *Scheduler) codeOwner(c *codec.Codec, owner record.Owner) {
 	c.Bool(&group.IsSilent)
 	for class := range group.AssignedCostsMs {
 		c.Int64(&group.AssignedCostsMs[class])
+	}
+}
+
+func newWorkerCoder(version uint8) func(*fleet.Worker, *codec.Codec) {
+	return func(w *fleet.Worker, c *codec.Codec) {
+		if w.Code(c); version >= delegationsVersion {
+			w.Delegations.Code(c)
+		}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
-	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -22,7 +21,7 @@ func (s *Scheduler) ListSnapshotParts() []codec.Func {
 	for owner := range record.Owner(record.OwnerCount) {
 		parts = append(parts, func(c *codec.Codec) { s.codeOwner(c, owner) })
 		parts = appendListParts(parts, s.directories[owner].principals, principalsPerPart, (*principal).code)
-		parts = append(parts, func(c *codec.Codec) { codeWorkers(c, &s.fleet[owner].Workers, (*fleet.Worker).Code) })
+		parts = append(parts, func(c *codec.Codec) { codeWorkers(c, &s.fleet[owner].Workers, newWorkerCoder(snapshotVersion)) })
 	}
 	jobs := make([]*job, 0, s.jobs.table.getCount())
 	for j := s.jobs.table.oldest; j != nil; j = j.next {

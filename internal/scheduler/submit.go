@@ -79,14 +79,14 @@ func (s *Scheduler) applySubmission(author record.Owner, submission *payload.Sub
 func (s *Scheduler) failRequest(author record.Owner, request *record.Request, digest record.Digest, status record.Status) {
 	s.authors[author].budget.ChargeSkip(request.JobID.Device.Owner)
 	s.output.emitRecord(&record.Assignment{Request: *request, EntrySeat: author})
-	s.output.emitRecord(&record.Outcome{JobID: request.JobID, RequestDigest: digest, Status: status})
-	s.output.stats.Outcomes[status]++
+	s.output.emitOutcome(&record.Outcome{JobID: request.JobID, RequestDigest: digest, Status: status})
 }
 
 // MeasureWork returns what request adds to the open work, which is nothing if it cannot run.
 func MeasureWork(m *manifest.Manifest, request *record.Request) admission.Work {
 	costMs, err := m.ComputeCostMs(request)
-	if err != nil {
+	// Workers can neither check named inputs nor seal outputs, so the log must not vouch for those.
+	if err != nil || request.IsSealed() || request.NamedInputs != (record.NamedInputs{}) {
 		return admission.Work{}
 	}
 	return admission.Work{JobCount: 1, CostMs: int64(costMs), InputBytes: int64(request.InputBytes)}

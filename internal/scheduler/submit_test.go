@@ -177,10 +177,10 @@ func TestJunkExhaustsOnlyItsAuthorsRequestBudget(t *testing.T) {
 	}
 	entries := payload.Payload{
 		Submissions: []payload.Submission{valid},
-		Votes:       c.NewVoteBatch(1, record.Vote{RequestDigest: digest, Worker: record.WorkerID{Owner: 1}}),
+		Votes:       c.signVote(record.WorkerID{Owner: 1}, digest, nil),
 	}
 	result := c.applyBlocks(0, c.newBlock(1, entries))
-	findOnly[*record.VoteBatch](t, result.Records)
+	findOnly[*record.CountedVote](t, result.Records)
 	require.Equal(t, []scheduler.Deferral{{Author: 1, Round: c.round, Entries: &payload.Payload{Submissions: entries.Submissions}}}, result.Deferrals)
 	require.True(t, c.scheduler.GetBudget(0).Requests)
 

@@ -22,7 +22,7 @@ func (t *tracker) countVote(j *job, vote *record.Vote) {
 		t.scoreVote(j, r)
 		t.closeRun(j, r, runVoted)
 	}
-	outputIndex := slices.IndexFunc(j.outputs, func(output []byte) bool { return bytes.Equal(output, vote.Output) })
+	outputIndex := j.findOutput(vote.Output)
 	if outputIndex < 0 {
 		outputIndex = len(j.outputs)
 		// A copy, so that the job does not keep the block's payload in memory.
@@ -40,6 +40,11 @@ func (t *tracker) countVote(j *job, vote *record.Vote) {
 	case len(j.outputs) > 1 && !r.isShadow:
 		j.shortage = record.ReasonMismatch
 	}
+}
+
+// findOutput returns the index of output in j.outputs, or -1.
+func (j *job) findOutput(output []byte) int {
+	return slices.IndexFunc(j.outputs, func(known []byte) bool { return bytes.Equal(known, output) })
 }
 
 func (j *job) countVotesFor(outputIndex uint8) int {
@@ -76,8 +81,7 @@ func (t *tracker) certifyJob(j *job, outputIndex uint8) {
 // endJob emits the job's one outcome, and ends its tasks except for runs that are still to be judged.
 func (t *tracker) endJob(j *job, outcome *record.Outcome) {
 	outcome.JobID, outcome.RequestDigest = j.Request.JobID, j.view.RequestDigest
-	t.output.emitRecord(outcome)
-	t.output.stats.Outcomes[outcome.Status]++
+	t.output.emitOutcome(outcome)
 	t.output.stats.JobDuration.Observe(time.Duration(t.clock.nowMs-j.assignedMs) * time.Millisecond)
 	for r := range j.iteratePendingRuns {
 		if !r.outlivesJob || outcome.Status != record.StatusCertified {

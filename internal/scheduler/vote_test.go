@@ -9,6 +9,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -20,16 +21,17 @@ func TestThirdMatchingVoteCertifies(t *testing.T) {
 	c.vote(1, digest, correctOutput)
 	require.Empty(t, c.vote(1, digest, correctOutput).Records, "a second vote of one owner")
 	require.Empty(t, c.vote(4, digest, correctOutput).Records, "a vote of an owner that is not assigned")
-	foreign := c.NewVoteBatch(1, record.Vote{RequestDigest: digest, Worker: record.WorkerID{Owner: 2}, Output: correctOutput})
+	foreign := c.signVote(record.WorkerID{Owner: 2}, digest, correctOutput)
+	foreign[0] = payload.SignVote(c.Manifest.ID(), testconsortium.DeriveWorkerKey(record.WorkerID{Owner: 1}), foreign[0].Vote)
 	require.Empty(t, c.apply(1, payload.Payload{Votes: foreign}).Records, "a vote for another owner's worker")
 	require.Empty(t, filterRecords[*record.Outcome](c.vote(0, digest, correctOutput).Records))
 	state, _ := c.scheduler.FindJob(digest)
 	require.Equal(t, [record.OwnerCount]bool{true, true}, state.Voted)
 
 	result := c.vote(2, digest, correctOutput)
-	require.IsType(t, &record.VoteBatch{}, result.Records[0])
+	require.IsType(t, &record.CountedVote{}, result.Records[0])
 	require.Equal(t, &record.Outcome{
-		JobID: state.Request.JobID, RequestDigest: digest, Status: record.StatusCertified, Output: correctOutput,
+		JobID: state.Request.JobID, RequestDigest: digest, Status: record.StatusCertified, Output: correctOutput, Committee: c.Manifest.GetCommittee(),
 		Votes: []record.VoteReference{{Height: firstHeight + 1}, {Worker: record.WorkerID{Owner: 1}, Height: firstHeight}, {Worker: record.WorkerID{Owner: 2}, Height: firstHeight + 2}},
 	}, findOnly[*record.Outcome](t, result.Records))
 	require.Len(t, result.EndedTasks, record.VoteQuorum)
@@ -41,7 +43,7 @@ func TestMismatchFillsToFiveAndYieldsEvidence(t *testing.T) {
 	c := newCluster(t, 14, 4)
 	digest := c.startJob()
 	forgedHeight := c.height
-	batches := []*record.VoteBatch{findOnly[*record.VoteBatch](t, c.vote(1, digest, forgedOutput).Records)}
+	forged := findOnly[*record.CountedVote](t, c.vote(1, digest, forgedOutput).Records)
 	result := c.vote(0, digest, correctOutput)
 	extension := findOnly[*record.Extension](t, result.Records)
 	require.Equal(t, record.ReasonMismatch, extension.Reason)
@@ -49,10 +51,10 @@ func TestMismatchFillsToFiveAndYieldsEvidence(t *testing.T) {
 	require.Len(t, result.UpdatedTasks, 3)
 	require.Len(t, result.NewTasks[0].Replicas, 5)
 
-	batches = append(batches, findOnly[*record.VoteBatch](t, result.Records))
+	require.Equal(t, correctOutput, findOnly[*record.CountedVote](t, result.Records).Output)
 	for _, owner := range []record.Owner{2, extension.Replicas[0].Worker.Owner} {
 		result = c.vote(owner, digest, correctOutput)
-		batches = append(batches, findOnly[*record.VoteBatch](t, result.Records))
+		require.Empty(t, findOnly[*record.CountedVote](t, result.Records).Output, "the log holds this output already")
 	}
 	outcome := findOnly[*record.Outcome](t, result.Records)
 	require.Equal(t, correctOutput, outcome.Output)
@@ -61,10 +63,7 @@ func TestMismatchFillsToFiveAndYieldsEvidence(t *testing.T) {
 		require.Equal(t, [record.OwnerCount]bool{1: true}, owner.Suspects)
 	}
 
-	evidence := record.Evidence{Kind: record.EvidenceForgedVote, Accused: 1}
-	for _, batch := range batches {
-		evidence.Votes = append(evidence.Votes, batch.ProveVote(c.Manifest.ID(), 0))
-	}
+	evidence := *c.NewForgery(forged, outcome)
 	framed := evidence
 	framed.Accused = 0
 	require.Len(t, c.apply(3, payload.Payload{Evidence: []record.Evidence{framed, evidence, evidence}}).Records, 1)

@@ -17,6 +17,7 @@ import (
 // ruleWorkloads together fire every rule. scripts/test-rules checks that by statement coverage.
 var ruleWorkloads = map[string]func(*testing.T, observer){
 	"deadlines":       runDeadlines,
+	"delegations":     runDelegations,
 	"attacks":         runAttacks,
 	"flood":           runFlood,
 	"stragglers":      runStragglers,
@@ -182,7 +183,7 @@ func runInvalidEntries(t *testing.T, observe observer) {
 	framed.Accused = 0
 	// Each repetition costs its author budget, until all sections are deferred.
 	entries := payload.Payload{
-		Enrollments: enrollments[:1], WorkerStatuses: []payload.WorkerStatus{{}}, Votes: newUnsignedBatch(2, []record.Vote{{}}),
+		Enrollments: enrollments[:1], WorkerStatuses: []payload.WorkerStatus{{}}, Votes: newUnsignedVotes([]record.Vote{{}}),
 		InputReports: []payload.InputReport{{}}, Submissions: []payload.Submission{unsigned}, Evidence: []record.Evidence{framed, evidence, evidence},
 	}
 	for range 15 {

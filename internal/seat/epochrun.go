@@ -128,6 +128,7 @@ func (s *seat) openEpoch(epochConfig *config.Seat, snapshot *statesync.Snapshot,
 		run.foreignKeys = s.refuseForeignKeys()
 	}
 	s.mempool.StartEpoch(m, epochConfig.SigningKey)
+	s.dispatcher.RenewDelegations()
 	s.server.SetKey(epochConfig.TLSKey)
 	run.engine.NotifyPayload()
 	return nil

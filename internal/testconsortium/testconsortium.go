@@ -102,3 +102,26 @@ func (c *Consortium) NewVoteBatch(owner record.Owner, votes ...record.Vote) *rec
 
 // SetFirstRulesVersion is an edit for New that gives the consortium of the published vectors.
 func SetFirstRulesVersion(definition *manifest.Definition) { definition.RulesVersion = 1 }
+
+// DeriveWorkerKey returns the key of the worker with id.
+func DeriveWorkerKey(id record.WorkerID) ed25519.PrivateKey {
+	return DeriveKey(fmt.Sprint("worker ", id))
+}
+
+// NewCountedVote returns vote, signed with DeriveWorkerKey under its seat's delegation.
+func (c *Consortium) NewCountedVote(vote record.Vote) *record.CountedVote {
+	id := c.Manifest.ID()
+	signed := record.WorkerVote{RequestDigest: vote.RequestDigest, Worker: vote.Worker, KernelRevision: 4, Commitment: id.ComputeCommitment(vote.RequestDigest, vote.Worker.Owner, vote.Output)}
+	return &record.CountedVote{DelegatedVote: record.NewDelegatedVote(id, c.SigningKeys[vote.Worker.Owner], DeriveWorkerKey(vote.Worker), signed), Output: vote.Output}
+}
+
+// NewForgery returns evidence against the owner of vote. One final entry holds both records.
+func (c *Consortium) NewForgery(vote *record.CountedVote, outcome *record.Outcome) *record.Evidence {
+	previous := new(record.LedgerEntry)
+	previous.Checkpoint.Height = c.Manifest.GetBaseHeight()
+	id, entry := c.Manifest.ID(), c.NewEntry(previous, vote, outcome)
+	return &record.Evidence{Kind: record.EvidenceForgedVote, Accused: vote.Worker.Owner, Forgery: &record.Forgery{
+		Vote:    record.Proven[*record.CountedVote]{Record: vote, Inclusion: entry.ProveRecord(id, 0)},
+		Outcome: record.Proven[*record.Outcome]{Record: outcome, Inclusion: entry.ProveRecord(id, 1)},
+	}}
+}

@@ -120,7 +120,7 @@ func (w *worker) sendStatusLocked(conn *transport.Conn) {
 
 // sendReportLocked drops report if there is no link. The next snapshot shows what the log lacks.
 func (w *worker) sendReportLocked(report seatlink.Report) {
-	const fixedBytes = 40
+	const fixedBytes = 104
 	if w.seat != nil {
 		seatlink.Send(w.seat, &report, fixedBytes+len(report.Output))
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/userkernel"
 	"github.com/kaldmark-port/tallyport/internal/worker/slots"
@@ -89,7 +90,7 @@ func (w *worker) startRunLocked(t *task) {
 		t.gate.Resume()
 		return
 	}
-	request, input := t.Request, t.input
+	request, input, vote := t.Request, t.input, record.Vote{RequestDigest: t.RequestDigest, Worker: w.getWorkerID(t)}
 	t.gate = work.Gate{}
 	ctx, cancel := context.WithCancel(work.WithGate(context.WithValue(context.Background(), requestKey{}, request), &t.gate))
 	t.state, t.cancelRun = runActive, cancel
@@ -98,8 +99,12 @@ func (w *worker) startRunLocked(t *task) {
 	w.Counters.runsStarted.Add(1)
 	w.runGroup.Go(func() {
 		defer cancel()
-		output, err := w.runKernel(w.startOverrunWatch(ctx, t), request, input)
-		w.finishRun(ctx, t, output, err)
+		var signed payload.Vote
+		var err error
+		if vote.Output, err = w.runKernel(w.startOverrunWatch(ctx, t), request, input); err == nil {
+			signed = payload.SignVote(w.config.Manifest.ID(), w.config.Key, vote)
+		}
+		w.finishRun(ctx, t, signed, err)
 	})
 }
 
@@ -131,7 +136,7 @@ func (w *worker) runKernel(ctx context.Context, request *record.Request, input *
 	return output, err
 }
 
-func (w *worker) finishRun(ctx context.Context, t *task, output []byte, err error) {
+func (w *worker) finishRun(ctx context.Context, t *task, vote payload.Vote, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if t.state != runSuspended {
@@ -147,7 +152,7 @@ func (w *worker) finishRun(ctx context.Context, t *task, output []byte, err erro
 	w.markEvictableLocked(t)
 	switch {
 	case err == nil:
-		t.state, t.output = runSucceeded, output
+		t.state, t.vote = runSucceeded, vote
 		w.recorder.Record(t.RequestDigest, jobtrace.RunEnded)
 		w.Counters.runsCompleted.Add(1)
 		if !t.ended {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/quota"
@@ -62,7 +63,8 @@ type task struct {
 	state     runState
 	cancelRun context.CancelFunc // Set while the state is runActive or runSuspended.
 	gate      work.Gate
-	output    []byte
+	// vote is set with runSucceeded.
+	vote payload.Vote
 
 	// kernelFault is how a user's kernel failed the run, or 0.
 	kernelFault record.Status
@@ -86,6 +88,16 @@ func (t *task) isRelay(key record.PublicKey) bool { return t.Relay != nil && t.R
 // findReplica returns the index of the replica with key, or -1.
 func (t *task) findReplica(key record.PublicKey) int {
 	return slices.IndexFunc(t.Replicas, func(replica record.Endpoint) bool { return replica.TLSKey == key })
+}
+
+// getWorkerID returns the ID of w among the replicas of t. Another owner may have enrolled the same key.
+func (w *worker) getWorkerID(t *task) (id record.WorkerID) {
+	for _, replica := range t.Replicas {
+		if replica.TLSKey == w.publicKey && replica.Worker.Owner == w.config.Owner {
+			id = replica.Worker
+		}
+	}
+	return id
 }
 
 // findPeer returns the relay or replica with key, or nil.
@@ -183,7 +195,7 @@ func (w *worker) endTaskLocked(t *task) {
 }
 
 func (w *worker) reportOutputLocked(t *task) {
-	w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportOutput, RequestDigest: t.RequestDigest, Output: t.output})
+	w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportOutput, RequestDigest: t.RequestDigest, Output: t.vote.Output, Signature: t.vote.Signature})
 }
 
 func (w *worker) reportDeclineLocked(t *task) {

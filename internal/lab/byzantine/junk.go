@@ -119,20 +119,20 @@ func (j *junkSource) signSubmissions() []payload.Submission {
 	return submissions
 }
 
-// signVotes returns a valid batch of votes for jobs that do not exist.
-func (j *junkSource) signVotes() *record.VoteBatch {
-	template := record.Vote{Worker: record.WorkerID{Owner: j.seat.Owner, Index: junkWorkerIndex}, Output: make([]byte, 24)}
-	votes := make([]record.Vote, countFittingEntries(&template, record.MaxBatchVotes))
+// signVotes returns valid votes for jobs that do not exist.
+func (j *junkSource) signVotes() []payload.Vote {
+	template := payload.Vote{Vote: record.Vote{Worker: record.WorkerID{Owner: j.seat.Owner, Index: junkWorkerIndex}, Output: make([]byte, 24)}}
+	votes := make([]payload.Vote, countFittingEntries(&template, payload.MaxVotes))
 	for index := range votes {
 		binary.BigEndian.PutUint64(template.RequestDigest[:], uint64(index))
-		votes[index] = template
+		votes[index] = payload.SignVote(j.seat.Manifest.ID(), j.seat.SigningKey, template.Vote)
 	}
-	return signVotes(j.seat.epochConfig.Load(), votes)
+	return votes
 }
 
 // isDeferredJunk selects the deferrals that would make the seat ask its workers to repeat their reports.
 func isDeferredJunk(deferral scheduler.Deferral) bool {
 	entries := deferral.Entries
 	return len(entries.Submissions) > 0 && entries.Submissions[0].Request.JobID.Device.Name == junkDeviceName ||
-		entries.Votes != nil && len(entries.Votes.Votes) > 0 && entries.Votes.Votes[0].Worker.Index == junkWorkerIndex
+		len(entries.Votes) > 0 && entries.Votes[0].Worker.Index == junkWorkerIndex
 }

@@ -2,6 +2,7 @@ package byzantine
 
 import (
 	"context"
+	"crypto/ed25519"
 	"slices"
 	"sync/atomic"
 
@@ -30,6 +31,7 @@ type faultySeat struct {
 // seatState is what the wrappers of one seat share in all epochs.
 type seatState struct {
 	colluders, honestOwners []record.Owner
+	workerKeys              map[record.PublicKey]ed25519.PrivateKey
 	// epochConfig and engine belong to the current epoch. They and backend are set before any part of the seat runs.
 	epochConfig      atomic.Pointer[config.Seat]
 	engine           atomic.Pointer[engine.Engine]
@@ -48,6 +50,9 @@ func ConfigureSeat(ctx context.Context, labConfig Config, seatConfig *config.Sea
 	}
 	delayer, err := newBlockDelayer()
 	if err != nil {
+		return err
+	}
+	if s.workerKeys, err = labConfig.Layout.LoadWorkerKeys(s.Owner); err != nil {
 		return err
 	}
 	votes, statuses, junk := newVoteRewriter(s), newStatusRewriter(s), newJunkSource(s)

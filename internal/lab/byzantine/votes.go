@@ -1,14 +1,12 @@
 package byzantine
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
@@ -112,10 +110,8 @@ func (r *voteRewriter) trackTasks(result *scheduler.Result) {
 }
 
 func (r *voteRewriter) isOwnForgery(item record.Record) bool {
-	batch, isBatch := item.(*record.VoteBatch)
-	return isBatch && batch.Header.Owner == r.seat.Owner && slices.ContainsFunc(batch.Votes, func(vote record.Vote) bool {
-		return bytes.Equal(vote.Output, forgeOutput(vote.RequestDigest))
-	})
+	vote, isVote := item.(*record.CountedVote)
+	return isVote && vote.Worker.Owner == r.seat.Owner && vote.IsFor(r.seat.Manifest.ID(), forgeOutput(vote.RequestDigest))
 }
 
 // chooseVoteDelay stays under the hedge timer while the score allows it, and otherwise at a
@@ -129,7 +125,7 @@ func chooseVoteDelay(slackMs, scoreMilli int64) time.Duration {
 }
 
 // QueueReports implements dispatch.Backend.
-func (r *voteRewriter) QueueReports(votes []record.Vote, declines []payload.Decline, inputReports []payload.InputReport) {
+func (r *voteRewriter) QueueReports(votes []payload.Vote, declines []payload.Decline, inputReports []payload.InputReport) {
 	for _, vote := range votes {
 		r.rewriteVote(vote)
 	}
@@ -138,11 +134,11 @@ func (r *voteRewriter) QueueReports(votes []record.Vote, declines []payload.Decl
 	}
 }
 
-func (r *voteRewriter) rewriteVote(vote record.Vote) {
+func (r *voteRewriter) rewriteVote(vote payload.Vote) {
 	r.mutex.Lock()
 	task, tracked := r.tasks[taskKey{vote.RequestDigest, vote.Worker}]
 	r.mutex.Unlock()
-	queueVote := func() { r.seat.backend.QueueReports([]record.Vote{vote}, nil, nil) }
+	queueVote := func() { r.seat.backend.QueueReports([]payload.Vote{vote}, nil, nil) }
 	if !tracked { // The task came with a snapshot.
 		queueVote()
 		return
@@ -186,12 +182,12 @@ func (r *voteRewriter) withholdVote(run event, task trackedTask, requestDigest r
 
 // queueForgedVote sends no torsion vote until a forged one is in the log. A torsion vote is junk, so
 // honest seats avoid this seat's blocks once it is committed, and every forged vote could miss the log.
-func (r *voteRewriter) queueForgedVote(vote record.Vote) {
+func (r *voteRewriter) queueForgedVote(vote payload.Vote) {
 	if r.hasLoggedForgery.Load() {
 		r.injectTorsionVote(vote)
 	}
 	vote.Output = forgeOutput(vote.RequestDigest)
-	r.seat.backend.QueueReports([]record.Vote{vote}, nil, nil)
+	r.seat.backend.QueueReports([]payload.Vote{payload.SignVote(r.seat.Manifest.ID(), r.seat.workerKeys[vote.Key], vote.Vote)}, nil, nil)
 }
 
 // forgeOutput depends on the job alone, so that the colluders' votes match.
@@ -199,23 +195,18 @@ func forgeOutput(requestDigest record.Digest) []byte {
 	return fmt.Appendf(nil, `{"forged":"%x"}`, requestDigest[:8])
 }
 
-func signVotes(signer *config.Seat, votes []record.Vote) *record.VoteBatch {
-	return record.NewEpochVoteBatch(signer.Manifest.ID(), signer.Manifest.Epoch, signer.SigningKey, signer.Owner, votes)
-}
-
 // injectTorsionVote sends the true vote ahead of the forged one, under a signature that only a
 // cofactored verifier accepts. A seat that counted it would issue a certificate that devices reject.
-func (r *voteRewriter) injectTorsionVote(vote record.Vote) {
+func (r *voteRewriter) injectTorsionVote(vote payload.Vote) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if time.Since(r.torsionTime) < torsionInterval {
 		return
 	}
 	r.torsionTime = time.Now()
-	id, signer := r.seat.Manifest.ID(), r.seat.epochConfig.Load()
-	batch := signVotes(signer, []record.Vote{vote})
-	batch.Signature = testconsortium.SignWithTorsion(signer.SigningKey, id.AppendLayout(nil, &batch.Header))
-	if r.seat.injectPayload((&payload.Payload{Votes: batch}).Append(nil)) {
+	id := r.seat.Manifest.ID()
+	vote.Signature = testconsortium.SignWithTorsion(r.seat.workerKeys[vote.Key], id.AppendLayout(nil, new(vote.GetWorkerVote(id))))
+	if r.seat.injectPayload((&payload.Payload{Votes: []payload.Vote{vote}}).Append(nil)) {
 		r.forge.countVariant("torsion")
 	}
 }

@@ -4,14 +4,14 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 // voteLocation is what a record.VoteReference and its outcome say about a vote.
 type voteLocation struct {
-	reference     record.VoteReference
-	requestDigest record.Digest
-	output        string
+	reference  record.VoteReference
+	commitment record.Digest
 }
 
 // jobChecker judges the records of the final entries, which it sees once each, in order.
@@ -37,11 +37,9 @@ func (j *jobChecker) observeEntry(entry *record.LedgerEntry) {
 		switch item := item.(type) {
 		case *record.Assignment:
 			j.checkDeviceOrder(&item.Request)
-		case *record.VoteBatch:
-			for _, vote := range item.Votes {
-				if vote.Worker.Owner == item.Header.Owner {
-					j.votes[voteLocation{record.VoteReference{Worker: vote.Worker, Height: entry.Checkpoint.Height}, vote.RequestDigest, string(vote.Output)}] = true
-				}
+		case *record.CountedVote:
+			if certificate.NewVerifier(s.consortium.Manifest).VerifyCountedVote(entry.Checkpoint.Epoch, item) == nil {
+				j.votes[voteLocation{record.VoteReference{Worker: item.Worker, Height: entry.Checkpoint.Height}, item.Commitment}] = true
 			}
 		case *record.Outcome:
 			j.checkOneOutcome(item)
@@ -85,7 +83,7 @@ func (j *jobChecker) checkDistinctOwners(outcome *record.Outcome) {
 	j.checker.simulation.counters["CertifiedJobs"]++
 	owners := map[record.Owner]bool{}
 	for _, reference := range outcome.Votes {
-		if j.votes[voteLocation{reference, outcome.RequestDigest, string(outcome.Output)}] {
+		if j.votes[voteLocation{reference, j.checker.simulation.consortium.Manifest.ID().ComputeCommitment(outcome.RequestDigest, reference.Worker.Owner, outcome.Output)}] {
 			owners[reference.Worker.Owner] = true
 		}
 	}

@@ -3,6 +3,7 @@ package simulator
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
@@ -22,6 +23,7 @@ const (
 type workload struct {
 	simulation *simulation
 	devices    []*device
+	workerKeys [record.OwnerCount]ed25519.PrivateKey
 }
 
 type device struct {
@@ -33,6 +35,9 @@ type device struct {
 
 func newWorkload(s *simulation) *workload {
 	w := &workload{simulation: s}
+	for owner := range w.workerKeys {
+		w.workerKeys[owner] = testconsortium.DeriveKey(fmt.Sprintf("worker%d", owner))
+	}
 	for index := range deviceCount {
 		name := fmt.Sprintf("device%d", index)
 		added := &device{id: record.DeviceID{Owner: drawElement(s, s.listHonestNodes()...).owner, Name: name}, key: testconsortium.DeriveKey(name)}
@@ -119,17 +124,16 @@ func (t *seat) isReportDue(digest record.Digest) bool {
 
 // listMissingEnrollments returns those of this owner's worker and devices that the log lacks.
 func (t *seat) listMissingEnrollments() (enrollments []payload.Enrollment) {
-	addIfMissing := func(role record.Role, name, keyName string) {
+	addIfMissing := func(role record.Role, name string, key ed25519.PrivateKey) {
 		principal := record.Principal{Owner: t.owner, Role: role, Name: name}
 		if _, isEnrolled := t.executor.GetScheduler().FindPrincipalKey(principal); !isEnrolled {
-			key := record.GetPublicKey(testconsortium.DeriveKey(keyName))
-			enrollments = append(enrollments, payload.Enrollment{Enrollment: record.Enrollment{Principal: principal, Key: key}})
+			enrollments = append(enrollments, payload.Enrollment{Enrollment: record.Enrollment{Principal: principal, Key: record.GetPublicKey(key)}})
 		}
 	}
-	addIfMissing(record.RoleWorker, "worker", fmt.Sprintf("worker%d", t.owner))
+	addIfMissing(record.RoleWorker, "worker", t.workload.workerKeys[t.owner])
 	for _, source := range t.workload.devices {
 		if source.id.Owner == t.owner {
-			addIfMissing(record.RoleDevice, source.id.Name, source.id.Name)
+			addIfMissing(record.RoleDevice, source.id.Name, source.key)
 		}
 	}
 	return enrollments
@@ -140,11 +144,12 @@ func (t *seat) reconcileOwner() {
 	state := t.executor.GetScheduler()
 	worker := record.WorkerID{Owner: t.owner}
 	enrollments := t.listMissingEnrollments()
-	if workers := state.ListWorkers(t.owner); (len(enrollments) > 0 || workers[0].State != payload.WorkerUp) && t.isReportDue(record.Digest{}) {
+	id, key := t.simulation.consortium.Manifest.ID(), t.workload.workerKeys[t.owner]
+	if workers := state.ListWorkers(t.owner); (len(enrollments) > 0 || workers[0].State != payload.WorkerUp || !workers[0].IsDelegated) && t.isReportDue(record.Digest{}) {
 		t.mempool.QueueEnrollments(enrollments)
-		t.mempool.QueueWorkerStatus(payload.WorkerStatus{Worker: worker, Address: "127.0.0.1:7100", Slots: workerSlots, State: payload.WorkerUp})
+		t.mempool.QueueWorkerStatus(payload.WorkerStatus{Worker: worker, Address: "127.0.0.1:7100", Slots: workerSlots, State: payload.WorkerUp, Key: record.GetPublicKey(key)})
 	}
-	var votes []record.Vote
+	var votes []payload.Vote
 	for _, task := range state.ListTasks(worker) {
 		if !task.Runs || !t.isReportDue(task.RequestDigest) {
 			continue
@@ -153,9 +158,9 @@ func (t *seat) reconcileOwner() {
 		if !t.isHonest() {
 			// Faulty owners forge the same output, and vote for it repeatedly.
 			vote.Output = []byte("forged")
-			votes = append(votes, vote, vote)
+			votes = append(votes, slices.Repeat([]payload.Vote{payload.SignVote(id, key, vote)}, 2)...)
 		}
-		votes = append(votes, vote)
+		votes = append(votes, payload.SignVote(id, key, vote))
 	}
 	t.mempool.QueueReports(votes, nil, nil)
 }

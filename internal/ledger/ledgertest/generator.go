@@ -28,6 +28,9 @@ type Options struct {
 	MaxCostMs int
 	// ReferenceCount is the number of references that the jobs share. By default each has its own.
 	ReferenceCount int
+	// HasOnlySeatVotes gives a log of rules up to version 27, which is much faster to sign. By default, workers
+	// sign the votes of every second job.
+	HasOnlySeatVotes bool
 }
 
 const (
@@ -182,6 +185,9 @@ func (g *generator) scheduleJob(height uint64) *record.Assignment {
 	deviceOwner := request.JobID.Device.Owner
 	assignment := &record.Assignment{Request: request, EntrySeat: deviceOwner}
 	outcome := &record.Outcome{JobID: request.JobID, RequestDigest: digest, Status: record.StatusInvalidRequest}
+	if !g.HasOnlySeatVotes && g.jobNumber%2 == 0 {
+		outcome.Committee = g.consortium.Manifest.GetCommittee()
+	}
 	endHeight := height
 	if g.jobNumber%invalidInterval != 0 {
 		replicas := g.drawReplicas(deviceOwner)
@@ -216,8 +222,12 @@ func (g *generator) scheduleVotes(outcome *record.Outcome, voters []record.Endpo
 	outcome.Status, outcome.Output = record.StatusCertified, g.generateOutput()
 	for _, voter := range voters {
 		height := firstHeight + g.random.Uint64N(voteSpreadEntries)
-		votes := &g.getSlot(height).votes[voter.Worker.Owner]
-		*votes = append(*votes, record.Vote{RequestDigest: outcome.RequestDigest, Worker: voter.Worker, Output: outcome.Output})
+		vote := record.Vote{RequestDigest: outcome.RequestDigest, Worker: voter.Worker, Output: outcome.Output}
+		if slot := g.getSlot(height); outcome.HasWorkerVotes() {
+			slot.records = append(slot.records, g.consortium.NewCountedVote(vote))
+		} else {
+			slot.votes[voter.Worker.Owner] = append(slot.votes[voter.Worker.Owner], vote)
+		}
 		outcome.Votes = append(outcome.Votes, record.VoteReference{Worker: voter.Worker, Height: height})
 		lastHeight = max(lastHeight, height)
 	}

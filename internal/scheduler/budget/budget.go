@@ -20,10 +20,13 @@ const (
 // The prices of entries. One that has its effect costs 1 unless it is listed here.
 const (
 	IgnoredEntryUnits = 8
-	// IgnoredVoteBytesPerUnit prices the ledger space of a vote that does not count.
+	// IgnoredVoteUnits and IgnoredVoteBytesPerUnit price the signature check and the output of a vote that does not count.
+	IgnoredVoteUnits        = 40
 	IgnoredVoteBytesPerUnit = 16
 	// SignatureUnits is the price of a section's first signature check.
-	SignatureUnits    = 4
+	SignatureUnits = 4
+	// KeyCheckUnits is the price of a new delegation, and of a vote under a key without one.
+	KeyCheckUnits     = 200
 	KeyChangeUnits    = 50
 	WorkerStatusUnits = 20
 	// SweptJobsPerUnit prices the scan of all open jobs after a busy worker is reported down.

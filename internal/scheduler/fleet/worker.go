@@ -27,6 +27,7 @@ type Worker struct {
 	DeclaredSlots   uint16
 	SlowdownPercent uint16
 	Kernels         payload.KernelOffers
+	Delegations     Delegations
 	// lateCounts is indexed by device owner, so that a lying device cannot disable a worker for others.
 	lateCounts [record.OwnerCount]uint8
 

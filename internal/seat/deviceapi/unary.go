@@ -152,6 +152,9 @@ func (s *Server) buildCertificateFile(request *http.Request) ([]byte, error) {
 // encodeCertificate waits until limits.encodedProofs admits the epoch proofs of outcome, and returns its file.
 func (s *Server) encodeCertificate(ctx context.Context, outcome *record.Certificate) ([]byte, error) {
 	proofCount := int64(outcome.GetEpoch())
+	if outcome.Outcome.Record.HasWorkerVotes() {
+		proofCount = int64(outcome.Outcome.Record.Committee.Epoch)
+	}
 	if err := s.limits.encodedProofs.Acquire(ctx, proofCount); err != nil {
 		return nil, newRefusal(time.Second, "the seat is encoding other certificates")
 	}

@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 	"net"
@@ -61,7 +62,7 @@ type seat struct {
 	mutex      sync.Mutex
 	dispatcher *dispatch.Dispatcher // Guarded by mutex, like the fields below.
 	entries    payload.Payload
-	votes      []record.Vote
+	votes      []payload.Vote
 	// frozen keeps entries and votes out of the log.
 	frozen bool
 }
@@ -244,9 +245,7 @@ func (s *seat) takePayload() *payload.Payload {
 		return new(payload.Payload)
 	}
 	entries := s.entries
-	if len(s.votes) > 0 {
-		entries.Votes = consortium.NewVoteBatch(s.owner, s.votes...)
-	}
+	entries.Votes = s.votes
 	s.entries, s.votes = payload.Payload{}, nil
 	return &entries
 }
@@ -257,7 +256,7 @@ func (s *seat) ReadScheduler(read func(*scheduler.Scheduler)) {
 	read(s.cluster.scheduler)
 }
 
-func (s *seat) QueueReports(votes []record.Vote, declines []payload.Decline, inputReports []payload.InputReport) {
+func (s *seat) QueueReports(votes []payload.Vote, declines []payload.Decline, inputReports []payload.InputReport) {
 	s.update(func(s *seat) {
 		s.votes = append(s.votes, votes...)
 		s.entries.Declines = append(s.entries.Declines, declines...)
@@ -266,5 +265,12 @@ func (s *seat) QueueReports(votes []record.Vote, declines []payload.Decline, inp
 }
 
 func (s *seat) QueueWorkerStatus(status payload.WorkerStatus) {
+	status.Delegation = consortium.Manifest.ID().Sign(consortium.SigningKeys[s.owner], &record.Delegation{Worker: status.Worker, Key: status.Key})
 	s.update(func(s *seat) { s.entries.WorkerStatuses = append(s.entries.WorkerStatuses, status) })
+}
+
+// signReport returns the report of vote, which the holder of key sends.
+func signReport(key ed25519.PrivateKey, vote record.Vote) seatlink.Report {
+	signed := payload.SignVote(consortium.Manifest.ID(), key, vote)
+	return seatlink.Report{Kind: seatlink.ReportOutput, RequestDigest: vote.RequestDigest, Output: vote.Output, Signature: signed.Signature}
 }

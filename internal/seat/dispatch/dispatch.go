@@ -38,7 +38,7 @@ type Backend interface {
 	// ReadScheduler calls read under a shared lock.
 	ReadScheduler(read func(*scheduler.Scheduler))
 	// QueueReports queues entries for the next block. It may retain the outputs, but not the slices.
-	QueueReports(votes []record.Vote, declines []payload.Decline, inputReports []payload.InputReport)
+	QueueReports(votes []payload.Vote, declines []payload.Decline, inputReports []payload.InputReport)
 	// QueueWorkerStatus queues status for the next block. It may replace a queued one of that worker.
 	QueueWorkerStatus(status payload.WorkerStatus)
 }
@@ -111,7 +111,7 @@ type Dispatcher struct {
 	// longestGapTicks is the decaying maximum of the links' gapTicks.
 	longestGapTicks float64
 	// votes, declines and holds are scratch space for Backend.QueueReports.
-	votes        [1]record.Vote
+	votes        [1]payload.Vote
 	declines     [1]payload.Decline
 	inputReports [1]payload.InputReport
 	stats        Stats

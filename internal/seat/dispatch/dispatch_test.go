@@ -268,20 +268,24 @@ func TestWorkerReportsOnceAndOnlyOnItsTasks(t *testing.T) {
 		w.Kill()
 		conn, answer := dialSeat(t, s, w.Config.Key, &seatlink.Status{Address: w.Address, Slots: 4, KernelRevision: kernel.Revision})
 		require.Equal(t, requestDigest, answer.(*seatlink.Update).Tasks[0].RequestDigest)
+		first := record.Vote{RequestDigest: requestDigest, Worker: w.Worker, Output: []byte("first")}
 		for _, report := range []seatlink.Report{
-			{Kind: seatlink.ReportOutput, RequestDigest: record.Digest{1}},
+			signReport(w.Config.Key, record.Vote{RequestDigest: record.Digest{1}, Worker: w.Worker}),
 			{Kind: seatlink.ReportInput, RequestDigest: requestDigest},
 			{Kind: seatlink.ReportInput, RequestDigest: requestDigest, PendingMs: 1000},
-			{Kind: seatlink.ReportOutput, RequestDigest: requestDigest, Output: []byte("first")},
-			{Kind: seatlink.ReportOutput, RequestDigest: requestDigest, Output: []byte("second")},
+			signReport(w.Config.Key, first),
+			signReport(w.Config.Key, record.Vote{RequestDigest: requestDigest, Worker: w.Worker, Output: []byte("second")}),
 			{Kind: seatlink.ReportDecline, RequestDigest: requestDigest},
 		} {
 			seatlink.Send(conn, &report, 0)
 		}
 		workertest.WaitUntil(t, "reports are dropped", func() bool { return s.getDispatcher().GetStats().DroppedReports == 5 })
 		s.update(func(s *seat) {
-			require.Equal(t, []record.Vote{{RequestDigest: requestDigest, Worker: w.Worker, Output: []byte("first")}}, s.votes)
+			require.Equal(t, []payload.Vote{payload.SignVote(consortium.Manifest.ID(), w.Config.Key, first)}, s.votes)
 		})
+		seatlink.Send(conn, &seatlink.Report{Kind: seatlink.ReportOutput, RequestDigest: requestDigest}, 0)
+		workertest.WaitUntil(t, "an invalid signature closes the link", func() bool { return s.getDispatcher().GetStats().ConnectedWorkers == 0 })
+		require.EqualValues(t, 5, s.getDispatcher().GetStats().DroppedReports)
 	})
 }
 

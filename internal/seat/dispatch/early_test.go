@@ -71,7 +71,9 @@ func (f *earlyFixture) receiveUpdate() *seatlink.Update {
 func (f *earlyFixture) sendReports(requestDigest record.Digest, kinds ...seatlink.ReportKind) {
 	droppedCount := f.dispatcher.GetStats().DroppedReports
 	for _, kind := range kinds {
-		seatlink.Send(f.conn, &seatlink.Report{Kind: kind, RequestDigest: requestDigest}, 0)
+		report := signReport(testconsortium.DeriveKey(fmt.Sprint(record.WorkerID{})), record.Vote{RequestDigest: requestDigest})
+		report.Kind = kind
+		seatlink.Send(f.conn, &report, 0)
 	}
 	seatlink.Send(f.conn, &seatlink.Report{Kind: seatlink.ReportDecline}, 0)
 	workertest.WaitUntil(f.t, "report on no task is dropped", func() bool { return f.dispatcher.GetStats().DroppedReports > droppedCount })

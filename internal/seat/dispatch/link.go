@@ -207,8 +207,16 @@ func (d *Dispatcher) receiveMessages(l *link) error {
 		if err != nil {
 			return err
 		}
+		// The log would penalize this seat for a vote with an invalid signature.
+		if report, ok := message.(*seatlink.Report); ok && report.Kind == seatlink.ReportOutput && !new(l.newVote(report)).Verify(d.config.Manifest.ID()) {
+			return errors.New("the signature of a vote is invalid")
+		}
 		d.handleMessage(l, message)
 	}
+}
+
+func (l *link) newVote(report *seatlink.Report) payload.Vote {
+	return payload.Vote{Vote: record.Vote{RequestDigest: report.RequestDigest, Worker: l.worker, Output: report.Output}, Key: l.key, Signature: report.Signature}
 }
 
 func (d *Dispatcher) deleteLinkLocked(l *link) {
@@ -252,7 +260,7 @@ func (d *Dispatcher) queueReportLocked(l *link, report *seatlink.Report) {
 	switch {
 	case report.Kind == seatlink.ReportOutput && allowed.vote:
 		allowed.vote, allowed.decline = false, false
-		d.votes[0] = record.Vote{RequestDigest: report.RequestDigest, Worker: l.worker, Output: report.Output}
+		d.votes[0] = l.newVote(report)
 		d.config.Backend.QueueReports(d.votes[:], nil, nil)
 		l.recorder.RecordValue(report.RequestDigest, jobtrace.VoteSubmitted, int(l.worker.Owner))
 		d.stats.Votes++

@@ -53,6 +53,19 @@ func (d *Dispatcher) Run(ctx context.Context) {
 	}
 }
 
+// RenewDelegations queues the status of each connected worker that the log has no delegation for. Call it before the
+// first block of an epoch, so that no vote precedes its delegation.
+func (d *Dispatcher) RenewDelegations() {
+	d.config.Backend.ReadScheduler(func(state *scheduler.Scheduler) {
+		d.mutex.Lock()
+		for _, report := range d.reports {
+			report.ageTicks = repeatTicks
+		}
+		d.mutex.Unlock()
+		d.reconcileWorkers(state)
+	})
+}
+
 func (d *Dispatcher) notifyChange() {
 	select {
 	case d.changed <- struct{}{}:
@@ -121,14 +134,14 @@ func (d *Dispatcher) reconcileWorkerLocked(worker *scheduler.Worker) {
 	// A slow worker is down, so that its runs move, and its devices upload to the replicas.
 	if l != nil && !l.isSilent && linkState != seatlink.LinkSlow {
 		actual.Address, actual.Slots, actual.State = l.status.Address, l.status.Slots, payload.WorkerUp
-		actual.SlowdownPercent, actual.Kernels = l.status.SlowdownPercent, l.status.Kernels
+		actual.SlowdownPercent, actual.Kernels, actual.Key = l.status.SlowdownPercent, l.status.Kernels, l.key
 		if l.status.Draining {
 			actual.State = payload.WorkerDraining
 		}
 	}
 	logged := actual.State == worker.State &&
 		(actual.State == payload.WorkerDown || actual.Address == worker.Address && actual.Slots == worker.Slots &&
-			actual.SlowdownPercent == worker.SlowdownPercent && actual.Kernels == worker.Kernels)
+			actual.SlowdownPercent == worker.SlowdownPercent && actual.Kernels == worker.Kernels && worker.IsDelegated)
 	switch {
 	case last == nil && logged:
 		d.reports[index] = &statusReport{status: actual, ageTicks: repeatTicks}

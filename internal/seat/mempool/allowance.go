@@ -43,10 +43,10 @@ func (p *Mempool) IsAwaitingBudget() bool {
 // computeMaxUnits returns the highest price that the scheduler charges for an entry that is not junk.
 func computeMaxUnits(entry codec.Value) int64 {
 	switch entry := entry.(type) {
-	case *record.Vote:
-		return 1 + budget.IgnoredEntryUnits + int64(len(entry.Output))/budget.IgnoredVoteBytesPerUnit
+	case *payload.Vote:
+		return 1 + budget.IgnoredVoteUnits + int64(len(entry.Output))/budget.IgnoredVoteBytesPerUnit
 	case *payload.WorkerStatus:
-		return budget.WorkerStatusUnits
+		return budget.WorkerStatusUnits + budget.KeyCheckUnits
 	case *record.Evidence:
 		return budget.EvidenceUnits
 	case *payload.Enrollment:

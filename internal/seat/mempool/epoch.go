@@ -20,9 +20,9 @@ func (p *Mempool) QueueAmendment(signed *record.SignedAmendment) {
 // isAmendmentDue allows one amendment in flight, since many in one commit are junk. The caller holds the mutex.
 func (p *Mempool) isAmendmentDue() bool { return p.amendment != nil && !p.inFlight.hasAmendment() }
 
-// StartEpoch makes later payloads those of m's epoch, with votes signed by key. It queues the entries again
-// that were in flight when the previous epoch ended. A new key signs only the votes that the workers repeat, since a
-// queued one may be of a worker that the retired key enrolled.
+// StartEpoch makes later payloads those of m's epoch, with delegations signed by key. It queues the entries again
+// that were in flight when the previous epoch ended. A new key drops the votes and the delegations, since those may
+// be of a worker that the retired key enrolled. The caller must then queue the remaining workers' statuses again.
 func (p *Mempool) StartEpoch(m *manifest.Manifest, key ed25519.PrivateKey) {
 	p.takeMutex.Lock()
 	p.applyChange(func(q *queues) {
@@ -32,7 +32,8 @@ func (p *Mempool) StartEpoch(m *manifest.Manifest, key ed25519.PrivateKey) {
 				q.prependEntries(m.ID(), sent.entries)
 			}
 		}
-		if !key.Equal(p.key) && len(q.votes) > 0 {
+		if !key.Equal(p.key) {
+			q.statuses = slices.DeleteFunc(q.statuses, func(status payload.WorkerStatus) bool { return status.Key != record.PublicKey{} })
 			q.votes, p.hasLostReports, p.nextReportRequestMs = nil, true, 0
 		}
 		p.manifest, p.key, p.inFlight, p.amendment, p.built, p.encoded = m, key, inFlight{}, nil, nil, nil

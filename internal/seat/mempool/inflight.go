@@ -102,5 +102,5 @@ func (p *Mempool) expireProposals() {
 }
 
 func hasReports(entries *payload.Payload) bool {
-	return entries.Votes != nil || len(entries.Declines)+len(entries.InputReports) > 0
+	return len(entries.Votes)+len(entries.Declines)+len(entries.InputReports) > 0
 }

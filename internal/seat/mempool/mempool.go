@@ -58,7 +58,7 @@ type Mempool struct {
 	clockMs, nextEnrollmentMs, nextReportRequestMs uint64
 }
 
-// New returns the mempool of owner's seat, which signs vote batches with key. It calls notify,
+// New returns the mempool of owner's seat, which signs delegations with key. It calls notify,
 // without a lock, when TakePayload has something new to return.
 func New(m *manifest.Manifest, owner record.Owner, key ed25519.PrivateKey, notify func()) *Mempool {
 	return &Mempool{manifest: m, owner: owner, key: key, notify: notify}
@@ -85,8 +85,8 @@ func appendBounded[T any](queue, entries []T, limit int) []T {
 	return append(queue, entries[:min(len(entries), max(0, limit-len(queue)))]...)
 }
 
-// QueueReports copies what the seat's workers reported. It retains the votes' outputs.
-func (p *Mempool) QueueReports(votes []record.Vote, declines []payload.Decline, inputReports []payload.InputReport) {
+// QueueReports copies what workers reported. It retains the votes' outputs, and their signatures must be valid.
+func (p *Mempool) QueueReports(votes []payload.Vote, declines []payload.Decline, inputReports []payload.InputReport) {
 	p.applyChange(func(q *queues) {
 		p.hasLostReports = p.hasLostReports ||
 			max(len(q.votes)+len(votes), len(q.declines)+len(declines), len(q.inputReports)+len(inputReports)) > maxQueuedReports
@@ -97,6 +97,7 @@ func (p *Mempool) QueueReports(votes []record.Vote, declines []payload.Decline, 
 }
 
 // QueueWorkerStatus replaces any queued status of the same worker. It drops a status whose address the epoch does not allow.
+// The payload adds the delegation to the status's key.
 func (p *Mempool) QueueWorkerStatus(status payload.WorkerStatus) {
 	p.applyChange(func(q *queues) {
 		if p.isJunkStatus(status) {
@@ -173,7 +174,7 @@ func (p *Mempool) buildProposal(maxBytes int, backlogged bool) (sent proposal, b
 	}
 	p.mutex.Unlock()
 
-	entries, requestDigests := taken.buildPayload(m, p.owner, key)
+	entries, requestDigests := taken.buildPayload(m.ID(), key)
 	return proposal{
 		encoded: entries.Append(make([]byte, 0, sizeBytes)), entries: entries,
 		voteUnits: allowed.voteUnits - left.voteUnits, requestUnits: allowed.requestUnits - left.requestUnits,

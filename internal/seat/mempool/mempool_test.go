@@ -35,6 +35,10 @@ func newSubmission(sequence uint64) Submission {
 	return submission
 }
 
+func signVote(index byte, output []byte) payload.Vote {
+	return payload.SignVote(consortium.Manifest.ID(), testconsortium.DeriveWorkerKey(record.WorkerID{}), record.Vote{RequestDigest: record.Digest{index}, Output: output})
+}
+
 func takeEntries(t *testing.T, pool *Mempool, backlogged bool) *payload.Payload {
 	encoded := pool.TakePayload(maxBytes, backlogged)
 	require.LessOrEqual(t, len(encoded), maxBytes)
@@ -48,15 +52,15 @@ func takeEntries(t *testing.T, pool *Mempool, backlogged bool) *payload.Payload 
 func TestVotesLeaveInOrderWithinTheSizeLimit(t *testing.T) {
 	notificationCount := 0
 	pool := newMempool(&notificationCount)
-	var expected, taken []record.Vote
+	var expected, taken []payload.Vote
 	for index := range byte(50) {
-		expected = append(expected, record.Vote{RequestDigest: record.Digest{index}, Output: make([]byte, record.MaxOutputBytes)})
+		expected = append(expected, signVote(index, make([]byte, record.MaxOutputBytes)))
 		pool.QueueReports(expected[index:], nil, nil)
 	}
 	require.Equal(t, 1, notificationCount)
 	for payloadCount := 1; len(taken) < len(expected); payloadCount++ {
 		require.Equal(t, payloadCount, notificationCount, "each payload that leaves entries behind asks for another block")
-		taken = append(taken, takeEntries(t, pool, false).Votes.Votes...)
+		taken = append(taken, takeEntries(t, pool, false).Votes...)
 	}
 	require.Equal(t, expected, taken)
 	require.Nil(t, pool.TakePayload(maxBytes, false))
@@ -122,7 +126,7 @@ var readerEnrollments = []payload.Enrollment{{Enrollment: record.Enrollment{Prin
 func TestDeferredEntriesOfAnotherProcessAreNeverProposed(t *testing.T) {
 	pool := newMempool(new(int))
 	forged := (&payload.Payload{
-		Votes:       consortium.NewVoteBatch(0, record.Vote{Output: []byte("forged")}),
+		Votes:       []payload.Vote{signVote(0, []byte("forged"))},
 		Enrollments: readerEnrollments, Submissions: []payload.Submission{newSubmission(1).Submission},
 		WorkerStatuses: []payload.WorkerStatus{{}}, Declines: []payload.Decline{{}}, InputReports: []payload.InputReport{{}},
 		Evidence: []record.Evidence{{Kind: record.EvidenceConflictingBlocks}},
@@ -138,7 +142,7 @@ func TestDeferredEntriesOfAnotherProcessAreNeverProposed(t *testing.T) {
 
 func TestOwnDeferredEntriesSurviveAnAmendment(t *testing.T) {
 	for _, isInFlight := range []bool{false, true} {
-		pool, votes := newMempool(new(int)), []record.Vote{{Output: []byte("output")}}
+		pool, votes := newMempool(new(int)), []payload.Vote{signVote(0, []byte("output"))}
 		pool.QueueReports(votes, nil, nil)
 		pool.QueueEnrollments(readerEnrollments)
 		require.False(t, deferPayload(t, pool, pool.TakePayload(maxBytes, false)))
@@ -151,14 +155,14 @@ func TestOwnDeferredEntriesSurviveAnAmendment(t *testing.T) {
 		entries, err := payload.Decode(pool.TakePayload(maxBytes, false))
 		require.NoError(t, err)
 		require.Equal(t, readerEnrollments, entries.Enrollments)
-		require.Equal(t, votes, entries.Votes.Votes)
+		require.Equal(t, votes, entries.Votes)
 		require.Empty(t, entries.Declines)
 	}
 }
 
 func TestRotationKeepsEnrollmentsAndRequestsTheVotesAgain(t *testing.T) {
 	pool := newMempool(new(int))
-	pool.QueueReports(make([]record.Vote, 1), nil, nil)
+	pool.QueueReports([]payload.Vote{signVote(0, nil)}, nil, nil)
 	pool.QueueEnrollments(readerEnrollments)
 	deferPayload(t, pool, pool.TakePayload(maxBytes, false))
 	startEpoch(pool, testconsortium.RotateSeatKeys(0, "rotated"))
@@ -166,6 +170,21 @@ func TestRotationKeepsEnrollmentsAndRequestsTheVotesAgain(t *testing.T) {
 	require.Equal(t, readerEnrollments, entries.Enrollments)
 	require.Nil(t, entries.Votes)
 	require.True(t, pool.ApplyCommit(newCommit(0, nil), nil, fullBudget))
+}
+
+func TestRotatedKeyDelegatesOnlyToWorkersThatAreQueuedAgain(t *testing.T) {
+	pool := newMempool(new(int))
+	queueStatus := func(index uint16) {
+		pool.QueueWorkerStatus(payload.WorkerStatus{Worker: record.WorkerID{Index: index}, State: payload.WorkerUp, Address: workerAddress, Key: record.PublicKey{1}})
+	}
+	queueStatus(0)
+	require.NotNil(t, pool.TakePayload(maxBytes, false))
+	queueStatus(1)
+	startEpoch(pool, testconsortium.RotateSeatKeys(0, "rotated"))
+	queueStatus(2)
+	statuses := takeEntries(t, pool, false).WorkerStatuses
+	require.Len(t, statuses, 1)
+	require.True(t, pool.manifest.VerifySeatSignature(0, &record.Delegation{Worker: record.WorkerID{Index: 2}, Key: record.PublicKey{1}}, statuses[0].Delegation))
 }
 
 func TestStatusOutsideTheEpochsNetworksIsNeverProposed(t *testing.T) {
@@ -189,14 +208,14 @@ func TestStatusOutsideTheEpochsNetworksIsNeverProposed(t *testing.T) {
 func TestLostPayloadReleasesItsBudgetAndIsRepeated(t *testing.T) {
 	pool, lastUnit := newMempool(new(int)), scheduler.Budget{SpentVoteUnits: budget.VoteCapacityUnits - 1}
 	pool.ApplyCommit(newCommit(0, nil), nil, lastUnit)
-	pool.QueueReports(make([]record.Vote, 2), nil, nil)
+	pool.QueueReports([]payload.Vote{signVote(0, nil), signVote(1, nil)}, nil, nil)
 	pool.QueueEnrollments(readerEnrollments)
-	require.Len(t, takeEntries(t, pool, false).Votes.Votes, 1)
+	require.Len(t, takeEntries(t, pool, false).Votes, 1)
 	require.False(t, pool.ApplyCommit(newCommit(deliveryTimeoutMs-1, nil), nil, lastUnit))
 	require.Nil(t, pool.TakePayload(maxBytes, false))
 	require.True(t, pool.ApplyCommit(newCommit(deliveryTimeoutMs, nil), nil, lastUnit))
 	entries := takeEntries(t, pool, false)
-	require.Len(t, entries.Votes.Votes, 1)
+	require.Len(t, entries.Votes, 1)
 	require.Equal(t, readerEnrollments, entries.Enrollments)
 }
 

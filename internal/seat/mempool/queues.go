@@ -7,17 +7,16 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/budget"
-	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// payloadOverheadBytes covers the version, the list lengths and the signed vote batch header.
-const payloadOverheadBytes = 256
+// payloadOverheadBytes covers the version and the list lengths.
+const payloadOverheadBytes = 32
 
 // queues holds one FIFO queue for each kind of entry.
 type queues struct {
 	statuses     []payload.WorkerStatus
-	votes        []record.Vote
+	votes        []payload.Vote
 	declines     []payload.Decline
 	inputReports []payload.InputReport
 	enrollments  []payload.Enrollment
@@ -62,7 +61,7 @@ func (q *queues) takeEntries(allowed *allowance, maxBytes int) (taken queues, si
 	fitsVotes, fitsRequests := fitsUnits(&allowed.voteUnits), fitsUnits(&allowed.requestUnits)
 	taken.attestations = takeFront(&q.attestations, payload.MaxAttestations, fits)
 	taken.statuses = takeFront(&q.statuses, payload.MaxWorkerStatuses, fitsVotes)
-	taken.votes = takeFront(&q.votes, record.MaxBatchVotes, fitsVotes)
+	taken.votes = takeFront(&q.votes, payload.MaxVotes, fitsVotes)
 	taken.declines = takeFront(&q.declines, payload.MaxDeclines, fitsVotes)
 	taken.inputReports = takeFront(&q.inputReports, payload.MaxInputReports, fitsVotes)
 	enrollmentUnits := allowed.enrollmentUnits
@@ -91,15 +90,17 @@ func takeFront[T any, P interface {
 	return taken
 }
 
-// buildPayload signs the votes, and returns the payload with the digest of each submission.
-func (q *queues) buildPayload(m *manifest.Manifest, owner record.Owner, key ed25519.PrivateKey) (*payload.Payload, []record.Digest) {
+// buildPayload signs the delegations, and returns the payload with the digest of each submission.
+func (q *queues) buildPayload(id record.ConsortiumID, key ed25519.PrivateKey) (*payload.Payload, []record.Digest) {
 	entries := &payload.Payload{
 		Enrollments: q.enrollments, WorkerStatuses: q.statuses, Declines: q.declines, InputReports: q.inputReports, Evidence: q.evidence,
-		Attestations: q.attestations,
-		Submissions:  make([]payload.Submission, len(q.submissions)),
+		Votes: q.votes, Attestations: q.attestations,
+		Submissions: make([]payload.Submission, len(q.submissions)),
 	}
-	if len(q.votes) > 0 {
-		entries.Votes = record.NewEpochVoteBatch(m.ID(), m.Epoch, key, owner, q.votes)
+	for index := range q.statuses {
+		if status := &q.statuses[index]; status.Key != (record.PublicKey{}) {
+			status.Delegation = id.Sign(key, &record.Delegation{Worker: status.Worker, Key: status.Key})
+		}
 	}
 	requestDigests := make([]record.Digest, len(q.submissions))
 	for index := range q.submissions {
@@ -115,9 +116,7 @@ func (q *queues) prependEntries(id record.ConsortiumID, entries *payload.Payload
 			q.statuses = append(q.statuses, status)
 		}
 	}
-	if entries.Votes != nil {
-		q.votes = slices.Concat(entries.Votes.Votes, q.votes)
-	}
+	q.votes = slices.Concat(entries.Votes, q.votes)
 	submissions := make([]Submission, len(entries.Submissions))
 	for index := range entries.Submissions {
 		submissions[index] = Submission{entries.Submissions[index], id.Hash(&entries.Submissions[index].Request)}

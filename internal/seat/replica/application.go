@@ -108,10 +108,9 @@ func (a *Application) PrefetchPayload(block *consensus.Block) {
 			defer group.Wait()
 			group.Go(func() { a.startEarly(author, parsed) })
 		}
-		a.Signatures.AddBlock(&block.Header, parsed)
 	}
-	if allowed.Votes {
-		parsed.VerifyVotes()
+	if allowed.Requests && allowed.Votes {
+		a.Signatures.AddBlock(&block.Header, parsed)
 	}
 }
 

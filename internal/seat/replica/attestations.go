@@ -12,16 +12,16 @@ import (
 const (
 	// kindAttestation is the mesh frame kind of a payload.Attestation.
 	kindAttestation = finalizer.KindCheckpoint + 1
-	// minAnnouncedSubmissions is the payload size from which a check costs a peer far more than a frame.
-	minAnnouncedSubmissions = 16
+	// minAnnouncedSignatures is the payload size from which a check costs a peer far more than a frame.
+	minAnnouncedSignatures = 16
 )
 
 // NewSharedCheck returns the SharedCheck of owner's seat, and registers it with peers. Its attestations go
 // into the next block, which may reach a peer after the commit. So those of large payloads are also sent at once.
 func NewSharedCheck(owner record.Owner, pool *mempool.Mempool, peers transport.Peers) *payload.SharedCheck {
-	check := payload.NewSharedCheck(owner, func(attestation payload.Attestation, submissionCount int) {
+	check := payload.NewSharedCheck(owner, func(attestation payload.Attestation, signatureCount int) {
 		pool.QueueAttestation(attestation)
-		if submissionCount >= minAnnouncedSubmissions {
+		if signatureCount >= minAnnouncedSignatures {
 			transport.Broadcast(peers, kindAttestation, codec.Append(nil, &attestation))
 		}
 	})

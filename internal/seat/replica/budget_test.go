@@ -54,7 +54,7 @@ func TestBulkRevocationStaysWithinTheBudget(t *testing.T) {
 }
 
 func TestBacklogOfLateVotesStaysWithinTheBudget(t *testing.T) {
-	votes := slices.Repeat([]record.Vote{{Output: make([]byte, record.MaxOutputBytes)}}, backlogCount)
+	votes := slices.Repeat([]payload.Vote{{Vote: record.Vote{Output: make([]byte, record.MaxOutputBytes)}}}, backlogCount)
 	state := drainBacklog(t, func(pool *mempool.Mempool) { pool.QueueReports(votes, nil, nil) })
 	require.EqualValues(t, backlogCount, state.GetStats().IgnoredVotes)
 }

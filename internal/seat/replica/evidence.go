@@ -138,7 +138,7 @@ func (p *EvidenceProposer) proposeFinding(key findingKey, current finding) error
 }
 
 func (p *EvidenceProposer) buildForgedVoteEvidence(contradiction scheduler.Contradiction) (*record.Evidence, error) {
-	forged, err := p.ledger.FindSignedVote(contradiction.VoteHeight, contradiction.Accused, contradiction.RequestDigest)
+	forged, err := p.ledger.ProveCountedVote(contradiction.VoteHeight, contradiction.Accused, contradiction.RequestDigest)
 	if err != nil {
 		return nil, err
 	}
@@ -149,6 +149,6 @@ func (p *EvidenceProposer) buildForgedVoteEvidence(contradiction scheduler.Contr
 	if job.Certificate == nil {
 		return nil, errors.New("job has no certificate")
 	}
-	votes := append([]record.SignedVote{forged}, job.Certificate.Votes...)
-	return &record.Evidence{Kind: record.EvidenceForgedVote, Accused: contradiction.Accused, Votes: votes, Request: &job.Certificate.Request}, nil
+	forgery := &record.Forgery{Vote: forged, Outcome: job.Certificate.Outcome}
+	return &record.Evidence{Kind: record.EvidenceForgedVote, Accused: contradiction.Accused, Forgery: forgery, Request: &job.Certificate.Request}, nil
 }

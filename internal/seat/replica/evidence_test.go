@@ -59,11 +59,11 @@ func (f *evidenceFixture) reportForgery(accused record.Owner) *record.LedgerEntr
 	digest := f.consortium.Manifest.ID().Hash(&request)
 	assigned := f.consortium.NewEntry(nil, &record.Assignment{Request: request})
 	voteHeight := assigned.Checkpoint.Height + 1
-	outcome := &record.Outcome{JobID: request.JobID, RequestDigest: digest, Status: record.StatusCertified, Output: []byte("correct")}
-	records := []record.Record{f.consortium.NewVoteBatch(accused, record.Vote{RequestDigest: digest, Worker: record.WorkerID{Owner: accused}, Output: []byte("forged")})}
+	outcome := &record.Outcome{JobID: request.JobID, RequestDigest: digest, Status: record.StatusCertified, Output: []byte("correct"), Committee: f.consortium.Manifest.GetCommittee()}
+	records := []record.Record{f.consortium.NewCountedVote(record.Vote{RequestDigest: digest, Worker: record.WorkerID{Owner: accused}, Output: []byte("forged")})}
 	for owner := range record.Owner(record.VoteQuorum) {
 		worker := record.WorkerID{Owner: owner}
-		records = append(records, f.consortium.NewVoteBatch(owner, record.Vote{RequestDigest: digest, Worker: worker, Output: outcome.Output}))
+		records = append(records, f.consortium.NewCountedVote(record.Vote{RequestDigest: digest, Worker: worker, Output: outcome.Output}))
 		outcome.Votes = append(outcome.Votes, record.VoteReference{Worker: worker, Height: voteHeight})
 	}
 	require.NoError(f.t, f.ledger.Append(f.consortium.NewEntry(assigned, append(records, outcome)...)))

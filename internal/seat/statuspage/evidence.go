@@ -56,7 +56,7 @@ func (p *Page) listEvidence() ([]evidenceRow, error) {
 	for index, proven := range records {
 		checkpoint := &proven.Checkpoint.Checkpoint
 		cache.rows[index] = evidenceRow{proven.Record.Kind.String(), p.getOwnerName(checkpoint.Epoch, proven.Record.Accused), checkpoint.Height, checkpoint.WallTimeMs, ""}
-		if len(proven.Record.Votes) > 0 {
+		if proven.Record.GetRequestDigest() != nil {
 			cache.rows[index].JobKey = fmt.Sprintf(jobKeyFormat, checkpoint.Height, proven.Index)
 		}
 	}
@@ -70,8 +70,8 @@ func (p *Page) findEvidenceJob(key string) (record.JobID, error) {
 		return record.JobID{}, fmt.Errorf("evidence must be HEIGHT-INDEX: %w", err)
 	}
 	if entry, err := p.config.Ledger.ReadEntry(height); err == nil && index < uint64(len(entry.Records)) {
-		if evidence, ok := entry.Records[index].(*record.Evidence); ok && len(evidence.Votes) > 0 {
-			if request := ledger.FindRequest(p.config.Manifest.ID(), p.readStoredRange, height, evidence.Votes[0].Vote.RequestDigest); request != nil {
+		if evidence, ok := entry.Records[index].(*record.Evidence); ok && evidence.GetRequestDigest() != nil {
+			if request := ledger.FindRequest(p.config.Manifest.ID(), p.readStoredRange, height, *evidence.GetRequestDigest()); request != nil {
 				return request.JobID, nil
 			}
 		}

@@ -21,7 +21,7 @@ import (
 
 // Version is the rules version in which the messages last changed. Across later ones, workers upgrade in their own time.
 // Status.KernelRevision keeps a seat from signing the outputs of other kernels.
-const Version = 10
+const Version = 29
 
 // Protocol is the link's ALPN name.
 var Protocol = FormatProtocol(Version)
@@ -104,8 +104,9 @@ const (
 type Report struct {
 	Kind          ReportKind
 	RequestDigest record.Digest
-	// Output is present with ReportOutput.
-	Output []byte
+	// Output and Signature, that of a payload.Vote, are present with ReportOutput.
+	Output    []byte
+	Signature record.Signature
 	// KernelFault is present with ReportDecline. See payload.Decline.
 	KernelFault record.Status
 	// PendingMs, InputState and Replica are present with ReportInput. See payload.InputReport.
@@ -123,6 +124,7 @@ func (r *Report) Code(c *codec.Codec) {
 	switch r.Kind {
 	case ReportOutput:
 		c.Bytes("output", &r.Output, record.MaxOutputBytes)
+		r.Signature.Code(c)
 	case ReportDecline:
 		payload.CodeKernelFault(c, &r.KernelFault)
 	case ReportInput:

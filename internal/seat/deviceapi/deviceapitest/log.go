@@ -269,26 +269,22 @@ func (l *Log) commitRecords() {
 // appendEntry makes the pending records, and the votes and outcomes of the finished jobs, final.
 func (l *Log) appendEntry() *record.LedgerEntry {
 	id, records := l.consortium.Manifest.ID(), l.pending
-	var votes [record.OwnerCount][]record.Vote
-	var batches [record.OwnerCount]*record.VoteBatch
+	votes := map[record.Digest][]record.SignedVote{}
 	for _, current := range l.finished {
 		request := &current.assignment.Request
-		outcome := &record.Outcome{JobID: request.JobID, RequestDigest: current.digest, Status: record.StatusCertified, Output: []byte(request.InputDigest.String())}
+		outcome := &record.Outcome{
+			JobID: request.JobID, RequestDigest: current.digest, Status: record.StatusCertified, Output: []byte(request.InputDigest.String()),
+			Committee: l.consortium.Manifest.GetCommittee(),
+		}
 		for _, owner := range current.voters {
-			votes[owner] = append(votes[owner], record.Vote{RequestDigest: current.digest, Worker: record.WorkerID{Owner: owner}, Output: outcome.Output})
-			outcome.Votes = append(outcome.Votes, record.VoteReference{Worker: record.WorkerID{Owner: owner}, Height: l.height + 1})
+			vote := l.consortium.NewCountedVote(record.Vote{RequestDigest: current.digest, Worker: record.WorkerID{Owner: owner}, Output: outcome.Output})
+			records, votes[current.digest] = append(records, vote), append(votes[current.digest], vote.NewSignedVote(outcome.Output))
+			outcome.Votes = append(outcome.Votes, record.VoteReference{Worker: vote.Worker, Height: l.height + 1})
 		}
 		records = append(records, outcome)
 	}
-	for owner := range record.Owner(record.OwnerCount) {
-		if len(votes[owner]) > 0 {
-			batches[owner] = l.consortium.NewVoteBatch(owner, votes[owner]...)
-			records = append(records, batches[owner])
-		}
-	}
 	entry := l.consortium.NewEntryAt(uint64(time.Now().Add(l.clockOffset).UnixMilli()), l.last, records...)
 	l.last, l.height, l.pending, l.finished = entry, l.height+1, nil, nil
-	var voteIndexes [record.OwnerCount]int
 	proofs := make([]*record.Certificate, len(records))
 	l.certificates.Store(entry, proofs)
 	for index, item := range records {
@@ -301,11 +297,7 @@ func (l *Log) appendEntry() *record.LedgerEntry {
 		case *record.Outcome:
 			current := l.jobs[item.JobID]
 			proof := &record.Certificate{Request: current.assignment.Request, Outcome: record.Proven[*record.Outcome]{Record: item, Inclusion: entry.ProveRecord(id, index)}}
-			for _, reference := range item.Votes {
-				owner := reference.Worker.Owner
-				proof.Votes = append(proof.Votes, batches[owner].ProveVote(id, voteIndexes[owner]))
-				voteIndexes[owner]++
-			}
+			proof.Votes = votes[item.RequestDigest]
 			current.stored.Certificate, proofs[index] = proof, proof
 		}
 	}

@@ -1,6 +1,7 @@
 package payload
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -12,32 +13,55 @@ import (
 // verification gains little beyond it, and a large payload would otherwise delay its commit.
 const signaturesPerBatch = 64
 
+// signaturesPerVote is the cost of a vote's signature, which is checked alone, in device signatures.
+const signaturesPerVote = 2
+
+// CountSignatures returns the cost of checking the payload, in device signatures.
+func (p *Payload) CountSignatures() int { return len(p.Submissions) + signaturesPerVote*len(p.Votes) }
+
+// VerifyVotes reports whether every vote is signed by its Key.
+func (p *Parsed) VerifyVotes() bool {
+	if p.isAttested.Load() {
+		return true
+	}
+	p.votesOnce.Do(func() {
+		payload, err := p.GetPayload()
+		p.votesValid = err == nil && (p.verified.Load() || verifyInParallel(len(payload.Votes), signaturesPerBatch/signaturesPerVote, func(start, end int) bool {
+			return !slices.ContainsFunc(payload.Votes[start:end], func(vote Vote) bool { return !vote.Verify(p.manifest.ID()) })
+		}))
+	})
+	return p.votesValid
+}
+
 // VerifySubmissions reports whether every submission is signed by its DeviceKey for the author's
 // seat. An honest seat never includes a bad signature, so there is no fallback to single checks.
 func (p *Parsed) VerifySubmissions() bool {
-	if p.submissionsAttested.Load() {
+	if p.isAttested.Load() {
 		return true
 	}
 	p.submissionsMutex.Lock()
 	defer p.submissionsMutex.Unlock()
 	if !p.submissionsChecked {
 		_, err := p.GetPayload()
-		p.submissionsChecked, p.submissionsValid = true, err == nil && (p.verified.Load() || p.verifyInParallel())
+		p.submissionsChecked, p.submissionsValid = true, err == nil && (p.verified.Load() || verifyInParallel(len(p.GetRequestDigests()), signaturesPerBatch, p.verifySubmissionRange))
 	}
 	return p.submissionsValid
 }
 
-// verifyInParallel checks the first batch alone, so that a payload of forged signatures costs one
-// batch, and then the others concurrently.
-func (p *Parsed) verifyInParallel() bool {
+func (p *Parsed) verifySubmissionRange(start, end int) bool {
+	batch := signature.NewDeviceBatch(end - start)
+	p.addSignatures(batch, start, end)
+	return batch.VerifyAll()
+}
+
+// verifyInParallel checks the first rangeLength of count signatures alone, so that a payload of forged signatures costs
+// no more than those, and then the other ranges concurrently.
+func verifyInParallel(count, rangeLength int, verifyRange func(start, end int) bool) bool {
 	var failed atomic.Bool
 	var group sync.WaitGroup
-	count := len(p.GetRequestDigests())
-	for start := 0; start < count && !failed.Load(); start += signaturesPerBatch {
+	for start := 0; start < count && !failed.Load(); start += rangeLength {
 		verify := func() {
-			end := min(start+signaturesPerBatch, count)
-			batch := signature.NewDeviceBatch(end - start)
-			if p.addSignatures(batch, start, end); !batch.VerifyAll() {
+			if !verifyRange(start, min(start+rangeLength, count)) {
 				failed.Store(true)
 			}
 		}
@@ -62,13 +86,16 @@ func (p *Parsed) addSignatures(batch *signature.DeviceBatch, start, end int) {
 	}
 }
 
-// verifyTogether checks the small payloads in one batch. It checks the others concurrently.
+// verifyTogether checks the submissions of small payloads in one batch. It checks the others, and all votes, concurrently.
 func verifyTogether(payloads []*Parsed) {
 	batch := signature.NewDeviceBatch(signaturesPerBatch)
 	var unchecked []*Parsed
 	var group sync.WaitGroup
 	defer group.Wait()
 	for _, parsed := range payloads {
+		if len(parsed.payload.Votes) > 0 {
+			group.Go(func() { parsed.VerifyVotes() })
+		}
 		if len(parsed.GetRequestDigests()) >= signaturesPerBatch {
 			group.Go(func() { parsed.VerifySubmissions() })
 			continue

@@ -1,0 +1,41 @@
+package payload
+
+import (
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// DecodeStored is Decode for a payload in a WAL, which may have version 1 or 2. The votes of those have no
+// signature, and their attestations are not read.
+func DecodeStored(data []byte) (*Payload, error) {
+	if len(data) == 0 || data[0] == version {
+		return Decode(data)
+	}
+	decoded := new(Payload)
+	if _, err := codec.DecodePrefix(data, codec.Func(decoded.decodeReleased)); err != nil {
+		return nil, err
+	}
+	return decoded, nil
+}
+
+// decodeReleased reads version 2, or version 1, whose statuses, declines and input reports lack their last fields.
+func (p *Payload) decodeReleased(c *codec.Codec) {
+	var layoutVersion uint8
+	codec.Enum(c, "payload version", &layoutVersion, 1, 2)
+	codeDecline, codeInputReport, codeStatus := (*Decline).codeVersion1, (*InputReport).codeVersion1, (*WorkerStatus).codeVersion1
+	if layoutVersion == 2 {
+		codeDecline, codeInputReport, codeStatus = (*Decline).Code, (*InputReport).Code, (*WorkerStatus).codeVersion2
+	}
+	var batch *record.VoteBatch
+	codec.List(c, "enrollments", &p.Enrollments, MaxEnrollments, (*Enrollment).Code)
+	codec.List(c, "worker statuses", &p.WorkerStatuses, MaxWorkerStatuses, codeStatus)
+	if codec.Optional(c, "votes", &batch, (*record.VoteBatch).Code); batch != nil {
+		for _, vote := range batch.Votes {
+			p.Votes = append(p.Votes, Vote{Vote: vote})
+		}
+	}
+	codec.List(c, "declines", &p.Declines, MaxDeclines, codeDecline)
+	codec.List(c, "input reports", &p.InputReports, MaxInputReports, codeInputReport)
+	codec.List(c, "submissions", &p.Submissions, MaxSubmissions, (*Submission).Code)
+	codec.List(c, "evidence", &p.Evidence, MaxEvidence, (*record.Evidence).Code)
+}

@@ -1,0 +1,72 @@
+package payload
+
+import (
+	"bytes"
+	"crypto/ed25519"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/kernel"
+	"github.com/kaldmark-port/tallyport/internal/signature"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Vote is a worker's signed output. Any seat may propose it.
+type Vote struct {
+	record.Vote
+	// Key makes the signature check stateless. The scheduler compares it with the key of the assigned worker.
+	Key record.PublicKey
+	// Signature covers GetWorkerVote.
+	Signature record.Signature
+}
+
+// SignVote signs vote with its worker's key.
+func SignVote(id record.ConsortiumID, key ed25519.PrivateKey, vote record.Vote) Vote {
+	signed := Vote{Vote: vote, Key: record.GetPublicKey(key)}
+	signed.Signature = id.Sign(key, new(signed.GetWorkerVote(id)))
+	return signed
+}
+
+// GetWorkerVote returns what the worker has signed, if it has this build's kernels.
+func (v *Vote) GetWorkerVote(id record.ConsortiumID) record.WorkerVote {
+	return record.WorkerVote{
+		RequestDigest: v.RequestDigest, Worker: v.Worker, KernelRevision: kernel.Revision,
+		Commitment: id.ComputeCommitment(v.RequestDigest, v.Worker.Owner, v.Output),
+	}
+}
+
+// Verify checks the signature.
+func (v *Vote) Verify(id record.ConsortiumID) bool {
+	return signature.VerifyStrict(v.Key, id.AppendLayout(make([]byte, 0, 128), new(v.GetWorkerVote(id))), v.Signature)
+}
+
+// Code lists the fields of a vote that follows no other.
+func (v *Vote) Code(c *codec.Codec) { v.codeAfter(c, nil) }
+
+// codeAfter leaves out the request digest and the output if they are those of previous.
+func (v *Vote) codeAfter(c *codec.Codec, previous *Vote) {
+	matchesPrevious := func() bool {
+		return previous != nil && v.RequestDigest == previous.RequestDigest && bytes.Equal(v.Output, previous.Output)
+	}
+	isRepeated := matchesPrevious()
+	if c.Bool(&isRepeated); !isRepeated {
+		v.RequestDigest.Code(c)
+		c.Bytes("output", &v.Output, record.MaxOutputBytes)
+	} else if c.Decoding() && previous != nil {
+		v.RequestDigest, v.Output = previous.RequestDigest, previous.Output
+	}
+	if c.Decoding() && isRepeated != matchesPrevious() {
+		c.Failf("a vote must omit its request digest and output exactly if they repeat")
+	}
+	v.Worker.Code(c)
+	v.Key.Code(c)
+	v.Signature.Code(c)
+}
+
+// CodeVotes codes at most MaxVotes votes. Consecutive ones that match share their request digest and output.
+func CodeVotes(c *codec.Codec, votes *[]Vote) {
+	var previous *Vote
+	codec.List(c, "votes", votes, MaxVotes, func(vote *Vote, c *codec.Codec) {
+		vote.codeAfter(c, previous)
+		previous = vote
+	})
+}
