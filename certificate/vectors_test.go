@@ -66,6 +66,7 @@ func buildValidFiles(t testing.TB) map[string][]byte {
 		files["evidence-"+strings.ReplaceAll(evidence.Kind.String(), "_", "-")] = marshalEvidence(t, evidence)
 	}
 	maps.Copy(files, buildValidEpochFiles(t))
+	maps.Copy(files, buildValidWorkerFiles(t))
 	return files
 }
 
@@ -92,6 +93,7 @@ func buildInvalidFiles(t testing.TB) map[string][]byte {
 		files[name] = marshalEvidence(t, evidence)
 	}
 	maps.Copy(files, buildInvalidEpochFiles(t))
+	maps.Copy(files, buildInvalidWorkerFiles(t))
 	return files
 }
 
@@ -116,7 +118,7 @@ func buildLayouts(t testing.TB) []byte {
 }
 
 func TestPublishedVectors(t *testing.T) {
-	expected := map[string][]byte{"input.csv": sampleInput, "layouts.json": buildLayouts(t)}
+	expected := map[string][]byte{"input.csv": sampleInput, "layouts.json": buildLayouts(t), "worker-layouts.json": buildWorkerLayouts(t)}
 	for name, data := range buildValidFiles(t) {
 		require.NoError(t, verifyFile(data), name)
 		expected["valid/"+name+".json"] = data

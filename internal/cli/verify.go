@@ -67,12 +67,25 @@ func (o *verifyOptions) run(_ context.Context, out *console, arguments []string)
 	if err := o.verifyInput(out, m, &proof.Request); err != nil {
 		return err
 	}
-	report := newRequestReport(m, &proof.Request)
-	report.setOutcome(m, proof)
+	opened, err := openCertificate(m, proof)
+	if err != nil {
+		return err
+	}
+	report := newRequestReport(m, &opened.Request)
+	report.setOutcome(m, opened)
 	if !o.asJSON {
 		out.printf("valid certificate of consortium %s (%s)", m.Name, m.ID())
 	}
 	return report.publishReport(context.Background(), out, m, "", o.asJSON)
+}
+
+// openCertificate returns a copy of proof for display, with the plain values of a sealed job.
+func openCertificate(m *manifest.Manifest, proof *record.Certificate) (*record.Certificate, error) {
+	opening, err := certificate.Open(m.ID(), proof)
+	opened := *proof
+	opened.Outcome.Record = new(*proof.Outcome.Record)
+	opened.Request.Parameters, opened.Request.Reference, opened.Outcome.Record.Output = opening.Parameters, opening.Reference, opening.Output
+	return &opened, err
 }
 
 // newInvalidFileError keeps a detail that names an owner's signature from reading as that owner's fault.
@@ -98,6 +111,9 @@ func (o *verifyOptions) verifyInput(out *console, m *manifest.Manifest, request 
 	input, err := out.readInputFile(*o.inputPath, max(int64(request.InputBytes), getMaxInputBytes(m)))
 	if err != nil {
 		return fmt.Errorf("read --input: %w", err)
+	}
+	if _, err := certificate.VerifyNamedInput(request, input); err == nil {
+		return nil
 	}
 	if err := certificate.VerifyInput(request, input); err != nil {
 		return fmt.Errorf("--input does not match the certificate: %w", err)

@@ -39,9 +39,9 @@ func beginUpgradeTest(t *testing.T) *upgradeTest {
 }
 
 // beginAmendedTest starts the timeout only once the consortium's addresses are free.
-func beginAmendedTest(t *testing.T, variant released.Variant) *upgradeTest {
+func beginAmendedTest(t *testing.T, release released.Release, variant released.Variant) *upgradeTest {
 	beginClusterTest(t)
-	layout := released.ExtractAmended(t, variant)
+	layout := released.ExtractAmended(t, release, variant)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return &upgradeTest{ctx: ctx, t: t, Layout: layout}
@@ -154,8 +154,16 @@ func TestFourSettledSeatsChangeNothing(t *testing.T) {
 	u.requireSuccess("submit", "--device", "device", "--resume")
 }
 
-func TestFilesOfTheAmendedReleaseOpen(t *testing.T) {
-	u := beginAmendedTest(t, released.IdleInEpoch1)
+func runForEachAmendedRelease(t *testing.T, test func(*testing.T, released.Release)) {
+	for _, release := range []released.Release{released.Second, released.Third} {
+		t.Run(string(release), func(t *testing.T) { test(t, release) })
+	}
+}
+
+func TestFilesOfTheAmendedReleasesOpen(t *testing.T) { runForEachAmendedRelease(t, requireFilesOpen) }
+
+func requireFilesOpen(t *testing.T, release released.Release) {
+	u := beginAmendedTest(t, release, released.IdleInEpoch1)
 	for sequence := 1; sequence <= releasedJobCount; sequence++ {
 		u.requireSuccess("verify", "--input", fmt.Sprint("inputs/", sequence), fmt.Sprintf("certificates/%d.json", sequence))
 	}
@@ -166,14 +174,16 @@ func TestFilesOfTheAmendedReleaseOpen(t *testing.T) {
 	}
 }
 
-func TestDevUpgradesTheAmendedRelease(t *testing.T) {
+func TestDevUpgradesTheAmendedReleases(t *testing.T) { runForEachAmendedRelease(t, requireDevUpgrades) }
+
+func requireDevUpgrades(t *testing.T, release released.Release) {
 	for variant, expectedJobs := range map[released.Variant]string{
 		released.IdleInEpoch0: "4 (4 certified, 0 failed, 0 open)",
 		released.IdleInEpoch1: "7 (6 certified, 1 failed, 0 open)",
 		released.BusyInEpoch1: "9 (8 certified, 1 failed, 0 open)",
 	} {
 		t.Run(string(variant), func(t *testing.T) {
-			u := beginAmendedTest(t, variant)
+			u := beginAmendedTest(t, release, variant)
 			dev, _ := startDev(u.ctx, t, u.Directory)
 			if variant == released.BusyInEpoch1 {
 				u.requireSuccess("submit", "--device", "device", "--kernel", "cold-chain", "--reference", "MSKU1234565", "--job-id", "owner0/device/7", "inputs/7")
@@ -200,7 +210,7 @@ func TestDevUpgradesTheAmendedRelease(t *testing.T) {
 
 // With the ledgers of the idle variant, the busy one is what a kill directly after its jobs leaves.
 func TestDevKeepsADirectoryWhoseLedgersLackConfirmedJobs(t *testing.T) {
-	u := beginAmendedTest(t, released.BusyInEpoch1)
+	u := beginAmendedTest(t, released.Second, released.BusyInEpoch1)
 	for owner := range record.Owner(record.OwnerCount) {
 		path := seat.GetLedgerDirectory(u.GetDataDirectory(owner))
 		require.NoError(t, os.RemoveAll(path))

@@ -76,14 +76,14 @@ func requireRefusedStart(t *testing.T, seatConfig *config.Seat, unreadablePath s
 }
 
 func TestReadErrorStopsTheStart(t *testing.T) {
-	layout := released.ExtractAmended(t, released.IdleInEpoch1)
+	layout := released.ExtractAmended(t, released.Second, released.IdleInEpoch1)
 	for _, name := range []string{"signed-epoch", "epochs.json", "ledger/epochs.json", "snapshot", "wal-1/000000000002.wal"} {
 		require.ErrorIs(t, requireRefusedStart(t, loadConfig(t, layout, 0), filepath.Join(layout.GetDataDirectory(0), name)), syscall.EIO, name)
 	}
 }
 
 func TestDirectoryOfAnotherSeatOrProcessIsRefused(t *testing.T) {
-	layout := released.ExtractAmended(t, released.IdleInEpoch1)
+	layout := released.ExtractAmended(t, released.Second, released.IdleInEpoch1)
 	for _, foreign := range []*config.Seat{loadConfig(t, layout, 1), loadConfig(t, released.Extract(t), 0)} {
 		foreign.DataDirectory = layout.GetDataDirectory(0)
 		require.ErrorContains(t, requireRefusedStart(t, foreign, ""), "belongs to seat 0")
@@ -104,7 +104,7 @@ func readOperatorPath(t *testing.T, seatConfig *config.Seat, path string) string
 }
 
 func TestEarlyBinaryWaitsForTheAmendmentAndSaysSo(t *testing.T) {
-	seatConfig := loadConfig(t, released.ExtractAmended(t, released.IdleInEpoch0), 0)
+	seatConfig := loadConfig(t, released.ExtractAmended(t, released.Second, released.IdleInEpoch0), 0)
 	startSeat(t, seatConfig)
 	require.Equal(t, operator.PhaseJoining, waitForPhase(t, seatConfig))
 	_, err := net.Dial("tcp", seatConfig.ListenAddress)

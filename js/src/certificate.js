@@ -1,11 +1,13 @@
-import { areBytesEqual, concatenateBytes, encodeHex, requireCondition } from "./bytes.js";
-import { TAGS, encodeLayout, encodeList, encodeOutput, encodeText } from "./layout.js";
-import { encodeU16, encodeU32, encodeU53, encodeU8 } from "./layout.js";
+import { areBytesEqual, encodeHex, requireCondition } from "./bytes.js";
+import { TAGS, VERSION_2_MARKER, encodeBytes, encodeLayout, encodeList, encodeU53, encodeU8 } from "./layout.js";
 import { computeDigest } from "./merkle.js";
-import { decodeDigest, decodeName, decodeU16, decodeU32, decodeU53, decodeVersion } from "./schema.js";
-import { decodeEpochProofs, defineEnum, defineInteger, defineList, defineObject, defineString, defineText } from "./schema.js";
-import { MAX_OUTPUT_BYTES, VOTE_FIELDS, VOTE_QUORUM, countOwners, decodeCheckpoint, decodePath } from "./signed.js";
-import { encodeOwner, verifyRecord, verifyVote } from "./signed.js";
+import { JOB_FIELDS, encodeJobID, encodeRequest } from "./request.js";
+import { decodeDigest, decodeEpochProofs, decodeU32, decodeU53 } from "./schema.js";
+import { defineBase64, defineEnum, defineInteger, defineList, defineObject, defineOptional, defineText } from "./schema.js";
+import { verifyOpening } from "./seal.js";
+import { MAX_OUTPUT_BYTES, VOTE_FIELDS, VOTE_QUORUM, countOwners, decodeCheckpoint, decodePath, verifyRecord, verifyVote } from "./signed.js";
+import { MAX_LOGGED_OUTPUT_BYTES, WORKER_VOTE_FIELDS, computeCommitment, decodeCommittee } from "./workervote.js";
+import { encodeCommittee, encodeWorker, verifyWorkerVote } from "./workervote.js";
 
 /** @typedef {import("./bytes.js").Bytes} Bytes */
 /** @typedef {import("./epochs.js").Epoch} Manifest */
@@ -25,29 +27,28 @@ const STATUSES = /** @type {const} */ ([
   "kernel_output_invalid",
 ]);
 
-export const JOB_FIELDS = {
-  job_id: defineString(/^[^/]+\/[^/]+\/[1-9][0-9]*$/, "owner/device/sequence"),
-  request: defineObject({
-    previous_digest: decodeDigest,
-    kernel: decodeName,
-    kernel_version: decodeU16,
-    cost_ms: decodeU32,
-    parameters: defineText(255),
-    input_sha256: decodeDigest,
-    input_bytes: decodeU32,
-    capture_time_ms: decodeU53,
-    reference: defineText(128),
-  }),
-};
+/** The version of a file whose votes the workers signed, in any epoch. */
+export const WORKER_VOTES_VERSION = 3;
+
+const decodeSeatVote = defineObject({ ...VOTE_FIELDS, height: decodeU53 });
+const decodeWorkerVote = defineObject({ ...WORKER_VOTE_FIELDS, height: decodeU53 });
+
+/** @param {unknown} value @param {string} path */
+function decodeVote(value, path) {
+  return value instanceof Map && value.has("key") ? decodeWorkerVote(value, path) : decodeSeatVote(value, path);
+}
 
 export const decodeCertificate = defineObject({
   format: defineEnum(["tallyport-certificate"]),
-  version: decodeVersion,
+  version: defineInteger(1, WORKER_VOTES_VERSION),
   consortium_id: decodeDigest,
   ...JOB_FIELDS,
   status: defineEnum(STATUSES),
-  output: defineText(MAX_OUTPUT_BYTES),
-  votes: defineList(VOTE_QUORUM, defineObject({ ...VOTE_FIELDS, height: decodeU53 })),
+  output: defineText(MAX_LOGGED_OUTPUT_BYTES),
+  sealed_output_base64: defineOptional(defineBase64(MAX_LOGGED_OUTPUT_BYTES)),
+  job_key: defineOptional(decodeDigest),
+  committee: defineOptional(decodeCommittee),
+  votes: defineList(VOTE_QUORUM, decodeVote),
   outcome: defineObject({ index: decodeU32, path: decodePath }),
   checkpoint: decodeCheckpoint,
   epoch_proofs: decodeEpochProofs,
@@ -55,48 +56,18 @@ export const decodeCertificate = defineObject({
 
 /**
  * @param {Manifest} manifest
- * @param {string} jobID
- */
-function encodeJobID(manifest, jobID) {
-  const [owner, device, sequence] = jobID.split("/");
-  return concatenateBytes([
-    encodeOwner(manifest, decodeName(owner, "the owner in job_id")),
-    encodeText(decodeName(device, "the device in job_id")),
-    encodeU53(defineInteger(1, Number.MAX_SAFE_INTEGER)(Number(sequence), "the sequence in job_id")),
-  ]);
-}
-
-/**
- * @param {Manifest} manifest
- * @param {Pick<Certificate, "job_id" | "request">} job
- */
-export function encodeRequest(manifest, { job_id, request }) {
-  return encodeLayout(TAGS.request, manifest.id, [
-    encodeJobID(manifest, job_id),
-    request.previous_digest,
-    encodeText(request.kernel),
-    encodeU16(request.kernel_version),
-    encodeU32(request.cost_ms),
-    encodeText(request.parameters),
-    request.input_sha256,
-    encodeU32(request.input_bytes),
-    encodeU53(request.capture_time_ms),
-    encodeText(request.reference),
-  ]);
-}
-
-/**
- * @param {Manifest} manifest
- * @param {Certificate} certificate
+ * @param {Pick<Certificate, "job_id" | "status" | "committee"> & {votes: {owner: string, worker: number, height: number}[]}} outcome
  * @param {Bytes} requestDigest
+ * @param {Bytes} output as the log holds it
  */
-export function encodeOutcome(manifest, { job_id, status, output, votes }, requestDigest) {
+export function encodeOutcome(manifest, { job_id, status, committee, votes }, requestDigest, output) {
   return encodeLayout(TAGS.outcome, manifest.id, [
+    ...(committee ? [[VERSION_2_MARKER], ...encodeCommittee(committee)] : []),
     encodeJobID(manifest, job_id),
     requestDigest,
     encodeU8(STATUSES.indexOf(status) + 1),
-    encodeOutput(new TextEncoder().encode(output)),
-    encodeList(votes, (vote) => [encodeOwner(manifest, vote.owner), encodeU16(vote.worker), encodeU53(vote.height)]),
+    encodeBytes(output, committee ? 4 : 2),
+    encodeList(votes, (vote) => [...encodeWorker(manifest, vote), encodeU53(vote.height)]),
   ]);
 }
 
@@ -105,28 +76,39 @@ export function encodeOutcome(manifest, { job_id, status, output, votes }, reque
  * @param {Certificate} certificate
  */
 export async function verifyCertificate(manifest, certificate) {
-  const { status, output, votes, outcome, checkpoint } = certificate;
+  const { version, status, request, committee, votes, outcome, checkpoint } = certificate;
+  const [output, hasWorkerVotes] = [await verifyOpening(manifest.id, certificate), version === WORKER_VOTES_VERSION];
+  requireCondition(
+    hasWorkerVotes ? committee : !committee && !request.nonce && output.length <= MAX_OUTPUT_BYTES,
+    `a file has a committee exactly in version ${WORKER_VOTES_VERSION}, and only then a nonce or an output of over ${MAX_OUTPUT_BYTES} bytes`,
+  );
+  const committeeEpoch = manifest.committeeEpoch ?? 0;
+  requireCondition(!committee || committee.epoch === committeeEpoch, `the committee is of epoch ${committee?.epoch}, but the file proves that of epoch ${committeeEpoch}`);
   if (status === "certified") {
     const ownerCount = countOwners(votes);
     requireCondition(ownerCount === VOTE_QUORUM, `the votes are of ${ownerCount} owners, expected ${VOTE_QUORUM}`);
   } else {
-    requireCondition(votes.length === 0 && output === "", `status ${status} allows no votes and no output`);
+    requireCondition(votes.length === 0 && output.length === 0, `status ${status} allows no votes and no output`);
   }
   const requestDigest = await computeDigest(encodeRequest(manifest, certificate));
-  for (const vote of votes) await verifyVote(manifest, vote, requestDigest, new TextEncoder().encode(output));
-
-  await verifyRecord(manifest, encodeOutcome(manifest, certificate, requestDigest), outcome, checkpoint, "outcome");
+  for (const vote of votes) {
+    requireCondition("key" in vote === hasWorkerVotes, `a vote has a key exactly in version ${WORKER_VOTES_VERSION}`);
+    if ("key" in vote) await verifyWorkerVote(manifest, vote, requestDigest, await computeCommitment(manifest, vote.owner, requestDigest, output));
+    else await verifyVote(manifest, vote, requestDigest, output);
+  }
+  await verifyRecord(manifest, encodeOutcome(manifest, certificate, requestDigest, output), outcome, checkpoint, "outcome");
 }
 
 /**
- * Verifies that the certificate's job ran on these bytes.
+ * Verifies that the certificate's job ran on these bytes, as its input or as one of its named inputs.
  * @param {Certificate} certificate
  * @param {Bytes} input
  */
 export async function verifyInput({ request }, input) {
   const digest = await computeDigest(input);
   requireCondition(
-    input.length === request.input_bytes && areBytesEqual(digest, request.input_sha256),
+    [{ bytes: request.input_bytes, sha256: request.input_sha256 }, ...(request.named_inputs ?? [])]
+      .some(({ bytes, sha256 }) => input.length === bytes && areBytesEqual(digest, sha256)),
     `the input is not the job's: it has ${input.length} bytes with SHA-256 ${encodeHex(digest)}, ` +
       `expected ${request.input_bytes} bytes with SHA-256 ${encodeHex(request.input_sha256)}`,
   );

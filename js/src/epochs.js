@@ -1,5 +1,5 @@
 // Follows a file's epoch proofs from the founding manifest to the manifest of the file's epoch.
-import { areBytesEqual, encodeHex, requireCondition } from "./bytes.js";
+import { MAX_EPOCH, areBytesEqual, encodeHex, requireCondition } from "./bytes.js";
 import { TAGS, encodeLayout } from "./layout.js";
 import { OWNER_COUNT } from "./manifest.js";
 import { computeDigest } from "./merkle.js";
@@ -21,6 +21,7 @@ import { CHECKPOINT_QUORUM, verifyRecord } from "./signed.js";
  * @property {Epoch[]} [earlier] the earlier epochs, by number
  * @property {Bytes} [digest] of the epoch's amendment
  * @property {number} [baseHeight] the last height of the previous epoch
+ * @property {number} [committeeEpoch] the last epoch that changed an owner or a key
  */
 
 const OWNER_KEY_NAMES = /** @type {const} */ (["root_key", "seat_signing_key", "seat_tls_key"]);
@@ -33,6 +34,36 @@ export async function followEpochProofs(founding, proofs) {
   let epoch = founding;
   for (const proof of proofs) epoch = await verifyEpochProof(epoch, proof);
   return epoch;
+}
+
+/**
+ * Returns a manifest with the owners and keys of an epoch.
+ * @param {Epoch} founding
+ * @param {Bytes[]} proofs those of the epochs up to it that changed an owner or a key
+ * @param {number} epochNumber
+ */
+export async function followCommitteeProofs(founding, proofs, epochNumber) {
+  let epoch = founding;
+  for (const proof of proofs) {
+    const reader = new ByteReader(proof);
+    const [number, previousDigest] = [reader.readInteger(4), reader.readBytes(32)];
+    epoch = await verifyEpochProof(skipToEpoch(epoch, number - 1, previousDigest), proof);
+    requireCondition(epoch.committeeEpoch === number, `the amendment of epoch ${number} changes no owner and no key`);
+  }
+  return skipToEpoch(epoch, epochNumber);
+}
+
+/**
+ * Returns the manifest of a later epoch, on the assumption that none in between changes an owner or a key.
+ * @param {Epoch} known
+ * @param {number} epochNumber
+ * @param {Bytes} [digest] of that epoch's amendment
+ * @returns {Epoch}
+ */
+function skipToEpoch(known, epochNumber, digest) {
+  const earlier = known.earlier ?? [];
+  requireCondition(epochNumber >= earlier.length && epochNumber <= MAX_EPOCH, `epoch ${epochNumber} is not from ${earlier.length} to ${MAX_EPOCH}`);
+  return epochNumber === earlier.length ? known : { ...known, digest, earlier: [...earlier, ...Array(epochNumber - earlier.length).fill(known)] };
 }
 
 /**
@@ -62,7 +93,9 @@ async function verifyEpochProof(previous, proof) {
     const isValid = hasPrimeOrder(key) && (await isSignatureValid(key, layout, signature));
     requireCondition(isValid, `the amendment signature of key ${encodeHex(key)} is invalid`);
   }
-  return { id, owners, kernels, earlier, digest: await computeDigest(layout), baseHeight: checkpoint.height };
+  const keepsKeys = owners.every((owner, seat) => OWNER_KEY_NAMES.every((keyName) => areBytesEqual(owner[keyName], previous.owners[seat][keyName])));
+  const committeeEpoch = keepsKeys ? previous.committeeEpoch : earlier.length;
+  return { id, owners, kernels, earlier, committeeEpoch, digest: await computeDigest(layout), baseHeight: checkpoint.height };
 }
 
 /**

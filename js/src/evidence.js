@@ -1,11 +1,12 @@
 import { areBytesEqual, requireCondition } from "./bytes.js";
-import { JOB_FIELDS, encodeRequest } from "./certificate.js";
+import { decodeForgery, verifyForgery } from "./forgery.js";
 import { TAGS, encodeLayout, encodeList, encodeU32, encodeU53 } from "./layout.js";
 import { OWNER_COUNT } from "./manifest.js";
 import { isUserKernel } from "./manifestrules.js";
 import { computeDigest } from "./merkle.js";
+import { JOB_FIELDS, encodeRequest } from "./request.js";
 import { decodeDigest, decodeName, decodeSignature, decodeU53, defineInteger } from "./schema.js";
-import { decodeEpochProofs, defineBase64, defineEnum, defineList, defineObject } from "./schema.js";
+import { decodeEpochProofs, defineBase64, defineEnum, defineList, defineObject, defineOptional } from "./schema.js";
 import { MAX_OUTPUT_BYTES, VOTE_FIELDS, VOTE_QUORUM, countOwners, decodeCheckpoint, decodeEpoch, requireEpoch } from "./signed.js";
 import { encodeCheckpoint, encodeOwner, verifyCheckpointSignatures, verifySeatSignature, verifyVote } from "./signed.js";
 
@@ -31,27 +32,22 @@ const decodeBlock = defineObject({
   signature: decodeSignature,
 });
 
-/** The version of a file that names its job, in any epoch. */
-const JOB_EVIDENCE_VERSION = 3;
-const ABSENT_JOB = Symbol();
-
-/** @param {unknown} value @param {string} path */
-function decodeOptionalJob(value, path) {
-  return value === ABSENT_JOB ? undefined : defineObject(JOB_FIELDS)(value, path);
-}
+/** The versions, in any epoch, of a file with seats' votes that names its job, and of one with a forgery. */
+const [JOB_EVIDENCE_VERSION, FORGERY_VERSION] = [3, 4];
 
 export const decodeEvidence = defineObject({
   format: defineEnum(["tallyport-evidence"]),
-  version: defineInteger(1, JOB_EVIDENCE_VERSION),
+  version: defineInteger(1, FORGERY_VERSION),
   consortium_id: decodeDigest,
   kind: defineEnum(["forged_vote", "conflicting_votes", "conflicting_blocks", "conflicting_checkpoints"]),
   accused: decodeName,
-  job: decodeOptionalJob,
+  job: defineOptional(defineObject(JOB_FIELDS)),
+  forgery: defineOptional(decodeForgery),
   votes: defineList(4, defineObject({ ...VOTE_FIELDS, request_digest: decodeDigest, output_base64: defineBase64(MAX_OUTPUT_BYTES) })),
   blocks: defineList(2, decodeBlock),
   checkpoints: defineList(2, decodeCheckpoint),
   epoch_proofs: decodeEpochProofs,
-}, { epoch_proofs: [], job: ABSENT_JOB });
+}, { epoch_proofs: [] });
 
 /**
  * @param {Manifest} manifest
@@ -59,18 +55,26 @@ export const decodeEvidence = defineObject({
  * @returns {Promise<void>}
  */
 export async function verifyEvidence(manifest, evidence) {
-  const { listName, count, verifyElements } = EVIDENCE_RULES[evidence.kind];
-  const totalCount = evidence.votes.length + evidence.blocks.length + evidence.checkpoints.length;
-  const hasExpectedElements = evidence[listName].length === count && totalCount === count;
-  requireCondition(hasExpectedElements, `${evidence.kind} must have ${count} ${listName} and no other elements`);
-  for (const { epoch } of evidence[listName]) requireEpoch(manifest, epoch);
-  await verifyElements(manifest, evidence);
-  const { job, version, votes } = evidence;
-  requireCondition((version === JOB_EVIDENCE_VERSION) === (job !== undefined), `a file must have a job exactly if its version is ${JOB_EVIDENCE_VERSION}`);
-  if (votes.length > 0) requireBuiltInKernel(manifest, job);
+  const { version, kind, accused, job, forgery, votes, blocks, checkpoints } = evidence;
+  const totalCount = votes.length + blocks.length + checkpoints.length;
+  requireCondition((version === FORGERY_VERSION) === (forgery !== undefined), `a file must have a forgery exactly if its version is ${FORGERY_VERSION}`);
+  if (forgery) {
+    requireCondition(kind === "forged_vote" && totalCount === 0, "a file with a forgery must have the kind forged_vote, and only empty lists");
+    await verifyForgery(manifest, accused, forgery);
+  } else {
+    const { listName, count, verifyElements } = EVIDENCE_RULES[kind];
+    requireCondition(evidence[listName].length === count && totalCount === count, `${kind} must have ${count} ${listName} and no other elements`);
+    for (const { epoch } of evidence[listName]) requireEpoch(manifest, epoch);
+    await verifyElements(manifest, evidence);
+    requireCondition((version === JOB_EVIDENCE_VERSION) === (job !== undefined), `a file must have a job exactly if its version is ${JOB_EVIDENCE_VERSION}`);
+    requireCondition(!job?.request.nonce, `a request has a nonce only in version ${FORGERY_VERSION}`);
+  }
+  const votedDigest = (forgery ?? votes[0])?.request_digest;
+  if (votedDigest) requireBuiltInKernel(manifest, job);
   if (job === undefined) return;
+  requireCondition(!job.request.seal || job.request.parameters + job.request.reference === "", "the parameters and reference of a sealed request must be empty");
   const requestDigest = await computeDigest(encodeRequest(manifest, job));
-  requireCondition(votes.length > 0 && areBytesEqual(requestDigest, votes[0].request_digest), "the votes are not for the file's job");
+  requireCondition(votedDigest && areBytesEqual(requestDigest, votedDigest), "the votes are not for the file's job");
 }
 
 /**

@@ -2,6 +2,8 @@
 import { concatenateBytes } from "./bytes.js";
 
 const LAYOUT_VERSION = 1;
+/** Starts the body of a request or outcome of version 2. */
+export const VERSION_2_MARKER = 0x82;
 
 export const TAGS = {
   manifest: 1,
@@ -14,6 +16,11 @@ export const TAGS = {
   blockHeader: 14,
   amendment: 18,
   signedAmendment: 19,
+  delegation: 20,
+  outputCommitment: 21,
+  workerVote: 22,
+  countedVote: 23,
+  sealKey: 24,
 };
 
 /**
@@ -50,11 +57,12 @@ export function encodeText(text) {
 }
 
 /**
- * Encodes a job's output, which is bytes(1024).
- * @param {Uint8Array} output
+ * Encodes bytes(N).
+ * @param {Uint8Array} bytes
+ * @param {2 | 4} lengthByteCount follows from N
  */
-export function encodeOutput(output) {
-  return concatenateBytes([encodeU16(output.length), output]);
+export function encodeBytes(bytes, lengthByteCount) {
+  return concatenateBytes([encodeInteger(bytes.length, lengthByteCount), bytes]);
 }
 
 /**

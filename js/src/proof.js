@@ -1,6 +1,6 @@
 import { areBytesEqual, encodeHex, quoteText, requireCondition } from "./bytes.js";
-import { decodeCertificate, verifyCertificate, verifyInput } from "./certificate.js";
-import { followEpochProofs } from "./epochs.js";
+import { WORKER_VOTES_VERSION, decodeCertificate, verifyCertificate, verifyInput } from "./certificate.js";
+import { followCommitteeProofs, followEpochProofs } from "./epochs.js";
 import { decodeEvidence, verifyEvidence } from "./evidence.js";
 import { parseJSON } from "./json.js";
 
@@ -27,8 +27,10 @@ export async function verifyProof(manifest, content, input) {
     `the file is of consortium ${encodeHex(proof.consortium_id)}, but the manifest's ID is ${encodeHex(manifest.id)}`,
   );
   const isVersionValid = value instanceof Map && value.has("epoch_proofs") ? proof.version > 1 && proof.epoch_proofs.length > 0 : proof.version !== 2;
-  requireCondition(isVersionValid, "version must be 1 in a file without epoch_proofs, and 2 in a file with some");
-  const epoch = await followEpochProofs(manifest, proof.epoch_proofs);
+  requireCondition(isVersionValid, "version 1 allows no epoch_proofs, version 2 needs some, and an empty list must be omitted");
+  const epoch = proof.format === "tallyport-certificate" && proof.version === WORKER_VOTES_VERSION
+    ? await followCommitteeProofs(manifest, proof.epoch_proofs, proof.checkpoint.epoch)
+    : await followEpochProofs(manifest, proof.epoch_proofs);
   if (proof.format === "tallyport-evidence") {
     requireCondition(input === undefined, "an input can be checked only against a certificate, and this is evidence");
     await verifyEvidence(epoch, proof);

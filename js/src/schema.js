@@ -98,6 +98,22 @@ export function defineList(maxCount, decodeElement) {
   };
 }
 
+/** The results of defineOptional. */
+const optionalDecoders = new WeakSet();
+
+/**
+ * Marks a field of defineObject that may be absent. The result then lacks it too.
+ * @template T
+ * @param {Decoder<T>} decodeValue
+ * @returns {Decoder<T | undefined>}
+ */
+export function defineOptional(decodeValue) {
+  /** @type {Decoder<T>} */
+  const decodeOptional = (value, path) => decodeValue(value, path);
+  optionalDecoders.add(decodeOptional);
+  return decodeOptional;
+}
+
 /**
  * @template {Record<string, Decoder<unknown>>} Fields
  * @param {Fields} fields
@@ -110,10 +126,11 @@ export function defineObject(fields, defaults = {}) {
     for (const name of value.keys()) {
       requireCondition(Object.hasOwn(fields, name), `${path} has the unknown field ${quoteText(name)}`);
     }
-    const entries = Object.entries(fields).map(([name, decodeField]) => {
+    const entries = Object.entries(fields).flatMap(([name, decodeField]) => {
       const fieldValue = value.get(name) ?? defaults[name];
+      if (fieldValue === undefined && optionalDecoders.has(decodeField)) return [];
       requireCondition(fieldValue !== undefined, `${path}.${name} is missing`);
-      return [name, decodeField(fieldValue, `${path}.${name}`)];
+      return [[name, decodeField(fieldValue, `${path}.${name}`)]];
     });
     return Object.fromEntries(entries);
   };
@@ -123,8 +140,8 @@ export const decodeU8 = defineInteger(0, 0xff);
 export const decodeU16 = defineInteger(0, 0xffff);
 export const decodeU32 = defineInteger(0, 0xffffffff);
 export const decodeU53 = defineInteger(0, Number.MAX_SAFE_INTEGER);
-export const decodeVersion = defineInteger(1, 2);
 export const decodeEpochProofs = defineList(MAX_EPOCH, defineBase64(MAX_EPOCH_PROOF_BYTES));
+export const decodeNonce = defineHex(16);
 export const decodeDigest = defineHex(32);
 export const decodeSignature = defineHex(64);
 export const decodeName = defineString(

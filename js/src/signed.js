@@ -1,6 +1,6 @@
 // Votes and checkpoints, which both certificates and evidence contain.
 import { areBytesEqual, requireCondition } from "./bytes.js";
-import { TAGS, encodeLayout, encodeOutput, encodeU16, encodeU32, encodeU53, encodeU8 } from "./layout.js";
+import { TAGS, encodeBytes, encodeLayout, encodeU16, encodeU32, encodeU53, encodeU8 } from "./layout.js";
 import { OWNER_COUNT, getOwnerIndex } from "./manifest.js";
 import { isPathValid } from "./merkle.js";
 import { decodeDigest, decodeName, decodeSignature, decodeU16, decodeU32, decodeU53 } from "./schema.js";
@@ -63,7 +63,7 @@ export function encodeOwner(manifest, name) {
  */
 export function encodeVote(manifest, vote, requestDigest, output) {
   const worker = [encodeOwner(manifest, vote.owner), encodeU16(vote.worker)];
-  return encodeLayout(TAGS.vote, manifest.id, [requestDigest, ...worker, encodeOutput(output)]);
+  return encodeLayout(TAGS.vote, manifest.id, [requestDigest, ...worker, encodeBytes(output, 2)]);
 }
 
 /**

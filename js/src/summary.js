@@ -39,7 +39,8 @@ export function summarizeProof(manifest, proof, { isInputChecked = false, isIDCh
   const summary =
     proof.format === "tallyport-evidence" ? summarizeEvidence(proof) : summarizeCertificate(proof, isInputChecked);
   summary.facts.push(["Consortium", manifest.name], ["Consortium ID", encodeHex(manifest.id)]);
-  if (proof.epoch_proofs.length > 0) summary.facts.push(["Amendments since the founding", String(proof.epoch_proofs.length)]);
+  const epoch = proof.format === "tallyport-evidence" ? proof.epoch_proofs.length : proof.checkpoint.epoch;
+  if (epoch > 0) summary.facts.push(["Amendments since the founding", String(epoch)]);
   const idAdvice = isIDChecked
     ? "The manifest has the ID that you gave."
     : "Anyone can write a manifest, so compare its ID with one from a party that you trust.";
@@ -65,7 +66,12 @@ function summarizeCertificate(certificate, isInputChecked) {
     const proven = `The job failed because ${FAILURE_REASONS[status]}. It has no output and no other outcome.`;
     return { verdict: "failed", title: "Valid proof that the job failed", proven, notProven, facts };
   }
-  const input = isInputChecked ? "the bytes of your input file" : "the input with the SHA-256 below";
+  if (request.seal && !certificate.job_key) {
+    const proven = `The kernel ${request.kernel} gave an output for the input with the SHA-256 below. This file lacks the key to its parameters and output.`;
+    return { verdict: "certified", title: "Valid certificate of a sealed job", proven, notProven, facts };
+  }
+  const checkedInput = request.named_inputs ? "an input that includes the bytes of your file" : "the bytes of your input file";
+  const input = isInputChecked ? checkedInput : "the input with the SHA-256 below";
   const parameters =
     request.parameters === "" ? "its default parameters" : `the parameters ${escapeUnprintable(JSON.stringify(request.parameters))}`;
   const isRejection = hasErrorKey(output);
@@ -92,6 +98,7 @@ function listCertificateFacts({ job_id, status, output, request, votes, checkpoi
     ["Parameters", escapeBackslashes(request.parameters)],
     ["Input", `${request.input_bytes} bytes; ${isInputChecked ? "your file matches" : "no file was compared"}`],
     ["Input SHA-256", encodeHex(request.input_sha256)],
+    ["Named inputs", (request.named_inputs ?? []).map(({ name, sha256 }) => `${name} ${encodeHex(sha256)}`).join(", ")],
     ["Claimed reference", escapeBackslashes(request.reference)],
     ["Claimed capture time", request.capture_time_ms === 0 ? "" : formatTime(request.capture_time_ms)],
     ["Computed by", votes.map((vote) => vote.owner).join(", ")],
@@ -105,19 +112,24 @@ function listCertificateFacts({ job_id, status, output, request, votes, checkpoi
  * @param {import("./evidence.js").Evidence} evidence
  * @returns {Summary}
  */
-function summarizeEvidence({ kind, accused, job, votes, blocks, checkpoints }) {
+function summarizeEvidence({ kind, accused, job, forgery, votes, blocks, checkpoints }) {
   /** @type {Summary["facts"]} */
   const facts = [["Kind", kind]];
   if (job) facts.push(["Job", job.job_id], ["Kernel", job.request.kernel]);
   if (job?.request.reference) facts.push(["Claimed reference", escapeBackslashes(job.request.reference)]);
   if (votes.length > 0) facts.push(["Request digest", encodeHex(votes[0].request_digest)]);
   for (const vote of votes) facts.push([`Output of ${vote.owner}`, formatVoteOutput(vote.output_base64)]);
+  if (forgery) {
+    facts.push(["Request digest", encodeHex(forgery.request_digest)]);
+    if (forgery.vote.output_base64.length > 0) facts.push([`Output of ${accused}`, formatVoteOutput(forgery.vote.output_base64)]);
+    facts.push(["Certified output", formatVoteOutput(forgery.outcome.output_base64)]);
+  }
   if (blocks.length > 0) facts.push(["Round", String(blocks[0].round)]);
   if (checkpoints.length > 0) facts.push(["Height", String(checkpoints[0].height)]);
   return {
     verdict: "evidence",
     title: `Valid evidence against ${accused}`,
-    proven: `The seat key of ${accused} ${OFFENSES[kind]}.`,
+    proven: `${forgery ? "A worker" : "The seat key"} of ${accused} ${OFFENSES[kind]}.`,
     notProven: "Intent: faulty hardware or a stolen key produces the same signatures.",
     facts,
   };

@@ -2,11 +2,12 @@ import assert from "node:assert/strict";
 import { readdirSync } from "node:fs";
 import { test } from "node:test";
 import { encodeHex } from "../src/bytes.js";
-import { decodeCertificate, encodeOutcome, encodeRequest } from "../src/certificate.js";
+import { decodeCertificate, encodeOutcome } from "../src/certificate.js";
 import { VerificationError, summarizeProof, verifyProof } from "../src/index.js";
 import { parseJSON } from "../src/json.js";
 import { encodeManifest } from "../src/manifest.js";
 import { computeDigest, hashLeaf } from "../src/merkle.js";
+import { encodeRequest } from "../src/request.js";
 import { encodeCheckpoint, encodeVote, encodeVoteBatch } from "../src/signed.js";
 import { getVectorPath, layouts, manifest, readVector, readVectorText } from "./fixture.js";
 
@@ -39,6 +40,9 @@ function* generateMutations(value) {
   }
 }
 
+/** A forgery without its job is a vector too. */
+const validTexts = new Set([JSON.stringify(JSON.parse(readVectorText("valid/evidence-forgery-no-job.json")))]);
+
 for (const name of readdirSync(getVectorPath("valid"))) {
   test(`accepts ${name}, and rejects a change to any of its fields`, async () => {
     const original = JSON.parse(readVectorText(`valid/${name}`));
@@ -46,7 +50,7 @@ for (const name of readdirSync(getVectorPath("valid"))) {
     assert.equal(proof.format, original.format);
     for (const mutation of generateMutations(original)) {
       const text = JSON.stringify(mutation);
-      await assert.rejects(verifyText(text), VerificationError, text);
+      if (!validTexts.has(text)) await assert.rejects(verifyText(text), VerificationError, text);
     }
   });
 
@@ -66,8 +70,10 @@ test("builds every layout and hash of layouts.json", async () => {
   const certificate = decodeCertificate(parseJSON(Buffer.from(certificateText)), "certificate");
   const requestLayout = encodeRequest(manifest, certificate);
   const requestDigest = await computeDigest(requestLayout);
-  const outcomeLayout = encodeOutcome(manifest, certificate, requestDigest);
-  const voteLayout = encodeVote(manifest, certificate.votes[1], requestDigest, Buffer.from(certificate.output));
+  const [vote, output] = [certificate.votes[1], Buffer.from(certificate.output)];
+  assert.ok("votes_root" in vote);
+  const outcomeLayout = encodeOutcome(manifest, certificate, requestDigest, output);
+  const voteLayout = encodeVote(manifest, vote, requestDigest, output);
   const actual = Object.entries({
     checkpoint_layout: encodeCheckpoint(manifest, certificate.checkpoint),
     consortium_id: manifest.id,
@@ -76,11 +82,24 @@ test("builds every layout and hash of layouts.json", async () => {
     outcome_leaf_hash: await hashLeaf(outcomeLayout),
     request_digest: requestDigest,
     request_layout: requestLayout,
-    vote_1_batch: encodeVoteBatch(manifest, certificate.votes[1]),
+    vote_1_batch: encodeVoteBatch(manifest, vote),
     vote_1_layout: voteLayout,
     vote_1_leaf_hash: await hashLeaf(voteLayout),
   });
   assert.deepEqual(Object.fromEntries(actual.map(([name, bytes]) => [name, encodeHex(bytes)])), layouts);
+});
+
+test("verifies each named input alone", async () => {
+  const [content, input] = [readVector("valid/worker-votes-named-inputs.json"), readVector("input.csv")];
+  const rows = new Uint8Array(input.subarray(input.indexOf(10) + 1));
+  await verifyProof(manifest, content, rows);
+  await assert.rejects(verifyProof(manifest, content, rows.slice(1)), /not the job's/);
+});
+
+test("claims no output for a sealed job without its key", async () => {
+  const { title, facts } = summarizeProof(manifest, await verifyProof(manifest, readVector("valid/sealed.json")));
+  assert.match(title, /sealed job/);
+  assert.ok(facts.every(([label]) => label !== "Output"));
 });
 
 test("ignores a byte order mark, whitespace, key order and escapes", async () => {

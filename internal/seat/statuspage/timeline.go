@@ -153,9 +153,9 @@ func (p *Page) addRecords(ctx context.Context, result *timeline, job *ledger.Job
 	})
 }
 
-// loggedVote is a vote with the checkpoint and index of its batch.
+// loggedVote is a vote with the checkpoint and index of its record.
 type loggedVote struct {
-	*record.Vote
+	record.Vote
 	inclusion record.Inclusion
 }
 
@@ -173,17 +173,33 @@ func (p *Page) findVotes(ctx context.Context, job *ledger.Job) (votes []loggedVo
 			break
 		}
 		for recordIndex, item := range entry.Records {
-			batch, isBatch := item.(*record.VoteBatch)
-			if !isBatch || hasVoted[batch.Header.Owner] {
-				continue
-			}
-			if index := slices.IndexFunc(batch.Votes, func(vote record.Vote) bool { return vote.RequestDigest == requestDigest }); index >= 0 {
-				hasVoted[batch.Header.Owner] = true
-				votes = append(votes, loggedVote{&batch.Votes[index], record.Inclusion{Checkpoint: &entry.SignedCheckpoint, Index: uint32(recordIndex)}})
+			if vote, found := p.readVote(item, requestDigest, votes); found && !hasVoted[vote.Worker.Owner] {
+				hasVoted[vote.Worker.Owner] = true
+				votes = append(votes, loggedVote{vote, record.Inclusion{Checkpoint: &entry.SignedCheckpoint, Index: uint32(recordIndex)}})
 			}
 		}
 	}
 	return votes, true
+}
+
+// readVote returns the first vote in item for requestDigest. Its output may be that of an earlier vote.
+func (p *Page) readVote(item record.Record, requestDigest record.Digest, earlier []loggedVote) (vote record.Vote, found bool) {
+	switch item := item.(type) {
+	case *record.CountedVote:
+		if item.RequestDigest != requestDigest {
+			return vote, false
+		}
+		vote = record.Vote{RequestDigest: requestDigest, Worker: item.Worker, Output: item.Output}
+		if index := slices.IndexFunc(earlier, func(other loggedVote) bool { return item.IsFor(p.config.Manifest.ID(), other.Output) }); index >= 0 {
+			vote.Output = earlier[index].Output
+		}
+		return vote, true
+	case *record.VoteBatch:
+		if index := slices.IndexFunc(item.Votes, func(vote record.Vote) bool { return vote.RequestDigest == requestDigest }); index >= 0 {
+			return item.Votes[index], true
+		}
+	}
+	return vote, false
 }
 
 // describeVote leaves out an output that the outcome's event shows.

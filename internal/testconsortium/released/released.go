@@ -1,5 +1,5 @@
 // Package released gives tests the consortia that the released builds wrote. Their keys are for tests only.
-// scripts/write-released-consortium made that of f4794be, and scripts/write-amended-consortium that of 06d8b20.
+// scripts/write-released-consortium made that of f4794be, and scripts/write-amended-consortium those of the later ones.
 // Each script lists the content.
 package released
 
@@ -25,10 +25,23 @@ var (
 	//go:embed f4794be.tar.zst
 	firstArchive []byte
 	//go:embed 06d8b20.tar.zst
-	amendedArchive []byte
+	secondArchive []byte
+	//go:embed 392890d.tar.zst
+	thirdArchive []byte
 )
 
-// Variant selects the state in which the consortium of 06d8b20 stopped.
+// Release names a release that has amendments.
+type Release string
+
+// Second and Third are such releases.
+const (
+	Second Release = "06d8b20"
+	Third  Release = "392890d"
+)
+
+var amendedArchives = map[Release][]byte{Second: secondArchive, Third: thirdArchive}
+
+// Variant selects the state in which the consortium of a Release stopped.
 type Variant string
 
 // The variants.
@@ -44,14 +57,14 @@ func Extract(tb testing.TB) *localcluster.Layout {
 	return replaceAddresses(tb, layout, layout.Nodes)
 }
 
-// ExtractAmended is Extract for 06d8b20. An amendment has signed its seats' addresses, so the call waits
+// ExtractAmended is Extract for release. An amendment has signed its seats' addresses, so the call waits
 // until no other test on this machine uses them.
-func ExtractAmended(tb testing.TB, variant Variant) *localcluster.Layout {
+func ExtractAmended(tb testing.TB, release Release, variant Variant) *localcluster.Layout {
 	lock, err := os.OpenFile(filepath.Join(os.TempDir(), "tallyport-amended-consortium.lock"), os.O_CREATE|os.O_RDONLY, 0o644)
 	require.NoError(tb, err)
 	tb.Cleanup(func() { require.NoError(tb, lock.Close()) })
 	require.NoError(tb, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
-	layout := extractLayout(tb, amendedArchive, string(variant))
+	layout := extractLayout(tb, amendedArchives[release], string(variant))
 	return replaceAddresses(tb, layout, layout.ListWorkers())
 }
 
