@@ -1,6 +1,7 @@
 package scheduler_test
 
 import (
+	"crypto/sha256"
 	"flag"
 	"fmt"
 	"os"
@@ -71,10 +72,19 @@ func TestRestoreAfterStragglerShadowGivesTheSameRecords(t *testing.T) {
 	require.Equal(t, len(expected), len(actual), "record count of the restored scheduler in the commit after the snapshot")
 }
 
+// getReleasedWorkerKey returns the key of a worker in the released snapshots. Nobody has its private key.
+func getReleasedWorkerKey(id record.WorkerID) record.PublicKey {
+	return sha256.Sum256(fmt.Append(nil, id))
+}
+
 // The released build wrote these snapshots of a cluster in which owner 1 had forged a vote.
 func TestRestoreConvertsVersion1OnlyWithoutJobs(t *testing.T) {
 	c := newCluster(t, 14, 4)
 	expectedWorkers := c.scheduler.ListWorkers(6)
+	for index := range expectedWorkers {
+		worker := &expectedWorkers[index]
+		worker.TLSKey, worker.IsDelegated = getReleasedWorkerKey(worker.Worker), false
+	}
 	snapshot, err := os.ReadFile("testdata/released/idle.snapshot")
 	require.NoError(t, err)
 	c.scheduler, err = scheduler.Restore(c.Manifest, snapshot)
@@ -127,12 +137,21 @@ func requireOpenJobsEnd(t *testing.T, snapshotPath string) {
 	tasks := c.scheduler.ListTasks(record.WorkerID{})
 	require.Len(t, tasks, 3)
 
+	// Each seat delegates to its workers again when they connect.
+	vote := func(owner record.Owner, digest record.Digest) []record.Record {
+		worker := c.scheduler.ListWorkers(owner)[0]
+		entries := &payload.Payload{
+			WorkerStatuses: []payload.WorkerStatus{c.addDelegation(newStatus(worker.Worker, payload.WorkerUp, 4), worker.TLSKey)},
+			Votes:          []payload.Vote{{Vote: record.Vote{RequestDigest: digest, Worker: worker.Worker, Output: correctOutput}, Key: worker.TLSKey}},
+		}
+		return c.applyBlocks(5, scheduler.Block{Author: owner, Payload: payload.NewVerified(c.Manifest, owner, entries, nil)}).Records
+	}
 	// The votes from before the upgrade had another output, and are cast again.
 	for _, task := range tasks[:2] {
 		for owner := range record.Owner(record.VoteQuorum - 1) {
-			require.Empty(t, filterRecords[*record.Outcome](c.vote(owner, task.RequestDigest, correctOutput).Records))
+			require.Empty(t, filterRecords[*record.Outcome](vote(owner, task.RequestDigest)))
 		}
-		outcome := findOnly[*record.Outcome](t, c.vote(2, task.RequestDigest, correctOutput).Records)
+		outcome := findOnly[*record.Outcome](t, vote(2, task.RequestDigest))
 		require.Equal(t, correctOutput, outcome.Output)
 	}
 	require.Equal(t, tasks[2].RequestDigest, findOnly[*record.Outcome](t, c.advanceClock(30_000)).RequestDigest)

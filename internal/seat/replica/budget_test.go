@@ -21,10 +21,10 @@ const backlogCount = 30_000
 
 // drainBacklog delivers what queueEntries queues, for 20 s of log time with a commit every 2 ms and four blocks in flight.
 // It fails if the log restricts the seat or defers an entry.
-func drainBacklog(t *testing.T, queueEntries func(*mempool.Mempool)) *scheduler.Scheduler {
+func drainBacklog(t *testing.T, queueEntries func(record.ConsortiumID, *mempool.Mempool)) *scheduler.Scheduler {
 	consortium := testconsortium.New(func(definition *manifest.Definition) { definition.Owners[0].MaxDevices = backlogCount })
 	state, pool := NewState(consortium.Manifest), mempool.New(consortium.Manifest, 0, consortium.SigningKeys[0], func() {})
-	queueEntries(pool)
+	queueEntries(consortium.Manifest.ID(), pool)
 	var monitor wasteMonitor
 	applied, payloads := state.executor.GetScheduler(), make([][]byte, 4)
 	for clockMs := uint64(0); clockMs < 20_000; clockMs += 2 {
@@ -47,14 +47,21 @@ func TestBulkRevocationStaysWithinTheBudget(t *testing.T) {
 		enrollments = append(enrollments, payload.Enrollment{Enrollment: record.Enrollment{Principal: principal, Key: record.PublicKey{1}}})
 		revocations = append(revocations, payload.Enrollment{Enrollment: record.Enrollment{Principal: principal}, Revision: 1})
 	}
-	state := drainBacklog(t, func(pool *mempool.Mempool) { pool.QueueEnrollments(slices.Concat(enrollments, revocations)) })
+	state := drainBacklog(t, func(_ record.ConsortiumID, pool *mempool.Mempool) {
+		pool.QueueEnrollments(slices.Concat(enrollments, revocations))
+	})
 	for _, revocation := range revocations {
 		require.EqualValues(t, 2, state.GetRevision(revocation.Principal))
 	}
 }
 
 func TestBacklogOfLateVotesStaysWithinTheBudget(t *testing.T) {
-	votes := slices.Repeat([]payload.Vote{{Vote: record.Vote{Output: make([]byte, record.MaxOutputBytes)}}}, backlogCount)
-	state := drainBacklog(t, func(pool *mempool.Mempool) { pool.QueueReports(votes, nil, nil) })
+	key := testconsortium.DeriveWorkerKey(record.WorkerID{})
+	state := drainBacklog(t, func(id record.ConsortiumID, pool *mempool.Mempool) {
+		vote := payload.SignVote(id, key, record.Vote{Output: make([]byte, record.MaxOutputBytes)})
+		pool.QueueEnrollments([]payload.Enrollment{{Enrollment: record.Enrollment{Principal: record.Principal{Role: record.RoleWorker, Name: "worker"}, Key: vote.Key}}})
+		pool.QueueWorkerStatus(payload.WorkerStatus{Address: "127.0.0.1:7100", Slots: 1, State: payload.WorkerUp, Key: vote.Key})
+		pool.QueueReports(slices.Repeat([]payload.Vote{vote}, backlogCount), nil, nil)
+	})
 	require.EqualValues(t, backlogCount, state.GetStats().IgnoredVotes)
 }
