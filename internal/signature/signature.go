@@ -10,9 +10,9 @@ import (
 	standard "crypto/ed25519"
 	"errors"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 )
 
 var (
@@ -58,17 +58,18 @@ func (k StrictKey) Verify(message []byte, signature [64]byte) bool {
 const maxCachedKeys = 4096
 
 // cachedKeys saves the validation and expansion of a key, which cost several times as much as a verification.
-var cachedKeys, _ = lru.New[[32]byte, StrictKey](maxCachedKeys)
+var cachedKeys = cache.NewLRUCache(maxCachedKeys)
 
 // VerifyStrict is StrictKey.Verify for a key that may be invalid.
 func VerifyStrict(key [32]byte, message []byte, signature [64]byte) bool {
-	strictKey, found := cachedKeys.Get(key)
-	if !found {
+	compressed := curve.CompressedEdwardsY(key)
+	strictKey := StrictKey{cachedKeys.Get(&compressed)}
+	if strictKey.expanded == nil {
 		var err error
 		if strictKey, err = NewStrictKey(key); err != nil {
 			return false
 		}
-		cachedKeys.Add(key, strictKey)
+		cachedKeys.Put(&compressed, strictKey.expanded)
 	}
 	return strictKey.Verify(message, signature)
 }

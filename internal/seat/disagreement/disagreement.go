@@ -6,8 +6,7 @@
 package disagreement
 
 import (
-	"hash/maphash"
-	"iter"
+	"crypto/sha256"
 	"math/bits"
 	"sync"
 	"time"
@@ -52,31 +51,12 @@ type kernelState struct {
 type jobState struct {
 	kernel                 *kernelState
 	isExtended, isDisputed bool
-	// outputHashes is zero for an owner without a vote.
-	outputHashes [record.OwnerCount]uint64
+	// outputDigests is indexed by the voter's owner.
+	outputDigests [record.OwnerCount]record.Digest
 }
 
-type vote struct {
-	requestDigest record.Digest
-	// signer is the owner whose signature covers the vote. The vote's own worker may be a false claim.
-	signer     record.Owner
-	outputHash uint64
-}
-
-var hashSeed = maphash.MakeSeed()
-
-// iterateVotes is the only code that knows how records hold votes.
-func iterateVotes(item record.Record) iter.Seq[vote] {
-	return func(yield func(vote) bool) {
-		if batch, isBatch := item.(*record.VoteBatch); isBatch {
-			for _, signed := range batch.Votes {
-				if !yield(vote{signed.RequestDigest, batch.Header.Owner, maphash.Bytes(hashSeed, signed.Output) | 1}) {
-					return
-				}
-			}
-		}
-	}
-}
+// noVote stands for the output digest of an owner without a vote.
+var noVote record.Digest
 
 // ObserveEntry takes the final entries in order. It tolerates gaps.
 func (d *Detector) ObserveEntry(id record.ConsortiumID, entry *record.LedgerEntry) {
@@ -101,10 +81,9 @@ func (d *Detector) ObserveEntry(id record.ConsortiumID, entry *record.LedgerEntr
 				delete(d.jobs[0], item.RequestDigest)
 				delete(d.jobs[1], item.RequestDigest)
 			}
-		}
-		for next := range iterateVotes(item) {
-			if job := d.findJob(next.requestDigest); job != nil && job.outputHashes[next.signer] == 0 {
-				job.addVote(next, d.clockMs+windowMs)
+		case *record.CountedVote:
+			if job := d.findJob(item.RequestDigest); job != nil {
+				job.addVote(item.Worker.Owner, job.findOutputDigest(id, item), d.clockMs+windowMs)
 			}
 		}
 	}
@@ -130,11 +109,27 @@ func (d *Detector) findJob(requestDigest record.Digest) *jobState {
 	return d.jobs[1][requestDigest]
 }
 
-func (j *jobState) addVote(added vote, windowEndMs uint64) {
-	j.outputHashes[added.signer] = added.outputHash
-	for owner, hash := range j.outputHashes {
-		if hash != 0 && hash != added.outputHash {
-			j.kernel.conflictEndMs[added.signer][owner] = windowEndMs
+// findOutputDigest returns the digest of the output of vote, or zero if that output was in an entry that is missing.
+func (j *jobState) findOutputDigest(id record.ConsortiumID, vote *record.CountedVote) record.Digest {
+	if len(vote.Output) > 0 {
+		return sha256.Sum256(vote.Output)
+	}
+	for _, digest := range append(j.outputDigests[:], sha256.Sum256(nil)) {
+		if digest != noVote && id.Hash(&record.OutputCommitment{RequestDigest: vote.RequestDigest, Owner: vote.Worker.Owner, OutputDigest: digest}) == vote.Commitment {
+			return digest
+		}
+	}
+	return noVote
+}
+
+func (j *jobState) addVote(signer record.Owner, outputDigest record.Digest, windowEndMs uint64) {
+	if outputDigest == noVote {
+		return
+	}
+	j.outputDigests[signer] = outputDigest
+	for owner, hash := range j.outputDigests {
+		if hash != noVote && hash != outputDigest {
+			j.kernel.conflictEndMs[signer][owner] = windowEndMs
 			if !j.isDisputed {
 				j.isDisputed = true
 				j.kernel.disputedJobCount++
@@ -147,14 +142,14 @@ func (j *jobState) addVote(added vote, windowEndMs uint64) {
 }
 
 func (j *jobState) markOutvotedOwners(windowEndMs uint64) {
-	voteCounts := map[uint64]int{}
-	for _, hash := range j.outputHashes {
+	voteCounts := map[record.Digest]int{}
+	for _, hash := range j.outputDigests {
 		voteCounts[hash]++
 	}
-	delete(voteCounts, 0)
+	delete(voteCounts, noVote)
 	for sharedHash, voteCount := range voteCounts {
-		for owner, hash := range j.outputHashes {
-			if voteCount >= record.VoteQuorum && hash != 0 && hash != sharedHash {
+		for owner, hash := range j.outputDigests {
+			if voteCount >= record.VoteQuorum && hash != noVote && hash != sharedHash {
 				j.kernel.outvotedEndMs[owner] = windowEndMs
 			}
 		}

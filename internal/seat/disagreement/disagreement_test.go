@@ -17,9 +17,13 @@ type testLog struct {
 	manifest *manifest.Manifest
 	timeMs   uint64
 	sequence uint64
+	// loggedOutputs is keyed by request digest and output.
+	loggedOutputs map[string]bool
 }
 
-func newTestLog() *testLog { return &testLog{manifest: testconsortium.New().Manifest} }
+func newTestLog() *testLog {
+	return &testLog{manifest: testconsortium.New().Manifest, loggedOutputs: map[string]bool{}}
+}
 
 func (l *testLog) appendRecords(records ...record.Record) {
 	entry := &record.LedgerEntry{Records: records}
@@ -35,10 +39,21 @@ func (l *testLog) assignJob(kernelIndex int) record.Digest {
 	return l.manifest.ID().Hash(&request)
 }
 
-func (l *testLog) appendVote(job record.Digest, signer, claimedOwner int, output byte) {
-	batch := &record.VoteBatch{Votes: []record.Vote{{RequestDigest: job, Worker: record.WorkerID{Owner: record.Owner(claimedOwner)}, Output: []byte{output}}}}
-	batch.Header.Owner = record.Owner(signer)
-	l.appendRecords(batch)
+func newVote(id record.ConsortiumID, job record.Digest, signer int, output []byte) *record.CountedVote {
+	vote := &record.CountedVote{Output: output}
+	vote.RequestDigest, vote.Worker.Owner = job, record.Owner(signer)
+	vote.Commitment = id.ComputeCommitment(job, vote.Worker.Owner, output)
+	return vote
+}
+
+// appendVote omits an output that the job already has, as the log does.
+func (l *testLog) appendVote(job record.Digest, signer int, output ...byte) {
+	vote, key := newVote(l.manifest.ID(), job, signer, output), string(job[:])+string(output)
+	if l.loggedOutputs[key] {
+		vote.Output = nil
+	}
+	l.loggedOutputs[key] = true
+	l.appendRecords(vote)
 }
 
 // runJob has one character of outputs for each owner, which is a space if it does not vote.
@@ -46,7 +61,7 @@ func (l *testLog) runJob(kernelIndex int, outputs string) {
 	job := l.assignJob(kernelIndex)
 	for owner, output := range []byte(outputs) {
 		if output != ' ' {
-			l.appendVote(job, owner, owner, output)
+			l.appendVote(job, owner, output)
 		}
 	}
 	l.appendRecords(&record.Outcome{RequestDigest: job})
@@ -62,11 +77,11 @@ func TestTwoLiarsCannotBlameADeterministicKernel(t *testing.T) {
 		liars := random.Perm(record.OwnerCount)[:record.MaxFaultyOwners]
 		for range 100 {
 			job := l.assignJob(0)
-			for range 10 {
-				if signer := random.IntN(record.OwnerCount); signer == liars[0] || signer == liars[1] {
-					l.appendVote(job, signer, random.IntN(record.OwnerCount), byte(random.IntN(3)))
+			for _, signer := range random.Perm(record.OwnerCount) {
+				if signer == liars[0] || signer == liars[1] {
+					l.appendVote(job, signer, byte(random.IntN(3)))
 				} else {
-					l.appendVote(job, signer, signer, 0)
+					l.appendVote(job, signer, 0)
 				}
 			}
 		}
@@ -106,15 +121,25 @@ func TestOneJobWithFourOutputsBlamesItsKernel(t *testing.T) {
 	require.True(t, l.getAgreement(0).HonestOwnersDisagree)
 }
 
+func TestEmptyOutputDiffersFromAnOmittedOne(t *testing.T) {
+	l := newTestLog()
+	job := l.assignJob(0)
+	l.appendVote(job, 0, 'a')
+	l.appendVote(job, 1, 'a')
+	require.Zero(t, l.getAgreement(0).DisputedJobs)
+	l.appendVote(job, 2)
+	require.EqualValues(t, 1, l.getAgreement(0).DisputedJobs)
+}
+
 func TestAddedReplicaCountsAfterTheOutcomeAndNoJobIsKept(t *testing.T) {
 	l := newTestLog()
 	l.runJob(0, "aaa")
 	require.Empty(t, l.jobs[0])
 	job := l.assignJob(0)
-	l.appendVote(job, 0, 0, 'a')
+	l.appendVote(job, 0, 'a')
 	l.timeMs += jobRetentionMs
 	l.appendRecords(&record.Extension{RequestDigest: job}, &record.Outcome{RequestDigest: job})
-	l.appendVote(job, 1, 1, 'b')
+	l.appendVote(job, 1, 'b')
 	require.EqualValues(t, 1, l.getAgreement(0).DisputedJobs)
 	l.timeMs += jobRetentionMs
 	l.appendRecords(&record.Assignment{Request: record.Request{Kernel: "unknown"}})
@@ -127,10 +152,12 @@ func BenchmarkObserveJob(b *testing.B) {
 	request := record.Request{JobID: record.JobID{Device: record.DeviceID{Name: "camera"}, Sequence: 1}, Kernel: "plate-read", KernelVersion: 1}
 	job := l.manifest.ID().Hash(&request)
 	entry := &record.LedgerEntry{Records: []record.Record{&record.Assignment{Request: request, Replicas: make([]record.Endpoint, record.VoteQuorum)}}}
-	for owner := range record.Owner(record.VoteQuorum) {
-		batch := &record.VoteBatch{Votes: []record.Vote{{RequestDigest: job, Output: make([]byte, 100)}}}
-		batch.Header.Owner = owner
-		entry.Records = append(entry.Records, batch)
+	for owner := range record.VoteQuorum {
+		vote := newVote(l.manifest.ID(), job, owner, make([]byte, 100))
+		if owner > 0 {
+			vote.Output = nil
+		}
+		entry.Records = append(entry.Records, vote)
 	}
 	entry.Records = append(entry.Records, &record.Outcome{RequestDigest: job})
 	for b.Loop() {
