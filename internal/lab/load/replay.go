@@ -225,7 +225,7 @@ func listVoters(result *client.Result) (voters uint8) {
 	for _, signed := range result.Certificate.Votes {
 		vote := &signed.Vote
 		if slices.Equal(vote.Output, result.Output) && vote.RequestDigest == result.Certificate.Outcome.Record.RequestDigest {
-			voters |= 1 << signed.Batch.Header.Owner
+			voters |= 1 << vote.Worker.Owner
 		}
 	}
 	return voters
