@@ -40,9 +40,9 @@ type Forgery struct {
 // Code lists the fields.
 func (f *Forgery) Code(c *codec.Codec) {
 	codec.Pointer(c, "vote", &f.Vote.Record, (*CountedVote).Code)
-	f.Vote.Code(c)
+	(*Inclusion).Code(&f.Vote.Inclusion, c)
 	codec.Pointer(c, "outcome", &f.Outcome.Record, (*Outcome).Code)
-	f.Outcome.Code(c)
+	(*Inclusion).Code(&f.Outcome.Inclusion, c)
 }
 
 // Evidence proves, with nothing but the manifest, that an owner cheated. Only the list that Kind

@@ -10,6 +10,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -112,7 +113,11 @@ func TestJobWithoutAgreementMakesNobodySuspect(t *testing.T) {
 }
 
 func TestShadowIsJudgedAfterTheOutcome(t *testing.T) {
-	c := newCluster(t, 14, 4)
+	runLateForgery(t, func(*manifest.Manifest, *scheduler.Scheduler, scheduler.Commit, *scheduler.Result) {})
+}
+
+func runLateForgery(t *testing.T, observe observer) {
+	c := newCluster(t, 14, 4, observe)
 	digest := c.startJob()
 	c.vote(1, digest, forgedOutput)
 	added := findOnly[*record.Extension](t, c.vote(0, digest, correctOutput).Records).Replicas[0]

@@ -16,38 +16,40 @@ import (
 
 // ruleWorkloads together fire every rule. scripts/test-rules checks that by statement coverage.
 var ruleWorkloads = map[string]func(*testing.T, observer){
-	"deadlines":       runDeadlines,
-	"delegations":     runDelegations,
-	"attacks":         runAttacks,
-	"flood":           runFlood,
-	"stragglers":      runStragglers,
-	"penalties":       runPenalties,
-	"late-inputs":     runLateInputs,
-	"slow-fleet":      runSlowFleet,
-	"oversubscribed":  runOversubscribed,
-	"random":          runRandomEntries,
-	"invalid-entries": runInvalidEntries,
-	"user-kernel":     runUserKernel,
-	"kernel-subset":   runKernelSubset,
-	"shared-workers":  runSharedWorkers,
-	"kernel-overlap":  runKernelOverlap,
-	"quiet-owner":     runQuietOwner,
-	"slow-uploads":    runSlowUploads,
-	"one-stalled-job": runOneStalledJob,
-	"stalled-jobs":    func(t *testing.T, observe observer) { checkStalledJobsAfterSeatCrash(t, observe) },
-	"declines":        runDeclines,
-	"small-fleet":     runSmallFleet,
-	"silent-seats":    runSilentSeats,
-	"early-input":     runEarlyInput,
-	"large-inputs":    runLargeInputs,
-	"direct-upload":   runDirectUpload,
-	"declarations":    runDeclarations,
-	"failure-labels":  runFailureLabels,
-	"urgent-hedge":    runUrgentHedge,
-	"long-jobs":       runLongJobs,
-	"longest-jobs":    runLongestJobs,
-	"seat-restart":    runLongJobWithSilentSeat,
-	"evidence":        runRepeatedEvidence,
+	"deadlines":        runDeadlines,
+	"delegations":      runDelegations,
+	"late-forgery":     runLateForgery,
+	"straggling-relay": runStragglingRelay,
+	"attacks":          runAttacks,
+	"flood":            runFlood,
+	"stragglers":       runStragglers,
+	"penalties":        runPenalties,
+	"late-inputs":      runLateInputs,
+	"slow-fleet":       runSlowFleet,
+	"oversubscribed":   runOversubscribed,
+	"random":           runRandomEntries,
+	"invalid-entries":  runInvalidEntries,
+	"user-kernel":      runUserKernel,
+	"kernel-subset":    runKernelSubset,
+	"shared-workers":   runSharedWorkers,
+	"kernel-overlap":   runKernelOverlap,
+	"quiet-owner":      runQuietOwner,
+	"slow-uploads":     runSlowUploads,
+	"one-stalled-job":  runOneStalledJob,
+	"stalled-jobs":     func(t *testing.T, observe observer) { checkStalledJobsAfterSeatCrash(t, observe) },
+	"declines":         runDeclines,
+	"small-fleet":      runSmallFleet,
+	"silent-seats":     runSilentSeats,
+	"early-input":      runEarlyInput,
+	"large-inputs":     runLargeInputs,
+	"direct-upload":    runDirectUpload,
+	"declarations":     runDeclarations,
+	"failure-labels":   runFailureLabels,
+	"urgent-hedge":     runUrgentHedge,
+	"long-jobs":        runLongJobs,
+	"longest-jobs":     runLongestJobs,
+	"seat-restart":     runLongJobWithSilentSeat,
+	"evidence":         runRepeatedEvidence,
 }
 
 func runObserved(t *testing.T, s scenario, observe observer) *report {
@@ -292,4 +294,12 @@ func runDirectUpload(t *testing.T, observe observer) {
 		assignment := findOnly[*record.Assignment](t, c.submit(submission).Records)
 		require.Equal(t, deviceOwner == entrySeat, assignment.Relay == nil, "device owner %d", deviceOwner)
 	}
+}
+
+// runStragglingRelay gives an owner one worker, which stays its relay although it declines its runs.
+func runStragglingRelay(t *testing.T, observe observer) {
+	c := newCluster(t, 7, 4, observe)
+	c.apply(0, payload.Payload{Declines: []payload.Decline{{RequestDigest: c.startJob()}, {RequestDigest: c.startJob()}}})
+	assignment := findOnly[*record.Assignment](t, c.submit(c.signRequest(0, c.newRequest(0), listFirstWorkers(4, 5, 6)...)).Records)
+	require.Equal(t, record.WorkerID{}, assignment.Relay.Worker)
 }

@@ -100,7 +100,7 @@ func TestExtensionCauses(t *testing.T) {
 		}
 		var votes []loggedVote
 		for owner, height := range test.voteHeights {
-			votes = append(votes, loggedVote{Vote: &record.Vote{Worker: record.WorkerID{Owner: owner}}, inclusion: newInclusion(height)})
+			votes = append(votes, loggedVote{Vote: record.Vote{Worker: record.WorkerID{Owner: owner}}, inclusion: newInclusion(height)})
 		}
 		var actual [][]int
 		for _, causes := range findExtensionCauses(job, votes) {
