@@ -29,6 +29,17 @@ type Position struct {
 	Index  uint32
 }
 
+// entryUse is what a reader takes from entries.
+type entryUse int
+
+const (
+	// useRecords reads only what the checkpoints' digests cover, so neither signatures nor votes.
+	useRecords entryUse = iota
+	useFewProofs
+	// useManyProofs builds the Merkle trees while it decodes, on several cores.
+	useManyProofs
+)
+
 // OutcomeReader starts the scans of one ledger, and bounds the cores that they use together. It uses no index, and
 // is safe for concurrent use.
 type OutcomeReader struct {
@@ -64,7 +75,7 @@ func (r *OutcomeReader) runStep(ctx context.Context, owner record.Owner, step fu
 
 // readEntries returns consecutive entries of heights that include anchorHeight, which is one of its ends. Its errors
 // are those of ReadEntry, and ErrIndexing. It leaves the ledger's caches unchanged.
-func (r *OutcomeReader) readEntries(heights Range, anchorHeight uint64) ([]*heldEntry, error) {
+func (r *OutcomeReader) readEntries(heights Range, anchorHeight uint64, use entryUse) ([]*heldEntry, error) {
 	l := r.ledger
 	if l.hasUncheckedHeight([]uint64{anchorHeight}) {
 		sendSignal(l.chainCheckDue)
@@ -74,7 +85,7 @@ func (r *OutcomeReader) readEntries(heights Range, anchorHeight uint64) ([]*held
 	if err != nil {
 		return nil, err
 	} else if chunk != nil {
-		return r.decodeEntries(chunk, Range{max(heights.First, chunk.heights.First), min(heights.Last, chunk.heights.Last)})
+		return r.decodeEntries(chunk, Range{max(heights.First, chunk.heights.First), min(heights.Last, chunk.heights.Last)}, use)
 	}
 	var entries []*heldEntry
 	for byteCount := 0; held != nil && byteCount < maxStepBytes && heights.Contains(held.entry.Checkpoint.Height); {
@@ -84,19 +95,60 @@ func (r *OutcomeReader) readEntries(heights Range, anchorHeight uint64) ([]*held
 	return entries, nil
 }
 
-// decodeEntries decodes and verifies heights of chunk, on the caller's slot and those that are free.
-func (r *OutcomeReader) decodeEntries(chunk *rawChunk, heights Range) ([]*heldEntry, error) {
+// decodeEntries returns heights of chunk, verified as far as use requires.
+func (r *OutcomeReader) decodeEntries(chunk *rawChunk, heights Range, use entryUse) ([]*heldEntry, error) {
+	l, id := r.ledger, r.ledger.directory.consortium
+	if use == useRecords && !chunk.source.isTrusted {
+		// One checkpoint's signatures and the chain of digests prove all records, at a quarter of the cost.
+		entries, err := r.decodeConcurrently(chunk, heights, func(encoded []byte, height uint64) (*heldEntry, error) {
+			entry, err := decodeEntry(encoded, height)
+			if err == nil && (int(entry.Checkpoint.RecordCount) != len(entry.Records) || entry.Checkpoint.RecordsRoot != entry.ComputeRoot(id)) {
+				err = errAltered
+			}
+			return &heldEntry{entry: entry}, err
+		})
+		if err == nil && l.isSignedChain(entries) {
+			return entries, nil
+		}
+	}
+	return r.decodeConcurrently(chunk, heights, func(encoded []byte, height uint64) (*heldEntry, error) {
+		entry, err := l.decodeStoredEntry(chunk.source, encoded, height)
+		held := &heldEntry{entry: entry}
+		if err == nil && use == useManyProofs {
+			entry.ComputeRoot(id)
+			held.votesOnce.Do(held.sortVotes)
+			for _, item := range entry.Records {
+				if batch, ok := item.(*record.VoteBatch); ok {
+					batch.ComputeRoot(id)
+				}
+			}
+		}
+		return held, err
+	})
+}
+
+// isSignedChain reports whether the last checkpoint of entries is final, and each other one is the predecessor of the next.
+func (l *Ledger) isSignedChain(entries []*heldEntry) bool {
+	for index, next := range entries[1:] {
+		if !l.isPredecessor(&entries[index].entry.Checkpoint, &next.entry.Checkpoint) {
+			return false
+		}
+	}
+	return l.verifier.VerifyCheckpoint(&entries[len(entries)-1].entry.SignedCheckpoint) == nil
+}
+
+// decodeConcurrently calls decode for heights of chunk, on the caller's slot and those that are free.
+func (r *OutcomeReader) decodeConcurrently(chunk *rawChunk, heights Range, decode func([]byte, uint64) (*heldEntry, error)) ([]*heldEntry, error) {
 	entries := make([]*heldEntry, heights.Last-heights.First+1)
 	failures := make([]error, len(entries))
 	var takenCount atomic.Uint64
 	decodeRemaining := func() {
 		for index := takenCount.Add(1) - 1; index < uint64(len(entries)); index = takenCount.Add(1) - 1 {
 			encoded := chunk.getEncodedEntry(heights.First + index)
-			entry, err := r.ledger.decodeStoredEntry(chunk.source, encoded, heights.First+index)
-			if failures[index] = err; err != nil {
+			if entries[index], failures[index] = decode(encoded, heights.First+index); failures[index] != nil {
 				return
 			}
-			entries[index] = &heldEntry{entry: entry, bytes: len(encoded) + estimateMemoryBytes(entry)}
+			entries[index].bytes = len(encoded) + estimateMemoryBytes(entries[index].entry)
 		}
 	}
 	var helpers sync.WaitGroup
@@ -155,7 +207,7 @@ func (r *OutcomeReader) findResumePositions(ctx context.Context, payer record.Ow
 	for height := firstHeight; err == nil && clockMs <= deadlineMs && height <= r.ledger.GetLastHeight(); {
 		var entries []*heldEntry
 		err = r.runStep(ctx, payer, func() (err error) {
-			entries, err = r.readEntries(Range{height, AllHeights.Last}, height)
+			entries, err = r.readEntries(Range{height, AllHeights.Last}, height, useRecords)
 			return err
 		})
 		for index := 0; err == nil && index < len(entries); index, height = index+1, height+1 {

@@ -1,12 +1,14 @@
 package ledger
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/ledger/ledgertest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -65,6 +67,26 @@ func TestScanStopsWhereAGapHidesAnEntryOrAnAssignment(t *testing.T) {
 	}
 }
 
+// Otherwise two liars and a seat that has restored their archive would confirm an omission.
+func TestScanWithoutVotesPassesNoAlteredEntry(t *testing.T) {
+	for height := 20; height < 36; height++ {
+		altered, fs := alterTestLog("record", height), vfs.NewMem()
+		if entry := altered[height-1]; height >= 24 {
+			entry.Checkpoint.RecordCount, entry.Checkpoint.RecordsRoot = uint32(len(entry.Records)), entry.ComputeRoot(consortium.Manifest.ID())
+		}
+		l := openLedger(t, fs)
+		appendEntries(t, l, altered[:60])
+		require.NoError(t, l.Close())
+		scan := NewOutcomeReader(openLedger(t, fs)).StartScan(ScanOptions{From: Position{Height: 1}, Match: func(*record.Request) bool { return true }})
+		var err error
+		for err == nil && !scan.IsAtEnd() {
+			err = scan.Advance(t.Context(), func(*record.Certificate) bool { return true })
+		}
+		require.ErrorIs(t, err, ErrMissing)
+		require.LessOrEqual(t, scan.GetPosition().Height, uint64(height))
+	}
+}
+
 func TestResumePositionIsTheFirstFromWhichAScanSucceeds(t *testing.T) {
 	fs, random := writeTestLog(t), rand.New(rand.NewPCG(5, 6))
 	l := openLedger(t, fs)
@@ -85,4 +107,31 @@ func TestResumePositionIsTheFirstFromWhichAScanSucceeds(t *testing.T) {
 			require.ErrorIs(t, err, ErrPruned)
 		}
 	}
+}
+
+// BenchmarkScanOutcomes reads one owner's outcomes from disk, which are a seventh of the jobs. A restarted seat also verifies each entry.
+func BenchmarkScanOutcomes(b *testing.B) {
+	const jobCount = 150_000
+	path := b.TempDir()
+	l := openOnDisk(b, path)
+	for entry := range ledgertest.GenerateEntries(consortium, ledgertest.Options{JobCount: jobCount}) {
+		require.NoError(b, l.Append(entry))
+	}
+	for _, state := range []string{"running", "restarted"} {
+		for _, withVotes := range []bool{false, true} {
+			b.Run(fmt.Sprintf("%s/votes=%t", state, withVotes), func(b *testing.B) {
+				startCPU := getCPUTime(b)
+				for b.Loop() {
+					scan := NewOutcomeReader(l).StartScan(ScanOptions{From: Position{Height: 1}, WithVotes: withVotes, Match: func(*record.Request) bool { return true }})
+					for !scan.IsAtEnd() {
+						require.NoError(b, scan.Advance(b.Context(), func(*record.Certificate) bool { return true }))
+					}
+				}
+				b.ReportMetric(float64(getCPUTime(b)-startCPU)/float64(b.N*jobCount), "cpu-ns/job")
+			})
+		}
+		require.NoError(b, l.Close())
+		l = openOnDisk(b, path)
+	}
+	require.NoError(b, l.Close())
 }

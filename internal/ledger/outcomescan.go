@@ -38,6 +38,8 @@ type OutcomeScan struct {
 	// voteWindow holds consecutive entries, which end with those of unread.
 	voteWindow      []*heldEntry
 	voteWindowBytes int
+	// matchSurplus is the number of matches in the last entries that were read, less the number of those entries.
+	matchSurplus int
 	// lowestHeight is the lowest height whose assignments the scan has seen.
 	lowestHeight uint64
 	// openJobs has a nil request for a job that does not match.
@@ -93,7 +95,13 @@ func (s *OutcomeScan) Advance(ctx context.Context, visit func(*record.Certificat
 }
 
 func (s *OutcomeScan) readForward() error {
-	entries, err := s.reader.readEntries(Range{s.next.Height, AllHeights.Last}, s.next.Height)
+	use := useRecords
+	if s.options.WithVotes && s.matchSurplus >= 0 {
+		use = useManyProofs
+	} else if s.options.WithVotes {
+		use = useFewProofs
+	}
+	entries, err := s.reader.readEntries(Range{s.next.Height, AllHeights.Last}, s.next.Height, use)
 	if err != nil {
 		return err
 	}
@@ -106,7 +114,7 @@ func (s *OutcomeScan) readForward() error {
 	for _, held := range entries {
 		s.voteWindowBytes += held.bytes
 	}
-	s.unread, s.voteWindow = entries, append(s.voteWindow, entries...)
+	s.unread, s.voteWindow, s.matchSurplus = entries, append(s.voteWindow, entries...), -len(entries)
 	return nil
 }
 
@@ -134,6 +142,7 @@ func (s *OutcomeScan) visitRecords(entry *record.LedgerEntry, visit func(*record
 				return false, err
 			}
 			certificate.Request = *request
+			s.matchSurplus++
 			if delete(s.openJobs, outcome.JobID); !visit(certificate) {
 				s.next.Index++
 				return false, nil
@@ -164,7 +173,7 @@ func (s *OutcomeScan) readBackward() error {
 	if s.lowestHeight <= 1 {
 		return fmt.Errorf("the outcome at height %d and index %d has no assignment", s.next.Height, s.next.Index)
 	}
-	entries, err := s.reader.readEntries(Range{1, s.lowestHeight - 1}, s.lowestHeight-1)
+	entries, err := s.reader.readEntries(Range{1, s.lowestHeight - 1}, s.lowestHeight-1, useRecords)
 	if err != nil {
 		return fmt.Errorf("assignment of the outcome at height %d: %w", s.next.Height, err)
 	}
