@@ -54,11 +54,11 @@ func (r *proofReader) readCertificates(ctx context.Context, confirmed confirmedR
 		switch {
 		case err == nil:
 			certificates, r.failureCount = append(certificates, next), 0
-			r.sources.resultCount++
+			r.sources.recordResult(next.Outcome.Checkpoint.Checkpoint.ClockMs)
 		case ctx.Err() != nil:
 			return nil, context.Cause(ctx)
 		case errors.Is(err, errSourceTimeout):
-			if r.sources.recordTimeout(seat); r.sources.selectSeat(confirmed.isConfirmedBy) != seat {
+			if !r.sources.recordTimeout(seat) && r.sources.selectSeat(confirmed.isConfirmedBy) != seat {
 				r.closeSource()
 			}
 		default:

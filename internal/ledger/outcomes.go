@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// coresPerScanSlot leaves three quarters of the cores to the jobs, however many scans run.
-	coresPerScanSlot = 4
+	// coresPerScanSlot leaves about two thirds of the cores to the jobs, however many scans run.
+	coresPerScanSlot = 3
 	// maxOwnerSteps bounds how many steps of one owner wait for a slot before a step of another.
-	maxOwnerSteps = 2
+	maxOwnerSteps = 4
 	// maxStepBytes bounds the recent entries of one step. Stored entries are read one chunk at a time.
 	maxStepBytes = 1 << 20
 )
@@ -55,7 +55,8 @@ type OutcomeReader struct {
 
 // NewOutcomeReader returns an OutcomeReader of l.
 func NewOutcomeReader(l *Ledger) *OutcomeReader {
-	r := &OutcomeReader{ledger: l, slots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/coresPerScanSlot, 1))), resumeTurn: semaphore.NewWeighted(1)}
+	slotCount := (runtime.GOMAXPROCS(0) + coresPerScanSlot - 1) / coresPerScanSlot
+	r := &OutcomeReader{ledger: l, slots: semaphore.NewWeighted(int64(slotCount)), resumeTurn: semaphore.NewWeighted(1)}
 	for owner := range r.ownerSteps {
 		r.ownerSteps[owner] = semaphore.NewWeighted(maxOwnerSteps)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -11,6 +12,8 @@ import (
 const (
 	// maxVoteWindowBytes bounds the decoded entries that a scan keeps for the votes of later outcomes.
 	maxVoteWindowBytes = 8 << 20
+	// readAheadBytes estimates a decoded chunk.
+	readAheadBytes = 2 << 20
 	// openJobBytes estimates the heap that an element of OutcomeScan.openJobs retains.
 	openJobBytes = 512
 )
@@ -35,6 +38,8 @@ type OutcomeScan struct {
 	// next is the position of the next record, which is in unread[0] if there is one.
 	next   Position
 	unread []*heldEntry
+	// readAhead, unless nil, waits for the chunk after unread, which is decoded while the caller sends the matches.
+	readAhead func() ([]*heldEntry, error)
 	// voteWindow holds consecutive entries, which end with those of unread.
 	voteWindow      []*heldEntry
 	voteWindowBytes int
@@ -69,7 +74,7 @@ func (s *OutcomeScan) IsAtEnd() bool { return s.next.Height > s.reader.ledger.Ge
 
 // EstimateMemoryBytes estimates the heap that the scan retains.
 func (s *OutcomeScan) EstimateMemoryBytes() int {
-	return s.voteWindowBytes + (len(s.openJobs)+len(s.endedJobs))*openJobBytes
+	return s.voteWindowBytes + readAheadBytes + (len(s.openJobs)+len(s.endedJobs))*openJobBytes
 }
 
 // Advance reads at most one chunk in each direction, and passes the matches to visit until that returns false. Its
@@ -78,12 +83,12 @@ func (s *OutcomeScan) Advance(ctx context.Context, visit func(*record.Certificat
 	if s.IsAtEnd() {
 		return nil
 	}
-	return s.reader.runStep(ctx, s.options.Owner, func() error {
-		if len(s.unread) == 0 {
-			if err := s.readForward(); err != nil {
-				return err
-			}
+	if len(s.unread) == 0 {
+		if err := s.readForward(ctx); err != nil {
+			return err
 		}
+	}
+	return s.reader.runStep(ctx, s.options.Owner, func() error {
 		for ; len(s.unread) > 0; s.unread, s.next = s.unread[1:], (Position{Height: s.next.Height + 1}) {
 			if isComplete, err := s.visitRecords(s.unread[0].entry, visit); !isComplete {
 				return err
@@ -94,16 +99,36 @@ func (s *OutcomeScan) Advance(ctx context.Context, visit func(*record.Certificat
 	})
 }
 
-func (s *OutcomeScan) readForward() error {
+// newRead returns a function that reads the entries from height on, and may run on another goroutine.
+func (s *OutcomeScan) newRead(ctx context.Context, height uint64) func() ([]*heldEntry, error) {
 	use := useRecords
 	if s.options.WithVotes && s.matchSurplus >= 0 {
 		use = useManyProofs
 	} else if s.options.WithVotes {
 		use = useFewProofs
 	}
-	entries, err := s.reader.readEntries(Range{s.next.Height, AllHeights.Last}, s.next.Height, use)
-	if err != nil {
+	return sync.OnceValues(func() (entries []*heldEntry, err error) {
+		err = s.reader.runStep(ctx, s.options.Owner, func() (err error) {
+			entries, err = s.reader.readEntries(Range{height, AllHeights.Last}, height, use)
+			return err
+		})
+		return entries, err
+	})
+}
+
+func (s *OutcomeScan) readForward(ctx context.Context) error {
+	if s.readAhead == nil {
+		s.readAhead = s.newRead(ctx, s.next.Height)
+	}
+	entries, err := s.readAhead()
+	if s.readAhead = nil; err != nil {
 		return err
+	}
+	nextHeight := s.next.Height + uint64(len(entries))
+	if recent, _, err := s.reader.ledger.locateEntry(nextHeight); recent == nil && err == nil {
+		read := s.newRead(ctx, nextHeight)
+		s.readAhead = read
+		go func() { _, _ = read() }() // The next call gets the result.
 	}
 	// The ledger itself finds the votes in its recent entries.
 	previous, _, _ := s.reader.ledger.locateEntry(s.next.Height - 1)
