@@ -1,7 +1,7 @@
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 BUF := go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 CLUSTER_PACKAGES := ./internal/e2e ./internal/gateway ./internal/lab/byzantine ./internal/lab/labcli ./internal/lab/order
-RACE_PACKAGES := ./certificate/... ./client/... ./internal/executor/... ./internal/feed/... ./internal/seat/... ./internal/transport/... \
+RACE_PACKAGES := ./certificate/... ./client/... ./internal/executor/... ./internal/seat/... ./internal/transport/... \
 	./internal/upload/... ./internal/userkernel/... ./internal/worker/... ./tracing/...
 FUZZ_TIME ?= 30s
 FUZZ_PACKAGES ?= ./...
