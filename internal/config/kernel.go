@@ -21,14 +21,14 @@ type KernelFile struct {
 	MaxInputBytes     uint32         `toml:"max_input_bytes"`
 	Vectors           []KernelVector `toml:"vectors"`
 	// SkipCPUComparison is the author's reason for having the kernel pinned without a comparison of CPU classes.
-	SkipCPUComparison string `toml:"skip_cpu_comparison"`
+	SkipCPUComparison string `toml:"skip_cpu_comparison,omitempty"`
 }
 
 // KernelVector is a known answer of a user's kernel.
 type KernelVector struct {
 	// InputFile is inside the kernel's directory, and relative to it.
 	InputFile  string `toml:"input_file"`
-	Parameters string `toml:"parameters"`
+	Parameters string `toml:"parameters,omitempty"`
 	Output     string `toml:"output"`
 }
 

@@ -21,15 +21,9 @@ func (h Header) Decode(ctx context.Context, input []byte, maxSide int) (Plane, e
 
 // DecodeWithExtremes is Decode that also sets extremes, unless that is nil.
 func (h Header) DecodeWithExtremes(ctx context.Context, input []byte, maxSide int, extremes *Extremes) (Plane, error) {
-	decoded, err := h.decodeImage(ctx, input)
-	if ctx.Err() != nil {
-		return Plane{}, ctx.Err()
-	}
-	if _, isRejection := errors.AsType[*work.Rejection](err); isRejection {
-		return Plane{}, err
-	}
+	decoded, err := h.decodeOrReject(ctx, input)
 	if err != nil {
-		return Plane{}, rejectCorrupt(h.format)
+		return Plane{}, err
 	}
 	plane, err := reduceImage(ctx, decoded, h.computeReductionFactor(maxSide), extremes)
 	if err != nil {
@@ -39,6 +33,17 @@ func (h Header) DecodeWithExtremes(ctx context.Context, input []byte, maxSide in
 		*extremes = Extremes{applyOrientation(extremes.Lowest, h.orientation), applyOrientation(extremes.Highest, h.orientation)}
 	}
 	return applyOrientation(plane, h.orientation), nil
+}
+
+func (h Header) decodeOrReject(ctx context.Context, input []byte) (image.Image, error) {
+	decoded, err := h.decodeImage(ctx, input)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if _, isRejection := errors.AsType[*work.Rejection](err); err != nil && !isRejection {
+		return nil, rejectCorrupt(h.format)
+	}
+	return decoded, err
 }
 
 func (h Header) decodeImage(ctx context.Context, input []byte) (image.Image, error) {

@@ -1,0 +1,103 @@
+package onnxkernel
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+	"github.com/kaldmark-port/tallyport/internal/onnxkernel/ort"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	topClassCount = 5
+	// longestValue and longestIndex have the longest encodings of a float32 and of an index in JSON.
+	longestValue = float32(-1e20)
+	longestIndex = 999_999_999
+)
+
+type output struct {
+	Top    []scoredClass        `json:"top,omitempty"`
+	Values map[string][]float32 `json:"values,omitempty"`
+	// Digest covers every output value, so a CPU that changes any bit fails a comparison and the vectors.
+	Digest string `json:"digest"`
+}
+
+type scoredClass struct {
+	Index int     `json:"index"`
+	Label string  `json:"label,omitempty"`
+	Score float32 `json:"score"`
+}
+
+func (s *Settings) formatOutput(tensors []ort.Tensor) ([]byte, error) {
+	result, hash := output{Values: map[string][]float32{}}, sha256.New()
+	for index, tensor := range tensors {
+		for position, value := range tensor.Values {
+			if math.IsNaN(float64(value)) || math.IsInf(float64(value), 0) {
+				return nil, work.Rejectf(work.CodeInvalidInput, "the model's output for this image is not finite")
+			} else if value == 0 {
+				tensor.Values[position] = 0 // Architectures differ in the sign of the maximum of 0 and -0.
+			}
+		}
+		_ = binary.Write(hash, binary.LittleEndian, tensor.Values) // A hash never fails.
+		if s.IsClassifier {
+			result.Top = s.selectTopClasses(tensor.Values)
+		} else {
+			result.Values[s.OutputNames[index]] = tensor.Values
+		}
+	}
+	result.Digest = hex.EncodeToString(hash.Sum(nil)[:8])
+	return json.Marshal(result)
+}
+
+// selectTopClasses prefers the lower index among equal scores.
+func (s *Settings) selectTopClasses(scores []float32) (top []scoredClass) {
+	for index, score := range scores {
+		if len(top) < topClassCount || score > top[topClassCount-1].Score {
+			top = append(top[:min(len(top), topClassCount-1)], scoredClass{Index: index, Score: score})
+			slices.SortStableFunc(top, func(a, b scoredClass) int { return cmp.Compare(b.Score, a.Score) })
+		}
+	}
+	for rank := range top {
+		if s.Labels != nil {
+			top[rank].Label = s.Labels[top[rank].Index]
+		}
+	}
+	return top
+}
+
+// ChooseOutputFormat sets IsClassifier for a model with outputs like tensors. It returns an error if a job's output could exceed its limit.
+func (s *Settings) ChooseOutputFormat(tensors []ort.Tensor) error {
+	longest, valueCount := output{Values: map[string][]float32{}, Digest: hex.EncodeToString(make([]byte, 8))}, 0
+	for index, tensor := range tensors {
+		valueCount += len(tensor.Values)
+		longest.Values[s.OutputNames[index]] = slices.Repeat([]float32{longestValue}, min(len(tensor.Values), record.MaxOutputBytes))
+	}
+	isVector := len(tensors) == 1 && tensors[0].ElementType == ort.TypeFloat32 && slices.Contains(tensors[0].Shape, int64(valueCount))
+	switch {
+	case s.Labels == nil && measureJSON(longest) <= record.MaxOutputBytes:
+		return nil
+	case s.Labels != nil && (!isVector || len(s.Labels) != valueCount):
+		return fmt.Errorf("%d labels need one output with that many scores, but the model has %d with %d values", len(s.Labels), len(tensors), valueCount)
+	case !isVector:
+		return fmt.Errorf("the model's %d output values may exceed the %d bytes of a job's output; select fewer in the graph, with ArgMax or TopK", valueCount, record.MaxOutputBytes)
+	}
+	s.IsClassifier, longest.Values = true, nil
+	for _, label := range append([]string{""}, s.Labels...) {
+		if longest.Top = slices.Repeat([]scoredClass{{longestIndex, label, longestValue}}, topClassCount); measureJSON(longest) > record.MaxOutputBytes {
+			return fmt.Errorf("%d labels as long as %q may exceed the %d bytes of a job's output", topClassCount, label, record.MaxOutputBytes)
+		}
+	}
+	return nil
+}
+
+func measureJSON(result output) int {
+	encoded, _ := json.Marshal(result) // Its values are finite.
+	return len(encoded)
+}
