@@ -11,7 +11,7 @@ Found in the commit history by a model that wrote none of the code. The earlier 
 | A p99 of 150 ms under pulses with withholding | Passes |
 | No refusal after a gap of 2 s | Passes from rules version 18; 322 before |
 | A p99 of 150 ms under other pulses, and under a growing flood (194 ms) | Expected failures |
-| 3.2 transfers a job at three times the capacity | Expected failure |
+| 3.2 transfers a job at three times the capacity | Passes from rules version 30 |
 | The bound on latency in every random scenario | Expected failures for four named seeds, instead of any 6%. Isolation seed 15 (128 ms against 123) passed with rules version 13. |
 
 Apart from the two isolation seeds, each failure concerns the owner that is beyond its share. After a gap, an owner's part of the pool grows by what it would have certified in that time, which is at most 2 s.

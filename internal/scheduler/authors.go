@@ -55,7 +55,9 @@ func (s *Scheduler) updateSilence() {
 		isSilent := s.clock.nowMs-author.lastBlockMs >= silenceMs &&
 			(group.IsSilent || s.clock.getTimerMs()-author.lastBlockMs >= silenceMs && s.highestRound-author.lastRound >= silenceRounds)
 		s.jobs.needsSweep = s.jobs.needsSweep || isSilent && !group.IsSilent
-		group.IsSilent = isSilent
+		if group.IsSilent = isSilent; isSilent {
+			s.jobs.absences[index].Extend(s.clock.nowMs)
+		}
 	}
 }
 

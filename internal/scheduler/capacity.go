@@ -12,6 +12,7 @@ import (
 // applyStanding updates the derived state, and applies its changes to the open jobs.
 func (s *Scheduler) applyStanding() {
 	wasExcluded := s.isExcluded
+	s.accounts.DetectFloods()
 	if s.updateDerivedState() {
 		s.jobs.demotePenalizedJobs()
 	}
@@ -23,9 +24,9 @@ func (s *Scheduler) applyStanding() {
 }
 
 // updateDerivedState turns scores into expected delays and suspects, and divides the remaining owners' capacity into shares.
-// An owner loses its guarantee if most rows, and so two honest ones, hold it suspect.
+// An owner's workers do not count if most rows, and so two honest ones, hold it suspect.
 func (s *Scheduler) updateDerivedState() (hasNewPenalty bool) {
-	var isSilent, isSuspect [record.OwnerCount]bool
+	var isSilent [record.OwnerCount]bool
 	for index := range s.fleet {
 		isSilent[index] = s.fleet[index].IsSilent
 	}
@@ -42,11 +43,12 @@ func (s *Scheduler) updateDerivedState() (hasNewPenalty bool) {
 		for index := range s.standings {
 			rowCount += countTrue(s.standings[index].IsSuspect(owner))
 		}
-		isSuspect[owner] = rowCount > record.OwnerCount/2
-		s.isExcluded[owner] = isSilent[owner] || isSuspect[owner]
+		isSuspect := rowCount > record.OwnerCount/2
+		s.isExcluded[owner] = isSilent[owner] || isSuspect
+		s.accounts.Owners[owner].SetSuspicion(isSuspect, s.jobs.isAbsent(owner))
 	}
 	s.jobs.confirmedDelays.Update(&s.fleet)
-	return s.accounts.Update(s.measureCapacity((*fleet.Group).GetCapacity), &isSuspect)
+	return s.accounts.Update(s.measureCapacity((*fleet.Group).GetCapacity), &isForger)
 }
 
 // capacityGetter selects all of an owner's workers, or some.

@@ -66,7 +66,7 @@ func (s *Scheduler) resetOwner(owner record.Owner) {
 		s.directories[owner].add(device)
 	}
 	s.authors[owner], s.accusations[owner], s.accounts.Owners[owner] = author{}, accusations{}, admission.Account{}
-	s.fleet[owner], s.jobs.hedgeDebtsMicros[owner] = fleet.Group{}, 0
+	s.fleet[owner], s.jobs.hedgeDebtsMicros[owner], s.jobs.absences[owner] = fleet.Group{}, 0, standing.Absence{}
 	resetStanding(&s.standings, owner)
 	for _, kernel := range s.jobs.userKernels {
 		resetStanding(&kernel.standings, owner)

@@ -42,7 +42,7 @@ func (s *Scheduler) reportContradiction(j *job, accused record.Owner) {
 		j.standing.ObserveForgery(accused) // The kernel may not be deterministic on this device's inputs.
 		return
 	}
-	s.accounts.Owners[accused].Penalize()
+	s.accounts.Owners[accused].PenalizeForgery()
 	for index := range s.standings {
 		s.standings[index].ObserveForgery(accused)
 	}

@@ -53,6 +53,8 @@ type run struct {
 	voteHeight  uint64
 	// As predicted at its assignment, the run has its input at readyMs, queues for waitMs and computes for runMs.
 	readyMs, waitMs, runMs int64
+	// weightedWaitMs is the wait if the worker's other device owners keep it busy, or 0 in a short queue.
+	weightedWaitMs int64
 	// worker is the assigned worker until the vote.
 	worker *fleet.Worker
 }

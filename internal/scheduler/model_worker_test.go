@@ -66,6 +66,8 @@ const (
 	slowSeat
 	// pauseSeat sends no blocks, and keeps its entries for later, as workers repeat their votes to a restarted seat.
 	pauseSeat
+	// lagSeat applies the log amount ms late, so its votes are that late while its blocks are not.
+	lagSeat
 )
 
 // fault is one behavior of some owners from fromMs on.
@@ -392,6 +394,8 @@ func (m *model) finishRun(run *modelRun) {
 	if m.findFault(withhold, owner, run) != nil {
 		return
 	} else if f := m.findFault(delayFixed, owner, run); f != nil {
+		delayMs += f.amount
+	} else if f := m.findFault(lagSeat, owner, run); f != nil {
 		delayMs += f.amount
 	} else if m.findFault(delayToSlack, owner, run) != nil {
 		delayMs = int(slackMs) - commitIntervalMs

@@ -43,7 +43,7 @@ func (s *Scheduler) PredictTask(author, workerOwner record.Owner, submission *pa
 		return Task{}, false
 	}
 	demand := s.jobs.newDemand(request, kernelDigest, work.CostMs)
-	task.Class, task.Share = demand.Class, uint32(s.accounts.Owners[author].Share)
+	task.Class, task.Share = demand.Class, s.accounts.GetWorkerWeight(author, workerOwner)
 	task.Job = &Job{Request: request, RequestDigest: digest, Relay: relay.Endpoint, Replicas: make([]record.Endpoint, len(submission.Proposal.Replicas))}
 	var isProposed [record.OwnerCount]bool
 	for index, id := range submission.Proposal.Replicas {

@@ -8,7 +8,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
-	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -196,8 +195,8 @@ func (s *Scheduler) GetStatus() Status {
 		}
 		for other := range record.Owner(record.OwnerCount) {
 			ownerStatus.ScoreMilli[other], ownerStatus.Suspects[other] = row.GetScoreMicros(other), row.IsSuspect(other)
-			if s.fleet[other].IsSilent { // The rules do not rank a silent owner, but silence must not hide its score from operators.
-				ownerStatus.Suspects[other] = row.GetScoreMicros(other) > 1000*standing.SuspectScoreMs
+			if s.jobs.isAbsent(other) { // That explains missing votes, but must not hide a forgery from operators.
+				ownerStatus.Suspects[other] = row.HasForged(other)
 			}
 		}
 		status.OpenJobCount += int(ownerStatus.OpenWork.JobCount)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
@@ -102,11 +101,7 @@ func TestThreeTimesCapacity(t *testing.T) {
 		}
 		require.GreaterOrEqual(t, float64(certifiedCostMs*record.VoteQuorum)/(workerCount*slots*(overloadMs-2000)), 0.95)
 		require.LessOrEqual(t, r.getPercentileMs(99, 105_000), 70)
-		// With equal shares, owner 0's backlog drains last and fills the fleet, so most of those jobs have no replica at their relay.
-		require.LessOrEqual(t, r.getTransfersPerJob(), map[[record.OwnerCount]uint32]float64{portShares: 3.2, equalShares: 3.3}[shares])
-		if shares == equalShares {
-			knownbug.ExpectFailure(t, "T3", checkLimit("transfers for each job", r.getTransfersPerJob(), 3.2))
-		}
+		require.LessOrEqual(t, r.getTransfersPerJob(), 3.2)
 	})
 }
 

@@ -2,30 +2,48 @@ package scheduler
 
 import "github.com/kaldmark-port/tallyport/record"
 
-// This file turns the ends of runs into standing.
+// This file turns the ends of runs into standing, and into the counts of delivered work.
 
 func (t *tracker) scoreVote(j *job, r *run) {
-	if r.score == scoreSettled {
+	owner := r.worker.GetOwner()
+	if j.KernelDigest == nil {
+		t.accounts.Owners[owner].Delivery.CountVote(j.DeviceOwner, j.CostMs)
+	}
+	if r.score == scoreSettled || t.precedesReturn(r) {
 		return
 	}
 	if r.score == scoreOpen {
 		r.worker.CountTimelyRun(j.DeviceOwner)
 	}
 	durationMs := j.getExpectedDurationMs(r)
-	j.standing.ObserveVote(r.worker.GetOwner(), durationMs, t.clock.getTimerMs()-r.readyMs-durationMs)
+	latenessMs := t.clock.getTimerMs() - r.readyMs - durationMs
+	j.standing.ObserveVote(owner, durationMs, latenessMs)
+	t.trackAbsence(j, r, latenessMs)
 }
 
 func (t *tracker) scoreMiss(j *job, r *run) {
-	if r.score != scoreSettled {
-		j.standing.ObserveMiss(r.worker.GetOwner())
-		t.updateRun(j, r, r.isLoad, scoreSettled)
+	if r.score == scoreSettled {
+		return
 	}
+	owner := r.worker.GetOwner()
+	if owner == j.DeviceOwner && r.waitMs > 0 {
+		t.scoreLostTime(j, r) // It is probably still queued behind its owner's other runs.
+		return
+	}
+	if j.KernelDigest == nil && j.hasVote() {
+		t.accounts.Owners[owner].Delivery.CountMiss(j.DeviceOwner, j.CostMs)
+	}
+	if !t.precedesReturn(r) {
+		j.standing.ObserveMiss(owner)
+		t.absences[owner].ObserveRun(t.clock.nowMs, false)
+	}
+	t.updateRun(j, r, r.isLoad, scoreSettled)
 }
 
 // scoreLostTime scores a run that was given up by the time that it cost its job, or an owner could decline or fall
 // silent just before each due time for free.
 func (t *tracker) scoreLostTime(j *job, r *run) {
-	if r.score != scoreSettled && !j.isStalled {
+	if r.score != scoreSettled && !j.isStalled && !t.precedesReturn(r) {
 		j.standing.ObserveDelay(r.worker.GetOwner(), t.clock.getTimerMs()-r.readyMs)
 	}
 	t.updateRun(j, r, r.isLoad, scoreSettled)
@@ -35,7 +53,7 @@ func (t *tracker) markOverdue(j *job, r *run) {
 	t.updateRun(j, r, r.isLoad, scoreOverdue)
 	r.outlivesJob = true
 	t.stopAwaiting(j, r, record.ReasonOverdue)
-	if r.waitMs == 0 && j.KernelDigest == nil { // Otherwise its start or its cost is only an estimate.
+	if r.waitMs == 0 && j.KernelDigest == nil && !t.precedesReturn(r) { // Otherwise its start or its cost is only an estimate.
 		r.worker.CountLateRun(j.DeviceOwner)
 	}
 }

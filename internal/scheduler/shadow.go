@@ -11,6 +11,8 @@ import (
 const (
 	shadowInterval  = 96
 	queuedJobWeight = 8
+	// An absent owner whose seat is live gets a shadow of any job while it has fewer than returnRunCount runs.
+	returnRunCount = 4
 )
 
 // shadowSchedule spaces one device owner's shadows, and rotates them over the worker owners.
@@ -22,6 +24,12 @@ type shadowSchedule struct {
 // addShadow gives some jobs a further run, which they do not wait for, on a worker that placement avoids. That keeps its
 // owner's score, its late runs and its measured speed current.
 func (t *tracker) addShadow(j *job) {
+	for owner := range record.Owner(record.OwnerCount) {
+		isReturning := t.isAbsent(owner) && j.Class != priority.Penalized
+		if isReturning && t.fleet[owner].CountLoadRuns() < returnRunCount && t.startShadow(j, owner) {
+			return
+		}
+	}
 	p, weight := &t.shadowSchedules[j.DeviceOwner], int64(1)
 	for r := range j.iteratePendingRuns {
 		if r.waitMs > loadGraceMs && j.Class != priority.Penalized {
@@ -34,13 +42,21 @@ func (t *tracker) addShadow(j *job) {
 	p.jobCount = 0
 	for range record.OwnerCount {
 		p.lastOwner = (p.lastOwner + 1) % record.OwnerCount
-		if w := t.findAvoidedWorker(j, p.lastOwner); w != nil {
-			r := t.startRun(j, w, addedRunDelayMs)
-			r.isAwaited, r.isShadow, r.outlivesJob = false, true, true
-			t.recordExtension(j, record.ReasonShadow, []record.Endpoint{*w.Endpoint})
+		if t.startShadow(j, p.lastOwner) {
 			return
 		}
 	}
+}
+
+// startShadow reports whether owner has an avoided worker for the job.
+func (t *tracker) startShadow(j *job, owner record.Owner) bool {
+	w := t.findAvoidedWorker(j, owner)
+	if w != nil {
+		r := t.startRun(j, w, addedRunDelayMs)
+		r.isAwaited, r.isShadow, r.outlivesJob = false, true, true
+		t.recordExtension(j, record.ReasonShadow, []record.Endpoint{*w.Endpoint})
+	}
+	return w != nil
 }
 
 func (t *tracker) findAvoidedWorker(j *job, owner record.Owner) *fleet.Worker {

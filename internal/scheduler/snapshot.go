@@ -24,6 +24,8 @@ const (
 	orderingVersion = 18
 	// delegationsVersion is the first with the workers' delegations.
 	delegationsVersion = 29
+	// deliveryVersion is the first with the owners' delivered work and absences, and the runs' weighted waits.
+	deliveryVersion = 30
 )
 
 // ErrOpenJobs reports a snapshot of version 1 that has jobs. Only that version's rules and kernels can finish them.
@@ -70,6 +72,12 @@ func (s *Scheduler) codeHeader(c *codec.Codec, version uint8) {
 	}
 	if version >= offensesVersion {
 		s.codeOffenses(c)
+	}
+	if version >= deliveryVersion {
+		s.accounts.CodeDeliveries(c)
+		for index := range s.jobs.absences {
+			s.jobs.absences[index].Code(c)
+		}
 	}
 }
 
@@ -192,7 +200,7 @@ func (j *job) code(c *codec.Codec, version uint8) {
 	c.Bool(&j.hasArrived)
 	c.Bool(&j.hasEnded)
 	for index := range j.runs {
-		j.runs[index].code(c)
+		j.runs[index].code(c, version)
 		codec.Enum(c, "input state", &j.inputStates[index], 0, payload.InputPresentWithoutKernel)
 	}
 	codec.List(c, "outputs", &j.outputs, record.OwnerCount, func(output *[]byte, c *codec.Codec) {
@@ -203,7 +211,7 @@ func (j *job) code(c *codec.Codec, version uint8) {
 	})
 }
 
-func (r *run) code(c *codec.Codec) {
+func (r *run) code(c *codec.Codec, version uint8) {
 	codec.Enum(c, "run state", &r.state, runUnassigned, runEnded)
 	if r.state == runUnassigned {
 		return
@@ -218,6 +226,9 @@ func (r *run) code(c *codec.Codec) {
 	c.Uint64(&r.voteHeight)
 	payload.CodeKernelFault(c, &r.kernelFault)
 	codeIntegers(c, &r.readyMs, &r.waitMs, &r.runMs)
+	if version >= deliveryVersion {
+		c.Int64(&r.weightedWaitMs)
+	}
 }
 
 // restoreJob links a decoded job into the indexes and the derived state.

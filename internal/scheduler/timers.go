@@ -40,7 +40,9 @@ func (j *job) getUnloadMs(r *run) int64 {
 
 // getExpectedDurationMs returns the time from r.readyMs after which its vote is late. The wait is only an estimate,
 // and counts twice.
-func (j *job) getExpectedDurationMs(r *run) int64 { return 2*r.waitMs + r.runMs + j.sharedDelayMs }
+func (j *job) getExpectedDurationMs(r *run) int64 {
+	return 2*max(r.waitMs, r.weightedWaitMs) + r.runMs + j.sharedDelayMs
+}
 
 // getScoreTimerMs returns when r becomes overdue, or then a miss. Before the job's first vote, no run is late.
 func (t *tracker) getScoreTimerMs(j *job, r *run) int64 {
@@ -162,6 +164,7 @@ func (t *tracker) checkRun(j *job, r *run, timerMs int64) {
 	if r.isLoad && r.score == scoreOpen && r.worker.Loads.SumThrough(j.Class).RunCount > r.worker.Slots {
 		// Runs that were assigned later may have taken or preempted its slot.
 		r.waitMs = max(r.waitMs, r.worker.EstimateWaitMs(j.Class))
+		t.updateWeightedWait(j, r)
 	}
 	if j.getUnloadMs(r) <= timerMs {
 		t.updateRun(j, r, false, r.score)

@@ -26,6 +26,8 @@ type tracker struct {
 	disputes disputeCounts
 	// confirmedDelays bounds the timers that rest on what one worker declares.
 	confirmedDelays fleet.ConfirmedDelays
+	// absences is indexed by worker owner.
+	absences [record.OwnerCount]standing.Absence
 	// lastSerial counts assignments. It orders jobs, and seeds deterministic choices.
 	lastSerial uint64
 	// hedgeDebtsMicros and shadowSchedules are indexed by device owner.
@@ -46,7 +48,7 @@ func (t *tracker) newTask(j *job, id record.WorkerID) Task {
 		class = max(class, priority.BestEffort)
 	}
 	return Task{
-		Job: j.view, Worker: id, Runs: j.isPendingOn(id), Class: class, Share: uint32(t.accounts.Owners[j.DeviceOwner].Share),
+		Job: j.view, Worker: id, Runs: j.isPendingOn(id), Class: class, Share: t.accounts.GetWorkerWeight(j.DeviceOwner, id.Owner),
 		AgeMs: uint16(min(t.clock.nowMs-j.assignedMs, DeadlineMs)),
 	}
 }
@@ -57,6 +59,7 @@ func (t *tracker) countRun(j *job, r *run, sign int64) {
 	load := fleet.Load{RunCount: sign, CostMs: sign * j.CostMs}
 	if r.isLoad {
 		t.fleet.AddLoad(r.worker, j.Class, load)
+		r.worker.LoadCostsMs[j.DeviceOwner] += load.CostMs
 	}
 	if j.KernelDigest != nil {
 		backlog := &r.worker.Backlogs[j.DeviceOwner]
@@ -108,14 +111,32 @@ func (t *tracker) startRun(j *job, w *fleet.Worker, delayMs int64) *run {
 		isAwaited: true, isLoad: !j.isStalled,
 		readyMs: t.clock.nowMs + delayMs, waitMs: w.EstimateWaitMs(j.Class), runMs: w.EstimateRunMs(j.CostMs),
 	}
-	if w.GetOwner() == j.DeviceOwner && r.waitMs > missGraceMs {
-		// An owner has far more runs in its own workers' queues than its weight serves, so this wait is an underestimate.
+	if w.GetOwner() == j.DeviceOwner && r.waitMs > missGraceMs && j.Class < priority.BestEffort {
+		// In these classes, an owner has far more runs in its own workers' queues than its weight serves.
 		r.score = scoreSettled
 	}
+	t.updateWeightedWait(j, r)
 	t.countRun(j, r, 1)
 	t.fleet[w.GetOwner()].AssignedCostsMs[j.Class] += j.CostMs
 	t.output.stats.Runs++
 	return r
+}
+
+// updateWeightedWait bounds the wait of r in a long queue. That holds many runs of each owner, so the worker serves
+// those of the job's owner only with its weight's part of the slots.
+func (t *tracker) updateWeightedWait(j *job, r *run) {
+	w := r.worker
+	if r.waitMs <= missGraceMs || w.Slots == 0 {
+		return
+	}
+	var totalWeight int64
+	for owner := range record.Owner(record.OwnerCount) {
+		if w.LoadCostsMs[owner] > 0 {
+			totalWeight += int64(t.accounts.GetWorkerWeight(owner, w.GetOwner()))
+		}
+	}
+	aloneMs := min(w.EstimateRunMs(w.LoadCostsMs[j.DeviceOwner])/w.Slots, DeadlineMs)
+	r.weightedWaitMs = max(r.weightedWaitMs, aloneMs*totalWeight/int64(t.accounts.GetWorkerWeight(j.DeviceOwner, w.GetOwner())))
 }
 
 // closeRun takes a pending run to state.

@@ -50,6 +50,8 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"longest-jobs":     runLongestJobs,
 	"seat-restart":     runLongJobWithSilentSeat,
 	"evidence":         runRepeatedEvidence,
+	"suspect-flood":    runWithholdingFlood,
+	"return":           runReturnForUserKernel,
 }
 
 func runObserved(t *testing.T, s scenario, observe observer) *report {

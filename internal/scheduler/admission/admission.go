@@ -1,7 +1,7 @@
 // Package admission divides the fleet among the device owners by their agreed shares.
 //
-// share.go gives each job its priority class, and quota.go bounds the open work. An owner's entitlement
-// follows from the manifest and the fleet's capacity, never from its own or another owner's past traffic.
+// share.go gives each job its priority class, and quota.go bounds the open work. An owner's entitlement follows from the
+// manifest, the fleet's capacity and the work that its workers delivered (delivery.go), never from any owner's past traffic.
 package admission
 
 import (
@@ -27,6 +27,8 @@ type Capacity struct {
 type Account struct {
 	// Share is the owner's weight in the manifest.
 	Share int64
+	// Delivery is that of the owner's workers. It lowers the weight below Share.
+	Delivery Delivery
 	// Open is the work of all jobs without an outcome.
 	Open Work
 	// Stalled is the part of Open that lacks its input, or is so late that it probably does.
@@ -39,6 +41,8 @@ type Account struct {
 	certifiedJobCount, certifiedCostMs int64
 	// penaltyMs is the remaining time of a penalty.
 	penaltyMs int64
+	// isFlooding lasts from a withholding owner's excess demand until it is no longer suspect.
+	isFlooding bool
 	// observedSlowdownPercent is the decaying maximum of ObserveSlowdown.
 	observedSlowdownPercent int64
 
@@ -49,6 +53,8 @@ type Account struct {
 	isPenalized bool
 	// slowdownPercent is the part of Capacity.SlowdownPercent that applies to the owner.
 	slowdownPercent int64
+	// isWithholding is derived by SetSuspicion.
+	isWithholding bool
 	// isSubset marks the copy that CheckSubset tests.
 	isSubset bool
 }
@@ -88,6 +94,14 @@ func (a *Accounts) Code(c *codec.Codec) {
 	}
 }
 
+// CodeDeliveries lists the delivered work, and the floods that it does not cover.
+func (a *Accounts) CodeDeliveries(c *codec.Codec) {
+	for index := range a.Owners {
+		a.Owners[index].Delivery.Code(c)
+		c.Bool(&a.Owners[index].isFlooding)
+	}
+}
+
 // AdvanceClock applies stepMs of log time, in which secondCount seconds have begun.
 func (a *Accounts) AdvanceClock(stepMs, secondCount int64) {
 	for index := range a.Owners {
@@ -97,6 +111,7 @@ func (a *Accounts) AdvanceClock(stepMs, secondCount int64) {
 		account.fairBacklogMicros = max(account.fairBacklogMicros-fairRateMs*stepMs, 0)
 		account.penaltyMs = max(account.penaltyMs-stepMs, 0)
 		for range secondCount {
+			account.Delivery.advanceSecond()
 			account.certifiedJobCount -= account.certifiedJobCount / certifiedWindowSeconds
 			account.certifiedCostMs -= account.certifiedCostMs / certifiedWindowSeconds
 			if account.Open.JobCount == 0 {

@@ -12,33 +12,65 @@ const (
 	minBurstCostMs = 16_000
 	// penaltyDurationMs is how long an owner loses its guarantee.
 	penaltyDurationMs = 60_000
+	// forgeryPenaltyDurationMs covers the time for which placement avoids a forger's workers.
+	forgeryPenaltyDurationMs = 900_000
+	// One of a job's runs is at its own owner, and the rest are spread over all the others. So an owner needs
+	// ownWorkerFactor times as much of its own workers as of another owner's, once weights decide its throughput.
+	ownWorkerFactor = (record.OwnerCount - 1) / (record.VoteQuorum - 1)
 	// penalizedDivisor shrinks a penalized owner's reserve and pool, since its jobs may have to drain through few spare slots.
 	penalizedDivisor = 5
 )
 
-// Update divides capacity by the shares of the owners that keep their guarantee. isSuspect marks those that
-// withhold their part of the fleet. It reports whether an owner has just lost its guarantee.
-func (a *Accounts) Update(capacity Capacity, isSuspect *[record.OwnerCount]bool) (hasNewPenalty bool) {
+// getWeight returns the share less its loss, in hundredths.
+func (a *Account) getWeight() int64 { return a.Share * a.Delivery.getKeptPercent() }
+
+// GetWorkerWeight returns the weight by which the workers of workerOwner give their slots to the runs of deviceOwner.
+func (a *Accounts) GetWorkerWeight(deviceOwner, workerOwner record.Owner) uint32 {
+	weight := a.Owners[deviceOwner].getWeight()
+	if deviceOwner == workerOwner && a.Owners[deviceOwner].GetClass() >= priority.BestEffort {
+		weight *= ownWorkerFactor
+	}
+	return uint32(weight)
+}
+
+// SetSuspicion notes whether the owner's votes are missing now, and whether its seat's absence explains that.
+func (a *Account) SetSuspicion(isSuspect, isAbsent bool) {
+	a.isWithholding, a.isFlooding = isSuspect && !isAbsent, isSuspect && a.isFlooding
+}
+
+// DetectFloods marks the owners that withhold their votes and also demand more than they may borrow. The next Update penalizes them.
+func (a *Accounts) DetectFloods() {
+	for index := range a.Owners {
+		account := &a.Owners[index]
+		if account.isWithholding && account.classifyDemand() == priority.BestEffort {
+			account.isFlooding = true
+		}
+	}
+}
+
+// Update divides capacity by the weights of the owners that keep their guarantee. isForger marks those that the open
+// jobs prove faulty. It reports whether an owner has just lost its guarantee.
+func (a *Accounts) Update(capacity Capacity, isForger *[record.OwnerCount]bool) (hasNewPenalty bool) {
 	a.Capacity = capacity
 	a.isOversubscribed = capacity.SlowdownPercent >= oversubscribedPercent || a.isOversubscribed && capacity.MayShareCores()
 	a.updateSlowdowns()
-	var totalShare, guaranteedShare int64
+	var totalWeight, guaranteedWeight int64
 	for index := range a.Owners {
 		account := &a.Owners[index]
-		totalShare += account.Share
-		isPenalized := isSuspect[index] || account.HasPenalty()
+		totalWeight += account.getWeight()
+		isPenalized := isForger[index] || account.isFlooding || account.HasPenalty()
 		hasNewPenalty = hasNewPenalty || isPenalized && !account.isPenalized
 		if account.isPenalized = isPenalized; !isPenalized {
-			guaranteedShare += account.Share
+			guaranteedWeight += account.getWeight()
 		}
 	}
 	for index := range a.Owners {
-		account, divisor := &a.Owners[index], guaranteedShare
+		account, divisor := &a.Owners[index], guaranteedWeight
 		if account.isPenalized {
-			divisor = totalShare * penalizedDivisor
+			divisor = totalWeight * penalizedDivisor
 		}
-		account.rateMs = capacity.CostPerSecondMs*capacity.SlowdownPercent/account.slowdownPercent*account.Share/divisor + 1
-		account.slots = capacity.Slots*account.Share/divisor + 1
+		account.rateMs = capacity.CostPerSecondMs*capacity.SlowdownPercent/account.slowdownPercent*account.getWeight()/divisor + 1
+		account.slots = capacity.Slots*account.getWeight()/divisor + 1
 	}
 	runCounts := a.countRuns(new(Query))
 	for index := range a.Owners {
@@ -50,7 +82,7 @@ func (a *Accounts) Update(capacity Capacity, isSuspect *[record.OwnerCount]bool)
 // countRuns returns each owner's demand for slots, with the pending work of query.
 func (a *Accounts) countRuns(query *Query) (runCounts [record.OwnerCount]int64) {
 	for owner := range record.Owner(record.OwnerCount) {
-		if account := &a.Owners[owner]; !account.isPenalized && !account.LacksInputs() {
+		if account := &a.Owners[owner]; !account.isPenalized && !account.isWithholding && !account.LacksInputs() {
 			runCounts[owner] = convertWork(account.Open.Subtract(account.Stalled).Add(query.getPending(owner))).RunCount
 		}
 	}
@@ -60,35 +92,44 @@ func (a *Accounts) countRuns(query *Query) (runCounts [record.OwnerCount]int64) 
 // computeFairSlots returns the slots that a weighted max-min division gives owner if it demands all, and each other
 // owner its entry of runCounts.
 func (a *Accounts) computeFairSlots(owner int, runCounts [record.OwnerCount]int64) int64 {
-	spareSlots, totalShare := a.Capacity.Slots, a.Owners[owner].Share
+	spareSlots, totalWeight := a.Capacity.Slots, a.Owners[owner].getWeight()
 	runCounts[owner] = 0
 	for index, runCount := range runCounts {
 		if runCount > 0 {
-			totalShare += a.Owners[index].Share
+			totalWeight += a.Owners[index].getWeight()
 		}
 	}
 	// Each pass settles the owners whose demand is within their part, which raises the parts of the rest.
-	for previousShare := int64(0); totalShare != previousShare; {
-		previousShare = totalShare
+	for previousWeight := int64(0); totalWeight != previousWeight; {
+		previousWeight = totalWeight
 		for index, runCount := range runCounts {
-			if share := a.Owners[index].Share; runCount > 0 && runCount*totalShare <= spareSlots*share {
-				spareSlots, totalShare, runCounts[index] = spareSlots-runCount, totalShare-share, 0
+			if weight := a.Owners[index].getWeight(); runCount > 0 && runCount*totalWeight <= spareSlots*weight {
+				spareSlots, totalWeight, runCounts[index] = spareSlots-runCount, totalWeight-weight, 0
 			}
 		}
 	}
-	return spareSlots * a.Owners[owner].Share / totalShare
+	return spareSlots * a.Owners[owner].getWeight() / totalWeight
 }
 
 func (a *Account) getBurstMicros() int64 { return a.rateMs*burstMs + minBurstCostMs*1000 }
 
 func (a *Account) getFairBurstMicros() int64 { return 2 * a.getBurstMicros() }
 
-// GetClass returns the class of the owner's next job. Borrowing is bounded by open jobs as well as by cost, so that a flood of
-// short jobs without inputs cannot hide the real load of that class from placement.
+// GetClass returns the class of the owner's next job.
 func (a *Account) GetClass() priority.Class {
 	switch {
 	case a.isPenalized:
 		return priority.Penalized
+	case a.isWithholding:
+		return priority.BestEffort
+	}
+	return a.classifyDemand()
+}
+
+// classifyDemand returns the class that the owner's own traffic earns. Borrowing is bounded by open jobs as well as by cost,
+// so that a flood of short jobs without inputs cannot hide the real load of that class from placement.
+func (a *Account) classifyDemand() priority.Class {
+	switch {
 	case a.hasBacklog():
 	case a.backlogMicros <= a.getBurstMicros():
 		return priority.Guaranteed
@@ -111,7 +152,10 @@ func (a *Account) ChargeJob(costMs int64) {
 }
 
 // Penalize takes the owner's guarantee for penaltyDurationMs.
-func (a *Account) Penalize() { a.penaltyMs = penaltyDurationMs }
+func (a *Account) Penalize() { a.penaltyMs = max(a.penaltyMs, penaltyDurationMs) }
 
-// HasPenalty reports whether the time of the last Penalize still runs.
+// PenalizeForgery takes it for forgeryPenaltyDurationMs.
+func (a *Account) PenalizeForgery() { a.penaltyMs = forgeryPenaltyDurationMs }
+
+// HasPenalty reports whether the time of a Penalize or PenalizeForgery still runs.
 func (a *Account) HasPenalty() bool { return a.penaltyMs > 0 }

@@ -44,16 +44,16 @@ func (a *Accounts) fitsSlowStart(query *Query) bool {
 type slowStartLimits struct{ fleetMs, extendedMs, ownerMs int64 }
 
 func (a *Accounts) computeSlowStartLimits(account *Account, isSlow bool) slowStartLimits {
-	certifiedMs, totalShare := a.sumCertifiedCostMs(), int64(0)
+	certifiedMs, totalWeight := a.sumCertifiedCostMs(), int64(0)
 	for index := range a.Owners {
-		totalShare += a.Owners[index].Share
+		totalWeight += a.Owners[index].getWeight()
 	}
 	limitMs := max(certifiedMs, slowStartCostMs)
 	if isSlow {
 		// The extension omits slowStartCostMs, since a fleet that certifies less has no room for a further long job.
-		return slowStartLimits{fleetMs: limitMs / 2, extendedMs: certifiedMs*3/2 - slowStartCostMs, ownerMs: limitMs / 2 * account.Share / totalShare}
+		return slowStartLimits{fleetMs: limitMs / 2, extendedMs: certifiedMs*3/2 - slowStartCostMs, ownerMs: limitMs / 2 * account.getWeight() / totalWeight}
 	}
 	// In the first seconds, a share of the limit is less than a random burst within the owner's reserve.
-	ownerMs := max((limitMs+certifiedMs)*account.Share/totalShare, min(certifiedMs, slowStartCostMs/2, account.rateMs*reserveMs/1000))
+	ownerMs := max((limitMs+certifiedMs)*account.getWeight()/totalWeight, min(certifiedMs, slowStartCostMs/2, account.rateMs*reserveMs/1000))
 	return slowStartLimits{fleetMs: limitMs, extendedMs: limitMs + certifiedMs, ownerMs: ownerMs}
 }

@@ -140,6 +140,9 @@ func (g *Group) CountRuns(class priority.Class) int64 {
 	return max(g.total.Loads.SumThrough(class).RunCount, assignedMs/assignedWindowMs)
 }
 
+// CountLoadRuns returns the runs of all classes that hold or await a slot.
+func (g *Group) CountLoadRuns() int64 { return g.total.Loads.SumThrough(priority.Penalized).RunCount }
+
 // IsSlowOutlier reports whether the runs of w take over 1.5 times as long as its group's mean.
 func (g *Group) IsSlowOutlier(w *Worker) bool {
 	return w.SlowdownPercent > 150 && 2*int64(w.SlowdownPercent) > 3*g.total.GetSlowdownPercent()

@@ -34,6 +34,8 @@ type Worker struct {
 	Capacity
 	// PendingCount counts the pending runs, also those that are no load.
 	PendingCount int64
+	// LoadCostsMs divides the cost of Loads by device owner.
+	LoadCostsMs [record.OwnerCount]int64
 	// Backlogs holds those of users' kernels, by device owner.
 	Backlogs [record.OwnerCount]Backlog
 	// IsStopped is set during the commit that reports the worker down, even if it is then up again.

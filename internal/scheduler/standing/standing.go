@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxLateMs caps the delay of a late vote. It is below SuspectScoreMs.
+	// maxLateMs caps the delay of a late vote. It is below suspectScoreMs.
 	maxLateMs = 400
 	// missMs is the delay of a vote that never comes.
 	missMs = 4000
@@ -26,8 +26,8 @@ const (
 
 	// ToleratedScoreMs is the excess of a score over twice the median beyond which placement expects a delay of its owner.
 	ToleratedScoreMs = 2
-	// SuspectScoreMs is the excess beyond which it is suspect.
-	SuspectScoreMs = 500
+	// suspectScoreMs is the excess beyond which it is suspect.
+	suspectScoreMs = 500
 
 	// The average spans as many runs as the row has jobs in windowMs, which an owner gets in about twice that time. So
 	// one stall of an honest seat weighs the same at any job rate.
@@ -116,6 +116,18 @@ func (r *Row) ObserveMiss(owner record.Owner) {
 // ObserveForgery gives owner the highest score.
 func (r *Row) ObserveForgery(owner record.Owner) { r.SetScoreMicros(owner, forgeryScoreMs*1000) }
 
+// HasForged reports whether owner's score is above what late and missing votes can cause.
+func (r *Row) HasForged(owner record.Owner) bool {
+	return r.IsForger[owner] || r.GetScoreMicros(owner) > missMs*1000
+}
+
+// DropDelays forgets owner's late and missing votes, unless it has forged one.
+func (r *Row) DropDelays(owner record.Owner) {
+	if !r.HasForged(owner) {
+		r.SetScoreMicros(owner, 0)
+	}
+}
+
 // CountOverdue adds runCount, which is 1 or -1, to owner's runs that are overdue and not yet scored. Each counts
 // as half a miss toward its expected delay, so placement reacts to a stall at once and forgets it when the votes arrive.
 func (r *Row) CountOverdue(owner record.Owner, runCount int64) {
@@ -151,7 +163,7 @@ func (r *Row) Update(isSilent *[record.OwnerCount]bool) {
 	slices.Sort(spreads[:])
 	r.spreadPermille = spreads[record.OwnerCount/2]
 	for _, worst := range findWorst(&scoresMs) {
-		if worst.excessMs > SuspectScoreMs {
+		if worst.excessMs > suspectScoreMs {
 			r.pairs[worst.owner].isSuspect, r.DelaysMs[worst.owner] = true, worst.excessMs
 			avoidedCount++
 		}
@@ -161,7 +173,7 @@ func (r *Row) Update(isSilent *[record.OwnerCount]bool) {
 		scoresMs[owner] += r.pairs[owner].overdueCount * r.getMissScoreMicros() / 2000
 	}
 	for _, worst := range findWorst(&scoresMs) {
-		if r.DelaysMs[worst.owner] == 0 && (worst.excessMs > SuspectScoreMs && avoidedCount < record.MaxFaultyOwners ||
+		if r.DelaysMs[worst.owner] == 0 && (worst.excessMs > suspectScoreMs && avoidedCount < record.MaxFaultyOwners ||
 			worst.excessMs > ToleratedScoreMs && avoidedCount+silentCount < record.MaxFaultyOwners) {
 			r.DelaysMs[worst.owner] = 1 + worst.excessMs/2 // The score overstates a short delay.
 			avoidedCount++

@@ -1,0 +1,217 @@
+package scheduler_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/priority"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// usage holds what each owner got in a period of a run.
+type usage struct {
+	// runCounts is indexed by worker owner, and omits shadows. The others are indexed by device owner.
+	runCounts, certifiedCostsMs [record.OwnerCount]float64
+	lowestClasses               [record.OwnerCount]priority.Class
+}
+
+// measureUsage makes s fill the result for the period from fromMs until untilMs.
+func measureUsage(s *scenario, fromMs, untilMs int) *usage {
+	u, previous, costsMs := new(usage), s.onCommit, map[record.JobID]uint32{}
+	s.onCommit = func(m *model, commit scheduler.Commit, result *scheduler.Result) {
+		if previous != nil {
+			previous(m, commit, result)
+		}
+		assignments := filterRecords[*record.Assignment](result.Records)
+		for _, assignment := range assignments {
+			costsMs[assignment.Request.JobID] = assignment.Request.CostMs
+		}
+		if m.nowMs < fromMs || m.nowMs >= untilMs {
+			return
+		}
+		for _, assignment := range assignments {
+			for _, replica := range assignment.Replicas {
+				u.runCounts[replica.Worker.Owner]++
+			}
+		}
+		for _, outcome := range filterRecords[*record.Outcome](result.Records) {
+			u.certifiedCostsMs[outcome.JobID.Device.Owner] += float64(costsMs[outcome.JobID])
+		}
+		for _, task := range result.NewTasks {
+			if class := &u.lowestClasses[task.Request.JobID.Device.Owner]; task.AgeMs == 0 {
+				*class = max(*class, task.Class)
+			}
+		}
+	}
+	return u
+}
+
+// getSharePercent returns the cost that owner had certified, as a percentage of its part by shares of all owners' cost.
+func (u *usage) getSharePercent(owner record.Owner, shares [record.OwnerCount]uint32) float64 {
+	var totalCostMs, totalShare float64
+	for index, share := range shares {
+		totalCostMs, totalShare = totalCostMs+u.certifiedCostsMs[index], totalShare+float64(max(share, 1))
+	}
+	return 100 * u.certifiedCostsMs[owner] / totalCostMs * totalShare / float64(max(shares[owner], 1))
+}
+
+// newOverloadScenario offers loadFactor times the capacity, in the proportions of portShares, and ends without draining.
+func newOverloadScenario(workerCount, slots, durationMs int, loadFactor float64, faults ...fault) scenario {
+	s := newSteadyScenario(workerCount, slots, durationMs, loadFactor*computeCapacity(workerCount, slots))
+	s.faults, s.drainMs, s.runNoise = faults, 1, 0.05
+	return s
+}
+
+func TestSharesHoldInOverload(t *testing.T) {
+	forEachShares(t, func(t *testing.T, shares [record.OwnerCount]uint32) {
+		const workerCount, slots = 14, 32
+		for _, loadFactor := range []float64{2, 4} {
+			s := newOverloadScenario(workerCount, slots, 35_000, loadFactor)
+			u := measureUsage(&s, 15_000, s.durationMs)
+			r := runWithShares(t, shares, s)
+			for owner := range record.Owner(record.OwnerCount) {
+				require.GreaterOrEqual(t, u.getSharePercent(owner, shares), 90.0, "owner %d at %v times the capacity", owner, loadFactor)
+			}
+			require.GreaterOrEqual(t, r.getUtilization(workerCount*slots, 15, 35), 0.95)
+			require.Zero(t, r.suspectRows)
+			require.Zero(t, r.failureCount)
+		}
+	})
+}
+
+// Just beyond the capacity, the queues grow for long while the jobs are still guaranteed.
+func TestSlightOverloadMakesNobodySuspect(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s := newOverloadScenario(21, 40, 15_000, 1.05)
+		s.seed = seed
+		require.Zero(t, runModel(t, s).suspectRows, "seed %d", seed)
+	}
+}
+
+// getWorkPercent returns the runs of owner in the 3 s from fromMs, as a percentage of those without faults.
+func getWorkPercent(t *testing.T, rate float64, owner record.Owner, fromMs int, faults ...fault) float64 {
+	s := newSteadyScenario(7, 64, fromMs+3000, rate)
+	reference := s
+	expected, actual := measureUsage(&reference, fromMs, s.durationMs), measureUsage(&s, fromMs, s.durationMs)
+	s.faults = faults
+	runModel(t, reference)
+	r := runModel(t, s)
+	requireAllCertified(t, r)
+	require.Zero(t, r.refusalCount)
+	return 100 * actual.runCounts[owner] / expected.runCounts[owner]
+}
+
+func TestReturningOwnerGetsItsWorkWithinTwoSeconds(t *testing.T) {
+	t.Parallel()
+	const fromMs = 2000
+	for name, outage := range map[string]fault{
+		"short_pause": {behavior: pauseSeat, untilMs: fromMs + 200},
+		"pause":       {behavior: pauseSeat, untilMs: fromMs + 1000},
+		"crash":       {behavior: killOwner, untilMs: fromMs + 6000},
+		"lag":         {behavior: lagSeat, untilMs: fromMs + 5000, amount: 1500},
+		"late_blocks": {behavior: slowSeat, untilMs: fromMs + 5000, amount: 300},
+	} {
+		for _, owner := range []record.Owner{0, 3} {
+			t.Run(fmt.Sprintf("%s_of_owner_%d", name, owner), func(t *testing.T) {
+				t.Parallel()
+				outage := outage
+				outage.owners, outage.fromMs = []record.Owner{owner}, fromMs
+				require.GreaterOrEqual(t, getWorkPercent(t, 350, owner, outage.untilMs+outage.amount+2000, outage), 80.0)
+			})
+		}
+	}
+}
+
+// Each pause costs the jobs in flight a further run.
+func TestRepeatedAbsencesKeepAnOwnerAvoided(t *testing.T) {
+	t.Parallel()
+	pauses := fault{behavior: pauseSeat, owners: attackers[:1], fromMs: 2000, untilMs: 10_000, periodMs: 3000, onMs: 500}
+	require.Less(t, getWorkPercent(t, 350, attackers[0], 11_000, pauses), 40.0)
+}
+
+func TestAbsenceDoesNotClearAForgery(t *testing.T) {
+	t.Parallel()
+	forgery := fault{behavior: forge, owners: attackers[:1], fromMs: 1000, untilMs: 1100}
+	pause := fault{behavior: pauseSeat, owners: attackers[:1], fromMs: 3000, untilMs: 4000}
+	require.Zero(t, getWorkPercent(t, 350, attackers[0], 6000, forgery, pause))
+}
+
+// Until its first late vote, a lagging seat looks like one that withholds.
+func TestLaggingSeatKeepsItsDevicesGuaranteed(t *testing.T) {
+	t.Parallel()
+	const fromMs, lagMs = 1000, 2000
+	s := newPeakScenario(14, 12_000, 1, fault{behavior: lagSeat, owners: attackers, fromMs: fromMs, amount: lagMs})
+	always, later := measureUsage(&s, 0, s.durationMs), measureUsage(&s, fromMs+lagMs+500, s.durationMs)
+	r := runModel(t, s)
+	requireAllCertified(t, r)
+	require.Zero(t, r.refusalCount)
+	for _, owner := range attackers {
+		require.Less(t, always.lowestClasses[owner], priority.Penalized)
+		require.Equal(t, priority.Guaranteed, later.lowestClasses[owner])
+	}
+}
+
+func TestWithheldVotesCostShareOnlyOverMinutes(t *testing.T) {
+	t.Parallel()
+	s := newOverloadScenario(7, 64, 200_000, 2, fault{behavior: withhold, owners: attackers, probability: 0.03})
+	early, late := measureUsage(&s, 10_000, 25_000), measureUsage(&s, 170_000, s.durationMs)
+	require.Zero(t, runModel(t, s).failureCount)
+	for owner := range record.Owner(record.OwnerCount) {
+		earlyPercent, latePercent := early.getSharePercent(owner, portShares), late.getSharePercent(owner, portShares)
+		t.Logf("owner %d gets %.0f%% of its share at first, and %.0f%% after three minutes", owner, earlyPercent, latePercent)
+		require.GreaterOrEqual(t, earlyPercent, 85.0)
+		if slices.Contains(attackers, owner) {
+			require.Less(t, latePercent, 80.0)
+		} else {
+			require.Greater(t, latePercent, 95.0)
+		}
+	}
+}
+
+// runWithholdingFlood has two owners withhold their votes. Only the one that also floods is penalized.
+func runWithholdingFlood(t *testing.T, observe observer) {
+	s := newSteadyScenario(14, 24, 3500, 200)
+	s.deviceCount = 70
+	s.faults = []fault{{behavior: withhold, owners: attackers}, {behavior: floodJobs, owners: attackers[:1], fromMs: 2800, amount: 1, costMs: 250}}
+	u := measureUsage(&s, 0, s.durationMs)
+	requireAllCertified(t, runObserved(t, s, observe))
+	require.Equal(t, []priority.Class{priority.Penalized, priority.BestEffort}, []priority.Class{u.lowestClasses[attackers[0]], u.lowestClasses[attackers[1]]})
+}
+
+// runReturnForUserKernel has a seat fall silent during the jobs of a user's kernel, and then vote on their shadows.
+func runReturnForUserKernel(t *testing.T, observe observer) {
+	c := newEditedCluster(t, 14, 8, 7, func(definition *manifest.Definition) { definition.Kernels = append(definition.Kernels, userKernel) }, observe)
+	c.offerUserKernel(payload.WorkerUp, 0, 1, 2, 3, 4)
+	const absentOwner = 2
+	finishJob := func(digest record.Digest) {
+		for _, replica := range c.replicas[digest] {
+			if !c.silent[replica.Worker.Owner] {
+				c.vote(replica.Worker.Owner, digest, correctOutput)
+			}
+		}
+	}
+	var digests []record.Digest
+	for range 4 {
+		digest, _ := c.submitUserJob(1)
+		digests = append(digests, digest)
+	}
+	c.silent[absentOwner] = true
+	c.advanceClock(300)
+	for _, digest := range digests {
+		finishJob(digest)
+	}
+	c.silent[absentOwner] = false
+	c.advanceClock(50)
+	for jobIndex := range 4 {
+		digest, result := c.submitUserJob(1)
+		require.Equal(t, jobIndex < 3, len(filterRecords[*record.Extension](result.Records)) > 0 || findOnly[*record.Assignment](t, result.Records).Repaired, "job %d", jobIndex)
+		finishJob(digest)
+	}
+}
