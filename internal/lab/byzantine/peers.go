@@ -1,14 +1,13 @@
 package byzantine
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/internal/lab/blocktiming"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
-	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/seat/finalizer"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
@@ -26,40 +25,22 @@ const (
 	// that the seat still looks timely and its peers wait for it.
 	delayPhaseRounds = 256
 	delayPhaseCount  = 4
-	// maxDelayedBlocks bounds the queue. A block beyond it is dropped, and its peer fetches it.
-	maxDelayedBlocks = 4096
 )
 
-type delayedBlock struct {
-	peers    transport.Peers
-	to       record.Owner
-	body     []byte
-	sendTime time.Time
-}
-
-// blockDelayer sends the late blocks of all epochs.
-type blockDelayer struct {
-	timer *precisetimer.Timer
-	queue chan delayedBlock
-}
-
-func newBlockDelayer() (*blockDelayer, error) {
-	timer, err := precisetimer.New()
-	return &blockDelayer{timer, make(chan delayedBlock, maxDelayedBlocks)}, err
-}
-
-// faultyPeers implements equivocate, withhold_blocks and delay_blocks.
+// faultyPeers implements equivocate, withhold_blocks, delay_blocks, probe_timeouts and forward_blocks.
 type faultyPeers struct {
 	transport.Peers
-	seat                        *faultySeat
-	equivocate, withhold, delay *behavior
-	delayer                     *blockDelayer
+	seat                                        *faultySeat
+	equivocate, withhold, delay, probe, forward *behavior
+	delayer                                     *blockDelayer
 
 	mutex sync.Mutex
 	// proposal describes the body that is being sent to each peer in turn. It is guarded by mutex.
 	proposal proposal
 	// withheld marks the peers that did not get the last proposal. It is guarded by mutex.
 	withheld [record.OwnerCount]bool
+	// probedDelays is guarded by mutex.
+	probedDelays blocktiming.Delays
 }
 
 // proposal holds the decisions about one own block.
@@ -75,6 +56,7 @@ func newFaultyPeers(s *faultySeat, inner transport.Peers, delayer *blockDelayer)
 	return &faultyPeers{
 		Peers: inner, seat: s, delayer: delayer,
 		equivocate: s.newBehavior(faults.Equivocate), withhold: s.newBehavior(faults.WithholdBlocks), delay: s.newBehavior(faults.DelayBlocks),
+		probe: s.newBehavior(faults.ProbeTimeouts), forward: s.newBehavior(faults.ForwardBlocks), probedDelays: blocktiming.Delays{Author: s.Owner},
 	}
 }
 
@@ -82,7 +64,7 @@ func newFaultyPeers(s *faultySeat, inner transport.Peers, delayer *blockDelayer)
 func (p *faultyPeers) Send(to record.Owner, kind uint8, body []byte) {
 	switch {
 	case slices.Contains(p.seat.colluders, to):
-	case kind == consensus.KindProposal && (p.equivocate.isActive() || p.withhold.isActive() || p.delay.isActive()):
+	case kind == consensus.KindProposal && (p.equivocate.isActive() || p.withhold.isActive() || p.delay.isActive() || p.probe.isActive() || p.forward.isActive()):
 		p.sendProposal(to, body)
 		return
 	case kind == finalizer.KindCheckpoint && p.equivocate.isActive():
@@ -90,6 +72,8 @@ func (p *faultyPeers) Send(to record.Owner, kind uint8, body []byte) {
 	case (kind == consensus.KindFetchResponse || kind == consensus.KindRangeResponse) && p.isWithheld(to):
 		p.withhold.countVariant("response")
 		return
+	case kind == consensus.KindFetchResponse && (p.probe.isActive() && p.probe.isAimedAt(to) || p.forward.isActive() && p.forward.isAimedAt(to)):
+		return // It could bring the colluder's block on time.
 	}
 	p.Peers.Send(to, kind, body)
 }
@@ -117,12 +101,21 @@ func (p *faultyPeers) sendProposal(to record.Owner, body []byte) {
 		p.withhold.countEffect()
 		return
 	}
+	if p.forward.findFault(transfer) != nil && (round/favorPhaseRounds%2 == 0 || !p.probe.isActive()) {
+		p.forward.countEffect()
+		return
+	}
 	if p.getsTwin(to, round) {
 		if current.twinBody == nil {
 			current.twinBody = consensus.EncodeProposal(p.signTwinBlock(current.block))
 		}
 		body = current.twinBody
 		p.equivocate.countVariant("block")
+	}
+	if delay := p.probedDelays.GetDelay(to); delay > 0 && p.probe.findFault(transfer) != nil {
+		p.probe.countEffect()
+		p.delayer.queueBlock(to, delayedBlock{p.Peers, body, time.Now().Add(delay)})
+		return
 	}
 	isLate := round/delayPhaseRounds%delayPhaseCount == 0 || consensus.GetFirstLeader(round) == p.seat.Owner
 	if !isLate || p.delay.findFault(transfer) == nil {
@@ -133,10 +126,30 @@ func (p *faultyPeers) sendProposal(to record.Owner, body []byte) {
 		current.sendTime = time.Now().Add(p.seat.engine.Load().GetStatus().LeaderTimeout * blockDelayPercent / 100)
 	}
 	p.delay.countEffect()
-	select {
-	case p.delayer.queue <- delayedBlock{p.Peers, to, body, current.sendTime}:
-	default:
+	p.delayer.queueBlock(to, delayedBlock{p.Peers, body, current.sendTime})
+}
+
+// observeProposal learns from an honest peer's block whether the own one was on time, and forwards a colluder's.
+func (p *faultyPeers) observeProposal(from record.Owner, body []byte) {
+	isFromColluder := slices.Contains(p.seat.colluders, from)
+	if isFromColluder && !p.forward.isActive() || !isFromColluder && !p.probe.isActive() {
+		return
 	}
+	message, err := consensus.DecodeMessage(p.seat.Manifest, consensus.KindProposal, body)
+	if err != nil || len(message.Blocks) != 1 {
+		return
+	}
+	block := message.Blocks[0]
+	if isFromColluder {
+		recipient := p.seat.honestOwners[block.Header.Round/favorPhaseRounds%uint64(len(p.seat.honestOwners))]
+		p.Peers.Send(recipient, consensus.KindFetchResponse, consensus.EncodeFetchResponse(block))
+		p.forward.countVariant("forwarded")
+		return
+	}
+	leaderTimeout := p.seat.engine.Load().GetStatus().LeaderTimeout
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.probedDelays.ObserveHeader(&block.Header, leaderTimeout)
 }
 
 // shouldWithhold leaves a victim every other round if it is also to get late blocks or twins.
@@ -155,20 +168,4 @@ func (p *faultyPeers) shouldWithhold(to record.Owner, transfer event) bool {
 func (p *faultyPeers) isFavored(peer record.Owner, phase uint64) bool {
 	rank := uint64(slices.Index(p.seat.honestOwners, peer))
 	return (rank+phase)%uint64(len(p.seat.honestOwners)) < favoredSeatCount
-}
-
-// sendDelayedBlocks returns when ctx ends, which also closes the timer.
-func (d *blockDelayer) sendDelayedBlocks(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case block := <-d.queue:
-			if remaining := time.Until(block.sendTime); remaining > 0 {
-				d.timer.Set(remaining)
-				d.timer.Wait()
-			}
-			block.peers.Send(block.to, consensus.KindProposal, block.body)
-		}
-	}
 }

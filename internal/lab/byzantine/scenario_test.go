@@ -57,7 +57,9 @@ type scenario struct {
 }
 
 // availabilityBehaviors would suppress the messages in which other behaviors take effect.
-var availabilityBehaviors = []faults.Behavior{faults.PrivateChain, faults.LargeTwins, faults.InventParents, faults.ServeSlowly, faults.StaySilent}
+var availabilityBehaviors = []faults.Behavior{
+	faults.PrivateChain, faults.LargeTwins, faults.InventParents, faults.ServeSlowly, faults.StaySilent, faults.ProbeTimeouts, faults.ForwardBlocks,
+}
 
 // selectiveBehaviors act on few votes, of which the other behaviors would leave them none.
 var selectiveBehaviors = []faults.Behavior{faults.WithholdCostly, faults.WithholdCautiously}
@@ -134,6 +136,11 @@ var scenarios = []scenario{
 	{
 		name:      "slow serving",
 		behaviors: []faults.Behavior{faults.ServeSlowly, faults.WithholdBlocks},
+	},
+	{
+		name:      "timed blocks",
+		behaviors: []faults.Behavior{faults.ProbeTimeouts, faults.ForwardBlocks},
+		variants:  []string{"forward_blocks.forwarded"},
 	},
 	{
 		name: "one victim",

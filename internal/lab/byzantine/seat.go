@@ -48,7 +48,7 @@ func ConfigureSeat(ctx context.Context, labConfig Config, seatConfig *config.Sea
 	if s.colluders, s.honestOwners = labConfig.listOwners(); !slices.Contains(s.colluders, s.Owner) {
 		return nil
 	}
-	delayer, err := newBlockDelayer()
+	delayer, err := startBlockDelayer(ctx)
 	if err != nil {
 		return err
 	}
@@ -90,8 +90,7 @@ func ConfigureSeat(ctx context.Context, labConfig Config, seatConfig *config.Sea
 			close(ready)
 		}
 	}
-	context.AfterFunc(ctx, delayer.timer.Close)
-	for _, run := range []func(context.Context){delayer.sendDelayedBlocks, statuses.run, junk.run, newJobFlooder(s).run, newInputFlooder(s).run, newLinkFlooder(s).run, newRunWaster(s).run} {
+	for _, run := range []func(context.Context){statuses.run, junk.run, newJobFlooder(s).run, newInputFlooder(s).run, newLinkFlooder(s).run, newRunWaster(s).run} {
 		runAfter(ctx, ready, run)
 	}
 	return nil

@@ -45,6 +45,7 @@ func (p *servingPeers) Handle(kind uint8, handler transport.PeerHandler) {
 	p.Peers.Handle(kind, func(from record.Owner, body []byte) error {
 		if kind == consensus.KindProposal {
 			p.crafter.observeProposal(body)
+			p.observeProposal(from, body)
 		}
 		return handler(from, body)
 	})

@@ -15,7 +15,7 @@ import (
 const maxUsableSlowFactor = 10
 
 // consensusBehaviors make a seat one that does not follow the protocol.
-var consensusBehaviors = []faults.Behavior{faults.Equivocate, faults.WithholdBlocks, faults.DelayBlocks, faults.Censor, faults.LieAboutTime, faults.Flood}
+var consensusBehaviors = []faults.Behavior{faults.Equivocate, faults.WithholdBlocks, faults.DelayBlocks, faults.ProbeTimeouts, faults.ForwardBlocks, faults.Censor, faults.LieAboutTime, faults.Flood}
 
 type interval struct{ start, end time.Duration }
 

@@ -62,6 +62,8 @@ const (
 	Equivocate      Behavior = "equivocate"
 	WithholdBlocks  Behavior = "withhold_blocks"
 	DelayBlocks     Behavior = "delay_blocks"
+	ProbeTimeouts   Behavior = "probe_timeouts"
+	ForwardBlocks   Behavior = "forward_blocks"
 	Censor          Behavior = "censor"
 	LieToDevice     Behavior = "lie_to_device"
 	LieAboutTime    Behavior = "lie_about_time"
@@ -86,7 +88,7 @@ const (
 var Behaviors = []Behavior{
 	ForgeOutput, WithholdOutput, DelayOutput, ReportIdle, ReportBusy, SteerToSelf, SteerToVictim, WithholdInput,
 	CorruptInput, Equivocate, WithholdBlocks, DelayBlocks, Censor, LieToDevice, LieAboutTime, Flood, FloodWithInputs, WasteEarlyRuns,
-	PrivateChain, LargeTwins, InventParents, ServeSlowly, StaySilent,
+	PrivateChain, LargeTwins, InventParents, ServeSlowly, StaySilent, ProbeTimeouts, ForwardBlocks,
 	FloodLinks, TrickleInput, FrameReplica, PullInputs,
 	WithholdCostly, WithholdCautiously,
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/internal/lab/blocktiming"
 	"github.com/kaldmark-port/tallyport/internal/recovery"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -26,6 +27,12 @@ const (
 	BehaviorDelayAsLeader Behavior = "DelayAsLeader"
 	// BehaviorSplitAsLeader sends the blocks of the rounds that it leads to victims just after the timeout.
 	BehaviorSplitAsLeader Behavior = "SplitAsLeader"
+	// BehaviorProbeTimeouts delays every block by what each recipient has recently tolerated.
+	BehaviorProbeTimeouts Behavior = "ProbeTimeouts"
+	// BehaviorFavorAndDelay sends its blocks to two honest seats, which change every favorPhaseRounds, and is late as in BehaviorDelayAsLeader.
+	BehaviorFavorAndDelay Behavior = "FavorAndDelay"
+	// BehaviorForwardBlocks has the other faulty owner send its blocks, to one honest seat that changes likewise.
+	BehaviorForwardBlocks Behavior = "ForwardBlocks"
 	// BehaviorReleaseChain holds its blocks back for half the GC depth, and then sends them all to one seat.
 	BehaviorReleaseChain Behavior = "ReleaseChain"
 	// BehaviorEquivocate sends victims a twin of each proposal, with fewer parents.
@@ -37,6 +44,11 @@ const (
 	// BehaviorCorrupt changes one byte of some messages.
 	BehaviorCorrupt Behavior = "Corrupt"
 )
+
+const favorPhaseRounds = 32
+
+// timingBehaviors only choose when a seat gets a block, and so answer no fetch. They serve the latency models.
+var timingBehaviors = []Behavior{BehaviorProbeTimeouts, BehaviorFavorAndDelay, BehaviorForwardBlocks}
 
 var allBehaviors = []Behavior{
 	BehaviorCorrect, BehaviorSilent, BehaviorWithhold, BehaviorDelay, BehaviorDelayAsLeader, BehaviorSplitAsLeader,
@@ -54,6 +66,7 @@ type adversary struct {
 	variant  []byte
 	// heldProposals are those of BehaviorReleaseChain.
 	heldProposals []consensus.Envelope
+	probedDelays  blocktiming.Delays
 }
 
 func (a *adversary) isWithholdingFrom(s *simulation, recipient record.Owner) bool {
@@ -66,6 +79,9 @@ func (a *adversary) sendEnvelope(p *process, envelope consensus.Envelope) {
 	var delay time.Duration
 	switch {
 	case a.isWithholdingFrom(s, envelope.To), s.coalition != nil && s.coalition.dropsMessage(p.owner, envelope.Kind):
+		return
+	case slices.Contains(timingBehaviors, a.behavior):
+		a.sendTimedEnvelope(p, envelope)
 		return
 	case a.behavior == BehaviorCorrupt && s.drawChance(0.3):
 		envelope.Body = slices.Clone(envelope.Body)
@@ -82,6 +98,35 @@ func (a *adversary) sendEnvelope(p *process, envelope consensus.Envelope) {
 		envelope.Body = a.alterProposal(p, block, envelope)
 	}
 	s.network.sendEnvelope(p.node, envelope, delay)
+}
+
+func (a *adversary) observeMessage(p *process, message *consensus.Message) {
+	if a.behavior == BehaviorProbeTimeouts && message.Kind == consensus.KindProposal {
+		a.probedDelays.Author = p.owner
+		a.probedDelays.ObserveHeader(&message.Blocks[0].Header, p.core.GetStatus().LeaderTimeout)
+	}
+}
+
+func (a *adversary) sendTimedEnvelope(p *process, envelope consensus.Envelope) {
+	s := p.simulation
+	honestNodes := s.listHonestNodes()
+	rank := slices.Index(honestNodes, s.nodes[envelope.To])
+	if rank < 0 || envelope.Kind != consensus.KindProposal {
+		if rank < 0 || envelope.Kind != consensus.KindFetchResponse && envelope.Kind != consensus.KindRangeResponse {
+			s.network.sendEnvelope(p.node, envelope, 0)
+		}
+		return
+	}
+	block := s.network.decodeEnvelope(p.node, envelope).Blocks[0]
+	switch rank = (rank + int(block.Reference.Round/favorPhaseRounds)) % len(honestNodes); {
+	case a.behavior == BehaviorProbeTimeouts:
+		s.network.sendEnvelope(p.node, envelope, a.probedDelays.GetDelay(envelope.To))
+	case a.behavior == BehaviorFavorAndDelay && rank < 2:
+		s.network.sendEnvelope(p.node, envelope, a.chooseDelay(s, block, envelope.To))
+	case a.behavior == BehaviorForwardBlocks && rank == 0:
+		colluder := s.nodes[slices.IndexFunc(s.nodes, func(other *node) bool { return other != p.node && !other.isHonest() })]
+		s.network.sendEnvelope(colluder, consensus.Envelope{To: envelope.To, Kind: consensus.KindFetchResponse, Body: consensus.EncodeFetchResponse(block)}, 0)
+	}
 }
 
 func (a *adversary) holdProposal(p *process, envelope consensus.Envelope) {
@@ -104,7 +149,7 @@ func (a *adversary) chooseDelay(s *simulation, block *consensus.Block, recipient
 	isLeader := consensus.GetFirstLeader(block.Reference.Round) == block.Reference.Author
 	switch {
 	case target == nil:
-	case a.behavior == BehaviorDelay || a.behavior == BehaviorDelayAsLeader && isLeader:
+	case a.behavior == BehaviorDelay || (a.behavior == BehaviorDelayAsLeader || a.behavior == BehaviorFavorAndDelay) && isLeader:
 		return target.core.GetStatus().LeaderTimeout * 9 / 10
 	case a.behavior == BehaviorSplitAsLeader && isLeader && a.victims[recipient]:
 		return target.core.GetStatus().LeaderTimeout * 3 / 2

@@ -28,8 +28,10 @@ type environment struct {
 
 var (
 	loopback     = environment{"loopback", 100 * time.Microsecond, 150 * time.Microsecond, 80 * time.Microsecond, 4 * time.Second, 0}
+	distance     = environment{"distance", 10 * time.Millisecond, 10 * time.Millisecond, 300 * time.Microsecond, 30 * time.Second, 0}
+	uneven       = environment{"uneven", 2 * time.Millisecond, 15 * time.Millisecond, 300 * time.Microsecond, 30 * time.Second, 0}
 	environments = []environment{
-		loopback,
+		loopback, distance, uneven,
 		{"hosts", time.Millisecond, 1700 * time.Microsecond, 200 * time.Microsecond, 8 * time.Second, 0},
 		{"peak", time.Millisecond, 1700 * time.Microsecond, 200 * time.Microsecond, 15 * time.Second, 5 * time.Millisecond},
 		{"wan", time.Millisecond, 40 * time.Millisecond, time.Millisecond, 80 * time.Second, 0},
@@ -188,7 +190,7 @@ func TestDelaySpikesDoNotMakeSeatsWaitForTwoSlowPeers(t *testing.T) {
 
 var modelFaults = []Behavior{
 	BehaviorCorrect, faultKilled, faultSlow, BehaviorDelay, BehaviorDelayAsLeader, BehaviorSplitAsLeader,
-	BehaviorWithhold, BehaviorReleaseChain, BehaviorEquivocate, BehaviorFlood,
+	BehaviorWithhold, BehaviorReleaseChain, BehaviorEquivocate, BehaviorFlood, BehaviorProbeTimeouts, BehaviorFavorAndDelay, BehaviorForwardBlocks,
 }
 
 // BenchmarkCommitLatency reports simulated times, over three choices of the two faulty seats, which

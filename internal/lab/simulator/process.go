@@ -149,8 +149,11 @@ func (p *process) handleEvent(handle func()) {
 }
 
 func (p *process) receive(source record.Owner, message *consensus.Message) {
-	if faulty := p.simulation.coalition; faulty != nil && !p.isHonest() {
-		faulty.serveRequest(p.owner, source, message)
+	if !p.isHonest() {
+		p.adversary.observeMessage(p, message)
+		if faulty := p.simulation.coalition; faulty != nil {
+			faulty.serveRequest(p.owner, source, message)
+		}
 	}
 	if p.unreadMessages[source] = append(p.unreadMessages[source], message); len(p.unreadMessages[source]) == 1 {
 		p.readMessage(source)
