@@ -17,6 +17,7 @@ options that were built. [The bug index](bugs.md) lists one entry for each bug.
 | [block-availability](block-availability.md) | Bounding memory without discarding what progress needs. |
 | [simulated-limits](simulated-limits.md) | Making random runs reach the limits, and what they found. |
 | [flat-tail](flat-tail.md) | What each mechanism gains for the commit tail with two faulty seats. |
+| [round-trips](round-trips.md) | Why timeouts follow from echoed timestamps, and what two liars can still cost at a distance. |
 | [leaders-per-round](leaders-per-round.md) | The number of leaders, demoting late ones, and the minimum round time. |
 | [round-pacing](round-pacing.md) | The CPU cost of rounds against their latency. |
 | [junk-floods](junk-floods.md) | Restricting a seat that fills its blocks with junk, and what the end of a restriction costs. |

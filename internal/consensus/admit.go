@@ -23,6 +23,7 @@ type arrival struct {
 func (c *Core) receiveBlock(arrived arrival) {
 	block, source, author := arrived.block, arrived.source, arrived.block.Reference.Author
 	c.observeHeader(&block.SignedBlockHeader)
+	waitDuration := c.getWaitDuration(block.Reference)
 	isKept := c.admitBlock(arrived)
 	switch {
 	case c.isRestricted(source) && c.isRestricted(author):
@@ -31,7 +32,7 @@ func (c *Core) receiveBlock(arrived arrival) {
 	case arrived.isAwaitedRange:
 	case isKept:
 		c.chargeAuthor(author, len(block.Encoding))
-		c.reputation.addArrival(author, source == author, c.dag.quorumRound)
+		c.reputation.addWait(author, waitDuration, c.pacer.leaderTimeout, c.dag.quorumRound)
 	default:
 		c.peers[source].overheadBucket.charge(c.now.Monotonic, len(block.Encoding)+messageCostBytes)
 	}
@@ -78,16 +79,14 @@ func (c *Core) admitBlock(arrived arrival) bool {
 		c.stats.DroppedBlocks++
 		return false
 	}
-	isStreamed := !arrived.isInRange && arrived.source == reference.Author
 	hasRoom := c.admitPayload(block, holders.all, len(unresolvedParents) > 0)
 	if hasRoom && len(unresolvedParents) == 0 {
-		c.acceptBlock(block, holders.all, isStreamed)
+		c.acceptBlock(block, holders.all)
 		return true
 	}
 	entry = c.pending.suspend(block, unresolvedParents)
 	if hasRoom {
 		c.pending.keepPayload(entry, block, findSponsor(reference.Author, holders.all))
-		entry.isStreamed = isStreamed
 	}
 	c.pending.spreadHolders(entry, holders, c.scheduleFetch)
 	return hasRoom
@@ -153,8 +152,8 @@ func (c *Core) observeHeader(signed *record.SignedBlockHeader) {
 }
 
 // acceptBlock adds a block whose parents are resolved to the DAG, and then the blocks that waited for it.
-func (c *Core) acceptBlock(block *Block, holders seatSet, isStreamed bool) {
-	c.addVertex(block, holders, isStreamed)
+func (c *Core) acceptBlock(block *Block, holders seatSet) {
+	c.addVertex(block, holders)
 	c.acceptResolved(c.pending.resolve(block.Reference, nil))
 }
 
@@ -166,19 +165,17 @@ func (c *Core) acceptResolved(ready []*pendingBlock) {
 			c.restartFetch(entry)
 			continue
 		}
-		c.addVertex(entry.block, entry.holders.all, entry.isStreamed)
+		c.addVertex(entry.block, entry.holders.all)
 		ready = c.pending.resolve(entry.reference, ready)
 	}
 }
 
-func (c *Core) addVertex(block *Block, holders seatSet, isStreamed bool) {
+func (c *Core) addVertex(block *Block, holders seatSet) {
 	added := c.dag.add(block, holders)
 	c.rule.tallyVotes(added)
 	c.storePayload(added)
 	c.prepareLink(added)
-	if isStreamed {
-		c.relayBlock(block.Reference)
-	}
+	c.relayBlock(added)
 	c.stats.AcceptedBlocks++
 	c.isDAGChanged = true
 }

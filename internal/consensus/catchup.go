@@ -108,7 +108,7 @@ func (c *Core) fetchRanges() {
 }
 
 func (c *Core) getRangeRetryInterval() time.Duration {
-	return max(minRangeRetryInterval, 2*c.pacer.getLeaderTimeout())
+	return max(minRangeRetryInterval, 2*c.pacer.responseTimeout)
 }
 
 func (c *Core) requestRange(aheadPeers seatSet) {
@@ -129,7 +129,7 @@ func (c *Core) requestRange(aheadPeers seatSet) {
 	state.choosePeer(candidates)
 	state.requestTime = now
 	// On a slow link, each timeout adds a copy of the range, which delays all later ones.
-	timeout := (minRangeTimeout + c.pacer.getLeaderTimeout()) << min(state.timeoutCount, maxRangeDoublings)
+	timeout := (minRangeTimeout + c.pacer.responseTimeout) << min(state.timeoutCount, maxRangeDoublings)
 	state.deadline = now + min(max(timeout, 2*state.getResponseDuration(now)), maxRangeTimeout)
 	state.requests[state.peer].firstRound, state.requests[state.peer].time = state.firstRound, now
 	c.stats.RangeRequests++

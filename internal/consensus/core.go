@@ -47,10 +47,12 @@ type Core struct {
 
 	peers [record.OwnerCount]peer
 	// connected never holds the own seat.
-	connected  seatSet
-	reputation reputation
-	pending    *pendingSet
-	fetchQueue fetchQueue
+	connected seatSet
+	// silentPeers have sent no proposal since the newest own block.
+	silentPeers seatSet
+	reputation  reputation
+	pending     *pendingSet
+	fetchQueue  fetchQueue
 	// retryTimes holds the time of the last retry that is queued for each holder's missing blocks.
 	retryTimes  [record.OwnerCount]time.Duration
 	holderQuery holderQuery
@@ -100,13 +102,13 @@ func New(config Config) (*Core, error) {
 		dag:       newDAG(config.Owner, position.GCRound),
 		pending:   newPendingSet(position.GCRound),
 		recovery:  recovery.NewTracker(config.Recovering),
-		pacer:     pacer{medianLatency: initialQuorumLatency},
 		ownBucket: byteBucket{bytesPerSecond: config.Limits.AuthorBytesPerSecond - config.Limits.AuthorBytesPerSecond/8, capacity: 50 * time.Millisecond},
 	}
 	c.rule = commitRule{dag: c.dag, leaderCount: int(config.Manifest.LeadersPerRound), demotions: &c.position.demotions}
 	for seat := range c.peers {
 		c.peers[seat] = newPeer(&config.Limits)
 	}
+	c.updateTimeouts()
 	c.setPosition(position)
 	// Own blocks up to the GC round may have been pruned, and the seat never signs those rounds.
 	c.recovery.AddDiskRound(position.GCRound)
@@ -132,7 +134,7 @@ func (c *Core) Replay(block *Block) {
 		// No peer is known to hold the parents, so they are fetched once a peer's block needs them.
 		c.pending.keepPayload(c.pending.suspend(block, unresolvedParents), block, sponsor(c.config.Owner))
 	} else {
-		c.acceptBlock(block, newSeatSet(block.Reference.Author), false)
+		c.acceptBlock(block, newSeatSet(block.Reference.Author))
 	}
 }
 
@@ -176,6 +178,13 @@ func (c *Core) receiveProposal(source record.Owner, message *Message) {
 	block := message.Blocks[0]
 	sender.round = max(sender.round, block.Reference.Round)
 	sender.relayAuthors, sender.firstStoredRound, sender.baseRound = message.relayAuthors, message.firstStoredRound, message.baseRound
+	sender.roundTrip.setOffset(c.getTimestampUs(), message.timestamps[source])
+	// One proposal counts for each own block, so that neither a backlog nor a flood of them has more weight.
+	if c.silentPeers.contains(source) {
+		c.silentPeers.remove(source)
+		c.measureRoundTrip(source, message.timestamps[c.config.Owner])
+		c.reputation.addProposal(source)
+	}
 	c.receiveBlock(arrival{block: block, source: source})
 }
 
@@ -200,6 +209,7 @@ func (c *Core) SetConnected(seat record.Owner, connected bool) {
 	if seat >= record.OwnerCount || seat == c.config.Owner {
 		return
 	}
+	c.peers[seat].roundTrip.offsetUs = 0 // The peer may have restarted its clock.
 	if !connected {
 		c.connected.remove(seat)
 		c.catchUp.requests[seat] = rangeRequest{}
@@ -321,7 +331,7 @@ func (c *Core) GetStatus() Status {
 		FenceRound:    c.recovery.GetFenceRound(),
 		CommitIndex:   c.position.Index,
 		ClockMs:       c.position.ClockMs,
-		LeaderTimeout: max(c.pacer.getLeaderTimeout(), c.pacer.stallTimeout),
+		LeaderTimeout: max(c.pacer.leaderTimeout, c.pacer.stallTimeout),
 		BaseRound:     c.dag.baseRound,
 		PendingBlocks: len(c.pending.byReference),
 	}

@@ -22,5 +22,5 @@
 //
 // Everything else affects only speed and memory: when to propose (pacer.go), what to link (link.go,
 // overdue.go, reputation.go), which payloads stay in memory (payloads.go), and how whole rounds travel
-// (catchup.go). Every timeout is local.
+// (catchup.go). Every timeout is local, and none follows from a time that includes a wait (roundtrip.go).
 package consensus

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"container/heap"
 	"slices"
 	"time"
@@ -63,17 +64,42 @@ func (c *Core) removeObsoleteTimers() {
 }
 
 // scheduleFetch is called when a missing block gains a holder. A block of the current rounds is
-// usually on its way from its author, so its fetch waits for a part of a round.
+// usually on its way from its author, so its first request waits for a part of the leader timeout.
 func (c *Core) scheduleFetch(missing *pendingBlock) {
-	// A fetchTime of 0 means that none is set.
+	// A time of 0 means that none is set.
 	fetchTime := c.now.Monotonic + 1
-	author := missing.reference.Author
-	if missing.askedPeers != 0 || c.connected.contains(author) && c.peers[author].round < missing.reference.Round {
-		fetchTime += c.pacer.getLeaderTimeout() / 4
+	missing.missingTime = cmp.Or(missing.missingTime, fetchTime)
+	if author := missing.reference.Author; missing.askedPeers != 0 {
+		fetchTime = max(fetchTime, missing.requestTime+c.getHolderInterval(missing))
+	} else if c.connected.contains(author) && c.peers[author].round < missing.reference.Round {
+		fetchTime += c.pacer.leaderTimeout / 4
 	}
 	if missing.fetchTime == 0 || fetchTime < missing.fetchTime {
 		c.setFetchTime(missing, fetchTime)
 	}
+}
+
+// getHolderInterval returns the time between the requests to two holders of a block. For a block of the current
+// rounds, three are asked at once, since two may not answer. Otherwise the last one has its own round trip, or
+// an honest peer's if that is shorter.
+func (c *Core) getHolderInterval(missing *pendingBlock) time.Duration {
+	if !missing.askedPeers.hasHonestSeat() && !c.isHistory(missing) {
+		return 0
+	}
+	return min(c.peers[missing.lastPeer].roundTrip.getResponseTimeout(), c.pacer.responseTimeout)
+}
+
+func (c *Core) isHistory(missing *pendingBlock) bool {
+	return missing.reference.Round+historyRounds <= c.dag.quorumRound
+}
+
+// getWaitDuration returns for how long other blocks have waited for an arriving one, unless this seat is behind.
+func (c *Core) getWaitDuration(reference record.BlockReference) time.Duration {
+	missing := c.pending.byReference[reference]
+	if missing == nil || missing.header != nil || c.isBehind() {
+		return 0
+	}
+	return c.now.Monotonic - cmp.Or(missing.missingTime, c.now.Monotonic)
 }
 
 // restartFetch asks the holders of a block once more, starting now.
@@ -131,7 +157,7 @@ func (c *Core) requestBlocks(seat record.Owner, references []record.BlockReferen
 // take a round trip for each block on the way down.
 func (c *Core) findHistoryAuthors(dueBlocks []*pendingBlock) (authors seatSet) {
 	for _, missing := range dueBlocks {
-		if missing.header == nil && missing.reference.Round+historyRounds <= c.dag.quorumRound {
+		if missing.header == nil && c.isHistory(missing) {
 			authors.add(missing.reference.Author)
 			authors.add(missing.children[0].reference.Author)
 		}
@@ -167,10 +193,10 @@ func (c *Core) isFetchDeferred(missing *pendingBlock) bool {
 	return c.isBehind() && missing.reference.Round > c.dag.quorumRound && c.findFirstHeader(missing.reference) == nil
 }
 
-// chooseFetchPeer asks each holder once, in quick succession, and then all peers in turn, with
+// chooseFetchPeer asks each holder once, and then all peers in turn, with
 // backoff. Their responses also make them holders, which can prove a twin. It sets the next fetch time.
 func (c *Core) chooseFetchPeer(missing *pendingBlock) (seat record.Owner, found bool) {
-	now, timeout := c.now.Monotonic, c.pacer.getLeaderTimeout()
+	now := c.now.Monotonic
 	candidates := missing.holders.all & c.connected &^ missing.askedPeers
 	if c.isFetchDeferred(missing) {
 		candidates = 0
@@ -180,16 +206,17 @@ func (c *Core) chooseFetchPeer(missing *pendingBlock) (seat record.Owner, found 
 	}
 	if candidates != 0 {
 		seat, found = candidates.findNext(missing.lastPeer), true
-		missing.lastPeer = seat
-		missing.askedPeers.add(seat)
+		missing.lastPeer, missing.requestTime = seat, now
+		// A peer that becomes a holder later must be asked again, or faulty seats could name a block before they release it.
+		missing.askedPeers |= newSeatSet(seat) & missing.holders.all
 	}
 	if found && missing.holders.all&c.connected&^missing.askedPeers != 0 {
-		c.setFetchTime(missing, now+timeout/2)
+		c.setFetchTime(missing, now+1+c.getHolderInterval(missing))
 		return seat, found
 	}
 	// Retries are aligned to their interval, so that invented references share few requests.
 	interval := minFetchRetryInterval << min(missing.retryCount, maxFetchDoublings)
-	c.setFetchTime(missing, (max(now+timeout, c.reserveRetry(missing.holders.all)) + interval).Truncate(interval))
+	c.setFetchTime(missing, (max(now+c.pacer.responseTimeout, c.reserveRetry(missing.holders.all)) + interval).Truncate(interval))
 	return seat, found
 }
 

@@ -171,10 +171,12 @@ func (d *driver) receiveMessage(source record.Owner, message *Message) {
 	d.Receive(Time{Monotonic: d.now}, source, decoded)
 }
 
-// stream delivers blocks as their authors' proposals, and then advances.
+// stream delivers blocks as their authors' proposals, with a round trip of 0, and then advances.
 func (d *driver) stream(blocks ...*Block) {
 	for _, block := range blocks {
-		d.Receive(Time{Monotonic: d.now}, block.Reference.Author, &Message{Kind: KindProposal, Blocks: []*Block{block}})
+		proposal := &Message{Kind: KindProposal, Blocks: []*Block{block}}
+		proposal.timestamps[d.config.Owner] = uint32(d.now.Microseconds())
+		d.Receive(Time{Monotonic: d.now}, block.Reference.Author, proposal)
 	}
 	d.advance(0)
 }

@@ -44,7 +44,7 @@ func TestPeerThatLinksRestrictedAuthorsIsPreferredToThem(t *testing.T) {
 func TestOverdueHistoryIsLinkedAtOnceIfNoOtherBlockCanCome(t *testing.T) {
 	d, b := startWithUnlinkedHistory(t)
 	d.SetConnected(4, false)
-	d.pacer.medianLatency = maxLeaderTimeout / timeoutLatencies
+	d.pacer.leaderTimeout, d.pacer.responseTimeout = maxLeaderTimeout, maxLeaderTimeout
 	requirePromptParents(t, d, b, "a21 b21 c21 d21 e20 f21")
 }
 
@@ -60,7 +60,7 @@ func TestRestrictedAuthorIsNotLinkedWhileATimelyPeerIsBrieflyLate(t *testing.T) 
 	for _, author := range parseAuthors("bcdfg") {
 		d.stream(b.addBlock(round, author, b.listReferences(round-1, "abcdefg"), nil))
 	}
-	timeout := d.pacer.getLeaderTimeout()
+	timeout := d.pacer.leaderTimeout
 	d.advance(2 * timeout)
 	require.Same(t, own, d.getNewestProposal())
 	d.advance(unlinkedTimeoutFactor * timeout)
@@ -114,7 +114,7 @@ func TestWaitForAMissingPeerGrowsWithTheOverdueHistory(t *testing.T) {
 	for _, author := range parseAuthors("bcd") {
 		d.stream(b.addBlock(roundCount+1, author, b.listReferences(roundCount, "abcde"), nil))
 	}
-	expected := (roundCount - overdueRounds - waveRounds - maxOverdueBlocks - maxSharedBlocks) * d.pacer.medianLatency
+	expected := (roundCount - overdueRounds - waveRounds - maxOverdueBlocks - maxSharedBlocks) * d.pacer.responseTimeout / 2
 	d.advanceUntilProposal(roundCount+2, time.Minute)
 	require.InEpsilon(t, expected, d.now-d.pacer.quorumTime, 0.05)
 }
@@ -143,7 +143,7 @@ func TestShortOverdueHistoryIsSharedBeforeALongOne(t *testing.T) {
 // A seat that restarts resumes above its fence, so it leaves out rounds that its peers are still in.
 func TestPeerThatHasPassedTheRoundIsNotAwaited(t *testing.T) {
 	d, b := startWithUnlinkedHistory(t)
-	d.pacer.medianLatency = maxLeaderTimeout / timeoutLatencies
+	d.pacer.leaderTimeout, d.pacer.responseTimeout = maxLeaderTimeout, maxLeaderTimeout
 	for _, author := range parseAuthors("bcd") {
 		b.addBlock(unlinkedRoundCount+1, author, b.listReferences(unlinkedRoundCount, "abcde"), nil)
 	}

@@ -58,6 +58,8 @@ type Message struct {
 	firstStoredRound uint64
 	// baseRound, in a proposal, is the sender's base round.
 	baseRound uint64
+	// timestamps, in a proposal, measure the round trips.
+	timestamps timestamps
 	// references are the blocks that a fetch request asks for, or that did not fit its response.
 	references []record.BlockReference
 	// historyAuthors, in a fetch request, asks also for the ancestors that paths of these authors reach.
@@ -78,6 +80,7 @@ func (m *Message) code(c *codec.Codec) {
 		m.relayAuthors.code(c)
 		c.SafeInteger("first stored round", &m.firstStoredRound)
 		c.SafeInteger("base round", &m.baseRound)
+		m.timestamps.code(c)
 		m.codeBlocks(c, 1)
 	case KindFetchRequest:
 		codec.List(c, "references", &m.references, maxFetchReferences, (*record.BlockReference).Code)
@@ -116,7 +119,7 @@ func (m *Message) codeBlocks(c *codec.Codec, limit int) {
 
 // encode returns the body of a message that the core built, whose blocks are in m.encodings.
 func (m *Message) encode() []byte {
-	capacity := 32
+	capacity := 64
 	for _, encoding := range m.encodings {
 		capacity += 4 + len(encoding)
 	}

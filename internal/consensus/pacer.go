@@ -21,13 +21,9 @@ const (
 
 	minLeaderTimeout = 2 * time.Millisecond
 	maxLeaderTimeout = time.Second
-	// timeoutLatencies is the leader timeout, in median times from an own block to its round's quorum.
-	timeoutLatencies = 3
 	// unlinkedTimeoutFactor lengthens the wait for a timely peer if the alternative is a block of a faulty
 	// author. Other seats throttle that author, and would have to fetch its history.
 	unlinkedTimeoutFactor = 12
-	// initialQuorumLatency is the estimate before the first sample.
-	initialQuorumLatency = 5 * time.Millisecond
 
 	// waitCostFactor limits the waits for one leader to a 16th of all time. A fixed timeout alone
 	// would let a faulty leader add nearly all of it to each of its rounds.
@@ -45,11 +41,12 @@ type pacer struct {
 	// proposalTime is when the newest own block was made, and quorumTime when its round had a quorum.
 	proposalTime, quorumTime time.Duration
 	hasQuorumTime            bool
+	// wasLogIdle means that no payload was in flight at proposalTime, so that peers may start the round only on receiving a block of it.
+	wasLogIdle bool
 	// savedTime is the time beyond MinRoundDuration that past rounds took and later ones may skip.
 	savedTime time.Duration
-	// medianLatency tracks the median of quorumTime - proposalTime. A sample includes the waits of
-	// other seats, so with a mean a faulty leader could raise the timeout by using it up.
-	medianLatency time.Duration
+	// leaderTimeout and responseTimeout follow from the peers' round trips.
+	leaderTimeout, responseTimeout time.Duration
 
 	// stallTimeout, while positive, applies to every leader, whatever its record.
 	stallTimeout time.Duration
@@ -58,10 +55,6 @@ type pacer struct {
 	// chargedLeaders have kept this seat waiting since waitTime.
 	chargedLeaders seatSet
 	waitTime       time.Duration
-}
-
-func (p *pacer) getLeaderTimeout() time.Duration {
-	return timeoutLatencies * p.medianLatency
 }
 
 func (p *pacer) addProposal(now time.Duration, config *Config) {
@@ -76,28 +69,23 @@ func (p *pacer) addQuorum(now time.Duration) {
 		return
 	}
 	p.quorumTime, p.hasQuorumTime = now, true
-	if now-p.proposalTime > p.medianLatency {
-		p.medianLatency = min(p.medianLatency*9/8, maxLeaderTimeout/timeoutLatencies)
-	} else {
-		p.medianLatency = max(p.medianLatency*8/9, minLeaderTimeout/timeoutLatencies)
-	}
 }
 
 // addStalledRound grows the stall timeout. Without it, two faulty leaders and one honest leader that
 // is never waited for can keep each other undecided forever.
 func (p *pacer) addStalledRound() {
-	p.stallTimeout = min(max(p.stallTimeout+p.stallTimeout/4, p.getLeaderTimeout()), maxStallTimeout)
+	p.stallTimeout = min(max(p.stallTimeout+p.stallTimeout/4, p.leaderTimeout), maxStallTimeout)
 }
 
 // addCommit decays the stall timeout.
 func (p *pacer) addCommit() {
-	if p.stallTimeout -= p.stallTimeout / 8; p.stallTimeout < p.getLeaderTimeout()/4 {
+	if p.stallTimeout -= p.stallTimeout / 8; p.stallTimeout < p.leaderTimeout/4 {
 		p.stallTimeout = 0
 	}
 }
 
 func (p *pacer) getWaitCapacity() time.Duration {
-	return waitBurstTimeouts * waitCostFactor * p.getLeaderTimeout()
+	return waitBurstTimeouts * waitCostFactor * p.leaderTimeout
 }
 
 func (p *pacer) hasWaitBudget(now time.Duration, leader record.Owner) bool {
@@ -107,7 +95,7 @@ func (p *pacer) hasWaitBudget(now time.Duration, leader record.Owner) bool {
 // chargeWait charges the time since the last call to the leaders that it named, and names the next.
 func (p *pacer) chargeWait(now time.Duration, leaders seatSet) {
 	for leader := range p.chargedLeaders.all() {
-		p.waitBudgets[leader].charge(now, waitCostFactor*min(now-p.waitTime, p.getLeaderTimeout()), p.getWaitCapacity())
+		p.waitBudgets[leader].charge(now, waitCostFactor*min(now-p.waitTime, p.leaderTimeout), p.getWaitCapacity())
 	}
 	p.chargedLeaders, p.waitTime = leaders, now
 }
@@ -122,9 +110,12 @@ func (c *Core) isRoundDue(round uint64) bool {
 		return false
 	}
 	leaders, shouldWait := c.findAwaitedLeaders(round - 1)
-	timeout := max(pacer.getLeaderTimeout(), pacer.stallTimeout)
+	timeout := max(pacer.leaderTimeout, pacer.stallTimeout)
 	if pacer.stallTimeout == 0 && !(c.dag.getLinkableAuthors(round-1) &^ c.getUnlinkedAuthors(round-1)).isQuorum() {
 		timeout = min(unlinkedTimeoutFactor*timeout, maxLeaderTimeout)
+	}
+	if pacer.wasLogIdle {
+		timeout += pacer.responseTimeout / 2
 	}
 	if deadline := pacer.quorumTime + timeout; shouldWait && now < deadline {
 		pacer.chargeWait(now, leaders)
@@ -151,16 +142,16 @@ func (c *Core) computeOverdueDeadline(round uint64) time.Duration {
 		return 0
 	}
 	pacer := &c.pacer
-	waitedLatencies := int(min(c.now.Monotonic-pacer.quorumTime, maxLeaderTimeout) / pacer.medianLatency)
+	waitedLatencies := int(min(c.now.Monotonic-pacer.quorumTime, maxLeaderTimeout) / (pacer.responseTimeout / 2))
 	blockCount := c.countNeededOverdueBlocks(round, freeBlockCount+2*(waitedLatencies+1)) - freeBlockCount
-	return pacer.quorumTime + min(time.Duration(blockCount)*pacer.medianLatency, maxLeaderTimeout)
+	return pacer.quorumTime + min(time.Duration(blockCount)*pacer.responseTimeout/2, maxLeaderTimeout)
 }
 
 // getRoundInterval returns the least time between the previous own block and that of round. One
 // seat's block makes all follow, so only that seat needs to know a reason for the round.
 func (c *Core) getRoundInterval(round uint64) time.Duration {
 	authors := c.dag.getAuthors(round)
-	hasPayload := c.hasPayload || len(c.reproposals) > 0 || c.undeliveredBytes != [record.OwnerCount]int{}
+	hasPayload := c.hasPayload || len(c.reproposals) > 0 || c.hasUndeliveredPayload()
 	switch {
 	case authors.hasHonestSeat():
 		return 0
@@ -175,6 +166,8 @@ func (c *Core) getRoundInterval(round uint64) time.Duration {
 	earliestTime := c.pacer.proposalTime + max(minIdleInterval, c.config.MinRoundDuration)
 	return (earliestTime + idleHeartbeat - 1).Truncate(idleHeartbeat) - c.pacer.proposalTime
 }
+
+func (c *Core) hasUndeliveredPayload() bool { return c.undeliveredBytes != [record.OwnerCount]int{} }
 
 // findAwaitedLeaders reports whether more blocks of round, which has a quorum, are worth a wait, and
 // which leaders the wait is charged to.

@@ -19,6 +19,7 @@ type peer struct {
 	relayAuthors seatSet
 	// newestHeader is the highest verified header of this author, from any source. It survives GC.
 	newestHeader *record.SignedBlockHeader
+	roundTrip    roundTrip
 	// shareQueue is the rest of the overdue history of one of this author's blocks, oldest first.
 	shareQueue []*vertex
 
@@ -78,6 +79,7 @@ func (p *peer) isThrottled(now time.Duration) bool {
 
 func newPeer(limits *Limits) peer {
 	return peer{
+		roundTrip:      roundTrip{median: initialRoundTrip, spread: initialRoundTrip / spreadFactor},
 		authorBucket:   byteBucket{bytesPerSecond: limits.AuthorBytesPerSecond, capacity: 250 * time.Millisecond},
 		overheadBucket: byteBucket{bytesPerSecond: limits.OverheadBytesPerSecond, capacity: 250 * time.Millisecond},
 	}

@@ -14,21 +14,21 @@ type pendingBlock struct {
 	reference record.BlockReference
 	header    *record.SignedBlockHeader
 	// block is nil unless the payload is kept, which then counts against sponsor.
-	block   *Block
-	sponsor sponsor
-	// isStreamed means that the author sent it.
-	isStreamed      bool
+	block           *Block
+	sponsor         sponsor
 	unresolvedCount int
 	children        []*pendingBlock
 	// holders signed or sent this block or a descendant. An honest one has it in its DAG.
 	holders    holderSet
 	isResolved bool
 
-	// The fetch of a block that is needed.
-	askedPeers seatSet
-	lastPeer   record.Owner
-	retryCount int
-	fetchTime  time.Duration
+	// The fetch of a block that is needed. missingTime is when it began, and askedPeers were asked as holders.
+	missingTime time.Duration
+	askedPeers  seatSet
+	lastPeer    record.Owner
+	requestTime time.Duration
+	retryCount  int
+	fetchTime   time.Duration
 }
 
 // needsFetch reports whether the block is missing, or lacks nothing but its payload.

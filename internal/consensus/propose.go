@@ -51,6 +51,7 @@ func (c *Core) proposeBlocks() {
 
 func (c *Core) proposeBlock(round uint64) {
 	now := c.now.Monotonic
+	c.pacer.wasLogIdle = !c.hasUndeliveredPayload()
 	c.shareOverdueBlocks(round - 1)
 	header := record.BlockHeader{
 		Epoch:      c.config.Manifest.Epoch,
@@ -63,14 +64,15 @@ func (c *Core) proposeBlock(round uint64) {
 	block := c.config.newSigner()(header, c.takePayload(round))
 	c.output.ClearRecovering = c.recovery.AddSignedRound(round) || c.output.ClearRecovering
 	c.output.Sync = true
-	c.acceptBlock(block, newSeatSet(c.config.Owner), false)
+	c.acceptBlock(block, newSeatSet(c.config.Owner))
 	c.markShared(c.dag.findVertex(block.Reference))
 	c.ownBucket.charge(now, len(block.Encoding))
 	c.pacer.addProposal(now, &c.config)
 	c.stats.ProposedBlocks++
+	c.silentPeers = allSeats
 
 	c.newestBlock = block
-	c.retransmitInterval = max(minRetransmitInterval, 2*c.pacer.getLeaderTimeout())
+	c.retransmitInterval = max(minRetransmitInterval, 2*c.pacer.responseTimeout)
 	c.retransmitTime = now + c.retransmitInterval
 	c.sendProposal(c.selectRecipients(round))
 }
@@ -111,6 +113,7 @@ func (c *Core) sendProposal(recipients seatSet) {
 			relayAuthors:     c.reputation.getRelayAuthors(c.dag.quorumRound),
 			firstStoredRound: c.firstStoredRound,
 			baseRound:        c.dag.baseRound,
+			timestamps:       c.buildTimestamps(),
 			encodings:        [][]byte{c.newestBlock.Encoding},
 		})
 	}

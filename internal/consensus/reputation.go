@@ -1,6 +1,10 @@
 package consensus
 
-import "github.com/kaldmark-port/tallyport/record"
+import (
+	"time"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
 
 // The constants were chosen in the simulator; see journal/flat-tail.md.
 const (
@@ -13,12 +17,13 @@ const (
 	// penaltyDelayRounds lets every honest seat see the last strike before the penalty starts.
 	penaltyDelayRounds = 14
 
-	// A block that first arrives from another seat than its author adds missCost to the author's miss
-	// score, and any other subtracts 1. From minRelayScore we ask peers to relay that author, until the
-	// score has fallen from maxMissScore.
+	// Other blocks' wait for an author's block adds missCost to its miss score for each half of a leader timeout
+	// after the first. Each round with a proposal from that author subtracts 1. From minRelayScore we ask peers to relay it.
 	missCost      = 32
 	minRelayScore = 3 * missCost
-	maxMissScore  = 16 * missCost
+	// The relay lasts relayRoundsPerCost times the cost of the last wait, so a long round trip is rarely paid again.
+	relayRoundsPerCost             = 12
+	minRelayRounds, maxRelayRounds = 416, 4096
 )
 
 // reputation tracks the authors that put delays on the critical path. It only chooses among valid
@@ -87,14 +92,21 @@ func (r *reputation) getErraticLeaders(round uint64) seatSet {
 	})
 }
 
-// addArrival counts no miss of a relayed author, since a relayed copy often precedes the author's by
-// chance. So each relay ends, and the next miss starts it again.
-func (r *reputation) addArrival(author record.Owner, isFromAuthor bool, quorumRound uint64) {
-	if state := &r.authors[author]; isFromAuthor || r.getRelayAuthors(quorumRound).contains(author) {
-		state.missScore = max(state.missScore-1, 0)
-	} else if state.missScore += missCost; state.missScore >= minRelayScore {
-		state.missScore = maxMissScore
+// addWait counts no wait for a relayed author, so that jitter does not prolong a relay. After its end, one more starts it again.
+func (r *reputation) addWait(author record.Owner, duration, leaderTimeout time.Duration, quorumRound uint64) {
+	cost := int(2*missCost*duration/leaderTimeout) - missCost
+	if cost <= 0 || r.getRelayAuthors(quorumRound).contains(author) {
+		return
 	}
+	state := &r.authors[author]
+	if state.missScore += cost; state.missScore >= minRelayScore {
+		state.missScore = minRelayScore + min(max(relayRoundsPerCost*cost, minRelayRounds), maxRelayRounds)
+	}
+}
+
+// addProposal takes the author's own copy of a block, also if a relayed one came first.
+func (r *reputation) addProposal(author record.Owner) {
+	r.authors[author].missScore = max(r.authors[author].missScore-1, 0)
 }
 
 // getRelayAuthors returns the authors whose blocks reach other seats but not this one, and that they link.

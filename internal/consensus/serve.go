@@ -70,15 +70,15 @@ func (c *Core) sendBlocks(recipients seatSet, references []record.BlockReference
 	return c.config.Limits.ResponseBytes / fetchReadDivisor
 }
 
-// relayBlock forwards a block from its author's stream, once it is in the DAG, to the peers that asked for
-// that author's blocks. They then hold it before our block that links it, and need no fetch on the critical path.
-// A peer that is behind gets none, since its link may be full.
-func (c *Core) relayBlock(reference record.BlockReference) {
-	author := reference.Author
+// relayBlock forwards a block that has just entered the DAG to the peers that asked for its author's blocks.
+// They then hold it before our block that links it, and need no fetch on the critical path. Its source does not
+// matter, since two colluders can send each other's blocks. A peer that is behind gets none, since its link may be full.
+func (c *Core) relayBlock(added *vertex) {
+	reference := added.reference
 	recipients := c.selectPeers(func(other *peer) bool {
-		return other.relayAuthors.contains(author) && other.round+behindRounds >= reference.Round
-	}) &^ newSeatSet(author)
-	if recipients != 0 && !c.isRestricted(author) {
+		return other.relayAuthors.contains(reference.Author) && other.round+behindRounds >= reference.Round
+	}) &^ added.holders
+	if recipients != 0 && reference.Author != c.config.Owner && !c.peers[reference.Author].isThrottled(c.now.Monotonic) && !c.isBehind() {
 		c.stats.RelayedBlocks += uint64(recipients.count())
 		c.sendBlocks(recipients, []record.BlockReference{reference})
 	}

@@ -121,24 +121,9 @@ func TestSelectiveSendingLeavesTheCriticalPath(t *testing.T) {
 			fetchRounds = append(fetchRounds, round)
 		}
 	}
-	// Three misses, and a fourth before a proposal carries the request. Ranges bring the odd rounds.
-	require.Equal(t, []uint64{2, 4, 6, 8}, fetchRounds)
+	// One long wait, and a second before a proposal carries the request. Ranges bring the odd rounds.
+	require.Equal(t, []uint64{2, 4}, fetchRounds)
 	require.Equal(t, uint64(20), victim.GetStatus().QuorumRound)
-}
-
-func TestRelayEndsAlthoughItsCopiesComeFirst(t *testing.T) {
-	var r reputation
-	for range minRelayScore / missCost {
-		require.Zero(t, r.getRelayAuthors(1))
-		r.addArrival(6, false, 1)
-	}
-	for range maxMissScore - minRelayScore + 1 {
-		require.Equal(t, newSeatSet(6), r.getRelayAuthors(1))
-		r.addArrival(6, false, 1)
-	}
-	require.Zero(t, r.getRelayAuthors(1))
-	r.addArrival(6, false, 1)
-	require.Equal(t, newSeatSet(6), r.getRelayAuthors(1), "one further miss")
 }
 
 func TestWithheldChainIsSentToAllBeforeItIsLinked(t *testing.T) {

@@ -58,9 +58,10 @@ var plantedBugs = []plantedBug{
 	},
 	{"suspended blocks relayed", []Concern{ConcernProgress}, append(
 		// Only blocks of relayed authors count, so that no other way of filling the limit is taken for this bug.
-		limitBySource("!arrived.isInRange && !isStreamed && c.reputation.getRelayAuthors(0).contains(reference.Author)",
+		limitBySource("!arrived.isInRange && arrived.source != reference.Author && c.reputation.getRelayAuthors(0).contains(reference.Author)",
 			"lacksParents && !isAwaited && usedBytes >= limits.SuspendedBytes"),
-		patch{"internal/consensus/admit.go", "entry.isStreamed = isStreamed", `if isStreamed && !c.isRestricted(reference.Author) {
+		patch{"internal/consensus/admit.go", "c.pending.spreadHolders(entry, holders, c.scheduleFetch)", `c.pending.spreadHolders(entry, holders, c.scheduleFetch)
+		if hasRoom && !arrived.isInRange && arrived.source == reference.Author && !c.isRestricted(reference.Author) {
 			recipients := c.selectPeers(func(other *peer) bool { return other.relayAuthors.contains(reference.Author) })
 			c.sendMessage(recipients, &Message{Kind: KindFetchResponse, encodings: [][]byte{block.Encoding}})
 		}`},

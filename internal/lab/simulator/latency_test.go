@@ -188,6 +188,22 @@ func TestDelaySpikesDoNotMakeSeatsWaitForTwoSlowPeers(t *testing.T) {
 	}
 }
 
+// A job passes through the log twice, and the slowest 1% meet one delay. So twice the p99 of one pass is 1.5 times a job's.
+func TestTwoLiarsDoNotSlowTheLogAtADistance(t *testing.T) {
+	measureP99Ms := func(t *testing.T, fault Behavior) float64 {
+		model := orderModel{environment: distance, leaderCount: manifest.DefaultLeadersPerRound, fault: fault, faultyOwners: [2]record.Owner{1, 5}}
+		require.Empty(t, model.run(0).checker.violations)
+		return model.getPercentileMs(99)
+	}
+	correctP99Ms := measureP99Ms(t, BehaviorCorrect)
+	for _, fault := range timingBehaviors {
+		t.Run(string(fault), func(t *testing.T) {
+			t.Parallel()
+			require.Less(t, measureP99Ms(t, fault), 2*correctP99Ms)
+		})
+	}
+}
+
 var modelFaults = []Behavior{
 	BehaviorCorrect, faultKilled, faultSlow, BehaviorDelay, BehaviorDelayAsLeader, BehaviorSplitAsLeader,
 	BehaviorWithhold, BehaviorReleaseChain, BehaviorEquivocate, BehaviorFlood, BehaviorProbeTimeouts, BehaviorFavorAndDelay, BehaviorForwardBlocks,

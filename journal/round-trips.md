@@ -1,0 +1,44 @@
+# Timeouts from round trips
+
+## Problem
+
+With 10 ms on every link, two seats that withheld and delayed blocks raised a job's p99 from about 110 ms to 790 to 1,057. The leader timeout was three times the median
+time from an own block to its quorum. That time included the waits before a fetch, which were fractions of the same timeout, so each wait lengthened the next.
+
+Stronger attackers showed that this was not the worst case. `probe_timeouts` delays every block by what each peer tolerates. Under `forward_blocks` the colluders send each other's
+blocks, which no seat relayed, since only an author's own stream was. On real processes that gave a p99 of 5.6 to 23 s.
+
+## What each change gains
+
+Simulated p50 / p99 in ms of one pass through the log, with links of 10 ms. Without faults that is 39 / 45. Each row adds to the one above, in three runs of 25 s with different pairs of liars.
+The liars' messages to each other are free here. The last column is an attack that withholds 12 rounds in every 500, from changing victims.
+
+| Change | Withhold and delay | Probe | Forward | One block in 33, from one seat | Bursts |
+|---|---|---|---|---|---|
+| Before | 94 / 247 | 40 / 101 | 501 / 1,410 | 42 / 99 | 40 / 198 |
+| Timeouts from round trips | 41 / 113 | 40 / 53 | 111 / 187 | 43 / 83 | 40 / 128 |
+| Three holders at once | 41 / 115 | 40 / 53 | 107 / 184 | 43 / 81 | 40 / 121 |
+| Relay whoever sent the block | 41 / 114 | 40 / 53 | 40 / 80 | 43 / 81 | 40 / 139 |
+| Start and length of a relay by the time lost | 40 / 79 | 40 / 53 | 40 / 63 | 41 / 70 | 40 / 77 |
+
+Asking three holders gains little against these attackers, whose blocks are seldom the first to name a missing one. It stays because it removes two round trips if they are.
+Reading that code showed a worse case, which now has a test: a peer that was asked before it held a block was not asked again when it linked it, so the fetch stayed in a backoff of 256 ms for each peer.
+
+## Wrong guesses
+
+- **The leader timeout should stay near three one-way delays,** which is what an undecided leader costs. But liars collect it, and honest blocks differ far less. It is now 6 ms instead of 32 on these links.
+- **Then a quarter of a round trip and the spread suffice.** With rounds of 6 ms and 0.8 ms of jitter, the p99 without faults rose from 19.6 to 25.4 ms; twice the spread restored it.
+  And after an idle spell, some seats start a round only on seeing a block of it. That caused 42 demotions in 210 s, and none in 144 s, at a somewhat higher rate, with half a response timeout more in such rounds.
+- **Any wait for a block is a miss.** Under 5 ms of jitter that gave 9.6 relays and fetches per block instead of 4.9. With the first half of a timeout free it was 6.1, and is 3.5 with twice the spread.
+- **The two seats demoted last should never anchor,** which [would](patches/demoted-seats-rank-last.patch) replace the local penalty for erratic leaders. With links of 2 to 15 ms more than two seats are late, and the others then anchor twice as often:
+  the p99 without faults rose from 83 to 124 ms, and to 145 without that penalty. Giving such leaders no support instead raised the attacked p99 from 96 to 141. The commit rule is unchanged.
+
+## Other timers
+
+| Timer | Finding |
+|---|---|
+| Retransmission, range retries and timeout, holder queries, the wait for a block without overdue history | Scaled with the leader timeout, and now with the response timeout. |
+| The wait budget's capacity, the stall timeout's start | Scale with the leader timeout, which no longer feeds on them. |
+| A range's response time | Includes the wait for an unanswered request, but takes the third-longest, and each peer gets its turn. |
+| The engine's and the checkpoint collector's | Constants. |
+| A restriction | Restarts while its author exceeds the restricted rate, which a backlog of its own making can do. That is intended for floods, and honest seats are not restricted. The simulator restricts them, and kept a backlog across a reconnection, so seed 1614 did not converge. It now drops it, as a closed connection does. |
