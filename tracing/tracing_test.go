@@ -4,6 +4,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -98,4 +101,27 @@ func TestStalledCollectorBlocksNothingAndBoundsMemory(t *testing.T) {
 		require.Error(t, tracer.Close())
 		require.LessOrEqual(t, time.Since(start), closeTimeout)
 	})
+}
+
+// BenchmarkExport times one flush of a worker's spans, and includes the collector's side of the connection.
+func BenchmarkExport(b *testing.B) {
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { _, _ = io.Copy(io.Discard, request.Body) }))
+	defer server.Close()
+	for _, spanCount := range []int{1, 100} {
+		b.Run(fmt.Sprint("spans=", spanCount), func(b *testing.B) {
+			tracer, err := New(Options{Endpoint: server.URL, SampleRatio: 1})
+			require.NoError(b, err)
+			defer tracer.Close()
+			recorder := jobtrace.NewRecorder(tracer, 0)
+			for b.Loop() {
+				for index := range spanCount {
+					digest := record.Digest{1, 16: 1, 31: byte(index)}
+					for _, kind := range []jobtrace.Kind{jobtrace.TaskReceived, jobtrace.InputReceived, jobtrace.RunQueued, jobtrace.RunStarted, jobtrace.RunEnded, jobtrace.TaskEnded} {
+						recorder.Record(digest, kind)
+					}
+				}
+				require.NoError(b, tracer.Flush(b.Context()))
+			}
+		})
+	}
 }
