@@ -35,8 +35,10 @@ func findExtensionCauses(job *ledger.Job, votes []loggedVote) (causes [][]record
 			continue
 		case record.ReasonMismatch:
 			found = listDissenters(job, replicas, votes, position)
+		case record.ReasonOverdue, record.ReasonAllOwners:
+			found = listLateReplicas(job, extension.Inclusion, replicas, votes)
 		default:
-			found = listSilentReplicas(extension.Record, replicas, votes, position)
+			found = listLostReplicas(replicas, votes, position, len(extension.Record.Replicas))
 		}
 		// One that is singled out has been replaced, and so is no cause of a later extension.
 		if causes = append(causes, found); len(found) <= len(extension.Record.Replicas) {
@@ -47,34 +49,59 @@ func findExtensionCauses(job *ledger.Job, votes []loggedVote) (causes [][]record
 	return causes
 }
 
+func isCertifiedOutput(job *ledger.Job, output []byte) bool {
+	return job.Certificate != nil && job.Certificate.Outcome.Record.Status == record.StatusCertified && bytes.Equal(output, job.Certificate.Outcome.Record.Output)
+}
+
+// findVotePosition returns a position after all records if worker has no vote.
+func findVotePosition(votes []loggedVote, worker record.WorkerID) [2]uint64 {
+	if index := slices.IndexFunc(votes, func(vote loggedVote) bool { return vote.Worker == worker }); index >= 0 {
+		return getLogPosition(votes[index].inclusion)
+	}
+	return [2]uint64{math.MaxUint64}
+}
+
 // listDissenters returns the replicas that had voted before position, and not for the certified output.
 func listDissenters(job *ledger.Job, replicas []record.WorkerID, votes []loggedVote, position [2]uint64) (found []record.WorkerID) {
 	for _, vote := range votes {
-		isCertified := job.Certificate != nil && job.Certificate.Outcome.Record.Status == record.StatusCertified && bytes.Equal(vote.Output, job.Certificate.Outcome.Record.Output)
-		if !isCertified && slices.Contains(replicas, vote.Worker) && comparePositions(getLogPosition(vote.inclusion), position) < 0 {
+		if !isCertifiedOutput(job, vote.Output) && slices.Contains(replicas, vote.Worker) && comparePositions(getLogPosition(vote.inclusion), position) < 0 {
 			found = append(found, vote.Worker)
 		}
 	}
 	return found
 }
 
-// listSilentReplicas returns the replicas without a vote before position. Unless the job was overdue, the others may
-// still have been running, so it keeps only those that voted last or never, one for each replacement.
-func listSilentReplicas(extension *record.Extension, replicas []record.WorkerID, votes []loggedVote, position [2]uint64) []record.WorkerID {
-	findVote := func(worker record.WorkerID) [2]uint64 {
-		if index := slices.IndexFunc(votes, func(vote loggedVote) bool { return vote.Worker == worker }); index >= 0 {
-			return getLogPosition(votes[index].inclusion)
-		}
-		return [2]uint64{math.MaxUint64}
-	}
-	silent := slices.DeleteFunc(slices.Clone(replicas), func(worker record.WorkerID) bool { return comparePositions(findVote(worker), position) < 0 })
-	count := max(len(extension.Replicas), 1)
-	if extension.Reason == record.ReasonOverdue || extension.Reason == record.ReasonAllOwners || len(silent) <= count {
+// listSilentReplicas returns the replicas without a vote before position.
+func listSilentReplicas(replicas []record.WorkerID, votes []loggedVote, position [2]uint64) []record.WorkerID {
+	return slices.DeleteFunc(slices.Clone(replicas), func(worker record.WorkerID) bool {
+		return comparePositions(findVotePosition(votes, worker), position) < 0
+	})
+}
+
+// listLateReplicas returns the silent replicas. The log also replaces runs before they are due, when it stops trusting
+// their owner, so this prefers those that never gave the certified output, unless all were late, as with a late input.
+func listLateReplicas(job *ledger.Job, extension record.Inclusion, replicas []record.WorkerID, votes []loggedVote) []record.WorkerID {
+	silent := listSilentReplicas(replicas, votes, getLogPosition(extension))
+	failed := slices.DeleteFunc(slices.Clone(silent), func(worker record.WorkerID) bool {
+		return slices.ContainsFunc(votes, func(vote loggedVote) bool { return vote.Worker == worker && isCertifiedOutput(job, vote.Output) })
+	})
+	wasDue := extension.Checkpoint.Checkpoint.ClockMs-job.Ack.Checkpoint.Checkpoint.ClockMs >= uint64(job.Ack.Record.Request.CostMs)
+	if len(failed) == 0 || wasDue && len(silent) == len(replicas) {
 		return silent
 	}
-	slices.SortStableFunc(silent, func(a, b record.WorkerID) int { return comparePositions(findVote(b), findVote(a)) })
-	limit := findVote(silent[count-1])
-	return slices.DeleteFunc(silent, func(worker record.WorkerID) bool { return comparePositions(findVote(worker), limit) < 0 })
+	return failed
+}
+
+// listLostReplicas returns the count silent replicas that voted last or never, and any that tie. The others were still running.
+func listLostReplicas(replicas []record.WorkerID, votes []loggedVote, position [2]uint64, count int) []record.WorkerID {
+	silent := listSilentReplicas(replicas, votes, position)
+	if count = max(count, 1); len(silent) <= count {
+		return silent
+	}
+	slices.SortStableFunc(silent, func(a, b record.WorkerID) int {
+		return comparePositions(findVotePosition(votes, b), findVotePosition(votes, a))
+	})
+	return listSilentReplicas(silent, votes, findVotePosition(votes, silent[count-1]))
 }
 
 // describeCauses names the machines: a replica's seat if that was silent or behind, and otherwise the replica.

@@ -77,23 +77,28 @@ func TestExtensionCauses(t *testing.T) {
 		return endpoints
 	}
 	newInclusion := func(height uint64) record.Inclusion {
-		return record.Inclusion{Checkpoint: &record.SignedCheckpoint{Checkpoint: record.Checkpoint{Height: height}}}
+		return record.Inclusion{Checkpoint: &record.SignedCheckpoint{Checkpoint: record.Checkpoint{Height: height, ClockMs: height}}}
 	}
 	const declined, overdue, shadow = record.ReasonDeclined, record.ReasonOverdue, record.ReasonShadow
-	// Owners 1 to 3 are assigned. The extensions add owners 4, 5 and 6 at heights 10, 20 and 30.
+	// Owners 1 to 3 are assigned. The extensions add owners 4, 5 and 6 at heights 10, 20 and 30. A height takes 1 ms.
 	for name, test := range map[string]struct {
 		reasons     []record.ExtensionReason
 		voteHeights map[record.Owner]uint64
 		expected    string
+		costMs      uint32
 	}{
-		"decline before any vote":    {[]record.ExtensionReason{declined}, map[record.Owner]uint64{1: 11, 3: 12, 4: 13}, "[[2]]"},
-		"late run that still votes":  {[]record.ExtensionReason{overdue}, map[record.Owner]uint64{1: 5, 2: 11, 3: 6}, "[[2]]"},
-		"all are late":               {[]record.ExtensionReason{overdue}, map[record.Owner]uint64{1: 11, 2: 11, 3: 12}, "[[1 2 3]]"},
-		"the replacement is late":    {[]record.ExtensionReason{overdue, overdue}, map[record.Owner]uint64{1: 5, 3: 6, 5: 21}, "[[2] [4]]"},
-		"two declines in some order": {[]record.ExtensionReason{declined, declined}, map[record.Owner]uint64{1: 21, 4: 21, 5: 22}, "[[2 3] [2 3]]"},
-		"nobody waits for a shadow":  {[]record.ExtensionReason{shadow, overdue}, map[record.Owner]uint64{1: 15, 3: 16}, "[[] [2]]"},
+		"decline before any vote":    {[]record.ExtensionReason{declined}, map[record.Owner]uint64{1: 11, 3: 12, 4: 13}, "[[2]]", 0},
+		"late run that still votes":  {[]record.ExtensionReason{overdue}, map[record.Owner]uint64{1: 5, 2: 11, 3: 6}, "[[2]]", 0},
+		"replaced before it is due":  {[]record.ExtensionReason{overdue}, map[record.Owner]uint64{1: 51, 3: 51, 4: 60}, "[[2]]", 50},
+		"a late input":               {[]record.ExtensionReason{overdue}, map[record.Owner]uint64{1: 51, 3: 51, 4: 60}, "[[1 2 3]]", 5},
+		"all are late":               {[]record.ExtensionReason{overdue}, map[record.Owner]uint64{1: 11, 2: 11, 3: 12}, "[[1 2 3]]", 0},
+		"the replacement is late":    {[]record.ExtensionReason{overdue, overdue}, map[record.Owner]uint64{1: 5, 3: 6, 5: 21}, "[[2] [4]]", 0},
+		"two declines in some order": {[]record.ExtensionReason{declined, declined}, map[record.Owner]uint64{1: 21, 4: 21, 5: 22}, "[[2 3] [2 3]]", 0},
+		"nobody waits for a shadow":  {[]record.ExtensionReason{shadow, overdue}, map[record.Owner]uint64{1: 15, 3: 16}, "[[] [2]]", 0},
 	} {
-		job := &ledger.Job{Ack: &record.Ack{Record: &record.Assignment{Replicas: listEndpoints(1, 2, 3)}}}
+		job := &ledger.Job{Ack: &record.Ack{Record: &record.Assignment{Request: record.Request{CostMs: test.costMs}, Replicas: listEndpoints(1, 2, 3)}, Inclusion: newInclusion(0)}}
+		job.Certificate = new(record.Certificate)
+		job.Certificate.Outcome.Record = &record.Outcome{Status: record.StatusCertified}
 		for index, reason := range test.reasons {
 			extension := &record.Extension{Reason: reason, Replicas: listEndpoints(record.Owner(4 + index))}
 			job.Extensions = append(job.Extensions, record.Proven[*record.Extension]{Record: extension, Inclusion: newInclusion(uint64(10 * (index + 1)))})
