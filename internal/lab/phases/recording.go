@@ -34,8 +34,8 @@ const (
 	// Each of the first samples reads the clocks, and then one in this many. Readings are most of a recording's size.
 	samplesPerClockReading = 6
 
-	// The default ratio keeps tracing under 2% of the CPU time at any rate, and its files under about 25 MB in all.
-	maxDefaultRatio         = 0.25
+	// The default ratio keeps tracing under 2% of the CPU time at any rate, and its files under about 30 MB in all.
+	maxDefaultRatio         = 0.125
 	maxSampledJobsPerSecond = 400
 	maxSampledJobCount      = 12_000
 )
@@ -50,7 +50,7 @@ type Options struct {
 
 // AddFlags defines the options' flags.
 func (o *Options) AddFlags(flags *pflag.FlagSet) {
-	flags.Func("sample-ratio", "`share` of the jobs to trace for the phase table, 0 for none (default: at most 0.25, 400 a second and 12,000 in all)", func(text string) error {
+	flags.Func("sample-ratio", "`share` of the jobs to trace for the phase table, 0 for none (default: at most 0.125, 400 a second and 12,000 in all)", func(text string) error {
 		if o.SampleRatio = new(float64); json.Unmarshal([]byte(text), o.SampleRatio) != nil || *o.SampleRatio < 0 || *o.SampleRatio > 1 {
 			return errors.New("expected a number from 0 to 1")
 		}
