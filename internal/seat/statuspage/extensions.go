@@ -34,13 +34,13 @@ func findExtensionCauses(job *ledger.Job, votes []loggedVote) (causes [][]record
 			causes = append(causes, nil)
 			continue
 		case record.ReasonMismatch:
-			found = listDissenters(job, replicas, votes, position)
+			found = listDissenters(job, votes, position)
 		case record.ReasonOverdue, record.ReasonAllOwners:
 			found = listLateReplicas(job, extension.Inclusion, replicas, votes)
 		default:
 			found = listLostReplicas(replicas, votes, position, len(extension.Record.Replicas))
 		}
-		// One that is singled out has been replaced, and so is no cause of a later extension.
+		// One that is singled out has been replaced, and so is not late for a later extension.
 		if causes = append(causes, found); len(found) <= len(extension.Record.Replicas) {
 			replicas = slices.DeleteFunc(replicas, func(worker record.WorkerID) bool { return slices.Contains(found, worker) })
 		}
@@ -62,9 +62,9 @@ func findVotePosition(votes []loggedVote, worker record.WorkerID) [2]uint64 {
 }
 
 // listDissenters returns the replicas that had voted before position, and not for the certified output.
-func listDissenters(job *ledger.Job, replicas []record.WorkerID, votes []loggedVote, position [2]uint64) (found []record.WorkerID) {
+func listDissenters(job *ledger.Job, votes []loggedVote, position [2]uint64) (found []record.WorkerID) {
 	for _, vote := range votes {
-		if !isCertifiedOutput(job, vote.Output) && slices.Contains(replicas, vote.Worker) && comparePositions(getLogPosition(vote.inclusion), position) < 0 {
+		if !isCertifiedOutput(job, vote.Output) && comparePositions(getLogPosition(vote.inclusion), position) < 0 {
 			found = append(found, vote.Worker)
 		}
 	}
