@@ -1,6 +1,6 @@
 # K11: cold-chain overlooked units and zones in other words, fault codes and counters
 
-State: partly fixed
+State: fixed
 
 Known before: the manual listed these as limits.
 
@@ -12,3 +12,4 @@ Known before: the manual listed these as limits.
 - **Denied units and zones.** `Celsius,No` and `UTC,No` rule out the default (`TestDeniedUnitOrZoneIsRejected`). No valid log of [the gate](cold-chain-gate.md) is newly rejected.
 - **Built and undone.** Rules for `Region,US East`, `All in Pacific`, `Use GMT,Off`, `Simulated trip` and `Data from test chamber` also matched ordinary rows ([N39-3](bug-n39-3-ordinary-rows-rejected.md)). Rejecting `Channel 1,Irti` beside a jump or a warm log caught 20 of 20 foreign words for a fault instead of 1, but also 6 of 20 valid names instead of 0.
 - **Open.** All those rows are ignored. `Channel 1,Irti` (detached) and `Channel 1,Apotek` (pharmacy) have one structure. Rejecting every unknown word under a channel was built: it removed no suspect log of the gate, and rejected 2 valid ones. `TestDefectsInHarmlessWordsAreRejected` is an expected failure. Also ignored are `US format,Yes`, `Calibration certificate,Withdrawn`, `Cold junction compensation,off` and a remark such as `add 5 degrees` beside a reading within the limits. The gate's entry has the attempts and pairs for the first three.
+- **Revision 4.** [The closed grammar](cold-chain-grammar.md) replaced the rules and tests above. The open case has two meanings, and is a rejection that names `ignore_lines` (`TestFilesWithTwoMeaningsNameTheLineAndTheParameter`).

@@ -1,6 +1,6 @@
 # N34-1: interleaved thermometers under `Measured by` are merged
 
-State: partly fixed
+State: fixed
 
 Found by a model that wrote none of the code.
 
@@ -11,3 +11,4 @@ Found by a model that wrote none of the code.
 - **Open.** A single spot check below 3 degrees, or noisy readings, with thermometers in unknown words. Restoring the lowercase rule would bring back N26-7 (reasoned, not built).
 - **Cost.** People whose readings differ in that way need `temperature_column`.
 - **Test.** `TestSpotChecksByASecondSensorAreRejected`. The remainder is an expected failure in `TestNotesAndColumnsAreClassified`.
+- **Revision 4.** [The closed grammar](cold-chain-grammar.md) replaced the rules and tests above. The open case has two meanings, and is a rejection that names `ignore_columns` (`TestFilesWithTwoMeaningsNameTheLineAndTheParameter`).

@@ -1,6 +1,6 @@
 # N34-6: labeled temperatures count as adjustments
 
-State: partly fixed
+State: by design
 
 Found by a model that wrote none of the code.
 
@@ -10,3 +10,4 @@ Found by a model that wrote none of the code.
 - **Open.** A label with an unknown word, such as `Lychee pulp temp`. Accepting any words before the temperature of the cargo was built and undone, because it ignored the offset `Minus product temp,1.5` ([N39-2](bug-n39-2-cargo-offsets-ignored.md)).
 - **Cost.** None measured.
 - **Test.** `TestSummariesDatesAndLocationsAreIgnored`. The remainder is an expected failure in `TestNotesAndColumnsAreClassified`.
+- **Revision 4.** [The closed grammar](cold-chain-grammar.md) replaced the rules and tests above. The open case has two meanings, and is a rejection that names `ignore_lines` (`TestFilesWithTwoMeaningsNameTheLineAndTheParameter`).

@@ -1,6 +1,6 @@
 # N34-9: unused channels and padded start times reject a log
 
-State: partly fixed
+State: by design
 
 Found by a model that wrote none of the code.
 
@@ -10,3 +10,4 @@ Found by a model that wrote none of the code.
 - **Open.** `Channel 2,Disconnected`, `Channel B,Not connected` and `External probe,Not connected` beside an unnamed column, because they may report a fault of that column. Accepting each was built and undone: it certified a disconnected probe's readings ([N39-1](bug-n39-1-disconnected-channel-certified.md)). `temperature_column` overrides them.
 - **Cost.** As in N26-6, a sole unnamed column is taken for channel 1.
 - **Test.** `TestUnusedChannelIsIgnoredInOrdinaryLayouts`, `TestSummariesDatesAndLocationsAreIgnored`. The remainder is an expected failure in `TestNotesAndColumnsAreClassified`.
+- **Revision 4.** [The closed grammar](cold-chain-grammar.md) replaced the rules and tests above. The open case has two meanings, and is a rejection that names `ignore_lines` (`TestFilesWithTwoMeaningsNameTheLineAndTheParameter`).

@@ -16,7 +16,6 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | K7 | [Accepted jobs failed on saturated worker links](bug-k7-saturated-worker-links.md) | partly fixed |
 | K8 | [An owner within its share was refused beside others' overload](bug-k8-refused-within-share.md) | partly fixed |
 | K10 | [An input that bypassed its relay was not kept, and often not counted](bug-k10-input-bypasses-relay.md) | partly fixed |
-| K11 | [Cold-chain overlooked units and zones in other words, fault codes and counters](bug-k11-face-value.md) | partly fixed |
 | K14 | [A job of a restored or copied directory ran twice](bug-k14-archived-job-runs-twice.md) | partly fixed |
 | K15 | [Jobs failed when an uplink slowed down](bug-k15-uplink-slows-down.md) | partly fixed |
 | K16 | [A flood of valid large inputs has no bound, and gets honest jobs refused](bug-k16-flood-of-large-inputs.md) | partly fixed |
@@ -25,13 +24,9 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | K19 | [One replica could change a failure's label](bug-k19-failure-label.md) | partly fixed |
 | N1-5 | [After a crash of all seats, four restarted ones could not serve a certified job](bug-n1-5-ack-unreadable-after-crash.md) | partly fixed |
 | N1-9 | [A faulty entry seat logged refused requests after their device had left](bug-n1-9-held-requests.md) | within the promises; the code is unchanged |
-| N6-3 | [Unquoted decimals were read as the next column](bug-n6-3-decimal-comma-series.md) | partly fixed |
-| N6-8 | [Whole degrees beside small integers were rejected](bug-n6-8-whole-degrees.md) | partly fixed |
 | N6-10 | [Narrow margins, specks and bolts made plates unreadable](bug-n6-10-margins-and-spots.md) | partly fixed |
 | N7-2 | [Jobs that are open when a disk slows down can end after more than 30 s](bug-n7-2-late-outcome-after-slowdown.md) | open |
 | N7-4 | [A disk that stalls now and then made outcomes late](bug-n7-4-stalling-disk.md) | partly fixed |
-| N10-7 | [The status `Out of Range` rejected a log with an excursion](bug-n10-7-limit-verdict.md) | partly fixed |
-| N10-8 | [Two fault codes were taken for a ramp](bug-n10-8-consecutive-fault-codes.md) | partly fixed |
 | N10-9 | [A number painted on a corrugated wall was unreadable](bug-n10-9-number-on-stripes.md) | partly fixed |
 | N10-10 | [A wall with narrow grooves got no verdict](bug-n10-10-narrow-grooves.md) | partly fixed |
 | N12-2 | [An altered archive replaced a seat's valid entries](bug-n12-2-altered-archive.md) | partly fixed |
@@ -42,23 +37,14 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N15-4 | [Bursts of long jobs were accepted and failed](bug-n15-4-bursts-of-long-jobs.md) | partly fixed |
 | N15-5 | [Two owners that never vote failed honest long jobs](bug-n15-5-withheld-long-jobs.md) | partly fixed |
 | N22-4 | [A measured slowdown never expired](bug-n22-4-stale-slowdown.md) | partly fixed |
-| N26-2 | [Scale factors and offsets were ignored](bug-n26-2-scale-factors.md) | partly fixed |
-| N26-3 | [Two sensors were merged](bug-n26-3-merged-sensors.md) | partly fixed |
-| N26-5 | [A faded character under a horizontal shadow edge was dropped](bug-n26-5-horizontal-shadow.md) | partly fixed |
 | N27-4 | [`touch` failed open jobs although the vectors took less than 20 s](bug-n27-4-vector-time-bound.md) | open |
 | N29-1 | [Above a round trip of 0.5 s, a command used the old minimum cost](bug-n29-1-minimum-cost-at-long-round-trips.md) | open |
 | N30-2 | [The lease stalled five connected seats](bug-n30-2-lease-stalls-the-log.md) | partly fixed |
 | N30-3 | [A former member's address completes the lease's poll](bug-n30-3-former-member-completes-poll.md) | partly fixed |
-| N34-1 | [Interleaved thermometers under `Measured by` are merged](bug-n34-1-interleaved-thermometers.md) | partly fixed |
-| N34-4 | [Twice-daily manual logs are rejected on noise alone](bug-n34-4-manual-logs-rejected-on-noise.md) | open |
-| N34-6 | [Labeled temperatures count as adjustments](bug-n34-6-labeled-temperatures-as-adjustments.md) | partly fixed |
-| N34-7 | [Calibration dates with a month's name and probe locations reject a log](bug-n34-7-calibration-dates-and-probe-locations.md) | partly fixed |
-| N34-9 | [Unused channels and padded start times reject a log](bug-n34-9-unused-channel-layouts.md) | partly fixed |
 | N35-2 | [A new reader waits for every copy of the epoch proofs (also N35-3)](bug-n35-2-reader-waits-for-whole-poll.md) | partly fixed |
 | N36-7 | [A stalled sync of an archive seemed to delay a seat's exit](bug-n36-7-stalled-archive-sync-at-exit.md) | within the promises; the code is unchanged |
 | N37-1 | [A second lagging seat shortened the wait for the paused honest seats](bug-n37-1-lagging-peer-shortens-wait.md) | partly fixed |
 | N37-4 | [A backlog of small inputs made accepted jobs fail on a slow link](bug-n37-4-small-backlog-on-a-slow-link.md) | partly fixed |
-| N39-1 | [A disconnected channel's readings were certified](bug-n39-1-disconnected-channel-certified.md) | partly fixed |
 | N40-1 | [Restarts beside two seats that drop packets delay an outcome past 30 s](bug-n40-1-restarts-beside-dropping-seats.md) | partly fixed |
 | N40-3 | [A poll stopped redialing before a quorum had answered](bug-n40-3-redials-end-before-a-quorum.md) | partly fixed |
 | N41-4 | [A directory's backlog is slow while acks take over 0.5 s](bug-n41-4-backlog-beside-a-slow-log.md) | partly fixed |
@@ -81,7 +67,6 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | T3 | [The scheduler's tests had weaker limits with equal shares](bug-t3-limits-with-equal-shares.md) | partly fixed |
 | T4 | [The open work may take three owners 10.5 s instead of 8.5](bug-t4-open-work.md) | open |
 | T8 | [Some tests were likely to fail now and then](bug-t8-flaky-tests.md) | partly fixed |
-| W5 | [Cold-chain merged sensors and counted faulty readings](bug-w5-sensors-merged.md) | partly fixed |
 | Y1-resend | [Replays of many signatures get an owner's resent requests refused](bug-y1-resend-on-new-connection.md) | partly fixed |
 | Y6 | [A few undercharged jobs got other owners' jobs refused](bug-y6-undercharged-jobs-and-admission.md) | partly fixed |
 | Z1 | [One device's backlog of long jobs gets its owner's other devices refused](bug-z1-backlog-refuses-other-device.md) | open |
@@ -121,6 +106,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | K1 | [Acked entries could have one honest copy, and were lost with that disk](bug-k1-one-honest-copy.md) | fixed |
 | K8-stream | [One owner used up the unanswered queries of a shared stream](bug-k8-shared-stream.md) | fixed |
 | K9 | [A seat left on f4794be could earn evidence against its owner](bug-k9-old-seat-earns-evidence.md) | fixed |
+| K11 | [Cold-chain overlooked units and zones in other words, fault codes and counters](bug-k11-face-value.md) | fixed |
 | K12 | [With two seats silent, one that had just caught up delayed acks by up to 1.75 s](bug-k12-caught-up-seat-delays-acks.md) | fixed |
 | K13 | [An upgrade with a new kernel revision was untested, and could fail open jobs](bug-k13-upgrade-with-new-workers.md) | fixed |
 | K21 | [Two pages contradicted the product, on key files and on failing jobs](bug-k21-key-files-and-failure-alert.md) | fixed |
@@ -191,10 +177,12 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N5-4 | [A revoked key that read slowly kept its owner's subscriptions](bug-n5-4-revoked-slow-subscriber.md) | fixed |
 | N6-1 | [One word in a column's name exempted it from the checks](bug-n6-1-quantity-word.md) | fixed |
 | N6-2 | [A long column name made cold-chain overrun its cost](bug-n6-2-long-column-name.md) | fixed |
+| N6-3 | [Unquoted decimals were read as the next column](bug-n6-3-decimal-comma-series.md) | fixed |
 | N6-4 | [A bar across a plate ended the line](bug-n6-4-bar-across-plate.md) | fixed |
 | N6-5 | [Events in a status or alarm column were ignored](bug-n6-5-event-in-status-column.md) | fixed |
 | N6-6 | ["active" under "Sensor fault" counted as valid](bug-n6-6-status-polarity.md) | fixed |
 | N6-7 | [Summary rows were taken for readings](bug-n6-7-summary-rows.md) | fixed |
+| N6-8 | [Whole degrees beside small integers were rejected](bug-n6-8-whole-degrees.md) | by design |
 | N6-9 | [A thaw of dry ice was taken for a fault code](bug-n6-9-thaw-as-fault-code.md) | fixed |
 | N6-11 | [A barcode made a plate unreadable](bug-n6-11-barcode.md) | fixed |
 | N6-12 | [The edge of a light shadow made a plate unreadable](bug-n6-12-shadow.md) | fixed |
@@ -217,6 +205,8 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N10-4 | [Two metadata rows with one label rejected the log](bug-n10-4-repeated-label.md) | fixed |
 | N10-5 | [An excursion in a footer was dropped](bug-n10-5-excursion-in-sentence.md) | fixed |
 | N10-6 | [The zeros of an absent probe were certified as an excursion](bug-n10-6-stuck-state.md) | fixed |
+| N10-7 | [The status `Out of Range` rejected a log with an excursion](bug-n10-7-limit-verdict.md) | by design |
+| N10-8 | [Two fault codes were taken for a ramp](bug-n10-8-consecutive-fault-codes.md) | fixed |
 | N11-1 | [The changelog misstated when a device directory is converted](bug-n11-1-conversion-time.md) | fixed |
 | N12-1 | [A wiped seat backfilled a history that retired keys had forged](bug-n12-1-backfill-of-forged-history.md) | fixed |
 | N12-4 | [A stopping seat answered 499 without Retry-After](bug-n12-4-stopping-seat-answers-499.md) | fixed |
@@ -295,7 +285,10 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N25-1 | [A distant seat still followed the retired keys](bug-n25-1-distant-seat-follows-retired-keys.md) | fixed |
 | N25-3 | [A seat followed the retired keys just after a partition](bug-n25-3-healed-seat-follows-retired-keys.md) | fixed |
 | N26-1 | [Notes of a failed calibration or a displaced probe were ignored](bug-n26-1-probe-notes.md) | fixed |
+| N26-2 | [Scale factors and offsets were ignored](bug-n26-2-scale-factors.md) | fixed |
+| N26-3 | [Two sensors were merged](bug-n26-3-merged-sensors.md) | fixed |
 | N26-4 | [The status of a stopped logger explained an excursion](bug-n26-4-stopped-logger.md) | fixed |
+| N26-5 | [A faded character under a horizontal shadow edge was dropped](bug-n26-5-horizontal-shadow.md) | fixed |
 | N26-6 | [Ordinary channel, probe and calibration rows were rejected](bug-n26-6-channel-rows.md) | fixed |
 | N26-7 | [People with lowercase or non-Latin names counted as sensors](bug-n26-7-names-of-people.md) | fixed |
 | N26-8 | [Applied offsets and intervals counted as adjustments](bug-n26-8-false-adjustments.md) | fixed |
@@ -326,10 +319,15 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N33-1 | [A reader accepted a forgery although it had received the rotation's proof](bug-n33-1-reader-ignores-received-proof.md) | fixed |
 | N33-2 | [An amendment cost 16 to 18 s beside paused seats](bug-n33-2-amendment-beside-paused-seats.md) | fixed |
 | N33-3 | [A pause of the honest seats let a returning seat follow the retired keys](bug-n33-3-short-pause-grants-lease.md) | fixed |
+| N34-1 | [Interleaved thermometers under `Measured by` are merged](bug-n34-1-interleaved-thermometers.md) | fixed |
 | N34-2 | [A logger's start delay counts as a shipment stage](bug-n34-2-start-delay-as-stage.md) | fixed |
 | N34-3 | [Clock offsets and probe faults are ignored](bug-n34-3-ignored-clock-offsets-and-faults.md) | fixed |
+| N34-4 | [Twice-daily manual logs are rejected on noise alone](bug-n34-4-manual-logs-rejected-on-noise.md) | by design |
 | N34-5 | [Summary and reference rows count as adjustments](bug-n34-5-summary-rows-as-adjustments.md) | fixed |
+| N34-6 | [Labeled temperatures count as adjustments](bug-n34-6-labeled-temperatures-as-adjustments.md) | by design |
+| N34-7 | [Calibration dates with a month's name and probe locations reject a log](bug-n34-7-calibration-dates-and-probe-locations.md) | fixed |
 | N34-8 | [A certificate number in a `Calibration` column counts as an adjustment](bug-n34-8-certificate-column-as-adjustment.md) | fixed |
+| N34-9 | [Unused channels and padded start times reject a log](bug-n34-9-unused-channel-layouts.md) | by design |
 | N35-1 | [A seat adopted a forged epoch proof while the honest seats were paused](bug-n35-1-forged-proof-during-a-pause.md) | fixed |
 | N36-1 | [An audit's period omitted jobs after a step of the seats' clocks](bug-n36-1-period-after-clock-step.md) | fixed |
 | N36-2 | [Altered times shortened an audit's period](bug-n36-2-altered-times-bound-period.md) | fixed |
@@ -347,6 +345,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N38-2 | [A seat with an empty ledger served a restored forgery that it had refuted](bug-n38-2-empty-ledger-serves-refuted-forgery.md) | fixed |
 | N38-3 | [A seat's crash forgot the pending ends that a worker had not pulled yet](bug-n38-3-seat-crash-drops-sent-ends.md) | fixed |
 | N38-4 | [The upgrade's steps submitted the amendment with the old binary](bug-n38-4-upgrade-submits-with-old-binary.md) | fixed |
+| N39-1 | [A disconnected channel's readings were certified](bug-n39-1-disconnected-channel-certified.md) | fixed |
 | N39-2 | [Offsets of the cargo's temperature were ignored](bug-n39-2-cargo-offsets-ignored.md) | fixed |
 | N39-3 | [Site names, settings and true excursions were rejected](bug-n39-3-ordinary-rows-rejected.md) | fixed |
 | N39-4 | [A pause of 2 s loses the rest of a relay's backlog](bug-n39-4-paused-relay-loses-backlog.md) | fixed |
@@ -443,6 +442,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | W2 | [Cold-chain read "(Fühler 1)" as Fahrenheit](bug-w2-false-fahrenheit.md) | fixed |
 | W3 | [Cold-chain dropped trailing readings as a footer](bug-w3-trailing-readings-dropped.md) | fixed |
 | W4 | [One missing value made cold-chain judge the ambient column](bug-w4-ambient-column-selected.md) | fixed |
+| W5 | [Cold-chain merged sensors and counted faulty readings](bug-w5-sensors-merged.md) | fixed |
 | W6 | [Cold-chain ignored a time or AM/PM column](bug-w6-time-column-ignored.md) | fixed |
 | W7 | [Cold-chain accepted contradicting units and zones](bug-w7-contradictions-accepted.md) | fixed |
 | W8 | [Plate-read gave a wrong number for a faded or covered character](bug-w8-plate-misread.md) | fixed |

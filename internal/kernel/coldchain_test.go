@@ -3,6 +3,7 @@ package kernel_test
 import (
 	"fmt"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -76,11 +77,25 @@ func TestColdChainOutputFitsWithManyExcursions(t *testing.T) {
 	require.Equal(t, 5, strings.Count(output, "peak_c"))
 }
 
+func TestColdChainOutputFitsWithManyIgnoredParts(t *testing.T) {
+	t.Parallel()
+	var file strings.Builder
+	file.WriteString("time,temp " + strings.Repeat("é", 100) + "\n")
+	for index := range 2000 {
+		fmt.Fprintf(&file, "%d,%s%s\nDoor opened\n", 1_000_000_000+index*1_400_000, []string{"199.99", "-199.99"}[index%2], strings.Repeat(",,ok", 100))
+	}
+	output := analyzeLog(t, file.String(), "unit=c&min_c=-190&max_c=190", 50)
+	lists := regexp.MustCompile(`"ignored_columns":"(4,6,[\d,]+)\+(\d+)","ignored_lines":"(3,5,[\d,]+)\+(\d+)"`).FindStringSubmatch(output)
+	require.NotNil(t, lists, output)
+	require.Equal(t, strconv.Itoa(100-strings.Count(lists[1], ",")), lists[2])
+	require.Equal(t, strconv.Itoa(2000-strings.Count(lists[3], ",")), lists[4])
+}
+
 func TestColdChainDialectsGiveTheSameBytes(t *testing.T) {
 	t.Parallel()
 	clean := string(sample.GenerateTemperatureLog(1, 2000))
 	exported := "\ufeffLogger 17\r\n\r\n" + strings.NewReplacer(",", ";", ".", ",", "\n", "\r\n").Replace(clean)
-	require.Equal(t, analyzeLog(t, clean, "", 50), analyzeLog(t, exported, "", 50))
+	require.Equal(t, strings.Replace(analyzeLog(t, clean, "", 50), `"rounds"`, `"ignored_lines":"1","rounds"`, 1), analyzeLog(t, exported, "", 50))
 }
 
 func TestColdChainScoreIsStableAndDetectsTheExcursion(t *testing.T) {

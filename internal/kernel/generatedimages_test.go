@@ -341,7 +341,41 @@ func TestFadedCharacterOnSlantedStripesIsNotDropped(t *testing.T) {
 // These stripes are less than two cells wide, and so resemble strokes.
 func TestFadedCharacterOnNarrowSlantedStripesIsNotDropped(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "N26-5", checkFadedCharacterOnSlantedStripes(t, 15))
+	assert.NoError(t, checkFadedCharacterOnSlantedStripes(t, 15))
+}
+
+// addStripes darkens the plate with stripes of any direction and width. getShade maps a position, in periods across
+// them and in segments along them, to a darkness from 0 to 1.
+func (p *generatedPlate) addStripes(getShade func(across, along float64) float64) {
+	sine, cosine := math.Sincos([]float64{p.Float64() * math.Pi, p.Float64() - 0.5}[p.IntN(2)])
+	period, length := float64(p.cellSize)*(1.5+10*p.Float64()), float64(p.cellSize)*(3+10*p.Float64())
+	amplitude, phase := 0.05+0.3*p.Float64(), 5000+100*p.Float64()
+	for offset, luminance := range p.picture.Pix {
+		x, y := float64(offset%p.picture.Stride), float64(offset/p.picture.Stride)
+		p.picture.Pix[offset] = uint8(float64(luminance) * (1 - amplitude*getShade((x*cosine+y*sine+phase)/period, (y*cosine-x*sine+phase)/length)))
+	}
+}
+
+func TestFadedCharacterUnderAnyStripesIsNotDropped(t *testing.T) {
+	t.Parallel()
+	getBar := func(across float64) float64 { return float64(int(2*across) % 2) }
+	for name, getShade := range map[string]func(across, along float64) float64{
+		"solid": func(across, _ float64) float64 { return getBar(across) },
+		"broken": func(across, along float64) float64 {
+			return getBar(across) * float64(rand.NewPCG(uint64(across), uint64(along)).Uint64()%2)
+		},
+		"smooth": func(across, _ float64) float64 { return (1 + math.Sin(2*math.Pi*across)) / 2 },
+	} {
+		checkGeneratedImages(t, name, 0, func(t *testing.T, random *rand.Rand) (expected, actual string) {
+			generated := generatePlate(random)
+			opacityPercent := 10 + random.IntN(11)
+			draw.DrawMask(generated.picture, generated.box, image.NewUniform(color.Gray{Y: 225}), image.Point{},
+				image.NewUniform(color.Alpha{A: uint8(255 - 255*opacityPercent/100)}), image.Point{}, draw.Over)
+			generated.addBorder(3, 225)
+			generated.addStripes(getShade)
+			return generated.text, generated.read(t)
+		})
+	}
 }
 
 func TestSliverAtTheEdgeOfAShadowIsNoticed(t *testing.T) {

@@ -26,7 +26,7 @@ const Version = 1
 
 // Revision names their implementation, and is the last key of every output. It changes only
 // together with the rules version. A seat refuses a worker with another Revision.
-const Revision = 3
+const Revision = 4
 
 // Limits of a job.
 const (

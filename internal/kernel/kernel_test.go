@@ -86,6 +86,7 @@ func TestInvalidJobsAreRejected(t *testing.T) {
 			work.CodeInvalidParameters: {
 				newJob(name, kernel.MaxCostMs+1, input), withParameters("other=1"), withParameters("%zz"),
 				withParameters("min_c=9&max_c=8"), withParameters("min_c=1&min_c=2"), withParameters("max_c=x"),
+				withParameters("ignore_lines=3-1"), withParameters("ignore_columns=x"),
 				withParameters("unit=rankine"), withParameters("time_zone=CET"), withParameters(strings.Repeat("<", 256)),
 				withParameters("time_column=" + strings.Repeat("x", 256)),
 			},

@@ -6,9 +6,11 @@ package coldchain
 
 import (
 	"context"
+	"encoding/json"
 	"strings"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/kernel/ranges"
 	"github.com/kaldmark-port/tallyport/internal/kernel/templog"
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 )
@@ -30,30 +32,62 @@ type Result struct {
 	AnomalyScore    int                 `json:"anomaly_score"`
 	Column          int                 `json:"column"`
 	ColumnName      string              `json:"column_name,omitempty"`
+	TimeColumns     []int               `json:"time_columns"`
 	Unit            string              `json:"unit"`
 	TimeZone        string              `json:"time_zone"`
 	Assumed         []string            `json:"assumed,omitempty"`
+	IgnoredColumns  string              `json:"ignored_columns,omitempty"`
+	IgnoredLines    string              `json:"ignored_lines,omitempty"`
 	work.Summary
 }
 
 // CountRequiredUnits returns the least budget with which Run gives a stable result.
 func CountRequiredUnits(input []byte) int64 {
 	const scoringUnits = 10 * work.UnitsPerMs
-	return templog.CountParseUnits(input) + scoringUnits
+	return countParseUnits(input) + scoringUnits
+}
+
+// ReadLog returns the readings that Run scores, strictly ascending in time.
+func ReadLog(ctx context.Context, options Options, input []byte) (log templog.Log, clockStepCount int, err error) {
+	if log, err = templog.Parse(ctx, input, options.Options); err != nil {
+		return log, 0, err
+	}
+	if err := options.checkFaultCodes(log); err != nil {
+		return log, 0, err
+	}
+	clockStepCount, err = options.orderReadings(&log)
+	return log, clockStepCount, err
 }
 
 // Run analyzes the temperature log in input, using the whole budget of meter.
 func Run(ctx context.Context, meter *work.Meter, options Options, input []byte) (Result, error) {
-	log, err := templog.Parse(ctx, input, templog.Options(options))
+	log, clockStepCount, err := ReadLog(ctx, options, input)
 	if err != nil {
 		return Result{}, err
 	}
-	chargeParsing(meter, len(log.Readings), templog.CountParseUnits(input))
+	chargeParsing(meter, len(log.Readings), countParseUnits(input))
 	result := summarizeLog(log)
+	result.ClockSteps = clockStepCount
 	result.ExcursionCount, result.ExcursionS, result.Excursions = findExcursions(log.Readings, options)
 	score, roundCount, err := scoreAnomaly(ctx, meter, resampleSeries(log.Readings, result.Mean))
 	result.AnomalyScore, result.Summary = score, meter.Summarize(roundCount)
+	result.listIgnoredParts(log)
 	return result, err
+}
+
+// listIgnoredParts states the ignored columns and lines in the bytes that the rest of the result leaves.
+func (r *Result) listIgnoredParts(log templog.Log) {
+	const keyBytes = len(`,"ignored_columns":"","ignored_lines":""`)
+	countFreeBytes := func() int {
+		object, _ := json.Marshal(r) // No field can fail.
+		return work.MaxResultBytes - len(object) - keyBytes
+	}
+	if countFreeBytes() < 2*ranges.MinFormatBytes {
+		r.ColumnName = ""
+	}
+	freeBytes := countFreeBytes()
+	r.IgnoredColumns = ranges.FromNumbers(log.IgnoredColumns).Format(freeBytes / 2)
+	r.IgnoredLines = ranges.FromNumbers(log.IgnoredLines).Format(freeBytes - len(r.IgnoredColumns))
 }
 
 // chargeParsing charges a nominal amount per reading if that is within 5% of the budget of the
@@ -71,9 +105,10 @@ func chargeParsing(meter *work.Meter, readingCount int, parseUnits int64) {
 func summarizeLog(log templog.Log) Result {
 	first, last := log.Readings[0], log.Readings[len(log.Readings)-1]
 	result := Result{
-		Readings: len(log.Readings), MissingReadings: log.MissingCount, ClockSteps: log.ClockStepCount,
+		Readings: len(log.Readings), MissingReadings: log.MissingCount,
 		Start: formatTime(first.UnixMs), End: formatTime(last.UnixMs), Lowest: first.Temperature, Highest: first.Temperature,
-		Column: log.TemperatureColumn, ColumnName: abbreviateName(log.TemperatureName), Unit: log.Unit, TimeZone: log.TimeZone, Assumed: log.Assumed,
+		Column: log.TemperatureColumn, ColumnName: abbreviateName(log.TemperatureName), TimeColumns: log.TimeColumns,
+		Unit: log.Unit, TimeZone: log.TimeZone, Assumed: log.Assumed,
 	}
 	var sum int64
 	previous := first

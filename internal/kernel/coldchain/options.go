@@ -1,19 +1,29 @@
 package coldchain
 
 import (
+	"cmp"
 	"net/url"
 	"slices"
 	"strings"
 
+	"github.com/kaldmark-port/tallyport/internal/kernel/ranges"
 	"github.com/kaldmark-port/tallyport/internal/kernel/templog"
+	"github.com/kaldmark-port/tallyport/internal/kernel/timestamp"
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 )
 
 // ParameterNames lists the parameters of cold-chain.
-var ParameterNames = []string{"min_c", "max_c", "unit", "time_zone", "date_order", "clock_steps", "decimal_separator", "time_column", "temperature_column"}
+var ParameterNames = []string{
+	"min_c", "max_c", "unit", "time_zone", "date_order", "clock_steps", "decimal_separator", "time_column", "temperature_column",
+	"missing_values", "ignore_columns", "ignore_lines",
+}
 
 // Options are the parsed parameters of a job.
-type Options templog.Options
+type Options struct {
+	templog.Options
+	// SpliceClockSteps accepts a clock that steps back, by shifting the later readings.
+	SpliceClockSteps bool
+}
 
 // ParseOptions validates parameters and applies the defaults. Errors are rejections.
 func ParseOptions(parameters url.Values) (Options, error) {
@@ -38,29 +48,49 @@ func ParseOptions(parameters url.Values) (Options, error) {
 		return Options{}, work.Rejectf(work.CodeInvalidParameters, "min_c (%s) exceeds max_c (%s)", minimum, maximum)
 	}
 	// URL query text turns an unescaped plus sign into a space.
-	zone := templog.ParseZone(strings.ReplaceAll(parameters.Get("time_zone"), " ", "+"))
+	zone, _ := timestamp.ParseZone(strings.ReplaceAll(parameters.Get("time_zone"), " ", "+"))
 	if parameters.Has("time_zone") && zone == "" {
 		return Options{}, work.Rejectf(work.CodeInvalidParameters, "parameter time_zone is %s; expected UTC or an offset such as -05:00",
 			work.QuoteExcerpt(parameters.Get("time_zone")))
 	}
-	return Options{
+	ignoredColumns, columnsError := parseRanges(parameters, "ignore_columns")
+	ignoredLines, linesError := parseRanges(parameters, "ignore_lines")
+	if err := cmp.Or(columnsError, linesError); err != nil {
+		return Options{}, err
+	}
+	var missingValues templog.MissingValues
+	if list := parameters.Get("missing_values"); list != "" {
+		missingValues = templog.ParseMissingValues(list)
+	}
+	return Options{SpliceClockSteps: parameters.Get("clock_steps") == "splice", Options: templog.Options{
+		MissingValues:     missingValues,
+		IgnoredColumns:    ignoredColumns,
+		IgnoredLines:      ignoredLines,
 		Minimum:           minimum,
 		Maximum:           maximum,
 		Unit:              parameters.Get("unit"),
 		TimeZone:          zone,
 		DateOrder:         parameters.Get("date_order"),
-		SpliceClockSteps:  parameters.Get("clock_steps") == "splice",
 		HasDecimalPoint:   parameters.Has("decimal_separator"),
 		TimeColumn:        parameters.Get("time_column"),
 		TemperatureColumn: parameters.Get("temperature_column"),
-	}, nil
+	}}, nil
+}
+
+func parseRanges(parameters url.Values, name string) (ranges.Set, error) {
+	set, isValid := ranges.Parse(parameters.Get(name))
+	if parameters.Has(name) && !isValid {
+		return nil, work.Rejectf(work.CodeInvalidParameters, "parameter %s is %s; expected numbers from 1 and ranges, such as 1-3,7",
+			name, work.QuoteExcerpt(parameters.Get(name)))
+	}
+	return set, nil
 }
 
 func parseLimit(parameters url.Values, name string, defaultValue templog.Temperature) (templog.Temperature, error) {
 	if !parameters.Has(name) {
 		return defaultValue, nil
 	}
-	limit, isValid := templog.ParseTemperature(parameters.Get(name), "c")
+	limit, isValid := templog.ParseTemperature(parameters.Get(name))
 	if !isValid {
 		return 0, work.Rejectf(work.CodeInvalidParameters, "parameter %s is %s; expected a temperature from -200 to 200",
 			name, work.QuoteExcerpt(parameters.Get(name)))

@@ -15,6 +15,7 @@ func (v lineView) hasBlankSpaces(glyphs []glyph, errorLimit int) bool {
 	for _, current := range glyphs {
 		scanner.minBackground, scanner.maxBackground = min(scanner.minBackground, current.background), max(scanner.maxBackground, current.background)
 	}
+	scanner.isTextured = computeMedian(glyphs, func(g glyph) int { return g.backgroundError }) >= minTextureError
 	for index, next := range glyphs[1:] {
 		if !scanner.isBlank(glyphs[index], 1, next.window.Min.X-glyphs[index].window.Max.X, &next) {
 			return false
@@ -26,6 +27,8 @@ func (v lineView) hasBlankSpaces(glyphs []glyph, errorLimit int) bool {
 type spaceScanner struct {
 	lineView
 	errorLimit int
+	// isTextured is set if the background varies behind most glyphs, and so not only at a frame, a bolt or a hyphen.
+	isTextured bool
 	// minBackground and maxBackground bound the backgrounds of the line's glyphs.
 	minBackground, maxBackground int
 	// spots are the areas of the marks so far that are no part of a character.
@@ -55,7 +58,8 @@ func (s *spaceScanner) isBlank(origin glyph, direction, width int, next *glyph) 
 		searchWidth = maxSeparatorHeights*origin.window.Dy() + origin.getAdvance()
 	}
 	for distance := origin.getAdvance(); distance <= searchWidth; distance += origin.getAdvance() {
-		if s.showsFaintGlyph(origin.window, direction*distance) {
+		isNextPosition := distance <= width && (next != nil || distance == origin.getAdvance())
+		if s.showsFaintGlyph(origin.window, direction*distance) || (isNextPosition && s.mayHideGlyph(&origin, direction*distance)) {
 			return false
 		}
 	}
@@ -137,107 +141,6 @@ func (s *spaceScanner) isEnclosed(origin *glyph, tolerance int) bool {
 		return false
 	}
 	return hasBorder(-2, -1) && hasBorder(font.Height+1, 1)
-}
-
-// faintGlyphMargin is the number of rows above and below a glyph that tell a frame from a stroke.
-const faintGlyphMargin = 2
-
-// showsFaintGlyph reports whether window, moved along the line by about offset, correlates with a glyph.
-// Noise can hide each cell of a faded character, and still not its shape.
-func (s *spaceScanner) showsFaintGlyph(window image.Rectangle, offset int) bool {
-	const minExplainedPercent = 45
-	for step := -2; step <= 2; step++ {
-		shift := offset + step*window.Dx()/(4*font.Width)
-		trial := glyph{window: window.Add(image.Pt(shift, shift*s.slope.Y/s.slope.X))}
-		if inner := trial.window.Inset(window.Dx() / font.Width); !s.contains(inner.Min) || !s.contains(inner.Max) {
-			continue
-		}
-		cells := s.listCells(&trial, image.Rect(0, -faintGlyphMargin, font.Width, font.Height+faintGlyphMargin))
-		intensities := make([]int64, len(cells))
-		for index, cell := range cells {
-			intensities[index] = int64(s.measureCell(&trial, cell.X, cell.Y, 0))
-		}
-		rowResiduals := s.subtractRowBackgrounds(&trial, cells, intensities)
-		for _, values := range [...][]int64{intensities, rowResiduals, s.subtractOpening(&trial, cells)} {
-			columnResiduals := subtractColumnBackgrounds(cells, values)
-			for trial.index = range len(font.Alphabet) {
-				if max(trial.computeExplainedPercent(cells, values), trial.computeExplainedPercent(cells, columnResiduals)) >= minExplainedPercent {
-					return true
-				}
-			}
-		}
-	}
-	return false
-}
-
-// subtractRowBackgrounds returns intensities minus the vertical variation of the background, interpolated between the columns on
-// both sides of the glyph. This removes horizontal stripes and the edge of a shadow. A frame in a side column has no such variation.
-func (s *spaceScanner) subtractRowBackgrounds(trial *glyph, cells []image.Point, intensities []int64) []int64 {
-	var left, right [2*faintGlyphMargin + font.Height]int
-	for index := range left {
-		left[index], right[index] = s.measureCell(trial, -1, index-faintGlyphMargin, 0), s.measureCell(trial, font.Width, index-faintGlyphMargin, 0)
-	}
-	residuals := make([]int64, len(cells))
-	for index, cell := range cells {
-		row := cell.Y + faintGlyphMargin
-		variation := (left[row]-left[len(left)/2])*(font.Width-cell.X) + (right[row]-right[len(right)/2])*(cell.X+1)
-		residuals[index] = intensities[index] - int64(variation/(font.Width+1))
-	}
-	return residuals
-}
-
-// subtractOpening returns the intensities of cells minus their morphological opening by 2x2 cells. This removes stripes and shadows
-// of any direction, and keeps the strokes, which are one cell wide.
-func (s *spaceScanner) subtractOpening(trial *glyph, cells []image.Point) []int64 {
-	const top = faintGlyphMargin + 1
-	var grid [font.Height + 2*top][font.Width + 2]int
-	for y := range grid {
-		for x := range grid[y] {
-			grid[y][x] = s.measureCell(trial, x-1, y-top, 0)
-		}
-	}
-	erode := func(x, y int) int { return min(grid[y][x], grid[y][x+1], grid[y+1][x], grid[y+1][x+1]) }
-	residuals := make([]int64, len(cells))
-	for index, cell := range cells {
-		x, y := cell.X+1, cell.Y+top
-		residuals[index] = int64(grid[y][x] - max(erode(x-1, y-1), erode(x, y-1), erode(x-1, y), erode(x, y)))
-	}
-	return residuals
-}
-
-// subtractColumnBackgrounds returns intensities minus the mean of each column's cells above and below the glyph.
-// This removes vertical stripes, whose variance can exceed that of a faded character.
-func subtractColumnBackgrounds(cells []image.Point, intensities []int64) []int64 {
-	var sums, counts [font.Width]int64
-	for index, cell := range cells {
-		if cell.Y < 0 || cell.Y >= font.Height {
-			sums[cell.X] += intensities[index]
-			counts[cell.X]++
-		}
-	}
-	residuals := make([]int64, len(cells))
-	for index, cell := range cells {
-		if counts[cell.X] == 0 {
-			return intensities
-		}
-		residuals[index] = intensities[index] - sums[cell.X]/counts[cell.X]
-	}
-	return residuals
-}
-
-// computeExplainedPercent returns the share of the variance of intensities that the glyph's strokes explain.
-func (g *glyph) computeExplainedPercent(cells []image.Point, intensities []int64) int64 {
-	const roundingVariance = 16 * 16 // One luminance step.
-	var sum, squareSum, strokeSum, strokeCount int64
-	for index, intensity := range intensities {
-		sum, squareSum = sum+intensity, squareSum+intensity*intensity+roundingVariance
-		if g.isSet(cells[index].X, cells[index].Y) {
-			strokeSum, strokeCount = strokeSum+intensity, strokeCount+1
-		}
-	}
-	count := int64(len(cells))
-	covariance := max(0, count*strokeSum-strokeCount*sum)
-	return 100 * covariance * covariance / ((count*squareSum - sum*sum) * strokeCount * (count - strokeCount))
 }
 
 // locateCell returns the center of a row of the spaceColumn at offset along the line from origin's center.

@@ -40,19 +40,27 @@ func (h Header) decodeOrReject(ctx context.Context, input []byte) (image.Image, 
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	if _, isRejection := errors.AsType[*work.Rejection](err); err != nil && !isRejection {
+	switch rejection, isRejection := errors.AsType[*work.Rejection](err); {
+	case err == nil || (isRejection && rejection.Code == work.CodeInputTooLarge):
+		return decoded, err
+	case h.lacksEnd:
+		return nil, rejectTruncated(h.format)
+	default:
 		return nil, rejectCorrupt(h.format)
 	}
-	return decoded, err
 }
 
 func (h Header) decodeImage(ctx context.Context, input []byte) (image.Image, error) {
+	if h.scanEnd > 0 {
+		input = endJPEG(input, h.scanEnd)
+	}
 	switch {
 	case h.format == formatPNG:
-		if err := checkPNGBlocks(ctx, input, h.DecodeUnits); err != nil {
+		file, err := h.assemblePNG(ctx, input)
+		if err != nil {
 			return nil, err
 		}
-		return png.Decode(&cancelableReader{ctx, bytes.NewReader(input)})
+		return png.Decode(&cancelableReader{ctx, file})
 	case h.needsFallbackDecoder:
 		return decodeJPEG(ctx, input)
 	default: // The file's own Huffman tables replace the default ones.

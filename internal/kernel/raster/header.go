@@ -27,6 +27,9 @@ type Header struct {
 	decodedBytes int64
 	// needsFallbackDecoder selects jpegDecoder instead of image/jpeg.
 	needsFallbackDecoder bool
+	// lacksEnd is set for a file without its end marker. The last scan of such a JPEG file ends at scanEnd.
+	lacksEnd bool
+	scanEnd  int
 }
 
 // Inspect reads the structure of input without decompressing it. Errors are rejections.

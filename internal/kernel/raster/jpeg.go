@@ -2,6 +2,7 @@ package raster
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
@@ -55,12 +56,22 @@ type jpegInspector struct {
 	blockCounts          [256]int64
 	mcuCount, blockCount int64
 	hasRestartInterval   bool
+	// pendingCoefficients has, by component ID, a bit for each coefficient that lacks its last scan.
+	pendingCoefficients map[byte]uint64
+	// lastScanStart is the offset of the data of the scan that leaves none pending, or 0.
+	lastScanStart int
 }
 
 func inspectJPEG(input []byte) (Header, error) {
-	i := jpegInspector{header: Header{format: formatJPEG}}
+	i := jpegInspector{header: Header{format: formatJPEG}, pendingCoefficients: map[byte]uint64{}}
 	if err := visitSegments(input, i.inspectSegment); err != nil {
-		return Header{}, err
+		if i.lastScanStart == 0 || i.scanCount > MaxJPEGScans {
+			return Header{}, err
+		}
+		scanEnd := findScanEnd(input, i.lastScanStart)
+		header, err := inspectJPEG(endJPEG(input, scanEnd))
+		header.lacksEnd, header.scanEnd = true, scanEnd
+		return header, err
 	}
 	if i.scanCount == 0 {
 		return Header{}, rejectCorrupt(formatJPEG)
@@ -90,7 +101,12 @@ func (i *jpegInspector) inspectSegment(segment jpegSegment) error {
 		i.isProgressive = segment.marker == markerProgressiveFrame
 		return i.inspectFrame(segment.body)
 	case markerStartOfScan:
-		return i.inspectScan(segment.body)
+		if err := i.inspectScan(segment.body); err != nil {
+			return err
+		}
+		if i.completeCoefficients(segment.body); i.lastScanStart == 0 && len(i.pendingCoefficients) == 0 {
+			i.lastScanStart = segment.end
+		}
 	case markerHuffmanTable, markerQuantizationTable:
 		i.header.DecodeUnits += int64(len(segment.body)) * unitsPerJPEGTableByte
 	case markerEXIF:
@@ -135,6 +151,7 @@ func (i *jpegInspector) inspectFrame(segment []byte) error {
 		id, factors := components[offset], int64(components[offset+1])
 		i.blockCounts[id] = mcuCount * (factors >> 4) * (factors & 0xf)
 		blockCount += i.blockCounts[id]
+		i.pendingCoefficients[id] = math.MaxUint64
 	}
 
 	pixelCount := int64(width * height)
@@ -176,4 +193,21 @@ func (i *jpegInspector) inspectScan(segment []byte) error {
 		i.header.DecodeUnits += i.blockCounts[segment[1+2*index]] * unitsPerBlock
 	}
 	return nil
+}
+
+// completeCoefficients records the coefficients whose last bit a scan has. Without all of them, a progressive file
+// that is cut between two scans would decode to a coarser image.
+func (i *jpegInspector) completeCoefficients(segment []byte) {
+	completed := uint64(math.MaxUint64)
+	if tail := segment[len(segment)-3:]; i.isProgressive && tail[2]&0xf != 0 {
+		return
+	} else if i.isProgressive {
+		completed = completed << tail[0] & (completed >> (63 - tail[1]))
+	}
+	for index := range int(segment[0]) {
+		id := segment[1+2*index]
+		if i.pendingCoefficients[id] &^= completed; i.pendingCoefficients[id] == 0 {
+			delete(i.pendingCoefficients, id)
+		}
+	}
 }

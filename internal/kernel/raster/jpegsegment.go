@@ -46,6 +46,8 @@ type jpegSegment struct {
 	body   []byte
 	// preceding holds the bytes since the previous segment. After a scan header, they are entropy-coded data.
 	preceding []byte
+	// end is the offset in the file at which the body ends.
+	end int
 }
 
 // visitSegments calls visit for each segment of a JPEG file, the end of the image included. Like
@@ -68,6 +70,7 @@ func visitSegments(input []byte, visit func(jpegSegment) error) error {
 			return rejectCorrupt(formatJPEG)
 		}
 		segment.body, remaining = remaining[2:length], remaining[length:]
+		segment.end = len(input) - len(remaining)
 		if err := visit(segment); err != nil {
 			return err
 		}

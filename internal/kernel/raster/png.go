@@ -2,7 +2,6 @@ package raster
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
@@ -49,10 +48,13 @@ func inspectPNG(input []byte) (Header, error) {
 	}
 
 	var chunkCount, extraUnits int64
+	var hasEnd, isInflatedTwice bool
 	stream := deflateCounter{storedBytesLeft: 2} // The zlib header precedes the first block.
 	isSingleChannel := pngChannelCounts[colorType] == 1
 	fileBytes, orientation := int64(len(pngSignature)), 0
-	err := visitChunks(input, func(chunkType string, body []byte) {
+	err := visitChunks(input, func(chunk pngChunk) {
+		chunkType, body := chunk.name, chunk.body
+		hasEnd, isInflatedTwice = chunkType == "IEND", chunk.missingBytes > 0
 		chunkCount, fileBytes = chunkCount+1, fileBytes+pngChunkOverheadBytes+int64(len(body))
 		if chunkType != "IHDR" && chunkType != "IDAT" && chunkType != "IEND" {
 			extraUnits += unitsPerPNGOtherChunk
@@ -81,45 +83,52 @@ func inspectPNG(input []byte) (Header, error) {
 	if colorType == 0 && !isSingleChannel {
 		extraUnits += pixelCount * unitsPerPNGExpandedPixel
 	}
+	if isInflatedTwice {
+		extraUnits += units / 1024
+	}
 	if isInterlaced {
 		decodedBytes *= 2
 		units += pixelCount * unitsPerPNGKibipixel * 2
 	}
 	return Header{
-		Width: int(width), Height: int(height), format: formatPNG, decodedBytes: decodedBytes, orientation: orientation,
+		Width: int(width), Height: int(height), format: formatPNG, decodedBytes: decodedBytes, orientation: orientation, lacksEnd: !hasEnd,
 		DecodeUnits: work.CombineUnits(units/1024+chunkCount*unitsPerPNGChunk, extraUnits),
 	}, nil
 }
 
-// visitChunks calls visit for each chunk of a PNG file, up to and including IEND.
-func visitChunks(input []byte, visit func(chunkType string, body []byte)) error {
-	for chunks, chunkType := input[len(pngSignature):], ""; chunkType != "IEND"; {
-		if len(chunks) < pngChunkOverheadBytes {
-			return rejectTruncated(formatPNG)
-		}
-		length := int64(binary.BigEndian.Uint32(chunks))
-		if length > int64(len(chunks)-pngChunkOverheadBytes) {
-			return rejectTruncated(formatPNG)
-		}
-		chunkType = string(chunks[4:8])
-		visit(chunkType, chunks[8:8+length])
-		chunks = chunks[pngChunkOverheadBytes+length:]
-	}
-	return nil
+type pngChunk struct {
+	name string
+	// encoded is the whole chunk. It is nil for an IDAT chunk in which the file ends, whose body lacks missingBytes.
+	body, encoded []byte
+	missingBytes  int
 }
 
-// checkPNGBlocks limits the work for DEFLATE blocks, which no charge can cover: counting them takes a pass over all the data.
-func checkPNGBlocks(ctx context.Context, input []byte, decodeUnits int64) error {
-	var stream []byte
-	err := visitChunks(input, func(chunkType string, body []byte) {
-		if chunkType == "IDAT" {
-			stream = append(stream, body...)
+// visitChunks calls visit for each chunk of a PNG file, up to and including IEND. After pixel data, the file may end
+// anywhere from the checksum of that data on, except in an orientation. The decoder tells whether the data is complete.
+func visitChunks(input []byte, visit func(pngChunk)) error {
+	const bodyOffset = 8
+	hasData := false
+	for chunks := input[len(pngSignature):]; len(chunks) >= bodyOffset; {
+		name, length := string(chunks[4:bodyOffset]), int64(binary.BigEndian.Uint32(chunks))
+		missingBytes := length - int64(len(chunks)-bodyOffset)
+		switch isWhole := length <= int64(len(chunks)-pngChunkOverheadBytes); {
+		case !isWhole && name == "IDAT" && missingBytes <= zlibChecksumBytes:
+			visit(pngChunk{name: name, body: chunks[bodyOffset:][:length-max(0, missingBytes)], missingBytes: int(max(0, missingBytes))})
+			return nil
+		case !isWhole && (name == "IDAT" || name == "eXIf" || !hasData):
+			return rejectTruncated(formatPNG)
+		case !isWhole:
+			return nil
 		}
-	})
-	if err != nil {
-		return err
+		if visit(pngChunk{name: name, body: chunks[bodyOffset:][:length], encoded: chunks[:pngChunkOverheadBytes+length]}); name == "IEND" {
+			return nil
+		}
+		hasData, chunks = hasData || name == "IDAT", chunks[pngChunkOverheadBytes+length:]
 	}
-	return checkDeflateBlocks(ctx, stream, 20*work.UnitsPerMs+2*decodeUnits)
+	if !hasData {
+		return rejectTruncated(formatPNG)
+	}
+	return nil
 }
 
 // countInflateUnits returns 1024 times the work of Huffman decoding.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"image"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -29,13 +30,48 @@ func requireRejection(t testing.TB, err error, code, messagePart string) {
 	require.Contains(t, rejection.Message, messagePart)
 }
 
-func TestEveryTruncationIsRejectedBeforeDecoding(t *testing.T) {
-	for _, name := range []string{"progressive.jpg", "cmyk.jpg", "interlaced.png"} {
-		input := readFixture(t, name)
+func decodeInput(t *testing.T, input []byte) (raster.Plane, error) {
+	header, err := raster.Inspect(input)
+	if err != nil {
+		return raster.Plane{}, err
+	}
+	return header.Decode(t.Context(), input, raster.MaxSide)
+}
+
+func TestTruncatedFileIsReadOnlyWithAllItsPixels(t *testing.T) {
+	paths, err := filepath.Glob("../selftest/decode/*")
+	require.NoError(t, err)
+	for _, path := range append(paths, "progressive.jpg", "cmyk.jpg", "interlaced.png") {
+		// A PNG file ends with two checksums and the IEND chunk, and a JPEG file with a marker.
+		input, endBytes := readFixture(t, path), map[string]int{".png": 4 + 4 + 12, ".jpg": 2}[filepath.Ext(path)]
+		expected, err := decodeInput(t, input)
+		require.NoError(t, err)
 		for length := 8; length < len(input); length++ {
-			_, err := raster.Inspect(input[:length])
-			requireRejection(t, err, work.CodeInvalidInput, "truncated")
+			actual, err := decodeInput(t, input[:length])
+			if length >= len(input)-endBytes || err == nil {
+				require.NoError(t, err, "%s, %d of %d bytes", path, length, len(input))
+				require.Equal(t, expected, actual, "%s, %d of %d bytes", path, length, len(input))
+			} else {
+				requireRejection(t, err, work.CodeInvalidInput, "truncated")
+			}
 		}
+	}
+}
+
+func TestDamageAfterThePixelsIsIgnored(t *testing.T) {
+	picture := sample.DrawPlate("ABCD", 2)
+	for endBytes, input := range map[int][]byte{12: sample.EncodePNG(picture), 2: sample.EncodeJPEG(picture, 80)} {
+		expected, err := decodeInput(t, input)
+		require.NoError(t, err)
+		for _, tail := range []string{"\r\n", string(make([]byte, 4096)), "--boundary\r\nContent-Type: image/jpeg", "\xff\xd8\xff\xe0", "\x00\x00\x00\x01tEXtabad!"} {
+			for _, length := range []int{len(input), len(input) - endBytes} {
+				actual, err := decodeInput(t, slices.Concat(input[:length], []byte(tail)))
+				require.NoError(t, err, "%.20q", tail)
+				require.Equal(t, expected, actual, "%.20q", tail)
+			}
+		}
+		_, err = decodeInput(t, slices.Concat(input[:len(input)-40], make([]byte, 4096)))
+		requireRejection(t, err, work.CodeInvalidInput, "truncated")
 	}
 }
 

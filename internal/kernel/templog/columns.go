@@ -1,6 +1,7 @@
 package templog
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strconv"
@@ -9,137 +10,167 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 )
 
-// These patterns apply to the words of a column's name, joined by spaces.
-var (
-	timeNamePattern  = regexp.MustCompile(`\b(date|datum)|` + clockNamePattern.String())
-	clockNamePattern = regexp.MustCompile(`\b(time|zeit|uhrzeit|clock|rtc\b|hour|heure|h?ora\b|tijd|tid(\b|s)|klokke)`)
-	unitNamePattern  = regexp.MustCompile(`^((temp\w*|value|measurement|ch|channel|sensor|probe) )?(units?|uo ?m|scale|einheit)( of measure\w*)?$`)
-	indexNamePattern = regexp.MustCompile(`^(|index|no|nr|number|id|row|record|sample|serial( no| number)?|(reading|measurement) (no|nr|number|id)|seconds|minutes)$`)
-	// valuePartNamePattern matches a column that would change the number in the temperature column.
-	valuePartNamePattern = regexp.MustCompile(`^(temp\w* )?(sign|vorzeichen|polarity|exponent|multiplier|divisor|scal\w+ factor)$`)
-	// otherQuantityPattern matches a column that cannot hold a measured temperature.
-	otherQuantityPattern = regexp.MustCompile(`\b(set|target|alarm|limit|threshold|status|dew|hum|rh\b|feucht|lux|volt|batt|pressure|door|lat|lon|id\b|serial|min\b|max\b)`)
-	// plainTemperaturePattern matches a name that does not say which temperature it is.
-	plainTemperaturePattern = regexp.MustCompile(`^((temp\w*|deg\w*|grad|in|o|c|f|k|celsius|fahrenheit|kelvin|value|reading)\b ?)+$`)
-	// A column that matches cargoNamePattern holds a temperature without saying so. One that matches
-	// outsideNamePattern is selected only if no other holds numbers.
-	cargoNamePattern   = regexp.MustCompile(`\b(supply|return|cargo|pulp|usda)\b`)
-	outsideNamePattern = regexp.MustCompile(`\b(ambient|outside|outdoor|batt|board|cpu|condenser|compressor|evaporator)`)
+// production describes a harmless extra column. Its name and each of its cells have a token of a head kind, and otherwise modifiers.
+type production struct{ nameHead, nameModifiers, cellHead, cellModifiers kind }
+
+const (
+	kindsAny   = ^kind(0)
+	kindsState = kindGood | kindSummary | kindEvent | kindFalse | kindEquipment
 )
 
-func matchName(pattern *regexp.Regexp, name string) bool {
-	return pattern.MatchString(strings.Join(splitWords(name), " "))
+var quantityProduction = production{kindQuantity, kindTemperature | kindSummary | kindStatus | kindTime | kindValue | kindDevice, kindsNumber | kindGood | kindSummary, kindTemperature}
+
+var productions = []production{
+	{kindAlarm, kindTemperature | kindSummary | kindStatus, kindsNumber | kindGood | kindSummary | kindFalse, kindTemperature},
+	quantityProduction,
+	{kindStatus, kindTemperature, kindGood | kindSummary | kindEquipment, kindTemperature},
+	{kindSummary, 0, kindSummary | kindGood | kindFalse, 0},
+	// A door that is 0 or 1 may be the number of a probe, unless the name says that it is a state.
+	{kindEquipment, 0, kindsState, 0},
+	{kindEquipment, kindStatus | kindEvent, kindsState | kindInteger, 0},
+	{kindRemark, 0, kindEvent | kindEquipment | kindGood, ^(kindVerb | kindValue)},
+	{kindPerson, 0, kindsUnknown | kindFiller, 0},
+	{kindKey, kindLabel, kindIdentifier, 0},
+	{kindTime, kindLabel, kindsAny, 0},
 }
 
-// matchWholeName is matchName for a name whose other characters are digits or separators.
-func matchWholeName(pattern *regexp.Regexp, name string) bool {
-	return matchName(pattern, name) && !strings.ContainsFunc(name, func(character rune) bool { return foldLetter(character) > '~' || character == '%' || character == '?' })
+var (
+	// The unit of a known quantity need not be known, and a known unit makes any name that of a quantity.
+	anyUnitPattern   = regexp.MustCompile(`[(\[][^)\]]{1,6}[)\]]`)
+	otherUnitPattern = regexp.MustCompile(`%|[(\[](?:m?V|k?W|[hk]Pa|m?bar|lux|dBm?|ppm|km|kg|km/h|m/s)[)\]]`)
+)
+
+// column is the state of an extra column. Without a production, it must be constant, and is then a note, or count the rows.
+type column struct {
+	production
+	// These tell what the name is about: the readings' unit or zone or an adjustment, or the identity of the sensor.
+	isSetting, isIdentity, isExempt bool
+	// first is the cell of the first row, and change the first other one. refused needs the highest waiver, required.
+	first, change, refused location
+	required               waiver
+	previous               string
+	number, step, count    int64
+	isCounter, isUsed      bool
+	// isConfirmed is set once a status calls a reading valid. A reading without a status, at empty, may then be invalid.
+	isConfirmed bool
+	empty       location
 }
 
-func isValueName(name string) bool {
-	return slices.Contains([]string{"value", "reading"}, toLowerASCII(name))
+func (p *parser) newColumn(index int) column {
+	name := p.lex(anyUnitPattern.ReplaceAllString(truncateName(p.header.GetCell(index)), " "))
+	c := column{
+		first: p.firstRow.LocateCell(index), isCounter: true, isSetting: name.hasAny(kindAdjustment | kindZone),
+		isIdentity: name.matches(kindDevice|kindSensor, kindLabel) && !name.hasAny(kindsNumber|kindIdentifier),
+		isExempt:   p.isScored(index) || p.IgnoredColumns.Contains(index+1) || p.isWaived(waiverWholeTable),
+	}
+	if match := slices.IndexFunc(productions, func(rule production) bool { return name.matches(rule.nameHead, rule.nameModifiers) }); match >= 0 {
+		c.production = productions[match]
+	} else if (otherUnitPattern.MatchString(p.getFullName(index)) && !name.hasAny(kindAdjustment|kindFault)) || p.isConversion(index) {
+		c.production = quantityProduction
+	}
+	if c.nameHead == kindTime && p.hasDatesOnly { // It may be the time of day in an unknown form.
+		c.production = production{}
+	}
+	return c
 }
 
-// findColumns returns the indexes of the cells that isMatch accepts.
-func findColumns(cells []string, isMatch func(index int, cell string) bool) (columns []int) {
-	for index, cell := range cells {
-		if isMatch(index, cell) {
-			columns = append(columns, index)
+func (p *parser) isScored(index int) bool {
+	return index == p.temperatureColumn || index == p.unitColumn || slices.Contains(p.timeColumns, index)
+}
+
+func (p *parser) readExtraCells(row record, isMissing bool) {
+	for index := len(p.columns); index < len(row.Cells); index++ {
+		p.columns = append(p.columns, p.newColumn(index))
+	}
+	for index, text := range row.Cells {
+		c, cell := &p.columns[index], location{Line: row.Line, Text: text}
+		if c.isUsed = c.isUsed || text != ""; c.isExempt || c.cellHead == kindsAny || (text == c.previous && !c.isCounter && c.nameHead != kindKey) {
+			continue
+		}
+		if c.isCounter {
+			number, err := strconv.ParseInt(text, 10, 64)
+			c.isCounter = err == nil && (c.count == 0 || (abs(number-c.number) == 1 && (c.count == 1 || number-c.number == c.step)))
+			c.number, c.step, c.count = number, number-c.number, c.count+1
+		}
+		required := p.checkCell(c, text)
+		if isMissing && required == waiverTemperatureColumn && text != c.first.Text && !isQuantity(text) {
+			p.faultReport = cmp.Or(p.faultReport, p.rejectCell(index, cell, required))
+			continue
+		}
+		if text == "" && !isMissing {
+			c.empty = cmp.Or(c.empty, cell)
+		}
+		// Some loggers write their serial number in the first row only.
+		if c.change.Line == 0 && text != c.first.Text && (text != "" || !c.isIdentity) {
+			c.change = cell
+		}
+		if c.previous = text; required > c.required {
+			c.refused, c.required = cell, required
 		}
 	}
-	return columns
 }
 
-// findNamedColumns returns the columns that selector denotes, by name or by number from 1.
-func findNamedColumns(names []string, selector string) []int {
-	return findColumns(names, func(index int, name string) bool {
-		return toLowerASCII(name) == toLowerASCII(selector) || strconv.Itoa(index+1) == selector
-	})
+// checkCell returns the waiver that a cell needs unless its column is constant or a counter.
+func (p *parser) checkCell(c *column, text string) waiver {
+	switch {
+	case text == "", c.cellHead&kindDecimal != 0 && isNumeric(text), c.nameHead != 0 && isPlaceholder(text),
+		c.nameHead == kindKey && text != c.previous && strings.IndexByte(text, ' ') < 0 && strings.ContainsAny(text, "0123456789"):
+		return waiverNotNeeded
+	case c.nameHead == 0 && (c.isSetting || (c.isIdentity && !strings.ContainsAny(text, ".,"))):
+		return waiverWholeTable
+	case c.nameHead == 0 && isNumeric(text):
+		return waiverTemperatureColumn
+	}
+	tokens := p.lexCell(text)
+	c.isConfirmed = c.isConfirmed || (c.nameHead == kindStatus && tokens.hasAny(kindGood))
+	if tokens.hasAny(kindEquipment) && tokens.hasOnly(kindsState) && c.nameHead != 0 {
+		return waiverNotNeeded
+	} else if slices.ContainsFunc(tokens.listTexts(kindUnit), func(unit string) bool { return unit != p.unit.used }) || tokens.hasAny(kindAdjustment|kindOffset) {
+		return waiverWholeTable
+	} else if !tokens.matches(c.cellHead, c.cellModifiers) || tokens.hasAny(kindsMeasurement|kindIdentifier|kindDecimal) || (len(text) == 1 && !isDigit(text[0])) {
+		return waiverTemperatureColumn
+	}
+	return waiverNotNeeded
 }
 
-// findTemperatureColumns returns the columns whose name denotes a measured temperature. A column
-// named "value" counts if all others hold times, units or row numbers.
-func findTemperatureColumns(names []string, options Options) []int {
-	if options.TemperatureColumn != "" {
-		return findNamedColumns(names, options.TemperatureColumn)
-	}
-	columns := findColumns(names, func(_ int, name string) bool {
-		return (hasWordPrefix(name, "temp") || (len(name) > 1 && len(findUnits(name)) > 0)) &&
-			!unmeasuredWords.matchAny(splitWords(name)) && !matchName(unitNamePattern, name)
-	})
-	valueColumn := slices.IndexFunc(names, isValueName)
-	if len(columns) > 0 || valueColumn < 0 {
-		return columns
-	}
-	for index, name := range names {
-		if index != valueColumn && !matchName(timeNamePattern, name) && !matchName(unitNamePattern, name) && !matchName(indexNamePattern, name) {
-			return nil
+// isNumeric reports whether text is a number with any unit, such as "3.6 V".
+func isNumeric(text string) bool {
+	unit := strings.TrimLeft(text, "0123456789+-.,:E \u2212")
+	return len(unit) < len(text) && len(unit) <= len("km/h") && !strings.ContainsAny(unit, "0123456789")
+}
+
+// checkColumns rejects an extra column that matches no production, and lists the others.
+func (p *parser) checkColumns() error {
+	for index, c := range p.columns {
+		if p.isScored(index) || !c.isUsed {
+			continue
 		}
-	}
-	return []int{valueColumn}
-}
-
-func (t *table) selectColumns(firstRow []string, options Options) error {
-	if err := t.selectTimeColumns(firstRow, options); err != nil {
-		return err
-	}
-	if err := t.selectTemperatureColumn(firstRow, options); err != nil {
-		return err
-	}
-	t.unitColumns = findColumns(t.names, func(index int, name string) bool {
-		isIdentifier := options.Unit != "" && strings.ContainsAny(getCell(firstRow, index), digits)
-		return matchName(unitNamePattern, name) && index != t.temperatureColumn && !isIdentifier
-	})
-	if slices.Contains(t.unitColumns, t.temperatureColumn+1) && t.unitColumns[0] > 0 && isNumber(getCell(firstRow, t.unitColumns[0]-1)) {
-		t.unitColumns = []int{t.temperatureColumn + 1} // Each channel's unit follows its value.
-	}
-	if index := slices.IndexFunc(t.names, func(name string) bool { return matchName(valuePartNamePattern, name) }); strings.ContainsAny(getCell(firstRow, index), "+-−"+digits) {
-		return work.Rejectf(work.CodeAmbiguousInput, "line %d: column %s may hold a part of the temperature; write each temperature in one cell",
-			t.headerLine, work.QuoteExcerpt(t.names[index]))
-	}
-	const maxColumnCount = 16 // It bounds the work for each row.
-	if count := len(t.timeColumns) + len(t.unitColumns); count > maxColumnCount {
-		return work.Rejectf(work.CodeAmbiguousInput, "line %d: %d columns hold a time or a unit; the limit is %d", t.headerLine, count, maxColumnCount)
+		name := location{Line: p.header.Line, Text: p.getFullName(index)}
+		if p.log.IgnoredColumns = append(p.log.IgnoredColumns, index+1); !c.isExempt && slices.Contains(p.lex(name.Text).listTexts(kindUnit), "f") {
+			p.unit.addDoubt(name)
+		}
+		switch {
+		case c.required == waiverNotNeeded && c.isConfirmed && c.empty.Line > 0:
+			c.refused, c.required = c.empty, waiverTemperatureColumn
+		case c.required == waiverNotNeeded, c.isCounter && (index == 0 || (c.count > 2 && c.required == waiverTemperatureColumn)):
+			continue
+		case c.change.Line == 0:
+			c.required = p.checkNote([]string{name.Text, c.first.Text}, c.first).required
+		case c.nameHead == 0:
+			c.refused = c.change
+		}
+		if err := p.rejectCell(index, c.refused, c.required); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-func (t *table) selectTemperatureColumn(firstRow []string, options Options) (err error) {
-	columns := findTemperatureColumns(t.names, options)
-	if options.TemperatureColumn == "" {
-		// "Ambient temperature" may stand beside "Return air", which does not say that it is a temperature.
-		selected, byUnitRow := columns[0], findTemperatureColumns(t.labels, options)
-		isQualified := !matchName(plainTemperaturePattern, t.names[selected])
-		isOutside := matchName(outsideNamePattern, t.names[selected])
-		columns = append(columns, findColumns(t.labels, func(index int, label string) bool {
-			isRowNumber := (index == 0 && firstRow[0] == "1") || matchName(indexNamePattern, t.names[index])
-			mayCompete := isOutside || ((isQualified || matchName(cargoNamePattern, label)) && !matchName(otherQuantityPattern, label))
-			rule := classifyColumn(t.names[index], label)
-			if rule.isAdjustment {
-				return false
-			}
-			role := rule.role
-			// A column without a first value may get one later, or belong to a probe that has failed.
-			cell, mayBeProbe := getCell(firstRow, index), role == roleUnknown || role == roleSeries
-			lacksValue := mayBeProbe && (isOutside || matchName(cargoNamePattern, label)) && (isMissingValue(cell) || isQuantity(cell))
-			isUnknown := mayCompete && ((isNumber(cell) && (mayBeProbe || isOutside)) || lacksValue) && !isRowNumber
-			isUnknown = isUnknown || (role == roleSeries && isDecimal(cell))
-			_, hasUnit := slices.BinarySearch(byUnitRow, index)
-			return index != selected && (isUnknown || hasUnit)
-		})...)
+// rejectCell returns nil if the parameters waive the cell.
+func (p *parser) rejectCell(index int, cell location, required waiver) error {
+	if p.isWaived(required) {
+		return nil
 	}
-	t.temperatureColumn, err = t.selectOnly(columns, "temperature_column")
-	return err
-}
-
-func (t *table) selectOnly(columns []int, parameter string) (int, error) {
-	switch len(columns) {
-	case 0:
-		return 0, work.Rejectf(work.CodeInvalidInput, "line %d: no column matches %s", t.headerLine, parameter)
-	case 1:
-		return columns[0], nil
-	default:
-		return 0, work.Rejectf(work.CodeAmbiguousInput, "line %d: columns %s and %s both match; set %s to a column's name or number",
-			t.headerLine, work.QuoteExcerpt(getCell(t.names, columns[0])), work.QuoteExcerpt(getCell(t.names, columns[1])), parameter)
-	}
+	return cell.Rejectf("in column %d, %s, may name a second sensor, a fault or an adjustment; if it does not, set ignore_columns=%d%s",
+		index+1, work.QuoteExcerpt(p.header.GetCell(index)), index+1, p.formatAlternative(required))
 }

@@ -1,254 +1,159 @@
 package templog
 
 import (
-	"bytes"
-	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/kaldmark-port/tallyport/internal/kernel/timestamp"
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 )
 
-// The first data row must start within these limits.
-const (
-	maxPreambleLines = 200
-	maxPreambleBytes = 64 << 10
-	// maxHeaderRows covers a group row, a row of names and a row of units.
-	maxHeaderRows = 3
-)
+// scalePattern matches a factor or a foreign unit in the name of the temperature column.
+var scalePattern = regexp.MustCompile(`(?i)\d[.,]\d+ ?(?:\W*[cfk]\b|deg)|(?:[*/×]|[\W_]x) ?10+\b|\b10+ ?(?:x|°|th)|%|\b(?:mv|m°?c)\b|(?:deci|centi|milli)[^g]`)
 
-// delimiters has the comma after those that files with decimal commas use.
-const delimiters = ";\t|,"
-
-// table locates the data rows and their columns.
-type table struct {
-	delimiter rune
-	// body starts at the first data row, which is line firstLine of the file.
-	body      []byte
-	firstLine int
-	// headerLine is 0 for a file without a header.
-	headerLine int
-	// names is the header row. labels also has the text of the rows between it and the data, such as units.
-	names, labels []string
-	columnCount   int
-	// quotedReadings are the rows outside the table that claim to repeat one of its temperatures.
-	quotedReadings []note
-	// timedValues are the possible readings in other rows, and sectionIndex counts the headings so far.
-	timedValues  []timedValue
-	sectionIndex int
-
-	// timeColumns holds the date, and then any columns with the time of day.
-	timeColumns       []int
-	temperatureColumn int
-	// dateHasClock is whether the first date cell has a time of day.
-	dateHasClock bool
-	// unitColumns hold each row's unit.
-	unitColumns []int
-	// valueNotes holds, by label, the rows outside the table that have a decimal number, or a time and a value.
-	valueNotes map[string]string
-	// notes holds the rows without a reading that are accounted for, and may repeat.
-	notes      map[string]bool
-	unit, zone usage
-	// labelCells is the previous row outside the table if it may name the cells of the next.
-	labelCells      []string
-	noteNumberCount int
-	// possibleDivisor is the last row that gives a power of ten under a label that does not explain it.
-	possibleDivisor location
-	// unexplainedError rejects the first row or cell that no rule explains. Rejections with a more specific cause precede it.
-	unexplainedError error
+// selection holds the indexes of the scored columns. -1 means none.
+type selection struct {
+	// timeColumns has the date, and then any columns with the time of day and with AM or PM.
+	timeColumns                   []int
+	hasClockColumn, hasDatesOnly  bool
+	temperatureColumn, unitColumn int
 }
 
-// row is a nonblank record of the preamble, split at one delimiter.
-type row struct {
-	cells        []string
-	line, offset int
-	isMalformed  bool
-	// isEvent is whether the row is only a text such as "Door closed".
-	isEvent bool
+// rankTemperatureName returns 2 for the name of a temperature, 1 for a name such as "Value", and otherwise 0.
+func (p *parser) rankTemperatureName(name string) int {
+	switch tokens := p.lex(name); {
+	case tokens.hasAny(kindQuantity | kindUnitLabel | kindStatus | kindFault):
+		return 0
+	case tokens.hasAny(kindTemperature | kindUnit):
+		return 2
+	case tokens.matches(kindValue, kindSensor):
+		return 1
+	default:
+		return 0
+	}
 }
 
-// findTable looks for the first row with a timestamp that directly follows a header naming a
-// temperature column. Title and metadata rows have no such header, even if they hold a date.
-func findTable(text []byte, options Options) (table, error) {
-	var headerless *table
-	for _, delimiter := range delimiters {
-		rows := splitPreamble(text, delimiter)
-		for index, data := range rows {
-			if len(data.cells) < 2 || !slices.ContainsFunc(data.cells, isTimestamp) {
-				continue
-			}
-			found := table{delimiter: delimiter, body: text[data.offset:], firstLine: data.line, columnCount: len(data.cells), notes: map[string]bool{}, valueNotes: map[string]string{}}
-			found.unit.setting = setting{parameter: "unit", choices: "c, f or k", option: options.Unit, defaultValue: "c"}
-			found.zone.setting = setting{parameter: "time_zone", choices: "UTC or an offset such as -05:00", option: options.TimeZone, defaultValue: "UTC"}
-			if found.findHeader(rows[:index], options) {
-				if isDatedMetadata(found.names, data.cells) {
-					continue
-				}
-				err := found.readHeader(rows[:index], data, options)
-				return found, err
-			}
-			isSelected := slices.Contains([]string{"", "1"}, options.TimeColumn) && slices.Contains([]string{"", "2"}, options.TemperatureColumn)
-			if index == 0 && isSelected && len(data.cells) == 2 && isTimestamp(data.cells[0]) && isNumber(data.cells[1]) {
-				headerless = &found
-			}
+// isConversion reports whether a column has the name of the one before it, with another unit.
+func (p *parser) isConversion(index int) bool {
+	own, other := p.lex(p.getFullName(index)), p.lex(p.getFullName(index-1))
+	return own.hasAny(kindUnit) && !slices.Equal(own, other) && slices.EqualFunc(own, other, func(a, b token) bool { return a == b || a.kind&b.kind&kindUnit != 0 })
+}
+
+// selectColumn returns the column that the parameter names, or else the only one with the highest positive rank.
+func (p *parser) selectColumn(parameterName, parameter string, getRank func(index int) int) (int, error) {
+	for rank := 2; rank > 0; rank-- {
+		matches := p.listColumns(p.table, func(index int, name string) bool {
+			return isSelected(parameter, index, name) || (parameter == "" && getRank(index) == rank)
+		})
+		if len(matches) > 1 {
+			return 0, p.firstRow.Locate().Rejectf("has columns %d and %d that both match; set %s to a number", matches[0]+1, matches[1]+1, parameterName)
+		} else if len(matches) == 1 {
+			return matches[0], nil
 		}
 	}
-	if headerless != nil {
-		headerless.timeColumns, headerless.temperatureColumn = []int{0}, 1
-		return *headerless, nil
-	}
-	return table{}, explainMissingTable(text, options)
+	return 0, work.Rejectf(work.CodeInvalidInput, "line %d: no column matches; set %s to a column's name or number", max(p.header.Line, 1), parameterName)
 }
 
-// isDatedMetadata reports whether names and cells are two rows of metadata, such as "Storage temperature,2-8" and
-// "Shipped,2026-03-01", and not a header and a reading.
-func isDatedMetadata(names, cells []string) bool {
-	const keyValueCount = 2
-	isKeyValue := cmp.Or(cells[keyValueCount:]...) == "" && isTimestamp(cells[1]) && !isQuantity(cells[0]) && !isMissingValue(cells[0])
-	return isKeyValue && !hasTimeName(names[1:]) && (strings.ContainsAny(names[1], digits) || metadataWords.matchAny(splitWords(cells[0])))
-}
-
-// explainMissingTable names the row at which a header's data should have started, if there is one.
-func explainMissingTable(text []byte, options Options) error {
-	if bytes.IndexByte(text, 0) >= 0 {
-		return work.Rejectf(work.CodeInvalidInput, "input is binary data; expected CSV in UTF-8, or in UTF-16 with a byte-order mark")
-	}
-	for _, delimiter := range delimiters {
-		rows := splitPreamble(text, delimiter)
-		for index, header := range rows {
-			hasTimestamp := slices.ContainsFunc(rows[min(index+1, len(rows)-1)].cells, isTimestamp)
-			if hasTimestamp || len(header.cells) < 2 || len(findTemperatureColumns(header.cells, options)) == 0 {
-				continue
-			}
-			if index+1 == len(rows) {
-				return work.Rejectf(work.CodeInvalidInput, "line %d: no readings follow the header", header.line)
-			}
-			return work.Rejectf(work.CodeAmbiguousInput, "line %d: row %s has no timestamp; %s", rows[index+1].line,
-				work.QuoteExcerpt(strings.Join(rows[index+1].cells, string(delimiter))), timestampHint)
-		}
-	}
-	return work.Rejectf(work.CodeInvalidInput, "input is not CSV with a timestamp and a temperature column in its first %d lines; "+
-		"if the temperature column has another name, set temperature_column", maxPreambleLines)
-}
-
-// splitPreamble parses the leading records. It resumes at the next line after a malformed one, so
-// that a stray quotation mark in a title does not affect the table.
-func splitPreamble(text []byte, delimiter rune) []row {
-	var rows []row
-	text = text[:min(len(text), maxPreambleBytes)]
-	for lineNumber, offset := 1, 0; offset < len(text) && lineNumber <= maxPreambleLines; {
-		line, _, _ := bytes.Cut(text[offset:], []byte("\n"))
-		end := min(len(text), offset+len(line)+1)
-		if len(bytes.Trim(bytes.TrimSpace(line), ` "`+string(delimiter))) > 0 {
-			reader := newRecordReader(text[offset:], delimiter, lineNumber)
-			cells, err := reader.readRecord()
-			if err == nil {
-				end = offset + int(reader.csv.InputOffset())
-			} else {
-				cells = []string{string(line)}
-			}
-			rows = append(rows, row{cells: cells, line: lineNumber, offset: offset, isMalformed: err != nil, isEvent: isEventRow(cells)})
-		}
-		lineNumber += bytes.Count(text[offset:end], []byte("\n"))
-		offset = end
-	}
-	return rows
-}
-
-func isEventRow(cells []string) bool {
-	const maxEventBytes = 80
-	return cmp.Or(cells[1:]...) == "" && len(cells[0]) <= maxEventBytes && !strings.ContainsAny(cells[0], digits+delimiters) &&
-		classifyText(splitWords(cells[0])) >= textEvent
-}
-
-func isTimestamp(cell string) bool {
-	_, isValid := parseTimestamp(cell, "")
-	return isValid
-}
-
-// findHeader looks for the row of column names among the last rows of preamble. A row between it
-// and the data must not hold a number: that would be a data row with a malformed timestamp.
-func (t *table) findHeader(preamble []row, options Options) bool {
-	preamble = slices.DeleteFunc(slices.Clone(preamble), func(other row) bool { return other.isEvent })
-	for index := len(preamble) - 1; index >= max(0, len(preamble)-maxHeaderRows); index-- {
-		cells := preamble[index].cells
-		if preamble[index].isMalformed || slices.ContainsFunc(cells, func(cell string) bool { return isTimestamp(cell) || isNumber(cell) }) {
-			return false
-		}
-		isUnitRow := index > 0 && hasTimeName(preamble[index-1].cells) && !hasTimeName(cells) &&
-			slices.ContainsFunc(cells, func(cell string) bool { return parseUnit(strings.Trim(cell, "()[]")) != "" })
-		if len(cells) >= 2 && !isUnitRow && len(findTemperatureColumns(cells, options)) > 0 {
-			// A trailing delimiter adds no column. Counting it would hide an unquoted decimal comma.
-			t.names, t.headerLine, t.columnCount = cells, preamble[index].line, len(cells)
-			for cells[t.columnCount-1] == "" && t.columnCount > 2 {
-				t.columnCount--
-			}
-			return true
-		}
-		if slices.ContainsFunc(cells, func(cell string) bool { return cell != "" && isDigit(cell[0]) }) {
-			return false
-		}
-	}
-	return false
-}
-
-func hasTimeName(cells []string) bool { return matchName(timeNamePattern, strings.Join(cells, " ")) }
-
-func isNumber(cell string) bool {
-	_, isValid := ParseTemperature(cell, "c")
-	return isValid
-}
-
-// readHeader selects the columns, and accounts for the rows before firstRow.
-func (t *table) readHeader(preamble []row, firstRow row, options Options) error {
-	t.labels = slices.Clone(t.names)
-	for _, header := range preamble {
-		for index, cell := range header.cells[:min(len(header.cells), len(t.labels))] {
-			if t.isLabelRow(header) && cell != "" {
-				t.labels[index] += " (" + cell + ")"
-			}
-		}
-	}
-	if err := t.selectColumns(firstRow.cells, options); err != nil {
+func (p *parser) selectColumns() (err error) {
+	if err := p.selectTimeColumns(); err != nil {
 		return err
 	}
-	if err := t.readPreamble(preamble, firstRow, options); err != nil {
+	p.temperatureColumn, err = p.selectColumn("temperature_column", p.TemperatureColumn, func(index int) int {
+		if slices.Contains(p.timeColumns, index) || p.isConversion(index) {
+			return 0
+		} else if p.header.Line == 0 && isQuantity(p.firstRow.GetCell(index)) {
+			return 1
+		}
+		return p.rankTemperatureName(p.getFullName(index))
+	})
+	if err != nil {
 		return err
 	}
-	t.readColumnUnit(location{t.headerLine, t.labels[t.temperatureColumn]}, preamble[0].line < t.headerLine)
-	for _, column := range t.timeColumns {
-		t.readColumnZone(location{t.headerLine, getCell(t.labels, column)})
+	// Of several unit columns, each belongs to the column before it.
+	units := p.listColumns(p.table, func(_ int, name string) bool { return p.lex(name).matches(kindUnitLabel, kindTemperature|kindValue) })
+	if p.unitColumn = -1; len(units) == 1 && units[0] != p.temperatureColumn {
+		p.unitColumn = units[0]
+	} else if slices.Contains(units, p.temperatureColumn+1) {
+		p.unitColumn = p.temperatureColumn + 1
 	}
+	if p.header.Line == 0 || p.IgnoredLines.Contains(p.header.Line) {
+		return nil
+	}
+	for _, index := range p.timeColumns {
+		name := location{Line: p.header.Line, Text: p.getFullName(index)}
+		if tokens := p.lex(name.Text); !p.readZoneAndFormat(name, tokens) && !tokens.hasOnly(kindTime|kindLabel|kindDevice|kindValue|kindSummary) {
+			p.zone.addDoubt(name)
+		}
+	}
+	return p.readTemperatureName(location{Line: p.header.Line, Text: p.getFullName(p.temperatureColumn)})
+}
+
+// selectTimeColumns finds the date by its cell, and prefers a column that is named as a time. Unix time needs such a name.
+func (p *parser) selectTimeColumns() error {
+	isClock := func(index int) bool {
+		return timestamp.IsClock(p.firstRow.GetCell(index))
+	}
+	dateParameter := p.TimeColumn
+	clocks := p.listColumns(p.table, func(index int, name string) bool { return isSelected(p.TimeColumn, index, name) && isClock(index) })
+	if len(clocks) > 0 {
+		dateParameter = ""
+	}
+	date, err := p.selectColumn("time_column", dateParameter, func(index int) int {
+		parsed, isValid := p.timestamps.Parse(p.firstRow.GetCell(index))
+		if name := p.lex(p.getFullName(index)); isValid && name.hasAny(kindTime) && (!parsed.IsUnix || name.hasOnly(kindTime)) {
+			return 2
+		} else if isValid && (!parsed.IsUnix || p.header.Line == 0) {
+			return 1
+		}
+		return 0
+	})
+	if err != nil {
+		return err
+	}
+	parsed, isValid := p.timestamps.Parse(trimMidnight(p.firstRow.GetCell(date)))
+	if !isValid {
+		return p.firstRow.LocateCell(date).Rejectf("is not a timestamp; set time_column to a column with times such as 2026-01-31 14:05:00")
+	} else if len(clocks) == 0 && !parsed.HasClock {
+		clocks = p.listColumns(p.table, func(index int, name string) bool {
+			return isClock(index) && !p.lex(name).hasAny(kindQuantity|kindSummary)
+		})
+	}
+	if len(clocks) > 1 {
+		clocks = slices.DeleteFunc(clocks, func(index int) bool { return !p.isTimeName(index, p.getFullName(index)) })
+	}
+	if len(clocks) > 1 {
+		return p.firstRow.Locate().Rejectf("has a time of day in columns %d and %d; set time_column to one of them", clocks[0]+1, clocks[1]+1)
+	}
+	meridiems := p.listColumns(p.table, func(index int, name string) bool {
+		return timestamp.IsMeridiem(p.firstRow.GetCell(index)) && !p.lex(name).hasAny(kindPerson|kindLabel)
+	})
+	p.timeColumns = slices.Concat([]int{date}, clocks, meridiems[:min(len(meridiems), 1)])
+	p.hasClockColumn, p.hasDatesOnly = len(clocks) == 1, len(clocks) == 0 && !parsed.HasClock
+	p.mayBeCounter, p.mayBeCompactDates, p.hasOnlyDottedDates = parsed.IsUnix, parsed.IsUnix, true
 	return nil
 }
 
-// isLabelRow reports whether a row of the preamble continues the header, as a row of units does.
-func (t *table) isLabelRow(other row) bool {
-	return other.line > t.headerLine && len(other.cells) > 1 && !other.isEvent
+// trimMidnight removes the time of day that a spreadsheet adds to a date.
+func trimMidnight(date string) string {
+	for _, suffix := range [...]string{" 00:00:00", " 00:00", " 0:00", "T00:00:00"} {
+		date = strings.TrimSuffix(date, suffix)
+	}
+	return date
 }
 
-func (t *table) readPreamble(preamble []row, firstRow row, options Options) error {
-	followsHeader := false
-	for _, current := range preamble {
-		source := location{current.line, strings.Join(current.cells, string(t.delimiter))}
-		if slices.Equal(current.cells, t.names) || t.isLabelRow(current) {
-			followsHeader, t.notes[source.text] = true, true
-			t.readNote(location{source.line, t.joinEffectiveLabels(current.cells, firstRow.cells)}, rankMention)
-			if strings.Contains(source.text, "\n") && parseNote(source).mayBeReading() {
-				return rejectStrayReading(source)
-			}
-			if row := parseNote(source); t.isLabelRow(current) && (cmp.Or(current.cells[1:]...) == "" || classifyText(row.words) <= textMeasurement) {
-				t.checkNoteText(row, options)
-			}
-			if current.line > t.headerLine && zoneRowPattern.MatchString(normalizeLabel(current.cells[0])) {
-				t.readNote(source, rankConstraint)
-			}
-		} else if err := t.readPreambleRow(current.cells, source, followsHeader, options); err != nil {
-			return err
-		}
-		if err := checkDateFormat(source, getCell(firstRow.cells, t.timeColumns[0]), options.DateOrder); err != nil {
-			return err
-		}
+// readTemperatureName takes the unit from a name with exactly one. The default unit needs: subject* temperature qualifier*
+func (p *parser) readTemperatureName(name location) error {
+	tokens := p.lex(name.Text)
+	if (scalePattern.MatchString(name.Text) || tokens.hasAny(kindAdjustment)) && !p.isWaived(waiverWholeTable) {
+		return name.Rejectf("may scale the values, or give another quantity; if they are degrees, set unit and ignore_lines=%d", name.Line)
+	}
+	head := slices.IndexFunc(tokens, func(t token) bool { return t.kind&(kindTemperature|kindValue) != 0 })
+	if units := tokens.listTexts(kindUnit); len(units) == 1 {
+		p.unit.addStatement(units[0], name)
+	} else if len(units) > 1 || head < 0 || (tokens.hasAny(kindWord) && nonASCIIPattern.MatchString(name.Text)) || strings.Contains(name.Text, "?") ||
+		!tokens[head:].hasOnly(kindTemperature|kindValue|kindSensor|kindLabel) || tokens[head+1:].hasAny(kindIdentifier) {
+		p.unit.addDoubt(name)
 	}
 	return nil
 }

@@ -1,53 +1,30 @@
-// Package templog parses the CSV exports of temperature loggers. Where a file has two plausible
-// meanings, it returns a rejection that names the line and the option that resolves it.
+// Package templog parses the CSV exports of temperature loggers by a closed grammar. A file is a table between notes.
+// Each column and each note matches a production or is settled by a parameter. Anything else is a rejection that names
+// the line and that parameter, so a word that the grammar lacks costs a rejection and not a wrong reading.
 package templog
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
-	"math/bits"
-	"slices"
+	"fmt"
 	"sync"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
+	"github.com/kaldmark-port/tallyport/internal/kernel/csvrecord"
+	"github.com/kaldmark-port/tallyport/internal/kernel/ranges"
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 )
 
-const timestampHint = "expected a form such as 2026-01-31 14:05:00, or Unix time"
-
-// Work units of parsing.
-const (
-	unitsPerFile = 600_000
-	unitsPerLine = 230
-	unitsPerCell = 25
-	unitsPerKiB  = 2700
-	// A timestamp with a time of day costs more than Unix time.
-	unitsPerColon = 80
-	// Each cell of an extra column is checked.
-	unitsPerExtraCell    = 40
-	unitsPerQuote        = 6
-	unitsPerNonASCIIByte = 15
-)
-
-// Options resolve what a file leaves open. The zero value infers all that is unambiguous.
+// Options are the signed parameters of a job. An empty field leaves its subject to the grammar.
 type Options struct {
-	// Unit is "c", "f" or "k". Empty selects the file's unit, or else Celsius.
-	Unit string
-	// TimeZone is a result of ParseZone. Empty selects the file's zone, or else UTC.
-	TimeZone string
-	// DateOrder is "dmy", "mdy", "ymd" or empty.
-	DateOrder string
+	// Unit is "c", "f" or "k". TimeZone is a name from timestamp.ParseZone. DateOrder is "dmy", "mdy" or "ymd".
+	Unit, TimeZone, DateOrder string
 	// HasDecimalPoint declares that no unquoted comma is a decimal comma.
 	HasDecimalPoint bool
-	// SpliceClockSteps accepts a clock that steps back, by shifting the later readings.
-	SpliceClockSteps bool
 	// TimeColumn and TemperatureColumn select a column by name or by number from 1.
 	TimeColumn, TemperatureColumn string
-	// Minimum and Maximum are the allowed range. A reading near it is never taken for a fault code.
+	MissingValues                 MissingValues
+	IgnoredColumns, IgnoredLines  ranges.Set
+	// Minimum and Maximum are the allowed range.
 	Minimum, Maximum Temperature
 }
 
@@ -55,105 +32,102 @@ type Options struct {
 type Reading struct {
 	UnixMs      int64
 	Temperature Temperature
-	line        int32
+	Line        int32
 }
 
-// Log is a parsed file.
+// Log is a parsed file. Columns and lines are numbered from 1.
 type Log struct {
-	// Readings is not empty, and strictly ascending in time.
-	Readings []Reading
-	// MissingCount is the number of rows with a timestamp and no temperature.
-	MissingCount   int
-	ClockStepCount int
-	// TemperatureColumn is a number from 1. TemperatureName is empty for a file without a header.
-	TemperatureColumn int
-	TemperatureName   string
-	// Unit and TimeZone are those of the file's readings, or "mixed".
-	Unit, TimeZone string
+	// Readings is not empty, and in the order of the file. MissingCount counts the rows with a timestamp and no temperature.
+	Readings     []Reading
+	MissingCount int
+	// TemperatureName is empty for a file without a header. Unit and TimeZone are those of the readings, or "mixed".
+	TemperatureName, Unit, TimeZone string
 	// Assumed lists "unit" and "time_zone" if readings got the default, because nothing gave another.
-	Assumed []string
+	Assumed           []string
+	TemperatureColumn int
+	// IgnoredColumns and IgnoredLines have content that did not enter the log.
+	TimeColumns, IgnoredColumns, IgnoredLines []int
 }
 
-// CountParseUnits returns the work that Parse needs for input.
-func CountParseUnits(input []byte) int64 {
-	countByte := func(value byte) int64 { return int64(bytes.Count(input, []byte{value})) }
-	lineCount, cellCount := max(countByte('\n'), countByte('\r')), int64(0)
-	for _, delimiter := range []byte(delimiters) {
-		cellCount += countByte(delimiter)
-	}
-	return work.CombineUnits(
-		unitsPerFile+int64(len(input))*unitsPerKiB/1024+lineCount*unitsPerLine+cellCount*unitsPerCell+countByte(':')*unitsPerColon,
-		max(0, cellCount-lineCount)*unitsPerExtraCell+countByte('"')*unitsPerQuote+countNonASCIIBytes(input)*unitsPerNonASCIIByte)
+// waiver is the least declaration that settles a part of a file which matches no production.
+type waiver int
+
+const (
+	waiverNotNeeded waiver = iota
+	// waiverTemperatureColumn is temperature_column, which declares that column's readings valid.
+	waiverTemperatureColumn
+	waiverWholeTable
+	// waiverByNumber is the part's own number in ignore_columns or ignore_lines.
+	waiverByNumber
+)
+
+// NamesWholeTable reports whether both columns, the unit and the zone are set.
+func (o *Options) NamesWholeTable() bool {
+	return o.TemperatureColumn != "" && o.TimeColumn != "" && o.Unit != "" && o.TimeZone != ""
 }
 
-func countNonASCIIBytes(input []byte) (count int64) {
-	for ; len(input) >= 8; input = input[8:] {
-		count += int64(bits.OnesCount64(binary.LittleEndian.Uint64(input) & 0x8080808080808080))
+func (o *Options) isWaived(required waiver) bool {
+	return required == waiverNotNeeded || (required == waiverTemperatureColumn && o.TemperatureColumn != "") || (required == waiverWholeTable && o.NamesWholeTable())
+}
+
+func (p *parser) formatAlternative(required waiver) string {
+	if required != waiverTemperatureColumn {
+		return ""
 	}
-	return count
+	return fmt.Sprintf(", or set temperature_column=%d to declare all its readings valid", p.temperatureColumn+1)
+}
+
+type location = work.Location
+type record = csvrecord.Record
+
+// parser holds the state of one call of Parse.
+type parser struct {
+	Options
+	table
+	selection
+	rowState
+	timeState
+	noteState
+	log                   Log
+	unit, zone, dateOrder setting
 }
 
 // textBuffers holds decoded text between runs. A Log keeps no reference to it.
 var textBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// Parse reads a log in UTF-8, or in UTF-16 with a byte-order mark. Errors are rejections or the
-// error of ctx.
+// Parse reads a log in UTF-8, or in UTF-16 with a byte-order mark. Other bytes, as in Windows-1252, count as
+// unknown letters. Errors are rejections or the error of ctx.
 func Parse(ctx context.Context, input []byte, options Options) (Log, error) {
 	buffer := textBuffers.Get().(*[]byte)
 	defer textBuffers.Put(buffer)
-	text, _, err := transform.Append(unicode.BOMOverride(unicode.UTF8.NewDecoder()), (*buffer)[:0], input)
-	*buffer = text
-	if err != nil {
-		return Log{}, work.Rejectf(work.CodeInvalidInput, "input is not UTF-8 or UTF-16 text")
-	}
-	replaceBareCRs(text)
-	found, err := findTable(text, options)
-	if err != nil {
+	text, err := csvrecord.DecodeText(*buffer, input)
+	if *buffer = text; err != nil {
 		return Log{}, err
 	}
-	parser := rowParser{
-		table: found, options: options, extraColumns: found.listExtraColumns(),
-		textClasses: map[string]textClass{}, cellMatches: map[cellMatchKey]bool{},
+	p := parser{
+		Options: options, noteState: noteState{verdicts: map[string]verdict{}, phrases: map[string]phrase{}, labelCounts: map[string]int{}},
+		unit:      setting{name: "unit", parameter: options.Unit, defaultValue: "c"},
+		zone:      setting{name: "time_zone", parameter: options.TimeZone, defaultValue: "UTC"},
+		dateOrder: setting{name: "date_order", parameter: options.DateOrder},
 	}
-	const minRowBytes = len("1772323200,4\n")
-	maxRowCount := min(bytes.Count(found.body, []byte("\n")), len(found.body)/minRowBytes) + 1
-	parser.readings = make([]Reading, 0, maxRowCount)
-	parser.dates.unixMs = make([][interpretationCount]int64, 0, maxRowCount)
-	if err := parser.parseRows(ctx); err != nil {
+	if err := p.findTable(text); err != nil {
 		return Log{}, err
+	} else if err := p.readRecords(ctx, text); err != nil {
+		return Log{}, err
+	} else if len(p.log.Readings) == 0 {
+		return Log{}, work.Rejectf(work.CodeInvalidInput, "line %d: no row from here on has a temperature", p.firstRow.Line)
 	}
-	return parser.buildLog(options)
-}
-
-func (p *rowParser) buildLog(options Options) (log Log, err error) {
-	if len(p.readings) == 0 {
-		return Log{}, work.Rejectf(work.CodeInvalidInput, "line %d: no row from here on has a temperature", p.firstLine)
+	for _, index := range p.timeColumns {
+		p.log.TimeColumns = append(p.log.TimeColumns, index+1)
 	}
-	if !p.hasCertainTime {
-		return Log{}, work.Rejectf(work.CodeAmbiguousInput, "line %d: %s can be Unix time or a date without separators", p.dates.first.line, work.QuoteExcerpt(p.dates.first.text))
-	}
-	log = Log{
-		MissingCount: p.missingCount, Unit: p.unit.used, TimeZone: p.zone.used,
-		TemperatureColumn: p.temperatureColumn + 1, TemperatureName: getCell(p.names, p.temperatureColumn),
-	}
-	for _, applied := range []*usage{&p.unit, &p.zone} {
-		// Later rows may have added statements.
-		if err := applied.checkAgreement(applied.cellValues); err != nil {
-			return Log{}, err
-		}
-		if _, isAssumed, err := applied.resolveValue(); applied.fallback != "" && err != nil {
-			return Log{}, err
-		} else if applied.fallback != "" && isAssumed {
-			log.Assumed = append(log.Assumed, applied.parameter)
+	p.log.TemperatureColumn, p.log.TemperatureName = p.temperatureColumn+1, p.header.GetCell(p.temperatureColumn)
+	// A constant column can state the unit or the zone.
+	err = cmp.Or(p.checkDecimalCommas(), p.checkColumns(), p.unit.check(), p.zone.check(), p.dateOrder.check(), p.resolveTimes(), p.checkQuotedReadings())
+	for _, applied := range []*setting{&p.unit, &p.zone} {
+		if applied.isAssumed() {
+			p.log.Assumed = append(p.log.Assumed, applied.name)
 		}
 	}
-	if err := p.dates.resolveOrder(p.readings); err != nil {
-		return Log{}, err
-	}
-	if err := cmp.Or(p.checkUnixTime(), p.checkInterleaving(), p.checkStates(), p.checkFractions(), p.checkQuotedReadings(), options.checkFaultCodes(p.readings),
-		p.checkDropouts(), p.checkDivisor(), p.unexplainedError); err != nil {
-		return Log{}, err
-	}
-	log.Readings, log.ClockStepCount, err = options.orderReadings(p.readings, slices.Contains(log.Assumed, p.zone.parameter))
-	return log, err
+	p.log.Unit, p.log.TimeZone = p.unit.used, p.zone.used
+	return p.log, err
 }

@@ -1,6 +1,7 @@
 package templog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -8,199 +9,133 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kaldmark-port/tallyport/internal/kernel/csvrecord"
+	"github.com/kaldmark-port/tallyport/internal/kernel/timestamp"
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 )
 
-// rowParser collects the readings of a table in file order.
-type rowParser struct {
-	table
-	options Options
-
-	readings     []Reading
-	dates        dateResolver
-	missingCount int
-	// runStart is the index from which all readings are equal.
-	runStart int
-	// excursionStart is the index from which all readings are beyond the limits.
-	excursionStart int
-	// hasFractions is whether any temperature is no whole number in its own unit.
-	hasFractions bool
-	// hasZone is whether the first reading has its own zone, and hasClock whether any so far has a time of day.
-	hasZone, hasClock bool
-	// hasCertainTime is whether a reading so far has a timestamp that cannot be a compact date.
-	hasCertainTime bool
-	// zoneOffsetMs is the offset of the previous reading.
-	zoneOffsetMs int64
-
-	// footerError is the rejection of a row without a timestamp, which applies only if a data row
-	// follows. Otherwise the row is a footer, such as "Average;4,2".
-	footerError error
-	noteBytes   int
-	// fault is a cell that reported one since the previous reading. It rejects the next if that is beyond
-	// the limits, and has no status of its own in the column faultStatusIndex.
-	fault            location
-	faultStatusIndex int
-	fractions        fractionEvidence
-
-	extraColumns []extraColumn
-	// previousCells is the last row that checkExtraCells saw, and checkedRowCount the number of such rows.
-	previousCells   []string
-	checkedRowCount int
-	// startsPage is whether the header was repeated since that row.
-	startsPage bool
-	// textClasses caches readCellText, for cellTextBytes of text. textKey is its buffer.
-	textClasses   map[string]textClass
-	cellTextBytes int
-	textKey       []byte
-	// cellMatches caches matchCell.
-	cellMatches map[cellMatchKey]bool
+// rowState is what the parser knows about the rows so far.
+type rowState struct {
+	columns         []column
+	lowest, highest Temperature
+	// strayReading is the rejection for a line that is a footer only if no row follows it.
+	strayReading error
+	// faultReport is the rejection for a cell beside a missing reading, unless the next reading is within the limits.
+	faultReport error
+	// firstSplitRow is the first row that may be a decimal number which the delimiter split.
+	firstSplitRow                    location
+	hasUnsplitRow, hasIrregularWidth bool
 }
 
-func (p *rowParser) parseRows(ctx context.Context) error {
-	reader := newRecordReader(p.body, p.delimiter, p.firstLine)
-	for {
-		if err := work.Yield(ctx); err != nil {
-			return err
-		}
-		cells, err := reader.readRecord()
+func (p *parser) readRecords(ctx context.Context, text []byte) error {
+	const bytesPerYield, minRowBytes = 32 << 10, len("1772323200,4\n")
+	maxRowCount := min(bytes.Count(text, []byte("\n")), len(text)/minRowBytes) + 1
+	p.log.Readings, p.times = make([]Reading, 0, maxRowCount), make([][timestamp.OrderCount]int64, 0, maxRowCount)
+	p.lowest, p.highest = maxTemperature, -maxTemperature
+	for reader, yieldOffset := csvrecord.NewReader(text, p.delimiter), 0; ; {
+		current, err := reader.ReadRecord()
 		if errors.Is(err, io.EOF) {
 			return nil
+		} else if err == nil && reader.GetOffset() >= yieldOffset {
+			yieldOffset, err = reader.GetOffset()+bytesPerYield, work.Yield(ctx)
+		}
+		if err == nil {
+			err = p.readRecord(current)
 		}
 		if err != nil {
 			return err
 		}
-		if slices.Equal(cells, p.names) { // Paginated exports repeat the header.
-			p.startsPage = true
-			continue
-		}
-		if err := p.parseRow(cells, reader.line); err != nil {
-			return err
-		}
 	}
 }
 
-func (p *rowParser) parseRow(cells []string, line int) error {
-	timeCell := location{line, joinCells(cells, p.timeColumns)}
-	parsed, isValid := p.parseTimeCells(cells, timeCell.text)
-	if !isValid {
-		return p.parseNoteRow(cells, timeCell)
-	}
-	if err := cmp.Or(p.footerError, p.checkCellCount(cells, line)); err != nil {
-		return err
-	}
-	temperature, isPresent, err := p.parseTemperatureCell(cells, line)
-	if err != nil {
-		return err
-	}
-	if !isPresent {
-		p.missingCount++
-		return p.checkEventCells(cells, line)
-	}
-	if p.fault.line > 0 && !p.options.isAllowed(temperature) && isMissingValue(getCell(cells, p.faultStatusIndex)) {
-		return rejectValidity(p.fault)
-	}
-	p.fault = location{}
-	p.hasCertainTime = p.hasCertainTime || !mayBeCompactDate(timeCell.text)
-	p.hasClock = p.hasClock || p.dateHasClock || strings.Contains(timeCell.text, ":")
-	if len(p.readings) == 0 {
-		p.hasZone = parsed.hasZone
-	}
-	if len(cells)+len(p.extraColumns) > 2 && !slices.Equal(cells, p.previousCells) {
-		if err := cmp.Or(p.checkDecimalComma(cells, line, temperature), p.checkExtraCells(cells, line, temperature)); err != nil {
-			return err
-		}
-		p.previousCells = append(p.previousCells[:0], cells...)
-	}
-	if err := p.selectZone(parsed, timeCell); err != nil {
-		return err
-	}
-	p.dates.addTimestamp(parsed, p.zoneOffsetMs, timeCell)
-	if len(p.readings) > 0 && temperature != p.readings[p.runStart].Temperature {
-		p.runStart = len(p.readings)
-	}
-	p.readings = append(p.readings, Reading{Temperature: temperature, line: int32(line)})
-	if p.options.isAllowed(temperature) {
-		p.excursionStart = len(p.readings)
-	}
-	return nil
-}
-
-// selectZone sets zoneOffsetMs for the next reading.
-func (p *rowParser) selectZone(parsed timestamp, cell location) error {
-	switch {
-	case parsed.hasZone != p.hasZone:
-		return work.Rejectf(work.CodeAmbiguousInput, "line %d: timestamp %s mixes times with and without a time zone", cell.line, work.QuoteExcerpt(cell.text))
-	case parsed.hasZone && (len(p.readings) == 0 || parsed.offsetMs != p.zoneOffsetMs):
-		p.zoneOffsetMs = parsed.offsetMs
-		if !isUnixTime(cell.text) {
-			p.zone.addCellValue(cell, formatZone(parsed.offsetMs))
-		}
-		_, err := p.zone.selectValue(formatZone(parsed.offsetMs))
-		return err
-	case len(p.readings) == 0:
-		zone, err := p.zone.selectValue("")
-		p.zoneOffsetMs, _ = readZone(&scanner{text: zone})
-		return err
-	}
-	return nil
-}
-
-func rejectTimestamp(cell location) error {
-	return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s is not a valid timestamp; %s", cell.line, work.QuoteExcerpt(cell.text), timestampHint)
-}
-
-// checkCellCount allows remarks after the last column, unless an unquoted decimal comma can explain them.
-func (p *rowParser) checkCellCount(cells []string, line int) error {
-	if len(cells) <= p.temperatureColumn {
-		return work.Rejectf(work.CodeInvalidInput, "line %d: row ends before the temperature column", line)
-	}
-	remark := cmp.Or(cells[min(len(cells), p.columnCount):]...)
-	if remark == "" || (isLetter(remark[0]) && strings.Contains(cells[p.temperatureColumn], ".")) {
+func (p *parser) readRecord(current record) error {
+	if p.IgnoredLines.Contains(current.Line) {
+		p.log.IgnoredLines = append(p.log.IgnoredLines, current.Line)
 		return nil
 	}
-	return work.Rejectf(work.CodeInvalidInput, "line %d: row %s has %d cells, expected %d; "+
-		"quote values that contain the delimiter, such as decimal commas",
-		line, work.QuoteExcerpt(strings.Join(cells, string(p.delimiter))), len(cells), p.columnCount)
+	timeCell := current.LocateCell(p.timeColumns[0])
+	if p.hasClockColumn {
+		timeCell.Text = trimMidnight(timeCell.Text)
+	}
+	for _, index := range p.timeColumns[1:] {
+		timeCell.Text += " " + current.GetCell(index)
+	}
+	// Under row numbers, a label starts a note such as "Exported,2026-03-20 10:15".
+	isNote := current.Line < p.firstRow.Line || (current.GetCell(p.temperatureColumn) == "" && isInteger(p.firstRow.Cells[0]) && !isInteger(current.Cells[0]))
+	if parsed, isValid := p.timestamps.Parse(timeCell.Text); isValid && !isNote {
+		return cmp.Or(p.strayReading, p.readRow(current, parsed, timeCell))
+	}
+	isRepeated := func(other record) bool { return slices.Equal(other.Cells, current.TrimCells()) }
+	if isRepeated(p.header) || slices.ContainsFunc(p.unitRows, isRepeated) {
+		return nil
+	}
+	return p.readNote(current)
 }
 
-func (p *rowParser) parseTemperatureCell(cells []string, line int) (temperature Temperature, isPresent bool, err error) {
-	text := cells[p.temperatureColumn]
-	value, unit, isValid := parseQuantity(text)
-	if !isValid {
-		if isMissingValue(text) {
-			return 0, false, nil
-		}
-		return 0, false, rejectTemperature(line, text)
+func (p *parser) readRow(row record, parsed timestamp.Timestamp, timeCell location) error {
+	cell := row.LocateCell(p.temperatureColumn)
+	if p.temperatureColumn >= len(row.Cells) {
+		return row.Locate().Rejectf("ends before the temperature column; set ignore_lines=%d if it is no reading", row.Line)
 	}
-	for _, column := range p.unitColumns {
-		if cell := getCell(cells, column); cell != "" {
-			cellUnit := parseUnit(cell)
-			if unit = cmp.Or(unit, cellUnit); cellUnit == "" || cellUnit != unit {
-				return 0, false, work.Rejectf(work.CodeAmbiguousInput, "line %d: unit %s is not C, F or K, or contradicts the row", line, work.QuoteExcerpt(cell))
-			}
+	value, unit, isNumber := parseQuantity(cell.Text)
+	isMissing := (isNumber && p.MissingValues.numbers[value]) || (!isNumber && (isPlaceholder(cell.Text) || p.MissingValues.texts[lowerASCII(cell.Text)]))
+	if unitCell := row.LocateCell(p.unitColumn); unitCell.Text != "" && isNumber && !isMissing {
+		if columnUnit := parseUnit(unitCell.Text); columnUnit != "" && cmp.Or(unit, columnUnit) == columnUnit {
+			unit = columnUnit
+		} else if !p.isWaived(waiverWholeTable) {
+			return unitCell.Rejectf("is not the unit of a temperature; set ignore_columns=%d if it is about something else", p.unitColumn+1)
 		}
 	}
-	if unit != "" && unit != p.unit.used {
-		p.unit.addCellValue(location{line, cmp.Or(joinCells(cells, p.unitColumns), text)}, unit)
+	reading := Reading{Line: int32(row.Line)}
+	if !isMissing {
+		reading.Temperature = convertToCelsius(value, p.unit.resolveValue(unit, cell))
 	}
-	if unit, err = p.unit.selectValue(unit); err != nil {
-		return 0, false, err
+	if isMissing || (isNumber && reading.Temperature < -maxTemperature) {
+		p.log.MissingCount++
+		p.readExtraCells(row, true)
+		return nil
+	} else if !isNumber || reading.Temperature > maxTemperature {
+		return cell.Rejectf("is not a temperature from -200 to 200 degrees Celsius; list it in missing_values if it stands for no reading, or set unit")
+	} else if p.faultReport != nil && (reading.Temperature < p.Minimum || reading.Temperature > p.Maximum) {
+		return p.faultReport
 	}
-	p.hasFractions = p.hasFractions || value%quantityScale != 0
-	hundredths := convertToCelsius(value, unit)
-	if hundredths > maxTemperature {
-		return 0, false, rejectTemperature(line, text)
-	}
-	if hundredths < -maxTemperature { // A fault code, such as -999.
-		return 0, false, nil
-	}
-	if temperature = Temperature(hundredths); p.options.mayBeFaultCode(temperature) {
-		return 0, false, work.Rejectf(work.CodeAmbiguousInput, "line %d: %s may be a fault code: it is outside %s to %s degrees Celsius, and over %s degrees beyond min_c or max_c",
-			line, work.QuoteExcerpt(text), minCargoTemperature, maxCargoTemperature, limitMargin)
-	}
-	return temperature, true, nil
+	p.log.Readings, p.faultReport = append(p.log.Readings, reading), nil
+	p.addTime(parsed, timeCell)
+	p.lowest, p.highest = min(p.lowest, reading.Temperature), max(p.highest, reading.Temperature)
+	p.readExtraCells(row, false)
+	return p.checkWidth(row)
 }
 
-func rejectTemperature(line int, text string) error {
-	return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s is not a temperature from -200 to 200 degrees Celsius", line, work.QuoteExcerpt(text))
+// checkWidth looks for the two causes of shifted cells: an omitted cell, and an unquoted decimal comma.
+func (p *parser) checkWidth(row record) error {
+	const maxFractionDigits, fullCharge = 4, "100" // No logger writes .100 in every row.
+	width, next := cmp.Or(len(p.header.Cells), len(p.firstRow.Cells)), row.GetCell(p.temperatureColumn+1)
+	if omitted := len(row.Cells); omitted < min(len(p.columns), width) && p.columns[omitted].nameHead == kindQuantity && p.columns[omitted].first.Text != "" {
+		return row.Locate().Rejectf("has %d cells instead of %d, so its values may be shifted; add the missing cell, or set ignore_lines=%d", omitted, width, row.Line)
+	} else if p.delimiter != ',' || p.HasDecimalPoint || (p.hasUnsplitRow && len(row.Cells) <= width) {
+		return nil
+	}
+	p.hasIrregularWidth = p.hasIrregularWidth || len(row.Cells) != p.width
+	switch count := len(row.TrimCells()); {
+	case !isInteger(strings.TrimLeft(row.Cells[p.temperatureColumn], "+-\u2212")) || (next != "" && !isInteger(next)):
+		p.hasUnsplitRow = true
+	case next != "" && count > width:
+		return rejectSplitRow(row.Locate())
+	case next != "" && count == width && p.columns[count-2].nameHead == kindQuantity && !isNumeric(row.Cells[count-1]):
+		p.hasUnsplitRow = true // In a split row, this text would belong to the quantity.
+	case p.firstSplitRow.Line == 0 && strings.Trim(next, "0") != "" && next != fullCharge && (len(next) <= maxFractionDigits || next != p.firstRow.GetCell(p.temperatureColumn+1)):
+		p.firstSplitRow = row.Locate()
+	}
+	return nil
+}
+
+func (p *parser) checkDecimalCommas() error {
+	if p.firstSplitRow.Line == 0 || p.hasUnsplitRow || (p.isWaived(waiverWholeTable) && !p.hasIrregularWidth) {
+		return nil
+	}
+	return rejectSplitRow(p.firstSplitRow)
+}
+
+func rejectSplitRow(row location) error {
+	return row.Rejectf("may have an unquoted decimal comma; quote such values, or set decimal_separator=point")
 }

@@ -2,126 +2,122 @@ package templog
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
+	"strings"
 
-	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+	"github.com/kaldmark-port/tallyport/internal/kernel/timestamp"
 )
 
-// rank tells how directly a statement applies to the readings.
-type rank int
-
-const (
-	// rankUnknown is a row that is not understood. It only rules out the default.
-	rankUnknown rank = iota
-	// rankMention is text about something else, such as "Alarm above 46 °F". It never sets a value.
-	rankMention
-	// rankConstraint is text that may be about the readings, such as a footer "All values in °F". It sets
-	// no value, and nothing may contradict it.
-	rankConstraint
-	// rankDeclaration is a metadata row such as "Time zone: UTC+1".
-	rankDeclaration
-	// rankColumn is the header of the column itself.
-	rankColumn
+var (
+	daylightPattern = regexp.MustCompile(`(?i)daylight|\bdst\b|summer ?time|sommerzeit`)
+	// formatPatterns match the format of a date in each of timestamp.Orders.
+	formatPatterns = [timestamp.OrderCount]*regexp.Regexp{
+		regexp.MustCompile(`(?i)\b(?:dd?|tt)\Wmm?\W(?:yy|jj|aa)`), regexp.MustCompile(`(?i)\bmm?\Wdd?\Wyy`), regexp.MustCompile(`(?i)\byy\Wmm?\Wdd?`),
+	}
 )
 
-// statement is text that names a unit or a time zone. value is empty if the text is not understood.
-type statement struct {
-	location
-	rank  rank
-	value string
-}
-
-// setting collects what a file says about its unit, or about its time zone.
+// setting resolves the unit, the zone or the date order. A cell's own value comes first, then the parameter, then what
+// the file states, and then the default.
 type setting struct {
-	parameter, choices   string
-	option, defaultValue string
-	statements           []statement
+	name, parameter, defaultValue string
+	// stated is the first value that the header or a note gives, at statement. conflict gives another one.
+	stated              string
+	statement, conflict location
+	// doubt rules out the default. exception also rules out the stated value, as daylight-saving time does.
+	doubt, exception location
+	// used is the value of all readings so far, or "mixed".
+	used                       string
+	hasBareCells, usedDefaults bool
 }
 
-func (s *setting) addStatements(source location, level rank, values ...string) {
-	for _, value := range values {
-		s.statements = append(s.statements, statement{source, level, value})
+func (s *setting) addStatement(value string, source location) {
+	if s.stated == "" {
+		s.stated, s.statement = value, source
+	} else if value != s.stated {
+		s.conflict = cmp.Or(s.conflict, source)
 	}
 }
 
-// scaledUnit is the value of a statement such as "0.1 °C", which no parameter can match.
-const scaledUnit = "scaled"
+func (s *setting) addDoubt(source location) { s.doubt = cmp.Or(s.doubt, source) }
 
-// checkAgreement rejects understood statements about the readings that contradict each other, the
-// option, or one of cellValues.
-func (s *setting) checkAgreement(cellValues []statement) error {
-	binding := slices.DeleteFunc(slices.Clone(s.statements), func(other statement) bool { return other.rank < rankConstraint || other.value == "" })
-	if len(binding) == 0 {
+// resolveValue returns the value for a cell whose own value is cellValue, which may be empty.
+func (s *setting) resolveValue(cellValue string, cell location) string {
+	value := cmp.Or(cellValue, s.parameter, s.stated, s.defaultValue)
+	if cellValue == "" {
+		s.hasBareCells, s.usedDefaults = true, s.usedDefaults || (s.parameter == "" && s.stated == "")
+	} else if s.stated != "" {
+		s.addStatement(value, cell)
+	} else if value != s.defaultValue || s.name == "time_zone" { // Beside times in UTC, others are probably local.
+		s.addDoubt(cell)
+	}
+	if s.used == "" {
+		s.used = value
+	} else if s.used != value {
+		s.used = "mixed"
+	}
+	return value
+}
+
+func (s *setting) isAssumed() bool { return s.usedDefaults && s.stated == "" }
+
+func (s *setting) check() error {
+	switch line := s.statement.Line; {
+	case s.conflict.Line > 0:
+		return s.conflict.Rejectf("contradicts the %s %s of line %d; set %s, and ignore_lines to the line that is wrong", s.name, s.stated, line, s.name)
+	case s.stated != "" && s.parameter != "" && s.stated != s.parameter:
+		return s.statement.Rejectf("contradicts the parameter %s=%s; correct the parameter, or set ignore_lines=%d", s.name, s.parameter, line)
+	case s.stated != "" && s.used != "" && s.stated != s.used:
+		return s.statement.Rejectf("gives the %s %s, which does not hold for the earlier rows; set %s, or ignore_lines=%d", s.name, s.stated, s.name, line)
+	case s.exception.Line > 0 && s.hasBareCells && s.parameter == "":
+		return s.exception.Rejectf("may change the %s; set %s", s.name, s.name)
+	case s.doubt.Line > 0 && s.isAssumed():
+		return s.doubt.Rejectf("may give another %s than %s; set %s", s.name, s.defaultValue, s.name)
+	default:
 		return nil
 	}
-	first := binding[0]
-	for _, other := range append(binding, cellValues...) {
-		if other.value == scaledUnit {
-			return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s scales the values; export them in degrees without that text, and set unit",
-				other.line, work.QuoteExcerpt(other.text))
-		}
-		if other.value != first.value {
-			return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s gives the %s %s, but line %d gives %s; remove the wrong one, or remove both and set %[3]s",
-				other.line, work.QuoteExcerpt(other.text), s.parameter, other.value, first.line, first.value)
-		}
-	}
-	if s.option != "" && s.option != first.value {
-		return work.Rejectf(work.CodeAmbiguousInput, "line %d: %s contradicts the parameter %s=%s",
-			first.line, work.QuoteExcerpt(first.text), s.parameter, s.option)
-	}
-	return nil
 }
 
-// resolveValue returns the value for cells that have none of their own. Without the option, the
-// statements must be understood and agree.
-func (s *setting) resolveValue() (value string, isAssumed bool, err error) {
-	if err := s.checkAgreement(nil); err != nil || s.option != "" {
-		return s.option, false, err
+// readUnit applies the production of a note such as "Unit,°F". Any other mention of a unit may be about the readings too.
+func (p *parser) readUnit(source location, tokens phrase) (isStatement bool) {
+	units := tokens.listTexts(kindUnit)
+	if len(units) == 1 && !tokens.hasAny(kindsNumber|kindMeasure) && tokens.hasOnly(kindUnitLabel|kindTemperature|kindValue|kindVerb|kindAdjustment) {
+		p.unit.addStatement(units[0], source)
+		return true
+	} else if len(units) == 1 && units[0] != "c" && !tokens.hasAny(kindsNumber|kindMeasure) && tokens.matches(kindUnitLabel|kindTemperature|kindValue, kindVerb|kindsUnknown) {
+		p.unit.exception = cmp.Or(p.unit.exception, source) // It may give the unit, or say "converted from".
 	}
-	best := statement{rank: rankConstraint, value: s.defaultValue}
-	for _, candidate := range s.statements {
-		if candidate.rank > best.rank {
-			best = candidate
+	if slices.ContainsFunc(units, func(unit string) bool { return unit != "c" || tokens.hasAny(kindFalse) }) || (tokens[0].kind&kindUnitLabel != 0 && !tokens.hasAny(kindLabel)) ||
+		(tokens.hasAny(kindQuantity) && p.rankTemperatureName(p.getFullName(p.temperatureColumn)) < 2) {
+		p.unit.addDoubt(source)
+	}
+	return false
+}
+
+// readZoneAndFormat applies the productions of "Time (UTC+1)", "Time zone,-05:00" and "Date (MM/DD/YYYY)", in a name or a note.
+func (p *parser) readZoneAndFormat(source location, tokens phrase) (statesZone bool) {
+	for order, pattern := range formatPatterns {
+		if pattern.MatchString(source.Text) {
+			p.dateOrder.addStatement(timestamp.Orders[order], source)
 		}
 	}
-	isAssumed = best.rank == rankConstraint
-	for _, other := range s.statements {
-		isOverridden := (other.rank == rankUnknown && !isAssumed) || (best.rank == rankColumn && other.rank < rankColumn)
-		if !isOverridden && (other.value != best.value || other.value == "") {
-			return "", false, work.Rejectf(work.CodeAmbiguousInput, "line %d: %s makes the %s ambiguous; set %[3]s to %s",
-				other.line, work.QuoteExcerpt(other.text), s.parameter, s.choices)
+	zone, _ := timestamp.ParseZone(strings.Join(tokens.listTexts(kindOffset|kindsNumber|kindMeasure), ""))
+	switch isAboutZone := tokens.hasAny(kindZone | kindOffset); {
+	case daylightPattern.MatchString(source.Text):
+		if !tokens.hasAny(kindFalse) {
+			p.zone.exception = cmp.Or(p.zone.exception, source)
 		}
+	case zone != "" && (isAboutZone || source.Line == p.header.Line) && tokens.hasOnly(kindZone|kindTime|kindVerb|kindAdjustment|kindDevice):
+		p.zone.addStatement(zone, source)
+		return true
+	case tokens.hasAny(kindZone), isAboutZone && ((tokens.hasOnly(kindTime|kindFalse) || tokens.hasAny(kindAdjustment)) && !tokens.hasAny(kindDate) || slices.ContainsFunc(tokens.listTexts(kindOffset), isNonzeroOffset)),
+		tokens.hasAny(kindDate) && slices.ContainsFunc(tokens.listTexts(kindMeasure), isNonzeroOffset), tokens.hasAny(kindTime) && tokens.hasAny(kindVerb):
+		p.zone.addDoubt(source)
 	}
-	return best.value, isAssumed, nil
+	return false
 }
 
-// usage applies a setting to the rows, and records the values that they had.
-type usage struct {
-	setting
-	// fallback caches resolveValue. It is empty until a cell lacks a value of its own.
-	fallback string
-	// used is the value of all rows so far, or "mixed".
-	used string
-	// cellValues holds the first cell with each value of its own.
-	cellValues []statement
-}
-
-// addCellValue records that a reading's cell has value.
-func (u *usage) addCellValue(cell location, value string) {
-	if !slices.ContainsFunc(u.cellValues, func(other statement) bool { return other.value == value }) {
-		u.cellValues = append(u.cellValues, statement{cell, rankMention, value})
-		u.addStatements(cell, rankMention, value)
-	}
-}
-
-// selectValue returns cellValue, or the file's value if cellValue is empty.
-func (u *usage) selectValue(cellValue string) (value string, err error) {
-	if cellValue == "" && u.fallback == "" {
-		u.fallback, _, err = u.resolveValue()
-	}
-	value = cmp.Or(cellValue, u.fallback)
-	if u.used = cmp.Or(u.used, value); u.used != value {
-		u.used = "mixed"
-	}
-	return value, err
+func isNonzeroOffset(text string) bool {
+	_, offsetMs := timestamp.ParseZone(text)
+	return offsetMs != 0
 }

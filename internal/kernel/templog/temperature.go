@@ -3,15 +3,23 @@ package templog
 import (
 	"cmp"
 	"fmt"
+	"math"
+	"slices"
+	"strconv"
 	"strings"
 )
 
 // Temperature is in hundredths of a degree Celsius.
 type Temperature int32
 
-// maxTemperature bounds the magnitude of a reading. It means that "4,125" cannot be a number with a
-// thousands separator.
-const maxTemperature = 200_00
+const (
+	// maxTemperature bounds the magnitude of a reading. It means that "4,125" cannot have a thousands separator.
+	maxTemperature = 200_00
+	// quantityScale is the fixed-point scale of a value that is not yet converted.
+	quantityScale = 1_000_000
+	// maxValueBytes bounds the text of a number, and so the work for one cell.
+	maxValueBytes = 80
+)
 
 // String returns the temperature in degrees Celsius, without trailing zeros.
 func (t Temperature) String() string {
@@ -25,84 +33,92 @@ func (t Temperature) String() string {
 // MarshalJSON encodes the temperature as a decimal number, without floating-point arithmetic.
 func (t Temperature) MarshalJSON() ([]byte, error) { return []byte(t.String()), nil }
 
-// ParseTemperature parses a decimal number with a point or a comma and an optional unit suffix.
-// defaultUnit ("c", "f" or "k") applies without a suffix. The result is false for any other text
-// and for a temperature beyond 200 degrees Celsius in either direction.
-func ParseTemperature(text, defaultUnit string) (Temperature, bool) {
-	value, unit, isValid := parseQuantity(text)
-	hundredths := convertToCelsius(value, cmp.Or(unit, defaultUnit))
-	return Temperature(hundredths), isValid && max(hundredths, -hundredths) <= maxTemperature
+// ParseTemperature parses a number from -200 to 200 degrees Celsius, with a point or a comma and an optional unit.
+func ParseTemperature(text string) (Temperature, bool) {
+	value, unit, isValid := parseQuantity(strings.TrimSpace(text))
+	temperature := convertToCelsius(value, unit)
+	return temperature, isValid && abs(temperature) <= maxTemperature
 }
 
-// quantityScale is the fixed-point scale of a value that is not yet converted.
-const quantityScale = 1_000_000
-
-// parseQuantity parses a number with an optional unit suffix.
+// parseQuantity parses a number with an optional temperature unit. Parsing and the one multiplication are correctly
+// rounded operations of IEEE 754, so value is the same on every CPU.
 func parseQuantity(text string) (value int64, unit string, isValid bool) {
-	if len(text) > maxValueBytes {
+	end := len(text)
+	for end > 0 && !isDigit(text[end-1]) && len(text) <= maxValueBytes {
+		end--
+	}
+	number, suffix := text[:end], text[end:]
+	if strings.HasPrefix(number, "\u2212") || strings.HasPrefix(number, "\u2013") {
+		number = "-" + number[len("\u2212"):]
+	}
+	if end == 0 || len(text) > maxValueBytes || strings.IndexByte(number, '_') >= 0 {
 		return 0, "", false
 	}
-	cursor := scanner{text: strings.TrimSpace(text)}
-	isNegative := cursor.skipSign()
-	whole, wholeDigits := cursor.readNumber()
-	fraction, fractionDigits := cursor.readFraction(quantityScale)
-	if wholeDigits+fractionDigits == 0 || wholeDigits > 4 {
-		return 0, "", false
+	parsed, err := strconv.ParseFloat(strings.Replace(number, ",", ".", 1), 64)
+	if suffix != "" && err == nil {
+		unit = parseUnit(suffix)
 	}
-	value, isValid = applyExponent(&cursor, whole*quantityScale+fraction)
-	if isNegative {
-		value = -value
-	}
-	if cursor.text != "" {
-		unit = parseUnit(cursor.text)
-		isValid = isValid && unit != ""
-	}
-	return value, unit, isValid
+	const maxMagnitude = 1e6
+	return int64(math.Round(min(max(parsed, -maxMagnitude), maxMagnitude) * quantityScale)), unit, err == nil && (suffix == "" || suffix == "°" || unit != "")
 }
 
-// convertToCelsius returns hundredths of a degree, rounded half away from zero.
-func convertToCelsius(value int64, unit string) int64 {
+// parseUnit returns "c", "f" or "k" if text is nothing but that unit, and otherwise "".
+func parseUnit(text string) string {
+	text = strings.ToLower(strings.Trim(text, " \u00a0\u202f()[]°º˚Â?*\ufffd"))
+	for _, prefix := range [...]string{"degrees", "degree", "deg", "grad", "o"} {
+		text = strings.TrimPrefix(text, prefix)
+	}
+	return unitNames[strings.TrimLeft(text, " ._")]
+}
+
+var unitNames = map[string]string{"c": "c", "℃": "c", "celsius": "c", "centigrade": "c", "f": "f", "℉": "f", "fahrenheit": "f", "k": "k", "kelvin": "k"}
+
+// convertToCelsius rounds half away from zero. An empty unit is Celsius.
+func convertToCelsius(value int64, unit string) Temperature {
 	switch unit {
 	case "f":
 		value = (value - 32*quantityScale) * 5 / 9
 	case "k":
 		value -= 27315 * quantityScale / 100
 	}
-	hundredths := (max(value, -value) + quantityScale/200) / (quantityScale / 100)
-	if value < 0 {
-		return -hundredths
-	}
-	return hundredths
+	return Temperature(int64(cmp.Compare(value, 0)) * ((abs(value) + quantityScale/200) / (quantityScale / 100)))
 }
 
-// applyExponent consumes an exponent such as "E+01", if present, and scales value by it.
-func applyExponent(cursor *scanner, value int64) (int64, bool) {
-	if !cursor.skipPrefix("E") && !cursor.skipPrefix("e") {
-		return value, true
-	}
-	isNegative := cursor.skipSign()
-	exponent, digitCount := cursor.readNumber()
-	if digitCount == 0 || digitCount > 3 || (!isNegative && exponent > 3) {
-		return 0, false
-	}
-	for ; exponent > 0 && value > 0; exponent-- {
-		if isNegative {
-			value /= 10
-		} else {
-			value *= 10
+// MissingValues holds the codes with which a logger marks a reading that it did not take. The zero value is undeclared.
+type MissingValues struct {
+	numbers map[int64]bool
+	texts   map[string]bool
+}
+
+// ParseMissingValues reads comma-separated codes. A number matches in any notation, and a text in any case.
+func ParseMissingValues(list string) MissingValues {
+	codes := MissingValues{map[int64]bool{}, map[string]bool{}}
+	for code := range strings.SplitSeq(list, ",") {
+		if value, _, isNumber := parseQuantity(strings.TrimSpace(code)); isNumber {
+			codes.numbers[value] = true
+		} else if code != "none" {
+			codes.texts[lowerASCII(strings.TrimSpace(code))] = true
 		}
 	}
-	return value, true
+	return codes
 }
 
-// isMissingValue reports whether text is a logger's placeholder for a reading that it did not take.
-func isMissingValue(text string) bool {
-	switch toLowerASCII(strings.Trim(text, "-")) {
-	case "", "nan", "na", "n/a", "#n/a", "null":
-		return true
-	default:
-		return false
-	}
+// IsDeclared reports whether m lists all codes, so that every other number is a reading.
+func (m MissingValues) IsDeclared() bool { return m.numbers != nil }
+
+// lowerASCII does not depend on the Unicode tables of the toolchain.
+func lowerASCII(text string) string {
+	return strings.Map(func(character rune) rune {
+		if character >= 'A' && character <= 'Z' {
+			return character - 'A' + 'a'
+		}
+		return character
+	}, text)
+}
+
+// isPlaceholder reports whether text stands for a value that a logger did not take.
+func isPlaceholder(text string) bool {
+	return len(text) <= len("--------") && slices.Contains([]string{"", "nan", "na", "n/a", "#n/a", "null"}, strings.ToLower(strings.Trim(text, "-–—")))
 }
 
 func isQuantity(text string) bool {
@@ -110,17 +126,10 @@ func isQuantity(text string) bool {
 	return isValid
 }
 
-// isDecimal reports whether text is a quantity with a fraction.
-func isDecimal(text string) bool { return isQuantity(text) && strings.ContainsAny(text, ".,") }
+func isDigit(character byte) bool { return character-'0' <= 9 }
 
-// isInteger reports whether text consists of 1 to 18 digits.
 func isInteger(text string) bool {
-	_, digitCount := (&scanner{text: text[:min(len(text), 18)]}).readNumber()
-	return digitCount > 0 && digitCount == len(text)
+	return text != "" && len(text) <= maxValueBytes && strings.TrimLeft(text, "0123456789") == ""
 }
 
-// hasFraction reports whether text is a quantity that is no whole number.
-func hasFraction(text string) bool {
-	value, _, isValid := parseQuantity(text)
-	return isValid && value%quantityScale != 0
-}
+func abs[Number ~int32 | ~int64](value Number) Number { return max(value, -value) }

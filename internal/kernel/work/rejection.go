@@ -40,3 +40,14 @@ func QuoteExcerpt(value string) string {
 	}
 	return strconv.QuoteToASCII(value)
 }
+
+// Location is a line of a text input, from 1, and the text on it that a message quotes. A Line of 0 means none.
+type Location struct {
+	Line int
+	Text string
+}
+
+// Rejectf returns a rejection with CodeAmbiguousInput whose message starts with the location.
+func (l Location) Rejectf(format string, arguments ...any) error {
+	return Rejectf(CodeAmbiguousInput, "line %d: %s %s", l.Line, QuoteExcerpt(l.Text), fmt.Sprintf(format, arguments...))
+}

@@ -5,6 +5,9 @@ import (
 	"math/big"
 )
 
+// MaxResultBytes bounds the JSON of a result, so that an output of 1024 bytes can add its revision.
+const MaxResultBytes = 1024 - len(`,"revision":99`)
+
 // Summary is the part of every result that depends on all the work of the run.
 type Summary struct {
 	Rounds   int64  `json:"rounds"`
