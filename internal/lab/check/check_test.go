@@ -107,6 +107,7 @@ func TestEachCheckFindsItsPlantedViolation(t *testing.T) {
 		"gap in a ledger":            {func(r *run) { r.Ledgers[4].Checkpoints[1], r.Ledgers[4].Jobs = 0, nil }, "", P1},
 		"restarted seat lags":        {truncateLedger, `{"at_ms":0,"action":"kill","target":"seat:4"}`, P1},
 		"dead seat lags":             {truncateLedger, `{"at_ms":0,"duration_ms":99000,"action":"kill","target":"seat:4"}`, ""},
+		"seat lags at an abort":      {func(r *run) { truncateLedger(r); r.load.CutOff = true }, "", ""},
 		"certificate is not served":  {func(r *run) { r.load.Probes[1].HasOutcome, r.load.Probes[1].Error = false, "not found" }, "", P1},
 		"corrupt ledger":             {func(r *run) { r.Ledgers[1].Violations = []audit.Violation{{Kind: audit.CorruptData}} }, "", P1},
 		"second assignment":          {func(r *run) { r.load.Probes[0].Assignment++ }, "", P2},

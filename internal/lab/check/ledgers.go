@@ -11,7 +11,11 @@ import (
 
 // listRecoveredSeats returns the honest seats that were running when the first shard stopped, and
 // from then on. Each must hold everything. The ledgers of the others only must not contradict them.
+// If every shard was cut off, no seat had time to catch up.
 func (c *checker) listRecoveredSeats() []record.Owner {
+	if !slices.ContainsFunc(c.Loads, func(load *history.Load) bool { return !load.CutOff }) {
+		return nil
+	}
 	endTime := c.endTime
 	for _, load := range c.Loads {
 		endTime = min(endTime, load.EndTime)

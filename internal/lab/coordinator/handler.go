@@ -88,7 +88,8 @@ func (s *Server) applyUpdate(ticket string, reported update) (string, *refusal) 
 	p := s.participants[name]
 	s.state.ProgressCount += max(0, reported.ProgressCount-p.progressCount)
 	p.seenTime, p.awaited, p.progressCount = time.Now(), max(p.awaited, reported.Awaited), max(p.progressCount, reported.ProgressCount)
-	if p.failure == "" && reported.Failure != "" {
+	// After an abort, every participant reports that as its failure.
+	if p.failure == "" && reported.Failure != "" && s.state.AbortReason == "" {
 		p.failure = reported.Failure
 		s.Logger.Warn("a participant failed", "name", name, "error", p.failure)
 	}

@@ -102,7 +102,7 @@ func (c *coordinatedRun) coordinateRun(ctx context.Context, output io.Writer) (e
 	if released < coordinator.PhaseReplay {
 		return runErr
 	}
-	return errors.Join(runErr, c.reportRecords(output, recordsDirectory))
+	return errors.Join(runErr, c.reportRecords(output, recordsDirectory, runErr))
 }
 
 func (c *coordinatedRun) createServer(recordsDirectory string) (err error) {
@@ -207,8 +207,11 @@ func (c *coordinatedRun) enrollDevices(ctx context.Context) error {
 	return c.options.EnrollAllShards(ctx)
 }
 
-func (c *coordinatedRun) reportRecords(output io.Writer, directory string) error {
+func (c *coordinatedRun) reportRecords(output io.Writer, directory string, abortReason error) error {
 	o, losses := &c.options, c.listLosses(c.server.Names, coordinator.PhaseEnd)
+	if abortReason != nil {
+		losses = append(losses, fmt.Sprintf("the rest of the run, which was aborted (%v)", abortReason))
+	}
 	archiveErr := history.WriteFile(filepath.Join(c.outputDirectory, recordsFileName), func(file io.Writer) error {
 		return coordinator.WriteArchive(file, directory)
 	})

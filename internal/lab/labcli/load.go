@@ -140,7 +140,7 @@ func (s *shardLoad) replayShard(ctx context.Context) (err error) {
 
 // replayTogether replays also after a failed warm-up, since the run is void without this shard's load.
 func (s *shardLoad) replayTogether(ctx context.Context, p participant) error {
-	s.options.ShareProgress = p.ShareProgress
+	s.options.ShareProgress, s.options.MayLackWorkers = p.ShareProgress, true
 	generator, err := s.createGenerator(s.options, p.outputDirectory)
 	if err != nil {
 		return err

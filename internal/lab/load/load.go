@@ -56,6 +56,8 @@ type Options struct {
 	DeviceRoundTrip time.Duration
 	// ProfileDirectory, if set, receives this process's profiles.
 	ProfileDirectory string
+	// MayLackWorkers lets the warm-up start without a third of the workers, also on loopback.
+	MayLackWorkers bool
 	// ShareProgress, if set, takes this shard's count of acks and outcomes, and returns a count that grows while any shard's does.
 	ShareProgress func(ownCount int64) int64
 	Logger        *slog.Logger

@@ -150,12 +150,14 @@ func (w *warmUp) runJob(ctx context.Context, device *client.Device, input []byte
 	return nil
 }
 
+func computeTwoThirds(count int) int { return (2*count + 2) / 3 }
+
 // countRequiredWorkers returns all workers of a cluster on loopback, and two thirds of any other. Between machines,
 // the seats take a worker with a slow link out of service, and that belongs to the measurement.
 func countRequiredWorkers(workers []localcluster.Node) int {
 	for _, worker := range workers {
 		if address, err := netip.ParseAddrPort(worker.Address); err != nil || !address.Addr().IsLoopback() {
-			return (2*len(workers) + 2) / 3
+			return computeTwoThirds(len(workers))
 		}
 	}
 	return len(workers)
@@ -164,6 +166,10 @@ func countRequiredWorkers(workers []localcluster.Node) int {
 // waitForWorkers returns once all workers are up, or the required ones are and no more have come for workerSettleTime.
 func (g *Generator) waitForWorkers(ctx context.Context) error {
 	expected, maxUpCount, increasedAt := len(g.Layout.ListWorkers()), 0, time.Now()
+	requiredCount := countRequiredWorkers(g.Layout.ListWorkers())
+	if g.MayLackWorkers {
+		requiredCount = computeTwoThirds(expected)
+	}
 	return retryUntilDone(ctx, workerPollInterval, func() error {
 		status, err := g.clients[0].GetSeatStatus(ctx, 0)
 		if err != nil {
@@ -179,7 +185,7 @@ func (g *Generator) waitForWorkers(ctx context.Context) error {
 		if upCount >= expected {
 			return nil
 		}
-		if upCount < countRequiredWorkers(g.Layout.ListWorkers()) || time.Since(increasedAt) < workerSettleTime {
+		if upCount < requiredCount || time.Since(increasedAt) < workerSettleTime {
 			return fmt.Errorf("%d of %d workers are up", upCount, expected)
 		}
 		g.Logger.Warn("starting the warm-up without some workers", "up", upCount, "workers", expected)
