@@ -15,8 +15,10 @@ const maxUnackedJobs = 256
 type device struct {
 	outbox *Outbox
 	name   string
-	// sender is nil until the first job. Only the dispatcher uses it.
+	// Only the dispatcher uses the next two fields. sender is nil until the first job.
 	sender *client.Device
+	// hasForeignJobs is true if firstSequence has turned out to be used.
+	hasForeignJobs bool
 
 	// mutex guards the rest. It is taken before a job's mutex, and after its storeMutex.
 	mutex sync.Mutex

@@ -14,8 +14,12 @@ import (
 
 // This file hands a device's queue to the SDK. At most one goroutine, the dispatcher, does that for each device.
 
-// headTimeout bounds one search for a device's next sequence.
-const headTimeout = 20 * time.Second
+const (
+	// headTimeout bounds one search for a device's next sequence.
+	headTimeout = 20 * time.Second
+	// firstSequence is only ever requested explicitly, so a job with that minSequence has had no other.
+	firstSequence = 1
+)
 
 // startDispatcher is called with mutex held.
 func (d *device) startDispatcher() {
@@ -78,17 +82,23 @@ func (d *device) setDispatchError(err error) {
 
 // dispatchJobs dispatches a prefix of jobs. After an error, it is called again.
 func (d *device) dispatchJobs(jobs []*Job) error {
-	sequence, err := d.findNextSequence()
-	if err != nil {
+	if err := d.openSender(); err != nil {
 		return err
 	}
-	if _, err := jobs[0].loadInput(true); errors.Is(err, errInputLost) {
+	var sequence uint64
+	var err error
+	if jobs[0].getMinSequence() == 0 {
+		if sequence, err = d.findNextSequence(); err != nil {
+			return err
+		}
+	}
+	switch _, err := jobs[0].loadInput(true); {
+	case errors.Is(err, errInputLost):
 		d.failFirstJob(jobs[0], err)
 		return nil
-	} else if err != nil {
+	case err != nil:
 		return fmt.Errorf("cannot read a stored input: %w", err)
-	}
-	if jobs[0].getMinSequence() != 0 {
+	case sequence <= firstSequence:
 		return d.resubmitJob(jobs[0])
 	}
 	for index, job := range jobs {
@@ -116,36 +126,53 @@ func (d *device) failFirstJob(job *Job, err error) {
 	d.outbox.goroutines.Go(func() { job.handleEnd(nil, err) })
 }
 
-// findNextSequence returns nextSequence. If that is unknown, it asks the port, which also moves the SDK to the device's head.
+func (d *device) openSender() error {
+	if d.sender != nil {
+		return nil
+	}
+	identity, err := d.outbox.options.LoadIdentity(d.name)
+	if err == nil {
+		d.sender, err = d.outbox.options.Client.NewDevice(identity)
+	}
+	return err
+}
+
+// findNextSequence returns nextSequence. If that is unknown, it moves the SDK to the device's head. A device that seems
+// to be new gets firstSequence without a question to the seats, which would cost several times as much as its job.
 func (d *device) findNextSequence() (uint64, error) {
 	d.mutex.Lock()
-	sequence := d.nextSequence
+	sequence, usedSequence := d.nextSequence, d.lastOwnSequence
 	d.mutex.Unlock()
 	if sequence != 0 {
 		return sequence, nil
 	}
-	options := &d.outbox.options
-	if d.sender == nil {
-		identity, err := options.LoadIdentity(d.name)
-		if err == nil {
-			d.sender, err = options.Client.NewDevice(identity)
-		}
-		if err != nil {
-			return 0, err
-		}
+	storedSequence, err := d.outbox.store.readUsedSequence(d.name)
+	if err != nil {
+		return 0, err
 	}
 	ctx, cancel := context.WithTimeout(d.outbox.ctx, headTimeout)
 	defer cancel()
-	// No device reaches this ID, so the call submits nothing, and its error names the next unused one.
-	_, err := d.sender.Resubmit(ctx, d.newJobID(codec.MaxSafeInteger), client.Job{Kernel: options.Client.GetManifest().Kernels[0].Name})
-	gap, isGap := errors.AsType[*client.GapError](err)
-	if !isGap {
+	switch sequence = max(usedSequence, storedSequence) + 1; {
+	case sequence > firstSequence:
+		err = d.sender.SyncHead(ctx)
+	case d.hasForeignJobs:
+		// No device reaches this ID, so the call submits nothing, and its error names the next unused one.
+		_, err = d.sender.Resubmit(ctx, d.newJobID(codec.MaxSafeInteger), client.Job{Kernel: d.outbox.options.Client.GetManifest().Kernels[0].Name})
+		if gap, isGap := errors.AsType[*client.GapError](err); isGap {
+			sequence, err = gap.Expected, nil
+		}
+	}
+	if err != nil {
 		return 0, err
 	}
+	d.setNextSequence(sequence)
+	return sequence, nil
+}
+
+func (d *device) setNextSequence(sequence uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.nextSequence = gap.Expected
-	return gap.Expected, nil
+	d.nextSequence = sequence
 }
 
 func (d *device) newJobID(sequence uint64) record.JobID {
@@ -209,30 +236,41 @@ func (d *device) recordAnswer(job *Job, sequence uint64) {
 	d.startDispatcher()
 }
 
-// resubmitJob dispatches the first job, which the SDK may have signed before. It tries each ID from the job's minSequence
+// resubmitJob dispatches the first job, which the SDK may have signed before, or which may be the device's first. It tries each ID from the job's minSequence
 // until one holds that job or is given to it. Every lower one then holds another job, so no earlier request can enter the log.
 func (d *device) resubmitJob(job *Job) error {
-	o, resubmitted := d.outbox, job.buildJob()
+	o, resubmitted, isNew := d.outbox, job.buildJob(), job.getMinSequence() == 0
+	if isNew {
+		if err := job.lowerMinSequence(firstSequence); err != nil {
+			return err
+		}
+	}
 	for sequence := job.getMinSequence(); ; {
-		sequence = d.skipOtherJobs(job, sequence)
+		if sequence > firstSequence {
+			sequence = d.skipOtherJobs(job, sequence)
+		}
 		handle, err := d.sender.Resubmit(o.ctx, d.newJobID(sequence), resubmitted)
 		var ack *record.Ack
 		if err == nil {
 			ack, err = handle.WaitAck(o.ctx)
 		}
 		gap, isGap := errors.AsType[*client.GapError](err)
-		switch {
+		switch isUsed := err == nil || errors.As(err, new(*client.ConflictError)); {
 		case err == nil && ack.Record.Request.CaptureTimeMs == uint64(resubmitted.CaptureTime.UnixMilli()):
 			d.dequeueJob(true)
 			d.recordAnswer(job, sequence)
 			o.goroutines.Go(func() { job.handleEnd(handle.Collect(o.ctx)) })
 			return nil
-		case err == nil, errors.As(err, new(*client.ConflictError)):
+		case sequence == firstSequence && (isUsed || isNew && errors.Is(err, client.ErrArchived)):
+			d.hasForeignJobs = true
+			d.setNextSequence(0)
+			return job.setMinSequence(0)
+		case isUsed:
 			sequence++
 		case isGap:
 			// A job before this one never reached the log.
 			sequence = gap.Expected
-			if err := errors.Join(job.setMinSequence(min(sequence, job.getMinSequence())), o.store.sync()); err != nil {
+			if err := job.lowerMinSequence(sequence); err != nil {
 				return err
 			}
 		case errors.Is(err, client.ErrArchived):

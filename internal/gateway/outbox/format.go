@@ -18,6 +18,7 @@ import (
 //	"e" INDEX            the entry of an open or dormant job
 //	"r" INDEX            a Result
 //	"k" DEVICE "/" KEY   the INDEX of a Result
+//	"s" DEVICE           a sequence that a recent job of the device had, in 8 bytes
 //	"d" INDEX            the label of a job whose result awaits its delivery
 const formatVersion = "1"
 
@@ -26,6 +27,7 @@ const (
 	prefixEntry    = 'e'
 	prefixResult   = 'r'
 	prefixKey      = 'k'
+	prefixSequence = 's'
 	prefixDelivery = 'd'
 )
 
@@ -119,6 +121,8 @@ func (e *entry) Code(c *codec.Codec) {
 type Result struct {
 	label
 	endedAtMs int64
+	// sequence is that of JobID, or 0. It is stored apart.
+	sequence uint64
 	// JobID and Certificate are empty if the job has no outcome in the log.
 	JobID string
 	// Failure is empty if the job is certified. Otherwise it is the outcome's status, or why there is no outcome.

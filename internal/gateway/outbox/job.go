@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -225,6 +226,14 @@ func (j *Job) setMinSequence(sequence uint64) error {
 	return err
 }
 
+// lowerMinSequence durably permits sequence for a loaded job.
+func (j *Job) lowerMinSequence(sequence uint64) error {
+	if err := j.setMinSequence(min(sequence, cmp.Or(j.getMinSequence(), sequence))); err != nil {
+		return err
+	}
+	return j.device.outbox.store.sync()
+}
+
 func (j *Job) buildJob() client.Job {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
@@ -245,6 +254,7 @@ func (j *Job) handleEnd(outcome *client.Result, err error) {
 	result := &Result{label: j.label}
 	if err == nil {
 		m := o.options.Client.GetManifest()
+		result.sequence = outcome.JobID.Sequence
 		result.JobID = m.FindEpoch(outcome.Certificate.GetEpoch()).FormatJobID(outcome.JobID)
 		if result.Certificate, err = certificate.Marshal(m, outcome.Certificate); err == nil && outcome.Status != record.StatusCertified {
 			result.Failure = outcome.Status.String()

@@ -168,7 +168,21 @@ func (s *store) writeResult(index uint64, result *Result) error {
 		_ = batch.Delete(encodeIndexKey(prefixEntry, index), nil)
 		_ = batch.Set(encodeIndexKey(prefixResult, index), codec.Append(make([]byte, 0, len(result.Certificate)+512), result), nil)
 		_ = batch.Set(encodeLookupKey(result.device, result.key), binary.BigEndian.AppendUint64(nil, index), nil)
+		if result.sequence != 0 {
+			_ = batch.Set(append([]byte{prefixSequence}, result.device...), binary.BigEndian.AppendUint64(nil, result.sequence), nil)
+		}
 	})
+}
+
+// readUsedSequence returns 0 if no job of the device has had an outcome.
+func (s *store) readUsedSequence(deviceName string) (uint64, error) {
+	value, err := s.readValue(append([]byte{prefixSequence}, deviceName...))
+	if errors.Is(err, ErrNotFound) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return binary.BigEndian.Uint64(value), nil
 }
 
 func (s *store) findResult(deviceName, key string) (index uint64, _ *Result, _ error) {

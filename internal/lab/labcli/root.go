@@ -29,7 +29,7 @@ func Main(arguments []string, stdout, stderr io.Writer) int {
 	defer stop()
 	root := &cobra.Command{Use: "tallyport-lab", Short: "Load, faults and history checks for Tallyport", SilenceUsage: true, SilenceErrors: true}
 	root.AddCommand(newGenerateCommand(), newDrawCommand(), newRunCommand(), newPrepareCommand(), newCoordinateCommand(false), newHostCommand(false), newLoadCommand(), newTransferCommand(),
-		newExportCommand(), newCheckCommand(), newScenariosCommand(), newDevicesCommand(), newNodeCommand(), order.NewCommand())
+		newExportCommand(), newCheckCommand(), newScenariosCommand(), newDevicesCommand(), newGatewayCommand(), newNodeCommand(), order.NewCommand())
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
