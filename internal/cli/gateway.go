@@ -70,6 +70,7 @@ func newGatewayRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			gateway.TuneGC(settings)
 			return runWithLogger(out, settings.Log, func(logger *slog.Logger) error {
 				return runTracedGateway(ctx, settings, gateway.Options{Logger: logger})
 			})

@@ -40,9 +40,10 @@ type GatewayFile struct {
 	Log               Log      `toml:"log,omitzero"`
 	Tracing           Tracing  `toml:"tracing,omitzero"`
 
-	HTTP      GatewayHTTP      `toml:"http,omitzero"`
-	Directory GatewayDirectory `toml:"directory,omitzero"`
-	MQTT      GatewayMQTT      `toml:"mqtt,omitzero"`
+	HTTP         GatewayHTTP      `toml:"http,omitzero"`
+	Directory    GatewayDirectory `toml:"directory,omitzero"`
+	MQTT         GatewayMQTT      `toml:"mqtt,omitzero"`
+	WebhookFiles []WebhookFile    `toml:"webhooks,omitempty"`
 }
 
 // GatewayAddresses replace those of the file, unless they are empty.
@@ -55,7 +56,8 @@ type Gateway struct {
 	Consortium *manifest.Manifest
 	Seat       record.Owner
 	// Broker is nil without an [mqtt] table.
-	Broker *Broker
+	Broker   *Broker
+	Webhooks []Webhook
 }
 
 // Write replaces the file at path.
@@ -90,6 +92,7 @@ func (l Loader) LoadGateway(path string, addresses GatewayAddresses) (*Gateway, 
 	g.HTTP.load(d, addresses.ListenAddress)
 	g.Directory.load(d)
 	g.Broker = g.MQTT.load(d, addresses.BrokerURL)
+	g.Webhooks = d.loadWebhooks(g.WebhookFiles)
 	if err := d.getError(); err != nil {
 		return nil, err
 	}

@@ -107,14 +107,22 @@ func (m *GatewayMQTT) load(d *document, brokerURL string) *Broker {
 		d.checkKey("mqtt.password_file", err)
 		broker.Password = []byte(strings.TrimRight(string(content), "\r\n"))
 	}
-	if m.CAFile != "" {
-		content, err := readTextFile(d.resolvePath(m.CAFile))
-		if broker.RootCAs = x509.NewCertPool(); err == nil && !broker.RootCAs.AppendCertsFromPEM(content) {
-			err = fmt.Errorf("%s holds no PEM certificate", m.CAFile)
-		} else if broker.URL.Scheme != "mqtts" {
-			err = errors.New("it needs a broker_url that starts with mqtts://")
-		}
-		d.checkKey("mqtt.ca_file", err)
-	}
+	broker.RootCAs = d.loadRootCAs("mqtt.ca_file", m.CAFile, broker.URL.Scheme == "mqtts")
 	return broker
+}
+
+// loadRootCAs returns the certificates at path, which is the value of key, or nil if that is empty.
+func (d *document) loadRootCAs(key, path string, usesTLS bool) *x509.CertPool {
+	if path == "" {
+		return nil
+	}
+	content, err := readTextFile(d.resolvePath(path))
+	pool := x509.NewCertPool()
+	if err == nil && !pool.AppendCertsFromPEM(content) {
+		err = fmt.Errorf("%s holds no PEM certificate", path)
+	} else if !usesTLS {
+		err = errors.New("the URL's scheme uses no TLS")
+	}
+	d.checkKey(key, err)
+	return pool
 }

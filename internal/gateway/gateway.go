@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +18,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/gateway/outbox"
+	"github.com/kaldmark-port/tallyport/internal/gctuning"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 )
 
@@ -33,13 +35,22 @@ type Options struct {
 	Dialer client.Dialer
 }
 
+// TuneGC fits the process into 1 GiB with the default input memory and 10,000 connections, unless GOGC is set. Call it once.
+func TuneGC(settings *config.Gateway) {
+	const otherHeapMiB = 448
+	if os.Getenv("GOGC") == "" {
+		gctuning.Policy{MinPercent: 15, MaxPercent: 300, PercentStep: 15, HeapBudgetBytes: (uint64(settings.InputMemoryMiB) + otherHeapMiB) << 20}.Start()
+	}
+}
+
 type gateway struct {
-	config  *config.Gateway
-	logger  *slog.Logger
-	client  *client.Client
-	devices *Registry
-	outbox  *outbox.Outbox
-	metrics *metrics
+	config     *config.Gateway
+	logger     *slog.Logger
+	client     *client.Client
+	devices    *Registry
+	outbox     *outbox.Outbox
+	metrics    *metrics
+	fileSystem vfs.FS
 }
 
 // Run serves until ctx ends. It then stores the open jobs, which the next call continues.
@@ -47,10 +58,10 @@ func Run(ctx context.Context, settings *config.Gateway, options Options) error {
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
-	g := &gateway{config: settings, logger: options.Logger, devices: NewRegistry(settings), metrics: newMetrics()}
+	g := &gateway{config: settings, logger: options.Logger, devices: NewRegistry(settings), metrics: newMetrics(), fileSystem: options.FS}
 	services := g.listServices()
 	if len(services) == 0 {
-		return errors.New("the configuration has no source of jobs; add an [http], [directory] or [mqtt] table")
+		return errors.New("the configuration has nothing to serve; add an [http], [directory], [mqtt] or [[webhooks]] table")
 	}
 	g.client = client.New(settings.Consortium, client.Options{Dialer: options.Dialer, Logger: options.Logger, Tracer: options.Tracer})
 	defer g.client.Close()
@@ -70,11 +81,11 @@ func Run(ctx context.Context, settings *config.Gateway, options Options) error {
 	for _, serve := range services {
 		group.Go(func() error { return serve(ctx) })
 	}
-	g.storeEpochs(ctx, options.FS)
+	g.storeEpochs(ctx)
 	return errors.Join(group.Wait(), g.outbox.Close())
 }
 
-// listServices returns the configured sources of jobs. Each returns once its context has ended and it no longer uses the outbox.
+// listServices returns the configured sources of jobs and the webhooks. Each returns once its context has ended and it no longer uses the outbox.
 func (g *gateway) listServices() (services []func(context.Context) error) {
 	if g.config.HTTP.ListenAddress != "" {
 		services = append(services, g.serveHTTP)
@@ -85,18 +96,21 @@ func (g *gateway) listServices() (services []func(context.Context) error) {
 	if g.config.Broker != nil {
 		services = append(services, g.serveMQTT)
 	}
+	for _, webhook := range g.config.Webhooks {
+		services = append(services, func(ctx context.Context) error { return g.runWebhook(ctx, &webhook) })
+	}
 	return services
 }
 
 // storeEpochs keeps a restarted gateway from trusting retired keys. It returns when ctx ends.
-func (g *gateway) storeEpochs(ctx context.Context, fileSystem vfs.FS) {
+func (g *gateway) storeEpochs(ctx context.Context) {
 	for storedEpoch, isRunning := uint32(0), true; isRunning; {
 		isRunning = precisetimer.SleepUnlessCanceled(ctx, epochStoreInterval)
 		m := g.client.GetManifest()
 		if m.Epoch == storedEpoch {
 			continue
 		}
-		if err := epochs.SaveFile(fileSystem, g.config.DataDirectory, m); err != nil {
+		if err := epochs.SaveFile(g.fileSystem, g.config.DataDirectory, m); err != nil {
 			g.logger.Warn("cannot store the proofs of amendments", "error", err)
 		} else {
 			storedEpoch = m.Epoch

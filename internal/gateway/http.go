@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -27,6 +28,11 @@ const (
 	maxHTTP2Streams = 10_000
 	// maxHTTP2FrameBytes bounds the buffer that each connection keeps.
 	maxHTTP2FrameBytes = 16 << 10
+
+	// After a body above maxSmallBodyBytes, crypto/tls keeps a buffer of about 37 KB, which more than doubles the
+	// connection's memory. Beyond maxLargeConnections, such a connection is closed instead.
+	maxSmallBodyBytes   = 8 << 10
+	maxLargeConnections = 5000
 )
 
 var postOptionNames = append(slices.Clone(jobOptionNames), "wait")
@@ -44,6 +50,14 @@ func (g *gateway) serveHTTP(ctx context.Context) (err error) {
 		MaxConcurrentStreams: maxHTTP2Streams, MaxReadFrameSize: maxHTTP2FrameBytes, WriteByteTimeout: transferTimeout,
 		MaxReceiveBufferPerConnection: http2WindowBytes, MaxReceiveBufferPerStream: http2WindowBytes,
 	}}
+	server.ConnState = func(_ net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew:
+			g.metrics.connectionCount.Add(1)
+		case http.StateClosed, http.StateHijacked:
+			g.metrics.connectionCount.Add(-1)
+		}
+	}
 	if g.config.HTTP.Plaintext {
 		server.Protocols = new(http.Protocols)
 		server.Protocols.SetHTTP1(true)
@@ -126,6 +140,9 @@ func (g *gateway) handlePost(x *exchange, device *Device) error {
 		return err
 	}
 	x.key = parsed.key
+	if inputBytes := x.request.ContentLength; x.request.TLS != nil && (inputBytes < 0 || inputBytes > maxSmallBodyBytes) && g.metrics.connectionCount.Load() > maxLargeConnections {
+		x.response.Header().Set("Connection", "close")
+	}
 	job, err := g.acceptJob(x.request.Context(), device, parsed, x, x.request.ContentLength)
 	if err != nil {
 		return err

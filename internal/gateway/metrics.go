@@ -17,21 +17,33 @@ const metricPrefix = "tallyport_gateway_"
 const maxMetricsConnections = 64
 
 type metrics struct {
-	refusals *prometheus.CounterVec
+	refusals, webhookEvents *prometheus.CounterVec
+	blockedWebhooks         *prometheus.GaugeVec
 	// isBrokerConnected is true while the gateway has its subscription.
 	isBrokerConnected atomic.Bool
+	// connectionCount counts those of devices over HTTP.
+	connectionCount atomic.Int64
 }
 
 func newMetrics() *metrics {
 	return &metrics{
-		refusals: prometheus.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "refusals_total", Help: "Refused requests, files and messages."}, []string{"source", "code"}),
+		refusals:        prometheus.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "refusals_total", Help: "Refused requests, files and messages."}, []string{"source", "code"}),
+		webhookEvents:   prometheus.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "webhook_events_total", Help: "Delivered events."}, []string{"webhook"}),
+		blockedWebhooks: prometheus.NewGaugeVec(prometheus.GaugeOpts{Name: metricPrefix + "webhook_blocked", Help: "1 while the endpoint or the feed gives errors."}, []string{"webhook"}),
 	}
+}
+
+func convertToNumber(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
 }
 
 func (g *gateway) serveMetrics(ctx context.Context) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		g.metrics.refusals, prometheus.CollectorFunc(g.collectMetrics))
+		g.metrics.refusals, g.metrics.webhookEvents, g.metrics.blockedWebhooks, prometheus.CollectorFunc(g.collectMetrics))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	g.addHealthRoutes(mux)
@@ -68,13 +80,10 @@ func (g *gateway) collectMetrics(metrics chan<- prometheus.Metric) {
 	add(gauge, "oldest_open_job_seconds", "Age of the oldest job without a result.", stats.OldestOpenAge.Seconds())
 	add(gauge, "devices", "Devices that have had a job or a request since the start.", float64(stats.DeviceCount))
 	add(gauge, "blocked_devices", "Devices whose next job met an error, such as a missing enrollment.", float64(stats.BlockedDeviceCount))
+	add(gauge, "connections", "Open HTTP connections of devices.", float64(g.metrics.connectionCount.Load()))
 	add(gauge, "disk_free_bytes", "Free space of the data directory.", float64(stats.FreeBytes))
 	add(gauge, "disk_min_free_bytes", "Free space below which new jobs are refused.", float64(uint64(g.config.MinFreeMiB)<<20))
 	if g.config.Broker != nil {
-		var isConnected float64
-		if g.metrics.isBrokerConnected.Load() {
-			isConnected = 1
-		}
-		add(gauge, "broker_connected", "1 while the gateway is subscribed at its MQTT broker.", isConnected)
+		add(gauge, "broker_connected", "1 while the gateway is subscribed at its MQTT broker.", convertToNumber(g.metrics.isBrokerConnected.Load()))
 	}
 }
