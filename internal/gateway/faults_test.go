@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -151,6 +152,38 @@ func TestJobsRunOnceAcrossPowerLosses(t *testing.T) {
 	})
 }
 
+// The first job takes the device's next sequence, and loses its input. The second must not wait for it, or follow it into a gap.
+func TestUnacknowledgedJobWaitsForItsRetry(t *testing.T) {
+	f := newFixture(t)
+	device, memory, lost, acknowledged := f.addDevice(), vfs.NewCrashableMem(), newInput(largeRowCount), newInput(largeRowCount)
+	f.disk = &limitedDisk{FS: memory}
+	stop := f.startInProcess()
+	f.runJob(device, "", newInput(smallRowCount))
+	f.uplink.setFilter(isAnyAddress)
+	var request sync.WaitGroup
+	request.Go(func() { _, _ = f.tryRequest(device, "/v1/jobs?key=lost&wait=3m", bytes.NewReader(lost)) })
+	f.waitForMetric("open_jobs 1") // A GET would store the job.
+	f.queueJob(device, "acknowledged", acknowledged)
+	f.disk = &limitedDisk{FS: memory.CrashClone(vfs.CrashCloneCfg{})}
+	stop()
+	request.Wait()
+	f.uplink.setFilter(nil)
+	f.startInProcess()
+	f.requireResponse(http.StatusNotFound, device, "/v1/jobs/lost", nil)
+	require.EqualValues(t, 2, f.collectJob(device, "acknowledged", acknowledged).JobID.Sequence)
+	require.EqualValues(t, 3, f.runJob(device, "key=lost", lost).JobID.Sequence)
+	f.requireRunCount(device, 3)
+}
+
+func TestKeyExpiresWithItsResult(t *testing.T) {
+	f := newFixture(t)
+	device := f.addDevice()
+	f.startInProcess(func(settings *config.Gateway) { settings.Retention.Duration = 100 * time.Millisecond })
+	f.runJob(device, "key=a", newInput(smallRowCount))
+	f.waitForStatusCode(http.StatusNotFound, device, "/v1/jobs/a")
+	require.EqualValues(t, 2, f.runJob(device, "key=a", newInput(smallRowCount)).JobID.Sequence)
+}
+
 func isWorkerAddress(address string) bool {
 	return slices.ContainsFunc(cluster.ListWorkers(), func(worker localcluster.Node) bool { return worker.Address == address })
 }
@@ -192,8 +225,7 @@ func TestDamagedInputFailsOnlyItsJob(t *testing.T) {
 
 func TestLimitsRefuseOnlyNewJobs(t *testing.T) {
 	f := newFixture(t)
-	metricsAddress := reserveAddress(t)
-	f.editConfig(fmt.Sprintf("max_open_jobs = 2\nmax_device_open_jobs = 1\nmetrics_address = %q", metricsAddress), "")
+	f.editConfig("max_open_jobs = 2\nmax_device_open_jobs = 1", "")
 	devices, input := []testDevice{f.addUnenrolledDevice(), f.addUnenrolledDevice(), f.addDevice()}, newInput(largeRowCount)
 	f.uplink.setFilter(isAnyAddress)
 	f.startInProcess()
@@ -220,13 +252,8 @@ func TestLimitsRefuseOnlyNewJobs(t *testing.T) {
 	f.requireResponse(http.StatusOK, testDevice{}, "/readyz", nil)
 	require.EqualValues(t, 1, f.runJob(devices[2], "", input).JobID.Sequence)
 
-	received, err := f.httpClient.Get("http://" + metricsAddress + "/metrics")
-	require.NoError(t, err)
-	defer received.Body.Close()
-	text, err := io.ReadAll(received.Body)
-	require.NoError(t, err)
 	for _, line := range []string{"jobs_accepted_total 3", "jobs_certified_total 3", "duplicates_total 2", "open_jobs 0", `refusals_total{code="too_many_jobs",source="http"} 2`} {
-		require.Contains(t, string(text), "\ntallyport_gateway_"+line+"\n")
+		f.waitForMetric(line)
 	}
 }
 

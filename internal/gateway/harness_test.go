@@ -89,6 +89,7 @@ type fixture struct {
 	t                              *testing.T
 	ctx                            context.Context
 	directory, configPath, address string
+	metricsAddress                 string
 	httpClient                     *http.Client
 	tlsConfig                      *tls.Config
 	uplink                         *uplink
@@ -99,7 +100,7 @@ func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	f := &fixture{t: t, ctx: ctx, directory: t.TempDir(), address: reserveAddress(t), uplink: new(uplink), disk: &limitedDisk{FS: vfs.Default}}
+	f := &fixture{t: t, ctx: ctx, directory: t.TempDir(), address: reserveAddress(t), metricsAddress: reserveAddress(t), uplink: new(uplink), disk: &limitedDisk{FS: vfs.Default}}
 	f.configPath = filepath.Join(f.directory, "gateway.toml")
 	f.runCommand("", "gateway", "init", "--directory", f.directory, "--manifest", cluster.GetManifestPath(), "--owner", "owner0", "--listen-address", f.address)
 	f.trustCertificate()
@@ -187,6 +188,23 @@ func (f *fixture) waitForStatusCode(expected int, device testDevice, target stri
 	})
 }
 
+// waitForMetric waits for a line of the metrics of startInProcess, without the common prefix.
+func (f *fixture) waitForMetric(line string) {
+	f.t.Helper()
+	f.waitUntil(func() error {
+		received, err := f.httpClient.Get("http://" + f.metricsAddress + "/metrics")
+		if err != nil {
+			return err
+		}
+		defer received.Body.Close()
+		text, err := io.ReadAll(received.Body)
+		if !strings.Contains(string(text), "\ntallyport_gateway_"+line+"\n") {
+			return fmt.Errorf("%q is not among:\n%s", line, text)
+		}
+		return err
+	})
+}
+
 func (f *fixture) waitUntilAccepting(address string) {
 	f.waitUntil(func() error {
 		connection, err := net.Dial("tcp", address)
@@ -198,9 +216,12 @@ func (f *fixture) waitUntilAccepting(address string) {
 }
 
 // startInProcess runs a gateway on f.disk and f.uplink.
-func (f *fixture) startInProcess() (stop func()) {
-	settings, err := config.Loader{}.LoadGateway(f.configPath, config.GatewayAddresses{})
+func (f *fixture) startInProcess(edits ...func(*config.Gateway)) (stop func()) {
+	settings, err := config.Loader{}.LoadGateway(f.configPath, config.GatewayAddresses{MetricsAddress: f.metricsAddress})
 	require.NoError(f.t, err)
+	for _, edit := range edits {
+		edit(settings)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	result, options := make(chan error, 1), gateway.Options{Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)), FS: f.disk, Dialer: f.uplink}
 	go func() { result <- gateway.Run(ctx, settings, options) }()

@@ -60,6 +60,8 @@ func openStore(fs vfs.FS, directory string, logger *slog.Logger) (*store, error)
 		FormatMajorVersion: pebble.FormatWALSyncChunks, L0CompactionThreshold: 8, L0StopWritesThreshold: 1000, Logger: pebbleLogger{logger},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Nearly every lookup is of a new key.
+	// Results get tables of their own. Those hardly overlap, so compactions need not rewrite them with the random keys.
+	options.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare, pebble.KeyRange{Start: []byte{prefixResult}, End: []byte{prefixResult + 1}}, pebble.SpanPolicy{})
 	var err error
 	if s.db, err = pebble.Open(fs.PathJoin(directory, "db"), options); errors.Is(err, syscall.EAGAIN) {
 		return nil, fmt.Errorf("another gateway uses %s", directory)

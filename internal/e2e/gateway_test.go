@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/feed"
+	"github.com/kaldmark-port/tallyport/internal/localcluster"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// The tests of internal/gateway share one cluster, and so can neither stop its seats nor prune its ledger.
+func TestGatewayRepeatsNoArchivedJobAndReportsTheGapInItsFeed(t *testing.T) {
+	c := startCluster(t, localcluster.Spec{WorkerCount: record.OwnerCount})
+	run := func(arguments ...string) string {
+		return strings.TrimSpace(runCommand(c.ctx, c.Directory, arguments...).requireExitCode(t, 0).stdout)
+	}
+	ports, err := localcluster.ReservePorts(1)
+	require.NoError(t, err)
+	defer ports.Release()
+	configuration := fmt.Sprintf("manifest = 'consortium.toml'\nowner = 'owner0'\ndevice_directory = '.'\n[http]\nlisten_address = '%s'\nplaintext = true\n", ports.Addresses[0])
+	startGateway := func(keys, tables string) *backgroundProcess {
+		require.NoError(t, os.WriteFile(filepath.Join(c.Directory, "gateway.toml"), []byte(keys+configuration+tables), 0o644))
+		process := startBackground(c.ctx, t, c.Directory, executable, "gateway", "run", "--config", "gateway.toml")
+		process.waitForOutput(c.ctx, t, "listening")
+		return process
+	}
+	process := startGateway("", "")
+	token := run("gateway", "add", "--config", "gateway.toml", "--name", "device", "--kernel", "cold-chain")
+	post := func(expectedStatusCode int, query string) string {
+		request, err := http.NewRequestWithContext(c.ctx, http.MethodPost, "http://"+ports.Addresses[0]+"/v1/jobs?"+query, bytes.NewReader(newJob(1).Input))
+		require.NoError(t, err)
+		request.SetBasicAuth("device", token)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.Equal(t, expectedStatusCode, response.StatusCode, "%s", body)
+		return string(body)
+	}
+	post(http.StatusOK, "wait=2m")
+
+	seats := c.ListNames(localcluster.RoleSeat)
+	require.NoError(t, c.Kill(seats...))
+	post(http.StatusAccepted, "key=a&wait=1s")
+	process.kill()
+	require.NoError(t, os.CopyFS(filepath.Join(c.Directory, "old-data"), os.DirFS(filepath.Join(c.Directory, "data"))))
+	process = startGateway("", "")
+	require.NoError(t, c.Restart(seats...))
+	require.Contains(t, post(http.StatusOK, "key=a&wait=2m"), "owner0/device/2")
+	process.kill()
+	for _, seat := range c.Nodes[:record.OwnerCount] {
+		waitForSuccess(c.ctx, t, c.Directory, "job", "get", "--manifest", "consortium.toml", "--device", "device", "--seat", fmt.Sprint(seat.Owner), "--wait", "owner0/device/2")
+		run("ledger", "archive", "--config", c.GetConfigPath(seat), "--directory", "archive")
+		run("ledger", "prune", "--config", c.GetConfigPath(seat), "--directory", "archive")
+	}
+	require.NoError(t, c.Kill(seats...))
+	require.NoError(t, c.Restart(seats...))
+	require.NoError(t, c.WaitUntilReady(c.ctx))
+
+	process = startGateway("data_directory = 'old-data'\n", "")
+	require.Contains(t, post(http.StatusFailedDependency, "key=a&wait=2m"), "may have run as sequence 2")
+	process.kill()
+
+	events := make(chan string, 10)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		var event struct{ Type, ID string }
+		if json.NewDecoder(request.Body).Decode(&event) == nil {
+			events <- event.Type + " " + event.ID
+		}
+	}))
+	defer receiver.Close()
+	cursor := feed.FormatCursor(c.Manifest.ID(), feed.Origin)
+	startGateway("data_directory = 'new-data'\n", fmt.Sprintf("[[webhooks]]\nname = 'a'\nurl = '%s'\nreader_directory = 'reader'\nfirst_cursor = '%s'\n", receiver.URL, cursor))
+	require.Contains(t, post(http.StatusOK, "wait=2m"), "owner0/device/3")
+	for _, expected := range []string{"tallyport.feed.gap " + cursor, "tallyport.job.certified owner0/device/3"} {
+		select {
+		case event := <-events:
+			require.Contains(t, event, expected)
+		case <-c.ctx.Done():
+			require.FailNow(t, "no event arrived before the timeout")
+		}
+	}
+}
