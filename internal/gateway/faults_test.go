@@ -51,6 +51,19 @@ func TestAcknowledgedJobsSurviveAnOutageAndAPowerLoss(t *testing.T) {
 	require.Empty(t, names)
 }
 
+func TestReturnedCertificateSurvivesAPowerLoss(t *testing.T) {
+	f := newFixture(t)
+	device, memory, input := f.addDevice(), vfs.NewCrashableMem(), newInput(largeRowCount)
+	f.disk = &limitedDisk{FS: memory}
+	stop := f.startInProcess()
+	expected := f.runJob(device, "key=a", input)
+	f.disk = &limitedDisk{FS: memory.CrashClone(vfs.CrashCloneCfg{})}
+	stop()
+	f.uplink.setFilter(isAnyAddress)
+	f.startInProcess()
+	require.Equal(t, expected, f.collectJob(device, "a", input))
+}
+
 // checkCrashes has several clients submit jobs, and calls restart each time that some have progressed. A client repeats
 // its POST until it is acknowledged, and after that only asks for the result.
 func checkCrashes(f *fixture, restart func()) {

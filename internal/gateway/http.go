@@ -30,9 +30,10 @@ const (
 	maxHTTP2FrameBytes = 16 << 10
 
 	// After a body above maxSmallBodyBytes, crypto/tls keeps a buffer of about 37 KB, which more than doubles the
-	// connection's memory. Beyond maxLargeConnections, such a connection is closed instead.
+	// connection's memory. Such a connection is closed if the gateway has more than this many, or half as many for
+	// HTTP/2, which needs twice the memory.
 	maxSmallBodyBytes   = 8 << 10
-	maxLargeConnections = 5000
+	maxLargeConnections = 8000
 )
 
 var postOptionNames = append(slices.Clone(jobOptionNames), "wait")
@@ -134,13 +135,18 @@ func parsePost(request *http.Request) (parsed jobRequest, wait time.Duration, _ 
 	return parsed, wait, err
 }
 
+func (g *gateway) exceedsConnectionMemory(request *http.Request) bool {
+	isLarge := request.TLS != nil && (request.ContentLength < 0 || request.ContentLength > maxSmallBodyBytes)
+	return isLarge && g.metrics.connectionCount.Load()*int64(request.ProtoMajor) > maxLargeConnections
+}
+
 func (g *gateway) handlePost(x *exchange, device *Device) error {
 	parsed, wait, err := parsePost(x.request)
 	if err != nil {
 		return err
 	}
 	x.key = parsed.key
-	if inputBytes := x.request.ContentLength; x.request.TLS != nil && (inputBytes < 0 || inputBytes > maxSmallBodyBytes) && g.metrics.connectionCount.Load() > maxLargeConnections {
+	if g.exceedsConnectionMemory(x.request) {
 		x.response.Header().Set("Connection", "close")
 	}
 	job, err := g.acceptJob(x.request.Context(), device, parsed, x, x.request.ContentLength)

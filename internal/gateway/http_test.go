@@ -228,6 +228,21 @@ func TestHTTP2WindowsHoldTheLargestInput(t *testing.T) {
 	require.GreaterOrEqual(t, frame.(*http2.WindowUpdateFrame).Increment+65535, uint32(kernel.MaxInputBytes))
 }
 
+func TestWebPagesOfOtherOriginsMayCall(t *testing.T) {
+	f := newFixture(t)
+	f.startInProcess()
+	request, err := http.NewRequestWithContext(f.ctx, http.MethodOptions, "https://"+f.address+"/v1/jobs", nil)
+	require.NoError(t, err)
+	preflight, err := f.httpClient.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, preflight.Body.Close())
+	require.Equal(t, http.StatusNoContent, preflight.StatusCode)
+	require.Equal(t, "Authorization, Content-Type, Idempotency-Key", preflight.Header.Get("Access-Control-Allow-Headers"))
+	for _, header := range []http.Header{preflight.Header, f.requireResponse(http.StatusUnauthorized, testDevice{}, "/v1/jobs/a", nil).header} {
+		require.Equal(t, "*", header.Get("Access-Control-Allow-Origin"))
+	}
+}
+
 func TestRenewedCertificateIsServed(t *testing.T) {
 	f := newFixture(t)
 	f.startInProcess()
