@@ -70,7 +70,7 @@ func newGatewayRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			gateway.TuneGC(settings)
+			gateway.LimitMemory(settings)
 			return runWithLogger(out, settings.Log, func(logger *slog.Logger) error {
 				return runTracedGateway(ctx, settings, gateway.Options{Logger: logger})
 			})

@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,7 +17,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/gateway/outbox"
-	"github.com/kaldmark-port/tallyport/internal/gctuning"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 )
 
@@ -33,14 +31,6 @@ type Options struct {
 	// FS holds the data directory, and Dialer connects to the port. Each may be nil for the operating system's.
 	FS     vfs.FS
 	Dialer client.Dialer
-}
-
-// TuneGC fits the process into 1 GiB with the default input memory and 10,000 connections, unless GOGC is set. Call it once.
-func TuneGC(settings *config.Gateway) {
-	const otherHeapMiB = 448
-	if os.Getenv("GOGC") == "" {
-		gctuning.Policy{MinPercent: 15, MaxPercent: 300, PercentStep: 15, HeapBudgetBytes: (uint64(settings.InputMemoryMiB) + otherHeapMiB) << 20}.Start()
-	}
 }
 
 type gateway struct {

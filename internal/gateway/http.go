@@ -33,7 +33,7 @@ const (
 	// connection's memory. Such a connection is closed if the gateway has more than this many, or half as many for
 	// HTTP/2, which needs twice the memory.
 	maxSmallBodyBytes   = 8 << 10
-	maxLargeConnections = 8000
+	maxLargeConnections = 6000
 )
 
 var postOptionNames = append(slices.Clone(jobOptionNames), "wait")

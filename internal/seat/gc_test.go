@@ -11,7 +11,7 @@ import (
 
 func TestGCPercentKeepsTheHeapWithinItsBudget(t *testing.T) {
 	for liveMiB, expected := range map[uint64]int{0: 200, 180: 200, 256: 200, 300: 150, 330: 125, 384: 100, 8192: 100} {
-		require.Equal(t, expected, gcPolicy.ComputePercent(liveMiB<<20), "%d MiB live", liveMiB)
+		require.Equal(t, expected, computeGCPercent(liveMiB<<20), "%d MiB live", liveMiB)
 	}
 }
 
