@@ -1,6 +1,10 @@
 package consensus
 
-import "github.com/kaldmark-port/tallyport/record"
+import (
+	"time"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
 
 // This file lets tests and the lab compose and inspect messages without a core.
 
@@ -25,6 +29,14 @@ func encodeBlocks(message *Message, blocks []*Block) []byte {
 		message.encodings = append(message.encodings, block.Encoding)
 	}
 	return message.encode()
+}
+
+// EncodeDelayed returns the body of a decoded proposal that its author sends delay late. The author's own round trips
+// then leave the delay out, while the recipient's include it.
+func (m *Message) EncodeDelayed(delay time.Duration) []byte {
+	delayed := *m
+	delayed.timestamps[m.Blocks[0].Reference.Author] += uint32(delay.Microseconds())
+	return delayed.encode()
 }
 
 // GetReferences returns the blocks that a fetch request asks for.

@@ -93,10 +93,21 @@ func (c *Core) isHistory(missing *pendingBlock) bool {
 	return missing.reference.Round+historyRounds <= c.dag.quorumRound
 }
 
-// getWaitDuration returns for how long other blocks have waited for an arriving one, unless this seat is behind.
+// getWaitDuration returns for how long other blocks have waited for an arriving one, if that has held up
+// a leader or the round. A colluder that alone links the block early should cause no relay.
 func (c *Core) getWaitDuration(reference record.BlockReference) time.Duration {
 	missing := c.pending.byReference[reference]
 	if missing == nil || missing.header != nil || c.isBehind() {
+		return 0
+	}
+	round := c.dag.quorumRound + 1
+	authors := c.dag.getAuthors(round)
+	for author := range allSeats.all() {
+		if c.pending.findHeader(record.BlockReference{Round: round, Author: author}) != nil {
+			authors.add(author)
+		}
+	}
+	if !authors.isQuorum() && missing.holders.signers&^c.position.demotions.getDemoted(round)&^newSeatSet(reference.Author) == 0 {
 		return 0
 	}
 	return c.now.Monotonic - cmp.Or(missing.missingTime, c.now.Monotonic)

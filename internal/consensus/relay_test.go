@@ -77,3 +77,20 @@ func TestLateCopyFromTheAuthorStartsARelay(t *testing.T) {
 	d.stream(blocks[5])
 	require.Equal(t, newSeatSet(6), d.reputation.getRelayAuthors(1))
 }
+
+func TestBlockThatOnlyADemotedSeatAwaitsIsRelayedOnlyIfTheRoundNeedsIt(t *testing.T) {
+	for timelyAuthors, expected := range map[string]seatSet{"bcd": 0, "bcde": newSeatSet(6)} {
+		b := newBuilder(oneLeader)
+		d := newDriver(t, oneLeader, 0).start()
+		d.position.demotions[5].lastRound = minDemotionRounds
+		blocks := b.addRounds(1, 1, "bcdefg")
+		d.stream(blocks[:5]...)
+		d.stream(b.addBlock(2, 5, b.listReferences(1, "bcdefg"), nil))
+		for _, author := range parseAuthors(timelyAuthors) {
+			d.stream(b.addBlock(2, author, b.listReferences(1, "bcdef"), nil))
+		}
+		d.advance(3 * d.pacer.leaderTimeout)
+		d.stream(blocks[5])
+		require.Equal(t, expected, d.reputation.getRelayAuthors(1), timelyAuthors)
+	}
+}

@@ -12,7 +12,7 @@ import (
 const (
 	// A delay grows by one part in stepDivisor of the leader timeout, up to maxTimeouts of them.
 	stepDivisor = 8
-	maxTimeouts = 4
+	maxTimeouts = 16
 )
 
 // Delays holds the delay of Author's blocks for each peer. It grows while that peer still links them in

@@ -45,8 +45,9 @@ type faultyPeers struct {
 
 // proposal holds the decisions about one own block.
 type proposal struct {
-	body  []byte
-	block *consensus.Block
+	body    []byte
+	message *consensus.Message
+	block   *consensus.Block
 	// twinBody is nil until a peer needs it.
 	twinBody []byte
 	sendTime time.Time
@@ -93,7 +94,7 @@ func (p *faultyPeers) sendProposal(to record.Owner, body []byte) {
 		if err != nil {
 			panic("byzantine: the own proposal is invalid: " + err.Error())
 		}
-		*current = proposal{body: body, block: message.Blocks[0]}
+		*current = proposal{body: body, message: message, block: message.Blocks[0]}
 	}
 	round := current.block.Header.Round
 	transfer := event{key: round, affectedOwners: []record.Owner{to}}
@@ -105,16 +106,23 @@ func (p *faultyPeers) sendProposal(to record.Owner, body []byte) {
 		p.forward.countEffect()
 		return
 	}
-	if p.getsTwin(to, round) {
+	isTwin := p.getsTwin(to, round)
+	if isTwin {
 		if current.twinBody == nil {
 			current.twinBody = consensus.EncodeProposal(p.signTwinBlock(current.block))
 		}
 		body = current.twinBody
 		p.equivocate.countVariant("block")
 	}
+	queueBlock := func(delay time.Duration) {
+		if !isTwin {
+			body = current.message.EncodeDelayed(delay)
+		}
+		p.delayer.queueBlock(to, delayedBlock{p.Peers, body, time.Now().Add(delay)})
+	}
 	if delay := p.probedDelays.GetDelay(to); delay > 0 && p.probe.findFault(transfer) != nil {
 		p.probe.countEffect()
-		p.delayer.queueBlock(to, delayedBlock{p.Peers, body, time.Now().Add(delay)})
+		queueBlock(delay)
 		return
 	}
 	isLate := round/delayPhaseRounds%delayPhaseCount == 0 || consensus.GetFirstLeader(round) == p.seat.Owner
@@ -126,7 +134,7 @@ func (p *faultyPeers) sendProposal(to record.Owner, body []byte) {
 		current.sendTime = time.Now().Add(p.seat.engine.Load().GetStatus().LeaderTimeout * blockDelayPercent / 100)
 	}
 	p.delay.countEffect()
-	p.delayer.queueBlock(to, delayedBlock{p.Peers, body, current.sendTime})
+	queueBlock(max(time.Until(current.sendTime), 0))
 }
 
 // observeProposal learns from an honest peer's block whether the own one was on time, and forwards a colluder's.

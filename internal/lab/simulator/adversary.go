@@ -117,10 +117,13 @@ func (a *adversary) sendTimedEnvelope(p *process, envelope consensus.Envelope) {
 		}
 		return
 	}
-	block := s.network.decodeEnvelope(p.node, envelope).Blocks[0]
+	message := s.network.decodeEnvelope(p.node, envelope)
+	block := message.Blocks[0]
 	switch rank = (rank + int(block.Reference.Round/favorPhaseRounds)) % len(honestNodes); {
 	case a.behavior == BehaviorProbeTimeouts:
-		s.network.sendEnvelope(p.node, envelope, a.probedDelays.GetDelay(envelope.To))
+		delay := a.probedDelays.GetDelay(envelope.To)
+		envelope.Body = message.EncodeDelayed(delay)
+		s.network.sendEnvelope(p.node, envelope, delay)
 	case a.behavior == BehaviorFavorAndDelay && rank < 2:
 		s.network.sendEnvelope(p.node, envelope, a.chooseDelay(s, block, envelope.To))
 	case a.behavior == BehaviorForwardBlocks && rank == 0:
