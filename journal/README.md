@@ -68,6 +68,7 @@ options that were built. [The bug index](bugs.md) lists one entry for each bug.
 | [sdk-outbox](sdk-outbox.md) | One device directory shared by many processes, and the inputs of failed jobs. |
 | [pacing](pacing.md) | Starting a deadline only when the input can meet it, timeouts at a long round trip, and uploads on a congested link. |
 | [monitoring](monitoring.md) | Metrics without a cost on the hot path. |
+| [job-tracing](job-tracing.md) | Sampled traces without a context, the lab's phases across clocks, and a timeline in wall time. |
 | **Measurements and checks** | |
 | [where-the-time-goes](where-the-time-goes.md) | The whole port on 247 machines beside its floor: phases, machine time, and why the last were last. |
 | [baseline](baseline.md) | The commit that later versions are compared with. |
