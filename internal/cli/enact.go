@@ -26,7 +26,7 @@ const (
 )
 
 type enactOptions struct {
-	configPath     string
+	configFlags    configFlags
 	timeout        time.Duration
 	allowsUnstaged bool
 }
@@ -36,7 +36,7 @@ func newManifestSubmitCommand() *cobra.Command {
 	command := newCommand("submit --config FILE AMENDMENT...", "Enact a signed amendment through an owner's seat", cobra.MinimumNArgs(1), o.run)
 	command.Long = `Propose a signed amendment through this owner's seat, and wait until the log has enacted it.
 Several files must be separately signed copies of one amendment. Repeating the command is safe.`
-	addSeatConfigFlag(command, &o.configPath)
+	o.configFlags.registerOperatorFlags(command)
 	addTimeoutFlag(command, &o.timeout, enactTimeout)
 	command.Flags().BoolVar(&o.allowsUnstaged, "allow-unstaged", false, "enact new rules although up to 2 seats have not staged them, and will stop")
 	return command
@@ -45,7 +45,7 @@ Several files must be separately signed copies of one amendment. Repeating the c
 func (o *enactOptions) run(ctx context.Context, out *console, paths []string) error {
 	ctx, cancel := context.WithTimeout(ctx, o.timeout)
 	defer cancel()
-	seatConfig, err := loadSeatConfig(ctx, o.configPath)
+	seatConfig, err := o.configFlags.loadSeat(ctx)
 	if err != nil {
 		return err
 	}

@@ -28,10 +28,6 @@ func fetchManifest(ctx context.Context, path string) (*manifest.Manifest, map[re
 	return m.GetLatest(), hellos, nil
 }
 
-func loadSeatConfig(ctx context.Context, path string) (*config.Seat, error) {
-	return config.LoadAmended(ctx, path, config.Loader.LoadSeat)
-}
-
 func newManifestShowCommand() *cobra.Command {
 	var manifestPath, draftPath string
 	command := newCommand("show --manifest FILE [--amendment FILE]", "Print the manifest in force, or what an amendment changes", cobra.NoArgs,
@@ -107,7 +103,7 @@ func discardAbandonedRootKey(ctx context.Context, directory string, owner *manif
 	if _, err := os.Stat(filepath.Join(directory, provision.RootKeyFileName+config.NextKeySuffix)); !errors.Is(err, os.ErrNotExist) {
 		return
 	}
-	seatConfig, err := loadSeatConfig(ctx, filepath.Join(directory, seatFileName))
+	seatConfig, err := config.LoadAmended(ctx, filepath.Join(directory, seatFileName), config.Loader.LoadSeat)
 	if err != nil || len(epochs.PollSeats(ctx, seatConfig.Manifest)) < record.Quorum {
 		return
 	}

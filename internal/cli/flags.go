@@ -40,10 +40,6 @@ func addManifestFlag(command *cobra.Command, destination *string) {
 	addRequiredFlag(command, destination, "manifest", "the consortium's manifest `FILE`")
 }
 
-func addSeatConfigFlag(command *cobra.Command, destination *string) {
-	addRequiredFlag(command, destination, "config", "the seat's configuration `FILE`")
-}
-
 func addJSONFlag(command *cobra.Command, destination *bool) {
 	command.Flags().BoolVar(destination, "json", false, "print JSON")
 }

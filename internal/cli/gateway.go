@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,41 +31,11 @@ func newGatewayCommand() *cobra.Command {
 		newGatewayInitCommand(), newGatewayAddCommand(), newGatewayListCommand(), newGatewayRemoveCommand(), newGatewayRunCommand())
 }
 
-func addGatewayConfigFlag(command *cobra.Command, destination *string) {
-	addRequiredFlag(command, destination, "config", "the gateway's configuration `FILE`")
-}
-
-// loadGatewayConfig takes each address from addresses, the environment or the file, in that order.
-func loadGatewayConfig(ctx context.Context, path string, addresses config.GatewayAddresses) (*config.Gateway, error) {
-	for _, address := range []struct {
-		value          *string
-		flag, variable string
-		validate       func(string) error
-	}{
-		{&addresses.ListenAddress, "listen-address", "TALLYPORT_LISTEN_ADDRESS", config.ValidateAddress},
-		{&addresses.MetricsAddress, "metrics-address", "TALLYPORT_METRICS_ADDRESS", config.ValidateAddress},
-		{&addresses.BrokerURL, "broker-url", "TALLYPORT_BROKER_URL", func(text string) error {
-			_, err := config.ParseBrokerURL(text)
-			return err
-		}},
-	} {
-		if *address.value = cmp.Or(*address.value, os.Getenv(address.variable)); *address.value == "" {
-			continue
-		} else if err := address.validate(*address.value); err != nil {
-			return nil, newUsageError("--%s or %s: %w", address.flag, address.variable, err)
-		}
-	}
-	return config.LoadAmended(ctx, path, func(loader config.Loader, path string) (*config.Gateway, error) {
-		return loader.LoadGateway(path, addresses)
-	})
-}
-
 func newGatewayRunCommand() *cobra.Command {
-	var configPath string
-	var addresses config.GatewayAddresses
+	var flags configFlags
 	command := newCommand("run --config FILE", "Run a gateway; SIGTERM stores its open jobs and stops it", cobra.NoArgs,
 		func(ctx context.Context, out *console, _ []string) error {
-			settings, err := loadGatewayConfig(ctx, configPath, addresses)
+			settings, err := flags.loadGateway(ctx)
 			if err != nil {
 				return err
 			}
@@ -75,10 +44,7 @@ func newGatewayRunCommand() *cobra.Command {
 				return runTracedGateway(ctx, settings, gateway.Options{Logger: logger})
 			})
 		})
-	addGatewayConfigFlag(command, &configPath)
-	command.Flags().StringVar(&addresses.ListenAddress, "listen-address", "", "the `HOST:PORT` for devices (default: TALLYPORT_LISTEN_ADDRESS, or the file's)")
-	command.Flags().StringVar(&addresses.MetricsAddress, "metrics-address", "", "the `HOST:PORT` for metrics (default: TALLYPORT_METRICS_ADDRESS, or the file's)")
-	command.Flags().StringVar(&addresses.BrokerURL, "broker-url", "", "the MQTT broker's `URL` (default: TALLYPORT_BROKER_URL, or the file's)")
+	flags.registerFlags(command, "gateway", config.GatewaySettings...)
 	return command
 }
 

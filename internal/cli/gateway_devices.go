@@ -25,13 +25,14 @@ import (
 
 // gatewayDeviceOptions are the flags that select a gateway's devices, and set their defaults.
 type gatewayDeviceOptions struct {
-	configPath, name, csvPath string
-	defaults                  config.GatewayDevice
-	replacesToken             bool
+	configFlags   configFlags
+	name, csvPath string
+	defaults      config.GatewayDevice
+	replacesToken bool
 }
 
 func (o *gatewayDeviceOptions) registerFlags(command *cobra.Command, csvUsage string) {
-	addGatewayConfigFlag(command, &o.configPath)
+	o.configFlags.registerFlags(command, "gateway", config.GatewaySettings...)
 	command.Flags().StringVar(&o.name, "name", "", "the `NAME` of one device")
 	command.Flags().StringVar(&o.csvPath, "csv", "", csvUsage)
 	command.MarkFlagsOneRequired("name", "csv")
@@ -40,7 +41,7 @@ func (o *gatewayDeviceOptions) registerFlags(command *cobra.Command, csvUsage st
 
 // load returns the configuration, and the devices of --name or --csv without tokens.
 func (o *gatewayDeviceOptions) load(ctx context.Context, out *console) (*config.Gateway, []*gateway.Device, error) {
-	settings, err := loadGatewayConfig(ctx, o.configPath, config.GatewayAddresses{})
+	settings, err := o.configFlags.loadGateway(ctx)
 	if err != nil {
 		return nil, nil, err
 	} else if o.csvPath == "" {
@@ -137,7 +138,7 @@ func (o *gatewayDeviceOptions) addDevices(ctx context.Context, out *console, _ [
 	if err := writeGatewayDevices(ctx, settings, devices); err != nil {
 		return fmt.Errorf("%w; repeat the command to continue", err)
 	}
-	out.logf("Enroll new devices with: tallyport gateway list --config %s | tallyport device enroll --config seat.toml --csv -", o.configPath)
+	out.logf("Enroll new devices with: tallyport gateway list --config %s | tallyport device enroll --config seat.toml --csv -", o.configFlags.path)
 	if o.csvPath == "" {
 		out.printf("%s", devices[0].Token)
 		return nil
@@ -181,10 +182,10 @@ func printCSV(out *console, rows [][]string) error {
 }
 
 func newGatewayListCommand() *cobra.Command {
-	var configPath string
+	var flags configFlags
 	command := newCommand("list --config FILE", `Print the devices' public keys and defaults, as a CSV that "device enroll" reads`, cobra.NoArgs,
 		func(ctx context.Context, out *console, _ []string) error {
-			settings, err := loadGatewayConfig(ctx, configPath, config.GatewayAddresses{})
+			settings, err := flags.loadGateway(ctx)
 			if err != nil {
 				return err
 			}
@@ -203,7 +204,7 @@ func newGatewayListCommand() *cobra.Command {
 			}
 			return printCSV(out, rows)
 		})
-	addGatewayConfigFlag(command, &configPath)
+	flags.registerFlags(command, "gateway", config.GatewaySettings...)
 	return command
 }
 

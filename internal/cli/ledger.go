@@ -16,10 +16,11 @@ func newLedgerCommand() *cobra.Command {
 
 // newArchiveCommand returns a command that calls run with the absolute path of an archive.
 func newArchiveCommand(name, short, verb string, run func(context.Context, *operator.Client, string) (ledger.Summary, error)) *cobra.Command {
-	var configPath, directory string
+	var flags configFlags
+	var directory string
 	var asJSON bool
 	command := newCommand(name+" --config FILE --directory DIR", short, cobra.NoArgs, func(ctx context.Context, out *console, _ []string) error {
-		seatConfig, err := loadSeatConfig(ctx, configPath)
+		seatConfig, err := flags.loadSeat(ctx)
 		if err != nil {
 			return err
 		}
@@ -36,7 +37,7 @@ func newArchiveCommand(name, short, verb string, run func(context.Context, *oper
 		out.printf("%s %d segments, %d bytes, heights %v", verb, summary.SegmentCount, summary.Bytes, summary.Heights)
 		return nil
 	})
-	addSeatConfigFlag(command, &configPath)
+	flags.registerOperatorFlags(command)
 	addRequiredFlag(command, &directory, "directory", "the archive `DIR`, which the seat's process accesses")
 	addJSONFlag(command, &asJSON)
 	return command

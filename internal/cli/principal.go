@@ -83,7 +83,7 @@ func newCredentialInitCommand(role record.Role) *cobra.Command {
 
 type enrollOptions struct {
 	request         operator.EnrollRequest
-	configPath      string
+	configFlags     configFlags
 	name, publicKey string
 	csvPath         string
 	createDirectory string
@@ -91,7 +91,7 @@ type enrollOptions struct {
 }
 
 func (o *enrollOptions) registerFlags(command *cobra.Command, csvUsage string) {
-	addSeatConfigFlag(command, &o.configPath)
+	o.configFlags.registerOperatorFlags(command)
 	command.Flags().StringVar(&o.name, "name", "", fmt.Sprintf("the `NAME` of one %s", o.request.Role))
 	command.Flags().StringVar(&o.csvPath, "csv", "", csvUsage)
 	addTimeoutFlag(command, &o.timeout, enrollTimeout)
@@ -125,7 +125,7 @@ func (o *enrollOptions) run(ctx context.Context, out *console, _ []string) (err 
 	if o.request.Entries, err = o.readEntries(out); err != nil {
 		return err
 	}
-	seatConfig, err := loadSeatConfig(ctx, o.configPath)
+	seatConfig, err := o.configFlags.loadSeat(ctx)
 	if err != nil {
 		return err
 	}

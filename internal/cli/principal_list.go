@@ -12,11 +12,11 @@ import (
 )
 
 func newListCommand(role record.Role) *cobra.Command {
-	var configPath string
+	var flags configFlags
 	var asJSON bool
 	command := newCommand("list --config FILE", fmt.Sprintf("List the owner's enrolled and revoked %ss", role), cobra.NoArgs,
 		func(ctx context.Context, out *console, _ []string) error {
-			seatConfig, err := loadSeatConfig(ctx, configPath)
+			seatConfig, err := flags.loadSeat(ctx)
 			if err != nil {
 				return err
 			}
@@ -32,7 +32,7 @@ func newListCommand(role record.Role) *cobra.Command {
 			out.printTable(newPrincipalTable(role, principals))
 			return nil
 		})
-	addSeatConfigFlag(command, &configPath)
+	flags.registerOperatorFlags(command)
 	addJSONFlag(command, &asJSON)
 	return command
 }

@@ -44,12 +44,12 @@ Stop any other running seat first.`
 }
 
 func newSeatSubcommand(name, short string, run func(context.Context, *console, *config.Seat) error) *cobra.Command {
-	var configPath string
+	var flags configFlags
 	command := newCommand(name+" --config FILE", short, cobra.NoArgs, func(ctx context.Context, out *console, _ []string) error {
-		seatConfig, err := loadSeatConfig(ctx, configPath)
+		seatConfig, err := flags.loadSeat(ctx)
 		if errors.Is(err, config.ErrUnprovenKey) && (name == "run" || name == "recover") {
 			out.logf("waiting up to %s for another seat: %v", keyProofTimeout, err)
-			seatConfig, err = waitForKeyProof(ctx, configPath)
+			seatConfig, err = waitForKeyProof(ctx, &flags)
 		}
 		if err != nil {
 			return err
@@ -59,16 +59,16 @@ func newSeatSubcommand(name, short string, run func(context.Context, *console, *
 		}
 		return executeStagedBinary(run(ctx, out, seatConfig))
 	})
-	addSeatConfigFlag(command, &configPath)
+	flags.registerFlags(command, "seat", config.SeatSettings...)
 	return command
 }
 
 // waitForKeyProof lets a wiped seat with rotated keys start before its peers.
-func waitForKeyProof(ctx context.Context, configPath string) (*config.Seat, error) {
+func waitForKeyProof(ctx context.Context, flags *configFlags) (*config.Seat, error) {
 	ctx, cancel := context.WithTimeout(ctx, keyProofTimeout)
 	defer cancel()
 	for {
-		seatConfig, err := loadSeatConfig(ctx, configPath)
+		seatConfig, err := flags.loadSeat(ctx)
 		if !errors.Is(err, config.ErrUnprovenKey) || !precisetimer.SleepUnlessCanceled(ctx, seatPollInterval) {
 			return seatConfig, err
 		}

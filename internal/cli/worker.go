@@ -27,10 +27,10 @@ func newWorkerCommand() *cobra.Command {
 }
 
 func newWorkerRunCommand() *cobra.Command {
-	var configPath string
+	var flags configFlags
 	command := newCommand("run --config FILE", "Run a worker; SIGTERM drains it", cobra.NoArgs,
 		func(ctx context.Context, out *console, _ []string) error {
-			workerConfig, err := config.LoadAmended(ctx, configPath, config.Loader.LoadWorker)
+			workerConfig, err := loadConfig(ctx, &flags, config.Loader.LoadWorker)
 			if err != nil {
 				return err
 			}
@@ -43,18 +43,18 @@ func newWorkerRunCommand() *cobra.Command {
 
 SIGTERM or SIGINT drains it: it gets no new jobs, finishes those that it has, and exits with code 0.
 A second signal ends it at once, and its jobs move to other workers.`
-	addRequiredFlag(command, &configPath, "config", "the worker's configuration `FILE`")
+	flags.registerFlags(command, "worker", config.WorkerSettings...)
 	return command
 }
 
 func newWorkerInitCommand() *cobra.Command {
 	var o initOptions
 	var file config.WorkerFile
-	command := newCommand("init --directory DIR --manifest FILE --owner OWNER --name NAME --address IP:PORT",
+	command := newCommand("init --directory DIR --manifest FILE --owner OWNER --name NAME [--address IP:PORT]",
 		"Create a worker's key and configuration, and print the public key", cobra.NoArgs,
 		func(ctx context.Context, out *console, _ []string) error { return initWorker(ctx, out, &o, file) })
 	o.registerFlags(command, record.RoleWorker)
-	addRequiredFlag(command, &file.AdvertisedAddress, "address", "the `IP:PORT` at which devices and other workers reach the worker")
+	command.Flags().StringVar(&file.AdvertisedAddress, "address", "", "the `IP:PORT` at which devices and other workers reach the worker (default: --advertised-address of each run)")
 	command.Flags().Uint32Var(&file.Slots, "slots", 0, "jobs that run at once (default: the number of cores)")
 	return command
 }
@@ -76,11 +76,15 @@ func initWorker(ctx context.Context, out *console, o *initOptions, file config.W
 	if err != nil {
 		return err
 	}
-	if m.Owners[principal.Owner].ValidateWorkerAddress(file.AdvertisedAddress) != nil {
-		epochs.PollSeats(ctx, m) // An amendment may have added the network.
+	var addressError error
+	if file.AdvertisedAddress != "" {
+		if m.Owners[principal.Owner].ValidateWorkerAddress(file.AdvertisedAddress) != nil {
+			epochs.PollSeats(ctx, m) // An amendment may have added the network.
+		}
+		addressError = m.GetLatest().Owners[principal.Owner].ValidateWorkerAddress(file.AdvertisedAddress)
 	}
 	owner, configPath := &m.GetLatest().Owners[principal.Owner], filepath.Join(o.directory, workerFileName)
-	if err := errors.Join(wrapFlagError("address", owner.ValidateWorkerAddress(file.AdvertisedAddress)), requireAbsent(configPath)); err != nil {
+	if err := errors.Join(wrapFlagError("address", addressError), requireAbsent(configPath)); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(o.directory, 0o700); err != nil {

@@ -64,7 +64,9 @@ type document struct {
 	// lines maps a dotted key, such as "owners.2.name", to its line number.
 	lines       map[string]int
 	expressions []expression
-	failures    []error
+	// sources maps an overridden key to its Override.Source.
+	sources  map[string]string
+	failures []error
 }
 
 func loadDocument(path string, destination any) (*document, error) {
@@ -76,7 +78,7 @@ func loadDocument(path string, destination any) (*document, error) {
 }
 
 func decodeDocument(path string, content []byte, destination any) (*document, error) {
-	d := &document{path: path, lines: map[string]int{}}
+	d := &document{path: path, lines: map[string]int{}, sources: map[string]string{}}
 	if d.indexKeys(content, reflect.TypeOf(destination)); len(d.failures) > 0 {
 		return nil, d.getError()
 	}
@@ -107,7 +109,9 @@ func (d *document) checkKey(key string, err error) bool {
 		return true
 	}
 	location := d.path
-	if line := d.findLine(key); line > 0 {
+	if source := d.sources[key]; source != "" {
+		location = source
+	} else if line := d.findLine(key); line > 0 {
 		location += ":" + strconv.Itoa(line)
 	}
 	d.failures = append(d.failures, fmt.Errorf("%s: %s: %w", location, key, err))
@@ -140,5 +144,5 @@ func writeCommentedDocument(path, comment string, value any) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return ReplaceFile(path, append([]byte(comment), content...), 0o644)
+	return replaceLinkedFile(path, append([]byte(comment), content...), 0o644)
 }

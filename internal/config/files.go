@@ -23,8 +23,9 @@ import (
 const (
 	keyBlockType  = "PRIVATE KEY"
 	minTokenBytes = 16
-	// forbiddenSecretBits leaves group read permission, which systemd credentials have.
+	// forbiddenSecretBits leaves group read permission, which systemd credentials and Kubernetes secrets have.
 	forbiddenSecretBits fs.FileMode = 0o027
+	mountedSecretAdvice             = "for a Kubernetes secret, set defaultMode: 0440 and the pod's fsGroup"
 )
 
 // CreateKey generates an Ed25519 key and stores it at path as PKCS #8 PEM, with mode 0600. It never
@@ -79,9 +80,21 @@ func readSecretFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	if info.Mode().IsRegular() && info.Mode()&forbiddenSecretBits != 0 {
-		return nil, fmt.Errorf("%s has mode %04o, which gives other users access; run: chmod 600 %[1]s", path, info.Mode().Perm())
+		return nil, fmt.Errorf("%s has mode %04o, which gives other users access; run: chmod 600 %[1]s (%[3]s)", path, info.Mode().Perm(), mountedSecretAdvice)
 	}
-	return readTextFile(path)
+	content, err := readTextFile(path)
+	if errors.Is(err, fs.ErrPermission) {
+		err = fmt.Errorf("%w; user %d or one of its groups must own it (%s)", err, os.Geteuid(), mountedSecretAdvice)
+	}
+	return content, err
+}
+
+// replaceLinkedFile is ReplaceFile for a file that its user has named. If path is a link, it replaces the target.
+func replaceLinkedFile(path string, content []byte, mode fs.FileMode) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	return ReplaceFile(path, content, mode)
 }
 
 // ReplaceFile writes content to path atomically and durably.

@@ -46,9 +46,6 @@ type GatewayFile struct {
 	WebhookFiles []WebhookFile    `toml:"webhooks,omitempty"`
 }
 
-// GatewayAddresses replace those of the file, unless they are empty.
-type GatewayAddresses struct{ ListenAddress, MetricsAddress, BrokerURL string }
-
 // Gateway is a gateway's validated configuration. Its GatewayFile has the defaults applied, and absolute paths.
 type Gateway struct {
 	GatewayFile
@@ -64,12 +61,16 @@ type Gateway struct {
 func (f *GatewayFile) Write(path string) error { return writeDocument(path, f) }
 
 // LoadGateway reads a gateway's configuration file and its manifest.
-func (l Loader) LoadGateway(path string, addresses GatewayAddresses) (*Gateway, error) {
+func (l Loader) LoadGateway(path string) (*Gateway, error) {
 	g := new(Gateway)
 	d, err := loadDocument(path, &g.GatewayFile)
 	if err != nil {
 		return nil, err
 	}
+	d.applyOverride(l.Overrides, ListenAddress, "http.listen_address", &g.HTTP.ListenAddress)
+	d.applyOverride(l.Overrides, MetricsAddress, "metrics_address", &g.MetricsAddress)
+	d.applyOverride(l.Overrides, BrokerURL, "mqtt.broker_url", &g.MQTT.BrokerURL)
+	d.applyOverride(l.Overrides, TracingEndpoint, "tracing.endpoint", &g.Tracing.Endpoint)
 	// systemd sets STATE_DIRECTORY for a unit with StateDirectory, whose configuration may be read-only.
 	stateDirectories := append(filepath.SplitList(os.Getenv("STATE_DIRECTORY")), "data")
 	g.DataDirectory = d.resolvePath(cmp.Or(g.DataDirectory, stateDirectories[0]))
@@ -83,15 +84,15 @@ func (l Loader) LoadGateway(path string, addresses GatewayAddresses) (*Gateway, 
 	if err != nil {
 		return nil, err
 	}
-	if g.MetricsAddress = cmp.Or(addresses.MetricsAddress, g.MetricsAddress); g.MetricsAddress != "" {
+	if g.MetricsAddress != "" {
 		d.checkKey("metrics_address", ValidateAddress(g.MetricsAddress))
 	}
 	g.loadLimits(d)
 	g.Log.validate(d)
 	g.Tracing.validate(d)
-	g.HTTP.load(d, addresses.ListenAddress)
+	g.HTTP.load(d)
 	g.Directory.load(d)
-	g.Broker = g.MQTT.load(d, addresses.BrokerURL)
+	g.Broker = g.MQTT.load(d)
 	g.Webhooks = d.loadWebhooks(g.WebhookFiles)
 	if err := d.getError(); err != nil {
 		return nil, err
@@ -138,7 +139,7 @@ func (g *GatewayDevice) Write(path string) error {
 	if err != nil {
 		return err
 	}
-	return ReplaceFile(path, content, 0o600)
+	return replaceLinkedFile(path, content, 0o600)
 }
 
 func requireAtLeast[T cmp.Ordered](value, minimum T) error {

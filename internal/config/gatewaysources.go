@@ -28,8 +28,7 @@ type GatewayHTTP struct {
 	Plaintext bool `toml:"plaintext,omitempty"`
 }
 
-func (h *GatewayHTTP) load(d *document, listenAddress string) {
-	h.ListenAddress = cmp.Or(listenAddress, h.ListenAddress)
+func (h *GatewayHTTP) load(d *document) {
 	if *h == (GatewayHTTP{}) {
 		return
 	}
@@ -88,8 +87,8 @@ func ParseBrokerURL(text string) (*url.URL, error) {
 	return parsed, ValidateAddress(parsed.Host)
 }
 
-func (m *GatewayMQTT) load(d *document, brokerURL string) *Broker {
-	if m.BrokerURL = cmp.Or(brokerURL, m.BrokerURL); *m == (GatewayMQTT{}) {
+func (m *GatewayMQTT) load(d *document) *Broker {
+	if *m == (GatewayMQTT{}) {
 		return nil
 	}
 	m.ClientID, m.TopicPrefix = cmp.Or(m.ClientID, defaultMQTTClientID), cmp.Or(strings.TrimSuffix(m.TopicPrefix, "/"), defaultTopicPrefix)

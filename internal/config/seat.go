@@ -99,6 +99,10 @@ func (l Loader) LoadSeat(path string) (*Seat, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.applyOverride(l.Overrides, ListenAddress, "listen_address", &file.ListenAddress)
+	d.applyOverride(l.Overrides, OperatorAddress, "operator_address", &file.OperatorAddress)
+	d.applyOverride(l.Overrides, PolicyAddress, "placement.external_address", &file.Placement.ExternalAddress)
+	d.applyOverride(l.Overrides, TracingEndpoint, "tracing.endpoint", &file.Tracing.Endpoint)
 	m, owner, err := d.loadMembership(file.Manifest, cmp.Or(file.Replaces, file.Owner), func(m *manifest.Manifest) {
 		_ = epochs.LoadFile(vfs.Default, d.resolvePath(file.DataDirectory), m) // The seat reports a damaged file.
 		l.fetchEpochs(m, "")

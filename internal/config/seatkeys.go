@@ -59,8 +59,26 @@ func FindKey(path string, expected record.PublicKey) (ed25519.PrivateKey, error)
 func (s *Seat) DestroyRetiredKeys() (err error) {
 	for path, used := range map[string]ed25519.PrivateKey{s.signingKeyPath: s.SigningKey, s.tlsKeyPath: s.TLSKey} {
 		if next, _ := LoadKey(path + NextKeySuffix); used.Equal(next) {
-			err = errors.Join(err, os.Rename(path+NextKeySuffix, path))
+			err = errors.Join(err, promoteSuccessor(path, next))
 		}
 	}
 	return err
+}
+
+// promoteSuccessor replaces the key at path. If that is a link, a rename would leave the retired key at its target.
+func promoteSuccessor(path string, next ed25519.PrivateKey) error {
+	if _, err := os.Readlink(path); err != nil {
+		return os.Rename(path+NextKeySuffix, path)
+	}
+	if current, _ := LoadKey(path); next.Equal(current) {
+		return nil // The link may lead to the successor's file.
+	}
+	content, err := os.ReadFile(path + NextKeySuffix)
+	if err == nil {
+		err = replaceLinkedFile(path, content, 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	return os.Remove(path + NextKeySuffix)
 }

@@ -51,11 +51,12 @@ func ValidateAddress(address string) error {
 	return nil
 }
 
-// Loader reads the configuration of a seat or worker that may rest on amendments.
+// Loader reads the configuration of a server that may rest on amendments.
 type Loader struct {
 	// FetchEpochs, unless nil, makes further epochs known to the manifest before the file is checked against it.
 	// ownSeatAddress, unless empty, is a further address to ask.
 	FetchEpochs func(m *manifest.Manifest, ownSeatAddress string)
+	Overrides   Overrides
 }
 
 func (l Loader) fetchEpochs(m *manifest.Manifest, ownSeatAddress string) {

@@ -29,7 +29,7 @@ type WorkerFile struct {
 	Owner              string   `toml:"owner"`
 	Name               string   `toml:"name"`
 	KeyFile            string   `toml:"key_file"`
-	AdvertisedAddress  string   `toml:"advertised_address"`
+	AdvertisedAddress  string   `toml:"advertised_address,omitempty"`
 	ListenAddress      string   `toml:"listen_address,omitempty"`
 	SeatAddress        string   `toml:"seat_address,omitempty"`
 	Slots              uint32   `toml:"slots,omitempty"`
@@ -103,6 +103,13 @@ func (l Loader) LoadWorker(path string) (*Worker, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.applyOverride(l.Overrides, WorkerName, "name", &file.Name)
+	d.applyOverride(l.Overrides, AdvertisedAddress, "advertised_address", &file.AdvertisedAddress)
+	d.applyOverride(l.Overrides, ListenAddress, "listen_address", &file.ListenAddress)
+	d.applyOverride(l.Overrides, SeatAddress, "seat_address", &file.SeatAddress)
+	d.applyOverride(l.Overrides, MetricsAddress, "metrics_address", &file.MetricsAddress)
+	d.applyOverride(l.Overrides, TracingEndpoint, "tracing.endpoint", &file.Tracing.Endpoint)
+	file.AdvertisedAddress = removeIPv4Brackets(file.AdvertisedAddress)
 	// systemd sets STATE_DIRECTORY for a unit with StateDirectory, whose configuration may be read-only.
 	epochDirectories := append([]string{filepath.Dir(path)}, filepath.SplitList(os.Getenv("STATE_DIRECTORY"))...)
 	m, owner, err := d.loadMembership(file.Manifest, file.Owner, func(m *manifest.Manifest) {
@@ -133,7 +140,9 @@ func (l Loader) LoadWorker(path string) (*Worker, error) {
 		followsSeat:       file.SeatAddress == "",
 	}
 	d.checkKey("name", record.ValidateName(file.Name))
-	if d.checkKey("advertised_address", m.Owners[owner].ValidateWorkerAddress(file.AdvertisedAddress)) {
+	if file.AdvertisedAddress == "" {
+		d.checkKey("advertised_address", fmt.Errorf("set this key, --%s or %s", AdvertisedAddress.Flag, AdvertisedAddress.GetVariable()))
+	} else if d.checkKey("advertised_address", m.Owners[owner].ValidateWorkerAddress(file.AdvertisedAddress)) {
 		d.checkKey("listen_address", ValidateAddress(worker.ListenAddress))
 	}
 	d.checkKey("seat_address", ValidateAddress(worker.SeatAddress))

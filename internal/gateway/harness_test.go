@@ -217,7 +217,7 @@ func (f *fixture) waitUntilAccepting(address string) {
 
 // startInProcess runs a gateway on f.disk and f.uplink.
 func (f *fixture) startInProcess(edits ...func(*config.Gateway)) (stop func()) {
-	settings, err := config.Loader{}.LoadGateway(f.configPath, config.GatewayAddresses{MetricsAddress: f.metricsAddress})
+	settings, err := config.Loader{Overrides: config.Overrides{config.MetricsAddress: {Value: f.metricsAddress}}}.LoadGateway(f.configPath)
 	require.NoError(f.t, err)
 	for _, edit := range edits {
 		edit(settings)

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -157,6 +158,11 @@ func (c *Cluster) startNodes(nodes []Node) error {
 func (c *Cluster) buildCommand(node Node) *exec.Cmd {
 	command := exec.Command(c.options.Executable, string(node.Role), "run", "--config", c.GetConfigPath(node))
 	command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", c.computeThreadCount(node)))
+	for _, setting := range slices.Concat(config.SeatSettings, config.WorkerSettings) {
+		if setting != config.TracingEndpoint {
+			command.Env = append(command.Env, setting.GetVariable()+"=") // One name or address cannot suit all nodes.
+		}
+	}
 	if c.options.EditCommand != nil {
 		c.options.EditCommand(node, command)
 	}

@@ -26,6 +26,9 @@ import (
 // architectureVariable stands for amd64 or arm64 in the command of a kernel.toml.
 const architectureVariable = "${ARCH}"
 
+// volumeDataLink leads to the current files of a Kubernetes config map volume, whose other entries link into it.
+const volumeDataLink = "..data"
+
 // Bundle is the directory of a user's kernel, as it was when it was loaded.
 type Bundle struct {
 	// Kernel is the manifest entry that pins the bundle.
@@ -59,6 +62,9 @@ type Vector struct {
 
 // Load reads the kernel.toml and the vectors in directory, and hashes all of its files.
 func Load(directory string) (*Bundle, error) {
+	if _, err := os.Readlink(filepath.Join(directory, volumeDataLink)); err == nil {
+		directory = filepath.Join(directory, volumeDataLink)
+	}
 	path := filepath.Join(directory, "kernel.toml")
 	absoluteDirectory, err := filepath.Abs(directory)
 	if err == nil {

@@ -36,8 +36,8 @@ func listFiles(directory string) (files []fileVersion, err error) {
 			return err
 		}
 		fullPath := filepath.Join(directory, path)
-		if !entry.IsDir() && (!entry.Type().IsRegular() || strings.ContainsAny(path, "\r\n\\")) {
-			return fmt.Errorf("%q must be a regular file, not a link, and its name must have no line break or backslash", fullPath)
+		if !entry.IsDir() && (!entry.Type().IsRegular() && !isInternalLink(directory, path) || strings.ContainsAny(path, "\r\n\\")) {
+			return fmt.Errorf("%q must be a regular file or a relative link to one in the kernel's directory, and its name must have no line break or backslash", fullPath)
 		}
 		var status unix.Stat_t
 		if err := unix.Stat(fullPath, &status); err != nil {
@@ -48,6 +48,17 @@ func listFiles(directory string) (files []fileVersion, err error) {
 	})
 	slices.SortFunc(files, func(a, b fileVersion) int { return strings.Compare(a.path, b.path) })
 	return files, err
+}
+
+// isInternalLink reports whether path leads to a regular file without leaving directory. A kernel can read no other.
+func isInternalLink(directory, path string) bool {
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return false
+	}
+	defer root.Close()
+	info, err := root.Stat(path)
+	return err == nil && info.Mode().IsRegular()
 }
 
 // awaitNextTimeStep returns once any further modification gives the file another change time.
