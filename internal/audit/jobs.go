@@ -29,6 +29,7 @@ type observedVote struct {
 type trackedJob struct {
 	id              record.JobID
 	height, clockMs uint64
+	kernel          kernelID
 	costMs          uint32
 	assigned        [record.OwnerCount]bool
 	votes           []observedVote
@@ -130,7 +131,7 @@ func (t *jobTracker) applyAssignment(checkpoint *record.Checkpoint, assignment *
 	request := &assignment.Request
 	digest := t.manifest.ID().Hash(request)
 	t.advanceHead(checkpoint.Height, request, digest)
-	job := &trackedJob{id: request.JobID, height: checkpoint.Height, clockMs: checkpoint.ClockMs}
+	job := &trackedJob{id: request.JobID, height: checkpoint.Height, clockMs: checkpoint.ClockMs, kernel: kernelID{request.Kernel, request.KernelVersion}}
 	job.costMs, _ = t.manifest.ComputeCostMs(request) // A request that cannot run costs nothing.
 	for _, replica := range assignment.Replicas {
 		if job.assigned[replica.Worker.Owner] {

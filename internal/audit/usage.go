@@ -8,12 +8,18 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// Usage compares each owner's work with its contract.
+// Usage compares each owner's work with its contract, and with the work that its devices caused.
 type Usage struct {
 	Coverage
 	// ElapsedMs is the log time between consecutive entries that were read.
 	ElapsedMs uint64                        `json:"elapsed_ms"`
 	Owners    [record.OwnerCount]OwnerUsage `json:"owners"`
+	// Exchange covers all kernels.
+	Exchange
+	// Kernels has each kernel with a priced run, by name and version.
+	Kernels []KernelExchange `json:"kernels"`
+
+	matrices map[kernelID]*computeMatrix
 }
 
 // OwnerUsage is what one owner submitted and delivered. Costs are slot time by the manifest's formula.
@@ -64,6 +70,7 @@ func ComputeUsage(ctx context.Context, source Source) (*Usage, error) {
 			owner.Utilization = float64(owner.CountedCostMs) / float64(owner.ContractedCostMs)
 		}
 	}
+	usage.setExchanges(last)
 	return &usage, nil
 }
 
@@ -94,6 +101,7 @@ func (u *Usage) addOutcome(outcome *record.Outcome, job *trackedJob) {
 			workerOwner.UnpricedRuns++
 		} else {
 			workerOwner.CountedCostMs += uint64(job.costMs)
+			u.addPricedRun(job, reference.Worker.Owner)
 		}
 	}
 }

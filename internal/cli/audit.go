@@ -6,7 +6,6 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,7 +23,7 @@ func newAuditCommand() *cobra.Command {
 		newAuditReportCommand("verify", "Check signatures, the chain, device order and one outcome per job", verifyLedger),
 		newAuditEvidenceCommand(),
 		newAuditCertificatesCommand(),
-		newAuditReportCommand("usage", "Compare the work that each owner delivered with its contract", printUsage))
+		newAuditReportCommand("usage", "Sum the compute that owners gave and used, by contract, kernel and pair of owners", printUsage))
 }
 
 // newAuditSubcommand returns a command that calls run with the entries that its arguments select.
@@ -120,24 +119,4 @@ func printNotes(out *console, coverage audit.Coverage) {
 	for _, note := range coverage.Notes {
 		out.printf("note: %s", note)
 	}
-}
-
-func printUsage(ctx context.Context, out *console, source audit.Source, asJSON bool) error {
-	usage, err := audit.ComputeUsage(ctx, source)
-	if err != nil {
-		return err
-	}
-	if asJSON {
-		return out.printJSON(usage)
-	}
-	formatSeconds := func(durationMs uint64) string { return fmt.Sprintf("%.1f", float64(durationMs)/1000) }
-	rows := table{{"OWNER", "JOBS", "CERTIFIED", "FAILED", "COUNTED RUNS", "DELIVERED SLOT-S", "CONTRACTED SLOT-S", "UTILIZATION"}}
-	for _, owner := range usage.Owners {
-		rows.addRow(owner.Name, owner.JobsSubmitted, owner.JobsCertified, owner.JobsFailed, owner.CountedRuns,
-			formatSeconds(owner.CountedCostMs), formatSeconds(owner.ContractedCostMs), fmt.Sprintf("%.1f%%", 100*owner.Utilization))
-	}
-	out.printf("heights %s, %s of log time", usage.Heights, time.Duration(usage.ElapsedMs)*time.Millisecond)
-	out.printTable(rows)
-	printNotes(out, usage.Coverage)
-	return nil
 }
