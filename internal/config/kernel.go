@@ -9,6 +9,8 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+const defaultKernelIdleMemoryMiB = 1024
+
 // KernelFile is the content of the kernel.toml of a user's kernel.
 type KernelFile struct {
 	Name              string         `toml:"name"`
@@ -63,10 +65,13 @@ type KernelHost struct {
 	AllowedPaths []string
 	// KeyPath is the worker's key file. A kernel process that could read it is not started.
 	KeyPath string
+	// IdleMemoryBytes limits the processes that have long been idle, besides one of each kernel.
+	IdleMemoryBytes int64
 }
 
 func (d *document) resolveKernelHost(file *WorkerFile) KernelHost {
 	host := KernelHost{Directory: d.resolvePath(cmp.Or(file.KernelDirectory, "kernels")), KeyPath: d.resolvePath(file.KeyFile)}
+	host.IdleMemoryBytes = int64(cmp.Or(file.KernelIdleMemoryMiB, defaultKernelIdleMemoryMiB)) << 20
 	for _, path := range file.KernelAllowedPaths {
 		host.AllowedPaths = append(host.AllowedPaths, d.resolvePath(path))
 	}

@@ -40,6 +40,8 @@ type WorkerFile struct {
 	Log                Log      `toml:"log,omitzero"`
 	Tracing            Tracing  `toml:"tracing,omitzero"`
 
+	KernelIdleMemoryMiB uint32 `toml:"kernel_idle_memory_mib,omitempty"`
+
 	KeptInputs KeptInputs `toml:"kept_inputs,omitzero"`
 }
 

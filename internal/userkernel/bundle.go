@@ -2,7 +2,7 @@
 //
 // Invariants:
 //   - A process starts only from files that are unchanged since they were hashed, and only in a sandbox.
-//   - A process serves one run at a time, and is stopped while it holds no slot.
+//   - A process serves one run at a time, and once it has loaded, is stopped while it holds no slot.
 //   - An output is returned only for the request whose random ID it carries, and only if the files are still unchanged.
 //   - A process that fails a run is killed. The run is blamed only if it was that process's first.
 package userkernel

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
-	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 	"github.com/kaldmark-port/tallyport/internal/userkernel/sandbox"
 	"github.com/kaldmark-port/tallyport/manifest"
 )
@@ -24,17 +23,23 @@ const (
 	emulatorMemoryMiB = 1024
 )
 
-// Pool keeps the processes of one kernel, and starts one whenever a run finds none idle. It is safe for concurrent use.
+// Pool keeps the processes of one kernel. It is safe for concurrent use.
 type Pool struct {
 	bundle *Bundle
 	spec   sandbox.Spec
-	closed chan struct{}
+	// lifetime ends with Close, which then waits for loads.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	loads       sync.WaitGroup
 
 	// mutex guards the fields below.
-	mutex    sync.Mutex
-	idle     []*process
-	isClosed bool
-	stats    Stats
+	mutex sync.Mutex
+	// idle is in the order in which the processes became idle.
+	idle []*process
+	// waiters is in the order of arrival. While the pool is open, it is never longer than loadCount.
+	waiters   []*waiter
+	loadCount int
+	stats     Stats
 }
 
 // Stats holds a Pool's measurements.
@@ -46,13 +51,14 @@ type Stats struct {
 	RetriedFault error
 }
 
-// NewPool returns a Pool without processes. It never has more of them than it has had concurrent runs.
+// NewPool returns a Pool without processes. It has at most one more of them than it has had concurrent runs.
 func NewPool(bundle *Bundle, host config.KernelHost) *Pool {
-	return &Pool{
+	p := &Pool{
 		bundle: bundle,
-		closed: make(chan struct{}),
 		spec:   sandbox.Spec{Command: bundle.expandCommand(runtime.GOARCH), Directory: bundle.Directory, AllowedPaths: host.AllowedPaths, SecretPath: host.KeyPath},
 	}
+	p.lifetime, p.endLifetime = context.WithCancel(context.Background())
+	return p
 }
 
 // Run returns the kernel's output, within the limits of entry. It obeys the work.Gate of ctx.
@@ -67,24 +73,24 @@ func (p *Pool) Run(ctx context.Context, entry *manifest.Kernel, parameters strin
 }
 
 func (p *Pool) runWithRetry(ctx context.Context, entry *manifest.Kernel, parameters string, input []byte) ([]byte, error) {
-	if err := work.Yield(ctx); err != nil {
-		return nil, err
-	}
 	allowed := p.getLimits(time.Duration(entry.MaxCostMs)*time.Millisecond, entry.MemoryMiB)
-	if reused := p.takeIdleProcess(); reused != nil {
-		output, err := p.attemptRun(ctx, reused, allowed, parameters, input)
-		if GetFaultStatus(err) == 0 || ctx.Err() != nil {
+	for needsUnused := false; ; needsUnused = true {
+		instance, err := p.acquireProcess(ctx, needsUnused, entry.MemoryMiB)
+		if err != nil {
+			return nil, err
+		}
+		wasUsed := instance.isUsed
+		output, err := p.attemptRun(ctx, instance, allowed, parameters, input)
+		if err != nil {
+			p.loadSpareProcess(entry.MemoryMiB)
+		}
+		if !wasUsed || GetFaultStatus(err) == 0 || ctx.Err() != nil {
 			return output, err
 		}
 		// An earlier job may have leaked the memory, corrupted the state or printed the excess.
 		p.updateStats(func(stats *Stats) { stats.RetriedFault = err })
 		getObserver(ctx).retriedFault.Store(uint32(GetFaultStatus(err)))
 	}
-	started, err := p.startProcess(ctx, entry.MemoryMiB)
-	if err != nil {
-		return nil, err
-	}
-	return p.attemptRun(ctx, started, allowed, parameters, input)
 }
 
 func (p *Pool) getLimits(timeout time.Duration, memoryMiB uint32) limits {
@@ -103,14 +109,13 @@ func (p *Pool) attemptRun(ctx context.Context, instance *process, allowed limits
 	if err != nil {
 		return nil, err
 	}
-	if !p.keepIdleProcess(instance) {
-		instance.group.Close()
-	}
+	instance.isUsed = true
+	p.releaseProcess(instance)
 	return output, nil
 }
 
 func (p *Pool) startProcess(ctx context.Context, memoryMiB uint32) (instance *process, err error) {
-	startTime, suspendedTime := time.Now(), work.GetSuspendedTime(ctx)
+	startTime := time.Now()
 	if err := p.bundle.requireUnmodified(); err != nil {
 		return nil, err
 	}
@@ -123,45 +128,9 @@ func (p *Pool) startProcess(ctx context.Context, memoryMiB uint32) (instance *pr
 	if err := instance.superviseTransfer(ctx, allowed, func() error { return readReadyLine(instance.stdout) }); err != nil {
 		return nil, fmt.Errorf("await the first line, %q: %w", readyLine, err)
 	}
-	p.updateStats(func(stats *Stats) {
-		stats.StartDuration = time.Since(startTime) - (work.GetSuspendedTime(ctx) - suspendedTime)
-	})
+	p.updateStats(func(stats *Stats) { stats.StartDuration = time.Since(startTime) })
 	instance.isReady = true
 	return instance, nil
-}
-
-// takeIdleProcess returns the process that ran last, or nil.
-func (p *Pool) takeIdleProcess() (instance *process) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if last := len(p.idle) - 1; last >= 0 {
-		instance, p.idle = p.idle[last], p.idle[:last]
-	}
-	return instance
-}
-
-// keepIdleProcess reports false if the pool is closed.
-func (p *Pool) keepIdleProcess(instance *process) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !p.isClosed {
-		p.idle = append(p.idle, instance)
-	}
-	return !p.isClosed
-}
-
-// Close kills the idle processes. The others end with their runs, and at once if those are canceled.
-func (p *Pool) Close() {
-	p.mutex.Lock()
-	if !p.isClosed {
-		close(p.closed)
-	}
-	idle := p.idle
-	p.idle, p.isClosed = nil, true
-	p.mutex.Unlock()
-	for _, instance := range idle {
-		instance.group.Close()
-	}
 }
 
 // GetStats returns the measurements so far.

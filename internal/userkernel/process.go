@@ -17,11 +17,17 @@ import (
 const (
 	// checkInterval spaces the checks of a running process's limits.
 	checkInterval = 20 * time.Millisecond
+	// A process whose memory is constant is checked as late as it could reach its limit at maxGrowthBytesPerMs, within maxCheckInterval.
+	maxCheckInterval    = 100 * time.Millisecond
+	maxGrowthBytesPerMs = 4 << 20
 	// minCheckInterval applies to a process whose memory is about to exceed its limit.
 	minCheckInterval = time.Millisecond
 	// maxTickCharge is the most that one interval between checks counts toward a timeout. A longer one is a pause of the host.
 	maxTickCharge  = 250 * time.Millisecond
 	maxThreadCount = 512
+
+	deniedAccessHint = "the sandbox lets a kernel write no file, also in /tmp and in /dev/shm, which the pools and locks of Python's multiprocessing need; " +
+		"to let it read more, use --allow-path or kernel_allowed_paths"
 )
 
 // process is one sandboxed instance of a kernel. One goroutine uses it at a time.
@@ -37,6 +43,10 @@ type process struct {
 	startPeakBytes int64
 	// residentBytes is from the last check.
 	residentBytes int64
+	// isUsed is set once the process has served a run.
+	isUsed bool
+	// idleSince is guarded by the pool's mutex.
+	idleSince time.Time
 }
 
 // limits bound a process's start, or one of its runs.
@@ -65,6 +75,9 @@ func (p *process) superviseTransfer(ctx context.Context, allowed limits, transfe
 	}
 	if tail := bytes.TrimSpace(p.stderr.tail); len(tail) > 0 {
 		err = fmt.Errorf("%w; standard error ends with:\n%s", err, tail)
+	}
+	if bytes.Contains(bytes.ToLower(p.stderr.tail), []byte("permission denied")) {
+		err = fmt.Errorf("%w\n%s", err, deniedAccessHint)
 	}
 	return err
 }
@@ -103,7 +116,7 @@ func (p *process) awaitResult(ctx context.Context, allowed limits, result <-chan
 			chargedAt, suspended = time.Now(), work.NotifySuspension(ctx)
 		case <-canceled:
 			// Finishing saves the process, which is worth about the time of starting another.
-			canceled, abandoned, poolClosed = nil, time.After(2*p.pool.GetStats().StartDuration), p.pool.closed
+			canceled, abandoned, poolClosed = nil, time.After(2*p.pool.GetStats().StartDuration), p.pool.lifetime.Done()
 		case <-poolClosed:
 			return ctx.Err()
 		case <-abandoned:
@@ -115,14 +128,14 @@ func (p *process) awaitResult(ctx context.Context, allowed limits, result <-chan
 // computeCheckInterval returns half of the time in which memory that grew by grownBytes in elapsed will use up freeBytes.
 func computeCheckInterval(freeBytes, grownBytes int64, elapsed time.Duration) time.Duration {
 	if grownBytes <= 0 {
-		return checkInterval
+		return min(max(time.Duration(freeBytes/maxGrowthBytesPerMs)*time.Millisecond, checkInterval), maxCheckInterval)
 	}
 	interval := float64(elapsed) * float64(freeBytes) / float64(grownBytes) / 2
 	return max(time.Duration(min(interval, float64(checkInterval))), minCheckInterval)
 }
 
 func (p *process) checkUsage(allowed limits) error {
-	usage := p.group.MeasureUsage(int64(allowed.memoryMiB) << 20)
+	usage := p.group.EstimateUsage(int64(allowed.memoryMiB) << 20)
 	p.residentBytes = usage.ResidentBytes
 	if !p.isReady {
 		p.startPeakBytes = usage.PeakBytes

@@ -22,4 +22,6 @@ func TestSteadyGrowthIsCheckedRightAfterItExceedsTheLimit(t *testing.T) {
 		require.Less(t, checkCount, int(totalTime/checkInterval)+10)
 	}
 	require.Equal(t, checkInterval, computeCheckInterval(0, 0, minCheckInterval), "constant memory at the limit")
+	require.Equal(t, 50*time.Millisecond, computeCheckInterval(200<<20, 0, checkInterval))
+	require.Equal(t, maxCheckInterval, computeCheckInterval(1<<40, 0, checkInterval))
 }

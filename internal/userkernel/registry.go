@@ -120,6 +120,7 @@ func (r *Registry) Serve(ctx context.Context, tested chan<- struct{}) {
 	r.awaitFirstTests(&loads)
 	close(tested)
 	for awaitNextScan(ctx) {
+		reclaimIdleProcesses(r.listPools(), time.Now().Add(-minIdleTime), r.Host.IdleMemoryBytes)
 		directories, _ = r.listDirectories()
 		for _, directory := range directories {
 			maintain(directory, nil)

@@ -60,11 +60,11 @@ func RunTrial(ctx context.Context, bundle *Bundle, host config.KernelHost, round
 
 func (t *Trial) runRounds(ctx context.Context, pool *Pool, roundCount int) error {
 	defer pool.Close()
-	instance, err := pool.startProcess(ctx, pool.bundle.MemoryMiB)
+	instance, err := pool.acquireProcess(ctx, true, pool.bundle.MemoryMiB)
 	if err != nil {
 		return err
 	}
-	pool.keepIdleProcess(instance)
+	pool.releaseProcess(instance)
 	for round := range roundCount {
 		for _, index := range rand.Perm(len(t.Results)) {
 			vector, result, startTime := pool.bundle.KnownAnswers[index], &t.Results[index], time.Now()

@@ -33,6 +33,7 @@ type Group struct {
 	stderr       *stderrCopier
 	// killPipe is never written. Linux kills the group when it closes, as it does when this process ends.
 	killPipe *os.File
+	sampler  usageSampler
 }
 
 // Start executes spec. If the confinement fails, the process writes the cause to stderr and exits.

@@ -54,6 +54,11 @@ func launchProgram(spec Spec) error {
 	if err := limitProcess(); err != nil {
 		return fmt.Errorf("drop privileges: %w", err)
 	}
+	for _, path := range spec.AllowedPaths {
+		if _, err := os.Stat(path); err != nil {
+			fmt.Fprintln(os.Stderr, "sandbox: an allowed path is missing:", err) // It shows only if the program fails.
+		}
+	}
 	if err := restrictPaths(slices.Concat(systemPaths, spec.AllowedPaths, []string{"."})); err != nil {
 		return err
 	}

@@ -26,8 +26,13 @@ func readMember(directory string) member {
 
 // MeasureUsage reads the group's current usage from /proc. It omits a process that exits meanwhile. Beyond limitBytes
 // it counts once the pages that a fork has left in several processes, which takes longer.
-func (g *Group) MeasureUsage(limitBytes int64) (usage Usage) {
-	var members []member
+func (g *Group) MeasureUsage(limitBytes int64) Usage {
+	usage, _ := g.scanMembers(limitBytes)
+	return usage
+}
+
+// scanMembers takes time in proportion to the threads, descriptors and mappings. The first member is the program.
+func (g *Group) scanMembers(limitBytes int64) (usage Usage, members []member) {
 	var memoryFileBytes int64
 	countedInodes, mappings := map[uint64]bool{}, map[uint64][]byteRange{}
 	type descendant struct{ id, parentID int }
@@ -58,9 +63,9 @@ func (g *Group) MeasureUsage(limitBytes int64) (usage Usage) {
 		}
 	}
 	if usage.ResidentBytes = sumResidentBytes(members, memoryFileBytes); usage.ResidentBytes > limitBytes && len(members) > 1 {
-		usage.ResidentBytes = measureProportionalBytes(members, memoryFileBytes)
+		usage.ResidentBytes = measureProportionalBytes(slices.Clone(members), memoryFileBytes)
 	}
-	return usage
+	return usage, members
 }
 
 func sumResidentBytes(members []member, memoryFileBytes int64) (sizeBytes int64) {
