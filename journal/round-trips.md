@@ -24,12 +24,36 @@ The liars' messages to each other are free here. The last column is an attack th
 Asking three holders gains little against these attackers, whose blocks are seldom the first to name a missing one. It stays because it removes two round trips if they are.
 Reading that code showed a worse case, which now has a test: a peer that was asked before it held a block was not asked again when it linked it, so the fetch stayed in a backoff of 256 ms for each peer.
 
+## On real processes
+
+`peak` at 1,600 jobs/s on 35 workers, with all that seats send 10 ms late and the attack from 4 s on. Honest added p99 in ms, seeds 1 to 3. Several clusters shared one quiet VM of 32 cores, each on
+cores of its own. Eight are too few, which raises every figure of those two columns; the first old run also had steal. The last column is a later build, in which workers sign their votes.
+
+| Two seats | Before, 8 cores | After, 8 cores | After, 16 cores |
+|---|---|---|---|
+| are correct | 303, 204, 178 | 175, 174, 176 | 138, 135, 122 |
+| `withhold_blocks`, `delay_blocks` | 646, 976, 891 | 296, 213, 223 | 193, 183, 166 |
+| `probe_timeouts` | 403, 218, 360 | 206, 185, 199 | 151, 144, 142 |
+| `forward_blocks` | 22,766, 17,086, 5,622 | 368, 353, 292 | 191, 199, 189 |
+| are correct; seats 2, 15, 4, 40, 12, 7 and 10 ms late | | | 176, 180, 181 |
+| `withhold_blocks`, `probe_timeouts`; the same | | | 412, 272, 177 |
+
+**The uneven case misses 1.5 times, and must.** A quorum of five needs the distant seat or a liar, so two near liars can set any pace down to that seat's. In the simulator, killing them takes a pass from 44 / 96 to 99 / 145, and the
+attacks reach 107 / 226. In the third seed the distant seat is a liar.
+
+`order` on loopback did not get slower. Its p99 at 12,000/s was 9.9, 7.8 and 7.6 ms before, and 8.6, 7.6 and 8.0 after; at 70,000/s it was 27.3, 20.7 and 18.8, and 22.0, 19.4 and 19.2.
+
+**Costs.** A withholding attack now causes about 6 relayed copies per block instead of 2.3, since a seat also relays what it got by relay. The bound is the same: five copies of two authors' blocks, within their byte rates.
+Links that break the triangle inequality start relays without any fault (2.2 per block with random links of 2 to 15 ms). Under 5 ms of jitter, fixed withholding has a p99 of 151 instead of 118.
+
 ## Wrong guesses
 
 - **The leader timeout should stay near three one-way delays,** which is what an undecided leader costs. But liars collect it, and honest blocks differ far less. It is now 6 ms instead of 32 on these links.
 - **Then a quarter of a round trip and the spread suffice.** With rounds of 6 ms and 0.8 ms of jitter, the p99 without faults rose from 19.6 to 25.4 ms; twice the spread restored it.
   And after an idle spell, some seats start a round only on seeing a block of it. That caused 42 demotions in 210 s, and none in 144 s, at a somewhat higher rate, with half a response timeout more in such rounds.
 - **Any wait for a block is a miss.** Under 5 ms of jitter that gave 9.6 relays and fetches per block instead of 4.9. With the first half of a timeout free it was 6.1, and is 3.5 with twice the spread.
+- **A block that had to be fetched should always count as a miss.** That lowers the p99 of withholding on loopback from 7.5 to 4.9 ms, but doubles the relays of an overloaded consortium without faults.
+- **The attackers needed no change.** Their delay entered their own round trips, and so their next delay. That made them slower than intended, so they now correct their timestamps. It also showed that a colluder's early link started useless relays.
 - **The two seats demoted last should never anchor,** which [would](patches/demoted-seats-rank-last.patch) replace the local penalty for erratic leaders. With links of 2 to 15 ms more than two seats are late, and the others then anchor twice as often:
   the p99 without faults rose from 83 to 124 ms, and to 145 without that penalty. Giving such leaders no support instead raised the attacked p99 from 96 to 141. The commit rule is unchanged.
 
