@@ -29,6 +29,8 @@ type jobReport struct {
 	Status string `json:"status"`
 	// Output is null unless the status is certified.
 	Output json.RawMessage `json:"output"`
+	// IsSealed reports a job whose key the certificate lacks. Its output, parameters and reference are then empty.
+	IsSealed bool `json:"sealed,omitempty"`
 	// Owners signed the output.
 	Owners []string `json:"owners"`
 	// Reason explains a failure or a refusal.
@@ -96,6 +98,7 @@ func newAckReport(m *manifest.Manifest, ack *record.Ack) *jobReport {
 func (r *jobReport) setOutcome(m *manifest.Manifest, proof *record.Certificate) {
 	outcome, checkpoint := proof.Outcome.Record, &proof.Outcome.Checkpoint.Checkpoint
 	r.certificate, r.Height, r.Time = proof, checkpoint.Height, formatWallTime(checkpoint.WallTimeMs)
+	r.IsSealed = proof.Request.IsSealed() && proof.JobKey == nil
 	if outcome.Status != record.StatusCertified {
 		r.Status, r.Reason = statusFailed, outcome.Status.String()
 		return
@@ -164,7 +167,11 @@ func (r *jobReport) printReport(out *console, asJSON bool) error {
 		addField("outcome", fmt.Sprintf("height %d at %s, signed by %d seats", r.Height, r.Time, record.Quorum))
 	}
 	addField("owners", strings.Join(r.Owners, ", "))
-	addField("output", string(r.Output))
+	if r.IsSealed && r.Status == statusCertified {
+		addField("output", "sealed, like the parameters and the reference; a certificate with job_key shows them")
+	} else {
+		addField("output", string(r.Output))
+	}
 	out.printTable(rows)
 	return nil
 }
