@@ -59,7 +59,13 @@ export function areBytesEqual(first, second) {
 
 /** @param {ArrayLike<number>[]} parts */
 export function concatenateBytes(parts) {
-  return Uint8Array.from(parts.flatMap((part) => Array.from(part)));
+  const bytes = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
+  let offset = 0;
+  for (const part of parts) {
+    bytes.set(part, offset);
+    offset += part.length;
+  }
+  return bytes;
 }
 
 /**

@@ -9,6 +9,10 @@ const FIELD_PRIME = 2n ** 255n - 19n;
 const GROUP_ORDER = 2n ** 252n + 27742317777372353535851937790883648493n;
 const CURVE_D = reduceElement(-121665n * raiseElement(121666n, FIELD_PRIME - 2n));
 const SQUARE_ROOT_OF_MINUS_ONE = raiseElement(2n, (FIELD_PRIME - 1n) / 4n);
+const MAX_CACHED_KEYS = 4096;
+
+/** The values of y that have passed isPrimeOrderCoordinate, which takes milliseconds. */
+const primeOrderCoordinates = new Set();
 
 /**
  * @param {Bytes} key has prime order, so the identity is the only R of small order that can verify
@@ -29,6 +33,14 @@ export async function isSignatureValid(key, message, signature) {
  */
 export function hasPrimeOrder(key) {
   const y = BigInt.asUintN(255, decodeLittleEndian(key));
+  if (!primeOrderCoordinates.has(y) && !isPrimeOrderCoordinate(y)) return false;
+  if (primeOrderCoordinates.size === MAX_CACHED_KEYS) primeOrderCoordinates.clear();
+  primeOrderCoordinates.add(y);
+  return true;
+}
+
+/** @param {bigint} y */
+function isPrimeOrderCoordinate(y) {
   if (y >= FIELD_PRIME || y === 1n) return false;
   const xSquared = reduceElement((y * y - 1n) * raiseElement(CURVE_D * y * y + 1n, FIELD_PRIME - 2n));
   let x = raiseElement(xSquared, (FIELD_PRIME + 3n) / 8n);

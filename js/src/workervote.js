@@ -1,5 +1,5 @@
 // Votes that workers sign under their seats' delegations, and the committee that an outcome with such votes names.
-import { encodeHex, requireCondition } from "./bytes.js";
+import { requireCondition } from "./bytes.js";
 import { TAGS, encodeLayout, encodeU16, encodeU32 } from "./layout.js";
 import { OWNER_COUNT } from "./manifest.js";
 import { computeDigest } from "./merkle.js";
@@ -12,7 +12,6 @@ import { CHECKPOINT_QUORUM, VOTE_QUORUM, decodeEpoch, encodeOwner, verifySeatSig
 /** @typedef {{[Name in keyof typeof WORKER_VOTE_FIELDS]: ReturnType<typeof WORKER_VOTE_FIELDS[Name]>}} WorkerVote */
 
 export const MAX_LOGGED_OUTPUT_BYTES = 65 << 10;
-const MAX_CACHED_KEYS = 4096;
 
 export const WORKER_VOTE_FIELDS = {
   owner: decodeName,
@@ -65,9 +64,6 @@ export function listWorkerVoteFields(manifest, vote, requestDigest, commitment) 
   return [requestDigest, ...encodeWorker(manifest, vote), vote.acceptance_nonce, encodeU16(vote.kernel_revision), commitment];
 }
 
-/** The hexadecimal keys that have passed hasPrimeOrder, which takes milliseconds. */
-const validKeys = new Set();
-
 /**
  * Verifies that a key which the vote's owner has delegated signed this commitment for this request.
  * @param {Manifest} manifest
@@ -78,10 +74,8 @@ const validKeys = new Set();
 export async function verifyWorkerVote(manifest, vote, requestDigest, commitment) {
   const delegation = encodeLayout(TAGS.delegation, manifest.id, [...encodeWorker(manifest, vote), vote.key]);
   await verifySeatSignature(manifest, { owner: vote.owner, signature: vote.delegation_signature }, delegation, "delegation");
-  const [keyText, label] = [encodeHex(vote.key), `worker ${vote.worker} of ${vote.owner}`];
-  requireCondition(validKeys.has(keyText) || hasPrimeOrder(vote.key), `the key of ${label} is not of prime order`);
-  if (validKeys.size === MAX_CACHED_KEYS) validKeys.clear();
-  validKeys.add(keyText);
+  const label = `worker ${vote.worker} of ${vote.owner}`;
+  requireCondition(hasPrimeOrder(vote.key), `the key of ${label} is not of prime order`);
   const layout = encodeLayout(TAGS.workerVote, manifest.id, listWorkerVoteFields(manifest, vote, requestDigest, commitment));
   requireCondition(await isSignatureValid(vote.key, layout, vote.signature), `${label} has not signed a vote for this request and output`);
 }

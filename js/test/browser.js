@@ -18,11 +18,12 @@ function findChromium() {
  * Content Security Policy, and requests whose URL does not start with the page's.
  * @param {import("node:test").TestContext} t
  * @param {string} url
+ * @param {import("playwright-core").BrowserContextOptions} [options]
  */
-export async function openPage(t, url) {
+export async function openPage(t, url, options) {
   const browser = await chromium.launch({ executablePath: findChromium(), args: ["--disable-gpu", "--disable-quic"] });
   t.after(() => browser.close());
-  const page = await browser.newPage();
+  const page = await browser.newPage(options);
   /** @type {string[]} */
   const problems = [];
   page.on("pageerror", (error) => problems.push(error.message));
