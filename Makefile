@@ -3,16 +3,20 @@ BUF := go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 CLUSTER_PACKAGES := ./internal/e2e ./internal/gateway ./internal/lab/byzantine ./internal/lab/labcli ./internal/lab/order
 RACE_PACKAGES := ./certificate/... ./client/... ./internal/executor/... ./internal/seat/... ./internal/transport/... \
 	./internal/upload/... ./internal/userkernel/... ./internal/worker/... ./tracing/...
+# Any environment with the packages of python/environment.yml serves. micromamba creates the default one.
+PYTHON_ENVIRONMENT ?= $(CURDIR)/python/.environment
+PYTHON_TOOLS := $(PYTHON_ENVIRONMENT)/bin
 FUZZ_TIME ?= 30s
 FUZZ_PACKAGES ?= ./...
 
 .PHONY: test test-planted test-rules test-race fuzz lint generate release
 
 # Needs Go, Node.js 20 and Chromium. The cluster tests follow the real clock, so nothing runs beside them.
-test: js/node_modules
+test: js/node_modules $(PYTHON_ENVIRONMENT)
 	go test -timeout 30m $(filter-out $(shell go list $(CLUSTER_PACKAGES)),$(shell go list ./...))
 	go test -timeout 30m -p 1 $(CLUSTER_PACKAGES)
 	cd js && npm test
+	cd python && $(PYTHON_TOOLS)/pytest
 
 # Builds the simulator with each of several planted bugs, and requires its checkers to catch them.
 test-planted:
@@ -40,10 +44,12 @@ fuzz:
 	scripts/fuzz $(FUZZ_TIME) $(FUZZ_PACKAGES)
 
 # Also needs promtool.
-lint: js/node_modules
+lint: js/node_modules $(PYTHON_ENVIRONMENT)
 	go mod tidy -diff
 	$(GOLANGCI_LINT) run ./...
 	cd js && npm run check
+	$(PYTHON_TOOLS)/ruff check && $(PYTHON_TOOLS)/ruff format --check
+	cd python && $(PYTHON_TOOLS)/mypy
 	cd proto && $(BUF) lint
 	promtool test rules deploy/alerts_test.yml
 
@@ -55,4 +61,8 @@ release:
 
 js/node_modules: js/package-lock.json
 	cd js && npm ci
+	touch $@
+
+$(CURDIR)/python/.environment: python/environment.yml
+	micromamba create --yes --quiet --prefix $@ --file $<
 	touch $@

@@ -8,7 +8,7 @@ from .epochs import follow_epoch_proofs
 from .errors import require
 from .fields import Fields
 from .job import Job, verify_job
-from .layout import KEY_BYTES, Tag, encode_bytes
+from .layout import KEY_BYTES, VOTE_QUORUM, Tag, encode_bytes
 from .manifest import Manifest
 from .prooffile import MAX_EPOCH, parse_proof_file
 from .request import Request, encode_job_id, parse_request
@@ -20,7 +20,6 @@ from .votes import (
     compute_commitment,
     encode_committee,
     encode_outcome,
-    get_outcome_votes,
     verify_seat_vote,
     verify_worker_vote,
 )
@@ -34,7 +33,7 @@ class Certificate:
 
     job_id: str
     status: str
-    """"certified", or the reason of a failure, such as "deadline_exceeded"."""
+    """Either "certified", or the reason of a failure, such as "deadline_exceeded"."""
     output: str | None
     """The kernel's JSON object, with the key "error" if it rejected the input. None for a failure, or a sealed job without its key."""
     request: Request
@@ -63,7 +62,7 @@ def verify_certificate(manifest: Manifest, content: bytes, job: Job | None = Non
     output = file.get_text("output", max_output_bytes)
     require(status == "certified" or not output, f"the file has an output, but its status is {status}")
     logged_output = _get_sealed_output(committee, file, output, job_key) if request.is_sealed and status == "certified" else output.encode()
-    votes = get_outcome_votes(committee, file, status)
+    votes = _get_votes(committee, file, VOTE_QUORUM if status == "certified" else 0)
     checkpoint = parse_checkpoint(committee, file.get_object("checkpoint"))
     outcome = encode_outcome(committee, encode_job_id(committee, file), request.digest, status, encode_bytes(logged_output, max_output_bytes), votes)
 
@@ -89,8 +88,16 @@ def verify_certificate(manifest: Manifest, content: bytes, job: Job | None = Non
     return Certificate(job_id, status, output if has_output else None, request, owners, checkpoint.height, checkpoint.wall_time_ms, bytes(content))
 
 
+def _get_votes(committee: Committee, file: Fields, vote_count: int) -> list[Fields]:
+    votes = file.get_objects("votes", vote_count, vote_count)
+    require(len({committee.get_owner_index(vote) for vote in votes}) == vote_count, "the votes are not of distinct owners")
+    return votes
+
+
 def _get_sealed_output(committee: Committee, file: Fields, output: str, job_key: bytes | None) -> bytes:
-    sealed_output = file.get_base64("sealed_output_base64", MAX_OUTPUT_BYTES)
+    sealed_output = b""
+    if "sealed_output_base64" in file:
+        sealed_output = file.get_base64("sealed_output_base64", MAX_OUTPUT_BYTES) or file.reject_value("sealed_output_base64", "no field if it is empty")
     if job_key is None:
         require(not output, "the file has an output, but is sealed and has no job_key")
     else:

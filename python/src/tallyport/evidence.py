@@ -1,7 +1,6 @@
 """Offline verification of evidence that an owner cheated."""
 
 from dataclasses import dataclass
-from itertools import pairwise
 
 from .checkpoint import parse_checkpoint
 from .committee import Committee
@@ -18,7 +17,6 @@ from .votes import (
     compute_commitment,
     encode_committee,
     encode_outcome,
-    get_outcome_votes,
     verify_seat_vote,
     verify_worker_vote,
 )
@@ -62,8 +60,8 @@ def verify_evidence(manifest: Manifest, content: bytes) -> Evidence:
     elif list_key == "checkpoints":
         _verify_checkpoints(committee, accused, lists[list_key])
     else:
-        digest = _verify_forgery(committees, accused, file.get_object("forgery")) if version == 4 else _verify_votes(committee, accused, lists[list_key])
-        request = _verify_job(committees, file.get_object("job") if version > 2 and "job" in file else None, digest)
+        digest = _verify_forgery(committee, accused, file.get_object("forgery")) if version == 4 else _verify_votes(committee, accused, lists[list_key])
+        request = _verify_job(committees, file, version, digest)
     require(version != 3 or request is not None, "a file of version 3 needs votes and the field job")
     file.reject_unread()
     return Evidence(kind, committee.owners[accused].name, request)
@@ -79,12 +77,12 @@ def _require_accused(committee: Committee, accused: int, statement: Fields, key:
         statement.reject_value(key, f"the accused, {committee.owners[accused].name}")
 
 
-def _verify_job(committees: list[Committee], job: Fields | None, request_digest: bytes) -> Request | None:
+def _verify_job(committees: list[Committee], file: Fields, version: int, request_digest: bytes) -> Request | None:
     user_kernels = {kernel for committee in committees for kernel in committee.user_kernels}
-    if job is None:
+    if version < 3 or "job" not in file:
         require(not user_kernels, "the file needs the field job, since honest votes may differ for the manifest's user kernels")
         return None
-    request = parse_request(committees[-1], job, allows_version_2=True)
+    request = parse_request(committees[-1], file.get_object("job"), allows_version_2=version == 4)
     require(request.digest == request_digest, "job is not the request that the votes are for")
     require((request.kernel, request.kernel_version) not in user_kernels, f"{request.kernel} is a user's kernel, for which honest votes may differ")
     return request
@@ -139,8 +137,7 @@ def _verify_checkpoints(committee: Committee, accused: int, statements: list[Fie
     require(first.body != second.body, "the checkpoints are identical")
 
 
-def _verify_forgery(committees: list[Committee], accused: int, forgery: Fields) -> bytes:
-    committee = committees[-1]
+def _verify_forgery(committee: Committee, accused: int, forgery: Fields) -> bytes:
     request_digest, vote, outcome = forgery.get_hex("request_digest", DIGEST_BYTES), forgery.get_object("vote"), forgery.get_object("outcome")
     _require_accused(committee, accused, vote, "owner")
     commitment = vote.get_hex("commitment", DIGEST_BYTES)
@@ -148,9 +145,8 @@ def _verify_forgery(committees: list[Committee], accused: int, forgery: Fields) 
     require(not forged_output or commitment == compute_commitment(committee, vote, request_digest, forged_output), "the vote does not commit to its own output")
     require(commitment != compute_commitment(committee, vote, request_digest, output), "the vote commits to the certified output")
     counted_vote = verify_worker_vote(committee, vote, request_digest, commitment) + encode_bytes(forged_output, MAX_OUTPUT_BYTES)
-    committee_epoch = max((new.epoch for old, new in pairwise(committees) if new.owners != old.owners), default=0)
-    votes = get_outcome_votes(committee, outcome, "certified")
-    outcome_body = encode_committee(outcome.get_object("committee"), committee_epoch) + encode_outcome(
+    votes, committee_fields = outcome.get_objects("votes", 0, VOTE_QUORUM), outcome.get_object("committee")
+    outcome_body = encode_committee(committee_fields, committee_fields.get_integer("epoch", 32)) + encode_outcome(
         committee, encode_job_id(committee, outcome), request_digest, "certified", encode_bytes(output, MAX_OUTPUT_BYTES), votes
     )
     for record, tag, body in ((vote, Tag.COUNTED_VOTE, counted_vote), (outcome, Tag.OUTCOME, outcome_body)):

@@ -66,9 +66,10 @@ def parse_manifest(content: bytes, *, consortium_id: str | None = None) -> Manif
     body = _encode_body(fields)
     fields.reject_unread()
     computed_id = compute_digest(build_layout(Tag.MANIFEST, bytes(DIGEST_BYTES), body)).hex()
+    manifest = Manifest(computed_id, decode_manifest_body(body, "the manifest"))
     if consortium_id is not None:
         require(computed_id == consortium_id.strip().lower(), f"the manifest has the consortium ID {computed_id}, expected {consortium_id!r}")
-    return Manifest(computed_id, decode_manifest_body(body, "the manifest"))
+    return manifest
 
 
 def _encode_body(fields: Fields) -> bytes:

@@ -65,14 +65,6 @@ def verify_worker_vote(committee: Committee, vote: Fields, request_digest: bytes
     return body + signature + key + delegation_signature
 
 
-def get_outcome_votes(committee: Committee, outcome: Fields, status: str) -> list[Fields]:
-    """Return the field votes of an outcome with status."""
-    vote_count = VOTE_QUORUM if status == "certified" else 0
-    votes = outcome.get_objects("votes", vote_count, vote_count)
-    require(len({committee.get_owner_index(vote) for vote in votes}) == vote_count, "the votes are not of distinct owners")
-    return votes
-
-
 def encode_committee(fields: Fields, expected_epoch: int) -> bytes:
     """Return the start of an outcome body of version 2, from the JSON object of its committee."""
     counts = {"owner_count": OWNER_COUNT, "quorum": QUORUM, "vote_quorum": VOTE_QUORUM}
