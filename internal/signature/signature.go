@@ -8,70 +8,15 @@ package signature
 
 import (
 	standard "crypto/ed25519"
-	"errors"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 )
 
-var (
-	strictOptions = &ed25519.Options{Verify: &ed25519.VerifyOptions{CofactorlessVerify: true}}
-	zip215Options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
-)
+var zip215Options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
 // Sign returns the RFC 8032 signature of message.
 func Sign(key standard.PrivateKey, message []byte) [64]byte {
 	return [64]byte(ed25519.Sign(ed25519.PrivateKey(key), message))
-}
-
-// ValidateKey requires key to be the canonical encoding of a point of prime order.
-func ValidateKey(key [32]byte) error {
-	compressed := curve.CompressedEdwardsY(key)
-	point, err := curve.NewEdwardsPoint().SetCompressedY(&compressed)
-	if err != nil || !compressed.IsCanonicalVartime() || point.IsSmallOrder() || !point.IsTorsionFree() {
-		return errors.New("not a canonical Ed25519 public key of prime order")
-	}
-	return nil
-}
-
-// StrictKey is a validated public key with precomputed tables. It is safe for concurrent use.
-type StrictKey struct {
-	expanded *ed25519.ExpandedPublicKey
-}
-
-// NewStrictKey validates and expands key.
-func NewStrictKey(key [32]byte) (StrictKey, error) {
-	if err := ValidateKey(key); err != nil {
-		return StrictKey{}, err
-	}
-	expanded, err := ed25519.NewExpandedPublicKey(key[:])
-	return StrictKey{expanded}, err
-}
-
-// Verify applies the strict rule: cofactorless, canonical R and S, and R not of small order.
-func (k StrictKey) Verify(message []byte, signature [64]byte) bool {
-	return ed25519.VerifyExpandedWithOptions(k.expanded, message, signature[:], strictOptions)
-}
-
-// maxCachedKeys is above the number of workers in a port.
-const maxCachedKeys = 4096
-
-// cachedKeys saves the validation and expansion of a key, which cost several times as much as a verification.
-var cachedKeys = cache.NewLRUCache(maxCachedKeys)
-
-// VerifyStrict is StrictKey.Verify for a key that may be invalid.
-func VerifyStrict(key [32]byte, message []byte, signature [64]byte) bool {
-	compressed := curve.CompressedEdwardsY(key)
-	strictKey := StrictKey{cachedKeys.Get(&compressed)}
-	if strictKey.expanded == nil {
-		var err error
-		if strictKey, err = NewStrictKey(key); err != nil {
-			return false
-		}
-		cachedKeys.Put(&compressed, strictKey.expanded)
-	}
-	return strictKey.Verify(message, signature)
 }
 
 // VerifyDevice checks one signature under ZIP-215.
