@@ -68,6 +68,10 @@ type Options struct {
 	// hop, about 16 ms for 5 MB, and is off because it triples the device's upload. Turn it on for large
 	// inputs on an uplink as fast as the workers'. See journal/relay-or-direct.md.
 	DirectUpload bool
+	// UseRelays makes each device from NewDevice send its requests to its relay, a worker of its own owner, which places
+	// the jobs and takes them into the log through any timely seat. It is off because a relay does not hedge late runs
+	// or balance its load yet. See docs/relays.md.
+	UseRelays bool
 	// Verifier lets the clients of one process check each seat signature once instead of once each.
 	// If it is nil or was made from another manifest value, the Client makes its own.
 	Verifier *certificate.Verifier
@@ -84,6 +88,8 @@ type Tracer = jobtrace.Exporter
 type Stats struct {
 	// Submissions counts the requests sent, resends included; Acks, the jobs that were acked.
 	Submissions, Acks uint64
+	// RelayedAcks counts the acks that came through a relay, and RelayFailovers the times that a device left its relay for the seats.
+	RelayedAcks, RelayFailovers uint64
 	// Collections counts the times that an outcome was asked of a further seat.
 	Collections uint64
 	// Failovers counts the times that a device moved its unacked requests to another seat.
@@ -259,6 +265,8 @@ func (c *Client) GetStats() Stats {
 		current.mutex.Lock()
 		total.Submissions += current.stats.Submissions
 		total.Acks += current.stats.Acks
+		total.RelayedAcks += current.stats.RelayedAcks
+		total.RelayFailovers += current.stats.RelayFailovers
 		total.Collections += current.stats.Collections
 		total.Failovers += current.stats.Failovers
 		total.Refusals += current.stats.Refusals

@@ -136,8 +136,14 @@ func (h *Handle) judgeSeats(seat record.Owner, sentAt time.Duration, proof *reco
 			}
 		}
 		s.strikeSeats(suspected)
-	case !wasStored && proof.Outcome.Record.Status == record.StatusCertified && !h.resumed:
-		health.recordLatency(&health.outcomeDelay, s.now-h.collection.dueAt, s.now)
+	case !wasStored:
+		h.recordOutcomeDelay(proof)
+	}
+}
+
+func (h *Handle) recordOutcomeDelay(proof *record.Certificate) {
+	if s := h.device.shard; proof.Outcome.Record.Status == record.StatusCertified && !h.resumed {
+		s.client.health.recordLatency(&s.client.health.outcomeDelay, s.now-h.collection.dueAt, s.now)
 	}
 }
 

@@ -24,6 +24,7 @@ type Device struct {
 	id       record.DeviceID
 	route    route
 	home     homeState
+	relay    relayRoute
 	// lastSubmission is nil, or is closed once the last call of startInOrder has returned.
 	lastSubmission atomic.Pointer[chan struct{}]
 

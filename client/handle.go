@@ -94,6 +94,7 @@ type Handle struct {
 
 	collection collection
 	uploads    uploadState
+	relayed    relayedJob
 	// statedHome is the home that the last submission to the own seat named, and hasRelay whether that seat has
 	// answered it with a relay. hasUsedHome keeps a resubmission from uploading at once again.
 	statedHome            *record.Endpoint

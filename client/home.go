@@ -50,6 +50,13 @@ func (d *Device) restoreHome(worker *record.Endpoint) {
 	}
 }
 
+// forgetHome follows a failure of worker.
+func (d *Device) forgetHome(worker record.Endpoint) {
+	if d.home.worker != nil && *d.home.worker == worker {
+		d.home.worker = nil
+	}
+}
+
 // describeUplink returns what the own seat needs to choose the job's relay.
 func (h *Handle) describeUplink() placement.Uplink {
 	roundTripMs := min(h.device.shard.client.roundTrip.get().Milliseconds(), math.MaxUint16)
@@ -129,7 +136,8 @@ func (h *Handle) startEarlyUpload(relay record.Endpoint, headStart time.Duration
 // one if the request was sent again, was logged by another seat, or waited long. An unfinished one would report that.
 func (h *Handle) reviewEarlyUpload() {
 	early, assignment, owner := h.uploads.early, h.ack.Record, h.device.id.Owner
-	if !h.hasRelay && assignment.EntrySeat == owner && len(assignment.Replicas) > 0 {
+	needsHome := h.device.home.worker == nil && h.device.shard.client.options.UseRelays
+	if !h.hasRelay && (assignment.EntrySeat == owner || needsHome) && len(assignment.Replicas) > 0 {
 		h.adoptRelay(assignment.Relay)
 	}
 	if early == nil {

@@ -267,13 +267,7 @@ func (l *link) replaceQuietStream(timeout time.Duration) {
 
 func (l *link) verifyAnswers(ctx context.Context, answers []deviceprotocol.Answer, subjects []subject) error {
 	known := l.shard.client.GetManifest()
-	errs := make([]error, len(answers))
-	runInChunks(len(answers), func(index int) {
-		if subjects[index].request != nil {
-			errs[index] = l.shard.client.verifyAnswer(&answers[index], subjects[index])
-		}
-	})
-	err := cmp.Or(errs...)
+	err := l.shard.client.verifyAnswers(answers, subjects)
 	if !isUnknownEpoch(err) {
 		return err
 	}

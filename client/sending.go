@@ -59,6 +59,8 @@ const (
 	stateRebasing
 	// stateUnauthorized waits for the next call, or for the deadline.
 	stateUnauthorized
+	// stateRelaying has its requests at the relay, and none at a seat.
+	stateRelaying
 )
 
 // hint is an unproven final answer.
@@ -103,6 +105,8 @@ func (d *Device) sendQueued(wasIdle bool) {
 	case len(d.unacked) == 0:
 	case wasIdle || d.state == stateUnauthorized:
 		d.restartSending()
+	case d.state == stateRelaying:
+		d.sendToRelay()
 	case d.state == stateSending && d.seat != d.id.Owner && s.now-d.movedAt > returnInterval && d.attempt.suspected == 0:
 		d.movedAt = s.now
 		if seat, usable := s.client.health.chooseSeat(&d.route, 0, true, s.now); usable && seat != d.seat {
@@ -146,7 +150,12 @@ func (d *Device) setSentCount(count int) {
 }
 
 func (d *Device) restartSending() {
-	d.attempt = attempt{}
+	if d.attempt = (attempt{}); d.state == stateRelaying {
+		d.leaveRelay()
+		return
+	} else if d.startRelaying() {
+		return
+	}
 	if !d.getSendWindow().maySend(d.unacked[0], false) {
 		d.waitForTurn()
 		return
@@ -314,9 +323,12 @@ func (d *Device) reportRefusal() {
 }
 
 func (d *Device) handleDeadline() {
-	if d.state == stateBackoff || d.state == stateUnauthorized {
+	switch d.state {
+	case stateBackoff, stateUnauthorized:
 		d.endBackoff()
-	} else {
+	case stateRelaying:
+		d.leaveRelay()
+	default:
 		d.handleAckTimeout()
 	}
 }
@@ -447,6 +459,7 @@ func (d *Device) handleAck(h *Handle, seat record.Owner, ack *record.Ack) {
 // advanceOutbox drops the acked and ended requests at the front, and carries on with the next.
 func (d *Device) advanceOutbox() {
 	for len(d.unacked) > 0 && (d.unacked[0].ack != nil || d.unacked[0].ended) {
+		d.relay.removeOldest(d.unacked[0])
 		d.unacked[0], d.unacked = nil, d.unacked[1:]
 		d.setSentCount(max(d.sentCount-1, 0))
 	}
@@ -455,6 +468,8 @@ func (d *Device) advanceOutbox() {
 	}
 	d.attempt, d.lastRefusal = attempt{tried: seatSet(0).withSeat(d.seat)}, nil
 	switch {
+	case d.state == stateRelaying:
+		d.advanceRelaying()
 	case len(d.unacked) == 0:
 		d.unacked = nil
 		d.shard.cancelDeadline(&d.deadline)

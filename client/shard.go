@@ -27,10 +27,11 @@ type shard struct {
 	// now is the time at which lock was called.
 	now time.Duration
 	// heardAt is when a seat last sent answers.
-	heardAt   time.Duration
-	closed    bool
-	ackedJobs map[*Handle]struct{}
-	stats     Stats
+	heardAt    time.Duration
+	closed     bool
+	ackedJobs  map[*Handle]struct{}
+	relayLinks map[record.Endpoint]*relayLink
+	stats      Stats
 	// windows is indexed by device owner.
 	windows [record.OwnerCount]sendWindow
 	// actions run after unlock.
@@ -52,7 +53,7 @@ type observedEvent struct {
 }
 
 func newShard(c *Client) *shard {
-	s := &shard{client: c, ackedJobs: map[*Handle]struct{}{}}
+	s := &shard{client: c, ackedJobs: map[*Handle]struct{}{}, relayLinks: map[record.Endpoint]*relayLink{}}
 	for seat := range record.Owner(record.OwnerCount) {
 		s.links[seat] = &link{shard: s, seat: seat, jobs: map[uint32]*Handle{}, wake: make(chan struct{}, 1)}
 		s.windows[seat] = sendWindow{shard: s, deadline: deadline{target: &s.windows[seat]}}
@@ -164,6 +165,7 @@ func (s *shard) cancelWatch(h *Handle, seat record.Owner) {
 }
 
 func (s *shard) cancelWatches(h *Handle) {
+	h.cancelRelayedJob()
 	for seat := range record.Owner(record.OwnerCount) {
 		s.cancelWatch(h, seat)
 	}

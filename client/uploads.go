@@ -482,8 +482,8 @@ func (h *Handle) handleRelayFailure(failed *transfer, err error) {
 	// If the relay has crashed, the dial after a reset fails within a round trip.
 	isReset := errors.Is(err, upload.ErrUnreachable) && failed.receivedBytes > 0 && h.uploads.prefix.byteCount > 0 && h.ack != nil
 	isRelayUsable := isEarlyRejection || isReset || errors.Is(err, upload.ErrReplaced)
-	if home := &h.device.home; home.worker != nil && *home.worker == failed.endpoint && !isRelayUsable {
-		home.worker = nil
+	if !isRelayUsable {
+		h.device.forgetHome(failed.endpoint)
 	}
 	if isEarlyRejection {
 		h.discardUnconfirmed(failed)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -10,6 +11,17 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/record"
 )
+
+// verifyAnswers is verifyAnswer for each answer whose subject has a request.
+func (c *Client) verifyAnswers(answers []deviceprotocol.Answer, subjects []subject) error {
+	errs := make([]error, len(answers))
+	runInChunks(len(answers), func(index int) {
+		if subjects[index].request != nil {
+			errs[index] = c.verifyAnswer(&answers[index], subjects[index])
+		}
+	})
+	return cmp.Or(errs...)
+}
 
 // verifyAnswer restores answer from its subject, and checks that it proves what its kind claims.
 // A hint passes.

@@ -51,8 +51,8 @@ func (c *lostEntryCheck) addBlock(block *consensus.Block) error {
 }
 
 func (c *lostEntryCheck) hasNewRequest(entries *payload.Payload) bool {
-	for index := range entries.Submissions {
-		id := entries.Submissions[index].Request.JobID
+	for submission := range entries.IterateSubmissions {
+		id := submission.Request.JobID
 		if device, _ := c.state.FindDevice(id.Device); id.Sequence == device.Sequence+1 {
 			return true
 		}

@@ -38,11 +38,16 @@ func Parse(m *manifest.Manifest, author record.Owner, data []byte) *Parsed {
 }
 
 // NewVerified wraps a payload that this process built from entries whose signatures it has checked.
-// requestDigests holds the digest of each submission's request, or is nil. Both are retained.
+// requestDigests is the result of GetRequestDigests, or nil. Both are retained.
 func NewVerified(m *manifest.Manifest, author record.Owner, payload *Payload, requestDigests []record.Digest) *Parsed {
 	parsed := &Parsed{manifest: m, author: author, payload: payload, digests: requestDigests}
 	parsed.MarkVerified()
 	return parsed
+}
+
+// NewUnverified wraps entries that author may propose once they have passed the checks.
+func NewUnverified(m *manifest.Manifest, author record.Owner, payload *Payload) *Parsed {
+	return &Parsed{manifest: m, author: author, payload: payload}
 }
 
 // MarkVerified skips the signature checks of a payload that this process built.
@@ -58,16 +63,16 @@ func (p *Parsed) GetPayload() (*Payload, error) {
 	return p.payload, p.err
 }
 
-// GetRequestDigests returns the digest of each submission's request, or nil if decoding fails.
+// GetRequestDigests returns the digest of each request in Payload.IterateSubmissions, or nil if decoding fails.
 func (p *Parsed) GetRequestDigests() []record.Digest {
 	p.digestsOnce.Do(func() {
 		payload, err := p.GetPayload()
-		if err != nil || len(p.digests) == len(payload.Submissions) {
+		if err != nil || len(p.digests) == payload.CountSubmissions() {
 			return
 		}
-		p.digests = make([]record.Digest, len(payload.Submissions))
-		for index := range payload.Submissions {
-			p.digests[index] = p.manifest.ID().Hash(&payload.Submissions[index].Request)
+		p.digests = make([]record.Digest, 0, payload.CountSubmissions())
+		for submission := range payload.IterateSubmissions {
+			p.digests = append(p.digests, p.manifest.ID().Hash(&submission.Request))
 		}
 	})
 	return p.digests

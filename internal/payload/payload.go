@@ -2,9 +2,9 @@
 //
 // An empty byte string is the empty payload. Any other has this layout:
 //
-//	+---------+-------------+----------+-------+----------+---------------+-------------+----------+--------------+
-//	| version | enrollments | statuses | votes | declines | input reports | submissions | evidence | attestations |
-//	+---------+-------------+----------+-------+----------+---------------+-------------+----------+--------------+
+//	+---------+-------------+----------+-------+----------+---------------+-------------+---------------+----------+--------------+
+//	| version | enrollments | statuses | votes | declines | input reports | submissions | relay batches | evidence | attestations |
+//	+---------+-------------+----------+-------+----------+---------------+-------------+---------------+----------+--------------+
 //
 // Every check in this package depends on the payload, its author and the manifest alone, never on
 // the log's state, so it may run on any goroutine ahead of the commit.
@@ -17,7 +17,7 @@ import (
 )
 
 // version is the first byte of a payload.
-const version = 3
+const version = 4
 
 // Limits on the entries of one payload.
 const (
@@ -202,6 +202,7 @@ type Payload struct {
 	Declines     []Decline
 	InputReports []InputReport
 	Submissions  []Submission
+	RelayBatches []RelayBatch
 	Evidence     []record.Evidence
 	// Attestations are no entries: the scheduler ignores them, and they alone make no payload.
 	Attestations []Attestation
@@ -216,13 +217,39 @@ func (p *Payload) Code(c *codec.Codec) {
 	codec.List(c, "declines", &p.Declines, MaxDeclines, (*Decline).Code)
 	codec.List(c, "input reports", &p.InputReports, MaxInputReports, (*InputReport).Code)
 	codec.List(c, "submissions", &p.Submissions, MaxSubmissions, (*Submission).Code)
+	codec.List(c, "relay batches", &p.RelayBatches, MaxRelayBatches, (*RelayBatch).Code)
 	codec.List(c, "evidence", &p.Evidence, MaxEvidence, (*record.Evidence).Code)
 	codec.List(c, "attestations", &p.Attestations, MaxAttestations, (*Attestation).Code)
 }
 
+// IterateSubmissions is an iter.Seq over the author's own submissions, and then those of the relay batches.
+func (p *Payload) IterateSubmissions(yield func(*Submission) bool) {
+	for index := range p.Submissions {
+		if !yield(&p.Submissions[index]) {
+			return
+		}
+	}
+	for _, batch := range p.RelayBatches {
+		for index := range batch.Submissions {
+			if !yield(&batch.Submissions[index]) {
+				return
+			}
+		}
+	}
+}
+
+// CountSubmissions returns the length of IterateSubmissions.
+func (p *Payload) CountSubmissions() int {
+	count := len(p.Submissions)
+	for index := range p.RelayBatches {
+		count += len(p.RelayBatches[index].Submissions)
+	}
+	return count
+}
+
 // IsEmpty reports whether the payload has no entry.
 func (p *Payload) IsEmpty() bool {
-	return len(p.Votes)+len(p.Enrollments)+len(p.WorkerStatuses)+len(p.Declines)+len(p.InputReports)+len(p.Submissions)+len(p.Evidence) == 0
+	return len(p.Votes)+len(p.Enrollments)+len(p.WorkerStatuses)+len(p.Declines)+len(p.InputReports)+len(p.Submissions)+len(p.RelayBatches)+len(p.Evidence) == 0
 }
 
 // Append appends the payload's encoding to buffer, which is nothing for an empty payload. It panics

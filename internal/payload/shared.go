@@ -85,8 +85,8 @@ func NewSharedCheck(self record.Owner, attest func(attestation Attestation, sign
 }
 
 // AddBlock takes the attestations in a block's payload, and checks its signatures if this seat is one of
-// its checkers.
-func (s *SharedCheck) AddBlock(header *record.BlockHeader, parsed *Parsed) {
+// its checkers. A seat that lags is none: the others have committed the block, and it would only fall further behind.
+func (s *SharedCheck) AddBlock(header *record.BlockHeader, parsed *Parsed, isLagging bool) {
 	entries, err := parsed.GetPayload()
 	if err != nil {
 		return
@@ -96,7 +96,7 @@ func (s *SharedCheck) AddBlock(header *record.BlockHeader, parsed *Parsed) {
 	for _, attestation := range entries.Attestations {
 		s.addAttesterLocked(attestation, header)
 	}
-	isChecker := entries.CountSignatures() > 0 && s.missScores[header.Author] >= minCheckerScore
+	isChecker := !isLagging && entries.CountSignatures() > 0 && s.missScores[header.Author] >= minCheckerScore
 	if entries.CountSignatures() > 0 {
 		known := s.addAttesterLocked(own, header)
 		if known.hasBlock, known.round = true, header.Round; !isChecker {

@@ -12,7 +12,8 @@ import (
 // sharedCheck is the payload.SharedCheck of one seat, with what it has attested.
 type sharedCheck struct {
 	*payload.SharedCheck
-	attested []payload.Attestation
+	attested  []payload.Attestation
+	isLagging bool
 }
 
 func newSharedCheck(self record.Owner) *sharedCheck {
@@ -28,14 +29,14 @@ func (c *sharedCheck) addSubmissions(round uint64, submissionCount int, forged b
 		entries.Submissions[0].Request.CostMs++
 	}
 	parsed, name := parsePayload(entries), payload.Attestation{Author: author, PayloadDigest: record.Digest{byte(round)}}
-	c.AddBlock(&record.BlockHeader{Author: author, Round: round, PayloadDigest: name.PayloadDigest}, parsed)
+	c.AddBlock(&record.BlockHeader{Author: author, Round: round, PayloadDigest: name.PayloadDigest}, parsed, c.isLagging)
 	return parsed, name
 }
 
 func (c *sharedCheck) addAttestation(round uint64, attestation payload.Attestation, attesters ...record.Owner) {
 	entries := payload.Payload{InputReports: []payload.InputReport{{}}, Attestations: []payload.Attestation{attestation}}
 	for _, attester := range attesters {
-		c.AddBlock(&record.BlockHeader{Author: attester, Round: round}, payload.Parse(consortium.Manifest, attester, entries.Append(nil)))
+		c.AddBlock(&record.BlockHeader{Author: attester, Round: round}, payload.Parse(consortium.Manifest, attester, entries.Append(nil)), c.isLagging)
 	}
 }
 
@@ -135,5 +136,17 @@ func TestUnattestedPayloadsAreCheckedEach(t *testing.T) {
 		for index, parsed := range payloads {
 			require.Equal(t, index != forgedIndex, parsed.VerifySubmissions())
 		}
+	}
+}
+
+func TestLaggingSeatChecksOnlyWhatLacksAttestations(t *testing.T) {
+	for _, attesters := range [][]record.Owner{{4}, {4, 5}} {
+		check := newSharedCheck(author + 1)
+		check.isLagging = true
+		parsed, attestation := check.addSubmissions(2, 1, true)
+		check.addAttestation(3, attestation, attesters...)
+		check.FinishChecks(4, []payload.Attestation{attestation})
+		require.Equal(t, len(attesters) == record.MaxFaultyOwners, parsed.VerifySubmissions())
+		require.Zero(t, check.deliverPayloads(3))
 	}
 }

@@ -17,7 +17,9 @@ const signaturesPerBatch = 64
 const signaturesPerVote = 2
 
 // CountSignatures returns the cost of checking the payload, in device signatures.
-func (p *Payload) CountSignatures() int { return len(p.Submissions) + signaturesPerVote*len(p.Votes) }
+func (p *Payload) CountSignatures() int {
+	return p.CountSubmissions() + len(p.RelayBatches) + signaturesPerVote*len(p.Votes)
+}
 
 // VerifyVotes reports whether every vote is signed by its Key.
 func (p *Parsed) VerifyVotes() bool {
@@ -33,8 +35,8 @@ func (p *Parsed) VerifyVotes() bool {
 	return p.votesValid
 }
 
-// VerifySubmissions reports whether every submission is signed by its DeviceKey for the author's
-// seat. An honest seat never includes a bad signature, so there is no fallback to single checks.
+// VerifySubmissions reports whether every submission is signed by its DeviceKey, and every relay batch
+// for its carrier. An honest seat never includes a bad signature, so there is no fallback to single checks.
 func (p *Parsed) VerifySubmissions() bool {
 	if p.isAttested.Load() {
 		return true
@@ -43,15 +45,17 @@ func (p *Parsed) VerifySubmissions() bool {
 	defer p.submissionsMutex.Unlock()
 	if !p.submissionsChecked {
 		_, err := p.GetPayload()
-		p.submissionsChecked, p.submissionsValid = true, err == nil && (p.verified.Load() || verifyInParallel(len(p.GetRequestDigests()), signaturesPerBatch, p.verifySubmissionRange))
+		p.submissionsChecked, p.submissionsValid = true, err == nil && (p.verified.Load() || p.verifySignedLayouts(p.listSignedLayouts()))
 	}
 	return p.submissionsValid
 }
 
-func (p *Parsed) verifySubmissionRange(start, end int) bool {
-	batch := signature.NewDeviceBatch(end - start)
-	p.addSignatures(batch, start, end)
-	return batch.VerifyAll()
+func (p *Parsed) verifySignedLayouts(layouts []signedLayout) bool {
+	return verifyInParallel(len(layouts), signaturesPerBatch, func(start, end int) bool {
+		batch := signature.NewDeviceBatch(end - start)
+		p.addSignatures(batch, layouts[start:end])
+		return batch.VerifyAll()
+	})
 }
 
 // verifyInParallel checks the first rangeLength of count signatures alone, so that a payload of forged signatures costs
@@ -75,14 +79,38 @@ func verifyInParallel(count, rangeLength int, verifyRange func(start, end int) b
 	return !failed.Load()
 }
 
-// addSignatures adds the signatures of the submissions in [start, end) to batch.
-func (p *Parsed) addSignatures(batch *signature.DeviceBatch, start, end int) {
-	signed := &record.Submission{EntrySeat: p.author}
+// signedLayout is a signature of a device or a relay, with its subject.
+type signedLayout struct {
+	layout    record.Layout
+	key       *record.PublicKey
+	signature *record.Signature
+}
+
+// listSignedLayouts returns what VerifySubmissions checks.
+func (p *Parsed) listSignedLayouts() []signedLayout {
+	digests := p.GetRequestDigests()
+	subjects, layouts := make([]record.Submission, 0, len(digests)), make([]signedLayout, 0, len(digests)+len(p.payload.RelayBatches))
+	addSubmissions := func(submissions []Submission, entrySeat record.Owner) {
+		for index := range submissions {
+			subjects = append(subjects, record.Submission{RequestDigest: digests[len(subjects)], EntrySeat: entrySeat})
+			layouts = append(layouts, signedLayout{&subjects[len(subjects)-1], &submissions[index].DeviceKey, &submissions[index].Signature})
+		}
+	}
+	addSubmissions(p.payload.Submissions, p.author)
+	for index := range p.payload.RelayBatches {
+		batch := &p.payload.RelayBatches[index]
+		if addSubmissions(batch.Submissions, batch.Relay.Owner); batch.Relay.Owner != p.author {
+			layouts = append(layouts, signedLayout{&carriedBatch{p.author, batch}, &batch.Key, &batch.Signature})
+		}
+	}
+	return layouts
+}
+
+func (p *Parsed) addSignatures(batch *signature.DeviceBatch, layouts []signedLayout) {
 	var message []byte
-	for index := start; index < end; index++ {
-		signed.RequestDigest = p.digests[index]
-		message = p.manifest.ID().AppendLayout(message[:0], signed)
-		batch.Add(p.payload.Submissions[index].DeviceKey, message, p.payload.Submissions[index].Signature)
+	for _, signed := range layouts {
+		message = p.manifest.ID().AppendLayout(message[:0], signed.layout)
+		batch.Add(*signed.key, message, *signed.signature)
 	}
 }
 
@@ -96,7 +124,7 @@ func verifyTogether(payloads []*Parsed) {
 		if len(parsed.payload.Votes) > 0 {
 			group.Go(func() { parsed.VerifyVotes() })
 		}
-		if len(parsed.GetRequestDigests()) >= signaturesPerBatch {
+		if parsed.payload.CountSubmissions()+len(parsed.payload.RelayBatches) >= signaturesPerBatch {
 			group.Go(func() { parsed.VerifySubmissions() })
 			continue
 		}
@@ -104,7 +132,7 @@ func verifyTogether(payloads []*Parsed) {
 		defer parsed.submissionsMutex.Unlock()
 		if !parsed.submissionsChecked {
 			unchecked = append(unchecked, parsed)
-			parsed.addSignatures(batch, 0, len(parsed.digests))
+			parsed.addSignatures(batch, parsed.listSignedLayouts())
 		}
 	}
 	if batch.VerifyAll() {

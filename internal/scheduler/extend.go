@@ -85,10 +85,15 @@ func (j *job) countMissingRuns() int {
 	return missingCount
 }
 
-// countLiveRuns returns the job's pending runs on owners whose seats are not silent. Only those can vote.
+// isCutOff reports whether the vote of r depends on a seat that is silent.
+func (t *tracker) isCutOff(r *run) bool {
+	return t.fleet[r.worker.GetOwner()].IsSilent && !r.isAccepted
+}
+
+// countLiveRuns returns the job's pending runs that can vote.
 func (t *tracker) countLiveRuns(j *job) (runCount int) {
 	for r := range j.iteratePendingRuns {
-		runCount += countTrue(!t.fleet[r.worker.GetOwner()].IsSilent)
+		runCount += countTrue(!t.isCutOff(r))
 	}
 	return runCount
 }

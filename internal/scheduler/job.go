@@ -40,6 +40,8 @@ type run struct {
 	// isAwaited is false once the job no longer counts on this run: it is a shadow, is overdue, or its seat is silent.
 	isAwaited bool
 	isShadow  bool
+	// isAccepted marks a run whose worker has its task from the relay, and can vote without its own seat.
+	isAccepted bool
 	// outlivesJob keeps the run after the outcome until it is scored, so that a faster replacement does not hide a miss.
 	outlivesJob bool
 	// isLoad is true while the run is expected to hold or to await a slot.

@@ -41,8 +41,8 @@ func (t *tracker) newDemand(request *record.Request, kernelDigest *record.Digest
 	}
 }
 
-// assignJob starts an admitted job.
-func (t *tracker) assignJob(author record.Owner, submission *payload.Submission, digest record.Digest, device *principal, kernelDigest *record.Digest, costMs int64) {
+// assignJob starts an admitted job. relay is nil unless it has sent the request.
+func (t *tracker) assignJob(author record.Owner, submission *payload.Submission, digest record.Digest, relay *fleet.Worker, device *principal, kernelDigest *record.Digest, costMs int64) {
 	published := &assignedJob{assignment: record.Assignment{Request: submission.Request, EntrySeat: author}}
 	assignment := &published.assignment
 	t.lastSerial++
@@ -52,12 +52,18 @@ func (t *tracker) assignJob(author record.Owner, submission *payload.Submission,
 		assignedMs: t.clock.nowMs, retryMs: neverMs, standing: t.findStanding(assignment.Request.JobID.Device.Owner, kernelDigest),
 	}
 	j.outputs, j.Position, assignment.Replicas = j.outputStorage[:0], t.choosePosition(j, &submission.Proposal), published.replicas[:0]
-	isEarly := isEarlyStart(author, submission)
-	if author == j.DeviceOwner {
+	if author == j.DeviceOwner || relay != nil {
 		j.orderingMs = min(int64(submission.HeadStartMs), maxOrderingMs)
 	}
-	t.placeRuns(j, &submission.Proposal, isEarly, assignment)
-	assignment.Relay = t.chooseRelay(j, author, submission)
+	if relay == nil {
+		t.placeRuns(j, submission.Proposal.Replicas, isEarlyStart(author, submission), assignment)
+		assignment.Relay = t.chooseRelay(j, author, submission)
+	} else {
+		t.startAcceptedRuns(j, submission.Proposal.Replicas, assignment)
+		t.placeRuns(j, nil, false, assignment)
+		assignment.Relay = relay.Endpoint
+		t.output.stats.RelayedJobs++
+	}
 	published.view = Job{Request: j.Request, RequestDigest: digest, Relay: assignment.Relay, Replicas: assignment.Replicas}
 	t.output.emitRecord(assignment)
 	t.output.stats.Repairs += uint64(countTrue(assignment.Repaired))
@@ -81,26 +87,38 @@ func (t *tracker) choosePosition(j *job, proposal *placement.Proposal) uint16 {
 	return uint16(j.serial * 0x9e3779b97f4a7c15 >> 48)
 }
 
-// placeRuns starts the job's first runs: the proposed ones that stand, and the scheduler's own choice for the
+// startFirstRun adds w to assignment.
+func (t *tracker) startFirstRun(j *job, w *fleet.Worker, delayMs int64, assignment *record.Assignment) *run {
+	r := t.startRun(j, w, delayMs)
+	r.outlivesJob, j.predictedEndMs = r.waitMs == 0, max(j.predictedEndMs, t.limitEndMs(j, r, r.getPredictedEndMs()))
+	assignment.Replicas = append(assignment.Replicas, *w.Endpoint)
+	return r
+}
+
+// startAcceptedRuns starts the runs that a relay has bound. A worker knows its queue better than the log does.
+func (t *tracker) startAcceptedRuns(j *job, accepted []record.WorkerID, assignment *record.Assignment) {
+	for _, id := range accepted[:min(len(accepted), record.VoteQuorum)] {
+		if w := t.fleet.FindWorker(id); w.Accepts(&j.Demand) && j.isUnassigned(id.Owner) {
+			t.startFirstRun(j, w, 0, assignment).isAccepted = true
+		}
+	}
+}
+
+// placeRuns completes the job's first runs: the proposed ones that stand, and the scheduler's own choice for the
 // rest. Admission has ensured that record.VoteQuorum owners have a worker.
-func (t *tracker) placeRuns(j *job, proposal *placement.Proposal, isEarly bool, assignment *record.Assignment) {
+func (t *tracker) placeRuns(j *job, proposed []record.WorkerID, isEarly bool, assignment *record.Assignment) {
 	// A run that has started early loses that lead if it moves.
 	moveMs := addedRunDelayMs * int64(countTrue(isEarly))
-	start := func(w *fleet.Worker, delayMs int64) {
-		r := t.startRun(j, w, delayMs)
-		r.outlivesJob, j.predictedEndMs = r.waitMs == 0, max(j.predictedEndMs, t.limitEndMs(j, r, r.getPredictedEndMs()))
-		assignment.Replicas = append(assignment.Replicas, *w.Endpoint)
-	}
-	for _, id := range proposal.Replicas[:min(len(proposal.Replicas), record.VoteQuorum+placement.MaxExtraReplicas)] {
+	for _, id := range proposed[:min(len(proposed), record.VoteQuorum+placement.MaxExtraReplicas)] {
 		w := t.checkReplica(j, id, moveMs, len(assignment.Replicas) >= record.VoteQuorum)
 		isRepaired := w == nil || w.Endpoint.Worker != id
 		if assignment.Repaired = assignment.Repaired || isRepaired; w != nil {
-			start(w, moveMs*int64(countTrue(isRepaired)))
+			t.startFirstRun(j, w, moveMs*int64(countTrue(isRepaired)), assignment)
 		}
 	}
 	for len(assignment.Replicas) < record.VoteQuorum {
 		assignment.Repaired = true
-		start(t.fleet.FindBest(&j.Demand, j.isUnassigned), moveMs)
+		t.startFirstRun(j, t.fleet.FindBest(&j.Demand, j.isUnassigned), moveMs, assignment)
 	}
 }
 

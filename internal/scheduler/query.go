@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/histogram"
@@ -17,6 +18,17 @@ func (s *Scheduler) FindDevice(id record.DeviceID) (Device, bool) {
 		return found.Device, true
 	}
 	return Device{}, false
+}
+
+// IterateDeviceKeys yields the name and key of each device of owner. The key of a revoked one is zero.
+func (s *Scheduler) IterateDeviceKeys(owner record.Owner) iter.Seq2[string, record.PublicKey] {
+	return func(yield func(string, record.PublicKey) bool) {
+		for _, known := range s.directories[owner].principals {
+			if known.role == record.RoleDevice && !yield(known.name, known.Key) {
+				return
+			}
+		}
+	}
 }
 
 // FindPrincipalKey returns the key of a principal that its owner ever enrolled. It is zero if revoked.
@@ -143,6 +155,9 @@ func (s *Scheduler) AcceptsVote(requestDigest record.Digest, owner record.Owner)
 	return j != nil && j.acceptsVote(owner)
 }
 
+// GetClockMs returns the log time of the last commit.
+func (s *Scheduler) GetClockMs() uint64 { return uint64(s.clock.nowMs) }
+
 // GetOpenJobCount returns the number of jobs with a pending timer, for which the log clock must run.
 func (s *Scheduler) GetOpenJobCount() int {
 	return s.jobs.table.getCount()
@@ -216,12 +231,14 @@ func (s *Scheduler) GetSlackMs(deviceOwner record.Owner, costMs int64) int64 {
 type Stats struct {
 	Assignments uint64
 	Repairs     uint64
+	// RelayedJobs counts the assignments that came in relay batches.
+	RelayedJobs uint64
 	// Runs counts the replicas of assignments and extensions.
 	Runs uint64
 	// Outcomes is indexed by record.Status, Extensions by record.ExtensionReason, Skips by SkipReason.
 	Outcomes   [record.LastStatus + 1]uint64
 	Extensions [record.ReasonAllOwners + 1]uint64
-	Skips      [SkipUnauthorized + 1]uint64
+	Skips      [SkipStaleBatch + 1]uint64
 	// CountedVotes and IgnoredVotes divide the votes with valid signatures.
 	CountedVotes   uint64
 	IgnoredVotes   uint64

@@ -79,27 +79,54 @@ func (s *Scheduler) applyVotes(block *blockState) {
 		s.chargeJunk(block.Author, bucket, len(votes))
 		return
 	}
-	counted := make([]record.CountedVote, 0, len(votes))
+	counted := make([]record.CountedVote, len(votes))
+	hasRelayBatches := slices.ContainsFunc(s.blocks, func(other blockState) bool { return len(other.entries.RelayBatches) > 0 })
 	for index := range votes {
-		vote := &votes[index]
-		j, delegation := s.findVoteTarget(vote)
-		if delegation == nil {
-			bucket.ChargeUnits(budget.KeyCheckUnits)
+		next := proposedVote{block.Author, &votes[index], &counted[index]}
+		if hasRelayBatches && s.jobs.table.byDigest[next.RequestDigest] == nil {
+			s.postponedVotes = append(s.postponedVotes, next)
+		} else {
+			s.applyVote(next)
 		}
-		if j == nil || delegation == nil {
-			bucket.ChargeUnits(budget.IgnoredVoteUnits + len(vote.Output)/budget.IgnoredVoteBytesPerUnit)
-			s.output.stats.IgnoredVotes++
-			continue
-		}
-		counted = append(counted, record.CountedVote{DelegatedVote: record.DelegatedVote{
-			WorkerVote: vote.GetWorkerVote(s.manifest.ID()), Signature: vote.Signature, Key: vote.Key, DelegationSignature: *delegation,
-		}})
-		if j.findOutput(vote.Output) < 0 {
-			counted[len(counted)-1].Output = vote.Output
-		}
-		s.output.emitRecord(&counted[len(counted)-1])
-		s.jobs.countVote(j, &vote.Vote)
 	}
+}
+
+// proposedVote is a vote with a valid signature, and the memory for its record.
+type proposedVote struct {
+	author record.Owner
+	*payload.Vote
+	counted *record.CountedVote
+}
+
+// countPostponedVotes follows the submissions, so that a job whose runs end before its batch is ordered takes one commit.
+func (s *Scheduler) countPostponedVotes() {
+	for _, vote := range s.postponedVotes {
+		s.applyVote(vote)
+	}
+	s.postponedVotes = slices.Delete(s.postponedVotes, 0, len(s.postponedVotes))
+	s.jobs.reviewChangedJobs()
+}
+
+func (s *Scheduler) applyVote(vote proposedVote) {
+	bucket := &s.authors[vote.author].budget.Votes
+	j, delegation := s.findVoteTarget(vote.Vote)
+	if delegation == nil {
+		bucket.ChargeUnits(budget.KeyCheckUnits)
+	}
+	if j == nil || delegation == nil {
+		bucket.ChargeUnits(budget.IgnoredVoteUnits + len(vote.Output)/budget.IgnoredVoteBytesPerUnit)
+		s.output.stats.IgnoredVotes++
+		return
+	}
+	vote.counted.DelegatedVote = record.DelegatedVote{
+		WorkerVote: vote.GetWorkerVote(s.manifest.ID()), Signature: vote.Signature, Key: vote.Key, DelegationSignature: *delegation,
+	}
+	if j.findOutput(vote.Output) < 0 {
+		vote.counted.Output = vote.Output
+	}
+	s.output.emitRecord(vote.counted)
+	s.output.CountedVotes[vote.author][j.DeviceOwner]++
+	s.jobs.countVote(j, &vote.Vote.Vote)
 }
 
 // findVoteTarget returns the job if it lacks a vote of that owner, and was assigned to the vote's worker under the vote's key.

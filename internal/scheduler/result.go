@@ -47,6 +47,8 @@ type Result struct {
 	Skips []Skip
 	// Deferrals hold the entries that were over their author's budget.
 	Deferrals []Deferral
+	// CountedVotes is indexed by the seat that proposed the votes, and then by the owner of their jobs' devices.
+	CountedVotes [record.OwnerCount][record.OwnerCount]uint32
 	// Contradictions are rate-limited for each accused owner.
 	Contradictions []Contradiction
 }
@@ -90,6 +92,8 @@ const (
 	SkipDuplicate
 	// SkipUnauthorized means that the device is not enrolled with the submission's key.
 	SkipUnauthorized
+	// SkipStaleBatch means that the relay batch has expired, or that its relay is not enrolled with its key.
+	SkipStaleBatch
 )
 
 // Skip reports a submission that did not take its sequence.

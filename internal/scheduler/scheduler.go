@@ -50,8 +50,9 @@ type Scheduler struct {
 	departingOwners []record.Owner
 
 	output output
-	// blocks is empty outside Apply.
-	blocks []blockState
+	// blocks and postponedVotes are empty outside Apply.
+	blocks         []blockState
+	postponedVotes []proposedVote
 }
 
 // output collects what the parts emit. No snapshot holds it.
@@ -114,6 +115,7 @@ func (s *Scheduler) Apply(commit Commit) *Result {
 	s.applyStanding()
 	s.jobs.reviewChangedJobs()
 	s.forEachBlock((*Scheduler).applySubmissions)
+	s.countPostponedVotes()
 	s.forEachBlock((*Scheduler).applyEvidence)
 	s.updateDerivedState() // The next commit must start from what Restore would derive.
 	s.blocks, s.output.Result = slices.Delete(s.blocks, 0, len(s.blocks)), nil
@@ -149,7 +151,7 @@ func (s *Scheduler) reserveResult() {
 	var submissionCount, voteCount int
 	for index := range s.blocks {
 		entries := s.blocks[index].entries
-		submissionCount += len(entries.Submissions)
+		submissionCount += entries.CountSubmissions()
 		voteCount += len(entries.Votes)
 	}
 	s.output.Records = slices.Grow(s.output.Records, submissionCount+voteCount*3/2)

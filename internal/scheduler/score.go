@@ -85,7 +85,7 @@ func (t *tracker) sweepRuns() {
 			switch {
 			case r.worker.IsStopped:
 				t.abandonRun(j, r, record.ReasonWorkerDown)
-			case t.fleet[r.worker.GetOwner()].IsSilent && (r.isAwaited || r.score != scoreSettled):
+			case t.isCutOff(r) && (r.isAwaited || r.score != scoreSettled):
 				// Each run counts once. Otherwise a seat that falls silent again would exempt its jobs' hedges from the budget.
 				t.scoreLostTime(j, r)
 				t.stopAwaiting(j, r, record.ReasonSeatSilent)

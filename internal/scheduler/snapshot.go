@@ -24,6 +24,8 @@ const (
 	orderingVersion = 18
 	// delegationsVersion is the first with the workers' delegations.
 	delegationsVersion = 29
+	// acceptedRunsVersion is the first with the runs that relays have bound.
+	acceptedRunsVersion = 31
 	// deliveryVersion is the first with the owners' delivered work and absences, and the runs' weighted waits.
 	deliveryVersion = 30
 )
@@ -221,6 +223,9 @@ func (r *run) code(c *codec.Codec, version uint8) {
 	codec.Enum(c, "score state", &r.score, scoreOpen, scoreSettled)
 	for _, flag := range []*bool{&r.isAwaited, &r.isShadow, &r.outlivesJob, &r.isLoad, &r.isExcused} {
 		c.Bool(flag)
+	}
+	if version >= acceptedRunsVersion {
+		c.Bool(&r.isAccepted)
 	}
 	codec.Enum(c, "output index", &r.outputIndex, 0, record.OwnerCount-1)
 	c.Uint64(&r.voteHeight)

@@ -4,47 +4,76 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/budget"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 func (s *Scheduler) applySubmissions(block *blockState) {
-	submissions := block.entries.Submissions
-	if len(submissions) == 0 {
+	entries := block.entries
+	count := entries.CountSubmissions()
+	if count == 0 {
 		return
 	}
 	if !s.GetBudget(block.Author).Requests {
-		s.openDeferral(block).Submissions = submissions
+		deferred := s.openDeferral(block)
+		deferred.Submissions, deferred.RelayBatches = entries.Submissions, entries.RelayBatches
 		return
 	}
-	authorBudget := &s.authors[block.Author].budget
-	authorBudget.Requests.ChargeUnits(budget.SignatureUnits + len(submissions))
+	requests := &s.authors[block.Author].budget.Requests
+	requests.ChargeUnits(budget.SignatureUnits + count + len(entries.RelayBatches))
 	if !block.Payload.VerifySubmissions() {
-		s.chargeJunk(block.Author, &authorBudget.Requests, len(submissions))
+		s.chargeJunk(block.Author, requests, count)
 		return
 	}
-	for index, digest := range block.Payload.GetRequestDigests() {
-		submission := &submissions[index]
-		if skip := s.applySubmission(block.Author, submission, digest); skip.Reason != 0 {
-			skip.Author, skip.JobID, skip.RequestDigest = block.Author, submission.Request.JobID, digest
-			s.output.Skips = append(s.output.Skips, skip)
-			s.output.stats.Skips[skip.Reason]++
-			authorBudget.ChargeSkip(skip.JobID.Device.Owner)
-		}
+	digests := block.Payload.GetRequestDigests()
+	for index := range entries.Submissions {
+		submission := &entries.Submissions[index]
+		s.reportSkip(block.Author, submission, digests[index], s.applySubmission(block.Author, submission, digests[index], nil))
+	}
+	digests = digests[len(entries.Submissions):]
+	for index := range entries.RelayBatches {
+		batch := &entries.RelayBatches[index]
+		s.applyRelayBatch(block.Author, batch, digests)
+		digests = digests[len(batch.Submissions):]
 	}
 }
 
-// applySubmission logs the request, or returns a Skip with a nonzero Reason.
-func (s *Scheduler) applySubmission(author record.Owner, submission *payload.Submission, digest record.Digest) Skip {
+// applyRelayBatch takes digests that start with those of batch.
+func (s *Scheduler) applyRelayBatch(carrier record.Owner, batch *payload.RelayBatch, digests []record.Digest) {
+	relay := s.fleet.FindWorker(batch.Relay)
+	// A delegation shows that the key is valid, and that the worker has an address.
+	isCurrent := relay != nil && relay.Endpoint.TLSKey == batch.Key && relay.Delegations.Find(batch.Key) != nil && batch.ExpiryMs >= uint64(s.clock.nowMs)
+	for index := range batch.Submissions {
+		submission, skip := &batch.Submissions[index], Skip{Reason: SkipStaleBatch}
+		if isCurrent {
+			skip = s.applySubmission(carrier, submission, digests[index], relay)
+		}
+		s.reportSkip(carrier, submission, digests[index], skip)
+	}
+}
+
+// reportSkip does nothing if skip has no Reason.
+func (s *Scheduler) reportSkip(author record.Owner, submission *payload.Submission, digest record.Digest, skip Skip) {
+	if skip.Reason != 0 {
+		skip.Author, skip.JobID, skip.RequestDigest = author, submission.Request.JobID, digest
+		s.output.Skips = append(s.output.Skips, skip)
+		s.output.stats.Skips[skip.Reason]++
+		s.authors[author].budget.ChargeSkip(skip.JobID.Device.Owner)
+	}
+}
+
+// applySubmission logs the request, or returns a Skip with a nonzero Reason. relay is nil unless it has sent the request.
+func (s *Scheduler) applySubmission(author record.Owner, submission *payload.Submission, digest record.Digest, relay *fleet.Worker) Skip {
 	request := &submission.Request
 	deviceOwner := request.JobID.Device.Owner
 	device := s.directories[deviceOwner].devices[request.JobID.Device.Name]
 	switch {
-	case device == nil:
+	case device == nil && relay == nil:
 		// Names are never removed, so an entry seat that checked its state cannot have proposed this.
 		s.chargeJunk(author, &s.authors[author].budget.Requests, 1)
 		return Skip{Reason: SkipUnauthorized}
-	case device.Key != submission.DeviceKey || device.Key == record.PublicKey{}:
+	case device == nil || device.Key != submission.DeviceKey || device.Key == record.PublicKey{}:
 		return Skip{Reason: SkipUnauthorized}
 	case request.JobID.Sequence <= device.Sequence:
 		return Skip{Reason: SkipDuplicate, HeadSequence: device.Sequence}
@@ -63,7 +92,7 @@ func (s *Scheduler) applySubmission(author record.Owner, submission *payload.Sub
 		}
 		switch {
 		case kernelDigest == nil || s.fleet.CountUsableOffers(kernelDigest) >= record.VoteQuorum:
-			s.jobs.assignJob(author, submission, digest, device, kernelDigest, work.CostMs)
+			s.jobs.assignJob(author, submission, digest, relay, device, kernelDigest, work.CostMs)
 		case s.fleet.CountOffers(kernelDigest) >= record.VoteQuorum:
 			return Skip{Reason: SkipRefused, RetryAfterMs: offerRetryAfterMs, HeadSequence: device.Sequence}
 		default:

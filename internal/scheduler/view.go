@@ -70,3 +70,16 @@ func (s *Scheduler) markAvoidedOwners(deviceOwner record.Owner) (isAvoided [reco
 	isAvoided[deviceOwner] = delaysMs[deviceOwner] > toleratedMs+busyDelayMs
 	return isAvoided
 }
+
+// FillRelayView is FillView for the relays of owner. Those reach a worker whether or not its seat is silent.
+func (s *Scheduler) FillRelayView(owner record.Owner, view *placement.View) {
+	s.FillView(owner, view)
+	for index := range view.Owners {
+		view.Owners[index].Slots = uint32(s.fleet[index].GetCapacity().Slots)
+	}
+}
+
+// GetPriority returns the class and share that the next job of deviceOwner has on the workers of workerOwner.
+func (s *Scheduler) GetPriority(deviceOwner, workerOwner record.Owner) (class priority.Class, share uint32) {
+	return s.accounts.Owners[deviceOwner].GetClass(), s.accounts.GetWorkerWeight(deviceOwner, workerOwner)
+}

@@ -63,7 +63,7 @@ func (s *seat) newEpochRun(epochConfig *config.Seat) *epochRun {
 	syncClient := s.newSyncClient(epochConfig)
 	syncClient.UpdateEpochs = run.lease.waitUntilValid
 	run.application = &replica.Application{
-		Manifest: m, Owner: owner, Logger: logger, State: s.state, Mempool: s.mempool, Intake: s.intake, Dispatcher: s.dispatcher,
+		Manifest: m, Owner: owner, Logger: logger, State: s.state, Mempool: s.mempool, Intake: s.intake, Dispatcher: s.dispatcher, Carrier: s.carrier,
 		Finalizer: finalizer.New(finalizer.Config{
 			Manifest: m, Owner: owner, SigningKey: epochConfig.SigningKey, Peers: run.peers, Ledger: s.ledger, Snapshots: s.snapshots,
 			SignedHeight: s.signedHeight, Publish: s.publishStep, ReportEvidence: s.evidence.ReportEvidence,

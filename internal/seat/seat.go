@@ -27,7 +27,9 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/externalpolicy"
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/seat/carrier"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/seat/disagreement"
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
@@ -73,6 +75,7 @@ type seat struct {
 	mempool       *mempool.Mempool
 	intake        *intake.Intake
 	dispatcher    *dispatch.Dispatcher
+	carrier       *carrier.Carrier
 	evidence      *replica.EvidenceProposer
 	enroller      *replica.Enroller
 	foreignKeys   *replica.ForeignKeyFile
@@ -221,6 +224,10 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 		Outcomes:         ledger.NewOutcomeReader(s.ledger),
 		Recorder:         s.recorder,
 	})
+	s.carrier = carrier.New(carrier.Config{
+		Manifest: m, Owner: owner, ReadScheduler: s.state.ReadScheduler, Queue: s.mempool.QueueRelayed, OpenFollower: s.deviceAPI.OpenFollower,
+		IsReady: func() bool { return s.monitor.getPhase() == operator.PhaseReady },
+	})
 	s.statusPage = statuspage.New(statuspage.Config{
 		Manifest: m, Ledger: s.ledger, OperatorToken: s.config.OperatorToken, AuthorizeReader: s.deviceAPI.AuthorizeReader,
 		GetStatus: s.getStatus, GetCounters: s.getChartCounters, Owner: owner, ListWorkers: s.state.ListWorkers, FetchEvents: s.fetchEvents,
@@ -256,6 +263,7 @@ func (s *seat) publishStep(step executor.Step) {
 func (s *seat) runParts(ctx context.Context, listener, operatorListener net.Listener) error {
 	server := s.server
 	s.dispatcher.Register(server)
+	server.Handle(relayprotocol.SeatProtocol, s.carrier.ServeConn)
 	server.Handle(statesync.Protocol, statesync.NewServer(s.snapshots, s.ledger).ServeConn)
 	server.Handle(epochs.Protocol, s.serveProofs)
 	server.Handle(epochs.AddressProtocol, s.proofs.NewAddressHandler())
@@ -278,6 +286,6 @@ func (s *seat) runParts(ctx context.Context, listener, operatorListener net.List
 		func(ctx context.Context) error {
 			return server.ServePlainHTTP(ctx, operatorListener, operator.NewHandler(operatorConfig))
 		},
-		adaptTask(s.intake.Run), adaptTask(s.dispatcher.Run), adaptTask(s.evidence.Run), adaptTask(s.statusPage.Run))
+		adaptTask(s.intake.Run), adaptTask(s.dispatcher.Run), adaptTask(s.carrier.Run), adaptTask(s.evidence.Run), adaptTask(s.statusPage.Run))
 	return group.Wait()
 }

@@ -61,10 +61,14 @@ type Request struct {
 // Start begins an upload. It calls done once, on another goroutine, unless Transfer.Cancel comes
 // first. A nil error means that the worker holds the verified input. done must not block.
 func (c *Client) Start(request Request, done func(error)) *Transfer {
+	return c.pool.getSession(&request.Worker, len(request.Input) > MaxInlineBytes).startUpload(request, done)
+}
+
+func (s *session) startUpload(request Request, done func(error)) *Transfer {
 	transfer := &Transfer{inputBytes: len(request.Input), progress: request.Progress, onAbandoned: request.OnAbandoned, done: done}
 	header := inputHeader{requestDigest: request.RequestDigest, noForward: request.NoForward}
 	if len(request.Input) <= MaxInlineBytes {
-		c.pool.getSession(&request.Worker, false).startTransfer(transfer, kindInline, encodeInline(header, request.Input))
+		s.startTransfer(transfer, kindInline, encodeInline(header, request.Input))
 		return transfer
 	}
 	offer := offerMessage{inputHeader: header}
@@ -73,7 +77,7 @@ func (c *Client) Start(request Request, done func(error)) *Transfer {
 		offer.authorization = request.Consortium.Sign(request.DeviceKey, &authorization)
 	}
 	transfer.buffer = WrapBuffer(request.Input)
-	c.pool.getSession(&request.Worker, true).startStream(transfer, streamMessage{offerMessage: offer, mode: request.Mode})
+	s.startStream(transfer, streamMessage{offerMessage: offer, mode: request.Mode})
 	return transfer
 }
 

@@ -30,16 +30,25 @@ type NodeOptions struct {
 	// Key is the worker's TLS key.
 	Key     ed25519.PrivateKey
 	Handler Handler
+	// HandleMessage, if not nil, takes what the worker with peerKey passed to Node.SendMessage. It may retain body. An
+	// error closes the connection.
+	HandleMessage func(peerKey record.PublicKey, body []byte) error
+	// AcceptChannel, if not nil, returns the handler of a new channel.
+	AcceptChannel func(*Channel) ChannelHandler
 	// ReceivedBytes counts every input byte that arrives, duplicate and corrupt ones too.
 	ReceivedBytes *atomic.Uint64
 }
 
 // Node is a worker's end of the protocol: it receives inputs, and exchanges them with other workers.
-type Node struct{ pool *pool }
+type Node struct {
+	pool          *pool
+	acceptChannel func(*Channel) ChannelHandler
+}
 
 // NewNode returns a Node without connections. The caller must Close it.
 func NewNode(options NodeOptions) *Node {
-	node := &Node{pool: newPool(options.ClientOptions)}
+	node := &Node{pool: newPool(options.ClientOptions), acceptChannel: options.AcceptChannel}
+	node.pool.handleMessage = options.HandleMessage
 	node.pool.key, node.pool.handler, node.pool.receivedBytes = options.Key, options.Handler, options.ReceivedBytes
 	return node
 }
@@ -51,6 +60,9 @@ func (n *Node) Close() { n.pool.close() }
 func (n *Node) Register(server *transport.Server) {
 	server.Handle(inlineProtocol, func(_ context.Context, conn *transport.Conn) { n.pool.serveConn(conn, false) })
 	server.Handle(bulkProtocol, func(_ context.Context, conn *transport.Conn) { n.pool.serveConn(conn, true) })
+	if n.acceptChannel != nil {
+		server.Handle(channelProtocol, func(_ context.Context, conn *transport.Conn) { n.pool.serveChannel(conn, n.acceptChannel) })
+	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("PUT /v1/inputs/{digest}", n.servePut)
 	server.HandleHTTP(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {

@@ -25,6 +25,8 @@ type Offer struct {
 	PeerKey record.PublicKey
 	// ConnectionKey tells a Node's connections apart. It is comparable.
 	ConnectionKey any
+	// Channel is nil unless the offer came on one. Its sender then has credit without having earned it.
+	Channel *Channel
 	// Lease is that of the connection, for the Handler to authenticate.
 	Lease      *transport.Lease
 	InputBytes int

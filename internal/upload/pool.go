@@ -55,9 +55,10 @@ func (r route) getOrigin() origin { return origin{r.peerKey, r.bulk, r.address !
 type pool struct {
 	network      transport.Network
 	stallTimeout time.Duration
-	// key, handler and receivedBytes are nil for a Client.
+	// key, handler, handleMessage and receivedBytes are nil for a Client.
 	key           ed25519.PrivateKey
 	handler       Handler
+	handleMessage func(peerKey record.PublicKey, body []byte) error
 	receivedBytes *atomic.Uint64
 
 	sentBytes atomic.Uint64

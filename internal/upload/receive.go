@@ -37,6 +37,8 @@ func (s *session) receiveFrames(conn *transport.Conn) error {
 		}
 		s.startFrame()
 		switch {
+		case kind == kindMessage:
+			err = r.receiveMessage(bodyBytes)
 		case kind != kindStatus && kind != kindCredit && s.pool.handler == nil:
 			err = fmt.Errorf("expected a status or credit frame, got kind %d", kind)
 		case kind == kindInline:
@@ -57,6 +59,7 @@ func (r *receiver) newOffer(header *inputHeader) *Offer {
 		RequestDigest: header.requestDigest,
 		PeerKey:       r.route.peerKey,
 		ConnectionKey: r.session,
+		Channel:       r.channel,
 		Lease:         r.lease,
 		NoForward:     header.noForward,
 		responder:     r.session,

@@ -37,6 +37,7 @@ type session struct {
 	pool        *pool
 	route       route
 	lease       *transport.Lease // Nil for a dialed connection.
+	channel     *Channel         // Nil unless the connection has channelProtocol.
 	idleTimeout time.Duration
 	// lastActive is the time.Duration from pool.startTime to the last frame in either direction.
 	lastActive atomic.Int64

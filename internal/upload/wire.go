@@ -20,10 +20,11 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// ALPN names of the two kinds of connection. Both have the same frames.
+// ALPN names of the kinds of connection. All have the same frames.
 const (
-	inlineProtocol = "tallyport-upload/1"
-	bulkProtocol   = "tallyport-upload-bulk/1"
+	inlineProtocol  = "tallyport-upload/1"
+	bulkProtocol    = "tallyport-upload-bulk/1"
+	channelProtocol = "tallyport-relay/1"
 )
 
 const (
@@ -71,6 +72,7 @@ const (
 	kindStream                   // streamMessage.
 	kindCredit                   // creditMessage. Only a sender of kindStream gets it.
 	kindReceipt                  // receiptMessage.
+	kindMessage                  // Opaque to this package.
 )
 
 // transferID numbers one side's transfers on a connection. Zero asks for no status.

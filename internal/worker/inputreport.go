@@ -22,6 +22,7 @@ const (
 // reportInputLocked sends the report that is due by the age of t, if any.
 func (w *worker) reportInputLocked(t *task) {
 	switch age := w.getUptime() - t.assignedAt; {
+	case t.isUnlisted():
 	case age >= causeReportAge:
 		w.reportCauseLocked(t)
 	case age >= pendingReportAge && t.input == nil && !t.isReportedPending && !t.inherited && t.isRelay(w.publicKey):

@@ -83,6 +83,7 @@ func (w *worker) serveSeat(ctx context.Context, conn *transport.Conn) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	startAuxiliaryConnections := sync.OnceFunc(func() {
+		w.connectOwnSeat()
 		group.Go(func() { w.echoProbes(ctx) })
 		group.Go(func() { w.followLogTime(ctx) })
 	})
@@ -144,7 +145,7 @@ func (w *worker) applyUpdate(conn *transport.Conn, update *seatlink.Update) (off
 	}
 	for index := range update.Tasks {
 		if message := &update.Tasks[index]; !w.replaceRelayLocked(message, update.Ended) {
-			w.updateTaskLocked(message, update.Snapshot)
+			w.listTaskLocked(message, update.Snapshot)
 		}
 		offers = w.early.appendAndRemove(offers, update.Tasks[index].RequestDigest)
 	}
@@ -163,7 +164,7 @@ func (w *worker) endUnlistedTasksLocked(listed []seatlink.Task) {
 		open[listed[index].RequestDigest] = true
 	}
 	for requestDigest, t := range w.tasks {
-		if !open[requestDigest] {
+		if !open[requestDigest] && !t.isUnlisted() {
 			w.endTaskLocked(t)
 		}
 	}

@@ -52,6 +52,7 @@ func (w *worker) collectMetrics(metrics chan<- prometheus.Metric) {
 	add(counter, "runs_canceled_total", "Kernel runs stopped because the log no longer needed them.", float64(stats.RunsCanceled))
 	add(counter, "runs_failed_total", "Kernel runs that gave an error or a panic.", float64(stats.RunsFailed))
 	add(counter, "suspensions_total", "Times that a background run gave its slot to another run.", float64(stats.Suspensions))
+	add(counter, "relayed_jobs_total", "Requests that this worker took from devices as their relay.", float64(stats.RelayedJobs))
 	add(counter, "chain_failures_total", "Replicas that this relay fed itself after a forwarder failed.", float64(stats.ChainFailures))
 	add(counter, "input_sent_bytes_total", "Input bytes sent to other workers.", float64(stats.InputBytesSent))
 	add(counter, "declines_total", "Tasks declined.", float64(stats.Declines))

@@ -39,7 +39,7 @@ func (p *pullState) stop() {
 }
 
 func (w *worker) startPullsLocked(t *task) {
-	if t.pull.timer != nil {
+	if t.pull.timer != nil || t.isUnlisted() {
 		return
 	}
 	var delay time.Duration

@@ -26,7 +26,7 @@ type senderKind uint8
 
 const (
 	senderAnonymous senderKind = iota
-	// senderDevice signed an upload.Authorization.
+	// senderDevice signed an upload.Authorization, for the input or for its channel.
 	senderDevice
 	// senderWorker proved the TLS key of the job's relay or of one of its replicas.
 	senderWorker
@@ -98,10 +98,15 @@ func (w *worker) claimReception(r *reception) {
 	}
 	switch {
 	case r.isFinished:
+	case offer.Channel != nil && (t == nil || t.offered == nil || t.offered.channel != offer.Channel):
+		w.finishReceptionLocked(r, upload.ErrUnknownJob)
 	case t == nil:
 		w.addEarlyOfferLocked(r)
 	default:
-		r.task, r.sender = t, t.identifySender(offer, fromDevice)
+		r.task, r.sender = t, t.identifySender(offer, fromDevice || offer.Channel != nil)
+		if t.offered != nil {
+			t.offered.hasReceived = true
+		}
 		w.trustSenderLocked(r)
 		w.answerOfferLocked(t, r)
 	}

@@ -155,9 +155,10 @@ func (w *worker) finishRun(ctx context.Context, t *task, vote payload.Vote, err 
 		t.state, t.vote = runSucceeded, vote
 		w.recorder.Record(t.RequestDigest, jobtrace.RunEnded)
 		w.Counters.runsCompleted.Add(1)
-		if !t.ended {
+		if !t.ended && !w.sendVoteToRelayLocked(t) {
 			w.reportOutputLocked(t)
 		}
+		w.performRelayEffectsLocked()
 	case ctx.Err() != nil:
 		t.state = runNotStarted
 		w.Counters.runsCanceled.Add(1)

@@ -11,7 +11,7 @@ import (
 type Counters struct {
 	runsStarted, runsCompleted, runsCanceled, runsFailed    atomic.Uint64
 	inputBytesReceived, mismatches, declines, pushes, pulls atomic.Uint64
-	chainFailures, suspensions                              atomic.Uint64
+	chainFailures, suspensions, relayedJobs                 atomic.Uint64
 	activeRuns                                              atomic.Int64
 	worker                                                  atomic.Pointer[worker]
 }
@@ -24,7 +24,9 @@ type Stats struct {
 	// Suspensions counts how often a run gave up its slot.
 	Suspensions uint64
 	// ChainFailures counts the replicas that this relay fed itself, because they did not confirm a forwarded input in time.
-	ChainFailures  uint64
+	ChainFailures uint64
+	// RelayedJobs counts the requests that this worker took from devices.
+	RelayedJobs    uint64
 	InputBytesSent uint64
 	// InputBytesReceived includes duplicate and corrupt transfers.
 	InputBytesReceived uint64
@@ -51,6 +53,7 @@ func (c *Counters) GetStats() Stats {
 		RunsCanceled:       c.runsCanceled.Load(),
 		RunsFailed:         c.runsFailed.Load(),
 		ChainFailures:      c.chainFailures.Load(),
+		RelayedJobs:        c.relayedJobs.Load(),
 		Suspensions:        c.suspensions.Load(),
 		InputBytesReceived: c.inputBytesReceived.Load(),
 		Mismatches:         c.mismatches.Load(),

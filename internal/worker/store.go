@@ -35,6 +35,10 @@ func (w *worker) storeInputLocked(t *task, buffer *upload.Buffer, offer *upload.
 	} else {
 		w.markEvictableLocked(t)
 	}
+	if t.offered != nil && t.offered.channel != nil {
+		w.relay.HandleInput(w.getRelayTime(), t.RequestDigest)
+		w.performRelayEffectsLocked()
+	}
 	return nil
 }
 

@@ -38,6 +38,10 @@ type task struct {
 	// assignedAt is when the job was assigned, on the clock of worker.getUptime.
 	assignedAt time.Duration
 	ended      bool
+	// offered is nil unless the task began on a relay's word.
+	offered *offered
+	// isConfirmed is whether the log is known to have named this worker for the run.
+	isConfirmed bool
 	// inherited is whether the task is older than this process, which may have lost its input.
 	inherited bool
 	// declined stops the pulls. The task still runs if its input arrives.
@@ -111,16 +115,32 @@ func (t *task) findPeer(key record.PublicKey) *record.Endpoint {
 	return nil
 }
 
+// addTaskLocked returns a task of a job that was assigned age ago. The caller sets its description.
+func (w *worker) addTaskLocked(requestDigest record.Digest, age time.Duration) *task {
+	w.discardRetainedTaskLocked(requestDigest)
+	t := &task{createdAt: time.Now(), epoch: w.seatEpoch, inherited: !w.hasConnected}
+	t.assignedAt = t.createdAt.Sub(w.startedAt) - age
+	w.tasks[requestDigest] = t
+	w.recorder.Record(requestDigest, jobtrace.TaskReceived)
+	w.scheduleHeartbeatLocked()
+	return t
+}
+
+// listTaskLocked takes a task from the own seat.
+func (w *worker) listTaskLocked(message *seatlink.Task, inSnapshot bool) {
+	if t := w.tasks[message.RequestDigest]; t != nil && t.isUnlisted() {
+		t.offered.listedAt = w.getRelayTime()
+	}
+	if w.updateTaskLocked(message, inSnapshot); message.Runs {
+		w.confirmRunLocked(w.tasks[message.RequestDigest])
+	}
+}
+
 // updateTaskLocked creates or changes the task that message describes.
 func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 	t := w.tasks[message.RequestDigest]
 	if t == nil {
-		w.discardRetainedTaskLocked(message.RequestDigest)
-		t = &task{createdAt: time.Now(), epoch: w.seatEpoch, inherited: !w.hasConnected}
-		t.assignedAt = t.createdAt.Sub(w.startedAt) - time.Duration(message.AgeMs)*time.Millisecond
-		w.tasks[message.RequestDigest] = t
-		w.recorder.Record(message.RequestDigest, jobtrace.TaskReceived)
-		w.scheduleHeartbeatLocked()
+		t = w.addTaskLocked(message.RequestDigest, time.Duration(message.AgeMs)*time.Millisecond)
 	}
 	if inSnapshot {
 		t.causeReported = false
@@ -146,7 +166,9 @@ func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 		w.stopRunLocked(t)
 		t.pull.stop()
 	case t.state == runSucceeded && (inSnapshot || t.Assigned):
-		w.reportOutputLocked(t)
+		if t.offered == nil || t.offered.votedAt == 0 {
+			w.reportOutputLocked(t)
+		}
 	case t.declined && inSnapshot:
 		w.reportDeclineLocked(t)
 	case t.needsInput() && !t.declined:
@@ -182,6 +204,7 @@ func (w *worker) replaceRelayLocked(message *seatlink.Task, ended []record.Diges
 func (w *worker) endTaskLocked(t *task) {
 	w.recorder.Record(t.RequestDigest, jobtrace.TaskEnded)
 	t.ended = true
+	w.endOfferLocked(t)
 	delete(w.tasks, t.RequestDigest)
 	w.stopRunLocked(t)
 	t.pull.stop()

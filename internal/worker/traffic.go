@@ -35,6 +35,7 @@ func (w *worker) scheduleHeartbeatLocked() {
 			w.reportInputLocked(t)
 			w.reportRetriedFaultLocked(t)
 			w.feedDeferredReplicasLocked(t)
+			w.reviewOfferLocked(t)
 		}
 		w.reviewSlotsLocked()
 		w.sendTrafficLocked()

@@ -1,4 +1,4 @@
-// Package worker runs the tasks that its owner's seat assigns, and moves their inputs.
+// Package worker runs the tasks that its owner's seat assigns or a relay offers, moves their inputs, and is the relay of its owner's devices.
 //
 // Invariants:
 //   - A kernel runs only on bytes whose size and SHA-256 are the request's.
@@ -26,10 +26,12 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/userkernel"
@@ -97,6 +99,10 @@ type worker struct {
 	runGroup sync.WaitGroup
 	history  history
 	recorder *jobtrace.Recorder
+	verifier *certificate.Verifier
+	// connectOwnSeat closes ownSeatFound, and connectRivalSeats closes rivalSeatsNeeded.
+	ownSeatFound, rivalSeatsNeeded    chan struct{}
+	connectOwnSeat, connectRivalSeats func()
 
 	mutex sync.Mutex
 	// seat is nil until a connection has brought its snapshot. It is guarded by mutex, like the fields
@@ -138,6 +144,13 @@ type worker struct {
 	// fleets is indexed by owner.
 	fleets [record.OwnerCount]cachedFleet
 
+	relay    *relay.Relay
+	credit   relay.Credit
+	carriers [record.OwnerCount]carrierLink
+	// relayTimerAt is when relayTimer fires, or 0.
+	relayTimer   *time.Timer
+	relayTimerAt time.Duration
+
 	isIdleReviewScheduled bool
 }
 
@@ -165,7 +178,7 @@ func Run(ctx context.Context, cfg *config.Worker, options Options) error {
 		group.Go(func() error { return w.server.ServePlainHTTP(serveCtx, metricsListener, w.newMetricsHandler()) })
 	}
 	group.Go(func() error { return w.server.Serve(serveCtx, listener) })
-	for _, maintain := range []func(context.Context){w.maintainKernelsAndSeatLink, w.maintainPeerConnections, w.followEpochs, w.storeEpochs, w.followFleets} {
+	for _, maintain := range []func(context.Context){w.maintainKernelsAndSeatLink, w.maintainPeerConnections, w.followEpochs, w.storeEpochs, w.followFleets, w.maintainCarriers} {
 		group.Go(func() error {
 			maintain(serveCtx)
 			return nil
@@ -214,6 +227,7 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 		receptions:    make(map[*upload.Offer]*reception),
 		processID:     rand.Uint64(),
 	}
+	w.createRelay()
 	w.createNode()
 	w.createKernelRegistry()
 	w.openHistory()
@@ -230,6 +244,8 @@ func (w *worker) createNode() {
 		ClientOptions: upload.ClientOptions{Network: w.Network},
 		Key:           w.config.Key,
 		Handler:       handler,
+		HandleMessage: w.handlePeerMessage,
+		AcceptChannel: w.acceptChannel,
 		ReceivedBytes: &w.Counters.inputBytesReceived,
 	})
 	if w.sender = (nodeSender{w.node}); w.WrapSender != nil {
@@ -249,6 +265,7 @@ func (w *worker) stop() {
 		w.freeTaskLocked(t)
 	}
 	w.rejectEarlyOffersLocked()
+	w.draining = true
 	w.mutex.Unlock()
 	w.node.Close()
 	w.runGroup.Wait()

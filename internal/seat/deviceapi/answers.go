@@ -39,6 +39,8 @@ func (b *answerBuilder) findJob(to *subscription, id record.JobID) (*ledger.Job,
 	switch {
 	case to.isAdmitted:
 		return b.server.findAckedJob(id) // Admission has bounded these.
+	case to.session.isFollower:
+		return b.server.findJob(id, budgetOwnConnections)
 	case to.query.Kind.IsSubmit():
 		lookups, lease := b.server.limits.lookups[id.Device.Owner], to.session.lease
 		job, err := b.server.findJob(id, lookups.selectResubmissionBudget(to.query.Signature, to.isJobOpen))
@@ -97,7 +99,7 @@ func (b *answerBuilder) addEvent(current *event) {
 
 // recheckSignature ends a subscription whose key was replaced or revoked, and otherwise returns true.
 func (b *answerBuilder) recheckSignature(to *subscription) bool {
-	if count := b.server.enrollmentCounts[to.query.JobID.Device.Owner].Load(); count != to.enrollmentCount {
+	if count := b.server.enrollmentCounts[to.query.JobID.Device.Owner].Load(); count != to.enrollmentCount && !to.session.isFollower {
 		to.enrollmentCount = count
 		if check := (signatureCheck{getCredential(&to.query), count}); check != b.lastCheck {
 			b.lastCheck, b.lastFailure = check, b.server.verifyQueries(&to.query)[0]

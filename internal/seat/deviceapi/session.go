@@ -67,6 +67,8 @@ type session struct {
 	// abort, unless nil, resets the stream.
 	abort      func()
 	goroutines sync.WaitGroup
+	// isFollower is true if the connection, not a signature, authorizes the subscriptions.
+	isFollower bool
 
 	// Guarded by Server.mutex.
 	subscriptions     map[uint32]*subscription

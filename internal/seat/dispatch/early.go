@@ -130,11 +130,11 @@ func (t *earlyTask) matches(task *scheduler.Task) bool {
 // StartEarly sends the own workers the tasks that an uncommitted payload of author will probably give
 // them, and returns their jobs. Call it before that payload's Apply.
 func (d *Dispatcher) StartEarly(author record.Owner, parsed *payload.Parsed) (started []*scheduler.Job) {
-	digests := parsed.GetRequestDigests()
-	if len(digests) == 0 || !d.hasWorkers() {
+	entries, err := parsed.GetPayload()
+	if err != nil || len(entries.Submissions) == 0 || !d.hasWorkers() {
 		return nil
 	}
-	entries, _ := parsed.GetPayload() // It has digests, so it is valid.
+	digests := parsed.GetRequestDigests()[:len(entries.Submissions)]
 	var tasks []scheduler.Task
 	var keys deviceKeys
 	var limits EarlyTaskLimits

@@ -51,6 +51,8 @@ func convertSkip(skip scheduler.Skip) Verdict {
 		return Verdict{Code: Gap, Sequence: skip.HeadSequence + 1}
 	case scheduler.SkipWrongPrevious:
 		return rejectPreviousDigest(skip.HeadSequence)
+	case scheduler.SkipStaleBatch:
+		return newRefusal(briefRetryAfter, "the batch has expired, or its relay is revoked")
 	default:
 		return verdictNotEnrolled
 	}

@@ -47,6 +47,8 @@ func computeMaxUnits(entry codec.Value) int64 {
 		return 1 + budget.IgnoredVoteUnits + int64(len(entry.Output))/budget.IgnoredVoteBytesPerUnit
 	case *payload.WorkerStatus:
 		return budget.WorkerStatusUnits + budget.KeyCheckUnits
+	case *payload.RelayBatch:
+		return 1 + int64(len(entry.Submissions))*(1+budget.IgnoredEntryUnits)
 	case *record.Evidence:
 		return budget.EvidenceUnits
 	case *payload.Enrollment:

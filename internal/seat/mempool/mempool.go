@@ -25,6 +25,8 @@ const (
 	maxQueuedReports = 1 << 18
 	// maxQueuedSubmissions is about a second of the log's highest rate.
 	maxQueuedSubmissions = 1 << 16
+	// maxQueuedRelayBatches is about as many batches as the whole port sends before they expire.
+	maxQueuedRelayBatches = 1 << 13
 )
 
 // Submission is a request whose signature the seat has verified.
@@ -115,6 +117,15 @@ func (p *Mempool) QueueWorkerStatus(status payload.WorkerStatus) {
 // with a refusal when they expire.
 func (p *Mempool) QueueSubmissions(submissions []Submission) {
 	p.applyChange(func(q *queues) { q.submissions = appendBounded(q.submissions, submissions, maxQueuedSubmissions) })
+}
+
+// QueueRelayed copies what a relay has sent, whose signatures must be valid. The votes enter no earlier block than the batches,
+// unless the log takes no requests. It drops what exceeds the queues' limits, and the relay then turns to other seats.
+func (p *Mempool) QueueRelayed(batches []payload.RelayBatch, votes []payload.Vote) {
+	p.applyChange(func(q *queues) {
+		q.relayBatches = appendBounded(q.relayBatches, batches, maxQueuedRelayBatches)
+		q.votes = appendBounded(q.votes, votes, maxQueuedReports)
+	})
 }
 
 // QueueEnrollments copies enrollments of the seat's own principals. The caller bounds their number.

@@ -22,6 +22,7 @@ type queues struct {
 	enrollments  []payload.Enrollment
 	evidence     []record.Evidence
 	submissions  []Submission
+	relayBatches []payload.RelayBatch
 	attestations []payload.Attestation
 
 	// scratch is the buffer in which take measures entries.
@@ -30,7 +31,7 @@ type queues struct {
 
 func (q *queues) hasEntries(allowed allowance) bool {
 	return allowed.voteUnits > 0 && len(q.statuses)+len(q.votes)+len(q.declines)+len(q.inputReports) > 0 ||
-		allowed.requestUnits > 0 && len(q.evidence)+len(q.submissions) > 0 || allowed.enrollmentUnits > 0 && len(q.enrollments) > 0
+		allowed.requestUnits > 0 && len(q.evidence)+len(q.submissions)+len(q.relayBatches) > 0 || allowed.enrollmentUnits > 0 && len(q.enrollments) > 0
 }
 
 func (q *queues) findStatus(worker record.WorkerID) int {
@@ -69,6 +70,7 @@ func (q *queues) takeEntries(allowed *allowance, maxBytes int) (taken queues, si
 	allowed.requestUnits -= enrollmentUnits - allowed.enrollmentUnits
 	taken.evidence = takeFront(&q.evidence, payload.MaxEvidence, fitsRequests)
 	taken.submissions = takeFront(&q.submissions, payload.MaxSubmissions, fitsRequests)
+	taken.relayBatches = takeFront(&q.relayBatches, payload.MaxRelayBatches, fitsRequests)
 	allowed.voteUnits -= budget.SignatureUnits
 	allowed.requestUnits -= budget.SignatureUnits
 	return taken, maxBytes - remainingBytes
@@ -94,7 +96,7 @@ func takeFront[T any, P interface {
 func (q *queues) buildPayload(id record.ConsortiumID, key ed25519.PrivateKey) (*payload.Payload, []record.Digest) {
 	entries := &payload.Payload{
 		Enrollments: q.enrollments, WorkerStatuses: q.statuses, Declines: q.declines, InputReports: q.inputReports, Evidence: q.evidence,
-		Votes: q.votes, Attestations: q.attestations,
+		Votes: q.votes, RelayBatches: q.relayBatches, Attestations: q.attestations,
 		Submissions: make([]payload.Submission, len(q.submissions)),
 	}
 	for index := range q.statuses {
@@ -105,6 +107,11 @@ func (q *queues) buildPayload(id record.ConsortiumID, key ed25519.PrivateKey) (*
 	requestDigests := make([]record.Digest, len(q.submissions))
 	for index := range q.submissions {
 		entries.Submissions[index], requestDigests[index] = q.submissions[index].Submission, q.submissions[index].RequestDigest
+	}
+	for _, batch := range q.relayBatches {
+		for index := range batch.Submissions {
+			requestDigests = append(requestDigests, id.Hash(&batch.Submissions[index].Request))
+		}
 	}
 	return entries, requestDigests
 }
@@ -122,6 +129,7 @@ func (q *queues) prependEntries(id record.ConsortiumID, entries *payload.Payload
 		submissions[index] = Submission{entries.Submissions[index], id.Hash(&entries.Submissions[index].Request)}
 	}
 	q.submissions = append(submissions, q.submissions...)
+	q.relayBatches = slices.Concat(entries.RelayBatches, q.relayBatches)
 	q.declines = slices.Concat(entries.Declines, q.declines)
 	q.inputReports = slices.Concat(entries.InputReports, q.inputReports)
 	q.enrollments = slices.Concat(entries.Enrollments, q.enrollments)

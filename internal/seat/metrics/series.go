@@ -69,13 +69,14 @@ func nameCounts[Enum interface {
 func collectJobs(out output, snapshot *Snapshot) {
 	stats := &snapshot.Scheduler
 	out.addCounter("assignments_total", "Jobs that the log assigned.", stats.Assignments)
+	out.addCounter("relayed_jobs_total", "Assignments whose request came in the batch of a relay.", stats.RelayedJobs)
 	out.addCounter("repairs_total", "Assignments whose proposed placement the scheduler changed.", stats.Repairs)
 	out.addCounter("runs_total", "Replicas of assignments and extensions.", stats.Runs)
 	out.addCounters("outcomes_total", "Jobs that ended.", "status", nameCounts[record.Status](stats.Outcomes[:]))
 	out.addCounters("extensions_total", "Extensions that added replicas to a job.", "reason", nameCounts[record.ExtensionReason](stats.Extensions[:]))
 	out.addCounters("skips_total", "Ordered submissions that did not take their sequence.", "reason", map[string]uint64{
 		"refused": stats.Skips[scheduler.SkipRefused], "gap": stats.Skips[scheduler.SkipGap], "wrong_previous": stats.Skips[scheduler.SkipWrongPrevious],
-		"duplicate": stats.Skips[scheduler.SkipDuplicate], "unauthorized": stats.Skips[scheduler.SkipUnauthorized],
+		"duplicate": stats.Skips[scheduler.SkipDuplicate], "unauthorized": stats.Skips[scheduler.SkipUnauthorized], "stale_batch": stats.Skips[scheduler.SkipStaleBatch],
 	})
 	out.addCounters("votes_total", "Votes in valid batches.", "result", map[string]uint64{"counted": stats.CountedVotes, "ignored": stats.IgnoredVotes})
 	out.addCounter("contradictions_total", "Votes that contradicted a certified output.", stats.Contradictions)

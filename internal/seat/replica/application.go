@@ -14,6 +14,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/seat/carrier"
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
 	"github.com/kaldmark-port/tallyport/internal/seat/finalizer"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
@@ -26,6 +27,9 @@ import (
 // minConcurrentPayloadBytes is the size from which a payload's signatures are worth a goroutine of their own.
 const minConcurrentPayloadBytes = 16 << 10
 
+// A block that is more than maxTimelyLeadRounds ahead of the last applied commit shows that this seat lags.
+const maxTimelyLeadRounds = 12
+
 // Application implements engine.Application for one epoch. Set every exported field before its first use.
 type Application struct {
 	Manifest   *manifest.Manifest
@@ -36,6 +40,7 @@ type Application struct {
 	Mempool    *mempool.Mempool
 	Intake     *intake.Intake
 	Dispatcher *dispatch.Dispatcher
+	Carrier    *carrier.Carrier
 	Finalizer  *finalizer.Finalizer
 	Sync       *statesync.Client
 	Signatures *payload.SharedCheck
@@ -110,7 +115,7 @@ func (a *Application) PrefetchPayload(block *consensus.Block) {
 		}
 	}
 	if allowed.Requests && allowed.Votes {
-		a.Signatures.AddBlock(&block.Header, parsed)
+		a.Signatures.AddBlock(&block.Header, parsed, block.Header.Round > a.commitRound.Load()+maxTimelyLeadRounds)
 	}
 }
 
@@ -141,6 +146,7 @@ func (a *Application) ApplyCommit(commit *consensus.Commit) error {
 	followResult := a.prepareFollower(step.Result)
 	err := a.taskStage.add(func() error {
 		a.Dispatcher.Publish(step.Result)
+		a.Carrier.Publish(step.Result)
 		followResult()
 		if needsReports {
 			a.Dispatcher.RequestReports()
@@ -200,6 +206,7 @@ func (a *Application) FetchSnapshot(ctx context.Context) ([]byte, error) {
 		a.Logger.Info("installed a snapshot from peers", "height", snapshot.Entry.Checkpoint.Height, "size_bytes", len(snapshot.Body))
 		a.prepareFollower(&scheduler.Result{})()
 		a.Dispatcher.ResendTasks()
+		a.Carrier.Disconnect()
 	}
 	return position, err
 }

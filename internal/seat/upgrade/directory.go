@@ -196,7 +196,7 @@ func (d *Directory) scanWAL(encodedPosition []byte) error {
 // canCauseRecords reports whether a payload can result in a record while no job is open.
 func canCauseRecords(data []byte) bool {
 	entries, err := payload.DecodeStored(data)
-	return err == nil && len(entries.Submissions)+len(entries.Enrollments)+len(entries.Evidence) > 0 || payload.DecodeAmendment(data) != nil
+	return err == nil && entries.CountSubmissions()+len(entries.Enrollments)+len(entries.Evidence) > 0 || payload.DecodeAmendment(data) != nil
 }
 
 // computeSignedHeight bounds the heights that the seat signed under earlier rules or above another base, given

@@ -1,0 +1,173 @@
+package client
+
+import (
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
+	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file takes a device's jobs through its relay, for Options.UseRelays. After anything but an ack, an extension or
+// an outcome, the device continues at the seats. Its methods are called with the shard's mutex held.
+
+const (
+	// A device has at most maxRelayedJobs without an ack, and sends no further one while their inputs have maxRelayedBytes.
+	maxRelayedJobs  = 256
+	maxRelayedBytes = upload.CreditBytes
+	// relayAckTimeout, plus the round trip, runs from the relay's confirmation of the input. It lets the relay replace two seats.
+	relayAckTimeout = 500 * time.Millisecond
+	// relayRetryDelay, with jitter, is how long a device stays at the seats.
+	relayRetryDelay = time.Second
+)
+
+// relayRoute is a device's use of its relay.
+type relayRoute struct {
+	// link is nil unless the state is stateRelaying. It has the first sentCount unacked requests, with sentBytes of input.
+	link                 *relayLink
+	sentCount, sentBytes int
+	retryAt              time.Duration
+}
+
+// relayedJob is a job's subscription at a relay.
+type relayedJob struct {
+	// link is nil if there is none.
+	link         *relayLink
+	tag          uint32
+	transfer     *upload.Transfer
+	hasDelivered bool
+}
+
+// mayRelay is false for a request that may be in the log, and so may have its input at other workers.
+func (h *Handle) mayRelay() bool {
+	return h.firstSentAt == 0 && !h.mayHaveRun && h.hasInput() && h.ack == nil && !h.ended
+}
+
+// startRelaying reports whether the unacked requests go to the relay. The processes that share a directory upload
+// each other's inputs only through the seats.
+func (d *Device) startRelaying() bool {
+	s := d.shard
+	if !s.client.options.UseRelays || d.directory != nil || d.home.worker == nil || s.now < d.relay.retryAt || !d.unacked[0].mayRelay() {
+		return false
+	}
+	d.setSentCount(0)
+	s.cancelDeadline(&d.deadline)
+	d.state, d.relay = stateRelaying, relayRoute{link: s.getRelayLink(*d.home.worker)}
+	d.sendToRelay()
+	return true
+}
+
+func (d *Device) sendToRelay() {
+	for route := &d.relay; route.sentCount < min(len(d.unacked), maxRelayedJobs) && route.sentBytes < maxRelayedBytes; route.sentCount++ {
+		h := d.unacked[route.sentCount]
+		if !h.mayRelay() {
+			d.leaveRelay()
+			return
+		}
+		route.sentBytes += len(h.input)
+		h.firstSentAt, h.isSubmitted = d.shard.now+1, true
+		h.undeniedCount++
+		h.recordStep(jobtrace.RequestSent)
+		d.shard.stats.Submissions++
+		d.shard.stats.Uploads++
+		route.link.addJob(h)
+	}
+}
+
+func (r *relayRoute) removeOldest(h *Handle) {
+	if r.sentCount > 0 {
+		r.sentCount, r.sentBytes = r.sentCount-1, r.sentBytes-int(h.request.InputBytes)
+	}
+}
+
+// advanceRelaying follows the removal of the oldest unacked requests.
+func (d *Device) advanceRelaying() {
+	if d.shard.cancelDeadline(&d.deadline); len(d.unacked) == 0 {
+		d.state, d.relay, d.unacked = stateSending, relayRoute{}, nil
+		return
+	}
+	d.awaitRelayAck()
+	d.sendToRelay()
+}
+
+// awaitRelayAck starts the timeout once the relay has the oldest request's input. Until then the transfer has its own.
+func (d *Device) awaitRelayAck() {
+	if d.state == stateRelaying && d.deadline.position == 0 && d.unacked[0].relayed.hasDelivered {
+		d.shard.scheduleDeadline(&d.deadline, relayAckTimeout+d.shard.client.roundTrip.get())
+	}
+}
+
+// leaveRelay sends the unacked requests to the seats.
+func (d *Device) leaveRelay() {
+	if d.state != stateRelaying {
+		return
+	}
+	for _, h := range d.unacked {
+		if h.ack == nil {
+			h.cancelRelayedJob()
+		}
+	}
+	d.shard.stats.RelayFailovers++
+	d.state, d.relay = stateSending, relayRoute{retryAt: d.shard.now + addJitter(relayRetryDelay)}
+	d.shard.cancelDeadline(&d.deadline)
+	d.restartSending()
+}
+
+func (h *Handle) cancelRelayedJob() {
+	if job := h.relayed; job.link != nil {
+		h.forgetRelayedJob()
+		job.link.queueMessage(relayMessage{tag: job.tag})
+	}
+}
+
+func (h *Handle) forgetRelayedJob() {
+	if h.relayed.transfer != nil {
+		h.relayed.transfer.Cancel()
+	}
+	delete(h.relayed.link.jobs, h.relayed.tag)
+	h.relayed = relayedJob{}
+}
+
+// handleRelayLoss follows the end of the job's subscription without an outcome.
+func (h *Handle) handleRelayLoss() {
+	if h.cancelRelayedJob(); h.ack == nil {
+		h.device.leaveRelay()
+	} else if !h.ended && h.listWatchedSeats() == 0 {
+		h.collectElsewhere()
+	}
+}
+
+// applyRelayAnswer takes a verified answer. Only seats can vouch for a proof from an earlier epoch.
+func (h *Handle) applyRelayAnswer(answer *deviceprotocol.Answer) {
+	checkpoint := answer.GetCheckpoint()
+	switch isCurrent := checkpoint != nil && checkpoint.Epoch == h.device.shard.client.GetManifest().Epoch; {
+	case isCurrent && answer.Kind == deviceprotocol.AnswerAck && h.ack == nil:
+		h.acceptRelayedAck(answer.Ack)
+	case isCurrent && answer.Kind == deviceprotocol.AnswerExtension && h.ack != nil:
+		h.addReplicas(answer.Extension)
+	case isCurrent && answer.Kind == deviceprotocol.AnswerOutcome && h.ack != nil:
+		h.forgetRelayedJob()
+		h.recordOutcomeDelay(answer.Certificate)
+		h.endJob(newResult(answer.Certificate), nil)
+	default:
+		h.handleRelayLoss()
+	}
+}
+
+// acceptRelayedAck starts no upload if the log has named the relay, which then holds the input.
+func (h *Handle) acceptRelayedAck(ack *record.Ack) {
+	d, s := h.device, h.device.shard
+	if relay := ack.Record.Relay; relay != nil && *relay == h.relayed.link.endpoint {
+		h.uploads.relayHoldsInput, h.uploads.firstDuration, h.hasRelay = true, max(s.now-h.firstSentAt, 1), true
+		h.load.exempt = true
+	}
+	s.stats.Acks++
+	s.stats.RelayedAcks++
+	h.markAnswered()
+	d.head.raiseTo(head{h.request.JobID.Sequence, h.digest})
+	d.loggedJobs = nil
+	if h.acceptAck(ack); h == d.unacked[0] {
+		d.advanceOutbox()
+	}
+}

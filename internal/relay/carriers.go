@@ -1,0 +1,162 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file chooses the seats that carry a relay's jobs. Normally that is the own seat alone. After a timeout two
+// others race, and the first to have a request logged remains. The own seat then races that one until it wins.
+
+const (
+	minProofTimeout = 25 * time.Millisecond
+	// stallInterval spaces the replacements while no seat delivers. One of three seats is honest and timely, so the log
+	// itself is then slow, and further copies would only slow it more.
+	stallInterval = time.Second
+	// returnInterval spaces the races of the own seat, whose proofs need no verification.
+	returnInterval = time.Second
+)
+
+type carriers struct {
+	own   record.Owner
+	seats [record.OwnerCount]carrier
+	// proofDelay is the time from a request to its ack.
+	proofDelay delayEstimate
+	// hasProgressed is whether a seat has delivered a proof since replacedAt.
+	hasProgressed        bool
+	replacedAt, returnAt time.Duration
+}
+
+type carrier struct {
+	isConnected, isActive bool
+	// failedAt is when the seat was last replaced, or 0.
+	failedAt time.Duration
+	// logTimeOffset is the seat's estimate of the log time, less the relay's monotonic time. It is 0 until known.
+	logTimeOffset time.Duration
+}
+
+func newCarriers(own record.Owner) carriers {
+	return carriers{own: own, proofDelay: delayEstimate{mean: 2 * minProofTimeout, minTimeout: minProofTimeout}}
+}
+
+// iterateActive is an iter.Seq over the seats that get new requests and votes.
+func (c *carriers) iterateActive(yield func(record.Owner) bool) {
+	for seat := range record.Owner(record.OwnerCount) {
+		if c.seats[seat].isActive && !yield(seat) {
+			return
+		}
+	}
+}
+
+func (c *carriers) hasActiveSeat() bool {
+	return slices.ContainsFunc(c.seats[:], func(seat carrier) bool { return seat.isActive })
+}
+
+// estimateLogTimeMs takes the third-highest clock, which two liars cannot raise above an honest one.
+func (c *carriers) estimateLogTimeMs(now time.Duration) (timeMs uint64, isKnown bool) {
+	var offsets [record.OwnerCount]time.Duration
+	for seat := range c.seats {
+		offsets[seat] = c.seats[seat].logTimeOffset
+	}
+	slices.Sort(offsets[:])
+	offset := offsets[record.OwnerCount-record.VoteQuorum]
+	if own := c.seats[c.own].logTimeOffset; own != 0 && offsets[record.OwnerCount-record.Quorum] == 0 {
+		offset = own // With fewer clocks, two liars could lower it.
+	}
+	return uint64((now + offset).Milliseconds()), offset != 0
+}
+
+// recordDelivery takes the ack of a request that seat has proposed. That seat wins any race that it is in.
+func (c *carriers) recordDelivery(seat record.Owner, delay time.Duration) {
+	c.proofDelay.addSample(delay)
+	if c.hasProgressed = true; c.seats[seat].isActive {
+		for other := range c.seats {
+			c.seats[other].isActive = other == int(seat)
+		}
+	}
+}
+
+// HandleClock takes each relayprotocol.Clock of seat. The first of a connection makes the seat usable.
+func (r *Relay) HandleClock(now time.Duration, seat record.Owner, timeMs uint64) {
+	const maxTimeMs = 1 << 43 // A larger one would overflow.
+	known := &r.carriers.seats[seat]
+	r.now, known.isConnected, known.logTimeOffset = now, true, max(time.Duration(min(timeMs, maxTimeMs))*time.Millisecond-now, 1)
+}
+
+// HandleDisconnect reports the end of the connection to seat, and with it of the subscriptions there.
+func (r *Relay) HandleDisconnect(now time.Duration, seat record.Owner) {
+	r.now = now
+	known := &r.carriers.seats[seat]
+	if !known.isConnected {
+		return
+	}
+	known.isConnected, known.isActive, known.failedAt = false, false, now
+	followed := r.listJobs(func(j *job) bool { return j.seats[seat].sentAt != 0 })
+	for _, j := range followed {
+		j.seats[seat] = subscription{}
+	}
+	if len(followed) > 0 && !r.carriers.hasActiveSeat() {
+		r.replaceCarriers()
+	}
+	for _, j := range followed {
+		r.sendToCarriers(j)
+	}
+}
+
+// reviewCarriers precedes each new request.
+func (r *Relay) reviewCarriers() {
+	c := &r.carriers
+	switch own := &c.seats[c.own]; {
+	case own.isConnected && !own.isActive && (r.now >= c.returnAt || !c.hasActiveSeat()):
+		own.isActive, c.returnAt = true, r.now+returnInterval
+		r.resendAwaitingJobs()
+	case !c.hasActiveSeat():
+		r.replaceCarriers()
+	}
+}
+
+func (r *Relay) replaceLateCarriers() {
+	if c := &r.carriers; c.hasProgressed || c.replacedAt == 0 || r.now-c.replacedAt >= stallInterval {
+		r.replaceCarriers()
+	}
+}
+
+// replaceCarriers activates the record.MaxFaultyOwners seats that failed longest ago. Among equals, relays start at
+// different seats. The replaced ones keep what they have, and may still answer.
+func (r *Relay) replaceCarriers() {
+	c, start := &r.carriers, int(r.carriers.own)
+	if self := r.Directory.GetSelf(); self != nil {
+		start += int(self.Worker.Index)
+	}
+	var candidates []*carrier
+	for offset := range record.OwnerCount {
+		if seat := &c.seats[(start+offset)%record.OwnerCount]; seat.isConnected && !seat.isActive {
+			candidates = append(candidates, seat)
+		}
+	}
+	if len(candidates) == 0 {
+		return
+	}
+	for seat := range c.iterateActive {
+		c.seats[seat].isActive, c.seats[seat].failedAt = false, r.now
+	}
+	slices.SortStableFunc(candidates, func(a, b *carrier) int { return cmp.Compare(a.failedAt, b.failedAt) })
+	for _, seat := range candidates[:min(len(candidates), record.MaxFaultyOwners)] {
+		seat.isActive = true
+	}
+	c.hasProgressed, c.replacedAt, c.returnAt = false, r.now, r.now+returnInterval
+	r.resendAwaitingJobs()
+}
+
+// resendAwaitingJobs gives a newly active seat every request without an ack, so that it can take the later ones.
+func (r *Relay) resendAwaitingJobs() {
+	for _, j := range r.listJobs(func(j *job) bool { return j.proofDueAt != 0 }) {
+		if r.sendToCarriers(j) {
+			r.awaitProof(j)
+			r.updateTimer(j)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// creditPerSlot is the slot time that one owner's offers may hold before the log has named this worker for them.
+	creditPerSlot = time.Second
+	// minPrice bounds the number of open offers.
+	minPrice = 5 * time.Millisecond
+	// pricePerInputByte is the time of a byte on a gigabit link.
+	pricePerInputByte = 8 * time.Nanosecond
+	// Each logged run repays 1/earningDivisor of its price beyond that price, which covers the offers that honest
+	// failures leave unlogged. It is also the most that an owner can use outside the log.
+	earningDivisor = 16
+)
+
+// Credit is a replica's account of the work that it does on the word of each owner's relays. Time does not refill it.
+type Credit struct {
+	limit time.Duration
+	debts [record.OwnerCount]time.Duration
+}
+
+// NewCredit returns the Credit of a worker with slotCount slots.
+func NewCredit(slotCount int) Credit { return Credit{limit: time.Duration(slotCount) * creditPerSlot} }
+
+func computePrice(request *record.Request) time.Duration {
+	return max(time.Duration(request.CostMs)*time.Millisecond+time.Duration(request.InputBytes)*pricePerInputByte, minPrice)
+}
+
+// Acquire charges the offer of request, unless its owner's credit is spent. A job above the whole credit still passes.
+func (c *Credit) Acquire(request *record.Request) bool {
+	debt := &c.debts[request.JobID.Device.Owner]
+	if *debt >= c.limit {
+		return false
+	}
+	*debt += computePrice(request)
+	return true
+}
+
+// Refund undoes Acquire, for an offer that the log has confirmed or that has cost nothing.
+func (c *Credit) Refund(request *record.Request) { c.repay(request, computePrice(request)) }
+
+// Earn follows each run for which the log has named this worker, offered or not.
+func (c *Credit) Earn(request *record.Request) {
+	c.repay(request, computePrice(request)/earningDivisor)
+}
+
+func (c *Credit) repay(request *record.Request, amount time.Duration) {
+	debt := &c.debts[request.JobID.Device.Owner]
+	*debt = max(*debt-amount, 0)
+}

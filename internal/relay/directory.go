@@ -1,0 +1,68 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// Directory is what a worker has learned from its own seat. It stays usable while that seat is down.
+type Directory struct {
+	owner record.Owner
+	key   record.PublicKey
+
+	fleet relayprotocol.Fleet
+	// byKey is indexed by owner first, since an owner can enroll the key of another's worker.
+	byKey      [record.OwnerCount]map[record.PublicKey]*record.Endpoint
+	view       relayprotocol.View
+	viewAt     time.Duration
+	deviceKeys map[string]record.PublicKey
+}
+
+// SetFleet retains fleet.
+func (d *Directory) SetFleet(fleet *relayprotocol.Fleet) {
+	d.fleet = *fleet
+	for owner, workers := range fleet {
+		d.byKey[owner] = make(map[record.PublicKey]*record.Endpoint, len(workers))
+		for _, endpoint := range workers {
+			if endpoint != nil {
+				d.byKey[owner][endpoint.TLSKey] = endpoint
+			}
+		}
+	}
+}
+
+// SetView retains view.
+func (d *Directory) SetView(now time.Duration, view *relayprotocol.View) {
+	d.view, d.viewAt = *view, now
+}
+
+// GetSelf returns this worker, or nil until the fleet lists it.
+func (d *Directory) GetSelf() *record.Endpoint { return d.FindByKey(d.owner, d.key) }
+
+// FindByKey returns the worker of owner with key, or nil.
+func (d *Directory) FindByKey(owner record.Owner, key record.PublicKey) *record.Endpoint {
+	return d.byKey[owner][key]
+}
+
+// FindWorker returns the worker with id, or nil.
+func (d *Directory) FindWorker(id record.WorkerID) *record.Endpoint {
+	if workers := d.fleet[id.Owner]; int(id.Index) < len(workers) {
+		return workers[id.Index]
+	}
+	return nil
+}
+
+// FindDeviceKey returns zero unless device is enrolled by this worker's owner.
+func (d *Directory) FindDeviceKey(device record.DeviceID) (key record.PublicKey) {
+	if device.Owner == d.owner {
+		key = d.deviceKeys[device.Name]
+	}
+	return key
+}
+
+// GetPriority returns what this worker's slots give the next job of deviceOwner.
+func (d *Directory) GetPriority(deviceOwner record.Owner) relayprotocol.Priority {
+	return d.view.Priorities[deviceOwner]
+}

@@ -1,0 +1,194 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	seedCount = 8
+	jobCount  = 400
+	// maxTimelyLatency is the added latency of a job that meets no timeout.
+	maxTimelyLatency = commitDelay + voteDelay + 5*time.Millisecond
+)
+
+var refusedOnly = []deviceprotocol.AnswerKind{deviceprotocol.AnswerRefused}
+
+func forEachSeed(t *testing.T, run func(*port)) {
+	for seed := range uint64(seedCount) {
+		run(newPort(t, seed))
+	}
+}
+
+func TestTimelyOwnSeatCarriesEveryJobOnce(t *testing.T) {
+	forEachSeed(t, func(p *port) {
+		p.submitSteadily(jobCount)
+		latencies := p.runUntilIdle()
+		require.Len(t, latencies, jobCount)
+		require.Less(t, latencies[jobCount-1], maxTimelyLatency)
+		require.Equal(t, []int{jobCount, jobCount, record.VoteQuorum * jobCount}, []int{p.seats[0].submissionCount, p.countSubmissions(), p.offerCount})
+	})
+}
+
+// The own seat and the first that the relay turns to fail in the same way, from a random time on.
+func TestJobsPassTwoFaultySeats(t *testing.T) {
+	for name, makeFaulty := range map[string]func(*port, record.Owner){
+		"silent":      func(p *port, seat record.Owner) { p.seats[seat].isSilent = true },
+		"slow":        func(p *port, seat record.Owner) { p.seats[seat].extraDelay = 150 * time.Millisecond },
+		"drops votes": func(p *port, seat record.Owner) { p.seats[seat].dropsVotes = seat != 0; p.seats[0].isSilent = true },
+		"denies":      func(p *port, seat record.Owner) { p.seats[seat].denies = seat != 0; p.seats[0].isSilent = true },
+		"disconnects": func(p *port, seat record.Owner) {
+			p.seats[seat].isSilent = true
+			p.relay.HandleDisconnect(p.now, seat)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEachSeed(t, func(p *port) {
+				p.submitSteadily(jobCount)
+				p.schedule(time.Duration(p.random.IntN(1000))*time.Millisecond, func() {
+					makeFaulty(p, 0)
+					makeFaulty(p, 1)
+				})
+				latencies := p.runUntilIdle()
+				require.Len(t, latencies, jobCount)
+				require.Less(t, latencies[jobCount*9/10], maxTimelyLatency)
+				require.Less(t, latencies[jobCount-1], 300*time.Millisecond)
+				require.Less(t, p.countSubmissions(), jobCount*5/4)
+			})
+		})
+	}
+}
+
+func TestRelayReturnsToItsOwnSeat(t *testing.T) {
+	forEachSeed(t, func(p *port) {
+		p.seats[0].isSilent = true
+		p.schedule(time.Second, func() { p.seats[0].isSilent = false })
+		p.submitSteadily(5 * jobCount)
+		require.Len(t, p.runUntilIdle(), 5*jobCount)
+		require.True(t, p.relay.carriers.seats[0].isActive)
+		require.Greater(t, p.seats[0].submissionCount, 2*jobCount)
+	})
+}
+
+func TestStalledLogGetsAtMostThreeCopies(t *testing.T) {
+	forEachSeed(t, func(p *port) {
+		const stalledJobCount = 50
+		p.stalledUntil = p.now + 900*time.Millisecond
+		p.submitSteadily(stalledJobCount)
+		require.Len(t, p.runUntilIdle(), stalledJobCount)
+		require.LessOrEqual(t, p.countSubmissions(), record.VoteQuorum*stalledJobCount)
+	})
+}
+
+func TestDeviceGetsItsJobsBackIfTheLogTakesNone(t *testing.T) {
+	for _, model := range []seatModel{{isSilent: true}, {denies: true}} {
+		p := newPort(t, 1)
+		for index := range p.seats {
+			p.seats[index].isSilent, p.seats[index].denies = model.isSilent, model.denies
+		}
+		first, second := p.submit("a", time.Millisecond), p.submit("a", time.Hour)
+		require.Empty(t, p.runUntilIdle())
+		require.Equal(t, refusedOnly, first.answers)
+		require.Equal(t, refusedOnly, second.answers)
+		require.LessOrEqual(t, second.answeredAt-second.submittedAt, batchLifetime+time.Millisecond)
+	}
+}
+
+func TestJobsPassTwoOwnersThatDeclineOrStaySilent(t *testing.T) {
+	for _, verdict := range []relayprotocol.Verdict{0, relayprotocol.Busy, relayprotocol.Declined} {
+		forEachSeed(t, func(p *port) {
+			p.getVerdict = func(id record.WorkerID, _ *relayprotocol.PeerMessage) relayprotocol.Verdict {
+				if id.Owner == 2 || id.Owner == 5 {
+					return verdict
+				}
+				return relayprotocol.Accepted
+			}
+			p.submitSteadily(jobCount)
+			latencies := p.runUntilIdle()
+			require.Len(t, latencies, jobCount, "verdict %d", verdict)
+			require.Less(t, latencies[jobCount*8/10], maxTimelyLatency, "verdict %d", verdict)
+		})
+	}
+}
+
+func TestJobsQueueOnAFullFleet(t *testing.T) {
+	forEachSeed(t, func(p *port) {
+		p.getVerdict = func(_ record.WorkerID, offer *relayprotocol.PeerMessage) relayprotocol.Verdict {
+			if offer.MayQueue {
+				return relayprotocol.Accepted
+			}
+			return relayprotocol.Busy
+		}
+		p.submitSteadily(jobCount)
+		require.Len(t, p.runUntilIdle(), jobCount)
+	})
+}
+
+func TestJobThatNoWorkerAcceptsReachesNoSeat(t *testing.T) {
+	p := newPort(t, 1)
+	p.getVerdict = func(record.WorkerID, *relayprotocol.PeerMessage) relayprotocol.Verdict { return relayprotocol.Declined }
+	j := p.submit("a", 0)
+	p.runUntilIdle()
+	require.Equal(t, refusedOnly, j.answers)
+	require.Zero(t, p.countSubmissions())
+}
+
+func TestSlowUploadHoldsNoReplicaAndKeepsTheOrder(t *testing.T) {
+	p := newPort(t, 1)
+	slow, next, other := p.submit("a", time.Minute), p.submit("a", 0), p.submit("b", 0)
+	p.schedule(2*maxBindingAge, func() { require.Zero(t, len(slow.acceptedBy)+len(next.acceptedBy)) })
+	require.Len(t, p.runUntilIdle(), 3)
+	require.Less(t, other.answeredAt-other.submittedAt, runDuration+maxTimelyLatency)
+	require.Less(t, next.answeredAt-next.submittedAt, time.Minute+runDuration+maxTimelyLatency)
+	require.Equal(t, 3, p.countSubmissions())
+}
+
+func TestCanceledRequestTakesTheLaterOnesWithIt(t *testing.T) {
+	p := newPort(t, 1)
+	sent, canceled, later := p.submit("a", 0), p.submit("a", time.Minute), p.submit("a", 0)
+	p.schedule(5*time.Millisecond, func() {
+		p.relay.CancelLink(p.now, sent)
+		p.relay.Cancel(p.now, canceled.Subscriber)
+	})
+	p.runUntilIdle()
+	require.Len(t, sent.voters, record.VoteQuorum, "a job that a seat has goes on without its device")
+	require.Zero(t, len(sent.answers)+len(canceled.answers))
+	require.Equal(t, refusedOnly, later.answers)
+	require.Empty(t, later.acceptedBy)
+	require.Equal(t, 1, p.countSubmissions())
+}
+
+func TestTwoSeatsCannotMoveTheExpiry(t *testing.T) {
+	for _, falseTimeMs := range []uint64{0, 1 << 52} {
+		p := newPort(t, 1)
+		p.relay.HandleClock(p.now, 0, falseTimeMs)
+		p.relay.HandleClock(p.now, 1, falseTimeMs)
+		timeMs, _ := p.relay.carriers.estimateLogTimeMs(p.now + time.Second)
+		require.EqualValues(t, startTimeMs+1000, timeMs)
+	}
+}
+
+func TestCreditRefillsOnlyWithLoggedRuns(t *testing.T) {
+	credit := NewCredit(2)
+	request, rival := &record.Request{CostMs: 100}, &record.Request{JobID: record.JobID{Device: record.DeviceID{Owner: 1}}, CostMs: 20_000}
+	for range 20 {
+		require.True(t, credit.Acquire(request))
+	}
+	require.False(t, credit.Acquire(request))
+	require.True(t, credit.Acquire(rival))
+	require.False(t, credit.Acquire(rival))
+
+	unloggedCount := 0
+	for range 100 * earningDivisor {
+		for credit.Earn(request); credit.Acquire(request); {
+			unloggedCount++
+		}
+	}
+	require.Equal(t, 100, unloggedCount)
+}

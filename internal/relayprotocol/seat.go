@@ -1,0 +1,219 @@
+package relayprotocol
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/priority"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/placement"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// SeatProtocol is the ALPN name of a worker's connection to a seat of any owner. The worker proves its enrolled key.
+// The name follows the rules, since a Delivery holds entries of the log.
+var SeatProtocol = fmt.Sprint("tallyport-carrier/", manifest.RulesVersion)
+
+// Both sides of such a connection use these.
+const (
+	KeepaliveInterval = 2 * time.Second
+	SilenceTimeout    = 5 * KeepaliveInterval
+)
+
+// MaxDeliveryItems limits each list of a Delivery.
+const MaxDeliveryItems = payload.MaxBatchSubmissions
+
+// MaxFollowedJobs limits the subscriptions of one connection, and so the open jobs of a relay.
+const MaxFollowedJobs = 1 << 14
+
+// MaxDeviceKeys limits one DeviceKeys.
+const MaxDeviceKeys = 1 << 12
+
+const (
+	maxDeliveryBytes   = 1 << 20
+	maxWorkersPerOwner = 1 << 16
+)
+
+// The kinds of frame. A worker sends its owner, and then deliveries.
+const (
+	kindOwner uint8 = iota + 1
+	kindDelivery
+	KindAnswers
+	KindClock
+	KindFleet
+	KindView
+	KindDeviceKeys
+)
+
+// Delivery is what a relay gives a seat.
+type Delivery struct {
+	// Batch may be nil. Tags has one element for each of its submissions, under which the seat answers.
+	Batch *payload.RelayBatch
+	Tags  []uint32
+	// Watches subscribe to jobs that have their acks.
+	Watches []Watch
+	Votes   []payload.Vote
+	// CanceledTags end subscriptions.
+	CanceledTags []uint32
+}
+
+// Watch asks for the extensions and the outcome of a job.
+type Watch struct {
+	Tag       uint32
+	JobID     record.JobID
+	AckHeight uint64
+}
+
+// Code lists the fields.
+func (d *Delivery) Code(c *codec.Codec) {
+	codeTag := func(tag *uint32, c *codec.Codec) { c.Uint32(tag) }
+	codec.Optional(c, "batch", &d.Batch, (*payload.RelayBatch).Code)
+	if codec.List(c, "tags", &d.Tags, MaxDeliveryItems, codeTag); len(d.Tags) != len(d.GetSubmissions()) {
+		c.Failf("delivery has %d tags for %d submissions", len(d.Tags), len(d.GetSubmissions()))
+	}
+	codec.List(c, "watches", &d.Watches, MaxDeliveryItems, func(watch *Watch, c *codec.Codec) {
+		c.Uint32(&watch.Tag)
+		watch.JobID.Code(c)
+		c.SafeInteger("ack height", &watch.AckHeight)
+	})
+	if payload.CodeVotes(c, &d.Votes); len(d.Votes) > MaxDeliveryItems {
+		c.Failf("delivery has %d votes, the limit is %d", len(d.Votes), MaxDeliveryItems)
+	}
+	codec.List(c, "canceled tags", &d.CanceledTags, MaxDeliveryItems, codeTag)
+}
+
+// GetSubmissions returns those of the batch, if any.
+func (d *Delivery) GetSubmissions() []payload.Submission {
+	if d.Batch == nil {
+		return nil
+	}
+	return d.Batch.Submissions
+}
+
+// SendDelivery queues delivery without blocking.
+func SendDelivery(conn *transport.Conn, delivery *Delivery) error {
+	return conn.Send(kindDelivery, codec.Append(nil, delivery))
+}
+
+// ReceiveDelivery returns the relay's next message.
+func ReceiveDelivery(conn *transport.Conn) (*Delivery, error) {
+	delivery := new(Delivery)
+	return delivery, receiveValue(conn, kindDelivery, maxDeliveryBytes, delivery)
+}
+
+// SendOwner starts the connection of a worker of owner.
+func SendOwner(conn *transport.Conn, owner record.Owner) error {
+	return conn.Send(kindOwner, codec.Append(nil, &owner))
+}
+
+// ReceiveOwner returns the argument of SendOwner.
+func ReceiveOwner(conn *transport.Conn) (owner record.Owner, err error) {
+	err = receiveValue(conn, kindOwner, 1, &owner)
+	return owner, err
+}
+
+func receiveValue(conn *transport.Conn, expectedKind uint8, maxBodyBytes int, value codec.Value) error {
+	kind, body, err := conn.Receive(maxBodyBytes)
+	if err != nil {
+		return err
+	} else if kind != expectedKind {
+		return fmt.Errorf("frame has kind %d, expected %d", kind, expectedKind)
+	}
+	return codec.Decode(body, value)
+}
+
+// ReceiveFromSeat returns a *deviceprotocol.AnswerBatch, *Clock, *Fleet, *View or *DeviceKeys. A seat sends the last
+// three only to its own workers.
+func ReceiveFromSeat(conn *transport.Conn) (message codec.Value, _ error) {
+	kind, body, err := conn.Receive(deviceprotocol.MaxResponseBytes)
+	if err != nil {
+		return nil, err
+	}
+	switch kind {
+	case KindAnswers:
+		message = new(deviceprotocol.AnswerBatch)
+	case KindClock:
+		message = new(Clock)
+	case KindFleet:
+		message = new(Fleet)
+	case KindView:
+		message = new(View)
+	case KindDeviceKeys:
+		message = new(DeviceKeys)
+	default:
+		return nil, fmt.Errorf("unknown frame kind %d", kind)
+	}
+	return message, codec.Decode(body, message)
+}
+
+// Clock is the log time that a commit would have now, as the seat estimates it.
+type Clock struct{ TimeMs uint64 }
+
+// Code lists the fields.
+func (k *Clock) Code(c *codec.Codec) { c.SafeInteger("time", &k.TimeMs) }
+
+// Fleet lists the workers by owner and index. One that cannot vote is nil.
+type Fleet [record.OwnerCount][]*record.Endpoint
+
+// Code lists the fields.
+func (f *Fleet) Code(c *codec.Codec) {
+	for owner := range f {
+		codec.List(c, "workers", &f[owner], maxWorkersPerOwner, func(endpoint **record.Endpoint, c *codec.Codec) {
+			codec.Optional(c, "worker", endpoint, (*record.Endpoint).Code)
+		})
+	}
+}
+
+// Priority is what a worker's slots give the next job of a device owner.
+type Priority struct {
+	Class priority.Class
+	Share uint32
+}
+
+// View is the log's recent estimate of the fleet's load. It has no measurements of links.
+type View struct {
+	placement.View
+	// Priorities is indexed by device owner.
+	Priorities [record.OwnerCount]Priority
+}
+
+// Code lists the fields. Of each worker's AvoidedBy it has only the element of Seat.
+func (v *View) Code(c *codec.Codec) {
+	if v.Seat.Code(c); c.Err() != nil {
+		return
+	}
+	for index := range v.Owners {
+		owner := &v.Owners[index]
+		v.Priorities[index].Class.Code(c)
+		for _, value := range []*uint32{&v.Priorities[index].Share, &owner.Slots, &owner.RunCount, &owner.SlowdownPercent} {
+			c.Uint32(value)
+		}
+		c.Bool(&v.Owners[v.Seat].Suspects[index])
+		codec.List(c, "workers", &owner.Workers, maxWorkersPerOwner, func(worker *placement.WorkerView, c *codec.Codec) {
+			c.Uint32(&worker.Slots)
+			c.Uint32(&worker.RunCount)
+			c.Bool(&worker.AvoidedBy[v.Seat])
+		})
+	}
+}
+
+// DeviceKey is the current key of a device of the seat's owner. It is zero if the device is revoked.
+type DeviceKey struct {
+	Name string
+	Key  record.PublicKey
+}
+
+// DeviceKeys replaces the keys of the devices that it names.
+type DeviceKeys []DeviceKey
+
+// Code lists the fields.
+func (k *DeviceKeys) Code(c *codec.Codec) {
+	codec.List(c, "device keys", (*[]DeviceKey)(k), MaxDeviceKeys, func(device *DeviceKey, c *codec.Codec) {
+		c.Text("device name", &device.Name, record.MaxNameBytes)
+		device.Key.Code(c)
+	})
+}

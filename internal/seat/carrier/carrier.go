@@ -1,0 +1,241 @@
+// Package carrier is a seat's end of the connections from the relays of all owners. It proposes their batches and
+// votes, and returns the proofs.
+//
+// Invariants:
+//   - Nothing reaches the mempool that the log could call junk.
+//   - What a rival's relays propose in vain is bounded, since this seat's budget pays for it.
+//   - A relay learns only about the jobs of its own owner, and only while it is enrolled.
+//   - A delivery that this seat cannot take is dropped without an answer. The relay's timeout covers that too.
+package carrier
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// maxQueuedBytes holds the keys of all devices of an owner.
+	maxQueuedBytes = 64 << 20
+	// clockInterval bounds how long a relay relies on one reading of this seat's clock.
+	clockInterval = 10 * time.Second
+)
+
+// Config holds a Carrier's dependencies.
+type Config struct {
+	Manifest *manifest.Manifest
+	Owner    record.Owner
+	// ReadScheduler calls read under a shared lock.
+	ReadScheduler func(read func(*scheduler.Scheduler))
+	// Queue takes entries for the next block.
+	Queue        func([]payload.RelayBatch, []payload.Vote)
+	OpenFollower func(ctx context.Context, send func([]byte) error, abort func()) *deviceapi.Follower
+	// IsReady is false while this seat's blocks would not be ordered soon.
+	IsReady func() bool
+}
+
+// Carrier is safe for concurrent use.
+type Carrier struct {
+	config Config
+	meter  meter
+	// changed wakes Run after a commit.
+	changed chan struct{}
+
+	// mutex is taken after the lock of Config.ReadScheduler.
+	mutex sync.Mutex
+	links map[record.WorkerID]*link // guarded by mutex
+	// fleet and view are the last that the own workers were sent. They are guarded by mutex.
+	fleet, view []byte
+}
+
+// link is the connection of one relay.
+type link struct {
+	conn   *transport.Conn
+	worker record.WorkerID
+	key    record.PublicKey
+}
+
+func (l *link) sendFrame(kind uint8, body []byte) {
+	if l.conn.Send(kind, body) != nil {
+		_ = l.conn.Close() // The connection tolerates no gap.
+	}
+}
+
+// New returns a Carrier. Call Run to keep the own workers informed.
+func New(config Config) *Carrier {
+	return &Carrier{config: config, changed: make(chan struct{}, 1), links: map[record.WorkerID]*link{}}
+}
+
+// ServeConn is the transport.Handler of relayprotocol.SeatProtocol.
+func (c *Carrier) ServeConn(ctx context.Context, conn *transport.Conn) {
+	l := c.openLink(conn)
+	if l == nil {
+		return
+	}
+	defer c.removeLink(l)
+	abort := func() { _ = conn.Close() }
+	follower := c.config.OpenFollower(ctx, func(answers []byte) error { return conn.SendBlocking(ctx, relayprotocol.KindAnswers, answers) }, abort)
+	defer follower.Close()
+	defer abort()
+	conn.EnableKeepalive(relayprotocol.KeepaliveInterval, relayprotocol.SilenceTimeout)
+	for {
+		delivery, err := relayprotocol.ReceiveDelivery(conn)
+		if err != nil || c.takeDelivery(l, follower, delivery) != nil {
+			return
+		}
+	}
+}
+
+// openLink returns nil unless conn has the key of a worker that can vote. A worker has one link.
+func (c *Carrier) openLink(conn *transport.Conn) (opened *link) {
+	key, hasKey := conn.GetPeerKey()
+	if !hasKey {
+		return nil
+	}
+	_ = conn.SetReadDeadline(time.Now().Add(relayprotocol.SilenceTimeout)) // A closed conn fails the next read.
+	// Anyone can enroll another worker's key, so the worker names its owner.
+	owner, err := relayprotocol.ReceiveOwner(conn)
+	if _ = conn.SetReadDeadline(time.Time{}); err != nil {
+		return nil
+	}
+	c.config.ReadScheduler(func(state *scheduler.Scheduler) {
+		worker, found := state.FindWorkerByKey(owner, key)
+		if !found || !worker.IsDelegated {
+			return
+		}
+		opened = &link{conn: conn, worker: worker.Worker, key: key}
+		conn.GetLease().Authenticate(transport.Account(owner))
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if earlier := c.links[opened.worker]; earlier != nil {
+			_ = earlier.conn.Close()
+		}
+		c.links[opened.worker] = opened
+		opened.sendFrame(relayprotocol.KindClock, encodeClock(state))
+		if owner == c.config.Owner {
+			conn.SetMaxQueuedBytes(maxQueuedBytes)
+			c.sendDirectoryLocked(state, opened)
+		}
+	})
+	return opened
+}
+
+func encodeClock(state *scheduler.Scheduler) []byte {
+	return codec.Append(nil, &relayprotocol.Clock{TimeMs: max(uint64(time.Now().UnixMilli()), state.GetClockMs())})
+}
+
+func (c *Carrier) removeLink(l *link) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.links[l.worker] == l {
+		delete(c.links, l.worker)
+	}
+}
+
+// takeDelivery returns an error only for a delivery that no honest relay sends.
+func (c *Carrier) takeDelivery(l *link, follower *deviceapi.Follower, delivery *relayprotocol.Delivery) error {
+	queries, err := listQueries(l, delivery)
+	if err != nil {
+		return err
+	}
+	if count := follower.Follow(queries); count > 2*relayprotocol.MaxFollowedJobs {
+		return fmt.Errorf("the relay follows %d jobs", count)
+	}
+	entries := c.selectEntries(delivery)
+	isRival := l.worker.Owner != c.config.Owner
+	if entries.IsEmpty() || !c.config.IsReady() || isRival && !c.meter.takeTokens(l.worker.Owner, entries.CountSubmissions()+len(entries.Votes), time.Now()) {
+		return nil
+	}
+	if parsed := payload.NewUnverified(c.config.Manifest, c.config.Owner, entries); !parsed.VerifySubmissions() || !parsed.VerifyVotes() {
+		return errors.New("the delivery has an invalid signature")
+	}
+	c.config.Queue(entries.RelayBatches, entries.Votes)
+	return nil
+}
+
+func listQueries(l *link, delivery *relayprotocol.Delivery) (queries []deviceprotocol.Query, _ error) {
+	if batch := delivery.Batch; batch != nil && (batch.Relay != l.worker || batch.Key != l.key) {
+		return nil, errors.New("the batch is another relay's")
+	}
+	for index, tag := range delivery.Tags {
+		queries = append(queries, deviceprotocol.Query{Kind: deviceprotocol.QuerySubmit, Tag: tag, Request: &delivery.Batch.Submissions[index].Request})
+	}
+	for _, watch := range delivery.Watches {
+		if watch.JobID.Device.Owner != l.worker.Owner {
+			return nil, errors.New("the watched job is another owner's")
+		}
+		queries = append(queries, deviceprotocol.Query{Kind: deviceprotocol.QueryCollect, Tag: watch.Tag, JobID: watch.JobID, AckHeight: watch.AckHeight})
+	}
+	for _, tag := range delivery.CanceledTags {
+		queries = append(queries, deviceprotocol.Query{Kind: deviceprotocol.QueryCancel, Tag: tag})
+	}
+	return queries, nil
+}
+
+// selectEntries leaves out what the log is known not to take. A vote for an unknown job stays, since its
+// assignment may be in flight.
+func (c *Carrier) selectEntries(delivery *relayprotocol.Delivery) *payload.Payload {
+	entries := new(payload.Payload)
+	c.config.ReadScheduler(func(state *scheduler.Scheduler) {
+		isNew := func(submission payload.Submission) bool {
+			device, _ := state.FindDevice(submission.Request.JobID.Device)
+			return submission.Request.JobID.Sequence > device.Sequence
+		}
+		if slices.ContainsFunc(delivery.GetSubmissions(), isNew) {
+			entries.RelayBatches = []payload.RelayBatch{*delivery.Batch}
+		}
+		entries.Votes = slices.DeleteFunc(delivery.Votes, func(vote payload.Vote) bool {
+			job, isOpen := state.FindJob(vote.RequestDigest)
+			worker, _ := state.FindWorkerByKey(vote.Worker.Owner, vote.Key)
+			return isOpen && job.Voted[vote.Worker.Owner] || !worker.IsDelegated || worker.Worker != vote.Worker
+		})
+	})
+	return entries
+}
+
+// Publish follows each commit, without the scheduler's lock.
+func (c *Carrier) Publish(result *scheduler.Result) {
+	tokenCounts := result.CountedVotes[c.config.Owner]
+	var deviceKeys relayprotocol.DeviceKeys
+	for _, item := range result.Records {
+		switch item := item.(type) {
+		case *record.Assignment:
+			// A request that cannot run costs the budget as much as a skipped one.
+			if item.EntrySeat == c.config.Owner && len(item.Replicas) > 0 {
+				tokenCounts[item.Request.JobID.Device.Owner]++
+			}
+		case *record.Enrollment:
+			if item.Principal.Owner == c.config.Owner && item.Principal.Role == record.RoleDevice {
+				deviceKeys = append(deviceKeys, relayprotocol.DeviceKey{Name: item.Principal.Name, Key: item.Key})
+			}
+		}
+	}
+	c.meter.returnTokens(&tokenCounts)
+	c.sendDeviceKeys(deviceKeys)
+	select {
+	case c.changed <- struct{}{}:
+	default:
+	}
+}
+
+// Disconnect closes every link. Call it when the state changes without a commit, so that the workers fetch it again.
+func (c *Carrier) Disconnect() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, l := range c.links {
+		_ = l.conn.Close()
+	}
+}

@@ -1,0 +1,113 @@
+package carrier
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file gives the own workers what they need to relay and accept jobs without this seat.
+
+// directoryInterval spaces the views. Replies to offers carry the fresher loads.
+const directoryInterval = 250 * time.Millisecond
+
+// Run sends the changes that commits cause, until ctx ends.
+func (c *Carrier) Run(ctx context.Context) {
+	clockTicker := time.NewTicker(clockInterval)
+	defer clockTicker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-clockTicker.C:
+			c.readState(c.sendClockLocked)
+		case <-c.changed:
+			c.readState(c.followStateLocked)
+			precisetimer.SleepUnlessCanceled(ctx, directoryInterval)
+		}
+	}
+}
+
+// readState calls read with both locks.
+func (c *Carrier) readState(read func(*scheduler.Scheduler)) {
+	c.config.ReadScheduler(func(state *scheduler.Scheduler) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		read(state)
+	})
+}
+
+func (c *Carrier) sendClockLocked(state *scheduler.Scheduler) {
+	clock := encodeClock(state)
+	for _, l := range c.links {
+		l.sendFrame(relayprotocol.KindClock, clock)
+	}
+}
+
+// followStateLocked closes the links of revoked workers, and sends the own ones what has changed.
+func (c *Carrier) followStateLocked(state *scheduler.Scheduler) {
+	var fleet relayprotocol.Fleet
+	var view relayprotocol.View
+	state.FillRelayView(c.config.Owner, &view.View)
+	for owner := range record.Owner(record.OwnerCount) {
+		view.Priorities[owner].Class, view.Priorities[owner].Share = state.GetPriority(owner, c.config.Owner)
+		workers := state.ListWorkers(owner)
+		fleet[owner] = make([]*record.Endpoint, len(workers))
+		for index := range workers {
+			if workers[index].IsDelegated {
+				fleet[owner][index] = &workers[index].Endpoint
+			}
+		}
+	}
+	for _, l := range c.links {
+		if worker, _ := state.FindWorkerByKey(l.worker.Owner, l.key); !worker.IsDelegated || worker.Worker != l.worker {
+			_ = l.conn.Close()
+		}
+	}
+	c.sendChangeLocked(relayprotocol.KindFleet, &c.fleet, &fleet)
+	c.sendChangeLocked(relayprotocol.KindView, &c.view, &view)
+}
+
+func (c *Carrier) sendChangeLocked(kind uint8, last *[]byte, value codec.Value) {
+	if encoded := codec.Append(make([]byte, 0, len(*last)), value); !bytes.Equal(encoded, *last) {
+		*last = encoded
+		c.sendToOwnWorkersLocked(kind, encoded)
+	}
+}
+
+func (c *Carrier) sendToOwnWorkersLocked(kind uint8, body []byte) {
+	for _, l := range c.links {
+		if l.worker.Owner == c.config.Owner {
+			l.sendFrame(kind, body)
+		}
+	}
+}
+
+// sendDirectoryLocked starts the link of an own worker. A later Publish may repeat older keys, but then also the newer ones.
+func (c *Carrier) sendDirectoryLocked(state *scheduler.Scheduler, l *link) {
+	var deviceKeys relayprotocol.DeviceKeys
+	for name, key := range state.IterateDeviceKeys(c.config.Owner) {
+		deviceKeys = append(deviceKeys, relayprotocol.DeviceKey{Name: name, Key: key})
+	}
+	for chunk := range slices.Chunk(deviceKeys, relayprotocol.MaxDeviceKeys) {
+		l.sendFrame(relayprotocol.KindDeviceKeys, codec.Append(nil, &chunk))
+	}
+	c.followStateLocked(state)
+	l.sendFrame(relayprotocol.KindFleet, c.fleet)
+	l.sendFrame(relayprotocol.KindView, c.view)
+}
+
+func (c *Carrier) sendDeviceKeys(deviceKeys relayprotocol.DeviceKeys) {
+	for chunk := range slices.Chunk(deviceKeys, relayprotocol.MaxDeviceKeys) {
+		c.mutex.Lock()
+		c.sendToOwnWorkersLocked(relayprotocol.KindDeviceKeys, codec.Append(nil, &chunk))
+		c.mutex.Unlock()
+	}
+}

@@ -1,0 +1,110 @@
+package upload
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// MaxMessageBytes limits a message on a Channel or between workers.
+const MaxMessageBytes = maxFrameBytes
+
+// channelQueueBytes bounds the messages that wait for a device that has authenticated.
+const channelQueueBytes = 8 << 20
+
+// Channel is a device's connection to its relay. It carries messages and inputs of any size in the order of the calls,
+// and has credit from its start, so that a request and its input leave in one flight.
+type Channel struct {
+	session *session
+	handler ChannelHandler
+}
+
+// ChannelHandler gets the events of one Channel, on the goroutine that reads it.
+type ChannelHandler interface {
+	// HandleMessage may retain body. An error closes the channel.
+	HandleMessage(body []byte) error
+	// HandleClose is the last call.
+	HandleClose(err error)
+}
+
+// DialChannel connects to relay. After an error, handler gets no call.
+func (c *Client) DialChannel(ctx context.Context, relay *record.Endpoint, handler ChannelHandler) (*Channel, error) {
+	p := c.pool
+	conn, err := transport.Dial(ctx, p.network, relay.Address, channelProtocol, nil, relay.TLSKey)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+	}
+	conn.SetMaxQueuedBytes(clientQueueBytes)
+	conn.LimitUnsentBytes(clientUnsentBytes)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	s := p.addSessionLocked(route{address: relay.Address}, dialedIdleTimeout)
+	if s.err != nil {
+		_ = conn.Close()
+		return nil, s.err
+	}
+	s.conn, s.channel, s.creditBytes = conn, &Channel{s, handler}, CreditBytes
+	p.group.Go(s.channel.receiveUntilClosed)
+	return s.channel, nil
+}
+
+func (p *pool) serveChannel(conn *transport.Conn, accept func(*Channel) ChannelHandler) {
+	conn.SetMaxQueuedBytes(anonymousQueueBytes)
+	p.mutex.Lock()
+	s := p.addSessionLocked(route{}, acceptedIdleTimeout)
+	s.lease, s.channel, s.hasGrantedCredit = conn.GetLease(), &Channel{session: s}, true
+	p.mutex.Unlock()
+	if s.attachConn(conn) {
+		s.channel.handler = accept(s.channel)
+		s.channel.receiveUntilClosed()
+	}
+}
+
+func (c *Channel) receiveUntilClosed() {
+	err := fmt.Errorf("%w: %w", ErrUnreachable, c.session.receiveFrames(c.session.conn))
+	c.session.close(err)
+	c.handler.HandleClose(err)
+}
+
+// Send queues message, which it retains. If it cannot, it closes the channel.
+func (c *Channel) Send(message []byte) {
+	c.session.mutex.Lock()
+	defer c.session.mutex.Unlock()
+	c.session.sendControlLocked(kindMessage, message)
+}
+
+// Start is Client.Start for an input whose request the relay has got on this channel. It uses only the request's
+// digest, input and progress function.
+func (c *Channel) Start(request Request, done func(error)) *Transfer {
+	return c.session.startUpload(Request{RequestDigest: request.RequestDigest, Input: request.Input, Progress: request.Progress, Mode: StartOnCredit}, done)
+}
+
+// Authenticate charges the connection to owner, whose device has proven that it is the sender.
+func (c *Channel) Authenticate(owner record.Owner) {
+	c.session.lease.Authenticate(transport.Account(owner))
+	c.session.conn.SetMaxQueuedBytes(channelQueueBytes)
+}
+
+// Close never blocks. The handler gets HandleClose.
+func (c *Channel) Close() { _ = c.session.conn.Close() }
+
+// SendMessage queues message for peer, ahead of any later inline input. It retains message, which may be lost.
+func (n *Node) SendMessage(peer *record.Endpoint, message []byte) {
+	n.pool.getSession(peer, false).sendUntracked(kindMessage, message)
+}
+
+func (r *receiver) receiveMessage(bodyBytes int) error {
+	if r.channel == nil && (r.pool.handleMessage == nil || r.route.peerKey == record.PublicKey{}) {
+		return fmt.Errorf("a message of %d bytes came on a connection that takes none", bodyBytes)
+	}
+	body, err := r.lease.ReadMessage(bodyBytes, r.conn.ReceiveBody)
+	if err != nil {
+		return err
+	}
+	if r.channel != nil {
+		return r.channel.handler.HandleMessage(body)
+	}
+	return r.pool.handleMessage(r.route.peerKey, body)
+}

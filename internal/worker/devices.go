@@ -1,0 +1,112 @@
+package worker
+
+import (
+	"errors"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
+	"github.com/kaldmark-port/tallyport/internal/relay"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/internal/signature"
+	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file takes the requests of the owner's devices.
+
+// deviceChannel is the upload.ChannelHandler of one client.
+type deviceChannel struct {
+	worker  *worker
+	channel *upload.Channel
+	// authorizedKeys have signed for this relay. Only the channel's goroutine uses them.
+	authorizedKeys map[record.PublicKey]bool
+}
+
+func (w *worker) acceptChannel(channel *upload.Channel) upload.ChannelHandler {
+	return &deviceChannel{worker: w, channel: channel, authorizedKeys: map[record.PublicKey]bool{}}
+}
+
+// HandleMessage implements upload.ChannelHandler. The task exists when it returns, since the input follows at once.
+func (d *deviceChannel) HandleMessage(body []byte) error {
+	var message relayprotocol.DeviceMessage
+	if err := codec.Decode(body, &message); err != nil {
+		return err
+	}
+	w, submission := d.worker, relay.Submission{Subscriber: relay.Subscriber{Link: d.channel, Tag: message.Tag}}
+	if message.Request != nil {
+		submission.SignedRequest = *message.Request
+		if err := d.authorizeSubmission(&submission, message.Authorization); err != nil {
+			return err
+		}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch {
+	case message.Request == nil:
+		w.relay.Cancel(w.getRelayTime(), submission.Subscriber)
+	case submission.DeviceKey == record.PublicKey{}:
+		w.relay.Refuse(submission.Subscriber, "the relay does not know the device")
+	default:
+		w.submitLocked(d.channel, submission)
+	}
+	w.performRelayEffectsLocked()
+	return nil
+}
+
+// authorizeSubmission sets the digest, and the key unless the device is unknown.
+func (d *deviceChannel) authorizeSubmission(submission *relay.Submission, authorization *record.Signature) error {
+	w, id, device := d.worker, d.worker.config.Manifest.ID(), submission.Request.JobID.Device
+	w.mutex.Lock()
+	key := w.relay.Directory.FindDeviceKey(device)
+	w.mutex.Unlock()
+	if key == (record.PublicKey{}) {
+		return nil
+	}
+	if !d.authorizedKeys[key] {
+		if authorization == nil || !signature.VerifyDevice(key, id.AppendLayout(nil, &upload.Authorization{WorkerKey: w.publicKey}), *authorization) {
+			return errors.New("the device has not authorized this connection")
+		}
+		d.authorizedKeys[key] = true
+		d.channel.Authenticate(device.Owner)
+		w.connectRivalSeats()
+	}
+	submission.DeviceKey, submission.RequestDigest = key, id.Hash(&submission.Request)
+	if !signature.VerifyDevice(key, id.AppendLayout(nil, &record.Submission{RequestDigest: submission.RequestDigest, EntrySeat: device.Owner}), submission.Signature) {
+		return errors.New("the request's signature is invalid")
+	}
+	return nil
+}
+
+func (w *worker) submitLocked(channel *upload.Channel, submission relay.Submission) {
+	now, digest := w.getRelayTime(), submission.RequestDigest
+	t := w.tasks[digest]
+	switch {
+	case w.draining:
+		w.relay.Refuse(submission.Subscriber, "the relay is draining")
+	case !w.isRunnable(&submission.Request):
+		w.relay.Refuse(submission.Subscriber, "the request cannot run")
+	case (t != nil) != w.relay.HasJob(digest):
+		w.relay.Refuse(submission.Subscriber, "the request has come by another way")
+	case t != nil:
+		if w.relay.Submit(now, submission) && t.offered != nil {
+			t.offered.channel = channel
+		}
+	default:
+		if w.relay.SetOwnLoad(now, w.slots.GetRunCount()); w.relay.Submit(now, submission) {
+			w.recorder.Record(digest, jobtrace.Admitted)
+			w.Counters.relayedJobs.Add(1)
+			w.addOfferedTaskLocked(&submission.Request, digest, w.relay.Directory.GetSelf()).offered.channel = channel
+		}
+	}
+}
+
+// HandleClose implements upload.ChannelHandler.
+func (d *deviceChannel) HandleClose(error) {
+	w := d.worker
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(d.authorizedKeys) > 0 {
+		w.relay.CancelLink(w.getRelayTime(), d.channel)
+		w.performRelayEffectsLocked()
+	}
+}

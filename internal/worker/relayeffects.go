@@ -1,0 +1,118 @@
+package worker
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
+	"github.com/kaldmark-port/tallyport/internal/relay"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/placement"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file performs the effects of the worker's relay.Relay, and keeps its timer.
+
+// maxAnswersPerMessage keeps the largest answers within upload.MaxMessageBytes.
+const maxAnswersPerMessage = 32
+
+func (w *worker) createRelay() {
+	policy, _ := placement.New(placement.NameLoadAware, placement.Options{Seed: rand.Uint64()}) // These options are valid.
+	w.relay, w.credit = relay.New(w.config.Owner, w.publicKey, policy), relay.NewCredit(w.config.Slots)
+	w.verifier, w.ownSeatFound, w.rivalSeatsNeeded = certificate.NewVerifier(w.config.Manifest), make(chan struct{}), make(chan struct{})
+	w.connectOwnSeat, w.connectRivalSeats = sync.OnceFunc(func() { close(w.ownSeatFound) }), sync.OnceFunc(func() { close(w.rivalSeatsNeeded) })
+}
+
+// getRelayTime is never zero, which the relay takes for an unset time.
+func (w *worker) getRelayTime() time.Duration { return w.getUptime() + 1 }
+
+// performRelayEffectsLocked follows each call of w.relay that may have effects. It may end any task that has not been sent to a seat.
+func (w *worker) performRelayEffectsLocked() {
+	var answers map[*upload.Channel]deviceprotocol.AnswerBatch
+	for effect := w.relay.TakeEffect(); effect != nil; effect = w.relay.TakeEffect() {
+		switch effect := effect.(type) {
+		case relay.AnswerDevice:
+			if answers == nil {
+				answers = map[*upload.Channel]deviceprotocol.AnswerBatch{}
+			}
+			channel := effect.Link.(*upload.Channel)
+			if answers[channel] = append(answers[channel], effect.Answer); effect.Answer.Kind == deviceprotocol.AnswerOutcome {
+				w.recorder.Record(effect.Answer.Certificate.Outcome.Record.RequestDigest, jobtrace.Delivered)
+			}
+		case relay.SendToPeer:
+			if effect.Message.Kind == relayprotocol.PeerOffer {
+				w.recorder.RecordValue(effect.Message.RequestDigest, jobtrace.TaskSent, int(effect.Peer.Worker.Owner))
+			}
+			w.sendToPeerLocked(&effect.Peer, &effect.Message)
+		case relay.SendToSeat:
+			for index := range effect.Votes {
+				w.recorder.RecordValue(effect.Votes[index].RequestDigest, jobtrace.VoteSubmitted, int(effect.Votes[index].Worker.Owner))
+			}
+			w.carriers[effect.Seat].queueLocked(effect)
+		case relay.SetReplicas:
+			w.setReplicasLocked(w.tasks[effect.RequestDigest], effect.Replicas)
+		case relay.EndTask:
+			w.endRelayedTaskLocked(w.tasks[effect.RequestDigest], effect.MayBeLogged)
+		}
+	}
+	for channel, batch := range answers {
+		for chunk := range slices.Chunk(batch, maxAnswersPerMessage) {
+			channel.Send(codec.Append(make([]byte, 0, 1024), &chunk))
+		}
+	}
+	w.armRelayTimerLocked()
+}
+
+// armRelayTimerLocked never postpones the timer, which saves a reset for most events.
+func (w *worker) armRelayTimerLocked() {
+	dueAt := w.relay.GetNextDeadline()
+	if dueAt == 0 || w.relayTimerAt != 0 && w.relayTimerAt <= dueAt {
+		return
+	}
+	if w.relayTimerAt = dueAt; w.relayTimer != nil {
+		w.relayTimer.Reset(dueAt - w.getRelayTime())
+		return
+	}
+	w.relayTimer = time.AfterFunc(dueAt-w.getRelayTime(), func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.relayTimerAt = 0
+		w.relay.HandleDeadlines(w.getRelayTime())
+		w.performRelayEffectsLocked()
+	})
+}
+
+// setReplicasLocked starts the transfers and the own run. Once the own seat has listed t, it only adds replicas.
+func (w *worker) setReplicasLocked(t *task, replicas []record.Endpoint) {
+	if t == nil || t.offered == nil || !t.isUnlisted() && len(replicas) <= len(t.Replicas) {
+		return
+	}
+	message, wasBound := t.Task, len(t.Replicas) > 0
+	if message.Replicas, message.Assigned = replicas, false; t.isUnlisted() {
+		message.Runs = slices.ContainsFunc(replicas, func(replica record.Endpoint) bool { return replica.TLSKey == w.publicKey })
+	}
+	if w.updateTaskLocked(&message, false); wasBound || t.input == nil {
+		return
+	}
+	w.watchChainLocked(t)
+	if t.Runs && t.state == runSucceeded {
+		w.sendVoteToRelayLocked(t) // It is from an earlier binding.
+	}
+}
+
+func (w *worker) endRelayedTaskLocked(t *task, mayBeLogged bool) {
+	switch {
+	case t == nil || !t.isUnlisted():
+	case mayBeLogged:
+		t.offered.expiresAt = w.getUptime() + idleOfferTimeout
+	default:
+		t.Relay = nil // No job has an input to keep.
+		w.endTaskLocked(t)
+	}
+}
