@@ -37,13 +37,18 @@ func (c *checker) checkCompleteness() {
 			c.addNote("The warm-up of shard %d ended early: %s.", index, shard.WarmUpError)
 		}
 	}
-	missingCount, cutOffCount := 0, 0
+	missingCount, cutOffCount, abandonedCount := 0, 0, 0
 	for index := range c.jobs {
 		if shard := c.getShard(&c.jobs[index]); shard == nil {
 			missingCount++
 		} else if shard.CutOff && c.jobs[index].Status == 0 {
 			cutOffCount++
+		} else if c.jobs[index].Status == 0 {
+			abandonedCount++
 		}
+	}
+	if abandonedCount > 0 {
+		c.addNote("%d jobs had no outcome when their shards stopped waiting, and count as unresolved.", abandonedCount)
 	}
 	if len(r.MissingShards) > 0 {
 		c.addNote("The shards %v of %d left no history. Their %d jobs count as unresolved, and were not checked.", r.MissingShards, len(c.shards), missingCount)

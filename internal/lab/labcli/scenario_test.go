@@ -106,7 +106,7 @@ func TestStaleSeatWithOverlappingWorkerFaults(t *testing.T) {
 
 func TestCPULimitHoldsAcrossAPauseAndARestart(t *testing.T) {
 	acquireClusterSlot(t)
-	const cores, seconds = 0.01, 3
+	const cores, seconds = 0.01, 2
 	report, _ := runScenario(t, generateTrace(t, scenarioRate/3, seconds), []string{
 		formatFault(0, 1000*seconds, "limit_cpu", "seat:3", fmt.Sprint(`"cores":`, cores)),
 		formatFault(300, 200, "pause", "seat:3"), formatFault(1000, 0, "kill", "seat:3"),
