@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 )
 
 // Automatic ports lie below the ephemeral range of Linux, macOS and Windows, so that no outgoing
@@ -56,12 +57,21 @@ func ReservePorts(count int) (*PortReservation, error) {
 
 func formatLoopbackAddress(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
-func (r *PortReservation) addIfFree(address string) {
+// holdPort returns nil unless address is on loopback and no reservation has it.
+func holdPort(address string) io.Closer {
 	if parsed, err := netip.ParseAddrPort(address); err != nil || !parsed.Addr().IsLoopback() {
-		return
+		return nil
 	}
 	socket, err := net.ListenPacket("udp", address)
 	if err != nil {
+		return nil
+	}
+	return socket
+}
+
+func (r *PortReservation) addIfFree(address string) {
+	socket := holdPort(address)
+	if socket == nil {
 		return
 	}
 	listener, err := net.Listen("tcp", address)
@@ -82,18 +92,21 @@ func (r *PortReservation) Release() {
 	r.sockets = nil
 }
 
-// reservePorts reserves the ports of a reopened layout. A port that is in use is left out; its node
-// reports that when it starts.
+// reservePorts reserves the ports of a reopened layout. A node reports a port that is in use when it starts.
+// A trial listener could outlive its Close on a busy machine, and so take the port from that node.
 func (l *Layout) reservePorts() {
 	if l.reservation != nil {
 		return
 	}
 	l.reservation = new(PortReservation)
-	for _, address := range l.OperatorAddresses {
-		l.reservation.addIfFree(address)
-	}
+	addresses := slices.Clone(l.OperatorAddresses[:])
 	for _, node := range l.Nodes {
-		l.reservation.addIfFree(node.Address)
+		addresses = append(addresses, node.Address)
+	}
+	for _, address := range addresses {
+		if socket := holdPort(address); socket != nil {
+			l.reservation.sockets = append(l.reservation.sockets, socket)
+		}
 	}
 }
 

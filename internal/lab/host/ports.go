@@ -31,29 +31,35 @@ func WaitForFreePorts(ctx context.Context, layout *localcluster.Layout, options 
 			addresses = append(addresses, layout.OperatorAddresses[candidate.Owner])
 		}
 		for _, address := range addresses {
-			listener, err := Listen(ctx, address, logger)
-			if err != nil {
+			if err := WaitForFreePort(ctx, address, logger); err != nil {
 				return fmt.Errorf("%s: %w", candidate.GetName(), err)
 			}
-			listener.Close()
 		}
 	}
 	return nil
 }
 
-// Listen binds address as soon as it is free, or fails when ctx ends.
-func Listen(ctx context.Context, address string, logger *slog.Logger) (net.Listener, error) {
+// WaitForFreePort returns once address, which must be this machine's, refuses connections. It does not bind the port,
+// since a trial listener can outlive its Close on a busy machine.
+func WaitForFreePort(ctx context.Context, address string, logger *slog.Logger) error {
 	for isFirst := true; ; isFirst = false {
-		listener, err := net.Listen("tcp", address)
-		if !errors.Is(err, syscall.EADDRINUSE) {
-			return listener, err
+		if errors.Is(tryConnection(ctx, address), syscall.ECONNREFUSED) {
+			return nil
 		} else if isFirst {
 			logger.Info("waiting for another process to free the port", "address", address)
 		}
 		if !node.SleepUntil(ctx, time.Now().Add(portPollInterval)) {
-			return nil, fmt.Errorf("another process, perhaps of an earlier run, listens on %s; stop it, or choose another port", address)
+			return fmt.Errorf("%s is not a free port of this machine; stop any process of an earlier run that listens there", address)
 		}
 	}
+}
+
+func tryConnection(ctx context.Context, address string) error {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err == nil {
+		socket.Close()
+	}
+	return err
 }
 
 // waitForReceivers returns once every receiver accepts connections, or says why one does not.
@@ -62,10 +68,7 @@ func (h *Host) waitForReceivers(ctx context.Context) error {
 	defer cancel()
 	for _, current := range h.nodes {
 		for {
-			socket, dialErr := new(net.Dialer).DialContext(ctx, "tcp", current.Address)
-			if dialErr == nil {
-				socket.Close()
-			}
+			dialErr := tryConnection(ctx, current.Address)
 			if err := h.cluster.RequireRunning(current.GetName()); err != nil {
 				return err
 			} else if dialErr == nil {

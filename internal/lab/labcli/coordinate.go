@@ -144,8 +144,11 @@ func (c *coordinatedRun) createServer(recordsDirectory string) (err error) {
 func (c *coordinatedRun) startServing(ctx context.Context) (stop func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, earlierRunTimeout)
 	defer cancel()
-	var listener net.Listener
-	if listener, err = host.Listen(ctx, c.coordinatorAddress, c.options.Logger); err != nil {
+	if err := host.WaitForFreePort(ctx, c.coordinatorAddress, c.options.Logger); err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", c.coordinatorAddress)
+	if err != nil {
 		return nil, err
 	}
 	err = errors.Join(os.MkdirAll(c.outputDirectory, 0o755),
