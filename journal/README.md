@@ -79,6 +79,7 @@ options that were built. [The bug index](bugs.md) lists one entry for each bug.
 | [first-release-figures](first-release-figures.md) | The peak, the ceiling, consensus alone and the footprint at f4794be. |
 | [peak-latency](peak-latency.md) | The peak on one machine: the roofline, and what each change gained. |
 | [lab](lab.md) | The load generator and the checker. |
+| [lab-at-full-size](lab-at-full-size.md) | Starting 240 machines together, a floor that avoids slow workers, and attackers that react. |
 | [attack-tail](attack-tail.md) | What causes the tail under the generated attack: its onset, missed early starts and full links. |
 | [attacks](attacks.md) | How the Byzantine behaviors are built, and what they cost. |
 | [scenario-matrix](scenario-matrix.md) | The results of the full-size fault scenarios. |
