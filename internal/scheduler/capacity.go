@@ -12,7 +12,9 @@ import (
 // applyStanding updates the derived state, and applies its changes to the open jobs.
 func (s *Scheduler) applyStanding() {
 	wasExcluded := s.isExcluded
-	s.accounts.DetectFloods()
+	for owner := range record.Owner(record.OwnerCount) {
+		s.accounts.Owners[owner].DetectFlood(wasExcluded[owner] || s.jobs.isWidelyAvoided(owner))
+	}
 	if s.updateDerivedState() {
 		s.jobs.demotePenalizedJobs()
 	}

@@ -43,8 +43,9 @@ func measureUsage(s *scenario, fromMs, untilMs int) *usage {
 		for _, outcome := range filterRecords[*record.Outcome](result.Records) {
 			u.certifiedCostsMs[outcome.JobID.Device.Owner] += float64(costsMs[outcome.JobID])
 		}
-		for _, task := range result.NewTasks {
-			if class := &u.lowestClasses[task.Request.JobID.Device.Owner]; task.AgeMs == 0 {
+		for _, task := range slices.Concat(result.NewTasks, result.UpdatedTasks) {
+			// A run that is late becomes best-effort by itself.
+			if class := &u.lowestClasses[task.Request.JobID.Device.Owner]; task.AgeMs == 0 || task.Class == priority.Penalized {
 				*class = max(*class, task.Class)
 			}
 		}
@@ -158,6 +159,19 @@ func TestLaggingSeatKeepsItsDevicesGuaranteed(t *testing.T) {
 	}
 }
 
+// The seat looks like one that withholds. Its devices' backlog then enters at another seat, and looks like a flood.
+func TestBacklogBehindAStalledSeatIsNotPenalized(t *testing.T) {
+	t.Parallel()
+	const owner, fromMs, backlogMs = 3, 500, 6000
+	s := newSteadyScenario(14, 64, 12_000, 800)
+	s.faults = []fault{{behavior: stallApplier, owners: []record.Owner{owner}, fromMs: fromMs, amount: backlogMs}}
+	u := measureUsage(&s, 0, s.durationMs)
+	r := runModel(t, s)
+	requireAllCertified(t, r)
+	require.Greater(t, r.suspectRows[owner], record.OwnerCount/2)
+	require.Equal(t, priority.BestEffort, u.lowestClasses[owner])
+}
+
 func TestWithheldVotesCostShareOnlyOverMinutes(t *testing.T) {
 	t.Parallel()
 	s := newOverloadScenario(7, 64, 200_000, 2, fault{behavior: withhold, owners: attackers, probability: 0.03})
@@ -177,9 +191,9 @@ func TestWithheldVotesCostShareOnlyOverMinutes(t *testing.T) {
 
 // runWithholdingFlood has two owners withhold their votes. Only the one that also floods is penalized.
 func runWithholdingFlood(t *testing.T, observe observer) {
-	s := newSteadyScenario(14, 24, 3500, 200)
+	s := newSteadyScenario(14, 24, 2500, 200)
 	s.deviceCount = 70
-	s.faults = []fault{{behavior: withhold, owners: attackers}, {behavior: floodJobs, owners: attackers[:1], fromMs: 2800, amount: 1, costMs: 250}}
+	s.faults = []fault{{behavior: withhold, owners: attackers}, {behavior: floodJobs, owners: attackers[:1], fromMs: 1000, untilMs: 1200, amount: 1, costMs: 250}}
 	u := measureUsage(&s, 0, s.durationMs)
 	requireAllCertified(t, runObserved(t, s, observe))
 	require.Equal(t, []priority.Class{priority.Penalized, priority.BestEffort}, []priority.Class{u.lowestClasses[attackers[0]], u.lowestClasses[attackers[1]]})

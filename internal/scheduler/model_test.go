@@ -237,6 +237,12 @@ func (m *model) offerJob(device *modelDevice, costMs int, phantom bool) {
 
 func (m *model) sendOutbox(device *modelDevice) {
 	entry := device.id.Owner
+	if f := m.findFault(stallApplier, entry, nil); f != nil {
+		if waitMs := f.fromMs + f.amount - m.nowMs; waitMs > 0 {
+			m.resendLater(device, waitMs)
+		}
+		entry = (entry + 1) % record.OwnerCount
+	}
 	for m.seats[entry].down {
 		entry = (entry + 1) % record.OwnerCount
 	}

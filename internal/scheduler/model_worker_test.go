@@ -68,6 +68,8 @@ const (
 	pauseSeat
 	// lagSeat applies the log amount ms late, so its votes are that late while its blocks are not.
 	lagSeat
+	// stallApplier sends timely blocks without entries. The owner's devices wait amount ms, and then use another seat.
+	stallApplier
 )
 
 // fault is one behavior of some owners from fromMs on.
@@ -391,7 +393,7 @@ func (m *model) finishRun(run *modelRun) {
 	owner, delayMs := run.worker.id.Owner, m.drawJitterMs()
 	// An attacker knows the timers, and leaves room for its own jitter.
 	slackMs := m.scheduler.GetSlackMs(run.deviceOwner, int64(run.job.request.CostMs))
-	if m.findFault(withhold, owner, run) != nil {
+	if m.findFault(withhold, owner, run) != nil || m.findFault(stallApplier, owner, run) != nil {
 		return
 	} else if f := m.findFault(delayFixed, owner, run); f != nil {
 		delayMs += f.amount

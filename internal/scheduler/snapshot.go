@@ -28,6 +28,8 @@ const (
 	acceptedRunsVersion = 31
 	// deliveryVersion is the first with the owners' delivered work and absences, and the runs' weighted waits.
 	deliveryVersion = 30
+	// excessVersion is the first with the avoided owners' demand beyond their shares.
+	excessVersion = 32
 )
 
 // ErrOpenJobs reports a snapshot of version 1 that has jobs. Only that version's rules and kernels can finish them.
@@ -80,6 +82,9 @@ func (s *Scheduler) codeHeader(c *codec.Codec, version uint8) {
 		for index := range s.jobs.absences {
 			s.jobs.absences[index].Code(c)
 		}
+	}
+	if version >= excessVersion {
+		s.accounts.CodeExcesses(c)
 	}
 }
 

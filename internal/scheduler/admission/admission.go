@@ -43,6 +43,9 @@ type Account struct {
 	penaltyMs int64
 	// isFlooding lasts from a withholding owner's excess demand until it is no longer suspect.
 	isFlooding bool
+	// excessMicros is the cost that was open when placement began to avoid the owner or was admitted since, less its share
+	// of that time. It is at least -maxDurationMs of the share.
+	excessMicros int64
 	// observedSlowdownPercent is the decaying maximum of ObserveSlowdown.
 	observedSlowdownPercent int64
 
@@ -102,6 +105,13 @@ func (a *Accounts) CodeDeliveries(c *codec.Codec) {
 	}
 }
 
+// CodeExcesses lists the owners' demand beyond their shares.
+func (a *Accounts) CodeExcesses(c *codec.Codec) {
+	for index := range a.Owners {
+		c.Int64(&a.Owners[index].excessMicros)
+	}
+}
+
 // AdvanceClock applies stepMs of log time, in which secondCount seconds have begun.
 func (a *Accounts) AdvanceClock(stepMs, secondCount int64) {
 	for index := range a.Owners {
@@ -109,6 +119,7 @@ func (a *Accounts) AdvanceClock(stepMs, secondCount int64) {
 		account.backlogMicros = max(account.backlogMicros-account.rateMs*stepMs, 0)
 		fairRateMs := max(a.Capacity.CostPerSecondMs/max(a.Capacity.Slots, 1)*account.fairSlots, account.rateMs)
 		account.fairBacklogMicros = max(account.fairBacklogMicros-fairRateMs*stepMs, 0)
+		account.excessMicros = max(account.excessMicros-account.rateMs*stepMs, -account.rateMs*maxDurationMs)
 		account.penaltyMs = max(account.penaltyMs-stepMs, 0)
 		for range secondCount {
 			account.Delivery.advanceSecond()

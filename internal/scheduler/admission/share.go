@@ -38,13 +38,14 @@ func (a *Account) SetSuspicion(isSuspect, isAbsent bool) {
 	a.isWithholding, a.isFlooding = isSuspect && !isAbsent, isSuspect && a.isFlooding
 }
 
-// DetectFloods marks the owners that withhold their votes and also demand more than they may borrow. The next Update penalizes them.
-func (a *Accounts) DetectFloods() {
-	for index := range a.Owners {
-		account := &a.Owners[index]
-		if account.isWithholding && account.classifyDemand() == priority.BestEffort {
-			account.isFlooding = true
-		}
+// DetectFlood marks an owner that withholds its votes and demands more than it may borrow. The next Update penalizes it.
+// A seat that applies the log seconds late sends no votes either, and then its devices' backlog enters at other seats. So
+// the demand must also exceed the share over the whole time for which placement has avoided the owner.
+func (a *Account) DetectFlood(isAvoided bool) {
+	if !isAvoided {
+		a.excessMicros = a.Open.CostMs * 1000
+	} else if a.isWithholding && a.excessMicros > a.getBurstMicros() && a.classifyDemand() == priority.BestEffort {
+		a.isFlooding = true
 	}
 }
 
@@ -149,6 +150,7 @@ func (a *Account) hasBacklog() bool {
 func (a *Account) ChargeJob(costMs int64) {
 	a.backlogMicros = min(a.backlogMicros+costMs*1000, 2*a.getBurstMicros())
 	a.fairBacklogMicros = min(a.fairBacklogMicros+costMs*1000, 2*a.getFairBurstMicros())
+	a.excessMicros += costMs * 1000
 }
 
 // Penalize takes the owner's guarantee for penaltyDurationMs.
