@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/gateway"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -253,6 +255,8 @@ func TestLimitsRefuseOnlyNewJobs(t *testing.T) {
 	requireRefusal(http.StatusTooManyRequests, devices[2], "the limit for the gateway is 2")
 	f.queueJob(devices[0], "a", input)
 
+	f.disk.freeBytes.Store(new(uint64(0)))
+	f.requireResponse(http.StatusAccepted, devices[0], "/v1/jobs/a", nil)
 	f.disk.freeBytes.Store(new(uint64(100 << 20)))
 	f.uplink.setFilter(nil)
 	f.collectJob(devices[0], "a", input)
@@ -268,6 +272,15 @@ func TestLimitsRefuseOnlyNewJobs(t *testing.T) {
 	for _, line := range []string{"jobs_accepted_total 3", "jobs_certified_total 3", "duplicates_total 2", "open_jobs 0", `refusals_total{code="too_many_jobs",source="http"} 2`} {
 		f.waitForMetric(line)
 	}
+}
+
+func TestGatewayDoesNotStartOnAFullDisk(t *testing.T) {
+	f := newFixture(t)
+	settings, err := config.Loader{}.LoadGateway(f.configPath)
+	require.NoError(t, err)
+	f.disk.freeBytes.Store(new(uint64(1 << 20)))
+	err = gateway.Run(f.ctx, settings, gateway.Options{Logger: slog.New(slog.DiscardHandler), FS: f.disk})
+	require.ErrorContains(t, err, "disk is full: 1 MiB are free, and it needs 32 MiB")
 }
 
 func TestSecondGatewayCannotUseTheDataDirectory(t *testing.T) {

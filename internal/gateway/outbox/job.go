@@ -45,6 +45,8 @@ type Job struct {
 
 	// storeMutex serializes Store and finish, which wait for the disk. It is taken before mutex.
 	storeMutex sync.Mutex
+	// isStored is true once the store has synced the entry with its input. It is guarded by storeMutex.
+	isStored bool
 
 	mutex sync.Mutex
 	// The rest is guarded by mutex. entry has no inlineInput.
@@ -106,7 +108,7 @@ func (j *Job) Store() error {
 	o := j.device.outbox
 	j.storeMutex.Lock()
 	defer j.storeMutex.Unlock()
-	if j.GetResult() != nil {
+	if j.isStored || j.GetResult() != nil {
 		return nil
 	}
 	j.mutex.Lock()
@@ -115,7 +117,7 @@ func (j *Job) Store() error {
 	var fileIndex uint64
 	if needsFile {
 		fileIndex = o.lastIndex.Add(1)
-		if err := o.store.requireFreeBytes(ReservedBytes + uint64(len(input))); err != nil {
+		if err := o.store.requireFreeBytes(reservedBytes + uint64(len(input))); err != nil {
 			return err
 		} else if _, err := o.store.writeInputFile(fileIndex, bytes.NewReader(input)); err != nil {
 			return err
@@ -125,18 +127,23 @@ func (j *Job) Store() error {
 	if needsFile {
 		j.entry.hasInput, j.entry.inputIndex = true, fileIndex
 	}
-	var err error
-	if j.input != nil || j.entry.inputIndex != 0 { // Otherwise the stored entry has the only copy.
-		err = j.writeEntry()
+	err := j.writeEntry()
+	j.mutex.Unlock()
+	if err == nil {
+		err = o.store.sync()
 	}
-	if err == nil && j.sendBytes == 0 {
+	j.isStored = err == nil
+	j.releaseStoredInput()
+	return err
+}
+
+// releaseStoredInput frees the input of a stored job that is not loaded. The caller holds storeMutex.
+func (j *Job) releaseStoredInput() {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if j.isStored && j.sendBytes == 0 {
 		j.releaseInput()
 	}
-	j.mutex.Unlock()
-	if err != nil {
-		return err
-	}
-	return o.store.sync()
 }
 
 // writeEntry is called with mutex held, and with an inline input in memory.
@@ -185,11 +192,14 @@ func (j *Job) loadInput(waits bool) (isLoaded bool, err error) {
 
 // unloadInput undoes loadInput, since the jobs ahead in the queue may need that memory.
 func (j *Job) unloadInput() {
+	_ = j.Store() // After an error the input stays in memory.
+	j.storeMutex.Lock()
+	defer j.storeMutex.Unlock()
 	j.mutex.Lock()
 	j.device.outbox.sendMemory.Release(j.sendBytes)
 	j.sendBytes = 0
 	j.mutex.Unlock()
-	_ = j.Store() // After an error the input stays in memory.
+	j.releaseStoredInput()
 }
 
 // readStoredInput is called with mutex held.

@@ -114,6 +114,7 @@ func (o *Outbox) restoreJobs() error {
 		stored.inlineInput = nil
 		job := o.getDevice(stored.device).addJob(index, *stored)
 		if job.isDormant = !stored.hasInput; stored.hasInput {
+			job.isStored = true
 			job.device.openJob(job)
 			usedFiles[stored.inputIndex] = true
 		}

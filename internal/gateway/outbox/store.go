@@ -9,7 +9,9 @@ import (
 	"io"
 	"log/slog"
 	"strconv"
+	"strings"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -24,8 +26,8 @@ const (
 	memtableBytes = 16 << 20
 	// cacheBytes includes the memtables.
 	cacheBytes = 4 * memtableBytes
-	// ReservedBytes is the free space below which the database is not written, since Pebble ends the process if a write to its WAL fails.
-	ReservedBytes = 2 * memtableBytes
+	// reservedBytes is the free space below which the database is not written, since Pebble ends the process if a write to its WAL fails.
+	reservedBytes = 2 * memtableBytes
 	// maxExpiryBatchCount bounds the deletions in one commit.
 	maxExpiryBatchCount = 4096
 )
@@ -50,13 +52,34 @@ func (pebbleLogger) Fatalf(format string, arguments ...any) {
 	pebble.DefaultLogger.Fatalf(format, arguments...)
 }
 
+// tableGate delays and refuses new tables while the disk is full. Pebble repeats a failed flush at once, which would take
+// a core, flood the log, and use up the space of the WAL.
+type tableGate struct {
+	vfs.FS
+	store *store
+}
+
+func (g tableGate) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasSuffix(path, ".sst") {
+		if err := g.store.requireFreeBytes(memtableBytes); err != nil {
+			time.Sleep(retryInterval)
+			return nil, err
+		}
+	}
+	return g.FS.Create(path, category)
+}
+
 func openStore(fs vfs.FS, directory string, logger *slog.Logger) (*store, error) {
 	s := &store{fs: fs, inputDirectory: fs.PathJoin(directory, "inputs")}
 	if err := durable.CreateDirectory(fs, s.inputDirectory, 0o700); err != nil {
 		return nil, err
 	}
+	// Pebble's Open would wait for space without an end.
+	if err := s.requireFreeBytes(reservedBytes); err != nil {
+		return nil, fmt.Errorf("%s: %w", directory, err)
+	}
 	options := &pebble.Options{
-		FS: fs, CacheSize: cacheBytes, MemTableSize: memtableBytes, MaxOpenFiles: descriptors.GetBudget().IndexCount,
+		FS: tableGate{fs, s}, CacheSize: cacheBytes, MemTableSize: memtableBytes, MaxOpenFiles: descriptors.GetBudget().IndexCount,
 		FormatMajorVersion: pebble.FormatWALSyncChunks, L0CompactionThreshold: 8, L0StopWritesThreshold: 1000, Logger: pebbleLogger{logger},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Nearly every lookup is of a new key.
@@ -97,7 +120,7 @@ func (s *store) requireFreeBytes(minBytes uint64) error {
 
 // write commits the changes of fill atomically.
 func (s *store) write(options *pebble.WriteOptions, fill func(*pebble.Batch)) error {
-	if err := s.requireFreeBytes(ReservedBytes); err != nil {
+	if err := s.requireFreeBytes(reservedBytes); err != nil {
 		return err
 	}
 	batch := s.db.NewBatch() // Its changes cannot fail, since it has no index.
