@@ -26,8 +26,10 @@ CPU profiles of `run` with 14 workers at 600 jobs/s on 3 cores give these shares
 |---|---:|---:|---:|
 | A quarter, one run | 1.3% | 5% (5 profile samples) | 1.3% |
 | An eighth, three runs | 0.8% | 2.4% (7 profile samples) | 1.3% |
+| An eighth of 1,500 jobs/s of cost 0 on 7 workers, two runs | 1.2% | 0.9% (2 profile samples) | 1.7% |
 
 A quarter came too close to 2% in all, so the lab's default became an eighth. With timed compute a worker does nothing but move bytes, which is the worst case for its share.
+The status page takes another 0.5 to 0.6% of a seat, most of it to rank the slowest jobs.
 Comparing total CPU time on that shared machine showed nothing: three runs without tracing ranged from 51 to 60 s, and three that traced every job from 57 to 59 s.
 
 ## Wrong guesses
