@@ -24,7 +24,7 @@ import (
 const maxComparisonProcesses = 8
 
 // ErrUnsupportedClass is the error for a baseline class on which the kernel exits during its vectors.
-var ErrUnsupportedClass = errors.New("the kernel does not run on this class, so its workers will not offer it")
+var ErrUnsupportedClass = errors.New("this class is not compared, since the kernel exits during its vectors when it is emulated")
 
 // Comparison holds a kernel's outputs on this machine, against which it checks those of emulated CPU classes.
 type Comparison struct {
