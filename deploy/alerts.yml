@@ -1,4 +1,4 @@
-# Prometheus alert rules for Tallyport seats. They expect the scrape job "tallyport-seat".
+# Prometheus alert rules. They expect the scrape jobs "tallyport-seat", "tallyport-worker" and "tallyport-gateway".
 # docs/monitoring.md says what to do about each alert.
 groups:
   - name: tallyport
@@ -102,3 +102,91 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} is 90% full, or will be full within 6 hours."
+  - name: tallyport-worker
+    rules:
+      - alert: TallyportWorkerDown
+        expr: up{job="tallyport-worker"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Worker {{ $labels.instance }} does not answer scrapes."
+      - alert: TallyportWorkerNotReady
+        expr: avg_over_time(tallyport_worker_ready[5m]) < 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Worker {{ $labels.instance }} gets no jobs."
+      - alert: TallyportWorkerRunsFailing
+        expr: rate(tallyport_worker_runs_failed_total[5m]) / rate(tallyport_worker_runs_started_total[5m]) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the runs on {{ $labels.instance }} fail."
+      - alert: TallyportWorkerInputMemoryFull
+        expr: avg_over_time(tallyport_worker_input_memory_bytes[5m]) / tallyport_worker_input_memory_limit_bytes > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Worker {{ $labels.instance }} uses {{ $value | humanizePercentage }} of its input memory."
+      - alert: TallyportWorkerLosingKeptInputs
+        expr: >
+          increase(tallyport_worker_kept_inputs_write_errors_total[10m]) > 0
+          or increase(tallyport_worker_kept_inputs_queue_full_total[10m]) > 0
+          or increase(tallyport_worker_kept_inputs_evicted_bytes_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Worker {{ $labels.instance }} does not keep every input for its retention time."
+  - name: tallyport-gateway
+    rules:
+      - alert: TallyportGatewayDown
+        expr: up{job="tallyport-gateway"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} does not answer scrapes."
+      - alert: TallyportGatewayBacklog
+        expr: tallyport_gateway_oldest_open_job_seconds > 60
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The oldest job of gateway {{ $labels.instance }} has waited {{ $value | humanizeDuration }}."
+      - alert: TallyportGatewayDevicesBlocked
+        expr: tallyport_gateway_blocked_devices > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} devices of gateway {{ $labels.instance }} cannot submit."
+      - alert: TallyportGatewayJobsFailing
+        expr: >
+          rate(tallyport_gateway_jobs_failed_total[5m])
+          / (rate(tallyport_gateway_jobs_failed_total[5m]) + rate(tallyport_gateway_jobs_certified_total[5m])) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the jobs of gateway {{ $labels.instance }} fail."
+      - alert: TallyportGatewayRefusing
+        expr: sum without (source) (rate(tallyport_gateway_refusals_total{code=~"too_many_jobs|disk_full|internal"}[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} refuses valid jobs with {{ $labels.code }}."
+      - alert: TallyportGatewayDiskFilling
+        expr: >
+          tallyport_gateway_disk_free_bytes < 2 * tallyport_gateway_disk_min_free_bytes
+          or predict_linear(tallyport_gateway_disk_free_bytes[1h], 6 * 3600) < tallyport_gateway_disk_min_free_bytes
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of gateway {{ $labels.instance }} is nearly full, or will be within 6 hours."
+      - alert: TallyportGatewayBrokerDisconnected
+        expr: avg_over_time(tallyport_gateway_broker_connected[2m]) < 0.5
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} is not subscribed at its MQTT broker."
+      - alert: TallyportGatewayWebhookBlocked
+        expr: tallyport_gateway_webhook_blocked == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Webhook {{ $labels.webhook }} of gateway {{ $labels.instance }} delivers nothing."

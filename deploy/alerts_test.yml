@@ -67,3 +67,62 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, kernel: float, version: "2"}
             exp_annotations: {summary: "Honest owners disagree on float version 2, so one input can be certified with two outputs."}
+
+  - name: a worker's restart, a burst, a short outage of a gateway and clients' mistakes raise nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallyport-worker"}', values: 1x100 0 1x18}
+      - {series: 'tallyport_worker_ready', values: 1x100 0 0 1x17}
+      - {series: 'tallyport_worker_runs_started_total', values: 0+1000x100 0+1000x19}
+      - {series: 'tallyport_worker_runs_failed_total', values: 0+5x100 0+5x19}
+      - {series: 'tallyport_worker_input_memory_bytes', values: 300x100 1000x4 300x14}
+      - {series: 'tallyport_worker_input_memory_limit_bytes', values: 1000x120}
+      - {series: 'tallyport_worker_kept_inputs_write_errors_total', values: 7x100 0x19}
+      - {series: 'up{job="tallyport-gateway"}', values: 1x100 0 1x18}
+      - {series: 'tallyport_gateway_oldest_open_job_seconds', values: 0x100 60+60x3 0x15}
+      - {series: 'tallyport_gateway_blocked_devices', values: 0x100 1x2 0x16}
+      - {series: 'tallyport_gateway_jobs_certified_total', values: 0+1000x120}
+      - {series: 'tallyport_gateway_jobs_failed_total', values: 0+5x120}
+      - {series: 'tallyport_gateway_refusals_total{source="http",code="unauthenticated"}', values: 0+100x120}
+      - {series: 'tallyport_gateway_refusals_total{source="http",code="too_many_jobs"}', values: 0x100 50x19}
+      - {series: 'tallyport_gateway_disk_free_bytes', values: 9000-1x120}
+      - {series: 'tallyport_gateway_disk_min_free_bytes', values: 256x120}
+      - {series: 'tallyport_gateway_broker_connected', values: 1x100 0 1x18}
+      - {series: 'tallyport_gateway_webhook_blocked{webhook="customs"}', values: 0x100 1x4 0x14}
+    promql_expr_test:
+      - {eval_time: 2h, expr: 'count_over_time(ALERTS{alertstate="firing"}[50m])', exp_samples: []}
+
+  - name: each of the 5 alerts for workers fires on its condition
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallyport-worker"}', values: 0x30}
+      - {series: 'tallyport_worker_ready', values: 0x30}
+      - {series: 'tallyport_worker_runs_started_total', values: 0+1000x30}
+      - {series: 'tallyport_worker_runs_failed_total', values: 0+20x30}
+      - {series: 'tallyport_worker_input_memory_bytes', values: 900x30}
+      - {series: 'tallyport_worker_input_memory_limit_bytes', values: 1000x30}
+      - {series: 'tallyport_worker_kept_inputs_write_errors_total{instance="a"}', values: 0x25 1x4}
+      - {series: 'tallyport_worker_kept_inputs_queue_full_total{instance="b"}', values: 0x25 1x4}
+      - {series: 'tallyport_worker_kept_inputs_evicted_bytes_total{instance="c"}', values: 0x25 1x4}
+    promql_expr_test:
+      - {eval_time: 30m, expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', exp_samples: [{labels: '{}', value: 5}]}
+      - {eval_time: 30m, expr: 'count(ALERTS{alertname="TallyportWorkerLosingKeptInputs"})', exp_samples: [{labels: '{}', value: 3}]}
+
+  - name: each of the 8 alerts for gateways fires on its condition
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallyport-gateway"}', values: 0x30}
+      - {series: 'tallyport_gateway_oldest_open_job_seconds', values: 0+60x30}
+      - {series: 'tallyport_gateway_blocked_devices', values: 1x30}
+      - {series: 'tallyport_gateway_jobs_certified_total', values: 0x30}
+      - {series: 'tallyport_gateway_jobs_failed_total', values: 0+1x30}
+      - {series: 'tallyport_gateway_refusals_total{source="mqtt",code="disk_full"}', values: 0+1x30}
+      - {series: 'tallyport_gateway_disk_free_bytes{instance="low"}', values: 500x30}
+      - {series: 'tallyport_gateway_disk_min_free_bytes{instance="low"}', values: 256x30}
+      - {series: 'tallyport_gateway_disk_free_bytes{instance="falling"}', values: 9000-30x30}
+      - {series: 'tallyport_gateway_disk_min_free_bytes{instance="falling"}', values: 256x30}
+      - {series: 'tallyport_gateway_broker_connected', values: 0x30}
+      - {series: 'tallyport_gateway_webhook_blocked{webhook="customs"}', values: 1x30}
+    promql_expr_test:
+      - {eval_time: 30m, expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', exp_samples: [{labels: '{}', value: 8}]}
+      - {eval_time: 30m, expr: 'count(ALERTS{alertname="TallyportGatewayDiskFilling",alertstate="firing"})', exp_samples: [{labels: '{}', value: 2}]}

@@ -249,13 +249,19 @@ type backgroundProcess struct {
 }
 
 func startBackground(ctx context.Context, t *testing.T, directory string, argv ...string) *backgroundProcess {
-	process := &backgroundProcess{Cmd: exec.CommandContext(ctx, argv[0], argv[1:]...)}
-	process.Dir, process.Stdout, process.Stderr = directory, &process.output, &process.output
+	command := exec.CommandContext(ctx, argv[0], argv[1:]...)
+	command.Dir = directory
+	return startCommand(t, command)
+}
+
+func startCommand(t *testing.T, command *exec.Cmd) *backgroundProcess {
+	process := &backgroundProcess{Cmd: command}
+	process.Stdout, process.Stderr = &process.output, &process.output
 	require.NoError(t, process.Start())
 	t.Cleanup(func() {
 		process.kill()
 		if t.Failed() {
-			t.Logf("%v:\n%s", argv, &process.output)
+			t.Logf("%v:\n%s", command.Args, &process.output)
 		}
 	})
 	return process
