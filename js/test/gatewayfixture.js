@@ -32,7 +32,7 @@ export async function startServer(t, listener) {
 export async function startGateway(t) {
   let stopGateway = async () => {};
   t.after(() => stopGateway()); // This runs before the cluster's directory is removed.
-  const { directory, binaryPath } = await startCluster(t);
+  const { directory, binaryPath, runTallyport } = await startCluster(t);
   const runCommand = (/** @type {string} */ line, input = "") => execFileSync(binaryPath, line.split(" "), { cwd: directory, input, encoding: "utf8" });
   const { server, address } = await startServer(t);
   server.close();
@@ -70,5 +70,5 @@ export async function startGateway(t) {
     });
     return new Gateway(`http://${proxy.address}/`, token, clientManifest);
   };
-  return { directory, url, manifest, token, otherToken, createClient, runCommand };
+  return { directory, url, manifest, token, otherToken, createClient, runTallyport };
 }

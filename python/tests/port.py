@@ -12,7 +12,7 @@ import urllib3
 import tallyport
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
-DEVICE_FLAGS = {"gate-1": [], "gate.2": [], "reefer": ["--kernel", "cold-chain", "--parameters", "min_c=2&max_c=8"]}
+DEVICE_FLAGS = {"gate-1": [], "gate.2": [], "reefer": ["--kernel", "line-count", "--parameters", "min_c=2&max_c=8"]}
 
 
 def read_sample(name):
@@ -48,7 +48,7 @@ class Port:
         device_list = self.run_command("gateway", "list", "--config", "gw/gateway.toml")
         self.run_command("device", "enroll", "--config", "port/owners/0/seat.toml", "--csv", "-", input=device_list)
         self.start_gateway()
-        self.create_client().submit(tallyport.Job(read_sample("reefer.csv"), "cold-chain"))
+        self.create_client().submit(tallyport.Job(read_sample("reefer.csv"), "line-count"))
 
     def start_gateway(self):
         self.gateway_process = subprocess.Popen(["./tallyport", "gateway", "run", "--config", "gw/gateway.toml"], cwd=self.directory)
