@@ -43,6 +43,7 @@ options that were built. [The bug index](bugs.md) lists one entry for each bug.
 | [job-groups](job-groups.md) | Giving consecutive jobs the same workers, to share wake-ups. |
 | [early-start](early-start.md) | Running a job while its request is being ordered. |
 | [shares](shares.md) | Replacing learned rates by agreed shares, measured speed and one score. |
+| [delivered-work](delivered-work.md) | Telling a slow owner from a dishonest one, returning after an absence, and shares in an overload. |
 | [admission](admission.md) | Bounding open work without refusing the busiest honest owner. |
 | [background-runs](background-runs.md) | Late inputs, pulses and ramps: work that gives way to honest jobs. |
 | [overload](overload.md) | Leveling off instead of collapsing above the seats' capacity. |
