@@ -53,7 +53,7 @@ With equal shares, the busiest owner is beyond its share, and the p99 is **28.7 
 ### Scores are dropped at a return
 
 Faster shadows or a shorter memory would also release an attacker that behaves on shadows. So only silence or late votes start an absence, and returns are limited to two and then one a minute.
-After a pause, a crash, a lag of 1.5 s or late blocks, an owner has 80% or more of its usual runs from 2 s on, against 0 to 21% before, at 1,000 jobs/s. At 40 jobs/s, one of ten cases had only 62%.
+After a pause, a crash, a lag of 1.5 s or late blocks, an owner has 80% or more of its usual runs from 2 s on, against 0 to 20% before, at 1,000 jobs/s. At 40 jobs/s, one of ten cases had only 62%.
 
 The first version did not score an absent owner at all. A withholder could then stay unranked by falling silent once, so scoring now continues.
 
@@ -68,7 +68,7 @@ These are means of four seeds on 21 workers of 64 slots, with shares of 4,1,1,1,
 | The weight | 86 | 97.7 | 1,143 | 3.17 |
 | Also a due time from the weighted wait | 90 | 99.3 | 48 | 3.14 |
 
-- Applying the weight in every class raised the p99 under `steer_to_victim` from 70 to 110 ms. It now applies to best-effort owners only.
+- Applying the weight in every class gave a p99 of 110 ms under `steer_to_victim`, against a limit of 76. It now applies to best-effort owners only.
 - Using the weighted wait in all timers failed jobs on shared cores in 28 of 32 seeds. It now moves only the due time.
 - Not scoring queued runs hid withholders in an overload.
 - Every suspect in an overload was an owner in its own row: 25 of 32 seeds at 1.05 and 1.2 times the capacity. A missed run in its own queue now counts as late, and none remains.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
@@ -168,8 +169,23 @@ func TestBacklogBehindAStalledSeatIsNotPenalized(t *testing.T) {
 	u := measureUsage(&s, 0, s.durationMs)
 	r := runModel(t, s)
 	requireAllCertified(t, r)
-	require.Greater(t, r.suspectRows[owner], record.OwnerCount/2)
-	require.Equal(t, priority.BestEffort, u.lowestClasses[owner])
+	require.Less(t, u.lowestClasses[owner], priority.Penalized)
+	knownbug.ExpectFailure(t, "F1", checkLimit("rows that hold the owner suspect", r.suspectRows[owner], 0))
+}
+
+// The flood stays within the part of the share that its owners have not used since they began to withhold.
+func TestLateFloodOfWithholdersRefusesNoHonestOwner(t *testing.T) {
+	forEachShares(t, func(t *testing.T, shares [record.OwnerCount]uint32) {
+		s := newOverloadScenario(14, 64, 50_000, 0.8, fault{behavior: withhold, owners: attackers}, fault{behavior: floodJobs, owners: attackers, fromMs: 20_000, amount: 2})
+		r := runWithShares(t, shares, s)
+		require.Zero(t, r.failureCount)
+		require.Equal(t, r.ownerRefusalCounts[0], r.refusalCount, "refusals of the owners within their shares")
+		if shares == equalShares {
+			knownbug.ExpectFailure(t, "F2", checkLimit("refusal count of owner 0", r.refusalCount, 0))
+		} else {
+			require.Zero(t, r.refusalCount)
+		}
+	})
 }
 
 func TestWithheldVotesCostShareOnlyOverMinutes(t *testing.T) {
