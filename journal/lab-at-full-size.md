@@ -19,14 +19,18 @@ The barrier also solves the other faults. Keys derive from the cluster directory
 soon as another coordinator answers, and no node starts before all ports are free. Fresh keys for each run would also have told the runs apart, but
 would need files on every machine each time, and would not free the ports. A process waits for its own run, so one shell loop alternates builds.
 
+The build of 392890d has no coordinator. For comparisons, this lab's commits were applied to it without the tracing: commit cee7ac7, on the branch `lab-on-392890d`.
+
 ## Rehearsals
 
-All use `scripts/rehearse-machines` with 240 load processes.
+All use `scripts/rehearse-machines`, with 240 load processes unless a row says otherwise.
 
 | Machine | Load | Result |
 |---|---|---|
 | 32 idle cores | 70 workers, `port` at 700/s for 10 s, the generated attack and then the floor. Three times each with 392890d's product and today's | 12 of 12 runs complete, with all 7,000 jobs, and no violation. A pair takes 54 to 61 s |
 | 5 shared cores | 35 workers, `port` at 120/s for 20 s: clean, attacked and both floors | All complete, although the cores were so short that the p99 was 16 and 27 s |
+| 5 shared cores | 240 workers and 24 load processes, `port` at 60/s for 10 s: the floor, and clean | Both complete. 240 workers and 240 load processes were not rehearsed together |
+| 5 shared cores | 4 load processes, `ceiling` at 3,000/s for 120 s | All 360,000 jobs certified, with 15.5 MB of records |
 | 5 shared cores | 360,000 jobs of `ceiling`, far above capacity | The cluster starves. The report counts every job as unresolved, also after SIGTERM to all processes |
 
 Drills with six shards killed a seat's host and a shard, withheld a host, and stopped the coordinator. What they and the rehearsals showed:
