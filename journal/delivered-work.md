@@ -45,10 +45,17 @@ With 1% withheld at 80% load, the later p99 rose from 790 to 880.
 | A suspect that is not absent is best-effort | Passes. With equal shares and bunched inputs the p99 was 208 against 51, until its demand stopped counting against the others' fair slots. |
 | Any suspect with a backlog is flooding | On real processes, a seat that applied the log 10 s late sent timely blocks and no votes. Its devices' backlog then entered at other seats, and was penalized. |
 | Entry at other seats shows absence | **Wrong guess.** A flood through the SDK moves to other seats too, and escaped the penalty in both real runs. |
-| **A flood must exceed the share over the whole time of avoidance** | An owner within its share is never penalized. The lab's flood still is, about 1.5 s after it starts. |
+| **A flood must exceed the share over the whole time of avoidance** | A backlog within the share is not penalized. The lab's flood still is, about 1.5 s after it starts. |
 
-The last rule has a price. Two owners withhold for 20 s and then flood, while the honest load fills 90% of the rest. With shares that match the traffic, the p99 in the next minute is 157 ms instead of 96.
-With equal shares, the busiest owner is beyond its share, and the p99 is **28.7 s with 6,485 refusals instead of 89 ms**. A withholder that offers exactly its share could do the same, so this follows from keeping shares for minutes.
+That rule alone had a high price. Two owners withhold for 20 s and then flood, while the honest load fills 90% of the rest. With equal shares the busiest owner is beyond its share.
+Its p99 was 89 ms at 392890d, and now rose to **75 s, for over three minutes**, until the withholders' shares had fallen. So a demand that stays best-effort for long is a flood too:
+
+| After | Seeds with refusals, of 5 | Worst p99 of 10 s, by seed, in s |
+|---|---|---|
+| 20 s | 5 | 8.4, 10, 10, 18, 24 |
+| **10 s**, when workers begin to promote the flood's runs | 1 | 0.19, 0.23, 0.31, 0.49, 9.7 |
+
+A lagging seat's owner is therefore penalized if its backlog lasts for 10 s. A withholder that offers exactly its share is not, which follows from keeping shares for minutes.
 
 ### Scores are dropped at a return
 
@@ -78,7 +85,7 @@ On 100 new seeds each, isolation misses 5 and work conservation 3, the same seed
 
 ## What remains
 
-- The change adds nine constants and deletes none.
+- The change adds ten constants and deletes none.
 - A seat that applies the log seconds late, with timely blocks, is still called suspect. Its devices' jobs are then best-effort, and it loses share over minutes. A block that named its author's applied height would show that lag.
 - A withholder that falls silent or votes late once in 5 s counts as absent. It is avoided and loses share, but its flood is not penalized.
 - An owner whose workers are down, or decline every run at once, keeps its share.

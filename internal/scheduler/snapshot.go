@@ -30,6 +30,8 @@ const (
 	deliveryVersion = 30
 	// excessVersion is the first with the avoided owners' demand beyond their shares.
 	excessVersion = 32
+	// floodTimeVersion is the first with the duration of that demand.
+	floodTimeVersion = 33
 )
 
 // ErrOpenJobs reports a snapshot of version 1 that has jobs. Only that version's rules and kernels can finish them.
@@ -85,6 +87,9 @@ func (s *Scheduler) codeHeader(c *codec.Codec, version uint8) {
 	}
 	if version >= excessVersion {
 		s.accounts.CodeExcesses(c)
+	}
+	if version >= floodTimeVersion {
+		s.accounts.CodeFloodTimes(c)
 	}
 }
 

@@ -46,6 +46,8 @@ type Account struct {
 	// excessMicros is the cost that was open when placement began to avoid the owner or was admitted since, less its share
 	// of that time. It is at least -maxDurationMs of the share.
 	excessMicros int64
+	// floodMs rises while mayFlood holds, and otherwise falls.
+	floodMs int64
 	// observedSlowdownPercent is the decaying maximum of ObserveSlowdown.
 	observedSlowdownPercent int64
 
@@ -112,10 +114,22 @@ func (a *Accounts) CodeExcesses(c *codec.Codec) {
 	}
 }
 
+// CodeFloodTimes lists for how long each owner has seemed to flood.
+func (a *Accounts) CodeFloodTimes(c *codec.Codec) {
+	for index := range a.Owners {
+		c.Int64(&a.Owners[index].floodMs)
+	}
+}
+
 // AdvanceClock applies stepMs of log time, in which secondCount seconds have begun.
 func (a *Accounts) AdvanceClock(stepMs, secondCount int64) {
 	for index := range a.Owners {
 		account := &a.Owners[index]
+		if account.mayFlood() {
+			account.floodMs = min(account.floodMs+stepMs, maxFloodMs)
+		} else {
+			account.floodMs = max(account.floodMs-stepMs, 0)
+		}
 		account.backlogMicros = max(account.backlogMicros-account.rateMs*stepMs, 0)
 		fairRateMs := max(a.Capacity.CostPerSecondMs/max(a.Capacity.Slots, 1)*account.fairSlots, account.rateMs)
 		account.fairBacklogMicros = max(account.fairBacklogMicros-fairRateMs*stepMs, 0)

@@ -14,6 +14,8 @@ const (
 	penaltyDurationMs = 60_000
 	// forgeryPenaltyDurationMs covers the time for which placement avoids a forger's workers.
 	forgeryPenaltyDurationMs = 900_000
+	// After maxFloodMs, workers promote a flood's runs, which then delay the owners that borrow.
+	maxFloodMs = 10_000
 	// One of a job's runs is at its own owner, and the rest are spread over all the others. So an owner needs
 	// ownWorkerFactor times as much of its own workers as of another owner's, once weights decide its throughput.
 	ownWorkerFactor = (record.OwnerCount - 1) / (record.VoteQuorum - 1)
@@ -40,13 +42,17 @@ func (a *Account) SetSuspicion(isSuspect, isAbsent bool) {
 
 // DetectFlood marks an owner that withholds its votes and demands more than it may borrow. The next Update penalizes it.
 // A seat that applies the log seconds late sends no votes either, and then its devices' backlog enters at other seats. So
-// the demand must also exceed the share over the whole time for which placement has avoided the owner.
+// the demand must also exceed the share over the whole time for which placement has avoided the owner, or last for maxFloodMs.
 func (a *Account) DetectFlood(isAvoided bool) {
 	if !isAvoided {
 		a.excessMicros = a.Open.CostMs * 1000
-	} else if a.isWithholding && a.excessMicros > a.getBurstMicros() && a.classifyDemand() == priority.BestEffort {
+	} else if a.mayFlood() && (a.excessMicros > a.getBurstMicros() || a.floodMs >= maxFloodMs) {
 		a.isFlooding = true
 	}
+}
+
+func (a *Account) mayFlood() bool {
+	return a.isWithholding && a.classifyDemand() == priority.BestEffort
 }
 
 // Update divides capacity by the weights of the owners that keep their guarantee. isForger marks those that the open
