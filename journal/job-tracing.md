@@ -28,8 +28,15 @@ CPU profiles of `run` with 14 workers at 600 jobs/s on 3 cores give these shares
 | An eighth, three runs | 0.8% | 2.4% (7 profile samples) | 1.3% |
 | An eighth of 1,500 jobs/s of cost 0 on 7 workers, two runs | 1.2% | 0.9% (2 profile samples) | 1.7% |
 
-A quarter came too close to 2% in all, so the lab's default became an eighth. With timed compute a worker does nothing but move bytes, which is the worst case for its share.
-The status page takes another 0.5 to 0.6% of a seat, most of it to rank the slowest jobs.
+At 12,000 jobs/s with 240 workers on 32 cores, the default sample is 3.3%. Four runs each alternated with `--sample-ratio 0`. The machine was saturated, with profiling on:
+
+| | Tracing packages in the seats' profiles | CPU time of all processes, s |
+|---|---|---|
+| No sample, memory history only | 0.2 to 0.3% | 524, 475, 452, 447 |
+| 3.3% | 0.9 to 1.05% | 465, 450, 448, 471 |
+
+At the lower rates a quarter came too close to 2% in all, so the lab's default became an eighth. With timed compute a worker does nothing but move bytes, which is the worst case for its share.
+The status page takes 0.5 to 0.6% of a seat there, most of it to rank the slowest jobs, and 1.0 to 1.4% at 12,000 jobs/s.
 Comparing total CPU time on that shared machine showed nothing: three runs without tracing ranged from 51 to 60 s, and three that traced every job from 57 to 59 s.
 
 ## Wrong guesses
