@@ -29,6 +29,8 @@ type carriage struct {
 	submission *payload.Submission
 	expiryMs   uint64
 	seats      [record.OwnerCount]subscription
+	// sentCount counts the subscriptions that the job has had.
+	sentCount int
 	// replicaEndpoints are those of the ack and the extensions.
 	replicaEndpoints []record.Endpoint
 	// The first flushedCount of votes are due at the seats. The others are at flushAt.
@@ -89,6 +91,9 @@ func (r *Relay) sendToCarriers(j *job) (hasNewSeat bool) {
 		}
 		if sent.voteCount = j.flushedCount; sent.sentAt == 0 {
 			sent.sentAt, hasNewSeat = r.now, true
+			if j.sentCount++; j.sentCount > 1 {
+				r.carriers.copyDebt++
+			}
 		}
 		r.emit(message)
 	}
@@ -153,7 +158,7 @@ func (r *Relay) HandleAnswer(now time.Duration, seat record.Owner, answer *devic
 	switch {
 	case answer.Kind == deviceprotocol.AnswerAck:
 		if answer.Ack.Record.EntrySeat == seat {
-			r.carriers.recordDelivery(seat, now-sentAt)
+			r.carriers.recordDelivery(seat, sentAt, now)
 		}
 		if j.ack == nil {
 			r.handleAck(j, answer)
@@ -162,7 +167,7 @@ func (r *Relay) HandleAnswer(now time.Duration, seat record.Owner, answer *devic
 		r.addLoggedReplicas(j, answer.Extension.Record.Replicas)
 		r.answerDevice(j, *answer)
 	case answer.Kind == deviceprotocol.AnswerOutcome && j.ack != nil:
-		r.carriers.hasProgressed = true
+		r.carriers.provenAt = now
 		r.answerDevice(j, *answer)
 		r.endJob(j)
 	case answer.Kind.IsFinal():

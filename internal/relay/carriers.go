@@ -9,7 +9,7 @@ import (
 )
 
 // This file chooses the seats that carry a relay's jobs. Normally that is the own seat alone. After a timeout two
-// others race, and the first to have a request logged remains. The own seat then races that one until it wins.
+// others join a race, and the first to have a request logged remains. The own seat then races that one until it wins.
 
 const (
 	minProofTimeout = 25 * time.Millisecond
@@ -18,6 +18,10 @@ const (
 	stallInterval = time.Second
 	// returnInterval spaces the races of the own seat, whose proofs need no verification.
 	returnInterval = time.Second
+	// Three seats check each copy of a job, so the races of an overloaded log would cause ever more. Each job and each
+	// second repay this many copies.
+	copiesPerJob    = 0.1
+	copiesPerSecond = 5
 )
 
 type carriers struct {
@@ -25,9 +29,14 @@ type carriers struct {
 	seats [record.OwnerCount]carrier
 	// proofDelay is the time from a request to its ack.
 	proofDelay delayEstimate
-	// hasProgressed is whether a seat has delivered a proof since replacedAt.
-	hasProgressed        bool
-	replacedAt, returnAt time.Duration
+	// provenAt is when a seat last delivered the proof of what it had proposed.
+	provenAt, replacedAt time.Duration
+	// racedAt is when the last race began.
+	racedAt time.Duration
+	// copyDebt counts the copies that are not repaid as of repaidAt. earlierCopyDebt is its part from before the last
+	// replacement. Only that part delays the next one, since two seats in a row may lie.
+	copyDebt, earlierCopyDebt float64
+	repaidAt                  time.Duration
 }
 
 type carrier struct {
@@ -51,6 +60,11 @@ func (c *carriers) iterateActive(yield func(record.Owner) bool) {
 	}
 }
 
+func (c *carriers) repayCopies(now time.Duration, jobCount int) {
+	count := copiesPerJob*float64(jobCount) + copiesPerSecond*(now-c.repaidAt).Seconds()
+	c.copyDebt, c.earlierCopyDebt, c.repaidAt = max(c.copyDebt-count, 0), max(c.earlierCopyDebt-count, 0), now
+}
+
 func (c *carriers) hasActiveSeat() bool {
 	return slices.ContainsFunc(c.seats[:], func(seat carrier) bool { return seat.isActive })
 }
@@ -69,10 +83,11 @@ func (c *carriers) estimateLogTimeMs(now time.Duration) (timeMs uint64, isKnown 
 	return uint64((now + offset).Milliseconds()), offset != 0
 }
 
-// recordDelivery takes the ack of a request that seat has proposed. That seat wins any race that it is in.
-func (c *carriers) recordDelivery(seat record.Owner, delay time.Duration) {
-	c.proofDelay.addSample(delay)
-	if c.hasProgressed = true; c.seats[seat].isActive {
+// recordDelivery takes the ack of a request that seat has proposed. That seat wins any race that it is in, but a rival not
+// with a request from before the race.
+func (c *carriers) recordDelivery(seat record.Owner, sentAt, now time.Duration) {
+	c.proofDelay.addSample(now - sentAt)
+	if c.provenAt = now; c.seats[seat].isActive && (seat == c.own || sentAt >= c.racedAt) {
 		for other := range c.seats {
 			c.seats[other].isActive = other == int(seat)
 		}
@@ -109,9 +124,10 @@ func (r *Relay) HandleDisconnect(now time.Duration, seat record.Owner) {
 // reviewCarriers precedes each new request.
 func (r *Relay) reviewCarriers() {
 	c := &r.carriers
+	c.repayCopies(r.now, 1)
 	switch own := &c.seats[c.own]; {
-	case own.isConnected && !own.isActive && (r.now >= c.returnAt || !c.hasActiveSeat()):
-		own.isActive, c.returnAt = true, r.now+returnInterval
+	case own.isConnected && !own.isActive && (r.now-c.racedAt >= returnInterval && c.copyDebt == 0 || !c.hasActiveSeat()):
+		own.isActive, c.racedAt = true, r.now
 		r.resendAwaitingJobs()
 	case !c.hasActiveSeat():
 		r.replaceCarriers()
@@ -119,13 +135,15 @@ func (r *Relay) reviewCarriers() {
 }
 
 func (r *Relay) replaceLateCarriers() {
-	if c := &r.carriers; c.hasProgressed || c.replacedAt == 0 || r.now-c.replacedAt >= stallInterval {
+	c := &r.carriers
+	c.repayCopies(r.now, 0)
+	if c.earlierCopyDebt == 0 && (c.provenAt > c.replacedAt || c.replacedAt == 0) || r.now-max(c.replacedAt, c.provenAt) >= stallInterval {
 		r.replaceCarriers()
 	}
 }
 
 // replaceCarriers activates the record.MaxFaultyOwners seats that failed longest ago. Among equals, relays start at
-// different seats. The replaced ones keep what they have, and may still answer.
+// different seats. The replaced ones keep what they have, and may still answer. The own seat stays in the race.
 func (r *Relay) replaceCarriers() {
 	c, start := &r.carriers, int(r.carriers.own)
 	if self := r.Directory.GetSelf(); self != nil {
@@ -141,13 +159,13 @@ func (r *Relay) replaceCarriers() {
 		return
 	}
 	for seat := range c.iterateActive {
-		c.seats[seat].isActive, c.seats[seat].failedAt = false, r.now
+		c.seats[seat].isActive, c.seats[seat].failedAt = seat == c.own, r.now
 	}
 	slices.SortStableFunc(candidates, func(a, b *carrier) int { return cmp.Compare(a.failedAt, b.failedAt) })
 	for _, seat := range candidates[:min(len(candidates), record.MaxFaultyOwners)] {
 		seat.isActive = true
 	}
-	c.hasProgressed, c.replacedAt, c.returnAt = false, r.now, r.now+returnInterval
+	c.replacedAt, c.racedAt, c.earlierCopyDebt = r.now, r.now, c.copyDebt
 	r.resendAwaitingJobs()
 }
 

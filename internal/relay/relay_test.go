@@ -86,6 +86,19 @@ func TestStalledLogGetsAtMostThreeCopies(t *testing.T) {
 	})
 }
 
+// Each pause of the log delays the jobs of all seats beyond the timeout.
+func TestStutteringLogGetsFewCopies(t *testing.T) {
+	forEachSeed(t, func(p *port) {
+		const count = 5 * jobCount
+		for start := time.Duration(0); start < count*10*time.Millisecond; start += 500 * time.Millisecond {
+			p.schedule(start, func() { p.stalledUntil = p.now + time.Duration(50+p.random.IntN(200))*time.Millisecond })
+		}
+		p.submitSteadily(count)
+		require.Len(t, p.runUntilIdle(), count)
+		require.Less(t, p.countSubmissions(), count*5/4)
+	})
+}
+
 func TestDeviceGetsItsJobsBackIfTheLogTakesNone(t *testing.T) {
 	for _, model := range []seatModel{{isSilent: true}, {denies: true}} {
 		p := newPort(t, 1)
