@@ -265,7 +265,8 @@ func (s *store) getInputPath(index uint64) string {
 func (s *store) writeInputFile(index uint64, source io.Reader) (byteCount int64, err error) {
 	file, err := durable.CreateFile(s.fs, s.getInputPath(index))
 	if err == nil {
-		if byteCount, err = io.Copy(file, source); err == nil {
+		// A vfs.File may modify what it writes, so source must not pass it the input itself through WriteTo.
+		if byteCount, err = io.Copy(file, struct{ io.Reader }{source}); err == nil {
 			err = errors.Join(file.Sync(), durable.SyncDirectory(s.fs, s.inputDirectory))
 		}
 		if err = errors.Join(err, file.Close()); err != nil {
