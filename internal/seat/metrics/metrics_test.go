@@ -97,6 +97,9 @@ func TestRulesAndDocumentationNameExistingMetrics(t *testing.T) {
 		names := regexp.MustCompile(`tallyport_\w+`).FindAllString(readRepositoryFile(t, path), -1)
 		require.NotEmpty(t, names, path)
 		for _, name := range names {
+			if strings.HasPrefix(name, "tallyport_worker_") || strings.HasPrefix(name, "tallyport_gateway_") {
+				continue // Package e2e queries a running worker and gateway for those of the alerts.
+			}
 			require.True(t, exported[strings.TrimSuffix(name, "_bucket")], "%s names %s, which the seat does not export", path, name)
 		}
 	}
