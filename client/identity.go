@@ -31,6 +31,8 @@ const (
 type Identity struct {
 	Principal record.Principal
 	Key       ed25519.PrivateKey
+	// Grant is nil unless the identity is a scoped reader. Seats accept only the grant that the owner has enrolled.
+	Grant *record.Grant
 	// ownerName is that of identity.json, or empty. Principal has only the seat, which may have had several owners.
 	ownerName string
 }
@@ -58,7 +60,7 @@ func (i Identity) validate() error {
 	if len(i.Key) != ed25519.PrivateKeySize {
 		return fmt.Errorf("identity: key has %d bytes, expected %d", len(i.Key), ed25519.PrivateKeySize)
 	}
-	return validatePrincipal(i.Principal)
+	return errors.Join(validatePrincipal(i.Principal), i.validateGrant())
 }
 
 // GetPublicKey returns the key that the owner must enroll.
@@ -80,9 +82,9 @@ func (i Identity) signReadAuthorization(m *manifest.Manifest, seat record.Owner)
 }
 
 // FormatToken returns the bearer token for reads from seat. It is valid at that seat alone, until the
-// key is replaced or revoked, and cannot submit jobs.
+// key is replaced or revoked, and cannot submit jobs. It includes i.Grant, which must be valid.
 func (i Identity) FormatToken(m *manifest.Manifest, seat record.Owner) string {
-	return deviceprotocol.FormatToken(i.FindManifest(m), i.Principal, i.signReadAuthorization(m, seat))
+	return deviceprotocol.AppendGrant(deviceprotocol.FormatToken(i.FindManifest(m), i.Principal, i.signReadAuthorization(m, seat)), i.Grant)
 }
 
 // CreateIdentity stores a new key for principal in directory, which it creates if necessary. It
@@ -103,10 +105,10 @@ func CreateIdentity(directory string, m *manifest.Manifest, principal record.Pri
 	if err == nil {
 		err = config.ReplaceFile(filepath.Join(directory, identityFileName), append(content, '\n'), 0o644)
 	}
-	return Identity{principal, key, ownerName}, err
+	return Identity{Principal: principal, Key: key, ownerName: ownerName}, err
 }
 
-// LoadIdentity reads the identity that CreateIdentity stored in directory. It makes the epochs that
+// LoadIdentity reads the identity that CreateIdentity stored in directory, with its grant if it has one. It makes the epochs that
 // the directory has proofs of known to m.
 func LoadIdentity(directory string, m *manifest.Manifest) (Identity, error) {
 	path := filepath.Join(directory, identityFileName)
@@ -125,7 +127,9 @@ func LoadIdentity(directory string, m *manifest.Manifest) (Identity, error) {
 	} else if epochsErr != nil {
 		return Identity{}, fmt.Errorf("%w; delete that file, and the device fetches its content again", epochsErr)
 	}
-	identity.Key, err = config.LoadKey(filepath.Join(directory, keyFileName))
+	if identity.Key, err = config.LoadKey(filepath.Join(directory, keyFileName)); err == nil {
+		err = identity.loadGrant(directory)
+	}
 	return identity, err
 }
 

@@ -27,19 +27,26 @@ func (c *Client) FetchInput(ctx context.Context, reader Identity, request *recor
 	if reader.Principal.Owner != request.JobID.Device.Owner {
 		return nil, fmt.Errorf("%w: a reader may fetch only the inputs of its own owner", ErrUnauthorized)
 	}
+	message := &devicev1.GetInputRequest{InputSha256: request.InputDigest.String(), InputBytes: request.InputBytes}
+	if reader.Grant != nil {
+		if !reader.Grant.IncludesInputs || !reader.Grant.CoversRequest(request) {
+			return nil, fmt.Errorf("%w: the reader's grant does not include this input", ErrUnauthorized)
+		}
+		message.JobId = c.GetManifest().FormatJobID(request.JobID)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
 	question := poll[[]byte]{identity: &reader, ask: func(ctx context.Context, seat devicev1connect.DeviceServiceClient, _ bool) ([]byte, error) {
-		input, err := receiveInput(ctx, seat, request)
+		input, err := receiveInput(ctx, seat, message, request)
 		if connect.CodeOf(err) != connect.CodeNotFound || codec.Validate(&request.JobID) != nil {
 			return input, err
 		}
 		// A denial counts only if the seat had applied the job's outcome before it queried the workers.
-		if err := c.checkJobEnded(ctx, seat, request.JobID); err != nil {
+		if err := c.checkJobEnded(ctx, seat, request.JobID, reader.Grant != nil); err != nil {
 			return nil, err
 		}
-		return receiveInput(ctx, seat, request)
+		return receiveInput(ctx, seat, message, request)
 	}}
 	refusal := &RefusedError{RetryAfter: unreachableRetryAfter, Reason: "the input did not arrive in time"}
 	for {
@@ -63,19 +70,20 @@ func (c *Client) FetchInput(ctx context.Context, reader Identity, request *recor
 
 // checkJobEnded returns nil if seat has the outcome of job id, or has archived it. Until then, the workers of
 // that seat may not know that they are to keep the input. It verifies no proof, since the denial has none either.
-func (c *Client) checkJobEnded(ctx context.Context, seat devicev1connect.DeviceServiceClient, id record.JobID) error {
+// With isScoped, the seat reports an archived job as not found, and that is the result.
+func (c *Client) checkJobEnded(ctx context.Context, seat devicev1connect.DeviceServiceClient, id record.JobID, isScoped bool) error {
 	response, err := seat.GetJob(ctx, &devicev1.GetJobRequest{JobId: c.GetManifest().FormatJobID(id)})
 	switch code := connect.CodeOf(err); {
 	case code == connect.CodeOutOfRange:
 		return nil
-	case code == connect.CodeNotFound, err == nil && response.GetJob().GetStatus() == "open":
+	case code == connect.CodeNotFound && !isScoped, err == nil && response.GetJob().GetStatus() == "open":
 		return &RefusedError{RetryAfter: defaultRetryAfter, Reason: "the owner's seat does not have the job's outcome yet"}
 	}
 	return err
 }
 
-func receiveInput(ctx context.Context, seat devicev1connect.DeviceServiceClient, request *record.Request) ([]byte, error) {
-	stream, err := seat.GetInput(ctx, &devicev1.GetInputRequest{InputSha256: request.InputDigest.String(), InputBytes: request.InputBytes})
+func receiveInput(ctx context.Context, seat devicev1connect.DeviceServiceClient, message *devicev1.GetInputRequest, request *record.Request) ([]byte, error) {
+	stream, err := seat.GetInput(ctx, message)
 	if err != nil {
 		return nil, err
 	}

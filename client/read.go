@@ -42,6 +42,7 @@ type ReadOptions struct {
 // GetJob fetches and verifies a job of identity's owner. Its errors are ErrNotFound, ErrArchived and
 // ErrUnauthorized, each from five seats, and a *RefusedError that wraps ErrInconclusive if ctx ends
 // first. A job of an epoch with three or more retired keys needs three seats.
+// With identity.Grant, ErrNotFound also stands for a job that is archived or outside the grant.
 // With options.Seat, that seat's answer suffices, and ErrInvalidProof can occur. A failed call to that seat
 // gives the *RefusedError at once, unless options.Wait is set.
 func (c *Client) GetJob(ctx context.Context, identity Identity, id record.JobID, options ReadOptions) (*JobState, error) {
@@ -115,7 +116,7 @@ func (c *Client) newJobPoll(identity Identity, id record.JobID, options ReadOpti
 		if err != nil {
 			return nil, err
 		}
-		state, err := c.verifyJobProof(response.GetJob().GetProof(), func(logged *record.Request) bool { return logged.JobID == id })
+		state, err := c.verifyJobProof(response.GetJob().GetProof(), func(logged *record.Request) bool { return logged.JobID == id && identity.Grant.CoversRequest(logged) })
 		if err == nil && state.Result == nil {
 			state.MayHaveOutcome = response.GetMayHaveOutcome()
 		}

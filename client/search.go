@@ -80,7 +80,7 @@ func (c *Client) newSearchPoll(identity Identity, reference string, limit int) *
 	question := &poll[seatList]{seats: c.listSeats(identity.Principal.Owner), identity: &identity, isFinal: func(list seatList) bool { return list.isCurrent }}
 	question.screenReplies, question.downloadSlot = c.screenSearchReplies, make(chan struct{}, 1)
 	isMatch := func(logged *record.Request) bool {
-		return logged.Reference == reference && logged.JobID.Device.Owner == identity.Principal.Owner
+		return logged.Reference == reference && logged.JobID.Device.Owner == identity.Principal.Owner && identity.Grant.CoversRequest(logged)
 	}
 	question.ask = func(ctx context.Context, seat devicev1connect.DeviceServiceClient, _ bool) (seatList, error) {
 		response, err := seat.FindJobs(ctx, &devicev1.FindJobsRequest{Reference: reference, Limit: uint32(limit), AllowIncomplete: true})

@@ -61,7 +61,7 @@ func (e *PrunedError) Error() string {
 // Is reports ErrArchived.
 func (e *PrunedError) Is(target error) bool { return target == ErrArchived }
 
-// WatchResults yields the verified outcomes that identity may see, in log order: a reader sees its owner's jobs, and a
+// WatchResults yields the verified outcomes that identity may see, in log order: a reader sees its owner's jobs within its grant, and a
 // device its own. Three seats confirm that none is missing. It reconnects by itself, and waits while fewer are reachable.
 //
 // The last item is an error: ErrInvalidWatch, a *PrunedError, ErrUnauthorized, errors.ErrUnsupported for seats of a
@@ -150,7 +150,7 @@ func (c *Client) convertFeedError(err error) error {
 	case connect.CodeUnimplemented:
 		err = fmt.Errorf("%w: the seats run a release without a feed of results", errors.ErrUnsupported)
 	default:
-		err = fmt.Errorf("%w: the device or reader is not enrolled with this key, or is revoked", ErrUnauthorized)
+		err = fmt.Errorf("%w: the device or reader is not enrolled with this key, is revoked, or has an expired grant", ErrUnauthorized)
 	}
 	if denial.SeatCount < record.Quorum {
 		return fmt.Errorf("%w for certain, since only %d seats say this and the others confirm nothing: %w", ErrInconclusive, denial.SeatCount, err)

@@ -158,6 +158,8 @@ func (o *jobFindOptions) run(ctx context.Context, out *console, s *session) erro
 		return codedError{exitRefused, fmt.Errorf("%w; try again later", incomplete)}
 	case isIncomplete:
 		return codedError{exitIncomplete, fmt.Errorf("%w\n\"tallyport audit certificates\" exports older jobs from an owner's archive", incomplete)}
+	case len(states) == 0 && !o.asJSON && s.identity.Grant != nil:
+		out.logf("no job within the reader's grant has the reference %s; the search is exact", strconv.Quote(o.reference))
 	case len(states) == 0 && !o.asJSON:
 		out.logf("no job of %s has the reference %s; the search is exact", s.getOwnerName(), strconv.Quote(o.reference))
 	}

@@ -25,7 +25,9 @@ func newDeviceCommand() *cobra.Command {
 }
 
 func newReaderCommand() *cobra.Command {
-	return newCredentialGroup(record.RoleReader, "Create, enroll, list and revoke readers, which search and fetch jobs")
+	group := newCredentialGroup(record.RoleReader, "Create, enroll, list and revoke readers, which search and fetch jobs")
+	group.AddCommand(newReaderGrantCommand())
+	return group
 }
 
 func newCredentialGroup(role record.Role, short string) *cobra.Command {
@@ -60,6 +62,9 @@ func (o *initOptions) load(ctx context.Context, role record.Role) (*manifest.Man
 // printNewKey prints only the key on standard output, so that a script can capture it.
 func printNewKey(out *console, principal record.Principal, key record.PublicKey) {
 	out.logf("On the seat's machine, run: tallyport %s enroll --config seat.toml --name %s --public-key %s", principal.Role, principal.Name, key)
+	if principal.Role == record.RoleReader {
+		out.logf("That gives access to all of the owner's jobs and inputs. To restrict it, run \"tallyport reader grant\" instead.")
+	}
 	out.printf("%s", key)
 }
 

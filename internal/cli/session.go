@@ -73,6 +73,9 @@ func (f *credentialFlags) runSession(ctx context.Context, timeout time.Duration,
 	if errors.Is(err, client.ErrArchived) {
 		return fmt.Errorf("%w\n\"tallyport audit certificates\" exports its certificate from an owner's archive", err)
 	}
+	if errors.Is(err, client.ErrNotFound) && identity.Grant != nil {
+		return fmt.Errorf("%w\nThe seats give a reader with a grant this answer also for a job that is archived or outside the grant", err)
+	}
 	if errors.Is(err, client.ErrUnauthorized) {
 		return fmt.Errorf("%w\n%s", err, s.explainUnauthorized())
 	}
@@ -85,8 +88,16 @@ func (s *session) explainUnauthorized() string {
 	if currentName := s.manifest.GetLatest().Owners[principal.Owner].Name; currentName != ownerName {
 		return fmt.Sprintf("Owner %s has left the consortium, and %s has its seat", ownerName, currentName)
 	}
-	return fmt.Sprintf("Owner %s enrolls it with: tallyport %s enroll --config seat.toml --name %s --public-key %s",
+	if grant := s.identity.Grant; grant != nil {
+		return fmt.Sprintf("The reader has only the access in its %s, until %s or a revocation. Owner %s changes that with \"tallyport reader grant --replace\"",
+			client.GrantFileName, grant.GetExpiry().Format(time.RFC3339), ownerName)
+	}
+	explanation := fmt.Sprintf("Owner %s enrolls it with: tallyport %s enroll --config seat.toml --name %s --public-key %s",
 		ownerName, principal.Role, principal.Name, s.identity.GetPublicKey())
+	if principal.Role == record.RoleReader {
+		explanation += "\nThat gives full access. If the owner has issued a grant instead, store it as " + client.GrantFileName + " in the reader's directory"
+	}
+	return explanation
 }
 
 func (s *session) getOwnerName() string { return s.manifest.Owners[s.identity.Principal.Owner].Name }

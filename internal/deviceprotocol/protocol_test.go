@@ -130,6 +130,17 @@ func FuzzQueryBatch(f *testing.F) {
 	})
 }
 
+func FuzzScopedToken(f *testing.F) {
+	f.Add(deviceprotocol.AppendGrant("owner1/reader/customs/00", &record.Grant{Kernels: []string{"plate-read"}, References: []string{"a/b"}}))
+	f.Add("owner1/reader/customs/00/")
+	f.Fuzz(func(t *testing.T, scopedToken string) {
+		// Base64 ignores line breaks, which no HTTP header has.
+		if token, grant, err := deviceprotocol.CutGrant(scopedToken); err == nil && !strings.ContainsAny(scopedToken, "\r\n") {
+			require.Equal(t, scopedToken, deviceprotocol.AppendGrant(token, grant))
+		}
+	})
+}
+
 func FuzzToken(f *testing.F) {
 	f.Add(deviceprotocol.FormatToken(consortium.Manifest, samplePrincipal, record.Signature{7}))
 	f.Add("owner1/device//")

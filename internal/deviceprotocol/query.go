@@ -66,6 +66,8 @@ type Query struct {
 	Principal record.Principal
 	// Signature covers the record.Submission or the record.ReadAuthorization.
 	Signature record.Signature
+	// Grant is that of a scoped reader's token. A batch does not encode it.
+	Grant *record.Grant
 }
 
 func (q *Query) code(c *codec.Codec) {

@@ -65,11 +65,15 @@ type testSeat struct {
 	// handler, if set, replaces api at the seat's public address.
 	handler   atomic.Pointer[http.Handler]
 	isRevoked atomic.Bool
+	// commitment, if set, is enrolled in place of principalKey.
+	commitment atomic.Pointer[record.PublicKey]
 }
 
 func (s *testSeat) GetPrincipalKey(record.Principal) (record.PublicKey, bool) {
 	if s.isRevoked.Load() {
 		return record.PublicKey{}, true
+	} else if commitment := s.commitment.Load(); commitment != nil {
+		return *commitment, true
 	}
 	return record.GetPublicKey(principalKey), true
 }

@@ -157,7 +157,7 @@ func BenchmarkLargeLedger(b *testing.B) {
 	b.Run("reference", func(b *testing.B) {
 		reportLatencies(b, func() error {
 			request := &requests[rand.IntN(len(requests))]
-			acks, _, err := l.FindByReference(request.JobID.Device.Owner, request.Reference, 100)
+			acks, _, err := l.FindByReference(request.JobID.Device.Owner, request.Reference, 100, nil)
 			require.NotEmpty(b, acks)
 			return err
 		})

@@ -101,7 +101,7 @@ func TestFindByReferenceReturnsNewestJobsOfOneOwner(t *testing.T) {
 	}
 	require.Greater(t, len(expected), 5)
 	for limit := 1; limit <= len(expected)+1; limit++ {
-		acks, _, err := l.FindByReference(1, reference, limit)
+		acks, _, err := l.FindByReference(1, reference, limit, nil)
 		require.NoError(t, err)
 		var actual []record.JobID
 		for _, ack := range acks {
@@ -110,8 +110,11 @@ func TestFindByReferenceReturnsNewestJobsOfOneOwner(t *testing.T) {
 		}
 		require.Equal(t, expected[:min(limit, len(expected))], actual)
 	}
+	oldest, _, err := l.FindByReference(1, reference, 1, func(request *record.Request) bool { return request.JobID == expected[len(expected)-1] })
+	require.NoError(t, err)
+	require.Len(t, oldest, 1, "skipped requests must not count toward the limit")
 	for _, text := range []string{"", reference[:5], reference + "0", strings.Repeat("x", 300)} {
-		acks, _, err := l.FindByReference(1, text, 10)
+		acks, _, err := l.FindByReference(1, text, 10, nil)
 		require.NoError(t, err)
 		require.Empty(t, acks)
 	}

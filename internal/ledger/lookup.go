@@ -213,13 +213,14 @@ func findNewest[R record.Record](l *Ledger, searched term, limit int, match func
 		typed, ok := item.(R)
 		return ok && match(typed)
 	}
-	err = l.runSearch(search{
+	heightCount := 0
+	newest := search{
 		term:         searched,
 		matchRecord:  matchRecord,
 		matchPosting: func(posting uint64) bool { return stored.contains(posting >> slotBits) },
 		limit:        limit,
 		evaluate: func(heights []uint64) (Range, error) {
-			found = nil
+			found, heightCount = nil, len(heights)
 			for _, height := range slices.Backward(heights) {
 				entry, err := l.readEntryOrAddGap(height, &gaps)
 				if errors.Is(err, ErrNotFound) {
@@ -237,21 +238,26 @@ func findNewest[R record.Record](l *Ledger, searched term, limit int, match func
 			}
 			return AllHeights, nil
 		},
-	})
-	if err != nil {
-		return nil, nil, err
 	}
-	return found, gaps, nil
+	// A height with a posting may hold no match, so limit heights may not suffice.
+	for ; ; newest.limit *= 2 {
+		if err := l.runSearch(newest); err != nil {
+			return nil, nil, err
+		} else if len(found) == limit || heightCount < newest.limit {
+			return found, gaps, nil
+		}
+	}
 }
 
 // FindByReference returns the acks of the newest limit stored jobs of deviceOwner whose reference is
 // exactly text, newest first, and the gaps that it could not search. The empty text matches nothing.
-func (l *Ledger) FindByReference(deviceOwner record.Owner, text string, limit int) ([]*record.Ack, []Range, error) {
+// It skips the requests for which match, unless nil, is false.
+func (l *Ledger) FindByReference(deviceOwner record.Owner, text string, limit int, match func(*record.Request) bool) ([]*record.Ack, []Range, error) {
 	if text == "" || len(text) > record.MaxReferenceBytes {
 		return nil, nil, nil
 	}
 	return findNewest(l, hashReferenceTerm(deviceOwner, text), limit, func(assignment *record.Assignment) bool {
-		return assignment.Request.JobID.Device.Owner == deviceOwner && assignment.Request.Reference == text
+		return assignment.Request.JobID.Device.Owner == deviceOwner && assignment.Request.Reference == text && (match == nil || match(&assignment.Request))
 	})
 }
 

@@ -133,7 +133,7 @@ func TestGenuineSegmentThatReplacesAnUnprovenForgeryIsIndexed(t *testing.T) {
 	learnRotation(t, l, genuine)
 	require.NoError(t, l.Close())
 	writeSegment(t, l.directory, genuine[:4])
-	acks, _, err := openIndexedLedger(t, l.directory, m).FindByReference(0, "genuine", 1)
+	acks, _, err := openIndexedLedger(t, l.directory, m).FindByReference(0, "genuine", 1, nil)
 	require.NoError(t, err)
 	require.Len(t, acks, 1)
 }

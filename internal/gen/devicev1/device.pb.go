@@ -769,12 +769,14 @@ func (x *FindJobsResponse) GetIncomplete() bool {
 	return false
 }
 
-// Both fields are those of the job's request.
+// All fields are those of the job's request.
 type GetInputRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In hexadecimal.
-	InputSha256   string `protobuf:"bytes,1,opt,name=input_sha256,json=inputSha256,proto3" json:"input_sha256,omitempty"`
-	InputBytes    uint32 `protobuf:"varint,2,opt,name=input_bytes,json=inputBytes,proto3" json:"input_bytes,omitempty"`
+	InputSha256 string `protobuf:"bytes,1,opt,name=input_sha256,json=inputSha256,proto3" json:"input_sha256,omitempty"`
+	InputBytes  uint32 `protobuf:"varint,2,opt,name=input_bytes,json=inputBytes,proto3" json:"input_bytes,omitempty"`
+	// owner/device/sequence. Only a reader with a grant needs it.
+	JobId         string `protobuf:"bytes,3,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -821,6 +823,13 @@ func (x *GetInputRequest) GetInputBytes() uint32 {
 		return x.InputBytes
 	}
 	return 0
+}
+
+func (x *GetInputRequest) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
 }
 
 type GetInputResponse struct {
@@ -1002,11 +1011,12 @@ const file_tallyport_device_v1_device_proto_rawDesc = "" +
 	"\rpruned_height\x18\x03 \x01(\x04R\fprunedHeight\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x04 \x01(\bR\n" +
-	"incomplete\"U\n" +
+	"incomplete\"l\n" +
 	"\x0fGetInputRequest\x12!\n" +
 	"\finput_sha256\x18\x01 \x01(\tR\vinputSha256\x12\x1f\n" +
 	"\vinput_bytes\x18\x02 \x01(\rR\n" +
-	"inputBytes\"(\n" +
+	"inputBytes\x12\x15\n" +
+	"\x06job_id\x18\x03 \x01(\tR\x05jobId\"(\n" +
 	"\x10GetInputResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\x12\n" +
 	"\x10GetStatusRequest\"H\n" +

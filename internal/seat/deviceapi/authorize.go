@@ -30,10 +30,11 @@ type credential struct {
 	principal record.Principal
 	signature record.Signature
 	request   *record.Request
+	grant     *record.Grant
 }
 
 func getCredential(query *deviceprotocol.Query) credential {
-	return credential{query.Principal, query.Signature, query.Request}
+	return credential{query.Principal, query.Signature, query.Request, query.Grant}
 }
 
 func getSigner(query *deviceprotocol.Query) record.Principal {
@@ -68,7 +69,7 @@ func (s *Server) verifyQueries(queries ...*deviceprotocol.Query) []*intake.Verdi
 		if _, found := keys[principal]; !found {
 			keys[principal], _ = s.config.Backend.GetPrincipalKey(principal)
 		}
-		if key := keys[principal]; key != (record.PublicKey{}) && principal.Role != record.RoleWorker {
+		if key := s.selectSigningKey(query, keys[principal]); key != (record.PublicKey{}) && principal.Role != record.RoleWorker {
 			batch.Add(key, message, query.Signature)
 			batchIndexes[current] = len(batchIndexes)
 		}
@@ -77,7 +78,9 @@ func (s *Server) verifyQueries(queries ...*deviceprotocol.Query) []*intake.Verdi
 	isReady := sync.OnceValue(func() bool { return s.config.Backend.GetStatus().GetReady() })
 	failures := make([]*intake.Verdict, len(queries))
 	for index, query := range queries {
-		if batchIndex, found := batchIndexes[getCredential(query)]; !found || !batchResults[batchIndex] {
+		if query.Grant.IsExpired(time.Now()) {
+			failures[index] = &verdictExpired
+		} else if batchIndex, found := batchIndexes[getCredential(query)]; !found || !batchResults[batchIndex] {
 			principal, _ := s.describeSignature(query)
 			failures[index] = s.explainInvalidSignature(isReady(), principal, keys[principal])
 		}
@@ -98,15 +101,28 @@ func (s *Server) MayRead(principal record.Principal, device record.DeviceID) boo
 	return principal.Owner == device.Owner && (s.config.IsDeviceReserved == nil || !s.config.IsDeviceReserved(device))
 }
 
-// authorizeCall checks the bearer token of a unary call, and returns a QueryCollect that carries it.
+// authorizeCall is authorizeScopedCall for a call that applies no grant, and so refuses a scoped reader.
 func (s *Server) authorizeCall(request *http.Request) (deviceprotocol.Query, error) {
+	query, err := s.authorizeScopedCall(request)
+	if err == nil && query.Grant != nil {
+		err = newError(connect.CodePermissionDenied, "a reader with a grant may not use this call")
+	}
+	return query, err
+}
+
+// authorizeScopedCall checks the bearer token of a unary call, and returns a QueryCollect that carries it.
+// The caller must apply the Grant of that query.
+func (s *Server) authorizeScopedCall(request *http.Request) (deviceprotocol.Query, error) {
 	query := deviceprotocol.Query{Kind: deviceprotocol.QueryCollect}
 	token, found := strings.CutPrefix(request.Header.Get("Authorization"), "Bearer ")
 	if !found {
 		return query, newError(connect.CodeUnauthenticated, "this call needs the header Authorization: Bearer TOKEN")
 	}
 	var err error
-	if query.Principal, query.Signature, err = deviceprotocol.ParseToken(s.config.Manifest, token); err != nil {
+	if token, query.Grant, err = deviceprotocol.CutGrant(token); err == nil {
+		query.Principal, query.Signature, err = deviceprotocol.ParseToken(s.config.Manifest, token)
+	}
+	if err != nil {
 		return query, connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("bearer token: %w", err))
 	}
 	if failure := s.verifyQueries(&query)[0]; failure != nil {
@@ -117,9 +133,10 @@ func (s *Server) authorizeCall(request *http.Request) (deviceprotocol.Query, err
 	return query, nil
 }
 
-// authorizeDownload is authorizeCall for a response that can take minutes. That is aborted once the key is revoked or replaced.
-func (s *Server) authorizeDownload(current *call) (deviceprotocol.Query, error) {
-	query, err := s.authorizeCall(current.request)
+// authorizeScopedDownload is authorizeScopedCall for a response that can take minutes. That is aborted once the key is
+// revoked or replaced, or the grant has expired.
+func (s *Server) authorizeScopedDownload(current *call) (deviceprotocol.Query, error) {
+	query, err := s.authorizeScopedCall(current.request)
 	if err == nil {
 		current.isAuthorized = func() bool { return s.checkRevocation(&query) == nil }
 	}
@@ -129,8 +146,8 @@ func (s *Server) authorizeDownload(current *call) (deviceprotocol.Query, error) 
 // checkRevocation returns the verdict that ends a download which query authorized, or nil.
 func (s *Server) checkRevocation(query *deviceprotocol.Query) *intake.Verdict {
 	failure := s.verifyQueries(query)[0]
-	if failure == nil {
-		return nil
+	if failure == nil || failure == &verdictExpired {
+		return failure
 	}
 	// A restarted seat hides its keys again while it catches up, which is no revocation.
 	isReady := s.config.Backend.GetStatus().GetReady()
@@ -140,7 +157,7 @@ func (s *Server) checkRevocation(query *deviceprotocol.Query) *intake.Verdict {
 	return s.verifyQueries(query)[0] // The catch-up may have ended after the first check.
 }
 
-// AuthorizeReader returns the device or reader whose valid bearer token request carries.
+// AuthorizeReader returns the device or reader whose valid bearer token request carries. It refuses a scoped reader.
 func (s *Server) AuthorizeReader(request *http.Request) (record.Principal, error) {
 	query, err := s.authorizeCall(request)
 	return query.Principal, err

@@ -67,10 +67,11 @@ func (f *feedStreams) changeCount(principal record.Principal, delta int) bool {
 	return f.principalCounts[principal] <= maxPrincipalFeeds && f.ownerCounts[principal.Owner] <= maxOwnerFeeds
 }
 
-// mayWatch alone decides which results the feed shows to principal, as proofs, positions or text. Like a search, the
-// feed does not let a device list the jobs of others.
-func (s *Server) mayWatch(principal record.Principal, request *record.Request) bool {
-	return (principal.Role == record.RoleReader || principal.Name == request.JobID.Device.Name) && s.MayRead(principal, request.JobID.Device)
+// mayWatch alone decides which results the feed shows to the signer of query, as proofs, positions or text. Like a
+// search, the feed does not let a device list the jobs of others.
+func (s *Server) mayWatch(query *deviceprotocol.Query, request *record.Request) bool {
+	principal, device := query.Principal, request.JobID.Device
+	return (principal.Role == record.RoleReader || principal.Name == device.Name) && s.MayRead(principal, device) && query.Grant.CoversRequest(request)
 }
 
 // WatchResults implements devicev1connect.FeedServiceHandler.
@@ -129,7 +130,7 @@ type feedStream struct {
 
 func (s *Server) serveFeed(ctx context.Context, message *devicev1.WatchResultsRequest, send func(*devicev1.WatchResultsResponse) error) (err error) {
 	current, stream := getCall(ctx), &feedStream{Server: s, view: message.GetView()}
-	if stream.query, err = s.authorizeCall(current.request); err != nil {
+	if stream.query, err = s.authorizeScopedCall(current.request); err != nil {
 		return err
 	}
 	principal := stream.query.Principal
@@ -155,7 +156,7 @@ func (f *feedStream) startScan(ctx context.Context, message *devicev1.WatchResul
 	from, err := f.findFeedStart(ctx, message.GetCursor())
 	f.scan = f.config.Outcomes.StartScan(ledger.ScanOptions{
 		From: from, Owner: principal.Owner, DeviceName: filter.DeviceName, WithVotes: f.view != devicev1.ResultView_RESULT_VIEW_POSITIONS,
-		Match: func(request *record.Request) bool { return filter.Matches(request) && f.mayWatch(principal, request) },
+		Match: func(request *record.Request) bool { return filter.Matches(request) && f.mayWatch(&f.query, request) },
 	})
 	return err
 }
@@ -176,10 +177,10 @@ func (f *feedStream) findFeedStart(ctx context.Context, cursor string) (ledger.P
 	return ledger.Position(position), nil
 }
 
-// checkKey returns an error if the token is no longer valid. It verifies that only when the key has changed.
+// checkKey returns an error if the token is no longer valid. It verifies that only when the key has changed or the grant has expired.
 func (f *feedStream) checkKey() error {
 	key, _ := f.config.Backend.GetPrincipalKey(f.query.Principal)
-	if key != f.verifiedKey || key == (record.PublicKey{}) {
+	if key != f.verifiedKey || key == (record.PublicKey{}) || f.query.Grant.IsExpired(time.Now()) {
 		if failure := f.verifyQueries(&f.query)[0]; failure != nil {
 			return convertHintToError(convertVerdict(*failure))
 		}

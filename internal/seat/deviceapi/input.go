@@ -27,7 +27,7 @@ const (
 
 // GetInput streams an input that the workers of this seat's owner have kept.
 func (s service) GetInput(ctx context.Context, message *devicev1.GetInputRequest, stream *connect.ServerStream[devicev1.GetInputResponse]) error {
-	query, err := s.authorizeCall(getCall(ctx).request)
+	query, err := s.authorizeScopedCall(getCall(ctx).request)
 	if err != nil {
 		return err
 	}
@@ -37,6 +37,9 @@ func (s service) GetInput(ctx context.Context, message *devicev1.GetInputRequest
 	var digest record.Digest
 	if err := digest.UnmarshalText([]byte(message.GetInputSha256())); err != nil || message.GetInputBytes() == 0 && digest != sha256.Sum256(nil) {
 		return newError(connect.CodeInvalidArgument, "input_sha256 must have 64 lowercase hexadecimal digits, and input_bytes must be that input's size")
+	}
+	if err := s.checkInputScope(ctx, &query, message.GetJobId(), digest); err != nil {
+		return err
 	}
 	heldBytes := int(min(message.GetInputBytes(), kernel.MaxInputBytes))
 	if !s.limits.downloads.admitDownload(query.Principal, heldBytes) {
@@ -56,7 +59,7 @@ func (s service) GetInput(ctx context.Context, message *devicev1.GetInputRequest
 			return err
 		}
 		if failure := s.checkRevocation(&query); failure != nil {
-			return convertHintToError(convertVerdict(*failure)) // The key was revoked or replaced.
+			return convertHintToError(convertVerdict(*failure)) // The key was revoked or replaced, or the grant has expired.
 		}
 		getCall(ctx).setChunkTimeout(len(chunk), computeChunkTimeout(sentBytes, time.Since(startTime)))
 		sentBytes += len(chunk)

@@ -52,30 +52,45 @@ func (s service) GetJob(ctx context.Context, message *devicev1.GetJobRequest) (*
 
 // readJob authorizes the call, and returns the job once it has an outcome or wait has passed.
 func (s *Server) readJob(ctx context.Context, jobID string, wait time.Duration) (*ledger.Job, error) {
-	query, err := s.authorizeDownload(getCall(ctx))
+	query, err := s.authorizeScopedDownload(getCall(ctx))
 	if err != nil {
 		return nil, err
 	}
-	if query.JobID, err = s.config.Manifest.ParseJobIDInAnyEpoch(jobID); err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
-	}
-	if !s.MayRead(query.Principal, query.JobID.Device) {
-		return nil, newError(connect.CodePermissionDenied, "%s", verdictOtherOwner.Reason)
+	if err := s.selectJob(&query, jobID); err != nil {
+		return nil, err
 	}
 	if wait > 0 {
 		waitContext, cancel := context.WithTimeout(ctx, wait)
 		defer cancel()
 		answers := s.waitForAnswers(waitContext, query, wait, wait)
-		if last := len(answers) - 1; last >= 0 && answers[last].Kind == deviceprotocol.AnswerOutcome {
+		switch last := len(answers) - 1; {
+		case query.Grant != nil && (last < 0 || answers[0].Ack == nil || !query.Grant.CoversRequest(&answers[0].Ack.Record.Request)):
+			<-waitContext.Done() // An earlier response would show that the job exists.
+		case query.Grant.IsExpired(time.Now()):
+		case last >= 0 && answers[last].Kind == deviceprotocol.AnswerOutcome:
 			return assembleJob(answers), nil
-		} else if last >= 0 && answers[last].Kind.IsFinal() {
+		case last >= 0 && answers[last].Kind.IsFinal():
 			return nil, convertHintToError(answers[last])
 		}
-		if _, err := s.authorizeCall(getCall(ctx).request); err != nil {
-			return nil, err // The key changed during the wait.
+		if _, err := s.authorizeScopedCall(getCall(ctx).request); err != nil {
+			return nil, err // The key changed or the grant expired during the wait.
 		}
 	}
+	if err := s.checkScope(ctx, &query); err != nil {
+		return nil, err
+	}
 	return s.findCurrentJob(ctx, query.JobID, budgetReads)
+}
+
+// selectJob sets query.JobID to jobID, which must be a job of the signer's owner.
+func (s *Server) selectJob(query *deviceprotocol.Query, jobID string) (err error) {
+	if query.JobID, err = s.config.Manifest.ParseJobIDInAnyEpoch(jobID); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if !s.MayRead(query.Principal, query.JobID.Device) {
+		return newError(connect.CodePermissionDenied, "%s", verdictOtherOwner.Reason)
+	}
+	return nil
 }
 
 // findCurrentJob returns a job or the error of a unary call. A job without a certificate is Incomplete

@@ -33,7 +33,7 @@ const (
 
 // FindJobs lists a reader's own owner's jobs with a reference, newest first.
 func (s service) FindJobs(ctx context.Context, message *devicev1.FindJobsRequest) (*devicev1.FindJobsResponse, error) {
-	query, err := s.authorizeDownload(getCall(ctx))
+	query, err := s.authorizeScopedDownload(getCall(ctx))
 	reference, limit := message.GetReference(), cmp.Or(message.GetLimit(), deviceprotocol.DefaultFindLimit)
 	switch {
 	case err != nil:
@@ -49,7 +49,7 @@ func (s service) FindJobs(ctx context.Context, message *devicev1.FindJobsRequest
 	if refusal != nil && !message.GetAllowIncomplete() {
 		return nil, refusal
 	}
-	response, err := s.searchInTurn(ctx, query.Principal.Owner, reference, int(limit))
+	response, err := s.searchInTurn(ctx, &query, reference, int(limit))
 	if err == nil && response.Incomplete && !message.GetAllowIncomplete() {
 		err = ledger.ErrMissing
 	}
@@ -60,9 +60,9 @@ func (s service) FindJobs(ctx context.Context, message *devicev1.FindJobsRequest
 	return response, nil
 }
 
-// searchInTurn is searchLedger within the limit of owner.
-func (s *Server) searchInTurn(ctx context.Context, owner record.Owner, reference string, limit int) (*devicev1.FindJobsResponse, error) {
-	turn := s.limits.searchTurns[owner]
+// searchInTurn is searchLedger within the limit of the reader's owner.
+func (s *Server) searchInTurn(ctx context.Context, query *deviceprotocol.Query, reference string, limit int) (*devicev1.FindJobsResponse, error) {
+	turn := s.limits.searchTurns[query.Principal.Owner]
 	select {
 	case turn <- struct{}{}:
 	case <-time.After(maxSearchWait):
@@ -71,7 +71,7 @@ func (s *Server) searchInTurn(ctx context.Context, owner record.Owner, reference
 		return nil, errLookupLimit
 	}
 	start := time.Now()
-	response, err := s.searchLedger(ctx, owner, reference, limit)
+	response, err := s.searchLedger(ctx, query, reference, limit)
 	pause := min(time.Since(start), maxSearchCharge) + time.Duration(proto.Size(response))*time.Second/searchBytesPerSecond
 	time.AfterFunc(pause, func() { <-turn })
 	return response, err
@@ -79,9 +79,9 @@ func (s *Server) searchInTurn(ctx context.Context, owner record.Owner, reference
 
 // searchLedger lists the stored jobs, and states which others the list may lack. A job with a stored assignment and
 // a pruned outcome does not count toward limit, so the search is repeated with more acks until the list is full.
-func (s *Server) searchLedger(ctx context.Context, owner record.Owner, reference string, limit int) (*devicev1.FindJobsResponse, error) {
+func (s *Server) searchLedger(ctx context.Context, query *deviceprotocol.Query, reference string, limit int) (*devicev1.FindJobsResponse, error) {
 	for ackLimit := limit + 1; ; ackLimit *= 2 {
-		response, isFinal, err := s.searchNewestAcks(ctx, owner, reference, limit, ackLimit)
+		response, isFinal, err := s.searchNewestAcks(ctx, query, reference, limit, ackLimit)
 		// PrunedHeight is not below the ack of a skipped job, so it covers the older acks that stay unsearched.
 		if err != nil || isFinal || ackLimit >= maxSearchedAcks {
 			return response, err
@@ -90,13 +90,13 @@ func (s *Server) searchLedger(ctx context.Context, owner record.Owner, reference
 }
 
 // searchNewestAcks lists at most limit jobs of the newest ackLimit acks. isFinal is false if older acks may extend the list.
-func (s *Server) searchNewestAcks(ctx context.Context, owner record.Owner, reference string, limit, ackLimit int) (_ *devicev1.FindJobsResponse, isFinal bool, _ error) {
+func (s *Server) searchNewestAcks(ctx context.Context, query *deviceprotocol.Query, reference string, limit, ackLimit int) (_ *devicev1.FindJobsResponse, isFinal bool, _ error) {
 	stored := s.config.Ledger
-	acks, earlierGaps, err := stored.FindByReference(owner, reference, ackLimit)
+	acks, earlierGaps, err := s.findCoveredAcks(ctx, query, reference, ackLimit)
 	if err != nil {
 		return nil, false, err
 	}
-	joinEpoch := s.config.Manifest.GetLatest().GetJoinEpoch(owner)
+	joinEpoch := s.config.Manifest.GetLatest().GetJoinEpoch(query.Principal.Owner)
 	acks = slices.DeleteFunc(acks, func(ack *record.Ack) bool { return ack.Checkpoint.Checkpoint.Epoch < joinEpoch })
 	response, listBytes := new(devicev1.FindJobsResponse), 0
 	var oldestHeight uint64 // It stays 0 unless the list is truncated.

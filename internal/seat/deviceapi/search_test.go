@@ -143,10 +143,10 @@ type observedLedger struct {
 	searchCount atomic.Int32
 }
 
-func (l *observedLedger) FindByReference(owner record.Owner, reference string, limit int) ([]*record.Ack, []ledger.Range, error) {
+func (l *observedLedger) FindByReference(owner record.Owner, reference string, limit int, match func(*record.Request) bool) ([]*record.Ack, []ledger.Range, error) {
 	defer l.searchCount.Add(-1)
 	assert.EqualValues(l.t, 1, l.searchCount.Add(1))
-	acks, gaps, err := l.Ledger.FindByReference(owner, reference, limit)
+	acks, gaps, err := l.Ledger.FindByReference(owner, reference, limit, match)
 	retainedBytes := measureHeapBytes() - l.baseBytes
 	l.t.Logf("%d acks and the caches retain %d MiB", len(acks), retainedBytes>>20)
 	assert.Less(l.t, retainedBytes, int64(64<<20))
@@ -227,8 +227,8 @@ type refilledLedger struct {
 	entries []*record.LedgerEntry
 }
 
-func (l refilledLedger) FindByReference(owner record.Owner, reference string, limit int) ([]*record.Ack, []ledger.Range, error) {
-	acks, gaps, err := l.Ledger.FindByReference(owner, reference, limit)
+func (l refilledLedger) FindByReference(owner record.Owner, reference string, limit int, match func(*record.Request) bool) ([]*record.Ack, []ledger.Range, error) {
+	acks, gaps, err := l.Ledger.FindByReference(owner, reference, limit, match)
 	return acks, gaps, errors.Join(err, l.Backfill(l.entries))
 }
 
@@ -254,7 +254,7 @@ type restoredLedger struct {
 	prunedHeight uint64
 }
 
-func (l restoredLedger) FindByReference(_ record.Owner, _ string, limit int) ([]*record.Ack, []ledger.Range, error) {
+func (l restoredLedger) FindByReference(_ record.Owner, _ string, limit int, _ func(*record.Request) bool) ([]*record.Ack, []ledger.Range, error) {
 	return slices.Repeat([]*record.Ack{{Inclusion: record.Inclusion{Checkpoint: new(record.SignedCheckpoint)}, Record: new(record.Assignment)}}, min(limit, l.ackCount)), nil, nil
 }
 func (restoredLedger) FindJob(record.JobID) (*ledger.Job, error) { return nil, ledger.ErrPruned }

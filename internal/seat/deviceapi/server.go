@@ -62,7 +62,7 @@ type Ledger interface {
 	ListPruned() []ledger.Range
 	ReadCheckpoints(firstHeight uint64, maxCount int) []record.SignedCheckpoint
 	FindJob(id record.JobID) (*ledger.Job, error)
-	FindByReference(owner record.Owner, reference string, limit int) ([]*record.Ack, []ledger.Range, error)
+	FindByReference(owner record.Owner, reference string, limit int, match func(*record.Request) bool) ([]*record.Ack, []ledger.Range, error)
 	ProveOutcome(entry *record.LedgerEntry, recordIndex int) (*record.Certificate, error)
 }
 

@@ -46,7 +46,7 @@ type Config struct {
 	Recorder *jobtrace.Recorder
 	// FetchEvents asks a worker of Owner for its steps in the job with a request digest.
 	FetchEvents func(context.Context, record.Endpoint, record.Digest) []jobtrace.Event
-	// AuthorizeReader returns the device or reader whose bearer token the request carries.
+	// AuthorizeReader returns the device or reader whose bearer token the request carries. It must refuse a scoped reader.
 	AuthorizeReader func(*http.Request) (record.Principal, error)
 }
 
@@ -124,7 +124,7 @@ func (p *Page) requireCredential(read jobRead) http.HandlerFunc {
 			principal, err := p.config.AuthorizeReader(request)
 			if err != nil {
 				writer.Header().Set("WWW-Authenticate", "Bearer")
-				http.Error(writer, "the token is neither this seat's operator token nor a valid reader token for this seat", http.StatusUnauthorized)
+				http.Error(writer, "the token is neither this seat's operator token nor a valid reader token for this seat, without a grant", http.StatusUnauthorized)
 				return
 			}
 			joinEpoch := p.config.Manifest.GetLatest().GetJoinEpoch(principal.Owner)

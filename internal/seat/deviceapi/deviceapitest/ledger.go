@@ -43,9 +43,9 @@ func (l seatLedger) FindJob(id record.JobID) (*ledger.Job, error) {
 	return job, err
 }
 
-func (l seatLedger) FindByReference(owner record.Owner, reference string, limit int) ([]*record.Ack, []ledger.Range, error) {
+func (l seatLedger) FindByReference(owner record.Owner, reference string, limit int, match func(*record.Request) bool) ([]*record.Ack, []ledger.Range, error) {
 	if faults := l.seat.getFaults(); faults.LacksJobs || faults.ClaimsPruned {
 		return nil, nil, nil
 	}
-	return l.Log.FindByReference(owner, reference, limit)
+	return l.Log.FindByReference(owner, reference, limit, match)
 }

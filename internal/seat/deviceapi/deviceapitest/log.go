@@ -347,11 +347,12 @@ func (l *Log) FindJob(id record.JobID) (*ledger.Job, error) {
 }
 
 // FindByReference implements deviceapi.Ledger.
-func (l *Log) FindByReference(owner record.Owner, reference string, limit int) (acks []*record.Ack, _ []ledger.Range, _ error) {
+func (l *Log) FindByReference(owner record.Owner, reference string, limit int, match func(*record.Request) bool) (acks []*record.Ack, _ []ledger.Range, _ error) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	for id, current := range l.jobs {
-		if ack := current.stored.Ack; id.Device.Owner == owner && current.assignment.Request.Reference == reference && ack != nil && ack.Checkpoint.Checkpoint.Height > l.prunedHeight {
+		if ack := current.stored.Ack; id.Device.Owner == owner && current.assignment.Request.Reference == reference && ack != nil && ack.Checkpoint.Checkpoint.Height > l.prunedHeight &&
+			(match == nil || match(&ack.Record.Request)) {
 			acks = append(acks, ack)
 		}
 	}
