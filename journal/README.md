@@ -65,6 +65,7 @@ options that were built. [The bug index](bugs.md) lists one entry for each bug.
 | [kept-inputs](kept-inputs.md) | Keeping photos for claims, without a disk on a job's path. |
 | [device-api](device-api.md) | One stream of canonical batches instead of a call for each job. |
 | [clients](clients.md) | A third verifier from the specification alone, its Ed25519 rule, and stale certificates. |
+| [scoped-readers](scoped-readers.md) | A reader's scope without new replicated state, and what an excluded job must not reveal. |
 | [feed](feed.md) | Streaming results so that two lying seats can drop none. |
 | [denials](denials.md) | When a read may say that something is absent, and the memory of a search. |
 | [device-connections](device-connections.md) | The cost of many open connections, and of cold ones. |

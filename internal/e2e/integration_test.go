@@ -59,16 +59,13 @@ END`
 jq -r .job_id plate.json`
 	sensorLogin = `LOGIN="-h $BROKER_HOST -p $BROKER_PORT --cafile gw/tls-certificate.pem -u reefer-1 -P $(grep ^reefer-1, tokens.csv | cut -d, -f2) -q 1 -c -i reefer-1"
 `
-	// sensorVerifier verifies the certificates on standard input, and prints their job IDs.
+	// sensorVerifier verifies the certificate on standard input, and prints its job ID.
 	sensorVerifier = `import json, sys
 from pathlib import Path
 from tallyport import Job, load_manifest, verify_certificate
-job, text = Job(Path("samples/reefer.csv").read_bytes(), "cold-chain"), sys.stdin.read().strip()
-while text:
-    content, end = json.JSONDecoder().raw_decode(text)
-    assert verify_certificate(load_manifest("port/consortium.toml"), text[:end].encode(), job).status == "certified"
-    print(content["job_id"])
-    text = text[end:].strip()`
+content, job = sys.stdin.buffer.read(), Job(Path("samples/reefer.csv").read_bytes(), "cold-chain")
+assert verify_certificate(load_manifest("port/consortium.toml"), content, job).status == "certified"
+print(json.loads(content)["job_id"])`
 	insurerFlags = " --manifest port/consortium.toml --device insurer "
 )
 
@@ -140,7 +137,7 @@ mosquitto_pub $LOGIN -t 'tallyport/reefer-1/jobs/key=%[1]s&reference=%[2]s' -f s
 	}
 }
 
-// collectLogs verifies the results of publishLogs, and returns the IDs of the two jobs of key. Repeating a key only repeats its result.
+// collectLogs sends the two jobs of key, which may repeat those of publishLogs. It verifies their results, and returns their IDs.
 func (s *userShell) collectLogs(key string) (grantedID, otherID string) {
 	var jobIDs []string
 	for _, query := range []string{key + "&reference=" + grantedReference, "other-" + key + "&reference=CSQU3054383"} {
@@ -154,8 +151,8 @@ func (s *userShell) collectLogs(key string) (grantedID, otherID string) {
 }
 
 type watchedJob struct {
-	JobID             string `json:"job_id"`
-	Kernel, Reference string
+	JobID                     string `json:"job_id"`
+	Kernel, Reference, Status string
 }
 
 // waitForFeed returns the jobs that output has once it names lastID. Each of its lines that starts with a brace is a job.
@@ -229,10 +226,11 @@ func TestCameraSensorAndScopedReaderSurviveKills(t *testing.T) {
 	lastID := s.runScript(cameraScript)[0]
 
 	// A kill can add a failed attempt of a job, so the unscoped feed is the oracle.
-	expectedIDs := listWatchedIDs(slices.DeleteFunc(s.waitForFeed(&fullWatch.output, lastID), func(job watchedJob) bool {
+	expectedJobs := slices.DeleteFunc(s.waitForFeed(&fullWatch.output, lastID), func(job watchedJob) bool {
 		return job.Reference != grantedReference || job.Kernel == "damage-check"
-	}))
-	require.Subset(t, expectedIDs, grantedIDs)
+	})
+	expectedIDs := listWatchedIDs(expectedJobs)
+	require.ElementsMatch(t, append(grantedIDs, lastID), listWatchedIDs(slices.DeleteFunc(expectedJobs, func(job watchedJob) bool { return job.Status != "certified" })))
 	require.Equal(t, expectedIDs, listWatchedIDs(s.waitForFeed(&scopedWatch.output, lastID)))
 	var deliveredIDs []string
 	for _, jobID := range listWatchedIDs(s.waitForFeed(&events, lastID)) {

@@ -2,6 +2,7 @@ package feed_test
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/feed/feedtest"
 	"github.com/kaldmark-port/tallyport/internal/ledger/ledgertest"
 	"github.com/kaldmark-port/tallyport/internal/testnetwork"
@@ -22,6 +24,10 @@ func (f *fixture) enrollScopedReader(lifetime time.Duration) client.Identity {
 	scoped := reader
 	scoped.Grant = &record.Grant{
 		ReaderKey: reader.GetPublicKey(), Kernels: []string{grantedScope.Kernel}, References: []string{grantedScope.Reference}, ExpiryMs: uint64(time.Now().Add(lifetime).UnixMilli()),
+	}
+	// The largest grant must fit into the headers of a request.
+	for index := 0; len(codec.Append(nil, scoped.Grant)) < record.MaxGrantBytes-12; index++ {
+		scoped.Grant.References = append(scoped.Grant.References, fmt.Sprintf("NONE%07d", index))
 	}
 	for _, seat := range f.seats {
 		seat.commitment.Store(new(scoped.Grant.ComputeCommitment(f.Manifest.ID())))
