@@ -112,9 +112,9 @@ func (s *userShell) runScript(script string) []string {
 	return strings.Fields(s.tryScript(script).requireExitCode(s.t, 0).stdout)
 }
 
-func (s *userShell) requireFailure(script string, exitCode int, expectedMessage string) {
+func (s *userShell) requireFailure(script, expectedMessage string) {
 	s.t.Helper()
-	require.Contains(s.t, s.tryScript(script).requireExitCode(s.t, exitCode).stderr, expectedMessage)
+	require.Contains(s.t, s.tryScript(script).requireExitCode(s.t, 1).stderr, expectedMessage)
 }
 
 func (s *userShell) startProgram(commandLine string) *backgroundProcess {
@@ -244,7 +244,7 @@ func TestCameraSensorAndScopedReaderSurviveKills(t *testing.T) {
 	s.runScript("tallyport job get" + insurerFlags + "--output claim.json " + photoID + "\ntallyport job input" + insurerFlags + "--output claim.png " + photoID +
 		"\ntallyport verify --manifest port/consortium.toml --input claim.png claim.json")
 	for _, jobID := range []string{otherID, otherKernelID, "owner0/gate-1/1000"} {
-		s.requireFailure("tallyport job get"+insurerFlags+jobID, 1, "job not found")
+		s.requireFailure("tallyport job get"+insurerFlags+jobID, "job not found")
 	}
 	s.requireEndOfAccess(scopedWatch, photoID)
 }
@@ -253,19 +253,19 @@ func TestCameraSensorAndScopedReaderSurviveKills(t *testing.T) {
 func (s *userShell) requireEndOfAccess(watch *backgroundProcess, jobID string) {
 	getJob := "tallyport job get" + insurerFlags + jobID
 	s.runScript("mv insurer/grant.json first-grant.json")
-	s.requireFailure(getJob, 1, "store it as grant.json")
+	s.requireFailure(getJob, "store it as grant.json")
 
 	grantCommand := `tallyport reader grant --config port/owners/0/seat.toml --name insurer --public-key $(cat insurer-key) --output insurer/grant.json --expires "$EXPIRY" `
 	for _, flags := range []string{"", "--all-jobs=false", "--reference ''", "--kernel ''", "--all-jobs --expires 2020-01-01T00:00:00Z", "$(printf -- '--reference %0100d ' {1..100})"} {
 		s.tryScript(grantCommand+"--replace "+flags).requireExitCode(s.t, 2)
 	}
-	s.requireFailure(grantCommand+"--kernel plate-read", 1, "replace")
+	s.requireFailure(grantCommand+"--kernel plate-read", "replace")
 	s.runScript(grantCommand + "--kernel plate-read --replace")
 	require.Error(s.t, watch.Wait())
 	require.Equal(s.t, 1, watch.ProcessState.ExitCode())
 	waitUntil(s.ctx, s.t, func() error { return s.newCommand(getJob).Run() })
-	s.requireFailure("tallyport job input"+insurerFlags+"--output claim.png "+jobID, 1, "does not include this input")
+	s.requireFailure("tallyport job input"+insurerFlags+"--output claim.png "+jobID, "does not include this input")
 
 	s.runScript("tallyport reader revoke --config port/owners/0/seat.toml --name insurer")
-	s.requireFailure(getJob, 1, "not authorized")
+	s.requireFailure(getJob, "not authorized")
 }
