@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -52,6 +53,22 @@ func TestExcludedJobsNeitherFillNorTruncateASearch(t *testing.T) {
 		require.Equal(t, expectedIDs[:limit], actualIDs)
 		require.Equal(t, limit < len(expectedIDs), response.GetTruncated())
 	}
+}
+
+func TestSeatEndsAnOpenFeedAtTheExpiry(t *testing.T) {
+	t.Parallel()
+	s := newScopeServer(t)
+	grant := newGrant(s.findCovered())
+	grant.ExpiryMs = uint64(time.Now().Add(500 * time.Millisecond).UnixMilli())
+	ctx, cancel := s.newContext(s.enrollGrant("customs", grant))
+	defer cancel()
+	s.StartTLS()
+	stream, err := devicev1connect.NewFeedServiceClient(s.Client(), s.URL).WatchResults(ctx, new(devicev1.WatchResultsRequest))
+	require.NoError(t, err)
+	for responseCount := 0; stream.Receive(); responseCount++ {
+		require.Less(t, responseCount, 5, "heartbeats continue after the expiry")
+	}
+	require.ErrorContains(t, stream.Err(), "grant has expired")
 }
 
 // enrollGrant returns the token of a new reader with a grant of reference.
