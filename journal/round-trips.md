@@ -66,3 +66,28 @@ Links that break the triangle inequality start relays without any fault (2.2 per
 | A range's response time | Includes the wait for an unanswered request, but takes the third-longest, and each peer gets its turn. |
 | The engine's and the checkpoint collector's | Constants. |
 | A restriction | Restarts while its author exceeds the restricted rate, which a backlog of its own making can do. That is intended for floods, and honest seats are not restricted. The simulator restricts them, and kept a backlog across a reconnection, so seed 1614 did not converge. It now drops it, as a closed connection does. |
+
+## What stands in the way of a shorter pass
+
+Simulated p50 / p99 in ms from a request at a timely seat to its commit, on loopback with rounds of 6 ms. A slow seat runs for 10 ms in every 50.
+
+| Two other seats | No slow seat | One | Two |
+|---|---|---|---|
+| are correct | 16 / 19 | 17 / 20 | 17 / 21 |
+| probe the timeouts | 17 / 21 | 19 / 33 | |
+| are killed | 17 / 20 | 27 / 47 | 64 / 100 |
+
+**Two slow seats do not slow the log:** they are demoted and not awaited. What a job loses there, it loses at a slow seat itself. With one slow seat and two liars, every quorum
+of blocks or signatures needs one of the three, and no timeout changes that.
+
+**At a distance** a pass is half a round's wait for a block, three rounds, the commit's sync and one delay for the signatures. A round is the delay, a sync and the slowest leader's lateness. No wait is left that safety does not need and that exceeds about 1 ms:
+
+| Candidate | Would gain | Obstacle |
+|---|---|---|
+| Not waiting for the last two leaders | Their lateness | Their blocks commit a round later, or leave a round undecided for three. |
+| Applying a commit during its sync | Under 1 ms | Signing must still wait. |
+| Sending a block before its sync | A sync in each round | A crash would make an honest seat sign twins, or lose history that it has linked. |
+| Signing a checkpoint beside the confirming block, as Zaptos does | A whole delay | See below. |
+
+Signing early looks safe, though it was not model-checked: five signatures include three honest confirmers, and every anchor has three honest parents in that round, so the leaders commit. But a seat that guessed wrong must undo a step of the scheduler, which cannot,
+and then sign another checkpoint for the same height, which today is evidence against it. That needs a checkpoint format with the round in it, and a scheduler that can be forked.
