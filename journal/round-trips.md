@@ -43,6 +43,10 @@ attacks reach 107 / 226. In the third seed the distant seat is a liar.
 
 `order` on loopback did not get slower. Its p99 at 12,000/s was 9.9, 7.8 and 7.6 ms before, and 8.6, 7.6 and 8.0 after; at 70,000/s it was 27.3, 20.7 and 18.8, and 22.0, 19.4 and 19.2.
 
+**Whole runs on loopback were compared only on four cores of a busy machine,** at 400 jobs/s with rounds of 8 ms, alternately. Without faults the p99 was 106, 113 and 109 before, and 101, 132 and 109 after.
+Under the generated attack, 11 pairs had a median p50 of 62 before and 60 after, and a median p99 of 189 (162 to 272) and 219 (171 to 519, and 1,359 while the machine's load was about 470).
+The new build had the higher p99 in 7 pairs. That neither shows nor rules out a loss; a quiet machine must repeat it.
+
 **Costs.** A withholding attack now causes about 6 relayed copies per block instead of 2.3, since a seat also relays what it got by relay. The bound is the same: five copies of two authors' blocks, within their byte rates.
 Links that break the triangle inequality start relays without any fault (2.2 per block with random links of 2 to 15 ms). Under 5 ms of jitter, fixed withholding has a p99 of 151 instead of 118.
 
@@ -79,6 +83,9 @@ Simulated p50 / p99 in ms from a request at a timely seat to its commit, on loop
 
 **Two slow seats do not slow the log:** they are demoted and not awaited. What a job loses there, it loses at a slow seat itself. With one slow seat and two liars, every quorum
 of blocks or signatures needs one of the three, and no timeout changes that.
+
+On those four cores, a typical job spent 28 to 37 ms on ordering its vote and 4 to 6 on the proof. With two slow seats that was 35 to 36 and 11 to 12, and with one and the attack 68 to 85 and 8 to 14.
+With the delay of 10 ms it was 58 and 15 in one run, where `order` made 74 rounds a second with syncs of 0.9 ms.
 
 **At a distance** a pass is half a round's wait for a block, three rounds, the commit's sync and one delay for the signatures. A round is the delay, a sync and the slowest leader's lateness. No wait is left that safety does not need and that exceeds about 1 ms:
 
