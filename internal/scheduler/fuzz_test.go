@@ -54,6 +54,16 @@ func (r *scriptRunner) drawDigest() record.Digest {
 	return r.digests[len(r.digests)-1-r.drawBelow(min(len(r.digests), 3))]
 }
 
+// selectVoter returns the job's last replica of the owner of drawn, since no other worker's vote counts, or else drawn.
+func (r *scriptRunner) selectVoter(digest record.Digest, drawn record.WorkerID) record.WorkerID {
+	for _, replica := range r.replicas[digest] {
+		if replica.Worker.Owner == drawn.Owner && replica.TLSKey == getWorkerKey(replica.Worker) {
+			drawn = replica.Worker
+		}
+	}
+	return drawn
+}
+
 func (r *scriptRunner) drawBlock() scheduler.Block {
 	author, entries := r.drawOwner(), new(payload.Payload)
 	id := record.WorkerID{Owner: author, Index: uint16(r.drawBelow(3))}
@@ -89,7 +99,8 @@ func (r *scriptRunner) drawBlock() scheduler.Block {
 	default:
 		var votes []record.Vote
 		for range 1 + r.drawBelow(3) {
-			votes = append(votes, record.Vote{RequestDigest: r.drawDigest(), Worker: id, Output: []byte{byte(r.drawBelow(10) / 8)}})
+			digest := r.drawDigest()
+			votes = append(votes, record.Vote{RequestDigest: digest, Worker: r.selectVoter(digest, id), Output: []byte{byte(r.drawBelow(10) / 8)}})
 		}
 		entries.Votes = newUnsignedVotes(votes)
 	}
@@ -174,7 +185,7 @@ func runScript(c *cluster, script []byte) {
 
 func FuzzApply(f *testing.F) {
 	random := rand.NewChaCha8([32]byte{})
-	for range 20 {
+	for range 32 {
 		script := make([]byte, 2000)
 		_, _ = random.Read(script)
 		f.Add(script)
@@ -183,7 +194,7 @@ func FuzzApply(f *testing.F) {
 	snapshot := base.scheduler.AppendSnapshot(nil)
 	f.Fuzz(func(t *testing.T, script []byte) {
 		c := *base
-		c.tb = t
+		c.tb, c.replicas = t, map[record.Digest][]record.Endpoint{}
 		c.scheduler, _ = scheduler.Restore(c.Manifest, snapshot)
 		runScript(&c, script)
 	})

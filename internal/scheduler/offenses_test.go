@@ -95,6 +95,9 @@ func TestForgeryIsRecordedOnceTheLogHasReportedItsContradiction(t *testing.T) {
 
 	matchingVote := c.NewCountedVote(record.Vote{RequestDigest: digest, Worker: record.WorkerID{Owner: 1}, Output: correctOutput})
 	require.False(t, c.proposeEvidence(*c.NewForgery(matchingVote, evidence.Forgery.Outcome.Record)), "equal outputs")
+	seatVotes := c.NewVoteBatch(1, record.Vote{RequestDigest: digest, Worker: matchingVote.Worker}, record.Vote{RequestDigest: digest, Worker: matchingVote.Worker, Output: forgedOutput})
+	conflicting := []record.SignedVote{seatVotes.ProveVote(c.Manifest.ID(), 0), seatVotes.ProveVote(c.Manifest.ID(), 1)}
+	require.False(t, c.proposeEvidence(record.Evidence{Kind: record.EvidenceConflictingVotes, Accused: 1, Votes: conflicting}), "votes that a seat has signed")
 	require.True(t, c.proposeEvidence(evidence))
 	require.False(t, c.proposeEvidence(evidence), "the same proof")
 	require.EqualValues(t, 1, c.scheduler.GetStatus().Owners[1].EvidenceCount)

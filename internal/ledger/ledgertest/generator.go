@@ -31,6 +31,8 @@ type Options struct {
 	// HasOnlySeatVotes gives a log of rules up to version 27, which is much faster to sign. By default, workers
 	// sign the votes of every second job.
 	HasOnlySeatVotes bool
+	// HasUnsignedWorkerVotes gives every job the votes of workers, without the signatures, which take most of the time.
+	HasUnsignedWorkerVotes bool
 }
 
 const (
@@ -185,7 +187,7 @@ func (g *generator) scheduleJob(height uint64) *record.Assignment {
 	deviceOwner := request.JobID.Device.Owner
 	assignment := &record.Assignment{Request: request, EntrySeat: deviceOwner}
 	outcome := &record.Outcome{JobID: request.JobID, RequestDigest: digest, Status: record.StatusInvalidRequest}
-	if !g.HasOnlySeatVotes && g.jobNumber%2 == 0 {
+	if g.HasUnsignedWorkerVotes || !g.HasOnlySeatVotes && g.jobNumber%2 == 0 {
 		outcome.Committee = g.consortium.Manifest.GetCommittee()
 	}
 	endHeight := height
@@ -223,7 +225,11 @@ func (g *generator) scheduleVotes(outcome *record.Outcome, voters []record.Endpo
 	for _, voter := range voters {
 		height := firstHeight + g.random.Uint64N(voteSpreadEntries)
 		vote := record.Vote{RequestDigest: outcome.RequestDigest, Worker: voter.Worker, Output: outcome.Output}
-		if slot := g.getSlot(height); outcome.HasWorkerVotes() {
+		if slot := g.getSlot(height); g.HasUnsignedWorkerVotes {
+			unsigned := &record.CountedVote{Output: vote.Output}
+			unsigned.RequestDigest, unsigned.Worker = vote.RequestDigest, vote.Worker
+			slot.records = append(slot.records, unsigned)
+		} else if outcome.HasWorkerVotes() {
 			slot.records = append(slot.records, g.consortium.NewCountedVote(vote))
 		} else {
 			slot.votes[voter.Worker.Owner] = append(slot.votes[voter.Worker.Owner], vote)

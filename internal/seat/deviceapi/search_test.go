@@ -111,7 +111,7 @@ func checkConcurrentSearches(t *testing.T) {
 	stored, err := ledger.Open(vfs.Default, t.TempDir(), c.Manifest, ledger.Options{})
 	require.NoError(t, err)
 	defer stored.Close()
-	for entry := range ledgertest.GenerateEntries(c, ledgertest.Options{JobCount: 400_000, HasOnlySeatVotes: true, JobsPerEntry: 300, ReferenceCount: 43, MaxCostMs: 60}) {
+	for entry := range ledgertest.GenerateEntries(c, ledgertest.Options{JobCount: 400_000, HasUnsignedWorkerVotes: true, JobsPerEntry: 300, ReferenceCount: 43, MaxCostMs: 60}) {
 		require.NoError(t, stored.Append(entry))
 	}
 	require.NoError(t, stored.Sync())
