@@ -89,6 +89,7 @@ options that were built. [The bug index](bugs.md) lists one entry for each bug.
 | [separate-machines](separate-machines.md) | Power loss, partitions and speed with a machine for each seat. |
 | [promise-check](promise-check.md) | The independent check of the promises. |
 | [changed-tests](changed-tests.md) | Whether eight changes left the tests as strict as before. |
+| [relay-review](relay-review.md) | What a review of the votes that workers sign, and of relays, found. |
 | [gateway](gateway.md) | One run for each key on the public SDK, and a gateway's rate, latency and memory. |
 | [deployment](deployment.md) | The image, the Kubernetes manifests, and which linked files and modes are accepted. |
 | [command-timing](command-timing.md) | Each command's time on a small ledger and on 10 million jobs. |

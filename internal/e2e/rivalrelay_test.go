@@ -42,15 +42,16 @@ func startRivalRelay(t *testing.T) *rivalRelay {
 	return &rivalRelay{c, record.WorkerID{Owner: 1}, slices.Collect(maps.Values(keys))[0], device}
 }
 
-// dialCarrier returns a connection to seat 0, or the error that takes the place of its first message.
-func (r *rivalRelay) dialCarrier(key ed25519.PrivateKey) (*transport.Conn, error) {
+// dialCarrier returns a connection to seat 0, and its first message.
+func (r *rivalRelay) dialCarrier(key ed25519.PrivateKey) (*transport.Conn, *relayprotocol.Clock, error) {
 	conn, err := transport.Dial(r.ctx, transport.TCP{}, r.Manifest.Owners[0].SeatAddress, relayprotocol.SeatProtocol, key, r.Manifest.Owners[0].SeatTLSKey)
 	require.NoError(r.t, err)
 	r.t.Cleanup(func() { _ = conn.Close() })
 	conn.EnableKeepalive(relayprotocol.KeepaliveInterval, testTimeout)
 	require.NoError(r.t, relayprotocol.SendOwner(conn, r.id.Owner))
-	_, err = relayprotocol.ReceiveFromSeat(conn)
-	return conn, err
+	message, err := relayprotocol.ReceiveFromSeat(conn)
+	clock, _ := message.(*relayprotocol.Clock)
+	return conn, clock, err
 }
 
 func (r *rivalRelay) newRequest(sequence uint64, input []byte) record.Request {
@@ -76,7 +77,7 @@ func (r *rivalRelay) newDelivery(carrier record.Owner, firstTag uint32, count in
 
 func TestRivalRelayCannotHarmItsCarrier(t *testing.T) {
 	r, otherKey := startRivalRelay(t), testconsortium.DeriveKey("other")
-	_, err := r.dialCarrier(otherKey)
+	_, _, err := r.dialCarrier(otherKey)
 	require.Error(t, err, "a key that is not enrolled")
 
 	alteredVote := payload.SignVote(r.Manifest.ID(), r.key, record.Vote{Worker: r.id})
@@ -87,7 +88,7 @@ func TestRivalRelayCannotHarmItsCarrier(t *testing.T) {
 		"altered vote":        {Votes: []payload.Vote{alteredVote}},
 		"another owner's job": {Watches: []relayprotocol.Watch{{Tag: 1, JobID: record.JobID{Device: record.DeviceID{Name: "camera"}, Sequence: 1}}}},
 	} {
-		conn, err := r.dialCarrier(r.key)
+		conn, _, err := r.dialCarrier(r.key)
 		require.NoError(t, err)
 		// A seat that is not ready drops a delivery unread.
 		go func() {
@@ -105,7 +106,7 @@ func TestRivalRelayCannotHarmItsCarrier(t *testing.T) {
 
 	// The log answers each request that the carrier has proposed.
 	const floodCount, maxBurst, maxPerSecond = 160 * relayprotocol.MaxDeliveryItems, 2048, 200
-	conn, err := r.dialCarrier(r.key)
+	conn, _, err := r.dialCarrier(r.key)
 	require.NoError(t, err)
 	var deliveries []*relayprotocol.Delivery
 	for tag := uint32(0); tag < floodCount; tag += relayprotocol.MaxDeliveryItems {
@@ -138,55 +139,145 @@ func TestRivalRelayCannotHarmItsCarrier(t *testing.T) {
 	require.False(t, status.Owners[0].Throttled, "the log has penalized the carrier")
 }
 
+// A relay adds the lifetime of its batches to this clock, so they expire only if it is the log's.
+func TestCarrierSendsTheLogClock(t *testing.T) {
+	r := startRivalRelay(t)
+	device, _ := r.enrollDevice(0, "camera")
+	earlier := r.runJob(device, 1).Certificate.Outcome.Checkpoint.Checkpoint
+	var clockMs uint64
+	waitUntil(r.ctx, t, func() error {
+		_, clock, err := r.dialCarrier(r.key)
+		require.NoError(t, err)
+		if clockMs = clock.TimeMs; clockMs < earlier.ClockMs {
+			return errors.New("the seat has not applied the outcome")
+		}
+		return nil
+	})
+	require.LessOrEqual(t, clockMs, r.runJob(device, 2).Certificate.Outcome.Checkpoint.Checkpoint.ClockMs)
+}
+
 // discardingHandler is the upload.Handler of a node that only sends.
 type discardingHandler struct{ upload.Handler }
 
-func TestUnloggedRunsStopAtTheCredit(t *testing.T) {
-	r := startRivalRelay(t)
-	device, _ := r.enrollDevice(0, "camera")
-	handle, err := device.Submit(r.ctx, newJob(1))
+// rivalPeer is the connection of a rivalRelay to victim, an idle worker of one slot.
+type rivalPeer struct {
+	*rivalRelay
+	victim record.Endpoint
+	// ack and input are those of an ended job of the rival, which victim has run.
+	ack      *record.Ack
+	input    []byte
+	node     *upload.Node
+	messages chan *relayprotocol.PeerMessage
+}
+
+func startRivalPeer(t *testing.T) *rivalPeer {
+	p := &rivalPeer{rivalRelay: startRivalRelay(t), input: newJob(1).Input, messages: make(chan *relayprotocol.PeerMessage, 64)}
+	device, _ := p.enrollDevice(p.id.Owner, "camera")
+	handle, err := device.Submit(p.ctx, client.Job{Kernel: kernel.ColdChain, Input: p.input, Cost: 250 * time.Millisecond})
 	require.NoError(t, err)
-	ack, err := handle.WaitAck(r.ctx)
+	p.ack, err = handle.WaitAck(p.ctx)
 	require.NoError(t, err)
-	_, err = handle.Collect(r.ctx)
+	result, err := handle.Collect(p.ctx)
 	require.NoError(t, err)
-	victim, messages := ack.Record.Replicas[0], make(chan *relayprotocol.PeerMessage, 64)
-	node := upload.NewNode(upload.NodeOptions{Key: r.key, Handler: discardingHandler{}, HandleMessage: func(_ record.PublicKey, body []byte) error {
+	require.Equal(t, record.StatusCertified, result.Status)
+	p.victim = p.ack.Record.Replicas[slices.IndexFunc(p.ack.Record.Replicas, func(replica record.Endpoint) bool {
+		return slices.ContainsFunc(result.Certificate.Votes, func(vote record.SignedVote) bool { return vote.Vote.Worker == replica.Worker })
+	})]
+	p.node = upload.NewNode(upload.NodeOptions{Key: p.key, Handler: discardingHandler{}, HandleMessage: func(_ record.PublicKey, body []byte) error {
 		message := new(relayprotocol.PeerMessage)
 		err := codec.Decode(body, message)
-		if message.Kind != relayprotocol.PeerProofRequest {
-			messages <- message
-		}
+		p.messages <- message
 		return err
 	}})
-	defer node.Close()
+	t.Cleanup(p.node.Close)
+	return p
+}
 
-	// An idle worker of one slot gives a credit of four such runs.
-	input, voteCount := newJob(2).Input, 0
-	for sequence := uint64(1); ; sequence++ {
-		request := r.newRequest(sequence, input)
-		offer := &relayprotocol.PeerMessage{
-			Kind: relayprotocol.PeerOffer, RequestDigest: r.Manifest.ID().Hash(&request), Request: &request, Replicas: []record.WorkerID{victim.Worker}, MayQueue: true,
-		}
-		var reply *relayprotocol.PeerMessage
-		for reply == nil || reply.RequestDigest != offer.RequestDigest {
-			node.SendMessage(&victim, codec.Append(nil, offer))
-			select {
-			case reply = <-messages:
-			case <-time.After(time.Second): // The victim ignores a relay until its seat has sent the fleet.
-				require.NoError(t, r.ctx.Err())
+func (p *rivalPeer) sendMessage(message relayprotocol.PeerMessage) {
+	p.node.SendMessage(&p.victim, codec.Append(nil, &message))
+}
+
+// receiveMessage returns the next message of kind about requestDigest, or nil after timeout.
+func (p *rivalPeer) receiveMessage(kind relayprotocol.PeerKind, requestDigest record.Digest, timeout time.Duration) *relayprotocol.PeerMessage {
+	for expired := time.After(timeout); ; {
+		select {
+		case message := <-p.messages:
+			if message.Kind == kind && message.RequestDigest == requestDigest {
+				return message
 			}
+		case <-expired:
+			require.NoError(p.t, p.ctx.Err())
+			return nil
 		}
-		if reply.Verdict == relayprotocol.Declined {
-			break
-		}
-		node.StartPush(upload.Push{Peer: &victim, RequestDigest: offer.RequestDigest, Input: upload.WrapBuffer(input)}, nil)
-		for reply.Kind != relayprotocol.PeerVote {
-			reply = <-messages
-		}
-		require.True(t, reply.Vote.Verify(r.Manifest.ID()))
-		voteCount++
-		require.LessOrEqual(t, voteCount, 4)
 	}
-	require.Equal(t, 4, voteCount)
+}
+
+// offerRun reports whether the victim accepts request, whose other replicas are those of otherOwners.
+func (p *rivalPeer) offerRun(request *record.Request, otherOwners ...record.Owner) bool {
+	offer := relayprotocol.PeerMessage{
+		Kind: relayprotocol.PeerOffer, RequestDigest: p.Manifest.ID().Hash(request), Request: request, Replicas: []record.WorkerID{p.victim.Worker}, MayQueue: true,
+	}
+	for _, owner := range otherOwners {
+		offer.Replicas = append(offer.Replicas, record.WorkerID{Owner: owner})
+	}
+	// The victim ignores a relay until its seat has sent the fleet.
+	for {
+		p.sendMessage(offer)
+		if reply := p.receiveMessage(relayprotocol.PeerReply, offer.RequestDigest, time.Second); reply != nil {
+			return reply.Verdict == relayprotocol.Accepted
+		}
+	}
+}
+
+func TestUnloggedRunsStopAtTheCredit(t *testing.T) {
+	// The victim gives a credit of four such runs.
+	for p, runCount := startRivalPeer(t), 0; ; runCount++ {
+		request := p.newRequest(uint64(runCount)+1, p.input)
+		if !p.offerRun(&request) {
+			require.Equal(t, 4, runCount)
+			return
+		}
+		require.Less(t, runCount, 4)
+		digest := p.Manifest.ID().Hash(&request)
+		p.node.StartPush(upload.Push{Peer: &p.victim, RequestDigest: digest, Input: upload.WrapBuffer(p.input)}, nil)
+		require.True(t, p.receiveMessage(relayprotocol.PeerVote, digest, testTimeout).Vote.Verify(p.Manifest.ID()))
+	}
+}
+
+func TestReplayedAckRepaysNoCredit(t *testing.T) {
+	p := startRivalPeer(t)
+	request, runCount := &p.ack.Record.Request, 0
+	digest := p.Manifest.ID().Hash(request)
+	// The victim declines until its seat has ended the logged task.
+	waitUntil(p.ctx, t, func() error {
+		if !p.offerRun(request) {
+			return errors.New("the victim declines the first offer")
+		}
+		return nil
+	})
+	for ; p.offerRun(request); runCount++ {
+		require.Less(t, runCount, 4)
+		p.node.StartPush(upload.Push{Peer: &p.victim, RequestDigest: digest, Input: upload.WrapBuffer(p.input)}, nil)
+		require.NotNil(t, p.receiveMessage(relayprotocol.PeerProofRequest, digest, testTimeout))
+		p.sendMessage(relayprotocol.PeerMessage{Kind: relayprotocol.PeerProof, RequestDigest: digest, Ack: p.ack})
+		p.sendMessage(relayprotocol.PeerMessage{Kind: relayprotocol.PeerRelease, RequestDigest: digest})
+	}
+}
+
+func TestOfferCannotChangeReplicasOnceItsInputIsForwarded(t *testing.T) {
+	p, input := startRivalPeer(t), make([]byte, 2*upload.MaxInlineBytes)
+	request := p.newRequest(1, input)
+	var targets []record.Owner
+	for owner := range record.Owner(record.OwnerCount) {
+		if owner != p.id.Owner && owner != p.victim.Worker.Owner {
+			targets = append(targets, owner)
+		}
+	}
+	require.True(t, p.offerRun(&request, targets[0]))
+	require.True(t, p.offerRun(&request, targets[1]), "a replacement before the input")
+	done := make(chan error, 1)
+	push := upload.Push{Peer: &p.victim, RequestDigest: p.Manifest.ID().Hash(&request), Input: upload.WrapBuffer(input), ForwardTo: []record.WorkerID{{Owner: targets[1]}}}
+	p.node.StartPush(push, func(err error) { done <- err })
+	require.NoError(t, <-done)
+	require.False(t, p.offerRun(&request, targets[2]), "one credit would pay for a copy to each worker of the port")
 }

@@ -48,6 +48,8 @@ type subscription struct {
 	sentAt    time.Duration
 	voteCount int
 	hasDenied bool
+	// hasAcked keeps a seat from repeating an old ack, which would count as a slow delivery.
+	hasAcked bool
 }
 
 func (c *carriage) isSent() bool { return c.submission != nil }
@@ -157,7 +159,8 @@ func (r *Relay) HandleAnswer(now time.Duration, seat record.Owner, answer *devic
 	}
 	switch {
 	case answer.Kind == deviceprotocol.AnswerAck:
-		if answer.Ack.Record.EntrySeat == seat {
+		if answer.Ack.Record.EntrySeat == seat && !j.seats[seat].hasAcked {
+			j.seats[seat].hasAcked = true
 			r.carriers.recordDelivery(seat, sentAt, now)
 		}
 		if j.ack == nil {

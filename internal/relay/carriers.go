@@ -39,11 +39,14 @@ type carriers struct {
 	repaidAt                  time.Duration
 }
 
+// offsetBias keeps a known offset positive. The log clock starts at 0 and loses time, so it can be below the relay's.
+const offsetBias = time.Duration(1 << 61)
+
 type carrier struct {
 	isConnected, isActive bool
 	// failedAt is when the seat was last replaced, or 0.
 	failedAt time.Duration
-	// logTimeOffset is the seat's estimate of the log time, less the relay's monotonic time. It is 0 until known.
+	// logTimeOffset is the seat's estimate of the log time, less the relay's monotonic time, plus offsetBias. It is 0 until known.
 	logTimeOffset time.Duration
 }
 
@@ -80,7 +83,7 @@ func (c *carriers) estimateLogTimeMs(now time.Duration) (timeMs uint64, isKnown 
 	if own := c.seats[c.own].logTimeOffset; own != 0 && offsets[record.OwnerCount-record.Quorum] == 0 {
 		offset = own // With fewer clocks, two liars could lower it.
 	}
-	return uint64((now + offset).Milliseconds()), offset != 0
+	return uint64(max(now+offset-offsetBias, 0).Milliseconds()), offset != 0
 }
 
 // recordDelivery takes the ack of a request that seat has proposed. That seat wins any race that it is in, but a rival not
@@ -96,9 +99,9 @@ func (c *carriers) recordDelivery(seat record.Owner, sentAt, now time.Duration) 
 
 // HandleClock takes each relayprotocol.Clock of seat. The first of a connection makes the seat usable.
 func (r *Relay) HandleClock(now time.Duration, seat record.Owner, timeMs uint64) {
-	const maxTimeMs = 1 << 43 // A larger one would overflow.
+	const maxTimeMs = 1 << 42 // A larger one would overflow.
 	known := &r.carriers.seats[seat]
-	r.now, known.isConnected, known.logTimeOffset = now, true, max(time.Duration(min(timeMs, maxTimeMs))*time.Millisecond-now, 1)
+	r.now, known.isConnected, known.logTimeOffset = now, true, time.Duration(min(timeMs, maxTimeMs))*time.Millisecond-now+offsetBias
 }
 
 // HandleDisconnect reports the end of the connection to seat, and with it of the subscriptions there.

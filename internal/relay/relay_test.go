@@ -205,3 +205,43 @@ func TestCreditRefillsOnlyWithLoggedRuns(t *testing.T) {
 	}
 	require.Equal(t, 100, unloggedCount)
 }
+
+func TestRepeatedAcksOfACarrierDoNotRaiseTheTimeout(t *testing.T) {
+	p := newPort(t, 1)
+	for index := range p.seats {
+		p.seats[index].isSilent, p.seats[index].dropsVotes = index == 0, true
+	}
+	j := p.submit("a", time.Millisecond)
+	p.schedule(time.Second, func() {
+		timeout := p.relay.carriers.proofDelay.getTimeout()
+		carrier := j.ack.Record.EntrySeat
+		for range 1000 {
+			p.relay.HandleAnswer(p.now, carrier, &deviceprotocol.Answer{Kind: deviceprotocol.AnswerAck, Tag: p.seats[carrier].followed[j], Ack: j.ack})
+		}
+		require.Equal(t, timeout, p.relay.carriers.proofDelay.getTimeout())
+	})
+	p.runUntilIdle()
+}
+
+func TestAckIsStaleBeforeItsConfirmationIsForgotten(t *testing.T) {
+	p, credit, digest := newPort(t, 1), NewCredit(1), record.Digest{1}
+	ack := &record.Ack{Inclusion: record.Inclusion{Checkpoint: &record.SignedCheckpoint{Checkpoint: record.Checkpoint{ClockMs: startTimeMs}}}}
+	require.True(t, p.relay.IsRecentAck(p.now+maxAckAge, ack))
+	require.False(t, p.relay.IsRecentAck(p.now+maxAckAge+time.Millisecond, ack))
+
+	require.True(t, credit.Confirm(0, record.Digest{}))
+	require.True(t, credit.Confirm(confirmationRetention-1, digest))
+	require.False(t, credit.Confirm(confirmationRetention, digest), "in the previous generation")
+	credit.Confirm(2*confirmationRetention, record.Digest{})
+	credit.Confirm(3*confirmationRetention, record.Digest{})
+	require.True(t, credit.Confirm(3*confirmationRetention, digest), "the set grows without bound")
+}
+
+func TestLogTimeMayBeBelowTheRelaysUptime(t *testing.T) {
+	r := newPort(t, 1).relay
+	for seat := range record.Owner(record.OwnerCount) {
+		r.HandleClock(time.Hour, seat, 100)
+	}
+	timeMs, isKnown := r.carriers.estimateLogTimeMs(time.Hour + time.Second)
+	require.Equal(t, []any{uint64(1100), true}, []any{timeMs, isKnown})
+}

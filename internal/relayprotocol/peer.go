@@ -11,7 +11,7 @@ type PeerKind uint8
 
 // The first three kinds go from the relay to a replica, and the others back.
 const (
-	// PeerOffer asks for a run. Repeated, it only replaces Replicas.
+	// PeerOffer asks for a run. Repeated, it only replaces Replicas, until the input is forwarded.
 	PeerOffer PeerKind = iota + 1
 	// PeerRelease withdraws an offer.
 	PeerRelease

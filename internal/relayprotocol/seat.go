@@ -150,7 +150,7 @@ func ReceiveFromSeat(conn *transport.Conn) (message codec.Value, _ error) {
 	return message, codec.Decode(body, message)
 }
 
-// Clock is the log time that a commit would have now, as the seat estimates it.
+// Clock is the log time of the seat's last commit. It is not a Unix time.
 type Clock struct{ TimeMs uint64 }
 
 // Code lists the fields.

@@ -114,10 +114,10 @@ func (w *worker) applyPeerMessageLocked(peerKey record.PublicKey, message *relay
 			w.endTaskLocked(t)
 		}
 	case relayprotocol.PeerProof:
-		if self := w.relay.Directory.GetSelf(); isFromRelay && self != nil && slices.Contains(message.Ack.Record.Replicas, *self) {
-			if w.confirmRunLocked(t); t.state != runSucceeded {
-				t.offered.expiresAt = w.getUptime() + provenOfferTimeout
-			}
+		self := w.relay.Directory.GetSelf()
+		isProven := isFromRelay && self != nil && slices.Contains(message.Ack.Record.Replicas, *self) && w.relay.IsRecentAck(w.getRelayTime(), message.Ack)
+		if isProven && w.confirmRunLocked(t) && t.state != runSucceeded {
+			t.offered.expiresAt = w.getUptime() + provenOfferTimeout
 		}
 	default:
 		if message.Kind == relayprotocol.PeerVote {
@@ -148,6 +148,8 @@ func (w *worker) answerRunOfferLocked(sender *record.Endpoint, offer *relayproto
 	switch {
 	case self == nil || !slices.Contains(replicas, *self) || t != nil && (!t.isUnlisted() || t.offered.relayKey != sender.TLSKey):
 		return relayprotocol.Declined
+	case t != nil && !isSelf && len(t.pushes) > 0 && !slices.Equal(replicas, t.Replicas):
+		return relayprotocol.Declined // Each new list would cost two more copies of the input.
 	case t != nil && !isSelf:
 		t.Replicas = replicas
 		return relayprotocol.Accepted
@@ -187,16 +189,16 @@ func (w *worker) addOfferedTaskLocked(request *record.Request, requestDigest rec
 	return t
 }
 
-// confirmRunLocked follows the first sign that the log has named this worker for t's run.
-func (w *worker) confirmRunLocked(t *task) {
-	if t.isConfirmed {
-		return
+// confirmRunLocked follows each sign that the log has named this worker for t's run, and reports whether it is the job's first.
+func (w *worker) confirmRunLocked(t *task) bool {
+	if !w.credit.Confirm(w.getUptime(), t.RequestDigest) {
+		return false
 	}
-	t.isConfirmed = true
 	if w.credit.Earn(t.Request); t.offered != nil && t.offered.holdsCredit {
 		t.offered.holdsCredit = false
 		w.credit.Refund(t.Request)
 	}
+	return true
 }
 
 // endOfferLocked returns the credit of an offer that has cost nothing.

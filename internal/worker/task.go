@@ -40,8 +40,6 @@ type task struct {
 	ended      bool
 	// offered is nil unless the task began on a relay's word.
 	offered *offered
-	// isConfirmed is whether the log is known to have named this worker for the run.
-	isConfirmed bool
 	// inherited is whether the task is older than this process, which may have lost its input.
 	inherited bool
 	// declined stops the pulls. The task still runs if its input arrives.

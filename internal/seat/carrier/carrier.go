@@ -32,6 +32,8 @@ const (
 	maxQueuedBytes = 64 << 20
 	// clockInterval bounds how long a relay relies on one reading of this seat's clock.
 	clockInterval = 10 * time.Second
+	// A reading is also replaced once it is off by maxClockDrift, as after an outage or while this seat catches up.
+	maxClockDrift = 500 * time.Millisecond
 )
 
 // Config holds a Carrier's dependencies.
@@ -40,8 +42,8 @@ type Config struct {
 	Owner    record.Owner
 	// ReadScheduler calls read under a shared lock.
 	ReadScheduler func(read func(*scheduler.Scheduler))
-	// Queue takes entries for the next block.
-	Queue        func([]payload.RelayBatch, []payload.Vote)
+	// Queue takes the entries of an owner's relay for the next block.
+	Queue        func(record.Owner, []payload.RelayBatch, []payload.Vote)
 	OpenFollower func(ctx context.Context, send func([]byte) error, abort func()) *deviceapi.Follower
 	// IsReady is false while this seat's blocks would not be ordered soon.
 	IsReady func() bool
@@ -59,6 +61,8 @@ type Carrier struct {
 	links map[record.WorkerID]*link // guarded by mutex
 	// fleet and view are the last that the own workers were sent. They are guarded by mutex.
 	fleet, view []byte
+	// clockOrigin is computeClockOrigin as of the last clock that all links were sent. It is guarded by mutex.
+	clockOrigin time.Time
 }
 
 // link is the connection of one relay.
@@ -134,7 +138,7 @@ func (c *Carrier) openLink(conn *transport.Conn) (opened *link) {
 }
 
 func encodeClock(state *scheduler.Scheduler) []byte {
-	return codec.Append(nil, &relayprotocol.Clock{TimeMs: max(uint64(time.Now().UnixMilli()), state.GetClockMs())})
+	return codec.Append(nil, &relayprotocol.Clock{TimeMs: state.GetClockMs()})
 }
 
 func (c *Carrier) removeLink(l *link) {
@@ -162,7 +166,7 @@ func (c *Carrier) takeDelivery(l *link, follower *deviceapi.Follower, delivery *
 	if parsed := payload.NewUnverified(c.config.Manifest, c.config.Owner, entries); !parsed.VerifySubmissions() || !parsed.VerifyVotes() {
 		return errors.New("the delivery has an invalid signature")
 	}
-	c.config.Queue(entries.RelayBatches, entries.Votes)
+	c.config.Queue(l.worker.Owner, entries.RelayBatches, entries.Votes)
 	return nil
 }
 

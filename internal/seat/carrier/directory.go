@@ -44,7 +44,13 @@ func (c *Carrier) readState(read func(*scheduler.Scheduler)) {
 	})
 }
 
+// computeClockOrigin returns when the log clock would have been 0 if it had never lost time.
+func computeClockOrigin(state *scheduler.Scheduler) time.Time {
+	return time.Now().Add(-time.Duration(state.GetClockMs()) * time.Millisecond)
+}
+
 func (c *Carrier) sendClockLocked(state *scheduler.Scheduler) {
+	c.clockOrigin = computeClockOrigin(state)
 	clock := encodeClock(state)
 	for _, l := range c.links {
 		l.sendFrame(relayprotocol.KindClock, clock)
@@ -53,6 +59,9 @@ func (c *Carrier) sendClockLocked(state *scheduler.Scheduler) {
 
 // followStateLocked closes the links of revoked workers, and sends the own ones what has changed.
 func (c *Carrier) followStateLocked(state *scheduler.Scheduler) {
+	if computeClockOrigin(state).Sub(c.clockOrigin).Abs() > maxClockDrift {
+		c.sendClockLocked(state)
+	}
 	var fleet relayprotocol.Fleet
 	var view relayprotocol.View
 	state.FillRelayView(c.config.Owner, &view.View)

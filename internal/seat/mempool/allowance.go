@@ -15,6 +15,12 @@ const (
 	enrollmentIntervalMs   = 100
 )
 
+// The relays of rivals leave ownVoteReserveUnits of the vote budget to the seat's own workers and relays.
+const (
+	ownVoteReserveUnits = budget.VoteCapacityUnits / 2
+	maxVoteUnits        = 1 + budget.IgnoredVoteUnits + record.MaxOutputBytes/budget.IgnoredVoteBytesPerUnit
+)
+
 // allowance holds the budget units that the next payload may cost.
 type allowance struct {
 	voteUnits, requestUnits int64
