@@ -83,6 +83,25 @@ These are means of four seeds on 21 workers of 64 slots, with shares of 4,1,1,1,
 
 On 100 new seeds each, isolation misses 5 and work conservation 3, the same seeds as before.
 
+## On real processes
+
+These are the lab's [hard cases](../docs/scenarios.md#hard-cases) on 32 cores, one run for each seed. The first two rows are at f061a4d. The others have these rules on the code of b2f2023,
+since workers' own vote signatures, which came meanwhile, made 12,000 jobs/s CPU-bound. No row has three alternating runs.
+
+| Case | 392890d | After |
+|---|---|---|
+| `overload-shares`: the worst owner's share | 62 to 63% (seeds 1 to 3) | 95%, 94% (seeds 31, 32) |
+| `seat-outage`: that owner's use | 19% (seeds 1 to 3) | 80%, 79% (seeds 31, 32) |
+| The attack on `peak`: honest p99, ms | 65 (seed 21) | 72 |
+| `slow-seats`: worst owner's p99; refusals | 1,641; 7,550 (seed 21) | 837; 0. Seed 22: 1,873; 710 |
+| `slow-seat-attacked`: the same | 21,368; 22,516 (seed 21) | 15,677; 16,971. Seeds 22 and 1: 17,059 and 19,474; 18,875 and 22,038 |
+
+- `seat-outage` misses its 85%. Workers take tasks only from their seat, so 6 s of 30 are lost, and the others work more meanwhile. With equal use afterwards, that allows 77%.
+- In `slow-seats`, the slow seats fell up to 10 s behind the log. Every logged refusal came from such a seat: it was catching up, or had no confirmation within 1 s.
+- In `slow-seat-attacked`, the slow seat lagged by 1 to 2 s. In two of three runs its owner's open work then fell to almost nothing for 10 s, though that owner was neither penalized nor at a limit.
+  The SDK probably stayed with that seat and slowed down; that was not traced. The backlog entered when the pauses ended, and in one run it was penalized as a flood.
+  The other owners' p99 was 0.9 to 2.0 s, against 0.4 to 0.5 in the one run of 392890d, which had penalized the slow owner.
+
 ## What remains
 
 - The change adds ten constants and deletes none.
