@@ -70,7 +70,7 @@ type Options struct {
 	DirectUpload bool
 	// UseRelays makes each device from NewDevice send its requests to its relay, a worker of its own owner, which places
 	// the jobs and takes them into the log through any timely seat. It is off because a relay does not hedge late runs
-	// or balance its load yet. See docs/relays.md.
+	// or place by the links' load yet. See docs/relays.md.
 	UseRelays bool
 	// Verifier lets the clients of one process check each seat signature once instead of once each.
 	// If it is nil or was made from another manifest value, the Client makes its own.
@@ -90,6 +90,8 @@ type Stats struct {
 	Submissions, Acks uint64
 	// RelayedAcks counts the acks that came through a relay, and RelayFailovers the times that a device left its relay for the seats.
 	RelayedAcks, RelayFailovers uint64
+	// RelayMoves counts the times that a relay sent a device to a faster one.
+	RelayMoves uint64
 	// Collections counts the times that an outcome was asked of a further seat.
 	Collections uint64
 	// Failovers counts the times that a device moved its unacked requests to another seat.
@@ -267,6 +269,7 @@ func (c *Client) GetStats() Stats {
 		total.Acks += current.stats.Acks
 		total.RelayedAcks += current.stats.RelayedAcks
 		total.RelayFailovers += current.stats.RelayFailovers
+		total.RelayMoves += current.stats.RelayMoves
 		total.Collections += current.stats.Collections
 		total.Failovers += current.stats.Failovers
 		total.Refusals += current.stats.Refusals

@@ -9,8 +9,8 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// This file takes a device's jobs through its relay, for Options.UseRelays. After anything but an ack, an extension or
-// an outcome, the device continues at the seats. Its methods are called with the shard's mutex held.
+// This file takes a device's jobs through its relay, for Options.UseRelays. After anything but an ack, an extension,
+// an outcome or another relay's address, the device continues at the seats. Its methods are called with the shard's mutex held.
 
 const (
 	// A device has at most maxRelayedJobs without an ack, and sends no further one while their inputs have maxRelayedBytes.
@@ -58,7 +58,14 @@ func (d *Device) startRelaying() bool {
 	return true
 }
 
+// sendToRelay moves to a new home once the earlier relay has no request without an ack, which keeps the order.
 func (d *Device) sendToRelay() {
+	if home := d.home.worker; home != nil && *home != d.relay.link.endpoint {
+		if d.relay.sentCount > 0 {
+			return
+		}
+		d.relay.link = d.shard.getRelayLink(*home)
+	}
 	for route := &d.relay; route.sentCount < min(len(d.unacked), maxRelayedJobs) && route.sentBytes < maxRelayedBytes; route.sentCount++ {
 		h := d.unacked[route.sentCount]
 		if !h.mayRelay() {
@@ -150,6 +157,10 @@ func (h *Handle) applyRelayAnswer(answer *deviceprotocol.Answer) {
 		h.forgetRelayedJob()
 		h.recordOutcomeDelay(answer.Certificate)
 		h.endJob(newResult(answer.Certificate), nil)
+	case answer.Kind == deviceprotocol.AnswerRelay && h.device.findManifest().Owners[h.device.id.Owner].ValidateWorkerAddress(answer.Relay.Address) == nil:
+		h.device.home.worker = answer.Relay
+		h.device.shard.getRelayLink(*answer.Relay).startSending()
+		h.device.shard.stats.RelayMoves++
 	default:
 		h.handleRelayLoss()
 	}

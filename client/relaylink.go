@@ -37,7 +37,7 @@ type relayMessage struct {
 	input []byte
 }
 
-// getRelayLink is called with the shard's mutex held, like addJob and queueMessage.
+// getRelayLink is called with the shard's mutex held, like addJob, queueMessage and startSending.
 func (s *shard) getRelayLink(endpoint record.Endpoint) *relayLink {
 	if s.relayLinks[endpoint] == nil {
 		s.relayLinks[endpoint] = &relayLink{shard: s, endpoint: endpoint, authorized: map[*Device]bool{}, jobs: map[uint32]*Handle{}}
@@ -55,7 +55,13 @@ func (l *relayLink) queueMessage(message relayMessage) {
 	if l.shard.relayLinks[l.endpoint] != l {
 		return
 	}
-	if l.queue = append(l.queue, message); !l.isSending {
+	l.queue = append(l.queue, message)
+	l.startSending()
+}
+
+// startSending also connects.
+func (l *relayLink) startSending() {
+	if !l.isSending {
 		l.isSending = true
 		l.shard.startGoroutine(l.sendMessages)
 	}

@@ -38,7 +38,8 @@ type binding struct {
 	busyWorkers, failedWorkers []record.WorkerID
 	// isDeferred is true while the job waits without replicas for its input, or for that of an earlier job.
 	isDeferred bool
-	unbindAt   time.Duration
+	// boundAt is when the last search began.
+	boundAt, unbindAt time.Duration
 }
 
 type replica struct {
@@ -95,7 +96,7 @@ func (r *Relay) SetOwnLoad(now time.Duration, runCount int) {
 }
 
 func (r *Relay) startBinding(j *job) {
-	j.binding = binding{}
+	j.binding = binding{boundAt: r.now}
 	r.sendOffers(j)
 	r.updateTimer(j)
 }
@@ -104,7 +105,11 @@ func (r *Relay) startBinding(j *job) {
 func (r *Relay) sendOffers(j *job) {
 	mayQueue := len(j.busyWorkers) >= maxBusyReplies
 	// Waiting at a trusted worker is better than a free slot at one that withholds.
-	if !r.addReplicas(j, mayQueue, false) && !r.addReplicas(j, true, false) && !r.addReplicas(j, true, true) || len(j.failedWorkers) > maxFailedOffers {
+	isComplete := r.addReplicas(j, mayQueue, 0)
+	for leniency := 0; leniency <= record.OwnerCount && !isComplete; leniency++ {
+		isComplete = r.addReplicas(j, true, leniency)
+	}
+	if !isComplete || len(j.failedWorkers) > maxFailedOffers {
 		r.refuseJob(j, "no three owners' workers accept the job")
 		return
 	}
@@ -122,12 +127,12 @@ func (r *Relay) sendOffers(j *job) {
 }
 
 // addReplicas takes from the policy's proposal the owners that j lacks, and reports whether it then has enough.
-func (r *Relay) addReplicas(j *job, includesBusy, includesAvoided bool) bool {
+func (r *Relay) addReplicas(j *job, includesBusy bool, leniency int) bool {
 	self := r.Directory.GetSelf()
 	if self == nil {
 		return false
 	}
-	view := r.buildView(self.Worker, includesAvoided)
+	view := r.buildView(self.Worker, leniency)
 	excluded := j.failedWorkers
 	if !includesBusy {
 		excluded = slices.Concat(excluded, j.busyWorkers)
@@ -152,17 +157,17 @@ func (r *Relay) addReplicas(j *job, includesBusy, includesAvoided bool) bool {
 	return len(j.replicas) == record.VoteQuorum
 }
 
-// buildView overlays the seat's view with the relay's own records.
-func (r *Relay) buildView(self record.WorkerID, includesAvoided bool) *placement.View {
+// buildView overlays the seat's view with the relay's own records. From leniency 1 on, it avoids no single worker, and each further
+// step clears the least delayed of the suspects.
+func (r *Relay) buildView(self record.WorkerID, leniency int) *placement.View {
+	includesAvoided := leniency > 0
 	view, logged := &r.binder.view, &r.Directory.view.View
 	view.Seat = self.Owner
 	isStale := r.now-r.Directory.viewAt >= viewTimeout
 	for owner := range record.Owner(record.OwnerCount) {
 		workers := append(view.Owners[owner].Workers[:0], logged.Owners[owner].Workers...)
 		view.Owners[owner] = logged.Owners[owner]
-		if view.Owners[owner].Workers = workers; includesAvoided {
-			clear(view.Owners[owner].Suspects[:])
-		}
+		view.Owners[owner].Workers = workers
 		if isStale {
 			view.Owners[owner].RunCount = 0
 		}
@@ -177,6 +182,17 @@ func (r *Relay) buildView(self record.WorkerID, includesAvoided bool) *placement
 			workers[index].Unreachable = owner == self.Owner && id != self // The input is here already.
 			workers[index].AvoidedBy[self.Owner] = workers[index].AvoidedBy[self.Owner] && !includesAvoided
 		}
+	}
+	suspects, delaysMs := &view.Owners[self.Owner].Suspects, r.Directory.view.DelaysMs
+	suspects[self.Owner] = false // The own run needs no transfer, and its worker answers from its real queue.
+	for range leniency - 1 {
+		best := -1
+		for owner, isSuspect := range suspects {
+			if isSuspect && (best < 0 || delaysMs[owner] < delaysMs[best]) {
+				best = owner
+			}
+		}
+		suspects[max(best, 0)] = false
 	}
 	for id, known := range r.binder.workers {
 		workers, isFresh, isAvoided := view.Owners[id.Owner].Workers, r.now-known.reportedAt < reportedLoadTimeout, r.now < known.avoidedUntil

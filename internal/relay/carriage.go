@@ -114,6 +114,9 @@ func (r *Relay) addVote(j *job, vote *payload.Vote) {
 	if slices.ContainsFunc(j.votes, func(known payload.Vote) bool { return known.Worker == vote.Worker }) {
 		return
 	}
+	if isRemote := func(vote payload.Vote) bool { return vote.Key != r.Directory.key }; isRemote(*vote) && !slices.ContainsFunc(j.votes, isRemote) {
+		r.recordFirstVote(j)
+	}
 	if j.votes = append(j.votes, *vote); len(j.votes) == record.VoteQuorum {
 		r.flushVotes(j)
 	} else if j.flushAt == 0 {

@@ -61,7 +61,11 @@ type port struct {
 	// getVerdict returns 0 for no reply. Nil accepts every offer.
 	getVerdict   func(record.WorkerID, *relayprotocol.PeerMessage) relayprotocol.Verdict
 	stalledUntil time.Duration
-	jobs         map[record.Digest]*modelJob
+	// forwardingDelay precedes each run. siblingDelays has the answers of the own workers that give one, by index.
+	forwardingDelay time.Duration
+	siblingDelays   map[uint16]time.Duration
+	moveTargets     []uint16
+	jobs            map[record.Digest]*modelJob
 	// sentSequences and heads are those of each device's newest request, and of its newest logged one.
 	sentSequences, heads map[string]uint64
 	offerCount           int
@@ -159,6 +163,10 @@ func (p *port) runUntilIdle() (addedLatencies []time.Duration) {
 func (p *port) performEffect(effect Effect) {
 	switch effect := effect.(type) {
 	case AnswerDevice:
+		if effect.Answer.Kind == deviceprotocol.AnswerRelay {
+			p.moveTargets = append(p.moveTargets, effect.Answer.Relay.Worker.Index)
+			return
+		}
 		j := effect.Link.(*modelJob)
 		require.False(p.t, slices.ContainsFunc(j.answers, deviceprotocol.AnswerKind.IsFinal), "an answer follows the final one")
 		require.Equal(p.t, effect.Answer.Kind == deviceprotocol.AnswerOutcome, slices.Contains(j.answers, deviceprotocol.AnswerAck) && effect.Answer.Kind != deviceprotocol.AnswerRefused)
@@ -173,6 +181,13 @@ func (p *port) performEffect(effect Effect) {
 }
 
 func (p *port) deliverToPeer(peer record.Endpoint, message *relayprotocol.PeerMessage) {
+	if message.Kind == relayprotocol.PeerDelayRequest {
+		if delay, isUp := p.siblingDelays[peer.Worker.Index]; isUp {
+			answer := &relayprotocol.PeerMessage{Kind: relayprotocol.PeerDelay, DelayMicroseconds: uint32(delay.Microseconds())}
+			p.schedule(p.getHopDelay(), func() { p.relay.HandleSiblingMessage(p.now, peer.TLSKey, answer) })
+		}
+		return
+	}
 	j, verdict := p.jobs[message.RequestDigest], relayprotocol.Accepted
 	if message.Kind == relayprotocol.PeerRelease {
 		delete(j.acceptedBy, peer.Worker)
@@ -201,7 +216,7 @@ func (p *port) startRuns(j *modelJob, replicas []record.Endpoint) {
 			}
 			p.relay.HandlePeerMessage(p.now, runner.TLSKey, &relayprotocol.PeerMessage{Kind: relayprotocol.PeerVote, RequestDigest: j.RequestDigest, Vote: vote})
 		}
-		p.schedule(runDuration+p.getHopDelay(), finishRun)
+		p.schedule(p.forwardingDelay+runDuration+p.getHopDelay(), finishRun)
 	}
 }
 

@@ -70,6 +70,7 @@ type Relay struct {
 
 	binder   binder
 	carriers carriers
+	balancer balancer
 }
 
 // job is a request from its arrival until proofRetention after its outcome.
@@ -168,6 +169,7 @@ func (r *Relay) startJob(submission Submission) {
 	j := &job{Submission: submission, serial: r.lastSerial, expiresAt: r.now + inputTimeout}
 	r.byDigest[j.RequestDigest], r.byTag[j.getTag()], r.bySubscriber[j.Subscriber] = j, j, j
 	heap.Push(&r.timers, j)
+	r.reviewBalance(j)
 	earlier := r.unsent[j.getDevice()]
 	r.unsent[j.getDevice()] = append(earlier, j)
 	if j.isDeferred = len(earlier) > 0 && earlier[len(earlier)-1].isDeferred; !j.isDeferred {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -175,6 +176,28 @@ func TestCanceledRequestTakesTheLaterOnesWithIt(t *testing.T) {
 	require.Equal(t, refusedOnly, later.answers)
 	require.Empty(t, later.acceptedBy)
 	require.Equal(t, 1, p.countSubmissions())
+}
+
+func TestSlowRelayMovesDevicesOnlyToAFarFasterSibling(t *testing.T) {
+	for ownDelay, expected := range map[time.Duration][]uint16{0: nil, 100 * time.Millisecond: {2}} {
+		p := newPort(t, 1)
+		p.forwardingDelay, p.siblingDelays = ownDelay, map[uint16]time.Duration{1: 80 * time.Millisecond, 2: 0}
+		p.submitSteadily(jobCount)
+		require.Len(t, p.runUntilIdle(), jobCount)
+		require.LessOrEqual(t, len(p.moveTargets), int(jobCount*10*time.Millisecond/moveInterval))
+		require.Equal(t, expected, slices.Compact(p.moveTargets))
+	}
+}
+
+func TestLeastDelayedSuspectsFillTheQuorum(t *testing.T) {
+	p := newPort(t, 1)
+	view := &p.relay.Directory.view
+	view.Owners[0].Suspects, view.DelaysMs = [...]bool{true, true, true, true, true, true, true}, [...]int64{900, 500, 40, 500, 30, 50, 500}
+	p.submitSteadily(20)
+	p.runUntilIdle()
+	for _, j := range p.jobs {
+		require.Equal(t, map[record.Owner]bool{0: true, 2: true, 4: true}, j.voters)
+	}
 }
 
 func TestTwoSeatsCannotMoveTheExpiry(t *testing.T) {

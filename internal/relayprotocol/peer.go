@@ -9,7 +9,7 @@ import (
 // PeerKind selects the fields of a PeerMessage.
 type PeerKind uint8
 
-// The first three kinds go from the relay to a replica, and the others back.
+// The first three kinds go from the relay to a replica, the next three back, and the last two between relays of one owner.
 const (
 	// PeerOffer asks for a run. Repeated, it only replaces Replicas, until the input is forwarded.
 	PeerOffer PeerKind = iota + 1
@@ -22,6 +22,9 @@ const (
 	PeerVote
 	// PeerProofRequest comes from a replica whose own seat has not confirmed the run.
 	PeerProofRequest
+	// PeerDelayRequest asks how slow a relay is, and PeerDelay answers. Neither has a request digest.
+	PeerDelayRequest
+	PeerDelay
 )
 
 // Verdict is a worker's answer to an offer.
@@ -51,11 +54,13 @@ type PeerMessage struct {
 	RunCount uint32
 	// Vote belongs to PeerVote.
 	Vote *payload.Vote
+	// DelayMicroseconds belongs to PeerDelay.
+	DelayMicroseconds uint32
 }
 
 // Code lists the fields.
 func (m *PeerMessage) Code(c *codec.Codec) {
-	codec.Enum(c, "message kind", &m.Kind, PeerOffer, PeerProofRequest)
+	codec.Enum(c, "message kind", &m.Kind, PeerOffer, PeerDelay)
 	m.RequestDigest.Code(c)
 	switch m.Kind {
 	case PeerOffer:
@@ -70,6 +75,8 @@ func (m *PeerMessage) Code(c *codec.Codec) {
 	case PeerReply:
 		codec.Enum(c, "verdict", &m.Verdict, Accepted, Declined)
 		c.Uint32(&m.RunCount)
+	case PeerDelay:
+		c.Uint32(&m.DelayMicroseconds)
 	case PeerVote:
 		codec.Pointer(c, "vote", &m.Vote, (*payload.Vote).Code)
 	}

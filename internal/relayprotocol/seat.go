@@ -179,6 +179,8 @@ type View struct {
 	placement.View
 	// Priorities is indexed by device owner.
 	Priorities [record.OwnerCount]Priority
+	// DelaysMs is what the log expects each worker owner to add to the jobs of Seat.
+	DelaysMs [record.OwnerCount]int64
 }
 
 // Code lists the fields. Of each worker's AvoidedBy it has only the element of Seat.
@@ -193,6 +195,7 @@ func (v *View) Code(c *codec.Codec) {
 			c.Uint32(value)
 		}
 		c.Bool(&v.Owners[v.Seat].Suspects[index])
+		c.Int64(&v.DelaysMs[index])
 		codec.List(c, "workers", &owner.Workers, maxWorkersPerOwner, func(worker *placement.WorkerView, c *codec.Codec) {
 			c.Uint32(&worker.Slots)
 			c.Uint32(&worker.RunCount)

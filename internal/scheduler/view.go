@@ -72,11 +72,18 @@ func (s *Scheduler) markAvoidedOwners(deviceOwner record.Owner) (isAvoided [reco
 }
 
 // FillRelayView is FillView for the relays of owner. Those reach a worker whether or not its seat is silent.
-func (s *Scheduler) FillRelayView(owner record.Owner, view *placement.View) {
+// It returns the delay that is expected of each worker owner.
+func (s *Scheduler) FillRelayView(owner record.Owner, view *placement.View) (delaysMs [record.OwnerCount]int64) {
 	s.FillView(owner, view)
+	delaysMs = s.standings[owner].DelaysMs
 	for index := range view.Owners {
 		view.Owners[index].Slots = uint32(s.fleet[index].GetCapacity().Slots)
+		// The standing does not rank a silent owner.
+		if s.standings[owner].IsForger[index] {
+			view.Owners[owner].Suspects[index], delaysMs[index] = true, DeadlineMs
+		}
 	}
+	return delaysMs
 }
 
 // GetPriority returns the class and share that the next job of deviceOwner has on the workers of workerOwner.

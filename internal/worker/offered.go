@@ -119,6 +119,10 @@ func (w *worker) applyPeerMessageLocked(peerKey record.PublicKey, message *relay
 		if isProven && w.confirmRunLocked(t) && t.state != runSucceeded {
 			t.offered.expiresAt = w.getUptime() + provenOfferTimeout
 		}
+	case relayprotocol.PeerDelayRequest, relayprotocol.PeerDelay:
+		if !w.draining && w.linkState == seatlink.LinkHealthy || message.Kind == relayprotocol.PeerDelay {
+			w.relay.HandleSiblingMessage(w.getRelayTime(), peerKey, message)
+		}
 	default:
 		if message.Kind == relayprotocol.PeerVote {
 			w.recorder.RecordValue(message.RequestDigest, jobtrace.VoteReceived, int(message.Vote.Worker.Owner))

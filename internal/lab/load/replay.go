@@ -107,7 +107,7 @@ func (g *Generator) sumStats() map[string]uint64 {
 		for name, value := range map[string]uint64{
 			"submissions": stats.Submissions, "collections": stats.Collections, "failovers": stats.Failovers,
 			"invalid_proofs": stats.InvalidProofs, "uploads": stats.Uploads, "failed_uploads": stats.FailedUploads,
-			"relayed_acks": stats.RelayedAcks, "relay_failovers": stats.RelayFailovers,
+			"relayed_acks": stats.RelayedAcks, "relay_failovers": stats.RelayFailovers, "relay_moves": stats.RelayMoves,
 		} {
 			total[name] += value
 		}

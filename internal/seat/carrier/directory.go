@@ -64,7 +64,7 @@ func (c *Carrier) followStateLocked(state *scheduler.Scheduler) {
 	}
 	var fleet relayprotocol.Fleet
 	var view relayprotocol.View
-	state.FillRelayView(c.config.Owner, &view.View)
+	view.DelaysMs = state.FillRelayView(c.config.Owner, &view.View)
 	for owner := range record.Owner(record.OwnerCount) {
 		view.Priorities[owner].Class, view.Priorities[owner].Share = state.GetPriority(owner, c.config.Owner)
 		workers := state.ListWorkers(owner)
