@@ -127,3 +127,32 @@ func TestDeviceKeepsItsOrderWhenItsRelayFails(t *testing.T) {
 		})
 	}
 }
+
+// The bursts queue for slots, so the device's relay has a delay, and its idle sibling has none.
+func TestDeviceMovesToAFasterRelayInOrder(t *testing.T) {
+	c := startCluster(t, localcluster.Spec{WorkerCount: 8, Slots: 1})
+	_, identity := c.enrollDevice(0, "camera")
+	device, job := c.openRelayedDevice(identity), newJob(1)
+	first, _ := device.runThroughRelay(job)
+	sequence, relays := first.Record.Request.JobID.Sequence, map[record.WorkerID]bool{}
+	job.Cost = 60 * time.Millisecond
+	for len(relays) < 2 || device.client.GetStats().RelayMoves == 0 {
+		var handles []*client.Handle
+		for range 12 {
+			handle, err := device.Start(job)
+			require.NoError(t, err)
+			handles = append(handles, handle)
+			time.Sleep(10 * time.Millisecond)
+		}
+		for _, handle := range handles {
+			result, err := handle.Collect(c.ctx)
+			require.NoError(t, err)
+			requireCorrect(t, job, result)
+			sequence++
+			require.Equal(t, sequence, result.JobID.Sequence)
+			if ack, _ := handle.WaitAck(c.ctx); ack.Record.Relay != nil {
+				relays[ack.Record.Relay.Worker] = true
+			}
+		}
+	}
+}
