@@ -64,6 +64,7 @@ type port struct {
 	// forwardingDelay precedes each run. siblingDelays has the answers of the own workers that give one, by index.
 	forwardingDelay time.Duration
 	siblingDelays   map[uint16]time.Duration
+	provenWorkers   []record.WorkerID
 	moveTargets     []uint16
 	jobs            map[record.Digest]*modelJob
 	// sentSequences and heads are those of each device's newest request, and of its newest logged one.
@@ -189,7 +190,11 @@ func (p *port) deliverToPeer(peer record.Endpoint, message *relayprotocol.PeerMe
 		return
 	}
 	j, verdict := p.jobs[message.RequestDigest], relayprotocol.Accepted
-	if message.Kind == relayprotocol.PeerRelease {
+	if message.Kind == relayprotocol.PeerProof {
+		require.Same(p.t, j.ack, message.Ack)
+		p.provenWorkers = append(p.provenWorkers, peer.Worker)
+		return
+	} else if message.Kind == relayprotocol.PeerRelease {
 		delete(j.acceptedBy, peer.Worker)
 		return
 	}

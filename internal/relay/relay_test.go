@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -197,6 +198,22 @@ func TestLeastDelayedSuspectsFillTheQuorum(t *testing.T) {
 	p.runUntilIdle()
 	for _, j := range p.jobs {
 		require.Equal(t, map[record.Owner]bool{0: true, 2: true, 4: true}, j.voters)
+	}
+}
+
+func TestOnlyAReplicaGetsTheAckThatItAsksFor(t *testing.T) {
+	for _, delay := range []time.Duration{commitDelay / 2, 2 * commitDelay, time.Second} {
+		p := newPort(t, 1)
+		j := p.submit("a", 0)
+		p.schedule(delay, func() {
+			for _, workers := range p.relay.Directory.fleet {
+				for _, worker := range workers {
+					p.relay.HandlePeerMessage(p.now, worker.TLSKey, &relayprotocol.PeerMessage{Kind: relayprotocol.PeerProofRequest, RequestDigest: j.RequestDigest})
+				}
+			}
+		})
+		p.runUntilIdle()
+		require.ElementsMatch(t, slices.Collect(maps.Keys(j.acceptedBy)), p.provenWorkers, "after %v", delay)
 	}
 }
 

@@ -121,7 +121,6 @@ func (c *Carrier) openLink(conn *transport.Conn) (opened *link) {
 			return
 		}
 		opened = &link{conn: conn, worker: worker.Worker, key: key}
-		conn.GetLease().Authenticate(transport.Account(owner))
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if earlier := c.links[opened.worker]; earlier != nil {
@@ -130,8 +129,11 @@ func (c *Carrier) openLink(conn *transport.Conn) (opened *link) {
 		c.links[opened.worker] = opened
 		opened.sendFrame(relayprotocol.KindClock, encodeClock(state))
 		if owner == c.config.Owner {
+			conn.GetLease().Authenticate(transport.AccountExempt)
 			conn.SetMaxQueuedBytes(maxQueuedBytes)
 			c.sendDirectoryLocked(state, opened)
+		} else {
+			conn.GetLease().Authenticate(transport.Account(owner))
 		}
 	})
 	return opened
