@@ -169,7 +169,7 @@ func (r *Relay) buildView(self record.WorkerID, leniency int) *placement.View {
 		view.Owners[owner] = logged.Owners[owner]
 		view.Owners[owner].Workers = workers
 		if isStale {
-			view.Owners[owner].RunCount = 0
+			view.Owners[owner].RunCount, view.Owners[owner].SlowdownPercent = 0, 100
 		}
 		for index := range workers {
 			id := record.WorkerID{Owner: owner, Index: uint16(index)}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -214,6 +215,22 @@ func TestOnlyAReplicaGetsTheAckThatItAsksFor(t *testing.T) {
 		})
 		p.runUntilIdle()
 		require.ElementsMatch(t, slices.Collect(maps.Keys(j.acceptedBy)), p.provenWorkers, "after %v", delay)
+	}
+}
+
+func TestViewOfAStoppedSeatExcludesNoWorkerForGood(t *testing.T) {
+	for name, edit := range map[string]func(*placement.OwnerView){
+		"full":    func(owner *placement.OwnerView) { owner.RunCount = 4 * owner.Slots },
+		"slow":    func(owner *placement.OwnerView) { owner.SlowdownPercent = 2000 },
+		"avoided": func(owner *placement.OwnerView) { owner.Workers[0].AvoidedBy[0] = true },
+	} {
+		p := newPort(t, 1)
+		edit(&p.relay.Directory.view.Owners[0])
+		var late *modelJob
+		early := p.submit("a", 0)
+		p.schedule(viewTimeout, func() { late = p.submit("a", 0) })
+		p.runUntilIdle()
+		require.Equal(t, []bool{false, true}, []bool{early.voters[0], late.voters[0]}, name)
 	}
 }
 
