@@ -66,6 +66,24 @@ Of the slowest jobs, 44% lost most in forwarding and 22% in the proof, mostly at
 The first version collapsed, with a p99 of 1.1 to 2.2 s. A slow log caused timeouts, each race copied all waiting jobs to two more seats, and three seats checked each copy: the seats took 17 to 18 cores instead of 14.
 Copies now have a budget of a tenth of the jobs. A budget in time, of one race in 50 ack delays, came first. In the model it let 47% copies through a stuttering log, and left no race for a seat that dropped votes.
 
+### The hard cases
+
+One run of each [hard case](../docs/scenarios.md#hard-cases), seed 1, with rules version 33, on 32 cores with 0 to 10% steal. The figures of 392890d are from an earlier day, seeds 1 to 3.
+
+| Case | 392890d | Through seats | Through relays | Target |
+|---|---|---|---|---|
+| `seat-outage`: worst second's p99; that owner's workers | 631 to 734; 19% | 645; 75% | **36; 97%** | 250; 85% |
+| `distance`: p50; p99 | 95; 110 to 114 | 99; 112 | 72; 109 | 55; 85 |
+| `seat-cpu`: µs a job | 223 to 228 | 257 | 213 | 100 |
+| `slow-seats`: worst p99; refusals | 1,717 to 4,567; 6,900 to 8,500 | 14,601; 27,833 | 15,025; 39,102 | Twice the clean p99 plus 50; none |
+| `slow-seat-attacked`: worst honest p99; honest refusals | 834 to 1,488 | 18,959; 24,245 | 20,661; 62,518 | 400; none |
+
+**The last two are worse than at 392890d,** although that build also took 21 s in `slow-seat-attacked` in [a later run](delivered-work.md). They run at 12,000 jobs/s, where the machine has no idle core: without any fault, the p99 was 732 through seats and 3,120 through relays.
+There, half of the jobs or more leave their relay, and the slow seats fall seconds behind the log. Why their devices then wait so long was not traced.
+In `distance`, a ninth of the jobs went through seats, since their devices had no relay yet. Those may be its p99.
+
+What stands in the way, in order: the CPU of a job on one machine, where the seats' tasks and ends for bound runs can go; relays that place by links and hedge by themselves; a device that finds a relay without a seat; and attackers in the lab that act on relayed jobs.
+
 ## Wrong guesses
 
 - A seat's last view was taken to stay roughly right. It froze with some owners busy or slow, and a relay never used those again. Only slots and suspects now outlast a second.
