@@ -190,11 +190,12 @@ func (p *port) deliverToPeer(peer record.Endpoint, message *relayprotocol.PeerMe
 		return
 	}
 	j, verdict := p.jobs[message.RequestDigest], relayprotocol.Accepted
-	if message.Kind == relayprotocol.PeerProof {
+	switch message.Kind {
+	case relayprotocol.PeerProof:
 		require.Same(p.t, j.ack, message.Ack)
 		p.provenWorkers = append(p.provenWorkers, peer.Worker)
 		return
-	} else if message.Kind == relayprotocol.PeerRelease {
+	case relayprotocol.PeerRelease:
 		delete(j.acceptedBy, peer.Worker)
 		return
 	}
