@@ -9,6 +9,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/engine"
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
+	"github.com/kaldmark-port/tallyport/internal/seat/carrier"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
 	"github.com/kaldmark-port/tallyport/internal/seat/replica"
@@ -38,6 +39,9 @@ type Options struct {
 	WrapDispatchBackend func(dispatch.Backend) dispatch.Backend
 	WrapSigner          func(consensus.Signer) consensus.Signer
 	WrapApplier         func(replica.Applier) replica.Applier
+	CarrierInterceptor  carrier.Interceptor
+	// ExtraProtocols holds further handlers of the seat's port, by ALPN name.
+	ExtraProtocols map[string]transport.Handler
 	// InspectEpoch gets each epoch's configuration before its parts are built.
 	InspectEpoch func(*config.Seat)
 	// InspectEngine gets each epoch's engine before it runs.

@@ -226,7 +226,7 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 	})
 	s.carrier = carrier.New(carrier.Config{
 		Manifest: m, Owner: owner, ReadScheduler: s.state.ReadScheduler, Queue: s.mempool.QueueRelayed, OpenFollower: s.deviceAPI.OpenFollower,
-		IsReady: func() bool { return s.monitor.getPhase() == operator.PhaseReady },
+		IsReady: func() bool { return s.monitor.getPhase() == operator.PhaseReady }, Interceptor: s.options.CarrierInterceptor,
 	})
 	s.statusPage = statuspage.New(statuspage.Config{
 		Manifest: m, Ledger: s.ledger, OperatorToken: s.config.OperatorToken, AuthorizeReader: s.deviceAPI.AuthorizeReader,
@@ -263,6 +263,9 @@ func (s *seat) publishStep(step executor.Step) {
 func (s *seat) runParts(ctx context.Context, listener, operatorListener net.Listener) error {
 	server := s.server
 	s.dispatcher.Register(server)
+	for protocol, handler := range s.options.ExtraProtocols {
+		server.Handle(protocol, handler)
+	}
 	server.Handle(relayprotocol.SeatProtocol, s.carrier.ServeConn)
 	server.Handle(statesync.Protocol, statesync.NewServer(s.snapshots, s.ledger).ServeConn)
 	server.Handle(epochs.Protocol, s.serveProofs)

@@ -153,6 +153,9 @@ func (w *worker) buildDelivery(seat record.Owner, messages []relay.SendToSeat) *
 		}
 		delivery.Votes = append(delivery.Votes, message.Votes...)
 	}
+	if w.Interceptor != nil {
+		w.Interceptor.EditDelivery(seat, delivery)
+	}
 	if delivery.Batch != nil {
 		delivery.Batch.SignFor(w.config.Manifest.ID(), w.config.Key, seat)
 	}

@@ -47,7 +47,7 @@ func (t *task) isUnlisted() bool { return t.offered != nil && t.offered.listedAt
 // handlePeerMessage checks what needs no lock. Only a worker of a device's owner may act as its relay.
 func (w *worker) handlePeerMessage(peerKey record.PublicKey, body []byte) error {
 	message := new(relayprotocol.PeerMessage)
-	if err := codec.Decode(body, message); err != nil {
+	if err := codec.Decode(body, message); err != nil || w.Interceptor != nil && !w.Interceptor.FilterReceivedMessage(peerKey, message) {
 		return err
 	}
 	id := w.config.Manifest.ID()
@@ -131,7 +131,7 @@ func (w *worker) applyPeerMessageLocked(peerKey record.PublicKey, message *relay
 	}
 }
 
-func (w *worker) sendToPeerLocked(peer *record.Endpoint, message *relayprotocol.PeerMessage) {
+func (w *worker) transmitToPeerLocked(peer *record.Endpoint, message *relayprotocol.PeerMessage) {
 	if peer.TLSKey == w.publicKey {
 		w.applyPeerMessageLocked(w.publicKey, message)
 	} else {

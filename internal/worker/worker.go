@@ -61,6 +61,8 @@ type Options struct {
 	// WrapSender and WrapUploadHandler wrap the two sides of the upload protocol, for tests and the lab.
 	WrapSender        func(Sender) Sender
 	WrapUploadHandler func(upload.Handler) upload.Handler
+	// Interceptor is nil except in tests and the lab.
+	Interceptor Interceptor
 	// Counters, if not nil, lets the caller read the worker's statistics.
 	Counters *Counters
 	// Abort, if it is closed, ends the worker without draining.
@@ -232,6 +234,9 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 	w.createKernelRegistry()
 	w.openHistory()
 	options.Counters.worker.Store(w)
+	if w.Interceptor != nil {
+		w.Interceptor.Attach(Injector{w})
+	}
 	return w
 }
 

@@ -47,6 +47,16 @@ type Config struct {
 	OpenFollower func(ctx context.Context, send func([]byte) error, abort func()) *deviceapi.Follower
 	// IsReady is false while this seat's blocks would not be ordered soon.
 	IsReady func() bool
+	// Interceptor is nil except in tests and the lab.
+	Interceptor Interceptor
+}
+
+// Interceptor stands between a Carrier and the relays. Its methods must not block.
+type Interceptor interface {
+	// InterceptDelivery may change the delivery of relay. The Carrier gets it at each call of take, from any goroutine.
+	InterceptDelivery(relay record.WorkerID, delivery *relayprotocol.Delivery, take func())
+	// EditClock may change what the relays are told.
+	EditClock(*relayprotocol.Clock)
 }
 
 // Carrier is safe for concurrent use.
@@ -97,7 +107,9 @@ func (c *Carrier) ServeConn(ctx context.Context, conn *transport.Conn) {
 	conn.EnableKeepalive(relayprotocol.KeepaliveInterval, relayprotocol.SilenceTimeout)
 	for {
 		delivery, err := relayprotocol.ReceiveDelivery(conn)
-		if err != nil || c.takeDelivery(l, follower, delivery) != nil {
+		if err == nil && c.config.Interceptor != nil {
+			c.config.Interceptor.InterceptDelivery(l.worker, delivery, func() { _ = c.takeDelivery(l, follower, delivery) }) // A liar tolerates bad deliveries.
+		} else if err != nil || c.takeDelivery(l, follower, delivery) != nil {
 			return
 		}
 	}
@@ -127,7 +139,7 @@ func (c *Carrier) openLink(conn *transport.Conn) (opened *link) {
 			_ = earlier.conn.Close()
 		}
 		c.links[opened.worker] = opened
-		opened.sendFrame(relayprotocol.KindClock, encodeClock(state))
+		opened.sendFrame(relayprotocol.KindClock, c.encodeClock(state))
 		if owner == c.config.Owner {
 			conn.GetLease().Authenticate(transport.AccountExempt)
 			conn.SetMaxQueuedBytes(maxQueuedBytes)
@@ -139,8 +151,12 @@ func (c *Carrier) openLink(conn *transport.Conn) (opened *link) {
 	return opened
 }
 
-func encodeClock(state *scheduler.Scheduler) []byte {
-	return codec.Append(nil, &relayprotocol.Clock{TimeMs: state.GetClockMs()})
+func (c *Carrier) encodeClock(state *scheduler.Scheduler) []byte {
+	clock := &relayprotocol.Clock{TimeMs: state.GetClockMs()}
+	if c.config.Interceptor != nil {
+		c.config.Interceptor.EditClock(clock)
+	}
+	return codec.Append(nil, clock)
 }
 
 func (c *Carrier) removeLink(l *link) {

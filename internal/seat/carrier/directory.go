@@ -51,7 +51,7 @@ func computeClockOrigin(state *scheduler.Scheduler) time.Time {
 
 func (c *Carrier) sendClockLocked(state *scheduler.Scheduler) {
 	c.clockOrigin = computeClockOrigin(state)
-	clock := encodeClock(state)
+	clock := c.encodeClock(state)
 	for _, l := range c.links {
 		l.sendFrame(relayprotocol.KindClock, clock)
 	}
