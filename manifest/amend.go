@@ -38,7 +38,7 @@ func (m *Manifest) ParseAmendment(amendment *record.Amendment) (*Manifest, error
 	for index, address := range amendment.SeatAddresses {
 		next.Owners[index].SeatAddress = address
 	}
-	if err := cmp.Or(next.validate(), next.parseKeys(), m.validateSuccessor(next)); err != nil {
+	if err := cmp.Or(next.validate(), next.validateKeys(), m.validateSuccessor(next)); err != nil {
 		return nil, err
 	}
 	next.committeeEpoch = m.committeeEpoch
@@ -144,7 +144,7 @@ func (m *Manifest) RequireSigners(next *Manifest, signatures []record.KeySignatu
 func (m *Manifest) VerifyAmendmentSignatures(signed *record.SignedAmendment) error {
 	layout := m.id.AppendLayout(nil, &signed.Amendment)
 	for _, current := range signed.Signatures {
-		if key, err := signature.NewStrictKey(current.Key); err != nil || !key.Verify(layout, current.Signature) {
+		if !signature.VerifyStrict(current.Key, layout, current.Signature) {
 			return fmt.Errorf("signature of key %s does not match; the amendment changed after it was signed", current.Key)
 		}
 	}

@@ -20,11 +20,10 @@ type Manifest struct {
 	// digest is what the next amendment names as its predecessor.
 	digest record.Digest
 	// committeeEpoch is the last epoch, up to Epoch, that changed an owner or a key.
-	committeeEpoch     uint32
-	rootKeys, seatKeys [record.OwnerCount]signature.StrictKey
-	proof              *record.EpochProof
-	history            *history
-	superseded         chan struct{}
+	committeeEpoch uint32
+	proof          *record.EpochProof
+	history        *history
+	superseded     chan struct{}
 }
 
 // New validates the definition of a founding manifest. It rejects an invalid approval, but not a missing one.
@@ -38,11 +37,11 @@ func New(definition Definition) (*Manifest, error) {
 	// The manifest's own layout carries the zero ID, since it cannot contain its own digest.
 	digest := record.ConsortiumID{}.Hash(&definition)
 	m := &Manifest{Definition: definition, id: record.ConsortiumID(digest), digest: digest, superseded: make(chan struct{})}
-	if err := m.parseKeys(); err != nil {
+	if err := m.validateKeys(); err != nil {
 		return nil, err
 	}
 	for index, owner := range definition.Owners {
-		if owner.Approval != (record.Signature{}) && !m.rootKeys[index].Verify(m.id.AppendLayout(nil, approval{}), owner.Approval) {
+		if owner.Approval != (record.Signature{}) && !signature.VerifyStrict(owner.RootKey, m.id.AppendLayout(nil, approval{}), owner.Approval) {
 			return nil, m.newOwnerError(index, "approval", "approval does not match consortium ID %s; the manifest changed after it was signed", m.id)
 		}
 	}
@@ -50,12 +49,12 @@ func New(definition Definition) (*Manifest, error) {
 	return m, nil
 }
 
-func (m *Manifest) parseKeys() (err error) {
+func (m *Manifest) validateKeys() error {
 	for index, owner := range m.Owners {
-		if m.rootKeys[index], err = signature.NewStrictKey(owner.RootKey); err != nil {
+		if err := signature.ValidateKey(owner.RootKey); err != nil {
 			return m.newOwnerError(index, "root_key", "root key: %w", err)
 		}
-		if m.seatKeys[index], err = signature.NewStrictKey(owner.SeatSigningKey); err != nil {
+		if err := signature.ValidateKey(owner.SeatSigningKey); err != nil {
 			return m.newOwnerError(index, "seat_signing_key", "seat signing key: %w", err)
 		}
 	}
@@ -67,7 +66,7 @@ func (m *Manifest) ID() record.ConsortiumID { return m.id }
 
 // VerifySeatSignature checks a seat's signature over value by the strict Ed25519 rule.
 func (m *Manifest) VerifySeatSignature(seat record.Owner, value record.Layout, seatSignature record.Signature) bool {
-	return seat < record.OwnerCount && m.seatKeys[seat].Verify(m.id.AppendLayout(make([]byte, 0, 256), value), seatSignature)
+	return seat < record.OwnerCount && signature.VerifyStrict(m.Owners[seat].SeatSigningKey, m.id.AppendLayout(make([]byte, 0, 256), value), seatSignature)
 }
 
 // approval is the layout that a root key signs. Its body is empty: the prefix holds the ID.

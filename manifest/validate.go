@@ -68,7 +68,7 @@ func (d *Definition) validateOwners() error {
 			}
 			keys[key] = true
 		}
-		if _, err := signature.NewStrictKey(owner.SeatTLSKey); err != nil {
+		if err := signature.ValidateKey(owner.SeatTLSKey); err != nil {
 			return d.newOwnerError(index, "seat_tls_key", "seat TLS key: %w", err)
 		}
 		if _, _, err := net.SplitHostPort(owner.SeatAddress); err != nil {

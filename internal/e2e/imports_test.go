@@ -26,7 +26,7 @@ func TestProductImportsNoLabOrTestCode(t *testing.T) {
 
 func TestVerifierImportsOnlyFormatsAndCryptography(t *testing.T) {
 	for _, dependency := range listDependencies(t, "certificate") {
-		require.Regexp(t, `^(certificate|record|manifest|internal/(codec|merkle|signature))$|^(github.com/(oasisprotocol/curve25519-voi|transparency-dev/merkle)|golang.org/x/(crypto|sys))(/|$)`, dependency)
+		require.Regexp(t, `^(certificate|record|manifest|internal/(codec|merkle|signature))$|^(github.com/(cloudflare/circl|oasisprotocol/curve25519-voi|transparency-dev/merkle)|golang.org/x/(crypto|sys))(/|$)`, dependency)
 	}
 }
 

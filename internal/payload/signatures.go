@@ -1,7 +1,6 @@
 package payload
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -13,7 +12,7 @@ import (
 // verification gains little beyond it, and a large payload would otherwise delay its commit.
 const signaturesPerBatch = 64
 
-// signaturesPerVote is the cost of a vote's signature, which is checked alone, in device signatures.
+// signaturesPerVote is the cost of a vote's signature under a new key, in device signatures.
 const signaturesPerVote = 2
 
 // CountSignatures returns the cost of checking the payload, in device signatures.
@@ -29,7 +28,7 @@ func (p *Parsed) VerifyVotes() bool {
 	p.votesOnce.Do(func() {
 		payload, err := p.GetPayload()
 		p.votesValid = err == nil && (p.verified.Load() || verifyInParallel(len(payload.Votes), signaturesPerBatch/signaturesPerVote, func(start, end int) bool {
-			return !slices.ContainsFunc(payload.Votes[start:end], func(vote Vote) bool { return !vote.Verify(p.manifest.ID()) })
+			return verifyVotes(p.manifest.ID(), payload.Votes[start:end])
 		}))
 	})
 	return p.votesValid

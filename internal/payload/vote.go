@@ -35,8 +35,17 @@ func (v *Vote) GetWorkerVote(id record.ConsortiumID) record.WorkerVote {
 }
 
 // Verify checks the signature.
-func (v *Vote) Verify(id record.ConsortiumID) bool {
-	return signature.VerifyStrict(v.Key, id.AppendLayout(make([]byte, 0, 128), new(v.GetWorkerVote(id))), v.Signature)
+func (v *Vote) Verify(id record.ConsortiumID) bool { return verifyVotes(id, []Vote{*v}) }
+
+func verifyVotes(id record.ConsortiumID, votes []Vote) bool {
+	batch, message := signature.NewStrictBatch(len(votes)), make([]byte, 0, 192)
+	var signed record.WorkerVote
+	for index := range votes {
+		signed = votes[index].GetWorkerVote(id)
+		message = id.AppendLayout(message[:0], &signed)
+		batch.Add(votes[index].Key, message, votes[index].Signature)
+	}
+	return batch.VerifyAll()
 }
 
 // Code lists the fields of a vote that follows no other.

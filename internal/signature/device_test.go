@@ -3,6 +3,8 @@ package signature
 import (
 	standard "crypto/ed25519"
 	"crypto/sha512"
+	"fmt"
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -10,10 +12,11 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/stretchr/testify/require"
 )
 
-// deviceCase is a signature on which a batch must agree with the single check.
+// deviceCase is a signature on which a batch must agree with the library's single check.
 type deviceCase struct {
 	key       [32]byte
 	message   []byte
@@ -21,7 +24,7 @@ type deviceCase struct {
 }
 
 func (c deviceCase) isValid() bool {
-	return VerifyDevice(c.key, c.message, c.signature)
+	return ed25519.VerifyWithOptions(c.key[:], c.message, c.signature[:], zip215Options)
 }
 
 func generateValidCase(random *rand.ChaCha8) deviceCase {
@@ -96,8 +99,11 @@ func requireAgreement(t *testing.T, cases []deviceCase) {
 		expected[index] = c.isValid()
 		batch.Add(c.key, c.message, c.signature)
 	}
-	require.Equal(t, !slices.Contains(expected, false), batch.VerifyAll())
-	require.Equal(t, expected, batch.VerifyEach())
+	// The keys have tables in the last round, and none in the first.
+	for range deviceKeys.minUseCount {
+		require.Equal(t, !slices.Contains(expected, false), batch.VerifyAll())
+		require.Equal(t, expected, batch.VerifyEach())
+	}
 }
 
 func TestCraftedSignaturesGetOneVerdict(t *testing.T) {
@@ -150,4 +156,45 @@ func FuzzDeviceVerification(f *testing.F) {
 			requireAgreement(t, []deviceCase{{[32]byte(input), input[96:], [64]byte(input[32:])}, valid})
 		}
 	})
+}
+
+func TestNegatedCommitmentFailsBothRules(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{5})
+	secret, _ := scalar.New().SetRandom(random)
+	nonce, _ := scalar.New().SetRandom(random)
+	key := encodePoint(curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, secret))
+	commitment := encodePoint(curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, nonce))
+	commitment[31] ^= 0x80
+	digest := sha512.Sum512(slices.Concat(commitment[:], key[:]))
+	challenge, _ := scalar.NewFromBytesModOrderWide(digest[:])
+	response, _ := challenge.Add(challenge.Mul(challenge, secret), nonce).MarshalBinary()
+	negated := deviceCase{key, nil, [64]byte(append(commitment[:], response...))}
+	_, hasEqualY := computeCommitment(strictKeys.findTable(key), &key, nil, &negated.signature)
+	require.True(t, hasEqualY)
+	require.False(t, requireStrictAgreement(t, negated) || negated.isValid())
+	requireAgreement(t, []deviceCase{generateValidCase(random), negated})
+}
+
+// BenchmarkDeviceVerification draws each signer by Zipf's law, as the lab does.
+func BenchmarkDeviceVerification(b *testing.B) {
+	source, cases := rand.NewChaCha8([32]byte{}), make([]deviceCase, 30_000)
+	for index := range cases {
+		cases[index] = generateValidCase(source)
+	}
+	for _, deviceCount := range []int{1000, len(cases)} {
+		for _, batchSize := range []int{1, 16} {
+			b.Run(fmt.Sprintf("devices=%d/batch=%d", deviceCount, batchSize), func(b *testing.B) {
+				random := rand.New(source)
+				for b.Loop() {
+					batch := NewDeviceBatch(batchSize)
+					for range batchSize {
+						c := &cases[int(math.Pow(float64(deviceCount/4), random.Float64()))*4-1-random.IntN(4)]
+						batch.Add(c.key, c.message, c.signature)
+					}
+					batch.VerifyAll()
+				}
+				b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*batchSize), "µs/signature")
+			})
+		}
+	}
 }

@@ -24,11 +24,9 @@ func TestSignAgreesWithTheStandardLibrary(t *testing.T) {
 }
 
 func TestCraftedSignaturesPassOnlyTheDeviceRule(t *testing.T) {
-	strictKey, err := signature.NewStrictKey(publicKey)
-	require.NoError(t, err)
-	require.True(t, strictKey.Verify(message, signature.Sign(privateKey, message)))
+	require.True(t, signature.VerifyStrict(publicKey, message, signature.Sign(privateKey, message)))
 	for _, crafted := range []record.Signature{testconsortium.SignWithTorsion(privateKey, message), testconsortium.SignWithIdentity(privateKey, message)} {
-		require.False(t, strictKey.Verify(message, crafted))
+		require.False(t, signature.VerifyStrict(publicKey, message, crafted))
 		require.True(t, signature.VerifyDevice(publicKey, message, crafted))
 		batch := signature.NewDeviceBatch(2)
 		batch.Add(publicKey, message, crafted)

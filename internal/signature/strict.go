@@ -1,95 +1,64 @@
 package signature
 
 import (
-	"crypto/sha512"
 	"errors"
-	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
 // ValidateKey requires key to be the canonical encoding of a point of prime order.
 func ValidateKey(key [32]byte) error {
-	_, err := NewStrictKey(key)
-	return err
-}
-
-// StrictKey is a validated public key. It is safe for concurrent use.
-type StrictKey struct {
-	encoded [32]byte
-	// getTable returns multiples of the key, in 40 KiB. The first call costs as much as four verifications.
-	getTable func() *curve.EdwardsBasepointTable
-}
-
-// NewStrictKey applies ValidateKey.
-func NewStrictKey(key [32]byte) (StrictKey, error) {
 	compressed := curve.CompressedEdwardsY(key)
 	point, err := curve.NewEdwardsPoint().SetCompressedY(&compressed)
 	if err != nil || !compressed.IsCanonicalVartime() || point.IsSmallOrder() || !point.IsTorsionFree() {
-		return StrictKey{}, errors.New("not a canonical Ed25519 public key of prime order")
+		return errors.New("not a canonical Ed25519 public key of prime order")
 	}
-	return StrictKey{key, sync.OnceValue(func() *curve.EdwardsBasepointTable { return curve.NewEdwardsBasepointTable(point) })}, nil
+	return nil
 }
 
-// Verify applies the strict rule: cofactorless, canonical R and S, and R not of small order.
-//
-// It is the equation of RFC 8032, section 5.1.7, with a table for both points. The library's own check has one only for the
-// base point, and takes nearly twice as long (journal/worker-votes.md).
-func (k StrictKey) Verify(message []byte, signature [64]byte) bool {
-	var response, challenge scalar.Scalar
-	if _, err := response.SetCanonicalBytes(signature[32:]); err != nil {
+// VerifyStrict applies the strict rule: a key that passes ValidateKey, the cofactorless equation, canonical R and S, and
+// R not of small order.
+func VerifyStrict(key [32]byte, message []byte, signature [64]byte) bool {
+	batch := NewStrictBatch(1)
+	batch.Add(key, message, signature)
+	return batch.VerifyAll()
+}
+
+// StrictBatch is VerifyStrict for many signatures, with one field inversion for all. Each equation is checked by
+// itself, so the verdicts are the same.
+type StrictBatch struct {
+	computed   []point
+	claimed    [][32]byte
+	hasFailure bool
+}
+
+// NewStrictBatch returns an empty batch with room for capacity signatures.
+func NewStrictBatch(capacity int) *StrictBatch {
+	return &StrictBatch{computed: make([]point, 0, capacity), claimed: make([][32]byte, 0, capacity)}
+}
+
+// Add appends one signature. It does not retain message.
+func (b *StrictBatch) Add(key [32]byte, message []byte, signature [64]byte) {
+	if b.hasFailure {
+		return
+	}
+	claimed := [32]byte(signature[:32])
+	commitment, isPlausible := computeCommitment(strictKeys.findTable(key), &key, message, &signature)
+	// The commitment is in the subgroup of prime order, whose only point of small order is the identity.
+	b.hasFailure = !isPlausible || claimed == identity.encode()
+	b.computed, b.claimed = append(b.computed, commitment), append(b.claimed, claimed)
+}
+
+// VerifyAll reports whether every signature is valid.
+func (b *StrictBatch) VerifyAll() bool {
+	if b.hasFailure {
 		return false
 	}
-	hash := sha512.Sum512(append(append(append(make([]byte, 0, 256), signature[:32]...), k.encoded[:]...), message...))
-	_, _ = challenge.SetBytesModOrderWide(hash[:]) // It fails only for another length.
-	var commitment, keyMultiple curve.EdwardsPoint
-	commitment.Sub(commitment.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, &response), keyMultiple.MulBasepoint(k.getTable(), &challenge))
-	var encoded curve.CompressedEdwardsY
-	encoded.SetEdwardsPoint(&commitment)
-	// The commitment is in the subgroup of prime order, whose only point of small order is the identity.
-	return [32]byte(encoded) == [32]byte(signature[:32]) && !commitment.IsIdentity()
-}
-
-// keyGenerationSize is four times the workers of the port.
-const keyGenerationSize = 1024
-
-// cachedKeys has the keys that were used in this generation, and in the one before.
-var cachedKeys struct {
-	sync.Mutex
-	current, previous map[[32]byte]StrictKey
-}
-
-func findCachedKey(key [32]byte) (StrictKey, bool) {
-	cachedKeys.Lock()
-	defer cachedKeys.Unlock()
-	found, isCached := cachedKeys.current[key]
-	if !isCached {
-		if found, isCached = cachedKeys.previous[key]; isCached {
-			addCachedKeyLocked(found)
-		}
-	}
-	return found, isCached
-}
-
-func addCachedKeyLocked(key StrictKey) {
-	if len(cachedKeys.current)%keyGenerationSize == 0 {
-		cachedKeys.current, cachedKeys.previous = map[[32]byte]StrictKey{}, cachedKeys.current
-	}
-	cachedKeys.current[key.encoded] = key
-}
-
-// VerifyStrict is StrictKey.Verify for a key that may be invalid.
-func VerifyStrict(key [32]byte, message []byte, signature [64]byte) bool {
-	strictKey, isCached := findCachedKey(key)
-	if !isCached {
-		var err error
-		if strictKey, err = NewStrictKey(key); err != nil {
+	normalizePoints(b.computed)
+	for index := range b.computed {
+		if b.computed[index].encode() != b.claimed[index] {
 			return false
 		}
-		cachedKeys.Lock()
-		addCachedKeyLocked(strictKey)
-		cachedKeys.Unlock()
 	}
-	return strictKey.Verify(message, signature)
+	return true
 }

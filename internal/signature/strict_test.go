@@ -2,6 +2,7 @@ package signature
 
 import (
 	standard "crypto/ed25519"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -38,16 +39,21 @@ func TestStrictRuleAgreesWithTheLibrary(t *testing.T) {
 	}
 }
 
-func TestKeyCacheIsBounded(t *testing.T) {
-	random := rand.NewChaCha8([32]byte{2})
-	frequent := generateValidCase(random)
-	for range 2*keyGenerationSize + 1 {
-		c := generateValidCase(random)
-		require.True(t, VerifyStrict(c.key, c.message, c.signature) && VerifyStrict(frequent.key, frequent.message, frequent.signature))
+func TestStrictBatchFailsForAnyAlteredSignature(t *testing.T) {
+	random, cases := rand.NewChaCha8([32]byte{2}), make([]deviceCase, 9)
+	for index := range cases {
+		cases[index] = generateValidCase(random)
 	}
-	cachedKeys.Lock()
-	defer cachedKeys.Unlock()
-	require.LessOrEqual(t, len(cachedKeys.current)+len(cachedKeys.previous), 2*keyGenerationSize)
+	for alteredIndex := range len(cases) + 1 {
+		batch := NewStrictBatch(len(cases))
+		for index, c := range cases {
+			if index == alteredIndex {
+				c.signature[7*index] ^= 1
+			}
+			batch.Add(c.key, c.message, c.signature)
+		}
+		require.Equal(t, alteredIndex == len(cases), batch.VerifyAll())
+	}
 }
 
 func FuzzStrictVerification(f *testing.F) {
@@ -60,14 +66,27 @@ func FuzzStrictVerification(f *testing.F) {
 	})
 }
 
-// BenchmarkStrictVerification takes turns among as many keys as the port has workers.
+// BenchmarkStrictVerification takes turns among as many keys as the port has workers, with enough signatures to reach
+// all of their tables.
 func BenchmarkStrictVerification(b *testing.B) {
-	random, cases := rand.NewChaCha8([32]byte{}), make([]deviceCase, 238)
+	cases := make([]deviceCase, 238*(hotUseCount+1))
 	for index := range cases {
-		cases[index] = generateValidCase(random)
+		key, message := standard.NewKeyFromSeed(fmt.Appendf(nil, "%32d", index%238)), fmt.Appendf(nil, "%140d", index)
+		cases[index] = deviceCase{[32]byte(key[32:]), message, Sign(key, message)}
+		VerifyStrict(cases[index].key, message, cases[index].signature)
 	}
-	for index := 0; b.Loop(); index++ {
-		c := &cases[index%len(cases)]
-		VerifyStrict(c.key, c.message, c.signature)
+	for _, batchSize := range []int{1, 3, 32} {
+		b.Run(fmt.Sprint("batch=", batchSize), func(b *testing.B) {
+			for index := 0; b.Loop(); {
+				batch := NewStrictBatch(batchSize)
+				for range batchSize {
+					c := &cases[index%len(cases)]
+					batch.Add(c.key, c.message, c.signature)
+					index++
+				}
+				batch.VerifyAll()
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*batchSize), "µs/signature")
+		})
 	}
 }
