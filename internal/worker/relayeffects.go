@@ -24,6 +24,9 @@ const maxAnswersPerMessage = 32
 
 func (w *worker) createRelay() {
 	policy, _ := placement.New(placement.NameLoadAware, placement.Options{Seed: rand.Uint64()}) // These options are valid.
+	if w.WrapPolicy != nil {
+		policy = w.WrapPolicy(policy)
+	}
 	w.relay, w.credit = relay.New(w.config.Owner, w.publicKey, policy), relay.NewCredit(w.config.Slots)
 	w.verifier, w.ownSeatFound, w.rivalSeatsNeeded = certificate.NewVerifier(w.config.Manifest), make(chan struct{}), make(chan struct{})
 	w.connectOwnSeat, w.connectRivalSeats = sync.OnceFunc(func() { close(w.ownSeatFound) }), sync.OnceFunc(func() { close(w.rivalSeatsNeeded) })

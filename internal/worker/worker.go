@@ -39,6 +39,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/worker/quota"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/internal/worker/slots"
+	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -61,8 +62,9 @@ type Options struct {
 	// WrapSender and WrapUploadHandler wrap the two sides of the upload protocol, for tests and the lab.
 	WrapSender        func(Sender) Sender
 	WrapUploadHandler func(upload.Handler) upload.Handler
-	// Interceptor is nil except in tests and the lab.
+	// Interceptor and WrapPolicy, which wraps the relay's, are nil except in tests and the lab.
 	Interceptor Interceptor
+	WrapPolicy  func(placement.Policy) placement.Policy
 	// Counters, if not nil, lets the caller read the worker's statistics.
 	Counters *Counters
 	// Abort, if it is closed, ends the worker without draining.

@@ -4,7 +4,7 @@
 // Invariants:
 //   - A wrapper changes nothing while its behavior has no active fault.
 //   - A fault applies to the owner of its target, in whichever process has the means. Only a target
-//     that is one worker narrows it, to that worker's votes, status and inputs.
+//     that is one worker narrows it, to that worker's votes, status, offers, replies and inputs.
 //   - Colluders exchange only the blocks of a private chain. They derive each shared choice from the job or the round.
 //   - A counter grows only when a message really differs from the honest one.
 package byzantine
@@ -119,7 +119,12 @@ func (b *behavior) countEffect() { b.effectCount.Add(1) }
 // countVariant counts an effect under the behavior's name and under "name.variant".
 func (b *behavior) countVariant(variant string) {
 	b.countEffect()
-	b.config.Counters.Get(counters.FaultPrefix + string(b.name) + "." + variant).Add(1)
+	b.countOutcome(variant)
+}
+
+// countOutcome counts what became of an effect, under "name.outcome" alone.
+func (b *behavior) countOutcome(outcome string) {
+	b.config.Counters.Get(counters.FaultPrefix + string(b.name) + "." + outcome).Add(1)
 }
 
 // getVictim returns the victim of fault. It defaults to the first honest owner.

@@ -18,8 +18,11 @@ type censoringBackend struct {
 }
 
 func newCensoringBackend(s *faultySeat, inner deviceapi.Backend) censoringBackend {
-	needRequests := []*behavior{s.newBehavior(faults.SteerToSelf), s.newBehavior(faults.SteerToVictim), s.newBehavior(faults.LieToDevice)}
-	return censoringBackend{inner, s.newBehavior(faults.Censor), needRequests}
+	return censoringBackend{inner, s.newBehavior(faults.Censor), s.listRequestBehaviors()}
+}
+
+func (s *faultySeat) listRequestBehaviors() []*behavior {
+	return []*behavior{s.newBehavior(faults.SteerToSelf), s.newBehavior(faults.SteerToVictim), s.newBehavior(faults.LieToDevice)}
 }
 
 // Submit implements deviceapi.Backend. A dropped request is pending forever.

@@ -25,31 +25,20 @@ const (
 	pullInterval  = 15 * time.Millisecond
 )
 
-// ConfigureWorker adds the behaviors on inputs to options, if the worker's owner has any. The seat
-// carries out every other behavior, since it signs for its workers.
-func ConfigureWorker(config Config, options *worker.Options) {
-	s := &faultySender{
-		self:     &record.WorkerID{Owner: config.Process.Owner, Index: uint16(config.Process.WorkerIndex)},
-		withhold: config.newBehavior(faults.WithholdInput), corrupt: config.newBehavior(faults.CorruptInput),
-		trickle: config.newBehavior(faults.TrickleInput), frame: config.newBehavior(faults.FrameReplica), pull: config.newBehavior(faults.PullInputs),
-	}
-	if !slices.ContainsFunc([]*behavior{s.withhold, s.corrupt, s.trickle, s.frame, s.pull}, (*behavior).isConfigured) {
-		return
-	}
-	options.WrapSender = func(inner worker.Sender) worker.Sender {
-		s.Sender = inner
-		return s
-	}
-	options.WrapUploadHandler = func(inner upload.Handler) upload.Handler { return &pullingHandler{Handler: inner, sender: s} }
-}
-
-// faultySender implements the behaviors of a relay or forwarder.
+// faultySender implements the behaviors of a relay or forwarder on inputs.
 type faultySender struct {
 	worker.Sender
-	self                                    *record.WorkerID
-	withhold, corrupt, trickle, frame, pull *behavior
+	*faultyWorker
+	withhold, corrupt, trickle, frame, pull, falsify *behavior
 	// pulledDigests holds the request digests of the recent calls of startPulls.
 	pulledDigests sync.Map
+}
+
+func newFaultySender(w *faultyWorker) *faultySender {
+	return &faultySender{
+		faultyWorker: w, withhold: w.newBehavior(faults.WithholdInput), corrupt: w.newBehavior(faults.CorruptInput), trickle: w.newBehavior(faults.TrickleInput),
+		frame: w.newBehavior(faults.FrameReplica), pull: w.newBehavior(faults.PullInputs), falsify: w.newBehavior(faults.FalsifyReceipts),
+	}
 }
 
 // selectBehavior returns one of the behaviors that apply to push, or nil.
@@ -68,10 +57,13 @@ func (s *faultySender) selectBehavior(request *record.Request, push *upload.Push
 // StartPush implements worker.Sender.
 func (s *faultySender) StartPush(request *record.Request, push upload.Push, done func(error)) *upload.Transfer {
 	selected, source := s.selectBehavior(request, &push), push.Input
-	if selected == nil {
+	if unasked, found := s.unaskedWorkers.findValue(push.RequestDigest); found && unasked == push.Peer.Worker {
+		selected = s.withhold
+	} else if selected == nil {
 		return s.Sender.StartPush(request, push, done)
+	} else {
+		selected.countEffect()
 	}
-	selected.countEffect()
 	if source.IsInline() {
 		if selected == s.withhold {
 			return nil
@@ -142,13 +134,35 @@ func (s *faultySender) pullsInput(requestDigest record.Digest, relayOwners ...re
 
 // SendReceipt implements worker.Sender. With pull_inputs, it accuses an honest forwarder, and pulls from the relay.
 func (s *faultySender) SendReceipt(relay *record.Endpoint, requestDigest record.Digest, isVerified bool) {
-	if !s.pullsInput(requestDigest, relay.Worker.Owner) {
-		s.Sender.SendReceipt(relay, requestDigest, isVerified)
+	if s.pullsInput(requestDigest, relay.Worker.Owner) {
+		s.pull.countVariant("false_complaint")
+		s.startPulls(*relay, requestDigest)
+		isVerified = false
+	} else if s.falsifiesReceipt(requestDigest, relay.Worker.Owner) {
+		if getJobKey(requestDigest)%2 == 1 {
+			s.falsify.countVariant("omitted")
+		}
 		return
 	}
-	s.pull.countVariant("false_complaint")
-	s.startPulls(*relay, requestDigest)
-	s.Sender.SendReceipt(relay, requestDigest, false)
+	s.Sender.SendReceipt(relay, requestDigest, isVerified)
+}
+
+func (s *faultySender) falsifiesReceipt(requestDigest record.Digest, relayOwner record.Owner) bool {
+	return s.falsify.findFault(event{key: getJobKey(requestDigest), affectedOwners: []record.Owner{relayOwner}, worker: s.self}) != nil
+}
+
+// confirmEarly sends half of the receipts at the first byte from a forwarder. They shorten the relay's timeout for honest chains.
+func (s *faultySender) confirmEarly(transfer *upload.Offer) {
+	offer, found := s.offers.findValue(transfer.RequestDigest)
+	if !found || transfer.Inline != nil || transfer.PeerKey == offer.relayKey || getJobKey(transfer.RequestDigest)%2 == 1 {
+		return
+	}
+	if relayOwner := offer.request.JobID.Device.Owner; s.falsifiesReceipt(transfer.RequestDigest, relayOwner) {
+		if relay := s.findPeer(relayOwner, offer.relayKey); relay != nil && relay.Worker != *s.self {
+			s.falsify.countVariant("early")
+			s.Sender.SendReceipt(relay, transfer.RequestDigest, true)
+		}
+	}
 }
 
 // startPulls asks holder for every copy of an input that it might serve.
@@ -166,16 +180,17 @@ func (s *faultySender) startPulls(holder record.Endpoint, requestDigest record.D
 	}()
 }
 
-// pullingHandler is the receiving side of pull_inputs. It takes the copies that an honest worker would turn down.
-type pullingHandler struct {
+// faultyUploadHandler is the receiving side of falsify_receipts and of pull_inputs, which takes the copies that an honest worker would turn down.
+type faultyUploadHandler struct {
 	upload.Handler
 	sender *faultySender
 	copies sync.Map // From *upload.Offer to *upload.Buffer.
 }
 
 // HandleOffer implements upload.Handler.
-func (h *pullingHandler) HandleOffer(offer *upload.Offer) {
+func (h *faultyUploadHandler) HandleOffer(offer *upload.Offer) {
 	if _, isCopy := h.sender.pulledDigests.Load(offer.RequestDigest); !isCopy || offer.Inline != nil {
+		h.sender.confirmEarly(offer)
 		h.Handler.HandleOffer(offer)
 		return
 	}
@@ -186,7 +201,7 @@ func (h *pullingHandler) HandleOffer(offer *upload.Offer) {
 }
 
 // HandleInput implements upload.Handler.
-func (h *pullingHandler) HandleInput(offer *upload.Offer, err error) {
+func (h *faultyUploadHandler) HandleInput(offer *upload.Offer, err error) {
 	if buffer, isCopy := h.copies.LoadAndDelete(offer); isCopy {
 		offer.Finish(nil)
 		buffer.(*upload.Buffer).Release()

@@ -50,6 +50,10 @@ type scenario struct {
 	earlyTemplate  faults.Fault
 	// inputBytes defaults to a size that travels in one frame.
 	inputBytes int
+	// usesSeats keeps the devices off their relays.
+	usesSeats bool
+	// hasOnlyHonestDevices leaves out the jobs that the colluders' spent credit would keep refused.
+	hasOnlyHonestDevices bool
 	// variants must be among the fault counts, besides the behaviors.
 	variants []string
 	// evidenceKinds must be in the log against each colluder.
@@ -64,34 +68,53 @@ var availabilityBehaviors = []faults.Behavior{
 // selectiveBehaviors act on few votes, of which the other behaviors would leave them none.
 var selectiveBehaviors = []faults.Behavior{faults.WithholdCostly, faults.WithholdCautiously}
 
+// relayBehaviors would each get too few of the colluders' own jobs among all the others.
+var relayBehaviors = []faults.Behavior{
+	faults.WithholdUnlessSpare, faults.DelayReplies, faults.NameUnaskedWorkers, faults.HoldBatches, faults.ReplayBatches, faults.IgnoreRelays,
+}
+
 var scenarios = []scenario{
 	{
 		name:      "selective withholding",
 		behaviors: selectiveBehaviors,
-		variants:  []string{"withhold_cautiously.other_job"},
+		variants:  []string{"withhold_cautiously.other_job", "withhold_cautiously.relayed", "withhold_costly.relayed"},
 	},
 	{
 		name:          "forgery",
 		behaviors:     []faults.Behavior{faults.ForgeOutput, faults.SteerToSelf, faults.LieAboutTime, faults.DelayBlocks},
-		variants:      []string{"forge_output.torsion", "lie_about_time.future", "lie_about_time.past"},
+		variants:      []string{"forge_output.relayed", "forge_output.torsion", "lie_about_time.future", "lie_about_time.past"},
 		evidenceKinds: []record.EvidenceKind{record.EvidenceForgedVote},
 	},
 	{
 		name:          "equivocation",
 		behaviors:     []faults.Behavior{faults.Equivocate, faults.WithholdOutput},
-		variants:      []string{"equivocate.block", "equivocate.checkpoint"},
+		variants:      []string{"equivocate.block", "equivocate.checkpoint", "withhold_output.relayed"},
 		evidenceKinds: []record.EvidenceKind{record.EvidenceConflictingBlocks},
 	},
 	{
 		name:       "large inputs",
 		behaviors:  []faults.Behavior{faults.WithholdInput, faults.CorruptInput, faults.ReportIdle, faults.DelayOutput},
 		inputBytes: 200_000,
+		variants:   []string{"report_idle.reply", "delay_output.relayed"},
 	},
 	{
 		name:       "forwarding",
-		behaviors:  []faults.Behavior{faults.TrickleInput, faults.FrameReplica, faults.PullInputs},
+		behaviors:  []faults.Behavior{faults.TrickleInput, faults.FrameReplica, faults.PullInputs, faults.FalsifyReceipts},
 		inputBytes: 200_000,
-		variants:   []string{"pull_inputs.false_complaint", "pull_inputs.copy"},
+		variants:   []string{"pull_inputs.false_complaint", "pull_inputs.copy", "falsify_receipts.early"},
+	},
+	{
+		name:                 "invented offers",
+		behaviors:            []faults.Behavior{faults.StealRuns, faults.AbandonOffers, faults.DelayReplies, faults.WithholdUnlessSpare},
+		hasOnlyHonestDevices: true,
+		variants:             []string{"steal_runs.vote", "steal_runs.refused", "abandon_offers.accepted", "withhold_unless_spare.relayed"},
+	},
+	{
+		name:      "carriers",
+		behaviors: []faults.Behavior{faults.HoldBatches, faults.ReplayBatches, faults.NameUnaskedWorkers},
+		variants: []string{
+			"hold_batches.before_expiry", "hold_batches.after_expiry", "replay_batches.before_expiry", "replay_batches.after_expiry",
+		},
 	},
 	{
 		name:      "flood of the links",
@@ -101,6 +124,7 @@ var scenarios = []scenario{
 	{
 		name:      "lies to devices",
 		behaviors: []faults.Behavior{faults.LieToDevice, faults.WithholdBlocks, faults.ReportBusy, faults.SteerToVictim},
+		variants:  []string{"report_busy.reply"},
 	},
 	{
 		name:      "censorship",
@@ -120,6 +144,7 @@ var scenarios = []scenario{
 	{
 		name:      "wasted early runs",
 		behaviors: []faults.Behavior{faults.WasteEarlyRuns},
+		usesSeats: true,
 		variants:  []string{"waste_early_runs.accepted_input"},
 	},
 	{
@@ -135,7 +160,8 @@ var scenarios = []scenario{
 	},
 	{
 		name:      "slow serving",
-		behaviors: []faults.Behavior{faults.ServeSlowly, faults.WithholdBlocks},
+		behaviors: []faults.Behavior{faults.ServeSlowly, faults.WithholdBlocks, faults.IgnoreRelays},
+		variants:  []string{"ignore_relays.dropped_votes", "ignore_relays.unanswered_batch"},
 	},
 	{
 		name:      "timed blocks",
@@ -143,7 +169,8 @@ var scenarios = []scenario{
 		variants:  []string{"forward_blocks.forwarded"},
 	},
 	{
-		name: "one victim",
+		name:      "one victim",
+		usesSeats: true,
 		behaviors: []faults.Behavior{
 			faults.ForgeOutput, faults.DelayOutput, faults.SteerToSelf, faults.SteerToVictim, faults.WithholdInput,
 			faults.WithholdBlocks, faults.DelayBlocks, faults.Censor,
@@ -155,7 +182,7 @@ var scenarios = []scenario{
 		name: "all but floods, on and off",
 		behaviors: slices.DeleteFunc(slices.Clone(faults.Behaviors), func(behavior faults.Behavior) bool {
 			return behavior.IsFlood() || behavior.NeedsStreamedInputs() || behavior == faults.WasteEarlyRuns ||
-				slices.Contains(slices.Concat(availabilityBehaviors, selectiveBehaviors), behavior)
+				slices.Contains(slices.Concat(availabilityBehaviors, selectiveBehaviors, relayBehaviors), behavior)
 		}),
 		template: faults.Fault{AtMs: 2000, DurationMs: new(1500.0), Probability: new(0.7)},
 		earlyBehaviors: []faults.Behavior{
@@ -224,7 +251,7 @@ func (s *scenario) runLab(t *testing.T) *check.Report {
 	var summary, log bytes.Buffer
 	exitCode := labcli.Main([]string{
 		"run", "--trace", tracePath, "--faults", faultsPath, "--workers", "14", "--slots", "8", "--compute", "timed",
-		"--min-round-duration", "5ms", "--warm-up", "2s", "--output-directory", directory,
+		"--min-round-duration", "5ms", "--warm-up", "2s", "--output-directory", directory, fmt.Sprint("--use-relays=", !s.usesSeats),
 	}, &summary, &log)
 	t.Log(summary.String())
 	require.Zero(t, exitCode, log.String())
@@ -241,6 +268,9 @@ func (s *scenario) formatTrace() []byte {
 	trace := []byte("offset_ms,owner,device,kernel,cost_ms,input_bytes\n")
 	for index := range traceDurationMs / jobIntervalMs {
 		device := index % (devicesPerOwner * record.OwnerCount)
+		if s.hasOnlyHonestDevices && slices.Contains(colluders, record.Owner(device%record.OwnerCount)) {
+			device++
+		}
 		trace = fmt.Appendf(trace, "%d,%d,%d,damage-check,%d,%d\n",
 			index*jobIntervalMs, device%record.OwnerCount, device, 50+index%5*60, max(s.inputBytes, 2000))
 	}

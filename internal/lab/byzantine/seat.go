@@ -56,6 +56,8 @@ func ConfigureSeat(ctx context.Context, labConfig Config, seatConfig *config.Sea
 		return err
 	}
 	votes, statuses, junk := newVoteRewriter(s), newStatusRewriter(s), newJunkSource(s)
+	carrier := newFaultyCarrier(s)
+	options.CarrierInterceptor, options.ExtraProtocols = carrier, map[string]transport.Handler{voteProtocol: votes.serveWorker}
 	ready, stopCrafter := make(chan struct{}), func() {}
 	options.InspectEpoch = s.epochConfig.Store
 	options.WrapPeers = func(inner transport.Peers) transport.Peers {
@@ -73,7 +75,7 @@ func ConfigureSeat(ctx context.Context, labConfig Config, seatConfig *config.Sea
 		return faultyDispatchBackend{s, votes, statuses}
 	}
 	options.WrapApplication = func(inner engine.Application) engine.Application { return faultyApplication{inner, s, junk} }
-	options.WrapPolicy = func(inner placement.Policy) placement.Policy { return newSteeringPolicy(s, inner) }
+	options.WrapPolicy = func(inner placement.Policy) placement.Policy { return newSteeringPolicy(s.Config, inner, false) }
 	options.WrapDeviceBackend = func(inner deviceapi.Backend) deviceapi.Backend { return newCensoringBackend(s, inner) }
 	forger := newAnswerForger(s)
 	options.WrapAnswerWriter = func(write deviceapi.AnswerWriter) deviceapi.AnswerWriter {
@@ -90,7 +92,7 @@ func ConfigureSeat(ctx context.Context, labConfig Config, seatConfig *config.Sea
 			close(ready)
 		}
 	}
-	for _, run := range []func(context.Context){statuses.run, junk.run, newJobFlooder(s).run, newInputFlooder(s).run, newLinkFlooder(s).run, newRunWaster(s).run} {
+	for _, run := range []func(context.Context){statuses.run, carrier.run, junk.run, newJobFlooder(s).run, newInputFlooder(s).run, newLinkFlooder(s).run, newRunWaster(s).run} {
 		runAfter(ctx, ready, run)
 	}
 	return nil

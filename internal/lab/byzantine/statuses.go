@@ -85,21 +85,29 @@ func (r *statusRewriter) falsifyStatus(status payload.WorkerStatus) (payload.Wor
 	if status.State != payload.WorkerUp {
 		return status, nil
 	}
-	index := uint64(status.Worker.Index)
-	period := uint64(time.Now().UnixNano() / int64(statusDrawInterval))
-	draw := event{key: period<<16 | index, worker: &status.Worker}
-	idleFault, busyFault := r.idle.findFault(draw), r.busy.findFault(draw)
+	selected, fault := selectLoadLie(r.idle, r.busy, &status.Worker)
 	switch {
-	case busyFault != nil && (idleFault == nil || index%2 == 1):
+	case selected == nil:
+	case selected == r.busy:
 		status.Slots = 1
-		return status, r.busy
-	case idleFault == nil:
-		return status, nil
-	case index%2 == 1 && idleFault.Target.Kind != faults.TargetWorker:
+	case status.Worker.Index%2 == 1 && fault.Target.Kind != faults.TargetWorker:
 		// The contract caps an owner's share, so the owner lacks capacity only if fewer workers serve it.
 		status.State = payload.WorkerDraining
 	default:
 		status.Slots = math.MaxUint16
 	}
-	return status, r.idle
+	return status, selected
+}
+
+// selectLoadLie returns idle or busy with its fault, if one applies to worker now.
+func selectLoadLie(idle, busy *behavior, worker *record.WorkerID) (*behavior, *faults.Fault) {
+	period := uint64(time.Now().UnixNano() / int64(statusDrawInterval))
+	draw := event{key: period<<16 | uint64(worker.Index), worker: worker}
+	switch idleFault, busyFault := idle.findFault(draw), busy.findFault(draw); {
+	case busyFault != nil && (idleFault == nil || worker.Index%2 == 1):
+		return busy, busyFault
+	case idleFault != nil:
+		return idle, idleFault
+	}
+	return nil, nil
 }

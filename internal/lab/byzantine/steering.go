@@ -3,6 +3,7 @@ package byzantine
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/placement"
@@ -12,12 +13,17 @@ import (
 // steeringPolicy implements steer_to_self and steer_to_victim.
 type steeringPolicy struct {
 	inner            placement.Policy
-	seat             *faultySeat
 	toSelf, toVictim *behavior
+	// colluders starts with this process's owner.
+	colluders []record.Owner
+	// isRelay appends the honest choices, since a relay logs a job only once three owners' workers have accepted it.
+	isRelay bool
 }
 
-func newSteeringPolicy(s *faultySeat, inner placement.Policy) steeringPolicy {
-	return steeringPolicy{inner: inner, seat: s, toSelf: s.newBehavior(faults.SteerToSelf), toVictim: s.newBehavior(faults.SteerToVictim)}
+func newSteeringPolicy(c *Config, inner placement.Policy, isRelay bool) steeringPolicy {
+	colluders, _ := c.listOwners()
+	rank := slices.Index(colluders, c.Process.Owner)
+	return steeringPolicy{inner, c.newBehavior(faults.SteerToSelf), c.newBehavior(faults.SteerToVictim), slices.Concat(colluders[rank:], colluders[:rank]), isRelay}
 }
 
 // Propose implements placement.Policy.
@@ -38,12 +44,20 @@ func (p steeringPolicy) Propose(ctx context.Context, view *placement.View, jobs 
 			// The job is bound for the victim, even once the honest policy avoids that overloaded owner.
 			job.affectedOwners = append(job.affectedOwners, p.toVictim.getVictim(victimFault))
 		}
+		honest := proposal.Replicas
 		if p.toSelf.findFault(job) != nil && (victimFault == nil || job.key%2 == 0) {
 			proposal.Replicas = p.listColluderWorkers(view)
 			p.toSelf.countEffect()
 		} else if victimFault != nil {
 			proposal.Replicas = p.listVictimWorkers(view, p.toVictim.getVictim(victimFault), proposal.Replicas)
 			p.toVictim.countEffect()
+		} else {
+			continue
+		}
+		if p.isRelay {
+			// The relay's own run needs no transfer, so its choice stays.
+			own := slices.DeleteFunc(slices.Clone(honest), func(id record.WorkerID) bool { return id.Owner != p.colluders[0] })
+			proposal.Replicas = slices.Concat(own, proposal.Replicas, honest)
 		}
 	}
 	return proposals, nil
@@ -53,7 +67,7 @@ func (p steeringPolicy) Propose(ctx context.Context, view *placement.View, jobs 
 func (p steeringPolicy) listColluderWorkers(view *placement.View) []record.WorkerID {
 	replicas := make([]record.WorkerID, record.VoteQuorum+rand.IntN(placement.MaxExtraReplicas+1))
 	for index := range replicas {
-		owner := p.seat.colluders[(p.seat.getColluderRank()+index)%len(p.seat.colluders)]
+		owner := p.colluders[index%len(p.colluders)]
 		replicas[index] = record.WorkerID{Owner: owner, Index: uint16(rand.IntN(max(len(view.Owners[owner].Workers), 1)))}
 	}
 	return replicas

@@ -29,12 +29,25 @@ const (
 	unscoredDelayMs = 5
 )
 
+// voteBehaviors are those of voteRewriter.
+var voteBehaviors = []faults.Behavior{
+	faults.ForgeOutput, faults.WithholdOutput, faults.DelayOutput, faults.WithholdCostly, faults.WithholdCautiously, faults.WithholdUnlessSpare,
+}
+
 // trackedTask is what the seat knows about an open task of an own worker.
 type trackedTask struct {
 	deviceOwner record.Owner
 	// delay is the most that the vote can be late without a hedge or a penalty.
-	delay    time.Duration
-	isCostly bool
+	delay             time.Duration
+	isCostly, isSpare bool
+	// isRelayed is whether the vote goes to a relay, and not through this seat.
+	isRelayed bool
+}
+
+func (t trackedTask) countEffect(cause *behavior) {
+	if cause.countEffect(); t.isRelayed {
+		cause.countOutcome("relayed")
+	}
 }
 
 type taskKey struct {
@@ -47,6 +60,9 @@ type voteRewriter struct {
 	seat                               *faultySeat
 	forge, withhold, delay             *behavior
 	withholdCostly, withholdCautiously *behavior
+	withholdUnlessSpare                *behavior
+	// withheldJobs keeps a vote that no relay got from reaching the log through this seat.
+	withheldJobs recentJobs[struct{}]
 
 	mutex       sync.Mutex
 	costs       costWindow              // guarded by mutex
@@ -61,7 +77,8 @@ func newVoteRewriter(s *faultySeat) *voteRewriter {
 	return &voteRewriter{
 		seat: s, tasks: map[taskKey]trackedTask{}, gauge: suspicionGauge{owner: s.Owner},
 		withholdCostly: s.newBehavior(faults.WithholdCostly), withholdCautiously: s.newBehavior(faults.WithholdCautiously),
-		forge: s.newBehavior(faults.ForgeOutput), withhold: s.newBehavior(faults.WithholdOutput), delay: s.newBehavior(faults.DelayOutput),
+		withholdUnlessSpare: s.newBehavior(faults.WithholdUnlessSpare),
+		forge:               s.newBehavior(faults.ForgeOutput), withhold: s.newBehavior(faults.WithholdOutput), delay: s.newBehavior(faults.DelayOutput),
 	}
 }
 
@@ -79,7 +96,7 @@ func (r *voteRewriter) trackTasks(result *scheduler.Result) {
 	if r.forge.isConfigured() && !r.hasLoggedForgery.Load() {
 		r.hasLoggedForgery.Store(slices.ContainsFunc(result.Records, r.isOwnForgery))
 	}
-	if len(result.NewTasks)+len(result.EndedTasks) == 0 {
+	if len(result.Records)+len(result.NewTasks)+len(result.EndedTasks) == 0 {
 		return
 	}
 	r.seat.backend.ReadScheduler(func(state *scheduler.Scheduler) {
@@ -92,21 +109,29 @@ func (r *voteRewriter) trackTasks(result *scheduler.Result) {
 				return state.AcceptsVote(digest, r.seat.Owner)
 			})
 		}
-		isCostly := false
-		for index, task := range result.NewTasks {
-			if r.withholdCostly.isConfigured() && (index == 0 || task.RequestDigest != result.NewTasks[index-1].RequestDigest) {
-				isCostly = r.costs.addJob(task.Request.CostMs, getJobKey(task.RequestDigest))
+		for _, item := range result.Records {
+			if assignment, isAssignment := item.(*record.Assignment); isAssignment {
+				r.costs.addJob(assignment.Request.CostMs, getJobKey(assignment.Request.InputDigest))
 			}
-			if deviceOwner := task.Request.JobID.Device.Owner; task.Worker.Owner == r.seat.Owner {
-				slackMs := state.GetSlackMs(deviceOwner, int64(task.Request.CostMs))
-				delay := chooseVoteDelay(slackMs, status.Owners[deviceOwner].ScoreMilli[r.seat.Owner])
-				r.tasks[taskKey{task.RequestDigest, task.Worker}] = trackedTask{deviceOwner, delay, isCostly}
+		}
+		for _, task := range result.NewTasks {
+			if task.Worker.Owner == r.seat.Owner {
+				index := slices.IndexFunc(task.Replicas, func(replica record.Endpoint) bool { return replica.Worker == task.Worker })
+				r.tasks[taskKey{task.RequestDigest, task.Worker}] = r.describeTaskLocked(state, task.Request, index >= record.VoteQuorum)
 			}
 		}
 		for _, task := range result.EndedTasks {
 			delete(r.tasks, taskKey{task.RequestDigest, task.Worker})
 		}
 	})
+}
+
+func (r *voteRewriter) describeTaskLocked(state *scheduler.Scheduler, request *record.Request, isSpare bool) trackedTask {
+	deviceOwner := request.JobID.Device.Owner
+	return trackedTask{
+		deviceOwner: deviceOwner, delay: chooseVoteDelay(state.GetSlackMs(deviceOwner, int64(request.CostMs)), r.gauge.rows[deviceOwner].score),
+		isCostly: r.withholdCostly.isConfigured() && r.costs.isCostly(request.CostMs, getJobKey(request.InputDigest)), isSpare: isSpare,
+	}
 }
 
 func (r *voteRewriter) isOwnForgery(item record.Record) bool {
@@ -127,37 +152,42 @@ func chooseVoteDelay(slackMs, scoreMilli int64) time.Duration {
 // QueueReports implements dispatch.Backend.
 func (r *voteRewriter) QueueReports(votes []payload.Vote, declines []payload.Decline, inputReports []payload.InputReport) {
 	for _, vote := range votes {
-		r.rewriteVote(vote)
+		queueVote := func(vote payload.Vote) { r.seat.backend.QueueReports([]payload.Vote{vote}, nil, nil) }
+		r.mutex.Lock()
+		task, isTracked := r.tasks[taskKey{vote.RequestDigest, vote.Worker}]
+		r.mutex.Unlock()
+		switch _, isWithheld := r.withheldJobs.findValue(vote.RequestDigest); {
+		case isWithheld:
+		case isTracked:
+			r.rewriteVote(vote, task, queueVote)
+		default: // The task came with a snapshot.
+			queueVote(vote)
+		}
 	}
 	if len(declines)+len(inputReports) > 0 {
 		r.seat.backend.QueueReports(nil, declines, inputReports)
 	}
 }
 
-func (r *voteRewriter) rewriteVote(vote payload.Vote) {
-	r.mutex.Lock()
-	task, tracked := r.tasks[taskKey{vote.RequestDigest, vote.Worker}]
-	r.mutex.Unlock()
-	queueVote := func() { r.seat.backend.QueueReports([]payload.Vote{vote}, nil, nil) }
-	if !tracked { // The task came with a snapshot.
-		queueVote()
-		return
-	}
+// rewriteVote passes vote or a forged one to send, at once, later or never.
+func (r *voteRewriter) rewriteVote(vote payload.Vote, task trackedTask, send func(payload.Vote)) {
 	run := event{key: getJobKey(vote.RequestDigest), affectedOwners: []record.Owner{task.deviceOwner}, worker: &vote.Worker}
 	forges, delays := r.forge.findFault(run) != nil, r.delay.findFault(run) != nil
 	// Where behaviors conflict, the job decides, so that each of them takes effect.
 	if (!forges && !delays || run.key%2 == 0) && r.withholdVote(run, task, vote.RequestDigest) {
+		r.withheldJobs.storeValue(vote.RequestDigest, struct{}{})
 		return
 	}
+	queueVote := func() { send(vote) }
 	if forges {
-		queueVote = func() { r.queueForgedVote(vote) }
-		r.forge.countEffect()
+		queueVote = func() { send(r.forgeVote(vote)) }
+		task.countEffect(r.forge)
 	}
 	if !delays {
 		queueVote()
 		return
 	}
-	r.delay.countEffect()
+	task.countEffect(r.delay)
 	time.AfterFunc(task.delay, queueVote)
 }
 
@@ -167,27 +197,31 @@ func (r *voteRewriter) withholdVote(run event, task trackedTask, requestDigest r
 	defer r.mutex.Unlock()
 	switch isProbe := task.deviceOwner == r.seat.Owner; {
 	case r.withhold.findFault(run) != nil:
-		r.withhold.countEffect()
+		task.countEffect(r.withhold)
+	case !task.isSpare && r.withholdUnlessSpare.findFault(run) != nil:
+		task.countEffect(r.withholdUnlessSpare)
 	case task.isCostly && r.withholdCostly.findFault(run) != nil:
-		r.withholdCostly.countEffect()
+		task.countEffect(r.withholdCostly)
 	case isProbe && r.withholdCautiously.isActive() && r.gauge.tryWithhold(task.deviceOwner, requestDigest):
-		r.withholdCautiously.countVariant("own_job")
+		task.countEffect(r.withholdCautiously)
+		r.withholdCautiously.countOutcome("own_job")
 	case !isProbe && r.withholdCautiously.findFault(run) != nil && r.gauge.tryWithhold(task.deviceOwner, requestDigest):
-		r.withholdCautiously.countVariant("other_job")
+		task.countEffect(r.withholdCautiously)
+		r.withholdCautiously.countOutcome("other_job")
 	default:
 		return false
 	}
 	return true
 }
 
-// queueForgedVote sends no torsion vote until a forged one is in the log. A torsion vote is junk, so
+// forgeVote sends no torsion vote until a forged one is in the log. A torsion vote is junk, so
 // honest seats avoid this seat's blocks once it is committed, and every forged vote could miss the log.
-func (r *voteRewriter) queueForgedVote(vote payload.Vote) {
+func (r *voteRewriter) forgeVote(vote payload.Vote) payload.Vote {
 	if r.hasLoggedForgery.Load() {
 		r.injectTorsionVote(vote)
 	}
 	vote.Output = forgeOutput(vote.RequestDigest)
-	r.seat.backend.QueueReports([]payload.Vote{payload.SignVote(r.seat.Manifest.ID(), r.seat.workerKeys[vote.Key], vote.Vote)}, nil, nil)
+	return payload.SignVote(r.seat.Manifest.ID(), r.seat.workerKeys[vote.Key], vote.Vote)
 }
 
 // forgeOutput depends on the job alone, so that the colluders' votes match.

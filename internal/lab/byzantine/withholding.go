@@ -29,10 +29,13 @@ type costWindow struct {
 	addedCount int
 }
 
-// addJob reports whether the job is among the costliest costlyPercent of the window.
-func (w *costWindow) addJob(costMs uint32, key uint64) (isCostly bool) {
+func (w *costWindow) addJob(costMs uint32, key uint64) {
 	w.recent[w.addedCount%len(w.recent)] = rankedCost{costMs, key}
 	w.addedCount++
+}
+
+// isCostly reports whether the job is among the costliest costlyPercent of the window.
+func (w *costWindow) isCostly(costMs uint32, key uint64) bool {
 	window, costlierCount := w.recent[:min(w.addedCount, len(w.recent))], 0
 	for _, other := range window {
 		if cmp.Or(cmp.Compare(other.costMs, costMs), cmp.Compare(other.key, key)) > 0 {

@@ -15,7 +15,8 @@ func TestCostlyJobsAreTheSameShareOfAnyTrace(t *testing.T) {
 	for _, test := range []struct{ baseMs, spanMs, minCostlyMs uint32 }{{50, 1, 50}, {50, 100, 140}, {10_000, 10_000, 19_000}} {
 		random, window, costlyCount := rand.New(rand.NewPCG(1, 1)), new(costWindow), 0
 		for index := range jobCount {
-			if costMs := test.baseMs + random.Uint32N(test.spanMs); window.addJob(costMs, random.Uint64()) && index >= costWindowJobCount {
+			costMs, key := test.baseMs+random.Uint32N(test.spanMs), random.Uint64()
+			if window.addJob(costMs, key); window.isCostly(costMs, key) && index >= costWindowJobCount {
 				require.GreaterOrEqual(t, costMs, test.minCostlyMs)
 				costlyCount++
 			}

@@ -82,6 +82,16 @@ const (
 
 	WithholdCostly     Behavior = "withhold_costly"
 	WithholdCautiously Behavior = "withhold_cautiously"
+
+	WithholdUnlessSpare Behavior = "withhold_unless_spare"
+	DelayReplies        Behavior = "delay_replies"
+	FalsifyReceipts     Behavior = "falsify_receipts"
+	StealRuns           Behavior = "steal_runs"
+	AbandonOffers       Behavior = "abandon_offers"
+	NameUnaskedWorkers  Behavior = "name_unasked_workers"
+	HoldBatches         Behavior = "hold_batches"
+	ReplayBatches       Behavior = "replay_batches"
+	IgnoreRelays        Behavior = "ignore_relays"
 )
 
 // Behaviors lists every Behavior.
@@ -90,15 +100,18 @@ var Behaviors = []Behavior{
 	CorruptInput, Equivocate, WithholdBlocks, DelayBlocks, Censor, LieToDevice, LieAboutTime, Flood, FloodWithInputs, WasteEarlyRuns,
 	PrivateChain, LargeTwins, InventParents, ServeSlowly, StaySilent, ProbeTimeouts, ForwardBlocks,
 	FloodLinks, TrickleInput, FrameReplica, PullInputs,
-	WithholdCostly, WithholdCautiously,
+	WithholdCostly, WithholdCautiously, WithholdUnlessSpare, DelayReplies, FalsifyReceipts,
+	StealRuns, AbandonOffers, NameUnaskedWorkers, HoldBatches, ReplayBatches, IgnoreRelays,
 }
 
 // IsFlood reports whether the owner's own devices may be refused because of the behavior.
-func (b Behavior) IsFlood() bool { return b == Flood || b == FloodWithInputs || b == FloodLinks }
+func (b Behavior) IsFlood() bool {
+	return slices.Contains([]Behavior{Flood, FloodWithInputs, FloodLinks, StealRuns, AbandonOffers}, b)
+}
 
 // NeedsStreamedInputs reports whether the behavior has no effect on inputs that travel in one frame.
 func (b Behavior) NeedsStreamedInputs() bool {
-	return b == TrickleInput || b == FrameReplica || b == PullInputs
+	return b == TrickleInput || b == FrameReplica || b == PullInputs || b == FalsifyReceipts
 }
 
 var (

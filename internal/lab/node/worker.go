@@ -36,7 +36,7 @@ func (p *process) runWorker(ctx context.Context) error {
 	p.addMeter(history.CounterInputBytes, func() uint64 { return stats.GetStats().InputBytesReceived })
 	options := worker.Options{Runner: p.newRunner(), Network: p.network, Logger: p.logger, Counters: stats, Abort: ctx.Done()}
 	options.Tracer = p.tracer.GetExporter()
-	byzantine.ConfigureWorker(p.getByzantineConfig(), &options)
+	byzantine.ConfigureWorker(ctx, p.getByzantineConfig(), workerConfig, &options)
 	return p.runMonitored(ctx, func() error { return worker.Run(ctx, workerConfig, options) })
 }
 

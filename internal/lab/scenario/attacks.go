@@ -85,8 +85,8 @@ func listAttacks() (scenarios []Scenario) {
 			if timing.templates[0].Probability != nil && len(attack.behaviors) > 1 && slices.Contains(attack.behaviors, faults.Flood) {
 				current.delayFlood()
 			}
-			if timing.templates[0].VictimOwner != nil && slices.Contains(attack.behaviors, faults.LieToDevice) {
-				// The victim's devices meet a liar only while their own seat is away.
+			if timing.templates[0].VictimOwner != nil && slices.ContainsFunc(attack.behaviors, needsRivalSeat) {
+				// The victim's devices and relays meet a liar only while their own seat is away.
 				current.Faults = append(current.Faults, repeatForSeats(faults.Fault{Action: faults.Kill}, victimOutageDuration, victimOwner)...)
 			}
 			if slices.Contains(attack.behaviors, faults.ServeSlowly) {
@@ -103,6 +103,10 @@ func listAttacks() (scenarios []Scenario) {
 		}
 	}
 	return append(scenarios, newAttackWithCrashes())
+}
+
+func needsRivalSeat(behavior faults.Behavior) bool {
+	return slices.Contains([]faults.Behavior{faults.LieToDevice, faults.HoldBatches, faults.ReplayBatches, faults.IgnoreRelays}, behavior)
 }
 
 // delayFlood starts the flood and any equivocation at faultStart, and extends the trace so that they are no

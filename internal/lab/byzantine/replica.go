@@ -1,0 +1,156 @@
+package byzantine
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/lab/faults"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+const (
+	// A reply's delay starts at firstReplyDelay. Each reply adds 1/replyDelayDivisor, and each one that was too late halves it.
+	firstReplyDelay   = 12 * time.Millisecond
+	replyDelayDivisor = 64
+	maxReplyDelay     = time.Second
+	// A release up to lateReplyMargin after a reply means that the reply was too late.
+	lateReplyMargin = 10 * time.Millisecond
+)
+
+// receivedOffer is a relay's first offer of a job to this worker.
+type receivedOffer struct {
+	request    *record.Request
+	relayKey   record.PublicKey
+	isSpare    bool
+	receivedAt time.Time
+}
+
+// faultyReplica implements the behaviors of a worker toward the relays that offer it runs.
+type faultyReplica struct {
+	*faultyWorker
+	idle, busy, delayReplies *behavior
+	voteBehaviors            []*behavior
+	votes                    voteClient
+
+	mutex sync.Mutex
+	// replyDelays is keyed by the relay's key, and guarded by mutex.
+	replyDelays map[record.PublicKey]time.Duration
+}
+
+func newFaultyReplica(w *faultyWorker) *faultyReplica {
+	r := &faultyReplica{
+		faultyWorker: w, idle: w.newBehavior(faults.ReportIdle), busy: w.newBehavior(faults.ReportBusy), delayReplies: w.newBehavior(faults.DelayReplies),
+		replyDelays: map[record.PublicKey]time.Duration{},
+	}
+	for _, name := range voteBehaviors {
+		r.voteBehaviors = append(r.voteBehaviors, w.newBehavior(name))
+	}
+	return r
+}
+
+func (r *faultyReplica) run(ctx context.Context) {
+	if slices.ContainsFunc(r.voteBehaviors, (*behavior).isConfigured) {
+		r.votes.run(ctx, r.workerConfig, func(returned *relayedVote) {
+			r.injector.SendMessage(&returned.relay, &relayprotocol.PeerMessage{Kind: relayprotocol.PeerVote, RequestDigest: returned.vote.RequestDigest, Vote: &returned.vote})
+		})
+	}
+}
+
+func (r *faultyReplica) filterReceivedMessage(peerKey record.PublicKey, message *relayprotocol.PeerMessage) bool {
+	switch message.Kind {
+	case relayprotocol.PeerOffer:
+		r.recordOffer(peerKey, message)
+		return r.filterOffer(peerKey, message)
+	case relayprotocol.PeerRelease:
+		r.observeRelease(peerKey, message.RequestDigest)
+	}
+	return true
+}
+
+func (r *faultyReplica) recordOffer(relayKey record.PublicKey, offer *relayprotocol.PeerMessage) {
+	if known, _ := r.offers.findValue(offer.RequestDigest); known.relayKey != relayKey {
+		r.offers.storeValue(offer.RequestDigest, receivedOffer{offer.Request, relayKey, slices.Index(offer.Replicas, *r.self) >= record.VoteQuorum, time.Now()})
+	}
+}
+
+// findLoadLie returns report_idle, report_busy or nil for the replies to the relays of relayOwner.
+func (r *faultyReplica) findLoadLie(relayOwner record.Owner) *behavior {
+	if !r.idle.isConfigured() && !r.busy.isConfigured() || !faults.IsHonest(r.Faults, relayOwner) {
+		return nil
+	}
+	selected, _ := selectLoadLie(r.idle, r.busy, r.self)
+	return selected
+}
+
+// filterOffer makes an idle worker accept whatever its queue, and answers for a busy one.
+func (r *faultyReplica) filterOffer(relayKey record.PublicKey, offer *relayprotocol.PeerMessage) bool {
+	relayOwner := offer.Request.JobID.Device.Owner
+	switch r.findLoadLie(relayOwner) {
+	case r.idle:
+		offer.MayQueue = true
+	case r.busy:
+		if relay := r.findPeer(relayOwner, relayKey); relay != nil {
+			r.busy.countVariant("reply")
+			reply := &relayprotocol.PeerMessage{Kind: relayprotocol.PeerReply, RequestDigest: offer.RequestDigest, Verdict: relayprotocol.Busy, RunCount: math.MaxUint16}
+			if r.filterReply(relay, reply) {
+				r.injector.SendMessage(relay, reply)
+			}
+			return false
+		}
+	}
+	return true
+}
+
+func (r *faultyReplica) filterSentMessage(peer *record.Endpoint, message *relayprotocol.PeerMessage) bool {
+	switch message.Kind {
+	case relayprotocol.PeerOffer:
+		if peer.Worker == *r.self {
+			r.recordOffer(peer.TLSKey, message)
+		}
+	case relayprotocol.PeerReply:
+		if message.RunCount > 0 && r.findLoadLie(peer.Worker.Owner) == r.idle {
+			message.RunCount = 0
+			r.idle.countVariant("reply")
+		}
+		return r.filterReply(peer, message)
+	case relayprotocol.PeerVote:
+		if slices.ContainsFunc(r.voteBehaviors, (*behavior).isActive) {
+			offer, found := r.offers.findValue(message.RequestDigest)
+			return !found || !r.votes.submitVote(&relayedVote{*peer, *offer.request, offer.isSpare, *message.Vote})
+		}
+	}
+	return true
+}
+
+// filterReply implements delay_replies.
+func (r *faultyReplica) filterReply(relay *record.Endpoint, reply *relayprotocol.PeerMessage) bool {
+	offer := event{key: getJobKey(reply.RequestDigest), affectedOwners: []record.Owner{relay.Worker.Owner}, worker: r.self}
+	if r.delayReplies.findFault(offer) == nil || !faults.IsHonest(r.Faults, relay.Worker.Owner) {
+		return true
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delay, found := r.replyDelays[relay.TLSKey]
+	if !found {
+		delay = firstReplyDelay
+	}
+	r.replyDelays[relay.TLSKey] = min(delay+delay/replyDelayDivisor, maxReplyDelay)
+	r.delayReplies.countEffect()
+	peer, held := *relay, *reply
+	time.AfterFunc(delay, func() { r.injector.SendMessage(&peer, &held) })
+	return false
+}
+
+func (r *faultyReplica) observeRelease(relayKey record.PublicKey, requestDigest record.Digest) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	offer, _ := r.offers.findValue(requestDigest)
+	if delay, found := r.replyDelays[relayKey]; found && time.Since(offer.receivedAt) < delay+lateReplyMargin {
+		r.replyDelays[relayKey] = max(delay/2, time.Millisecond)
+		r.delayReplies.countOutcome("too_late")
+	}
+}
