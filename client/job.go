@@ -20,7 +20,7 @@ const ZeroCost time.Duration = math.MinInt64
 // Job is the content of a request.
 type Job struct {
 	Kernel string
-	// KernelVersion defaults to the newest version in the manifest.
+	// KernelVersion pins a version. The default is the newest that five owners offer.
 	KernelVersion uint16
 	// Cost is the kernel's compute budget, rounded up to milliseconds. The default suffices for Input.
 	Cost time.Duration
@@ -33,28 +33,38 @@ type Job struct {
 	CaptureTime time.Time
 	// Input must not be modified until the job has ended.
 	Input []byte
+	// NamedInputs replaces Input, for a kernel that takes several. They are copied, and each can be verified alone.
+	NamedInputs []NamedInput
 	// Observer, if set, receives the job's events in order. It runs on a goroutine that many jobs
 	// share, so it must not block.
 	Observer func(Event)
+
+	// isJoined is true once Input is the concatenation of NamedInputs.
+	isJoined bool
 }
 
-// buildRequest validates job. The request lacks its sequence and previous digest.
+// buildRequest validates job, and sets its Input if it has NamedInputs. The request lacks its sequence and previous digest.
 func (job *Job) buildRequest(m *manifest.Manifest, device record.DeviceID) (*record.Request, error) {
 	selected, err := job.selectKernel(m)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidJob, err)
 	}
-	if uint64(len(job.Input)) > uint64(selected.MaxInputBytes) {
-		return nil, fmt.Errorf("%w: input has %d bytes, above the limit of %d for kernel %s", ErrInvalidJob, len(job.Input), selected.MaxInputBytes, selected.Name)
+	if job.countInputBytes() > uint64(selected.MaxInputBytes) {
+		return nil, fmt.Errorf("%w: input has %d bytes, above the limit of %d for kernel %s", ErrInvalidJob, job.countInputBytes(), selected.MaxInputBytes, selected.Name)
 	}
 	request := &record.Request{
 		JobID: record.JobID{Device: device}, Kernel: selected.Name, KernelVersion: selected.Version, Parameters: job.Parameters,
-		InputDigest: sha256.Sum256(job.Input), InputBytes: uint32(len(job.Input)), Reference: job.Reference,
+		Reference: job.Reference,
 	}
+	if err := job.joinNamedInputs(request); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidJob, err)
+	}
+	request.InputDigest, request.InputBytes = sha256.Sum256(job.Input), uint32(len(job.Input))
 	switch {
 	case job.Cost == ZeroCost:
 	case job.Cost == 0 && selected.IsUserKernel():
-		request.CostMs = selected.MinCostMs // The manifest's formula adds the cost of the input's size.
+		// The manifest's formula adds the cost of the input's size.
+		request.CostMs = min(selected.MinCostMs*uint32(max(len(job.NamedInputs), 1)), selected.MaxCostMs)
 	case job.Cost == 0:
 		request.CostMs = min(max(kernel.EstimateCostMs(job.Kernel, job.Input), selected.MinCostMs), selected.MaxCostMs)
 	case job.Cost < 0 || job.Cost > time.Duration(selected.MaxCostMs)*time.Millisecond:
@@ -79,26 +89,19 @@ func (job *Job) buildRequest(m *manifest.Manifest, device record.DeviceID) (*rec
 	return request, nil
 }
 
-// exceedsLimits reports whether the input size or the explicit cost of job is outside the range of selected.
+// exceedsLimits reports whether the inputs or the explicit cost of job is outside the range of selected.
 func (job *Job) exceedsLimits(selected *manifest.Kernel) bool {
-	return uint64(len(job.Input)) > uint64(selected.MaxInputBytes) || job.Cost > time.Duration(selected.MaxCostMs)*time.Millisecond ||
+	return job.countInputBytes() > uint64(selected.MaxInputBytes) || len(job.NamedInputs) > int(selected.MaxNamedInputs) || job.Cost > time.Duration(selected.MaxCostMs)*time.Millisecond ||
 		job.Cost != 0 && max(job.Cost, 0) < time.Duration(selected.MinCostMs)*time.Millisecond
 }
 
 func (job *Job) selectKernel(m *manifest.Manifest) (*manifest.Kernel, error) {
-	var selected *manifest.Kernel
-	for index := range m.Kernels {
-		candidate := &m.Kernels[index]
-		if candidate.Name == job.Kernel && (job.KernelVersion == 0 || job.KernelVersion == candidate.Version) && (selected == nil || candidate.Version > selected.Version) {
-			selected = candidate
-		}
-	}
-	if selected != nil {
+	if selected := m.SelectKernel(job.Kernel, job.KernelVersion); selected != nil {
 		return selected, nil
 	}
-	names := make([]string, len(m.Kernels))
-	for index, candidate := range m.Kernels {
-		names[index] = fmt.Sprintf("%s (version %d)", candidate.Name, candidate.Version)
+	var names []string
+	for _, candidate := range m.ListKernels() {
+		names = append(names, fmt.Sprintf("%s (version %d)", candidate.Name, candidate.Version))
 	}
 	requested := fmt.Sprintf("%.80q", job.Kernel)
 	if job.KernelVersion != 0 {

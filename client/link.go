@@ -154,7 +154,7 @@ func (l *link) sendQueries(ctx context.Context, stream *transport.Conn) error {
 		}
 		l.shard.mutex.Unlock()
 		pending = syncQueries(pending)
-		for chunk := range slices.Chunk(pending, deviceprotocol.MaxBatchQueries) {
+		for chunk := range deviceprotocol.ChunkQueries(pending, func(query *outgoingQuery) *record.Request { return query.request }) {
 			batch := make(deviceprotocol.QueryBatch, len(chunk))
 			runInChunks(len(chunk), func(index int) { batch[index] = l.signQuery(&chunk[index]) })
 			buffer = codec.Append(buffer[:0], &batch)

@@ -112,7 +112,7 @@ func (d *Device) followOriginal(ctx context.Context, h *Handle, id record.JobID)
 	defer d.shard.unlock()
 	original, request := &state.Ack.Record.Request, h.request
 	if original.Kernel != request.Kernel || h.hasKernelVersion && original.KernelVersion != request.KernelVersion ||
-		original.Parameters != request.Parameters || original.InputDigest != request.InputDigest || original.Reference != request.Reference {
+		original.Parameters != request.Parameters || original.InputDigest != request.InputDigest || original.NamedInputs != request.NamedInputs || original.Reference != request.Reference {
 		return &ConflictError{JobID: id, Original: state.Ack}
 	} else if d.shard.closed {
 		return ErrClosed

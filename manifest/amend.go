@@ -31,7 +31,7 @@ func (m *Manifest) ParseAmendment(amendment *record.Amendment) (*Manifest, error
 	if amendment.Epoch != m.Epoch+1 || amendment.PreviousDigest != m.digest {
 		return nil, fmt.Errorf("amendment for epoch %d does not follow the manifest of epoch %d; draft it again", amendment.Epoch, m.Epoch)
 	}
-	next := &Manifest{Epoch: amendment.Epoch, id: m.id, digest: m.id.Hash(amendment), history: m.history, superseded: make(chan struct{})}
+	next := &Manifest{Epoch: amendment.Epoch, id: m.id, digest: m.id.Hash(amendment), history: m.history, catalog: m.catalog, superseded: make(chan struct{})}
 	if err := codec.Decode(amendment.Manifest, &next.Definition); err != nil {
 		return nil, fmt.Errorf("manifest of epoch %d: %w", next.Epoch, err)
 	}

@@ -11,7 +11,7 @@ import (
 
 // RulesVersion is the version of the rules that this program implements: the records and snapshots
 // that the scheduler computes from a log, and the outputs of the built-in kernels.
-const RulesVersion = 33
+const RulesVersion = 34
 
 // Defaults for a new consortium.
 const (
@@ -27,6 +27,8 @@ const (
 	maxKernels            = 255
 	maxWorkerNetworks     = 255
 	extendedLayoutVersion = 2
+	// jobLimitsLayoutVersion adds Kernel.MaxOutputBytes and Kernel.MaxNamedInputs.
+	jobLimitsLayoutVersion = 3
 )
 
 // Definition is the content of a manifest, before validation.
@@ -82,7 +84,21 @@ type Kernel struct {
 	MemoryMiB uint32
 	// Vectors holds the digests of the known-answer vectors that must pass before a worker offers the kernel.
 	Vectors []record.Digest
+	// MaxOutputBytes is 0, or a limit on an output above record.MaxOutputBytes.
+	MaxOutputBytes uint32
+	// MaxNamedInputs is 0 for a kernel that takes no named inputs.
+	MaxNamedInputs uint8
 }
+
+// GetMaxOutputBytes returns the limit on an output of k, which may be nil.
+func (k *Kernel) GetMaxOutputBytes() int {
+	if k == nil || k.MaxOutputBytes == 0 {
+		return record.MaxOutputBytes
+	}
+	return int(k.MaxOutputBytes)
+}
+
+func (k *Kernel) hasJobLimits() bool { return k.MaxOutputBytes != 0 || k.MaxNamedInputs != 0 }
 
 // IsUserKernel reports whether k exists and is a program that the owners install.
 func (k *Kernel) IsUserKernel() bool { return k != nil && k.Digest != record.Digest{} }
@@ -101,13 +117,16 @@ func (d *Definition) Code(c *codec.Codec) {
 		d.Owners[index].code(c)
 	}
 	codec.List(c, "kernels", &d.Kernels, maxKernels, (*Kernel).code)
-	if c.HasInput() || !c.Decoding() && d.GetLayoutVersion() == extendedLayoutVersion {
+	if c.HasInput() || !c.Decoding() && d.GetLayoutVersion() >= extendedLayoutVersion {
 		d.codeExtension(c)
 	}
 }
 
-// GetLayoutVersion returns 2 if the definition uses a field that version 1 lacks, and otherwise 1.
+// GetLayoutVersion returns the first version that has all the fields that the definition uses.
 func (d *Definition) GetLayoutVersion() int {
+	if slices.ContainsFunc(d.Kernels, func(kernel Kernel) bool { return kernel.hasJobLimits() }) {
+		return jobLimitsLayoutVersion
+	}
 	if slices.ContainsFunc(d.Owners[:], func(owner Owner) bool { return owner.Share != 0 }) ||
 		slices.ContainsFunc(d.Kernels, func(kernel Kernel) bool { return kernel.IsUserKernel() }) {
 		return extendedLayoutVersion
@@ -115,17 +134,17 @@ func (d *Definition) GetLayoutVersion() int {
 	return 1
 }
 
-// codeExtension codes the fields of version 2, which follow those of version 1.
+// codeExtension codes the fields of versions 2 and 3, which follow those of version 1.
 func (d *Definition) codeExtension(c *codec.Codec) {
-	version := uint8(extendedLayoutVersion)
-	codec.Enum(c, "manifest version", &version, extendedLayoutVersion, extendedLayoutVersion)
+	version := uint8(d.GetLayoutVersion())
+	codec.Enum(c, "manifest version", &version, extendedLayoutVersion, jobLimitsLayoutVersion)
 	for index := range d.Owners {
 		c.Uint32(&d.Owners[index].Share)
 	}
 	for index := range d.Kernels {
-		d.Kernels[index].codeExtension(c)
+		d.Kernels[index].codeExtension(c, version)
 	}
-	if d.GetLayoutVersion() != extendedLayoutVersion {
+	if d.GetLayoutVersion() != int(version) {
 		c.Failf("manifest has version %d, but uses none of its fields", version)
 	}
 }
@@ -165,8 +184,12 @@ func (k *Kernel) code(c *codec.Codec) {
 	c.Uint16(&k.InputCostMsPerMiB)
 }
 
-func (k *Kernel) codeExtension(c *codec.Codec) {
+func (k *Kernel) codeExtension(c *codec.Codec, version uint8) {
 	k.Digest.Code(c)
 	c.Uint32(&k.MemoryMiB)
 	codec.List(c, "kernel vectors", &k.Vectors, MaxKernelVectors, (*record.Digest).Code)
+	if version >= jobLimitsLayoutVersion {
+		c.Uint32(&k.MaxOutputBytes)
+		c.Uint8(&k.MaxNamedInputs)
+	}
 }

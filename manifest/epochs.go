@@ -51,11 +51,19 @@ func (m *Manifest) FindEpoch(epoch uint32) *Manifest {
 	return nil
 }
 
-// FindLastKernel is FindKernel in the newest epoch, up to m's, that has the kernel. So it also finds a retired one.
+// FindLastKernel is FindKernel that also finds a kernel that an amendment has retired.
 func (m *Manifest) FindLastKernel(name string, version uint16) *Kernel {
-	kernel := m.FindKernel(name, version)
+	if kernel := m.FindKernel(name, version); kernel != nil {
+		return kernel
+	}
+	return m.FindLastPinnedKernel(name, version)
+}
+
+// FindLastPinnedKernel is Definition.FindKernel in the newest epoch, up to m's, that has the kernel.
+func (m *Manifest) FindLastPinnedKernel(name string, version uint16) *Kernel {
+	kernel := m.Definition.FindKernel(name, version)
 	for epoch := m.Epoch; kernel == nil && epoch > 0; epoch-- {
-		kernel = m.FindEpoch(epoch-1).FindKernel(name, version)
+		kernel = m.FindEpoch(epoch-1).Definition.FindKernel(name, version)
 	}
 	return kernel
 }

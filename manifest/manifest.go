@@ -3,6 +3,7 @@ package manifest
 
 import (
 	"crypto/ed25519"
+	"sync/atomic"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/signature"
@@ -10,7 +11,8 @@ import (
 )
 
 // Manifest is the validated Definition of one epoch. It is immutable and safe for concurrent use. It also
-// leads to the manifests of the other known epochs, whose list grows with each verified epoch proof.
+// leads to the manifests of the other known epochs, whose list grows with each verified epoch proof, and to the
+// Catalog that this process last learned.
 type Manifest struct {
 	Definition
 	// Epoch is 0 for the founding manifest. Each amendment adds 1.
@@ -24,6 +26,7 @@ type Manifest struct {
 	proof          *record.EpochProof
 	history        *history
 	superseded     chan struct{}
+	catalog        *atomic.Pointer[Catalog]
 }
 
 // New validates the definition of a founding manifest. It rejects an invalid approval, but not a missing one.
@@ -45,7 +48,7 @@ func New(definition Definition) (*Manifest, error) {
 			return nil, m.newOwnerError(index, "approval", "approval does not match consortium ID %s; the manifest changed after it was signed", m.id)
 		}
 	}
-	m.history = newHistory(m)
+	m.history, m.catalog = newHistory(m), new(atomic.Pointer[Catalog])
 	return m, nil
 }
 

@@ -20,13 +20,15 @@ func (d *Definition) FindKernel(name string, version uint16) *Kernel {
 
 // ComputeCostMs returns the slot time of one run of request. An error says why the request cannot
 // run; the scheduler ends such a request with record.StatusInvalidRequest.
-func (d *Definition) ComputeCostMs(request *record.Request) (uint32, error) {
-	kernel := d.FindKernel(request.Kernel, request.KernelVersion)
+func (m *Manifest) ComputeCostMs(request *record.Request) (uint32, error) {
+	kernel := m.FindKernel(request.Kernel, request.KernelVersion)
 	switch {
 	case kernel == nil:
 		return 0, fmt.Errorf("kernel %q version %d is not in the manifest", request.Kernel, request.KernelVersion)
 	case request.InputBytes > kernel.MaxInputBytes:
 		return 0, fmt.Errorf("input has %d bytes, above the limit of %d for kernel %s", request.InputBytes, kernel.MaxInputBytes, kernel.Name)
+	case request.NamedInputs.GetCount() > int(kernel.MaxNamedInputs):
+		return 0, fmt.Errorf("job has %d named inputs, above the limit of %d for kernel %s", request.NamedInputs.GetCount(), kernel.MaxNamedInputs, kernel.Name)
 	case request.CostMs < kernel.MinCostMs || request.CostMs > kernel.MaxCostMs:
 		return 0, fmt.Errorf("cost is %d ms, outside the range %d to %d ms of kernel %s", request.CostMs, kernel.MinCostMs, kernel.MaxCostMs, kernel.Name)
 	}

@@ -111,6 +111,12 @@ func (k *Kernel) Validate() error {
 		return newValueError("digest", "digest, memory_mib and vectors must be set together")
 	case len(k.Vectors) > MaxKernelVectors:
 		return newValueError("vectors", "vector count is %d, above the limit of %d", len(k.Vectors), MaxKernelVectors)
+	case k.hasJobLimits() && !k.IsUserKernel():
+		return newValueError("digest", "only a user's kernel has max_output_bytes or max_named_inputs")
+	case k.MaxOutputBytes != 0 && (k.MaxOutputBytes <= record.MaxOutputBytes || k.MaxOutputBytes > record.MaxDeclaredOutputBytes):
+		return newValueError("max_output_bytes", "output limit is %d bytes, outside the range %d to %d", k.MaxOutputBytes, record.MaxOutputBytes+1, record.MaxDeclaredOutputBytes)
+	case k.MaxNamedInputs > record.MaxNamedInputs:
+		return newValueError("max_named_inputs", "named input count is %d, above the limit of %d", k.MaxNamedInputs, record.MaxNamedInputs)
 	}
 	return nil
 }

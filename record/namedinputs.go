@@ -1,8 +1,11 @@
 package record
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 )
@@ -22,6 +25,11 @@ func (n *NamedInput) code(c *codec.Codec) {
 	CodeName(c, "input name", &n.Name)
 	n.Digest.Code(c)
 	c.Uint32(&n.Bytes)
+}
+
+// DeriveInputName returns the default name of the input in the file at path: the file's name without its extension.
+func DeriveInputName(path string) string {
+	return strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
 }
 
 // NamedInputs lists the parts of which a job's input is the concatenation. It holds them encoded, so that a Request
@@ -56,6 +64,28 @@ func (n NamedInputs) List() []NamedInput {
 		}
 	}
 	return inputs
+}
+
+// GetCount returns the length of List.
+func (n NamedInputs) GetCount() int {
+	if n.encoded == "" {
+		return 0
+	}
+	return int(n.encoded[0])
+}
+
+// GetEncodedBytes returns what the list adds to a request's encoding.
+func (n NamedInputs) GetEncodedBytes() int { return len(n.encoded) }
+
+// CheckParts returns an error unless each part of input, which has the request's size, has its listed digest.
+func (n NamedInputs) CheckParts(input []byte) error {
+	for _, named := range n.List() {
+		if sha256.Sum256(input[:named.Bytes]) != named.Digest {
+			return fmt.Errorf("the bytes of the input %s do not have the SHA-256 that the request lists", named.Name)
+		}
+		input = input[named.Bytes:]
+	}
+	return nil
 }
 
 // code requires the sizes of any parts to add up to inputBytes.

@@ -11,6 +11,8 @@ import (
 const (
 	// MaxOutputBytes limits a kernel's output.
 	MaxOutputBytes = 1024
+	// MaxDeclaredOutputBytes is the highest limit that a user's kernel may declare instead.
+	MaxDeclaredOutputBytes = 64 << 10
 	// MaxBatchVotes limits the votes under one signature.
 	MaxBatchVotes = 16384
 )

@@ -21,6 +21,8 @@ type KernelFile struct {
 	TimeoutMs         uint32         `toml:"timeout_ms"`
 	MemoryMiB         uint32         `toml:"memory_mib"`
 	MaxInputBytes     uint32         `toml:"max_input_bytes"`
+	MaxOutputBytes    uint32         `toml:"max_output_bytes,omitzero"`
+	MaxNamedInputs    uint8          `toml:"max_named_inputs,omitzero"`
 	Vectors           []KernelVector `toml:"vectors"`
 	// SkipCPUComparison is the author's reason for having the kernel pinned without a comparison of CPU classes.
 	SkipCPUComparison string `toml:"skip_cpu_comparison,omitempty"`
@@ -28,7 +30,7 @@ type KernelFile struct {
 
 // KernelVector is a known answer of a user's kernel.
 type KernelVector struct {
-	// InputFile is inside the kernel's directory, and relative to it.
+	// InputFile is inside the kernel's directory, and relative to it. A directory holds named inputs.
 	InputFile  string `toml:"input_file"`
 	Parameters string `toml:"parameters,omitempty"`
 	Output     string `toml:"output"`
@@ -46,6 +48,12 @@ func LoadKernel(path string) (*KernelFile, error) {
 	d.checkKey("command", requireNonzero(len(file.Command)))
 	d.checkKey("cost_ms", requireNonzero(file.CostMs))
 	d.checkKey("memory_mib", requireNonzero(file.MemoryMiB))
+	if file.MaxOutputBytes > record.MaxDeclaredOutputBytes {
+		d.checkKey("max_output_bytes", fmt.Errorf("expected at most %d, got %d", record.MaxDeclaredOutputBytes, file.MaxOutputBytes))
+	}
+	if file.MaxNamedInputs > record.MaxNamedInputs {
+		d.checkKey("max_named_inputs", fmt.Errorf("expected at most %d, got %d", record.MaxNamedInputs, file.MaxNamedInputs))
+	}
 	if len(file.Vectors) == 0 {
 		d.checkKey("vectors", errors.New("at least one [[vectors]] table is required"))
 	}

@@ -52,6 +52,9 @@ type kernelTable struct {
 	Digest    record.Digest   `toml:"digest,omitzero"`
 	MemoryMiB uint32          `toml:"memory_mib,omitzero"`
 	Vectors   []record.Digest `toml:"vectors,omitempty,multiline"`
+
+	MaxOutputBytes uint32 `toml:"max_output_bytes,omitzero"`
+	MaxNamedInputs uint8  `toml:"max_named_inputs,omitzero"`
 }
 
 // LoadManifest reads and validates a manifest. It rejects an invalid approval, but not a missing one.

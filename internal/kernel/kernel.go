@@ -12,6 +12,7 @@ import (
 	"fmt"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 // Kernel names.
@@ -49,6 +50,8 @@ type Job struct {
 	Parameters string
 	// Input is never modified.
 	Input []byte
+	// NamedInputs divides Input. Only a user's kernel gets any.
+	NamedInputs record.NamedInputs
 }
 
 // Runner runs jobs. Implementations are safe for concurrent use.

@@ -2,9 +2,9 @@
 //
 // An empty byte string is the empty payload. Any other has this layout:
 //
-//	+---------+-------------+----------+-------+----------+---------------+-------------+---------------+----------+--------------+
-//	| version | enrollments | statuses | votes | declines | input reports | submissions | relay batches | evidence | attestations |
-//	+---------+-------------+----------+-------+----------+---------------+-------------+---------------+----------+--------------+
+//	+---------+-------------+----------+-------+----------+---------------+-------------+---------------+----------+-----------+--------------+
+//	| version | enrollments | statuses | votes | declines | input reports | submissions | relay batches | evidence | approvals | attestations |
+//	+---------+-------------+----------+-------+----------+---------------+-------------+---------------+----------+-----------+--------------+
 //
 // Every check in this package depends on the payload, its author and the manifest alone, never on
 // the log's state, so it may run on any goroutine ahead of the commit.
@@ -17,7 +17,7 @@ import (
 )
 
 // version is the first byte of a payload.
-const version = 4
+const version = 5
 
 // Limits on the entries of one payload.
 const (
@@ -204,6 +204,8 @@ type Payload struct {
 	Submissions  []Submission
 	RelayBatches []RelayBatch
 	Evidence     []record.Evidence
+	// ApprovalChanges are the author's own.
+	ApprovalChanges []ApprovalChange
 	// Attestations are no entries: the scheduler ignores them, and they alone make no payload.
 	Attestations []Attestation
 }
@@ -219,6 +221,7 @@ func (p *Payload) Code(c *codec.Codec) {
 	codec.List(c, "submissions", &p.Submissions, MaxSubmissions, (*Submission).Code)
 	codec.List(c, "relay batches", &p.RelayBatches, MaxRelayBatches, (*RelayBatch).Code)
 	codec.List(c, "evidence", &p.Evidence, MaxEvidence, (*record.Evidence).Code)
+	codec.List(c, "approval changes", &p.ApprovalChanges, MaxApprovalChanges, (*ApprovalChange).Code)
 	codec.List(c, "attestations", &p.Attestations, MaxAttestations, (*Attestation).Code)
 }
 
@@ -249,7 +252,7 @@ func (p *Payload) CountSubmissions() int {
 
 // IsEmpty reports whether the payload has no entry.
 func (p *Payload) IsEmpty() bool {
-	return len(p.Votes)+len(p.Enrollments)+len(p.WorkerStatuses)+len(p.Declines)+len(p.InputReports)+len(p.Submissions)+len(p.RelayBatches)+len(p.Evidence) == 0
+	return len(p.Votes)+len(p.Enrollments)+len(p.WorkerStatuses)+len(p.Declines)+len(p.InputReports)+len(p.Submissions)+len(p.RelayBatches)+len(p.Evidence)+len(p.ApprovalChanges) == 0
 }
 
 // Append appends the payload's encoding to buffer, which is nothing for an empty payload. It panics

@@ -10,6 +10,9 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+// maxVoteOutputBytes limits the outputs of a list of votes, with their repetitions, each of which is hashed.
+const maxVoteOutputBytes = MaxVotes * record.MaxOutputBytes
+
 // Vote is a worker's signed output. Any seat may propose it.
 type Vote struct {
 	record.Vote
@@ -48,22 +51,27 @@ func verifyVotes(id record.ConsortiumID, votes []Vote) bool {
 	return batch.VerifyAll()
 }
 
+// IsLarge reports whether the output counts only for a kernel that declares a higher limit.
+func (v *Vote) IsLarge() bool { return len(v.Output) > record.MaxOutputBytes }
+
+// Repeats reports whether previous, which may be nil, has the same request digest and output.
+func (v *Vote) Repeats(previous *Vote) bool {
+	return previous != nil && v.RequestDigest == previous.RequestDigest && bytes.Equal(v.Output, previous.Output)
+}
+
 // Code lists the fields of a vote that follows no other.
 func (v *Vote) Code(c *codec.Codec) { v.codeAfter(c, nil) }
 
 // codeAfter leaves out the request digest and the output if they are those of previous.
 func (v *Vote) codeAfter(c *codec.Codec, previous *Vote) {
-	matchesPrevious := func() bool {
-		return previous != nil && v.RequestDigest == previous.RequestDigest && bytes.Equal(v.Output, previous.Output)
-	}
-	isRepeated := matchesPrevious()
+	isRepeated := v.Repeats(previous)
 	if c.Bool(&isRepeated); !isRepeated {
 		v.RequestDigest.Code(c)
-		c.Bytes("output", &v.Output, record.MaxOutputBytes)
+		c.Bytes("output", &v.Output, record.MaxDeclaredOutputBytes)
 	} else if c.Decoding() && previous != nil {
 		v.RequestDigest, v.Output = previous.RequestDigest, previous.Output
 	}
-	if c.Decoding() && isRepeated != matchesPrevious() {
+	if c.Decoding() && isRepeated != v.Repeats(previous) {
 		c.Failf("a vote must omit its request digest and output exactly if they repeat")
 	}
 	v.Worker.Code(c)
@@ -74,8 +82,11 @@ func (v *Vote) codeAfter(c *codec.Codec, previous *Vote) {
 // CodeVotes codes at most MaxVotes votes. Consecutive ones that match share their request digest and output.
 func CodeVotes(c *codec.Codec, votes *[]Vote) {
 	var previous *Vote
+	var outputBytes int
 	codec.List(c, "votes", votes, MaxVotes, func(vote *Vote, c *codec.Codec) {
 		vote.codeAfter(c, previous)
-		previous = vote
+		if previous, outputBytes = vote, outputBytes+len(vote.Output); outputBytes > maxVoteOutputBytes {
+			c.Failf("the votes' outputs exceed %d bytes", maxVoteOutputBytes)
+		}
 	})
 }

@@ -92,9 +92,12 @@ func (s *Scheduler) sumCapacity(ownerSlots int64, getCapacity capacityGetter) (s
 }
 
 // checkQuota takes the digest of a user's kernel, or nil.
-func (s *Scheduler) checkQuota(query admission.Query, kernelDigest *record.Digest) (retryAfterMs uint32, admitted bool) {
+func (s *Scheduler) checkQuota(query admission.Query, request *record.Request, kernelDigest *record.Digest) (retryAfterMs uint32, admitted bool) {
 	if slices.Contains(s.departingOwners, query.Owner) {
 		return departureRetryAfterMs, false
+	}
+	if retryAfterMs, admitted = s.checkOutputQuota(request); !admitted {
+		return retryAfterMs, false
 	}
 	query.Loads, query.GapMs = s.sumCapacity(s.GetOwnerSlots(), (*fleet.Group).GetCapacity).Loads, s.clock.gapMs
 	retryAfterMs, admitted = s.accounts.Check(&query)

@@ -42,7 +42,7 @@ func runDelegations(t *testing.T, observe observer) {
 	require.Zero(t, c.scheduler.GetStats().JunkEntries[carrier])
 }
 
-func TestSealedRequestOrNamedInputsFailAsInvalid(t *testing.T) {
+func TestSealedRequestOrNamedInputsForABuiltInKernelFailAsInvalid(t *testing.T) {
 	c := newCluster(t, 14, 4)
 	inputs, err := record.NewNamedInputs([]record.NamedInput{{Name: "left", Bytes: 1000}})
 	require.NoError(t, err)

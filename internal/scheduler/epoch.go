@@ -67,6 +67,7 @@ func (s *Scheduler) resetOwner(owner record.Owner) {
 	}
 	s.authors[owner], s.accusations[owner], s.accounts.Owners[owner] = author{}, accusations{}, admission.Account{}
 	s.fleet[owner], s.jobs.hedgeDebtsMicros[owner], s.jobs.absences[owner] = fleet.Group{}, 0, standing.Absence{}
+	s.releases.approvals[owner], s.jobs.outputAccounts[owner] = nil, outputAccount{}
 	resetStanding(&s.standings, owner)
 	for _, kernel := range s.jobs.userKernels {
 		resetStanding(&kernel.standings, owner)

@@ -94,6 +94,8 @@ type job struct {
 	outputs       [][]byte
 	outputStorage [1][]byte
 	hasEnded      bool
+	// extraOutputBytes is by how much an output may exceed record.MaxOutputBytes. Unless it is 0, outputs holds digests.
+	extraOutputBytes int64
 
 	// wakeMs is the earliest of the job's timers.
 	wakeMs    int64

@@ -42,13 +42,13 @@ func (t *tracker) newDemand(request *record.Request, kernelDigest *record.Digest
 }
 
 // assignJob starts an admitted job. relay is nil unless it has sent the request.
-func (t *tracker) assignJob(author record.Owner, submission *payload.Submission, digest record.Digest, relay *fleet.Worker, device *principal, kernelDigest *record.Digest, costMs int64) {
+func (t *tracker) assignJob(author record.Owner, submission *payload.Submission, digest record.Digest, relay *fleet.Worker, device *principal, kernelDigest *record.Digest, costMs, extraOutputBytes int64) {
 	published := &assignedJob{assignment: record.Assignment{Request: submission.Request, EntrySeat: author}}
 	assignment := &published.assignment
 	t.lastSerial++
 	t.retainUserKernel(kernelDigest)
 	j := &job{
-		Demand: t.newDemand(&assignment.Request, kernelDigest, costMs), view: &published.view, device: device, serial: t.lastSerial,
+		Demand: t.newDemand(&assignment.Request, kernelDigest, costMs), view: &published.view, device: device, serial: t.lastSerial, extraOutputBytes: extraOutputBytes,
 		assignedMs: t.clock.nowMs, retryMs: neverMs, standing: t.findStanding(assignment.Request.JobID.Device.Owner, kernelDigest),
 	}
 	j.outputs, j.Position, assignment.Replicas = j.outputStorage[:0], t.choosePosition(j, &submission.Proposal), published.replicas[:0]

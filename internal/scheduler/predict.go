@@ -39,7 +39,7 @@ func (s *Scheduler) PredictTask(author, workerOwner record.Owner, submission *pa
 	}
 	kernelDigest := s.findKernelDigest(request)
 	// On a slow fleet an early start gains little, and a canceled one takes time from other runs.
-	if _, admitted := s.checkQuota(admission.Query{Owner: author, CostMs: work.CostMs}, kernelDigest); !admitted || s.accounts.Capacity.MayShareCores() {
+	if _, admitted := s.checkQuota(admission.Query{Owner: author, CostMs: work.CostMs}, request, kernelDigest); !admitted || s.accounts.Capacity.MayShareCores() {
 		return Task{}, false
 	}
 	demand := s.jobs.newDemand(request, kernelDigest, work.CostMs)

@@ -282,5 +282,5 @@ func (s *Scheduler) CheckAdmission(seat record.Owner, request *record.Request, w
 	if found := s.directories[device.Owner].devices[device.Name]; found != nil {
 		query.Device = query.Device.Add(found.openWork)
 	}
-	return s.checkQuota(query, s.findKernelDigest(request))
+	return s.checkQuota(query, request, s.findKernelDigest(request))
 }

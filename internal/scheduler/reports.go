@@ -109,19 +109,20 @@ func (s *Scheduler) countPostponedVotes() {
 
 func (s *Scheduler) applyVote(vote proposedVote) {
 	bucket := &s.authors[vote.author].budget.Votes
+	bucket.ChargeUnits(budget.ComputeLargeOutputUnits(vote.Output))
 	j, delegation := s.findVoteTarget(vote.Vote)
 	if delegation == nil {
 		bucket.ChargeUnits(budget.KeyCheckUnits)
 	}
-	if j == nil || delegation == nil {
-		bucket.ChargeUnits(budget.IgnoredVoteUnits + len(vote.Output)/budget.IgnoredVoteBytesPerUnit)
+	if j == nil || delegation == nil || !j.allowsOutput(vote.Output) {
+		bucket.ChargeUnits(budget.ComputeIgnoredVoteUnits(vote.Output))
 		s.output.stats.IgnoredVotes++
 		return
 	}
 	vote.counted.DelegatedVote = record.DelegatedVote{
 		WorkerVote: vote.GetWorkerVote(s.manifest.ID()), Signature: vote.Signature, Key: vote.Key, DelegationSignature: *delegation,
 	}
-	if j.findOutput(vote.Output) < 0 {
+	if j.findOutput(j.getOutputKey(vote.Output)) < 0 {
 		vote.counted.Output = vote.Output
 	}
 	s.output.emitRecord(vote.counted)

@@ -43,6 +43,7 @@ type Scheduler struct {
 	fleet        fleet.Fleet
 	accounts     admission.Accounts
 	jobs         tracker
+	releases     releases
 	// isExcluded marks the worker owners that accounts.Capacity leaves out.
 	isExcluded [record.OwnerCount]bool
 
@@ -90,6 +91,7 @@ func New(m *manifest.Manifest) *Scheduler {
 // setManifest is the only place that copies terms out of the manifest. It may be called between two commits.
 func (s *Scheduler) setManifest(m *manifest.Manifest) {
 	s.manifest, s.verifier = m, certificate.NewVerifier(m)
+	s.updateReleases()
 	for index := range m.Owners {
 		s.fleet[index].ContractedSlots = int64(m.Owners[index].ContractedSlots)
 		s.accounts.Owners[index].Share = int64(m.Owners[index].GetShare())
@@ -105,6 +107,7 @@ func (s *Scheduler) Apply(commit Commit) *Result {
 	s.readBlocks(commit.Blocks)
 	s.reserveResult()
 	s.forEachBlock((*Scheduler).applyEnrollments)
+	s.forEachBlock((*Scheduler).applyApprovalChanges)
 	s.forEachBlock((*Scheduler).applyWorkerStatuses)
 	s.updateSilence()
 	s.forEachBlock((*Scheduler).applyVotes)
@@ -138,6 +141,7 @@ func (s *Scheduler) advanceClock(nowMs int64) {
 	s.jobs.confirmedDelays.AdvanceClock(stepMs, DeadlineMs)
 	s.jobs.refillHedgeBudgets(stepMs)
 	s.jobs.ageUserKernels(secondCount)
+	s.jobs.drainOutputDebts(stepMs)
 	for index := range s.authors {
 		s.authors[index].budget.RefillBuckets(stepMs)
 		for range secondCount {

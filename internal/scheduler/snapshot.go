@@ -56,6 +56,7 @@ func Restore(m *manifest.Manifest, snapshot []byte) (*Scheduler, error) {
 	if err = cmp.Or(jobsErr, err); err != nil {
 		return nil, fmt.Errorf("scheduler snapshot: %w", err)
 	}
+	s.updateReleases()
 	s.updateDerivedState()
 	return s, nil
 }
@@ -90,6 +91,10 @@ func (s *Scheduler) codeHeader(c *codec.Codec, version uint8) {
 	}
 	if version >= floodTimeVersion {
 		s.accounts.CodeFloodTimes(c)
+	}
+	if version >= releasesVersion {
+		s.releases.code(c)
+		s.jobs.codeOutputAccounts(c)
 	}
 }
 
@@ -206,6 +211,9 @@ func (j *job) code(c *codec.Codec, version uint8) {
 	codeIntegers(c, &j.CostMs, &j.assignedMs, &j.predictedEndMs, &j.firstVoteMs, &j.sharedDelayMs, &j.retryMs, &j.wakeMs)
 	if version >= orderingVersion {
 		c.Int64(&j.orderingMs)
+	}
+	if version >= releasesVersion && j.KernelDigest != nil {
+		c.Int64(&j.extraOutputBytes)
 	}
 	codec.Enum(c, "shortage", &j.shortage, 0, record.ReasonAllOwners)
 	c.Bool(&j.isStalled)

@@ -87,12 +87,12 @@ func (s *Scheduler) applySubmission(author record.Owner, submission *payload.Sub
 	} else {
 		query := admission.Query{Owner: deviceOwner, CostMs: work.CostMs, Device: device.openWork}
 		kernelDigest := s.findKernelDigest(request)
-		if retryAfterMs, admitted := s.checkQuota(query, kernelDigest); !admitted {
+		if retryAfterMs, admitted := s.checkQuota(query, request, kernelDigest); !admitted {
 			return Skip{Reason: SkipRefused, RetryAfterMs: retryAfterMs, HeadSequence: device.Sequence}
 		}
 		switch {
 		case kernelDigest == nil || s.fleet.CountUsableOffers(kernelDigest) >= record.VoteQuorum:
-			s.jobs.assignJob(author, submission, digest, relay, device, kernelDigest, work.CostMs)
+			s.jobs.assignJob(author, submission, digest, relay, device, kernelDigest, work.CostMs, s.getExtraOutputBytes(request))
 		case s.fleet.CountOffers(kernelDigest) >= record.VoteQuorum:
 			return Skip{Reason: SkipRefused, RetryAfterMs: offerRetryAfterMs, HeadSequence: device.Sequence}
 		default:
@@ -114,8 +114,8 @@ func (s *Scheduler) failRequest(author record.Owner, request *record.Request, di
 // MeasureWork returns what request adds to the open work, which is nothing if it cannot run.
 func MeasureWork(m *manifest.Manifest, request *record.Request) admission.Work {
 	costMs, err := m.ComputeCostMs(request)
-	// Workers can neither check named inputs nor seal outputs, so the log must not vouch for those.
-	if err != nil || request.IsSealed() || request.NamedInputs != (record.NamedInputs{}) {
+	// Workers cannot seal outputs, so the log must not vouch for those.
+	if err != nil || request.IsSealed() {
 		return admission.Work{}
 	}
 	return admission.Work{JobCount: 1, CostMs: int64(costMs), InputBytes: int64(request.InputBytes)}

@@ -30,9 +30,10 @@ type tracker struct {
 	absences [record.OwnerCount]standing.Absence
 	// lastSerial counts assignments. It orders jobs, and seeds deterministic choices.
 	lastSerial uint64
-	// hedgeDebtsMicros and shadowSchedules are indexed by device owner.
+	// hedgeDebtsMicros, shadowSchedules and outputAccounts are indexed by device owner.
 	hedgeDebtsMicros [record.OwnerCount]int64
 	shadowSchedules  [record.OwnerCount]shadowSchedule
+	outputAccounts   [record.OwnerCount]outputAccount
 	userKernels      []*userKernel
 
 	// No snapshot holds these two, so each commit must leave them empty. changedJobs need their replicas and timer
@@ -85,6 +86,7 @@ func (t *tracker) countWork(j *job, sign int64) {
 		return
 	}
 	t.disputes.countJob(j, sign)
+	t.outputAccounts[j.DeviceOwner].reservedBytes += sign * j.extraOutputBytes
 	work, account := j.getWork().Multiply(sign), &t.accounts.Owners[j.DeviceOwner]
 	stalled := work.Multiply(int64(countTrue(j.isStalled)))
 	account.Open, account.Stalled, j.device.openWork = account.Open.Add(work), account.Stalled.Add(stalled), j.device.openWork.Add(work)

@@ -22,11 +22,12 @@ func (t *tracker) countVote(j *job, vote *record.Vote) {
 		t.scoreVote(j, r)
 		t.closeRun(j, r, runVoted)
 	}
-	outputIndex := j.findOutput(vote.Output)
+	outputKey := j.getOutputKey(vote.Output)
+	outputIndex := j.findOutput(outputKey)
 	if outputIndex < 0 {
 		outputIndex = len(j.outputs)
 		// A copy, so that the job does not keep the block's payload in memory.
-		j.outputs = append(j.outputs, append([]byte(nil), vote.Output...))
+		j.outputs = append(j.outputs, append([]byte(nil), outputKey...))
 	}
 	r.state, r.workerIndex, r.outputIndex, r.voteHeight = runVoted, vote.Worker.Index, uint8(outputIndex), t.output.height
 	t.disputes.countJob(j, 1)
@@ -36,7 +37,7 @@ func (t *tracker) countVote(j *job, vote *record.Vote) {
 			t.reportContradiction(j, owner)
 		}
 	case j.countVotesFor(r.outputIndex) == record.VoteQuorum:
-		t.certifyJob(j, r.outputIndex)
+		t.certifyJob(j, r.outputIndex, vote.Output)
 	case len(j.outputs) > 1 && !r.isShadow:
 		j.shortage = record.ReasonMismatch
 	}
@@ -61,8 +62,8 @@ type certifiedOutcome struct {
 	votes   [record.VoteQuorum]record.VoteReference
 }
 
-func (t *tracker) certifyJob(j *job, outputIndex uint8) {
-	certified := &certifiedOutcome{outcome: record.Outcome{Status: record.StatusCertified, Output: j.outputs[outputIndex]}}
+func (t *tracker) certifyJob(j *job, outputIndex uint8, output []byte) {
+	certified := &certifiedOutcome{outcome: record.Outcome{Status: record.StatusCertified, Output: j.getCertifiedOutput(outputIndex, output)}}
 	outcome := &certified.outcome
 	outcome.Votes = certified.votes[:0]
 	for owner := range record.Owner(record.OwnerCount) {
@@ -75,13 +76,14 @@ func (t *tracker) certifyJob(j *job, outputIndex uint8) {
 	}
 	t.accounts.Owners[j.DeviceOwner].CountCertified(j.CostMs)
 	t.endJob(j, outcome)
-	j.outputs = append(j.outputs[:0], outcome.Output)
+	j.outputs = append(j.outputs[:0], j.outputs[outputIndex])
 }
 
 // endJob emits the job's one outcome, and ends its tasks except for runs that are still to be judged.
 func (t *tracker) endJob(j *job, outcome *record.Outcome) {
 	outcome.JobID, outcome.RequestDigest = j.Request.JobID, j.view.RequestDigest
 	t.output.emitOutcome(outcome)
+	t.chargeOutput(j, outcome)
 	t.output.stats.JobDuration.Observe(time.Duration(t.clock.nowMs-j.assignedMs) * time.Millisecond)
 	for r := range j.iteratePendingRuns {
 		if !r.outlivesJob || outcome.Status != record.StatusCertified {

@@ -58,6 +58,8 @@ type Bundle struct {
 type Vector struct {
 	config.KernelVector
 	Input []byte
+	// NamedInputs is empty unless InputFile is a directory.
+	NamedInputs []record.NamedInput
 }
 
 // Load reads the kernel.toml and the vectors in directory, and hashes all of its files.
@@ -85,14 +87,17 @@ func Load(directory string) (*Bundle, error) {
 	}
 	b.command, b.SkipReason, b.Kernel = file.Command, file.SkipCPUComparison, manifest.Kernel{
 		Name: file.Name, Version: file.Version, MinCostMs: file.CostMs, MaxCostMs: file.TimeoutMs, Digest: b.Digest,
-		MaxInputBytes: file.MaxInputBytes, InputCostMsPerMiB: file.InputCostMsPerMiB, MemoryMiB: file.MemoryMiB,
+		MaxInputBytes: file.MaxInputBytes, InputCostMsPerMiB: file.InputCostMsPerMiB, MemoryMiB: file.MemoryMiB, MaxNamedInputs: file.MaxNamedInputs,
+	}
+	if file.MaxOutputBytes > record.MaxOutputBytes {
+		b.MaxOutputBytes = file.MaxOutputBytes
 	}
 	for _, vector := range file.Vectors {
-		input, err := os.ReadFile(filepath.Join(directory, vector.InputFile))
+		input, named, err := b.readInput(filepath.Join(directory, vector.InputFile))
 		if err != nil {
 			return nil, fmt.Errorf("%s: input_file: %w", path, err)
 		}
-		b.KnownAnswers = append(b.KnownAnswers, Vector{vector, input})
+		b.KnownAnswers = append(b.KnownAnswers, Vector{vector, input, named})
 		inputDigest, outputDigest := sha256.Sum256(input), sha256.Sum256([]byte(vector.Output))
 		b.Vectors = append(b.Vectors, sha256.Sum256(slices.Concat(inputDigest[:], outputDigest[:], []byte(vector.Parameters))))
 	}
@@ -159,6 +164,9 @@ func (b *Bundle) CheckPin(pinned *manifest.Kernel) error {
 		return fmt.Errorf("the manifest does not have %s version %d as a user's kernel", b.Name, b.Version)
 	case pinned.Digest != b.Digest:
 		return fmt.Errorf("the files have digest %s, but the manifest pins %s version %d to %s", b.Digest, b.Name, b.Version, pinned.Digest)
+	}
+	if pinned.MaxNamedInputs > b.MaxNamedInputs {
+		return fmt.Errorf("the manifest allows %d named inputs, but max_named_inputs is %d", pinned.MaxNamedInputs, b.MaxNamedInputs)
 	}
 	if claimed := findSummary(pinned); claimed != nil && !slices.Contains(b.acceptedVectors, claimed.encode()) {
 		return fmt.Errorf("the manifest says %q, but %s does not", claimed, comparisonFileName)

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -87,12 +86,12 @@ func (c *Comparison) addCases(inputDirectory string) error {
 	if inputDirectory == "" {
 		return nil
 	}
-	paths, err := ListInputs(inputDirectory, c.bundle.MaxInputBytes)
+	paths, err := c.bundle.listJobInputs(inputDirectory)
 	if err != nil {
 		return err
 	}
 	for _, path := range paths {
-		input, err := os.ReadFile(path)
+		input, _, err := c.bundle.readInput(path)
 		if err != nil {
 			return err
 		}
@@ -103,42 +102,17 @@ func (c *Comparison) addCases(inputDirectory string) error {
 	return nil
 }
 
-// ListInputs returns the paths of the files below directory in lexical order, except for hidden ones. It follows links to files.
-func ListInputs(directory string, maxInputBytes uint32) (paths []string, err error) {
-	err = fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
-		path := filepath.Join(directory, name)
-		switch isHidden := name != "." && strings.HasPrefix(filepath.Base(name), "."); {
-		case err != nil:
-			return fmt.Errorf("list the inputs in %s: %w", directory, err)
-		case isHidden && entry.IsDir():
-			return fs.SkipDir
-		case isHidden || entry.IsDir():
-			return nil
-		}
-		info, err := os.Stat(path)
-		if err == nil && (!info.Mode().IsRegular() || info.Size() > int64(maxInputBytes)) {
-			return fmt.Errorf("the input %s must be a regular file within max_input_bytes, %d", path, maxInputBytes)
-		}
-		paths = append(paths, path)
-		return err
-	})
-	if err == nil && len(paths) == 0 {
-		err = fmt.Errorf("%s has no input files", directory)
-	}
-	return paths, err
-}
-
 func runCases(ctx context.Context, pool *Pool, cases []comparisonCase) ([]string, error) {
 	outputs := make([]string, len(cases))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxComparisonProcesses))
 	for index, next := range cases {
 		group.Go(func() error {
-			input, err := os.ReadFile(next.path)
+			input, named, err := pool.bundle.readInput(next.path)
 			if err != nil {
 				return err
 			}
-			output, err := pool.Run(ctx, &pool.bundle.Kernel, next.parameters, input)
+			output, err := pool.Run(ctx, &pool.bundle.Kernel, next.parameters, input, named...)
 			if err != nil {
 				return fmt.Errorf("%s: %w", next, err)
 			}

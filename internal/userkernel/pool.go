@@ -11,6 +11,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/userkernel/sandbox"
 	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
@@ -63,8 +64,8 @@ func NewPool(bundle *Bundle, host config.KernelHost) *Pool {
 
 // Run returns the kernel's output, within the limits of entry. It obeys the work.Gate of ctx.
 // The error wraps a *Fault if the kernel is to blame.
-func (p *Pool) Run(ctx context.Context, entry *manifest.Kernel, parameters string, input []byte) ([]byte, error) {
-	output, err := p.runWithRetry(ctx, entry, parameters, input)
+func (p *Pool) Run(ctx context.Context, entry *manifest.Kernel, parameters string, input []byte, named ...record.NamedInput) ([]byte, error) {
+	output, err := p.runWithRetry(ctx, entry, &request{parameters, input, named, entry.GetMaxOutputBytes()})
 	// A process can open a file at any time.
 	if err := p.bundle.requireUnmodified(); err != nil {
 		return nil, err
@@ -72,7 +73,7 @@ func (p *Pool) Run(ctx context.Context, entry *manifest.Kernel, parameters strin
 	return output, err
 }
 
-func (p *Pool) runWithRetry(ctx context.Context, entry *manifest.Kernel, parameters string, input []byte) ([]byte, error) {
+func (p *Pool) runWithRetry(ctx context.Context, entry *manifest.Kernel, run *request) ([]byte, error) {
 	allowed := p.getLimits(time.Duration(entry.MaxCostMs)*time.Millisecond, entry.MemoryMiB)
 	for needsUnused := false; ; needsUnused = true {
 		instance, err := p.acquireProcess(ctx, needsUnused, entry.MemoryMiB)
@@ -80,7 +81,7 @@ func (p *Pool) runWithRetry(ctx context.Context, entry *manifest.Kernel, paramet
 			return nil, err
 		}
 		wasUsed := instance.isUsed
-		output, err := p.attemptRun(ctx, instance, allowed, parameters, input)
+		output, err := p.attemptRun(ctx, instance, allowed, run)
 		if err != nil {
 			p.loadSpareProcess(entry.MemoryMiB)
 		}
@@ -101,9 +102,9 @@ func (p *Pool) getLimits(timeout time.Duration, memoryMiB uint32) limits {
 }
 
 // attemptRun sends one request to instance, and keeps it if it responds.
-func (p *Pool) attemptRun(ctx context.Context, instance *process, allowed limits, parameters string, input []byte) (output []byte, err error) {
+func (p *Pool) attemptRun(ctx context.Context, instance *process, allowed limits, run *request) (output []byte, err error) {
 	err = instance.superviseTransfer(ctx, allowed, func() (err error) {
-		output, err = exchangeRequest(&instance.transfers, instance.group.Stdin, instance.stdout, parameters, input)
+		output, err = exchangeRequest(&instance.transfers, instance.group.Stdin, instance.stdout, run)
 		return err
 	})
 	if err != nil {

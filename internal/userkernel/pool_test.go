@@ -94,9 +94,8 @@ func TestFaultNamesItsCauseAndSparesTheNextRun(t *testing.T) {
 		{"sleep 600 & exit 1", record.StatusKernelCrashed, "exit status 1"},
 		{"(head -c 64M /dev/zero; sleep 600) | tail", record.StatusKernelMemoryExceeded, "memory_mib is 32"},
 		{"((head -c 64M /dev/zero; sleep 600) | tail &); sleep 600", record.StatusKernelMemoryExceeded, "memory_mib is 32"},
-		{"cat /dev/zero", record.StatusKernelOutputInvalid, "limit of 1024 bytes"},
+		{"cat /dev/zero", record.StatusKernelOutputInvalid, "does not start with the request ID"},
 		{"yes >&2", record.StatusKernelOutputInvalid, "standard error exceeds"},
-		{`output=$(printf '{%1023s}')`, record.StatusKernelOutputInvalid, "1025 bytes"},
 		{"echo loading", record.StatusKernelOutputInvalid, `"loading" does not start with the request ID`},
 		{"output=[]", record.StatusKernelOutputInvalid, "not a JSON object"},
 		{`output=$(printf '{"\377":1}')`, record.StatusKernelOutputInvalid, "not a JSON object"},
@@ -238,7 +237,7 @@ func TestMemoryPeakBetweenChecksIsAFault(t *testing.T) {
 	instance := pool.idle[0]
 	const limitMiB = 32
 	require.Less(t, instance.group.MeasureUsage(limitMiB<<20).ResidentBytes, int64(limitMiB<<20))
-	_, err = pool.attemptRun(t.Context(), pool.takeIdleProcess(), limits{testTimeout, limitMiB}, "", nil)
+	_, err = pool.attemptRun(t.Context(), pool.takeIdleProcess(), limits{testTimeout, limitMiB}, &request{maxOutputBytes: record.MaxOutputBytes})
 	require.Equal(t, record.StatusKernelMemoryExceeded, GetFaultStatus(err))
 }
 
@@ -246,7 +245,7 @@ func TestKernelNeverHoldsMoreThanItsMemoryLimit(t *testing.T) {
 	pool := newShellPool(t, config.KernelHost{})
 	fetchProcessID(t, pool, reportProcessID)
 	pool.stats.PeakResidentBytes = 0
-	_, err := pool.attemptRun(t.Context(), pool.takeIdleProcess(), limits{testTimeout, 32}, "", []byte("(head -c 64M /dev/zero; sleep 600) | tail"))
+	_, err := pool.attemptRun(t.Context(), pool.takeIdleProcess(), limits{testTimeout, 32}, &request{input: []byte("(head -c 64M /dev/zero; sleep 600) | tail"), maxOutputBytes: record.MaxOutputBytes})
 	require.Equal(t, record.StatusKernelMemoryExceeded, GetFaultStatus(err))
 	var violation error
 	if peakBytes := pool.GetStats().PeakResidentBytes; peakBytes > 32<<20 {
@@ -268,7 +267,7 @@ func FuzzReadResponse(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, stdout string) {
-		output, err := readResponse(bufio.NewReader(strings.NewReader(stdout)), "ID")
+		output, err := readResponse(bufio.NewReader(strings.NewReader(stdout)), "ID", record.MaxOutputBytes)
 		if GetFaultStatus(err) == 0 {
 			require.True(t, strings.HasPrefix(stdout, "ID "+string(output)))
 			require.NoError(t, json.Unmarshal(output, new(map[string]json.RawMessage)))

@@ -78,7 +78,7 @@ func (r *Registry) FindOffer(name string, version uint16) *manifest.Kernel {
 func (r *Registry) Run(ctx context.Context, job kernel.Job) ([]byte, error) {
 	switch pool, pinned := r.findPool(job.Kernel, job.Version), r.FindPin(job.Kernel, job.Version); {
 	case pool != nil && r.checkPin(pool.bundle) == nil:
-		output, err := pool.Run(ctx, cmp.Or(pinned, &pool.bundle.Kernel), job.Parameters, job.Input)
+		output, err := pool.Run(ctx, cmp.Or(pinned, &pool.bundle.Kernel), job.Parameters, job.Input, job.NamedInputs.List()...)
 		if other := r.findPool(job.Kernel, job.Version); errors.Is(err, errModified) && other != nil && !other.bundle.wasModified.Load() {
 			return r.Run(ctx, job)
 		}

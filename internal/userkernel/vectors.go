@@ -25,7 +25,7 @@ func (p *Pool) checkVectors(ctx context.Context) error {
 }
 
 func (p *Pool) runVector(ctx context.Context, vector Vector) (string, error) {
-	output, err := p.Run(ctx, &p.bundle.Kernel, vector.Parameters, vector.Input)
+	output, err := p.Run(ctx, &p.bundle.Kernel, vector.Parameters, vector.Input, vector.NamedInputs...)
 	if err != nil {
 		return "", fmt.Errorf("vector %s: %w", vector.InputFile, err)
 	}

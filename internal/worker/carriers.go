@@ -13,6 +13,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/budget"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -25,7 +26,7 @@ const (
 	carrierDialInterval = time.Second
 	carrierDialBurst    = 8
 	// maxQueuedDeliveryBytes closes the connection to a seat that does not read.
-	maxQueuedDeliveryBytes = 4 << 20
+	maxQueuedDeliveryBytes = 4<<20 + budget.OutputCapacityBytes
 )
 
 // carrierLink is the queue of the connection to one seat. It is guarded by worker.mutex.

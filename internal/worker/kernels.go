@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -46,4 +47,17 @@ func (w *worker) maintainKernelsAndSeatLink(ctx context.Context) {
 	group.Go(func() { w.kernels.Serve(ctx, tested) })
 	<-tested
 	w.maintainSeatLink(ctx)
+}
+
+// getMaxOutputBytes returns the limit on the output of request.
+func (w *worker) getMaxOutputBytes(request *record.Request) int {
+	return cmp.Or(w.kernels.FindPin(request.Kernel, request.KernelVersion), w.kernels.FindOffer(request.Kernel, request.KernelVersion)).GetMaxOutputBytes()
+}
+
+// allowsOutput reports whether the log could count output for the task with requestDigest.
+func (w *worker) allowsOutput(requestDigest record.Digest, output []byte) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	t := w.tasks[requestDigest]
+	return t != nil && len(output) <= w.getMaxOutputBytes(t.Request)
 }

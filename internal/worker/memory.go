@@ -15,7 +15,7 @@ const maxUnchargedBytes = 64 << 20
 
 // followInputLimitLocked divides the memory for the largest input of the newest known epoch.
 func (w *worker) followInputLimitLocked() {
-	kernels := w.config.Manifest.GetLatest().Kernels
+	kernels := w.config.Manifest.GetLatest().ListKernels()
 	for index := range kernels {
 		w.memory.RaiseMaxInputBytes(int64(kernels[index].MaxInputBytes))
 	}

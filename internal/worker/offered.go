@@ -61,7 +61,7 @@ func (w *worker) handlePeerMessage(peerKey record.PublicKey, body []byte) error 
 			return nil
 		}
 	case relayprotocol.PeerVote:
-		if !w.expectsVote(message.RequestDigest) {
+		if !w.expectsVote(message.RequestDigest) || message.Vote.IsLarge() && !w.allowsOutput(message.RequestDigest, message.Vote.Output) {
 			return nil
 		} else if !message.Vote.Verify(id) {
 			return errors.New("the vote's signature is invalid")
@@ -174,7 +174,7 @@ func (w *worker) answerRunOfferLocked(sender *record.Endpoint, offer *relayproto
 // isRunnable reports whether the log would assign request.
 func (w *worker) isRunnable(request *record.Request) bool {
 	_, err := w.config.Manifest.GetLatest().ComputeCostMs(request)
-	return err == nil && !request.IsSealed() && request.NamedInputs == (record.NamedInputs{})
+	return err == nil && !request.IsSealed()
 }
 
 func (w *worker) canRun(request *record.Request) bool {

@@ -19,9 +19,6 @@ import (
 
 // This file performs the effects of the worker's relay.Relay, and keeps its timer.
 
-// maxAnswersPerMessage keeps the largest answers within upload.MaxMessageBytes.
-const maxAnswersPerMessage = 32
-
 func (w *worker) createRelay() {
 	policy, _ := placement.New(placement.NameLoadAware, placement.Options{Seed: rand.Uint64()}) // These options are valid.
 	if w.WrapPolicy != nil {
@@ -65,8 +62,8 @@ func (w *worker) performRelayEffectsLocked() {
 		}
 	}
 	for channel, batch := range answers {
-		for chunk := range slices.Chunk(batch, maxAnswersPerMessage) {
-			channel.Send(codec.Append(make([]byte, 0, 1024), &chunk))
+		for chunk := range deviceprotocol.ChunkAnswers(batch, upload.MaxMessageBytes) {
+			channel.Send(codec.Append(make([]byte, 0, 1024), (*deviceprotocol.AnswerBatch)(&chunk)))
 		}
 	}
 	w.armRelayTimerLocked()

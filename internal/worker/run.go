@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"runtime/debug"
@@ -130,8 +131,12 @@ func (w *worker) runKernel(ctx context.Context, request *record.Request, input *
 		}
 	}()
 	job := kernel.Job{Kernel: request.Kernel, Version: request.KernelVersion, CostMs: request.CostMs, Parameters: request.Parameters, Input: input.GetBytes()}
-	if output, err = w.Runner.Run(ctx, job); err == nil && len(output) > record.MaxOutputBytes {
-		err = fmt.Errorf("output has %d bytes, the limit is %d", len(output), record.MaxOutputBytes)
+	if err := request.NamedInputs.CheckParts(job.Input); err != nil {
+		return json.Marshal(work.Rejection{Message: err.Error(), Code: work.CodeInvalidInput})
+	}
+	job.NamedInputs = request.NamedInputs
+	if output, err = w.Runner.Run(ctx, job); err == nil && len(output) > record.MaxOutputBytes && len(output) > w.getMaxOutputBytes(request) {
+		err = fmt.Errorf("output has %d bytes, the limit is %d", len(output), w.getMaxOutputBytes(request))
 	}
 	return output, err
 }

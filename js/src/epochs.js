@@ -122,18 +122,21 @@ function readManifestOwners(reader) {
  * @returns {EpochKernel[]}
  */
 function readManifestKernels(reader) {
-  const [limitsBytes, versionAndSharesBytes, memoryBytes] = [4 + 4 + 4 + 2, 1 + 4 * OWNER_COUNT, 4];
+  const [limitsBytes, sharesBytes, memoryBytes, jobLimitsBytes] = [4 + 4 + 4 + 2, 4 * OWNER_COUNT, 4, 4 + 1];
   const kernels = reader.readList(() => {
     const [name, version] = [String.fromCharCode(...reader.readShortBytes()), reader.readInteger(2)];
     reader.readBytes(limitsBytes);
     return { name, version, digest: new Uint8Array(32) };
   });
   if (reader.offset === reader.bytes.length) return kernels;
-  reader.readBytes(versionAndSharesBytes);
+  const layoutVersion = reader.readInteger(1);
+  requireCondition(layoutVersion <= 3, `an amendment's manifest has version ${layoutVersion}, which needs a later release of this package`);
+  reader.readBytes(sharesBytes);
   for (const kernel of kernels) {
     kernel.digest = reader.readBytes(32);
     reader.readBytes(memoryBytes);
     reader.readList(() => reader.readBytes(32));
+    if (layoutVersion === 3) reader.readBytes(jobLimitsBytes);
   }
   return kernels;
 }

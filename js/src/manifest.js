@@ -1,6 +1,6 @@
 import { MAX_FILE_BYTES, requireCondition } from "./bytes.js";
 import { TAGS, encodeLayout, encodeList, encodeText, encodeU16, encodeU32, encodeU8 } from "./layout.js";
-import { checkManifest, isUserKernel } from "./manifestrules.js";
+import { checkManifest, hasJobLimits, isUserKernel } from "./manifestrules.js";
 import { computeDigest } from "./merkle.js";
 import { decodeNetwork } from "./network.js";
 import { decodeDigest, decodeName, decodeU16, decodeU32 } from "./schema.js";
@@ -11,7 +11,7 @@ import { parseTOML } from "./toml.js";
 /** @typedef {ManifestFields & {id: import("./bytes.js").Bytes}} Manifest */
 
 export const OWNER_COUNT = 7;
-const MAX_RULES_VERSION = 33;
+const MAX_RULES_VERSION = 34;
 
 const decodeManifestOwner = defineObject(
   {
@@ -41,6 +41,8 @@ const decodeManifestKernel = defineObject(
     digest: decodeDigest,
     memory_mib: decodeU32,
     vectors: defineList(16, decodeDigest),
+    max_output_bytes: defineInteger(0, 65_536),
+    max_named_inputs: defineInteger(0, 16),
   },
   {
     version: 0,
@@ -51,11 +53,13 @@ const decodeManifestKernel = defineObject(
     digest: "0".repeat(64),
     memory_mib: 0,
     vectors: [],
+    max_output_bytes: 0,
+    max_named_inputs: 0,
   },
 );
 
 const decodeManifest = defineObject({
-  format_version: defineInteger(1, 2),
+  format_version: defineInteger(1, 3),
   name: decodeName,
   rules_version: defineInteger(1, MAX_RULES_VERSION),
   gc_depth_rounds: defineInteger(16, 100_000),
@@ -85,18 +89,25 @@ export async function parseManifest(content) {
 
 /** @param {ManifestFields} manifest */
 function getLayoutVersion({ owners, kernels }) {
+  if (kernels.some(hasJobLimits)) return 3;
   return owners.some((owner) => owner.share !== 0) || kernels.some(isUserKernel) ? 2 : 1;
 }
 
 /**
- * Encodes the fields of version 2, which follow those of version 1.
+ * Encodes the fields of versions 2 and 3, which follow those of version 1.
  * @param {ManifestFields} manifest
  */
-function encodeManifestExtension({ owners, kernels }) {
+function encodeManifestExtension(manifest) {
+  const [{ owners, kernels }, version] = [manifest, getLayoutVersion(manifest)];
   return [
-    encodeU8(2),
+    encodeU8(version),
     ...owners.map((owner) => encodeU32(owner.share)),
-    ...kernels.flatMap((kernel) => [kernel.digest, encodeU32(kernel.memory_mib), encodeList(kernel.vectors, (vector) => [vector])]),
+    ...kernels.flatMap((kernel) => [
+      kernel.digest,
+      encodeU32(kernel.memory_mib),
+      encodeList(kernel.vectors, (vector) => [vector]),
+      ...(version === 3 ? [encodeU32(kernel.max_output_bytes), encodeU8(kernel.max_named_inputs)] : []),
+    ]),
   ];
 }
 
@@ -126,7 +137,7 @@ export function encodeManifest(manifest) {
       encodeU32(kernel.max_input_bytes),
       encodeU16(kernel.input_cost_ms_per_mib),
     ]),
-    ...(getLayoutVersion(manifest) === 2 ? encodeManifestExtension(manifest) : []),
+    ...(getLayoutVersion(manifest) > 1 ? encodeManifestExtension(manifest) : []),
   ]);
 }
 

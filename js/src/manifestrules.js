@@ -30,10 +30,17 @@ export async function checkManifest({ id, owners, kernels }) {
       [kernel.memory_mib, kernel.vectors.length].every((value) => value > 0 === isUserKernel(kernel)),
       `manifest: digest, memory_mib and vectors of ${kernel.name} must be set together`,
     );
+    requireCondition(isUserKernel(kernel) || !hasJobLimits(kernel), `manifest: ${kernel.name} has max_output_bytes or max_named_inputs, but no digest`);
+    requireCondition(kernel.max_output_bytes === 0 || kernel.max_output_bytes > 1024, `manifest: max_output_bytes of ${kernel.name} must exceed 1024`);
   }
 }
 
 /** @param {{ digest: Uint8Array }} kernel */
 export function isUserKernel({ digest }) {
   return digest.some((byte) => byte !== 0);
+}
+
+/** @param {{ max_output_bytes: number, max_named_inputs: number }} kernel */
+export function hasJobLimits(kernel) {
+  return kernel.max_output_bytes !== 0 || kernel.max_named_inputs !== 0;
 }

@@ -12,6 +12,7 @@ const (
 	CodeUnsupportedScene  = "unsupported_scene"
 	CodeInputTooLarge     = "input_too_large"
 	CodeInvalidParameters = "invalid_parameters"
+	CodeOutputTooLarge    = "output_too_large"
 	CodeInsufficientCost  = "insufficient_cost"
 )
 

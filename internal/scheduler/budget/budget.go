@@ -32,9 +32,29 @@ const (
 	// SweptJobsPerUnit prices the scan of all open jobs after a busy worker is reported down.
 	SweptJobsPerUnit = 4
 	EvidenceUnits    = 2000
+	ApprovalUnits    = 2000
 	JunkUnits        = 20_000
 	JunkEntryUnits   = 200
 )
+
+// The bytes of an output beyond record.MaxOutputBytes have these prices.
+const (
+	// LargeOutputBytesPerUnit applies to the author of each vote, whether that counts or not.
+	LargeOutputBytesPerUnit = 128
+	// OutputBytesPerMs and OutputCapacityBytes are the rate and the burst of each device owner's jobs.
+	OutputBytesPerMs    = 2 << 10
+	OutputCapacityBytes = 16 << 20
+)
+
+// ComputeLargeOutputUnits returns what a vote with output costs beyond the price of a small one.
+func ComputeLargeOutputUnits(output []byte) int {
+	return max(len(output)-record.MaxOutputBytes, 0) / LargeOutputBytesPerUnit
+}
+
+// ComputeIgnoredVoteUnits returns the further price of a vote with output that does not count.
+func ComputeIgnoredVoteUnits(output []byte) int {
+	return IgnoredVoteUnits + min(len(output), record.MaxOutputBytes)/IgnoredVoteBytesPerUnit
+}
 
 // An entry seat that is short of budget refuses the devices of an owner whose submissions the log
 // keeps skipping, so that they cannot spend the budget that other devices need.

@@ -433,7 +433,7 @@ func (s *session) answerEvents(events []event) (count int) {
 }
 
 func (s *session) sendAnswers(answers []deviceprotocol.Answer) error {
-	for batch := range slices.Chunk(answers, deviceprotocol.MaxBatchAnswers) {
+	for batch := range deviceprotocol.ChunkAnswers(answers, deviceprotocol.MaxResponseBytes/2) {
 		if err := s.send(batch); err != nil {
 			return err
 		}

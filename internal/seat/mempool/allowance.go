@@ -26,6 +26,9 @@ type allowance struct {
 	voteUnits, requestUnits int64
 	// enrollmentUnits is a part of requestUnits.
 	enrollmentUnits int64
+	// owner and clockMs pace the large votes.
+	owner   record.Owner
+	clockMs uint64
 }
 
 // computeAllowance returns the budget that is left if each entry in flight costs its highest price.
@@ -36,7 +39,7 @@ func (p *Mempool) computeAllowance() allowance {
 	if p.clockMs >= p.nextEnrollmentMs {
 		enrollmentUnits = max(enrollmentUnits, min(requestUnits, minEnrollmentUnits))
 	}
-	return allowance{budget.VoteCapacityUnits - p.budget.SpentVoteUnits - p.inFlight.voteUnits, requestUnits, enrollmentUnits}
+	return allowance{budget.VoteCapacityUnits - p.budget.SpentVoteUnits - p.inFlight.voteUnits, requestUnits, enrollmentUnits, p.owner, p.clockMs}
 }
 
 // IsAwaitingBudget reports whether entries may have to wait until the log clock refills the seat's budget.
@@ -50,13 +53,15 @@ func (p *Mempool) IsAwaitingBudget() bool {
 func computeMaxUnits(entry codec.Value) int64 {
 	switch entry := entry.(type) {
 	case *payload.Vote:
-		return 1 + budget.IgnoredVoteUnits + int64(len(entry.Output))/budget.IgnoredVoteBytesPerUnit
+		return int64(1 + budget.ComputeIgnoredVoteUnits(entry.Output) + budget.ComputeLargeOutputUnits(entry.Output))
 	case *payload.WorkerStatus:
 		return budget.WorkerStatusUnits + budget.KeyCheckUnits
 	case *payload.RelayBatch:
 		return 1 + int64(len(entry.Submissions))*(1+budget.IgnoredEntryUnits)
 	case *record.Evidence:
 		return budget.EvidenceUnits
+	case *payload.ApprovalChange:
+		return budget.ApprovalUnits
 	case *payload.Enrollment:
 		if entry.Revision > 0 {
 			return 1 + budget.KeyChangeUnits

@@ -34,7 +34,7 @@ func (p *Mempool) StartEpoch(m *manifest.Manifest, key ed25519.PrivateKey) {
 		}
 		if !key.Equal(p.key) {
 			q.statuses = slices.DeleteFunc(q.statuses, func(status payload.WorkerStatus) bool { return status.Key != record.PublicKey{} })
-			q.votes, p.hasLostReports, p.nextReportRequestMs = nil, true, 0
+			q.votes, q.largeVotes, p.hasLostReports, p.nextReportRequestMs = nil, [record.OwnerCount]largeVotes{}, true, 0
 		}
 		p.manifest, p.key, p.inFlight, p.amendment, p.built, p.encoded = m, key, inFlight{}, nil, nil, nil
 		q.statuses = slices.DeleteFunc(q.statuses, p.isJunkStatus)

@@ -90,9 +90,8 @@ func appendBounded[T any](queue, entries []T, limit int) []T {
 // QueueReports copies what workers reported. It retains the votes' outputs, and their signatures must be valid.
 func (p *Mempool) QueueReports(votes []payload.Vote, declines []payload.Decline, inputReports []payload.InputReport) {
 	p.applyChange(func(q *queues) {
-		p.hasLostReports = p.hasLostReports ||
-			max(len(q.votes)+len(votes), len(q.declines)+len(declines), len(q.inputReports)+len(inputReports)) > maxQueuedReports
-		q.votes = appendBounded(q.votes, votes, maxQueuedReports)
+		p.hasLostReports = !p.queueVotes(p.owner, votes) || p.hasLostReports ||
+			max(len(q.declines)+len(declines), len(q.inputReports)+len(inputReports)) > maxQueuedReports
 		q.declines = appendBounded(q.declines, declines, maxQueuedReports)
 		q.inputReports = appendBounded(q.inputReports, inputReports, maxQueuedReports)
 	})
@@ -128,13 +127,18 @@ func (p *Mempool) QueueRelayed(relayOwner record.Owner, batches []payload.RelayB
 			return
 		}
 		q.relayBatches = appendBounded(q.relayBatches, batches, maxQueuedRelayBatches)
-		q.votes = appendBounded(q.votes, votes, maxQueuedReports)
+		p.queueVotes(relayOwner, votes)
 	})
 }
 
 // QueueEnrollments copies enrollments of the seat's own principals. The caller bounds their number.
 func (p *Mempool) QueueEnrollments(enrollments []payload.Enrollment) {
 	p.applyChange(func(q *queues) { q.enrollments = append(q.enrollments, enrollments...) })
+}
+
+// QueueApprovalChange replaces a change that is still queued.
+func (p *Mempool) QueueApprovalChange(change payload.ApprovalChange) {
+	p.applyChange(func(q *queues) { q.approvalChanges = []payload.ApprovalChange{change} })
 }
 
 // QueueEvidence adds evidence, unless some of its kind against the same owner is queued.

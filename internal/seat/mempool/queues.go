@@ -15,23 +15,26 @@ const payloadOverheadBytes = 32
 
 // queues holds one FIFO queue for each kind of entry.
 type queues struct {
-	statuses     []payload.WorkerStatus
-	votes        []payload.Vote
-	declines     []payload.Decline
-	inputReports []payload.InputReport
-	enrollments  []payload.Enrollment
-	evidence     []record.Evidence
-	submissions  []Submission
-	relayBatches []payload.RelayBatch
-	attestations []payload.Attestation
+	statuses        []payload.WorkerStatus
+	votes           []payload.Vote
+	declines        []payload.Decline
+	inputReports    []payload.InputReport
+	enrollments     []payload.Enrollment
+	evidence        []record.Evidence
+	submissions     []Submission
+	relayBatches    []payload.RelayBatch
+	attestations    []payload.Attestation
+	approvalChanges []payload.ApprovalChange
+	// largeVotes is indexed by the owner whose workers sent them.
+	largeVotes [record.OwnerCount]largeVotes
 
 	// scratch is the buffer in which take measures entries.
 	scratch []byte
 }
 
 func (q *queues) hasEntries(allowed allowance) bool {
-	return allowed.voteUnits > 0 && len(q.statuses)+len(q.votes)+len(q.declines)+len(q.inputReports) > 0 ||
-		allowed.requestUnits > 0 && len(q.evidence)+len(q.submissions)+len(q.relayBatches) > 0 || allowed.enrollmentUnits > 0 && len(q.enrollments) > 0
+	return allowed.voteUnits > 0 && (len(q.statuses)+len(q.votes)+len(q.declines)+len(q.inputReports) > 0 || q.hasDueLargeVotes(allowed.clockMs)) ||
+		allowed.requestUnits > 0 && len(q.evidence)+len(q.approvalChanges)+len(q.submissions)+len(q.relayBatches) > 0 || allowed.enrollmentUnits > 0 && len(q.enrollments) > 0
 }
 
 func (q *queues) findStatus(worker record.WorkerID) int {
@@ -69,8 +72,10 @@ func (q *queues) takeEntries(allowed *allowance, maxBytes int) (taken queues, si
 	taken.enrollments = takeFront(&q.enrollments, payload.MaxEnrollments, fitsUnits(&allowed.enrollmentUnits))
 	allowed.requestUnits -= enrollmentUnits - allowed.enrollmentUnits
 	taken.evidence = takeFront(&q.evidence, payload.MaxEvidence, fitsRequests)
+	taken.approvalChanges = takeFront(&q.approvalChanges, payload.MaxApprovalChanges, fitsRequests)
 	taken.submissions = takeFront(&q.submissions, payload.MaxSubmissions, fitsRequests)
 	taken.relayBatches = takeFront(&q.relayBatches, payload.MaxRelayBatches, fitsRequests)
+	taken.votes = q.takeLargeVotes(taken.votes, allowed, fitsVotes)
 	allowed.voteUnits -= budget.SignatureUnits
 	allowed.requestUnits -= budget.SignatureUnits
 	return taken, maxBytes - remainingBytes
@@ -96,7 +101,7 @@ func takeFront[T any, P interface {
 func (q *queues) buildPayload(id record.ConsortiumID, key ed25519.PrivateKey) (*payload.Payload, []record.Digest) {
 	entries := &payload.Payload{
 		Enrollments: q.enrollments, WorkerStatuses: q.statuses, Declines: q.declines, InputReports: q.inputReports, Evidence: q.evidence,
-		Votes: q.votes, RelayBatches: q.relayBatches, Attestations: q.attestations,
+		Votes: q.votes, RelayBatches: q.relayBatches, Attestations: q.attestations, ApprovalChanges: q.approvalChanges,
 		Submissions: make([]payload.Submission, len(q.submissions)),
 	}
 	for index := range q.statuses {
@@ -134,4 +139,5 @@ func (q *queues) prependEntries(id record.ConsortiumID, entries *payload.Payload
 	q.inputReports = slices.Concat(entries.InputReports, q.inputReports)
 	q.enrollments = slices.Concat(entries.Enrollments, q.enrollments)
 	q.evidence = slices.Concat(entries.Evidence, q.evidence)
+	q.approvalChanges = slices.Concat(entries.ApprovalChanges, q.approvalChanges)
 }

@@ -21,7 +21,7 @@ import (
 
 // Version is the rules version in which the messages last changed. Across later ones, workers upgrade in their own time.
 // Status.KernelRevision keeps a seat from signing the outputs of other kernels.
-const Version = 29
+const Version = 34
 
 // Protocol is the link's ALPN name.
 var Protocol = FormatProtocol(Version)
@@ -123,7 +123,7 @@ func (r *Report) Code(c *codec.Codec) {
 	r.RequestDigest.Code(c)
 	switch r.Kind {
 	case ReportOutput:
-		c.Bytes("output", &r.Output, record.MaxOutputBytes)
+		c.Bytes("output", &r.Output, record.MaxDeclaredOutputBytes)
 		r.Signature.Code(c)
 	case ReportDecline:
 		payload.CodeKernelFault(c, &r.KernelFault)

@@ -74,8 +74,8 @@ def parse_manifest(content: bytes, *, consortium_id: str | None = None) -> Manif
 
 def _encode_body(fields: Fields) -> bytes:
     format_version = fields.get_integer("format_version", 32)
-    if format_version not in (1, 2):
-        fields.reject_value("format_version", "1 or 2; a later version needs a later release of this package")
+    if format_version not in (1, 2, 3):
+        fields.reject_value("format_version", "1, 2 or 3; a later version needs a later release of this package")
     owners = fields.get_objects("owners", OWNER_COUNT, OWNER_COUNT)
     kernels = fields.get_objects("kernels", 1, _MAX_LIST_COUNT)
     parts = [
@@ -87,11 +87,15 @@ def _encode_body(fields: Fields) -> bytes:
         *map(_encode_owner, owners),
         encode_list([_encode_kernel(kernel) for kernel in kernels]),
     ]
-    extension = b"".join([*(_encode_optional_integer(owner, "share", 32) for owner in owners), *map(_encode_kernel_extension, kernels)])
-    expected_version = 2 if any(extension) else 1
+    job_limits = [_encode_optional_integer(kernel, "max_output_bytes", 32) + _encode_optional_integer(kernel, "max_named_inputs", 8) for kernel in kernels]
+    has_job_limits = any(b"".join(job_limits))
+    extension = b"".join(_encode_optional_integer(owner, "share", 32) for owner in owners)
+    for kernel, limits in zip(kernels, job_limits, strict=True):
+        extension += _encode_kernel_extension(kernel) + (limits if has_job_limits else b"")
+    expected_version = 3 if has_job_limits else 2 if any(extension) else 1
     if format_version != expected_version:
-        fields.reject_value("format_version", f"{expected_version}: it is 2 exactly if a share or a user's kernel is set")
-    return b"".join(parts) + (b"\x02" + extension if format_version == 2 else b"")
+        fields.reject_value("format_version", f"{expected_version}: the first version that has all of the file's keys")
+    return b"".join(parts) + (bytes((format_version,)) + extension if format_version > 1 else b"")
 
 
 def _encode_optional_integer(fields: Fields, key: str, bit_count: int) -> bytes:
@@ -159,12 +163,15 @@ def _decode_user_kernels(reader: Reader) -> frozenset[tuple[str, int]]:
         reader.read_fixed(4 + 4 + 4 + 2)  # min_cost_ms to input_cost_ms_per_mib
     user_kernels = set()
     if not reader.is_at_end():
-        require(reader.read_integer(8) == 2, f"{reader.label} has a version above 2, which needs a later release of this package")
+        layout_version = reader.read_integer(8)
+        require(layout_version in (2, 3), f"{reader.label} has a version above 3, which needs a later release of this package")
         reader.read_fixed(4 * OWNER_COUNT)  # shares
         for kernel in kernels:
             if any(reader.read_fixed(DIGEST_BYTES)):
                 user_kernels.add(kernel)
             reader.read_fixed(4)  # memory_mib
             reader.read_fixed(DIGEST_BYTES * reader.read_length(_MAX_VECTOR_COUNT))
+            if layout_version == 3:
+                reader.read_fixed(4 + 1)  # max_output_bytes and max_named_inputs
         reader.require_end()
     return frozenset(user_kernels)
