@@ -68,10 +68,6 @@ type Options struct {
 	// hop, about 16 ms for 5 MB, and is off because it triples the device's upload. Turn it on for large
 	// inputs on an uplink as fast as the workers'. See journal/relay-or-direct.md.
 	DirectUpload bool
-	// UseRelays makes each device from NewDevice send its requests to its relay, a worker of its own owner, which places
-	// the jobs and takes them into the log through any timely seat. It is off because a relay does not hedge late runs
-	// or place by the links' load yet. See docs/relays.md.
-	UseRelays bool
 	// Verifier lets the clients of one process check each seat signature once instead of once each.
 	// If it is nil or was made from another manifest value, the Client makes its own.
 	Verifier *certificate.Verifier

@@ -35,6 +35,11 @@ func (c *Client) getProofClient() epochs.Client {
 
 // recordDial starts an update if so many seats are unreachable that they may have moved.
 func (c *Client) recordDial(seat record.Owner, err error) {
+	if errors.Is(err, context.Canceled) {
+		return
+	} else if errors.Is(err, transport.ErrUnknownProtocol) {
+		err = nil
+	}
 	c.mutex.Lock()
 	if c.unreachable = c.unreachable.withoutSeat(seat); err != nil {
 		c.unreachable = c.unreachable.withSeat(seat)
@@ -93,12 +98,12 @@ func watchSeatAddress(ctx context.Context, m *manifest.Manifest, seat record.Own
 }
 
 // dialSeat opens a stream to seat under its current TLS key.
-func (c *Client) dialSeat(ctx context.Context, seat record.Owner) (*transport.Conn, error) {
+func (c *Client) dialSeat(ctx context.Context, seat record.Owner, protocol string) (*transport.Conn, error) {
 	for {
 		m := c.GetManifest()
 		dialContext, cancel := context.WithCancel(ctx)
 		watchSeatAddress(dialContext, m, seat, cancel)
-		stream, err := transport.Dial(dialContext, c.network, m.Owners[seat].SeatAddress, deviceprotocol.FrameProtocol, nil, m.Owners[seat].SeatTLSKey)
+		stream, err := transport.Dial(dialContext, c.network, m.Owners[seat].SeatAddress, protocol, nil, m.Owners[seat].SeatTLSKey)
 		hasMoved := dialContext.Err() != nil && ctx.Err() == nil
 		if cancel(); err != nil && hasMoved {
 			continue

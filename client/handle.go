@@ -70,8 +70,8 @@ type Handle struct {
 	needsSync bool
 	// isInputUnread is true while the stored input gives a read error.
 	isInputUnread bool
-	// isSubmitted is true once a link has queued the request.
-	isSubmitted bool
+	// isSubmitted is true once a link has queued the request, and hasReachedSeat once that was a seat's.
+	isSubmitted, hasReachedSeat bool
 	// hasUsedID is true if an honest seat has archived the ID of a request that has not run, and so never will.
 	hasUsedID bool
 	// isAwaited is true once a caller has the handle.

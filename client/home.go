@@ -2,6 +2,7 @@ package client
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/upload"
@@ -52,6 +53,8 @@ func (d *Device) restoreHome(worker *record.Endpoint) {
 
 // forgetHome follows a failure of worker.
 func (d *Device) forgetHome(worker record.Endpoint) {
+	pool := &d.shard.relayPools[d.id.Owner]
+	pool.relays = slices.DeleteFunc(pool.relays, func(relay record.Endpoint) bool { return relay == worker })
 	if d.home.worker != nil && *d.home.worker == worker {
 		d.home.worker = nil
 	}
@@ -136,8 +139,7 @@ func (h *Handle) startEarlyUpload(relay record.Endpoint, headStart time.Duration
 // one if the request was sent again, was logged by another seat, or waited long. An unfinished one would report that.
 func (h *Handle) reviewEarlyUpload() {
 	early, assignment, owner := h.uploads.early, h.ack.Record, h.device.id.Owner
-	needsHome := h.device.home.worker == nil && h.device.shard.client.options.UseRelays
-	if !h.hasRelay && (assignment.EntrySeat == owner || needsHome) && len(assignment.Replicas) > 0 {
+	if !h.hasRelay && assignment.EntrySeat == owner && len(assignment.Replicas) > 0 {
 		h.adoptRelay(assignment.Relay)
 	}
 	if early == nil {

@@ -113,7 +113,7 @@ func (l *link) runStream(ctx context.Context, delay time.Duration) error {
 		return ctx.Err()
 	}
 	c.refreshEpoch()
-	stream, err := c.dialSeat(ctx, l.seat)
+	stream, err := c.dialSeat(ctx, l.seat, deviceprotocol.FrameProtocol)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
@@ -9,7 +11,7 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// This file takes a device's jobs through its relay, for Options.UseRelays. After anything but an ack, an extension,
+// This file takes a device's jobs through its relay. After anything but an ack, an extension, a refusal,
 // an outcome or another relay's address, the device continues at the seats. Its methods are called with the shard's mutex held.
 
 const (
@@ -22,12 +24,17 @@ const (
 	relayRetryDelay = time.Second
 )
 
+// finalRefusals are the reasons with which a relay passes on what only the seats can resolve.
+var finalRefusals = []string{"the seats did not take the request", "the job has ended", "the device's key was replaced"}
+
 // relayRoute is a device's use of its relay.
 type relayRoute struct {
 	// link is nil unless the state is stateRelaying. It has the first sentCount unacked requests, with sentBytes of input.
 	link                 *relayLink
 	sentCount, sentBytes int
 	retryAt              time.Duration
+	// isRefused is true during the wait for a retry-after.
+	isRefused bool
 }
 
 // relayedJob is a job's subscription at a relay.
@@ -41,25 +48,84 @@ type relayedJob struct {
 
 // mayRelay is false for a request that may be in the log, and so may have its input at other workers.
 func (h *Handle) mayRelay() bool {
-	return h.firstSentAt == 0 && !h.mayHaveRun && h.hasInput() && h.ack == nil && !h.ended
+	return !h.hasReachedSeat && !h.mayHaveRun && h.hasInput() && h.ack == nil && !h.ended
 }
 
-// startRelaying reports whether the unacked requests go to the relay. The processes that share a directory upload
+// relayPool is what a shard knows of one owner's relays.
+type relayPool struct {
+	relays []record.Endpoint
+	// waiting is not empty while the seats are asked. They are not asked again before retryAt.
+	waiting []*Device
+	retryAt time.Duration
+}
+
+// startRelaying reports whether the unacked requests go to a relay. The processes that share a directory upload
 // each other's inputs only through the seats.
 func (d *Device) startRelaying() bool {
-	s := d.shard
-	if !s.client.options.UseRelays || d.directory != nil || d.home.worker == nil || s.now < d.relay.retryAt || !d.unacked[0].mayRelay() {
+	s, pool := d.shard, &d.shard.relayPools[d.id.Owner]
+	if s.client.options.DirectUpload || d.directory != nil || s.now < d.relay.retryAt || !d.unacked[0].mayRelay() {
+		return false
+	}
+	if d.home.worker == nil && len(pool.relays) > 0 {
+		d.home.worker = new(pool.relays[rand.N(len(pool.relays))])
+	} else if s.now < pool.retryAt && len(pool.relays) == 0 {
 		return false
 	}
 	d.setSentCount(0)
 	s.cancelDeadline(&d.deadline)
+	if len(pool.relays) == 0 {
+		if d.state, pool.waiting = stateDiscovering, append(pool.waiting, d); len(pool.waiting) == 1 {
+			s.startGoroutine(func() { s.discoverRelays(d.id.Owner) })
+		}
+		return true
+	}
 	d.state, d.relay = stateRelaying, relayRoute{link: s.getRelayLink(*d.home.worker)}
 	d.sendToRelay()
 	return true
 }
 
+// discoverRelays takes the shard's mutex.
+func (s *shard) discoverRelays(owner record.Owner) {
+	relays, _ := s.client.fetchRelays(owner) // The seats' streams report the error.
+	s.lock()
+	defer s.unlock()
+	waiting := s.relayPools[owner].waiting
+	s.relayPools[owner] = relayPool{relays: relays, retryAt: s.now + 5*relayRetryDelay}
+	for _, d := range waiting {
+		if d.state == stateDiscovering && len(d.unacked) > 0 {
+			d.restartSending()
+		}
+	}
+}
+
+// waitAfterRefusal withdraws the unacked requests, which the relay gets again after the retry-after.
+func (d *Device) waitAfterRefusal(answer *deviceprotocol.Answer) {
+	for _, h := range d.unacked {
+		if h.ack == nil {
+			h.cancelRelayedJob()
+		}
+	}
+	d.relay = relayRoute{link: d.relay.link, isRefused: true}
+	d.lastRefusal = &hint{kind: answer.Kind, reason: sanitizeText(answer.Reason), retryAfter: min(time.Duration(answer.RetryAfterMs)*time.Millisecond, maxRetryAfter)}
+	d.shard.stats.Refusals++
+	d.reportRefusal()
+	d.shard.scheduleDeadline(&d.deadline, addJitter(min(max(d.lastRefusal.retryAfter, minRetryDelay), maxRetryDelay*2/3)))
+}
+
+func (d *Device) handleRelayDeadline() {
+	if !d.relay.isRefused {
+		d.leaveRelay()
+		return
+	}
+	d.relay = relayRoute{link: d.shard.getRelayLink(d.relay.link.endpoint)}
+	d.sendToRelay()
+}
+
 // sendToRelay moves to a new home once the earlier relay has no request without an ack, which keeps the order.
 func (d *Device) sendToRelay() {
+	if d.relay.isRefused {
+		return
+	}
 	if home := d.home.worker; home != nil && *home != d.relay.link.endpoint {
 		if d.relay.sentCount > 0 {
 			return
@@ -68,7 +134,10 @@ func (d *Device) sendToRelay() {
 	}
 	for route := &d.relay; route.sentCount < min(len(d.unacked), maxRelayedJobs) && route.sentBytes < maxRelayedBytes; route.sentCount++ {
 		h := d.unacked[route.sentCount]
-		if !h.mayRelay() {
+		if h.ack != nil {
+			route.sentBytes += int(h.request.InputBytes)
+			continue
+		} else if !h.mayRelay() {
 			d.leaveRelay()
 			return
 		}
@@ -94,6 +163,7 @@ func (d *Device) advanceRelaying() {
 		d.state, d.relay, d.unacked = stateSending, relayRoute{}, nil
 		return
 	}
+	d.relay.isRefused = false
 	d.awaitRelayAck()
 	d.sendToRelay()
 }
@@ -161,6 +231,8 @@ func (h *Handle) applyRelayAnswer(answer *deviceprotocol.Answer) {
 		h.device.home.worker = answer.Relay
 		h.device.shard.getRelayLink(*answer.Relay).startSending()
 		h.device.shard.stats.RelayMoves++
+	case answer.Kind == deviceprotocol.AnswerRefused && h.ack == nil && h.device.state == stateRelaying && !slices.Contains(finalRefusals, answer.Reason):
+		h.device.waitAfterRefusal(answer)
 	default:
 		h.handleRelayLoss()
 	}

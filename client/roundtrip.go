@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/manifest"
@@ -88,7 +89,7 @@ func (s *shard) remeasureRoundTrip() {
 	for seat, target := range s.links {
 		if target.connectedAt != 0 {
 			s.startGoroutine(func() {
-				if stream, err := c.dialSeat(c.ctx, record.Owner(seat)); err == nil {
+				if stream, err := c.dialSeat(c.ctx, record.Owner(seat), deviceprotocol.FrameProtocol); err == nil {
 					_ = stream.Close()
 				}
 			})

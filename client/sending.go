@@ -61,6 +61,8 @@ const (
 	stateUnauthorized
 	// stateRelaying has its requests at the relay, and none at a seat.
 	stateRelaying
+	// stateDiscovering waits for a list of relays.
+	stateDiscovering
 )
 
 // hint is an unproven final answer.
@@ -327,7 +329,7 @@ func (d *Device) handleDeadline() {
 	case stateBackoff, stateUnauthorized:
 		d.endBackoff()
 	case stateRelaying:
-		d.leaveRelay()
+		d.handleRelayDeadline()
 	default:
 		d.handleAckTimeout()
 	}

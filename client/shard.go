@@ -31,6 +31,7 @@ type shard struct {
 	closed     bool
 	ackedJobs  map[*Handle]struct{}
 	relayLinks map[record.Endpoint]*relayLink
+	relayPools [record.OwnerCount]relayPool
 	stats      Stats
 	// windows is indexed by device owner.
 	windows [record.OwnerCount]sendWindow
@@ -141,7 +142,7 @@ func (s *shard) subscribeJob(h *Handle, seat record.Owner) {
 			query.kind, query.uplink = deviceprotocol.QuerySubmitFromHome, h.describeUplink()
 			defer h.startHomeUpload()
 		}
-		h.isSubmitted = true
+		h.isSubmitted, h.hasReachedSeat = true, true
 		h.recordStep(jobtrace.RequestSent)
 		s.stats.Submissions++
 		if target.awaitingSince == 0 {

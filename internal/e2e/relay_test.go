@@ -22,7 +22,7 @@ type relayedDevice struct {
 }
 
 func (c *testCluster) openRelayedDevice(identity client.Identity) *relayedDevice {
-	own := client.New(c.Manifest, client.Options{UseRelays: true})
+	own := client.New(c.Manifest, client.Options{})
 	c.t.Cleanup(own.Close)
 	device, err := own.NewDevice(identity)
 	require.NoError(c.t, err)

@@ -221,6 +221,7 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 		Backend:          applyWrapper[deviceapi.Backend](deviceBackend{s.state, s.intake, s}, s.options.WrapDeviceBackend),
 		IsDeviceReserved: s.state.IsDeviceReserved,
 		FetchInput:       s.fetchInput,
+		ListRelays:       s.listRelays,
 		Outcomes:         ledger.NewOutcomeReader(s.ledger),
 		Recorder:         s.recorder,
 	})

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
@@ -45,12 +46,17 @@ func (d *deviceChannel) HandleMessage(body []byte) error {
 	case message.Request == nil:
 		w.relay.Cancel(w.getRelayTime(), submission.Subscriber)
 	case submission.DeviceKey == record.PublicKey{}:
-		w.relay.Refuse(submission.Subscriber, "the relay does not know the device")
+		sendDenial(d.channel, message.Tag, deviceprotocol.AnswerUnauthorized)
 	default:
 		w.submitLocked(d.channel, submission)
 	}
 	w.performRelayEffectsLocked()
 	return nil
+}
+
+// sendDenial makes the device turn to the seats.
+func sendDenial(channel *upload.Channel, tag uint32, kind deviceprotocol.AnswerKind) {
+	channel.Send(codec.Append(nil, &deviceprotocol.AnswerBatch{{Kind: kind, Tag: tag}}))
 }
 
 // authorizeSubmission sets the digest, and the key unless the device is unknown.
@@ -81,12 +87,8 @@ func (w *worker) submitLocked(channel *upload.Channel, submission relay.Submissi
 	now, digest := w.getRelayTime(), submission.RequestDigest
 	t := w.tasks[digest]
 	switch {
-	case w.draining:
-		w.relay.Refuse(submission.Subscriber, "the relay is draining")
-	case !w.isRunnable(&submission.Request):
-		w.relay.Refuse(submission.Subscriber, "the request cannot run")
-	case (t != nil) != w.relay.HasJob(digest):
-		w.relay.Refuse(submission.Subscriber, "the request has come by another way")
+	case w.draining || !w.isRunnable(&submission.Request) || (t != nil) != w.relay.HasJob(digest):
+		sendDenial(channel, submission.Subscriber.Tag, deviceprotocol.AnswerUnknown)
 	case t != nil:
 		if w.relay.Submit(now, submission) && t.offered != nil {
 			t.offered.channel = channel

@@ -20,16 +20,15 @@ import (
 // loadFlags holds the options of the load generator.
 type loadFlags struct {
 	deviceFlags
-	phaseOptions                              phases.Options
-	maxWarmUp                                 time.Duration
-	directUpload, useRelays, profile, compact bool
+	phaseOptions                   phases.Options
+	maxWarmUp                      time.Duration
+	directUpload, profile, compact bool
 }
 
 func (f *loadFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.DurationVar(&f.maxWarmUp, "warm-up", time.Minute, "longest warm-up; it ends earlier once the workers and devices are connected")
 	flags.BoolVar(&f.directUpload, "direct-upload", false, "send each input to all replicas instead of to the relay")
-	flags.BoolVar(&f.useRelays, "use-relays", false, "send each request to the device's relay instead of to a seat")
 	f.deviceFlags.addFlags(command)
 	f.phaseOptions.AddFlags(flags)
 	flags.BoolVar(&f.profile, "cpu-profile", false, "write CPU and heap profiles to D/profiles")
@@ -37,7 +36,7 @@ func (f *loadFlags) addFlags(command *cobra.Command) {
 }
 
 func (f *loadFlags) createGenerator(options load.Options, outputDirectory string) (_ *load.Generator, err error) {
-	options.DirectUpload, options.UseRelays, options.UplinkMbitPerSecond = f.directUpload, f.useRelays, f.uplinkMbitPerSecond
+	options.DirectUpload, options.UplinkMbitPerSecond = f.directUpload, f.uplinkMbitPerSecond
 	options.ClientMode, options.DeviceRoundTrip = f.clientMode, faults.ConvertMs(f.roundTripMs)
 	if f.profile {
 		options.ProfileDirectory = filepath.Join(outputDirectory, "profiles")

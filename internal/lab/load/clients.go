@@ -53,7 +53,7 @@ func (g *Generator) createGateways() {
 		jobCounts[g.Trace.Rows[job.Row].Owner]++
 	}
 	options := client.Options{
-		Dialer: uplink.AddRoundTrip(&g.network, g.DeviceRoundTrip), DirectUpload: g.DirectUpload, UseRelays: g.UseRelays, Verifier: certificate.NewVerifier(g.Layout.Manifest),
+		Dialer: uplink.AddRoundTrip(&g.network, g.DeviceRoundTrip), DirectUpload: g.DirectUpload, Verifier: certificate.NewVerifier(g.Layout.Manifest),
 		Tracer: g.Recording.GetExporter(),
 	}
 	for owner, jobCount := range jobCounts {
@@ -73,7 +73,7 @@ func (g *Generator) assignClient(owner record.Owner) *client.Client {
 	if g.UplinkMbitPerSecond > 0 {
 		network = uplink.New(network, g.UplinkMbitPerSecond)
 	}
-	own := client.New(g.Layout.Manifest, client.Options{Dialer: network, ConnectionsPerSeat: 1, DirectUpload: g.DirectUpload, UseRelays: g.UseRelays, Tracer: g.Recording.GetExporter()})
+	own := client.New(g.Layout.Manifest, client.Options{Dialer: network, ConnectionsPerSeat: 1, DirectUpload: g.DirectUpload, Tracer: g.Recording.GetExporter()})
 	g.clients = append(g.clients, own)
 	return own
 }

@@ -48,8 +48,6 @@ type Options struct {
 	// KeySecret determines the devices' keys.
 	KeySecret    []byte
 	DirectUpload bool
-	// UseRelays is client.Options.UseRelays.
-	UseRelays bool
 	// ClientMode defaults to ClientsPerDevice with inputs of real size or an uplink limit, and otherwise to ClientsGateway.
 	ClientMode ClientMode
 	// UplinkMbitPerSecond, if not 0, limits what each device's own client sends.

@@ -80,6 +80,7 @@ var exemptPaths = map[string]string{
 	`"GET /"`:              "It serves static files.",
 	`"GET /page/overview"`: "It is public, and names no job.",
 
+	"relayprotocol.DiscoveryProtocol":                    "It is public, and names no job.",
 	"deviceprotocol.FrameProtocol":                       "It is another framing of Exchange.",
 	"devicev1connect.NewDeviceServiceHandler(service{s}": "Its RPCs are listed by name.",
 	"devicev1connect.NewFeedServiceHandler(service{s}":   "Its RPCs are listed by name.",

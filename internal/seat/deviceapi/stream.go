@@ -13,6 +13,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 )
 
@@ -42,6 +43,9 @@ func (s *Server) Register(server *transport.Server) {
 	s.connections.server.Store(server)
 	server.HandleHTTP(s)
 	server.Handle(deviceprotocol.FrameProtocol, s.serveFrames)
+	if s.config.ListRelays != nil {
+		server.Handle(relayprotocol.DiscoveryProtocol, s.serveDiscovery)
+	}
 }
 
 // serveFrames is Exchange without HTTP/2, which takes several times the memory of an idle connection.

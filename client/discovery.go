@@ -1,0 +1,99 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file asks the seats for an owner's relays.
+
+// relayReply is one seat's answer. A seat of a release without relays lists none.
+type relayReply struct {
+	seat   record.Owner
+	relays []record.Endpoint
+	err    error
+}
+
+// fetchRelays returns the relays that the seat of owner lists. If that is late or fails, it returns those that
+// record.VoteQuorum other seats list. The error is that of the last seat, if too few have answered.
+func (c *Client) fetchRelays(owner record.Owner) (_ []record.Endpoint, err error) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
+	defer cancel()
+	ownWait, endOwnWait := c.withTimeout(ctx, initialTimeout/2)
+	defer endOwnWait()
+	query, replies := relayprotocol.RelayQuery{Owner: owner, Seed: rand.Uint32()}, make(chan relayReply, record.OwnerCount)
+	for seat := range record.Owner(record.OwnerCount) {
+		calls.Go(func() {
+			if seat != owner {
+				<-ownWait.Done()
+			}
+			replies <- c.askForRelays(ctx, seat, query)
+		})
+	}
+	var lists [][]record.Endpoint
+	for range record.OwnerCount {
+		switch reply := <-replies; {
+		case reply.err == nil && reply.seat == owner:
+			cancel()
+			return reply.relays, nil
+		case reply.err == nil:
+			lists = append(lists, reply.relays)
+		default:
+			err = reply.err
+			endOwnWait()
+		}
+		if agreed := listAgreedRelays(lists); len(agreed) > 0 || len(lists) > record.VoteQuorum {
+			return agreed, nil
+		}
+	}
+	if len(lists) >= record.VoteQuorum {
+		return nil, nil
+	}
+	return nil, err
+}
+
+func (c *Client) askForRelays(ctx context.Context, seat record.Owner, query relayprotocol.RelayQuery) relayReply {
+	if ctx.Err() != nil {
+		return relayReply{seat: seat, err: ctx.Err()}
+	}
+	conn, err := c.dialSeat(ctx, seat, relayprotocol.DiscoveryProtocol)
+	if errors.Is(err, transport.ErrUnknownProtocol) {
+		return relayReply{seat: seat}
+	} else if err != nil {
+		return relayReply{seat: seat, err: err}
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	relays, err := relayprotocol.FetchRelays(conn, query)
+	return relayReply{seat, c.filterRelays(query.Owner, relays), err}
+}
+
+// filterRelays keeps the workers of owner whose addresses that owner may announce, and each of them once.
+func (c *Client) filterRelays(owner record.Owner, relays []record.Endpoint) (valid []record.Endpoint) {
+	for _, relay := range relays {
+		if relay.Worker.Owner == owner && !slices.Contains(valid, relay) && c.GetManifest().Owners[owner].ValidateWorkerAddress(relay.Address) == nil {
+			valid = append(valid, relay)
+		}
+	}
+	return valid
+}
+
+// listAgreedRelays returns the relays that are in record.VoteQuorum of lists, and so in that of an honest seat.
+func listAgreedRelays(lists [][]record.Endpoint) (agreed []record.Endpoint) {
+	counts := map[record.Endpoint]int{}
+	for _, relay := range slices.Concat(lists...) {
+		if counts[relay]++; counts[relay] == record.VoteQuorum {
+			agreed = append(agreed, relay)
+		}
+	}
+	return agreed
+}
