@@ -57,6 +57,8 @@ type relayPool struct {
 	// waiting is not empty while the seats are asked. They are not asked again before retryAt.
 	waiting []*Device
 	retryAt time.Duration
+	// isEmpty is true if they listed none. Devices then do not wait for the next answer.
+	isEmpty bool
 }
 
 // startRelaying reports whether the unacked requests go to a relay. The processes that share a directory upload
@@ -68,7 +70,11 @@ func (d *Device) startRelaying() bool {
 	}
 	if d.home.worker == nil && len(pool.relays) > 0 {
 		d.home.worker = new(pool.relays[rand.N(len(pool.relays))])
-	} else if s.now < pool.retryAt && len(pool.relays) == 0 {
+	} else if pool.isEmpty {
+		if s.now >= pool.retryAt {
+			pool.retryAt = s.now + handshakeTimeout
+			s.startGoroutine(func() { s.discoverRelays(d.id.Owner) })
+		}
 		return false
 	}
 	d.setSentCount(0)
@@ -90,7 +96,7 @@ func (s *shard) discoverRelays(owner record.Owner) {
 	s.lock()
 	defer s.unlock()
 	waiting := s.relayPools[owner].waiting
-	s.relayPools[owner] = relayPool{relays: relays, retryAt: s.now + 5*relayRetryDelay}
+	s.relayPools[owner] = relayPool{relays: relays, isEmpty: len(relays) == 0, retryAt: s.now + 5*relayRetryDelay}
 	for _, d := range waiting {
 		if d.state == stateDiscovering && len(d.unacked) > 0 {
 			d.restartSending()

@@ -19,6 +19,10 @@ func TestJobsAreCertifiedWithTwoSeatsKilled(t *testing.T) {
 	otherDevice, _ := c.enrollDevice(3, "crane")
 	c.runJob(orphanedDevice, 0)
 	require.NoError(t, c.Kill("seat:0", "seat:4"))
+	// The workers of these owners can still vote, through a relay.
+	c.runJob(orphanedDevice, 4)
+	c.runJob(otherDevice, 5)
+	require.NoError(t, c.Kill(slices.Concat(c.ListNames(localcluster.RoleWorker, 0), c.ListNames(localcluster.RoleWorker, 4))...))
 	for seed := range uint64(3) {
 		for _, device := range []*client.Device{orphanedDevice, otherDevice} {
 			owners := c.runJob(device, 1+seed).ListOwners(c.Manifest)
