@@ -96,7 +96,7 @@ func (s *shard) discoverRelays(owner record.Owner) {
 	s.lock()
 	defer s.unlock()
 	waiting := s.relayPools[owner].waiting
-	s.relayPools[owner] = relayPool{relays: relays, isEmpty: len(relays) == 0, retryAt: s.now + 5*relayRetryDelay}
+	s.relayPools[owner] = relayPool{relays: relays, isEmpty: len(relays) == 0, retryAt: s.now + time.Minute}
 	for _, d := range waiting {
 		if d.state == stateDiscovering && len(d.unacked) > 0 {
 			d.restartSending()

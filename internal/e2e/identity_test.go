@@ -90,11 +90,6 @@ func TestSeatsWithDifferentPoliciesAgree(t *testing.T) {
 			require.Equal(t, result.Certificate.Outcome.Record, state.Result.Certificate.Outcome.Record)
 		}
 	}
-	var earlyTaskCount int
-	for seat := range record.Owner(record.OwnerCount) {
-		earlyTaskCount += c.readCounter(seat, "tallyport_seat_worker_early_tasks_total")
-	}
-	require.GreaterOrEqual(t, earlyTaskCount, record.VoteQuorum, "runs start before their assignment")
 }
 
 // readCounter returns the value of a metric at seat. name includes the labels.

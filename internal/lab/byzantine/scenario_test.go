@@ -251,7 +251,7 @@ func (s *scenario) runLab(t *testing.T) *check.Report {
 	var summary, log bytes.Buffer
 	exitCode := labcli.Main([]string{
 		"run", "--trace", tracePath, "--faults", faultsPath, "--workers", "14", "--slots", "8", "--compute", "timed",
-		"--min-round-duration", "5ms", "--warm-up", "2s", "--output-directory", directory, fmt.Sprint("--use-relays=", !s.usesSeats),
+		"--min-round-duration", "5ms", "--warm-up", "2s", "--output-directory", directory, fmt.Sprint("--direct-upload=", s.usesSeats),
 	}, &summary, &log)
 	t.Log(summary.String())
 	require.Zero(t, exitCode, log.String())
