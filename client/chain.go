@@ -23,68 +23,70 @@ func (d *Device) refreshOutbox() error { return d.changeOutbox(nil) }
 
 // applyChange is changeOutbox for a caller that holds outboxLock. added is the handle of an entry that change appends, or nil.
 // With failsOnReadError, it takes over no job unless it can read the files of all. Otherwise those jobs must not block later ones.
-func (d *Device) applyChange(added *Handle, change func(*outbox) error, failsOnReadError bool) (err error) {
+func (d *Device) applyChange(added *Handle, change func(*outbox) error, failsOnReadError bool) error {
 	s, stored := d.shard, new(outbox)
-	var loaded []*Handle
 	s.lock()
-	defer s.unlock()
-	switch {
-	case s.closed:
-		return ErrClosed
-	case d.directory != nil:
+	if !s.closed && d.directory != nil {
 		s.unlock()
-		stored, loaded, err = d.changeDirectory(added, change, failsOnReadError)
-		s.lock()
-	case change == nil:
-		return nil
-	default:
-		d.mergeLocalState(stored, d.copyLocalState())
-		err = change(stored)
+		return d.changeDirectory(added, change, failsOnReadError)
 	}
-	if errors.Is(err, errNotSynced) {
-		for _, h := range d.unacked {
-			h.needsSync = true
-		}
-		if added != nil {
-			added.needsSync = true
-		}
-	} else if err != nil {
+	defer s.unlock()
+	if s.closed {
+		return ErrClosed
+	} else if change == nil {
+		return nil
+	}
+	d.mergeLocalState(stored, d.copyLocalState())
+	if err := change(stored); err != nil {
 		return err
 	}
-	d.adoptOutbox(stored, loaded, added)
-	return err
+	if added == nil {
+		d.adoptOutbox(stored)
+	} else {
+		d.adoptOutbox(stored, added)
+	}
+	return nil
 }
 
-// changeDirectory returns the changed outbox, and the handles of other processes' jobs in it.
-func (d *Device) changeDirectory(added *Handle, change func(*outbox) error, failsOnReadError bool) (*outbox, []*Handle, error) {
+func (d *Device) changeDirectory(added *Handle, change func(*outbox) error, failsOnReadError bool) error {
 	wasStored := added == nil || added.isStored
+	d.directory.readSenderRecord() // The wait for a stopped holder of the directory's lock then counts toward senderTimeout.
 	stored, err := d.updateDirectory(change)
 	if !wasStored && added.isStored {
 		d.finishStoringInput(added, err)
 	}
 	if ignoreError(err, errNotSynced) != nil {
-		return nil, nil, err
+		return err
 	}
 	d.directory.removeLeftovers(stored)
-	loaded, readError := d.loadHandles(stored)
+	proxies, readError := d.claimJobs(stored)
 	if readError != nil && failsOnReadError {
-		for _, h := range loaded {
+		for _, h := range proxies {
 			d.directory.releaseEntry(h.localID)
 		}
-		return nil, nil, readError
+		return readError
 	}
-	return stored, loaded, err
+	d.shard.lock()
+	if added != nil {
+		added.isProxy, proxies = true, append(proxies, added)
+	}
+	d.adoptProxies(stored, proxies)
+	d.shard.unlock()
+	if isSender, _ := d.updateSender(false); isSender {
+		d.sendEntries(stored, added)
+	}
+	return err
 }
 
-// updateDirectory changes and saves the stored outbox. If change is nil, it writes only to restore lost entries or to convert version 1.
+// updateDirectory changes and saves the stored outbox. If change is nil, it writes only to restore lost entries or to convert an earlier version.
 // The caller holds outboxLock, but not the shard's mutex.
 func (d *Device) updateDirectory(change func(*outbox) error) (stored *outbox, _ error) {
 	err := d.directory.runTransaction(func(current *transaction) (err error) {
 		if stored, err = d.directory.loadState(); err != nil {
 			return err
 		}
-		if stored.isVersion1 {
-			if err := d.directory.convertVersion1(d.shard.client.manifest.ID(), stored); err != nil {
+		if stored.earlierVersion != 0 {
+			if err := d.directory.convertState(stored); err != nil {
 				return err
 			}
 		}
@@ -98,14 +100,14 @@ func (d *Device) updateDirectory(change func(*outbox) error) (stored *outbox, _ 
 		}
 		content := d.directory.encodeFile(stored)
 		if err != nil || change == nil && len(stored.entries) == entryCount || bytes.Equal(content, previous) {
-			if err == nil && stored.isVersion1 && errors.Is(current.commit(content), errAborted) {
+			if err == nil && stored.earlierVersion != 0 && errors.Is(current.commit(content), errAborted) {
 				return errAborted // After another error, such as a full disk, the next call converts the state.
 			}
 			return err
 		}
 		if err = current.commit(content); err == nil {
 			d.shard.mutex.Lock()
-			d.ackedDigests = d.ackedDigests[len(local.ackedDigests):]
+			stored.isSynced, d.ackedDigests = true, d.ackedDigests[len(local.ackedDigests):]
 			d.shard.mutex.Unlock()
 		}
 		return err
@@ -117,18 +119,25 @@ func (d *Device) updateDirectory(change func(*outbox) error) (stored *outbox, _ 
 type localState struct {
 	outbox
 	ackedDigests []record.Digest
-	// ownIDs holds the entries that only this process removes. Another drops a pinned one when it is void.
+	// ownIDs holds the entries that only this process removes.
 	ownIDs map[uint64]bool
 }
 
 // copyLocalState is called with the shard's mutex held.
 func (d *Device) copyLocalState() *localState {
 	local := &localState{outbox: outbox{head: d.head}, ackedDigests: slices.Clone(d.ackedDigests), ownIDs: map[uint64]bool{}}
-	for _, h := range d.unacked {
-		entry := outboxEntry{localID: h.localID, pinned: h.pinned, request: h.request, isLogged: h.ack != nil, lostPrevious: h.lostPrevious}
-		entry.setQueuedAtMs(h.queuedAtMs)
-		local.entries = append(local.entries, entry)
-		local.ownIDs[h.localID] = h.ack == nil && !h.ended && !h.foreign && (!h.pinned || d.directory == nil)
+	if d.directory == nil {
+		for _, h := range d.unacked {
+			local.entries = append(local.entries, outboxEntry{localID: h.localID, pinned: h.pinned, request: h.request, isLogged: h.ack != nil, lostPrevious: h.lostPrevious})
+			local.ownIDs[h.localID] = h.ack == nil && !h.ended
+		}
+		return local
+	}
+	local.entries = slices.Clone(d.lastStored.entries)
+	for index, entry := range local.entries {
+		if h := d.proxies[entry.localID]; h != nil {
+			local.entries[index].isLogged, local.ownIDs[entry.localID] = entry.isLogged || h.ack != nil, h.isStored
+		}
 	}
 	return local
 }
@@ -138,15 +147,19 @@ func (d *Device) copyLocalState() *localState {
 func (d *Device) mergeLocalState(stored *outbox, local *localState) {
 	id, storedIDs := d.shard.client.manifest.ID(), stored.listLocalIDs()
 	stored.head.raiseTo(local.head)
-	local.markLogged(id, nil)
 	var lost []outboxEntry
 	for _, entry := range slices.Backward(local.entries) {
-		if !storedIDs[entry.localID] && (local.ownIDs[entry.localID] ||
-			d.directory != nil && len(lost) > 0 && lost[len(lost)-1].getPrevious() == entry.computeHead(id) && !d.directory.isInputAbsent(entry.localID)) {
+		if storedIDs[entry.localID] {
+			continue
+		}
+		// The sender of a directory may have dropped a void entry.
+		if local.ownIDs[entry.localID] && (d.directory == nil || entry.isLogged || !d.isDroppedIfVoid(entry)) ||
+			d.directory != nil && len(lost) > 0 && lost[len(lost)-1].getPrevious() == entry.computeHead(id) && !d.directory.isInputAbsent(entry.localID) {
 			lost = append(lost, entry)
 		}
 	}
 	if slices.Reverse(lost); len(lost) > 0 {
+		(&outbox{head: local.head, entries: lost}).markLogged(id, nil)
 		// The entries after their predecessor were added since the loss.
 		index := slices.IndexFunc(stored.entries, func(entry outboxEntry) bool { return entry.computeHead(id) == lost[0].getPrevious() })
 		stored.entries = slices.Insert(stored.entries, index+1, lost...)
@@ -154,10 +167,10 @@ func (d *Device) mergeLocalState(stored *outbox, local *localState) {
 	stored.markLogged(id, local.ackedDigests)
 }
 
-// queueStore makes the directory follow the progress or the end of h. The caller holds the shard's mutex.
+// queueStore makes the directory follow an event of a transmission, or the end of a proxy. The caller holds the shard's mutex.
 func (h *Handle) queueStore() {
 	d := h.device
-	if d.directory == nil || h.foreign || !h.isStored || d.shard.closed {
+	if h.report == nil && (d.directory == nil || !h.isStored) || d.shard.closed {
 		return
 	}
 	if d.changedJobs == nil {
@@ -172,29 +185,25 @@ func (h *Handle) queueStore() {
 
 // storeChangedJobs is called with outboxLock held.
 func (d *Device) storeChangedJobs() {
-	var releasedIDs []uint64
-	open := map[uint64]progress{}
+	reports := map[uint64]jobReport{}
 	d.shard.mutex.Lock()
 	for h := range d.changedJobs {
 		switch {
-		case h.replacement != nil:
-		case errors.Is(h.failure, ErrUnauthorized):
-			releasedIDs = append(releasedIDs, h.localID) // The job has an outcome, which the device can fetch once it is enrolled.
-		case h.ended && !errors.Is(h.failure, ErrClosed):
+		case h.report != nil:
+			reports[h.localID] = *h.report
+		case h.isStored && !errors.Is(h.failure, ErrUnauthorized):
 			d.endedJobs = append(d.endedJobs, h)
-		default:
-			open[h.localID] = progress{uint32(h.load.confirmedBytes), uint64(d.getUplink().rate.getBytesPerSecond())}
 		}
 	}
 	d.changedJobs = nil
 	home := d.home.worker
 	d.shard.mutex.Unlock()
 	d.directory.saveHome(home)
-	for localID, current := range open {
-		d.directory.writeProgress(localID, current)
+	for _, h := range d.endedJobs {
+		delete(reports, h.localID)
 	}
-	for _, localID := range releasedIDs {
-		d.directory.releaseEntry(localID)
+	for localID, report := range reports {
+		d.directory.writeUnsyncedFile(formatJobPath(d.directory.path, localID, reportExtension), &report)
 	}
 	if len(d.endedJobs) == 0 {
 		return
@@ -239,44 +248,13 @@ func (h *Handle) disposeInput() error {
 	return h.device.directory.keepInput(h.localID, &failure{*h.request, sanitizeText(h.failure.Error())})
 }
 
-// mergeHandles returns, by local ID, the unacked handles and those of loaded that are new or replace one.
-// The caller holds the shard's mutex.
-func (d *Device) mergeHandles(loaded []*Handle) map[uint64]*Handle {
-	known := map[uint64]*Handle{}
-	for _, h := range loaded {
+// adoptOutbox makes d.unacked follow stored. added holds the handles of entries that are new to it. The caller holds the shard's mutex.
+func (d *Device) adoptOutbox(stored *outbox, added ...*Handle) {
+	id, previous, known := d.shard.client.manifest.ID(), d.unacked, map[uint64]*Handle{}
+	for _, h := range slices.Concat(previous, added) {
 		known[h.localID] = h
 	}
-	for localID, h := range d.foreignJobs {
-		switch replacement := known[localID]; {
-		case replacement == nil || h.ack == nil:
-		case replacement.foreign && *replacement.request == *h.request:
-			delete(known, localID)
-		default:
-			h.endVoid()
-		}
-	}
-	d.openCount += len(known)
-	for _, h := range d.unacked {
-		if replacement := known[h.localID]; replacement != nil && (!replacement.foreign || h.ended && *replacement.request != *h.request) {
-			replacement.mayHaveRun, replacement.isSubmitted = replacement.mayHaveRun && (h.mayHaveRun || h.ended), h.isSubmitted
-			h.endVoid() // Its process has died since, or it has failed and is retried.
-		} else {
-			if replacement != nil {
-				d.openCount--
-			}
-			known[h.localID] = h
-		}
-	}
-	return known
-}
-
-// adoptOutbox makes d.unacked follow stored. loaded and added are the handles of entries that may be new to
-// this process. The caller holds the shard's mutex.
-func (d *Device) adoptOutbox(stored *outbox, loaded []*Handle, added *Handle) {
-	if added != nil {
-		loaded = append(loaded, added)
-	}
-	id, previous, known := d.shard.client.manifest.ID(), d.unacked, d.mergeHandles(loaded)
+	d.openCount += len(added)
 	d.unacked = nil
 	renumbered := false
 	for _, entry := range stored.entries {
@@ -287,9 +265,6 @@ func (d *Device) adoptOutbox(stored *outbox, loaded []*Handle, added *Handle) {
 		}
 		if h.lostPrevious = entry.lostPrevious; h.digest == (record.Digest{}) {
 			h.request, h.digest = entry.request, id.Hash(entry.request)
-			if h != added {
-				d.addResumed(h)
-			}
 		} else if *h.request != *entry.request {
 			h.replaceRequest(entry.request)
 			renumbered = true
@@ -309,7 +284,7 @@ func (d *Device) adoptOutbox(stored *outbox, loaded []*Handle, added *Handle) {
 		d.shard.cancelDeadline(&d.deadline)
 	case !appended:
 		d.restartSending()
-	case added != nil || len(previous) < len(d.unacked):
+	case len(previous) < len(d.unacked):
 		d.sendQueued(len(previous) == 0)
 	}
 }
@@ -323,8 +298,7 @@ func (h *Handle) replaceRequest(request *record.Request) {
 // resetAnswers discards the subscriptions of a request that has left the outbox, and what the seats said about it.
 func (h *Handle) resetAnswers() {
 	h.device.shard.cancelWatches(h)
-	h.hint, h.voidProof, h.archivedBy, h.unknownTo, h.gapBy, h.provenBy, h.mayHaveRun = nil, nil, 0, 0, 0, 0, false
-	h.hasUsedID, h.unsentSinceMs, h.deniedAtMs = false, 0, getUnixMs()
+	h.hint, h.voidProof, h.archivedBy, h.unknownTo, h.gapBy, h.provenBy = nil, nil, 0, 0, 0, 0
 }
 
 // endVoid handles an unacked job whose entry has left the outbox.
@@ -333,7 +307,7 @@ func (h *Handle) endVoid() {
 	case h.ended:
 	case h.device.shard.closed:
 		h.endJob(nil, ErrClosed)
-	case h.pinned && !h.foreign:
+	case h.pinned && (h.device.directory == nil || h.isStored):
 		h.startResubmission()
 	default:
 		h.endJob(nil, errVoid)

@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -14,83 +13,66 @@ import (
 
 const claimsFileName = "claims"
 
-// Each local ID has three bytes.
-const (
-	claimByte = iota
-	// firstSenderByte is locked too if no process sent the job's request before the claim began.
-	firstSenderByte
-	// assistantByte is locked by the other process that uploads the job's input.
-	assistantByte
-	bytesPerClaim
-)
+// getClaimOffset is below 3/4 of math.MaxInt64, and is that of release 392890d too.
+func getClaimOffset(localID uint64) int64 { return int64(localID>>3) * 3 }
 
-func newClaimRange(lockType int16, localID uint64, firstByte, byteCount int64) *unix.Flock_t {
-	return &unix.Flock_t{Type: lockType, Start: int64(localID>>3)*bytesPerClaim + firstByte, Len: byteCount}
+// callFcntl applies command to one byte of the claims file, and returns the resulting lock type.
+func (o *outboxDirectory) callFcntl(command int, lockType int16, offset int64) (_ int16, err error) {
+	if o.claimsFile == nil {
+		if o.claimsFile, err = os.OpenFile(o.claimsPath, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+			return 0, err
+		}
+	}
+	lock := unix.Flock_t{Type: lockType, Start: offset, Len: 1}
+	if err := unix.FcntlFlock(o.claimsFile.Fd(), command, &lock); err != nil {
+		return 0, fmt.Errorf("lock %s: %w", o.claimsPath, err)
+	}
+	return lock.Type, nil
+}
+
+// lockByte returns false and no error if another process holds the lock.
+func (o *outboxDirectory) lockByte(offset int64) (bool, error) {
+	_, err := o.callFcntl(setLockCommand, unix.F_WRLCK, offset)
+	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES) && o.claimsFile != nil {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (o *outboxDirectory) unlockByte(offset int64) {
+	_, _ = o.callFcntl(setLockCommand, unix.F_UNLCK, offset) // close releases it at the latest.
 }
 
 // claimEntry reports whether this process now owns a job that it did not before.
-func (o *outboxDirectory) claimEntry(localID uint64, isFirstSender bool) (_ bool, err error) {
+func (o *outboxDirectory) claimEntry(localID uint64) (isClaimed bool, err error) {
 	if o.claimed[localID] {
 		return false, nil
 	}
-	if o.claimsFile == nil {
-		if o.claimsFile, err = os.OpenFile(o.claimsPath, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
-			return false, err
-		}
+	if isClaimed, err = o.lockByte(getClaimOffset(localID)); isClaimed {
+		o.claimed[localID] = true
 	}
-	lock := newClaimRange(unix.F_WRLCK, localID, claimByte, 1)
-	if isFirstSender {
-		lock.Len = firstSenderByte + 1
-	}
-	if err := unix.FcntlFlock(o.claimsFile.Fd(), setLockCommand, lock); isLockConflict(err) {
-		return false, nil
-	} else if err != nil {
-		return false, fmt.Errorf("lock %s: %w", o.claimsPath, err)
-	}
-	o.claimed[localID] = true
-	return true, nil
+	return isClaimed, err
 }
 
-// releaseEntry accepts a nil directory, and a job that this process does not own.
+// releaseEntry accepts a job that this process does not own.
 func (o *outboxDirectory) releaseEntry(localID uint64) {
-	if o != nil && o.claimed[localID] {
-		_ = unix.FcntlFlock(o.claimsFile.Fd(), setLockCommand, newClaimRange(unix.F_UNLCK, localID, claimByte, firstSenderByte+1)) // close releases it at the latest.
+	if o.claimed[localID] {
+		o.unlockByte(getClaimOffset(localID))
 		delete(o.claimed, localID)
 	}
 }
 
-// setAssistantLock reports whether another process holds the lock. It ignores other errors, since the lock only saves time.
-func (o *outboxDirectory) setAssistantLock(localID uint64, lockType int16) (isContended bool) {
-	return o.claimsFile != nil && isLockConflict(unix.FcntlFlock(o.claimsFile.Fd(), setLockCommand, newClaimRange(lockType, localID, assistantByte, 1)))
+// isClaimedByOther is false after an error.
+func (o *outboxDirectory) isClaimedByOther(localID uint64) bool {
+	lockType, err := o.callFcntl(getLockCommand, unix.F_WRLCK, getClaimOffset(localID))
+	return err == nil && lockType != unix.F_UNLCK
 }
 
-func isLockConflict(err error) bool {
-	return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES)
-}
-
-// isLocked reports whether any process, this one included, has locked lockByte of localID. It needs no outboxLock.
-func (o *outboxDirectory) isLocked(localID uint64, lockByte int64) (bool, error) {
-	file, err := os.Open(o.claimsPath)
-	if err != nil {
-		return false, ignoreError(err, fs.ErrNotExist)
-	}
-	defer file.Close()
-	lock := newClaimRange(unix.F_WRLCK, localID, lockByte, 1)
-	err = unix.FcntlFlock(file.Fd(), getLockCommand, lock)
-	return err == nil && lock.Type != unix.F_UNLCK, err
-}
-
-// isUnclaimed is false after an error. It needs no outboxLock.
-func (o *outboxDirectory) isUnclaimed(localID uint64) bool {
-	isClaimed, err := o.isLocked(localID, claimByte)
-	return err == nil && !isClaimed
-}
-
-// close releases the jobs of this process. It accepts a nil directory.
+// close releases the jobs and the sender role of this process. It accepts a nil directory.
 func (o *outboxDirectory) close() {
 	if o != nil && o.claimsFile != nil {
 		_ = o.claimsFile.Close() // It has no content.
-		o.claimsFile = nil
+		o.claimsFile, o.role = nil, senderRole{}
 		clear(o.claimed)
 	}
 }

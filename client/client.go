@@ -251,7 +251,9 @@ func (c *Client) addDevice(identity Identity, directory *outboxDirectory) (*Devi
 	index := len(c.devices)
 	device := &Device{shard: c.shards[index%len(c.shards)], identity: identity, id: id, directory: directory, window: maxWindow}
 	device.route, device.outboxLock = newRoute(id.Owner), make(chan struct{}, 1)
-	device.deadline.target = device
+	if device.deadline.target = device; directory != nil {
+		device.sharedJobs = sharedJobs{lastStored: new(outbox), proxies: map[uint64]*Handle{}}
+	}
 	c.devices[id] = device
 	return device, nil
 }

@@ -39,9 +39,6 @@ func (h *Handle) applyAnswer(seat record.Owner, answer *deviceprotocol.Answer) {
 	if answer.Kind.IsFinal() {
 		s.forgetWatch(h, seat)
 	}
-	if answer.Kind != deviceprotocol.AnswerArchived {
-		h.markAnswered()
-	}
 	switch answer.Kind {
 	case deviceprotocol.AnswerAck, deviceprotocol.AnswerFullAck:
 		if h.ack == nil {
@@ -61,12 +58,10 @@ func (h *Handle) applyAnswer(seat record.Owner, answer *deviceprotocol.Answer) {
 		return
 	case deviceprotocol.AnswerArchived:
 		h.archivedBy = h.archivedBy.withSeat(seat)
-		h.recordDenial()
 	case deviceprotocol.AnswerUnknown:
 		h.unknownTo = h.unknownTo.withSeat(seat)
 	case deviceprotocol.AnswerUnauthorized:
 		h.unauthorizedBy = h.unauthorizedBy.withSeat(seat)
-		h.recordDenial()
 	}
 	switch {
 	case h.ack == nil:
@@ -90,10 +85,6 @@ func (h *Handle) acceptAck(ack *record.Ack) {
 	fireSignal(&h.acked)
 	h.reviewEarlyUpload()
 	h.device.getUplink().recordAck(&h.load)
-	if h.foreign {
-		h.setInputDueTime()
-		return // pollForeignJob follows its upload.
-	}
 	h.scheduleOutcomeTimeout()
 	h.startUpload()
 }

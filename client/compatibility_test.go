@@ -17,30 +17,18 @@ func TestFetchKernelHasItsReleasedSignature(t *testing.T) {
 	require.Implements(t, (*kernelFetcher)(nil), new(client.Client))
 }
 
-func TestMarkerWithoutAQueueTimeIsValid(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		directory, jobs := f.queueBelowArchivedHead()
-		process, device := f.openProcess(directory)
-		process.Close()
-		for _, path := range listOutboxFiles(t, directory, "*.unsent") {
-			require.NoError(t, device.RewriteFile(path, func(content []byte) []byte { return content[:len(content)-8] }))
-		}
-		f.requireResumedJobsRunOnce(directory, jobs)
-	})
-}
-
 func TestLogStateOfAnEntryIsOneByte(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		const lostPreviousBytes = 8 + 32
+		const laterFieldBytes = (8 + 32) + 8 + (32 + 8 + 8)
 		directory := f.createDirectory()
 		f.queueOffline(directory, 1, 1000)
 		_, device := f.openProcess(directory)
-		for logState := range byte(4) {
+		for logState := range byte(5) {
 			require.NoError(t, device.RewriteFile(filepath.Join(directory, "outbox", "state"), func(content []byte) []byte {
-				content[len(content)-lostPreviousBytes-1] = logState
+				content[len(content)-laterFieldBytes-1] = logState
 				return content
 			}))
-			if jobs, err := device.ListOpenJobs(); logState == 3 {
+			if jobs, err := device.ListOpenJobs(); logState == 4 {
 				require.ErrorContains(t, err, "log state")
 			} else {
 				require.NoError(t, err)

@@ -16,23 +16,24 @@ var sampleRequest = record.Request{JobID: record.JobID{Device: record.DeviceID{N
 // The checksum is added here, or the fuzzer would never reach the decoder.
 func FuzzOutboxState(f *testing.F) {
 	directory := newOutboxDirectory("", record.ConsortiumID{}, sampleRequest.JobID.Device)
-	state := &outbox{head: head{3, record.Digest{1}}, entries: []outboxEntry{{7, true, &sampleRequest, true, true, head{2, record.Digest{2}}, 1}}}
+	state := &outbox{head: head{3, record.Digest{1}}, entries: []outboxEntry{{7, true, &sampleRequest, true, errMayHaveRun, head{2, record.Digest{2}}, 1, queueTime{uptimeMs: 1}}}}
 	f.Add(codec.Append([]byte{stateVersion}, state))
-	f.Add(codec.Append([]byte{fileVersion}, (*outboxVersion1)(state)))
-	f.Add(codec.Append([]byte{fileVersion}, &unsentMarker{inode: 1, timeNs: 2}))
-	f.Add(codec.Append([]byte{fileVersion}, &progress{1, 2}))
+	for _, state.earlierVersion = range []byte{1, 2} {
+		f.Add(codec.Append([]byte{state.earlierVersion}, (*earlierOutbox)(state)))
+	}
+	f.Add(codec.Append([]byte{fileVersion}, &senderRecord{1, 2}))
+	f.Add(codec.Append([]byte{fileVersion}, &jobReport{notice: notice{1, deviceprotocol.AnswerRefused, 2, "busy"}}))
 	f.Add(codec.Append([]byte{fileVersion}, &failure{sampleRequest, "no_agreement"}))
 	f.Add([]byte{fileVersion + 1})
 	f.Fuzz(func(t *testing.T, content []byte) {
 		checksum := directory.computeChecksum(content)
 		file := append(content[:len(content):len(content)], checksum[:]...)
-		for _, value := range []codec.Value{new(outbox), new(progress), new(failure), new(unsentMarker)} {
+		for _, value := range []codec.Value{new(outbox), new(jobReport), new(failure), new(senderRecord)} {
 			if found, err := directory.decodeFile(file, value); err == nil && len(content) > 0 {
 				require.True(t, found)
-				if state, isState := value.(*outbox); isState && content[0] == fileVersion {
-					value = (*outboxVersion1)(state)
+				if state, isState := value.(*outbox); !isState || state.earlierVersion == 0 {
+					require.Equal(t, file, directory.encodeFile(value))
 				}
-				require.Equal(t, file, directory.encodeFile(value))
 			}
 		}
 	})

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -15,6 +16,9 @@ import (
 
 // initialSyncTimeout bounds the search for the head of a directory that has no state.
 const initialSyncTimeout = 2 * time.Second
+
+// Seats with earlier rules reject a request that has a nonce.
+const firstRulesVersionWithNonces = 28
 
 // Device submits the jobs of one enrolled device. It is safe for concurrent use, and its jobs enter
 // the log in the order of the calls to Start.
@@ -41,8 +45,6 @@ type Device struct {
 	head, tip head
 	// ackedDigests holds the requests that were acked since this process last stored the directory's state.
 	ackedDigests []record.Digest
-	// syncError is the last result of syncUnacked.
-	syncError error
 	// unacked starts at the oldest request without an ack. Its first sentCount went to seat.
 	unacked           []*Handle
 	sentCount, window int
@@ -55,12 +57,7 @@ type Device struct {
 	resumed []*Handle
 	// changedJobs wait for storeChangedJobs. It is nil unless a goroutine is about to call that.
 	changedJobs map[*Handle]struct{}
-	// foreignJobs holds the released jobs of other processes, by local ID. It is nil unless pollForeignJobs runs.
-	foreignJobs map[uint64]*Handle
-	// foreignActiveUntil is heartbeatTimeout after the last sign that another process uploads an input.
-	foreignActiveUntil time.Duration
-	// loggedJobs caches what findEarlierRun has read since the last ack, by sequence.
-	loggedJobs map[uint64]loggedJob
+	sharedJobs
 
 	state       sendState
 	seat        record.Owner
@@ -287,20 +284,17 @@ func (d *Device) storeInput(stored *outbox, h *Handle) error {
 	if o == nil || h.isStored {
 		return nil
 	}
-	h.queuedAtMs = getUnixMs()
+	if d.shard.client.GetManifest().RulesVersion >= firstRulesVersionWithNonces || h.request.Nonce != (record.Nonce{}) {
+		_, _ = cryptorand.Read(h.request.Nonce[:]) // It never fails.
+	}
+	o.updateSenderRole() // Within the transaction, so that the first of several processes gets it.
 	var err error
-	if h.isStored, err = o.claimEntry(h.localID, true); !h.isStored {
+	if h.isStored, err = o.claimEntry(h.localID); !h.isStored {
 		return cmp.Or(err, o.describeMissingJob(h.localID))
 	} else if h.retried {
-		// The failed run has the same content, so a search for an earlier run must skip it.
-		o.writeUnsyncedFile(formatJobPath(o.path, h.localID, searchedExtension), &searchedRange{1, h.request.JobID.Sequence})
 		return o.restoreInput(h.localID)
 	}
-	err = replaceFile(o.files, formatJobPath(o.path, h.localID, inputExtension), h.input)
-	if h.needsSync = !d.shard.isConnected(); h.needsSync {
-		o.markUnsent(h.localID, record.Digest{}, h.queuedAtMs)
-	}
-	return err
+	return replaceFile(o.files, formatJobPath(o.path, h.localID, inputExtension), h.input)
 }
 
 // finishStoringInput completes or undoes storeInput, after a transaction that ended with err. What it cannot
@@ -314,6 +308,7 @@ func (d *Device) finishStoringInput(h *Handle, err error) {
 			_ = o.files.Remove(formatJobPath(o.path, h.localID, inputExtension))
 		}
 		o.releaseEntry(h.localID)
+		d.updateSender(false)
 	}
 }
 
@@ -359,7 +354,9 @@ func (d *Device) appendEntry(stored *outbox, h *Handle, pinnedSequence uint64) e
 		return err
 	}
 	entry := outboxEntry{localID: h.localID, pinned: h.pinned, request: tip.continueChain(id, *h.request)}
-	entry.setQueuedAtMs(h.queuedAtMs)
+	if entry.queuedAt = readQueueTime(); h.failedRun != nil {
+		entry.firstSequence = h.failedRun.JobID.Sequence + 1 // Without a nonce, that run is equal to this job.
+	}
 	stored.entries = append(stored.entries, entry)
 	return nil
 }
@@ -387,6 +384,9 @@ func (d *Device) failAllJobs(err error) {
 	d.shard.lock()
 	defer d.shard.unlock()
 	for _, h := range d.unacked {
+		h.endJob(nil, err)
+	}
+	for _, h := range d.proxies {
 		h.endJob(nil, err)
 	}
 	for h := range d.shard.ackedJobs {

@@ -22,23 +22,21 @@ const (
 	homeFileName        = "home"
 	lockHolderFileName  = "lock-holder"
 	inputExtension      = ".input"
-	progressExtension   = ".progress"
-	// fileVersion is that of the home, lock holder, progress, searched, unsent and failure files, and of the state of releases up to 06d8b20.
+	// fileVersion is that of all files but the state, and of the state of releases up to 06d8b20. That of 392890d has version 2.
 	fileVersion  = 1
-	stateVersion = 2
+	stateVersion = 3
+	// maxStoredTextBytes allows for sanitizeText, which writes an invalid byte as U+FFFD.
+	maxStoredTextBytes = 3 * maxSeatTextBytes
 )
 
 // outboxDirectory stores an outbox that several processes share:
 //
-//	state             version (1) | outbox | SHA-256 (32) of the consortium ID, the device ID and the rest
-//	LOCALID.input     the input of each entry
-//	LOCALID.progress  version (1) | progress | SHA-256 (32), once a seat has answered the entry's request
-//	LOCALID.unsent    version (1) | unsentMarker | SHA-256 (32), until the request is sent
-//	LOCALID.searched  version (1) | searchedRange | SHA-256 (32), once the log was searched for an earlier run
-//	LOCALID.assisted  empty, once another process has begun to upload the input
+//	state           version (1) | outbox | SHA-256 (32) of the consortium ID, the device ID and the rest
+//	LOCALID.input   the input of each entry
+//	LOCALID.report  version (1) | jobReport | SHA-256 (32), once the entry's transmission has had an event
 //
-// A process changes the state only in a transaction, and a job's input only under its claim. It syncs a
-// request and its input before it sends that request. An entry without a claim has lost its process.
+// A process changes the state only in a transaction, and a job's input only under its claim. A request
+// and its input are synced before any process sends that request. An entry without a claim has lost its process.
 // The input of a job is deleted only for a certificate, or by Device.Discard.
 //
 // Device.outboxLock guards an outboxDirectory.
@@ -59,6 +57,8 @@ type outboxDirectory struct {
 	isLockStalled  bool
 	lastLockHolder lockHolder
 	lockHolderPath string
+	role           senderRole
+	senderPath     string
 	// storedHome is what this process last read from the home file, or wrote to it.
 	storedHome record.Endpoint
 }
@@ -73,6 +73,7 @@ func newOutboxDirectory(deviceDirectory string, consortium record.ConsortiumID, 
 		claimed:        map[uint64]bool{},
 		claimsPath:     filepath.Join(deviceDirectory, claimsFileName),
 		lockHolderPath: filepath.Join(deviceDirectory, lockHolderFileName),
+		senderPath:     filepath.Join(deviceDirectory, senderFileName),
 	}
 }
 
@@ -107,10 +108,9 @@ func (o *outboxDirectory) decodeFile(content []byte, value codec.Value) (found b
 	if end < 1 || o.computeChecksum(content[:end]) != [sha256.Size]byte(content[end:]) {
 		return false, nil
 	}
-	if state, isState := value.(*outbox); isState && content[0] == fileVersion {
-		value, state.isVersion1 = (*outboxVersion1)(state), true
-	}
-	if expected := getFileVersion(value); content[0] != expected {
+	if state, isState := value.(*outbox); isState && content[0] >= fileVersion && content[0] < stateVersion {
+		value, state.earlierVersion = (*earlierOutbox)(state), content[0]
+	} else if expected := getFileVersion(value); content[0] != expected {
 		return false, fmt.Errorf("the file has version %d, but this program reads version %d", content[0], expected)
 	}
 	return true, codec.Decode(content[1:end], value)
@@ -163,10 +163,11 @@ func (o *outboxDirectory) removeLeftovers(stored *outbox) {
 	files, _ := o.files.ReadDirectory(o.path)
 	for _, file := range files {
 		switch localID, extension := parseJobFileName(file.Name()); {
-		case open[localID] || file.Name() == stateFileName || strings.HasPrefix(file.Name(), stagingPrefix):
+		case open[localID] && (extension == inputExtension || extension == reportExtension || stored.earlierVersion != 0):
+		case file.Name() == stateFileName || strings.HasPrefix(file.Name(), stagingPrefix):
 		case extension == inputExtension:
 			_ = o.runIfNotOpen(localID, func() error { return o.keepInput(localID, nil) })
-		case localID == 0 || o.isUnclaimed(localID):
+		case extension != temporaryExtension || !o.isClaimedByOther(localID):
 			_ = os.Remove(filepath.Join(o.path, file.Name()))
 		}
 	}
@@ -174,7 +175,7 @@ func (o *outboxDirectory) removeLeftovers(stored *outbox) {
 
 // runIfNotOpen calls change under the claim of localID. It returns ErrNotFound if that job has a process or an entry.
 func (o *outboxDirectory) runIfNotOpen(localID uint64, change func() error) error {
-	if isClaimed, err := o.claimEntry(localID, false); !isClaimed {
+	if isClaimed, err := o.claimEntry(localID); !isClaimed {
 		return cmp.Or(err, o.describeMissingJob(localID))
 	}
 	defer o.releaseEntry(localID)

@@ -57,6 +57,12 @@ func (c *Client) isUnreachable(seat record.Owner) bool {
 	return c.unreachable.contains(seat)
 }
 
+func (c *Client) isOffline() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.unreachable == allSeats
+}
+
 // fetchEpochs gets the proofs that seat has, and reports whether the newest epoch is then later than that of known.
 func (c *Client) fetchEpochs(ctx context.Context, seat record.Owner, known *manifest.Manifest) bool {
 	_ = c.exchangeEpochs(ctx, seat, known) // The caller's own operation fails instead.
@@ -144,7 +150,7 @@ func (l *link) screenOldProof(h *Handle, answer *deviceprotocol.Answer, seatKey 
 		return nil
 	}
 	mayBeForged := epochs.IsForgeable(m, checkpoint)
-	if !mayBeForged && (checkpoint.Epoch >= h.firstEpoch || h.resumed || h.mayHaveRun) {
+	if !mayBeForged && (checkpoint.Epoch >= h.firstEpoch || h.resumed) {
 		return nil
 	} else if seatKey != m.Owners[l.seat].SeatTLSKey {
 		return errRetiredKey

@@ -3,23 +3,52 @@ package client
 import (
 	"crypto/sha256"
 	"os"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 )
 
-// WriteVersion1State rewrites the device's state file in the format of 06d8b20.
-func (d *Device) WriteVersion1State() error {
+// The uptime follows the clock of testing/synctest.
+func init() {
+	readQueueTime = func() queueTime {
+		return queueTime{uptimeMs: uint64(time.Now().UnixMilli()), unixMs: uint64(time.Now().UnixMilli())}
+	}
+}
+
+// editState changes the state file outside a transaction, and writes it in earlierVersion unless that is 0.
+func (d *Device) editState(earlierVersion byte, edit func(*outboxEntry)) error {
 	stored, err := d.directory.loadState()
 	if err != nil {
 		return err
 	}
-	content := codec.Append([]byte{fileVersion}, (*outboxVersion1)(stored))
+	for index := range stored.entries {
+		edit(&stored.entries[index])
+	}
+	content := codec.Append([]byte{stateVersion}, stored)
+	if stored.earlierVersion = earlierVersion; earlierVersion != 0 {
+		content = codec.Append([]byte{earlierVersion}, (*earlierOutbox)(stored))
+	}
 	checksum := d.directory.computeChecksum(content)
 	return d.directory.files.WriteFile(d.directory.getStatePath(), append(content, checksum[:]...))
 }
 
-// HasBirthTime reports whether the file system stores when path was created.
-func HasBirthTime(path string) bool { return readBirthTimeNs(path) != 0 }
+// WriteEarlierState rewrites the device's state file in version 1 or 2.
+func (d *Device) WriteEarlierState(version byte) error {
+	return d.editState(version, func(*outboxEntry) {})
+}
+
+// SimulateReboot gives the open jobs the boot ID of an earlier boot.
+func (d *Device) SimulateReboot() error {
+	return d.editState(0, func(entry *outboxEntry) { entry.queuedAt.bootDigest[0]++ })
+}
+
+// ShiftQueueTimes changes the open jobs as if the uptime and the wall clock had been ahead by these durations at their queueing.
+func (d *Device) ShiftQueueTimes(uptime, wallClock time.Duration) error {
+	return d.editState(0, func(entry *outboxEntry) {
+		entry.queuedAt.uptimeMs += uint64(uptime.Milliseconds())
+		entry.queuedAt.unixMs += uint64(wallClock.Milliseconds())
+	})
+}
 
 // FileSystem is the interface through which a device changes its directory.
 type FileSystem = fileSystem

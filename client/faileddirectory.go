@@ -32,7 +32,7 @@ type failure struct {
 // Code lists the stored fields.
 func (f *failure) Code(c *codec.Codec) {
 	f.request.Code(c)
-	c.Text("reason", &f.reason, 3*maxSeatTextBytes) // sanitizeText writes an invalid byte as U+FFFD.
+	c.Text("reason", &f.reason, maxStoredTextBytes)
 }
 
 // keepInput moves an input out of the outbox. cause is nil if its request is lost.

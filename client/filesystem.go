@@ -8,6 +8,8 @@ import (
 	"strings"
 )
 
+const temporaryExtension = ".tmp"
+
 // fileSystem has the calls on a device directory that a test can fail, or cut the power after.
 type fileSystem interface {
 	ReadFile(path string) ([]byte, error)
@@ -58,7 +60,7 @@ func ignoreError(err, expected error) error {
 
 // replaceFile sets the content of a job's file atomically. The caller holds the job's claim, and syncs the directory.
 func replaceFile(files fileSystem, path string, content []byte) error {
-	temporaryPath := strings.TrimSuffix(path, filepath.Ext(path)) + ".tmp"
+	temporaryPath := strings.TrimSuffix(path, filepath.Ext(path)) + temporaryExtension
 	err := files.WriteFile(temporaryPath, content)
 	if err != nil {
 		_ = files.Remove(temporaryPath) // It may not exist.

@@ -18,12 +18,11 @@ type Handle struct {
 	device *Device
 	// localID identifies the job in its device's outbox, whatever its sequence.
 	localID uint64
-	// pinned marks a job that may not change its ID; resumed, one taken over from a dead process;
-	// foreign, one of a live process, which this one sends only so that its own can follow; retried, one
+	// pinned marks a job that may not change its ID; resumed, one that another process may have sent; retried, one
 	// whose input comes from the failed jobs.
-	pinned, resumed, foreign, retried bool
-	// isStored is true if the job has a claim and an input in the device's directory.
-	isStored bool
+	pinned, resumed, retried bool
+	// isProxy marks the handle of a directory's job. isStored is true if this process has the job's claim, and its input is in the directory.
+	isProxy, isStored bool
 	// hasKernelVersion is true if the caller of Resubmit named the version. validationError, unless it is nil, is why
 	// that job can only be an existing one.
 	hasKernelVersion bool
@@ -54,34 +53,17 @@ type Handle struct {
 	oldProofFrom map[record.Checkpoint]seatSet
 	// provenBy holds those of these seats whose proofs were of this request. They do not deny it.
 	provenBy seatSet
-	// answered is true once a seat has answered the request, and mayHaveRun if an earlier process may have sent it.
-	answered, mayHaveRun bool
-	// hasHeartbeat is true while the process of a foreign job shows that it sends the inline input.
-	hasHeartbeat bool
-	// wasPolled is true once the progress of a foreign job has been read.
-	wasPolled bool
-	// unsentSinceMs is that of the job's unsentMarker if another process has left it, or if the job waited offline, or else 0.
-	unsentSinceMs uint64
-	// queuedAtMs is when the job was queued in a directory, or 0. deniedAtMs is that of its last denial or renumbering, or 0.
-	queuedAtMs, deniedAtMs uint64
-	// undeniedCount counts the submissions that have left this process, less those that a seat called unauthorized or archived.
-	undeniedCount int
-	// needsSync keeps the request from being sent before Device.syncUnacked.
-	needsSync bool
 	// isInputUnread is true while the stored input gives a read error.
 	isInputUnread bool
-	// isSubmitted is true once a link has queued the request, and hasReachedSeat once that was a seat's.
-	isSubmitted, hasReachedSeat bool
-	// hasUsedID is true if an honest seat has archived the ID of a request that has not run, and so never will.
-	hasUsedID bool
+	// hasReachedSeat is true once a seat's link has queued the request.
+	hasReachedSeat bool
 	// isAwaited is true once a caller has the handle.
 	isAwaited bool
-	// replacement is nil unless another handle continues the job.
-	replacement *Handle
 	// lostPrevious is that of the job's outboxEntry.
 	lostPrevious head
-	// assisted marks a foreign job whose input this process uploads.
-	assisted bool
+	// report is nil unless the handle is a transmission. applied has the notice and the progress of a proxy's last report.
+	report  *jobReport
+	applied jobReport
 
 	ack    *record.Ack
 	result *Result
@@ -175,11 +157,11 @@ func (h *Handle) WaitAck(ctx context.Context) (*record.Ack, error) {
 
 // Collect returns the verified outcome, which may be an explicit failure: check Result.Status. If
 // ctx ends first, the job carries on, and the error is a *RefusedError if it has no ack yet.
-// In a directory it also waits for the inputs of other processes' jobs that this process has sent, unless Resume has returned them.
+// In a directory it also waits for the inputs of other processes' jobs whose deadlines this process has started.
 func (h *Handle) Collect(ctx context.Context) (*Result, error) {
 	select {
 	case <-h.Done():
-		h.waitForOtherInputs(ctx)
+		h.device.waitForOtherInputs(ctx)
 	case <-ctx.Done():
 	}
 	h.device.shard.mutex.Lock()
@@ -197,6 +179,9 @@ func (h *Handle) Collect(ctx context.Context) (*Result, error) {
 // The methods below are called with the shard's mutex held.
 
 func (h *Handle) describeRefusal(cause error) *RefusedError {
+	if h.isProxy {
+		return h.describeProxyRefusal(cause)
+	}
 	refusal := &RefusedError{JobID: h.request.JobID, RetryAfter: defaultRetryAfter, Reason: "no seat has answered", cause: cause}
 	last := h.device.lastRefusal
 	if last == nil && h.firstSentAt == 0 {
@@ -207,23 +192,20 @@ func (h *Handle) describeRefusal(cause error) *RefusedError {
 	if last != nil {
 		refusal.RetryAfter, refusal.Reason = last.retryAfter, last.reason
 	}
-	if err := h.device.syncError; err != nil && h.needsSync {
-		refusal.Reason = "cannot sync the outbox: " + err.Error()
-	}
 	return refusal
 }
 
 func (h *Handle) emitEvent(event Event) {
-	if h.observer != nil {
+	if h.report != nil {
+		h.publishEvent(event)
+	} else if h.observer != nil {
 		event.Handle, event.JobID = h, h.request.JobID
 		h.device.shard.queueEvent(h.observer, event)
 	}
 }
 
 func (h *Handle) recordStep(kind jobtrace.Kind) {
-	if !h.foreign {
-		h.device.shard.client.recorder.Record(h.digest, kind)
-	}
+	h.device.shard.client.recorder.Record(h.digest, kind)
 }
 
 func (h *Handle) recordCompletion() {
@@ -231,7 +213,7 @@ func (h *Handle) recordCompletion() {
 	if h.result != nil {
 		proof = h.result.Certificate
 	}
-	if !h.foreign && h.digest != (record.Digest{}) {
+	if (h.isAwaited || h.isStored) && h.digest != (record.Digest{}) {
 		h.device.shard.client.recorder.RecordCompletion(h.digest, h.request, h.createdAt, proof)
 	}
 }
@@ -239,7 +221,7 @@ func (h *Handle) recordCompletion() {
 func (h *Handle) reportRefusal() {
 	h.refusalReported = true
 	h.recordStep(jobtrace.Refused)
-	if h.observer != nil {
+	if h.observer != nil || h.report != nil {
 		h.emitEvent(Event{Kind: EventRefusal, Refusal: h.describeRefusal(nil)})
 	}
 }
@@ -273,13 +255,13 @@ func (h *Handle) endJob(result *Result, err error) {
 	if result != nil && result.Status != record.StatusCertified {
 		h.failure = errors.New(result.Status.String())
 	}
-	device.shard.cancelDeadline(&h.deadline)
-	device.shard.cancelWatches(h)
-	h.endUploads(h.failure == nil)
 	device.openCount--
-	delete(device.shard.ackedJobs, h)
-	if device.foreignJobs[h.localID] == h {
-		delete(device.foreignJobs, h.localID)
+	if h.queueStore(); device.proxies[h.localID] == h {
+		delete(device.proxies, h.localID)
+	} else if !h.isProxy {
+		device.shard.cancelDeadline(&h.deadline)
+		device.shard.cancelWatches(h)
+		h.endUploads(h.failure == nil)
+		delete(device.shard.ackedJobs, h)
 	}
-	h.queueStore()
 }

@@ -17,10 +17,10 @@ type statedHead struct {
 	head head
 	// checkpoint is that of the proof, or nil.
 	checkpoint *record.Checkpoint
-	// prunedThroughMs is the time, by this device's clock, up to which the seat may have pruned requests, or 0.
-	prunedThroughMs uint64
-	// clockOffset is that of the reply.
-	clockOffset time.Duration
+	// prunedThrough is zero, or a monotonic time after which the seat has pruned no request.
+	prunedThrough time.Time
+	// logClockMs is 0 for a seat of 392890d.
+	logClockMs uint64
 }
 
 // fetchHead returns a head that no request acked before the call is above. With an error, it returns the
@@ -48,42 +48,31 @@ func (c *Client) pollHead(ctx context.Context, identity Identity, device record.
 	if err == nil && seatCount < minSeatCount {
 		err = question.explainReplies(ctx, replies)
 	}
-	for index := range replies {
-		replies[index].value.clockOffset = replies[index].clockOffset
-	}
 	return newest, listValues(replies), err
 }
 
-// computeClockOffset returns the median of the offsets in heads, or 0 if there is none.
-func computeClockOffset(heads []statedHead) time.Duration {
-	if len(heads) == 0 {
+// findLogClockMs returns a log clock that an honest seat among heads has reached, or 0.
+func findLogClockMs(heads []statedHead) uint64 {
+	if len(heads) < record.VoteQuorum {
 		return 0
 	}
-	sorted := slices.SortedFunc(slices.Values(heads), func(first, second statedHead) int { return cmp.Compare(first.clockOffset, second.clockOffset) })
-	return sorted[(len(sorted)-1)/2].clockOffset
+	sorted := slices.SortedFunc(slices.Values(heads), func(first, second statedHead) int { return cmp.Compare(second.logClockMs, first.logClockMs) })
+	return sorted[record.VoteQuorum-1].logClockMs
 }
 
-// correctQueueTime returns a stored queue time by the device's present clock. One in the future shows that the clock was set back.
-// It then counts as a time by the seats' clocks or, if it is in their future too, as unknown, for which the result is the Unix epoch.
-func correctQueueTime(queuedAtMs uint64, clockOffset time.Duration) time.Time {
-	queuedAt := time.UnixMilli(int64(queuedAtMs))
-	for _, candidate := range []time.Time{queuedAt, queuedAt.Add(-clockOffset)} {
-		if time.Until(candidate) <= logTimeMargin {
-			return candidate
-		}
-	}
-	return time.UnixMilli(0)
-}
-
-// hasPrunedSince reports whether an honest seat among heads may have pruned a request that was logged after queuedAtMs.
-func hasPrunedSince(heads []statedHead, queuedAtMs uint64) bool {
-	seatCount, unixMs := 0, uint64(max(correctQueueTime(queuedAtMs, computeClockOffset(heads)).UnixMilli(), 0))
+// mayHavePrunedSince is false if an honest seat among heads has pruned only requests from before since, and the others may be liars.
+func mayHavePrunedSince(heads []statedHead, since time.Time) bool {
+	earlierCount, laterCount := 0, 0
 	for _, stated := range heads {
-		if stated.prunedThroughMs > unixMs {
-			seatCount++
+		if stated.prunedThrough.IsZero() {
+			continue
+		} else if stated.prunedThrough.Sub(since) >= time.Millisecond {
+			laterCount++
+		} else {
+			earlierCount++
 		}
 	}
-	return seatCount >= record.VoteQuorum
+	return earlierCount < record.VoteQuorum || laterCount >= record.VoteQuorum
 }
 
 // raiseToStatedHeads raises newest to each of heads that is in the log, and counts those not above the result.
@@ -110,8 +99,8 @@ func (c *Client) newHeadPoll(identity Identity, device record.DeviceID) *poll[st
 		if err != nil {
 			return stated, err
 		}
-		if ageMs, nowMs := response.GetMinPrunedAgeMs(), getUnixMs(); ageMs != 0 {
-			stated.prunedThroughMs = nowMs - min(ageMs, nowMs)
+		if stated.logClockMs = response.GetLogClockMs(); response.GetMinPrunedAgeMs() != 0 {
+			stated.prunedThrough = time.Now().Add(-time.Duration(min(response.GetMinPrunedAgeMs(), uint64(unknownAge.Milliseconds()))) * time.Millisecond)
 		}
 		if response.GetJob() == nil {
 			stated.head.sequence = response.GetSequence()

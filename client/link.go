@@ -44,7 +44,6 @@ type outgoingQuery struct {
 	digest    record.Digest
 	ackHeight uint64
 	uplink    placement.Uplink
-	needsSync bool
 }
 
 // link is one shard's stream to one seat. It connects when it has a query. When the stream ends, so
@@ -143,17 +142,10 @@ func (l *link) sendQueries(ctx context.Context, stream *transport.Conn) error {
 		pending = slices.DeleteFunc(pending, func(query outgoingQuery) bool {
 			return query.kind != deviceprotocol.QueryCancel && l.jobs[query.tag] == nil
 		})
-		for index, query := range pending {
-			if query.kind != deviceprotocol.QueryCancel {
-				l.jobs[query.tag].undeniedCount++
-				pending[index].needsSync = l.jobs[query.tag].isSyncDue()
-			}
-		}
 		if len(l.jobs) > 0 || len(pending) > 0 {
 			idleTickCount = 0
 		}
 		l.shard.mutex.Unlock()
-		pending = syncQueries(pending)
 		for chunk := range deviceprotocol.ChunkQueries(pending, func(query *outgoingQuery) *record.Request { return query.request }) {
 			batch := make(deviceprotocol.QueryBatch, len(chunk))
 			runInChunks(len(chunk), func(index int) { batch[index] = l.signQuery(&chunk[index]) })

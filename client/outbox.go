@@ -16,9 +16,6 @@ const (
 	maxDirectoryInputBytes = 1 << 30
 )
 
-// maxCaptureAgeMs is the precision of outboxEntry.getQueuedAtMs.
-const maxCaptureAgeMs = 100
-
 // head is one request of a device's chain. The zero value precedes the first request.
 type head struct {
 	sequence uint64
@@ -46,24 +43,14 @@ type outboxEntry struct {
 	// isLogged is true once the request is known to be in the log, or may be in an archive. A sequence at or
 	// below the head does not show that: the request may be void.
 	isLogged bool
-	// isUncertain qualifies isLogged: the archived ID may hold another request.
-	isUncertain bool
+	// uncertainty, unless it is nil, qualifies isLogged: the job may or may not have run, and ends with this error.
+	uncertainty error
 	// lostPrevious, unless it is zero, is the lost request that this one continued until a gap renumbered it. A
 	// seat may still log both.
 	lostPrevious head
-	// queuedAtMs is the Unix time at which the job entered the directory, or 0 if its capture time stands for that.
-	queuedAtMs uint64
-}
-
-func (e *outboxEntry) getQueuedAtMs() uint64 {
-	return cmp.Or(e.queuedAtMs, e.request.CaptureTimeMs, 1)
-}
-
-// setQueuedAtMs omits a time that is at most maxCaptureAgeMs after the capture time, as it is by default.
-func (e *outboxEntry) setQueuedAtMs(unixMs uint64) {
-	if unixMs < e.request.CaptureTimeMs || unixMs > e.request.CaptureTimeMs+maxCaptureAgeMs {
-		e.queuedAtMs = unixMs
-	}
+	// firstSequence is the lowest sequence that may hold an earlier run of the job, or 0.
+	firstSequence uint64
+	queuedAt      queueTime
 }
 
 func (h *head) code(c *codec.Codec) {
@@ -77,23 +64,19 @@ func (e *outboxEntry) codeVersion1(c *codec.Codec) {
 	codec.Pointer(c, "request", &e.request, (*record.Request).Code)
 }
 
-// The stored values of isLogged and isUncertain.
-const (
-	logStateUnlogged uint8 = iota
-	logStateLogged
-	logStateUncertain
-)
+// uncertainties holds the values of outboxEntry.uncertainty. The stored log state is the index plus 1, or 0 unless isLogged.
+var uncertainties = []error{nil, errMayHaveRun, errSearchLimit}
 
-func (e *outboxEntry) codeLogState(c *codec.Codec) {
-	state := logStateUnlogged
-	if e.isLogged && e.isUncertain {
-		state = logStateUncertain
-	} else if e.isLogged {
-		state = logStateLogged
+func (e *outboxEntry) codeVersion2(c *codec.Codec) {
+	e.codeVersion1(c)
+	var state uint8
+	if e.isLogged {
+		state = uint8(slices.Index(uncertainties, e.uncertainty) + 1)
 	}
-	if codec.Enum(c, "log state", &state, logStateUnlogged, logStateUncertain); c.Decoding() {
-		e.isLogged, e.isUncertain = state != logStateUnlogged, state == logStateUncertain
+	if codec.Enum(c, "log state", &state, 0, uint8(len(uncertainties))); c.Decoding() && c.Err() == nil && state > 0 {
+		e.isLogged, e.uncertainty = true, uncertainties[state-1]
 	}
+	e.lostPrevious.code(c)
 }
 
 func (e *outboxEntry) getPrevious() head {
@@ -108,33 +91,19 @@ func (e *outboxEntry) computeHead(id record.ConsortiumID) head {
 type outbox struct {
 	head    head
 	entries []outboxEntry
-	// isVersion1 is true if the state was decoded from that version.
-	isVersion1 bool
+	// earlierVersion is 0 unless the state was decoded from one. isSynced is true if this process has just committed it.
+	earlierVersion byte
+	isSynced       bool
 }
 
 // Code lists the stored fields.
 func (o *outbox) Code(c *codec.Codec) {
 	o.head.code(c)
 	codec.List(c, "outbox entries", &o.entries, maxMemoryJobs, func(entry *outboxEntry, c *codec.Codec) {
-		entry.codeVersion1(c)
-		entry.codeLogState(c)
-		entry.lostPrevious.code(c)
+		entry.codeVersion2(c)
+		c.SafeInteger("first sequence", &entry.firstSequence)
+		entry.queuedAt.Code(c)
 	})
-	// The queue times follow unless all are 0.
-	if c.Decoding() && c.HasInput() || slices.ContainsFunc(o.entries, func(entry outboxEntry) bool { return entry.queuedAtMs != 0 }) {
-		for index := range o.entries {
-			c.Uint64(&o.entries[index].queuedAtMs)
-		}
-	}
-}
-
-// outboxVersion1 decodes the state of releases up to 06d8b20.
-type outboxVersion1 outbox
-
-// Code lists the stored fields.
-func (o *outboxVersion1) Code(c *codec.Codec) {
-	o.head.code(c)
-	codec.List(c, "outbox entries", &o.entries, maxMemoryJobs, (*outboxEntry).codeVersion1)
 }
 
 // getTip returns the request that the next one must continue. That is the last one that may still be renumbered,
@@ -163,7 +132,7 @@ func (o *outbox) markLogged(id record.ConsortiumID, acked []record.Digest) {
 		logged[digest] = true
 	}
 	for index := range slices.Backward(o.entries) {
-		if entry := &o.entries[index]; entry.isLogged || logged[id.Hash(entry.request)] {
+		if entry := &o.entries[index]; entry.uncertainty == nil && (entry.isLogged || logged[id.Hash(entry.request)]) {
 			entry.isLogged, logged[entry.request.PreviousDigest] = true, true
 		}
 	}
@@ -201,27 +170,10 @@ func (o *outbox) removeChain(id record.ConsortiumID, index int) []outboxEntry {
 	return removed
 }
 
-// adoptRequest gives the request logged to the first entry with its content in the chain at index, and renumbers the others so that they
-// follow it. It drops those for which isDropped is true, and reports false without a change if no remaining entry has that content.
-func (o *outbox) adoptRequest(id record.ConsortiumID, index int, logged *record.Request, isDropped func(outboxEntry) bool) bool {
-	others := outbox{entries: slices.Clone(o.entries)}
-	moved := slices.DeleteFunc(others.removeChain(id, index), isDropped)
-	matchIndex := slices.IndexFunc(moved, func(entry outboxEntry) bool { return hasSameContent(*entry.request, *logged) })
-	if matchIndex < 0 {
-		return false
-	}
-	moved = slices.Concat(moved[matchIndex:matchIndex+1], moved[:matchIndex], moved[matchIndex+1:])
-	tip := head{logged.JobID.Sequence - 1, logged.PreviousDigest}
-	for movedIndex := range moved {
-		moved[movedIndex].request, moved[movedIndex].isLogged = tip.continueChain(id, *moved[movedIndex].request), movedIndex == 0
-	}
-	o.entries = slices.Insert(others.entries, min(index, len(others.entries)), moved...)
-	return true
-}
-
 // rebaseRequests renumbers the entry at index, and all that continue it, so that they follow the head and the
-// entries that continue the head. It drops those for which isDropped is true.
-func (o *outbox) rebaseRequests(id record.ConsortiumID, index int, isDropped func(outboxEntry) bool) {
+// entries that continue the head. Those that have or may have an earlier run count as logged instead. Of the others, it drops
+// those for which isDropped is true.
+func (o *outbox) rebaseRequests(id record.ConsortiumID, index int, runs map[uint64]*earlierRun, isDropped func(outboxEntry) bool) {
 	moved := o.removeChain(id, index)
 	tip, hasGap := o.head, moved[0].getPrevious().sequence > o.head.sequence
 	for otherIndex, entry := range o.entries {
@@ -229,7 +181,16 @@ func (o *outbox) rebaseRequests(id record.ConsortiumID, index int, isDropped fun
 			tip, index = entry.computeHead(id), max(index, otherIndex+1)
 		}
 	}
-	moved = slices.DeleteFunc(moved, isDropped)
+	var logged []outboxEntry
+	moved = slices.DeleteFunc(moved, func(entry outboxEntry) bool {
+		run := runs[entry.localID]
+		if run == nil || run.request == nil && run.uncertainty == nil {
+			return isDropped(entry)
+		}
+		entry.request, entry.isLogged, entry.uncertainty = cmp.Or(run.request, entry.request), true, run.uncertainty
+		logged = append(logged, entry)
+		return true
+	})
 	for movedIndex := range moved {
 		switch entry := &moved[movedIndex]; {
 		case hasGap && entry.lostPrevious.sequence == 0:
@@ -240,5 +201,5 @@ func (o *outbox) rebaseRequests(id record.ConsortiumID, index int, isDropped fun
 		}
 		moved[movedIndex].request, moved[movedIndex].isLogged = tip.continueChain(id, *moved[movedIndex].request), false
 	}
-	o.entries = slices.Insert(o.entries, min(index, len(o.entries)), moved...)
+	o.entries = slices.Insert(o.entries, min(index, len(o.entries)), append(logged, moved...)...)
 }

@@ -72,6 +72,18 @@ func (s hookedFileSystem) SyncDirectory(path string) error {
 	return s.runHooked("sync", path, func() error { return s.FileSystem.SyncDirectory(path) })
 }
 
+// stopProcess blocks the device's use of its directory until the result is called.
+func stopProcess(t *testing.T, device *client.Device) (continueProcess func()) {
+	continued := make(chan struct{})
+	continueProcess = sync.OnceFunc(func() { close(continued) })
+	t.Cleanup(continueProcess)
+	hookFileSystem(device, func(string, string) error {
+		<-continued
+		return nil
+	})
+	return continueProcess
+}
+
 func (f *fixture) refuseAll() {
 	f.setAllVerdicts(intake.Verdict{Code: intake.Refused, RetryAfter: time.Second})
 }
@@ -199,7 +211,7 @@ func TestArchivedJobDoesNotRunAgainWithoutItsUnsyncedFiles(t *testing.T) {
 		process, device := f.openProcess(directory)
 		f.getEntrySeat(f.startJob(device, f.newJob()))
 		process.Close()
-		removeOutboxFiles(t, directory, "*.progress")
+		removeOutboxFiles(t, directory, "*.report")
 		gateway, err := f.client.NewDevice(device.GetIdentity())
 		require.NoError(t, err)
 		f.runJob(gateway, f.newJob())
@@ -272,18 +284,31 @@ func TestArchivedJobDoesNotRunAgainFromACopyThatPredatesItsSending(t *testing.T)
 }
 
 func TestArchivedJobThatAnotherProcessSentDoesNotRunAgain(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		directory := f.createDirectory()
-		_, device := f.openProcess(directory)
-		f.setAllVerdicts(intake.Verdict{Code: intake.Refused, RetryAfter: time.Minute})
-		waiting := f.startJob(device, f.newJob())
-		time.Sleep(100 * time.Millisecond)
-		f.setAllVerdicts(intake.Verdict{})
-		f.runProcess(directory)
-		f.Log.Prune()
-		_, err := waiting.handle.Collect(f.newContext(time.Minute))
-		require.ErrorIs(t, err, client.ErrArchived)
-	})
+	for _, hasReport := range []bool{true, false} {
+		t.Run(fmt.Sprint("report ", hasReport), func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				directory := f.createDirectory()
+				_, device := f.openProcess(directory)
+				f.setAllVerdicts(intake.Verdict{Code: intake.Refused, RetryAfter: time.Minute})
+				waiting := f.startJob(device, f.newJob())
+				time.Sleep(100 * time.Millisecond)
+				continueProcess := stopProcess(t, device)
+				time.Sleep(100 * time.Millisecond)
+				f.setAllVerdicts(intake.Verdict{})
+				f.runProcess(directory)
+				if f.Log.Prune(); !hasReport {
+					removeOutboxFiles(t, directory, "*.report")
+				}
+				continueProcess()
+				if result, err := waiting.handle.Collect(f.newContext(time.Minute)); hasReport && err == nil {
+					f.requireCertified(waiting.job, result, err)
+				} else {
+					require.ErrorIs(t, err, client.ErrArchived)
+				}
+				f.requireCameraHead(2)
+			})
+		})
+	}
 }
 
 func TestNewJobsOfTwoProcessesRunOnAnOldCopyAfterPruning(t *testing.T) {
@@ -590,7 +615,7 @@ func TestResumeRepeatsAFailedReadOfAnInput(t *testing.T) {
 	})
 }
 
-// A slow listing delays the write of the job's progress until after the denial.
+// A slow listing delays the write of the job's report until after the denial.
 func TestUnauthorizedRequestKeepsItsClaim(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		_, device := f.openProcess(f.createDirectory())

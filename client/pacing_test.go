@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/client"
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/record"
@@ -297,7 +296,7 @@ func TestUnauthorizedDeviceLeavesTheUplinkToOthers(t *testing.T) {
 	})
 }
 
-// The inputs need 40 s of the link, and each process also opens at least 8 connections.
+// The inputs need 40 s of the link.
 func TestManyProcessesWithInlineInputsShareTheSlowestUplink(t *testing.T) {
 	runWithDeadline(t, func(t *testing.T, f *fixture) {
 		link, directory := f.newLink(0.128, 50*time.Millisecond), f.createDirectory()
@@ -307,6 +306,6 @@ func TestManyProcessesWithInlineInputsShareTheSlowestUplink(t *testing.T) {
 			_, device := link.openProcess(directory)
 			jobs = append(jobs, f.startSizedLoad(repeatSizes(2, 20_000), 0, device)...)
 		}
-		knownbug.ExpectFailure(t, "N13-4", f.findFailedJob(jobs))
+		require.NoError(t, f.findFailedJob(jobs))
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,8 +29,6 @@ const (
 	maxReadTimeout = time.Minute
 	// A seat is asked again after its retry-after, or a delay that doubles, up to maxPollDelay.
 	maxPollDelay = time.Second
-	// dateResolution is that of the HTTP header Date.
-	dateResolution = time.Second
 )
 
 // How much longer a poll waits for further replies.
@@ -55,8 +52,6 @@ type reply[T any] struct {
 	// isInterrupted is true if the call failed while a long response, also another seat's, was arriving, or
 	// retried a download that had broken.
 	isInterrupted bool
-	// clockOffset is the seat's time less the device's, rounded down. It is 0 if the seat states no time.
-	clockOffset time.Duration
 }
 
 func listValues[T any](replies []reply[T]) (values []T) {
@@ -220,17 +215,13 @@ func (p *poll[T]) askSeat(ctx context.Context, c *Client, seat record.Owner, tim
 		call.RequestHeader().Set("Authorization", "Bearer "+p.identity.FormatToken(c.manifest, seat))
 	}
 	value, err := p.askUnderNewestEpoch(callContext, c, seat, isRepeat)
-	var clockOffset time.Duration
-	if seatTime, dateError := http.ParseTime(call.ResponseHeader().Get("Date")); dateError == nil {
-		clockOffset = time.Until(seatTime)
-	}
 	if err == nil && p.identity != nil {
 		err = c.confirmEpoch(ctx) // This waits for the other seats, so the timeout of the call does not apply.
 	}
 	if err != nil {
 		err = convertCallError(c.GetManifest().Owners[seat].Name, err)
 	}
-	return reply[T]{seat: seat, value: value, err: err, clockOffset: clockOffset}
+	return reply[T]{seat: seat, value: value, err: err}
 }
 
 func (p *poll[T]) withCallTimeout(ctx context.Context, c *Client, seat record.Owner, timeout time.Duration) (context.Context, context.CancelFunc) {

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
@@ -23,19 +24,16 @@ func (d *Device) startRebase(h *Handle) {
 	d.state = stateRebasing
 	d.setSentCount(0)
 	d.shard.cancelDeadline(&d.deadline)
-	cause := rebaseCause{request: h.request, proof: h.voidProof, isArchived: h.isArchived(), mayHaveRun: h.mayHaveRun}
+	cause := rebaseCause{request: h.request, proof: h.voidProof, isArchived: h.isArchived()}
 	h.gapBy = 0
 	d.shard.startGoroutine(func() {
 		err := d.rebaseChain(h, cause)
 		d.shard.lock()
 		defer d.shard.unlock()
-		if d.lastRefusal == refusalOfSearch {
-			d.lastRefusal = nil
-		}
 		if d.state != stateRebasing || len(d.unacked) == 0 {
 			return
 		}
-		if err == nil {
+		if d.lastRefusal = nil; err == nil {
 			d.restartSending()
 			return
 		}
@@ -49,22 +47,8 @@ func (d *Device) startRebase(h *Handle) {
 type rebaseCause struct {
 	request *record.Request
 	// proof is the ack that voids request, or nil.
-	proof                  *record.Ack
-	isArchived, mayHaveRun bool
-	// hasWaited is false for a job that this process has queued, and that the seats have answered without a pause. isNew
-	// is true if it was also queued within the time that a connection takes.
-	hasWaited, isNew bool
-}
-
-// recordWait completes cause after the head poll, which is part of the wait of h. It sets mayHaveRun if the seats
-// have pruned requests that are newer than the job's marker. It takes the shard's mutex.
-func (c *rebaseCause) recordWait(h *Handle, heads []statedHead) {
-	h.device.shard.mutex.Lock()
-	defer h.device.shard.mutex.Unlock()
-	h.recordOfflineWait()
-	c.hasWaited = h.resumed && h.queuedAtMs != 0 || c.mayHaveRun || h.unsentSinceMs != 0
-	c.isNew = !c.hasWaited && !h.exceedsConnectTime(h.queuedAtMs)
-	c.mayHaveRun = c.mayHaveRun || h.unsentSinceMs != 0 && hasPrunedSince(heads, h.unsentSinceMs)
+	proof      *record.Ack
+	isArchived bool
 }
 
 // pollHeadInWindow repeats a poll that no seat has answered in time, with a longer timeout, if isRepeated. After a
@@ -98,25 +82,28 @@ func (d *Device) fetchRebaseHead(cause *rebaseCause) (head, []statedHead, error)
 	return newest, heads, nil
 }
 
-// mayBeArchived reports whether the request may be among the archived ones, of which only the head's digest is left. One
-// below the head may be if a seat had it before this process began.
-func (c *rebaseCause) mayBeArchived(newest head) bool {
-	return c.proof == nil && c.isArchived && c.mayHaveRun && newest.sequence > c.request.JobID.Sequence
-}
-
-// rebaseChain signs the request of h and its successors again on the device's head, unless it has run or may have.
+// rebaseChain signs the request of h and its successors again on the device's head, except for those that have run or may have.
 func (d *Device) rebaseChain(h *Handle, cause rebaseCause) error {
 	newest, heads, err := d.fetchRebaseHead(&cause)
-	var earlier earlierRun
-	if cause.recordWait(h, heads); err == nil && d.directory != nil && !cause.mayBeArchived(newest) {
-		earlier, err = d.findEarlierRun(&cause, newest, heads)
+	var runs map[uint64]*earlierRun
+	if err == nil && d.directory != nil {
+		var snapshot outbox
+		err = d.changeOutbox(func(stored *outbox) error {
+			snapshot = outbox{head: stored.head, entries: slices.Clone(stored.entries)}
+			return nil
+		})
+		newest.raiseTo(snapshot.head)
+		(&outbox{head: newest, entries: snapshot.entries}).markLogged(d.shard.client.manifest.ID(), nil)
+		if err == nil {
+			runs, err = d.findEarlierRuns(&snapshot, cause.request, newest.sequence, heads)
+		}
 	}
 	if err != nil {
 		return err
 	}
 	var failure error
 	err = d.changeOutbox(func(stored *outbox) (err error) {
-		failure, err = d.rebaseOutbox(stored, &cause, newest, earlier)
+		failure, err = d.rebaseOutbox(stored, &cause, newest, runs)
 		return err
 	})
 	if err == nil && failure != nil {
@@ -130,7 +117,7 @@ func (d *Device) rebaseChain(h *Handle, cause rebaseCause) error {
 }
 
 // rebaseOutbox changes stored for rebaseChain. Unless failure is nil, the job of cause.request must end with it.
-func (d *Device) rebaseOutbox(stored *outbox, cause *rebaseCause, newest head, earlier earlierRun) (failure, err error) {
+func (d *Device) rebaseOutbox(stored *outbox, cause *rebaseCause, newest head, runs map[uint64]*earlierRun) (failure, err error) {
 	id := d.shard.client.manifest.ID()
 	stored.head.raiseTo(newest)
 	stored.markLogged(id, nil)
@@ -139,24 +126,14 @@ func (d *Device) rebaseOutbox(stored *outbox, cause *rebaseCause, newest head, e
 		return nil, nil // Another process has moved the request.
 	}
 	switch entry := &stored.entries[index]; {
-	case cause.proof == nil && cause.isArchived && entry.isLogged && !entry.isUncertain:
+	case entry.uncertainty != nil, d.directory != nil && stored.head != newest:
+		// Another process has moved the head beyond the search, or has ended the job.
+	case cause.proof == nil && cause.isArchived && entry.isLogged:
 		return ErrArchived, nil
-	case entry.isLogged && entry.isUncertain, cause.mayBeArchived(newest):
-		entry.isLogged, entry.isUncertain = true, true
-		return errMayHaveRun, nil
-	case earlier.request != nil:
-		if !stored.adoptRequest(id, index, earlier.request, d.isDroppedIfVoid) {
-			return nil, errors.New("the job of an earlier run has left the outbox during the search")
-		}
-	case earlier.uncertainty != nil && d.isDroppedIfVoid(*entry):
-		stored.removeEntry(entry.localID) // The search was for a successor, which gets a rebase of its own.
-	case earlier.uncertainty != nil:
-		entry.isLogged, entry.isUncertain = true, true
-		return earlier.uncertainty, nil
 	case cause.proof == nil && !cause.isArchived && stored.head.sequence+1 >= sequence:
 		return nil, fmt.Errorf("the seats expect sequence %d, but sequence %d is proven", newest.sequence+1, stored.head.sequence)
 	default:
-		stored.rebaseRequests(id, index, d.isDroppedIfVoid)
+		stored.rebaseRequests(id, index, runs, d.isDroppedIfVoid)
 	}
 	return nil, nil
 }
@@ -167,6 +144,8 @@ func (d *Device) isDroppedIfVoid(entry outboxEntry) bool {
 	if entry.pinned || d.directory == nil || !d.directory.isInputAbsent(entry.localID) {
 		return entry.pinned
 	}
-	hasFirstSender, err := d.directory.isLocked(entry.localID, firstSenderByte)
-	return err == nil && !hasFirstSender
+	d.shard.mutex.Lock()
+	defer d.shard.mutex.Unlock()
+	h := d.transmissions[entry.localID]
+	return h == nil || !h.hasInput()
 }

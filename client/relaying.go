@@ -48,7 +48,7 @@ type relayedJob struct {
 
 // mayRelay is false for a request that may be in the log, and so may have its input at other workers.
 func (h *Handle) mayRelay() bool {
-	return !h.hasReachedSeat && !h.mayHaveRun && h.hasInput() && h.ack == nil && !h.ended
+	return !h.hasReachedSeat && !h.resumed && h.hasInput() && h.ack == nil && !h.ended
 }
 
 // relayPool is what a shard knows of one owner's relays.
@@ -148,8 +148,7 @@ func (d *Device) sendToRelay() {
 			return
 		}
 		route.sentBytes += len(h.input)
-		h.firstSentAt, h.isSubmitted = d.shard.now+1, true
-		h.undeniedCount++
+		h.firstSentAt = d.shard.now + 1
 		h.recordStep(jobtrace.RequestSent)
 		d.shard.stats.Submissions++
 		d.shard.stats.Uploads++
@@ -253,9 +252,7 @@ func (h *Handle) acceptRelayedAck(ack *record.Ack) {
 	}
 	s.stats.Acks++
 	s.stats.RelayedAcks++
-	h.markAnswered()
 	d.head.raiseTo(head{h.request.JobID.Sequence, h.digest})
-	d.loggedJobs = nil
 	if h.acceptAck(ack); h == d.unacked[0] {
 		d.advanceOutbox()
 	}

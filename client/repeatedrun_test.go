@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -118,108 +117,83 @@ func TestRenumberedJobDoesNotRepeatTheArchivedJobOfACopy(t *testing.T) {
 	})
 }
 
-// queueWithClockAhead queues a job offline, with the stored times of a clock that is an hour ahead.
-func (f *fixture) queueWithClockAhead(t *testing.T, directory string) []client.Job {
-	job := f.newJob()
-	job.CaptureTime = time.Now().Add(time.Hour)
-	f.startOfflineJobs(directory, job)
-	process, device := f.openProcess(directory)
-	process.Close()
-	require.NoError(t, device.RewriteFile(listOutboxFiles(t, directory, "state")[0], func(content []byte) []byte { return content[:len(content)-8] }))
-	require.NoError(t, device.RewriteFile(listOutboxFiles(t, directory, "*.unsent")[0], func(content []byte) []byte {
-		return binary.BigEndian.AppendUint64(content[:len(content)-8], uint64(job.CaptureTime.UnixMilli()))
-	}))
-	return []client.Job{job}
-}
-
-// The clock was an hour ahead and has been corrected, or it was correct and is now an hour behind.
-func TestJobWithAQueueTimeInTheFutureIsAdopted(t *testing.T) {
-	for _, offset := range []time.Duration{0, time.Hour} {
-		t.Run(fmt.Sprint("seat clocks ", offset), func(t *testing.T) {
+// runWithClockFaults calls test with each way in which the stored times of a directory's jobs can become wrong or unknown.
+func runWithClockFaults(t *testing.T, test func(t *testing.T, f *fixture, applyFault func(directory string))) {
+	for name, fault := range map[string]func(*fixture, *client.Device) error{
+		"none":                    func(*fixture, *client.Device) error { return nil },
+		"reboot":                  func(_ *fixture, d *client.Device) error { return d.SimulateReboot() },
+		"wall clock set back":     func(_ *fixture, d *client.Device) error { return d.ShiftQueueTimes(0, 2*time.Hour) },
+		"wall clock was ahead":    func(_ *fixture, d *client.Device) error { return d.ShiftQueueTimes(0, time.Hour) },
+		"wall clock was behind":   func(_ *fixture, d *client.Device) error { return d.ShiftQueueTimes(0, -time.Hour) },
+		"uptime restored":         func(_ *fixture, d *client.Device) error { return d.ShiftQueueTimes(time.Hour, 0) },
+		"uptime below queue time": func(_ *fixture, d *client.Device) error { return d.ShiftQueueTimes(2*time.Hour, 2*time.Hour) },
+		"seat clocks advanced":    func(f *fixture, _ *client.Device) error { f.Log.SetClockOffset(2 * time.Hour); return nil },
+		"seat clocks set back":    func(f *fixture, _ *client.Device) error { f.Log.SetClockOffset(-2 * time.Hour); return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
-				f.Log.SetClockOffset(offset)
-				directory := f.createOldDirectory(3)
-				copied := f.copyDirectory(directory)
-				jobs := f.queueWithClockAhead(t, directory)
-				time.Sleep(time.Minute)
-				f.runGatewayJobs(directory, 20)
-				_, device := f.openProcess(copied)
-				require.EqualValues(t, 24, f.runJob(device, jobs[0]).JobID.Sequence)
-				f.runGatewayJobs(directory, 1)
-				time.Sleep(time.Minute)
-				f.requireResumedSequences(directory, jobs, 24)
+				test(t, f, func(directory string) {
+					time.Sleep(time.Hour)
+					process, device := f.openProcess(directory)
+					defer process.Close()
+					require.NoError(t, fault(f, device))
+				})
 			})
 		})
 	}
 }
 
-func TestArchivedJobWithAQueueTimeInTheFutureDoesNotRunAgain(t *testing.T) {
-	for _, offset := range []time.Duration{0, time.Hour} {
-		t.Run(fmt.Sprint("seat clocks ", offset), func(t *testing.T) {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
-				f.Log.SetClockOffset(offset)
-				directory := f.createDirectory()
-				f.queueWithClockAhead(t, directory)
-				time.Sleep(time.Minute)
-				f.runProcess(f.copyDirectory(directory))
-				f.Log.Prune()
-				time.Sleep(time.Minute)
-				require.ErrorIs(t, f.collectResumedJob(directory), client.ErrInconclusive)
-				f.requireCameraHead(2)
-			})
-		})
-	}
+func TestJobIsAdoptedAmongManyWhateverTheClocksDo(t *testing.T) {
+	runWithClockFaults(t, func(_ *testing.T, f *fixture, applyFault func(string)) {
+		directory := f.createOldDirectory(40)
+		jobs := f.queueOffline(directory, 1, 1000)
+		f.requireResumedSequences(f.copyDirectory(directory), jobs, 41)
+		f.runGatewayJobs(directory, 20)
+		applyFault(directory)
+		f.requireResumedSequences(directory, jobs, 41)
+	})
 }
 
-func TestUnsentJobRunsAfterItsCorrectClockIsSetBack(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.Log.SetClockOffset(time.Hour)
-		directory := f.createOldDirectory(3)
+func TestUnsentJobRunsWhateverTheClocksDo(t *testing.T) {
+	runWithClockFaults(t, func(_ *testing.T, f *fixture, applyFault func(string)) {
+		directory := f.createOldDirectory(40)
+		jobs := f.queueOffline(directory, 1, 1000)
+		applyFault(directory)
+		f.requireResumedSequences(directory, jobs, 41)
+	})
+}
+
+func TestArchivedJobDoesNotRunAgainWhateverTheClocksDo(t *testing.T) {
+	runWithClockFaults(t, func(t *testing.T, f *fixture, applyFault func(string)) {
+		directory := f.createDirectory()
+		f.queueOffline(directory, 1, 1000)
+		f.runProcess(f.copyDirectory(directory))
 		f.Log.Prune()
-		time.Sleep(time.Minute)
-		jobs := f.queueWithClockAhead(t, directory)
-		time.Sleep(time.Minute)
-		f.requireResumedSequences(directory, jobs, 4)
+		applyFault(directory)
+		require.ErrorIs(t, f.collectResumedJob(directory), client.ErrInconclusive)
+		f.requireCameraHead(2)
 	})
 }
 
-// checkRunBeforeWrongQueueTime corrects a clock that was an hour ahead, and resumes once the stored queue time has passed.
-func (f *fixture) checkRunBeforeWrongQueueTime(t *testing.T, missingCount int) error {
-	directory := f.createOldDirectory(missingCount)
-	jobs := f.queueWithClockAhead(t, directory)
-	f.runProcess(f.copyDirectory(directory))
-	time.Sleep(2 * time.Hour)
-	_, device := f.openProcess(directory)
-	return f.checkSingleRun(f.resumeJobs(device, len(jobs))[0], uint64(missingCount+1))
-}
-
-func TestJobIsAdoptedAfterItsWrongQueueTimeHasPassed(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) { require.NoError(t, f.checkRunBeforeWrongQueueTime(t, 14)) })
-}
-
-func TestJobIsAdoptedAmongManyAfterItsWrongQueueTimeHasPassed(t *testing.T) {
+func TestUnsentJobRunsBelowAnArchivedHeadAfterItsWallClockIsSetBack(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		knownbug.ExpectFailure(t, "K14", f.checkRunBeforeWrongQueueTime(t, 40))
+		directory, jobs := f.queueBelowArchivedHead()
+		_, device := f.openProcess(directory)
+		require.NoError(t, device.ShiftQueueTimes(0, time.Hour))
+		time.Sleep(time.Minute)
+		f.requireResumedJobsRunOnce(directory, jobs)
 	})
 }
 
-// checkRunBeforeSeatClockStep runs a job from a copy while the seats' clocks are an hour behind, corrects them, and resumes the job.
-func (f *fixture) checkRunBeforeSeatClockStep(missingCount int) error {
-	f.Log.SetClockOffset(-time.Hour)
-	directory := f.createOldDirectory(missingCount)
-	jobs := f.queueOffline(directory, 1, 1000)
-	f.runProcess(f.copyDirectory(directory))
-	f.Log.SetClockOffset(0)
-	_, device := f.openProcess(directory)
-	return f.checkSingleRun(f.resumeJobs(device, len(jobs))[0], uint64(missingCount+1))
-}
-
-func TestJobIsAdoptedAfterAForwardStepOfTheSeatClocks(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) { require.NoError(t, f.checkRunBeforeSeatClockStep(14)) })
-}
-
-func TestJobIsAdoptedAmongManyAfterAForwardStepOfTheSeatClocks(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) { knownbug.ExpectFailure(t, "N51-1", f.checkRunBeforeSeatClockStep(40)) })
+func TestEqualJobOfAnotherDirectoryIsNotAdopted(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		directory, job := f.createDirectory(), f.newJob()
+		job.CaptureTime = time.Now()
+		_, other := f.openProcess(f.copyDirectory(directory))
+		f.startOfflineJobs(directory, job)
+		f.runJob(other, job)
+		f.requireResumedSequences(directory, []client.Job{job}, 2)
+	})
 }
 
 // The seats' bound on the age of pruned entries is later than the job's queue time, and the job has its denials one by one.

@@ -84,14 +84,11 @@ func (d *Device) waitForPendingRequest(ctx context.Context, sequence uint64) (bo
 		return false, err
 	}
 	d.shard.lock()
-	index := slices.IndexFunc(d.unacked, func(h *Handle) bool {
-		return h.ack == nil && !h.ended && (h.request.JobID.Sequence == sequence || h.request.JobID.Sequence <= d.head.sequence)
-	})
-	if index < 0 || sequence <= d.head.sequence {
+	pending := d.findPendingJob(sequence)
+	if pending == nil {
 		d.shard.unlock()
 		return false, nil
 	}
-	pending := d.unacked[index]
 	d.awaitHandles(pending)
 	d.shard.unlock()
 	_, err := pending.WaitAck(ctx)
@@ -99,6 +96,24 @@ func (d *Device) waitForPendingRequest(ctx context.Context, sequence uint64) (bo
 		err = nil // Any other error concerns only the pending job.
 	}
 	return true, err
+}
+
+// findPendingJob returns the handle for waitForPendingRequest, or nil. The caller holds the shard's mutex.
+func (d *Device) findPendingJob(sequence uint64) *Handle {
+	if sequence <= d.head.sequence {
+		return nil
+	}
+	for _, entry := range d.copyLocalState().entries {
+		if other := entry.request.JobID.Sequence; entry.isLogged || other != sequence && other > d.head.sequence {
+			continue
+		} else if d.directory != nil {
+			return d.followEntry(entry)
+		}
+		if index := slices.IndexFunc(d.unacked, func(h *Handle) bool { return h.localID == entry.localID && !h.ended }); index >= 0 {
+			return d.unacked[index]
+		}
+	}
+	return nil
 }
 
 // followOriginal compares the request of h with the one that has id, and makes h a handle of that job.
@@ -117,9 +132,9 @@ func (d *Device) followOriginal(ctx context.Context, h *Handle, id record.JobID)
 	} else if d.shard.closed {
 		return ErrClosed
 	}
-	h.request, h.digest, h.resumed, h.answered = original, c.manifest.ID().Hash(original), true, true
+	h.request, h.digest, h.resumed, h.isProxy = original, c.manifest.ID().Hash(original), true, false
 	d.openCount++
-	if state.Result != nil || d.hasUploader(h.digest) {
+	if state.Result != nil || d.hasUploader(original) {
 		h.input, h.load.exempt = nil, true
 	}
 	h.acceptAck(state.Ack)
@@ -134,11 +149,16 @@ func (d *Device) followOriginal(ctx context.Context, h *Handle, id record.JobID)
 	return nil
 }
 
-// hasUploader reports whether another handle uploads the input of the request with digest, or follows a process
-// that does. The caller holds the shard's mutex.
-func (d *Device) hasUploader(digest record.Digest) bool {
+// hasUploader reports whether another handle or process uploads the input of request. The caller holds the shard's mutex.
+func (d *Device) hasUploader(request *record.Request) bool {
+	if d.directory != nil {
+		if index := d.lastStored.findRequest(request); index >= 0 {
+			h := d.followEntry(d.lastStored.entries[index])
+			return !h.isStored || h.hasInput()
+		}
+	}
 	return slices.ContainsFunc(slices.AppendSeq(slices.Clone(d.unacked), maps.Keys(d.shard.ackedJobs)), func(h *Handle) bool {
-		return h.digest == digest && !h.ended && (h.foreign || h.hasInput())
+		return *h.request == *request && !h.ended && h.hasInput()
 	})
 }
 

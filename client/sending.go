@@ -231,14 +231,8 @@ func (d *Device) sendRequests(grantedCount int) {
 
 func (d *Device) sendNextRequest() {
 	if h := d.unacked[d.sentCount]; h.ack == nil && !h.ended {
-		if h.firstSentAt == 0 && d.directory != nil && !h.foreign && h.hasInput() && len(h.input) <= maxHedgedInputBytes {
-			d.shard.startGoroutine(h.writeHeartbeats)
-		}
 		h.hint, h.firstSentAt = nil, cmp.Or(h.firstSentAt, d.shard.now+1)
 		d.getUplink().chargeLoad(&h.load)
-		if h.foreign {
-			d.watchForeignJob(h)
-		}
 		d.shard.subscribeJob(h, d.seat)
 	}
 	d.setSentCount(d.sentCount + 1)
@@ -447,10 +441,6 @@ func (d *Device) handleAck(h *Handle, seat record.Owner, ack *record.Ack) {
 		}
 	}
 	d.head.raiseTo(head{h.request.JobID.Sequence, h.digest})
-	d.loggedJobs = nil
-	if d.directory != nil {
-		d.ackedDigests = append(d.ackedDigests, h.digest)
-	}
 	d.window, d.resumeWindow = min(max(d.window+1, d.resumeWindow), maxWindow), 0
 	h.acceptAck(ack)
 	if h == d.unacked[0] {

@@ -142,7 +142,7 @@ func (s *shard) subscribeJob(h *Handle, seat record.Owner) {
 			query.kind, query.uplink = deviceprotocol.QuerySubmitFromHome, h.describeUplink()
 			defer h.startHomeUpload()
 		}
-		h.isSubmitted, h.hasReachedSeat = true, true
+		h.hasReachedSeat = true
 		h.recordStep(jobtrace.RequestSent)
 		s.stats.Submissions++
 		if target.awaitingSince == 0 {

@@ -1,168 +1,234 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
-// This file lets the processes of one directory share the uplink. Each writes the progress of its uploads,
-// and charges its uplinkWindow for the foreign jobs that precede its own until their inputs have moved.
+// This file lets any number of processes use one directory. Each appends its jobs to the state, and follows them with proxies:
+// handles that never use the network. One process, the sender, has a transmission for every open job: a handle like
+// those of NewDevice, which no caller sees. The methods are called with outboxLock held, unless they say otherwise.
 
-// The interval between two reads of foreign progress grows while nothing changes.
 const (
-	minForeignPollInterval = time.Millisecond
-	maxForeignPollInterval = 100 * time.Millisecond
+	// A process with open jobs polls the directory. The interval grows while nothing changes.
+	minDirectoryPollInterval = time.Millisecond
+	maxDirectoryPollInterval = 50 * time.Millisecond
+	maxSenderPollInterval    = 10 * time.Millisecond
+	// A sender offers its role to the others after maxSenderStall and stallRoundTrips without progress, since they may have another network.
+	maxSenderStall  = 5 * time.Second
+	stallRoundTrips = 4 * coldRoundTrips
 )
 
-// progress is the content of LOCALID.progress. The file is not synced: without it, the job is only sent again.
-type progress struct {
-	confirmedBytes uint32
-	// bytesPerSecond is the estimate of the job's process.
-	bytesPerSecond uint64
+// sharedJobs is a process's view of its directory. The shard's mutex guards it.
+type sharedJobs struct {
+	// lastStored is the state after this process's last transaction. It is replaced, never modified.
+	lastStored *outbox
+	// proxies holds the open jobs that this process follows, by local ID. It owns those with isStored.
+	proxies map[uint64]*Handle
+	// transmissions is empty unless this process is the sender. A job stays in it until it has left the state.
+	transmissions map[uint64]*Handle
+	// progressAt is the last sign that the transmissions advance, or the end of a run that they wait for.
+	progressAt time.Duration
+	// syncError keeps new entries of the state from being sent.
+	syncError error
+	isPolling bool
 }
 
-// Code lists the stored fields.
-func (p *progress) Code(c *codec.Codec) {
-	c.Uint32(&p.confirmedBytes)
-	c.Uint64(&p.bytesPerSecond)
+func (d *Device) newProxy(entry outboxEntry) *Handle {
+	h := d.newHandle(entry.request, nil, nil)
+	h.localID, h.pinned, h.isProxy = entry.localID, entry.pinned, true
+	return h
 }
 
-func (o *outboxDirectory) writeProgress(localID uint64, current progress) {
-	o.writeUnsyncedFile(formatJobPath(o.path, localID, progressExtension), &current)
+// adoptProxies adds the handles of added, and makes all proxies follow stored. The caller holds the shard's mutex.
+func (d *Device) adoptProxies(stored *outbox, added []*Handle) {
+	id := d.shard.client.manifest.ID()
+	d.lastStored = stored
+	d.head.raiseTo(stored.head)
+	for _, h := range added {
+		if unowned := d.proxies[h.localID]; unowned != nil {
+			unowned.endJob(nil, errVoid)
+		}
+		d.proxies[h.localID] = h
+		if d.openCount++; !h.isAwaited {
+			d.addResumed(h)
+		}
+	}
+	absent := maps.Clone(d.proxies)
+	for _, entry := range stored.entries {
+		h := absent[entry.localID]
+		if delete(absent, entry.localID); h == nil || h.ack != nil {
+			continue
+		}
+		if h.digest == (record.Digest{}) {
+			h.request, h.digest = entry.request, id.Hash(entry.request)
+		} else if *h.request != *entry.request {
+			h.replaceRequest(entry.request)
+		}
+		if entry.uncertainty != nil {
+			h.endJob(nil, entry.uncertainty)
+		}
+	}
+	for localID, h := range absent {
+		delete(d.proxies, localID)
+		h.endVoid()
+	}
+	d.startPolling()
 }
 
-// readProgress needs no lock.
-func (o *outboxDirectory) readProgress(localID uint64) (current progress, found bool) {
-	found, _ = o.loadFile(formatJobPath(o.path, localID, progressExtension), &current)
-	return current, found
+// followEntry returns the proxy of entry. For another process's job it makes one, so that this process takes over if that stops.
+// The caller holds the shard's mutex.
+func (d *Device) followEntry(entry outboxEntry) *Handle {
+	if d.proxies[entry.localID] == nil {
+		h := d.newProxy(entry)
+		h.digest, d.proxies[entry.localID] = d.shard.client.manifest.ID().Hash(entry.request), h
+		d.openCount++
+		d.startPolling()
+	}
+	return d.proxies[entry.localID]
 }
 
-// markAnswered notes that a seat has had the request, and so may log it. The caller holds the shard's mutex.
-func (h *Handle) markAnswered() {
-	if !h.answered {
-		h.answered = true
-		h.queueStore()
+// hasOpenJobs is called with the shard's mutex held.
+func (d *Device) hasOpenJobs() bool {
+	for _, h := range d.transmissions {
+		if !h.ended {
+			return true
+		}
+	}
+	return len(d.proxies) > 0
+}
+
+// startPolling is called with the shard's mutex held.
+func (d *Device) startPolling() {
+	if !d.isPolling {
+		d.isPolling = true
+		d.shard.startGoroutine(d.pollDirectory)
 	}
 }
 
-// inheritRate gives a process that has released nothing yet the estimate of a live one.
-func (d *Device) inheritRate(foreign progress) {
-	d.shard.mutex.Lock()
-	defer d.shard.mutex.Unlock()
-	if uplink := d.getUplink(); uplink.progressAt == 0 && len(uplink.loads) == 0 && foreign.bytesPerSecond != 0 {
-		uplink.setRate(float64(foreign.bytesPerSecond))
-	}
-}
-
-// watchForeignJob follows h, which is released, until it ends. The caller holds the shard's mutex.
-func (d *Device) watchForeignJob(h *Handle) {
-	if d.foreignJobs == nil {
-		d.foreignJobs = map[uint64]*Handle{}
-		d.shard.startGoroutine(d.pollForeignJobs)
-	}
-	d.foreignJobs[h.localID] = h
-}
-
-func (d *Device) pollForeignJobs() {
-	s := d.shard
+// pollDirectory returns once this process has no open job. It takes outboxLock.
+func (d *Device) pollDirectory() {
 	var throttle pollThrottle
-	for interval := minForeignPollInterval; throttle.sleep(s.client.ctx, interval); {
-		s.mutex.Lock()
-		jobs := slices.Collect(maps.Values(d.foreignJobs))
-		if len(jobs) == 0 {
-			d.foreignJobs = nil
-			s.mutex.Unlock()
+	var state polledState
+	for interval := minDirectoryPollInterval; throttle.sleep(d.shard.client.ctx, interval); {
+		unlock := d.lockOutbox()
+		isSender, hasOpenJobs := d.updateSender(true)
+		if !hasOpenJobs {
+			unlock()
 			return
 		}
-		s.mutex.Unlock()
-		interval = min(interval+interval/8, maxForeignPollInterval)
-		for _, h := range jobs {
-			if h.pollForeignJob() {
-				interval = minForeignPollInterval
-			}
+		if interval = min(interval+interval/8, maxDirectoryPollInterval); d.readReports() {
+			interval = minDirectoryPollInterval
+		} else if isSender && !d.directory.role.isStalled {
+			interval = min(interval, maxSenderPollInterval)
 		}
+		if state.reload(d.directory) && d.isBehind(state.stored, isSender) {
+			_ = d.applyChange(nil, nil, false) // The next poll tries again.
+		}
+		unlock()
 	}
 }
 
-// pollForeignJob reports whether the input of h has just finished moving. It takes over the job of a dead
-// process, and uploads the input of a paused one, since this process has started the job's deadline.
-func (h *Handle) pollForeignJob() (completed bool) {
-	d, s := h.device, h.device.shard
-	isInputAbsent := d.directory.isInputAbsent(h.localID)
-	if !isInputAbsent && d.directory.isUnclaimed(h.localID) {
-		_ = d.refreshOutbox() // The next poll tries again.
-		return false
+// polledState is the state file, read outside a transaction.
+type polledState struct {
+	content []byte
+	stored  *outbox
+}
+
+// reload reports whether stored is valid.
+func (p *polledState) reload(o *outboxDirectory) bool {
+	if content, _ := o.files.ReadFile(o.getStatePath()); p.stored == nil || !bytes.Equal(content, p.content) {
+		p.content, p.stored = content, new(outbox)
+		if _, err := o.decodeFile(content, p.stored); err != nil {
+			p.stored = nil
+		}
 	}
-	current, found := d.directory.readProgress(h.localID)
-	hasHeartbeat := d.directory.hasHeartbeat(h.localID)
+	return p.stored != nil
+}
+
+// isBehind reports whether stored has news for a proxy or for the sender.
+func (d *Device) isBehind(stored *outbox, isSender bool) bool {
+	d.shard.mutex.Lock()
+	defer d.shard.mutex.Unlock()
+	proxyCount := 0
+	for _, entry := range stored.entries {
+		if h := d.proxies[entry.localID]; h != nil {
+			if proxyCount++; h.ack == nil && (*h.request != *entry.request || entry.uncertainty != nil) {
+				return true
+			}
+		}
+		if isSender && d.needsTransmission(entry) {
+			return true
+		}
+	}
+	return proxyCount < len(d.proxies)
+}
+
+// readReports reports whether a proxy has had an event.
+func (d *Device) readReports() (hasChanged bool) {
+	var remote []*Handle
+	d.shard.lock()
+	for localID, h := range d.proxies {
+		if transmission := d.transmissions[localID]; transmission != nil && transmission.report != nil {
+			h.applyReport(transmission.report)
+		} else {
+			remote = append(remote, h)
+		}
+	}
+	d.shard.unlock()
+	for _, h := range remote {
+		hasChanged = h.readReport() || hasChanged
+	}
+	return hasChanged
+}
+
+// updateSender competes for the role while this process has open jobs, and ends its transmissions if it lacks the role.
+// With endsPolling, the caller is pollDirectory, and returns unless hasOpenJobs.
+func (d *Device) updateSender(endsPolling bool) (isSender, hasOpenJobs bool) {
+	s, o := d.shard, d.directory
+	isOffline := s.client.isOffline()
+	s.lock()
+	if hasOpenJobs = d.hasOpenJobs() && !s.closed; endsPolling {
+		d.isPolling = hasOpenJobs
+	}
+	if !o.role.isHeld {
+		d.progressAt = s.now
+	} else {
+		o.role.isStalled = isOffline || s.now-max(d.progressAt, s.heardAt) > maxSenderStall+stallRoundTrips*s.client.roundTrip.get()
+	}
+	s.unlock()
+	if !hasOpenJobs {
+		o.releaseSenderRole()
+		o.role.isStalled = false
+	} else if o.updateSenderRole() {
+		return true, true
+	}
 	s.lock()
 	defer s.unlock()
-	if h.hasHeartbeat = hasHeartbeat; isInputAbsent {
-		current.confirmedBytes, found = h.request.InputBytes, true
+	if len(d.transmissions) > 0 {
+		d.adoptTransmissions(new(outbox), nil)
 	}
-	hasAdvanced := found && int(current.confirmedBytes) != h.load.confirmedBytes
-	if hasHeartbeat || hasAdvanced && h.wasPolled && !h.assisted { // The first poll may read the last progress of a stopped process.
-		d.foreignActiveUntil = s.now + heartbeatTimeout
-	}
-	h.wasPolled = true
-	switch uplink := d.getUplink(); {
-	case h.ended || h.assisted:
-	case hasAdvanced:
-		uplink.updateLoad(&h.load, loadState{confirmedBytes: int(min(current.confirmedBytes, h.request.InputBytes))}, 0)
-		if uplink.streamingCount == 0 && current.bytesPerSecond != 0 {
-			uplink.setRate(float64(current.bytesPerSecond))
-		}
-		return h.load.getPendingBytes() == 0
-	case h.ack == nil:
-	case h.load.getPendingBytes() == 0:
-		h.endJob(nil, ErrClosed) // No caller holds this handle.
-	case uplink.isStalled(1) || h.load.exempt && h.load.confirmedBytes == 0:
-		h.startAssisting()
-	}
-	return false
+	return false, hasOpenJobs
 }
 
-// waitForOtherInputs keeps a process from exiting before the inputs have moved of the jobs that it sends, and whose handles no
-// caller has: foreign jobs, whose own processes may be stopped, and those that Resume has not returned. It has started their deadlines.
-func (h *Handle) waitForOtherInputs(ctx context.Context) {
-	d := h.device
-	d.shard.mutex.Lock()
-	lastSequence := h.request.JobID.Sequence
-	if h.resumed && h.result != nil { // The process has then also found later jobs in the outbox.
-		lastSequence = max(lastSequence, d.tip.sequence)
+// waitForOtherInputs keeps the sender from exiting before the workers have the inputs of the requests that it has sent for
+// stopped or dead processes, since their deadlines run. It needs no lock.
+func (d *Device) waitForOtherInputs(ctx context.Context) {
+	isComplete := func(h *Handle) bool {
+		proxy := d.proxies[h.localID]
+		return h.ended || !h.isInputPending() || proxy != nil && proxy.isAwaited
 	}
+	d.shard.mutex.Lock()
+	pending := slices.DeleteFunc(slices.Collect(maps.Values(d.transmissions)), isComplete)
 	d.shard.mutex.Unlock()
-	for throttle := new(pollThrottle); h.assistOtherJobs(lastSequence); {
-		if !throttle.sleep(ctx, maxForeignPollInterval/10) {
-			return
-		}
+	for throttle := new(pollThrottle); len(pending) > 0 && throttle.sleep(ctx, maxSenderPollInterval/2); {
+		d.shard.mutex.Lock()
+		pending = slices.DeleteFunc(pending, isComplete)
+		d.shard.mutex.Unlock()
 	}
-}
-
-// assistOtherJobs reports whether any such job up to lastSequence has pending bytes. It uploads the foreign inputs that have
-// not begun to move although h, which was logged later, has ended.
-func (h *Handle) assistOtherJobs(lastSequence uint64) (isPending bool) {
-	d := h.device
-	d.shard.mutex.Lock()
-	defer d.shard.mutex.Unlock()
-	needsInput := func(other *Handle) bool {
-		sequence := other.request.JobID.Sequence
-		awaitsAck := sequence > h.request.JobID.Sequence && other.firstSentAt != 0 && d.state == stateSending
-		return !other.ended && sequence <= lastSequence && other.load.getPendingBytes() > 0 && (other.ack != nil || awaitsAck)
-	}
-	// A process that is uploading continues with the later jobs, whose backlog may take hours.
-	isForeignActive := d.shard.client.getTime() < d.foreignActiveUntil
-	for _, other := range d.foreignJobs {
-		isEarlier := other.request.JobID.Sequence < h.request.JobID.Sequence
-		if needsInput(other) && (isEarlier || other.assisted || !isForeignActive) {
-			if isPending = true; other.load.confirmedBytes == 0 && isEarlier {
-				other.startAssisting()
-			}
-		}
-	}
-	return isPending || slices.ContainsFunc(d.resumed, func(other *Handle) bool { return other.hasInput() && needsInput(other) })
 }

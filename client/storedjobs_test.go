@@ -84,7 +84,8 @@ func TestFailedJobIsKeptUntilItsRetryIsCertified(t *testing.T) {
 		handle, err = other.Retry(name, nil)
 		require.NoError(t, err)
 		certified := f.collectJob(handle, job).Certificate.Request
-		failed.Request.JobID, failed.Request.PreviousDigest = newCameraJobID(3), certified.PreviousDigest
+		require.NotEqual(t, failed.Request.Nonce, certified.Nonce)
+		failed.Request.JobID, failed.Request.PreviousDigest, failed.Request.Nonce = newCameraJobID(3), certified.PreviousDigest, certified.Nonce
 		require.Equal(t, *failed.Request, certified)
 		requireEmptyOutbox(t, directory)
 		files, err := os.ReadDir(filepath.Join(directory, "failed"))

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
@@ -16,76 +18,138 @@ const (
 	rereadInterval      = 250 * time.Millisecond
 )
 
-// loadHandles returns a handle for each job of a dead process, which it claims, and for each job of a live
-// process whose request or input may still need the uplink. The handles are usable despite an error.
-func (d *Device) loadHandles(stored *outbox) (handles []*Handle, firstError error) {
-	var resumed []*Handle
+// claimJobs returns a proxy for each job of a dead process. The proxies are usable despite an error.
+func (d *Device) claimJobs(stored *outbox) (resumed []*Handle, firstError error) {
+	o := d.directory
 	for _, entry := range stored.entries {
-		if d.directory.claimed[entry.localID] {
-			continue
-		}
-		h, err := d.loadHandle(entry)
-		if firstError == nil {
-			firstError = err
-		}
-		if h.resumed {
+		isClaimed, err := o.claimEntry(entry.localID)
+		if isClaimed {
+			h := d.newProxy(entry)
+			h.resumed, h.isStored = true, true
+			h.applied.notice.id = o.loadReport(entry.localID, d.shard.client.manifest.ID().Hash(entry.request)).notice.id
+			h.input, err = d.loadInput(entry)
 			resumed = append(resumed, h)
 		}
-		if h.resumed || !entry.isLogged || h.load.getPendingBytes() > 0 {
-			handles = append(handles, h)
-		}
+		firstError = cmp.Or(firstError, err)
 	}
-	return handles, errors.Join(firstError, d.confirmClaims(resumed))
+	if len(resumed) == 0 {
+		return nil, firstError
+	}
+	// Their processes may have finished them since the state was read.
+	current, err := o.loadState()
+	open := current.listLocalIDs()
+	return slices.DeleteFunc(resumed, func(h *Handle) bool {
+		if !open[h.localID] {
+			o.releaseEntry(h.localID)
+		}
+		return !open[h.localID]
+	}), errors.Join(firstError, err)
 }
 
-// loadHandle returns a handle for an entry of another process.
-func (d *Device) loadHandle(entry outboxEntry) (*Handle, error) {
-	o, h := d.directory, d.newHandle(entry.request, nil, nil)
-	current, answered := o.readProgress(entry.localID)
-	unsentSinceMs, markerError := o.readUnsentSinceMs(entry.localID, d.shard.client.manifest.ID().Hash(entry.request))
-	isUnsent := unsentSinceMs != 0
-	h.unsentSinceMs, h.queuedAtMs = unsentSinceMs, entry.getQueuedAtMs()
-	h.localID, h.pinned, h.answered, h.mayHaveRun, h.needsSync = entry.localID, entry.pinned, answered, !isUnsent, true
-	var err error
-	if h.resumed, err = o.claimEntry(entry.localID, isUnsent); !h.resumed {
-		// An entry that cannot be claimed is still sent, so that it blocks no later one.
-		hasFirstSender, lockError := o.isLocked(entry.localID, firstSenderByte)
-		h.foreign, h.mayHaveRun, h.load.confirmedBytes = true, h.mayHaveRun && !hasFirstSender, int(min(current.confirmedBytes, entry.request.InputBytes))
-		d.inheritRate(current)
-		return h, errors.Join(markerError, err, lockError)
+// loadInput also renews the sender role, since a backlog takes long to read.
+func (d *Device) loadInput(entry outboxEntry) (input []byte, err error) {
+	if d.directory.role.isHeld {
+		d.directory.updateSenderRole()
 	}
 	for range maxReadAttemptCount {
-		if h.input, err = o.readInput(entry.localID, entry.request); err == nil {
+		if input, err = d.directory.readInput(entry.localID, entry.request); err == nil {
 			break
 		}
 	}
-	h.isStored, h.isInputUnread, h.load.exempt = true, err != nil, !h.hasInput()
-	if current.confirmedBytes > 0 {
-		o.writeProgress(entry.localID, progress{})
-	}
-	return h, errors.Join(markerError, err)
+	return input, err
 }
 
-// confirmClaims releases the jobs whose processes have finished them since the state was read.
-func (d *Device) confirmClaims(resumed []*Handle) error {
-	if len(resumed) == 0 {
-		return nil
+// needsTransmission reports whether the sender has not adopted entry as it is. The caller holds the shard's mutex.
+func (d *Device) needsTransmission(entry outboxEntry) bool {
+	h := d.transmissions[entry.localID]
+	if h == nil || entry.uncertainty != nil {
+		return (h == nil) == (entry.uncertainty == nil)
 	}
-	current, err := d.directory.loadState()
-	open := current.listLocalIDs()
-	for _, h := range resumed {
-		if !open[h.localID] {
-			d.directory.releaseEntry(h.localID)
-			h.resumed, h.foreign, h.input, h.isInputUnread = false, true, nil, false
+	return *h.request != *entry.request || h.report == nil && d.proxies[entry.localID] != nil
+}
+
+// sendEntries makes the transmissions of the sender follow stored, once that is durable. added is the proxy of a job that no process has sent, or nil.
+func (d *Device) sendEntries(stored *outbox, added *Handle) {
+	s := d.shard
+	s.mutex.Lock()
+	changed := slices.DeleteFunc(slices.Clone(stored.entries), func(entry outboxEntry) bool { return !d.needsTransmission(entry) || entry.uncertainty != nil })
+	s.mutex.Unlock()
+	var err error
+	if len(changed) > 0 && !stored.isSynced {
+		err = d.directory.files.SyncDirectory(d.directory.path)
+	}
+	var loaded []*Handle
+	for _, entry := range changed {
+		if err == nil {
+			loaded = append(loaded, d.loadTransmission(entry, added == nil || entry.localID != added.localID))
 		}
 	}
-	return err
+	s.lock()
+	defer s.unlock()
+	if d.syncError = err; err == nil && !s.closed {
+		d.adoptTransmissions(stored, loaded)
+	}
+}
+
+// loadTransmission returns the existing transmission of a renumbered entry, or a new one. That has ended, and has no
+// report, if an earlier sender has finished another process's job.
+func (d *Device) loadTransmission(entry outboxEntry, mayBeSent bool) *Handle {
+	h := d.newHandle(entry.request, nil, nil)
+	h.localID, h.pinned, h.resumed = entry.localID, entry.pinned, mayBeSent
+	d.shard.mutex.Lock()
+	proxy, existing := d.proxies[entry.localID], d.transmissions[entry.localID]
+	if proxy != nil {
+		h.input, h.firstEpoch = proxy.input, proxy.firstEpoch
+	}
+	isRenumbered := existing != nil && existing.ack == nil && !existing.ended && isSameJob(*existing.request, *entry.request)
+	d.shard.mutex.Unlock()
+	if isRenumbered {
+		return existing
+	} else if proxy == nil && d.directory.loadReport(entry.localID, d.shard.client.manifest.ID().Hash(entry.request)).isFinal() {
+		h.ended = true
+		return h
+	}
+	if h.report = new(jobReport); !h.hasInput() {
+		var err error
+		h.input, err = d.loadInput(entry)
+		h.isInputUnread, h.load.exempt = err != nil, !h.hasInput()
+	}
+	return h
+}
+
+// adoptTransmissions ends those that loaded replaces or that stored lacks, and sends the rest. The caller holds the shard's mutex.
+func (d *Device) adoptTransmissions(stored *outbox, loaded []*Handle) {
+	previous := d.transmissions
+	d.transmissions = make(map[uint64]*Handle, len(stored.entries))
+	for _, entry := range stored.entries {
+		if h := previous[entry.localID]; h != nil && entry.uncertainty == nil {
+			d.transmissions[entry.localID] = h
+		}
+	}
+	var started []*Handle
+	for _, h := range loaded {
+		if d.transmissions[h.localID] = h; h != previous[h.localID] && !h.ended {
+			if started = append(started, h); h.isInputUnread {
+				d.shard.startGoroutine(h.reloadInput)
+			}
+		}
+	}
+	for localID, h := range previous {
+		if d.transmissions[localID] != h {
+			h.report = nil // The job continues elsewhere, so this end is no event.
+			h.endJob(nil, errVoid)
+		}
+	}
+	d.adoptOutbox(stored, started...)
+	if len(d.unacked) > 0 && d.state == stateBackoff && slices.ContainsFunc(started, func(h *Handle) bool { return h.resumed }) {
+		d.restartSending() // A refusal that another process never saw does not delay its first try.
+	}
 }
 
 // reloadInput reads the input of h until that succeeds or the job ends, and then uploads it. It needs no lock.
 func (h *Handle) reloadInput() {
 	s := h.device.shard
-	for delay := time.Duration(0); precisetimer.SleepUnlessCanceled(s.client.ctx, delay); delay = rereadInterval {
+	for precisetimer.SleepUnlessCanceled(s.client.ctx, rereadInterval) {
 		s.mutex.Lock()
 		request, isEnded := h.request, h.ended
 		s.mutex.Unlock()

@@ -18,13 +18,13 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 )
 
-func TestUploadContinuesWhenItsAssistantExits(t *testing.T) {
+func TestUploadContinuesWhenTheSecondSenderExits(t *testing.T) {
 	runWithDeadline(t, func(t *testing.T, f *fixture) {
 		link, directory := f.newLink(2, 20*time.Millisecond), f.createDirectory()
 		_, first := link.openProcess(directory)
 		process, second := link.openProcess(directory)
 		tracked := f.startSizedLoad([]int{5_300_000}, time.Second, first)[0]
-		// A blocked read keeps the first process from storing its progress, so that it seems to be stopped.
+		// A blocked read keeps the first process from writing its heartbeat, so that it seems to be stopped.
 		blockOnce := sync.OnceFunc(func() { time.Sleep(5 * time.Second) })
 		hookFileSystem(first, func(string, string) error {
 			blockOnce()
@@ -75,7 +75,7 @@ func TestStoppedLockHolderIsDetectedBesideABusyProcess(t *testing.T) {
 	})
 }
 
-func TestInlineInputGetsAnAssistantOnlyIfItsProcessIsStopped(t *testing.T) {
+func TestAnotherProcessReadsAnInputOnlyIfTheSenderIsStopped(t *testing.T) {
 	for expectedCount, name := range []string{"running", "stopped"} {
 		t.Run(name, func(t *testing.T) {
 			runWithDeadline(t, func(t *testing.T, f *fixture) {
@@ -84,12 +84,12 @@ func TestInlineInputGetsAnAssistantOnlyIfItsProcessIsStopped(t *testing.T) {
 				f.setWorkerLinks(deviceapitest.Link{Paused: true})
 				jobs := []*trackedJob{f.startJob(first, f.newJob())}
 				inputName := jobs[0].handle.GetName() + ".input"
-				var assistantCount atomic.Int32
+				var readCount atomic.Int32
 				for range 4 {
 					_, device := f.openProcess(directory)
 					hookFileSystem(device, func(operation, path string) error {
 						if operation == "read" && filepath.Base(path) == inputName {
-							assistantCount.Add(1)
+							readCount.Add(1)
 						}
 						return nil
 					})
@@ -106,7 +106,7 @@ func TestInlineInputGetsAnAssistantOnlyIfItsProcessIsStopped(t *testing.T) {
 					require.NoError(t, err)
 				}
 				time.Sleep(4 * time.Second)
-				require.EqualValues(t, expectedCount, assistantCount.Load())
+				require.EqualValues(t, expectedCount, readCount.Load())
 				f.finishLoad(jobs)
 			})
 		})
@@ -126,7 +126,7 @@ func (s droppingSocket) Write(data []byte) (int, error) {
 	return s.Conn.Write(data)
 }
 
-func TestInlineInputOfAProcessWithoutANetworkGetsAnAssistant(t *testing.T) {
+func TestSenderWithoutANetworkIsReplaced(t *testing.T) {
 	for name, maxDelay := range map[string]time.Duration{"never connected": 3 * time.Second, "silent connections": 15 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			runWithDeadline(t, func(t *testing.T, f *fixture) {

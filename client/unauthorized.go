@@ -18,7 +18,11 @@ func (d *Device) failUnauthorized() {
 	d.setSentCount(0)
 	s.scheduleDeadline(&d.deadline, addJitter(maxRetryDelay))
 	for index, h := range d.unacked {
-		if h.ack == nil && !h.ended && h.isAwaited {
+		switch {
+		case h.ack != nil || h.ended:
+		case h.report != nil:
+			h.emitEvent(Event{Kind: EventError, Err: err}) // Only its proxy ends.
+		case h.isAwaited:
 			d.unacked[index] = h.replaceHandle(err)
 		}
 	}
@@ -29,23 +33,18 @@ func (h *Handle) replaceHandle(err error) *Handle {
 	d := h.device
 	next := d.newHandle(h.request, h.input, nil)
 	next.localID, next.digest, next.queuedAt, next.firstEpoch = h.localID, h.digest, h.queuedAt, h.firstEpoch
-	next.pinned, next.foreign, next.resumed, next.isStored, next.hasKernelVersion = h.pinned, h.foreign, !h.foreign, true, h.hasKernelVersion
-	next.answered, next.mayHaveRun, next.needsSync, next.isInputUnread, next.refusalReported = h.answered, h.mayHaveRun, h.needsSync, h.isInputUnread, true
-	next.undeniedCount, next.lostPrevious, next.isSubmitted, next.hasUsedID, h.replacement = h.undeniedCount, h.lostPrevious, h.isSubmitted, h.hasUsedID, next
-	next.unsentSinceMs, next.queuedAtMs, next.deniedAtMs = h.unsentSinceMs, h.queuedAtMs, h.deniedAtMs
+	next.pinned, next.resumed, next.isProxy, next.isStored, next.hasKernelVersion = h.pinned, true, h.isProxy, h.isStored, h.hasKernelVersion
+	next.lostPrevious, next.applied, next.refusalReported = h.lostPrevious, h.applied, true
 	h.endJob(nil, err)
 	d.openCount++
 	d.addResumed(next)
 	return next
 }
 
-// addResumed keeps h for Resume, if it is resumed.
+// addResumed keeps h for Resume, unless another process owns the job.
 func (d *Device) addResumed(h *Handle) {
-	if !h.resumed {
+	if h.isProxy && !h.isStored {
 		return
-	}
-	if h.isInputUnread {
-		d.shard.startGoroutine(h.reloadInput)
 	}
 	if len(d.resumed) == cap(d.resumed) {
 		d.dropUnauthorizedHandles()

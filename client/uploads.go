@@ -94,6 +94,11 @@ type uploadState struct {
 
 func (h *Handle) hasInput() bool { return len(h.input) == int(h.request.InputBytes) }
 
+// isInputPending reports whether the job's deadline may run while the workers still need bytes from this process.
+func (h *Handle) isInputPending() bool {
+	return h.hasInput() && h.load.getPendingBytes() > 0 && (h.ack != nil || h.firstSentAt != 0 && h.device.state == stateSending)
+}
+
 func (h *Handle) usesRelay() bool {
 	s := h.device.shard
 	return h.hasInput() && !s.client.options.DirectUpload && !s.client.health.isRelayBypassed(h.device.id.Owner, s.now)
@@ -101,7 +106,7 @@ func (h *Handle) usesRelay() bool {
 
 // mayBePartlyUploaded reports whether another process or handle may have left a prefix of the input at the relay.
 func (h *Handle) mayBePartlyUploaded() bool {
-	return (h.mayHaveRun || h.foreign || h.resumed && h.answered) && len(h.input) > upload.MaxInlineBytes
+	return h.resumed && len(h.input) > upload.MaxInlineBytes
 }
 
 func (h *Handle) setInputDueTime() {
@@ -195,7 +200,7 @@ func (h *Handle) addReplicas(extension *record.Proven[*record.Extension]) {
 // that it is slow. A replica that holds the input takes no bytes.
 func (h *Handle) mayBypassRelay() bool {
 	mayBeFast := h.load.confirmedBytes == 0 && !h.device.getUplink().isRateMeasured()
-	return h.hasInput() && !h.foreign && (h.hasFastUplink() || mayBeFast)
+	return h.hasInput() && (h.hasFastUplink() || mayBeFast)
 }
 
 // lacksTimeForCopies reports whether record.VoteQuorum copies of the pending inputs, which probably have the same
@@ -371,9 +376,6 @@ func (h *Handle) updateLoad(movedBytes int) {
 	for _, active := range h.uploads.transfers {
 		state.confirmedBytes, state.streaming = min(state.confirmedBytes, active.receivedBytes), state.streaming || active.streaming
 	}
-	if state.confirmedBytes != h.load.confirmedBytes {
-		h.queueStore()
-	}
 	h.device.getUplink().updateLoad(&h.load, state, movedBytes)
 }
 
@@ -473,9 +475,6 @@ func (h *Handle) handleRelayFailure(failed *transfer, err error) {
 	}
 	if h.ack != nil && errors.Is(err, upload.ErrSuperseded) {
 		h.collection.dueAt = h.device.shard.now + maxFirstTransferTime // Another client continues the upload, and a re-offer would end that.
-		if h.device.directory != nil && !h.foreign {
-			h.device.shard.startGoroutine(func() { h.resumeAfterAssistants(failed.endpoint) })
-		}
 		return
 	}
 	isEarlyRejection := h.uploads.early != nil && (errors.Is(err, upload.ErrUnknownJob) || errors.Is(err, upload.ErrNoRoom))

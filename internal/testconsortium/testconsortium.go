@@ -78,18 +78,18 @@ func (c *Consortium) SignCheckpoint(checkpoint record.Checkpoint) record.SignedC
 
 // NewEntry returns the final ledger entry that follows previous, or the first one if previous is nil.
 func (c *Consortium) NewEntry(previous *record.LedgerEntry, records ...record.Record) *record.LedgerEntry {
-	return c.NewEntryAt(0, previous, records...)
+	return c.NewEntryAt(0, 0, previous, records...)
 }
 
-// NewEntryAt is NewEntry with the checkpoint's wallTimeMs. If that is 0, the height determines it.
-func (c *Consortium) NewEntryAt(wallTimeMs uint64, previous *record.LedgerEntry, records ...record.Record) *record.LedgerEntry {
+// NewEntryAt is NewEntry with the checkpoint's clockMs and wallTimeMs. If one is 0, the height determines it.
+func (c *Consortium) NewEntryAt(clockMs, wallTimeMs uint64, previous *record.LedgerEntry, records ...record.Record) *record.LedgerEntry {
 	entry := &record.LedgerEntry{Records: records}
 	checkpoint := record.Checkpoint{Epoch: c.Manifest.Epoch, Height: 1, RecordCount: uint32(len(records)), RecordsRoot: entry.ComputeRoot(c.Manifest.ID())}
 	if previous != nil {
 		checkpoint.Height = previous.Checkpoint.Height + 1
 		checkpoint.PreviousDigest = c.Manifest.ID().Hash(&previous.Checkpoint)
 	}
-	checkpoint.ClockMs = 10 * checkpoint.Height
+	checkpoint.ClockMs = cmp.Or(clockMs, 10*checkpoint.Height)
 	checkpoint.WallTimeMs = cmp.Or(wallTimeMs, 1_800_000_000_000+checkpoint.ClockMs)
 	entry.SignedCheckpoint = c.SignCheckpoint(checkpoint)
 	return entry

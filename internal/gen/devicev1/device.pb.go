@@ -573,8 +573,10 @@ type GetDeviceHeadResponse struct {
 	Job *Job `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
 	// Every request that this seat has pruned was logged at least this long ago. 0 if it has pruned none.
 	MinPrunedAgeMs uint64 `protobuf:"varint,4,opt,name=min_pruned_age_ms,json=minPrunedAgeMs,proto3" json:"min_pruned_age_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The log clock of the newest commit that this seat has applied.
+	LogClockMs    uint64 `protobuf:"varint,5,opt,name=log_clock_ms,json=logClockMs,proto3" json:"log_clock_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetDeviceHeadResponse) Reset() {
@@ -631,6 +633,13 @@ func (x *GetDeviceHeadResponse) GetJob() *Job {
 func (x *GetDeviceHeadResponse) GetMinPrunedAgeMs() uint64 {
 	if x != nil {
 		return x.MinPrunedAgeMs
+	}
+	return 0
+}
+
+func (x *GetDeviceHeadResponse) GetLogClockMs() uint64 {
+	if x != nil {
+		return x.LogClockMs
 	}
 	return 0
 }
@@ -995,12 +1004,14 @@ const file_tallyport_device_v1_device_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x17\n" +
 	"\atls_key\x18\x04 \x01(\tR\x06tlsKey\".\n" +
 	"\x14GetDeviceHeadRequest\x12\x16\n" +
-	"\x06device\x18\x01 \x01(\tR\x06device\"\xb1\x01\n" +
+	"\x06device\x18\x01 \x01(\tR\x06device\"\xd3\x01\n" +
 	"\x15GetDeviceHeadResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\tR\rrequestDigest\x12*\n" +
 	"\x03job\x18\x03 \x01(\v2\x18.tallyport.device.v1.JobR\x03job\x12)\n" +
-	"\x11min_pruned_age_ms\x18\x04 \x01(\x04R\x0eminPrunedAgeMs\"p\n" +
+	"\x11min_pruned_age_ms\x18\x04 \x01(\x04R\x0eminPrunedAgeMs\x12 \n" +
+	"\flog_clock_ms\x18\x05 \x01(\x04R\n" +
+	"logClockMs\"p\n" +
 	"\x0fFindJobsRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12)\n" +

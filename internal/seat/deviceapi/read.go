@@ -148,7 +148,7 @@ func (s service) GetDeviceHead(ctx context.Context, message *devicev1.GetDeviceH
 			response.Job = s.describeJob(job)
 		}
 	}
-	response.MinPrunedAgeMs = s.getMinPrunedAgeMs()
+	response.MinPrunedAgeMs, response.LogClockMs = s.getMinPrunedAgeMs(), s.config.Backend.GetStatus().GetClockMs()
 	return response, nil
 }
 

@@ -283,7 +283,7 @@ func (l *Log) appendEntry() *record.LedgerEntry {
 		}
 		records = append(records, outcome)
 	}
-	entry := l.consortium.NewEntryAt(uint64(time.Now().Add(l.clockOffset).UnixMilli()), l.last, records...)
+	entry := l.consortium.NewEntryAt(uint64(time.Now().UnixMilli()), uint64(time.Now().Add(l.clockOffset).UnixMilli()), l.last, records...)
 	l.last, l.height, l.pending, l.finished = entry, l.height+1, nil, nil
 	proofs := make([]*record.Certificate, len(records))
 	l.certificates.Store(entry, proofs)

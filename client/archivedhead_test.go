@@ -3,7 +3,7 @@ package client_test
 import (
 	"fmt"
 	"os"
-	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -37,8 +37,10 @@ func (f *fixture) downgradeDirectory(t *testing.T, directory string) {
 	defer f.setAllDown(false)
 	process, device := f.openProcess(directory)
 	process.Close()
-	require.NoError(t, device.WriteVersion1State())
-	removeOutboxFiles(t, directory, "*.unsent")
+	require.NoError(t, device.WriteEarlierState(1))
+	for _, path := range listOutboxFiles(t, directory, "*.report") {
+		require.NoError(t, os.Rename(path, strings.TrimSuffix(path, ".report")+".progress"))
+	}
 }
 
 func TestUnsentJobsRunAfterAResumeWithoutAQuorum(t *testing.T) {
@@ -64,33 +66,38 @@ func TestUnsentJobsRunAfterAResumeWithoutAQuorum(t *testing.T) {
 	}
 }
 
-func TestUnsentJobsRunAfterAChangeOfOwner(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+func TestUnsentJobsRunFromACopy(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		directory, jobs := f.queueBelowArchivedHead()
-		for _, path := range listOutboxFiles(t, directory, "*") {
-			if client.HasBirthTime(path) {
-				require.NoError(t, os.Chown(path, os.Getuid(), -1))
-			}
-		}
-		f.requireResumedJobsRunOnce(directory, jobs)
+		time.Sleep(time.Hour)
+		f.requireResumedJobsRunOnce(f.copyDirectory(directory), jobs)
 	})
 }
 
-func TestRestoredMarkerDoesNotRunAnArchivedJobAgain(t *testing.T) {
-	for _, isHardLink := range []bool{false, true} {
-		t.Run(fmt.Sprint("hard link ", isHardLink), func(t *testing.T) {
+func TestJobsOfUnknownAgeBelowAnArchivedHeadNeedARetry(t *testing.T) {
+	for name, forgetAge := range map[string]func(*client.Device) error{
+		"reboot":    (*client.Device).SimulateReboot,
+		"version 1": func(device *client.Device) error { return device.WriteEarlierState(1) },
+		"version 2": func(device *client.Device) error { return device.WriteEarlierState(2) },
+	} {
+		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
-				directory := f.createDirectory()
-				f.queueOffline(directory, 1, 1000)
-				path := listOutboxFiles(t, directory, "*.unsent")[0]
-				backupPath := filepath.Join(f.copyDirectory(directory), "outbox", filepath.Base(path))
-				if isHardLink {
-					backupPath += ".link"
-					require.NoError(t, os.Link(path, backupPath))
+				directory, jobs := f.queueBelowArchivedHead()
+				_, device := f.openProcess(directory)
+				require.NoError(t, forgetAge(device))
+				handles := f.resumeJobs(device, len(jobs))
+				for _, handle := range handles {
+					_, err := handle.Collect(f.newContext(time.Minute))
+					require.ErrorIs(t, err, client.ErrInconclusive)
+					require.ErrorIs(t, err, client.ErrArchived)
 				}
-				f.logJobWithoutStoringItsAck(t, directory)
-				require.NoError(t, os.Rename(backupPath, path))
-				f.requireResumedJobIsArchived(directory)
+				requireFailedInputs(t, device, jobs...)
+				f.requireCameraHead(5)
+				for index, handle := range handles {
+					retried, err := device.Retry(handle.GetName(), nil)
+					require.NoError(t, err)
+					require.EqualValues(t, 6+index, f.collectJob(retried, jobs[index]).JobID.Sequence)
+				}
 			})
 		})
 	}
@@ -102,18 +109,10 @@ func (f *fixture) logJobWithoutStoringItsAck(t *testing.T, directory string) {
 	_, err := f.resumeJobs(device, 1)[0].WaitAck(f.newContext(time.Minute))
 	require.NoError(t, err)
 	process.Close()
-	removeOutboxFiles(t, directory, "*.progress")
+	removeOutboxFiles(t, directory, "*.report")
 	gateway, err := f.client.NewDevice(device.GetIdentity())
 	require.NoError(t, err)
 	f.runJob(gateway, f.newJob())
-}
-
-func TestUnsentJobsOfVersion1Run(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		directory, jobs := f.queueBelowArchivedHead()
-		f.downgradeDirectory(t, directory)
-		f.requireResumedJobsRunOnce(directory, jobs)
-	})
 }
 
 func TestJobOfVersion1DoesNotRunAgainOnceItIsSent(t *testing.T) {
