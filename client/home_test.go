@@ -66,23 +66,6 @@ func TestAnotherOwnersSeatCannotNameAHome(t *testing.T) {
 	})
 }
 
-func TestFullLinksOfTheOwnOwnerMakeADeviceWait(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		device := f.newDevice(f.client, 0, "camera")
-		f.runJob(device, f.newJobOfSize(200_000))
-		f.Seats[0].SetFaults(faults{Verdict: intake.Verdict{Code: intake.Refused, RetryAfter: 300 * time.Millisecond, AreLinksFull: true}})
-		tracked := f.startJob(device, f.newJobOfSize(200_000))
-		time.Sleep(5 * time.Second)
-		refusals, _ := tracked.listEvents(client.EventRefusal)
-		require.NotEmpty(t, refusals)
-		stats := f.client.GetStats()
-		require.Equal(t, []uint64{1, 0, 2}, []uint64{stats.Acks, stats.Failovers, stats.Uploads})
-		f.Seats[0].SetFaults(faults{})
-		f.collectJob(tracked.handle, tracked.job)
-		require.Equal(t, [2]uint64{0, 1}, f.countUploadsBeforeAck(device), "a device that was just refused waits for its seat")
-	})
-}
-
 func TestRoundTripsOfAJobAfterIdleTime(t *testing.T) {
 	const roundTrip = 100 * time.Millisecond
 	// New connections add TCP, TLS and the offer. Those to the seat and to the home open at the same time.

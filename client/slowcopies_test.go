@@ -21,27 +21,6 @@ func (f *fixture) newMeasuredDevice(inputBytes int, uploadTime time.Duration) (*
 	return link, device
 }
 
-// The uplink carries the input once within the deadline, but not twice.
-func TestCanceledEarlyUploadDoesNotOccupyTheUplink(t *testing.T) {
-	for name, lacksRelay := range map[string]bool{"no relay": true, "another relay": false} {
-		t.Run(name, func(t *testing.T) {
-			runWithDeadline(t, func(_ *testing.T, f *fixture) {
-				const inputBytes = 250_000
-				_, device := f.newMeasuredDevice(inputBytes, 15*time.Second)
-				if lacksRelay {
-					f.Log.RemoveRelays()
-				}
-				f.Log.SetStalled(true)
-				jobs := f.startSizedLoad([]int{inputBytes}, 200*time.Millisecond, device)
-				f.announceRelay(jobs[0].handle.GetJobID(), f.Workers[6].Endpoint)
-				time.Sleep(500 * time.Millisecond)
-				f.Log.SetStalled(false)
-				f.finishLoad(jobs)
-			})
-		})
-	}
-}
-
 func TestCopyAtTheUplinkRateGetsNoSecondCopy(t *testing.T) {
 	for inputBytes, uploadTime := range map[int]time.Duration{300_000: 19 * time.Second, 500_000: 17 * time.Second, 1_500_000: 13 * time.Second, 2_500_000: 20 * time.Second} {
 		t.Run(fmt.Sprint(inputBytes), func(t *testing.T) {

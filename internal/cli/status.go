@@ -43,7 +43,7 @@ func newStatusCommand() *cobra.Command {
 	addManifestFlag(command, &manifestPath)
 	addTimeoutFlag(command, &timeout, readTimeout)
 	addJSONFlag(command, &asJSON)
-	command.Flags().BoolVar(&listsLinks, "links", false, "list the link load of every worker, not only of those that are slow, unreachable or down")
+	command.Flags().BoolVar(&listsLinks, "links", false, "list every worker, not only those that are down")
 	return command
 }
 

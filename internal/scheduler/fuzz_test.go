@@ -80,8 +80,6 @@ func (r *scriptRunner) drawBlock() scheduler.Block {
 		}
 		submission.HeadStartMs = []uint16{0, 1, 20, 400, math.MaxUint16}[r.drawBelow(5)]
 		submission.Proposal.RelayIndex = uint16(r.drawBelow(3))
-		task, predicted := r.scheduler.PredictTask(author, id.Owner, &submission, record.Digest{})
-		require.True(r.tb, !predicted || task.Worker.Owner == id.Owner && task.Relay.Worker.Owner == author, "a predicted task has the wrong owner")
 		entries.Submissions = []payload.Submission{submission}
 	case 2:
 		entries.Declines = []payload.Decline{{RequestDigest: r.drawDigest(), Worker: id}}
@@ -218,10 +216,6 @@ func FuzzApplyPayload(f *testing.F) {
 		s, _ := scheduler.Restore(c.Manifest, snapshot)
 		parsed := payload.Parse(c.Manifest, 0, data)
 		parsed.MarkVerified()
-		for index, digest := range parsed.GetRequestDigests() {
-			entries, _ := parsed.GetPayload()
-			s.PredictTask(0, 1, &entries.Submissions[index], digest)
-		}
 		result := s.Apply(scheduler.Commit{Height: c.height, ClockMs: c.clockMs + 5, Blocks: []scheduler.Block{{Payload: parsed}}})
 		require.NotPanics(t, func() { encodeRecords(result.Records) })
 		s.Apply(scheduler.Commit{Height: c.height + 1, ClockMs: c.clockMs + 5 + scheduler.DeadlineMs})

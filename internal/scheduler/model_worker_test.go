@@ -7,7 +7,6 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
-	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
 	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
@@ -15,7 +14,7 @@ import (
 
 const (
 	floodDeviceCount = 64
-	// earlyTaskPrice is that of the seat's dispatcher.
+	// earlyTaskPrice is the credit that a run holds until its assignment, which returns 1 more.
 	earlyTaskPrice = 16
 	// unscoredDelayMs on every vote keeps a score just below avoidance.
 	unscoredDelayMs = 6
@@ -235,10 +234,13 @@ func (m *model) getTime() time.Duration { return time.Duration(m.nowMs) * time.M
 func (m *model) startEarly(j *modelJob, submission *payload.Submission) {
 	for _, id := range submission.Proposal.Replicas {
 		task, predicted := m.scheduler.PredictTask(j.request.JobID.Device.Owner, id.Owner, submission, j.digest)
+		if !predicted {
+			continue
+		}
 		debt := &m.seats[id.Owner].earlyDebts[j.request.JobID.Device.Owner]
-		limits := dispatch.ComputeEarlyTaskLimits(m.scheduler, j.request.JobID.Device.Owner, id.Owner)
-		hasCredit := *debt < earlyTaskPrice*limits.CreditTaskCount
-		if predicted && hasCredit && !j.isAssigned && m.workers[id.Owner][task.Worker.Index].acceptsEarlyRun(j, limits) {
+		ownerLimit, workerLimit := m.scheduler.ComputeEarlyRunLimits(j.request.JobID.Device.Owner, task.Worker)
+		hasCredit := *debt < earlyTaskPrice*ownerLimit
+		if hasCredit && !j.isAssigned && m.workers[id.Owner][task.Worker.Index].acceptsEarlyRun(j, workerLimit) {
 			*debt += earlyTaskPrice
 			run := m.addRun(j, task)
 			run.worker.earlyCounts[run.deviceOwner]++
@@ -247,9 +249,8 @@ func (m *model) startEarly(j *modelJob, submission *payload.Submission) {
 	}
 }
 
-// acceptsEarlyRun applies the dispatcher's limit on another owner's unconfirmed tasks.
-func (w *modelWorker) acceptsEarlyRun(j *modelJob, limits dispatch.EarlyTaskLimits) bool {
-	return w.runs[j.digest] == nil && limits.HasWorkerRoom(int(w.status.Slots), w.earlyCounts[j.request.JobID.Device.Owner])
+func (w *modelWorker) acceptsEarlyRun(j *modelJob, limit int64) bool {
+	return w.runs[j.digest] == nil && int64(w.earlyCounts[j.request.JobID.Device.Owner]) < limit
 }
 
 // cancelEarlyRuns ends the job's early runs that the log has not assigned.

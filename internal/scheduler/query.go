@@ -96,15 +96,6 @@ func (s *Scheduler) GetPenalizedOwners() (isPenalized [record.OwnerCount]bool) {
 	return isPenalized
 }
 
-// ComputeSharePercent returns the share of owner as a percentage of the mean share.
-func (s *Scheduler) ComputeSharePercent(owner record.Owner) int64 {
-	var totalShare int64
-	for index := range s.accounts.Owners {
-		totalShare += s.accounts.Owners[index].Share
-	}
-	return 100 * record.OwnerCount * s.accounts.Owners[owner].Share / totalShare
-}
-
 // ListWorkers returns owner's workers, by index.
 func (s *Scheduler) ListWorkers(owner record.Owner) []Worker {
 	workers := make([]Worker, len(s.fleet[owner].Workers))

@@ -71,14 +71,14 @@ func (s *seat) newEpochRun(epochConfig *config.Seat) *epochRun {
 			PruneWAL:       func(position []byte) error { return run.engine.Prune(position) },
 			EndEpoch:       func(last *statesync.Snapshot) { run.computed <- last },
 		}),
-		Recorder:       s.recorder,
-		Sync:           syncClient,
-		Signatures:     replica.NewSharedCheck(owner, s.mempool, run.peers),
-		ReportEvidence: s.evidence.ReportEvidence,
-		AnnounceRelays: s.deviceAPI.AnnounceRelays, PublishSnapshotEntry: s.deviceAPI.Publish,
-		RestrictAuthor: func(author record.Owner, duration time.Duration) { run.engine.RestrictAuthor(author, duration) },
-		SetJobsOpen:    func(open bool) { run.engine.SetJobsOpen(open) },
-		Applier:        applyWrapper(s.newApplier(run), s.options.WrapApplier),
+		Recorder:             s.recorder,
+		Sync:                 syncClient,
+		Signatures:           replica.NewSharedCheck(owner, s.mempool, run.peers),
+		ReportEvidence:       s.evidence.ReportEvidence,
+		PublishSnapshotEntry: s.deviceAPI.Publish,
+		RestrictAuthor:       func(author record.Owner, duration time.Duration) { run.engine.RestrictAuthor(author, duration) },
+		SetJobsOpen:          func(open bool) { run.engine.SetJobsOpen(open) },
+		Applier:              applyWrapper(s.newApplier(run), s.options.WrapApplier),
 	}
 	return run
 }

@@ -14,11 +14,11 @@ func (s *seat) listWorkerLinks() (links []*devicev1.WorkerLink) {
 		if worker.TLSKey == (record.PublicKey{}) {
 			continue
 		}
-		link := s.dispatcher.GetLinkStatus(worker.Worker.Index)
-		links = append(links, &devicev1.WorkerLink{
-			Worker: worker.Name, State: link.State.String(), ReceivedBytesPerS: link.ReceivedBytesPerSecond, SentBytesPerS: link.SentBytesPerSecond,
-			BytesInFlight: link.BytesInFlight, ProbeUs: uint64(link.ProbeDuration.Microseconds()),
-		})
+		link := &devicev1.WorkerLink{Worker: worker.Name, State: "down"}
+		if s.dispatcher.IsWorkerResponsive(worker.Worker.Index) {
+			link.State = "healthy"
+		}
+		links = append(links, link)
 	}
 	return links
 }

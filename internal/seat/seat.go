@@ -40,7 +40,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat/replica"
 	"github.com/kaldmark-port/tallyport/internal/seat/statesync"
 	"github.com/kaldmark-port/tallyport/internal/seat/statuspage"
-	"github.com/kaldmark-port/tallyport/internal/seat/traffic"
 	"github.com/kaldmark-port/tallyport/internal/seat/upgrade"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/placement"
@@ -205,14 +204,13 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 		return err
 	}
 	s.recorder = jobtrace.NewRecorder(s.options.Tracer, historyEventCount)
-	links := traffic.New(owner, logger)
 	s.intake = intake.New(intake.Config{
-		Manifest: m, Seat: owner, Policy: applyWrapper(s.policy, s.options.WrapPolicy), Logger: logger, Traffic: links,
+		Manifest: m, Seat: owner, Policy: applyWrapper(s.policy, s.options.WrapPolicy), Logger: logger,
 		ReadLog: s.state.ReadLog, Queue: s.mempool.QueueSubmissions, ReportLogged: s.ackTimer.AddLogged, Recorder: s.recorder,
 		Notify: func(jobID record.JobID, verdict intake.Verdict) { s.deviceAPI.Notify(jobID, verdict) },
 	})
 	s.dispatcher = dispatch.New(dispatch.Config{
-		Manifest: m, Owner: owner, Logger: logger, Traffic: links, StartHeight: s.ledger.GetLastHeight(),
+		Manifest: m, Owner: owner, Logger: logger, StartHeight: s.ledger.GetLastHeight(),
 		FS: s.options.FS, DataDirectory: s.config.DataDirectory, Recorder: s.recorder,
 		Backend: applyWrapper[dispatch.Backend](dispatchBackend{s.state, s.mempool}, s.options.WrapDispatchBackend),
 	})

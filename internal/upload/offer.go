@@ -94,10 +94,6 @@ func (o *Offer) GetCreditOwner() record.Owner {
 // those, and turns to other workers if one fails.
 func (o *Offer) IsDeviceStream() bool { return o.stream != nil && o.PeerKey == (record.PublicKey{}) }
 
-// CloseConnection ends all transfers of the offer's connection, also those that are queued behind unread bytes.
-// IsDeviceStream must be true. It calls the Handler.
-func (o *Offer) CloseConnection() { o.stream.close(ErrNoRoom) }
-
 // Finish ends the transfer at any stage. err is nil if the worker holds the input, and otherwise
 // ErrUnknownJob, ErrNoRoom, ErrMismatch or ErrSuperseded.
 func (o *Offer) Finish(err error) { o.responder.finishOffer(o, err) }

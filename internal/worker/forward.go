@@ -170,8 +170,9 @@ func (w *worker) startPushLocked(t *task, p *push, message upload.Push) {
 
 // endPushLocked notes that the input is no longer on its way to the replica of p, which has it if err is nil.
 func (w *worker) endPushLocked(t *task, p *push, err error) {
-	if p.source != nil && t.isRelay(w.publicKey) {
-		w.reportDeliveryLocked(t, p, err)
+	hasFailed := errors.Is(err, upload.ErrUnreachable) || errors.Is(err, upload.ErrStalled)
+	if p.source != nil && p.transfer != nil && t.isRelay(w.publicKey) && (err == nil || !hasFailed && t.ended && t.input != nil) {
+		w.chains.RecordLag(p.replica.Worker.Owner, t.getInputBytes(), t.getLag(p))
 	}
 	if p.transfer != nil {
 		p.transfer.Cancel()
@@ -197,7 +198,7 @@ func (w *worker) deletePushesLocked(t *task, shouldDelete func(*push) bool) {
 	})
 }
 
-// dropStalePushesLocked follows a repair of the proposal that an early task had.
+// dropStalePushesLocked follows a change of the replicas that a relay had bound.
 func (w *worker) dropStalePushesLocked(t *task) {
 	isStale := func(p *push) bool { return p != nil && !slices.Contains(t.Replicas, p.replica) }
 	w.deletePushesLocked(t, isStale)

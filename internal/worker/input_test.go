@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -349,34 +348,5 @@ func TestFloodTakesOnlyItsOwnMemory(t *testing.T) {
 		m.waitForMemory(21 * mebibyte)
 		d.requireUpload(excess, m)
 		excess.requireOutputs(m)
-	})
-}
-
-func TestSlowWorkerSendsDevicesToTheReplicas(t *testing.T) {
-	workertest.RunInFakeTime(t, func(t *testing.T) {
-		fleet, slowDevice, fastDevice := startFleet(t, 3), newDevice(t), newDevice(t)
-		newUpload := func(j *job) upload.Request {
-			request := j.newUpload(fleet[0])
-			request.Mode = upload.StartOnCredit
-			return request
-		}
-		old, recent := newJob(0, streamedBytes, fleet[0], fleet...).assignTo(fleet...), newJob(0, streamedBytes, fleet[0], fleet...).assignTo(fleet...)
-		oldResult := slowDevice.startPausedUpload(newUpload(old))
-		time.Sleep(3 * time.Second)
-		recentResult := fastDevice.startPausedUpload(newUpload(recent))
-		time.Sleep(200 * time.Millisecond)
-		fleet[0].mutex.Lock()
-		fleet[0].sendLocked(seatlink.Update{LinkState: seatlink.LinkSlow})
-		fleet[0].mutex.Unlock()
-		require.ErrorIs(t, <-recentResult, upload.ErrUnreachable)
-
-		nextDevice := newDevice(t)
-		require.ErrorIs(t, nextDevice.Upload(t.Context(), newUpload(recent)), upload.ErrNoRoom)
-		require.Empty(t, fleet[0].listReports(recent, seatlink.ReportDecline))
-		nextDevice.requireUpload(recent, fleet[1])
-		recent.requireOutputs(fleet[1:]...)
-		slowDevice.Resume()
-		require.NoError(t, <-oldResult)
-		old.requireOutputs(fleet...)
 	})
 }

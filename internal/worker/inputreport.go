@@ -53,14 +53,6 @@ func (w *worker) reportArrivalLocked(t *task) {
 	w.queueArrivalLocked(t)
 }
 
-// queueArrivalLocked tells only the seat that the relay has verified t's input.
-func (w *worker) queueArrivalLocked(t *task) {
-	if !t.input.IsInline() {
-		w.traffic.next.Arrivals = append(w.traffic.next.Arrivals, t.RequestDigest)
-		w.scheduleFlushLocked()
-	}
-}
-
 // reportLateReplicaLocked restarts the timer of the run of owner, which the relay only now begins to feed.
 func (w *worker) reportLateReplicaLocked(t *task, owner record.Owner) {
 	if t.input != nil {

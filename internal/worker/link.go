@@ -60,12 +60,6 @@ func querySeat[T any](ctx context.Context, w *worker, protocol string, exchange 
 	return exchange(conn)
 }
 
-// echoProbes keeps the connection for probes until ctx ends.
-func (w *worker) echoProbes(ctx context.Context) {
-	dial := func(ctx context.Context) (*transport.Conn, error) { return w.dialSeat(ctx, seatlink.ProbeProtocol) }
-	transport.MaintainConnection(ctx, dial, func(conn *transport.Conn) { seatlink.ReceiveProbes(conn, func() { seatlink.SendProbe(conn) }) })
-}
-
 func (w *worker) serveSeat(ctx context.Context, conn *transport.Conn) error {
 	conn.SetMaxQueuedBytes(maxQueuedReportBytes)
 	conn.EnableKeepalive(seatlink.KeepaliveInterval, seatSilenceTimeout)
@@ -84,7 +78,6 @@ func (w *worker) serveSeat(ctx context.Context, conn *transport.Conn) error {
 	defer cancel()
 	startAuxiliaryConnections := sync.OnceFunc(func() {
 		w.connectOwnSeat()
-		group.Go(func() { w.echoProbes(ctx) })
 		group.Go(func() { w.followLogTime(ctx) })
 	})
 	for {
@@ -132,7 +125,6 @@ func (w *worker) applyUpdate(conn *transport.Conn, update *seatlink.Update) (off
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.loggedState, w.seatEpoch = update.LoggedState, max(w.seatEpoch, update.Epoch)
-	w.setLinkStateLocked(update.LinkState)
 	if w.seat == nil {
 		w.seat = conn
 		w.Logger.Info("connected to the seat", "address", w.config.GetSeatAddress(), "tasks", len(update.Tasks))

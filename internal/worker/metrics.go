@@ -18,7 +18,7 @@ func (w *worker) newMetricsHandler() http.Handler {
 	mux.HandleFunc("GET /healthz", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
 	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
 		if !w.Counters.GetStats().Ready {
-			http.Error(response, "the worker is draining, has no link to its seat, is not yet up in the log, or is slow or unreachable", http.StatusServiceUnavailable)
+			http.Error(response, "the worker is draining, has no link to its seat, or is not yet up in the log", http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(response, "ready")
@@ -37,7 +37,7 @@ func (w *worker) collectMetrics(metrics chan<- prometheus.Metric) {
 	if stats.Ready {
 		ready = 1
 	}
-	add(gauge, "ready", "1 if the worker has a link to its seat, is up in the log, is not draining, and is neither slow nor unreachable.", ready)
+	add(gauge, "ready", "1 if the worker has a link to its seat, is up in the log, and is not draining.", ready)
 	add(gauge, "slots", "Configured slots.", float64(w.config.Slots))
 	add(gauge, "active_runs", "Slots in use.", float64(stats.ActiveRuns))
 	add(gauge, "open_tasks", "Tasks whose job has no outcome yet.", float64(stats.OpenTasks))

@@ -120,7 +120,7 @@ func (w *worker) applyPeerMessageLocked(peerKey record.PublicKey, message *relay
 			t.offered.expiresAt = w.getUptime() + provenOfferTimeout
 		}
 	case relayprotocol.PeerDelayRequest, relayprotocol.PeerDelay:
-		if !w.draining && w.linkState == seatlink.LinkHealthy || message.Kind == relayprotocol.PeerDelay {
+		if !w.draining || message.Kind == relayprotocol.PeerDelay {
 			w.relay.HandleSiblingMessage(w.getRelayTime(), peerKey, message)
 		}
 	default:
@@ -157,7 +157,7 @@ func (w *worker) answerRunOfferLocked(sender *record.Endpoint, offer *relayproto
 	case t != nil && !isSelf:
 		t.Replicas = replicas
 		return relayprotocol.Accepted
-	case w.draining || w.linkState == seatlink.LinkSlow || !w.canRun(request):
+	case w.draining || !w.canRun(request):
 		return relayprotocol.Declined
 	case !offer.MayQueue && !w.slots.HasSlotFor(w.relay.Directory.GetPriority(sender.Worker.Owner).Class):
 		return relayprotocol.Busy

@@ -11,7 +11,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/quota"
-	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -64,8 +63,6 @@ type reception struct {
 	// isSuspended is whether the device's connection broke or timed out. The bytes stay until it resumes, another
 	// transfer completes or the task ends.
 	isSuspended bool
-	// isCounted is whether the offer is in DeviceOffers, which it is also if its task has ended.
-	isCounted bool
 	// abandonmentNotifiers belong to the transfers that this one has resumed, whose senders may wait for it.
 	abandonmentNotifiers []func()
 }
@@ -84,10 +81,6 @@ func (w *worker) claimReception(r *reception) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	offer := r.offer
-	if offer.PeerKey == (record.PublicKey{}) && !r.isCounted {
-		r.isCounted = true
-		w.traffic.next.DeviceOffers++
-	}
 	t, fromDevice := w.findReceivingTaskLocked(offer), false
 	if t != nil && t.DeviceKey != nil && offer.Authorization != (record.Signature{}) {
 		deviceKey := *t.DeviceKey
@@ -149,8 +142,6 @@ func (w *worker) answerOfferLocked(t *task, r *reception) {
 		offer.Finish(w.storeInputLocked(t, offer.Inline, offer))
 	case r.isComplete:
 		w.verifyReceptionLocked(r)
-	case w.linkState == seatlink.LinkSlow && offer.IsDeviceStream() && !w.resumesSlowUploadLocked(t, r):
-		w.finishReceptionLocked(r, upload.ErrNoRoom)
 	default:
 		w.acceptOfferLocked(t, r)
 	}
@@ -215,13 +206,6 @@ func (r *reception) appendPrefix(prefix []byte) {
 func (w *worker) isResumableLocked(r *reception) bool {
 	return r.sender.kind == senderDevice && r.offer.IsDeviceStream() && r.task.isRelay(w.publicKey) &&
 		len(r.buffer.GetBytes()) > 0 && r.task.deviceResumptionCount < maxDeviceResumptions
-}
-
-// resumesSlowUploadLocked reports whether r continues an upload that its device has no time to repeat.
-func (w *worker) resumesSlowUploadLocked(t *task, r *reception) bool {
-	return r.offer.Mode == upload.StartAtOffset && slices.ContainsFunc(t.receptions, func(earlier *reception) bool {
-		return earlier.sender == r.sender && w.isResumableLocked(earlier) && !earlier.isRepeatable()
-	})
 }
 
 // resumeReceptionLocked ends the transfer from a forwarder, and starts r with its bytes.

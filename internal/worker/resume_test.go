@@ -3,12 +3,10 @@ package worker_test
 import (
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/upload"
-	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/internal/worker/workertest"
 )
 
@@ -97,24 +95,6 @@ func TestInterruptedUploadIsFreedWithItsTask(t *testing.T) {
 		fleet[0].endTask(j)
 		fleet[0].waitForMemory(0)
 	})
-}
-
-func TestRelayWithASlowLinkResumesOnlyAnOldUpload(t *testing.T) {
-	for age, expectedError := range map[time.Duration]error{time.Second: upload.ErrNoRoom, 5 * time.Second: nil} {
-		workertest.RunSubtestInFakeTime(t, age.String(), func(t *testing.T) {
-			relay := startFleet(t, 1)[0]
-			j := newJob(0, streamedBytes, relay, relay).assignTo(relay)
-			interruptUpload(t, j.newUpload(relay))
-			time.Sleep(age)
-			relay.mutex.Lock()
-			relay.sendLocked(seatlink.Update{LinkState: seatlink.LinkSlow})
-			relay.mutex.Unlock()
-			synctest.Wait()
-			request, offset := j.newResumedUpload(relay)
-			require.ErrorIs(t, newDevice(t).Upload(t.Context(), request), expectedError)
-			require.Equal(t, expectedError == nil, *offset > 0)
-		})
-	}
 }
 
 func TestUploadResumesAfterItsConnectionTimedOut(t *testing.T) {

@@ -119,7 +119,7 @@ func (w *worker) countActiveRetainedTasksLocked() (count int) {
 	return count
 }
 
-// discardRetainedTaskLocked makes way for a new task of the same job, which follows a canceled early one.
+// discardRetainedTaskLocked makes way for a new task of the same job, which follows a released offer.
 func (w *worker) discardRetainedTaskLocked(requestDigest record.Digest) {
 	if t := w.retainedTasks[requestDigest]; t != nil {
 		delete(w.retainedTasks, requestDigest)

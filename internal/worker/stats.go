@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
-	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 )
 
 // Counters collects one worker's statistics. The zero value is ready for Options.Counters.
@@ -36,7 +35,7 @@ type Stats struct {
 	// Pushes and Pulls count what this worker sent.
 	Pushes, Pulls uint64
 
-	// Ready is whether the worker has a link to its seat, is up in the log, is not draining, and is neither slow nor unreachable.
+	// Ready is whether the worker has a link to its seat, is up in the log, and is not draining.
 	Ready            bool
 	OpenTasks        int
 	ActiveRuns       int
@@ -66,7 +65,7 @@ func (c *Counters) GetStats() Stats {
 		stats.Connections, stats.InputBytesSent = w.node.GetConnectionCount(), w.node.GetSentBytes()
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		stats.Ready = w.seat != nil && w.loggedState == payload.WorkerUp && !w.draining && w.linkState == seatlink.LinkHealthy
+		stats.Ready = w.seat != nil && w.loggedState == payload.WorkerUp && !w.draining
 		stats.OpenTasks, stats.InputMemoryBytes = len(w.tasks), w.memory.GetUsedBytes()+w.unchargedBytes
 	}
 	return stats

@@ -37,7 +37,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/userkernel"
 	"github.com/kaldmark-port/tallyport/internal/worker/chain"
 	"github.com/kaldmark-port/tallyport/internal/worker/quota"
-	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
@@ -131,8 +130,7 @@ type worker struct {
 	slots      *slots.Queue[*task]
 	startedAt  time.Time
 	receptions map[*upload.Offer]*reception
-	traffic    trafficReporter
-	linkState  seatlink.LinkState
+	heartbeat  heartbeat
 	chains     chain.Planner
 	// unchargedBytes are in buffers that only an interrupted read or a canceled run still uses.
 	unchargedBytes int64

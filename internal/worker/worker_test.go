@@ -251,14 +251,3 @@ func TestMetricsAndProbes(t *testing.T) {
 	status, _ = get("/healthz")
 	require.Equal(t, http.StatusOK, status)
 }
-
-func TestWorkerWithAnUnhealthyLinkIsNotReady(t *testing.T) {
-	t.Parallel()
-	m := startFleet(t, 1)[0]
-	for _, state := range []seatlink.LinkState{seatlink.LinkUnreachable, seatlink.LinkHealthy, seatlink.LinkSlow, seatlink.LinkHealthy} {
-		m.mutex.Lock()
-		m.sendLocked(seatlink.Update{LinkState: state})
-		m.mutex.Unlock()
-		workertest.WaitUntil(t, "readiness follows the link state "+state.String(), func() bool { return m.GetStats().Ready == (state == seatlink.LinkHealthy) })
-	}
-}

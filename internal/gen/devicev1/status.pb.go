@@ -294,19 +294,12 @@ func (x *KernelAgreement) GetHonestOwnersDisagree() bool {
 	return false
 }
 
-// WorkerLink describes one worker's network link, as its own seat measures it.
+// WorkerLink describes one worker's link to its own seat.
 type WorkerLink struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Worker string                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	// "healthy", "slow", "unreachable" or "down".
-	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	// Input bytes over about the last second.
-	ReceivedBytesPerS uint64 `protobuf:"varint,3,opt,name=received_bytes_per_s,json=receivedBytesPerS,proto3" json:"received_bytes_per_s,omitempty"`
-	SentBytesPerS     uint64 `protobuf:"varint,4,opt,name=sent_bytes_per_s,json=sentBytesPerS,proto3" json:"sent_bytes_per_s,omitempty"`
-	// The size of the inputs that are on their way to the worker.
-	BytesInFlight uint64 `protobuf:"varint,5,opt,name=bytes_in_flight,json=bytesInFlight,proto3" json:"bytes_in_flight,omitempty"`
-	// The time of the seat's last probe, which moves 256 KiB in each direction.
-	ProbeUs       uint64 `protobuf:"varint,6,opt,name=probe_us,json=probeUs,proto3" json:"probe_us,omitempty"`
+	// "healthy", or "down" if the worker is silent or not connected.
+	State         string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,34 +346,6 @@ func (x *WorkerLink) GetState() string {
 		return x.State
 	}
 	return ""
-}
-
-func (x *WorkerLink) GetReceivedBytesPerS() uint64 {
-	if x != nil {
-		return x.ReceivedBytesPerS
-	}
-	return 0
-}
-
-func (x *WorkerLink) GetSentBytesPerS() uint64 {
-	if x != nil {
-		return x.SentBytesPerS
-	}
-	return 0
-}
-
-func (x *WorkerLink) GetBytesInFlight() uint64 {
-	if x != nil {
-		return x.BytesInFlight
-	}
-	return 0
-}
-
-func (x *WorkerLink) GetProbeUs() uint64 {
-	if x != nil {
-		return x.ProbeUs
-	}
-	return 0
 }
 
 // OwnerStatus describes one owner's seat, workers and devices.
@@ -625,15 +590,11 @@ const file_tallyport_device_v1_status_proto_rawDesc = "" +
 	"\x04jobs\x18\x03 \x01(\x04R\x04jobs\x12#\n" +
 	"\rdisputed_jobs\x18\x04 \x01(\x04R\fdisputedJobs\x12'\n" +
 	"\x0foutvoted_owners\x18\x05 \x03(\tR\x0eoutvotedOwners\x124\n" +
-	"\x16honest_owners_disagree\x18\x06 \x01(\bR\x14honestOwnersDisagree\"\xd7\x01\n" +
+	"\x16honest_owners_disagree\x18\x06 \x01(\bR\x14honestOwnersDisagree\"@\n" +
 	"\n" +
 	"WorkerLink\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\x12/\n" +
-	"\x14received_bytes_per_s\x18\x03 \x01(\x04R\x11receivedBytesPerS\x12'\n" +
-	"\x10sent_bytes_per_s\x18\x04 \x01(\x04R\rsentBytesPerS\x12&\n" +
-	"\x0fbytes_in_flight\x18\x05 \x01(\x04R\rbytesInFlight\x12\x19\n" +
-	"\bprobe_us\x18\x06 \x01(\x04R\aprobeUs\"\xdb\x03\n" +
+	"\x05state\x18\x02 \x01(\tR\x05stateJ\x04\b\x03\x10\a\"\xdb\x03\n" +
 	"\vOwnerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12\x14\n" +

@@ -142,12 +142,6 @@ var scenarios = []scenario{
 		variants:  []string{"flood_with_inputs.acked_job", "flood_with_inputs.certified_job"},
 	},
 	{
-		name:      "wasted early runs",
-		behaviors: []faults.Behavior{faults.WasteEarlyRuns},
-		usesSeats: true,
-		variants:  []string{"waste_early_runs.accepted_input"},
-	},
-	{
 		name:      "private chains",
 		behaviors: []faults.Behavior{faults.PrivateChain},
 		variants:  []string{"private_chain.relayed"},
@@ -181,7 +175,7 @@ var scenarios = []scenario{
 	{
 		name: "all but floods, on and off",
 		behaviors: slices.DeleteFunc(slices.Clone(faults.Behaviors), func(behavior faults.Behavior) bool {
-			return behavior.IsFlood() || behavior.NeedsStreamedInputs() || behavior == faults.WasteEarlyRuns ||
+			return behavior.IsFlood() || behavior.NeedsStreamedInputs() ||
 				slices.Contains(slices.Concat(availabilityBehaviors, selectiveBehaviors, relayBehaviors), behavior)
 		}),
 		template: faults.Fault{AtMs: 2000, DurationMs: new(1500.0), Probability: new(0.7)},

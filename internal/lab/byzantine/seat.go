@@ -92,7 +92,7 @@ func ConfigureSeat(ctx context.Context, labConfig Config, seatConfig *config.Sea
 			close(ready)
 		}
 	}
-	for _, run := range []func(context.Context){statuses.run, carrier.run, junk.run, newJobFlooder(s).run, newInputFlooder(s).run, newLinkFlooder(s).run, newRunWaster(s).run} {
+	for _, run := range []func(context.Context){statuses.run, carrier.run, junk.run, newJobFlooder(s).run, newInputFlooder(s).run, newLinkFlooder(s).run} {
 		runAfter(ctx, ready, run)
 	}
 	return nil

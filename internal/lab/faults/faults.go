@@ -68,7 +68,6 @@ const (
 	LieToDevice     Behavior = "lie_to_device"
 	LieAboutTime    Behavior = "lie_about_time"
 	Flood           Behavior = "flood"
-	WasteEarlyRuns  Behavior = "waste_early_runs"
 	FloodWithInputs Behavior = "flood_with_inputs"
 	PrivateChain    Behavior = "private_chain"
 	LargeTwins      Behavior = "large_twins"
@@ -97,7 +96,7 @@ const (
 // Behaviors lists every Behavior.
 var Behaviors = []Behavior{
 	ForgeOutput, WithholdOutput, DelayOutput, ReportIdle, ReportBusy, SteerToSelf, SteerToVictim, WithholdInput,
-	CorruptInput, Equivocate, WithholdBlocks, DelayBlocks, Censor, LieToDevice, LieAboutTime, Flood, FloodWithInputs, WasteEarlyRuns,
+	CorruptInput, Equivocate, WithholdBlocks, DelayBlocks, Censor, LieToDevice, LieAboutTime, Flood, FloodWithInputs,
 	PrivateChain, LargeTwins, InventParents, ServeSlowly, StaySilent, ProbeTimeouts, ForwardBlocks,
 	FloodLinks, TrickleInput, FrameReplica, PullInputs,
 	WithholdCostly, WithholdCautiously, WithholdUnlessSpare, DelayReplies, FalsifyReceipts,

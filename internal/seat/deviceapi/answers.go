@@ -79,10 +79,6 @@ func (b *answerBuilder) addEvent(current *event) {
 	case to.ended:
 	case current.first:
 		b.addFirstVerdict(to, current.verdict)
-	case current.relay != nil:
-		if to.authorized && !to.acked {
-			b.addAnswer(to, deviceprotocol.Answer{Kind: deviceprotocol.AnswerRelay, Relay: current.relay})
-		}
 	case !to.authorized && current.verdict != nil:
 		to.earlyVerdict = current.verdict
 	case !to.authorized:
@@ -135,11 +131,7 @@ func (b *answerBuilder) addVerdict(to *subscription, verdict *intake.Verdict) {
 	case intake.WrongPrevious:
 		b.addAnswer(to, b.proveHead(to, record.JobID{Device: to.query.JobID.Device, Sequence: verdict.Sequence}, verdict.Height))
 	default:
-		answer := convertVerdict(*verdict)
-		if verdict.AreLinksFull && to.query.Kind == deviceprotocol.QuerySubmitFromHome {
-			answer.Kind = deviceprotocol.AnswerLinksFull
-		}
-		b.addAnswer(to, answer)
+		b.addAnswer(to, convertVerdict(*verdict))
 	}
 }
 

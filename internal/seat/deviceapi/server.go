@@ -25,7 +25,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
-	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -193,19 +192,6 @@ func (s *Server) Notify(jobID record.JobID, verdict intake.Verdict) {
 	for current := s.subscriptions[jobID]; current != nil; current = current.next {
 		if current.query.Kind.IsSubmit() {
 			current.session.queueEvent(event{subscription: current, verdict: &verdict})
-		}
-	}
-}
-
-// AnnounceRelays tells the devices that upload before their ack where to.
-func (s *Server) AnnounceRelays(jobs []*scheduler.Job) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, job := range jobs {
-		for current := s.subscriptions[job.Request.JobID]; current != nil; current = current.next {
-			if current.query.Kind.UploadsEarly() {
-				current.session.queueEvent(event{subscription: current, relay: job.Relay})
-			}
 		}
 	}
 }

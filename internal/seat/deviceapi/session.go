@@ -43,7 +43,7 @@ type receivedQuery struct {
 	receivedAt time.Time
 }
 
-// event is a verdict on a subscription, the probable relay or a record of its job, or a notice of skipped
+// event is a verdict on a subscription or a record of its job, or a notice of skipped
 // heights. An event with none of these only causes a check of the subscription's key.
 type event struct {
 	subscription *subscription
@@ -51,7 +51,6 @@ type event struct {
 	// first marks the verdict on the query itself, as opposed to a later one.
 	first       bool
 	hasSkipped  bool
-	relay       *record.Endpoint
 	entry       *record.LedgerEntry
 	recordIndex int
 }
@@ -333,7 +332,6 @@ func (s *session) checkSubmissions(submissions []*subscription) []intake.Verdict
 	requests := make([]intake.Request, len(submissions))
 	for index, current := range submissions {
 		requests[index].SignedRequest = record.SignedRequest{Request: *current.query.Request, Signature: current.query.Signature}
-		requests[index].UploadsEarly, requests[index].Uplink = current.query.Kind.UploadsEarly(), current.query.Uplink
 	}
 	return s.server.config.Backend.Submit(requests)
 }

@@ -1,6 +1,7 @@
 package deviceapi_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -71,35 +72,23 @@ func TestStreamShowsNothingWithoutAuthorization(t *testing.T) {
 	})
 }
 
-func TestRelayIsAnnouncedOnlyToAnAuthorizedEarlySubmissionBeforeItsAck(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		plain, seat, relay := f.buildSubmission(nil, ""), f.Seats[0], f.Workers[0].Endpoint
-		early := plain
-		early.Kind = deviceprotocol.QuerySubmitEarly
-		unsigned := early
-		unsigned.Signature[0] ^= 1
-		plainStream, earlyStream, unsignedStream := f.openStream(), f.openStream(), f.openStream()
-		f.Log.SetStalled(true)
-		plainStream.sendQueries(plain)
-		f.requireSubscriptionCount(1)
-		require.Zero(t, seat.EarlyRequestCount.Load())
-		earlyStream.sendQueries(early)
-		f.requireSubscriptionCount(2)
-		require.EqualValues(t, 1, seat.EarlyRequestCount.Load())
-		seat.SetFaults(deviceapitest.Faults{VerdictDelay: time.Second})
-		unsignedStream.sendQueries(unsigned)
-		synctest.Wait()
-
-		seat.AnnounceRelay(plain.Request.JobID, relay)
-		require.Equal(t, deviceprotocol.Answer{Kind: deviceprotocol.AnswerRelay, Tag: early.Tag, Relay: &relay}, earlyStream.requireKinds(deviceprotocol.AnswerRelay)[0])
-		unsignedStream.requireKinds(deviceprotocol.AnswerUnauthorized)
-		f.Log.SetStalled(false)
-		plainStream.requireKinds(deviceprotocol.AnswerAck)
-		earlyStream.requireKinds(deviceprotocol.AnswerAck)
-		seat.AnnounceRelay(plain.Request.JobID, relay)
-		f.uploadInput(plain.Request)
-		earlyStream.requireKinds(deviceprotocol.AnswerOutcome)
-	})
+func TestOfferToUploadBeforeTheAckIsAPlainSubmission(t *testing.T) {
+	for _, kind := range []deviceprotocol.QueryKind{deviceprotocol.QuerySubmitEarly, deviceprotocol.QuerySubmitFromHome} {
+		t.Run(fmt.Sprint(kind), func(t *testing.T) {
+			runWithFixture(t, func(_ *testing.T, f *fixture) {
+				submission, stream := f.buildSubmission(nil, ""), f.openStream()
+				submission.Kind = kind
+				unsigned := submission
+				unsigned.Signature[0] ^= 1
+				stream.sendQueries(unsigned)
+				stream.requireKinds(deviceprotocol.AnswerUnauthorized)
+				stream.sendQueries(submission)
+				stream.requireKinds(deviceprotocol.AnswerAck)
+				f.uploadInput(submission.Request)
+				stream.requireKinds(deviceprotocol.AnswerOutcome)
+			})
+		})
+	}
 }
 
 func TestRevocationEndsOpenSubscriptions(t *testing.T) {

@@ -24,7 +24,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
-	"github.com/kaldmark-port/tallyport/internal/seat/traffic"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -51,8 +50,6 @@ type Config struct {
 	Recorder *jobtrace.Recorder
 	// Logger defaults to one that discards.
 	Logger *slog.Logger
-	// Traffic takes the workers' reports on their links. It defaults to a new one.
-	Traffic *traffic.Tracker
 	// StartHeight is the ledger's last height at the seat's start. An earlier process has published the commits up to it.
 	StartHeight uint64
 	// FS and DataDirectory hold the pending ends across a restart. Without FS, they are only in memory.
@@ -73,8 +70,6 @@ type Stats struct {
 	Votes        uint64
 	Declines     uint64
 	InputReports uint64
-	// EarlyTasks were sent before their assignment, and CanceledEarlyTasks of those were ended before it.
-	EarlyTasks, CanceledEarlyTasks uint64
 	// DroppedReports were repeated, or came after the end of their job.
 	DroppedReports uint64
 	WorkerStatuses uint64
@@ -99,7 +94,6 @@ type Dispatcher struct {
 	synced  bool
 	links   map[uint16]*link // By worker index.
 	reports map[uint16]*statusReport
-	early   earlyTasks
 	// pendingEnds holds the seatlink.MaxRepeatedEnds that were added last.
 	pendingEnds []*pendingEnd
 	// isKeyRefused is set by SetWorkersRefused.
@@ -122,14 +116,10 @@ func New(config Config) *Dispatcher {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	if config.Traffic == nil {
-		config.Traffic = traffic.New(config.Owner, config.Logger)
-	}
 	d := &Dispatcher{
 		config: config, changed: make(chan struct{}, 1), links: make(map[uint16]*link), reports: make(map[uint16]*statusReport),
 		isKeyRefused: make(map[record.PublicKey]bool),
 		refusalLog:   rate.Sometimes{Interval: 10 * time.Second},
-		early:        earlyTasks{byDigest: make(map[record.Digest]*earlyTask), counts: make(map[earlyCountKey]int)},
 		endFile:      endFile{changed: make(chan struct{}, 1), errorLog: rate.Sometimes{Interval: time.Minute}},
 	}
 	d.loadPendingEnds()
@@ -170,10 +160,11 @@ func (d *Dispatcher) Publish(result *scheduler.Result) {
 			}
 		}
 	}
-	visit(result.NewTasks, func(l *link, task *scheduler.Task) { d.addAssignedTaskLocked(keys, l, task) })
-	d.cancelMispredictedLocked(result)
+	visit(result.NewTasks, func(l *link, task *scheduler.Task) {
+		l.addTask(keys, task, true)
+		d.markUrgentLocked(l)
+	})
 	d.countJobsWithoutRelayLocked(result)
-	d.early.resumeOwners(result)
 	visit(result.UpdatedTasks, func(l *link, task *scheduler.Task) {
 		l.addTask(keys, task, false)
 		d.markUrgentLocked(l)
@@ -239,7 +230,11 @@ func (d *Dispatcher) findLinkLocked(worker record.WorkerID) *link {
 func (d *Dispatcher) sendSnapshotLocked(state *scheduler.Scheduler, l *link) {
 	l.pending = seatlink.Update{Snapshot: true, LoggedState: l.pending.LoggedState}
 	clear(l.allowances)
-	d.addSnapshotTasksLocked(state, l)
+	tasks := state.ListTasks(l.worker)
+	keys := findDeviceKeys(state, tasks)
+	for index := range tasks {
+		l.addTask(keys, &tasks[index], false)
+	}
 	d.flushLocked(l)
 }
 
@@ -254,4 +249,10 @@ func (d *Dispatcher) flushLocked(l *link) {
 	clear(update.Tasks)
 	update.Snapshot, update.Tasks, update.Ended = false, update.Tasks[:0], update.Ended[:0]
 	l.urgent, l.idle = false, false
+}
+
+func (d *Dispatcher) hasWorkers() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return len(d.links) > 0
 }

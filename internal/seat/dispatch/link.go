@@ -86,7 +86,6 @@ func (l *link) endTask(requestDigest record.Digest) {
 // Register makes server accept workers, and tell those of earlier releases why they get no tasks.
 func (d *Dispatcher) Register(server *transport.Server) {
 	server.Handle(Protocol, d.ServeConn)
-	server.Handle(seatlink.ProbeProtocol, d.serveProbes)
 	server.Handle(seatlink.LogTimeProtocol, d.serveLogTime)
 	server.Handle(seatlink.FleetProtocol, d.serveFleet)
 	for version := 1; version < seatlink.Version; version++ {
@@ -184,7 +183,6 @@ func (d *Dispatcher) addLink(state *scheduler.Scheduler, l *link) error {
 		d.deleteLinkLocked(previous)
 	}
 	d.links[l.worker.Index] = l
-	d.config.Traffic.AddWorker(l.worker.Index, worker.Name)
 	d.stats.Connections++
 	d.sendSnapshotLocked(state, l)
 	d.reconcileWorkerLocked(&worker)
@@ -221,9 +219,7 @@ func (l *link) newVote(report *seatlink.Report) payload.Vote {
 
 func (d *Dispatcher) deleteLinkLocked(l *link) {
 	delete(d.links, l.worker.Index)
-	d.setProbeConnLocked(l, nil)
 	d.requeueEndsLocked(l)
-	d.config.Traffic.RemoveWorker(l.worker.Index)
 }
 
 func (d *Dispatcher) handleMessage(l *link, message seatlink.Message) {
@@ -238,13 +234,10 @@ func (d *Dispatcher) handleMessage(l *link, message seatlink.Message) {
 		if message.Kind == seatlink.ReportOutput {
 			l.recorder.RecordValue(message.RequestDigest, jobtrace.VoteReceived, int(l.worker.Owner))
 		}
-		if !d.holdEarlyReportLocked(l, message) {
-			d.queueReportLocked(l, message)
-		}
-	case *seatlink.Traffic:
+		d.queueReportLocked(l, message)
+	case *seatlink.Heartbeat:
 		l.hasHeartbeat = true
 		l.confirmArrivals(message.Arrivals)
-		d.config.Traffic.ApplyReport(l.worker.Index, message)
 	case *seatlink.Status:
 		// A link starts to drain once, and a new speed waits for the next tick, so that a worker cannot use up its owner's budget.
 		l.status.SlowdownPercent, l.status.Kernels = message.SlowdownPercent, message.Kernels

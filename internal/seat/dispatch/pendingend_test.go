@@ -270,26 +270,17 @@ func TestInputIsKeptAlthoughItsRelayCrashesAfterTheJob(t *testing.T) {
 	})
 }
 
-// The seat's probes starve the surviving worker's pull in about one run of 5, or of 20 under the race detector.
-// The test stops at the first run whose input is missing after 25 s.
 func TestInputIsKeptOverASlowLinkAlthoughItsRelayCrashesAfterTheJob(t *testing.T) {
-	const maxRunCount = 1000
-	var violation error
-	for run := 0; run < maxRunCount && violation == nil; run++ {
-		t.Run(fmt.Sprint(run), func(t *testing.T) { // This level waits for its parallel subtest.
-			workertest.RunSubtestInFakeTime(t, "crash", func(t *testing.T) {
-				c := startSiteCluster(t)
-				for _, w := range c.ownWorkers {
-					w.Network.LimitReadRate(20_000)
-				}
-				_, ack := c.runDirectJob()
-				c.ownWorkers[ack.Relay.Worker.Index].Kill()
-				time.Sleep(20 * time.Second)
-				violation = c.kept.checkOneCopy(t, ack)
-			})
-		})
-	}
-	knownbug.ExpectFailure(t, "K10", violation)
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		c := startSiteCluster(t)
+		for _, w := range c.ownWorkers {
+			w.Network.LimitReadRate(20_000)
+		}
+		_, ack := c.runDirectJob()
+		c.ownWorkers[ack.Relay.Worker.Index].Kill()
+		time.Sleep(20 * time.Second)
+		require.NoError(t, c.kept.checkOneCopy(t, ack))
+	})
 }
 
 func TestNoWorkerPullsAnInputThatACrashedRelayHasReported(t *testing.T) {

@@ -78,8 +78,7 @@ func (d *Dispatcher) advanceTick() time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.graceTicks = max(d.graceTicks-1, 0)
-	d.advanceEarlyTickLocked()
-	isIdle := d.synced && d.graceTicks == 0 && len(d.early.byDigest) == 0
+	isIdle := d.synced && d.graceTicks == 0
 	for _, report := range d.reports {
 		report.ageTicks++
 		isIdle = isIdle && report.ageTicks > repeatTicks
@@ -125,14 +124,12 @@ func (d *Dispatcher) reconcileWorkerLocked(worker *scheduler.Worker) {
 	if l == nil && last == nil && d.graceTicks > 0 {
 		return
 	}
-	linkState := d.config.Traffic.GetLinkStatus(index).State
-	if l != nil && (l.pending.LoggedState != worker.State || l.pending.LinkState != linkState || l.pending.Epoch != d.config.Manifest.GetLatest().Epoch) {
-		l.pending.LoggedState, l.pending.LinkState = worker.State, linkState
+	if l != nil && (l.pending.LoggedState != worker.State || l.pending.Epoch != d.config.Manifest.GetLatest().Epoch) {
+		l.pending.LoggedState = worker.State
 		d.flushLocked(l)
 	}
 	actual := payload.WorkerStatus{Worker: worker.Worker}
-	// A slow worker is down, so that its runs move, and its devices upload to the replicas.
-	if l != nil && !l.isSilent && linkState != seatlink.LinkSlow {
+	if l != nil && !l.isSilent {
 		actual.Address, actual.Slots, actual.State = l.status.Address, l.status.Slots, payload.WorkerUp
 		actual.SlowdownPercent, actual.Kernels, actual.Key = l.status.SlowdownPercent, l.status.Kernels, l.key
 		if l.status.Draining {

@@ -7,6 +7,7 @@
 //   - A request that gets Pending is, within answerTimeout, either in a final entry or given a
 //     later verdict through Config.Notify. None is dropped silently.
 //   - A window bounds the admitted requests that are not yet final. Others wait before their signature check.
+//   - A budget bounds each owner's open jobs that entered here, since their acks precede their inputs.
 //   - Intake's state only predicts the scheduler's. A wrong prediction costs a resend, never a promise.
 package intake
 
@@ -19,7 +20,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
-	"github.com/kaldmark-port/tallyport/internal/seat/traffic"
 	"github.com/kaldmark-port/tallyport/internal/signature"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/placement"
@@ -50,8 +50,6 @@ type Config struct {
 	Policy   placement.Policy
 	Logger   *slog.Logger
 	Recorder *jobtrace.Recorder
-	// Traffic admits inputs and describes the links to Policy. It defaults to one that knows no worker.
-	Traffic *traffic.Tracker
 	// ReadLog calls read, under a shared lock, with the scheduler and the height that it has reached.
 	ReadLog func(read func(state *scheduler.Scheduler, height uint64))
 	// Queue takes placed submissions. It must copy the slice.
@@ -85,6 +83,7 @@ type Intake struct {
 	mutex        sync.Mutex
 	outage       string               // why new requests are refused, or empty; guarded by mutex
 	chains       chainSet             // guarded by mutex
+	budget       budget               // guarded by mutex
 	waiting      []*waitingRequest    // oldest first; guarded by mutex
 	unplaced     []mempool.Submission // guarded by mutex
 	unplacedJobs []placement.Job      // one for each of unplaced; guarded by mutex
@@ -100,12 +99,9 @@ type Intake struct {
 
 // New returns an Intake. Call Run to place what it admits.
 func New(config Config) *Intake {
-	if config.Traffic == nil {
-		config.Traffic = traffic.New(config.Seat, config.Logger)
-	}
 	return &Intake{
 		config: config, wakePlacer: make(chan struct{}, 1), Window: Window{seat: config.Seat, isBypassed: true}, outage: "the seat is starting",
-		chains: newChainSet(), admittedSequences: map[record.DeviceID]uint64{},
+		chains: newChainSet(), budget: budget{charges: map[record.Digest]charge{}}, admittedSequences: map[record.DeviceID]uint64{},
 	}
 }
 
@@ -129,9 +125,6 @@ func (in *Intake) GetStats() Stats {
 // Request is a device's submission.
 type Request struct {
 	record.SignedRequest
-	// UploadsEarly is whether the device sends its input before the ack, once it knows the relay.
-	UploadsEarly bool
-	Uplink       placement.Uplink
 }
 
 // credential is the outcome of a request's signature check.
@@ -301,8 +294,8 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, chec
 		in.atCapacityUntil[jobID.Device.Owner] = now.Add(capacityMemory)
 		return refuseAtCapacity(retryAfterMs)
 	}
-	if !in.config.Traffic.Admit(request) {
-		return Verdict{Code: Refused, RetryAfter: in.config.Traffic.GetRetryAfter(jobID.Device.Owner), Reason: "the workers' network links are full", AreLinksFull: true}
+	if !in.budget.chargeRequest(request, checked.requestDigest, state.GetOwnerSlots(), now) {
+		return newRefusal(budgetRetryAfter, "this seat has too many open jobs of this owner that did not come through a relay")
 	}
 	waiting := &waitingRequest{jobID: jobID, digest: checked.requestDigest, previousDigest: request.PreviousDigest, work: work, receivedAt: now, code: Pending}
 	in.config.Recorder.Record(checked.requestDigest, jobtrace.Admitted)
@@ -315,14 +308,7 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, chec
 }
 
 func (in *Intake) addUnplaced(signed *Request, checked *credential) {
-	job := placement.NewJob(&signed.Request)
-	if job.DeviceOwner == in.config.Seat {
-		job.Uplink = signed.Uplink
-	}
 	submission := mempool.Submission{RequestDigest: checked.requestDigest}
 	submission.SignedRequest, submission.DeviceKey = signed.SignedRequest, checked.deviceKey
-	if signed.UploadsEarly {
-		submission.HeadStartMs = uint16(max(min(in.orderingTime, answerTimeout).Milliseconds(), 1))
-	}
-	in.unplaced, in.unplacedJobs = append(in.unplaced, submission), append(in.unplacedJobs, job)
+	in.unplaced, in.unplacedJobs = append(in.unplaced, submission), append(in.unplacedJobs, placement.NewJob(&signed.Request))
 }

@@ -32,11 +32,9 @@ func (in *Intake) Run(ctx context.Context) {
 			continue
 		}
 		in.config.ReadLog(func(state *scheduler.Scheduler, _ uint64) { state.FillView(in.config.Seat, &view) })
-		in.config.Traffic.FillView(&view)
 		if err := in.setProposals(ctx, &view, jobs, batch); err != nil {
 			in.countPolicyError(err)
 		}
-		in.config.Traffic.AddJobs(batch)
 		in.config.Queue(batch)
 	}
 }

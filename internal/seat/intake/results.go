@@ -10,9 +10,9 @@ import (
 // ApplyResult updates the chains after the commit that brought the log to height, and passes on the
 // scheduler's verdicts on this seat's submissions.
 func (in *Intake) ApplyResult(result *scheduler.Result, height uint64) {
-	in.config.Traffic.ApplyResult(result)
 	var skips []scheduler.Skip
 	in.mutex.Lock()
+	in.budget.applyResult(result, in.config.Seat)
 	for _, item := range result.Records {
 		if assignment, ok := item.(*record.Assignment); ok && len(in.chains.devices) > 0 {
 			in.chains.markLogged(assignment.Request.JobID, height)
@@ -77,7 +77,7 @@ func (in *Intake) RefuseExpired(finalHeight uint64) {
 			}
 			in.chains.truncateChain(request.jobID, request.digest)
 			if request.loggedHeight == 0 {
-				in.config.Traffic.RemoveJob(request.digest)
+				in.budget.releaseRequest(request.digest)
 			}
 			expired, code = append(expired, request.jobID), Refused
 		}
@@ -86,6 +86,7 @@ func (in *Intake) RefuseExpired(finalHeight uint64) {
 		}
 		in.waiting[0], in.waiting = nil, in.waiting[1:]
 	}
+	in.budget.releaseExpired(time.Now())
 	in.Window.setUnordered(in.chains.ownerCounts)
 	in.stats.Expired += uint64(len(expired))
 	in.mutex.Unlock()

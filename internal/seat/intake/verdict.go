@@ -36,6 +36,4 @@ type Verdict struct {
 	IsReadmitted bool
 	// IsOpen marks the Logged verdict on a request whose job has no outcome yet.
 	IsOpen bool
-	// AreLinksFull marks the refusal of an input for which the workers' links have no room.
-	AreLinksFull bool
 }

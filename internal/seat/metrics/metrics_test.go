@@ -18,7 +18,7 @@ import (
 )
 
 func newSnapshot() *Snapshot {
-	snapshot := &Snapshot{Status: &devicev1.Status{WorkerLinks: []*devicev1.WorkerLink{{Worker: "w0", State: "slow"}}, Seat: "owner0", Phase: "ready"}, Disk: vfs.DiskUsage{TotalBytes: 1}}
+	snapshot := &Snapshot{Status: &devicev1.Status{WorkerLinks: []*devicev1.WorkerLink{{Worker: "w0", State: "down"}}, Seat: "owner0", Phase: "ready"}, Disk: vfs.DiskUsage{TotalBytes: 1}}
 	snapshot.Status.KernelAgreements = []*devicev1.KernelAgreement{{Name: "model", Version: 2, DisputedJobs: 6}}
 	for index := range record.OwnerCount {
 		owner := &devicev1.OwnerStatus{Name: fmt.Sprint("owner", index)}

@@ -11,7 +11,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/internal/seat/operator"
 	"github.com/kaldmark-port/tallyport/internal/transport"
-	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -126,8 +125,6 @@ func collectWorkers(out output, stats *dispatch.Stats) {
 	out.addCounter("worker_silences_total", "Times that a worker with tasks missed its heartbeats.", stats.Silences)
 	out.addCounter("jobs_without_relay_total", "Own devices' jobs that got no relay, or whose relay was down at their end.", stats.JobsWithoutRelay)
 	out.addCounter("worker_tasks_total", "Tasks sent to workers.", stats.Tasks)
-	out.addCounter("worker_early_tasks_total", "Tasks sent before their assignment.", stats.EarlyTasks)
-	out.addCounter("worker_canceled_early_tasks_total", "Early tasks that were canceled without an assignment.", stats.CanceledEarlyTasks)
 	out.addCounters("worker_reports_total", "Reports of workers.", "kind", map[string]uint64{
 		"vote": stats.Votes, "decline": stats.Declines, "hold": stats.InputReports, "status": stats.WorkerStatuses, "dropped": stats.DroppedReports,
 	})
@@ -136,14 +133,9 @@ func collectWorkers(out output, stats *dispatch.Stats) {
 func collectWorkerLinks(out output, links []*devicev1.WorkerLink) {
 	for _, link := range links {
 		linkOut := out.withLabel("worker", link.Worker)
-		for state := range seatlink.LinkDown + 1 {
-			linkOut.withLabel("state", state.String()).addFlag("worker_link_state", "1 for the current state of the worker's link.", link.State == state.String())
+		for _, state := range []string{"healthy", "down"} {
+			linkOut.withLabel("state", state).addFlag("worker_link_state", "1 for the current state of the worker's link to this seat.", link.State == state)
 		}
-		for direction, rate := range map[string]uint64{"received": link.ReceivedBytesPerS, "sent": link.SentBytesPerS} {
-			linkOut.withLabel("direction", direction).addGauge("worker_link_bytes_per_second", "Input bytes on the worker's link.", float64(rate))
-		}
-		linkOut.addGauge("worker_link_in_flight_bytes", "Size of the inputs that are on their way to the worker.", float64(link.BytesInFlight))
-		linkOut.addGauge("worker_link_probe_seconds", "Time of the last probe of the worker's link.", float64(link.ProbeUs)/1e6)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,9 +22,6 @@ import (
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
-
-// minConcurrentPayloadBytes is the size from which a payload's signatures are worth a goroutine of their own.
-const minConcurrentPayloadBytes = 16 << 10
 
 // A block that is more than maxTimelyLeadRounds ahead of the last applied commit shows that this seat lags.
 const maxTimelyLeadRounds = 12
@@ -46,8 +42,6 @@ type Application struct {
 	Signatures *payload.SharedCheck
 	// ReportEvidence takes proof of equivocation. It must not block.
 	ReportEvidence func(*record.Evidence)
-	// AnnounceRelays takes the jobs of own devices whose relays are ready before the ack. It must not block.
-	AnnounceRelays func([]*scheduler.Job)
 	// PublishSnapshotEntry takes the entry of an installed snapshot, once it is in the ledger. It must not block.
 	PublishSnapshotEntry func(*record.LedgerEntry)
 	// SetJobsOpen reports whether timers need the log clock.
@@ -87,7 +81,7 @@ func (a *Application) TakePayload(maxBytes int, backlogged bool) []byte {
 	return a.Mempool.TakePayload(maxBytes, backlogged)
 }
 
-// PrefetchPayload implements engine.Application. It starts runs and checks signatures while the block
+// PrefetchPayload implements engine.Application. It checks signatures while the block
 // is being ordered, so that the commit finds the results ready.
 func (a *Application) PrefetchPayload(block *consensus.Block) {
 	if len(block.Payload) == 0 || a.hasEnded.Load() {
@@ -97,31 +91,14 @@ func (a *Application) PrefetchPayload(block *consensus.Block) {
 	if author == a.Owner {
 		if own := a.Mempool.FindOwnPayload(block.Payload); own != nil {
 			block.Attachment = own
-			a.startEarly(author, own)
 			return
 		}
 	}
 	parsed := payload.Parse(a.Manifest, author, block.Payload)
 	block.Attachment = parsed
 	allowed := a.prefetch.admitBlock(block)
-	if allowed.Requests {
-		// Early starts wait for the state's lock, and peers wait for the attestation.
-		if len(block.Payload) < minConcurrentPayloadBytes {
-			a.startEarly(author, parsed)
-		} else {
-			var group sync.WaitGroup
-			defer group.Wait()
-			group.Go(func() { a.startEarly(author, parsed) })
-		}
-	}
 	if allowed.Requests && allowed.Votes {
 		a.Signatures.AddBlock(&block.Header, parsed, block.Header.Round > a.commitRound.Load()+maxTimelyLeadRounds)
-	}
-}
-
-func (a *Application) startEarly(author record.Owner, parsed *payload.Parsed) {
-	if started := a.Dispatcher.StartEarly(author, parsed); author == a.Owner {
-		a.AnnounceRelays(started)
 	}
 }
 

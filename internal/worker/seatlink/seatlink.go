@@ -2,7 +2,7 @@
 //
 // The worker dials, both sides prove their TLS keys, and the worker sends its Status. The seat answers
 // with a Refusal, or with an Update that holds a snapshot of the worker's tasks. After that the seat
-// sends Updates and Peers, and the worker Reports, Traffic and changes of its Status.
+// sends Updates and Peers, and the worker Reports, Heartbeats and changes of its Status.
 //
 // Nothing is acknowledged. Each connection starts from a snapshot, and the worker answers a snapshot
 // by reporting again whatever the log still lacks.
@@ -21,7 +21,7 @@ import (
 
 // Version is the rules version in which the messages last changed. Across later ones, workers upgrade in their own time.
 // Status.KernelRevision keeps a seat from signing the outputs of other kernels.
-const Version = 34
+const Version = 35
 
 // Protocol is the link's ALPN name.
 var Protocol = FormatProtocol(Version)
@@ -34,6 +34,10 @@ const (
 	KeepaliveInterval = 250 * time.Millisecond
 	// SilenceTimeout closes a link.
 	SilenceTimeout = time.Second
+	// HeartbeatInterval is the longest time between two Heartbeats of a worker that has tasks.
+	HeartbeatInterval = 40 * time.Millisecond
+	// MaxArrivals limits Heartbeat.Arrivals.
+	MaxArrivals = 1024
 	// RetentionTimeout is the longest time after a job's end in which its relay can pull the input from the replicas.
 	RetentionTimeout = time.Minute
 	// MaxRepeatedEnds bounds the ended tasks that a seat holds for relays that may have missed them.
@@ -45,19 +49,19 @@ const (
 	maxUpdateTasks  = 1 << 22
 	maxReplicas     = 1<<16 - 1
 	maxRefusalBytes = 512
-	maxReportBytes  = 128 << 10 // InputReports a full Traffic.
+	maxReportBytes  = 128 << 10 // It holds the largest output, or a full Heartbeat.
 )
 
 const (
 	kindStatus uint8 = iota + 1
 	kindReport
-	kindTraffic
+	kindHeartbeat
 	kindUpdate
 	kindPeers
 	kindRefusal
 )
 
-// Message is a *Status, *Report or *Traffic from the worker, or an *Update, *Peers or *Refusal from the seat.
+// Message is a *Status, *Report or *Heartbeat from the worker, or an *Update, *Peers or *Refusal from the seat.
 type Message interface {
 	codec.Value
 	getKind() uint8
@@ -134,6 +138,19 @@ func (r *Report) Code(c *codec.Codec) {
 	}
 }
 
+// Heartbeat shows that a worker with tasks is alive.
+type Heartbeat struct {
+	// Arrivals lists the request digests of the streamed inputs that this relay has verified since the last Heartbeat.
+	Arrivals []record.Digest
+}
+
+func (*Heartbeat) getKind() uint8 { return kindHeartbeat }
+
+// Code lists the fields.
+func (h *Heartbeat) Code(c *codec.Codec) {
+	codec.List(c, "arrivals", &h.Arrivals, MaxArrivals, (*record.Digest).Code)
+}
+
 // Task is a worker's part in a job. It replaces an earlier Task with the same RequestDigest.
 type Task struct {
 	Request       *record.Request
@@ -176,9 +193,7 @@ type Update struct {
 	LoggedState payload.WorkerState
 	// Epoch is the newest one that the seat can prove.
 	Epoch uint32
-	// LinkState is the seat's verdict on the worker's network link.
-	LinkState LinkState
-	Tasks     []Task
+	Tasks []Task
 	// Ended lists the request digests of jobs that have an outcome. It applies after Tasks, which may name
 	// another relay for such a job.
 	Ended []record.Digest
@@ -191,7 +206,6 @@ func (u *Update) Code(c *codec.Codec) {
 	c.Bool(&u.Snapshot)
 	c.Uint32(&u.Epoch)
 	codec.Enum(c, "logged state", &u.LoggedState, payload.WorkerDown, payload.WorkerDraining)
-	codec.Enum(c, "link state", &u.LinkState, LinkHealthy, LinkDown)
 	codec.List(c, "tasks", &u.Tasks, maxUpdateTasks, (*Task).Code)
 	codec.List(c, "ended tasks", &u.Ended, maxUpdateTasks, (*record.Digest).Code)
 }
@@ -230,7 +244,7 @@ func Send(conn *transport.Conn, message Message, sizeHintBytes int) {
 
 // ReceiveFromWorker returns the worker's next message.
 func ReceiveFromWorker(conn *transport.Conn) (Message, error) {
-	return receiveMessage(conn, maxReportBytes, kindStatus, kindTraffic)
+	return receiveMessage(conn, maxReportBytes, kindStatus, kindHeartbeat)
 }
 
 // ReceiveFromSeat returns the seat's next message.
@@ -256,8 +270,8 @@ func decodeMessage(kind uint8, body []byte) (Message, error) {
 		message = new(Status)
 	case kindReport:
 		message = new(Report)
-	case kindTraffic:
-		message = new(Traffic)
+	case kindHeartbeat:
+		message = new(Heartbeat)
 	case kindUpdate:
 		message = new(Update)
 	case kindPeers:

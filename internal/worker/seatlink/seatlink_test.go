@@ -21,6 +21,7 @@ func listMessages() []Message {
 		&Report{Kind: ReportOutput, Output: make([]byte, record.MaxOutputBytes)},
 		&Report{Kind: ReportDecline},
 		&Report{Kind: ReportInput, PendingMs: 500},
+		&Heartbeat{Arrivals: make([]record.Digest, MaxArrivals)},
 		&Update{Snapshot: true, LoggedState: payload.WorkerUp, Tasks: []Task{task}, Ended: []record.Digest{{2}}},
 		&Peers{Endpoints: []record.Endpoint{{Address: "192.0.2.1:7000"}}},
 		&Refusal{Reason: "not enrolled"},

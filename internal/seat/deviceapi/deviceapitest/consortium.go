@@ -19,7 +19,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
-	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
@@ -133,8 +132,6 @@ type Seat struct {
 	log     *Log
 	owner   record.Owner
 	faults  atomic.Pointer[Faults]
-	// EarlyRequestCount counts the submitted requests that had UploadsEarly set.
-	EarlyRequestCount atomic.Uint64
 }
 
 func (s *Seat) serveHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -188,22 +185,12 @@ func (*Seat) Release(record.Owner, int) {}
 
 // Submit implements deviceapi.Backend.
 func (s *Seat) Submit(requests []intake.Request) []intake.Verdict {
-	for index := range requests {
-		if requests[index].UploadsEarly {
-			s.EarlyRequestCount.Add(1)
-		}
-	}
 	faults := s.getFaults()
 	if faults.Verdict.Code != 0 {
 		return slices.Repeat([]intake.Verdict{faults.Verdict}, len(requests))
 	}
 	defer time.Sleep(faults.VerdictDelay)
 	return s.log.submitRequests(s.owner, requests)
-}
-
-// AnnounceRelay tells the subscriptions to job id at this seat that relay is ready.
-func (s *Seat) AnnounceRelay(id record.JobID, relay record.Endpoint) {
-	s.API.AnnounceRelays([]*scheduler.Job{{Request: &record.Request{JobID: id}, Relay: &relay}})
 }
 
 // GetDeviceHead implements deviceapi.Backend.
