@@ -17,17 +17,21 @@ type delegationKey struct {
 
 // verifyDelegatedVote checks that vote is signed by a key that its owner's seat in m has delegated.
 func (v *Verifier) verifyDelegatedVote(m *manifest.Manifest, vote *record.DelegatedVote) error {
+	err := v.verifyDelegation(m, vote)
+	if err == nil && !signature.VerifyStrict(vote.Key, v.id.AppendLayout(make([]byte, 0, 128), &vote.WorkerVote), vote.Signature) {
+		return fmt.Errorf("vote signature of worker %d of %s is invalid", vote.Worker.Index, m.Owners[vote.Worker.Owner].Name)
+	}
+	return err
+}
+
+func (v *Verifier) verifyDelegation(m *manifest.Manifest, vote *record.DelegatedVote) error {
 	owner, delegation := &m.Owners[vote.Worker.Owner], vote.GetDelegation()
-	err := v.delegations.verifyOnce(delegationKey{delegation, owner.SeatSigningKey, vote.DelegationSignature}, func() error {
+	return v.delegations.verifyOnce(delegationKey{delegation, owner.SeatSigningKey, vote.DelegationSignature}, func() error {
 		if !m.VerifySeatSignature(vote.Worker.Owner, new(delegation), vote.DelegationSignature) {
 			return fmt.Errorf("delegation signature of %s is invalid", owner.Name)
 		}
 		return nil
 	})
-	if err == nil && !signature.VerifyStrict(vote.Key, v.id.AppendLayout(make([]byte, 0, 128), &vote.WorkerVote), vote.Signature) {
-		return fmt.Errorf("vote signature of worker %d of %s is invalid", vote.Worker.Index, owner.Name)
-	}
-	return err
 }
 
 // VerifyCountedVote checks the signatures of a vote that the log has counted in epoch, and any output that it holds.
@@ -43,16 +47,27 @@ func (v *Verifier) VerifyCountedVote(epoch uint32, vote *record.CountedVote) err
 
 // verifyWorkerVotes checks the votes of a certified outcome of version 2, whose epoch is m's.
 func (v *Verifier) verifyWorkerVotes(m *manifest.Manifest, votes []record.SignedVote, outcome *record.Outcome) error {
+	batch, message := signature.NewStrictBatch(len(votes)), make([]byte, 0, 128)
 	for index := range votes {
 		vote := votes[index].Delegated
 		if vote == nil || vote.Worker != votes[index].Vote.Worker || vote.RequestDigest != outcome.RequestDigest || !vote.IsFor(v.id, outcome.Output) {
 			return fmt.Errorf("vote %d is not its worker's vote for this request and output", index)
 		}
-		if err := v.verifyDelegatedVote(m, vote); err != nil {
+		if err := v.verifyDelegation(m, vote); err != nil {
+			return err
+		}
+		batch.Add(vote.Key, v.id.AppendLayout(message, &vote.WorkerVote), vote.Signature)
+	}
+	if batch.VerifyAll() {
+		return nil
+	}
+	// The batch does not tell which signature is invalid.
+	for index := range votes {
+		if err := v.verifyDelegatedVote(m, votes[index].Delegated); err != nil {
 			return err
 		}
 	}
-	return nil
+	return errors.New("a vote signature is invalid")
 }
 
 // verifyForgery needs no signature of the certified votes: five seats have checked them.

@@ -3,6 +3,7 @@ package record
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"sync"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 )
@@ -47,7 +48,17 @@ func (o *OutputCommitment) Code(c *codec.Codec) {
 
 // ComputeCommitment returns the WorkerVote.Commitment of owner to output.
 func (id ConsortiumID) ComputeCommitment(requestDigest Digest, owner Owner, output []byte) Digest {
-	return id.Hash(&OutputCommitment{requestDigest, owner, sha256.Sum256(output)})
+	return id.HashCommitment(OutputCommitment{requestDigest, owner, sha256.Sum256(output)})
+}
+
+var commitmentPool = sync.Pool{New: func() any { return new(OutputCommitment) }}
+
+// HashCommitment is Hash without an allocation, since every seat computes several for each job.
+func (id ConsortiumID) HashCommitment(commitment OutputCommitment) Digest {
+	pooled := commitmentPool.Get().(*OutputCommitment)
+	defer commitmentPool.Put(pooled)
+	*pooled = commitment
+	return id.Hash(pooled)
 }
 
 // WorkerVote is what a worker signs for its output.

@@ -52,7 +52,24 @@ func run(initial Codec, value Value) Codec {
 // Append appends the encoding of value to buffer. It panics if value exceeds a limit of its layout,
 // so a value that was neither decoded nor built by this program must pass Validate first.
 func Append(buffer []byte, value Value) []byte {
-	final := run(Codec{output: buffer}, value)
+	if cap(buffer) > 0 {
+		return requireEncoding(run(Codec{output: buffer}, value), value)
+	}
+	// A buffer that grows field by field would allocate several times the result.
+	scratch := scratchPool.Get().(*[scratchBytes]byte)
+	defer scratchPool.Put(scratch)
+	encoded := requireEncoding(run(Codec{output: scratch[:0]}, value), value)
+	if cap(encoded) > scratchBytes {
+		return encoded
+	}
+	return append(buffer, encoded...)
+}
+
+const scratchBytes = 64 << 10
+
+var scratchPool = sync.Pool{New: func() any { return new([scratchBytes]byte) }}
+
+func requireEncoding(final Codec, value Value) []byte {
 	if final.err != nil {
 		panic(fmt.Sprintf("codec: encoding %T: %v", value, final.err))
 	}
@@ -61,7 +78,9 @@ func Append(buffer []byte, value Value) []byte {
 
 // Validate reports the first field of value that exceeds a limit of its layout.
 func Validate(value Value) error {
-	return run(Codec{}, value).err
+	scratch := scratchPool.Get().(*[scratchBytes]byte)
+	defer scratchPool.Put(scratch)
+	return run(Codec{output: scratch[:0]}, value).err
 }
 
 // Decode fills the zero value from the whole of data. Decoded byte strings alias data.

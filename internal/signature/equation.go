@@ -13,11 +13,14 @@ func computeCommitment(keyTable *table, key *[32]byte, message []byte, signature
 	if keyTable == nil || !scalar.ScMinimalVartime(signature[32:]) {
 		return commitment, false
 	}
-	hash := sha512.Sum512(append(append(append(make([]byte, 0, 256), signature[:32]...), key[:]...), message...))
+	hash := sha512.New()
+	hash.Write(signature[:32])
+	hash.Write(key[:])
+	hash.Write(message)
 	var challenge scalar.Scalar
 	var challengeBytes [32]byte
 	// Both fail only for another length.
-	_, _ = challenge.SetBytesModOrderWide(hash[:])
+	_, _ = challenge.SetBytesModOrderWide(hash.Sum(make([]byte, 0, sha512.Size)))
 	_ = challenge.ToBytes(challengeBytes[:])
 	commitment = identity
 	keyTable.addMultiple(&commitment, &challengeBytes, 1)

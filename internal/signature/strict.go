@@ -19,9 +19,25 @@ func ValidateKey(key [32]byte) error {
 // VerifyStrict applies the strict rule: a key that passes ValidateKey, the cofactorless equation, canonical R and S, and
 // R not of small order.
 func VerifyStrict(key [32]byte, message []byte, signature [64]byte) bool {
-	batch := NewStrictBatch(1)
-	batch.Add(key, message, signature)
-	return batch.VerifyAll()
+	commitment, isPlausible := computeStrictCommitment(&key, message, &signature)
+	return isPlausible && matchEncodings([]point{commitment}, [][32]byte{[32]byte(signature[:32])})
+}
+
+// computeStrictCommitment applies all of the strict rule but matchEncodings.
+func computeStrictCommitment(key *[32]byte, message []byte, signature *[64]byte) (commitment point, isPlausible bool) {
+	commitment, isPlausible = computeCommitment(strictKeys.findTable(*key), key, message, signature)
+	// The commitment is in the subgroup of prime order, whose only point of small order is the identity.
+	return commitment, isPlausible && [32]byte(signature[:32]) != identity.encode()
+}
+
+func matchEncodings(points []point, encodings [][32]byte) bool {
+	normalizePoints(points)
+	for index := range points {
+		if points[index].encode() != encodings[index] {
+			return false
+		}
+	}
+	return true
 }
 
 // StrictBatch is VerifyStrict for many signatures, with one field inversion for all. Each equation is checked by
@@ -42,23 +58,9 @@ func (b *StrictBatch) Add(key [32]byte, message []byte, signature [64]byte) {
 	if b.hasFailure {
 		return
 	}
-	claimed := [32]byte(signature[:32])
-	commitment, isPlausible := computeCommitment(strictKeys.findTable(key), &key, message, &signature)
-	// The commitment is in the subgroup of prime order, whose only point of small order is the identity.
-	b.hasFailure = !isPlausible || claimed == identity.encode()
-	b.computed, b.claimed = append(b.computed, commitment), append(b.claimed, claimed)
+	commitment, isPlausible := computeStrictCommitment(&key, message, &signature)
+	b.computed, b.claimed, b.hasFailure = append(b.computed, commitment), append(b.claimed, [32]byte(signature[:32])), !isPlausible
 }
 
 // VerifyAll reports whether every signature is valid.
-func (b *StrictBatch) VerifyAll() bool {
-	if b.hasFailure {
-		return false
-	}
-	normalizePoints(b.computed)
-	for index := range b.computed {
-		if b.computed[index].encode() != b.claimed[index] {
-			return false
-		}
-	}
-	return true
-}
+func (b *StrictBatch) VerifyAll() bool { return !b.hasFailure && matchEncodings(b.computed, b.claimed) }

@@ -7,6 +7,9 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 )
 
+// maxSilentEvents bounds the events that wait while no writer runs.
+const maxSilentEvents = 64
+
 // Follower is the session of a relay. Its queries need no signature, since the caller has authenticated the relay
 // and checked that the jobs are those of its owner.
 type Follower struct{ session *session }
@@ -47,7 +50,12 @@ func (f *Follower) Follow(queries []deviceprotocol.Query) (subscriptionCount int
 	defer server.mutex.Unlock()
 	s.unansweredCount += len(added)
 	for index, current := range added {
-		s.queueEvent(event{subscription: current, verdict: &verdicts[index], first: true})
+		next := event{subscription: current, verdict: &verdicts[index], first: true}
+		if next.verdict.Code == intake.Pending && len(s.events) < maxSilentEvents && !s.closed {
+			s.events = append(s.events, next) // It has no answer, so it waits for an event that starts the writer.
+		} else {
+			s.queueEvent(next)
+		}
 	}
 	s.updateCharge()
 	return max(len(s.subscriptions), s.unansweredCount)

@@ -58,6 +58,8 @@ type jobState struct {
 // noVote stands for the output digest of an owner without a vote.
 var noVote record.Digest
 
+var emptyOutputDigest = record.Digest(sha256.Sum256(nil))
+
 // ObserveEntry takes the final entries in order. It tolerates gaps.
 func (d *Detector) ObserveEntry(id record.ConsortiumID, entry *record.LedgerEntry) {
 	d.mutex.Lock()
@@ -114,8 +116,10 @@ func (j *jobState) findOutputDigest(id record.ConsortiumID, vote *record.Counted
 	if len(vote.Output) > 0 {
 		return sha256.Sum256(vote.Output)
 	}
-	for _, digest := range append(j.outputDigests[:], sha256.Sum256(nil)) {
-		if digest != noVote && id.Hash(&record.OutputCommitment{RequestDigest: vote.RequestDigest, Owner: vote.Worker.Owner, OutputDigest: digest}) == vote.Commitment {
+	candidates := [record.OwnerCount + 1]record.Digest{record.OwnerCount: emptyOutputDigest}
+	copy(candidates[:], j.outputDigests[:])
+	for _, digest := range &candidates {
+		if digest != noVote && id.HashCommitment(record.OutputCommitment{RequestDigest: vote.RequestDigest, Owner: vote.Worker.Owner, OutputDigest: digest}) == vote.Commitment {
 			return digest
 		}
 	}
