@@ -343,7 +343,7 @@ func (c *Core) GetStatus() Status {
 	}
 	awaited := c.getAwaitedPeers()
 	for seat := range allSeats.all() {
-		status.Peers[seat] = PeerStatus{Connected: c.connected.contains(seat), Awaited: awaited.contains(seat), Round: c.peers[seat].round}
+		status.Peers[seat] = PeerStatus{Connected: c.connected.contains(seat), Awaited: awaited.contains(seat), Round: c.peers[seat].round, Restricted: c.isRestricted(seat)}
 	}
 	status.Peers[c.config.Owner] = PeerStatus{Connected: true, Round: status.Round}
 	return status

@@ -107,6 +107,8 @@ type PeerStatus struct {
 	Awaited bool
 	// Round is the round of the newest block that the peer signed and sent. A faulty peer can inflate it.
 	Round uint64
+	// Restricted reports that this seat has cut the peer's byte rate.
+	Restricted bool
 }
 
 // Stats holds counters since New.

@@ -24,8 +24,14 @@ const (
 	TaskSent
 	// TaskReceived is a worker's first knowledge of the job.
 	TaskReceived
+	// OfferRefused is a relay's receipt of a reply that does not accept the run, and has that worker's owner.
+	OfferRefused
+	// Bound is a relay's choice of the replicas, once they have accepted, and has their number.
+	Bound
 	// InputReceived is the verification of the input by a worker.
 	InputReceived
+	// SentToCarrier is a relay's transmission of the request to a seat, and has that seat's owner.
+	SentToCarrier
 	// Assigned is the application of the log's assignment.
 	Assigned
 	// Acked is the verification of the ack by the device.
@@ -61,6 +67,7 @@ var kindNames = [...]string{
 	TaskReceived: "task_received", InputReceived: "input_received", Assigned: "assigned", Acked: "acked", RunQueued: "run_queued",
 	RunStarted: "run_started", RunEnded: "run_ended", Declined: "declined", Extended: "extended", VoteReceived: "vote_received",
 	VoteSubmitted: "vote_submitted", Decided: "decided", Delivered: "delivered", TaskEnded: "task_ended", Certified: "certified", Failed: "failed",
+	OfferRefused: "offer_refused", Bound: "bound", SentToCarrier: "sent_to_carrier",
 }
 
 // String returns the name under which the kind is exported. Names are stable, and numbers are not.

@@ -26,6 +26,15 @@ type history struct {
 	keptRequests [2]map[record.Digest]bool
 }
 
+// recordRefusedOfferLocked notes the reply of the worker with peerKey to this relay.
+func (w *worker) recordRefusedOfferLocked(peerKey record.PublicKey, requestDigest record.Digest) {
+	for owner := range record.Owner(record.OwnerCount) {
+		if w.relay.Directory.FindByKey(owner, peerKey) != nil && w.relay.HasJob(requestDigest) {
+			w.recorder.RecordValue(requestDigest, jobtrace.OfferRefused, int(owner))
+		}
+	}
+}
+
 func (h *history) addKeptRequestLocked(requestDigest record.Digest) {
 	if newest := h.keptRequests[0]; newest == nil || len(newest) == seatlink.MaxRepeatedEnds {
 		h.keptRequests = [...]map[record.Digest]bool{{}, newest}

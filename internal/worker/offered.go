@@ -126,6 +126,8 @@ func (w *worker) applyPeerMessageLocked(peerKey record.PublicKey, message *relay
 	default:
 		if message.Kind == relayprotocol.PeerVote {
 			w.recorder.RecordValue(message.RequestDigest, jobtrace.VoteReceived, int(message.Vote.Worker.Owner))
+		} else if message.Kind == relayprotocol.PeerReply && message.Verdict != relayprotocol.Accepted {
+			w.recordRefusedOfferLocked(peerKey, message.RequestDigest)
 		}
 		w.relay.HandlePeerMessage(w.getRelayTime(), peerKey, message)
 	}

@@ -51,11 +51,16 @@ func (w *worker) performRelayEffectsLocked() {
 			}
 			w.sendToPeerLocked(&effect.Peer, &effect.Message)
 		case relay.SendToSeat:
+			if effect.Submission != nil {
+				_, digest := w.relay.FindRequest(effect.Tag)
+				w.recorder.RecordValue(digest, jobtrace.SentToCarrier, int(effect.Seat))
+			}
 			for index := range effect.Votes {
 				w.recorder.RecordValue(effect.Votes[index].RequestDigest, jobtrace.VoteSubmitted, int(effect.Votes[index].Worker.Owner))
 			}
 			w.carriers[effect.Seat].queueLocked(effect)
 		case relay.SetReplicas:
+			w.recorder.RecordValue(effect.RequestDigest, jobtrace.Bound, len(effect.Replicas))
 			w.setReplicasLocked(w.tasks[effect.RequestDigest], effect.Replicas)
 		case relay.EndTask:
 			w.endRelayedTaskLocked(w.tasks[effect.RequestDigest], effect.MayBeLogged)

@@ -56,6 +56,8 @@ type scenario struct {
 	hasOnlyHonestDevices bool
 	// variants must be among the fault counts, besides the behaviors.
 	variants []string
+	// sanctions must have hit a colluder.
+	sanctions []string
 	// evidenceKinds must be in the log against each colluder.
 	evidenceKinds []record.EvidenceKind
 }
@@ -83,6 +85,7 @@ var scenarios = []scenario{
 		name:          "forgery",
 		behaviors:     []faults.Behavior{faults.ForgeOutput, faults.SteerToSelf, faults.LieAboutTime, faults.DelayBlocks},
 		variants:      []string{"forge_output.relayed", "forge_output.torsion", "lie_about_time.future", "lie_about_time.past"},
+		sanctions:     []string{"penalized", "restricted"},
 		evidenceKinds: []record.EvidenceKind{record.EvidenceForgedVote},
 	},
 	{
@@ -218,6 +221,12 @@ func (s *scenario) checkReport(t *testing.T, report *check.Report) {
 	}
 	for _, variant := range s.variants {
 		require.Positive(t, report.FaultCounts[variant], variant)
+	}
+	for _, sanction := range s.sanctions {
+		require.NotEmpty(t, report.Sanctions[sanction], sanction)
+	}
+	if slices.Contains(s.behaviors, faults.StealRuns) {
+		require.Positive(t, report.ByWorkerOwner[0].UnloggedSeconds)
 	}
 	require.Len(t, report.Evidence, record.OwnerCount)
 	for owner, counts := range report.Evidence {

@@ -41,13 +41,11 @@ type seatState struct {
 	hasFloodAck atomic.Bool
 }
 
-// ConfigureSeat adds the behaviors of the seat's owner to options, if it has any. The goroutines that
+// ConfigureSeat adds the behaviors of the seat's owner, which must have some, to options. The goroutines that
 // it starts end with ctx.
 func ConfigureSeat(ctx context.Context, labConfig Config, seatConfig *config.Seat, options *seat.Options) error {
 	s := &faultySeat{Config: &labConfig, Seat: seatConfig, seatState: &seatState{injectedPayloads: make(chan []byte, maxInjectedPayloads)}}
-	if s.colluders, s.honestOwners = labConfig.listOwners(); !slices.Contains(s.colluders, s.Owner) {
-		return nil
-	}
+	s.colluders, s.honestOwners = labConfig.listOwners()
 	delayer, err := startBlockDelayer(ctx)
 	if err != nil {
 		return err

@@ -34,6 +34,10 @@ const (
 	NoHonestFailure Promise = "no_honest_failure"
 	// NoHonestEvidence is that the log holds no evidence against an honest owner.
 	NoHonestEvidence Promise = "no_honest_evidence"
+	// NoHonestPenalty is that no honest owner is penalized, and no honest seat restricted.
+	NoHonestPenalty Promise = "no_honest_penalty"
+	// NoUnloggedWork is that honest workers run no more for a rival outside the log than its credit.
+	NoUnloggedWork Promise = "no_unlogged_work"
 	// NoCrash is that no node exits unless a fault kills it.
 	NoCrash Promise = "no_crash"
 	// AmendmentsEnacted is that the log enacts one amendment for each rotate_keys fault.
@@ -77,7 +81,7 @@ type checker struct {
 // Judge returns the report. Its error means that the records do not belong together.
 func Judge(input Input) (*Report, error) {
 	c := &checker{Input: input, mask: history.FullMask}
-	c.report = Report{Violations: []Violation{}, ViolationCounts: map[Promise]int{}, Notes: []string{}}
+	c.report = Report{Violations: []Violation{}, ViolationCounts: map[Promise]int{}, Notes: []string{}, Sanctions: map[string][]int{}, RefusalReasons: map[string]int{}}
 	for owner := range record.Owner(record.OwnerCount) {
 		c.honest[owner] = faults.IsHonest(c.Faults, owner)
 	}
@@ -88,13 +92,14 @@ func Judge(input Input) (*Report, error) {
 	c.outages = computeOutages(c.Layout, c.Faults, c.Trace.GetDuration())
 	for _, check := range []func(){
 		c.checkCompleteness, c.checkLedgerCoverage, c.checkLedgerJobs, c.checkProbes, c.checkCertificates, c.checkLedgerAgreement, c.checkAudits,
-		c.checkDeviceOrder, c.checkDeadlines, c.checkAnswers, c.checkFailures, c.checkEvidence, c.checkCrashes,
+		c.checkDeviceOrder, c.checkDeadlines, c.checkAnswers, c.checkFailures, c.checkEvidence, c.checkPenalties, c.checkCrashes,
 	} {
 		check()
 	}
 	c.measureJobs()
 	c.measureNodes()
 	c.checkAmendments()
+	c.checkUnloggedWork()
 	return &c.report, nil
 }
 

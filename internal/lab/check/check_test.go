@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/audit"
+	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
 	"github.com/kaldmark-port/tallyport/internal/lab/workload"
@@ -88,6 +89,22 @@ func truncateLedger(r *run) {
 
 func accuseOwner(r *run) { r.Ledgers[0].Evidence[2] = map[string]int{"forged_vote": 1} }
 
+func setCounter(node, name string, value uint64) func(*run) {
+	return func(r *run) {
+		r.Hosts[0].Nodes = []history.Node{{Name: node, Counters: map[string]uint64{name: value}}}
+	}
+}
+
+// completeRuns logs 16 s of owner 2's runs on owner 3's worker, which completes as much as its credit allows, plus excessMs.
+func completeRuns(excessMs uint64) func(*run) {
+	return func(r *run) {
+		for _, digest := range r.Ledgers {
+			digest.Runs[3][2].CostMs = 16_000
+		}
+		setCounter("worker:3:0", "cost_ms_of_owner_2", 16_000+1000+1000+kernel.MaxCostMs+excessMs)(r)
+	}
+}
+
 const (
 	twoSeatsAway = `{"at_ms":0,"duration_ms":20000,"action":"kill","target":"seat:0"},{"at_ms":0,"duration_ms":20000,"action":"pause","target":"owner:1"}`
 	rotateSeat2  = `{"at_ms":0,"action":"rotate_keys","target":"seat:2"}`
@@ -135,6 +152,12 @@ func TestEachCheckFindsItsPlantedViolation(t *testing.T) {
 		"failed without workers":     {failJob, `{"at_ms":0,"duration_ms":25000,"action":"slow","factor":500,"target":"all"}`, ""},
 		"evidence against an honest": {accuseOwner, "", NoHonestEvidence},
 		"evidence against a liar":    {accuseOwner, liarOwner2, ""},
+		"honest owner penalized":     {setCounter("seat:0", "penalized_owner_2", 1), "", NoHonestPenalty},
+		"honest seat restricted":     {setCounter("seat:0", "restricted_owner_2", 1), "", NoHonestPenalty},
+		"liar restricted":            {setCounter("seat:0", "restricted_owner_2", 1), liarOwner2, ""},
+		"work within the credit":     {completeRuns(0), liarOwner2, ""},
+		"work beyond the credit":     {completeRuns(1), liarOwner2, NoUnloggedWork},
+		"unlogged work of a liar":    {completeRuns(1), strings.Replace(liarOwner2, ":2", ":3", 1), ""},
 		"crash":                      {func(r *run) { r.Hosts[0].Crashes = []string{"seat:1 ended"} }, "", NoCrash},
 		"enacted amendment":          {func(r *run) { r.Ledgers[3].AmendmentCount = 1 }, rotateSeat2, ""},
 		"missing amendment":          {func(*run) {}, rotateSeat2, AmendmentsEnacted},

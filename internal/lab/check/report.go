@@ -3,8 +3,10 @@ package check
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
@@ -90,13 +92,15 @@ type Report struct {
 	CPUSeconds        map[string]float64 `json:"cpu_s"`
 	PeakRSSBytes      map[string]uint64  `json:"peak_rss_bytes"`
 
-	Probes        map[string]int            `json:"probes"`
-	Evidence      []map[string]int          `json:"evidence"`
-	Loads         []history.LoadSummary     `json:"loads"`
-	ByOwner       map[int]OwnerTotals       `json:"by_owner"`
-	ByWorkerOwner map[int]*WorkerOwnerUsage `json:"by_worker_owner"`
-	Timeline      []Second                  `json:"timeline"`
-	Seats         []SeatUsage               `json:"seats"`
+	Probes         map[string]int            `json:"probes"`
+	Sanctions      map[string][]int          `json:"sanctions"`
+	RefusalReasons map[string]int            `json:"refusal_reasons"`
+	Evidence       []map[string]int          `json:"evidence"`
+	Loads          []history.LoadSummary     `json:"loads"`
+	ByOwner        map[int]OwnerTotals       `json:"by_owner"`
+	ByWorkerOwner  map[int]*WorkerOwnerUsage `json:"by_worker_owner"`
+	Timeline       []Second                  `json:"timeline"`
+	Seats          []SeatUsage               `json:"seats"`
 	// Phases does not come from Judge, since it takes other files.
 	Phases *phases.Report `json:"phases"`
 }
@@ -145,6 +149,12 @@ func (r *Report) String() string {
 	addLine("shards", "%d with %s clients, worst send lag p99 %.2f ms, max %.2f ms; SDK %v", len(r.Loads), load.Clients, load.SendLagP99Ms, load.SendLagMaxMs, load.SDK)
 	if len(r.FaultCounts) > 0 {
 		addLine("faults", "%v", r.FaultCounts)
+	}
+	for _, reason := range slices.Sorted(maps.Keys(r.RefusalReasons)) {
+		addLine("refused", "%d times for honest owners: %s", r.RefusalReasons[reason], reason)
+	}
+	if len(r.Sanctions) > 0 {
+		addLine("sanctions", "%v", r.Sanctions)
 	}
 	text.WriteString(history.FormatNotes(r.Notes))
 	for _, violation := range r.Violations[:min(len(r.Violations), maxPrintedViolations)] {

@@ -86,6 +86,9 @@ func (c *checker) addLoadUsage(load *history.Load) {
 	r := &c.report
 	r.Loads = append(r.Loads, load.Summary)
 	r.Loads[len(r.Loads)-1].Shard = load.Shard
+	for reason, count := range load.RefusalReasons {
+		r.RefusalReasons[reason] += count
+	}
 	r.CPUSeconds[roleLoad] += load.Summary.CPUSeconds
 	r.PeakRSSBytes[roleLoad] = max(r.PeakRSSBytes[roleLoad], load.Summary.PeakRSSBytes)
 	if count := load.Summary.ExhaustedDials; count > 0 {

@@ -12,6 +12,7 @@ type WorkerOwnerUsage struct {
 	SentBytes       uint64  `json:"sent_bytes"`
 	ReceivedBytes   uint64  `json:"received_bytes"`
 	SuspectRows     int     `json:"suspect_rows"`
+	UnloggedSeconds float64 `json:"unlogged_s"`
 
 	slotCount int
 }

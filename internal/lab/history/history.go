@@ -95,7 +95,9 @@ type Load struct {
 	Mask      Fingerprint `json:"fingerprint_mask"`
 	// Errors holds, by row, the SDK's errors that ended jobs. It is limited to the first 1,000.
 	Errors map[uint32]string `json:"errors"`
-	Probes []Probe           `json:"probes"`
+	// RefusalReasons counts the refusals of honest owners' jobs, by the first 100 reasons.
+	RefusalReasons map[string]int `json:"refusal_reasons,omitempty"`
+	Probes         []Probe        `json:"probes"`
 	// SuspectRows holds, by worker owner, the most rows of an honest seat's standing matrix that held it suspect at once.
 	SuspectRows [record.OwnerCount]int `json:"suspect_rows"`
 	// Summary goes into the report unchanged.
@@ -130,6 +132,11 @@ const (
 	CounterInputBytes   = "input_bytes"
 	// CounterOwnerRunsPrefix, followed by a device owner's index, counts the runs of that owner's jobs.
 	CounterOwnerRunsPrefix = "runs_of_owner_"
+	// CounterOwnerCostMsPrefix, followed by such an index, sums the costs of that owner's completed runs.
+	CounterOwnerCostMsPrefix = "cost_ms_of_owner_"
+	// CounterPenalizedPrefix and CounterRestrictedPrefix, followed by an owner's index, are positive once a seat has held it so.
+	CounterPenalizedPrefix  = "penalized_owner_"
+	CounterRestrictedPrefix = "restricted_owner_"
 	// CounterSentBytes and CounterReceivedBytes are the TCP payload of a worker.
 	CounterSentBytes     = "sent_bytes"
 	CounterReceivedBytes = "received_bytes"

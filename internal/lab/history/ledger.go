@@ -29,6 +29,8 @@ type Ledger struct {
 	Mask Fingerprint
 	// Evidence counts the evidence records by accused owner and kind.
 	Evidence [record.OwnerCount]map[string]int
+	// Runs sums the replicas of assignments and extensions, by worker owner and then by device owner.
+	Runs [record.OwnerCount][record.OwnerCount]Runs
 	// AmendmentCount counts the enacted amendments.
 	AmendmentCount uint64
 	// Violations are the audit's.
@@ -37,6 +39,9 @@ type Ledger struct {
 	// Bytes is the size of the ledger's directory, with its index.
 	Bytes int64
 }
+
+// Runs sums runs.
+type Runs struct{ Count, CostMs, InputBytes uint64 }
 
 // LedgerJob is one job of a ledger. Each fingerprint is 0 if its record is absent.
 type LedgerJob struct{ Assignment, Outcome Fingerprint }
@@ -68,6 +73,7 @@ func DigestLedger(ctx context.Context, m *manifest.Manifest, seat record.Owner, 
 }
 
 func (l *Ledger) readEntries(ctx context.Context, source audit.Source) error {
+	openRequests := map[record.JobID]*record.Request{}
 	for entry, err := range audit.ReadEntries(ctx, source) {
 		if _, isCorruption := errors.AsType[*ledger.CorruptionError](err); isCorruption {
 			continue // The audit reports it.
@@ -75,8 +81,29 @@ func (l *Ledger) readEntries(ctx context.Context, source audit.Source) error {
 			return err
 		}
 		l.addEntry(source.Manifest.ID(), entry)
+		l.addRuns(entry, openRequests)
 	}
 	return nil
+}
+
+// addRuns keeps the requests of the jobs without an outcome in openRequests.
+func (l *Ledger) addRuns(entry *record.LedgerEntry, openRequests map[record.JobID]*record.Request) {
+	for _, item := range entry.Records {
+		var request *record.Request
+		var replicas []record.Endpoint
+		switch item := item.(type) {
+		case *record.Assignment:
+			request, replicas, openRequests[item.Request.JobID] = &item.Request, item.Replicas, &item.Request
+		case *record.Extension:
+			request, replicas = openRequests[item.JobID], item.Replicas
+		case *record.Outcome:
+			delete(openRequests, item.JobID)
+		}
+		for index := 0; request != nil && index < len(replicas); index++ {
+			sum := &l.Runs[replicas[index].Worker.Owner][request.JobID.Device.Owner]
+			*sum = Runs{sum.Count + 1, sum.CostMs + uint64(request.CostMs), sum.InputBytes + uint64(request.InputBytes)}
+		}
+	}
 }
 
 func (l *Ledger) addEntry(id record.ConsortiumID, entry *record.LedgerEntry) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"syscall"
 	"testing"
@@ -64,7 +65,7 @@ func TestRealKernelsWithUnusualTrace(t *testing.T) {
 	require.NoDirExists(t, filepath.Join(directory, "cluster"))
 }
 
-func TestCheckRepeatsRunAndFindsAlteredHistory(t *testing.T) {
+func TestCheckRepeatsRunAndFailsOnMissingShardOrAlteredHistory(t *testing.T) {
 	acquireClusterSlot(t)
 	trace := generateTrace(t, scenarioRate, 1)
 	original, directory := runScenario(t, trace, nil, "--keep-data")
@@ -75,11 +76,21 @@ func TestCheckRepeatsRunAndFindsAlteredHistory(t *testing.T) {
 	require.Empty(t, repeated.Notes)
 	require.InDelta(t, *original.AddedMs.P99, *repeated.AddedMs.P99, 0.002)
 
+	loadPath := filepath.Join(directory, "load.json")
+	load, err := os.ReadFile(loadPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(loadPath, regexp.MustCompile(`"shard_count": ?1`).ReplaceAll(load, []byte(`"shard_count": 2`)), 0o644))
+	exitCode, output := runCommand(arguments...)
+	require.Equal(t, 1, exitCode, output)
+	require.Contains(t, output, "the records are incomplete")
+	require.Equal(t, []int{1}, readReport(t, directory).MissingShards)
+	require.NoError(t, os.WriteFile(loadPath, load, 0o644))
+
 	path := filepath.Join(directory, "history.jsonl")
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, bytes.Replace(content, []byte(`"sequence":1,`), []byte(`"sequence":9999,`), 1), 0o644))
-	exitCode, output := runCommand(arguments...)
+	exitCode, output = runCommand(arguments...)
 	require.Equal(t, 1, exitCode, output)
 	require.Positive(t, readReport(t, directory).ViolationCounts[check.P1])
 }

@@ -79,6 +79,8 @@ type Generator struct {
 	connectionCounts [record.OwnerCount]int
 	// devices is indexed like the trace's, and is nil for those of other shards.
 	devices []*client.Device
+	// isHonest is indexed by owner.
+	isHonest [record.OwnerCount]bool
 	// deviceShards numbers the SDK's shard of each device, across the clients.
 	deviceShards  []int
 	warmUpDevices []*client.Device
@@ -114,6 +116,10 @@ func New(options Options) (*Generator, error) {
 	g.load = history.Load{
 		FormatVersion: history.FormatVersion, ConsortiumID: m.ID().String(), TraceChecksum: trace.Checksum, Mask: history.FullMask,
 		Shard: options.Shard, ShardCount: options.ShardCount, DevicePrefix: options.DevicePrefix, Errors: map[uint32]string{},
+		RefusalReasons: map[string]int{},
+	}
+	for owner := range record.Owner(record.OwnerCount) {
+		g.isHonest[owner] = faults.IsHonest(g.Faults, owner)
 	}
 	g.meanInputBytes, g.inputMemory = trace.SumInputBytes()/int64(len(trace.Rows)), semaphore.NewWeighted(maxInputMemoryBytes)
 	g.ClientMode = cmp.Or(g.ClientMode, g.selectDefaultClientMode())

@@ -196,6 +196,7 @@ func (g *Generator) observeEvent(index uint32, event *client.Event) {
 		if job.RefusalCount++; job.RefusalCount == 1 {
 			job.RefusalTime = now
 		}
+		g.recordRefusal(g.Trace.Rows[job.Row].Owner, event.Refusal.Reason)
 	case client.EventAck:
 		checkpoint := &event.Ack.Checkpoint.Checkpoint
 		job.AckTime, job.Assignment = now, history.ComputeFingerprint(id, event.Ack.Record, checkpoint)
@@ -236,6 +237,15 @@ func (g *Generator) recordProgress(height uint64) {
 	g.progressCount.Add(1)
 	for known := g.maxHeight.Load(); known < height && !g.maxHeight.CompareAndSwap(known, height); {
 		known = g.maxHeight.Load()
+	}
+}
+
+func (g *Generator) recordRefusal(owner record.Owner, reason string) {
+	const maxReasonCount = 100
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if counts := g.load.RefusalReasons; !g.closed.Load() && g.isHonest[owner] && (counts[reason] > 0 || len(counts) < maxReasonCount) {
+		counts[reason]++
 	}
 }
 

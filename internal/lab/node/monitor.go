@@ -83,6 +83,9 @@ func (p *process) runMonitor(ctx context.Context, group *sync.WaitGroup) {
 		}
 		if started {
 			sampler.takeSample()
+			for _, poll := range p.pollers {
+				poll()
+			}
 		}
 		if started && time.Since(*p.start.Load()) > p.plan.TraceDuration {
 			p.tracer.Flush(ctx) // The run may end at any time now, with SIGKILL.

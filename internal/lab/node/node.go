@@ -35,8 +35,9 @@ type process struct {
 	// timers times the runs and the monitor. A time.Timer would add up to 1 ms to each run, and wake
 	// the runtime's monitor thread.
 	timers *precisetimer.Queue
-	// meters and startHandlers are complete before the monitor starts, which alone uses them then.
+	// meters, pollers and startHandlers are complete before the monitor starts, which alone uses them then.
 	meters        []meter
+	pollers       []func()
 	startHandlers []func(time.Time)
 	// start is nil until the start time is known.
 	start atomic.Pointer[time.Time]

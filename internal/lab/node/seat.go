@@ -24,7 +24,9 @@ func (p *process) runSeat(ctx context.Context) error {
 		options.Network, p.startHandlers = partitioned, append(p.startHandlers, partitioned.SetStart)
 		p.addMeter(counters.FaultPrefix+string(faults.Partition), partitioned.GetCount)
 	}
-	if err := byzantine.ConfigureSeat(ctx, p.getByzantineConfig(), seatConfig, &options); err != nil {
+	if faults.IsHonest(p.plan.Faults, p.node.Owner) {
+		p.watchSanctions(&options)
+	} else if err := byzantine.ConfigureSeat(ctx, p.getByzantineConfig(), seatConfig, &options); err != nil {
 		return err
 	}
 	return p.runMonitored(ctx, func() error { return seat.Run(ctx, seatConfig, options) })

@@ -45,14 +45,15 @@ type runner struct {
 	*process
 	compute           workload.Compute
 	slowCount, slotNs *atomic.Uint64
-	// runCounts is indexed by device owner.
-	runCounts [record.OwnerCount]atomic.Uint64
+	// runCounts and completedCostsMs are indexed by device owner.
+	runCounts, completedCostsMs [record.OwnerCount]atomic.Uint64
 }
 
 func (p *process) newRunner() *runner {
 	r := &runner{process: p, compute: workload.GetCompute(p.layout.Manifest), slotNs: p.counters.Get(history.CounterSlotNs)}
 	for owner := range r.runCounts {
 		p.addMeter(history.CounterOwnerRunsPrefix+strconv.Itoa(owner), r.runCounts[owner].Load)
+		p.addMeter(history.CounterOwnerCostMsPrefix+strconv.Itoa(owner), r.completedCostsMs[owner].Load)
 	}
 	if p.schedule.Contains(faults.Slow) {
 		r.slowCount = p.counters.Get(counters.FaultPrefix + string(faults.Slow))
@@ -66,6 +67,11 @@ func (r *runner) Run(ctx context.Context, job kernel.Job) (output []byte, err er
 	defer r.countSlotTime(ctx, start)
 	if request := worker.GetRequest(ctx); request != nil {
 		r.runCounts[request.JobID.Device.Owner].Add(1)
+		defer func() {
+			if err == nil {
+				r.completedCostsMs[request.JobID.Device.Owner].Add(uint64(request.CostMs))
+			}
+		}()
 	}
 	if factor > 1 {
 		r.slowCount.Add(1)

@@ -34,6 +34,7 @@ type analysis struct {
 func Analyze(input Input) *Report {
 	a := &analysis{Input: input, processes: map[string]*process{}}
 	a.report = Report{Phases: []Phase{}, Machines: []MachineGroup{}, Causes: []Cause{}, Conditions: []Condition{}, Notes: []string{}}
+	a.report.Detours, a.report.RefusedOffers = map[string]float64{}, map[string]int{}
 	if err := a.readRecordings(input.Directories, input.ConsortiumID); err != nil {
 		a.addNote("recordings are left out: %v", err)
 	}
@@ -46,6 +47,7 @@ func Analyze(input Input) *Report {
 	a.measureMachines()
 	if len(a.paths) > 0 {
 		a.measurePhases()
+		a.measureDetours()
 		a.findCauses()
 		a.compareConditions()
 	}

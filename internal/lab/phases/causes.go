@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
-	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 )
 
@@ -88,13 +88,11 @@ func (a *analysis) compareConditions() {
 
 // findConditions looks at the job's steps, and at the processes on its path while it was open.
 func (a *analysis) findConditions(path *criticalPath) map[string]bool {
-	firstRequest := path.findFirst(jobtrace.RequestSent, nil)
-	conditions := map[string]bool{
-		"a refusal":    path.findFirst(jobtrace.Refused, nil) != nil,
-		"a resend":     path.findFirst(jobtrace.RequestSent, func(s *step) bool { return s != firstRequest }) != nil,
-		"an extension": path.findExtension(path.endNs) != nil,
+	conditions := map[string]bool{}
+	for name, isTaken := range path.findDetours() {
+		conditions["a "+strings.ReplaceAll(name, "_", " ")] = isTaken
 	}
-	// A device tries its owner's seat first, which leaves no span if it is down.
+	// A relay tries its owner's seat first, which leaves no span if it is down.
 	targets := []faults.Target{faults.NewSeatTarget(path.owner)}
 	for _, source := range path.processes {
 		if source == nil {

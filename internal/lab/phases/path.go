@@ -1,6 +1,7 @@
 package phases
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ type phase int
 
 const (
 	phaseSDK phase = iota
+	phaseRetry
 	phaseAdmission
 	phaseExtension
 	phaseTask
@@ -31,14 +33,15 @@ const (
 
 var phaseTexts = [phaseCount]struct{ name, description string }{
 	phaseSDK:        {"sdk", "hashing, and waits in the SDK"},
-	phaseAdmission:  {"admission", "until admitted, with refusals"},
-	phaseExtension:  {"extension", "until a replacement is named"},
-	phaseTask:       {"task", "task to the last voter"},
+	phaseRetry:      {"retry", "refusals and relay changes"},
+	phaseAdmission:  {"admission", "device to relay or seat"},
+	phaseExtension:  {"extension", "until the last hedge"},
+	phaseTask:       {"task", "offers, or the seat's task"},
 	phaseUpload:     {"upload", "input to the first worker"},
 	phaseForwarding: {"forwarding", "input to the last voter"},
 	phaseSlot:       {"slot", "wait for a slot"},
 	phaseRun:        {"run", "run beyond its cost"},
-	phaseOutput:     {"output", "output to its collector"},
+	phaseOutput:     {"output", "vote to the relay or seat"},
 	phaseHandover:   {"handover", "vote held before ordering"},
 	phaseOrdering:   {"ordering", "vote ordered"},
 	phaseProof:      {"proof", "checkpoint and proof"},
@@ -132,6 +135,18 @@ func (j *tracedJob) findExtension(limitNs int64) (newest *step) {
 	return newest
 }
 
+// findRelayHedge returns a relay's first offer to owner, if the job was bound by then.
+func (j *tracedJob) findRelayHedge(owner record.Owner) *step {
+	offer := j.findFirst(jobtrace.TaskSent, func(s *step) bool { return isAtWorker(s) && s.value == int(owner) })
+	if offer == nil {
+		return nil
+	}
+	if bound := j.findLatest(jobtrace.Bound, offer.timeNs); bound == nil || bound.process != offer.process || bound.timeNs > offer.timeNs || bound.value == 0 {
+		return nil
+	}
+	return offer
+}
+
 // findReplaced returns a worker that had the task before extension and whose owner is no voter, or nil.
 func (j *tracedJob) findReplaced(extension *step, voters int) *process {
 	received := j.findFirst(jobtrace.TaskReceived, func(s *step) bool {
@@ -148,7 +163,8 @@ func (j *tracedJob) findReplaced(extension *step, voters int) *process {
 func (p *criticalPath) endPhase(current phase, end *step) {
 	if end != nil {
 		timeNs := min(max(end.timeNs, p.reachedNs), p.endNs)
-		p.durations[current], p.processes[current], p.reachedNs = time.Duration(timeNs-p.reachedNs), end.process, timeNs
+		p.durations[current] += time.Duration(timeNs - p.reachedNs)
+		p.processes[current], p.reachedNs = end.process, timeNs
 	}
 }
 
@@ -191,15 +207,23 @@ func (p *criticalPath) addWorkerPhases(run *step, voters int) {
 	if task != nil {
 		taskNs = task.timeNs
 	}
-	extension := p.findExtension(taskNs)
-	if extension == nil {
-		p.endPhase(phaseAdmission, p.findLatest(jobtrace.Admitted, taskNs))
-	} else {
-		p.endPhase(phaseAdmission, p.findLatest(jobtrace.Admitted, extension.timeNs))
-		p.endPhase(phaseExtension, extension)
-		p.processes[phaseExtension] = p.findReplaced(extension, voters)
+	hedge := cmp.Or(p.findRelayHedge(run.process.target.Owner), p.findExtension(taskNs))
+	admitted := p.findLatest(jobtrace.Admitted, cmp.Or(hedge, task, run).timeNs)
+	if admitted != nil {
+		p.endPhase(phaseRetry, p.findLatest(jobtrace.RequestSent, admitted.timeNs))
+	}
+	p.endPhase(phaseAdmission, admitted)
+	if hedge != nil {
+		p.endPhase(phaseExtension, hedge)
+		p.processes[phaseExtension] = p.findReplaced(hedge, voters)
+	} else if p.findFirst(jobtrace.Bound, func(s *step) bool { return s.value == 0 }) != nil {
+		// The relay has released the replicas during a slow upload, and binds others after it.
+		p.endPhase(phaseUpload, p.findFirst(jobtrace.InputReceived, nil))
 	}
 	p.endPhase(phaseTask, task)
+	p.endPhase(phaseTask, p.findFirst(jobtrace.Bound, func(s *step) bool {
+		return hedge == nil && s.value > 0 && s.timeNs >= taskNs && (input == nil || s.timeNs <= input.timeNs)
+	}))
 	p.endPhase(phaseUpload, p.findFirst(jobtrace.InputReceived, nil))
 	p.endPhase(phaseForwarding, input)
 	p.endPhase(phaseSlot, p.findFirst(jobtrace.RunStarted, isVoter))

@@ -1,10 +1,12 @@
 package phases
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -141,7 +143,7 @@ func TestPhasesAcrossSkewedClocks(t *testing.T) {
 	report := Analyze(r.Input)
 	require.Equal(t, []int{200, 2, 0, 1}, []int{report.Jobs, report.SlowestJobs, report.UntracedJobs, report.UncertifiedJobs}, report)
 	require.InDelta(t, (39 * time.Hour).Milliseconds(), report.MaxClockOffsetMs, 20)
-	for index, expectedMs := range []float64{100, 200, 0, 300, 400, 500, 600, 700, 800, 900, 1000, 1100, 1200} {
+	for index, expectedMs := range []float64{100, 0, 200, 0, 300, 400, 500, 600, 700, 800, 900, 1000, 1100, 1200} {
 		require.InDelta(t, expectedMs, report.Phases[index].TypicalMs, 2*report.MaxClockErrorMs+0.1, report.Phases[index].Name)
 	}
 	require.Less(t, report.MaxClockErrorMs, 20.0)
@@ -149,7 +151,7 @@ func TestPhasesAcrossSkewedClocks(t *testing.T) {
 	require.Len(t, report.Causes, 1)
 	require.Equal(t, Cause{Phase: "extension", Percent: 100, MeanMs: report.Causes[0].MeanMs, Process: "worker:4:0", ProcessPercent: 100}, report.Causes[0])
 	require.InDelta(t, 5000, report.Causes[0].MeanMs, 40)
-	require.Subset(t, report.Conditions, []Condition{{"an extension", 100, 1}, {"fault pause on worker:4:0", 100, 1}})
+	require.Subset(t, report.Conditions, []Condition{{"a hedge", 100, 1}, {"fault pause on worker:4:0", 100, 1}})
 	require.Len(t, report.Notes, 1)
 
 	// A cut file keeps its whole messages, and the time of a job without its workers' spans goes to no phase.
@@ -162,6 +164,64 @@ func TestPhasesAcrossSkewedClocks(t *testing.T) {
 
 	r.ConsortiumID = "another"
 	require.Contains(t, Analyze(r.Input).String(), "found no recording.json of this cluster")
+}
+
+// In each case, owner 3's worker runs from 5,000 ms on, and its vote is the last.
+func TestDetoursOfARelayedJob(t *testing.T) {
+	const device, relay, sibling = "load:0", "worker:0:0", "worker:0:1"
+	sent, admitted := scriptedStep{device, jobtrace.RequestSent, 0, 0}, scriptedStep{relay, jobtrace.Admitted, 10, 0}
+	for name, test := range map[string]struct {
+		steps           []scriptedStep
+		expectedMs      map[phase]time.Duration
+		expectedDetours []string
+	}{
+		"refused offer and slow carrier": {
+			[]scriptedStep{
+				sent, admitted, {relay, jobtrace.OfferRefused, 20, 4}, {relay, jobtrace.TaskSent, 30, 3}, {relay, jobtrace.Bound, 4900, 3},
+				{relay, jobtrace.SentToCarrier, 4901, 0}, {relay, jobtrace.SentToCarrier, 4950, 1},
+			},
+			map[phase]time.Duration{phaseAdmission: 10, phaseTask: 4890, phaseUpload: 100}, []string{detourRefusedOffer, detourCarrierChange},
+		},
+		"hedge before its extension": {
+			[]scriptedStep{
+				sent, admitted, {relay, jobtrace.Bound, 30, 3}, {"worker:4:0", jobtrace.TaskReceived, 20, 0}, {relay, jobtrace.TaskSent, 4700, 3},
+				{relay, jobtrace.Bound, 4900, 4}, {"seat:1", jobtrace.Extended, 5500, int(record.ReasonOverdue)},
+			},
+			map[phase]time.Duration{phaseAdmission: 10, phaseExtension: 4690, phaseTask: 100, phaseUpload: 200}, []string{detourHedge},
+		},
+		"slow upload": {
+			[]scriptedStep{
+				sent, admitted, {relay, jobtrace.Bound, 30, 3}, {relay, jobtrace.Bound, 530, 0}, {relay, jobtrace.InputReceived, 4700, 0},
+				{relay, jobtrace.TaskSent, 4701, 3}, {relay, jobtrace.Bound, 4900, 3},
+			},
+			map[phase]time.Duration{phaseAdmission: 10, phaseUpload: 4690, phaseTask: 200, phaseForwarding: 100}, nil,
+		},
+		"relay change": {
+			[]scriptedStep{sent, admitted, {device, jobtrace.RequestSent, 4000, 0}, {sibling, jobtrace.Admitted, 4700, 0}},
+			map[phase]time.Duration{phaseRetry: 4000, phaseAdmission: 700, phaseTask: 100, phaseUpload: 200}, []string{detourRelayChange},
+		},
+		"refusal and fallback": {
+			[]scriptedStep{sent, {device, jobtrace.Refused, 20, 0}, {device, jobtrace.RequestSent, 4000, 0}, {"seat:0", jobtrace.Admitted, 4700, 0}},
+			map[phase]time.Duration{phaseRetry: 4000, phaseAdmission: 700, phaseTask: 100, phaseUpload: 200}, []string{detourFallback, detourRefusal},
+		},
+	} {
+		job, processes := &tracedJob{cost: costMs * time.Millisecond}, map[string]*process{}
+		for _, next := range slices.Concat(test.steps, listRunSteps("worker:3:0", 4800, 5000, 5000, 6000), []scriptedStep{
+			{device, jobtrace.Submitted, 0, 0}, {"seat:1", jobtrace.Decided, 6000, 1}, {device, jobtrace.Certified, 6000, 0b1000},
+		}) {
+			processes[next.node] = cmp.Or(processes[next.node], &process{name: next.node})
+			_ = processes[next.node].target.UnmarshalText([]byte(next.node)) // A load process has no target.
+			job.steps = append(job.steps, step{kind: next.kind, timeNs: int64(next.offsetMs) * 1e6, value: next.value, process: processes[next.node]})
+		}
+		slices.SortStableFunc(job.steps, func(a, b step) int { return cmp.Compare(a.timeNs, b.timeNs) })
+		path := computePath(job)
+		for current, duration := range path.durations {
+			require.Equal(t, test.expectedMs[phase(current)]*time.Millisecond, duration, "%s: %s", name, phaseTexts[current].name)
+		}
+		for detour, isTaken := range path.findDetours() {
+			require.Equal(t, slices.Contains(test.expectedDetours, detour), isTaken, "%s: %s", name, detour)
+		}
+	}
 }
 
 func TestOffsetPrefersPreciseReadingsAndFollowsDrift(t *testing.T) {

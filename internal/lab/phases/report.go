@@ -28,7 +28,10 @@ type Report struct {
 	Machines   []MachineGroup `json:"machines"`
 	Causes     []Cause        `json:"causes"`
 	Conditions []Condition    `json:"conditions"`
-	Notes      []string       `json:"notes"`
+	// Detours has the percentage of Jobs that took each. RefusedOffers counts their offers by the owner that refused.
+	Detours       map[string]float64 `json:"detour_percent"`
+	RefusedOffers map[string]int     `json:"refused_offers"`
+	Notes         []string           `json:"notes"`
 }
 
 // Phase has the means over the jobs from the 45th to the 55th percentile of added latency, and over the slowest 1%.
@@ -81,7 +84,7 @@ func (r *Report) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "\nWhere the time goes: %d sampled jobs of honest owners (%.3g%%). Clocks differed by up to %.1f ms, corrected to within %.1f ms.\n",
 		r.Jobs, 100*r.SampleRatio, r.MaxClockOffsetMs, r.MaxClockErrorMs)
-	for _, write := range []func(io.Writer){r.writePhases, r.writeMachines, r.writeCauses} {
+	for _, write := range []func(io.Writer){r.writePhases, r.writeDetours, r.writeMachines, r.writeCauses} {
 		table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 		write(table)
 		_ = table.Flush() // A strings.Builder does not fail.
@@ -105,6 +108,17 @@ func (r *Report) writePhases(table io.Writer) {
 			fmt.Fprintf(table, "%20s\t%8s\t%8s\n", "-", "-", "-")
 		}
 	}
+}
+
+func (r *Report) writeDetours(table io.Writer) {
+	if len(r.Detours) == 0 {
+		return
+	}
+	fmt.Fprint(table, "\njobs with a")
+	for _, name := range detourNames {
+		fmt.Fprintf(table, " %s %.4g%%,", name, r.Detours[name])
+	}
+	fmt.Fprintf(table, " offers refused by owner %v\n", r.RefusedOffers)
 }
 
 func (r *Report) writeMachines(table io.Writer) {

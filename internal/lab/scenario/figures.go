@@ -42,6 +42,28 @@ func measureWorstSecond(report *check.Report, targetMs float64) Figure {
 	return Figure{Label: "worst second's p99", Unit: unitMs, Value: findMaxP99(offering), Target: targetMs}
 }
 
+// measureInterruptedJobs returns the p99 of the added latency of victimOwner's jobs that were open at killOffset, or came
+// in the second after it. A relay is usually a replica too, so beyondLostRun leaves out the part of a run that died with it.
+func measureInterruptedJobs(r *Results, killOffset time.Duration) (whole, beyondLostRun Figure) {
+	var addedMs, beyondMs []float64
+	for _, job := range r.Jobs {
+		row := &r.Trace.Rows[job.Row]
+		if row.Owner != victimOwner || row.Offset > killOffset+time.Second || job.IsCertified() && job.OutcomeTime < killOffset {
+			continue
+		}
+		added := math.Inf(1)
+		if job.IsCertified() {
+			added = convertToMs(job.OutcomeTime - row.Offset - row.Cost)
+		}
+		addedMs, beyondMs = append(addedMs, added), append(beyondMs, added-convertToMs(min(max(killOffset-row.Offset, 0), row.Cost)))
+	}
+	selectP99 := func(values []float64) float64 {
+		slices.Sort(values)
+		return append(values, math.Inf(1))[max(len(values)*99+99, 100)/100-1]
+	}
+	return Figure{Label: "interrupted jobs' p99", Unit: unitMs, Value: selectP99(addedMs)}, Figure{Label: "the same beyond the lost run", Unit: unitMs, Value: selectP99(beyondMs)}
+}
+
 func countHonestRefusals(report *check.Report) Figure {
 	figure := Figure{Label: "honest refusals"}
 	for _, owner := range report.ByOwner {

@@ -19,7 +19,7 @@ import (
 func TestEveryHardCaseWritesValidFiles(t *testing.T) {
 	expectedJobCounts := map[string]int{
 		"slow-seats": 240_000, "slow-seat-attacked": 240_000, "seat-outage": 48_000, "distance": 32_000, "distance-attacked": 48_000,
-		"busy-device": 450, "cold-start": 2000, "busy-links": 5240, "overload-shares": 96_000, "seat-cpu": 160_000,
+		"busy-device": 450, "cold-start": 2000, "busy-links": 5240, "overload-shares": 96_000, "seat-cpu": 160_000, "relay-death": 240_000,
 	}
 	require.Len(t, ListHardCases(2), len(expectedJobCounts))
 	for _, c := range ListHardCases(2) {
@@ -53,9 +53,11 @@ func buildPassingResults() *Results {
 	}
 	r := &Results{Reference: buildReport(), Trial: buildReport(), Trace: new(workload.Trace)}
 	for owner, share := range portShares {
-		r.Trace.Rows = append(r.Trace.Rows, workload.Row{Owner: record.Owner(owner), Cost: time.Duration(share) * time.Second})
+		r.Trace.Rows = append(r.Trace.Rows, workload.Row{Offset: 15 * time.Second, Owner: record.Owner(owner), Cost: time.Duration(share) * time.Second})
 		r.Jobs = append(r.Jobs, history.Job{Row: uint32(owner), Status: record.StatusCertified, OutcomeTime: 20 * time.Second})
 	}
+	r.Trace.Rows = append(r.Trace.Rows, workload.Row{Offset: 9900 * time.Millisecond, Cost: 200 * time.Millisecond})
+	r.Jobs = append(r.Jobs, history.Job{Row: record.OwnerCount, Status: record.StatusCertified, OutcomeTime: 10_300 * time.Millisecond})
 	return r
 }
 
@@ -88,6 +90,8 @@ func TestEachTargetCanBeMissed(t *testing.T) {
 		{"overload-shares", "75%, target at least 85%", func(r *Results) { r.Trace.Rows[0].Cost = 3 * time.Second }},
 		{"overload-shares", ": 0%", func(r *Results) { r.Jobs[4].OutcomeTime = 26 * time.Second }},
 		{"overload-shares", "failed jobs: 1", func(r *Results) { r.Trial.Failed = 1 }},
+		{"relay-death", "p99 (p99 without faults 40 ms): 300 ms, target at most 290 ms", func(r *Results) { r.Jobs[7].OutcomeTime += 100 * time.Millisecond }},
+		{"relay-death", "uncertified jobs: 1", func(r *Results) { r.Trial.Unresolved = 1 }},
 		{"seat-cpu", "200 µs, target at most 100 µs", func(r *Results) { r.Trial.Seats[0].CPUSeconds = 0.2 }},
 	} {
 		c, results := cases[slices.IndexFunc(cases, func(c HardCase) bool { return c.Name == test.name })], buildPassingResults()

@@ -41,7 +41,7 @@ type caseSeed uint64
 // ListHardCases returns all hard cases.
 func ListHardCases(seed uint64) []HardCase {
 	s := caseSeed(seed)
-	return slices.Concat(s.listSlowSeatCases(), s.listDistanceCases(), s.listDeviceCases(), s.listLoadCases())
+	return slices.Concat(s.listSlowSeatCases(), s.listDistanceCases(), s.listDeviceCases(), s.listLoadCases(), s.listRelayCases())
 }
 
 // generateTrace takes a deviceCount of 0 for the profile's.
@@ -134,6 +134,22 @@ func (s caseSeed) listDeviceCases() []HardCase {
 		Name: "cold-start", writeTrace: s.writeColdDevices,
 		trial:          replay{flags: listRunFlags(35, 64, "--clients", "per-device", "--warm-up=0s")},
 		computeFigures: func(r *Results) []Figure { return []Figure{measureHonestP99(r.Trial, 200)} },
+	}}
+}
+
+func (s caseSeed) listRelayCases() []HardCase {
+	const killOffset, targetMs = shortDuration / 2, 250
+	kill := newFault(faults.Kill, faults.Target{Kind: faults.TargetWorker, Owner: victimOwner}, killOffset, shortDuration-killOffset)
+	return []HardCase{{
+		Name: "relay-death", writeTrace: s.generateTrace("peak", portRate, shortDuration, 0),
+		reference: replay{flags: largeFleet}, trial: replay{flags: largeFleet, faults: []faults.Fault{kill}},
+		computeFigures: func(r *Results) []Figure {
+			whole, beyondLostRun := measureInterruptedJobs(r, killOffset)
+			return []Figure{
+				compareWithReference(whole, r.Reference, "p99 without faults", 1, targetMs), compareWithReference(beyondLostRun, r.Reference, "p99 without faults", 1, targetMs),
+				{Label: "uncertified jobs", Value: float64(r.Trial.Failed + r.Trial.Unresolved)},
+			}
+		},
 	}}
 }
 

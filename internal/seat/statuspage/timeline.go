@@ -47,7 +47,7 @@ type timeline struct {
 }
 
 type event struct {
-	// Kind is capture, the name of a jobtrace.Kind, or that of a record: assignment, extension, vote or outcome.
+	// Kind is capture, released, hedged, the name of a jobtrace.Kind, or that of a record: assignment, extension, vote or outcome.
 	Kind string `json:"kind"`
 	// Height is 0 unless the event is a record.
 	Height   uint64 `json:"height,omitempty"`

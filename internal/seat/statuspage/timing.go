@@ -91,6 +91,7 @@ func (p *Page) fetchTimings(ctx context.Context, job *ledger.Job, requestDigest 
 		queries.Go(func() {
 			steps := p.config.FetchEvents(ctx, endpoint, requestDigest)
 			timings[index].Timing, timings[index].events = computeTiming(steps), convertSteps(timings[index].Worker, steps)
+			timings[index].events = append(timings[index].events, p.convertRelaySteps(timings[index].Worker, job.Ack.Checkpoint.Checkpoint.Epoch, steps)...)
 		})
 	}
 	queries.Wait()

@@ -59,6 +59,27 @@ func convertSteps(party string, steps []jobtrace.Event) (events []event) {
 	return events
 }
 
+// convertRelaySteps returns every step of a relay that explains a wait. Each names the owner that it concerns, or else the relay.
+func (p *Page) convertRelaySteps(relay string, epoch uint32, steps []jobtrace.Event) (events []event) {
+	for _, step := range steps {
+		converted := event{Kind: step.Kind.String(), Workers: []string{relay}, unixMs: step.Time.UnixMilli()}
+		switch step.Kind {
+		case jobtrace.OfferRefused, jobtrace.SentToCarrier, jobtrace.VoteReceived:
+			converted.Workers[0] = p.getOwnerName(epoch, record.Owner(uint(step.Value)%record.OwnerCount))
+		case jobtrace.Bound:
+			if step.Value == 0 {
+				converted.Kind = "released"
+			} else if step.Value > record.VoteQuorum {
+				converted.Kind = "hedged"
+			}
+		default:
+			continue
+		}
+		events = append(events, converted)
+	}
+	return events
+}
+
 // listSeatEvents leaves out a step that this seat took while it was behind, since the device had then moved on to another.
 func (p *Page) listSeatEvents(requestDigest record.Digest) []event {
 	steps := slices.DeleteFunc(p.config.Recorder.ListEvents(requestDigest), func(step jobtrace.Event) bool {

@@ -69,6 +69,17 @@ func TestWaitRunsFromCaptureToDelivery(t *testing.T) {
 	}
 }
 
+func TestRelayStepsNameTheirOwners(t *testing.T) {
+	var actual []string
+	for _, converted := range newFixture(t).convertRelaySteps("relay", 0, []jobtrace.Event{
+		{Kind: jobtrace.Admitted}, {Kind: jobtrace.OfferRefused, Value: 4}, {Kind: jobtrace.Bound, Value: 3}, {Kind: jobtrace.Bound},
+		{Kind: jobtrace.SentToCarrier, Value: 1}, {Kind: jobtrace.Bound, Value: 4}, {Kind: jobtrace.VoteReceived, Value: 6},
+	}) {
+		actual = append(actual, converted.Kind+" "+converted.Workers[0])
+	}
+	require.Equal(t, []string{"offer_refused owner4", "bound relay", "released relay", "sent_to_carrier owner1", "hedged relay", "vote_received owner6"}, actual)
+}
+
 func TestExtensionCauses(t *testing.T) {
 	listEndpoints := func(owners ...record.Owner) (endpoints []record.Endpoint) {
 		for _, owner := range owners {

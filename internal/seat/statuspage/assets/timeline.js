@@ -34,15 +34,24 @@ const STEP_LABELS = {
   declined: "declined by",
   admitted: "admitted by",
   delivered: "delivered by",
+  offer_refused: "offer refused by a worker of",
+  bound: "replicas bound by",
+  released: "replicas released until the input is complete, by",
+  hedged: "replica added by",
+  sent_to_carrier: "request sent to the seat of",
+  vote_received: "vote received from",
 };
 
-/** The parts of a wait. Each ends with the last event of its kind, and one without that event joins the next. */
+/** The parts of a wait. Each ends with the last event of its kinds, and one without such an event joins the next. */
 const STAGES = [
-  { kind: "admitted", label: "until admitted", className: "waiting" },
-  { kind: "assignment", label: "until assigned", className: "primary" },
-  { kind: "extension", label: "until the last extension", className: "failure" },
-  { kind: "outcome", label: "until the outcome", className: "running" },
-  { kind: "delivered", label: "until delivered", className: "tail" },
+  { kinds: ["admitted"], label: "until admitted", className: "waiting" },
+  { kinds: ["bound"], label: "until the offers were accepted", className: "waiting.light" },
+  { kinds: ["input_received"], label: "until the input arrived", className: "primary.light" },
+  { kinds: ["assignment"], label: "until assigned", className: "primary" },
+  { kinds: ["hedged", "extension"], label: "until the last replica was added", className: "failure" },
+  { kinds: ["vote_received"], label: "until the last vote", className: "running.light" },
+  { kinds: ["outcome"], label: "until the outcome", className: "running" },
+  { kinds: ["delivered"], label: "until delivered", className: "tail" },
 ];
 
 const tokenField = /** @type {HTMLInputElement} */ (getElement("token"));
@@ -124,12 +133,13 @@ function describeWait({ events, wait_ms, estimated }) {
   if (wait_ms === null) return [];
   const [bar, legend] = [createElement("div.stages"), createElement("p.legend.stage-legend")];
   let reachedMs = 0;
-  for (const { kind, label, className } of STAGES) {
-    const end = events.filter((event) => event.kind === kind && event.offset_ms <= wait_ms && event.detail !== "shadow").at(-1);
-    if (!end || end.offset_ms <= reachedMs) continue;
-    bar.appendChild(createElement(`span.${className}`)).style.flexGrow = `${end.offset_ms - reachedMs}`;
-    legend.append(createElement(`span.${className}`, `${formatNumber(end.offset_ms - reachedMs)} ms ${label}`));
-    reachedMs = end.offset_ms;
+  const awaited = events.filter((event) => event.offset_ms <= wait_ms && event.detail !== "shadow");
+  const stages = STAGES.map((stage) => ({ ...stage, endMs: awaited.filter((event) => stage.kinds.includes(event.kind)).at(-1)?.offset_ms ?? 0 }));
+  for (const { label, className, endMs } of stages.sort((first, second) => first.endMs - second.endMs)) {
+    if (endMs <= reachedMs) continue;
+    bar.appendChild(createElement(`span.${className}`)).style.flexGrow = `${endMs - reachedMs}`;
+    legend.append(createElement(`span.${className}`, `${formatNumber(endMs - reachedMs)} ms ${label}`));
+    reachedMs = endMs;
   }
   const start = events[0].kind === "capture" ? "the capture time on the device's clock" : "the first known step, since the device's clock is ahead or unset";
   const end = events.some((event) => event.kind === "delivered") ? "the outcome's delivery" : "the outcome, whose delivery this seat did not see";
