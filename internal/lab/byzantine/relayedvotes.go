@@ -18,7 +18,7 @@ import (
 const (
 	voteProtocol        = "tallyport-lab-votes/1"
 	kindRelayedVote     = 1
-	maxRelayedVoteBytes = 2 * record.MaxOutputBytes
+	maxRelayedVoteBytes = 1 << 20
 	maxQueuedVoteBytes  = 16 << 20
 )
 
